@@ -1,0 +1,131 @@
+// Package ranking defines what crest publishes, as the API gives it.
+package ranking
+
+import "time"
+
+// Ranking is one revision of one epoch's top events.
+type Ranking struct {
+	Epoch       int64      `json:"epoch"`
+	Revision    int        `json:"revision"`
+	EndsAt      time.Time  `json:"ends_at"`
+	PublishedAt time.Time  `json:"published_at"`
+	Complete    bool       `json:"complete"`
+	Producers   []Producer `json:"producers"`
+	Missing     []Missing  `json:"missing"`
+	Events      []Event    `json:"events"`
+	Changes     []Change   `json:"changes"`
+	// Unresolved lists groups of reports that are as heavy as a ranked event,
+	// but that the step could neither make an event of nor tell apart.
+	Unresolved []Unresolved `json:"unresolved,omitempty"`
+}
+
+// Producer is a cloudlet whose reports up to Cut the ranking counts.
+type Producer struct {
+	ID  string `json:"id"`
+	Cut uint64 `json:"cut"`
+}
+
+// Reason says why a cloudlet is missing.
+type Reason string
+
+// The reasons for being missing.
+const (
+	Unreachable Reason = "unreachable"
+	Late        Reason = "late"
+	Budget      Reason = "budget"
+	Clock       Reason = "clock"
+	DataLost    Reason = "data-lost"
+)
+
+// Missing is a cloudlet none of whose reports the ranking counts.
+type Missing struct {
+	ID     string    `json:"id"`
+	Reason Reason    `json:"reason"`
+	Since  time.Time `json:"since"`
+}
+
+// Event is a ranked event.
+type Event struct {
+	Rank      int    `json:"rank"`
+	ID        string `json:"id"`
+	Score     uint64 `json:"score"`
+	Reporters uint64 `json:"reporters"`
+	// Cloudlets is how many of the producers hold a report of the event.
+	Cloudlets int   `json:"cloudlets"`
+	Trend     Trend `json:"trend"`
+	Description
+	Photos []Photo `json:"photos"`
+}
+
+// Trend compares an event's score with its score in the epoch before.
+type Trend string
+
+// The trends. New means that the event was not ranked in the epoch before.
+const (
+	New     Trend = "new"
+	Rising  Trend = "rising"
+	Steady  Trend = "steady"
+	Falling Trend = "falling"
+)
+
+// Description says what and where an event is.
+type Description struct {
+	Kind     string    `json:"kind"`
+	Title    string    `json:"title"`
+	Location *Location `json:"location"`
+	// Place is the nearest place in the gazetteer, if one is near.
+	Place string `json:"place,omitempty"`
+	// ExtentM is the radius around Location that holds the event.
+	ExtentM int64 `json:"extent_m"`
+	// FirstSeen is the end of the epoch in which the event was founded.
+	FirstSeen time.Time `json:"first_seen"`
+	// Names are the other names that the event goes by.
+	Names []string `json:"names,omitempty"`
+}
+
+// Location is a position in degrees.
+type Location struct {
+	Lat float64 `json:"lat"`
+	Lon float64 `json:"lon"`
+}
+
+// Photo is a preview that the hub holds.
+type Photo struct {
+	URL string `json:"url"`
+}
+
+// ChangeType is a sort of announcement.
+type ChangeType string
+
+// The sorts of announcement.
+const (
+	Merge  ChangeType = "merge"  // From: every part; To: the survivor
+	Split  ChangeType = "split"  // From: the whole; To: every part, the one that keeps the ID first
+	Ruling ChangeType = "ruling" // a ruling took effect; From: the events that it names
+	Rules  ChangeType = "rules"  // the rules file or the gazetteer changed
+)
+
+// Change is an announcement. Seq counts them from 1, without a gap.
+type Change struct {
+	Seq   uint64     `json:"seq"`
+	Epoch int64      `json:"epoch"`
+	Type  ChangeType `json:"type"`
+	From  []string   `json:"from,omitempty"`
+	To    []string   `json:"to,omitempty"`
+	// Ruling is the Seq of the ruling that caused the change, Action its
+	// action and By its author.
+	Ruling uint64 `json:"ruling,omitempty"`
+	Action string `json:"action,omitempty"`
+	By     string `json:"by,omitempty"`
+	// Note says why a ruling could not be carried out, if it could not.
+	Note string `json:"note,omitempty"`
+}
+
+// Unresolved is a guard that was not proved lighter than the last ranked event.
+type Unresolved struct {
+	// Guard is the guard's key, or "more" when there are too many to list.
+	Guard    string    `json:"guard"`
+	Score    uint64    `json:"score"`
+	Name     string    `json:"name,omitempty"`
+	Location *Location `json:"location,omitempty"`
+}

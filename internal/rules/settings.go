@@ -1,0 +1,44 @@
+package rules
+
+import "time"
+
+// WindowAll as Settings.Window counts every saved report, unfaded.
+const WindowAll = 0
+
+// Settings are the numbers that shape a ranking.
+type Settings struct {
+	// EpochMs is the length of an epoch.
+	EpochMs int64 `json:"epoch_ms" yaml:"-"`
+	// Window is how many epochs a report counts for, or WindowAll.
+	Window int `json:"window" yaml:"-"`
+	// K is the length of a ranking.
+	K int `json:"k" yaml:"-"`
+
+	// EvidencePerEvent is how many reports are sampled from an event as heavy
+	// as the last one ranked. Zero makes every report evidence.
+	EvidencePerEvent uint64 `json:"evidence_per_event" yaml:"evidence_per_event"`
+	// SceneM is how far from a compact event its pinned reports usually fall.
+	SceneM int64 `json:"scene_m" yaml:"scene_m"`
+	// SiteM is how near its cloudlet a pin must be to count as the sender's
+	// position at the shelter, and not the event's.
+	SiteM int64 `json:"site_m" yaml:"site_m"`
+}
+
+// maxLead leaves time for evidence to go up and a catalog to come down a slow,
+// lossy link before the epoch ends.
+const maxLead = 10 * time.Second
+
+// Epoch returns the length of an epoch.
+func (s Settings) Epoch() time.Duration { return time.Duration(s.EpochMs) * time.Millisecond }
+
+// EpochOf returns the epoch that holds t. Epoch n ends at n epoch lengths of
+// Unix time, and holds the times before that, from its start on.
+func (s Settings) EpochOf(t time.Time) int64 { return t.UnixMilli()/s.EpochMs + 1 }
+
+// End returns when an epoch ends.
+func (s Settings) End(epoch int64) time.Time { return time.UnixMilli(epoch * s.EpochMs).UTC() }
+
+// LearnAt returns the time of an epoch's learning cut.
+func (s Settings) LearnAt(epoch int64) time.Time {
+	return s.End(epoch).Add(-min(maxLead, s.Epoch()*2/5).Truncate(time.Millisecond))
+}

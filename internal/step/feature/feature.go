@@ -1,0 +1,58 @@
+// Package feature reads what Step needs from a report: its kinds, its place
+// and the names that it uses.
+package feature
+
+import "crest/internal/geo"
+
+// Kind n is the lexicon's Kinds[n-1]. Zero is no known kind.
+type Kind uint8
+
+// KindSet has bit n set for Kind n.
+type KindSet uint64
+
+// Has reports whether k is in s.
+func (s KindSet) Has(k Kind) bool { return s>>k&1 == 1 }
+
+// Source says where a report's place came from.
+type Source uint8
+
+const (
+	// Nowhere means that the report has no usable place.
+	Nowhere Source = iota
+	// Pin is the phone's position, away from the cloudlet.
+	Pin
+	// Gazetteer is a place that the text names, for a report with no good pin.
+	Gazetteer
+	// Site is a pin at the cloudlet itself: weak, since people report from the
+	// shelter that they fled to.
+	Site
+)
+
+// Features is all that Step knows of a report.
+type Features struct {
+	// Kinds holds every kind mentioned, and Kind the best supported of them.
+	Kinds KindSet
+	Kind  Kind
+	// Tagged is true if the sender chose a tag, known or not.
+	Tagged bool
+
+	Source Source
+	Place  geo.Point
+	// PrecisionM is the likely error of Place.
+	PrecisionM int32
+
+	Phrases []*Phrase
+}
+
+// Phrase is a run of words that may name something. Phrases are shared
+// between reports and never changed.
+type Phrase struct {
+	// Text is the run as written, such as "Puente Pelícano". For a place in
+	// the gazetteer it is the place's own name, whichever alias was written.
+	Text string
+	// Names are the normalised names in Text, the most specific first, such as
+	// "bridge pelicano" and "pelicano".
+	Names []string
+	// Listed is true for a place in the gazetteer.
+	Listed bool
+}
