@@ -1,0 +1,149 @@
+// Package netem emulates slow, lossy links between UDP programs on loopback,
+// without root.
+//
+// A Link is a relay with one socket. What arrives from the hub's address goes
+// down to the cloudlet, and anything else is the cloudlet's and goes up. Each
+// direction is a bounded queue, then a wire of fixed rate, then a fixed delay,
+// at whose end a packet may be lost. Packets are never reordered.
+package netem
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// HeaderBytes is what IPv4 and UDP add to each datagram.
+	HeaderBytes = 28
+	// DefaultQueueBytes is 4 s of a 64 kbps link, and 0.5 s of a 512 kbps one.
+	DefaultQueueBytes = 32 << 10
+
+	maxDatagramBytes = 1<<16 - 1
+)
+
+// Direction is one way of a link.
+type Direction int
+
+// The directions.
+const (
+	Up   Direction = iota // from the cloudlet to the hub
+	Down                  // from the hub to the cloudlet
+)
+
+// Shape describes one direction of a link. The zero Shape is a perfect link.
+type Shape struct {
+	// Kbps is the rate at IP level. Zero means no limit.
+	Kbps float64
+	// Delay is one way.
+	Delay time.Duration
+	// Loss is the fraction of packets that are lost.
+	Loss float64
+	// Burst is the mean number of packets lost in a row. At 1 or less, each
+	// packet is lost independently.
+	Burst float64
+	// QueueBytes bounds what may wait for the wire. Zero means DefaultQueueBytes.
+	QueueBytes int
+	// Cut loses every packet, those on their way included.
+	Cut bool
+}
+
+// Link is an emulated link between one cloudlet and one hub. It is safe for
+// concurrent use.
+type Link struct {
+	socket   *net.UDPConn
+	hub      netip.AddrPort
+	cloudlet atomic.Pointer[netip.AddrPort] // where it last sent from
+	pipes    [2]*pipe
+	stopped  chan struct{}
+}
+
+// New starts a link to the hub at an IPv4 loopback address, with the same
+// shape each way. The seed decides which packets are lost.
+func New(hub string, shape Shape, seed uint64) (*Link, error) {
+	address, err := netip.ParseAddrPort(hub)
+	if err != nil || !address.Addr().Is4() || !address.Addr().IsLoopback() {
+		return nil, fmt.Errorf("emulate a link: %q is not an address like 127.0.0.1:7100", hub)
+	}
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return nil, fmt.Errorf("emulate a link: %w", err)
+	}
+	l := &Link{socket: socket, hub: address, stopped: make(chan struct{})}
+	l.pipes[Up] = newPipe(shape, seed, Up, l.deliverUp)
+	l.pipes[Down] = newPipe(shape, seed, Down, l.deliverDown)
+	go l.relay()
+	return l, nil
+}
+
+// Addr returns the address that the cloudlet dials in place of the hub's.
+func (l *Link) Addr() string {
+	return l.socket.LocalAddr().String()
+}
+
+// Set changes the shape of both directions.
+func (l *Link) Set(shape Shape) {
+	l.SetDirection(Up, shape)
+	l.SetDirection(Down, shape)
+}
+
+// SetDirection changes the shape of one direction. Packets that are still
+// queued leave at the new rate.
+func (l *Link) SetDirection(d Direction, shape Shape) {
+	l.pipes[d].reshape(shape, time.Now())
+}
+
+// Offered returns the IP bytes that were sent into one direction from the
+// instant from up to, but not at, to, whether or not they arrived.
+func (l *Link) Offered(d Direction, from, to time.Time) int64 {
+	return l.pipes[d].meter.between(from, to)
+}
+
+// Forget frees the record of what was offered before t, which takes 16 bytes a packet.
+func (l *Link) Forget(t time.Time) {
+	for _, p := range l.pipes {
+		p.meter.forget(t)
+	}
+}
+
+// Close stops the link and loses what is on its way. Offered still answers.
+func (l *Link) Close() error {
+	err := l.socket.Close()
+	<-l.stopped
+	l.Set(Shape{Cut: true})
+	return err
+}
+
+func (l *Link) relay() {
+	defer close(l.stopped)
+	buffer := make([]byte, maxDatagramBytes)
+	for {
+		n, from, err := l.socket.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			continue
+		}
+		direction := Down
+		if from != l.hub {
+			direction = Up
+			l.cloudlet.Store(&from)
+		}
+		l.pipes[direction].offer(buffer[:n], time.Now())
+	}
+}
+
+// A failed write is one more lost packet, as on a real link.
+func (l *Link) deliverUp(data []byte) {
+	_, _ = l.socket.WriteToUDPAddrPort(data, l.hub)
+}
+
+func (l *Link) deliverDown(data []byte) {
+	if to := l.cloudlet.Load(); to != nil {
+		_, _ = l.socket.WriteToUDPAddrPort(data, *to)
+	}
+}
