@@ -2,7 +2,15 @@
 // lexicon, the gazetteer, the cloudlets' sites and commanders' rulings.
 package rules
 
-import "crest/internal/geo"
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"crest/internal/geo"
+)
 
 // Rules is one version of the rules. It is never changed once in use, and its
 // JSON form is what the ledger stores.
@@ -16,27 +24,71 @@ type Rules struct {
 	Rulings []Ruling `json:"rulings,omitempty"`
 }
 
-// Lexicon says which words mean which kind of event.
-type Lexicon struct {
-	// Kinds lists at most 63 kinds. feature.Kind n is Kinds[n-1].
-	Kinds []Kind `json:"kinds" yaml:"kinds"`
+// Load reads rules in their JSON form.
+func Load(path string) (*Rules, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the rules: %w", err)
+	}
+	r := new(Rules)
+	if err := json.Unmarshal(data, r); err != nil {
+		return nil, fmt.Errorf("%s is not a JSON rules file as crest init writes it: %w", path, err)
+	}
+	if err := r.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return r, nil
 }
 
-// Kind is a sort of event.
-type Kind struct {
-	// Name is the kind as rankings give it, such as "bridge".
-	Name string `json:"name" yaml:"name"`
-	// Label is the kind as a title says it, such as "Bridge down".
-	Label string `json:"label" yaml:"label"`
-	// Weight multiplies the scores of events of this kind. It is at least 1.
-	Weight uint64 `json:"weight" yaml:"weight"`
-	// Related names the kinds that people also report at a scene of this kind.
-	Related []string `json:"related,omitempty" yaml:"related"`
+// Validate reports the first thing in r that Step could not work with.
+func (r *Rules) Validate() error {
+	if err := r.Settings.validate(); err != nil {
+		return err
+	}
+	if err := r.Lexicon.validate(); err != nil {
+		return err
+	}
+	for _, p := range r.Places {
+		if err := p.validate(); err != nil {
+			return err
+		}
+	}
+	for id, site := range r.Sites {
+		if !geo.OnEarth(site.Degrees()) {
+			return fmt.Errorf("the site of cloudlet %q is not on the map: correct its lat and lon", id)
+		}
+	}
+	for _, ruling := range r.Rulings {
+		if err := ruling.Validate(); err != nil {
+			return fmt.Errorf("ruling %d: %w", ruling.Seq, err)
+		}
+	}
+	return nil
 }
 
-// Place is an entry of the gazetteer.
-type Place struct {
-	Name    string    `json:"name"`
-	Aliases []string  `json:"aliases,omitempty"`
-	At      geo.Point `json:"at"`
+// Version names the content of valid rules. It hashes their whole JSON form,
+// so a caller that needs it often should keep it.
+func (r *Rules) Version() string {
+	hash := sha256.New()
+	// Only a position or a time that Validate refuses can fail to encode.
+	_ = json.NewEncoder(hash).Encode(r)
+	return hex.EncodeToString(hash.Sum(nil)[:8])
+}
+
+// Site returns where a cloudlet stands, or nil if that is unknown.
+func (r *Rules) Site(producer string) *geo.Point {
+	if site, ok := r.Sites[producer]; ok {
+		return &site
+	}
+	return nil
+}
+
+// MaxWeight returns the highest weight of any kind. An event of no known kind
+// weighs 1.
+func (r *Rules) MaxWeight() uint64 {
+	weight := uint64(1)
+	for _, k := range r.Lexicon.Kinds {
+		weight = max(weight, k.Weight)
+	}
+	return weight
 }

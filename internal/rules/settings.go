@@ -1,9 +1,25 @@
 package rules
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // WindowAll as Settings.Window counts every saved report, unfaded.
 const WindowAll = 0
+
+// The limits of the settings.
+const (
+	MinEpoch = time.Second
+	MaxEpoch = 366 * 24 * time.Hour
+	// MaxWindow is a week of five-minute epochs.
+	MaxWindow = 2016
+	MaxK      = 10_000
+
+	maxEvidencePerEvent = 1_000_000
+	maxSceneM           = 20_000
+	maxSiteM            = 5_000
+)
 
 // Settings are the numbers that shape a ranking.
 type Settings struct {
@@ -41,4 +57,26 @@ func (s Settings) End(epoch int64) time.Time { return time.UnixMilli(epoch * s.E
 // LearnAt returns the time of an epoch's learning cut.
 func (s Settings) LearnAt(epoch int64) time.Time {
 	return s.End(epoch).Add(-min(maxLead, s.Epoch()*2/5).Truncate(time.Millisecond))
+}
+
+func (s Settings) validate() error {
+	switch {
+	case s.EpochMs < MinEpoch.Milliseconds() || s.EpochMs > MaxEpoch.Milliseconds():
+		return fmt.Errorf("the epoch is %d ms: use %v to %v, such as 5m", s.EpochMs, MinEpoch, MaxEpoch)
+	case s.Window < 0 || s.Window > MaxWindow:
+		return badWindow(fmt.Sprint(s.Window))
+	case s.K < 1 || s.K > MaxK:
+		return fmt.Errorf("k is %d: use 1 to %d", s.K, MaxK)
+	case s.EvidencePerEvent > maxEvidencePerEvent:
+		return fmt.Errorf("evidence_per_event is %d: use at most %d, or 0 for every report", s.EvidencePerEvent, maxEvidencePerEvent)
+	case s.SceneM < 1 || s.SceneM > maxSceneM:
+		return fmt.Errorf("scene_m is %d: use 1 to %d metres", s.SceneM, maxSceneM)
+	case s.SiteM < 0 || s.SiteM > maxSiteM:
+		return fmt.Errorf("site_m is %d: use 0 to %d metres", s.SiteM, maxSiteM)
+	}
+	return nil
+}
+
+func badWindow(window string) error {
+	return fmt.Errorf("the window is %q: use a number of epochs from 1 to %d, or all", window, MaxWindow)
 }

@@ -1,0 +1,141 @@
+package rules
+
+import (
+	"fmt"
+	"slices"
+)
+
+// The limits of a lexicon.
+const (
+	// MaxKinds lets a set of kinds fit in 64 bits.
+	MaxKinds  = 63
+	maxWeight = 1000
+)
+
+// Lexicon says which words mean which kind of event, and which name nothing.
+// Every list of words is a set: its order means nothing. Case and accents are
+// ignored.
+type Lexicon struct {
+	// Kinds lists at most MaxKinds kinds. feature.Kind n is Kinds[n-1].
+	Kinds []Kind `json:"kinds" yaml:"kinds"`
+	// Facilities are the sorts of place that names are built on.
+	Facilities []Facility `json:"facilities,omitempty" yaml:"facilities"`
+	// Damage holds words that say that a thing is broken, such as "down".
+	Damage []string `json:"damage,omitempty" yaml:"damage"`
+	// Lack holds words that say that a supply is wanted, such as "need".
+	Lack []string `json:"lack,omitempty" yaml:"lack"`
+	// Negations cancel the kind word that follows them.
+	Negations []string `json:"negations,omitempty" yaml:"negations"`
+	// Neutral holds phrases whose words mean no kind, such as "gas station".
+	Neutral []string `json:"neutral,omitempty" yaml:"neutral"`
+	// Links may stand inside a name and add nothing to it, such as "de".
+	Links []string `json:"links,omitempty" yaml:"links"`
+	// Stop words end a name.
+	Stop []string `json:"stop,omitempty" yaml:"stop"`
+	// Plain words may be part of a name, but are no name alone.
+	Plain []string `json:"plain,omitempty" yaml:"plain"`
+}
+
+// Kind is a sort of event.
+type Kind struct {
+	// Name is the kind as rankings give it, such as "bridge".
+	Name string `json:"name" yaml:"name"`
+	// Label is the kind as a title says it, such as "Bridge down".
+	Label string `json:"label" yaml:"label"`
+	// Weight multiplies the scores of events of this kind. It is at least 1.
+	Weight uint64 `json:"weight" yaml:"weight"`
+	// Related names the kinds that people also report at a scene of this kind.
+	Related []string `json:"related,omitempty" yaml:"related"`
+
+	// Words are words and phrases that mean this kind.
+	Words []string `json:"words,omitempty" yaml:"words"`
+	// Hints mean this kind in a report that gives no better sign of any.
+	Hints []string `json:"hints,omitempty" yaml:"hints"`
+	// Things mean this kind beside a word of damage, and are hints without one.
+	Things []string `json:"things,omitempty" yaml:"things"`
+	// Supplies mean this kind beside a word of lack.
+	Supplies []string `json:"supplies,omitempty" yaml:"supplies"`
+}
+
+// Facility is a sort of place, with its translations and abbreviations.
+type Facility struct {
+	// Name stands for all of Words in normalised names.
+	Name  string   `json:"name" yaml:"name"`
+	Words []string `json:"words,omitempty" yaml:"words"`
+}
+
+// lists returns the lexicon's own word lists. Entries relies on their order.
+func (l *Lexicon) lists() []*[]string {
+	return []*[]string{&l.Damage, &l.Lack, &l.Negations, &l.Neutral, &l.Links, &l.Stop, &l.Plain}
+}
+
+// lists returns the kind's lists. Entries relies on their order.
+func (k *Kind) lists() []*[]string {
+	return []*[]string{&k.Related, &k.Words, &k.Hints, &k.Things, &k.Supplies}
+}
+
+func (l *Lexicon) kind(name string) *Kind {
+	if i := slices.IndexFunc(l.Kinds, func(k Kind) bool { return k.Name == name }); i >= 0 {
+		return &l.Kinds[i]
+	}
+	return nil
+}
+
+// relateBothWays adds to each kind the kinds that name it as related.
+func (l *Lexicon) relateBothWays() {
+	for _, k := range l.Kinds {
+		for _, name := range k.Related {
+			if other := l.kind(name); other != nil && !slices.Contains(other.Related, k.Name) {
+				other.Related = append(other.Related, k.Name)
+			}
+		}
+	}
+}
+
+func (l *Lexicon) validate() error {
+	if len(l.Kinds) > MaxKinds {
+		return fmt.Errorf("the lexicon has %d kinds: combine some, to leave at most %d", len(l.Kinds), MaxKinds)
+	}
+	for i := range l.Kinds {
+		if err := l.validateKind(&l.Kinds[i]); err != nil {
+			return fmt.Errorf("kind %d (%q): %w", i+1, l.Kinds[i].Name, err)
+		}
+	}
+	for i, f := range l.Facilities {
+		if err := validateNames(append([]string{f.Name}, f.Words...)...); err != nil {
+			return fmt.Errorf("facility %d (%q): %w", i+1, f.Name, err)
+		}
+	}
+	return validateLists(l.lists())
+}
+
+func (l *Lexicon) validateKind(k *Kind) error {
+	if err := validateNames(k.Name, k.Label); err != nil {
+		return fmt.Errorf("name and label: %w", err)
+	}
+	if l.kind(k.Name) != k {
+		return fmt.Errorf("%q is defined twice: keep one", k.Name)
+	}
+	if k.Weight < 1 || k.Weight > maxWeight {
+		return fmt.Errorf("weight is %d: use 1 to %d", k.Weight, maxWeight)
+	}
+	for _, name := range k.Related {
+		other := l.kind(name)
+		if other == nil || other == k {
+			return fmt.Errorf("related names %q, which is not another kind: correct or remove it", name)
+		}
+		if !slices.Contains(other.Related, k.Name) {
+			return fmt.Errorf("related names %q, which must name this kind too", name)
+		}
+	}
+	return validateLists(k.lists())
+}
+
+func validateLists(lists []*[]string) error {
+	for _, list := range lists {
+		if err := validateNames(*list...); err != nil {
+			return err
+		}
+	}
+	return nil
+}

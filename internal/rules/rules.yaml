@@ -1,0 +1,13 @@
+kinds:
+  - {name: bridge, label: Bridge down, related: [road], words: [bridge]}
+  - {name: road, label: Road blocked, related: [], words: [road]}
+  - {name: flood, label: Flooding, related: [], words: [flood]}
+  - {name: fire, label: Fire, related: [], words: [fire]}
+  - {name: gas, label: Gas leak, related: [], words: [gas]}
+  - {name: power, label: Power out, related: [], words: [power]}
+  - {name: building, label: Building damage, related: [], words: [building]}
+  - {name: rescue, label: People trapped, related: [], words: [rescue]}
+  - {name: medical, label: Medical emergency, related: [], words: [medical]}
+  - {name: water, label: Water needed, related: [], words: [water]}
+  - {name: food, label: Food needed, related: [], words: [food]}
+  - {name: shelter, label: Shelter needed, related: [], words: [shelter]}

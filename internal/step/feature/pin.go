@@ -1,0 +1,58 @@
+package feature
+
+import (
+	"slices"
+
+	"crest/internal/geo"
+	"crest/internal/report"
+)
+
+// precisions are the values that PrecisionM takes, so that it travels in a byte.
+var precisions = []int32{
+	5, 10, 15, 20, 25, 30, 40, 50, 65, 80, 100, 125, 150, 200, 250, 300, 400, 500, 650, 800,
+	1000, 1250, 1500, 2000, 2500, 3000, 4000, 5000, 6500, 8000, 10_000, 15_000, 25_000, 50_000, 100_000,
+}
+
+// defaultAccuracyM is assumed of a phone that states none.
+const defaultAccuracyM = 50
+
+// precisionCode returns the index of the first precision that is at least metres.
+func precisionCode(metres int32) int {
+	code, _ := slices.BinarySearch(precisions, metres)
+	return min(code, len(precisions)-1)
+}
+
+func quantise(metres int32) int32 { return precisions[precisionCode(metres)] }
+
+// readPin sets f's place from the phone's position, if that is usable.
+func (e *Extractor) readPin(f *Features, pin *report.Location, site *geo.Point) {
+	if pin == nil || !geo.OnEarth(pin.Lat, pin.Lon) {
+		return
+	}
+	at := geo.FromDegrees(pin.Lat, pin.Lon)
+	if at == (geo.Point{}) {
+		return
+	}
+	accuracy := int32(defaultAccuracyM)
+	if pin.AccuracyM > 0 {
+		accuracy = int32(min(pin.AccuracyM, float64(precisions[len(precisions)-1])))
+	} else {
+		accuracy = max(accuracy, roundingM(at))
+	}
+	f.Source, f.Place, f.PrecisionM = Pin, at, quantise(accuracy)
+	// A coarse fix earns only so much allowance: it is no more likely to come
+	// from the shelter than from anywhere else in its circle.
+	if site != nil && e.siteM > 0 && site.Distance(at) <= e.siteM+min(int64(accuracy), e.siteM)/2 {
+		f.Source, f.Place = Site, *site
+	}
+}
+
+// roundingM returns the error implied by coordinates that have few decimals.
+func roundingM(p geo.Point) int32 {
+	for step := int32(geo.UnitsPerDegree); step >= geo.UnitsPerDegree/100; step /= 10 {
+		if p.Lat%step == 0 && p.Lon%step == 0 {
+			return step / 2
+		}
+	}
+	return 0
+}
