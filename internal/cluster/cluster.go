@@ -1,0 +1,112 @@
+// Package cluster lays out a cluster on one machine, and runs its nodes as
+// child processes.
+//
+// A cluster's folder holds:
+//
+//	cluster.json                  every node's address and command, and the API token
+//	rules.yaml                    an editable copy of the rules file
+//	config/rules.json             the first version of the rules
+//	config/{hubs,cloudlets}/ID.*  a node's settings and private key
+//	state/{hubs,cloudlets}/ID/    a node's changing state
+//	logs/{hubs,cloudlets}/ID.log  a node's output, when a Supervisor runs it
+package cluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// Names within a cluster's folder.
+const (
+	File      = "cluster.json"
+	RulesFile = "rules.yaml"
+
+	configDir      = "config"
+	stateDir       = "state"
+	logsDir        = "logs"
+	hubsDir        = "hubs"
+	cloudletsDir   = "cloudlets"
+	firstRulesFile = "rules.json"
+)
+
+const (
+	secretMode = 0o600
+	publicMode = 0o644
+	folderMode = 0o700
+)
+
+// HubsFlag is the word in a cloudlet's command that comes before the UDP
+// addresses that it dials.
+const HubsFlag = "--hubs"
+
+// Cluster is the content of cluster.json.
+type Cluster struct {
+	// Token is the bearer token of the hubs' API.
+	Token     string `json:"token"`
+	Hubs      []Node `json:"hubs"`
+	Cloudlets []Node `json:"cloudlets"`
+
+	// Dir is the folder that holds the file.
+	Dir string `json:"-"`
+}
+
+// Node is a hub or a cloudlet.
+type Node struct {
+	ID  string `json:"id"`
+	URL string `json:"url"`
+	// Link is the UDP address of a hub.
+	Link string `json:"link,omitempty"`
+	// Dir holds only the node's changing state.
+	Dir string `json:"dir"`
+	// Config is the node's settings file.
+	Config string `json:"config"`
+	// Command starts the node in the foreground.
+	Command []string `json:"command"`
+}
+
+// Load reads the cluster.json in dir.
+func Load(dir string) (*Cluster, error) {
+	path := filepath.Join(dir, File)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w; `crest init --dir %s --fleet fleet.json` writes a cluster", err, dir)
+	}
+	c, err := parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	c.Dir = dir
+	return c, nil
+}
+
+func parse(data []byte) (*Cluster, error) {
+	var c Cluster
+	if err := json.Unmarshal(data, &c); err != nil {
+		return nil, err
+	}
+	if len(c.Hubs) == 0 {
+		return nil, errors.New(`no "hubs"; a cluster needs at least one`)
+	}
+	for _, n := range slices.Concat(c.Hubs, c.Cloudlets) {
+		if !filepath.IsLocal(n.ID) || n.URL == "" || len(n.Command) == 0 {
+			return nil, fmt.Errorf(`node %q needs an "id" that can name a file, a "url" and a "command"`, n.ID)
+		}
+	}
+	return &c, nil
+}
+
+// BoardURL returns the address of the live board. The token is in the
+// fragment, which a browser does not send.
+func (c *Cluster) BoardURL() string {
+	return c.Hubs[0].URL + "/#token=" + url.QueryEscape(c.Token)
+}
+
+// LogDir returns the folder to which a Supervisor writes the nodes' output.
+func (c *Cluster) LogDir() string {
+	return filepath.Join(c.Dir, logsDir)
+}
