@@ -1,0 +1,150 @@
+package clock
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Slack is how far the anchor in use may stray from the saved one.
+	Slack = 25 * time.Millisecond
+	// MaxLead is how far ahead of the hub's clock a cut may be promised.
+	MaxLead = time.Second
+	// tolerance is how late a report may be stamped before the cuts that then
+	// lack it count as wrong.
+	tolerance = Stamp(time.Second)
+)
+
+// Reading is the time kept with a report: its Stamp if the timeline was anchored
+// when it was saved, and otherwise the machine's uptime.
+type Reading int64
+
+// Timeline places a log's reports in the hub's time. A copy is independent of
+// the original, so a change can be tried and dropped if it cannot be saved.
+type Timeline struct {
+	// Boot is the machine's boot, in which the log was first opened at uptime Opened.
+	Boot   string        `json:"boot"`
+	Opened time.Duration `json:"opened_ns"`
+	// Anchor is nil until the hub has been heard in this boot.
+	Anchor *Anchor `json:"anchor,omitempty"`
+
+	// Floor is the lowest stamp that a report can still get, so every cut up to it is final.
+	Floor Stamp `json:"floor_ns"`
+	// Promised is a cut up to which Floor may rise without being saved again.
+	Promised Stamp `json:"promised_ns"`
+
+	// Stamped is the last report that has a stamp. Later ones wait for an anchor.
+	Stamped uint64 `json:"stamped"`
+	// Inherited is the last report of earlier boots.
+	Inherited uint64 `json:"inherited"`
+
+	Spans []Span `json:"spans,omitempty"`
+	Gaps  []Gap  `json:"gaps,omitempty"`
+}
+
+// Span stamps the reports after After up to Through, whose readings are uptimes.
+type Span struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
+	Anchor  Anchor `json:"anchor"`
+	Min     Stamp  `json:"min_ns"`
+	Max     Stamp  `json:"max_ns"`
+}
+
+// Gap holds the cuts after After up to Through, which may lack reports that
+// were saved before them.
+type Gap struct {
+	After   Stamp `json:"after_ns"`
+	Through Stamp `json:"through_ns"`
+}
+
+// Resume continues a saved timeline whose log ends at head. It raises Floor
+// over every cut that can have been given out since the timeline was saved.
+func (t *Timeline) Resume(boot string, uptime time.Duration, head uint64) {
+	// A machine restored from a snapshot keeps its boot, but its uptime goes back.
+	rewound := uptime < t.Opened || t.Anchor != nil && uptime < t.Anchor.Uptime
+	if boot != t.Boot || rewound {
+		t.Boot, t.Opened, t.Anchor, t.Inherited = boot, uptime, nil, head
+	}
+	reached := t.Promised
+	if now, ok := t.Now(uptime); ok {
+		reached = min(reached, now+Stamp(Slack))
+	}
+	t.Floor = max(t.Floor, reached)
+}
+
+// Now returns the hub's time at an uptime, if the timeline is anchored.
+func (t *Timeline) Now(uptime time.Duration) (Stamp, bool) {
+	if t.Anchor == nil {
+		return 0, false
+	}
+	return t.Anchor.At(uptime), true
+}
+
+// Append returns the reading for the new reports up to head, saved at an uptime.
+func (t *Timeline) Append(uptime time.Duration, head uint64) Reading {
+	now, ok := t.Now(uptime)
+	if !ok {
+		return Reading(uptime)
+	}
+	t.Stamped = head
+	return Reading(t.advance(now))
+}
+
+// Observe takes a sample of the hub's clock. The first of a boot stamps the
+// reports up to head that were waiting for it; uptime is the present one.
+func (t *Timeline) Observe(sample Anchor, uptime time.Duration, head uint64) {
+	if t.Anchor != nil && !t.Anchor.yieldsTo(sample) {
+		return
+	}
+	t.Anchor = &sample
+	opened := sample.At(t.Opened)
+	if t.Stamped < t.Inherited {
+		// All that is known of a boot that never heard the hub is that it came
+		// after the floor and before this boot.
+		t.addGap(t.Floor, opened)
+		t.addSpan(t.Inherited, t.advance(opened))
+	}
+	if t.Stamped < head {
+		t.addSpan(head, t.advance(opened))
+		t.Floor = max(t.Floor, sample.At(uptime))
+		t.Spans[len(t.Spans)-1].Max = t.Floor
+	}
+}
+
+// StampOf returns the stamp of report seq, which must be at most Stamped.
+func (t *Timeline) StampOf(seq uint64, r Reading) Stamp {
+	for _, s := range t.Spans {
+		if s.After < seq && seq <= s.Through {
+			return min(max(s.Anchor.At(time.Duration(r)), s.Min), s.Max)
+		}
+	}
+	return Stamp(r)
+}
+
+// Placed reports whether a cut is known to hold the reports saved before it.
+func (t *Timeline) Placed(cut Stamp) bool {
+	return !slices.ContainsFunc(t.Gaps, func(g Gap) bool { return g.After < cut && cut <= g.Through })
+}
+
+// advance returns the stamp for a report saved now. After the hub's clock was
+// corrected backwards that is later than now, and the cuts between lack it.
+func (t *Timeline) advance(now Stamp) Stamp {
+	if t.Floor > now+tolerance {
+		t.addGap(now, t.Floor)
+	}
+	t.Floor = max(t.Floor, now)
+	return t.Floor
+}
+
+func (t *Timeline) addSpan(through uint64, at Stamp) {
+	t.Spans = append(slices.Clip(t.Spans), Span{t.Stamped, through, *t.Anchor, at, at})
+	t.Stamped = through
+}
+
+func (t *Timeline) addGap(after, through Stamp) {
+	covers := func(g Gap) bool { return g.After <= after && through <= g.Through }
+	if after < through && !slices.ContainsFunc(t.Gaps, covers) {
+		t.Gaps = append(slices.Clip(t.Gaps), Gap{after, through})
+	}
+}

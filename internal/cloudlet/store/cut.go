@@ -1,0 +1,133 @@
+package store
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"crest/internal/cloudlet/clock"
+)
+
+// longestSleep bounds each wait, because Go's timers stand still while the
+// machine is suspended.
+const longestSleep = 5 * time.Second
+
+// SetClock takes a sample: the hub's clock read hubTime at the local instant at,
+// the middle of an exchange that took roundTrip.
+func (s *Store) SetClock(hubTime, at time.Time, roundTrip time.Duration) error {
+	sample := clock.Anchor{
+		Hub:    clock.StampOf(hubTime),
+		Uptime: s.machine.Uptime() - max(time.Since(at), 0),
+		Error:  roundTrip / 2,
+	}
+	return s.change(context.Background(), func(next state) error {
+		next.Timeline.Observe(sample, s.machine.Uptime(), next.Head)
+		if s.savedAnchor == nil || s.savedAnchor.Distance(*next.Timeline.Anchor) > clock.Slack {
+			return s.commit(next)
+		}
+		s.publish(next)
+		return nil
+	})
+}
+
+// Now returns the hub's time, if the hub has been heard since the machine booted.
+func (s *Store) Now() (time.Time, bool) {
+	now, ok := s.current.Load().Timeline.Now(s.machine.Uptime())
+	if !ok {
+		return time.Time{}, false
+	}
+	return now.Time(), true
+}
+
+// CutAt waits until the hub's clock is known and has reached t, and returns the
+// last report saved before t. That position is durable and never changes.
+//
+// ErrNoClock means that reports saved before t may lie after the position, so
+// the cloudlet cannot vouch for an epoch that ends at t. The position is
+// returned with it, and still tells which reports belong to later epochs.
+func (s *Store) CutAt(ctx context.Context, t time.Time) (uint64, error) {
+	cut := clock.StampOf(t)
+	// Promising the cut ahead of time takes the fsync off the ranking's path. The
+	// lead varies so that cloudlets which share a disk do not all sync at once.
+	lead := clock.MaxLead - rand.N(clock.MaxLead*3/4)
+	for {
+		if err := s.waitFor(ctx, cut, lead); err != nil {
+			return 0, err
+		}
+		if s.current.Load().Timeline.Floor < cut {
+			err := s.change(ctx, func(next state) error { return s.approach(next, cut) })
+			if err != nil && lead == 0 {
+				return 0, err
+			}
+		}
+		if now := s.current.Load(); lead == 0 && now.Timeline.Floor >= cut {
+			return s.position(&now.Timeline, cut)
+		}
+		lead = 0
+	}
+}
+
+// approach promises a cut that is near, and makes final one that is due.
+func (s *Store) approach(next state, cut clock.Stamp) error {
+	t := &next.Timeline
+	now, ok := t.Now(s.machine.Uptime())
+	if !ok || cut > now+clock.Stamp(clock.MaxLead) {
+		return nil // The clock was corrected while this waited its turn.
+	}
+	if cut <= now {
+		t.Floor = max(t.Floor, cut)
+	}
+	if cut <= t.Promised {
+		s.publish(next)
+		return nil
+	}
+	// Promising the present too lets one write serve a backlog of past cuts.
+	t.Promised = max(cut, now)
+	return s.commit(next)
+}
+
+// waitFor returns when the hub's clock is within lead of the cut, or is unknown
+// but not needed because the cut is final.
+func (s *Store) waitFor(ctx context.Context, cut clock.Stamp, lead time.Duration) error {
+	for {
+		current := s.current.Load()
+		wait := longestSleep
+		if now, ok := current.Timeline.Now(s.machine.Uptime()); ok {
+			wait = min(wait, time.Duration(cut-now)-lead)
+		} else if cut <= current.Timeline.Floor {
+			wait = 0
+		}
+		if wait <= 0 {
+			return nil
+		}
+		select {
+		case <-time.After(wait):
+		case <-current.reanchored:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.closing:
+			return ErrClosed
+		}
+	}
+}
+
+// position finds the last report stamped before a final cut. It tries the
+// newest first, which is the usual answer.
+func (s *Store) position(t *clock.Timeline, cut clock.Stamp) (uint64, error) {
+	low, high := uint64(0), t.Stamped
+	for seq := high; low < high; seq = high - (high-low)/2 {
+		r, err := s.record(seq)
+		if err != nil {
+			return 0, err
+		}
+		if t.StampOf(seq, r.reading) < cut {
+			low = seq
+		} else {
+			high = seq - 1
+		}
+	}
+	if !t.Placed(cut) {
+		return low, ErrNoClock
+	}
+	return low, nil
+}

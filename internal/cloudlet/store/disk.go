@@ -1,0 +1,170 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"sync"
+
+	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+)
+
+// disk is the embedded database: sorted tables, changed by atomic durable writes.
+type disk struct {
+	path     string
+	readOnly bool
+
+	mu sync.RWMutex // held for writing only to replace db
+	db *bolt.DB
+}
+
+func newDisk(dir string, readOnly bool) *disk {
+	return &disk{path: filepath.Join(dir, logFile), readOnly: readOnly}
+}
+
+// createDisk makes a database in dir that holds one entry.
+func createDisk(dir string, first entry) error {
+	db, err := bolt.Open(filepath.Join(dir, logFile), 0o600, nil)
+	if err != nil {
+		return err
+	}
+	err = db.Update(func(tx *bolt.Tx) error {
+		for _, t := range []table{stateTable, logTable, retryTable} {
+			if _, err := tx.CreateBucket([]byte(t)); err != nil {
+				return err
+			}
+		}
+		return put(tx, []entry{first})
+	})
+	return errors.Join(err, db.Close())
+}
+
+// reopen forgets what it knew of the file, and makes what it finds there durable.
+func (d *disk) reopen() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return guard(func() (err error) {
+		if d.db != nil {
+			_ = d.db.Close() // Whatever was wrong with it is why it is being replaced.
+		}
+		if info, err := os.Stat(d.path); err != nil {
+			return err
+		} else if info.Size() == 0 {
+			return fmt.Errorf("%s is empty: %w", logFile, ErrCorrupt)
+		}
+		d.db, err = bolt.Open(d.path, 0o600, &bolt.Options{ReadOnly: d.readOnly, Timeout: lockPatience, NoStatistics: true})
+		if errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) {
+			return fmt.Errorf("%w: %w", err, ErrCorrupt)
+		}
+		if err != nil || d.readOnly {
+			return err
+		}
+		return rewriteStart(d.path, 2*d.db.Info().PageSize)
+	})
+}
+
+// rewriteStart writes bbolt's two root pages again, and syncs them. After a kill
+// or a failed fsync, the newer may exist only in the kernel's cache, where it
+// may even count as clean. The pages that it points to were synced before it.
+func rewriteStart(path string, size int) error {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	roots := make([]byte, size)
+	if _, err := f.ReadAt(roots, 0); err != nil {
+		return err
+	}
+	if _, err := f.WriteAt(roots, 0); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+func (d *disk) close() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.db == nil {
+		return nil
+	}
+	return d.db.Close()
+}
+
+// write stores all entries or none. If it fails, only reopen can tell which.
+func (d *disk) write(entries []entry) error {
+	return d.use(func(db *bolt.DB) error {
+		return db.Update(func(tx *bolt.Tx) error { return put(tx, entries) })
+	})
+}
+
+func put(tx *bolt.Tx, entries []entry) error {
+	for _, e := range entries {
+		b := tx.Bucket([]byte(e.table))
+		if e.table == logTable {
+			b.FillPercent = 1 // It only grows at its end.
+		}
+		if err := b.Put(e.key, e.value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// get returns a copy of a key's value, or nil.
+func (d *disk) get(t table, key []byte) (value []byte, err error) {
+	err = d.view(t, func(b *bolt.Bucket) { value = bytes.Clone(b.Get(key)) })
+	return value, err
+}
+
+// walk visits a table's values from a key on, until visit returns false. They
+// are valid only during the visit, which must be brief: the file cannot grow
+// past its mapping meanwhile.
+func (d *disk) walk(t table, from []byte, visit func(value []byte) bool) error {
+	return d.view(t, func(b *bolt.Bucket) {
+		c := b.Cursor()
+		for k, v := c.Seek(from); k != nil && visit(v); k, v = c.Next() {
+		}
+	})
+}
+
+func (d *disk) view(t table, read func(*bolt.Bucket)) error {
+	return d.use(func(db *bolt.DB) error {
+		return db.View(func(tx *bolt.Tx) error {
+			b := tx.Bucket([]byte(t))
+			if b == nil {
+				return fmt.Errorf("no %s table: %w", t, ErrCorrupt)
+			}
+			read(b)
+			return nil
+		})
+	})
+}
+
+func (d *disk) use(fn func(*bolt.DB) error) error {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.db == nil {
+		return fmt.Errorf("%s could not be reopened after a failed write; check the disk", d.path)
+	}
+	err := guard(func() error { return fn(d.db) })
+	if errors.Is(err, bolterrors.ErrDatabaseNotOpen) {
+		return ErrClosed
+	}
+	return err
+}
+
+// guard returns as an error the panic or memory fault with which bbolt meets a damaged page.
+func guard(fn func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v: %w", cause, ErrCorrupt)
+		}
+	}()
+	return fn()
+}

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	logFile     = "reports.db"
+	photoDir    = "photos"
+	incomingDir = "incoming"
+
+	lockPatience = 500 * time.Millisecond
+)
+
+// prepareFolder gives a locked folder its layout, and a new log if it has none.
+func prepareFolder(dir string) error {
+	incoming := filepath.Join(dir, incomingDir)
+	if err := os.RemoveAll(incoming); err != nil {
+		return err
+	}
+	if err := os.Mkdir(incoming, 0o700); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Join(dir, photoDir), 0o700); err != nil {
+		return err
+	}
+	_, err := os.Stat(filepath.Join(dir, logFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		// The log is made aside, so that a crash cannot leave half of one.
+		if err = createDisk(incoming, newState().entry()); err == nil {
+			err = os.Rename(filepath.Join(incoming, logFile), filepath.Join(dir, logFile))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return syncPath(dir)
+}
+
+// makeDir creates dir and its parents so that they survive a power cut.
+func makeDir(dir string) error {
+	dir = filepath.Clean(dir)
+	parent := filepath.Dir(dir)
+	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) {
+		if err := makeDir(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	// A parent that we may not read was set up by someone else, long before.
+	if err := syncPath(parent); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
+}
+
+// syncPath makes a file's bytes, or a folder's names, durable.
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.Sync()
+}
+
+// lockDir holds dir until the returned file is closed or the process dies.
+func lockDir(dir string, shared bool) (*os.File, error) {
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	mode := unix.LOCK_EX
+	if shared {
+		mode = unix.LOCK_SH
+	}
+	// A process that was just killed holds its lock until its last write returns.
+	for deadline := time.Now().Add(lockPatience); ; time.Sleep(lockPatience / 50) {
+		err = unix.Flock(int(f.Fd()), mode|unix.LOCK_NB)
+		if err == nil {
+			return f, nil
+		}
+		if !errors.Is(err, unix.EWOULDBLOCK) {
+			return nil, errors.Join(err, f.Close())
+		}
+		if time.Now().After(deadline) {
+			return nil, errors.Join(ErrInUse, f.Close())
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"math/rand/v2"
+
+	"github.com/cespare/xxhash/v2"
+
+	"crest/internal/cloudlet/clock"
+	"crest/internal/report"
+	"crest/internal/wire"
+)
+
+// formatVersion covers the tables below and the folder's layout.
+const formatVersion = 1
+
+// A table's every value ends in the CRC-32C of its key and the rest of the value.
+type table string
+
+const (
+	// stateTable holds the state as JSON, under stateKey.
+	stateTable table = "state"
+	// logTable maps a seq (8 bytes) to the chained hash (8), a clock reading (8) and content.
+	logTable table = "log"
+	// retryTable maps a retryKey to a seq (8 bytes).
+	retryTable table = "retry"
+)
+
+var (
+	stateKey   = []byte("state")
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+type entry struct {
+	table      table
+	key, value []byte
+}
+
+func newEntry(t table, key, payload []byte) entry {
+	return entry{t, key, binary.BigEndian.AppendUint32(payload, checksum(key, payload))}
+}
+
+func checksum(key, payload []byte) uint32 {
+	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, payload)
+}
+
+// verify returns the payload of a value, if it is whole and belongs to key.
+func verify(key, value []byte) ([]byte, bool) {
+	end := len(value) - crc32.Size
+	if end < 0 || binary.BigEndian.Uint32(value[end:]) != checksum(key, value[:end]) {
+		return nil, false
+	}
+	return value[:end], true
+}
+
+// state is written with every commit.
+type state struct {
+	Version  int            `json:"version"`
+	LogID    uint64         `json:"log_id"`
+	Head     uint64         `json:"head"`
+	Hash     uint64         `json:"hash"`
+	Timeline clock.Timeline `json:"timeline"`
+}
+
+func newState() state {
+	id := rand.Uint64N(math.MaxUint64) + 1
+	return state{Version: formatVersion, LogID: id, Hash: id}
+}
+
+func (s state) entry() entry {
+	payload, _ := json.Marshal(s) // Integers and strings always encode.
+	return newEntry(stateTable, stateKey, payload)
+}
+
+func readState(d *disk) (state, error) {
+	value, err := d.get(stateTable, stateKey)
+	if err != nil {
+		return state{}, err
+	}
+	payload, ok := verify(stateKey, value)
+	var s state
+	// A field of another version's type does not stop Version from being read.
+	err = json.Unmarshal(payload, &s)
+	if ok && s.Version != formatVersion {
+		return state{}, fmt.Errorf("the log has format %d, and this crest reads only format %d; run the crest that wrote it",
+			s.Version, formatVersion)
+	}
+	if !ok || err != nil {
+		return state{}, fmt.Errorf("its state is unreadable: %w", ErrCorrupt)
+	}
+	return s, nil
+}
+
+func seqKey(seq uint64) []byte { return binary.BigEndian.AppendUint64(nil, seq) }
+
+// retryKey identifies a report among its retries. It is nil for one without an id.
+func retryKey(r *report.Report) []byte {
+	if r.ID == "" {
+		return nil
+	}
+	var w wire.Writer
+	w.Text(r.Reporter)
+	w.Text(r.ID)
+	sum := sha256.Sum256(w)
+	return sum[:16]
+}
+
+// record is a report as the log holds it.
+type record struct {
+	hash    uint64
+	reading clock.Reading
+	content []byte
+}
+
+// chain returns the record that follows one with the given hash.
+func chain(prev uint64, reading clock.Reading, content []byte) record {
+	r := record{prev, reading, content}
+	r.hash = xxhash.Sum64(r.encode())
+	return r
+}
+
+func (r record) encode() []byte {
+	w := make(wire.Writer, 0, 16+len(r.content)+crc32.Size)
+	w.Fixed64(r.hash)
+	w.Fixed64(uint64(r.reading))
+	return append(w, r.content...)
+}
+
+func decodeRecord(seq uint64, value []byte) (record, error) {
+	payload, ok := verify(seqKey(seq), value)
+	if !ok || len(payload) < 16 {
+		return record{}, corruptReport(seq)
+	}
+	return record{binary.BigEndian.Uint64(payload), clock.Reading(binary.BigEndian.Uint64(payload[8:])), payload[16:]}, nil
+}
+
+func corruptReport(seq uint64) error {
+	return fmt.Errorf("report %d is missing or fails its checksum: %w", seq, ErrCorrupt)
+}
+
+// digest is a photo's SHA-256.
+type digest [sha256.Size]byte
+
+// encodeContent gives equal bytes exactly for equal reports with equal photos.
+func encodeContent(r *report.Report, photos []*Upload) []byte {
+	w := make(wire.Writer, 0, len(r.Text)+128)
+	w.Text(r.ID)
+	w.Text(r.Reporter)
+	w.Text(r.Time)
+	w.Text(r.Text)
+	w.Len(len(r.Tags))
+	for _, tag := range r.Tags {
+		w.Text(tag)
+	}
+	w.Bool(r.Location != nil)
+	if l := r.Location; l != nil {
+		w.Fixed64(math.Float64bits(l.Lat))
+		w.Fixed64(math.Float64bits(l.Lon))
+		w.Fixed64(math.Float64bits(l.AccuracyM))
+	}
+	w.Len(len(photos))
+	for _, p := range photos {
+		w.Bytes(p.digest[:])
+	}
+	return w
+}
+
+func decodeContent(content []byte) (r report.Report, photos []digest, err error) {
+	in := wire.NewReader(content)
+	r = report.Report{ID: in.Text(), Reporter: in.Text(), Time: in.Text(), Text: in.Text()}
+	if n := in.Len(); n > 0 {
+		r.Tags = make([]string, n)
+		for i := range r.Tags {
+			r.Tags[i] = in.Text()
+		}
+	}
+	if in.Bool() {
+		float := func() float64 { return math.Float64frombits(in.Fixed64()) }
+		r.Location = &report.Location{Lat: float(), Lon: float(), AccuracyM: float()}
+	}
+	photos = make([]digest, in.Len())
+	for i := range photos {
+		copy(photos[i][:], in.Bytes())
+	}
+	return r, photos, in.End()
+}

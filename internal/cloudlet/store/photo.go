@@ -1,0 +1,149 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Upload is a photo on its way into the store. Its bytes wait on disk, so a slow
+// sender holds no memory.
+type Upload struct {
+	digest digest
+	size   int64
+	path   string // empty once kept or discarded
+	// err is why the bytes could not be held. The digest is known all the same,
+	// so a retry of a saved report is confirmed even on a full disk.
+	err error
+}
+
+// Receive reads a photo to its end. It fails only if r does; trouble with the
+// disk shows when the report is saved. The caller must Discard the upload.
+func (s *Store) Receive(r io.Reader) (*Upload, error) {
+	out := spool{space: s.space}
+	u := &Upload{}
+	if s.disk.readOnly {
+		out.err = ErrReadOnly
+	} else if out.file, out.err = os.CreateTemp(filepath.Join(s.dir, incomingDir), ""); out.err == nil {
+		u.path = out.file.Name()
+	}
+	sum := sha256.New()
+	size, err := io.Copy(io.MultiWriter(sum, &out), r)
+	u.digest, u.size, u.err = digest(sum.Sum(nil)), size, out.close()
+	if err != nil || u.err != nil {
+		u.Discard()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return u, nil
+}
+
+// Size returns the photo's length in bytes.
+func (u *Upload) Size() int64 { return u.size }
+
+// Bytes reads back a photo that has not been saved yet.
+func (u *Upload) Bytes() ([]byte, error) {
+	if u.err != nil {
+		return nil, u.err
+	}
+	return os.ReadFile(u.path)
+}
+
+// Discard removes the photo, unless it was saved with a report.
+func (u *Upload) Discard() {
+	if u.path != "" {
+		_ = os.Remove(u.path) // The next start removes what this cannot.
+		u.path = ""
+	}
+}
+
+// spool writes to a file while there is room for photos, and then only notes why not.
+type spool struct {
+	space *space
+	file  *os.File
+	err   error
+}
+
+func (w *spool) Write(p []byte) (int, error) {
+	if w.err == nil && w.space.after(len(p)) >= textOnly {
+		w.err = ErrNoRoomForPhotos
+	}
+	if w.err == nil {
+		_, w.err = w.file.Write(p)
+	}
+	return len(p), nil
+}
+
+func (w *spool) close() error {
+	if w.file == nil {
+		return w.err
+	}
+	return errors.Join(w.err, w.file.Close())
+}
+
+// keepPhotos makes uploads durable under their own names.
+func (s *Store) keepPhotos(uploads []*Upload) error {
+	var group errgroup.Group // Syncs that overlap share one flush of the file system's journal.
+	for _, u := range uploads {
+		group.Go(func() error { return u.keep(s.photoPath(u.digest)) })
+	}
+	err := group.Wait()
+	if err == nil {
+		err = syncPath(filepath.Join(s.dir, photoDir))
+	}
+	if isFull(err) {
+		return ErrNoRoomForPhotos
+	}
+	return err
+}
+
+func (u *Upload) keep(path string) error {
+	if u.err != nil {
+		return u.err
+	}
+	if err := syncPath(u.path); err != nil {
+		return err
+	}
+	if err := os.Rename(u.path, path); err != nil {
+		return err
+	}
+	u.path = ""
+	return nil
+}
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+func (s *Store) photoPath(d digest) string {
+	return filepath.Join(s.dir, photoDir, hex.EncodeToString(d[:]))
+}
+
+// Photo returns the original bytes of a report's nth photo, counting from 0.
+func (s *Store) Photo(seq uint64, n int) ([]byte, error) {
+	value, err := s.value(seq)
+	if err != nil {
+		return nil, err
+	}
+	_, photos, err := decodeReport(seq, value)
+	if err != nil {
+		return nil, err
+	}
+	if n < 0 || n >= len(photos) {
+		return nil, fmt.Errorf("photo %d of report %d is %w", n, seq, ErrNotFound)
+	}
+	data, err := os.ReadFile(s.photoPath(photos[n]))
+	if err != nil {
+		return nil, fmt.Errorf("read photo %d of report %d: %w", n, seq, err)
+	}
+	if sha256.Sum256(data) != photos[n] {
+		return nil, fmt.Errorf("photo %d of report %d fails its checksum: %w", n, seq, ErrCorrupt)
+	}
+	return data, nil
+}

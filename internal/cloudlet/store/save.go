@@ -1,0 +1,113 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"crest/internal/report"
+)
+
+// Submission is a report to save, with its photos.
+type Submission struct {
+	Report *report.Report
+	Photos []*Upload
+}
+
+// Result is what became of a Submission.
+type Result struct {
+	Seq uint64
+	// Repeated means that the same report had been saved before, as Seq.
+	Repeated bool
+	Err      error
+}
+
+// Save returns once r and its photos are durable. A report with the reporter and
+// id of a saved one is a repeat, or ErrConflict if it differs. After any other
+// error the report may or may not be saved, and a retry with an id is safe.
+func (s *Store) Save(ctx context.Context, r *report.Report, photos [][]byte) (seq uint64, repeated bool, err error) {
+	submission := Submission{Report: r}
+	for _, photo := range photos {
+		u, err := s.Receive(bytes.NewReader(photo))
+		if err != nil {
+			return 0, false, err
+		}
+		defer u.Discard()
+		submission.Photos = append(submission.Photos, u)
+	}
+	result := s.SaveAll(ctx, []Submission{submission})[0]
+	return result.Seq, result.Repeated, result.Err
+}
+
+// SaveAll is Save for many reports, in order and in one commit.
+func (s *Store) SaveAll(ctx context.Context, submissions []Submission) []Result {
+	req := &request{done: make(chan struct{})}
+	results := make([]Result, len(submissions))
+	for i, sub := range submissions {
+		p := pending{retryKey(sub.Report), encodeContent(sub.Report, sub.Photos), &results[i]}
+		if len(sub.Photos) > 0 {
+			// Looking first keeps a retry or a conflict from writing photos.
+			if results[i] = s.findOriginal(p); results[i] != (Result{}) {
+				continue
+			}
+			if results[i].Err = s.keepPhotos(sub.Photos); results[i].Err != nil {
+				continue
+			}
+		}
+		req.reports = append(req.reports, p)
+	}
+	if len(req.reports) == 0 {
+		return results
+	}
+	if err := send(ctx, s, s.saves, req); err != nil {
+		fail(req.reports, err)
+		return results
+	}
+	<-req.done
+	return results
+}
+
+// pending is an encoded report on its way to the log.
+type pending struct {
+	key     []byte // nil if it cannot be a retry
+	content []byte
+	result  *Result
+}
+
+func fail(reports []pending, err error) {
+	for _, p := range reports {
+		*p.result = Result{Err: err}
+	}
+}
+
+// findOriginal judges p against the durable log. It returns zero if p is new there.
+func (s *Store) findOriginal(p pending) Result {
+	if p.key == nil {
+		return Result{}
+	}
+	value, err := s.disk.get(retryTable, p.key)
+	if value == nil || err != nil {
+		return Result{Err: err}
+	}
+	payload, ok := verify(p.key, value)
+	if !ok || len(payload) != 8 {
+		return Result{Err: fmt.Errorf("the index of ids fails its checksum: %w", ErrCorrupt)}
+	}
+	seq := binary.BigEndian.Uint64(payload)
+	if seq > s.Head() {
+		return Result{} // Its commit is not known to be durable yet.
+	}
+	original, err := s.record(seq)
+	if err != nil {
+		return Result{Err: err}
+	}
+	return p.repeatOf(seq, original.content)
+}
+
+func (p pending) repeatOf(seq uint64, content []byte) Result {
+	if !bytes.Equal(p.content, content) {
+		return Result{Err: ErrConflict}
+	}
+	return Result{Seq: seq, Repeated: true}
+}

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"log/slog"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// fullness is how much a filling disk has made the store give up.
+type fullness int32
+
+const (
+	roomy    fullness = iota
+	low               // everything is still saved, with a warning
+	textOnly          // photos are refused
+	cutsOnly          // reports are refused, and what is left is kept for cuts
+)
+
+// fullnessOf grades free space. Each limit is a number of bytes, or on a small
+// volume a share of it.
+func fullnessOf(free, total int64) fullness {
+	switch {
+	case free < min(8<<20, total/50):
+		return cutsOnly
+	case free < min(256<<20, total/10):
+		return textOnly
+	case free < min(2<<30, total/4):
+		return low
+	}
+	return roomy
+}
+
+// space watches the volume that holds the store, and logs when it fills or clears.
+type space struct {
+	dir     string
+	measure func() (free, total int64)
+	logged  atomic.Int32
+}
+
+func newSpace(dir string) *space {
+	return &space{dir: dir, measure: func() (free, total int64) {
+		var fs unix.Statfs_t
+		if unix.Statfs(dir, &fs) != nil {
+			return 0, 0 // A volume of unknown size counts as roomy until a write fails.
+		}
+		block := uint64(fs.Bsize)
+		return int64(fs.Bavail * block), int64(fs.Blocks * block)
+	}}
+}
+
+// after returns how full the disk would be with size more bytes on it.
+func (s *space) after(size int) fullness {
+	free, total := s.measure()
+	if now := fullnessOf(free, total); s.logged.Swap(int32(now)) != int32(now) {
+		s.log(now, free)
+	}
+	return fullnessOf(max(free-int64(size), 0), total)
+}
+
+func (s *space) log(now fullness, free int64) {
+	log := slog.With("dir", s.dir, "free_bytes", free)
+	switch now {
+	case roomy:
+		log.Info("the disk has room again")
+	case low:
+		log.Warn("the disk is filling up; free space before photos are refused")
+	case textOnly:
+		log.Warn("the disk is nearly full, so photos are refused; free space")
+	case cutsOnly:
+		log.Error("the disk is full, so reports are refused; free space")
+	}
+}
