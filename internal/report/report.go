@@ -27,3 +27,12 @@ type Receipt struct {
 	Producer string `json:"producer"`
 	Seq      uint64 `json:"seq"`
 }
+
+// Outcome is a cloudlet's answer for one line of a batch: the HTTP status that
+// the report alone would have got, and its receipt or error.
+type Outcome struct {
+	Status   int    `json:"status"`
+	Producer string `json:"producer,omitempty"`
+	Seq      uint64 `json:"seq,omitempty"`
+	Error    string `json:"error,omitempty"`
+}

@@ -1,0 +1,82 @@
+package intake
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/report"
+)
+
+// Limits on one request to /v1/reports/batch.
+const (
+	MaxBatchBytes   = 8 << 20
+	MaxBatchReports = 10_000
+)
+
+// saveBatch answers each line that is not blank with one report.Outcome.
+func (h *handler) saveBatch(w http.ResponseWriter, r *http.Request, in *body) error {
+	in.limit(MaxBatchBytes, "split the batch")
+	data, err := in.readAll(in)
+	if err != nil {
+		return err
+	}
+	lines, err := splitLines(data)
+	if err != nil {
+		return err
+	}
+	outcomes := make([]report.Outcome, len(lines))
+	var submissions []store.Submission
+	var places []int
+	for i, line := range lines {
+		parsed, err := report.Parse(line)
+		if err == nil {
+			err = parsed.Validate(0)
+		}
+		if err != nil {
+			outcomes[i] = h.outcome(store.Result{Err: invalid(err)})
+			continue
+		}
+		submissions, places = append(submissions, store.Submission{Report: &parsed}), append(places, i)
+	}
+	for i, result := range h.store.SaveAll(r.Context(), submissions) {
+		outcomes[places[i]] = h.outcome(result)
+	}
+
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	_ = in.control.SetWriteDeadline(time.Now().Add(stallTimeout))
+	out := bufio.NewWriter(w)
+	encoder := json.NewEncoder(out)
+	for _, outcome := range outcomes {
+		_ = encoder.Encode(outcome) // A client that has gone will retry.
+	}
+	_ = out.Flush()
+	return nil
+}
+
+func splitLines(data []byte) ([][]byte, error) {
+	var lines [][]byte
+	for line := range bytes.Lines(data) {
+		if len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		if lines = append(lines, line); len(lines) > MaxBatchReports {
+			return nil, refusal{http.StatusRequestEntityTooLarge, fmt.Sprintf("the batch has more than %d reports; split it", MaxBatchReports)}
+		}
+	}
+	if len(lines) == 0 {
+		return nil, refusal{http.StatusBadRequest, "the batch is empty; send one JSON report a line"}
+	}
+	return lines, nil
+}
+
+func (h *handler) outcome(result store.Result) report.Outcome {
+	if result.Err != nil {
+		return report.Outcome{Status: statusOf(result.Err), Error: result.Err.Error()}
+	}
+	return report.Outcome{Status: savedStatus(result), Producer: h.producer, Seq: result.Seq}
+}
