@@ -123,7 +123,8 @@ type Change struct {
 
 // Unresolved is a guard that was not proved lighter than the last ranked event.
 type Unresolved struct {
-	// Guard is the guard's key, or "more" when there are too many to list.
+	// Guard is the guard's key, "more" when there are too many to list, or
+	// "unexamined" for all the unmatched reports that the links could not carry.
 	Guard    string    `json:"guard"`
 	Score    uint64    `json:"score"`
 	Name     string    `json:"name,omitempty"`

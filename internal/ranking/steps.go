@@ -26,6 +26,8 @@ type Step struct {
 // StepProducer is a cloudlet that a step counts, with its cuts.
 type StepProducer struct {
 	ID string `json:"id"`
+	// BudgetBytes is its link's budget, which limits the evidence taken from it.
+	BudgetBytes int64 `json:"budget_bytes,omitempty"`
 	Cuts
 }
 

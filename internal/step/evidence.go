@@ -1,0 +1,171 @@
+package step
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"crest/internal/rules"
+	"crest/internal/step/guard"
+	"crest/internal/step/learn"
+	"crest/internal/step/tally"
+)
+
+const (
+	// smallLoad is a number of reports so low that all of them are evidence.
+	// It is also the least that a sample of more reports aims at.
+	smallLoad = 1000
+	// evidenceBytes is a generous size for one vote on a link.
+	evidenceBytes = 36
+)
+
+// Limit returns how many votes a sample may take from the producer. Samples of
+// successive epochs overlap, so the votes new in each take at most about a
+// third of its budget.
+func (p Producer) Limit(s rules.Settings) int {
+	if p.Budget == 0 || s.EvidencePerEvent == 0 {
+		return math.MaxInt32
+	}
+	const mostEpochs = 4
+	epochsKept := int64(mostEpochs)
+	if s.Window != rules.WindowAll {
+		epochsKept = min(int64(s.Window+1)/2, mostEpochs)
+	}
+	return int(min(p.Budget/3/evidenceBytes*epochsKept, math.MaxInt32))
+}
+
+// sampleCap is the most votes that the uniform sample aims at.
+func (r *run) sampleCap() uint64 {
+	return uint64(min(max(40*len(r.Producers), 6000), 20_000))
+}
+
+// strideFor returns the stride that draws the usual evidence from an event of
+// the given score.
+func (r *run) strideFor(score uint64) uint64 {
+	perEvent := r.Rules.Settings.EvidencePerEvent
+	if perEvent == 0 {
+		return 1
+	}
+	return max(score/perEvent/r.Rules.MaxWeight(), 1)
+}
+
+// light reports whether a threshold is so low that every report near it would
+// be evidence, so that guards could save nothing.
+func (r *run) light(threshold uint64) bool {
+	return r.Rules.Settings.EvidencePerEvent > 0 && r.strideFor(threshold) == 1
+}
+
+// nextStride keeps the stride while it is nearly right, so that the next
+// sample holds mostly votes that this one did.
+func (r *run) nextStride() uint64 {
+	ideal := max(r.strideFor(r.threshold()), r.top.All.Mass/r.sampleCap())
+	if r.top.All.Reports <= smallLoad {
+		return 1
+	}
+	if now := r.State.Stride; 4*now <= 5*ideal && 4*ideal <= 5*now {
+		return now
+	}
+	return ideal
+}
+
+// takeUniformSample samples the whole window at the last step's stride, unless
+// the load has since surged or collapsed.
+func (r *run) takeUniformSample() error {
+	at := tally.Early
+	load, err := r.source.Load(at)
+	if err == nil && load.Reports <= smallLoad {
+		at = tally.Final
+		load, err = r.source.Load(at)
+	}
+	if err != nil {
+		return err
+	}
+	stride := max(r.State.Stride, 1)
+	switch most := r.sampleCap(); {
+	case load.Reports <= smallLoad || r.Rules.Settings.EvidencePerEvent == 0:
+		stride = 1
+	case min(load.Reports, load.Mass/stride) > most+most/2:
+		stride = load.Mass / most
+	case load.Mass/stride < smallLoad:
+		stride = load.Mass / smallLoad
+	}
+	r.evidence.mass = load.Mass
+	return r.take(tally.Query{At: at, Stride: stride})
+}
+
+// take adds a sample to the evidence.
+func (r *run) take(q tally.Query) error {
+	samples, err := r.source.Evidence(q)
+	if err != nil {
+		return err
+	}
+	e := &r.evidence
+	e.taken = true
+	if e.drawn == nil {
+		e.drawn = make([][]tally.Drawn, len(samples))
+	}
+	e.items = make([]learn.Evidence, 0, len(e.items))
+	for i, sample := range samples {
+		// Of a vote that is drawn twice, the denser sample gives the weight.
+		all := slices.Concat(e.drawn[i], sample)
+		slices.SortFunc(all, func(a, b tally.Drawn) int {
+			return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Weight, b.Weight))
+		})
+		e.drawn[i] = slices.CompactFunc(all, func(a, b tally.Drawn) bool { return a.Seq == b.Seq })
+		site := r.Rules.Site(r.Producers[i].ID)
+		for _, d := range e.drawn[i] {
+			e.items = append(e.items, learn.Evidence{
+				Features: d.Features, Site: site, Producer: i,
+				Reporter: uint64(i)<<32 | uint64(d.Device()), Value: d.Value, Weight: d.Weight,
+			})
+		}
+	}
+	return nil
+}
+
+// evidence is the union of a step's samples.
+type evidence struct {
+	taken bool
+	// mass is the value of all the votes that the uniform sample was drawn from.
+	mass  uint64
+	drawn [][]tally.Drawn
+	items []learn.Evidence
+
+	// scores estimates each event's score under the current scheme.
+	scores []uint64
+	// unmatched holds the items that count under guards: a reporter's
+	// together, the heaviest first.
+	unmatched []*learn.Evidence
+}
+
+func (e *evidence) match(s *tally.Scheme) {
+	e.scores, e.unmatched = make([]uint64, len(s.Events)), nil
+	for i := range e.items {
+		item := &e.items[i]
+		if event := s.Match(&item.Features, item.Site); event >= 0 {
+			e.scores[event] += item.Weight * s.Events[event].Weight
+		} else if guard.Guarded(&item.Features) {
+			e.unmatched = append(e.unmatched, item)
+		}
+	}
+	slices.SortFunc(e.unmatched, func(a, b *learn.Evidence) int {
+		return cmp.Or(cmp.Compare(a.Reporter, b.Reporter), cmp.Compare(b.Weight, a.Weight))
+	})
+}
+
+// guardEstimates is what the evidence says of each guard.
+type guardEstimates struct {
+	scores, reporters map[guard.Key]uint64
+}
+
+func (r *run) estimateGuards() guardEstimates {
+	scores, reporters := tally.NewGuardSums(), tally.NewGuardSums()
+	weight := r.Rules.MaxWeight()
+	var keys []guard.Key
+	for _, item := range r.evidence.unmatched {
+		keys = r.divided.Keys(keys[:0], &item.Features)
+		scores.Add(keys, item.Reporter, item.Weight*weight)
+		reporters.Add(keys, item.Reporter, 1)
+	}
+	return guardEstimates{scores.Scores, reporters.Scores}
+}

@@ -1,0 +1,145 @@
+package step
+
+import (
+	"slices"
+
+	"crest/internal/ranking"
+	"crest/internal/step/feature"
+	"crest/internal/step/guard"
+	"crest/internal/step/learn"
+	"crest/internal/step/tally"
+)
+
+const (
+	// maxPasses bounds a step. Guards still heavy after it are listed as unresolved.
+	maxPasses = 8
+	// guardBatch is how many guards one pass examines.
+	guardBatch = 64
+	// crowd is the fewest sampled reporters that show a guard to hold no event.
+	crowd = 6
+)
+
+// examine looks for an event that the ranking has missed. It returns true if
+// the scores must be counted again. When it returns false, every guard is
+// lighter than the threshold, or was seen in full, or is listed as unresolved.
+func (r *run) examine(pass int) (changed bool, err error) {
+	r.unresolved = nil
+	if r.top.Unmatched.Reports == uint64(len(r.evidence.unmatched)) {
+		return false, nil // learning has seen every unmatched report
+	}
+	threshold := r.threshold()
+	if threshold == 0 || r.light(threshold) {
+		return r.sweep()
+	}
+	heavy, err := r.source.Guards(r.scheme, threshold, guardBatch)
+	if err != nil || len(heavy) == 0 {
+		return false, err
+	}
+
+	estimates := r.estimateGuards()
+	unseen := map[guard.Key]uint64{}
+	for _, g := range heavy {
+		switch seen := r.wellSampled(g, estimates); {
+		case pass == maxPasses || seen && !g.Key.Divisible():
+			r.unresolved = append(r.unresolved, r.describe(g))
+		case seen:
+			r.divided[g.Key], changed = true, true
+		default:
+			unseen[g.Key] = max(r.strideFor(g.Score)>>r.examined[g.Key], 1)
+			r.examined[g.Key]++
+		}
+	}
+	switch {
+	case len(unseen) > 0:
+		return true, r.grow(tally.Query{At: tally.Final, Unmatched: r.scheme, Guards: unseen})
+	case changed:
+		return true, r.divideCrowded(threshold, nil)
+	case len(heavy) == guardBatch:
+		r.unresolved = append(r.unresolved, ranking.Unresolved{Guard: "more", Score: heavy[len(heavy)-1].Score})
+	}
+	return false, nil
+}
+
+// sweep takes the place of guards when the threshold is a few votes or none:
+// it shows learning every unmatched report. If they are too many for the
+// links, the ranking says how much was left unseen.
+func (r *run) sweep() (changed bool, err error) {
+	if r.swept {
+		unseen := r.top.Unmatched.Mass
+		for _, item := range r.evidence.unmatched {
+			unseen -= min(item.Value, unseen)
+		}
+		r.unresolved = []ranking.Unresolved{{Guard: "unexamined", Score: unseen * r.Rules.MaxWeight()}}
+		return false, nil
+	}
+	r.swept = true
+	stride := uint64(1)
+	if most := 4 * r.sampleCap(); r.top.Unmatched.Reports > most {
+		stride = r.top.Unmatched.Mass / most
+	}
+	return true, r.grow(tally.Query{At: tally.Final, Stride: stride, Unmatched: r.scheme})
+}
+
+// wellSampled reports whether learning has already seen enough of a guard to
+// have found an event in it.
+func (r *run) wellSampled(g guard.Sum, e guardEstimates) bool {
+	if e.scores[g.Key] == g.Score {
+		return true
+	}
+	return 3*e.scores[g.Key] >= 2*g.Score && 2*e.reporters[g.Key] >= r.Rules.Settings.EvidencePerEvent
+}
+
+// grow takes more evidence, and founds or extends the events that it shows.
+func (r *run) grow(q tally.Query) error {
+	if !r.evidence.taken {
+		// Without their surroundings, the fringes of known events would look new.
+		if err := r.takeUniformSample(); err != nil {
+			return err
+		}
+	}
+	if err := r.take(q); err != nil {
+		return err
+	}
+	r.catalog = learn.Grow(r.catalog, r.learnInput())
+	if err := r.rebuildScheme(); err != nil {
+		return err
+	}
+	return r.divideCrowded(max(r.threshold(), r.forecast().Threshold), nil)
+}
+
+// divideCrowded divides the guards that the evidence shows to be getting heavy
+// although learning found no event in them, level by level. A guard that was
+// divided before stays so until it is much lighter, which keeps the links quiet.
+func (r *run) divideCrowded(threshold uint64, before guard.Divided) error {
+	for again := threshold > 0 && !r.light(threshold); again; {
+		again = false
+		estimates := r.estimateGuards()
+		for key, score := range estimates.scores {
+			reporters := estimates.reporters[key]
+			crowded := 5*score >= 2*threshold && reporters >= crowd
+			stillCrowded := before[key] && 5*score >= threshold && reporters >= crowd/2
+			if key.Divisible() && (crowded || stillCrowded) {
+				r.divided[key], again = true, true
+			}
+		}
+	}
+	return r.rebuildScheme()
+}
+
+// describe gives an unresolved guard a place and a name from its evidence.
+func (r *run) describe(g guard.Sum) ranking.Unresolved {
+	u := ranking.Unresolved{Guard: g.Key.String(), Score: g.Score}
+	for _, item := range r.evidence.unmatched {
+		if !slices.Contains(r.divided.Keys(nil, &item.Features), g.Key) {
+			continue
+		}
+		if u.Location == nil && item.Source != feature.Nowhere {
+			lat, lon := item.Place.Degrees()
+			u.Location = &ranking.Location{Lat: lat, Lon: lon}
+		}
+		if u.Name == "" && len(item.Phrases) > 0 {
+			u.Name = item.Phrases[0].Text
+		}
+	}
+	return u
+}

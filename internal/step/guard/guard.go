@@ -1,0 +1,152 @@
+// Package guard gives the keys under which reports that match no event are
+// summed. A guard that is lighter than the last ranked event cannot hide an
+// event that belongs in the ranking.
+//
+// A report counts under each of its names, and under the map windows that hold
+// its place, both for its kind and for any kind. A guard that turns out to
+// hold only unrelated reports is divided: its reports then count under finer
+// guards instead.
+package guard
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"crest/internal/geo"
+	"crest/internal/step/feature"
+)
+
+// Key identifies a guard. Two guards that hash alike share one sum, which only
+// makes it heavier.
+//
+//	bits 31-18  bucket
+//	bits 17-1   hash
+//	bit  0      set if the guard cannot be divided
+type Key uint32
+
+// Bucket groups keys, so that one ceiling can stand for many. Windows of one
+// kind in one district share a bucket.
+type Bucket uint16
+
+const (
+	// Buckets is the number of buckets.
+	Buckets = 1 << 14
+	// BucketSize is the number of keys in a bucket.
+	BucketSize = 1 << 32 / Buckets
+)
+
+// Bucket returns the bucket that holds k.
+func (k Key) Bucket() Bucket { return Bucket(k / BucketSize) }
+
+// First returns the lowest key in b.
+func (b Bucket) First() Key { return Key(b) * BucketSize }
+
+// Divisible reports whether the guard may be divided.
+func (k Key) Divisible() bool { return k&1 == 0 }
+
+func (k Key) String() string { return fmt.Sprintf("G-%08x", uint32(k)) }
+
+// Sum is a guard and its weight.
+type Sum struct {
+	Key   Key
+	Score uint64
+}
+
+// Divided is the set of guards that have been divided.
+type Divided map[Key]bool
+
+// Window sizes in geo units of about 1.1 m, coarsest first. Each size is laid
+// out three times, shifted diagonally by thirds, so any group that spans at
+// most a third of the size lies whole in one window.
+var (
+	kindSizes = []int64{3072, 768, 192}
+	anySizes  = []int64{1536, 384}
+)
+
+const shifts = 3
+
+// Keys appends the guards that an unmatched report counts under. It may append
+// a key more than once.
+func (d Divided) Keys(keys []Key, f *feature.Features) []Key {
+	if f.Source == feature.Pin || f.Source == feature.Gazetteer {
+		keys = d.windows(keys, f.Place, 0, anySizes)
+		if f.Kind != 0 {
+			keys = d.windows(keys, f.Place, f.Kind, kindSizes)
+		}
+	}
+	for _, phrase := range f.Phrases {
+		for _, name := range phrase.Names {
+			keys = d.name(keys, name)
+		}
+	}
+	return keys
+}
+
+// Guarded reports whether a report has a place or a name. One with neither can
+// belong to no event, and counts under no guard.
+func Guarded(f *feature.Features) bool {
+	return f.Source == feature.Pin || f.Source == feature.Gazetteer || len(f.Phrases) > 0
+}
+
+// windows appends the undivided windows around p, going on to the next size
+// only if a window of this size is divided.
+func (d Divided) windows(keys []Key, p geo.Point, kind feature.Kind, sizes []int64) []Key {
+	const origin = 360 * geo.UnitsPerDegree // keeps coordinates positive
+	x, y := int64(p.Lon)+origin, int64(p.Lat)+origin
+	for level, size := range sizes {
+		finer := false
+		for shift := range int64(shifts) {
+			offset := shift * size / shifts
+			left, bottom := x-(x-offset)%size, y-(y-offset)%size
+			district := Mix(uint64(kind), uint64(left/sizes[0]), uint64(bottom/sizes[0]))
+			key := makeKey(district, Mix(uint64(size), uint64(left), uint64(bottom)))
+			if kind != 0 && level == len(sizes)-1 {
+				key |= 1
+			}
+			if d[key] {
+				finer = true
+			} else {
+				keys = append(keys, key)
+			}
+		}
+		if !finer {
+			break
+		}
+	}
+	return keys
+}
+
+// name appends the guard of the name's longest word, which holds every use of
+// the name, or the name's own guard if that word is too common.
+func (d Divided) name(keys []Key, name string) []Key {
+	longest := ""
+	for word := range strings.SplitSeq(name, " ") {
+		if len(word) > len(longest) {
+			longest = word
+		}
+	}
+	for _, text := range [...]string{longest, name} {
+		hash := xxhash.Sum64String(text)
+		if key := makeKey(hash>>32, hash); !d[key] {
+			return append(keys, key)
+		}
+	}
+	return keys
+}
+
+func makeKey(bucket, hash uint64) Key {
+	return Bucket(bucket%Buckets).First() | Key(hash%BucketSize)&^1
+}
+
+// Mix hashes three numbers into one.
+func Mix(a, b, c uint64) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	h := uint64(0)
+	for _, n := range [...]uint64{a, b, c, 0} {
+		h = (h + n + 1) * odd
+		h ^= h >> 29
+	}
+	return h
+}

@@ -1,0 +1,150 @@
+// Package step is the centralized computation that defines the right ranking.
+// It is what one server holding every report would run each epoch: pure,
+// deterministic, and ignorant of links and rounds.
+//
+// A step learns events from a sample of the reports, scores them exactly, and
+// then checks that no guard over the remaining reports is heavy enough to hide
+// another. The sample shapes events. It never sets a score.
+package step
+
+import (
+	"maps"
+	"slices"
+
+	"crest/internal/ranking"
+	"crest/internal/rules"
+	"crest/internal/step/catalog"
+	"crest/internal/step/guard"
+	"crest/internal/step/learn"
+	"crest/internal/step/tally"
+)
+
+// Input is everything that a step depends on, but for the reports.
+type Input struct {
+	Rules *rules.Rules
+	State *State
+	Epoch int64
+	// Producers are by rising ID.
+	Producers []Producer
+}
+
+// Regular reports whether this is the first step of a new highest epoch. Any
+// other is a revision or a late epoch, which may found and extend events, but
+// never merges, splits, moves or fades them.
+func (in Input) Regular() bool { return in.Epoch > in.State.Epoch }
+
+// Result is the outcome of a step.
+type Result struct {
+	// State is Input.State itself if the step changed nothing.
+	State      *State
+	Events     []ranking.Event
+	Changes    []ranking.Change
+	Unresolved []ranking.Unresolved
+	// Scheme is the one that Events were scored under.
+	Scheme *tally.Scheme
+}
+
+// run is a step in progress.
+type run struct {
+	Input
+	source Source
+
+	catalog *catalog.Catalog
+	divided guard.Divided
+	scheme  *tally.Scheme
+	changes []ranking.Change
+
+	evidence evidence
+	// examined counts how often evidence was taken from each guard.
+	examined map[guard.Key]uint
+	// swept is true once evidence was taken from all unmatched reports.
+	swept bool
+
+	top        Top
+	unresolved []ranking.Unresolved
+}
+
+// Run computes one step. Its only errors are the source's, and a catalog that
+// cannot be encoded.
+func Run(in Input, source Source) (*Result, error) {
+	r := &run{Input: in, source: source, catalog: in.State.Catalog, divided: guard.Divided{}, examined: map[guard.Key]uint{}}
+	for _, key := range in.State.Divided {
+		r.divided[key] = true
+	}
+	if in.Regular() {
+		if err := r.review(); err != nil {
+			return nil, err
+		}
+	} else if err := r.rebuildScheme(); err != nil {
+		return nil, err
+	}
+	for pass := 0; ; pass++ {
+		var err error
+		if r.top, err = source.Top(r.scheme, in.Rules.Settings.K, r.forecast()); err != nil {
+			return nil, err
+		}
+		changed, err := r.examine(pass)
+		if err != nil {
+			return nil, err
+		}
+		if !changed {
+			return r.result(), nil
+		}
+	}
+}
+
+// review brings the catalog and the divided guards up to date with a uniform
+// sample of the window.
+func (r *run) review() error {
+	if err := r.takeUniformSample(); err != nil {
+		return err
+	}
+	r.catalog, r.changes = learn.Review(r.catalog, r.learnInput())
+	before := r.divided
+	r.divided = guard.Divided{}
+	if err := r.rebuildScheme(); err != nil {
+		return err
+	}
+	return r.divideCrowded(r.forecast().Threshold, before)
+}
+
+func (r *run) learnInput() learn.Input {
+	return learn.Input{Rules: r.Rules, Epoch: r.Epoch, Evidence: r.evidence.items, Ranked: r.State.Ranked}
+}
+
+// rebuildScheme follows a change of the catalog or of the divided guards.
+func (r *run) rebuildScheme() (err error) {
+	if r.scheme, err = tally.NewScheme(r.Rules, r.catalog, r.divided); err == nil {
+		r.evidence.match(r.scheme)
+	}
+	return err
+}
+
+// threshold returns the last ranked score, or 0 if the ranking is not full.
+func (r *run) threshold() uint64 {
+	if k := r.Rules.Settings.K; len(r.top.Events) == k {
+		return r.top.Events[k-1].Score
+	}
+	return 0
+}
+
+// forecast estimates the scores from the evidence, or repeats the latest ones
+// if there is none.
+func (r *run) forecast() Forecast {
+	f := Forecast{Threshold: r.State.Threshold, Mass: r.State.Mass, Scores: make([]uint64, len(r.scheme.Events))}
+	if r.evidence.taken {
+		f.Scores, f.Mass = r.evidence.scores, r.evidence.mass
+		f.Threshold = 0
+		if k := r.Rules.Settings.K; len(f.Scores) >= k {
+			f.Threshold = slices.Sorted(slices.Values(f.Scores))[len(f.Scores)-k]
+		}
+	} else {
+		for i, event := range r.scheme.Events {
+			f.Scores[i] = r.State.Ranked[event.ID]
+		}
+	}
+	f.Guards = !r.light(f.Threshold)
+	return f
+}
+
+func (r *run) dividedKeys() []guard.Key { return slices.Sorted(maps.Keys(r.divided)) }

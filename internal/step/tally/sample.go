@@ -1,0 +1,109 @@
+package tally
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"crest/internal/step/feature"
+	"crest/internal/step/guard"
+)
+
+// Query describes a sample of votes, drawn by hash in proportion to their
+// value. A stride is the mass that one drawn vote stands for: at a stride of 1
+// every vote is drawn, and a longer stride draws a subset of a shorter one.
+type Query struct {
+	At Moment
+	// Stride applies to every vote that the query covers, unless Guards is set.
+	Stride uint64
+	// Unmatched, if set, limits the query to votes that match no event there.
+	Unmatched *Scheme
+	// Guards, if set, limits it further to votes under these guards of
+	// Unmatched, each with its own stride.
+	Guards map[guard.Key]uint64
+}
+
+// Drawn is a vote in a sample.
+type Drawn struct {
+	*Vote
+	// Value is the vote's own value, and Weight the mass that it stands for.
+	Value, Weight uint64
+}
+
+// Device returns the part of Reporter that travels with evidence.
+func (v *Vote) Device() uint32 { return uint32(v.Reporter) }
+
+// maxRepeats bounds how often a thinned sample holds one sender saying one thing.
+const maxRepeats = 3
+
+// Sample draws the query's votes, by rising Seq. If they are more than limit
+// it lengthens every stride to at least the returned floor, so that they fit.
+func (w *Window) Sample(q Query, limit int) (drawn []Drawn, floor uint64) {
+	for floor = 1; ; {
+		drawn = w.SampleFrom(q, floor)
+		if len(drawn) <= limit {
+			return drawn, floor
+		}
+		floor = slices.MinFunc(drawn, func(a, b Drawn) int { return cmp.Compare(a.Weight, b.Weight) }).Weight
+		floor = max(floor+floor/8+1, floor*uint64(len(drawn))/uint64(max(limit, 1)))
+	}
+}
+
+// SampleFrom draws the query's votes with no stride shorter than floor. Run on
+// any part of the window's votes that holds the whole result, it gives that
+// same result, so a hub can cache votes and need not be sent one twice.
+func (w *Window) SampleFrom(q Query, floor uint64) []Drawn {
+	var drawn []Drawn
+	var keys []guard.Key
+	repeats := map[uint32]int{}
+	for vote, value := range w.Newest(q.At) {
+		stride := q.Stride
+		if q.Guards != nil {
+			keys = q.Unmatched.divided.Keys(keys[:0], &vote.Features)
+			if stride = shortest(q.Guards, keys); stride == 0 {
+				continue
+			}
+		}
+		stride = max(stride, floor)
+		lot := vote.lot()
+		if stride > value && uint64(lot) >= value<<32/stride {
+			continue
+		}
+		if q.Unmatched != nil && (!guard.Guarded(&vote.Features) || q.Unmatched.Match(&vote.Features, w.Site) >= 0) {
+			continue
+		}
+		if stride > 1 {
+			if repeats[lot]++; repeats[lot] > maxRepeats {
+				continue
+			}
+		}
+		drawn = append(drawn, Drawn{vote, value, max(value, stride)})
+	}
+	slices.Reverse(drawn)
+	return drawn
+}
+
+// shortest returns the shortest stride of any of the keys, or 0 if none has one.
+func shortest(strides map[guard.Key]uint64, keys []guard.Key) (stride uint64) {
+	for _, key := range keys {
+		if s, ok := strides[key]; ok && (stride == 0 || s < stride) {
+			stride = s
+		}
+	}
+	return stride
+}
+
+// lot is the number that decides whether a vote is drawn. One sender's reports
+// of one kind in one district, or under one name, share a lot.
+func (v *Vote) lot() uint32 {
+	const district = 512 // geo units
+	var about uint64
+	switch {
+	case v.Source == feature.Pin || v.Source == feature.Gazetteer:
+		about = uint64(uint32(v.Place.Lat/district))<<32 | uint64(uint32(v.Place.Lon/district))
+	case len(v.Phrases) > 0:
+		about = xxhash.Sum64String(v.Phrases[0].Text)
+	}
+	return uint32(guard.Mix(uint64(v.Device()), uint64(v.Kind), about) >> 32)
+}

@@ -1,0 +1,77 @@
+package tally
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+
+	"crest/internal/entries"
+	"crest/internal/geo"
+	"crest/internal/rules"
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
+	"crest/internal/step/guard"
+	"crest/internal/wire"
+)
+
+// Scheme says which keys each vote counts under: one event of the catalog, or
+// else some guards. Sums add up across cloudlets only under the same Scheme.
+// It is never changed, and is safe for concurrent use.
+type Scheme struct {
+	// Entries is the whole scheme in the form that travels.
+	Entries entries.Set
+	Digest  entries.Digest
+	// Events are the catalog's live events. Sums name them by index here.
+	Events []catalog.ViewEvent
+
+	matcher *catalog.Matcher
+	divided guard.Divided
+	// guardWeight is the most that a vote's value is multiplied by in an event.
+	guardWeight uint64
+}
+
+// The first byte of an entry says which part of the scheme it belongs to.
+const (
+	catalogEntry = "c"
+	dividedEntry = "d"
+)
+
+// NewScheme returns the scheme of a catalog and its divided guards. It goes by
+// way of the entries, so the centre and the cloudlets build it from the same bytes.
+func NewScheme(r *rules.Rules, c *catalog.Catalog, divided guard.Divided) (*Scheme, error) {
+	var set entries.Set
+	for _, entry := range c.View(r).Entries() {
+		set = append(set, catalogEntry+entry)
+	}
+	for _, key := range slices.Sorted(maps.Keys(divided)) {
+		set = append(set, string(binary.BigEndian.AppendUint32([]byte(dividedEntry), uint32(key))))
+	}
+	return ParseScheme(r, set)
+}
+
+// ParseScheme builds a scheme from its entries.
+func ParseScheme(r *rules.Rules, set entries.Set) (*Scheme, error) {
+	s := &Scheme{Entries: set, Digest: set.Digest(), divided: guard.Divided{}, guardWeight: r.MaxWeight()}
+	var viewEntries []string
+	for _, entry := range set {
+		if rest, ok := strings.CutPrefix(entry, catalogEntry); ok {
+			viewEntries = append(viewEntries, rest)
+		} else if rest, ok := strings.CutPrefix(entry, dividedEntry); ok && len(rest) == 4 {
+			s.divided[guard.Key(binary.BigEndian.Uint32([]byte(rest)))] = true
+		} else {
+			return nil, wire.ErrMalformed
+		}
+	}
+	view, err := catalog.ParseView(viewEntries)
+	if err != nil {
+		return nil, err
+	}
+	s.Events, s.matcher = view.Events, catalog.NewMatcher(view, r)
+	return s, nil
+}
+
+// Match returns the index of the event that a report belongs to, or -1.
+func (s *Scheme) Match(f *feature.Features, site *geo.Point) int {
+	return s.matcher.Match(f, site)
+}

@@ -1,0 +1,57 @@
+// Package tally computes what Step asks about the reports of one cloudlet: how
+// heavy they are, a sample of them, and their sums by event and by guard.
+package tally
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"crest/internal/geo"
+	"crest/internal/report"
+	"crest/internal/rules"
+	"crest/internal/step/feature"
+	"crest/internal/wire"
+)
+
+// Vote is a saved report as Step sees it.
+type Vote struct {
+	Seq uint64
+	// Reporter is a hash of the cloudlet and the sending device.
+	Reporter uint64
+	feature.Features
+}
+
+// Reader turns reports into votes under one version of the rules. It is safe
+// for concurrent use.
+type Reader struct {
+	Rules     *rules.Rules
+	Extractor *feature.Extractor
+	muted     map[string]bool
+}
+
+// NewReader returns a Reader for the rules.
+func NewReader(r *rules.Rules) *Reader {
+	muted := map[string]bool{}
+	for _, reporter := range r.Muted() {
+		muted[reporter] = true
+	}
+	return &Reader{Rules: r, Extractor: feature.NewExtractor(r), muted: muted}
+}
+
+// Vote reads a report that the producer at site saved. It returns false if the
+// reporter is muted.
+func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.Report) (Vote, bool) {
+	if r.muted[rep.Reporter] {
+		return Vote{}, false
+	}
+	// A hash that resists collisions, so that no sender can choose an id that
+	// takes the place of another's vote.
+	identity := make(wire.Writer, 0, 96)
+	identity.Text(producer)
+	identity.Text(rep.Reporter)
+	if rep.Reporter == "" {
+		identity.Uint(seq)
+	}
+	hash := sha256.Sum256(identity)
+	return Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Features: r.Extractor.Extract(rep, site)}, true
+}
