@@ -1,0 +1,92 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"crest/internal/ranking"
+	"crest/internal/rules"
+)
+
+const (
+	// nearPlaceM is how far outside an event a place may be and still locate it.
+	nearPlaceM    = 2000
+	maxOtherNames = 8
+)
+
+// Describe says what and where the live or faded event id is. It reports false
+// for an event that was merged away or has been forgotten.
+func (c *Catalog) Describe(id ID, r *rules.Rules) (ranking.Description, bool) {
+	if c.Find(id) == nil {
+		return ranking.Description{}, false
+	}
+	e, orders := c.ruled(id)
+	kinds := NewKinds(r)
+	kind := kinds.Of(kinds.Number(e.Kind))
+	d := ranking.Description{Kind: kind.Name, FirstSeen: r.Settings.End(e.Founded), Names: e.otherNames()}
+	if len(e.Shape) > 0 {
+		whole := Outline(e.Shape)
+		lat, lon := whole.Centre.Degrees()
+		d.Location, d.ExtentM, d.Place = &ranking.Location{Lat: lat, Lon: lon}, whole.RadiusM, nearestPlace(whole, r)
+	}
+	d.Title = title(kind.Label, e.Called, d)
+	for _, o := range orders {
+		if o.Action == rules.Rename {
+			d.Title = o.Title
+		}
+	}
+	return d, true
+}
+
+// Outline returns a disc that holds all of a shape, which must not be empty.
+func Outline(shape []Disc) Disc {
+	var east, north int64
+	for _, d := range shape {
+		e, n := shape[0].Centre.Offset(d.Centre)
+		east, north = east+e, north+n
+	}
+	whole := Disc{Centre: shape[0].Centre.Move(east/int64(len(shape)), north/int64(len(shape)))}
+	for _, d := range shape {
+		whole.RadiusM = max(whole.RadiusM, whole.Centre.Distance(d.Centre)+d.RadiusM)
+	}
+	return whole
+}
+
+func (e *Event) otherNames() []string {
+	var names []string
+	for _, n := range e.Names {
+		same := func(text string) bool { return strings.EqualFold(text, n.Text) }
+		if n.Text != "" && !same(e.Called) && !slices.ContainsFunc(names, same) && len(names) < maxOtherNames {
+			names = append(names, n.Text)
+		}
+	}
+	return names
+}
+
+func nearestPlace(around Disc, r *rules.Rules) string {
+	name, least := "", around.RadiusM+nearPlaceM
+	for _, p := range r.Gazetteer() {
+		if d := around.Centre.Distance(p.At); d < least {
+			name, least = p.Name, d
+		}
+	}
+	return name
+}
+
+// title joins a kind's label to the best name for the place. A name that holds
+// the label's subject replaces it: "Bridge down" gives "Pelican Bridge down".
+func title(label, called string, d ranking.Description) string {
+	subject, state, twoWords := strings.Cut(label, " ")
+	switch {
+	case twoWords && strings.HasSuffix(strings.ToLower(called), " "+strings.ToLower(subject)):
+		return called + " " + state
+	case called != "":
+		return label + " at " + called
+	case d.Place != "":
+		return label + " near " + d.Place
+	case d.Location != nil:
+		return fmt.Sprintf("%s at %.3f, %.3f", label, d.Location.Lat, d.Location.Lon)
+	}
+	return label
+}

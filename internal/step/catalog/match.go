@@ -1,0 +1,273 @@
+package catalog
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"crest/internal/geo"
+	"crest/internal/rules"
+	"crest/internal/step/feature"
+)
+
+// Matcher decides which event of a view a report belongs to. It is safe for
+// concurrent use.
+type Matcher struct {
+	events []ViewEvent
+	// admits holds, for each event, every kind that may be compatible with it.
+	admits []feature.KindSet
+	sceneM int64
+	// bands lists the events that reach into each strip of latitude.
+	bands     map[int64][]int32
+	bandUnits int64
+	named     map[string][]int32
+	spellings Spellings
+}
+
+// A candidate's score is the grounds for the match, plus its fit of kind and of
+// name, minus a cost of distance that decides between equals.
+const (
+	byNameAlone   = 3000
+	byPlaceAlone  = 4000
+	byNameAndArea = 5000
+
+	mainKind  = 200
+	knownKind = 100
+	// nearKind loses to any event of the report's own kind at the same place.
+	nearKind   = -1500
+	noKind     = -1
+	unsuitable = math.MinInt64
+
+	fullName = 300
+	partName = 100
+)
+
+const (
+	// bandScenes is the height of a band.
+	bandScenes = 4
+	// maxCoarseScenes is the precision past which a pin alone says nothing.
+	maxCoarseScenes = 16
+)
+
+// Precise reports whether f has a pin that can tell neighbouring events apart.
+func Precise(f *feature.Features, sceneM int64) bool {
+	const phoneM = 100
+	return f.Source == feature.Pin && int64(f.PrecisionM) <= max(2*sceneM, phoneM)
+}
+
+// NewMatcher indexes v, which must not change afterwards.
+func NewMatcher(v *View, r *rules.Rules) *Matcher {
+	m := &Matcher{
+		events: v.Events, admits: make([]feature.KindSet, len(v.Events)), sceneM: r.Settings.SceneM,
+		bands: map[int64][]int32{}, bandUnits: max(bandScenes*r.Settings.SceneM, 100),
+		named: map[string][]int32{}, spellings: Spellings{},
+	}
+	kinds := NewKinds(r)
+	for i, e := range v.Events {
+		m.admits[i] = e.Kinds | kinds.Related(e.Kind)
+		for _, d := range e.Shape {
+			for band, last := m.bandsAround(d.Centre, d.RadiusM); band <= last; band++ {
+				if list := m.bands[band]; len(list) == 0 || list[len(list)-1] != int32(i) {
+					m.bands[band] = append(list, int32(i))
+				}
+			}
+		}
+		for _, name := range e.Names {
+			if m.named[name] == nil {
+				m.spellings.Add(name)
+			}
+			m.named[name] = append(m.named[name], int32(i))
+		}
+	}
+	return m
+}
+
+// bandsAround counts a metre as a unit of latitude, which errs on the wide side.
+func (m *Matcher) bandsAround(p geo.Point, metres int64) (first, last int64) {
+	return (int64(p.Lat) - metres) / m.bandUnits, (int64(p.Lat) + metres) / m.bandUnits
+}
+
+// choice is the best candidate so far. The older event wins a tie.
+type choice struct {
+	event int32
+	score int64
+}
+
+func (c *choice) consider(event int32, score int64) {
+	if score > c.score || score == c.score && event < c.event {
+		*c = choice{event, score}
+	}
+}
+
+// Match returns the index in the view of the event that a report received at
+// site belongs to, or -1. site may be nil.
+func (m *Matcher) Match(f *feature.Features, site *geo.Point) int {
+	best := choice{-1, unsuitable}
+	var room [16]choice
+	for _, hit := range m.nameHits(room[:0], f) {
+		if grounds := m.groundsByName(&m.events[hit.event], f, site); grounds != unsuitable {
+			best.consider(hit.event, grounds+hit.score+m.kindFit(hit.event, f))
+		}
+	}
+	switch {
+	case best.score > byPlaceAlone+mainKind:
+	case Precise(f, m.sceneM):
+		m.considerShapes(&best, f)
+	case best.event < 0 && f.Kind != 0 && f.Source != feature.Nowhere:
+		return m.onlyEventNear(f)
+	}
+	return int(best.event)
+}
+
+// nameHits appends the events of a compatible kind that f names, each with a
+// score for how well.
+func (m *Matcher) nameHits(hits []choice, f *feature.Features) []choice {
+	add := func(events []int32, score int64) (found bool) {
+		for _, event := range events {
+			if m.kindFit(event, f) == unsuitable {
+				continue
+			}
+			found = true
+			if i := slices.IndexFunc(hits, func(c choice) bool { return c.event == event }); i >= 0 {
+				hits[i].score += score / 4
+			} else if len(hits) < maxAlike {
+				hits = append(hits, choice{event, score})
+			}
+		}
+		return found
+	}
+	for _, p := range f.Phrases {
+		score := int64(fullName)
+		for _, name := range p.Names {
+			if !add(m.named[name], score) {
+				var room [4]string
+				for _, known := range m.spellings.Near(room[:0], name) {
+					add(m.named[known], score/2)
+				}
+			}
+			score = partName
+		}
+	}
+	return hits
+}
+
+func (m *Matcher) kindFit(event int32, f *feature.Features) int64 {
+	e := &m.events[event]
+	switch {
+	case f.Kind == e.Kind:
+		return mainKind
+	case e.Kinds.Has(f.Kind):
+		return knownKind
+	case f.Kind == 0:
+		return noKind
+	case m.admits[event].Has(f.Kind) || e.Kind != 0 && f.Kinds.Has(e.Kind):
+		return nearKind
+	}
+	return unsuitable
+}
+
+// groundsByName scores an event that f names, by whether f's place or its
+// cloudlet agrees.
+func (m *Matcher) groundsByName(e *ViewEvent, f *feature.Features, site *geo.Point) int64 {
+	if f.Source == feature.Pin || f.Source == feature.Gazetteer {
+		if cost := shapeCost(e.Shape, f.Place, 2*m.sceneM+2*int64(f.PrecisionM)); cost >= 0 {
+			return byNameAndArea - cost
+		}
+	}
+	var away int64
+	switch {
+	case site == nil:
+		// With no site, only a pin can tell one town from another.
+		if f.Source != feature.Pin {
+			return byNameAlone
+		}
+		away = distanceTo(e, f.Place)
+	default:
+		away = distanceTo(e, *site)
+	}
+	if e.Reach.Km > 0 && away > e.Reach.Km*1000 {
+		return unsuitable
+	}
+	// Nearness outweighs the fit of a name only between towns.
+	return byNameAlone - min(geo.Sqrt(away)*4, 900)
+}
+
+// distanceTo returns the metres from p to e's nearest centre, or zero if e has none.
+func distanceTo(e *ViewEvent, p geo.Point) int64 {
+	if len(e.Shape) == 0 {
+		if e.Reach.From == nil {
+			return 0
+		}
+		return e.Reach.From.Distance(p)
+	}
+	least := int64(math.MaxInt64)
+	for _, d := range e.Shape {
+		least = min(least, d.Centre.DistanceSquared(p))
+	}
+	return geo.Sqrt(least)
+}
+
+// shapeCost returns how unlikely p is as a pin of a shape, or -1 if it lies more
+// than marginM outside. It is the negative logarithm of a bell curve, so a small
+// disc wins its own ground inside a large one.
+func shapeCost(shape []Disc, p geo.Point, marginM int64) int64 {
+	best := int64(-1)
+	for _, d := range shape {
+		r, squared := d.RadiusM+marginM+1, d.Centre.DistanceSquared(p)
+		if squared >= r*r {
+			continue
+		}
+		own := (d.RadiusM + 1) * (d.RadiusM + 1)
+		if cost := min(40*squared/own, 160) + 7*int64(bits.Len64(uint64(own))); best < 0 || cost < best {
+			best = cost
+		}
+	}
+	return best
+}
+
+// considerShapes offers the events whose shape holds f's precise pin.
+func (m *Matcher) considerShapes(best *choice, f *feature.Features) {
+	margin := min(int64(f.PrecisionM), m.sceneM)
+	for band, last := m.bandsAround(f.Place, margin); band <= last; band++ {
+		for _, event := range m.bands[band] {
+			e, fit := &m.events[event], m.kindFit(event, f)
+			chatter := f.Kind == 0 && !e.Kinds.Has(0) && (e.Kind != 0 || !f.Tagged || len(e.Names) > 0)
+			if fit == unsuitable || chatter {
+				continue
+			}
+			if cost := shapeCost(e.Shape, f.Place, margin); cost >= 0 {
+				best.consider(event, byPlaceAlone+fit-cost)
+			}
+		}
+	}
+}
+
+// onlyEventNear returns the event of f's kind that its rough place points to, or
+// -1 if there is none or it has a rival.
+func (m *Matcher) onlyEventNear(f *feature.Features) int {
+	margin := int64(f.PrecisionM) * 3 / 2
+	if f.Source != feature.Pin {
+		margin = 0
+	}
+	// A pin at a shelter says where the sender is, so any name overrules it.
+	if int64(f.PrecisionM) > maxCoarseScenes*m.sceneM || f.Source == feature.Site && len(f.Phrases) > 0 {
+		return -1
+	}
+	only := int32(-1)
+	for band, last := m.bandsAround(f.Place, margin); band <= last; band++ {
+		for _, event := range m.bands[band] {
+			e := &m.events[event]
+			if event == only || !e.Kinds.Has(f.Kind) || shapeCost(e.Shape, f.Place, margin) < 0 {
+				continue
+			}
+			if f.Source != feature.Pin && distanceTo(e, f.Place) > m.sceneM {
+				continue
+			}
+			if only >= 0 {
+				return -1
+			}
+			only = event
+		}
+	}
+	return int(only)
+}

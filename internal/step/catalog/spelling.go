@@ -1,0 +1,86 @@
+package catalog
+
+import "strings"
+
+const (
+	// shortestMisspelt is the length of the shortest word in which a typo is
+	// forgiven. Shorter words that differ by a letter are usually other words.
+	shortestMisspelt = 5
+	// maxAlike bounds the work of a look-up when many names share a half.
+	maxAlike = 64
+)
+
+// Spellings finds the known name that a name misspells. One edit leaves a name's
+// first or last half whole, so names are indexed by their halves.
+type Spellings map[half][]string
+
+type half struct {
+	text string
+	// length is that of the name looked up, negated for its last half.
+	length int
+}
+
+func halves(name string, length int) [2]half {
+	n := (length - 1) / 2
+	return [2]half{{name[:n], length}, {name[len(name)-n:], -length}}
+}
+
+// Add makes name known. A name with a digit is never taken to be misspelt.
+func (s Spellings) Add(name string) {
+	if len(name) < shortestMisspelt || strings.ContainsAny(name, "0123456789") {
+		return
+	}
+	for length := len(name) - 1; length <= len(name)+1; length++ {
+		for _, h := range halves(name, length) {
+			if len(s[h]) < maxAlike {
+				s[h] = append(s[h], name)
+			}
+		}
+	}
+}
+
+// Near appends to found the known names that are one typo from name.
+func (s Spellings) Near(found []string, name string) []string {
+	if len(name) < shortestMisspelt-1 {
+		return found
+	}
+	both := halves(name, len(name))
+	for i, h := range both {
+		for _, known := range s[h] {
+			if (i == 0 || !strings.HasPrefix(known, both[0].text)) && OneTypo(name, known) {
+				found = append(found, known)
+			}
+		}
+	}
+	return found
+}
+
+// OneTypo reports whether a and b differ by one letter added, changed or swapped
+// with the next, in a word long enough to be recognised all the same.
+func OneTypo(a, b string) bool {
+	if len(a) < len(b) {
+		a, b = b, a
+	}
+	i := 0
+	for i < len(b) && a[i] == b[i] {
+		i++
+	}
+	switch {
+	case i == len(a) || len(a) > len(b)+1 || isDigit(a[i]):
+		return false
+	case len(a) > len(b):
+		return a[i+1:] == b[i:] && (a[i] == ' ' || wordLength(a, i) >= shortestMisspelt)
+	case a[i+1:] == b[i+1:]:
+		// Of all typos, a changed letter is the likeliest to be another name.
+		return !isDigit(b[i]) && wordLength(a, i) > shortestMisspelt
+	}
+	return a[i] == b[i+1] && a[i+1] == b[i] && a[i+2:] == b[i+2:] && wordLength(a, i) >= shortestMisspelt
+}
+
+func isDigit(c byte) bool { return '0' <= c && c <= '9' }
+
+// wordLength returns the length of the word that holds s[i].
+func wordLength(s string, i int) int {
+	after, _, _ := strings.Cut(s[i:], " ")
+	return i - strings.LastIndexByte(s[:i], ' ') - 1 + len(after)
+}

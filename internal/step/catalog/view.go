@@ -1,0 +1,192 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"crest/internal/geo"
+	"crest/internal/rules"
+	"crest/internal/step/feature"
+	"crest/internal/wire"
+)
+
+// View is the part of a catalog that matching needs. It is what goes down the links.
+type View struct {
+	// Events are by rising ID.
+	Events []ViewEvent
+}
+
+// ViewEvent is a live event in a View.
+type ViewEvent struct {
+	ID ID
+	// Weight multiplies the event's score. It is zero for an event ruled
+	// resolved or false, which takes its reports but is not ranked.
+	Weight uint64
+	Kind   feature.Kind
+	// Kinds has bit zero set if pinned reports with no kind and no name belong.
+	Kinds feature.KindSet
+	// Shape and Names are sorted, so that a view is the same after a trip
+	// through Entries.
+	Shape []Disc
+	Names []string
+	Reach Reach
+}
+
+// View returns the live events, with the rulings in force laid over them.
+func (c *Catalog) View(r *rules.Rules) *View {
+	kinds := NewKinds(r)
+	ids := make([]ID, len(c.Events))
+	for i, e := range c.Events {
+		ids[i], _ = c.Resolve(e.ID)
+	}
+	slices.Sort(ids)
+	v := &View{}
+	for _, id := range slices.Compact(ids) {
+		e, orders := c.ruled(id)
+		viewed := e.Viewed(kinds)
+		if slices.ContainsFunc(orders, Order.Closes) {
+			viewed.Weight = 0
+		}
+		v.Events = append(v.Events, viewed)
+	}
+	return v
+}
+
+// Closes reports whether o takes its event out of the ranking.
+func (o Order) Closes() bool { return o.Action == rules.Resolve || o.Action == rules.MarkFalse }
+
+// Viewed returns what matching needs of e.
+func (e *Event) Viewed(kinds *Kinds) ViewEvent {
+	kind := kinds.Number(e.Kind)
+	v := ViewEvent{ID: e.ID, Weight: kinds.Of(kind).Weight, Kind: kind, Kinds: kinds.Set(e), Shape: slices.Clone(e.Shape), Reach: e.Reach}
+	for _, n := range e.Names {
+		v.Names = append(v.Names, n.Key)
+	}
+	if len(v.Shape) > 0 {
+		v.Reach.From = nil
+	}
+	v.sort()
+	return v
+}
+
+func (e *ViewEvent) sort() {
+	slices.SortFunc(e.Shape, func(a, b Disc) int {
+		return cmp.Or(cmp.Compare(a.Centre.Lat, b.Centre.Lat), cmp.Compare(a.Centre.Lon, b.Centre.Lon), cmp.Compare(a.RadiusM, b.RadiusM))
+	})
+	slices.Sort(e.Names)
+	e.Shape, e.Names = slices.Compact(e.Shape), slices.Compact(e.Names)
+}
+
+// An entry starts with the varint ID<<2 | sort, and goes on by its sort.
+const (
+	headerEntry = iota // kind, weight, reach in km, and the other kinds as a bit set
+	discEntry          // latitude, longitude, radius in metres
+	nameEntry          // the name, to the end of the entry
+	fromEntry          // latitude, longitude
+)
+
+// The limits of an entry, which keep the arithmetic of matching in range.
+const (
+	// MaxRadiusM is the radius of the largest disc.
+	MaxRadiusM = 1_000_000
+	maxReachKm = 1_000_000
+	maxWeight  = 1 << 20
+)
+
+// Entries returns v as a sorted set of small byte strings, so that a change
+// travels as the difference of two sets.
+func (v *View) Entries() []string {
+	var entries []string
+	for i := range v.Events {
+		for _, w := range v.Events[i].entries() {
+			entries = append(entries, string(w))
+		}
+	}
+	slices.Sort(entries)
+	return entries
+}
+
+func (e *ViewEvent) entries() []wire.Writer {
+	start := func(sort uint64, at *geo.Point) (w wire.Writer) {
+		w.Uint(uint64(e.ID)<<2 | sort)
+		if at != nil {
+			w.Int(int64(at.Lat))
+			w.Int(int64(at.Lon))
+		}
+		return w
+	}
+	header := start(headerEntry, nil)
+	for _, n := range []uint64{uint64(e.Kind), e.Weight, uint64(e.Reach.Km), uint64(e.Kinds ^ mainBit(e.Kind))} {
+		header.Uint(n)
+	}
+	entries := []wire.Writer{header}
+	for _, d := range e.Shape {
+		w := start(discEntry, &d.Centre)
+		w.Uint(uint64(d.RadiusM))
+		entries = append(entries, w)
+	}
+	for _, name := range e.Names {
+		entries = append(entries, append(start(nameEntry, nil), name...))
+	}
+	if e.Reach.From != nil {
+		entries = append(entries, start(fromEntry, e.Reach.From))
+	}
+	return entries
+}
+
+func mainBit(k feature.Kind) feature.KindSet { return 1 << k &^ 1 }
+
+// ParseView reads what Entries returned, and accepts nothing else.
+func ParseView(entries []string) (*View, error) {
+	events := map[ID]*ViewEvent{}
+	for i, entry := range entries {
+		r := wire.NewReader([]byte(entry))
+		start := r.Uint()
+		id := ID(start >> 2)
+		if events[id] == nil {
+			events[id] = &ViewEvent{ID: id}
+		}
+		if err := events[id].read(r, start, entry); err != nil || id == 0 {
+			return nil, fmt.Errorf("catalog entry %d: %w", i, wire.ErrMalformed)
+		}
+	}
+	v := &View{}
+	for _, id := range slices.Sorted(maps.Keys(events)) {
+		events[id].sort()
+		v.Events = append(v.Events, *events[id])
+	}
+	if !slices.Equal(v.Entries(), entries) {
+		return nil, fmt.Errorf("catalog entries are out of order, repeated or without a header: %w", wire.ErrMalformed)
+	}
+	return v, nil
+}
+
+// read adds an entry to e. r stands after the entry's start.
+func (e *ViewEvent) read(r *wire.Reader, start uint64, entry string) error {
+	switch start & 3 {
+	case headerEntry:
+		e.Kind = feature.Kind(r.UintUpTo(rules.MaxKinds))
+		e.Weight, e.Reach.Km = r.UintUpTo(maxWeight), int64(r.UintUpTo(maxReachKm))
+		e.Kinds = feature.KindSet(r.Uint()) ^ mainBit(e.Kind)
+	case discEntry:
+		e.Shape = append(e.Shape, Disc{readPoint(r), int64(r.UintUpTo(MaxRadiusM))})
+	case fromEntry:
+		e.Reach.From = new(readPoint(r))
+	case nameEntry:
+		var prefix wire.Writer
+		prefix.Uint(start)
+		e.Names = append(e.Names, entry[len(prefix):])
+		return r.Err()
+	}
+	return r.End()
+}
+
+func readPoint(r *wire.Reader) geo.Point {
+	p := geo.Point{Lat: int32(r.Int()), Lon: int32(r.Int())}
+	if !geo.OnEarth(p.Degrees()) {
+		r.Fail()
+	}
+	return p
+}
