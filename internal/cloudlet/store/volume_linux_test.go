@@ -1,0 +1,80 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"crest/internal/report"
+)
+
+// smallVolume returns a folder on a private 16 MB volume. Mounting one takes a
+// process of its own, so the test runs again in a child, and here gets false.
+func smallVolume(t *testing.T) (string, bool) {
+	const variable = "CREST_TEST_VOLUME"
+	if dir := os.Getenv(variable); dir != "" {
+		if err := syscall.Mount("none", dir, "tmpfs", 0, "size=16m"); err != nil {
+			t.Skipf("cannot mount a volume: %v", err)
+		}
+		return dir, true
+	}
+	child := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), variable+"="+t.TempDir())
+	child.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+	}
+	out, err := child.CombinedOutput()
+	if child.Process == nil || bytes.Contains(out, []byte("--- SKIP")) {
+		t.Skipf("this machine allows no private volume: %v\n%s", err, out)
+	}
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return "", false
+}
+
+func TestVolumeFilledToTheLastByte(t *testing.T) {
+	dir, ok := smallVolume(t)
+	if !ok {
+		return
+	}
+	s := openStore(t, filepath.Join(dir, "store"))
+	must(t, s.SetClock(time.Now(), time.Now(), 0))
+	for seq := range uint64(20) {
+		saveText(t, s, fmt.Sprint("before ", seq), seq+1)
+	}
+
+	// Another program takes the space after the store has looked.
+	s.space.measure = func() (free, total int64) { return 1 << 40, 1 << 40 }
+	filler := filepath.Join(dir, "filler")
+	if err := os.WriteFile(filler, make([]byte, 17<<20), 0o600); !isFull(err) {
+		t.Fatalf("filling the volume: %v", err)
+	}
+	if _, _, err := s.Save(t.Context(), typical(), [][]byte{[]byte("photo")}); !errors.Is(err, ErrNoRoomForPhotos) {
+		t.Errorf("saving a photo: %v", err)
+	}
+	long := &report.Report{ID: "long", Text: strings.Repeat("x", 200_000)}
+	if _, _, err := s.Save(t.Context(), long, nil); !errors.Is(err, ErrDiskFull) {
+		t.Errorf("saving text: %v", err)
+	}
+	for range 10 {
+		if cut, err := s.CutAt(t.Context(), time.Now().Add(5*time.Millisecond)); cut != 20 || err != nil {
+			t.Fatalf("cut on a full volume = %d, %v", cut, err)
+		}
+	}
+
+	must(t, os.Remove(filler))
+	saveText(t, s, "after", 21)
+	if all, err := scanAll(s); len(all) != 21 || err != nil {
+		t.Errorf("scanned %d reports: %v", len(all), err)
+	}
+}
