@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+	"time"
+
+	"crest/internal/rules"
+)
+
+const (
+	// ruleTries and rulePause ride out a lost reply or a hub's restart.
+	ruleTries = 3
+	rulePause = time.Second
+)
+
+// Rule makes a ruling, and returns it as the hub recorded it. It tries again
+// when no reply comes, and the hub counts all tries as one.
+func (c *Client) Rule(ctx context.Context, r rules.Ruling) (*rules.Ruling, error) {
+	body, err := json.Marshal(r)
+	if err != nil {
+		return nil, err
+	}
+	req := request{http.MethodPost, "/v1/rulings", body, rand.Text()}
+	for try := 1; ; try++ {
+		ruling, err := call[rules.Ruling](ctx, c, req)
+		if _, refused := errors.AsType[*Error](err); err == nil || refused || try == ruleTries {
+			return ruling, err
+		}
+		select {
+		case <-time.After(rulePause):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+// ListedRuling is a ruling, and whether it has been undone since.
+type ListedRuling struct {
+	rules.Ruling
+	Undone bool `json:"undone"`
+}
+
+// Rulings returns every ruling, oldest first.
+func (c *Client) Rulings(ctx context.Context) ([]ListedRuling, error) {
+	reply, err := call[struct{ Rulings []ListedRuling }](ctx, c, get("/v1/rulings"))
+	if err != nil {
+		return nil, err
+	}
+	return reply.Rulings, nil
+}
+
+// Document is an editable part of the rules.
+type Document string
+
+// The documents, by their paths.
+const (
+	RulesFile Document = "/v1/rules/file"
+	Gazetteer Document = "/v1/rules/places"
+)
+
+// Loaded names the rules that loading a document led to.
+type Loaded struct {
+	Version   string `json:"version"`
+	FromEpoch int64  `json:"from_epoch"`
+	// Changed is false if the hub had this document already.
+	Changed bool `json:"changed"`
+}
+
+// Document returns the newest text of a document.
+func (c *Client) Document(ctx context.Context, d Document) ([]byte, error) {
+	return c.read(ctx, get(string(d)))
+}
+
+// Load replaces a document, from the running epoch on.
+func (c *Client) Load(ctx context.Context, d Document, text []byte, by string) (*Loaded, error) {
+	return call[Loaded](ctx, c, request{method: http.MethodPut, path: string(d) + "?by=" + url.QueryEscape(by), body: text})
+}
+
+// AcceptLoss gives up a cloudlet's lost reports, so that it is counted again.
+// It returns how far the cloudlet's log had been known to reach.
+func (c *Client) AcceptLoss(ctx context.Context, cloudlet, by, note string) (cut uint64, err error) {
+	body, err := json.Marshal(map[string]string{"by": by, "note": note})
+	if err != nil {
+		return 0, err
+	}
+	path := "/v1/cloudlets/" + url.PathEscape(cloudlet) + "/accept-loss"
+	reply, err := call[struct{ Cut uint64 }](ctx, c, request{method: http.MethodPost, path: path, body: body})
+	if err != nil {
+		return 0, err
+	}
+	return reply.Cut, nil
+}

@@ -1,0 +1,126 @@
+package api
+
+import (
+	"cmp"
+	"encoding/xml"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"crest/internal/ranking"
+)
+
+// capLifeEpochs is how long a message stays live after it is published: one
+// late ranking leaves no gap, and a dead hub leaves nothing active for long.
+const capLifeEpochs = 3
+
+// capAlert is a Common Alerting Protocol 1.2 message. The standard fixes the
+// order of the fields.
+type capAlert struct {
+	XMLName     xml.Name  `xml:"urn:oasis:names:tc:emergency:cap:1.2 alert"`
+	Identifier  string    `xml:"identifier"`
+	Sender      string    `xml:"sender"`
+	Sent        string    `xml:"sent"`
+	Status      string    `xml:"status"`
+	MsgType     string    `xml:"msgType"`
+	Scope       string    `xml:"scope"`
+	Restriction string    `xml:"restriction"`
+	Note        string    `xml:"note"`
+	References  string    `xml:"references,omitempty"`
+	Info        []capInfo `xml:"info"`
+}
+
+type capInfo struct {
+	Category    string         `xml:"category"`
+	Event       string         `xml:"event"`
+	Urgency     string         `xml:"urgency"`
+	Severity    string         `xml:"severity"`
+	Certainty   string         `xml:"certainty"`
+	Expires     string         `xml:"expires"`
+	Headline    string         `xml:"headline"`
+	Description string         `xml:"description"`
+	Parameters  []capParameter `xml:"parameter"`
+	Area        *capArea       `xml:"area"`
+}
+
+type capParameter struct {
+	Name  string `xml:"valueName"`
+	Value string `xml:"value"`
+}
+
+type capArea struct {
+	Description string `xml:"areaDesc"`
+	Circle      string `xml:"circle"`
+}
+
+// encodeCAP writes a ranking as one message with an info block for each event.
+// It refers to every earlier message that is still live, so a reader that
+// missed some is left with only this one. It leaves photos out, because a
+// message must not change once sent.
+func (s *server) encodeCAP(r *ranking.Ranking) ([]byte, error) {
+	first := s.Ledger.FirstRules()
+	life := capLifeEpochs * first.Settings.Epoch()
+	alert := capAlert{
+		Identifier: capIdentifier(r.Epoch, r.Revision), Sender: "crest-" + s.Ledger.Version(first), Sent: capTime(r.PublishedAt),
+		Status: "Actual", Scope: "Restricted", Restriction: "For responders: unverified reports from the public",
+		Note: fmt.Sprintf("Epoch %d, revision %d, %s", r.Epoch, r.Revision, coverage(r)),
+	}
+	var references []string
+	for _, p := range s.Ledger.Superseded(r, r.PublishedAt.Add(-life)) {
+		if p.Epoch <= r.Epoch {
+			references = append(references, alert.Sender+","+capIdentifier(p.Epoch, p.Revision)+","+capTime(p.At))
+		}
+	}
+	alert.References = strings.Join(references, " ")
+	switch {
+	case len(references) == 0:
+		alert.MsgType = "Alert"
+	case len(r.Events) == 0 && r.Complete: // only the whole fleet can say that nothing is left
+		alert.MsgType = "Cancel"
+	default:
+		alert.MsgType = "Update"
+	}
+	alert.Info = capInfos(r, alert.Note, r.PublishedAt.Add(life))
+	data, err := xml.MarshalIndent(alert, "", "  ")
+	return append([]byte(xml.Header), append(data, '\n')...), err
+}
+
+// capInfos leaves urgency, severity and certainty unknown: a count of reports
+// says nothing of them.
+func capInfos(r *ranking.Ranking, note string, expires time.Time) []capInfo {
+	status := capInfo{
+		Category: "Other", Event: "none", Urgency: "Unknown", Severity: "Unknown", Certainty: "Unknown",
+		Expires: capTime(expires), Headline: "No events are ranked", Description: note + ".",
+		Parameters: []capParameter{
+			{"epoch", strconv.FormatInt(r.Epoch, 10)}, {"revision", strconv.Itoa(r.Revision)},
+			{"complete", strconv.FormatBool(r.Complete)}, {"coverage", coverage(r)},
+		},
+	}
+	if len(r.Events) == 0 {
+		return []capInfo{status}
+	}
+	infos := make([]capInfo, len(r.Events))
+	for i, e := range r.Events {
+		info := status
+		info.Event, info.Headline = cmp.Or(e.Kind, "event"), e.Title
+		info.Description = fmt.Sprintf("Rank %d, from %d reporters. %s.", e.Rank, e.Reporters, note)
+		info.Parameters = append([]capParameter{
+			{"id", e.ID}, {"rank", strconv.Itoa(e.Rank)},
+			{"score", strconv.FormatUint(e.Score, 10)}, {"reporters", strconv.FormatUint(e.Reporters, 10)},
+		}, status.Parameters...)
+		if at := e.Location; at != nil {
+			circle := fmt.Sprintf("%s,%s %.3f", degrees(at.Lat), degrees(at.Lon), float64(e.ExtentM)/1000)
+			info.Area = &capArea{cmp.Or(e.Place, e.Title), circle}
+		}
+		infos[i] = info
+	}
+	return infos
+}
+
+func capIdentifier(epoch int64, revision int) string {
+	return fmt.Sprintf("crest-%d-r%d", epoch, revision)
+}
+
+// capTime writes UTC as "-00:00", as the standard demands.
+func capTime(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05") + "-00:00" }

@@ -1,0 +1,67 @@
+package api
+
+import (
+	"bytes"
+	"encoding/csv"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"crest/internal/ranking"
+)
+
+const (
+	csvType = "text/csv; charset=utf-8"
+	// byteOrderMark makes a spreadsheet read a file as UTF-8.
+	byteOrderMark = "\ufeff"
+)
+
+var (
+	eventColumns  = []string{"rank", "id", "title", "kind", "score", "reporters", "trend", "latitude", "longitude", "place"}
+	statusColumns = []string{"epoch", "revision", "ends_at", "complete", "producers", "missing"}
+)
+
+// encodeCSV writes a row for each event. A ranking without events gets one row
+// with only its status: a bare header would pass for "all is quiet" even when
+// every cloudlet is missing.
+func encodeCSV(r *ranking.Ranking) ([]byte, error) {
+	status := []string{
+		strconv.FormatInt(r.Epoch, 10), strconv.Itoa(r.Revision), r.EndsAt.UTC().Format(time.RFC3339Nano),
+		strconv.FormatBool(r.Complete), strconv.Itoa(len(r.Producers)), strconv.Itoa(len(r.Missing)),
+	}
+	rows := [][]string{slices.Concat(eventColumns, statusColumns)}
+	for _, e := range r.Events {
+		var lat, lon string
+		if e.Location != nil {
+			lat, lon = degrees(e.Location.Lat), degrees(e.Location.Lon)
+		}
+		rows = append(rows, append([]string{
+			strconv.Itoa(e.Rank), e.ID, inert(e.Title), inert(e.Kind), strconv.FormatUint(e.Score, 10),
+			strconv.FormatUint(e.Reporters, 10), string(e.Trend), lat, lon, inert(e.Place),
+		}, status...))
+	}
+	if len(r.Events) == 0 {
+		rows = append(rows, append(make([]string, len(eventColumns)), status...))
+	}
+	return csvOf(rows)
+}
+
+func csvOf(rows [][]string) ([]byte, error) {
+	var out bytes.Buffer
+	err := csv.NewWriter(&out).WriteAll(rows)
+	return out.Bytes(), err
+}
+
+func degrees(d float64) string { return strconv.FormatFloat(d, 'f', -1, 64) }
+
+// inert puts an apostrophe before text that a spreadsheet would run as a
+// formula. Some also take the full-width signs, or skip what is invisible.
+func inert(text string) string {
+	visible := strings.TrimLeftFunc(text, func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) })
+	if strings.IndexAny(visible, "=+-@＝＋－＠") == 0 {
+		return "'" + text
+	}
+	return text
+}

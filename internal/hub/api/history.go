@@ -1,0 +1,45 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+
+	"crest/internal/ranking"
+)
+
+func (s *server) getChanges(w http.ResponseWriter, r *http.Request) error {
+	after, err := queryNumber(r, "after")
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, map[string][]ranking.Change{"changes": s.Ledger.Changes(after)})
+}
+
+// getSteps writes a ranking.Steps one step at a time: a week of a large
+// fleet's cuts is too much to hold in memory.
+func (s *server) getSteps(w http.ResponseWriter, r *http.Request) error {
+	count, byVersion := s.Ledger.StepRules()
+	rules, err := json.Marshal(byVersion)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", jsonType)
+	fmt.Fprintf(w, `{"rules":%s,"steps":[`+"\n", rules)
+	encoder := json.NewEncoder(w)
+	for index := uint64(1); index <= count; index++ {
+		if index > 1 {
+			fmt.Fprint(w, ",")
+		}
+		step, err := s.Ledger.Step(index)
+		if err != nil {
+			slog.Error("serving the steps", "error", err)
+		}
+		if err != nil || r.Context().Err() != nil || encoder.Encode(step) != nil {
+			panic(http.ErrAbortHandler) // net/http's way to break off a reply, so that a part cannot pass for the whole
+		}
+	}
+	fmt.Fprint(w, "]}\n")
+	return nil
+}

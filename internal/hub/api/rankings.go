@@ -1,0 +1,130 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"crest/internal/ranking"
+	"crest/internal/step/catalog"
+)
+
+// format is one way to write a ranking.
+type format struct {
+	contentType string
+	encode      func(*server, *ranking.Ranking) ([]byte, error)
+}
+
+// formats holds the formats by the ending of their paths.
+var formats = map[string]format{
+	"json":    {jsonType, func(_ *server, r *ranking.Ranking) ([]byte, error) { return encodeJSON(r) }},
+	"csv":     {csvType, func(_ *server, r *ranking.Ranking) ([]byte, error) { return encodeCSV(r) }},
+	"geojson": {"application/geo+json", func(_ *server, r *ranking.Ranking) ([]byte, error) { return encodeGeoJSON(r) }},
+	"cap":     {"application/cap+xml", (*server).encodeCAP},
+}
+
+// getRanking serves "latest" or an epoch, in the format that its ending names.
+func (s *server) getRanking(w http.ResponseWriter, r *http.Request) error {
+	name, ending, hasEnding := strings.Cut(r.PathValue("name"), ".")
+	if !hasEnding {
+		ending = "json"
+	}
+	f, ok := formats[ending]
+	if !ok {
+		return fail(http.StatusNotFound, "there is no format %q; use .json, .csv, .geojson or .cap", ending)
+	}
+	page, err := s.findRanking(name, r)
+	if err != nil {
+		return err
+	}
+	body, err := page.bodies[ending]()
+	if err != nil {
+		return err
+	}
+	h := w.Header()
+	h.Set("Crest-Epoch", strconv.FormatInt(page.source.Epoch, 10))
+	h.Set("Crest-Revision", strconv.Itoa(page.source.Revision))
+	h.Set("Crest-Complete", strconv.FormatBool(page.source.Complete))
+	if r.URL.Query().Has("download") {
+		h.Set("Content-Disposition", fmt.Sprintf(`attachment; filename="crest-%d-r%d.%s"`, page.source.Epoch, page.source.Revision, ending))
+		if ending == "csv" {
+			body = newBody(append([]byte(byteOrderMark), body.plain...))
+		}
+	}
+	body.serve(w, r, f.contentType)
+	return nil
+}
+
+func (s *server) findRanking(name string, r *http.Request) (*page, error) {
+	revision, err := queryNumber(r, "revision")
+	if err != nil {
+		return nil, err
+	}
+	hasRevision := r.URL.Query().Has("revision")
+	if name == "latest" {
+		if hasRevision {
+			return nil, fail(http.StatusBadRequest, "a revision needs its epoch: ask for /v1/rankings/EPOCH?revision=%d", revision)
+		}
+		if page := s.latestPage(); page != nil {
+			return page, nil
+		}
+		return nil, fail(http.StatusNotFound, "no ranking has been published yet; the first comes at the end of an epoch")
+	}
+	epoch, err := strconv.ParseInt(name, 10, 64)
+	if err != nil {
+		return nil, fail(http.StatusBadRequest, `%q is not an epoch; use its number, or "latest"`, name)
+	}
+	var found *ranking.Ranking
+	if hasRevision {
+		found, err = s.Ledger.Revision(epoch, int(revision))
+	} else {
+		found, err = s.Ledger.Ranking(epoch)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if page := s.latestPage(); page.source == found {
+		return page, nil
+	}
+	return s.newPage(found, s.photoIDs(found)), nil
+}
+
+// photoIDs returns what the gallery holds now for each ranked event.
+func (s *server) photoIDs(r *ranking.Ranking) [][]string {
+	ids := make([][]string, len(r.Events))
+	for i := range r.Events {
+		if id, err := catalog.ParseID(r.Events[i].ID); err == nil {
+			ids[i] = s.Gallery.Photos(uint64(id))
+		}
+	}
+	return ids
+}
+
+func withPhotos(r *ranking.Ranking, ids [][]string) *ranking.Ranking {
+	filled := *r
+	filled.Events = slices.Clone(r.Events)
+	for i := range filled.Events {
+		filled.Events[i].Photos = photoLinks(ids[i])
+	}
+	return &filled
+}
+
+func photoLinks(ids []string) []ranking.Photo {
+	photos := make([]ranking.Photo, len(ids))
+	for i, id := range ids {
+		photos[i].URL = "/v1/photos/" + url.PathEscape(id)
+	}
+	return photos
+}
+
+// coverage says in words whether a ranking counts the whole fleet.
+func coverage(r *ranking.Ranking) string {
+	word := "partial"
+	if r.Complete {
+		word = "complete"
+	}
+	return fmt.Sprintf("%s: %d of %d cloudlets", word, len(r.Producers), len(r.Producers)+len(r.Missing))
+}

@@ -1,0 +1,79 @@
+package api
+
+import (
+	"net/http"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/rules"
+)
+
+const maxKeyBytes = 200
+
+// listedRuling is a ruling, and whether it has been undone since.
+type listedRuling struct {
+	rules.Ruling
+	Undone bool `json:"undone"`
+}
+
+func (s *server) getRulings(w http.ResponseWriter, _ *http.Request) error {
+	newest, _ := s.Ledger.NewestRules()
+	inForce := map[uint64]bool{}
+	for _, r := range newest.InForce() {
+		inForce[r.Seq] = true
+	}
+	list := make([]listedRuling, len(newest.Rulings))
+	for i, r := range newest.Rulings {
+		list[i] = listedRuling{r, !inForce[r.Seq]}
+	}
+	return writeJSON(w, http.StatusOK, map[string][]listedRuling{"rulings": list})
+}
+
+func (s *server) postRuling(w http.ResponseWriter, r *http.Request) error {
+	var asked rules.Ruling
+	if err := readJSON(w, r, &asked); err != nil {
+		return err
+	}
+	if asked.Seq != 0 || asked.FromEpoch != 0 || !asked.At.IsZero() {
+		return fail(http.StatusBadRequest, "the hub sets seq, at and from_epoch, and a ruling holds from the running epoch on; leave them out")
+	}
+	key := r.Header.Get("Idempotency-Key")
+	if len(key) > maxKeyBytes || !printable(key) {
+		return fail(http.StatusBadRequest, "an Idempotency-Key is at most %d printable ASCII characters", maxKeyBytes)
+	}
+	ruling, repeated, err := s.Ledger.Rule(asked, key, s.Now())
+	if err != nil {
+		return err
+	}
+	if repeated {
+		return writeJSON(w, http.StatusOK, ruling)
+	}
+	return writeJSON(w, http.StatusCreated, ruling)
+}
+
+func printable(text string) bool {
+	for _, r := range text {
+		if r < ' ' || r > '~' {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *server) acceptLoss(w http.ResponseWriter, r *http.Request) error {
+	var asked struct {
+		By   string `json:"by"`
+		Note string `json:"note"`
+	}
+	if err := readJSON(w, r, &asked); err != nil {
+		return err
+	}
+	loss, err := s.Ledger.AcceptLoss(ledger.Loss{Cloudlet: r.PathValue("id"), By: asked.By, Note: asked.Note, At: s.Now()})
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, loss)
+}
+
+func (s *server) getLosses(w http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(w, http.StatusOK, map[string][]ledger.Loss{"losses": s.Ledger.Losses()})
+}

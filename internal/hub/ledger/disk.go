@@ -1,0 +1,268 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+	"golang.org/x/sync/errgroup"
+
+	"crest/internal/ranking"
+	"crest/internal/rules"
+	"crest/internal/step"
+)
+
+// The ledger is one bbolt file:
+//
+//	meta      "format"  the format's number, as text
+//	          "rules"   the first rules
+//	facts     n         the nth fact, from 1
+//	steps     index     the step
+//	rankings  index     its ranking
+//	state     "now"     the state after the last step
+//	marks     "now"     every cloudlet's mark
+//
+// Numbers in keys are 8 bytes, big-endian. Every value but the format is JSON
+// in a zstd frame, whose checksum reveals damage. Only the last two are ever
+// overwritten; each has its own bucket because bbolt rewrites a value's
+// neighbours with it.
+const (
+	fileName = "ledger.db"
+	format   = "1"
+
+	metaBucket     = "meta"
+	factsBucket    = "facts"
+	stepsBucket    = "steps"
+	rankingsBucket = "rankings"
+	stateBucket    = "state"
+	marksBucket    = "marks"
+
+	formatKey = "format"
+	rulesKey  = "rules"
+	nowKey    = "now"
+
+	// lockWait lets a hub that was just killed let go of the file.
+	lockWait = time.Second
+)
+
+// Neither constructor can fail with these options.
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4))
+	decompressor, _ = zstd.NewReader(nil)
+)
+
+type disk struct{ db *bolt.DB }
+
+func openDisk(dir string, readOnly bool) (*disk, error) {
+	path := filepath.Join(dir, fileName)
+	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: lockWait, ReadOnly: readOnly})
+	switch {
+	case errors.Is(err, bolterrors.ErrTimeout):
+		return nil, fmt.Errorf("another process has the ledger in %s open; stop that hub or cluster first", dir)
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("there is no ledger in %s; check that a hub has run there: %w", dir, fs.ErrNotExist)
+	case err != nil:
+		return nil, fmt.Errorf("opening the ledger %s: %w", path, err)
+	}
+	return &disk{db}, nil
+}
+
+// createDisk opens the file for writing, and lays it out if it is new.
+func createDisk(dir string, first *rules.Rules) (*disk, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	d, err := openDisk(dir, false)
+	if err != nil {
+		return nil, err
+	}
+	err = d.db.Update(func(tx *bolt.Tx) error {
+		if tx.Bucket([]byte(metaBucket)) != nil {
+			return nil
+		}
+		packed, err := pack(first)
+		if err != nil {
+			return err
+		}
+		return put(tx, []record{{metaBucket, formatKey, []byte(format)}, {metaBucket, rulesKey, packed}})
+	})
+	// A new file is durable only once the folders that name it are.
+	if err = errors.Join(err, syncDir(dir), syncDir(filepath.Dir(dir))); err != nil {
+		return nil, errors.Join(fmt.Errorf("starting the ledger in %s: %w", dir, err), d.db.Close())
+	}
+	return d, nil
+}
+
+func syncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.Sync()
+}
+
+type record struct {
+	bucket, key string
+	value       []byte
+}
+
+func number(n uint64) string { return string(binary.BigEndian.AppendUint64(nil, n)) }
+
+func put(tx *bolt.Tx, records []record) error {
+	for _, r := range records {
+		b, err := tx.CreateBucketIfNotExists([]byte(r.bucket))
+		if err != nil {
+			return err
+		}
+		b.FillPercent = 1 // keys only rise, so a page needs no room for later ones
+		if err := b.Put([]byte(r.key), r.value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func pack(v any) ([]byte, error) {
+	data, err := json.Marshal(v)
+	if err != nil {
+		return nil, err
+	}
+	return compressor.EncodeAll(data, nil), nil
+}
+
+func unpack(packed []byte, v any) error {
+	data, err := decompressor.DecodeAll(packed, nil)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, v)
+}
+
+// write stores an effect as the nth fact. A ranking waits for this, so its
+// parts are packed side by side.
+func (d *disk) write(n uint64, e effect) error {
+	var (
+		parts   [5]record
+		count   int
+		packing errgroup.Group
+	)
+	add := func(bucket, key string, v any) {
+		r := &parts[count]
+		count++
+		r.bucket, r.key = bucket, key
+		packing.Go(func() (err error) {
+			r.value, err = pack(v)
+			return err
+		})
+	}
+	add(factsBucket, number(n), e.fact)
+	if e.step != nil {
+		add(stateBucket, nowKey, e.state)
+		add(stepsBucket, number(e.step.Index), e.step)
+		add(rankingsBucket, number(e.step.Index), e.ranking)
+	}
+	if e.marks != nil {
+		add(marksBucket, nowKey, e.marks)
+	}
+	if err := packing.Wait(); err != nil {
+		return fmt.Errorf("encoding a ledger entry: %w", err)
+	}
+	if err := d.db.Update(func(tx *bolt.Tx) error { return put(tx, parts[:count]) }); err != nil {
+		return fmt.Errorf("writing the ledger: %w; check the hub's disk and its free space", err)
+	}
+	return nil
+}
+
+// get returns a copy of a value, or nil. Transactions stay this short because
+// a writer that must grow the file waits for all readers.
+func (d *disk) get(bucket, key string) (value []byte, err error) {
+	err = d.db.View(func(tx *bolt.Tx) error {
+		if b := tx.Bucket([]byte(bucket)); b != nil {
+			value = bytes.Clone(b.Get([]byte(key)))
+		}
+		return nil
+	})
+	return value, err
+}
+
+func fetch[T any](d *disk, bucket, key string) (*T, error) {
+	packed, err := d.get(bucket, key)
+	if err != nil {
+		return nil, fmt.Errorf("reading the ledger: %w", err)
+	}
+	var v T
+	if err := unpack(packed, &v); err != nil {
+		return nil, d.damaged(bucket, err)
+	}
+	return &v, nil
+}
+
+func (d *disk) damaged(bucket string, err error) error {
+	return fmt.Errorf("the ledger %s is damaged in its %s: %w; restore it from a backup", d.db.Path(), bucket, err)
+}
+
+// restore fills memory from the file.
+func (d *disk) restore(m *memory) error {
+	stored, err := d.get(metaBucket, formatKey)
+	if err != nil {
+		return err
+	}
+	if string(stored) != format {
+		return fmt.Errorf("the ledger %s has format %q, and this crest reads %q; use the version that wrote it", d.db.Path(), stored, format)
+	}
+	first, err := fetch[rules.Rules](d, metaBucket, rulesKey)
+	if err != nil {
+		return err
+	}
+	*m = memory{
+		revisions: map[int64][]uint64{}, lastRanked: map[string]uint64{},
+		editions: []*edition{newEdition(first, 0, nil)},
+		keys:     map[string]*ruleCommand{}, marks: map[string]Mark{},
+	}
+	if err := d.replay(m); err != nil {
+		return d.damaged(factsBucket, err)
+	}
+	if len(m.published) == 0 {
+		return nil
+	}
+	marks, err := fetch[map[string]Mark](d, marksBucket, nowKey)
+	if err != nil {
+		return err
+	}
+	m.marks = *marks
+	if m.state, err = fetch[step.State](d, stateBucket, nowKey); err != nil {
+		return err
+	}
+	m.latest, err = fetch[ranking.Ranking](d, rankingsBucket, number(m.latestStep))
+	return err
+}
+
+func (d *disk) replay(m *memory) error {
+	return d.db.View(func(tx *bolt.Tx) error {
+		facts := tx.Bucket([]byte(factsBucket))
+		if facts == nil {
+			return nil
+		}
+		return facts.ForEach(func(key, packed []byte) error {
+			if string(key) != number(m.facts+1) {
+				return fmt.Errorf("fact %d is gone", m.facts+1)
+			}
+			var e effect
+			if err := unpack(packed, &e.fact); err != nil {
+				return err
+			}
+			m.absorb(e)
+			return nil
+		})
+	})
+}

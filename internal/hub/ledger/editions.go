@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"crest/internal/rules"
+)
+
+// edition is one version of the rules. Each ruling and each new rules file or
+// gazetteer makes one. Their first epochs never decrease.
+type edition struct {
+	rules *rules.Rules
+	from  int64
+	// file is the rules file as it was loaded, or nil for the first rules.
+	file    []byte
+	version func() string
+}
+
+func newEdition(r *rules.Rules, from int64, file []byte) *edition {
+	return &edition{r, from, file, sync.OnceValue(r.Version)}
+}
+
+func (e *edition) withRuling(ruling rules.Ruling) *edition {
+	r := *e.rules
+	r.Rulings = append(slices.Clip(r.Rulings), ruling)
+	return newEdition(&r, ruling.FromEpoch, e.file)
+}
+
+func (e *edition) withChange(f *rulesFact) *edition {
+	r, file := *e.rules, e.file
+	if f.File != nil {
+		r.Settings, r.Lexicon, file = f.File.Settings, f.File.Lexicon, f.File.Text
+	}
+	if f.Places != nil {
+		r.Places = *f.Places
+	}
+	return newEdition(&r, f.FromEpoch, file)
+}
+
+func (m *memory) newest() *edition { return m.editions[len(m.editions)-1] }
+
+// editionFor returns the index of the edition in force in an epoch.
+func (m *memory) editionFor(epoch int64) int {
+	return sort.Search(len(m.editions)-1, func(i int) bool { return m.editions[i+1].from > epoch })
+}
+
+// openEpoch returns the first epoch that a decision made at the given time can
+// affect: the one running, unless a clock that went back would put that before
+// a published epoch or an earlier decision.
+func (m *memory) openEpoch(at time.Time) int64 {
+	epoch := max(m.newest().rules.Settings.EpochOf(at), m.newest().from)
+	if m.latest != nil {
+		epoch = max(epoch, m.latest.Epoch+1)
+	}
+	return epoch
+}
+
+// RulesFor returns the rules of an epoch: those with every ruling and change
+// that takes effect in it or before. It is the same pointer while they are
+// unchanged, and the one that Head gives after a step that followed them.
+func (l *Ledger) RulesFor(epoch int64) *rules.Rules {
+	m := l.view()
+	return m.editions[m.editionFor(epoch)].rules
+}
+
+// FirstRules returns the rules that the ledger was started with.
+func (l *Ledger) FirstRules() *rules.Rules { return l.view().editions[0].rules }
+
+// NewestRules returns the rules with every ruling and change so far, and the
+// rules file that was last loaded, if any was.
+func (l *Ledger) NewestRules() (r *rules.Rules, file []byte) {
+	m := l.view()
+	return m.newest().rules, m.newest().file
+}
+
+// RulesVersions returns every version of the rules, oldest first.
+func (l *Ledger) RulesVersions() []*rules.Rules {
+	var versions []*rules.Rules
+	for _, e := range l.view().editions {
+		versions = append(versions, e.rules)
+	}
+	return versions
+}
+
+// Version is r.Version(), worked out only once for rules that the ledger gave.
+func (l *Ledger) Version(r *rules.Rules) string {
+	for _, e := range slices.Backward(l.view().editions) {
+		if e.rules == r {
+			return e.version()
+		}
+	}
+	return r.Version()
+}

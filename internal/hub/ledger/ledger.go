@@ -1,0 +1,109 @@
+// Package ledger is the hub's durable record: steps, rankings, announcements,
+// the rules with their rulings, and how far each cloudlet's log has reached.
+//
+// It is a deterministic state machine. Every change is a command: plain data,
+// with its own time in it, that survives a round trip through JSON. All
+// commands pass through apply, which has three stages:
+//
+//  1. decide refuses the command, or turns it into a fact;
+//  2. the fact and its bulky parts reach the disk in one transaction;
+//  3. the fact is absorbed into memory, where readers find it.
+//
+// So nothing is visible before it is durable, and ledgers that apply the same
+// commands in the same order hold the same record. Open absorbs the stored
+// facts again.
+//
+// A Ledger is safe for concurrent use. It shares what it is given and what it
+// returns, so callers must modify neither.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"crest/internal/rules"
+)
+
+var (
+	// ErrNotFound means that no such ranking has been published.
+	ErrNotFound = errors.New("no such ranking")
+	// ErrStale means that the ledger has moved on since a step was computed.
+	ErrStale = errors.New("the step is stale")
+)
+
+// Refusal is the error for a command that is wrong in itself, as opposed to
+// one that could not be stored.
+type Refusal struct{ Reason string }
+
+func (r *Refusal) Error() string { return r.Reason }
+
+func refuse(format string, args ...any) error { return &Refusal{fmt.Sprintf(format, args...)} }
+
+// Ledger is an open ledger.
+type Ledger struct {
+	disk *disk
+
+	// applying admits one command at a time. Its holder may read mem without
+	// mu, so readers do not wait for the disk.
+	applying sync.Mutex
+
+	mu       sync.RWMutex
+	mem      memory
+	changed  chan struct{}
+	writeErr error
+}
+
+// Open opens the ledger in dir, or starts one there with the given rules. An
+// existing ledger keeps its own rules.
+func Open(dir string, first *rules.Rules) (*Ledger, error) {
+	d, err := createDisk(dir, first)
+	if err != nil {
+		return nil, err
+	}
+	l, err := load(d)
+	if err != nil {
+		return nil, err
+	}
+	if was := l.FirstRules().Settings; !sameFrame(was, first.Settings) {
+		return nil, errors.Join(fmt.Errorf(
+			"the ledger in %s was started with epoch %v, window %d and k %d, and these cannot change; restore them in the hub's rules, or start a new cluster",
+			dir, was.Epoch(), was.Window, was.K), l.Close())
+	}
+	return l, nil
+}
+
+// OpenReadOnly opens the ledger of a stopped hub.
+func OpenReadOnly(dir string) (*Ledger, error) {
+	d, err := openDisk(dir, true)
+	if err != nil {
+		return nil, err
+	}
+	return load(d)
+}
+
+func load(d *disk) (*Ledger, error) {
+	l := &Ledger{disk: d, changed: make(chan struct{})}
+	if err := d.restore(&l.mem); err != nil {
+		return nil, errors.Join(err, d.db.Close())
+	}
+	return l, nil
+}
+
+// Close closes the ledger.
+func (l *Ledger) Close() error { return l.disk.db.Close() }
+
+// Changed returns a channel that is closed at the next change of any kind. To
+// miss none, take it before reading.
+func (l *Ledger) Changed() <-chan struct{} {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.changed
+}
+
+// Err returns why the last write failed, or nil if it succeeded.
+func (l *Ledger) Err() error {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.writeErr
+}

@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Mark is how far a cloudlet's log is known to reach: the log's identity, a
+// cut, and the log's hash at that cut.
+type Mark struct {
+	Log  uint64 `json:"log"`
+	Cut  uint64 `json:"cut"`
+	Hash uint64 `json:"hash"`
+}
+
+// Loss records that an operator gave up a cloudlet's lost reports.
+type Loss struct {
+	Cloudlet string    `json:"cloudlet"`
+	By       string    `json:"by"`
+	Note     string    `json:"note,omitempty"`
+	At       time.Time `json:"at"`
+	// Cut is how far the log had been known to reach. The ledger sets it.
+	Cut uint64 `json:"cut"`
+}
+
+// Marks returns the mark with the highest cut of each cloudlet. The map is the
+// caller's own.
+func (l *Ledger) Marks() map[string]Mark {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return maps.Clone(l.mem.marks)
+}
+
+// AcceptLoss removes a cloudlet's mark, so that the log which it has now is
+// counted again.
+func (l *Ledger) AcceptLoss(loss Loss) (Loss, error) {
+	e, err := l.apply(command{AcceptLoss: &loss})
+	if err != nil {
+		return Loss{}, err
+	}
+	return *e.fact.Loss, nil
+}
+
+// Losses returns the accepted losses, oldest first.
+func (l *Ledger) Losses() []Loss {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return orEmpty(slices.Clip(l.mem.losses))
+}
+
+func (m *memory) marksWith(seen map[string]Mark) map[string]Mark {
+	marks := maps.Clone(m.marks)
+	for id, mark := range seen {
+		if mark.Cut >= marks[id].Cut {
+			marks[id] = mark
+		}
+	}
+	return marks
+}
+
+func (m *memory) decideLoss(loss Loss) (effect, error) {
+	if err := checkAuthor(loss.By); err != nil {
+		return effect{}, err
+	}
+	mark, ok := m.marks[loss.Cloudlet]
+	if !ok {
+		for _, earlier := range slices.Backward(m.losses) {
+			if earlier.Cloudlet == loss.Cloudlet {
+				return effect{fact: fact{Loss: &earlier}, repeated: true}, nil
+			}
+		}
+		return effect{}, refuse("no ranking has counted a cloudlet %q; use an ID from a ranking's missing list", loss.Cloudlet)
+	}
+	loss.Cut, loss.At = mark.Cut, loss.At.UTC()
+	marks := maps.Clone(m.marks)
+	delete(marks, loss.Cloudlet)
+	return effect{fact: fact{Loss: &loss}, marks: marks}, nil
+}
+
+// maxAuthorBytes is room for a name and a role.
+const maxAuthorBytes = 200
+
+func checkAuthor(by string) error {
+	if strings.TrimSpace(by) == "" || len(by) > maxAuthorBytes {
+		return refuse(`"by" must say who decided this, in at most %d bytes`, maxAuthorBytes)
+	}
+	return nil
+}

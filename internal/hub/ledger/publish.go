@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"crest/internal/ranking"
+	"crest/internal/rules"
+	"crest/internal/step"
+)
+
+// Entry is a finished step.
+type Entry struct {
+	Step    ranking.Step
+	Ranking ranking.Ranking
+	// State is what the next step starts from.
+	State *step.State
+	// Rules are the rules that the step followed, as the ledger gave them.
+	// Commit puts their version in Step.Rules.
+	Rules *rules.Rules
+	// Marks are the marks of the cloudlets that the step heard from.
+	Marks map[string]Mark
+}
+
+// Published sums up one revision of an epoch.
+type Published struct {
+	Epoch    int64     `json:"epoch"`
+	Revision int       `json:"revision"`
+	Complete bool      `json:"complete"`
+	At       time.Time `json:"at"`
+}
+
+type publishCommand struct {
+	Step    ranking.Step    `json:"step"`
+	Ranking ranking.Ranking `json:"ranking"`
+	State   *step.State     `json:"state"`
+	Marks   map[string]Mark `json:"marks"`
+}
+
+type publishedFact struct {
+	Published
+	// Edition is the index of the step's rules, and Version the step's name for them.
+	Edition int              `json:"edition"`
+	Version string           `json:"version"`
+	Events  []string         `json:"events,omitempty"`
+	Changes []ranking.Change `json:"changes,omitempty"`
+}
+
+// Commit makes a step durable, and then visible. It returns ErrStale unless the
+// step's index and revision are the next ones and, for a new highest epoch,
+// its rules are still RulesFor that epoch.
+func (l *Ledger) Commit(e Entry) error {
+	e.Step.Rules = l.Version(e.Rules)
+	_, err := l.apply(command{Publish: &publishCommand{e.Step, e.Ranking, e.State, e.Marks}})
+	return err
+}
+
+func (m *memory) decidePublish(c *publishCommand) (effect, error) {
+	s, r := c.Step, c.Ranking
+	if index, revision := uint64(len(m.published)+1), len(m.revisions[s.Epoch])+1; s.Index != index || s.Revision != revision {
+		return effect{}, fmt.Errorf("%w: it is step %d, revision %d, and the next of epoch %d is step %d, revision %d",
+			ErrStale, s.Index, s.Revision, s.Epoch, index, revision)
+	}
+	edition, err := m.editionOf(&s)
+	if err != nil {
+		return effect{}, err
+	}
+	if err := m.checkPromises(c); err != nil {
+		return effect{}, err
+	}
+	f := &publishedFact{
+		Published: Published{r.Epoch, r.Revision, r.Complete, r.PublishedAt},
+		Edition:   edition, Version: s.Rules, Changes: r.Changes,
+	}
+	s.Producers, s.Missing = orEmpty(s.Producers), orEmpty(s.Missing)
+	r.Producers, r.Missing, r.Changes = orEmpty(r.Producers), orEmpty(r.Missing), orEmpty(r.Changes)
+	r.Events = orEmpty(slices.Clone(r.Events))
+	for i := range r.Events {
+		r.Events[i].Photos = []ranking.Photo{}
+		f.Events = append(f.Events, r.Events[i].ID)
+	}
+	return effect{fact: fact{Published: f}, step: &s, ranking: &r, state: c.State, marks: m.marksWith(c.Marks)}, nil
+}
+
+// editionOf finds a step's rules. A revision or a late epoch may follow any
+// version; a new highest epoch must not pass over a ruling.
+func (m *memory) editionOf(s *ranking.Step) (int, error) {
+	if m.latest == nil || s.Epoch > m.latest.Epoch {
+		i := m.editionFor(s.Epoch)
+		if m.editions[i].version() != s.Rules {
+			return 0, fmt.Errorf("%w: the rules of epoch %d have changed", ErrStale, s.Epoch)
+		}
+		return i, nil
+	}
+	for i, e := range slices.Backward(m.editions) {
+		if e.version() == s.Rules {
+			return i, nil
+		}
+	}
+	return 0, refuse("step %d follows rules %s, which the ledger never held", s.Index, s.Rules)
+}
+
+// checkPromises is the last guard between a faulty step and its readers.
+func (m *memory) checkPromises(c *publishCommand) error {
+	s, r := &c.Step, &c.Ranking
+	switch {
+	case c.State == nil:
+		return refuse("step %d has no state", s.Index)
+	case r.Epoch != s.Epoch || r.Revision != s.Revision:
+		return refuse("step %d and its ranking name different epochs or revisions", s.Index)
+	case r.Complete != (len(r.Missing) == 0):
+		return refuse("step %d has complete=%t with %d cloudlets missing", s.Index, r.Complete, len(r.Missing))
+	}
+	for i, change := range r.Changes {
+		if next := uint64(len(m.changes) + 1 + i); change.Seq != next {
+			return refuse("step %d has announcement %d where %d is next", s.Index, change.Seq, next)
+		}
+	}
+	return nil
+}
+
+func (m *memory) absorbPublished(f *publishedFact) {
+	m.published = append(m.published, f)
+	index := uint64(len(m.published))
+	m.revisions[f.Epoch] = append(m.revisions[f.Epoch], index)
+	m.changes = append(m.changes, f.Changes...)
+	if index == 1 || f.Epoch < m.firstEpoch {
+		m.firstEpoch = f.Epoch
+	}
+	supersedes := func(earlier uint64) bool { return earlier == 0 || m.published[earlier-1].Epoch <= f.Epoch }
+	if supersedes(m.latestStep) {
+		m.latestStep = index
+	}
+	for _, id := range f.Events {
+		if supersedes(m.lastRanked[id]) {
+			m.lastRanked[id] = index
+		}
+	}
+}
+
+// orEmpty makes a list encode as [] and not null.
+func orEmpty[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
+}

@@ -1,0 +1,169 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"crest/internal/ranking"
+	"crest/internal/rules"
+	"crest/internal/step"
+	"crest/internal/step/catalog"
+)
+
+// view returns memory as it is now. Its lists only grow, and what it points to
+// never changes, so all but its maps may be read without the lock.
+func (l *Ledger) view() memory {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.mem
+}
+
+// Head returns the index, the state and the rules of the last step, or 0, nil
+// and the first rules before any.
+func (l *Ledger) Head() (index uint64, state *step.State, r *rules.Rules) {
+	m := l.view()
+	return uint64(len(m.published)), m.state, m.headRules()
+}
+
+// Catalog returns the events known after the last step, and that step's rules.
+func (l *Ledger) Catalog() (*catalog.Catalog, *rules.Rules) {
+	m := l.view()
+	return m.catalog(), m.headRules()
+}
+
+func (m *memory) catalog() *catalog.Catalog {
+	if m.state == nil || m.state.Catalog == nil {
+		return &catalog.Catalog{}
+	}
+	return m.state.Catalog
+}
+
+func (m *memory) headRules() *rules.Rules {
+	if len(m.published) == 0 {
+		return m.editions[0].rules
+	}
+	return m.editions[m.published[len(m.published)-1].Edition].rules
+}
+
+// Latest returns the newest revision of the highest epoch, or nil before the
+// first. It is the same pointer until there is a newer one.
+func (l *Ledger) Latest() *ranking.Ranking { return l.view().latest }
+
+// Ranking returns the newest revision of an epoch, or ErrNotFound.
+func (l *Ledger) Ranking(epoch int64) (*ranking.Ranking, error) {
+	steps := l.stepsOf(epoch)
+	if len(steps) == 0 {
+		return nil, fmt.Errorf("%w: epoch %d has not been published", ErrNotFound, epoch)
+	}
+	return l.rankingOf(steps[len(steps)-1])
+}
+
+// Revision returns one revision of an epoch, or ErrNotFound.
+func (l *Ledger) Revision(epoch int64, revision int) (*ranking.Ranking, error) {
+	steps := l.stepsOf(epoch)
+	if revision < 1 || revision > len(steps) {
+		return nil, fmt.Errorf("%w: epoch %d has no revision %d", ErrNotFound, epoch, revision)
+	}
+	return l.rankingOf(steps[revision-1])
+}
+
+// LastRanking returns the ranking of the highest epoch that lists an event, or
+// ErrNotFound.
+func (l *Ledger) LastRanking(event string) (*ranking.Ranking, error) {
+	l.mu.RLock()
+	index := l.mem.lastRanked[event]
+	l.mu.RUnlock()
+	if index == 0 {
+		return nil, fmt.Errorf("%w: %s was never ranked", ErrNotFound, event)
+	}
+	return l.rankingOf(index)
+}
+
+func (l *Ledger) stepsOf(epoch int64) []uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.mem.revisions[epoch]
+}
+
+func (l *Ledger) rankingOf(index uint64) (*ranking.Ranking, error) {
+	if m := l.view(); index == m.latestStep {
+		return m.latest, nil
+	}
+	return fetch[ranking.Ranking](l.disk, rankingsBucket, number(index))
+}
+
+// Epochs returns the newest revision of each published epoch from the given
+// one on, by rising epoch. It does not read the disk.
+func (l *Ledger) Epochs(from int64) []Published {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	epochs := []Published{}
+	for epoch, steps := range l.mem.revisions {
+		if epoch >= from {
+			epochs = append(epochs, l.mem.published[steps[len(steps)-1]-1].Published)
+		}
+	}
+	slices.SortFunc(epochs, func(a, b Published) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	return epochs
+}
+
+// FirstEpoch returns the lowest epoch ever published, and whether there is one.
+func (l *Ledger) FirstEpoch() (int64, bool) {
+	m := l.view()
+	return m.firstEpoch, len(m.published) > 0
+}
+
+// Superseded returns the rankings that were once the latest, were published
+// after since, and came before r in the ledger. They are in ledger order.
+func (l *Ledger) Superseded(r *ranking.Ranking, since time.Time) []Published {
+	var earlier []Published
+	published := l.view().published
+	highest := published[0].Epoch
+	for _, p := range published[:l.stepsOf(r.Epoch)[r.Revision-1]-1] {
+		highest = max(highest, p.Epoch)
+		if p.Epoch == highest && p.At.After(since) {
+			earlier = append(earlier, p.Published)
+		}
+	}
+	return earlier
+}
+
+// Changes returns every announcement whose Seq is above after, in order.
+func (l *Ledger) Changes(after uint64) []ranking.Change {
+	changes := l.view().changes
+	return orEmpty(slices.Clip(changes[min(after, uint64(len(changes))):]))
+}
+
+// StepRules returns how many steps there are, and the rules that they name.
+func (l *Ledger) StepRules() (steps uint64, byVersion map[string]*rules.Rules) {
+	m := l.view()
+	byVersion = map[string]*rules.Rules{}
+	for _, p := range m.published {
+		byVersion[p.Version] = m.editions[p.Edition].rules
+	}
+	return uint64(len(m.published)), byVersion
+}
+
+// Step returns the step with the given index, or ErrNotFound.
+func (l *Ledger) Step(index uint64) (*ranking.Step, error) {
+	if index < 1 || index > uint64(len(l.view().published)) {
+		return nil, fmt.Errorf("%w: there is no step %d", ErrNotFound, index)
+	}
+	return fetch[ranking.Step](l.disk, stepsBucket, number(index))
+}
+
+// Steps returns every step, with the rules that they name.
+func (l *Ledger) Steps() (*ranking.Steps, error) {
+	count, byVersion := l.StepRules()
+	steps := &ranking.Steps{Rules: byVersion, Steps: make([]ranking.Step, count)}
+	for i := range count {
+		s, err := l.Step(i + 1)
+		if err != nil {
+			return nil, err
+		}
+		steps.Steps[i] = *s
+	}
+	return steps, nil
+}

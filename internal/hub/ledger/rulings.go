@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"crest/internal/rules"
+	"crest/internal/step/catalog"
+)
+
+// retryWindow is how long a ruling without a key can be retried. Only the
+// newest ruling can: after any other, the same words may mean something new.
+const retryWindow = time.Minute
+
+// ErrKeyReused means that an idempotency key came with a different ruling before.
+var ErrKeyReused = errors.New("this Idempotency-Key was used for a different ruling; choose a new one")
+
+type ruleCommand struct {
+	Ruling rules.Ruling `json:"ruling"`
+	Key    string       `json:"key,omitempty"`
+}
+
+// Rule records a ruling made at the given time, and returns it with its Seq,
+// At and FromEpoch. A retry, known by its key or else by repeating the newest
+// ruling, returns the first one again.
+func (l *Ledger) Rule(r rules.Ruling, key string, at time.Time) (_ rules.Ruling, repeated bool, _ error) {
+	r.At = at.UTC()
+	e, err := l.apply(command{Rule: &ruleCommand{r, key}})
+	if err != nil {
+		return rules.Ruling{}, false, err
+	}
+	return e.fact.Ruled.Ruling, e.repeated, nil
+}
+
+func (m *memory) decideRuling(c ruleCommand) (effect, error) {
+	r, now := &c.Ruling, m.newest().rules
+	r.Seq, r.FromEpoch = uint64(len(now.Rulings)+1), m.openEpoch(r.At)
+	if err := r.Validate(); err != nil {
+		return effect{}, refuse("%v", err)
+	}
+	ids, err := parseIDs(r.Events)
+	if err != nil {
+		return effect{}, err
+	}
+	r.Events, r.Aliases = nil, append([]string(nil), r.Aliases...)
+	for _, id := range ids {
+		r.Events = append(r.Events, id.String())
+	}
+	if earlier, err := m.retried(c); earlier != nil || err != nil {
+		return effect{fact: fact{Ruled: earlier}, repeated: true}, err
+	}
+	if err := m.checkEvents(r.Action, ids); err != nil {
+		return effect{}, err
+	}
+	if err := checkAgainstRules(*r, now); err != nil {
+		return effect{}, err
+	}
+	return effect{fact: fact{Ruled: &c}}, nil
+}
+
+func parseIDs(events []string) ([]catalog.ID, error) {
+	ids := make([]catalog.ID, len(events))
+	for i, event := range events {
+		var err error
+		if ids[i], err = catalog.ParseID(event); err != nil {
+			return nil, refuse("%v", err)
+		}
+	}
+	return ids, nil
+}
+
+// retried returns the ruling that c is a retry of, or nil.
+func (m *memory) retried(c ruleCommand) (*ruleCommand, error) {
+	if earlier := m.keys[c.Key]; earlier != nil {
+		if !sameRequest(earlier.Ruling, c.Ruling) {
+			return nil, ErrKeyReused
+		}
+		return earlier, nil
+	}
+	if all := m.newest().rules.Rulings; c.Key == "" && len(all) > 0 {
+		if last := all[len(all)-1]; sameRequest(last, c.Ruling) && c.Ruling.At.Sub(last.At) < retryWindow {
+			return &ruleCommand{Ruling: last}, nil
+		}
+	}
+	return nil, nil
+}
+
+// sameRequest compares all but the fields that the ledger sets.
+func sameRequest(a, b rules.Ruling) bool {
+	b.Seq, b.At, b.FromEpoch = a.Seq, a.At, a.FromEpoch
+	return reflect.DeepEqual(a, b)
+}
+
+// checkEvents refuses events that the catalog does not know, and a merge or
+// keep-apart of what is one event already.
+func (m *memory) checkEvents(action rules.Action, ids []catalog.ID) error {
+	known := m.catalog()
+	distinct := map[catalog.ID]bool{}
+	for _, id := range ids {
+		current, ok := known.Resolve(id)
+		if !ok {
+			return refuse("there is no event %s; use an ID from a ranking", id)
+		}
+		distinct[current] = true
+	}
+	switch {
+	case len(distinct) == 1 && action == rules.Merge:
+		return refuse("these are one event already")
+	case len(distinct) == 1 && action == rules.KeepApart:
+		return refuse("these are one event now; split it, or undo the ruling that merged them")
+	}
+	return nil
+}
+
+func checkAgainstRules(r rules.Ruling, now *rules.Rules) error {
+	switch {
+	case r.Action == rules.Undo:
+		if !slices.ContainsFunc(now.InForce(), func(other rules.Ruling) bool { return other.Seq == r.Undoes }) {
+			return refuse("ruling %d is undone already; to restore it, undo the ruling that undid it", r.Undoes)
+		}
+	case r.Action == rules.Mute:
+		if slices.Contains(now.Muted(), r.Reporter) {
+			return refuse("reporter %q is muted already", r.Reporter)
+		}
+	case r.Action == rules.AddAlias && r.Name != "":
+		if !slices.ContainsFunc(now.Gazetteer(), func(p rules.Place) bool { return strings.EqualFold(p.Name, r.Name) }) {
+			return refuse("the gazetteer has no place %q; check the spelling, or use add-place", r.Name)
+		}
+	}
+	return nil
+}

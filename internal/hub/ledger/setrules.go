@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"bytes"
+	"time"
+
+	"crest/internal/rules"
+)
+
+// RulesChange replaces the rules file, the gazetteer or both. A nil part stays
+// as it is, and so do the rulings.
+type RulesChange struct {
+	By     string         `json:"by"`
+	At     time.Time      `json:"at"`
+	File   *RulesFile     `json:"file,omitempty"`
+	Places *[]rules.Place `json:"places,omitempty"`
+}
+
+// RulesFile is a rules file and what it says. The epoch, the window and k are
+// not in the file: the ledger keeps its own.
+type RulesFile struct {
+	Text     []byte         `json:"text"`
+	Settings rules.Settings `json:"settings"`
+	Lexicon  rules.Lexicon  `json:"lexicon"`
+}
+
+// RulesReceipt names the rules that a change led to.
+type RulesReceipt struct {
+	Version   string `json:"version"`
+	FromEpoch int64  `json:"from_epoch"`
+	// Changed is false if the rules were like this already.
+	Changed bool `json:"changed"`
+}
+
+type rulesFact struct {
+	RulesChange
+	Version   string `json:"version"`
+	FromEpoch int64  `json:"from_epoch"`
+}
+
+// SetRules makes a new version of the rules, from the running epoch on.
+func (l *Ledger) SetRules(change RulesChange) (RulesReceipt, error) {
+	if change.Places != nil && *change.Places == nil {
+		change.Places = &[]rules.Place{} // as null in JSON, an emptied gazetteer would read as no change
+	}
+	e, err := l.apply(command{SetRules: &change})
+	if err != nil {
+		return RulesReceipt{}, err
+	}
+	return RulesReceipt{e.fact.RulesSet.Version, e.fact.RulesSet.FromEpoch, !e.repeated}, nil
+}
+
+func (m *memory) decideRules(change RulesChange) (effect, error) {
+	if err := checkAuthor(change.By); err != nil {
+		return effect{}, err
+	}
+	now := m.newest()
+	if change.File != nil {
+		file, was := *change.File, now.rules.Settings
+		file.Settings.EpochMs, file.Settings.Window, file.Settings.K = was.EpochMs, was.Window, was.K
+		change.File = &file
+	}
+	f := &rulesFact{RulesChange: change, FromEpoch: m.openEpoch(change.At)}
+	next := now.withChange(f)
+	if err := checkKinds(now.rules.Lexicon.Kinds, next.rules.Lexicon.Kinds); err != nil {
+		return effect{}, err
+	}
+	if err := next.rules.Validate(); err != nil {
+		return effect{}, refuse("%v", err)
+	}
+	f.Version = next.version()
+	repeated := f.Version == now.version() && bytes.Equal(next.file, now.file)
+	if repeated {
+		f.FromEpoch = now.from
+	}
+	return effect{fact: fact{RulesSet: f}, repeated: repeated}, nil
+}
+
+// checkKinds keeps each kind at its position, by which the catalog refers to it.
+func checkKinds(was, next []rules.Kind) error {
+	for i, kind := range was {
+		if i >= len(next) || next[i].Name != kind.Name {
+			return refuse("kind %d must stay %q, because events refer to kinds by position; add new kinds at the end, and do not remove, rename or reorder any", i+1, kind.Name)
+		}
+	}
+	return nil
+}
+
+// sameFrame reports whether two settings agree on what can never change.
+func sameFrame(a, b rules.Settings) bool {
+	return a.EpochMs == b.EpochMs && a.Window == b.Window && a.K == b.K
+}
