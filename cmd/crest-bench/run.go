@@ -1,0 +1,44 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"crest/internal/bench"
+)
+
+func init() {
+	var o bench.Options
+	cmd := &cobra.Command{
+		Use:   "run WORKLOAD_DIR --crest PATH",
+		Short: "Time a crest binary on a workload, and check every ranking",
+		Long: `Run a workload on real processes behind emulated links, check every ranking, and
+print name=value lines. Any violation gives a non-zero exit. docs/benchmark.md
+defines each check and figure.
+
+Links are encrypted, so the bytes without photos come from a run with --photo-share 0.`,
+		Example: "  crest-bench run daily --crest bin/crest --epoch 20s --warmup 2 --epochs 10 --photo-share 0",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			o.Workload = args[0]
+			return bench.Run(cmd.Context(), o, cmd.OutOrStdout(), cmd.ErrOrStderr())
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.Crest, "crest", "", "the crest binary to time")
+	flags.DurationVar(&o.Epoch, "epoch", 20*time.Second, "the cluster's epoch")
+	flags.DurationVar(&o.WorkloadEpoch, "workload-epoch", 5*time.Minute, "the span of the workload that is replayed in each epoch")
+	flags.IntVar(&o.Epochs, "epochs", 0, "how many epochs to time after the warm-up (default: the rest of the workload)")
+	flags.IntVar(&o.Warmup, "warmup", 1, "how many epochs are checked but not timed")
+	flags.StringVar(&o.Window, "window", "6", `how many epochs a report counts for, or "all"`)
+	flags.IntVar(&o.K, "k", 25, "the number of events in a ranking")
+	flags.StringVar(&o.PhotoDir, "photos", "", "a folder of real photos to send (default: synthetic ones)")
+	flags.Float64Var(&o.PhotoShare, "photo-share", 0.02, "the share of reports with a photo_count that carry their photos")
+	flags.Float64Var(&o.Burst, "burst", 1, "the mean number of packets lost in a row; 1 loses each independently")
+	flags.Uint64Var(&o.Seed, "seed", 1, "the seed of packet loss and of the choice of photos")
+	flags.DurationVar(&o.Settle, "settle", 40*time.Second, "the longest wait for an epoch's photos, and for rankings after the last epoch")
+	flags.BoolVar(&o.Keep, "keep", false, "keep the run's folder even if it passes")
+	cobra.CheckErr(cmd.MarkFlagRequired("crest"))
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,122 @@
+// Package bench times a crest binary on a workload, with every node a real
+// process behind an emulated link, and checks every ranking that it sees.
+//
+// A run has two halves. The first drives the cluster and writes down what an
+// outsider can observe: receipts, rankings and packets. The second judges that
+// record. Neither asks the product how it did.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"time"
+)
+
+// maxViolationsShown keeps one fault that repeats from burying the figures.
+const maxViolationsShown = 20
+
+// Options describe one run. docs/benchmark.md explains each.
+type Options struct {
+	Workload string
+	Crest    string
+
+	Epoch, WorkloadEpoch time.Duration
+	// Epochs is how many are timed, after Warmup. Zero takes all that are left.
+	Epochs, Warmup int
+	Window         string
+	K              int
+
+	PhotoDir   string
+	PhotoShare float64
+
+	Burst float64
+	Seed  uint64
+	// Settle is the longest wait, after an epoch, for its photos, and after the
+	// last epoch for late rankings.
+	Settle time.Duration
+	Keep   bool
+}
+
+func (o Options) validate() error {
+	switch {
+	case o.Epoch < time.Second || o.Epoch%time.Millisecond != 0:
+		return errors.New("--epoch must be 1s or more, in whole milliseconds")
+	case o.WorkloadEpoch < time.Millisecond:
+		return errors.New("--workload-epoch must be 1ms or more")
+	case o.Epochs < 0 || o.Warmup < 0:
+		return errors.New("--epochs and --warmup cannot be negative")
+	case !(o.PhotoShare >= 0 && o.PhotoShare <= 1):
+		return errors.New("--photo-share must be from 0 to 1")
+	case !(o.Burst >= 1):
+		return errors.New("--burst is the mean number of packets lost in a row; give 1 or more")
+	case o.Settle <= 0:
+		return errors.New("--settle must be above zero")
+	}
+	return nil
+}
+
+// Run runs the benchmark. It writes progress and violations to progress, ends
+// by writing name=value lines to out, and fails if there was any violation.
+func Run(ctx context.Context, o Options, out, progress io.Writer) (err error) {
+	if err := o.validate(); err != nil {
+		return err
+	}
+	in, err := readInput(o)
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp("", "crest-bench-")
+	if err != nil {
+		return err
+	}
+	r := &run{Options: o, input: in, product: product{program: o.Crest, dir: dir}, say: log.New(progress, "", 0)}
+	if err := r.product.init(ctx, o, in); err != nil {
+		return errors.Join(err, os.RemoveAll(dir))
+	}
+	defer func() {
+		if failed := err != nil && ctx.Err() == nil; failed || o.Keep {
+			r.say.Printf("The cluster, its logs and the acknowledged reports are kept in %s", dir)
+		} else {
+			err = errors.Join(err, os.RemoveAll(dir))
+		}
+	}()
+
+	rec, err := r.observe(ctx)
+	if err != nil {
+		return err
+	}
+	r.say.Print("Checking every ranking against crest rank and crest verify.")
+	if err := r.product.recompute(ctx, rec); err != nil {
+		return err
+	}
+	return r.conclude(rec, out)
+}
+
+func (r *run) conclude(rec *record, out io.Writer) error {
+	violations := rec.violations()
+	for _, v := range violations[:min(len(violations), maxViolationsShown)] {
+		r.say.Printf("VIOLATION: %s", v)
+	}
+	if rec.senderBehind() {
+		r.say.Print("WARNING: the sender fell behind the workload, so some reports landed in a later epoch. Use a longer --epoch or a larger machine.")
+	}
+	if rec.refused > 0 {
+		r.say.Printf("WARNING: cloudlets refused %d reports. The first: %s", rec.refused, rec.firstRefusal)
+	}
+	if rec.hasPhotos() {
+		r.say.Print("Links are encrypted, so the bytes include photos. Run with --photo-share 0 for the bytes without them.")
+	}
+	for _, m := range rec.metrics(len(violations)) {
+		if _, err := fmt.Fprintf(out, "%s=%s\n", m.name, m.value); err != nil {
+			return err
+		}
+	}
+	if len(violations) > 0 {
+		return fmt.Errorf("%d violations, so the figures do not count", len(violations))
+	}
+	return nil
+}
