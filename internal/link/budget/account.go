@@ -1,0 +1,150 @@
+// Package budget keeps what one end of a link sends within a number of bytes
+// an epoch, across restarts and without a wall clock.
+//
+// An Account counts over a sliding window a little longer than an epoch, so no
+// observer sees too much wherever its own epochs begin. A Book keeps an upper
+// bound of every account on disk, ahead of the spending.
+package budget
+
+import (
+	"sync"
+	"time"
+)
+
+// Class says how much of a budget a packet may use.
+type Class int
+
+const (
+	// Control packets may use all of it, so a link at its cap can still say so.
+	Control Class = iota
+	// Ranking covers messages and handshakes.
+	Ranking
+	// Photo packets never touch the ranking reserve.
+	Photo
+)
+
+const (
+	// MinBytes is the smallest budget that a handshake packet fits in.
+	MinBytes = 2000
+	// slots is how finely a window is divided.
+	slots = 64
+	// leasePoll is how soon to ask again while a lease is on its way to disk.
+	leasePoll = 5 * time.Millisecond
+)
+
+// Window is how long sent bytes count: an epoch, plus an allowance for packets
+// that reach an observer with unequal delays.
+func Window(epoch time.Duration) time.Duration {
+	return epoch + min(max(epoch/10, 250*time.Millisecond), 3*time.Second)
+}
+
+// charge is spending that stops counting at one moment.
+type charge struct {
+	expires      time.Time
+	total, photo int64
+}
+
+// Account is the budget of one direction of one link. It is safe for concurrent use.
+type Account struct {
+	limit  int64
+	window time.Duration
+	renew  func()
+
+	mu           sync.Mutex
+	charges      []charge // by rising expiry
+	total, photo int64    // the sums of charges
+	spent        int64    // since the book was opened
+	leased       int64    // what spent may reach, by the record on disk
+}
+
+// lease is how far spending may run ahead of the record on disk. A crash forfeits it.
+func (a *Account) lease() int64 { return min(max(a.limit/4, 3000), 64<<10) }
+
+// reserve is the part of the budget that photos leave alone.
+func (a *Account) reserve() int64 { return min(max(a.limit/5, 8000), a.limit*2/3) }
+
+// Room returns how many bytes of the class may be sent now.
+func (a *Account) Room(class Class) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return int(max(0, min(a.windowRoom(class), a.leaseRoom(class))))
+}
+
+// Spend charges size bytes and reports true, if there is room for them.
+func (a *Account) Spend(class Class, size int) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	n := int64(size)
+	if n > min(a.windowRoom(class), a.leaseRoom(class)) {
+		return false
+	}
+	c := charge{expires: time.Now().Add(a.window), total: n}
+	if class == Photo {
+		c.photo = n
+	}
+	a.add(c)
+	a.spent += n
+	if a.leased-a.spent < a.lease()*3/4 {
+		a.renew()
+	}
+	return true
+}
+
+// Wait returns zero if size bytes may be sent now, or else how long to wait
+// before asking again. capped says that the budget is the cause, not the disk.
+func (a *Account) Wait(class Class, size int) (wait time.Duration, capped bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case int64(size) > a.windowRoom(class):
+		if len(a.charges) == 0 {
+			return a.window, true
+		}
+		return max(time.Until(a.charges[0].expires), time.Millisecond), true
+	case int64(size) > a.leaseRoom(class):
+		return leasePoll, false
+	}
+	return 0, false
+}
+
+func (a *Account) windowRoom(class Class) int64 {
+	a.expire(time.Now())
+	room := a.limit - a.total
+	switch class {
+	case Ranking:
+		return room - min(a.limit/16, 2048)
+	case Photo:
+		return min(room-a.reserve()/2, a.limit-a.reserve()-a.photo)
+	}
+	return room
+}
+
+// leaseRoom keeps part of each lease from photos, so that they never make a
+// ranking message wait for the disk.
+func (a *Account) leaseRoom(class Class) int64 {
+	if class == Photo {
+		return a.leased - a.spent - a.lease()/4
+	}
+	return a.leased - a.spent
+}
+
+// add joins c to the last charge if that lasts as long, and else opens a slot.
+func (a *Account) add(c charge) {
+	a.total += c.total
+	a.photo += c.photo
+	if n := len(a.charges); n > 0 && !a.charges[n-1].expires.Before(c.expires) {
+		a.charges[n-1].total += c.total
+		a.charges[n-1].photo += c.photo
+		return
+	}
+	c.expires = c.expires.Add(a.window / slots)
+	a.charges = append(a.charges, c)
+}
+
+func (a *Account) expire(now time.Time) {
+	for len(a.charges) > 0 && !a.charges[0].expires.After(now) {
+		a.total -= a.charges[0].total
+		a.photo -= a.charges[0].photo
+		a.charges = a.charges[1:]
+	}
+}

@@ -1,0 +1,149 @@
+package budget
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+// Book holds the accounts of one node, and renews their leases in the background.
+type Book struct {
+	file     *os.File
+	accounts map[string]*Account
+	failing  bool
+
+	renewals chan struct{}
+	stop     chan struct{}
+	stopped  chan struct{}
+	close    func() error
+}
+
+// Open reads or creates the book at path, with an account for each entry of
+// limits. If the file is damaged or cannot be written, every budget counts as
+// just spent.
+func Open(path string, epoch time.Duration, limits map[string]int64) (*Book, error) {
+	b := &Book{
+		accounts: make(map[string]*Account, len(limits)),
+		renewals: make(chan struct{}, 1),
+		stop:     make(chan struct{}),
+		stopped:  make(chan struct{}),
+	}
+	for id, limit := range limits {
+		if limit < MinBytes {
+			return nil, fmt.Errorf("the budget of %s is %d bytes an epoch; set budget_bytes to at least %d", id, limit, MinBytes)
+		}
+		b.accounts[id] = &Account{limit: limit, window: Window(epoch), renew: b.requestRenewal}
+	}
+	var err error
+	if b.file, err = openDurably(path); err != nil {
+		return nil, fmt.Errorf("opening the link budget: %w", err)
+	}
+	if err := errors.Join(b.load(), b.save(true)); err != nil {
+		slog.Warn("cannot tell how much of the link budget is left; the link stays silent for an epoch", "file", path, "error", err)
+		for _, a := range b.accounts {
+			a.add(charge{expires: time.Now().Add(a.window), total: a.limit})
+		}
+		b.requestRenewal()
+	}
+	b.close = sync.OnceValue(func() error {
+		close(b.stop)
+		<-b.stopped
+		return errors.Join(b.save(false), b.file.Close())
+	})
+	go b.run()
+	return b, nil
+}
+
+// Account returns the account that Open was given under id.
+func (b *Book) Account(id string) *Account { return b.accounts[id] }
+
+// Close ends all spending and hands back the unused leases.
+func (b *Book) Close() error { return b.close() }
+
+func openDurably(path string) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := dir.Sync(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (b *Book) requestRenewal() {
+	select {
+	case b.renewals <- struct{}{}:
+	default:
+	}
+}
+
+func (b *Book) run() {
+	defer close(b.stopped)
+	for {
+		select {
+		case <-b.stop:
+			return
+		case <-b.renewals:
+		}
+		err := b.save(true)
+		if err != nil && !b.failing {
+			slog.Warn("cannot record the link budget; a restart will silence the link for an epoch", "error", err)
+		}
+		b.failing = err != nil
+	}
+}
+
+func (b *Book) load() error {
+	data, err := io.ReadAll(b.file)
+	if err != nil || len(data) == 0 {
+		return err
+	}
+	saved, err := decodeRecord(data)
+	if err != nil {
+		return err
+	}
+	elapsed := elapsedSince(saved.uptime)
+	for id, e := range saved.entries {
+		if a := b.accounts[id]; a != nil {
+			a.restore(e, elapsed)
+		}
+	}
+	return nil
+}
+
+// save records every account, with a fresh lease or with none. A failing disk
+// must not cut the link, so the leases are granted even then, and the record is
+// spoiled instead: the next start then assumes the worst.
+func (b *Book) save(withLeases bool) error {
+	r := record{uptime: uptime(), entries: make(map[string]entry, len(b.accounts))}
+	grants := make(map[*Account]int64, len(b.accounts))
+	for id, a := range b.accounts {
+		r.entries[id], grants[a] = a.snapshot(withLeases)
+	}
+	// Writing in place needs no free space and only one sync.
+	_, err := b.file.WriteAt(r.encode(), 0)
+	if err == nil {
+		err = b.file.Sync()
+	}
+	if err != nil {
+		err = errors.Join(err, b.file.Truncate(1))
+	}
+	for a, leased := range grants {
+		a.grant(leased)
+	}
+	return err
+}

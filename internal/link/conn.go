@@ -1,0 +1,173 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/quic-go/quic-go"
+
+	"crest/internal/link/budget"
+	"crest/internal/link/lane"
+)
+
+// inboxCost is what a message weighs in the inbox beyond its bytes.
+const inboxCost = 64
+
+// Conn is an authenticated connection between a cloudlet and a hub. It is safe
+// for concurrent use.
+type Conn struct {
+	s        *session
+	quic     *quic.Conn
+	peer     string
+	role     role
+	out, in  seal
+	wake     chan struct{} // for the sending goroutine
+	readable chan struct{}
+	ready    chan struct{} // closed once the cloudlet has the hub's time
+
+	mu        sync.Mutex
+	lane      *lane.Lane
+	inbox     [][]byte
+	inboxSize int
+	lastHeard time.Time
+	lastSent  time.Time
+	held      bool // our budget is holding back messages
+	peerHeld  bool
+	excusedTo time.Time // until when a budget may explain the peer's silence
+}
+
+// role is what differs between the two ends. Its methods run under the Conn's lock.
+type role interface {
+	// heard sees each packet that is newer than all before it.
+	heard(c *Conn, now time.Time, p *lane.Packet, roundTrip time.Duration, from net.Addr)
+	// answering may add to a packet that answers an Ask.
+	answering(c *Conn, p *lane.Packet)
+	// tick does timed work. It returns when to call it next, and when to give up on the peer, if ever.
+	tick(c *Conn, now time.Time) (next, giveUp time.Time)
+}
+
+// newConn completes a session whose handshake has succeeded.
+func newConn(s *session, q *quic.Conn, peer string, r role) (*Conn, error) {
+	_, atHub := r.(*hubRole)
+	state := q.ConnectionState().TLS
+	out, errOut := newSeal(&state, atHub)
+	in, errIn := newSeal(&state, !atHub)
+	if err := errors.Join(errOut, errIn); err != nil {
+		return nil, err
+	}
+	now := time.Now()
+	c := &Conn{
+		s: s, quic: q, peer: peer, role: r, out: out, in: in,
+		wake: make(chan struct{}, 1), readable: make(chan struct{}, 1), ready: make(chan struct{}),
+		lastHeard: now, lastSent: now,
+	}
+	c.lane = lane.New(lane.Options{BytesPerSecond: s.bytesPerSecond(), Overhead: c.overhead(), MaxProbeGap: s.keepAlive()})
+	if atHub {
+		c.lane.Ask() // tells the cloudlet that the handshake is over
+	}
+	context.AfterFunc(q.Context(), func() { s.end(context.Cause(q.Context())) })
+	s.conn.Store(c)
+	go c.run()
+	return c, nil
+}
+
+// Peer returns the cloudlet's ID at a hub, and the hub's address at a cloudlet.
+func (c *Conn) Peer() string { return c.peer }
+
+// Send queues a copy of msg on the ranking lane, and never blocks. Messages
+// arrive in order and exactly once, for as long as the Conn lasts. A message
+// above MaxMessage is refused, and a queue of twice that closes the Conn.
+func (c *Conn) Send(msg []byte) error { return c.queue(msg, false) }
+
+// SendUrgent is Send for a message that someone is waiting for. Up to about
+// 3 KB is sent twice, 200 ms apart, along with any earlier message not yet
+// acknowledged, so one lost packet does not cost a timeout.
+func (c *Conn) SendUrgent(msg []byte) error { return c.queue(msg, true) }
+
+func (c *Conn) queue(msg []byte, urgent bool) error {
+	if err := c.Err(); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	err := c.lane.Queue(msg, urgent)
+	if errors.Is(err, lane.ErrOverflow) {
+		c.abort(err)
+	}
+	signal(c.wake)
+	return err
+}
+
+// Receive returns the next message. Those that arrived before the Conn ended
+// are still returned, and then the cause.
+func (c *Conn) Receive(ctx context.Context) ([]byte, error) {
+	for {
+		ended := c.Err()
+		if msg, ok := c.pop(); ok {
+			return msg, nil
+		}
+		if ended != nil {
+			return nil, ended
+		}
+		select {
+		case <-c.readable:
+		case <-c.Done():
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (c *Conn) pop() ([]byte, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.inbox) == 0 {
+		return nil, false
+	}
+	msg := c.inbox[0]
+	c.inbox[0], c.inbox = nil, c.inbox[1:]
+	c.inboxSize -= len(msg) + inboxCost
+	if len(c.inbox) > 0 {
+		signal(c.readable)
+	}
+	return msg, true
+}
+
+// LastHeard returns when the peer was last heard, by the local clock. A cloudlet
+// that can reach its hub sends something every third of an epoch, within 1 to 25 s.
+func (c *Conn) LastHeard() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lastHeard
+}
+
+// Done is closed when the Conn has ended.
+func (c *Conn) Done() <-chan struct{} { return c.s.ctx.Done() }
+
+// Err returns why the Conn ended, or nil while it lasts.
+func (c *Conn) Err() error { return context.Cause(c.s.ctx) }
+
+// Close ends the Conn at once, and tells the peer. Messages still under way may be lost.
+func (c *Conn) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.abort(net.ErrClosed)
+	return nil
+}
+
+// abort is Close for a caller that holds the lock.
+func (c *Conn) abort(cause error) {
+	if c.Err() == nil {
+		c.s.post(budget.Control, kindSealed, c.out.close(c.lane.Farewell()))
+		c.s.end(cause)
+	}
+}
+
+func (c *Conn) overBudget() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return (c.held || c.peerHeld) && time.Now().Before(c.excusedTo)
+}

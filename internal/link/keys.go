@@ -1,0 +1,95 @@
+package link
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"math/big"
+	"os"
+	"slices"
+)
+
+// protocol names the version of everything that travels on a link.
+const protocol = "crest/1"
+
+// NewKey writes a new private key to path, which must not exist, and returns
+// the public key to enrol.
+func NewKey(path string) (public string, err error) {
+	pub, private, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return "", err
+	}
+	der, err := x509.MarshalPKCS8PrivateKey(private)
+	if err != nil {
+		return "", err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return "", fmt.Errorf("writing a key: %w", err)
+	}
+	err = errors.Join(pem.Encode(file, &pem.Block{Type: "PRIVATE KEY", Bytes: der}), file.Close())
+	return base64.StdEncoding.EncodeToString(pub), err
+}
+
+func parsePublic(text string) (ed25519.PublicKey, error) {
+	key, err := base64.StdEncoding.DecodeString(text)
+	if err != nil || len(key) != ed25519.PublicKeySize {
+		return nil, fmt.Errorf("%q is not a public key; it should be 32 bytes in base64, as `crest init` writes it", text)
+	}
+	return key, nil
+}
+
+// identity is a node's own key, and the certificate that presents it to TLS.
+type identity struct {
+	key  ed25519.PrivateKey
+	cert tls.Certificate
+}
+
+func loadIdentity(path string) (*identity, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w; `crest init` writes the keys", err)
+	}
+	var key ed25519.PrivateKey
+	if block, _ := pem.Decode(data); block != nil {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		key, _ = parsed.(ed25519.PrivateKey)
+	}
+	if key == nil {
+		return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM; restore it, or enrol a new one", path)
+	}
+	// Peers check only the key, so the certificate has no names and no useful dates.
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, err
+	}
+	return &identity{key, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}}, nil
+}
+
+// tlsConfig serves either end, and accepts only a peer that holds one of the keys.
+func (id *identity) tlsConfig(trusted ...ed25519.PublicKey) *tls.Config {
+	return &tls.Config{
+		Certificates: []tls.Certificate{id.cert},
+		NextProtos:   []string{protocol},
+		ServerName:   "hub",
+		// A post-quantum share would not fit the handshake's single datagrams.
+		CurvePreferences:       []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled: true,
+		ClientAuth:             tls.RequireAnyClientCert,
+		// Pinned keys take the place of chains, which would need a wall clock.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			presented := func(key ed25519.PublicKey) bool { return key.Equal(state.PeerCertificates[0].PublicKey) }
+			if len(state.PeerCertificates) == 0 || !slices.ContainsFunc(trusted, presented) {
+				return errors.New("the peer's key is not enrolled")
+			}
+			return nil
+		},
+	}
+}

@@ -1,0 +1,147 @@
+// Package lane carries messages in order and exactly once over datagrams that
+// may be lost, repeated or reordered. It is built for a few small messages whose
+// delay matters: it can send them twice rather than wait for a timer, and its
+// timers recover at once from a silence of any length.
+//
+// A Lane does no I/O and is not safe for concurrent use. Its owner passes each
+// authenticated packet to Absorb, and calls Emit until it returns nil after
+// every other call and whenever the time given by Wake arrives.
+package lane
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// MaxMessage is the size of the largest message.
+	MaxMessage = 8 << 20
+	// MaxQueued bounds the bytes that wait to be sent.
+	MaxQueued = 2 * MaxMessage
+	// span is how many segments may be under way, which is what one Ack describes.
+	span = 64
+	// ackDelay lets a quick reply carry the acknowledgement of its request.
+	ackDelay = 20 * time.Millisecond
+)
+
+var (
+	// ErrTooLarge refuses a message, and leaves the lane as it was.
+	ErrTooLarge = fmt.Errorf("a message may have at most %d bytes; split it", MaxMessage)
+	// ErrOverflow means that messages come faster than they are taken away.
+	ErrOverflow = errors.New("too many messages are waiting; the link or its reader is too slow")
+)
+
+// Lane is one end of a connection.
+type Lane struct {
+	out    sender
+	in     receiver
+	number uint64 // of the last packet sent
+	poked  bool
+}
+
+// Options describe the link under a lane.
+type Options struct {
+	// BytesPerSecond is the link's declared rate.
+	BytesPerSecond float64
+	// Overhead is what the layers below add to each packet.
+	Overhead int
+	// MaxProbeGap is the longest wait between probes of a silent peer.
+	MaxProbeGap time.Duration
+}
+
+// New returns a lane that has sent and received nothing.
+func New(o Options) *Lane {
+	return &Lane{out: sender{Options: o, path: newPath()}}
+}
+
+// Queue adds a copy of msg to what is to be sent. If it is urgent and small, it
+// is repeated before any timer asks for that, along with what it waits behind.
+func (l *Lane) Queue(msg []byte, urgent bool) error { return l.out.queue(msg, urgent) }
+
+// Poke has a packet sent, if only an empty one.
+func (l *Lane) Poke() { l.poked = true }
+
+// Ask has the peer probed until it answers. It does nothing while the lane is
+// waiting for an answer anyway.
+func (l *Lane) Ask() { l.out.ask = l.out.ask || !l.out.awaiting() }
+
+// Unanswered returns since when the peer has owed an answer, or zero.
+func (l *Lane) Unanswered() time.Time { return l.out.owedSince }
+
+// Backlog returns the size of the smallest packet that would carry more of the
+// waiting messages, or zero if there are none or they wait for acknowledgements.
+func (l *Lane) Backlog() int { return l.out.backlog() }
+
+// Emit returns the next packet to send, or nil. room is the most that a packet
+// with segments may take; one without takes at most MaxBare. answers says that
+// the packet answers an Ask, so it is bare and fit to carry a clock reading.
+func (l *Lane) Emit(now time.Time, room int) (p *Packet, answers bool) {
+	l.out.runTimers(now)
+	p = &Packet{Number: l.number + 1, Ask: l.out.ask}
+	answers = l.in.asked
+	if !answers && !p.Ask {
+		p.Segments = l.out.fill(now, p.Number, min(room, MaxPacket)-MaxBare)
+	}
+	elicits := p.Ask || len(p.Segments) > 0
+	if !elicits && !l.poked && !due(l.in.ackAt, now) {
+		return nil, false
+	}
+	p.Ack = l.in.ack(now)
+	if elicits {
+		l.out.sent(now, p)
+	}
+	l.number, l.poked = p.Number, false
+	return p, answers
+}
+
+// Farewell returns the packet that closes the connection.
+func (l *Lane) Farewell() *Packet {
+	l.number++
+	return &Packet{Number: l.number, Close: true}
+}
+
+// Arrival is what a packet brought.
+type Arrival struct {
+	// Newest says that no packet sent after this one has arrived.
+	Newest bool
+	// Healed says that the packet ends a silence of several probes.
+	Healed bool
+	// RoundTrip is the time that it and the packet it echoes spent on the link, or zero.
+	RoundTrip time.Duration
+	Messages  [][]byte
+}
+
+// Absorb takes a packet from the peer. After an error the lane is unusable.
+func (l *Lane) Absorb(now time.Time, p *Packet) (Arrival, error) {
+	a := Arrival{Newest: p.Number > l.in.newest}
+	if !l.in.firstSight(p.Number) {
+		return Arrival{}, nil
+	}
+	a.Healed = l.out.timeouts > dataProbes
+	l.out.ask = l.out.ask || (a.Healed && p.Ack == nil)
+	var err error
+	if p.Ack != nil {
+		if a.RoundTrip, err = l.out.acknowledge(now, p.Ack, l.number); err != nil {
+			return a, err
+		}
+	}
+	a.Messages, err = l.in.take(now, p)
+	return a, err
+}
+
+// Wake returns when Emit next has work, or zero for never. It does not cover a
+// backlog that waits for more room.
+func (l *Lane) Wake(now time.Time) time.Time {
+	return Earlier(l.in.ackAt, l.out.wake(now))
+}
+
+// Earlier returns the earlier of two times, where zero means never.
+func Earlier(a, b time.Time) time.Time {
+	if a.IsZero() || (!b.IsZero() && b.Before(a)) {
+		return b
+	}
+	return a
+}
+
+func due(at, now time.Time) bool { return !at.IsZero() && !at.After(now) }

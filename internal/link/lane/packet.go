@@ -1,0 +1,121 @@
+package lane
+
+import (
+	"time"
+
+	"crest/internal/wire"
+)
+
+// Packet is what one datagram of the lane says:
+//
+//	flags
+//	if flagAck:   echo, hold in ms, next, later
+//	if flagClock: Unix time in ns, 8 bytes
+//	if flagData:  count, and for each segment: number, length, bytes
+type Packet struct {
+	// Number counts a sender's packets from 1. It travels outside the encoding,
+	// as the cipher's nonce.
+	Number uint64
+	// Ask requests an acknowledgement at once.
+	Ask bool
+	// Held says that the sender's budget is holding back its messages.
+	Held bool
+	// Close says that the sender has closed the connection.
+	Close bool
+	Ack   *Ack
+	// Clock is the sender's time as the packet left, or zero.
+	Clock    time.Time
+	Segments []Segment
+}
+
+// Ack tells the peer what has arrived.
+type Ack struct {
+	// Echo is the newest packet that called for an acknowledgement, and Hold
+	// the time since it arrived. They give a round trip that no resend confuses.
+	Echo uint64
+	Hold time.Duration
+	// Next is the first segment missing. Bit i of Later stands for segment Next+1+i.
+	Next, Later uint64
+}
+
+// Segment is a numbered piece of the stream of messages.
+type Segment struct {
+	Number uint64
+	Data   []byte
+}
+
+const (
+	flagAsk = 1 << iota
+	flagHeld
+	flagClose
+	flagAck
+	flagClock
+	flagData
+	flagLimit
+)
+
+const (
+	// MaxPacket bounds an encoded packet.
+	MaxPacket = 1170
+	// MaxBare bounds an encoded packet without segments.
+	MaxBare = 42
+	// segmentHeader bounds the number and length of a segment.
+	segmentHeader = 8
+	maxSegment    = MaxPacket - MaxBare - segmentHeader
+	maxHold       = time.Hour
+)
+
+// Encode returns the packet's bytes.
+func (p *Packet) Encode() []byte {
+	w := wire.Writer{0}
+	flag := func(bit byte, set bool) bool {
+		if set {
+			w[0] |= bit
+		}
+		return set
+	}
+	flag(flagAsk, p.Ask)
+	flag(flagHeld, p.Held)
+	flag(flagClose, p.Close)
+	if flag(flagAck, p.Ack != nil) {
+		w.Uint(p.Ack.Echo)
+		w.Uint(uint64(min(p.Ack.Hold, maxHold).Milliseconds()))
+		w.Uint(p.Ack.Next)
+		w.Uint(p.Ack.Later)
+	}
+	if flag(flagClock, !p.Clock.IsZero()) {
+		w.Fixed64(uint64(p.Clock.UnixNano()))
+	}
+	if flag(flagData, len(p.Segments) > 0) {
+		w.Len(len(p.Segments))
+		for _, s := range p.Segments {
+			w.Uint(s.Number)
+			w.Bytes(s.Data)
+		}
+	}
+	return w
+}
+
+// Decode reads the packet with the given number. Its segments alias data.
+func Decode(number uint64, data []byte) (*Packet, error) {
+	r := wire.NewReader(data)
+	flags := r.UintUpTo(flagLimit - 1)
+	p := &Packet{Number: number, Ask: flags&flagAsk != 0, Held: flags&flagHeld != 0, Close: flags&flagClose != 0}
+	if flags&flagAck != 0 {
+		p.Ack = &Ack{
+			Echo:  r.Uint(),
+			Hold:  time.Duration(r.UintUpTo(uint64(maxHold.Milliseconds()))) * time.Millisecond,
+			Next:  r.Uint(),
+			Later: r.Uint(),
+		}
+	}
+	if flags&flagClock != 0 {
+		p.Clock = time.Unix(0, int64(r.Fixed64()))
+	}
+	if flags&flagData != 0 {
+		for range r.Len() {
+			p.Segments = append(p.Segments, Segment{Number: r.Uint(), Data: r.Bytes()})
+		}
+	}
+	return p, r.End()
+}

@@ -1,0 +1,54 @@
+package lane
+
+import "time"
+
+const (
+	// firstTimeout serves until a round trip has been measured.
+	firstTimeout = 1200 * time.Millisecond
+	// queueLimit is the queueing delay at which the window shrinks.
+	queueLimit = 400 * time.Millisecond
+	minWindow  = 2 * maxSegment
+)
+
+// path estimates a link's round trip, and how many bytes may be under way on
+// it. The window matters only where a link is slower than it was declared.
+type path struct {
+	least, smooth, spread time.Duration
+	window                int
+	probed                bool // the window has met the link's limit
+}
+
+func newPath() path { return path{window: 2 * minWindow} }
+
+// measure takes a round trip, and the bytes that it acknowledged while more waited.
+func (p *path) measure(roundTrip time.Duration, acked int) {
+	if p.smooth == 0 {
+		p.least, p.smooth, p.spread = roundTrip, roundTrip, roundTrip/16
+	}
+	// A paused process yields one huge sample, which says nothing of the link.
+	roundTrip = min(roundTrip, 2*p.smooth+time.Second)
+	p.least = min(p.least, roundTrip)
+	p.spread += ((p.smooth - roundTrip).Abs() - p.spread) / 4
+	p.smooth += (roundTrip - p.smooth) / 8
+	switch {
+	case roundTrip > p.least+queueLimit && acked > 0:
+		p.shrink()
+	case p.probed:
+		p.window += acked / 4
+	default:
+		p.window += acked
+	}
+	p.window = min(p.window, span*maxSegment)
+}
+
+func (p *path) shrink() {
+	p.window, p.probed = max(p.window*7/8, minWindow), true
+}
+
+// timeout is how long an acknowledgement may take before a probe is sent.
+func (p *path) timeout() time.Duration {
+	if p.smooth == 0 {
+		return firstTimeout
+	}
+	return p.smooth + max(4*p.spread, 50*time.Millisecond) + ackDelay
+}

@@ -1,0 +1,100 @@
+// Package link connects cloudlets to hubs over slow, lossy, metered links.
+//
+// A cloudlet dials out over UDP, and QUIC's handshake proves both ends' enrolled
+// keys. The Conn then has two lanes. The ranking lane (package lane) carries
+// messages in datagrams sealed with keys from that handshake. The photo lane is
+// QUIC's streams, paced to leave the link's queue empty. Every datagram of either,
+// and of the handshake, passes through line.send, which charges it to a budget
+// (package budget).
+package link
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"crest/internal/config"
+	"crest/internal/link/budget"
+	"crest/internal/link/lane"
+)
+
+// MaxMessage is the size of the largest message on the ranking lane.
+const MaxMessage = lane.MaxMessage
+
+// budgetFile is where a node keeps its budgets, under its Dir.
+const budgetFile = "link-budget"
+
+// Why a Conn ends, besides net.ErrClosed, lane.ErrOverflow and wire.ErrMalformed.
+var (
+	errPeerClosed = errors.New("the peer closed the link")
+	errReplaced   = errors.New("the cloudlet has connected again")
+	errReset      = errors.New("the hub has restarted, or has dropped the link")
+	errSilent     = errors.New("the peer does not answer")
+)
+
+// line is the sending side of one cloudlet's link, at either end. It outlives connections.
+type line struct {
+	socket  net.PacketConn
+	account *budget.Account
+	uplink  config.Uplink
+	epoch   time.Duration
+}
+
+func checkLink(name string, uplink config.Uplink, epoch time.Duration) error {
+	if epoch <= 0 || !(uplink.Kbps > 0) {
+		return fmt.Errorf("the link of %s needs a positive kbps and epoch, not %v and %v", name, uplink.Kbps, epoch)
+	}
+	return nil
+}
+
+// send writes d to the socket, unless the budget has no room for it. A failed
+// write counts as a lost packet: routes come and go in the field.
+func (l *line) send(class budget.Class, d datagram, to net.Addr) bool {
+	data := d.bytes()
+	if !l.account.Spend(class, len(data)+ipOverhead(to)) {
+		return false
+	}
+	_, _ = l.socket.WriteTo(data, to)
+	return true
+}
+
+// sendWhenAble is send that waits for room, until ctx ends.
+func (l *line) sendWhenAble(ctx context.Context, class budget.Class, d datagram, to net.Addr) error {
+	for !l.send(class, d, to) {
+		wait, _ := l.account.Wait(class, headerSize+len(d.body)+ipOverhead(to))
+		if err := sleep(ctx, wait); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *line) bytesPerSecond() float64 { return l.uplink.Kbps * 1000 / 8 }
+
+// keepAlive is the longest that a cloudlet stays silent. NATs commonly forget a
+// mapping after 30 s.
+func (l *line) keepAlive() time.Duration {
+	return min(max(l.epoch/3, time.Second), 25*time.Second)
+}
+
+// patience is how long a silent peer keeps its connection. It is long, since a
+// connection that outlasts a partition resumes without a handshake.
+func (l *line) patience() time.Duration { return max(4*l.keepAlive(), 30*time.Second) }
+
+// knockGap spaces knocks, and the resets that answer them, so that they take a
+// small part of the budget.
+func (l *line) knockGap() time.Duration {
+	const bytesPerKnock = 500
+	gap := time.Duration(float64(l.epoch) * bytesPerKnock / float64(l.uplink.BudgetBytes))
+	return min(max(gap, 500*time.Millisecond), l.keepAlive())
+}
+
+// signal wakes the goroutine that waits on ch, which has room for one value.
+func signal(ch chan struct{}) {
+	select {
+	case ch <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,166 @@
+package link
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"crest/internal/config"
+	"crest/internal/link/budget"
+)
+
+// HubOptions configure a Listener.
+type HubOptions struct {
+	// Addr is the UDP address to listen on.
+	Addr string
+	// Socket, if set, takes the place of Addr, as on a simulated network. The Listener closes it.
+	Socket net.PacketConn
+	// KeyFile holds the hub's private key, and Dir its record of the budgets.
+	KeyFile, Dir string
+	Epoch        time.Duration
+	Cloudlets    []config.Enrolled
+	// Now is the clock that cloudlets follow. It must not block.
+	Now func() time.Time
+}
+
+// Listener is the hub's end of all its links.
+type Listener struct {
+	self     *identity
+	now      func() time.Time
+	socket   net.PacketConn
+	book     *budget.Book
+	byHint   map[keyHint]*caller
+	byID     map[string]*caller
+	accepted chan *Conn
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+}
+
+// Listen starts taking calls from the enrolled cloudlets.
+func Listen(o HubOptions) (*Listener, error) {
+	self, err := loadIdentity(o.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	l := &Listener{self: self, now: o.Now, byHint: map[keyHint]*caller{}, byID: map[string]*caller{}, accepted: make(chan *Conn)}
+	limits := map[string]int64{}
+	for _, e := range o.Cloudlets {
+		if err := l.enrol(e, o.Epoch); err != nil {
+			return nil, err
+		}
+		limits[e.ID] = e.BudgetBytes
+	}
+	// The socket comes first: it keeps a second copy of the hub away from the book.
+	if l.socket, err = openSocket(o.Socket, o.Addr); err != nil {
+		return nil, err
+	}
+	if l.book, err = budget.Open(filepath.Join(o.Dir, budgetFile), o.Epoch, limits); err != nil {
+		return nil, errors.Join(err, l.socket.Close())
+	}
+	for id, c := range l.byID {
+		c.socket, c.account = l.socket, l.book.Account(id)
+		c.resets = rate.NewLimiter(rate.Every(c.knockGap()), 4)
+	}
+	l.ctx, l.stop = context.WithCancelCause(context.Background())
+	go readDatagrams(l.socket, l.route)
+	return l, nil
+}
+
+func openSocket(given net.PacketConn, addr string) (net.PacketConn, error) {
+	if given != nil {
+		return given, nil
+	}
+	socket, err := net.ListenPacket("udp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("opening the link: %w", err)
+	}
+	// A whole fleet answers at the same moment. The kernel grants what it can.
+	_ = socket.(*net.UDPConn).SetReadBuffer(8 << 20)
+	return socket, nil
+}
+
+func (l *Listener) enrol(e config.Enrolled, epoch time.Duration) error {
+	key, err := parsePublic(e.PublicKey)
+	if err != nil {
+		return fmt.Errorf("cloudlet %s: %w", e.ID, err)
+	}
+	if l.byID[e.ID] != nil {
+		return fmt.Errorf("cloudlet %s is enrolled twice; remove one entry", e.ID)
+	}
+	if other := l.byHint[keyHint(key)]; other != nil {
+		return fmt.Errorf("the keys of cloudlets %s and %s begin alike; give one of them a new key", other.id, e.ID)
+	}
+	c := &caller{line: line{uplink: e.Uplink, epoch: epoch}, hub: l, id: e.ID, key: key}
+	l.byID[e.ID], l.byHint[keyHint(key)] = c, c
+	return checkLink(e.ID, e.Uplink, epoch)
+}
+
+func (l *Listener) route(d datagram, from net.Addr) {
+	c := l.byHint[d.session.hint()]
+	if c == nil || l.ctx.Err() != nil {
+		return
+	}
+	s := c.session(d.session)
+	switch {
+	case d.kind == kindCall && s != nil:
+		signal(s.shake.progress) // the answer was lost
+	case d.kind == kindCall:
+		if d.signedBy(c.key) {
+			c.open(d.session, from).toQUIC(d.body[ed25519.SignatureSize:])
+		}
+	case s != nil:
+		s.receive(d, from)
+	case d.kind != kindReset && c.resets.Allow():
+		c.send(budget.Control, datagram{kind: kindReset, session: d.session}.signed(l.self.key), from)
+	}
+}
+
+// Addr returns the address that the Listener is bound to.
+func (l *Listener) Addr() net.Addr { return l.socket.LocalAddr() }
+
+// Accept returns the next connection. By then any older Conn of that cloudlet has ended.
+func (l *Listener) Accept(ctx context.Context) (*Conn, error) {
+	select {
+	case c := <-l.accepted:
+		return c, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// OverBudget reports whether a budget is holding back ranking messages, or a
+// handshake, in either direction of a cloudlet's link.
+func (l *Listener) OverBudget(id string) bool {
+	c := l.byID[id]
+	if c == nil {
+		return false
+	}
+	conn := c.conn()
+	if conn != nil && conn.overBudget() {
+		return true
+	}
+	_, capped := c.account.Wait(budget.Ranking, maxDatagram)
+	return capped && (conn == nil || conn.Err() != nil)
+}
+
+// Close ends every connection and releases the socket.
+func (l *Listener) Close() error {
+	if l.ctx.Err() != nil {
+		return nil
+	}
+	for _, c := range l.byID {
+		if conn := c.conn(); conn != nil {
+			conn.Close()
+		}
+	}
+	l.stop(net.ErrClosed)
+	return errors.Join(l.book.Close(), l.socket.Close())
+}

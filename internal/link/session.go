@@ -1,0 +1,177 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quic-go/quic-go"
+
+	"crest/internal/link/budget"
+)
+
+// session is one attempt to connect, and the connection that comes of it. It is
+// also the net.PacketConn of a QUIC transport of its own, so QUIC sees one fixed
+// peer, and a write that waits for the budget holds up nobody else.
+type session struct {
+	*line
+	id    sessionID
+	ctx   context.Context
+	end   context.CancelCauseFunc
+	inbox chan []byte // for QUIC
+	pacer *pacer
+	shake handshake
+	conn  atomic.Pointer[Conn] // set after the handshake
+
+	mu       sync.Mutex
+	remote   net.Addr
+	lastQUIC []byte
+}
+
+func newSession(ctx context.Context, l *line, id sessionID, remote net.Addr) *session {
+	s := &session{line: l, id: id, remote: remote, inbox: make(chan []byte, 128), pacer: newPacer(l.bytesPerSecond())}
+	s.shake.progress = make(chan struct{}, 1)
+	s.ctx, s.end = context.WithCancelCause(ctx)
+	return s
+}
+
+// transport returns the session's QUIC transport, which ends with it.
+func (s *session) transport() *quic.Transport {
+	t := &quic.Transport{Conn: s, DisableVersionNegotiationPackets: true}
+	context.AfterFunc(s.ctx, func() { t.Close() })
+	return t
+}
+
+// quicConfig leaves timeouts and keep-alives to the session.
+func quicConfig() *quic.Config {
+	const never = 10 * 365 * 24 * time.Hour
+	return &quic.Config{
+		Versions:                   []quic.Version{quic.Version1},
+		HandshakeIdleTimeout:       never,
+		MaxIdleTimeout:             never,
+		InitialPacketSize:          quicSize,
+		DisablePathMTUDiscovery:    true,
+		MaxIncomingStreams:         64,
+		MaxIncomingUniStreams:      -1,
+		MaxStreamReceiveWindow:     1 << 20,
+		MaxConnectionReceiveWindow: 2 << 20,
+	}
+}
+
+func (s *session) address() net.Addr {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.remote
+}
+
+func (s *session) moveTo(addr net.Addr) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.remote = addr
+}
+
+func (s *session) post(class budget.Class, k kind, body []byte) bool {
+	return s.send(class, datagram{k, s.id, body}, s.address())
+}
+
+// overhead is what a body gains on its way to the link.
+func (s *session) overhead() int { return headerSize + ipOverhead(s.address()) }
+
+// receive takes a datagram of an open session from the socket's reader. It never blocks.
+func (s *session) receive(d datagram, from net.Addr) {
+	switch d.kind {
+	case kindQUIC:
+		s.toQUIC(d.body)
+	case kindSealed:
+		if c := s.conn.Load(); c != nil {
+			c.receive(d.body, from)
+		}
+	}
+}
+
+func (s *session) toQUIC(data []byte) {
+	if len(data) == 0 || (isLongHeader(data) && s.conn.Load() != nil) {
+		return
+	}
+	select {
+	case s.inbox <- bytes.Clone(data):
+	default:
+	}
+}
+
+// wakeQUIC repeats QUIC's last datagram after a partition. Its acknowledgement
+// ends a backoff that could otherwise last a minute.
+func (s *session) wakeQUIC() {
+	s.mu.Lock()
+	last := s.lastQUIC
+	s.lastQUIC = nil
+	s.mu.Unlock()
+	if last != nil {
+		s.post(budget.Photo, kindQUIC, last)
+	}
+}
+
+// sleep waits for d, and fails if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) error {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-timer.C:
+		return nil
+	}
+}
+
+// WriteTo takes a datagram from QUIC, and holds it until the pacer and the budget let it go.
+func (s *session) WriteTo(data []byte, _ net.Addr) (int, error) {
+	if isLongHeader(data) {
+		s.shake.offer(data)
+		return len(data), nil
+	}
+	size := len(data) + s.overhead()
+	for {
+		wait, _ := s.account.Wait(budget.Photo, size)
+		if wait = max(wait, s.pacer.socketWait(size)); wait == 0 && s.post(budget.Photo, kindQUIC, data) {
+			break
+		}
+		if sleep(s.ctx, wait) != nil {
+			return 0, net.ErrClosed
+		}
+	}
+	s.pacer.sent(size)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastQUIC = append(s.lastQUIC[:0], data...)
+	return len(data), nil
+}
+
+// ReadFrom gives QUIC its next datagram.
+func (s *session) ReadFrom(buf []byte) (int, net.Addr, error) {
+	select {
+	case data := <-s.inbox:
+		return copy(buf, data), fixedAddr{}, nil
+	case <-s.ctx.Done():
+		return 0, nil, net.ErrClosed
+	}
+}
+
+// The rest of net.PacketConn has nothing to do: reads and writes end with the
+// session. The buffer sizes are there because quic-go warns of their absence.
+
+func (s *session) Close() error                     { return nil }
+func (s *session) LocalAddr() net.Addr              { return fixedAddr{} }
+func (s *session) SetDeadline(time.Time) error      { return nil }
+func (s *session) SetReadDeadline(time.Time) error  { return nil }
+func (s *session) SetWriteDeadline(time.Time) error { return nil }
+func (s *session) SetReadBuffer(int) error          { return nil }
+func (s *session) SetWriteBuffer(int) error         { return nil }
+
+// fixedAddr is the only address that QUIC sees.
+type fixedAddr struct{}
+
+func (fixedAddr) Network() string { return "link" }
+func (fixedAddr) String() string  { return "link" }
