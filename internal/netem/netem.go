@@ -72,6 +72,9 @@ func New(hub string, shape Shape, seed uint64) (*Link, error) {
 	if err != nil {
 		return nil, fmt.Errorf("emulate a link: %w", err)
 	}
+	if err := requestStamps(socket); err != nil {
+		return nil, errors.Join(fmt.Errorf("emulate a link: %w", err), socket.Close())
+	}
 	l := &Link{socket: socket, hub: address, stopped: make(chan struct{})}
 	l.pipes[Up] = newPipe(shape, seed, Up, l.deliverUp)
 	l.pipes[Down] = newPipe(shape, seed, Down, l.deliverDown)
@@ -119,9 +122,9 @@ func (l *Link) Close() error {
 
 func (l *Link) relay() {
 	defer close(l.stopped)
-	buffer := make([]byte, maxDatagramBytes)
+	buffer, control := make([]byte, maxDatagramBytes), make([]byte, stampBytes)
 	for {
-		n, from, err := l.socket.ReadFromUDPAddrPort(buffer)
+		n, controlBytes, _, from, err := l.socket.ReadMsgUDPAddrPort(buffer, control)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -133,7 +136,7 @@ func (l *Link) relay() {
 			direction = Up
 			l.cloudlet.Store(&from)
 		}
-		l.pipes[direction].offer(buffer[:n], time.Now())
+		l.pipes[direction].offer(buffer[:n], arrival(control[:controlBytes], time.Now()))
 	}
 }
 

@@ -21,9 +21,9 @@ func newPipe(shape Shape, seed uint64, d Direction, deliver func([]byte)) *pipe 
 }
 
 func (p *pipe) offer(data []byte, at time.Time) {
-	p.meter.add(at, len(data)+HeaderBytes)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.meter.add(at, len(data)+HeaderBytes)
 	p.wire.offer(data, at)
 	p.advance()
 }

@@ -3,6 +3,7 @@ package netem
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -58,7 +59,7 @@ func (w *wire) timeToSend(p packet) time.Duration {
 	if w.shape.Kbps <= 0 {
 		return 0
 	}
-	return time.Duration(float64(p.ipBytes()*8) / w.shape.Kbps * float64(time.Millisecond))
+	return time.Duration(math.Ceil(float64(p.ipBytes()*8) * float64(time.Millisecond) / w.shape.Kbps))
 }
 
 // drawLoss decides a packet's fate. Bursts follow Gilbert's two-state model:

@@ -1,0 +1,71 @@
+package fleet
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func read(t *testing.T, text string) (*Fleet, error) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "fleet.json")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return Read(path)
+}
+
+func TestReadAndBudget(t *testing.T) {
+	f, err := read(t, "\ufeff"+`{"note": "x", "producers": [
+		{"id": "p1", "lat": 29.3, "lon": -89.9, "kbps": 64, "colour": "red", "budget_bytes": null},
+		{"id": "shelter-2.a", "kbps": 512, "budget_bytes": 12000}]}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := f.Producers[0].Budget(5 * time.Minute); got != 1_920_000 {
+		t.Errorf("the default budget is %d, not 80%% of 2,400,000", got)
+	}
+	if got := f.Producers[1].Budget(5 * time.Minute); got != 12_000 {
+		t.Errorf("the declared budget became %d", got)
+	}
+}
+
+func TestBadFleetsAreExplained(t *testing.T) {
+	for producers, want := range map[string]string{
+		``:                           "no cloudlets",
+		`{`:                          "a fleet looks like",
+		`{"id": "a", "kbps": "64"}`:  "kbps",
+		`null`:                       `"id" must be`,
+		`{"id": "../x", "kbps": 64}`: `"id" must be`,
+		`{"id": "-x", "kbps": 64}`:   `"id" must be`,
+		`{"id": "a", "kbps": 64}, {"id": "A", "kbps": 64}`: `producer 2 ("A"): duplicate of the id of producer 1`,
+		`{"id": "a", "kbps": 64, "lat": 91}`:               "not on earth",
+		`{"id": "a"}`:                                      `"kbps" is 0`,
+		`{"id": "a", "kbps": 1e300}`:                       `"kbps" is 1e+300`,
+		`{"id": "a", "kbps": 64, "budget_bytes": 11999}`:   "at least 12000",
+		`{"id": "a", "kbps": 64, "budget_bytes": -1}`:      "at least 12000",
+		`{"id": "a", "kbps": 64, "loss": 2}`:               "a fraction",
+		`{"id": "a", "kbps": 64, "rtt_ms": -1}`:            "negative",
+	} {
+		if _, err := read(t, `{"producers": [`+producers+`]}`); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", producers, err, want)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(`{"producers": [{"id": "p1", "lat": 29.3, "lon": -89.9, "kbps": 64, "budget_bytes": 12000}]}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fleet, err := parse(data)
+		if err != nil {
+			return
+		}
+		for _, p := range fleet.Producers {
+			if filepath.Base(p.ID) != p.ID || !filepath.IsLocal(p.ID) || p.Budget(24*time.Hour) < 0 {
+				t.Errorf("accepted %+v", p)
+			}
+		}
+	})
+}
