@@ -1,0 +1,34 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"crest/internal/workload/generate"
+)
+
+func init() {
+	o := generate.Daily()
+	cmd := &cobra.Command{
+		Use:   "generate DIR",
+		Short: "Write a seeded workload folder with ground truth",
+		Example: `  crest-bench generate daily
+  crest-bench generate small --cloudlets 5 --reports-per-hour 2000 --world highlands --shape split`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error { return generate.Write(args[0], o) },
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&o.Seed, "seed", o.Seed, "the same seed and flags give the same files")
+	flags.StringVar(&o.World, "world", o.World, "words, geography and noise: gulf, or highlands (held out)")
+	flags.StringVar(&o.Shape, "shape", o.Shape, "the events' scores: ordinary, flat, split or surge")
+	flags.IntVar(&o.Cloudlets, "cloudlets", o.Cloudlets, "number of cloudlets")
+	flags.IntVar(&o.ReportsPerHour, "reports-per-hour", o.ReportsPerHour, "reports an hour, over all cloudlets")
+	flags.DurationVar(&o.Duration, "duration", o.Duration, "length of the workload")
+	flags.TimeVar(&o.Start, "start", o.Start, []string{time.RFC3339}, "when the workload begins (RFC 3339)")
+	flags.DurationVar(&o.Epoch, "epoch", o.Epoch, "the epoch it will be ranked with, which paces events, surges and faults")
+	flags.DurationVar(&o.RoundTrip, "rtt", o.RoundTrip, "round trip of every link")
+	flags.Float64Var(&o.Loss, "loss", o.Loss, "fraction of packets lost, each way")
+	flags.Float64Var(&o.Faulty, "faulty", o.Faulty, "fraction of cloudlets that are cut, slowed, killed or paused")
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,125 @@
+package generate
+
+import (
+	"strconv"
+	"time"
+
+	"crest/internal/report"
+	"crest/internal/workload"
+)
+
+// author writes the reports of one slice.
+type author struct {
+	*region
+	dice
+	// own is restarted for each person, to give what is the same in all their reports.
+	own   dice
+	style *stylist
+	slice uint64
+	// The report being written is the slice's n-th, and arrives at this time from Start.
+	n  uint64
+	at time.Duration
+}
+
+func newAuthor(r *region, slice uint64) *author {
+	return &author{region: r, dice: newDice(keySlice, r.Seed, slice), own: newDice(), style: newStylist(r.world), slice: slice}
+}
+
+func (a *author) begin(n uint64, at time.Duration) { a.n, a.at = n, at }
+
+// stranger returns the key of a person who sends only this report.
+func (a *author) stranger() uint64 { return mix(keyStranger, a.Seed, a.slice, a.n) }
+
+// witnessOf returns who reports e: mostly a stranger, sometimes one of its
+// regulars, or a volunteer who enters many people's reports on one tablet.
+func (a *author) witnessOf(e *event) person {
+	key, repeats := a.stranger(), e.regulars > 0
+	if repeats && a.chance(0.2) {
+		key = mix(keyRegular, a.Seed, e.index, a.Uint64N(uint64(e.regulars)))
+	}
+	audience := &e.audience
+	if a.own.restart(key).chance(e.farShare) {
+		audience = &a.cloudlets
+	}
+	c := audience.draw(a.own)
+	if repeats && a.chance(0.02) {
+		key = mix(keyVolunteer, a.Seed, c.index)
+	}
+	return a.person(key, c)
+}
+
+func (a *author) eventReport(e *event) Report {
+	p := a.witnessOf(e)
+	p.clockError += e.clockError
+	where := e.witness(a.dice, a.epochs(a.at))
+	pin, atScene := a.pin(&p, where)
+	text, tags := a.describe(e, &p, where, atScene)
+	return a.send(&p, e.truth, text, tags, pin)
+}
+
+// householdReport is one home's own trouble. Homes are drawn from a pool twice
+// the size of an epoch's household reports, so some write more than once.
+func (a *author) householdReport() Report {
+	pool := 1 + uint64(2*householdShare*a.reportsIn(a.Epoch))
+	key := mix(keyHousehold, a.Seed, uint64(a.at/a.Epoch), a.Uint64N(pool))
+	c := a.cloudlets.draw(a.own.restart(key))
+	p := a.person(key, c)
+	k := pick(a.own, a.householdKinds)
+	// A home with the same trouble inside a major event would be part of it.
+	for !c.town.clear(p.home, 0, k.Family) {
+		p.home = p.home.plus(a.own.scatter(500))
+	}
+	s := a.Speech[p.language]
+	v := slots{word: pair(pick(a.own, a.Words))[p.language], town: c.town.name}
+	v.place = s.say(a.own, "address", &v)
+	v.what = pick(a.dice, k.Say[p.language])
+	pin, _ := a.pin(&p, p.home)
+	truth := "home-" + strconv.FormatUint(key, 36)
+	return a.send(&p, truth, s.say(a.dice, "household", &v), a.tags(&p, k), pin)
+}
+
+// chatterReport is about no event, though it may name a landmark or a kind.
+func (a *author) chatterReport() Report {
+	p := a.person(a.stranger(), a.cloudlets.draw(a.dice))
+	v := slots{place: pick(a.dice, a.landmarks).name[p.language], town: p.cloudlet.town.name}
+	where := p.home
+	if a.chance(0.6) {
+		where = p.cloudlet.at
+	}
+	pin, _ := a.pin(&p, where)
+	return a.send(&p, "", a.Speech[p.language].say(a.dice, "chatter", &v), a.tags(&p, nil), pin)
+}
+
+// spamReport is one device's false alarm, sent more often than most real events are.
+func (a *author) spamReport() Report {
+	p := a.person(mix(keySpammer, a.Seed), a.spam.audience.items[0])
+	p.anonymous = false
+	text := a.Speech[p.language].say(a.dice, "spam", &slots{place: a.spam.name[p.language]})
+	return a.send(&p, "", text, nil, a.location(a.spam.at, 10))
+}
+
+func (a *author) send(p *person, truth, text string, tags []string, pin *report.Location) Report {
+	received := a.Start.Add(a.at).Truncate(time.Millisecond)
+	line := workload.Line{
+		Report: report.Report{
+			ID:       strconv.FormatUint(a.slice, 36) + "-" + strconv.FormatUint(a.n, 36),
+			Time:     p.claimedTime(a.dice, received),
+			Text:     a.style.write(a.dice, p, text),
+			Tags:     tags,
+			Location: pin,
+		},
+		Producer: p.cloudlet.id,
+		Received: received,
+	}
+	if !p.anonymous {
+		line.Reporter = strconv.FormatUint(p.key>>8, 36)
+	}
+	photos := 0.115
+	if truth == "" {
+		photos = 0.02
+	}
+	if a.chance(photos) {
+		line.PhotoCount = pick(a.dice, []int{1, 1, 1, 1, 1, 1, 2, 3})
+	}
+	return Report{line, truth}
+}

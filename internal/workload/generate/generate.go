@@ -1,0 +1,71 @@
+// Package generate makes seeded workloads with ground truth, as messy as the
+// reports of a real disaster. The same options give the same bytes on any number
+// of cores. The worlds' words are in worlds/*.yaml, and owe nothing to the rules
+// that crest reads them with.
+package generate
+
+import (
+	"iter"
+	"runtime"
+
+	"crest/internal/fleet"
+	"crest/internal/workload"
+)
+
+// Report is a line of reports.jsonl.
+type Report struct {
+	workload.Line
+	// Truth names the real event, and is empty for chatter and spam.
+	Truth string `json:"truth"`
+}
+
+// Workload is a planned workload. Its reports are made as they are asked for.
+type Workload struct {
+	Fleet  *fleet.Fleet
+	Faults []workload.Fault
+	region *region
+}
+
+// New plans a workload.
+func New(o Options) (*Workload, error) {
+	o = o.withDefaults()
+	if err := o.check(); err != nil {
+		return nil, err
+	}
+	world, err := loadWorld(o.World)
+	if err != nil {
+		return nil, err
+	}
+	r, d := buildRegion(o, world), newDice(keyFleet, o.Seed)
+	return &Workload{Fleet: r.fleet(d), Faults: r.faults(d), region: r}, nil
+}
+
+// Reports returns the reports in order of arrival, the same ones each time.
+func (w *Workload) Reports() iter.Seq[Report] {
+	return func(yield func(Report) bool) {
+		for i := range w.region.sliceCount() {
+			for _, r := range w.region.slice(i) {
+				if !yield(r) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// inOrder yields work(0) to work(n-1), computing a few ahead on other cores.
+func inOrder[T any](n int, work func(int) T) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		var pending []chan T
+		for next := 0; next < n || len(pending) > 0; pending = pending[1:] {
+			for ; next < n && len(pending) < runtime.GOMAXPROCS(0); next++ {
+				result := make(chan T, 1)
+				go func(i int) { result <- work(i) }(next)
+				pending = append(pending, result)
+			}
+			if !yield(<-pending[0]) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package generate
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// The worlds. They share no names, sentence patterns or geography.
+const (
+	Gulf      = "gulf"      // a hurricane coast, mostly in English; for tuning
+	Highlands = "highlands" // an earthquake in mountain valleys, mostly in Spanish; held out
+)
+
+// The shapes of the events' scores.
+const (
+	Ordinary = "ordinary" // Zipf
+	Flat     = "flat"     // 500 events within 3% of rank 25, heard at every cloudlet
+	Split    = "split"    // a top-3 event told as ten fragments, each below rank 25
+	Surge    = "surge"    // every fourth epoch, a top event erupts in the last two seconds
+)
+
+const (
+	maxCloudlets      = 100_000
+	maxReportsPerHour = 1_000_000_000
+	maxDuration       = 30 * 24 * time.Hour
+)
+
+// Options choose a workload. A zero field takes its value from Daily, except
+// that Seed, RoundTrip, Loss and Faulty mean what they say.
+type Options struct {
+	Seed           uint64
+	World          string
+	Shape          string
+	Cloudlets      int
+	ReportsPerHour int
+	Duration       time.Duration
+	Start          time.Time
+	// Epoch is the epoch length that the workload will be ranked with. Events
+	// rise and fade over a number of epochs, and surges come at their ends.
+	Epoch time.Duration
+	// RoundTrip and Loss, a fraction each way, hold for every link.
+	RoundTrip time.Duration
+	Loss      float64
+	// Faulty is the share of the cloudlets that suffer faults.
+	Faulty float64
+}
+
+// Daily returns the options for an hour of the case that crest is built for.
+func Daily() Options {
+	return Options{
+		Seed:           1,
+		World:          Gulf,
+		Shape:          Ordinary,
+		Cloudlets:      400,
+		ReportsPerHour: 2_000_000,
+		Duration:       time.Hour,
+		Start:          time.Date(2027, time.January, 5, 10, 0, 0, 0, time.UTC),
+		Epoch:          5 * time.Minute,
+		RoundTrip:      600 * time.Millisecond,
+		Loss:           0.02,
+	}
+}
+
+func (o Options) withDefaults() Options {
+	daily := Daily()
+	o.World = cmp.Or(o.World, daily.World)
+	o.Shape = cmp.Or(o.Shape, daily.Shape)
+	o.Cloudlets = cmp.Or(o.Cloudlets, daily.Cloudlets)
+	o.ReportsPerHour = cmp.Or(o.ReportsPerHour, daily.ReportsPerHour)
+	o.Duration = cmp.Or(o.Duration, daily.Duration)
+	o.Epoch = cmp.Or(o.Epoch, daily.Epoch)
+	if o.Start.IsZero() {
+		o.Start = daily.Start
+	}
+	o.Start = o.Start.UTC()
+	return o
+}
+
+func (o Options) check() error {
+	switch {
+	case o.World != Gulf && o.World != Highlands:
+		return fmt.Errorf("unknown world %q: use %s or %s", o.World, Gulf, Highlands)
+	case o.Shape != Ordinary && o.Shape != Flat && o.Shape != Split && o.Shape != Surge:
+		return fmt.Errorf("unknown shape %q: use %s, %s, %s or %s", o.Shape, Ordinary, Flat, Split, Surge)
+	case o.Cloudlets < 1 || o.Cloudlets > maxCloudlets:
+		return fmt.Errorf("%d cloudlets: use 1 to %d", o.Cloudlets, maxCloudlets)
+	case o.ReportsPerHour < 1 || o.ReportsPerHour > maxReportsPerHour:
+		return fmt.Errorf("%d reports an hour: use 1 to %d", o.ReportsPerHour, maxReportsPerHour)
+	case o.Duration < 0 || o.Duration > maxDuration:
+		return fmt.Errorf("a duration of %v: use up to %v", o.Duration, maxDuration)
+	case o.Epoch < time.Second || o.Epoch > maxDuration:
+		return fmt.Errorf("an epoch of %v: use 1s to %v", o.Epoch, maxDuration)
+	case o.Start.Year() < 1970 || o.Start.Year() > 2200:
+		return fmt.Errorf("a start in the year %d: use 1970 to 2200", o.Start.Year())
+	case o.RoundTrip < 0:
+		return errors.New("a negative round trip: use 0 or more")
+	case !(o.Loss >= 0 && o.Loss < 1):
+		return fmt.Errorf("a loss of %v: give a fraction, such as 0.02", o.Loss)
+	case !(o.Faulty >= 0 && o.Faulty <= 1):
+		return fmt.Errorf("a faulty share of %v: give a fraction, such as 0.1", o.Faulty)
+	}
+	return nil
+}
+
+// reportsIn returns how many reports arrive in d, surges aside.
+func (o Options) reportsIn(d time.Duration) float64 {
+	return float64(o.ReportsPerHour) * d.Hours()
+}
+
+// epochs returns d in epochs.
+func (o Options) epochs(d time.Duration) float64 {
+	return float64(d) / float64(o.Epoch)
+}
+
+// epochEnds returns the time from Start to the end of the first epoch, and how
+// many epochs end within the workload.
+func (o Options) epochEnds() (first time.Duration, count int) {
+	late := time.Duration(o.Start.UnixNano()) % o.Epoch
+	return o.Epoch - late, int((o.Duration + late) / o.Epoch)
+}
