@@ -1,0 +1,131 @@
+// Package score measures the output of `crest rank` against a workload's ground
+// truth. It shares no code with the computation that it judges. docs/workloads.md
+// defines each measure.
+package score
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Options are the settings that the reports were ranked with.
+type Options struct {
+	Epoch time.Duration
+	// Window is a number of epochs, or 0 for every report, unfaded.
+	Window int
+	K      int
+}
+
+func (o Options) check() error {
+	switch {
+	case o.Epoch < time.Millisecond:
+		return fmt.Errorf("an epoch of %v: give the length that the reports were ranked with, such as 5m", o.Epoch)
+	case o.Window < 0:
+		return fmt.Errorf("a window of %d: give a number of epochs, or all", o.Window)
+	case o.K < 1:
+		return fmt.Errorf("k is %d: give 1 or more", o.K)
+	}
+	return nil
+}
+
+// value returns what a report of the given age adds to a score: 0 outside the window.
+func (o Options) value(age int64) int64 {
+	switch {
+	case age < 0:
+		return 0
+	case o.Window == 0:
+		return 1
+	}
+	return max(int64(o.Window)-age, 0)
+}
+
+// Result holds the measures, summed over the epochs.
+type Result struct {
+	Epochs int
+	Hours  float64
+	// Wanted counts the places in the true top k, and ShownOnce those filled well.
+	Wanted, ShownOnce int
+	// WorstShownOnce is the count in the epoch with the most misses.
+	WorstShownOnce, worstMisses int
+	Top3Absent                  int
+	// Fragments counts the ranked events that show the Found true top events.
+	Fragments, Found int
+	Fused, Phantoms  int
+	// Of the Labelled reports, Right are in the ranked event that best shows their
+	// true event. Relevant are the reports that should have been.
+	Labelled, Relevant, Right int
+	IDChanges, Merges, Splits int
+
+	notes []note
+}
+
+// Score reads a workload's reports, and the rankings and labels that `crest rank` made of them.
+func Score(reports, rankings, labels io.Reader, o Options) (*Result, error) {
+	if err := o.check(); err != nil {
+		return nil, err
+	}
+	t, err := readTruth(reports, o)
+	if err != nil {
+		return nil, fmt.Errorf("reports: %w", err)
+	}
+	outputs, err := readRankings(rankings, o)
+	if err != nil {
+		return nil, fmt.Errorf("rankings: %w", err)
+	}
+	if err := readLabels(labels, t, outputs); err != nil {
+		return nil, fmt.Errorf("labels: %w", err)
+	}
+	for epoch := range t.byEpoch {
+		if outputs[epoch] == nil { // an epoch without a ranking showed nothing
+			outputs[epoch] = new(output)
+		}
+	}
+	r, ids := new(Result), newHistory()
+	for _, epoch := range slices.Sorted(maps.Keys(outputs)) {
+		c, err := compare(t, epoch, outputs[epoch])
+		if err != nil {
+			return nil, fmt.Errorf("labels: %w", err)
+		}
+		r.add(c)
+		ids.follow(c, r)
+	}
+	r.Hours = float64(r.Epochs) * o.Epoch.Hours()
+	return r, nil
+}
+
+// Precision is the share of the ranked events' reports that belong there.
+func (r *Result) Precision() float64 { return ratio(r.Right, r.Labelled) }
+
+// Recall is the share of the true top events' reports that their ranked events hold.
+func (r *Result) Recall() float64 { return ratio(r.Right, r.Relevant) }
+
+// F1 is the harmonic mean of Precision and Recall.
+func (r *Result) F1() float64 { return ratio(2*r.Right, r.Labelled+r.Relevant) }
+
+func ratio(part, whole int) float64 { return float64(part) / float64(max(whole, 1)) }
+
+// String returns the measures as name=value lines.
+func (r *Result) String() string {
+	var b strings.Builder
+	line := func(name string, decimals int, value float64) { fmt.Fprintf(&b, "%s=%.*f\n", name, decimals, value) }
+	line("epochs", 0, float64(r.Epochs))
+	line("true_events_mean", 2, ratio(r.Wanted, r.Epochs))
+	line("shown_once_mean", 2, ratio(r.ShownOnce, r.Epochs))
+	line("shown_once_worst", 0, float64(r.WorstShownOnce))
+	line("top3_absent", 0, float64(r.Top3Absent))
+	line("fragments_per_event", 3, ratio(r.Fragments, r.Found))
+	line("fused_mean", 2, ratio(r.Fused, r.Epochs))
+	line("phantoms_mean", 2, ratio(r.Phantoms, r.Epochs))
+	line("precision", 4, r.Precision())
+	line("recall", 4, r.Recall())
+	line("f1", 4, r.F1())
+	line("id_changes_per_hour", 2, float64(r.IDChanges)/r.Hours)
+	line("merges_per_hour", 2, float64(r.Merges)/r.Hours)
+	line("splits_per_hour", 2, float64(r.Splits)/r.Hours)
+	line("needless_changes_per_hour", 2, float64(r.IDChanges+r.Merges+r.Splits)/r.Hours)
+	return b.String()
+}

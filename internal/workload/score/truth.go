@@ -1,0 +1,129 @@
+package score
+
+import (
+	"errors"
+	"hash/maphash"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"crest/internal/workload"
+)
+
+// trueLine is a line of reports.jsonl with its ground truth.
+type trueLine struct {
+	workload.Line
+	Truth string `json:"truth"`
+}
+
+const (
+	// noEvent is the true event of chatter and spam.
+	noEvent = 0
+	// ambiguous stands for a producer and id that several reports bear.
+	ambiguous = -1
+)
+
+// truth is what scoring needs of a workload. Reports are numbered in file
+// order, and true events in order of their first report.
+type truth struct {
+	Options
+	reports []trueReport
+	names   []string // of the true events
+	byEpoch map[int64][]int32
+	// byID finds a report by a hash of its producer and id. Two of 20 million
+	// keys share a 64-bit hash in about one run of 100,000.
+	byID map[uint64]int32
+	seed maphash.Seed
+}
+
+type trueReport struct {
+	epoch int64
+	// outvoted is the epoch of the same sender's next report of the same event.
+	outvoted int64
+	// sender is a hash of the cloudlet and reporter, or 0 for a report that is its own reporter.
+	sender uint64
+	event  int32
+}
+
+func (t *truth) hash(producer, name string) uint64 {
+	return maphash.Comparable(t.seed, [2]string{producer, name})
+}
+
+// vote returns what a report adds to its true event's score in an epoch.
+func (t *truth) vote(report int32, epoch int64) int64 {
+	if r := &t.reports[report]; r.outvoted > epoch {
+		return t.value(epoch - r.epoch)
+	}
+	return 0
+}
+
+func readTruth(reports io.Reader, o Options) (*truth, error) {
+	t := &truth{Options: o, names: []string{noEvent: "no event"}, byEpoch: map[int64][]int32{}, byID: map[uint64]int32{}, seed: maphash.MakeSeed()}
+	events := map[string]int32{"": noEvent}
+	err := workload.ReadRecords(reports, func(l trueLine) error {
+		event, known := events[l.Truth]
+		if !known {
+			event = int32(len(t.names))
+			events[l.Truth], t.names = event, append(t.names, l.Truth)
+		}
+		t.add(&l.Line, event)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(t.names) == 1 {
+		return nil, errors.New(`no report has a "truth": scoring needs the real event of each`)
+	}
+	t.markOutvoted()
+	return t, nil
+}
+
+func (t *truth) add(l *workload.Line, event int32) {
+	r := trueReport{epoch: l.Received.UnixMilli() / t.Epoch.Milliseconds(), outvoted: math.MaxInt64, event: event}
+	if l.Reporter != "" {
+		r.sender = t.hash(l.Producer, l.Reporter)
+	}
+	index, key := int32(len(t.reports)), t.hash(l.Producer, l.ID)
+	t.reports = append(t.reports, r)
+	switch earlier, taken := t.byID[key]; {
+	case !taken:
+		t.byID[key] = index
+	case earlier != ambiguous && l.ID != "" && r.sender != 0 && t.reports[earlier].sender == r.sender:
+		return // a retry, which a cloudlet saves once
+	default:
+		t.byID[key] = ambiguous
+	}
+	t.byEpoch[r.epoch] = append(t.byEpoch[r.epoch], index)
+}
+
+func (t *truth) markOutvoted() {
+	type voter struct {
+		sender uint64
+		event  int32
+	}
+	latest := make(map[voter]int32, len(t.reports))
+	for _, epoch := range slices.Sorted(maps.Keys(t.byEpoch)) {
+		for _, index := range t.byEpoch[epoch] {
+			r := &t.reports[index]
+			if r.sender == 0 {
+				continue
+			}
+			if earlier, found := latest[voter{r.sender, r.event}]; found {
+				t.reports[earlier].outvoted = epoch
+			}
+			latest[voter{r.sender, r.event}] = index
+		}
+	}
+}
+
+// window returns the reports that count in an epoch, oldest first.
+func (t *truth) window(epoch int64) (reports []int32) {
+	for _, e := range slices.Sorted(maps.Keys(t.byEpoch)) {
+		if t.value(epoch-e) > 0 {
+			reports = append(reports, t.byEpoch[e]...)
+		}
+	}
+	return reports
+}
