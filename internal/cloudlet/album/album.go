@@ -1,0 +1,126 @@
+// Package album is the cloudlet's side of the photo lane. It answers the hub's
+// questions about an event's photos and texts, and sends previews. Nothing is
+// read or decoded until the hub asks.
+package album
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/link"
+	"crest/internal/photo"
+)
+
+// stockPoll is how often a cloudlet without photos looks whether one has come.
+const stockPoll = 500 * time.Millisecond
+
+// errFound ends a scan early.
+var errFound = errors.New("found")
+
+// reports is what an album needs of the store.
+type reports interface {
+	Head() uint64
+	Scan(after, through uint64, fn func(store.Saved) error) error
+	Photo(seq uint64, n int) ([]byte, error)
+}
+
+// Album serves a cloudlet's photos. It is safe for concurrent use.
+type Album struct {
+	reports  reports
+	members  func(epoch int64, event uint64) []uint64
+	previews *darkroom
+
+	mu sync.Mutex
+	// bareThrough is the seq up to which no report has a photo.
+	bareThrough uint64
+}
+
+// New returns the album of a store. members gives the seqs of an event's
+// reports, newest first; it is called from several goroutines.
+func New(s *store.Store, members func(epoch int64, event uint64) []uint64) *Album {
+	return &Album{reports: s, members: members, previews: newDarkroom(s)}
+}
+
+// Serve answers the hub's requests until ctx or the connection ends.
+func (a *Album) Serve(ctx context.Context, c *link.Conn) {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for {
+		s, err := c.AcceptBulk(ctx)
+		if err != nil {
+			return
+		}
+		handlers.Go(func() { a.handle(ctx, s) })
+	}
+}
+
+func (a *Album) handle(ctx context.Context, s photo.Stream) {
+	defer context.AfterFunc(ctx, s.Abort)()
+	if a.reply(ctx, s) != nil || s.Close() != nil {
+		s.Abort() // the hub asks again, here or elsewhere
+	}
+}
+
+func (a *Album) reply(ctx context.Context, s io.ReadWriter) error {
+	from := bufio.NewReader(s)
+	request, err := photo.ReadRequest(from)
+	if err != nil {
+		return err
+	}
+	// The link frees a stream only once its end has been read.
+	if _, err := from.WriteTo(io.Discard); err != nil {
+		return err
+	}
+	switch r := request.(type) {
+	case photo.Ask:
+		return a.answerAll(ctx, s, r)
+	case photo.Fetch:
+		return a.send(ctx, s, r)
+	default:
+		return a.watch(ctx, s)
+	}
+}
+
+func (a *Album) send(ctx context.Context, to io.Writer, f photo.Fetch) error {
+	reply := []byte{photo.Absent}
+	if p := a.previews.get(ctx, f.Source); p != nil && p.ID == f.ID && f.Offset <= len(p.Data) {
+		reply = append([]byte{photo.Present}, p.Data[f.Offset:]...)
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	_, err := to.Write(reply)
+	return err
+}
+
+func (a *Album) watch(ctx context.Context, to io.Writer) error {
+	for !a.stocked() {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(stockPoll):
+		}
+	}
+	_, err := to.Write([]byte{photo.Present})
+	return err
+}
+
+// stocked tells whether any report has a photo, or may have.
+func (a *Album) stocked() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.reports.Scan(a.bareThrough, a.reports.Head(), func(s store.Saved) error {
+		if s.Photos > 0 {
+			return errFound
+		}
+		a.bareThrough = s.Seq
+		return nil
+	}) != nil
+}

@@ -1,0 +1,86 @@
+package gallery
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"crest/internal/photo"
+)
+
+var (
+	previewBucket = []byte("previews") // photo ID -> JPEG
+	eventBucket   = []byte("events")   // eight bytes of event ID -> record, as JSON
+)
+
+// disk holds the previews and the events' records.
+type disk struct{ db *bolt.DB }
+
+func openDisk(dir string) (disk, map[uint64]record, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return disk{}, nil, err
+	}
+	path := filepath.Join(dir, "gallery.db")
+	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second})
+	if err != nil {
+		return disk{}, nil, fmt.Errorf("%s: %w; stop any other hub that uses it, or delete it to fetch the photos again", path, err)
+	}
+	records := map[uint64]record{}
+	err = db.Update(func(tx *bolt.Tx) error {
+		if _, err := tx.CreateBucketIfNotExists(previewBucket); err != nil {
+			return err
+		}
+		events, err := tx.CreateBucketIfNotExists(eventBucket)
+		if err != nil {
+			return err
+		}
+		return events.ForEach(func(key, value []byte) error {
+			var r record
+			if len(key) != 8 || json.Unmarshal(value, &r) != nil {
+				return errors.New("a record is damaged; delete the file to fetch the photos again")
+			}
+			records[binary.BigEndian.Uint64(key)] = r
+			return nil
+		})
+	})
+	if err != nil {
+		return disk{}, nil, errors.Join(fmt.Errorf("%s: %w", path, err), db.Close())
+	}
+	return disk{db}, records, nil
+}
+
+func (d disk) preview(id photo.ID) (data []byte, err error) {
+	err = d.db.View(func(tx *bolt.Tx) error {
+		if data = bytes.Clone(tx.Bucket(previewBucket).Get(id[:])); data == nil {
+			return ErrNotFound
+		}
+		return nil
+	})
+	return data, err
+}
+
+func (d disk) savePreview(p *photo.Preview) error {
+	return d.db.Batch(func(tx *bolt.Tx) error { return tx.Bucket(previewBucket).Put(p.ID[:], p.Data) })
+}
+
+func (d disk) saveRecords(records map[uint64]record) error {
+	return d.db.Update(func(tx *bolt.Tx) error {
+		for id, r := range records {
+			value, err := json.Marshal(r)
+			if err != nil {
+				return err
+			}
+			if err := tx.Bucket(eventBucket).Put(binary.BigEndian.AppendUint64(nil, id), value); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

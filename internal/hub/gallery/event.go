@@ -1,0 +1,136 @@
+package gallery
+
+import (
+	"slices"
+	"time"
+
+	"crest/internal/photo"
+)
+
+// maxOffersPerHolder bounds what one cloudlet can make the hub remember of an event.
+const maxOffersPerHolder = 2 * photo.PerEvent
+
+// record is what is kept on disk about an event.
+type record struct {
+	Shots []photo.Shot `json:"shots,omitempty"`
+	Texts []string     `json:"texts,omitempty"`
+	// Eras are what the event showed before each of its splits, oldest first.
+	Eras []era `json:"eras,omitempty"`
+	// Unfinished is filled in only on the way to and from the disk.
+	Unfinished []unfinished `json:"unfinished,omitempty"`
+}
+
+type era struct {
+	Through int64        `json:"through"` // the last epoch
+	Shots   []photo.Shot `json:"shots"`
+}
+
+// unfinished is a preview of which only the first bytes have arrived.
+type unfinished struct {
+	offer
+	Data []byte `json:"data"`
+}
+
+type offer struct {
+	photo.Offer
+	Holder string `json:"holder"`
+}
+
+// event is an event's record and the search for what it lacks.
+type event struct {
+	id uint64
+	record
+	search
+}
+
+// search lasts while the event is wanted.
+type search struct {
+	epoch   int64 // the newest in which the event was ranked
+	since   time.Time
+	holders []*holder // heaviest first
+	offers  []offer
+	visits  map[*holder]*visit
+	// width is how many holders the next wave of questions goes to.
+	width int
+	// textsFrom are the holders that were asked for texts since textsEpoch.
+	textsFrom  []*holder
+	textsEpoch int64
+	// awaited counts the last wave's open questions, and waveAt is its time.
+	awaited int
+	waveAt  time.Time
+	// idleUntil spares a fruitless look through all holders in every pass.
+	idleUntil time.Time
+
+	// picks are the shots that the event has or will get, and timely those of
+	// them that are expected soon enough. Each pass works them out afresh.
+	picks, timely []photo.Shot
+	// lenient lets the event fill up with shots that look like its others.
+	lenient bool
+}
+
+// visit is the last question about an event's photos to one holder.
+type visit struct {
+	epoch int64
+	open  bool
+	// more means that the holder had not looked at everything, and repeats
+	// counts the questions that this led to in the epoch.
+	more    bool
+	repeats int
+}
+
+func (e *event) full() bool { return len(e.Shots) >= photo.PerEvent }
+
+// welcomes tells whether the event would show s beside others.
+func (e *event) welcomes(s photo.Shot, others []photo.Shot) bool {
+	likeness := s.Among(others)
+	return len(others) < photo.PerEvent && (likeness == photo.Different || likeness == photo.Alike && e.lenient)
+}
+
+func (e *event) addOffer(o offer) {
+	count := 0
+	for _, known := range e.offers {
+		if known.Holder != o.Holder {
+			continue
+		}
+		if count++; known.ID == o.ID || count == maxOffersPerHolder {
+			return
+		}
+	}
+	if o.Size > 0 && !e.full() && o.Among(e.Shots) != photo.Same {
+		e.offers = append(e.offers, o)
+	}
+}
+
+func (e *event) wasOffered(id photo.ID) bool {
+	return slices.ContainsFunc(e.offers, func(o offer) bool { return o.ID == id })
+}
+
+// show adds a stored preview to the event.
+func (e *event) show(s photo.Shot) {
+	e.Shots = append(e.Shots, s)
+	e.offers = slices.DeleteFunc(e.offers, func(o offer) bool { return o.ID == s.ID || e.full() })
+}
+
+// absorb takes over what another event shows, as far as there is room.
+func (e *event) absorb(other *event) {
+	for _, worst := range []photo.Likeness{photo.Different, photo.Alike} {
+		for _, s := range other.Shots {
+			if !e.full() && s.Among(e.Shots) <= worst {
+				e.show(s)
+			}
+		}
+	}
+	for _, text := range other.Texts {
+		e.Texts = photo.AddText(e.Texts, text)
+	}
+}
+
+// shotsAt gives what the event shows in the ranking of an epoch.
+func (e *event) shotsAt(epoch int64) []photo.Shot {
+	for _, era := range e.Eras {
+		if epoch <= era.Through {
+			return era.Shots
+		}
+	}
+	return e.Shots
+}

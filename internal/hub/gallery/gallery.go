@@ -1,0 +1,206 @@
+// Package gallery fetches a few previews and sample texts for each ranked
+// event from the cloudlets, and keeps them on the hub's disk.
+//
+// The plan makes every decision, without I/O. The Gallery carries out its
+// orders, each in a goroutine of its own, so no cloudlet can hold up another.
+package gallery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"crest/internal/config"
+	"crest/internal/photo"
+)
+
+// tick is how often the plan looks for stalls, and changed records are written.
+const tick = 250 * time.Millisecond
+
+// ErrNotFound means that the gallery has no preview with that ID. It matches fs.ErrNotExist.
+var ErrNotFound = fmt.Errorf("no such photo: %w", fs.ErrNotExist)
+
+// Wanted is a ranked event.
+type Wanted struct {
+	Event uint64
+	// Holders are the cloudlets with reports of the event, heaviest first.
+	Holders []string
+}
+
+// Gallery holds the previews and sample texts of events. It is safe for concurrent use.
+type Gallery struct {
+	disk disk
+	// ctx ends at Close, which then waits for the workers.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+	wake    chan struct{}
+
+	mu    sync.Mutex // never held during I/O
+	plan  *plan
+	lines map[*holder]*line
+	stops map[*transfer]context.CancelFunc
+}
+
+// Open opens or creates the gallery in dir.
+func Open(dir string, cloudlets []config.Enrolled) (*Gallery, error) {
+	d, records, err := openDisk(dir)
+	if err != nil {
+		return nil, fmt.Errorf("opening the photo gallery: %w", err)
+	}
+	g := &Gallery{
+		disk:  d,
+		wake:  make(chan struct{}, 1),
+		plan:  newPlan(cloudlets, records),
+		lines: map[*holder]*line{},
+		stops: map[*transfer]context.CancelFunc{},
+	}
+	g.ctx, g.cancel = context.WithCancel(context.Background())
+	g.workers.Go(func() { g.repeat(g.wake, g.dispatch) })
+	g.workers.Go(func() { g.repeat(nil, g.saveOrWarn()) })
+	return g, nil
+}
+
+// Close stops all transfers, and saves how far they came.
+func (g *Gallery) Close() error {
+	g.mu.Lock()
+	g.cancel()
+	g.mu.Unlock()
+	g.workers.Wait()
+	return errors.Join(g.save(), g.disk.db.Close())
+}
+
+// Want names the events of a ranking, in rank order. It never blocks.
+func (g *Gallery) Want(epoch int64, events []Wanted) {
+	g.tell(func(now time.Time) { g.plan.want(now, epoch, events) })
+}
+
+// Reshaped says that the events from became the events to: a merge if there is
+// one of those, and otherwise a split. Call it before the Want of the ranking
+// that announces the change.
+func (g *Gallery) Reshaped(from, to []uint64) {
+	g.tell(func(time.Time) { g.plan.reshape(from, to) })
+}
+
+// Photos gives the IDs of an event's previews, in the order that they arrived.
+func (g *Gallery) Photos(event uint64) []string { return g.PhotosAt(math.MaxInt64, event) }
+
+// PhotosAt is Photos for the ranking of an epoch, which a later split does not change.
+func (g *Gallery) PhotosAt(epoch int64, event uint64) []string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var ids []string
+	if e := g.plan.events[event]; e != nil {
+		for _, s := range e.shotsAt(epoch) {
+			ids = append(ids, s.ID.String())
+		}
+	}
+	return ids
+}
+
+// Texts gives a few different excerpts from an event's reports.
+func (g *Gallery) Texts(event uint64) []string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if e := g.plan.events[event]; e != nil {
+		return slices.Clone(e.Texts)
+	}
+	return nil
+}
+
+// Preview gives the preview with an ID, or ErrNotFound.
+func (g *Gallery) Preview(id string) (data []byte, contentType string, err error) {
+	var key photo.ID
+	if key.UnmarshalText([]byte(id)) != nil {
+		return nil, "", ErrNotFound
+	}
+	data, err = g.disk.preview(key)
+	return data, photo.ContentType, err
+}
+
+// tell gives the plan some news, and has its orders carried out.
+func (g *Gallery) tell(news func(now time.Time)) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	news(time.Now())
+	select {
+	case g.wake <- struct{}{}:
+	default:
+	}
+}
+
+// repeat runs job at each tick and each signal, until Close.
+func (g *Gallery) repeat(signal <-chan struct{}, job func()) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-g.ctx.Done():
+			return
+		case <-ticker.C:
+		case <-signal:
+		}
+		job()
+	}
+}
+
+func (g *Gallery) dispatch() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	orders := g.plan.next(time.Now())
+	for _, a := range orders.asks {
+		l := g.lines[a.holder]
+		g.workers.Go(func() { g.ask(l, a) })
+	}
+	for _, t := range orders.starts {
+		l := g.lines[t.holder]
+		ctx, stop := context.WithTimeout(l.ctx, giveUpAfter)
+		g.stops[t] = stop
+		g.workers.Go(func() {
+			defer stop()
+			g.fetch(ctx, l, t)
+		})
+	}
+	for _, t := range orders.stops {
+		if stop := g.stops[t]; stop != nil {
+			stop()
+		}
+	}
+}
+
+// saveOrWarn returns a job that saves, and logs the first of a run of failures.
+func (g *Gallery) saveOrWarn() func() {
+	failing := false
+	return func() {
+		err := g.save()
+		if err != nil && !failing {
+			slog.Warn("cannot save which photos belong to which event; check the hub's disk", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+// save writes the records that changed. After a failure they stay due.
+func (g *Gallery) save() error {
+	g.mu.Lock()
+	records := g.plan.changes()
+	g.mu.Unlock()
+	if len(records) == 0 {
+		return nil
+	}
+	err := g.disk.saveRecords(records)
+	if err != nil {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		for id := range records {
+			g.plan.dirty[id] = true
+		}
+	}
+	return err
+}

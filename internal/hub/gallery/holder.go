@@ -1,0 +1,81 @@
+package gallery
+
+import (
+	"time"
+
+	"crest/internal/config"
+	"crest/internal/photo"
+)
+
+const (
+	// roundTrip is assumed of a link until a transfer has been timed on it.
+	roundTrip = 600 * time.Millisecond
+	// budgetWait stands for the wait until a spent budget is refilled.
+	budgetWait = time.Minute
+
+	firstRest = 2 * time.Second
+	maxRest   = 5 * time.Minute
+)
+
+// holder is a cloudlet as a source of previews.
+type holder struct {
+	id     string
+	budget int64
+	target int // the size that its previews aim for
+	// linkRate is the part of the declared rate that photos get, and rate what
+	// transfers achieve, round trips included. Both are in bytes a second.
+	linkRate, rate float64
+
+	online bool
+	// stocked means that the cloudlet has a photo of something.
+	stocked bool
+	asking  *ask
+	// spent counts the preview bytes received since the newest ranking.
+	spent int
+	// A holder that failed rests, for twice as long each time in a row.
+	rest      time.Duration
+	restUntil time.Time
+
+	// Each pass works these out afresh: the bytes that are under way or ahead
+	// in line, and whether one of the holder's transfers lags.
+	queued  int
+	stalled bool
+}
+
+func newHolder(c config.Enrolled) *holder {
+	h := &holder{id: c.ID, budget: c.BudgetBytes, target: photo.TargetBytes(c.BudgetBytes)}
+	h.linkRate = 0.8 * max(c.Kbps, 1) * 1000 / 8
+	size := float64(h.target)
+	h.rate = size / (roundTrip.Seconds() + size/h.linkRate)
+	return h
+}
+
+func (h *holder) usable(now time.Time) bool {
+	return h.online && !h.stalled && !now.Before(h.restUntil)
+}
+
+// wait estimates how soon size more bytes would have arrived.
+func (h *holder) wait(size int) time.Duration {
+	wait := timeFor(h.queued+size, h.rate)
+	if int64(h.spent+h.queued+size) > h.budget/2 {
+		wait += budgetWait
+	}
+	return wait
+}
+
+// hasRoom tells whether the link would fall idle unless a request left now.
+// Starting no sooner lets a more urgent preview go first.
+func (h *holder) hasRoom() bool { return timeFor(h.queued, h.linkRate) <= roundTrip }
+
+func (h *holder) timed(size int, took time.Duration) {
+	h.rate = (h.rate + min(float64(size)/max(took, time.Millisecond).Seconds(), h.linkRate)) / 2
+}
+
+func (h *holder) failed(now time.Time) {
+	h.rest = min(max(2*h.rest, firstRest), maxRest)
+	h.restUntil = now.Add(h.rest)
+}
+
+func timeFor(size int, rate float64) time.Duration {
+	return time.Duration(float64(size) / rate * float64(time.Second))
+}

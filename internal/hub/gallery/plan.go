@@ -1,0 +1,204 @@
+package gallery
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"crest/internal/config"
+	"crest/internal/photo"
+)
+
+// maxOlder bounds the events that are still worked on although the newest
+// ranking does not hold them.
+const maxOlder = 100
+
+// plan decides what to ask and fetch, and from whom. It does no I/O and reads
+// no clock: the caller tells it what happened, and carries out what next returns.
+type plan struct {
+	holders map[string]*holder
+	events  map[uint64]*event
+	// newest are the events of the highest epoch in rank order. older are the
+	// others that may still get something, and are served after them.
+	epoch         int64
+	newest, older []*event
+
+	transfers []*transfer
+	// partial holds the first bytes of previews, whoever sent them.
+	partial map[photo.ID][]byte
+	// dirty are the events whose records differ from the disk's.
+	dirty  map[uint64]bool
+	orders orders
+}
+
+// orders is the I/O that the plan wants done.
+type orders struct {
+	asks          []*ask
+	starts, stops []*transfer
+}
+
+func newPlan(cloudlets []config.Enrolled, records map[uint64]record) *plan {
+	p := &plan{
+		holders: map[string]*holder{},
+		events:  map[uint64]*event{},
+		epoch:   math.MinInt64,
+		partial: map[photo.ID][]byte{},
+		dirty:   map[uint64]bool{},
+	}
+	for _, c := range cloudlets {
+		p.holders[c.ID] = newHolder(c)
+	}
+	for id, r := range records {
+		e := p.event(id)
+		for _, u := range r.Unfinished {
+			if p.holders[u.Holder] != nil {
+				e.addOffer(u.offer)
+				p.partial[u.ID] = u.Data
+			}
+		}
+		e.record = r
+		e.Unfinished = nil
+	}
+	return p
+}
+
+// next gives the orders that follow from all that has happened.
+func (p *plan) next(now time.Time) orders {
+	p.reviewTransfers(now)
+	p.pick(now, p.newest)
+	p.pick(now, p.older)
+	p.askAround(now)
+	o := p.orders
+	p.orders = orders{}
+	return o
+}
+
+func (p *plan) event(id uint64) *event {
+	if p.events[id] == nil {
+		p.events[id] = &event{id: id}
+	}
+	return p.events[id]
+}
+
+func (p *plan) wanted() []*event { return slices.Concat(p.newest, p.older) }
+
+// want takes in a ranking.
+func (p *plan) want(now time.Time, epoch int64, ranked []Wanted) {
+	var events []*event
+	for _, w := range ranked {
+		if e := p.event(w.Event); !slices.Contains(events, e) {
+			p.track(now, e, epoch, w.Holders)
+			events = append(events, e)
+		}
+	}
+	if epoch > p.epoch {
+		for _, h := range p.holders {
+			h.spent = 0
+		}
+	}
+	var others []*event
+	if epoch >= p.epoch {
+		others = p.wanted()
+		p.epoch, p.newest = epoch, events
+	} else {
+		others = slices.Concat(events, p.older)
+	}
+	p.keepOlder(others)
+}
+
+func (p *plan) track(now time.Time, e *event, epoch int64, holders []string) {
+	if e.visits == nil {
+		e.search = search{epoch: epoch, textsEpoch: epoch, since: now, width: firstWave,
+			offers: e.offers, visits: map[*holder]*visit{}}
+	}
+	if epoch < e.epoch {
+		return
+	}
+	e.epoch, e.holders, e.idleUntil = epoch, nil, time.Time{}
+	for _, id := range holders {
+		if h := p.holders[id]; h != nil {
+			e.holders = append(e.holders, h)
+		}
+	}
+}
+
+// keepOlder makes the first maxOlder unfinished candidates the older events,
+// and ends the search of the rest.
+func (p *plan) keepOlder(candidates []*event) {
+	p.older = nil
+	for _, e := range candidates {
+		switch {
+		case slices.Contains(p.newest, e) || slices.Contains(p.older, e):
+		case len(p.older) < maxOlder && (!e.full() || len(e.Texts) < photo.PerEvent):
+			p.older = append(p.older, e)
+		default:
+			e.search = search{}
+		}
+	}
+	offered := map[photo.ID]bool{}
+	for _, e := range p.events {
+		for _, o := range e.offers {
+			offered[o.ID] = true
+		}
+	}
+	maps.DeleteFunc(p.partial, func(id photo.ID, _ []byte) bool { return !offered[id] })
+}
+
+// reshape takes in a merge or a split. Events that end keep what they show,
+// for the rankings that hold them.
+func (p *plan) reshape(from, to []uint64) {
+	if len(to) == 1 {
+		survivor := p.event(to[0])
+		for _, id := range from {
+			survivor.absorb(p.event(id))
+		}
+		p.dirty[survivor.id] = true
+	}
+	for _, id := range from {
+		old, lives := p.event(id), slices.Contains(to, id)
+		if lives && len(to) == 1 {
+			continue
+		}
+		isOld := func(e *event) bool { return e == old }
+		p.newest, p.older = slices.DeleteFunc(p.newest, isOld), slices.DeleteFunc(p.older, isOld)
+		old.search = search{}
+		if lives {
+			// Nothing says which part the photos showed. A new value also keeps
+			// out the answers to questions about the whole.
+			p.events[id] = &event{id: id, record: record{Eras: append(old.Eras, era{p.epoch, old.Shots})}}
+			p.dirty[id] = true
+		}
+	}
+}
+
+// setOnline takes in a new or a lost connection. Either ends what the last one carried.
+func (p *plan) setOnline(h *holder, online bool) {
+	for _, t := range slices.Clone(p.transfers) {
+		if t.holder == h {
+			p.stop(t)
+		}
+	}
+	if h.asking != nil {
+		h.asking.abandon()
+	}
+	h.online, h.stocked = online, false
+	h.rest, h.restUntil = 0, time.Time{}
+}
+
+// changes gives the records that must be written, and takes them as written.
+func (p *plan) changes() map[uint64]record {
+	records := map[uint64]record{}
+	for id := range p.dirty {
+		e := p.events[id]
+		r := e.record // its slices are only ever appended to
+		for _, o := range e.offers {
+			if data := p.partial[o.ID]; len(data) > 0 {
+				r.Unfinished = append(r.Unfinished, unfinished{o, data})
+			}
+		}
+		records[id] = r
+	}
+	clear(p.dirty)
+	return records
+}

@@ -1,0 +1,74 @@
+package photo
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"time"
+)
+
+// Large photos and all HEICs are decoded in a child process, which is this
+// program started under the name childName. Its memory is returned when it
+// ends, it can be killed, and it cannot hold up the cloudlet's own collector.
+const (
+	lightPixels = 2_100_000
+	childName   = "crest-preview"
+	childLimit  = time.Minute
+)
+
+// init turns the process into the child, so that every program that can call
+// Make can also serve it.
+func init() {
+	if len(os.Args) != 2 || os.Args[0] != childName {
+		return
+	}
+	if err := runChild(os.Args[1]); err != nil {
+		fmt.Fprint(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// runChild renders standard input to standard output.
+func runChild(targetArg string) error {
+	target, err := strconv.Atoi(targetArg)
+	if err != nil {
+		return err
+	}
+	original, err := io.ReadAll(os.Stdin)
+	if err != nil {
+		return err
+	}
+	data, err := render(original, target)
+	if err != nil {
+		return err
+	}
+	_, err = os.Stdout.Write(data)
+	return err
+}
+
+func renderApart(ctx context.Context, original []byte, target int) ([]byte, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, fmt.Errorf("finding the program that decodes large photos: %w", err)
+	}
+	limited, cancel := context.WithTimeout(ctx, childLimit)
+	defer cancel()
+	child := exec.CommandContext(limited, self, strconv.Itoa(target))
+	child.Args[0] = childName
+	child.Env = append(os.Environ(), "GOMAXPROCS=1") // leaves a core for reports and rankings
+	child.Stdin = bytes.NewReader(original)
+	data, err := child.Output()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		return nil, fmt.Errorf("%w: the decoder ended with %w: %.200s", ErrNotAnImage, exit, exit.Stderr)
+	}
+	return data, err
+}

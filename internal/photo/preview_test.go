@@ -1,0 +1,284 @@
+package photo
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"image"
+	"image/color"
+	"image/draw"
+	"image/gif"
+	"image/jpeg"
+	"image/png"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"crest/internal/photo/phototest"
+)
+
+func mustMake(t testing.TB, original []byte, target int) (*Preview, image.Image) {
+	t.Helper()
+	p, err := Make(t.Context(), original, target)
+	if err != nil {
+		t.Fatal(err)
+	}
+	img, err := jpeg.Decode(bytes.NewReader(p.Data))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p, img
+}
+
+func encoded(t testing.TB, encode func(io.Writer, image.Image) error, img image.Image) []byte {
+	t.Helper()
+	var file bytes.Buffer
+	if err := encode(&file, img); err != nil {
+		t.Fatal(err)
+	}
+	return file.Bytes()
+}
+
+func encodeJPEG(w io.Writer, img image.Image) error { return jpeg.Encode(w, img, nil) }
+func encodeGIF(w io.Writer, img image.Image) error  { return gif.Encode(w, img, nil) }
+
+// tiffBlock holds an orientation, and a secret that must not reach a preview.
+func tiffBlock(order binary.AppendByteOrder, orientation uint16) []byte {
+	b := []byte("MM")
+	if order == binary.LittleEndian {
+		b = []byte("II")
+	}
+	b = order.AppendUint32(order.AppendUint16(b, 42), 8)
+	b = order.AppendUint16(b, 1)
+	b = order.AppendUint32(order.AppendUint16(order.AppendUint16(b, 0x0112), 3), 1)
+	b = order.AppendUint16(b, orientation)
+	return append(b, "\x00\x00\x00\x00\x00\x00GPS 29.31N"...)
+}
+
+func withJPEGExif(file, tiff []byte) []byte {
+	segment := binary.BigEndian.AppendUint16([]byte{0xFF, 0xE1}, uint16(2+len(exifPrefix)+len(tiff)))
+	return slices.Concat(file[:2], segment, exifPrefix, tiff, file[2:])
+}
+
+func pngChunk(kind string, body []byte) []byte {
+	chunk := append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), kind...)
+	chunk = append(chunk, body...)
+	return binary.BigEndian.AppendUint32(chunk, crc32.ChecksumIEEE(chunk[4:]))
+}
+
+// pngHeader is the start of a file that claims a size.
+func pngHeader(w, h uint32) []byte {
+	size := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, w), h)
+	return append([]byte("\x89PNG\r\n\x1a\n"), pngChunk("IHDR", append(size, 8, 6, 0, 0, 0))...)
+}
+
+func box(kind string, parts ...[]byte) []byte {
+	body := slices.Concat(parts...)
+	return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(8+len(body))), []byte(kind), body)
+}
+
+func heicHeader(w, h uint32) []byte {
+	version := make([]byte, 4)
+	size := box("ispe", version, binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, w), h))
+	return append(box("ftyp", []byte("mif1\x00\x00\x00\x00heic")), box("meta", version, box("iprp", box("ipco", size)))...)
+}
+
+// blackWebP is a lossless WebP of one colour, 40 by 20, which needs no pixel data.
+func blackWebP(tiff []byte) []byte {
+	chunk := func(kind string, body []byte) []byte {
+		return slices.Concat([]byte(kind), binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body, make([]byte, len(body)%2))
+	}
+	pixels := binary.LittleEndian.AppendUint32([]byte{0x2F}, 39|19<<14)
+	pixels = append(pixels, 0x88, 0x88, 0xFE, 0x07, 0x00)
+	return chunk("RIFF", slices.Concat([]byte("WEBP"), chunk("VP8L", pixels), chunk("EXIF", tiff)))
+}
+
+func brightness(img image.Image, x, y int) uint8 {
+	return color.GrayModel.Convert(img.At(x, y)).(color.Gray).Y
+}
+
+func TestEveryOrientationComesOutUprightWithoutMetadata(t *testing.T) {
+	stored := image.NewGray(image.Rect(0, 0, 40, 20))
+	draw.Draw(stored, image.Rect(0, 0, 8, 8), image.White, image.Point{}, draw.Src)
+	asJPEG, asPNG := encoded(t, encodeJPEG, stored), encoded(t, png.Encode, stored)
+	afterHeader := len(pngHeader(1, 1))
+	// Where the EXIF standard shows the stored top left corner.
+	corners := []image.Point{{2, 2}, {37, 2}, {37, 17}, {2, 17}, {2, 2}, {17, 2}, {17, 37}, {2, 37}}
+	for i, corner := range corners {
+		o := uint16(i + 1)
+		for name, file := range map[string][]byte{
+			"JPEG, big-endian":    withJPEGExif(asJPEG, tiffBlock(binary.BigEndian, o)),
+			"JPEG, little-endian": withJPEGExif(asJPEG, tiffBlock(binary.LittleEndian, o)),
+			"PNG":                 slices.Concat(asPNG[:afterHeader], pngChunk("eXIf", tiffBlock(binary.BigEndian, o)), asPNG[afterHeader:]),
+		} {
+			p, img := mustMake(t, file, usualBytes)
+			want := image.Pt(40, 20)
+			if o >= 5 {
+				want = image.Pt(20, 40)
+			}
+			if got := img.Bounds().Size(); got != want || brightness(img, corner.X, corner.Y) < 200 {
+				t.Errorf("%s, orientation %d: size %v, want %v with the mark at %v", name, o, got, want, corner)
+			}
+			if bytes.Contains(p.Data, []byte("GPS")) || bytes.Contains(p.Data, exifPrefix) {
+				t.Errorf("%s, orientation %d: metadata survived", name, o)
+			}
+		}
+	}
+}
+
+func TestFormatsAndSizes(t *testing.T) {
+	for name, c := range map[string]struct {
+		file []byte
+		want image.Point
+	}{
+		"JPEG":               {phototest.JPEG(1, 640, 480), image.Pt(320, 240)},
+		"PNG":                {encoded(t, png.Encode, phototest.Scene(1, 300, 600)), image.Pt(160, 320)},
+		"GIF":                {encoded(t, encodeGIF, phototest.Scene(1, 100, 50)), image.Pt(100, 50)},
+		"WebP, turned":       {blackWebP(tiffBlock(binary.LittleEndian, 6)), image.Pt(20, 40)},
+		"one pixel":          {phototest.JPEG(1, 1, 1), image.Pt(1, 1)},
+		"a sliver":           {phototest.JPEG(1, 4000, 2), image.Pt(320, 1)},
+		"damaged EXIF":       {withJPEGExif(phototest.JPEG(1, 40, 20), []byte("MM\x00*\xff\xff\xff\xff")), image.Pt(40, 20)},
+		"in a child process": {encoded(t, encodeJPEG, image.NewGray(image.Rect(0, 0, 2000, 1500))), image.Pt(320, 240)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, img := mustMake(t, c.file, usualBytes)
+			if got := img.Bounds().Size(); got != c.want {
+				t.Errorf("size %v, want %v", got, c.want)
+			}
+			if again, _ := mustMake(t, c.file, usualBytes); again.Shot != p.Shot {
+				t.Error("a second preview differs")
+			}
+		})
+	}
+}
+
+func TestTransparencyTurnsWhite(t *testing.T) {
+	for _, side := range []int{16, 400} {
+		_, img := mustMake(t, encoded(t, png.Encode, image.NewNRGBA(image.Rect(0, 0, side, side))), usualBytes)
+		if got := brightness(img, 8, 8); got < 250 {
+			t.Errorf("side %d: brightness %d, want white", side, got)
+		}
+	}
+}
+
+func TestPreviewsFitTheirTarget(t *testing.T) {
+	for _, budget := range []int64{12_000, 30_000, 2_000_000} {
+		target := TargetBytes(budget)
+		p, img := mustMake(t, phototest.JPEG(2, 640, 480), target)
+		if len(p.Data) > target || len(p.Data) < target/2 || img.Bounds().Dx() != Side {
+			t.Errorf("budget %d: %d bytes and %v for a target of %d", budget, len(p.Data), img.Bounds(), target)
+		}
+	}
+	// The worst case for JPEG still gives a preview that a hub accepts.
+	static := image.NewRGBA(image.Rect(0, 0, Side, Side))
+	random := rand.New(rand.NewPCG(1, 1))
+	for i := range Side * Side {
+		static.Set(i%Side, i/Side, color.Gray{uint8(255 * random.IntN(2))})
+	}
+	mustMake(t, encoded(t, png.Encode, static), frugalBytes)
+}
+
+func TestRefusals(t *testing.T) {
+	cases := map[string]struct {
+		file []byte
+		want error
+	}{
+		"empty":        {nil, ErrNotAnImage},
+		"text":         {[]byte("<svg/>"), ErrNotAnImage},
+		"a cut header": {phototest.JPEG(1, 64, 64)[:20], ErrNotAnImage},
+		"a bomb":       {pngHeader(20_000, 20_000), ErrTooLarge},
+		"a thread":     {pngHeader(1_000_000, 1), ErrTooLarge},
+		"a HEIC bomb":  {heicHeader(1<<32-1, 1<<32-1), ErrTooLarge},
+	}
+	for name, c := range cases {
+		if err := Check(c.file); !errors.Is(err, c.want) && (hevcDecode != nil || !errors.Is(err, ErrNoHEIC)) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
+
+func TestDamageBehindAGoodHeaderGivesNoPreview(t *testing.T) {
+	whole := phototest.JPEG(1, 640, 480)
+	for name, file := range map[string][]byte{"small": whole[:len(whole)/2], "large": pngHeader(2000, 2000)} {
+		if err := Check(file); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		if _, err := Make(t.Context(), file, usualBytes); !errors.Is(err, ErrNotAnImage) {
+			t.Errorf("%s: got %v, want ErrNotAnImage", name, err)
+		}
+	}
+}
+
+func TestCancellingIsNotThePhotosFault(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := Make(ctx, pngHeader(2000, 2000), usualBytes); !errors.Is(err, context.Canceled) || errors.Is(err, ErrNotAnImage) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestLikeness(t *testing.T) {
+	shot := func(seed uint64, w, h int) Shot {
+		p, _ := mustMake(t, phototest.JPEG(seed, w, h), usualBytes)
+		return p.Shot
+	}
+	have := []Shot{shot(1, 640, 480), shot(2, 640, 480)}
+	got := []Likeness{shot(3, 640, 480).Among(have), shot(2, 400, 300).Among(have), shot(2, 640, 480).Among(have)}
+	if want := []Likeness{Different, Alike, Same}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestParseRefusesWhatIsNotAPreview(t *testing.T) {
+	p, _ := mustMake(t, phototest.JPEG(1, 64, 64), usualBytes)
+	for i, data := range [][]byte{nil, p.Data[:len(p.Data)-40], phototest.JPEG(1, Side+1, 8), pngHeader(8, 8)} {
+		if _, err := Parse(data); !errors.Is(err, ErrBadPreview) {
+			t.Errorf("case %d: got %v", i, err)
+		}
+	}
+}
+
+func FuzzHeaders(f *testing.F) {
+	tiff := tiffBlock(binary.BigEndian, 6)
+	f.Add(withJPEGExif(phototest.JPEG(1, 8, 8), tiff))
+	f.Add(append(pngHeader(8, 8), pngChunk("eXIf", tiff)...))
+	f.Add(blackWebP(tiff))
+	f.Add(heicHeader(8, 8))
+	f.Add(box("meta", tiff[:4], box("pitm", tiff[:6]), box("iref", tiff[:4], box("thmb", tiff[:6]))))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		for _, find := range []func([]byte) []byte{jpegExif, pngExif, webpExif} {
+			orientation(find(file))
+		}
+		before := bytes.Clone(file)
+		if withThumbnailAsPrimary(file); !bytes.Equal(file, before) {
+			t.Fatal("the original was changed")
+		}
+		if _, pixels, err := inspect(file); err == nil && (pixels < 1 || pixels > MaxJPEGPixels) {
+			t.Fatalf("accepted %d pixels", pixels)
+		}
+	})
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(phototest.JPEG(1, 16, 16))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if p, err := Parse(data); err == nil && len(p.Data) > MaxBytes {
+			t.Fatalf("accepted %d bytes", len(p.Data))
+		}
+	})
+}
+
+func BenchmarkMake(b *testing.B) {
+	for _, w := range []int{640, 1600, 4000} {
+		file := phototest.JPEG(1, w, w*3/4)
+		b.Run(fmt.Sprint(w, "px"), func(b *testing.B) {
+			for b.Loop() {
+				mustMake(b, file, usualBytes)
+			}
+		})
+	}
+}
