@@ -57,7 +57,14 @@ func (p *pacer) advance(at time.Time, size int) time.Time {
 	return at.Add(p.airtime(size))
 }
 
-// sent counts a packet of either lane.
+// sentRanking leaves the link to a packet of the ranking lane, which goes at the declared rate.
+func (p *pacer) sentRanking(size int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.idleAt = p.advance(p.idleAt, int(float64(size)*p.rate/p.ceiling))
+}
+
+// sent counts a QUIC datagram.
 func (p *pacer) sent(size int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -98,7 +98,7 @@ func (c *Conn) emit(now time.Time) bool {
 	// If another sender has just taken the room, this is a lost packet like any other.
 	body := c.out.close(p)
 	c.s.post(class, kindSealed, body)
-	c.s.pacer.sent(len(body) + c.s.overhead())
+	c.s.pacer.sentRanking(len(body) + c.s.overhead())
 	c.lastSent = now
 	return true
 }
