@@ -65,7 +65,7 @@ func readInput(o Options) (in *input, err error) {
 func (in *input) surveyReports(o Options, known map[string]bool) (photos int, err error) {
 	t := &in.timeline
 	wanted := o.Warmup + o.Epochs
-	err = rehearsal.Scan(in.reportsFile, func(line workload.Line) error {
+	err = rehearsal.File(in.reportsFile).Scan(func(line workload.Line) error {
 		if t.Epochs == 0 {
 			t.Origin = rehearsal.EpochStart(line.Received, o.WorkloadEpoch)
 		}

@@ -117,7 +117,7 @@ func (r *run) drive(ctx context.Context, c *cluster.Cluster, rig *rehearsal.Rig,
 }
 
 func (r *run) replay(ctx context.Context, sender *rehearsal.Sender) (sent int, err error) {
-	err = r.timeline.Replay(ctx, r.reportsFile, func(line workload.Line, due time.Time) {
+	err = r.timeline.Replay(ctx, rehearsal.File(r.reportsFile), func(line workload.Line, due time.Time) {
 		sent++
 		d := &rehearsal.Delivery{Producer: line.Producer, Report: line.Report, Due: due}
 		if d.Report.ID == "" {

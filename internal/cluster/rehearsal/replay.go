@@ -42,27 +42,40 @@ func (t Timeline) End() time.Time {
 	return t.Start.Add(time.Duration(t.Epochs) * t.Epoch)
 }
 
-// ErrEnough stops Scan early, without an error.
+// Source calls fn with each report of a workload, in order, until fn fails.
+type Source func(fn func(workload.Line) error) error
+
+// ErrEnough stops a Source early.
 var ErrEnough = errors.New("enough reports")
 
-// Scan calls fn with each report of the file, in order.
-func Scan(reportsFile string, fn func(workload.Line) error) error {
-	file, err := os.Open(reportsFile)
-	if err != nil {
-		return err
+// File returns the Source that reads a reports.jsonl.
+func File(path string) Source {
+	return func(fn func(workload.Line) error) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := workload.ReadLines(file, fn); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		return nil
 	}
-	defer file.Close()
-	if err := workload.ReadLines(file, fn); err != nil && !errors.Is(err, ErrEnough) {
-		return fmt.Errorf("%s: %w", reportsFile, err)
+}
+
+// Scan runs the source, and does not take ErrEnough for a failure.
+func (s Source) Scan(fn func(workload.Line) error) error {
+	if err := s(fn); !errors.Is(err, ErrEnough) {
+		return err
 	}
 	return nil
 }
 
 // Replay calls send with each report when it is due, up to the timeline's end.
 // A report that is out of order is due with the one before it.
-func (t Timeline) Replay(ctx context.Context, reportsFile string, send func(line workload.Line, due time.Time)) error {
+func (t Timeline) Replay(ctx context.Context, reports Source, send func(line workload.Line, due time.Time)) error {
 	due := t.Start
-	err := Scan(reportsFile, func(line workload.Line) error {
+	err := reports.Scan(func(line workload.Line) error {
 		if at := t.At(line.Received.Sub(t.Origin)); at.After(due) {
 			due = at
 		}
