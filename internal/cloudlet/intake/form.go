@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"mime/multipart"
 	"net/http"
+	"strings"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/photo"
@@ -55,18 +57,18 @@ func (f *form) readMultipart(in *body, boundary string, s *store.Store) error {
 	if err := in.hold(uploadBufferBytes); err != nil {
 		return err
 	}
-	source := &io.LimitedReader{R: in}
+	// The line end lets the closing boundary be the body's last bytes.
+	source := &partSource{r: io.MultiReader(in, strings.NewReader("\r\n"))}
 	parts := multipart.NewReader(source, boundary)
 	for {
-		source.N = maxPartHeaderBytes
+		source.left = maxPartHeaderBytes
 		part, err := parts.NextPart()
-		// Only a bare EOF marks the closing boundary. A wrapped one is a body cut short.
-		if err == io.EOF && source.N > 0 { //nolint:errorlint
+		if errors.Is(err, io.EOF) {
 			_, err = io.Copy(io.Discard, in)
 			return err
 		}
 		if err == nil {
-			source.N = maxFormBytes + 1
+			source.left = math.MaxInt
 			err = f.readPart(in, part, s)
 		}
 		if _, explained := errors.AsType[refusal](err); explained {
@@ -77,6 +79,26 @@ func (f *form) readMultipart(in *body, boundary string, s *store.Store) error {
 				"the multipart body is malformed or cut short (%.100s); send a report part and photo parts", err)}
 		}
 	}
+}
+
+// partSource feeds a multipart.Reader, and fails once it has given left bytes. It
+// never returns io.EOF, which that reader would pass on from the middle of a
+// part's header as if the body were complete.
+type partSource struct {
+	r    io.Reader
+	left int
+}
+
+func (s *partSource) Read(p []byte) (int, error) {
+	if s.left <= 0 {
+		return 0, errors.New("a part's header is too long")
+	}
+	n, err := s.r.Read(p)
+	s.left -= n
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
 }
 
 func (f *form) readPart(in *body, part *multipart.Part, s *store.Store) error {

@@ -1,5 +1,3 @@
-//go:build !pebble
-
 package store
 
 import (
@@ -10,10 +8,14 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 )
+
+// readsPerTrim is how often the pages that reads have touched are let go.
+const readsPerTrim = 512
 
 // disk is the embedded database: sorted tables, changed by atomic durable writes.
 type disk struct {
@@ -22,6 +24,8 @@ type disk struct {
 
 	mu sync.RWMutex // held for writing only to replace db
 	db *bolt.DB
+
+	reads atomic.Uint64
 }
 
 func newDisk(dir string, readOnly bool) *disk {
@@ -49,24 +53,43 @@ func createDisk(dir string, first entry) error {
 func (d *disk) reopen() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return guard(func() (err error) {
-		if d.db != nil {
-			_ = d.db.Close() // Whatever was wrong with it is why it is being replaced.
+	if d.db != nil {
+		_ = d.db.Close() // Whatever was wrong with it is why it is being replaced.
+	}
+	err := guard(d.open)
+	if err != nil && d.db != nil {
+		_ = d.db.Close()
+		d.db = nil
+	}
+	return err
+}
+
+func (d *disk) open() error {
+	info, err := os.Stat(d.path)
+	if err != nil {
+		return err
+	}
+	cutShort := fmt.Errorf("%s is cut short: %w", logFile, ErrCorrupt)
+	if info.Size() == 0 { // bbolt would take it for a new file.
+		return cutShort
+	}
+	d.db, err = bolt.Open(d.path, 0o600, &bolt.Options{ReadOnly: d.readOnly, Timeout: lockPatience, NoStatistics: true})
+	if errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) {
+		return fmt.Errorf("%w: %w", err, ErrCorrupt)
+	}
+	if err != nil {
+		return err
+	}
+	err = d.db.View(func(tx *bolt.Tx) error {
+		if tx.Size() > info.Size() {
+			return cutShort
 		}
-		if info, err := os.Stat(d.path); err != nil {
-			return err
-		} else if info.Size() == 0 {
-			return fmt.Errorf("%s is empty: %w", logFile, ErrCorrupt)
-		}
-		d.db, err = bolt.Open(d.path, 0o600, &bolt.Options{ReadOnly: d.readOnly, Timeout: lockPatience, NoStatistics: true})
-		if errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) {
-			return fmt.Errorf("%w: %w", err, ErrCorrupt)
-		}
-		if err != nil || d.readOnly {
-			return err
-		}
-		return rewriteStart(d.path, 2*d.db.Info().PageSize)
+		return nil
 	})
+	if err != nil || d.readOnly {
+		return err
+	}
+	return rewriteStart(d.path, 2*d.db.Info().PageSize)
 }
 
 // rewriteStart writes bbolt's two root pages again, and syncs them. After a kill
@@ -142,6 +165,9 @@ func (d *disk) view(t table, read func(*bolt.Bucket)) error {
 				return fmt.Errorf("no %s table: %w", t, ErrCorrupt)
 			}
 			read(b)
+			if d.reads.Add(1)%readsPerTrim == 0 {
+				trimMapping(db.Info().Data, tx.Size())
+			}
 			return nil
 		})
 	})

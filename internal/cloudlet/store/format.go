@@ -98,18 +98,6 @@ func readState(d *disk) (state, error) {
 
 func seqKey(seq uint64) []byte { return binary.BigEndian.AppendUint64(nil, seq) }
 
-// retryKey identifies a report among its retries. It is nil for one without an id.
-func retryKey(r *report.Report) []byte {
-	if r.ID == "" {
-		return nil
-	}
-	var w wire.Writer
-	w.Text(r.Reporter)
-	w.Text(r.ID)
-	sum := sha256.Sum256(w)
-	return sum[:16]
-}
-
 // record is a report as the log holds it.
 type record struct {
 	hash    uint64

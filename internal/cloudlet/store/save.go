@@ -3,8 +3,6 @@ package store
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
-	"fmt"
 
 	"crest/internal/report"
 )
@@ -45,7 +43,7 @@ func (s *Store) SaveAll(ctx context.Context, submissions []Submission) []Result 
 	req := &request{done: make(chan struct{})}
 	results := make([]Result, len(submissions))
 	for i, sub := range submissions {
-		p := pending{retryKey(sub.Report), encodeContent(sub.Report, sub.Photos), &results[i]}
+		p := pending{retryKeyOf(sub.Report), encodeContent(sub.Report, sub.Photos), &results[i]}
 		if len(sub.Photos) > 0 {
 			// Looking first keeps a retry or a conflict from writing photos.
 			if results[i] = s.findOriginal(p); results[i] != (Result{}) {
@@ -70,7 +68,7 @@ func (s *Store) SaveAll(ctx context.Context, submissions []Submission) []Result 
 
 // pending is an encoded report on its way to the log.
 type pending struct {
-	key     []byte // nil if it cannot be a retry
+	key     retryKey
 	content []byte
 	result  *Result
 }
@@ -83,20 +81,13 @@ func fail(reports []pending, err error) {
 
 // findOriginal judges p against the durable log. It returns zero if p is new there.
 func (s *Store) findOriginal(p pending) Result {
-	if p.key == nil {
+	if p.key == (retryKey{}) {
 		return Result{}
 	}
-	value, err := s.disk.get(retryTable, p.key)
-	if value == nil || err != nil {
+	seq, err := s.retries.find(s.disk, p.key)
+	// A report past the head is not known to be durable yet.
+	if err != nil || seq == 0 || seq > s.Head() {
 		return Result{Err: err}
-	}
-	payload, ok := verify(p.key, value)
-	if !ok || len(payload) != 8 {
-		return Result{Err: fmt.Errorf("the index of ids fails its checksum: %w", ErrCorrupt)}
-	}
-	seq := binary.BigEndian.Uint64(payload)
-	if seq > s.Head() {
-		return Result{} // Its commit is not known to be durable yet.
 	}
 	original, err := s.record(seq)
 	if err != nil {

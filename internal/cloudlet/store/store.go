@@ -2,8 +2,8 @@
 // the cuts that divide the log into epochs.
 //
 // Nothing is returned before it is on disk. A report's photos are synced first,
-// by the caller's goroutine. One writer then commits all waiting reports, their
-// retry keys and the log's state together, and only afterwards moves Head and
+// by the caller's goroutine. One writer then commits all waiting reports
+// and the log's state together, and only afterwards moves Head and
 // answers. Cuts and clock samples take their turn on the same writer.
 //
 // A store's folder holds:
@@ -44,6 +44,7 @@ type Store struct {
 	dir     string
 	lock    *os.File
 	disk    *disk
+	retries retryIndex
 	space   *space
 	machine clock.Machine
 
@@ -56,6 +57,7 @@ type Store struct {
 	close   func() error
 
 	// These belong to the writer.
+	persist     func([]entry) error // disk.write, unless a test makes it fail
 	savedAnchor *clock.Anchor
 	unsettled   bool // a commit failed, so the disk may hold more than current says
 }
@@ -111,17 +113,24 @@ func (s *Store) load(readOnly bool) (err error) {
 		}
 	}
 	s.disk = newDisk(s.dir, readOnly)
-	return s.restore()
+	s.persist = s.disk.write
+	return s.restore(0)
 }
 
 // restore takes the state from the disk, at the start and after a failed commit.
-func (s *Store) restore() error {
+// The retry keys of the reports up to known are already in memory.
+func (s *Store) restore(known uint64) error {
 	if err := s.disk.reopen(); err != nil {
 		return err
 	}
 	saved, err := readState(s.disk)
 	if err != nil {
 		return err
+	}
+	if !s.disk.readOnly {
+		if err := s.retries.recover(s.disk, known, saved.Head); err != nil {
+			return err
+		}
 	}
 	saved.Timeline.Resume(s.machine.Boot, s.machine.Uptime(), saved.Head)
 	s.savedAnchor, s.unsettled = saved.Timeline.Anchor, false

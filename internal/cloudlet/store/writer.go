@@ -102,16 +102,16 @@ func (s *Store) saveGroup(first *request) {
 // returns the new ones, and those whose result rests on a new one.
 func (s *Store) number(reports []pending) (fresh, dependent []pending) {
 	head := s.Head()
-	originals := map[string]pending{}
+	originals := map[retryKey]pending{}
 	for _, p := range reports {
-		if original, ok := originals[string(p.key)]; ok {
+		if original, ok := originals[p.key]; ok {
 			*p.result = p.repeatOf(original.result.Seq, original.content)
 			dependent = append(dependent, p)
 		} else if *p.result = s.findOriginal(p); *p.result == (Result{}) {
 			fresh = append(fresh, p)
 			p.result.Seq = head + uint64(len(fresh))
-			if p.key != nil {
-				originals[string(p.key)] = p
+			if p.key != (retryKey{}) {
+				originals[p.key] = p
 			}
 		}
 	}
@@ -120,28 +120,32 @@ func (s *Store) number(reports []pending) (fresh, dependent []pending) {
 
 func (s *Store) append(fresh []pending) error {
 	next := s.current.Load().state
+	after := next.Head
 	next.Head += uint64(len(fresh))
 	reading := next.Timeline.Append(s.machine.Uptime(), next.Head)
-	entries := make([]entry, 0, 2*len(fresh)+1)
+	entries := make([]entry, 0, len(fresh)+1)
+	keys := make([]retryKey, 0, len(fresh))
 	size := 0
 	for _, p := range fresh {
 		r := chain(next.Hash, reading, p.content)
 		next.Hash = r.hash
 		size += len(p.content)
 		entries = append(entries, newEntry(logTable, seqKey(p.result.Seq), r.encode()))
-		if p.key != nil {
-			entries = append(entries, newEntry(retryTable, p.key, seqKey(p.result.Seq)))
-		}
+		keys = append(keys, p.key)
 	}
 	if s.space.after(size) == cutsOnly {
 		return ErrDiskFull
 	}
-	return s.commit(next, entries...)
+	if err := s.commit(next, append(entries, s.retries.entries(after, keys)...)...); err != nil {
+		return err
+	}
+	s.retries.committed(after, keys)
+	return nil
 }
 
 // commit makes next and the entries durable, and then visible.
 func (s *Store) commit(next state, entries ...entry) error {
-	if err := s.disk.write(append(entries, next.entry())); err != nil {
+	if err := s.persist(append(entries, next.entry())); err != nil {
 		s.unsettled = true
 		return s.writeFailure(err)
 	}
@@ -156,7 +160,7 @@ func (s *Store) settle() error {
 	if !s.unsettled {
 		return nil
 	}
-	if err := s.restore(); err != nil {
+	if err := s.restore(s.Head()); err != nil {
 		return s.writeFailure(err)
 	}
 	return nil
