@@ -14,7 +14,7 @@ const (
 	entrySettings = iota // epoch, window, k, evidence per event, scene, site
 	entryKind            // position, name, weight, label
 	entryKindWord        // the list's number, the kind's name, word
-	entryFacility        // name, word (empty for the facility itself)
+	entrySynonym         // the list's number, name, extent, word (empty for the name itself)
 	entryWord            // the list's number, word
 	entryPlace           // point, name, alias (empty for the place itself)
 	entrySite            // point, producer
@@ -41,8 +41,12 @@ func (r *Rules) Entries() []string {
 			add(named(wire.Writer{entryKindWord, byte(n)}, k.Name), *list...)
 		}
 	}
-	for _, f := range r.Lexicon.Facilities {
-		add(named(wire.Writer{entryFacility}, f.Name), append([]string{""}, f.Words...)...)
+	for n, list := range r.Lexicon.synonyms() {
+		for _, s := range *list {
+			head := named(wire.Writer{entrySynonym, byte(n)}, s.Name)
+			head.Uint(uint64(s.ExtentM))
+			add(head, append([]string{""}, s.Words...)...)
+		}
 	}
 	for n, list := range r.Lexicon.lists() {
 		add(wire.Writer{entryWord, byte(n)}, *list...)
@@ -115,13 +119,8 @@ func (r *Rules) addEntry(in *wire.Reader) {
 		} else {
 			in.Fail()
 		}
-	case entryFacility:
-		name := in.Text()
-		if len(l.Facilities) == 0 || l.Facilities[len(l.Facilities)-1].Name != name {
-			l.Facilities = append(l.Facilities, Facility{Name: name})
-		}
-		last := &l.Facilities[len(l.Facilities)-1]
-		last.Words = append(last.Words, optional(in.Text())...)
+	case entrySynonym:
+		addSynonym(in, l.synonyms()[in.UintUpTo(uint64(len(l.synonyms())-1))])
 	case entryWord:
 		addWord(in, l.lists(), in.Byte())
 	case entryPlace:
@@ -142,6 +141,16 @@ func addWord(in *wire.Reader, lists []*[]string, n byte) {
 		return
 	}
 	*lists[n] = append(*lists[n], in.Text())
+}
+
+// addSynonym relies on the entries of one name being adjacent.
+func addSynonym(in *wire.Reader, list *[]Synonyms) {
+	name, extent := in.Text(), int32(in.UintUpTo(maxExtentM))
+	if len(*list) == 0 || (*list)[len(*list)-1].Name != name {
+		*list = append(*list, Synonyms{Name: name, ExtentM: extent})
+	}
+	last := &(*list)[len(*list)-1]
+	last.Words = append(last.Words, optional(in.Text())...)
 }
 
 func optional(word string) []string {

@@ -3,13 +3,15 @@ package rules
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // The limits of a lexicon.
 const (
 	// MaxKinds lets a set of kinds fit in 64 bits.
-	MaxKinds  = 63
-	maxWeight = 1000
+	MaxKinds   = 63
+	maxWeight  = 1000
+	maxExtentM = 100_000
 )
 
 // Lexicon says which words mean which kind of event, and which name nothing.
@@ -19,7 +21,9 @@ type Lexicon struct {
 	// Kinds lists at most MaxKinds kinds. feature.Kind n is Kinds[n-1].
 	Kinds []Kind `json:"kinds" yaml:"kinds"`
 	// Facilities are the sorts of place that names are built on.
-	Facilities []Facility `json:"facilities,omitempty" yaml:"facilities"`
+	Facilities []Synonyms `json:"facilities,omitempty" yaml:"facilities"`
+	// Modifiers are plain words that names are translated by, such as "north".
+	Modifiers []Synonyms `json:"modifiers,omitempty" yaml:"modifiers"`
 	// Damage holds words that say that a thing is broken, such as "down".
 	Damage []string `json:"damage,omitempty" yaml:"damage"`
 	// Lack holds words that say that a supply is wanted, such as "need".
@@ -28,6 +32,10 @@ type Lexicon struct {
 	Negations []string `json:"negations,omitempty" yaml:"negations"`
 	// Neutral holds phrases whose words mean no kind, such as "gas station".
 	Neutral []string `json:"neutral,omitempty" yaml:"neutral"`
+	// Near holds words that make what follows a location, such as "at".
+	Near []string `json:"near,omitempty" yaml:"near"`
+	// Counted holds words that make the number before them a count.
+	Counted []string `json:"counted,omitempty" yaml:"counted"`
 	// Links may stand inside a name and add nothing to it, such as "de".
 	Links []string `json:"links,omitempty" yaml:"links"`
 	// Stop words end a name.
@@ -51,22 +59,28 @@ type Kind struct {
 	Words []string `json:"words,omitempty" yaml:"words"`
 	// Hints mean this kind in a report that gives no better sign of any.
 	Hints []string `json:"hints,omitempty" yaml:"hints"`
-	// Things mean this kind beside a word of damage, and are hints without one.
+	// Things mean this kind beside a word of damage.
 	Things []string `json:"things,omitempty" yaml:"things"`
 	// Supplies mean this kind beside a word of lack.
 	Supplies []string `json:"supplies,omitempty" yaml:"supplies"`
 }
 
-// Facility is a sort of place, with its translations and abbreviations.
-type Facility struct {
+// Synonyms is a word with its translations and abbreviations.
+type Synonyms struct {
 	// Name stands for all of Words in normalised names.
 	Name  string   `json:"name" yaml:"name"`
 	Words []string `json:"words,omitempty" yaml:"words"`
+	// ExtentM is how far a facility of this sort reaches from its point in the
+	// gazetteer. Zero means that it is compact, like a building.
+	ExtentM int32 `json:"extent_m,omitempty" yaml:"extent_m"`
 }
+
+// synonyms returns the lexicon's lists of synonyms. Entries relies on their order.
+func (l *Lexicon) synonyms() []*[]Synonyms { return []*[]Synonyms{&l.Facilities, &l.Modifiers} }
 
 // lists returns the lexicon's own word lists. Entries relies on their order.
 func (l *Lexicon) lists() []*[]string {
-	return []*[]string{&l.Damage, &l.Lack, &l.Negations, &l.Neutral, &l.Links, &l.Stop, &l.Plain}
+	return []*[]string{&l.Damage, &l.Lack, &l.Negations, &l.Neutral, &l.Near, &l.Counted, &l.Links, &l.Stop, &l.Plain}
 }
 
 // lists returns the kind's lists. Entries relies on their order.
@@ -101,12 +115,34 @@ func (l *Lexicon) validate() error {
 			return fmt.Errorf("kind %d (%q): %w", i+1, l.Kinds[i].Name, err)
 		}
 	}
-	for i, f := range l.Facilities {
-		if err := validateNames(append([]string{f.Name}, f.Words...)...); err != nil {
-			return fmt.Errorf("facility %d (%q): %w", i+1, f.Name, err)
+	for _, list := range l.synonyms() {
+		if err := validateSynonyms(*list); err != nil {
+			return err
 		}
 	}
 	return validateLists(l.lists())
+}
+
+func validateSynonyms(list []Synonyms) error {
+	meanings := map[string]string{}
+	for _, s := range list {
+		if s.ExtentM < 0 || s.ExtentM > maxExtentM {
+			return fmt.Errorf("extent_m of %q is %d: use 0 to %d", s.Name, s.ExtentM, maxExtentM)
+		}
+		for _, word := range append([]string{s.Name}, s.Words...) {
+			if err := validateNames(word); err != nil {
+				return fmt.Errorf("synonyms of %q: %w", s.Name, err)
+			}
+			if strings.ContainsAny(word, " -_") {
+				return fmt.Errorf("synonyms of %q: %q is more than one word: list single words", s.Name, word)
+			}
+			if other, taken := meanings[word]; taken {
+				return fmt.Errorf("%q is listed under both %q and %q: keep one", word, other, s.Name)
+			}
+			meanings[word] = s.Name
+		}
+	}
+	return nil
 }
 
 func (l *Lexicon) validateKind(k *Kind) error {

@@ -1,31 +1,143 @@
 package feature
 
 import (
+	"math/bits"
+	"unicode/utf8"
+
 	"crest/internal/geo"
 	"crest/internal/wire"
 )
 
-// Encode appends the features of a report received at site.
-func (e *Extractor) Encode(w *wire.Writer, f *Features, _ *geo.Point) {
-	w.Uint(uint64(f.Kinds))
+// Encoded features are:
+//
+//	a byte: Source in bits 0-1, Tagged in bit 2, whether Kinds holds more than
+//	    Kind in bit 3, and the number of phrases from bit 4
+//	a byte: Kind
+//	if there are more kinds, their number and a byte for each
+//	unless Source is Nowhere, a byte: the index of PrecisionM in precisions
+//	for Pin and Gazetteer, two zigzag varints: Place less the site
+//	for each phrase, a varint: twice its length, and then its text; or, for a
+//	    listed one, twice its place's index in the gazetteer plus one
+const (
+	sourceMask    = 3
+	taggedBit     = 1 << 2
+	moreKindsBit  = 1 << 3
+	phrasesShift  = 4
+	maxCoordinate = 360 * geo.UnitsPerDegree
+)
+
+// Encode appends the features that Extract gave for a report received at site.
+func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
+	head, more := byte(f.Source)|byte(len(f.Phrases))<<phrasesShift, f.Kinds&^(1<<f.Kind)
+	if f.Tagged {
+		head |= taggedBit
+	}
+	if more != 0 {
+		head |= moreKindsBit
+	}
+	w.Byte(head)
 	w.Byte(byte(f.Kind))
-	w.Bool(f.Tagged)
-	w.Byte(byte(f.Source))
-	w.Int(int64(f.Place.Lat))
-	w.Int(int64(f.Place.Lon))
-	w.Int(int64(f.PrecisionM))
-	w.Len(len(f.Phrases))
+	if more != 0 {
+		w.Len(bits.OnesCount64(uint64(more)))
+	}
+	for ; more != 0; more &= more - 1 {
+		w.Byte(byte(more.lowest()))
+	}
+	if f.Source != Nowhere {
+		w.Byte(byte(precisionCode(f.PrecisionM)))
+	}
+	if f.Source == Pin || f.Source == Gazetteer {
+		w.Int(int64(f.Place.Lat) - int64(origin(site).Lat))
+		w.Int(int64(f.Place.Lon) - int64(origin(site).Lon))
+	}
 	for _, p := range f.Phrases {
-		w.Text(p.Text)
+		if p.Listed {
+			place, _ := e.gazetteer.indexOf(p.Text)
+			w.Len(2*place + 1)
+		} else {
+			w.Len(2 * len(p.Text))
+			*w = append(*w, p.Text...)
+		}
 	}
 }
 
-// Decode reads what Encode wrote with the same rules and site.
-func (e *Extractor) Decode(r *wire.Reader, _ *geo.Point) Features {
-	f := Features{Kinds: KindSet(r.Uint()), Kind: Kind(r.Byte()), Tagged: r.Bool(), Source: Source(r.Byte())}
-	f.Place, f.PrecisionM = geo.Point{Lat: int32(r.Int()), Lon: int32(r.Int())}, int32(r.Int())
-	for range r.UintUpTo(MaxPhrases) {
-		f.Phrases = append(f.Phrases, e.Phrase(r.Text()))
+func origin(site *geo.Point) geo.Point {
+	if site == nil {
+		return geo.Point{}
+	}
+	return *site
+}
+
+// Decode reads what Encode wrote with the same rules and site. Anything that
+// Extract could not have given fails r.
+func (e *Extractor) Decode(r *wire.Reader, site *geo.Point) Features {
+	head := r.Byte()
+	f := Features{Source: Source(head & sourceMask), Tagged: head&taggedBit != 0}
+	e.decodeKinds(r, &f, head&moreKindsBit != 0)
+	decodePlace(r, &f, site)
+	if head>>phrasesShift > MaxPhrases {
+		r.Fail()
+	}
+	for n := head >> phrasesShift; n > 0 && r.Err() == nil; n-- {
+		f.Phrases = append(f.Phrases, e.decodePhrase(r))
+	}
+	if r.Err() != nil {
+		return Features{}
 	}
 	return f
+}
+
+func (e *Extractor) decodeKinds(r *wire.Reader, f *Features, more bool) {
+	last := uint64(e.kinds)
+	if f.Kind = Kind(r.UintUpTo(last)); f.Kind != 0 {
+		f.Kinds = 1 << f.Kind
+	}
+	if more {
+		for range r.UintUpTo(last) {
+			f.Kinds |= 1 << r.UintUpTo(last)
+		}
+		if f.Kind == 0 || f.Kinds.Has(0) {
+			r.Fail()
+		}
+	}
+}
+
+func decodePlace(r *wire.Reader, f *Features, site *geo.Point) {
+	if f.Source == Nowhere {
+		return
+	}
+	f.PrecisionM = precisions[r.UintUpTo(uint64(len(precisions)-1))]
+	f.Place = origin(site)
+	if f.Source == Site {
+		if site == nil {
+			r.Fail()
+		}
+		return
+	}
+	lat, lon := r.Int(), r.Int()
+	f.Place.Lat += int32(lat)
+	f.Place.Lon += int32(lon)
+	if min(lat, lon) < -maxCoordinate || max(lat, lon) > maxCoordinate || !geo.OnEarth(f.Place.Degrees()) {
+		r.Fail()
+	}
+}
+
+func (e *Extractor) decodePhrase(r *wire.Reader) *Phrase {
+	var p *Phrase
+	switch code := r.Uint(); {
+	case code%2 == 1 && code/2 < uint64(len(e.listed)):
+		p = e.listedPhrase(int(code / 2))
+	case code%2 == 0 && code/2 <= maxPhraseBytes:
+		text := make([]byte, code/2)
+		for i := range text {
+			text[i] = r.Byte()
+		}
+		if utf8.Valid(text) {
+			p = e.phrases.get(text, e.newPhrase)
+		}
+	}
+	if p == nil || len(p.Names) == 0 {
+		r.Fail()
+	}
+	return p
 }

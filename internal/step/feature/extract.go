@@ -1,48 +1,101 @@
 package feature
 
 import (
-	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/geo"
 	"crest/internal/report"
 	"crest/internal/rules"
 )
 
+// The sizes of the caches. Full, they hold about 20 MB.
+const (
+	wordSlots   = 1 << 15
+	phraseSlots = 1 << 16
+	splitSlots  = 1 << 13
+)
+
 // Extractor reads reports by one version of the rules. It is safe for
-// concurrent use.
+// concurrent use, and its results depend on nothing that it read before.
 type Extractor struct {
-	siteM int64
-	kinds map[string]Kind
+	siteM      int64
+	kinds      int
+	vocabulary *vocabulary
+	gazetteer  *gazetteer
+
+	strangers cache[*word]
+	splits    cache[[]int]
+	phrases   cache[Phrase]
+	listed    []atomic.Pointer[Phrase] // by place
+	readings  sync.Pool
 }
 
-// NewExtractor prepares to read reports by r.
+// NewExtractor prepares to read reports by r, which must be valid.
 func NewExtractor(r *rules.Rules) *Extractor {
-	e := &Extractor{siteM: r.Settings.SiteM, kinds: map[string]Kind{}}
-	for i, k := range r.Lexicon.Kinds {
-		e.kinds[k.Name] = Kind(i + 1)
+	v := newVocabulary(&r.Lexicon)
+	g := newGazetteer(r.Gazetteer(), v)
+	return &Extractor{
+		siteM:      r.Settings.SiteM,
+		kinds:      len(r.Lexicon.Kinds),
+		vocabulary: v,
+		gazetteer:  g,
+		strangers:  make(cache[*word], wordSlots),
+		splits:     make(cache[[]int], splitSlots),
+		phrases:    make(cache[Phrase], phraseSlots),
+		listed:     make([]atomic.Pointer[Phrase], len(g.places)),
 	}
-	return e
 }
 
 // Extract returns the features of a report received at site, which may be nil.
-func (e *Extractor) Extract(r *report.Report, site *geo.Point) Features {
-	f := Features{Tagged: len(r.Tags) > 0}
-	e.readPin(&f, r.Location, site)
-	for _, word := range append(strings.Fields(r.Text), r.Tags...) {
-		if k := e.kinds[strings.ToLower(word)]; k != 0 {
-			f.Kind, f.Kinds = k, f.Kinds|1<<k
-		} else if word != strings.ToLower(word) && len(f.Phrases) < MaxPhrases && len(word) <= maxPhraseBytes {
-			f.Phrases = append(f.Phrases, e.Phrase(word))
-		}
+func (e *Extractor) Extract(rep *report.Report, site *geo.Point) Features {
+	r := e.newReading()
+	defer e.readings.Put(r)
+	r.tokens = r.tokens[:0]
+	r.addText(rep.Text)
+	inText := len(r.tokens)
+	for _, tag := range rep.Tags[:min(len(rep.Tags), maxTags)] {
+		r.addTag(tag)
 	}
+	f := Features{Tagged: len(r.tokens) > inText}
+	e.readPin(&f, rep.Location, site)
+
+	r.readContext()
+	r.findPlaces(&f, site)
+	r.placeByName(&f)
+	r.markNames()
+	f.Kinds, f.Kind = r.readKinds()
+	f.Phrases = r.readPhrases()
 	return f
 }
 
-// Phrase returns the phrase that a run of words makes.
-func (e *Extractor) Phrase(text string) *Phrase {
-	return &Phrase{Text: text, Names: []string{strings.ToLower(text)}}
+func (e *Extractor) newReading() *reading {
+	if r, ok := e.readings.Get().(*reading); ok {
+		return r
+	}
+	return &reading{Extractor: e, lookup: e.lookupWord}
 }
 
-// MaxPhrases is the most phrases that a report yields.
-const MaxPhrases = 4
-const maxPhraseBytes = 60
+func (e *Extractor) lookupWord(folded []byte) *word {
+	if w := e.vocabulary.words[string(folded)]; w != nil {
+		return w
+	}
+	return *e.strangers.get(folded, e.describe)
+}
+
+// describe says what a spelling outside the lexicon may be. A word of the
+// gazetteer is never a typo.
+func (e *Extractor) describe(text string) *word {
+	w := e.vocabulary.stranger(text)
+	w.listed = e.gazetteer.words[w.key]
+	if w.class != unknown || w.listed || w.formOf != nil {
+		return w
+	}
+	e.vocabulary.findTypo(w)
+	if key, how := e.gazetteer.speller.correct(w.key); how != unrelated {
+		w.listedAs = xxhash.Sum64String(key)
+	}
+	return w
+}

@@ -51,7 +51,7 @@ type Phrase struct {
 	// the gazetteer it is the place's own name, whichever alias was written.
 	Text string
 	// Names are the normalised names in Text, the most specific first, such as
-	// "bridge pelicano" and "pelicano".
+	// "bridge pelican" and "pelican". A phrase in Features has at least one.
 	Names []string
 	// Listed is true for a place in the gazetteer.
 	Listed bool

@@ -1,0 +1,146 @@
+package feature
+
+// readContext decides what each word is from its capitals and its neighbours.
+func (r *reading) readContext() {
+	capitalsMark := r.capitalsMarkNames()
+	for i := range r.tokens {
+		t := &r.tokens[i]
+		t.proper = capitalsMark && t.shape == title && !t.initial && !t.tag
+	}
+	r.resolveWords()
+	for i := range r.tokens {
+		if t := &r.tokens[i]; t.class == number && !r.bound(i) {
+			t.class = stop
+		}
+	}
+}
+
+// capitalsMarkNames is false for a text in capitals or in headline style.
+func (r *reading) capitalsMarkNames() bool {
+	const longestParticle = 3
+	for i := range r.tokens {
+		t := &r.tokens[i]
+		if t.shape == lower && !t.tag && (len(t.raw) > longestParticle || t.class != stop && t.class != link) {
+			return true
+		}
+	}
+	return false
+}
+
+// resolveWords reads inflections, typos and words with two readings.
+func (r *reading) resolveWords() {
+	for i := range r.tokens {
+		if t := &r.tokens[i]; t.class == unknown {
+			t.as = r.meant(i)
+			t.class = t.as.class
+		}
+	}
+	for i := range r.tokens {
+		t := &r.tokens[i]
+		if t.as.asModifier == nil {
+			continue
+		}
+		before, after := r.before(i), r.after(i)
+		endsName := before.class == unknown || before.class == modifier || before.class == plain && before.shape != lower
+		if !endsName && (after.class == unknown || after.class == plain && after.shape == title) {
+			t.as, t.class = t.as.asModifier, modifier
+		}
+	}
+}
+
+// meant returns the word of the lexicon that token i stands for, or its own. A
+// capitalised name is left alone: "Downing Street" is not down.
+func (r *reading) meant(i int) *word {
+	t, before, after := &r.tokens[i], r.before(i), r.after(i)
+	w := t.own
+	name := t.proper || t.shape == title && after.own.class == facility && after.shape == title
+	switch {
+	case w.formOf != nil && (!name || w.formOf.translated()):
+		return w.formOf
+	case w.typoOf == nil:
+		return w
+	case w.typoOf.class == facility:
+		// A name has one facility, so "Marker Street" is no market.
+		alone := before.class != facility && after.class != facility
+		if t.shape != title || alone && (before.namesSomething() || after.namesSomething() || !name && w.typo > changed) {
+			return w.typoOf
+		}
+	case w.listedAs != 0 && (t.shape == title || after.class == facility || before.class == facility && w.typo == changed):
+	case t.shape != title && (w.typo > changed || after.class != facility), !name && w.typo > changed:
+		return w.typoOf
+	}
+	return w
+}
+
+func (t *token) namesSomething() bool {
+	return t.class == unknown || t.shape == title && (t.class == plain || t.class == modifier)
+}
+
+// maxLooseDigits is the longest number that can name something after a space.
+// A longer one is a phone number or a reference.
+const maxLooseDigits = 4
+
+// bound reports whether the number at i names something, as in "Route 9", and
+// is not a count or part of a phone number.
+func (r *reading) bound(i int) bool {
+	t, before, after := &r.tokens[i], r.before(i), r.after(i)
+	switch {
+	case t.tag:
+		return before != nobody || after == nobody && t.gap == sentence
+	case t.gap == joined && before != nobody:
+		if before.class == stop || before.class == link {
+			before.class = plain // "I-10"
+		}
+		return true
+	case len(t.raw) > maxLooseDigits || after.own.class == number:
+		return false
+	}
+	count := after.as.sense.roles&counted != 0
+	if before.class == facility {
+		// "Pier 12 people trapped" names a pier; "the pier 12 people trapped" does not.
+		first := r.before(i - 1)
+		return !count || first.class == stop || first.class == telling
+	}
+	// "Delmas 33" is a name, but in "fire 12 Oak Lane" the number is a house's.
+	return !count && !after.namesSomething() && (before.class == unknown || before.class == plain && (before.proper || after.class != plain))
+}
+
+// markNames finds the words of the lexicon that capitals put inside a name, as
+// in "Flood Street" and "Good Hope Church".
+func (r *reading) markNames() {
+	for i := len(r.tokens) - 1; i >= 0; i-- {
+		t := &r.tokens[i]
+		if t.class == facility || t.class == link || t.class == number || t.listed {
+			continue
+		}
+		if t.name = r.inName(i); t.name != unlikely && (t.class == telling || t.class == stop) {
+			t.class = plain
+		}
+	}
+}
+
+func (r *reading) inName(i int) certainty {
+	t, before, after := &r.tokens[i], r.before(i), r.after(i)
+	onFacility := after.class == facility && after.shape == title
+	switch {
+	case t.shape != title:
+		// "water street" and "tree lane"
+		if t.class == plain && after.class == facility {
+			return perhaps
+		}
+	case t.class == stop:
+		if t.proper && t.as.sense.roles&near == 0 && after.proper && after.class != stop && before.class != facility {
+			return surely
+		}
+	case t.proper && (onFacility || after.proper && after.name == surely && t.class != telling):
+		return surely
+	case onFacility:
+		return perhaps
+	case t.proper && (after.proper && after.class != telling && after.name == surely && after.class != unknown ||
+		before.shape == title && (before.class == unknown || before.class == modifier) ||
+		before.class == facility && !r.before(i-1).namesSomething() && before.as.text != before.as.key):
+		// "Burning Tree Lane", "Sarah Flood" and "calle Fuego"
+		return perhaps
+	}
+	return unlikely
+}

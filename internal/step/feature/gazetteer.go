@@ -1,0 +1,247 @@
+package feature
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"crest/internal/geo"
+	"crest/internal/rules"
+)
+
+const (
+	// maxListedWords is the longest name that is found, links included.
+	maxListedWords = 12
+	// compactM is the precision of a landmark. A name with no facility in it
+	// may be a landmark or a town, and gets unknownExtentM.
+	compactM       = 100
+	unknownExtentM = 1000
+	// typoReachM is how far from the pin a misspelt name may lie. Further off,
+	// it is more likely a similar name that the gazetteer lacks.
+	typoReachM = 3000
+)
+
+// gazetteer finds places by name. A name is known by the sum of its words'
+// hashes, so word order does not matter.
+type gazetteer struct {
+	places  []rules.Place // sorted by name
+	extents []int32
+	names   []listedName // sorted by sum, then place
+	// firsts gives the index in names of the first with each sum.
+	firsts map[uint64]int32
+	// words holds the key of every word of every name.
+	words   map[string]bool
+	speller speller
+}
+
+type listedName struct {
+	sum   uint64
+	place int32
+}
+
+// hit is a name from the gazetteer in a report.
+type hit struct {
+	from, to int // tokens
+	place    int32
+	words    int
+	// ambiguous is true if nothing tells which of several places is meant.
+	ambiguous bool
+}
+
+func newGazetteer(places []rules.Place, v *vocabulary) *gazetteer {
+	g := &gazetteer{places: places, extents: make([]int32, len(places)), words: map[string]bool{}, speller: speller{}}
+	strangers := map[string]*word{}
+	r := reading{lookup: func(folded []byte) *word {
+		w := cmp.Or(v.words[string(folded)], strangers[string(folded)])
+		if w == nil {
+			w = v.stranger(string(folded))
+			strangers[w.text] = w
+		}
+		return w
+	}}
+	for i, p := range places {
+		for _, name := range append([]string{p.Name}, p.Aliases...) {
+			r.readName(name)
+			g.add(int32(i), r.tokens)
+		}
+		g.extents[i] = quantise(cmp.Or(g.extents[i], unknownExtentM))
+	}
+	slices.SortFunc(g.names, func(a, b listedName) int { return cmp.Or(cmp.Compare(a.sum, b.sum), cmp.Compare(a.place, b.place)) })
+	g.names = slices.Compact(g.names)
+	g.firsts = make(map[uint64]int32, len(g.names))
+	for i, name := range slices.Backward(g.names) {
+		g.firsts[name.sum] = int32(i)
+	}
+	for _, w := range v.words {
+		w.listed = g.words[w.key]
+		if w.asModifier != nil {
+			w.asModifier.listed = g.words[w.asModifier.key]
+		}
+	}
+	return g
+}
+
+// add files one name of a place. The first name with a facility sets the
+// place's extent, by the smallest of them: "Oak Street Bridge" is a bridge.
+func (g *gazetteer) add(place int32, tokens []token) {
+	var sum nameSum
+	var extent int32
+	for i := range tokens {
+		w := tokens[i].keyWord()
+		if w.class == link {
+			continue
+		}
+		sum.add(w.hash, w.class)
+		if !g.words[w.key] {
+			g.words[w.key] = true
+			g.speller.add(w.key)
+		}
+		if own := cmp.Or(w.extentM, compactM); w.class == facility && (extent == 0 || own < extent) {
+			extent = own
+		}
+	}
+	if sum.words > 0 {
+		g.names = append(g.names, listedName{sum.sum, place})
+		g.extents[place] = cmp.Or(g.extents[place], extent)
+	}
+}
+
+// nameSum adds up the words of a name. A facility said twice counts once, so
+// that "Lincoln Elementary" is "Lincoln Elementary School".
+type nameSum struct {
+	sum, last uint64
+	words     int
+}
+
+func (s *nameSum) add(hash uint64, c class) {
+	if hash != s.last || c != facility {
+		s.sum, s.last = s.sum+hash, hash
+		s.words++
+	}
+}
+
+// indexOf returns the first place that has a name.
+func (g *gazetteer) indexOf(name string) (int, bool) {
+	return slices.BinarySearchFunc(g.places, name, func(p rules.Place, name string) int { return strings.Compare(p.Name, name) })
+}
+
+// nearest returns the place with the name at index first that is nearest to from.
+func (g *gazetteer) nearest(first int32, from *geo.Point) (place int32, ambiguous bool) {
+	place = g.names[first].place
+	for _, name := range g.names[first+1:] {
+		if name.sum != g.names[first].sum {
+			break
+		}
+		if from == nil {
+			return place, true
+		}
+		if from.DistanceSquared(g.places[name.place].At) < from.DistanceSquared(g.places[place].At) {
+			place = name.place
+		}
+	}
+	return place, false
+}
+
+// findPlaces fills r.hits with the gazetteer's names in the report, longest
+// first from the left, and then sorts them with the most specific first.
+func (r *reading) findPlaces(f *Features, site *geo.Point) {
+	r.hits = r.hits[:0]
+	from := site
+	if f.Source == Pin {
+		from = &f.Place
+	}
+	for i := 0; i < len(r.tokens); i++ {
+		h, first, misspelt := r.longestName(i)
+		if h.words == 0 {
+			continue
+		}
+		h.place, h.ambiguous = r.gazetteer.nearest(first, from)
+		reach := int64(typoReachM + r.gazetteer.extents[h.place] + f.PrecisionM)
+		if misspelt && f.Source == Pin && f.Place.Distance(r.gazetteer.places[h.place].At) > reach {
+			continue
+		}
+		for k := h.from; k < h.to; k++ {
+			t := &r.tokens[k]
+			if t.listed = true; t.class != facility {
+				t.name = surely
+			}
+			if t.class == telling || t.class == stop {
+				t.class = plain
+			}
+		}
+		r.hits, i = append(r.hits, h), h.to-1
+	}
+	slices.SortStableFunc(r.hits, func(a, b hit) int {
+		return cmp.Or(cmp.Compare(r.gazetteer.extents[a.place], r.gazetteer.extents[b.place]), b.words-a.words)
+	})
+}
+
+// longestName returns the longest name that starts at token from, and its
+// index in the gazetteer's names.
+func (r *reading) longestName(from int) (h hit, first int32, misspelt bool) {
+	var sum nameSum
+	typos := 0
+	for i := from; i < min(from+maxListedWords, len(r.tokens)) && (i == from || r.tokens[i].gap <= space); i++ {
+		t := &r.tokens[i]
+		w := t.keyWord()
+		switch {
+		case t.class == link && i > from:
+			continue
+		case w.listed && (w.class != number || t.class == number || i == from):
+			sum.add(w.hash, w.class)
+		case w.listedAs != 0 && t.class == unknown && typos == 0:
+			sum.add(w.listedAs, unknown)
+			typos++
+		default:
+			return h, first, misspelt
+		}
+		if index, ok := r.gazetteer.firsts[sum.sum]; ok && r.meansPlace(from, i+1, typos > 0) {
+			h, first, misspelt = hit{from: from, to: i + 1, words: sum.words}, index, typos > 0
+		}
+	}
+	return h, first, misspelt
+}
+
+// meansPlace reports whether words that spell a listed name are used as one.
+func (r *reading) meansPlace(from, to int, misspelt bool) bool {
+	var has [number + 1]bool
+	for i := from; i < to; i++ {
+		has[r.tokens[i].class] = true
+	}
+	t, single := &r.tokens[from], to-from == 1
+	// "Houston Street" is not Houston, nor is "calle Houston".
+	before := r.before(from)
+	if !has[facility] && (r.after(to-1).class == facility || before.class == facility && before.as.text != before.as.key) {
+		return false
+	}
+	switch {
+	case single && misspelt:
+		return len(t.own.text) >= minTypoLength[changed] && (t.shape != lower || before.as.sense.roles&near != 0 || t.tag)
+	case has[unknown]:
+		return true
+	case single:
+		// An everyday word names a place only if it is marked as a name.
+		marked := t.proper || t.shape == title && before.as.sense.roles&near != 0 || t.tag && t.class == plain && t.as.sense.kinds() == 0
+		return marked && t.class != number && !before.namesSomething()
+	case has[telling] || has[stop]:
+		return t.shape == title && r.tokens[to-1].shape != lower || has[facility] && r.tokens[to-1].class == facility && !has[stop]
+	}
+	return true
+}
+
+// coarser is how many times less precise than a named place a pin must be for
+// the name to replace it.
+const coarser = 3
+
+// placeByName moves a report without a good pin to the best place it names. A
+// coarse pin still rules out a place of that name that is far from it.
+func (r *reading) placeByName(f *Features) {
+	for _, h := range r.hits {
+		at, extent := r.gazetteer.places[h.place].At, r.gazetteer.extents[h.place]
+		pinWins := f.Source == Pin && (f.PrecisionM < coarser*extent || f.Place.Distance(at) > int64(coarser*f.PrecisionM+extent))
+		if !h.ambiguous && !pinWins {
+			f.Source, f.Place, f.PrecisionM = Gazetteer, at, extent
+			return
+		}
+	}
+}

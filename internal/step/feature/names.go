@@ -1,0 +1,105 @@
+package feature
+
+import (
+	"slices"
+	"strings"
+)
+
+// minLoneName is the shortest word that is a name alone.
+const minLoneName = 3
+
+// Phrase returns the phrase that text makes when it is taken whole as a name,
+// such as one that a commander gives. It may have no Names.
+func (e *Extractor) Phrase(text string) *Phrase { return e.phrases.get([]byte(text), e.newPhrase) }
+
+func (e *Extractor) newPhrase(text string) Phrase {
+	r := e.newReading()
+	defer e.readings.Put(r)
+	r.readName(text)
+	return Phrase{Text: text, Names: r.names(false)}
+}
+
+func (e *Extractor) listedPhrase(place int) *Phrase {
+	slot := &e.listed[place]
+	if p := slot.Load(); p != nil {
+		return p
+	}
+	r := e.newReading()
+	defer e.readings.Put(r)
+	text := e.gazetteer.places[place].Name
+	r.readName(text)
+	p := &Phrase{Text: text, Names: r.names(true), Listed: true}
+	slot.Store(p)
+	return p
+}
+
+// readName reads text as one name.
+func (r *reading) readName(text string) {
+	r.tokens = r.tokens[:0]
+	for p := range pieces(text) {
+		p.gap = min(p.gap, space)
+		r.addPiece(p, false)
+	}
+	for i := range r.tokens {
+		r.tokens[i].proper = r.tokens[i].shape == title
+	}
+	r.resolveWords()
+}
+
+// names returns the names in the words that readName read, the most specific
+// first: all of them, each adjacent pair, and each word that is not in the
+// lexicon. A listed place has a name even if it is one everyday word.
+func (r *reading) names(listed bool) []string {
+	var words []*token
+	for i := range r.tokens {
+		t := &r.tokens[i]
+		repeat := t.class == facility && len(words) > 0 && words[len(words)-1].keyWord().key == t.keyWord().key
+		if !repeat && (t.class != link || r.after(i).class == number) {
+			words = append(words, t)
+		}
+	}
+	var names []string
+	add := func(name string) {
+		if name != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	if len(words) > 1 || listed || len(words) == 1 && words[0].class == number {
+		add(nameOf(words...))
+	}
+	for i := 1; i < len(words); i++ {
+		// A number belongs to the word before it, and to no other.
+		if words[i-1].class != number && (i+1 == len(words) || words[i+1].class != number || words[i].class != facility) {
+			add(nameOf(words[i-1], words[i]))
+		}
+	}
+	add(compound(words))
+	for i, t := range words {
+		numbered := i+1 < len(words) && words[i+1].class == number
+		if t.class == unknown && !numbered && len(t.own.key) >= minLoneName {
+			add(t.own.key)
+		}
+	}
+	return names
+}
+
+// nameOf joins the words' keys in alphabetical order.
+func nameOf(words ...*token) string {
+	keys := make([]string, len(words))
+	for i, t := range words {
+		keys[i] = t.keyWord().key
+	}
+	slices.Sort(keys)
+	return strings.Join(keys, " ")
+}
+
+// compound returns the two words of a name written as one, facilities aside,
+// since no list can tell where a hashtag splits: "#rustyswing" is "Rusty Swing",
+// and "#redwoodbridge" is "Redwood Bridge".
+func compound(words []*token) string {
+	words = slices.DeleteFunc(slices.Clone(words), func(t *token) bool { return t.class == facility })
+	if len(words) != 2 || isDigit(words[0].raw[0]) || isDigit(words[1].raw[0]) {
+		return ""
+	}
+	return newWord(words[0].own.text+words[1].own.text, unknown).key
+}

@@ -1,0 +1,179 @@
+package feature
+
+import "slices"
+
+// Every phrase of a sampled report crosses a slow link, so there are few, and
+// they are short.
+const (
+	// MaxPhrases is the most phrases that a report yields.
+	MaxPhrases = 4
+	// maxWeakPhrases is how many a report may have once one of them is weak.
+	maxWeakPhrases = 3
+	maxListed      = 2
+	maxPhraseBytes = 64
+	maxPhraseWords = 5
+)
+
+// candidate is a run of words that may be a phrase.
+type candidate struct {
+	from, to int // tokens
+	promise  int
+}
+
+// What makes a run likely to be a name. One with less than strongPromise is weak.
+const (
+	unknownPromise  = 2
+	facilityPromise = 3
+	numberPromise   = 2
+	capitalPromise  = 3
+	tagPromise      = 3
+	locatedPromise  = 1
+	strongPromise   = 4
+)
+
+// readPhrases returns the report's phrases, best first.
+func (r *reading) readPhrases() []*Phrase {
+	var best [MaxPhrases]*Phrase
+	phrases := best[:0]
+	add := func(p *Phrase) {
+		same := func(q *Phrase) bool { return q.Names[0] == p.Names[0] }
+		if len(p.Names) > 0 && !slices.ContainsFunc(phrases, same) {
+			phrases = append(phrases, p)
+		}
+	}
+	for _, h := range r.hits {
+		if len(phrases) < maxListed {
+			add(r.listedPhrase(int(h.place)))
+		}
+	}
+	r.findCandidates()
+	for _, c := range r.candidates {
+		if len(phrases) == MaxPhrases || len(phrases) >= maxWeakPhrases && c.promise < strongPromise {
+			break
+		}
+		add(r.phrases.get(r.spell(c), r.newPhrase))
+	}
+	return append([]*Phrase(nil), phrases...)
+}
+
+// spell writes a run's words with a space between each, or a hyphen where the
+// text joins them.
+func (r *reading) spell(c candidate) []byte {
+	r.buffer = append(r.buffer[:0], r.tokens[c.from].raw...)
+	for i := c.from + 1; i < c.to; i++ {
+		t, separator := &r.tokens[i], byte(' ')
+		if t.gap == joined && !t.tag && t.class != number {
+			separator = '-'
+		}
+		r.buffer = append(append(r.buffer, separator), t.raw...)
+	}
+	return r.buffer
+}
+
+func (r *reading) findCandidates() {
+	r.candidates = r.candidates[:0]
+	for i := 0; i < len(r.tokens); {
+		t := &r.tokens[i]
+		if t.class == stop || t.class == telling || t.class == link || t.class == number && !t.tag || len(t.raw) > maxPhraseBytes {
+			i++
+			continue
+		}
+		c := candidate{from: i, to: r.runEnd(i)}
+		if c.promise = r.promise(c); c.promise > 0 {
+			r.candidates = append(r.candidates, c)
+		}
+		i = c.to
+	}
+	slices.SortStableFunc(r.candidates, func(a, b candidate) int { return b.promise - a.promise })
+}
+
+// runEnd returns the end of the run of words that starts at from. Where a text
+// uses capitals, a run is either a capitalised name or lower case words, and
+// facilities and numbers go with either.
+func (r *reading) runEnd(from int) int {
+	style := r.tokens[from].style()
+	end, words, size := from+1, 1, len(r.tokens[from].raw)
+	for i := end; i < len(r.tokens) && r.tokens[i].gap <= space; i++ {
+		t := &r.tokens[i]
+		size += 1 + len(t.raw)
+		if t.class == stop || t.class == telling || size > maxPhraseBytes || words == maxPhraseWords {
+			break
+		}
+		if t.class == link {
+			continue
+		}
+		if i > end && !r.linked(from, end-1, i) {
+			break
+		}
+		if own := t.style(); style == caseless {
+			style = own
+		} else if own != caseless && own != style {
+			if last := &r.tokens[end-1]; own == title && last.class == facility && end-1 > from {
+				return end - 1 // the facility starts the next name: "viejo puente Pelícano"
+			}
+			break
+		}
+		end, words = i+1, words+1
+	}
+	return end
+}
+
+// style returns the case of the run that t can be in, or caseless for any.
+func (t *token) style() letterCase {
+	switch {
+	case t.proper:
+		return title
+	case t.shape == lower && !t.tag && t.class != facility && t.class != modifier && t.name != surely:
+		return lower
+	}
+	return caseless
+}
+
+// linked reports whether the links between tokens left and right are inside a
+// name that starts at from: "Puente de la Cruz", "5th and Main".
+func (r *reading) linked(from, left, right int) bool {
+	a, b := &r.tokens[left], &r.tokens[right]
+	if a.tag || b.gap == joined || a.listed && b.listed && r.tokens[left+1].listed {
+		return true
+	}
+	if a.class == facility {
+		return left == from && (b.class != facility && b.class != plain || b.proper)
+	}
+	marked := func(t *token) bool { return t.shape == title || isDigit(t.raw[0]) }
+	return marked(a) && marked(b) && b.class != facility && a.class != number
+}
+
+// promise scores a run. It is 0 for one that has no name, or that only repeats
+// a name from the gazetteer.
+func (r *reading) promise(c candidate) int {
+	var has [number + 1]bool
+	capital, news := false, false
+	for i := c.from; i < c.to; i++ {
+		t := &r.tokens[i]
+		has[t.class] = true
+		capital = capital || t.proper || t.shape == title && t.class == unknown
+		news = news || !t.listed && t.class != link
+	}
+	first := &r.tokens[c.from]
+	if !news || c.to-c.from == 1 && !has[unknown] && !has[number] {
+		return 0
+	}
+	before := r.before(c.from)
+	promise := 1
+	for _, sign := range [...]struct {
+		present bool
+		worth   int
+	}{
+		{has[unknown], unknownPromise},
+		{has[facility], facilityPromise},
+		{has[number], numberPromise},
+		{capital, capitalPromise},
+		{first.tag, tagPromise},
+		{before.class == link || before.as.sense.roles&near != 0, locatedPromise},
+	} {
+		if sign.present {
+			promise += sign.worth
+		}
+	}
+	return promise
+}

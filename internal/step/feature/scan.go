@@ -1,0 +1,173 @@
+package feature
+
+import (
+	"iter"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// gap is what stands between a word and the one before it.
+type gap uint8
+
+const (
+	joined gap = iota // a hyphen, an underscore or nothing
+	space
+	edge // the start or end of a hashtag, a quotation mark or an emoji
+	comma
+	period   // a full stop, which may only end an abbreviation
+	sentence // the start of the text, of a sentence or of a tag
+)
+
+// piece is a word as written.
+type piece struct {
+	raw     string
+	gap     gap
+	hashtag bool
+}
+
+// pieces yields the words of text, without web addresses and handles.
+func pieces(text string) iter.Seq[piece] {
+	return func(yield func(piece) bool) {
+		next := piece{gap: sentence}
+		for i := 0; i < len(text); {
+			n := wordLength(text[i:])
+			if skip := addressLength(text[i:], n); skip > 0 {
+				i, next = i+skip, piece{gap: max(next.gap, edge)}
+				continue
+			}
+			if n == 0 {
+				r, size := utf8.DecodeRuneInString(text[i:])
+				i += size
+				next.after(r, text[i:])
+				continue
+			}
+			next.raw = text[i : i+n]
+			if !yield(next) {
+				return
+			}
+			i, next.gap = i+n, joined
+		}
+	}
+}
+
+// after notes a character between words, which rest follows.
+func (p *piece) after(r rune, rest string) {
+	g := edge
+	switch r {
+	case '_':
+		g = joined
+	case '-', '‐':
+		if g = joined; p.gap != joined {
+			g = comma
+		}
+	case ' ', '\t', '\u00a0', '&':
+		g = space
+	case ',', ':', '(', ')', '[', ']', '–', '—', '|':
+		g = comma
+	case '.':
+		g = period
+	case '!', '?', ';', '\n', '\r', '¡', '¿', '…':
+		g = sentence
+	case '\'', '’':
+		if p.gap == joined {
+			g = space
+		}
+	case '#':
+		// "Pier #12" has a number sign, not a hashtag.
+		if rest != "" && isDigit(rest[0]) {
+			g = space
+		} else {
+			p.gap, p.hashtag = max(p.gap, edge), true
+			return
+		}
+	}
+	if p.hashtag && g > joined {
+		g, p.hashtag = max(g, edge), false
+	}
+	p.gap = max(p.gap, g)
+}
+
+// wordLength returns the length of the word that text starts with. Apostrophes
+// stay inside a word, except after an elided article as in "l'eau". So do the
+// marks inside a number, as in "10:30" and "555-0100".
+func wordLength(text string) int {
+	n := 0
+	for n < len(text) {
+		if b := text[n]; 'a' <= b|0x20 && b|0x20 <= 'z' || isDigit(b) {
+			n++
+			continue
+		}
+		r, size := utf8.DecodeRuneInString(text[n:])
+		if !isWordRune(r, n > 0) && (n == 0 || !continuesWord(text[:n], r, text[n+size:])) {
+			break
+		}
+		n += size
+	}
+	return n
+}
+
+func isWordRune(r rune, inside bool) bool {
+	return r >= utf8.RuneSelf && (unicode.IsLetter(r) || unicode.IsDigit(r) ||
+		inside && unicode.IsMark(r) && !unicode.Is(unicode.Variation_Selector, r))
+}
+
+func continuesWord(before string, r rune, rest string) bool {
+	if r == ' ' || rest == "" {
+		return false
+	}
+	if isApostrophe(r) {
+		next, _ := utf8.DecodeRuneInString(rest)
+		return unicode.IsLetter(next) && (len(before) > 1 || !strings.Contains("lLdD", before))
+	}
+	return isDigit(before[0]) && isDigit(before[len(before)-1]) && isDigit(rest[0]) && strings.ContainsRune(numberMarks, r)
+}
+
+// addressLength returns the length of the web address, mail address or handle
+// that text starts with, or 0. Its first word has n bytes.
+func addressLength(text string, n int) int {
+	rest := text[n:]
+	if rest == "" || rest[0] == ' ' {
+		return 0
+	}
+	handle := rest[0] == '@' && wordLength(rest[1:]) > 0
+	if !handle && !strings.HasPrefix(rest, "://") && (rest[0] != '.' || !strings.EqualFold(text[:n], "www")) {
+		return 0
+	}
+	if end := strings.IndexFunc(text, unicode.IsSpace); end >= 0 {
+		return end
+	}
+	return len(text)
+}
+
+// letterCase is how a word is capitalised.
+type letterCase uint8
+
+const (
+	caseless letterCase = iota // digits, a script without case, or ALL CAPS
+	lower
+	title
+)
+
+func caseOf(raw string) letterCase {
+	first, size := utf8.DecodeRuneInString(raw)
+	switch {
+	case unicode.IsLower(first):
+		return lower
+	case unicode.IsUpper(first) && strings.ContainsFunc(raw[size:], unicode.IsLower):
+		return title
+	}
+	return caseless
+}
+
+// numberStart returns where the number starts in a word such as "route9", or 0
+// for any other word.
+func numberStart(raw string) int {
+	if !isDigit(raw[len(raw)-1]) {
+		return 0
+	}
+	if letters := strings.TrimRight(raw, digits); !strings.ContainsAny(letters, digits) {
+		return len(letters)
+	}
+	return 0
+}

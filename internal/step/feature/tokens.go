@@ -1,0 +1,151 @@
+package feature
+
+import (
+	"html"
+	"strings"
+)
+
+// Only so much of a report is read, so that none can take long.
+const (
+	maxTextBytes = 4096
+	maxTagBytes  = 256
+	maxTags      = 32
+)
+
+// token is a word in its context.
+type token struct {
+	raw string
+	// own is the word as spelled, and as the word that it is taken for.
+	own, as *word
+	class   class
+	gap     gap
+	shape   letterCase
+	// tag is true in a tag or hashtag, and initial where a capital means nothing.
+	tag, initial bool
+	// proper is true for a capital that marks a name.
+	proper bool
+	// name says whether the word belongs to a name, whatever else it may mean.
+	name certainty
+	// listed is true inside a name from the gazetteer.
+	listed bool
+}
+
+type certainty uint8
+
+const (
+	unlikely certainty = iota
+	perhaps
+	surely
+)
+
+// keyWord returns the word whose key stands for t in names.
+func (t *token) keyWord() *word {
+	if t.as.translated() {
+		return t.as
+	}
+	return t.own
+}
+
+// reading holds the working memory for one report or phrase.
+type reading struct {
+	*Extractor
+	// lookup returns the word for a folded spelling.
+	lookup func(folded []byte) *word
+
+	tokens     []token
+	hits       []hit
+	mentions   []mention
+	candidates []candidate
+	buffer     []byte
+}
+
+// nobody stands beyond the ends of a run of words.
+var nobody = func() *token {
+	w := newWord("", stop)
+	return &token{own: w, as: w, class: stop, gap: sentence}
+}()
+
+// before returns the token that could share a name with token i, on its left.
+func (r *reading) before(i int) *token {
+	if i == 0 || r.tokens[i].gap > space {
+		return nobody
+	}
+	return &r.tokens[i-1]
+}
+
+// after is before, on the right.
+func (r *reading) after(i int) *token {
+	if i+1 >= len(r.tokens) || r.tokens[i+1].gap > space {
+		return nobody
+	}
+	return &r.tokens[i+1]
+}
+
+func (r *reading) addText(text string) {
+	for p := range pieces(html.UnescapeString(text[:min(len(text), maxTextBytes)])) {
+		r.addPiece(p, p.hashtag)
+	}
+}
+
+// addTag reads a tag without spaces as a hashtag.
+func (r *reading) addTag(tag string) {
+	tag = strings.TrimSpace(html.UnescapeString(tag[:min(len(tag), maxTagBytes)]))
+	compact := !strings.Contains(tag, " ")
+	for p := range pieces(tag) {
+		p.hashtag = p.hashtag || compact
+		r.addPiece(p, true)
+	}
+}
+
+func (r *reading) addPiece(p piece, tag bool) {
+	for raw, g := p.raw, p.gap; raw != ""; g = joined {
+		n := len(raw)
+		if p.hashtag {
+			n = humpLength(raw)
+		}
+		if start := numberStart(raw[:n]); start > 0 {
+			n = start
+		}
+		if w := r.word(raw[:n]); p.hashtag && w.runTogether() {
+			r.addParts(raw[:n], w, g)
+		} else {
+			r.add(raw[:n], w, g, tag)
+		}
+		raw = raw[n:]
+	}
+}
+
+// runTogether reports whether w, in a hashtag, may be several words.
+func (w *word) runTogether() bool {
+	return w.class == unknown && len(w.text) >= minSplitBytes && !w.listed && w.formOf == nil && w.typoOf == nil && w.listedAs == 0
+}
+
+func (r *reading) addParts(raw string, w *word, g gap) {
+	r.buffer = append(r.buffer[:0], w.text...)
+	start := 0
+	for _, letters := range *r.splits.get(r.buffer, r.splitPoints) {
+		if end := letterOffset(raw, letters); end > start {
+			r.add(raw[start:end], r.word(raw[start:end]), g, true)
+			start, g = end, joined
+		}
+	}
+}
+
+func (r *reading) word(raw string) *word {
+	r.buffer = appendFolded(r.buffer[:0], raw)
+	return r.lookup(r.buffer)
+}
+
+// maxAbbreviation is the longest word that a full stop may follow inside a
+// name, as in "St. Mary" and "Av. Central".
+const maxAbbreviation = 2
+
+func (r *reading) add(raw string, w *word, g gap, tag bool) {
+	t := token{raw: raw, own: w, as: w, class: w.class, gap: g, shape: caseOf(raw), tag: tag, initial: g >= comma}
+	if n := len(r.tokens); n > 0 && g == period {
+		if last := r.tokens[n-1].own; last.translated() && len(last.text) <= maxAbbreviation {
+			t.gap = space
+		}
+	}
+	r.tokens = append(r.tokens, t)
+}

@@ -1,0 +1,292 @@
+package feature
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"crest/internal/rules"
+)
+
+// class is the part that a word can play in a name. A word in several of the
+// lexicon's lists has the highest of their classes.
+type class uint8
+
+const (
+	unknown  class = iota // not in the lexicon: a name even alone
+	plain                 // part of a name
+	telling               // says what happened; part of a name only if capitalised
+	stop                  // ends a name
+	link                  // skipped inside a name
+	modifier              // plain, and translated
+	facility              // what a name is built on, and translated
+	number                // part of a name if bound to the word before
+)
+
+// role is a set of the lexicon's lists that say how to read other words.
+type role uint8
+
+const (
+	damage role = 1 << iota
+	lack
+	negation
+	neutral
+	near
+	counted
+)
+
+// sense is what a word or phrase of the lexicon says about kinds.
+type sense struct {
+	words, hints, things, supplies KindSet
+	// named is the kind that has this as its name.
+	named KindSet
+	roles role
+}
+
+func (s *sense) add(o sense) {
+	*s = sense{s.words | o.words, s.hints | o.hints, s.things | o.things, s.supplies | o.supplies, s.named | o.named, s.roles | o.roles}
+}
+
+func (s *sense) kinds() KindSet { return s.words | s.hints | s.things | s.supplies | s.named }
+
+// word is all that is known of one folded spelling.
+type word struct {
+	text  string
+	class class
+	sense sense
+	// key stands for the word in names, and hash for the key in the gazetteer.
+	key  string
+	hash uint64
+	// listed is true if some name in the gazetteer has the key.
+	listed  bool
+	extentM int32
+	// asModifier is the other reading of a facility such as "st".
+	asModifier *word
+
+	// root is the base form, by which phrases match. Only a root has terms.
+	root  *word
+	terms []term
+
+	// A word outside the lexicon may be a form of a word in it, or a typo of
+	// one, or a typo of the gazetteer's word with the hash listedAs.
+	formOf, typoOf *word
+	typo           edit
+	listedAs       uint64
+}
+
+// term is a phrase of the lexicon, filed under its first word.
+type term struct {
+	rest  []*word
+	sense sense
+}
+
+// minCognate is the length from which a final o is dropped from a key, so that
+// Spanish cognates such as "pelícano" and "atlántico" meet the English ones.
+const minCognate = 7
+
+func newWord(text string, c class) *word {
+	w := &word{text: text, class: c}
+	if len(text) >= minCognate {
+		text = strings.TrimSuffix(text, "o")
+	}
+	w.setKey(text)
+	return w
+}
+
+func (w *word) setKey(key string) { w.key, w.hash = key, xxhash.Sum64String(key) }
+
+func (w *word) translated() bool { return w.class == facility || w.class == modifier }
+
+// vocabulary is the lexicon by spelling. It is the same whatever the order of
+// the lexicon's lists.
+type vocabulary struct {
+	words   map[string]*word
+	speller speller
+}
+
+func newVocabulary(l *rules.Lexicon) *vocabulary {
+	v := &vocabulary{words: make(map[string]*word, 4096), speller: speller{}}
+	phrases := map[string]sense{}
+	add := func(list []string, c class, s sense) {
+		for _, entry := range list {
+			if text := foldPhrase(entry); strings.Contains(text, " ") {
+				sum := phrases[text]
+				sum.add(s)
+				phrases[text] = sum
+			} else if text != "" {
+				v.define(text, c).sense.add(s)
+			}
+		}
+	}
+	for i, k := range l.Kinds {
+		kind := KindSet(1) << (i + 1)
+		add([]string{k.Name}, plain, sense{named: kind})
+		add(k.Words, telling, sense{words: kind})
+		add(k.Hints, plain, sense{hints: kind})
+		add(k.Things, plain, sense{things: kind})
+		add(k.Supplies, plain, sense{supplies: kind})
+	}
+	add(l.Damage, telling, sense{roles: damage})
+	add(l.Lack, stop, sense{roles: lack})
+	add(l.Negations, stop, sense{roles: negation})
+	add(l.Neutral, plain, sense{roles: neutral})
+	add(l.Near, stop, sense{roles: near})
+	add(l.Counted, plain, sense{roles: counted})
+	add(l.Links, link, sense{})
+	add(l.Stop, stop, sense{})
+	add(l.Plain, plain, sense{})
+	v.addSynonyms(l.Modifiers, modifier)
+	v.addSynonyms(l.Facilities, facility)
+	v.addPhrases(phrases)
+	for text := range v.words {
+		v.speller.add(text)
+	}
+	return v
+}
+
+// foldPhrase returns the folded words of an entry, with a space between each.
+func foldPhrase(entry string) string {
+	var text []byte
+	for piece := range pieces(entry) {
+		if len(text) > 0 {
+			text = append(text, ' ')
+		}
+		text = appendFolded(text, piece.raw)
+	}
+	return string(text)
+}
+
+func (v *vocabulary) define(text string, c class) *word {
+	w := v.words[text]
+	if w == nil {
+		w = newWord(text, c)
+		v.words[text] = w
+	}
+	w.class = max(w.class, c)
+	return w
+}
+
+func (v *vocabulary) addSynonyms(list []rules.Synonyms, c class) {
+	byName := func(a, b rules.Synonyms) int { return strings.Compare(a.Name, b.Name) }
+	for _, s := range slices.SortedFunc(slices.Values(list), byName) {
+		key := foldPhrase(s.Name)
+		for _, entry := range append([]string{s.Name}, s.Words...) {
+			text := foldPhrase(entry)
+			if old := v.words[text]; old != nil && old.class == modifier && c == facility {
+				old.asModifier = newWord(text, modifier)
+				old.asModifier.setKey(old.key)
+			}
+			if text != "" && !isDigit(text[0]) {
+				w := v.define(text, c)
+				w.setKey(key)
+				w.extentM = s.ExtentM
+			}
+		}
+	}
+}
+
+// addPhrases files each phrase under its first root. A word that only phrases
+// use becomes plain, unless it is a form of another.
+func (v *vocabulary) addPhrases(phrases map[string]sense) {
+	texts := slices.Sorted(maps.Keys(phrases))
+	words := strings.Fields(strings.Join(texts, " "))
+	slices.SortStableFunc(words, func(a, b string) int { return cmp.Compare(len(a), len(b)) })
+	for _, text := range words {
+		if v.words[text] == nil && v.baseOf(text) == nil {
+			v.define(text, plain)
+		}
+	}
+	for _, w := range v.words {
+		w.root = w
+		for base := v.baseOf(w.text); base != nil; base = v.baseOf(base.text) {
+			w.root = base
+		}
+	}
+	for _, text := range texts {
+		var roots []*word
+		for part := range strings.FieldsSeq(text) {
+			roots = append(roots, cmp.Or(v.words[part], v.baseOf(part)).root)
+		}
+		roots[0].addTerm(roots[1:], phrases[text])
+	}
+}
+
+// addTerm keeps the terms longest first.
+func (w *word) addTerm(rest []*word, s sense) {
+	i := slices.IndexFunc(w.terms, func(t term) bool { return slices.Equal(t.rest, rest) })
+	if i >= 0 {
+		w.terms[i].sense.add(s)
+		return
+	}
+	w.terms = append(w.terms, term{rest, s})
+	slices.SortStableFunc(w.terms, func(a, b term) int { return len(b.rest) - len(a.rest) })
+}
+
+// baseOf returns the word of the lexicon that text is a form of, or nil.
+// Facilities and modifiers are no verbs: "parking" is not a park.
+func (v *vocabulary) baseOf(text string) *word {
+	for base, verb := range bases(text) {
+		if w := v.words[base]; w != nil && (!verb || !w.translated()) {
+			return w
+		}
+	}
+	return nil
+}
+
+// stranger describes a spelling that is not in the lexicon, typos aside.
+func (v *vocabulary) stranger(text string) *word {
+	if c, key := numeral(text); c != unknown {
+		w := newWord(text, c)
+		w.setKey(key)
+		return w
+	}
+	if len(text) > maxWordBytes || text == "" {
+		return newWord(text, stop)
+	}
+	w := newWord(text, unknown)
+	w.formOf = v.baseOf(text)
+	return w
+}
+
+// findTypo notes which word of the lexicon w may be a typo of. A changed letter
+// is believed only where much is at stake, since it also turns names into
+// everyday words.
+func (v *vocabulary) findTypo(w *word) {
+	text, how := v.speller.correct(w.text)
+	if right := v.words[text]; how > changed || how == changed && (right.class == facility || right.class == telling) {
+		w.typoOf, w.typo = right, how
+	}
+}
+
+const (
+	digits       = "0123456789"
+	numberMarks  = "-:.,/"
+	maxWordBytes = 40
+	// maxSuffixBytes is the longest unit or ordinal ending after a number.
+	maxSuffixBytes = 4
+)
+
+var ordinalSuffixes = []string{"st", "nd", "rd", "th", "ro", "ra", "do", "da", "to", "ta", "vo", "va", "no", "na", "er", "eme", "º", "ª"}
+
+func isDigit(b byte) bool { return '0' <= b && b <= '9' }
+
+// numeral classes a word that starts with a digit: "12" and "12b" are numbers,
+// "5th" is a modifier like "fifth", "4f2a" is a code, and "3ft" and "555-0100"
+// name nothing.
+func numeral(text string) (c class, key string) {
+	suffix := strings.TrimLeft(text, digits)
+	switch {
+	case suffix != text && strings.ContainsAny(suffix, numberMarks):
+		return stop, text
+	case suffix == text, len(suffix) > maxSuffixBytes, strings.ContainsAny(suffix, digits):
+		return unknown, ""
+	case suffix == "", len(suffix) == 1 && suffix < "g":
+		return number, text
+	case slices.Contains(ordinalSuffixes, suffix):
+		return modifier, strings.TrimSuffix(text, suffix)
+	}
+	return stop, text
+}
