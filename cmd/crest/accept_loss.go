@@ -8,7 +8,9 @@ import (
 	"crest/internal/client"
 )
 
-func init() {
+func init() { root.AddCommand(acceptLossCommand()) }
+
+func acceptLossCommand() *cobra.Command {
 	var (
 		hub      hubFlags
 		by, note string
@@ -33,5 +35,5 @@ func init() {
 	hub.addTo(cmd)
 	addAuthorFlag(cmd, &by)
 	cmd.Flags().StringVar(&note, "note", "", "what happened, for the record")
-	root.AddCommand(cmd)
+	return cmd
 }

@@ -36,7 +36,9 @@ var rulingCommands = []rulingCommand{
 	{rules.Undo, "RULING", "Undo a ruling, by its number in `crest rule list`", "12", cobra.ExactArgs(1), nil, fillUndo},
 }
 
-func init() {
+func init() { root.AddCommand(ruleCommand()) }
+
+func ruleCommand() *cobra.Command {
 	var hub hubFlags
 	cmd := &cobra.Command{
 		Use:   "rule",
@@ -51,7 +53,7 @@ func init() {
 		cmd.AddCommand(c.build(&hub))
 	}
 	cmd.AddCommand(ruleListCommand(&hub), ruleLoadCommand(&hub), ruleSaveCommand(&hub))
-	root.AddCommand(cmd)
+	return cmd
 }
 
 func (c rulingCommand) build(hub *hubFlags) *cobra.Command {

@@ -17,12 +17,14 @@ import (
 	"crest/internal/hub/ledger"
 )
 
-// Gallery holds the photos and sample texts of events. Photos is called for
+// Gallery holds the photos and sample texts of events. PhotosAt is called for
 // every ranked event on every read, so it must answer from memory.
 type Gallery interface {
-	// Photos returns the IDs of an event's previews.
+	// Photos returns the IDs of an event's previews now, and PhotosAt those
+	// that belong in the ranking of an epoch.
 	Photos(event uint64) []string
-	// Preview's error matches fs.ErrNotExist for an unknown ID.
+	PhotosAt(epoch int64, event uint64) []string
+	// Preview returns gallery.ErrNotFound for an unknown ID.
 	Preview(id string) (data []byte, contentType string, err error)
 	Texts(event uint64) []string
 }

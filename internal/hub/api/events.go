@@ -2,10 +2,10 @@ package api
 
 import (
 	"errors"
-	"io/fs"
 	"net/http"
 	"slices"
 
+	"crest/internal/hub/gallery"
 	"crest/internal/hub/ledger"
 	"crest/internal/ranking"
 	"crest/internal/step/catalog"
@@ -16,7 +16,8 @@ import (
 type event struct {
 	ID         string `json:"id"`
 	MergedInto string `json:"merged_into,omitempty"`
-	ranking.Description
+	// Description is left out for an event that was never ranked and is forgotten.
+	*ranking.Description
 	// Ranked is whether the latest ranking lists the event. If not, the
 	// standing is from the last that did, and is left out if none ever did.
 	Ranked bool `json:"ranked"`
@@ -61,8 +62,10 @@ func (s *server) getEvent(w http.ResponseWriter, r *http.Request) error {
 	if err := s.addStanding(&reply, current.String()); err != nil {
 		return err
 	}
-	if description, ok := known.Describe(current, rules); ok {
-		reply.Description = description
+	if !reply.Ranked {
+		if description, ok := known.Describe(current, rules); ok {
+			reply.Description = &description
+		}
 	}
 	return writeJSON(w, http.StatusOK, reply)
 }
@@ -78,7 +81,7 @@ func (s *server) addStanding(reply *event, id string) error {
 	}
 	for _, e := range last.Events {
 		if e.ID == id {
-			reply.Description = e.Description
+			reply.Description = &e.Description
 			reply.Ranked = last == latest || last == s.Ledger.Latest() // one may have come out meanwhile
 			reply.standing = &standing{last.Epoch, last.Revision, last.Complete, e.Rank, e.Score, e.Reporters, e.Cloudlets, e.Trend}
 		}
@@ -98,7 +101,7 @@ func (s *server) lineage(id string) []ranking.Change {
 
 func (s *server) getPhoto(w http.ResponseWriter, r *http.Request) error {
 	data, contentType, err := s.Gallery.Preview(r.PathValue("id"))
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, gallery.ErrNotFound) {
 		return fail(http.StatusNotFound, "there is no such photo; use a URL from a ranking")
 	}
 	if err != nil {

@@ -97,7 +97,7 @@ func (s *server) photoIDs(r *ranking.Ranking) [][]string {
 	ids := make([][]string, len(r.Events))
 	for i := range r.Events {
 		if id, err := catalog.ParseID(r.Events[i].ID); err == nil {
-			ids[i] = s.Gallery.Photos(uint64(id))
+			ids[i] = s.Gallery.PhotosAt(r.Epoch, uint64(id))
 		}
 	}
 	return ids
