@@ -32,7 +32,10 @@ type Record[T any] interface {
 func ReadRecords[T any, P Record[T]](r io.Reader, fn func(T) error) error {
 	lines := bufio.NewScanner(r)
 	lines.Buffer(make([]byte, batchBytes), MaxLineBytes)
-	lines.Split(scanWholeLines)
+	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		// What a failed read leaves of a line is not the file's last line.
+		return scanWholeLines(data, atEOF && lines.Err() == nil)
+	})
 
 	var pending []*batch[T]
 	next := 1
