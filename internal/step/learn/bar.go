@@ -1,0 +1,78 @@
+package learn
+
+import (
+	"slices"
+	"sort"
+
+	"crest/internal/step/catalog"
+)
+
+// bar says how heavy a group must be to be in the catalog. A sampled score is
+// rough, so the bar stands well below the last ranked score.
+type bar struct {
+	kinds *catalog.Kinds
+	k     int
+	// scores are the estimates for the groups that can be ranked, highest first.
+	scores []int64
+	// last is the estimate for rank k, or zero if there are fewer.
+	last int64
+}
+
+const (
+	// An event enters at last/enterBelow and leaves at last/leaveBelow.
+	enterBelow = 3
+	leaveBelow = 5
+	// Where scores are exact, an event enters within enterRanks times k places,
+	// and leaves past leaveRanks times k, unless it is nearly tied with rank k.
+	enterRanks = 3
+	leaveRanks = 4
+)
+
+func (d *draft) newBar(s *sample, priors []*prior) *bar {
+	closed := map[*group]bool{}
+	for _, p := range priors {
+		if slices.ContainsFunc(d.ordersOn(p.ID), catalog.Order.Closes) {
+			closed[p.heir] = true
+		}
+	}
+	b := &bar{kinds: s.kinds, k: s.rules.Settings.K}
+	for _, g := range s.groups {
+		if !closed[g] {
+			b.scores = append(b.scores, g.score)
+		}
+	}
+	if len(b.scores) >= b.k {
+		b.last = b.scores[b.k-1]
+	}
+	// Closed groups take up places too.
+	b.k += count(s.groups, func(g *group) bool { return closed[g] })
+	return b
+}
+
+// place returns how many groups are heavier than score.
+func (b *bar) place(score int64) int {
+	return sort.Search(len(b.scores), func(i int) bool { return b.scores[i] <= score })
+}
+
+// admits reports whether g, with place groups before it, is heavy enough to enter.
+func (b *bar) admits(g *group, place int) bool {
+	reporters, _ := votes(g.members())
+	if !g.certain() {
+		return reporters >= fewestSampled && enterBelow*g.score >= b.last
+	}
+	return enterBelow*g.score >= b.last && (place < enterRanks*b.k || reporters > 1 && 10*g.score >= 9*b.last)
+}
+
+// keeps reports whether the live event p is heavy enough to stay.
+func (b *bar) keeps(p *prior) bool {
+	_, mass := votes(p.items)
+	score := mass * int64(b.kinds.Of(b.kinds.Number(p.Kind)).Weight)
+	if p.heir != nil {
+		score = max(score, p.heir.score)
+	}
+	if score == 0 || leaveBelow*score < b.last {
+		return false
+	}
+	sampled := slices.ContainsFunc(p.items, func(it *item) bool { return !it.certain() })
+	return sampled || b.place(score) < leaveRanks*b.k || 4*score >= 3*b.last
+}

@@ -1,0 +1,96 @@
+package learn
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"crest/internal/ranking"
+	"crest/internal/step/catalog"
+)
+
+// maxFaded bounds the events that are remembered in case they return.
+const maxFaded = 512
+
+// draft is a catalog being made from the one before.
+type draft struct {
+	catalog.Catalog
+	in      Input
+	changes []ranking.Change
+	// growOnly forbids merging, splitting, moving and fading.
+	growOnly bool
+}
+
+func newDraft(prev *catalog.Catalog, in Input) *draft {
+	d := &draft{in: in}
+	if prev != nil {
+		d.Catalog = catalog.Catalog{
+			Events: slices.Clone(prev.Events), Faded: slices.Clone(prev.Faded), LastID: prev.LastID,
+			Merged: maps.Clone(prev.Merged), Heard: slices.Clone(prev.Heard), Orders: slices.Clone(prev.Orders),
+		}
+	}
+	return d
+}
+
+// found gives e a new ID.
+func (d *draft) found(e catalog.Event) catalog.Event {
+	d.LastID++
+	e.ID, e.Founded, e.FadedAt, e.Published = d.LastID, d.in.Epoch, 0, false
+	return e
+}
+
+// redirect sends from to its heir for ever.
+func (d *draft) redirect(from, to catalog.ID) {
+	if d.Merged == nil {
+		d.Merged = map[catalog.ID]catalog.ID{}
+	}
+	d.Merged[from] = to
+}
+
+// announce records a change under the IDs that commanders know.
+func (d *draft) announce(change ranking.Change, from, to []catalog.ID) {
+	change.From, change.To = idTexts(from), idTexts(to)
+	d.changes = append(d.changes, change)
+}
+
+func idTexts(ids []catalog.ID) (texts []string) {
+	for _, id := range ids {
+		texts = append(texts, id.String())
+	}
+	return texts
+}
+
+// shown returns the ID under which the known event id is ranked.
+func (d *draft) shown(id catalog.ID) catalog.ID {
+	id, _ = d.Resolve(id)
+	return id
+}
+
+// ordersOn returns the orders that bind id.
+func (d *draft) ordersOn(id catalog.ID) []catalog.Order {
+	return filter(d.Orders, func(o catalog.Order) bool { return d.Binds(o, id) })
+}
+
+func byID(a, b catalog.Event) int { return cmp.Compare(a.ID, b.ID) }
+
+// finish forgets the faded events that matter least, and returns the catalog.
+func (d *draft) finish() *catalog.Catalog {
+	if len(d.Faded) > maxFaded {
+		const publishedEpochs = 1 << 32
+		sortDown(d.Faded, func(e catalog.Event) int64 {
+			if e.Published {
+				return e.FadedAt + publishedEpochs
+			}
+			return e.FadedAt
+		})
+		ruled := filter(d.Faded[maxFaded:], func(e catalog.Event) bool { return len(d.ordersOn(e.ID)) > 0 })
+		d.Faded = append(d.Faded[:maxFaded], ruled...)
+	}
+	slices.SortFunc(d.Events, byID)
+	slices.SortFunc(d.Faded, byID)
+	// JSON reads an empty list back as nil.
+	if len(d.Orders) == 0 {
+		d.Orders = nil
+	}
+	return &d.Catalog
+}

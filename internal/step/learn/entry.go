@@ -1,0 +1,141 @@
+package learn
+
+import (
+	"slices"
+	"strings"
+
+	"crest/internal/step/catalog"
+)
+
+const (
+	// sureItems is the size of a group whose sample can overrule its entry.
+	sureItems = 16
+	maxDiscs  = 12
+)
+
+// latitude is how far an entry may be changed.
+type latitude int
+
+const (
+	// extend only adds to the entry.
+	extend latitude = iota
+	// amend also replaces what the evidence clearly shows to be wrong.
+	amend
+	// refit replaces the kinds and shape, after a part has split off.
+	refit
+)
+
+// update returns e as g shows it. Every changed part goes down every link, so a
+// part that still serves is kept as it is.
+func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
+	fresh := s.outline(g)
+	s.updateKinds(&e, &fresh, g, may)
+	e.Shape = updateShape(e.Shape, fresh.Shape, g, may)
+	e.Reach = updateReach(&e, g, may)
+	own := s.ownNames(g)
+	e.Names = s.updateNames(e.Names, g, own, may > extend)
+	if may > extend || e.Called == "" {
+		e.Called = s.chooseCalled(&e, own)
+	}
+	return e
+}
+
+func (s *sample) updateKinds(e, fresh *catalog.Event, g *group, may latitude) {
+	members := g.members()
+	told := func(kind string) int {
+		k := s.kinds.Number(kind)
+		return count(members, func(it *item) bool { return it.Kind == k })
+	}
+	also := slices.Concat(e.Also, fresh.Also)
+	if may == refit {
+		also, e.Kind = fresh.Also, fresh.Kind
+	}
+	if fresh.Kind != e.Kind && fresh.Kind != catalog.Other {
+		if also = append(also, fresh.Kind); may == amend && (e.Kind == catalog.Other || told(fresh.Kind) > 2*told(e.Kind)) {
+			if e.Kind != catalog.Other {
+				also = append(also, e.Kind)
+			}
+			e.Kind = fresh.Kind
+		}
+	}
+	slices.Sort(also)
+	e.Also = filter(slices.Compact(also), func(kind string) bool {
+		gone := may == amend && len(g.pins) >= 2*sureItems && told(kind) == 0
+		return !gone && (kind != e.Kind || kind == catalog.Other)
+	})
+}
+
+func updateShape(old, fresh []catalog.Disc, g *group, may latitude) []catalog.Disc {
+	switch {
+	case len(old) == 0 || may == refit && len(fresh) > 0:
+		return fresh
+	case len(g.pins) == 0:
+		return old
+	}
+	pins := thin(g.pins)
+	before, after := held(old, pins), held(fresh, pins)
+	// One pin of a sample is chance, and one pin of a full count is a report left out.
+	tolerance := after / 12
+	if !pins[0].certain() {
+		tolerance = max(tolerance, after/int64(len(pins))*3/2)
+	}
+	misses := after-before > tolerance
+	switch {
+	case misses && may == extend:
+		added := filter(fresh, func(d catalog.Disc) bool { return held(append(slices.Clip(old), d), pins) > before })
+		return slices.Concat(old, added[:min(len(added), max(maxDiscs-len(old), 0))])
+	case misses || may == amend && len(g.pins) >= sureItems && areaOf(old) > 3*areaOf(fresh):
+		return fresh
+	}
+	return old
+}
+
+func updateReach(e *catalog.Event, g *group, may latitude) catalog.Reach {
+	old, members := e.Reach, g.members()
+	fresh := reachOf(members, e.Home())
+	if len(e.Shape) > 0 {
+		old.From = nil
+	} else if fresh.From == nil {
+		fresh.From = old.From
+	}
+	switch {
+	case old.Km == 0 && e.ID == 0:
+		return fresh
+	case may > extend && len(members) >= 2*sureItems && (old.Km == 0 || old.Km > 4*fresh.Km):
+		return fresh
+	case old.Km > 0 && 2*fresh.Km > 3*old.Km:
+		return fresh
+	}
+	return old
+}
+
+// chooseCalled returns the name for e's title. The present one stays until
+// another is far commoner.
+func (s *sample) chooseCalled(e *catalog.Event, own []*tally) string {
+	merit := map[*name]int{}
+	for _, t := range own {
+		merit[t.name] = t.whole * int(t.name.standing)
+	}
+	called, best := "", 0
+	for _, n := range e.Names {
+		score := merit[s.byText[n.Key]] * readability(n.Text)
+		if n.Text == e.Called {
+			score = 3*score + 8
+		}
+		if n.Text != "" && score > best {
+			called, best = n.Text, score
+		}
+	}
+	return called
+}
+
+// readability favours what can be said on the radio: words, with their capitals.
+func readability(text string) int {
+	switch {
+	case strings.HasPrefix(text, "#"):
+		return 1
+	case text == strings.ToLower(text) || text == strings.ToUpper(text):
+		return 2
+	}
+	return 4
+}

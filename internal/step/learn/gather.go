@@ -1,0 +1,110 @@
+package learn
+
+import (
+	"crest/internal/step/catalog"
+)
+
+// maxLive bounds the catalog, unless the ranking itself is longer.
+const maxLive = 2048
+
+func (s *sample) mostEvents() int { return max(maxLive, 2*s.rules.Settings.K) }
+
+// findGroups divides the evidence into would-be events.
+func findGroups(in Input, cluster method) *sample {
+	s := newSample(in)
+	groups := s.groupPins(cluster)
+	// Small groups wait for the others to take their strays.
+	s.admit(filter(groups, func(g *group) bool { return len(g.pins) >= solidPins && s.isEvent(g) }))
+	s.admit(filter(remainingPins(groups), s.isSmallEvent))
+	s.groupByName()
+	s.groups = remaining(s.groups)
+	for _, g := range s.groups {
+		_, mass := votes(g.members())
+		g.score = mass * int64(s.kinds.Of(g.kind).Weight)
+	}
+	sortDown(s.groups, func(g *group) int64 { return g.score })
+	return s
+}
+
+func (s *sample) isEvent(g *group) bool {
+	if g.kind == 0 {
+		tagged := count(g.pins, func(it *item) bool { return it.Tagged })
+		if shared := g.marks[g.top]; 2*tagged <= len(g.pins) && (shared < 2 || 4*shared < len(g.pins)) {
+			return false
+		}
+	}
+	return s.standsOut(g)
+}
+
+// isSmallEvent reports whether a group of a pin or two deserves an event: it is
+// all that there is, or many reports without a pin use its name.
+func (s *sample) isSmallEvent(g *group) bool {
+	if len(g.pins) >= solidPins {
+		return false
+	}
+	mostlyUnpinned := g.top != nil && g.top.standing > plain && len(g.top.items) >= 3*len(g.top.pins)+solidPins
+	return (g.certain() || mostlyUnpinned) && s.isEvent(g)
+}
+
+// remainingPins returns the groups that are not standing and have lost no pin.
+func remainingPins(groups []*group) []*group {
+	return filter(groups, func(g *group) bool {
+		return !g.standing && g.size() > 0 && count(g.pins, func(it *item) bool { return it.group != g }) == 0
+	})
+}
+
+// admit makes would-be events of groups, which are heaviest first, and gives them
+// the loose items that they match.
+func (s *sample) admit(groups []*group) {
+	groups = groups[:min(len(groups), s.mostEvents())]
+	for _, g := range groups {
+		g.standing = true
+	}
+	view := &catalog.View{}
+	groups = filter(groups, func(g *group) bool {
+		if s.isEcho(g) {
+			g.standing = false
+			return false
+		}
+		e := s.outline(g)
+		for _, own := range s.ownNames(g) {
+			e.Names = append(e.Names, catalog.Name{Key: own.name.key})
+			if own.name.owner == nil {
+				own.name.owner = g
+			}
+		}
+		view.Events = append(view.Events, e.Viewed(s.kinds))
+		return true
+	})
+	if len(groups) == 0 {
+		return
+	}
+	matcher := catalog.NewMatcher(view, s.rules)
+	for _, it := range s.items {
+		if it.loose() {
+			if i := matcher.Match(&it.Features, it.Site); i >= 0 {
+				groups[i].addOther(it)
+			}
+		}
+	}
+	s.groups = append(s.groups, groups...)
+}
+
+func (it *item) loose() bool { return it.group == nil || !it.group.standing }
+
+// isEcho reports whether g is likelier to be wrong pins of a far heavier event
+// than an event of the same name: the same cloudlets report both.
+func (s *sample) isEcho(g *group) bool {
+	const timesHeavier = 8
+	echoes := 0
+	for _, it := range g.pins {
+		for _, u := range it.uses {
+			owner := u.name.owner
+			if u.whole && owner != nil && owner.mass >= timesHeavier*g.mass && (g.kind == 0 || s.akin(owner.kind, g.kind)) && s.confusable(owner, it) {
+				echoes++
+				break
+			}
+		}
+	}
+	return 2*echoes > len(g.pins)
+}

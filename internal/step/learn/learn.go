@@ -1,0 +1,67 @@
+// Package learn keeps the catalog true to the evidence: it founds, extends,
+// merges, splits and fades events, and carries out commanders' rulings.
+//
+// Each call groups the evidence afresh, without regard to the catalog:
+//
+//  1. Precise pins of one kind form atoms, a scene wide (atoms.go).
+//  2. Names that are used in one area and little elsewhere become marks (marks.go).
+//  3. Atoms join when they share a mark, lie on one slope of density, or are one
+//     scene told as two kinds (cluster.go), unless a test parts them (apart.go).
+//  4. Groups that stand out take the reports that name them, and the remaining
+//     reports are grouped by name (gather.go, unpinned.go).
+//
+// The groups are then reconciled with the catalog, which changes only where the
+// evidence is clear (reconcile.go, entry.go). All arithmetic is in integers, and
+// nothing depends on the order of a map.
+package learn
+
+import (
+	"crest/internal/geo"
+	"crest/internal/ranking"
+	"crest/internal/rules"
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
+)
+
+// Evidence is a sampled report.
+type Evidence struct {
+	feature.Features
+	// Site is where its cloudlet stands, or nil.
+	Site     *geo.Point
+	Producer int
+	// Reporter is distinct for each pair of cloudlet and reporter.
+	Reporter uint64
+	// Value is the report's vote, and Weight the score that it stands for. They
+	// are equal if it was certain to be drawn.
+	Value, Weight uint64
+}
+
+// Input is what a catalog is learnt from.
+type Input struct {
+	Rules *rules.Rules
+	Epoch int64
+	// Evidence is sorted by producer, then by arrival.
+	Evidence []Evidence
+	// Ranked holds the exact scores of the latest ranking.
+	Ranked map[catalog.ID]uint64
+}
+
+// Review returns the catalog that follows prev, given a uniform sample of the
+// window, and the announcements that it owes. It carries out new rulings, and may
+// change any event. The caller fills in each Change's Seq and Epoch.
+func Review(prev *catalog.Catalog, in Input) (*catalog.Catalog, []ranking.Change) {
+	d := newDraft(prev, in)
+	d.hearRulings()
+	d.reconcile(findGroups(in, clusterByPeaks))
+	return d.finish(), d.changes
+}
+
+// Grow returns prev with the events founded, revived or extended that the
+// evidence shows, which may be sampled at uneven rates. It takes nothing away,
+// so it has nothing to announce.
+func Grow(prev *catalog.Catalog, in Input) *catalog.Catalog {
+	d := newDraft(prev, in)
+	d.growOnly = true
+	d.reconcile(findGroups(in, clusterByPeaks))
+	return d.finish()
+}

@@ -1,0 +1,211 @@
+package learn
+
+import (
+	"slices"
+
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
+)
+
+// tally is how a group's members use one name.
+type tally struct {
+	name *name
+	// count is the members that use it, pinned those with a precise pin, and
+	// whole those for which it is all of a phrase.
+	count, pinned, whole int
+	townLike             bool
+	users                []*item
+}
+
+// tallyNames counts the names of items, commonest first.
+func tallyNames(items []*item) []*tally {
+	var tallies []*tally
+	byName := map[*name]*tally{}
+	for _, it := range items {
+		for _, u := range it.uses {
+			t := byName[u.name]
+			if t == nil {
+				t = &tally{name: u.name}
+				byName[u.name], tallies = t, append(tallies, t)
+			}
+			t.count, t.users = t.count+1, append(t.users, it)
+			if it.pinned {
+				t.pinned++
+			}
+			if u.whole {
+				t.whole, t.townLike = t.whole+1, t.townLike || u.townLike()
+			}
+		}
+	}
+	sortDown(tallies, func(t *tally) int64 { return int64(t.count) })
+	return tallies
+}
+
+// text returns the commonest way to write t's name as a whole phrase, if any.
+func (t *tally) text() string {
+	var texts []string
+	for _, it := range thin(t.users) {
+		for _, u := range it.uses {
+			if u.name == t.name && u.whole && standingOf(u.phrase) > plain {
+				texts = append(texts, u.phrase.Text)
+			}
+		}
+	}
+	best, most := "", 0
+	for _, same := range partition(texts, func(text string) string { return text }) {
+		if n := len(same) * readability(same[0]); n > most {
+			best, most = same[0], n
+		}
+	}
+	return best
+}
+
+// ownNames returns the names that mean g, commonest first.
+func (s *sample) ownNames(g *group) []*tally {
+	return filter(tallyNames(g.members()), func(t *tally) bool { return s.attested(g, t) && s.specific(g, t.name) })
+}
+
+// attested reports whether g's members use a name too often for it to be a stray word.
+func (s *sample) attested(g *group, t *tally) bool {
+	switch {
+	case t.name.district:
+		return false
+	case t.count >= solidPins:
+		return true
+	case t.name.standing > plain || t.whole < t.count:
+		return len(t.name.items) > 1 || g.size() < cutPins || t.users[0].certain()
+	}
+	return t.count > 1 && 10*t.count >= g.size()
+}
+
+// usage counts the uses of a name that say where it belongs: its pins, unless g
+// has none of them.
+type usage struct {
+	// inside uses are g's, and outside ones all others, but for those of other
+	// events that go by the name. outsideKin are those of g's kind.
+	inside, outside, outsideKin int
+	// strays and shared are outside uses that g would take by mistake, from no
+	// event and from another event.
+	strays, shared int
+	// groupSize, all and kin are the numbers of items that these are out of.
+	groupSize, all, kin int
+}
+
+func (s *sample) usageOf(g *group, n *name) usage {
+	users, u := n.pins, usage{groupSize: len(g.pins), all: len(s.pins), kin: s.pinsOfKind[g.kind]}
+	if !slices.ContainsFunc(n.pins, func(it *item) bool { return it.group == g }) {
+		users, u = n.items, usage{groupSize: g.size(), all: len(s.items), kin: s.itemsOfKind[g.kind]}
+	}
+	few := thin(users)
+	step := (len(users) + len(few)/2) / max(len(few), 1)
+	for _, it := range few {
+		namesake := !it.loose() && (it.group.marks[n] > 0 || it.group.top == n)
+		switch {
+		case it.group == g:
+			u.inside += step
+			continue
+		case !namesake && it.Kind == g.kind:
+			u.outside, u.outsideKin = u.outside+step, u.outsideKin+step
+		case !namesake:
+			u.outside += step
+		}
+		switch {
+		case !s.akin(g.kind, it.Kind) || !s.confusable(g, it):
+		case namesake:
+			u.shared += step
+		default:
+			u.strays += step
+		}
+	}
+	return u
+}
+
+// specific reports whether n is much commoner in g than elsewhere, and whether
+// most reports that it would bring to g belong there.
+func (s *sample) specific(g *group, n *name) bool {
+	if len(n.items) == 1 {
+		return true
+	}
+	u := s.usageOf(g, n)
+	commoner := func(outside, of int) bool { return u.inside*max(of-u.groupSize, 0) >= lift*outside*u.groupSize }
+	belongs := u.inside >= 2*u.outside || commoner(u.outside, u.all) && commoner(u.outsideKin, u.kin)
+	return u.inside > 0 && belongs && u.inside >= 2*u.strays && 3*u.inside >= u.shared
+}
+
+// contradicted reports whether the evidence is clearly against n meaning g. It
+// asks more than specific does, so that a name does not come and go.
+func (s *sample) contradicted(g *group, n *name) bool {
+	u := s.usageOf(g, n)
+	wrong := u.strays + u.shared/4
+	return n.district || wrong >= 2 && wrong > u.inside || u.shared >= solidPins && u.inside == 0
+}
+
+// confusable reports whether g is about as near to an item's cloudlet as the
+// item's own place is, so that the cloudlet's site could not tell them apart.
+func (s *sample) confusable(g *group, it *item) bool {
+	const slackM = 3000
+	if len(g.pins) == 0 {
+		first := g.others[0]
+		return it.Site == nil || first.Site == nil || it.Site.Distance(*first.Site) <= 2*townM
+	}
+	centre := g.extent().centre
+	placed := it.Source == feature.Pin || it.Source == feature.Gazetteer
+	switch {
+	case it.Site == nil:
+		return !placed || centre.Distance(it.Place) <= blindReachKm*1000
+	case placed:
+		return it.Site.Distance(centre) <= it.Site.Distance(it.Place)+slackM
+	}
+	return it.Site.Distance(centre) <= townM
+}
+
+// maxNames bounds an event's names. Many are needed where each cloudlet has its
+// own nickname for a large event.
+const maxNames = 96
+
+// updateNames returns old, less what is contradicted if mayDrop, and with those of
+// own that would bring in reports that the others do not.
+func (s *sample) updateNames(old []catalog.Name, g *group, own []*tally, mayDrop bool) []catalog.Name {
+	have := map[*name]bool{}
+	names := filter(old, func(kept catalog.Name) bool {
+		n := s.byText[kept.Key]
+		if n != nil && mayDrop && s.contradicted(g, n) {
+			return false
+		}
+		have[n] = true
+		return true
+	})
+	// Whole phrases come first, since a word of one may be shared with other places.
+	own = slices.Clone(own)
+	sortDown(own, func(t *tally) int64 { return int64(t.whole) })
+	for _, t := range own {
+		if have[t.name] || !worthSending(t, g, have) {
+			continue
+		}
+		if len(names) >= maxNames {
+			unused := slices.IndexFunc(names, func(kept catalog.Name) bool { return s.byText[kept.Key] == nil })
+			if unused < 0 || !mayDrop || t.count < solidPins {
+				continue
+			}
+			names = slices.Delete(names, unused, unused+1)
+		}
+		have[t.name], names = true, append(names, catalog.Name{Key: t.name.key, Text: t.text()})
+	}
+	return names
+}
+
+// worthSending reports whether enough of t's users have none of the names in have.
+func worthSending(t *tally, g *group, have map[*name]bool) bool {
+	unnamed := filter(t.users, func(it *item) bool {
+		return !slices.ContainsFunc(it.uses, func(u use) bool { return have[u.name] })
+	})
+	switch {
+	case len(unnamed) == 0:
+		return t.whole > 0 && t.name.standing == landmark && 4*t.count >= g.size()
+	case unnamed[0].certain() && g.size() < smallSample:
+		return true
+	case t.name.standing == plain:
+		return len(unnamed) >= solidPins && 50*len(unnamed) >= g.size()
+	}
+	return len(unnamed) >= 2 || g.size() < cutPins
+}

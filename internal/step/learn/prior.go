@@ -1,0 +1,105 @@
+package learn
+
+import (
+	"slices"
+
+	"crest/internal/rules"
+	"crest/internal/step/catalog"
+)
+
+// prior is an event of the previous catalog, with the items that match it.
+type prior struct {
+	catalog.Event
+	live  bool
+	items []*item
+	// heir is the group that holds most of items, and share is those items.
+	heir  *group
+	share []*item
+	// fixed is true if a ruling holds it apart from an event that the evidence
+	// would join it to, so the evidence must not reshape it.
+	fixed  bool
+	merged bool
+	split  []*group
+}
+
+// findPriors matches every item against the live events, and the rest against
+// the faded ones. It returns both, the live ones first.
+func (d *draft) findPriors(s *sample) []*prior {
+	var priors []*prior
+	for round, events := range [][]catalog.Event{d.Events, d.Faded} {
+		first, view := len(priors), &catalog.View{}
+		for _, e := range events {
+			priors = append(priors, &prior{Event: e, live: round == 0})
+			for _, o := range d.ordersOn(e.ID) {
+				e.Names = slices.Concat(e.Names, o.Names)
+			}
+			view.Events = append(view.Events, e.Viewed(s.kinds))
+		}
+		matcher := catalog.NewMatcher(view, s.rules)
+		for _, it := range s.items {
+			if it.was != nil || len(events) == 0 {
+				continue
+			}
+			if i := matcher.Match(&it.Features, it.Site); i >= 0 {
+				it.was = priors[first+i]
+				it.was.items = append(it.was.items, it)
+			}
+		}
+	}
+	for _, p := range priors {
+		p.findHeir()
+	}
+	return priors
+}
+
+func (p *prior) findHeir() {
+	standing := filter(p.items, func(it *item) bool { return !it.loose() })
+	var most int64
+	for _, share := range partition(standing, func(it *item) *group { return it.group }) {
+		g, mass := share[0].group, massOf(share)
+		// A few strays of a new event next door do not carry the ID there.
+		atHome := len(g.pins) > 0 && slices.ContainsFunc(p.Shape, func(d catalog.Disc) bool { return d.Holds(g.extent().centre, 0) })
+		if mass > most && (atHome || 5*mass >= g.mass || 2*len(share) > len(p.items) && len(share) >= solidPins) {
+			p.heir, p.share, most = g, share, mass
+		}
+	}
+}
+
+func massOf(items []*item) (mass int64) {
+	for _, it := range items {
+		mass += it.mass()
+	}
+	return mass
+}
+
+// part returns p's share of its heir as a group of its own, without moving the items.
+func (p *prior) part() *group {
+	g := &group{kind: mainKind(p.share), standing: true}
+	for _, it := range p.share {
+		home := it.group
+		if it.pinned && it.atom.group() == home {
+			g.addPin(it)
+		} else {
+			g.addOther(it)
+		}
+		it.group = home
+	}
+	return g
+}
+
+// ruledApart reports whether a ruling forbids the evidence to merge a and b. It
+// does so too where a merge would change what the ruling covers, or prevent its undoing.
+func (d *draft) ruledApart(a, b catalog.ID) bool {
+	return slices.ContainsFunc(d.Orders, func(o catalog.Order) bool {
+		switch o.Action {
+		case rules.Resolve, rules.MarkFalse:
+			return d.Binds(o, a) || d.Binds(o, b)
+		case rules.Merge:
+			return d.Binds(o, a) && d.Binds(o, b)
+		case rules.KeepApart, rules.Split:
+			x, y := d.shown(o.Events[0]), d.shown(o.Events[1])
+			return x == d.shown(a) && y == d.shown(b) || x == d.shown(b) && y == d.shown(a)
+		}
+		return false
+	})
+}

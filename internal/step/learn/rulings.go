@@ -1,0 +1,242 @@
+package learn
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"crest/internal/geo"
+	"crest/internal/ranking"
+	"crest/internal/report"
+	"crest/internal/rules"
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
+)
+
+// hearRulings announces each new ruling, and brings the orders into line with the
+// rulings that it leaves in force.
+func (d *draft) hearRulings() {
+	var heard rules.Rules
+	for _, r := range d.in.Rules.Rulings {
+		at, old := slices.BinarySearch(d.Heard, r.Seq)
+		if old {
+			heard.Rulings = append(heard.Rulings, r)
+			continue
+		}
+		before := heard.InForce()
+		heard.Rulings = append(heard.Rulings, r)
+		after := heard.InForce()
+		d.Heard = slices.Insert(d.Heard, at, r.Seq)
+
+		cause, index := ranking.Change{Ruling: r.Seq, Action: string(r.Action), By: r.By}, len(d.changes)
+		d.changes = append(d.changes, as(ranking.Ruling, cause))
+		d.changes[index].From = r.Events
+		for _, gone := range missing(before, after) {
+			d.retract(gone.Seq, cause)
+		}
+		for _, come := range missing(after, before) {
+			if err := d.apply(come, cause); err != nil {
+				d.changes[index].Note = "not carried out: " + err.Error()
+			}
+		}
+	}
+}
+
+func as(sort ranking.ChangeType, cause ranking.Change) ranking.Change {
+	cause.Type = sort
+	return cause
+}
+
+// missing returns the rulings of a that b lacks.
+func missing(a, b []rules.Ruling) []rules.Ruling {
+	inB := map[uint64]bool{}
+	for _, r := range b {
+		inB[r.Seq] = true
+	}
+	return filter(a, func(r rules.Ruling) bool { return !inB[r.Seq] })
+}
+
+// apply carries out a ruling on events. Other rulings act through the rules.
+func (d *draft) apply(r rules.Ruling, cause ranking.Change) error {
+	if len(r.Events) == 0 {
+		return nil
+	}
+	ids, err := d.eventsOf(r)
+	if err != nil {
+		return err
+	}
+	o := catalog.Order{Seq: r.Seq, Action: r.Action, Events: ids}
+	switch r.Action {
+	case rules.Merge, rules.KeepApart:
+		if len(ids) < 2 {
+			return fmt.Errorf("these are one event already, %v: to part it, rule a split", ids[0])
+		}
+		if r.Action == rules.Merge {
+			sortDown(ids, func(id catalog.ID) int64 { return int64(d.in.Ranked[id]) })
+			d.announce(as(ranking.Merge, cause), ids, ids[:1])
+		}
+	case rules.Split:
+		if o.Events, err = d.split(ids[0], r); err != nil {
+			return err
+		}
+		d.announce(as(ranking.Split, cause), ids, o.Events)
+	case rules.Rename:
+		o.Title = r.Name
+	case rules.AddAlias:
+		if o.Names = d.namesIn(r.Aliases...); len(o.Names) == 0 {
+			return errors.New("the aliases hold no word that could be a name")
+		}
+	}
+	d.Orders = append(d.Orders, o)
+	return nil
+}
+
+// eventsOf returns the distinct events that r names, oldest first.
+func (d *draft) eventsOf(r rules.Ruling) ([]catalog.ID, error) {
+	var ids []catalog.ID
+	for _, text := range r.Events {
+		id, err := catalog.ParseID(text)
+		if err != nil {
+			return nil, err
+		}
+		if id = d.shown(id); d.Find(id) == nil {
+			return nil, fmt.Errorf("there is no event %s, or it faded too long ago", text)
+		}
+		ids = append(ids, id)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), nil
+}
+
+// namesIn returns the names that a report would yield for each of texts.
+func (d *draft) namesIn(texts ...string) (names []catalog.Name) {
+	extractor := feature.NewExtractor(d.in.Rules)
+	for _, text := range texts {
+		for _, p := range extractor.Extract(&report.Report{Text: text}, nil).Phrases {
+			names = append(names, catalog.Name{Key: p.Names[0], Text: p.Text})
+		}
+	}
+	return names
+}
+
+// retract removes a ruling's order, if it has one, and announces what that changes.
+func (d *draft) retract(seq uint64, cause ranking.Change) {
+	i := slices.IndexFunc(d.Orders, func(o catalog.Order) bool { return o.Seq == seq })
+	if i < 0 {
+		return
+	}
+	o, before := d.Orders[i], d.shownAll(d.Orders[i].Events)
+	d.Orders = slices.Delete(d.Orders, i, i+1)
+	switch after := d.shownAll(o.Events); {
+	case o.Action == rules.Merge && len(after) > 1:
+		if !slices.Contains(after, before[0]) {
+			after = slices.Insert(after, 0, before[0])
+		}
+		d.announce(as(ranking.Split, cause), before, after)
+	case o.Action == rules.Split && len(after) > 1:
+		kept, part := d.Heir(o.Events[0]), d.Heir(o.Events[1])
+		d.Find(kept).Absorb(d.Find(part))
+		isPart := func(e catalog.Event) bool { return e.ID == part }
+		d.Events, d.Faded = slices.DeleteFunc(d.Events, isPart), slices.DeleteFunc(d.Faded, isPart)
+		d.redirect(part, kept)
+		d.announce(as(ranking.Merge, cause), after, []catalog.ID{d.shown(kept)})
+	}
+}
+
+func (d *draft) shownAll(ids []catalog.ID) (shown []catalog.ID) {
+	for _, id := range ids {
+		if id = d.shown(id); !slices.Contains(shown, id) {
+			shown = append(shown, id)
+		}
+	}
+	return shown
+}
+
+// split parts the event id as r says, and returns the IDs of the larger part and
+// of the smaller.
+func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
+	whole := d.Find(id)
+	if whole.FadedAt != 0 {
+		return nil, fmt.Errorf("%v has faded, so there are no reports to divide", id)
+	}
+	if slices.ContainsFunc(d.ordersOn(id), func(o catalog.Order) bool { return o.Action == rules.Merge }) {
+		return nil, fmt.Errorf("%v was merged by a ruling: undo that instead", id)
+	}
+	s := newSample(d.in)
+	members := matching(s, d.Events, func(e *catalog.Event) bool { return e.ID == id })
+	inPart := d.chooser(s, whole, r)
+	part, rest := gatherGroup(filter(members, inPart)), gatherGroup(filter(members, func(it *item) bool { return !inPart(it) }))
+	if part.size() == 0 || rest.size() == 0 {
+		return nil, fmt.Errorf("that place or name does not divide the reports of %v: give one that only some of them have", id)
+	}
+	if part.mass > rest.mass {
+		part, rest = rest, part
+	}
+	larger, smaller := s.divided(*whole, rest, part), d.found(s.divided(*whole, part, rest))
+	*whole = larger
+	d.Events = append(d.Events, smaller)
+	return []catalog.ID{id, smaller.ID}, nil
+}
+
+// matching returns the items of s that match one of the wanted events.
+func matching(s *sample, events []catalog.Event, wanted func(*catalog.Event) bool) []*item {
+	view := &catalog.View{}
+	for i := range events {
+		view.Events = append(view.Events, events[i].Viewed(s.kinds))
+	}
+	matcher := catalog.NewMatcher(view, s.rules)
+	return filter(s.items, func(it *item) bool {
+		i := matcher.Match(&it.Features, it.Site)
+		return i >= 0 && wanted(&events[i])
+	})
+}
+
+// chooser returns a test for the part that r splits off: the reports with its
+// name, or those nearer to its place than to the middle of the rest.
+func (d *draft) chooser(s *sample, whole *catalog.Event, r rules.Ruling) func(*item) bool {
+	if r.Lat == nil || r.Lon == nil {
+		names := d.namesIn(r.Name)
+		return func(it *item) bool {
+			return slices.ContainsFunc(names, func(n catalog.Name) bool { return it.has(s.byText[n.Key]) })
+		}
+	}
+	at := geo.FromDegrees(*r.Lat, *r.Lon)
+	pins := filter(matching(s, []catalog.Event{*whole}, func(*catalog.Event) bool { return true }), func(it *item) bool { return it.pinned })
+	if len(pins) == 0 {
+		return func(*item) bool { return false }
+	}
+	away := func(it *item) int64 { return at.Distance(it.Place) }
+	half := quantile(pins, 90, away) / 2
+	far := filter(pins, func(it *item) bool { return away(it) >= half })
+	middle := measure(far).centre
+	return func(it *item) bool { return it.pinned && away(it) < middle.Distance(it.Place) }
+}
+
+func gatherGroup(items []*item) *group {
+	g := &group{kind: mainKind(items), standing: true}
+	for _, it := range items {
+		if it.pinned {
+			g.addPin(it)
+		} else {
+			g.addOther(it)
+		}
+	}
+	return g
+}
+
+// divided returns the entry for g, a part of whole. Each name goes to the part
+// that uses it more.
+func (s *sample) divided(whole catalog.Event, g, other *group) catalog.Event {
+	e := s.outline(g)
+	e.ID, e.Founded, e.Published = whole.ID, whole.Founded, whole.Published
+	own := filter(tallyNames(g.members()), func(t *tally) bool {
+		theirs := count(t.name.items, func(it *item) bool { return it.group == other })
+		known := slices.ContainsFunc(whole.Names, func(n catalog.Name) bool { return n.Key == t.name.key })
+		return t.count*other.size() > theirs*g.size() && (known || t.whole > 0 && t.name.standing > plain && !t.name.district)
+	})
+	for _, t := range own[:min(len(own), maxNames)] {
+		e.Names = append(e.Names, catalog.Name{Key: t.name.key, Text: t.text()})
+	}
+	e.Called = s.chooseCalled(&e, own)
+	return e
+}

@@ -1,0 +1,274 @@
+package learn
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"crest/internal/geo"
+	"crest/internal/rules"
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
+)
+
+// sample is the evidence of one call, indexed.
+type sample struct {
+	rules  *rules.Rules
+	kinds  *catalog.Kinds
+	sceneM int64
+
+	items []*item
+	// pins are the items with a precise pin that is not a placeholder.
+	pins                    []*item
+	pinsOfKind, itemsOfKind [rules.MaxKinds + 1]int
+	// spots holds the pins of each kind, for measuring density.
+	spots [rules.MaxKinds + 1]*grid[*spot]
+
+	names  []*name
+	byText map[string]*name
+
+	habits habits
+
+	// groups are the would-be events, heaviest first.
+	groups []*group
+}
+
+// item is one piece of evidence.
+type item struct {
+	*Evidence
+	pinned bool
+	uses   []use
+	// marks are those of its names that belong to the area of its pin.
+	marks []*name
+	atom  *atom
+	group *group
+	// was is the catalog's event for it, if any.
+	was *prior
+}
+
+func (it *item) mass() int64   { return int64(it.Weight) }
+func (it *item) certain() bool { return it.Weight <= it.Value }
+
+func (it *item) has(n *name) bool {
+	return slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n })
+}
+
+// use is an item's mention of a name.
+type use struct {
+	name   *name
+	phrase *feature.Phrase
+	// whole is true if the name stands for all of the phrase.
+	whole bool
+}
+
+// standing is how surely a phrase is the name of something.
+type standing int8
+
+const (
+	plain    standing = iota // words that the lexicon does not know
+	proper                   // written as a name or a hashtag
+	landmark                 // in the gazetteer, or a word and a sort of place
+)
+
+func standingOf(p *feature.Phrase) standing {
+	switch {
+	case p.Listed || len(p.Names) > 1:
+		return landmark
+	case strings.ContainsFunc(p.Text, func(r rune) bool { return r == '#' || unicode.IsUpper(r) || unicode.Is(unicode.Lo, r) }):
+		return proper
+	}
+	return plain
+}
+
+// name is a normalised name, with its misspellings folded in.
+type name struct {
+	key   string
+	index int
+	// standing is the best of the phrases that it stands for whole.
+	standing    standing
+	items, pins []*item
+	// district is true for the name of an area that holds unrelated events.
+	district bool
+	// owner is the heaviest would-be event with pins that goes by it.
+	owner *group
+}
+
+func newSample(in Input) *sample {
+	s := &sample{rules: in.Rules, kinds: catalog.NewKinds(in.Rules), sceneM: in.Rules.Settings.SceneM, byText: map[string]*name{}}
+	s.addItems(in.Evidence)
+	s.dropPlaceholders()
+	s.pins = filter(s.items, func(it *item) bool { return it.pinned })
+	for _, it := range s.pins {
+		s.pinsOfKind[it.Kind]++
+	}
+	for _, it := range s.items {
+		s.itemsOfKind[it.Kind]++
+	}
+	s.readNames()
+	return s
+}
+
+// addItems keeps one item of what a reporter says again and again.
+func (s *sample) addItems(evidence []Evidence) {
+	type saying struct {
+		reporter uint64
+		kind     feature.Kind
+		where    cell
+		name     string
+	}
+	said := make(map[saying]*item, len(evidence))
+	items := make([]item, 0, len(evidence))
+	for i := range evidence {
+		e := &evidence[i]
+		key := saying{reporter: e.Reporter, kind: e.Kind, where: cellOf(e.Place, s.sceneM)}
+		if len(e.Phrases) > 0 {
+			key.name = e.Phrases[0].Text
+		}
+		it := said[key]
+		if it == nil {
+			items = append(items, item{})
+			it = &items[len(items)-1]
+			said[key], s.items = it, append(s.items, it)
+		}
+		it.Evidence, it.pinned = e, catalog.Precise(&e.Features, s.sceneM)
+	}
+}
+
+// dropPlaceholders unpins the items on an exact point that many unrelated things
+// share, such as the middle of a town that a form fills in.
+func (s *sample) dropPlaceholders() {
+	const fewest = 8
+	pinned := filter(s.items, func(it *item) bool { return it.pinned })
+	for _, point := range partition(pinned, func(it *item) geo.Point { return it.Place }) {
+		if len(point) >= fewest && s.unrelatedKinds(point) {
+			for _, it := range point {
+				it.pinned = false
+			}
+		}
+	}
+}
+
+// unrelatedKinds reports whether items are of more kinds than two scenes explain.
+func (s *sample) unrelatedKinds(items []*item) bool {
+	left := filter(items, func(it *item) bool { return it.Kind != 0 })
+	total := len(left)
+	for range 2 {
+		main := mainKind(left)
+		left = filter(left, func(it *item) bool { return !s.akin(main, it.Kind) })
+	}
+	return len(left) >= 2 && 8*len(left) >= total && len(partition(left, kindOf)) >= 2
+}
+
+func kindOf(it *item) feature.Kind { return it.Kind }
+
+// akin reports whether a and b may be told of one scene.
+func (s *sample) akin(a, b feature.Kind) bool { return a == b || s.kinds.Related(a).Has(b) }
+
+// mainKind returns the commonest known kind among items, or zero.
+func mainKind(items []*item) (main feature.Kind) {
+	var counts [rules.MaxKinds + 1]int
+	for _, it := range items {
+		if it.Kind != 0 {
+			counts[it.Kind]++
+		}
+	}
+	for k, n := range counts {
+		if n > counts[main] {
+			main = feature.Kind(k)
+		}
+	}
+	return main
+}
+
+func (s *sample) readNames() {
+	for _, it := range s.items {
+		for _, p := range it.Phrases {
+			for _, key := range p.Names {
+				if s.byText[key] == nil {
+					s.byText[key] = &name{key: key}
+					s.names = append(s.names, s.byText[key])
+				}
+				s.byText[key].add(it)
+			}
+		}
+	}
+	s.foldTypos()
+	for i, n := range s.names {
+		n.index, n.items, n.pins = i, n.items[:0], n.pins[:0]
+	}
+	for _, it := range s.items {
+		for _, p := range it.Phrases {
+			for i, key := range p.Names {
+				n := s.byText[key]
+				if i == 0 {
+					n.standing = max(n.standing, standingOf(p))
+				}
+				if n.add(it) {
+					it.uses = append(it.uses, use{n, p, i == 0})
+				}
+			}
+		}
+	}
+}
+
+// add lists it as a user of n, and reports whether that is news.
+func (n *name) add(it *item) bool {
+	if len(n.items) > 0 && n.items[len(n.items)-1] == it {
+		return false
+	}
+	n.items = append(n.items, it)
+	if it.pinned {
+		n.pins = append(n.pins, it)
+	}
+	return true
+}
+
+// foldTypos replaces each name by a commoner one that it misspells, and leaves
+// the rest in order of falling use.
+func (s *sample) foldTypos() {
+	sortDown(s.names, func(n *name) int64 { return int64(len(n.items)) })
+	spellings := catalog.Spellings{}
+	var near []string
+	s.names = filter(s.names, func(n *name) bool {
+		near = spellings.Near(near[:0], n.key)
+		for _, key := range near {
+			if right := s.byText[key]; !s.placedApart(n, right) {
+				s.byText[n.key] = right
+				return false
+			}
+		}
+		if len(n.items) > 1 || len(s.items) < smallSample {
+			spellings.Add(n.key)
+		}
+		return true
+	})
+}
+
+// smallSample is a size below which a single use of a name deserves attention.
+const smallSample = 500
+
+// placedApart reports whether pins show that a rare name is not a typo of a common one.
+func (s *sample) placedApart(rare, common *name) bool {
+	if len(rare.pins) == 0 || len(common.pins) == 0 {
+		return false
+	}
+	if len(rare.pins) >= solidPins && 4*len(rare.pins) >= len(common.pins) {
+		a, b := measure(rare.pins), measure(common.pins)
+		return a.centre.Distance(b.centre) > max(s.sceneM*3/2, b.spreadM)
+	}
+	around := catalog.Disc{Centre: rare.pins[0].Place, RadiusM: areaScenes * s.sceneM}
+	return !slices.ContainsFunc(thin(common.pins), func(it *item) bool { return around.Holds(it.Place, 0) })
+}
+
+// thin returns enough of items, evenly spaced, to estimate a share.
+func thin(items []*item) []*item {
+	const most = 256
+	if len(items) <= most {
+		return items
+	}
+	few := make([]*item, most)
+	for i := range few {
+		few[i] = items[i*len(items)/most]
+	}
+	return few
+}

@@ -1,0 +1,165 @@
+package learn
+
+import (
+	"slices"
+
+	"crest/internal/geo"
+	"crest/internal/step/feature"
+)
+
+// townM is the side of the cells that chain cloudlets into one town.
+const townM = 8000
+
+func townCell(it *item) cell {
+	if it.Site == nil {
+		return cell{}
+	}
+	return cellOf(*it.Site, townM)
+}
+
+// sameTown reports whether two groups without pins may be reported from one town.
+func sameTown(a, b *group) bool {
+	p, q := middleSite(a.others), middleSite(b.others)
+	return p == nil || q == nil || p.Distance(*q) <= 2*townM
+}
+
+// middleSite returns the median of the items' sites, or nil if they have none.
+func middleSite(items []*item) *geo.Point {
+	items = thin(filter(items, func(it *item) bool { return it.Site != nil }))
+	if len(items) == 0 {
+		return nil
+	}
+	return &geo.Point{
+		Lat: int32(quantile(items, 50, func(it *item) int64 { return int64(it.Site.Lat) })),
+		Lon: int32(quantile(items, 50, func(it *item) int64 { return int64(it.Site.Lon) })),
+	}
+}
+
+// groupByName groups the loose items that have a kind and a name but no precise pin.
+func (s *sample) groupByName() {
+	loose := filter(s.items, func(it *item) bool { return it.loose() && !it.pinned && it.Kind != 0 })
+	s.findDistricts()
+	var groups []*group
+	for _, named := range partition(loose, s.leadName) {
+		lead := s.leadName(named[0])
+		if lead == nil {
+			continue
+		}
+		for _, town := range areas(named, townCell) {
+			for _, items := range partition(town, kindOf) {
+				g := &group{kind: items[0].Kind, top: lead}
+				for _, it := range items {
+					g.addOther(it)
+				}
+				groups = append(groups, g)
+			}
+		}
+	}
+	groups = remaining(groups)
+	users := map[*name][]*group{}
+	for _, g := range groups[:min(len(groups), 2*s.mostEvents())] {
+		s.placeByName(g, users)
+	}
+}
+
+// findDistricts marks the names without pins that one town uses of many kinds of event.
+func (s *sample) findDistricts() {
+	const fewest = 8
+	for _, n := range s.names {
+		if len(n.items) >= fewest && len(n.pins) < solidPins {
+			n.district = slices.ContainsFunc(areas(n.items, townCell), func(town []*item) bool {
+				return 4*len(town) >= len(n.items) && s.unrelatedKinds(town) && 2*count(town, hasOtherName) >= len(town)
+			})
+		}
+	}
+}
+
+func hasOtherName(it *item) bool {
+	return count(it.uses, func(u use) bool { return u.whole && u.name.standing > plain }) > 1
+}
+
+// leadName returns the name that best says what an item is about, or nil.
+func (s *sample) leadName(it *item) *name {
+	var lead *name
+	best := 0
+	for _, u := range it.uses {
+		if !u.whole || u.name.district || u.name.standing == plain {
+			continue
+		}
+		rank := 1 + int(u.name.standing)
+		if u.townLike() {
+			rank = 1
+		}
+		if rank > best || rank == best && u.name.index < lead.index {
+			lead, best = u.name, rank
+		}
+	}
+	return lead
+}
+
+// townLike reports whether u is of a listed place that is not a sort of facility.
+func (u use) townLike() bool { return u.phrase.Listed && len(u.phrase.Names) == 1 }
+
+// placeByName joins g to a heavier group that goes by its name, or else makes it
+// a would-be event. users lists the groups without pins that use each name.
+func (s *sample) placeByName(g *group, users map[*name][]*group) {
+	lead := g.top
+	elsewhere := count(thin(lead.pins), func(it *item) bool { return s.akin(it.Kind, g.kind) && it.group != lead.owner })
+	if owner := lead.owner; owner != nil && s.akin(owner.kind, g.kind) && elsewhere == 0 {
+		// The pins know of no other such place, so far cloudlets mean this one.
+		owner.take(g)
+		return
+	}
+	if pins := count(thin(lead.pins), func(it *item) bool { return s.akin(it.Kind, g.kind) }); pins >= 2 && 4*pins >= g.size() {
+		// The name's pins made no event here, and they know better.
+		return
+	}
+	names := tallyNames(g.others)
+	home := s.namesake(g, names, users)
+	if home == nil {
+		home, g.standing, s.groups = g, true, append(s.groups, g)
+	} else {
+		home.take(g)
+	}
+	for _, t := range names {
+		if list := users[t.name]; len(list) < maxNamesakes && !slices.Contains(list, home) {
+			users[t.name] = append(list, home)
+		}
+	}
+}
+
+// maxNamesakes bounds the work when many groups use one name.
+const maxNamesakes = 16
+
+// namesake returns a group of g's town and kind whose reports often use g's lead
+// name, or whose lead name g's reports often use.
+func (s *sample) namesake(g *group, names []*tally, users map[*name][]*group) *group {
+	for _, t := range names {
+		if t.name.district || t.name != g.top && (t.townLike || 3*t.count < g.size()) {
+			continue
+		}
+		for _, other := range users[t.name] {
+			if !s.akin(other.kind, g.kind) || t.name != g.top && t.name != other.top || !sameTown(g, other) {
+				continue
+			}
+			both := count(thin(other.others), func(it *item) bool { return it.has(t.name) })
+			if t.name == other.top || !t.townLike && 3*both >= min(g.size(), len(thin(other.others))) {
+				return other
+			}
+		}
+	}
+	return nil
+}
+
+// listedPlace returns an item that the gazetteer places where most of g's are, or nil.
+func listedPlace(g *group) *item {
+	listed := filter(g.others, func(it *item) bool {
+		return it.Source == feature.Gazetteer && slices.ContainsFunc(it.uses, func(u use) bool { return u.phrase.Listed && !u.name.district })
+	})
+	for _, same := range partition(listed, func(it *item) geo.Point { return it.Place }) {
+		if 2*len(same) > len(listed) && 4*len(same) >= g.size() {
+			return same[0]
+		}
+	}
+	return nil
+}
