@@ -62,7 +62,6 @@ type rankedEvent struct {
 // comparison sets one epoch's ranking against the truth.
 type comparison struct {
 	*truth
-	epoch  int64
 	output *output
 	ranked []*rankedEvent
 	events []*trueEvent // by index; nil for those not in the window
@@ -72,8 +71,8 @@ type comparison struct {
 	sure, places int
 }
 
-func compare(t *truth, epoch int64, out *output) (*comparison, error) {
-	c := &comparison{truth: t, epoch: epoch, output: out, events: make([]*trueEvent, len(t.names))}
+func compare(t *truth, out *output) (*comparison, error) {
+	c := &comparison{truth: t, output: out, events: make([]*trueEvent, len(t.names))}
 	for i := range out.Events {
 		c.ranked = append(c.ranked, &rankedEvent{Event: &out.Events[i], parts: map[int32]*share{}})
 	}
@@ -92,12 +91,12 @@ func (c *comparison) divideReports() error {
 	for _, l := range c.output.labels {
 		if rankOf[l.report] != 0 && rankOf[l.report] != l.ranked+1 {
 			return fmt.Errorf("epoch %d puts a report in both %s and %s, but a report belongs to one event at most",
-				c.epoch, c.ranked[rankOf[l.report]-1].ID, c.ranked[l.ranked].ID)
+				c.output.Epoch, c.ranked[rankOf[l.report]-1].ID, c.ranked[l.ranked].ID)
 		}
 		rankOf[l.report] = l.ranked + 1
 	}
-	for _, report := range c.window(c.epoch) {
-		index, vote := c.reports[report].event, c.vote(report, c.epoch)
+	for _, report := range c.window(c.output.epoch) {
+		index, vote := c.reports[report].event, c.vote(report, c.output.epoch)
 		if c.events[index] == nil {
 			c.events[index] = &trueEvent{index: index}
 		}

@@ -58,7 +58,7 @@ func (r *Result) noteEvent(c *comparison, e *trueEvent, v verdict) {
 		}
 		v = "shown once, loosely"
 	}
-	n := note{epoch: c.epoch, subject: string(v) + c.names[e.index], headline: fmt.Sprintf("%s: %s", v, c.describe(e.index))}
+	n := note{epoch: c.output.Epoch, subject: string(v) + c.names[e.index], headline: fmt.Sprintf("%s: %s", v, c.describe(e.index))}
 	for _, ranked := range c.ranked {
 		if part := ranked.parts[e.index]; part != nil && (ranked.shows == e || percent(part, &e.share) >= 2) {
 			n.groups = append(n.groups, group{fmt.Sprintf("%d%% of it is in %v", percent(part, &e.share), ranked), *part})
@@ -75,11 +75,11 @@ func (r *Result) noteEvent(c *comparison, e *trueEvent, v verdict) {
 
 // noteRanked says what a ranked event that should not be there is made of.
 func (r *Result) noteRanked(c *comparison, ranked *rankedEvent, finding string) {
-	r.notes = append(r.notes, note{c.epoch, finding + ranked.ID, fmt.Sprintf("%s: %v", finding, ranked), c.makeUp(ranked, nil)})
+	r.notes = append(r.notes, note{c.output.Epoch, finding + ranked.ID, fmt.Sprintf("%s: %v", finding, ranked), c.makeUp(ranked, nil)})
 }
 
 func (r *Result) noteChange(c *comparison, headline string) {
-	r.notes = append(r.notes, note{epoch: c.epoch, headline: headline})
+	r.notes = append(r.notes, note{epoch: c.output.Epoch, headline: headline})
 }
 
 // makeUp lists the largest true events in a ranked event, except one, and then

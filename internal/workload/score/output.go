@@ -15,23 +15,28 @@ import (
 // output is what `crest rank` said about one epoch.
 type output struct {
 	ranking.Ranking
+	// epoch counts from 0 in Unix time. The ranking may count from 1 instead.
+	epoch  int64
 	labels []label
 }
 
 // label puts a report in the ranked event at an index of the ranking.
 type label struct{ report, ranked int32 }
 
+// readRankings returns the outputs by the epoch numbers that they bear.
 func readRankings(r io.Reader, o Options) (map[int64]*output, error) {
 	outputs := map[int64]*output{}
 	decoder := json.NewDecoder(r)
 	for n := 1; ; n++ {
 		out := new(output)
-		switch err := decoder.Decode(&out.Ranking); {
+		err := decoder.Decode(&out.Ranking)
+		out.epoch = o.epochOf(out.EndsAt) - 1
+		switch {
 		case errors.Is(err, io.EOF):
 			return outputs, nil
 		case err != nil:
 			return nil, fmt.Errorf("ranking %d: %w: give the standard output of crest rank", n, err)
-		case out.EndsAt.UnixMilli() != (out.Epoch+1)*o.Epoch.Milliseconds():
+		case out.Epoch != out.epoch && out.Epoch != out.epoch+1:
 			return nil, fmt.Errorf("ranking %d does not have epochs of %v: give the --epoch that it was ranked with", n, o.Epoch)
 		case len(out.Events) > o.K:
 			return nil, fmt.Errorf("ranking %d has %d events: give the --k that it was ranked with", n, len(out.Events))
@@ -82,7 +87,7 @@ func addLabel(row []string, t *truth, outputs map[int64]*output) error {
 		return fmt.Errorf("producer %q has no report %q: %s", producer, id, sameRun)
 	case report == ambiguous:
 		return fmt.Errorf("producer %q has several reports with the id %q: give each an id of its own, and rank again", producer, id)
-	case t.value(epoch-t.reports[report].epoch) == 0:
+	case t.value(out.epoch-t.reports[report].epoch) == 0:
 		return fmt.Errorf("report %q of %q is outside the window of epoch %d: give the --window that it was ranked with", id, producer, epoch)
 	default:
 		out.labels = append(out.labels, label{report, int32(ranked)})

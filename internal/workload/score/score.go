@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"crest/internal/ranking"
 )
 
 // Options are the settings that the reports were ranked with.
@@ -31,6 +33,8 @@ func (o Options) check() error {
 	}
 	return nil
 }
+
+func (o Options) epochOf(t time.Time) int64 { return t.UnixMilli() / o.Epoch.Milliseconds() }
 
 // value returns what a report of the given age adds to a score: 0 outside the window.
 func (o Options) value(age int64) int64 {
@@ -79,14 +83,16 @@ func Score(reports, rankings, labels io.Reader, o Options) (*Result, error) {
 	if err := readLabels(labels, t, outputs); err != nil {
 		return nil, fmt.Errorf("labels: %w", err)
 	}
-	for epoch := range t.byEpoch {
-		if outputs[epoch] == nil { // an epoch without a ranking showed nothing
-			outputs[epoch] = new(output)
-		}
+	byEpoch := map[int64]*output{}
+	for epoch := range t.byEpoch { // an epoch without a ranking showed nothing
+		byEpoch[epoch] = &output{Ranking: ranking.Ranking{Epoch: epoch}, epoch: epoch}
+	}
+	for _, number := range slices.Sorted(maps.Keys(outputs)) {
+		byEpoch[outputs[number].epoch] = outputs[number]
 	}
 	r, ids := new(Result), newHistory()
-	for _, epoch := range slices.Sorted(maps.Keys(outputs)) {
-		c, err := compare(t, epoch, outputs[epoch])
+	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
+		c, err := compare(t, byEpoch[epoch])
 		if err != nil {
 			return nil, fmt.Errorf("labels: %w", err)
 		}

@@ -258,3 +258,11 @@ func FuzzScore(f *testing.F) {
 		}
 	})
 }
+
+func TestEpochsArePlacedByTheirEnds(t *testing.T) {
+	r := newRun(1, 1)
+	r.send(4, "a", 1, "")
+	writeJSON(&r.rankings, ranking.Ranking{Epoch: 5, EndsAt: time.Unix(5*3600, 0), Events: []ranking.Event{{ID: "1"}}})
+	r.labels.WriteString("5,p1,0,1\n")
+	r.expect(t, "epochs=1 f1=1.0000")
+}

@@ -81,7 +81,7 @@ func readTruth(reports io.Reader, o Options) (*truth, error) {
 }
 
 func (t *truth) add(l *workload.Line, event int32) {
-	r := trueReport{epoch: l.Received.UnixMilli() / t.Epoch.Milliseconds(), outvoted: math.MaxInt64, event: event}
+	r := trueReport{epoch: t.epochOf(l.Received), outvoted: math.MaxInt64, event: event}
 	if l.Reporter != "" {
 		r.sender = t.hash(l.Producer, l.Reporter)
 	}
