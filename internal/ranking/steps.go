@@ -41,3 +41,11 @@ type Cuts struct {
 	// epoch of the window. It is empty when the window holds every report.
 	Earlier []uint64 `json:"earlier_cuts,omitempty"`
 }
+
+// Mark is how far a cloudlet's log is known to reach: the log's identity, a
+// cut, and the log's hash at that cut.
+type Mark struct {
+	Log  uint64 `json:"log"`
+	Cut  uint64 `json:"cut"`
+	Hash uint64 `json:"hash"`
+}

@@ -8,7 +8,7 @@ import (
 )
 
 func (r *run) result() *Result {
-	result := &Result{Events: []ranking.Event{}, Changes: []ranking.Change{}, Unresolved: r.unresolved, Scheme: r.scheme}
+	result := &Result{Events: []ranking.Event{}, Changes: []ranking.Change{}, Unresolved: r.unresolved, Scheme: r.scheme, Top: r.top.Events}
 	ranked := map[catalog.ID]uint64{}
 	for i, scored := range r.top.Events {
 		id := r.scheme.Events[scored.Index].ID

@@ -40,8 +40,9 @@ type Result struct {
 	Events     []ranking.Event
 	Changes    []ranking.Change
 	Unresolved []ranking.Unresolved
-	// Scheme is the one that Events were scored under.
+	// Scheme is the one that Events were scored under, and Top places them in it.
 	Scheme *tally.Scheme
+	Top    []Scored
 }
 
 // run is a step in progress.

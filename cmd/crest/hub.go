@@ -1,0 +1,28 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"crest/internal/config"
+	"crest/internal/hub"
+)
+
+func init() {
+	var path string
+	cmd := &cobra.Command{
+		Use:     "hub --config FILE",
+		Short:   "Run one hub",
+		Example: "  crest hub --config marisol/config/hubs/h0.json",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cfg, err := config.LoadHub(path)
+			if err != nil {
+				return err
+			}
+			return hub.Run(cmd.Context(), cfg)
+		},
+	}
+	cmd.Flags().StringVar(&path, "config", "", "the hub's settings file")
+	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,100 @@
+// Package central runs Step the plain way, with every report at hand. It is
+// the reference that a cluster is held to, and uses none of the rounds' code.
+package central
+
+import (
+	"cmp"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"crest/internal/step"
+	"crest/internal/step/guard"
+	"crest/internal/step/tally"
+)
+
+// Source answers a step by counting everything.
+type Source struct {
+	in      step.Input
+	windows []*tally.Window
+	// sums are each producer's, under the scheme of the last Top.
+	sums []*tally.Sums
+}
+
+// NewSource takes one window for each of the input's producers.
+func NewSource(in step.Input, windows []*tally.Window) *Source {
+	return &Source{in: in, windows: windows}
+}
+
+// Load implements step.Source.
+func (s *Source) Load(at tally.Moment) (total tally.Load, _ error) {
+	for _, w := range s.windows {
+		total.Add(w.Load(at))
+	}
+	return total, nil
+}
+
+// Evidence implements step.Source.
+func (s *Source) Evidence(q tally.Query) ([][]tally.Drawn, error) {
+	return each(len(s.windows), func(i int) ([]tally.Drawn, error) {
+		drawn, _ := s.windows[i].Sample(q, s.in.Producers[i].Limit(s.in.Rules.Settings))
+		return drawn, nil
+	})
+}
+
+// Top implements step.Source.
+func (s *Source) Top(scheme *tally.Scheme, k int, _ step.Forecast) (top step.Top, err error) {
+	s.sums, err = each(len(s.windows), func(i int) (*tally.Sums, error) { return s.windows[i].Count(scheme), nil })
+	events := make([]step.Scored, len(scheme.Events))
+	for _, sums := range s.sums {
+		top.All.Add(sums.All)
+		top.Unmatched.Add(sums.Unmatched)
+		for i, sum := range sums.Events {
+			if sum.Score > 0 {
+				events[i].Index = i
+				events[i].Score += sum.Score
+				events[i].Reporters += sum.Reporters
+				events[i].Cloudlets++
+			}
+		}
+	}
+	events = slices.DeleteFunc(events, func(e step.Scored) bool { return e.Score == 0 })
+	slices.SortStableFunc(events, func(a, b step.Scored) int { return cmp.Compare(b.Score, a.Score) })
+	top.Events = events[:min(k, len(events))]
+	return top, err
+}
+
+// Guards implements step.Source.
+func (s *Source) Guards(_ *tally.Scheme, least uint64, limit int) ([]guard.Sum, error) {
+	totals := map[guard.Key]uint64{}
+	for _, sums := range s.sums {
+		for key, score := range sums.Guards {
+			totals[key] += score
+		}
+	}
+	var heavy []guard.Sum
+	for key, score := range totals {
+		if score >= least {
+			heavy = append(heavy, guard.Sum{Key: key, Score: score})
+		}
+	}
+	slices.SortFunc(heavy, func(a, b guard.Sum) int {
+		return cmp.Or(cmp.Compare(b.Score, a.Score), cmp.Compare(a.Key, b.Key))
+	})
+	return heavy[:min(limit, len(heavy))], nil
+}
+
+// each returns f(0) to f(n-1), computed on all cores.
+func each[T any](n int, f func(i int) (T, error)) ([]T, error) {
+	results := make([]T, n)
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range n {
+		group.Go(func() (err error) {
+			results[i], err = f(i)
+			return err
+		})
+	}
+	return results, group.Wait()
+}

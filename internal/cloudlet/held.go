@@ -1,0 +1,39 @@
+package cloudlet
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"crest/internal/entries"
+	"crest/internal/wire"
+)
+
+// heldFile keeps the rules and the scheme that came over the link, so that a
+// restart does not fetch them again. It is only a cache: it is not synced, and
+// each part carries its digest, so a torn or missing file costs only bytes.
+type heldFile struct{ path string }
+
+func newHeldFile(dir string) *heldFile { return &heldFile{filepath.Join(dir, "held.cache")} }
+
+func (f *heldFile) load() (rulesEntries, schemeEntries entries.Set, err error) {
+	data, err := os.ReadFile(f.path)
+	if err != nil {
+		return nil, nil, err
+	}
+	r := wire.NewReader(data)
+	if rulesEntries, err = entries.Patch(nil, r.Bytes()); err != nil {
+		return nil, nil, err
+	}
+	schemeEntries, err = entries.Patch(nil, r.Bytes())
+	return rulesEntries, schemeEntries, err
+}
+
+func (f *heldFile) save(rulesEntries, schemeEntries entries.Set) {
+	var w wire.Writer
+	w.Bytes(entries.Diff(nil, rulesEntries))
+	w.Bytes(entries.Diff(nil, schemeEntries))
+	if err := os.WriteFile(f.path, w, 0o600); err != nil {
+		slog.Warn("cannot cache the catalog", "error", err)
+	}
+}

@@ -1,0 +1,199 @@
+package cloudlet
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"crest/internal/cloudlet/album"
+	"crest/internal/cloudlet/store"
+	"crest/internal/cloudlet/votes"
+	"crest/internal/config"
+	"crest/internal/link"
+	"crest/internal/ranking"
+	"crest/internal/rounds"
+	"crest/internal/rounds/message"
+	"crest/internal/rules"
+	"crest/internal/step/tally"
+)
+
+// uplink does the I/O for a rounds.Responder.
+type uplink struct {
+	log    *store.Store
+	held   *heldFile
+	recent recentCounts
+	album  *album.Album
+
+	// mu is held from the making of an answer to its sending, which keeps
+	// answers in order.
+	mu        sync.Mutex
+	responder *rounds.Responder
+	votes     *votes.Cache
+}
+
+func newUplink(cfg *config.Cloudlet, log *store.Store, first *rules.Rules) (*uplink, error) {
+	u := &uplink{log: log, held: newHeldFile(cfg.Dir), votes: votes.New(log, cfg.ID)}
+	u.album = album.New(log, u.recent.members)
+	rulesEntries, schemeEntries, err := u.held.load()
+	if err == nil {
+		u.responder, err = rounds.NewResponder(cfg.ID, rulesEntries, schemeEntries)
+	}
+	if err != nil {
+		u.responder, err = rounds.NewResponder(cfg.ID, first.Entries(), nil)
+	}
+	return u, err
+}
+
+// run keeps a link open until ctx ends.
+func (u *uplink) run(ctx context.Context, dialer *link.Dialer) error {
+	for {
+		conn, err := dialer.Dial(ctx)
+		if err == nil {
+			slog.Info("linked", "hub", conn.Peer())
+			slog.Info("link ended", "hub", conn.Peer(), "cause", u.converse(ctx, conn))
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		default:
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// converse answers the hub until the link ends.
+func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer conn.Close()
+
+	if err := conn.SendUrgent(u.responder.Hello(u.log.LogID())); err != nil {
+		return err
+	}
+	tasks.Go(func() { u.album.Serve(ctx, conn) })
+	for intact := true; ; {
+		data, err := conn.Receive(ctx)
+		if err != nil {
+			return err
+		}
+		task, err := u.receive(data)
+		if err != nil {
+			return err
+		}
+		intact = intact && u.passesThrough(task.Check)
+		if intact {
+			tasks.Go(func() { u.answer(ctx, conn, task) })
+		} else {
+			u.refuse(conn, task, ranking.DataLost)
+		}
+	}
+}
+
+func (u *uplink) receive(data []byte) (*rounds.Task, error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	task, err := u.responder.Receive(data)
+	if err == nil && (task.Rules != nil || task.Scheme != nil) {
+		u.held.save(u.responder.Held())
+	}
+	return task, err
+}
+
+// passesThrough reports whether the log still holds all that the hub knows it held.
+func (u *uplink) passesThrough(check *message.Check) bool {
+	if check == nil {
+		return true
+	}
+	hash, err := u.log.Hash(check.Cut)
+	if err == nil && hash == check.Hash {
+		return true
+	}
+	slog.Error("the log lacks reports that the hub has counted: restore its folder, or run `crest accept-loss`",
+		"counted", check.Cut, "held", u.log.Head())
+	return false
+}
+
+// answer waits for the task's cut, and answers it.
+func (u *uplink) answer(ctx context.Context, conn *link.Conn, task *rounds.Task) {
+	cuts, err := u.cuts(ctx, task)
+	if err == nil {
+		err = u.answerAt(conn, task, cuts)
+	}
+	switch {
+	case err == nil || ctx.Err() != nil:
+	case errors.Is(err, store.ErrCorrupt):
+		slog.Error("cannot read the log", "epoch", task.Epoch, "error", err)
+		u.refuse(conn, task, ranking.DataLost)
+	default:
+		slog.Warn("cannot place a cut", "epoch", task.Epoch, "error", err)
+		u.refuse(conn, task, ranking.Clock)
+	}
+}
+
+// cuts makes the task's cuts durable, oldest first.
+func (u *uplink) cuts(ctx context.Context, task *rounds.Task) (cuts ranking.Cuts, err error) {
+	settings := task.Reader.Rules.Settings
+	// Earlier cuts only give reports their ages, which those saved without a
+	// clock take from the moment that it was set.
+	earlier := func(cut uint64, cutErr error) uint64 {
+		if !errors.Is(cutErr, store.ErrNoClock) {
+			err = errors.Join(err, cutErr)
+		}
+		return cut
+	}
+	cuts.Earlier = make([]uint64, settings.Window)
+	for age := settings.Window; age > 0 && err == nil; age-- {
+		cuts.Earlier[age-1] = earlier(u.log.CutAt(ctx, settings.End(task.Epoch-int64(age))))
+	}
+	cuts.LearnCut = earlier(u.log.CutAt(ctx, settings.LearnAt(task.Epoch)))
+	if err == nil && task.At() == tally.Final {
+		cuts.Cut, err = u.log.CutAt(ctx, settings.End(task.Epoch))
+	}
+	return cuts, err
+}
+
+func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts) error {
+	hash, err := u.log.Hash(cuts.Cut)
+	if err != nil {
+		return err
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if !u.responder.Current(task) {
+		return nil
+	}
+	window, err := u.votes.Window(task.Reader, cuts, task.At())
+	if err != nil {
+		return err
+	}
+	if task.Sums != nil {
+		u.recent.add(task.Epoch, task.Under, window)
+	}
+	send(conn, task, u.responder.Answer(task, window, hash))
+	return nil
+}
+
+func (u *uplink) refuse(conn *link.Conn, task *rounds.Task, reason ranking.Reason) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.responder.Current(task) {
+		send(conn, task, u.responder.Refuse(task, reason))
+	}
+}
+
+// send ends the link if the answer cannot be sent, since the two ends would no
+// longer agree on what has been said.
+func send(conn *link.Conn, task *rounds.Task, answer []byte) {
+	transmit := conn.Send
+	if task.Urgent {
+		transmit = conn.SendUrgent
+	}
+	if transmit(answer) != nil {
+		conn.Close()
+	}
+}

@@ -1,0 +1,134 @@
+package rounds
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"crest/internal/step"
+	"crest/internal/step/tally"
+)
+
+// errStopped unwinds a step whose attempt has been given up.
+var errStopped = errors.New("the attempt was stopped")
+
+// attempt is one run of Step for one epoch and one fixed set of producers. It
+// runs as a coroutine that pauses while answers are on their way. If any
+// producer leaves, the whole attempt is thrown away, so a ranking never holds
+// anything from a cloudlet that it does not list.
+type attempt struct {
+	c       *Coordinator
+	in      step.Input
+	reader  *tally.Reader
+	started time.Time
+	effort  *Effort
+	// peers and known follow in.Producers.
+	peers []*peer
+	known []*knowledge
+
+	pause  func(struct{}) bool
+	resume func() (struct{}, bool)
+	stop   func()
+
+	// The attempt is over when one of these is set.
+	result  *step.Result
+	dropped []*peer
+	err     error
+}
+
+func (c *Coordinator) newAttempt(in step.Input, peers []*peer, effort *Effort) *attempt {
+	a := &attempt{c: c, in: in, reader: c.outbox.readerOf(in.Rules), started: c.now, effort: effort, peers: peers}
+	for _, p := range peers {
+		a.in.Producers = append(a.in.Producers, step.Producer{ID: p.ID, Budget: p.Budget})
+		a.known = append(a.known, p.about(in.Epoch, a.reader))
+	}
+	a.resume, a.stop = iter.Pull(func(pause func(struct{}) bool) {
+		a.pause = pause
+		if a.result, a.err = step.Run(a.in, a); errors.Is(a.err, errStopped) {
+			a.err = nil
+		}
+	})
+	return a
+}
+
+// advance runs the step as far as the answers at hand allow.
+func (a *attempt) advance() {
+	for i, p := range a.peers {
+		// What a cloudlet said is void once it has come back on a new link, has
+		// contradicted itself, or has turned out to have lost reports.
+		if p.epochs[a.in.Epoch] != a.known[i] || p.refusal(a.in.Epoch) != "" {
+			a.dropped = append(a.dropped, p)
+		}
+	}
+	if len(a.dropped) == 0 {
+		a.resume()
+	}
+}
+
+func (a *attempt) pastEnd() bool { return !a.c.now.Before(a.c.settings.End(a.in.Epoch)) }
+
+// gather pauses the step until has is true of every producer, asking those of
+// which it is not. It ends the attempt if one of them cannot be asked, or once
+// all that are left are overdue.
+func (a *attempt) gather(has func(i int) bool, ask func(i int) *question) error {
+	waiting := make([]int, len(a.peers))
+	for i := range waiting {
+		waiting[i] = i
+	}
+	for first := true; ; first = false {
+		if waiting = slices.DeleteFunc(waiting, has); len(waiting) == 0 {
+			if !first && a.pastEnd() {
+				a.effort.Rounds++
+			}
+			return nil
+		}
+		var overdue []*peer
+		for _, i := range waiting {
+			p := a.peers[i]
+			switch q := p.asking(a.in.Epoch); {
+			case q != nil && q.overdue(a.c.now):
+				overdue = append(overdue, p)
+			case q == nil && !p.available(a.in.Epoch, a.c.now):
+				a.dropped = append(a.dropped, p)
+			}
+		}
+		if len(a.dropped) > 0 || len(overdue) == len(waiting) {
+			for _, p := range overdue {
+				p.overdueIn = a.in.Epoch
+			}
+			a.dropped = append(a.dropped, overdue...)
+			return errStopped
+		}
+		for _, i := range waiting {
+			if pending := a.peers[i].asking(a.in.Epoch); pending == nil || first || pending.into != a.known[i] {
+				a.pose(i, ask(i), pending)
+			}
+		}
+		if !a.pause(struct{}{}) {
+			return errStopped
+		}
+	}
+}
+
+// pose sends a question, unless an earlier one should be answered first: a link
+// has one question an epoch in flight, so a slow one builds no backlog. Only a
+// push that still waits for the cut, and is no longer of use, is replaced.
+func (a *attempt) pose(i int, q, pending *question) {
+	if pending != nil && pending.reader == a.reader {
+		wanted := pending.into == a.known[i] && q.Sums != nil && pending.Sums != nil && pending.under.Digest == q.under.Digest
+		if wanted || pending.Sums == nil || !a.c.now.Before(pending.due) {
+			return
+		}
+	}
+	q.Epoch, q.reader, q.into, q.WantEarlier = a.in.Epoch, a.reader, a.known[i], !a.known[i].hasEarlier
+	a.c.outbox.post(a.peers[i], q, a.c.now)
+}
+
+// asking returns the peer's unanswered question about an epoch, if any.
+func (p *peer) asking(epoch int64) *question {
+	if p.link == nil {
+		return nil
+	}
+	return p.link.asked[epoch]
+}

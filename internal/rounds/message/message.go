@@ -1,0 +1,108 @@
+// Package message defines what hubs and cloudlets say in the rounds, and its
+// encoding. A link delivers messages in order and exactly once, so each may
+// build on those before it. The link's own version covers this format.
+//
+// A cloudlet opens with a Hello. From then on the hub sends Questions, and the
+// cloudlet answers each once the cut that it is about has passed.
+package message
+
+import (
+	"crest/internal/entries"
+	"crest/internal/ranking"
+	"crest/internal/rounds/bounds"
+	"crest/internal/step/guard"
+	"crest/internal/step/tally"
+)
+
+// Hello says which log a cloudlet has, and which rules and scheme it holds.
+type Hello struct {
+	Log           uint64
+	Rules, Scheme entries.Digest
+}
+
+// Question asks about one epoch, under the rules and the scheme that the
+// cloudlet holds once it has applied the updates. It replaces an unanswered
+// question about the sums of the same epoch.
+type Question struct {
+	// ID rises with each question on a link.
+	ID    uint64
+	Epoch int64
+	// Urgent asks for the answer to be sent with redundancy.
+	Urgent bool
+	// WantEarlier asks for the cuts that come before the epoch's own.
+	WantEarlier bool
+
+	// Check, in a link's first question, is the furthest that the log is known
+	// to have reached. A cloudlet whose log does not pass through it refuses.
+	Check *Check
+	// Rules, if set, voids every unanswered question and all evidence sent.
+	Rules, Scheme *Update
+
+	// Exactly one of these is set.
+	Sample *Sample
+	Sums   *bounds.Request
+}
+
+// At returns the cut that the question has to wait for.
+func (q *Question) At() tally.Moment {
+	if q.Sample != nil {
+		return q.Sample.At
+	}
+	return tally.Final
+}
+
+// Check is a position in a log, and the log's hash there.
+type Check struct {
+	Cut, Hash uint64
+}
+
+// Sample is a tally.Query, with the cloudlet's current scheme implied.
+type Sample struct {
+	At        tally.Moment
+	Stride    uint64
+	Unmatched bool
+	// Guards gives a stride for each guard.
+	Guards map[guard.Key]uint64
+	// Limit is the producer's limit for any sample.
+	Limit int
+	// MostNew, unless zero, tells the cloudlet to withhold the sample if it has
+	// more votes than this that the hub lacks.
+	MostNew int
+}
+
+// Query returns the query that s stands for.
+func (s *Sample) Query(current *tally.Scheme) tally.Query {
+	q := tally.Query{At: s.At, Stride: s.Stride, Guards: s.Guards}
+	if s.Unmatched {
+		q.Unmatched = current
+	}
+	return q
+}
+
+// Answer answers the Question with the same ID.
+type Answer struct {
+	ID uint64
+	// Refusal, if set, is why the cloudlet cannot answer. Nothing else is set.
+	Refusal ranking.Reason
+
+	// Cuts has LearnCut and Earlier if they were wanted. It has Cut, and Hash
+	// is the log's hash there, if the question is about the epoch's own cut.
+	Cuts ranking.Cuts
+	Hash uint64
+
+	Sample *Evidence
+	Sums   *bounds.Reply
+}
+
+// Evidence answers a Sample.
+type Evidence struct {
+	// Load weighs all the votes at the sample's moment.
+	Load     tally.Load
+	Withheld bool
+	// Floor is the shortest stride that kept the sample within its limit, and
+	// Size the number of votes in it.
+	Floor uint64
+	Size  int
+	// New holds, by rising Seq, the sample's votes not yet sent on this link.
+	New []tally.Vote
+}

@@ -1,0 +1,189 @@
+package message
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"crest/internal/entries"
+	"crest/internal/rounds/bounds"
+	"crest/internal/step/guard"
+	"crest/internal/step/tally"
+	"crest/internal/wire"
+)
+
+// Encode returns the three fields, eight bytes each.
+func (h Hello) Encode() []byte {
+	var w wire.Writer
+	w.Fixed64(h.Log)
+	w.Fixed64(uint64(h.Rules))
+	w.Fixed64(uint64(h.Scheme))
+	return w
+}
+
+// DecodeHello reads a Hello.
+func DecodeHello(data []byte) (Hello, error) {
+	r := wire.NewReader(data)
+	h := Hello{Log: r.Fixed64(), Rules: entries.Digest(r.Fixed64()), Scheme: entries.Digest(r.Fixed64())}
+	return h, r.End()
+}
+
+// flags packs booleans into a byte, the first into its lowest bit.
+func flags(bits ...bool) (b byte) {
+	for i, set := range bits {
+		if set {
+			b |= 1 << i
+		}
+	}
+	return b
+}
+
+// readFlags is the reverse of flags.
+func readFlags(r *wire.Reader, bits ...*bool) {
+	b := r.Byte()
+	for i, set := range bits {
+		*set = b>>i&1 == 1
+	}
+	if b>>len(bits) != 0 {
+		r.Fail()
+	}
+}
+
+// Encode returns a byte of flags, the ID, the epoch, and the parts that the
+// flags announce, in the order of the fields.
+func (q *Question) Encode() []byte {
+	var w wire.Writer
+	w.Byte(flags(q.Urgent, q.WantEarlier, q.Check != nil, q.Rules != nil, q.Scheme != nil, q.Sample != nil))
+	w.Uint(q.ID)
+	w.Uint(uint64(q.Epoch))
+	if q.Check != nil {
+		w.Uint(q.Check.Cut)
+		w.Fixed64(q.Check.Hash)
+	}
+	for _, update := range []*Update{q.Rules, q.Scheme} {
+		if update != nil {
+			w.Bool(update.Whole)
+			w.Bytes(update.packed)
+		}
+	}
+	if q.Sample != nil {
+		q.Sample.encode(&w)
+	} else {
+		encodeRequest(&w, q.Sums)
+	}
+	return w
+}
+
+// DecodeQuestion reads a Question.
+func DecodeQuestion(data []byte) (*Question, error) {
+	r, q := wire.NewReader(data), &Question{}
+	var check, rules, scheme, sample bool
+	readFlags(r, &q.Urgent, &q.WantEarlier, &check, &rules, &scheme, &sample)
+	q.ID, q.Epoch = r.Uint(), int64(r.UintUpTo(bounds.MaxValue))
+	if check {
+		q.Check = &Check{Cut: r.Uint(), Hash: r.Fixed64()}
+	}
+	if rules {
+		q.Rules = &Update{Whole: r.Bool(), packed: r.Bytes()}
+	}
+	if scheme {
+		q.Scheme = &Update{Whole: r.Bool(), packed: r.Bytes()}
+	}
+	if sample {
+		q.Sample = decodeSample(r)
+	} else {
+		q.Sums = decodeRequest(r)
+	}
+	return q, r.End()
+}
+
+// Key is the same for two samples exactly if they draw the same votes under
+// the same scheme.
+func (s Sample) Key() string {
+	var w wire.Writer
+	s.MostNew = 0
+	s.encode(&w)
+	return string(w)
+}
+
+func (s *Sample) encode(w *wire.Writer) {
+	w.Byte(flags(s.At == tally.Final, s.Unmatched))
+	w.Uint(s.Stride)
+	w.Len(s.Limit)
+	w.Len(s.MostNew)
+	w.Len(len(s.Guards))
+	for _, key := range slices.Sorted(maps.Keys(s.Guards)) {
+		w.Fixed32(uint32(key))
+		w.Uint(s.Guards[key])
+	}
+}
+
+func decodeSample(r *wire.Reader) *Sample {
+	s := &Sample{}
+	var final bool
+	if readFlags(r, &final, &s.Unmatched); final {
+		s.At = tally.Final
+	}
+	s.Stride, s.Limit, s.MostNew = r.Uint(), readInt(r), readInt(r)
+	if n := r.Len(); n > 0 {
+		s.Guards = map[guard.Key]uint64{}
+		for range n {
+			key := guard.Key(r.Fixed32())
+			s.Guards[key] = r.Uint()
+		}
+		if !s.Unmatched {
+			r.Fail()
+		}
+	}
+	return s
+}
+
+func readInt(r *wire.Reader) int { return int(r.UintUpTo(math.MaxInt32)) }
+
+// encodeRequest names events by a bitmap over the scheme's dense indexes.
+func encodeRequest(w *wire.Writer, request *bounds.Request) {
+	w.Bool(request.Push != nil)
+	if request.Push != nil {
+		w.Uint(uint64(request.Push.Events))
+		w.Uint(uint64(request.Push.Guards))
+	}
+	var bitmap []byte
+	for _, index := range request.Events {
+		for len(bitmap) <= index/8 {
+			bitmap = append(bitmap, 0)
+		}
+		bitmap[index/8] |= 1 << (index % 8)
+	}
+	w.Bytes(bitmap)
+	w.Len(len(request.Guards))
+	for _, key := range request.Guards {
+		w.Fixed32(uint32(key))
+	}
+	w.Len(len(request.Pages))
+	for _, page := range request.Pages {
+		w.Uint(uint64(page.Bucket))
+		w.Len(page.Skip)
+		w.Len(page.Take)
+	}
+}
+
+func decodeRequest(r *wire.Reader) *bounds.Request {
+	request := &bounds.Request{}
+	if r.Bool() {
+		request.Push = &bounds.Push{Events: bounds.Share(r.Uint()), Guards: bounds.Share(r.Uint())}
+	}
+	for i, b := range r.Bytes() {
+		for bit := range 8 {
+			if b>>bit&1 == 1 {
+				request.Events = append(request.Events, 8*i+bit)
+			}
+		}
+	}
+	for range r.Len() {
+		request.Guards = append(request.Guards, guard.Key(r.Fixed32()))
+	}
+	for range r.Len() {
+		request.Pages = append(request.Pages, bounds.Page{Bucket: guard.Bucket(r.UintUpTo(guard.Buckets - 1)), Skip: readInt(r), Take: readInt(r)})
+	}
+	return request
+}

@@ -1,0 +1,82 @@
+package message
+
+import (
+	"bytes"
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/flate"
+
+	"crest/internal/entries"
+	"crest/internal/wire"
+)
+
+// Update turns the set of entries that a cloudlet holds into another.
+type Update struct {
+	// Whole means that the hub does not know the cloudlet's set, and starts
+	// from an empty one.
+	Whole  bool
+	packed []byte
+}
+
+// NewUpdate returns the update from one set to another. A nil from is unknown.
+func NewUpdate(from, to entries.Set) *Update {
+	return &Update{Whole: from == nil, packed: pack(entries.Diff(from, to))}
+}
+
+// Apply returns the updated set.
+func (u *Update) Apply(held entries.Set) (entries.Set, error) {
+	diff, err := unpack(u.packed)
+	if err != nil {
+		return nil, err
+	}
+	if u.Whole {
+		held = nil
+	}
+	return entries.Patch(held, diff)
+}
+
+const (
+	// Shorter data is not worth the time that compression takes.
+	packFrom = 160
+	// maxUnpacked bounds the memory that one message can claim.
+	maxUnpacked = 16 << 20
+)
+
+// Packed data starts with one of these bytes.
+const (
+	plain byte = iota
+	deflated
+)
+
+var compressors = sync.Pool{New: func() any {
+	w, _ := flate.NewWriter(nil, flate.BestCompression) // fails only for an unknown level
+	return w
+}}
+
+// pack compresses data if that makes it shorter.
+func pack(data []byte) []byte {
+	if len(data) >= packFrom {
+		out := bytes.NewBuffer([]byte{deflated})
+		w := compressors.Get().(*flate.Writer)
+		defer compressors.Put(w)
+		w.Reset(out)
+		if _, err := w.Write(data); err == nil && w.Close() == nil && out.Len() <= len(data) {
+			return out.Bytes()
+		}
+	}
+	return append([]byte{plain}, data...)
+}
+
+func unpack(packed []byte) ([]byte, error) {
+	switch {
+	case len(packed) > 0 && packed[0] == plain:
+		return packed[1:], nil
+	case len(packed) > 0 && packed[0] == deflated:
+		data, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed[1:])), maxUnpacked+1))
+		if err == nil && len(data) <= maxUnpacked {
+			return data, nil
+		}
+	}
+	return nil, wire.ErrMalformed
+}

@@ -1,0 +1,154 @@
+package rounds
+
+import (
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"crest/internal/entries"
+	"crest/internal/rounds/message"
+	"crest/internal/rules"
+	"crest/internal/step/tally"
+)
+
+const (
+	// patience is the time allowed for an answer beyond its bytes' time on the
+	// link: a satellite round trip, and a lost packet or two each way.
+	patience = 3 * time.Second
+	// shortPatience is for a cloudlet that was overdue in the last epochs. If it
+	// has recovered but needs longer, a revision counts it.
+	shortPatience = 1500 * time.Millisecond
+	probation     = 2 // epochs
+	// Messages this near to the epoch's end are worth sending with redundancy.
+	urgentWithin = 3500 * time.Millisecond
+	// keptSets is how many rules and schemes the hub can send a difference from.
+	keptSets = 256
+)
+
+// Message is for the hub to send to a cloudlet.
+type Message struct {
+	To     string
+	Data   []byte
+	Urgent bool
+}
+
+// outbox turns questions into messages, bringing each cloudlet's rules and
+// scheme up to date on the way.
+type outbox struct {
+	queue []posted
+
+	sets    *simplelru.LRU[entries.Digest, entries.Set]
+	updates *simplelru.LRU[[2]entries.Digest, *message.Update]
+
+	// reader is for the latest rules that were asked for, whose entries are
+	// ruleSet. Versions that differ only in what hubs alone use share it.
+	reader     *tally.Reader
+	ruleSet    entries.Set
+	ruleDigest entries.Digest
+	latest     *rules.Rules
+}
+
+type posted struct {
+	peer     *peer
+	link     *session
+	question *question
+	urgent   bool
+}
+
+func newOutbox(known []*rules.Rules) *outbox {
+	o := &outbox{}
+	// These fail only for a size below one.
+	o.sets, _ = simplelru.NewLRU[entries.Digest, entries.Set](keptSets, nil)
+	o.updates, _ = simplelru.NewLRU[[2]entries.Digest, *message.Update](keptSets, nil)
+	for _, r := range known {
+		set := entries.Set(r.Entries())
+		o.sets.Add(set.Digest(), set)
+	}
+	return o
+}
+
+// readerOf makes r the rules that questions are asked under.
+func (o *outbox) readerOf(r *rules.Rules) *tally.Reader {
+	if r != o.latest {
+		o.latest = r
+		set := entries.Set(r.Entries())
+		if digest := set.Digest(); o.reader == nil || digest != o.ruleDigest {
+			o.reader, o.ruleSet, o.ruleDigest = tally.NewReader(r), set, digest
+		}
+	}
+	return o.reader
+}
+
+// update returns what turns the set that a cloudlet holds into the wanted one,
+// or nil if it holds that already.
+func (o *outbox) update(held *entries.Digest, digest entries.Digest, wanted entries.Set) *message.Update {
+	o.sets.Add(digest, wanted)
+	if *held == digest {
+		return nil
+	}
+	key := [2]entries.Digest{*held, digest}
+	update, ok := o.updates.Get(key)
+	if !ok {
+		from, _ := o.sets.Get(*held)
+		update = message.NewUpdate(from, wanted)
+		o.updates.Add(key, update)
+	}
+	*held = digest
+	return update
+}
+
+// post queues a question, which must be under the outbox's current reader.
+func (o *outbox) post(p *peer, q *question, now time.Time) {
+	link, settings := p.link, q.reader.Rules.Settings
+	if link.lastID++; link.lastID == 1 && p.mark.Cut > 0 {
+		q.Check = &message.Check{Cut: p.mark.Cut, Hash: p.mark.Hash}
+	}
+	q.ID = link.lastID
+	if q.Rules = o.update(&link.rules, o.ruleDigest, o.ruleSet); q.Rules != nil {
+		link.received = pool{}
+		clear(link.asked)
+	}
+	if q.under != nil {
+		q.Scheme = o.update(&link.scheme, q.under.Digest, q.under.Entries)
+	}
+
+	end := settings.End(q.Epoch)
+	if q.due = end; q.At() == tally.Early {
+		q.due = settings.LearnAt(q.Epoch)
+	}
+	urgent := end.Sub(now) < urgentWithin
+	q.Urgent = urgent || end.Sub(q.due) < urgentWithin
+	link.asked[q.Epoch] = q
+	o.queue = append(o.queue, posted{p, link, q, urgent})
+}
+
+// flush encodes the queued questions, and starts their deadlines.
+func (o *outbox) flush(now time.Time) (messages []Message) {
+	for _, m := range o.queue {
+		if m.peer.link != m.link {
+			continue
+		}
+		data := m.question.Encode()
+		m.question.deadline = m.peer.deadline(m.question, len(data), now)
+		messages = append(messages, Message{To: m.peer.ID, Data: data, Urgent: m.urgent})
+	}
+	o.queue = nil
+	return messages
+}
+
+// deadline allows for the question and its answer to cross the link at half
+// its declared rate.
+func (p *peer) deadline(q *question, size int, now time.Time) time.Time {
+	crossing := func(bytes int) time.Duration {
+		return time.Duration(float64(bytes) * 8 / (p.Kbps / 2) * float64(time.Millisecond))
+	}
+	start := now.Add(crossing(size))
+	if start.Before(q.due) {
+		start = q.due
+	}
+	wait := patience
+	if q.Epoch <= p.overdueIn+probation {
+		wait = shortPatience
+	}
+	return start.Add(wait + crossing(q.replyBytes))
+}

@@ -1,0 +1,235 @@
+package rounds
+
+import (
+	"errors"
+	"time"
+
+	"crest/internal/entries"
+	"crest/internal/geo"
+	"crest/internal/ranking"
+	"crest/internal/rounds/bounds"
+	"crest/internal/rounds/message"
+	"crest/internal/step/tally"
+)
+
+var errContradiction = errors.New("the answer contradicts an earlier one")
+
+// Member is a cloudlet of the fleet, with its declared link.
+type Member struct {
+	ID     string
+	Kbps   float64
+	Budget int64
+}
+
+// peer is the hub's view of one cloudlet.
+type peer struct {
+	Member
+	// link is nil until the cloudlet has said Hello on an open link.
+	link *session
+	// epochs holds its answers about the epochs that may still need them.
+	epochs map[int64]*knowledge
+
+	// mark is the furthest that its log is known to reach, and markSaved says
+	// whether the ledger holds any mark of it.
+	mark      *ranking.Mark
+	markSaved bool
+	// lost means that its log no longer passes through the mark.
+	lost bool
+
+	// missingSince is zero if the latest regular step counted it.
+	missingSince time.Time
+	// overdueIn is the last epoch in which a step gave up waiting for it.
+	overdueIn int64
+}
+
+// session mirrors the state that a cloudlet's Responder keeps for one link.
+type session struct {
+	rules, scheme entries.Digest
+	received      pool
+	lastID        uint64
+	// asked holds the unanswered question of each epoch.
+	asked map[int64]*question
+	// lastNew is how many new votes the last uniform sample brought.
+	lastNew int
+}
+
+// question is a message.Question with what is needed to take in its answer.
+type question struct {
+	message.Question
+	reader *tally.Reader
+	under  *tally.Scheme
+	into   *knowledge
+	// replyBytes is a generous guess at the size of the answer.
+	replyBytes int
+	// due is when the answer can first be made. The deadline is set on sending.
+	due, deadline time.Time
+}
+
+func (q *question) overdue(now time.Time) bool {
+	return !q.deadline.IsZero() && !now.Before(q.deadline)
+}
+
+// knowledge is what one cloudlet has said about one epoch, under one version of
+// the rules. Cuts never change, so it stays true when the link is lost.
+type knowledge struct {
+	reader  *tally.Reader
+	refusal ranking.Reason
+
+	cuts               ranking.Cuts
+	hasEarlier, hasCut bool
+
+	loads    map[tally.Moment]tally.Load
+	samples  map[sampleKey][]tally.Drawn
+	partials map[entries.Digest]*bounds.Partial
+}
+
+type sampleKey struct {
+	sample string
+	under  entries.Digest
+}
+
+func keyOf(sample *message.Sample, under *tally.Scheme) sampleKey {
+	key := sampleKey{sample: sample.Key()}
+	if under != nil {
+		key.under = under.Digest
+	}
+	return key
+}
+
+// about returns the peer's knowledge of an epoch under the reader's rules.
+func (p *peer) about(epoch int64, reader *tally.Reader) *knowledge {
+	k := p.epochs[epoch]
+	if k == nil || k.reader != reader {
+		k = &knowledge{
+			reader: reader, loads: map[tally.Moment]tally.Load{},
+			samples: map[sampleKey][]tally.Drawn{}, partials: map[entries.Digest]*bounds.Partial{},
+		}
+		p.epochs[epoch] = k
+	}
+	return k
+}
+
+// available reports whether the peer is worth asking about an epoch. One that
+// is known to be down, or is still behind with any answer, costs no wait.
+func (p *peer) available(epoch int64, now time.Time) bool {
+	if p.link == nil || p.refusal(epoch) != "" {
+		return false
+	}
+	for _, q := range p.link.asked {
+		if q.overdue(now) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *peer) refusal(epoch int64) ranking.Reason {
+	if p.lost {
+		return ranking.DataLost
+	}
+	if k := p.epochs[epoch]; k != nil {
+		return k.refusal
+	}
+	return ""
+}
+
+// greet starts a session. The cloudlet may have come back with another disk, so
+// nothing that it said before is kept but the mark.
+func (p *peer) greet(data []byte) error {
+	hello, err := message.DecodeHello(data)
+	if err != nil {
+		return err
+	}
+	if p.mark == nil {
+		p.mark = &ranking.Mark{Log: hello.Log}
+	}
+	p.lost = hello.Log != p.mark.Log
+	p.link = &session{rules: hello.Rules, scheme: hello.Scheme, asked: map[int64]*question{}}
+	clear(p.epochs)
+	return nil
+}
+
+// receive takes in an answer. One to a question that was replaced is ignored.
+func (p *peer) receive(data []byte) error {
+	id, err := message.AnswerID(data)
+	if err != nil {
+		return err
+	}
+	for epoch, q := range p.link.asked {
+		if q.ID == id {
+			delete(p.link.asked, epoch)
+			return p.absorb(q, data)
+		}
+	}
+	return nil
+}
+
+func (p *peer) absorb(q *question, data []byte) error {
+	codec := codec(q.reader, p.ID)
+	answer, err := codec.Decode(&q.Question, data)
+	if err != nil {
+		return err
+	}
+	k := q.into
+	if answer.Refusal != "" {
+		k.refusal, p.lost = answer.Refusal, p.lost || answer.Refusal == ranking.DataLost
+		return nil
+	}
+	if err := k.absorbCuts(q, answer, codec.Window); err != nil {
+		return err
+	}
+	if q.At() == tally.Final && answer.Cuts.Cut > p.mark.Cut {
+		p.mark = &ranking.Mark{Log: p.mark.Log, Cut: answer.Cuts.Cut, Hash: answer.Hash}
+	}
+	if q.Sample != nil {
+		return p.link.absorbEvidence(q, answer.Sample, codec.Site)
+	}
+	if k.partials[q.under.Digest] == nil {
+		k.partials[q.under.Digest] = bounds.NewPartial(len(q.under.Events))
+	}
+	return k.partials[q.under.Digest].Absorb(q.Sums, answer.Sums)
+}
+
+func (k *knowledge) absorbCuts(q *question, answer *message.Answer, window int) error {
+	if q.WantEarlier {
+		k.cuts.LearnCut, k.cuts.Earlier, k.hasEarlier = answer.Cuts.LearnCut, answer.Cuts.Earlier, true
+	}
+	if q.At() != tally.Final {
+		return nil
+	}
+	if k.hasCut && k.cuts.Cut != answer.Cuts.Cut {
+		return errContradiction
+	}
+	k.cuts.Cut, k.hasCut = answer.Cuts.Cut, true
+	return tally.CheckCuts(k.cuts, window)
+}
+
+// absorbEvidence rebuilds the cloudlet's sample from the votes received so far.
+func (s *session) absorbEvidence(q *question, e *message.Evidence, site *geo.Point) error {
+	k := q.into
+	s.received.fade(q.Epoch, k.cuts)
+	for _, vote := range e.New {
+		if s.received.holds(vote.Seq) {
+			return errContradiction
+		}
+	}
+	s.received.add(e.New)
+	k.loads[q.Sample.At] = e.Load
+	if e.Withheld {
+		if q.Sample.MostNew == 0 {
+			return errContradiction
+		}
+		return nil
+	}
+
+	window := tally.Window{Site: site, Cuts: k.cuts, Votes: s.received.votes}
+	drawn := window.SampleFrom(q.Sample.Query(q.under), e.Floor)
+	if len(drawn) != e.Size || len(e.New) > e.Size || e.Size > q.Sample.Limit {
+		return errContradiction
+	}
+	k.samples[keyOf(q.Sample, q.under)] = drawn
+	if !q.Sample.Unmatched {
+		s.lastNew = len(e.New)
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+package rounds
+
+import (
+	"cmp"
+	"slices"
+
+	"crest/internal/ranking"
+	"crest/internal/step/tally"
+)
+
+// pool holds the votes sent as evidence on one link. Both ends keep one and
+// change it alike with each answer, so that no vote is sent twice.
+type pool struct {
+	// votes are by rising Seq. The slice is replaced, never changed, since
+	// samples point into it.
+	votes []tally.Vote
+	epoch int64
+}
+
+// fade drops the votes that have left the window, if the epoch is a new one.
+func (p *pool) fade(epoch int64, cuts ranking.Cuts) {
+	if epoch > p.epoch {
+		p.epoch, p.votes = epoch, tally.After(p.votes, tally.Start(cuts))
+	}
+}
+
+func (p *pool) holds(seq uint64) bool {
+	_, found := slices.BinarySearchFunc(p.votes, seq, func(v tally.Vote, seq uint64) int { return cmp.Compare(v.Seq, seq) })
+	return found
+}
+
+func (p *pool) add(votes []tally.Vote) {
+	if len(votes) > 0 {
+		p.votes = slices.Concat(p.votes, votes)
+		slices.SortFunc(p.votes, func(a, b tally.Vote) int { return cmp.Compare(a.Seq, b.Seq) })
+	}
+}

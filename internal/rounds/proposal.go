@@ -1,0 +1,128 @@
+package rounds
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"crest/internal/ranking"
+	"crest/internal/rules"
+	"crest/internal/step"
+	"crest/internal/step/catalog"
+)
+
+// Proposal is a finished step, for the ledger. Step lacks the version of Rules.
+type Proposal struct {
+	Step    ranking.Step
+	Ranking ranking.Ranking
+	State   *step.State
+	Rules   *rules.Rules
+	Marks   map[string]ranking.Mark
+	// Holders follows Ranking.Events.
+	Holders []Holders
+	Effort  Effort
+
+	job *job
+}
+
+// Effort is what a step cost after its epoch had ended.
+type Effort struct {
+	// Rounds counts the exchanges that the step waited for, the push included.
+	Rounds int
+	// Restarts counts the times that it began again without some cloudlet.
+	Restarts int
+	// Pulled counts the partial sums and pages asked for, over all cloudlets.
+	Pulled int
+}
+
+// Holders lists the cloudlets that have reports of an event, heaviest first.
+type Holders struct {
+	Event     catalog.ID
+	Cloudlets []string
+}
+
+func (c *Coordinator) propose(j *job) *Proposal {
+	a := j.attempt
+	p := &Proposal{
+		Step:  ranking.Step{Index: c.steps + 1, Epoch: j.epoch, Revision: 1, Producers: []ranking.StepProducer{}, Missing: []ranking.Missing{}},
+		State: a.result.State, Rules: a.in.Rules, Marks: map[string]ranking.Mark{}, Holders: a.holders(), Effort: j.effort, job: j,
+	}
+	if j.revises != nil {
+		p.Step.Revision = j.revises.revision + 1
+	}
+	for i, peer := range a.peers {
+		p.Step.Producers = append(p.Step.Producers, ranking.StepProducer{ID: peer.ID, BudgetBytes: peer.Budget, Cuts: a.known[i].cuts})
+	}
+	for _, peer := range c.peers {
+		if !a.includes(peer) {
+			p.Step.Missing = append(p.Step.Missing, c.missing(peer, j.epoch))
+		}
+		// The mark of a lost log is saved only once, so as not to bring back one
+		// that an operator has just removed.
+		if peer.mark != nil && (!peer.lost || !peer.markSaved) {
+			p.Marks[peer.ID] = *peer.mark
+		}
+	}
+	p.Ranking = a.result.Publish(&p.Step, a.in)
+	p.Ranking.PublishedAt = c.now.UTC()
+	return p
+}
+
+// missing says why a cloudlet is not in an epoch's ranking, and since when.
+func (c *Coordinator) missing(p *peer, epoch int64) ranking.Missing {
+	silentFor, overBudget := c.config.Link(p.ID)
+	silent := p.link == nil || !p.available(epoch, c.now) && silentFor >= shortPatience
+
+	m := ranking.Missing{ID: p.ID, Reason: p.refusal(epoch), Since: c.settings.End(epoch)}
+	switch {
+	case m.Reason != "":
+	case overBudget:
+		m.Reason = ranking.Budget
+	case silent:
+		m.Reason = ranking.Unreachable
+	default:
+		m.Reason = ranking.Late
+	}
+	if !p.missingSince.IsZero() && p.missingSince.Before(m.Since) {
+		m.Since = p.missingSince
+	}
+	return m
+}
+
+func (a *attempt) holders() (all []Holders) {
+	partials := a.partials(a.result.Scheme)
+	for _, event := range a.result.Top {
+		score := func(i int) uint64 { exact, _ := partials[i].Event(event.Index); return exact }
+		var order []int
+		for i := range partials {
+			if score(i) > 0 {
+				order = append(order, i)
+			}
+		}
+		slices.SortStableFunc(order, func(i, j int) int { return cmp.Compare(score(j), score(i)) })
+		holders := Holders{Event: a.result.Scheme.Events[event.Index].ID}
+		for _, i := range order {
+			holders.Cloudlets = append(holders.Cloudlets, a.peers[i].ID)
+		}
+		all = append(all, holders)
+	}
+	return all
+}
+
+// Committed tells the coordinator that the proposal which Advance just returned
+// is in the ledger. One that is not committed is made again, or dropped.
+func (c *Coordinator) Committed(p *Proposal) {
+	c.steps, c.state, c.rules = p.Step.Index, p.State, p.Rules
+	for id := range p.Marks {
+		c.byID[id].markSaved = true
+	}
+	if p.Step.Epoch == c.state.Epoch {
+		for _, peer := range p.job.attempt.peers {
+			peer.missingSince = time.Time{}
+		}
+		for _, missing := range p.Step.Missing {
+			c.byID[missing.ID].missingSince = missing.Since
+		}
+	}
+	c.published(p.job, &p.Ranking)
+}

@@ -1,0 +1,168 @@
+package rounds
+
+import (
+	"fmt"
+
+	"crest/internal/entries"
+	"crest/internal/ranking"
+	"crest/internal/rounds/bounds"
+	"crest/internal/rounds/message"
+	"crest/internal/rules"
+	"crest/internal/step/tally"
+)
+
+// Responder is a cloudlet's side of the rounds. It is not safe for concurrent use.
+type Responder struct {
+	id string
+
+	reader       *tally.Reader
+	rulesEntries entries.Set
+	// scheme is built from schemeEntries and the rules, when first needed.
+	schemeEntries entries.Set
+	scheme        *tally.Scheme
+
+	sent pool
+	// tasks holds the unanswered question of each epoch.
+	tasks map[int64]*Task
+	// counted holds the latest sums, newest last, for the pulls that follow a push.
+	counted []counted
+}
+
+type counted struct {
+	epoch  int64
+	scheme *tally.Scheme
+	sums   *tally.Sums
+}
+
+// keptCounts allows for one regular step and one revision at a time.
+const keptCounts = 2
+
+// Task is a question, with the rules and the scheme that it was asked under.
+type Task struct {
+	*message.Question
+	Reader *tally.Reader
+	// Under is nil if the question does not depend on a scheme.
+	Under *tally.Scheme
+}
+
+// NewResponder starts from the rules and the scheme, which may be empty, that
+// the cloudlet holds.
+func NewResponder(id string, rulesEntries, schemeEntries entries.Set) (*Responder, error) {
+	r := &Responder{id: id, schemeEntries: schemeEntries}
+	return r, r.setRules(rulesEntries)
+}
+
+// Held returns the rules and the scheme, which are worth keeping over a restart.
+func (r *Responder) Held() (rulesEntries, schemeEntries entries.Set) {
+	return r.rulesEntries, r.schemeEntries
+}
+
+// Hello starts a new link, and returns its first message.
+func (r *Responder) Hello(log uint64) []byte {
+	r.forget()
+	return message.Hello{Log: log, Rules: r.rulesEntries.Digest(), Scheme: r.schemeEntries.Digest()}.Encode()
+}
+
+func (r *Responder) forget() { r.sent, r.tasks = pool{}, map[int64]*Task{} }
+
+func (r *Responder) setRules(set entries.Set) error {
+	parsed, err := rules.FromEntries(set)
+	if err != nil {
+		return err
+	}
+	r.reader, r.rulesEntries, r.scheme = tally.NewReader(parsed), set, nil
+	r.forget()
+	return nil
+}
+
+// Receive takes a message from the hub. After an error the link must be closed.
+func (r *Responder) Receive(data []byte) (*Task, error) {
+	q, err := message.DecodeQuestion(data)
+	if err != nil {
+		return nil, err
+	}
+	if q.Rules != nil {
+		set, err := q.Rules.Apply(r.rulesEntries)
+		if err == nil {
+			err = r.setRules(set)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("new rules: %w", err)
+		}
+	}
+	if q.Scheme != nil {
+		set, err := q.Scheme.Apply(r.schemeEntries)
+		if err != nil {
+			return nil, fmt.Errorf("new catalog: %w", err)
+		}
+		r.schemeEntries, r.scheme = set, nil
+	}
+
+	task := &Task{Question: q, Reader: r.reader}
+	if q.Sums != nil || q.Sample.Unmatched {
+		if r.scheme == nil {
+			if r.scheme, err = tally.ParseScheme(r.reader.Rules, r.schemeEntries); err != nil {
+				return nil, fmt.Errorf("new catalog: %w", err)
+			}
+		}
+		task.Under = r.scheme
+	}
+	r.tasks[q.Epoch] = task
+	return task, nil
+}
+
+// Current reports whether a task still wants an answer.
+func (r *Responder) Current(t *Task) bool { return r.tasks[t.Epoch] == t }
+
+// Answer returns the message that answers a current task, given the window at
+// the task's cut and the log's hash there.
+func (r *Responder) Answer(t *Task, window *tally.Window, hash uint64) []byte {
+	answer := &message.Answer{Cuts: window.Cuts, Hash: hash}
+	if t.Sample != nil {
+		answer.Sample = r.sample(t, window)
+	} else {
+		answer.Sums = bounds.Answer(r.count(t, window), t.Sums)
+	}
+	return r.finish(t, answer)
+}
+
+// Refuse is Answer for a cloudlet that cannot place the cut, or has lost reports.
+func (r *Responder) Refuse(t *Task, reason ranking.Reason) []byte {
+	return r.finish(t, &message.Answer{Refusal: reason})
+}
+
+func (r *Responder) finish(t *Task, answer *message.Answer) []byte {
+	delete(r.tasks, t.Epoch)
+	return codec(t.Reader, r.id).Encode(t.Question, answer)
+}
+
+func codec(reader *tally.Reader, producer string) message.Codec {
+	return message.Codec{Extractor: reader.Extractor, Site: reader.Rules.Site(producer), Window: reader.Rules.Settings.Window}
+}
+
+func (r *Responder) sample(t *Task, window *tally.Window) *message.Evidence {
+	drawn, floor := window.Sample(t.Sample.Query(t.Under), t.Sample.Limit)
+	evidence := &message.Evidence{Load: window.Load(t.Sample.At), Floor: floor, Size: len(drawn)}
+	r.sent.fade(t.Epoch, window.Cuts)
+	for _, d := range drawn {
+		if !r.sent.holds(d.Seq) {
+			evidence.New = append(evidence.New, *d.Vote)
+		}
+	}
+	if most := t.Sample.MostNew; most > 0 && len(evidence.New) > most {
+		evidence.Withheld, evidence.New = true, nil
+	}
+	r.sent.add(evidence.New)
+	return evidence
+}
+
+func (r *Responder) count(t *Task, window *tally.Window) *tally.Sums {
+	for _, c := range r.counted {
+		if c.epoch == t.Epoch && c.scheme == t.Under {
+			return c.sums
+		}
+	}
+	sums := window.Count(t.Under)
+	r.counted = append(r.counted[max(len(r.counted)-keptCounts+1, 0):], counted{t.Epoch, t.Under, sums})
+	return sums
+}

@@ -1,0 +1,153 @@
+package rounds
+
+import (
+	"crest/internal/rounds/bounds"
+	"crest/internal/rounds/message"
+	"crest/internal/step"
+	"crest/internal/step/guard"
+	"crest/internal/step/tally"
+)
+
+// The methods in this file make an attempt a step.Source. Each uses what the
+// cloudlets have already said about the epoch, and asks only for the rest.
+
+// Guesses at the sizes of answers, for their deadlines.
+const (
+	voteBytes = 40
+	sumsBytes = 1000
+)
+
+// Load implements step.Source. The step will most likely go on to ask for a
+// sample at the stride that it has, so that comes along unless it is large.
+func (a *attempt) Load(at tally.Moment) (total tally.Load, _ error) {
+	const usualNew = 48
+	err := a.gather(
+		func(i int) bool { _, ok := a.known[i].loads[at]; return ok },
+		func(i int) *question {
+			sample := a.sample(i, tally.Query{At: at, Stride: max(a.in.State.Stride, 1)})
+			sample.MostNew = usualNew + 2*a.peers[i].link.lastNew
+			return &question{Question: message.Question{Sample: sample}, replyBytes: min(sample.MostNew, sample.Limit) * voteBytes}
+		})
+	for _, k := range a.known {
+		total.Add(k.loads[at])
+	}
+	return total, err
+}
+
+func (a *attempt) sample(i int, q tally.Query) *message.Sample {
+	return &message.Sample{
+		At: q.At, Stride: q.Stride, Unmatched: q.Unmatched != nil, Guards: q.Guards,
+		Limit: a.in.Producers[i].Limit(a.in.Rules.Settings),
+	}
+}
+
+// Evidence implements step.Source.
+func (a *attempt) Evidence(q tally.Query) ([][]tally.Drawn, error) {
+	keys := make([]sampleKey, len(a.peers))
+	for i := range keys {
+		keys[i] = keyOf(a.sample(i, q), q.Unmatched)
+	}
+	err := a.gather(
+		func(i int) bool { _, ok := a.known[i].samples[keys[i]]; return ok || a.known[i].provesEmpty(q) },
+		func(i int) *question {
+			sample := a.sample(i, q)
+			votes := min(a.known[i].likelyVotes(q), uint64(sample.Limit))
+			return &question{Question: message.Question{Sample: sample}, under: q.Unmatched, replyBytes: int(votes) * voteBytes}
+		})
+	samples := make([][]tally.Drawn, len(a.peers))
+	for i, k := range a.known {
+		samples[i] = k.samples[keys[i]]
+	}
+	return samples, err
+}
+
+// provesEmpty reports whether the cloudlet's bounds show that it has no vote
+// that the query covers.
+func (k *knowledge) provesEmpty(q tally.Query) bool {
+	if q.Unmatched == nil || k.partials[q.Unmatched.Digest] == nil {
+		return false
+	}
+	partial := k.partials[q.Unmatched.Digest]
+	if q.Guards == nil {
+		return partial.Unmatched().Reports == 0
+	}
+	for key := range q.Guards {
+		if _, upper := partial.Guard(key); upper > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// likelyVotes estimates the size of the cloudlet's sample.
+func (k *knowledge) likelyVotes(q tally.Query) (votes uint64) {
+	load := k.loads[q.At]
+	if q.Unmatched != nil && k.partials[q.Unmatched.Digest] != nil {
+		partial := k.partials[q.Unmatched.Digest]
+		load = partial.Unmatched()
+		for key, stride := range q.Guards {
+			_, upper := partial.Guard(key)
+			votes += upper / stride
+		}
+	}
+	if q.Guards == nil {
+		votes = load.Mass / q.Stride
+	}
+	return min(votes, load.Reports)
+}
+
+// Top implements step.Source.
+func (a *attempt) Top(s *tally.Scheme, k int, f step.Forecast) (step.Top, error) {
+	push := bounds.FirstPush(f)
+	err := a.gather(
+		func(i int) bool { return a.known[i].partials[s.Digest] != nil },
+		func(int) *question { return sumsQuestion(s, push) })
+	if err != nil {
+		return step.Top{}, err
+	}
+	return prove(a, s, func(partials []*bounds.Partial) (step.Top, []*bounds.Request) {
+		return bounds.ProveTop(partials, len(s.Events), k)
+	})
+}
+
+// Guards implements step.Source.
+func (a *attempt) Guards(s *tally.Scheme, least uint64, limit int) ([]guard.Sum, error) {
+	return prove(a, s, func(partials []*bounds.Partial) ([]guard.Sum, []*bounds.Request) {
+		return bounds.ProveGuards(partials, least, limit)
+	})
+}
+
+// prove pulls, round after round, until the proof asks for nothing more.
+func prove[T any](a *attempt, s *tally.Scheme, proof func([]*bounds.Partial) (T, []*bounds.Request)) (T, error) {
+	partials := a.partials(s)
+	for {
+		result, pulls := proof(partials)
+		if pulls == nil {
+			return result, nil
+		}
+		replies := make([]int, len(partials))
+		for i, p := range partials {
+			if replies[i] = p.Replies; pulls[i] != nil {
+				a.effort.Pulled += len(pulls[i].Events) + len(pulls[i].Guards) + len(pulls[i].Pages)
+			}
+		}
+		err := a.gather(
+			func(i int) bool { return pulls[i] == nil || partials[i].Replies > replies[i] },
+			func(i int) *question { return sumsQuestion(s, pulls[i]) })
+		if err != nil {
+			return result, err
+		}
+	}
+}
+
+func (a *attempt) partials(s *tally.Scheme) []*bounds.Partial {
+	partials := make([]*bounds.Partial, len(a.known))
+	for i, k := range a.known {
+		partials[i] = k.partials[s.Digest]
+	}
+	return partials
+}
+
+func sumsQuestion(s *tally.Scheme, request *bounds.Request) *question {
+	return &question{Question: message.Question{Sums: request}, under: s, replyBytes: sumsBytes + 3*len(request.Events)}
+}

@@ -1,0 +1,71 @@
+package verify
+
+import (
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/cloudlet/votes"
+	"crest/internal/cluster"
+	"crest/internal/ranking"
+	"crest/internal/step/tally"
+)
+
+// logs reads the cloudlets' own stores, each opened when a step first names it.
+type logs map[string]*log
+
+type log struct {
+	dir   string
+	store *store.Store
+	votes *votes.Cache
+}
+
+func newLogs(cloudlets []cluster.Node) logs {
+	all := logs{}
+	for _, node := range cloudlets {
+		all[node.ID] = &log{dir: node.Dir}
+	}
+	return all
+}
+
+// Windows implements central.Reports.
+func (all logs) Windows(reader *tally.Reader, producers []ranking.StepProducer) ([]*tally.Window, error) {
+	windows := make([]*tally.Window, len(producers))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, p := range producers {
+		group.Go(func() (err error) {
+			if all[p.ID] == nil {
+				return fmt.Errorf("cloudlet %s is not in cluster.json", p.ID)
+			}
+			if windows[i], err = all[p.ID].window(reader, p); err != nil {
+				return fmt.Errorf("the reports of cloudlet %s, up to %d: %w", p.ID, p.Cut, err)
+			}
+			return nil
+		})
+	}
+	return windows, group.Wait()
+}
+
+func (l *log) window(reader *tally.Reader, p ranking.StepProducer) (_ *tally.Window, err error) {
+	if l.store == nil {
+		if l.store, err = store.OpenReadOnly(l.dir); err != nil {
+			return nil, err
+		}
+		l.votes = votes.New(l.store, p.ID)
+	}
+	if head := l.store.Head(); head < p.Cut {
+		return nil, fmt.Errorf("its log ends at %d", head)
+	}
+	return l.votes.Window(reader, p.Cuts, tally.Final)
+}
+
+func (all logs) close() {
+	for _, l := range all {
+		if l.store != nil {
+			l.store.Close()
+		}
+	}
+}
