@@ -70,7 +70,7 @@ func (r *run) newRecord() *record {
 		warmup:   r.Warmup,
 		settle:   r.Settle,
 	}
-	for _, o := range r.input.outages() {
+	for _, o := range r.outages() {
 		rec.outages[o.Producer] = append(rec.outages[o.Producer], o)
 	}
 	for i := range int64(r.timeline.Epochs) {

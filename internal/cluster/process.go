@@ -1,13 +1,17 @@
 package cluster
 
 import (
-	"bytes"
+	"bufio"
+	"cmp"
 	"context"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -96,6 +100,10 @@ func (p *Process) keepRunning(ctx context.Context, onCrash func(error)) {
 
 // runOnce runs the node until it ends, and says why, unless Kill was the cause.
 func (p *Process) runOnce(ctx context.Context) error {
+	var logged int64
+	if info, err := os.Stat(p.Log); err == nil {
+		logged = info.Size()
+	}
 	cmd, err := p.startWhenRevived(ctx)
 	if err != nil {
 		return fmt.Errorf("%s cannot start: %w", p.ID, err)
@@ -109,7 +117,7 @@ func (p *Process) runOnce(ctx context.Context) error {
 	if killed {
 		return nil
 	}
-	return fmt.Errorf("%s ended (%s); the last line of %s is %q", p.ID, cmd.ProcessState, p.Log, lastLine(p.Log))
+	return fmt.Errorf("%s ended (%s), and %s says %q", p.ID, cmd.ProcessState, p.Log, lastWords(p.Log, logged))
 }
 
 func (p *Process) startWhenRevived(ctx context.Context) (*exec.Cmd, error) {
@@ -150,21 +158,21 @@ func (p *Process) startWhenRevived(ctx context.Context) (*exec.Cmd, error) {
 	return cmd, nil
 }
 
-// lastLine returns the end of a log, which usually says why its node stopped.
-func lastLine(path string) []byte {
+// lastWords returns the line of a log, from an offset on, that is likeliest to
+// say why its node ended: the head of a Go panic, or else the last.
+func lastWords(path string, offset int64) (words string) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil
+		return ""
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil
+	for lines := bufio.NewScanner(io.NewSectionReader(file, offset, math.MaxInt64-offset)); lines.Scan(); {
+		words = cmp.Or(lines.Text(), words)
+		if strings.HasPrefix(words, "panic: ") || strings.HasPrefix(words, "fatal error: ") {
+			break
+		}
 	}
-	tail := make([]byte, min(info.Size(), 500))
-	n, _ := file.ReadAt(tail, info.Size()-int64(len(tail)))
-	tail = bytes.TrimSpace(tail[:n])
-	return tail[bytes.LastIndexByte(tail, '\n')+1:]
+	return words
 }
 
 // Sleep waits for d or until ctx ends, and reports whether ctx is still live.

@@ -162,3 +162,14 @@ func TestUpRestartsNodesAndNoneOutlivesIt(t *testing.T) {
 		})
 	}
 }
+
+func TestACrashIsExplainedByItsOwnPanic(t *testing.T) {
+	const earlier = "panic: of an earlier run\n"
+	path := filepath.Join(t.TempDir(), "h0.log")
+	if err := os.WriteFile(path, []byte(earlier+"ready\npanic: nil map\n\ngoroutine 1:\n\tmain.go:7\n"), secretMode); err != nil {
+		t.Fatal(err)
+	}
+	if got := lastWords(path, int64(len(earlier))); got != "panic: nil map" {
+		t.Errorf("got %q", got)
+	}
+}

@@ -34,7 +34,7 @@ const (
 
 	// firstPhotoShare of the reports with photos carry them in the first lap. The
 	// share falls with each lap, so that a demo left running stays small on disk.
-	firstPhotoShare = 0.3
+	firstPhotoShare = 0.6
 	photoPool       = 512
 
 	// leadIn lets the cloudlets dial before the first epoch ends.
@@ -48,8 +48,9 @@ type Options struct {
 	Epoch   time.Duration
 }
 
-// Run runs the demo until ctx ends, and removes its files. Ending ctx is not an error.
-func Run(ctx context.Context, o Options, out io.Writer) (err error) {
+// Run runs the demo until ctx ends, which is not an error, and removes its
+// files. If a node dies, it stops and keeps them, for the logs.
+func Run(ctx context.Context, o Options, out io.Writer) error {
 	options := generate.Daily()
 	options.Seed, options.Cloudlets, options.ReportsPerHour = seed, cloudlets, reportsPerHour
 	options.Epoch, options.Duration = stormEpoch, lapEpochs*stormEpoch
@@ -61,14 +62,16 @@ func Run(ctx context.Context, o Options, out io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-
 	d := &demo{Options: o, storm: storm, origin: options.Start, say: log.New(out, "", 0)}
-	if err := d.run(ctx, dir); ctx.Err() == nil {
-		return err
+	c, err := d.init(dir)
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(dir))
+	}
+	if err := d.run(ctx, c); ctx.Err() == nil {
+		return fmt.Errorf("%w; the demo's files are kept in %s", err, dir)
 	}
 	d.say.Print("\nStopped.")
-	return nil
+	return os.RemoveAll(dir)
 }
 
 type demo struct {
@@ -78,11 +81,7 @@ type demo struct {
 	say    *log.Logger
 }
 
-func (d *demo) run(ctx context.Context, dir string) error {
-	c, err := d.init(dir)
-	if err != nil {
-		return err
-	}
+func (d *demo) run(ctx context.Context, c *cluster.Cluster) error {
 	link := d.storm.Fleet.Producers[0]
 	d.say.Printf("A fictional hurricane: %d cloudlets take citizens' reports, and reach one hub over slow links\n"+
 		"with a %.0f ms round trip and %.0f%% loss. Each %s epoch replays %.0f minutes of it. Ctrl-C stops the demo.",
