@@ -17,6 +17,10 @@ const (
 	bulkChunk    = quicSize - quicOverhead
 	// deadlinePoll is how soon a waiting writer notices a new deadline.
 	deadlinePoll = 250 * time.Millisecond
+	// assumedRTT is what quic-go reports before its first measurement.
+	assumedRTT = 100 * time.Millisecond
+	primePoll  = 20 * time.Millisecond
+	primeGap   = 5 * time.Second
 )
 
 // Bulk is a two-way stream on the photo lane. One goroutine may read while
@@ -65,7 +69,7 @@ func (b *Bulk) awaitTurn(size int) error {
 		// The margin is for acknowledgements, which must not wait behind data.
 		wait, _ := s.account.Wait(budget.Photo, size+smallPacket)
 		if wait == 0 {
-			wait = s.pacer.admit(size, b.conn.quic.ConnectionStats())
+			wait = b.conn.admit(size)
 		}
 		if wait == 0 {
 			return nil
@@ -79,6 +83,20 @@ func (b *Bulk) awaitTurn(size int) error {
 			return err
 		}
 	}
+}
+
+// admit lets a writer add size bytes, or else returns how long it must wait.
+func (c *Conn) admit(size int) time.Duration {
+	stats := c.quic.ConnectionStats()
+	if size <= smallPacket || stats.MeanDeviation != 0 || stats.LatestRTT != assumedRTT {
+		return c.s.pacer.admit(size, stats)
+	}
+	// QUIC has yet to measure a round trip, and would resend each packet several
+	// times. Let it do that with an empty one.
+	if c.primes.Allow() {
+		_ = c.quic.SendDatagram(nil) // fails only once the Conn has ended
+	}
+	return primePoll
 }
 
 // SetDeadline bounds reads and writes, those under way included. Zero means none.

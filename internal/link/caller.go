@@ -51,6 +51,19 @@ func (c *caller) conn() *Conn {
 	return c.current.conn.Load()
 }
 
+// cannotAnswer reports whether the budget has no room for a handshake.
+func (c *caller) cannotAnswer() bool {
+	_, capped := c.account.Wait(budget.Ranking, maxDatagram)
+	return capped
+}
+
+// reset tells the cloudlet that a session is gone.
+func (c *caller) reset(id sessionID, to net.Addr) {
+	if c.resets.Allow() {
+		c.send(budget.Control, datagram{kind: kindReset, session: id}.signed(c.hub.self.key), to)
+	}
+}
+
 // open starts the handshake for a call.
 func (c *caller) open(id sessionID, from net.Addr) *session {
 	s := newSession(c.hub.ctx, &c.line, id, from)
@@ -75,6 +88,7 @@ func (c *caller) serve(s *session) error {
 		return err
 	}
 	c.promote(s)
+	signal(c.hub.moved)
 	// Messages wait until the cloudlet has asked the time, lest they delay the answer.
 	select {
 	case <-conn.ready:
@@ -101,7 +115,7 @@ func (c *caller) handshake(s *session) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newConn(s, q, c.id, &hubRole{now: c.hub.now})
+	return newConn(s, q, c.id, &hubRole{hub: c.hub})
 }
 
 // answer sends the hub's part of the handshake once for each copy of the call.
@@ -135,16 +149,19 @@ func (c *caller) promote(s *session) {
 
 // hubRole follows the cloudlet's address, tells it the time, and drops it after a long silence.
 type hubRole struct {
-	now      func() time.Time
+	hub      *Listener
 	answered bool
 }
 
 func (r *hubRole) heard(c *Conn, _ time.Time, _ *lane.Packet, _ time.Duration, from net.Addr) {
-	c.s.moveTo(from)
+	if from.String() != c.s.address().String() {
+		c.s.moveTo(from)
+		signal(r.hub.moved)
+	}
 }
 
 func (r *hubRole) answering(c *Conn, p *lane.Packet) {
-	p.Clock = r.now()
+	p.Clock = r.hub.now()
 	if !r.answered {
 		r.answered = true
 		close(c.ready)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quic-go/quic-go"
+	"golang.org/x/time/rate"
 
 	"crest/internal/link/budget"
 	"crest/internal/link/lane"
@@ -27,6 +28,7 @@ type Conn struct {
 	wake     chan struct{} // for the sending goroutine
 	readable chan struct{}
 	ready    chan struct{} // closed once the cloudlet has the hub's time
+	primes   *rate.Limiter
 
 	mu        sync.Mutex
 	lane      *lane.Lane
@@ -62,7 +64,7 @@ func newConn(s *session, q *quic.Conn, peer string, r role) (*Conn, error) {
 	c := &Conn{
 		s: s, quic: q, peer: peer, role: r, out: out, in: in,
 		wake: make(chan struct{}, 1), readable: make(chan struct{}, 1), ready: make(chan struct{}),
-		lastHeard: now, lastSent: now,
+		primes: rate.NewLimiter(rate.Every(primeGap), 1), lastHeard: now, lastSent: now,
 	}
 	c.lane = lane.New(lane.Options{BytesPerSecond: s.bytesPerSecond(), Overhead: c.overhead(), MaxProbeGap: s.keepAlive()})
 	if atHub {

@@ -68,6 +68,9 @@ func parseDatagram(data []byte) (datagram, bool) {
 
 func (d datagram) bytes() []byte { return slices.Concat([]byte{byte(d.kind)}, d.session[:], d.body) }
 
+// ipSize is what the datagram costs a budget.
+func (d datagram) ipSize(to net.Addr) int { return ipOverhead(to) + headerSize + len(d.body) }
+
 func (d datagram) signedText() []byte {
 	return slices.Concat([]byte("crest link header"), datagram{kind: d.kind, session: d.session}.bytes())
 }

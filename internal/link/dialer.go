@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -122,7 +123,7 @@ func (d *Dialer) Dial(ctx context.Context) (*Conn, error) {
 	// A call is over thirty times the size of a knock, so it goes unannounced
 	// only to a hub that is likely to be there.
 	last := d.hangUp()
-	likely := last == nil || errors.Is(last, errReset)
+	likely := last == nil || errors.Is(last, errReset) || errors.Is(last, net.ErrClosed)
 	for failures := 0; ; failures++ {
 		if last != nil || failures > 0 {
 			pause := min(200*time.Millisecond<<min(failures, 8), d.keepAlive())
@@ -139,8 +140,8 @@ func (d *Dialer) Dial(ctx context.Context) (*Conn, error) {
 		if err == nil {
 			return conn, nil
 		}
-		if ctx.Err() != nil {
-			return nil, context.Cause(ctx)
+		if err := cmp.Or(context.Cause(d.ctx), ctx.Err()); err != nil {
+			return nil, err
 		}
 		slog.Info("cannot connect; check that the hub is up and has this cloudlet's key", "hub", d.hubs[d.hub], "error", err)
 		d.hub, likely = (d.hub+1)%len(d.hubs), false

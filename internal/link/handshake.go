@@ -24,7 +24,9 @@ func (h *handshake) offer(data []byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	switch {
-	case h.proof == nil && len(afterInitial(data)) > 0:
+	case h.proof != nil:
+		return
+	case len(afterInitial(data)) > 0:
 		h.proof = bytes.Clone(data)
 	case h.opening == nil:
 		h.opening = bytes.Clone(data)

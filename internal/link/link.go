@@ -52,18 +52,22 @@ func checkLink(name string, uplink config.Uplink, epoch time.Duration) error {
 // send writes d to the socket, unless the budget has no room for it. A failed
 // write counts as a lost packet: routes come and go in the field.
 func (l *line) send(class budget.Class, d datagram, to net.Addr) bool {
-	data := d.bytes()
-	if !l.account.Spend(class, len(data)+ipOverhead(to)) {
+	size, start := d.ipSize(to), time.Now()
+	if !l.account.Spend(class, size) {
 		return false
 	}
-	_, _ = l.socket.WriteTo(data, to)
+	_, _ = l.socket.WriteTo(d.bytes(), to)
+	// If the process was paused in between, the packet left after its charge began to age.
+	if time.Since(start) > 100*time.Millisecond {
+		l.account.Spend(budget.Control, size)
+	}
 	return true
 }
 
 // sendWhenAble is send that waits for room, until ctx ends.
 func (l *line) sendWhenAble(ctx context.Context, class budget.Class, d datagram, to net.Addr) error {
 	for !l.send(class, d, to) {
-		wait, _ := l.account.Wait(class, headerSize+len(d.body)+ipOverhead(to))
+		wait, _ := l.account.Wait(class, d.ipSize(to))
 		if err := sleep(ctx, wait); err != nil {
 			return err
 		}
@@ -81,7 +85,7 @@ func (l *line) keepAlive() time.Duration {
 
 // patience is how long a silent peer keeps its connection. It is long, since a
 // connection that outlasts a partition resumes without a handshake.
-func (l *line) patience() time.Duration { return max(4*l.keepAlive(), 30*time.Second) }
+func (l *line) patience() time.Duration { return max(6*l.keepAlive(), 30*time.Second) }
 
 // knockGap spaces knocks, and the resets that answer them, so that they take a
 // small part of the budget.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -38,6 +39,8 @@ type Listener struct {
 	byHint   map[keyHint]*caller
 	byID     map[string]*caller
 	accepted chan *Conn
+	moved    chan struct{} // signalled when a cloudlet has a new session or address
+	recorder sync.WaitGroup
 	ctx      context.Context
 	stop     context.CancelCauseFunc
 }
@@ -48,7 +51,10 @@ func Listen(o HubOptions) (*Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Listener{self: self, now: o.Now, byHint: map[keyHint]*caller{}, byID: map[string]*caller{}, accepted: make(chan *Conn)}
+	l := &Listener{
+		self: self, now: o.Now, byHint: map[keyHint]*caller{}, byID: map[string]*caller{},
+		accepted: make(chan *Conn), moved: make(chan struct{}, 1),
+	}
 	limits := map[string]int64{}
 	for _, e := range o.Cloudlets {
 		if err := l.enrol(e, o.Epoch); err != nil {
@@ -69,6 +75,11 @@ func Listen(o HubOptions) (*Listener, error) {
 	}
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
 	go readDatagrams(l.socket, l.route)
+	l.recorder.Go(func() {
+		path := filepath.Join(o.Dir, sessionsFile)
+		l.recall(path)
+		l.recordSessions(path)
+	})
 	return l, nil
 }
 
@@ -116,8 +127,10 @@ func (l *Listener) route(d datagram, from net.Addr) {
 		}
 	case s != nil:
 		s.receive(d, from)
-	case d.kind != kindReset && c.resets.Allow():
-		c.send(budget.Control, datagram{kind: kindReset, session: d.session}.signed(l.self.key), from)
+	case d.kind == kindKnock && c.cannotAnswer():
+		// A reply would invite a call, and waste the cloudlet's budget as well.
+	case d.kind != kindReset:
+		c.reset(d.session, from)
 	}
 }
 
@@ -126,13 +139,17 @@ func (l *Listener) Addr() net.Addr { return l.socket.LocalAddr() }
 
 // Accept returns the next connection. By then any older Conn of that cloudlet has ended.
 func (l *Listener) Accept(ctx context.Context) (*Conn, error) {
-	select {
-	case c := <-l.accepted:
-		return c, nil
-	case <-l.ctx.Done():
-		return nil, net.ErrClosed
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	for {
+		select {
+		case c := <-l.accepted:
+			if !errors.Is(c.Err(), errReplaced) {
+				return c, nil
+			}
+		case <-l.ctx.Done():
+			return nil, net.ErrClosed
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 }
 
@@ -144,11 +161,10 @@ func (l *Listener) OverBudget(id string) bool {
 		return false
 	}
 	conn := c.conn()
-	if conn != nil && conn.overBudget() {
-		return true
+	if conn != nil && conn.Err() == nil {
+		return conn.overBudget()
 	}
-	_, capped := c.account.Wait(budget.Ranking, maxDatagram)
-	return capped && (conn == nil || conn.Err() != nil)
+	return c.cannotAnswer()
 }
 
 // Close ends every connection and releases the socket.
@@ -162,5 +178,6 @@ func (l *Listener) Close() error {
 		}
 	}
 	l.stop(net.ErrClosed)
+	l.recorder.Wait()
 	return errors.Join(l.book.Close(), l.socket.Close())
 }

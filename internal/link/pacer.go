@@ -36,8 +36,9 @@ type pacer struct {
 	admitAt    time.Time // when writers may add more
 	idleAt     time.Time // when all that was sent will have left, at rate
 	yielding   bool
-	adjustAt   time.Time
-	samples    uint64 // QUIC's count of packets received, when last looked at
+	// A change of rate takes a round trip to show, and the next one waits for that.
+	raiseAt, steadyAt time.Time
+	last              quic.ConnectionStats
 }
 
 func newPacer(declared float64) *pacer {
@@ -106,28 +107,31 @@ func (p *pacer) admit(size int, stats quic.ConnectionStats) time.Duration {
 // adjust follows QUIC's round trips: up while they stay near their least, and
 // down, with a pause that drains the queue, when they rise.
 func (p *pacer) adjust(now time.Time, stats quic.ConnectionStats) {
-	fresh := stats.PacketsReceived != p.samples
-	p.samples = stats.PacketsReceived
+	last := p.last
+	p.last = stats
 	if now.Sub(p.admitAt) > restAfter {
-		p.limitFound = p.rate < min(startRate, p.ceiling)
-		p.rate = min(p.rate, startRate)
-		p.admitAt, p.adjustAt = now, now.Add(stats.MinRTT)
-	}
-	if !fresh || now.Before(p.adjustAt) {
+		p.rate, p.limitFound = min(p.rate, startRate), false
+		p.admitAt, p.raiseAt = now, now.Add(stats.MinRTT)
 		return
 	}
 	queue := min(stats.LatestRTT-stats.MinRTT, restAfter)
 	switch {
 	case queue > queueTarget+p.airtime(quicSize):
-		p.rate = max(p.rate*0.6, min(minRate, p.ceiling))
-		p.limitFound = true
+		if stats.LatestRTT == last.LatestRTT {
+			return
+		}
+		if !now.Before(p.steadyAt) {
+			p.rate, p.limitFound = max(p.rate*0.6, min(minRate, p.ceiling)), true
+		}
 		p.admitAt = now.Add(queue)
-		p.adjustAt = p.admitAt.Add(stats.MinRTT + queue)
-		return
-	case p.limitFound:
-		p.rate = min(p.rate*1.05, p.ceiling)
-	default:
-		p.rate = min(p.rate*2, p.ceiling)
+		p.steadyAt = p.admitAt.Add(stats.MinRTT)
+		p.raiseAt = p.steadyAt
+	case stats.PacketsReceived != last.PacketsReceived && !now.Before(p.raiseAt):
+		growth := 1.5
+		if p.limitFound {
+			growth = 1.05
+		}
+		p.rate = min(p.rate*growth, p.ceiling)
+		p.raiseAt = now.Add(stats.MinRTT + queue)
 	}
-	p.adjustAt = now.Add(stats.MinRTT + queue)
 }

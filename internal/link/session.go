@@ -40,7 +40,7 @@ func newSession(ctx context.Context, l *line, id sessionID, remote net.Addr) *se
 
 // transport returns the session's QUIC transport, which ends with it.
 func (s *session) transport() *quic.Transport {
-	t := &quic.Transport{Conn: s, DisableVersionNegotiationPackets: true}
+	t := &quic.Transport{Conn: s, ConnectionIDGenerator: noConnectionIDs{}, DisableVersionNegotiationPackets: true}
 	context.AfterFunc(s.ctx, func() { t.Close() })
 	return t
 }
@@ -54,6 +54,7 @@ func quicConfig() *quic.Config {
 		MaxIdleTimeout:             never,
 		InitialPacketSize:          quicSize,
 		DisablePathMTUDiscovery:    true,
+		EnableDatagrams:            true,
 		MaxIncomingStreams:         64,
 		MaxIncomingUniStreams:      -1,
 		MaxStreamReceiveWindow:     1 << 20,
@@ -126,7 +127,10 @@ func sleep(ctx context.Context, d time.Duration) error {
 	}
 }
 
-// WriteTo takes a datagram from QUIC, and holds it until the pacer and the budget let it go.
+// WriteTo takes a datagram from QUIC, and holds it until the pacer lets it go.
+// At the budget's cap it is dropped: QUIC would declare a held one lost, ignore
+// its acknowledgement and queue more copies, for ever. Writers wait before the
+// cap, in Bulk.Write, so only resends and acknowledgements meet it here.
 func (s *session) WriteTo(data []byte, _ net.Addr) (int, error) {
 	if isLongHeader(data) {
 		s.shake.offer(data)
@@ -134,7 +138,10 @@ func (s *session) WriteTo(data []byte, _ net.Addr) (int, error) {
 	}
 	size := len(data) + s.overhead()
 	for {
-		wait, _ := s.account.Wait(budget.Photo, size)
+		wait, capped := s.account.Wait(budget.Photo, size)
+		if capped {
+			return len(data), nil
+		}
 		if wait = max(wait, s.pacer.socketWait(size)); wait == 0 && s.post(budget.Photo, kindQUIC, data) {
 			break
 		}
@@ -175,3 +182,11 @@ type fixedAddr struct{}
 
 func (fixedAddr) Network() string { return "link" }
 func (fixedAddr) String() string  { return "link" }
+
+// noConnectionIDs saves QUIC's own names for a connection, since the session ID routes its packets.
+type noConnectionIDs struct{}
+
+func (noConnectionIDs) ConnectionIDLen() int { return 0 }
+func (noConnectionIDs) GenerateConnectionID() (quic.ConnectionID, error) {
+	return quic.ConnectionID{}, nil
+}

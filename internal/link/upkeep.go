@@ -99,6 +99,9 @@ func (r *cloudletRole) tick(c *Conn, now time.Time) (next, giveUp time.Time) {
 	if !now.Before(r.askAt) {
 		c.lane.Ask()
 		r.askAt = now.Add(keepAlive)
+		if r.taken == 0 {
+			r.askAt = now.Add(sampleGap)
+		}
 	}
 	// Most keep-alives go unanswered, to save bytes. A restarted hub answers any with a reset.
 	next = c.lastSent.Add(keepAlive)

@@ -58,7 +58,14 @@ type Account struct {
 }
 
 // lease is how far spending may run ahead of the record on disk. A crash forfeits it.
-func (a *Account) lease() int64 { return min(max(a.limit/4, 3000), 64<<10) }
+// Short epochs get more, to write less often: what they forfeit is soon back.
+func (a *Account) lease() int64 {
+	share := a.limit / 4
+	if a.window < 10*time.Second {
+		share = a.limit / 2
+	}
+	return min(max(share, 3000), 64<<10)
+}
 
 // reserve is the part of the budget that photos leave alone.
 func (a *Account) reserve() int64 { return min(max(a.limit/5, 8000), a.limit*2/3) }
@@ -102,6 +109,7 @@ func (a *Account) Wait(class Class, size int) (wait time.Duration, capped bool) 
 		}
 		return max(time.Until(a.charges[0].expires), time.Millisecond), true
 	case int64(size) > a.leaseRoom(class):
+		a.renew()
 		return leasePoll, false
 	}
 	return 0, false

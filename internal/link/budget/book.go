@@ -43,12 +43,11 @@ func Open(path string, epoch time.Duration, limits map[string]int64) (*Book, err
 	if b.file, err = openDurably(path); err != nil {
 		return nil, fmt.Errorf("opening the link budget: %w", err)
 	}
-	if err := errors.Join(b.load(), b.save(true)); err != nil {
-		slog.Warn("cannot tell how much of the link budget is left; the link stays silent for an epoch", "file", path, "error", err)
-		for _, a := range b.accounts {
-			a.add(charge{expires: time.Now().Add(a.window), total: a.limit})
-		}
-		b.requestRenewal()
+	if err := b.load(); err != nil {
+		b.assumeSpent(err)
+	}
+	if err := b.save(true); err != nil {
+		b.assumeSpent(err)
 	}
 	b.close = sync.OnceValue(func() error {
 		close(b.stop)
@@ -57,6 +56,13 @@ func Open(path string, epoch time.Duration, limits map[string]int64) (*Book, err
 	})
 	go b.run()
 	return b, nil
+}
+
+func (b *Book) assumeSpent(cause error) {
+	slog.Warn("cannot tell how much of the link budget is left; the link stays silent for an epoch", "file", b.file.Name(), "error", cause)
+	for _, a := range b.accounts {
+		a.add(charge{expires: time.Now().Add(a.window), total: a.limit})
+	}
 }
 
 // Account returns the account that Open was given under id.

@@ -118,7 +118,7 @@ func (l *Lane) Absorb(now time.Time, p *Packet) (Arrival, error) {
 	if !l.in.firstSight(p.Number) {
 		return Arrival{}, nil
 	}
-	a.Healed = l.out.timeouts > dataProbes
+	a.Healed = l.out.stalled()
 	l.out.ask = l.out.ask || (a.Healed && p.Ack == nil)
 	var err error
 	if p.Ack != nil {

@@ -69,10 +69,14 @@ func (s *sender) queue(msg []byte, urgent bool) error {
 	if urgent {
 		s.urgentEnd = len(s.unsent)
 	}
+	s.ask = s.ask || s.stalled() // the link may have healed since the last probe
 	return nil
 }
 
 func (s *sender) awaiting() bool { return s.asked != 0 || len(s.flights) > 0 }
+
+// stalled reports whether the peer has been silent for so long that data waits for a sign of life.
+func (s *sender) stalled() bool { return s.timeouts > dataProbes }
 
 func (s *sender) inFlight() (bytes int) {
 	for _, f := range s.flights {
@@ -83,7 +87,7 @@ func (s *sender) inFlight() (bytes int) {
 
 // mayCut reports whether a new segment may be sent.
 func (s *sender) mayCut() bool {
-	if len(s.unsent) == 0 || s.timeouts > dataProbes {
+	if len(s.unsent) == 0 || s.stalled() {
 		return false
 	}
 	return len(s.flights) == 0 || (s.next < s.flights[0].Number+span && s.inFlight() < s.path.window)
@@ -205,7 +209,7 @@ func (s *sender) runTimers(now time.Time) {
 	}
 	s.timeouts++
 	s.armProbe(now)
-	if s.timeouts > dataProbes || len(s.flights) == 0 {
+	if s.stalled() || len(s.flights) == 0 {
 		s.ask = true
 		return
 	}

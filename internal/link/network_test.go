@@ -1,0 +1,211 @@
+package link
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+)
+
+// shape describes one direction of a simulated link.
+type shape struct {
+	kbps   float64
+	delay  time.Duration
+	jitter time.Duration // reorders packets
+	loss   float64
+	burst  time.Duration // if set, loss comes as outages of this length
+	cut    bool
+}
+
+func satellite(kbps, loss float64) shape {
+	return shape{kbps: kbps, delay: 300 * time.Millisecond, loss: loss}
+}
+
+type sighting struct {
+	at   time.Time
+	size int
+}
+
+// direction is a queue of 32 KB, a wire and a delay, in virtual time. It counts
+// what it is offered without the help of the code under test.
+type direction struct {
+	mu      sync.Mutex
+	shape   shape
+	random  *rand.Rand
+	idleAt  time.Time
+	seen    []sighting
+	slot    int64
+	slotBad bool
+}
+
+func (d *direction) set(s shape) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.shape = s
+}
+
+func (d *direction) carry(size int, deliver func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	size += 28
+	d.seen = append(d.seen, sighting{now, size})
+	airtime := func(size int) time.Duration { return time.Duration(float64(size*8) / d.shape.kbps * 1e6) }
+	if d.shape.cut || d.idleAt.Sub(now) > airtime(32<<10) {
+		return
+	}
+	if d.idleAt.Before(now) {
+		d.idleAt = now
+	}
+	d.idleAt = d.idleAt.Add(airtime(size))
+	if !d.lose() {
+		jitter := time.Duration(d.random.Int64N(int64(d.shape.jitter) + 1))
+		time.AfterFunc(d.idleAt.Sub(now)+d.shape.delay+jitter, deliver)
+	}
+}
+
+func (d *direction) lose() bool {
+	if d.shape.burst == 0 {
+		return d.random.Float64() < d.shape.loss
+	}
+	if slot := d.idleAt.UnixNano() / int64(d.shape.burst); slot != d.slot {
+		d.slot, d.slotBad = slot, d.random.Float64() < d.shape.loss
+	}
+	return d.slotBad
+}
+
+// since returns the bytes offered from t on.
+func (d *direction) since(t time.Time) (total int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, s := range d.seen {
+		if !s.at.Before(t) {
+			total += s.size
+		}
+	}
+	return total
+}
+
+// busiest returns the most bytes offered in any span of the given length.
+func (d *direction) busiest(span time.Duration) (most int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	sum, first := 0, 0
+	for _, s := range d.seen {
+		for sum += s.size; s.at.Sub(d.seen[first].at) > span; first++ {
+			sum -= d.seen[first].size
+		}
+		most = max(most, sum)
+	}
+	return most
+}
+
+// path is a cloudlet's link.
+type path struct{ up, down direction }
+
+func newPath(seed uint64, s shape) *path {
+	p := &path{}
+	p.up.random, p.down.random = rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
+	p.up.slot, p.down.slot = -1, -1
+	p.set(s)
+	return p
+}
+
+func (p *path) set(s shape) {
+	p.up.set(s)
+	p.down.set(s)
+}
+
+// network joins sockets by port.
+type network struct {
+	mu      sync.Mutex
+	sockets map[int]*socket
+	paths   map[int]*path // by any port that a cloudlet has had
+	last    int
+}
+
+type parcel struct {
+	data []byte
+	from net.Addr
+}
+
+// socket is a net.PacketConn on a network. Closing it is all that the network
+// sees of a process being killed.
+type socket struct {
+	net.PacketConn
+	network *network
+	port    int
+	inbox   chan parcel
+	closed  chan struct{}
+	once    sync.Once
+}
+
+func loopback(port int) *net.UDPAddr { return &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port} }
+
+// open returns a hub's socket on a port, or a cloudlet's behind a path.
+func (n *network) open(port int, p *path) *socket {
+	s := &socket{network: n, inbox: make(chan parcel, 4096), closed: make(chan struct{})}
+	if p != nil {
+		s.inbox = make(chan parcel, 64)
+	}
+	n.bind(s, port, p)
+	return s
+}
+
+// bind moves a socket to a port, as a NAT may. Port 0 is a fresh one.
+func (n *network) bind(s *socket, port int, p *path) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if port == 0 {
+		n.last++
+		port = 10000 + n.last
+	}
+	delete(n.sockets, s.port)
+	s.port, n.sockets[port], n.paths[port] = port, s, p
+}
+
+func (s *socket) WriteTo(data []byte, to net.Addr) (int, error) {
+	select {
+	case <-s.closed:
+		return 0, net.ErrClosed
+	default:
+	}
+	n, port := s.network, to.(*net.UDPAddr).Port
+	n.mu.Lock()
+	p := parcel{bytes.Clone(data), loopback(s.port)}
+	var way *direction
+	if own := n.paths[s.port]; own != nil {
+		way = &own.up
+	} else {
+		way = &n.paths[port].down
+	}
+	n.mu.Unlock()
+	way.carry(len(data), func() { n.deliver(port, p) })
+	return len(data), nil
+}
+
+func (n *network) deliver(port int, p parcel) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if s := n.sockets[port]; s != nil {
+		select {
+		case s.inbox <- p:
+		default:
+		}
+	}
+}
+
+func (s *socket) ReadFrom(buf []byte) (int, net.Addr, error) {
+	select {
+	case p := <-s.inbox:
+		return copy(buf, p.data), p.from, nil
+	case <-s.closed:
+		return 0, nil, net.ErrClosed
+	}
+}
+
+func (s *socket) Close() error {
+	s.once.Do(func() { close(s.closed) })
+	return nil
+}
