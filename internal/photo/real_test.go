@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -56,7 +57,9 @@ func readRealPhotos(t testing.TB) []realPhoto {
 // checks the eight orientations against other people's files.
 func TestRealPhotos(t *testing.T) {
 	photos := readRealPhotos(t)
-	if testing.Short() {
+	build, _ := debug.ReadBuildInfo()
+	// The race detector slows decoding more than tenfold.
+	if testing.Short() || slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		photos = slices.DeleteFunc(photos, func(p realPhoto) bool { return len(p.data) > 100_000 })
 	}
 	var shots []Shot

@@ -10,7 +10,7 @@ import (
 
 const (
 	// Questions about an event go out in waves, each widening times as wide as
-	// the last, when that one is answered or waveWait has passed.
+	// the last, when that one is mostly answered or waveWait has passed.
 	firstWave = 3
 	widening  = 4
 	waveWait  = 1500 * time.Millisecond
@@ -57,6 +57,7 @@ func (p *plan) askAround(now time.Time) {
 		if forTexts != nil && !slices.Contains(forPhotos, forTexts) {
 			p.question(e, forTexts, false, true)
 		}
+		e.awaited -= e.awaited / 4 // a wide wave always has a straggler
 	}
 }
 
@@ -134,7 +135,7 @@ func (p *plan) question(e *event, h *holder, photos, texts bool) {
 	sent := photo.Question{Epoch: e.epoch, Event: e.id}
 	q := question{event: e, texts: texts, waveAt: e.waveAt}
 	if photos {
-		sent.Photos, sent.Have = photo.PerEvent-len(e.timely), e.timely
+		sent.Photos, sent.Have = min(photo.PerEvent-len(e.timely), h.portion()), e.timely
 		q.visit = &visit{epoch: e.epoch, open: true}
 		if last := e.visits[h]; last != nil && last.epoch == e.epoch {
 			q.visit.repeats = last.repeats + 1
@@ -142,7 +143,7 @@ func (p *plan) question(e *event, h *holder, photos, texts bool) {
 		e.visits[h] = q.visit
 	}
 	if texts {
-		sent.Texts = photo.PerEvent
+		sent.Texts = h.portion()
 		e.textsFrom = append(e.textsFrom, h)
 	}
 	e.awaited++

@@ -55,7 +55,7 @@ type search struct {
 	// textsFrom are the holders that were asked for texts since textsEpoch.
 	textsFrom  []*holder
 	textsEpoch int64
-	// awaited counts the last wave's open questions, and waveAt is its time.
+	// awaited counts the answers that the last wave waits for, and waveAt is its time.
 	awaited int
 	waveAt  time.Time
 	// idleUntil spares a fruitless look through all holders in every pass.

@@ -12,6 +12,8 @@ const (
 	roundTrip = 600 * time.Millisecond
 	// budgetWait stands for the wait until a spent budget is refilled.
 	budgetWait = time.Minute
+	// Below tightBudget, full answers would crowd out the previews themselves.
+	tightBudget = 24_000
 
 	firstRest = 2 * time.Second
 	maxRest   = 5 * time.Minute
@@ -57,15 +59,29 @@ func (h *holder) usable(now time.Time) bool {
 // wait estimates how soon size more bytes would have arrived.
 func (h *holder) wait(size int) time.Duration {
 	wait := timeFor(h.queued+size, h.rate)
-	if int64(h.spent+h.queued+size) > h.budget/2 {
+	if !h.affords(size) {
 		wait += budgetWait
 	}
 	return wait
 }
 
-// hasRoom tells whether the link would fall idle unless a request left now.
-// Starting no sooner lets a more urgent preview go first.
-func (h *holder) hasRoom() bool { return timeFor(h.queued, h.linkRate) <= roundTrip }
+// affords guesses whether size more bytes fit in this epoch's budget.
+func (h *holder) affords(size int) bool { return int64(h.spent+h.queued+size) <= h.budget/2 }
+
+// hasRoom tells whether the link would fall idle unless a request for size
+// bytes left now. Starting no sooner lets a more urgent preview go first. Where
+// the budget is short, one whole preview is better than halves of two.
+func (h *holder) hasRoom(size int) bool {
+	return h.queued == 0 || timeFor(h.queued, h.linkRate) <= roundTrip && h.affords(size)
+}
+
+// portion is the most offers, and texts, to ask for in one question.
+func (h *holder) portion() int {
+	if h.budget < tightBudget {
+		return 1
+	}
+	return photo.PerEvent
+}
 
 func (h *holder) timed(size int, took time.Duration) {
 	h.rate = (h.rate + min(float64(size)/max(took, time.Millisecond).Seconds(), h.linkRate)) / 2

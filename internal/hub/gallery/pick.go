@@ -66,11 +66,11 @@ func (p *plan) pickOne(now time.Time, e *event) {
 	if best.stage == underWay {
 		return
 	}
-	h := p.holders[best.Holder]
-	if h.hasRoom() {
+	h, size := p.holders[best.Holder], p.remaining(best.offer)
+	if h.hasRoom(size) {
 		p.start(now, best.offer)
 	}
-	h.queued += p.remaining(best.offer)
+	h.queued += size
 }
 
 func (p *plan) choices(now time.Time, e *event) []choice {

@@ -1,4 +1,4 @@
-// Package phototest makes pictures for tests.
+// Package phototest makes pictures and streams for tests.
 package phototest
 
 import (

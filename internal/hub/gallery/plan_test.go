@@ -1,0 +1,303 @@
+package gallery
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"crest/internal/config"
+	"crest/internal/photo"
+)
+
+func top(n int) (events []uint64) {
+	for e := range uint64(n) {
+		events = append(events, e)
+	}
+	return events
+}
+
+// dailyCase is 400 cloudlets of 64 to 512 kbps, where each holds photos of
+// some events. All events list the holders in the same order, which is the
+// worst case for spreading the work.
+func dailyCase(t testing.TB, seed uint64) *sim {
+	random := rand.New(rand.NewPCG(seed, 1))
+	var links []config.Uplink
+	for range 400 {
+		links = append(links, uplink(float64(int(64)<<random.IntN(4))))
+	}
+	s := newSim(t, seed, links...)
+	for c := range links {
+		for _, e := range top(25) {
+			s.giveNew(c, e, random.IntN(6)-2)
+		}
+	}
+	s.step()
+	return s
+}
+
+func TestDailyCaseMeetsItsGoalsThenFallsSilent(t *testing.T) {
+	for seed := range uint64(10) {
+		s := dailyCase(t, seed)
+		s.want(1, top(25)...)
+		first := s.await(10*time.Second, 1, top(25)...)
+		all := first + s.await(30*time.Second-first, 3, top(25)...)
+		for _, e := range top(25) {
+			s.checkAllDifferent(e)
+		}
+		s.checkNothingRepeated()
+		wasted := s.bytesSent() - 75*11_000
+		t.Logf("seed %d: one each in %v, three in %v, %d asks, %d bytes wasted", seed, first, all, s.asks, wasted)
+		if wasted > 5*11_000 {
+			t.Errorf("seed %d: %d bytes wasted", seed, wasted)
+		}
+
+		asks, sent := s.asks, s.bytesSent()
+		for epoch := range int64(20) {
+			s.want(2+epoch, top(25)...)
+			s.run(time.Second)
+		}
+		if s.asks != asks || s.bytesSent() != sent {
+			t.Errorf("seed %d: steady epochs cost %d asks and %d bytes", seed, s.asks-asks, s.bytesSent()-sent)
+		}
+	}
+}
+
+func TestWithoutPhotosOnlyTextsAreAskedFor(t *testing.T) {
+	s := newSim(t, 1, uplinks(400, 64)...)
+	for epoch := range int64(20) {
+		s.want(epoch, top(25)...)
+		s.run(3 * time.Second)
+	}
+	if s.asks > 25 || len(s.plan.event(24).Texts) != 3 {
+		t.Errorf("%d asks, and the texts %q", s.asks, s.plan.event(24).Texts)
+	}
+}
+
+func TestFindsTheOneHolderWithAPhoto(t *testing.T) {
+	s := newSim(t, 1, uplinks(400, 64)...)
+	for c := range 400 {
+		s.giveNew(c, 99, 1)
+	}
+	s.giveNew(399, 1, 1)
+	s.want(1, 1)
+	t.Log("found in ", s.await(10*time.Second, 1, 1))
+
+	s.run(time.Minute)
+	if s.asks > 400+textHolders {
+		t.Errorf("%d asks in one epoch", s.asks)
+	}
+	s.giveNew(200, 1, 1)
+	s.want(2, 1)
+	s.await(10*time.Second, 2, 1)
+}
+
+func TestOneLinkServesFirstPhotosInRankOrderBeforeAnyOther(t *testing.T) {
+	s := newSim(t, 1, uplink(64))
+	for _, e := range top(8) {
+		s.giveNew(0, e, 3)
+	}
+	s.step()
+	s.want(5, top(5)...)
+	s.want(4, 7, 6, 5) // a late epoch
+	for level := 1; level <= 3; level++ {
+		for _, e := range top(5) {
+			s.await(5*time.Second, level, e)
+			if got, want := len(s.stored), 5*(level-1)+int(e)+1; got > want+1 {
+				t.Fatalf("shot %d of event %d came as number %d, want %d", level, e, got, want)
+			}
+		}
+	}
+	s.await(30*time.Second, 3, 5, 6, 7)
+}
+
+func TestPrefersTheQuickLink(t *testing.T) {
+	s := newSim(t, 1, uplink(20), uplink(512), config.Uplink{Kbps: 512, BudgetBytes: 12_000})
+	for c := range 3 {
+		s.giveNew(c, 1, 3)
+	}
+	s.step()
+	s.want(1, 1)
+	s.await(5*time.Second, 3, 1)
+	if s.cloudlets[2].allowance != 12_000 {
+		t.Error("used the link with the tiny budget")
+	}
+}
+
+func TestAlikeShotsOnlyFillUp(t *testing.T) {
+	s := newSim(t, 1, uplinks(60, 256)...)
+	viral := s.newPhoto()
+	for c := range 60 {
+		s.give(c, 1, viral, s.photoLike(viral.Look^1))
+		s.give(c, 2, viral)
+	}
+	different := s.newPhoto()
+	s.give(59, 1, different)
+	s.want(1, 1, 2)
+	s.await(15*time.Second, 3, 1)
+	s.run(time.Minute)
+	if !slices.Contains(s.shots(1), different.Shot) || len(s.shots(2)) != 1 {
+		t.Errorf("event 1 shows %v, and event 2 %v", s.shots(1), s.shots(2))
+	}
+	s.checkNothingRepeated()
+}
+
+func TestStallMovesToAnotherHolderAtTheOffset(t *testing.T) {
+	s := newSim(t, 1, uplink(512), uplink(64))
+	shared := s.newPhoto()
+	s.give(0, 1, shared)
+	s.give(1, 1, shared)
+	s.cloudlets[0].allowance = 5000
+	s.cloudlets[1].kbps = 0
+	s.want(1, 1)
+	s.run(2500 * time.Millisecond)
+	s.cloudlets[1].kbps = 64
+	s.await(7*time.Second, 1, 1)
+	if s.cloudlets[0].allowance != 0 {
+		t.Error("the first holder was never used")
+	}
+	s.checkNothingRepeated()
+}
+
+func TestPreviewArrivesOverSeveralTinyBudgets(t *testing.T) {
+	s := newSim(t, 1, config.Uplink{Kbps: 64, BudgetBytes: 12_000})
+	s.giveNew(0, 1, 2)
+	for epoch := range int64(4) {
+		s.cloudlets[0].allowance = 3000
+		s.want(epoch, 1)
+		s.run(5 * time.Minute)
+		s.setOnline(s.cloudlets[0], true)
+	}
+	if len(s.shots(1)) != 1 {
+		t.Errorf("%d shots from %d bytes", len(s.shots(1)), s.bytesSent())
+	}
+	s.checkNothingRepeated()
+}
+
+func TestBadHoldersDoNotKeepPhotosAway(t *testing.T) {
+	for name, spoil := range map[string]func(*simCloudlet){
+		"silent":    func(c *simCloudlet) { c.kbps = 0 },
+		"trickling": func(c *simCloudlet) { c.kbps = 2 },
+		"garbling":  func(c *simCloudlet) { c.garbles = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSim(t, 1, append(uplinks(3, 512), uplink(64))...)
+			for c := range 4 {
+				s.giveNew(c, 1, 3)
+			}
+			for _, c := range s.cloudlets[:3] {
+				spoil(c)
+			}
+			s.want(1, 1)
+			s.await(20*time.Second, 3, 1)
+		})
+	}
+}
+
+func TestMergeAndSplit(t *testing.T) {
+	s := newSim(t, 1, uplink(512))
+	s.giveNew(0, 1, 1)
+	s.giveNew(0, 2, 3)
+	s.want(1, 1, 2)
+	s.run(10 * time.Second)
+	own, other := s.shots(1), s.shots(2)
+
+	s.plan.reshape([]uint64{1, 2}, []uint64{1})
+	s.want(2, 1)
+	merged := s.shots(1)
+	if !slices.Equal(merged, slices.Concat(own, other[:2])) || !slices.Equal(s.shots(2), other) {
+		t.Fatalf("after the merge: %v and %v", merged, s.shots(2))
+	}
+
+	s.give(0, 3, s.cloudlets[0].offers[2]...)
+	s.plan.reshape([]uint64{1}, []uint64{1, 3})
+	s.want(3, 1, 3)
+	s.run(10 * time.Second)
+	if !slices.Equal(s.shots(1), own) || len(s.shots(3)) != 3 {
+		t.Errorf("after the split: %v and %v", s.shots(1), s.shots(3))
+	}
+	if got := s.plan.event(1).shotsAt(2); !slices.Equal(got, merged) {
+		t.Errorf("the ranking before the split shows %v", got)
+	}
+	s.checkNothingRepeated()
+}
+
+// Whatever befalls the links and the hub, no byte is sent twice and no shot is
+// lost, and once the faults stop every event gets its photos.
+func TestRandomFaults(t *testing.T) {
+	for seed := range uint64(150) {
+		s := newSim(t, seed, uplinks(6, 128)...)
+		for _, e := range top(8) {
+			for range 4 {
+				o := s.newPhoto()
+				s.give(s.random.IntN(6), e, o)
+				s.give(s.random.IntN(6), e, o)
+			}
+		}
+		disk := map[uint64]record{}
+		for epoch := range int64(40) {
+			before := slices.Clone(s.shots(0))
+			s.randomFault(epoch, disk)
+			s.run(time.Duration(s.random.IntN(1500)) * time.Millisecond)
+			if after := s.shots(0); len(after) < len(before) || !slices.Equal(after[:len(before)], before) {
+				t.Fatalf("seed %d: %v became %v", seed, before, after)
+			}
+		}
+		for _, c := range s.cloudlets {
+			c.kbps = c.Kbps
+			s.setOnline(c, true)
+		}
+		s.want(100, top(8)...)
+		s.await(30*time.Second, 3, top(8)...)
+		s.checkNothingRepeated()
+		for _, e := range top(8) {
+			s.checkAllDifferent(e)
+		}
+	}
+}
+
+func (s *sim) randomFault(epoch int64, disk map[uint64]record) {
+	c := s.cloudlets[s.random.IntN(len(s.cloudlets))]
+	switch s.random.IntN(7) {
+	case 0:
+		s.setOnline(c, s.random.IntN(2) == 0)
+	case 1:
+		c.kbps = float64(s.random.IntN(2)) * 20
+	case 2:
+		s.breakStreams(c)
+	case 3:
+		for id, r := range s.plan.changes() {
+			disk[id] = r
+		}
+		s.boot(disk)
+	default:
+		first := uint64(s.random.IntN(6))
+		s.want(epoch-int64(s.random.IntN(5)), first, first+1, first+2)
+	}
+}
+
+func TestMemoryIsBoundedAsEventsComeAndGo(t *testing.T) {
+	s := newSim(t, 1, uplink(64))
+	s.cloudlets[0].kbps = 0
+	for e := range uint64(500) {
+		s.want(int64(e), e)
+		s.step()
+	}
+	searching := 0
+	for _, e := range s.plan.events {
+		if e.visits != nil {
+			searching++
+		}
+	}
+	if searching > maxOlder+1 {
+		t.Errorf("%d events are still searched for", searching)
+	}
+
+	e := s.plan.event(499)
+	for range 100 {
+		e.addOffer(offer{s.newPhoto(), "p0"})
+	}
+	if len(e.offers) > 2*photo.PerEvent {
+		t.Errorf("%d offers of one holder are kept", len(e.offers))
+	}
+}
