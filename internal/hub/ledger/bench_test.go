@@ -39,6 +39,7 @@ func largeEntry(l *ledger.Ledger, producers int) ledger.Entry {
 		e.Ranking.Producers = append(e.Ranking.Producers, ranking.Producer{ID: id, Cut: cuts.Cut})
 		e.Marks[id] = ledger.Mark{Log: random.Uint64(), Cut: cuts.Cut, Hash: random.Uint64()}
 	}
+	e.State.Catalog.Events = nil
 	for i := range 500 {
 		event := catalog.Event{ID: catalog.ID(i + 1), Kind: "flood", Called: word(), Founded: lt.Epoch}
 		for range 3 {

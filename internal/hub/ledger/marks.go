@@ -5,15 +5,12 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"crest/internal/ranking"
 )
 
-// Mark is how far a cloudlet's log is known to reach: the log's identity, a
-// cut, and the log's hash at that cut.
-type Mark struct {
-	Log  uint64 `json:"log"`
-	Cut  uint64 `json:"cut"`
-	Hash uint64 `json:"hash"`
-}
+// Mark is how far a cloudlet's log is known to reach.
+type Mark ranking.Mark
 
 // Loss records that an operator gave up a cloudlet's lost reports.
 type Loss struct {

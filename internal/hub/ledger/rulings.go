@@ -45,10 +45,6 @@ func (m *memory) decideRuling(c ruleCommand) (effect, error) {
 	if err != nil {
 		return effect{}, err
 	}
-	r.Events, r.Aliases = nil, append([]string(nil), r.Aliases...)
-	for _, id := range ids {
-		r.Events = append(r.Events, id.String())
-	}
 	if earlier, err := m.retried(c); earlier != nil || err != nil {
 		return effect{fact: fact{Ruled: earlier}, repeated: true}, err
 	}
@@ -90,8 +86,9 @@ func (m *memory) retried(c ruleCommand) (*ruleCommand, error) {
 
 // sameRequest compares all but the fields that the ledger sets.
 func sameRequest(a, b rules.Ruling) bool {
-	b.Seq, b.At, b.FromEpoch = a.Seq, a.At, a.FromEpoch
-	return reflect.DeepEqual(a, b)
+	sameLists := slices.Equal(a.Events, b.Events) && slices.Equal(a.Aliases, b.Aliases)
+	b.Seq, b.At, b.FromEpoch, b.Events, b.Aliases = a.Seq, a.At, a.FromEpoch, a.Events, a.Aliases
+	return sameLists && reflect.DeepEqual(a, b)
 }
 
 // checkEvents refuses events that the catalog does not know, and a merge or
@@ -104,9 +101,15 @@ func (m *memory) checkEvents(action rules.Action, ids []catalog.ID) error {
 		if !ok {
 			return refuse("there is no event %s; use an ID from a ranking", id)
 		}
+		if known.Find(current) == nil {
+			return refuse("%s faded too long ago to be ruled on; use an ID from a recent ranking", id)
+		}
 		distinct[current] = true
 	}
+	waiting := m.newest().rules.Rulings[len(m.headRules().Rulings):]
 	switch {
+	case slices.ContainsFunc(waiting, func(r rules.Ruling) bool { return r.Action == rules.Undo }):
+		// The undo may part them before this ruling is heard, so the step decides.
 	case len(distinct) == 1 && action == rules.Merge:
 		return refuse("these are one event already")
 	case len(distinct) == 1 && action == rules.KeepApart:

@@ -102,13 +102,15 @@ func TestRulingsAreCheckedAgainstTheRecord(t *testing.T) {
 	wantError(t, err, "no event E-1")
 	e := lt.Next(l, 10, "a", "b", "c")
 	e.State.Catalog.Merged = map[catalog.ID]catalog.ID{3: 1}
+	e.State.Catalog.LastID = 4
 	lt.Commit(t, l, e)
 	lat, lon := 29.3, -89.9
 	for _, c := range []struct {
 		ruling  rules.Ruling
 		refusal string
 	}{
-		{rules.Ruling{Action: rules.Merge, Events: []string{"E-1", "E-4"}}, "no event E-4"},
+		{rules.Ruling{Action: rules.Merge, Events: []string{"E-1", "E-5"}}, "no event E-5"},
+		{rules.Ruling{Action: rules.Resolve, Events: []string{"E-4"}}, "faded too long ago"},
 		{rules.Ruling{Action: rules.Merge, Events: []string{"E-1", "bridge"}}, "not an event ID"},
 		{rules.Ruling{Action: rules.Merge, Events: []string{"E-1", "E-3"}}, "one event already"},
 		{rules.Ruling{Action: rules.KeepApart, Events: []string{"E-1", "E-3"}}, "split it"},
@@ -123,6 +125,7 @@ func TestRulingsAreCheckedAgainstTheRecord(t *testing.T) {
 		{rules.Ruling{Action: rules.Undo, Undoes: 4}, ""},
 		{rules.Ruling{Action: rules.Undo, Undoes: 3}, ""},
 		{rules.Ruling{Action: rules.Mute, Reporter: "d1"}, "muted already"},
+		{rules.Ruling{Action: rules.KeepApart, Events: []string{"E-1", "E-3"}}, ""}, // an undo is waiting
 	} {
 		c.ruling.By = "ops"
 		if _, _, err := l.Rule(c.ruling, "", at); c.refusal != "" {

@@ -20,7 +20,9 @@ export class Board {
   /** When the status came, by this device's clock, which may be wrong by any amount. */
   #heardAt = 0;
   #lost = false;
-  #changesShown = -1;
+  /** @type {import("./hub.js").Change[]} */
+  #changes = [];
+  #changesAsked = -1;
 
   /** @param {import("./hub.js").Hub} hub */
   constructor(hub) {
@@ -31,8 +33,8 @@ export class Board {
 
   clear() {
     this.#lost = false;
+    this.#changes = [];
     this.ranking(null);
-    showChanges([], 0);
   }
 
   /** @param {import("./hub.js").Status} status */
@@ -50,6 +52,7 @@ export class Board {
     showEvents(ranking, this.#photos);
     showMissing(ranking);
     showUnresolved(ranking?.unresolved ?? []);
+    this.#showChanges();
     this.showHeader();
   }
 
@@ -88,16 +91,21 @@ export class Board {
     return overdue > graceMs ? `STALE: the hub has stopped publishing. The next ranking is ${duration(overdue)} overdue.` : "";
   }
 
+  #showChanges() {
+    showChanges(this.#changes, this.#status?.epoch_ms ?? 0, this.#ranking?.events ?? []);
+  }
+
   /** @param {import("./hub.js").Status} status */
-  async #fetchChanges({ changes, epoch_ms }) {
-    if (changes === this.#changesShown) return;
-    this.#changesShown = changes;
+  async #fetchChanges({ changes }) {
+    if (changes === this.#changesAsked) return;
+    this.#changesAsked = changes;
     try {
       const response = await this.#hub.get(`/v1/changes?after=${Math.max(0, changes - recentChanges)}`);
       const reply = await response.json();
-      if (changes === this.#changesShown) showChanges(reply.changes, epoch_ms);
+      if (changes === this.#changesAsked) this.#changes = reply.changes;
+      this.#showChanges();
     } catch {
-      this.#changesShown = -1; // the next status tries again
+      this.#changesAsked = -1; // the next status tries again
     }
   }
 }

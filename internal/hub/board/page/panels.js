@@ -3,6 +3,9 @@
 
 import { byId, clock, duration, isolated, make, plural, setText } from "./dom.js";
 
+// Longer ago than this, a time of day would not say which day.
+const clockLimitMs = 12 * 3600_000;
+
 /** @type {Record<string, string>} */
 const reasons = {
   late: "answered too late",
@@ -25,11 +28,10 @@ export function showMissing(ranking) {
   byId("missing").replaceChildren(
     ...missing.map((m) => {
       const since = Date.parse(m.since);
-      const span = end - since >= 60_000 ? ` (${duration(end - since)})` : "";
       return make("li", "",
         make("strong", "", isolated(m.id)),
         make("span", "", reasons[m.reason] ?? m.reason),
-        make("span", "when", `since ${clock(since)}${span}`),
+        make("span", "when", end - since < clockLimitMs ? `since ${clock(since)}` : `for ${duration(end - since)}`),
       );
     }),
   );
@@ -49,10 +51,13 @@ export function showUnresolved(groups) {
 /**
  * @param {import("./hub.js").Change[]} changes oldest first
  * @param {number} epochMs
+ * @param {import("./hub.js").RankedEvent[]} events for their titles
  */
-export function showChanges(changes, epochMs) {
+export function showChanges(changes, epochMs, events) {
   const items = changes.map((c) => {
     const words = make("span", "", sentence(c));
+    const title = events.find((e) => e.id === (c.to ?? c.from)?.[0])?.title;
+    if (title) words.append(" (", isolated(title), ")");
     if (c.by) words.append(", by ", isolated(c.by));
     if (c.note) words.append(make("span", "hint", ": ", isolated(c.note)));
     return make("li", "", make("span", "when", clock(c.epoch * epochMs)), words);

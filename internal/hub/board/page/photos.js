@@ -5,8 +5,8 @@ import { byId, make } from "./dom.js";
 
 export class Photos {
   #hub;
-  /** @type {Map<string, Promise<string>>} blob URLs by the hub's URLs */
-  #blobs = new Map();
+  /** @type {Map<string, {tile: HTMLButtonElement, image: HTMLImageElement}>} by event and URL */
+  #tiles = new Map();
 
   /** @param {import("./hub.js").Hub} hub */
   constructor(hub) {
@@ -14,41 +14,44 @@ export class Photos {
   }
 
   /**
-   * The tile stays hidden until its photo has loaded, so it is never a broken one.
+   * Returns the same tile from ranking to ranking, so that it does not flicker.
+   * @param {import("./hub.js").RankedEvent} event
    * @param {string} url
-   * @param {string} title
    */
-  tile(url, title) {
+  tile(event, url) {
+    const key = `${event.id} ${url}`;
+    const entry = this.#tiles.get(key) ?? this.#load(key, url);
+    this.#tiles.set(key, entry);
+    entry.image.alt = "Photo of " + event.title;
+    return entry.tile;
+  }
+
+  /** Frees the photos that have left the page: a wall board stays open for weeks. */
+  sweep() {
+    for (const [key, { tile, image }] of this.#tiles) {
+      if (tile.isConnected) continue;
+      URL.revokeObjectURL(image.src);
+      this.#tiles.delete(key);
+    }
+  }
+
+  /**
+   * A tile stays hidden until its photo has loaded, so it is never a broken one.
+   * @param {string} key
+   * @param {string} url
+   */
+  #load(key, url) {
     const image = make("img", "");
-    image.alt = "Photo of " + title;
     const tile = make("button", "photo", image);
     tile.hidden = true;
     tile.onclick = () => enlarge(image);
     image.onload = () => (tile.hidden = false);
-    this.#load(url).then(
-      (blob) => (image.src = blob),
-      () => this.#blobs.delete(url), // the next ranking tries again
-    );
-    return tile;
-  }
-
-  /**
-   * Frees every other photo: a wall board stays open for weeks.
-   * @param {Set<string>} urls
-   */
-  keepOnly(urls) {
-    for (const [url, blob] of this.#blobs) {
-      if (urls.has(url)) continue;
-      this.#blobs.delete(url);
-      blob.then(URL.revokeObjectURL, () => {});
-    }
-  }
-
-  /** @param {string} url */
-  #load(url) {
-    const blob = this.#blobs.get(url) ?? this.#hub.get(url).then(async (r) => URL.createObjectURL(await r.blob()));
-    this.#blobs.set(url, blob);
-    return blob;
+    this.#hub
+      .get(url)
+      .then((response) => response.blob())
+      .then((blob) => tile.isConnected && (image.src = URL.createObjectURL(blob)))
+      .catch(() => this.#tiles.delete(key)); // the next ranking tries again
+    return { tile, image };
   }
 }
 

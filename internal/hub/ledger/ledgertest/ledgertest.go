@@ -43,6 +43,9 @@ func Next(l *ledger.Ledger, epoch int64, titles ...string) ledger.Entry {
 	if state != nil {
 		known.LastID = max(known.LastID, state.Catalog.LastID)
 	}
+	for id := range known.LastID {
+		known.Events = append(known.Events, catalog.Event{ID: id + 1})
+	}
 	end, cut := r.Settings.End(epoch), 10*(index+1)
 	e := ledger.Entry{
 		Step: ranking.Step{
