@@ -100,6 +100,21 @@ func TestAWaitingCutFollowsTheClock(t *testing.T) {
 	}
 }
 
+// The saved anchor is behind the one by which the cut was made.
+func TestACutMadeByACorrectedClockSurvivesARestart(t *testing.T) {
+	for _, correction := range []time.Duration{clock.Slack, 4 * clock.Slack} {
+		onSite(t, func(s *site) {
+			s.hear(0)
+			end := hubNow().Add(time.Minute)
+			time.AfterFunc(time.Minute-5*clock.Slack, func() { s.hear(correction) })
+			s.wantCut(end, 0, nil)
+			s.restart()
+			s.saveAfter(0)
+			s.wantCut(end, 0, nil)
+		})
+	}
+}
+
 func TestCuttingGoesOnAfterARestartWithoutTheHub(t *testing.T) {
 	onSite(t, func(s *site) {
 		s.hear(0)

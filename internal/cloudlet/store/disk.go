@@ -140,35 +140,47 @@ func put(tx *bolt.Tx, entries []entry) error {
 	return nil
 }
 
-// get returns a copy of a key's value, or nil.
-func (d *disk) get(t table, key []byte) (value []byte, err error) {
-	err = d.view(t, func(b *bolt.Bucket) { value = bytes.Clone(b.Get(key)) })
-	return value, err
+// get returns a copy of a key's payload, or nil if the key is absent. It checks
+// the value before it copies, since a damaged one can claim gigabytes.
+func (d *disk) get(t table, key []byte) (payload []byte, err error) {
+	err = d.view(t, func(b *bolt.Bucket) error {
+		value := b.Get(key)
+		if value == nil {
+			return nil
+		}
+		mapped, ok := verify(key, value)
+		if !ok {
+			return fmt.Errorf("an entry of the %s table fails its checksum: %w", t, ErrCorrupt)
+		}
+		payload = bytes.Clone(mapped)
+		return nil
+	})
+	return payload, err
 }
 
 // walk visits a table's values from a key on, until visit returns false. They
 // are valid only during the visit, which must be brief: the file cannot grow
 // past its mapping meanwhile.
 func (d *disk) walk(t table, from []byte, visit func(value []byte) bool) error {
-	return d.view(t, func(b *bolt.Bucket) {
+	return d.view(t, func(b *bolt.Bucket) error {
 		c := b.Cursor()
 		for k, v := c.Seek(from); k != nil && visit(v); k, v = c.Next() {
 		}
+		return nil
 	})
 }
 
-func (d *disk) view(t table, read func(*bolt.Bucket)) error {
+func (d *disk) view(t table, read func(*bolt.Bucket) error) error {
 	return d.use(func(db *bolt.DB) error {
 		return db.View(func(tx *bolt.Tx) error {
 			b := tx.Bucket([]byte(t))
 			if b == nil {
 				return fmt.Errorf("no %s table: %w", t, ErrCorrupt)
 			}
-			read(b)
 			if d.reads.Add(1)%readsPerTrim == 0 {
 				trimMapping(db.Info().Data, tx.Size())
 			}
-			return nil
+			return read(b)
 		})
 	})
 }

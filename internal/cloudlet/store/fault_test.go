@@ -7,13 +7,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/google/go-cmp/cmp"
 
 	"crest/internal/report"
 )
@@ -97,7 +96,7 @@ func TestAcknowledgedReportsSurviveATornCommit(t *testing.T) {
 			}
 		}
 		got, err := scanImage(t, image)
-		if err != nil || len(got) != 100 && len(got) != 200 || !cmp.Equal(got[:100], acknowledged) {
+		if err != nil || len(got) != 100 && len(got) != 200 || !reflect.DeepEqual(got[:100], acknowledged) {
 			t.Fatalf("trial %d: %d reports, %v", trial, len(got), err)
 		}
 	}
@@ -129,7 +128,7 @@ func TestDamageIsAnErrorAndNeverAnotherReport(t *testing.T) {
 		if err != nil {
 			noticed++
 		}
-		if !cmp.Equal(got, want[:len(got)]) && len(got) > 0 || err == nil && len(got) != len(want) {
+		if !reflect.DeepEqual(got, want[:len(got)]) && len(got) > 0 || err == nil && len(got) != len(want) {
 			t.Fatalf("trial %d: %d reports, some wrong or silently missing (%v)", trial, len(got), err)
 		}
 	}

@@ -78,19 +78,18 @@ func (s state) entry() entry {
 }
 
 func readState(d *disk) (state, error) {
-	value, err := d.get(stateTable, stateKey)
+	payload, err := d.get(stateTable, stateKey)
 	if err != nil {
 		return state{}, err
 	}
-	payload, ok := verify(stateKey, value)
 	var s state
 	// A field of another version's type does not stop Version from being read.
 	err = json.Unmarshal(payload, &s)
-	if ok && s.Version != formatVersion {
+	if s.Version != 0 && s.Version != formatVersion {
 		return state{}, fmt.Errorf("the log has format %d, and this crest reads only format %d; run the crest that wrote it",
 			s.Version, formatVersion)
 	}
-	if !ok || err != nil {
+	if err != nil {
 		return state{}, fmt.Errorf("its state is unreadable: %w", ErrCorrupt)
 	}
 	return s, nil
@@ -119,9 +118,8 @@ func (r record) encode() []byte {
 	return append(w, r.content...)
 }
 
-func decodeRecord(seq uint64, value []byte) (record, error) {
-	payload, ok := verify(seqKey(seq), value)
-	if !ok || len(payload) < 16 {
+func decodeRecord(seq uint64, payload []byte) (record, error) {
+	if len(payload) < 16 {
 		return record{}, corruptReport(seq)
 	}
 	return record{binary.BigEndian.Uint64(payload), clock.Reading(binary.BigEndian.Uint64(payload[8:])), payload[16:]}, nil

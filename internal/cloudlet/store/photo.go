@@ -127,11 +127,11 @@ func (s *Store) photoPath(d digest) string {
 
 // Photo returns the original bytes of a report's nth photo, counting from 0.
 func (s *Store) Photo(seq uint64, n int) ([]byte, error) {
-	value, err := s.value(seq)
+	payload, err := s.payload(seq)
 	if err != nil {
 		return nil, err
 	}
-	_, photos, err := decodeReport(seq, value)
+	_, photos, err := decodeReport(seq, payload)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
 
 	"crest/internal/report"
@@ -24,33 +23,41 @@ func (s *Store) Scan(after, through uint64, fn func(Saved) error) error {
 	if err := s.checkHeld(through); err != nil {
 		return err
 	}
-	var chunk [][]byte
+	var chunk []Saved
 	for after < through {
-		chunk = chunk[:0]
-		size := 0
-		err := s.disk.walk(logTable, seqKey(after+1), func(value []byte) bool {
-			chunk = append(chunk, bytes.Clone(value))
-			size += len(value)
-			return size < scanChunk && uint64(len(chunk)) < through-after
-		})
-		if err != nil {
-			return err
-		}
-		if len(chunk) == 0 {
-			return corruptReport(after + 1)
-		}
-		for _, value := range chunk {
-			after++
-			r, photos, err := decodeReport(after, value)
-			if err != nil {
-				return err
-			}
-			if err := fn(Saved{after, r, len(photos)}); err != nil {
+		var readErr error
+		chunk, readErr = s.readChunk(chunk[:0], after, through)
+		for _, saved := range chunk {
+			if err := fn(saved); err != nil {
 				return err
 			}
 		}
+		if readErr != nil {
+			return readErr
+		}
+		after += uint64(len(chunk))
 	}
 	return nil
+}
+
+// readChunk appends the next reports to chunk: at least one, or those before an error.
+func (s *Store) readChunk(chunk []Saved, after, through uint64) ([]Saved, error) {
+	size, whole := 0, false
+	err := s.disk.walk(logTable, seqKey(after+1), func(value []byte) bool {
+		payload, _ := verify(seqKey(after+1), value)
+		r, photos, err := decodeReport(after+1, payload)
+		if err != nil {
+			return false
+		}
+		after, size = after+1, size+len(value)
+		chunk = append(chunk, Saved{after, r, len(photos)})
+		whole = size >= scanChunk || after == through
+		return !whole
+	})
+	if err == nil && !whole {
+		err = corruptReport(after + 1)
+	}
+	return chunk, err
 }
 
 // Hash sums up the log's identity and its reports up to seq. Two copies of a log
@@ -64,21 +71,25 @@ func (s *Store) Hash(seq uint64) (uint64, error) {
 }
 
 func (s *Store) record(seq uint64) (record, error) {
-	value, err := s.value(seq)
+	payload, err := s.payload(seq)
 	if err != nil {
 		return record{}, err
 	}
-	return decodeRecord(seq, value)
+	return decodeRecord(seq, payload)
 }
 
-func (s *Store) value(seq uint64) ([]byte, error) {
+func (s *Store) payload(seq uint64) ([]byte, error) {
 	if seq == 0 {
 		return nil, fmt.Errorf("report 0 is %w", ErrNotFound)
 	}
 	if err := s.checkHeld(seq); err != nil {
 		return nil, err
 	}
-	return s.disk.get(logTable, seqKey(seq))
+	payload, err := s.disk.get(logTable, seqKey(seq))
+	if err != nil {
+		return nil, fmt.Errorf("read report %d: %w", seq, err)
+	}
+	return payload, nil
 }
 
 func (s *Store) checkHeld(seq uint64) error {
@@ -88,8 +99,8 @@ func (s *Store) checkHeld(seq uint64) error {
 	return nil
 }
 
-func decodeReport(seq uint64, value []byte) (report.Report, []digest, error) {
-	rec, err := decodeRecord(seq, value)
+func decodeReport(seq uint64, payload []byte) (report.Report, []digest, error) {
+	rec, err := decodeRecord(seq, payload)
 	if err != nil {
 		return report.Report{}, nil, err
 	}

@@ -3,9 +3,7 @@ package store
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -56,15 +54,11 @@ func (x *retryIndex) find(d *disk, key retryKey) (uint64, error) {
 	if seq != 0 {
 		return seq, nil
 	}
-	value, err := d.get(retryTable, key[:])
-	if value == nil || err != nil {
+	payload, err := d.get(retryTable, key[:])
+	if payload == nil {
 		return 0, err
 	}
-	payload, ok := verify(key[:], value)
-	if !ok || len(payload) != 8 {
-		return 0, fmt.Errorf("the index of ids fails its checksum: %w", ErrCorrupt)
-	}
-	return binary.BigEndian.Uint64(payload), nil
+	return wire.NewReader(payload).Fixed64(), nil
 }
 
 // dueShards returns the shards whose turn comes as the log grows from after to through.
@@ -120,9 +114,9 @@ func (x *retryIndex) recover(d *disk, after, head uint64) error {
 	damaged := 0
 	for seq := max(after, head-min(head, unindexedTail)) + 1; seq <= head; seq++ {
 		var r report.Report
-		value, err := d.get(logTable, seqKey(seq))
+		payload, err := d.get(logTable, seqKey(seq))
 		if err == nil {
-			r, _, err = decodeReport(seq, value)
+			r, _, err = decodeReport(seq, payload)
 		}
 		if errors.Is(err, ErrCorrupt) {
 			damaged++

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -120,7 +121,7 @@ func TestRetriesAreFoundAtAnyAge(t *testing.T) {
 	dir := t.TempDir()
 	all := make([]Submission, unindexedTail+5000)
 	for i := range all {
-		all[i].Report = &report.Report{ID: fmt.Sprint(i), Text: "x"}
+		all[i].Report = &report.Report{ID: fmt.Sprint(i + 1), Text: "x"}
 	}
 	s := openStore(t, dir)
 	for saved, size := 0, 1; saved < len(all); size += 97 {
@@ -128,14 +129,18 @@ func TestRetriesAreFoundAtAnyAge(t *testing.T) {
 		must(t, s.SaveAll(t.Context(), all[saved:next])[0].Err)
 		saved = next
 	}
-	for range 2 {
-		for i, got := range s.SaveAll(t.Context(), all) {
-			if got != (Result{Seq: uint64(i + 1), Repeated: true}) {
-				t.Fatalf("retry of report %d: %v", i+1, got)
+	// The oldest reports lie on both sides of what a restart reads back from the log.
+	retries := slices.Concat(all[:7000], all[len(all)-1000:])
+	for restarts := range 2 {
+		if restarts > 0 {
+			must(t, s.Close())
+			s = openStore(t, dir)
+		}
+		for i, got := range s.SaveAll(t.Context(), retries) {
+			if id := retries[i].Report.ID; !got.Repeated || fmt.Sprint(got.Seq) != id {
+				t.Fatalf("retry of report %s after %d restarts: %v", id, restarts, got)
 			}
 		}
-		must(t, s.Close())
-		s = openStore(t, dir)
 	}
 }
 
