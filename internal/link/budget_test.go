@@ -144,3 +144,21 @@ func TestPhotosBarelyDelayTheRanking(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeMessageAdaptsToALinkSlowerThanDeclared(t *testing.T) {
+	for _, real := range []float64{20, 64, 512} {
+		simulate(t, daily, func(t *testing.T, r *rig) {
+			s := r.add(512, 0, satellite(real, 0.02))
+			r.startHub()
+			up, down := s.connect(time.Minute)
+			const size = 200_000
+			start, ideal := time.Now(), time.Duration(size*8/real*1e6)
+			r.pass(down, up, size, 2*ideal+10*time.Second)
+			sent := s.down.since(start)
+			t.Logf("%v kbps: %v against %v, on %d bytes", real, time.Since(start), ideal, sent)
+			if sent > size*5/4 {
+				t.Errorf("%d bytes went to carry %d", sent, size)
+			}
+		})
+	}
+}

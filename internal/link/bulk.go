@@ -91,12 +91,16 @@ func (c *Conn) admit(size int) time.Duration {
 	if size <= smallPacket || stats.MeanDeviation != 0 || stats.LatestRTT != assumedRTT {
 		return c.s.pacer.admit(size, stats)
 	}
-	// QUIC has yet to measure a round trip, and would resend each packet several
-	// times. Let it do that with an empty one.
+	c.prime()
+	return primePoll
+}
+
+// prime has QUIC measure a round trip. Until it has, it resends every packet
+// several times, so it is given an empty one.
+func (c *Conn) prime() {
 	if c.primes.Allow() {
 		_ = c.quic.SendDatagram(nil) // fails only once the Conn has ended
 	}
-	return primePoll
 }
 
 // SetDeadline bounds reads and writes, those under way included. Zero means none.

@@ -83,6 +83,7 @@ func (d *Dialer) call(ctx context.Context, hub string) (*Conn, error) {
 	go r.reportClock(conn)
 	select {
 	case <-conn.ready:
+		conn.prime()
 		return conn, nil
 	case <-conn.Done():
 		return nil, conn.Err()

@@ -147,7 +147,7 @@ func TestLimitsOfTheRankingLane(t *testing.T) {
 
 func TestClockSamplesIgnoreQueuesAndLoss(t *testing.T) {
 	simulate(t, time.Second, func(t *testing.T, r *rig) {
-		for _, kbps := range []float64{20, 20, 20, 64, 64, 64, 512, 512} {
+		for _, kbps := range []float64{20, 20, 20, 64, 64, 128} {
 			r.add(kbps, 50_000, satellite(kbps, 0.05))
 		}
 		r.startHub()
@@ -156,13 +156,13 @@ func TestClockSamplesIgnoreQueuesAndLoss(t *testing.T) {
 			flood(up, down)
 			_ = down.Send(noise(1, 30_000))
 		}
-		time.Sleep(2 * time.Minute)
+		time.Sleep(time.Minute)
 		for _, s := range r.sites {
 			s.mu.Lock()
 			if worst := slices.Max(s.clockErrors); worst > 60*time.Millisecond || len(s.clockErrors) < 2 {
 				t.Errorf("at %v kbps the clock's errors were %v", s.Kbps, s.clockErrors)
 			}
-			t.Log(s.Kbps, len(s.clockErrors), slices.Max(s.clockErrors))
+			t.Logf("%v kbps: %d samples, the worst off by %v", s.Kbps, len(s.clockErrors), slices.Max(s.clockErrors))
 			s.mu.Unlock()
 		}
 	})

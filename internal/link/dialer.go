@@ -44,6 +44,7 @@ type Dialer struct {
 	book    *budget.Book
 	ctx     context.Context
 	stop    context.CancelCauseFunc
+	close   func() error
 
 	clockMu sync.Mutex
 	onClock func(hubTime, at time.Time, roundTrip time.Duration)
@@ -73,6 +74,7 @@ func NewDialer(o CloudletOptions) (*Dialer, error) {
 	}
 	d.account = d.book.Account(name)
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
+	d.close = sync.OnceValue(d.shutDown)
 	go readDatagrams(d.socket, d.route)
 	return d, nil
 }
@@ -162,10 +164,9 @@ func (d *Dialer) hangUp() error {
 }
 
 // Close ends the connection and releases the socket.
-func (d *Dialer) Close() error {
-	if d.ctx.Err() != nil {
-		return nil
-	}
+func (d *Dialer) Close() error { return d.close() }
+
+func (d *Dialer) shutDown() error {
 	_ = d.hangUp()
 	d.stop(net.ErrClosed)
 	d.clockMu.Lock() // a call of OnClock that is under way finishes first

@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,11 @@ import (
 
 	"crest/internal/config"
 )
+
+func TestMain(m *testing.M) {
+	slog.SetLogLoggerLevel(slog.LevelWarn)
+	m.Run()
+}
 
 func must[T any](value T, err error) T {
 	if err != nil {

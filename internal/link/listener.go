@@ -43,6 +43,7 @@ type Listener struct {
 	recorder sync.WaitGroup
 	ctx      context.Context
 	stop     context.CancelCauseFunc
+	close    func() error
 }
 
 // Listen starts taking calls from the enrolled cloudlets.
@@ -74,6 +75,7 @@ func Listen(o HubOptions) (*Listener, error) {
 		c.resets = rate.NewLimiter(rate.Every(c.knockGap()), 4)
 	}
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
+	l.close = sync.OnceValue(l.shutDown)
 	go readDatagrams(l.socket, l.route)
 	l.recorder.Go(func() {
 		path := filepath.Join(o.Dir, sessionsFile)
@@ -168,10 +170,9 @@ func (l *Listener) OverBudget(id string) bool {
 }
 
 // Close ends every connection and releases the socket.
-func (l *Listener) Close() error {
-	if l.ctx.Err() != nil {
-		return nil
-	}
+func (l *Listener) Close() error { return l.close() }
+
+func (l *Listener) shutDown() error {
 	for _, c := range l.byID {
 		if conn := c.conn(); conn != nil {
 			conn.Close()

@@ -1,0 +1,238 @@
+package lane
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"pgregory.net/rapid"
+
+	"crest/internal/wire"
+)
+
+const oneWay = 300 * time.Millisecond
+
+var start = time.Unix(1000, 0)
+
+func newLane() *Lane {
+	return New(Options{BytesPerSecond: 64_000, Overhead: 58, MaxProbeGap: 2 * time.Second})
+}
+
+type transit struct {
+	at     time.Time
+	to     int
+	number uint64
+	data   []byte
+}
+
+// pair is two lanes and the link between them. It moves only when a lane asks
+// to be woken or a packet arrives, so a missing timer shows as a stall.
+type pair struct {
+	fail    func(format string, args ...any)
+	now     time.Time
+	ends    [2]*Lane
+	got     [2][][]byte
+	sent    [2]int
+	transit []transit
+	// fate returns the delay of each copy of a packet that arrives.
+	fate func(from int, p *Packet) []time.Duration
+}
+
+func newPair(fail func(string, ...any)) *pair {
+	return &pair{fail: fail, now: start, ends: [2]*Lane{newLane(), newLane()}, fate: clean}
+}
+
+func clean(int, *Packet) []time.Duration { return []time.Duration{oneWay} }
+
+func (w *pair) run(d time.Duration) {
+	for end := w.now.Add(d); ; {
+		next := w.emit()
+		for _, t := range w.transit {
+			next = Earlier(next, t.at)
+		}
+		if next.IsZero() || next.After(end) {
+			w.now = end
+			return
+		}
+		w.now = next
+		w.transit = slices.DeleteFunc(w.transit, w.deliver)
+	}
+}
+
+func (w *pair) emit() (wake time.Time) {
+	for from, l := range w.ends {
+		for p, _ := l.Emit(w.now, MaxPacket); p != nil; p, _ = l.Emit(w.now, MaxPacket) {
+			data := p.Encode()
+			if len(data) > MaxPacket || (len(p.Segments) == 0 && len(data) > MaxBare) {
+				w.fail("a packet of %d bytes", len(data))
+			}
+			w.sent[from] += len(data)
+			for _, delay := range w.fate(from, p) {
+				w.transit = append(w.transit, transit{w.now.Add(delay), 1 - from, p.Number, data})
+			}
+		}
+		wake = Earlier(wake, l.Wake(w.now))
+	}
+	return wake
+}
+
+func (w *pair) deliver(t transit) bool {
+	if t.at.After(w.now) {
+		return false
+	}
+	p, errDecode := Decode(t.number, bytes.Clone(t.data))
+	a, err := w.ends[t.to].Absorb(w.now, p)
+	if err := errors.Join(errDecode, err); err != nil {
+		w.fail("an honest packet was refused: %v", err)
+	}
+	w.got[t.to] = append(w.got[t.to], a.Messages...)
+	return true
+}
+
+func (w *pair) send(from int, msg []byte, urgent bool) {
+	if err := w.ends[from].Queue(msg, urgent); err != nil {
+		w.fail("%v", err)
+	}
+}
+
+func TestMessagesArriveInOrderExactlyOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := newPair(t.Fatalf)
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		var loss float64
+		w.fate = func(int, *Packet) (delays []time.Duration) {
+			for range 1 + random.IntN(10)/9 {
+				if random.Float64() >= loss {
+					delays = append(delays, oneWay+time.Duration(random.IntN(200))*time.Millisecond)
+				}
+			}
+			return delays
+		}
+		var want [2][][]byte
+		for range rapid.IntRange(1, 30).Draw(t, "messages") {
+			loss = rapid.SampledFrom([]float64{0, 0.05, 0.4, 1}).Draw(t, "loss")
+			from := rapid.IntRange(0, 1).Draw(t, "from")
+			msg := make([]byte, random.IntN(rapid.SampledFrom([]int{2, 200, 3000, 150_000}).Draw(t, "size")))
+			_, _ = rand.NewChaCha8([32]byte{byte(random.Uint32())}).Read(msg)
+			w.send(from, msg, rapid.Bool().Draw(t, "urgent"))
+			want[1-from] = append(want[1-from], msg)
+			w.run(time.Duration(rapid.IntRange(0, 20_000).Draw(t, "ms")) * time.Millisecond)
+		}
+		loss = 0
+		w.run(time.Hour)
+		for i, l := range w.ends {
+			if !slices.EqualFunc(w.got[i], want[i], bytes.Equal) {
+				t.Fatalf("end %d got %d messages, not the %d that were sent", i, len(w.got[i]), len(want[i]))
+			}
+			if !l.Wake(w.now).IsZero() || !l.Unanswered().IsZero() {
+				t.Fatalf("end %d has not come to rest", i)
+			}
+		}
+	})
+}
+
+func TestAnUrgentMessageDoesNotWaitForATimeout(t *testing.T) {
+	for name, lost := range map[string]uint64{"the message before it": 1, "itself": 2} {
+		t.Run(name+" is lost", func(t *testing.T) {
+			w := newPair(t.Fatalf)
+			w.fate = func(from int, p *Packet) []time.Duration {
+				if from == 0 && p.Number == lost {
+					return nil
+				}
+				return clean(from, p)
+			}
+			w.send(0, make([]byte, 700), false)
+			w.run(50 * time.Millisecond)
+			w.send(0, make([]byte, 700), true)
+			w.run(oneWay + repeatGap + 50*time.Millisecond)
+			if len(w.got[1]) != 2 {
+				t.Errorf("%d of 2 messages have arrived", len(w.got[1]))
+			}
+		})
+	}
+}
+
+func TestOnlySmallUrgentMessagesAreRepeated(t *testing.T) {
+	for _, c := range []struct {
+		size, copies int
+		urgent       bool
+	}{{900, 1, false}, {900, 2, true}, {100, 3, true}, {50_000, 1, true}} {
+		w := newPair(t.Fatalf)
+		w.send(0, make([]byte, c.size), c.urgent)
+		w.run(time.Minute)
+		if got := w.sent[0] / c.size; got != c.copies {
+			t.Errorf("%+v: sent %d copies", c, got)
+		}
+	}
+}
+
+func TestAPartitionCostsLittleAndEndsAtOnce(t *testing.T) {
+	w := newPair(t.Fatalf)
+	w.fate = func(int, *Packet) []time.Duration { return nil }
+	w.send(0, make([]byte, 900), true)
+	w.run(10 * time.Minute)
+	if w.sent[0] > 6000 {
+		t.Errorf("sent %d bytes into a partition", w.sent[0])
+	}
+	w.fate = clean
+	w.run(2*time.Second + 4*oneWay)
+	if len(w.got[1]) != 1 {
+		t.Error("the message did not follow the next probe")
+	}
+}
+
+func TestPacketsThatNoHonestPeerSendsAreRefused(t *testing.T) {
+	var tooLong wire.Writer
+	tooLong.Len(MaxMessage + 1)
+	for name, p := range map[string]Packet{
+		"an unsent segment acknowledged": {Ack: &Ack{Next: 1}},
+		"an unsent packet echoed":        {Ack: &Ack{Echo: 1}},
+		"a segment far ahead":            {Segments: []Segment{{span, []byte{1}}}},
+		"an empty segment":               {Segments: []Segment{{0, nil}}},
+		"a message above the limit":      {Segments: []Segment{{0, tooLong}}},
+	} {
+		p.Number = 1
+		if _, err := newLane().Absorb(start, &p); !errors.Is(err, wire.ErrMalformed) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestAReplayedPacketDrawsNoAnswer(t *testing.T) {
+	l := newLane()
+	for _, c := range []struct {
+		number uint64
+		answer bool
+	}{{5, true}, {5, false}, {3, true}, {3, false}, {500, true}, {4, false}} {
+		_, err := l.Absorb(start, &Packet{Number: c.number, Ask: true})
+		if p, _ := l.Emit(start, MaxPacket); err != nil || (p != nil) != c.answer {
+			t.Errorf("%+v: sent %v, error %v", c, p, err)
+		}
+	}
+}
+
+func FuzzPacket(f *testing.F) {
+	f.Add(uint64(1), (&Packet{Ask: true, Held: true, Clock: start}).Encode())
+	f.Add(uint64(2), (&Packet{Ack: &Ack{1, time.Second, 1, 5}, Segments: []Segment{{0, []byte{1, 7}}, {3, []byte{9}}}}).Encode())
+	f.Fuzz(func(t *testing.T, number uint64, data []byte) {
+		p, err := Decode(number, data)
+		if err != nil {
+			return
+		}
+		again, err := Decode(number, p.Encode())
+		if diff := cmp.Diff(p, again); err != nil || diff != "" {
+			t.Fatalf("the packet changed on a round trip: %v\n%s", err, diff)
+		}
+		w := newPair(t.Fatalf)
+		w.fate = func(int, *Packet) []time.Duration { return nil }
+		w.send(0, make([]byte, 5000), true)
+		w.run(time.Second)
+		if _, err := w.ends[0].Absorb(w.now, p); err == nil {
+			w.run(10 * time.Second)
+		}
+	})
+}
