@@ -18,10 +18,11 @@ type Matcher struct {
 	admits []feature.KindSet
 	sceneM int64
 	// bands lists the events that reach into each strip of latitude.
-	bands     map[int64][]int32
-	bandUnits int64
-	named     map[string][]int32
-	spellings Spellings
+	bands      map[int64][]int32
+	bandUnits  int64
+	named      map[string][]int32
+	spellings  Spellings
+	facilities Facilities
 }
 
 // A candidate's score is the grounds for the match, plus its fit of kind and of
@@ -60,7 +61,7 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 	m := &Matcher{
 		events: v.Events, admits: make([]feature.KindSet, len(v.Events)), sceneM: r.Settings.SceneM,
 		bands: map[int64][]int32{}, bandUnits: max(bandScenes*r.Settings.SceneM, 100),
-		named: map[string][]int32{}, spellings: Spellings{},
+		named: map[string][]int32{}, spellings: Spellings{}, facilities: NewFacilities(r),
 	}
 	kinds := NewKinds(r)
 	for i, e := range v.Events {
@@ -138,7 +139,7 @@ func (m *Matcher) nameHits(hits []choice, f *feature.Features) []choice {
 	}
 	for _, p := range f.Phrases {
 		score := int64(fullName)
-		for _, name := range p.Names {
+		for _, name := range m.facilities.Names(p) {
 			if !add(m.named[name], score) {
 				var room [4]string
 				for _, known := range m.spellings.Near(room[:0], name) {
@@ -235,6 +236,10 @@ func (m *Matcher) considerShapes(best *choice, f *feature.Features) {
 			if fit == unsuitable || chatter {
 				continue
 			}
+			// Much that is merely related happens on the ground of a wide event.
+			if fit == nearKind && (len(e.Shape) > 1 || e.Shape[0].RadiusM > bandScenes*m.sceneM) {
+				continue
+			}
 			if cost := shapeCost(e.Shape, f.Place, margin); cost >= 0 {
 				best.consider(event, byPlaceAlone+fit-cost)
 			}
@@ -249,8 +254,12 @@ func (m *Matcher) onlyEventNear(f *feature.Features) int {
 	if f.Source != feature.Pin {
 		margin = 0
 	}
-	// A pin at a shelter says where the sender is, so any name overrules it.
-	if int64(f.PrecisionM) > maxCoarseScenes*m.sceneM || f.Source == feature.Site && len(f.Phrases) > 0 {
+	// A rough pin gives way to a landmark that no event goes by, and a pin at a
+	// shelter, which says where the sender is, to any name.
+	elsewhere := slices.ContainsFunc(f.Phrases, func(p *feature.Phrase) bool {
+		return f.Source == feature.Site || f.Source == feature.Pin && m.facilities.In(p.Names[0])
+	})
+	if elsewhere || int64(f.PrecisionM) > maxCoarseScenes*m.sceneM {
 		return -1
 	}
 	only := int32(-1)

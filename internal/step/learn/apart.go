@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"crest/internal/geo"
+	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 )
 
@@ -33,7 +34,7 @@ func namesDiffer(a, b *group, d doubt) bool {
 
 // sharesMark reports whether a mark of at least the given standing is prominent
 // in both groups.
-func sharesMark(a, b *group, least standing) bool {
+func sharesMark(a, b *group, least catalog.Standing) bool {
 	in := func(n *name, g *group) bool {
 		return n != nil && n.standing >= least && 4*g.marks[n] >= max(g.marked, 1)
 	}
@@ -77,7 +78,7 @@ func (p slope) valley(d doubt) bool {
 func (p slope) unbroken() bool { return p.lowest >= 2 && 2*p.lowest >= p.end }
 
 // background returns the usual mass of a kind in a disc of radiusM, distanceM from
-// p. It is a median over eight directions, so a neighbour or two do not count.
+// p. It is the third highest of eight directions, so a neighbour or two do not count.
 func (s *sample) background(kind feature.Kind, p geo.Point, distanceM, radiusM int64) int64 {
 	compass := [8][2]int64{{10, 0}, {7, 7}, {0, 10}, {-7, 7}, {-10, 0}, {-7, -7}, {0, -10}, {7, -7}}
 	var masses [8]int64
@@ -85,35 +86,57 @@ func (s *sample) background(kind feature.Kind, p geo.Point, distanceM, radiusM i
 		masses[i] = s.massNear(kind, p.Move(to[0]*distanceM/10, to[1]*distanceM/10), radiusM)
 	}
 	slices.Sort(masses[:])
-	return (masses[3] + masses[4]) / 2
+	return masses[5]
 }
+
+// wide reports whether g covers much more than a scene.
+func (s *sample) wide(g *group) bool { return g.extent().spreadM > s.sceneM*3/2 }
 
 // standsOut reports whether g is more than a patch of a crowd or of a fringe.
 func (s *sample) standsOut(g *group) bool {
 	top, at := g.marks[g.top], g.extent()
-	if top >= solidPins && 5*top >= len(g.pins) {
-		return true
-	}
+	named := top >= solidPins && 5*top >= len(g.pins) && g.top.standing > plain
 	households := at.spreadM > s.sceneM && 2*g.marked >= len(g.pins) && 8*top <= g.marked
-	if g.fringe || households {
+	if !named && (g.fringe || households || g.kind == 0 && s.wide(g)) {
 		return false
 	}
 	radius := max(s.sceneM, at.spreadM*3/2)
-	own := s.massNear(g.kind, at.centre, radius)
-	return max(own, g.peak.mass) >= 3*s.background(g.kind, at.centre, 3*radius, radius)
+	own := max(g.peak.mass, held([]catalog.Disc{{Centre: at.centre, RadiusM: radius}}, g.pins))
+	if named && s.wide(g) {
+		// Its name sets it off from the crowd, if it has a fair share of its ground.
+		return 3*own >= s.massNear(g.kind, at.centre, radius)
+	}
+	around := s.background(g.kind, at.centre, radius*5/2, radius)
+	return own >= 3*around || named && own >= 2*around
 }
 
 // samePlace reports whether the pins of small lie as those of large do.
 func (s *sample) samePlace(large, small *group) bool {
 	a, b := large.extent(), small.extent()
 	distance := a.centre.Distance(b.centre)
-	if a.spreadM <= s.sceneM*3/2 {
+	if !s.wide(large) {
 		return distance <= s.sceneM && b.spreadM <= 3*max(a.spreadM, s.sceneM/2)
+	}
+	if small.kind == large.kind && s.onGroundOf(large, small) {
+		return true
 	}
 	// Much else lies within a wide event, so small must be wide too, or share its name.
 	alike := len(small.pins) >= solidPins && 5*b.spreadM >= 2*a.spreadM && b.spreadM <= 3*a.spreadM
 	chance := 2 * a.spreadM / geo.Sqrt(int64(len(small.pins)))
 	return (alike || sharesMark(large, small, plain)) && distance <= a.spreadM/2+chance
+}
+
+// onGroundOf reports whether small is a patch of the wide group large: inside its
+// shape, with no name against that, and not a peak of its own.
+func (s *sample) onGroundOf(large, small *group) bool {
+	const peakTimes = 6
+	if large.ground == nil {
+		pins := thin(large.pins)
+		large.ground = &ground{s.cover(pins, maxCuts), quantile(pins, 75, func(it *item) int64 { return it.atom.mass })}
+	}
+	inside := slices.ContainsFunc(large.ground.shape, func(d catalog.Disc) bool { return d.Holds(small.extent().centre, 0) })
+	return inside && small.pins[0].atom.mass < peakTimes*large.ground.atomMass && !namesDiffer(large, small, fair) &&
+		(sharesMark(large, small, plain) || large.ground.atomMass >= solidPins*small.pins[0].mass() && peakTimes*small.pins[0].atom.mass >= large.ground.atomMass)
 }
 
 // apart reports whether two groups, the first the heavier, are different events.

@@ -2,7 +2,7 @@ package learn
 
 import (
 	"crest/internal/rules"
-	"crest/internal/step/feature"
+	"crest/internal/step/catalog"
 )
 
 // method puts every pin of a sample in a group, given its atoms and claims.
@@ -29,7 +29,8 @@ func (s *sample) groupPins(cluster method) []*group {
 		}
 	}
 	cluster(s, atoms, claims)
-	return s.joinByScene(remaining(groups))
+	// Parts of a wide event may show their common ground only once some have joined.
+	return s.joinByScene(s.joinByScene(remaining(groups)))
 }
 
 // remaining returns the groups that still have members, heaviest first.
@@ -48,7 +49,7 @@ func (s *sample) joinByMark(c claim) {
 			groups = append(groups, g)
 		}
 	}
-	if len(groups) < 2 {
+	if len(groups) < 2 || !s.prominent(c) {
 		return
 	}
 	sortDown(groups, groupMass)
@@ -62,6 +63,19 @@ func (s *sample) joinByMark(c claim) {
 			join(whole, g)
 		}
 	}
+}
+
+// prominent reports whether a claim has a fair share of its kind's pins on its
+// own ground. A street's name has not, in a town full of such reports.
+func (s *sample) prominent(c claim) bool {
+	at := measure(c.pins)
+	radius := at.spreadM*3/2 + s.sceneM
+	ground := catalog.Disc{Centre: at.centre, RadiusM: radius}
+	own, all := held([]catalog.Disc{ground}, c.pins), s.massNear(c.pins[0].Kind, at.centre, radius)
+	if len(c.pins) < fewestSampled {
+		return 2*own > all
+	}
+	return 6*own >= all
 }
 
 const (
@@ -106,7 +120,7 @@ func (s *sample) uphill(a *atom, denser *grid[*atom]) *atom {
 	denser.near(a.centre, slopeScenes*s.sceneM, func(b *atom, _ int64) { near = append(near, b) })
 	sortDown(near, func(b *atom) int64 { return -a.centre.DistanceSquared(b.centre) })
 	for _, b := range near[:min(len(near), 3)] {
-		if namesDiffer(b.group(), a.group(), fair) {
+		if b.group() == a.group() || namesDiffer(b.group(), a.group(), fair) {
 			continue
 		}
 		distance, way := a.centre.Distance(b.centre), s.slopeTo(a.kind(), b.centre, a.centre)
@@ -117,90 +131,4 @@ func (s *sample) uphill(a *atom, denser *grid[*atom]) *atom {
 		}
 	}
 	return nil
-}
-
-// habitPins is the size of a group that shows which kinds its kind is told with.
-const habitPins = 8
-
-// habits counts, for each kind, its sizeable scenes, and those of them at which
-// each other kind is reported too.
-type habits struct {
-	scenes [rules.MaxKinds + 1]int
-	with   map[[2]feature.Kind]int
-}
-
-// usual reports whether most scenes of kind a are also told as b. That shows
-// related kinds that the lexicon does not list, and words that it misreads.
-func (h *habits) usual(a, b feature.Kind) bool {
-	n := h.with[[2]feature.Kind{a, b}]
-	return n >= 3 && 5*n >= 2*h.scenes[a]
-}
-
-// joinByScene joins groups, of any kinds, that tell of one scene.
-func (s *sample) joinByScene(groups []*group) []*group {
-	lighter := newGrid[int](2 * s.sceneM)
-	for i, g := range groups {
-		lighter.add(g.extent().centre, i)
-	}
-	beside := make([][]*group, len(groups))
-	s.habits.with = map[[2]feature.Kind]int{}
-	for i, g := range groups {
-		var kinds feature.KindSet
-		lighter.near(g.extent().centre, max(s.sceneM, 2*g.extent().spreadM), func(j int, _ int64) {
-			if j > i && s.samePlace(g, groups[j]) {
-				beside[i], kinds = append(beside[i], groups[j]), kinds|1<<groups[j].kind
-			}
-		})
-		if len(g.pins) >= habitPins && !g.fringe && s.standsOut(g) {
-			s.habits.scenes[g.kind]++
-			for k := range feature.Kind(rules.MaxKinds + 1) {
-				if kinds.Has(k) {
-					s.habits.with[[2]feature.Kind{g.kind, k}]++
-				}
-			}
-		}
-	}
-	for i, g := range groups {
-		for _, other := range beside[i] {
-			if g.size() > 0 && other.size() > 0 && s.oneScene(g, other, fair) {
-				if g.kind == 0 {
-					g.kind = other.kind
-				}
-				g.take(other)
-			}
-		}
-	}
-	return remaining(groups)
-}
-
-// oneScene reports whether two groups at one place tell of the same thing.
-func (s *sample) oneScene(large, small *group, d doubt) bool {
-	a, b := large.kind, small.kind
-	switch {
-	case a == b:
-		return a != 0 || !namesDiffer(large, small, d)
-	case a == 0:
-		return wordless(large, small)
-	case b == 0:
-		return wordless(small, large)
-	case s.akin(a, b) || s.habits.usual(a, b):
-		return true
-	}
-	// Reports that mention both kinds show that they go together here.
-	forth, back := mentions(large, b), mentions(small, a)
-	return 2*back >= len(small.pins) && (forth > 0 || 4*len(small.pins) <= len(large.pins)) || 3*forth >= len(large.pins) && back > 0
-}
-
-func mentions(g *group, kind feature.Kind) int {
-	return count(g.pins, func(it *item) bool { return it.Kinds.Has(kind) })
-}
-
-// wordless reports whether a group of no known kind tells of its neighbour's
-// event in words that the lexicon lacks, and is not chatter.
-func wordless(kindless, known *group) bool {
-	tagged := count(kindless.pins, func(it *item) bool { return it.Tagged })
-	named := count(kindless.pins, func(it *item) bool {
-		return count(it.marks, func(n *name) bool { return known.marks[n] > 0 }) > 0
-	})
-	return 4*named >= len(kindless.pins) || 2*tagged > len(kindless.pins)
 }

@@ -21,7 +21,7 @@ const (
 	extend latitude = iota
 	// amend also replaces what the evidence clearly shows to be wrong.
 	amend
-	// refit replaces the kinds and shape, after a part has split off.
+	// refit replaces the kinds and shape, after a merge or a split.
 	refit
 )
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"crest/internal/geo"
+	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 )
 
@@ -25,8 +26,9 @@ type group struct {
 	marked int
 	top    *name
 
-	// measured caches extent, and is cleared when pins change.
+	// measured and ground are caches, cleared when pins change.
 	measured *extent
+	ground   *ground
 	// fringe is true for a faint slope of a denser group.
 	fringe bool
 	// standing is true for a would-be event.
@@ -36,7 +38,8 @@ type group struct {
 }
 
 func (g *group) addPin(it *item) {
-	it.group, g.pins, g.mass, g.measured = g, append(g.pins, it), g.mass+it.mass(), nil
+	it.group, g.pins, g.mass = g, append(g.pins, it), g.mass+it.mass()
+	g.measured, g.ground = nil, nil
 	if len(it.marks) == 0 {
 		return
 	}
@@ -62,7 +65,7 @@ func (g *group) take(other *group) {
 	for _, it := range other.others {
 		g.addOther(it)
 	}
-	if g.peak == nil || other.peak != nil && other.peak.mass > g.peak.mass {
+	if g.peak == nil || other.peak != nil && other.peak.rank < g.peak.rank {
 		g.peak = other.peak
 	}
 	*other = group{}
@@ -104,6 +107,12 @@ type extent struct {
 	centre geo.Point
 	// spreadM is the median distance from the centre.
 	spreadM int64
+}
+
+// ground is the shape of a wide group, and how dense it is.
+type ground struct {
+	shape    []catalog.Disc
+	atomMass int64
 }
 
 func (g *group) extent() extent {

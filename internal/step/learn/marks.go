@@ -92,14 +92,17 @@ func (s *sample) claimsOf(n *name, pins []*item, counts census) []claim {
 			n.district = n.district || 8*len(area) >= len(pins)
 			continue
 		}
-		// A name that is mostly used here needs no other proof.
+		if n.standing == plain && 4*len(area) < len(pins) {
+			continue
+		}
+		// A name that is mostly used here needs only to be prominent here.
 		mostlyHere := 5*len(area) >= 3*len(pins) || n.standing == landmark && 4*len(area) >= len(pins)
 		for _, here := range partition(area, kindOf) {
 			kind := here[0].Kind
 			around := counts.sum(cells, kind)
 			commonerHere := len(here)*(s.pinsOfKind[kind]-around) > lift*(ofKind[kind]-len(here))*around &&
 				len(area)*(len(s.pins)-around) > lift*(len(pins)-len(area))*around
-			if mostlyHere || commonerHere {
+			if commonerHere || mostlyHere && (5*len(here) >= around || measure(here).spreadM <= s.sceneM) {
 				claims = append(claims, claim{n, here})
 			}
 		}

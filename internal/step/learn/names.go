@@ -46,7 +46,7 @@ func (t *tally) text() string {
 	var texts []string
 	for _, it := range thin(t.users) {
 		for _, u := range it.uses {
-			if u.name == t.name && u.whole && standingOf(u.phrase) > plain {
+			if u.name == t.name && u.whole && u.standing > plain {
 				texts = append(texts, u.phrase.Text)
 			}
 		}
@@ -62,7 +62,7 @@ func (t *tally) text() string {
 
 // ownNames returns the names that mean g, commonest first.
 func (s *sample) ownNames(g *group) []*tally {
-	return filter(tallyNames(g.members()), func(t *tally) bool { return s.attested(g, t) && s.specific(g, t.name) })
+	return filter(tallyNames(g.members()), func(t *tally) bool { return s.attested(g, t) && s.specific(g, t) })
 }
 
 // attested reports whether g's members use a name too often for it to be a stray word.
@@ -73,7 +73,7 @@ func (s *sample) attested(g *group, t *tally) bool {
 	case t.count >= solidPins:
 		return true
 	case t.name.standing > plain || t.whole < t.count:
-		return len(t.name.items) > 1 || g.size() < cutPins || t.users[0].certain()
+		return t.count > 1 || len(t.name.items) > 1 || s.small()
 	}
 	return t.count > 1 && 10*t.count >= g.size()
 }
@@ -110,11 +110,18 @@ func (s *sample) usageOf(g *group, n *name) usage {
 			u.outside += step
 		}
 		switch {
-		case !s.akin(g.kind, it.Kind) || !s.confusable(g, it):
+		case it.Kind != 0 && !s.akin(g.kind, it.Kind) || !s.confusable(g, it):
 		case namesake:
 			u.shared += step
 		default:
 			u.strays += step
+		}
+	}
+	if g.kind != 0 && u.inside > 0 {
+		// Chatter is mostly sent without a pin, or from a shelter.
+		all := thin(n.items)
+		if kindless := count(all, func(it *item) bool { return it.Kind == 0 && !it.pinned }); 2*kindless > len(all) {
+			u.strays += kindless * len(n.items) / len(all) / 4
 		}
 	}
 	return u
@@ -122,13 +129,19 @@ func (s *sample) usageOf(g *group, n *name) usage {
 
 // specific reports whether n is much commoner in g than elsewhere, and whether
 // most reports that it would bring to g belong there.
-func (s *sample) specific(g *group, n *name) bool {
+func (s *sample) specific(g *group, t *tally) bool {
+	n := t.name
 	if len(n.items) == 1 {
 		return true
 	}
 	u := s.usageOf(g, n)
 	commoner := func(outside, of int) bool { return u.inside*max(of-u.groupSize, 0) >= lift*outside*u.groupSize }
 	belongs := u.inside >= 2*u.outside || commoner(u.outside, u.all) && commoner(u.outsideKin, u.kin)
+	if n.standing == plain || 3*t.whole < t.count {
+		// Such a word may describe the kind, whose largest event has most of its
+		// uses, or be a part of other names.
+		belongs = u.inside >= 6*(u.outside+u.shared)
+	}
 	return u.inside > 0 && belongs && u.inside >= 2*u.strays && 3*u.inside >= u.shared
 }
 
@@ -172,14 +185,14 @@ func (s *sample) updateNames(old []catalog.Name, g *group, own []*tally, mayDrop
 		if n != nil && mayDrop && s.contradicted(g, n) {
 			return false
 		}
-		have[n] = true
+		have[n] = n != nil
 		return true
 	})
 	// Whole phrases come first, since a word of one may be shared with other places.
 	own = slices.Clone(own)
 	sortDown(own, func(t *tally) int64 { return int64(t.whole) })
 	for _, t := range own {
-		if have[t.name] || !worthSending(t, g, have) {
+		if have[t.name] || !s.worthSending(t, g, have) {
 			continue
 		}
 		if len(names) >= maxNames {
@@ -195,17 +208,17 @@ func (s *sample) updateNames(old []catalog.Name, g *group, own []*tally, mayDrop
 }
 
 // worthSending reports whether enough of t's users have none of the names in have.
-func worthSending(t *tally, g *group, have map[*name]bool) bool {
+func (s *sample) worthSending(t *tally, g *group, have map[*name]bool) bool {
 	unnamed := filter(t.users, func(it *item) bool {
 		return !slices.ContainsFunc(it.uses, func(u use) bool { return have[u.name] })
 	})
 	switch {
 	case len(unnamed) == 0:
 		return t.whole > 0 && t.name.standing == landmark && 4*t.count >= g.size()
-	case unnamed[0].certain() && g.size() < smallSample:
+	case s.small():
 		return true
 	case t.name.standing == plain:
 		return len(unnamed) >= solidPins && 50*len(unnamed) >= g.size()
 	}
-	return len(unnamed) >= 2 || g.size() < cutPins
+	return len(unnamed) >= 2 || len(have) == 0
 }

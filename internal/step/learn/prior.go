@@ -17,9 +17,11 @@ type prior struct {
 	share []*item
 	// fixed is true if a ruling holds it apart from an event that the evidence
 	// would join it to, so the evidence must not reshape it.
-	fixed  bool
-	merged bool
-	split  []*group
+	fixed bool
+	// merged is true if it merged into another event, and grown if another merged into it.
+	merged, grown bool
+	// split holds the groups that part from it.
+	split []*group
 }
 
 // findPriors matches every item against the live events, and the rest against
@@ -102,4 +104,14 @@ func (d *draft) ruledApart(a, b catalog.ID) bool {
 		}
 		return false
 	})
+}
+
+// onlyStrays reports whether g, which p matches, was never part of p's scene: it
+// is a small share of p, and lies off p's ground or is of a kind that p does not
+// list. Founding it takes nothing from p's entry, so it is not a split.
+func (p *prior) onlyStrays(g *group, kinds *catalog.Kinds) bool {
+	if len(g.pins) == 0 || 5*g.mass > massOf(p.items) {
+		return false
+	}
+	return 2*held(p.Shape, g.pins) < massOf(g.pins) || g.kind != kinds.Number(p.Kind) && !kinds.Set(&p.Event).Has(g.kind)
 }

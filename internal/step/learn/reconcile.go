@@ -73,7 +73,7 @@ func (d *draft) settle(s *sample, rivals []*prior) {
 
 func (d *draft) merge(winner, loser *prior) {
 	d.redirect(loser.ID, winner.ID)
-	loser.merged = true
+	loser.merged, winner.grown = true, true
 	winner.Absorb(&loser.Event)
 	winner.Names = winner.Names[:min(len(winner.Names), maxNames)]
 	winner.Shape = winner.Shape[:min(len(winner.Shape), maxDiscs)]
@@ -115,6 +115,8 @@ func (d *draft) isNew(s *sample, g *group, heavy bool) bool {
 			parent.heir.take(g)
 		}
 		return false
+	case heavy && parent.onlyStrays(g, s.kinds):
+		return true
 	case heavy && !d.growOnly:
 		parent.split = append(parent.split, g)
 		return true
@@ -140,7 +142,7 @@ func (d *draft) carryOver(s *sample, p *prior, bar *bar) {
 		return
 	}
 	may := amend
-	if len(p.split) > 0 {
+	if len(p.split) > 0 || p.grown {
 		may = refit
 	} else if d.growOnly {
 		may = extend

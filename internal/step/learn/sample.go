@@ -2,8 +2,6 @@ package learn
 
 import (
 	"slices"
-	"strings"
-	"unicode"
 
 	"crest/internal/geo"
 	"crest/internal/rules"
@@ -13,9 +11,10 @@ import (
 
 // sample is the evidence of one call, indexed.
 type sample struct {
-	rules  *rules.Rules
-	kinds  *catalog.Kinds
-	sceneM int64
+	rules      *rules.Rules
+	kinds      *catalog.Kinds
+	sceneM     int64
+	facilities catalog.Facilities
 
 	items []*item
 	// pins are the items with a precise pin that is not a placeholder.
@@ -27,7 +26,8 @@ type sample struct {
 	names  []*name
 	byText map[string]*name
 
-	habits habits
+	// scenes holds the places of the heaviest groups of each kind.
+	scenes [rules.MaxKinds + 1][]extent
 
 	// groups are the would-be events, heaviest first.
 	groups []*group
@@ -59,33 +59,22 @@ type use struct {
 	phrase *feature.Phrase
 	// whole is true if the name stands for all of the phrase.
 	whole bool
+	// standing is the phrase's, if whole.
+	standing catalog.Standing
 }
-
-// standing is how surely a phrase is the name of something.
-type standing int8
 
 const (
-	plain    standing = iota // words that the lexicon does not know
-	proper                   // written as a name or a hashtag
-	landmark                 // in the gazetteer, or a word and a sort of place
+	plain    = catalog.Plain
+	proper   = catalog.Proper
+	landmark = catalog.Landmark
 )
-
-func standingOf(p *feature.Phrase) standing {
-	switch {
-	case p.Listed || len(p.Names) > 1:
-		return landmark
-	case strings.ContainsFunc(p.Text, func(r rune) bool { return r == '#' || unicode.IsUpper(r) || unicode.Is(unicode.Lo, r) }):
-		return proper
-	}
-	return plain
-}
 
 // name is a normalised name, with its misspellings folded in.
 type name struct {
 	key   string
 	index int
-	// standing is the best of the phrases that it stands for whole.
-	standing    standing
+	// standing is the best that a third of the phrases it stands for whole have.
+	standing    catalog.Standing
 	items, pins []*item
 	// district is true for the name of an area that holds unrelated events.
 	district bool
@@ -95,6 +84,7 @@ type name struct {
 
 func newSample(in Input) *sample {
 	s := &sample{rules: in.Rules, kinds: catalog.NewKinds(in.Rules), sceneM: in.Rules.Settings.SceneM, byText: map[string]*name{}}
+	s.facilities = catalog.NewFacilities(in.Rules)
 	s.addItems(in.Evidence)
 	s.dropPlaceholders()
 	s.pins = filter(s.items, func(it *item) bool { return it.pinned })
@@ -183,7 +173,7 @@ func mainKind(items []*item) (main feature.Kind) {
 func (s *sample) readNames() {
 	for _, it := range s.items {
 		for _, p := range it.Phrases {
-			for _, key := range p.Names {
+			for _, key := range s.facilities.Names(p) {
 				if s.byText[key] == nil {
 					s.byText[key] = &name{key: key}
 					s.names = append(s.names, s.byText[key])
@@ -193,20 +183,31 @@ func (s *sample) readNames() {
 		}
 	}
 	s.foldTypos()
+	standings := make([][landmark + 1]int, len(s.names))
 	for i, n := range s.names {
 		n.index, n.items, n.pins = i, n.items[:0], n.pins[:0]
 	}
 	for _, it := range s.items {
 		for _, p := range it.Phrases {
-			for i, key := range p.Names {
+			for i, key := range s.facilities.Names(p) {
 				n := s.byText[key]
-				if i == 0 {
-					n.standing = max(n.standing, standingOf(p))
+				u := use{name: n, phrase: p, whole: i == 0}
+				if u.whole {
+					u.standing = s.facilities.Standing(p)
+					standings[n.index][u.standing]++
 				}
 				if n.add(it) {
-					it.uses = append(it.uses, use{n, p, i == 0})
+					it.uses = append(it.uses, u)
 				}
 			}
+		}
+	}
+	for i, n := range s.names {
+		switch of := standings[i]; {
+		case 2*of[landmark] > of[proper]+of[plain]:
+			n.standing = landmark
+		case 2*(of[landmark]+of[proper]) > of[plain]:
+			n.standing = proper
 		}
 	}
 }
@@ -237,15 +238,15 @@ func (s *sample) foldTypos() {
 				return false
 			}
 		}
-		if len(n.items) > 1 || len(s.items) < smallSample {
+		if len(n.items) > 1 || s.small() {
 			spellings.Add(n.key)
 		}
 		return true
 	})
 }
 
-// smallSample is a size below which a single use of a name deserves attention.
-const smallSample = 500
+// small reports whether the items are so few that a single use of a name deserves attention.
+func (s *sample) small() bool { return len(s.items) < 300 }
 
 // placedApart reports whether pins show that a rare name is not a typo of a common one.
 func (s *sample) placedApart(rare, common *name) bool {

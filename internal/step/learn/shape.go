@@ -32,10 +32,12 @@ func (s *sample) otherKinds(g *group) (names []string) {
 		kind, n := items[0].Kind, len(items)
 		switch {
 		case kind == 0:
-			if n = count(items, func(it *item) bool { return len(it.marks) == 0 || it.Tagged }); n == 0 {
+			// Only a compact scene with many such reports can take them without a name.
+			n = count(items, func(it *item) bool { return len(it.marks) == 0 })
+			if n == 0 || 16*n < len(told) || len(g.pins) == 0 || s.wide(g) {
 				continue
 			}
-		case kind == g.kind:
+		case kind == g.kind || n < 2 && s.akin(kind, g.kind):
 			continue
 		}
 		if n >= 2 && 50*n >= len(told) || 8*n >= len(told) {

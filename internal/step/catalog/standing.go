@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"crest/internal/rules"
+	"crest/internal/step/feature"
+)
+
+// Standing is how surely a phrase is the name of something.
+type Standing int8
+
+// The standings, from the least sure.
+const (
+	Plain    Standing = iota // words that the lexicon does not know
+	Proper                   // written as a name or a hashtag
+	Landmark                 // in the gazetteer, or built on a facility such as "bridge"
+)
+
+// Facilities holds the words that landmarks' names are built on.
+type Facilities map[string]bool
+
+// NewFacilities returns those of r's lexicon.
+func NewFacilities(r *rules.Rules) Facilities {
+	facilities := Facilities{}
+	for _, f := range r.Lexicon.Facilities {
+		facilities[strings.ToLower(f.Name)] = true
+	}
+	return facilities
+}
+
+// In reports whether a normalised name has a facility among its words.
+func (f Facilities) In(name string) bool {
+	for word := range strings.SplitSeq(name, " ") {
+		if f[word] {
+			return true
+		}
+	}
+	return false
+}
+
+// Standing judges p.
+func (f Facilities) Standing(p *feature.Phrase) Standing {
+	if p.Listed || f.In(p.Names[0]) {
+		return Landmark
+	}
+	// The first word may have its capital from the sentence, so the last one
+	// decides. A script without capitals gets the benefit of the doubt.
+	last := p.Text[strings.LastIndexByte(p.Text, ' ')+1:]
+	initial, _ := utf8.DecodeRuneInString(last)
+	if strings.HasPrefix(p.Text, "#") || unicode.In(initial, unicode.Lu, unicode.Lo, unicode.Nd) {
+		return Proper
+	}
+	return Plain
+}
+
+// Names returns those of p's names that can stand for it. A landmark does not go
+// by one of its words: Pelican School and Pelican Lane are not Pelican Bridge.
+func (f Facilities) Names(p *feature.Phrase) []string {
+	n := 1
+	for n < len(p.Names) && strings.Contains(p.Names[n], " ") {
+		n++
+	}
+	if n < len(p.Names) && f.In(p.Names[0]) {
+		return p.Names[:n]
+	}
+	return p.Names
+}

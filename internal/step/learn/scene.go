@@ -1,0 +1,117 @@
+package learn
+
+import (
+	"crest/internal/step/feature"
+)
+
+const (
+	// scenePins is the size of a group that shows which kinds its kind is told with.
+	scenePins = 8
+	maxScenes = 64
+)
+
+// joinByScene joins groups, of any kinds, that tell of one scene.
+func (s *sample) joinByScene(groups []*group) []*group {
+	clear(s.scenes[:])
+	lighter := newGrid[int](2 * s.sceneM)
+	for i, g := range groups {
+		lighter.add(g.extent().centre, i)
+	}
+	beside := make([][]*group, len(groups))
+	for i, g := range groups {
+		if len(g.pins) == 1 && !g.certain() {
+			continue
+		}
+		lighter.near(g.extent().centre, s.sceneM+3*g.extent().spreadM, func(j int, _ int64) {
+			if j > i && s.samePlace(g, groups[j]) {
+				beside[i] = append(beside[i], groups[j])
+			}
+		})
+		sortDown(beside[i], groupMass)
+		if len(g.pins) >= scenePins && len(s.scenes[g.kind]) < maxScenes && s.standsOut(g) {
+			s.scenes[g.kind] = append(s.scenes[g.kind], g.extent())
+		}
+	}
+	for i, g := range groups {
+		for _, other := range beside[i] {
+			if g.size() > 0 && other.size() > 0 && s.oneScene(g, other, fair) {
+				if g.kind == 0 {
+					g.kind = other.kind
+				}
+				g.take(other)
+			}
+		}
+	}
+	return remaining(groups)
+}
+
+// oneScene reports whether two groups at one place tell of the same thing.
+func (s *sample) oneScene(large, small *group, d doubt) bool {
+	a, b := large.kind, small.kind
+	switch {
+	case a == b:
+		return a != 0 || !namesDiffer(large, small, d)
+	case namesDiffer(large, small, d) && sideBySide(large, small):
+		return false
+	case a == 0:
+		return wordless(large, small)
+	case b == 0:
+		return wordless(small, large)
+	}
+	return s.akin(a, b) || toldTogether(large, small, d) || s.usuallyWith(large, small, d) || s.usuallyWith(small, large, d)
+}
+
+// sideBySide reports whether two groups' pins are measurably off each other's centre.
+func sideBySide(a, b *group) bool {
+	p, q := a.extent(), b.extent()
+	return min(p.spreadM, q.spreadM) > 0 && p.centre.Distance(q.centre) > max(p.spreadM, q.spreadM)
+}
+
+// toldTogether reports whether many reports mention the kinds of both groups.
+func toldTogether(large, small *group, d doubt) bool {
+	mentions := func(g *group, kind feature.Kind) int {
+		return count(g.pins, func(it *item) bool { return it.Kinds.Has(kind) })
+	}
+	forth, back := mentions(large, small.kind), mentions(small, large.kind)
+	// A few mentions in a large group are noise.
+	if 30*forth < len(large.pins) {
+		forth = 0
+	}
+	return (forth+back)*(2+int(d)/2) >= len(small.pins) && (forth > 0 || 2*len(small.pins) <= len(large.pins))
+}
+
+// usuallyWith reports whether other scenes of g's kind have about as much of the
+// other group's kind. That shows related kinds that the lexicon does not list,
+// and words that it misreads.
+func (s *sample) usuallyWith(g, other *group, d doubt) bool {
+	// Shares are in 256ths, and no more than an equal share is expected.
+	share := min(256*other.mass/max(g.mass, 1), 256)
+	pin := other.mass / int64(other.size())
+	with, without := 0, 0
+	for _, at := range s.scenes[g.kind] {
+		radius := max(s.sceneM, at.spreadM)
+		expected, seen := s.massNear(g.kind, at.centre, radius)*share/256, s.massNear(other.kind, at.centre, radius)
+		switch {
+		case at.centre.Distance(g.extent().centre) <= radius:
+		case 4*seen >= expected && seen >= 2*pin:
+			with++
+		case expected >= 3*pin:
+			without++
+		}
+	}
+	if d == grave {
+		return with > without
+	}
+	lopsided := 2*min(g.mass, other.mass) <= max(g.mass, other.mass)
+	return with >= 3*without+2 || without == 0 && with == 1 && lopsided
+}
+
+// wordless reports whether a group of no known kind tells of its neighbour's
+// event in words that the lexicon lacks, and is not chatter.
+func wordless(kindless, known *group) bool {
+	tagged := count(kindless.pins, func(it *item) bool { return it.Tagged })
+	named := count(kindless.pins, func(it *item) bool {
+		return count(it.marks, func(n *name) bool { return known.marks[n] > 0 }) > 0
+	})
+	return 4*named >= len(kindless.pins) || 2*tagged > len(kindless.pins)
+}
