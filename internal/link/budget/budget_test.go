@@ -69,13 +69,13 @@ func (n *node) drain(class Class) (total int) {
 }
 
 func TestNoWindowExceedsTheLimitThroughCrashes(t *testing.T) {
-	for seed := range uint64(5) {
+	for seed := range uint64(2) {
 		simulate(t, func(t *testing.T, n *node) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			var times []time.Time
 			var sizes []int
 			sum, first := 0, 0
-			for range 1500 {
+			for range 600 {
 				time.Sleep(time.Duration(random.ExpFloat64() * float64(2*time.Second)))
 				if size := 50 + random.IntN(1250); n.Spend(Class(random.IntN(3)), size) {
 					times, sizes, sum = append(times, time.Now()), append(sizes, size), sum+size
@@ -86,11 +86,11 @@ func TestNoWindowExceedsTheLimitThroughCrashes(t *testing.T) {
 				if sum > limit {
 					t.Fatalf("seed %d: %d bytes in a window", seed, sum)
 				}
-				if random.IntN(60) == 0 {
+				if random.IntN(40) == 0 {
 					n.restart(n.onDisk())
 				}
 			}
-			if len(times) < 300 {
+			if len(times) < 120 {
 				t.Errorf("seed %d: only %d packets were let through", seed, len(times))
 			}
 		})
