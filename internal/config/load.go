@@ -1,3 +1,5 @@
+// Package config defines the settings files of hubs and cloudlets. Paths in a
+// file are relative to the folder that holds it.
 package config
 
 import (
@@ -7,18 +9,6 @@ import (
 	"os"
 	"path/filepath"
 )
-
-// LoadHub reads a hub's settings file.
-func LoadHub(path string) (*Hub, error) {
-	var c Hub
-	return &c, load(path, &c, &c.Dir, &c.Key, &c.Rules)
-}
-
-// LoadCloudlet reads a cloudlet's settings file.
-func LoadCloudlet(path string) (*Cloudlet, error) {
-	var c Cloudlet
-	return &c, load(path, &c, &c.Dir, &c.Key, &c.Rules)
-}
 
 // load fills settings from the file, and makes the given fields of it absolute.
 func load(path string, settings any, paths ...*string) error {

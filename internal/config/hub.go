@@ -1,5 +1,3 @@
-// Package config defines the settings files of hubs and cloudlets. Paths in a
-// file are relative to the folder that holds it.
 package config
 
 // Hub is the settings file of a hub.
@@ -35,19 +33,8 @@ type Uplink struct {
 	BudgetBytes int64 `json:"budget_bytes"`
 }
 
-// Cloudlet is the settings file of a cloudlet.
-type Cloudlet struct {
-	ID string `json:"id"`
-	// HTTP is the address that takes reports.
-	HTTP string `json:"http"`
-	// Dir holds the cloudlet's changing state.
-	Dir string `json:"dir"`
-	// Key is the file with the cloudlet's private key.
-	Key string `json:"key"`
-	// HubKeys are the public keys of the hubs that the cloudlet trusts.
-	HubKeys []string `json:"hub_keys"`
-	// Rules is the file with the first version of the rules, as JSON. Later
-	// versions come over the link.
-	Rules string `json:"rules"`
-	Uplink
+// LoadHub reads a hub's settings file.
+func LoadHub(path string) (*Hub, error) {
+	var c Hub
+	return &c, load(path, &c, &c.Dir, &c.Key, &c.Rules)
 }

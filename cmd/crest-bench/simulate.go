@@ -1,0 +1,89 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"crest/internal/fleet"
+	"crest/internal/rules"
+	"crest/internal/sim"
+	"crest/internal/workload"
+)
+
+func init() {
+	var sources rules.Sources
+	var scenario sim.Scenario
+	cmd := &cobra.Command{
+		Use:   "simulate WORKLOAD_DIR",
+		Short: "Run the rounds on a workload in virtual time, and show what each ranking cost",
+		Long: `Run the real rounds on a workload in virtual time, check every ranking against the
+centralized computation, and print each one's rounds and payload bytes for a mean
+cloudlet. Links are modelled, and computing takes no time.`,
+		Example: "  crest-bench simulate daily --mishap 0.01 --hub-crashes 1",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := loadScenario(&scenario, args[0], sources); err != nil {
+				return err
+			}
+			result, err := sim.Run(scenario)
+			if err == nil {
+				printCosts(cmd.OutOrStdout(), result, len(scenario.Fleet.Producers))
+			}
+			return err
+		},
+	}
+	f := cmd.Flags()
+	f.DurationVar(&sources.Epoch, "epoch", 5*time.Minute, "length of an epoch")
+	f.StringVar(&sources.Window, "window", "6", `epochs that a report counts for, or "all"`)
+	f.IntVar(&sources.K, "k", 25, "length of a ranking")
+	f.StringVar(&sources.RulesFile, "rules", "", "a rules file, in place of the built-in one")
+	f.Uint64Var(&scenario.Seed, "seed", 1, "the seed of losses and faults")
+	f.Float64Var(&scenario.Mishap, "mishap", 0, "the chance that a message meets with a broken or stalled link, or a crash")
+	f.IntVar(&scenario.HubCrashes, "hub-crashes", 0, "how often the hub crashes")
+	root.AddCommand(cmd)
+}
+
+func loadScenario(s *sim.Scenario, dir string, sources rules.Sources) (err error) {
+	if s.Fleet, err = fleet.Read(filepath.Join(dir, workload.FleetFile)); err != nil {
+		return err
+	}
+	sources.Fleet, sources.PlacesFile = s.Fleet, filepath.Join(dir, workload.PlacesFile)
+	if _, err := os.Stat(sources.PlacesFile); errors.Is(err, fs.ErrNotExist) {
+		sources.PlacesFile = ""
+	}
+	if s.Rules, err = sources.Assemble(); err != nil {
+		return err
+	}
+	reports, err := os.Open(filepath.Join(dir, workload.ReportsFile))
+	if err != nil {
+		return err
+	}
+	defer reports.Close()
+	return workload.ReadLines(reports, func(line workload.Line) error {
+		s.Reports = append(s.Reports, line)
+		return nil
+	})
+}
+
+func printCosts(out io.Writer, result *sim.Result, cloudlets int) {
+	fmt.Fprintln(out, "   epoch rev missing delay_s rounds restarts  pulled evidence  sums catalog requests busiest_up unresolved")
+	for _, p := range result.Published {
+		t := result.Traffic[p.Epoch]
+		if t == nil || len(t.Up) == 0 {
+			t = &sim.Traffic{Up: map[string]int{"": 0}}
+		}
+		fmt.Fprintf(out, "%8d %3d %7d %7.2f %6d %8d %7d %8d %5d %7d %8d %10d %10d\n",
+			p.Epoch, p.Revision, len(p.Missing), p.PublishedAt.Sub(p.EndsAt).Seconds(), p.Effort.Rounds, p.Effort.Restarts, p.Effort.Pulled,
+			t.Evidence/cloudlets, t.Sums/cloudlets, t.Catalog/cloudlets, t.Requests/cloudlets,
+			slices.Max(slices.Collect(maps.Values(t.Up))), len(p.Unresolved))
+	}
+}

@@ -1,0 +1,24 @@
+package config
+
+// Cloudlet is the settings file of a cloudlet.
+type Cloudlet struct {
+	ID string `json:"id"`
+	// HTTP is the address that takes reports.
+	HTTP string `json:"http"`
+	// Dir holds the cloudlet's changing state.
+	Dir string `json:"dir"`
+	// Key is the file with the cloudlet's private key.
+	Key string `json:"key"`
+	// HubKeys are the public keys of the hubs that the cloudlet trusts.
+	HubKeys []string `json:"hub_keys"`
+	// Rules is the file with the first version of the rules, as JSON. Later
+	// versions come over the link.
+	Rules string `json:"rules"`
+	Uplink
+}
+
+// LoadCloudlet reads a cloudlet's settings file.
+func LoadCloudlet(path string) (*Cloudlet, error) {
+	var c Cloudlet
+	return &c, load(path, &c, &c.Dir, &c.Key, &c.Rules)
+}

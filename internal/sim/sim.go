@@ -1,0 +1,169 @@
+// Package sim runs the real rounds and the real Step for a whole fleet in
+// virtual time, with faults drawn from a seed, and checks every ranking against
+// the centralized computation. The same scenario always runs the same way.
+package sim
+
+import (
+	"container/heap"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"crest/internal/fleet"
+	"crest/internal/ranking"
+	"crest/internal/rounds"
+	"crest/internal/rules"
+	"crest/internal/workload"
+)
+
+// Scenario is a fleet, its reports and its bad luck.
+type Scenario struct {
+	Seed  uint64
+	Rules *rules.Rules
+	Fleet *fleet.Fleet
+	// Reports are in order of arrival. The run covers their epochs.
+	Reports []workload.Line
+	// Rulings take effect from their FromEpoch, and are made just before it ends.
+	Rulings []rules.Ruling
+
+	// Mishap is the chance that a message meets with a broken link, a stalled
+	// one, or a crash of its cloudlet. HubCrashes is how often the hub crashes.
+	// Faults stop with the last report, and the run goes on until they have healed.
+	Mishap     float64
+	HubCrashes int
+}
+
+// Result is what a run published, and at what cost.
+type Result struct {
+	// Published is in ledger order.
+	Published []Published
+	// Traffic is by the epoch that messages were about.
+	Traffic map[int64]*Traffic
+}
+
+// Published is a ranking that equals the centralized computation.
+type Published struct {
+	ranking.Ranking
+	Effort rounds.Effort
+}
+
+// Traffic counts payload bytes over all links.
+type Traffic struct {
+	// Evidence and Sums go up. Catalog, with the rules, and Requests go down.
+	Evidence, Sums, Catalog, Requests int
+	// Up is by cloudlet.
+	Up map[string]int
+}
+
+// healing is how long a run goes on after its faults have stopped.
+const healing = 2 * longestFault
+
+type world struct {
+	Scenario
+	settings rules.Settings
+	random   *rand.Rand
+	result   Result
+	err      error
+
+	now       time.Time
+	agenda    agenda
+	calmFrom  time.Time
+	hub       *hub
+	cloudlets map[string]*cloudlet
+}
+
+// Run plays a scenario. It fails if a ranking is wrong, if an epoch is never
+// published, or if the last ranking is not complete.
+func Run(s Scenario) (*Result, error) {
+	if len(s.Reports) == 0 {
+		return nil, errors.New("the scenario has no reports")
+	}
+	settings := s.Rules.Settings
+	first, last := settings.EpochOf(s.Reports[0].Received), settings.EpochOf(s.Reports[len(s.Reports)-1].Received)
+	w := &world{
+		Scenario: s, settings: settings, random: rand.New(rand.NewPCG(s.Seed, 0)), result: Result{Traffic: map[int64]*Traffic{}},
+		now: settings.End(first - 1), calmFrom: settings.End(last),
+	}
+	w.addCloudlets()
+	w.hub = newHub(w)
+	defer w.hub.stop()
+	for _, p := range s.Fleet.Producers {
+		w.cloudlets[p.ID].dial()
+	}
+	for range s.HubCrashes {
+		w.after(w.upTo(w.calmFrom.Sub(w.now)), w.hub.crash)
+	}
+	if s.Mishap > 0 || s.HubCrashes > 0 {
+		last = settings.EpochOf(w.calmFrom.Add(healing)) + 1
+	}
+
+	giveUp := settings.End(last).Add(10*healing + rounds.MaxLate*settings.Epoch())
+	for w.err == nil && !w.hub.settled(last) {
+		next := heap.Pop(&w.agenda).(appointment)
+		if w.now = next.at; w.now.After(giveUp) {
+			return nil, fmt.Errorf("seed %d: the rankings up to epoch %d were never all published, with the latest complete", s.Seed, last)
+		}
+		next.do()
+	}
+	if w.err != nil {
+		return nil, fmt.Errorf("seed %d: %w", s.Seed, w.err)
+	}
+	return &w.result, nil
+}
+
+func (w *world) fail(err error) {
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+func (w *world) traffic(epoch int64) *Traffic {
+	if w.result.Traffic[epoch] == nil {
+		w.result.Traffic[epoch] = &Traffic{Up: map[string]int{}}
+	}
+	return w.result.Traffic[epoch]
+}
+
+func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.random.Int64N(int64(d))) }
+
+func (w *world) after(d time.Duration, do func()) { w.at(w.now.Add(d), do) }
+
+func (w *world) at(t time.Time, do func()) {
+	w.agenda.made++
+	heap.Push(&w.agenda, appointment{later(t, w.now), w.agenda.made, do})
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+type appointment struct {
+	at    time.Time
+	order int
+	do    func()
+}
+
+// agenda is a heap of appointments, by time and then in the order made.
+type agenda struct {
+	items []appointment
+	made  int
+}
+
+func (a *agenda) Len() int      { return len(a.items) }
+func (a *agenda) Swap(i, j int) { a.items[i], a.items[j] = a.items[j], a.items[i] }
+func (a *agenda) Push(x any)    { a.items = append(a.items, x.(appointment)) }
+
+func (a *agenda) Less(i, j int) bool {
+	x, y := a.items[i], a.items[j]
+	return x.at.Before(y.at) || x.at.Equal(y.at) && x.order < y.order
+}
+
+func (a *agenda) Pop() any {
+	last := a.items[len(a.items)-1]
+	a.items = a.items[:len(a.items)-1]
+	return last
+}
