@@ -34,8 +34,8 @@ kinds:
     label: Road blocked
     related: [debris, tree, landslide, sinkhole, crash]
     words: [impassable, unpassable, impassible, roadblock, road block, road closure, road out, washout, detour, no way through,
-      can't get through, cannot get through, can't pass, cannot pass, not passable, no through traffic,
-      intransitable, no hay paso, sin paso, no se puede pasar, paso cerrado, desvío, impraticable]
+      can't get through, cannot get through, can't pass, cannot pass, can't cross, cannot cross, not passable, no through traffic,
+      intransitable, no hay paso, sin paso, no se puede pasar, no se puede cruzar, paso cerrado, desvío, impraticable]
     things: [road, street, st, rd, ave, avenue, highway, hwy, freeway, interstate, route, boulevard, blvd, lane, roadway, parkway,
       intersection, underpass, tunnel, ramp, pavement, asphalt, culvert,
       calle, carretera, camino, avenida, autopista, ruta, vía, calzada, rue, wout, lari]
@@ -59,7 +59,7 @@ kinds:
   - name: fire
     label: Fire
     words: [fire, wildfire, bushfire, brushfire, housefire, blaze, blazing, ablaze, flame, aflame, burning, burned down, burnt down,
-      inferno, arson, smoldering, smouldering,
+      inferno, fireball, arson, smoldering, smouldering,
       incendio, incendiado, incendiando, incendió, fuego, en llamas, llamarada, ardiendo, arde, quemando, se quema, quemazón,
       incendie, feu, flamme, dife]
     hints: [smoke, smoking, burned, burnt, ember, firefighter, engulfed, humo, humareda, llamas, quemado, bombero, fumée, lafimen]
@@ -88,9 +88,10 @@ kinds:
   - name: building
     label: Building damage
     related: [rescue]
-    words: [rubble, pancaked, structural damage, unstable structure, roof off, roofless, sin techo, daño estructural, décombres, dekonm]
+    words: [rubble, pancaked, structural damage, wind damage, unstable structure, roof off, roofless, sin techo, daño estructural, décombres, dekonm]
     things: [building, house, home, roof, wall, ceiling, structure, apartment, school, church, hospital, hotel, motel, warehouse,
       store, tower, garage, balcony, facade, chimney, trailer, condo, factory, library, mall, gym,
+      university, clinic, market, prison, stadium, shop, porch,
       edificio, casa, vivienda, techo, tejado, pared, muro, estructura, escuela, iglesia, bodega,
       bâtiment, maison, immeuble, toit, mur, école, église, kay, lekòl, legliz]
     hints: [collapse, collapsed, caved in, cave in, structural, derrumbe, derrumbó, derrumbado, colapso, desplome, escombros,
@@ -129,8 +130,8 @@ kinds:
       agua potable, agua limpia, agua embotellada, agua contaminada, agua para beber, agua para tomar, corte de agua, sed,
       eau potable, soif, swaf]
     things: [water pipe, water line, water tower, water plant, water pump, water system, water service, acueducto, tubería de agua]
-    supplies: [water, drinking water, potable water, clean water, bottled water, fresh water, running water, tap water,
-      agua, agua potable, agua limpia, eau, eau potable, dlo]
+    supplies: [water, drinking water, potable water, clean water, bottled water, fresh water, running water, tap water, water supply, water to drink,
+      food and water, water and food, agua para beber, agua para tomar, agua, agua potable, agua limpia, eau, eau potable, dlo]
     hints: [water, agua, eau, dlo]
 
   - name: food
@@ -138,7 +139,8 @@ kinds:
     words: [food, hungry, hunger, starving, starvation, famine, malnutrition, nothing to eat, something to eat, haven't eaten,
       food and water, water and food, baby formula,
       comida, alimento, hambre, víveres, nada que comer, sin comer, nourriture, faim, famine, manje, grangou]
-    supplies: [food, meal, rice, milk, bread, formula, groceries, ration, comida, alimento, víveres, leche, despensa, nourriture, manje]
+    supplies: [food, meal, rice, milk, bread, formula, baby formula, groceries, ration, food and water, water and food,
+      comida, alimento, víveres, leche, despensa, nourriture, manje]
     hints: [eat, meal, groceries, ration, rice, comer, despensa, manger]
 
   - name: shelter
@@ -146,7 +148,8 @@ kinds:
     words: [homeless, displaced, tent, tarp, tarpaulin, shelter full, shelter is full, overcrowded, at capacity, over capacity,
       nowhere to go, nowhere to sleep, nowhere to stay, place to stay, place to sleep, sleeping outside, sleeping in the street,
       sin hogar, sin casa, damnificado, desplazado, carpa, refugio lleno, albergue lleno, sans abri, tente, bâche, tant, prela]
-    supplies: [shelter, tent, tarp, cot, bed, blanket, housing, refugio, albergue, carpa, catre, cama, cobija, manta,
+    supplies: [shelter, tent, tarp, cot, bed, blanket, housing, place to stay, place to sleep,
+      refugio, albergue, carpa, catre, cama, cobija, manta,
       abri, tente, tant, prela]
     hints: [shelter, cot, blanket, refugio, albergue, abri]
 
@@ -173,7 +176,7 @@ kinds:
 
   - name: security
     label: Looting or violence
-    words: [looting, looter, looted, loot, robbery, robbed, burglary, theft, thief, thieves, stealing, break in, breaking into, broke into,
+    words: [looting, looter, looted, loot, robbery, robbed, robbing, burglary, theft, thief, thieves, stealing, break in, breaking into, broke into,
       gunfire, gunshot, gunman, gunmen, shots fired, shooting, armed men, riot, violence, assault, rape, vandalism,
       saqueo, saqueando, saqueador, saquearon, robo, robando, ladrón, asalto, tiroteo, balacera, disparo, disturbio, violencia,
       pillage, voleur, insécurité, vòlè, piyaj]
@@ -207,7 +210,7 @@ kinds:
     words: [cell tower, cell service, cell signal, phone service, no service, no bars, can't call, telecom, comms,
       incomunicado, sin servicio]
     things: [phone, phone line, cell, network, internet, wifi, antenna, communication, landline, teléfono, antena, comunicación, réseau]
-    supplies: [signal, cell service, cell signal, phone service, reception, coverage, internet, wifi, network, communication,
+    supplies: [signal, cell service, cell signal, phone service, reception, coverage, internet, wifi, network, communication, comms,
       señal, cobertura, comunicación, réseau, rezo, siyal]
 
   - name: fuel
@@ -242,10 +245,10 @@ kinds:
     label: Debris
     hints: [debris, wreckage, débris]
 
-  - name: wind
-    label: Wind damage
+  - name: tornado
+    label: Tornado
     related: [building]
-    words: [tornado, twister, waterspout, funnel cloud, wind damage, tromba, tornade]
+    words: [tornado, twister, waterspout, funnel cloud, tromba, tornade]
 
   - name: disease
     label: Disease outbreak
@@ -265,6 +268,7 @@ kinds:
 
   - name: animal
     label: Animals
+    words: [dead animal, loose animal, animal muerto]
     hints: [animal, livestock, cattle, alligator, gator, snake, pet, ganado, caimán, mascota]
 
   - name: earthquake
@@ -275,11 +279,11 @@ kinds:
 damage: [down, downed, collapse, collapsed, gone, fell, fall, fallen, broke, broken, break, destroyed, damage, damaged, closed, closure,
   blocked, blocking, cut, cut off, shut, is out, are out, went out, knocked out, took out, taken out, wiped out, washed out, washed away,
   gave way, giving way, gave out, caved, cave in, crumble, crack, buckled, snapped, failed, failure, fail, burst, breach, ruptured, rupture,
-  leak, toppled, torn, tore, ripped, blown, blew, flattened, leveled, crushed, smashed, wrecked, ruined, unsafe, unstable, sagging, leaning,
+  leak, toppled, peeled, dropped, torn, tore, ripped, blown, blew, flattened, leveled, crushed, smashed, wrecked, ruined, unsafe, unstable, sagging, leaning,
   sank, sunk, sinking, offline, not working, is dead, are dead, in half, split, compromised, barricaded, obstructed,
   caído, cayó, cayeron, cae, cayendo, colapsó, colapsado, colapso, derrumbó, derrumbado, derrumbe, derrumbaron, desplomó, desplomado,
   destruido, destruyó, destrozado, dañado, daño, roto, rompió, rotura, ruptura, cerrado, cierre, cerraron, bloqueado, cortado, obstruido,
-  agrietado, grieta, cedió, reventó, reventado, hundió, hundido, hundiendo, voló, arrancado, derribado, partido, vino abajo, no funciona,
+  agrietado, grieta, cedió, reventó, reventado, hundió, hundido, hundiendo, voló, arrancado, arrancó, se llevó, derribado, partido, vino abajo, no funciona,
   effondré, effondrée, effondrement, écroulé, détruit, détruite, endommagé, cassé, coupé, bloqué, bloquée, fermé, tombé, fissuré,
   kraze, tonbe, bloke, koupe, fann]
 
@@ -288,10 +292,10 @@ lack: ["no", need, needed, without, out of, lack, shortage, short of, low on, ru
   send, bring, request, require, asking for, looking for, waiting for, don't have, do not have, doesn't have, haven't, not have, not enough,
   not received, any, scarce, give us,
   sin, no hay, no tenemos, no tienen, no tengo, no queda, ni, falta, faltan, necesita, necesitamos, necesito, necesitan, urge, escasez,
-  acabó, manden, envíen, besoin, pas de, sans, manque, pénurie, bezwen, pa gen, pa genyen, pa jwenn, manke]
+  acaba, acabó, acabando, manden, envíen, besoin, pas de, sans, manque, pénurie, bezwen, pa gen, pa genyen, pa jwenn, manke]
 
 # These cancel the kind word that follows: "no injuries".
-negations: ["no", not, never, nobody, no one, isn't, aren't, wasn't, without, sin, no hay, nadie, ningún, pas de, pa gen]
+negations: ["no", not, nobody, no one, isn't, aren't, wasn't, without, sin, no hay, nadie, ningún, pas de, pa gen]
 
 # Phrases whose words mean no kind.
 neutral: [gas station, fire station, fire department, fire dept, fire truck, fire hydrant, fire house, fire escape, fire ant,
@@ -299,9 +303,9 @@ neutral: [gas station, fire station, fire department, fire dept, fire truck, fir
   calm down, slow down, sit down, hunker down, break in the, shelter in place, centro médico, estación de bomberos]
 
 # These make what follows a location: the bridge in "fire near the bridge" is not the event.
-near: [at, "on", in, near, nearby, by, beside, behind, outside, around, along, across, past, under, over, opposite, toward, towards, onto, into,
+near: [at, "on", in, near, nr, nearby, by, beside, behind, outside, around, along, across, past, under, over, opposite, toward, towards, onto, into,
   from, off, down, next to, close to, in front of, corner of,
-  en, cerca, junto, frente, detrás, sobre, bajo, por, hacia, desde, al lado, près, dans, sur, devant, nan, bò, devan, sou]
+  en, cerca, junto, frente, enfrente, detrás, sobre, bajo, por, hacia, desde, al lado, près, dans, sur, devant, nan, bò, devan, sou]
 
 # A number before one of these is a count, not part of a name.
 counted: [people, person, family, kid, child, children, adult, senior, resident, neighbor, neighbour, man, men, woman, women, victim, house,
@@ -313,11 +317,12 @@ counted: [people, person, family, kid, child, children, adult, senior, resident,
 # here, so "puente Pelícano" is "Pelican Bridge". extent_m is how far such a place
 # reaches from its point in the gazetteer; leave it out for a compact one.
 facilities:
-  - {name: bridge, words: [puente, pont, brg, drawbridge, footbridge]}
+  - {name: bridge, words: [puente, pont, br, brg, drawbridge, footbridge]}
   - {name: overpass, words: [viaduct, viaducto, flyover]}
   - {name: underpass}
   - {name: tunnel, words: [túnel]}
   - {name: crossing, words: [cruce, junction, intersection, xing]}
+  - {name: circle, words: [roundabout, glorieta, rotonda]}
   - {name: exit, words: [salida]}
   - {name: causeway, words: [calzada], extent_m: 400}
   - {name: street, words: [st, calle, rue, ri], extent_m: 400}
@@ -327,6 +332,7 @@ facilities:
   - {name: lane, words: [ln, alley, callejón, ruelle, impasse], extent_m: 250}
   - {name: drive, words: [dr, paseo], extent_m: 400}
   - {name: court, words: [ct]}
+  - {name: trail, words: [sendero], extent_m: 650}
   - {name: parkway, words: [pkwy], extent_m: 1000}
   - {name: route, words: [highway, hwy, rte, freeway, fwy, interstate, expressway, ruta, carretera, autopista, wout], extent_m: 2000}
   - {name: school, words: [elementary, elem, academy, escuela, colegio, primaria, secundaria, école, lycée, lekòl]}
@@ -336,7 +342,7 @@ facilities:
   - {name: pharmacy, words: [farmacia, drugstore]}
   - {name: church, words: [chapel, cathedral, iglesia, capilla, catedral, parroquia, église, legliz]}
   - {name: temple, words: [templo, mosque, synagogue]}
-  - {name: market, words: [supermarket, mercado, supermercado, marché, mache]}
+  - {name: market, words: [supermarket, grocery, mercado, supermercado, marché, mache]}
   - {name: store, words: [shop, tienda]}
   - {name: mall}
   - {name: hotel, words: [motel, inn]}
@@ -356,6 +362,7 @@ facilities:
   - {name: airport, words: [aeropuerto, aéroport], extent_m: 1000}
   - {name: plant, words: [factory, planta, fábrica, usine]}
   - {name: refinery, words: [refinería], extent_m: 400}
+  - {name: shipyard, words: [astillero], extent_m: 300}
   - {name: mill, words: [molino]}
   - {name: warehouse, words: [depot, almacén, bodega, depósito]}
   - {name: farm, words: [ranch, granja, rancho, finca], extent_m: 400}
@@ -371,6 +378,7 @@ facilities:
   - {name: levee, words: [dike, dyke, dique, digue], extent_m: 400}
   - {name: seawall, words: [malecón], extent_m: 400}
   - {name: dam, words: [presa, represa]}
+  - {name: floodgate, words: [compuerta]}
   - {name: canal, extent_m: 1000}
   - {name: creek, words: [arroyo], extent_m: 1000}
   - {name: bayou, extent_m: 1500}
@@ -388,7 +396,6 @@ facilities:
   - {name: county, words: [parish, condado], extent_m: 15000}
   - {name: ward, extent_m: 1000}
   - {name: zone, words: [zona, sector], extent_m: 1000}
-  - {name: block, words: [bloque, manzana]}
   - {name: site, words: [sitio]}
   - {name: gate}
 
@@ -427,7 +434,7 @@ modifiers:
   - {name: "10", words: [tenth, décimo]}
 
 # These may stand inside a name and add nothing to it: "Puente de la Cruz".
-links: [the, of, and, de, del, el, la, los, las, "y", le, les, du, des, au, aux, et, l, d]
+links: [the, of, and, de, del, el, la, los, las, "y", con, esquina, le, les, du, des, au, aux, et, l, d]
 
 # These are never part of a name, unless capitalised in the middle of one.
 stop: [a, about, above, after, again, against, ago, ahead, all, almost, alone, already, also, although, always, am, among, an, another,
@@ -435,10 +442,10 @@ stop: [a, about, above, after, again, against, ago, ahead, all, almost, alone, a
   beyond, both, but, can, can't, cannot, could, couldn't, did, didn't, do, does, doesn't, doing, done, don't, due, during, each, either,
   else, enough, entire, even, ever, every, everybody, everyone, everything, everywhere, few, for, further, had, has, hasn't, have, he, he's,
   her, here, here's, him, his, how, however, i, i'd, i'll, i'm, i've, if, inside, instead, is, it, it's, itself, just, least, less, let,
-  like, lot, many, may, maybe, me, might, mine, more, most, much, must, my, myself, nearly, neither, next, none, nor, nothing, now, nowhere,
+  like, lot, many, may, maybe, me, might, mine, more, most, much, must, my, myself, nearly, neither, never, next, none, nor, nothing, now, nowhere,
   often, once, one, only, or, other, our, out, own, per, quite, rather, really, same, several, shall, she, she's, should, since, so, some,
   somebody, someone, something, somewhere, soon, still, such, than, that, that's, their, them, then, there, there's, these, they, they're,
-  this, those, though, through, throughout, till, to, together, too, unless, until, up, upon, us, very, via, was, we, we're, we've, well,
+  this, those, though, through, thru, throughout, till, to, together, too, unless, until, up, upon, us, very, via, was, we, we're, we've, well,
   were, weren't, what, what's, when, where, whether, which, while, who, whole, whose, why, will, with, within, won't, would, yet, you,
   you're, your, two, three, four, five, six, seven, eight, nine, ten, dozen, hundred, thousand, couple, half,
   # Verbs
@@ -450,7 +457,7 @@ stop: [a, about, above, after, again, against, ago, ahead, all, almost, alone, a
   start, stay, stop, stopped, suffer, take, taken, talk, tell, think, thought, told, took, tried, try, turn, use, wait, walk, warn, watch,
   went, wish, work, worry, worried,
   # Alarm, chatter and time
-  absolutely, actually, afraid, alert, asap, assistance, attention, awful, bad, badly, breaking, careful, caution, completely, crazy, critical,
+  absolutely, actually, amp, afraid, alert, asap, assistance, attention, awful, bad, badly, breaking, careful, caution, completely, crazy, critical,
   currently, damn, danger, dangerous, definitely, desperate, disaster, emergency, enormous, extremely, fast, fine, fyi, giant, god, heads,
   heavy, hello, hey, hi, horrible, huge, hurricane, idk, immediate, immediately, important, info, information, insane, issue, latest,
   literally, lol, major, massive, minor, multiple, news, oh, ok, okay, omg, ongoing, partial, partially, please, pls, plz, possible,
@@ -459,18 +466,18 @@ stop: [a, about, above, after, again, against, ago, ahead, all, almost, alone, a
   unconfirmed, unknown, update, ur, urgent, urgently, warning, worse, worst, wow, wtf, y'all, yeah, "yes",
   afternoon, earlier, evening, late, later, morning, overnight, today, tomorrow, tonight, yesterday, minute, min, hour, hr, pm,
   monday, tuesday, wednesday, thursday, friday, saturday, sunday,
-  people, person, folks, guy, kid, child, children, family, neighbor, neighbour, resident, victim, photo, pic, picture, video,
+  people, ppl, person, folks, guy, aunt, uncle, cousin, coworker, boss, kid, child, children, family, neighbor, neighbour, resident, victim, photo, pic, picture, video,
   # Spanish
   acá, ahí, ahora, ahorita, al, algo, alguien, algún, alguno, allá, allí, ante, antes, aquí, así, aún, aunque, bastante, bien, cada, casi,
-  como, con, contra, cual, cuando, dentro, después, donde, dos, tres, cuatro, cinco, durante, e, ella, ellos, entre, era, es, esa, ese, eso,
+  como, contra, cual, cuando, dentro, después, donde, dos, tres, cuatro, cinco, durante, e, ella, ellos, entre, era, es, esa, ese, eso,
   está, estaba, estamos, están, estar, este, esto, estoy, fue, fuera, fueron, ha, había, hace, hacer, han, hasta, hay, he, hemos, hoy, hubo,
   lo, luego, más, menos, mi, mis, mientras, mismo, mucho, muy, nada, nos, nosotros, nuestro, nunca, o, otro, para, pero, poco, porque, pues,
   que, quien, se, sea, según, ser, si, sido, siempre, sigue, siguen, sólo, somos, son, soy, su, sus, también, tampoco, tan, tanto, te,
   tenemos, tener, tengo, tiene, tienen, todavía, todo, tras, tu, un, una, uno, usted, va, vamos, van, varios, vez, ya, yo,
-  acaba, afectado, atención, auxilio, aviso, avisen, ayer, anoche, ayuda, ayudar, ayuden, ayúdennos, alerta, completamente, confirmado,
+  afectado, atención, auxilio, aviso, avisen, ayer, anoche, ayuda, ayudar, ayuden, ayúdennos, alerta, completamente, confirmado,
   cuidado, dice, dicen, dios, emergencia, enorme, eviten, evitar, favor, fuerte, gente, gracias, grave, hola, hora, huracán, información,
   llamen, llega, llegar, llegó, mal, mañana, minuto, mío, niño, noche, noticia, ojo, parece, pasa, pasando, pasar, pasen, pasó, peligro,
-  peligroso, peor, persona, familia, podemos, porfa, pronto, puede, pueden, puedo, queda, quedó, rápido, reporta, reportan, reporte,
+  peligroso, peor, persona, familia, anciano, tío, primo, voluntario, fuerza, cruzar, llevar, poder, sale, podemos, porfa, pronto, puede, pueden, puedo, queda, quedó, rápido, reporta, reportan, reporte,
   sabe, salir, saliendo, situación, socorro, sube, subiendo, tarde, tormenta, totalmente, urgente, vecino, vengan, ve, veo, ver, vi, viene,
   # French
   aide, aidez, aussi, avec, avoir, avons, beaucoup, bonjour, bonsoir, ce, ces, cette, chez, depuis, elle, est, été, être, fait, faire, ici,
@@ -490,8 +497,8 @@ plain: [able, access, act, action, active, address, age, agency, aid, air, alarm
   driveway, drop, dry, early, easy, edge, effort, elderly, empty, end, entrance, equipment, event, eye, face, fact, far, father, feet, fence,
   field, fill, final, fired, fix, flat, floor, flow, foot, force, free, fresh, friend, front, full, fun, game, general, girl, glass,
   good, government, grandma, grandmother, grandpa, great, ground, group, grow, hand, happy, hard, hazard, head, heart, heat, hole, hope,
-  hot, human, husband, ice, idea, incident, inch, job, kind, kitchen, knee, lady, land, large, last, leg, level, life, list, local, location,
-  loose, loud, love, low, lower, man, map, material, matter, member, men, mess, message, metal, meter, middle, mile, mom, moment, money,
+  hot, human, husband, ice, idea, incident, inch, infrastructure, job, kind, kitchen, knee, lady, land, large, last, leg, level, life, list, local, location,
+  loose, loud, love, low, lower, mail, email, man, map, material, matter, member, men, mess, message, metal, meter, middle, mile, mom, moment, money,
   month, mother, name, national, nice, night, noise, normal, note, number, office, officer, official, oil, order, parent, parking, part,
   party, pay, piece, pile, pipe, place, plan, play, poor, post, public, pump, question, quiet, radio, rain, ready, real, reason, region,
   repair, response, rest, risk, rock, room, rough, safety, scene, sea, section, senior, service, set, short, side, sidewalk, sign, single,
@@ -500,7 +507,12 @@ plain: [able, access, act, action, active, address, age, agency, aid, air, alarm
   visible, volunteer, warm, wave, way, weather, week, weekend, wet, wide, wife, wild, wind, window, woman, women, word, worker, world,
   wrong, yard, year, young,
   abuelo, acceso, aire, amigo, año, área, auto, bebé, bueno, cabeza, carro, caso, cielo, coche, comunidad, cosa, costa, cuadra, día, entrada,
-  equipo, esquina, foto, frío, gobierno, grupo, hermano, hijo, hombre, lado, lleno, lluvia, lugar, madre, mamá, mano, mar, mayor, medio,
+  equipo, foto, frío, gobierno, grupo, hermano, hijo, hombre, infraestructura, suministro, lado, lleno, lluvia, lugar, madre, mamá, mano, mar, mayor, medio,
   mejor, metro, momento, mujer, mundo, nacional, nivel, nombre, número, olor, padre, país, papá, parte, paso, perro, piso, problema,
   puerta, punto, ruido, semana, servicio, sistema, suelo, tiempo, tierra, trabajo, vehículo, ventana, vida, viento,
-  enfant, famille, femme, gens, homme, jour, fanmi, pitit, zòn]
+  enfant, famille, femme, gens, homme, jour, fanmi, pitit, zòn,
+  # Near misses
+  arching, blame, blaring, blending, bless, breeding, burying, carp, cash, casually, corps, deluxe, displayed, fame, fees, firing, hanger,
+  hopeless, impossible, insured, looming, looping, looser, mediation, meditation, patrol, pinged, racing, rubbed, rumble, sealing, shouting,
+  stamped, staring, starring, steaming, tapped, thirty, transformed, tripped, twisted, twitter,
+  aliento, ambulante, atrasado, capa, cara, cheque, colega, comisión, cómoda, coro, hervido, interno, méjico, variado]

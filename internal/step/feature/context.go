@@ -86,7 +86,7 @@ func (r *reading) bound(i int) bool {
 	t, before, after := &r.tokens[i], r.before(i), r.after(i)
 	switch {
 	case t.tag:
-		return before != nobody || after == nobody && t.gap == sentence
+		return before != nobody || t.gap == sentence && (i+1 == len(r.tokens) || r.tokens[i+1].gap == sentence)
 	case t.gap == joined && before != nobody:
 		if before.class == stop || before.class == link {
 			before.class = plain // "I-10"
@@ -122,6 +122,7 @@ func (r *reading) markNames() {
 func (r *reading) inName(i int) certainty {
 	t, before, after := &r.tokens[i], r.before(i), r.after(i)
 	onFacility := after.class == facility && after.shape == title
+	led := before.leads() && !r.before(i-1).namesSomething()
 	switch {
 	case t.shape != title:
 		// "water street" and "tree lane"
@@ -129,18 +130,20 @@ func (r *reading) inName(i int) certainty {
 			return perhaps
 		}
 	case t.class == stop:
-		if t.proper && t.as.sense.roles&near == 0 && after.proper && after.class != stop && before.class != facility {
-			return surely
+		opens := after.proper && after.class != stop && before.class != facility
+		if t.proper && t.as.sense.roles == 0 && (opens || led) {
+			return surely // "Our Lady Church", "rue Menos"
 		}
-	case t.proper && (onFacility || after.proper && after.name == surely && t.class != telling):
-		return surely
-	case onFacility:
-		return perhaps
-	case t.proper && (after.proper && after.class != telling && after.name == surely && after.class != unknown ||
-		before.shape == title && (before.class == unknown || before.class == modifier) ||
-		before.class == facility && !r.before(i-1).namesSomething() && before.as.text != before.as.key):
-		// "Burning Tree Lane", "Sarah Flood" and "calle Fuego"
-		return perhaps
+	case t.proper && (onFacility || after.proper && after.name == surely):
+		return surely // "Flood Street", "Burning Tree Lane"
+	case onFacility, t.proper && (led || before.shape == title && (before.class == unknown || before.class == modifier)):
+		return perhaps // "Flooded Street", "calle Fuego", "Sarah Flood"
 	}
 	return unlikely
+}
+
+// leads reports whether t is a facility in another language than the names'
+// own. Those stand before the name ("puente Pelícano"), and English ones after.
+func (t *token) leads() bool {
+	return t.class == facility && t.as.text != t.as.key && len(t.as.text) > maxAbbreviation
 }

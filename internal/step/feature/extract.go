@@ -11,7 +11,7 @@ import (
 	"crest/internal/rules"
 )
 
-// The sizes of the caches. Full, they hold about 20 MB.
+// The sizes of the caches. An entry takes a few hundred bytes once it is filled.
 const (
 	wordSlots   = 1 << 15
 	phraseSlots = 1 << 16

@@ -211,7 +211,7 @@ func (r *reading) meansPlace(from, to int, misspelt bool) bool {
 	t, single := &r.tokens[from], to-from == 1
 	// "Houston Street" is not Houston, nor is "calle Houston".
 	before := r.before(from)
-	if !has[facility] && (r.after(to-1).class == facility || before.class == facility && before.as.text != before.as.key) {
+	if !has[facility] && (r.after(to-1).class == facility || before.leads()) {
 		return false
 	}
 	switch {

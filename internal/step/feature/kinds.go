@@ -1,18 +1,9 @@
 package feature
 
-import "math/bits"
-
-// mention is a word or phrase of the lexicon in a report.
-type mention struct {
-	sense
-	from, to int // tokens
-	// clause and sentence count the pauses before the mention.
-	clause, sentence int
-	// located is true for a place that only says where: "near the bridge".
-	located bool
-	// doubtful is true for a word that may be part of a name.
-	doubtful bool
-}
+import (
+	"cmp"
+	"math/bits"
+)
 
 // The strengths of evidence for a kind. A report has every kind with at least
 // stated evidence, or failing those the kinds with the strongest.
@@ -26,9 +17,10 @@ const (
 
 // How many words apart two mentions may be and still belong together.
 const (
-	damageReach   = 6
-	lackReach     = 3
-	negationReach = 1
+	damageReach = 6
+	lackReach   = 3
+	// maxSupplies is the longest list that a word of lack can follow.
+	maxSupplies = 6
 	// locatedPenalty makes the house the thing in "house near the bridge fell".
 	locatedPenalty = damageReach
 )
@@ -85,18 +77,20 @@ func (r *reading) readKinds() (KindSet, Kind) {
 	var t tally
 	for i := range r.mentions {
 		m := &r.mentions[i]
-		lacking := m.supplies != 0 && r.lacking(i)
 		switch {
-		case lacking:
+		case m.supplies != 0 && r.lacking(i):
 			r.state(&t, m, m.supplies|m.words)
 			m.roles |= lack // "need water, food and tents"
 		case r.negated(i):
 		case m.doubtful:
 			t.add(m.words, likely, m.from)
+			if m.roles&damage != 0 {
+				t.add(r.after(m.from).as.sense.things, likely, m.from) // "Collapsed Bridge"
+			}
 		case m.words != 0:
 			r.state(&t, m, m.words)
 		case r.wholeTag(m) && m.kinds() != 0 && !m.located:
-			t.add(r.tagKinds(m, t.atLeast(stated)), labeled, m.from)
+			r.readTag(&t, m)
 		default:
 			if !m.located {
 				t.add(m.hints, hinted, m.from)
@@ -127,97 +121,14 @@ func (r *reading) spend(m *mention) {
 	}
 }
 
-func (r *reading) findMentions() {
-	r.mentions = r.mentions[:0]
-	var clause, sentences, next int
-	nearUntil := -1 // the token after the last word such as "at" and its articles
-	inPlace := false
-	for i := range r.tokens {
-		t := &r.tokens[i]
-		if t.gap >= comma {
-			clause++
-			inPlace, nearUntil = false, -1
-		}
-		if t.gap >= period {
-			sentences++
-		}
-		if i < next {
-			continue
-		}
-		if t.class == link && i == nearUntil {
-			nearUntil++
-		}
-		inPlace = inPlace && t.class != telling && (t.class != stop || i == nearUntil)
-		m := mention{from: i, clause: clause, sentence: sentences}
-		if !r.match(&m) {
-			continue
-		}
-		m.located = i == nearUntil || inPlace && t.class == facility
-		if next = m.to; m.roles&near != 0 {
-			inPlace, nearUntil = true, m.to
-		}
-		r.mentions = append(r.mentions, m)
-	}
-}
-
-// match fills in the longest word or phrase of the lexicon that starts at m.from.
-func (r *reading) match(m *mention) bool {
-	t := &r.tokens[m.from]
-	if t.as.root == nil {
-		return false
-	}
-	m.sense, m.to = t.as.sense, m.from+1
-	if phrase := r.termAt(m.from); phrase != nil {
-		m.sense, m.to = phrase.sense, m.to+len(phrase.rest)
-		if m.roles&neutral != 0 {
-			r.neutralise(m)
-			return false
-		}
-		if t.name == surely || t.listed && t.class != facility {
-			return false
-		}
-		r.spend(m)
-		return true
-	}
-	m.doubtful = t.name == perhaps
-	// In "Bridge Street" only the last facility says what the place is.
-	modifies := t.class == facility && r.after(m.from).class == facility && t.as.text == t.as.key
-	return t.name != surely && !modifies && m.sense != sense{}
-}
-
-func (r *reading) termAt(i int) *term {
-	terms := r.tokens[i].as.root.terms
-next:
-	for n := range terms {
-		for k, want := range terms[n].rest {
-			if t := r.after(i + k); t.as.root != want {
-				continue next
-			}
-		}
-		return &terms[n]
-	}
-	return nil
-}
-
-// neutralise makes a phrase such as "gas station" a name like any other.
-func (r *reading) neutralise(m *mention) {
-	for i := m.from; i < m.to; i++ {
-		t := &r.tokens[i]
-		if t.class != facility {
-			t.name = surely
-		}
-		if t.class == telling {
-			t.class = plain
-		}
-	}
-}
-
+// negated is true only straight after a negation: "no help trapped in attic"
+// must keep its kind.
 func (r *reading) negated(i int) bool {
 	if i == 0 {
 		return false
 	}
 	m, before := &r.mentions[i], &r.mentions[i-1]
-	return before.roles&negation != 0 && before.clause == m.clause && m.from-before.to <= negationReach
+	return before.roles&negation != 0 && before.clause == m.clause && m.from == before.to
 }
 
 // lacking reports whether mention i is a supply that is said to be wanted.
@@ -233,16 +144,27 @@ func (r *reading) lacking(i int) bool {
 			return true
 		}
 	}
-	if i+1 == len(r.mentions) {
-		return false
+	return r.wantedAfter(i)
+}
+
+// wantedAfter reports whether supply i is in a list such as "water and food
+// needed". The word of lack must have no object of its own, as it has in "water
+// everywhere need a boat".
+func (r *reading) wantedAfter(i int) bool {
+	for end := min(i+1+maxSupplies, len(r.mentions)); i+1 < end; i++ {
+		m, next := &r.mentions[i], &r.mentions[i+1]
+		switch {
+		case next.sentence != m.sentence || next.from-m.to > 1:
+			return false
+		case next.supplies != 0:
+			continue
+		case next.roles&(lack|negation) != lack || next.clause != m.clause:
+			return false
+		}
+		verb, object := r.tokens[next.from].as, r.after(next.to-1)
+		return object == nobody || object.as.sense.roles&near != 0 || verb.root != verb && object.as.sense.kinds() == 0
 	}
-	// "water needed", but not "water everywhere need a boat" or "water, no power"
-	after := &r.mentions[i+1]
-	if after.roles&(lack|negation) != lack || after.clause != m.clause || after.from-m.to > negationReach {
-		return false
-	}
-	object := r.after(after.to - 1)
-	return object == nobody || object.as.sense.roles&near != 0 || object.as.sense.kinds() == 0 && r.tokens[after.from].as.root != r.tokens[after.from].as
+	return false
 }
 
 // readDamage credits the thing that the word of damage at mention i is about:
@@ -281,16 +203,15 @@ func (r *reading) wholeTag(m *mention) bool {
 	return r.tokens[m.from].tag && r.before(m.from) == nobody && r.after(m.to-1) == nobody
 }
 
-// tagKinds reads a tag that could mean several kinds, such as "water": it
-// agrees with the text if it can. A sort of place, such as "school", means none.
-func (r *reading) tagKinds(m *mention, inText KindSet) KindSet {
-	if r.tokens[m.from].class == facility {
-		m.things, m.supplies = 0, 0
+// readTag reads a tag that is one word of the lexicon. If it could mean several
+// kinds, like "water", it agrees with the text where it can. One that does not
+// name a kind outright, like "police", yields to the text.
+func (r *reading) readTag(t *tally, m *mention) {
+	if kinds := cmp.Or(m.kinds()&t.atLeast(stated), m.named, m.things&m.hints); kinds != 0 {
+		t.add(kinds, labeled, m.from)
+	} else if r.tokens[m.from].class == facility {
+		t.add(cmp.Or(m.hints, m.things), hinted, m.from)
+	} else {
+		t.add(cmp.Or(m.supplies, m.hints, m.things), likely, m.from)
 	}
-	for _, kinds := range []KindSet{m.kinds() & inText, m.named, m.supplies, m.hints} {
-		if kinds != 0 {
-			return kinds
-		}
-	}
-	return m.things
 }

@@ -133,32 +133,34 @@ func (t *token) style() letterCase {
 // name that starts at from: "Puente de la Cruz", "5th and Main".
 func (r *reading) linked(from, left, right int) bool {
 	a, b := &r.tokens[left], &r.tokens[right]
-	if a.tag || b.gap == joined || a.listed && b.listed && r.tokens[left+1].listed {
+	if a.tag && a.class != plain && b.class != plain || b.gap == joined || a.listed && b.listed && r.tokens[left+1].listed {
 		return true
 	}
 	if a.class == facility {
 		return left == from && (b.class != facility && b.class != plain || b.proper)
 	}
-	marked := func(t *token) bool { return t.shape == title || isDigit(t.raw[0]) }
-	return marked(a) && marked(b) && b.class != facility && a.class != number
+	marked := func(t *token) bool { return t.namesSomething() || isDigit(t.raw[0]) }
+	return marked(a) && marked(b) && a.class != number
 }
 
 // promise scores a run. It is 0 for one that has no name, or that only repeats
 // a name from the gazetteer.
 func (r *reading) promise(c candidate) int {
 	var has [number + 1]bool
-	capital, news := false, false
+	var capital, listed, news bool
 	for i := c.from; i < c.to; i++ {
 		t := &r.tokens[i]
 		has[t.class] = true
 		capital = capital || t.proper || t.shape == title && t.class == unknown
-		news = news || !t.listed && t.class != link
+		news = news || !t.listed && t.class != link && (t.class != plain || t.proper)
+		listed = listed || t.listed
 	}
-	first := &r.tokens[c.from]
-	if !news || c.to-c.from == 1 && !has[unknown] && !has[number] {
+	first, before := &r.tokens[c.from], r.before(c.from)
+	afterNear := before.as.sense.roles&near != 0 || before.class == link && r.before(c.from-1).as.sense.roles&near != 0
+	verb := !afterNear && !first.proper && !first.tag && looksLikeVerb(first.own.text)
+	if listed && !news || c.to-c.from == 1 && (!has[unknown] && !has[number] || verb) {
 		return 0
 	}
-	before := r.before(c.from)
 	promise := 1
 	for _, sign := range [...]struct {
 		present bool
@@ -169,7 +171,7 @@ func (r *reading) promise(c candidate) int {
 		{has[number], numberPromise},
 		{capital, capitalPromise},
 		{first.tag, tagPromise},
-		{before.class == link || before.as.sense.roles&near != 0, locatedPromise},
+		{afterNear || before.class == link, locatedPromise},
 	} {
 		if sign.present {
 			promise += sign.worth

@@ -75,7 +75,7 @@ func (p *piece) after(r rune, rest string) {
 		}
 	case '#':
 		// "Pier #12" has a number sign, not a hashtag.
-		if rest != "" && isDigit(rest[0]) {
+		if n := wordLength(rest); n > 0 && strings.Trim(rest[:n], digits) == "" {
 			g = space
 		} else {
 			p.gap, p.hashtag = max(p.gap, edge), true

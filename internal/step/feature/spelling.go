@@ -2,6 +2,7 @@ package feature
 
 import (
 	"iter"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -53,6 +54,15 @@ func bases(text string) iter.Seq2[string, bool] {
 			}
 		}
 	}
+}
+
+// verbEndings mark most verbs and adverbs of English and Spanish, and few names.
+var verbEndings = []string{"ing", "ed", "ando", "iendo", "amos", "emos", "aron", "ieron", "mente"}
+
+func looksLikeVerb(text string) bool {
+	return slices.ContainsFunc(verbEndings, func(ending string) bool {
+		return strings.HasSuffix(text, ending) && len(text) > len(ending)+minStem
+	})
 }
 
 // edit is how one spelling differs from another, the likeliest typo last.

@@ -1,0 +1,99 @@
+package feature
+
+// mention is a word or phrase of the lexicon in a report.
+type mention struct {
+	sense
+	from, to int // tokens
+	// clause and sentence count the pauses before the mention.
+	clause, sentence int
+	// located is true for a place that only says where: "near the bridge".
+	located bool
+	// doubtful is true for a word that may be part of a name.
+	doubtful bool
+}
+
+// findMentions fills r.mentions, in order.
+func (r *reading) findMentions() {
+	r.mentions = r.mentions[:0]
+	var clause, sentences, next int
+	nearUntil := -1 // the token after the last word such as "at" and its articles
+	inPlace := false
+	for i := range r.tokens {
+		t := &r.tokens[i]
+		if t.gap >= comma {
+			clause++
+			inPlace, nearUntil = false, -1
+		}
+		if t.gap >= period {
+			sentences++
+		}
+		if i < next {
+			continue
+		}
+		if t.class == link && i == nearUntil {
+			nearUntil++
+		}
+		inPlace = inPlace && t.class != telling && (t.class != stop || i == nearUntil)
+		m := mention{from: i, clause: clause, sentence: sentences}
+		if !r.match(&m) {
+			continue
+		}
+		m.located = i == nearUntil || inPlace && t.class == facility
+		if next = m.to; m.roles&near != 0 {
+			inPlace, nearUntil = true, m.to
+		}
+		r.mentions = append(r.mentions, m)
+	}
+}
+
+// match fills in the longest word or phrase of the lexicon that starts at m.from.
+func (r *reading) match(m *mention) bool {
+	t := &r.tokens[m.from]
+	if t.as.root == nil {
+		return false
+	}
+	m.sense, m.to = t.as.sense, m.from+1
+	if phrase := r.termAt(m.from); phrase != nil {
+		m.sense, m.to = phrase.sense, m.to+len(phrase.rest)
+		if m.roles&neutral != 0 {
+			r.neutralise(m)
+			return false
+		}
+		if t.name == surely || t.listed && t.class != facility {
+			return false
+		}
+		r.spend(m)
+		return true
+	}
+	m.doubtful = t.name == perhaps
+	// In "Bridge Street" only the last facility says what the place is.
+	modifies := t.class == facility && r.after(m.from).class == facility && !t.leads()
+	return t.name != surely && !modifies && m.sense != sense{}
+}
+
+func (r *reading) termAt(i int) *term {
+	terms := r.tokens[i].as.root.terms
+next:
+	for n := range terms {
+		for k, want := range terms[n].rest {
+			if t := r.after(i + k); t.as.root != want {
+				continue next
+			}
+		}
+		return &terms[n]
+	}
+	return nil
+}
+
+// neutralise makes a phrase such as "gas station" a name like any other.
+func (r *reading) neutralise(m *mention) {
+	for i := m.from; i < m.to; i++ {
+		t := &r.tokens[i]
+		if t.class != facility {
+			t.name = surely
+		}
+		if t.class == telling {
+			t.class = plain
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package feature
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"crest/internal/rules"
+)
+
+func texts(f Features) string {
+	var all []string
+	for _, p := range f.Phrases {
+		all = append(all, p.Text)
+	}
+	return strings.Join(all, "; ")
+}
+
+func allNames(f Features) []string {
+	var names []string
+	for _, p := range f.Phrases {
+		names = append(names, p.Names...)
+	}
+	return names
+}
+
+func TestPhrases(t *testing.T) {
+	e := NewExtractor(rules.Default())
+	for line, want := range map[string]string{
+		"Pelican Bridge is down|bridge|#PuentePelicano":   "Puente Pelicano",
+		"the old swing is gone":                           "old swing",
+		"Big Rusty fell":                                  "Big Rusty",
+		"huge fire at Cypress Mall please hurry":          "Cypress Mall",
+		"incendio en el Puente de la Cruz":                "Puente de la Cruz",
+		"crash at 5th and Main":                           "5th and Main",
+		"all quiet on Flood Street":                       "Flood Street",
+		"help at Good Hope Church":                        "Good Hope Church",
+		"Tree down on Oak St. Please avoid":               "Oak St",
+		"St. Mary's Hospital flooded":                     "St Mary's Hospital",
+		"flooding in Port-au-Prince":                      "Port-au-Prince",
+		"I-10 flooded":                                    "I 10",
+		"Pier #12 on fire":                                "Pier 12",
+		"Pier 12 people trapped":                          "Pier 12",
+		"at the pier 12 people trapped":                   "",
+		"Oak Street 3 people trapped":                     "Oak Street",
+		"Alone at 12 Example Lane, call 555-0100":         "Example Lane",
+		"Oak Street 504 555 0100 at 10:30, 3ft":           "Oak Street",
+		"|ev17":                                           "ev 17",
+		"|a3f9c2":                                         "a3f9c2",
+		"|42":                                             "42",
+		"|Graffiti Removal":                               "Graffiti Removal",
+		"|2a. Food Shortage":                              "",
+		"|#PelicanBridgeCollapse":                         "Pelican Bridge",
+		"|#delmas|#pelican":                               "delmas; pelican",
+		"please help, the bridge is closed and worsening": "",
+		"fmaily trapped, plesae hurry":                    "",
+		"mail bob@example.org or see www.example.org/x":   "",
+		"fuego en Peñón|sos|urgent":                       "Peñón",
+	} {
+		if got := texts(e.Extract(say(line), nil)); got != want {
+			t.Errorf("%q: phrases %q, want %q", line, got, want)
+		}
+	}
+}
+
+func TestNames(t *testing.T) {
+	e := NewExtractor(rules.Default())
+	for text, want := range map[string][]string{
+		"Puente Pelícano":      {"bridge pelican", "pelican"},
+		"Oak Street Bridge":    {"bridge oak street", "oak street", "bridge street", "oak"},
+		"Big Rusty":            {"big rusty", "bigrusty", "rusty"},
+		"site 12":              {"12 site"},
+		"Delmas 33":            {"33 delmas"},
+		"Lincoln Elem. School": {"lincoln school", "lincoln"},
+		"the bridge":           nil,
+		"old":                  nil,
+		"":                     nil,
+	} {
+		if diff := cmp.Diff(want, e.Phrase(text).Names); diff != "" {
+			t.Errorf("%q (-want +got):\n%s", text, diff)
+		}
+	}
+}
+
+func TestSpellingsOfOnePlaceShareAName(t *testing.T) {
+	e := NewExtractor(rules.Default())
+	for name, lines := range map[string][]string{
+		"bridge pelican": {
+			"Pelican Bridge is down", "PELICAN BRIDGE IS DOWN", "pelican brdige is down", "puente Pelícano caído",
+			"el puente del Peli\u0301cano", "|#PuentePelicano", "#pelicanbridge", "|#puentepelicano", "|pelican_bridge", "#PELICANBRIDGE",
+		},
+		"5 street":    {"fire on 5th Street", "fire on fifth st", "en la calle 5", "calle Quinta", "#5thStreetFire"},
+		"9 route":     {"Route 9 closed", "hwy 9", "|#route9closed", "la carretera 9", "الجسر مغلق Route 9?"},
+		"bridge old":  {"at the Old Bridge", "el Puente Viejo"},
+		"marys saint": {"at St. Mary's Hospital", "saint marys hospital", "#StMarysHospital"},
+		"bigrusty":    {"Big Rusty fell", "big rusty fell", "#BigRusty", "#bigrusty"},
+		"old swing":   {"the old swing is gone", "#theoldswing", "#TheOldSwing"},
+		"rustyswing":  {"at Rusty Swing", "#rustyswing"},
+		"redwood":     {"Redwood Bridge is down", "#redwoodbridge"},
+		"17 ev":       {"|ev17", "|EV-17", "about ev17"},
+	} {
+		for _, line := range lines {
+			if names := allNames(e.Extract(say(line), nil)); !slices.Contains(names, name) {
+				t.Errorf("%q: names %q lack %q", line, names, name)
+			}
+		}
+	}
+}
+
+func TestNeighboursShareNoName(t *testing.T) {
+	e := NewExtractor(rules.Default())
+	for a, b := range map[string]string{
+		"fire at site 12":         "fire at site 13",
+		"|ev17":                   "|ev18",
+		"flood on 5th Street":     "flood on 6th Street",
+		"Pelican Bridge is down":  "Heron Bridge is down",
+		"need water in Delmas 33": "need water in Delmas 19",
+		"fire on Marker Street":   "fire on Market Street",
+	} {
+		ours, theirs := allNames(e.Extract(say(a), nil)), allNames(e.Extract(say(b), nil))
+		if len(ours) == 0 || slices.ContainsFunc(ours, func(name string) bool { return slices.Contains(theirs, name) }) {
+			t.Errorf("%q has names %q, and %q has %q", a, ours, b, theirs)
+		}
+	}
+}
+
+func TestTheBestPhrasesSurviveALongReport(t *testing.T) {
+	e := NewExtractor(gulfRules())
+	f := e.Extract(say(strings.Repeat("zork, quux, blorp, frob, ", 20)+"fire at Cypress Mall by Pelican Bridge|ev17"), nil)
+	if got, want := texts(f), "Pelican Bridge; Cypress Mall; ev 17"; got != want {
+		t.Errorf("phrases %q, want %q", got, want)
+	}
+}
