@@ -10,12 +10,11 @@ import (
 
 // shape describes one direction of a simulated link.
 type shape struct {
-	kbps   float64
-	delay  time.Duration
-	jitter time.Duration // reorders packets
-	loss   float64
-	burst  time.Duration // if set, loss comes as outages of this length
-	cut    bool
+	kbps  float64
+	delay time.Duration
+	loss  float64
+	burst time.Duration // if set, loss comes as outages of this length
+	cut   bool
 }
 
 func satellite(kbps, loss float64) shape {
@@ -37,6 +36,7 @@ type direction struct {
 	seen    []sighting
 	slot    int64
 	slotBad bool
+	phase   time.Duration // of the slots, so that links do not fail in step
 }
 
 func (d *direction) set(s shape) {
@@ -60,8 +60,7 @@ func (d *direction) carry(size int, deliver func()) {
 	}
 	d.idleAt = d.idleAt.Add(airtime(size))
 	if !d.lose() {
-		jitter := time.Duration(d.random.Int64N(int64(d.shape.jitter) + 1))
-		time.AfterFunc(d.idleAt.Sub(now)+d.shape.delay+jitter, deliver)
+		time.AfterFunc(d.idleAt.Sub(now)+d.shape.delay, deliver)
 	}
 }
 
@@ -69,7 +68,7 @@ func (d *direction) lose() bool {
 	if d.shape.burst == 0 {
 		return d.random.Float64() < d.shape.loss
 	}
-	if slot := d.idleAt.UnixNano() / int64(d.shape.burst); slot != d.slot {
+	if slot := d.idleAt.Add(d.phase).UnixNano() / int64(d.shape.burst); slot != d.slot {
 		d.slot, d.slotBad = slot, d.random.Float64() < d.shape.loss
 	}
 	return d.slotBad
@@ -107,7 +106,7 @@ type path struct{ up, down direction }
 func newPath(seed uint64, s shape) *path {
 	p := &path{}
 	p.up.random, p.down.random = rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
-	p.up.slot, p.down.slot = -1, -1
+	p.up.phase, p.down.phase = time.Duration(p.up.random.Int32()), time.Duration(p.down.random.Int32())
 	p.set(s)
 	return p
 }

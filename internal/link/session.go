@@ -26,9 +26,10 @@ type session struct {
 	shake handshake
 	conn  atomic.Pointer[Conn] // set after the handshake
 
-	mu       sync.Mutex
-	remote   net.Addr
-	lastQUIC []byte
+	mu     sync.Mutex
+	remote net.Addr
+	// QUIC's latest datagrams, kept apart so that a mere acknowledgement does not displace data.
+	lastSmall, lastLarge []byte
 }
 
 func newSession(ctx context.Context, l *line, id sessionID, remote net.Addr) *session {
@@ -103,15 +104,17 @@ func (s *session) toQUIC(data []byte) {
 	}
 }
 
-// wakeQUIC repeats QUIC's last datagram after a partition. Its acknowledgement
+// wakeQUIC repeats QUIC's last datagrams after a partition. Their acknowledgement
 // ends a backoff that could otherwise last a minute.
 func (s *session) wakeQUIC() {
 	s.mu.Lock()
-	last := s.lastQUIC
-	s.lastQUIC = nil
+	last := [][]byte{s.lastSmall, s.lastLarge}
+	s.lastSmall, s.lastLarge = nil, nil
 	s.mu.Unlock()
-	if last != nil {
-		s.post(budget.Photo, kindQUIC, last)
+	for _, data := range last {
+		if data != nil {
+			s.post(budget.Photo, kindQUIC, data)
+		}
 	}
 }
 
@@ -152,7 +155,11 @@ func (s *session) WriteTo(data []byte, _ net.Addr) (int, error) {
 	s.pacer.sent(size)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lastQUIC = append(s.lastQUIC[:0], data...)
+	last := &s.lastLarge
+	if size <= smallPacket {
+		last = &s.lastSmall
+	}
+	*last = append((*last)[:0], data...)
 	return len(data), nil
 }
 

@@ -19,6 +19,9 @@ const (
 	// dataProbes is how many timeouts in a row resend data. Later probes are
 	// bare, so that a partition costs little of the budget.
 	dataProbes = 3
+	// steadyProbes is how many go without backoff. Among hundreds of lossy
+	// links, a few losses in a row are more often bad luck than an outage.
+	steadyProbes = 5
 	// minCut is the smallest piece worth cutting from a longer backlog.
 	minCut = 200
 )
@@ -199,7 +202,7 @@ func (s *sender) sent(now time.Time, p *Packet) {
 
 func (s *sender) armProbe(from time.Time) {
 	timeout := s.path.timeout()
-	backedOff := timeout << min(max(s.timeouts-1, 0), 10)
+	backedOff := timeout << min(max(s.timeouts-steadyProbes, 0), 10)
 	s.probeAt = from.Add(max(timeout, min(backedOff, s.MaxProbeGap)))
 }
 
