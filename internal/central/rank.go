@@ -1,6 +1,7 @@
 package central
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -46,7 +47,8 @@ func Rank(file *File, r *rules.Rules, f *fleet.Fleet, each func(*Outcome) error)
 	for epoch := first; epoch <= last; epoch++ {
 		record := &ranking.Step{Index: uint64(epoch - first + 1), Epoch: epoch, Revision: 1}
 		for _, id := range ids {
-			record.Producers = append(record.Producers, ranking.StepProducer{ID: id, BudgetBytes: budgets[id], Cuts: file.cuts(id, r.Settings, epoch)})
+			cuts := tally.CutsOf(r.Settings, epoch, cmp.Or(file.logs[id], &fileLog{}).cutAt)
+			record.Producers = append(record.Producers, ranking.StepProducer{ID: id, BudgetBytes: budgets[id], Cuts: cuts})
 		}
 		outcome, err := fold.Next(record, r)
 		if err != nil {
@@ -78,18 +80,6 @@ func (f *File) epochs(s rules.Settings) (first, last int64, err error) {
 			from.Format(time.RFC3339), to.Format(time.RFC3339), maxEpochs)
 	}
 	return first, last, nil
-}
-
-func (f *File) cuts(producer string, s rules.Settings, epoch int64) ranking.Cuts {
-	log := f.logs[producer]
-	if log == nil {
-		log = &fileLog{}
-	}
-	cuts := ranking.Cuts{Cut: log.cutAt(s.End(epoch)), LearnCut: log.cutAt(s.LearnAt(epoch))}
-	for age := range int64(s.Window) {
-		cuts.Earlier = append(cuts.Earlier, log.cutAt(s.End(epoch-age-1)))
-	}
-	return cuts
 }
 
 // LabelHeader is the first row of a labels file.

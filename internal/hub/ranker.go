@@ -11,7 +11,6 @@ import (
 	"crest/internal/hub/gallery"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
-	"crest/internal/ranking"
 	"crest/internal/rounds"
 )
 
@@ -32,7 +31,7 @@ type ranker struct {
 func newRanker(cloudlets []config.Enrolled, book *ledger.Ledger, photos *gallery.Gallery, links *links, clock *clock) *ranker {
 	r := &ranker{ledger: book, gallery: photos, links: links, clock: clock, conns: map[string]*link.Conn{}}
 	start := rounds.Config{
-		Latest: book.Latest(), Unpublished: unpublished(book), Marks: convertMarks[ranking.Mark](book.Marks()),
+		Latest: book.Latest(), Unpublished: unpublished(book), Marks: book.Marks(),
 		KnownRules: book.RulesVersions(), RulesFor: book.RulesFor, Link: r.linkHealth,
 	}
 	start.Steps, start.State, start.Rules = book.Head()
@@ -122,7 +121,7 @@ func (r *ranker) hangUp(id string) {
 
 // restartAccepted lets cloudlets whose loss an operator has accepted start afresh.
 func (r *ranker) restartAccepted() {
-	for _, id := range r.coordinator.Marks(convertMarks[ranking.Mark](r.ledger.Marks())) {
+	for _, id := range r.coordinator.Marks(r.ledger.Marks()) {
 		r.hangUp(id)
 	}
 }
@@ -136,7 +135,7 @@ func (r *ranker) advance() error {
 			return err
 		}
 		p.Ranking.PublishedAt = r.clock.now().UTC()
-		err = r.ledger.Commit(ledger.Entry{Step: p.Step, Ranking: p.Ranking, State: p.State, Rules: p.Rules, Marks: convertMarks[ledger.Mark](p.Marks)})
+		err = r.ledger.Commit(ledger.Entry{Step: p.Step, Ranking: p.Ranking, State: p.State, Rules: p.Rules, Marks: p.Marks})
 		if errors.Is(err, ledger.ErrStale) && r.ledger.RulesFor(p.Step.Epoch) != p.Rules {
 			continue // a ruling came in at the last moment
 		}

@@ -35,6 +35,9 @@ type peer struct {
 	markSaved bool
 	// lost means that its log no longer passes through the mark.
 	lost bool
+	// acceptedIn is the epoch in which an operator accepted the loss. Its new
+	// log says nothing about the epochs before.
+	acceptedIn int64
 
 	// missingSince is zero if the latest regular step counted it.
 	missingSince time.Time
@@ -124,7 +127,7 @@ func (p *peer) available(epoch int64, now time.Time) bool {
 }
 
 func (p *peer) refusal(epoch int64) ranking.Reason {
-	if p.lost {
+	if p.lost || epoch < p.acceptedIn {
 		return ranking.DataLost
 	}
 	if k := p.epochs[epoch]; k != nil {

@@ -10,7 +10,7 @@ import (
 )
 
 // Mark is how far a cloudlet's log is known to reach.
-type Mark ranking.Mark
+type Mark = ranking.Mark
 
 // Loss records that an operator gave up a cloudlet's lost reports.
 type Loss struct {

@@ -5,9 +5,11 @@ import (
 	"iter"
 	"slices"
 	"sort"
+	"time"
 
 	"crest/internal/geo"
 	"crest/internal/ranking"
+	"crest/internal/rules"
 )
 
 // Moment is one of an epoch's two cuts.
@@ -100,4 +102,13 @@ func CheckCuts(cuts ranking.Cuts, window int) error {
 		later = cut
 	}
 	return nil
+}
+
+// CutsOf returns an epoch's cuts in a log, given the last seq before any time.
+func CutsOf(s rules.Settings, epoch int64, cutAt func(time.Time) uint64) ranking.Cuts {
+	cuts := ranking.Cuts{Cut: cutAt(s.End(epoch)), LearnCut: cutAt(s.LearnAt(epoch))}
+	for age := range int64(s.Window) {
+		cuts.Earlier = append(cuts.Earlier, cutAt(s.End(epoch-age-1)))
+	}
+	return cuts
 }
