@@ -25,7 +25,7 @@ const (
 	MaxBytes = 48_000
 
 	usualBytes  = 12_000
-	frugalBytes = 4_000
+	frugalBytes = 6_000
 	// alikeBits is the most bits in which the looks of one scene differ.
 	alikeBits = 10
 )
