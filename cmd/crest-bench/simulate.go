@@ -63,6 +63,9 @@ func loadScenario(s *sim.Scenario, dir string, sources rules.Sources) (err error
 	if s.Rules, err = sources.Assemble(); err != nil {
 		return err
 	}
+	if s.Faults, err = workload.ReadFaults(filepath.Join(dir, workload.FaultsFile)); err != nil {
+		return err
+	}
 	reports, err := os.Open(filepath.Join(dir, workload.ReportsFile))
 	if err != nil {
 		return err

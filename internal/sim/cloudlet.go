@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"sort"
 	"time"
 
@@ -20,6 +21,27 @@ type cloudlet struct {
 	responder *rounds.Responder
 	// crashed makes it forget all but its log before it dials again.
 	crashed bool
+
+	link *link
+	// Until these times it exchanges no messages, or only at 20 kbps.
+	silentUntil, slowUntil time.Time
+}
+
+// plan schedules a fault. A cut link and a paused process look alike from the hub.
+func (c *cloudlet) plan(fault workload.Fault) {
+	w := c.world
+	end := w.now.Add(fault.At() + fault.For())
+	w.calmFrom = later(w.calmFrom, end)
+	w.after(fault.At(), func() {
+		if fault.Fault == workload.Slow {
+			c.slowUntil = later(c.slowUntil, end)
+			return
+		}
+		if c.silentUntil = later(c.silentUntil, end); fault.Fault == workload.Kill {
+			c.link.close()
+			c.crashed = true
+		}
+	})
 }
 
 // log is a cloudlet's reports, whose seqs count from 1.
@@ -47,20 +69,29 @@ func (l *log) window(reader *tally.Reader, cuts ranking.Cuts) *tally.Window {
 	return &tally.Window{Site: site, Cuts: cuts, Votes: l.votes}
 }
 
-func (w *world) addCloudlets() {
+func (w *world) addCloudlets() error {
 	w.cloudlets = map[string]*cloudlet{}
 	for _, p := range w.Fleet.Producers {
 		w.cloudlets[p.ID] = &cloudlet{Producer: p, world: w, log: log{id: p.ID}, crashed: true}
 	}
 	for i := range w.Reports {
 		c := w.cloudlets[w.Reports[i].Producer]
+		if c == nil {
+			return fmt.Errorf("a report is from %s, which is not in the fleet", w.Reports[i].Producer)
+		}
 		c.log.reports = append(c.log.reports, &w.Reports[i])
 	}
+	for _, fault := range w.Faults {
+		if w.cloudlets[fault.Producer] == nil {
+			return fmt.Errorf("a fault is at %s, which is not in the fleet", fault.Producer)
+		}
+	}
+	return nil
 }
 
 func (c *cloudlet) dial() {
 	w := c.world
-	if w.hub.coordinator == nil {
+	if w.hub.coordinator == nil || w.now.Before(c.silentUntil) {
 		w.after(w.upTo(longestFault/4), c.dial)
 		return
 	}
@@ -72,9 +103,9 @@ func (c *cloudlet) dial() {
 		}
 		c.crashed = false
 	}
-	l := &link{cloudlet: c}
-	w.hub.linkOpened(l)
-	c.send(l, c.responder.Hello(1))
+	c.link = &link{cloudlet: c}
+	w.hub.linkOpened(c.link)
+	c.send(c.link, c.responder.Hello(1))
 }
 
 func (c *cloudlet) send(l *link, data []byte) {

@@ -80,6 +80,7 @@ func (j *judge) checkRanking(p *rounds.Proposal) error {
 	if err != nil {
 		return err
 	}
+	j.world.result.Last = outcome
 	outcome.Ranking.PublishedAt = p.Ranking.PublishedAt
 	if diff := cmp.Diff(outcome.Ranking, p.Ranking); diff != "" {
 		return fmt.Errorf("it differs from the centralized computation (-central +rounds):\n%s", diff)

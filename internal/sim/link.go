@@ -20,7 +20,11 @@ func (l *link) carry(lane *lane, size int, deliver func()) {
 	c := l.cloudlet
 	w := c.world
 	roundTrip := time.Duration(c.RTTMs * float64(time.Millisecond))
-	delay := roundTrip/2 + time.Duration(float64(size)*8/c.Kbps*float64(time.Millisecond))
+	kbps := c.Kbps
+	if w.now.Before(c.slowUntil) {
+		kbps = 20
+	}
+	delay := roundTrip/2 + time.Duration(float64(size)*8/kbps*float64(time.Millisecond))
 	for w.random.Float64() < c.Loss {
 		delay += roundTrip
 	}
@@ -34,7 +38,7 @@ func (l *link) carry(lane *lane, size int, deliver func()) {
 			w.after(w.upTo(2*delay+1), func() { l.close(); c.crashed = true })
 		}
 	}
-	lane.busyUntil = later(lane.busyUntil, w.now.Add(delay))
+	lane.busyUntil = later(lane.busyUntil, later(w.now, c.silentUntil).Add(delay))
 	w.at(lane.busyUntil, func() {
 		if !l.closed {
 			deliver()

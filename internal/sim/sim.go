@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"crest/internal/central"
 	"crest/internal/fleet"
 	"crest/internal/ranking"
 	"crest/internal/rounds"
@@ -27,6 +28,8 @@ type Scenario struct {
 	// Rulings take effect from their FromEpoch, and are made just before it ends.
 	Rulings []rules.Ruling
 
+	// Faults are timed from the start of the first report's epoch.
+	Faults []workload.Fault
 	// Mishap is the chance that a message meets with a broken link, a stalled
 	// one, or a crash of its cloudlet. HubCrashes is how often the hub crashes.
 	// Faults stop with the last report, and the run goes on until they have healed.
@@ -40,6 +43,8 @@ type Result struct {
 	Published []Published
 	// Traffic is by the epoch that messages were about.
 	Traffic map[int64]*Traffic
+	// Last is the centralized computation of the last ranking.
+	Last *central.Outcome
 }
 
 // Published is a ranking that equals the centralized computation.
@@ -85,7 +90,9 @@ func Run(s Scenario) (*Result, error) {
 		Scenario: s, settings: settings, random: rand.New(rand.NewPCG(s.Seed, 0)), result: Result{Traffic: map[int64]*Traffic{}},
 		now: settings.End(first - 1), calmFrom: settings.End(last),
 	}
-	w.addCloudlets()
+	if err := w.addCloudlets(); err != nil {
+		return nil, err
+	}
 	w.hub = newHub(w)
 	defer w.hub.stop()
 	for _, p := range s.Fleet.Producers {
@@ -94,7 +101,10 @@ func Run(s Scenario) (*Result, error) {
 	for range s.HubCrashes {
 		w.after(w.upTo(w.calmFrom.Sub(w.now)), w.hub.crash)
 	}
-	if s.Mishap > 0 || s.HubCrashes > 0 {
+	for _, fault := range s.Faults {
+		w.cloudlets[fault.Producer].plan(fault)
+	}
+	if s.Mishap > 0 || s.HubCrashes > 0 || len(s.Faults) > 0 {
 		last = settings.EpochOf(w.calmFrom.Add(healing)) + 1
 	}
 
