@@ -126,8 +126,12 @@ func answer(ctx context.Context, s *session) {
 			return
 		case <-s.shake.progress:
 		}
-		if _, proof := s.shake.kept(); proof != nil {
-			if s.sendWhenAble(ctx, budget.Ranking, datagram{kindQUIC, s.id, proof}, s.address()) != nil {
+		refusal, reply := s.shake.kept()
+		if reply == nil {
+			reply = refusal
+		}
+		if reply != nil {
+			if s.sendWhenAble(ctx, budget.Ranking, datagram{kindQUIC, s.id, reply}, s.address()) != nil {
 				return
 			}
 			sent++

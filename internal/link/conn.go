@@ -85,7 +85,7 @@ func (c *Conn) Peer() string { return c.peer }
 func (c *Conn) Send(msg []byte) error { return c.queue(msg, false) }
 
 // SendUrgent is Send for a message that someone is waiting for. Up to about
-// 3 KB is sent twice, 200 ms apart, along with any earlier message not yet
+// 3 KB is sent twice, 100 ms apart, along with any earlier message not yet
 // acknowledged, so one lost packet does not cost a timeout.
 func (c *Conn) SendUrgent(msg []byte) error { return c.queue(msg, true) }
 

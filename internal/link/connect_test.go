@@ -2,9 +2,11 @@ package link
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,6 +81,21 @@ func TestAValidCallDoesNotStandInForTheHandshake(t *testing.T) {
 		s.dialer.self.cert = must(loadIdentity(other)).cert
 		if _, err := s.dialer.Dial(r.within(20 * time.Second)); err == nil || down.Err() != nil {
 			t.Errorf("dialling gave %v, and the old connection ended with %v", err, down.Err())
+		}
+	})
+}
+
+func TestAnotherProtocolVersionIsToldWhy(t *testing.T) {
+	simulate(t, time.Second, func(t *testing.T, r *rig) {
+		d := r.add(64, 0, satellite(64, 0)).dialer
+		r.startHub()
+		s := newSession(d.ctx, &d.line, d.newSessionID(), loopback(hubPort))
+		d.current.Store(s)
+		go func() { s.end(d.sendFlights(s, nil)) }()
+		config := d.self.tlsConfig(d.hubKeys...)
+		config.NextProtos = []string{"crest/0"}
+		if _, err := s.transport().Dial(s.ctx, fixedAddr{}, config, quicConfig()); !strings.Contains(fmt.Sprint(err), "application protocol") {
+			t.Errorf("got %v", err)
 		}
 	})
 }

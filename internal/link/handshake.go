@@ -16,8 +16,8 @@ type handshake struct {
 	progress chan struct{} // signalled when a datagram has been kept
 
 	mu      sync.Mutex
-	opening []byte // the first datagram, which is the call at a cloudlet
 	proof   []byte // the first with a Handshake packet: the answer or the finish
+	opening []byte // the first datagram before that: a cloudlet's call, or a hub's refusal
 }
 
 func (h *handshake) offer(data []byte) {

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// repeatGap spaces the copies of an urgent message, so that one burst of
-	// loss seldom takes them all.
-	repeatGap = 200 * time.Millisecond
+	// repeatGap spaces the copies of an urgent message. Among hundreds of links
+	// some first copy is always lost, so the gap adds to every ranking's delay.
+	repeatGap = 100 * time.Millisecond
 	// maxRepeated is the most that is repeated unasked. Up to maxCheap bytes
 	// get two copies, and more get one.
 	maxRepeated = 3 * maxSegment
