@@ -28,7 +28,7 @@ func smallRun(t *testing.T, faults ...workload.Fault) Options {
 	write(t, filepath.Join(dir, workload.FaultsFile), string(list))
 	return Options{
 		Workload: dir, Epoch: 4 * time.Second, WorkloadEpoch: 5 * time.Minute, Warmup: 1,
-		Window: "3", K: 5, PhotoShare: 0.5, Burst: 1, Seed: 1, Settle: 15 * time.Second,
+		Window: "3", K: 5, PhotoShare: 1, Burst: 1, Seed: 1, Settle: 15 * time.Second,
 	}
 }
 
