@@ -29,12 +29,7 @@ func Random(seed uint64) (Scenario, error) {
 		return s, err
 	}
 	s.Rules.Settings.EvidencePerEvent = pick[uint64](d, 2, 4, 12, 48)
-	if d.IntN(4) == 0 {
-		s.Rules.Lexicon.Kinds = slices.Clone(s.Rules.Lexicon.Kinds)
-		for i := range s.Rules.Lexicon.Kinds {
-			s.Rules.Lexicon.Kinds[i].Weight = 1 + d.Uint64N(3)
-		}
-	}
+	s.Rules.Lexicon = d.lexicon()
 
 	const firstEpoch, epochs = 1_000_000, 4
 	s.Reports = d.reports(s.Fleet, s.Rules.Settings.End(firstEpoch-1), epochs*s.Rules.Settings.Epoch())
@@ -56,6 +51,16 @@ func pick[T any](d dice, choices ...T) T { return choices[d.IntN(len(choices))] 
 // spot returns a place in a region some 50 km across.
 func (d dice) spot() report.Location {
 	return report.Location{Lat: 29 + d.Float64()/2, Lon: -90 + d.Float64()/2}
+}
+
+// lexicon has only the scenario's words, since every cloudlet that starts reads it.
+func (d dice) lexicon() rules.Lexicon {
+	lexicon := rules.Lexicon{Stop: []string{"at", "in", "is", "no", "of", "on", "our", "roof"}}
+	heaviest := pick[uint64](d, 1, 1, 1, 3)
+	for _, word := range []string{"fire", "down", "leak", "flooding", "collapsed", "power"} {
+		lexicon.Kinds = append(lexicon.Kinds, rules.Kind{Name: word, Label: word, Weight: 1 + d.Uint64N(heaviest), Words: []string{word}})
+	}
+	return lexicon
 }
 
 func (d dice) fleet() *fleet.Fleet {
@@ -91,7 +96,7 @@ func (d dice) reports(f *fleet.Fleet, start time.Time, span time.Duration) (line
 	within := func(span time.Duration) time.Duration { return time.Duration(d.Int64N(int64(span))) }
 
 	for event := range events {
-		at, text := d.spot(), fmt.Sprintf(pick(d, "fire at %s Mall", "%s Bridge is down", "gas leak on %s Street", "flooding in %s"), d.name())
+		at, text := d.spot(), fmt.Sprintf(pick(d, "fire at %s Mall", "%s Bridge is down", "leak on %s Street", "flooding in %s"), d.name())
 		home, spread := d.IntN(len(f.Producers)), pick(d, 1, 3, len(f.Producers))
 		count, from, lasts := size, time.Duration(0), span/4
 		if shape == "steep" {

@@ -1,0 +1,129 @@
+package message
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"crest/internal/entries"
+	"crest/internal/geo"
+	"crest/internal/ranking"
+	"crest/internal/report"
+	"crest/internal/rounds/bounds"
+	"crest/internal/rules"
+	"crest/internal/step/feature"
+	"crest/internal/step/guard"
+	"crest/internal/step/tally"
+)
+
+var (
+	site  = geo.FromDegrees(29.3, -89.9)
+	codec = Codec{Extractor: feature.NewExtractor(rules.Default()), Site: &site, Window: 2}
+	alike = cmp.Options{cmpopts.EquateEmpty(), cmp.AllowUnexported(Update{})}
+)
+
+type exchange struct {
+	question *Question
+	answer   *Answer
+}
+
+// exchanges has every part of every message at least once.
+func exchanges() []exchange {
+	features := codec.Extractor.Extract(&report.Report{Text: "Pelican Bridge is down", Location: &report.Location{Lat: 29.31, Lon: -89.92}}, &site)
+	sums := &tally.Sums{
+		Events: []tally.Sum{{Score: 900, Reporters: 200}, {}, {Score: 6, Reporters: 1}}, All: tally.Load{Reports: 300, Mass: 1000},
+		Guards: map[guard.Key]uint64{5: 40, 7: 2, 9: 1, 1 << 31: 17},
+	}
+	request := &bounds.Request{
+		Push: &bounds.Push{Events: 1 << 20, Guards: 1 << 17}, Events: []int{2, 70}, Guards: []guard.Key{7, 8}, Pages: []bounds.Page{{Skip: 1, Take: 1}},
+	}
+	return []exchange{
+		{
+			&Question{ID: 1, Epoch: 5997144, WantEarlier: true, Check: &Check{9, 99}, Rules: NewUpdate(nil, entries.Set{"a"}), Sample: &Sample{Stride: 40, Limit: 9, MostNew: 3}},
+			&Answer{ID: 1, Cuts: ranking.Cuts{LearnCut: 30, Earlier: []uint64{20, 0}}, Sample: &Evidence{Floor: 1, Size: 2, New: []tally.Vote{{Seq: 4, Reporter: 77, Features: features}, {Seq: 5}}}},
+		},
+		{
+			&Question{ID: 300, Urgent: true, Scheme: NewUpdate(entries.Set{"a"}, entries.Set{"b"}), Sums: request},
+			&Answer{ID: 300, Cuts: ranking.Cuts{Cut: 31}, Hash: 1 << 60, Sums: bounds.Answer(sums, request)},
+		},
+		{
+			&Question{ID: 3, Sample: &Sample{At: tally.Final, Unmatched: true, Guards: map[guard.Key]uint64{5: 2}}},
+			&Answer{ID: 3, Refusal: ranking.DataLost},
+		},
+	}
+}
+
+func TestMessagesSurviveEncoding(t *testing.T) {
+	for _, e := range exchanges() {
+		question, err := DecodeQuestion(e.question.Encode())
+		if diff := cmp.Diff(e.question, question, alike); err != nil || diff != "" {
+			t.Errorf("question %d: %v\n%s", e.question.ID, err, diff)
+		}
+		data := codec.Encode(e.question, e.answer)
+		answer, err := codec.Decode(e.question, data)
+		if diff := cmp.Diff(e.answer, answer, alike); err != nil || diff != "" {
+			t.Errorf("answer %d: %v\n%s", e.question.ID, err, diff)
+		}
+		for size := range data {
+			if _, err := codec.Decode(e.question, data[:size]); err == nil {
+				t.Errorf("answer %d was accepted with only %d of its %d bytes", e.question.ID, size, len(data))
+			}
+		}
+	}
+}
+
+func TestALongUpdateIsCompressed(t *testing.T) {
+	to := entries.Set{strings.Repeat("pelican bridge ", 100)}
+	update := NewUpdate(nil, to)
+	if got, err := update.Apply(entries.Set{"unknown to the hub"}); err != nil || !slices.Equal(got, to) || len(update.packed) > 100 {
+		t.Errorf("%d bytes gave %q, %v", len(update.packed), got, err)
+	}
+	if _, err := unpack(pack(make([]byte, maxUnpacked+1))); err == nil {
+		t.Error("a message that unpacks past the limit was accepted")
+	}
+}
+
+func FuzzQuestion(f *testing.F) {
+	for _, e := range exchanges() {
+		f.Add(e.question.Encode())
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		question, err := DecodeQuestion(data)
+		if err != nil {
+			return
+		}
+		again, err := DecodeQuestion(question.Encode())
+		if diff := cmp.Diff(question, again, alike); err != nil || diff != "" {
+			t.Fatalf("%v\n%s", err, diff)
+		}
+	})
+}
+
+// Whatever a cloudlet sends, the hub refuses it or holds bounds that are in order.
+func FuzzAnswer(f *testing.F) {
+	all := exchanges()
+	for i, e := range all {
+		f.Add(uint8(i), codec.Encode(e.question, e.answer))
+	}
+	f.Fuzz(func(t *testing.T, which uint8, data []byte) {
+		question := all[int(which)%len(all)].question
+		answer, err := codec.Decode(question, data)
+		if err != nil || answer.Sums == nil {
+			return
+		}
+		const events = 71
+		partial := bounds.NewPartial(events)
+		if partial.Absorb(question.Sums, answer.Sums) != nil {
+			return
+		}
+		top, _ := bounds.ProveTop([]*bounds.Partial{partial}, events, 3)
+		for _, event := range top.Events {
+			if event.Score == 0 || event.Score > bounds.MaxValue {
+				t.Fatalf("ranked %+v", event)
+			}
+		}
+	})
+}

@@ -1,0 +1,2 @@
+// Package test holds tests of the built binary, with each node in its own process.
+package test
