@@ -1,0 +1,105 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"crest/internal/importer"
+)
+
+type importFlags struct {
+	importer.Options
+	to, dir string
+	dryRun  bool
+}
+
+func init() {
+	var flags importFlags
+	cmd := &cobra.Command{
+		Use:   "import FILE (--to URL | --dir D | --dry-run)",
+		Short: "Send the reports in a CSV or JSON Lines file to running cloudlets",
+		Long: `Send the reports in a CSV or JSON Lines file, or - for standard input, to running
+cloudlets. Columns are recognised by their names. A bad row is named and the rest
+are saved. Importing a file again adds nothing.`,
+		Example: `  crest import calls.csv --dry-run
+  crest import calls.csv --to http://127.0.0.1:8217 --column text=Remarks
+  crest import storm/reports.jsonl --dir marisol --over 10m`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return flags.run(cmd, args[0]) },
+	}
+	f := cmd.Flags()
+	f.StringVar(&flags.to, "to", "", "the address of the cloudlet that takes every report")
+	f.StringVar(&flags.dir, "dir", "", "the folder of a cluster to spread the reports over")
+	f.BoolVar(&flags.dryRun, "dry-run", false, "print the reports as JSON Lines, and send nothing")
+	f.StringArrayVar(&flags.Columns, "column", nil, "take column NAME for a field, or none if it is empty, as `FIELD=NAME`; fields: "+
+		strings.Join(importer.FieldNames(), ", "))
+	f.StringVar(&flags.Dates, "dates", "", importer.DayFirst+" or "+importer.MonthFirst+", if the file's dates do not settle it")
+	f.DurationVar(&flags.Over, "over", 0, "replay the reports in time order over this long")
+	f.DurationVar(&flags.Patience, "retry-for", 30*time.Second, "how long to keep trying a cloudlet that fails")
+	cmd.MarkFlagsMutuallyExclusive("to", "dir")
+	root.AddCommand(cmd)
+}
+
+func (f *importFlags) run(cmd *cobra.Command, path string) (err error) {
+	switch {
+	case f.to != "":
+		f.To, err = importer.At(f.to)
+	case f.dir != "":
+		f.To, err = importer.InCluster(f.dir)
+	case !f.dryRun:
+		err = errors.New("say where the reports go: --to URL for one cloudlet, --dir D for a cluster, or --dry-run to see them")
+	}
+	if err != nil {
+		return err
+	}
+	file, err := openRereadable(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	f.Folder, f.Log = filepath.Dir(path), cmd.ErrOrStderr()
+
+	if f.dryRun {
+		out := bufio.NewWriter(cmd.OutOrStdout())
+		return cmp.Or(importer.Preview(cmd.Context(), file, f.Options, out), out.Flush())
+	}
+	c, err := importer.Import(cmd.Context(), file, f.Options)
+	if c.Rows > 0 {
+		fmt.Fprintf(cmd.OutOrStdout(), "%d rows: %d saved, %d saved before, %d bad, %d not sent\n", c.Rows, c.Saved, c.Repeated, c.Bad, c.Unsent)
+	}
+	return err
+}
+
+// openRereadable copies standard input or a pipe to a temporary file, which has
+// no name and so vanishes however the process ends.
+func openRereadable(path string) (in *os.File, err error) {
+	if in = os.Stdin; path != "-" {
+		if in, err = os.Open(path); err != nil {
+			return nil, err
+		}
+	}
+	if info, err := in.Stat(); err == nil && info.Mode().IsRegular() {
+		return in, nil
+	}
+	defer in.Close()
+	spool, err := os.CreateTemp("", "crest-import-")
+	if err != nil {
+		return nil, err
+	}
+	if err = os.Remove(spool.Name()); err == nil {
+		_, err = io.Copy(spool, in)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("copy %s to a temporary file: %w", path, errors.Unwrap(err)), spool.Close())
+	}
+	return spool, nil
+}

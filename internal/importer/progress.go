@@ -1,0 +1,88 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+const progressEvery = 2 * time.Second
+
+// Counts says what became of a file's rows.
+type Counts struct {
+	Rows int
+	// Saved rows are new to their cloudlet, and Repeated ones were there before.
+	Saved, Repeated int
+	// Bad rows were refused, and Unsent ones got no receipt.
+	Bad, Unsent int
+}
+
+// progress counts rows and tells the user. It is safe for concurrent use.
+type progress struct {
+	mu       sync.Mutex
+	out      io.Writer
+	counts   Counts
+	shown    time.Time
+	cautions map[string]*occurrences
+}
+
+type occurrences struct{ rows, firstLine int }
+
+func newProgress(out io.Writer, rows int) *progress {
+	return &progress{out: out, counts: Counts{Rows: rows}, shown: time.Now(), cautions: map[string]*occurrences{}}
+}
+
+func (p *progress) printf(format string, args ...any) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	fmt.Fprintf(p.out, format, args...)
+}
+
+func (p *progress) bad(line int, reason error) {
+	p.printf("line %d: %v\n", line, reason)
+	p.add(Counts{Bad: 1})
+}
+
+// caution notes something that the user should know once, however many rows it affects.
+func (p *progress) caution(line int, text string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.cautions[text] == nil {
+		p.cautions[text] = &occurrences{firstLine: line}
+	}
+	seen := p.cautions[text]
+	seen.rows, seen.firstLine = seen.rows+1, min(seen.firstLine, line)
+}
+
+func (p *progress) add(more Counts) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := &p.counts
+	c.Saved, c.Repeated, c.Bad, c.Unsent = c.Saved+more.Saved, c.Repeated+more.Repeated, c.Bad+more.Bad, c.Unsent+more.Unsent
+	if time.Since(p.shown) >= progressEvery {
+		p.shown = time.Now()
+		fmt.Fprintf(p.out, "%d of %d rows\n", c.Saved+c.Repeated+c.Bad+c.Unsent, c.Rows)
+	}
+}
+
+// finish prints the cautions, and returns an error unless every row is saved.
+func (p *progress) finish() (Counts, error) {
+	for _, text := range slices.Sorted(maps.Keys(p.cautions)) {
+		p.printf("note: %s (%d of the rows, from line %d)\n", text, p.cautions[text].rows, p.cautions[text].firstLine)
+	}
+	c := p.counts
+	c.Unsent = c.Rows - c.Saved - c.Repeated - c.Bad
+	switch {
+	case c.Unsent > 0:
+		return c, fmt.Errorf("%d of %d rows were not sent: check that the cloudlets are running, and import the file again; no row is saved twice", c.Unsent, c.Rows)
+	case c.Bad == c.Rows:
+		return c, errors.New("nothing was imported, since every row is bad: correct the lines named above")
+	case c.Bad > 0:
+		return c, fmt.Errorf("%d of %d rows are bad: correct the lines named above, and import the file again; no row is saved twice", c.Bad, c.Rows)
+	}
+	return c, nil
+}

@@ -1,0 +1,103 @@
+package importer
+
+import (
+	"fmt"
+	"math"
+	"net/url"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"crest/internal/cluster"
+	"crest/internal/config"
+	"crest/internal/geo"
+	"crest/internal/rules"
+)
+
+// Cloudlet is somewhere to send reports.
+type Cloudlet struct {
+	ID, URL string
+	// Site is nil if it is unknown.
+	Site *geo.Point
+}
+
+// At returns the cloudlet at an address, with or without the path of its API.
+func At(address string) ([]Cloudlet, error) {
+	u, err := url.Parse(address)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("%q is not a cloudlet's address: write it like http://127.0.0.1:8217", address)
+	}
+	base, _, _ := strings.Cut(address, reportsPath)
+	return []Cloudlet{{ID: u.Host, URL: strings.TrimRight(base, "/")}}, nil
+}
+
+// InCluster returns the cloudlets of the cluster in dir.
+func InCluster(dir string) ([]Cloudlet, error) {
+	c, err := cluster.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	hub, err := config.LoadHub(c.Hubs[0].Config)
+	if err != nil {
+		return nil, err
+	}
+	r, err := rules.Load(hub.Rules)
+	if err != nil {
+		return nil, err
+	}
+	var cloudlets []Cloudlet
+	for _, node := range c.Cloudlets {
+		cloudlets = append(cloudlets, Cloudlet{node.ID, node.URL, r.Site(node.ID)})
+	}
+	return cloudlets, nil
+}
+
+// router chooses a report's cloudlet from the row alone. A second run must
+// choose the same, since only that cloudlet knows the report.
+type router struct {
+	cloudlets []Cloudlet
+	byID      map[string]int
+}
+
+func newRouter(cloudlets []Cloudlet) router {
+	r := router{cloudlets, map[string]int{}}
+	for i, c := range cloudlets {
+		r.byID[c.ID] = i
+	}
+	return r
+}
+
+// route returns a position in cloudlets. It reports false if the row names a
+// producer that is not among several.
+func (r router) route(it *item) (int, bool) {
+	if i, ok := r.byID[it.producer]; ok || len(r.cloudlets) == 1 {
+		return i, true
+	}
+	i := r.nearest(it)
+	if i < 0 {
+		// A reporter has a vote at each cloudlet, so their reports stay together.
+		key := it.Reporter
+		if key == "" {
+			key = it.ID
+		}
+		i = int(xxhash.Sum64String(key) % uint64(len(r.cloudlets)))
+	}
+	return i, it.producer == ""
+}
+
+func (r router) nearest(it *item) int {
+	if it.Location == nil {
+		return -1
+	}
+	pin := geo.FromDegrees(it.Location.Lat, it.Location.Lon)
+	best, least := -1, int64(math.MaxInt64)
+	for i, c := range r.cloudlets {
+		if c.Site == nil {
+			continue
+		}
+		if distance := pin.DistanceSquared(*c.Site); distance < least {
+			best, least = i, distance
+		}
+	}
+	return best
+}

@@ -1,0 +1,78 @@
+package table
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// MaxRowBytes limits one row, and so the memory that reading takes.
+const MaxRowBytes = 1 << 20
+
+// lines is a file's lines, with as much look-ahead as its user asks for.
+type lines struct {
+	scanner *bufio.Scanner
+	ahead   []string
+	// taken counts the lines dropped.
+	taken int
+	// skipping means that the rest of a line that was too long is being passed over.
+	skipping bool
+}
+
+func newLines(r io.Reader) *lines {
+	l := &lines{scanner: bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))}
+	l.scanner.Buffer(make([]byte, 64<<10), 2*MaxRowBytes)
+	l.scanner.Split(l.split)
+	return l
+}
+
+// split ends a line at CR, LF or CRLF. A line that is too long is cut short.
+func (l *lines) split(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	end := bytes.IndexAny(data, "\r\n")
+	wasSkipping := l.skipping
+	switch {
+	case end >= 0 && bytes.HasPrefix(data[end:], []byte("\r\n")):
+		advance, line, l.skipping = end+2, data[:end], false
+	case end >= 0 && (data[end] == '\n' || end+1 < len(data) || atEOF):
+		advance, line, l.skipping = end+1, data[:end], false
+	case len(data) > MaxRowBytes:
+		advance, line, l.skipping = MaxRowBytes, data[:MaxRowBytes], true
+	case atEOF && len(data) > 0 && l.scanner.Err() == nil: // A failed read leaves no last line.
+		advance, line = len(data), data
+	default:
+		return 0, nil, nil
+	}
+	if wasSkipping {
+		more, line, err := l.split(data[advance:], atEOF)
+		return advance + more, line, err
+	}
+	return advance, line, nil
+}
+
+// peek returns the line that lies n after the next one, if the file has it.
+func (l *lines) peek(n int) (string, bool) {
+	for len(l.ahead) <= n {
+		if !l.scanner.Scan() {
+			return "", false
+		}
+		l.ahead = append(l.ahead, l.scanner.Text())
+	}
+	return l.ahead[n], true
+}
+
+// sample returns up to n of the next lines.
+func (l *lines) sample(n int) []string {
+	l.peek(n - 1)
+	return l.ahead[:min(n, len(l.ahead))]
+}
+
+// drop consumes n lines that were peeked at.
+func (l *lines) drop(n int) {
+	l.ahead = l.ahead[n:]
+	l.taken += n
+}
+
+func (l *lines) err() error { return l.scanner.Err() }
