@@ -99,7 +99,7 @@ func openRereadable(path string) (in *os.File, err error) {
 		_, err = io.Copy(spool, in)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("copy %s to a temporary file: %w", path, errors.Unwrap(err)), spool.Close())
+		return nil, errors.Join(fmt.Errorf("copy %s to a temporary file: %w", path, err), spool.Close())
 	}
 	return spool, nil
 }

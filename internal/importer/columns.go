@@ -20,6 +20,7 @@ const (
 	textField
 	placeField
 	tagsField
+	departmentField
 	latField
 	lonField
 	accuracyField
@@ -43,10 +44,11 @@ var fields = []table.Field{
 		"where coordinates latlon latlng position direccion lugar ubicacion adresse lieu"},
 	tagsField: {Name: "tags", Synonyms: "tag hashtags categories category servicename type kind labels keywords " +
 		"etiquetas categoria categorias categorie tipo"},
-	latField:      table.Lat,
-	lonField:      table.Lon,
-	accuracyField: {Name: "accuracy", Synonyms: "accuracym locationaccuracym locationaccuracy horizontalaccuracy precision"},
-	photosField:   {Name: "photos", Synonyms: "photo photofile images image picture foto fotos"},
+	departmentField: {Name: "department", Synonyms: "recordtype agency ownerdepartment division"},
+	latField:        table.Lat,
+	lonField:        table.Lon,
+	accuracyField:   {Name: "accuracy", Synonyms: "accuracym locationaccuracym locationaccuracy horizontalaccuracy precision"},
+	photosField:     {Name: "photos", Synonyms: "photo photofile images image picture foto fotos"},
 }
 
 // FieldNames lists the fields that a column can be chosen for.
@@ -83,7 +85,7 @@ func describeColumns(taken []string) string {
 	var text strings.Builder
 	for i, column := range taken {
 		if column != "" {
-			fmt.Fprintf(&text, "  %-9s%q\n", fields[i].Name, column)
+			fmt.Fprintf(&text, "  %-11s%q\n", fields[i].Name, column)
 		}
 	}
 	return text.String()

@@ -56,6 +56,10 @@ func (m mapping) item(row table.Row) (*item, error) {
 	it.ID, it.Reporter = cells[idField].Text, cells[reporterField].Text
 	it.Text = joinText(cells[titleField].Text, ". ", cells[textField].Text)
 	it.Tags = append(cells[tagsField].List, splitTags(cells[tagsField].Text)...)
+	if it.Empty() && !m.verbatim {
+		// Where a call was sent is the last clue to what it was about.
+		it.Tags = splitTags(cells[departmentField].Text)
+	}
 	it.setPhotos(append(cells[photosField].List, splitList(cells[photosField].Text)...))
 	m.setTime(it, cells)
 	if err := it.setPlace(cells); err != nil {
