@@ -5,13 +5,18 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
+
 	"crest/internal/ranking"
 	"crest/internal/rules"
 )
 
 const (
 	// nearPlaceM is how far outside an event a place may be and still locate it.
-	nearPlaceM    = 2000
+	nearPlaceM = 2000
+	// aroundM is the extent past which an event is not at any one place.
+	aroundM       = 300
 	maxOtherNames = 8
 )
 
@@ -30,7 +35,7 @@ func (c *Catalog) Describe(id ID, r *rules.Rules) (ranking.Description, bool) {
 		lat, lon := whole.Centre.Degrees()
 		d.Location, d.ExtentM, d.Place = &ranking.Location{Lat: lat, Lon: lon}, whole.RadiusM, nearestPlace(whole, r)
 	}
-	d.Title = title(kind.Label, e.Called, d)
+	d.Title = title(kind.Label, spoken(e.Called), d)
 	for _, o := range orders {
 		if o.Action == rules.Rename {
 			d.Title = o.Title
@@ -58,7 +63,7 @@ func (e *Event) otherNames() []string {
 	for _, n := range e.Names {
 		same := func(text string) bool { return strings.EqualFold(text, n.Text) }
 		if n.Text != "" && !same(e.Called) && !slices.ContainsFunc(names, same) && len(names) < maxOtherNames {
-			names = append(names, n.Text)
+			names = append(names, spoken(n.Text))
 		}
 	}
 	return names
@@ -81,6 +86,8 @@ func title(label, called string, d ranking.Description) string {
 	switch {
 	case twoWords && strings.HasSuffix(strings.ToLower(called), " "+strings.ToLower(subject)):
 		return called + " " + state
+	case called != "" && d.ExtentM > aroundM:
+		return label + " around " + called
 	case called != "":
 		return label + " at " + called
 	case d.Place != "":
@@ -89,4 +96,13 @@ func title(label, called string, d ranking.Description) string {
 		return fmt.Sprintf("%s at %.3f, %.3f", label, d.Location.Lat, d.Location.Lon)
 	}
 	return label
+}
+
+// spoken gives ordinary capitals to a name that was written all in one case.
+func spoken(name string) string {
+	const longestAcronym = 4
+	if name == strings.ToLower(name) || name == strings.ToUpper(name) && len(name) > longestAcronym {
+		return cases.Title(language.Und).String(name)
+	}
+	return name
 }

@@ -46,8 +46,8 @@ const (
 const (
 	// bandScenes is the height of a band.
 	bandScenes = 4
-	// maxCoarseScenes is the precision past which a pin alone says nothing.
-	maxCoarseScenes = 16
+	// MaxCoarseScenes is the precision past which a pin alone says nothing.
+	MaxCoarseScenes = 16
 )
 
 // Precise reports whether f has a pin that can tell neighbouring events apart.
@@ -114,7 +114,7 @@ func (m *Matcher) Match(f *feature.Features, site *geo.Point) int {
 	case best.score > byPlaceAlone+mainKind:
 	case Precise(f, m.sceneM):
 		m.considerShapes(&best, f)
-	case best.event < 0 && f.Kind != 0 && f.Source != feature.Nowhere:
+	case best.event < 0 && f.Kind != 0 && (f.Source == feature.Pin || f.Source == feature.Site):
 		return m.onlyEventNear(f)
 	}
 	return int(best.event)
@@ -257,9 +257,9 @@ func (m *Matcher) onlyEventNear(f *feature.Features) int {
 	// A rough pin gives way to a landmark that no event goes by, and a pin at a
 	// shelter, which says where the sender is, to any name.
 	elsewhere := slices.ContainsFunc(f.Phrases, func(p *feature.Phrase) bool {
-		return f.Source == feature.Site || f.Source == feature.Pin && m.facilities.In(p.Names[0])
+		return f.Source == feature.Site || m.facilities.In(p.Names[0])
 	})
-	if elsewhere || int64(f.PrecisionM) > maxCoarseScenes*m.sceneM {
+	if elsewhere || int64(f.PrecisionM) > MaxCoarseScenes*m.sceneM {
 		return -1
 	}
 	only := int32(-1)

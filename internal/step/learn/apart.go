@@ -75,7 +75,9 @@ func (p slope) valley(d doubt) bool {
 }
 
 // unbroken reports whether pins lead all the way to the end.
-func (p slope) unbroken() bool { return p.lowest >= 2 && 2*p.lowest >= p.end }
+func (p slope) unbroken() bool {
+	return p.lowest >= 2 && 2*p.lowest >= p.end || p.lowest >= solidPins && !p.valley(fair)
+}
 
 // background returns the usual mass of a kind in a disc of radiusM, distanceM from
 // p. It is the third highest of eight directions, so a neighbour or two do not count.
@@ -95,16 +97,20 @@ func (s *sample) wide(g *group) bool { return g.extent().spreadM > s.sceneM*3/2 
 // standsOut reports whether g is more than a patch of a crowd or of a fringe.
 func (s *sample) standsOut(g *group) bool {
 	top, at := g.marks[g.top], g.extent()
-	named := top >= solidPins && 5*top >= len(g.pins) && g.top.standing > plain
+	named := g.named() || s.wide(g) && 5*count(g.pins, func(it *item) bool { return it.claimed }) >= len(g.pins)
 	households := at.spreadM > s.sceneM && 2*g.marked >= len(g.pins) && 8*top <= g.marked
-	if !named && (g.fringe || households || g.kind == 0 && s.wide(g)) {
+	if !named && (g.fringe || households) || g.kind == 0 && s.wide(g) && (!g.named() || at.spreadM > areaScenes*s.sceneM) {
+		return false
+	}
+	if at.spreadM > areaScenes*s.sceneM && (!named || s.unrelatedKinds(g.pins)) {
+		// So much ground with no name, or with every sort of trouble, is a town.
 		return false
 	}
 	radius := max(s.sceneM, at.spreadM*3/2)
 	own := max(g.peak.mass, held([]catalog.Disc{{Centre: at.centre, RadiusM: radius}}, g.pins))
 	if named && s.wide(g) {
 		// Its name sets it off from the crowd, if it has a fair share of its ground.
-		return 3*own >= s.massNear(g.kind, at.centre, radius)
+		return 4*own >= s.unexplainedNear(g.kind, catalog.Disc{Centre: at.centre, RadiusM: radius}, g.top)
 	}
 	around := s.background(g.kind, at.centre, radius*5/2, radius)
 	return own >= 3*around || named && own >= 2*around
@@ -115,7 +121,11 @@ func (s *sample) samePlace(large, small *group) bool {
 	a, b := large.extent(), small.extent()
 	distance := a.centre.Distance(b.centre)
 	if !s.wide(large) {
-		return distance <= s.sceneM && b.spreadM <= 3*max(a.spreadM, s.sceneM/2)
+		limit := s.sceneM
+		if large.kind == small.kind {
+			limit = min(max(limit, 2*a.spreadM+s.sceneM/4), s.sceneM*5/3)
+		}
+		return distance <= limit && b.spreadM <= 3*max(a.spreadM, s.sceneM/2)
 	}
 	if small.kind == large.kind && s.onGroundOf(large, small) {
 		return true
@@ -126,17 +136,32 @@ func (s *sample) samePlace(large, small *group) bool {
 	return (alike || sharesMark(large, small, plain)) && distance <= a.spreadM/2+chance
 }
 
-// onGroundOf reports whether small is a patch of the wide group large: inside its
-// shape, with no name against that, and not a peak of its own.
-func (s *sample) onGroundOf(large, small *group) bool {
-	const peakTimes = 6
+// patchOf reports whether small lies on the ground of the wide group large, and
+// is neither a tight scene of its own nor named as something else.
+func (s *sample) patchOf(large, small *group) bool {
+	const peakTimes = 4
 	if large.ground == nil {
 		pins := thin(large.pins)
 		large.ground = &ground{s.cover(pins, maxCuts), quantile(pins, 75, func(it *item) int64 { return it.atom.mass })}
 	}
-	inside := slices.ContainsFunc(large.ground.shape, func(d catalog.Disc) bool { return d.Holds(small.extent().centre, 0) })
-	return inside && small.pins[0].atom.mass < peakTimes*large.ground.atomMass && !namesDiffer(large, small, fair) &&
-		(sharesMark(large, small, plain) || large.ground.atomMass >= solidPins*small.pins[0].mass() && peakTimes*small.pins[0].atom.mass >= large.ground.atomMass)
+	at := small.extent()
+	if !slices.ContainsFunc(large.ground.shape, func(d catalog.Disc) bool { return d.Holds(at.centre, 0) }) {
+		return false
+	}
+	tight := len(small.pins) > fewestSampled && 2*at.spreadM < s.sceneM
+	peak := small.pins[0].atom.mass >= peakTimes*large.ground.atomMass
+	return sharesMark(large, small, plain) || !(tight && (peak || small.named())) && !(small.named() && namesDiffer(large, small, fair))
+}
+
+// onGroundOf reports whether small is a patch of large that should help to shape
+// it. A sparse patch without its names may as well be of the crowd around it.
+func (s *sample) onGroundOf(large, small *group) bool {
+	const sparserTimes = 6
+	if !s.patchOf(large, small) {
+		return false
+	}
+	usual := large.ground.atomMass
+	return sharesMark(large, small, plain) || usual >= solidPins*small.pins[0].mass() && sparserTimes*small.pins[0].atom.mass >= usual
 }
 
 // apart reports whether two groups, the first the heavier, are different events.
@@ -144,16 +169,20 @@ func (s *sample) apart(large, small *group, d doubt) bool {
 	switch {
 	case len(large.pins) == 0 || len(small.pins) == 0:
 		return !s.akin(large.kind, small.kind) && large.kind != 0 && small.kind != 0
-	case large.kind != small.kind:
-		return !s.samePlace(large, small) || !s.oneScene(large, small, d)
-	case s.samePlace(large, small):
+	case large.kind != small.kind && !s.oneScene(large, small, d):
+		return true
+	case s.samePlace(large, small) || s.wide(large) && s.patchOf(large, small):
 		return false
-	case namesDiffer(large, small, d):
+	case namesDiffer(large, small, d) || large.kind != small.kind && !sharesMark(large, small, plain):
 		return true
 	}
 	from, to := large.extent(), small.extent()
 	if gap := from.centre.Distance(to.centre) - 2*(from.spreadM+to.spreadM); gap > 2*areaScenes*s.sceneM {
 		return true
+	}
+	if d == grave && (s.wide(large) || s.wide(small)) && !small.named() {
+		// A sample of a wide event is patchy.
+		return false
 	}
 	return !sharesMark(large, small, landmark) && s.slopeTo(small.kind, from.centre, to.centre).valley(d)
 }

@@ -2,6 +2,7 @@ package learn
 
 import (
 	"crest/internal/geo"
+	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 )
 
@@ -22,6 +23,8 @@ type atom struct {
 	mass   int64
 	// rank is its place among the atoms, heaviest first.
 	rank int
+	// floor caches the least mass of an atom in a group with this peak.
+	floor int64
 }
 
 func (a *atom) group() *group      { return a.pins[0].group }
@@ -84,5 +87,15 @@ func (s *sample) findSpots() []*spot {
 // massNear returns the mass of the pins of a kind within radiusM of p.
 func (s *sample) massNear(kind feature.Kind, p geo.Point, radiusM int64) (mass int64) {
 	s.spots[kind].near(p, radiusM, func(q *spot, _ int64) { mass += q.mass })
+	return mass
+}
+
+// unexplainedNear is like massNear, but leaves out the groups that go by another name than n.
+func (s *sample) unexplainedNear(kind feature.Kind, ground catalog.Disc, n *name) (mass int64) {
+	s.spots[kind].near(ground.Centre, ground.RadiusM, func(q *spot, _ int64) {
+		if g := q.pins[0].group; !g.named() || 8*g.marks[n] >= g.marks[g.top] {
+			mass += q.mass
+		}
+	})
 	return mass
 }

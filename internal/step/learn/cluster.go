@@ -45,11 +45,11 @@ func remaining(groups []*group) []*group {
 func (s *sample) joinByMark(c claim) {
 	var groups []*group
 	for _, pins := range partition(c.pins, func(it *item) *group { return it.group }) {
-		if g := pins[0].group; 5*len(pins) >= g.marked && 10*len(pins) >= len(g.pins) {
+		if g := pins[0].group; 5*len(pins) >= g.marked && 10*len(pins) >= len(g.pins) || len(pins) > 1 && 20*len(pins) >= len(g.pins) {
 			groups = append(groups, g)
 		}
 	}
-	if len(groups) < 2 || !s.prominent(c) {
+	if len(groups) < 2 || !c.exclusive && !s.prominent(c) {
 		return
 	}
 	sortDown(groups, groupMass)
@@ -71,7 +71,7 @@ func (s *sample) prominent(c claim) bool {
 	at := measure(c.pins)
 	radius := at.spreadM*3/2 + s.sceneM
 	ground := catalog.Disc{Centre: at.centre, RadiusM: radius}
-	own, all := held([]catalog.Disc{ground}, c.pins), s.massNear(c.pins[0].Kind, at.centre, radius)
+	own, all := held([]catalog.Disc{ground}, c.pins), s.unexplainedNear(c.pins[0].Kind, ground, c.name)
 	if len(c.pins) < fewestSampled {
 		return 2*own > all
 	}
@@ -80,46 +80,72 @@ func (s *sample) prominent(c claim) bool {
 
 const (
 	// slopeScenes is the longest step uphill.
-	slopeScenes = 3
+	slopeScenes = 4
 	// floorScenes is how far from a peak its background is measured.
 	floorScenes = 8
 	// faintest is how many times lighter than its peak an atom may be.
-	faintest = 12
+	faintest       = 12
+	mostNeighbours = 4
 )
 
 // joinBySlope joins each group to the nearest denser atom that no valley or name
 // parts it from, or marks it as that atom's fringe if it is hardly above the
-// background.
+// background. Where groups meet at a high saddle, they are one ridge.
 func (s *sample) joinBySlope(atoms []*atom) {
 	var denser [rules.MaxKinds + 1]*grid[*atom]
-	floors := map[*atom]int64{}
 	for _, a := range atoms {
 		kind := a.kind()
 		if denser[kind] == nil {
 			denser[kind] = newGrid[*atom](slopeScenes * s.sceneM)
 		}
+		var near []*atom
+		denser[kind].near(a.centre, slopeScenes*s.sceneM, func(b *atom, _ int64) { near = append(near, b) })
+		denser[kind].add(a.centre, a)
+		sortDown(near, func(b *atom) int64 { return -a.centre.DistanceSquared(b.centre) })
+		near = near[:min(len(near), mostNeighbours)]
 		if g := a.group(); g.peak == a {
-			if up := s.uphill(a, denser[kind]); up != nil {
-				peak := up.group().peak
-				if _, known := floors[peak]; !known {
-					floors[peak] = max(peak.mass/faintest, s.background(kind, peak.centre, floorScenes*s.sceneM, 2*s.sceneM)/2)
-				}
-				if a.mass >= floors[peak] && !up.group().fringe {
-					join(up.group(), g)
-				} else {
-					g.fringe = true
-				}
+			if up := s.uphill(a, near); up != nil && s.aboveFloor(a, up.group()) {
+				join(up.group(), g)
+			} else if up != nil {
+				g.fringe = true
 			}
 		}
-		denser[kind].add(a.centre, a)
+		for _, b := range near {
+			if s.isSaddle(a, b) {
+				join(b.group(), a.group())
+			}
+		}
 	}
 }
 
-func (s *sample) uphill(a *atom, denser *grid[*atom]) *atom {
-	var near []*atom
-	denser.near(a.centre, slopeScenes*s.sceneM, func(b *atom, _ int64) { near = append(near, b) })
-	sortDown(near, func(b *atom) int64 { return -a.centre.DistanceSquared(b.centre) })
-	for _, b := range near[:min(len(near), 3)] {
+// aboveFloor reports whether a is dense enough to be a part of g, and not of the
+// background around it.
+func (s *sample) aboveFloor(a *atom, g *group) bool {
+	peak := g.peak
+	if peak.floor == 0 {
+		peak.floor = 1 + max(peak.mass/faintest, s.background(g.kind, peak.centre, floorScenes*s.sceneM, 2*s.sceneM)/2)
+	}
+	return !g.fringe && a.mass >= peak.floor
+}
+
+// isSaddle reports whether the way from the denser atom b to a joins their groups
+// without dipping clearly below the lower of their peaks.
+func (s *sample) isSaddle(a, b *atom) bool {
+	g, h := a.group(), b.group()
+	if g == h || g.peak == a || len(a.pins) < solidPins || !s.aboveFloor(a, g) || !s.aboveFloor(a, h) || namesDiffer(g, h, fair) {
+		return false
+	}
+	lower := g.peak
+	if h.peak.rank > lower.rank {
+		lower = h.peak
+	}
+	way := s.slopeTo(a.kind(), b.centre, a.centre)
+	return way.lowest > 0 && !way.valley(fair) && !s.slopeTo(a.kind(), a.centre, b.centre).valley(grave) && 6*a.mass >= lower.mass
+}
+
+// uphill returns the first of the denser atoms near a that a's group leans on, or nil.
+func (s *sample) uphill(a *atom, near []*atom) *atom {
+	for _, b := range near {
 		if b.group() == a.group() || namesDiffer(b.group(), a.group(), fair) {
 			continue
 		}

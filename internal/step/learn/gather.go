@@ -1,7 +1,10 @@
 package learn
 
 import (
+	"slices"
+
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 )
 
 // maxLive bounds the catalog, unless the ranking itself is longer.
@@ -16,7 +19,8 @@ func findGroups(in Input, cluster method) *sample {
 	// Small groups wait for the others to take their strays.
 	s.admit(filter(groups, func(g *group) bool { return len(g.pins) >= solidPins && s.isEvent(g) }))
 	s.admit(filter(remainingPins(groups), s.isSmallEvent))
-	s.groupByName()
+	s.admit(s.groupByName())
+	s.admit(s.roughGroups())
 	s.groups = remaining(s.groups)
 	for _, g := range s.groups {
 		_, mass := votes(g.members())
@@ -60,34 +64,55 @@ func (s *sample) admit(groups []*group) {
 	for _, g := range groups {
 		g.standing = true
 	}
-	view := &catalog.View{}
-	groups = filter(groups, func(g *group) bool {
-		if s.isEcho(g) {
-			g.standing = false
+	s.groups = append(s.groups, filter(groups, func(g *group) bool {
+		if g.standing = !s.isEcho(g) && !s.isPatch(g); !g.standing {
 			return false
 		}
-		e := s.outline(g)
-		for _, own := range s.ownNames(g) {
-			e.Names = append(e.Names, catalog.Name{Key: own.name.key})
-			if own.name.owner == nil {
+		if len(g.pins) > 0 && s.wide(g) {
+			e := s.outline(g)
+			s.wides = append(s.wides, wideGroup{g, s.kinds.Set(&e)})
+		}
+		g.own = s.ownNames(g)
+		for _, own := range g.own {
+			if own.name.owner == nil && len(g.pins) > 0 {
 				own.name.owner = g
 			}
 		}
-		view.Events = append(view.Events, e.Viewed(s.kinds))
 		return true
-	})
+	})...)
+	s.attract(filter(groups, func(g *group) bool { return g.standing }))
+}
+
+// attract gives groups the loose items that they match.
+func (s *sample) attract(groups []*group) {
 	if len(groups) == 0 {
 		return
 	}
-	matcher := catalog.NewMatcher(view, s.rules)
+	events := make([]catalog.Event, len(groups))
+	for i, g := range groups {
+		events[i] = s.outline(g)
+		for _, own := range g.own {
+			events[i].Names = append(events[i].Names, catalog.Name{Key: own.name.key})
+		}
+	}
+	match := s.matcher(events)
 	for _, it := range s.items {
 		if it.loose() {
-			if i := matcher.Match(&it.Features, it.Site); i >= 0 {
+			if i := match(it); i >= 0 {
 				groups[i].addOther(it)
 			}
 		}
 	}
-	s.groups = append(s.groups, groups...)
+}
+
+// matcher returns a function that gives the index in events of an item's event, or -1.
+func (s *sample) matcher(events []catalog.Event) func(*item) int {
+	view := &catalog.View{}
+	for i := range events {
+		view.Events = append(view.Events, events[i].Viewed(s.kinds))
+	}
+	m := catalog.NewMatcher(view, s.rules)
+	return func(it *item) int { return m.Match(&it.Features, it.Site) }
 }
 
 func (it *item) loose() bool { return it.group == nil || !it.group.standing }
@@ -107,4 +132,14 @@ func (s *sample) isEcho(g *group) bool {
 		}
 	}
 	return 2*echoes > len(g.pins)
+}
+
+type wideGroup struct {
+	*group
+	kinds feature.KindSet
+}
+
+// isPatch reports whether g is a patch of a heavier, wide would-be event.
+func (s *sample) isPatch(g *group) bool {
+	return len(g.pins) > 0 && slices.ContainsFunc(s.wides, func(w wideGroup) bool { return w.kinds.Has(g.kind) && s.patchOf(w.group, g) })
 }

@@ -33,6 +33,8 @@ type group struct {
 	fringe bool
 	// standing is true for a would-be event.
 	standing bool
+	// own holds the names that meant it when it was admitted.
+	own []*tally
 	// score is the estimated score, once the members are settled.
 	score int64
 }
@@ -83,6 +85,12 @@ func join(a, b *group) {
 func (g *group) size() int        { return len(g.pins) + len(g.others) }
 func (g *group) members() []*item { return slices.Concat(g.pins, g.others) }
 func groupMass(g *group) int64    { return g.mass }
+
+// named reports whether g's commonest mark is a proper name that many of its pins use.
+func (g *group) named() bool {
+	top := g.marks[g.top]
+	return top >= solidPins && 6*top >= len(g.pins) && g.top.standing > plain
+}
 
 // certain reports whether g holds every report of its event, and not a sample.
 func (g *group) certain() bool {

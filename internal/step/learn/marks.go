@@ -3,6 +3,7 @@ package learn
 import (
 	"slices"
 
+	"crest/internal/geo"
 	"crest/internal/step/feature"
 )
 
@@ -21,6 +22,9 @@ const (
 type claim struct {
 	name *name
 	pins []*item
+	// exclusive is true if hardly any other kind uses the name in the area,
+	// although other kinds abound. A street's name is not.
+	exclusive bool
 }
 
 // census counts the pins in each cell of an area's size.
@@ -63,7 +67,7 @@ func (s *sample) findMarks() []claim {
 		}
 		for _, c := range s.claimsOf(n, pins, counts) {
 			for _, it := range c.pins {
-				it.marks = append(it.marks, n)
+				it.marks, it.claimed = append(it.marks, n), it.claimed || c.exclusive
 			}
 			if len(c.pins) > 1 {
 				claims = append(claims, c)
@@ -76,7 +80,7 @@ func (s *sample) findMarks() []claim {
 // claimsOf returns the parts of pins, which all use n, for which n is a mark.
 func (s *sample) claimsOf(n *name, pins []*item, counts census) []claim {
 	if len(pins) == 1 {
-		return []claim{{n, pins}}
+		return []claim{{name: n, pins: pins}}
 	}
 	var ofKind [anyKind]int
 	for _, it := range pins {
@@ -95,15 +99,22 @@ func (s *sample) claimsOf(n *name, pins []*item, counts census) []claim {
 		if n.standing == plain && 4*len(area) < len(pins) {
 			continue
 		}
-		// A name that is mostly used here needs only to be prominent here.
+		// A name that is mostly used here needs little other proof.
 		mostlyHere := 5*len(area) >= 3*len(pins) || n.standing == landmark && 4*len(area) >= len(pins)
 		for _, here := range partition(area, kindOf) {
 			kind := here[0].Kind
 			around := counts.sum(cells, kind)
-			commonerHere := len(here)*(s.pinsOfKind[kind]-around) > lift*(ofKind[kind]-len(here))*around &&
-				len(area)*(len(s.pins)-around) > lift*(len(pins)-len(area))*around
-			if commonerHere || mostlyHere && (5*len(here) >= around || measure(here).spreadM <= s.sceneM) {
-				claims = append(claims, claim{n, here})
+			commonerBy := func(times int) bool {
+				return len(here)*(s.pinsOfKind[kind]-around) > times*(ofKind[kind]-len(here))*around
+			}
+			commonerHere := commonerBy(lift) && len(area)*(len(s.pins)-around) > lift*(len(pins)-len(area))*around
+			// Where the kind is seldom seen elsewhere, there is nothing to compare with.
+			plausible := n.standing > plain && commonerBy(2) || measure(here).spreadM <= s.sceneM ||
+				s.pinsOfKind[kind]-around < max(sureItems, around/4) && (n.standing > plain || 5*len(here) >= around)
+			if commonerHere || mostlyHere && plausible {
+				rivals := count(area, func(it *item) bool { return it.Kind != 0 && !s.akin(kind, it.Kind) })
+				exclusive := n.standing > plain && kind != 0 && len(here) >= fewestSampled && len(here) >= 4*rivals && 2*s.pinsOfKind[kind] < len(s.pins)
+				claims = append(claims, claim{n, here, exclusive})
 			}
 		}
 	}
@@ -124,9 +135,36 @@ func (s *sample) isDistrict(area []*item, cells []cell, counts census) bool {
 	strangers := filter(area, func(it *item) bool {
 		return it.Kind != 0 && !s.akin(main, it.Kind) && !it.Kinds.Has(main) && middle.centre.Distance(it.Place) > 2*s.sceneM
 	})
-	if len(partition(strangers, func(it *item) *atom { return it.atom })) < solidPins || len(partition(strangers, kindOf)) < 2 {
+	places := func(pins []*item) int { return len(partition(pins, func(it *item) *atom { return it.atom })) }
+	if n := places(strangers); n < solidPins || 3*n < places(area) || len(partition(strangers, kindOf)) < 2 {
 		return false
 	}
 	own, ownAround := count(area, func(it *item) bool { return it.Kind == main }), counts.sum(cells, main)
 	return 6*len(strangers)*ownAround >= own*(counts.sum(cells, anyKind)-ownAround)
+}
+
+// doubtListedNames demotes the gazetteer's names whose pins lie away from the place
+// itself. Such a name tells the area, so neighbouring events may share it.
+func (s *sample) doubtListedNames() {
+	places := map[string][]geo.Point{}
+	for _, p := range s.rules.Gazetteer() {
+		places[p.Name] = append(places[p.Name], p.At)
+	}
+	for _, n := range s.names {
+		if n.standing != landmark || len(n.pins) < solidPins {
+			continue
+		}
+		listed, there := 0, 0
+		for _, it := range thin(n.pins) {
+			for _, u := range it.uses {
+				if u.name == n && u.whole && u.phrase.Listed {
+					listed++
+					there += count(places[u.phrase.Text], func(p geo.Point) bool { return p.Distance(it.Place) <= 2*s.sceneM })
+				}
+			}
+		}
+		if 20*there < listed {
+			n.standing = proper
+		}
+	}
 }

@@ -87,6 +87,8 @@ type usage struct {
 	// strays and shared are outside uses that g would take by mistake, from no
 	// event and from another event.
 	strays, shared int
+	// namesakes are the uses by other events that go by the name, wherever they are.
+	namesakes int
 	// groupSize, all and kin are the numbers of items that these are out of.
 	groupSize, all, kin int
 }
@@ -104,9 +106,11 @@ func (s *sample) usageOf(g *group, n *name) usage {
 		case it.group == g:
 			u.inside += step
 			continue
-		case !namesake && it.Kind == g.kind:
+		case namesake:
+			u.namesakes += step
+		case it.Kind == g.kind:
 			u.outside, u.outsideKin = u.outside+step, u.outsideKin+step
-		case !namesake:
+		default:
 			u.outside += step
 		}
 		switch {
@@ -127,6 +131,12 @@ func (s *sample) usageOf(g *group, n *name) usage {
 	return u
 }
 
+// borrowed reports whether the name is another event's, that fewer than one in
+// so many of the group's own reports use.
+func (u usage) borrowed(oneIn int) bool {
+	return 3*u.inside < u.namesakes && oneIn*u.inside < u.groupSize
+}
+
 // specific reports whether n is much commoner in g than elsewhere, and whether
 // most reports that it would bring to g belong there.
 func (s *sample) specific(g *group, t *tally) bool {
@@ -142,7 +152,7 @@ func (s *sample) specific(g *group, t *tally) bool {
 		// uses, or be a part of other names.
 		belongs = u.inside >= 6*(u.outside+u.shared)
 	}
-	return u.inside > 0 && belongs && u.inside >= 2*u.strays && 3*u.inside >= u.shared
+	return u.inside > 0 && belongs && !u.borrowed(10) && u.inside >= 2*u.strays && 3*u.inside >= u.shared
 }
 
 // contradicted reports whether the evidence is clearly against n meaning g. It
@@ -150,7 +160,7 @@ func (s *sample) specific(g *group, t *tally) bool {
 func (s *sample) contradicted(g *group, n *name) bool {
 	u := s.usageOf(g, n)
 	wrong := u.strays + u.shared/4
-	return n.district || wrong >= 2 && wrong > u.inside || u.shared >= solidPins && u.inside == 0
+	return n.district || wrong >= 2 && wrong > u.inside || u.namesakes >= solidPins && u.groupSize >= cutPins && u.borrowed(40)
 }
 
 // confusable reports whether g is about as near to an item's cloudlet as the
@@ -220,5 +230,5 @@ func (s *sample) worthSending(t *tally, g *group, have map[*name]bool) bool {
 	case t.name.standing == plain:
 		return len(unnamed) >= solidPins && 50*len(unnamed) >= g.size()
 	}
-	return len(unnamed) >= 2 || len(have) == 0
+	return len(unnamed) >= solidPins || len(unnamed) > 1 && g.size() < 2*sureItems || len(have) == 0
 }

@@ -29,20 +29,19 @@ type prior struct {
 func (d *draft) findPriors(s *sample) []*prior {
 	var priors []*prior
 	for round, events := range [][]catalog.Event{d.Events, d.Faded} {
-		first, view := len(priors), &catalog.View{}
-		for _, e := range events {
+		first, aliased := len(priors), slices.Clone(events)
+		for i, e := range events {
 			priors = append(priors, &prior{Event: e, live: round == 0})
 			for _, o := range d.ordersOn(e.ID) {
-				e.Names = slices.Concat(e.Names, o.Names)
+				aliased[i].Names = slices.Concat(aliased[i].Names, o.Names)
 			}
-			view.Events = append(view.Events, e.Viewed(s.kinds))
 		}
-		matcher := catalog.NewMatcher(view, s.rules)
+		match := s.matcher(aliased)
 		for _, it := range s.items {
 			if it.was != nil || len(events) == 0 {
 				continue
 			}
-			if i := matcher.Match(&it.Features, it.Site); i >= 0 {
+			if i := match(it); i >= 0 {
 				it.was = priors[first+i]
 				it.was.items = append(it.was.items, it)
 			}
@@ -75,8 +74,8 @@ func massOf(items []*item) (mass int64) {
 }
 
 // part returns p's share of its heir as a group of its own, without moving the items.
-func (p *prior) part() *group {
-	g := &group{kind: mainKind(p.share), standing: true}
+func (p *prior) part(kinds *catalog.Kinds) *group {
+	g := &group{kind: kinds.Number(p.Kind), standing: true}
 	for _, it := range p.share {
 		home := it.group
 		if it.pinned && it.atom.group() == home {

@@ -47,10 +47,10 @@ func (d *draft) settle(s *sample, rivals []*prior) {
 		return massOf(p.share)
 	})
 	winner, g := rivals[0], rivals[0].heir
-	main := winner.part()
+	main := winner.part(s.kinds)
 	var merged []catalog.ID
 	for _, p := range rivals[1:] {
-		part := p.part()
+		part := p.part(s.kinds)
 		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain())
 		p.heir = nil
 		switch {
@@ -111,7 +111,7 @@ func (d *draft) isNew(s *sample, g *group, heavy bool) bool {
 	case parent.heir == nil || parent.fixed:
 		return false
 	case !s.apart(parent.heir, g, grave):
-		if heavy || len(g.pins) == 0 || sharesMark(parent.heir, g, plain) {
+		if len(g.pins) == 0 || sharesMark(parent.heir, g, plain) || heavy && 2*held(parent.Shape, g.pins) > massOf(g.pins) {
 			parent.heir.take(g)
 		}
 		return false
@@ -161,17 +161,14 @@ func (d *draft) foundAll(s *sample, groups []*group) {
 	if len(groups) == 0 {
 		return
 	}
-	view, entries := &catalog.View{}, slices.Clone(d.Events)
+	first, entries := len(d.Events), slices.Clone(d.Events)
 	for _, g := range groups {
 		entries = append(entries, s.update(catalog.Event{}, g, refit))
 	}
-	for i := range entries {
-		view.Events = append(view.Events, entries[i].Viewed(s.kinds))
-	}
-	matcher, first := catalog.NewMatcher(view, s.rules), len(d.Events)
+	match := s.matcher(entries)
 	for i, g := range groups {
 		members := thin(g.members())
-		if 3*count(members, func(it *item) bool { return matcher.Match(&it.Features, it.Site) == first+i }) < len(members) {
+		if 3*count(members, func(it *item) bool { return match(it) == first+i }) < len(members) {
 			continue
 		}
 		e := d.found(entries[first+i])

@@ -133,6 +133,12 @@ func (d *draft) retract(seq uint64, cause ranking.Change) {
 			after = slices.Insert(after, 0, before[0])
 		}
 		d.announce(as(ranking.Split, cause), before, after)
+	case o.Action == rules.AddAlias:
+		// The event may have learnt the alias from the reports that it brought in.
+		e := d.Find(d.Heir(o.Events[0]))
+		e.Names = filter(e.Names, func(n catalog.Name) bool {
+			return !slices.ContainsFunc(o.Names, func(alias catalog.Name) bool { return alias.Key == n.Key })
+		})
 	case o.Action == rules.Split && len(after) > 1:
 		kept, part := d.Heir(o.Events[0]), d.Heir(o.Events[1])
 		d.Find(kept).Absorb(d.Find(part))
@@ -163,8 +169,12 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 		return nil, fmt.Errorf("%v was merged by a ruling: undo that instead", id)
 	}
 	s := newSample(d.in)
-	members := matching(s, d.Events, func(e *catalog.Event) bool { return e.ID == id })
-	inPart := d.chooser(s, whole, r)
+	match := s.matcher(d.Events)
+	members := filter(s.items, func(it *item) bool {
+		i := match(it)
+		return i >= 0 && d.Events[i].ID == id
+	})
+	inPart := d.chooser(s, members, r)
 	part, rest := gatherGroup(filter(members, inPart)), gatherGroup(filter(members, func(it *item) bool { return !inPart(it) }))
 	if part.size() == 0 || rest.size() == 0 {
 		return nil, fmt.Errorf("that place or name does not divide the reports of %v: give one that only some of them have", id)
@@ -178,22 +188,9 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	return []catalog.ID{id, smaller.ID}, nil
 }
 
-// matching returns the items of s that match one of the wanted events.
-func matching(s *sample, events []catalog.Event, wanted func(*catalog.Event) bool) []*item {
-	view := &catalog.View{}
-	for i := range events {
-		view.Events = append(view.Events, events[i].Viewed(s.kinds))
-	}
-	matcher := catalog.NewMatcher(view, s.rules)
-	return filter(s.items, func(it *item) bool {
-		i := matcher.Match(&it.Features, it.Site)
-		return i >= 0 && wanted(&events[i])
-	})
-}
-
 // chooser returns a test for the part that r splits off: the reports with its
 // name, or those nearer to its place than to the middle of the rest.
-func (d *draft) chooser(s *sample, whole *catalog.Event, r rules.Ruling) func(*item) bool {
+func (d *draft) chooser(s *sample, members []*item, r rules.Ruling) func(*item) bool {
 	if r.Lat == nil || r.Lon == nil {
 		names := d.namesIn(r.Name)
 		return func(it *item) bool {
@@ -201,7 +198,7 @@ func (d *draft) chooser(s *sample, whole *catalog.Event, r rules.Ruling) func(*i
 		}
 	}
 	at := geo.FromDegrees(*r.Lat, *r.Lon)
-	pins := filter(matching(s, []catalog.Event{*whole}, func(*catalog.Event) bool { return true }), func(it *item) bool { return it.pinned })
+	pins := filter(members, func(it *item) bool { return it.pinned })
 	if len(pins) == 0 {
 		return func(*item) bool { return false }
 	}

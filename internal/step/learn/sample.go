@@ -29,6 +29,8 @@ type sample struct {
 	// scenes holds the places of the heaviest groups of each kind.
 	scenes [rules.MaxKinds + 1][]extent
 
+	// wides are the would-be events that are wide.
+	wides []wideGroup
 	// groups are the would-be events, heaviest first.
 	groups []*group
 }
@@ -40,8 +42,10 @@ type item struct {
 	uses   []use
 	// marks are those of its names that belong to the area of its pin.
 	marks []*name
-	atom  *atom
-	group *group
+	// claimed is true if one of its marks is exclusive.
+	claimed bool
+	atom    *atom
+	group   *group
 	// was is the catalog's event for it, if any.
 	was *prior
 }
@@ -95,6 +99,7 @@ func newSample(in Input) *sample {
 		s.itemsOfKind[it.Kind]++
 	}
 	s.readNames()
+	s.doubtListedNames()
 	return s
 }
 

@@ -35,7 +35,7 @@ func (s *sample) joinByScene(groups []*group) []*group {
 	for i, g := range groups {
 		for _, other := range beside[i] {
 			if g.size() > 0 && other.size() > 0 && s.oneScene(g, other, fair) {
-				if g.kind == 0 {
+				if g.kind == 0 && 4*other.mass >= g.mass {
 					g.kind = other.kind
 				}
 				g.take(other)
@@ -51,20 +51,24 @@ func (s *sample) oneScene(large, small *group, d doubt) bool {
 	switch {
 	case a == b:
 		return a != 0 || !namesDiffer(large, small, d)
-	case namesDiffer(large, small, d) && sideBySide(large, small):
+	case namesDiffer(large, small, d) && s.sideBySide(large, small):
 		return false
 	case a == 0:
 		return wordless(large, small)
 	case b == 0:
 		return wordless(small, large)
 	}
+	// Two unrelated events seldom share a wide ground as well as a name.
+	if s.wide(large) && s.wide(small) && 3*small.mass <= large.mass && sharesMark(large, small, proper) {
+		return true
+	}
 	return s.akin(a, b) || toldTogether(large, small, d) || s.usuallyWith(large, small, d) || s.usuallyWith(small, large, d)
 }
 
 // sideBySide reports whether two groups' pins are measurably off each other's centre.
-func sideBySide(a, b *group) bool {
+func (s *sample) sideBySide(a, b *group) bool {
 	p, q := a.extent(), b.extent()
-	return min(p.spreadM, q.spreadM) > 0 && p.centre.Distance(q.centre) > max(p.spreadM, q.spreadM)
+	return min(p.spreadM, q.spreadM) > 0 && p.centre.Distance(q.centre) > max(p.spreadM, q.spreadM, s.sceneM*2/3)
 }
 
 // toldTogether reports whether many reports mention the kinds of both groups.
@@ -84,8 +88,7 @@ func toldTogether(large, small *group, d doubt) bool {
 // other group's kind. That shows related kinds that the lexicon does not list,
 // and words that it misreads.
 func (s *sample) usuallyWith(g, other *group, d doubt) bool {
-	// Shares are in 256ths, and no more than an equal share is expected.
-	share := min(256*other.mass/max(g.mass, 1), 256)
+	share := 256 * other.mass / max(g.mass, 1)
 	pin := other.mass / int64(other.size())
 	with, without := 0, 0
 	for _, at := range s.scenes[g.kind] {
@@ -93,17 +96,21 @@ func (s *sample) usuallyWith(g, other *group, d doubt) bool {
 		expected, seen := s.massNear(g.kind, at.centre, radius)*share/256, s.massNear(other.kind, at.centre, radius)
 		switch {
 		case at.centre.Distance(g.extent().centre) <= radius:
-		case 4*seen >= expected && seen >= 2*pin:
+		case 5*seen+5*pin >= 2*expected && 2*seen <= 5*expected+5*pin && seen >= 2*pin:
 			with++
-		case expected >= 3*pin:
+		case expected >= 3*pin && 5*seen < expected:
 			without++
 		}
 	}
-	if d == grave {
+	switch d {
+	case grave:
 		return with > without
+	case fair:
+		if without == 0 && with == 1 && 2*other.mass <= g.mass {
+			return true
+		}
 	}
-	lopsided := 2*min(g.mass, other.mass) <= max(g.mass, other.mass)
-	return with >= 3*without+2 || without == 0 && with == 1 && lopsided
+	return with >= 3*without+2
 }
 
 // wordless reports whether a group of no known kind tells of its neighbour's

@@ -55,8 +55,9 @@ func (s *sample) shapeOf(g *group) []catalog.Disc {
 	if it := listedPlace(g); it != nil {
 		return []catalog.Disc{{Centre: it.Place, RadiusM: s.sceneM}}
 	}
-	if rough := filter(g.others, func(it *item) bool { return it.Source == feature.Pin }); 2*len(rough) > g.size() {
-		return []catalog.Disc{{Centre: measure(rough).centre, RadiusM: s.sceneM}}
+	if rough := filter(g.others, func(it *item) bool { return it.Source == feature.Pin }); 2*len(rough) > g.size() && !catalog.Precise(&rough[0].Features, s.sceneM) {
+		at := measure(rough)
+		return []catalog.Disc{{Centre: at.centre, RadiusM: roundUp(min(max(at.spreadM, s.sceneM), areaScenes*s.sceneM))}}
 	}
 	return nil
 }
@@ -87,7 +88,7 @@ func (s *sample) discOf(pins []*item) catalog.Disc {
 	if len(pins) < cutPins {
 		radius = max(radius, min(farthest, 3*s.sceneM))
 	}
-	return catalog.Disc{Centre: at.centre, RadiusM: min(roundUp(max(radius, s.sceneM)), catalog.MaxRadiusM)}
+	return catalog.Disc{Centre: at.centre, RadiusM: min(roundUp(max(radius, s.sceneM)), 2*widestScenes*s.sceneM, catalog.MaxRadiusM)}
 }
 
 // roundUp keeps the four leading bits of n.

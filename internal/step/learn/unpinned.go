@@ -36,7 +36,7 @@ func middleSite(items []*item) *geo.Point {
 }
 
 // groupByName groups the loose items that have a kind and a name but no precise pin.
-func (s *sample) groupByName() {
+func (s *sample) groupByName() []*group {
 	loose := filter(s.items, func(it *item) bool { return it.loose() && !it.pinned && it.Kind != 0 })
 	s.findDistricts()
 	var groups []*group
@@ -57,9 +57,13 @@ func (s *sample) groupByName() {
 	}
 	groups = remaining(groups)
 	users := map[*name][]*group{}
-	for _, g := range groups[:min(len(groups), 2*s.mostEvents())] {
-		s.placeByName(g, users)
+	placed := newGrid[*group](2 * s.sceneM)
+	for _, g := range s.groups {
+		placed.add(g.extent().centre, g)
 	}
+	return remaining(filter(groups[:min(len(groups), 2*s.mostEvents())], func(g *group) bool {
+		return !s.settledByPins(g, placed) && s.standsAlone(g, users)
+	}))
 }
 
 // findDistricts marks the names without pins that one town uses of many kinds of event.
@@ -100,24 +104,37 @@ func (s *sample) leadName(it *item) *name {
 // townLike reports whether u is of a listed place that is not a sort of facility.
 func (u use) townLike() bool { return u.phrase.Listed && len(u.phrase.Names) == 1 }
 
-// placeByName joins g to a heavier group that goes by its name, or else makes it
-// a would-be event. users lists the groups without pins that use each name.
-func (s *sample) placeByName(g *group, users map[*name][]*group) {
-	lead := g.top
-	elsewhere := count(thin(lead.pins), func(it *item) bool { return s.akin(it.Kind, g.kind) && it.group != lead.owner })
-	if owner := lead.owner; owner != nil && s.akin(owner.kind, g.kind) && elsewhere == 0 {
-		// The pins know of no other such place, so far cloudlets mean this one.
-		owner.take(g)
-		return
+// settledByPins reports whether the pins already account for g's name, and if they
+// show g's event, joins g to it. placed holds the would-be events.
+func (s *sample) settledByPins(g *group, placed *grid[*group]) bool {
+	pins := filter(thin(g.top.pins), func(it *item) bool { return s.akin(it.Kind, g.kind) })
+	home := g.top.owner
+	if home != nil && (!s.akin(home.kind, g.kind) || slices.ContainsFunc(pins, func(it *item) bool { return it.group != home })) {
+		home = nil
 	}
-	if pins := count(thin(lead.pins), func(it *item) bool { return s.akin(it.Kind, g.kind) }); pins >= 2 && 4*pins >= g.size() {
-		// The name's pins made no event here, and they know better.
-		return
+	if listed := listedPlace(g); listed != nil && len(pins) == 0 {
+		placed.near(listed.Place, s.sceneM*3/2, func(other *group, _ int64) {
+			if s.akin(other.kind, g.kind) && (home == nil || other.mass > home.mass) {
+				home = other
+			}
+		})
 	}
+	if home != nil {
+		// The pins know of no other such place, so even far cloudlets mean this one.
+		home.take(g)
+		return true
+	}
+	// Pins that made no event of the name know better.
+	return len(pins) >= 2 && 4*len(pins) >= g.size()
+}
+
+// standsAlone joins g to a heavier group that goes by its name, or else reports
+// true. users lists the groups without pins that use each name.
+func (s *sample) standsAlone(g *group, users map[*name][]*group) bool {
 	names := tallyNames(g.others)
 	home := s.namesake(g, names, users)
 	if home == nil {
-		home, g.standing, s.groups = g, true, append(s.groups, g)
+		home = g
 	} else {
 		home.take(g)
 	}
@@ -126,6 +143,7 @@ func (s *sample) placeByName(g *group, users map[*name][]*group) {
 			users[t.name] = append(list, home)
 		}
 	}
+	return home == g
 }
 
 // maxNamesakes bounds the work when many groups use one name.

@@ -1,0 +1,198 @@
+package learn
+
+import (
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+
+	"crest/internal/rules"
+	"crest/internal/step/catalog"
+)
+
+type ids = map[string]catalog.ID
+
+func fire(event string, n int, text string, east int64) crowd {
+	return crowd{event: event, n: n, text: text, at: at(east, 0), scatterM: 35}
+}
+
+func TestIDSurvivesGrowthDriftFadingAndReturn(t *testing.T) {
+	w := newWorld(t, 1)
+	for i, n := range []int{1, 5, 40, 400, 40, 40, 40, 40} {
+		w.tell(fire("a", n, "fire at Cypress School|fire", int64(i)*90)).wantReview()
+		w.wantIDs(ids{"a": 1})
+	}
+	w.tell(bridge).wantReview()
+	if view := w.catalog.View(w.rules); len(view.Events) != 1 || view.Events[0].ID != 2 {
+		t.Fatalf("the view holds %+v, want only the bridge", view.Events)
+	}
+	if d, ok := w.catalog.Describe(1, w.rules); !ok || d.Title != "Fire at Cypress School" {
+		t.Errorf("the faded event is described as %+v", d)
+	}
+	w.tell(bridge, fire("a", 10, "fire at Cypress School", 630)).wantReview()
+	w.wantIDs(ids{"a": 1, "bridge": 2})
+}
+
+func TestFreshSamplesChangeLittle(t *testing.T) {
+	w := newWorld(t, 2)
+	w.stride = 40
+	crowds := append(row(3, 400, 40, "fire at Cypress School", "fire at Heron Market", "fire"),
+		crowd{event: "wide", n: 80, text: "flooding in Heron Flats|street flooded", at: at(3000, 3000), scatterM: 450})
+	w.tell(crowds...).wantReview()
+	first, _ := w.judge()
+	changed := 0
+	for range 20 {
+		before := w.catalog.View(w.rules).Entries()
+		w.tell(crowds...).wantReview()
+		w.wantIDs(first)
+		changed += count(w.catalog.View(w.rules).Entries(), func(entry string) bool { return !slices.Contains(before, entry) })
+	}
+	if changed > 5 {
+		t.Errorf("%d entries changed in 20 epochs of the same events", changed)
+	}
+}
+
+func TestMergeIsAnnouncedAndRedirects(t *testing.T) {
+	w := newWorld(t, 3)
+	w.tell(crowd{event: "a", n: 20, text: "bridge down at Rusty Swing"}, crowd{event: "b", n: 10, text: "Pelican Bridge is down"}).wantReview()
+	w.wantIDs(ids{"a": 1, "b": 2})
+	w.tell(fire("a", 20, "bridge down at Rusty Swing", 0), fire("a", 10, "Pelican Bridge is down", 0)).wantReview("merge [E-1 E-2] [E-1]")
+	w.wantIDs(ids{"a": 1})
+	w.tell().wantReview()
+	if to, ok := w.catalog.Resolve(2); !ok || to != 1 {
+		t.Errorf("E-2 resolves to %v, %v", to, ok)
+	}
+}
+
+func TestLargerPartOfASplitKeepsTheID(t *testing.T) {
+	w := newWorld(t, 4)
+	w.tell(crowd{event: "a", n: 60, text: "fire", at: at(0, 0), to: at(400, 0), scatterM: 40}).wantReview()
+	w.wantIDs(ids{"a": 1})
+	w.tell(fire("small", 20, "fire at Cypress School", 30), fire("large", 40, "fire at Heron Market", 370))
+	if grown := Grow(w.catalog, w.input()); len(grown.Events) != 1 {
+		t.Errorf("Grow split an event: %+v", grown.Events)
+	}
+	w.wantReview("split [E-1] [E-1 E-2]")
+	w.wantIDs(ids{"large": 1, "small": 2})
+	w.wantReview()
+}
+
+func TestGrowOnlyAdds(t *testing.T) {
+	w := newWorld(t, 5)
+	w.tell(bridge, fire("a", 20, "fire", 2000)).wantReview()
+	w.tell(fire("a", 20, "fire at Cypress School", 2000), crowd{event: "a", n: 9, text: "fire at Cypress School"}, fire("b", 9, "gas leak", 4000))
+	w.catalog = Grow(w.catalog, w.input())
+	w.wantIDs(ids{"a": 2, "b": 3})
+	if len(w.catalog.Events) != 3 {
+		t.Errorf("Grow faded the bridge: %+v", w.catalog.Events)
+	}
+}
+
+func scattered(events, each int) (crowds []crowd) {
+	for i := range int64(events) {
+		crowds = append(crowds, crowd{event: fmt.Sprint(i), n: each, text: "fire", at: at(i%25*900, 3000+i/25*900), scatterM: 30})
+	}
+	return crowds
+}
+
+func TestWhoEntersTheCatalog(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		stride      uint64
+		crowds      []crowd
+		least, most int
+	}{
+		{"near-equal events all do", 10, scattered(500, 12), 500, 500},
+		{"tied single reports do not flood it", 1, scattered(600, 1), 25, 100},
+		{"light events do not", 10, append(scattered(300, 5)[30:], scattered(30, 48)...), 30, 30},
+	} {
+		w := newWorld(t, 6)
+		w.stride = c.stride
+		w.tell(c.crowds...).review()
+		w.review()
+		if n := len(w.catalog.Events); n < c.least || n > c.most {
+			t.Errorf("%s: %d events, want %d to %d", c.name, n, c.least, c.most)
+		}
+	}
+}
+
+func TestRankedEventStaysWhileItHasEvidence(t *testing.T) {
+	w := newWorld(t, 7)
+	w.stride = 10
+	w.tell(bridge).wantReview()
+	in := w.tell(append(scattered(30, 48), fire("bridge", 1, bridge.text, 0))...).input()
+	if next, _ := Review(w.catalog, in); next.Events[0].ID == 1 {
+		t.Error("an unranked event with one sampled report stayed")
+	}
+	in.Ranked = map[catalog.ID]uint64{1: 300}
+	if next, _ := Review(w.catalog, in); next.Events[0].ID != 1 {
+		t.Error("the ranked event faded")
+	}
+}
+
+// TestAnyHistoryKeepsThePromises follows random mixtures of the scenarios, with
+// random rulings, through Review and Grow.
+func TestAnyHistoryKeepsThePromises(t *testing.T) {
+	all := slices.Concat(mustMerge, mustStayApart)
+	actions := []rules.Action{rules.Merge, rules.Split, rules.KeepApart, rules.Resolve, rules.Undo, rules.Undo}
+	for seed := range uint64(12) {
+		w := newWorld(t, seed, gazette...)
+		for range 12 {
+			w.stride = 1 + 30*w.random.Uint64N(2)
+			w.tell(slices.Concat(all[w.random.IntN(len(all))].crowds, all[w.random.IntN(len(all))].crowds)...)
+			event := func() string { return catalog.ID(1 + w.random.Uint64N(uint64(w.catalog.LastID)+1)).String() }
+			r := rules.Ruling{Action: actions[w.random.IntN(len(actions))], Events: []string{event(), event()}, Name: "Heron Market"}
+			if r.Action == rules.Undo {
+				r.Events, r.Undoes = nil, w.random.Uint64N(uint64(len(w.rules.Rulings))+1)
+			}
+			w.rule(r)
+			checkStep(t, w)
+		}
+	}
+}
+
+func checkStep(t *testing.T, w *world) {
+	t.Helper()
+	w.epoch++
+	stored, reloaded := encode(t, w.catalog), &catalog.Catalog{}
+	if err := json.Unmarshal([]byte(stored), reloaded); err != nil || !reflect.DeepEqual(reloaded, w.catalog) {
+		t.Fatalf("JSON changed the catalog (%v):\n%#v\n%#v", err, w.catalog, reloaded)
+	}
+	next, changes := Review(w.catalog, w.input())
+	again, changesAgain := Review(reloaded, w.input())
+	if encode(t, next) != encode(t, again) || !reflect.DeepEqual(changes, changesAgain) {
+		t.Fatal("the same input gave two results")
+	}
+	grown := Grow(w.catalog, w.input())
+	if encode(t, w.catalog) != stored {
+		t.Fatal("the previous catalog was changed")
+	}
+	for id := catalog.ID(1); id <= w.catalog.LastID; id++ {
+		before, _ := w.catalog.Resolve(id)
+		if after, _ := grown.Resolve(id); after != before {
+			t.Fatalf("Grow sent %v from %v to %v", id, before, after)
+		}
+		after, _ := next.Resolve(id)
+		announced := false
+		for _, c := range changes {
+			announced = announced || c.Type != "ruling" && slices.Contains(c.From, before.String())
+		}
+		if after != before && !announced {
+			t.Fatalf("%v went from %v to %v, and the announcements were %+v", id, before, after, changes)
+		}
+	}
+	if _, err := catalog.ParseView(next.View(w.rules).Entries()); err != nil {
+		t.Fatal(err)
+	}
+	w.catalog = next
+}
+
+func encode(t *testing.T, c *catalog.Catalog) string {
+	t.Helper()
+	data, err := json.Marshal(c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(data)
+}

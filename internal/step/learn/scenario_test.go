@@ -1,0 +1,195 @@
+package learn
+
+import (
+	"strings"
+	"testing"
+
+	"crest/internal/geo"
+	"crest/internal/rules"
+)
+
+type scenario struct {
+	name   string
+	places []rules.Place
+	crowds []crowd
+}
+
+var (
+	shelter  = at(-2000, 500)
+	farTown  = at(30_000, 9000)
+	bridge   = crowd{event: "bridge", n: 30, text: "Pelican Bridge collapsed", at: at(0, 0), scatterM: 30}
+	gazette  = []rules.Place{{Name: "Pelican Bridge", Aliases: []string{"Old Span"}, At: *at(0, 0)}, {Name: "Puerto Lindo", At: *at(900, 900)}}
+	troubles = "roof gone|need insulin|no power since Monday|house flooded|need drinking water|tree on the car|trapped upstairs"
+)
+
+func tenFragments() (crowds []crowd) {
+	names := []string{"Rusty Swing", "Old Hump", "La Joroba", "#TollSpan", "Big Ferrand", "El Arco Viejo", "Grey Mabel", "#Stiltway", "Long Tom", "La Flaca"}
+	ring := [][2]int64{{100, 0}, {81, 59}, {31, 95}, {-31, 95}, {-81, 59}}
+	for i, name := range names {
+		sign, site := int64(1-i/5*2), at(int64(i)*900-4000, 3000)
+		pinned := crowd{event: "bridge", n: 8, text: "bridge down at " + name, at: at(sign*ring[i%5][0], sign*ring[i%5][1]), scatterM: 25, site: site}
+		crowds = append(crowds, pinned, crowd{event: "bridge", n: 3, text: pinned.text, site: site})
+	}
+	return crowds
+}
+
+var mustMerge = []scenario{
+	{name: "one report with a name", crowds: []crowd{{event: "a", n: 1, text: "Pelican Bridge is down"}}},
+	{name: "one report with a name and a pin", crowds: []crowd{{event: "a", n: 1, text: "Pelican Bridge is down", at: at(0, 0)}}},
+	{name: "one tag and a pin", crowds: []crowd{{event: "a", n: 1, tags: []string{"fire"}, at: at(0, 0)}}},
+	{name: "one unknown tag and a pin", crowds: []crowd{{event: "a", n: 1, tags: []string{"zorblat"}, at: at(0, 0)}}},
+	{name: "two languages", crowds: []crowd{bridge, {event: "bridge", n: 20, text: "puente Pelícano caído", at: at(80, 0)}}},
+	{name: "spellings and hashtags without pins", crowds: []crowd{
+		bridge, {event: "bridge", n: 20, text: "Pelicn Bridge is down|bridge down #PelicanBridge|se cayó el #PuentePelicano|pelican bridge collapsed"},
+	}},
+	{name: "no pins at all", crowds: []crowd{
+		{event: "bridge", n: 30, text: "Pelican Bridge collapsed|puente Pelícano caído|Pelicn Bridge is down|bridge down #PelicanBridge"},
+		{event: "school", n: 20, text: "fire at Cypress School|incendio en la escuela Cypress"},
+		{event: "market", n: 10, text: "fire at Cypress Market"},
+	}},
+	{name: "a hashtag ties two names without pins", crowds: []crowd{
+		{event: "a", n: 12, text: "fire at Cypress School|fire at Cypress School #BigRedOne|fire #BigRedOne"},
+	}},
+	{name: "ten fragments", crowds: tenFragments()},
+	{name: "coarse fixes", crowds: []crowd{bridge, {event: "bridge", n: 15, text: "the bridge collapsed|Pelican Bridge is down", at: at(0, 0), scatterM: 500, accuracyM: 1200}}},
+	{name: "only coarse fixes", crowds: []crowd{{event: "a", n: 20, text: "fire, lots of smoke", at: at(0, 0), scatterM: 200, accuracyM: 500}}},
+	{name: "a nickname from the shelter", crowds: []crowd{
+		bridge, {event: "bridge", n: 3, text: "bridge down at Rusty Swing", at: at(0, 0), scatterM: 30},
+		{event: "bridge", n: 15, text: "bridge down at Rusty Swing", at: shelter}, {event: "bridge", n: 5, text: "Rusty Swing is gone"},
+	}},
+	{name: "the gazetteer ties names to pins", places: gazette, crowds: []crowd{
+		{event: "a", n: 10, text: "the bridge collapsed", at: at(40, 0), scatterM: 30}, {event: "a", n: 10, text: "Pelican Bridge is down|bridge down at Old Span"},
+	}},
+	{name: "wrong pins", crowds: []crowd{bridge, {event: "bridge", n: 5, text: "Pelican Bridge is down", at: at(0, 0), scatterM: 2500}}},
+	{name: "cloudlets far away", crowds: []crowd{bridge, {event: "bridge", n: 10, text: "Pelican Bridge is down", site: farTown}}},
+	{name: "related kinds", crowds: []crowd{bridge, {event: "bridge", n: 20, text: "road closed|Route 9 is blocked", at: at(60, 20), scatterM: 30}}},
+	{name: "wide with a name", crowds: []crowd{{event: "a", n: 80, text: "flooding in Heron Flats|street flooded", at: at(0, 0), scatterM: 450}}},
+	{name: "wide without a name", crowds: []crowd{{event: "a", n: 300, text: "flooding", at: at(0, 0), scatterM: 300}}},
+	{name: "loose without a name", crowds: []crowd{{event: "a", n: 20, text: "fire", at: at(0, 0), scatterM: 90}}},
+	{name: "long", crowds: []crowd{{event: "a", n: 90, text: "Elm Canal is flooding|flooded here", at: at(0, 0), to: at(3500, 1000), scatterM: 40}}},
+	{name: "long without a name", crowds: []crowd{{event: "a", n: 200, text: "flooding", at: at(0, 0), to: at(2000, 500), scatterM: 40}}},
+	{name: "an unknown word", crowds: []crowd{{event: "a", n: 12, text: "zorblat everywhere|there is a zorblat here", at: at(0, 0), scatterM: 30}}},
+	{name: "an unknown tag at a known event", crowds: []crowd{bridge, {event: "bridge", n: 10, tags: []string{"zorblat"}, at: at(0, 0), scatterM: 30}}},
+	{name: "an event at the shelter", crowds: []crowd{{event: "a", n: 20, text: "fire at Cypress School", at: shelter, scatterM: 20}}},
+}
+
+func row(events int, gapM int64, n int, texts ...string) (crowds []crowd) {
+	for i := range events {
+		crowds = append(crowds, crowd{event: string(rune('a' + i)), n: n, text: texts[i%len(texts)], at: at(int64(i)*gapM, 0), scatterM: 40})
+	}
+	return crowds
+}
+
+// streets returns households along streets that cross each other.
+func streets() (crowds []crowd) {
+	for i, name := range []string{"Oak", "Elm", "Dupree", "Landry", "Tarpon", "Galvez", "Marlin", "Pecan", "Sumner", "Ibis"} {
+		offset := int64(i/2)*700 - 1400
+		from, to := at(-2000, offset), at(2000, offset)
+		if i%2 == 1 {
+			from, to = at(offset, -2000), at(offset, 2000)
+		}
+		crowds = append(crowds, crowd{
+			event: "?", n: 18, at: from, to: to, scatterM: 20,
+			text: strings.ReplaceAll("roof gone at %d S Street|no power at %d S Street|need insulin at %d S Street", "S Street", name+" Street"),
+		})
+	}
+	return crowds
+}
+
+var mustStayApart = []scenario{
+	{name: "neighbours with names", crowds: row(2, 280, 30, "fire at Cypress School", "fire at Heron Market")},
+	{name: "neighbours without names", crowds: row(2, 320, 30, "big fire, thick black smoke billowing")},
+	{name: "few reports of each neighbour", crowds: row(3, 400, 2, "fire")},
+	{name: "a row that would chain", crowds: row(6, 320, 40, "fire")},
+	{name: "neighbours with one hashtag", crowds: row(3, 400, 20, "fire #HurricaneOdette")},
+	{name: "neighbours in one town", places: gazette, crowds: row(2, 500, 20, "fire in Puerto Lindo")},
+	{name: "a small neighbour of a giant", crowds: []crowd{
+		{event: "a", n: 600, text: "fire at Cypress School|fire", at: at(0, 0), scatterM: 55}, {event: "b", n: 20, text: "fire at Heron Market|fire", at: at(350, 0), scatterM: 35},
+	}},
+	{name: "a word in common", crowds: append(row(2, 400, 20, "fire at Pelican School", "fire at Pelican Market"),
+		crowd{event: "a", n: 8, text: "fire at Pelican School"}, crowd{event: "b", n: 8, text: "fire at Pelican Market"})},
+	{name: "numbers are not typos", crowds: []crowd{{event: "a", n: 9, text: "Route 18 is blocked"}, {event: "b", n: 4, text: "Route 19 is blocked"}}},
+	{name: "two kinds at one spot", crowds: []crowd{
+		bridge, {event: "bridge", n: 20, text: "puente Pelícano caído", at: at(80, 0)},
+		{event: "gas", n: 10, text: "gas leak at Pelican Bridge|smell of gas", at: at(0, 0)}, {event: "gas", n: 4, text: "gas leak at Pelican Bridge"},
+	}},
+	{name: "two kinds on one exact point", crowds: []crowd{{event: "a", n: 30, text: "fire", at: at(0, 0)}, {event: "b", n: 12, text: "flooding", at: at(0, 0)}}},
+	{name: "three kinds on one exact point", crowds: []crowd{
+		{event: "a", n: 30, text: "fire", at: at(0, 0)}, {event: "b", n: 12, text: "flooding", at: at(0, 0)}, {event: "c", n: 12, text: "gas leak", at: at(0, 0)},
+	}},
+	{name: "one name in two towns", crowds: []crowd{
+		bridge, {event: "bridge", n: 10, text: bridge.text},
+		{event: "far", n: 20, text: bridge.text, at: at(31_000, 8000), scatterM: 30, site: farTown}, {event: "far", n: 10, text: bridge.text, site: farTown},
+	}},
+	{name: "one name in two towns without pins", crowds: []crowd{{event: "a", n: 10, text: bridge.text}, {event: "b", n: 10, text: bridge.text, site: farTown}}},
+	{name: "a fire inside a flood", crowds: []crowd{
+		{event: "a", n: 80, text: "flooding in Heron Flats", at: at(0, 0), scatterM: 450}, {event: "b", n: 15, text: "fire in Heron Flats", at: at(100, 0), scatterM: 30},
+	}},
+	{name: "a shelter", places: gazette, crowds: []crowd{
+		{n: 100, text: troubles}, {n: 100, text: troubles, at: shelter, scatterM: 15}, {event: "a", n: 1, text: "Pelican Bridge is down", site: at(8000, 0)},
+	}},
+	{name: "a placeholder", crowds: []crowd{bridge, {n: 140, text: troubles, at: at(3000, 3000)}}},
+	{name: "a common word", crowds: []crowd{bridge, {n: 60, text: "roof gone, abuelita scared|house flooded, abuelita scared"}}},
+	{name: "a town's name", places: gazette, crowds: []crowd{
+		bridge, {event: "?", n: 70, text: "roof gone in Puerto Lindo|no power in Puerto Lindo|flooding in Puerto Lindo|need insulin in Puerto Lindo", at: at(900, 900), scatterM: 1200},
+		{n: 60, text: "roof gone in Puerto Lindo|flooding in Puerto Lindo"},
+	}},
+	{name: "households", crowds: append(streets(), bridge, crowd{event: "?", n: 150, text: "roof torn off", at: at(0, 0), scatterM: 1500})},
+	{name: "a giant's fringe", crowds: []crowd{
+		{event: "a", n: 900, text: "fire at Cypress School|fire", at: at(0, 0), scatterM: 50}, {event: "a", n: 80, text: "fire at Cypress School", at: at(0, 0), scatterM: 900},
+	}},
+	{name: "chatter", crowds: []crowd{bridge, {n: 20, text: "thank you all|is anyone there?|God bless us|we are fine", at: at(0, 0), scatterM: 60}, {n: 20, text: "praying for Marisol"}}},
+}
+
+const scenarioSeeds = 10
+
+// TestScenarios checks each case as a full count and as a sample, from nothing
+// and then again, when nothing may change.
+func TestScenarios(t *testing.T) {
+	for _, s := range append(mustMerge, mustStayApart...) {
+		t.Run(s.name, func(t *testing.T) {
+			for seed := range uint64(scenarioSeeds) {
+				w := newWorld(t, seed, s.places...)
+				if seed%2 == 1 && count(s.crowds, func(c crowd) bool { return c.n < solidPins }) == 0 {
+					w.stride = 50
+				}
+				w.tell(s.crowds...).wantReview()
+				w.wantIDs(nil)
+				w.wantReview()
+				w.wantIDs(nil)
+			}
+		})
+	}
+}
+
+func TestGrowFoundsWhatReviewDoes(t *testing.T) {
+	for _, s := range append(mustMerge, mustStayApart...) {
+		t.Run(s.name, func(t *testing.T) {
+			w := newWorld(t, 0, s.places...).tell(s.crowds...)
+			w.catalog = Grow(w.catalog, w.input())
+			w.wantIDs(nil)
+		})
+	}
+}
+
+func TestOneSenderIsOneVote(t *testing.T) {
+	w := newWorld(t, 0).tell(
+		crowd{event: "dam", n: 500, text: "dam burst", at: at(900, 0), scatterM: 30, oneSender: true},
+		crowd{event: "fire", n: 20, text: "fire", at: at(0, 0), scatterM: 30},
+	)
+	w.wantReview()
+	if ids, _ := w.judge(); ids["fire"] != 1 {
+		t.Errorf("the fire is %v, want the first ID, which goes to the heaviest event", ids["fire"])
+	}
+}
+
+func TestFarFromTheEquator(t *testing.T) {
+	for _, p := range []geo.Point{geo.FromDegrees(78.2231, 15.6469), geo.FromDegrees(-16.8012, 179.9913), geo.FromDegrees(0.0003, -0.0002)} {
+		w := newWorld(t, 0).tell(
+			crowd{event: "a", n: 30, text: "fire", at: &p, scatterM: 40, site: new(p.Move(-3000, 0))},
+			crowd{event: "b", n: 30, text: "fire", at: new(p.Move(350, 0)), scatterM: 40, site: new(p.Move(-3000, 0))},
+		)
+		w.wantReview()
+		w.wantIDs(nil)
+	}
+}

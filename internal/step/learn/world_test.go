@@ -1,0 +1,172 @@
+package learn
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"crest/internal/geo"
+	"crest/internal/ranking"
+	"crest/internal/report"
+	"crest/internal/rules"
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
+)
+
+var origin = geo.FromDegrees(29.31234, -89.92345)
+
+// at is the point so many metres east and north of origin.
+func at(east, north int64) *geo.Point { return new(origin.Move(east, north)) }
+
+// crowd is a number of people who send like reports.
+type crowd struct {
+	// event is what they tell of. With none, they must match no event. With
+	// "?", they may, as long as no event gathers more than a few of them.
+	event string
+	n     int
+	// text has alternatives separated by "|". In it, %d is the report's number.
+	text string
+	tags []string
+	// Pins fall along the line from at to to, and scatterM around that.
+	at, to    *geo.Point
+	scatterM  float64
+	accuracyM float64
+	// site is their cloudlet's, by default 2 km from origin.
+	site      *geo.Point
+	oneSender bool
+}
+
+// world turns crowds into evidence, and follows a catalog through epochs.
+type world struct {
+	t       testing.TB
+	rules   *rules.Rules
+	random  *rand.Rand
+	catalog *catalog.Catalog
+	epoch   int64
+	// stride above 1 makes the reports a sample of so many times more.
+	stride   uint64
+	evidence []Evidence
+	truth    []string
+}
+
+func newWorld(t testing.TB, seed uint64, places ...rules.Place) *world {
+	r := rules.Default()
+	r.Places = places
+	return &world{t: t, rules: r, random: rand.New(rand.NewPCG(seed, 1)), catalog: &catalog.Catalog{}, stride: 1}
+}
+
+// tell replaces the evidence.
+func (w *world) tell(crowds ...crowd) *world {
+	w.evidence, w.truth = nil, nil
+	extractor := feature.NewExtractor(w.rules)
+	for c, people := range crowds {
+		texts, site := strings.Split(people.text, "|"), people.site
+		if site == nil {
+			site = at(-2000, 500)
+		}
+		for i := range people.n {
+			text := strings.ReplaceAll(texts[i%len(texts)], "%d", fmt.Sprint(100+7*i))
+			r := report.Report{Text: text, Tags: people.tags, Location: w.pin(people)}
+			reporter := uint64(c)<<32 + uint64(i)
+			if people.oneSender {
+				reporter = uint64(c) << 32
+			}
+			w.evidence = append(w.evidence, Evidence{Features: extractor.Extract(&r, site), Site: site, Reporter: reporter, Value: 1, Weight: w.stride})
+			w.truth = append(w.truth, people.event)
+		}
+	}
+	return w
+}
+
+func (w *world) pin(people crowd) *report.Location {
+	if people.at == nil {
+		return nil
+	}
+	east, north := w.random.NormFloat64()*people.scatterM, w.random.NormFloat64()*people.scatterM
+	if people.to != nil {
+		x, y := people.at.Offset(*people.to)
+		along := w.random.Float64()
+		east, north = east+along*float64(x), north+along*float64(y)
+	}
+	lat, lon := people.at.Move(int64(east), int64(north)).Degrees()
+	return &report.Location{Lat: lat, Lon: lon, AccuracyM: people.accuracyM}
+}
+
+func (w *world) input() Input { return Input{Rules: w.rules, Epoch: w.epoch, Evidence: w.evidence} }
+
+// review moves on an epoch, and returns its announcements as text.
+func (w *world) review() (said []string) {
+	w.epoch++
+	var changes []ranking.Change
+	w.catalog, changes = Review(w.catalog, w.input())
+	for _, c := range changes {
+		said = append(said, strings.TrimSpace(fmt.Sprintln(c.Type, c.From, c.To, c.Note)))
+	}
+	return said
+}
+
+func (w *world) wantReview(want ...string) {
+	w.t.Helper()
+	if got := w.review(); !slices.Equal(got, want) {
+		w.t.Fatalf("epoch %d announced %q, want %q", w.epoch, got, want)
+	}
+}
+
+// labels returns the event of each piece of evidence, or zero.
+func (w *world) labels() []catalog.ID {
+	view := w.catalog.View(w.rules)
+	matcher, labels := catalog.NewMatcher(view, w.rules), make([]catalog.ID, len(w.evidence))
+	for i, e := range w.evidence {
+		if event := matcher.Match(&e.Features, e.Site); event >= 0 {
+			labels[i] = view.Events[event].ID
+		}
+	}
+	return labels
+}
+
+// judge returns the ID of each true event, and what is wrong with the catalog:
+// each true event must have nine tenths of its reports in an event of its own.
+func (w *world) judge() (ids map[string]catalog.ID, faults []string) {
+	type pair struct {
+		truth string
+		id    catalog.ID
+	}
+	both, ofTruth, ofID := map[pair]int{}, map[string]int{}, map[catalog.ID]int{}
+	for i, id := range w.labels() {
+		both[pair{w.truth[i], id}]++
+		ofTruth[w.truth[i]]++
+		ofID[id]++
+	}
+	ids = map[string]catalog.ID{}
+	for p, n := range both {
+		switch {
+		case p.id == 0:
+		case p.truth == "" || p.truth == "?" && n > 20 && 8*n > ofID[p.id]:
+			faults = append(faults, fmt.Sprintf("%v has %d reports of no event", p.id, n))
+		case 10*n >= 9*ofTruth[p.truth] && 10*n >= 8*ofID[p.id]:
+			ids[p.truth] = p.id
+		}
+	}
+	for truth := range ofTruth {
+		if truth != "" && truth != "?" && ids[truth] == 0 {
+			faults = append(faults, fmt.Sprintf("%s is not shown once: %v", truth, both))
+		}
+	}
+	return ids, faults
+}
+
+// wantIDs checks that the true events are shown once, and some under given IDs.
+func (w *world) wantIDs(want map[string]catalog.ID) {
+	w.t.Helper()
+	ids, faults := w.judge()
+	for truth, id := range want {
+		if ids[truth] != id {
+			faults = append(faults, fmt.Sprintf("%s is %v, want %v", truth, ids[truth], id))
+		}
+	}
+	if len(faults) > 0 {
+		w.t.Fatalf("epoch %d: %s\ncatalog: %+v", w.epoch, strings.Join(faults, "\n"), w.catalog.Events)
+	}
+}
