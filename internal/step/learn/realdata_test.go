@@ -88,7 +88,8 @@ func pairwiseF1(labels []catalog.ID, incidents []string) (precision, recall, f1 
 }
 
 // groupStreetReports returns the event of each report, at a street's scale.
-func groupStreetReports(t *testing.T, reports []report.Report, sceneM int64) []catalog.ID {
+func groupStreetReports(t *testing.T, reports []report.Report) []catalog.ID {
+	const sceneM = 5
 	w := newWorld(t, 0)
 	w.rules.Settings.SceneM, w.rules.Settings.K, w.rules.Settings.Window = sceneM, len(reports), rules.WindowAll
 	w.rules.Lexicon = servicesAsKinds(filter(reports, func(r report.Report) bool { return len(r.Tags) > 0 }))
@@ -107,32 +108,32 @@ func groupStreetReports(t *testing.T, reports []report.Report, sceneM int64) []c
 // map's squares and is scored on the other, both ways round.
 func TestSanDiegoDuplicates(t *testing.T) {
 	reports, incidents := sanDiego(t)
-	for _, sceneM := range []int64{3, 4, 5, 10, 15, 20, 30} {
-		labels := groupStreetReports(t, reports, sceneM)
-		precision, recall, f1 := pairwiseF1(labels, incidents)
-		t.Logf("every service, scene_m %d: precision %.3f, recall %.3f, F1 %.3f", sceneM, precision, recall, f1)
+	labels := groupStreetReports(t, reports)
+	precision, recall, f1 := pairwiseF1(labels, incidents)
+	t.Logf("every service: precision %.3f, recall %.3f, F1 %.3f", precision, recall, f1)
 
-		chosen := slices.Clone(reports)
-		indexes := make([]int, len(reports))
-		for i := range indexes {
-			indexes[i] = i
-		}
-		for _, service := range partition(indexes, func(i int) string { return reports[i].Tags[0] }) {
-			for half := range 2 {
-				var seenLabels []catalog.ID
-				var seenIncidents []string
-				for _, i := range filter(service, func(i int) bool { return halfOf(reports[i]) != half }) {
-					seenLabels, seenIncidents = append(seenLabels, labels[i]), append(seenIncidents, incidents[i])
-				}
-				if precision, _, _ := pairwiseF1(seenLabels, seenIncidents); precision < 0.2 {
-					for _, i := range filter(service, func(i int) bool { return halfOf(reports[i]) == half }) {
-						chosen[i].Tags = nil
-					}
+	chosen, indexes := slices.Clone(reports), make([]int, len(reports))
+	for i := range indexes {
+		indexes[i] = i
+	}
+	for _, service := range partition(indexes, func(i int) string { return reports[i].Tags[0] }) {
+		for _, scored := range partition(service, func(i int) int { return halfOf(reports[i]) }) {
+			var otherLabels []catalog.ID
+			var otherIncidents []string
+			for _, i := range filter(service, func(i int) bool { return halfOf(reports[i]) != halfOf(reports[scored[0]]) }) {
+				otherLabels, otherIncidents = append(otherLabels, labels[i]), append(otherIncidents, incidents[i])
+			}
+			if precision, _, _ := pairwiseF1(otherLabels, otherIncidents); precision < 0.2 {
+				for _, i := range scored {
+					chosen[i].Tags = nil
 				}
 			}
 		}
-		precision, recall, f1 = pairwiseF1(groupStreetReports(t, chosen, sceneM), incidents)
-		t.Logf("chosen services, scene_m %d: precision %.3f, recall %.3f, F1 %.3f", sceneM, precision, recall, f1)
+	}
+	precision, recall, chosenF1 := pairwiseF1(groupStreetReports(t, chosen), incidents)
+	t.Logf("chosen services: precision %.3f, recall %.3f, F1 %.3f", precision, recall, chosenF1)
+	if f1 < 0.32 || chosenF1 < 0.40 {
+		t.Errorf("F1 is %.3f and %.3f, want at least 0.32 and 0.40", f1, chosenF1)
 	}
 }
 
