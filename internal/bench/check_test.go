@@ -15,7 +15,7 @@ import (
 
 // at returns a time in seconds from the start of epoch 101. Epochs are 10 s.
 func at(seconds float64) time.Time {
-	return time.Unix(1000, 0).Add(time.Duration(seconds * float64(time.Second)))
+	return time.Unix(1010, 0).Add(time.Duration(seconds * float64(time.Second)))
 }
 
 func receiptAt(sent, acked float64) receipt {
@@ -31,7 +31,7 @@ func clone(r *ranking.Ranking) *ranking.Ranking {
 
 func published(epoch int64, revision int, producers ...ranking.Producer) *ranking.Ranking {
 	r := &ranking.Ranking{
-		Epoch: epoch, Revision: revision, EndsAt: time.Unix(epoch*10, 0), Complete: len(producers) == 2, Producers: producers,
+		Epoch: epoch, Revision: revision, EndsAt: time.Unix((epoch+1)*10, 0), Complete: len(producers) == 2, Producers: producers,
 		Events: []ranking.Event{{Rank: 1, ID: "E-1", Score: 12}, {Rank: 2, ID: "E-2", Score: 6}},
 	}
 	if !r.Complete {

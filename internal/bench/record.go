@@ -79,11 +79,11 @@ type epochTraffic struct {
 func (r *record) timed() []*epochRecord { return r.epochs[r.warmup:] }
 
 func (s schedule) end(epoch int64) time.Time {
-	return time.UnixMilli(epoch * s.epoch.Milliseconds())
+	return time.UnixMilli((epoch + 1) * s.epoch.Milliseconds())
 }
 
 func (s schedule) epochOf(t time.Time) int64 {
-	return t.UnixMilli()/s.epoch.Milliseconds() + 1
+	return t.UnixMilli() / s.epoch.Milliseconds()
 }
 
 // epsilon is how far from an epoch's end a cut may fall.

@@ -47,12 +47,12 @@ const maxLead = 10 * time.Second
 // Epoch returns the length of an epoch.
 func (s Settings) Epoch() time.Duration { return time.Duration(s.EpochMs) * time.Millisecond }
 
-// EpochOf returns the epoch that holds t. Epoch n ends at n epoch lengths of
-// Unix time, and holds the times before that, from its start on.
-func (s Settings) EpochOf(t time.Time) int64 { return t.UnixMilli()/s.EpochMs + 1 }
+// EpochOf returns the epoch that holds t. Epoch n starts at n epoch lengths of
+// Unix time, and holds that instant but not its end.
+func (s Settings) EpochOf(t time.Time) int64 { return t.UnixMilli() / s.EpochMs }
 
 // End returns when an epoch ends.
-func (s Settings) End(epoch int64) time.Time { return time.UnixMilli(epoch * s.EpochMs).UTC() }
+func (s Settings) End(epoch int64) time.Time { return time.UnixMilli((epoch + 1) * s.EpochMs).UTC() }
 
 // LearnAt returns the time of an epoch's learning cut.
 func (s Settings) LearnAt(epoch int64) time.Time {

@@ -31,7 +31,7 @@ func TestRetriesAtOnceMakeOneRuling(t *testing.T) {
 				if w.Code == http.StatusCreated {
 					created.Add(1)
 				}
-				if !strings.HasPrefix(w.Body.String(), `{"seq":1,"at":"2027-01-05T10:02:30Z","from_epoch":5997145,`) {
+				if !strings.HasPrefix(w.Body.String(), `{"seq":1,"at":"2027-01-05T10:07:30Z","from_epoch":5997145,`) {
 					t.Errorf("%d %s", w.Code, w.Body)
 				}
 			})

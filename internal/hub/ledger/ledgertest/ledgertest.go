@@ -17,7 +17,7 @@ import (
 const Epoch = 5_997_144
 
 // During returns a time in the middle of an epoch of the default rules.
-func During(epoch int64) time.Time { return time.Unix(epoch*300-150, 0).UTC() }
+func During(epoch int64) time.Time { return time.Unix(epoch*300+150, 0).UTC() }
 
 // Open opens a ledger with the default rules, and closes it when the test ends.
 func Open(t testing.TB, dir string) *ledger.Ledger {
