@@ -26,8 +26,8 @@ import (
 //	bit  0      set if the guard cannot be divided
 type Key uint32
 
-// Bucket groups keys, so that one ceiling can stand for many. Windows of one
-// kind in one district share a bucket.
+// Bucket groups keys, so that one ceiling can stand for many. The three
+// shifted windows of one size and kind at one corner share a bucket.
 type Bucket uint16
 
 const (
@@ -62,7 +62,7 @@ type Divided map[Key]bool
 // most a third of the size lies whole in one window.
 var (
 	kindSizes = []int64{3072, 768, 192}
-	anySizes  = []int64{1536, 384}
+	anySizes  = []int64{768, 192}
 )
 
 const shifts = 3
@@ -100,8 +100,8 @@ func (d Divided) windows(keys []Key, p geo.Point, kind feature.Kind, sizes []int
 		for shift := range int64(shifts) {
 			offset := shift * size / shifts
 			left, bottom := x-(x-offset)%size, y-(y-offset)%size
-			district := Mix(uint64(kind), uint64(left/sizes[0]), uint64(bottom/sizes[0]))
-			key := makeKey(district, Mix(uint64(size), uint64(left), uint64(bottom)))
+			corner := Mix(uint64(size)<<8|uint64(kind), uint64(left/size), uint64(bottom/size))
+			key := makeKey(corner, Mix(uint64(kind), uint64(left), uint64(bottom)))
 			if kind != 0 && level == len(sizes)-1 {
 				key |= 1
 			}
