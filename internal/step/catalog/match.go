@@ -236,8 +236,8 @@ func (m *Matcher) considerShapes(best *choice, f *feature.Features) {
 			if fit == unsuitable || chatter {
 				continue
 			}
-			// Much that is merely related happens on the ground of a wide event.
-			if fit == nearKind && (len(e.Shape) > 1 || e.Shape[0].RadiusM > bandScenes*m.sceneM) {
+			// Much else happens on the ground of a wide event.
+			if (fit == nearKind || f.Kind == 0 && e.Kind != 0) && (len(e.Shape) > 1 || e.Shape[0].RadiusM > bandScenes*m.sceneM) {
 				continue
 			}
 			if cost := shapeCost(e.Shape, f.Place, margin); cost >= 0 {

@@ -110,7 +110,11 @@ func (s *sample) standsOut(g *group) bool {
 	own := max(g.peak.mass, held([]catalog.Disc{{Centre: at.centre, RadiusM: radius}}, g.pins))
 	if named && s.wide(g) {
 		// Its name sets it off from the crowd, if it has a fair share of its ground.
-		return 4*own >= s.unexplainedNear(g.kind, catalog.Disc{Centre: at.centre, RadiusM: radius}, g.top)
+		var crowd int64
+		for _, d := range s.cover(thin(g.pins), maxCuts) {
+			crowd += s.unexplainedNear(g.kind, d, g.top)
+		}
+		return 4*g.mass >= crowd && places(g.pins) >= solidPins || 3*g.mass >= 2*crowd
 	}
 	around := s.background(g.kind, at.centre, radius*5/2, radius)
 	return own >= 3*around || named && own >= 2*around
@@ -164,6 +168,8 @@ func (s *sample) onGroundOf(large, small *group) bool {
 	return sharesMark(large, small, plain) || usual >= solidPins*small.pins[0].mass() && sparserTimes*small.pins[0].atom.mass >= usual
 }
 
+func overlap(a, b extent) bool { return a.centre.Distance(b.centre) <= 2*(a.spreadM+b.spreadM) }
+
 // apart reports whether two groups, the first the heavier, are different events.
 func (s *sample) apart(large, small *group, d doubt) bool {
 	switch {
@@ -172,6 +178,9 @@ func (s *sample) apart(large, small *group, d doubt) bool {
 	case large.kind != small.kind && !s.oneScene(large, small, d):
 		return true
 	case s.samePlace(large, small) || s.wide(large) && s.patchOf(large, small):
+		return false
+	case d == grave && s.wide(large) && s.wide(small) && overlap(large.extent(), small.extent()):
+		// Each end of a wide event may have its own landmarks.
 		return false
 	case namesDiffer(large, small, d) || large.kind != small.kind && !sharesMark(large, small, plain):
 		return true

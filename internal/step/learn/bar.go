@@ -63,6 +63,9 @@ func (b *bar) admits(g *group, place int) bool {
 	return enterBelow*g.score >= b.last && (place < enterRanks*b.k || reporters > 1 && 10*g.score >= 9*b.last)
 }
 
+// contends reports whether g may well be ranked.
+func (b *bar) contends(g *group) bool { return 4*g.score >= 3*b.last }
+
 // keeps reports whether the live event p is heavy enough to stay.
 func (b *bar) keeps(p *prior) bool {
 	_, mass := votes(p.items)

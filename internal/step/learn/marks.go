@@ -113,13 +113,16 @@ func (s *sample) claimsOf(n *name, pins []*item, counts census) []claim {
 				s.pinsOfKind[kind]-around < max(sureItems, around/4) && (n.standing > plain || 5*len(here) >= around)
 			if commonerHere || mostlyHere && plausible {
 				rivals := count(area, func(it *item) bool { return it.Kind != 0 && !s.akin(kind, it.Kind) })
-				exclusive := n.standing > plain && kind != 0 && len(here) >= fewestSampled && len(here) >= 4*rivals && 2*s.pinsOfKind[kind] < len(s.pins)
+				exclusive := n.standing > plain && kind != 0 && places(here) >= fewestSampled && places(here) >= 4*rivals && 2*s.pinsOfKind[kind] < len(s.pins)
 				claims = append(claims, claim{n, here, exclusive})
 			}
 		}
 	}
 	return claims
 }
+
+// places returns how many atoms pins are in.
+func places(pins []*item) int { return len(partition(pins, func(it *item) *atom { return it.atom })) }
 
 // isDistrict reports whether the pins of a name in an area show that it names
 // the area: it is too wide for an event, or things of other kinds at other places
@@ -135,7 +138,6 @@ func (s *sample) isDistrict(area []*item, cells []cell, counts census) bool {
 	strangers := filter(area, func(it *item) bool {
 		return it.Kind != 0 && !s.akin(main, it.Kind) && !it.Kinds.Has(main) && middle.centre.Distance(it.Place) > 2*s.sceneM
 	})
-	places := func(pins []*item) int { return len(partition(pins, func(it *item) *atom { return it.atom })) }
 	if n := places(strangers); n < solidPins || 3*n < places(area) || len(partition(strangers, kindOf)) < 2 {
 		return false
 	}

@@ -89,6 +89,10 @@ type usage struct {
 	strays, shared int
 	// namesakes are the uses by other events that go by the name, wherever they are.
 	namesakes int
+	// uses counts all uses, pinned or not, and foreign those outside g's pins that
+	// also name a landmark that g does not know. A word for a kind of trouble is
+	// said of many landmarks, and a name is not.
+	uses, foreign int
 	// groupSize, all and kin are the numbers of items that these are out of.
 	groupSize, all, kin int
 }
@@ -101,10 +105,12 @@ func (s *sample) usageOf(g *group, n *name) usage {
 	few := thin(users)
 	step := (len(users) + len(few)/2) / max(len(few), 1)
 	for _, it := range few {
-		namesake := !it.loose() && (it.group.marks[n] > 0 || it.group.top == n)
+		namesake := !it.loose() && (12*it.group.marks[n] >= max(len(it.group.pins), 1) || it.group.top == n)
 		switch {
 		case it.group == g:
 			u.inside += step
+			continue
+		case namesake && s.sharesSpot(g, it.group):
 			continue
 		case namesake:
 			u.namesakes += step
@@ -121,15 +127,47 @@ func (s *sample) usageOf(g *group, n *name) usage {
 			u.strays += step
 		}
 	}
+	all := thin(n.items)
+	if len(g.pins) > 0 {
+		u.uses, u.foreign = len(all), count(all, func(it *item) bool { return g.foreign(it, n) })
+	}
 	if g.kind != 0 && u.inside > 0 {
 		// Chatter is mostly sent without a pin, or from a shelter.
-		all := thin(n.items)
 		if kindless := count(all, func(it *item) bool { return it.Kind == 0 && !it.pinned }); 2*kindless > len(all) {
 			u.strays += kindless * len(n.items) / len(all) / 4
 		}
 	}
 	return u
 }
+
+// sharesSpot reports whether two groups are different things at one place, which
+// both go by the place's names.
+func (s *sample) sharesSpot(a, b *group) bool {
+	return a.kind != b.kind && len(a.pins) > 0 && len(b.pins) > 0 && a.extent().centre.Distance(b.extent().centre) <= s.sceneM
+}
+
+// foreign reports whether an item that uses n is not one of g's pins, and names
+// another place, in a phrase that has nothing in common with g's names.
+func (g *group) foreign(it *item, n *name) bool {
+	if it.pinned && it.atom.group() == g {
+		return false
+	}
+	other := false
+	for _, u := range it.uses {
+		if u.name == n || u.name.district {
+			continue
+		}
+		if u.whole && u.name.standing > plain && g.marks[u.name] > 0 {
+			return false
+		}
+		inPhrase := func(v use) bool { return v.name == n && v.phrase == u.phrase }
+		other = other || u.whole && u.standing == landmark && !u.townLike() && !slices.ContainsFunc(it.uses, inPhrase)
+	}
+	return other
+}
+
+// describes reports whether more than one use in so many is foreign.
+func (u usage) describes(oneIn int) bool { return u.foreign > 1 && oneIn*u.foreign > u.uses }
 
 // borrowed reports whether the name is another event's, that fewer than one in
 // so many of the group's own reports use.
@@ -152,7 +190,7 @@ func (s *sample) specific(g *group, t *tally) bool {
 		// uses, or be a part of other names.
 		belongs = u.inside >= 6*(u.outside+u.shared)
 	}
-	return u.inside > 0 && belongs && !u.borrowed(10) && u.inside >= 2*u.strays && 3*u.inside >= u.shared
+	return u.inside > 0 && belongs && !u.describes(20) && !u.borrowed(10) && u.inside >= 2*u.strays && 3*u.inside >= u.shared
 }
 
 // contradicted reports whether the evidence is clearly against n meaning g. It
@@ -160,7 +198,7 @@ func (s *sample) specific(g *group, t *tally) bool {
 func (s *sample) contradicted(g *group, n *name) bool {
 	u := s.usageOf(g, n)
 	wrong := u.strays + u.shared/4
-	return n.district || wrong >= 2 && wrong > u.inside || u.namesakes >= solidPins && u.groupSize >= cutPins && u.borrowed(40)
+	return n.district || u.foreign >= solidPins && u.describes(12) || wrong >= 2 && wrong > u.inside || u.namesakes >= solidPins && u.groupSize >= cutPins && u.borrowed(40)
 }
 
 // confusable reports whether g is about as near to an item's cloudlet as the

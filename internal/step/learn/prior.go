@@ -114,3 +114,15 @@ func (p *prior) onlyStrays(g *group, kinds *catalog.Kinds) bool {
 	}
 	return 2*held(p.Shape, g.pins) < massOf(g.pins) || g.kind != kinds.Number(p.Kind) && !kinds.Set(&p.Event).Has(g.kind)
 }
+
+// hollow reports whether p's wide shape now gathers only a crowd: its reports
+// neither form a group nor use its names.
+func (s *sample) hollow(p *prior) bool {
+	if len(p.items) < cutPins || len(p.Shape) == 0 || catalog.Outline(p.Shape).RadiusM <= slopeScenes*s.sceneM || 3*len(p.share) > len(p.items) {
+		return false
+	}
+	named := count(thin(p.items), func(it *item) bool {
+		return slices.ContainsFunc(p.Names, func(n catalog.Name) bool { return it.has(s.byText[n.Key]) })
+	})
+	return 3*named < len(thin(p.items))
+}

@@ -22,7 +22,7 @@ func (d *draft) reconcile(s *sample) {
 	}
 	var fresh []*group
 	for i, g := range s.groups {
-		if !inherited[g] && d.isNew(s, g, bar.admits(g, i)) {
+		if !inherited[g] && d.isNew(s, g, bar, i) {
 			fresh = append(fresh, g)
 		}
 	}
@@ -96,9 +96,10 @@ func (g *group) giveUp(part *group) {
 }
 
 // isNew reports whether a group that inherits no event is to be founded. If an
-// event holds most of it already, that takes a clear split; without one the group
-// goes back to that event.
-func (d *draft) isNew(s *sample, g *group, heavy bool) bool {
+// event holds most of it already, that takes a clear split that matters to the
+// ranking; without one the group stays with that event.
+func (d *draft) isNew(s *sample, g *group, bar *bar, place int) bool {
+	heavy := bar.admits(g, place)
 	var parent *prior
 	for _, same := range partition(g.members(), func(it *item) *prior { return it.was }) {
 		if p := same[0].was; p != nil && p.live && 2*massOf(same) >= g.mass {
@@ -117,7 +118,7 @@ func (d *draft) isNew(s *sample, g *group, heavy bool) bool {
 		return false
 	case heavy && parent.onlyStrays(g, s.kinds):
 		return true
-	case heavy && !d.growOnly:
+	case heavy && !d.growOnly && (bar.contends(g) || 3*g.mass >= massOf(parent.items)):
 		parent.split = append(parent.split, g)
 		return true
 	}
@@ -146,6 +147,9 @@ func (d *draft) carryOver(s *sample, p *prior, bar *bar) {
 		may = refit
 	} else if d.growOnly {
 		may = extend
+	}
+	if may > extend && !p.fixed && s.hollow(p) {
+		may, e.Shape = refit, []catalog.Disc{{Centre: catalog.Outline(e.Shape).Centre, RadiusM: s.sceneM}}
 	}
 	if p.heir != nil && !p.fixed {
 		e = s.update(e, p.heir, may)

@@ -2,6 +2,8 @@ package learn
 
 import (
 	"slices"
+	"strings"
+	"unicode"
 
 	"crest/internal/geo"
 	"crest/internal/rules"
@@ -77,7 +79,7 @@ const (
 type name struct {
 	key   string
 	index int
-	// standing is the best that a third of the phrases it stands for whole have.
+	// standing is the usual one of the phrases that it stands for whole.
 	standing    catalog.Standing
 	items, pins []*item
 	// district is true for the name of an area that holds unrelated events.
@@ -199,7 +201,10 @@ func (s *sample) readNames() {
 				u := use{name: n, phrase: p, whole: i == 0}
 				if u.whole {
 					u.standing = s.facilities.Standing(p)
-					standings[n.index][u.standing]++
+					// Capitals say little in a text that has nothing else.
+					if standings[n.index][u.standing]++; u.standing != proper || strings.ContainsFunc(p.Text, unicode.IsLower) {
+						standings[n.index][u.standing] += 7
+					}
 				}
 				if n.add(it) {
 					it.uses = append(it.uses, u)
@@ -211,7 +216,7 @@ func (s *sample) readNames() {
 		switch of := standings[i]; {
 		case 2*of[landmark] > of[proper]+of[plain]:
 			n.standing = landmark
-		case 2*(of[landmark]+of[proper]) > of[plain]:
+		case 3*(of[landmark]+of[proper]) > 2*of[plain]:
 			n.standing = proper
 		}
 	}
@@ -255,7 +260,7 @@ func (s *sample) small() bool { return len(s.items) < 300 }
 
 // placedApart reports whether pins show that a rare name is not a typo of a common one.
 func (s *sample) placedApart(rare, common *name) bool {
-	if len(rare.pins) == 0 || len(common.pins) == 0 {
+	if len(rare.pins) == 0 || len(common.pins) == 0 || len(rare.pins) < solidPins && 8*len(rare.items) <= len(common.items) {
 		return false
 	}
 	if len(rare.pins) >= solidPins && 4*len(rare.pins) >= len(common.pins) {

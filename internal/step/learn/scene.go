@@ -54,15 +54,16 @@ func (s *sample) oneScene(large, small *group, d doubt) bool {
 	case namesDiffer(large, small, d) && s.sideBySide(large, small):
 		return false
 	case a == 0:
-		return wordless(large, small)
+		return wordless(large, small, d)
 	case b == 0:
-		return wordless(small, large)
+		return wordless(small, large, d)
 	}
 	// Two unrelated events seldom share a wide ground as well as a name.
 	if s.wide(large) && s.wide(small) && 3*small.mass <= large.mass && sharesMark(large, small, proper) {
 		return true
 	}
-	return s.akin(a, b) || toldTogether(large, small, d) || s.usuallyWith(large, small, d) || s.usuallyWith(small, large, d)
+	minor := 2*small.mass <= large.mass || d == grave
+	return s.akin(a, b) || toldTogether(large, small, d) || minor && (s.usuallyWith(large, small, d) || s.usuallyWith(small, large, d))
 }
 
 // sideBySide reports whether two groups' pins are measurably off each other's centre.
@@ -115,10 +116,10 @@ func (s *sample) usuallyWith(g, other *group, d doubt) bool {
 
 // wordless reports whether a group of no known kind tells of its neighbour's
 // event in words that the lexicon lacks, and is not chatter.
-func wordless(kindless, known *group) bool {
+func wordless(kindless, known *group, d doubt) bool {
 	tagged := count(kindless.pins, func(it *item) bool { return it.Tagged })
 	named := count(kindless.pins, func(it *item) bool {
 		return count(it.marks, func(n *name) bool { return known.marks[n] > 0 }) > 0
 	})
-	return 4*named >= len(kindless.pins) || 2*tagged > len(kindless.pins)
+	return named*(2+int(d)/2) >= len(kindless.pins) || 2*tagged > len(kindless.pins)
 }

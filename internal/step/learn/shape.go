@@ -33,8 +33,7 @@ func (s *sample) otherKinds(g *group) (names []string) {
 		switch {
 		case kind == 0:
 			// Only a compact scene with many such reports can take them without a name.
-			n = count(items, func(it *item) bool { return len(it.marks) == 0 })
-			if n == 0 || 16*n < len(told) || len(g.pins) == 0 || s.wide(g) {
+			if 12*n < len(told) || len(g.pins) == 0 || s.wide(g) {
 				continue
 			}
 		case kind == g.kind || n < 2 && s.akin(kind, g.kind):
