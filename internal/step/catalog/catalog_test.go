@@ -14,16 +14,16 @@ import (
 
 var origin = geo.FromDegrees(29.31234, -89.92345)
 
-func disc(east, radiusM int64) []Disc { return []Disc{{origin.Move(east, 0), radiusM}} }
+func disc(east int64) []Disc { return []Disc{{origin.Move(east, 0), 160}} }
 
 func example() *Catalog {
 	pelican := []Name{{"bridge pelican", "Pelican Bridge"}, {"rusty swing", "RUSTY SWING"}}
 	return &Catalog{LastID: 9, Merged: map[ID]ID{8: 7, 7: 1}, Events: []Event{
-		{ID: 1, Kind: "bridge", Shape: disc(0, 160), Names: pelican, Reach: Reach{Km: 8}, Called: "Pelican Bridge"},
-		{ID: 2, Kind: "gas", Shape: disc(0, 160), Names: pelican[:1], Reach: Reach{Km: 8}, Called: "Pelican Bridge"},
-		{ID: 3, Kind: "bridge", Shape: disc(30_000, 160), Names: pelican[:1], Reach: Reach{Km: 8}},
-		{ID: 4, Kind: "fire", Shape: disc(2000, 160)},
-		{ID: 5, Kind: "fire", Shape: disc(2300, 160), Names: []Name{{Key: "heron market"}}},
+		{ID: 1, Kind: "bridge", Shape: disc(0), Names: pelican, Reach: Reach{Km: 8}, Called: "Pelican Bridge"},
+		{ID: 2, Kind: "gas", Shape: disc(0), Names: pelican[:1], Reach: Reach{Km: 8}, Called: "Pelican Bridge"},
+		{ID: 3, Kind: "bridge", Shape: disc(30_000), Names: pelican[:1], Reach: Reach{Km: 8}},
+		{ID: 4, Kind: "fire", Shape: disc(2000)},
+		{ID: 5, Kind: "fire", Shape: disc(2300), Names: []Name{{Key: "heron market"}}},
 		{ID: 6, Kind: "flood", Also: []string{Other}, Names: []Name{{Key: "18 route"}}, Reach: Reach{Km: 6, From: &origin}},
 	}}
 }

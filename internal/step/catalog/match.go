@@ -177,14 +177,11 @@ func (m *Matcher) groundsByName(e *ViewEvent, f *feature.Features, site *geo.Poi
 	}
 	var away int64
 	switch {
-	case site == nil:
-		// With no site, only a pin can tell one town from another.
-		if f.Source != feature.Pin {
-			return byNameAlone
-		}
-		away = distanceTo(e, f.Place)
-	default:
+	case site != nil:
 		away = distanceTo(e, *site)
+	case f.Source == feature.Pin:
+		// With no site, only a pin can tell one town from another.
+		away = distanceTo(e, f.Place)
 	}
 	if e.Reach.Km > 0 && away > e.Reach.Km*1000 {
 		return unsuitable

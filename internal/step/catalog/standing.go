@@ -56,14 +56,14 @@ func (f Facilities) Standing(p *feature.Phrase) Standing {
 	return Plain
 }
 
-// Names returns those of p's names that can stand for it. A landmark does not go
-// by one of its words: Pelican School and Pelican Lane are not Pelican Bridge.
+// Names returns those of p's names that can stand for it. A proper name does not
+// go by one of its words: Pelican School and Pelican Lane are not Pelican Bridge.
 func (f Facilities) Names(p *feature.Phrase) []string {
 	n := 1
 	for n < len(p.Names) && strings.Contains(p.Names[n], " ") {
 		n++
 	}
-	if n < len(p.Names) && f.In(p.Names[0]) {
+	if n < len(p.Names) && f.Standing(p) > Plain {
 		return p.Names[:n]
 	}
 	return p.Names

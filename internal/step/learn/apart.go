@@ -154,7 +154,13 @@ func (s *sample) patchOf(large, small *group) bool {
 	}
 	tight := len(small.pins) > fewestSampled && 2*at.spreadM < s.sceneM
 	peak := small.pins[0].atom.mass >= peakTimes*large.ground.atomMass
-	return sharesMark(large, small, plain) || !(tight && (peak || small.named())) && !(small.named() && namesDiffer(large, small, fair))
+	switch {
+	case sharesMark(large, small, plain) || s.wide(small):
+		return true
+	case small.named():
+		return !tight && !namesDiffer(large, small, fair)
+	}
+	return !tight || !peak
 }
 
 // onGroundOf reports whether small is a patch of large that should help to shape

@@ -72,6 +72,8 @@ func (s *sample) attested(g *group, t *tally) bool {
 		return false
 	case t.count >= solidPins:
 		return true
+	case t.whole == 0 && !s.small():
+		return false
 	case t.name.standing > plain || t.whole < t.count:
 		return t.count > 1 || len(t.name.items) > 1 || s.small()
 	}

@@ -20,29 +20,29 @@ func on(action rules.Action, events ...string) rules.Ruling {
 	return rules.Ruling{Action: action, Events: events}
 }
 
-func twoFires(first, second string) []crowd {
-	return []crowd{fire(first, 30, "fire at Cypress School", 0), fire(second, 20, "fire at Heron Market", 600)}
+func twoFires(second string) []crowd {
+	return []crowd{fire("a", 30, "fire at Cypress School", 0), fire(second, 20, "fire at Heron Market", 600)}
 }
 
 func TestRuledMergeHoldsUntilUndone(t *testing.T) {
 	w := newWorld(t, 1)
-	w.tell(twoFires("a", "b")...).wantReview()
-	w.rule(on(rules.Merge, "E-2", "E-1")).tell(twoFires("a", "a")...)
+	w.tell(twoFires("b")...).wantReview()
+	w.rule(on(rules.Merge, "E-2", "E-1")).tell(twoFires("a")...)
 	w.wantReview("ruling [E-2 E-1] []", "merge [E-1 E-2] [E-1]")
 	w.wantReview()
 	w.wantIDs(ids{"a": 1})
 	if to, _ := w.catalog.Resolve(2); to != 1 {
 		t.Errorf("E-2 resolves to %v", to)
 	}
-	w.undo(1).tell(twoFires("a", "b")...).wantReview("ruling [] []", "split [E-1] [E-1 E-2]")
+	w.undo(1).tell(twoFires("b")...).wantReview("ruling [] []", "split [E-1] [E-1 E-2]")
 	w.wantIDs(ids{"a": 1, "b": 2})
-	w.undo(2).tell(twoFires("a", "a")...).wantReview("ruling [] []", "merge [E-1 E-2] [E-1]")
+	w.undo(2).tell(twoFires("a")...).wantReview("ruling [] []", "merge [E-1 E-2] [E-1]")
 	w.wantIDs(ids{"a": 1})
 }
 
 func TestKeepApartWinsOverEvidence(t *testing.T) {
 	w := newWorld(t, 2)
-	w.tell(twoFires("a", "b")...).wantReview()
+	w.tell(twoFires("b")...).wantReview()
 	w.rule(on(rules.KeepApart, "E-1", "E-2")).tell(fire("a", 30, "fire at Cypress School", 300), fire("b", 20, "fire at Heron Market", 300))
 	w.wantReview("ruling [E-1 E-2] []")
 	w.wantReview()
