@@ -93,7 +93,7 @@ func (a *attempt) gather(has func(i int) bool, ask func(i int) *question) error 
 				a.dropped = append(a.dropped, p)
 			}
 		}
-		if len(a.dropped) > 0 || len(overdue) == len(waiting) {
+		if len(a.dropped) > 0 || len(overdue) == len(waiting) && !a.starving(overdue) {
 			for _, p := range overdue {
 				p.overdueIn = a.in.Epoch
 			}
@@ -109,6 +109,19 @@ func (a *attempt) gather(has func(i int) bool, ask func(i int) *question) error 
 			return errStopped
 		}
 	}
+}
+
+// starving reports whether most of the producers are held back by their budgets,
+// which refill within an epoch. Starting again without them would spend more of
+// everybody's budget on a ranking of few, so the step waits that long.
+func (a *attempt) starving(overdue []*peer) bool {
+	starved := 0
+	for _, p := range overdue {
+		if _, overBudget := a.c.config.Link(p.ID); overBudget {
+			starved++
+		}
+	}
+	return 2*starved > len(a.peers) && !a.c.reached(a.c.settings.End(a.in.Epoch).Add(a.c.settings.Epoch()+patience))
 }
 
 // pose sends a question, unless an earlier one should be answered first: a link

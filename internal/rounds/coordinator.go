@@ -79,7 +79,9 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 // Close ends the steps in progress.
 func (c *Coordinator) Close() {
 	c.regular.abandon()
-	c.side.abandon()
+	for _, j := range c.side {
+		j.abandon()
+	}
 }
 
 // Receive takes a message from a cloudlet of the fleet. After an error the link

@@ -14,13 +14,15 @@ import (
 const (
 	// patience is the time allowed for an answer beyond its bytes' time on the
 	// link: a satellite round trip, and a lost packet or two each way.
-	patience = 3 * time.Second
+	patience = 2500 * time.Millisecond
 	// shortPatience is for a cloudlet that was overdue in the last epochs. If it
 	// has recovered but needs longer, a revision counts it.
 	shortPatience = 1500 * time.Millisecond
 	probation     = 2 // epochs
-	// Messages this near to the epoch's end are worth sending with redundancy.
+	// Messages this near to the epoch's end are worth sending with redundancy,
+	// on links with at least this budget.
 	urgentWithin = 3500 * time.Millisecond
+	urgentBudget = 30_000
 	// keptSets is how many rules and schemes the hub can send a difference from.
 	keptSets = 256
 )
@@ -116,10 +118,10 @@ func (o *outbox) post(p *peer, q *question, now time.Time) {
 	if q.due = end; q.At() == tally.Early {
 		q.due = settings.LearnAt(q.Epoch)
 	}
-	urgent := end.Sub(now) < urgentWithin
-	q.Urgent = urgent || end.Sub(q.due) < urgentWithin
+	urgent := func(at time.Time) bool { return p.Budget >= urgentBudget && end.Sub(at) < urgentWithin }
+	q.Urgent = urgent(now) || urgent(q.due)
 	link.asked[q.Epoch] = q
-	o.queue = append(o.queue, posted{p, link, q, urgent})
+	o.queue = append(o.queue, posted{p, link, q, urgent(now)})
 }
 
 // flush encodes the queued questions, and starts their deadlines.

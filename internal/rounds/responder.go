@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"fmt"
+	"slices"
 
 	"crest/internal/entries"
 	"crest/internal/ranking"
@@ -34,8 +35,8 @@ type counted struct {
 	sums   *tally.Sums
 }
 
-// keptCounts allows for one regular step and one revision at a time.
-const keptCounts = 2
+// keptCounts allows for every job that a hub runs at once.
+const keptCounts = 1 + maxSide
 
 // Task is a question, with the rules and the scheme that it was asked under.
 type Task struct {
@@ -163,6 +164,7 @@ func (r *Responder) count(t *Task, window *tally.Window) *tally.Sums {
 		}
 	}
 	sums := window.Count(t.Under)
+	r.counted = slices.DeleteFunc(r.counted, func(c counted) bool { return c.epoch == t.Epoch })
 	r.counted = append(r.counted[max(len(r.counted)-keptCounts+1, 0):], counted{t.Epoch, t.Under, sums})
 	return sums
 }

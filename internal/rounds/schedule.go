@@ -20,21 +20,16 @@ const (
 	// end, and restarts it at most once in joinEvery. Later, it gets a revision.
 	joinBy    = 3 * time.Second
 	joinEvery = time.Second
-	// reviseFor is how long a partial ranking may be revised once it is no
-	// longer the latest, and reviseAgain the pause after a revision that failed.
-	reviseFor   = 30 * time.Second
-	reviseAgain = 2 * time.Second
-	// lateBytes of the smallest budget are set aside for each late epoch.
-	lateBytes = 6000
 )
 
 // schedule decides which steps run. The regular step of the next epoch always
-// does. Beside it, one revision or late epoch may run, and gives way to it.
+// does. Beside it run a few side jobs: revisions, and late epochs.
 type schedule struct {
-	gatherUntil   time.Time
-	regular, side *job
-	// late lists missed epochs, oldest first. lateLeft of them may be published
-	// before the next regular step is.
+	gatherUntil time.Time
+	regular     *job
+	side        []*job
+	// late lists missed epochs that have no job yet, oldest first. lateLeft of
+	// them may start before the next regular step does.
 	late     []int64
 	lateLeft int64
 	// partial holds the rankings that a revision could still improve.
@@ -47,17 +42,11 @@ type job struct {
 	// revises is nil for an epoch's first revision.
 	revises *publication
 	attempt *attempt
-	// overtaken counts the attempts lost because another step came first.
+	// overtaken counts the regular steps that have cost a side job its attempt.
 	overtaken int
-	effort    Effort
-}
-
-type publication struct {
-	revision int
-	counted  map[*peer]bool
-	// starved are the cloudlets that were missing for want of budget.
-	starved          map[*peer]bool
-	first, notBefore time.Time
+	// finishedAt is when a regular job first had a result.
+	finishedAt time.Time
+	effort     Effort
 }
 
 func (j *job) abandon() {
@@ -87,6 +76,10 @@ func (c *Coordinator) gathering() bool {
 // nextRegular skips to the newest epoch that has ended, if the hub is behind.
 func (c *Coordinator) nextRegular() *job {
 	epoch := max(c.state.Epoch+1, c.settings.EpochOf(c.now)-1)
+	c.lateLeft = MaxLate
+	for _, p := range c.peers {
+		c.lateLeft = min(c.lateLeft, max(p.Budget/lateBytes, 1)*min(epoch-c.state.Epoch, maxSide))
+	}
 	for missed := max(c.state.Epoch+1, epoch-MaxLate); missed < epoch; missed++ {
 		c.late = append(c.late, missed)
 	}
@@ -103,12 +96,13 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 	if a := j.attempt; a != nil && (a.in.Rules != r || a.in.State != c.state || c.admitsMore(a)) {
 		j.abandon()
 	}
-	if r != c.outbox.latest && c.side != nil {
-		c.side.abandon() // a link holds one version of the rules at a time
-		c.side = nil
+	if r != c.outbox.latest {
+		for _, side := range c.side {
+			side.abandon() // a link holds one version of the rules at a time
+		}
 	}
 	done, err := c.drive(j, r)
-	if !c.reached(end) || !done {
+	if !c.reached(end) || !done || c.givesWay(j) {
 		return nil, err
 	}
 	return c.propose(j), nil
@@ -178,65 +172,6 @@ func (c *Coordinator) candidates(j *job) []*peer {
 	})
 }
 
-// improvedBy reports whether peers are all those counted, and more.
-func (p *publication) improvedBy(peers []*peer) bool {
-	kept := 0
-	for _, peer := range peers {
-		if p.counted[peer] {
-			kept++
-		}
-	}
-	return kept == len(p.counted) && len(peers) > kept
-}
-
-func (c *Coordinator) advanceSide() (*Proposal, error) {
-	if c.regular.attempt.in.Rules != c.rules {
-		return nil, nil // new rules are on the links, and the ledger's head follows the old
-	}
-	if c.side == nil {
-		if c.side = c.nextSide(); c.side == nil {
-			return nil, nil
-		}
-	}
-	j := c.side
-	if j.attempt != nil && j.attempt.in.State != c.state {
-		j.abandon()
-		j.overtaken++
-	}
-	done, err := c.drive(j, c.rules)
-	if j.attempt == nil {
-		j.revises.notBefore, c.side = c.now.Add(reviseAgain), nil
-		return c.advanceSide()
-	}
-	if !done {
-		return nil, err
-	}
-	// A new catalog would restart the regular step, so it waits while that is
-	// racing the clock, unless it has waited in vain before.
-	racing := !c.now.Before(c.settings.End(c.regular.epoch).Add(-joinBy))
-	if racing && j.attempt.result.State != c.state && j.overtaken == 0 {
-		return nil, nil
-	}
-	return c.propose(j), nil
-}
-
-// nextSide picks the newest ranking that can be revised, or else the newest
-// late epoch.
-func (c *Coordinator) nextSide() *job {
-	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(c.partial))) {
-		j := &job{epoch: epoch, revises: c.partial[epoch]}
-		if epoch < c.state.Epoch && c.now.Sub(j.revises.first) > reviseFor {
-			delete(c.partial, epoch)
-		} else if j.revises.improvedBy(c.candidates(j)) && c.reached(j.revises.notBefore) {
-			return j
-		}
-	}
-	if n := len(c.late); n > 0 && c.lateLeft > 0 && len(c.available(c.late[n-1])) > 0 {
-		return &job{epoch: c.late[n-1]}
-	}
-	return nil
-}
-
 // published updates the schedule for a job whose ranking is in the ledger.
 func (c *Coordinator) published(j *job, r *ranking.Ranking) {
 	record := &publication{revision: r.Revision, counted: map[*peer]bool{}, starved: map[*peer]bool{}, first: c.now}
@@ -250,23 +185,21 @@ func (c *Coordinator) published(j *job, r *ranking.Ranking) {
 		delete(c.partial, j.epoch)
 	}
 
-	switch {
-	case j == c.regular:
-		c.regular, c.lateLeft = nil, MaxLate
-		for _, p := range c.peers {
-			c.lateLeft = min(c.lateLeft, max(p.Budget/lateBytes, 1))
-		}
-	case j.revises != nil:
-		c.side, record.first = nil, j.revises.first
-	default:
-		c.side, c.lateLeft = nil, c.lateLeft-1
-		c.late = slices.DeleteFunc(c.late, func(epoch int64) bool { return epoch == j.epoch })
+	if j.revises != nil {
+		record.first = j.revises.first
 	}
+	if j == c.regular {
+		c.regular = nil
+		for _, side := range c.side {
+			side.overtaken++
+		}
+	}
+	c.side = slices.DeleteFunc(c.side, func(side *job) bool { return side == j })
 	j.abandon()
 
 	for _, p := range c.peers {
 		maps.DeleteFunc(p.epochs, func(epoch int64, _ *knowledge) bool {
-			return epoch <= c.state.Epoch && c.partial[epoch] == nil && (c.side == nil || c.side.epoch != epoch)
+			return epoch <= c.state.Epoch && c.partial[epoch] == nil && !c.hasSideJob(epoch)
 		})
 	}
 }

@@ -71,9 +71,13 @@ func (r *run) nextStride() uint64 {
 // takeUniformSample samples the whole window at the last step's stride, unless
 // the load has since surged or collapsed.
 func (r *run) takeUniformSample() error {
+	// A small load is learned whole, up to the epoch's own cut.
 	at := tally.Early
+	if r.State.Small {
+		at = tally.Final
+	}
 	load, err := r.source.Load(at)
-	if err == nil && load.Reports <= smallLoad {
+	if err == nil && at == tally.Early && load.Reports <= smallLoad {
 		at = tally.Final
 		load, err = r.source.Load(at)
 	}

@@ -17,6 +17,8 @@ const (
 	guardBatch = 64
 	// crowd is the fewest sampled reporters that show a guard to hold no event.
 	crowd = 6
+	// dividedFor is how many epochs a guard stays divided without new evidence.
+	dividedFor = 4
 )
 
 // examine looks for an event that the ranking has missed. It returns true if
@@ -43,7 +45,8 @@ func (r *run) examine(pass int) (changed bool, err error) {
 		case pass == maxPasses || seen && !g.Key.Divisible():
 			r.unresolved = append(r.unresolved, r.describe(g))
 		case seen:
-			r.divided[g.Key], changed = true, true
+			r.divide(g.Key)
+			changed = true
 		default:
 			unseen[g.Key] = max(r.strideFor(g.Score)>>r.examined[g.Key], 1)
 			r.examined[g.Key]++
@@ -53,7 +56,8 @@ func (r *run) examine(pass int) (changed bool, err error) {
 	case len(unseen) > 0:
 		return true, r.grow(tally.Query{At: tally.Final, Unmatched: r.scheme, Guards: unseen})
 	case changed:
-		return true, r.divideCrowded(threshold, nil)
+		r.divideCrowded(threshold)
+		return true, r.rebuildScheme()
 	case len(heavy) == guardBatch:
 		r.unresolved = append(r.unresolved, ranking.Unresolved{Guard: "more", Score: heavy[len(heavy)-1].Score})
 	}
@@ -97,33 +101,41 @@ func (r *run) grow(q tally.Query) error {
 			return err
 		}
 	}
-	if err := r.take(q); err != nil {
-		return err
+	if uint64(len(r.evidence.items)) < r.top.All.Reports {
+		if err := r.take(q); err != nil {
+			return err
+		}
 	}
 	r.catalog = learn.Grow(r.catalog, r.learnInput())
 	if err := r.rebuildScheme(); err != nil {
 		return err
 	}
-	return r.divideCrowded(max(r.threshold(), r.forecast().Threshold), nil)
+	r.divideCrowded(max(r.threshold(), r.forecast().Threshold))
+	return r.rebuildScheme()
+}
+
+func (r *run) divide(key guard.Key) {
+	r.divided[key], r.crowdedIn[key] = true, max(r.Epoch, r.State.Epoch)
 }
 
 // divideCrowded divides the guards that the evidence shows to be getting heavy
 // although learning found no event in them, level by level. A guard that was
 // divided before stays so until it is much lighter, which keeps the links quiet.
-func (r *run) divideCrowded(threshold uint64, before guard.Divided) error {
+func (r *run) divideCrowded(threshold uint64) {
 	for again := threshold > 0 && !r.light(threshold); again; {
 		again = false
 		estimates := r.estimateGuards()
 		for key, score := range estimates.scores {
 			reporters := estimates.reporters[key]
 			crowded := 5*score >= 2*threshold && reporters >= crowd
-			stillCrowded := before[key] && 5*score >= threshold && reporters >= crowd/2
+			_, wasDivided := r.State.Divided[key]
+			stillCrowded := wasDivided && 4*score >= threshold && reporters >= crowd/2
 			if key.Divisible() && (crowded || stillCrowded) {
-				r.divided[key], again = true, true
+				r.divide(key)
+				again = true
 			}
 		}
 	}
-	return r.rebuildScheme()
 }
 
 // describe gives an unresolved guard a place and a name from its evidence.

@@ -1,7 +1,7 @@
 package step
 
 import (
-	"slices"
+	"maps"
 
 	"crest/internal/ranking"
 	"crest/internal/step/catalog"
@@ -21,17 +21,22 @@ func (r *run) result() *Result {
 	}
 
 	next := *r.State
-	next.Catalog, next.Divided = r.catalog, r.dividedKeys()
+	next.Catalog, next.Divided = r.catalog, r.crowdedIn
 	result.State = &next
 	if !r.Regular() {
-		if next.Catalog == r.State.Catalog && slices.Equal(next.Divided, r.State.Divided) {
+		if next.Catalog == r.State.Catalog && maps.Equal(next.Divided, r.State.Divided) {
 			result.State = r.State
 		}
 		return result
 	}
 
-	next.Epoch, next.Ranked, next.RankedBefore = r.Epoch, ranked, r.State.Ranked
+	next.Epoch, next.Quorum = r.Epoch, max(len(r.Producers)/2, r.State.Quorum/2)
+	if !r.reviews() {
+		return result
+	}
+	next.Ranked, next.RankedBefore, next.Rulings = ranked, r.State.Ranked, len(r.Rules.Rulings)
 	next.Threshold, next.Mass, next.Stride = r.threshold(), r.top.All.Mass, r.nextStride()
+	next.Small = r.top.All.Reports <= smallLoad
 	next.Vocabulary = r.vocabulary()
 	if r.State.Vocabulary != "" && r.State.Vocabulary != next.Vocabulary {
 		result.Changes = append(result.Changes, ranking.Change{Type: ranking.Rules})

@@ -11,24 +11,32 @@ type State struct {
 	// Epoch is the highest epoch that has had a step.
 	Epoch   int64            `json:"epoch"`
 	Catalog *catalog.Catalog `json:"catalog"`
-	// Divided lists the guards that hold only unrelated reports.
-	Divided []guard.Key `json:"divided,omitempty"`
+	// Divided gives each guard that holds only unrelated reports the last epoch
+	// in which evidence showed that.
+	Divided map[guard.Key]int64 `json:"divided,omitempty"`
 
 	// Threshold and Mass are the last ranked score and the value of all votes in
-	// Epoch. Stride, which follows from them, is that of the next sample.
+	// the last review. Stride, which follows from them, is that of the next sample.
 	Threshold uint64 `json:"threshold"`
 	Mass      uint64 `json:"mass"`
 	Stride    uint64 `json:"stride"`
 
-	// Ranked holds the ranked events' scores in Epoch, and RankedBefore in the
-	// epoch that had a step before it.
+	// Small is true if the reports were few enough for all to be evidence.
+	Small bool `json:"small,omitempty"`
+	// Quorum is the fewest producers whose evidence may reshape the catalog.
+	Quorum int `json:"quorum"`
+
+	// Ranked holds the ranked events' scores in the last review, and
+	// RankedBefore in the one before it.
 	Ranked       map[catalog.ID]uint64 `json:"ranked,omitempty"`
 	RankedBefore map[catalog.ID]uint64 `json:"ranked_before,omitempty"`
 
 	// LastChange is the Seq of the last announcement.
 	LastChange uint64 `json:"last_change"`
-	// Vocabulary identifies the lexicon, settings and gazetteer in use.
+	// Vocabulary identifies the lexicon, settings and gazetteer in use, and
+	// Rulings counts the rulings that have been carried out.
 	Vocabulary string `json:"vocabulary"`
+	Rulings    int    `json:"rulings"`
 }
 
 // Start returns the state before the first step.

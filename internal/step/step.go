@@ -8,7 +8,6 @@
 package step
 
 import (
-	"maps"
 	"slices"
 
 	"crest/internal/ranking"
@@ -33,6 +32,14 @@ type Input struct {
 // never merges, splits, moves or fades them.
 func (in Input) Regular() bool { return in.Epoch > in.State.Epoch }
 
+// reviews reports whether the step may reshape the catalog. When most of the
+// fleet has just vanished it waits an epoch or two, unless a ruling is due:
+// fading every event only to send them all again would swamp the links just as
+// they recover.
+func (in Input) reviews() bool {
+	return in.Regular() && (len(in.Producers) >= in.State.Quorum || len(in.Rules.Rulings) != in.State.Rulings)
+}
+
 // Result is the outcome of a step.
 type Result struct {
 	// State is Input.State itself if the step changed nothing.
@@ -52,8 +59,10 @@ type run struct {
 
 	catalog *catalog.Catalog
 	divided guard.Divided
-	scheme  *tally.Scheme
-	changes []ranking.Change
+	// crowdedIn becomes the next State.Divided.
+	crowdedIn map[guard.Key]int64
+	scheme    *tally.Scheme
+	changes   []ranking.Change
 
 	evidence evidence
 	// examined counts how often evidence was taken from each guard.
@@ -68,15 +77,12 @@ type run struct {
 // Run computes one step. Its only errors are the source's, and a catalog that
 // cannot be encoded.
 func Run(in Input, source Source) (*Result, error) {
-	r := &run{Input: in, source: source, catalog: in.State.Catalog, divided: guard.Divided{}, examined: map[guard.Key]uint{}}
-	for _, key := range in.State.Divided {
-		r.divided[key] = true
+	r := &run{Input: in, source: source, catalog: in.State.Catalog, divided: guard.Divided{}, crowdedIn: map[guard.Key]int64{}, examined: map[guard.Key]uint{}}
+	begin := r.keepCatalog
+	if in.reviews() {
+		begin = r.review
 	}
-	if in.Regular() {
-		if err := r.review(); err != nil {
-			return nil, err
-		}
-	} else if err := r.rebuildScheme(); err != nil {
+	if err := begin(); err != nil {
 		return nil, err
 	}
 	for pass := 0; ; pass++ {
@@ -101,12 +107,24 @@ func (r *run) review() error {
 		return err
 	}
 	r.catalog, r.changes = learn.Review(r.catalog, r.learnInput())
-	before := r.divided
-	r.divided = guard.Divided{}
 	if err := r.rebuildScheme(); err != nil {
 		return err
 	}
-	return r.divideCrowded(r.forecast().Threshold, before)
+	r.divideCrowded(r.forecast().Threshold)
+	return r.keepDivided(r.Epoch - dividedFor)
+}
+
+func (r *run) keepCatalog() error { return r.keepDivided(0) }
+
+// keepDivided carries over the divided guards that were crowded in the given
+// epoch or later.
+func (r *run) keepDivided(since int64) error {
+	for key, epoch := range r.State.Divided {
+		if epoch >= since && !r.divided[key] {
+			r.divided[key], r.crowdedIn[key] = true, epoch
+		}
+	}
+	return r.rebuildScheme()
 }
 
 func (r *run) learnInput() learn.Input {
@@ -147,5 +165,3 @@ func (r *run) forecast() Forecast {
 	f.Guards = !r.light(f.Threshold)
 	return f
 }
-
-func (r *run) dividedKeys() []guard.Key { return slices.Sorted(maps.Keys(r.divided)) }

@@ -1,0 +1,111 @@
+package rounds
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// maxSide is how many revisions and late epochs run at once. Several must,
+	// for a hub to catch up when an epoch is shorter than a few round trips.
+	maxSide = 6
+	// reviseFor is how long a partial ranking may be revised once it is no
+	// longer the latest, and reviseAgain the pause after a revision that failed.
+	reviseFor   = 30 * time.Second
+	reviseAgain = 2 * time.Second
+	// lateBytes of the smallest budget are set aside for each late epoch.
+	lateBytes = 6000
+	// A regular step that is ready waits up to giveWayFor for side jobs that
+	// have been overtaken starvedAt times.
+	giveWayFor = 2 * time.Second
+	starvedAt  = 2
+)
+
+// publication is the newest revision of a partial ranking.
+type publication struct {
+	revision int
+	counted  map[*peer]bool
+	// starved are the cloudlets that were missing for want of budget.
+	starved          map[*peer]bool
+	first, notBefore time.Time
+}
+
+// improvedBy reports whether peers are all those counted, and more.
+func (p *publication) improvedBy(peers []*peer) bool {
+	kept := 0
+	for _, peer := range peers {
+		if p.counted[peer] {
+			kept++
+		}
+	}
+	return kept == len(p.counted) && len(peers) > kept
+}
+
+// advanceSide carries the side jobs on. They run under the rules of the
+// ledger's head, so they wait while newer rules are on the links.
+func (c *Coordinator) advanceSide() (*Proposal, error) {
+	if c.regular.attempt.in.Rules != c.rules {
+		return nil, nil
+	}
+	c.startSideJobs()
+	for _, j := range slices.Clone(c.side) {
+		if j.attempt != nil && j.attempt.in.State != c.state {
+			j.abandon()
+		}
+		done, err := c.drive(j, c.rules)
+		switch {
+		case err != nil:
+			return nil, err
+		case j.attempt == nil:
+			j.revises.notBefore = c.now.Add(reviseAgain)
+			c.wakeAt(j.revises.notBefore)
+			c.side = slices.DeleteFunc(c.side, func(side *job) bool { return side == j })
+		case done && !c.heldBack(j):
+			return c.propose(j), nil
+		}
+	}
+	return nil, nil
+}
+
+// heldBack reports whether a finished side job should let the regular step go
+// first: its new catalog would restart that step, which is racing the clock.
+// It does so only once.
+func (c *Coordinator) heldBack(j *job) bool {
+	racing := !c.now.Before(c.settings.End(c.regular.epoch).Add(-joinBy))
+	return racing && j.attempt.result.State != c.state && j.overtaken == 0
+}
+
+// givesWay reports whether a finished regular job should wait, so that steps
+// that follow one another without a pause cannot starve the side jobs.
+func (c *Coordinator) givesWay(j *job) bool {
+	if j.finishedAt.IsZero() {
+		j.finishedAt = c.now
+	}
+	starved := slices.ContainsFunc(c.side, func(side *job) bool { return side.attempt != nil && side.overtaken >= starvedAt })
+	return starved && !c.reached(j.finishedAt.Add(giveWayFor))
+}
+
+func (c *Coordinator) hasSideJob(epoch int64) bool {
+	return slices.ContainsFunc(c.side, func(j *job) bool { return j.epoch == epoch })
+}
+
+// startSideJobs starts revisions, and then late epochs, the newest first.
+func (c *Coordinator) startSideJobs() {
+	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(c.partial))) {
+		j := &job{epoch: epoch, revises: c.partial[epoch]}
+		switch {
+		case len(c.side) == maxSide || c.hasSideJob(epoch):
+		case epoch < c.state.Epoch && c.now.Sub(j.revises.first) > reviseFor:
+			delete(c.partial, epoch)
+		case j.revises.improvedBy(c.candidates(j)) && c.reached(j.revises.notBefore):
+			c.side = append(c.side, j)
+		}
+	}
+	// A late epoch waits for a newer one to go first, and for somebody to count.
+	for i := len(c.late) - 1; i >= 0 && len(c.side) < maxSide && c.lateLeft > 0; i-- {
+		if epoch := c.late[i]; epoch < c.state.Epoch && len(c.available(epoch)) > 0 {
+			c.side, c.late, c.lateLeft = append(c.side, &job{epoch: epoch}), slices.Delete(c.late, i, i+1), c.lateLeft-1
+		}
+	}
+}
