@@ -1,73 +1,64 @@
 package rules
 
 import (
-	"encoding/csv"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strconv"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"crest/internal/geo"
+	"crest/internal/table"
 )
 
-// ReadPlaces reads a gazetteer in CSV. The header names the columns name, lat,
-// lon and, if there are any, aliases, which are separated by "|".
+var placeColumns = table.Schema{
+	Fields: []table.Field{
+		{Name: "name", Synonyms: "placename place landmark nombre lugar nom lieu locality town city"},
+		{Name: "aliases", Synonyms: "alias othernames alternatenames alternativenames nicknames aka"},
+		table.Lat,
+		table.Lon,
+	},
+	Needs:  [][]string{{"name"}, {"lat"}, {"lon"}},
+	Remedy: "give the file the header name,aliases,lat,lon",
+}
+
+// ReadPlaces reads a gazetteer in any form that package table takes. It has
+// the columns name, lat, lon and, if there are any, aliases, which are separated
+// by "|". A bad row refuses the file, since a gazetteer is replaced whole.
 func ReadPlaces(r io.Reader) ([]Place, error) {
-	table := csv.NewReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
-	header, err := table.Read()
+	file, err := table.NewReader(r, placeColumns)
 	if err != nil {
-		return nil, fmt.Errorf("read the header name,aliases,lat,lon: %w", err)
-	}
-	for i, column := range header {
-		header[i] = strings.ToLower(strings.TrimSpace(column))
-	}
-	for _, column := range []string{"name", "lat", "lon"} {
-		if !slices.Contains(header, column) {
-			return nil, fmt.Errorf("there is no column %s: make the first line name,aliases,lat,lon", column)
-		}
+		return nil, err
 	}
 	var places []Place
-	for {
-		row, err := table.Read()
-		if errors.Is(err, io.EOF) {
-			return places, nil
-		}
+	for row := range file.Rows() {
+		place, err := parsePlace(row)
 		if err != nil {
-			return nil, fmt.Errorf("%w: give each row the header's columns, and quote a name that has a comma", err)
-		}
-		place, err := parsePlace(func(column string) string {
-			if i := slices.Index(header, column); i >= 0 {
-				return strings.TrimSpace(row[i])
-			}
-			return ""
-		})
-		if err != nil {
-			line, _ := table.FieldPos(0)
-			return nil, fmt.Errorf("line %d: %w", line, err)
+			return nil, fmt.Errorf("line %d: %w", row.Line, err)
 		}
 		places = append(places, place)
 	}
+	return places, file.Err()
 }
 
-func parsePlace(cell func(column string) string) (Place, error) {
-	lat, latErr := strconv.ParseFloat(cell("lat"), 64)
-	lon, lonErr := strconv.ParseFloat(cell("lon"), 64)
-	if latErr != nil || lonErr != nil {
-		return Place{}, fmt.Errorf("%.40q, %.40q is not a position: give lat and lon in decimal degrees, such as 29.31, -89.92", cell("lat"), cell("lon"))
+func parsePlace(row table.Row) (Place, error) {
+	if row.Err != nil {
+		return Place{}, row.Err
+	}
+	name, aliases, latCell, lonCell := row.Cells[0], row.Cells[1], row.Cells[2], row.Cells[3]
+	lat, lon, err := table.Position(latCell.Text, lonCell.Text)
+	if err != nil {
+		return Place{}, err
 	}
 	if !geo.OnEarth(lat, lon) {
 		return Place{}, offMap(lat, lon)
 	}
-	place := Place{Name: cell("name"), At: geo.FromDegrees(lat, lon)}
-	for alias := range strings.SplitSeq(cell("aliases"), "|") {
-		if alias = strings.TrimSpace(alias); alias != "" {
+	place := Place{Name: singleSpaced(name.Text), At: geo.FromDegrees(lat, lon)}
+	for _, alias := range append(aliases.List, strings.Split(aliases.Text, "|")...) {
+		if alias = singleSpaced(alias); !table.Missing(alias) {
 			place.Aliases = append(place.Aliases, alias)
 		}
 	}
 	return place, place.validate()
 }
+
+// singleSpaced also replaces the no-break spaces of names copied from the web.
+func singleSpaced(name string) string { return strings.Join(strings.Fields(name), " ") }

@@ -119,15 +119,15 @@ func TestAssembleAndLoad(t *testing.T) {
 
 func TestAssembleRefusals(t *testing.T) {
 	for want, change := range map[string]func(*Sources){
-		"the epoch is 999 ms":     func(s *Sources) { s.Epoch = 999 * time.Millisecond },
-		"whole number of milli":   func(s *Sources) { s.Epoch = time.Second + 1 },
-		`the window is "0"`:       func(s *Sources) { s.Window = "0" },
-		`the window is "30m"`:     func(s *Sources) { s.Window = "30m" },
-		"from 1 to 2016, or all":  func(s *Sources) { s.Window = "2017" },
-		"k is 0":                  func(s *Sources) { s.K = 0 },
-		"read the rules file":     func(s *Sources) { s.RulesFile = filepath.Join(t.TempDir(), "absent") },
-		"there is no column name": func(s *Sources) { s.PlacesFile = writeFile(t, "a,b\n") },
-		`producer "p0"`:           func(s *Sources) { s.Fleet = &fleet.Fleet{Producers: []fleet.Producer{{ID: "p0", Lat: 95}}} },
+		"the epoch is 999 ms":    func(s *Sources) { s.Epoch = 999 * time.Millisecond },
+		"whole number of milli":  func(s *Sources) { s.Epoch = time.Second + 1 },
+		`the window is "0"`:      func(s *Sources) { s.Window = "0" },
+		`the window is "30m"`:    func(s *Sources) { s.Window = "30m" },
+		"from 1 to 2016, or all": func(s *Sources) { s.Window = "2017" },
+		"k is 0":                 func(s *Sources) { s.K = 0 },
+		"read the rules file":    func(s *Sources) { s.RulesFile = filepath.Join(t.TempDir(), "absent") },
+		"no column for name":     func(s *Sources) { s.PlacesFile = writeFile(t, "a,b\n") },
+		`producer "p0"`:          func(s *Sources) { s.Fleet = &fleet.Fleet{Producers: []fleet.Producer{{ID: "p0", Lat: 95}}} },
 	} {
 		s := Sources{Epoch: time.Minute, Window: "6", K: 25}
 		change(&s)
@@ -137,17 +137,23 @@ func TestAssembleRefusals(t *testing.T) {
 }
 
 func TestReadPlaces(t *testing.T) {
-	got, err := ReadPlaces(strings.NewReader("\ufeffName,Lon,Lat,aliases,note\r\n\"Bridge, Old\", -89.92 ,29.31,old swing| Big Rusty |,x\r\n"))
 	want := []Place{{"Bridge, Old", []string{"old swing", "Big Rusty"}, geo.FromDegrees(29.31, -89.92)}}
-	if diff := cmp.Diff(want, got); err != nil || diff != "" {
-		t.Errorf("error %v (-want +got):\n%s", err, diff)
+	for _, file := range []string{
+		"\ufeffName,Lon,Lat,aliases,note\r\n\"Bridge, Old\", -89.92 ,29.31,old swing| Big Rusty |,x\r\n",
+		"Landmarks\r\rPlace;Other names;Latitude;Longitude\rBridge,\u00a0Old;old swing|Big Rusty;29,31;-89,92\r;;;\r",
+		`{"name": "Bridge, Old", "aliases": ["old swing", "Big Rusty"], "lat": 29.31, "lng": -89.92}`,
+	} {
+		got, err := ReadPlaces(strings.NewReader(file))
+		if diff := cmp.Diff(want, got); err != nil || diff != "" {
+			t.Errorf("%q: error %v (-want +got):\n%s", file, err, diff)
+		}
 	}
 	const start = "name,aliases,lat,lon\nA,,1,2\n"
 	for file, want := range map[string]string{
 		"":                    "header",
 		start + "B,1,2":       "line 3",
 		start + "B,,north,2":  "line 3: \"north\"",
-		start + "B,,NaN,2":    "line 3: NaN, 2 is not on the map",
+		start + "B,,95,2":     "line 3: 95, 2 is not on the map",
 		start + ",,1,2":       "is empty",
 		start + "Pe\xf1,,1,2": "not UTF-8",
 	} {

@@ -3,6 +3,7 @@ package table
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // noSeparator, which no line holds, leaves the commas in a file of one column.
@@ -19,23 +20,34 @@ type delimited struct {
 	width int
 	// positions holds each field's column, or -1.
 	positions []int
+	// line is where the header stands.
+	line int
 }
 
 // newDelimited takes for the header the first of the sampled lines that names
 // the most fields, and drops the lines up to it.
 func newDelimited(in *lines, sampled int, schema Schema) (*delimited, error) {
 	m := newMatcher(schema)
-	best, bestFields, bestEnd := &delimited{}, -1, 0
+	best, bestScore, bestEnd := &delimited{}, -1, 0
 	for offset := range sampled {
 		for _, separator := range separators {
 			names, span, _ := split(in, offset, separator)
-			d := &delimited{separator, withoutTail(names), len(names), m.bind(names)}
-			fields := countBound(d.positions)
-			wider := len(d.header) > len(best.header) && (fields == 0 || offset+span == bestEnd)
-			if fields > bestFields || fields == bestFields && wider && offset+span <= max(bestEnd, titleLines) {
-				best, bestFields, bestEnd = d, fields, offset+span
+			d := &delimited{separator, withoutTail(names), len(names), m.bind(names), offset + 1}
+			score := 2 * countBound(d.positions)
+			// A title such as "Notes" names a field too, but has no cells below it.
+			if below, _, _ := split(in, offset+span, separator); len(d.header) > 1 && len(below) == len(names) {
+				score++
+			}
+			if score > bestScore && len(d.header) > 0 {
+				best, bestScore, bestEnd = d, score, offset+span
 			}
 		}
+	}
+	if bestScore < 0 {
+		return nil, errEmpty
+	}
+	if !isText(strings.Join(best.header, "")) {
+		return nil, errNotText
 	}
 	if err := schema.check(best.columns(), best.header); err != nil {
 		return nil, err
@@ -47,9 +59,6 @@ func newDelimited(in *lines, sampled int, schema Schema) (*delimited, error) {
 	best.width = max(best.width, best.usualWidth(in))
 	return best, nil
 }
-
-// titleLines is how far down a header that names no field is sought, to show it in an error.
-const titleLines = 5
 
 // usualWidth returns the median width of the first rows, or 0 if they have
 // values beyond the header.

@@ -20,6 +20,8 @@ type lines struct {
 	taken int
 	// skipping means that the rest of a line that was too long is being passed over.
 	skipping bool
+	// searched is how much of the unfinished line is known to hold no ending.
+	searched int
 }
 
 func newLines(r io.Reader) *lines {
@@ -31,8 +33,12 @@ func newLines(r io.Reader) *lines {
 
 // split ends a line at CR, LF or CRLF. A line that is too long is cut short.
 func (l *lines) split(data []byte, atEOF bool) (advance int, line []byte, err error) {
-	end := bytes.IndexAny(data, "\r\n")
+	end := bytes.IndexAny(data[l.searched:], "\r\n")
+	if end >= 0 {
+		end += l.searched
+	}
 	wasSkipping := l.skipping
+	l.searched = 0
 	switch {
 	case end >= 0 && bytes.HasPrefix(data[end:], []byte("\r\n")):
 		advance, line, l.skipping = end+2, data[:end], false
@@ -43,6 +49,7 @@ func (l *lines) split(data []byte, atEOF bool) (advance int, line []byte, err er
 	case atEOF && len(data) > 0 && l.scanner.Err() == nil: // A failed read leaves no last line.
 		advance, line = len(data), data
 	default:
+		l.searched = max(len(data)-1, 0)
 		return 0, nil, nil
 	}
 	if wasSkipping {

@@ -9,7 +9,8 @@ import (
 	"github.com/segmentio/encoding/json"
 )
 
-var objectStart = regexp.MustCompile(`^\s*\[?\s*\{\s*"`)
+// objectStart matches the start of a line of JSON Lines, or of a whole JSON file.
+var objectStart = regexp.MustCompile(`^[\[\s]*\{\s*"`)
 
 // objects is JSON Lines, or a JSON array with one object a line. A member of a
 // nested object is a column named like "location.lat".
@@ -28,7 +29,7 @@ func looksLikeJSON(sample []string) bool {
 			lead--
 		}
 	}
-	return lead >= 0
+	return lead >= 0 && slices.ContainsFunc(sample, objectStart.MatchString)
 }
 
 func newObjects(sample []string, schema Schema) (*objects, error) {
@@ -44,11 +45,7 @@ func newObjects(sample []string, schema Schema) (*objects, error) {
 	seen = slices.Compact(seen)
 	o := &objects{matcher: newMatcher(schema)}
 	o.taken = namesAt(seen, o.matcher.bind(seen))
-	// Only a list of names that is whole can show that a column is missing.
-	if len(sample) < sampleLines {
-		return o, schema.check(o.taken, seen)
-	}
-	return o, nil
+	return o, schema.check(o.taken, seen)
 }
 
 func (o *objects) columns() []string { return o.taken }

@@ -58,8 +58,11 @@ func (s Schema) check(taken, names []string) error {
 // meaning is the field that a column's name stands for. A lower rank is a better name.
 type meaning struct{ field, rank int }
 
-// maxRemembered bounds the memory that a file of ever new JSON names takes.
-const maxRemembered = 4096
+// These bound the memory that a file of ever new JSON names takes.
+const (
+	maxRemembered = 4096
+	maxNameBytes  = 200
+)
 
 // matcher finds a schema's fields among names.
 type matcher struct {
@@ -87,7 +90,7 @@ func (m *matcher) bind(names []string) []int {
 	for position, name := range names {
 		meanings, ok := m.remembered[name]
 		if !ok {
-			if meanings = m.meanings(name); len(m.remembered) < maxRemembered {
+			if meanings = m.meanings(name); len(m.remembered) < maxRemembered && len(name) <= maxNameBytes {
 				m.remembered[name] = meanings
 			}
 		}
@@ -106,7 +109,6 @@ func (m *matcher) meanings(name string) (all []meaning) {
 			all = append(all, meaning{field: i})
 		}
 	}
-	const maxNameBytes = 80
 	if all != nil || len(name) > maxNameBytes {
 		return all
 	}

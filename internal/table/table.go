@@ -18,7 +18,10 @@ import (
 // sampleLines is how far into a file its layout is looked for.
 const sampleLines = 100
 
-var errNotText = errors.New(`this is not UTF-8 text: save the file as "CSV UTF-8", or convert it with iconv`)
+var (
+	errNotText = errors.New(`this is not UTF-8 text: save the file as "CSV UTF-8", or convert it with iconv`)
+	errEmpty   = errors.New("the file is empty: it needs a header and a row, or one JSON object a line")
+)
 
 // Cell is a field's value in one row. It is empty if the row has none.
 type Cell struct {
@@ -58,15 +61,17 @@ func NewReader(r io.Reader, schema Schema) (*Reader, error) {
 	if err := in.err(); err != nil {
 		return nil, err
 	}
-	all := strings.Join(sample, "")
-	if strings.TrimSpace(all) == "" {
-		return nil, errors.New("the file is empty: it needs a header and a row, or one JSON object a line")
-	}
+	all := strings.TrimSpace(strings.Join(sample, "\n"))
 	var f format
 	var err error
-	if looksLikeJSON(sample) {
+	switch {
+	case all == "":
+		err = errEmpty
+	case looksLikeJSON(sample):
 		f, err = newObjects(sample, schema)
-	} else {
+	case objectStart.MatchString(all):
+		err = errors.New("this JSON does not have one object a line: convert it, as with jq -c '.[]'")
+	default:
 		f, err = newDelimited(in, len(sample), schema)
 	}
 	if err != nil && !isText(all) {
@@ -82,10 +87,12 @@ func NewReader(r io.Reader, schema Schema) (*Reader, error) {
 // Lines each row has its own names, and these are the ones in the first rows.
 func (r *Reader) Columns() []string { return r.format.columns() }
 
-// JSON reports whether the file is JSON Lines, whose strings come unchanged.
-func (r *Reader) JSON() bool {
-	_, ok := r.format.(*objects)
-	return ok
+// HeaderLine returns the header's line, above which nothing is read, or 0 for JSON Lines.
+func (r *Reader) HeaderLine() int {
+	if d, ok := r.format.(*delimited); ok {
+		return d.line
+	}
+	return 0
 }
 
 // Rows yields the rows that hold data, bad ones included. Check Err afterwards.
