@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -61,7 +62,7 @@ func (f *importFlags) run(cmd *cobra.Command, path string) (err error) {
 	if err != nil {
 		return err
 	}
-	file, err := openRereadable(path)
+	file, err := openRereadable(cmd.Context(), path)
 	if err != nil {
 		return err
 	}
@@ -81,7 +82,7 @@ func (f *importFlags) run(cmd *cobra.Command, path string) (err error) {
 
 // openRereadable copies standard input or a pipe to a temporary file, which has
 // no name and so vanishes however the process ends.
-func openRereadable(path string) (in *os.File, err error) {
+func openRereadable(ctx context.Context, path string) (in *os.File, err error) {
 	if in = os.Stdin; path != "-" {
 		if in, err = os.Open(path); err != nil {
 			return nil, err
@@ -96,10 +97,25 @@ func openRereadable(path string) (in *os.File, err error) {
 		return nil, err
 	}
 	if err = os.Remove(spool.Name()); err == nil {
-		_, err = io.Copy(spool, in)
+		err = copyUntilDone(ctx, spool, in)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("copy %s to a temporary file: %w", path, err), spool.Close())
 	}
 	return spool, nil
+}
+
+// copyUntilDone lets an interrupt end the wait on a terminal or an idle pipe.
+func copyUntilDone(ctx context.Context, to io.Writer, from io.Reader) error {
+	copied := make(chan error, 1)
+	go func() {
+		_, err := io.Copy(to, from)
+		copied <- err
+	}()
+	select {
+	case err := <-copied:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

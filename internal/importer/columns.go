@@ -39,7 +39,7 @@ var fields = []table.Field{
 		"submittedat submitted sentat opened when fechahora fechayhora hora heure"},
 	titleField: {Name: "title", Synonyms: "subject headline summary titulo asunto titre"},
 	textField: {Name: "text", Synonyms: "description message details body content report narrative comment comments notes note " +
-		"remarks texto descripcion mensaje texte"},
+		"remarks texto descripcion mensaje texte"}, //nolint:misspell // Spanish
 	placeField: {Name: "place", Synonyms: "address streetaddress fulladdress locationname locationdescription placename landmark location " +
 		"where coordinates latlon latlng position direccion lugar ubicacion adresse lieu"},
 	tagsField: {Name: "tags", Synonyms: "tag hashtags categories category servicename type kind labels keywords " +

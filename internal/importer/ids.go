@@ -27,7 +27,7 @@ func (it *item) rename() {
 	it.ID = strings.ToValidUTF8(it.ID[:min(len(it.ID), report.MaxIDBytes-len(suffix))], "") + suffix
 }
 
-// filterBits lets through about 1 in 20,000 of two million different rows.
+// filterBits mistakes under 1 in 10,000 of two million different rows for repeats.
 const filterBits = 1 << 27
 
 // namer gives a row without an id one made of its content and of how many

@@ -92,6 +92,9 @@ func start(ctx context.Context, file io.ReadSeeker, o Options) (*source, *progre
 		return nil, nil, errors.New("nothing was imported, since there are no rows below the header")
 	}
 	fmt.Fprintf(o.Log, "Reading %d rows from these columns (--column FIELD=NAME takes another):\n%s", s.rows, describeColumns(s.columns))
+	if s.headerLine > 1 {
+		fmt.Fprintf(o.Log, "The header is line %d, and the lines above it are passed over.\n", s.headerLine)
+	}
 	if s.mapping.dateOrder != "" {
 		fmt.Fprintf(o.Log, "Dates are %s.\n", s.mapping.dateOrder)
 	}

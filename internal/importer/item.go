@@ -2,7 +2,7 @@ package importer
 
 import (
 	"cmp"
-	"fmt"
+	"math"
 	"regexp"
 	"strings"
 	"time"
@@ -65,6 +65,11 @@ func (m mapping) item(row table.Row) (*item, error) {
 	if err := it.setPlace(cells); err != nil {
 		return nil, err
 	}
+	if pin := it.Location; pin != nil && !m.verbatim {
+		// Spreadsheets drop the last digits, which must not make a row a new report.
+		const perDegree = 1e6
+		pin.Lat, pin.Lon = math.Round(pin.Lat*perDegree)/perDegree, math.Round(pin.Lon*perDegree)/perDegree
+	}
 	it.Normalize()
 	return it, it.Validate(len(it.photos))
 }
@@ -76,6 +81,10 @@ func tidy(cells []table.Cell) {
 		} else if strings.Contains(text, "&") {
 			cells[i].Text = entities.Replace(text)
 		}
+	}
+	// Taken for one reporter, all of these rows would share one vote.
+	if reporter := &cells[reporterField].Text; strings.EqualFold(*reporter, "anonymous") {
+		*reporter = ""
 	}
 }
 
@@ -128,20 +137,29 @@ func (it *item) setPlace(cells []table.Cell) error {
 	if it.Location.Lat, it.Location.Lon, err = table.Position(lat, lon); err != nil {
 		return err
 	}
-	it.Location.AccuracyM, err = readMetres(cells[accuracyField].Text)
-	return err
+	it.setAccuracy(cells[accuracyField].Text, strings.Contains(lat+lon, ","))
+	return nil
 }
 
-var thousandsOrDecimals = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}$`)
+var (
+	groupedByCommas = regexp.MustCompile(`^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$`)
+	groupedByPoints = regexp.MustCompile(`^[1-9]\d{0,2}(\.\d{3})+(,\d+)?$`)
+)
 
-func readMetres(cell string) (float64, error) {
+// setAccuracy lets the row's position settle whether 1,500 has decimals or thousands.
+func (it *item) setAccuracy(cell string, decimalComma bool) {
 	if cell == "" {
-		return 0, nil
+		return
 	}
-	bare := strings.Trim(cell, "±m ")
-	metres, ok := table.Number(bare)
-	if !ok || thousandsOrDecimals.MatchString(bare) {
-		return 0, fmt.Errorf("the accuracy %.40q is not a plain number of metres: write it like 1500 or 12.5, or leave it out with --column accuracy=", cell)
+	cell = strings.Join(strings.Fields(strings.Trim(cell, "±m")), "")
+	if decimalComma && groupedByPoints.MatchString(cell) {
+		cell = strings.ReplaceAll(cell, ".", "")
+	} else if !decimalComma && groupedByCommas.MatchString(cell) {
+		cell = strings.ReplaceAll(cell, ",", "")
 	}
-	return metres, nil
+	if metres, ok := table.Number(cell); ok {
+		it.Location.AccuracyM = metres
+	} else {
+		it.caution("the accuracy is not a number of metres, and is left out")
+	}
 }

@@ -15,6 +15,8 @@ type source struct {
 	schema  table.Schema
 	mapping mapping
 	columns []string
+	// headerLine is 0 for JSON Lines.
+	headerLine int
 	// rows counts good and bad rows.
 	rows  int
 	names *namer
@@ -75,7 +77,8 @@ func (s *source) scan(ctx context.Context, each func(table.Row)) error {
 	if err != nil {
 		return err
 	}
-	s.columns, s.mapping.verbatim = reader.Columns(), reader.JSON()
+	s.columns, s.headerLine = reader.Columns(), reader.HeaderLine()
+	s.mapping.verbatim = s.headerLine == 0
 	for row := range reader.Rows() {
 		if ctx.Err() != nil {
 			break

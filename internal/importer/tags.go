@@ -4,17 +4,24 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"crest/internal/report"
 )
 
 // numbering matches the "2." or "4e)" before an item of a list of categories.
 var numbering = regexp.MustCompile(`^\d{1,3}[a-zA-Z]?[.)]\s+`)
 
-// splitTags reads a list of categories. Numbers are dropped, and each language
-// of "1d. Incendie | Fire" becomes a tag, since the rules may know only one.
+// splitTags reads a list of categories. Each language of "1d. Incendie | Fire"
+// becomes a tag, since the rules may know only one. A numbered list also loses
+// its capitals, which would make the rules take its headings for names of places.
 func splitTags(cell string) []string {
+	if numbering.MatchString(cell) {
+		cell = strings.ToLower(cell)
+	}
 	var tags []string
 	for _, tag := range splitList(strings.ReplaceAll(cell, " #", ",#")) {
-		if tag = numbering.ReplaceAllString(tag, ""); !slices.Contains(tags, tag) {
+		// One tag past the limit is enough to have the row refused.
+		if tag = numbering.ReplaceAllString(tag, ""); len(tags) <= report.MaxTags && !slices.Contains(tags, tag) {
 			tags = append(tags, tag)
 		}
 	}

@@ -1,0 +1,88 @@
+# Importing files
+
+Agencies' reports arrive as spreadsheets and 311 exports. The import must lose no good row, count none
+twice, and need no flags. Figures are from a shared 32-core machine at a load of 8 to 9.
+
+## Splitting rows: not encoding/csv
+
+One cell that opens a quote and never closes it is common in typed text. In 100 rows with the 50th
+spoiled that way:
+
+| Reader | Good rows kept |
+|---|---|
+| `encoding/csv` | 49 |
+| `encoding/csv` with `LazyQuotes` | 49 |
+| `internal/table` | 99 |
+
+The standard reader has consumed the later lines by the time it fails. Ours only peeks at them, blames
+the first line and goes on from the second. `TestAStrayQuoteCostsEncodingCSVTheRowsAfterIt` keeps the
+comparison, and a property test reads back whatever `encoding/csv` writes. Two stray quotes that happen
+to make a row of the right width are valid CSV, and cannot be told from a cell of several lines.
+
+## Ids
+
+The importer keeps no record of its own. It relies on the cloudlet's check for retries, so a row's id and
+cloudlet must follow from the row. These options were reasoned about, not built:
+
+- File name or file hash, plus line number. Correcting one bad row, or next day's longer export, would
+  change ids and count the rest twice.
+- Always `id~hash`. An export imported back would no longer be a retry of itself.
+
+So a row keeps its id, and takes `id~hash` only after a 409. A second run meets the same 409 and then a
+200. That keeps apart two files that both count from 1. It also counted one Houston call twice, which the file
+lists with latitudes that differ in the eighth decimal. Positions in CSV are therefore rounded to six
+decimals, about 11 cm. An edited row still becomes a new report: it cannot be told from another file's.
+
+A row without an id gets a hash of its content and its number among identical rows. Counting those, on two
+million different rows (`BenchmarkCountingRepeats`):
+
+| Counter | Live heap | Rows counted |
+|---|---|---|
+| A map of every row | 108 MiB, growing | 2,000,000 |
+| A Bloom filter, then a map of its hits | 18 MiB | 40 |
+
+The filter costs one more reading of the file, and only if some row has no id.
+
+## Dates
+
+A time is only a claim, so sending an ambiguous one as written looked harmless. It is not: once the file
+grows to include a 13th, the same rows would be sent with other times and count again. The import stops
+and asks for `--dates`. JSON times are always sent as written, so they need it only for a replay.
+
+## Categories
+
+The rules take an unknown tag for a name. Haiti's reports ranked centrally, with titles in the top 25 that
+take a category heading for a place ("Road blocked at Nouvelles"), model-labelled:
+
+| Tags | Such titles |
+|---|---|
+| Numbers removed, both languages kept | 4 |
+| The same in lower case (chosen) | 2 |
+| None | 0 |
+
+Dropping tags loses the only statement of need in many rows. Keeping only those that the lexicon knows would
+make a row's content depend on the rules, and so break the second run after a change of rules.
+
+## What rewritten samples found
+
+A four-row CSV and its JSON Lines were saved again in 124 ways. Two were silently misread:
+
+- An accuracy of `1.500` in a file with decimal commas became 1.5 m. The row's position now settles the
+  decimal mark. Refusing three decimals instead would lose rows, since phones report 4.551.
+- An indented JSON array was read as CSV, and 43 of its 48 lines passed for reports. It is now refused.
+
+San Diego lost 20 rows that have neither a description nor a service name, which is why `department` exists.
+
+## Speed
+
+Seven cloudlets on the same machine, with synthetic rows of eight words:
+
+| File | Time | Peak memory |
+|---|---|---|
+| CSV without ids, 200,000 rows | 4.1 s | 113 MiB |
+| CSV without ids, 2,000,000 rows (the first tenth saved before) | 43 s | 123 MiB |
+| JSON Lines, 2,000,000 rows | 26 s | 77 MiB |
+| The same again, all repeats | 26 s | 92 MiB |
+| The same with `--over 1s` | 32 s | 1,537 MiB |
+
+A run of repeats is no faster, which points at reading, on one core, and not at the cloudlets' disks.
