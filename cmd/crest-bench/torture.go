@@ -1,0 +1,118 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"crest/internal/cluster"
+	"crest/internal/history"
+	"crest/internal/history/torture"
+)
+
+type tortureFlags struct {
+	cluster        torture.Cluster
+	load           torture.Load
+	attach, record string
+}
+
+func init() {
+	var t tortureFlags
+	cmd := &cobra.Command{
+		Use:   "torture",
+		Short: "Run a cluster under load and faults, and judge what its clients saw",
+		Long: `Run real processes behind emulated links, under load and seeded faults. Record what
+clients send and get back, stop the faults, wait for recovery, and judge the record
+against each promise in docs/promises.md. Exit 0 only if all were kept.
+
+With --attach, only load and record a running cluster that holds no reports yet.
+Whoever injects its faults must stop within --for.`,
+		Example: `  crest-bench torture --crest ./crest --seed 7 --for 2m
+  crest-bench torture --crest ./crest --faults rollback,hub-kill --dir kept
+  crest-bench torture --attach marisol --for 5m --record run.json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			t.load.Progress = cmd.ErrOrStderr()
+			return t.run(cmd.Context(), cmd.OutOrStdout())
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&t.cluster.Crest, "crest", "", "the crest binary")
+	f.StringVar(&t.attach, "attach", "", "the folder with the cluster.json of a running cluster")
+	f.StringVar(&t.record, "record", "", "where to save the record (default: record.json in the cluster's folder)")
+	f.Uint64Var(&t.load.Seed, "seed", 1, "the seed of the workload and the faults")
+	f.DurationVar(&t.load.For, "for", 2*time.Minute, "how long faults last")
+	f.Float64Var(&t.load.Rate, "rate", 200, "reports a second")
+	f.DurationVar(&t.load.Slack, "slack", 0, "added to every limit on time, for an overloaded machine or clocks that differ")
+	f.StringVar(&t.cluster.Dir, "dir", "", "a folder to keep the cluster and its logs in (default: a temporary one, kept on failure)")
+	f.IntVar(&t.cluster.Hubs, "hubs", 1, "number of hubs")
+	f.IntVar(&t.cluster.Cloudlets, "cloudlets", 8, "number of cloudlets")
+	f.DurationVar(&t.cluster.Epoch, "epoch", 5*time.Second, "length of an epoch")
+	f.StringVar(&t.cluster.Window, "window", "4", `epochs that a report counts for, or "all"`)
+	f.IntVar(&t.cluster.K, "k", 15, "length of a ranking")
+	f.StringSliceVar(&t.cluster.Faults, "faults", torture.FaultKinds(), "the faults to draw from")
+	cmd.MarkFlagsOneRequired("crest", "attach")
+	for _, name := range []string{"crest", "dir", "hubs", "cloudlets", "epoch", "window", "k", "faults"} {
+		cmd.MarkFlagsMutuallyExclusive("attach", name)
+	}
+	root.AddCommand(cmd, &cobra.Command{
+		Use:   "judge RECORD",
+		Short: "Judge a record that torture saved",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			record, err := history.Read(args[0])
+			if err != nil {
+				return err
+			}
+			return judgeRecord(record, args[0], cmd.OutOrStdout())
+		},
+	})
+}
+
+func (t *tortureFlags) run(ctx context.Context, out io.Writer) (err error) {
+	temporary := t.attach == "" && t.cluster.Dir == ""
+	if temporary {
+		if t.cluster.Dir, err = os.MkdirTemp("", "crest-torture-"); err != nil {
+			return err
+		}
+	}
+	record, err := t.play(ctx)
+	if record == nil {
+		return err
+	}
+	path := cmp.Or(t.record, filepath.Join(cmp.Or(t.attach, t.cluster.Dir), "record.json"))
+	if err := errors.Join(err, record.Write(path)); err != nil {
+		return err
+	}
+	if err := judgeRecord(record, path, out); err != nil || !temporary {
+		return err
+	}
+	return os.RemoveAll(t.cluster.Dir)
+}
+
+func (t *tortureFlags) play(ctx context.Context) (*history.Record, error) {
+	if t.attach == "" {
+		return torture.Run(ctx, t.cluster, t.load)
+	}
+	c, err := cluster.Load(t.attach)
+	if err != nil {
+		return nil, err
+	}
+	return torture.Attach(ctx, c, t.load)
+}
+
+func judgeRecord(record *history.Record, path string, out io.Writer) error {
+	verdict := history.Judge(record)
+	verdict.Print(out, record)
+	if n := len(verdict.Violations); n > 0 {
+		return fmt.Errorf("%d violations; the record is %s", n, path)
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package history
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// naming follows which IDs stand for which scenes. After a merge or a split,
+// there are several possibilities until the next ranking settles them.
+type naming struct {
+	ids    map[int][]string
+	scenes map[string][]int
+}
+
+// checkIDs checks that a scene keeps its ID, and an ID its scene, but for
+// announced changes.
+func (j *judge) checkIDs() {
+	j.named = map[string]int{}
+	n := naming{map[int][]string{}, map[string][]int{}}
+	mergedInto := map[string]string{}
+	for _, e := range j.ledger {
+		for _, change := range e.Changes {
+			if change.Type == "merge" || change.Type == "split" {
+				j.reshape(n, change)
+				follow(mergedInto, change)
+			}
+		}
+		rulings := j.inForce(e.step)
+		for _, event := range e.Events {
+			j.bind(n, e, event.ID, j.scenesOf(event, rulings))
+		}
+	}
+	j.checkLookups(mergedInto)
+}
+
+func follow(mergedInto map[string]string, change Change) {
+	for _, to := range change.To {
+		for _, from := range change.From {
+			if change.Type == "merge" {
+				mergedInto[from] = to
+			}
+		}
+		delete(mergedInto, to)
+	}
+}
+
+func (j *judge) reshape(n naming, change Change) {
+	if change.Ruling == 0 {
+		j.fail(IDs, "announcement %d is a %s of %v into %v, which no ruling and no evidence calls for", change.Seq, change.Type, change.From, change.To)
+	}
+	var scenes []int
+	for _, id := range change.From {
+		scenes = append(scenes, n.scenes[id]...)
+	}
+	for _, scene := range scenes {
+		n.ids[scene] = change.To
+	}
+	for _, id := range change.To {
+		if slices.ContainsFunc(n.scenes[id], func(scene int) bool { return !slices.Contains(scenes, scene) }) {
+			j.fail(IDs, "announcement %d reuses %s, which stood for another event", change.Seq, id)
+		}
+		n.scenes[id] = scenes
+	}
+}
+
+func (j *judge) bind(n naming, e entry, id string, scenes []int) {
+	for _, scene := range scenes {
+		name := j.Scenes[scene].Name
+		if before := n.scenes[id]; len(before) > 0 && !slices.Contains(before, scene) {
+			j.fail(IDs, "%v gives %s the ID %s, which stood for %s", e.Edition, name, id, j.Scenes[before[0]].Name)
+		}
+		if before := n.ids[scene]; len(before) > 0 && !slices.Contains(before, id) {
+			j.fail(IDs, "%v gives %s the ID %s in place of %v, unannounced", e.Edition, name, id, before)
+		}
+		n.ids[scene] = []string{id}
+		if _, ok := j.named[id]; !ok {
+			j.named[id] = scene
+		}
+	}
+	n.scenes[id] = scenes
+}
+
+// scenesOf returns the scenes that a ranked event stands for: those of a merge
+// that names it, or else the one at its location.
+func (j *judge) scenesOf(event Event, rulings []Ruling) []int {
+	for _, r := range rulings {
+		if r.Action == Merge && slices.Contains(r.Events, event.ID) {
+			return j.scenesNamed(r.Events)
+		}
+	}
+	if scene := SceneAt(j.Scenes, event.Location); scene >= 0 {
+		return []int{scene}
+	}
+	return nil
+}
+
+func (j *judge) scenesNamed(ids []string) (scenes []int) {
+	for _, id := range ids {
+		if scene, ok := j.named[id]; ok {
+			scenes = append(scenes, scene)
+		}
+	}
+	return scenes
+}
+
+// checkLookups checks that at the end every hub still knows each ID that was
+// ever ranked, and where an announced merge took it.
+func (j *judge) checkLookups(mergedInto map[string]string) {
+	known := map[string]int{}
+	for _, r := range j.Lookups {
+		l := r.Value
+		known[l.ID]++
+		if l.MergedInto != mergedInto[l.ID] {
+			j.fail(IDs, "%s says that %s is merged into %q, and the announcements say %q", r.Hub, l.ID, l.MergedInto, mergedInto[l.ID])
+		}
+		if scene, ok := j.named[l.ID]; ok && !j.reshaped(l.ID) && scene != SceneAt(j.Scenes, l.Location) {
+			j.fail(IDs, "%s no longer places %s at %s", r.Hub, l.ID, j.Scenes[scene].Name)
+		}
+	}
+	for _, e := range j.ledger {
+		for _, event := range e.Events {
+			if known[event.ID] < len(j.Holdings) {
+				j.fail(IDs, "a hub no longer knows %s, which %v ranked", event.ID, e.Edition)
+				return
+			}
+		}
+	}
+}
+
+func (j *judge) reshaped(id string) bool {
+	return slices.ContainsFunc(j.announced, func(c Change) bool {
+		return len(c.To) > 0 && slices.Contains(slices.Concat(c.From, c.To), id)
+	})
+}
+
+// serial returns the number in an ID. Events are numbered as they are founded.
+func serial(id string) int {
+	n, _ := strconv.Atoi(id[strings.LastIndex(id, "-")+1:])
+	return n
+}

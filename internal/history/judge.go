@@ -1,0 +1,100 @@
+package history
+
+import (
+	"fmt"
+	"time"
+)
+
+// Promise names what a violation breaks.
+type Promise string
+
+// The promises about answers, which no fault excuses.
+const (
+	Saved   Promise = "saved"   // an acknowledged report survives, and counts once
+	Exact   Promise = "exact"   // a ranking is the top k for its producers and cuts
+	Moment  Promise = "moment"  // a cut lies at its epoch's end, and never moves
+	Partial Promise = "partial" // a ranking that lacks a cloudlet says so, in every format
+	Lost    Promise = "lost"    // a log that lost counted reports is not counted
+	IDs     Promise = "ids"     // IDs are stable and never reused, and changes are announced
+	Fixed   Promise = "fixed"   // what is published is the same for every reader, for ever
+	Ruled   Promise = "ruled"   // a confirmed ruling holds, once
+	Budget  Promise = "budget"  // no link carries more than its budget
+	Alive   Promise = "alive"   // no node ends unasked
+)
+
+// The promises about time.
+const (
+	OnTime   Promise = "on-time"  // a faulty cloudlet does not hold a ranking up
+	Rejoins  Promise = "rejoins"  // a healthy cloudlet is counted
+	Revised  Promise = "revised"  // a straggler brings a revision
+	Recovers Promise = "recovers" // after the faults, every epoch is out and the latest is complete
+)
+
+// Violation is a broken promise.
+type Violation struct {
+	Promise Promise
+	Detail  string
+}
+
+// Verdict is what the judge found, and how much it looked at.
+type Verdict struct {
+	Violations []Violation
+
+	// Acknowledged counts reports with a receipt, and Unanswered the attempts
+	// whose outcome the sender could not know.
+	Acknowledged, Attempts, Unanswered int
+	// Of the Rankings, Recomputed were compared with the judge's own top k. The
+	// others count a report whose sender never got a receipt.
+	Rankings, Recomputed, Partial, Revisions, Late, Unresolved int
+	// Ties counts rankings whose last event tied with one that was left out.
+	Ties, Announcements int
+	// Delays, in rising order, are from an epoch's end to the first reading of it,
+	// for the epochs that had to be on time.
+	Delays []time.Duration
+	// FullestLink is the most that any link carried in an epoch, as a part of its budget.
+	FullestLink float64
+}
+
+type judge struct {
+	*Record
+	verdict Verdict
+	// logs are by cloudlet, oldest first.
+	logs map[string][]*log
+	// ledger is in the order of the steps.
+	ledger    []entry
+	announced []Change
+	// named holds the scene at which each ID was first ranked.
+	named map[string]int
+}
+
+// Judge checks a record against every promise.
+func Judge(r *Record) Verdict {
+	j := &judge{Record: r}
+	j.rebuildLogs()
+	j.rebuildLedger()
+	j.checkCoverage()
+	j.checkFormats()
+	j.checkRulings()
+	j.checkIDs()
+	j.checkScores()
+	j.checkBudgets()
+	j.checkRecovery()
+	if !r.Attached {
+		j.checkTimeliness()
+	}
+	for _, words := range r.Crashes {
+		j.fail(Alive, "%s", words)
+	}
+	return j.verdict
+}
+
+func (j *judge) fail(p Promise, format string, args ...any) {
+	j.verdict.Violations = append(j.verdict.Violations, violation(p, format, args...))
+}
+
+func violation(p Promise, format string, args ...any) Violation {
+	return Violation{p, fmt.Sprintf(format, args...)}
+}
+
+// clock writes a time of day, as the nodes' logs do.
+func clock(t time.Time) string { return t.UTC().Format("15:04:05.000") }

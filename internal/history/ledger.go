@@ -1,0 +1,200 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+)
+
+// entry is a published ranking with its step.
+type entry struct {
+	*Ranking
+	step Step
+	// seen is when a client first read it.
+	seen time.Time
+	// regular is true of the first step of a new highest epoch.
+	regular bool
+}
+
+// agreed returns the earliest reading of each key, and checks that every other is the same.
+func agreed[K comparable, T any](j *judge, what string, readings []Reading[T], key func(T) K) map[K]Reading[T] {
+	first := map[K]Reading[T]{}
+	for _, r := range slices.SortedStableFunc(slices.Values(readings), func(a, b Reading[T]) int { return a.At.Compare(b.At) }) {
+		k := key(r.Value)
+		if before, ok := first[k]; !ok {
+			first[k] = r
+		} else if !reflect.DeepEqual(before.Value, r.Value) {
+			j.fail(Fixed, "%s %v, read from %s at %s, differs from what %s gave at %s", what, k, r.Hub, clock(r.At), before.Hub, clock(before.At))
+		}
+	}
+	return first
+}
+
+// rebuildLedger joins every hub's answers into one history.
+func (j *judge) rebuildLedger() {
+	rankings := agreed(j, "the ranking of", j.Rankings, func(r Ranking) Edition { return r.Edition })
+	steps := agreed(j, "step", j.Steps, func(s Step) int { return s.Index })
+	previous, highest := map[int64]*Ranking{}, int64(0)
+	for i, index := range slices.Sorted(maps.Keys(steps)) {
+		step := steps[index].Value
+		r, ok := rankings[step.Edition]
+		if !ok || index != i+1 {
+			j.fail(Fixed, "step %d, of %v, has no ranking of its own or follows a gap", index, step.Edition)
+			continue
+		}
+		delete(rankings, step.Edition)
+		e := entry{Ranking: &r.Value, step: step, seen: r.At, regular: step.Epoch > highest}
+		j.checkEdition(e, previous[e.Epoch])
+		j.ledger, previous[e.Epoch], highest = append(j.ledger, e), e.Ranking, max(highest, e.Epoch)
+	}
+	for _, edition := range slices.SortedFunc(maps.Keys(rankings), Edition.compare) {
+		j.fail(Fixed, "%s gave %v, which is in no step", rankings[edition].Hub, edition)
+	}
+	j.checkAnnouncements()
+	j.checkLatest()
+}
+
+// checkEdition checks an entry's place among the others. before is the epoch's previous revision.
+func (j *judge) checkEdition(e entry, before *Ranking) {
+	j.verdict.Rankings++
+	next := 1
+	if before != nil {
+		j.verdict.Revisions++
+		next = before.Revision + 1
+		dropped := slices.ContainsFunc(before.Producers, func(p Producer) bool { return !e.Counts(p.ID) })
+		if dropped || len(e.Producers) <= len(before.Producers) {
+			j.fail(Fixed, "%v does not count all the cloudlets of the revision before, and more", e.Edition)
+		}
+	} else if !e.regular {
+		j.verdict.Late++
+	}
+	if e.Revision != next {
+		j.fail(Fixed, "%v is published where revision %d is next", e.Edition, next)
+	}
+	if e.EndsAt.UnixMilli() != (e.Epoch+1)*j.Settings.EpochMs || e.seen.Before(e.EndsAt.Add(-j.epsilon())) {
+		j.fail(Moment, "%v ends at %s, and was read at %s", e.Edition, clock(e.EndsAt), clock(e.seen))
+	}
+	if !slices.EqualFunc(e.Producers, e.step.Producers, func(a, b Producer) bool { return a.ID == b.ID && a.Cut == b.Cut }) {
+		j.fail(Fixed, "%v and its step name different producers or cuts", e.Edition)
+	}
+}
+
+// checkAnnouncements checks that /v1/changes is the rankings' changes, in order and without a gap.
+func (j *judge) checkAnnouncements() {
+	listed := agreed(j, "announcement", j.Changes, func(c Change) uint64 { return c.Seq })
+	for _, e := range j.ledger {
+		for _, change := range e.Changes {
+			j.announced = append(j.announced, change)
+			if !reflect.DeepEqual(change, listed[uint64(len(j.announced))].Value) {
+				j.fail(IDs, "%v announces %+v, which is not number %d of /v1/changes", e.Edition, change, len(j.announced))
+			}
+		}
+	}
+	j.verdict.Announcements = len(j.announced)
+}
+
+// checkLatest checks that no hub goes back, and that none answers with what it
+// cannot know while it is cut off from the others.
+func (j *judge) checkLatest() {
+	last := map[string]Edition{}
+	for _, r := range j.Latest {
+		if r.Value.compare(last[r.Hub]) < 0 {
+			j.fail(Fixed, "%s went back from %v to %v at %s", r.Hub, last[r.Hub], r.Value, clock(r.At))
+		}
+		last[r.Hub] = r.Value
+	}
+	for _, r := range j.Rankings {
+		for _, f := range j.Faults {
+			if f.Kind == Isolate && slices.Contains(f.Nodes, r.Hub) && r.Value.EndsAt.After(f.From) && r.At.Before(f.To) {
+				j.fail(Fixed, "%s gave %v while it was cut off from the other hubs", r.Hub, r.Value.Edition)
+			}
+		}
+	}
+}
+
+// checkCoverage checks that each ranking accounts for the whole fleet.
+func (j *judge) checkCoverage() {
+	fleet := slices.Sorted(slices.Values(j.Cloudlets))
+	for _, e := range j.ledger {
+		var listed []string
+		for _, p := range e.Producers {
+			listed = append(listed, p.ID)
+		}
+		if e.Complete != (len(listed) == len(fleet)) {
+			j.fail(Partial, "%v counts %d of %d cloudlets, and says complete: %t", e.Edition, len(listed), len(fleet), e.Complete)
+		}
+		for _, m := range e.Missing {
+			listed = append(listed, m.ID)
+			j.checkReason(e, m)
+		}
+		if slices.Sort(listed); !slices.Equal(listed, fleet) {
+			j.fail(Partial, "%v lists %v as producers or missing, and the fleet is %v", e.Edition, listed, fleet)
+		}
+		if !e.Complete {
+			j.verdict.Partial++
+		}
+	}
+}
+
+func (j *judge) checkReason(e entry, m Missing) {
+	if !slices.Contains([]string{"unreachable", "late", "budget", "clock", DataLost}, m.Reason) {
+		j.fail(Partial, "%v gives the reason %q for %s", e.Edition, m.Reason, m.ID)
+	}
+	forked := slices.ContainsFunc(j.Forks, func(f Fork) bool { return f.Cloudlet == m.ID && f.At.Before(e.PublishedAt) })
+	if m.Reason == DataLost && !forked {
+		j.fail(Saved, "%v says that %s lost reports, and nobody had touched its folder", e.Edition, m.ID)
+	}
+}
+
+func (j *judge) checkFormats() {
+	for _, r := range j.Formats {
+		f := r.Value
+		i := slices.IndexFunc(j.ledger, func(e entry) bool { return e.Edition == f.Edition })
+		if i < 0 {
+			j.fail(Fixed, "%s gave the %s of %v, which is in no step", r.Hub, f.Name, f.Edition)
+			continue
+		}
+		e := j.ledger[i]
+		if whole := len(e.Producers) == len(j.Cloudlets); f.Complete != whole {
+			j.fail(Partial, "the %s of %v says complete: %t, with %d cloudlets missing", f.Name, f.Edition, f.Complete, len(e.Missing))
+		}
+		if !slices.EqualFunc(f.Events, e.Events, func(listed string, e Event) bool { return listed == fmt.Sprint(e.ID, " ", e.Score) }) {
+			j.fail(Fixed, "the %s of %v has other events than its JSON", f.Name, f.Edition)
+		}
+	}
+}
+
+// checkRulings checks that each confirmed ruling is announced, and is in the
+// rules of every later epoch exactly once. A ruling's Note is unique.
+func (j *judge) checkRulings() {
+	for _, ruling := range j.Rulings {
+		announced := false
+		for _, e := range j.ledger {
+			announced = announced || slices.ContainsFunc(e.Changes, func(c Change) bool { return c.Ruling == ruling.Seq })
+			held := slices.DeleteFunc(slices.Clone(e.step.Rulings), func(r Ruling) bool { return r.Note != ruling.Note })
+			due := e.Epoch >= ruling.FromEpoch
+			if due && (!announced || !reflect.DeepEqual(held, []Ruling{ruling})) || !due && e.regular && len(held) > 0 {
+				j.fail(Ruled, "ruling %d holds from epoch %d; %v has it %d times, announced: %t", ruling.Seq, ruling.FromEpoch, e.Edition, len(held), announced)
+				break
+			}
+		}
+	}
+}
+
+// inForce returns a step's rulings, less those that are undone or that the hub
+// announced it could not carry out.
+func (j *judge) inForce(step Step) (rulings []Ruling) {
+	void := map[uint64]bool{}
+	for _, c := range j.announced {
+		void[c.Ruling] = void[c.Ruling] || c.Note != ""
+	}
+	for _, r := range slices.SortedFunc(slices.Values(step.Rulings), func(a, b Ruling) int { return cmp.Compare(b.Seq, a.Seq) }) {
+		if !void[r.Seq] {
+			void[r.Undoes], rulings = true, append(rulings, r)
+		}
+	}
+	return rulings
+}

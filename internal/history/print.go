@@ -1,0 +1,38 @@
+package history
+
+import (
+	"fmt"
+	"io"
+	"time"
+)
+
+// shownPerPromise keeps one fault that spoils every ranking from hiding the others.
+const shownPerPromise = 5
+
+// Print writes what was checked, and the first violations of each promise.
+func (v Verdict) Print(out io.Writer, r *Record) {
+	fmt.Fprintf(out, "seed %d: %d hubs, %d cloudlets, %d faults, %d rulings, %d announcements\n",
+		r.Seed, len(r.Hubs), len(r.Cloudlets), len(r.Faults), len(r.Rulings), v.Announcements)
+	fmt.Fprintf(out, "reports: %d acknowledged of %d, in %d attempts, %d unanswered\n", v.Acknowledged, len(r.Reports), v.Attempts, v.Unanswered)
+	fmt.Fprintf(out, "rankings: %d recomputed of %d; %d partial, %d revisions, %d late, %d tied at the edge, %d unresolved\n",
+		v.Recomputed, v.Rankings, v.Partial, v.Revisions, v.Late, v.Ties, v.Unresolved)
+	if n := len(v.Delays); n > 0 {
+		fmt.Fprintf(out, "delay: median %v, worst %v, of %d epochs\n", v.Delays[n/2].Round(time.Millisecond), v.Delays[n-1].Round(time.Millisecond), n)
+	}
+	if r.Attached {
+		fmt.Fprintln(out, "not checked: budgets, delays and rejoining, which need the links and the list of faults")
+	} else {
+		fmt.Fprintf(out, "fullest link: %.0f%% of its budget\n", 100*v.FullestLink)
+	}
+	count := map[Promise]int{}
+	for _, violation := range v.Violations {
+		if count[violation.Promise]++; count[violation.Promise] <= shownPerPromise {
+			fmt.Fprintf(out, "BROKEN %s: %s\n", violation.Promise, violation.Detail)
+		}
+	}
+	if len(count) == 0 {
+		fmt.Fprintln(out, "Every promise was kept.")
+	} else {
+		fmt.Fprintln(out, "violations by promise:", count)
+	}
+}

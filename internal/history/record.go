@@ -1,0 +1,168 @@
+// Package history holds a record of what clients sent to a cluster and got
+// back, and judges it against crest's promises.
+//
+// It imports nothing else of crest. It has its own types for the public API,
+// and computes each top k itself from the receipts, which it can because the
+// recorded workload's events are far apart and have one name each.
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+)
+
+// Record is one run. Every time in it is by the recorder's clock, but for those
+// inside the hubs' answers.
+type Record struct {
+	Seed     uint64
+	Settings Settings
+	// Slack is added to every limit on time: to allow for a recorder whose clock
+	// differs from the hubs', or for an overloaded machine.
+	Slack time.Duration
+	// Faults had stopped by Calm, and the load and the reading by Ended.
+	Began, Calm, Ended time.Time
+	Hubs, Cloudlets    []string
+	Scenes             []Scene
+
+	Reports []*Report
+	Rulings []Ruling
+	// Accepts are the moments at which `accept-loss` was first sent.
+	Accepts []Accept
+
+	// A hub's answer is recorded only if it differs from what that hub said before.
+	Latest   []Reading[Edition]
+	Rankings []Reading[Ranking]
+	Formats  []Reading[Format]
+	Steps    []Reading[Step]
+	Changes  []Reading[Change]
+	// Lookups are what /v1/events said of every ID at the end.
+	Lookups []Reading[Lookup]
+	// Holdings are the lengths of each hub's lists at the end.
+	Holdings []Reading[Holding]
+
+	// Attached means that someone else ran the cluster, so that the rest is unknown.
+	Attached bool
+	Faults   []Fault
+	Forks    []Fork
+	Traffic  []Traffic
+	// Crashes are the last words of nodes that ended unasked.
+	Crashes []string
+}
+
+// Scene is a true event.
+type Scene struct {
+	Name string
+	Location
+}
+
+// Report is one report, with every attempt to send it.
+type Report struct {
+	Cloudlet string
+	// Log is 0 for the cloudlet's first log, or else the Log of a Fork.
+	Log          int `json:",omitempty"`
+	ID, Reporter string
+	// Scene is an index in Record.Scenes.
+	Scene    int
+	Attempts []Attempt
+}
+
+// Attempt is one POST /v1/reports.
+type Attempt struct {
+	Sent, Done time.Time
+	// Altered marks other content under the same id. It is sent only after a receipt.
+	Altered bool `json:",omitempty"`
+	// Status is 0 if no answer came.
+	Status   int
+	Producer string `json:",omitempty"`
+	Seq      uint64 `json:",omitempty"`
+}
+
+// Accept is an operator giving up a cloudlet's lost reports.
+type Accept struct {
+	Cloudlet string
+	At       time.Time
+}
+
+// Reading is something that a hub said, and when the answer arrived.
+type Reading[T any] struct {
+	Hub   string
+	At    time.Time
+	Value T
+}
+
+// Holding counts a hub's steps and announcements.
+type Holding struct{ Steps, Changes int }
+
+// Fault is something done to nodes or to their links.
+type Fault struct {
+	Kind     string
+	Nodes    []string
+	From, To time.Time
+}
+
+// Isolate is the Kind of the fault that cuts a hub off from the other hubs.
+const Isolate = "hub-isolate"
+
+// Fork is a cloudlet starting on an empty folder, or on an old copy of one.
+type Fork struct {
+	Cloudlet string
+	// The new Log holds the first Shared reports of the log Parent.
+	Log, Parent int
+	Shared      uint64
+	At          time.Time
+	// Clone means that the parent runs on beside it.
+	Clone bool
+}
+
+// BinsPerEpoch is how finely Traffic divides time.
+const BinsPerEpoch = 50
+
+// Traffic is the IP bytes sent into one cloudlet's links, counted outside the nodes.
+type Traffic struct {
+	Cloudlet string
+	Budget   int64
+	// Up and Down hold a sum for each bin of time after From.
+	From     time.Time
+	Up, Down []int64
+	// Refills are the moments at which an end lost its record of what it had spent.
+	Refills []time.Time
+}
+
+// Write saves the record as JSON.
+func (r *Record) Write(path string) error {
+	data, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o644)
+}
+
+// Read loads a record that Write saved.
+func Read(path string) (*Record, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var r Record
+	if err = json.Unmarshal(data, &r); err == nil {
+		err = r.validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a record of `crest-bench torture`: %w", path, err)
+	}
+	return &r, nil
+}
+
+func (r *Record) validate() error {
+	if r.Settings.EpochMs <= 0 || r.Settings.K <= 0 {
+		return fmt.Errorf("it has the settings %+v", r.Settings)
+	}
+	for i, report := range r.Reports {
+		if report == nil || report.Scene < 0 || report.Scene >= len(r.Scenes) {
+			return fmt.Errorf("report %d is of no scene", i)
+		}
+	}
+	return nil
+}

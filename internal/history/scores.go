@@ -1,0 +1,247 @@
+package history
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// fewestReporters is the least that a scene needs before its absence is an
+// error: a handful of reports may be taken for chance, and found no event.
+const fewestReporters = 5
+
+// total is an event's part in a ranking, by the contract.
+type total struct {
+	score                uint64
+	reporters, cloudlets int
+}
+
+// checkScores recomputes every ranking, and checks the cuts that it rests on.
+func (j *judge) checkScores() {
+	type moment struct {
+		log   *log
+		epoch int64
+	}
+	cuts := map[moment]uint64{}
+	for _, e := range j.ledger {
+		choices := j.choices(e)
+		if len(choices) == 0 {
+			continue
+		}
+		// A ranking does not say which of a cloudlet's logs it counts, so it passes
+		// if it is right for any that it may count.
+		var best comparison
+		for i, logs := range choices {
+			if c := j.compare(e, logs); i == 0 || len(c.violations) < len(best.violations) {
+				best = c
+			}
+		}
+		j.tally(e, best)
+		for i, p := range e.step.Producers {
+			if len(j.sources(e, p.ID)) > 1 {
+				continue
+			}
+			for age, cut := range p.cuts() {
+				m := moment{choices[0][i], e.Epoch - int64(age)}
+				if before, ok := cuts[m]; ok && before != cut {
+					j.fail(Moment, "%v moves the cut of %s for epoch %d from %d to %d", e.Edition, p.ID, m.epoch, before, cut)
+				}
+				cuts[m] = cut
+			}
+		}
+	}
+}
+
+// cuts returns the producer's cuts by their age in epochs.
+func (p Producer) cuts() []uint64 { return slices.Concat([]uint64{p.Cut}, p.Earlier) }
+
+// choices returns every way to give each of a ranking's producers a log.
+func (j *judge) choices(e entry) [][]*log {
+	choices := [][]*log{nil}
+	for _, p := range e.step.Producers {
+		var longer [][]*log
+		for _, l := range j.sources(e, p.ID) {
+			for _, choice := range choices {
+				longer = append(longer, append(slices.Clone(choice), l))
+			}
+		}
+		if choices = longer; len(choices) == 0 {
+			j.fail(Lost, "%v counts %s, whose log lacks reports that were counted before", e.Edition, p.ID)
+			break
+		}
+	}
+	return choices
+}
+
+// comparison is the outcome of recomputing one ranking.
+type comparison struct {
+	violations      []Violation
+	recomputed, tie bool
+}
+
+func (c *comparison) fail(p Promise, format string, args ...any) {
+	c.violations = append(c.violations, violation(p, format, args...))
+}
+
+func (j *judge) tally(e entry, c comparison) {
+	j.verdict.Violations = append(j.verdict.Violations, c.violations...)
+	if c.recomputed {
+		j.verdict.Recomputed++
+	}
+	if c.tie {
+		j.verdict.Ties++
+	}
+	if len(e.Unresolved) > 0 {
+		j.verdict.Unresolved++
+	}
+}
+
+func (j *judge) compare(e entry, logs []*log) (c comparison) {
+	rulings := j.inForce(e.step)
+	totals := map[int]total{}
+	c.recomputed = true
+	for i, p := range e.step.Producers {
+		j.compareCuts(&c, e, p, logs[i])
+		c.recomputed = j.count(totals, p, logs[i], rulings) && c.recomputed
+	}
+	if c.recomputed {
+		j.compareRanked(&c, e, totals, rulings)
+		j.compareUnranked(&c, e, totals)
+	}
+	return c
+}
+
+func (j *judge) compareCuts(c *comparison, e entry, p Producer, l *log) {
+	if len(p.Earlier) != j.Settings.Window || p.Cut > l.head+uint64(l.doubtful) {
+		c.fail(Moment, "%v has the cuts %v for %s, which holds %d reports", e.Edition, p.cuts(), p.ID, l.head)
+	}
+	for age, cut := range p.cuts() {
+		end := e.EndsAt.Add(-time.Duration(age) * j.Settings.Epoch())
+		if seq, by := l.misplaced(cut, end); by > j.epsilon() {
+			c.fail(Moment, "%v cuts %s at %d for %s, which puts seq %d on the wrong side by %v",
+				e.Edition, p.ID, cut, clock(end), seq, by.Round(time.Millisecond))
+		}
+	}
+}
+
+// count adds one cloudlet's votes to the totals, which are by scene. It returns
+// false if a report in the window is unknown.
+func (j *judge) count(totals map[int]total, p Producer, l *log, rulings []Ruling) bool {
+	type voter struct {
+		scene int
+		// A report without a reporter is its own.
+		reporter, report string
+	}
+	muted, countsFor := j.effects(rulings)
+	voted, present := map[voter]bool{}, map[int]bool{}
+	for seq := p.Cut; p.value(seq) > 0; seq-- {
+		s, known := l.saved[seq]
+		if !known {
+			return false
+		}
+		v := voter{scene: s.Scene, reporter: s.Reporter}
+		if s.Reporter == "" {
+			v.report = s.ID
+		}
+		if scene, ruled := countsFor[s.Scene]; ruled {
+			v.scene = scene
+		}
+		if voted[v] || muted[s.Reporter] || v.scene < 0 {
+			continue
+		}
+		t := totals[v.scene]
+		t.score += p.value(seq)
+		t.reporters++
+		if !present[v.scene] {
+			t.cloudlets++
+		}
+		totals[v.scene], voted[v], present[v.scene] = t, true, true
+	}
+	return true
+}
+
+// value is the window less the age of the report at seq, or 1 if nothing fades.
+func (p Producer) value(seq uint64) (value uint64) {
+	if len(p.Earlier) == 0 {
+		return min(seq, 1)
+	}
+	for _, cut := range p.Earlier {
+		if seq > cut {
+			value++
+		}
+	}
+	return value
+}
+
+// effects returns the muted reporters, and for each scene that a ruling names
+// the scene that its reports count for, or -1 for none.
+func (j *judge) effects(rulings []Ruling) (muted map[string]bool, countsFor map[int]int) {
+	muted, countsFor = map[string]bool{}, map[int]int{}
+	for _, r := range rulings {
+		if r.Action == Mute {
+			muted[r.Reporter] = true
+		}
+		scenes := j.scenesNamed(r.Events)
+		for _, scene := range scenes {
+			switch r.Action {
+			case Merge:
+				countsFor[scene] = scenes[0]
+			case Resolve:
+				countsFor[scene] = -1
+			}
+		}
+	}
+	return muted, countsFor
+}
+
+// compareRanked checks each ranked event, and takes it out of the totals.
+func (j *judge) compareRanked(c *comparison, e entry, totals map[int]total, rulings []Ruling) {
+	for i, event := range e.Events {
+		scenes := j.scenesOf(event, rulings)
+		if len(scenes) == 0 {
+			c.fail(Exact, "%v ranks %s at %v, where nothing happened", e.Edition, event.ID, event.Location)
+			continue
+		}
+		want, got := totals[scenes[0]], total{event.Score, event.Reporters, event.Cloudlets}
+		if delete(totals, scenes[0]); got != want || got.score == 0 {
+			c.fail(Exact, "%v gives %s (%s) %+v, and the receipts give %+v", e.Edition, event.ID, j.Scenes[scenes[0]].Name, got, want)
+		}
+		if event.Rank != i+1 || i >= j.Settings.K || i > 0 && ahead(event, e.Events[i-1]) {
+			c.fail(Exact, "%v has %s out of order, at rank %d", e.Edition, event.ID, event.Rank)
+		}
+	}
+}
+
+func ahead(a, b Event) bool {
+	return a.Score > b.Score || a.Score == b.Score && serial(a.ID) < serial(b.ID)
+}
+
+// compareUnranked checks that nothing that was left out belongs in the ranking,
+// unless the ranking owns up to something as heavy that it could not resolve.
+func (j *judge) compareUnranked(c *comparison, e entry, totals map[int]total) {
+	var last Event
+	if len(e.Events) >= j.Settings.K {
+		last = e.Events[len(e.Events)-1]
+	}
+	var excused uint64
+	for _, u := range e.Unresolved {
+		excused = max(excused, u.Score)
+	}
+	for _, scene := range slices.Sorted(maps.Keys(totals)) {
+		t := totals[scene]
+		if t.score < last.Score || t.score <= excused || t.reporters < fewestReporters {
+			continue
+		}
+		c.tie = c.tie || t.score == last.Score
+		if t.score > last.Score || j.olderThan(scene, last.ID) {
+			c.fail(Exact, "%v leaves out %s with %+v, and ends with %s at %d", e.Edition, j.Scenes[scene].Name, t, last.ID, last.Score)
+		}
+	}
+}
+
+// olderThan reports whether the scene is known to have had an ID before id was given.
+func (j *judge) olderThan(scene int, id string) bool {
+	return slices.ContainsFunc(j.Lookups, func(r Reading[Lookup]) bool {
+		return serial(r.Value.ID) < serial(id) && SceneAt(j.Scenes, r.Value.Location) == scene && !j.reshaped(r.Value.ID)
+	})
+}

@@ -1,0 +1,132 @@
+package history
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A ranking is due this long after its epoch's end, or failover if a
+	// minority of the hubs has a fault.
+	due      = 5 * time.Second
+	failover = 10 * time.Second
+	// reconnect is added to the one epoch in which a healed cloudlet must be back,
+	// since shortened epochs do not shorten timers and handshakes.
+	reconnect = 10 * time.Second
+)
+
+// Rejoin returns how long a node may take to play its part again after a fault.
+func (r *Record) Rejoin() time.Duration { return r.Settings.Epoch() + reconnect + r.Slack }
+
+// RevisionWindow returns the time for which a cluster must be free of faults
+// before a partial ranking is owed a revision.
+func (r *Record) RevisionWindow(published time.Time) (from, to time.Time) {
+	return published.Add(due), published.Add(due + r.Rejoin())
+}
+
+// checkRecovery checks the state in which the run left the cluster.
+func (j *judge) checkRecovery() {
+	if len(j.ledger) == 0 {
+		j.fail(Recovers, "no ranking was read")
+		return
+	}
+	newest := j.newestRevisions()
+	latest := slices.MaxFunc(j.ledger, func(a, b entry) int { return a.compare(b.Edition) })
+	for epoch := j.ledger[0].Epoch; epoch < latest.Epoch; epoch++ {
+		if _, ok := newest[epoch]; !ok {
+			j.fail(Recovers, "epoch %d was never published", epoch)
+			break
+		}
+	}
+	if !slices.ContainsFunc(j.ledger, func(e entry) bool { return e.Complete && e.EndsAt.After(j.Calm) }) {
+		j.fail(Recovers, "no ranking is complete %v after the faults stopped; the latest is %v, which lacks %v",
+			j.Ended.Sub(j.Calm).Round(time.Second), latest.Edition, latest.Missing)
+	}
+	for _, hub := range j.Hubs {
+		j.checkHolding(hub)
+	}
+}
+
+// checkHolding checks that a hub ended with all that was read while the faults lasted.
+func (j *judge) checkHolding(hub string) {
+	var want Holding
+	for _, e := range j.ledger {
+		if e.seen.Before(j.Calm) {
+			want = Holding{e.step.Index, want.Changes + len(e.Changes)}
+		}
+	}
+	i := slices.IndexFunc(j.Holdings, func(r Reading[Holding]) bool { return r.Hub == hub })
+	if i < 0 {
+		j.fail(Recovers, "%s did not answer at the end", hub)
+	} else if got := j.Holdings[i].Value; got.Steps < want.Steps || got.Changes < want.Changes {
+		j.fail(Fixed, "%s ended with %+v, and clients had read %+v", hub, got, want)
+	}
+}
+
+func (j *judge) newestRevisions() map[int64]entry {
+	newest := map[int64]entry{}
+	for _, e := range j.ledger {
+		newest[e.Epoch] = e
+	}
+	return newest
+}
+
+// checkTimeliness holds each epoch to what the faults around it allow.
+func (j *judge) checkTimeliness() {
+	newest := j.newestRevisions()
+	for _, first := range j.ledger {
+		if first.Revision == 1 && first.EndsAt.After(j.Began) {
+			j.checkDelay(first)
+			j.checkCounted(first, newest[first.Epoch])
+			j.checkRevised(first, newest[first.Epoch])
+		}
+	}
+	slices.Sort(j.verdict.Delays)
+}
+
+func (j *judge) checkDelay(first entry) {
+	limit := due
+	switch faulty := j.faulty(j.Hubs, first.EndsAt.Add(-j.Rejoin()), first.EndsAt.Add(failover)); {
+	case 2*faulty >= len(j.Hubs):
+		return
+	case faulty > 0:
+		limit = failover
+	}
+	delay := first.seen.Sub(first.EndsAt)
+	j.verdict.Delays = append(j.verdict.Delays, delay)
+	if delay > limit+j.Slack {
+		j.fail(OnTime, "epoch %d, which ended at %s, was first read %v later", first.Epoch, clock(first.EndsAt), delay.Round(time.Millisecond))
+	}
+}
+
+func (j *judge) checkCounted(first, last entry) {
+	from, to := first.EndsAt.Add(-j.Rejoin()), first.seen.Add(due+j.Slack)
+	if from.Before(j.Began) || to.After(j.Ended) || j.faulty(j.Hubs, from, to) > 0 {
+		return
+	}
+	for _, m := range last.Missing {
+		if j.faulty([]string{m.ID}, from, to) == 0 {
+			j.fail(Rejoins, "%v, which ended at %s, lacks %s (%s), which had had no fault for %v", last.Edition, clock(last.EndsAt), m.ID, m.Reason, j.Rejoin())
+		}
+	}
+}
+
+// checkRevised expects a revision only while the whole cluster is well, since
+// it needs every cloudlet that was counted before.
+func (j *judge) checkRevised(first, last entry) {
+	from, to := j.RevisionWindow(first.seen)
+	if last.Revisable() && to.Before(j.Ended) && j.faulty(slices.Concat(j.Hubs, j.Cloudlets), from, to) == 0 &&
+		j.faulty(j.Hubs, first.seen, from) == 0 {
+		j.fail(Revised, "%v, first read at %s, still lacks %v, with no fault from %s to %s", last.Edition, clock(first.seen), last.Missing, clock(from), clock(to))
+	}
+}
+
+// faulty counts the nodes that had a fault at some time between from and to.
+func (j *judge) faulty(nodes []string, from, to time.Time) (n int) {
+	for _, id := range nodes {
+		if slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.From.Before(to) && f.To.After(from) && slices.Contains(f.Nodes, id) }) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,92 @@
+package torture
+
+import (
+	"context"
+	"time"
+
+	"crest/internal/cluster"
+	"crest/internal/netem"
+)
+
+var kinds = []kind{
+	{name: "kill", part: cloudlet, epochs: 2, inflict: kill(cloudlet)},
+	{name: "crash-loop", part: cloudlet, epochs: 3, inflict: repeated(kill(cloudlet))},
+	{name: "pause", part: cloudlet, epochs: 3, inflict: pause(cloudlet)},
+	{name: "fleet-restart", part: cloudlet, all: true, epochs: 0.5, inflict: kill(cloudlet)},
+	{name: "empty", part: cloudlet, epochs: 4, inflict: (*rig).empty},
+	{name: "rollback", part: cloudlet, epochs: 4, inflict: (*rig).rollBack},
+	{name: "clone", part: cloudlet, epochs: 5, inflict: (*rig).clone},
+
+	{name: "cut", part: uplink, epochs: 8, inflict: shaped(cut)},
+	{name: "deaf", part: uplink, epochs: 3, inflict: (*rig).deafen},
+	{name: "flap", part: uplink, epochs: 4, inflict: repeated(shaped(cut))},
+	{name: "slow", part: uplink, epochs: 4, inflict: shaped(func(s *netem.Shape) { s.Kbps = 20 })},
+	{name: "loss", part: uplink, epochs: 4, inflict: shaped(func(s *netem.Shape) { s.Loss = 0.3 })},
+	{name: "bursts", part: uplink, epochs: 4, inflict: shaped(func(s *netem.Shape) { s.Loss, s.Burst = 0.15, 8 })},
+	{name: "blackout", part: uplink, all: true, epochs: 2, inflict: shaped(cut)},
+
+	{name: "hub-kill", part: hub, epochs: 3, inflict: kill(hub)},
+	{name: "hub-crash-loop", part: hub, epochs: 2, inflict: repeated(kill(hub))},
+	{name: "hub-pause", part: hub, epochs: 3, inflict: pause(hub)},
+}
+
+type inflicter = func(*rig, context.Context, blow) error
+
+func kill(p part) inflicter {
+	return func(g *rig, ctx context.Context, b blow) error {
+		g.process(p, b.node).Kill()
+		cluster.Sleep(ctx, b.length)
+		g.process(p, b.node).Revive()
+		return nil
+	}
+}
+
+func pause(p part) inflicter {
+	return func(g *rig, ctx context.Context, b blow) error {
+		g.process(p, b.node).Pause()
+		cluster.Sleep(ctx, b.length)
+		g.process(p, b.node).Resume()
+		return nil
+	}
+}
+
+func cut(s *netem.Shape) { s.Cut = true }
+
+func shaped(change func(*netem.Shape)) inflicter {
+	return func(g *rig, ctx context.Context, b blow) error {
+		s := g.stations[b.node]
+		shape := s.shape
+		change(&shape)
+		s.reshape(shape)
+		cluster.Sleep(ctx, b.length)
+		s.reshape(s.shape)
+		return nil
+	}
+}
+
+// deafen cuts one direction of a link.
+func (g *rig) deafen(ctx context.Context, b blow) error {
+	s, direction := g.stations[b.node], netem.Direction(b.dice.IntN(2))
+	for _, link := range s.links {
+		link.SetDirection(direction, netem.Shape{Cut: true})
+	}
+	cluster.Sleep(ctx, b.length)
+	s.reshape(s.shape)
+	return nil
+}
+
+// repeated inflicts a fault for up to a second, again and again, with gaps about
+// as long as a handshake.
+func repeated(inflict inflicter) inflicter {
+	return func(g *rig, ctx context.Context, b blow) error {
+		upTo := func(d time.Duration) time.Duration { return time.Duration(b.dice.Int64N(int64(d))) }
+		for end := time.Now().Add(b.length); ; {
+			if err := inflict(g, ctx, blow{b.node, upTo(time.Second), b.dice}); err != nil {
+				return err
+			}
+			if gap := upTo(3 * time.Second); time.Until(end) < gap || !cluster.Sleep(ctx, gap) {
+				return nil
+			}
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package torture
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"crest/internal/cluster"
+	"crest/internal/history"
+)
+
+// part is what a fault acts on. Two faults never share a part of one node, but
+// a cloudlet may be killed while its link is cut.
+type part int
+
+const (
+	uplink part = iota
+	cloudlet
+	hub
+)
+
+// kind is a sort of fault.
+type kind struct {
+	name string
+	part part
+	// all makes it strike every node at once.
+	all bool
+	// epochs is the longest that it is planned to last.
+	epochs float64
+	// inflict returns once the fault is over.
+	inflict func(*rig, context.Context, blow) error
+}
+
+// blow is one fault at one node.
+type blow struct {
+	node   int
+	length time.Duration
+	dice   *rand.Rand
+}
+
+// FaultKinds lists the names of the faults.
+func FaultKinds() (names []string) {
+	for _, k := range kinds {
+		names = append(names, k.name)
+	}
+	return names
+}
+
+func kindsNamed(names []string) (chosen []kind, err error) {
+	for _, name := range names {
+		i := slices.IndexFunc(kinds, func(k kind) bool { return k.name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no fault %q; choose from %s", name, strings.Join(FaultKinds(), ","))
+		}
+		chosen = append(chosen, kinds[i])
+	}
+	return chosen, nil
+}
+
+type place struct {
+	part part
+	node int
+}
+
+// lane keeps the faults at one place apart: in the plan, and when one overruns.
+type lane struct {
+	freeAt time.Duration
+	busy   sync.Mutex
+}
+
+// disturb deals the kinds like cards, so that each comes up once before any
+// comes again, and returns when all are over.
+func (g *rig) disturb(ctx context.Context, kinds []kind) {
+	var faults sync.WaitGroup
+	defer faults.Wait()
+	faults.Go(func() { cluster.Sleep(ctx, g.For) })
+	dice, lanes := g.dice(forFaults), map[place]*lane{}
+	span := func(epochs float64) time.Duration { return time.Duration(epochs * float64(g.epoch())) }
+	var deck []kind
+	for at := g.epoch(); at < g.For && len(kinds) > 0; at += span(2 * dice.Float64()) {
+		if len(deck) == 0 {
+			deck = slices.Clone(kinds)
+			dice.Shuffle(len(deck), func(a, b int) { deck[a], deck[b] = deck[b], deck[a] })
+		}
+		k, length := deck[0], min(span(deck[0].epochs*(0.2+0.8*dice.Float64())), g.For-at)
+		deck = deck[1:]
+		for _, node := range g.victims(k, dice) {
+			p := place{k.part, node}
+			if lanes[p] == nil {
+				lanes[p] = &lane{}
+			}
+			l, b := lanes[p], blow{node, length, rand.New(rand.NewPCG(dice.Uint64(), 0))}
+			if l.freeAt <= at {
+				l.freeAt = at + length
+				start := g.startOf(at, dice.IntN(3) == 0 && !k.all)
+				faults.Go(func() { g.strike(ctx, k, b, l, start) })
+			}
+		}
+	}
+}
+
+func (g *rig) victims(k kind, dice *rand.Rand) []int {
+	nodes := dice.Perm(len(g.stations))
+	if k.part == hub {
+		nodes = dice.Perm(len(g.supervisor.Hubs))
+	}
+	if k.all {
+		return nodes
+	}
+	return nodes[:1]
+}
+
+// startOf returns when a fault begins: as planned, or just before the cut that follows.
+func (g *rig) startOf(at time.Duration, atCut bool) time.Time {
+	start, ms := g.record.Began.Add(at), g.record.Settings.EpochMs
+	if atCut {
+		return time.UnixMilli((start.UnixMilli()/ms+1)*ms - 20)
+	}
+	return start
+}
+
+func (g *rig) strike(ctx context.Context, k kind, b blow, l *lane, start time.Time) {
+	if !cluster.Sleep(ctx, time.Until(start)) {
+		return
+	}
+	l.busy.Lock()
+	defer l.busy.Unlock()
+	id := g.process(k.part, b.node).ID
+	g.say.Printf("%s at %s for %v", k.name, id, b.length.Round(100*time.Millisecond))
+	fault := history.Fault{Kind: k.name, Nodes: []string{id}, From: time.Now()}
+	if err := k.inflict(g, ctx, b); err != nil {
+		g.say.Printf("%s at %s could not be carried out: %v", k.name, id, err)
+	}
+	fault.To = time.Now()
+	note(g.run, &g.record.Faults, fault)
+}
+
+func (g *rig) process(p part, node int) *cluster.Process {
+	if p == hub {
+		return g.supervisor.Hubs[node]
+	}
+	return g.supervisor.Cloudlets[node]
+}

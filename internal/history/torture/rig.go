@@ -1,0 +1,211 @@
+package torture
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"crest/internal/cluster"
+	"crest/internal/history"
+	"crest/internal/netem"
+)
+
+const leastBudget = 12_000
+
+// Cluster describes the cluster that Run makes.
+type Cluster struct {
+	// Crest is the binary, and Dir the folder for the cluster's files and logs.
+	Crest, Dir      string
+	Hubs, Cloudlets int
+	Epoch           time.Duration
+	Window          string
+	K               int
+	// Faults are the kinds to draw from, as FaultKinds lists them.
+	Faults []string
+}
+
+// rig is a running cluster whose cloudlets reach the hubs through emulated links.
+type rig struct {
+	*run
+	supervisor *cluster.Supervisor
+	stations   []*station
+	// crashes is guarded by crashMu, since a node may crash before the run exists.
+	crashMu sync.Mutex
+	crashes []string
+}
+
+// station is a cloudlet with its links.
+type station struct {
+	producer
+	shape   netem.Shape
+	links   []*netem.Link
+	process *cluster.Process
+	desk    *desk
+	// direct is its command without the links.
+	direct []string
+	// These are changed only by the fault that holds the cloudlet's process.
+	logs    int
+	refills []time.Time
+}
+
+// producer is an entry of fleet.json.
+type producer struct {
+	ID     string  `json:"id"`
+	Lat    float64 `json:"lat"`
+	Lon    float64 `json:"lon"`
+	Kbps   float64 `json:"kbps"`
+	Budget int64   `json:"budget_bytes"`
+}
+
+// Run makes a cluster, and records it under load and faults.
+func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) {
+	kinds, err := kindsNamed(spec.Faults)
+	if err != nil {
+		return nil, err
+	}
+	g := &rig{stations: newStations(spec, load.Seed)}
+	defer g.stop()
+	c, err := g.start(ctx, spec, load.Seed)
+	if err != nil {
+		return nil, err
+	}
+	if g.run, err = newRun(ctx, c, load); err != nil {
+		return nil, err
+	}
+	for i, s := range g.stations {
+		s.desk = g.desks[i]
+	}
+	record, err := g.play(ctx, func(ctx context.Context) { g.disturb(ctx, kinds) })
+	g.stop()
+	record.Crashes = g.crashes
+	for _, s := range g.stations {
+		record.Traffic = append(record.Traffic, s.traffic(record.Began.Add(-patience), spec.Epoch))
+	}
+	return record, err
+}
+
+// newStations makes the daily case's links. Every fourth has the least budget allowed.
+func newStations(spec Cluster, seed uint64) (stations []*station) {
+	dice := rand.New(rand.NewPCG(seed, forFleet))
+	for i := range spec.Cloudlets {
+		p := producer{ID: fmt.Sprintf("p%03d", i), Lat: 28.9, Lon: -90 + float64(i)/100, Kbps: float64(int(64) << dice.IntN(4))}
+		if p.Budget = max(leastBudget, int64(0.8*p.Kbps*1000/8*spec.Epoch.Seconds())); i%4 == 3 {
+			p.Budget = leastBudget
+		}
+		stations = append(stations, &station{producer: p, shape: netem.Shape{Kbps: p.Kbps, Delay: 300 * time.Millisecond, Loss: 0.02}})
+	}
+	return stations
+}
+
+func (g *rig) start(ctx context.Context, spec Cluster, seed uint64) (*cluster.Cluster, error) {
+	c, err := g.initialize(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	for i, s := range g.stations {
+		s.direct = c.Cloudlets[i].Command
+		if c.Cloudlets[i].Command, s.links, err = interpose(s.direct, s.shape, seed<<32+uint64(i)<<8); err != nil {
+			return nil, err
+		}
+	}
+	if g.supervisor, err = g.supervise(c); err != nil {
+		return nil, err
+	}
+	for i, s := range g.stations {
+		s.process = g.supervisor.Cloudlets[i]
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return c, g.supervisor.WaitReady(ctx)
+}
+
+func (g *rig) supervise(c *cluster.Cluster) (*cluster.Supervisor, error) {
+	return cluster.Start(c, cluster.Supervision{CloudletEnv: []string{"GOMAXPROCS=2"}, OnCrash: func(err error) {
+		g.crashMu.Lock()
+		defer g.crashMu.Unlock()
+		g.crashes = append(g.crashes, err.Error())
+	}})
+}
+
+func (g *rig) initialize(ctx context.Context, spec Cluster) (*cluster.Cluster, error) {
+	var producers []producer
+	for _, s := range g.stations {
+		producers = append(producers, s.producer)
+	}
+	fleet := filepath.Join(spec.Dir, "fleet.json")
+	if err := errors.Join(os.MkdirAll(spec.Dir, 0o700), writeJSON(fleet, map[string]any{"producers": producers})); err != nil {
+		return nil, err
+	}
+	args := []string{"init", "--dir", spec.Dir, "--fleet", fleet, "--hubs", fmt.Sprint(spec.Hubs),
+		"--epoch", spec.Epoch.String(), "--window", spec.Window, "--k", fmt.Sprint(spec.K)}
+	if out, err := exec.CommandContext(ctx, spec.Crest, args...).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("%s init: %w: %s", spec.Crest, err, out)
+	}
+	return cluster.Load(spec.Dir)
+}
+
+func writeJSON(path string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o600)
+}
+
+// interpose starts a link to each hub that a cloudlet's command dials, and
+// returns a command that dials the links.
+func interpose(command []string, shape netem.Shape, seed uint64) (_ []string, links []*netem.Link, err error) {
+	value := slices.Index(command, cluster.HubsFlag) + 1
+	var addresses []string
+	for i, hub := range strings.Split(command[value], ",") {
+		link, err := netem.New(hub, shape, seed+uint64(i))
+		if err != nil {
+			return nil, links, err
+		}
+		links, addresses = append(links, link), append(addresses, link.Addr())
+	}
+	return slices.Replace(slices.Clone(command), value, value+1, strings.Join(addresses, ",")), links, nil
+}
+
+func closeAll(links []*netem.Link) {
+	for _, link := range links {
+		_ = link.Close() // a second call fails harmlessly
+	}
+}
+
+func (g *rig) stop() {
+	if g.supervisor != nil {
+		g.supervisor.Stop()
+	}
+	for _, s := range g.stations {
+		closeAll(s.links)
+	}
+}
+
+func (s *station) reshape(shape netem.Shape) {
+	for _, link := range s.links {
+		link.Set(shape)
+	}
+}
+
+func (s *station) traffic(from time.Time, epoch time.Duration) history.Traffic {
+	t := history.Traffic{Cloudlet: s.ID, Budget: s.Budget, From: from, Refills: s.refills}
+	for bin := epoch / history.BinsPerEpoch; from.Before(time.Now()); from = from.Add(bin) {
+		var up, down int64
+		for _, link := range s.links {
+			up += link.Offered(netem.Up, from, from.Add(bin))
+			down += link.Offered(netem.Down, from, from.Add(bin))
+		}
+		t.Up, t.Down = append(t.Up, up), append(t.Down, down)
+	}
+	return t
+}
