@@ -124,6 +124,7 @@ kinds:
 
   - name: water
     label: Water needed
+    related: [food]
     words: [drinking water, potable water, clean water, bottled water, fresh water, tap water, boil water, water shortage, water outage,
       water supply, water distribution, contaminated water, water contaminated, dirty water, water main, burst pipe, thirsty, thirst,
       nothing to drink, water to drink, taps dry, taps are dry, dry taps, dehydrated, dehydration, food and water, water and food,
@@ -193,6 +194,7 @@ kinds:
 
   - name: tree
     label: Tree down
+    related: [building]
     words: [uprooted, fallen tree, tree on, tree across, tree blocking, árbol sobre]
     things: [tree, branch, limb, trunk, árbol, rama, arbre, pyebwa]
     hints: [tree, árbol]

@@ -131,7 +131,7 @@ func (s *sample) usageOf(g *group, n *name) usage {
 	}
 	all := thin(n.items)
 	if len(g.pins) > 0 {
-		u.uses, u.foreign = len(all), count(all, func(it *item) bool { return g.foreign(it, n) })
+		u.uses, u.foreign = len(all), count(all, func(it *item) bool { return s.foreign(g, it, n) })
 	}
 	if g.kind != 0 && u.inside > 0 {
 		// Chatter is mostly sent without a pin, or from a shelter.
@@ -148,10 +148,10 @@ func (s *sample) sharesSpot(a, b *group) bool {
 	return a.kind != b.kind && len(a.pins) > 0 && len(b.pins) > 0 && a.extent().centre.Distance(b.extent().centre) <= s.sceneM
 }
 
-// foreign reports whether an item that uses n is not one of g's pins, and names
-// another place, in a phrase that has nothing in common with g's names.
-func (g *group) foreign(it *item, n *name) bool {
-	if it.pinned && it.atom.group() == g {
+// foreign reports whether an item that uses n is not pinned at g,
+// and names another place in a phrase that has nothing in common with g's names.
+func (s *sample) foreign(g *group, it *item, n *name) bool {
+	if it.pinned && (it.atom.group() == g || g.extent().centre.Distance(it.Place) <= s.sceneM) {
 		return false
 	}
 	other := false
