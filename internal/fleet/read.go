@@ -66,6 +66,8 @@ func (p Producer) validate() error {
 		return errors.New(`"id" must be 1 to 64 ASCII letters, digits, '.', '_' or '-', and start with a letter or digit`)
 	case !geo.OnEarth(p.Lat, p.Lon):
 		return fmt.Errorf(`the site %g, %g is not on earth; "lat" must be within ±90 and "lon" within ±180`, p.Lat, p.Lon)
+	case (p.Lat == 0) != (p.Lon == 0):
+		return errors.New(`only one of "lat" and "lon" is given; give both, or neither if the site is unknown`)
 	case p.Kbps <= 0 || p.Kbps > maxKbps:
 		return fmt.Errorf(`"kbps" is %g; give the link's rate, above 0 and at most %.0f`, p.Kbps, maxKbps)
 	case p.BudgetBytes != 0 && p.BudgetBytes < MinBudgetBytes:

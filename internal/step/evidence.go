@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"crest/internal/rules"
 	"crest/internal/step/guard"
@@ -71,9 +72,11 @@ func (r *run) nextStride() uint64 {
 // takeUniformSample samples the whole window at the last step's stride, unless
 // the load has since surged or collapsed.
 func (r *run) takeUniformSample() error {
-	// A small load is learned whole, up to the epoch's own cut.
+	// A small load is learned whole, up to the epoch's own cut. A short epoch has
+	// no time to find out first whether the load is still small.
+	const shortEpoch = 4 * time.Second
 	at := tally.Early
-	if r.State.Small {
+	if r.State.Small && r.Rules.Settings.Epoch() < shortEpoch {
 		at = tally.Final
 	}
 	load, err := r.source.Load(at)
