@@ -33,18 +33,22 @@ func (d *draft) reconcile(s *sample) {
 	d.foundAll(s, fresh)
 }
 
-// settle decides between the events that one group inherits: the heaviest keeps
-// the group, and each other merges into it or keeps its own part.
+// settle decides between the events that one group inherits: the heaviest, or
+// one that commanders know, keeps the group, and each other merges into it or keeps its own part.
 func (d *draft) settle(s *sample, rivals []*prior) {
 	if len(rivals) == 1 {
 		return
 	}
 	sortDown(rivals, func(p *prior) int64 {
-		const liveFirst = 1 << 50
-		if p.live {
-			return massOf(p.share) + liveFirst
+		const liveFirst, publishedTimes = 1 << 50, 3
+		merit := massOf(p.share)
+		if _, ranked := d.in.Ranked[p.ID]; ranked || p.Published {
+			merit *= publishedTimes
 		}
-		return massOf(p.share)
+		if p.live {
+			merit += liveFirst
+		}
+		return merit
 	})
 	winner, g := rivals[0], rivals[0].heir
 	main := winner.part(s.kinds)

@@ -103,13 +103,8 @@ func (s *sample) usuallyWith(g, other *group, d doubt) bool {
 			without++
 		}
 	}
-	switch d {
-	case grave:
+	if d == grave {
 		return with > without
-	case fair:
-		if without == 0 && with == 1 && 2*other.mass <= g.mass {
-			return true
-		}
 	}
 	return with >= 3*without+2
 }
@@ -121,5 +116,5 @@ func wordless(kindless, known *group, d doubt) bool {
 	named := count(kindless.pins, func(it *item) bool {
 		return count(it.marks, func(n *name) bool { return known.marks[n] > 0 }) > 0
 	})
-	return named*(2+int(d)/2) >= len(kindless.pins) || 2*tagged > len(kindless.pins)
+	return named*(2+int(d)/2) >= len(kindless.pins) || 2*tagged > len(kindless.pins) && !kindless.named()
 }
