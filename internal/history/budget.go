@@ -5,12 +5,12 @@ import "time"
 // checkBudgets checks every stretch of one epoch, wherever it begins.
 func (j *judge) checkBudgets() {
 	for _, t := range j.Traffic {
-		j.checkDirection(t, "from", t.Up)
-		j.checkDirection(t, "to", t.Down)
+		j.checkDirection(t, "from", t.Up, t.Refills)
+		j.checkDirection(t, "to", t.Down, nil)
 	}
 }
 
-func (j *judge) checkDirection(t Traffic, direction string, bins []int64) {
+func (j *judge) checkDirection(t Traffic, direction string, bins []int64, refills []time.Time) {
 	var sum int64
 	epoch := j.Settings.Epoch()
 	for i, bytes := range bins {
@@ -19,7 +19,7 @@ func (j *judge) checkDirection(t Traffic, direction string, bins []int64) {
 		}
 		end := t.From.Add(time.Duration(i+1) * epoch / BinsPerEpoch)
 		allowed := t.Budget
-		for _, at := range t.Refills {
+		for _, at := range refills {
 			if at.Before(end) && at.After(end.Add(-epoch)) {
 				allowed += t.Budget
 			}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -108,7 +109,7 @@ func (j *judge) checkLatest() {
 	}
 	for _, r := range j.Rankings {
 		for _, f := range j.Faults {
-			if f.Kind == Isolate && slices.Contains(f.Nodes, r.Hub) && r.Value.EndsAt.After(f.From) && r.At.Before(f.To) {
+			if strings.HasSuffix(f.Kind, Isolate) && slices.Contains(f.Nodes, r.Hub) && r.Value.EndsAt.After(f.From) && r.At.Before(f.To) {
 				j.fail(Fixed, "%s gave %v while it was cut off from the other hubs", r.Hub, r.Value.Edition)
 			}
 		}

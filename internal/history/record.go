@@ -102,8 +102,8 @@ type Fault struct {
 	From, To time.Time
 }
 
-// Isolate is the Kind of the fault that cuts a hub off from the other hubs.
-const Isolate = "hub-isolate"
+// Isolate ends the Kind of each fault that cuts a hub off from the other hubs.
+const Isolate = "isolate"
 
 // Fork is a cloudlet starting on an empty folder, or on an old copy of one.
 type Fork struct {
@@ -126,7 +126,7 @@ type Traffic struct {
 	// Up and Down hold a sum for each bin of time after From.
 	From     time.Time
 	Up, Down []int64
-	// Refills are the moments at which an end lost its record of what it had spent.
+	// Refills are the moments at which the cloudlet lost its record of what it had spent.
 	Refills []time.Time
 }
 

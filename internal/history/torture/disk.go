@@ -2,7 +2,6 @@ package torture
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -50,6 +49,24 @@ func copyFolder(dir string) (string, error) {
 		return "", err
 	}
 	return copied, os.CopyFS(copied, os.DirFS(dir))
+}
+
+// loseFolder restarts a node on an empty folder, or on a copy of it that is
+// age old. The folder is lost once ready has returned.
+func loseFolder(ctx context.Context, p *cluster.Process, rollBack bool, age time.Duration, ready func()) error {
+	var old string
+	if rollBack {
+		err := whileDown(ctx, p, func() (err error) {
+			old, err = copyFolder(p.Dir)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		cluster.Sleep(ctx, age)
+	}
+	ready()
+	return whileDown(ctx, p, func() error { return replaceFolder(p.Dir, old) })
 }
 
 // backup is a copy of a cloudlet's folder, and the log that would grow from it.
@@ -169,9 +186,8 @@ func (g *rig) runClone(ctx context.Context, s *station, i backup, b blow) error 
 
 // cloneCluster writes a cluster whose only node is the cloudlet, on the backup and another port.
 func cloneCluster(s *station, i backup) (*cluster.Cluster, error) {
-	var settings map[string]any
-	data, err := os.ReadFile(s.process.Config)
-	if err = errors.Join(err, json.Unmarshal(data, &settings)); err != nil {
+	settings, err := readSettings(s.process.Config)
+	if err != nil {
 		return nil, err
 	}
 	address, err := freeAddress()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"crest/internal/cluster"
+	"crest/internal/history"
 	"crest/internal/netem"
 )
 
@@ -12,7 +13,7 @@ var kinds = []kind{
 	{name: "kill", part: cloudlet, epochs: 2, inflict: kill(cloudlet)},
 	{name: "crash-loop", part: cloudlet, epochs: 3, inflict: repeated(kill(cloudlet))},
 	{name: "pause", part: cloudlet, epochs: 3, inflict: pause(cloudlet)},
-	{name: "fleet-restart", part: cloudlet, all: true, epochs: 0.5, inflict: kill(cloudlet)},
+	{name: "fleet-restart", part: cloudlet, aim: everyOne, epochs: 0.5, inflict: kill(cloudlet)},
 	{name: "empty", part: cloudlet, epochs: 4, inflict: (*rig).empty},
 	{name: "rollback", part: cloudlet, epochs: 4, inflict: (*rig).rollBack},
 	{name: "clone", part: cloudlet, epochs: 5, inflict: (*rig).clone},
@@ -23,11 +24,18 @@ var kinds = []kind{
 	{name: "slow", part: uplink, epochs: 4, inflict: shaped(func(s *netem.Shape) { s.Kbps = 20 })},
 	{name: "loss", part: uplink, epochs: 4, inflict: shaped(func(s *netem.Shape) { s.Loss = 0.3 })},
 	{name: "bursts", part: uplink, epochs: 4, inflict: shaped(func(s *netem.Shape) { s.Loss, s.Burst = 0.15, 8 })},
-	{name: "blackout", part: uplink, all: true, epochs: 2, inflict: shaped(cut)},
+	{name: "blackout", part: uplink, aim: everyOne, epochs: 2, inflict: shaped(cut)},
 
 	{name: "hub-kill", part: hub, epochs: 3, inflict: kill(hub)},
 	{name: "hub-crash-loop", part: hub, epochs: 2, inflict: repeated(kill(hub))},
 	{name: "hub-pause", part: hub, epochs: 3, inflict: pause(hub)},
+	{name: "leader-kill", part: hub, aim: leaderAtCut, epochs: 3, inflict: kill(hub)},
+	{name: "leader-pause", part: hub, aim: leaderAtCut, replicated: true, epochs: 3, inflict: pause(hub)},
+	{name: "leader-" + history.Isolate, part: hub, aim: leaderAtCut, replicated: true, epochs: 4, inflict: (*rig).isolate},
+	{name: "hub-" + history.Isolate, part: hub, replicated: true, epochs: 4, inflict: (*rig).isolate},
+	{name: "hubs-restart", part: hub, aim: everyOne, replicated: true, epochs: 1, inflict: kill(hub)},
+	{name: "hub-empty", part: hub, replicated: true, epochs: 2, inflict: hubDisk(false)},
+	{name: "hub-rollback", part: hub, replicated: true, epochs: 4, inflict: hubDisk(true)},
 }
 
 type inflicter = func(*rig, context.Context, blow) error

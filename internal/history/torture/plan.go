@@ -23,12 +23,23 @@ const (
 	hub
 )
 
+// aim says which nodes a fault strikes.
+type aim int
+
+const (
+	anyOne aim = iota
+	everyOne
+	// leaderAtCut strikes the leading hub just before an epoch ends.
+	leaderAtCut
+)
+
 // kind is a sort of fault.
 type kind struct {
 	name string
 	part part
-	// all makes it strike every node at once.
-	all bool
+	aim  aim
+	// replicated means that it needs several hubs.
+	replicated bool
 	// epochs is the longest that it is planned to last.
 	epochs float64
 	// inflict returns once the fault is over.
@@ -50,23 +61,20 @@ func FaultKinds() (names []string) {
 	return names
 }
 
-func kindsNamed(names []string) (chosen []kind, err error) {
-	for _, name := range names {
+func (c Cluster) kinds() (chosen []kind, err error) {
+	for _, name := range c.Faults {
 		i := slices.IndexFunc(kinds, func(k kind) bool { return k.name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("there is no fault %q; choose from %s", name, strings.Join(FaultKinds(), ","))
 		}
-		chosen = append(chosen, kinds[i])
+		if k := kinds[i]; !k.replicated || c.Hubs > 1 {
+			chosen = append(chosen, k)
+		}
 	}
 	return chosen, nil
 }
 
-type place struct {
-	part part
-	node int
-}
-
-// lane keeps the faults at one place apart: in the plan, and when one overruns.
+// lane keeps the faults at one part of one node apart: in the plan, and when one overruns.
 type lane struct {
 	freeAt time.Duration
 	busy   sync.Mutex
@@ -78,7 +86,8 @@ func (g *rig) disturb(ctx context.Context, kinds []kind) {
 	var faults sync.WaitGroup
 	defer faults.Wait()
 	faults.Go(func() { cluster.Sleep(ctx, g.For) })
-	dice, lanes := g.dice(forFaults), map[place]*lane{}
+	dice := g.dice(forFaults)
+	lanes := [...][]lane{uplink: make([]lane, len(g.stations)), cloudlet: make([]lane, len(g.stations)), hub: make([]lane, len(g.readers))}
 	span := func(epochs float64) time.Duration { return time.Duration(epochs * float64(g.epoch())) }
 	var deck []kind
 	for at := g.epoch(); at < g.For && len(kinds) > 0; at += span(2 * dice.Float64()) {
@@ -89,15 +98,11 @@ func (g *rig) disturb(ctx context.Context, kinds []kind) {
 		k, length := deck[0], min(span(deck[0].epochs*(0.2+0.8*dice.Float64())), g.For-at)
 		deck = deck[1:]
 		for _, node := range g.victims(k, dice) {
-			p := place{k.part, node}
-			if lanes[p] == nil {
-				lanes[p] = &lane{}
-			}
-			l, b := lanes[p], blow{node, length, rand.New(rand.NewPCG(dice.Uint64(), 0))}
+			l, b := &lanes[k.part][node], blow{node, length, rand.New(rand.NewPCG(dice.Uint64(), 0))}
 			if l.freeAt <= at {
 				l.freeAt = at + length
-				start := g.startOf(at, dice.IntN(3) == 0 && !k.all)
-				faults.Go(func() { g.strike(ctx, k, b, l, start) })
+				start := g.startOf(at, k.aim == leaderAtCut || k.aim == anyOne && dice.IntN(3) == 0)
+				faults.Go(func() { g.strike(ctx, k, b, lanes[k.part], start) })
 			}
 		}
 	}
@@ -108,7 +113,7 @@ func (g *rig) victims(k kind, dice *rand.Rand) []int {
 	if k.part == hub {
 		nodes = dice.Perm(len(g.supervisor.Hubs))
 	}
-	if k.all {
+	if k.aim == everyOne {
 		return nodes
 	}
 	return nodes[:1]
@@ -123,12 +128,15 @@ func (g *rig) startOf(at time.Duration, atCut bool) time.Time {
 	return start
 }
 
-func (g *rig) strike(ctx context.Context, k kind, b blow, l *lane, start time.Time) {
+func (g *rig) strike(ctx context.Context, k kind, b blow, lanes []lane, start time.Time) {
 	if !cluster.Sleep(ctx, time.Until(start)) {
 		return
 	}
-	l.busy.Lock()
-	defer l.busy.Unlock()
+	if k.aim == leaderAtCut {
+		b.node = g.leader(ctx)
+	}
+	lanes[b.node].busy.Lock()
+	defer lanes[b.node].busy.Unlock()
 	id := g.process(k.part, b.node).ID
 	g.say.Printf("%s at %s for %v", k.name, id, b.length.Round(100*time.Millisecond))
 	fault := history.Fault{Kind: k.name, Nodes: []string{id}, From: time.Now()}

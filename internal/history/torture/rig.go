@@ -29,7 +29,8 @@ type Cluster struct {
 	Epoch           time.Duration
 	Window          string
 	K               int
-	// Faults are the kinds to draw from, as FaultKinds lists them.
+	// Faults are the kinds to draw from, as FaultKinds lists them. Those that need
+	// more hubs or mirrors than there are never come up.
 	Faults []string
 }
 
@@ -38,6 +39,7 @@ type rig struct {
 	*run
 	supervisor *cluster.Supervisor
 	stations   []*station
+	backbone   backbone
 	// crashes is guarded by crashMu, since a node may crash before the run exists.
 	crashMu sync.Mutex
 	crashes []string
@@ -68,7 +70,7 @@ type producer struct {
 
 // Run makes a cluster, and records it under load and faults.
 func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) {
-	kinds, err := kindsNamed(spec.Faults)
+	kinds, err := spec.kinds()
 	if err != nil {
 		return nil, err
 	}
@@ -109,6 +111,9 @@ func newStations(spec Cluster, seed uint64) (stations []*station) {
 func (g *rig) start(ctx context.Context, spec Cluster, seed uint64) (*cluster.Cluster, error) {
 	c, err := g.initialize(ctx, spec)
 	if err != nil {
+		return nil, err
+	}
+	if err := g.backbone.interpose(ctx, c.Hubs); err != nil {
 		return nil, err
 	}
 	for i, s := range g.stations {
@@ -153,6 +158,15 @@ func (g *rig) initialize(ctx context.Context, spec Cluster) (*cluster.Cluster, e
 	return cluster.Load(spec.Dir)
 }
 
+func readSettings(path string) (settings map[string]any, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	err = json.Unmarshal(data, &settings)
+	return settings, err
+}
+
 func writeJSON(path string, value any) error {
 	data, err := json.Marshal(value)
 	if err != nil {
@@ -186,6 +200,7 @@ func (g *rig) stop() {
 	if g.supervisor != nil {
 		g.supervisor.Stop()
 	}
+	g.backbone.close()
 	for _, s := range g.stations {
 		closeAll(s.links)
 	}
