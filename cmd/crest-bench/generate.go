@@ -1,11 +1,15 @@
 package main
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"crest/internal/workload/generate"
+	"crest/internal/workload/stranger"
 )
 
 func init() {
@@ -16,11 +20,11 @@ func init() {
 		Example: `  crest-bench generate daily
   crest-bench generate small --cloudlets 5 --reports-per-hour 2000 --world highlands --shape split`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error { return generate.Write(args[0], o) },
+		RunE: func(_ *cobra.Command, args []string) error { return writeWorkload(args[0], o) },
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "the same seed and flags give the same files")
-	flags.StringVar(&o.World, "world", o.World, "words, geography and noise: gulf, or highlands (held out)")
+	flags.StringVar(&o.World, "world", o.World, "words, geography and noise: gulf, highlands, or a stranger's: "+strings.Join(stranger.Styles(), ", "))
 	flags.StringVar(&o.Shape, "shape", o.Shape, "the events' scores: ordinary, flat, split or surge")
 	flags.IntVar(&o.Cloudlets, "cloudlets", o.Cloudlets, "number of cloudlets")
 	flags.IntVar(&o.ReportsPerHour, "reports-per-hour", o.ReportsPerHour, "reports an hour, over all cloudlets")
@@ -31,4 +35,18 @@ func init() {
 	flags.Float64Var(&o.Loss, "loss", o.Loss, "fraction of packets lost, each way")
 	flags.Float64Var(&o.Faulty, "faulty", o.Faulty, "fraction of cloudlets that are cut, slowed, killed or paused")
 	root.AddCommand(cmd)
+}
+
+// writeWorkload calls the generator that has the world o names.
+func writeWorkload(dir string, o generate.Options) error {
+	if !slices.Contains(stranger.Styles(), o.World) {
+		return generate.Write(dir, o)
+	}
+	if o.Faulty != 0 || o.Shape != "ordinary" && o.Shape != "flat" {
+		return fmt.Errorf("the world %s has no faults, and only the shapes ordinary and flat: for the others, use gulf or highlands", o.World)
+	}
+	return stranger.Write(dir, stranger.Options{
+		Style: o.World, Seed: o.Seed, Flat: o.Shape == "flat", Cloudlets: o.Cloudlets, ReportsPerHour: o.ReportsPerHour,
+		Start: o.Start, Duration: o.Duration, RoundTrip: o.RoundTrip, Loss: o.Loss,
+	})
 }
