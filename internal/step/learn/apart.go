@@ -99,7 +99,7 @@ func (s *sample) standsOut(g *group) bool {
 	top, at := g.marks[g.top], g.extent()
 	named := g.named() || s.wide(g) && 5*count(g.pins, func(it *item) bool { return it.claimed }) >= len(g.pins)
 	households := at.spreadM > s.sceneM && 2*g.marked >= len(g.pins) && 8*top <= g.marked
-	if !named && (g.fringe || households) || g.kind == 0 && s.wide(g) && (!g.named() || at.spreadM > areaScenes*s.sceneM) {
+	if !named && (g.fringe || households) || g.kind == 0 && s.wide(g) && (!g.named() || g.top.standing < landmark || at.spreadM > areaScenes*s.sceneM) {
 		return false
 	}
 	if at.spreadM > areaScenes*s.sceneM && (!named || s.unrelatedKinds(g.pins)) {

@@ -136,7 +136,7 @@ func TestRankedEventStaysWhileItHasEvidence(t *testing.T) {
 func TestAnyHistoryKeepsThePromises(t *testing.T) {
 	all := slices.Concat(mustMerge, mustStayApart)
 	actions := []rules.Action{rules.Merge, rules.Split, rules.KeepApart, rules.Resolve, rules.Undo, rules.Undo}
-	for seed := range uint64(12) {
+	for seed := range uint64(20) {
 		w := newWorld(t, seed, gazette...)
 		for range 12 {
 			w.stride = 1 + 30*w.random.Uint64N(2)

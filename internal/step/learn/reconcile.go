@@ -52,7 +52,7 @@ func (d *draft) settle(s *sample, rivals []*prior) {
 	})
 	winner, g := rivals[0], rivals[0].heir
 	main := winner.part(s.kinds)
-	var merged []catalog.ID
+	merged := []catalog.ID{d.shown(winner.ID)}
 	for _, p := range rivals[1:] {
 		part := p.part(s.kinds)
 		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain())
@@ -69,9 +69,10 @@ func (d *draft) settle(s *sample, rivals []*prior) {
 			d.merge(winner, p)
 		}
 	}
-	if len(merged) > 0 {
-		to := d.shown(winner.ID)
-		d.announce(ranking.Change{Type: ranking.Merge}, append([]catalog.ID{to}, merged...), []catalog.ID{to})
+	// A ruling on one of them may show the whole under another ID than the winner's.
+	to := d.shown(winner.ID)
+	if others := filter(merged, func(id catalog.ID) bool { return id != to }); len(others) > 0 {
+		d.announce(ranking.Change{Type: ranking.Merge}, append([]catalog.ID{to}, others...), []catalog.ID{to})
 	}
 }
 

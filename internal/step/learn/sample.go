@@ -93,6 +93,8 @@ func newSample(in Input) *sample {
 	s.facilities = catalog.NewFacilities(in.Rules)
 	s.addItems(in.Evidence)
 	s.dropPlaceholders()
+	s.readNames()
+	s.inferKinds()
 	s.pins = filter(s.items, func(it *item) bool { return it.pinned })
 	for _, it := range s.pins {
 		s.pinsOfKind[it.Kind]++
@@ -100,7 +102,6 @@ func newSample(in Input) *sample {
 	for _, it := range s.items {
 		s.itemsOfKind[it.Kind]++
 	}
-	s.readNames()
 	s.doubtListedNames()
 	return s
 }

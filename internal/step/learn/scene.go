@@ -116,5 +116,8 @@ func wordless(kindless, known *group, d doubt) bool {
 	named := count(kindless.pins, func(it *item) bool {
 		return count(it.marks, func(n *name) bool { return known.marks[n] > 0 }) > 0
 	})
+	if count(known.pins, (*item).unread)*(4+int(d)) >= len(known.pins) && !kindless.named() {
+		return true
+	}
 	return named*(2+int(d)/2) >= len(kindless.pins) || 2*tagged > len(kindless.pins) && !kindless.named()
 }

@@ -30,18 +30,13 @@ func (s *sample) otherKinds(g *group) (names []string) {
 	}
 	for _, items := range partition(told, kindOf) {
 		kind, n := items[0].Kind, len(items)
-		switch {
-		case kind == 0:
-			// Only a compact scene with many such reports can take them without a name.
-			if 12*n < len(told) || len(g.pins) == 0 || s.wide(g) {
-				continue
-			}
-		case kind == g.kind || n < 2 && s.akin(kind, g.kind):
-			continue
-		}
-		if n >= 2 && 50*n >= len(told) || 8*n >= len(told) {
+		if kind != 0 && kind != g.kind && (n >= 2 && 50*n >= len(told) || 8*n >= len(told) && !s.akin(kind, g.kind)) {
 			names = append(names, s.kinds.Of(kind).Name)
 		}
+	}
+	// Only a compact scene with many reports of no kind can take them without a name.
+	if n := count(g.pins, (*item).unread); n > 0 && 10*n >= len(g.pins) && (n > 1 || g.kind == 0) && !s.wide(g) {
+		names = append(names, catalog.Other)
 	}
 	slices.Sort(names)
 	return names

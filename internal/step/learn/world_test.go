@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"crest/internal/geo"
@@ -40,27 +41,41 @@ type crowd struct {
 
 // world turns crowds into evidence, and follows a catalog through epochs.
 type world struct {
-	t       testing.TB
-	rules   *rules.Rules
-	random  *rand.Rand
-	catalog *catalog.Catalog
-	epoch   int64
+	t         testing.TB
+	rules     *rules.Rules
+	extractor *feature.Extractor
+	random    *rand.Rand
+	catalog   *catalog.Catalog
+	epoch     int64
 	// stride above 1 makes the reports a sample of so many times more.
 	stride   uint64
 	evidence []Evidence
 	truth    []string
 }
 
+var (
+	defaultRules = sync.OnceValue(rules.Default)
+	// extractors holds one for each gazetteer, since they are slow to make.
+	extractors = map[string]*feature.Extractor{}
+)
+
+func extractorOf(r *rules.Rules) *feature.Extractor {
+	key := fmt.Sprint(r.Places)
+	if extractors[key] == nil {
+		extractors[key] = feature.NewExtractor(r)
+	}
+	return extractors[key]
+}
+
 func newWorld(t testing.TB, seed uint64, places ...rules.Place) *world {
-	r := rules.Default()
+	r := *defaultRules()
 	r.Places = places
-	return &world{t: t, rules: r, random: rand.New(rand.NewPCG(seed, 1)), catalog: &catalog.Catalog{}, stride: 1}
+	return &world{t: t, rules: &r, extractor: extractorOf(&r), random: rand.New(rand.NewPCG(seed, 1)), catalog: &catalog.Catalog{}, stride: 1}
 }
 
 // tell replaces the evidence.
 func (w *world) tell(crowds ...crowd) *world {
 	w.evidence, w.truth = nil, nil
-	extractor := feature.NewExtractor(w.rules)
 	for c, people := range crowds {
 		texts, site := strings.Split(people.text, "|"), people.site
 		if site == nil {
@@ -73,7 +88,7 @@ func (w *world) tell(crowds ...crowd) *world {
 			if people.oneSender {
 				reporter = uint64(c) << 32
 			}
-			w.evidence = append(w.evidence, Evidence{Features: extractor.Extract(&r, site), Site: site, Reporter: reporter, Value: 1, Weight: w.stride})
+			w.evidence = append(w.evidence, Evidence{Features: w.extractor.Extract(&r, site), Site: site, Reporter: reporter, Value: 1, Weight: w.stride})
 			w.truth = append(w.truth, people.event)
 		}
 	}
