@@ -17,7 +17,8 @@ func (v Verdict) Print(out io.Writer, r *Record) {
 	fmt.Fprintf(out, "rankings: %d recomputed of %d; %d partial, %d revisions, %d late, %d tied at the edge, %d unresolved\n",
 		v.Recomputed, v.Rankings, v.Partial, v.Revisions, v.Late, v.Ties, v.Unresolved)
 	if n := len(v.Delays); n > 0 {
-		fmt.Fprintf(out, "delay: median %v, worst %v, of %d epochs\n", v.Delays[n/2].Round(time.Millisecond), v.Delays[n-1].Round(time.Millisecond), n)
+		fmt.Fprintf(out, "delay: median %v, worst %v, of %d epochs; the recorder itself stalled for up to %v\n",
+			v.Delays[n/2].Round(time.Millisecond), v.Delays[n-1].Round(time.Millisecond), n, r.Stall.Round(time.Millisecond))
 	}
 	if r.Attached {
 		fmt.Fprintln(out, "not checked: budgets, delays and rejoining, which need the links and the list of faults")

@@ -21,6 +21,8 @@ type Record struct {
 	// Slack is added to every limit on time: to allow for a recorder whose clock
 	// differs from the hubs', or for an overloaded machine.
 	Slack time.Duration
+	// Stall is the longest that the recorder woke late, which shows an overloaded machine.
+	Stall time.Duration
 	// Faults had stopped by Calm, and the load and the reading by Ended.
 	Began, Calm, Ended time.Time
 	Hubs, Cloudlets    []string

@@ -47,8 +47,8 @@ var plants = []plant{
 		breaks: history.Exact,
 	},
 	{
-		name: "a false complete", file: "step/result.go",
-		edits:  [][2]string{{"len(record.Missing) == 0", "len(record.Missing) <= 1"}},
+		name: "a false complete", file: "rounds/proposal.go",
+		edits:  [][2]string{{"if !a.includes(peer) {", "if !a.includes(peer) && peer.link == nil {"}},
 		faults: []string{"cut"}, breaks: history.Partial,
 	},
 	{
@@ -107,7 +107,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if out, err := build.CombinedOutput(); err != nil {
 				t.Fatalf("build: %v\n%s", err, out)
 			}
-			spec := Cluster{Crest: crest, Dir: t.TempDir(), Hubs: 1, Cloudlets: 8, Epoch: 3 * time.Second, Window: "4", K: 15, Faults: p.faults}
+			spec := Cluster{Crest: crest, Dir: t.TempDir(), Hubs: 1, Cloudlets: 8, Epoch: 5 * time.Second, Window: "4", K: 15, Faults: p.faults}
 			record, err := Run(t.Context(), spec, Load{Seed: 1, For: 45 * time.Second, Rate: 200, Progress: t.Output()})
 			if err != nil {
 				t.Fatal(err)

@@ -52,6 +52,7 @@ func (r *run) load(ctx, finish context.Context) {
 		if !cluster.Sleep(ctx, time.Until(next)) {
 			return
 		}
+		r.record.Stall = max(r.record.Stall, time.Since(next))
 		scenes := c.next(next)
 		reporter, d := c.reporter(), r.desks[c.cloudlet(scenes[0], len(r.desks))]
 		if clone, heads := d.clone.Load(), c.dice.IntN(2) == 0; clone != nil && heads {
