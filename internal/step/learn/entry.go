@@ -36,6 +36,9 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 	e.Names = s.updateNames(e.Names, g, own, may > extend)
 	if may > extend || e.Called == "" {
 		e.Called = s.chooseCalled(&e, own)
+		if area := areaName(g, own); area != "" {
+			e.Called = area
+		}
 	}
 	return e
 }
@@ -127,6 +130,20 @@ func (s *sample) chooseCalled(e *catalog.Event, own []*tally) string {
 		}
 	}
 	return called
+}
+
+// areaName returns the name of the area that g fills, if g has no common name of
+// its own. It cannot tell g's reports from others, but it serves in a title.
+func areaName(g *group, own []*tally) string {
+	if len(own) > 0 && 5*own[0].count >= g.size() {
+		return ""
+	}
+	for _, t := range tallyNames(g.members()) {
+		if t.name.district && t.name.standing > plain && 3*t.whole >= g.size() && 2*t.count >= len(t.name.items) {
+			return t.text()
+		}
+	}
+	return ""
 }
 
 // readability favours what can be said on the radio: words, with their capitals.

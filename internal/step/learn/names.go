@@ -186,7 +186,8 @@ func (s *sample) specific(g *group, t *tally) bool {
 	}
 	u := s.usageOf(g, n)
 	commoner := func(outside, of int) bool { return u.inside*max(of-u.groupSize, 0) >= lift*outside*u.groupSize }
-	belongs := u.inside >= 2*u.outside || commoner(u.outside, u.all) && commoner(u.outsideKin, u.kin)
+	// An event of no kind has only its names to keep chatter out, so it needs better ones.
+	belongs := u.inside >= 2*u.outside || g.kind != 0 && commoner(u.outside, u.all) && commoner(u.outsideKin, u.kin)
 	if n.standing == plain || 3*t.whole < t.count {
 		// Such a word may describe the kind, whose largest event has most of its
 		// uses, or be a part of other names.
@@ -200,7 +201,8 @@ func (s *sample) specific(g *group, t *tally) bool {
 func (s *sample) contradicted(g *group, n *name) bool {
 	u := s.usageOf(g, n)
 	wrong := u.strays + u.shared/4
-	return n.district || u.foreign >= solidPins && u.describes(12) || wrong >= 2 && wrong > u.inside || u.namesakes >= solidPins && u.groupSize >= cutPins && u.borrowed(40)
+	chatter := g.kind == 0 && u.outside >= cutPins && u.outside > 2*u.inside
+	return n.district || chatter || u.foreign >= solidPins && u.describes(12) || wrong >= 2 && wrong > u.inside || u.namesakes >= solidPins && u.groupSize >= cutPins && u.borrowed(40)
 }
 
 // confusable reports whether g is about as near to an item's cloudlet as the

@@ -153,7 +153,7 @@ const maxNamesakes = 16
 // name, or whose lead name g's reports often use.
 func (s *sample) namesake(g *group, names []*tally, users map[*name][]*group) *group {
 	for _, t := range names {
-		if t.name.district || t.name != g.top && (t.townLike || 3*t.count < g.size()) {
+		if t.name.district || t.name != g.top && (t.townLike || !often(t.count, g.size())) {
 			continue
 		}
 		for _, other := range users[t.name] {
@@ -161,12 +161,17 @@ func (s *sample) namesake(g *group, names []*tally, users map[*name][]*group) *g
 				continue
 			}
 			both := count(thin(other.others), func(it *item) bool { return it.has(t.name) })
-			if t.name == other.top || !t.townLike && 3*both >= min(g.size(), len(thin(other.others))) {
+			if t.name == other.top || !t.townLike && often(both, min(g.size(), len(thin(other.others)))) {
 				return other
 			}
 		}
 	}
 	return nil
+}
+
+// often reports whether two names come together in enough of total reports to be one thing's.
+func often(together, total int) bool {
+	return 3*together >= total || together > 1 && 16*together >= total
 }
 
 // listedPlace returns an item that the gazetteer places where most of g's are, or nil.
