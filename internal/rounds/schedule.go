@@ -14,8 +14,9 @@ import (
 const (
 	// MaxLate is how many epochs back a missed one is still published.
 	MaxLate = 288
-	// gatherFor is how long a hub that has just started waits for its cloudlets.
-	gatherFor = 6 * time.Second
+	// A hub that has just started waits for its cloudlets for gatherFor, twice
+	// that while fewer than half are linked, and four times while none is.
+	gatherFor = 5 * time.Second
 	// A cloudlet joins a step that is under way until joinBy before the epoch's
 	// end, and restarts it at most once in joinEvery. Later, it gets a revision.
 	joinBy    = 3 * time.Second
@@ -25,13 +26,14 @@ const (
 // schedule decides which steps run. The regular step of the next epoch always
 // does. Beside it run a few side jobs: revisions, and late epochs.
 type schedule struct {
-	gatherUntil time.Time
-	regular     *job
-	side        []*job
+	// gatherFrom is when the hub started, and zero once it has stopped waiting.
+	gatherFrom time.Time
+	regular    *job
+	side       []*job
 	// late lists missed epochs that have no job yet, oldest first. lateLeft of
 	// them may start before the next regular step does.
 	late     []int64
-	lateLeft int64
+	lateLeft int
 	// partial holds the rankings that a revision could still improve.
 	partial map[int64]*publication
 }
@@ -42,7 +44,8 @@ type job struct {
 	// revises is nil for an epoch's first revision.
 	revises *publication
 	attempt *attempt
-	// overtaken counts the regular steps that have cost a side job its attempt.
+	// overtaken counts the steps of the other sort, regular or side, that have
+	// cost the job an attempt.
 	overtaken int
 	// finishedAt is when a regular job first had a result.
 	finishedAt time.Time
@@ -57,29 +60,46 @@ func (j *job) abandon() {
 }
 
 func (c *Coordinator) startSchedule() {
-	c.gatherUntil, c.late, c.partial = c.now.Add(gatherFor), slices.Clone(c.config.Unpublished), map[int64]*publication{}
+	c.gatherFrom, c.late, c.partial = c.now, slices.Clone(c.config.Unpublished), map[int64]*publication{}
 	if c.steps == 0 {
 		c.regular = &job{epoch: c.settings.EpochOf(c.now)}
 	}
 }
 
 // gathering reports whether the hub still waits for its first links, so that a
-// restart does not publish a ranking without anybody in it.
+// restart does not publish a ranking without anybody in it. It does not wait for
+// cloudlets that the latest ranking lacked.
 func (c *Coordinator) gathering() bool {
-	if c.reached(c.gatherUntil) || !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.link == nil }) {
-		c.gatherUntil = time.Time{}
+	if c.gatherFrom.IsZero() {
 		return false
 	}
-	return true
+	linked, awaited := 0, 0
+	for _, p := range c.peers {
+		if p.link != nil {
+			linked++
+		} else if p.missingSince.IsZero() {
+			awaited++
+		}
+	}
+	wait := gatherFor
+	switch {
+	case linked == 0:
+		wait *= 4
+	case awaited == 0:
+		wait = 0
+	case linked < awaited:
+		wait *= 2
+	}
+	if c.reached(c.gatherFrom.Add(wait)) {
+		c.gatherFrom = time.Time{}
+	}
+	return !c.gatherFrom.IsZero()
 }
 
 // nextRegular skips to the newest epoch that has ended, if the hub is behind.
 func (c *Coordinator) nextRegular() *job {
 	epoch := max(c.state.Epoch+1, c.settings.EpochOf(c.now)-1)
-	c.lateLeft = MaxLate
-	for _, p := range c.peers {
-		c.lateLeft = min(c.lateLeft, max(p.Budget/lateBytes, 1)*min(epoch-c.state.Epoch, maxSide))
-	}
+	c.lateLeft = c.lateEachEpoch()
 	for missed := max(c.state.Epoch+1, epoch-MaxLate); missed < epoch; missed++ {
 		c.late = append(c.late, missed)
 	}
@@ -193,6 +213,8 @@ func (c *Coordinator) published(j *job, r *ranking.Ranking) {
 		for _, side := range c.side {
 			side.overtaken++
 		}
+	} else if c.racing() && c.regular.attempt.in.State != c.state {
+		c.regular.overtaken++
 	}
 	c.side = slices.DeleteFunc(c.side, func(side *job) bool { return side == j })
 	j.abandon()

@@ -7,15 +7,16 @@ import (
 )
 
 const (
-	// maxSide is how many revisions and late epochs run at once. Several must,
-	// for a hub to catch up when an epoch is shorter than a few round trips.
-	maxSide = 6
+	// maxSide is how many revisions and late epochs run at once, and maxLateJobs
+	// how many of them may be late epochs.
+	maxSide     = 6
+	maxLateJobs = 3
 	// reviseFor is how long a partial ranking may be revised once it is no
 	// longer the latest, and reviseAgain the pause after a revision that failed.
 	reviseFor   = 30 * time.Second
 	reviseAgain = 2 * time.Second
 	// lateBytes of the smallest budget are set aside for each late epoch.
-	lateBytes = 6000
+	lateBytes = 16_000
 	// A regular step that is ready waits up to giveWayFor for side jobs that
 	// have been overtaken starvedAt times.
 	giveWayFor = 2 * time.Second
@@ -50,6 +51,9 @@ func (c *Coordinator) advanceSide() (*Proposal, error) {
 	}
 	c.startSideJobs()
 	for _, j := range slices.Clone(c.side) {
+		if c.racing() && j.overtaken < starvedAt {
+			continue // its questions would queue ahead of the push
+		}
 		if j.attempt != nil && j.attempt.in.State != c.state {
 			j.abandon()
 		}
@@ -68,12 +72,23 @@ func (c *Coordinator) advanceSide() (*Proposal, error) {
 	return nil, nil
 }
 
-// heldBack reports whether a finished side job should let the regular step go
-// first: its new catalog would restart that step, which is racing the clock.
-// It does so only once.
+// racing reports whether the regular step is in its last seconds, or overdue.
+func (c *Coordinator) racing() bool {
+	return !c.now.Before(c.settings.End(c.regular.epoch).Add(-min(joinBy, c.settings.Epoch()/4)))
+}
+
+// heldBack reports whether a finished side job must let the regular step go
+// first. A new catalog restarts that step, which it may do only once in the race.
 func (c *Coordinator) heldBack(j *job) bool {
-	racing := !c.now.Before(c.settings.End(c.regular.epoch).Add(-joinBy))
-	return racing && j.attempt.result.State != c.state && j.overtaken == 0
+	return c.racing() && j.attempt.result.State != c.state && c.regular.overtaken > 0
+}
+
+func (c *Coordinator) lateEachEpoch() int {
+	late := MaxLate
+	for _, p := range c.peers {
+		late = min(late, int(max(p.Budget/lateBytes, 1)))
+	}
+	return late
 }
 
 // givesWay reports whether a finished regular job should wait, so that steps
@@ -83,7 +98,7 @@ func (c *Coordinator) givesWay(j *job) bool {
 		j.finishedAt = c.now
 	}
 	starved := slices.ContainsFunc(c.side, func(side *job) bool { return side.attempt != nil && side.overtaken >= starvedAt })
-	return starved && !c.reached(j.finishedAt.Add(giveWayFor))
+	return starved && j.overtaken == 0 && !c.reached(j.finishedAt.Add(giveWayFor))
 }
 
 func (c *Coordinator) hasSideJob(epoch int64) bool {
@@ -103,7 +118,7 @@ func (c *Coordinator) startSideJobs() {
 		}
 	}
 	// A late epoch waits for a newer one to go first, and for somebody to count.
-	for i := len(c.late) - 1; i >= 0 && len(c.side) < maxSide && c.lateLeft > 0; i-- {
+	for i := len(c.late) - 1; i >= 0 && len(c.side) < min(c.lateEachEpoch(), maxLateJobs) && c.lateLeft > 0; i-- {
 		if epoch := c.late[i]; epoch < c.state.Epoch && len(c.available(epoch)) > 0 {
 			c.side, c.late, c.lateLeft = append(c.side, &job{epoch: epoch}), slices.Delete(c.late, i, i+1), c.lateLeft-1
 		}

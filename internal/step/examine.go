@@ -33,9 +33,16 @@ func (r *run) examine(pass int) (changed bool, err error) {
 	if threshold == 0 || r.light(threshold) {
 		return r.sweep()
 	}
-	heavy, err := r.source.Guards(r.scheme, threshold, guardBatch)
+	batch := guardBatch
+	if !r.evidence.taken {
+		batch = 1 // enough to show that the step needs a sample after all
+	}
+	heavy, err := r.source.Guards(r.scheme, threshold, batch)
 	if err != nil || len(heavy) == 0 {
 		return false, err
+	}
+	if !r.evidence.taken {
+		return true, r.recall()
 	}
 
 	estimates := r.estimateGuards()
@@ -54,7 +61,7 @@ func (r *run) examine(pass int) (changed bool, err error) {
 	}
 	switch {
 	case len(unseen) > 0:
-		return true, r.grow(tally.Query{At: tally.Final, Unmatched: r.scheme, Guards: unseen})
+		return true, r.lookCloser(tally.Query{At: tally.Final, Unmatched: r.scheme, Guards: unseen})
 	case changed:
 		r.divideCrowded(threshold)
 		return true, r.rebuildScheme()
@@ -81,7 +88,7 @@ func (r *run) sweep() (changed bool, err error) {
 	if most := 4 * r.sampleCap(); r.top.Unmatched.Reports > most {
 		stride = r.top.Unmatched.Mass / most
 	}
-	return true, r.grow(tally.Query{At: tally.Final, Stride: stride, Unmatched: r.scheme})
+	return true, r.lookCloser(tally.Query{At: tally.Final, Stride: stride, Unmatched: r.scheme})
 }
 
 // wellSampled reports whether learning has already seen enough of a guard to
@@ -93,8 +100,8 @@ func (r *run) wellSampled(g guard.Sum, e guardEstimates) bool {
 	return 3*e.scores[g.Key] >= 2*g.Score && 2*e.reporters[g.Key] >= r.Rules.Settings.EvidencePerEvent
 }
 
-// grow takes more evidence, and founds or extends the events that it shows.
-func (r *run) grow(q tally.Query) error {
+// lookCloser adds a sample of unmatched reports to the evidence, and learns from it.
+func (r *run) lookCloser(q tally.Query) error {
 	if !r.evidence.taken {
 		// Without their surroundings, the fringes of known events would look new.
 		if err := r.takeUniformSample(); err != nil {
@@ -106,6 +113,11 @@ func (r *run) grow(q tally.Query) error {
 			return err
 		}
 	}
+	return r.grow()
+}
+
+// grow founds or extends the events that the evidence shows.
+func (r *run) grow() error {
 	r.catalog = learn.Grow(r.catalog, r.learnInput())
 	if err := r.rebuildScheme(); err != nil {
 		return err

@@ -8,6 +8,7 @@
 package step
 
 import (
+	"cmp"
 	"slices"
 
 	"crest/internal/ranking"
@@ -38,6 +39,13 @@ func (in Input) Regular() bool { return in.Epoch > in.State.Epoch }
 // they recover.
 func (in Input) reviews() bool {
 	return in.Regular() && (len(in.Producers) >= in.State.Quorum || len(in.Rules.Rulings) != in.State.Rulings)
+}
+
+// outdatesCatalog reports whether the epoch is so long past that the catalog
+// has probably lost events that it ranks.
+func (in Input) outdatesCatalog() bool {
+	window := int64(in.Rules.Settings.Window)
+	return window != rules.WindowAll && in.State.Epoch-in.Epoch >= max(window/2, 2)
 }
 
 // Result is the outcome of a step.
@@ -81,6 +89,8 @@ func Run(in Input, source Source) (*Result, error) {
 	begin := r.keepCatalog
 	if in.reviews() {
 		begin = r.review
+	} else if in.outdatesCatalog() {
+		begin = r.recall
 	}
 	if err := begin(); err != nil {
 		return nil, err
@@ -112,6 +122,14 @@ func (r *run) review() error {
 	}
 	r.divideCrowded(r.forecast().Threshold)
 	return r.keepDivided(r.Epoch - dividedFor)
+}
+
+// recall is review for a step that may only add to the catalog.
+func (r *run) recall() error {
+	if err := cmp.Or(r.keepCatalog(), r.takeUniformSample()); err != nil {
+		return err
+	}
+	return r.grow()
 }
 
 func (r *run) keepCatalog() error { return r.keepDivided(0) }
