@@ -1,0 +1,37 @@
+# Keeping IDs and entries steady
+
+## The problem
+
+Each epoch's sample is grouped afresh, and a borderline grouping flips with the sample. Commanders
+see each flip as a merge or a split, and each changed entry goes down every link.
+
+## Choices
+
+**The catalog is consulted after grouping, not during it.** One test, `apart`, decides whether two
+groups are two events. It asks for strong evidence to part what was one event, and little to keep
+apart what were two. That leaves the grouping itself testable without a history.
+
+**Not every new event is a split.** At first any group that an event had matched was announced as
+one: 30 an hour on the tiny gulf workload. Most were a few strays, pulled in by a name. Founding those
+as new events took 23 to 8. A real split must also matter to the ranking; with more leniency for wide
+events, that took highlands mid from 18 splits an hour to 9.
+
+**Rulings lie over the events, and do not rewrite them.** A ruled merge is an order that the view
+applies, while learning goes on with the parts. So undoing it only removes the order, and both IDs
+come back with current shapes. Rewriting the entries would have needed a saved copy that goes stale.
+The cost is that an evidence merge may involve an event that is shown under another ID, which the
+announcement must allow for.
+
+**Names are sent as text,** not hashes, so that cloudlets can forgive a typo. They are most of the view.
+
+## Size of the view
+
+Gulf, with a uniform sample at about 60 reports for rank 25, counting the entries' own bytes:
+
+| | Events | Whole view | New entries an epoch |
+|---|---|---|---|
+| First version, mid | about 115 | 14 to 16 KB | 1.1 to 2.7 KB |
+| Now, daily | 100 to 121 | 6.0 to 7.9 KB | 0.4 to 0.9 KB |
+
+The first version kept every word seen twice. A name is now sent only if about three sampled reports
+have no other. The aim of 3 to 5 KB is not met.
