@@ -115,9 +115,7 @@ func (o *outbox) post(p *peer, q *question, now time.Time) {
 	}
 
 	end := settings.End(q.Epoch)
-	if q.due = end; q.At() == tally.Early {
-		q.due = settings.LearnAt(q.Epoch)
-	}
+	q.due = q.Due(settings)
 	urgent := func(at time.Time) bool { return p.Budget >= urgentBudget && end.Sub(at) < urgentWithin }
 	q.Urgent = urgent(now) || urgent(q.due)
 	link.asked[q.Epoch] = q

@@ -2,10 +2,9 @@ package sim
 
 import (
 	"fmt"
-	"sort"
 	"time"
 
-	"crest/internal/entries"
+	"crest/internal/cloudlet/clock"
 	"crest/internal/fleet"
 	"crest/internal/ranking"
 	"crest/internal/rounds"
@@ -13,18 +12,41 @@ import (
 	"crest/internal/workload"
 )
 
-// cloudlet is a rounds.Responder over a log in memory.
+// cloudlet is a rounds.Responder over a disk in memory.
 type cloudlet struct {
 	fleet.Producer
-	world     *world
-	log       log
+	world *world
+	disk  *disk
+	// responder is nil after a crash, until the cloudlet dials again.
 	responder *rounds.Responder
-	// crashed makes it forget all but its log before it dials again.
-	crashed bool
 
 	link *link
-	// Until these times it exchanges no messages, or only at 20 kbps.
+	// Until these times it exchanges no packets, or only at 20 kbps.
 	silentUntil, slowUntil time.Time
+}
+
+func (w *world) addCloudlets() error {
+	w.cloudlets = map[string]*cloudlet{}
+	for _, p := range w.Fleet.Producers {
+		c := &cloudlet{Producer: p, world: w, disk: &disk{log: log{id: p.ID}, world: w}}
+		c.disk.restart(true)
+		w.cloudlets[p.ID] = c
+	}
+	for i := range w.Reports {
+		c := w.cloudlets[w.Reports[i].Producer]
+		if c == nil {
+			return fmt.Errorf("a report is from %s, which is not in the fleet", w.Reports[i].Producer)
+		}
+		c.disk.reports = append(c.disk.reports, &w.Reports[i])
+	}
+	for _, fault := range w.Faults {
+		c := w.cloudlets[fault.Producer]
+		if c == nil {
+			return fmt.Errorf("a fault is at %s, which is not in the fleet", fault.Producer)
+		}
+		c.plan(fault)
+	}
+	return nil
 }
 
 // plan schedules a fault. A cut link and a paused process look alike from the hub.
@@ -38,55 +60,19 @@ func (c *cloudlet) plan(fault workload.Fault) {
 			return
 		}
 		if c.silentUntil = later(c.silentUntil, end); fault.Fault == workload.Kill {
-			c.link.close()
-			c.crashed = true
+			c.crash(false)
 		}
 	})
 }
 
-// log is a cloudlet's reports, whose seqs count from 1.
-type log struct {
-	id      string
-	reports []*workload.Line
-	reader  *tally.Reader
-	votes   []tally.Vote
+func (c *cloudlet) roundTrip() time.Duration {
+	return time.Duration(c.RTTMs * float64(time.Millisecond))
 }
 
-func (l *log) cutAt(t time.Time) uint64 {
-	return uint64(sort.Search(len(l.reports), func(i int) bool { return !l.reports[i].Received.Before(t) }))
-}
-
-func (l *log) window(reader *tally.Reader, cuts ranking.Cuts) *tally.Window {
-	site := reader.Rules.Site(l.id)
-	if reader != l.reader {
-		l.reader, l.votes = reader, nil
-		for i, line := range l.reports {
-			if vote, counts := reader.Vote(l.id, site, uint64(i+1), &line.Report); counts {
-				l.votes = append(l.votes, vote)
-			}
-		}
-	}
-	return &tally.Window{Site: site, Cuts: cuts, Votes: l.votes}
-}
-
-func (w *world) addCloudlets() error {
-	w.cloudlets = map[string]*cloudlet{}
-	for _, p := range w.Fleet.Producers {
-		w.cloudlets[p.ID] = &cloudlet{Producer: p, world: w, log: log{id: p.ID}, crashed: true}
-	}
-	for i := range w.Reports {
-		c := w.cloudlets[w.Reports[i].Producer]
-		if c == nil {
-			return fmt.Errorf("a report is from %s, which is not in the fleet", w.Reports[i].Producer)
-		}
-		c.log.reports = append(c.log.reports, &w.Reports[i])
-	}
-	for _, fault := range w.Faults {
-		if w.cloudlets[fault.Producer] == nil {
-			return fmt.Errorf("a fault is at %s, which is not in the fleet", fault.Producer)
-		}
-	}
-	return nil
+func (c *cloudlet) crash(reboot bool) {
+	c.link.close()
+	c.disk.restart(reboot)
+	c.responder = nil
 }
 
 func (c *cloudlet) dial() {
@@ -95,21 +81,17 @@ func (c *cloudlet) dial() {
 		w.after(w.upTo(longestFault/4), c.dial)
 		return
 	}
-	if c.crashed {
+	if c.responder == nil {
 		var err error
-		if c.responder, err = rounds.NewResponder(c.ID, entries.Set(w.Rules.Entries()), nil); err != nil {
+		if c.responder, err = rounds.NewResponder(c.ID, w.firstRules, nil); err != nil {
 			w.fail(err)
 			return
 		}
-		c.crashed = false
 	}
-	c.link = &link{cloudlet: c}
+	c.link = newLink(c)
+	c.disk.hearClock()
 	w.hub.linkOpened(c.link)
-	c.send(c.link, c.responder.Hello(1))
-}
-
-func (c *cloudlet) send(l *link, data []byte) {
-	l.carry(&l.up, len(data), func() { c.world.hub.receive(l, data) })
+	c.link.atCloudlet.send(c.responder.Hello(1), true)
 }
 
 func (c *cloudlet) receive(l *link, data []byte) {
@@ -125,28 +107,36 @@ func (c *cloudlet) receive(l *link, data []byte) {
 	w.traffic(task.Epoch).Requests += request
 	w.traffic(task.Epoch).Catalog += len(data) - request
 
-	due := w.settings.End(task.Epoch)
-	if task.At() == tally.Early {
-		due = w.settings.LearnAt(task.Epoch)
-	}
-	w.at(due, func() {
-		if !l.closed && c.responder.Current(task) {
-			c.answer(l, task)
-		}
-	})
+	c.disk.hearClock()
+	c.answer(l, task)
 }
 
+// answer waits for the task's cut by the cloudlet's own clock.
 func (c *cloudlet) answer(l *link, task *rounds.Task) {
-	cuts := tally.CutsOf(c.world.settings, task.Epoch, c.log.cutAt)
+	if l.closed || !c.responder.Current(task) {
+		return
+	}
+	w := c.world
+	due := task.Due(w.settings)
+	if wait := c.disk.until(due); wait > 0 {
+		w.after(wait+time.Microsecond, func() { c.answer(l, task) })
+		return
+	}
+	c.disk.seal(due)
+	cuts := tally.CutsOf(w.settings, task.Epoch, c.disk.cutAt)
 	if task.At() == tally.Early {
 		cuts.Cut = 0 // it has not happened yet
+	} else if !c.disk.timeline.Placed(clock.StampOf(due)) {
+		l.atCloudlet.send(c.responder.Refuse(task, ranking.Clock), task.Urgent)
+		return
 	}
-	data := c.responder.Answer(task, c.log.window(task.Reader, cuts), cuts.Cut)
-	traffic := c.world.traffic(task.Epoch)
+
+	data := c.responder.Answer(task, c.disk.window(task.Reader, cuts), cuts.Cut)
+	traffic := w.traffic(task.Epoch)
 	if traffic.Up[c.ID] += len(data); task.Sample != nil {
 		traffic.Evidence += len(data)
 	} else {
 		traffic.Sums += len(data)
 	}
-	c.send(l, data)
+	l.atCloudlet.send(data, task.Urgent)
 }

@@ -17,8 +17,7 @@ type hub struct {
 	// coordinator is nil while the hub is down.
 	coordinator *rounds.Coordinator
 	links       map[string]*link
-	// turnAt is when the coordinator next gets a turn.
-	turnAt time.Time
+	nextTurn    alarm
 
 	// What survives a crash: the ledger's head, and each epoch's last revision.
 	head       rounds.Config
@@ -127,17 +126,7 @@ func (h *hub) receive(l *link, data []byte) {
 // turnSoon lets messages that arrive together share a turn, as on a busy hub.
 func (h *hub) turnSoon() { h.turnBy(h.world.now.Add(2 * time.Millisecond)) }
 
-func (h *hub) turnBy(t time.Time) {
-	if h.turnAt.IsZero() || t.Before(h.turnAt) {
-		h.turnAt = t
-		h.world.at(t, func() {
-			if h.turnAt.Equal(t) {
-				h.turnAt = time.Time{}
-				h.turn()
-			}
-		})
-	}
-}
+func (h *hub) turnBy(t time.Time) { h.nextTurn.setBy(h.world, t, h.turn) }
 
 func (h *hub) turn() {
 	w := h.world
@@ -152,13 +141,10 @@ func (h *hub) turn() {
 		h.commit(proposal)
 	}
 	for _, m := range h.coordinator.Outbox(w.now) {
-		l := h.links[m.To]
-		l.carry(&l.down, len(m.Data), func() { l.cloudlet.receive(l, m.Data) })
+		h.links[m.To].atHub.send(m.Data, m.Urgent)
 	}
 	h.turnBy(w.now.Add(time.Second))
-	if wake := h.coordinator.Wake(); !wake.IsZero() {
-		h.turnBy(wake)
-	}
+	h.turnBy(h.coordinator.Wake())
 }
 
 func (h *hub) commit(p *rounds.Proposal) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -22,12 +23,19 @@ type judge struct {
 	fold  *central.Fold
 	// counted holds the producers of each epoch's last revision.
 	counted map[int64][]ranking.Producer
+	// cuts holds every cut that a step has used.
+	cuts map[cutOf]uint64
+}
+
+type cutOf struct {
+	producer string
+	epoch    int64
 }
 
 func newJudge(w *world) *judge {
-	j := &judge{world: w, logs: map[string]*log{}, counted: map[int64][]ranking.Producer{}}
+	j := &judge{world: w, logs: map[string]*log{}, counted: map[int64][]ranking.Producer{}, cuts: map[cutOf]uint64{}}
 	for id, c := range w.cloudlets {
-		j.logs[id] = &log{id: id, reports: c.log.reports}
+		j.logs[id] = &log{id: id, reports: c.disk.reports}
 	}
 	j.fold = central.NewFold(j)
 	return j
@@ -68,9 +76,29 @@ func (j *judge) checkRecord(p *rounds.Proposal, steps uint64, revisions int) err
 		return errors.New("it does not add to the revision before")
 	}
 	for _, producer := range p.Step.Producers {
-		if want := tally.CutsOf(j.world.settings, got.Epoch, j.logs[producer.ID].cutAt); !cmp.Equal(want, producer.Cuts) {
-			return fmt.Errorf("%s has cuts %v, not %v", producer.ID, producer.Cuts, want)
+		if err := j.checkCuts(producer, got.Epoch); err != nil {
+			return fmt.Errorf("%s: %w", producer.ID, err)
 		}
+	}
+	return nil
+}
+
+// checkCuts checks that the cut is at the epoch's end, and that no cut has moved.
+func (j *judge) checkCuts(p ranking.StepProducer, epoch int64) error {
+	settings, reports := j.world.settings, j.logs[p.ID].reports
+	end, epsilon := settings.End(epoch), min(time.Second, settings.Epoch()/10)
+	if p.Cut > 0 && reports[p.Cut-1].Received.After(end.Add(epsilon)) {
+		return fmt.Errorf("cut %d holds a report from after the epoch", p.Cut)
+	}
+	if p.Cut < uint64(len(reports)) && reports[p.Cut].Received.Before(end.Add(-epsilon)) {
+		return fmt.Errorf("cut %d lacks a report of the epoch", p.Cut)
+	}
+	for age, cut := range slices.Concat([]uint64{p.Cut}, p.Earlier) {
+		key := cutOf{p.ID, epoch - int64(age)}
+		if before, ok := j.cuts[key]; ok && before != cut {
+			return fmt.Errorf("the cut of epoch %d has moved from %d to %d", key.epoch, before, cut)
+		}
+		j.cuts[key] = cut
 	}
 	return nil
 }

@@ -1,49 +1,115 @@
 package sim
 
-import "time"
+import (
+	"time"
 
-// longestFault is how long a link or a node stays down.
-const longestFault = 20 * time.Second
+	"crest/internal/link/lane"
+)
 
-// link is one connection. Like a real one it delivers in order or not at all.
+const (
+	// longestFault is how long a link or a node stays down.
+	longestFault = 20 * time.Second
+	// packetOverhead stands for the IP, UDP and cipher bytes of a datagram.
+	packetOverhead = 50
+)
+
+// link is one connection: the real ranking lane at each end, over a network that
+// loses, repeats and reorders packets.
 type link struct {
 	cloudlet *cloudlet
 	closed   bool
-	up, down lane
+	// Until stalledUntil the network delivers nothing.
+	stalledUntil      time.Time
+	atHub, atCloudlet *end
 }
 
-// lane is one direction of a link. It is busy until its last message arrives.
-type lane struct{ busyUntil time.Time }
+type end struct {
+	link    *link
+	lane    *lane.Lane
+	peer    *end
+	deliver func(message []byte)
+	timer   alarm
+	// busyUntil is when its last packet has left.
+	busyUntil time.Time
+}
 
-// carry delivers a message after its time on the link, unless a mishap strikes.
-func (l *link) carry(lane *lane, size int, deliver func()) {
-	c := l.cloudlet
-	w := c.world
-	roundTrip := time.Duration(c.RTTMs * float64(time.Millisecond))
+func newLink(c *cloudlet) *link {
+	l := &link{cloudlet: c}
+	newEnd := func(deliver func(*link, []byte)) *end {
+		options := lane.Options{BytesPerSecond: c.Kbps * 1000 / 8, Overhead: packetOverhead, MaxProbeGap: longestFault / 4}
+		return &end{link: l, lane: lane.New(options), deliver: func(message []byte) { deliver(l, message) }}
+	}
+	l.atHub, l.atCloudlet = newEnd(c.world.hub.receive), newEnd(c.receive)
+	l.atHub.peer, l.atCloudlet.peer = l.atCloudlet, l.atHub
+	return l
+}
+
+// send queues a message, which may meet with a mishap on its way.
+func (e *end) send(message []byte, urgent bool) {
+	l := e.link
+	c, w := l.cloudlet, l.cloudlet.world
+	if w.now.Before(w.calmFrom) && w.random.Float64() < w.Mishap {
+		switch soon := w.upTo(c.roundTrip() + 1); w.random.IntN(4) {
+		case 0:
+			l.stalledUntil = w.now.Add(w.upTo(longestFault))
+		case 1:
+			w.after(soon, l.close)
+		case 2:
+			w.after(soon, func() { c.crash(false) })
+		default:
+			w.after(soon, func() { c.crash(true) })
+			w.after(soon+w.upTo(longestFault), func() { c.crash(true) }) // perhaps before it has heard the hub's clock
+		}
+	}
+	w.fail(e.lane.Queue(message, urgent))
+	e.pump()
+}
+
+func (e *end) pump() {
+	w := e.link.cloudlet.world
+	for !e.link.closed {
+		packet, _ := e.lane.Emit(w.now, lane.MaxPacket)
+		if packet == nil {
+			e.timer.setBy(w, e.lane.Wake(w.now), e.pump)
+			return
+		}
+		e.transmit(packet.Number, packet.Encode())
+	}
+}
+
+func (e *end) transmit(number uint64, data []byte) {
+	c, w := e.link.cloudlet, e.link.cloudlet.world
 	kbps := c.Kbps
 	if w.now.Before(c.slowUntil) {
 		kbps = 20
 	}
-	delay := roundTrip/2 + time.Duration(float64(size)*8/kbps*float64(time.Millisecond))
-	for w.random.Float64() < c.Loss {
-		delay += roundTrip
-	}
-	if w.now.Before(w.calmFrom) && w.random.Float64() < w.Mishap {
-		switch w.random.IntN(3) {
-		case 0:
-			delay += w.upTo(longestFault)
-		case 1:
-			w.after(w.upTo(2*delay+1), l.close)
-		default:
-			w.after(w.upTo(2*delay+1), func() { l.close(); c.crashed = true })
+	e.busyUntil = later(e.busyUntil, w.now).Add(time.Duration(float64(len(data)+packetOverhead) * 8 / kbps * float64(time.Millisecond)))
+	for copies := 1; copies > 0; copies-- {
+		arrival := e.busyUntil.Add(c.roundTrip() / 2)
+		if w.random.Float64() < w.Mishap {
+			arrival, copies = arrival.Add(w.upTo(time.Second)), copies+1 // overtaken by its own copy
+		}
+		if w.random.Float64() >= c.Loss {
+			w.at(arrival, func() { e.peer.absorb(number, data) })
 		}
 	}
-	lane.busyUntil = later(lane.busyUntil, later(w.now, c.silentUntil).Add(delay))
-	w.at(lane.busyUntil, func() {
-		if !l.closed {
-			deliver()
-		}
-	})
+}
+
+func (e *end) absorb(number uint64, data []byte) {
+	l, w := e.link, e.link.cloudlet.world
+	if l.closed || w.now.Before(l.stalledUntil) || w.now.Before(l.cloudlet.silentUntil) {
+		return
+	}
+	packet, err := lane.Decode(number, data)
+	if w.fail(err); err != nil {
+		return
+	}
+	arrival, err := e.lane.Absorb(w.now, packet)
+	w.fail(err)
+	for _, message := range arrival.Messages {
+		e.deliver(message)
+	}
+	e.pump()
 }
 
 // close ends the link. The hub may not notice for a while.

@@ -3,11 +3,14 @@ package sim
 import (
 	"flag"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 	"golang.org/x/sync/errgroup"
+
+	"crest/internal/ranking"
 )
 
 var (
@@ -64,6 +67,7 @@ func countCases(seen map[string]int, result *Result) {
 		for name, happened := range map[string]bool{
 			"any": true, "tie": tied, "partial": !p.Complete, "revision": p.Revision > 1, "late": p.Revision == 1 && p.Epoch < highest,
 			"pull": p.Effort.Pulled > 0, "many rounds": p.Effort.Rounds > 3, "restart": p.Effort.Restarts > 0, "change": len(p.Changes) > 0,
+			"clock": slices.ContainsFunc(p.Missing, func(m ranking.Missing) bool { return m.Reason == ranking.Clock }),
 		} {
 			if seen[name] += 0; happened {
 				seen[name]++

@@ -1,6 +1,6 @@
-// Package sim runs the real rounds and the real Step for a whole fleet in
-// virtual time, with faults drawn from a seed, and checks every ranking against
-// the centralized computation. The same scenario always runs the same way.
+// Package sim runs the real rounds, Step, cuts and ranking lane for a whole
+// fleet in virtual time, with faults drawn from a seed, and checks every ranking
+// against the centralized computation. A scenario always runs the same way.
 package sim
 
 import (
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"crest/internal/central"
+	"crest/internal/entries"
 	"crest/internal/fleet"
 	"crest/internal/ranking"
 	"crest/internal/rounds"
@@ -30,8 +31,9 @@ type Scenario struct {
 
 	// Faults are timed from the start of the first report's epoch.
 	Faults []workload.Fault
-	// Mishap is the chance that a message meets with a broken link, a stalled
-	// one, or a crash of its cloudlet. HubCrashes is how often the hub crashes.
+	// Mishap is the chance that a packet is repeated and delayed, and that a
+	// message meets with a broken link, a stalled one, or a crash or reboot of its
+	// cloudlet. HubCrashes is how often the hub crashes.
 	// Faults stop with the last report, and the run goes on until they have healed.
 	Mishap     float64
 	HubCrashes int
@@ -66,10 +68,11 @@ const healing = 2 * longestFault
 
 type world struct {
 	Scenario
-	settings rules.Settings
-	random   *rand.Rand
-	result   Result
-	err      error
+	settings   rules.Settings
+	firstRules entries.Set
+	random     *rand.Rand
+	result     Result
+	err        error
 
 	now       time.Time
 	agenda    agenda
@@ -87,7 +90,7 @@ func Run(s Scenario) (*Result, error) {
 	settings := s.Rules.Settings
 	first, last := settings.EpochOf(s.Reports[0].Received), settings.EpochOf(s.Reports[len(s.Reports)-1].Received)
 	w := &world{
-		Scenario: s, settings: settings, random: rand.New(rand.NewPCG(s.Seed, 0)), result: Result{Traffic: map[int64]*Traffic{}},
+		Scenario: s, settings: settings, firstRules: s.Rules.Entries(), random: rand.New(rand.NewPCG(s.Seed, 0)), result: Result{Traffic: map[int64]*Traffic{}},
 		now: settings.End(first - 1), calmFrom: settings.End(last),
 	}
 	if err := w.addCloudlets(); err != nil {
@@ -100,9 +103,6 @@ func Run(s Scenario) (*Result, error) {
 	}
 	for range s.HubCrashes {
 		w.after(w.upTo(w.calmFrom.Sub(w.now)), w.hub.crash)
-	}
-	for _, fault := range s.Faults {
-		w.cloudlets[fault.Producer].plan(fault)
 	}
 	if s.Mishap > 0 || s.HubCrashes > 0 || len(s.Faults) > 0 {
 		last = settings.EpochOf(w.calmFrom.Add(healing)) + 1
@@ -136,44 +136,3 @@ func (w *world) traffic(epoch int64) *Traffic {
 }
 
 func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.random.Int64N(int64(d))) }
-
-func (w *world) after(d time.Duration, do func()) { w.at(w.now.Add(d), do) }
-
-func (w *world) at(t time.Time, do func()) {
-	w.agenda.made++
-	heap.Push(&w.agenda, appointment{later(t, w.now), w.agenda.made, do})
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
-
-type appointment struct {
-	at    time.Time
-	order int
-	do    func()
-}
-
-// agenda is a heap of appointments, by time and then in the order made.
-type agenda struct {
-	items []appointment
-	made  int
-}
-
-func (a *agenda) Len() int      { return len(a.items) }
-func (a *agenda) Swap(i, j int) { a.items[i], a.items[j] = a.items[j], a.items[i] }
-func (a *agenda) Push(x any)    { a.items = append(a.items, x.(appointment)) }
-
-func (a *agenda) Less(i, j int) bool {
-	x, y := a.items[i], a.items[j]
-	return x.at.Before(y.at) || x.at.Equal(y.at) && x.order < y.order
-}
-
-func (a *agenda) Pop() any {
-	last := a.items[len(a.items)-1]
-	a.items = a.items[:len(a.items)-1]
-	return last
-}

@@ -7,9 +7,12 @@
 package message
 
 import (
+	"time"
+
 	"crest/internal/entries"
 	"crest/internal/ranking"
 	"crest/internal/rounds/bounds"
+	"crest/internal/rules"
 	"crest/internal/step/guard"
 	"crest/internal/step/tally"
 )
@@ -49,6 +52,14 @@ func (q *Question) At() tally.Moment {
 		return q.Sample.At
 	}
 	return tally.Final
+}
+
+// Due returns when the question can first be answered.
+func (q *Question) Due(s rules.Settings) time.Time {
+	if q.At() == tally.Early {
+		return s.LearnAt(q.Epoch)
+	}
+	return s.End(q.Epoch)
 }
 
 // Check is a position in a log, and the log's hash there.
