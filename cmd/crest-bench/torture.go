@@ -55,11 +55,12 @@ Whoever injects its faults must stop within --for.`,
 	f.IntVar(&t.cluster.Hubs, "hubs", 1, "number of hubs")
 	f.IntVar(&t.cluster.Cloudlets, "cloudlets", 8, "number of cloudlets")
 	f.DurationVar(&t.cluster.Epoch, "epoch", 5*time.Second, "length of an epoch")
+	f.DurationVar(&t.cluster.RoundTrip, "round-trip", 600*time.Millisecond, "of every link")
 	f.StringVar(&t.cluster.Window, "window", "4", `epochs that a report counts for, or "all"`)
 	f.IntVar(&t.cluster.K, "k", 15, "length of a ranking")
 	f.StringSliceVar(&t.cluster.Faults, "faults", torture.FaultKinds(), "the faults to draw from")
 	cmd.MarkFlagsOneRequired("crest", "attach")
-	for _, name := range []string{"crest", "dir", "hubs", "cloudlets", "epoch", "window", "k", "faults"} {
+	for _, name := range []string{"crest", "dir", "hubs", "cloudlets", "epoch", "round-trip", "window", "k", "faults"} {
 		cmd.MarkFlagsMutuallyExclusive("attach", name)
 	}
 	root.AddCommand(cmd, &cobra.Command{

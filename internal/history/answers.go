@@ -103,8 +103,8 @@ type Location struct {
 	Lon float64 `json:"lon"`
 }
 
-// SceneAt returns the index of the scene within about 500 m of at, or -1.
-func SceneAt(scenes []Scene, at *Location) int {
+// sceneAt returns the index of the scene within about 500 m of at, or -1.
+func sceneAt(scenes []Scene, at *Location) int {
 	const nearDegrees = 0.005
 	if at == nil {
 		return -1

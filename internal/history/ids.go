@@ -89,7 +89,7 @@ func (j *judge) scenesOf(event Event, rulings []Ruling) []int {
 			return j.scenesNamed(r.Events)
 		}
 	}
-	if scene := SceneAt(j.Scenes, event.Location); scene >= 0 {
+	if scene := sceneAt(j.Scenes, event.Location); scene >= 0 {
 		return []int{scene}
 	}
 	return nil
@@ -114,7 +114,7 @@ func (j *judge) checkLookups(mergedInto map[string]string) {
 		if l.MergedInto != mergedInto[l.ID] {
 			j.fail(IDs, "%s says that %s is merged into %q, and the announcements say %q", r.Hub, l.ID, l.MergedInto, mergedInto[l.ID])
 		}
-		if scene, ok := j.named[l.ID]; ok && !j.reshaped(l.ID) && scene != SceneAt(j.Scenes, l.Location) {
+		if scene, ok := j.named[l.ID]; ok && !j.reshaped(l.ID) && scene != sceneAt(j.Scenes, l.Location) {
 			j.fail(IDs, "%s no longer places %s at %s", r.Hub, l.ID, j.Scenes[scene].Name)
 		}
 	}

@@ -242,6 +242,6 @@ func (j *judge) compareUnranked(c *comparison, e entry, totals map[int]total) {
 // olderThan reports whether the scene is known to have had an ID before id was given.
 func (j *judge) olderThan(scene int, id string) bool {
 	return slices.ContainsFunc(j.Lookups, func(r Reading[Lookup]) bool {
-		return serial(r.Value.ID) < serial(id) && SceneAt(j.Scenes, r.Value.Location) == scene && !j.reshaped(r.Value.ID)
+		return serial(r.Value.ID) < serial(id) && sceneAt(j.Scenes, r.Value.Location) == scene && !j.reshaped(r.Value.ID)
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"time"
 
 	"crest/internal/cluster"
@@ -19,25 +18,24 @@ const author = "torture"
 // command plays a commander, who makes a ruling and later takes it back.
 func (r *run) command(ctx context.Context) {
 	dice := r.dice(forRulings)
-	var ruled []int
+	ruled := map[string]bool{}
 	pause := func() bool { return cluster.Sleep(ctx, time.Duration((1.5+2*dice.Float64())*float64(r.epoch()))) }
 	for n := 0; pause(); n += 2 {
-		ruling, ok := r.rule(ctx, r.choose(dice, &ruled), n)
+		ruling, ok := r.rule(ctx, r.choose(dice, ruled), n)
 		if ok && pause() {
 			r.rule(ctx, history.Ruling{Action: history.Undo, Undoes: ruling.Seq}, n+1)
 		}
 	}
 }
 
-// choose names only leading events whose scenes no ruling has named, so that
+// choose names only leading events that no ruling has named, so that
 // the outcome is beyond doubt.
-func (r *run) choose(dice *rand.Rand, ruled *[]int) history.Ruling {
+func (r *run) choose(dice *rand.Rand, ruled map[string]bool) history.Ruling {
 	var ids []string
-	var at []int
 	if latest := r.newest(); latest != nil {
 		for _, event := range latest.Events {
-			if scene := history.SceneAt(r.record.Scenes, event.Location); scene >= 0 && !slices.Contains(*ruled, scene) {
-				ids, at = append(ids, event.ID), append(at, scene)
+			if !ruled[event.ID] {
+				ids = append(ids, event.ID)
 			}
 		}
 	}
@@ -45,10 +43,10 @@ func (r *run) choose(dice *rand.Rand, ruled *[]int) history.Ruling {
 	case roll == 0 || len(ids) < 2:
 		return history.Ruling{Action: history.Mute, Reporter: spammer}
 	case roll == 1:
-		*ruled = append(*ruled, at[0])
+		ruled[ids[0]] = true
 		return history.Ruling{Action: history.Resolve, Events: ids[:1]}
 	}
-	*ruled = append(*ruled, at[:2]...)
+	ruled[ids[0]], ruled[ids[1]] = true, true
 	return history.Ruling{Action: history.Merge, Events: ids[:2]}
 }
 

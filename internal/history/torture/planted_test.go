@@ -37,9 +37,9 @@ var plants = []plant{
 		faults: []string{"kill", "crash-loop", "fleet-restart"}, breaks: history.Saved,
 	},
 	{
-		name: "a bound off by one", file: "rounds/bounds/answer.go",
-		edits:  [][2]string{{"max(reply.Summary.EventFloor, sum.Score)", "max(reply.Summary.EventFloor, max(sum.Score, 1)-1)"}},
-		faults: []string{"cut", "kill"}, breaks: history.Exact,
+		name: "a bound off by one", file: "rounds/bounds/events.go",
+		edits:  [][2]string{{"k.upper < threshold", "k.upper <= threshold"}},
+		breaks: history.Exact,
 	},
 	{
 		name: "a tie goes to the younger event", file: "rounds/bounds/events.go",
@@ -107,7 +107,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if out, err := build.CombinedOutput(); err != nil {
 				t.Fatalf("build: %v\n%s", err, out)
 			}
-			spec := Cluster{Crest: crest, Dir: t.TempDir(), Hubs: 1, Cloudlets: 8, Epoch: 5 * time.Second, Window: "4", K: 15, Faults: p.faults}
+			spec := Cluster{Crest: crest, Dir: t.TempDir(), Hubs: 1, Cloudlets: 8, Window: "4", K: 15, Faults: p.faults,
+				Epoch: 3 * time.Second, RoundTrip: 100 * time.Millisecond}
 			record, err := Run(t.Context(), spec, Load{Seed: 1, For: 45 * time.Second, Rate: 200, Progress: t.Output()})
 			if err != nil {
 				t.Fatal(err)

@@ -24,11 +24,11 @@ const leastBudget = 12_000
 // Cluster describes the cluster that Run makes.
 type Cluster struct {
 	// Crest is the binary, and Dir the folder for the cluster's files and logs.
-	Crest, Dir      string
-	Hubs, Cloudlets int
-	Epoch           time.Duration
-	Window          string
-	K               int
+	Crest, Dir       string
+	Hubs, Cloudlets  int
+	Epoch, RoundTrip time.Duration
+	Window           string
+	K                int
 	// Faults are the kinds to draw from, as FaultKinds lists them. Those that need
 	// more hubs or mirrors than there are never come up.
 	Faults []string
@@ -95,7 +95,7 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 	return record, err
 }
 
-// newStations makes the daily case's links. Every fourth has the least budget allowed.
+// newStations gives every fourth link the least budget allowed.
 func newStations(spec Cluster, seed uint64) (stations []*station) {
 	dice := rand.New(rand.NewPCG(seed, forFleet))
 	for i := range spec.Cloudlets {
@@ -103,7 +103,7 @@ func newStations(spec Cluster, seed uint64) (stations []*station) {
 		if p.Budget = max(leastBudget, int64(0.8*p.Kbps*1000/8*spec.Epoch.Seconds())); i%4 == 3 {
 			p.Budget = leastBudget
 		}
-		stations = append(stations, &station{producer: p, shape: netem.Shape{Kbps: p.Kbps, Delay: 300 * time.Millisecond, Loss: 0.02}})
+		stations = append(stations, &station{producer: p, shape: netem.Shape{Kbps: p.Kbps, Delay: spec.RoundTrip / 2, Loss: 0.02}})
 	}
 	return stations
 }

@@ -115,14 +115,15 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	defer stopLoad()
 	var clients sync.WaitGroup
 	clients.Go(func() { r.load(loading, whole) })
-	clients.Go(func() { r.command(loading) })
 	for _, reader := range r.readers {
 		clients.Go(func() { reader.watch(loading) })
 	}
 
 	disturbing, stop := context.WithTimeout(whole, r.For+patience)
-	defer stop()
+	// Rulings stop with the faults, so that no ID changes while the hubs are read at the end.
+	clients.Go(func() { r.command(disturbing) })
 	disturb(disturbing)
+	stop()
 	r.record.Calm = time.Now()
 	r.say.Print("the faults have stopped")
 	r.awaitRecovery(whole)

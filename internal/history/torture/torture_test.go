@@ -13,7 +13,7 @@ import (
 // recover can fail it, however busy the machine is.
 func TestShortRun(t *testing.T) {
 	spec := Cluster{
-		Crest: clustertest.Build(t), Dir: t.TempDir(), Hubs: 1, Cloudlets: 3, Epoch: time.Second, Window: "4", K: 5,
+		Crest: clustertest.Build(t), Dir: t.TempDir(), Hubs: 1, Cloudlets: 3, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
 		Faults: []string{"kill", "cut", "pause", "empty", "hub-kill"},
 	}
 	record, err := Run(t.Context(), spec, Load{Seed: 1, For: 8 * time.Second, Rate: 60, Slack: time.Minute, Progress: t.Output()})
