@@ -78,7 +78,7 @@ func TestDoctoredRecords(t *testing.T) {
 		"a cut misses a report":      {Moment, func(r *Record) { recut(r, epochs-1, epochs*perEpoch-1) }},
 		"a cut takes the next epoch": {Moment, func(r *Record) { recut(r, 2, 3*perEpoch+1) }},
 		"a cut moves within ε": {Moment, func(r *Record) {
-			r.Slack = time.Minute
+			r.Skew = time.Minute
 			r.Steps[3].Value.Producers[0].Earlier[0]--
 		}},
 		"an epoch is misnumbered": {Moment, func(r *Record) { r.Settings.EpochMs++ }},

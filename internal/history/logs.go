@@ -106,7 +106,7 @@ func (j *judge) receipts(r *Report) (receipts []Attempt) {
 }
 
 // epsilon is how far from its epoch's end a cut may lie.
-func (j *judge) epsilon() time.Duration { return min(time.Second, j.Settings.Epoch()/10) + j.Slack }
+func (j *judge) epsilon() time.Duration { return min(time.Second, j.Settings.Epoch()/10) + j.Skew }
 
 // misplaced returns the report that lies farthest on the wrong side of a cut
 // made for the instant end, and how far, if any does.

@@ -18,9 +18,9 @@ import (
 type Record struct {
 	Seed     uint64
 	Settings Settings
-	// Slack is added to every limit on time: to allow for a recorder whose clock
-	// differs from the hubs', or for an overloaded machine.
-	Slack time.Duration
+	// Skew is how far the recorder's clock may be from the hubs'. Slack is added to
+	// every deadline, for an overloaded machine or very short epochs.
+	Skew, Slack time.Duration
 	// Stall is the longest that the recorder woke late, which shows an overloaded machine.
 	Stall time.Duration
 	// Faults had stopped by Calm, and the load and the reading by Ended.

@@ -34,8 +34,9 @@ type Load struct {
 	// For is how long faults may last. The load goes on until the cluster has recovered.
 	For time.Duration
 	// Rate is in reports a second.
-	Rate  float64
-	Slack time.Duration
+	Rate float64
+	// Skew and Slack are as in history.Record.
+	Skew, Slack time.Duration
 	// Progress is told of each fault and phase.
 	Progress io.Writer
 }
@@ -71,7 +72,7 @@ func newRun(ctx context.Context, c *cluster.Cluster, load Load) (*run, error) {
 	r := &run{
 		Load: load, cluster: c, say: log.New(load.Progress, "", log.Ltime|log.Lmicroseconds|log.LUTC),
 		client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
-		record: &history.Record{Seed: load.Seed, Slack: load.Slack, Scenes: scenes()},
+		record: &history.Record{Seed: load.Seed, Skew: load.Skew, Slack: load.Slack, Scenes: scenes()},
 	}
 	for _, node := range c.Cloudlets {
 		r.desks = append(r.desks, &desk{cloudlet: node.ID, url: node.URL})
@@ -169,7 +170,7 @@ func note[T any](r *run, list *[]T, items ...T) {
 
 // exchange sends a request, and returns the answer's status and body.
 func (r *run) exchange(ctx context.Context, timeout time.Duration, method, url string, header http.Header, body io.Reader) (int, []byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout+r.Slack)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {

@@ -16,7 +16,7 @@ func TestShortRun(t *testing.T) {
 		Crest: clustertest.Build(t), Dir: t.TempDir(), Hubs: 1, Cloudlets: 3, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
 		Faults: []string{"kill", "cut", "pause", "empty", "hub-kill"},
 	}
-	record, err := Run(t.Context(), spec, Load{Seed: 1, For: 8 * time.Second, Rate: 60, Slack: time.Minute, Progress: t.Output()})
+	record, err := Run(t.Context(), spec, Load{Seed: 1, For: 8 * time.Second, Rate: 60, Skew: 2 * time.Second, Slack: 5 * time.Minute, Progress: t.Output()})
 	if err != nil {
 		t.Fatal(err)
 	}
