@@ -2,7 +2,8 @@
 // phones, and answers its hub's questions about them over a slow link.
 //
 // A report passes through intake into store, and is read back by votes when
-// the rounds ask about its epoch. Its photos leave through album.
+// the rounds ask about its epoch. Its photos leave through album. With a
+// mirror, the store's mode says when the log may be shown to a hub.
 package cloudlet
 
 import (
@@ -15,6 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"crest/internal/cloudlet/intake"
+	"crest/internal/cloudlet/mirror"
+	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
 	"crest/internal/config"
 	"crest/internal/link"
@@ -29,15 +32,22 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	if err != nil {
 		return err
 	}
-	log, err := store.Open(cfg.Dir)
+	open := store.Open
+	if cfg.Mirror != nil {
+		open = store.OpenMirrored
+	}
+	log, err := open(cfg.Dir)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
 
-	uplink, err := newUplink(cfg, log, first)
-	if err != nil {
-		return err
+	health, maintain := &health{id: cfg.ID, log: log}, log.Mend
+	if m := cfg.Mirror; m != nil {
+		if health.keeper, err = mirror.NewKeeper(log, cfg.Key, m.Address, m.PublicKey); err != nil {
+			return err
+		}
+		maintain = health.keeper.Run
 	}
 	dialer, err := link.NewDialer(link.CloudletOptions{
 		Hubs: hubs, KeyFile: cfg.Key, Dir: cfg.Dir, HubKeys: cfg.HubKeys, Epoch: first.Settings.Epoch(), Uplink: cfg.Uplink,
@@ -53,18 +63,42 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	defer func() { err = errors.Join(err, dialer.Close()) }()
 
 	slog.Info("cloudlet started", "id", cfg.ID, "http", cfg.HTTP, "saved", log.Head())
+	mux := http.NewServeMux()
+	status.Routes(mux, health.ready, health.describe)
+	mux.Handle("/", intake.New(cfg.ID, log))
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return serve.HTTP(ctx, cfg.HTTP, routes(cfg.ID, log)) })
-	group.Go(func() error { return uplink.run(ctx, dialer) })
+	group.Go(func() error { return serve.HTTP(ctx, cfg.HTTP, mux) })
+	group.Go(func() error {
+		return whileNumbering(ctx, log, func(ctx context.Context) error {
+			uplink, err := newUplink(cfg, health, first)
+			if err != nil {
+				return err
+			}
+			return uplink.run(ctx, dialer)
+		})
+	})
+	maintain(ctx)
 	return group.Wait()
 }
 
-// routes serves only once the log is open, so a cloudlet that is alive is ready.
-func routes(id string, log *store.Store) http.Handler {
-	ok := func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("ok\n")) }
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", ok)
-	mux.HandleFunc("GET /readyz", ok)
-	mux.Handle("/", intake.New(id, log))
-	return mux
+// whileNumbering runs fn whenever the log is fit to be ranked. It starts fn
+// afresh if the log is rewritten, since what fn has read or said may be wrong then.
+func whileNumbering(ctx context.Context, log *store.Store, fn func(context.Context) error) error {
+	for ctx.Err() == nil {
+		mode, ended := log.Mode()
+		group, term := errgroup.WithContext(ctx)
+		term, cancel := context.WithCancel(term)
+		if mode == store.Numbering {
+			group.Go(func() error { return fn(term) })
+		}
+		select {
+		case <-ended:
+		case <-term.Done():
+		}
+		cancel()
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -21,6 +21,7 @@ import (
 // uplink does the I/O for a rounds.Responder.
 type uplink struct {
 	log    *store.Store
+	health *health
 	held   *heldFile
 	recent recentCounts
 	album  *album.Album
@@ -32,8 +33,9 @@ type uplink struct {
 	votes     *votes.Cache
 }
 
-func newUplink(cfg *config.Cloudlet, log *store.Store, first *rules.Rules) (*uplink, error) {
-	u := &uplink{log: log, held: newHeldFile(cfg.Dir), votes: votes.New(log, cfg.ID)}
+func newUplink(cfg *config.Cloudlet, health *health, first *rules.Rules) (*uplink, error) {
+	log := health.log
+	u := &uplink{log: log, health: health, held: newHeldFile(cfg.Dir), votes: votes.New(log, cfg.ID)}
 	u.album = album.New(log, u.recent.members)
 	rulesEntries, schemeEntries, err := u.held.load()
 	if err == nil {
@@ -50,6 +52,7 @@ func (u *uplink) run(ctx context.Context, dialer *link.Dialer) error {
 	for {
 		conn, err := dialer.Dial(ctx)
 		if err == nil {
+			u.health.conn.Store(conn)
 			slog.Info("linked", "hub", conn.Peer())
 			slog.Info("link ended", "hub", conn.Peer(), "cause", u.converse(ctx, conn))
 		}
@@ -86,6 +89,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 			return err
 		}
 		intact = intact && u.passesThrough(task.Check)
+		u.health.dataLost.Store(!intact)
 		if intact {
 			tasks.Go(func() { u.answer(ctx, conn, task) })
 		} else {
@@ -111,6 +115,7 @@ func (u *uplink) passesThrough(check *message.Check) bool {
 	}
 	hash, err := u.log.Hash(check.Cut)
 	if err == nil && hash == check.Hash {
+		u.log.Counted(check.Cut)
 		return true
 	}
 	slog.Error("the log lacks reports that the hub has counted: restore its folder, or run `crest accept-loss`",
@@ -125,7 +130,7 @@ func (u *uplink) answer(ctx context.Context, conn *link.Conn, task *rounds.Task)
 		err = u.answerAt(conn, task, cuts)
 	}
 	switch {
-	case err == nil || ctx.Err() != nil:
+	case err == nil || ctx.Err() != nil || errors.Is(err, store.ErrPaused): // The link is ending.
 	case errors.Is(err, store.ErrCorrupt):
 		slog.Error("cannot read the log", "epoch", task.Epoch, "error", err)
 		u.refuse(conn, task, ranking.DataLost)
@@ -174,6 +179,7 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 	if task.Sums != nil {
 		u.recent.add(task.Epoch, task.Under, window)
 	}
+	u.log.Counted(cuts.Cut)
 	send(conn, task, u.responder.Answer(task, window, hash))
 	return nil
 }

@@ -50,16 +50,18 @@ type Cluster struct {
 	Token     string `json:"token"`
 	Hubs      []Node `json:"hubs"`
 	Cloudlets []Node `json:"cloudlets"`
+	// Mirrors have the IDs of their cloudlets.
+	Mirrors []Node `json:"mirrors,omitempty"`
 
 	// Dir is the folder that holds the file.
 	Dir string `json:"-"`
 }
 
-// Node is a hub or a cloudlet.
+// Node is a hub, a cloudlet or a mirror.
 type Node struct {
 	ID  string `json:"id"`
 	URL string `json:"url"`
-	// Link is the UDP address of a hub.
+	// Link is the UDP address of a hub, or the TCP address of a mirror.
 	Link string `json:"link,omitempty"`
 	// Dir holds only the node's changing state.
 	Dir string `json:"dir"`
@@ -92,7 +94,7 @@ func parse(data []byte) (*Cluster, error) {
 	if len(c.Hubs) == 0 {
 		return nil, errors.New(`no "hubs"; a cluster needs at least one`)
 	}
-	for _, n := range slices.Concat(c.Hubs, c.Cloudlets) {
+	for _, n := range slices.Concat(c.Hubs, c.Cloudlets, c.Mirrors) {
 		if !filepath.IsLocal(n.ID) || n.URL == "" || len(n.Command) == 0 {
 			return nil, fmt.Errorf(`node %q needs an "id" that can name a file, a "url" and a "command"`, n.ID)
 		}

@@ -29,8 +29,8 @@ type Supervision struct {
 
 // Supervisor runs every node of a cluster as a child process.
 type Supervisor struct {
-	// Hubs and Cloudlets are in the order of cluster.json.
-	Hubs, Cloudlets []*Process
+	// These are in the order of cluster.json.
+	Hubs, Cloudlets, Mirrors []*Process
 
 	lock    *os.File
 	cancel  context.CancelFunc
@@ -55,6 +55,7 @@ func Start(c *Cluster, s Supervision) (*Supervisor, error) {
 		return processes
 	}
 	sup.Hubs = start(c.Hubs, hubsDir, os.Environ())
+	sup.Mirrors = start(c.Mirrors, mirrorsDir, os.Environ())
 	sup.Cloudlets = start(c.Cloudlets, cloudletsDir, slices.Concat(s.CloudletEnv, os.Environ()))
 	return sup, nil
 }
@@ -75,7 +76,7 @@ func lockCluster(dir string) (*os.File, error) {
 // first, the error names a node that was not ready.
 func (s *Supervisor) WaitReady(ctx context.Context) error {
 	client := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-	for _, p := range slices.Concat(s.Hubs, s.Cloudlets) {
+	for _, p := range slices.Concat(s.Hubs, s.Mirrors, s.Cloudlets) {
 		for !isReady(ctx, client, p.URL) {
 			if !Sleep(ctx, readyPoll) {
 				return fmt.Errorf("%s is not ready (see %s): %w", p.ID, p.Log, context.Cause(ctx))

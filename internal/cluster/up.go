@@ -21,7 +21,7 @@ func Up(ctx context.Context, dir string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	nodes := len(c.Hubs) + len(c.Cloudlets)
+	nodes := len(c.Hubs) + len(c.Cloudlets) + len(c.Mirrors)
 	say.Printf("Starting %d nodes. Their logs are in %s.", nodes, c.LogDir())
 	for ctx.Err() == nil {
 		waiting, cancel := context.WithTimeout(ctx, patience)

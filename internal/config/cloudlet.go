@@ -14,6 +14,8 @@ type Cloudlet struct {
 	// Rules is the file with the first version of the rules, as JSON. Later
 	// versions come over the link.
 	Rules string `json:"rules"`
+	// Mirror is nil for a cloudlet that has none.
+	Mirror *MirrorPeer `json:"mirror,omitempty"`
 	Uplink
 }
 

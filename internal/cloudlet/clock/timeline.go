@@ -13,6 +13,8 @@ const (
 	// tolerance is how late a report may be stamped before the cuts that then
 	// lack it count as wrong.
 	tolerance = Stamp(time.Second)
+	// longestStandstill is how long stamps wait for a clock that was set back.
+	longestStandstill = Stamp(time.Hour)
 )
 
 // Reading is the time kept with a report: its Stamp if the timeline was anchored
@@ -40,6 +42,13 @@ type Timeline struct {
 
 	Spans []Span `json:"spans,omitempty"`
 	Gaps  []Gap  `json:"gaps,omitempty"`
+	Caps  []Cap  `json:"caps,omitempty"`
+}
+
+// Cap lowers to At any later stamp of the reports up to Through.
+type Cap struct {
+	Through uint64 `json:"through"`
+	At      Stamp  `json:"at_ns"`
 }
 
 // Span stamps the reports after After up to Through, whose readings are uptimes.
@@ -114,12 +123,50 @@ func (t *Timeline) Observe(sample Anchor, uptime time.Duration, head uint64) {
 
 // StampOf returns the stamp of report seq, which must be at most Stamped.
 func (t *Timeline) StampOf(seq uint64, r Reading) Stamp {
+	stamp := Stamp(r)
 	for _, s := range t.Spans {
 		if s.After < seq && seq <= s.Through {
-			return min(max(s.Anchor.At(time.Duration(r)), s.Min), s.Max)
+			stamp = min(max(s.Anchor.At(time.Duration(r)), s.Min), s.Max)
 		}
 	}
-	return Stamp(r)
+	for _, c := range t.Caps {
+		if seq <= c.Through {
+			stamp = min(stamp, c.At)
+		}
+	}
+	return stamp
+}
+
+// Stranded reports whether Floor is too far ahead of the hub's time to wait for.
+func (t *Timeline) Stranded(uptime time.Duration) bool {
+	now, ok := t.Now(uptime)
+	return ok && max(t.Floor, t.Promised) > now+longestStandstill
+}
+
+// Recall takes back every stamp and cut after now. Report sound, with the given
+// stamp, is the last one before now. Those after it were saved at some time since.
+func (t *Timeline) Recall(now Stamp, sound uint64, stamp Stamp) {
+	gaps := t.Gaps
+	t.Floor, t.Promised, t.Gaps = now, now, nil
+	for _, g := range gaps {
+		t.addGap(g.After, min(g.Through, now))
+	}
+	if sound < t.Stamped {
+		t.Caps = append(slices.Clip(t.Caps), Cap{t.Stamped, now})
+		t.addGap(stamp, now)
+	}
+}
+
+// Trim forgets the reports after head, whose seqs will go to others.
+func (t *Timeline) Trim(head uint64) {
+	t.Stamped, t.Inherited = min(t.Stamped, head), min(t.Inherited, head)
+	t.Spans, t.Caps = slices.Clone(t.Spans), slices.Clone(t.Caps)
+	for i := range t.Spans {
+		t.Spans[i].Through = min(t.Spans[i].Through, head)
+	}
+	for i := range t.Caps {
+		t.Caps[i].Through = min(t.Caps[i].Through, head)
+	}
 }
 
 // Placed reports whether a cut is known to hold the reports saved before it.

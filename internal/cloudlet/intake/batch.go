@@ -29,7 +29,7 @@ func (h *handler) saveBatch(w http.ResponseWriter, r *http.Request, in *body) er
 	if err != nil {
 		return err
 	}
-	outcomes := make([]report.Outcome, len(lines))
+	outcomes := make([]outcome, len(lines))
 	var submissions []store.Submission
 	var places []int
 	for i, line := range lines {
@@ -74,9 +74,14 @@ func splitLines(data []byte) ([][]byte, error) {
 	return lines, nil
 }
 
-func (h *handler) outcome(result store.Result) report.Outcome {
+type outcome struct {
+	report.Outcome
+	safety
+}
+
+func (h *handler) outcome(result store.Result) outcome {
 	if result.Err != nil {
-		return report.Outcome{Status: statusOf(result.Err), Error: result.Err.Error()}
+		return outcome{Outcome: report.Outcome{Status: statusOf(result.Err), Error: result.Err.Error()}}
 	}
-	return report.Outcome{Status: savedStatus(result), Producer: h.producer, Seq: result.Seq}
+	return outcome{report.Outcome{Status: savedStatus(result), Producer: h.producer, Seq: result.Seq}, h.safetyOf(result)}
 }

@@ -80,8 +80,10 @@ func (h *handler) saveOne(w http.ResponseWriter, r *http.Request, in *body) erro
 		return result.Err
 	}
 	reply(w, savedStatus(result), struct {
-		report.Receipt
+		Producer string `json:"producer"`
+		Seq      uint64 `json:"seq,omitempty"`
+		safety
 		Warnings []string `json:"warnings,omitempty"`
-	}{report.Receipt{Producer: h.producer, Seq: result.Seq}, warnings})
+	}{h.producer, result.Seq, h.safetyOf(result), warnings})
 	return nil
 }

@@ -35,15 +35,31 @@ func statusOf(err error) int {
 		return http.StatusConflict
 	case errors.Is(err, store.ErrNoRoomForPhotos), errors.Is(err, store.ErrDiskFull):
 		return http.StatusInsufficientStorage
-	case errors.Is(err, store.ErrClosed):
+	case errors.Is(err, store.ErrClosed), errors.Is(err, store.ErrPaused):
 		return http.StatusServiceUnavailable
 	}
 	return http.StatusInternalServerError
 }
 
+// safety is what a cloudlet with a mirror adds to a receipt.
+type safety struct {
+	Mirrored *bool `json:"mirrored,omitempty"`
+	Held     bool  `json:"held,omitempty"`
+}
+
+func (h *handler) safetyOf(result store.Result) safety {
+	if !h.store.Mirrored() || result.Err != nil {
+		return safety{}
+	}
+	return safety{&result.Mirrored, result.Held}
+}
+
 func savedStatus(result store.Result) int {
-	if result.Repeated {
+	switch {
+	case result.Repeated:
 		return http.StatusOK
+	case result.Held:
+		return http.StatusAccepted
 	}
 	return http.StatusCreated
 }

@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -20,7 +22,7 @@ func (s *Store) SetClock(hubTime, at time.Time, roundTrip time.Duration) error {
 		Uptime: s.machine.Uptime() - max(time.Since(at), 0),
 		Error:  roundTrip / 2,
 	}
-	return s.change(context.Background(), func(next state) error {
+	return s.changeTime(context.Background(), func(next state) error {
 		next.Timeline.Observe(sample, s.machine.Uptime(), next.Head)
 		if s.savedAnchor == nil || s.savedAnchor.Distance(*next.Timeline.Anchor) > clock.Slack {
 			return s.commit(next)
@@ -40,7 +42,8 @@ func (s *Store) Now() (time.Time, bool) {
 }
 
 // CutAt waits until the hub's clock is known and has reached t, and returns the
-// last report saved before t. That position is durable and never changes.
+// last report saved before t. That position is durable, on a mirror
+// that is in step too, and never changes.
 //
 // ErrNoClock means that reports saved before t may lie after the position, so
 // the cloudlet cannot vouch for an epoch that ends at t. The position is
@@ -50,21 +53,66 @@ func (s *Store) CutAt(ctx context.Context, t time.Time) (uint64, error) {
 	// Promising the cut ahead of time takes the fsync off the ranking's path. The
 	// lead varies so that cloudlets which share a disk do not all sync at once.
 	lead := clock.MaxLead - rand.N(clock.MaxLead*3/4)
-	for {
+	for term := s.term.Load(); ; lead = 0 {
 		if err := s.waitFor(ctx, cut, lead); err != nil {
 			return 0, err
 		}
+		if s.current.Load().Timeline.Stranded(s.machine.Uptime()) {
+			if err := s.changeTime(ctx, s.recall); err != nil {
+				return 0, err
+			}
+		}
 		if s.current.Load().Timeline.Floor < cut {
-			err := s.change(ctx, func(next state) error { return s.approach(next, cut) })
+			err := s.changeTime(ctx, func(next state) error { return s.approach(next, cut) })
 			if err != nil && lead == 0 {
 				return 0, err
 			}
 		}
 		if now := s.current.Load(); lead == 0 && now.Timeline.Floor >= cut {
-			return s.position(&now.Timeline, cut)
+			if s.awaitTwin(ctx); ctx.Err() != nil {
+				return 0, ctx.Err()
+			}
+			seq, err := s.position(&now.Timeline, cut)
+			if term.mode != Numbering || term != s.term.Load() {
+				return 0, ErrPaused
+			}
+			return seq, err
 		}
-		lead = 0
 	}
+}
+
+// recall brings a stranded timeline back to the hub's time. Only a request for a
+// cut leads here: it comes from the hub that publishes, whose clock is never
+// behind its rankings, so none of them rests on a later cut.
+func (s *Store) recall(next state) error {
+	t, uptime := &next.Timeline, s.machine.Uptime()
+	if !t.Stranded(uptime) {
+		return nil
+	}
+	now, _ := t.Now(uptime)
+	sound, err := s.position(t, now)
+	if err != nil && !errors.Is(err, ErrNoClock) {
+		return err
+	}
+	stamp, err := s.stampOf(t, sound)
+	if err != nil {
+		return err
+	}
+	slog.Warn("a hub once gave a time far ahead; reports stamped by it count from now", "gave", t.Floor.Time(), "reports", t.Stamped-sound)
+	t.Recall(now, sound, stamp)
+	return s.commit(next)
+}
+
+// stampOf returns the stamp of a report, or for a void that of the report before.
+func (s *Store) stampOf(t *clock.Timeline, seq uint64) (clock.Stamp, error) {
+	for seq > 0 {
+		r, err := s.record(seq)
+		if err != nil || !r.void() {
+			return t.StampOf(seq, r.reading), err
+		}
+		seq = min(uint64(r.reading), seq-1)
+	}
+	return 0, nil
 }
 
 // approach promises a cut that is near, and makes final one that is due.
@@ -116,11 +164,11 @@ func (s *Store) waitFor(ctx context.Context, cut clock.Stamp, lead time.Duration
 func (s *Store) position(t *clock.Timeline, cut clock.Stamp) (uint64, error) {
 	low, high := uint64(0), t.Stamped
 	for seq := high; low < high; seq = high - (high-low)/2 {
-		r, err := s.record(seq)
+		stamp, err := s.stampOf(t, seq)
 		if err != nil {
 			return 0, err
 		}
-		if t.StampOf(seq, r.reading) < cut {
+		if stamp < cut {
 			low = seq
 		} else {
 			high = seq - 1

@@ -41,7 +41,7 @@ func (s *site) restart() {
 		must(s.t, s.Close())
 	}
 	var err error
-	s.Store, err = open(s.dir, false, s.booted)
+	s.Store, err = open(s.dir, alone, s.booted)
 	must(s.t, err)
 }
 

@@ -26,6 +26,9 @@ type disk struct {
 	db *bolt.DB
 
 	reads atomic.Uint64
+
+	// witness is nil if the file is read-only, or is not yet the folder's log.
+	witness *witness
 }
 
 func newDisk(dir string, readOnly bool) *disk {
@@ -39,7 +42,7 @@ func createDisk(dir string, first entry) error {
 		return err
 	}
 	err = db.Update(func(tx *bolt.Tx) error {
-		for _, t := range []table{stateTable, logTable, retryTable} {
+		for _, t := range []table{stateTable, logTable, retryTable, waitingTable} {
 			if _, err := tx.CreateBucket([]byte(t)); err != nil {
 				return err
 			}
@@ -72,6 +75,9 @@ func (d *disk) open() error {
 	cutShort := fmt.Errorf("%s is cut short: %w", logFile, ErrCorrupt)
 	if info.Size() == 0 { // bbolt would take it for a new file.
 		return cutShort
+	}
+	if err := d.witness.mendRoot(); err != nil {
+		return err
 	}
 	d.db, err = bolt.Open(d.path, 0o600, &bolt.Options{ReadOnly: d.readOnly, Timeout: lockPatience, NoStatistics: true})
 	if errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) {
@@ -129,42 +135,67 @@ func (d *disk) write(entries []entry) error {
 
 func put(tx *bolt.Tx, entries []entry) error {
 	for _, e := range entries {
-		b := tx.Bucket([]byte(e.table))
-		if e.table == logTable {
-			b.FillPercent = 1 // It only grows at its end.
+		b, err := bucket(tx, e.table)
+		if err != nil {
+			return err
 		}
-		if err := b.Put(e.key, e.value); err != nil {
+		if e.value == nil {
+			err = b.Delete(e.key)
+		} else {
+			err = b.Put(e.key, e.value)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func bucket(tx *bolt.Tx, t table) (b *bolt.Bucket, err error) {
+	if b = tx.Bucket([]byte(t)); b == nil {
+		return nil, fmt.Errorf("no %s table: %w", t, ErrCorrupt)
+	}
+	if t == logTable {
+		b.FillPercent = 1 // It only grows at its end.
+	}
+	return b, nil
+}
+
 // get returns a copy of a key's payload, or nil if the key is absent. It checks
 // the value before it copies, since a damaged one can claim gigabytes.
 func (d *disk) get(t table, key []byte) (payload []byte, err error) {
 	err = d.view(t, func(b *bolt.Bucket) error {
-		value := b.Get(key)
-		if value == nil {
+		c := b.Cursor()
+		found, value := c.Seek(key)
+		mapped, whole := verify(found, value)
+		if whole && bytes.Equal(found, key) {
+			payload = bytes.Clone(mapped)
 			return nil
 		}
-		mapped, ok := verify(key, value)
-		if !ok {
-			return fmt.Errorf("an entry of the %s table fails its checksum: %w", t, ErrCorrupt)
+		// A damaged key looks absent. Only whole neighbours on each side of its
+		// place prove that it is.
+		if found == nil || whole && bytes.Compare(found, key) > 0 {
+			previous := c.Prev
+			if found == nil {
+				previous = c.Last
+			}
+			found, value = previous()
+			if _, whole = verify(found, value); found == nil || whole && bytes.Compare(found, key) < 0 {
+				return nil
+			}
 		}
-		payload = bytes.Clone(mapped)
-		return nil
+		return fmt.Errorf("an entry of the %s table fails its checksum: %w", t, ErrCorrupt)
 	})
 	return payload, err
 }
 
-// walk visits a table's values from a key on, until visit returns false. They
+// walk visits a table's entries from a key on, until visit returns false. They
 // are valid only during the visit, which must be brief: the file cannot grow
 // past its mapping meanwhile.
-func (d *disk) walk(t table, from []byte, visit func(value []byte) bool) error {
+func (d *disk) walk(t table, from []byte, visit func(key, value []byte) bool) error {
 	return d.view(t, func(b *bolt.Bucket) error {
 		c := b.Cursor()
-		for k, v := c.Seek(from); k != nil && visit(v); k, v = c.Next() {
+		for k, v := c.Seek(from); k != nil && visit(k, v); k, v = c.Next() {
 		}
 		return nil
 	})
@@ -173,9 +204,9 @@ func (d *disk) walk(t table, from []byte, visit func(value []byte) bool) error {
 func (d *disk) view(t table, read func(*bolt.Bucket) error) error {
 	return d.use(func(db *bolt.DB) error {
 		return db.View(func(tx *bolt.Tx) error {
-			b := tx.Bucket([]byte(t))
-			if b == nil {
-				return fmt.Errorf("no %s table: %w", t, ErrCorrupt)
+			b, err := bucket(tx, t)
+			if err != nil {
+				return err
 			}
 			if d.reads.Add(1)%readsPerTrim == 0 {
 				trimMapping(db.Info().Data, tx.Size())

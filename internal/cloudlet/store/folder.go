@@ -12,6 +12,9 @@ import (
 
 const (
 	logFile     = "reports.db"
+	damagedFile = "reports.db.damaged"
+	witnessFile = "reports.witness"
+	ballastFile = "ballast"
 	photoDir    = "photos"
 	incomingDir = "incoming"
 
@@ -19,21 +22,23 @@ const (
 )
 
 // prepareFolder gives a locked folder its layout, and a new log if it has none.
-func prepareFolder(dir string) error {
+// It needs no free space where the layout exists.
+func prepareFolder(dir string, blank bool) error {
 	incoming := filepath.Join(dir, incomingDir)
-	if err := os.RemoveAll(incoming); err != nil {
+	if err := errors.Join(os.MkdirAll(incoming, 0o700), os.MkdirAll(filepath.Join(dir, photoDir), 0o700)); err != nil {
 		return err
 	}
-	if err := os.Mkdir(incoming, 0o700); err != nil {
+	leftovers, err := os.ReadDir(incoming)
+	for _, file := range leftovers {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(incoming, file.Name())))
+	}
+	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Join(dir, photoDir), 0o700); err != nil {
-		return err
-	}
-	_, err := os.Stat(filepath.Join(dir, logFile))
+	_, err = os.Stat(filepath.Join(dir, logFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		// The log is made aside, so that a crash cannot leave half of one.
-		if err = createDisk(incoming, newState().entry()); err == nil {
+		if err = createDisk(incoming, newState(blank).entry()); err == nil {
 			err = os.Rename(filepath.Join(incoming, logFile), filepath.Join(dir, logFile))
 		}
 	}

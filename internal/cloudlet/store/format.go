@@ -17,7 +17,7 @@ import (
 )
 
 // formatVersion covers the tables below and the folder's layout.
-const formatVersion = 1
+const formatVersion = 2
 
 // A table's every value ends in the CRC-32C of its key and the rest of the value.
 type table string
@@ -29,6 +29,8 @@ const (
 	logTable table = "log"
 	// retryTable maps a retryKey to a seq (8 bytes).
 	retryTable table = "retry"
+	// waitingTable holds the content of reports that have no seq yet.
+	waitingTable table = "waiting"
 )
 
 var (
@@ -36,6 +38,7 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
+// entry sets a key, or deletes it if value is nil.
 type entry struct {
 	table      table
 	key, value []byte
@@ -65,26 +68,51 @@ type state struct {
 	Head     uint64         `json:"head"`
 	Hash     uint64         `json:"hash"`
 	Timeline clock.Timeline `json:"timeline"`
+	Extent
 }
 
-func newState() state {
-	id := rand.Uint64N(math.MaxUint64) + 1
-	return state{Version: formatVersion, LogID: id, Hash: id}
+// Extent is what two copies of a log compare, beside their reports.
+type Extent struct {
+	// Commit rises with every change.
+	Commit uint64 `json:"commit"`
+	// Reach is the highest seq known to have been given out. It is above the
+	// head while reports are missing.
+	Reach uint64 `json:"reach"`
+	// Counted is the highest cut that a hub is known to have been given.
+	Counted uint64 `json:"counted"`
+	// Voids is how many seqs stand for lost reports.
+	Voids uint64 `json:"voids,omitempty"`
+	// Blank means that the log began empty, and that its twin has not yet said
+	// whether there was one before it.
+	Blank bool `json:"blank,omitempty"`
 }
 
-func (s state) entry() entry {
+func newState(blank bool) state {
+	id := newLogID()
+	return state{Version: formatVersion, LogID: id, Hash: id, Extent: Extent{Blank: blank}}
+}
+
+func newLogID() uint64 { return rand.Uint64N(math.MaxUint64) + 1 }
+
+func (s state) encode() []byte {
 	payload, _ := json.Marshal(s) // Integers and strings always encode.
-	return newEntry(stateTable, stateKey, payload)
+	return payload
 }
+
+func (s state) entry() entry { return newEntry(stateTable, stateKey, s.encode()) }
 
 func readState(d *disk) (state, error) {
 	payload, err := d.get(stateTable, stateKey)
 	if err != nil {
 		return state{}, err
 	}
+	return decodeState(payload)
+}
+
+func decodeState(payload []byte) (state, error) {
 	var s state
 	// A field of another version's type does not stop Version from being read.
-	err = json.Unmarshal(payload, &s)
+	err := json.Unmarshal(payload, &s)
 	if s.Version != 0 && s.Version != formatVersion {
 		return state{}, fmt.Errorf("the log has format %d, and this crest reads only format %d; run the crest that wrote it",
 			s.Version, formatVersion)
@@ -92,12 +120,15 @@ func readState(d *disk) (state, error) {
 	if err != nil {
 		return state{}, fmt.Errorf("its state is unreadable: %w", ErrCorrupt)
 	}
+	s.Reach = max(s.Reach, s.Head)
 	return s, nil
 }
 
 func seqKey(seq uint64) []byte { return binary.BigEndian.AppendUint64(nil, seq) }
 
-// record is a report as the log holds it.
+// record is a report as the log holds it. One without content is a void: it
+// keeps the seq of a lost report from being given again, and its reading is the
+// seq of the last report before it that is not lost.
 type record struct {
 	hash    uint64
 	reading clock.Reading
@@ -109,6 +140,17 @@ func chain(prev uint64, reading clock.Reading, content []byte) record {
 	r := record{prev, reading, content}
 	r.hash = xxhash.Sum64(r.encode())
 	return r
+}
+
+func (r record) void() bool { return len(r.content) == 0 }
+
+// key returns the retry key of a record, or an error if it cannot be read.
+func (r record) key() (retryKey, error) {
+	if r.void() {
+		return retryKey{}, nil
+	}
+	content, _, err := decodeContent(r.content)
+	return retryKeyOf(&content), err
 }
 
 func (r record) encode() []byte {
@@ -129,8 +171,8 @@ func corruptReport(seq uint64) error {
 	return fmt.Errorf("report %d is missing or fails its checksum: %w", seq, ErrCorrupt)
 }
 
-// digest is a photo's SHA-256.
-type digest [sha256.Size]byte
+// Digest is a photo's SHA-256.
+type Digest [sha256.Size]byte
 
 // encodeContent gives equal bytes exactly for equal reports with equal photos.
 func encodeContent(r *report.Report, photos []*Upload) []byte {
@@ -156,7 +198,7 @@ func encodeContent(r *report.Report, photos []*Upload) []byte {
 	return w
 }
 
-func decodeContent(content []byte) (r report.Report, photos []digest, err error) {
+func decodeContent(content []byte) (r report.Report, photos []Digest, err error) {
 	in := wire.NewReader(content)
 	r = report.Report{ID: in.Text(), Reporter: in.Text(), Time: in.Text(), Text: in.Text()}
 	if n := in.Len(); n > 0 {
@@ -169,7 +211,7 @@ func decodeContent(content []byte) (r report.Report, photos []digest, err error)
 		float := func() float64 { return math.Float64frombits(in.Fixed64()) }
 		r.Location = &report.Location{Lat: float(), Lon: float(), AccuracyM: float()}
 	}
-	photos = make([]digest, in.Len())
+	photos = make([]Digest, in.Len())
 	for i := range photos {
 		copy(photos[i][:], in.Bytes())
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -16,7 +17,7 @@ import (
 // Upload is a photo on its way into the store. Its bytes wait on disk, so a slow
 // sender holds no memory.
 type Upload struct {
-	digest digest
+	digest Digest
 	size   int64
 	path   string // empty once kept or discarded
 	// err is why the bytes could not be held. The digest is known all the same,
@@ -36,7 +37,7 @@ func (s *Store) Receive(r io.Reader) (*Upload, error) {
 	}
 	sum := sha256.New()
 	size, err := io.Copy(io.MultiWriter(sum, &out), r)
-	u.digest, u.size, u.err = digest(sum.Sum(nil)), size, out.close()
+	u.digest, u.size, u.err = Digest(sum.Sum(nil)), size, out.close()
 	if err != nil || u.err != nil {
 		u.Discard()
 	}
@@ -121,29 +122,48 @@ func (u *Upload) keep(path string) error {
 
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-func (s *Store) photoPath(d digest) string {
+func (s *Store) photoPath(d Digest) string {
 	return filepath.Join(s.dir, photoDir, hex.EncodeToString(d[:]))
 }
 
 // Photo returns the original bytes of a report's nth photo, counting from 0.
 func (s *Store) Photo(seq uint64, n int) ([]byte, error) {
-	payload, err := s.payload(seq)
+	r, err := s.record(seq)
 	if err != nil {
 		return nil, err
 	}
-	_, photos, err := decodeReport(seq, payload)
-	if err != nil {
-		return nil, err
-	}
+	photos := r.photos()
 	if n < 0 || n >= len(photos) {
 		return nil, fmt.Errorf("photo %d of report %d is %w", n, seq, ErrNotFound)
 	}
-	data, err := os.ReadFile(s.photoPath(photos[n]))
+	data, err := s.PhotoFile(photos[n])
 	if err != nil {
+		s.noticePhoto(photos[n])
 		return nil, fmt.Errorf("read photo %d of report %d: %w", n, seq, err)
 	}
-	if sha256.Sum256(data) != photos[n] {
-		return nil, fmt.Errorf("photo %d of report %d fails its checksum: %w", n, seq, ErrCorrupt)
-	}
 	return data, nil
+}
+
+func (r record) photos() []Digest {
+	_, photos, _ := decodeContent(r.content) // A void has none.
+	return photos
+}
+
+// PhotoFile returns the photo with a digest, if the store has it whole.
+func (s *Store) PhotoFile(d Digest) ([]byte, error) {
+	data, err := os.ReadFile(s.photoPath(d))
+	if err == nil && sha256.Sum256(data) != d {
+		return nil, fmt.Errorf("it fails its checksum: %w", ErrCorrupt)
+	}
+	return data, err
+}
+
+// KeepPhoto makes durable a photo from the log's twin, ahead of its report.
+func (s *Store) KeepPhoto(data []byte) error {
+	u, err := s.Receive(bytes.NewReader(data))
+	if err != nil {
+		return err
+	}
+	defer u.Discard()
+	return s.keepPhotos([]*Upload{u})
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 
 	"crest/internal/report"
@@ -18,46 +19,59 @@ type Saved struct {
 }
 
 // Scan calls fn for the reports with after < seq <= through, in order, and stops
-// at its first error. It holds no lock while fn runs, and fn may keep what it gets.
+// at its first error. It leaves out those that were given up as lost. It holds
+// no lock while fn runs, and fn may keep what it gets.
 func (s *Store) Scan(after, through uint64, fn func(Saved) error) error {
 	if err := s.checkHeld(through); err != nil {
 		return err
 	}
-	var chunk []Saved
 	for after < through {
-		var readErr error
-		chunk, readErr = s.readChunk(chunk[:0], after, through)
-		for _, saved := range chunk {
-			if err := fn(saved); err != nil {
+		records, readErr := s.disk.records(after, through, scanChunk)
+		for _, r := range records {
+			if after++; r.void() {
+				continue
+			}
+			content, photos, err := decodeContent(r.content)
+			if err != nil {
+				return corruptReport(after)
+			}
+			if err := fn(Saved{after, content, len(photos)}); err != nil {
 				return err
 			}
 		}
 		if readErr != nil {
-			return readErr
+			return s.notice(readErr)
 		}
-		after += uint64(len(chunk))
 	}
 	return nil
 }
 
-// readChunk appends the next reports to chunk: at least one, or those before an error.
-func (s *Store) readChunk(chunk []Saved, after, through uint64) ([]Saved, error) {
-	size, whole := 0, false
-	err := s.disk.walk(logTable, seqKey(after+1), func(value []byte) bool {
-		payload, _ := verify(seqKey(after+1), value)
-		r, photos, err := decodeReport(after+1, payload)
-		if err != nil {
+// records returns the records that follow after, until they fill size bytes: at
+// least one, or those before an error.
+func (d *disk) records(after, through uint64, size int) (records []record, err error) {
+	whole := false
+	err = d.walk(logTable, seqKey(after+1), func(key, value []byte) bool {
+		payload, _ := verify(key, value)
+		r, err := decodeRecord(after+1, bytes.Clone(payload))
+		if err != nil || !bytes.Equal(key, seqKey(after+1)) {
 			return false
 		}
-		after, size = after+1, size+len(value)
-		chunk = append(chunk, Saved{after, r, len(photos)})
-		whole = size >= scanChunk || after == through
+		records, after, size = append(records, r), after+1, size-len(value)
+		whole = size <= 0 || after == through
 		return !whole
 	})
 	if err == nil && !whole {
 		err = corruptReport(after + 1)
 	}
-	return chunk, err
+	return records, err
+}
+
+func (d *disk) record(seq uint64) (record, error) {
+	payload, err := d.get(logTable, seqKey(seq))
+	if err != nil {
+		return record{}, fmt.Errorf("read report %d: %w", seq, err)
+	}
+	return decodeRecord(seq, payload)
 }
 
 // Hash sums up the log's identity and its reports up to seq. Two copies of a log
@@ -71,25 +85,14 @@ func (s *Store) Hash(seq uint64) (uint64, error) {
 }
 
 func (s *Store) record(seq uint64) (record, error) {
-	payload, err := s.payload(seq)
-	if err != nil {
-		return record{}, err
-	}
-	return decodeRecord(seq, payload)
-}
-
-func (s *Store) payload(seq uint64) ([]byte, error) {
 	if seq == 0 {
-		return nil, fmt.Errorf("report 0 is %w", ErrNotFound)
+		return record{}, fmt.Errorf("report 0 is %w", ErrNotFound)
 	}
 	if err := s.checkHeld(seq); err != nil {
-		return nil, err
+		return record{}, err
 	}
-	payload, err := s.disk.get(logTable, seqKey(seq))
-	if err != nil {
-		return nil, fmt.Errorf("read report %d: %w", seq, err)
-	}
-	return payload, nil
+	r, err := s.disk.record(seq)
+	return r, s.notice(err)
 }
 
 func (s *Store) checkHeld(seq uint64) error {
@@ -97,16 +100,4 @@ func (s *Store) checkHeld(seq uint64) error {
 		return fmt.Errorf("report %d is %w, which ends at %d", seq, ErrNotFound, head)
 	}
 	return nil
-}
-
-func decodeReport(seq uint64, payload []byte) (report.Report, []digest, error) {
-	rec, err := decodeRecord(seq, payload)
-	if err != nil {
-		return report.Report{}, nil, err
-	}
-	r, photos, err := decodeContent(rec.content)
-	if err != nil {
-		return report.Report{}, nil, corruptReport(seq)
-	}
-	return r, photos, nil
 }

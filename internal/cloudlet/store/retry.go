@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
-	"log/slog"
 	"slices"
 	"sync"
 
@@ -109,24 +108,24 @@ func (x *retryIndex) committed(after uint64, keys []retryKey) {
 }
 
 // recover learns the keys of reports after..head, which are durable. A damaged
-// report is left out, so that the cloudlet still starts and its sender can save it again.
-func (x *retryIndex) recover(d *disk, after, head uint64) error {
-	damaged := 0
+// report is left out, so that the cloudlet still starts, and gives ErrCorrupt.
+func (x *retryIndex) recover(d *disk, after, head uint64) (damage error) {
+	if after == 0 {
+		x.mu.Lock()
+		clear(x.waiting[:])
+		x.mu.Unlock()
+	}
 	for seq := max(after, head-min(head, unindexedTail)) + 1; seq <= head; seq++ {
-		var r report.Report
-		payload, err := d.get(logTable, seqKey(seq))
-		if err == nil {
-			r, _, err = decodeReport(seq, payload)
-		}
+		var key retryKey
+		r, err := d.record(seq)
 		if errors.Is(err, ErrCorrupt) {
-			damaged++
+			damage = err
 		} else if err != nil {
 			return err
+		} else {
+			key, _ = r.key()
 		}
-		x.committed(seq-1, []retryKey{retryKeyOf(&r)})
+		x.committed(seq-1, []retryKey{key})
 	}
-	if damaged > 0 {
-		slog.Error(ErrCorrupt.Error(), "file", d.path, "damaged_reports", damaged)
-	}
-	return nil
+	return damage
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"crest/internal/report"
 )
@@ -18,6 +19,10 @@ type Result struct {
 	Seq uint64
 	// Repeated means that the same report had been saved before, as Seq.
 	Repeated bool
+	// Held means that the report is durable but has no seq, as the log is Holding.
+	Held bool
+	// Mirrored means that the log's copy has the report too.
+	Mirrored bool
 	Err      error
 }
 
@@ -40,14 +45,28 @@ func (s *Store) Save(ctx context.Context, r *report.Report, photos [][]byte) (se
 
 // SaveAll is Save for many reports, in order and in one commit.
 func (s *Store) SaveAll(ctx context.Context, submissions []Submission) []Result {
+	term := s.term.Load()
+	results := s.saveHere(ctx, submissions)
+	// Repeats wait too, since the first answer may still be waiting.
+	if slices.ContainsFunc(results, func(r Result) bool { return r.Seq != 0 }) && s.awaitTwin(ctx) && term == s.term.Load() {
+		for i := range results {
+			results[i].Mirrored = results[i].Seq != 0
+		}
+	}
+	return results
+}
+
+func (s *Store) saveHere(ctx context.Context, submissions []Submission) []Result {
 	req := &request{done: make(chan struct{})}
 	results := make([]Result, len(submissions))
 	for i, sub := range submissions {
 		p := pending{retryKeyOf(sub.Report), encodeContent(sub.Report, sub.Photos), &results[i]}
 		if len(sub.Photos) > 0 {
 			// Looking first keeps a retry or a conflict from writing photos.
-			if results[i] = s.findOriginal(p); results[i] != (Result{}) {
-				continue
+			if s.term.Load().mode == Numbering {
+				if results[i] = s.findOriginal(p); results[i] != (Result{}) {
+					continue
+				}
 			}
 			if results[i].Err = s.keepPhotos(sub.Photos); results[i].Err != nil {
 				continue
@@ -73,6 +92,13 @@ type pending struct {
 	result  *Result
 }
 
+func sizeOf(reports []pending) (size int) {
+	for _, p := range reports {
+		size += len(p.content)
+	}
+	return size
+}
+
 func fail(reports []pending, err error) {
 	for _, p := range reports {
 		*p.result = Result{Err: err}
@@ -87,7 +113,7 @@ func (s *Store) findOriginal(p pending) Result {
 	seq, err := s.retries.find(s.disk, p.key)
 	// A report past the head is not known to be durable yet.
 	if err != nil || seq == 0 || seq > s.Head() {
-		return Result{Err: err}
+		return Result{Err: s.notice(err)}
 	}
 	original, err := s.record(seq)
 	if err != nil {

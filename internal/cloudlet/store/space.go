@@ -1,11 +1,17 @@
 package store
 
 import (
+	"crypto/rand"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
+
+// ballastBytes is room for the few pages that a cut writes.
+const ballastBytes = 64 << 10
 
 // fullness is how much a filling disk has made the store give up.
 type fullness int32
@@ -36,6 +42,8 @@ type space struct {
 	dir     string
 	measure func() (free, total int64)
 	logged  atomic.Int32
+	// unladen means that the ballast is missing.
+	unladen atomic.Bool
 }
 
 func newSpace(dir string) *space {
@@ -55,6 +63,9 @@ func (s *space) after(size int) fullness {
 	if now := fullnessOf(free, total); s.logged.Swap(int32(now)) != int32(now) {
 		s.log(now, free)
 	}
+	if fullnessOf(free, total) < cutsOnly && s.unladen.CompareAndSwap(true, false) {
+		s.layBallast()
+	}
 	return fullnessOf(max(free-int64(size), 0), total)
 }
 
@@ -70,4 +81,27 @@ func (s *space) log(now fullness, free int64) {
 	case cutsOnly:
 		log.Error("the disk is full, so reports are refused; free space")
 	}
+}
+
+// layBallast takes some space now, so that cuts can have it when another program
+// has filled the disk.
+func (s *space) layBallast() {
+	path := filepath.Join(s.dir, ballastFile)
+	if info, err := os.Stat(path); err == nil && info.Size() == ballastBytes {
+		return
+	}
+	filling := make([]byte, ballastBytes)
+	rand.Read(filling) // A file system may store zeros in no space.
+	s.unladen.Store(os.WriteFile(path, filling, 0o600) != nil)
+}
+
+func (s *space) dropBallast() {
+	_ = os.Remove(filepath.Join(s.dir, ballastFile)) // It may be gone already.
+	s.unladen.Store(true)
+}
+
+// Space returns the disk's free bytes, and a word for what they still allow.
+func (s *Store) Space() (free int64, state string) {
+	free, total := s.space.measure()
+	return free, [...]string{"ok", "low", "text-only", "full"}[fullnessOf(free, total)]
 }

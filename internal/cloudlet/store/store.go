@@ -6,20 +6,28 @@
 // and the log's state together, and only afterwards moves Head and
 // answers. Cuts and clock samples take their turn on the same writer.
 //
+// A mirrored log has a twin on another machine: a store opened as a copy, which
+// adopts what this one exports. Package mirror carries it there.
+//
 // A store's folder holds:
 //
-//	reports.db   the log, the index of retry keys and the state
-//	photos/      originals, each named by its SHA-256
-//	incoming/    uploads in progress, emptied at each start
+//	reports.db           the log, the index of retry keys and the state
+//	reports.witness      how far the log has reached, in case reports.db forgets
+//	reports.db.damaged   the log as it was before its last repair
+//	ballast              space that is given up when a full disk fails a write
+//	photos/              originals, each named by its SHA-256
+//	incoming/            uploads in progress, emptied at each start
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"crest/internal/cloudlet/clock"
 )
@@ -32,16 +40,28 @@ var (
 		"send the report again without them")
 	ErrDiskFull = errors.New("the cloudlet's disk is full; ask its operator to free space, then send the report again")
 	ErrNoClock  = errors.New("the cut cannot be placed: reports near it were saved without the hub's time")
-	ErrCorrupt  = errors.New("the report log is damaged; check the disk and restore the folder from a copy")
+	ErrCorrupt  = errors.New("the report log is damaged; check the disk, and see docs/reports.md if the cloudlet does not repair it")
 	ErrNotFound = errors.New("not in this cloudlet's log")
 	ErrInUse    = errors.New("another process is using the folder; stop it, or give each cloudlet its own folder")
 	ErrClosed   = errors.New("the cloudlet is shutting down; try again when it is back")
 	ErrReadOnly = errors.New("the report log was opened for reading only")
+	ErrPaused   = errors.New("the cloudlet is checking its reports against its mirror; send the report again in a moment")
+)
+
+// role is what a store is opened as.
+type role int
+
+const (
+	alone    role = iota // a cloudlet's only log
+	reader               // a stopped node's log
+	mirrored             // a cloudlet's log, which has a copy
+	copied               // that copy
 )
 
 // Store is an open log. It is safe for concurrent use.
 type Store struct {
 	dir     string
+	role    role
 	lock    *os.File
 	disk    *disk
 	retries retryIndex
@@ -49,6 +69,10 @@ type Store struct {
 	machine clock.Machine
 
 	current atomic.Pointer[snapshot]
+	term    atomic.Pointer[term]
+	counted atomic.Uint64
+	twin    twin
+	damage  damage
 
 	saves   chan *request
 	tasks   chan func()
@@ -65,55 +89,77 @@ type Store struct {
 // snapshot is the state as readers may know it. It is never modified.
 type snapshot struct {
 	state
-	// reanchored is closed when the anchor changes.
-	reanchored chan struct{}
+	// reanchored is closed when the anchor changes, and replaced at any change.
+	reanchored, replaced chan struct{}
 }
 
 // Open opens the log in dir, or starts one with a new identity.
-func Open(dir string) (*Store, error) { return open(dir, false, clock.Local()) }
+func Open(dir string) (*Store, error) { return open(dir, alone, clock.Local()) }
 
 // OpenReadOnly opens the log of a stopped cloudlet, and changes nothing in dir.
-func OpenReadOnly(dir string) (*Store, error) { return open(dir, true, clock.Local()) }
+func OpenReadOnly(dir string) (*Store, error) { return open(dir, reader, clock.Local()) }
 
-func open(dir string, readOnly bool, machine clock.Machine) (*Store, error) {
+// OpenMirrored is Open for a log that has a copy. It starts Paused.
+func OpenMirrored(dir string) (*Store, error) { return open(dir, mirrored, clock.Local()) }
+
+// OpenCopy opens a mirror's copy of a log, which changes only by Adopt and Rewind.
+func OpenCopy(dir string) (*Store, error) { return open(dir, copied, clock.Local()) }
+
+func open(dir string, role role, machine clock.Machine) (*Store, error) {
 	s := &Store{
-		dir: dir, machine: machine, space: newSpace(dir),
+		dir: dir, role: role, machine: machine, space: newSpace(dir), damage: newDamage(),
 		saves: make(chan *request), tasks: make(chan func()),
 		closing: make(chan struct{}), stopped: make(chan struct{}),
 	}
-	if err := s.load(readOnly); err != nil {
-		_ = s.release()
-		return nil, fmt.Errorf("open the reports in %s: %w", dir, err)
-	}
-	if t := s.current.Load().Timeline; !readOnly && t.Anchor == nil && t.Promised != 0 {
-		// The last boot's promise must have come due before anything new is stamped.
-		time.Sleep(clock.MaxLead - machine.Uptime())
-	}
+	s.term.Store(newTerm(Paused))
 	s.close = sync.OnceValue(func() error {
 		close(s.closing)
 		<-s.stopped
 		return s.release()
 	})
+	err := s.load()
 	go s.write()
+	if err == nil && role == alone {
+		err = s.Resume(context.Background())
+	}
+	if err != nil {
+		_ = s.Close()
+		return nil, fmt.Errorf("open the reports in %s: %w", dir, err)
+	}
 	return s, nil
 }
 
-func (s *Store) load(readOnly bool) (err error) {
-	if !readOnly {
+func (s *Store) load() (err error) {
+	if s.role != reader {
 		if err := makeDir(s.dir); err != nil {
 			return err
 		}
 	}
-	if s.lock, err = lockDir(s.dir, readOnly); err != nil {
+	if s.lock, err = lockDir(s.dir, s.role == reader); err != nil {
 		return err
 	}
-	if !readOnly {
-		if err := prepareFolder(s.dir); err != nil {
-			return err
+	s.disk = newDisk(s.dir, s.role == reader)
+	s.persist = s.disk.write
+	if s.role == reader {
+		return s.restore(0)
+	}
+	if s.disk.witness, err = openWitness(s.dir); err != nil {
+		return err
+	}
+	if err = s.start(); errors.Is(err, ErrCorrupt) && s.role != alone {
+		slog.Error("the report log cannot be opened, so it is set aside and will be copied from its twin", "dir", s.dir, "error", err)
+		if err = os.Rename(s.disk.path, filepath.Join(s.dir, damagedFile)); err == nil {
+			err = s.start()
 		}
 	}
-	s.disk = newDisk(s.dir, readOnly)
-	s.persist = s.disk.write
+	return err
+}
+
+func (s *Store) start() error {
+	if err := prepareFolder(s.dir, s.role != alone); err != nil {
+		return err
+	}
+	s.space.layBallast()
 	return s.restore(0)
 }
 
@@ -127,27 +173,40 @@ func (s *Store) restore(known uint64) error {
 	if err != nil {
 		return err
 	}
-	if !s.disk.readOnly {
-		if err := s.retries.recover(s.disk, known, saved.Head); err != nil {
+	if s.role != reader {
+		if err := s.notice(s.retries.recover(s.disk, known, saved.Head)); err != nil && !errors.Is(err, ErrCorrupt) {
 			return err
 		}
+		saved.Reach = max(saved.Reach, s.disk.witness.reach)
+		s.disk.witness.note(saved.Reach)
 	}
-	saved.Timeline.Resume(s.machine.Boot, s.machine.Uptime(), saved.Head)
+	s.resumeTimeline(&saved)
 	s.savedAnchor, s.unsettled = saved.Timeline.Anchor, false
 	s.publish(saved)
 	return nil
 }
 
+// resumeTimeline makes a saved timeline this machine's. A copy keeps the cloudlet's as it is.
+func (s *Store) resumeTimeline(saved *state) {
+	if s.role != copied {
+		saved.Timeline.Resume(s.machine.Boot, s.machine.Uptime(), saved.Reach)
+	}
+}
+
 func (s *Store) publish(next state) {
+	now := &snapshot{next, make(chan struct{}), make(chan struct{})}
 	prev := s.current.Load()
-	if prev != nil && prev.Timeline.Anchor == next.Timeline.Anchor {
-		s.current.Store(&snapshot{next, prev.reanchored})
+	if prev == nil {
+		s.current.Store(now)
 		return
 	}
-	s.current.Store(&snapshot{next, make(chan struct{})})
-	if prev != nil {
-		close(prev.reanchored)
+	if prev.Timeline.Anchor == next.Timeline.Anchor {
+		now.reanchored = prev.reanchored
+	} else {
+		defer close(prev.reanchored)
 	}
+	s.current.Store(now)
+	close(prev.replaced)
 }
 
 // Close finishes the commit in progress and frees the folder.
@@ -156,7 +215,7 @@ func (s *Store) Close() error { return s.close() }
 func (s *Store) release() error {
 	var err error
 	if s.disk != nil {
-		err = s.disk.close()
+		err = errors.Join(s.disk.close(), s.disk.witness.close())
 	}
 	if s.lock != nil {
 		err = errors.Join(err, s.lock.Close())

@@ -2,8 +2,10 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 )
 
 // maxGroup stops a commit from gathering more requests, so that a cut never
@@ -49,6 +51,21 @@ func (s *Store) change(ctx context.Context, fn func(next state) error) error {
 	return <-done
 }
 
+// changeTime is change for the clock and the cuts, which need a log that is
+// Numbering. A full disk gets a second try, since the first drops the ballast.
+func (s *Store) changeTime(ctx context.Context, fn func(next state) error) error {
+	checked := func(next state) error {
+		if s.term.Load().mode != Numbering {
+			return ErrPaused
+		}
+		return fn(next)
+	}
+	if err := s.change(ctx, checked); !errors.Is(err, ErrDiskFull) {
+		return err
+	}
+	return s.change(ctx, checked)
+}
+
 // write is the only goroutine that changes the log. Tasks go before reports,
 // since a ranking waits for them.
 func (s *Store) write() {
@@ -88,6 +105,14 @@ func (s *Store) saveGroup(first *request) {
 		fail(reports, err)
 		return
 	}
+	switch s.term.Load().mode {
+	case Paused:
+		fail(reports, ErrPaused)
+		return
+	case Holding:
+		s.hold(reports)
+		return
+	}
 	fresh, dependent := s.number(reports)
 	if len(fresh) == 0 {
 		return
@@ -118,37 +143,55 @@ func (s *Store) number(reports []pending) (fresh, dependent []pending) {
 	return fresh, dependent
 }
 
-func (s *Store) append(fresh []pending) error {
-	next := s.current.Load().state
-	after := next.Head
-	next.Head += uint64(len(fresh))
-	reading := next.Timeline.Append(s.machine.Uptime(), next.Head)
-	entries := make([]entry, 0, len(fresh)+1)
-	keys := make([]retryKey, 0, len(fresh))
-	size := 0
-	for _, p := range fresh {
-		r := chain(next.Hash, reading, p.content)
-		next.Hash = r.hash
-		size += len(p.content)
-		entries = append(entries, newEntry(logTable, seqKey(p.result.Seq), r.encode()))
-		keys = append(keys, p.key)
-	}
-	if s.space.after(size) == cutsOnly {
+// append commits new reports, along with any other entries.
+func (s *Store) append(fresh []pending, others ...entry) error {
+	if s.space.after(sizeOf(fresh)) == cutsOnly {
 		return ErrDiskFull
 	}
-	if err := s.commit(next, append(entries, s.retries.entries(after, keys)...)...); err != nil {
+	next := s.current.Load().state
+	reading := next.Timeline.Append(s.machine.Uptime(), next.Head+uint64(len(fresh)))
+	records, keys := make([]record, len(fresh)), make([]retryKey, len(fresh))
+	hash := next.Hash
+	for i, p := range fresh {
+		records[i], keys[i] = chain(hash, reading, p.content), p.key
+		hash = records[i].hash
+	}
+	return s.extend(next, records, keys, others...)
+}
+
+// extend commits next, with records after its head that have the given retry keys.
+func (s *Store) extend(next state, records []record, keys []retryKey, others ...entry) error {
+	after := next.Head
+	entries := slices.Concat(next.grow(records), s.retries.entries(after, keys), others)
+	if err := s.commit(next, entries...); err != nil {
 		return err
 	}
 	s.retries.committed(after, keys)
 	return nil
 }
 
+// grow moves the head over records, and returns their entries.
+func (s *state) grow(records []record) []entry {
+	entries := make([]entry, len(records))
+	for i, r := range records {
+		s.Head, s.Hash = s.Head+1, r.hash
+		entries[i] = newEntry(logTable, seqKey(s.Head), r.encode())
+	}
+	s.Reach = max(s.Reach, s.Head)
+	return entries
+}
+
 // commit makes next and the entries durable, and then visible.
 func (s *Store) commit(next state, entries ...entry) error {
+	if s.role != copied {
+		next.Commit++
+		next.Counted = max(next.Counted, s.counted.Load())
+	}
 	if err := s.persist(append(entries, next.entry())); err != nil {
 		s.unsettled = true
-		return s.writeFailure(err)
+		return s.writeFailure(s.notice(err))
 	}
+	s.disk.witness.note(next.Reach)
 	s.savedAnchor = next.Timeline.Anchor
 	s.publish(next)
 	return nil
@@ -169,6 +212,7 @@ func (s *Store) settle() error {
 func (s *Store) writeFailure(err error) error {
 	slog.Error("cannot write the report log; check the disk", "dir", s.dir, "error", err)
 	if isFull(err) {
+		s.space.dropBallast()
 		return ErrDiskFull
 	}
 	return fmt.Errorf("the cloudlet's disk failed a write (%w); try again, and tell its operator", err)

@@ -1,0 +1,133 @@
+// Package mirror keeps a copy of a cloudlet's log in a second process on the
+// site's own network. A Server holds the copy. The cloudlet's Keeper dials it,
+// decides which of the two is behind, and then sends it every commit.
+//
+// The cloudlet commits first, so a mirror is never ahead of a cloudlet whose disk
+// is sound. One that is ahead proves that the cloudlet has lost something.
+package mirror
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/report"
+	"crest/internal/wire"
+)
+
+// protocol names the version of everything below.
+const protocol = "crest-mirror/1"
+
+const (
+	// heartbeat is the longest that a Keeper stays silent.
+	heartbeat = 500 * time.Millisecond
+	// lease is how long a silent cloudlet process keeps another from the mirror.
+	lease = 3 * time.Second
+	// stall is how long a connection may go without progress.
+	stall = 10 * time.Second
+)
+
+// The cloudlet sends requests over TLS, and the mirror answers each before the
+// next. Both are frames: a kind (1 byte), a length (4), and a body. Numbers in a
+// body are varints.
+type kind byte
+
+const (
+	// hello names the cloudlet's process, and gets a position.
+	hello kind = iota + 1
+	// ping is empty, and so are the answers not named here.
+	ping
+	// hashAt gives a seq, and gets the log's hash there.
+	hashAt
+	// read gives a seq, and gets the store.Extract that follows it.
+	read
+	// write gives a store.Extract, whose photos were put before it.
+	write
+	// getPhoto gives a digest, and gets the photo, or nothing if it is lost.
+	getPhoto
+	// putPhoto gives a photo.
+	putPhoto
+	// rewind gives the seq after which the mirror drops its reports.
+	rewind
+
+	// done answers a request.
+	done
+	// failed refuses one, with the cause as text.
+	failed
+	// rival refuses one because two processes claim to be the cloudlet.
+	rival
+)
+
+const (
+	maxBody = max(store.MaxExtractBytes, report.MaxPhotoBytes)
+	// piece is how many bytes must move within each stall.
+	piece = 256 << 10
+)
+
+var errRival = errors.New("two processes are running as this cloudlet; stop the clone, or give it an ID and a key of its own")
+
+func writeFrame(conn net.Conn, k kind, body []byte) error {
+	frame := append(binary.BigEndian.AppendUint32([]byte{byte(k)}, uint32(len(body))), body...)
+	for len(frame) > 0 {
+		_ = conn.SetWriteDeadline(time.Now().Add(stall)) // If the connection is closed, Write says so.
+		n, err := conn.Write(frame[:min(len(frame), piece)])
+		if err != nil {
+			return err
+		}
+		frame = frame[n:]
+	}
+	return nil
+}
+
+// readFrame calls progress before it waits for each piece.
+func readFrame(r io.Reader, progress func()) (kind, []byte, error) {
+	var header [5]byte
+	progress()
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return 0, nil, err
+	}
+	size := int64(binary.BigEndian.Uint32(header[1:]))
+	if size > maxBody {
+		return 0, nil, fmt.Errorf("a frame of %d bytes: %w", size, wire.ErrMalformed)
+	}
+	body := make([]byte, size)
+	for rest := body; len(rest) > 0; {
+		progress()
+		n, err := io.ReadFull(r, rest[:min(len(rest), piece)])
+		if err != nil {
+			return 0, nil, err
+		}
+		rest = rest[n:]
+	}
+	return kind(header[0]), body, nil
+}
+
+func encodeNumber(n uint64) []byte { return binary.AppendUvarint(nil, n) }
+
+func decodeNumber(body []byte) (uint64, error) {
+	r := wire.NewReader(body)
+	n := r.Uint()
+	return n, r.End()
+}
+
+func encodePosition(p store.Position) []byte {
+	var w wire.Writer
+	for _, n := range []uint64{p.LogID, p.Head, p.Commit, p.Reach, p.Counted, p.Voids} {
+		w.Uint(n)
+	}
+	w.Bool(p.Blank)
+	return w
+}
+
+func decodePosition(body []byte) (p store.Position, err error) {
+	r := wire.NewReader(body)
+	for _, n := range []*uint64{&p.LogID, &p.Head, &p.Commit, &p.Reach, &p.Counted, &p.Voids} {
+		*n = r.Uint()
+	}
+	p.Blank = r.Bool()
+	return p, r.End()
+}

@@ -1,0 +1,108 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"crest/internal/cloudlet/store"
+)
+
+var errForeign = errors.New("the mirror holds another log; stop it, move its folder somewhere safe, and start it empty")
+
+// reconcile makes the mirror's log a beginning of the cloudlet's, and discards no
+// report of either. It may leave the store Paused.
+func reconcile(ctx context.Context, log *store.Store, s *session, theirs store.Position) error {
+	ours, _ := log.Position()
+	fork, err := lastShared(log, s, min(ours.Head, theirs.Head))
+	if err != nil {
+		return err
+	}
+	// A copy that has lost reports which the cloudlet may have is made again.
+	spoiled := theirs.Voids > ours.Voids && theirs.Head > 0 && theirs.Head <= ours.Head
+	switch parted := fork < ours.Head && fork < theirs.Head; {
+	case parted && fork == 0 && ours.LogID != theirs.LogID && ours.Voids+theirs.Voids == 0:
+		return errForeign
+	case spoiled:
+		return overrule(ctx, log, s, fork, 0)
+	case parted && ours.Counted > fork:
+		return overrule(ctx, log, s, fork, fork)
+	case parted:
+		return yield(ctx, log, s, fork, theirs)
+	case theirs.Head > ours.Head, theirs.Head == ours.Head && !theirs.Blank && (ours.Blank || theirs.Commit > ours.Commit):
+		return restore(ctx, log, s, theirs)
+	case theirs.Reach > ours.Reach:
+		// The mirror was still catching up, but knows how far the log had come.
+		return expect(ctx, log, theirs.Reach)
+	}
+	return nil
+}
+
+// lastShared returns the highest seq up to limit at which both logs have the same hash.
+func lastShared(log *store.Store, s *session, limit uint64) (uint64, error) {
+	low, high := uint64(0), limit
+	for seq := high; low < high; seq = high - (high-low)/2 {
+		ours, err := log.Hash(seq)
+		if err != nil {
+			return 0, err
+		}
+		theirs, err := s.hash(seq)
+		if err != nil {
+			return 0, err
+		}
+		if ours == theirs {
+			low = seq
+		} else {
+			high = seq - 1
+		}
+	}
+	return low, nil
+}
+
+// expect comes before a restore, so that one which is interrupted leaves a log
+// that knows itself to be short.
+func expect(ctx context.Context, log *store.Store, reach uint64) error {
+	if err := log.Suspend(ctx, store.Paused); err != nil {
+		return err
+	}
+	return log.Expect(ctx, reach)
+}
+
+// restore takes what the mirror has beyond the cloudlet's head.
+func restore(ctx context.Context, log *store.Store, s *session, theirs store.Position) error {
+	if err := expect(ctx, log, theirs.Reach); err != nil {
+		return err
+	}
+	began, from := time.Now(), log.Head()
+	slog.Warn("the mirror is ahead of this disk; restoring from it", "saved", from, "mirrored", theirs.Head)
+	if err := s.pull(log, from, func(e *store.Extract) error { return log.Adopt(ctx, e) }); err != nil {
+		return err
+	}
+	slog.Info("restored from the mirror", "reports", log.Head()-from, "took", time.Since(began).Round(time.Millisecond))
+	return nil
+}
+
+// yield takes the mirror's reports after the fork, and moves the cloudlet's own behind them.
+func yield(ctx context.Context, log *store.Store, s *session, fork uint64, theirs store.Position) error {
+	slog.Warn("this log and the mirror's have parted; this one's later reports get new seqs", "after", fork)
+	if err := log.Suspend(ctx, store.Paused); err != nil {
+		return err
+	}
+	if err := log.Rewind(ctx, fork, theirs.Reach); err != nil {
+		return err
+	}
+	return restore(ctx, log, s, theirs)
+}
+
+// overrule moves the mirror's reports after the fork behind the cloudlet's, and
+// then has the mirror drop what it holds after keep.
+func overrule(ctx context.Context, log *store.Store, s *session, fork, keep uint64) error {
+	slog.Warn("this log and the mirror's have parted; the mirror's later reports get new seqs", "after", fork)
+	if err := s.pull(log, fork, func(e *store.Extract) error { return log.Shelter(ctx, e) }); err != nil {
+		return err
+	}
+	_, err := s.call(rewind, encodeNumber(keep))
+	s.held = keep
+	return err
+}

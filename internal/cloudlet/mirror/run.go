@@ -1,0 +1,47 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"crest/internal/cloudlet/status"
+	"crest/internal/cloudlet/store"
+	"crest/internal/config"
+	"crest/internal/serve"
+)
+
+// Run runs a mirror until ctx ends.
+func Run(ctx context.Context, cfg *config.Mirror) (err error) {
+	log, err := store.OpenCopy(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	server, err := NewServer(log, cfg.Key, cfg.CloudletKey)
+	if err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", cfg.Listen)
+	if err != nil {
+		return err
+	}
+
+	slog.Info("mirror started", "of", cfg.ID, "listen", cfg.Listen, "http", cfg.HTTP, "saved", log.Head())
+	mux := http.NewServeMux()
+	status.Routes(mux, func() error { return nil }, func() any {
+		return struct {
+			Of     string `json:"mirror_of"`
+			Linked bool   `json:"linked"`
+			status.Log
+		}{cfg.ID, server.Linked(), status.Of(log)}
+	})
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return serve.HTTP(ctx, cfg.HTTP, mux) })
+	server.Serve(ctx, listener)
+	return group.Wait()
+}

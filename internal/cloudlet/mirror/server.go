@@ -1,0 +1,221 @@
+package mirror
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/link"
+	"crest/internal/wire"
+)
+
+// Server holds the copy of one cloudlet's log, and serves one process at a time.
+type Server struct {
+	log *store.Store
+	tls *tls.Config
+
+	// working is held during a request, so that one from a replaced connection
+	// cannot follow the hello of its successor.
+	working sync.Mutex
+
+	mu sync.Mutex
+	// owner is the connection being served, instance its process, and heard its last sign of life.
+	owner    net.Conn
+	instance uint64
+	heard    time.Time
+	// contested is when another process last asked while the owner was alive.
+	contested time.Time
+}
+
+// NewServer serves log, which was opened as a copy, to the holder of cloudletKey.
+func NewServer(log *store.Store, keyFile, cloudletKey string) (*Server, error) {
+	config, err := link.PairTLS(keyFile, cloudletKey, protocol)
+	return &Server{log: log, tls: config}, err
+}
+
+// Serve answers the cloudlet until ctx ends, and closes the listener.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	tasks.Go(func() { s.log.Mend(ctx) })
+	for ctx.Err() == nil {
+		raw, err := listener.Accept()
+		if err != nil {
+			sleep(ctx, redialPause) // Such as for want of file descriptors.
+			continue
+		}
+		tasks.Go(func() {
+			defer raw.Close()
+			defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
+			err := s.converse(ctx, raw)
+			slog.Info("connection ended", "from", raw.RemoteAddr(), "cause", err, "saved", s.log.Head())
+		})
+	}
+}
+
+// Linked reports whether the cloudlet has been heard lately.
+func (s *Server) Linked() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ownerAlive()
+}
+
+func (s *Server) ownerAlive() bool { return s.owner != nil && time.Since(s.heard) < lease }
+
+func (s *Server) converse(ctx context.Context, raw net.Conn) error {
+	defer s.release(raw)
+	conn := tls.Server(raw, s.tls)
+	_ = raw.SetDeadline(time.Now().Add(stall)) // If the connection is closed, the read says so.
+	for {
+		k, body, err := readFrame(conn, func() { s.hear(raw) })
+		if err != nil {
+			return err
+		}
+		if k == hello {
+			err = s.claim(raw, body)
+			_ = raw.SetDeadline(time.Time{}) // A cloudlet is silent during a repair. TCP notices a dead one.
+		}
+		if err == nil {
+			body, err = s.answerOwner(ctx, raw, k, body)
+		}
+		if k = done; errors.Is(err, errRival) {
+			k, body = rival, nil
+		} else if err != nil {
+			k, body = failed, []byte(err.Error())
+		}
+		if err := errors.Join(err, writeFrame(conn, k, body)); err != nil && (k != rival || !s.owns(raw)) {
+			return err
+		}
+	}
+}
+
+// claim makes conn the owner, unless another process is alive.
+func (s *Server) claim(conn net.Conn, body []byte) error {
+	instance, err := decodeNumber(body)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if instance != s.instance {
+		if s.ownerAlive() {
+			s.contested = time.Now()
+			return errRival
+		}
+		s.contested = time.Time{}
+	}
+	if s.owner != nil && s.owner != conn {
+		_ = s.owner.Close()
+	}
+	s.owner, s.instance, s.heard = conn, instance, time.Now()
+	return nil
+}
+
+func (s *Server) owns(conn net.Conn) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.owner == conn
+}
+
+func (s *Server) hear(conn net.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.owner == conn {
+		s.heard = time.Now()
+	}
+}
+
+func (s *Server) release(conn net.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.owner == conn {
+		s.owner = nil
+	}
+}
+
+func (s *Server) answerOwner(ctx context.Context, conn net.Conn, k kind, body []byte) ([]byte, error) {
+	s.working.Lock()
+	defer s.working.Unlock()
+	s.mu.Lock()
+	owner, contested := s.owner, time.Since(s.contested) < lease
+	s.mu.Unlock()
+	switch {
+	case owner != conn:
+		return nil, errors.New("the connection has not said hello, or has been replaced")
+	case contested && k == ping:
+		return nil, errRival
+	}
+	return answer(ctx, s.log, k, body)
+}
+
+func answer(ctx context.Context, log *store.Store, k kind, body []byte) ([]byte, error) {
+	switch k {
+	case hello:
+		// Suspend waits for the writer, which settles any commit that failed.
+		err := log.Suspend(ctx, store.Paused)
+		position, _ := log.Position()
+		return encodePosition(position), err
+	case ping:
+		return nil, nil
+	case write:
+		extract, err := store.DecodeExtract(body)
+		if err != nil {
+			return nil, err
+		}
+		return nil, log.Adopt(ctx, extract)
+	case putPhoto:
+		return nil, log.KeepPhoto(body)
+	case getPhoto:
+		if len(body) != len(store.Digest{}) {
+			return nil, wire.ErrMalformed
+		}
+		return photoOrNothing(log, store.Digest(body)), nil
+	}
+	seq, err := decodeNumber(body)
+	if err != nil {
+		return nil, err
+	}
+	return answerAt(ctx, log, k, seq)
+}
+
+func answerAt(ctx context.Context, log *store.Store, k kind, seq uint64) ([]byte, error) {
+	switch k {
+	case hashAt:
+		hash, err := log.Hash(seq)
+		return encodeNumber(hash), err
+	case read:
+		extract, err := log.Export(seq)
+		// The records before a damaged one may be all that the cloudlet needs.
+		if err != nil && extract.Through() == seq {
+			return nil, err
+		}
+		return extract.Encode(), nil
+	case rewind:
+		return nil, log.Rewind(ctx, seq, 0)
+	}
+	return nil, fmt.Errorf("a request of kind %d: %w", k, wire.ErrMalformed)
+}
+
+// photoOrNothing lets a report travel without a photo that is lost.
+func photoOrNothing(log *store.Store, d store.Digest) []byte {
+	data, err := log.PhotoFile(d)
+	if err != nil {
+		slog.Error("cannot read a photo; check the disk", "photo", fmt.Sprintf("%x", d), "error", err)
+		return nil
+	}
+	return data
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

@@ -1,0 +1,141 @@
+package mirror
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/wire"
+)
+
+// dialPatience is ample for the site's own network.
+const dialPatience = 2 * time.Second
+
+// session is the cloudlet's end of a connection. It is not safe for concurrent use.
+type session struct {
+	conn  net.Conn
+	close func()
+	// held is the last report that the mirror is known to have, and commit the
+	// last commit that it was sent whole.
+	held, commit uint64
+}
+
+// dial returns a session that ends with ctx, and the mirror's position.
+func dial(ctx context.Context, address string, config *tls.Config, instance uint64) (*session, store.Position, error) {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialPatience}, Config: config}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, store.Position{}, err
+	}
+	raw := conn.(*tls.Conn).NetConn() // Closing TLS itself could wait for a hung mirror.
+	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	s := &session{conn: conn, close: func() { stop(); _ = raw.Close() }}
+	var position store.Position
+	body, err := s.call(hello, encodeNumber(instance))
+	if err == nil {
+		position, err = decodePosition(body)
+	}
+	if err != nil {
+		s.close()
+		return nil, position, err
+	}
+	s.held = position.Head
+	return s, position, nil
+}
+
+func (s *session) call(k kind, body []byte) ([]byte, error) {
+	if err := writeFrame(s.conn, k, body); err != nil {
+		return nil, err
+	}
+	k, body, err := readFrame(s.conn, func() { _ = s.conn.SetReadDeadline(time.Now().Add(stall)) })
+	switch {
+	case err != nil || k == done:
+		return body, err
+	case k == rival:
+		return nil, errRival
+	case k == failed:
+		return nil, fmt.Errorf("the mirror says: %s", body)
+	}
+	return nil, wire.ErrMalformed
+}
+
+func (s *session) hash(seq uint64) (uint64, error) {
+	body, err := s.call(hashAt, encodeNumber(seq))
+	if err != nil {
+		return 0, err
+	}
+	return decodeNumber(body)
+}
+
+func (s *session) read(after uint64) (*store.Extract, error) {
+	body, err := s.call(read, encodeNumber(after))
+	if err != nil {
+		return nil, err
+	}
+	return store.DecodeExtract(body)
+}
+
+// fetch is a store.Fetch.
+func (s *session) fetch(after uint64) (*store.Extract, error) {
+	if after >= s.held {
+		return nil, nil
+	}
+	return s.read(after)
+}
+
+// pull passes keep the mirror's log after a seq, each part once its photos are in log.
+func (s *session) pull(log *store.Store, after uint64, keep func(*store.Extract) error) error {
+	for {
+		extract, err := s.read(after)
+		if err != nil {
+			return err
+		}
+		for _, photo := range extract.Photos() {
+			if err := s.pullPhoto(log, photo); err != nil {
+				return err
+			}
+		}
+		if err := keep(extract); err != nil {
+			return err
+		}
+		if _, last := extract.Completes(); last {
+			return nil
+		}
+		after = extract.Through()
+	}
+}
+
+// pullPhoto fetches a photo, unless log has it whole or the mirror has lost it.
+func (s *session) pullPhoto(log *store.Store, d store.Digest) error {
+	if _, err := log.PhotoFile(d); err == nil {
+		return nil
+	}
+	data, err := s.call(getPhoto, d[:])
+	if len(data) == 0 {
+		return err
+	}
+	return log.KeepPhoto(data)
+}
+
+// push sends the next part of log, with its photos first.
+func (s *session) push(log *store.Store) (*store.Extract, error) {
+	extract, err := log.Export(s.held)
+	if err != nil {
+		return nil, err
+	}
+	for _, photo := range extract.Photos() {
+		if data := photoOrNothing(log, photo); data != nil {
+			if _, err := s.call(putPhoto, data); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if _, err := s.call(write, extract.Encode()); err != nil {
+		return nil, err
+	}
+	s.held = extract.Through()
+	return extract, nil
+}

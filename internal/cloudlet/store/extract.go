@@ -1,0 +1,154 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"crest/internal/wire"
+)
+
+const (
+	// extractBytes is how many bytes of records fill an Extract.
+	extractBytes = 2 << 20
+	// MaxExtractBytes allows for one more record, and the state.
+	MaxExtractBytes = 4 * extractBytes
+)
+
+// ErrParted means that an Extract does not continue the log that it was given to.
+var ErrParted = errors.New("the reports do not follow from those of this log")
+
+// Position is how far a log has come.
+type Position struct {
+	LogID, Head uint64
+	Extent
+}
+
+// Whole reports whether the log holds every report that it has reason to expect.
+func (p Position) Whole() bool { return !p.Blank && p.Head == p.Reach }
+
+// Position returns the log's position, and a channel that is closed when it may have moved.
+func (s *Store) Position() (Position, <-chan struct{}) {
+	now := s.current.Load()
+	p := Position{now.LogID, now.Head, now.Extent}
+	p.Counted = max(p.Counted, s.counted.Load())
+	return p, now.replaced
+}
+
+// Counted notes that a hub has this log's reports up to a cut. If the log and its
+// copy part, the one that was counted keeps its seqs.
+func (s *Store) Counted(cut uint64) {
+	for known := s.counted.Load(); known < cut && !s.counted.CompareAndSwap(known, cut); {
+		known = s.counted.Load()
+	}
+}
+
+// Extract is a run of one log's records, with that log's state, on the way to its twin.
+type Extract struct {
+	// The records follow seq after, where the log's hash is base.
+	after, base uint64
+	records     []record
+	keys        []retryKey // of the records; set by decoding
+	source      state
+}
+
+// Export returns the next records after a seq, which are none at the head.
+func (s *Store) Export(after uint64) (*Extract, error) {
+	e := &Extract{after: after, source: s.current.Load().state}
+	var err error
+	if e.base, err = s.Hash(after); err == nil && after < e.source.Head {
+		e.records, err = s.disk.records(after, e.source.Head, extractBytes)
+	}
+	return e, s.notice(err)
+}
+
+// Through returns the seq at which the extract ends.
+func (e *Extract) Through() uint64 { return e.after + uint64(len(e.records)) }
+
+// Completes returns the commit that a copy holds once it has adopted the
+// extract, or false if it still lacks reports then.
+func (e *Extract) Completes() (commit uint64, ok bool) {
+	return e.source.Commit, e.Through() == e.source.Head
+}
+
+// Photos lists the files that must be kept before the extract is.
+func (e *Extract) Photos() (all []Digest) {
+	for _, r := range e.records {
+		all = append(all, r.photos()...)
+	}
+	return all
+}
+
+// Encode gives after, base, the state as JSON, and the counted records.
+func (e *Extract) Encode() []byte {
+	var w wire.Writer
+	w.Uint(e.after)
+	w.Fixed64(e.base)
+	w.Bytes(e.source.encode())
+	w.Len(len(e.records))
+	for _, r := range e.records {
+		w.Bytes(r.encode())
+	}
+	return w
+}
+
+// DecodeExtract is the reverse of Encode.
+func DecodeExtract(data []byte) (e *Extract, err error) {
+	in := wire.NewReader(data)
+	e = &Extract{after: in.Uint(), base: in.Fixed64()}
+	if e.source, err = decodeState(in.Bytes()); err != nil {
+		return nil, fmt.Errorf("%w: %s", wire.ErrMalformed, err.Error()) // It is not damage to a disk here.
+	}
+	for range in.Len() {
+		r, recordErr := decodeRecord(0, in.Bytes())
+		key, keyErr := r.key()
+		if recordErr != nil || keyErr != nil {
+			return nil, wire.ErrMalformed
+		}
+		e.records, e.keys = append(e.records, r), append(e.keys, key)
+	}
+	s := e.source
+	if s.Version == 0 || s.LogID == 0 || e.after > s.Head || uint64(len(e.records)) > s.Head-e.after || s.Timeline.Stamped > s.Reach {
+		in.Fail()
+	}
+	return e, in.End()
+}
+
+// Adopt appends a decoded extract, and takes its source's identity and cuts. It
+// replaces no report. Until the rest has followed, the log knows that it is short.
+func (s *Store) Adopt(ctx context.Context, e *Extract) error {
+	return s.change(ctx, func(own state) error {
+		if s.term.Load().mode == Numbering || e.after != own.Head || e.after > 0 && e.base != own.Hash {
+			return ErrParted
+		}
+		if s.role == copied && own.Head > 0 && own.Voids > e.source.Voids {
+			return ErrParted // Taking the source's state would hide what a repair gave up here.
+		}
+		if len(e.records) > 0 && s.space.after(0) == cutsOnly {
+			return ErrDiskFull
+		}
+		next := e.source
+		next.Head, next.Hash, next.Reach = own.Head, e.base, max(next.Reach, own.Reach)
+		if s.role != copied {
+			// The cuts that this machine has given stay final.
+			next.Commit = max(next.Commit, own.Commit)
+			next.Timeline.Promised = max(next.Timeline.Promised, own.Timeline.Promised)
+			s.resumeTimeline(&next)
+		}
+		return s.extend(next, e.records, e.keys)
+	})
+}
+
+// Expect notes that seqs up to reach were given out, so that none is given again.
+func (s *Store) Expect(ctx context.Context, reach uint64) error {
+	return s.change(ctx, func(next state) error {
+		next.Reach = max(next.Reach, reach)
+		return s.commit(next)
+	})
+}
+
+// Shelter holds the reports of an extract from a log that has parted from this
+// one. They get new seqs at Resume.
+func (s *Store) Shelter(ctx context.Context, e *Extract) error {
+	return s.change(ctx, func(next state) error { return s.commit(next, heldEntries(e.records)...) })
+}

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+// TwinPatience is how long a receipt or a cut waits for the log's copy.
+const TwinPatience = time.Second
+
+// twin is what a mirrored log knows of its copy. Receipts and cuts wait for a
+// copy that is in step. One that keeps them waiting too long is not waited for
+// again until it has caught up.
+type twin struct {
+	mu sync.Mutex
+	// moved is nil unless the copy is in step, and is closed when that ends or commit rises.
+	moved  chan struct{}
+	commit uint64
+}
+
+func (t *twin) get() (commit uint64, moved <-chan struct{}) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.commit, t.moved
+}
+
+func (t *twin) set(commit uint64, moved chan struct{}) (wasInStep bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if wasInStep = t.moved != nil; wasInStep {
+		close(t.moved)
+	}
+	t.commit, t.moved = commit, moved
+	return wasInStep
+}
+
+// Mirrored reports whether the store was opened with OpenMirrored.
+func (s *Store) Mirrored() bool { return s.role == mirrored }
+
+// TwinHolds notes that the copy is in step, and has made a commit durable.
+func (s *Store) TwinHolds(commit uint64) {
+	if !s.twin.set(commit, make(chan struct{})) {
+		slog.Info("the mirror is in step", "saved", s.Head())
+	}
+}
+
+// TwinLost notes that the copy is not worth waiting for.
+func (s *Store) TwinLost() {
+	if s.twin.set(0, nil) {
+		slog.Warn("the mirror is not in step, so new reports are on this disk only; check the mirror")
+	}
+}
+
+// TwinInStep reports whether receipts wait for the copy.
+func (s *Store) TwinInStep() bool {
+	_, moved := s.twin.get()
+	return moved != nil
+}
+
+// awaitTwin reports whether the copy holds all that is durable here now.
+func (s *Store) awaitTwin(ctx context.Context) bool {
+	if s.role != mirrored {
+		return false
+	}
+	wanted := s.current.Load().Commit
+	for timeout := time.After(TwinPatience); ; {
+		commit, moved := s.twin.get()
+		if moved == nil || commit >= wanted {
+			return moved != nil
+		}
+		select {
+		case <-moved:
+		case <-timeout:
+			s.TwinLost()
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

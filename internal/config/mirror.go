@@ -1,0 +1,29 @@
+package config
+
+// Mirror is the settings file of a cloudlet's mirror.
+type Mirror struct {
+	// ID is the cloudlet's.
+	ID string `json:"id"`
+	// Listen is the TCP address that the cloudlet dials.
+	Listen string `json:"listen"`
+	// HTTP is the address of the mirror's health checks and status.
+	HTTP string `json:"http"`
+	// Dir holds the copy.
+	Dir string `json:"dir"`
+	// Key is the file with the mirror's private key.
+	Key string `json:"key"`
+	// CloudletKey is the public key of the only peer that the mirror serves.
+	CloudletKey string `json:"cloudlet_key"`
+}
+
+// MirrorPeer tells a cloudlet where its mirror is.
+type MirrorPeer struct {
+	Address   string `json:"address"`
+	PublicKey string `json:"public_key"`
+}
+
+// LoadMirror reads a mirror's settings file.
+func LoadMirror(path string) (*Mirror, error) {
+	var m Mirror
+	return &m, load(path, &m, &m.Dir, &m.Key)
+}
