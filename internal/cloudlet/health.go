@@ -28,8 +28,6 @@ type LinkStatus struct {
 	Up bool `json:"up"`
 	// SilentS is how many seconds ago the hub was last heard by this process.
 	SilentS *float64 `json:"silent_s"`
-	// DataLost means that the log lacks reports which the hub has counted.
-	DataLost bool `json:"data_lost"`
 }
 
 // ClockStatus compares the machine's wall clock, which decides nothing, with the hub's.
@@ -45,8 +43,7 @@ type health struct {
 	log    *store.Store
 	keeper *mirror.Keeper // nil without a mirror
 
-	conn     atomic.Pointer[link.Conn] // the latest link
-	dataLost atomic.Bool
+	conn atomic.Pointer[link.Conn] // the latest link
 }
 
 func (h *health) ready() error {
@@ -62,7 +59,7 @@ func (h *health) ready() error {
 func (h *health) describe() any {
 	mode, _ := h.log.Mode()
 	fates := map[store.Mode]string{store.Numbering: "saved", store.Holding: "held", store.Paused: "refused"}
-	s := Status{ID: h.id, Reports: fates[mode], Log: status.Of(h.log), Link: LinkStatus{DataLost: h.dataLost.Load()}}
+	s := Status{ID: h.id, Reports: fates[mode], Log: status.Of(h.log)}
 	if conn := h.conn.Load(); conn != nil {
 		s.Link.SilentS = seconds(time.Since(conn.LastHeard()))
 		select {

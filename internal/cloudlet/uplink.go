@@ -89,7 +89,6 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 			return err
 		}
 		intact = intact && u.passesThrough(task.Check)
-		u.health.dataLost.Store(!intact)
 		if intact {
 			tasks.Go(func() { u.answer(ctx, conn, task) })
 		} else {

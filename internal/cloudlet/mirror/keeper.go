@@ -16,8 +16,13 @@ import (
 const (
 	// startPatience is how long a starting cloudlet waits for its mirror, which
 	// after a power cut is starting too.
-	startPatience = 5 * time.Second
-	redialPause   = 250 * time.Millisecond
+	startPatience = 3 * time.Second
+	// The pause between calls doubles. It stays within the lease, so that a clone's
+	// calls keep the mirror contested.
+	shortestPause = 50 * time.Millisecond
+	longestPause  = lease / 3
+	// nearlyInStep is how many reports a mirror may lack after the cloudlet's crash.
+	nearlyInStep = 20_000
 )
 
 // Keeper is the cloudlet's side. It sets the store's mode, keeps the mirror in
@@ -30,6 +35,7 @@ type Keeper struct {
 
 	// alone is when the store stops waiting for a mirror that does not answer.
 	alone time.Time
+	pause time.Duration
 	// damaged means that the log needs a repair. The last attempt began at tried.
 	damaged bool
 	tried   time.Time
@@ -42,7 +48,7 @@ type Keeper struct {
 
 // Status is what an operator is told about the mirror.
 type Status struct {
-	// State is in-step, catching-up, restoring, unreachable or contested.
+	// State is in-step, catching-up, restoring, down or contested.
 	State string `json:"state"`
 	// Unmirrored is how many reports the mirror is not known to have.
 	Unmirrored uint64 `json:"unmirrored"`
@@ -52,7 +58,7 @@ type Status struct {
 // NewKeeper prepares to keep log, which was opened as mirrored, on the holder of mirrorKey.
 func NewKeeper(log *store.Store, keyFile, address, mirrorKey string) (*Keeper, error) {
 	config, err := link.PairTLS(keyFile, mirrorKey, protocol)
-	return &Keeper{log: log, address: address, tls: config, instance: rand.Uint64()}, err
+	return &Keeper{log: log, address: address, tls: config, instance: rand.Uint64(), alone: time.Now().Add(startPatience)}, err
 }
 
 // Status is safe to call while Run runs.
@@ -65,10 +71,10 @@ func (k *Keeper) Status() Status {
 		status.Error = k.fault.Error()
 	}
 	switch mode, _ := k.log.Mode(); {
-	case errors.Is(k.fault, errRival):
+	case k.contested():
 		status.State = "contested"
 	case !k.linked:
-		status.State = "unreachable"
+		status.State = "down"
 	case mode != store.Numbering:
 		status.State = "restoring"
 	case k.log.TwinInStep():
@@ -80,27 +86,43 @@ func (k *Keeper) Status() Status {
 func (k *Keeper) noteLinked(held uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.linked, k.held, k.fault = true, held, nil
+	k.linked, k.held = true, held
 }
 
+// noteWorking follows proof that the mirror takes this process's reports.
+func (k *Keeper) noteWorking(held uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.linked, k.held, k.fault, k.pause = true, held, nil, 0
+}
+
+// noteFault keeps a clone on record until the mirror works again, since only the
+// mirror can tell that it has gone.
 func (k *Keeper) noteFault(err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.fault == nil || errors.Is(err, errRival) != errors.Is(k.fault, errRival) {
+	if k.linked = false; k.contested() {
+		return
+	}
+	if k.fault == nil || errors.Is(err, errRival) {
 		slog.Warn("cannot use the mirror", "address", k.address, "error", err)
 	}
-	k.linked, k.fault = false, err
+	k.fault = err
 }
+
+// contested needs mu, except on Run's goroutine.
+func (k *Keeper) contested() bool { return errors.Is(k.fault, errRival) }
 
 // Run works until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
-	for k.alone = time.Now().Add(startPatience); ; sleep(ctx, redialPause) {
+	for ; ; sleep(ctx, k.pause) {
 		err := k.converse(ctx)
 		k.log.TwinLost()
 		if ctx.Err() != nil {
 			return
 		}
 		k.noteFault(err)
+		k.pause = min(max(2*k.pause, shortestPause), longestPause)
 		if err := k.carryOn(ctx, err); err != nil && ctx.Err() == nil {
 			slog.Error("cannot carry on without the mirror", "error", err)
 		}
@@ -115,7 +137,7 @@ func (k *Keeper) carryOn(ctx context.Context, cause error) error {
 	switch {
 	case mode == store.Paused && time.Now().Before(k.alone):
 		return nil
-	case errors.Is(cause, errRival) || !position.Whole():
+	case k.contested() || !position.Whole():
 		return k.hold(ctx)
 	}
 	// Damage to the retry index needs nothing from the mirror.
@@ -166,10 +188,10 @@ func (k *Keeper) converse(ctx context.Context) error {
 	return k.follow(ctx, s)
 }
 
-// resume lets reports in. A mirror that lacks nothing is put in step first, so
+// resume lets reports in. A mirror that lacks little is put in step first, so
 // that the first receipts wait for it.
 func (k *Keeper) resume(ctx context.Context, s *session) error {
-	if s.held == k.log.Head() {
+	if mode, _ := k.log.Mode(); mode != store.Numbering && k.log.Head() <= s.held+nearlyInStep {
 		k.log.TwinHolds(0)
 	}
 	return k.log.Resume(ctx)
@@ -214,7 +236,7 @@ func (k *Keeper) send(s *session) (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	k.noteLinked(s.held)
+	k.noteWorking(s.held)
 	commit, complete := extract.Completes()
 	if !complete {
 		return true, nil
@@ -244,6 +266,6 @@ func (k *Keeper) ping(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	k.noteLinked(s.held)
+	k.noteWorking(s.held)
 	return k.log.Resume(ctx)
 }

@@ -31,10 +31,10 @@ func reconcile(ctx context.Context, log *store.Store, s *session, theirs store.P
 	case parted:
 		return yield(ctx, log, s, fork, theirs)
 	case theirs.Head > ours.Head, theirs.Head == ours.Head && !theirs.Blank && (ours.Blank || theirs.Commit > ours.Commit):
-		return restore(ctx, log, s, theirs)
+		return restore(ctx, log, s, fork, theirs)
 	case theirs.Reach > ours.Reach:
 		// The mirror was still catching up, but knows how far the log had come.
-		return expect(ctx, log, theirs.Reach)
+		return log.Expect(ctx, ours.Head, theirs.Reach)
 	}
 	return nil
 }
@@ -60,21 +60,13 @@ func lastShared(log *store.Store, s *session, limit uint64) (uint64, error) {
 	return low, nil
 }
 
-// expect comes before a restore, so that one which is interrupted leaves a log
-// that knows itself to be short.
-func expect(ctx context.Context, log *store.Store, reach uint64) error {
-	if err := log.Suspend(ctx, store.Paused); err != nil {
+// restore takes what the mirror has beyond the cloudlet's head, which is from. If
+// it is interrupted, the log knows itself to be short.
+func restore(ctx context.Context, log *store.Store, s *session, from uint64, theirs store.Position) error {
+	if err := log.Expect(ctx, from, theirs.Reach); err != nil {
 		return err
 	}
-	return log.Expect(ctx, reach)
-}
-
-// restore takes what the mirror has beyond the cloudlet's head.
-func restore(ctx context.Context, log *store.Store, s *session, theirs store.Position) error {
-	if err := expect(ctx, log, theirs.Reach); err != nil {
-		return err
-	}
-	began, from := time.Now(), log.Head()
+	began := time.Now()
 	slog.Warn("the mirror is ahead of this disk; restoring from it", "saved", from, "mirrored", theirs.Head)
 	if err := s.pull(log, from, func(e *store.Extract) error { return log.Adopt(ctx, e) }); err != nil {
 		return err
@@ -92,7 +84,7 @@ func yield(ctx context.Context, log *store.Store, s *session, fork uint64, their
 	if err := log.Rewind(ctx, fork, theirs.Reach); err != nil {
 		return err
 	}
-	return restore(ctx, log, s, theirs)
+	return restore(ctx, log, s, fork, theirs)
 }
 
 // overrule moves the mirror's reports after the fork behind the cloudlet's, and

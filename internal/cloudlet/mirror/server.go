@@ -48,7 +48,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
-			sleep(ctx, redialPause) // Such as for want of file descriptors.
+			sleep(ctx, longestPause) // Such as for want of file descriptors.
 			continue
 		}
 		tasks.Go(func() {

@@ -139,9 +139,14 @@ func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 	})
 }
 
-// Expect notes that seqs up to reach were given out, so that none is given again.
-func (s *Store) Expect(ctx context.Context, reach uint64) error {
+// Expect pauses a log that still ends at head, and notes that seqs up to reach
+// were given out, so that none is given again.
+func (s *Store) Expect(ctx context.Context, head, reach uint64) error {
 	return s.change(ctx, func(next state) error {
+		if next.Head != head {
+			return ErrParted
+		}
+		s.beginTerm(Paused)
 		next.Reach = max(next.Reach, reach)
 		return s.commit(next)
 	})

@@ -89,7 +89,7 @@ type Extent struct {
 
 func newState(blank bool) state {
 	id := newLogID()
-	return state{Version: formatVersion, LogID: id, Hash: id, Extent: Extent{Blank: blank}}
+	return state{Version: formatVersion, LogID: id, Hash: id, Extent: Extent{Commit: 1, Blank: blank}}
 }
 
 func newLogID() uint64 { return rand.Uint64N(math.MaxUint64) + 1 }
