@@ -69,8 +69,8 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serve.HTTP(ctx, cfg.HTTP, mux) })
 	group.Go(func() error {
-		return whileNumbering(ctx, log, func(ctx context.Context) error {
-			uplink, err := newUplink(cfg, health, first)
+		return whileNumbering(ctx, log, func(ctx context.Context, outdated <-chan struct{}) error {
+			uplink, err := newUplink(cfg, health, first, outdated)
 			if err != nil {
 				return err
 			}
@@ -83,13 +83,13 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 
 // whileNumbering runs fn whenever the log is fit to be ranked. It starts fn
 // afresh if the log is rewritten, since what fn has read or said may be wrong then.
-func whileNumbering(ctx context.Context, log *store.Store, fn func(context.Context) error) error {
+func whileNumbering(ctx context.Context, log *store.Store, fn func(ctx context.Context, outdated <-chan struct{}) error) error {
 	for ctx.Err() == nil {
 		mode, ended := log.Mode()
 		group, term := errgroup.WithContext(ctx)
 		term, cancel := context.WithCancel(term)
 		if mode == store.Numbering {
-			group.Go(func() error { return fn(term) })
+			group.Go(func() error { return fn(term, ended) })
 		}
 		select {
 		case <-ended:

@@ -25,6 +25,8 @@ type uplink struct {
 	held   *heldFile
 	recent recentCounts
 	album  *album.Album
+	// outdated is closed before the log stops being the one that the hub was told of.
+	outdated <-chan struct{}
 
 	// mu is held from the making of an answer to its sending, which keeps
 	// answers in order.
@@ -33,9 +35,9 @@ type uplink struct {
 	votes     *votes.Cache
 }
 
-func newUplink(cfg *config.Cloudlet, health *health, first *rules.Rules) (*uplink, error) {
+func newUplink(cfg *config.Cloudlet, health *health, first *rules.Rules, outdated <-chan struct{}) (*uplink, error) {
 	log := health.log
-	u := &uplink{log: log, health: health, held: newHeldFile(cfg.Dir), votes: votes.New(log, cfg.ID)}
+	u := &uplink{log: log, health: health, outdated: outdated, held: newHeldFile(cfg.Dir), votes: votes.New(log, cfg.ID)}
 	u.album = album.New(log, u.recent.members)
 	rulesEntries, schemeEntries, err := u.held.load()
 	if err == nil {
@@ -174,6 +176,11 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 	window, err := u.votes.Window(task.Reader, cuts, task.At())
 	if err != nil {
 		return err
+	}
+	select {
+	case <-u.outdated:
+		return store.ErrPaused
+	default:
 	}
 	if task.Sums != nil {
 		u.recent.add(task.Epoch, task.Under, window)

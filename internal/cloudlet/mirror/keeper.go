@@ -36,7 +36,7 @@ type Keeper struct {
 	// alone is when the store stops waiting for a mirror that does not answer.
 	alone time.Time
 	pause time.Duration
-	// damaged means that the log needs a repair. The last attempt began at tried.
+	// damaged means that the log needs a repair. The last attempt ended at tried.
 	damaged bool
 	tried   time.Time
 
@@ -165,8 +165,8 @@ func (k *Keeper) repair(ctx context.Context, pause time.Duration, fetch store.Fe
 	default:
 	}
 	if k.damaged && time.Since(k.tried) >= pause {
-		k.tried = time.Now()
 		k.damaged = k.log.Repair(ctx, fetch) != nil
+		k.tried = time.Now()
 	}
 }
 

@@ -69,7 +69,7 @@ func (s *Store) CutAt(ctx context.Context, t time.Time) (uint64, error) {
 			}
 		}
 		if now := s.current.Load(); lead == 0 && now.Timeline.Floor >= cut {
-			if s.awaitTwin(ctx); ctx.Err() != nil {
+			if s.awaitTwinCut(ctx, cut); ctx.Err() != nil {
 				return 0, ctx.Err()
 			}
 			seq, err := s.position(&now.Timeline, cut)
@@ -99,6 +99,7 @@ func (s *Store) recall(next state) error {
 		return err
 	}
 	slog.Warn("a hub once gave a time far ahead; reports stamped by it count from now", "gave", t.Floor.Time(), "reports", t.Stamped-sound)
+	s.twin.cut.Store(0)
 	t.Recall(now, sound, stamp)
 	return s.commit(next)
 }

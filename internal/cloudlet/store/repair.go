@@ -98,6 +98,9 @@ func (s *Store) Rewind(ctx context.Context, keep, reach uint64) error {
 
 // rewrite replaces the log's file by a new one with the reports up to keep.
 func (s *Store) rewrite(ctx context.Context, next state, keep uint64, fetch Fetch) error {
+	if info, err := os.Stat(s.disk.path); err == nil && keep > 0 && s.space.after(int(info.Size())) == cutsOnly {
+		return fmt.Errorf("there is no room for a second copy of %s; free %d bytes", logFile, info.Size())
+	}
 	incoming := filepath.Join(s.dir, incomingDir)
 	c := copier{from: s.disk, to: newDisk(incoming, false), fetch: fetch, next: next}
 	defer os.Remove(c.to.path)
@@ -107,18 +110,25 @@ func (s *Store) rewrite(ctx context.Context, next state, keep uint64, fetch Fetc
 	if err := errors.Join(c.run(ctx, keep, s.role != copied), c.to.close()); err != nil {
 		return err
 	}
+	return s.replaceLog(c.to.path, c.next)
+}
 
+// replaceLog makes the file at path, which holds next, the folder's log.
+func (s *Store) replaceLog(path string, next state) error {
 	kept := filepath.Join(s.dir, damagedFile)
 	_ = os.Remove(kept)
 	_ = os.Link(s.disk.path, kept) // It is only for an expert to look into.
 	if err := s.disk.witness.forget(); err != nil {
 		return err
 	}
-	if err := os.Rename(c.to.path, s.disk.path); err != nil {
+	// Nothing of the new file may be read under the old one's identity.
+	defer s.beginTerm(s.term.Load().mode)
+	s.beginTerm(Paused)
+	if err := os.Rename(path, s.disk.path); err != nil {
 		return err
 	}
 	s.unsettled = true
-	defer s.beginTerm(s.term.Load().mode)
+	s.publish(next)
 	select {
 	case <-s.damage.log: // That was in the old file.
 	default:

@@ -4,7 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"crest/internal/cloudlet/clock"
 )
 
 // TwinPatience is how long a receipt or a cut waits for the log's copy.
@@ -18,6 +21,9 @@ type twin struct {
 	// moved is nil unless the copy is in step, and is closed when that ends or commit rises.
 	moved  chan struct{}
 	commit uint64
+
+	// cut is a moment up to which the copy has had every cut.
+	cut atomic.Int64
 }
 
 func (t *twin) get() (commit uint64, moved <-chan struct{}) {
@@ -57,6 +63,14 @@ func (s *Store) TwinLost() {
 func (s *Store) TwinInStep() bool {
 	_, moved := s.twin.get()
 	return moved != nil
+}
+
+// awaitTwinCut is awaitTwin for a final cut. The rounds ask for each many times,
+// and only the first need wait.
+func (s *Store) awaitTwinCut(ctx context.Context, cut clock.Stamp) {
+	if int64(cut) > s.twin.cut.Load() && s.awaitTwin(ctx) {
+		s.twin.cut.Store(int64(cut))
+	}
 }
 
 // awaitTwin reports whether the copy holds all that is durable here now.

@@ -78,3 +78,37 @@ func TestVolumeFilledToTheLastByte(t *testing.T) {
 		t.Errorf("scanned %d reports: %v", len(all), err)
 	}
 }
+
+// A new log has no free pages, and this one has never heard the hub.
+func TestAFullVolumeStopsNoStartAndNoCut(t *testing.T) {
+	volume, ok := smallVolume(t)
+	if !ok {
+		return
+	}
+	dir, filler := filepath.Join(volume, "store"), filepath.Join(volume, "filler")
+	must(t, openStore(t, dir).Close())
+	var s *Store
+	for range 3 {
+		_ = os.Remove(filler)
+		if err := os.WriteFile(filler, make([]byte, 17<<20), 0o600); !isFull(err) {
+			t.Fatalf("filling the volume: %v", err)
+		}
+		s = openStore(t, dir)
+		must(t, s.SetClock(time.Now(), time.Now(), 0))
+		for range 5 {
+			if _, err := s.CutAt(t.Context(), time.Now().Add(5*time.Millisecond)); err != nil {
+				t.Fatalf("cut on a full volume: %v", err)
+			}
+		}
+		if _, _, err := s.Save(t.Context(), typical(), nil); !errors.Is(err, ErrDiskFull) {
+			t.Errorf("saving text: %v", err)
+		}
+		must(t, s.Close())
+	}
+	s = openStore(t, dir)
+	must(t, os.Remove(filler))
+	saveText(t, s, "after", 1)
+	if info, err := os.Stat(filepath.Join(dir, ballastFile)); err != nil || info.Size() != ballastBytes {
+		t.Errorf("the ballast is not back: %v", err)
+	}
+}

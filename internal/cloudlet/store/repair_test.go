@@ -1,0 +1,181 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"crest/internal/report"
+)
+
+func writeLog(t *testing.T, dir string, image []byte) {
+	must(t, os.WriteFile(filepath.Join(dir, logFile), image, 0o600))
+}
+
+// repairIfAsked does what Mend would.
+func repairIfAsked(t *testing.T, s *Store) {
+	t.Helper()
+	select {
+	case <-s.damage.log:
+		must(t, s.Repair(t.Context(), nil))
+	default:
+		t.Fatal("no damage was noticed")
+	}
+}
+
+func TestADamagedRootDropsNothing(t *testing.T) {
+	dir := t.TempDir()
+	s := openStore(t, dir)
+	id := s.LogID()
+	for seq := range uint64(8) {
+		saveText(t, s, fmt.Sprint(seq), seq+1)
+		must(t, s.Close())
+		// Commits take the roots in turn, so this hits the newer and the older.
+		image, root := readLog(t, dir), int(seq/2%2)*os.Getpagesize()
+		if image[root+40] ^= 1; seq >= 4 {
+			clear(image[root : root+os.Getpagesize()])
+		}
+		writeLog(t, dir, image)
+		s = openStore(t, dir)
+		if all, err := scanAll(s); uint64(len(all)) != seq+1 || err != nil || s.LogID() != id {
+			t.Fatalf("after report %d, %d are left in log %x: %v", seq+1, len(all), s.LogID(), err)
+		}
+	}
+}
+
+func TestALogThatForgetsReportsReusesNoSeq(t *testing.T) {
+	onSite(t, func(s *site) {
+		s.hear(0)
+		s.saveAfter(time.Minute)
+		older, id := readLog(s.t, s.dir), s.LogID()
+		s.saveAfter(time.Minute)
+		lost := s.saveAfter(time.Minute)
+		must(s.t, s.Close())
+		writeLog(s.t, s.dir, older)
+		s.restart()
+		s.hear(0)
+		last := s.saveAfter(time.Minute)
+		if all, err := scanAll(s.Store); len(all) != 2 || all[1].Seq != 4 || err != nil || s.LogID() == id {
+			s.t.Errorf("log %x holds %v, %v", s.LogID(), all, err)
+		}
+		s.wantCut(lost, 3, nil)
+		s.wantCut(last, 4, nil)
+	})
+}
+
+func TestADamagedRetryKeyCannotSaveAReportTwice(t *testing.T) {
+	dir := t.TempDir()
+	s := openStore(t, dir)
+	early := make([]Submission, 2000)
+	for i := range early {
+		early[i].Report = &report.Report{ID: fmt.Sprint(i + 1), Text: "x"}
+	}
+	must(t, s.SaveAll(t.Context(), early)[0].Err)
+	fill(t, s, unindexedTail)
+	id, head := s.LogID(), s.Head()
+	for i, at := range []int{0, 1, 15} {
+		must(t, s.Close())
+		r := early[i*700].Report
+		key := retryKeyOf(r)
+		damaged := key
+		damaged[at] ^= 0x80
+		writeLog(t, dir, bytes.ReplaceAll(readLog(t, dir), key[:], damaged[:]))
+		s = openStore(t, dir)
+		if _, _, err := s.Save(t.Context(), r, nil); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("a retry with byte %d of its key damaged: %v", at, err)
+		}
+		repairIfAsked(t, s)
+		if seq, repeated, err := s.Save(t.Context(), r, nil); fmt.Sprint(seq) != r.ID || !repeated || err != nil {
+			t.Errorf("after the repair, report %s gets %d, %t, %v", r.ID, seq, repeated, err)
+		}
+	}
+	if s.LogID() != id || s.Head() != head {
+		t.Error("repairing the index changed the log")
+	}
+}
+
+func TestAReportThatCannotBeRepairedIsGivenUpOpenly(t *testing.T) {
+	onSite(t, func(s *site) {
+		s.hear(0)
+		first := s.saveAfter(time.Minute)
+		time.Sleep(time.Minute)
+		saveText(s.t, s.Store, "two people on roof", 2)
+		last, id := s.saveAfter(time.Minute), s.LogID()
+		must(s.t, s.Close())
+		writeLog(s.t, s.dir, bytes.ReplaceAll(readLog(s.t, s.dir), []byte("two people"), []byte("ten people")))
+		s.restart()
+		_, ended := s.Mode()
+		repairIfAsked(s.t, s.Store)
+		<-ended
+		if all, err := scanAll(s.Store); len(all) != 2 || all[1].Seq != 3 || err != nil || s.LogID() == id {
+			s.t.Errorf("log %x holds %v, %v", s.LogID(), all, err)
+		}
+		s.wantCut(first.Add(-time.Second), 0, nil)
+		s.wantCut(last, 3, nil)
+		saveText(s.t, s.Store, "two people on roof", 4)
+	})
+}
+
+func TestATimeYearsAheadIsTakenBack(t *testing.T) {
+	const years = 10 * 365 * 24 * time.Hour
+	for _, reboot := range []bool{false, true} {
+		onSite(t, func(s *site) {
+			s.hear(0)
+			before := s.saveAfter(time.Minute)
+			s.wantCut(before, 1, nil)
+			s.hear(years)
+			during := s.saveAfter(time.Minute)
+			s.wantCut(during.Add(years), 2, nil)
+			if reboot {
+				s.reboot()
+			}
+			s.hear(0)
+			s.saveAfter(time.Minute)
+			time.Sleep(time.Minute)
+			s.wantCut(during, 1, ErrNoClock)
+			s.wantCut(hubNow().Add(time.Second), 3, nil)
+			after := s.saveAfter(time.Minute)
+			s.restart()
+			s.wantCut(after.Add(-time.Second), 3, nil)
+			s.wantCut(after, 4, nil)
+			if cut, _ := s.CutAt(s.t.Context(), before); cut != 1 {
+				s.t.Errorf("an earlier cut moved to %d", cut)
+			}
+		})
+	}
+}
+
+// No cut is asked for while the hub is wrong, so nothing is taken back.
+func TestASampleFrom1970MovesNoCut(t *testing.T) {
+	onSite(t, func(s *site) {
+		s.hear(0)
+		first, second := s.saveAfter(time.Minute), s.saveAfter(time.Minute)
+		s.hear(time.Unix(0, 0).Sub(hubNow()))
+		s.hear(0)
+		s.wantCut(first, 1, nil)
+		s.wantCut(second, 2, nil)
+	})
+}
+
+// The machine's wall clock reads 2000 in virtual time, so these put it decades
+// behind the hub's and decades ahead.
+func TestTheMachinesOwnDateDecidesNothing(t *testing.T) {
+	for _, year := range []int{1971, 2037, 2067} {
+		onSite(t, func(s *site) {
+			off := time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC).Sub(hubNow())
+			first := s.saveAfter(time.Minute)
+			s.hear(off)
+			s.reboot()
+			second := s.saveAfter(time.Hour)
+			s.hear(off)
+			s.wantCut(first.Add(off-time.Second), 0, nil)
+			s.wantCut(first.Add(off), 1, nil)
+			s.wantCut(second.Add(off-time.Second), 1, nil)
+			s.wantCut(second.Add(off), 2, nil)
+		})
+	}
+}
