@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -77,7 +78,13 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 			return uplink.run(ctx, dialer)
 		})
 	})
-	maintain(ctx)
+
+	// The mirror is kept until the last receipt has been sent.
+	upkeep, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var maintaining sync.WaitGroup
+	maintaining.Go(func() { maintain(upkeep) })
+	defer maintaining.Wait()
+	defer stop()
 	return group.Wait()
 }
 

@@ -117,10 +117,10 @@ func (k *Keeper) contested() bool { return errors.Is(k.fault, errRival) }
 func (k *Keeper) Run(ctx context.Context) {
 	for ; ; sleep(ctx, k.pause) {
 		err := k.converse(ctx)
-		k.log.TwinLost()
 		if ctx.Err() != nil {
 			return
 		}
+		k.log.TwinLost()
 		k.noteFault(err)
 		k.pause = min(max(2*k.pause, shortestPause), longestPause)
 		if err := k.carryOn(ctx, err); err != nil && ctx.Err() == nil {

@@ -69,9 +69,7 @@ func (s *Store) CutAt(ctx context.Context, t time.Time) (uint64, error) {
 			}
 		}
 		if now := s.current.Load(); lead == 0 && now.Timeline.Floor >= cut {
-			if s.awaitTwinCut(ctx, cut); ctx.Err() != nil {
-				return 0, ctx.Err()
-			}
+			s.awaitTwinCut(cut)
 			seq, err := s.position(&now.Timeline, cut)
 			if term.mode != Numbering || term != s.term.Load() {
 				return 0, ErrPaused

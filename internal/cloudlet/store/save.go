@@ -48,7 +48,7 @@ func (s *Store) SaveAll(ctx context.Context, submissions []Submission) []Result 
 	term := s.term.Load()
 	results := s.saveHere(ctx, submissions)
 	// Repeats wait too, since the first answer may still be waiting.
-	if slices.ContainsFunc(results, func(r Result) bool { return r.Seq != 0 }) && s.awaitTwin(ctx) && term == s.term.Load() {
+	if slices.ContainsFunc(results, func(r Result) bool { return r.Seq != 0 }) && s.awaitTwin() && term == s.term.Load() {
 		for i := range results {
 			results[i].Mirrored = results[i].Seq != 0
 		}

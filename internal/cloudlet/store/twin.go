@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -67,14 +66,14 @@ func (s *Store) TwinInStep() bool {
 
 // awaitTwinCut is awaitTwin for a final cut. The rounds ask for each many times,
 // and only the first need wait.
-func (s *Store) awaitTwinCut(ctx context.Context, cut clock.Stamp) {
-	if int64(cut) > s.twin.cut.Load() && s.awaitTwin(ctx) {
+func (s *Store) awaitTwinCut(cut clock.Stamp) {
+	if int64(cut) > s.twin.cut.Load() && s.awaitTwin() {
 		s.twin.cut.Store(int64(cut))
 	}
 }
 
 // awaitTwin reports whether the copy holds all that is durable here now.
-func (s *Store) awaitTwin(ctx context.Context) bool {
+func (s *Store) awaitTwin() bool {
 	if s.role != mirrored {
 		return false
 	}
@@ -88,8 +87,6 @@ func (s *Store) awaitTwin(ctx context.Context) bool {
 		case <-moved:
 		case <-timeout:
 			s.TwinLost()
-			return false
-		case <-ctx.Done():
 			return false
 		}
 	}
