@@ -31,7 +31,7 @@ func startMirrored(t *testing.T) *mirrored {
 	m := &mirrored{running: start(t, 1)}
 	m.editMirror("add")
 	m.mirror = m.Supervisor.Mirrors[0]
-	m.awaitMirror("in-step")
+	m.awaitCaughtUp()
 	return m
 }
 
@@ -46,29 +46,27 @@ func (m *mirrored) editMirror(verb string) {
 	m.must(err)
 	m.Supervisor, err = cluster.Start(m.Cluster, cluster.Supervision{OnCrash: func(err error) { m.t.Error(err) }})
 	m.must(err)
-	m.t.Cleanup(m.Supervisor.Stop)
+	m.t.Cleanup(m.Stop)
 	m.cloudlet = m.Supervisor.Cloudlets[0]
 }
 
-func (m *mirrored) awaitStatus(what string, wanted func(cloudlet.Status) bool) (status cloudlet.Status) {
+func (m *mirrored) awaitStatus(what string, wanted func(cloudlet.Status) bool) {
 	m.t.Helper()
+	var status cloudlet.Status
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		if reply, err := http.Get(m.cloudlet.URL + "/v1/status"); err == nil {
 			err = json.NewDecoder(reply.Body).Decode(&status)
 			if reply.Body.Close(); err == nil && wanted(status) {
-				return status
+				return
 			}
 		}
 	}
 	m.t.Fatalf("no status %s; the last is %+v, with mirror %+v", what, status, status.Mirror)
-	return status
 }
 
-func (m *mirrored) awaitMirror(state string) {
+func (m *mirrored) awaitCaughtUp() {
 	m.t.Helper()
-	m.awaitStatus(state, func(s cloudlet.Status) bool {
-		return s.Mirror.State == state && (state != "in-step" || s.Mirror.Unmirrored == 0)
-	})
+	m.awaitStatus("caught up", func(s cloudlet.Status) bool { return s.Mirror.State == "in-step" && s.Mirror.Unmirrored == 0 })
 }
 
 // halt kills a node, and returns once it has let go of its folder.
@@ -175,8 +173,9 @@ func (m *mirrored) startLoad() *load {
 	return l
 }
 
-func (l *load) runFor(t *testing.T, reports int64) {
-	for until := l.sent.Load() + reports; l.sent.Load() < until && !t.Failed(); {
+// runOn waits for a hundred more receipts.
+func (l *load) runOn(t *testing.T) {
+	for until := l.sent.Load() + 100; l.sent.Load() < until && !t.Failed(); {
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -204,7 +203,7 @@ func TestKillingEitherSideOfAMirrorLosesNothing(t *testing.T) {
 	m := startMirrored(t)
 	l := m.startLoad()
 	for _, victims := range slices.Repeat([][]*cluster.Process{{m.cloudlet}, {m.mirror}, {m.mirror, m.cloudlet}}, 2) {
-		l.runFor(t, 100)
+		l.runOn(t)
 		for _, p := range victims {
 			p.Kill()
 		}
@@ -218,7 +217,7 @@ func TestKillingEitherSideOfAMirrorLosesNothing(t *testing.T) {
 		m.awaitStatus("in step", func(s cloudlet.Status) bool { return s.Mirror.State == "in-step" })
 	}
 	l.stop()
-	m.awaitMirror("in-step")
+	m.awaitCaughtUp()
 	m.wantCounted(int(l.sent.Load()))
 	m.wantHeldBy(m.cloudlet, l, everyReceipt)
 	m.wantHeldBy(m.mirror, l, everyReceipt)
@@ -227,15 +226,15 @@ func TestKillingEitherSideOfAMirrorLosesNothing(t *testing.T) {
 func TestADiskSwappedUnderLoadIsRestoredUnaided(t *testing.T) {
 	m := startMirrored(t)
 	l := m.startLoad()
-	l.runFor(t, 100)
+	l.runOn(t)
 	older := m.image(m.cloudlet)
 	for _, image := range []string{"", older} {
 		m.await("that is complete", complete)
-		l.runFor(t, 100)
+		l.runOn(t)
 		m.swapDisk(m.cloudlet, image)
 		m.cloudlet.Revive()
 	}
-	l.runFor(t, 100)
+	l.runOn(t)
 	l.stop()
 	for _, r := range l.receipts.Range {
 		if !r.(receipt).Mirrored {
@@ -255,7 +254,7 @@ func TestACloudletCarriesOnWithoutItsMirror(t *testing.T) {
 		{func() { m.swapDisk(m.mirror, "") }, m.mirror.Revive},
 	}
 	for i, fault := range faults {
-		m.awaitMirror("in-step")
+		m.awaitCaughtUp()
 		fault.begin()
 		if got := m.post(fmt.Sprint(i, "-0")); got != (receipt{Status: http.StatusCreated, Seq: uint64(i + 2)}) {
 			t.Errorf("fault %d: %+v", i, got)
@@ -266,7 +265,7 @@ func TestACloudletCarriesOnWithoutItsMirror(t *testing.T) {
 		})
 		fault.end()
 	}
-	m.awaitMirror("in-step")
+	m.awaitCaughtUp()
 
 	// The disk is then lost while the mirror is down too.
 	m.halt(m.mirror)
@@ -277,7 +276,7 @@ func TestACloudletCarriesOnWithoutItsMirror(t *testing.T) {
 	}
 	m.await("without p0", missing("p0", ranking.Unreachable))
 	m.mirror.Revive()
-	m.awaitMirror("in-step")
+	m.awaitCaughtUp()
 	if got := m.post("held-0"); got.Status != http.StatusOK || got.Seq != 5 {
 		t.Errorf("a retry of the held report: %+v", got)
 	}
@@ -287,7 +286,7 @@ func TestACloudletCarriesOnWithoutItsMirror(t *testing.T) {
 func TestCountedReportsThatTheMirrorMissedAreReportedLost(t *testing.T) {
 	m := startMirrored(t)
 	m.post("a")
-	m.awaitMirror("in-step")
+	m.awaitCaughtUp()
 	m.halt(m.mirror)
 	m.post("b")
 	m.await("that is complete", complete)
