@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/cloudlet/clock"
 	"crest/internal/report"
 )
 
@@ -79,7 +80,6 @@ func TestVolumeFilledToTheLastByte(t *testing.T) {
 	}
 }
 
-// A new log has no free pages, and this one has never heard the hub.
 func TestAFullVolumeStopsNoStartAndNoCut(t *testing.T) {
 	volume, ok := smallVolume(t)
 	if !ok {
@@ -106,6 +106,11 @@ func TestAFullVolumeStopsNoStartAndNoCut(t *testing.T) {
 		must(t, s.Close())
 	}
 	s = openStore(t, dir)
+	// A state that outgrows the log's free pages needs the ballast.
+	must(t, s.changeTime(t.Context(), func(next state) error {
+		next.Timeline.Gaps = make([]clock.Gap, 500)
+		return s.commit(next)
+	}))
 	must(t, os.Remove(filler))
 	saveText(t, s, "after", 1)
 	if info, err := os.Stat(filepath.Join(dir, ballastFile)); err != nil || info.Size() != ballastBytes {
