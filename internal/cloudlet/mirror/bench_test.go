@@ -39,7 +39,7 @@ func compare(b *testing.B, load func(b *testing.B, save func(photos ...[]byte)))
 			waited := time.Since(began)
 			mu.Lock()
 			defer mu.Unlock()
-			if took = append(took, waited); !log.TwinInStep() {
+			if took = append(took, waited); log.Mirrored() && !log.TwinInStep() {
 				unmirrored++
 			}
 		})

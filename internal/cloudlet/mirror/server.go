@@ -85,15 +85,24 @@ func (s *Server) converse(ctx context.Context, raw net.Conn) error {
 		if err == nil {
 			body, err = s.answerOwner(ctx, raw, k, body)
 		}
-		if k = done; errors.Is(err, errRival) {
-			k, body = rival, nil
-		} else if err != nil {
-			k, body = failed, []byte(err.Error())
+		if err := reply(conn, body, err); err != nil {
+			return err
 		}
-		if err := errors.Join(err, writeFrame(conn, k, body)); err != nil && (k != rival || !s.owns(raw)) {
+		// An owner that is told of a rival stays, and asks again.
+		if err != nil && (k != ping || !errors.Is(err, errRival)) {
 			return err
 		}
 	}
+}
+
+func reply(conn net.Conn, body []byte, refusal error) error {
+	switch {
+	case errors.Is(refusal, errRival):
+		return writeFrame(conn, rival, nil)
+	case refusal != nil:
+		return writeFrame(conn, failed, []byte(refusal.Error()))
+	}
+	return writeFrame(conn, done, body)
 }
 
 // claim makes conn the owner, unless another process is alive.
@@ -116,12 +125,6 @@ func (s *Server) claim(conn net.Conn, body []byte) error {
 	}
 	s.owner, s.instance, s.heard = conn, instance, time.Now()
 	return nil
-}
-
-func (s *Server) owns(conn net.Conn) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.owner == conn
 }
 
 func (s *Server) hear(conn net.Conn) {
