@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"time"
 
@@ -173,13 +174,16 @@ func (r *run) readAllAgain(ctx context.Context) {
 	}
 }
 
-// recovered reports whether the hub has a complete ranking from after the
-// faults, and every epoch before, and has had time for any revision that is due.
-func (r *reader) recovered() bool {
+// owes counts the rankings that the hub has yet to give: a complete one from
+// after the faults, every epoch before, and revisions that may still come.
+func (r *reader) owes() (n int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.latest == nil || !r.latest.Complete || r.latest.EndsAt.Before(r.record.Calm.Add(r.epoch())) {
-		return false
+	if r.latest == nil || r.latest.EndsAt.Before(r.record.Calm.Add(r.epoch())) {
+		return math.MaxInt32
+	}
+	if !r.latest.Complete {
+		n++
 	}
 	first, newest := r.latest.Epoch, map[int64]*history.Ranking{}
 	for edition, ranking := range r.read {
@@ -191,13 +195,12 @@ func (r *reader) recovered() bool {
 	for epoch := first; epoch < r.latest.Epoch; epoch++ {
 		ranking := newest[epoch]
 		if ranking == nil {
-			return false
-		}
-		if from, to := r.record.RevisionWindow(ranking.PublishedAt); ranking.Revisable() && from.After(r.record.Calm) && time.Now().Before(to.Add(sweepEvery)) {
-			return false
+			n++
+		} else if from, to := r.record.RevisionWindow(ranking.PublishedAt); ranking.Revisable() && from.After(r.record.Calm) && time.Now().Before(to.Add(sweepEvery)) {
+			n++
 		}
 	}
-	return true
+	return n
 }
 
 // newest returns the highest ranking that any hub has given, or nil.

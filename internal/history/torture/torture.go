@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -110,7 +111,7 @@ func (r *run) learnSettings(ctx context.Context) (err error) {
 // play runs the clients while disturb does, and then until the cluster has recovered.
 func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history.Record, error) {
 	r.record.Began = time.Now()
-	whole, cancel := context.WithTimeout(ctx, r.For+2*patience)
+	whole, cancel := context.WithCancel(ctx)
 	defer cancel()
 	loading, stopLoad := context.WithCancel(whole)
 	defer stopLoad()
@@ -130,6 +131,7 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	r.awaitRecovery(whole)
 	r.record.Ended = time.Now()
 	stopLoad()
+	defer time.AfterFunc(patience, cancel).Stop()
 	clients.Wait()
 
 	r.say.Print("sending every report again, and reading every hub again")
@@ -138,12 +140,16 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	return r.record, ctx.Err()
 }
 
-// awaitRecovery returns once no hub has anything left to publish, or patience runs out.
+// awaitRecovery returns once no hub has anything left to publish. It is patient
+// for as long as that keeps shrinking.
 func (r *run) awaitRecovery(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for _, reader := range r.readers {
-		for !reader.recovered() && cluster.Sleep(ctx, poll) {
+	for least, shrank := math.MaxInt, time.Now(); least > 0 && time.Since(shrank) < patience && cluster.Sleep(ctx, poll); {
+		owed := 0
+		for _, reader := range r.readers {
+			owed += reader.owes()
+		}
+		if owed < least {
+			least, shrank = owed, time.Now()
 		}
 	}
 }
