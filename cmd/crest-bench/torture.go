@@ -55,13 +55,14 @@ Whoever injects its faults must stop within --for.`,
 	f.StringVar(&t.cluster.Dir, "dir", "", "a folder to keep the cluster and its logs in (default: a temporary one, kept on failure)")
 	f.IntVar(&t.cluster.Hubs, "hubs", 1, "number of hubs")
 	f.IntVar(&t.cluster.Cloudlets, "cloudlets", 8, "number of cloudlets")
+	f.IntVar(&t.cluster.Mirrors, "mirrors", 0, "how many of the cloudlets have a mirror")
 	f.DurationVar(&t.cluster.Epoch, "epoch", 5*time.Second, "length of an epoch")
 	f.DurationVar(&t.cluster.RoundTrip, "round-trip", 600*time.Millisecond, "of every link")
 	f.StringVar(&t.cluster.Window, "window", "4", `epochs that a report counts for, or "all"`)
 	f.IntVar(&t.cluster.K, "k", 15, "length of a ranking")
 	f.StringSliceVar(&t.cluster.Faults, "faults", torture.FaultKinds(), "the faults to draw from")
 	cmd.MarkFlagsOneRequired("crest", "attach")
-	for _, name := range []string{"crest", "dir", "hubs", "cloudlets", "epoch", "round-trip", "window", "k", "faults"} {
+	for _, name := range []string{"crest", "dir", "hubs", "cloudlets", "mirrors", "epoch", "round-trip", "window", "k", "faults"} {
 		cmd.MarkFlagsMutuallyExclusive("attach", name)
 	}
 	root.AddCommand(cmd, &cobra.Command{

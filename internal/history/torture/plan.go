@@ -29,6 +29,9 @@ type aim int
 const (
 	anyOne aim = iota
 	everyOne
+	// These strike one cloudlet that has a mirror, or one that has none.
+	mirrored
+	unmirrored
 	// leaderAtCut strikes the leading hub just before an epoch ends.
 	leaderAtCut
 )
@@ -67,7 +70,7 @@ func (c Cluster) kinds() (chosen []kind, err error) {
 		if i < 0 {
 			return nil, fmt.Errorf("there is no fault %q; choose from %s", name, strings.Join(FaultKinds(), ","))
 		}
-		if k := kinds[i]; !k.replicated || c.Hubs > 1 {
+		if k := kinds[i]; (!k.replicated || c.Hubs > 1) && (k.aim != mirrored || c.Mirrors > 0) {
 			chosen = append(chosen, k)
 		}
 	}
@@ -101,7 +104,7 @@ func (g *rig) disturb(ctx context.Context, kinds []kind) {
 			l, b := &lanes[k.part][node], blow{node, length, rand.New(rand.NewPCG(dice.Uint64(), 0))}
 			if l.freeAt <= at {
 				l.freeAt = at + length
-				start := g.startOf(at, k.aim == leaderAtCut || k.aim == anyOne && dice.IntN(3) == 0)
+				start := g.startOf(at, k.aim == leaderAtCut || k.aim != everyOne && dice.IntN(3) == 0)
 				faults.Go(func() { g.strike(ctx, k, b, lanes[k.part], start) })
 			}
 		}
@@ -113,10 +116,13 @@ func (g *rig) victims(k kind, dice *rand.Rand) []int {
 	if k.part == hub {
 		nodes = dice.Perm(len(g.supervisor.Hubs))
 	}
-	if k.aim == everyOne {
+	switch k.aim {
+	case everyOne:
 		return nodes
+	case mirrored, unmirrored:
+		nodes = slices.DeleteFunc(nodes, func(i int) bool { return (g.stations[i].mirror != nil) != (k.aim == mirrored) })
 	}
-	return nodes[:1]
+	return nodes[:min(1, len(nodes))]
 }
 
 // startOf returns when a fault begins: as planned, or just before the cut that follows.

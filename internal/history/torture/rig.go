@@ -24,11 +24,12 @@ const leastBudget = 12_000
 // Cluster describes the cluster that Run makes.
 type Cluster struct {
 	// Crest is the binary, and Dir the folder for the cluster's files and logs.
-	Crest, Dir       string
-	Hubs, Cloudlets  int
-	Epoch, RoundTrip time.Duration
-	Window           string
-	K                int
+	Crest, Dir string
+	// Mirrors is how many of the cloudlets, from the first, have one.
+	Hubs, Cloudlets, Mirrors int
+	Epoch, RoundTrip         time.Duration
+	Window                   string
+	K                        int
 	// Faults are the kinds to draw from, as FaultKinds lists them. Those that need
 	// more hubs or mirrors than there are never come up.
 	Faults []string
@@ -48,10 +49,11 @@ type rig struct {
 // station is a cloudlet with its links.
 type station struct {
 	producer
-	shape   netem.Shape
-	links   []*netem.Link
-	process *cluster.Process
-	desk    *desk
+	shape netem.Shape
+	links []*netem.Link
+	// mirror is nil for a cloudlet that has none.
+	process, mirror *cluster.Process
+	desk            *desk
 	// direct is its command without the links.
 	direct []string
 	// These are changed only by the fault that holds the cloudlet's process.
@@ -126,7 +128,9 @@ func (g *rig) start(ctx context.Context, spec Cluster, seed uint64) (*cluster.Cl
 		return nil, err
 	}
 	for i, s := range g.stations {
-		s.process = g.supervisor.Cloudlets[i]
+		if s.process = g.supervisor.Cloudlets[i]; i < spec.Mirrors {
+			s.mirror = g.supervisor.Mirrors[i]
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -150,10 +154,15 @@ func (g *rig) initialize(ctx context.Context, spec Cluster) (*cluster.Cluster, e
 	if err := errors.Join(os.MkdirAll(spec.Dir, 0o700), writeJSON(fleet, map[string]any{"producers": producers})); err != nil {
 		return nil, err
 	}
-	args := []string{"init", "--dir", spec.Dir, "--fleet", fleet, "--hubs", fmt.Sprint(spec.Hubs),
-		"--epoch", spec.Epoch.String(), "--window", spec.Window, "--k", fmt.Sprint(spec.K)}
-	if out, err := exec.CommandContext(ctx, spec.Crest, args...).CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("%s init: %w: %s", spec.Crest, err, out)
+	commands := [][]string{{"init", "--dir", spec.Dir, "--fleet", fleet, "--hubs", fmt.Sprint(spec.Hubs),
+		"--epoch", spec.Epoch.String(), "--window", spec.Window, "--k", fmt.Sprint(spec.K)}}
+	for _, p := range producers[:min(max(spec.Mirrors, 0), len(producers))] {
+		commands = append(commands, []string{"mirror", "add", p.ID, "--dir", spec.Dir})
+	}
+	for _, args := range commands {
+		if out, err := exec.CommandContext(ctx, spec.Crest, args...).CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("%s %s: %w: %s", spec.Crest, args[0], err, out)
+		}
 	}
 	return cluster.Load(spec.Dir)
 }

@@ -1,0 +1,52 @@
+package torture
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"crest/internal/cluster"
+)
+
+// awaitMirror returns once a cloudlet says that its mirror holds all that it does.
+func (g *rig) awaitMirror(ctx context.Context, s *station) {
+	for cluster.Sleep(ctx, poll) {
+		var status struct {
+			Mirror struct {
+				State string `json:"state"`
+			} `json:"mirror"`
+		}
+		_, body, _ := g.exchange(ctx, readTimeout, http.MethodGet, s.process.URL+"/v1/status", http.Header{}, nil)
+		if json.Unmarshal(body, &status) == nil && status.Mirror.State == "in-step" {
+			return
+		}
+	}
+}
+
+// mirroredDisk takes the folder of a cloudlet or of its mirror, under load. The
+// other holds everything, so the record gets no fork: the judge allows no loss.
+func mirroredDisk(ofMirror, rollBack bool) inflicter {
+	return func(g *rig, ctx context.Context, b blow) error {
+		s := g.stations[b.node]
+		p := s.process
+		if ofMirror {
+			p = s.mirror
+		}
+		err := loseFolder(ctx, p, rollBack, b.length, func() { g.awaitMirror(ctx, s) })
+		if !ofMirror {
+			s.refills = append(s.refills, time.Now())
+		}
+		g.awaitMirror(ctx, s)
+		return err
+	}
+}
+
+// killMirror leaves a cloudlet to carry on alone.
+func (g *rig) killMirror(ctx context.Context, b blow) error {
+	mirror := g.stations[b.node].mirror
+	mirror.Kill()
+	cluster.Sleep(ctx, b.length)
+	mirror.Revive()
+	return nil
+}
