@@ -6,6 +6,7 @@ import (
 	"crest/internal/ranking"
 	"crest/internal/rules"
 	"crest/internal/step"
+	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
 )
 
@@ -25,6 +26,18 @@ type Fold struct {
 // NewFold starts a fold over the reports.
 func NewFold(reports Reports) *Fold { return &Fold{reports: reports, state: step.Start()} }
 
+// Resume makes the next step start from a checkpoint.
+func (f *Fold) Resume(state *step.State) { f.state = state }
+
+// Reincarnate returns the state that a new incarnation starts from: what was
+// left, with every counter past what the lost steps may have used.
+func Reincarnate(left *step.State, past ranking.Incarnation) *step.State {
+	state, known := *left, *left.Catalog
+	state.Catalog, known.LastID = &known, max(known.LastID, catalog.ID(past.LastID))
+	state.Epoch, state.LastChange = max(state.Epoch, past.Epoch), max(state.LastChange, past.LastChange)
+	return &state
+}
+
 // Outcome is a recomputed step.
 type Outcome struct {
 	// Ranking has the epoch's end as its time of publication.
@@ -38,6 +51,9 @@ type Outcome struct {
 func (f *Fold) Next(record *ranking.Step, r *rules.Rules) (*Outcome, error) {
 	if f.reader == nil || f.reader.Rules != r {
 		f.reader = tally.NewReader(r)
+	}
+	if record.Incarnation != nil {
+		f.state = Reincarnate(f.state, *record.Incarnation)
 	}
 	in := step.Input{Rules: r, State: f.state, Epoch: record.Epoch}
 	for _, p := range record.Producers {

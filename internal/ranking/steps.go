@@ -21,6 +21,16 @@ type Step struct {
 	Rules     string         `json:"rules"`
 	Producers []StepProducer `json:"producers"`
 	Missing   []Missing      `json:"missing"`
+	// Incarnation is set on the first step after the hubs lost part of their ledger.
+	Incarnation *Incarnation `json:"incarnation,omitempty"`
+}
+
+// Incarnation holds the highest epoch, event ID and announcement that lost
+// steps may have used. Later steps use only higher ones.
+type Incarnation struct {
+	Epoch      int64  `json:"epoch"`
+	LastID     uint64 `json:"last_id"`
+	LastChange uint64 `json:"last_change"`
 }
 
 // StepProducer is a cloudlet that a step counts, with its cuts.

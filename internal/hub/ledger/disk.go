@@ -28,11 +28,13 @@ import (
 //	facts     n         the nth fact, from 1
 //	steps     index     the step
 //	rankings  index     its ranking
+//	checkpoints  index  the state after that step, for a few
+//	applied   "now"     the last fact's index in the replicated log, or 0
 //	state     "now"     the state after the last step
 //	marks     "now"     every cloudlet's mark
 //
 // Numbers in keys are 8 bytes, big-endian. Every value but the format is JSON
-// in a zstd frame, whose checksum reveals damage. Only the last two are ever
+// in a zstd frame, whose checksum reveals damage. Only the last three are ever
 // overwritten; each has its own bucket because bbolt rewrites a value's
 // neighbours with it.
 const (
@@ -45,6 +47,9 @@ const (
 	rankingsBucket = "rankings"
 	stateBucket    = "state"
 	marksBucket    = "marks"
+	appliedBucket  = "applied"
+
+	checkpointsBucket = "checkpoints"
 
 	formatKey = "format"
 	rulesKey  = "rules"
@@ -150,9 +155,9 @@ func unpack(packed []byte, v any) error {
 
 // write stores an effect as the nth fact. A ranking waits for this, so its
 // parts are packed side by side.
-func (d *disk) write(n uint64, e effect) error {
+func (d *disk) write(n, applied uint64, e effect) error {
 	var (
-		parts   [5]record
+		parts   [7]record
 		count   int
 		packing errgroup.Group
 	)
@@ -166,8 +171,16 @@ func (d *disk) write(n uint64, e effect) error {
 		})
 	}
 	add(factsBucket, number(n), e.fact)
-	if e.step != nil {
+	if applied > 0 {
+		add(appliedBucket, nowKey, applied)
+	}
+	if e.state != nil {
 		add(stateBucket, nowKey, e.state)
+	}
+	if e.checkpoint > 0 {
+		add(checkpointsBucket, number(e.checkpoint), e.state)
+	}
+	if e.step != nil {
 		add(stepsBucket, number(e.step.Index), e.step)
 		add(rankingsBucket, number(e.step.Index), e.ranking)
 	}
@@ -177,7 +190,11 @@ func (d *disk) write(n uint64, e effect) error {
 	if err := packing.Wait(); err != nil {
 		return fmt.Errorf("encoding a ledger entry: %w", err)
 	}
-	if err := d.db.Update(func(tx *bolt.Tx) error { return put(tx, parts[:count]) }); err != nil {
+	return d.store(parts[:count])
+}
+
+func (d *disk) store(records []record) error {
+	if err := d.db.Update(func(tx *bolt.Tx) error { return put(tx, records) }); err != nil {
 		return fmt.Errorf("writing the ledger: %w; check the hub's disk and its free space", err)
 	}
 	return nil
@@ -232,6 +249,16 @@ func (d *disk) restore(m *memory) error {
 	if err := d.replay(m); err != nil {
 		return d.damaged(factsBucket, err)
 	}
+	if packed, _ := d.get(appliedBucket, nowKey); packed != nil {
+		if err := unpack(packed, &m.applied); err != nil {
+			return d.damaged(appliedBucket, err)
+		}
+	}
+	if len(m.published) > 0 || m.reborn {
+		if m.state, err = fetch[step.State](d, stateBucket, nowKey); err != nil {
+			return err
+		}
+	}
 	if len(m.published) == 0 {
 		return nil
 	}
@@ -240,9 +267,6 @@ func (d *disk) restore(m *memory) error {
 		return err
 	}
 	m.marks = *marks
-	if m.state, err = fetch[step.State](d, stateBucket, nowKey); err != nil {
-		return err
-	}
 	m.latest, err = fetch[ranking.Ranking](d, rankingsBucket, number(m.latestStep))
 	return err
 }

@@ -8,6 +8,6 @@ func (l *Ledger) ApplyJSON(data []byte) error {
 	if err := json.Unmarshal(data, &c); err != nil {
 		return err
 	}
-	_, err := l.apply(c)
+	_, err := l.submit(c)
 	return err
 }

@@ -11,7 +11,8 @@
 //
 // So nothing is visible before it is durable, and ledgers that apply the same
 // commands in the same order hold the same record. Open absorbs the stored
-// facts again.
+// facts again. With several hubs, a command goes through a replicated Log, and
+// each hub applies it from there.
 //
 // A Ledger is safe for concurrent use. It shares what it is given and what it
 // returns, so callers must modify neither.
@@ -30,6 +31,9 @@ var (
 	ErrNotFound = errors.New("no such ranking")
 	// ErrStale means that the ledger has moved on since a step was computed.
 	ErrStale = errors.New("the step is stale")
+	// ErrUnavailable means that a majority of the hubs did not confirm a command.
+	// It may still take effect.
+	ErrUnavailable = errors.New("a majority of the hubs cannot be reached")
 )
 
 // Refusal is the error for a command that is wrong in itself, as opposed to
@@ -43,6 +47,11 @@ func refuse(format string, args ...any) error { return &Refusal{fmt.Sprintf(form
 // Ledger is an open ledger.
 type Ledger struct {
 	disk *disk
+	// witness and log are set before the first command. A lone hub has no log.
+	witness func(Reach) error
+	log     Log
+	// tickets holds a place for the outcome of each command that this hub is proposing.
+	tickets sync.Map
 
 	// applying admits one command at a time. Its holder may read mem without
 	// mu, so readers do not wait for the disk.
@@ -83,7 +92,7 @@ func OpenReadOnly(dir string) (*Ledger, error) {
 }
 
 func load(d *disk) (*Ledger, error) {
-	l := &Ledger{disk: d, changed: make(chan struct{})}
+	l := &Ledger{disk: d, changed: make(chan struct{}), witness: func(Reach) error { return nil }}
 	if err := d.restore(&l.mem); err != nil {
 		return nil, errors.Join(err, d.db.Close())
 	}

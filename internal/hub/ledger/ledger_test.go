@@ -158,7 +158,7 @@ func TestMarksAndLosses(t *testing.T) {
 	for range 2 {
 		must(l.AcceptLoss(ledger.Loss{Cloudlet: "p0", By: "ops"}))
 	}
-	if diff := cmp.Diff([]ledger.Loss{{Cloudlet: "p0", By: "ops", Cut: 50}}, l.Losses()); diff != "" || len(l.Marks()) > 0 {
+	if diff := cmp.Diff([]ledger.Loss{{Cloudlet: "p0", By: "ops", Cut: 50, Step: 2}}, l.Losses()); diff != "" || len(l.Marks()) > 0 {
 		t.Errorf("marks %v, losses: %s", l.Marks(), diff)
 	}
 	commit(11, ledger.Mark{Log: 2, Cut: 3})

@@ -7,12 +7,17 @@ import (
 	"crest/internal/step"
 )
 
-// command is one change to the ledger. Exactly one field is set.
+// command is one change to the ledger. Beside the ticket, exactly one field is set.
 type command struct {
-	Publish    *publishCommand `json:"publish,omitempty"`
-	Rule       *ruleCommand    `json:"rule,omitempty"`
-	SetRules   *RulesChange    `json:"set_rules,omitempty"`
-	AcceptLoss *Loss           `json:"accept_loss,omitempty"`
+	// Ticket lets the hub that proposed a replicated command find its outcome.
+	Ticket string `json:"ticket,omitempty"`
+
+	Publish     *publishCommand `json:"publish,omitempty"`
+	Rule        *ruleCommand    `json:"rule,omitempty"`
+	SetRules    *RulesChange    `json:"set_rules,omitempty"`
+	AcceptLoss  *Loss           `json:"accept_loss,omitempty"`
+	Revoke      *Revocation     `json:"revoke,omitempty"`
+	Reincarnate *rebirth        `json:"reincarnate,omitempty"`
 }
 
 // fact is the small, permanent trace of an accepted command. Exactly one field
@@ -22,6 +27,8 @@ type fact struct {
 	Ruled     *ruleCommand   `json:"ruled,omitempty"`
 	RulesSet  *rulesFact     `json:"rules_set,omitempty"`
 	Loss      *Loss          `json:"loss,omitempty"`
+	Revoked   *Revocation    `json:"revoked,omitempty"`
+	Reborn    *rebirth       `json:"reborn,omitempty"`
 }
 
 // effect is all that a command does. Only the fact is always there.
@@ -34,11 +41,15 @@ type effect struct {
 	ranking *ranking.Ranking
 	state   *step.State
 	marks   map[string]Mark
+	// checkpoint is the step after which to keep the state for good, or 0.
+	checkpoint uint64
 }
 
 // memory is all of the ledger but its steps and older rankings.
 type memory struct {
 	facts uint64
+	// applied is the index in the replicated log of the last fact's command.
+	applied uint64
 
 	published []*publishedFact   // by step index, from 1
 	revisions map[int64][]uint64 // each epoch's step indexes
@@ -51,21 +62,29 @@ type memory struct {
 	firstEpoch int64
 	state      *step.State
 
-	editions []*edition
-	keys     map[string]*ruleCommand // rulings by their idempotency keys
-	marks    map[string]Mark
-	losses   []Loss
+	editions    []*edition
+	keys        map[string]*ruleCommand // rulings by their idempotency keys
+	marks       map[string]Mark
+	losses      []Loss
+	revocations []Revocation
+
+	// past is what lost steps may have used, and lostFacts how many facts went
+	// with them. reborn means that no step has said so yet.
+	past      ranking.Incarnation
+	lostFacts uint64
+	reborn    bool
 }
 
-// apply is the one way in which a ledger changes.
-func (l *Ledger) apply(c command) (effect, error) {
-	l.applying.Lock()
-	defer l.applying.Unlock()
+// apply is the one way in which a command changes a ledger. index is its place
+// in the replicated log, or 0. The caller holds l.applying.
+func (l *Ledger) apply(c command, index uint64) (effect, error) {
 	e, err := l.mem.decide(c)
 	if err != nil || e.repeated {
 		return e, err
 	}
-	err = l.disk.write(l.mem.facts+1, e)
+	if err = l.disk.write(l.mem.facts+1, index, e); err == nil {
+		err = l.witness(l.mem.reachAfter(e))
+	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -73,9 +92,15 @@ func (l *Ledger) apply(c command) (effect, error) {
 		return effect{}, err
 	}
 	l.mem.absorb(e)
+	l.mem.applied = index
+	l.announce()
+	return e, nil
+}
+
+// announce wakes those who wait for a change. The caller holds l.mu.
+func (l *Ledger) announce() {
 	close(l.changed)
 	l.changed = make(chan struct{})
-	return e, nil
 }
 
 // decide depends on nothing but m and c, and changes neither.
@@ -89,6 +114,10 @@ func (m *memory) decide(c command) (effect, error) {
 		return m.decideRules(*c.SetRules)
 	case c.AcceptLoss != nil:
 		return m.decideLoss(*c.AcceptLoss)
+	case c.Revoke != nil:
+		return m.decideRevocation(*c.Revoke)
+	case c.Reincarnate != nil:
+		return m.decideRebirth(c.Reincarnate), nil
 	}
 	return effect{}, errors.New("the ledger was given an empty command")
 }
@@ -98,7 +127,7 @@ func (m *memory) absorb(e effect) {
 	switch f := e.fact; {
 	case f.Published != nil:
 		m.absorbPublished(f.Published)
-		m.state = e.state
+		m.reborn = false
 		if m.latestStep == uint64(len(m.published)) {
 			m.latest = e.ranking
 		}
@@ -111,6 +140,13 @@ func (m *memory) absorb(e effect) {
 		m.editions = append(m.editions, m.newest().withChange(f.RulesSet))
 	case f.Loss != nil:
 		m.losses = append(m.losses, *f.Loss)
+	case f.Revoked != nil:
+		m.revocations = append(m.revocations, *f.Revoked)
+	case f.Reborn != nil:
+		m.absorbRebirth(f.Reborn)
+	}
+	if e.state != nil {
+		m.state = e.state
 	}
 	if e.marks != nil {
 		m.marks = e.marks

@@ -18,8 +18,10 @@ type Loss struct {
 	By       string    `json:"by"`
 	Note     string    `json:"note,omitempty"`
 	At       time.Time `json:"at"`
-	// Cut is how far the log had been known to reach. The ledger sets it.
-	Cut uint64 `json:"cut"`
+	// Cut is how far the log had been known to reach, and Step the last step
+	// before the loss was accepted. The ledger sets both.
+	Cut  uint64 `json:"cut"`
+	Step uint64 `json:"step"`
 }
 
 // Marks returns the mark with the highest cut of each cloudlet. The map is the
@@ -33,7 +35,7 @@ func (l *Ledger) Marks() map[string]Mark {
 // AcceptLoss removes a cloudlet's mark, so that the log which it has now is
 // counted again.
 func (l *Ledger) AcceptLoss(loss Loss) (Loss, error) {
-	e, err := l.apply(command{AcceptLoss: &loss})
+	e, err := l.submit(command{AcceptLoss: &loss})
 	if err != nil {
 		return Loss{}, err
 	}
@@ -70,10 +72,14 @@ func (m *memory) decideLoss(loss Loss) (effect, error) {
 		}
 		return effect{}, refuse("no ranking has counted a cloudlet %q; use an ID from a ranking's missing list", loss.Cloudlet)
 	}
-	loss.Cut, loss.At = mark.Cut, loss.At.UTC()
+	loss.Cut, loss.Step, loss.At = mark.Cut, uint64(len(m.published)), loss.At.UTC()
 	marks := maps.Clone(m.marks)
 	delete(marks, loss.Cloudlet)
-	return effect{fact: fact{Loss: &loss}, marks: marks}, nil
+	e := effect{fact: fact{Loss: &loss}, marks: marks}
+	if !m.reborn { // the state is still the last step's own
+		e.state, e.checkpoint = m.state, loss.Step
+	}
+	return e, nil
 }
 
 // maxAuthorBytes is room for a name and a role.

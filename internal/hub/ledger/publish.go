@@ -10,6 +10,9 @@ import (
 	"crest/internal/step"
 )
 
+// checkpointEvery keeps the state after every so many steps, an hour's worth by default.
+const checkpointEvery = 12
+
 // Entry is a finished step.
 type Entry struct {
 	Step    ranking.Step
@@ -52,7 +55,7 @@ type publishedFact struct {
 // its rules are still RulesFor that epoch.
 func (l *Ledger) Commit(e Entry) error {
 	e.Step.Rules = l.Version(e.Rules)
-	_, err := l.apply(command{Publish: &publishCommand{e.Step, e.Ranking, e.State, e.Marks}})
+	_, err := l.submit(command{Publish: &publishCommand{e.Step, e.Ranking, e.State, e.Marks}})
 	return err
 }
 
@@ -61,6 +64,9 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 	if index, revision := uint64(len(m.published)+1), len(m.revisions[s.Epoch])+1; s.Index != index || s.Revision != revision {
 		return effect{}, fmt.Errorf("%w: it is step %d, revision %d, and the next of epoch %d is step %d, revision %d",
 			ErrStale, s.Index, s.Revision, s.Epoch, index, revision)
+	}
+	if m.lostFacts > 0 && s.Epoch <= m.past.Epoch {
+		return effect{}, fmt.Errorf("%w: an earlier incarnation may have published epoch %d", ErrStale, s.Epoch)
 	}
 	edition, err := m.editionOf(&s)
 	if err != nil {
@@ -80,7 +86,14 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 		r.Events[i].Photos = []ranking.Photo{}
 		f.Events = append(f.Events, r.Events[i].ID)
 	}
-	return effect{fact: fact{Published: f}, step: &s, ranking: &r, state: c.State, marks: m.marksWith(c.Marks)}, nil
+	if past := m.past; m.reborn {
+		s.Incarnation = &past
+	}
+	e := effect{fact: fact{Published: f}, step: &s, ranking: &r, state: c.State, marks: m.marksWith(c.Marks)}
+	if s.Index%checkpointEvery == 0 {
+		e.checkpoint = s.Index
+	}
+	return e, nil
 }
 
 // editionOf finds a step's rules. A revision or a late epoch may follow any
@@ -113,7 +126,7 @@ func (m *memory) checkPromises(c *publishCommand) error {
 		return refuse("step %d has complete=%t with %d cloudlets missing", s.Index, r.Complete, len(r.Missing))
 	}
 	for i, change := range r.Changes {
-		if next := uint64(len(m.changes) + 1 + i); change.Seq != next {
+		if next := m.lastChange() + 1 + uint64(i); change.Seq != next {
 			return refuse("step %d has announcement %d where %d is next", s.Index, change.Seq, next)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"crest/internal/ranking"
@@ -133,7 +134,17 @@ func (l *Ledger) Superseded(r *ranking.Ranking, since time.Time) []Published {
 // Changes returns every announcement whose Seq is above after, in order.
 func (l *Ledger) Changes(after uint64) []ranking.Change {
 	changes := l.view().changes
-	return orEmpty(slices.Clip(changes[min(after, uint64(len(changes))):]))
+	first := sort.Search(len(changes), func(i int) bool { return changes[i].Seq > after })
+	return orEmpty(slices.Clip(changes[first:]))
+}
+
+// Checkpoint returns the state after a step, or nil if that one was not kept.
+// One is kept every twelve steps, and at each accepted loss.
+func (l *Ledger) Checkpoint(index uint64) (*step.State, error) {
+	if packed, err := l.disk.get(checkpointsBucket, number(index)); packed == nil {
+		return nil, err
+	}
+	return fetch[step.State](l.disk, checkpointsBucket, number(index))
 }
 
 // StepRules returns how many steps there are, and the rules that they name.

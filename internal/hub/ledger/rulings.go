@@ -28,7 +28,7 @@ type ruleCommand struct {
 // ruling, returns the first one again.
 func (l *Ledger) Rule(r rules.Ruling, key string, at time.Time) (_ rules.Ruling, repeated bool, _ error) {
 	r.At = at.UTC()
-	e, err := l.apply(command{Rule: &ruleCommand{r, key}})
+	e, err := l.submit(command{Rule: &ruleCommand{r, key}})
 	if err != nil {
 		return rules.Ruling{}, false, err
 	}

@@ -43,7 +43,7 @@ func (l *Ledger) SetRules(change RulesChange) (RulesReceipt, error) {
 	if change.Places != nil && *change.Places == nil {
 		change.Places = &[]rules.Place{} // as null in JSON, an emptied gazetteer would read as no change
 	}
-	e, err := l.apply(command{SetRules: &change})
+	e, err := l.submit(command{SetRules: &change})
 	if err != nil {
 		return RulesReceipt{}, err
 	}
