@@ -3,7 +3,6 @@ package link
 import (
 	"context"
 	"crypto/ed25519"
-	"math/rand/v2"
 	"net"
 	"time"
 
@@ -11,8 +10,10 @@ import (
 )
 
 const (
-	// flightTimeout is a satellite's round trip, and a full datagram each way at 20 kbps.
-	flightTimeout = 1800 * time.Millisecond
+	// slowFlight is a satellite's round trip, and a full datagram each way at 20 kbps.
+	slowFlight = 1800 * time.Millisecond
+	// flightSlack lets a hub work through a whole fleet's handshakes.
+	flightSlack = 250 * time.Millisecond
 	// The call is sent fewer times than the finish, which is smaller and has a live hub to go to.
 	callTries   = 2
 	finishTries = 4
@@ -20,42 +21,6 @@ const (
 
 func (d *Dialer) newSessionID() sessionID {
 	return newSessionID(d.self.key.Public().(ed25519.PublicKey))
-}
-
-// knocks is a search for a hub that can be reached.
-type knocks struct {
-	ids      []sessionID // one for each hub
-	answered chan int
-}
-
-func (k *knocks) heard(hub int) {
-	select {
-	case k.answered <- hub:
-	default:
-	}
-}
-
-// knock tries the hubs in turn, and leaves d.hub at the first to answer.
-func (d *Dialer) knock(ctx context.Context) error {
-	k := &knocks{answered: make(chan int, 1)}
-	for range d.hubs {
-		k.ids = append(k.ids, d.newSessionID())
-	}
-	d.knocks.Store(k)
-	defer d.knocks.Store(nil)
-	for gap := 500 * time.Millisecond; ; d.hub = (d.hub + 1) % len(d.hubs) {
-		if addr, err := net.ResolveUDPAddr("udp", d.hubs[d.hub]); err == nil {
-			d.send(budget.Ranking, datagram{kind: kindKnock, session: k.ids[d.hub]}, addr)
-		}
-		select {
-		case d.hub = <-k.answered:
-			return nil
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(gap*3/4 + rand.N(gap/2)):
-		}
-		gap = min(gap*3/2, d.knockGap())
-	}
 }
 
 // call makes one attempt to connect to a hub.
@@ -90,12 +55,23 @@ func (d *Dialer) call(ctx context.Context, hub string) (*Conn, error) {
 	}
 }
 
+// flightTimeout is how long to wait for the reply to a flight. A cloudlet that
+// follows a new leader knows its round trip, and a ranking is waiting for it.
+func (d *Dialer) flightTimeout(flight datagram, roundTrip time.Duration) time.Duration {
+	if roundTrip == 0 {
+		return slowFlight
+	}
+	airtime := time.Duration(2 * float64(len(flight.body)) / d.bytesPerSecond() * float64(time.Second))
+	return roundTrip + airtime + flightSlack
+}
+
 // sendFlights sends the call until QUIC has a finish, and the finish until the
 // hub has greeted us. It returns when the session should end.
 func (d *Dialer) sendFlights(s *session, greeted <-chan struct{}) error {
 	var flight datagram
 	var tries int
 	var resend <-chan time.Time
+	hurry := time.Duration(d.hurry.Swap(0))
 	for {
 		select {
 		case <-s.ctx.Done():
@@ -107,6 +83,9 @@ func (d *Dialer) sendFlights(s *session, greeted <-chan struct{}) error {
 		case <-s.shake.progress:
 			opening, proof := s.shake.kept()
 			flight, tries = datagram{kindCall, s.id, opening}.signed(d.self.key), callTries
+			if hurry > 0 {
+				tries++
+			}
 			if proof != nil {
 				// The Initial packet in front is only an acknowledgement and padding.
 				flight, tries = datagram{kindQUIC, s.id, afterInitial(proof)}, finishTries
@@ -119,6 +98,6 @@ func (d *Dialer) sendFlights(s *session, greeted <-chan struct{}) error {
 		if err := d.sendWhenAble(s.ctx, budget.Ranking, flight, s.address()); err != nil {
 			return err
 		}
-		resend = time.After(flightTimeout)
+		resend = time.After(d.flightTimeout(flight, hurry))
 	}
 }

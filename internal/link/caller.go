@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -19,10 +20,11 @@ const maxAnswers = 3
 // caller is an enrolled cloudlet, as its hub sees it.
 type caller struct {
 	line
-	hub    *Listener
-	id     string
-	key    ed25519.PublicKey
-	resets *rate.Limiter
+	hub     *Listener
+	id      string
+	key     ed25519.PublicKey
+	resets  *rate.Limiter
+	revoked atomic.Bool
 
 	mu sync.Mutex
 	// A call replaces only pending. current gives way once the handshake has proved the key.
@@ -59,7 +61,7 @@ func (c *caller) cannotAnswer() bool {
 
 // reset tells the cloudlet that a session is gone.
 func (c *caller) reset(id sessionID, to net.Addr) {
-	if c.resets.Allow() {
+	if !c.revoked.Load() && c.resets.Allow() {
 		c.send(budget.Control, datagram{kind: kindReset, session: id}.signed(c.hub.self.key), to)
 	}
 }

@@ -53,6 +53,8 @@ type Dialer struct {
 	hub     int // the index of the hub to try next
 	current atomic.Pointer[session]
 	knocks  atomic.Pointer[knocks]
+	// hurry is the link's round trip, for a call that follows a change of leader.
+	hurry atomic.Int64
 }
 
 // NewDialer prepares a link, and sends nothing yet.
@@ -125,18 +127,25 @@ func (d *Dialer) Dial(ctx context.Context) (*Conn, error) {
 	// A call is over thirty times the size of a knock, so it goes unannounced
 	// only to a hub that is likely to be there.
 	last := d.hangUp()
-	likely := last == nil || errors.Is(last, errReset) || errors.Is(last, net.ErrClosed)
+	likely := last == nil && len(d.hubs) == 1 || errors.Is(last, errReset) || errors.Is(last, net.ErrClosed)
+	moved, hasMoved := errors.AsType[*leaderMoved](last)
+	if hasMoved {
+		d.hub, likely = moved.to, true
+		d.hurry.Store(int64(moved.roundTrip))
+	}
 	for failures := 0; ; failures++ {
-		if last != nil || failures > 0 {
+		if last != nil && !hasMoved || failures > 0 {
 			pause := min(200*time.Millisecond<<min(failures, 8), d.keepAlive())
 			if err := sleep(ctx, rand.N(pause)); err != nil {
 				return nil, err
 			}
 		}
 		if !likely {
-			if err := d.knock(ctx); err != nil {
+			hub, err := d.knock(ctx, "")
+			if err != nil {
 				return nil, err
 			}
+			d.hub = hub
 		}
 		conn, err := d.call(ctx, d.hubs[d.hub])
 		if err == nil {
@@ -146,7 +155,7 @@ func (d *Dialer) Dial(ctx context.Context) (*Conn, error) {
 			return nil, err
 		}
 		slog.Info("cannot connect; check that the hub is up and has this cloudlet's key", "hub", d.hubs[d.hub], "error", err)
-		d.hub, likely = (d.hub+1)%len(d.hubs), false
+		likely = false
 	}
 }
 

@@ -28,6 +28,10 @@ type HubOptions struct {
 	Cloudlets    []config.Enrolled
 	// Now is the clock that cloudlets follow. It must not block.
 	Now func() time.Time
+	// Office is set where several hubs take turns. It then keeps the budgets, in place of Dir.
+	Office Office
+	// Revoked lists the cloudlets that get no reply, although they are enrolled.
+	Revoked []string
 }
 
 // Listener is the hub's end of all its links.
@@ -67,12 +71,21 @@ func Listen(o HubOptions) (*Listener, error) {
 	if l.socket, err = openSocket(o.Socket, o.Addr); err != nil {
 		return nil, err
 	}
-	if l.book, err = budget.Open(filepath.Join(o.Dir, budgetFile), o.Epoch, limits); err != nil {
+	if o.Office == nil {
+		l.book, err = budget.Open(filepath.Join(o.Dir, budgetFile), o.Epoch, limits)
+	} else {
+		l.socket = fencedSocket{l.socket, o.Office}
+		l.book, err = budget.OpenShared(o.Office, o.Epoch, limits)
+	}
+	if err != nil {
 		return nil, errors.Join(err, l.socket.Close())
 	}
 	for id, c := range l.byID {
 		c.socket, c.account = l.socket, l.book.Account(id)
 		c.resets = rate.NewLimiter(rate.Every(c.knockGap()), 4)
+	}
+	for _, id := range o.Revoked {
+		l.Revoke(id)
 	}
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
 	l.close = sync.OnceValue(l.shutDown)
@@ -116,7 +129,7 @@ func (l *Listener) enrol(e config.Enrolled, epoch time.Duration) error {
 
 func (l *Listener) route(d datagram, from net.Addr) {
 	c := l.byHint[d.session.hint()]
-	if c == nil || l.ctx.Err() != nil {
+	if c == nil || c.revoked.Load() || l.ctx.Err() != nil {
 		return
 	}
 	s := c.session(d.session)
@@ -144,7 +157,9 @@ func (l *Listener) Accept(ctx context.Context) (*Conn, error) {
 	for {
 		select {
 		case c := <-l.accepted:
-			if !errors.Is(c.Err(), errReplaced) {
+			if l.byID[c.Peer()].revoked.Load() {
+				c.Close()
+			} else if !errors.Is(c.Err(), errReplaced) {
 				return c, nil
 			}
 		case <-l.ctx.Done():
@@ -167,6 +182,15 @@ func (l *Listener) OverBudget(id string) bool {
 		return conn.overBudget()
 	}
 	return c.cannotAnswer()
+}
+
+// Revoke closes a cloudlet's link, and ignores it from then on.
+func (l *Listener) Revoke(id string) {
+	if c := l.byID[id]; c != nil && !c.revoked.Swap(true) {
+		if conn := c.conn(); conn != nil {
+			conn.Close()
+		}
+	}
 }
 
 // Close ends every connection and releases the socket.

@@ -95,7 +95,7 @@ func TestTheHubFollowsANewAddress(t *testing.T) {
 	})
 }
 
-func TestDiallingRotatesThroughTheHubs(t *testing.T) {
+func TestACloudletFindsTheHubThatAnswers(t *testing.T) {
 	simulate(t, 2*time.Second, func(t *testing.T, r *rig) {
 		s := r.add(64, 0, satellite(64, 0))
 		s.dialer.Close()
@@ -103,7 +103,7 @@ func TestDiallingRotatesThroughTheHubs(t *testing.T) {
 		r.startHub()
 		up, _ := s.connect(10 * time.Second)
 		r.network.bind(r.hubSocket, hubPort+2, nil)
-		if _, err := up.Receive(r.within(8 * time.Second)); !errors.Is(err, errSilent) {
+		if _, err := up.Receive(r.within(4 * time.Second)); !errors.As(err, new(*leaderMoved)) {
 			t.Fatalf("the connection to a vanished hub gave %v", err)
 		}
 		if up, _ = s.connect(6 * time.Second); up.Peer() != loopback(hubPort+2).String() {

@@ -15,8 +15,6 @@ const (
 	sampleSlack = 30 * time.Millisecond
 	// driftDivisor ages the best reading as if two clocks parted by 100 parts in a million.
 	driftDivisor = 5000
-	// failOver is how long a cloudlet with other hubs to try waits for an answer.
-	failOver = 6 * time.Second
 )
 
 type clockSample struct {
@@ -33,6 +31,8 @@ type cloudletRole struct {
 	askAt time.Time // when to read the clock next; zero until greeted
 	taken int
 	best  clockSample
+
+	lookout lookout
 }
 
 func newCloudletRole(d *Dialer) *cloudletRole {
@@ -107,16 +107,16 @@ func (r *cloudletRole) tick(c *Conn, now time.Time) (next, giveUp time.Time) {
 	next = c.lastSent.Add(keepAlive)
 	if !now.Before(next) {
 		c.lane.Poke()
-		if now.Sub(c.lastHeard) > 3*keepAlive || len(r.d.hubs) > 1 {
+		if now.Sub(c.lastHeard) > 3*keepAlive {
 			c.lane.Ask()
 		}
 		next = now.Add(keepAlive)
 	}
 	if since := c.lane.Unanswered(); !since.IsZero() {
 		giveUp = since.Add(r.d.patience())
-		if len(r.d.hubs) > 1 {
-			giveUp = since.Add(failOver)
-		}
+	}
+	if len(r.d.hubs) > 1 && r.taken > 0 {
+		next = lane.Earlier(next, r.lookout.tick(r.d, c, r.best, now))
 	}
 	return lane.Earlier(next, r.askAt), giveUp
 }

@@ -13,7 +13,9 @@ import (
 
 // Book holds the accounts of one node, and renews their leases in the background.
 type Book struct {
+	// A book is kept in file, or else in shared.
 	file     *os.File
+	shared   Shared
 	accounts map[string]*Account
 	failing  bool
 
@@ -23,10 +25,57 @@ type Book struct {
 	close    func() error
 }
 
+// Shared keeps one book for hubs that take turns to send.
+type Shared interface {
+	// LoadBudgets returns the last record saved, if any, and a lower bound on its age.
+	LoadBudgets() (record []byte, age time.Duration)
+	// SaveBudgets returns nil only if every later LoadBudgets will find the record or a newer one.
+	SaveBudgets(record []byte) error
+}
+
 // Open reads or creates the book at path, with an account for each entry of
 // limits. If the file is damaged or cannot be written, every budget counts as
 // just spent.
 func Open(path string, epoch time.Duration, limits map[string]int64) (*Book, error) {
+	b, err := newBook(epoch, limits)
+	if err != nil {
+		return nil, err
+	}
+	if b.file, err = openDurably(path); err != nil {
+		return nil, fmt.Errorf("opening the link budget: %w", err)
+	}
+	if err := b.load(); err != nil {
+		b.assumeSpent(err)
+	}
+	if err := b.save(true); err != nil {
+		b.assumeSpent(err)
+	}
+	b.start(func() error { return errors.Join(b.save(false), b.file.Close()) })
+	return b, nil
+}
+
+// OpenShared takes over the book from the hub that had it last, as Open does
+// after a crash. Nothing can be spent beyond what shared has recorded.
+func OpenShared(shared Shared, epoch time.Duration, limits map[string]int64) (*Book, error) {
+	b, err := newBook(epoch, limits)
+	if err != nil {
+		return nil, err
+	}
+	b.shared = shared
+	if data, age := shared.LoadBudgets(); len(data) > 0 {
+		saved, err := decodeRecord(data)
+		if b.restore(saved, age); err != nil {
+			b.assumeSpent(err)
+		}
+	}
+	if b.save(true) != nil {
+		b.requestRenewal()
+	}
+	b.start(func() error { return nil })
+	return b, nil
+}
+
+func newBook(epoch time.Duration, limits map[string]int64) (*Book, error) {
 	b := &Book{
 		accounts: make(map[string]*Account, len(limits)),
 		renewals: make(chan struct{}, 1),
@@ -39,27 +88,21 @@ func Open(path string, epoch time.Duration, limits map[string]int64) (*Book, err
 		}
 		b.accounts[id] = &Account{limit: limit, window: Window(epoch), renew: b.requestRenewal}
 	}
-	var err error
-	if b.file, err = openDurably(path); err != nil {
-		return nil, fmt.Errorf("opening the link budget: %w", err)
-	}
-	if err := b.load(); err != nil {
-		b.assumeSpent(err)
-	}
-	if err := b.save(true); err != nil {
-		b.assumeSpent(err)
-	}
-	b.close = sync.OnceValue(func() error {
-		close(b.stop)
-		<-b.stopped
-		return errors.Join(b.save(false), b.file.Close())
-	})
-	go b.run()
 	return b, nil
 }
 
+// start renews leases until Close, which then calls finish.
+func (b *Book) start(finish func() error) {
+	b.close = sync.OnceValue(func() error {
+		close(b.stop)
+		<-b.stopped
+		return finish()
+	})
+	go b.run()
+}
+
 func (b *Book) assumeSpent(cause error) {
-	slog.Warn("cannot tell how much of the link budget is left; the link stays silent for an epoch", "file", b.file.Name(), "error", cause)
+	slog.Warn("cannot tell how much of the link budget is left; the link stays silent for an epoch", "error", cause)
 	for _, a := range b.accounts {
 		a.add(charge{expires: time.Now().Add(a.window), total: a.limit})
 	}
@@ -68,7 +111,7 @@ func (b *Book) assumeSpent(cause error) {
 // Account returns the account that Open was given under id.
 func (b *Book) Account(id string) *Account { return b.accounts[id] }
 
-// Close ends all spending and hands back the unused leases.
+// Close stops the renewals. A book in a file hands back its unused leases.
 func (b *Book) Close() error { return b.close() }
 
 func openDurably(path string) (*os.File, error) {
@@ -106,7 +149,7 @@ func (b *Book) run() {
 		case <-b.renewals:
 		}
 		err := b.save(true)
-		if err != nil && !b.failing {
+		if err != nil && !b.failing && b.shared == nil {
 			slog.Warn("cannot record the link budget; a restart will silence the link for an epoch", "error", err)
 		}
 		b.failing = err != nil
@@ -122,34 +165,48 @@ func (b *Book) load() error {
 	if err != nil {
 		return err
 	}
-	elapsed := elapsedSince(saved.uptime)
+	b.restore(saved, elapsedSince(saved.uptime))
+	return nil
+}
+
+func (b *Book) restore(saved record, elapsed time.Duration) {
 	for id, e := range saved.entries {
 		if a := b.accounts[id]; a != nil {
 			a.restore(e, elapsed)
 		}
 	}
-	return nil
 }
 
 // save records every account, with a fresh lease or with none. A failing disk
 // must not cut the link, so the leases are granted even then, and the record is
-// spoiled instead: the next start then assumes the worst.
+// spoiled instead: the next start then assumes the worst. A shared record cannot
+// be spoiled, so there a failure grants nothing.
 func (b *Book) save(withLeases bool) error {
 	r := record{uptime: uptime(), entries: make(map[string]entry, len(b.accounts))}
 	grants := make(map[*Account]int64, len(b.accounts))
 	for id, a := range b.accounts {
 		r.entries[id], grants[a] = a.snapshot(withLeases)
 	}
-	// Writing in place needs no free space and only one sync.
-	_, err := b.file.WriteAt(r.encode(), 0)
+	var err error
+	if b.shared == nil {
+		err = b.write(r.encode())
+	} else if err := b.shared.SaveBudgets(r.encode()); err != nil {
+		return err
+	}
+	for a, leased := range grants {
+		a.grant(leased)
+	}
+	return err
+}
+
+// write works in place, which needs no free space and only one sync.
+func (b *Book) write(data []byte) error {
+	_, err := b.file.WriteAt(data, 0)
 	if err == nil {
 		err = b.file.Sync()
 	}
 	if err != nil {
 		err = errors.Join(err, b.file.Truncate(1))
-	}
-	for a, leased := range grants {
-		a.grant(leased)
 	}
 	return err
 }
