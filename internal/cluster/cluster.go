@@ -7,6 +7,7 @@
 //	rules.yaml                    an editable copy of the rules file
 //	config/rules.json             the first version of the rules
 //	config/{hubs,cloudlets}/ID.*  a node's settings and private key
+//	config/hubs/ID.witness/       how far a hub's state has come, once it has run
 //	state/{hubs,cloudlets}/ID/    a node's changing state
 //	logs/{hubs,cloudlets}/ID.log  a node's output, when a Supervisor runs it
 package cluster
@@ -106,6 +107,14 @@ func parse(data []byte) (*Cluster, error) {
 // fragment, which a browser does not send.
 func (c *Cluster) BoardURL() string {
 	return c.Hubs[0].URL + "/#token=" + url.QueryEscape(c.Token)
+}
+
+// HubURLs returns the address of each hub's API.
+func (c *Cluster) HubURLs() (urls []string) {
+	for _, hub := range c.Hubs {
+		urls = append(urls, hub.URL)
+	}
+	return urls
 }
 
 // LogDir returns the folder to which a Supervisor writes the nodes' output.

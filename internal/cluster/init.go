@@ -32,8 +32,8 @@ type Plan struct {
 // Init writes a new cluster's keys, settings and cluster.json, and starts
 // nothing. It overwrites no file, and leaves none behind if it fails.
 func Init(plan Plan) (*Cluster, error) {
-	if plan.Hubs != 1 {
-		return nil, fmt.Errorf("--hubs %d is not supported: this version runs exactly one hub; use --hubs 1", plan.Hubs)
+	if !slices.Contains([]int{1, 3, 5}, plan.Hubs) {
+		return nil, fmt.Errorf("--hubs %d is not supported; use --hubs 1, 3 to outlast the loss of one hub, or 5 to outlast two", plan.Hubs)
 	}
 	first, err := plan.Sources.Assemble()
 	if err != nil {
@@ -134,21 +134,25 @@ func (w *writer) writeEditableRules(content []byte) error {
 
 func (w *writer) writeNodes(epoch time.Duration) (*Cluster, error) {
 	producers := w.Sources.Fleet.Producers
-	addresses, err := freeAddresses(2*w.Hubs + len(producers))
+	addresses, err := freeAddresses(3*w.Hubs + len(producers))
 	if err != nil {
 		return nil, err
 	}
-	hubHTTP, hubLinks, cloudletHTTP := addresses[:w.Hubs], addresses[w.Hubs:2*w.Hubs], addresses[2*w.Hubs:]
+	hubHTTP, hubLinks, hubPeers, cloudletHTTP := addresses[:w.Hubs], addresses[w.Hubs:2*w.Hubs], addresses[2*w.Hubs:3*w.Hubs], addresses[3*w.Hubs:]
 
 	c := &Cluster{Token: rand.Text(), Dir: w.Dir}
 	var hubs []newNode
 	var hubKeys []string
+	var peers []config.Peer
 	for i, address := range hubHTTP {
 		hub, err := w.addNode("hub", hubsDir, fmt.Sprintf("h%d", i), address)
 		if err != nil {
 			return nil, err
 		}
-		hub.Link = hubLinks[i]
+		if hub.Link = hubLinks[i]; w.Hubs > 1 {
+			hub.peer = hubPeers[i]
+			peers = append(peers, config.Peer{ID: hub.ID, Address: hub.peer, PublicKey: hub.publicKey})
+		}
 		hubs, hubKeys, c.Hubs = append(hubs, hub), append(hubKeys, hub.publicKey), append(c.Hubs, hub.Node)
 	}
 
@@ -168,7 +172,7 @@ func (w *writer) writeNodes(epoch time.Duration) (*Cluster, error) {
 	}
 
 	for _, hub := range hubs {
-		if err := hub.writeHubSettings(c.Token, enrolled); err != nil {
+		if err := hub.writeHubSettings(c.Token, enrolled, peers); err != nil {
 			return nil, err
 		}
 	}
@@ -182,7 +186,7 @@ func uplinkOf(p fleet.Producer, epoch time.Duration) config.Uplink {
 // newNode is a node that has its folders and key, but no settings yet.
 type newNode struct {
 	Node
-	address, publicKey string
+	address, peer, publicKey string
 	// These are relative to the settings file, so that config/ can be copied
 	// to another machine.
 	key, state, rules string
@@ -210,10 +214,10 @@ func (w *writer) addNode(subcommand, group, id, address string) (newNode, error)
 	return n, err
 }
 
-func (n newNode) writeHubSettings(token string, cloudlets []config.Enrolled) error {
+func (n newNode) writeHubSettings(token string, cloudlets []config.Enrolled, hubs []config.Peer) error {
 	return writeJSON(n.Config, config.Hub{
 		ID: n.ID, HTTP: n.address, Link: n.Link, Dir: n.state, Key: n.key, Rules: n.rules,
-		Token: token, Cloudlets: cloudlets,
+		Token: token, Cloudlets: cloudlets, Peer: n.peer, Hubs: hubs,
 	}, secretMode)
 }
 

@@ -85,7 +85,7 @@ func TestFailedInitChangesNothing(t *testing.T) {
 		}
 	}
 	for want, spoil := range map[string]func(*Plan){
-		"use --hubs 1":                func(p *Plan) { p.Hubs = 3 },
+		"use --hubs 1":                func(p *Plan) { p.Hubs = 2 },
 		"window":                      func(p *Plan) { p.Sources.Window = "soon" },
 		"absent.csv":                  func(p *Plan) { p.Sources.PlacesFile = "absent.csv" },
 		"too long":                    func(p *Plan) { p.Sources.Fleet.Producers[1].ID = strings.Repeat("x", 300) },

@@ -1,5 +1,12 @@
 package config
 
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+)
+
 // Hub is the settings file of a hub.
 type Hub struct {
 	ID string `json:"id"`
@@ -9,6 +16,9 @@ type Hub struct {
 	Link string `json:"link"`
 	// Dir holds the hub's changing state.
 	Dir string `json:"dir"`
+	// Witness is the folder that remembers how far Dir has come. It must not be
+	// emptied or restored along with Dir. By default it lies beside the settings file.
+	Witness string `json:"witness,omitempty"`
 	// Key is the file with the hub's private key.
 	Key string `json:"key"`
 	// Token is the bearer token of the API.
@@ -17,6 +27,17 @@ type Hub struct {
 	// versions are in the ledger.
 	Rules     string     `json:"rules"`
 	Cloudlets []Enrolled `json:"cloudlets"`
+	// Peer is the TCP address that takes other hubs' connections, and Hubs lists
+	// every hub, this one included. A lone hub has neither.
+	Peer string `json:"peer,omitempty"`
+	Hubs []Peer `json:"hubs,omitempty"`
+}
+
+// Peer is a hub as the other hubs know it.
+type Peer struct {
+	ID        string `json:"id"`
+	Address   string `json:"address"`
+	PublicKey string `json:"public_key"`
 }
 
 // Enrolled is a cloudlet as its hubs know it.
@@ -35,6 +56,29 @@ type Uplink struct {
 
 // LoadHub reads a hub's settings file.
 func LoadHub(path string) (*Hub, error) {
-	var c Hub
-	return &c, load(path, &c, &c.Dir, &c.Key, &c.Rules)
+	c := Hub{Witness: strings.TrimSuffix(filepath.Base(path), ".json") + ".witness"}
+	if err := load(path, &c, &c.Dir, &c.Key, &c.Rules, &c.Witness); err != nil {
+		return nil, err
+	}
+	if err := c.check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &c, nil
+}
+
+func (c *Hub) check() error {
+	if inside, err := filepath.Rel(c.Dir, c.Witness); err == nil && filepath.IsLocal(inside) {
+		return errors.New(`"witness" lies inside "dir", so it would be lost with it; name a folder elsewhere`)
+	}
+	ids, keys := map[string]bool{}, map[string]bool{}
+	for _, hub := range c.Hubs {
+		if hub.ID == "" || hub.Address == "" || ids[hub.ID] || keys[hub.PublicKey] {
+			return errors.New(`each of "hubs" needs an "address", and an "id" and a "public_key" of its own`)
+		}
+		ids[hub.ID], keys[hub.PublicKey] = true, true
+	}
+	if (len(c.Hubs) > 0 || c.Peer != "") && (len(c.Hubs) < 3 || !ids[c.ID] || c.Peer == "") {
+		return errors.New(`"hubs" must list three or more, this one among them, and "peer" must be set; a lone hub has neither`)
+	}
+	return nil
 }

@@ -1,37 +1,106 @@
 package hub
 
 import (
+	"slices"
 	"sync"
 	"time"
 
-	"crest/internal/ranking"
+	"crest/internal/hub/consensus"
 )
 
-// clock is the time that the whole fleet keeps. It follows the machine's wall
-// clock, but never goes back: while that is behind, it runs on by the
-// monotonic clock.
+const (
+	// heardFor is how long a reading of another hub's wall clock counts.
+	heardFor = 2 * time.Second
+	// absurd is how far a wall clock must lie behind the last ranking to be ignored.
+	absurd = time.Hour
+)
+
+// firstPlausible is a time that every working wall clock has passed.
+var firstPlausible = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// clock is the time that the whole fleet keeps. It runs by the monotonic clock
+// and never goes back. It steps forward to any other hub's reading of it, and
+// to the time that most of the hubs' wall clocks have reached.
 type clock struct {
+	hubs int
+	wall func() time.Time
+	// floor is a time that is known to have passed.
+	floor time.Time
+
 	mu sync.Mutex
-	// The clock read base at the instant at.
-	base, at time.Time
+	// set is false until a majority of the hubs have been heard.
+	set     bool
+	current reading
+	walls   map[string]reading // of the other hubs
 }
 
-// newClock starts no earlier than the latest ranking, if there is one.
-func newClock(latest *ranking.Ranking) *clock {
-	c := &clock{at: time.Now()}
-	if latest != nil {
-		c.base = latest.PublishedAt
-	}
-	return c
+// reading says that a clock had reached time at the instant at.
+type reading struct{ time, at time.Time }
+
+func (r reading) by(instant time.Time) time.Time { return r.time.Add(instant.Sub(r.at)) }
+
+func newClock(hubs int, floor time.Time) *clock {
+	wall := func() time.Time { return time.Now().Round(0) }
+	return &clock{hubs: hubs, wall: wall, floor: floor, current: reading{floor, time.Now()}, walls: map[string]reading{}}
 }
 
 func (c *clock) now() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	machine := time.Now()
-	now := c.base.Add(machine.Sub(c.at))
-	if wall := machine.Round(0); wall.After(now) {
-		c.base, c.at, now = wall, machine, wall
+	wall, instant := c.wall(), time.Now()
+	walls := []time.Time{wall}
+	for _, r := range c.walls {
+		if instant.Sub(r.at) < heardFor {
+			walls = append(walls, r.by(instant))
+		}
 	}
-	return now
+	if len(walls) > c.hubs/2 {
+		c.set = true
+		c.raise(c.agreed(walls), instant)
+	}
+	return c.current.by(instant)
+}
+
+// agreed returns the median of the wall clocks, or the earlier of the middle
+// two: a step forward cannot be taken back. Those that are plainly behind are
+// left out, unless all are.
+func (c *clock) agreed(walls []time.Time) time.Time {
+	slices.SortFunc(walls, time.Time.Compare)
+	plausible := func(t time.Time) bool { return t.After(firstPlausible) && t.After(c.floor.Add(-absurd)) }
+	walls = walls[max(slices.IndexFunc(walls, plausible), 0):]
+	return walls[(len(walls)-1)/2]
+}
+
+func (c *clock) raise(t, instant time.Time) {
+	if t.After(c.current.by(instant)) {
+		c.current = reading{t, instant}
+	}
+}
+
+// notBefore steps the clock forward to a time that is known to have passed.
+func (c *clock) notBefore(t time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.raise(t, time.Now())
+}
+
+// hear takes in another hub's clocks. They were read a moment ago, so they
+// cannot push this one ahead of them.
+func (c *clock) hear(hub string, theirs consensus.Clocks) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	instant := time.Now()
+	c.walls[hub] = reading{theirs.Wall, instant}
+	c.raise(theirs.Fleet, instant)
+}
+
+// tell returns the clocks that other hubs hear.
+func (c *clock) tell() consensus.Clocks {
+	mine := consensus.Clocks{Wall: c.wall(), Fleet: c.now()}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.set {
+		mine.Fleet = time.Time{}
+	}
+	return mine
 }

@@ -1,6 +1,7 @@
 // Package hub is the summarizer. It runs the rounds over its cloudlets' links,
 // commits each ranking to the ledger, fetches photos into the gallery, and
-// serves the API and the board.
+// serves the API and the board. Of several hubs, all serve, and the one that
+// leads does the rest.
 package hub
 
 import (
@@ -8,17 +9,31 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"crest/internal/config"
 	"crest/internal/hub/api"
+	"crest/internal/hub/consensus"
 	"crest/internal/hub/gallery"
 	"crest/internal/hub/ledger"
-	"crest/internal/link"
+	"crest/internal/hub/peers"
+	"crest/internal/hub/witness"
 	"crest/internal/rules"
 	"crest/internal/serve"
 )
+
+// hub is what lasts as long as the process.
+type hub struct {
+	cfg     *config.Hub
+	witness *witness.Witness
+	ledger  *ledger.Ledger
+	gallery *gallery.Gallery
+	clock   *clock
+	// node is nil at a lone hub.
+	node *consensus.Node
+}
 
 // Run runs a hub until ctx ends.
 func Run(ctx context.Context, cfg *config.Hub) (err error) {
@@ -26,34 +41,75 @@ func Run(ctx context.Context, cfg *config.Hub) (err error) {
 	if err != nil {
 		return err
 	}
-	book, err := ledger.Open(cfg.Dir, first)
-	if err != nil {
+	h := &hub{cfg: cfg}
+	if h.witness, err = witness.Open(cfg.Witness); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, book.Close()) }()
+	defer func() { err = errors.Join(err, h.witness.Close()) }()
 
-	photos, err := gallery.Open(filepath.Join(cfg.Dir, "gallery"), cfg.Cloudlets)
-	if err != nil {
+	if h.ledger, err = ledger.Open(cfg.Dir, first); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, photos.Close()) }()
-
-	clock := newClock(book.Latest())
-	listener, err := link.Listen(link.HubOptions{
-		Addr: cfg.Link, KeyFile: cfg.Key, Dir: cfg.Dir, Epoch: first.Settings.Epoch(), Cloudlets: cfg.Cloudlets, Now: clock.now,
-	})
-	if err != nil {
+	defer func() { err = errors.Join(err, h.ledger.Close()) }()
+	if err := h.ledger.Witness(h.witness.NoteReach); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, listener.Close()) }()
 
+	if h.gallery, err = gallery.Open(filepath.Join(cfg.Dir, "gallery"), cfg.Cloudlets); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, h.gallery.Close()) }()
+
+	h.clock = newClock(len(cfg.Hubs), h.passed())
 	slog.Info("hub started", "id", cfg.ID, "http", cfg.HTTP, "link", cfg.Link, "cloudlets", len(cfg.Cloudlets))
-	links := newLinks(listener)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return links.accept(ctx, photos.Connected) })
-	group.Go(func() error { return newRanker(cfg.Cloudlets, book, photos, links, clock).run(ctx) })
-	group.Go(func() error {
-		return serve.HTTP(ctx, cfg.HTTP, api.New(api.Options{Ledger: book, Gallery: photos, Token: cfg.Token, Now: clock.now}))
+	if len(cfg.Hubs) == 0 {
+		return h.runAlone(ctx)
+	}
+	return h.runWithOthers(ctx)
+}
+
+func (h *hub) runAlone(ctx context.Context) error {
+	if err := h.loadBackup(); err != nil {
+		return err
+	}
+	// This comes before the API, where a ruling would make the ledger look whole.
+	if err := h.reincarnateIfBehind(); err != nil {
+		return err
+	}
+	return h.serve(ctx, nil, h.lead)
+}
+
+func (h *hub) runWithOthers(ctx context.Context) (err error) {
+	network, err := peers.Listen(h.cfg)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, network.Close()) }()
+	h.gallery.Share(network, h.clock.now)
+	h.node = consensus.New(consensus.Options{
+		Dir: h.cfg.Dir, Network: network, Ledger: h.ledger, Witness: h.witness, OnClocks: h.clock.hear, Clocks: h.clock.tell,
 	})
+	standing := func() api.Standing { return api.Standing(h.node.Status()) }
+	return h.serve(ctx, standing, func(ctx context.Context) error { return h.node.Run(ctx, h.lead) })
+}
+
+// serve serves the API while work runs.
+func (h *hub) serve(ctx context.Context, standing func() api.Standing, work func(context.Context) error) error {
+	options := api.Options{Ledger: h.ledger, Gallery: h.gallery, Token: h.cfg.Token, Now: h.clock.now, Standing: standing, Hub: h.cfg.ID}
+	for _, c := range h.cfg.Cloudlets {
+		options.Fleet = append(options.Fleet, c.ID)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return work(ctx) })
+	group.Go(func() error { return serve.HTTP(ctx, h.cfg.HTTP, api.New(options)) })
 	return group.Wait()
+}
+
+// passed returns the latest time that the fleet's clock is known to have reached.
+func (h *hub) passed() time.Time {
+	passed := h.ledger.FirstRules().Settings.End(h.witness.Record().Reach.Epoch)
+	if latest := h.ledger.Latest(); latest != nil && latest.PublishedAt.After(passed) {
+		return latest.PublishedAt
+	}
+	return passed
 }

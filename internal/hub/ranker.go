@@ -48,7 +48,7 @@ func unpublished(book *ledger.Ledger) (epochs []int64) {
 	if !ok {
 		return nil
 	}
-	next := max(first, book.Latest().Epoch-rounds.MaxLate)
+	next := max(first, book.Latest().Epoch-rounds.MaxLate, book.LostThrough()+1)
 	for _, published := range book.Epochs(next) {
 		for ; next < published.Epoch; next++ {
 			epochs = append(epochs, next)
@@ -68,6 +68,7 @@ func (r *ranker) linkHealth(id string) (silentFor time.Duration, overBudget bool
 func (r *ranker) run(ctx context.Context) error {
 	defer r.coordinator.Close()
 	changed := r.ledger.Changed()
+	r.shutOutRevoked()
 	for {
 		for range len(r.links.events) {
 			r.handle(<-r.links.events)
@@ -90,6 +91,7 @@ func (r *ranker) run(ctx context.Context) error {
 		case <-changed:
 			changed = r.ledger.Changed()
 			r.restartAccepted()
+			r.shutOutRevoked()
 		}
 	}
 }
@@ -123,6 +125,14 @@ func (r *ranker) hangUp(id string) {
 func (r *ranker) restartAccepted() {
 	for _, id := range r.coordinator.Marks(r.ledger.Marks()) {
 		r.hangUp(id)
+	}
+}
+
+func (r *ranker) shutOutRevoked() {
+	for _, revocation := range r.ledger.Revocations() {
+		if r.links.listener.Revoke(revocation.Cloudlet); r.conns[revocation.Cloudlet] != nil {
+			r.hangUp(revocation.Cloudlet)
+		}
 	}
 }
 

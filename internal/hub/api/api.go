@@ -37,6 +37,11 @@ type Options struct {
 	Token string
 	// Now is the hub's clock.
 	Now func() time.Time
+	// Standing says how the hub stands among the others. A lone hub has none.
+	Standing func() Standing
+	// Hub is the hub's ID, and Fleet holds its cloudlets' IDs.
+	Hub   string
+	Fleet []string
 }
 
 type server struct {
@@ -61,6 +66,9 @@ func New(o Options) http.Handler {
 		"/v1/rules/places":               {http.MethodGet: s.getPlaces, http.MethodPut: s.putPlaces},
 		"/v1/cloudlets/{id}/accept-loss": {http.MethodPost: s.acceptLoss},
 		"/v1/losses":                     {http.MethodGet: s.getLosses},
+		"/v1/cloudlets/{id}/revoke":      {http.MethodPost: s.revoke},
+		"/v1/revocations":                {http.MethodGet: s.getRevocations},
+		"/v1/backup":                     {http.MethodGet: s.getBackup},
 	} {
 		v1.Handle(path, handlers)
 	}
@@ -69,7 +77,7 @@ func New(o Options) http.Handler {
 	v1.HandleFunc("/", noSuchPath)
 
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", requireToken(o.Token, v1))
+	mux.Handle("/v1/", requireToken(o.Token, s.requireCaughtUp(v1)))
 	mux.Handle("/healthz", methods{http.MethodGet: getHealth})
 	mux.Handle("/readyz", methods{http.MethodGet: s.getReadiness})
 	mux.Handle("/", board.Handler(http.HandlerFunc(noSuchPath)))
@@ -125,6 +133,9 @@ func getHealth(w http.ResponseWriter, _ *http.Request) error {
 func (s *server) getReadiness(w http.ResponseWriter, _ *http.Request) error {
 	if s.Ledger.Err() != nil {
 		return fail(http.StatusServiceUnavailable, "the hub cannot write its ledger; check its disk and its log")
+	}
+	if err := s.standing().readiness(); err != nil {
+		return err
 	}
 	return writeJSON(w, http.StatusOK, map[string]string{"status": "ready"})
 }

@@ -39,6 +39,8 @@ func statusOf(err error) int {
 		return http.StatusNotFound
 	case errors.Is(err, ledger.ErrKeyReused):
 		return http.StatusConflict
+	case errors.Is(err, ledger.ErrUnavailable):
+		return http.StatusServiceUnavailable
 	}
 	slog.Error("an API request failed", "error", err)
 	return http.StatusInternalServerError

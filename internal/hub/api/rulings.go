@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 
 	"crest/internal/hub/ledger"
 	"crest/internal/rules"
@@ -59,11 +60,14 @@ func printable(text string) bool {
 	return true
 }
 
+// decision is the body of an operator's decision about a cloudlet.
+type decision struct {
+	By   string `json:"by"`
+	Note string `json:"note"`
+}
+
 func (s *server) acceptLoss(w http.ResponseWriter, r *http.Request) error {
-	var asked struct {
-		By   string `json:"by"`
-		Note string `json:"note"`
-	}
+	var asked decision
 	if err := readJSON(w, r, &asked); err != nil {
 		return err
 	}
@@ -76,4 +80,24 @@ func (s *server) acceptLoss(w http.ResponseWriter, r *http.Request) error {
 
 func (s *server) getLosses(w http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(w, http.StatusOK, map[string][]ledger.Loss{"losses": s.Ledger.Losses()})
+}
+
+func (s *server) revoke(w http.ResponseWriter, r *http.Request) error {
+	var asked decision
+	if err := readJSON(w, r, &asked); err != nil {
+		return err
+	}
+	id := r.PathValue("id")
+	if !slices.Contains(s.Fleet, id) {
+		return fail(http.StatusNotFound, "the fleet has no cloudlet %q; use an ID from a ranking", id)
+	}
+	revocation, err := s.Ledger.Revoke(ledger.Revocation{Cloudlet: id, By: asked.By, Note: asked.Note, At: s.Now()})
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, revocation)
+}
+
+func (s *server) getRevocations(w http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(w, http.StatusOK, map[string][]ledger.Revocation{"revocations": s.Ledger.Revocations()})
 }

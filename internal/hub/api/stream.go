@@ -19,11 +19,16 @@ type status struct {
 	Now     time.Time `json:"now"`
 	EpochMs int64     `json:"epoch_ms"`
 	// Changes is the seq of the newest announcement.
-	Changes int `json:"changes"`
+	Changes uint64 `json:"changes"`
+	Freshness
 }
 
 func (s *server) status() status {
-	return status{s.Now().UTC(), s.Ledger.FirstRules().Settings.EpochMs, len(s.Ledger.Changes(0))}
+	now := status{Now: s.Now().UTC(), EpochMs: s.Ledger.FirstRules().Settings.EpochMs, Freshness: s.freshness(s.standing())}
+	if changes := s.Ledger.Changes(0); len(changes) > 0 {
+		now.Changes = changes[len(changes)-1].Seq
+	}
+	return now
 }
 
 func (s *server) getStatus(w http.ResponseWriter, _ *http.Request) error {

@@ -16,7 +16,9 @@ type record struct {
 	Texts []string     `json:"texts,omitempty"`
 	// Eras are what the event showed before each of its splits, oldest first.
 	Eras []era `json:"eras,omitempty"`
-	// Unfinished is filled in only on the way to and from the disk.
+	// Unfinished and Stamp are filled in only on the way to and from the disk.
+	// Of two hubs' records of an event, that with the higher Stamp is the newer.
+	Stamp      int64        `json:"stamp,omitempty"`
 	Unfinished []unfinished `json:"unfinished,omitempty"`
 }
 

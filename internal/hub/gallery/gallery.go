@@ -46,6 +46,7 @@ type Gallery struct {
 	plan  *plan
 	lines map[*holder]*line
 	stops map[*transfer]context.CancelFunc
+	sharing
 }
 
 // Open opens or creates the gallery in dir.
@@ -55,11 +56,12 @@ func Open(dir string, cloudlets []config.Enrolled) (*Gallery, error) {
 		return nil, fmt.Errorf("opening the photo gallery: %w", err)
 	}
 	g := &Gallery{
-		disk:  d,
-		wake:  make(chan struct{}, 1),
-		plan:  newPlan(cloudlets, records),
-		lines: map[*holder]*line{},
-		stops: map[*transfer]context.CancelFunc{},
+		disk:    d,
+		wake:    make(chan struct{}, 1),
+		plan:    newPlan(cloudlets, records),
+		lines:   map[*holder]*line{},
+		stops:   map[*transfer]context.CancelFunc{},
+		sharing: newSharing(records),
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.workers.Go(func() { g.repeat(g.wake, g.dispatch) })
@@ -120,7 +122,9 @@ func (g *Gallery) Preview(id string) (data []byte, contentType string, err error
 	if key.UnmarshalText([]byte(id)) != nil {
 		return nil, "", ErrNotFound
 	}
-	data, err = g.disk.preview(key)
+	if data, err = g.disk.preview(key); errors.Is(err, ErrNotFound) {
+		data, err = g.borrow(key)
+	}
 	return data, photo.ContentType, err
 }
 
@@ -190,6 +194,7 @@ func (g *Gallery) saveOrWarn() func() {
 func (g *Gallery) save() error {
 	g.mu.Lock()
 	records := g.plan.changes()
+	g.stamp(records)
 	g.mu.Unlock()
 	if len(records) == 0 {
 		return nil

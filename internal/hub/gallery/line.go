@@ -122,6 +122,7 @@ func (g *Gallery) obtain(ctx context.Context, l *line, t *transfer) (*photo.Prev
 		slog.Warn("cannot save a preview; check the hub's disk", "error", err)
 		return nil, err
 	}
+	g.spread(ctx, preview)
 	return preview, nil
 }
 

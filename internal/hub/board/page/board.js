@@ -69,7 +69,8 @@ export class Board {
       ? `${r.complete ? "Complete" : "Partial"}: ${r.producers.length} of ${r.producers.length + r.missing.length} cloudlets`
       : "";
     const alarm = this.#alarm(age, silence);
-    setText("epoch", r ? `Epoch ${r.epoch}` + (r.revision > 1 ? `, revision ${r.revision}` : "") : "");
+    const source = this.#status && this.#status.role !== "lone" ? ` · hub ${this.#status.hub}, ${this.#status.role}` : "";
+    setText("epoch", r ? `Epoch ${r.epoch}` + (r.revision > 1 ? `, revision ${r.revision}` : "") + source : "");
     setText("age", r ? `As of ${clock(Date.parse(r.ends_at), true)}, ${duration(age)} ago` : "");
     setText("coverage", coverage);
     setText("alarm", alarm);
@@ -87,6 +88,11 @@ export class Board {
   #alarm(age, silence) {
     if (!this.#status) return this.#lost ? "Cannot reach the hub. Trying again…" : "";
     if (this.#lost) return `STALE: no contact with the hub for ${duration(silence)}. Trying again…`;
+    const { hub, fresh, behind_ms } = this.#status;
+    if (!fresh) {
+      const since = behind_ms === null ? "since it started" : `for ${duration(behind_ms)}`;
+      return `STALE: hub ${hub} has been out of touch with the other hubs ${since}. Another hub may have a newer ranking.`;
+    }
     const overdue = age - this.#status.epoch_ms;
     return overdue > graceMs ? `STALE: the hub has stopped publishing. The next ranking is ${duration(overdue)} overdue.` : "";
   }

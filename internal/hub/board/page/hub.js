@@ -12,7 +12,7 @@
  *   missing: Missing[], events: RankedEvent[], unresolved?: Unresolved[]}} Ranking
  * @typedef {{seq: number, epoch: number, type: string, from?: string[], to?: string[],
  *   ruling?: number, action?: string, by?: string, note?: string}} Change
- * @typedef {{now: string, epoch_ms: number, changes: number}} Status
+ * @typedef {{now: string, epoch_ms: number, changes: number, hub: string, role: string, fresh: boolean, behind_ms: number | null}} Status
  * @typedef {{status(s: Status): void, ranking(r: Ranking): void, lost(): void, refused(): void}} Listener
  */
 

@@ -1,0 +1,88 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// freshFor is how long a hub counts as fresh without word from a leader. It
+// outlasts an election.
+const freshFor = 3 * time.Second
+
+var errCatchingUp = fail(http.StatusServiceUnavailable,
+	"this hub is new, or has lost part of its disk, and answers only once it has caught up with the others; ask another hub")
+
+// Standing is how one of several hubs stands among them.
+type Standing struct {
+	// Leader is the hub that this one follows, which may be itself, or "".
+	Leader string
+	// CatchingUp means that the hub may lack something that it has shown before.
+	CatchingUp bool
+	// FreshAt is the last moment at which it held everything committed, by the
+	// machine's clock, or zero.
+	FreshAt time.Time
+}
+
+// Freshness tells a reader how far a hub's answers may lag.
+type Freshness struct {
+	Hub    string `json:"hub"`
+	Role   string `json:"role"`
+	Leader string `json:"leader"`
+	Fresh  bool   `json:"fresh"`
+	// BehindMs is how long ago the hub last held everything committed, or nil if
+	// it has not since it started.
+	BehindMs *int64 `json:"behind_ms"`
+}
+
+func (s *server) standing() Standing {
+	if s.Standing == nil {
+		return Standing{Leader: s.Hub, FreshAt: time.Now()}
+	}
+	return s.Standing()
+}
+
+func (s Standing) fresh() bool { return !s.FreshAt.IsZero() && time.Since(s.FreshAt) < freshFor }
+
+func (s Standing) readiness() error {
+	switch {
+	case s.CatchingUp:
+		return errCatchingUp
+	case !s.fresh():
+		return fail(http.StatusServiceUnavailable, "this hub is in touch with no leader, so its rankings may be old; check the other hubs and the network between them")
+	}
+	return nil
+}
+
+func (s *server) freshness(now Standing) Freshness {
+	f := Freshness{Hub: s.Hub, Role: "follower", Leader: now.Leader, Fresh: now.fresh()}
+	if s.Standing == nil {
+		f.Role = "lone"
+	} else if now.Leader == s.Hub {
+		f.Role = "leader"
+	}
+	if !now.FreshAt.IsZero() {
+		f.BehindMs = new(time.Since(now.FreshAt).Milliseconds())
+	}
+	return f
+}
+
+// requireCaughtUp says in every reply how fresh the hub is.
+func (s *server) requireCaughtUp(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		now := s.standing()
+		f := s.freshness(now)
+		h := w.Header()
+		h.Set("Crest-Hub", f.Hub)
+		h.Set("Crest-Fresh", strconv.FormatBool(f.Fresh))
+		if f.BehindMs != nil {
+			h.Set("Crest-Behind-Ms", strconv.FormatInt(*f.BehindMs, 10))
+		}
+		if now.CatchingUp {
+			h.Set("Retry-After", "1")
+			writeError(w, errCatchingUp)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}

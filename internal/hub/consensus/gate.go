@@ -1,0 +1,192 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/raft"
+	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
+
+	"crest/internal/hub/witness"
+)
+
+// termKey is where Raft keeps its current term.
+const termKey = "CurrentTerm"
+
+var errCatchingUp = errors.New("this hub lost part of its disk, and takes no part in elections until it has caught up")
+
+// swear gives a hub without a witness one that covers whatever it may have
+// promised. It promised that to some other hub, so it must hear from them all.
+func (n *Node) swear(ctx context.Context) error {
+	for tries := 1; !n.Witness.Record().Sworn; tries++ {
+		all, silent := n.othersRecords()
+		if len(silent) == 0 {
+			all.Sworn = true
+			return n.Witness.Raise(all)
+		}
+		if tries%100 == 0 {
+			slog.Warn("a new or replaced hub must hear from every other hub before it takes part", "waiting_for", silent)
+		}
+		if !pause(ctx, 50*time.Millisecond) {
+			break
+		}
+	}
+	return nil
+}
+
+func (n *Node) othersRecords() (all witness.Record, silent []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, record := range n.heard {
+		all = all.Join(record)
+	}
+	return all, slices.DeleteFunc(slices.Clone(n.Network.Others), func(id string) bool { _, ok := n.heard[id]; return ok })
+}
+
+// store is Raft's disk, with each promise copied to the witness before Raft
+// can act on it. A failed write stops the hub.
+type store struct {
+	*raftboltdb.BoltStore
+	snapshots raft.SnapshotStore
+	witness   *witness.Witness
+	fail      func(error) error
+}
+
+func (s *store) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
+
+func (s *store) StoreLogs(entries []*raft.Log) error {
+	last := entries[len(entries)-1]
+	if err := s.BoltStore.StoreLogs(entries); err != nil {
+		return s.fail(err)
+	}
+	return s.fail(s.witness.Raise(witness.Record{Last: witness.Position{Term: last.Term, Index: last.Index}}))
+}
+
+func (s *store) SetUint64(key []byte, value uint64) error {
+	if err := s.BoltStore.SetUint64(key, value); err != nil || string(key) != termKey {
+		return s.fail(err)
+	}
+	return s.fail(s.witness.Raise(witness.Record{Term: value}))
+}
+
+// last returns the furthest entry on the disk, in the log or in a snapshot.
+func (s *store) last() (last witness.Position, _ error) {
+	index, err := s.LastIndex()
+	if err != nil {
+		return last, err
+	}
+	var entry raft.Log
+	if index > 0 {
+		if err := s.GetLog(index, &entry); err != nil {
+			return last, err
+		}
+	}
+	snapshots, err := s.snapshots.List()
+	if len(snapshots) > 0 && snapshots[0].Index > entry.Index {
+		return witness.Position{Term: snapshots[0].Term, Index: snapshots[0].Index}, err
+	}
+	return witness.Position{Term: entry.Term, Index: entry.Index}, err
+}
+
+// gate is Raft's transport, less the votes that a hub must not ask for or give.
+type gate struct {
+	*raft.NetworkTransport
+	node  *Node
+	store *store
+	// owed is what the hub had promised when it started.
+	owed     witness.Record
+	caughtUp atomic.Bool
+	admitted chan raft.RPC
+}
+
+// newGate brings the disk's term up to the witness, so that the hub follows no
+// leader that it has once turned down, and the witness up to the disk.
+func (n *Node) newGate(ctx context.Context, transport *raft.NetworkTransport, s *store) (*gate, error) {
+	term, err := s.GetUint64([]byte(termKey))
+	if err != nil {
+		return nil, err
+	}
+	last, err := s.last()
+	if err != nil {
+		return nil, err
+	}
+	owed := n.Witness.Record().Join(witness.Record{Term: term, Last: last})
+	if err := errors.Join(n.Witness.Raise(owed), s.SetUint64([]byte(termKey), owed.Term)); err != nil {
+		return nil, err
+	}
+	g := &gate{NetworkTransport: transport, node: n, store: s, owed: owed, admitted: make(chan raft.RPC)}
+	if !g.mayVote() {
+		slog.Warn("this hub's disk is empty or older than it was; it neither votes nor answers until a leader has caught it up",
+			"holds", last.Index, "needs", owed.Last.Index)
+	}
+	n.intact.Store(g.mayVote() && n.Ledger.Reach().Covers(owed.Reach))
+	n.gate.Store(g)
+	go g.filter(ctx)
+	return g, nil
+}
+
+// mayVote reports whether the disk holds all that the hub ever acknowledged.
+func (g *gate) mayVote() bool {
+	if !g.caughtUp.Load() {
+		if last, err := g.store.last(); err == nil && !last.Before(g.owed.Last) {
+			g.caughtUp.Store(true)
+		}
+	}
+	return g.caughtUp.Load()
+}
+
+// refuses also turns down any term that began before the hub started, since an
+// older disk may lack a vote that was given in it.
+func (g *gate) refuses(rpc raft.RPC) bool {
+	switch request := rpc.Command.(type) {
+	case *raft.RequestVoteRequest:
+		return !g.mayVote() || request.Term <= g.owed.Term
+	case *raft.RequestPreVoteRequest:
+		return !g.mayVote()
+	}
+	return false
+}
+
+func (g *gate) filter(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case rpc := <-g.NetworkTransport.Consumer():
+			if g.refuses(rpc) {
+				rpc.Respond(nil, errCatchingUp)
+				continue
+			}
+			select {
+			case g.admitted <- rpc:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (g *gate) Consumer() <-chan raft.RPC { return g.admitted }
+
+// RequestPreVote comes before any candidacy, so a hub that fails here never stands.
+func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
+	if !g.mayVote() {
+		return errCatchingUp
+	}
+	return g.NetworkTransport.RequestPreVote(id, to, request, reply)
+}
+
+// AppendEntries tries again for as long as the hub leads. Raft's own back-off
+// grows to ten seconds, for which a hub that has returned would be left out.
+func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
+	for {
+		err := g.NetworkTransport.AppendEntries(id, to, request, reply)
+		if r := g.node.raft.Load(); err == nil || r == nil || r.State() != raft.Leader || r.CurrentTerm() != request.Term {
+			return err
+		}
+		time.Sleep(leaderTimeout / 10)
+	}
+}

@@ -1,0 +1,165 @@
+// Package consensus replicates a ledger over several hubs with Raft, and tells
+// each hub when it leads and how fresh it is.
+//
+// Raft trusts the disk, so a Node checks the disk against the hub's witness
+// first, and keeps a hub that has lost anything out of elections until it has
+// caught up. docs/hubs.md gives the argument.
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
+	"golang.org/x/sync/errgroup"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/peers"
+	"crest/internal/hub/witness"
+)
+
+const (
+	// leaderTimeout is the silence after which followers elect another leader,
+	// and a leader without a majority stands down.
+	leaderTimeout = 700 * time.Millisecond
+	// commitNotice bounds how long a follower takes to hear of a commit.
+	commitNotice = 20 * time.Millisecond
+	// The log is compacted to keptEntries once it has snapshotEntries more.
+	snapshotEntries = 1024
+	keptEntries     = 256
+	snapshotCheck   = 10 * time.Second
+)
+
+// Options are what a Node is made of.
+type Options struct {
+	// Dir is the hub's state folder.
+	Dir     string
+	Network *peers.Network
+	Ledger  *ledger.Ledger
+	Witness *witness.Witness
+	// OnClocks is told of another hub's clocks each time that it is heard.
+	// Clocks gives this hub's own.
+	OnClocks func(hub string, c Clocks)
+	Clocks   func() Clocks
+}
+
+// Node is one hub's part in the consensus. It is safe for concurrent use.
+type Node struct {
+	Options
+	machine *machine
+	// raft is nil until the hub knows its earlier promises.
+	raft atomic.Pointer[raft.Raft]
+	gate atomic.Pointer[gate]
+	// intact means that the hub started with all that it ever had.
+	intact atomic.Bool
+	// leading is true from when a leader has applied every earlier entry.
+	leading atomic.Bool
+	// freshAt is the last moment at which the hub held every committed entry.
+	freshAt atomic.Pointer[time.Time]
+	// followedAt is the last moment at which a majority followed this hub.
+	followedAt atomic.Pointer[time.Time]
+
+	mu    sync.Mutex
+	heard map[string]witness.Record
+}
+
+// New prepares a Node, and makes it the ledger's log. Run starts it.
+func New(o Options) *Node {
+	n := &Node{Options: o, machine: newMachine(o.Ledger), heard: map[string]witness.Record{}}
+	o.Ledger.Replicate(n)
+	standingOf.Serve(o.Network, n.standing)
+	proposal.Serve(o.Network, n.commit)
+	return n
+}
+
+// Run takes part until ctx ends or the hub's disk fails. It calls lead each
+// time that the hub becomes the leader, with a context that ends when it no
+// longer is. If lead returns before that, with nil, it is called again.
+func (n *Node) Run(ctx context.Context, lead func(context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, id := range n.Network.Others {
+		group.Go(func() error { return n.follow(ctx, id) })
+	}
+	group.Go(func() error { return n.machine.watch(ctx) })
+	group.Go(func() error {
+		if err := n.swear(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
+		return n.runRaft(ctx, lead)
+	})
+	return group.Wait()
+}
+
+func (n *Node) runRaft(ctx context.Context, lead func(context.Context) error) (err error) {
+	dir := filepath.Join(n.Dir, "raft")
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	disk, err := raftboltdb.NewBoltStore(filepath.Join(dir, "log.db"))
+	if err != nil {
+		return fmt.Errorf("opening the hubs' log in %s: %w; if it is damaged, empty %s and start this hub again", dir, err, n.Dir)
+	}
+	defer func() { err = errors.Join(err, disk.Close()) }()
+	config := raftConfig(n.Network.Self)
+	snapshots, err := raft.NewFileSnapshotStoreWithLogger(dir, 1, config.Logger)
+	if err != nil {
+		return err
+	}
+	transport := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
+		Stream: n.Network.Streams(), Logger: config.Logger, MaxPool: 3, MaxRPCsInFlight: 1, Timeout: 2 * time.Second,
+	})
+	defer transport.Close()
+	// Every hub writes the same first entry, so an empty one may do so at any time.
+	if err := raft.BootstrapCluster(config, disk, disk, snapshots, transport, n.members()); err != nil && !errors.Is(err, raft.ErrCantBootstrap) {
+		return err
+	}
+	store := &store{BoltStore: disk, snapshots: snapshots, witness: n.Witness, fail: n.machine.fail}
+	g, err := n.newGate(ctx, transport, store)
+	if err != nil {
+		return err
+	}
+	r, err := raft.NewRaft(config, n.machine, store, store, snapshots, g)
+	if err != nil {
+		return fmt.Errorf("starting from %s: %w; if it is damaged, empty %s and start this hub again", dir, err, n.Dir)
+	}
+	n.raft.Store(r)
+	defer func() { err = errors.Join(err, r.Shutdown().Error()) }()
+	return n.awaitLeadership(ctx, r, lead)
+}
+
+func raftConfig(self string) *raft.Config {
+	c := raft.DefaultConfig()
+	c.LocalID = raft.ServerID(self)
+	c.HeartbeatTimeout, c.ElectionTimeout, c.LeaderLeaseTimeout = leaderTimeout, leaderTimeout, leaderTimeout
+	c.CommitTimeout = commitNotice
+	c.SnapshotThreshold, c.TrailingLogs, c.SnapshotInterval = snapshotEntries, keptEntries, snapshotCheck
+	c.Logger = hclog.FromStandardLogger(slog.NewLogLogger(slog.Default().Handler(), slog.LevelInfo),
+		&hclog.LoggerOptions{Name: "raft", Level: hclog.Error})
+	return c
+}
+
+func (n *Node) members() (c raft.Configuration) {
+	for _, id := range slices.Sorted(slices.Values(append([]string{n.Network.Self}, n.Network.Others...))) {
+		c.Servers = append(c.Servers, raft.Server{ID: raft.ServerID(id), Address: raft.ServerAddress(id)})
+	}
+	return c
+}
+
+// pause waits for d, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

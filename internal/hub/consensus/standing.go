@@ -1,0 +1,93 @@
+package consensus
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"crest/internal/hub/peers"
+	"crest/internal/hub/witness"
+)
+
+// pollGap is how often a hub asks each other hub how it stands.
+const pollGap = 200 * time.Millisecond
+
+// Clocks are a hub's wall clock and its reading of the fleet's, which is zero
+// until it has one.
+type Clocks struct {
+	Wall  time.Time `json:"wall"`
+	Fleet time.Time `json:"fleet"`
+}
+
+// standing is what hubs tell each other outside Raft.
+type standing struct {
+	Clocks  Clocks         `json:"clocks"`
+	Witness witness.Record `json:"witness"`
+	// Committed is set by a hub that leads: it has shown no later entry to anyone.
+	Committed uint64 `json:"committed"`
+}
+
+const standingOf peers.Method[struct{}, standing] = "/standing"
+
+func (n *Node) standing(struct{}) (standing, error) {
+	s := standing{Clocks: n.Clocks(), Witness: n.Witness.Record()}
+	if p, _ := n.machine.now(); n.leading.Load() && n.Leads() {
+		s.Committed = p.Applied
+	}
+	return s, nil
+}
+
+// follow keeps asking another hub how it stands, until ctx ends.
+func (n *Node) follow(ctx context.Context, id string) error {
+	for reached := true; ; {
+		err := n.poll(ctx, id)
+		switch {
+		case err != nil && reached && ctx.Err() == nil:
+			slog.Warn("cannot reach another hub", "hub", id, "error", err)
+		case err == nil && !reached:
+			slog.Info("reached another hub", "hub", id)
+		}
+		if reached = err == nil; !pause(ctx, pollGap) {
+			return nil
+		}
+	}
+}
+
+func (n *Node) poll(ctx context.Context, id string) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*leaderTimeout)
+	defer cancel()
+	asked := time.Now()
+	s, err := standingOf.Call(ctx, n.Network, id, struct{}{})
+	if err != nil {
+		return err
+	}
+	n.OnClocks(id, s.Clocks)
+	n.mu.Lock()
+	n.heard[id] = s.Witness
+	n.mu.Unlock()
+	if s.Committed > 0 && n.machine.await(ctx, s.Committed) == nil && !n.leading.Load() {
+		n.freshAt.Store(&asked)
+	}
+	return nil
+}
+
+// Status is how a hub stands.
+type Status struct {
+	// Leader is the hub that this one follows, which may be itself, or "".
+	Leader string
+	// CatchingUp means that the hub may lack something that it has shown before.
+	CatchingUp bool
+	// FreshAt is the last moment at which it held everything committed, or zero.
+	FreshAt time.Time
+}
+
+// Status returns how the hub stands now.
+func (n *Node) Status() Status {
+	s := Status{Leader: n.leader()}
+	if at := n.freshAt.Load(); at != nil {
+		s.FreshAt = *at
+	}
+	g := n.gate.Load()
+	s.CatchingUp = g == nil || !g.mayVote() || !n.intact.Load() && s.FreshAt.IsZero()
+	return s
+}

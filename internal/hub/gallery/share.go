@@ -1,0 +1,220 @@
+package gallery
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"crest/internal/hub/peers"
+	"crest/internal/photo"
+)
+
+const (
+	// shareGap is how often a hub asks each other hub for changed records.
+	shareGap = 100 * time.Millisecond
+	// spreadWait is the longest that a new preview waits for other hubs to store it.
+	spreadWait = time.Second
+)
+
+// The calls between galleries. Previews never change, and of two records the
+// newer wins, so galleries agree without going through the hubs' log.
+const (
+	putPreview peers.Method[[]byte, struct{}] = "/gallery/put"
+	getPreview peers.Method[photo.ID, []byte] = "/gallery/get"
+	getRecords peers.Method[cursor, changed]  = "/gallery/records"
+)
+
+// cursor is a place in the changes of one run of a gallery.
+type cursor struct {
+	Run   string `json:"run"`
+	Count uint64 `json:"count"`
+}
+
+type changed struct {
+	Records map[uint64]record `json:"records"`
+	Next    cursor            `json:"next"`
+}
+
+// version is a record's Stamp, and the cursor's Count when it last changed here.
+type version struct {
+	stamp int64
+	count uint64
+}
+
+// sharing is what a gallery keeps for the sake of other hubs.
+type sharing struct {
+	// network is nil at a lone hub.
+	network  *peers.Network
+	now      func() time.Time
+	head     cursor
+	versions map[uint64]version
+}
+
+func newSharing(records map[uint64]record) sharing {
+	s := sharing{now: time.Now, head: cursor{rand.Text(), 1}, versions: map[uint64]version{}}
+	for id, r := range records {
+		s.versions[id] = version{r.Stamp, 1}
+	}
+	return s
+}
+
+// stamp makes each record newer than any that the gallery has seen of its event.
+func (s *sharing) stamp(records map[uint64]record) {
+	for id, r := range records {
+		r.Stamp = max(s.versions[id].stamp+1, s.now().UnixMilli())
+		records[id] = r
+		s.note(id, r.Stamp)
+	}
+}
+
+func (s *sharing) note(id uint64, stamp int64) {
+	s.head.Count++
+	s.versions[id] = version{stamp, s.head.Count}
+}
+
+// Share keeps the gallery in step with those of the other hubs, by a clock that
+// they all share. Call it once, before any other method.
+func (g *Gallery) Share(network *peers.Network, now func() time.Time) {
+	g.mu.Lock()
+	g.network, g.now = network, now
+	g.mu.Unlock()
+	putPreview.Serve(network, func(data []byte) (struct{}, error) { return struct{}{}, g.keep(data) })
+	getPreview.Serve(network, g.disk.preview)
+	getRecords.Serve(network, g.changedSince)
+	for _, hub := range network.Others {
+		g.workers.Go(func() {
+			var at cursor
+			for {
+				select {
+				case <-g.ctx.Done():
+					return
+				case <-time.After(shareGap):
+					at = g.catchUp(hub, at)
+				}
+			}
+		})
+	}
+}
+
+func (g *Gallery) keep(data []byte) error {
+	preview, err := photo.Parse(data)
+	if err != nil {
+		return err
+	}
+	return g.disk.savePreview(preview)
+}
+
+// spread returns once a majority of the hubs hold a preview, or have had their time.
+func (g *Gallery) spread(ctx context.Context, preview *photo.Preview) {
+	if g.network == nil {
+		return
+	}
+	stored := make(chan struct{}, len(g.network.Others))
+	for _, hub := range g.network.Others {
+		g.workers.Go(func() {
+			if _, err := putPreview.Call(g.ctx, g.network, hub, preview.Data); err == nil {
+				stored <- struct{}{}
+			}
+		})
+	}
+	ctx, cancel := context.WithTimeout(ctx, spreadWait)
+	defer cancel()
+	for range (len(g.network.Others) + 1) / 2 {
+		select {
+		case <-stored:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// borrow gets a preview from the first other hub that has it.
+func (g *Gallery) borrow(id photo.ID) ([]byte, error) {
+	if g.network == nil {
+		return nil, ErrNotFound
+	}
+	ctx, cancel := context.WithCancel(g.ctx)
+	defer cancel()
+	replies := make(chan []byte, len(g.network.Others))
+	for _, hub := range g.network.Others {
+		go func() {
+			data, _ := getPreview.Call(ctx, g.network, hub, id)
+			replies <- data
+		}()
+	}
+	for range g.network.Others {
+		if data := <-replies; len(data) > 0 {
+			return data, nil
+		}
+	}
+	return nil, ErrNotFound
+}
+
+func (g *Gallery) changedSince(at cursor) (changed, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	reply := changed{map[uint64]record{}, g.head}
+	if at == g.head {
+		return reply, nil
+	}
+	for id, v := range g.versions {
+		if at.Run != g.head.Run || v.count > at.Count {
+			r := g.plan.events[id].record
+			r.Stamp = v.stamp
+			reply.Records[id] = r
+		}
+	}
+	return reply, nil
+}
+
+// catchUp takes over another hub's newer records, each after its previews, and
+// returns where to go on from. After a failure that is the same place.
+func (g *Gallery) catchUp(hub string, at cursor) cursor {
+	news, err := getRecords.Call(g.ctx, g.network, hub, at)
+	if err != nil {
+		return at
+	}
+	for id, r := range news.Records {
+		if !g.isNewer(id, r) {
+			continue
+		}
+		if g.copyPreviews(hub, r) != nil || g.disk.saveRecords(map[uint64]record{id: r}) != nil {
+			news.Next = at
+			continue
+		}
+		g.adopt(id, r)
+	}
+	return news.Next
+}
+
+func (g *Gallery) isNewer(id uint64, r record) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return r.Stamp > g.versions[id].stamp
+}
+
+func (g *Gallery) copyPreviews(hub string, r record) error {
+	for _, shown := range append([]era{{Shots: r.Shots}}, r.Eras...) {
+		for _, shot := range shown.Shots {
+			data, err := g.disk.preview(shot.ID)
+			if errors.Is(err, ErrNotFound) {
+				if data, err = getPreview.Call(g.ctx, g.network, hub, shot.ID); err == nil {
+					err = g.keep(data)
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (g *Gallery) adopt(id uint64, r record) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if r.Stamp > g.versions[id].stamp && !g.plan.dirty[id] {
+		g.plan.event(id).record = r
+		g.note(id, r.Stamp)
+	}
+}

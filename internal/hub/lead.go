@@ -1,0 +1,72 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/link"
+)
+
+// lead takes the cloudlets' links and publishes, until ctx ends or the other
+// hubs stop following. It starts from the ledger alone.
+func (h *hub) lead(ctx context.Context) error {
+	for h.clock.tell().Fleet.IsZero() {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	err := h.reincarnateIfBehind()
+	if err == nil {
+		h.clock.notBefore(h.passed())
+		err = h.rank(ctx)
+	}
+	// A step that was in doubt may have been committed since, which makes the next one stale.
+	if errors.Is(err, ledger.ErrUnavailable) || h.node != nil && errors.Is(err, ledger.ErrStale) {
+		slog.Warn("standing down", "error", err)
+		return nil
+	}
+	return err
+}
+
+// reincarnateIfBehind deals with a ledger that no other hub can bring up to its witness.
+func (h *hub) reincarnateIfBehind() error {
+	reached := h.witness.Record().Reach
+	if h.ledger.Reach().Covers(reached) {
+		return nil
+	}
+	slog.Warn("the ledger is empty or older than it was, so a new incarnation begins; make any lost rulings again",
+		"after_epoch", reached.Epoch, "after_event", reached.LastID)
+	return h.ledger.Reincarnate(reached, h.clock.now())
+}
+
+func (h *hub) rank(ctx context.Context) (err error) {
+	// A lone hub keeps its budgets with the witness, so that losing its disk does not refill them.
+	options := link.HubOptions{
+		Addr: h.cfg.Link, KeyFile: h.cfg.Key, Dir: h.cfg.Witness, Epoch: h.ledger.FirstRules().Settings.Epoch(),
+		Cloudlets: h.cfg.Cloudlets, Now: h.clock.now,
+	}
+	if h.node != nil {
+		options.Dir, options.Office = h.cfg.Dir, h.node
+	}
+	for _, revocation := range h.ledger.Revocations() {
+		options.Revoked = append(options.Revoked, revocation.Cloudlet)
+	}
+	listener, err := link.Listen(options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, listener.Close()) }()
+
+	links := newLinks(listener)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return links.accept(ctx, h.gallery.Connected) })
+	group.Go(func() error { return newRanker(h.cfg.Cloudlets, h.ledger, h.gallery, links, h.clock).run(ctx) })
+	return group.Wait()
+}

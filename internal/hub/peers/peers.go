@@ -1,0 +1,181 @@
+// Package peers connects hubs to each other. One TCP port carries Raft's
+// streams and HTTP calls, both over TLS in which each end proves its enrolled key.
+package peers
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"crest/internal/config"
+	"crest/internal/link"
+)
+
+// The two protocols, as TLS negotiates them.
+const (
+	raftProtocol = "crest-raft/1"
+	callProtocol = "crest-calls/1"
+)
+
+const (
+	// Timeout bounds a connection's set-up, and a call.
+	Timeout = 5 * time.Second
+	// maxBody is well above the largest command, which is a gazetteer.
+	maxBody = 64 << 20
+)
+
+// Network is one hub's end of the connections between hubs.
+type Network struct {
+	// Self is this hub's ID, and Others are the rest.
+	Self   string
+	Others []string
+
+	mux         *http.ServeMux
+	listener    net.Listener
+	accept      *tls.Config
+	routes      map[string]route
+	raft, calls *queue
+	server      *http.Server
+	client      *http.Client
+}
+
+type route struct {
+	address string
+	tls     *tls.Config
+}
+
+// Listen opens the hub's port for its peers.
+func Listen(cfg *config.Hub) (_ *Network, err error) {
+	n := &Network{Self: cfg.ID, mux: http.NewServeMux(), routes: map[string]route{}, raft: newQueue(cfg.ID), calls: newQueue(cfg.ID)}
+	var keys []string
+	for _, hub := range cfg.Hubs {
+		if hub.ID == cfg.ID {
+			continue
+		}
+		dial, err := link.PinnedTLS(cfg.Key, hub.PublicKey)
+		if err != nil {
+			return nil, fmt.Errorf("hub %s: %w", hub.ID, err)
+		}
+		n.Others, n.routes[hub.ID], keys = append(n.Others, hub.ID), route{hub.Address, dial}, append(keys, hub.PublicKey)
+	}
+	if n.accept, err = link.PinnedTLS(cfg.Key, keys...); err != nil {
+		return nil, err
+	}
+	n.accept.NextProtos = []string{raftProtocol, callProtocol}
+	if n.listener, err = new(net.ListenConfig).Listen(context.Background(), "tcp", cfg.Peer); err != nil {
+		return nil, fmt.Errorf("opening the port for other hubs: %w", err)
+	}
+	n.server = &http.Server{Handler: http.MaxBytesHandler(n.mux, maxBody), ReadHeaderTimeout: Timeout, IdleTimeout: time.Minute}
+	n.client = &http.Client{Transport: &http.Transport{
+		MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute / 2,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			id, _, _ := net.SplitHostPort(address)
+			return n.dial(ctx, id, callProtocol)
+		},
+	}}
+	go n.serve()
+	go func() { _ = n.server.Serve(n.calls) }() // it ends only at Close
+	return n, nil
+}
+
+// Close closes the port and the calls under way.
+func (n *Network) Close() error {
+	n.client.CloseIdleConnections()
+	return errors.Join(n.listener.Close(), n.raft.Close(), n.calls.Close(), n.server.Close())
+}
+
+func (n *Network) serve() {
+	for {
+		conn, err := n.listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			time.Sleep(100 * time.Millisecond) // out of file descriptors, most likely
+		default:
+			go n.admit(tls.Server(conn, n.accept))
+		}
+	}
+}
+
+func (n *Network) admit(conn *tls.Conn) {
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+	defer cancel()
+	switch {
+	case conn.HandshakeContext(ctx) != nil:
+		conn.Close()
+	case conn.ConnectionState().NegotiatedProtocol == raftProtocol:
+		n.raft.offer(ctx, conn)
+	default:
+		n.calls.offer(ctx, struct{ net.Conn }{conn}) // as a tls.Conn, net/http would refuse the protocol's name
+	}
+}
+
+func (n *Network) dial(ctx context.Context, id, protocol string) (net.Conn, error) {
+	to, ok := n.routes[id]
+	if !ok {
+		return nil, fmt.Errorf(`hub %q is not in this hub's "hubs"; every hub must list the same IDs`, id)
+	}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: Timeout}, Config: to.tls.Clone()}
+	dialer.Config.NextProtos = []string{protocol}
+	return dialer.DialContext(ctx, "tcp", to.address)
+}
+
+func (n *Network) post(ctx context.Context, id, path string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+id+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := n.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	reply, err := io.ReadAll(io.LimitReader(response.Body, maxBody))
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("hub %s: %s", id, bytes.TrimSpace(reply))
+	}
+	return reply, err
+}
+
+// Method is a call between hubs, named by its path, with JSON both ways.
+type Method[Request, Reply any] string
+
+// Serve has this hub answer the method.
+func (m Method[Request, Reply]) Serve(n *Network, answer func(Request) (Reply, error)) {
+	n.mux.HandleFunc(string(m), func(w http.ResponseWriter, r *http.Request) {
+		var request Request
+		var reply Reply
+		err := json.NewDecoder(r.Body).Decode(&request)
+		if err == nil {
+			reply, err = answer(request)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(reply) // a peer that has gone cannot be told
+	})
+}
+
+// Call asks another hub.
+func (m Method[Request, Reply]) Call(ctx context.Context, n *Network, id string, request Request) (reply Reply, _ error) {
+	body, err := json.Marshal(request)
+	if err == nil {
+		body, err = n.post(ctx, id, string(m), body)
+	}
+	if err != nil {
+		return reply, err
+	}
+	err = json.Unmarshal(body, &reply)
+	return reply, err
+}

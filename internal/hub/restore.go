@@ -1,0 +1,133 @@
+package hub
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"crest/internal/config"
+	"crest/internal/hub/consensus"
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/witness"
+	"crest/internal/ranking"
+	"crest/internal/rules"
+)
+
+// Restore makes stopped hubs start again from a backup, or from nothing if
+// backup is "". What their folders held is moved aside, to the paths returned.
+// It changes nothing unless all are stopped and the backup is sound.
+func Restore(hubs []*config.Hub, backup string, now time.Time) (setAside []string, _ error) {
+	first, err := rules.Load(hubs[0].Rules)
+	if err != nil {
+		return nil, err
+	}
+	if backup != "" {
+		if err := checkBackup(backup, first); err != nil {
+			return nil, fmt.Errorf("%s: %w", backup, err)
+		}
+	}
+	witnesses := make([]*witness.Witness, len(hubs))
+	for i, cfg := range hubs {
+		if witnesses[i], err = witness.Open(cfg.Witness); err != nil {
+			return nil, err
+		}
+		defer witnesses[i].Close()
+	}
+	for i, cfg := range hubs {
+		if witnesses[i].Record().Reach.Facts == 0 {
+			if err := witnesses[i].NoteReach(reachBy(now, first.Settings)); err != nil {
+				return setAside, err
+			}
+		}
+		aside := filepath.Join(cfg.Dir, "replaced-"+now.UTC().Format("20060102T150405.000"))
+		if err := errors.Join(moveContents(cfg.Dir, aside), witnesses[i].Unswear()); err != nil {
+			return setAside, err
+		}
+		if setAside = append(setAside, aside); backup != "" {
+			if err := copyFile(backup, filepath.Join(cfg.Dir, consensus.BackupFile)); err != nil {
+				return setAside, err
+			}
+		}
+	}
+	return setAside, nil
+}
+
+// reachBy bounds how far a ledger can have come, for a hub whose witness is lost
+// too. No cluster gives out a thousand IDs or announcements a second.
+func reachBy(now time.Time, s rules.Settings) ledger.Reach {
+	bound := uint64(max(now.UnixMilli(), 0))
+	return ledger.Reach{Facts: 1, Incarnation: ranking.Incarnation{Epoch: s.EpochOf(now) - 1, LastID: bound, LastChange: bound}}
+}
+
+// checkBackup loads a backup into a scratch ledger, as a hub with those rules would.
+func checkBackup(path string, first *rules.Rules) error {
+	dir, err := os.MkdirTemp("", "crest-restore-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	book, err := ledger.Open(dir, first)
+	if err != nil {
+		return err
+	}
+	defer book.Close()
+	if err := loadFile(book, path); err != nil {
+		return err
+	}
+	if book.FirstRules().Version() != first.Version() {
+		return errors.New("this backup is of a cluster that began with other rules or another fleet; use that cluster's settings")
+	}
+	return nil
+}
+
+func loadFile(book *ledger.Ledger, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return book.Load(file)
+}
+
+// loadBackup gives a lone hub the backup that Restore left for it, if any.
+func (h *hub) loadBackup() error {
+	path := filepath.Join(h.cfg.Dir, consensus.BackupFile)
+	if err := loadFile(h.ledger, path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return os.Remove(path)
+}
+
+// moveContents leaves dir itself in place, since it may be a mount point.
+func moveContents(dir, into string) error {
+	if err := os.MkdirAll(into, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if path := filepath.Join(dir, entry.Name()); path != into {
+			err = errors.Join(err, os.Rename(path, filepath.Join(into, entry.Name())))
+		}
+	}
+	return err
+}
+
+func copyFile(from, to string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(target, source)
+	return errors.Join(err, target.Sync(), target.Close())
+}
