@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"os"
 	"os/user"
@@ -25,13 +26,17 @@ func (f *hubFlags) addTo(cmd *cobra.Command) {
 	flags.StringVar(&f.token, "token", "", "the API token (default: from --dir, or else $"+tokenVariable+")")
 }
 
-func (f *hubFlags) client() (*client.Client, error) {
+func (f *hubFlags) client(ctx context.Context) (*client.Client, error) {
 	if f.dir != "" {
 		c, err := cluster.Load(f.dir)
 		if err != nil {
 			return nil, err
 		}
-		return client.New(cmp.Or(f.url, c.Hubs[0].URL), cmp.Or(f.token, c.Token)), nil
+		token := cmp.Or(f.token, c.Token)
+		if f.url != "" || len(c.Hubs) == 1 {
+			return client.New(cmp.Or(f.url, c.Hubs[0].URL), token), nil
+		}
+		return client.Choose(ctx, c.HubURLs(), token), nil
 	}
 	token := cmp.Or(f.token, os.Getenv(tokenVariable))
 	switch {
@@ -46,7 +51,7 @@ func (f *hubFlags) client() (*client.Client, error) {
 // run makes a command's RunE from a function that needs the hub.
 func (f *hubFlags) run(fn func(*cobra.Command, []string, *client.Client) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
-		hub, err := f.client()
+		hub, err := f.client(cmd.Context())
 		if err != nil {
 			return err
 		}

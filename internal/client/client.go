@@ -17,6 +17,9 @@ import (
 // the steps of a long run are large, and a stream never ends.
 const answerTimeout = 30 * time.Second
 
+// chooseTimeout limits the search for a fresh hub.
+const chooseTimeout = 3 * time.Second
+
 // ErrNotFound matches the error for something that the hub does not have, such
 // as a ranking that is not out yet.
 var ErrNotFound = errors.New("not found")
@@ -45,6 +48,29 @@ func New(url, token string) *Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.ResponseHeaderTimeout = answerTimeout
 	return &Client{strings.TrimRight(url, "/"), token, &http.Client{Transport: transport}}
+}
+
+// Choose returns a client of the first hub to say that it is fresh, or of the
+// first of urls if none does within a few seconds.
+func Choose(ctx context.Context, urls []string, token string) *Client {
+	ctx, cancel := context.WithTimeout(ctx, chooseTimeout)
+	defer cancel()
+	answers := make(chan *Client, len(urls))
+	for _, url := range urls {
+		go func() {
+			c := New(url, token)
+			if status, err := c.Status(ctx); err != nil || !status.Fresh {
+				c = nil
+			}
+			answers <- c
+		}()
+	}
+	for range urls {
+		if c := <-answers; c != nil {
+			return c
+		}
+	}
+	return New(urls[0], token)
 }
 
 // request is one call. A request with a key is safe to send twice.

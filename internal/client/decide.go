@@ -19,7 +19,8 @@ const (
 )
 
 // Rule makes a ruling, and returns it as the hub recorded it. It tries again
-// when no reply comes, and the hub counts all tries as one.
+// when no reply comes or the hubs are between leaders, and the hub
+// counts all tries as one.
 func (c *Client) Rule(ctx context.Context, r rules.Ruling) (*rules.Ruling, error) {
 	body, err := json.Marshal(r)
 	if err != nil {
@@ -28,7 +29,8 @@ func (c *Client) Rule(ctx context.Context, r rules.Ruling) (*rules.Ruling, error
 	req := request{http.MethodPost, "/v1/rulings", body, rand.Text()}
 	for try := 1; ; try++ {
 		ruling, err := call[rules.Ruling](ctx, c, req)
-		if _, refused := errors.AsType[*Error](err); err == nil || refused || try == ruleTries {
+		refusal, refused := errors.AsType[*Error](err)
+		if err == nil || refused && refusal.Status != http.StatusServiceUnavailable || try == ruleTries {
 			return ruling, err
 		}
 		select {
@@ -81,15 +83,31 @@ func (c *Client) Load(ctx context.Context, d Document, text []byte, by string) (
 	return call[Loaded](ctx, c, request{method: http.MethodPut, path: string(d) + "?by=" + url.QueryEscape(by), body: text})
 }
 
+// Revoke shuts a cloudlet out for good. It returns who first did so, and when.
+func (c *Client) Revoke(ctx context.Context, cloudlet, by, note string) (firstBy string, at time.Time, err error) {
+	reply, err := decide[struct {
+		By string
+		At time.Time
+	}](ctx, c, cloudlet, "revoke", by, note)
+	if err != nil {
+		return "", time.Time{}, err
+	}
+	return reply.By, reply.At, nil
+}
+
+// decide records an operator's decision about a cloudlet.
+func decide[T any](ctx context.Context, c *Client, cloudlet, action, by, note string) (*T, error) {
+	body, err := json.Marshal(map[string]string{"by": by, "note": note})
+	if err != nil {
+		return nil, err
+	}
+	return call[T](ctx, c, request{method: http.MethodPost, path: "/v1/cloudlets/" + url.PathEscape(cloudlet) + "/" + action, body: body})
+}
+
 // AcceptLoss gives up a cloudlet's lost reports, so that it is counted again.
 // It returns how far the cloudlet's log had been known to reach.
 func (c *Client) AcceptLoss(ctx context.Context, cloudlet, by, note string) (cut uint64, err error) {
-	body, err := json.Marshal(map[string]string{"by": by, "note": note})
-	if err != nil {
-		return 0, err
-	}
-	path := "/v1/cloudlets/" + url.PathEscape(cloudlet) + "/accept-loss"
-	reply, err := call[struct{ Cut uint64 }](ctx, c, request{method: http.MethodPost, path: path, body: body})
+	reply, err := decide[struct{ Cut uint64 }](ctx, c, cloudlet, "accept-loss", by, note)
 	if err != nil {
 		return 0, err
 	}

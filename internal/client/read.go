@@ -6,6 +6,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
+	"time"
 
 	"crest/internal/ranking"
 )
@@ -29,6 +31,31 @@ func (c *Client) Revision(ctx context.Context, epoch int64, revision int) (*rank
 // Steps returns the inputs of every published ranking.
 func (c *Client) Steps(ctx context.Context) (*ranking.Steps, error) {
 	return call[ranking.Steps](ctx, c, get("/v1/steps"))
+}
+
+// Status is how a hub stands among the others.
+type Status struct {
+	Now    time.Time `json:"now"`
+	Hub    string    `json:"hub"`
+	Role   string    `json:"role"`
+	Leader string    `json:"leader"`
+	Fresh  bool      `json:"fresh"`
+}
+
+// Status returns how the hub stands.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	return call[Status](ctx, c, get("/v1/status"))
+}
+
+// Backup writes a copy of the hub's ledger.
+func (c *Client) Backup(ctx context.Context, to io.Writer) error {
+	body, err := c.open(ctx, get("/v1/backup"))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(to, body)
+	return err
 }
 
 // Photo returns the preview at a ranking's photo URL.
