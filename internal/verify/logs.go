@@ -1,7 +1,9 @@
 package verify
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +14,8 @@ import (
 	"crest/internal/ranking"
 	"crest/internal/step/tally"
 )
+
+var errGone = errors.New("they are gone")
 
 // logs reads the cloudlets' own stores, each opened when a step first names it.
 type logs map[string]*log
@@ -52,12 +56,15 @@ func (all logs) Windows(reader *tally.Reader, producers []ranking.StepProducer) 
 func (l *log) window(reader *tally.Reader, p ranking.StepProducer) (_ *tally.Window, err error) {
 	if l.store == nil {
 		if l.store, err = store.OpenReadOnly(l.dir); err != nil {
+			if errors.Is(err, fs.ErrNotExist) {
+				err = fmt.Errorf("%w: %w", errGone, err)
+			}
 			return nil, err
 		}
 		l.votes = votes.New(l.store, p.ID)
 	}
 	if head := l.store.Head(); head < p.Cut {
-		return nil, fmt.Errorf("its log ends at %d", head)
+		return nil, fmt.Errorf("%w: its log ends at %d", errGone, head)
 	}
 	return l.votes.Window(reader, p.Cuts, tally.Final)
 }
