@@ -14,6 +14,8 @@ import (
 	"log"
 	"os"
 	"time"
+
+	"crest/internal/workload"
 )
 
 // maxViolationsShown keeps one fault that repeats from burying the figures.
@@ -29,6 +31,12 @@ type Options struct {
 	Epochs, Warmup int
 	Window         string
 	K              int
+
+	// Hubs is 1 if zero. FailLeader, if set, is what befalls the leading hub
+	// FailAt after the end of each timed epoch.
+	Hubs       int
+	FailLeader string
+	FailAt     time.Duration
 
 	PhotoDir   string
 	PhotoShare float64
@@ -53,6 +61,8 @@ func (o Options) validate() error {
 		return errors.New("--photo-share must be from 0 to 1")
 	case !(o.Burst >= 1):
 		return errors.New("--burst is the mean number of packets lost in a row; give 1 or more")
+	case o.FailLeader != "" && (o.Hubs < 3 || o.FailLeader != workload.Kill && o.FailLeader != workload.Pause):
+		return errors.New("--fail-leader takes kill or pause, and needs --hubs 3 or more")
 	case o.Settle <= 0:
 		return errors.New("--settle must be above zero")
 	}

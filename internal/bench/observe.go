@@ -96,6 +96,13 @@ func (r *run) drive(ctx context.Context, c *cluster.Cluster, rig *rehearsal.Rig,
 			faults.Go(func() { rig.Inject(ctx, o) })
 		}
 	}
+	if r.FailLeader != "" {
+		faults.Go(func() {
+			if err := r.failLeaders(ctx, rig, reader, rec); err != nil {
+				abort(err)
+			}
+		})
+	}
 	w := &watcher{schedule: rec.schedule, reader: reader, photos: r.photos != nil, settle: r.Settle}
 	w.announce = func(e *epochRecord, seen sighting) { r.announce(rec, e, seen, clerk.count()) }
 	watching.Go(func() { w.watchAll(ctx, rec.epochs) })
@@ -114,6 +121,17 @@ func (r *run) drive(ctx context.Context, c *cluster.Cluster, rig *rehearsal.Rig,
 
 	rec.previews, rec.failures = w.previews, w.failures
 	return errors.Join(context.Cause(ctx), clerk.finish(rec, sent))
+}
+
+// failLeaders takes out the leading hub for half an epoch, at the end of each timed one.
+func (r *run) failLeaders(ctx context.Context, rig *rehearsal.Rig, reader *rehearsal.Reader, rec *record) error {
+	for _, e := range rec.timed() {
+		from := rec.end(e.number).Add(r.FailAt)
+		if err := rig.FailLeader(ctx, reader, r.FailLeader, from, from.Add(r.Epoch/2)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *run) replay(ctx context.Context, sender *rehearsal.Sender) (sent int, err error) {

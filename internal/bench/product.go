@@ -53,7 +53,7 @@ func (p *product) init(ctx context.Context, o Options, in *input) error {
 	if in.placesFile != "" {
 		p.flags = append(p.flags, "--places", in.placesFile)
 	}
-	_, err := p.command(ctx, append([]string{"init", "--dir", p.clusterDir()}, p.flags...)...)
+	_, err := p.command(ctx, append([]string{"init", "--dir", p.clusterDir(), "--hubs", strconv.Itoa(max(o.Hubs, 1))}, p.flags...)...)
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 
 	"crest/internal/cluster"
 	"crest/internal/ranking"
@@ -17,15 +18,17 @@ import (
 // it has yet to publish.
 var ErrNotFound = errors.New("not found")
 
-// Reader reads from a cluster's first hub, as any client would.
+// Reader reads from one of a cluster's hubs, as any client would. It starts with the first.
 type Reader struct {
-	url, token string
-	client     *http.Client
+	hubs   []cluster.Node
+	hub    atomic.Int32
+	token  string
+	client *http.Client
 }
 
 // NewReader returns a Reader of c.
 func NewReader(c *cluster.Cluster) *Reader {
-	return &Reader{url: c.Hubs[0].URL, token: c.Token, client: &http.Client{
+	return &Reader{hubs: c.Hubs, token: c.Token, client: &http.Client{
 		Timeout:   requestTimeout,
 		Transport: &http.Transport{MaxIdleConnsPerHost: maxInFlight, IdleConnTimeout: idleTimeout},
 	}}
@@ -33,7 +36,7 @@ func NewReader(c *cluster.Cluster) *Reader {
 
 // Get returns the body at a path of the API.
 func (r *Reader) Get(ctx context.Context, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.url+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.hubs[r.hub.Load()].URL+path, nil)
 	if err != nil {
 		return nil, err
 	}
