@@ -3,7 +3,6 @@ package gallery
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"time"
 
 	"crest/internal/hub/peers"
@@ -196,11 +195,12 @@ func (g *Gallery) isNewer(id uint64, r record) bool {
 func (g *Gallery) copyPreviews(hub string, r record) error {
 	for _, shown := range append([]era{{Shots: r.Shots}}, r.Eras...) {
 		for _, shot := range shown.Shots {
-			data, err := g.disk.preview(shot.ID)
-			if errors.Is(err, ErrNotFound) {
-				if data, err = getPreview.Call(g.ctx, g.network, hub, shot.ID); err == nil {
-					err = g.keep(data)
-				}
+			if _, err := g.disk.preview(shot.ID); err == nil {
+				continue
+			}
+			data, err := getPreview.Call(g.ctx, g.network, hub, shot.ID)
+			if err == nil {
+				err = g.keep(data)
 			}
 			if err != nil {
 				return err
