@@ -1,0 +1,178 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"crest/internal/config"
+	"crest/internal/hub/ledger"
+	lt "crest/internal/hub/ledger/ledgertest"
+	"crest/internal/hub/peers"
+	"crest/internal/hub/witness"
+	"crest/internal/link"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func settings(t *testing.T) (hubs []*config.Hub) {
+	dir := t.TempDir()
+	var all []config.Peer
+	for i := range 3 {
+		id := fmt.Sprint("h", i)
+		port := must(net.Listen("tcp", "127.0.0.1:0"))
+		defer port.Close()
+		cfg := &config.Hub{ID: id, Peer: port.Addr().String(), Dir: filepath.Join(dir, id), Witness: filepath.Join(dir, id+".witness"), Key: filepath.Join(dir, id+".key")}
+		hubs, all = append(hubs, cfg), append(all, config.Peer{ID: id, Address: cfg.Peer, PublicKey: must(link.NewKey(cfg.Key))})
+	}
+	for _, cfg := range hubs {
+		cfg.Hubs = all
+	}
+	return hubs
+}
+
+type running struct {
+	*Node
+	stop func()
+}
+
+func start(t *testing.T, cfg *config.Hub) running {
+	n := New(Options{
+		Dir: cfg.Dir, Network: must(peers.Listen(cfg)), Ledger: lt.Open(t, cfg.Dir), Witness: must(witness.Open(cfg.Witness)),
+		OnClocks: func(string, Clocks) {}, Clocks: func() Clocks { return Clocks{} },
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		err := errors.Join(n.Ledger.Witness(n.Witness.NoteReach), n.Run(ctx, func(ctx context.Context) error { <-ctx.Done(); return nil }))
+		if err = errors.Join(err, n.Network.Close(), n.Ledger.Close(), n.Witness.Close()); err != nil {
+			t.Error(err)
+		}
+	}()
+	stop := func() { cancel(); <-done }
+	t.Cleanup(stop)
+	return running{n, stop}
+}
+
+func until(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("waited in vain until %s", what)
+		}
+	}
+}
+
+// publish commits an epoch at whichever node leads, and returns that node's index.
+func publish(t *testing.T, nodes []running, epoch int64) (leader int) {
+	t.Helper()
+	until(t, "a ranking is committed", func() bool {
+		for i, n := range nodes {
+			if leader = i; n.leading.Load() && n.Ledger.Commit(lt.Next(n.Ledger, epoch, "a")) == nil {
+				return true
+			}
+		}
+		return false
+	})
+	return leader
+}
+
+func TestAnEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
+	t.Parallel()
+	hubs := settings(t)
+	nodes := []running{start(t, hubs[0]), start(t, hubs[1]), start(t, hubs[2])}
+	for epoch := range int64(5) {
+		publish(t, nodes, 10+epoch)
+	}
+	until(t, "the budgets are saved", func() bool { return nodes[publish(t, nodes, 15)].SaveBudgets([]byte("spent")) == nil })
+	for _, n := range nodes {
+		until(t, "every hub has the budgets", func() bool { record, _ := n.LoadBudgets(); return len(record) > 0 })
+		r := n.raft.Load()
+		compact := r.ReloadableConfig()
+		compact.TrailingLogs = 1
+		if err := errors.Join(r.ReloadConfig(compact), r.Snapshot().Error()); err != nil {
+			t.Fatal(err)
+		}
+		if first := must(n.gate.Load().store.FirstIndex()); first < 5 {
+			t.Errorf("the log still begins at %d", first)
+		}
+	}
+	victim := (publish(t, nodes, 16) + 1) % 3
+	for _, wipe := range []bool{true, false} {
+		nodes[victim].stop()
+		if wipe {
+			must(0, os.RemoveAll(hubs[victim].Dir))
+		}
+		nodes[victim] = start(t, hubs[victim])
+		n := nodes[victim]
+		until(t, "the hub has caught up", func() bool { return !n.Status().CatchingUp })
+		if record, _ := n.LoadBudgets(); len(n.Ledger.Epochs(0)) != 7 || string(record) != "spent" {
+			t.Errorf("it answers with the epochs %v and the budgets %q", n.Ledger.Epochs(0), record)
+		}
+	}
+}
+
+func TestAFollowerForwardsDecisionsButNoSteps(t *testing.T) {
+	t.Parallel()
+	hubs := settings(t)
+	nodes := []running{start(t, hubs[0]), start(t, hubs[1]), start(t, hubs[2])}
+	follower := nodes[(publish(t, nodes, 10)+1)%3]
+	until(t, "a decision is taken", func() bool {
+		_, err := follower.Ledger.Revoke(ledger.Revocation{Cloudlet: "p0", By: "ops"})
+		return err == nil
+	})
+	if len(follower.Ledger.Revocations()) != 1 {
+		t.Error("the hub that took a decision does not show it")
+	}
+	if _, err := follower.Ledger.Revoke(ledger.Revocation{Cloudlet: "p1"}); !errors.As(err, new(*ledger.Refusal)) && !errors.Is(err, ledger.ErrUnavailable) {
+		t.Errorf("a decision without an author gave %v", err)
+	}
+	if err := follower.Ledger.Commit(lt.Next(follower.Ledger, 11)); !errors.Is(err, ledger.ErrUnavailable) && !follower.leading.Load() {
+		t.Errorf("a follower's step gave %v", err)
+	}
+}
+
+func TestAnOlderDiskGivesNoSecondVote(t *testing.T) {
+	g := &gate{owed: witness.Record{Term: 7}}
+	g.caughtUp.Store(true)
+	for term, want := range map[uint64]bool{6: true, 7: true, 8: false} {
+		if got := g.refuses(raft.RPC{Command: &raft.RequestVoteRequest{Term: term}}); got != want {
+			t.Errorf("having seen term 7, it refuses term %d: %t", term, got)
+		}
+	}
+}
+
+func TestOnlyEnrolledHubsTalk(t *testing.T) {
+	hubs := settings(t)
+	hubs[2].Key += ".other"
+	must(link.NewKey(hubs[2].Key))
+	var networks []*peers.Network
+	const echo peers.Method[string, string] = "/echo"
+	for _, cfg := range hubs {
+		network := must(peers.Listen(cfg))
+		defer network.Close()
+		echo.Serve(network, func(text string) (string, error) { return text, nil })
+		networks = append(networks, network)
+	}
+	for _, call := range []struct {
+		from     int
+		to, want string
+	}{{0, "h1", "hello"}, {2, "h0", ""}, {0, "h2", ""}} {
+		if got, err := echo.Call(t.Context(), networks[call.from], call.to, "hello"); got != call.want {
+			t.Errorf("h%d called %s and got %q, %v", call.from, call.to, got, err)
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package link
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"crest/internal/config"
+)
+
+// council stands in for the hubs' consensus.
+type council struct {
+	mu      sync.Mutex
+	leader  int
+	record  []byte
+	savedAt time.Time
+}
+
+type office struct {
+	*council
+	hub int
+}
+
+func (o office) Leads() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.leader == o.hub
+}
+
+func (o office) LoadBudgets() ([]byte, time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.record, time.Since(o.savedAt)
+}
+
+func (o office) SaveBudgets(record []byte) error {
+	if !o.Leads() {
+		return errors.New("not the leader")
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.record, o.savedAt = record, time.Now()
+	return nil
+}
+
+// elect makes another hub the leader. The one before runs on, unaware.
+func (r *rig) elect(c *council, hub int) {
+	c.mu.Lock()
+	c.leader = hub
+	c.mu.Unlock()
+	var fleet []config.Enrolled
+	for _, s := range r.sites {
+		fleet = append(fleet, s.Enrolled)
+	}
+	listener := must(Listen(HubOptions{
+		Socket: r.network.open(hubPort+hub, nil), KeyFile: filepath.Join(r.dir, "hub.key"), Dir: r.t.TempDir(),
+		Epoch: r.epoch, Cloudlets: fleet, Now: time.Now, Office: office{c, hub},
+	}))
+	r.t.Cleanup(func() { listener.Close() })
+	r.hub = listener
+}
+
+func TestHubsInTurnShareOneBudget(t *testing.T) {
+	simulate(t, time.Minute, func(t *testing.T, r *rig) {
+		s, c := r.add(64, 24_000, satellite(64, 0)), &council{}
+		s.dialer.Close()
+		s.start(hubPort, hubPort+1, hubPort+2)
+		began := time.Now()
+		for hub := range 3 {
+			r.elect(c, hub)
+			_, down := s.connect(2 * time.Minute)
+			if err := down.Send(noise(1, 100_000)); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(10 * time.Second)
+		}
+		if sent := s.down.since(began); sent < 50_000 {
+			t.Errorf("only %d bytes were sent, so the budget was not put to the test", sent)
+		}
+	})
+}
+
+func TestAnIdleFleetFindsTheNewLeaderAtTheCut(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		c := &council{}
+		for range 50 {
+			s := r.add(64, 12_000, satellite(64, 0.02))
+			s.dialer.Close()
+			s.start(hubPort, hubPort+1, hubPort+2)
+		}
+		r.elect(c, 0)
+		var mu sync.Mutex
+		linked := map[string]time.Time{}
+		for _, s := range r.sites {
+			go func() {
+				for conn, err := s.dialer.Dial(t.Context()); err == nil; conn, err = s.dialer.Dial(t.Context()) {
+					mu.Lock()
+					linked[s.ID] = time.Now()
+					mu.Unlock()
+					<-conn.Done()
+				}
+			}()
+		}
+		cut := time.Now().Truncate(daily).Add(3 * daily)
+		time.Sleep(time.Until(cut))
+		t.Logf("an idle link costs %d bytes an epoch", r.sites[0].up.since(cut.Add(-daily))+r.sites[0].down.since(cut.Add(-daily)))
+		r.elect(c, 1)
+		time.Sleep(time.Minute)
+		mu.Lock()
+		defer mu.Unlock()
+		var delays []time.Duration
+		for _, at := range linked {
+			delays = append(delays, at.Sub(cut))
+		}
+		slices.Sort(delays)
+		t.Logf("linked again after %v to %v, median %v", delays[0], delays[len(delays)-1], delays[len(delays)/2])
+		if delays[0] < 0 || delays[len(delays)*9/10] > 7*time.Second {
+			t.Error("too slow")
+		}
+	})
+}
+
+func TestARevokedCloudletGetsNoReply(t *testing.T) {
+	simulate(t, time.Second, func(t *testing.T, r *rig) {
+		s := r.add(64, 0, satellite(64, 0))
+		r.startHub()
+		up, _ := s.connect(3 * time.Second)
+		r.hub.Revoke(s.ID)
+		if _, err := up.Receive(r.within(time.Second)); !errors.Is(err, errPeerClosed) {
+			t.Errorf("its link gave %v", err)
+		}
+		revoked := time.Now()
+		if _, err := s.dialer.Dial(r.within(time.Minute)); err == nil || s.down.since(revoked) > 0 {
+			t.Errorf("dialling gave %v, and the hub sent %d bytes", err, s.down.since(revoked))
+		}
+	})
+}
