@@ -156,10 +156,13 @@ func (c *caller) promote(s *session) {
 // hubRole follows the cloudlet's address, tells it the time, and drops it after a long silence.
 type hubRole struct {
 	hub      *Listener
-	answered bool
+	admitted bool
 }
 
-func (r *hubRole) heard(c *Conn, _ time.Time, _ *lane.Packet, _ time.Duration, from net.Addr) {
+func (r *hubRole) heard(c *Conn, _ time.Time, p *lane.Packet, _ time.Duration, from net.Addr) {
+	if len(p.Segments) > 0 {
+		r.admit(c) // a cloudlet that speaks first has the time already
+	}
 	if from.String() != c.s.address().String() {
 		c.s.moveTo(from)
 		signal(r.hub.moved)
@@ -168,8 +171,12 @@ func (r *hubRole) heard(c *Conn, _ time.Time, _ *lane.Packet, _ time.Duration, f
 
 func (r *hubRole) answering(c *Conn, p *lane.Packet) {
 	p.Clock = r.hub.now()
-	if !r.answered {
-		r.answered = true
+	r.admit(c)
+}
+
+func (r *hubRole) admit(c *Conn) {
+	if !r.admitted {
+		r.admitted = true
 		close(c.ready)
 	}
 }

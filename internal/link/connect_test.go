@@ -91,7 +91,7 @@ func TestAnotherProtocolVersionIsToldWhy(t *testing.T) {
 		r.startHub()
 		s := newSession(d.ctx, &d.line, d.newSessionID(), loopback(hubPort))
 		d.current.Store(s)
-		go func() { s.end(d.sendFlights(s, nil)) }()
+		go func() { s.end(d.sendFlights(s, nil, 0)) }()
 		config := d.self.tlsConfig(d.hubKeys...)
 		config.NextProtos = []string{"crest/0"}
 		if _, err := s.transport().Dial(s.ctx, fixedAddr{}, config, quicConfig()); !strings.Contains(fmt.Sprint(err), "application protocol") {

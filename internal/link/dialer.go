@@ -53,8 +53,6 @@ type Dialer struct {
 	hub     int // the index of the hub to try next
 	current atomic.Pointer[session]
 	knocks  atomic.Pointer[knocks]
-	// hurry is the link's round trip, for a call that follows a change of leader.
-	hurry atomic.Int64
 }
 
 // NewDialer prepares a link, and sends nothing yet.
@@ -115,7 +113,8 @@ func (d *Dialer) route(g datagram, from net.Addr) {
 }
 
 // Dial closes any earlier Conn and tries the hubs until one has accepted the
-// cloudlet and OnClock has returned. It fails only when ctx ends or the Dialer
+// cloudlet and OnClock has returned, now or before a change of leader. It
+// fails only when ctx ends or the Dialer
 // is closed. The Conn outlives ctx.
 func (d *Dialer) Dial(ctx context.Context) (*Conn, error) {
 	d.dialMu.Lock()
@@ -129,9 +128,9 @@ func (d *Dialer) Dial(ctx context.Context) (*Conn, error) {
 	last := d.hangUp()
 	likely := last == nil && len(d.hubs) == 1 || errors.Is(last, errReset) || errors.Is(last, net.ErrClosed)
 	moved, hasMoved := errors.AsType[*leaderMoved](last)
+	var known clockSample
 	if hasMoved {
-		d.hub, likely = moved.to, true
-		d.hurry.Store(int64(moved.roundTrip))
+		d.hub, likely, known = moved.to, true, moved.clock
 	}
 	for failures := 0; ; failures++ {
 		if last != nil && !hasMoved || failures > 0 {
@@ -147,7 +146,7 @@ func (d *Dialer) Dial(ctx context.Context) (*Conn, error) {
 			}
 			d.hub = hub
 		}
-		conn, err := d.call(ctx, d.hubs[d.hub])
+		conn, err := d.call(ctx, d.hubs[d.hub], known)
 		if err == nil {
 			return conn, nil
 		}
@@ -155,7 +154,7 @@ func (d *Dialer) Dial(ctx context.Context) (*Conn, error) {
 			return nil, err
 		}
 		slog.Info("cannot connect; check that the hub is up and has this cloudlet's key", "hub", d.hubs[d.hub], "error", err)
-		likely = false
+		likely, known = false, clockSample{}
 	}
 }
 

@@ -27,8 +27,8 @@ var checks = []time.Duration{-9 * time.Second, -5 * time.Second, -time.Second, 1
 
 // leaderMoved ends a Conn when another hub answers a knock. Only a leader does.
 type leaderMoved struct {
-	to        int
-	roundTrip time.Duration
+	to    int
+	clock clockSample
 }
 
 func (*leaderMoved) Error() string { return "another hub leads now" }
@@ -110,7 +110,7 @@ func (l *lookout) tick(d *Dialer, c *Conn, clock clockSample, now time.Time) tim
 		ctx, l.stop = context.WithCancel(c.s.ctx)
 		go func() {
 			if hub, err := d.knock(ctx, c.peer); err == nil {
-				c.s.end(&leaderMoved{hub, clock.roundTrip})
+				c.s.end(&leaderMoved{hub, clock})
 			}
 		}()
 	}

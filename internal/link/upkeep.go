@@ -35,8 +35,13 @@ type cloudletRole struct {
 	lookout lookout
 }
 
-func newCloudletRole(d *Dialer) *cloudletRole {
-	return &cloudletRole{d: d, greeted: make(chan struct{}), samples: make(chan clockSample, firstSamples)}
+// newCloudletRole takes the best reading of an earlier Conn, if that still holds.
+func newCloudletRole(d *Dialer, known clockSample) *cloudletRole {
+	r := &cloudletRole{d: d, greeted: make(chan struct{}), samples: make(chan clockSample, firstSamples), best: known}
+	if known.roundTrip > 0 {
+		r.taken = firstSamples
+	}
+	return r
 }
 
 func (r *cloudletRole) heard(_ *Conn, now time.Time, p *lane.Packet, roundTrip time.Duration, _ net.Addr) {

@@ -118,7 +118,7 @@ func TestAnEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
 		}
 		nodes[victim] = start(t, hubs[victim])
 		n := nodes[victim]
-		until(t, "the hub has caught up", func() bool { return !n.Status().CatchingUp })
+		until(t, "the hub has caught up", func() bool { return !n.Status().CatchingUp && (wipe || !n.Status().FreshAt.IsZero()) })
 		if record, _ := n.LoadBudgets(); len(n.Ledger.Epochs(0)) != 7 || string(record) != "spent" {
 			t.Errorf("it answers with the epochs %v and the budgets %q", n.Ledger.Epochs(0), record)
 		}
