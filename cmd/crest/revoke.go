@@ -18,7 +18,7 @@ func init() {
 		Use:   "revoke CLOUDLET",
 		Short: "Shut out a cloudlet that was stolen or tampered with",
 		Long: "Close the cloudlet's link at once, and refuse it at every hub from now on. Later rankings\n" +
-			"list it as missing. It cannot be undone: enrol a replacement under a new ID and key.",
+			"list it as missing. It cannot be undone.",
 		Example: `  crest revoke p018 --note "truck stolen" --dir cluster`,
 		Args:    cobra.ExactArgs(1),
 		RunE: hub.run(func(cmd *cobra.Command, args []string, hub *client.Client) error {
