@@ -24,6 +24,8 @@ import (
 	"crest/internal/serve"
 )
 
+var errResized = errors.New("this hub has run with another number of hubs; put its settings back, or use `crest backup` and `crest restore` to change the number")
+
 // hub is what lasts as long as the process.
 type hub struct {
 	cfg     *config.Hub
@@ -69,6 +71,9 @@ func Run(ctx context.Context, cfg *config.Hub) (err error) {
 }
 
 func (h *hub) runAlone(ctx context.Context) error {
+	if h.witness.Record().Sworn {
+		return errResized
+	}
 	if err := h.loadBackup(); err != nil {
 		return err
 	}
@@ -80,6 +85,9 @@ func (h *hub) runAlone(ctx context.Context) error {
 }
 
 func (h *hub) runWithOthers(ctx context.Context) (err error) {
+	if h.ledger.Reach().Facts > 0 && !consensus.HasRun(h.cfg.Dir) && !h.witness.Record().Sworn {
+		return errResized
+	}
 	network, err := peers.Listen(h.cfg)
 	if err != nil {
 		return err

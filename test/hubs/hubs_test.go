@@ -33,6 +33,7 @@ func TestHubs(t *testing.T) {
 		{"an empty disk waits for the leader", 3, func(r *rig) { lostDisk(r, false) }},
 		{"an older disk waits for the leader", 3, func(r *rig) { lostDisk(r, true) }},
 		{"hubs restart together, and a new machine joins", 3, restartsAndReplacement},
+		{"two empty disks start from a copy of the third", 3, twoLostDisks},
 		{"five hubs outlast two", 5, twoOfFive},
 		{"three hubs start again from a backup", 3, restoredBackup},
 		{"a lone hub starts again from a backup", 1, restoredBackup},
@@ -151,6 +152,18 @@ func restartsAndReplacement(r *rig) {
 	r.kill(0)
 	r.await(2, complete)
 	r.revive(0)
+	r.finish()
+}
+
+func twoLostDisks(r *rig) {
+	leader, followers := r.roles()
+	r.report(leader, "Pelican Bridge is down")
+	r.kill(followers...)
+	r.kill(leader)
+	for _, hub := range followers {
+		r.replaceDisk(hub, r.layout.Hubs[leader].Dir)
+	}
+	r.revive(0, 1, 2)
 	r.finish()
 }
 

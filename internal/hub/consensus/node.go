@@ -40,6 +40,9 @@ const (
 	snapshotCheck   = 10 * time.Second
 )
 
+// raftDir holds the log and the snapshot, in the state folder.
+const raftDir = "raft"
+
 // Options are what a Node is made of.
 type Options struct {
 	// Dir is the hub's state folder.
@@ -100,8 +103,14 @@ func (n *Node) Run(ctx context.Context, lead func(context.Context) error) error 
 	return group.Wait()
 }
 
+// HasRun reports whether a Node has ever kept its log in a state folder.
+func HasRun(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, raftDir))
+	return err == nil
+}
+
 func (n *Node) runRaft(ctx context.Context, lead func(context.Context) error) (err error) {
-	dir := filepath.Join(n.Dir, "raft")
+	dir := filepath.Join(n.Dir, raftDir)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}

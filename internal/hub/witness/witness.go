@@ -75,7 +75,7 @@ func Open(dir string) (*Witness, error) {
 		return nil, fmt.Errorf("another process has the witness in %s open; stop that hub or cluster first", dir)
 	}
 	if err != nil {
-		return nil, fmt.Errorf(`opening the witness: %w; set "witness" in the hub's settings to a writable folder apart from "dir"`, err)
+		return nil, fmt.Errorf(`opening the witness in %s: %w; delete it if it is damaged, or set "witness" in the hub's settings to a writable folder`, dir, err)
 	}
 	err = w.db.View(func(tx *bolt.Tx) error {
 		if b := tx.Bucket(key); b != nil {
