@@ -90,7 +90,7 @@ func (j *judge) receipts(r *Report) (receipts []Attempt) {
 	for _, a := range r.Attempts {
 		j.verdict.Attempts++
 		switch {
-		case a.Status == 0 || a.Status == http.StatusRequestTimeout || a.Status >= http.StatusInternalServerError:
+		case a.Open():
 			j.verdict.Unanswered++
 		case a.Altered && a.Status == http.StatusConflict:
 		case a.Altered:

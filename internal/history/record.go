@@ -9,6 +9,7 @@ package history
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"time"
 )
@@ -79,6 +80,12 @@ type Attempt struct {
 	Status   int
 	Producer string `json:",omitempty"`
 	Seq      uint64 `json:",omitempty"`
+}
+
+// Open reports whether the attempt left the sender without a receipt or a
+// refusal. A cloudlet that waits for its mirror gives 202, and no seq yet.
+func (a Attempt) Open() bool {
+	return a.Status == 0 || a.Status == http.StatusAccepted || a.Status == http.StatusRequestTimeout || a.Status >= http.StatusInternalServerError
 }
 
 // Accept is an operator giving up a cloudlet's lost reports.

@@ -19,6 +19,7 @@ var kinds = []kind{
 	{name: "clone", part: cloudlet, aim: unmirrored, epochs: 5, inflict: (*rig).clone},
 	{name: "mirrored-empty", part: cloudlet, aim: mirrored, epochs: 2, inflict: mirroredDisk(false, false)},
 	{name: "mirrored-rollback", part: cloudlet, aim: mirrored, epochs: 3, inflict: mirroredDisk(false, true)},
+	{name: "mirrored-empty-alone", part: cloudlet, aim: mirrored, epochs: 4, inflict: (*rig).emptyAlone},
 	{name: "mirror-empty", part: cloudlet, aim: mirrored, epochs: 2, inflict: mirroredDisk(true, false)},
 	{name: "mirror-rollback", part: cloudlet, aim: mirrored, epochs: 3, inflict: mirroredDisk(true, true)},
 	{name: "mirror-kill", part: cloudlet, aim: mirrored, epochs: 3, inflict: (*rig).killMirror},

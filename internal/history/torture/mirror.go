@@ -42,6 +42,22 @@ func mirroredDisk(ofMirror, rollBack bool) inflicter {
 	}
 }
 
+// emptyAlone empties a cloudlet whose mirror then stays down for a while, so
+// that it has to hold its reports.
+func (g *rig) emptyAlone(ctx context.Context, b blow) error {
+	s := g.stations[b.node]
+	g.awaitMirror(ctx, s)
+	err := whileDown(ctx, s.process, func() error {
+		s.mirror.Kill()
+		s.refills = append(s.refills, time.Now())
+		return replaceFolder(s.process.Dir, "")
+	})
+	cluster.Sleep(ctx, b.length)
+	s.mirror.Revive()
+	g.awaitMirror(ctx, s)
+	return err
+}
+
 // killMirror leaves a cloudlet to carry on alone.
 func (g *rig) killMirror(ctx context.Context, b blow) error {
 	mirror := g.stations[b.node].mirror

@@ -105,15 +105,13 @@ func (r *run) deliver(ctx context.Context, d *desk, report *history.Report, mann
 // insist retries until the cloudlet gives an answer that is final.
 func (r *run) insist(ctx context.Context, d *desk, report *history.Report) (acknowledged bool) {
 	for {
-		status := r.attempt(ctx, d, report, false)
-		retry := status == 0 || status == http.StatusRequestTimeout || status >= http.StatusInternalServerError
-		if !retry || !cluster.Sleep(ctx, retryWait) {
-			return status == http.StatusOK || status == http.StatusCreated
+		if a := r.attempt(ctx, d, report, false); !a.Open() || !cluster.Sleep(ctx, retryWait) {
+			return a.Status == http.StatusOK || a.Status == http.StatusCreated
 		}
 	}
 }
 
-func (r *run) attempt(ctx context.Context, d *desk, report *history.Report, altered bool) (status int) {
+func (r *run) attempt(ctx context.Context, d *desk, report *history.Report, altered bool) history.Attempt {
 	body, contentType := encode(contentOf(report, r.record.Scenes, altered))
 	a := history.Attempt{Sent: time.Now(), Altered: altered}
 	status, answer, _ := r.exchange(ctx, sendTimeout, http.MethodPost, d.url+"/v1/reports", http.Header{"Content-Type": {contentType}}, body)
@@ -125,7 +123,7 @@ func (r *run) attempt(ctx context.Context, d *desk, report *history.Report, alte
 	_ = json.Unmarshal(answer, &receipt) // the judge objects to a receipt without its fields
 	a.Producer, a.Seq = receipt.Producer, receipt.Seq
 	note(r, &report.Attempts, a)
-	return status
+	return a
 }
 
 // encode cannot fail: it writes plain values to memory.
