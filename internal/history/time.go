@@ -6,17 +6,17 @@ import (
 )
 
 const (
-	// A ranking is due this long after its epoch's end, or failover if a
-	// minority of the hubs has a fault.
-	due      = 5 * time.Second
-	failover = 10 * time.Second
-	// reconnect is added to the one epoch in which a healed cloudlet must be back,
+	// due is how long after its epoch's end a ranking may come.
+	due = 5 * time.Second
+	// Failover takes its place while a minority of the hubs has a fault.
+	Failover = 10 * time.Second
+	// Reconnect is added to the one epoch in which a healed cloudlet must be back,
 	// since shortened epochs do not shorten timers and handshakes.
-	reconnect = 10 * time.Second
+	Reconnect = 10 * time.Second
 )
 
 // Rejoin returns how long a node may take to play its part again after a fault.
-func (r *Record) Rejoin() time.Duration { return r.Settings.Epoch() + reconnect + r.Slack }
+func (r *Record) Rejoin() time.Duration { return r.Settings.Epoch() + Reconnect + r.Slack }
 
 // RevisionWindow returns the time for which a cluster must be free of faults
 // before a partial ranking is owed a revision.
@@ -86,11 +86,11 @@ func (j *judge) checkTimeliness() {
 
 func (j *judge) checkDelay(first entry) {
 	limit := due
-	switch faulty := j.faulty(j.Hubs, first.EndsAt.Add(-j.Rejoin()), first.EndsAt.Add(failover)); {
+	switch faulty := j.faulty(j.Hubs, first.EndsAt.Add(-j.Rejoin()), first.EndsAt.Add(Failover)); {
 	case 2*faulty >= len(j.Hubs):
 		return
 	case faulty > 0:
-		limit = failover
+		limit = Failover
 	}
 	delay := first.seen.Sub(first.EndsAt)
 	j.verdict.Delays = append(j.verdict.Delays, delay)

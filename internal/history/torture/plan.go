@@ -101,14 +101,34 @@ func (g *rig) disturb(ctx context.Context, kinds []kind) {
 		k, length := deck[0], min(span(deck[0].epochs*(0.2+0.8*dice.Float64())), g.For-at)
 		deck = deck[1:]
 		for _, node := range g.victims(k, dice) {
-			l, b := &lanes[k.part][node], blow{node, length, rand.New(rand.NewPCG(dice.Uint64(), 0))}
-			if l.freeAt <= at {
-				l.freeAt = at + length
-				start := g.startOf(at, k.aim == leaderAtCut || k.aim != everyOne && dice.IntN(3) == 0)
+			b := blow{node, length, rand.New(rand.NewPCG(dice.Uint64(), 0))}
+			if begins, ok := g.book(k, b, lanes[k.part], at); ok {
+				start := g.startOf(begins, k.aim == leaderAtCut || k.aim != everyOne && dice.IntN(3) == 0)
 				faults.Go(func() { g.strike(ctx, k, b, lanes[k.part], start) })
 			}
 		}
 	}
+}
+
+// book finds a fault its time in the plan, if there is one. A fault of the
+// leader waits until it has the hubs to itself, so that the failover is timed.
+func (g *rig) book(k kind, b blow, lanes []lane, at time.Duration) (begins time.Duration, ok bool) {
+	if k.aim != leaderAtCut {
+		if ok = lanes[b.node].freeAt <= at; ok {
+			lanes[b.node].freeAt = at + b.length
+		}
+		return at, ok
+	}
+	for i := range lanes {
+		at = max(at, lanes[i].freeAt+history.Reconnect+g.epoch())
+	}
+	if at+b.length > g.For {
+		return 0, false
+	}
+	for i := range lanes {
+		lanes[i].freeAt = at + g.epoch() + max(b.length, history.Failover)
+	}
+	return at, true
 }
 
 func (g *rig) victims(k kind, dice *rand.Rand) []int {
