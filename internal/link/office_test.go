@@ -123,6 +123,27 @@ func TestAnIdleFleetFindsTheNewLeaderAtTheCut(t *testing.T) {
 	})
 }
 
+func TestALeaderMayFailAtAnyPointOfAHandshake(t *testing.T) {
+	for after := time.Duration(0); after < 4*time.Second; after += 200 * time.Millisecond {
+		simulate(t, daily, func(t *testing.T, r *rig) {
+			s, c := r.add(64, 0, satellite(64, 0)), &council{}
+			s.dialer.Close()
+			s.start(hubPort, hubPort+1, hubPort+2)
+			r.elect(c, 0)
+			dialled := make(chan error)
+			go func() {
+				_, err := s.dialer.Dial(r.within(after + 15*time.Second))
+				dialled <- err
+			}()
+			time.Sleep(after)
+			r.elect(c, 1)
+			if err := <-dialled; err != nil {
+				t.Errorf("with the leader gone after %v: %v", after, err)
+			}
+		})
+	}
+}
+
 func TestARevokedCloudletGetsNoReply(t *testing.T) {
 	simulate(t, time.Second, func(t *testing.T, r *rig) {
 		s := r.add(64, 0, satellite(64, 0))

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -86,9 +87,9 @@ type lookout struct {
 }
 
 // tick runs under the Conn's lock, and returns when to call it next. clock is a
-// reading of the hub's clock.
+// reading of the hub's clock, or zero if there has been none yet.
 func (l *lookout) tick(d *Dialer, c *Conn, clock clockSample, now time.Time) time.Time {
-	if !now.Before(l.checkAt) {
+	if clock.roundTrip > 0 && !now.Before(l.checkAt) {
 		if now.Sub(c.lastHeard) > checkUnlessHeard {
 			c.lane.Ask()
 		}
@@ -98,7 +99,7 @@ func (l *lookout) tick(d *Dialer, c *Conn, clock clockSample, now time.Time) tim
 	if since.IsZero() {
 		since = now // whatever is sent next goes out now at the earliest
 	}
-	if doubtAt := since.Add(clock.roundTrip + doubtAfter); now.Before(doubtAt) {
+	if doubtAt := since.Add(cmp.Or(clock.roundTrip, slowFlight) + doubtAfter); now.Before(doubtAt) {
 		if l.stop != nil {
 			l.stop()
 			l.stop = nil

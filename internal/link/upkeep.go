@@ -120,7 +120,7 @@ func (r *cloudletRole) tick(c *Conn, now time.Time) (next, giveUp time.Time) {
 	if since := c.lane.Unanswered(); !since.IsZero() {
 		giveUp = since.Add(r.d.patience())
 	}
-	if len(r.d.hubs) > 1 && r.taken > 0 {
+	if len(r.d.hubs) > 1 {
 		next = lane.Earlier(next, r.lookout.tick(r.d, c, r.best, now))
 	}
 	return lane.Earlier(next, r.askAt), giveUp
