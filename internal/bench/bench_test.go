@@ -43,11 +43,26 @@ func TestRealClusters(t *testing.T) {
 	program := clustertest.Build(t)
 	t.Setenv("TMPDIR", t.TempDir()) // a run that fails keeps its folder
 
-	// The two wait on the clock, so they go side by side.
+	// They all wait on the clock, so they go side by side.
 	done := make(chan bool)
 	go func() { done <- t.Run("a lying binary is caught", func(t *testing.T) { testLiar(t, program) }) }()
+	go func() { done <- t.Run("the leading hub is killed", func(t *testing.T) { testFailover(t, program) }) }()
 	t.Run("every fault leaves rankings exact", func(t *testing.T) { testFaults(t, program) })
 	<-done
+	<-done
+}
+
+func testFailover(t *testing.T, program string) {
+	o := smallRun(t)
+	o.Crest, o.Epoch, o.Epochs, o.PhotoShare = program, 6*time.Second, 1, 0
+	o.Hubs, o.FailLeader = 3, workload.Kill
+	var out, progress strings.Builder
+	if err := Run(t.Context(), o, &out, &progress); err != nil {
+		t.Fatalf("%v\n%s%s", err, &progress, &out)
+	}
+	if strings.Contains(out.String(), "\nranking_delay_worst_s=0.") {
+		t.Errorf("the ranking came sooner than an election can:\n%s", &out)
+	}
 }
 
 func testFaults(t *testing.T, program string) {
