@@ -92,6 +92,7 @@ func (s *Store) Rewind(ctx context.Context, keep, reach uint64) error {
 		next.Reach, next.Counted = max(keep, reach), min(next.Counted, keep)
 		next.Timeline.Trim(keep)
 		s.counted.Store(0)
+		s.rewinds.Add(1)
 		return s.rewrite(ctx, next, keep, nil)
 	})
 }

@@ -45,10 +45,10 @@ func (s *Store) Save(ctx context.Context, r *report.Report, photos [][]byte) (se
 
 // SaveAll is Save for many reports, in order and in one commit.
 func (s *Store) SaveAll(ctx context.Context, submissions []Submission) []Result {
-	term := s.term.Load()
+	rewinds := s.rewinds.Load()
 	results := s.saveHere(ctx, submissions)
 	// Repeats wait too, since the first answer may still be waiting.
-	if slices.ContainsFunc(results, func(r Result) bool { return r.Seq != 0 }) && s.awaitTwin() && term == s.term.Load() {
+	if slices.ContainsFunc(results, func(r Result) bool { return r.Seq != 0 }) && s.awaitTwin() && rewinds == s.rewinds.Load() {
 		for i := range results {
 			results[i].Mirrored = results[i].Seq != 0
 		}

@@ -72,6 +72,8 @@ type Store struct {
 	term    atomic.Pointer[term]
 	counted atomic.Uint64
 	twin    twin
+	// rewinds counts the times that saved reports have had to give up their seqs.
+	rewinds atomic.Uint64
 	damage  damage
 
 	saves   chan *request
