@@ -39,9 +39,8 @@ drift would then let a sample that sat 2 s in a queue move the clock by 1 s.
 
 Reports of a boot that never heard the hub, and reports stamped over 1 s late because the hub's time
 was set back, leave a *gap*. A cut in a gap is `ErrNoClock`. Its position is still fixed and returned,
-so later epochs can age their reports. The cost: if a hub once gives a time years ahead and a report is
-saved then, the cloudlet stays missing until its log is replaced. We prefer that to rankings that
-silently lack its reports.
+so later epochs can age their reports. At first a hub that once gave a time years ahead left the cloudlet
+missing until its log was replaced. Stamps over an hour ahead are now [taken back](store-repair.md).
 
 ## What the tests missed
 

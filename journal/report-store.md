@@ -67,9 +67,9 @@ The tests inject the error around a real commit; no test makes the kernel's own 
 `TestPowerCutLosesNothingAcknowledged` copies the image behind a mounted ext4 volume, which drops
 what was not synced. It failed, as it should, with bbolt's sync removed and with the photo's removed.
 
-bbolt checksums only its roots, so every value carries a CRC that covers its key. Known limits: damage
-to the newest root looks like a torn commit and drops that commit, and damage to a key of the retry
-index can let a retry be saved twice.
+bbolt checksums only its roots, so every value carries a CRC that covers its key. That left two gaps: damage
+to the newest root looked like a torn commit, and a damaged key of the retry index looked absent.
+[store-repair.md](store-repair.md) closes them.
 
 ## What went wrong
 

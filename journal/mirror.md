@@ -1,0 +1,86 @@
+# A mirror that follows, and reports held without a seq
+
+## Problem
+
+A cloudlet's disk held the only copy of its reports. The hubs could tell that a log had shrunk below
+the last cut, but could not undo it, nor see a loss since that cut. A site has room for one more small
+machine, not two, and must go on taking reports when either is down.
+
+## Who commits first
+
+| Option | Verdict |
+|---|---|
+| Raft | Two nodes have no majority when one is down. Not built |
+| Commit on both at once | Saves one commit of latency, but a plain crash can leave the mirror ahead or parted, so every restart needs the merge. Not built |
+| The cloudlet, then the mirror, then the receipt | Chosen. A mirror that is ahead is then proof of a loss |
+
+The store's writer never waits for the mirror. Callers do, so one push carries all that was committed
+during the last, and a hung mirror holds no lock. There is one message for catching up, following and
+restoring: a run of records with the source's state. The mirror is an ordinary store.
+
+`go test -bench . -cpu 4 ./internal/cloudlet/mirror` runs both sides in one process, over loopback TLS, on one
+ext4 disk of a shared virtual machine, without HTTP. The ranges are of three alternating runs, and the rest are single runs.
+
+| | Alone | Mirrored |
+|---|---|---|
+| 1 caller, median | 0.9 to 1.0 ms | 2.5 to 2.9 ms |
+| 1 caller, p99 | 2.0 to 2.3 ms | 4.7 to 4.9 ms |
+| 64 callers, reports/s | 17,688 to 19,807 | 8,027 to 9,885 |
+| 50 reports/s with a 1 MB photo each, median and p99 | 5.7 and 12.9 ms | 14.9 and 24.2 ms |
+| Restoring 120,000 text reports, a day at the mean rate | | 0.84 s |
+| Restoring 1,000,000 | | 8.5 s |
+
+Callers that each wait for a receipt go half as fast, since they wait for two commits in a row. While other work
+saturated the disk, a lone save took 20 to 120 ms, and the mirror still stayed in step. Two machines, SD cards and
+a restore with photos were not measured. A restore syncs each photo in turn.
+
+## An empty cloudlet whose mirror is down
+
+| Option | Verdict |
+|---|---|
+| Refuse until the mirror is back | Citizens are refused for as long as the second fault lasts |
+| Start a new log, and merge later | Receipts 1, 2, 3 would name two reports each, and the merge would change them |
+| Start at a seq far above any old one | Scans, cuts and evidence all rest on dense seqs |
+| Keep reports durably, answer 202 without a seq, and stay away from the hubs | Chosen |
+
+The same table of held reports then did three more jobs: the losing side of parted logs, an
+interrupted restore, and clones.
+
+A first start looks the same as a replaced disk, so `crest mirror add` creates the log.
+
+## What we chose not to detect
+
+A mirror that restarts cannot know whether the cloudlet took reports meanwhile. We could have called every
+restore from such a mirror a loss. But a power cut that stops both machines and kills a card is the
+likeliest restore of all, and would then always need an operator. So those receipts say `"mirrored": false`,
+and the hubs' mark catches the loss from the next cut on.
+
+## Parted logs
+
+Letting the mirror always win is simpler. But a cloudlet that was rolled back by a minute, and then ranked for days
+without its mirror, would renumber days of counted reports. So the log records the highest cut that a hub
+was given, and wins if that lies past the fork.
+
+## Clones
+
+Two real processes from one folder, without a mirror, each took one report an epoch for 14 epochs of 2 s.
+They took the link from each other 55 times, and 10 of the 14 latest rankings were complete while lacking
+half of the reports. The process that the hub's mark follows sees nothing wrong, so only the hub can fix that.
+With a mirror, which serves one process at a time, none of the 14 was complete.
+
+## What the tests caught, and missed
+
+Eight faults were planted, one at a time: no wait for the mirror at a receipt, or at a cut; seqs given by an unconfirmed log;
+the loser's reports dropped in a merge; and each of the store's four new guards removed. Seven failed a test. The
+one that passed is described in [store-repair.md](store-repair.md).
+
+Two faults were found by reading, and no test had shown either. The keeper stopped at the signal, ahead of the
+HTTP server, so a planned stop under load sent its last receipts unmirrored, just before a disk might be
+swapped. And a repair made the new file readable before it ended the link, so one answer could have come from
+a log with lost reports under the old identity.
+
+A test that swaps disks under load once met a receipt with `"mirrored": false`, with the mirror in step. A
+receipt was marked mirrored only if the store's mode had not changed during the save, which was meant to catch a rewind, and
+also caught the end of a restore. It now counts rewinds, and 24 further runs met none.
+
+Fuzzing ran 704,617 inputs through the cloudlet's decoders and 43,630 request series through a real copy, and found nothing.
