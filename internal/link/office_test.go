@@ -123,6 +123,26 @@ func TestAnIdleFleetFindsTheNewLeaderAtTheCut(t *testing.T) {
 	})
 }
 
+func TestALeaderThatDiesAfterAnAcknowledgementIsNoticed(t *testing.T) {
+	for after := 400 * time.Millisecond; after < 6*time.Second; after += 400 * time.Millisecond {
+		simulate(t, daily, func(t *testing.T, r *rig) {
+			s, c := r.add(64, 0, satellite(64, 0)), &council{}
+			s.dialer.Close()
+			s.start(hubPort, hubPort+1, hubPort+2)
+			r.elect(c, 0)
+			up, down := s.connect(10 * time.Second)
+			cut := time.Now().Truncate(daily).Add(daily)
+			time.Sleep(time.Until(cut))
+			r.pass(up, down, 100, time.Second)
+			time.Sleep(time.Until(cut.Add(after)))
+			r.elect(c, 1)
+			if _, err := up.Receive(r.within(6 * time.Second)); !errors.As(err, new(*leaderMoved)) {
+				t.Errorf("with the leader gone %v after the cut: %v", after, err)
+			}
+		})
+	}
+}
+
 func TestALeaderMayFailAtAnyPointOfAHandshake(t *testing.T) {
 	for after := time.Duration(0); after < 4*time.Second; after += 200 * time.Millisecond {
 		simulate(t, daily, func(t *testing.T, r *rig) {

@@ -18,13 +18,12 @@ const (
 	// doubtAfter is how much longer than a round trip an answer may take before
 	// the cloudlet looks for another leader.
 	doubtAfter = 400 * time.Millisecond
-	// checkUnlessHeard spares a check of a hub that has just spoken.
-	checkUnlessHeard = time.Second
 )
 
 // checks are when, around each epoch's end, a cloudlet makes sure of its hub.
-// A new leader cannot reach it through a NAT, so it must notice by itself.
-var checks = []time.Duration{-9 * time.Second, -5 * time.Second, -time.Second, 1500 * time.Millisecond}
+// A new leader cannot reach it through a NAT, so it must notice by itself, also
+// when the hub dies after acknowledging its answer.
+var checks = []time.Duration{-7 * time.Second, -time.Second, time.Second, 2500 * time.Millisecond, 6 * time.Second}
 
 // leaderMoved ends a Conn when another hub answers a knock. Only a leader does.
 type leaderMoved struct {
@@ -90,9 +89,7 @@ type lookout struct {
 // reading of the hub's clock, or zero if there has been none yet.
 func (l *lookout) tick(d *Dialer, c *Conn, clock clockSample, now time.Time) time.Time {
 	if clock.roundTrip > 0 && !now.Before(l.checkAt) {
-		if now.Sub(c.lastHeard) > checkUnlessHeard {
-			c.lane.Ask()
-		}
+		c.lane.Ask()
 		l.checkAt = now.Add(untilCheck(clock.hubTime.Add(now.Sub(clock.at)), d.epoch))
 	}
 	since := c.lane.Unanswered()
