@@ -154,24 +154,25 @@ func Read(path string) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	var r Record
-	if err = json.Unmarshal(data, &r); err == nil {
-		err = r.validate()
-	}
+	r, err := parse(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a record of `crest-bench torture`: %w", path, err)
 	}
-	return &r, nil
+	return r, nil
 }
 
-func (r *Record) validate() error {
+func parse(data []byte) (*Record, error) {
+	var r Record
+	if err := json.Unmarshal(data, &r); err != nil {
+		return nil, err
+	}
 	if r.Settings.EpochMs <= 0 || r.Settings.K <= 0 {
-		return fmt.Errorf("it has the settings %+v", r.Settings)
+		return nil, fmt.Errorf("it has the settings %+v", r.Settings)
 	}
 	for i, report := range r.Reports {
 		if report == nil || report.Scene < 0 || report.Scene >= len(r.Scenes) {
-			return fmt.Errorf("report %d is of no scene", i)
+			return nil, fmt.Errorf("report %d is of no scene", i)
 		}
 	}
-	return nil
+	return &r, nil
 }

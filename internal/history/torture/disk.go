@@ -152,7 +152,7 @@ func (g *rig) clone(ctx context.Context, b blow) error {
 	if err := g.runClone(ctx, s, i, b); err != nil {
 		return err
 	}
-	return g.readmit(ctx, s.ID, time.Now().Add(g.record.Rejoin()))
+	return g.readmit(ctx, s.ID, time.Now().Add(g.epoch()+history.Reconnect))
 }
 
 func (g *rig) runClone(ctx context.Context, s *station, i backup, b blow) error {
