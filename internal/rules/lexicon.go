@@ -24,6 +24,9 @@ type Lexicon struct {
 	Facilities []Synonyms `json:"facilities,omitempty" yaml:"facilities"`
 	// Modifiers are plain words that names are translated by, such as "north".
 	Modifiers []Synonyms `json:"modifiers,omitempty" yaml:"modifiers"`
+	// Translations are the nouns and given names that names are translated by,
+	// such as "pine". Unlike a modifier, one is a name alone.
+	Translations []Synonyms `json:"translations,omitempty" yaml:"translations"`
 	// Damage holds words that say that a thing is broken, such as "down".
 	Damage []string `json:"damage,omitempty" yaml:"damage"`
 	// Lack holds words that say that a supply is wanted, such as "need".
@@ -36,6 +39,8 @@ type Lexicon struct {
 	Near []string `json:"near,omitempty" yaml:"near"`
 	// Counted holds words that make the number before them a count.
 	Counted []string `json:"counted,omitempty" yaml:"counted"`
+	// Fillers may come between the words of a phrase: "power is still out".
+	Fillers []string `json:"fillers,omitempty" yaml:"fillers"`
 	// Links may stand inside a name and add nothing to it, such as "de".
 	Links []string `json:"links,omitempty" yaml:"links"`
 	// Stop words end a name.
@@ -63,6 +68,9 @@ type Kind struct {
 	Things []string `json:"things,omitempty" yaml:"things"`
 	// Supplies mean this kind beside a word of lack.
 	Supplies []string `json:"supplies,omitempty" yaml:"supplies"`
+	// Subjects mean this kind beside one of its Signs: "river" and "rising".
+	Subjects []string `json:"subjects,omitempty" yaml:"subjects"`
+	Signs    []string `json:"signs,omitempty" yaml:"signs"`
 }
 
 // Synonyms is a word with its translations and abbreviations.
@@ -76,16 +84,18 @@ type Synonyms struct {
 }
 
 // synonyms returns the lexicon's lists of synonyms. Entries relies on their order.
-func (l *Lexicon) synonyms() []*[]Synonyms { return []*[]Synonyms{&l.Facilities, &l.Modifiers} }
+func (l *Lexicon) synonyms() []*[]Synonyms {
+	return []*[]Synonyms{&l.Facilities, &l.Modifiers, &l.Translations}
+}
 
 // lists returns the lexicon's own word lists. Entries relies on their order.
 func (l *Lexicon) lists() []*[]string {
-	return []*[]string{&l.Damage, &l.Lack, &l.Negations, &l.Neutral, &l.Near, &l.Counted, &l.Links, &l.Stop, &l.Plain}
+	return []*[]string{&l.Damage, &l.Lack, &l.Negations, &l.Neutral, &l.Near, &l.Counted, &l.Links, &l.Stop, &l.Plain, &l.Fillers}
 }
 
 // lists returns the kind's lists. Entries relies on their order.
 func (k *Kind) lists() []*[]string {
-	return []*[]string{&k.Related, &k.Words, &k.Hints, &k.Things, &k.Supplies}
+	return []*[]string{&k.Related, &k.Words, &k.Hints, &k.Things, &k.Supplies, &k.Subjects, &k.Signs}
 }
 
 func (l *Lexicon) kind(name string) *Kind {

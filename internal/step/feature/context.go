@@ -9,10 +9,17 @@ func (r *reading) readContext() {
 	}
 	r.resolveWords()
 	for i := range r.tokens {
-		if t := &r.tokens[i]; t.class == number && !r.bound(i) {
+		if t := &r.tokens[i]; t.class == number && !r.bound(i) || r.counts(i) {
 			t.class = stop
 		}
 	}
+}
+
+// counts reports whether token i is a number in words, or an ordinal, that names
+// nothing: "two houses", "2nd floor".
+func (r *reading) counts(i int) bool {
+	t, after := &r.tokens[i], r.after(i)
+	return t.class == modifier && isDigit(t.as.key[0]) && after.as.sense.roles&counted != 0 && !after.proper && r.after(min(i+1, len(r.tokens)-1)).class != facility
 }
 
 // capitalsMarkNames is false for a text in capitals or in headline style.
@@ -62,7 +69,11 @@ func (r *reading) meant(i int) *word {
 	case w.typoOf.class == facility:
 		// A name has one facility, so "Marker Street" is no market.
 		alone := before.class != facility && after.class != facility
-		if t.shape != title || alone && (before.namesSomething() || after.namesSomething() || !name && w.typo > changed) {
+		if t.shape != title && (w.typo > changed || after.class != facility) || alone && (before.namesSomething() || after.namesSomething() || !name && w.typo > changed) {
+			return w.typoOf
+		}
+	case w.typoOf.noun && w.listedAs == 0:
+		if w.typo == slipped || len(w.text) >= minTypoLength[changed] {
 			return w.typoOf
 		}
 	case w.listedAs != 0 && (t.shape == title || after.class == facility || before.class == facility && w.typo == changed):
@@ -129,10 +140,17 @@ func (r *reading) inName(i int) certainty {
 		if t.class == plain && after.class == facility {
 			return perhaps
 		}
+		// "on flood street", but not "on flooded street"
+		if t.class == telling && t.as.sense.roles == 0 && !looksLikeVerb(t.own.text) && before.as.sense.roles&near != 0 && r.endsName(i+1) {
+			return perhaps
+		}
 	case t.class == stop:
 		opens := after.proper && after.class != stop && before.class != facility
-		if t.proper && t.as.sense.roles == 0 && (opens || led) {
+		if t.proper && t.as.sense.roles&^filler == 0 && (opens || led) {
 			return surely // "Our Lady Church", "rue Menos"
+		}
+		if t.as.sense.roles == 0 && after.proper && r.endsName(i+1) {
+			return perhaps // "Pass Road" at the start of a sentence
 		}
 	case t.proper && (onFacility || after.proper && after.name == surely):
 		return surely // "Flood Street", "Burning Tree Lane"
@@ -140,6 +158,16 @@ func (r *reading) inName(i int) certainty {
 		return perhaps // "Flooded Street", "calle Fuego", "Sarah Flood"
 	}
 	return unlikely
+}
+
+// endsName reports whether token i is a facility that follows its name, with no
+// more of a name after it.
+func (r *reading) endsName(i int) bool {
+	if i == len(r.tokens) || r.tokens[i].gap > space || r.tokens[i].class != facility || r.tokens[i].leads() {
+		return false
+	}
+	after := r.after(i)
+	return !after.proper && after.class != facility && after.class != number && after.class != modifier
 }
 
 // leads reports whether t is a facility in another language than the names'

@@ -1,7 +1,9 @@
 package feature
 
 import (
+	"bytes"
 	"math/bits"
+	"unicode"
 	"unicode/utf8"
 
 	"crest/internal/geo"
@@ -132,7 +134,7 @@ func (e *Extractor) decodePhrase(r *wire.Reader) *Phrase {
 		for i := range text {
 			text[i] = r.Byte()
 		}
-		if utf8.Valid(text) {
+		if utf8.Valid(text) && !bytes.ContainsFunc(text, unicode.IsControl) {
 			p = e.phrases.get(text, e.newPhrase)
 		}
 	}

@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode"
@@ -52,34 +53,89 @@ func (e *Extractor) splitPoints(text string) []int {
 			}
 		}
 	}
-	var ends []int
-	convincing := false
+	var parts []segment
 	for end := len(text); end > 0; end = best[end].from {
-		ends = append(ends, utf8.RuneCountInString(text[:end]))
 		from := best[end].from
-		cost := best[end].cost - best[from].cost
-		convincing = convincing || cost == distinctiveCost || cost == commonCost && end-from >= minDistinctive
+		parts = append(parts, segment{e.partWord(text[from:end]), end - from, end, best[end].cost - best[from].cost})
 	}
-	if !convincing {
-		return ends[:1] // "delmas" is not "del mas"
+	slices.Reverse(parts)
+	if !convincing(parts) {
+		parts = parts[len(parts)-1:]
 	}
-	slices.Reverse(ends)
+	var ends []int
+	for _, p := range keepNameWhole(parts) {
+		ends = append(ends, utf8.RuneCountInString(text[:p.end]))
+	}
 	return ends
+}
+
+// segment is a stretch of a word that was written without spaces.
+type segment struct {
+	word            *word // nobody's if it is not in the lexicon
+	size, end, cost int
+}
+
+func (p segment) known() bool { return p.word != nobody.own }
+
+// convincing is false for "del|mas", which is more likely one name, and true
+// for "sin|luz".
+func convincing(parts []segment) bool {
+	allKnown := !slices.ContainsFunc(parts, func(p segment) bool { return !p.known() })
+	return slices.ContainsFunc(parts, func(p segment) bool {
+		return p.cost == distinctiveCost || p.cost == commonCost && (p.size >= minDistinctive || allKnown && p.word.sense.supplies != 0)
+	})
+}
+
+// keepNameWhole joins the parts beside a facility if they look like the pieces
+// of one word: "over|look|bridge", "bright|on|street".
+func keepNameWhole(parts []segment) []segment {
+	from, to := 0, len(parts)
+	switch {
+	case parts[to-1].word.class == facility:
+		to--
+	case parts[0].word.class == facility:
+		from++
+	default:
+		return parts
+	}
+	for from < to && parts[from].word.class == link {
+		from++
+	}
+	shattered := false
+	for _, p := range parts[from:to] {
+		if p.word.class == telling || p.word.listed || p.word.class == modifier && p.size > minUnknownPart || p.cost == distinctiveCost && !p.known() {
+			return parts
+		}
+		shattered = shattered || p.known() && (p.word.class == stop || p.word.class == link) || !p.known() && p.size <= minDistinctive
+	}
+	if !shattered {
+		return parts
+	}
+	return slices.Delete(parts, from, to-1)
+}
+
+// partWord returns the word of the lexicon that text is, or is the plural of.
+func (e *Extractor) partWord(text string) *word {
+	w := e.vocabulary.words[text]
+	if w == nil && len(text) > minDistinctive {
+		w = e.vocabulary.words[strings.TrimSuffix(text, "s")]
+	}
+	return cmp.Or(w, nobody.own)
 }
 
 func (e *Extractor) partCost(text string, from, end int) (cost int, ok bool) {
 	part := text[from:end]
-	w, last := e.vocabulary.words[part], end == len(text)
+	w, last := e.partWord(part), end == len(text)
 	switch {
 	case !last && !utf8.RuneStart(text[end]), !last && isDigit(text[end]) && isDigit(text[end-1]):
 		return 0, false
-	case w != nil && w.class == modifier && len(part) >= minUnknownPart && !last:
+	case w.class == modifier && len(part) >= minUnknownPart && !last:
 		return distinctiveCost, true
-	case len(part) >= minDistinctive && (e.gazetteer.words[part] || w != nil && (w.class == facility || w.class == telling)):
+	case len(part) >= minDistinctive && (e.gazetteer.words[keyOf(part)] || w.class == facility || w.class == telling || w.noun):
 		return distinctiveCost, true
-	case w != nil && w.class == link && len(part) > 1:
+	case w.class == link && len(part) > 1:
 		return linkCost, true
-	case w != nil && len(part) > 1, len(part) >= minUnknownPart && e.gazetteer.words[part]:
+	case w != nobody.own && len(part) > 1, len(part) >= minUnknownPart && e.gazetteer.words[part]:
 		return commonCost, true
 	case isDigit(part[0]):
 		c, _ := numeral(part)

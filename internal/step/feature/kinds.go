@@ -8,16 +8,17 @@ import (
 // The strengths of evidence for a kind. A report has every kind with at least
 // stated evidence, or failing those the kinds with the strongest.
 const (
-	faint   = iota + 1 // damage at a place: "closed at Oak Street"
+	faint   = iota + 1 // damage at a place, as in "closed at Oak Street", or a hint in a name
 	hinted             // a hint
 	likely             // a kind's word in what may be a name, or damage at a hinted place
-	stated             // a kind's word, a damaged thing or a lacking supply
+	stated             // a kind's word, a damaged thing, a lacking supply or a subject with its sign
 	labeled            // any of those in a tag
 )
 
 // How many words apart two mentions may be and still belong together.
 const (
 	damageReach = 6
+	signReach   = 5
 	lackReach   = 3
 	// maxSupplies is the longest list that a word of lack can follow.
 	maxSupplies = 6
@@ -40,6 +41,17 @@ func (t *tally) add(kinds KindSet, strength, at int) {
 		}
 	}
 	t.by[strength] |= kinds
+}
+
+// addHints lets any other hint outweigh a name's: "Pelican Bridge, smoke everywhere".
+func (t *tally) addHints(m *mention) {
+	switch {
+	case m.located:
+	case m.landmark:
+		t.add(m.hints, faint, m.from)
+	default:
+		t.add(m.hints, hinted, m.from)
+	}
 }
 
 func (t *tally) atLeast(strength int) (kinds KindSet) {
@@ -89,12 +101,11 @@ func (r *reading) readKinds() (KindSet, Kind) {
 			}
 		case m.words != 0:
 			r.state(&t, m, m.words)
+		case m.signs != 0 && r.readSign(&t, i):
 		case r.wholeTag(m) && m.kinds() != 0 && !m.located:
 			r.readTag(&t, m)
 		default:
-			if !m.located {
-				t.add(m.hints, hinted, m.from)
-			}
+			t.addHints(m)
 			if m.roles&damage != 0 {
 				r.readDamage(&t, i)
 			}
@@ -167,6 +178,33 @@ func (r *reading) wantedAfter(i int) bool {
 	return false
 }
 
+// readSign credits the kinds that the sign at mention i shares with a subject in
+// its clause, and reports whether there are any. A subject that only says
+// where, as in "no room at the shelter", is weaker.
+func (r *reading) readSign(t *tally, i int) (found bool) {
+	m := &r.mentions[i]
+	for j := max(i-signReach, 0); j < min(i+signReach+1, len(r.mentions)); j++ {
+		other := &r.mentions[j]
+		kinds := m.signs & other.subjects
+		if kinds == 0 || j == i || other.doubtful || other.clause != m.clause || max(m.from-other.to, other.from-m.to) > signReach {
+			continue
+		}
+		if other.supplies != 0 && r.lacking(j) || r.negated(j) {
+			continue
+		}
+		if other.located || other.landmark {
+			t.add(kinds, likely, other.from)
+			continue
+		}
+		r.state(t, other, kinds)
+		found = true
+	}
+	if found {
+		r.spend(m)
+	}
+	return found
+}
+
 // readDamage credits the thing that the word of damage at mention i is about:
 // the nearest in its clause, with places that only say where coming last.
 func (r *reading) readDamage(t *tally, i int) {
@@ -179,10 +217,13 @@ func (r *reading) readDamage(t *tally, i int) {
 		if other.things == 0 || other.doubtful || other.clause != m.clause || distance > damageReach {
 			continue
 		}
-		if other.located {
+		switch {
+		case other.located:
 			distance += locatedPenalty
-		} else if j > 0 && r.mentions[j-1].things != 0 && r.before(other.from).class == link {
+		case j > 0 && r.mentions[j-1].things != 0 && r.before(other.from).class == link:
 			distance += locatedPenalty / 2 // "puente de la calle Olmo caído"
+		case other.landmark:
+			distance++ // "Oak Street collapsed house"
 		}
 		if thing == nil || distance < nearest {
 			thing, nearest = other, distance

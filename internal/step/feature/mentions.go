@@ -8,6 +8,8 @@ type mention struct {
 	clause, sentence int
 	// located is true for a place that only says where: "near the bridge".
 	located bool
+	// landmark is true for the facility in a name: "Pelican Bridge".
+	landmark bool
 	// doubtful is true for a word that may be part of a name.
 	doubtful bool
 }
@@ -53,8 +55,8 @@ func (r *reading) match(m *mention) bool {
 		return false
 	}
 	m.sense, m.to = t.as.sense, m.from+1
-	if phrase := r.termAt(m.from); phrase != nil {
-		m.sense, m.to = phrase.sense, m.to+len(phrase.rest)
+	if phrase, end := r.termAt(m.from); phrase != nil {
+		m.sense, m.to = phrase.sense, end
 		if m.roles&neutral != 0 {
 			r.neutralise(m)
 			return false
@@ -66,23 +68,41 @@ func (r *reading) match(m *mention) bool {
 		return true
 	}
 	m.doubtful = t.name == perhaps
+	m.landmark = t.class == facility && (t.listed || r.before(m.from).inName() || t.leads() && r.after(m.from).inName())
 	// In "Bridge Street" only the last facility says what the place is.
 	modifies := t.class == facility && r.after(m.from).class == facility && !t.leads()
 	return t.name != surely && !modifies && m.sense != sense{}
 }
 
-func (r *reading) termAt(i int) *term {
+func (t *token) inName() bool { return t.namesSomething() || t.class == modifier || t.name != unlikely }
+
+// termAt returns the longest phrase that starts at token i, and its end.
+func (r *reading) termAt(i int) (*term, int) {
 	terms := r.tokens[i].as.root.terms
-next:
 	for n := range terms {
-		for k, want := range terms[n].rest {
-			if t := r.after(i + k); t.as.root != want {
-				continue next
-			}
+		if end := r.follows(i, terms[n].rest); end > 0 {
+			return &terms[n], end
 		}
-		return &terms[n]
 	}
-	return nil
+	return nil, 0
+}
+
+// maxFillers is how many fillers a phrase may have among its words.
+const maxFillers = 3
+
+// follows returns the end of the words rest if they come after token i, or 0.
+func (r *reading) follows(i int, rest []*word) int {
+	for spare := maxFillers; len(rest) > 0; i++ {
+		switch t := r.after(i); {
+		case t.as.root == rest[0] && t.name != surely:
+			rest = rest[1:]
+		case t.as.sense.roles&filler != 0 && spare > 0:
+			spare--
+		default:
+			return 0
+		}
+	}
+	return i + 1
 }
 
 // neutralise makes a phrase such as "gas station" a name like any other.

@@ -76,8 +76,8 @@ func (r *reading) names(listed bool) []string {
 	add(compound(words))
 	for i, t := range words {
 		numbered := i+1 < len(words) && words[i+1].class == number
-		if t.class == unknown && !numbered && len(t.own.key) >= minLoneName {
-			add(t.own.key)
+		if t.class == unknown && !numbered && len(t.own.text) >= minLoneName {
+			add(t.keyWord().key)
 		}
 	}
 	return names
@@ -89,17 +89,34 @@ func nameOf(words ...*token) string {
 	for i, t := range words {
 		keys[i] = t.keyWord().key
 	}
+	return joinKeys(keys)
+}
+
+func joinKeys(keys []string) string {
 	slices.Sort(keys)
 	return strings.Join(keys, " ")
 }
 
-// compound returns the two words of a name written as one, facilities aside,
-// since no list can tell where a hashtag splits: "#rustyswing" is "Rusty Swing",
-// and "#redwoodbridge" is "Redwood Bridge".
+// maxCompound is the most words that are also known by their joined form.
+const maxCompound = 3
+
+// compound returns a name with all its words but the facilities written as one,
+// since no list can tell where a hashtag splits:
+// "#rustyswing" is "Rusty Swing", and "#redwoodbridge" is "Redwood Bridge".
 func compound(words []*token) string {
-	words = slices.DeleteFunc(slices.Clone(words), func(t *token) bool { return t.class == facility })
-	if len(words) != 2 || isDigit(words[0].raw[0]) || isDigit(words[1].raw[0]) {
+	var parts, facilities []string
+	for _, t := range words {
+		switch {
+		case isDigit(t.raw[0]):
+			return ""
+		case t.class == facility:
+			facilities = append(facilities, t.keyWord().key)
+		default:
+			parts = append(parts, t.own.text)
+		}
+	}
+	if len(parts) < 2 || len(parts) > maxCompound {
 		return ""
 	}
-	return newWord(words[0].own.text+words[1].own.text, unknown).key
+	return joinKeys(append(facilities, keyOf(strings.Join(parts, ""))))
 }

@@ -102,7 +102,7 @@ func (r *reading) runEnd(from int) int {
 		if t.class == link {
 			continue
 		}
-		if i > end && !r.linked(from, end-1, i) {
+		if i > end && !r.linked(from, end-1, i) || i == end && r.parted(from, i) {
 			break
 		}
 		if own := t.style(); style == caseless {
@@ -116,6 +116,20 @@ func (r *reading) runEnd(from int) int {
 		end, words = i+1, words+1
 	}
 	return end
+}
+
+// parted reports whether a name ends before token i although no capital says so.
+// An English facility closes its name, and a Spanish one opens it.
+func (r *reading) parted(from, i int) bool {
+	t, last, next := &r.tokens[i], &r.tokens[i-1], r.after(i)
+	if t.listed && last.listed || t.proper && last.proper {
+		return false
+	}
+	if t.leads() && next.namesSomething() {
+		return last.class == unknown || last.class == plain
+	}
+	closed := last.class == facility && !last.leads() && i-1 > from && r.tokens[i-2].class != modifier
+	return closed && (t.class == unknown || t.class == plain) && next.class != facility
 }
 
 // style returns the case of the run that t can be in, or caseless for any.
@@ -176,6 +190,9 @@ func (r *reading) promise(c candidate) int {
 		if sign.present {
 			promise += sign.worth
 		}
+	}
+	if promise == 1 && !has[modifier] {
+		return 0 // everyday words with nothing to mark them: "nice day"
 	}
 	return promise
 }

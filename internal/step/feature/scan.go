@@ -2,6 +2,7 @@ package feature
 
 import (
 	"iter"
+	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -26,11 +27,16 @@ type piece struct {
 	hashtag bool
 }
 
-// pieces yields the words of text, without web addresses and handles.
+// pieces yields the words of text, without web addresses, handles and a
+// terminal's escape codes.
 func pieces(text string) iter.Seq[piece] {
 	return func(yield func(piece) bool) {
 		next := piece{gap: sentence}
 		for i := 0; i < len(text); {
+			if skip := escapeLength(text[i:]); skip > 0 {
+				i += skip
+				continue
+			}
 			n := wordLength(text[i:])
 			if skip := addressLength(text[i:], n); skip > 0 {
 				i, next = i+skip, piece{gap: max(next.gap, edge)}
@@ -138,6 +144,17 @@ func addressLength(text string, n int) int {
 		return end
 	}
 	return len(text)
+}
+
+// escapeCode matches a terminal's control sequence, command string or short escape.
+var escapeCode = regexp.MustCompile(`^(?:(?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~]|\x1b[\]PX^_][^\a\x1b]*(?:\a|\x1b\\)|\x1b[ -/]*[0-~])`)
+
+// escapeLength returns the length of the escape code that text starts with, or 0.
+func escapeLength(text string) int {
+	if text[0] != '\x1b' && !strings.HasPrefix(text, "\u009b") {
+		return 0
+	}
+	return len(escapeCode.FindString(text))
 }
 
 // letterCase is how a word is capitalised.

@@ -1,7 +1,6 @@
 package feature
 
 import (
-	"iter"
 	"slices"
 	"strings"
 	"unicode"
@@ -31,30 +30,37 @@ func appendFolded(dst []byte, word string) []byte {
 
 func isApostrophe(r rune) bool { return r == '\'' || r == '’' }
 
-// endings are the regular inflections of English and Spanish, each with what
-// the base form ends in.
-var endings = []struct {
+// ending is a regular inflection, with what the base form ends in.
+type ending struct {
 	inflected, base string
 	verb            bool
-}{
-	{"s", "", false}, {"es", "", false}, {"ies", "y", false}, {"a", "o", false}, {"as", "o", false},
-	{"ed", "e", true}, {"ed", "", true}, {"ing", "e", true}, {"ing", "", true},
 }
+
+// endings holds those of English and Spanish by their last letter.
+var endings = func() (byLast [256][]ending) {
+	for _, group := range []struct {
+		base, inflected string
+		verb            bool
+	}{
+		{"", "s es", false},
+		{"y", "ies", false},
+		{"o", "a as", false},
+		{"e", "ed ing", true},
+		{"", "ed ing", true},
+		{"ar", "a o an en amos aron aba ando ado ada ados adas", true},
+		{"er", "e io en emos imos ieron iendo ido ida idos idas", true},
+		{"ir", "e io en imos ieron iendo ido ida idos idas", true},
+	} {
+		for inflected := range strings.FieldsSeq(group.inflected) {
+			last := inflected[len(inflected)-1]
+			byLast[last] = append(byLast[last], ending{inflected, group.base, group.verb})
+		}
+	}
+	return byLast
+}()
 
 // minStem keeps "bed" from being a form of "be".
 const minStem = 3
-
-// bases yields the words that text may be a form of, and whether as a verb.
-func bases(text string) iter.Seq2[string, bool] {
-	return func(yield func(string, bool) bool) {
-		for _, e := range endings {
-			stem, ok := strings.CutSuffix(text, e.inflected)
-			if ok && len(stem) >= minStem && !yield(stem+e.base, e.verb) {
-				return
-			}
-		}
-	}
-}
 
 // verbEndings mark most verbs and adverbs of English and Spanish, and few names.
 var verbEndings = []string{"ing", "ed", "ando", "iendo", "amos", "emos", "aron", "ieron", "mente"}
@@ -63,6 +69,18 @@ func looksLikeVerb(text string) bool {
 	return slices.ContainsFunc(verbEndings, func(ending string) bool {
 		return strings.HasSuffix(text, ending) && len(text) > len(ending)+minStem
 	})
+}
+
+// unstretched returns the spellings that "heeelp" or "floooood" may stand for,
+// with two letters and with one for a run of three or more.
+func unstretched(text string) []string {
+	for i := 2; i < len(text); i++ {
+		if text[i] == text[i-1] && text[i] == text[i-2] {
+			rest := strings.TrimLeft(text[i:], text[i:i+1])
+			return []string{text[:i] + rest, text[:i-1] + rest}
+		}
+	}
+	return nil
 }
 
 // edit is how one spelling differs from another, the likeliest typo last.

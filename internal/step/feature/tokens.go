@@ -117,7 +117,7 @@ func (r *reading) addPiece(p piece, tag bool) {
 
 // runTogether reports whether w, in a hashtag, may be several words.
 func (w *word) runTogether() bool {
-	return w.class == unknown && len(w.text) >= minSplitBytes && !w.listed && w.formOf == nil && w.typoOf == nil && w.listedAs == 0
+	return w.class == unknown && len(w.text) >= minSplitBytes && !w.listed && !w.noun && w.formOf == nil && w.typoOf == nil && w.listedAs == 0
 }
 
 func (r *reading) addParts(raw string, w *word, g gap) {

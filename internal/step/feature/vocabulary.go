@@ -36,18 +36,23 @@ const (
 	neutral
 	near
 	counted
+	filler
 )
 
 // sense is what a word or phrase of the lexicon says about kinds.
 type sense struct {
 	words, hints, things, supplies KindSet
+	subjects, signs                KindSet
 	// named is the kind that has this as its name.
 	named KindSet
 	roles role
 }
 
 func (s *sense) add(o sense) {
-	*s = sense{s.words | o.words, s.hints | o.hints, s.things | o.things, s.supplies | o.supplies, s.named | o.named, s.roles | o.roles}
+	*s = sense{
+		s.words | o.words, s.hints | o.hints, s.things | o.things, s.supplies | o.supplies,
+		s.subjects | o.subjects, s.signs | o.signs, s.named | o.named, s.roles | o.roles,
+	}
 }
 
 func (s *sense) kinds() KindSet { return s.words | s.hints | s.things | s.supplies | s.named }
@@ -61,7 +66,9 @@ type word struct {
 	key  string
 	hash uint64
 	// listed is true if some name in the gazetteer has the key.
-	listed  bool
+	listed bool
+	// noun is true for one of the lexicon's translations.
+	noun    bool
 	extentM int32
 	// asModifier is the other reading of a facility such as "st".
 	asModifier *word
@@ -83,22 +90,32 @@ type term struct {
 	sense sense
 }
 
-// minCognate is the length from which a final o is dropped from a key, so that
-// Spanish cognates such as "pelícano" and "atlántico" meet the English ones.
-const minCognate = 7
+// The lengths from which a key loses a final s, so that "Miller's" is "Miller",
+// and then a final o, so that cognates such as "atlántico" meet the English.
+const (
+	minPlural  = 5
+	minCognate = 7
+)
 
-func newWord(text string, c class) *word {
-	w := &word{text: text, class: c}
+func keyOf(text string) string {
+	if len(text) >= minPlural && !strings.HasSuffix(text, "ss") {
+		text = strings.TrimSuffix(text, "s")
+	}
 	if len(text) >= minCognate {
 		text = strings.TrimSuffix(text, "o")
 	}
-	w.setKey(text)
+	return text
+}
+
+func newWord(text string, c class) *word {
+	w := &word{text: text, class: c}
+	w.setKey(keyOf(text))
 	return w
 }
 
 func (w *word) setKey(key string) { w.key, w.hash = key, xxhash.Sum64String(key) }
 
-func (w *word) translated() bool { return w.class == facility || w.class == modifier }
+func (w *word) translated() bool { return w.class == facility || w.class == modifier || w.noun }
 
 // vocabulary is the lexicon by spelling. It is the same whatever the order of
 // the lexicon's lists.
@@ -108,7 +125,7 @@ type vocabulary struct {
 }
 
 func newVocabulary(l *rules.Lexicon) *vocabulary {
-	v := &vocabulary{words: make(map[string]*word, 4096), speller: speller{}}
+	v := &vocabulary{words: make(map[string]*word, 8192), speller: speller{}}
 	phrases := map[string]sense{}
 	add := func(list []string, c class, s sense) {
 		for _, entry := range list {
@@ -128,6 +145,8 @@ func newVocabulary(l *rules.Lexicon) *vocabulary {
 		add(k.Hints, plain, sense{hints: kind})
 		add(k.Things, plain, sense{things: kind})
 		add(k.Supplies, plain, sense{supplies: kind})
+		add(k.Subjects, plain, sense{subjects: kind})
+		add(k.Signs, plain, sense{signs: kind})
 	}
 	add(l.Damage, telling, sense{roles: damage})
 	add(l.Lack, stop, sense{roles: lack})
@@ -135,9 +154,11 @@ func newVocabulary(l *rules.Lexicon) *vocabulary {
 	add(l.Neutral, plain, sense{roles: neutral})
 	add(l.Near, stop, sense{roles: near})
 	add(l.Counted, plain, sense{roles: counted})
+	add(l.Fillers, stop, sense{roles: filler})
 	add(l.Links, link, sense{})
 	add(l.Stop, stop, sense{})
 	add(l.Plain, plain, sense{})
+	v.addSynonyms(l.Translations, unknown)
 	v.addSynonyms(l.Modifiers, modifier)
 	v.addSynonyms(l.Facilities, facility)
 	v.addPhrases(phrases)
@@ -149,6 +170,9 @@ func newVocabulary(l *rules.Lexicon) *vocabulary {
 
 // foldPhrase returns the folded words of an entry, with a space between each.
 func foldPhrase(entry string) string {
+	if !strings.ContainsFunc(entry, func(r rune) bool { return r < 'a' || r > 'z' }) {
+		return entry
+	}
 	var text []byte
 	for piece := range pieces(entry) {
 		if len(text) > 0 {
@@ -182,7 +206,7 @@ func (v *vocabulary) addSynonyms(list []rules.Synonyms, c class) {
 			if text != "" && !isDigit(text[0]) {
 				w := v.define(text, c)
 				w.setKey(key)
-				w.extentM = s.ExtentM
+				w.extentM, w.noun = s.ExtentM, c == unknown
 			}
 		}
 	}
@@ -192,10 +216,10 @@ func (v *vocabulary) addSynonyms(list []rules.Synonyms, c class) {
 // use becomes plain, unless it is a form of another.
 func (v *vocabulary) addPhrases(phrases map[string]sense) {
 	texts := slices.Sorted(maps.Keys(phrases))
-	words := strings.Fields(strings.Join(texts, " "))
+	words := slices.DeleteFunc(strings.Fields(strings.Join(texts, " ")), func(text string) bool { return v.words[text] != nil })
 	slices.SortStableFunc(words, func(a, b string) int { return cmp.Compare(len(a), len(b)) })
 	for _, text := range words {
-		if v.words[text] == nil && v.baseOf(text) == nil {
+		if v.find(text) == nil {
 			v.define(text, plain)
 		}
 	}
@@ -208,7 +232,7 @@ func (v *vocabulary) addPhrases(phrases map[string]sense) {
 	for _, text := range texts {
 		var roots []*word
 		for part := range strings.FieldsSeq(text) {
-			roots = append(roots, cmp.Or(v.words[part], v.baseOf(part)).root)
+			roots = append(roots, v.find(part).root)
 		}
 		roots[0].addTerm(roots[1:], phrases[text])
 	}
@@ -221,15 +245,30 @@ func (w *word) addTerm(rest []*word, s sense) {
 		w.terms[i].sense.add(s)
 		return
 	}
-	w.terms = append(w.terms, term{rest, s})
-	slices.SortStableFunc(w.terms, func(a, b term) int { return len(b.rest) - len(a.rest) })
+	shorter := slices.IndexFunc(w.terms, func(t term) bool { return len(t.rest) < len(rest) })
+	if shorter < 0 {
+		shorter = len(w.terms)
+	}
+	w.terms = slices.Insert(w.terms, shorter, term{rest, s})
+}
+
+// find returns the word of the lexicon that text is, or is a form of, or nil.
+func (v *vocabulary) find(text string) *word {
+	if w := v.words[text]; w != nil {
+		return w
+	}
+	return v.baseOf(text)
 }
 
 // baseOf returns the word of the lexicon that text is a form of, or nil.
-// Facilities and modifiers are no verbs: "parking" is not a park.
+// Words that are translated are no verbs: "parking" is not a park.
 func (v *vocabulary) baseOf(text string) *word {
-	for base, verb := range bases(text) {
-		if w := v.words[base]; w != nil && (!verb || !w.translated()) {
+	for _, e := range endings[text[len(text)-1]] {
+		stem, ok := strings.CutSuffix(text, e.inflected)
+		if !ok || len(stem) < minStem {
+			continue
+		}
+		if w := v.words[stem+e.base]; w != nil && (!e.verb || !w.translated()) {
 			return w
 		}
 	}
@@ -255,6 +294,12 @@ func (v *vocabulary) stranger(text string) *word {
 // is believed only where much is at stake, since it also turns names into
 // everyday words.
 func (v *vocabulary) findTypo(w *word) {
+	for _, text := range unstretched(w.text) {
+		if right := v.find(text); right != nil {
+			w.typoOf, w.typo = right, slipped
+			return
+		}
+	}
 	text, how := v.speller.correct(w.text)
 	if right := v.words[text]; how > changed || how == changed && (right.class == facility || right.class == telling) {
 		w.typoOf, w.typo = right, how
