@@ -1,0 +1,74 @@
+# Judging a cluster from outside
+
+## The problem
+
+`crest verify` and the simulator compare the cluster with `step.Run`. They share its matching and
+scoring, and they read the cloudlets' logs, so they cannot see a report that was acknowledged and then
+lost, or a mistake that both sides make. The check had to start from what clients were told.
+
+## Choices
+
+**An unambiguous workload, not a second clusterer.** 256 scenes lie 5 km apart, each with one name, and
+a ranked event is known by its location. The judge then needs only the definition of a score, about 40
+lines. It says nothing of how well real reports are grouped, and merges and splits come only from
+rulings. Scenes with under 5 reporters may be absent. The leading scenes come in twins that are always
+reported together, so 836 of 2,545 rankings had a tie across the last place.
+
+**Retry until there is a receipt, not a search over outcomes.** A timed-out report may or may not be
+saved, and 336,480 of 2,967,686 attempts were left open. Since `seq` has no gaps and a retry gets the
+first receipt, retrying gives each log exactly. A ranking that counts a report without a receipt is
+passed over, and counted as such. That never happened: all 2,545 were recomputed.
+
+**Cuts are checked, then used.** Ages come from the cuts in `/v1/steps`. Taken on trust they would hide
+a report in the wrong epoch, so each is held against the times at which its reports were sent and
+confirmed, and against every other step that names it.
+
+**A lost folder forks the log.** Senders are drained before a folder is copied or replaced, so the
+shared part is known. A ranking does not say which log it counted. It passes if it is right for any log
+that was alive and held everything counted before. A mirrored cloudlet gets no fork and no draining.
+
+**Budgets are checked over every stretch of one epoch,** in fiftieths, from the link emulator's count.
+
+## Planted bugs
+
+Each is a substitution applied with `go build -overlay`. All seven in `planted_test.go` were caught in
+both of the last two runs, in 62 to 94 s each. Two earlier plants taught more:
+
+| Plant | Outcome |
+|---|---|
+| `complete` is true with one cloudlet missing | Never reached a client: the ledger refused the step and the hub exited, which showed as `alive`. The plant now drops the cloudlet from `missing`. |
+| A cloudlet's bound on what it left out is one too low | **Not caught,** in 39 rankings. Likely contenders are sent exactly and the floors have slack, so no answer changed. Four tests in `bounds` catch it, as they look at the bounds themselves. The plant is now `<=` for `<` in the hub's pruning. |
+
+A skipped fsync cannot be seen by killing a process, since the kernel keeps the writes. The plant
+acknowledges 30 ms before it commits. The real thing needs `--attach` and a machine that loses power.
+
+## What it found
+
+42 runs, 21 of them with three hubs: 1,469 faults (one for each node struck), 649 rulings, 1,294,713
+acknowledged reports and 2,545 rankings, of which 1,177 were partial, 453 revisions and 410 late. No
+report was lost or counted twice, no score or ID was wrong, and the fullest link carried 96% of its
+budget. The machine was shared and at times badly overloaded, so the seconds below are rough.
+
+26 runs missed a deadline for some epoch. Most had epochs of 5 s or less.
+
+| Finding | Evidence |
+|---|---|
+| Late epochs held up the regular ranking | Each took 8 to 28 rounds, and regular rankings up to 27 s with every link well. After cfddd25, 0.3 to 2.8 s beside a backlog. |
+| A straggler's revision was lost | A late epoch held the only slot for side jobs until the 30 s had passed. Several now run at once. |
+| A restarted hub published a ranking that counted nobody | Its 6 s wait ended before cloudlets were back from its crash loop. cfddd25 waits longer. |
+| With 1 to 3 s epochs, a dead cloudlet makes the hub skip epochs | The wait for it outlasts the epoch. The oldest came out up to 2 min 49 s late. |
+| A running clone can pass as complete | In 9 of 28 episodes without a mirror. Once the hub followed the clone's log, and the original was `data-lost`. The judge allows this, and the promises state it. |
+| A leader cut off from the other hubs at the cut costs more than a dead one | 10.5 to 15.5 s in 6 of 6, against 5.7 to 9.5 s in 18 kills and pauses. |
+
+## The checker's own mistakes
+
+- It reported a reused ID that was not. A ruled merge of two far scenes is shown at their midpoint, which on a
+  grid can be a third scene, and the commander then ruled on it. It now goes by ID.
+- It read IDs at the end while a ruling was taking effect. Rulings now stop with the faults.
+- Faults of the hubs overlapped so often that the majority was gone and no failover was timed. A fault
+  of the leader now waits until the hubs are well.
+- A fixed 2 minutes for recovery measured the size of the backlog. It now waits while that shrinks.
+- One `--slack` loosened both the deadlines and the check on cuts, and also kept the operator from
+  accepting a loss. They are now separate.
+- With 1 s epochs on 600 ms links the short test took 154 s and never caught up. With 20 ms links it
+  takes 28 s on 2 cores.
