@@ -99,6 +99,7 @@ kinds:
 
   - name: gas
     label: Gas leak
+    related: [chemical]
     words: [gas leak, leaking gas, gas smell, smell gas, smell of gas, smell like gas, gas odor, gas odour, odor of gas, gas hissing,
       hissing gas, natural gas, rotten egg, propane, methane, butane, gasleak, smell like sulfur, smell of sulfur, carbon monoxide,
       huevo podrido, huele a azufre, olor a azufre, gas lp, fuga de gas, escape de gas, olor a gas, huele a gas, propano, fuite de gaz,

@@ -35,9 +35,10 @@ func (p Producer) Limit(s rules.Settings) int {
 	return int(min(p.Budget/3/evidenceBytes*epochsKept, math.MaxInt32))
 }
 
-// sampleCap is the most votes that the uniform sample aims at.
+// sampleCap is the most votes that the uniform sample aims at. Its share for
+// each producer costs under 1 KB an epoch.
 func (r *run) sampleCap() uint64 {
-	return uint64(min(max(40*len(r.Producers), 6000), 20_000))
+	return uint64(min(max(120*len(r.Producers), 6000), 20_000))
 }
 
 // strideFor returns the stride that draws the usual evidence from an event of

@@ -20,6 +20,7 @@ type Matcher struct {
 	// bands lists the events that reach into each strip of latitude.
 	bands      map[int64][]int32
 	bandUnits  int64
+	centres    map[geo.Point]bool
 	named      map[string][]int32
 	spellings  Spellings
 	facilities Facilities
@@ -61,12 +62,13 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 	m := &Matcher{
 		events: v.Events, admits: make([]feature.KindSet, len(v.Events)), sceneM: r.Settings.SceneM,
 		bands: map[int64][]int32{}, bandUnits: max(bandScenes*r.Settings.SceneM, 100),
-		named: map[string][]int32{}, spellings: Spellings{}, facilities: NewFacilities(r),
+		centres: map[geo.Point]bool{}, named: map[string][]int32{}, spellings: Spellings{}, facilities: NewFacilities(r),
 	}
 	kinds := NewKinds(r)
 	for i, e := range v.Events {
 		m.admits[i] = e.Kinds | kinds.Related(e.Kind)
 		for _, d := range e.Shape {
+			m.centres[d.Centre] = true
 			for band, last := m.bandsAround(d.Centre, d.RadiusM); band <= last; band++ {
 				if list := m.bands[band]; len(list) == 0 || list[len(list)-1] != int32(i) {
 					m.bands[band] = append(list, int32(i))
@@ -103,11 +105,18 @@ func (c *choice) consider(event int32, score int64) {
 // Match returns the index in the view of the event that a report received at
 // site belongs to, or -1. site may be nil.
 func (m *Matcher) Match(f *feature.Features, site *geo.Point) int {
+	// A doubtful pin on the very point of an event was meant.
+	if (f.Rounded() || f.Source == feature.Site && m.facilities.Nameless(f)) && m.centres[f.Place] {
+		f = new(f.Exact())
+	}
 	best := choice{-1, unsuitable}
 	var room [16]choice
 	for _, hit := range m.nameHits(room[:0], f) {
-		if grounds := m.groundsByName(&m.events[hit.event], f, site); grounds != unsuitable {
-			best.consider(hit.event, grounds+hit.score+m.kindFit(hit.event, f))
+		grounds, fit := m.groundsByName(&m.events[hit.event], f, site), m.kindFit(hit.event, f)
+		// Only the very name, with the event's own kind, outweighs a good pin elsewhere.
+		overruled := grounds <= byNameAlone && Precise(f, m.sceneM) && (hit.score < fullName || fit == nearKind)
+		if grounds != unsuitable && !overruled {
+			best.consider(hit.event, grounds+hit.score+fit)
 		}
 	}
 	switch {

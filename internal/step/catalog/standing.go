@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -67,4 +68,9 @@ func (f Facilities) Names(p *feature.Phrase) []string {
 		return p.Names[:n]
 	}
 	return p.Names
+}
+
+// Nameless reports whether a report has no phrase that is surely a name.
+func (f Facilities) Nameless(report *feature.Features) bool {
+	return !slices.ContainsFunc(report.Phrases, func(p *feature.Phrase) bool { return f.Standing(p) > Plain })
 }

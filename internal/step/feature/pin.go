@@ -47,6 +47,16 @@ func (e *Extractor) readPin(f *Features, pin *report.Location, site *geo.Point) 
 	}
 }
 
+// Rounded reports whether f's pin is coarse only because it has few decimals.
+// Such a pin may have been blurred, or typed in by someone who meant that point.
+func (f *Features) Rounded() bool { return f.Source == Pin && f.PrecisionM == roundingM(f.Place) }
+
+// Exact returns f with its place taken at face value, as a good pin.
+func (f Features) Exact() Features {
+	f.Source, f.PrecisionM = Pin, defaultAccuracyM
+	return f
+}
+
 // roundingM returns the error implied by coordinates that have few decimals.
 func roundingM(p geo.Point) int32 {
 	for step := int32(geo.UnitsPerDegree); step >= geo.UnitsPerDegree/100; step /= 10 {

@@ -106,7 +106,7 @@ func (s *sample) standsOut(g *group) bool {
 		// So much ground with no name, or with every sort of trouble, is a town.
 		return false
 	}
-	radius := max(s.sceneM, at.spreadM*3/2)
+	radius := max(min(s.sceneM/2+2*at.spreadM, s.sceneM), at.spreadM*3/2)
 	own := max(g.peak.mass, held([]catalog.Disc{{Centre: at.centre, RadiusM: radius}}, g.pins))
 	if named && s.wide(g) {
 		// Its name sets it off from the crowd, if it has a fair share of its ground.

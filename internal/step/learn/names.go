@@ -97,6 +97,8 @@ type usage struct {
 	uses, foreign int
 	// groupSize, all and kin are the numbers of items that these are out of.
 	groupSize, all, kin int
+	// common is true if most of its pins are of no event that goes by it, as for "the main road".
+	common bool
 }
 
 func (s *sample) usageOf(g *group, n *name) usage {
@@ -107,7 +109,7 @@ func (s *sample) usageOf(g *group, n *name) usage {
 	few := thin(users)
 	step := (len(users) + len(few)/2) / max(len(few), 1)
 	for _, it := range few {
-		namesake := !it.loose() && (12*it.group.marks[n] >= max(len(it.group.pins), 1) || it.group.top == n)
+		namesake := it.ofEventNamed(n)
 		switch {
 		case it.group == g:
 			u.inside += step
@@ -129,6 +131,9 @@ func (s *sample) usageOf(g *group, n *name) usage {
 			u.strays += step
 		}
 	}
+	if pins := thin(n.pins); len(pins) >= sureItems {
+		u.common = 4*count(pins, func(it *item) bool { return it.group == g || it.ofEventNamed(n) }) < len(pins)
+	}
 	all := thin(n.items)
 	if len(g.pins) > 0 {
 		u.uses, u.foreign = len(all), count(all, func(it *item) bool { return s.foreign(g, it, n) })
@@ -140,6 +145,11 @@ func (s *sample) usageOf(g *group, n *name) usage {
 		}
 	}
 	return u
+}
+
+// ofEventNamed reports whether it is in a would-be event that goes by n.
+func (it *item) ofEventNamed(n *name) bool {
+	return !it.loose() && (12*it.group.marks[n] >= max(len(it.group.pins), 1) || it.group.top == n)
 }
 
 // sharesSpot reports whether two groups are different things at one place, which
@@ -193,7 +203,7 @@ func (s *sample) specific(g *group, t *tally) bool {
 		// uses, or be a part of other names.
 		belongs = u.inside >= 6*(u.outside+u.shared)
 	}
-	return u.inside > 0 && belongs && !u.describes(20) && !u.borrowed(10) && u.inside >= 2*u.strays && 3*u.inside >= u.shared
+	return u.inside > 0 && belongs && !u.common && !u.describes(20) && !u.borrowed(10) && u.inside >= 2*u.strays && 3*u.inside >= u.shared
 }
 
 // contradicted reports whether the evidence is clearly against n meaning g. It
@@ -202,7 +212,7 @@ func (s *sample) contradicted(g *group, n *name) bool {
 	u := s.usageOf(g, n)
 	wrong := u.strays + u.shared/4
 	chatter := g.kind == 0 && u.outside >= cutPins && u.outside > 2*u.inside
-	return n.district || chatter || u.foreign >= solidPins && u.describes(12) || wrong >= 2 && wrong > u.inside || u.namesakes >= solidPins && u.groupSize >= cutPins && u.borrowed(40)
+	return n.district || u.common || chatter || u.foreign >= solidPins && u.describes(12) || wrong >= 2 && wrong > u.inside || u.namesakes >= solidPins && u.groupSize >= cutPins && u.borrowed(40)
 }
 
 // confusable reports whether g is about as near to an item's cloudlet as the

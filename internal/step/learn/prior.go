@@ -20,6 +20,8 @@ type prior struct {
 	fixed bool
 	// merged is true if it merged into another event, and grown if another merged into it.
 	merged, grown bool
+	// redundant is true if it is to fade, and leave its reports to another event.
+	redundant bool
 	// split holds the groups that part from it.
 	split []*group
 }
@@ -31,6 +33,8 @@ func (d *draft) findPriors(s *sample) []*prior {
 	for round, events := range [][]catalog.Event{d.Events, d.Faded} {
 		first, aliased := len(priors), slices.Clone(events)
 		for i, e := range events {
+			_, ranked := d.in.Ranked[d.shown(e.ID)]
+			e.Published = e.Published || ranked
 			priors = append(priors, &prior{Event: e, live: round == 0})
 			for _, o := range d.ordersOn(e.ID) {
 				aliased[i].Names = slices.Concat(aliased[i].Names, o.Names)
@@ -108,8 +112,9 @@ func (d *draft) ruledApart(a, b catalog.ID) bool {
 // onlyStrays reports whether g, which p matches, was never part of p's scene: it
 // is a small share of p, and lies off p's ground or is of a kind that p does not
 // list. Founding it takes nothing from p's entry, so it is not a split.
-func (p *prior) onlyStrays(g *group, kinds *catalog.Kinds) bool {
-	if len(g.pins) == 0 || 5*g.mass > massOf(p.items) {
+func (p *prior) onlyStrays(g *group, bar *bar) bool {
+	whole, kinds := massOf(p.items), bar.kinds
+	if len(g.pins) == 0 || 3*g.mass >= whole || 5*g.mass > whole && bar.contends(g) {
 		return false
 	}
 	return 2*held(p.Shape, g.pins) < massOf(g.pins) || g.kind != kinds.Number(p.Kind) && !kinds.Set(&p.Event).Has(g.kind)

@@ -18,7 +18,7 @@ func (d *draft) reconcile(s *sample) {
 	inherited := map[*group]bool{}
 	for _, rivals := range partition(heirs, func(p *prior) *group { return p.heir }) {
 		inherited[rivals[0].heir] = true
-		d.settle(s, rivals)
+		d.settle(s, rivals, bar)
 	}
 	var fresh []*group
 	for i, g := range s.groups {
@@ -35,14 +35,14 @@ func (d *draft) reconcile(s *sample) {
 
 // settle decides between the events that one group inherits: the heaviest, or
 // one that commanders know, keeps the group, and each other merges into it or keeps its own part.
-func (d *draft) settle(s *sample, rivals []*prior) {
+func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 	if len(rivals) == 1 {
 		return
 	}
 	sortDown(rivals, func(p *prior) int64 {
 		const liveFirst, publishedTimes = 1 << 50, 3
 		merit := massOf(p.share)
-		if _, ranked := d.in.Ranked[p.ID]; ranked || p.Published {
+		if p.Published {
 			merit *= publishedTimes
 		}
 		if p.live {
@@ -56,15 +56,19 @@ func (d *draft) settle(s *sample, rivals []*prior) {
 	for _, p := range rivals[1:] {
 		part := p.part(s.kinds)
 		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain())
-		p.heir = nil
+		p.heir, part.score = nil, part.mass*int64(s.kinds.Of(part.kind).Weight)
 		switch {
 		case !p.live:
 		case d.ruledApart(winner.ID, p.ID):
 			winner.fixed, p.fixed = true, true
 		case s.apart(main, part, slight) && len(p.share) >= solidPins:
 			g.giveUp(part)
-			part.score, p.heir = part.mass*int64(s.kinds.Of(part.kind).Weight), part
-		case clear && !d.growOnly:
+			p.heir = part
+		case !clear || d.growOnly:
+		case !p.Published && !bar.contends(part) && len(d.ordersOn(p.ID)) == 0:
+			// Nobody has seen it in a ranking, and it is too light for one.
+			p.redundant = true
+		default:
 			merged = append(merged, d.shown(p.ID))
 			d.merge(winner, p)
 		}
@@ -121,7 +125,7 @@ func (d *draft) isNew(s *sample, g *group, bar *bar, place int) bool {
 			parent.heir.take(g)
 		}
 		return false
-	case heavy && parent.onlyStrays(g, s.kinds):
+	case heavy && parent.onlyStrays(g, bar):
 		return true
 	case heavy && !d.growOnly && (bar.contends(g) || 3*g.mass >= massOf(parent.items)):
 		parent.split = append(parent.split, g)
@@ -137,8 +141,7 @@ func (d *draft) carryOver(s *sample, p *prior, bar *bar) {
 	}
 	_, ranked := d.in.Ranked[d.shown(p.ID)]
 	e := p.Event
-	e.Published = e.Published || ranked
-	stays := p.live && (d.growOnly || p.fixed || ranked && len(p.items) > 0 || len(p.split) > 0 || bar.keeps(p))
+	stays := p.live && !p.redundant && (d.growOnly || p.fixed || ranked && len(p.items) > 0 || len(p.split) > 0 || bar.keeps(p))
 	returns := !p.live && p.heir != nil && bar.admits(p.heir, bar.place(p.heir.score))
 	if !stays && !returns {
 		if p.live {

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"unicode"
 
-	"crest/internal/geo"
 	"crest/internal/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
@@ -92,10 +91,11 @@ func newSample(in Input) *sample {
 	s := &sample{rules: in.Rules, kinds: catalog.NewKinds(in.Rules), sceneM: in.Rules.Settings.SceneM, byText: map[string]*name{}}
 	s.facilities = catalog.NewFacilities(in.Rules)
 	s.addItems(in.Evidence)
+	s.trustPiles()
 	s.dropPlaceholders()
 	s.readNames()
 	s.inferKinds()
-	s.pins = filter(s.items, func(it *item) bool { return it.pinned })
+	s.pins = filter(s.items, isPinned)
 	for _, it := range s.pins {
 		s.pinsOfKind[it.Kind]++
 	}
@@ -129,20 +129,6 @@ func (s *sample) addItems(evidence []Evidence) {
 			said[key], s.items = it, append(s.items, it)
 		}
 		it.Evidence, it.pinned = e, catalog.Precise(&e.Features, s.sceneM)
-	}
-}
-
-// dropPlaceholders unpins the items on an exact point that many unrelated things
-// share, such as the middle of a town that a form fills in.
-func (s *sample) dropPlaceholders() {
-	const fewest = 8
-	pinned := filter(s.items, func(it *item) bool { return it.pinned })
-	for _, point := range partition(pinned, func(it *item) geo.Point { return it.Place }) {
-		if len(point) >= fewest && s.unrelatedKinds(point) {
-			for _, it := range point {
-				it.pinned = false
-			}
-		}
 	}
 }
 
@@ -264,12 +250,8 @@ func (s *sample) placedApart(rare, common *name) bool {
 	if len(rare.pins) == 0 || len(common.pins) == 0 || len(rare.pins) < solidPins && 8*len(rare.items) <= len(common.items) {
 		return false
 	}
-	if len(rare.pins) >= solidPins && 4*len(rare.pins) >= len(common.pins) {
-		a, b := measure(rare.pins), measure(common.pins)
-		return a.centre.Distance(b.centre) > max(s.sceneM*3/2, b.spreadM)
-	}
-	around := catalog.Disc{Centre: rare.pins[0].Place, RadiusM: areaScenes * s.sceneM}
-	return !slices.ContainsFunc(thin(common.pins), func(it *item) bool { return around.Holds(it.Place, 0) })
+	around := catalog.Disc{Centre: measure(rare.pins).centre, RadiusM: s.sceneM * 3 / 2}
+	return held([]catalog.Disc{around}, thin(common.pins)) == 0
 }
 
 // thin returns enough of items, evenly spaced, to estimate a share.

@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -70,6 +71,10 @@ var mustMerge = []scenario{
 	{name: "long without a name", crowds: []crowd{{event: "a", n: 200, text: "flooding", at: at(0, 0), to: at(2000, 500), scatterM: 40}}},
 	{name: "an unknown word", crowds: []crowd{{event: "a", n: 12, text: "zorblat everywhere|there is a zorblat here", at: at(0, 0), scatterM: 30}}},
 	{name: "an unknown tag at a known event", crowds: []crowd{bridge, {event: "bridge", n: 10, tags: []string{"zorblat"}, at: at(0, 0), scatterM: 30}}},
+	{name: "a nameless event at the shelter", crowds: []crowd{{event: "a", n: 20, text: "fire", at: shelter}}},
+	{name: "rounded pins beside good ones", crowds: []crowd{
+		{event: "a", n: 30, text: "fire", at: at(0, 0), scatterM: 30}, {event: "a", n: 8, text: "fire", at: degrees(29.31, -89.92)},
+	}},
 	{name: "an event at the shelter", crowds: []crowd{{event: "a", n: 20, text: "fire at Cypress School", at: shelter, scatterM: 20}}},
 }
 
@@ -79,6 +84,21 @@ func row(events int, gapM int64, n int, texts ...string) (crowds []crowd) {
 	}
 	return crowds
 }
+
+// block returns a square of events 300 m apart, each with all its pins on one point.
+func block(side int, text string, tags ...string) (crowds []crowd) {
+	for i := range side * side {
+		label := strconv.Itoa(i + 1)
+		c := crowd{event: label, n: 4 + i%4, text: strings.ReplaceAll(text, "N", label), at: at(int64(i%side)*300, int64(i/side)*300)}
+		for _, tag := range tags {
+			c.tags = append(c.tags, strings.ReplaceAll(tag, "N", label))
+		}
+		crowds = append(crowds, c)
+	}
+	return crowds
+}
+
+func degrees(lat, lon float64) *geo.Point { return new(geo.FromDegrees(lat, lon)) }
 
 // streets returns households along streets that cross each other.
 func streets() (crowds []crowd) {
@@ -101,6 +121,19 @@ var mustStayApart = []scenario{
 	{name: "neighbours without names", crowds: row(2, 320, 30, "big fire, thick black smoke billowing")},
 	{name: "few reports of each neighbour", crowds: row(3, 400, 2, "fire")},
 	{name: "a row that would chain", crowds: row(6, 320, 40, "fire")},
+	{name: "a block of fires", crowds: block(6, "fire")},
+	{name: "a block of numbered warehouses", crowds: block(6, "fire at warehouse N")},
+	{name: "a block of codes", crowds: block(6, "", "case-N")},
+	{name: "codes without pins", crowds: []crowd{{event: "a", n: 9, tags: []string{"case-12"}}, {event: "b", n: 4, tags: []string{"case-13"}}}},
+	{name: "typed coordinates", crowds: []crowd{
+		{event: "a", n: 9, text: "fire", at: degrees(29.3, -89.9)}, {event: "b", n: 4, text: "fire", at: degrees(29.31, -89.9)},
+		{event: "c", n: 4, text: "fire", at: degrees(29.305, -89.9)},
+	}},
+	{name: "related kinds at one spot, with their own nicknames", crowds: []crowd{
+		{event: "a", n: 60, text: "building collapsed at Cypress School|building collapsed at Old Brick", at: at(0, 0), scatterM: 30},
+		{event: "b", n: 30, text: "people trapped at Cypress School|people trapped at Las Aulas", at: at(0, 0), scatterM: 30},
+		{event: "c", n: 30, text: "building collapsed at Heron Market", at: at(3000, 0), scatterM: 30},
+	}},
 	{name: "neighbours with one hashtag", crowds: row(3, 400, 20, "fire #HurricaneOdette")},
 	{name: "neighbours in one town", places: gazette, crowds: row(2, 500, 20, "fire in Puerto Lindo")},
 	{name: "a small neighbour of a giant", crowds: []crowd{

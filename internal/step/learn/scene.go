@@ -1,6 +1,8 @@
 package learn
 
 import (
+	"slices"
+
 	"crest/internal/step/feature"
 )
 
@@ -51,7 +53,7 @@ func (s *sample) oneScene(large, small *group, d doubt) bool {
 	switch {
 	case a == b:
 		return a != 0 || !namesDiffer(large, small, d)
-	case namesDiffer(large, small, d) && s.sideBySide(large, small):
+	case namesDiffer(large, small, d) && s.sideBySide(large, small) || s.toldApart(large, small, d):
 		return false
 	case a == 0:
 		return wordless(large, small, d)
@@ -72,6 +74,40 @@ func (s *sample) sideBySide(a, b *group) bool {
 	return min(p.spreadM, q.spreadM) > 0 && p.centre.Distance(q.centre) > max(p.spreadM, q.spreadM, s.sceneM*2/3)
 }
 
+// toldApart reports whether two groups at one spot are two events, although their
+// kinds might be one scene's: each has nicknames that the other's reporters never
+// use, few reports mention both kinds, and other scenes have one without the other.
+func (s *sample) toldApart(a, b *group, d doubt) bool {
+	if !hasOwnNames(a, b, d) || !hasOwnNames(b, a, d) || toldTogether(a, b, fair) {
+		return false
+	}
+	if a.kind == 0 {
+		a, b = b, a
+	}
+	with, without := s.scenesWith(a, b)
+	return without > with
+}
+
+// hasOwnNames reports whether a fair share of g's pins have marks that other lacks.
+// A mark counts only if its users' cloudlets also report other, since one event
+// is worded and named differently from place to place.
+func hasOwnNames(g, other *group, d doubt) bool {
+	if min(len(g.pins), len(other.pins)) < cutPins {
+		return false
+	}
+	reports := map[int]bool{}
+	for _, it := range other.members() {
+		reports[it.Producer] = true
+	}
+	own := count(g.pins, func(it *item) bool {
+		return reports[it.Producer] && slices.ContainsFunc(it.marks, func(n *name) bool {
+			expected := g.marks[n] * len(other.pins)
+			return g.marks[n] > 1 && expected >= 2*len(g.pins) && 8*other.marks[n]*len(g.pins) < expected
+		})
+	})
+	return 8*own >= len(g.pins) && own*len(other.pins) >= int(d)*len(g.pins)
+}
+
 // toldTogether reports whether many reports mention the kinds of both groups.
 func toldTogether(large, small *group, d doubt) bool {
 	mentions := func(g *group, kind feature.Kind) int {
@@ -89,9 +125,18 @@ func toldTogether(large, small *group, d doubt) bool {
 // other group's kind. That shows related kinds that the lexicon does not list,
 // and words that it misreads.
 func (s *sample) usuallyWith(g, other *group, d doubt) bool {
+	with, without := s.scenesWith(g, other)
+	if d == grave {
+		return with > without
+	}
+	return with >= 3*without+2
+}
+
+// scenesWith counts the other scenes of g's kind that have about as much of the
+// other group's kind as g's has, and those that clearly lack it.
+func (s *sample) scenesWith(g, other *group) (with, without int) {
 	share := 256 * other.mass / max(g.mass, 1)
 	pin := other.mass / int64(other.size())
-	with, without := 0, 0
 	for _, at := range s.scenes[g.kind] {
 		radius := max(s.sceneM, at.spreadM)
 		expected, seen := s.massNear(g.kind, at.centre, radius)*share/256, s.massNear(other.kind, at.centre, radius)
@@ -103,10 +148,7 @@ func (s *sample) usuallyWith(g, other *group, d doubt) bool {
 			without++
 		}
 	}
-	if d == grave {
-		return with > without
-	}
-	return with >= 3*without+2
+	return with, without
 }
 
 // wordless reports whether a group of no known kind tells of its neighbour's

@@ -2,6 +2,7 @@ package learn
 
 import (
 	"slices"
+	"strings"
 
 	"crest/internal/geo"
 	"crest/internal/step/feature"
@@ -35,9 +36,9 @@ func middleSite(items []*item) *geo.Point {
 	}
 }
 
-// groupByName groups the loose items that have a kind and a name but no precise pin.
+// groupByName groups the loose items that have a name but no precise pin.
 func (s *sample) groupByName() []*group {
-	loose := filter(s.items, func(it *item) bool { return it.loose() && !it.pinned && it.Kind != 0 })
+	loose := filter(s.items, func(it *item) bool { return it.loose() && !it.pinned })
 	s.findDistricts()
 	var groups []*group
 	for _, named := range partition(loose, s.leadName) {
@@ -87,7 +88,7 @@ func (s *sample) leadName(it *item) *name {
 	var lead *name
 	best := 0
 	for _, u := range it.uses {
-		if !u.whole || u.name.district || u.name.standing == plain {
+		if !u.whole || u.name.district || u.name.standing == plain || it.Kind == 0 && !u.name.isCode() {
 			continue
 		}
 		rank := 1 + int(u.name.standing)
@@ -99,6 +100,13 @@ func (s *sample) leadName(it *item) *name {
 		}
 	}
 	return lead
+}
+
+// isCode reports whether n is a label such as "case-12", which makes an event of
+// reports with no known kind. Other names that they share are chatter's, and so is
+// a numbered hashtag that goes with known kinds too.
+func (n *name) isCode() bool {
+	return strings.ContainsAny(n.key, "0123456789") && !slices.ContainsFunc(thin(n.items), func(it *item) bool { return it.Kind != 0 })
 }
 
 // townLike reports whether u is of a listed place that is not a sort of facility.
