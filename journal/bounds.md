@@ -9,7 +9,7 @@ hundreds of them, each needing four bytes of key.
 
 ## The choice
 
-A cloudlet sends one ceiling for a *bucket* of guards, in about two and a half bytes. A window is fed
+A cloudlet sends one ceiling for a *bucket* of guards, in about two bytes. A window is fed
 only by the cloudlets near it, so the sum of their ceilings is a usable bound although no key was
 named. Floors follow each cloudlet's load, which keeps the push about the same size at a cloudlet
 twenty times as busy as the mean.
@@ -58,3 +58,22 @@ evidence. Two of the last three epochs of that run took two rounds.
 With fewer than 25 real events, or a handful of reports, τ is a vote or none, and every guard
 "reaches" it. Dividing would put a key for every report into the catalog. Step instead takes all
 unmatched reports once, and the guards are settled because learning has seen each of them.
+
+## Near misses
+
+Once learning had matured, 6 of 14 epochs of the daily case still took a pull, each for a bucket
+whose bound was 100 to 112% of τ. One bucket came back in five of them: two busy corners had hashed
+together. Means of 21 simulated epochs, two seeds:
+
+| Buckets | Floors, % of τ | Divide at, % of τ | Rounds | Bytes of sums | Bytes of catalog |
+|---|---|---|---|---|---|
+| 16,384 | 20 | 40 | 1.19 | 740 | 718 |
+| 65,536 | 24 | 33 | 1.00 | 878 | 793 |
+| 65,536 | 20 | 40 | 1.00 | 928 | 716 |
+| 65,536 | 15 | 40 | 1.00 | 1,039 | 716 |
+
+A pull costs about 0.7 s and a packet each way on every link, so 65,536 buckets are worth their
+bytes. With floors of 22% they broke the test that the rounds send under a fifth of the counts, at
+1,041 bytes a cloudlet against its limit of 836. Rice coding the ceilings, which had taken three bytes
+each as varints, gave 904. The collisions had been the real cause, so the floors could go back up:
+26% gave no pull in the 21 epochs, on 706 bytes, where 30% gave two, on 659.

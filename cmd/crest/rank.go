@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -78,6 +80,9 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 		}
 		return cmp.Or(rankings.Encode(o.Ranking), cmd.Context().Err())
 	})
+	for _, producer := range slices.Sorted(maps.Keys(file.Lacking)) {
+		cmd.PrintErrf("crest: the file lacks %d of the reports that the steps count at %s, so rankings may differ from the cluster's\n", file.Lacking[producer], producer)
+	}
 	return cmp.Or(err, stdout.Flush())
 }
 

@@ -29,6 +29,8 @@ type File struct {
 	Numbered bool
 	// KeepIDs keeps the reports' ids, for labels.
 	KeepIDs bool
+	// Lacking counts, by producer, the reports up to its cuts that the file lacks.
+	Lacking map[string]uint64
 
 	reader *tally.Reader
 	digest entries.Digest
@@ -65,11 +67,11 @@ func (f *File) Windows(reader *tally.Reader, producers []ranking.StepProducer) (
 	}
 	var windows []*tally.Window
 	for _, p := range producers {
-		window := &tally.Window{Site: reader.Rules.Site(p.ID), Cuts: p.Cuts}
-		if log := f.logs[p.ID]; log != nil {
-			window.Votes = log.votes
+		log := cmp.Or(f.logs[p.ID], &fileLog{})
+		windows = append(windows, &tally.Window{Site: reader.Rules.Site(p.ID), Cuts: p.Cuts, Votes: log.votes})
+		if lacking := p.Cut - uint64(log.find(p.Cut+1)); lacking > f.Lacking[p.ID] {
+			f.Lacking[p.ID] = lacking
 		}
-		windows = append(windows, window)
 	}
 	return windows, nil
 }
@@ -80,6 +82,9 @@ func (f *File) load(reader *tally.Reader) error {
 		return nil
 	}
 	digest := entries.Set(reader.Rules.Entries()).Digest()
+	if f.reader == nil {
+		f.Lacking = map[string]uint64{}
+	}
 	if f.reader == nil || digest != f.digest {
 		f.logs = nil
 		batches, err := f.read(reader)

@@ -90,6 +90,12 @@ func TestFollowCountsOnlyAStepsProducersAndCuts(t *testing.T) {
 	if err := Follow(file, steps, summary(&got)); err != nil || !slices.Equal(got, []string{"05: E-1 2/2", "05: E-1 3/3"}) {
 		t.Errorf("got %q, %v", got, err)
 	}
+
+	short := fileOf(story[:3]...)
+	short.Numbered = true
+	if err := Follow(short, steps, summary(&got)); err != nil || len(short.Lacking) != 1 || short.Lacking["p1"] != 1 {
+		t.Errorf("a file without p1's third report lacks %v, %v", short.Lacking, err)
+	}
 }
 
 func TestRankNamesWhatIsWrongWithAFile(t *testing.T) {
@@ -104,5 +110,19 @@ func TestRankNamesWhatIsWrongWithAFile(t *testing.T) {
 		if err := Rank(file, rulesOf(t, "6"), nil, summary(new([]string))); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
 		}
+	}
+}
+
+// What a cloudlet takes, with its receipt added, is all that --steps needs.
+func TestFollowReadsReportsAsACloudletDoes(t *testing.T) {
+	file := fileOf(`{"producer": "p1", "seq": 1, "time": 12, "text": "Pelican Bridge is down", "location": {"lat": 29.3141, "lon": null}}`)
+	file.Numbered = true
+	steps := &ranking.Steps{Rules: map[string]*rules.Rules{"v": rulesOf(t, "all")}, Steps: []ranking.Step{
+		{Epoch: 5997144, Rules: "v", Producers: []ranking.StepProducer{{ID: "p1", Cuts: ranking.Cuts{Cut: 1}}}},
+	}}
+	var events []ranking.Event
+	err := Follow(file, steps, func(o *Outcome) error { events = o.Ranking.Events; return nil })
+	if err != nil || len(events) != 1 || events[0].Location != nil {
+		t.Errorf("want one event with no place; got %+v, %v", events, err)
 	}
 }

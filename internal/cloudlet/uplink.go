@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 
 	"crest/internal/cloudlet/album"
@@ -17,6 +18,9 @@ import (
 	"crest/internal/rules"
 	"crest/internal/step/tally"
 )
+
+// instance tells this process from a clone of it.
+var instance = rand.Uint64()
 
 // uplink does the I/O for a rounds.Responder.
 type uplink struct {
@@ -77,7 +81,9 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 	defer cancel()
 	defer conn.Close()
 
-	if err := conn.SendUrgent(u.responder.Hello(u.log.LogID())); err != nil {
+	position, _ := u.log.Position()
+	hello := message.Hello{Log: position.LogID, Damaged: position.Voids > 0, Instance: instance}
+	if err := conn.SendUrgent(u.responder.Hello(hello)); err != nil {
 		return err
 	}
 	tasks.Go(func() { u.album.Serve(ctx, conn) })

@@ -99,9 +99,14 @@ func (r request) outcomes(status int, answer []byte) ([]report.Outcome, error) {
 	return outcomes, nil
 }
 
-// passing reports whether the same request may succeed later.
+// passing reports whether the same request may get a receipt later. A cloudlet
+// that waits for its mirror accepts a report without numbering it.
 func passing(status int) bool {
-	return status >= http.StatusInternalServerError || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
+	switch status {
+	case http.StatusAccepted, http.StatusRequestTimeout, http.StatusTooManyRequests:
+		return true
+	}
+	return status >= http.StatusInternalServerError
 }
 
 // refused reports whether the fault lies with the report.

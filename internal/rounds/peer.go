@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"crest/internal/entries"
@@ -33,8 +34,12 @@ type peer struct {
 	// whether the ledger holds any mark of it.
 	mark      *ranking.Mark
 	markSaved bool
-	// lost means that its log no longer passes through the mark.
+	// lost means that its log no longer passes through the mark, or is cloned.
 	lost bool
+	// instances lists its last few processes, the newest last. One that calls
+	// again after another has shows a clone, whose reports are in neither log.
+	instances []uint64
+	cloned    bool
 	// acceptedIn is the epoch in which an operator accepted the loss. Its new
 	// log says nothing about the epochs before.
 	acceptedIn int64
@@ -54,6 +59,9 @@ type session struct {
 	asked map[int64]*question
 	// lastNew is how many new votes the last uniform sample brought.
 	lastNew int
+	// newestCut is the cut of newestEpoch, the highest that has been answered.
+	newestEpoch int64
+	newestCut   uint64
 }
 
 // question is a message.Question with what is needed to take in its answer.
@@ -70,33 +78,6 @@ type question struct {
 
 func (q *question) overdue(now time.Time) bool {
 	return !q.deadline.IsZero() && !now.Before(q.deadline)
-}
-
-// knowledge is what one cloudlet has said about one epoch, under one version of
-// the rules. Cuts never change, so it stays true when the link is lost.
-type knowledge struct {
-	reader  *tally.Reader
-	refusal ranking.Reason
-
-	cuts               ranking.Cuts
-	hasEarlier, hasCut bool
-
-	loads    map[tally.Moment]tally.Load
-	samples  map[sampleKey][]tally.Drawn
-	partials map[entries.Digest]*bounds.Partial
-}
-
-type sampleKey struct {
-	sample string
-	under  entries.Digest
-}
-
-func keyOf(sample *message.Sample, under *tally.Scheme) sampleKey {
-	key := sampleKey{sample: sample.Key()}
-	if under != nil {
-		key.under = under.Digest
-	}
-	return key
 }
 
 // about returns the peer's knowledge of an epoch under the reader's rules.
@@ -145,8 +126,17 @@ func (p *peer) greet(data []byte) error {
 	}
 	if p.mark == nil {
 		p.mark = &ranking.Mark{Log: hello.Log}
+		if hello.Damaged && p.acceptedIn == 0 {
+			p.mark.Log = 0 // no log's, so the loss stands until it is accepted
+		}
 	}
-	p.lost = hello.Log != p.mark.Log
+	const keptInstances = 8
+	if i := slices.Index(p.instances, hello.Instance); i < 0 {
+		p.instances = append(p.instances[max(len(p.instances)-keptInstances+1, 0):], hello.Instance)
+	} else if i < len(p.instances)-1 {
+		p.cloned = true
+	}
+	p.lost = p.cloned || hello.Log != p.mark.Log
 	p.link = &session{rules: hello.Rules, scheme: hello.Scheme, asked: map[int64]*question{}}
 	clear(p.epochs)
 	return nil
@@ -181,11 +171,17 @@ func (p *peer) absorb(q *question, data []byte) error {
 	if err := k.absorbCuts(q, answer, codec.Window); err != nil {
 		return err
 	}
+	if q.At() == tally.Final && !p.link.inOrder(q.Epoch, answer.Cuts.Cut) {
+		return errContradiction
+	}
 	if q.At() == tally.Final && answer.Cuts.Cut > p.mark.Cut {
 		p.mark = &ranking.Mark{Log: p.mark.Log, Cut: answer.Cuts.Cut, Hash: answer.Hash}
 	}
 	if q.Sample != nil {
 		return p.link.absorbEvidence(q, answer.Sample, codec.Site)
+	}
+	if !k.fitsSums(answer.Sums) {
+		return errContradiction
 	}
 	if k.partials[q.under.Digest] == nil {
 		k.partials[q.under.Digest] = bounds.NewPartial(len(q.under.Events))
@@ -193,26 +189,24 @@ func (p *peer) absorb(q *question, data []byte) error {
 	return k.partials[q.under.Digest].Absorb(q.Sums, answer.Sums)
 }
 
-func (k *knowledge) absorbCuts(q *question, answer *message.Answer, window int) error {
-	if q.WantEarlier {
-		k.cuts.LearnCut, k.cuts.Earlier, k.hasEarlier = answer.Cuts.LearnCut, answer.Cuts.Earlier, true
+// inOrder reports whether an epoch's cut agrees with the newest one on the link.
+func (s *session) inOrder(epoch int64, cut uint64) bool {
+	if epoch > s.newestEpoch && cut >= s.newestCut {
+		s.newestEpoch, s.newestCut = epoch, cut
 	}
-	if q.At() != tally.Final {
-		return nil
-	}
-	if k.hasCut && k.cuts.Cut != answer.Cuts.Cut {
-		return errContradiction
-	}
-	k.cuts.Cut, k.hasCut = answer.Cuts.Cut, true
-	return tally.CheckCuts(k.cuts, window)
+	return epoch <= s.newestEpoch && cut <= s.newestCut
 }
 
 // absorbEvidence rebuilds the cloudlet's sample from the votes received so far.
 func (s *session) absorbEvidence(q *question, e *message.Evidence, site *geo.Point) error {
 	k := q.into
+	start, stop := tally.Start(k.cuts), tally.Stop(k.cuts, q.Sample.At)
+	if !k.fits(e.Load, q.Sample.At) {
+		return errContradiction
+	}
 	s.received.fade(q.Epoch, k.cuts)
 	for _, vote := range e.New {
-		if s.received.holds(vote.Seq) {
+		if vote.Seq <= start || vote.Seq > stop || s.received.holds(vote.Seq) {
 			return errContradiction
 		}
 	}
@@ -227,7 +221,7 @@ func (s *session) absorbEvidence(q *question, e *message.Evidence, site *geo.Poi
 
 	window := tally.Window{Site: site, Cuts: k.cuts, Votes: s.received.votes}
 	drawn := window.SampleFrom(q.Sample.Query(q.under), e.Floor)
-	if len(drawn) != e.Size || len(e.New) > e.Size || e.Size > q.Sample.Limit {
+	if len(drawn) != e.Size || len(e.New) > e.Size {
 		return errContradiction
 	}
 	k.samples[keyOf(q.Sample, q.under)] = drawn

@@ -58,10 +58,11 @@ func (r *Responder) Held() (rulesEntries, schemeEntries entries.Set) {
 	return r.rulesEntries, r.schemeEntries
 }
 
-// Hello starts a new link, and returns its first message.
-func (r *Responder) Hello(log uint64) []byte {
+// Hello starts a new link. It adds what the cloudlet holds to its first message.
+func (r *Responder) Hello(hello message.Hello) []byte {
 	r.forget()
-	return message.Hello{Log: log, Rules: r.rulesEntries.Digest(), Scheme: r.schemeEntries.Digest()}.Encode()
+	hello.Rules, hello.Scheme = r.rulesEntries.Digest(), r.schemeEntries.Digest()
+	return hello.Encode()
 }
 
 func (r *Responder) forget() { r.sent, r.tasks = pool{}, map[int64]*Task{} }

@@ -14,6 +14,8 @@ import (
 const (
 	// MaxLate is how many epochs back a missed one is still published.
 	MaxLate = 288
+	// catchUpWithin is how far behind the hub may be before it skips epochs.
+	catchUpWithin = 5 * time.Second
 	// A hub that has just started waits for its cloudlets for gatherFor, twice
 	// that while fewer than half are linked, and four times while none is.
 	gatherFor = 5 * time.Second
@@ -61,6 +63,9 @@ func (j *job) abandon() {
 
 func (c *Coordinator) startSchedule() {
 	c.gatherFrom, c.late, c.partial = c.now, slices.Clone(c.config.Unpublished), map[int64]*publication{}
+	if latest := c.config.Latest; latest != nil && latest.Epoch == c.state.Epoch {
+		c.noteRanking(latest, c.now)
+	}
 	if c.steps == 0 {
 		c.regular = &job{epoch: c.settings.EpochOf(c.now)}
 	}
@@ -96,9 +101,13 @@ func (c *Coordinator) gathering() bool {
 	return !c.gatherFrom.IsZero()
 }
 
-// nextRegular skips to the newest epoch that has ended, if the hub is behind.
+// nextRegular skips to the newest epoch that has ended, if the hub is far behind.
+// A few seconds, such as one deadline, are made up more cheaply in order.
 func (c *Coordinator) nextRegular() *job {
-	epoch := max(c.state.Epoch+1, c.settings.EpochOf(c.now)-1)
+	epoch := c.state.Epoch + 1
+	if c.now.Sub(c.settings.End(epoch)) > catchUpWithin {
+		epoch = max(epoch, c.settings.EpochOf(c.now)-1)
+	}
 	c.lateLeft = c.lateEachEpoch()
 	for missed := max(c.state.Epoch+1, epoch-MaxLate); missed < epoch; missed++ {
 		c.late = append(c.late, missed)
@@ -194,20 +203,11 @@ func (c *Coordinator) candidates(j *job) []*peer {
 
 // published updates the schedule for a job whose ranking is in the ledger.
 func (c *Coordinator) published(j *job, r *ranking.Ranking) {
-	record := &publication{revision: r.Revision, counted: map[*peer]bool{}, starved: map[*peer]bool{}, first: c.now}
-	for _, p := range j.attempt.peers {
-		record.counted[p] = true
-	}
-	for _, missing := range r.Missing {
-		record.starved[c.byID[missing.ID]] = missing.Reason == ranking.Budget
-	}
-	if c.partial[j.epoch] = record; r.Complete {
-		delete(c.partial, j.epoch)
-	}
-
+	first := c.now
 	if j.revises != nil {
-		record.first = j.revises.first
+		first = j.revises.first
 	}
+	c.noteRanking(r, first)
 	if j == c.regular {
 		c.regular = nil
 		for _, side := range c.side {

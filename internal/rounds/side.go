@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"crest/internal/ranking"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 	reviseFor   = 30 * time.Second
 	reviseAgain = 2 * time.Second
 	// lateBytes of the smallest budget are set aside for each late epoch.
-	lateBytes = 16_000
+	lateBytes = 6000
 	// A regular step that is ready waits up to giveWayFor for side jobs that
 	// have been overtaken starvedAt times.
 	giveWayFor = 2 * time.Second
@@ -30,6 +32,23 @@ type publication struct {
 	// starved are the cloudlets that were missing for want of budget.
 	starved          map[*peer]bool
 	first, notBefore time.Time
+}
+
+// noteRanking keeps track of an epoch for as long as it is partial. Its first
+// revision came out at the given time.
+func (c *Coordinator) noteRanking(r *ranking.Ranking, first time.Time) {
+	if r.Complete {
+		delete(c.partial, r.Epoch)
+		return
+	}
+	record := &publication{revision: r.Revision, counted: map[*peer]bool{}, starved: map[*peer]bool{}, first: first}
+	for _, p := range r.Producers {
+		record.counted[c.byID[p.ID]] = true
+	}
+	for _, missing := range r.Missing {
+		record.starved[c.byID[missing.ID]] = missing.Reason == ranking.Budget
+	}
+	c.partial[r.Epoch] = record
 }
 
 // improvedBy reports whether peers are all those counted, and more.
@@ -118,7 +137,7 @@ func (c *Coordinator) startSideJobs() {
 		}
 	}
 	// A late epoch waits for a newer one to go first, and for somebody to count.
-	for i := len(c.late) - 1; i >= 0 && len(c.side) < min(c.lateEachEpoch(), maxLateJobs) && c.lateLeft > 0; i-- {
+	for i := len(c.late) - 1; i >= 0 && len(c.side) < maxLateJobs && c.lateLeft > 0; i-- {
 		if epoch := c.late[i]; epoch < c.state.Epoch && len(c.available(epoch)) > 0 {
 			c.side, c.late, c.lateLeft = append(c.side, &job{epoch: epoch}), slices.Delete(c.late, i, i+1), c.lateLeft-1
 		}

@@ -1,6 +1,9 @@
 package rounds
 
 import (
+	"cmp"
+	"slices"
+
 	"crest/internal/rounds/bounds"
 	"crest/internal/rounds/message"
 	"crest/internal/step"
@@ -61,41 +64,6 @@ func (a *attempt) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 	return samples, err
 }
 
-// provesEmpty reports whether the cloudlet's bounds show that it has no vote
-// that the query covers.
-func (k *knowledge) provesEmpty(q tally.Query) bool {
-	if q.Unmatched == nil || k.partials[q.Unmatched.Digest] == nil {
-		return false
-	}
-	partial := k.partials[q.Unmatched.Digest]
-	if q.Guards == nil {
-		return partial.Unmatched().Reports == 0
-	}
-	for key := range q.Guards {
-		if _, upper := partial.Guard(key); upper > 0 {
-			return false
-		}
-	}
-	return true
-}
-
-// likelyVotes estimates the size of the cloudlet's sample.
-func (k *knowledge) likelyVotes(q tally.Query) (votes uint64) {
-	load := k.loads[q.At]
-	if q.Unmatched != nil && k.partials[q.Unmatched.Digest] != nil {
-		partial := k.partials[q.Unmatched.Digest]
-		load = partial.Unmatched()
-		for key, stride := range q.Guards {
-			_, upper := partial.Guard(key)
-			votes += upper / stride
-		}
-	}
-	if q.Guards == nil {
-		votes = load.Mass / q.Stride
-	}
-	return min(votes, load.Reports)
-}
-
 // Top implements step.Source.
 func (a *attempt) Top(s *tally.Scheme, k int, f step.Forecast) (step.Top, error) {
 	push := bounds.FirstPush(f)
@@ -117,13 +85,22 @@ func (a *attempt) Guards(s *tally.Scheme, least uint64, limit int) ([]guard.Sum,
 	})
 }
 
+// maxPulls is far more than honest bounds need. It keeps one cloudlet with wild
+// ones from holding up the rest.
+const maxPulls = 40
+
 // prove pulls, round after round, until the proof asks for nothing more.
 func prove[T any](a *attempt, s *tally.Scheme, proof func([]*bounds.Partial) (T, []*bounds.Request)) (T, error) {
 	partials := a.partials(s)
-	for {
+	for round := 0; ; round++ {
 		result, pulls := proof(partials)
 		if pulls == nil {
 			return result, nil
+		}
+		if round == maxPulls {
+			loosest := slices.MaxFunc(partials, func(p, q *bounds.Partial) int { return cmp.Compare(p.Slack(), q.Slack()) })
+			a.dropped = append(a.dropped, a.peers[slices.Index(partials, loosest)])
+			return result, errStopped
 		}
 		replies := make([]int, len(partials))
 		for i, p := range partials {

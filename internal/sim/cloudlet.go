@@ -8,6 +8,7 @@ import (
 	"crest/internal/fleet"
 	"crest/internal/ranking"
 	"crest/internal/rounds"
+	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
 	"crest/internal/workload"
 )
@@ -19,6 +20,7 @@ type cloudlet struct {
 	disk  *disk
 	// responder is nil after a crash, until the cloudlet dials again.
 	responder *rounds.Responder
+	starts    uint64
 
 	link *link
 	// Until these times it exchanges no packets, or only at 20 kbps.
@@ -83,6 +85,7 @@ func (c *cloudlet) dial() {
 	}
 	if c.responder == nil {
 		var err error
+		c.starts++
 		if c.responder, err = rounds.NewResponder(c.ID, w.firstRules, nil); err != nil {
 			w.fail(err)
 			return
@@ -91,7 +94,7 @@ func (c *cloudlet) dial() {
 	c.link = newLink(c)
 	c.disk.hearClock()
 	w.hub.linkOpened(c.link)
-	c.link.atCloudlet.send(c.responder.Hello(1), true)
+	c.link.atCloudlet.send(c.responder.Hello(message.Hello{Log: 1, Instance: c.starts}), true)
 }
 
 func (c *cloudlet) receive(l *link, data []byte) {

@@ -10,6 +10,8 @@ import (
 	"runtime"
 
 	"github.com/segmentio/encoding/json"
+
+	"crest/internal/report"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 // Record is a pointer to a Line, or to a struct that embeds one.
 type Record[T any] interface {
 	*T
-	Check() error
+	line() *Line
 }
 
 // ReadRecords decodes JSON Lines on all cores and calls fn with each record, in
@@ -113,20 +115,26 @@ func (b *batch[T]) deliver(fn func(T) error) error {
 	return b.err
 }
 
-// decode tries the fast decoder, which takes nearly every line. The standard
-// one takes the rest, and explains a bad line better.
+// decode tries the fast decoder, which takes nearly every line. The rest are read
+// as a cloudlet would read them, so that both see the same report.
 func decode[T any, P Record[T]](line []byte, record P) error {
-	if json.Unmarshal(line, record) != nil {
+	l := record.line()
+	err := json.Unmarshal(line, record)
+	if halfPin := l.Location != nil && (l.Location.Lat == 0) != (l.Location.Lon == 0); err != nil || halfPin {
 		*record = *new(T)
 		if err := decodeWithoutEmpties(line, record); err != nil {
 			return err
 		}
+		if l.Report, err = report.Parse(line); err != nil {
+			return err
+		}
 	}
-	return record.Check()
+	l.Normalize()
+	return l.Check()
 }
 
-// decodeWithoutEmpties accepts "", [] and {} for a field of any type, as tools
-// that export spreadsheets write them.
+// decodeWithoutEmpties reads all but the report's own fields. It accepts "", []
+// and {} for a field of any type, as tools that export spreadsheets write them.
 func decodeWithoutEmpties(line []byte, record any) error {
 	if !stdjson.Valid(line) || line[0] != '{' {
 		return errors.New("not a complete JSON object: write one report a line")
@@ -138,6 +146,9 @@ func decodeWithoutEmpties(line []byte, record any) error {
 		return err
 	}
 	dropEmpties(fields)
+	for _, own := range []string{"id", "reporter", "time", "text", "tags", "location"} {
+		delete(fields, own)
+	}
 	line, err := stdjson.Marshal(fields)
 	if err != nil {
 		return err
@@ -161,7 +172,6 @@ func dropEmpties(fields map[string]any) {
 		case []any:
 			empty = len(v) == 0
 		case map[string]any:
-			dropEmpties(v)
 			empty = len(v) == 0
 		}
 		if empty {

@@ -57,7 +57,7 @@ func TestNamesTheFirstBadLine(t *testing.T) {
 		`{"received":"2027-01-05T10:03:00Z"}`:           `no "producer"`,
 		`{"producer":"p1","received":""}`:               `no "received"`,
 		`{"producer":"p1","received":"noon"}`:           `"received" is not a time`,
-		`{"location":{"lat":"n"},` + arrival + `}`:      `location.lat" cannot be a string`,
+		`{"location":{"lat":"n"},` + arrival + `}`:      `location.lat has the wrong type`,
 		`{"photo_count":-1,` + arrival + `}`:            "negative",
 		`{"text":"` + strings.Repeat("x", MaxLineBytes): "longer than 4 MiB",
 	} {
@@ -97,6 +97,7 @@ func TestRoundTrip(t *testing.T) {
 		l.Tags = rapid.SliceOf(rapid.String()).Draw(t, "tags")
 		l.Location = rapid.Ptr(location, true).Draw(t, "location")
 		l.Seq = rapid.Uint64().Draw(t, "seq")
+		l.Normalize()
 		return l
 	})
 	rapid.Check(t, func(t *rapid.T) {

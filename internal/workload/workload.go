@@ -30,12 +30,15 @@ type Line struct {
 	Seq uint64 `json:"seq,omitempty"`
 }
 
-// Check reports whether the line says where and when it was received.
+func (l *Line) line() *Line { return l }
+
+// Check reports whether the line says where and when it was received. A seq may
+// stand in for the time.
 func (l *Line) Check() error {
 	switch {
 	case l.Producer == "":
 		return errors.New(`no "producer": give the id of the cloudlet that received the report`)
-	case l.Received.IsZero():
+	case l.Received.IsZero() && l.Seq == 0:
 		return errors.New(`no "received": give the time of arrival, such as 2027-01-05T10:03:00Z`)
 	case l.PhotoCount < 0:
 		return errors.New(`"photo_count" is negative: give 0 or more`)

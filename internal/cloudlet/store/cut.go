@@ -114,23 +114,12 @@ func (s *Store) stampOf(t *clock.Timeline, seq uint64) (clock.Stamp, error) {
 	return 0, nil
 }
 
-// approach promises a cut that is near, and makes final one that is due.
 func (s *Store) approach(next state, cut clock.Stamp) error {
-	t := &next.Timeline
-	now, ok := t.Now(s.machine.Uptime())
-	if !ok || cut > now+clock.Stamp(clock.MaxLead) {
-		return nil // The clock was corrected while this waited its turn.
+	if next.Timeline.Approach(cut, s.machine.Uptime()) {
+		return s.commit(next)
 	}
-	if cut <= now {
-		t.Floor = max(t.Floor, cut)
-	}
-	if cut <= t.Promised {
-		s.publish(next)
-		return nil
-	}
-	// Promising the present too lets one write serve a backlog of past cuts.
-	t.Promised = max(cut, now)
-	return s.commit(next)
+	s.publish(next)
+	return nil
 }
 
 // waitFor returns when the hub's clock is within lead of the cut, or is unknown

@@ -11,7 +11,7 @@ import (
 // floors make a longer push, and higher ones make a pull more likely.
 const (
 	eventSlack = 30
-	guardSlack = 30
+	guardSlack = 26
 	// watchFrom is the forecast score, in hundredths of the threshold, from
 	// which the push includes an event exactly.
 	watchFrom = 45

@@ -149,3 +149,12 @@ func (p *Partial) learnGuard(g guard.Sum) bool {
 
 // Unmatched returns the load of the cloudlet's votes that count under guards.
 func (p *Partial) Unmatched() tally.Load { return p.unmatched }
+
+// Slack adds up the bounds that still stand in for exact values.
+func (p *Partial) Slack() uint64 {
+	slack := p.eventFloor + p.guardFloor
+	for _, listed := range p.buckets {
+		slack += listed.ceiling
+	}
+	return slack
+}

@@ -64,7 +64,7 @@ func (c Codec) Decode(q *Question, data []byte) (*Answer, error) {
 	if a.Refusal = refusals[r.UintUpTo(uint64(len(refusals)-1))]; a.Refusal == "" {
 		c.decodeCuts(r, q, a)
 		if q.Sample != nil {
-			a.Sample = c.decodeEvidence(r)
+			a.Sample = c.decodeEvidence(r, q.Sample)
 		} else {
 			a.Sums = decodeReply(r, q.Sums)
 		}
@@ -117,31 +117,28 @@ func (c Codec) encodeEvidence(w *wire.Writer, e *Evidence) {
 	}
 }
 
-func (c Codec) decodeEvidence(r *wire.Reader) *Evidence {
-	e := &Evidence{Load: decodeLoad(r), Withheld: r.Bool(), Floor: readValue(r), Size: readInt(r)}
+func (c Codec) decodeEvidence(r *wire.Reader, asked *Sample) *Evidence {
+	e := &Evidence{Load: decodeLoad(r), Withheld: r.Bool(), Floor: readValue(r), Size: int(r.UintUpTo(uint64(asked.Limit)))}
+	most := uint64(e.Size)
+	if e.Withheld {
+		most = 0
+	}
 	var seq uint64
-	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+	for n := r.UintUpTo(most); n > 0 && r.Err() == nil; n-- {
 		seq += readValue(r) + 1
 		e.New = append(e.New, tally.Vote{Seq: seq, Reporter: uint64(r.Fixed32()), Features: c.Extractor.Decode(r, c.Site)})
 	}
 	return e
 }
 
-// encodeReply gives sorted indexes and buckets as gaps. An event takes about
-// three bytes, and a ceiling two or three.
+// encodeReply gives sorted indexes as gaps, so an event takes three or four bytes.
 func encodeReply(w *wire.Writer, reply *bounds.Reply) {
 	if s := reply.Summary; s != nil {
 		encodeLoad(w, s.All)
 		encodeLoad(w, s.Unmatched)
 		w.Uint(s.EventFloor)
 		w.Uint(s.GuardFloor)
-		w.Len(len(s.Ceilings))
-		var next guard.Bucket
-		for _, c := range s.Ceilings {
-			w.Uint(uint64(c.Bucket - next))
-			w.Uint(uint64(c.Level))
-			next = c.Bucket + 1
-		}
+		encodeCeilings(w, s)
 	}
 	w.Len(len(reply.Events))
 	next := 0
@@ -191,16 +188,7 @@ func decodeReply(r *wire.Reader, request *bounds.Request) *bounds.Reply {
 
 func decodeSummary(r *wire.Reader) *bounds.Summary {
 	s := &bounds.Summary{All: decodeLoad(r), Unmatched: decodeLoad(r), EventFloor: readValue(r), GuardFloor: readValue(r)}
-	highest := uint64(bounds.LevelOf(bounds.MaxValue))
-	var next uint64
-	for range r.Len() {
-		if next += readValue(r); next >= guard.Buckets {
-			r.Fail()
-			break
-		}
-		s.Ceilings = append(s.Ceilings, bounds.Ceiling{Bucket: guard.Bucket(next), Level: bounds.Level(r.UintUpTo(highest))})
-		next++
-	}
+	s.Ceilings = decodeCeilings(r, s.GuardFloor)
 	return s
 }
 

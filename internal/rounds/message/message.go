@@ -19,7 +19,11 @@ import (
 
 // Hello says which log a cloudlet has, and which rules and scheme it holds.
 type Hello struct {
-	Log           uint64
+	Log uint64
+	// Damaged means that the log has had to give up reports.
+	Damaged bool
+	// Instance is drawn anew by each process, so that two with one key show.
+	Instance      uint64
 	Rules, Scheme entries.Digest
 }
 

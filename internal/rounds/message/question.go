@@ -12,10 +12,12 @@ import (
 	"crest/internal/wire"
 )
 
-// Encode returns the three fields, eight bytes each.
+// Encode returns the fields in order, each number in eight bytes.
 func (h Hello) Encode() []byte {
 	var w wire.Writer
 	w.Fixed64(h.Log)
+	w.Bool(h.Damaged)
+	w.Fixed64(h.Instance)
 	w.Fixed64(uint64(h.Rules))
 	w.Fixed64(uint64(h.Scheme))
 	return w
@@ -24,7 +26,7 @@ func (h Hello) Encode() []byte {
 // DecodeHello reads a Hello.
 func DecodeHello(data []byte) (Hello, error) {
 	r := wire.NewReader(data)
-	h := Hello{Log: r.Fixed64(), Rules: entries.Digest(r.Fixed64()), Scheme: entries.Digest(r.Fixed64())}
+	h := Hello{Log: r.Fixed64(), Damaged: r.Bool(), Instance: r.Fixed64(), Rules: entries.Digest(r.Fixed64()), Scheme: entries.Digest(r.Fixed64())}
 	return h, r.End()
 }
 

@@ -21,18 +21,18 @@ import (
 // Key identifies a guard. Two guards that hash alike share one sum, which only
 // makes it heavier.
 //
-//	bits 31-18  bucket
-//	bits 17-1   hash
+//	bits 31-16  bucket
+//	bits 15-1   hash
 //	bit  0      set if the guard cannot be divided
 type Key uint32
 
 // Bucket groups keys, so that one ceiling can stand for many. The three
 // shifted windows of one size and kind at one corner share a bucket.
-type Bucket uint16
+type Bucket uint32
 
 const (
 	// Buckets is the number of buckets.
-	Buckets = 1 << 14
+	Buckets = 1 << 16
 	// BucketSize is the number of keys in a bucket.
 	BucketSize = 1 << 32 / Buckets
 )

@@ -1,0 +1,104 @@
+package rounds
+
+import (
+	"slices"
+
+	"crest/internal/entries"
+	"crest/internal/ranking"
+	"crest/internal/rounds/bounds"
+	"crest/internal/rounds/message"
+	"crest/internal/step/tally"
+)
+
+// knowledge is what one cloudlet has said about one epoch, under one version of
+// the rules. Cuts never change, so it stays true when the link is lost.
+type knowledge struct {
+	reader  *tally.Reader
+	refusal ranking.Reason
+
+	cuts               ranking.Cuts
+	hasEarlier, hasCut bool
+
+	loads    map[tally.Moment]tally.Load
+	samples  map[sampleKey][]tally.Drawn
+	partials map[entries.Digest]*bounds.Partial
+}
+
+type sampleKey struct {
+	sample string
+	under  entries.Digest
+}
+
+func keyOf(sample *message.Sample, under *tally.Scheme) sampleKey {
+	key := sampleKey{sample: sample.Key()}
+	if under != nil {
+		key.under = under.Digest
+	}
+	return key
+}
+
+func (k *knowledge) absorbCuts(q *question, answer *message.Answer, window int) error {
+	if q.WantEarlier {
+		k.cuts.LearnCut, k.cuts.Earlier, k.hasEarlier = answer.Cuts.LearnCut, answer.Cuts.Earlier, true
+	}
+	if q.At() != tally.Final {
+		return nil
+	}
+	if k.hasCut && k.cuts.Cut != answer.Cuts.Cut {
+		return errContradiction
+	}
+	k.cuts.Cut, k.hasCut = answer.Cuts.Cut, true
+	return tally.CheckCuts(k.cuts, window)
+}
+
+// fits reports whether the cuts leave room for a load.
+func (k *knowledge) fits(load tally.Load, at tally.Moment) bool {
+	room, highestValue := tally.Stop(k.cuts, at)-tally.Start(k.cuts), uint64(max(len(k.cuts.Earlier), 1))
+	return load.Reports <= room && load.Reports <= load.Mass && load.Mass <= load.Reports*highestValue
+}
+
+// fitsSums reports whether the cuts leave room for a reply's loads and scores.
+func (k *knowledge) fitsSums(reply *bounds.Reply) bool {
+	if s := reply.Summary; s != nil && (!k.fits(s.All, tally.Final) || !k.fits(s.Unmatched, tally.Final)) {
+		return false
+	}
+	weight := k.reader.Rules.MaxWeight()
+	return !slices.ContainsFunc(reply.Events, func(e bounds.EventSum) bool {
+		return !k.fits(tally.Load{Reports: e.Reporters, Mass: max(e.Score/weight, e.Reporters)}, tally.Final)
+	})
+}
+
+// provesEmpty reports whether the cloudlet's bounds show that it has no vote
+// that the query covers.
+func (k *knowledge) provesEmpty(q tally.Query) bool {
+	if q.Unmatched == nil || k.partials[q.Unmatched.Digest] == nil {
+		return false
+	}
+	partial := k.partials[q.Unmatched.Digest]
+	if q.Guards == nil {
+		return partial.Unmatched().Reports == 0
+	}
+	for key := range q.Guards {
+		if _, upper := partial.Guard(key); upper > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// likelyVotes estimates the size of the cloudlet's sample.
+func (k *knowledge) likelyVotes(q tally.Query) (votes uint64) {
+	load := k.loads[q.At]
+	if q.Unmatched != nil && k.partials[q.Unmatched.Digest] != nil {
+		partial := k.partials[q.Unmatched.Digest]
+		load = partial.Unmatched()
+		for key, stride := range q.Guards {
+			_, upper := partial.Guard(key)
+			votes += upper / stride
+		}
+	}
+	if q.Guards == nil {
+		votes = load.Mass / q.Stride
+	}
+	return min(votes, load.Reports)
+}
