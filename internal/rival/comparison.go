@@ -1,0 +1,98 @@
+package rival
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"text/tabwriter"
+	"time"
+)
+
+// Comparison is the outcome of Compare.
+type Comparison struct {
+	Cloudlets int
+	// Epochs were ranked by every method, the last Measured of them give the
+	// figures, and Replays were timed.
+	Epochs, Measured, Replays int
+	// Checked counts the rankings that equalled the centralized computation.
+	Checked int
+	Rows    []Row
+}
+
+// Row is one method over one transport.
+type Row struct {
+	Method string
+	// Redundant says that the lane sent copies of small urgent messages.
+	Redundant bool
+
+	// Delay runs from the epoch's end until the hub has all that it needs. Least
+	// is its median over a perfect transport, without loss.
+	Delay Spread
+	Least time.Duration
+	// Payload is the messages. IP adds headers, copies, resends, acknowledgements
+	// and keep-alives.
+	Payload, IP Bytes
+	// Scores is the mean payload without evidence and catalog.
+	Scores float64
+	// Rounds after the cut, and partial scores Pulled by name, are means per epoch.
+	Rounds, Pulled float64
+}
+
+// Spread sums up some delays.
+type Spread struct{ Median, P99, Worst time.Duration }
+
+// Bytes are per link per epoch, both ways.
+type Bytes struct{ Mean, Busiest float64 }
+
+// Name returns the start of the row's name=value lines.
+func (r Row) Name() string {
+	if r.Redundant {
+		return r.Method
+	}
+	return r.Method + "_once"
+}
+
+type figure struct {
+	name, heading string
+	value         float64
+	decimals      int
+}
+
+func (f figure) String() string { return strconv.FormatFloat(f.value, 'f', f.decimals, 64) }
+
+func (r Row) figures() []figure {
+	return []figure{
+		{"delay_median_s", "median s", r.Delay.Median.Seconds(), 2},
+		{"delay_p99_s", "p99 s", r.Delay.P99.Seconds(), 2},
+		{"delay_worst_s", "worst s", r.Delay.Worst.Seconds(), 2},
+		{"delay_least_s", "least s", r.Least.Seconds(), 2},
+		{"scores_mean", "scores B", r.Scores, 0},
+		{"payload_mean", "payload B", r.Payload.Mean, 0},
+		{"payload_busiest", "busiest", r.Payload.Busiest, 0},
+		{"ip_mean", "IP B", r.IP.Mean, 0},
+		{"ip_busiest", "busiest", r.IP.Busiest, 0},
+		{"rounds", "rounds", r.Rounds, 2},
+		{"pulled", "pulled", r.Pulled, 0},
+	}
+}
+
+// String returns a table, and then the same figures as name=value lines.
+func (c *Comparison) String() string {
+	var out, lines bytes.Buffer
+	table := tabwriter.NewWriter(&out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprint(table, "method\t")
+	for _, f := range (Row{}).figures() {
+		fmt.Fprintf(table, "%s\t", f.heading)
+	}
+	for _, row := range c.Rows {
+		fmt.Fprintf(table, "\n%s\t", row.Name())
+		for _, f := range row.figures() {
+			fmt.Fprintf(table, "%s\t", f)
+			fmt.Fprintf(&lines, "%s_%s=%s\n", row.Name(), f.name, f)
+		}
+	}
+	fmt.Fprintln(table)
+	_ = table.Flush() // a buffer does not fail
+	return fmt.Sprintf("%s\n%scloudlets=%d\nepochs=%d\nepochs_measured=%d\nepochs_replayed=%d\nrankings_checked=%d\n",
+		&out, &lines, c.Cloudlets, c.Epochs, c.Measured, c.Replays, c.Checked)
+}

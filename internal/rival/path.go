@@ -1,0 +1,75 @@
+package rival
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"crest/internal/netem"
+)
+
+// shape returns each direction of the cloudlet's link.
+func (l *log) shape(burst float64) netem.Shape {
+	return netem.Shape{Kbps: l.Kbps, Delay: time.Duration(l.RTTMs / 2 * float64(time.Millisecond)), Loss: l.Loss, Burst: burst}
+}
+
+func airtime(shape netem.Shape, bytes int) time.Duration {
+	return time.Duration(float64(bytes) * 8 / shape.Kbps * float64(time.Millisecond))
+}
+
+// path is one direction of a link in virtual time. As in netem, it is a bounded
+// queue, a wire of fixed rate, a delay, and then loss.
+type path struct {
+	netem.Shape
+	random *rand.Rand
+	losing bool
+	idleAt time.Time
+	// flying is in order of arrival.
+	flying []datagram
+	// bytes counts all that was offered, at IP level.
+	bytes int
+}
+
+type datagram struct {
+	number  uint64
+	data    []byte
+	arrives time.Time
+}
+
+func (p *path) offer(now time.Time, d datagram) {
+	size := len(d.data) + packetOverhead
+	p.bytes += size
+	sent := later(p.idleAt, now).Add(airtime(p.Shape, size))
+	if sent.Sub(now) > airtime(p.Shape, netem.DefaultQueueBytes) {
+		return
+	}
+	p.idleAt, d.arrives = sent, sent.Add(p.Delay)
+	if p.losing = p.random.Float64() < p.lossChance(); !p.losing {
+		p.flying = append(p.flying, d)
+	}
+}
+
+// lossChance follows Gilbert's two-state model, which loses Loss of all packets, Burst in a row.
+func (p *path) lossChance() float64 {
+	switch {
+	case p.Burst <= 1:
+		return p.Loss
+	case p.losing:
+		return 1 - 1/p.Burst
+	}
+	return p.Loss / (1 - p.Loss) / p.Burst
+}
+
+// next returns when a packet next arrives, or zero.
+func (p *path) next() time.Time {
+	if len(p.flying) == 0 {
+		return time.Time{}
+	}
+	return p.flying[0].arrives
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,87 @@
+package rival
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// settling is how many epochs are replayed untimed, while the lanes learn their
+// round trips and windows.
+const settling = 12
+
+// measure replays a method's scripts, and sums up what they cost.
+func (t *trial) measure(name string, scripts []script, redundant bool) (Row, error) {
+	delays, ipBytes, err := t.replay(scripts, redundant)
+	if err != nil {
+		return Row{}, fmt.Errorf("%s: %w", name, err)
+	}
+	row := Row{Method: name, Redundant: redundant, Delay: spreadOf(delays), IP: bytesOf(ipBytes, t.Replays)}
+
+	var least []time.Duration
+	payload, scores, rounds := make([]int, len(t.logs)), 0, 0
+	for _, s := range scripts {
+		for _, r := range s.rounds {
+			for i, x := range r {
+				payload[i] += x.bytes()
+			}
+			if r.afterCut() {
+				rounds++
+			}
+		}
+		scores += s.bytes() - s.learning
+		row.Pulled += float64(s.pulled) / float64(len(scripts))
+		least = append(least, s.leastDelay(t.logs, t.settings.Epoch()))
+	}
+	row.Payload, row.Least = bytesOf(payload, len(scripts)), spreadOf(least).Median
+	row.Scores = float64(scores) / float64(len(scripts)*len(t.logs))
+	row.Rounds = float64(rounds) / float64(len(scripts))
+	return row, nil
+}
+
+// replay goes round the scripts, one an epoch, on links that stay open. It
+// returns each timed epoch's delay, and each link's IP bytes over all of them.
+func (t *trial) replay(scripts []script, redundant bool) (delays []time.Duration, ipBytes []int, _ error) {
+	now := t.settings.End(0)
+	links := make([]*link, len(t.logs))
+	for i := range links {
+		links[i] = t.newLink(i, now, redundant)
+	}
+	for n := range settling + t.Replays {
+		end := t.settings.End(int64(n + 1))
+		if n == settling {
+			for _, l := range links {
+				l.hub.out.bytes, l.cloudlet.out.bytes = 0, 0
+			}
+		}
+		for _, r := range scripts[n%len(scripts)].rounds {
+			start := now
+			for i, l := range links {
+				if now = later(now, l.exchange(r[i], start, end)); l.err != nil {
+					return nil, nil, l.err
+				}
+			}
+		}
+		now = later(now, end)
+		delays = append(delays, now.Sub(end))
+	}
+	for _, l := range links {
+		ipBytes = append(ipBytes, l.hub.out.bytes+l.cloudlet.out.bytes)
+	}
+	return delays[settling:], ipBytes, nil
+}
+
+// spreadOf takes percentiles by nearest rank.
+func spreadOf(samples []time.Duration) Spread {
+	slices.Sort(samples)
+	at := func(percent int) time.Duration { return samples[(len(samples)*percent+99)/100-1] }
+	return Spread{Median: at(50), P99: at(99), Worst: at(100)}
+}
+
+func bytesOf(byLink []int, epochs int) Bytes {
+	total := 0
+	for _, bytes := range byLink {
+		total += bytes
+	}
+	return Bytes{Mean: float64(total) / float64(epochs*len(byLink)), Busiest: float64(slices.Max(byLink)) / float64(epochs)}
+}

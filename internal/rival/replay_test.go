@@ -1,0 +1,107 @@
+package rival
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"crest/internal/fleet"
+	"crest/internal/netem"
+	"crest/internal/rules"
+)
+
+// onLinks returns a trial of 64 kbps links with a round trip of 600 ms.
+func onLinks(links int, loss float64) *trial {
+	t := &trial{Options: Options{Replays: 300, Burst: 1, Seed: 1}, settings: rules.Settings{EpochMs: 60_000}}
+	for range links {
+		t.logs = append(t.logs, &log{Producer: fleet.Producer{Kbps: 64, RTTMs: 600, Loss: loss}})
+	}
+	return t
+}
+
+func (t *trial) alike(exchanges ...exchange) []script {
+	var s script
+	for _, x := range exchanges {
+		s.rounds = append(s.rounds, slices.Repeat([]exchange{x}, len(t.logs)))
+	}
+	return []script{s}
+}
+
+func mustMeasure(t *testing.T, on *trial, redundant bool, exchanges ...exchange) Row {
+	t.Helper()
+	row, err := on.measure("test", on.alike(exchanges...), redundant)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return row
+}
+
+func TestDelayWithoutLossIsArithmetic(t *testing.T) {
+	push := exchange{replies: []parcel{{bytes: 800}}}
+	pull := exchange{parcel{bytes: 80}, []parcel{{bytes: 160}}}
+	streamed := exchange{replies: []parcel{{bytes: 40_000, ahead: 20 * time.Second}, {bytes: 80}}}
+	prepared := exchange{parcel{bytes: 4000}, []parcel{{bytes: 800, ahead: 10 * time.Second}}}
+	for name, c := range map[string]struct {
+		exchanges []exchange
+		least     time.Duration
+		rounds    float64
+	}{
+		"a push":              {[]exchange{push}, 400 * time.Millisecond, 1},
+		"a push and pulls":    {[]exchange{push, pull, pull}, 1660 * time.Millisecond, 3},
+		"a stream":            {[]exchange{streamed}, 310 * time.Millisecond, 1},
+		"work before the cut": {[]exchange{prepared, push}, 400 * time.Millisecond, 1},
+	} {
+		const headers = 10 * time.Millisecond // of each packet, and of a keep-alive
+		row := mustMeasure(t, onLinks(2, 0), false, c.exchanges...)
+		if row.Least != c.least || row.Rounds != c.rounds || row.Delay.Median <= c.least || row.Delay.Worst > c.least+time.Duration(2*c.rounds)*headers {
+			t.Errorf("%s: got %+v, want a little over %v in %v rounds", name, row, c.least, c.rounds)
+		}
+	}
+}
+
+func TestCopiesTradeBytesForDelay(t *testing.T) {
+	on, push := onLinks(50, 0.02), exchange{replies: []parcel{{bytes: 500, urgent: true}}}
+	twice, once := mustMeasure(t, on, true, push), mustMeasure(t, on, false, push)
+	if twice.Delay.Median > 600*time.Millisecond || once.Delay.Median < time.Second || twice.IP.Mean < once.IP.Mean+500 || once.Payload.Mean != 500 {
+		t.Errorf("with copies %+v, and without %+v", twice, once)
+	}
+	if again := mustMeasure(t, on, true, push); again != twice {
+		t.Errorf("the same seed gave %+v and %+v", twice, again)
+	}
+}
+
+func TestADeadLinkIsAnError(t *testing.T) {
+	on := onLinks(1, 1)
+	if _, err := on.measure("test", on.alike(exchange{replies: []parcel{{bytes: 1}}}), true); err == nil {
+		t.Error("a message crossed a link that loses everything")
+	}
+}
+
+func TestPathLosesItsShareInBursts(t *testing.T) {
+	const packets = 200_000
+	p := path{Shape: netem.Shape{Kbps: 64, Loss: 0.05, Burst: 4}, random: rand.New(rand.NewPCG(1, 1))}
+	for n := range uint64(packets) {
+		p.offer(time.Unix(int64(n), 0), datagram{number: n})
+	}
+	lost, bursts := float64(packets-len(p.flying)), 0.0
+	for i, d := range p.flying[1:] {
+		if d.number > p.flying[i].number+1 {
+			bursts++
+		}
+	}
+	if math.Abs(lost/packets-0.05) > 0.005 || math.Abs(lost/bursts-4) > 0.3 {
+		t.Errorf("it lost %v packets in %v bursts", lost, bursts)
+	}
+}
+
+func TestPathDropsWhatItsQueueCannotHold(t *testing.T) {
+	p := path{Shape: netem.Shape{Kbps: 64}, random: rand.New(rand.NewPCG(1, 1))}
+	for range 100 {
+		p.offer(time.Unix(0, 0), datagram{data: make([]byte, 1000-packetOverhead)})
+	}
+	if len(p.flying) != netem.DefaultQueueBytes/1000 || p.bytes != 100_000 {
+		t.Errorf("it kept %d packets, and counted %d bytes", len(p.flying), p.bytes)
+	}
+}

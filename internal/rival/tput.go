@@ -1,0 +1,143 @@
+package rival
+
+import (
+	"cmp"
+	"slices"
+)
+
+// alphas are the settings of TPUT's one parameter, in percent. A lower one
+// lists more in phase 2, so as to ask for less in phase 3.
+var alphas = []uint64{40, 50, 60, 70, 80}
+
+// playTPUT runs the three phases of Cao and Wang (2004) under each of alphas,
+// and keeps the run that took the fewest bytes.
+func playTPUT(e *epoch) (best script, _ error) {
+	local := make([]sums, len(e.Windows))
+	for i, w := range e.Windows {
+		local[i] = e.count(w)
+	}
+	for i, alpha := range alphas {
+		t := runTPUT(local, len(e.Scheme.Events), e.rules.Settings.K, alpha)
+		if err := cmp.Or(t.err, e.checkSums(t.lower)); err != nil {
+			return best, err
+		}
+		if i == 0 || t.script.bytes() < best.bytes() {
+			best = t.script
+		}
+	}
+	return best, nil
+}
+
+// tput is one run. The hub's side reads only what it has unpacked.
+type tput struct {
+	events, k int
+	// local is what each cloudlet holds, and heard what the hub has had from it.
+	local, heard []sums
+	// lower adds up heard, and holders counts the cloudlets behind each sum.
+	lower, holders sums
+
+	script script
+	err    error
+}
+
+// runTPUT leaves lower exact for every key that reaches the k-th event's score.
+func runTPUT(local []sums, events, k int, alpha uint64) *tput {
+	t := &tput{events: events, k: k, local: local, lower: sums{}, holders: sums{}}
+	for range local {
+		t.heard = append(t.heard, sums{})
+	}
+	t.pushTop()
+	// Rounded up, the floor still leaves a key that nobody lists short of the threshold.
+	shares := 100 * uint64(len(local))
+	floor := (alpha*t.lower.threshold(k) + shares - 1) / shares
+	t.listFrom(floor)
+	if candidates := t.candidates(floor - 1); len(candidates) > 0 {
+		t.complete(candidates)
+	}
+	return t
+}
+
+// pushTop is phase 1. Nobody asks for it, which saves half a round trip, and it
+// has only events, since guards cannot raise the threshold.
+func (t *tput) pushTop() {
+	t.phase(func(i int) exchange {
+		top := sums{}
+		for _, event := range t.local[i].top(t.k) {
+			top[event] = t.local[i][event]
+		}
+		return exchange{replies: t.list(i, top)}
+	})
+}
+
+// listFrom is phase 2: every score of at least floor that phase 1 left out.
+func (t *tput) listFrom(floor uint64) {
+	var request packer
+	request.number(floor)
+	t.phase(func(i int) exchange {
+		above := sums{}
+		for k, score := range t.local[i] {
+			if score >= floor && t.heard[i][k] == 0 {
+				above[k] = score
+			}
+		}
+		return exchange{atCut(request.data), t.list(i, above)}
+	})
+}
+
+// candidates returns the keys that are not yet exact and could reach the
+// threshold, if a cloudlet that has not listed one holds at most unlisted of it.
+func (t *tput) candidates(unlisted uint64) (keys []key) {
+	threshold := t.lower.threshold(t.k)
+	for k, lower := range t.lower {
+		if slack := unlisted * (uint64(len(t.local)) - t.holders[k]); slack > 0 && lower+slack >= threshold {
+			keys = append(keys, k)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// complete is phase 3. A cloudlet is asked only for what it has not sent.
+func (t *tput) complete(candidates []key) {
+	t.phase(func(i int) exchange {
+		asked := slices.DeleteFunc(slices.Clone(candidates), func(k key) bool { return t.heard[i][k] > 0 })
+		if len(asked) == 0 {
+			return exchange{}
+		}
+		t.script.pulled += len(asked)
+		var request, reply packer
+		request.keys(asked)
+		atCloudlet := unpacker{data: request.data}
+		reply.among(atCloudlet.keys(t.events), t.local[i])
+		atHub := unpacker{data: reply.data}
+		t.hear(i, atHub.among(asked))
+		t.err = cmp.Or(t.err, atCloudlet.err, atHub.err)
+		return exchange{atCut(request.data), []parcel{atCut(reply.data)}}
+	})
+}
+
+func (t *tput) phase(with func(cloudlet int) exchange) {
+	r := make(round, len(t.local))
+	for i := range r {
+		r[i] = with(i)
+	}
+	t.script.rounds = append(t.script.rounds, r)
+}
+
+// list sends some of a cloudlet's scores to the hub.
+func (t *tput) list(i int, scores sums) []parcel {
+	var reply packer
+	reply.sums(scores)
+	atHub := unpacker{data: reply.data}
+	t.hear(i, atHub.sums(t.events))
+	t.err = cmp.Or(t.err, atHub.err)
+	return []parcel{atCut(reply.data)}
+}
+
+func (t *tput) hear(i int, scores sums) {
+	t.heard[i].add(scores)
+	t.lower.add(scores)
+	for k := range scores {
+		t.holders[k]++
+	}
+}
