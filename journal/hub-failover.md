@@ -1,0 +1,69 @@
+# Failing over between hubs
+
+## The problem
+
+When the leader dies at the cut, a complete ranking is due in 10 s. On a 600 ms round trip that is
+sixteen round trips for an election, a new link to every cloudlet, and a step from nothing. Among 400
+links that lose 2%, every one of those stages waits for somebody's lost packet.
+
+## Who ends the links
+
+Followers could end links and forward to the leader. That was not built. It needs a second transport
+for both lanes, a budget split among hubs that send at once, and it does nothing for the cloudlets of
+the hub that died, which must still find another before the ranking is complete. So only the leader
+opens the UDP port, and cloudlets find it. A new leader cannot call them, since a NAT has no mapping
+for it. They must notice by themselves.
+
+## Measurements
+
+`crest-bench run W --hubs 3 --fail-leader kill --photo-share 0`: 400 cloudlets, all at 64 kbps, 600 ms
+and 2% loss, as real processes on one 32-core machine, with state on tmpfs. Other work kept the load
+average between 40 and 300, so single figures are rough. Each is the first ranking after one failure.
+
+| Version | Reports an hour, epoch | Failure | Seconds |
+|---|---|---|---|
+| The ordinary handshake (3be4815 reverted) | 500,000, 20 s | kill at the cut | 13.1, 13.6, 16.0, 13.7; all partial |
+| The short handshake (3be4815) | 500,000, 20 s | kill at the cut | 7.8, 7.8, 8.1, 8.4 |
+| | 500,000, 20 s | pause at the cut | 7.9, 8.4, 7.9, 7.1 |
+| | 500,000, 20 s | kill 0.5 s after | 35.1, 12.3, 21.0 (partial) |
+| Checks never skipped (2dac9d5) | 500,000, 20 s | kill 0.5 s after | 11.5, 10.2, 9.2, 8.7 |
+| | 2,000,000, 30 s | kill at the cut | 9.1, 8.6, 9.3, 9.5 |
+
+The first row ran under the heavier load, and overstates the difference. In virtual time, with 50 idle
+cloudlets, the short handshake alone took the median return from 5.3 s to 4.1 s, and the slowest from
+6.6 s to 5.2 s. With the state on a disk that several 400-process clusters were syncing to, at a load
+of 300 to 700, elections took up to 10 s and rankings 11 to 23 s.
+
+One 7.7 s failover went: leader at 1.1 s, last cloudlet linked at 3.8 s, and answers complete at 4.6,
+6.6 and 7.7 s. Links that survived the failure could therefore have saved 2.7 s at most. The rounds are
+the larger part, because a new leader has no evidence and must fetch the whole sample.
+
+The short handshake does three things. The hubs share one clock, so the cloudlet speaks without
+reading it again. It knows its round trip, so it resends sooner than the general 1.8 s. On a budget of
+30,000 bytes or more it sends each flight twice.
+
+## What went wrong
+
+- A cloudlet checked its hub 1.5 s after the cut, unless it had heard from it in the last second. A
+  leader that dies 0.5 s after the cut has just acknowledged every push, so the check was skipped and
+  most of the fleet came back only before the next cut. Killing only at the cut itself hid this.
+- The lookout began with the first reading of the clock. The torture killed a leader between the
+  handshake and that reading, and the cloudlet waited 30 s.
+
+The goal is still missed at times when the leader dies just after acknowledging the pushes: the fleet
+notices a second later than it would at the cut. The five checks raise an idle link from 861 to 1,349
+bytes in a five-minute epoch, with several hubs only.
+
+## The budget
+
+A third of each budget for each hub would not carry a handshake and a step in 12,000 bytes. The link
+already spent only against leases that it had recorded, so the record went into the Raft log, and a
+failover became the same as a crash. That alone is not enough: a leader that wakes from a pause could
+spend its lease after its successor has stopped counting it. So its socket drops everything unless a
+majority confirmed it within the election timeout.
+
+## The clock
+
+"The leader's wall clock, but never back" lets one hub in 2037 drag the fleet there for good. The
+median of three is safe, but with one hub down a median of two is either of them. The earlier is
+taken, because a step forward cannot be undone, after leaving out a clock that is plainly behind.

@@ -1,0 +1,45 @@
+# A hub whose disk is empty or older
+
+## The problem
+
+hashicorp/raft believes its store. A hub that returns with less votes as if it had never acknowledged
+anything, and with the leader down it helps elect a hub that lacks a published ranking. A copy of a
+folder is a valid folder, so nothing inside it can show that it is old.
+
+## Options
+
+These were weighed by argument. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Remove the member and add a new one, as etcd does | It needs an operator, or a way to notice the loss, which is the problem. |
+| Distrust the disk at every start, and ask all other hubs how far they are | Safe against any rollback. But a hub that merely restarts while another is down could not rejoin, and a lone hub has nobody to ask. |
+| Recognise a copy by its inodes and change times | It misses a folder that was moved aside and back, and any snapshot of the file system. |
+| Keep the term and the last log position in a witness outside the folder | Chosen, with the second option for a hub that has no witness. |
+
+The witness costs one more small transaction for each log write and each change of the ledger. It also
+tells a lone hub exactly which IDs and epochs to skip, so IDs stay short. Its limit is an image of the
+whole machine, which rolls it back too.
+
+With a witness, a hub could safely vote at once for any candidate whose log reaches the witnessed
+position, and two empty hubs would need no operator. It does not, since "no vote until caught up" is
+the promise, and is easier to check from outside.
+
+`crest init` does not write the witness. A copy of the fresh settings on a replacement machine would
+then swear that the hub had never voted.
+
+## Restoring
+
+Writing a backup into each hub as a Raft snapshot is unsafe if only one hub gets it: its log then
+disagrees with the others' below the snapshot. So `crest restore` leaves the file in an empty folder,
+and a leader loads it only if the committed ledger is empty. One hub restored by mistake is just an
+empty hub, and catches up.
+
+## The library
+
+- Its replication backs off to 10 s for a hub that has been down, so one that returns would be of no
+  use for that long. The transport retries instead, and the library never sees the failure.
+- It forwards nothing. A follower posts the command to the leader, and finds the outcome by a ticket
+  when it applies the entry itself, so refusals need no second encoding.
+- A snapshot is not a copy of the bbolt file, whose long read transaction would hold up a writer that
+  must grow it. All but three of the ledger's values never change, so they are read one at a time.
