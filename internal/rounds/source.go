@@ -23,18 +23,30 @@ const (
 // Load implements step.Source. The step will most likely go on to ask for a
 // sample at the stride that it has, so that comes along unless it is large.
 func (a *attempt) Load(at tally.Moment) (total tally.Load, _ error) {
-	const usualNew = 48
 	err := a.gather(
 		func(i int) bool { _, ok := a.known[i].loads[at]; return ok },
 		func(i int) *question {
 			sample := a.sample(i, tally.Query{At: at, Stride: max(a.in.State.Stride, 1)})
-			sample.MostNew = usualNew + 2*a.peers[i].link.lastNew
-			return &question{Question: message.Question{Sample: sample}, replyBytes: min(sample.MostNew, sample.Limit) * voteBytes}
+			likely, most := a.expectNew(a.peers[i].link)
+			sample.MostNew = most
+			return &question{Question: message.Question{Sample: sample}, replyBytes: min(likely, sample.Limit) * voteBytes}
 		})
 	for _, k := range a.known {
 		total.Add(k.loads[at])
 	}
 	return total, err
+}
+
+// expectNew returns how many new votes a link's uniform sample is likely to bring,
+// and how many would mean a surge. On a new link, as after a change of leader,
+// the whole sample is new, and the cloudlet may be one of the busiest.
+func (a *attempt) expectNew(link *session) (likely, most int) {
+	const few, busiest = 48, 30
+	if state := a.in.State; len(link.received.votes) == 0 && state.Stride > 1 {
+		mean := int(state.Mass / state.Stride / uint64(len(a.peers)))
+		return few + 2*mean, few + busiest*mean
+	}
+	return few + 2*link.lastNew, few + 2*link.lastNew
 }
 
 func (a *attempt) sample(i int, q tally.Query) *message.Sample {
