@@ -35,8 +35,13 @@ cloudlet. Links are modelled, and computing takes no time.`,
 				return err
 			}
 			result, err := sim.Run(scenario)
+			if err != nil {
+				return err
+			}
+			printCosts(cmd.OutOrStdout(), result, len(scenario.Fleet.Producers))
+			shared, err := result.SharedWithCold()
 			if err == nil {
-				printCosts(cmd.OutOrStdout(), result, len(scenario.Fleet.Producers))
+				fmt.Fprintf(cmd.OutOrStdout(), "shared_with_cold=%d\n", shared)
 			}
 			return err
 		},

@@ -25,6 +25,7 @@ type judge struct {
 	counted map[int64][]ranking.Producer
 	// cuts holds every cut that a step has used.
 	cuts map[cutOf]uint64
+	last *rounds.Proposal
 }
 
 type cutOf struct {
@@ -108,7 +109,7 @@ func (j *judge) checkRanking(p *rounds.Proposal) error {
 	if err != nil {
 		return err
 	}
-	j.world.result.Last = outcome
+	j.last, j.world.result.Last, j.world.result.judge = p, outcome, j
 	outcome.Ranking.PublishedAt = p.Ranking.PublishedAt
 	if diff := cmp.Diff(outcome.Ranking, p.Ranking); diff != "" {
 		return fmt.Errorf("it differs from the centralized computation (-central +rounds):\n%s", diff)

@@ -166,3 +166,12 @@ func TestACloudletKnownToBeDownCostsNoWait(t *testing.T) {
 		t.Errorf("the epoch in which it healed lacks %+v", healed.Missing)
 	}
 }
+
+func TestOutagesLeaveLittleTraceInTheRanking(t *testing.T) {
+	t.Parallel()
+	s := generated(t, generate.Ordinary, 4)
+	s.Mishap, s.HubCrashes = 0.01, 2
+	if shared, err := mustRun(t, s).SharedWithCold(); err != nil || shared < 22 {
+		t.Errorf("a step with no history shares %d of the top 25; %v", shared, err)
+	}
+}

@@ -47,6 +47,8 @@ type Result struct {
 	Traffic map[int64]*Traffic
 	// Last is the centralized computation of the last ranking.
 	Last *central.Outcome
+
+	judge *judge
 }
 
 // Published is a ranking that equals the centralized computation.
