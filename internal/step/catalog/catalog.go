@@ -34,6 +34,9 @@ type Catalog struct {
 	Events []Event `json:"events,omitempty"`
 	// Faded are events that get their ID back if they return, by rising ID.
 	Faded []Event `json:"faded,omitempty"`
+	// Placeholders are exact points that many unrelated reports give, such as a
+	// form's default. A pin on one says nothing.
+	Placeholders []geo.Point `json:"placeholders,omitempty"`
 	// LastID is the highest ID ever given.
 	LastID ID `json:"last_id"`
 	// Merged gives, for each event that was merged away, the one that took it in.

@@ -20,10 +20,11 @@ type Matcher struct {
 	// bands lists the events that reach into each strip of latitude.
 	bands      map[int64][]int32
 	bandUnits  int64
-	centres    map[geo.Point]bool
 	named      map[string][]int32
 	spellings  Spellings
 	facilities Facilities
+	// A pin on a disc's centre was meant, and one on a placeholder was not.
+	centres, placeholders map[geo.Point]bool
 }
 
 // A candidate's score is the grounds for the match, plus its fit of kind and of
@@ -62,7 +63,11 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 	m := &Matcher{
 		events: v.Events, admits: make([]feature.KindSet, len(v.Events)), sceneM: r.Settings.SceneM,
 		bands: map[int64][]int32{}, bandUnits: max(bandScenes*r.Settings.SceneM, 100),
-		centres: map[geo.Point]bool{}, named: map[string][]int32{}, spellings: Spellings{}, facilities: NewFacilities(r),
+		named: map[string][]int32{}, spellings: Spellings{}, facilities: NewFacilities(r),
+		centres: map[geo.Point]bool{}, placeholders: map[geo.Point]bool{},
+	}
+	for _, p := range v.Placeholders {
+		m.placeholders[p] = true
 	}
 	kinds := NewKinds(r)
 	for i, e := range v.Events {
@@ -105,8 +110,11 @@ func (c *choice) consider(event int32, score int64) {
 // Match returns the index in the view of the event that a report received at
 // site belongs to, or -1. site may be nil.
 func (m *Matcher) Match(f *feature.Features, site *geo.Point) int {
-	// A doubtful pin on the very point of an event was meant.
-	if (f.Rounded() || f.Source == feature.Site && m.facilities.Nameless(f)) && m.centres[f.Place] {
+	switch {
+	case f.Source == feature.Pin && m.placeholders[f.Place]:
+		unpinned := *f
+		unpinned.Source, f = feature.Nowhere, &unpinned
+	case (f.Rounded() || f.Source == feature.Site && m.facilities.Nameless(f)) && m.centres[f.Place]:
 		f = new(f.Exact())
 	}
 	best := choice{-1, unsuitable}
@@ -234,7 +242,7 @@ func shapeCost(shape []Disc, p geo.Point, marginM int64) int64 {
 
 // considerShapes offers the events whose shape holds f's precise pin.
 func (m *Matcher) considerShapes(best *choice, f *feature.Features) {
-	margin := min(int64(f.PrecisionM), m.sceneM)
+	margin, named := min(int64(f.PrecisionM), m.sceneM), best.event >= 0
 	for band, last := m.bandsAround(f.Place, margin); band <= last; band++ {
 		for _, event := range m.bands[band] {
 			e, fit := &m.events[event], m.kindFit(event, f)
@@ -242,8 +250,8 @@ func (m *Matcher) considerShapes(best *choice, f *feature.Features) {
 			if fit == unsuitable || chatter {
 				continue
 			}
-			// Much else happens on the ground of a wide event.
-			if (fit == nearKind || f.Kind == 0 && e.Kind != 0) && (len(e.Shape) > 1 || e.Shape[0].RadiusM > bandScenes*m.sceneM) {
+			// Much else happens on the ground of a wide event, and people there tell of other places.
+			if (named || fit == nearKind || f.Kind == 0 && e.Kind != 0) && (len(e.Shape) > 1 || e.Shape[0].RadiusM > bandScenes*m.sceneM) {
 				continue
 			}
 			if cost := shapeCost(e.Shape, f.Place, margin); cost >= 0 {

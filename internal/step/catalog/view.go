@@ -16,6 +16,8 @@ import (
 type View struct {
 	// Events are by rising ID.
 	Events []ViewEvent
+	// Placeholders are by rising latitude, then longitude.
+	Placeholders []geo.Point
 }
 
 // ViewEvent is a live event in a View.
@@ -42,7 +44,7 @@ func (c *Catalog) View(r *rules.Rules) *View {
 		ids[i], _ = c.Resolve(e.ID)
 	}
 	slices.Sort(ids)
-	v := &View{}
+	v := &View{Placeholders: slices.SortedFunc(slices.Values(c.Placeholders), comparePoints)}
 	for _, id := range slices.Compact(ids) {
 		e, orders := c.ruled(id)
 		viewed := e.Viewed(kinds)
@@ -73,13 +75,21 @@ func (e *Event) Viewed(kinds *Kinds) ViewEvent {
 
 func (e *ViewEvent) sort() {
 	slices.SortFunc(e.Shape, func(a, b Disc) int {
-		return cmp.Or(cmp.Compare(a.Centre.Lat, b.Centre.Lat), cmp.Compare(a.Centre.Lon, b.Centre.Lon), cmp.Compare(a.RadiusM, b.RadiusM))
+		return cmp.Or(comparePoints(a.Centre, b.Centre), cmp.Compare(a.RadiusM, b.RadiusM))
 	})
 	slices.Sort(e.Names)
 	e.Shape, e.Names = slices.Compact(e.Shape), slices.Compact(e.Names)
 }
 
-// An entry starts with the varint ID<<2 | sort, and goes on by its sort.
+func comparePoints(a, b geo.Point) int {
+	return cmp.Or(cmp.Compare(a.Lat, b.Lat), cmp.Compare(a.Lon, b.Lon))
+}
+
+// placeholderEntry starts an entry that belongs to no event, and goes on with a
+// latitude and a longitude.
+const placeholderEntry = 0
+
+// Any other entry starts with the varint ID<<2 | sort, and goes on by its sort.
 const (
 	headerEntry = iota // kind, weight, reach in km, and the other kinds as a bit set
 	discEntry          // latitude, longitude, radius in metres
@@ -99,6 +109,9 @@ const (
 // travels as the difference of two sets.
 func (v *View) Entries() []string {
 	var entries []string
+	for _, p := range v.Placeholders {
+		entries = append(entries, string(startEntry(placeholderEntry, &p)))
+	}
 	for i := range v.Events {
 		for _, w := range v.Events[i].entries() {
 			entries = append(entries, string(w))
@@ -108,15 +121,17 @@ func (v *View) Entries() []string {
 	return entries
 }
 
-func (e *ViewEvent) entries() []wire.Writer {
-	start := func(sort uint64, at *geo.Point) (w wire.Writer) {
-		w.Uint(uint64(e.ID)<<2 | sort)
-		if at != nil {
-			w.Int(int64(at.Lat))
-			w.Int(int64(at.Lon))
-		}
-		return w
+func startEntry(start uint64, at *geo.Point) (w wire.Writer) {
+	w.Uint(start)
+	if at != nil {
+		w.Int(int64(at.Lat))
+		w.Int(int64(at.Lon))
 	}
+	return w
+}
+
+func (e *ViewEvent) entries() []wire.Writer {
+	start := func(sort uint64, at *geo.Point) wire.Writer { return startEntry(uint64(e.ID)<<2|sort, at) }
 	header := start(headerEntry, nil)
 	for _, n := range []uint64{uint64(e.Kind), e.Weight, uint64(e.Reach.Km), uint64(e.Kinds ^ mainBit(e.Kind))} {
 		header.Uint(n)
@@ -140,10 +155,14 @@ func mainBit(k feature.Kind) feature.KindSet { return 1 << k &^ 1 }
 
 // ParseView reads what Entries returned, and accepts nothing else.
 func ParseView(entries []string) (*View, error) {
-	events := map[ID]*ViewEvent{}
+	v, events := &View{}, map[ID]*ViewEvent{}
 	for i, entry := range entries {
 		r := wire.NewReader([]byte(entry))
 		start := r.Uint()
+		if start == placeholderEntry {
+			v.Placeholders = append(v.Placeholders, readPoint(r))
+			continue // a malformed one fails the last check
+		}
 		id := ID(start >> 2)
 		if events[id] == nil {
 			events[id] = &ViewEvent{ID: id}
@@ -152,7 +171,8 @@ func ParseView(entries []string) (*View, error) {
 			return nil, fmt.Errorf("catalog entry %d: %w", i, wire.ErrMalformed)
 		}
 	}
-	v := &View{}
+	slices.SortFunc(v.Placeholders, comparePoints)
+	v.Placeholders = slices.Compact(v.Placeholders)
 	for _, id := range slices.Sorted(maps.Keys(events)) {
 		events[id].sort()
 		v.Events = append(v.Events, *events[id])
@@ -187,6 +207,7 @@ func readPoint(r *wire.Reader) geo.Point {
 	p := geo.Point{Lat: int32(r.Int()), Lon: int32(r.Int())}
 	if !geo.OnEarth(p.Degrees()) {
 		r.Fail()
+		return geo.Point{}
 	}
 	return p
 }

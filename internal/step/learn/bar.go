@@ -66,6 +66,10 @@ func (b *bar) admits(g *group, place int) bool {
 // contends reports whether g may well be ranked.
 func (b *bar) contends(g *group) bool { return 4*g.score >= 3*b.last }
 
+// light reports whether g is so far from being ranked that a rough entry will do.
+// What the entry misses counts under the guards.
+func (b *bar) light(g *group) bool { return len(g.pins) > 0 && 2*g.score < b.last }
+
 // keeps reports whether the live event p is heavy enough to stay.
 func (b *bar) keeps(p *prior) bool {
 	_, mass := votes(p.items)

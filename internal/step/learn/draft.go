@@ -25,7 +25,7 @@ func newDraft(prev *catalog.Catalog, in Input) *draft {
 	d := &draft{in: in}
 	if prev != nil {
 		d.Catalog = catalog.Catalog{
-			Events: slices.Clone(prev.Events), Faded: slices.Clone(prev.Faded), LastID: prev.LastID,
+			Events: slices.Clone(prev.Events), Faded: slices.Clone(prev.Faded), Placeholders: prev.Placeholders, LastID: prev.LastID,
 			Merged: maps.Clone(prev.Merged), Heard: slices.Clone(prev.Heard), Orders: slices.Clone(prev.Orders),
 		}
 	}

@@ -107,7 +107,7 @@ func (s *sample) attract(groups []*group) {
 
 // matcher returns a function that gives the index in events of an item's event, or -1.
 func (s *sample) matcher(events []catalog.Event) func(*item) int {
-	view := &catalog.View{}
+	view := &catalog.View{Placeholders: s.placeholders}
 	for i := range events {
 		view.Events = append(view.Events, events[i].Viewed(s.kinds))
 	}

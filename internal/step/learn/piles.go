@@ -67,9 +67,18 @@ func (s *sample) dropPlaceholders() {
 	const fewest = 8
 	for _, point := range piles(filter(s.items, isPinned)) {
 		if len(point) >= fewest && s.unrelatedKinds(point) {
+			s.placeholders = append(s.placeholders, point[0].Place)
 			for _, it := range point {
 				it.pinned = false
 			}
 		}
 	}
+}
+
+func (d *draft) notePlaceholders(found []geo.Point) {
+	if !d.growOnly {
+		d.Placeholders = nil
+	}
+	added := filter(found, func(p geo.Point) bool { return !slices.Contains(d.Placeholders, p) })
+	d.Placeholders = append(slices.Clip(d.Placeholders), added...)
 }

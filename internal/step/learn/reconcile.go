@@ -12,6 +12,7 @@ const fewestSampled = 4
 
 // reconcile brings the draft into line with the groups of s.
 func (d *draft) reconcile(s *sample) {
+	d.notePlaceholders(s.placeholders)
 	priors := d.findPriors(s)
 	bar := d.newBar(s, priors)
 	heirs := filter(priors, func(p *prior) bool { return p.heir != nil })
@@ -30,7 +31,7 @@ func (d *draft) reconcile(s *sample) {
 	for _, p := range priors {
 		d.carryOver(s, p, bar)
 	}
-	d.foundAll(s, fresh)
+	d.foundAll(s, fresh, bar)
 }
 
 // settle decides between the events that one group inherits: the heaviest, or
@@ -159,7 +160,7 @@ func (d *draft) carryOver(s *sample, p *prior, bar *bar) {
 	if may > extend && !p.fixed && s.hollow(p) {
 		may, e.Shape = refit, []catalog.Disc{{Centre: catalog.Outline(e.Shape).Centre, RadiusM: s.sceneM}}
 	}
-	if p.heir != nil && !p.fixed {
+	if p.heir != nil && !p.fixed && (may == refit || !bar.light(p.heir)) {
 		e = s.update(e, p.heir, may)
 	}
 	e.FadedAt = 0
@@ -168,14 +169,18 @@ func (d *draft) carryOver(s *sample, p *prior, bar *bar) {
 
 // foundAll gives IDs, heaviest first, to those of groups whose reports would
 // really match them, and announces the ones that split from another event.
-func (d *draft) foundAll(s *sample, groups []*group) {
+func (d *draft) foundAll(s *sample, groups []*group, bar *bar) {
 	groups = groups[:min(len(groups), max(s.mostEvents()-len(d.Events), s.rules.Settings.K))]
 	if len(groups) == 0 {
 		return
 	}
 	first, entries := len(d.Events), slices.Clone(d.Events)
 	for _, g := range groups {
-		entries = append(entries, s.update(catalog.Event{}, g, refit))
+		e := s.update(catalog.Event{}, g, refit)
+		if bar.light(g) {
+			e.Names = e.Names[:min(len(e.Names), 1)]
+		}
+		entries = append(entries, e)
 	}
 	match := s.matcher(entries)
 	for i, g := range groups {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unicode"
 
+	"crest/internal/geo"
 	"crest/internal/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
@@ -21,6 +22,7 @@ type sample struct {
 	// pins are the items with a precise pin that is not a placeholder.
 	pins                    []*item
 	pinsOfKind, itemsOfKind [rules.MaxKinds + 1]int
+	placeholders            []geo.Point
 	// spots holds the pins of each kind, for measuring density.
 	spots [rules.MaxKinds + 1]*grid[*spot]
 
