@@ -14,7 +14,7 @@ const (
 	Exact   Promise = "exact"   // a ranking is the top k for its producers and cuts
 	Moment  Promise = "moment"  // a cut lies at its epoch's end, and never moves
 	Partial Promise = "partial" // a ranking that lacks a cloudlet says so, in every format
-	Lost    Promise = "lost"    // a log that lost counted reports is not counted
+	Lost    Promise = "lost"    // a log that lost counted reports, or has a clone, is not counted
 	IDs     Promise = "ids"     // IDs are stable and never reused, and changes are announced
 	Fixed   Promise = "fixed"   // what is published is the same for every reader, for ever
 	Ruled   Promise = "ruled"   // a confirmed ruling holds, once
@@ -77,6 +77,7 @@ func Judge(r *Record) Verdict {
 	j.checkRulings()
 	j.checkIDs()
 	j.checkScores()
+	j.checkClones()
 	j.checkBudgets()
 	j.checkRecovery()
 	if !r.Attached {

@@ -48,6 +48,12 @@ func rollBack(r *Record, shared uint64) {
 	}
 }
 
+// clone starts an empty copy of a cloudlet beside it.
+func clone(r *Record, id string, seconds float64) {
+	r.Forks = []Fork{{Cloudlet: id, Log: 1, At: at(seconds), Clone: true}}
+	r.Faults = append(r.Faults, Fault{CloneFault, []string{id}, at(seconds), at(seconds + 11)})
+}
+
 func TestDoctoredRecords(t *testing.T) {
 	for name, c := range map[string]struct {
 		breaks Promise
@@ -87,6 +93,11 @@ func TestDoctoredRecords(t *testing.T) {
 		"a cloudlet is in neither list":   {Partial, func(r *Record) { ranked(r, partialAt).Missing = nil }},
 		"the CSV says complete":           {Partial, func(r *Record) { r.Formats[0].Value.Complete = true }},
 		"a rolled-back log is counted":    {Lost, func(r *Record) { rollBack(r, 7*perEpoch-1) }},
+		"a cloned cloudlet is counted":    {Lost, func(r *Record) { clone(r, "a", 69) }},
+		"a clone is forgotten in a restart": {Lost, func(r *Record) {
+			clone(r, "a", 61)
+			r.Faults = append(r.Faults, Fault{"hub-kill", r.Hubs, at(73), at(74)})
+		}},
 
 		"an ID changes unannounced": {IDs, func(r *Record) { ranked(r, 2).Events[0].ID = "E-3" }},
 		"an ID is reused": {IDs, func(r *Record) {
@@ -146,6 +157,10 @@ func TestSoundRecords(t *testing.T) {
 			announce(r, Change{Type: "merge", From: []string{"E-1", "E-2"}, To: []string{"E-1"}, Ruling: 1})
 		}},
 		"a rollback that loses nothing counted": {0, func(r *Record) { rollBack(r, 7*perEpoch) }},
+		"a clone too new to be noticed":         {0, func(r *Record) { clone(r, "a", 71) }},
+		"a clone of a cloudlet that is cut off": {0, func(r *Record) { clone(r, "b", 50) }},
+		"a clone whose loss is accepted":        {0, func(r *Record) { clone(r, "a", 61); r.Accepts = []Accept{{"a", at(73)}} }},
+		"a straggler's loss is accepted":        {0, func(r *Record) { r.Faults[0].To, r.Accepts = at(51), []Accept{{"b", at(55)}} }},
 		"a budget refilled with the folder":     {0, func(r *Record) { r.Traffic[0].Up[30], r.Traffic[0].Refills = 5000, []time.Time{at(6.1)} }},
 	} {
 		t.Run(name, func(t *testing.T) {

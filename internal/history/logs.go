@@ -137,14 +137,19 @@ func (j *judge) sources(e entry, id string) (logs []*log) {
 // knownShort reports whether a log lacks reports that a ranking had counted
 // before the log began, with no operator having accepted that by the time now.
 func (j *judge) knownShort(l *log, now time.Time) bool {
-	var accepted time.Time
-	for _, a := range j.Accepts {
-		if a.Cloudlet == l.Cloudlet && a.At.Before(now) && a.At.After(accepted) {
-			accepted = a.At
-		}
-	}
+	accepted := j.lastAccepted(l.Cloudlet, now)
 	return slices.ContainsFunc(j.ledger, func(e entry) bool {
 		return e.PublishedAt.Before(l.At) && e.EndsAt.After(accepted) &&
 			slices.ContainsFunc(e.Producers, func(p Producer) bool { return p.ID == l.Cloudlet && p.Cut > l.Shared })
 	})
+}
+
+// lastAccepted returns when an operator last accepted a cloudlet's loss before now, or zero.
+func (j *judge) lastAccepted(id string, now time.Time) (accepted time.Time) {
+	for _, a := range j.Accepts {
+		if a.Cloudlet == id && a.At.Before(now) && a.At.After(accepted) {
+			accepted = a.At
+		}
+	}
+	return accepted
 }

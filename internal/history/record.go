@@ -121,9 +121,12 @@ type Fork struct {
 	Log, Parent int
 	Shared      uint64
 	At          time.Time
-	// Clone means that the parent runs on beside it.
+	// Clone means that the parent runs on beside it, for at least NoticeClone.
 	Clone bool
 }
+
+// CloneFault is the Kind of the fault that runs a clone.
+const CloneFault = "clone"
 
 // BinsPerEpoch is how finely Traffic divides time.
 const BinsPerEpoch = 50

@@ -112,10 +112,12 @@ func (j *judge) checkCounted(first, last entry) {
 }
 
 // checkRevised expects a revision only while the whole cluster is well, since
-// it needs every cloudlet that was counted before.
+// it needs every cloudlet that was counted before. A cloudlet whose loss has been
+// accepted since can no longer answer for the epoch.
 func (j *judge) checkRevised(first, last entry) {
 	from, to := j.RevisionWindow(first.seen)
-	if last.Revisable() && to.Before(j.Ended) && j.faulty(slices.Concat(j.Hubs, j.Cloudlets), from, to) == 0 &&
+	givenUp := slices.ContainsFunc(j.Accepts, func(a Accept) bool { return a.At.After(first.EndsAt) && a.At.Before(to) })
+	if last.Revisable() && !givenUp && to.Before(j.Ended) && j.faulty(slices.Concat(j.Hubs, j.Cloudlets), from, to) == 0 &&
 		j.faulty(j.Hubs, first.seen, from) == 0 {
 		j.fail(Revised, "%v, first read at %s, still lacks %v, with no fault from %s to %s", last.Edition, clock(first.seen), last.Missing, clock(from), clock(to))
 	}
@@ -124,9 +126,14 @@ func (j *judge) checkRevised(first, last entry) {
 // faulty counts the nodes that had a fault at some time between from and to.
 func (j *judge) faulty(nodes []string, from, to time.Time) (n int) {
 	for _, id := range nodes {
-		if slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.From.Before(to) && f.To.After(from) && slices.Contains(f.Nodes, id) }) {
+		if slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.strikes(id, from, to) }) {
 			n++
 		}
 	}
 	return n
+}
+
+// strikes reports whether the node had this fault at some time between from and to.
+func (f Fault) strikes(id string, from, to time.Time) bool {
+	return f.From.Before(to) && f.To.After(from) && slices.Contains(f.Nodes, id)
 }

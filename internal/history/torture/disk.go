@@ -176,7 +176,7 @@ func (g *rig) runClone(ctx context.Context, s *station, i backup, b blow) error 
 
 	d := &desk{cloudlet: s.ID, url: node.URL, log: i.Log}
 	s.desk.clone.Store(d)
-	cluster.Sleep(ctx, b.length/2+g.epoch())
+	cluster.Sleep(ctx, b.length/2+history.NoticeClone)
 	s.desk.clone.Store(nil)
 	d.gate.Lock()
 	defer d.gate.Unlock()

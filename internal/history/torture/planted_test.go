@@ -66,6 +66,11 @@ var plants = []plant{
 		edits:  [][2]string{{"if check == nil {", "if check == nil || check.Cut > 0 {"}},
 		faults: []string{"rollback"}, breaks: history.Lost,
 	},
+	{
+		name: "a clone passes", file: "rounds/peer.go",
+		edits:  [][2]string{{"p.cloned = true", "p.cloned = false"}},
+		faults: []string{history.CloneFault}, breaks: history.Lost,
+	},
 }
 
 // overlay returns the file for `go build -overlay` that plants the bug.
