@@ -7,7 +7,7 @@ import (
 
 // alphas are the settings of TPUT's one parameter, in percent. A lower one
 // lists more in phase 2, so as to ask for less in phase 3.
-var alphas = []uint64{40, 50, 60, 70, 80}
+var alphas = []uint64{25, 50, 60, 70, 80, 90, 100}
 
 // playTPUT runs the three phases of Cao and Wang (2004) under each of alphas,
 // and keeps the run that took the fewest bytes.
