@@ -148,6 +148,7 @@ func (f *File) parse(reader *tally.Reader, line *workload.Line) parsed {
 	if f.KeepIDs {
 		p.id = strings.Clone(line.ID)
 	}
+	line.Normalize() // as its cloudlet did
 	var counts bool
 	p.vote, counts = reader.Vote(line.Producer, reader.Rules.Site(line.Producer), line.Seq, &line.Report)
 	p.muted = !counts

@@ -119,17 +119,21 @@ func (b *batch[T]) deliver(fn func(T) error) error {
 // as a cloudlet would read them, so that both see the same report.
 func decode[T any, P Record[T]](line []byte, record P) error {
 	l := record.line()
-	err := json.Unmarshal(line, record)
-	if halfPin := l.Location != nil && (l.Location.Lat == 0) != (l.Location.Lon == 0); err != nil || halfPin {
+	if json.Unmarshal(line, record) != nil {
 		*record = *new(T)
-		if err := decodeWithoutEmpties(line, record); err != nil {
+		err := decodeWithoutEmpties(line, record)
+		if err == nil {
+			l.Report, err = report.Parse(line)
+		}
+		if err != nil {
 			return err
 		}
-		if l.Report, err = report.Parse(line); err != nil {
-			return err
+	} else if l.Location != nil && (l.Location.Lat == 0) != (l.Location.Lon == 0) {
+		// The zero may stand for a coordinate that is absent, and then there is no pin.
+		if parsed, err := report.Parse(line); err == nil {
+			l.Location = parsed.Location
 		}
 	}
-	l.Normalize()
 	return l.Check()
 }
 

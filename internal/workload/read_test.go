@@ -97,7 +97,6 @@ func TestRoundTrip(t *testing.T) {
 		l.Tags = rapid.SliceOf(rapid.String()).Draw(t, "tags")
 		l.Location = rapid.Ptr(location, true).Draw(t, "location")
 		l.Seq = rapid.Uint64().Draw(t, "seq")
-		l.Normalize()
 		return l
 	})
 	rapid.Check(t, func(t *rapid.T) {
