@@ -41,6 +41,8 @@ type Lexicon struct {
 	Counted []string `json:"counted,omitempty" yaml:"counted"`
 	// Fillers may come between the words of a phrase: "power is still out".
 	Fillers []string `json:"fillers,omitempty" yaml:"fillers"`
+	// Storms holds words after which a lone name is a storm's, not a place's.
+	Storms []string `json:"storms,omitempty" yaml:"storms"`
 	// Links may stand inside a name and add nothing to it, such as "de".
 	Links []string `json:"links,omitempty" yaml:"links"`
 	// Stop words end a name.
@@ -64,6 +66,8 @@ type Kind struct {
 	Words []string `json:"words,omitempty" yaml:"words"`
 	// Hints mean this kind in a report that gives no better sign of any.
 	Hints []string `json:"hints,omitempty" yaml:"hints"`
+	// Background names the disaster as a whole, and yields even to a hint.
+	Background []string `json:"background,omitempty" yaml:"background"`
 	// Things mean this kind beside a word of damage.
 	Things []string `json:"things,omitempty" yaml:"things"`
 	// Supplies mean this kind beside a word of lack.
@@ -90,12 +94,12 @@ func (l *Lexicon) synonyms() []*[]Synonyms {
 
 // lists returns the lexicon's own word lists. Entries relies on their order.
 func (l *Lexicon) lists() []*[]string {
-	return []*[]string{&l.Damage, &l.Lack, &l.Negations, &l.Neutral, &l.Near, &l.Counted, &l.Links, &l.Stop, &l.Plain, &l.Fillers}
+	return []*[]string{&l.Damage, &l.Lack, &l.Negations, &l.Neutral, &l.Near, &l.Counted, &l.Links, &l.Stop, &l.Plain, &l.Fillers, &l.Storms}
 }
 
 // lists returns the kind's lists. Entries relies on their order.
 func (k *Kind) lists() []*[]string {
-	return []*[]string{&k.Related, &k.Words, &k.Hints, &k.Things, &k.Supplies, &k.Subjects, &k.Signs}
+	return []*[]string{&k.Related, &k.Words, &k.Hints, &k.Things, &k.Supplies, &k.Subjects, &k.Signs, &k.Background}
 }
 
 func (l *Lexicon) kind(name string) *Kind {

@@ -22,12 +22,13 @@ settings:
 #   supplies  mean it beside a word of lack: "no water"
 #   subjects  mean it beside one of its signs: "the river is rising"
 #   hints     mean it only when the report says nothing clearer
+#   background  names the disaster as a whole, and yields even to a hint
 kinds:
   - name: bridge
     label: Bridge down
     related: [road]
-    words: [bridge out, bridge impassable, no bridge, no more bridge, bridge missing, bridge no longer, no hay puente, sin puente,
-      puente intransitable, fue puente]
+    words: [bridge out, bridge impassable, no bridge, no more bridge, bridge missing, bridge no longer, no ay puente, no hay puente,
+      sin puente, puente intransitable, fue puente]
     things: [bridge, overpass, viaduct, causeway, footbridge, drawbridge, flyover, span, trestle, bridge deck, brdg, crossing, guardrail,
       girder, piling, pte, pasarela, paso a desnivel, pontón, puente, viaducto, paso elevado, pont]
     hints: [bridge, overpass, viaduct, footbridge, drawbridge, puente, viaducto, pont]
@@ -42,20 +43,23 @@ kinds:
       can't get through, cannot get through, can't pass, cannot pass, can't cross, cannot cross, not passable, no through traffic,
       can't get thru, can't get past, can't get by, can't get across, can't drive, no way in, no way across, no way past, no access,
       not drivable, undrivable, inaccessible, closed to traffic, blocked off, way blocked, blocking the way, access blocked, access cut,
-      no hay acceso, sin acceso, no hay manera de pasar, no hay por donde pasar, no se puede circular, no se puede transitar,
+      stuck in traffic, nobody getting through, no one getting through, nobody can get through, no one can get through, nobody can cross,
+      nobody can pass, no se puede llegar, no se puede entrar, nadie puede cruzar, no podemos cruzar, no hay pase, no ay paso, no ay pase,
+      sin pase, no hay acceso, sin acceso, no hay manera de pasar, no hay por donde pasar, no se puede circular, no se puede transitar,
       no podemos pasar, no pueden pasar, nadie puede pasar, no pasan, no pasa nadie, cerrar paso, bloquear paso, tapar paso, cortar paso,
       impedir paso, paso bloqueado, paso cortado, paso obstruido, acceso bloqueado, corte de ruta, vialidad cerrada, intransitable,
       no hay paso, sin paso, no se puede pasar, no se puede cruzar, paso cerrado, desvío, impraticable]
     things: [road, street, st, rd, ave, avenue, highway, hwy, freeway, interstate, route, boulevard, blvd, lane, roadway, parkway,
       intersection, underpass, tunnel, ramp, pavement, asphalt, culvert, drive, expressway, turnpike, motorway, onramp, offramp, blacktop,
-      pkwy, traffic, pista, vialidad, autovía, bulevar, carril, tramo, pavimento, asfalto, acceso, túnel, ctra, calle, carretera, camino,
-      avenida, autopista, ruta, vía, calzada, rue, wout, lari]
+      pkwy, traffic, exit, salida, pista, vialidad, autovía, bulevar, carril, tramo, pavimento, asfalto, acceso, túnel, ctra, calle,
+      carretera, camino, avenida, autopista, ruta, vía, calzada, rue, wout, lari]
     hints: [blocked, blocking, blockage, closure, traffic, gridlock, turn around, bloqueado, obstruction, transport, transportation,
-      turning back, turned back, reroute, diversion, another route, another way, alternate route, obstrucción, trancón, embotellamiento,
-      transporte, vialidad, otra ruta, ruta alterna, vía alterna, bloqueo, tráfico, tránsito, bloke]
+      turning back, turned back, reroute, diversion, another route, another way, alternate route, cars stranded, cars stuck, cut off,
+      carros varados, autos varados, vehículos varados, incomunicado, obstrucción, trancón, embotellamiento, transporte, vialidad,
+      otra ruta, ruta alterna, vía alterna, bloqueo, tráfico, tránsito, bloke]
     subjects: [road, street, highway, hwy, route, lane, avenue, pavement, calle, carretera, camino, autopista, avenida, vía, pista, ruta]
-    signs: [jammed, barricade, turning back, turned back, no good, chewed up, eroded, tapar, trancar, abrir grieta, interrumpir, socavar,
-      atascar]
+    signs: [jammed, barricade, turning back, turned back, no good, chewed up, eroded, no go, eaten away, standstill, tapar, trancar,
+      abrir grieta, interrumpir, socavar, atascar]
 
   - name: flood
     label: Flooding
@@ -67,32 +71,35 @@ kinds:
       river rising, river overflow, burst its banks, over its banks, fldng, floodwaters, highwater, awash, storm tide, king tide,
       tidal surge, ankle deep, knee high, waist high, chest high, its banks, their banks, meters of water, metres of water,
       filling with water, filling up with water, covered in water, surrounded by water, like a river, like a lake, is a river, is a lake,
-      into a river, into a lake, cars floating, car floating, furniture floating, inundar, anegar, aniego, anegación, encharcar,
-      encharcamiento, desborde, desbordar, desbordando, marea de tormenta, marea alta, mar de leva, penetración del mar, golpe de agua,
-      correntada, debajo del agua, llenar de agua, cubierto de agua, rodeado de agua, metros de agua, pies de agua, parece un río,
-      parecen ríos, es un río, son ríos, como un río, es una laguna, carros flotando, autos flotando, salir de su cauce, salir del cauce,
-      inundación, inundado, anegado, anegamiento, sumergido, crecida, riada, marejada, desbordamiento, desbordado, desbordó, bajo agua,
-      agua sube, sube el agua, agua subiendo, agua hasta, agua llega, nivel del agua, lleno de agua, metro de agua, entra el agua,
-      inondation, inondé, inondée, crue, inondasyon, inonde]
+      into a river, into a lake, cars floating, car floating, furniture floating, cut off by water, swollen river, swollen creek,
+      overflowing river, rising river, totally under, completely under, is the ocean, like the ocean, water got in, water came through,
+      botó río, vino agua, río se desbordó, agua alta, aguas altas, inundar, anegar, aniego, anegación, encharcar, encharcamiento,
+      desborde, desbordar, desbordando, marea de tormenta, marea alta, mar de leva, penetración del mar, golpe de agua, correntada,
+      debajo del agua, llenar de agua, cubierto de agua, rodeado de agua, metros de agua, pies de agua, parece un río, parecen ríos,
+      es un río, son ríos, como un río, es una laguna, carros flotando, autos flotando, salir de su cauce, salir del cauce, inundación,
+      inundado, anegado, anegamiento, sumergido, crecida, riada, marejada, desbordamiento, desbordado, desbordó, bajo agua, agua sube,
+      sube el agua, agua subiendo, agua hasta, agua llega, nivel del agua, lleno de agua, metro de agua, entra el agua, inondation,
+      inondé, inondée, crue, inondasyon, inonde]
     hints: [water, surge, overflow, wading, floating, swimming, wade, soaked, feet deep, flotando, nadando, agua, creciente]
-    subjects: [water, wtr, river, creek, bayou, canal, lake, sea, ocean, tide, surge, wave, agua, río, arroyo, quebrada, laguna, mar,
-      marea, ola, oleaje]
+    subjects: [water, wtr, river, creek, bayou, canal, lake, sea, ocean, tide, surge, wave, bay, gulf, agua, río, arroyo, quebrada,
+      laguna, mar, marea, ola, oleaje]
     signs: [rise, rising, risen, rose, climb, higher, is high, deep, deeper, knee, waist, chest, neck, ankle, hip, feet, foot, ft, inch,
       pour, rush, seep, creep, enter, reach, swallow, cover, overflow, swollen, crest, came in, come in, coming in, came up, coming up,
       came over, coming over, pushed in, pushing in, spilling over, window, door, porch, floor, basement, living room, kitchen, doorstep,
-      in house, in home, in street, on road, on street, across road, in yard, subir, crecer, entrar, meter, metió, metiendo, tapar,
-      cubrir, arrastrar, alcanzar, invadir, se salió, se está saliendo, rodilla, cintura, pecho, cuello, tobillo, ventana, puerta,
-      adentro, dentro, por todos lados, por todas partes, en calle, en casa]
+      in house, in home, in street, on road, on street, across road, in yard, pouring, sube, subiendo, coming, in backyard, in garage,
+      in car, hood, subir, crecer, entrar, meter, metió, metiendo, tapar, cubrir, arrastrar, alcanzar, invadir, se salió,
+      se está saliendo, rodilla, cintura, pecho, cuello, tobillo, ventana, puerta, adentro, dentro, por todos lados, por todas partes,
+      en calle, en casa]
 
   - name: fire
     label: Fire
     words: [fire, wildfire, bushfire, brushfire, housefire, blaze, blazing, ablaze, flame, aflame, burning, burned down, burnt down,
       inferno, fireball, arson, smoldering, smouldering, on fire, tree on fire, in flames, up in smoke, burned to the ground,
       burnt to the ground, burning down, conflagration, firestorm, smoke pouring, smoke billowing, smoke coming, black smoke, thick smoke,
-      heavy smoke, smell smoke, smell of smoke, full of smoke, incendiar, arder, se quemó, se queman, se quemaron, quemando, quemándose,
-      candela, lumbre, conato, humo negro, mucho humo, columna de humo, sale humo, saliendo humo, hay llamas, las llamas, se prendió,
-      prendido fuego, calcinado, flama, incendio, incendiado, fuego, en llamas, llamarada, ardiendo, arde, se quema, quemazón, incendie,
-      feu, flamme, dife]
+      heavy smoke, smell smoke, smell of smoke, full of smoke, fully involved, caught on fire, send engines, coger candela, incendiar,
+      arder, se quemó, se queman, se quemaron, quemando, quemándose, candela, lumbre, conato, humo negro, mucho humo, columna de humo,
+      sale humo, saliendo humo, hay llamas, las llamas, se prendió, prendido fuego, calcinado, flama, incendio, incendiado, fuego,
+      en llamas, llamarada, ardiendo, arde, se quema, quemazón, incendie, feu, flamme, dife]
     hints: [smoke, smoking, burned, burnt, ember, engulfed, burn, charred, alight, ignited, torched, call firefighters, llamen bomberos,
       humo, humareda, llamas, quemado, fumée, lafimen]
     supplies: [firefighter, firemen, fire crew, extinguisher, bombero, extintor]
@@ -104,35 +111,35 @@ kinds:
       hissing gas, natural gas, rotten egg, propane, methane, butane, gasleak, smell like sulfur, smell of sulfur, carbon monoxide,
       huevo podrido, huele a azufre, olor a azufre, gas lp, fuga de gas, escape de gas, olor a gas, huele a gas, propano, fuite de gaz,
       odeur de gaz]
-    things: [gas line, gas main, gas pipe, gas meter, gas pipeline, gas tank, gas valve, gas cylinder, tanque de gas, tubo de gas,
-      ducto de gas, cilindro de gas, pipa de gas, garrafa, bombona, tubería de gas, línea de gas, gasoducto]
-    hints: [gas, hissing, sulfur, gaz, don't light, no matches, no prendan, no enciendan, azufre]
-    subjects: [gas, gaz]
-    signs: [smell, smelly, smelt, odor, odour, stink, stench, reek, fumes, hiss, leak, escape, spew, vent, pouring, whiff, bubbling, olor,
-      oler, huele, apestar, peste, fuga, fugar, escapar, pérdida, salir, silbido, silbar]
+    things: [gas line, gas main, gas pipe, gas meter, gas pipeline, gas tank, gas valve, gas cylinder, balón de gas, tanque de gas,
+      tubo de gas, ducto de gas, cilindro de gas, pipa de gas, garrafa, bombona, tubería de gas, línea de gas, gasoducto]
+    hints: [gas, hissing, sulfur, gaz, don't light, no matches, no prendan, no enciendan, gas main, gas line, gas pipe, azufre]
+    subjects: [gas, gaz, lpg, glp]
+    signs: [smell, smelly, smelt, odor, odour, stink, stench, reek, fumes, hiss, leak, escape, spew, vent, pouring, whiff, bubbling,
+      hissing, sale, saliendo, everywhere, olor, oler, huele, apestar, peste, fuga, fugar, escapar, pérdida, salir, silbido, silbar]
 
   - name: power
     label: Power out
     words: [blackout, black out, power outage, power out, power off, power cut, power failure, power went out, lights out,
       lights went out, live wire, downed line, downed wire, arcing, transformer, powerline, power line, brownout, power loss, power down,
       lines down, wires down, electrical outage, electric outage, power went, live cable, live line, high voltage, no juice,
-      load shedding, apagones, fue luz, fue corriente, fue energía, fue electricidad, luz se fue, ido la luz, no ha vuelto la luz,
-      no vuelve la luz, no regresa la luz, no llega la luz, sin servicio eléctrico, sin suministro eléctrico, sin fluido eléctrico,
-      falla eléctrica, avería eléctrica, alta tensión, cortocircuito, corto circuito, cable vivo, cable pelado, cable suelto,
-      tendido eléctrico, power not back, power isn't back, apagón, se fue la luz, corte de luz, corte de energía, corte eléctrico,
-      transformador, panne de courant, coupure de courant, blakawout]
+      load shedding, apagones, fue luz, blacked out, torre de alta tensión, sin fluido, fue corriente, fue energía, fue electricidad,
+      luz se fue, ido la luz, no ha vuelto la luz, no vuelve la luz, no regresa la luz, no llega la luz, sin servicio eléctrico,
+      sin suministro eléctrico, sin fluido eléctrico, falla eléctrica, avería eléctrica, alta tensión, cortocircuito, corto circuito,
+      cable vivo, cable pelado, cable suelto, tendido eléctrico, power not back, power isn't back, apagón, se fue la luz, corte de luz,
+      corte de energía, corte eléctrico, transformador, panne de courant, coupure de courant, blakawout]
     things: [power, electricity, grid, substation, wire, line, pole, power pole, utility pole, cable, light, generator, luz, pwr,
-      electric, utility line, pylon, streetlight, corriente, energía, cableado, red eléctrica, línea eléctrica, electricidad, poste,
-      subestación, tendido]
+      electric, utility line, pylon, streetlight, transmission tower, transmission line, torre de alta tensión, torre eléctrica,
+      corriente, energía, cableado, red eléctrica, línea eléctrica, electricidad, poste, subestación, tendido]
     supplies: [power, electricity, electric, light, generator, luz, pwr, energía eléctrica, servicio eléctrico, fluido eléctrico,
       electricidad, corriente, energía, generador, électricité, courant, kouran, limyè, elektrisite]
     hints: [outage, power, electricity, electrical, substation, sparking, spark, in the dark, utilities, utility, is dark, went dark,
       gone dark, pitch black, pitch dark, darkness, candle, oscuridad, en tinieblas, electricidad, eléctrico, chispa, a oscuras,
       électricité, kouran]
-    subjects: [power, pwr, electricity, electric, lights, wire, cable, pole, luz, electricidad, energía, poste]
+    subjects: [power, pwr, electricity, electric, wire, cable, pole, luz, light, electricidad, energía, poste]
     signs: [out, "off", dead, died, flicker, spark, dangling, hanging, buzzing, on ground, in street, in road, across road, is off,
-      is out, are out, is dead, are dead, cortar, corte, quitar, apagar, chispa, chispear, chisporrotear, colgar, en suelo, en piso,
-      tirado]
+      is out, are out, is dead, are dead, sparking, cortado, cortar, corte, quitar, apagar, chispa, chispear, chisporrotear, colgar,
+      en suelo, en piso, tirado]
 
   - name: building
     label: Building damage
@@ -145,12 +152,11 @@ kinds:
       tower, garage, balcony, facade, chimney, trailer, condo, factory, library, mall, gym, university, clinic, market, prison, stadium,
       shop, porch, bldg, apt, floor, stairwell, staircase, foundation, window, shingle, siding, steeple, rafter, beam, column, pillar,
       barn, shed, hangar, complex, duplex, dorm, residence, property, hall, restaurant, office, center, station, plant, mill, pharmacy,
-      theater, barda, lámina, chapa, calamina, teja, techumbre, fachada, balcón, columna, viga, losa, cimiento, escalera, inmueble,
-      construcción, departamento, apartamento, torre, tienda, mercado, colegio, clínica, almacén, nave, galpón, gimnasio, fábrica,
-      ventana, edificio, casa, vivienda, techo, tejado, pared, muro, estructura, escuela, iglesia, bodega, bâtiment, maison, immeuble,
-      toit, mur, école, église, kay, lekòl, legliz]
-    hints: [collapse, collapsed, caved in, cave in, structural, crumbled, caved, came down, flattened, derrumbar, colapsar, desplomar,
-      vino abajo, derrumbe, colapso, desplome, escombros, effondrement, effondré, kraze]
+      theater, parking deck, carport, awning, barda, lámina, chapa, calamina, teja, techumbre, fachada, balcón, columna, viga, losa,
+      cimiento, escalera, inmueble, construcción, departamento, apartamento, torre, tienda, mercado, colegio, clínica, almacén, nave,
+      galpón, gimnasio, fábrica, ventana, edificio, casa, vivienda, techo, tejado, pared, muro, estructura, escuela, iglesia, bodega,
+      bâtiment, maison, immeuble, toit, mur, école, église, kay, lekòl, legliz]
+    hints: [structural, escombros]
 
   - name: rescue
     label: People trapped
@@ -165,14 +171,16 @@ kinds:
       se escuchan gritos, se lo llevó la corriente, se la llevó la corriente, arrastrado por la corriente, salvamento, varado, rescate,
       rescatar, sepultado, soterrado, no pueden salir, no podemos salir, ahogando, coincé, piégé, sauvetage, sous les décombres,
       anba dekonm, kwense]
-    supplies: [rescue, boat, helicopter, rescate, bote, lancha]
+    supplies: [rescue, boat, helicopter, rescuer, search team, rescatista, socorrista, rescate, bote, lancha]
     hints: [stuck, attic, rooftop, on the roof, on roof, buried, survivor, sar, in attic, on rooftop, swept away, screaming, voices,
       banging, en azotea, en tejado, gritos, atorado, encerrado, azotea, en el techo, aislado]
     subjects: [people, ppl, person, family, families, kid, child, children, man, woman, couple, someone, neighbor, resident, senior,
-      elderly, grandma, driver, we, we're, they, they're, i'm, us, gente, persona, familia, niño, señora, señor, vecino, anciano, abuelo,
+      elderly, grandma, driver, we, we're, they, they're, i'm, us, folks, adult, girl, boy, lady, guy, mom, dad, mother, father, student,
+      worker, patient, hombre, mujer, mamá, papá, muchacho, gente, persona, familia, niño, señora, señor, vecino, anciano, abuelo,
       alguien, estamos, estoy]
-    signs: [stuck, buried, swept away, on roof, on rooftop, on top of, from roof, from rooftop, in attic, up a tree, atorado, encerrado,
-      atascado, enterrado, aislado, en techo, en azotea, en tejado, en ático, sobre techo, arriba del techo]
+    signs: [stuck, buried, swept away, on roof, on rooftop, on top of, from roof, from rooftop, in attic, up a tree, atorado,
+      debajo de losa, bajo losa, subido en, trepado, encerrado, atascado, enterrado, aislado, en techo, en azotea, en tejado, en ático,
+      sobre techo, arriba del techo]
 
   - name: medical
     label: Medical emergency
@@ -183,7 +191,8 @@ kinds:
       passed out, fainted, having a baby, in labour, asthma, having a stroke, had a stroke, heat stroke, heatstroke, hypothermia,
       allergic reaction, anaphylaxis, convulsing, convulsion, electrocuted, concussion, laceration, hemorrhage, losing blood,
       lot of blood, blood loss, bad cut, deep cut, severe burns, snake bite, snakebite, diabetic shock, emt, medevac, got hurt,
-      someone hurt, man collapsed, woman collapsed, person collapsed, someone collapsed, very sick, herir, lastimado, lesión, sangrar,
+      someone hurt, man collapsed, woman collapsed, person collapsed, someone collapsed, very sick, man not responding,
+      woman not responding, won't wake up, gash, malherido, dio ataque, no reacciona, desangrar, herir, lastimado, lesión, sangrar,
       hemorragia, perder sangre, desmayar, desmayo, convulsionar, no puede respirar, no puedo respirar, le falta el aire,
       ataque al corazón, ataque cardíaco, paro cardíaco, dolor de pecho, dolor en el pecho, derrame cerebral, de parto, dando a luz,
       dar a luz, fractura, fracturado, quemadura, asma, electrocutado, hipotermia, golpe de calor, intoxicado, muy enfermo, herido,
@@ -196,7 +205,7 @@ kinds:
     hints: [hurt, sick, ill, doctor, nurse, patient, diabetic, pregnant, stroke, oxygen, health, ems, pain, dizzy, illness, healthcare,
       ventilator, trauma, dolor, sangre, paciente, diabético, enfermedad, oxígeno, enfermo, embarazada, salud, malade, santé, malad]
     subjects: [leg, arm, ankle, hip, rib, bone, wrist, skull, head, pierna, brazo, tobillo, cadera, costilla, hueso, cabeza]
-    signs: [broke, broken, crushed, gash, cut, trauma, roto, romper, quebrar, golpe, golpear]
+    signs: [broke, broken, crushed, gash, cut, trauma, rompió, roto, romper, quebrar, golpe, golpear]
 
   - name: water
     label: Water needed
@@ -216,7 +225,7 @@ kinds:
     hints: [water, agua, eau, dlo]
     subjects: [water, tap, faucet, agua, grifo, llave, canilla, pluma]
     signs: [drink, dry, brown, cloudy, unsafe, not safe, undrinkable, pressure, shut off, cut off, turned off, is off, is out, bottle,
-      gallon, jug, ration, beber, tomar, seco, sucio, turbio, presión, cortar, botella, racionar]
+      gallon, jug, ration, cortado, beber, tomar, seco, sucio, turbio, presión, cortar, botella, racionar]
 
   - name: food
     label: Food needed
@@ -225,26 +234,26 @@ kinds:
       no han comido, no hemos comido, hambriento, hambruna, comida, alimento, hambre, víveres, nada que comer, sin comer, nourriture,
       faim, famine, manje, grangou]
     supplies: [food, meal, rice, milk, bread, formula, baby formula, groceries, ration, food and water, water and food, mre, baby food,
-      canned goods, pan, arroz, ración, comida, alimento, víveres, leche, despensa, nourriture, manje]
-    hints: [eat, meal, groceries, ration, rice, comer, mre, pantry, comedor, despensa, manger]
+      canned goods, pan, que comer, para comer, arroz, ración, comida, alimento, víveres, leche, despensa, nourriture, manje]
+    hints: [meal, groceries, ration, rice, mre, pantry, soup kitchen, olla común, comedor, despensa, manger]
 
   - name: shelter
     label: Shelter needed
     words: [homeless, displaced, tent, tarp, tarpaulin, shelter full, overcrowded, at capacity, over capacity, nowhere to go,
       nowhere to sleep, nowhere to stay, place to stay, place to sleep, sleeping outside, overcrowding, turning people away,
       people turned away, families turned away, somewhere to stay, somewhere to sleep, lost our home, lost my home, lost their home,
-      sleeping in car, sleeping on floor, sleeping in street, donde dormir, donde quedarnos, dónde ir, dormir en calle, dormir en piso,
-      dormir en suelo, durmiendo en calle, durmiendo en piso, durmiendo en suelo, a la intemperie, hacinamiento, hacinado, sobrecupo,
-      no hay cupo, sin cupo, no cabe nadie, no cabemos, no caben, sin hogar, sin casa, damnificado, desplazado, carpa, refugio lleno,
-      albergue lleno, sans abri, tente, bâche, tant, prela]
+      sleeping in car, sleeping on floor, sleeping in street, need place, no place to go, buscar refugio, donde dormir, donde quedarnos,
+      dónde ir, dormir en calle, dormir en piso, dormir en suelo, durmiendo en calle, durmiendo en piso, durmiendo en suelo,
+      a la intemperie, hacinamiento, hacinado, sobrecupo, no hay cupo, sin cupo, no cabe nadie, no cabemos, no caben, sin hogar, sin casa,
+      damnificado, desplazado, carpa, refugio lleno, albergue lleno, sans abri, tente, bâche, tant, prela]
     supplies: [shelter, tent, tarp, cot, bed, blanket, housing, place to stay, place to sleep, refugio, mattress, bedding, sleeping bag,
-      lodging, accommodation, colchoneta, colchón, frazada, lona, toldo, alojamiento, albergue, carpa, catre, cama, cobija, manta, abri,
-      tente, tant, prela]
+      lodging, accommodation, somewhere to stay, somewhere to sleep, donde dormir, donde quedarnos, dónde ir, abrigo, colchoneta, colchón,
+      frazada, lona, toldo, alojamiento, albergue, carpa, catre, cama, cobija, manta, abri, tente, tant, prela]
     hints: [shelter, cot, blanket, refugio, housing, no room, no space, evacuee, alojamiento, albergue, abri]
     subjects: [shelter, gym, evacuation center, refuge, refugio, albergue, gimnasio]
     signs: [full, packed, crowded, crammed, capacity, overflow, overwhelmed, maxed, no room, no space, out of room, out of space,
-      no more room, turning away, turned away, lleno, llenar, repleto, saturado, abarrotado, rebasado, al tope, a reventar, cupo,
-      capacidad, no hay espacio, no hay lugar, sin espacio]
+      no more room, turning away, turned away, at max, not taking anyone, not accepting, no recibe, no aceptan, lleno, llenar, repleto,
+      saturado, abarrotado, rebasado, al tope, a reventar, cupo, capacidad, no hay espacio, no hay lugar, sin espacio]
 
   - name: landslide
     label: Landslide
@@ -255,8 +264,8 @@ kinds:
     things: [hillside, slope, cliff, bluff, hill, mountainside, loma, barranco, montaña, ladera, cerro, talud]
     hints: [mud, slide, boulder, erosion, lodo]
     subjects: [mud, rock, boulder, earth, hillside, lodo, barro, roca, piedra, tierra, ladera]
-    signs: [slid, slide, came down, coming down, fall, fell, buried, cover, all over, deslizar, caer, cayó, cayeron, cayendo, tapar,
-      sepultar, cubrir]
+    signs: [slid, slide, came down, coming down, fall, fell, buried, cover, all over, sepultado, deslizar, caer, cayó, cayeron, cayendo,
+      tapar, sepultar, cubrir]
 
   - name: levee
     label: Levee or dam failure
@@ -264,12 +273,12 @@ kinds:
       over dike, over dam, over floodwall, over seawall, water over levee, water over dam, water coming over levee,
       water pouring over levee, water coming through levee, water pouring through levee]
     things: [levee, dam, dike, dyke, floodwall, flood wall, seawall, sea wall, floodgate, flood gate, spillway, embankment, berm, levy,
-      breakwater, sluice, reservoir, terraplén, malecón, rompeolas, embalse, espigón, dique, presa, represa, compuerta, bordo,
-      muro de contención, digue, barrage]
+      breakwater, sluice, reservoir, canal wall, canal bank, terraplén, malecón, rompeolas, embalse, espigón, dique, presa, represa,
+      compuerta, bordo, muro de contención, digue, barrage]
     hints: [levee, dam, dike, dyke, floodwall, flood wall, seawall, spillway, breach, sandbag, dique, represa, digue]
-    subjects: [levee, dam, dike, dyke, floodwall, seawall, dique, presa, represa, bordo]
-    signs: [hole, gap, seep, overflow, eroding, about to go, not holding, won't hold, brecha, boquete, filtración, filtrar, rebasar,
-      no aguanta]
+    subjects: [levee, dam, dike, dyke, floodwall, seawall, reservoir, embalse, dique, presa, represa, bordo]
+    signs: [hole, gap, seep, overflow, eroding, about to go, not holding, won't hold, rebasado, rebalsar, rebosar, brecha, boquete,
+      filtración, filtrar, rebasar, no aguanta]
 
   - name: chemical
     label: Chemical spill
@@ -299,17 +308,19 @@ kinds:
     label: Person missing
     words: [missing person, missing people, missing child, missing children, missing boy, missing girl, missing man, missing woman,
       person missing, people missing, child missing, went missing, gone missing, still missing, unaccounted, last seen, lost child,
-      has anyone seen, have you seen, haven't heard from, desaparecido, is missing, are missing, been missing, reported missing,
-      missing since, has anybody seen, anyone seen, anybody seen, no word from, no news from, no sign of, not heard from, never came back,
-      never came home, didn't come home, hasn't come home, never returned, separated from, amber alert, desaparecer, desaparición,
+      has anyone seen, have you seen, haven't heard from, desaparecido, are missing, been missing, reported missing, missing since,
+      has anybody seen, anyone seen, anybody seen, no word from, no news from, no sign of, not heard from, never came back,
+      never came home, didn't come home, hasn't come home, never returned, separated from, amber alert, wandered off, desaparición,
       no aparece, no aparecen, no sabemos nada de, no sé nada de, sin noticias de, alguien ha visto, han visto a, visto por última vez,
-      paradero, no localizado, desapareció, extraviado, niño perdido, se busca, disparu, disparèt]
-    hints: [missing, disappeared, whereabouts, can't find, buscamos]
+      paradero, no localizado, extraviado, niño perdido, se busca, disparu, disparèt]
+    hints: [missing, disappeared, whereabouts, can't find, buscamos, is missing, buscan a, busco a, buscando a, desapareció,
+      desaparecieron]
     subjects: [son, daughter, mother, mom, father, dad, brother, sister, husband, wife, parent, grandma, grandpa, grandmother,
       grandfather, child, kid, boy, girl, uncle, aunt, cousin, relative, hijo, madre, mamá, padre, papá, hermano, esposo, abuelo, niño,
       tío, primo, familiar]
-    signs: [missing, looking for, searching for, can't find, cannot find, can't reach, can't locate, trying to find, buscar, no encuentro,
-      no encontramos, no localizo, se perdió]
+    signs: [missing, looking for, searching for, can't find, cannot find, can't reach, can't locate, trying to find, is missing,
+      disappeared, vanished, able to reach, unable to reach, lost contact, lost touch, buscar a, buscamos a, perdimos contacto,
+      desapareció, desaparecieron, no encuentro, no encontramos, no localizo, se perdió]
 
   - name: tree
     label: Tree down
@@ -341,9 +352,9 @@ kinds:
     words: [cell tower, cell service, cell signal, phone service, no service, no bars, can't call, telecom, comms, cell outage,
       network outage, phone outage, internet outage, service outage, comms outage, calls not going, calls dropping, calls failing,
       can't make calls, can't text, 911 down, 911 not working, telecommunications, connectivity, cayó la red, red caída, no hay red,
-      sin red, no entran llamadas, no salen llamadas, no hay línea, telefonía, telecomunicaciones, incomunicado, sin servicio]
+      sin red, no entran llamadas, no salen llamadas, no hay línea, telefonía, telecomunicaciones, sin servicio]
     things: [phone, phone line, cell, network, internet, wifi, antenna, communication, landline, signal, cellular, cell network,
-      mobile network, radio tower, señal, celular, teléfono, antena, comunicación, réseau]
+      mobile network, radio tower, communications, señal, celular, teléfono, antena, comunicación, réseau]
     supplies: [signal, cell service, cell signal, phone service, reception, coverage, internet, wifi, network, communication, comms,
       señal, cobertura, comunicación, réseau, rezo, siyal]
 
@@ -378,7 +389,7 @@ kinds:
     hints: [accident, wreck, overturned, accidente, volcado, aksidan]
     subjects: [car, truck, bus, van, semi, vehicle, suv, motorcycle, carro, coche, auto, camión, camioneta, autobús, guagua, tráiler,
       vehículo, moto]
-    signs: [flipped, overturned, rolled over, skidded, accident, wreck, volcar, voltear, estrellar, accidente]
+    signs: [flipped, overturned, rolled over, skidded, accident, wreck, wrecked, volcado, volcar, voltear, estrellar, accidente]
 
   - name: explosion
     label: Explosion
@@ -390,7 +401,7 @@ kinds:
     label: Debris
     hints: [debris, wreckage, débris]
     related: [building, tree]
-    subjects: [debris, wreckage, junk, escombro, desechos]
+    subjects: [debris, wreckage, junk, desechos, escombros]
     signs: [pile, everywhere, all over, scattered, strewn, removal, cleanup, blocking, on road, in road, on street, in street, montón,
       regado, retirar, en calle, en vía, en carretera]
 
@@ -403,16 +414,16 @@ kinds:
     label: Disease outbreak
     related: [medical]
     words: [outbreak, epidemic, cholera, stomach bug, stomach flu, norovirus, leptospirosis, hepatitis, contagious, getting sick,
-      gastroenteritis, contagio, dengue, malaria, typhoid, measles, diarrhea, diarrhoea, dysentery, disease, food poisoning, brote,
-      epidemia, cólera, diarrea, épidémie, kolera]
+      pneumonia, neumonía, gastroenteritis, contagio, dengue, malaria, typhoid, measles, diarrhea, diarrhoea, dysentery, disease,
+      food poisoning, brote, epidemia, cólera, diarrea, épidémie, kolera]
     hints: [fever, vomiting, infection, rash, flu, virus, infección, gripe, fiebre, vómito, fièvre, lafyèv]
 
   - name: death
     label: Deaths
     words: [dead body, dead bodies, corpse, cadaver, human remains, cadavre, kadav, body floating, bodies floating, found body,
-      body found, found dead, people died, people dead, people killed, death toll, cuerpo sin vida, sin vida, víctimas mortales]
-    hints: [dead, death, killed, fatality, bodies, drowned, died, deceased, fatalities, murió, murieron, muerte, fallecer, ahogado,
-      muerto, fallecido, mort, mouri]
+      body found, found dead, cuerpo sin vida, sin vida, víctimas mortales]
+    hints: [dead, death, killed, fatality, bodies, drowned, died, deceased, fatalities, death toll, murió, murieron, muerte, fallecer,
+      ahogado, muerto, fallecido, mort, mouri]
 
   - name: evacuation
     label: Evacuation
@@ -421,24 +432,34 @@ kinds:
   - name: animal
     label: Animals
     words: [dead animal, loose animal, animal muerto]
-    hints: [animal, livestock, cattle, alligator, gator, snake, pet, ganado, caimán, mascota]
+    hints: [animal, livestock, cattle, alligator, gator, snake, pet, wildlife, cow, herd, horses loose, stray dog, crocodile, vaca, reses,
+      culebra, serpiente, cocodrilo, fauna, ganado, caimán, mascota]
 
   - name: earthquake
     label: Earthquake
-    hints: [earthquake, quake, aftershock, tremor, ground shaking, strong shaking, seismic, epicenter, magnitude, temblar, tiembla,
+    background: [earthquake, quake, aftershock, tremor, ground shaking, strong shaking, seismic, epicenter, magnitude, temblar, tiembla,
       seísmo, sísmico, epicentro, remezón, sacudida, terremoto, sismo, temblor, réplica, séisme, tremblement de terre, tranblemanntè]
 
   - name: supplies
     label: Supplies needed
     related: [food, water]
+    words: [supply shortage, relief supplies]
     supplies: [supplies, provisions, essentials, diaper, clothes, clothing, hygiene kit, toiletries, soap, batteries, flashlight,
-      suministros, provisiones, insumos, pañal, ropa, artículos de higiene, jabón, pilas, linterna]
+      suministros, provisiones, insumos, ice, hielo, pañal, ropa, artículos de higiene, jabón, pilas, linterna]
 
   - name: tsunami
     label: Tsunami
     related: [flood]
     words: [tidal wave, maremoto, raz de marée]
     hints: [tsunami]
+
+  # Something has fallen, and the report does not say what: "Big Rusty collapsed".
+  - name: collapse
+    label: Collapse
+    related: [bridge, building, landslide, levee, rescue]
+    hints: [collapse, collapsed, caved, caved in, cave in, crumbled, came down, fell down, gave way, is down, is gone, flattened,
+      colapsar, colapso, colapsado, derrumbar, derrumbe, derrumbo, derrumbado, derrumbaron, desplomar, desplome, desplomo, desplomado,
+      se cayó, se cayeron, vino abajo, effondrement, effondré, kraze]
 
 # Beside one of a kind's things, these say that it is broken.
 damage: [down, downed, collapse, collapsed, gone, fell, fall, fallen, broke, broken, break, destroyed, damage, damaged, closed, closure,
@@ -449,25 +470,26 @@ damage: [down, downed, collapse, collapsed, gone, fell, fall, fallen, broke, bro
   swept away, carried away, blown away, blew off, came off, came apart, came down, fell apart, falling apart, went down, cave, demolished,
   shattered, splintered, severed, undermined, knocked down, knocked over, knocked off, tipped over, bent, twisted, mangled, totaled,
   obliterated, tilted, sheared, disintegrated, unusable, out of service, out of order, shutdown, closing, no longer there, destruction,
-  busted, is out, are out, caer, caerse, cayéndose, caen, caída, colapsar, derrumbar, desplomar, destruir, destrozar, dañar, romper,
-  rompieron, cerrar, bloquear, cortar, obstruir, obstruyendo, agrietar, cuartear, rajar, fisura, ceder, reventar, hundir, volar, arrancar,
-  derribar, tumbar, tiró, partió, quebrar, vencer, arrasar, desprender, averiado, avería, falla, fallar, inhabilitado, inservible,
-  fuera de servicio, vinieron abajo, viene abajo, viniendo abajo, se llevaron, en el suelo, por el suelo, hecho pedazos, clausurado,
-  interrumpido, caído, cayó, cayeron, cae, cayendo, colapsó, colapsado, colapso, derrumbó, derrumbado, derrumbe, derrumbaron, desplomó,
-  desplomado, destruido, destruyó, destrozado, dañado, daño, roto, rompió, rotura, ruptura, cerrado, cierre, cerraron, bloqueado, cortado,
-  obstruido, agrietado, grieta, cedió, reventó, reventado, hundió, hundido, hundiendo, voló, arrancado, arrancó, se llevó, derribado,
-  partido, vino abajo, no funciona, effondré, effondrée, effondrement, écroulé, détruit, détruite, endommagé, cassé, coupé, bloqué,
-  bloquée, fermé, tombé, fissuré, kraze, tonbe, bloke, koupe, fann]
+  busted, is out, are out, is down, is gone, fell down, caved in, missing, is missing, disappeared, vanished, on the ground, let go,
+  se cayó, se cayeron, desplome, desapareció, perforado, caer, caerse, cayéndose, caen, caída, colapsar, derrumbar, desplomar, destruir,
+  destrozar, dañar, romper, rompieron, cerrar, bloquear, cortar, obstruir, obstruyendo, agrietar, cuartear, rajar, fisura, ceder,
+  reventar, hundir, volar, arrancar, derribar, tumbar, tiró, partió, quebrar, vencer, arrasar, desprender, averiado, avería, falla,
+  fallar, inhabilitado, inservible, fuera de servicio, vinieron abajo, viene abajo, viniendo abajo, se llevaron, en el suelo,
+  por el suelo, hecho pedazos, clausurado, interrumpido, caído, cayó, cayeron, cae, cayendo, colapsó, colapsado, colapso, derrumbó,
+  derrumbado, derrumbe, derrumbaron, desplomó, desplomado, destruido, destruyó, destrozado, dañado, daño, roto, rompió, rotura, ruptura,
+  cerrado, cierre, cerraron, bloqueado, cortado, obstruido, agrietado, grieta, cedió, reventó, reventado, hundió, hundido, hundiendo,
+  voló, arrancado, arrancó, se llevó, derribado, partido, vino abajo, no funciona, effondré, effondrée, effondrement, écroulé, détruit,
+  détruite, endommagé, cassé, coupé, bloqué, bloquée, fermé, tombé, fissuré, kraze, tonbe, bloke, koupe, fann]
 
 # Beside one of a kind's supplies, these say that it is wanted.
 lack: ["no", need, needed, without, out of, lack, shortage, short of, low on, running low, run out, ran out, running out, lost, loss of,
   want, send, bring, request, require, asking for, looking for, waiting for, don't have, do not have, doesn't have, haven't, not have,
   not enough, not received, any, scarce, give us, sin, no hay, no tenemos, no tienen, no tengo, no more, zero, none left, in need of,
-  desperate for, begging for, hasn't had, haven't had, haven't got, ain't got, ran low, needing, scarcity, insufficient, necesitar,
-  faltar, acabar, agotar, urgen, ocupamos, requerir, requiere, requieren, solicitar, pedimos, piden, traigan, carecer, desabasto,
-  desabastecimiento, no tiene, no quedan, no alcanza, nada de, no queda, ni, falta, faltan, necesita, necesitamos, necesito, necesitan,
-  urge, escasez, acaba, acabó, acabando, manden, envíen, besoin, pas de, sans, manque, pénurie, bezwen, pa gen, pa genyen, pa jwenn,
-  manke]
+  desperate for, begging for, hasn't had, haven't had, haven't got, ain't got, ran low, needing, scarcity, insufficient, no ay,
+  desabastecido, necesitar, faltar, acabar, agotar, urgen, ocupamos, requerir, requiere, requieren, solicitar, pedimos, piden, traigan,
+  carecer, desabasto, desabastecimiento, no tiene, no quedan, no alcanza, nada de, no queda, ni, falta, faltan, necesita, necesitamos,
+  necesito, necesitan, urge, escasez, acaba, acabó, acabando, manden, envíen, besoin, pas de, sans, manque, pénurie, bezwen, pa gen,
+  pa genyen, pa jwenn, manke]
 
 # These cancel the kind word that follows: "no injuries".
 negations: ["no", not, nobody, no one, isn't, aren't, wasn't, without, sin, no hay, nadie, ningún, pas de, pa gen]
@@ -478,13 +500,15 @@ neutral: [gas station, fire station, fire department, fire dept, fire truck, fir
   sit down, hunker down, break in the, shelter in place, power back, power restored, power came back, lights back, lights came back,
   electricity back, electricity restored, water back on, water restored, road open, road reopened, bridge open, bridge reopened,
   fire drill, fire sale, food truck, food drive, power bank, power plant, power station, battery dead, shooting star, gas price,
-  medical school, medical clinic, animal shelter, volvió la luz, regresó la luz, llegó la luz, te llamas, me llamas, cuerpo de bomberos,
-  planta eléctrica, centro médico, estación de bomberos]
+  medical school, medical clinic, animal shelter, shelter open, refugio abierto, albergue abierto, abierto refugio, abierto albergue,
+  volvió la luz, regresó la luz, llegó la luz, te llamas, me llamas, cuerpo de bomberos, planta eléctrica, centro médico,
+  estación de bomberos]
 
 # These make what follows a location: the bridge in "fire near the bridge" is not the event.
-near: [at, "on", in, near, nr, nearby, by, beside, behind, outside, around, along, across, past, under, over, opposite, toward, towards, onto, into,
-  from, off, down, next to, close to, in front of, corner of,
-  en, cerca, junto, frente, enfrente, detrás, sobre, bajo, por, hacia, desde, al lado, près, dans, sur, devant, nan, bò, devan, sou]
+near: [at, "on", in, near, nr, nearby, by, beside, behind, outside, around, along, across, past, under, over, opposite, toward, towards,
+  onto, into, from, "off", down, next to, close to, in front of, corner of, x, pasando, altura de, a la altura de, a espaldas de,
+  a la espalda de, atrás de, afuera de, en, cerca, junto, frente, enfrente, detrás, sobre, bajo, por, hacia, desde, al lado, près, dans,
+  sur, devant, nan, bò, devan, sou]
 
 # These may come between the words of a phrase, so that "power out" is also
 # "power is still out".
@@ -492,6 +516,9 @@ fillers: [the, a, an, my, our, his, her, their, its, your, is, are, was, were, h
   keeps, still, just, now, already, all, so, very, really, completely, totally, almost, nearly, badly, quickly, literally, some, even,
   el, la, los, las, un, una, mi, mis, su, sus, nuestro, se, nos, me, le, les, lo, es, está, están, estaba, estamos, ha, han, sigue, siguen,
   quedó, ya, aún, todavía, muy, mucho, todo, casi, totalmente, completamente]
+
+# A lone name after one of these is the storm's, which reports from everywhere share.
+storms: [hurricane, storm, cyclone, typhoon, huracán, tormenta, ciclón, ouragan, siklòn]
 
 # A number before one of these is a count, not part of a name.
 counted: [people, person, family, kid, child, children, adult, senior, resident, neighbor, neighbour, man, men, woman, women, victim,
@@ -513,11 +540,11 @@ facilities:
   - {name: circle, words: [roundabout, glorieta, rotonda]}
   - {name: exit, words: [salida]}
   - {name: causeway, words: [cswy, calzada], extent_m: 400}
-  - {name: street, words: [st, str, calle, cll, rue, ri], extent_m: 400}
+  - {name: street, words: [st, str, calle, jirón, cll, rue, ri], extent_m: 400}
   - {name: avenue, words: [ave, av, avn, avenida, avda], extent_m: 400}
   - {name: road, words: [rd, camino, chemin], extent_m: 650}
   - {name: boulevard, words: [blvd, bulevar, bvd], extent_m: 650}
-  - {name: lane, words: [ln, alley, callejón, ruelle, impasse], extent_m: 250}
+  - {name: lane, words: [ln, alley, callejón, pasaje, psje, andador, ruelle, impasse], extent_m: 250}
   - {name: drive, words: [dr, paseo], extent_m: 400}
   - {name: court, words: [ct]}
   - {name: trail, words: [sendero], extent_m: 650}
@@ -526,14 +553,14 @@ facilities:
   - {name: school, words: [elementary, elem, sch, schl, academy, esc, liceo, escuela, colegio, primaria, secundaria, école, lycée, lekòl]}
   - {name: university, words: [college, univ, campus, universidad, université], extent_m: 300}
   - {name: hospital, words: [hosp, sanatorio, hôpital, lopital]}
-  - {name: clinic, words: [clínica, ambulatorio, dispensario, clinique, klinik]}
+  - {name: clinic, words: [clínica, posta, ambulatorio, dispensario, clinique, klinik]}
   - {name: pharmacy, words: [farmacia, drugstore]}
   - {name: church, words: [chapel, cathedral, iglesia, capilla, catedral, parroquia, église, legliz]}
   - {name: temple, words: [templo, mosque, synagogue]}
   - {name: market, words: [mkt, supermarket, grocery, mercado, supermercado, marché, mache]}
   - {name: store, words: [shop, tienda]}
   - {name: mall}
-  - {name: hotel, words: [motel, inn]}
+  - {name: hotel, words: [motel, inn, hostal, posada]}
   - {name: apartments, words: [apartment, departamentos, apts, apt, apartamentos, condos]}
   - {name: building, words: [bldg, edificio]}
   - {name: tower, words: [twr, torre]}
@@ -851,7 +878,7 @@ translations:
   - {name: columbus, words: [colón]}
 
 # These may stand inside a name and add nothing to it: "Puente de la Cruz".
-links: [the, of, and, de, del, el, la, los, las, "y", con, esquina, le, les, du, des, au, aux, et, l, d]
+links: [the, of, and, de, del, el, la, los, las, "y", con, esquina, esq, intersección, le, les, du, des, au, aux, et, l, d]
 
 # These are never part of a name, unless capitalised in the middle of one.
 stop: [a, about, above, after, again, against, ago, ahead, all, almost, alone, already, also, although, always, am, among, an, another,
@@ -911,6 +938,7 @@ stop: [a, about, above, after, again, against, ago, ahead, all, almost, alone, a
   srsly, steadily, stupid, sucks, suddenly, supposedly, surely, tbh, terribly, terrified, terrifying, thankful, thankfully, thanks, tho,
   thoughts, threat, tmrw, tonite, tragedy, tragic, truly, ty, ugh, um, unbelievable, unfortunately, unreal, unverified, usually, verified,
   vid, weird, whoa, widespread, woah, wth, yep, yikes, yup,
+  attn, mandatory, overdue, sitrep,
   # Spanish
   acá, ahí, ahora, ahorita, al, algo, alguien, algún, alguno, allá, allí, ante, antes, aquí, así, aún, aunque, bastante, bien, cada, casi,
   como, contra, cual, cuando, dentro, después, donde, durante, e, ella, ellos, entre, era, es, esa, ese, eso,
@@ -939,6 +967,8 @@ stop: [a, about, above, after, again, against, ago, ahead, all, almost, alone, a
   sufrir, susto, tal, tamos, tb, tenía, terminar, tmb, tomar, traer, tragedia, tranquilo, tratar, tremendo, triste, tuvo, último,
   urgencia, urgentemente, usar, ustedes, vaya, vayan, vemos, ven, venir, verdad, viendo, vienen, vimos, vio, vivir, volver, voy, vuelve,
   wey, x, xfa, xfavor, xq,
+  acercar, acérquense, agarrar, atentamente, atte, avanzar, ay, domicilio, mz, olvidar, oyó, prov, ref, referencia, varias,
+  mala, temor,
   # French
   aide, aidez, aussi, avec, avoir, avons, beaucoup, bonjour, bonsoir, ce, ces, cette, chez, depuis, elle, est, été, être, fait, faire, ici,
   il, ils, j'ai, je, leur, ma, mais, merci, mes, moi, mon, ne, nos, notre, nous, ont, ou, par, pas, personne, peut, plaît, plus, pour, qui,
@@ -984,8 +1014,11 @@ plain: [able, access, act, action, active, address, age, agency, aid, air, alarm
   result, riesgo, role, sala, schedule, score, season, señal, sense, shape, shoe, similar, simple, song, sort, special, specific, speed,
   student, subject, table, teacher, temperature, thunder, tipo, tool, topic, trip, trueno, tv, ubicación, usual, value, version,
   víctima, voice, website, windy, youth,
+  abierto, abuelito, alcalde, cargador, comadre, compadre, cuñado, flash, lote, prueba, raw, search, sobrino, spare, vacío, vidrio,
   # Near misses
-  arching, blame, blaring, blending, bless, breeding, burying, carp, cash, casually, corps, deluxe, displayed, fame, fees, firing, hanger,
-  hopeless, impossible, insured, looming, looping, looser, mediation, meditation, patrol, pinged, racing, rubbed, rumble, sealing, shouting,
-  stamped, staring, starring, steaming, tapped, thirty, transformed, tripped, twisted, twitter,
-  aliento, ambulante, atrasado, capa, cara, cheque, colega, comisión, cómoda, coro, hervido, interno, méjico, variado]
+  arching, blame, blaring, bleach, blending, bless, breeding, bride, burying, carp, cash, casually, concession, corps, deluxe, displayed,
+  fame, fees, firing, hanger, hopeless, impossible, insured, lesson, looming, looping, looser, lumber, mediation, meditation, patrol,
+  pinged, plea, racing, rooting, rubbed, rumble, sane, sealing, shouting, stamped, staring, starring, steaming, suck, tapped, thirty,
+  transformed, transit, tripped, twisted, twitter,
+  aliento, ambulante, atrasado, capa, cara, cheque, colega, comisión, coro, cómoda, edad, factura, fama, hervido, infierno, interno,
+  méjico, ratón, tronado, variado, vuelo]

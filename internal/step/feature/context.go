@@ -77,6 +77,7 @@ func (r *reading) meant(i int) *word {
 			return w.typoOf
 		}
 	case w.listedAs != 0 && (t.shape == title || after.class == facility || before.class == facility && w.typo == changed):
+	case w.typo == changed && before.as.sense.roles&near != 0: // "en aragón" is no "apagón"
 	case t.shape != title && (w.typo > changed || after.class != facility), !name && w.typo > changed:
 		return w.typoOf
 	}

@@ -13,7 +13,7 @@ import (
 // Encoded features are:
 //
 //	a byte: Source in bits 0-1, Tagged in bit 2, whether Kinds holds more than
-//	    Kind in bit 3, and the number of phrases from bit 4
+//	    Kind in bit 3, the number of phrases in bits 4-6, and PhotoOnly in bit 7
 //	a byte: Kind
 //	if there are more kinds, their number and a byte for each
 //	unless Source is Nowhere, a byte: the index of PrecisionM in precisions
@@ -25,6 +25,8 @@ const (
 	taggedBit     = 1 << 2
 	moreKindsBit  = 1 << 3
 	phrasesShift  = 4
+	phrasesMask   = 7
+	photoOnlyBit  = 1 << 7
 	maxCoordinate = 360 * geo.UnitsPerDegree
 )
 
@@ -33,6 +35,9 @@ func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
 	head, more := byte(f.Source)|byte(len(f.Phrases))<<phrasesShift, f.Kinds&^(1<<f.Kind)
 	if f.Tagged {
 		head |= taggedBit
+	}
+	if f.PhotoOnly {
+		head |= photoOnlyBit
 	}
 	if more != 0 {
 		head |= moreKindsBit
@@ -74,13 +79,14 @@ func origin(site *geo.Point) geo.Point {
 // Extract could not have given fails r.
 func (e *Extractor) Decode(r *wire.Reader, site *geo.Point) Features {
 	head := r.Byte()
-	f := Features{Source: Source(head & sourceMask), Tagged: head&taggedBit != 0}
+	f := Features{Source: Source(head & sourceMask), Tagged: head&taggedBit != 0, PhotoOnly: head&photoOnlyBit != 0}
 	e.decodeKinds(r, &f, head&moreKindsBit != 0)
 	decodePlace(r, &f, site)
-	if head>>phrasesShift > MaxPhrases {
+	n := head >> phrasesShift & phrasesMask
+	if n > MaxPhrases || f.PhotoOnly && (n > 0 || f.Tagged || f.Kind != 0) {
 		r.Fail()
 	}
-	for n := head >> phrasesShift; n > 0 && r.Err() == nil; n-- {
+	for ; n > 0 && r.Err() == nil; n-- {
 		f.Phrases = append(f.Phrases, e.decodePhrase(r))
 	}
 	if r.Err() != nil {

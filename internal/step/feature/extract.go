@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -59,7 +60,7 @@ func (e *Extractor) Extract(rep *report.Report, site *geo.Point) Features {
 	for _, tag := range rep.Tags[:min(len(rep.Tags), maxTags)] {
 		r.addTag(tag)
 	}
-	f := Features{Tagged: len(r.tokens) > inText}
+	f := Features{Tagged: len(r.tokens) > inText, PhotoOnly: len(r.tokens) == 0 && strings.TrimSpace(rep.Text) == ""}
 	e.readPin(&f, rep.Location, site)
 
 	r.readContext()

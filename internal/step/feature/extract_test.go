@@ -122,6 +122,17 @@ func TestResultsDoNotDependOnTheCaches(t *testing.T) {
 	workers.Wait()
 }
 
+func TestPhotoOnly(t *testing.T) {
+	e := NewExtractor(gulfRules())
+	for line, want := range map[string]bool{"": true, " \n| ": true, "🙏": false, "hello": false, "|sos": false} {
+		r := pinned(say(line), pelicanBridge, 20)
+		if f := e.Extract(r, &shelter); f.PhotoOnly != want || f.Source != Pin {
+			t.Errorf("%q: %+v, want PhotoOnly %t and a pin", line, f, want)
+		}
+		checkRoundTrip(t, e, e, r, &shelter)
+	}
+}
+
 func TestDecodeRefusesWhatExtractCannotGive(t *testing.T) {
 	e := NewExtractor(gulfRules())
 	for name, data := range map[string]string{
@@ -136,6 +147,8 @@ func TestDecodeRefusesWhatExtractCannotGive(t *testing.T) {
 		"an endless phrase":        "\x10\x00\xfe\xff\xff\xff\x0f",
 		"a phrase cut short":       "\x10\x00\x10zork",
 		"a phrase with no name":    "\x10\x00\x06the",
+		"a phrase with an escape":  "\x10\x00\x0azork\x1b",
+		"only a photo, and a kind": "\x80\x01",
 		"a phrase not in UTF-8":    "\x10\x00\x0azork\xff",
 	} {
 		in := wire.NewReader([]byte(data))

@@ -35,6 +35,9 @@ type Features struct {
 	Kind  Kind
 	// Tagged is true if the sender chose a tag, known or not.
 	Tagged bool
+	// PhotoOnly is true for a report with neither text nor tags. It has no kind,
+	// but unlike chatter it is about whatever is at its pin.
+	PhotoOnly bool
 
 	Source Source
 	Place  geo.Point

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"crest/internal/geo"
 	"crest/internal/rules"
 )
@@ -35,8 +37,8 @@ type gazetteer struct {
 }
 
 type listedName struct {
-	sum   uint64
-	place int32
+	sum, spelling uint64
+	place         int32
 }
 
 // hit is a name from the gazetteer in a report.
@@ -66,7 +68,9 @@ func newGazetteer(places []rules.Place, v *vocabulary) *gazetteer {
 		}
 		g.extents[i] = quantise(cmp.Or(g.extents[i], unknownExtentM))
 	}
-	slices.SortFunc(g.names, func(a, b listedName) int { return cmp.Or(cmp.Compare(a.sum, b.sum), cmp.Compare(a.place, b.place)) })
+	slices.SortFunc(g.names, func(a, b listedName) int {
+		return cmp.Or(cmp.Compare(a.sum, b.sum), cmp.Compare(a.place, b.place), cmp.Compare(a.spelling, b.spelling))
+	})
 	g.names = slices.Compact(g.names)
 	g.firsts = make(map[uint64]int32, len(g.names))
 	for i, name := range slices.Backward(g.names) {
@@ -101,7 +105,7 @@ func (g *gazetteer) add(place int32, tokens []token) {
 		}
 	}
 	if sum.words > 0 {
-		g.names = append(g.names, listedName{sum.sum, place})
+		g.names = append(g.names, listedName{sum.sum, spellingOf(tokens), place})
 		g.extents[place] = cmp.Or(g.extents[place], extent)
 	}
 }
@@ -125,21 +129,39 @@ func (g *gazetteer) indexOf(name string) (int, bool) {
 	return slices.BinarySearchFunc(g.places, name, func(p rules.Place, name string) int { return strings.Compare(p.Name, name) })
 }
 
-// nearest returns the place with the name at index first that is nearest to from.
-func (g *gazetteer) nearest(first int32, from *geo.Point) (place int32, ambiguous bool) {
-	place = g.names[first].place
-	for _, name := range g.names[first+1:] {
-		if name.sum != g.names[first].sum {
-			break
-		}
-		if from == nil {
-			return place, true
-		}
-		if from.DistanceSquared(g.places[name.place].At) < from.DistanceSquared(g.places[place].At) {
-			place = name.place
+// spellingOf tells apart names that translate alike, such as "Oak Chapel" and "Oak Church".
+func spellingOf(tokens []token) (sum uint64) {
+	for i := range tokens {
+		if tokens[i].class != link {
+			sum += xxhash.Sum64String(tokens[i].own.text)
 		}
 	}
-	return place, false
+	return sum
+}
+
+// respeltPenalty is how many times further off a namesake seems if the report
+// does not spell it as the gazetteer does.
+const respeltPenalty = 4
+
+// nearest returns the place with the name at index first that is nearest to from.
+func (g *gazetteer) nearest(first int32, written []token, from *geo.Point) (place int32, ambiguous bool) {
+	names := g.names[first:]
+	end := 1
+	for end < len(names) && names[end].sum == names[0].sum {
+		end++
+	}
+	if ambiguous = names[end-1].place != names[0].place; !ambiguous || from == nil {
+		return names[0].place, ambiguous
+	}
+	spelling := spellingOf(written)
+	distance := func(name listedName) int64 {
+		metres := from.Distance(g.places[name.place].At)
+		if name.spelling != spelling {
+			metres *= respeltPenalty
+		}
+		return metres
+	}
+	return slices.MinFunc(names[:end], func(a, b listedName) int { return cmp.Compare(distance(a), distance(b)) }).place, false
 }
 
 // findPlaces fills r.hits with the gazetteer's names in the report, longest
@@ -155,7 +177,7 @@ func (r *reading) findPlaces(f *Features, site *geo.Point) {
 		if h.words == 0 {
 			continue
 		}
-		h.place, h.ambiguous = r.gazetteer.nearest(first, from)
+		h.place, h.ambiguous = r.gazetteer.nearest(first, r.tokens[h.from:h.to], from)
 		reach := int64(typoReachM + r.gazetteer.extents[h.place] + f.PrecisionM)
 		if misspelt && f.Source == Pin && f.Place.Distance(r.gazetteer.places[h.place].At) > reach {
 			continue
@@ -215,6 +237,8 @@ func (r *reading) meansPlace(from, to int, misspelt bool) bool {
 		return false
 	}
 	switch {
+	case r.namesStorm(from, to):
+		return false
 	case single && misspelt:
 		return len(t.own.text) >= minTypoLength[changed] && (t.shape != lower || before.as.sense.roles&near != 0 || t.tag)
 	case has[unknown]:

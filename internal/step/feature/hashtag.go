@@ -131,7 +131,7 @@ func (e *Extractor) partCost(text string, from, end int) (cost int, ok bool) {
 		return 0, false
 	case w.class == modifier && len(part) >= minUnknownPart && !last:
 		return distinctiveCost, true
-	case len(part) >= minDistinctive && (e.gazetteer.words[keyOf(part)] || w.class == facility || w.class == telling || w.noun):
+	case len(part) >= minDistinctive && (e.gazetteer.words[keyOf(part)] || w.class == facility || w.class == telling || w.noun || w.sense.roles&storm != 0):
 		return distinctiveCost, true
 	case w.class == link && len(part) > 1:
 		return linkCost, true

@@ -6,13 +6,14 @@ import (
 )
 
 // The strengths of evidence for a kind. A report has every kind with at least
-// stated evidence, or failing those the kinds with the strongest.
+// stated evidence, or failing those the kinds with the strongest, and its backdrop.
 const (
-	faint   = iota + 1 // damage at a place, as in "closed at Oak Street", or a hint in a name
-	hinted             // a hint
-	likely             // a kind's word in what may be a name, or damage at a hinted place
-	stated             // a kind's word, a damaged thing, a lacking supply or a subject with its sign
-	labeled            // any of those in a tag
+	backdrop = iota + 1 // the disaster as a whole
+	faint               // damage at a place, as in "closed at Oak Street", or a hint in a name
+	hinted              // a hint
+	likely              // a kind's word in what may be a name, or damage at a hinted place
+	stated              // a kind's word, a damaged thing, a lacking supply or a subject with its sign
+	labeled             // any of those in a tag
 )
 
 // How many words apart two mentions may be and still belong together.
@@ -45,6 +46,7 @@ func (t *tally) add(kinds KindSet, strength, at int) {
 
 // addHints lets any other hint outweigh a name's: "Pelican Bridge, smoke everywhere".
 func (t *tally) addHints(m *mention) {
+	t.add(m.background, backdrop, m.from)
 	switch {
 	case m.located:
 	case m.landmark:
@@ -67,7 +69,7 @@ func (s KindSet) lowest() Kind { return Kind(bits.TrailingZeros64(uint64(s))) }
 // strongest evidence, then one that text and tags agree on, then the earliest.
 func (t *tally) result() (all KindSet, best Kind) {
 	strength := labeled
-	for strength > faint && t.by[strength] == 0 {
+	for strength > backdrop && t.by[strength] == 0 {
 		strength--
 	}
 	leaders := t.by[strength]
@@ -79,7 +81,7 @@ func (t *tally) result() (all KindSet, best Kind) {
 			best = k
 		}
 	}
-	return t.atLeast(min(strength, stated)), best
+	return t.atLeast(min(strength, stated)) | t.by[backdrop], best
 }
 
 // readKinds returns what the report says happened, and turns the words that
@@ -102,7 +104,7 @@ func (r *reading) readKinds() (KindSet, Kind) {
 		case m.words != 0:
 			r.state(&t, m, m.words)
 		case m.signs != 0 && r.readSign(&t, i):
-		case r.wholeTag(m) && m.kinds() != 0 && !m.located:
+		case r.wholeTag(m) && m.kinds() != 0 && !m.located && m.background == 0:
 			r.readTag(&t, m)
 		default:
 			t.addHints(m)
@@ -183,6 +185,12 @@ func (r *reading) wantedAfter(i int) bool {
 // where, as in "no room at the shelter", is weaker.
 func (r *reading) readSign(t *tally, i int) (found bool) {
 	m := &r.mentions[i]
+	if i+1 < len(r.mentions) {
+		// "kids looking for food" are not missing.
+		if next := &r.mentions[i+1]; next.from == m.to && next.supplies != 0 && next.subjects&m.signs == 0 {
+			return false
+		}
+	}
 	for j := max(i-signReach, 0); j < min(i+signReach+1, len(r.mentions)); j++ {
 		other := &r.mentions[j]
 		kinds := m.signs & other.subjects
@@ -246,13 +254,17 @@ func (r *reading) wholeTag(m *mention) bool {
 
 // readTag reads a tag that is one word of the lexicon. If it could mean several
 // kinds, like "water", it agrees with the text where it can. One that does not
-// name a kind outright, like "police", yields to the text.
+// name a kind outright, like "police" or "collapse", yields to the text.
 func (r *reading) readTag(t *tally, m *mention) {
-	if kinds := cmp.Or(m.kinds()&t.atLeast(stated), m.named, m.things&m.hints); kinds != 0 {
+	named := m.named &^ r.vocabulary.vague
+	if m.hints&^m.named != 0 {
+		named = 0
+	}
+	if kinds := cmp.Or(m.kinds()&t.atLeast(stated), named, m.things&m.hints); kinds != 0 {
 		t.add(kinds, labeled, m.from)
 	} else if r.tokens[m.from].class == facility {
 		t.add(cmp.Or(m.hints, m.things), hinted, m.from)
 	} else {
-		t.add(cmp.Or(m.supplies, m.hints, m.things), likely, m.from)
+		t.add(cmp.Or(m.named, m.supplies, m.hints, m.things), likely, m.from)
 	}
 }

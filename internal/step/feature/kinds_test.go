@@ -24,7 +24,7 @@ func TestKinds(t *testing.T) {
 		"fire near the bridge|#PelicanBridge": "fire",
 		"something odd at Pelican Bridge":     "",
 		"house near Pelican Bridge collapsed": "building",
-		"collapse on Oak Street":              "building",
+		"collapse on Oak Street":              "collapse",
 		"Bridge Street is closed":             "road",
 		"tree down on Oak Street":             "tree",
 		"fire spreading down Oak Street":      "fire",
@@ -53,6 +53,27 @@ func TestKinds(t *testing.T) {
 		"pa gen dlo":                        "water",
 		"maison effondrée":                  "building",
 
+		// A subject needs its sign, and fillers do not break a phrase.
+		"the river is over my knees":   "flood",
+		"the river is lovely":          "",
+		"the tap has run dry":          "water",
+		"it reeks of gas":              "gas",
+		"no room at the shelter":       "shelter",
+		"looking for my son":           "missing",
+		"looking for food for my son":  "food",
+		"power has just been cut":      "power",
+		"se nos está metiendo el agua": "flood",
+		"Oak Road is out of water":     "water",
+		"we ran out of food":           "food",
+		"power is back":                "",
+
+		// Weak signs yield.
+		"Big Rusty collapsed":             "collapse",
+		"Pelican Bridge smoke everywhere": "fire",
+		"Oak Street collapsed house":      "building",
+		"smoke after the earthquake":      "fire earthquake",
+		"necesitan comida en aragón":      "food",
+
 		// Names are not kinds.
 		"all quiet on Flood Street":          "",
 		"need food on Burning Tree Lane":     "food",
@@ -72,6 +93,11 @@ func TestKinds(t *testing.T) {
 		"|carretera":                "road",
 		"|water":                    "water",
 		"streets flooding|water":    "flood",
+		"|water|flood":              "flood",
+		"bridge fell|collapse":      "bridge",
+		"house fell|earthquake":     "building earthquake",
+		"gas leak|fire":             "fire gas",
+		"|#sinluz":                  "power",
 		"big fire|police":           "fire",
 		"smoke, road closed|fire":   "fire road",
 		"|Graffiti Removal|#vegas":  "",
@@ -82,6 +108,9 @@ func TestKinds(t *testing.T) {
 		"brdige colapsed":              "bridge",
 		"Floding on our block":         "flood",
 		"inundacoin":                   "flood",
+		"floooood":                     "flood",
+		"lnies down":                   "power",
+		"gente atrapda":                "rescue",
 		"casas inundadas":              "flood",
 		"🔥🔥fire🔥 &amp; gas&#32;leak":   "fire gas",
 		"see http://x.example/flood":   "",
@@ -109,10 +138,31 @@ func TestEveryWordOfAKindMeansIt(t *testing.T) {
 		for _, supply := range k.Supplies {
 			lines = append(lines, "we need "+supply)
 		}
+		for _, subject := range k.Subjects {
+			lines = append(lines, subject+" "+k.Signs[0])
+		}
 		for _, line := range lines {
 			if f := e.Extract(say(line), nil); !f.Kinds.Has(Kind(i + 1)) {
 				t.Errorf("%q: kinds %v, want %s", line, kindNames(r, f), k.Name)
 			}
+		}
+	}
+}
+
+func TestDistinctIncidentsAreNotRelated(t *testing.T) {
+	related := map[string]bool{}
+	for _, k := range rules.Default().Lexicon.Kinds {
+		for _, other := range k.Related {
+			related[k.Name+" "+other] = true
+		}
+	}
+	for pair, want := range map[string]bool{
+		"bridge road": true, "collapse bridge": true, "flood levee": true, "gas chemical": true, "supplies water": true,
+		"fire gas": false, "flood bridge": false, "bridge gas": false, "fire power": false, "flood water": false,
+		"bridge building": false, "medical shelter": false, "fire flood": false,
+	} {
+		if related[pair] != want {
+			t.Errorf("%s: related is %t", pair, !want)
 		}
 	}
 }

@@ -1,5 +1,7 @@
 package feature
 
+import "slices"
+
 // mention is a word or phrase of the lexicon in a report.
 type mention struct {
 	sense
@@ -10,7 +12,7 @@ type mention struct {
 	located bool
 	// landmark is true for the facility in a name: "Pelican Bridge".
 	landmark bool
-	// doubtful is true for a word that may be part of a name.
+	// doubtful is true for a word that may be part of a name, or no typo.
 	doubtful bool
 }
 
@@ -67,7 +69,7 @@ func (r *reading) match(m *mention) bool {
 		r.spend(m)
 		return true
 	}
-	m.doubtful = t.name == perhaps
+	m.doubtful = t.name == perhaps || t.as == t.own.typoOf && t.own.typo == changed && m.words != 0
 	m.landmark = t.class == facility && (t.listed || r.before(m.from).inName() || t.leads() && r.after(m.from).inName())
 	// In "Bridge Street" only the last facility says what the place is.
 	modifies := t.class == facility && r.after(m.from).class == facility && !t.leads()
@@ -80,11 +82,19 @@ func (t *token) inName() bool { return t.namesSomething() || t.class == modifier
 func (r *reading) termAt(i int) (*term, int) {
 	terms := r.tokens[i].as.root.terms
 	for n := range terms {
-		if end := r.follows(i, terms[n].rest); end > 0 {
+		if end := r.follows(i, terms[n].rest); end > 0 && !r.startsLack(end-1) {
 			return &terms[n], end
 		}
 	}
 	return nil, 0
+}
+
+// startsLack reports whether a phrase of lack starts at token i. It has the first
+// claim on the word: "Oak Road is out of water" is no road out.
+func (r *reading) startsLack(i int) bool {
+	return slices.ContainsFunc(r.tokens[i].as.root.terms, func(t term) bool {
+		return t.sense.roles == lack && r.follows(i, t.rest) > 0
+	})
 }
 
 // maxFillers is how many fillers a phrase may have among its words.
@@ -94,7 +104,7 @@ const maxFillers = 3
 func (r *reading) follows(i int, rest []*word) int {
 	for spare := maxFillers; len(rest) > 0; i++ {
 		switch t := r.after(i); {
-		case t.as.root == rest[0] && t.name != surely:
+		case t.as.root == rest[0] && t.name != surely, t.class == link && len(t.raw) == 1 && rest[0].class == link: // "corte d luz"
 			rest = rest[1:]
 		case t.as.sense.roles&filler != 0 && spare > 0:
 			spare--

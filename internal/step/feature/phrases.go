@@ -157,6 +157,11 @@ func (r *reading) linked(from, left, right int) bool {
 	return marked(a) && marked(b) && a.class != number
 }
 
+// namesStorm reports whether the words from..to are the name in "Hurricane Ida".
+func (r *reading) namesStorm(from, to int) bool {
+	return to-from == 1 && r.before(from).as.sense.roles&storm != 0
+}
+
 // promise scores a run. It is 0 for one that has no name, or that only repeats
 // a name from the gazetteer.
 func (r *reading) promise(c candidate) int {
@@ -172,7 +177,7 @@ func (r *reading) promise(c candidate) int {
 	first, before := &r.tokens[c.from], r.before(c.from)
 	afterNear := before.as.sense.roles&near != 0 || before.class == link && r.before(c.from-1).as.sense.roles&near != 0
 	verb := !afterNear && !first.proper && !first.tag && looksLikeVerb(first.own.text)
-	if listed && !news || c.to-c.from == 1 && (!has[unknown] && !has[number] || verb) {
+	if r.namesStorm(c.from, c.to) || listed && !news || c.to-c.from == 1 && (!has[unknown] && !has[number] || verb) {
 		return 0
 	}
 	promise := 1

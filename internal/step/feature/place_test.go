@@ -10,6 +10,18 @@ import (
 	"crest/internal/rules"
 )
 
+func TestNamesakesByTranslationKeepTheirSpelling(t *testing.T) {
+	r := rules.Default()
+	chapel, church := shelter.Move(3000, 0), shelter.Move(-2000, 0)
+	r.Places = []rules.Place{{Name: "Oak Chapel", At: chapel}, {Name: "Oak Church", At: church}}
+	e := NewExtractor(r)
+	for line, want := range map[string]geo.Point{"fire at oak chapel": chapel, "fire at Oak Church": church, "fuego en iglesia Roble": church} {
+		if got := e.Extract(say(line), &shelter).Place; got != want {
+			t.Errorf("%q: at %v, want %v", line, got, want)
+		}
+	}
+}
+
 func TestPlace(t *testing.T) {
 	r := gulfRules()
 	e := NewExtractor(r)

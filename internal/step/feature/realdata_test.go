@@ -108,7 +108,7 @@ func TestKindsOfLabelledMessages(t *testing.T) {
 	messages := realTable(t, "messages/disaster_response_messages.csv")
 	kindsOf := map[string][]string{
 		"search_and_rescue": {"rescue"}, "medical_help": {"medical", "disease"}, "water": {"water"}, "food": {"food"},
-		"shelter": {"shelter"}, "buildings": {"building"}, "transport": {"road", "bridge"}, "electricity": {"power"},
+		"shelter": {"shelter"}, "buildings": {"building", "collapse"}, "transport": {"road", "bridge"}, "electricity": {"power"},
 		"floods": {"flood"}, "fire": {"fire"},
 	}
 	score := func(r *rules.Rules, split, column string) *scoreboard {
@@ -140,7 +140,7 @@ func withoutContext() *rules.Rules {
 	r := rules.Default()
 	for i := range r.Lexicon.Kinds {
 		k := &r.Lexicon.Kinds[i]
-		k.Words = slices.Concat(k.Words, k.Hints, k.Things, k.Supplies)
+		k.Words = slices.Concat(k.Words, k.Hints, k.Things, k.Supplies, k.Background)
 	}
 	return r
 }
@@ -172,10 +172,26 @@ func TestHaitiCategoriesAsTags(t *testing.T) {
 	}
 }
 
+// The categories are those that Ushahidi's volunteers gave.
+func TestKindsOfHaitiTitles(t *testing.T) {
+	s := newScoreboard(rules.Default(), map[string][]string{
+		"Food Shortage": {"food"}, "Water shortage": {"water"}, "Shelter needed": {"shelter"}, "Medical Emergency": {"medical"},
+		"People trapped": {"rescue"}, "Collapsed structure": {"building", "collapse"}, "Road blocked": {"road", "bridge"},
+		"Power Outage": {"power"}, "Looting": {"security"}, "Fuel shortage": {"fuel"}, "Missing Persons": {"missing"},
+	})
+	for _, row := range realTable(t, "disaster/haiti_ushahidi_2010.csv") {
+		// Some titles were replaced by their category.
+		if title, categories := row["INCIDENT TITLE"], row["CATEGORY"]; categories != "" && !strings.Contains(categories, title) {
+			s.add(title, func(label string) bool { return strings.Contains(categories, label) })
+		}
+	}
+	s.check(t, 0.72, 0.65)
+}
+
 // CrisisLex has no label for the kind, so each tweet that its crowd workers
 // found informative takes the kind of its disaster.
 func TestKindsOfTweets(t *testing.T) {
-	kindsOf := map[string][]string{"fire": {"fire", "explosion"}, "flood": {"flood"}, "earthquake": {"earthquake"}, "collapse": {"building"}}
+	kindsOf := map[string][]string{"fire": {"fire", "explosion"}, "flood": {"flood"}, "earthquake": {"earthquake"}, "collapse": {"building", "collapse"}}
 	disasters := map[string]string{
 		"2012_Colorado_wildfires": "fire", "2012_Venezuela_refinery": "fire", "2013_West_Texas_explosion": "fire",
 		"2012_Philipinnes_floods": "flood", "2013_Alberta_floods": "flood", "2013_Colorado_floods": "flood",
@@ -194,8 +210,8 @@ func TestKindsOfTweets(t *testing.T) {
 			}
 		}
 	}
-	t.Run("English", func(t *testing.T) { english.check(t, 0.9, 0.73) })
-	t.Run("Spanish", func(t *testing.T) { spanish.check(t, 0.68, 0.46) })
+	t.Run("English", func(t *testing.T) { english.check(t, 0.93, 0.74) })
+	t.Run("Spanish", func(t *testing.T) { spanish.check(t, 0.93, 0.65) })
 }
 
 func usesAny(text string, words ...string) bool {

@@ -77,3 +77,9 @@ func TestSayings(t *testing.T) {
 	check("tuning", tuning, 0.96)
 	check("held out", heldOut, 0.95)
 }
+
+func TestMessages(t *testing.T) {
+	if right := scoreSayings(t, readSayings(t, "testdata/messages.txt")); right < 0.87 {
+		t.Errorf("%.3f are read rightly, want 0.87", right)
+	}
+}

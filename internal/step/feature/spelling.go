@@ -94,9 +94,10 @@ const (
 )
 
 // editBetween returns the single edit that turns want into typed. The first
-// letter may only be swapped: typists rarely miss it, and real words often
-// differ in nothing else.
+// letter may only be swapped, or dropped from a long word: typists rarely miss
+// it, and real words often differ in nothing else.
 func editBetween(typed, want string) edit {
+	const minHeadless = 9
 	i := 0
 	for i < len(typed) && i < len(want) && typed[i] == want[i] {
 		i++
@@ -105,6 +106,8 @@ func editBetween(typed, want string) edit {
 	switch {
 	case len(t) == len(w) && len(t) >= 2 && t[0] == w[1] && t[1] == w[0] && t[2:] == w[2:]:
 		return slipped
+	case i == 0 && len(w) >= minHeadless && t == w[1:]:
+		return changed
 	case i == 0:
 		return unrelated
 	case len(t) == len(w)+1 && t[1:] == w && t[0] == typed[i-1]:
@@ -132,6 +135,10 @@ func (s speller) add(text string) {
 	if len(text) >= minTypoLength[slipped] && !strings.ContainsAny(text, digits) {
 		for _, key := range spellerKeys(text) {
 			s[key] = append(s[key], text)
+		}
+		// The exception is a swap in the middle of four letters: "frie".
+		if swapped := [3]byte{'^', text[0], text[2]}; len(text) == 4 {
+			s[swapped] = append(s[swapped], text)
 		}
 	}
 }

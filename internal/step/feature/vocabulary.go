@@ -37,12 +37,13 @@ const (
 	near
 	counted
 	filler
+	storm
 )
 
 // sense is what a word or phrase of the lexicon says about kinds.
 type sense struct {
 	words, hints, things, supplies KindSet
-	subjects, signs                KindSet
+	subjects, signs, background    KindSet
 	// named is the kind that has this as its name.
 	named KindSet
 	roles role
@@ -51,7 +52,7 @@ type sense struct {
 func (s *sense) add(o sense) {
 	*s = sense{
 		s.words | o.words, s.hints | o.hints, s.things | o.things, s.supplies | o.supplies,
-		s.subjects | o.subjects, s.signs | o.signs, s.named | o.named, s.roles | o.roles,
+		s.subjects | o.subjects, s.signs | o.signs, s.background | o.background, s.named | o.named, s.roles | o.roles,
 	}
 }
 
@@ -122,6 +123,8 @@ func (w *word) translated() bool { return w.class == facility || w.class == modi
 type vocabulary struct {
 	words   map[string]*word
 	speller speller
+	// vague holds the kinds that no word states outright.
+	vague KindSet
 }
 
 func newVocabulary(l *rules.Lexicon) *vocabulary {
@@ -142,7 +145,11 @@ func newVocabulary(l *rules.Lexicon) *vocabulary {
 		kind := KindSet(1) << (i + 1)
 		add([]string{k.Name}, plain, sense{named: kind})
 		add(k.Words, telling, sense{words: kind})
+		if len(k.Words) == 0 {
+			v.vague |= kind
+		}
 		add(k.Hints, plain, sense{hints: kind})
+		add(k.Background, telling, sense{background: kind})
 		add(k.Things, plain, sense{things: kind})
 		add(k.Supplies, plain, sense{supplies: kind})
 		add(k.Subjects, plain, sense{subjects: kind})
@@ -155,6 +162,7 @@ func newVocabulary(l *rules.Lexicon) *vocabulary {
 	add(l.Near, stop, sense{roles: near})
 	add(l.Counted, plain, sense{roles: counted})
 	add(l.Fillers, stop, sense{roles: filler})
+	add(l.Storms, stop, sense{roles: storm})
 	add(l.Links, link, sense{})
 	add(l.Stop, stop, sense{})
 	add(l.Plain, plain, sense{})
@@ -301,6 +309,14 @@ func (v *vocabulary) findTypo(w *word) {
 		}
 	}
 	text, how := v.speller.correct(w.text)
+	for _, e := range endings[w.text[len(w.text)-1]] {
+		if stem, ok := strings.CutSuffix(w.text, e.inflected); ok && !e.verb && how <= changed {
+			// "lnies" and "atrapda" are typos of forms that are not listed.
+			if base, baseHow := v.speller.correct(stem + e.base); baseHow > changed && v.words[base].sense.kinds() != 0 {
+				text, how = base, baseHow
+			}
+		}
+	}
 	if right := v.words[text]; how > changed || how == changed && (right.class == facility || right.class == telling) {
 		w.typoOf, w.typo = right, how
 	}
