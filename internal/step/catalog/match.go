@@ -203,8 +203,10 @@ func (m *Matcher) groundsByName(e *ViewEvent, f *feature.Features, site *geo.Poi
 	if e.Reach.Km > 0 && away > e.Reach.Km*1000 {
 		return unsuitable
 	}
-	// Nearness outweighs the fit of a name only between towns.
-	return byNameAlone - min(geo.Sqrt(away)*4, 900)
+	// Nearness outweighs the fit of a name only between towns, and cannot tell
+	// neighbours apart.
+	const stepM = 2000
+	return byNameAlone - min(geo.Sqrt(away/stepM*stepM)*4, 900)
 }
 
 // distanceTo returns the metres from p to e's nearest centre, or zero if e has none.

@@ -32,6 +32,13 @@ func namesDiffer(a, b *group, d doubt) bool {
 	return a.top != nil && b.top != nil && a.top != b.top && lacks(a, b) && lacks(b, a)
 }
 
+// twins reports whether two groups are separate scenes even if they share a
+// landmark: each has nicknames of its own, and the ground between them is empty.
+func (s *sample) twins(large, small *group, d doubt) bool {
+	return hasOwnNames(large, small, d) && hasOwnNames(small, large, d) &&
+		s.slopeTo(small.kind, large.extent().centre, small.extent().centre).valley(2*grave)
+}
+
 // sharesMark reports whether a mark of at least the given standing is prominent
 // in both groups.
 func sharesMark(a, b *group, least catalog.Standing) bool {
@@ -116,6 +123,10 @@ func (s *sample) standsOut(g *group) bool {
 		}
 		return 4*g.mass >= crowd && places(g.pins) >= solidPins || 3*g.mass >= 2*crowd
 	}
+	if len(g.pins) >= sureItems && (named || 2*at.spreadM < s.sceneM) {
+		// So many pins with one name, or so close, are no crowd's, whatever lies around.
+		return true
+	}
 	around := s.background(g.kind, at.centre, radius*5/2, radius)
 	return own >= 3*around || named && own >= 2*around
 }
@@ -188,7 +199,7 @@ func (s *sample) apart(large, small *group, d doubt) bool {
 	case d == grave && s.wide(large) && s.wide(small) && overlap(large.extent(), small.extent()):
 		// Each end of a wide event may have its own landmarks.
 		return false
-	case namesDiffer(large, small, d) || large.kind != small.kind && !sharesMark(large, small, plain):
+	case namesDiffer(large, small, d) || s.twins(large, small, d) || large.kind != small.kind && !sharesMark(large, small, plain):
 		return true
 	}
 	from, to := large.extent(), small.extent()

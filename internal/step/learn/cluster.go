@@ -56,7 +56,7 @@ func (s *sample) joinByMark(c claim) {
 	anchor := groups[0].peak
 	for _, g := range groups[1:] {
 		whole := anchor.group()
-		if namesDiffer(whole, g, fair) {
+		if namesDiffer(whole, g, fair) || s.twins(whole, g, fair) {
 			continue
 		}
 		if c.name.standing == landmark || len(g.pins) < solidPins || !s.slopeTo(g.kind, anchor.centre, g.peak.centre).valley(slight) {

@@ -152,10 +152,17 @@ func (it *item) ofEventNamed(n *name) bool {
 	return !it.loose() && (12*it.group.marks[n] >= max(len(it.group.pins), 1) || it.group.top == n)
 }
 
-// sharesSpot reports whether two groups are different things at one place, which
-// both go by the place's names.
+// sharesSpot reports whether two groups are different things at one place, or
+// twins beside one landmark, which both go by the place's names.
 func (s *sample) sharesSpot(a, b *group) bool {
-	return a.kind != b.kind && len(a.pins) > 0 && len(b.pins) > 0 && a.extent().centre.Distance(b.extent().centre) <= s.sceneM
+	if len(a.pins) == 0 || len(b.pins) == 0 {
+		return false
+	}
+	distance := a.extent().centre.Distance(b.extent().centre)
+	if a.kind != b.kind {
+		return distance <= s.sceneM
+	}
+	return distance <= slopeScenes*s.sceneM && a.top == b.top && a.named() && b.named()
 }
 
 // foreign reports whether an item that uses n is not pinned at g,

@@ -139,6 +139,10 @@ var mustStayApart = []scenario{
 	{name: "a small neighbour of a giant", crowds: []crowd{
 		{event: "a", n: 600, text: "fire at Cypress School|fire", at: at(0, 0), scatterM: 55}, {event: "b", n: 20, text: "fire at Heron Market|fire", at: at(350, 0), scatterM: 35},
 	}},
+	{name: "a small event among giants", crowds: []crowd{
+		{event: "a", n: 400, text: "fire", at: at(-320, 190), scatterM: 35}, {event: "b", n: 40, text: "fire", at: at(0, 0), scatterM: 35},
+		{event: "c", n: 400, text: "fire", at: at(320, -190), scatterM: 35}, {event: "d", n: 400, text: "fire", at: at(190, 320), scatterM: 35},
+	}},
 	{name: "a word in common", crowds: append(row(2, 400, 20, "fire at Pelican School", "fire at Pelican Market"),
 		crowd{event: "a", n: 8, text: "fire at Pelican School"}, crowd{event: "b", n: 8, text: "fire at Pelican Market"})},
 	{name: "numbers are not typos", crowds: []crowd{{event: "a", n: 9, text: "Route 18 is blocked"}, {event: "b", n: 4, text: "Route 19 is blocked"}}},
