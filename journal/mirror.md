@@ -48,12 +48,24 @@ interrupted restore, and clones.
 
 A first start looks the same as a replaced disk, so `crest mirror add` creates the log.
 
-## What we chose not to detect
+## Reports that the mirror never saw
 
-A mirror that restarts cannot know whether the cloudlet took reports meanwhile. We could have called every
-restore from such a mirror a loss. But a power cut that stops both machines and kills a card is the
-likeliest restore of all, and would then always need an operator. So those receipts say `"mirrored": false`,
-and the hubs' mark catches the loss from the next cut on.
+At first every restore passed as complete, since a power cut that kills a card is the likeliest restore of all, and
+should need no operator. A review reversed that. With the mirror down, a report acknowledged and then lost with the disk
+left no trace unless a hub had counted it, which it cannot while the uplink is cut.
+
+| Option | Verdict |
+|---|---|
+| Trust every restore | Passes as complete after a loss that the mirror had reason to suspect |
+| Doubt every restore | A planned swap of a card would need an operator at the hub too |
+| Doubt only if the mirror restarted | Misses a cut cable, which is as likely. Not built |
+| Trust only a mirror that saw the process end in step, and has listened since | Chosen |
+
+The price is that a machine which dies without closing its connection always needs `crest accept-loss`.
+
+The mirror and the cloudlet share no clock, so they compare durations: how long the mirror has been blind, and how long the new process has
+run. A difference under the 3 s for which a starting cloudlet waits leaves no room for a receipt. Doubt is recorded by raising the log's
+reach by one. That needs no new state, survives a crash during the restore, and ends as a void and a new identity, like any other loss.
 
 ## Parted logs
 
@@ -82,5 +94,15 @@ a log with lost reports under the old identity.
 A test that swaps disks under load once met a receipt with `"mirrored": false`, with the mirror in step. A
 receipt was marked mirrored only if the store's mode had not changed during the save, which was meant to catch a rewind, and
 also caught the end of a restore. It now counts rewinds, and 24 further runs met none.
+
+The review found five more, all on the way from a held report to the log. Each but the last has a test that was seen to fail on the code before it.
+
+| Fault | Remedy |
+|---|---|
+| A held report with another's `id` took over its retry key. The first sender then got 409, and a second merge saved both again | It is saved under an alias, which a retry also looks up |
+| A repeated merge doubled reports without an `id` | They get one from their record's hash |
+| If numbering held reports failed, cuts went on without them until the next start | A cut numbers them first, or fails |
+| A report given up during a merge was hidden by taking the mirror's identity | The side with more voids keeps its identity |
+| A merge that failed, as for want of space, let the cloudlet be ranked while it knew that it lacked reports | It holds reports until the merge works |
 
 Fuzzing ran 704,617 inputs through the cloudlet's decoders and 43,630 request series through a real copy, and found nothing.

@@ -44,6 +44,13 @@ its seq in use, and the log takes a new identity. The hubs already treat a new i
 new message. Rewinding a parted log is the same copy, stopped early. The cost is free space for a second
 file, and a writer that waits.
 
+## The list of free pages
+
+Reading bbolt's source showed that `Update` rolls back after a panic by reading the free list from the file. If that page is the
+damaged one it panics again, and keeps the write lock. Zeroing the page under a running store confirmed it: the writer hung for ever in
+`Close`. We now begin and roll back ourselves, which reads no page. Only a writer loads that list, so such a file is opened
+read-only and repaired like any other. A panic inside bbolt's `Begin`, with both roots damaged under a running store, would still keep a lock.
+
 ## A time years ahead
 
 Taking stamps back whenever a sample is far behind them would let one hub that boots in 1970 move every cut

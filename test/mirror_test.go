@@ -3,10 +3,13 @@ package test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"mime/multipart"
 	"net/http"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -143,10 +146,34 @@ func (m *mirrored) wantCounted(reports int) {
 	if len(got.Events) != 1 || got.Events[0].Score != uint64(reports) {
 		m.t.Errorf("%d reports were acknowledged, and the ranking is %+v", reports, got)
 	}
+	steps, err := m.hub.Steps(m.t.Context())
+	m.must(err)
 	m.Stop()
 	if out, err := m.crest("verify", "--dir", m.Dir); err != nil {
 		m.t.Error(out, err)
 	}
+	m.wantRanked(steps, got)
+}
+
+// wantRanked checks that the stopped cloudlet's export gives a published ranking again.
+func (m *mirrored) wantRanked(steps *ranking.Steps, published *ranking.Ranking) {
+	m.t.Helper()
+	dir := m.t.TempDir()
+	exportFile, stepsFile := filepath.Join(dir, "p0.jsonl"), filepath.Join(dir, "steps.json")
+	export, err := m.crest("export", "--dir", m.Dir, "p0", "--photos", filepath.Join(dir, "photos"))
+	m.must(err)
+	encoded, _ := json.Marshal(steps)
+	m.must(errors.Join(os.WriteFile(exportFile, []byte(export), 0o600), os.WriteFile(stepsFile, encoded, 0o600)))
+	out, err := exec.CommandContext(m.t.Context(), m.program, "rank", exportFile, "--steps", stepsFile).Output()
+	m.must(err)
+	for line := range bytes.Lines(out) {
+		var again ranking.Ranking
+		if json.Unmarshal(line, &again) == nil && again.Epoch == published.Epoch && again.Revision == published.Revision &&
+			len(again.Events) == 1 && again.Events[0].Score == published.Events[0].Score {
+			return
+		}
+	}
+	m.t.Errorf("%+v was published, and the export ranks as\n%s", published, out)
 }
 
 // load posts from several phones until stopped, and records the receipts.
@@ -277,10 +304,42 @@ func TestACloudletCarriesOnWithoutItsMirror(t *testing.T) {
 	m.await("without p0", missing("p0", ranking.Unreachable))
 	m.mirror.Revive()
 	m.awaitCaughtUp()
-	if got := m.post("held-0"); got.Status != http.StatusOK || got.Seq != 5 {
+	if got := m.post("held-0"); got.Status != http.StatusOK || got.Seq != 6 {
 		t.Errorf("a retry of the held report: %+v", got)
 	}
+	// The mirror went first, so nobody can say that seq 5 was never given.
+	m.acceptLoss()
 	m.wantCounted(5)
+}
+
+// acceptLoss waits until p0 is listed as data-lost, and plays the operator.
+func (m *mirrored) acceptLoss() {
+	m.t.Helper()
+	m.await("that says that p0 lost data", missing("p0", ranking.DataLost))
+	if out, err := m.crest("accept-loss", "p0", "--dir", m.Dir, "--by", "operator"); err != nil {
+		m.t.Fatal(out, err)
+	}
+}
+
+func TestLogsThatWereMergedStillVerify(t *testing.T) {
+	m := startMirrored(t)
+	m.post("a")
+	m.awaitCaughtUp()
+	older := m.image(m.cloudlet)
+	m.await("that is complete", complete)
+	hub := m.Supervisor.Hubs[0]
+	hub.Kill() // No hub counts b, so the rollback passes until the mirror is back.
+	m.post("b")
+	m.awaitCaughtUp()
+	m.halt(m.mirror)
+	m.swapDisk(m.cloudlet, older)
+	m.cloudlet.Revive()
+	hub.Revive()
+	m.post("c")
+	m.await("that is complete", complete)
+	m.mirror.Revive()
+	m.acceptLoss()
+	m.wantCounted(3)
 }
 
 func TestCountedReportsThatTheMirrorMissedAreReportedLost(t *testing.T) {
@@ -293,14 +352,10 @@ func TestCountedReportsThatTheMirrorMissedAreReportedLost(t *testing.T) {
 	m.swapDisk(m.cloudlet, "")
 	m.mirror.Revive()
 	m.cloudlet.Revive()
-	m.await("that says that p0 lost data", missing("p0", ranking.DataLost))
-
-	if out, err := m.crest("accept-loss", "p0", "--dir", m.Dir, "--by", "operator"); err != nil {
-		t.Fatal(out, err)
-	}
+	m.acceptLoss()
 	m.await("that is complete again", complete)
 	m.editMirror("remove")
-	m.awaitStatus("without a mirror", func(s cloudlet.Status) bool { return s.Mirror == nil && s.Saved == 1 })
+	m.awaitStatus("without a mirror", func(s cloudlet.Status) bool { return s.Mirror == nil && s.Saved-s.Lost == 1 })
 	if got := m.await("that is complete", complete); got.Events[0].Score != 1 {
 		t.Errorf("the ranking is %+v", got)
 	}

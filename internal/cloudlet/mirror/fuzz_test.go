@@ -30,14 +30,14 @@ func sampleExtract(f *testing.F) []byte {
 // FuzzAnswers feeds the decoders that the cloudlet applies to its mirror's answers.
 func FuzzAnswers(f *testing.F) {
 	f.Add(frame(done, sampleExtract(f)))
-	f.Add(frame(done, encodePosition(store.Position{LogID: 7, Head: 3})))
+	f.Add(frame(done, greeting{store.Position{LogID: 7, Head: 3}, unknown}.encode()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, body, err := readFrame(bytes.NewReader(data), func() {})
 		if err != nil {
 			return
 		}
-		if p, err := decodePosition(body); err == nil {
-			if again, err := decodePosition(encodePosition(p)); again != p || err != nil {
+		if p, err := decodeGreeting(body); err == nil {
+			if again, err := decodeGreeting(p.encode()); again != p || err != nil {
 				t.Errorf("%+v became %+v, %v", p, again, err)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/cloudlet/store"
@@ -33,6 +34,16 @@ type Keeper struct {
 	tls      *tls.Config
 	instance uint64
 
+	// started is when this process began to keep the log.
+	started time.Time
+	// accounted means that the time before this process can hide no loss: the
+	// mirror has vouched for it, or the log has been marked.
+	accounted bool
+	// short means that the mirror has shown reports which this disk has yet to take.
+	short bool
+	// claimed means that the mirror has been told that it has every acknowledged report.
+	claimed atomic.Bool
+
 	// alone is when the store stops waiting for a mirror that does not answer.
 	alone time.Time
 	pause time.Duration
@@ -46,72 +57,12 @@ type Keeper struct {
 	fault  error
 }
 
-// Status is what an operator is told about the mirror.
-type Status struct {
-	// State is in-step, catching-up, restoring, down or contested.
-	State string `json:"state"`
-	// Unmirrored is how many reports the mirror is not known to have.
-	Unmirrored uint64 `json:"unmirrored"`
-	Error      string `json:"error,omitempty"`
-}
-
 // NewKeeper prepares to keep log, which was opened as mirrored, on the holder of mirrorKey.
 func NewKeeper(log *store.Store, keyFile, address, mirrorKey string) (*Keeper, error) {
 	config, err := link.PairTLS(keyFile, mirrorKey, protocol)
-	return &Keeper{log: log, address: address, tls: config, instance: rand.Uint64(), alone: time.Now().Add(startPatience)}, err
+	now := time.Now()
+	return &Keeper{log: log, address: address, tls: config, instance: rand.Uint64(), started: now, alone: now.Add(startPatience)}, err
 }
-
-// Status is safe to call while Run runs.
-func (k *Keeper) Status() Status {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	head := k.log.Head()
-	status := Status{State: "catching-up", Unmirrored: head - min(k.held, head)}
-	if k.fault != nil {
-		status.Error = k.fault.Error()
-	}
-	switch mode, _ := k.log.Mode(); {
-	case k.contested():
-		status.State = "contested"
-	case !k.linked:
-		status.State = "down"
-	case mode != store.Numbering:
-		status.State = "restoring"
-	case k.log.TwinInStep():
-		status.State = "in-step"
-	}
-	return status
-}
-
-func (k *Keeper) noteLinked(held uint64) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.linked, k.held = true, held
-}
-
-// noteWorking follows proof that the mirror takes this process's reports.
-func (k *Keeper) noteWorking(held uint64) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.linked, k.held, k.fault, k.pause = true, held, nil, 0
-}
-
-// noteFault keeps a clone on record until the mirror works again, since only the
-// mirror can tell that it has gone.
-func (k *Keeper) noteFault(err error) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.linked = false; k.contested() {
-		return
-	}
-	if k.fault == nil || errors.Is(err, errRival) {
-		slog.Warn("cannot use the mirror", "address", k.address, "error", err)
-	}
-	k.fault = err
-}
-
-// contested needs mu, except on Run's goroutine.
-func (k *Keeper) contested() bool { return errors.Is(k.fault, errRival) }
 
 // Run works until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
@@ -137,7 +88,7 @@ func (k *Keeper) carryOn(ctx context.Context, cause error) error {
 	switch {
 	case mode == store.Paused && time.Now().Before(k.alone):
 		return nil
-	case k.contested() || !position.Whole():
+	case k.contested() || k.short || !position.Whole():
 		return k.hold(ctx)
 	}
 	// Damage to the retry index needs nothing from the mirror.
@@ -177,9 +128,12 @@ func (k *Keeper) converse(ctx context.Context) error {
 		return err
 	}
 	defer s.close()
+	defer k.claimed.Store(false)
 	k.noteLinked(s.held)
+	// No process acknowledges a report within startPatience of its start.
+	k.accounted = k.accounted || theirs.blind-time.Since(k.started) < startPatience
 	k.repair(ctx, lease, s.fetch)
-	if err := reconcile(ctx, k.log, s, theirs); err != nil {
+	if err := k.reconcile(ctx, s, theirs.Position); err != nil {
 		return err
 	}
 	if err := k.resume(ctx, s); err != nil {
@@ -212,11 +166,13 @@ func (k *Keeper) follow(ctx context.Context, s *session) error {
 			err = s.pullPhoto(k.log, photo)
 		case <-beat.C:
 			k.repair(ctx, lease, s.fetch)
-			err = k.ping(ctx, s)
+			if err = k.ping(ctx, s, k.claimed.Load() && k.log.TwinInStep()); !k.claimed.Load() {
+				moved = now
+			}
 		case <-moved:
 			var more bool
 			_, moved = k.log.Position()
-			if more, err = k.send(s); more {
+			if more, err = k.send(ctx, s); more {
 				moved = now
 			}
 		}
@@ -227,8 +183,8 @@ func (k *Keeper) follow(ctx context.Context, s *session) error {
 }
 
 // send pushes what the mirror lacks, and reports whether there is more to do.
-func (k *Keeper) send(s *session) (more bool, err error) {
-	if position, _ := k.log.Position(); position.Commit == s.commit && k.log.TwinInStep() {
+func (k *Keeper) send(ctx context.Context, s *session) (more bool, err error) {
+	if position, _ := k.log.Position(); position.Commit == s.commit && k.log.TwinInStep() && k.claimed.Load() {
 		return false, nil
 	}
 	began := time.Now()
@@ -246,18 +202,26 @@ func (k *Keeper) send(s *session) (more bool, err error) {
 	if !k.log.TwinInStep() && time.Since(began) > store.TwinPatience/2 {
 		return true, nil
 	}
-	k.log.TwinHolds(commit)
-	return false, nil
+	if !k.log.TwinHolds(commit) {
+		k.claimed.Store(false)
+		return true, nil // Receipts that were sent during this push did not wait for it.
+	}
+	if k.claimed.Load() {
+		return false, nil
+	}
+	return false, k.ping(ctx, s, true)
 }
 
-// ping also learns of a clone. Neither process is ranked while both are running.
-func (k *Keeper) ping(ctx context.Context, s *session) error {
-	_, err := s.call(ping, nil)
+// ping tells the mirror whether it has every acknowledged report, and learns of
+// a clone. Neither process is ranked while both are running.
+func (k *Keeper) ping(ctx context.Context, s *session, inStep bool) error {
+	err := s.ping(inStep)
+	k.claimed.Store(inStep && err == nil)
 	if !errors.Is(err, errRival) {
 		return err
 	}
 	k.noteFault(err)
-	for ; errors.Is(err, errRival); _, err = s.call(ping, nil) {
+	for ; errors.Is(err, errRival); err = s.ping(false) {
 		if err := k.hold(ctx); err != nil {
 			return err
 		}

@@ -62,7 +62,7 @@ func TestAReplacedOrRolledBackCloudletRestoresEverything(t *testing.T) {
 	}
 	s.saveInStep("c", 3)
 	for _, image := range []string{"", older} {
-		c.swapDisk(image)
+		s.loseDisk(image)
 		s.stopMirror()
 		s.startCloudlet()
 		c.want("early", store.Result{Err: store.ErrPaused})
@@ -128,7 +128,7 @@ func TestAnEmptyCloudletWithoutItsMirrorGivesNoSeq(t *testing.T) {
 	alone := c.image()
 	s.startAlone()
 	s.startMirror()
-	s.wantBoth(seqs{"a": 1, "b": 2, "c": 3}, id, true)
+	s.wantBoth(seqs{"a": 1, "b": 2, "c": 4}, id, false) // The mirror went first, so seq 3 may have been given.
 
 	// Had the mirror been removed instead, the held reports would start a new log.
 	var err error
@@ -142,23 +142,82 @@ func TestAnEmptyCloudletWithoutItsMirrorGivesNoSeq(t *testing.T) {
 }
 
 func TestLogsThatHavePartedKeepTheReportsOfBoth(t *testing.T) {
-	for counted, want := range map[bool]seqs{false: {"a": 1, "b": 2, "c": 3, "d": 4}, true: {"a": 1, "b": 2, "d": 3, "c": 4}} {
-		t.Run(fmt.Sprint("counted=", counted), func(t *testing.T) {
+	type facts struct{ counted, watched bool }
+	for f, want := range map[facts]seqs{
+		{false, true}:  {"a": 1, "b": 2, "c": 3, "d": 4},
+		{true, true}:   {"a": 1, "b": 2, "d": 3, "c": 4},
+		{false, false}: {"a": 1, "b": 2, "c": 3, "d": 5},
+		{true, false}:  {"a": 1, "b": 2, "d": 3, "c": 5},
+	} {
+		t.Run(fmt.Sprintf("%+v", f), func(t *testing.T) {
 			s, c, id := scenario(t)
 			older := c.image()
 			s.startCloudlet()
 			s.awaitStep()
 			s.saveInStep("c", 3)
+			if f.watched {
+				s.loseDisk(older)
+			}
 			s.stopMirror()
 			c.swapDisk(older)
 			s.startAlone()
 			c.want("d", store.Result{Seq: 3})
-			if counted {
+			if f.counted {
 				c.Counted(3)
 			}
 			s.startMirror()
-			s.wantBoth(want, id, true)
+			s.wantBoth(want, id, f.watched)
 		})
+	}
+}
+
+func TestReportsThatTheMirrorMayHaveMissedAreNotLostUnnoticed(t *testing.T) {
+	for _, rolledBack := range []bool{false, true} {
+		t.Run(fmt.Sprint("rolledBack=", rolledBack), func(t *testing.T) {
+			s, c, id := scenario(t)
+			var image string
+			if rolledBack {
+				image = c.image()
+				s.startCloudlet()
+				s.awaitStep()
+			}
+			s.saveInStep("c", 3)
+			s.stopMirror()
+			c.want("unmirrored", store.Result{Seq: 4})
+			c.swapDisk(image)
+			s.startMirror()
+			s.startCloudlet()
+			s.wantBoth(seqs{"a": 1, "b": 2, "c": 3}, id, false)
+
+			// The loss is reported once, and a restart of both is no new one.
+			id = c.LogID()
+			s.stopMirror()
+			s.startCloudlet()
+			s.startMirror()
+			s.wantBoth(seqs{"a": 1, "b": 2, "c": 3}, id, true)
+			s.saveInStep("d", 5)
+		})
+	}
+}
+
+func TestALogThatCannotBeMergedYetIsNotRanked(t *testing.T) {
+	s, c, _ := scenario(t)
+	older := c.image()
+	s.startCloudlet()
+	s.awaitStep()
+	s.saveInStep("c", 3)
+	s.stopMirror()
+	c.swapDisk(older)
+	s.startAlone()
+	c.want("d", store.Result{Seq: 3})
+	incoming := filepath.Join(c.dir, "incoming") // A merge writes its new file there.
+	must(t, os.Remove(incoming))
+	s.startMirror()
+	eventually(t, "the cloudlet holds its reports", func() bool { return c.mode() == store.Holding })
+	must(t, os.Mkdir(incoming, 0o700))
+	s.awaitStep()
+	if got, err := c.names(); len(got) != 4 || got["c"] != 3 || err != nil {
+		t.Errorf("it holds %v, %v", got, err)
 	}
 }
 
@@ -172,7 +231,7 @@ func TestAnInterruptedCatchUpRevealsTheLoss(t *testing.T) {
 	must(t, s.mirror.Expect(t.Context(), 2, 3)) // All that an unfinished catch-up leaves.
 	s.startCloudlet()
 	s.wantBoth(seqs{"a": 1, "b": 2}, id, false)
-	s.saveInStep("d", 4)
+	s.saveInStep("d", 5) // Seq 4 stands for whatever the mirror never heard of.
 }
 
 func TestDamageIsRepairedFromTheMirror(t *testing.T) {

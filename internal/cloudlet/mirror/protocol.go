@@ -20,7 +20,7 @@ import (
 )
 
 // protocol names the version of everything below.
-const protocol = "crest-mirror/1"
+const protocol = "crest-mirror/2"
 
 const (
 	// heartbeat is the longest that a Keeper stays silent.
@@ -37,9 +37,10 @@ const (
 type kind byte
 
 const (
-	// hello names the cloudlet's process, and gets a position.
+	// hello names the cloudlet's process, and gets a greeting.
 	hello kind = iota + 1
-	// ping is empty, and so are the answers not named here.
+	// ping gives 1 if the mirror has every report that was acknowledged, and else 0.
+	// Its answer is empty, like those not named here.
 	ping
 	// hashAt gives a seq, and gets the log's hash there.
 	hashAt
@@ -114,20 +115,32 @@ func decodeNumber(body []byte) (uint64, error) {
 	return n, r.End()
 }
 
-func encodePosition(p store.Position) []byte {
+// greeting is how far the mirror's copy has come, and for how long the cloudlet
+// may have been acknowledging reports without its knowledge.
+type greeting struct {
+	store.Position
+	blind time.Duration
+}
+
+func (g *greeting) numbers() []*uint64 {
+	return []*uint64{&g.LogID, &g.Head, &g.Commit, &g.Reach, &g.Counted, &g.Voids}
+}
+
+func (g greeting) encode() []byte {
 	var w wire.Writer
-	for _, n := range []uint64{p.LogID, p.Head, p.Commit, p.Reach, p.Counted, p.Voids} {
-		w.Uint(n)
+	for _, n := range g.numbers() {
+		w.Uint(*n)
 	}
-	w.Bool(p.Blank)
+	w.Bool(g.Blank)
+	w.Uint(uint64(g.blind))
 	return w
 }
 
-func decodePosition(body []byte) (p store.Position, err error) {
+func decodeGreeting(body []byte) (g greeting, err error) {
 	r := wire.NewReader(body)
-	for _, n := range []*uint64{&p.LogID, &p.Head, &p.Commit, &p.Reach, &p.Counted, &p.Voids} {
+	for _, n := range g.numbers() {
 		*n = r.Uint()
 	}
-	p.Blank = r.Bool()
-	return p, r.End()
+	g.Blank, g.blind = r.Bool(), time.Duration(min(r.Uint(), uint64(unknown)))
+	return g, r.End()
 }

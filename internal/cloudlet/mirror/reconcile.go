@@ -13,30 +13,44 @@ var errForeign = errors.New("the mirror holds another log; stop it, move its fol
 
 // reconcile makes the mirror's log a beginning of the cloudlet's, and discards no
 // report of either. It may leave the store Paused.
-func reconcile(ctx context.Context, log *store.Store, s *session, theirs store.Position) error {
+func (k *Keeper) reconcile(ctx context.Context, s *session, theirs store.Position) error {
+	log := k.log
 	ours, _ := log.Position()
 	fork, err := lastShared(log, s, min(ours.Head, theirs.Head))
 	if err != nil {
 		return err
 	}
+	parted := fork < ours.Head && fork < theirs.Head
+	if parted && fork == 0 && ours.LogID != theirs.LogID && ours.Voids+theirs.Voids == 0 {
+		return errForeign
+	}
 	// A copy that has lost reports which the cloudlet may have is made again.
 	spoiled := theirs.Voids > ours.Voids && theirs.Head > 0 && theirs.Head <= ours.Head
-	switch parted := fork < ours.Head && fork < theirs.Head; {
-	case parted && fork == 0 && ours.LogID != theirs.LogID && ours.Voids+theirs.Voids == 0:
-		return errForeign
+	outdated := theirs.Head == ours.Head && !theirs.Blank && (ours.Blank || theirs.Commit > ours.Commit)
+
+	// If this is not the disk that the mirror last knew, that one may have held more.
+	k.short = theirs.Reach > ours.Reach || !spoiled && (parted || outdated && ours.Head == ours.Reach)
+	doubt := k.short && !k.accounted
+	if doubt {
+		slog.Error("reports may have been acknowledged while the mirror was out of touch, and lost with the old disk")
+		theirs.Reach++ // Giving up one seq makes the cloudlet data-lost, whatever interrupts this.
+	}
+
+	switch {
 	case spoiled:
-		return overrule(ctx, log, s, fork, 0)
+		err = k.overrule(ctx, s, fork, 0, doubt)
 	case parted && ours.Counted > fork:
-		return overrule(ctx, log, s, fork, fork)
+		err = k.overrule(ctx, s, fork, fork, doubt)
 	case parted:
-		return yield(ctx, log, s, fork, theirs)
-	case theirs.Head > ours.Head, theirs.Head == ours.Head && !theirs.Blank && (ours.Blank || theirs.Commit > ours.Commit):
-		return restore(ctx, log, s, fork, theirs)
+		err = yield(ctx, log, s, fork, theirs)
+	case theirs.Head > ours.Head || outdated:
+		err = restore(ctx, log, s, fork, theirs)
 	case theirs.Reach > ours.Reach:
 		// The mirror was still catching up, but knows how far the log had come.
-		return log.Expect(ctx, ours.Head, theirs.Reach)
+		err = log.Expect(ctx, ours.Head, theirs.Reach)
 	}
-	return nil
+	k.short = k.short && err != nil
+	return err
 }
 
 // lastShared returns the highest seq up to limit at which both logs have the same hash.
@@ -89,12 +103,35 @@ func yield(ctx context.Context, log *store.Store, s *session, fork uint64, their
 
 // overrule moves the mirror's reports after the fork behind the cloudlet's, and
 // then has the mirror drop what it holds after keep.
-func overrule(ctx context.Context, log *store.Store, s *session, fork, keep uint64) error {
+func (k *Keeper) overrule(ctx context.Context, s *session, fork, keep uint64, doubt bool) error {
 	slog.Warn("this log and the mirror's have parted; the mirror's later reports get new seqs", "after", fork)
-	if err := s.pull(log, fork, func(e *store.Extract) error { return log.Shelter(ctx, e) }); err != nil {
+	// Damage here must be repaired while the mirror can still help.
+	if err := k.log.Scan(keep, fork, func(store.Saved) error { return ctx.Err() }); err != nil {
 		return err
 	}
+	if doubt {
+		if err := k.markLoss(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.pull(k.log, fork, func(e *store.Extract) error { return k.log.Shelter(ctx, e) }); err != nil {
+		return err
+	}
+	k.short = false
 	_, err := s.call(rewind, encodeNumber(keep))
 	s.held = keep
 	return err
+}
+
+// markLoss gives up the next seq of a log that keeps its own.
+func (k *Keeper) markLoss(ctx context.Context) error {
+	if err := k.log.Suspend(ctx, store.Paused); err != nil {
+		return err
+	}
+	head := k.log.Head()
+	if err := k.log.Expect(ctx, head, head+1); err != nil {
+		return err
+	}
+	k.accounted = true
+	return k.log.Resume(ctx)
 }

@@ -5,11 +5,15 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
+	"crest/internal/cloudlet/clock"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
 	"crest/internal/wire"
@@ -17,8 +21,9 @@ import (
 
 // Server holds the copy of one cloudlet's log, and serves one process at a time.
 type Server struct {
-	log *store.Store
-	tls *tls.Config
+	log   *store.Store
+	tls   *tls.Config
+	watch *watch
 
 	// working is held during a request, so that one from a replaced connection
 	// cannot follow the hello of its successor.
@@ -36,7 +41,7 @@ type Server struct {
 // NewServer serves log, which was opened as a copy, to the holder of cloudletKey.
 func NewServer(log *store.Store, keyFile, cloudletKey string) (*Server, error) {
 	config, err := link.PairTLS(keyFile, cloudletKey, protocol)
-	return &Server{log: log, tls: config}, err
+	return &Server{log: log, tls: config, watch: newWatch(log.Dir(), clock.Local())}, err
 }
 
 // Serve answers the cloudlet until ctx ends, and closes the listener.
@@ -45,6 +50,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	defer tasks.Wait()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	tasks.Go(func() { s.log.Mend(ctx) })
+	tasks.Go(func() { s.watch.run(ctx) })
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -55,6 +61,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 			defer raw.Close()
 			defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
 			err := s.converse(ctx, raw)
+			s.release(raw, err)
 			slog.Info("connection ended", "from", raw.RemoteAddr(), "cause", err, "saved", s.log.Head())
 		})
 	}
@@ -70,10 +77,9 @@ func (s *Server) Linked() bool {
 func (s *Server) ownerAlive() bool { return s.owner != nil && time.Since(s.heard) < lease }
 
 func (s *Server) converse(ctx context.Context, raw net.Conn) error {
-	defer s.release(raw)
 	conn := tls.Server(raw, s.tls)
 	_ = raw.SetDeadline(time.Now().Add(stall)) // If the connection is closed, the read says so.
-	for {
+	for answered := time.Duration(0); ; {
 		k, body, err := readFrame(conn, func() { s.hear(raw) })
 		if err != nil {
 			return err
@@ -83,8 +89,9 @@ func (s *Server) converse(ctx context.Context, raw net.Conn) error {
 			_ = raw.SetDeadline(time.Time{}) // A cloudlet is silent during a repair. TCP notices a dead one.
 		}
 		if err == nil {
-			body, err = s.answerOwner(ctx, raw, k, body)
+			body, err = s.answerOwner(ctx, raw, k, body, answered)
 		}
+		answered = s.watch.machine.Uptime()
 		if err := reply(conn, body, err); err != nil {
 			return err
 		}
@@ -135,15 +142,22 @@ func (s *Server) hear(conn net.Conn) {
 	}
 }
 
-func (s *Server) release(conn net.Conn) {
+// release follows the end of a connection, for the given cause.
+func (s *Server) release(conn net.Conn, cause error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.owner == conn {
-		s.owner = nil
+	if s.owner != conn {
+		return
+	}
+	s.owner = nil
+	hangUps := []error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.EPIPE}
+	if slices.ContainsFunc(hangUps, func(hangUp error) bool { return errors.Is(cause, hangUp) }) {
+		s.watch.hungUp()
 	}
 }
 
-func (s *Server) answerOwner(ctx context.Context, conn net.Conn, k kind, body []byte) ([]byte, error) {
+// answerOwner answers a request that was sent after the given uptime.
+func (s *Server) answerOwner(ctx context.Context, conn net.Conn, k kind, body []byte, after time.Duration) ([]byte, error) {
 	s.working.Lock()
 	defer s.working.Unlock()
 	s.mu.Lock()
@@ -152,21 +166,24 @@ func (s *Server) answerOwner(ctx context.Context, conn net.Conn, k kind, body []
 	switch {
 	case owner != conn:
 		return nil, errors.New("the connection has not said hello, or has been replaced")
-	case contested && k == ping:
+	case k == hello:
+		blind := s.watch.greeted()
+		// Suspend waits for the writer, which settles any commit that failed.
+		err := s.log.Suspend(ctx, store.Paused)
+		position, _ := s.log.Position()
+		return greeting{position, blind}.encode(), err
+	case k == ping && contested:
+		s.watch.claim(false, after)
 		return nil, errRival
+	case k == ping:
+		s.watch.claim(wire.NewReader(body).Bool(), after)
+		return nil, nil
 	}
 	return answer(ctx, s.log, k, body)
 }
 
 func answer(ctx context.Context, log *store.Store, k kind, body []byte) ([]byte, error) {
 	switch k {
-	case hello:
-		// Suspend waits for the writer, which settles any commit that failed.
-		err := log.Suspend(ctx, store.Paused)
-		position, _ := log.Position()
-		return encodePosition(position), err
-	case ping:
-		return nil, nil
 	case write:
 		extract, err := store.DecodeExtract(body)
 		if err != nil {

@@ -23,27 +23,27 @@ type session struct {
 	held, commit uint64
 }
 
-// dial returns a session that ends with ctx, and the mirror's position.
-func dial(ctx context.Context, address string, config *tls.Config, instance uint64) (*session, store.Position, error) {
+// dial returns a session that ends with ctx, and the mirror's greeting.
+func dial(ctx context.Context, address string, config *tls.Config, instance uint64) (*session, greeting, error) {
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialPatience}, Config: config}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
-		return nil, store.Position{}, err
+		return nil, greeting{}, err
 	}
 	raw := conn.(*tls.Conn).NetConn() // Closing TLS itself could wait for a hung mirror.
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	s := &session{conn: conn, close: func() { stop(); _ = raw.Close() }}
-	var position store.Position
+	var theirs greeting
 	body, err := s.call(hello, encodeNumber(instance))
 	if err == nil {
-		position, err = decodePosition(body)
+		theirs, err = decodeGreeting(body)
 	}
 	if err != nil {
 		s.close()
-		return nil, position, err
+		return nil, theirs, err
 	}
-	s.held = position.Head
-	return s, position, nil
+	s.held = theirs.Head
+	return s, theirs, nil
 }
 
 func (s *session) call(k kind, body []byte) ([]byte, error) {
@@ -60,6 +60,13 @@ func (s *session) call(k kind, body []byte) ([]byte, error) {
 		return nil, fmt.Errorf("the mirror says: %s", body)
 	}
 	return nil, wire.ErrMalformed
+}
+
+func (s *session) ping(inStep bool) error {
+	var claim wire.Writer
+	claim.Bool(inStep)
+	_, err := s.call(ping, claim)
+	return err
 }
 
 func (s *session) hash(seq uint64) (uint64, error) {

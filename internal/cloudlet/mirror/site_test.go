@@ -127,14 +127,15 @@ type site struct {
 	t                testing.TB
 	cloudlet, mirror *node
 	// The port stays open while the mirror is down, so that no other test takes it.
-	port *net.TCPListener
+	port   *net.TCPListener
+	server *Server
 }
 
 func newSite(t testing.TB) *site {
 	port, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	t.Cleanup(func() { _ = port.Close() })
-	s := &site{t, newNode(t), newNode(t), port}
+	s := &site{t: t, cloudlet: newNode(t), mirror: newNode(t), port: port}
 	s.startMirror()
 	s.startCloudlet()
 	s.awaitStep()
@@ -154,8 +155,15 @@ func (s *site) startMirror() {
 	must(s.t, err)
 	server, err := NewServer(m.Store, m.key, s.cloudlet.identity)
 	must(s.t, err)
+	s.server = server
 	must(s.t, s.port.SetDeadline(time.Time{}))
 	m.run(func(ctx context.Context) { server.Serve(ctx, lent{s.port}) })
+}
+
+// loseDisk swaps the cloudlet's disk, and returns once the mirror has seen it stop.
+func (s *site) loseDisk(image string) {
+	s.cloudlet.swapDisk(image)
+	eventually(s.t, "the mirror sees the cloudlet stop", func() bool { return !s.server.Linked() })
 }
 
 // stopMirror leaves the port hanging up on every call.

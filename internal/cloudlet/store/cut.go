@@ -62,8 +62,8 @@ func (s *Store) CutAt(ctx context.Context, t time.Time) (uint64, error) {
 				return 0, err
 			}
 		}
-		if s.current.Load().Timeline.Floor < cut {
-			err := s.changeTime(ctx, func(next state) error { return s.approach(next, cut) })
+		if s.current.Load().Timeline.Floor < cut || s.unadmitted.Load() {
+			err := s.changeTime(ctx, func(state) error { return s.approach(cut) })
 			if err != nil && lead == 0 {
 				return 0, err
 			}
@@ -114,7 +114,13 @@ func (s *Store) stampOf(t *clock.Timeline, seq uint64) (clock.Stamp, error) {
 	return 0, nil
 }
 
-func (s *Store) approach(next state, cut clock.Stamp) error {
+// approach promises a cut, or makes it final. No cut passes over acknowledged
+// reports that are still outside the log.
+func (s *Store) approach(cut clock.Stamp) error {
+	if err := s.admitHeld(); err != nil {
+		return err
+	}
+	next := s.current.Load().state
 	if next.Timeline.Approach(cut, s.machine.Uptime()) {
 		return s.commit(next)
 	}

@@ -12,10 +12,13 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+	"golang.org/x/sys/unix"
 )
 
 // readsPerTrim is how often the pages that reads have touched are let go.
 const readsPerTrim = 512
+
+var errFreeList = fmt.Errorf("the list of free pages cannot be read: %w", ErrCorrupt)
 
 // disk is the embedded database: sorted tables, changed by atomic durable writes.
 type disk struct {
@@ -24,6 +27,8 @@ type disk struct {
 
 	mu sync.RWMutex // held for writing only to replace db
 	db *bolt.DB
+	// frozen means that db can only be read, as its list of free pages is damaged.
+	frozen bool
 
 	reads atomic.Uint64
 
@@ -79,7 +84,11 @@ func (d *disk) open() error {
 	if err := d.witness.mendRoot(); err != nil {
 		return err
 	}
-	d.db, err = bolt.Open(d.path, 0o600, &bolt.Options{ReadOnly: d.readOnly, Timeout: lockPatience, NoStatistics: true})
+	d.db, err = openBolt(d.path, d.readOnly)
+	// Only a writer loads the free list, and a repair needs no more than a reader.
+	if d.frozen = errors.Is(err, ErrCorrupt); d.frozen {
+		d.db, err = openBolt(d.path, true)
+	}
 	if errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) {
 		return fmt.Errorf("%w: %w", err, ErrCorrupt)
 	}
@@ -96,6 +105,25 @@ func (d *disk) open() error {
 		return err
 	}
 	return rewriteStart(d.path, 2*d.db.Info().PageSize)
+}
+
+// openBolt returns ErrCorrupt if bbolt panics, and lets go of the lock that it then keeps.
+func openBolt(path string, readOnly bool) (db *bolt.DB, err error) {
+	var file *os.File
+	options := bolt.Options{ReadOnly: readOnly, Timeout: lockPatience, NoStatistics: true}
+	options.OpenFile = func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
+		file, err = os.OpenFile(name, flag, mode)
+		return file, err
+	}
+	err = guard(func() (err error) {
+		db, err = bolt.Open(path, 0o600, &options)
+		return err
+	})
+	if errors.Is(err, ErrCorrupt) {
+		_ = unix.Flock(int(file.Fd()), unix.LOCK_UN) // Closing is not enough while the file is mapped.
+		_ = file.Close()
+	}
+	return db, err
 }
 
 // rewriteStart writes bbolt's two root pages again, and syncs them. After a kill
@@ -129,7 +157,20 @@ func (d *disk) close() error {
 // write stores all entries or none. If it fails, only reopen can tell which.
 func (d *disk) write(entries []entry) error {
 	return d.use(func(db *bolt.DB) error {
-		return db.Update(func(tx *bolt.Tx) error { return put(tx, entries) })
+		if d.frozen {
+			return errFreeList
+		}
+		// After a panic db.Update reads the free list again. If that panics too,
+		// it keeps the write lock for ever. Rollback reads nothing.
+		tx, err := db.Begin(true)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = tx.Rollback() }() // After a commit there is nothing to undo.
+		if err := put(tx, entries); err != nil {
+			return err
+		}
+		return tx.Commit()
 	})
 }
 

@@ -132,6 +132,9 @@ func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 		if s.role != copied {
 			// The cuts that this machine has given stay final.
 			next.Commit = max(next.Commit, own.Commit)
+			if own.Voids > next.Voids { // The source's identity would hide a loss.
+				next.LogID, next.Voids = own.LogID, own.Voids
+			}
 			next.Timeline.Promised = max(next.Timeline.Promised, own.Timeline.Promised)
 			s.resumeTimeline(&next)
 		}
@@ -153,7 +156,17 @@ func (s *Store) Expect(ctx context.Context, head, reach uint64) error {
 }
 
 // Shelter holds the reports of an extract from a log that has parted from this
-// one. They get new seqs at Resume.
+// one. They get new seqs at Resume, or before the next cut.
 func (s *Store) Shelter(ctx context.Context, e *Extract) error {
-	return s.change(ctx, func(next state) error { return s.commit(next, heldEntries(e.records)...) })
+	var strange []record
+	for i, r := range e.records {
+		// Between voids, two logs can differ and yet share reports.
+		if own, err := s.Hash(e.after + uint64(i) + 1); err != nil || own != r.hash {
+			strange = append(strange, r)
+		}
+	}
+	return s.change(ctx, func(next state) error {
+		s.unadmitted.Store(true)
+		return s.commit(next, heldEntries(strange)...)
+	})
 }

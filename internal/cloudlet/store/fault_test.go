@@ -197,7 +197,7 @@ func TestAFillingDiskRefusesPhotosThenTextButNotCuts(t *testing.T) {
 }
 
 func FuzzDecodeContent(f *testing.F) {
-	f.Add(encodeContent(typical(), []*Upload{{}}))
+	f.Add(encodeContent(typical(), []Digest{{}}))
 	f.Add(encodeContent(&report.Report{}, nil))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		first, _, err := decodeContent(content)

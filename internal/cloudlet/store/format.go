@@ -175,7 +175,7 @@ func corruptReport(seq uint64) error {
 type Digest [sha256.Size]byte
 
 // encodeContent gives equal bytes exactly for equal reports with equal photos.
-func encodeContent(r *report.Report, photos []*Upload) []byte {
+func encodeContent(r *report.Report, photos []Digest) []byte {
 	w := make(wire.Writer, 0, len(r.Text)+128)
 	w.Text(r.ID)
 	w.Text(r.Reporter)
@@ -193,7 +193,7 @@ func encodeContent(r *report.Report, photos []*Upload) []byte {
 	}
 	w.Len(len(photos))
 	for _, p := range photos {
-		w.Bytes(p.digest[:])
+		w.Bytes(p[:])
 	}
 	return w
 }
@@ -216,4 +216,11 @@ func decodeContent(content []byte) (r report.Report, photos []Digest, err error)
 		copy(photos[i][:], in.Bytes())
 	}
 	return r, photos, in.End()
+}
+
+// withIDSuffix returns content whose id has a suffix, and still fits its limit.
+func withIDSuffix(content []byte, suffix uint64) []byte {
+	r, photos, _ := decodeContent(content) // It has passed its checksum.
+	r.ID = fmt.Sprintf("%.100s~%016x", r.ID, suffix)
+	return encodeContent(&r, photos)
 }

@@ -9,21 +9,22 @@ import (
 	"math/rand/v2"
 )
 
-// heldEntry keeps a report that has no seq. Its retries share its key. One
-// without an id has no retries, and is told from its equals by unique.
-func heldEntry(key retryKey, content []byte, unique uint64) entry {
-	if key != (retryKey{}) {
-		unique = 0
+// heldEntry keeps a report that has no seq, under a key that its retries share.
+// One without an id gets one from unique, so that it enters the log once even if
+// a merge is repeated.
+func heldEntry(content []byte, unique uint64) entry {
+	if pendingOf(content).key == (retryKey{}) {
+		content = withIDSuffix(content, unique)
 	}
 	sum := sha256.Sum256(content)
-	return newEntry(waitingTable, append(sum[:16], seqKey(unique)...), bytes.Clone(content))
+	return newEntry(waitingTable, sum[:16], bytes.Clone(content))
 }
 
 // heldEntries keeps the reports of records that must give up their seqs.
 func heldEntries(records []record) (entries []entry) {
 	for _, r := range records {
-		if key, err := r.key(); err == nil && !r.void() {
-			entries = append(entries, heldEntry(key, r.content, r.hash))
+		if !r.void() {
+			entries = append(entries, heldEntry(r.content, r.hash))
 		}
 	}
 	return entries
@@ -33,7 +34,7 @@ func heldEntries(records []record) (entries []entry) {
 func (s *Store) hold(reports []pending) {
 	entries := make([]entry, len(reports))
 	for i, p := range reports {
-		entries[i], *p.result = heldEntry(p.key, p.content, rand.Uint64()), Result{Held: true}
+		entries[i], *p.result = heldEntry(p.content, rand.Uint64()), Result{Held: true}
 	}
 	if s.space.after(sizeOf(reports)) == cutsOnly {
 		fail(reports, ErrDiskFull)
@@ -56,30 +57,47 @@ func (d *disk) held(after []byte) (entries []entry, err error) {
 	return entries, errors.Join(err, damage)
 }
 
-// admitHeld moves the held reports to the end of the log. One that the log has
-// already is a retry. One whose id the log has for another report is kept too,
-// since its sender was told that it is safe.
+// HoldsReports reports whether any wait outside the log, where Scan does not see them.
+func (s *Store) HoldsReports() bool {
+	entries, err := s.disk.held(nil)
+	return len(entries) > 0 || err != nil
+}
+
+// admitHeld moves all held reports to the end of the log. It may use the space
+// that is kept for cuts, since none is made while it is unfinished.
 func (s *Store) admitHeld() error {
-	for {
+	for s.unadmitted.Load() {
 		entries, err := s.disk.held(nil)
 		if len(entries) == 0 {
+			s.unadmitted.Store(err != nil)
 			return s.notice(err)
 		}
-		var fresh []pending
-		for i, e := range entries {
-			content, _ := verify(e.key, e.value)
-			key, _ := record{content: content}.key()
-			p := pending{key: key, content: content}
-			if original := s.findOriginal(p); original.Err != nil && !errors.Is(original.Err, ErrConflict) {
-				return original.Err
-			} else if !original.Repeated {
-				fresh = append(fresh, p)
-			}
-			entries[i].value = nil
-		}
-		if err := s.append(fresh, entries...); err != nil {
+		if err := s.admit(entries); err != nil {
 			return err
 		}
-		slog.Info("held reports are in the log now", "reports", len(fresh), "saved", s.Head())
 	}
+	return nil
+}
+
+// admit numbers some held reports. One that the log has already is a retry. One
+// whose id belongs to another was acknowledged too, so it is held again under an alias.
+func (s *Store) admit(held []entry) error {
+	reports, changes := make([]pending, len(held)), make([]entry, len(held))
+	for i, e := range held {
+		content, _ := verify(e.key, e.value)
+		reports[i], changes[i] = pendingOf(content), entry{e.table, e.key, nil}
+	}
+	fresh, _ := s.number(reports)
+	for _, p := range reports {
+		if errors.Is(p.result.Err, ErrConflict) {
+			changes = append(changes, heldEntry(p.alias().content, 0))
+		} else if p.result.Err != nil {
+			return p.result.Err
+		}
+	}
+	if err := s.append(fresh, changes...); err != nil {
+		return err
+	}
+	slog.Info("held reports are in the log now", "reports", len(fresh), "saved", s.Head())
+	return nil
 }

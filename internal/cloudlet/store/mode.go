@@ -8,9 +8,6 @@ import (
 	"crest/internal/cloudlet/clock"
 )
 
-// voidsPerCommit bounds the memory for giving up a long run of reports.
-const voidsPerCommit = 50_000
-
 // Mode is what a store does with new reports.
 type Mode int
 
@@ -65,50 +62,10 @@ func (s *Store) Resume(ctx context.Context) error {
 			}
 			defer s.beginTerm(Numbering)
 		}
+		s.unadmitted.Store(true)
 		if err := s.admitHeld(); err != nil {
-			slog.Error("cannot number the reports that were held; they stay held until the next start", "error", err)
+			slog.Error("cannot number the reports that were held, so no cut is made; check the disk", "error", err)
 		}
 		return nil
 	})
-}
-
-// giveUpMissing fills the log with voids up to its reach.
-func (s *Store) giveUpMissing(next state) error {
-	for ; next.Blank || next.Head < next.Reach; next = s.current.Load().state {
-		next.Blank = false
-		voids := make([]record, min(next.Reach-next.Head, voidsPerCommit))
-		last := record{hash: next.Hash}
-		if next.Head > 0 {
-			last, _ = s.record(next.Head) // If that is damaged, its repair follows.
-		}
-		for i := range voids {
-			voids[i] = last.voidAfter(next.Head + uint64(i))
-			last = voids[i]
-		}
-		if next.Timeline.Anchor != nil {
-			next.Timeline.Stamped = next.Reach
-		}
-		next.lose(len(voids))
-		if err := s.extend(next, voids, make([]retryKey, len(voids))); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// voidAfter returns the void that follows r, which has the given seq.
-func (r record) voidAfter(seq uint64) record {
-	if r.void() {
-		return chain(r.hash, r.reading, nil)
-	}
-	return chain(r.hash, clock.Reading(seq), nil)
-}
-
-// lose gives a log that has lost reports a new identity, by which the hubs list
-// the cloudlet as data-lost even if they never heard of those reports.
-func (s *state) lose(reports int) {
-	if reports > 0 {
-		s.LogID, s.Voids = newLogID(), s.Voids+uint64(reports)
-		slog.Error("saved reports are lost, and their seqs stay unused; check the disk, then run `crest accept-loss`", "reports", reports)
-	}
 }

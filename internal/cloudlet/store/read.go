@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"crest/internal/report"
 )
@@ -16,6 +17,8 @@ type Saved struct {
 	Report report.Report
 	// Photos is how many files came with it. Not all need be readable images.
 	Photos int
+	// Received is its stamp, by the hub's clock. It is zero until a hub has been heard.
+	Received time.Time
 }
 
 // Scan calls fn for the reports with after < seq <= through, in order, and stops
@@ -25,6 +28,7 @@ func (s *Store) Scan(after, through uint64, fn func(Saved) error) error {
 	if err := s.checkHeld(through); err != nil {
 		return err
 	}
+	timeline := &s.current.Load().Timeline
 	for after < through {
 		records, readErr := s.disk.records(after, through, scanChunk)
 		for _, r := range records {
@@ -35,7 +39,11 @@ func (s *Store) Scan(after, through uint64, fn func(Saved) error) error {
 			if err != nil {
 				return corruptReport(after)
 			}
-			if err := fn(Saved{after, content, len(photos)}); err != nil {
+			saved := Saved{Seq: after, Report: content, Photos: len(photos)}
+			if after <= timeline.Stamped {
+				saved.Received = timeline.StampOf(after, r.reading).Time()
+			}
+			if err := fn(saved); err != nil {
 				return err
 			}
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -178,4 +179,53 @@ func TestTheMachinesOwnDateDecidesNothing(t *testing.T) {
 			s.wantCut(second.Add(off), 2, nil)
 		})
 	}
+}
+
+// spoilFreeList overwrites, in place, the page that the newest root names as the free list.
+func spoilFreeList(t *testing.T, s *Store) {
+	f, err := os.OpenFile(s.disk.path, os.O_RDWR, 0)
+	must(t, err)
+	defer f.Close()
+	root, _ := new(witness).newestRoot(f)
+	_, err = f.WriteAt(make([]byte, root.pageSize()), int64(binary.NativeEndian.Uint64(root[48:]))*root.pageSize())
+	must(t, err)
+}
+
+func TestADamagedFreeListNeitherHangsNorLosesTheLog(t *testing.T) {
+	for _, running := range []bool{false, true} {
+		dir := t.TempDir()
+		s := openStore(t, dir)
+		id := s.LogID()
+		saveText(t, s, "first", 1)
+		if spoilFreeList(t, s); !running {
+			must(t, s.Close())
+			s = openStore(t, dir)
+		}
+		if _, _, err := s.Save(t.Context(), typical(), nil); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("running=%t: %v", running, err)
+		}
+		repairIfAsked(t, s)
+		saveText(t, s, "second", 2)
+		if all, err := scanAll(s); len(all) != 2 || err != nil || s.LogID() != id {
+			t.Errorf("running=%t: log %x holds %v, %v", running, s.LogID(), all, err)
+		}
+	}
+}
+
+func TestScanGivesTheStampsThatCutsGoBy(t *testing.T) {
+	onSite(t, func(s *site) {
+		early := s.saveAfter(time.Minute)
+		if all, err := scanAll(s.Store); err != nil || !all[0].Received.IsZero() {
+			s.t.Errorf("before a hub is heard: %v, %v", all, err)
+		}
+		s.hear(0)
+		late := s.saveAfter(time.Hour)
+		all, err := scanAll(s.Store)
+		must(s.t, err)
+		for i, after := range []time.Time{early, late} {
+			if want := after.Add(-time.Millisecond); !all[i].Received.Equal(want) {
+				s.t.Errorf("report %d was received at %v, want %v", i+1, all[i].Received, want)
+			}
+		}
+	})
 }

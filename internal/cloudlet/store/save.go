@@ -3,7 +3,10 @@ package store
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/report"
 )
@@ -12,6 +15,14 @@ import (
 type Submission struct {
 	Report *report.Report
 	Photos []*Upload
+}
+
+func (sub Submission) encode() []byte {
+	digests := make([]Digest, len(sub.Photos))
+	for i, u := range sub.Photos {
+		digests[i] = u.digest
+	}
+	return encodeContent(sub.Report, digests)
 }
 
 // Result is what became of a Submission.
@@ -60,7 +71,7 @@ func (s *Store) saveHere(ctx context.Context, submissions []Submission) []Result
 	req := &request{done: make(chan struct{})}
 	results := make([]Result, len(submissions))
 	for i, sub := range submissions {
-		p := pending{retryKeyOf(sub.Report), encodeContent(sub.Report, sub.Photos), &results[i]}
+		p := pending{retryKeyOf(sub.Report), sub.encode(), &results[i]}
 		if len(sub.Photos) > 0 {
 			// Looking first keeps a retry or a conflict from writing photos.
 			if s.term.Load().mode == Numbering {
@@ -92,6 +103,16 @@ type pending struct {
 	result  *Result
 }
 
+// pendingOf takes content that has passed its checksum.
+func pendingOf(content []byte) pending {
+	key, _ := record{content: content}.key()
+	return pending{key, content, new(Result)}
+}
+
+// alias returns p as it is saved if it was acknowledged before its id was found
+// to belong to another report.
+func (p pending) alias() pending { return pendingOf(withIDSuffix(p.content, xxhash.Sum64(p.content))) }
+
 func sizeOf(reports []pending) (size int) {
 	for _, p := range reports {
 		size += len(p.content)
@@ -107,6 +128,16 @@ func fail(reports []pending, err error) {
 
 // findOriginal judges p against the durable log. It returns zero if p is new there.
 func (s *Store) findOriginal(p pending) Result {
+	result := s.findByKey(p)
+	if errors.Is(result.Err, ErrConflict) {
+		if aliased := s.findByKey(p.alias()); aliased.Repeated {
+			return aliased
+		}
+	}
+	return result
+}
+
+func (s *Store) findByKey(p pending) Result {
 	if p.key == (retryKey{}) {
 		return Result{}
 	}

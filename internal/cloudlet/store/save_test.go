@@ -30,7 +30,7 @@ func TestReportsAndPhotosSurviveARestart(t *testing.T) {
 	defer s.Close()
 	got, err := scanAll(s)
 	must(t, err)
-	want := []Saved{{1, *full, 3}, {2, report.Report{ID: "Inundación en Peñón", Text: "Inundación en Peñón"}, 0}}
+	want := []Saved{{Seq: 1, Report: *full, Photos: 3}, {Seq: 2, Report: report.Report{ID: "Inundación en Peñón", Text: "Inundación en Peñón"}}}
 	if diff := cmp.Diff(want, got); diff != "" || s.LogID() != id {
 		t.Errorf("log %d became %d: %s", id, s.LogID(), diff)
 	}

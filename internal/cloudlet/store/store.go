@@ -74,7 +74,9 @@ type Store struct {
 	twin    twin
 	// rewinds counts the times that saved reports have had to give up their seqs.
 	rewinds atomic.Uint64
-	damage  damage
+	// unadmitted means that reports may be held which are due to enter the log.
+	unadmitted atomic.Bool
+	damage     damage
 
 	saves   chan *request
 	tasks   chan func()
@@ -171,6 +173,9 @@ func (s *Store) restore(known uint64) error {
 	if err := s.disk.reopen(); err != nil {
 		return err
 	}
+	if s.disk.frozen {
+		_ = s.notice(errFreeList)
+	}
 	saved, err := readState(s.disk)
 	if err != nil {
 		return err
@@ -224,6 +229,9 @@ func (s *Store) release() error {
 	}
 	return err
 }
+
+// Dir returns the store's folder.
+func (s *Store) Dir() string { return s.dir }
 
 // Head returns the seq of the last durable report, or 0 for an empty log.
 func (s *Store) Head() uint64 { return s.current.Load().Head }

@@ -44,11 +44,13 @@ func (t *twin) set(commit uint64, moved chan struct{}) (wasInStep bool) {
 // Mirrored reports whether the store was opened with OpenMirrored.
 func (s *Store) Mirrored() bool { return s.role == mirrored }
 
-// TwinHolds notes that the copy is in step, and has made a commit durable.
-func (s *Store) TwinHolds(commit uint64) {
-	if !s.twin.set(commit, make(chan struct{})) {
+// TwinHolds notes that the copy is in step, and has made a commit durable. It
+// reports whether the copy was in step already.
+func (s *Store) TwinHolds(commit uint64) (wasInStep bool) {
+	if wasInStep = s.twin.set(commit, make(chan struct{})); !wasInStep {
 		slog.Info("the mirror is in step", "saved", s.Head())
 	}
+	return wasInStep
 }
 
 // TwinLost notes that the copy is not worth waiting for.

@@ -117,9 +117,12 @@ func (s *Store) saveGroup(first *request) {
 	if len(fresh) == 0 {
 		return
 	}
-	if err := s.append(fresh); err != nil {
-		fail(fresh, err)
-		fail(dependent, err)
+	err := ErrDiskFull
+	if s.space.after(sizeOf(fresh)) < cutsOnly {
+		err = s.append(fresh)
+	}
+	if err != nil {
+		fail(slices.Concat(fresh, dependent), err)
 	}
 }
 
@@ -145,9 +148,6 @@ func (s *Store) number(reports []pending) (fresh, dependent []pending) {
 
 // append commits new reports, along with any other entries.
 func (s *Store) append(fresh []pending, others ...entry) error {
-	if s.space.after(sizeOf(fresh)) == cutsOnly {
-		return ErrDiskFull
-	}
 	next := s.current.Load().state
 	reading := next.Timeline.Append(s.machine.Uptime(), next.Head+uint64(len(fresh)))
 	records, keys := make([]record, len(fresh)), make([]retryKey, len(fresh))

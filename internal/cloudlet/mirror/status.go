@@ -1,0 +1,69 @@
+package mirror
+
+import (
+	"errors"
+	"log/slog"
+
+	"crest/internal/cloudlet/store"
+)
+
+// Status is what an operator is told about the mirror.
+type Status struct {
+	// State is in-step, catching-up, restoring, down or contested.
+	State string `json:"state"`
+	// Unmirrored is how many reports the mirror is not known to have.
+	Unmirrored uint64 `json:"unmirrored"`
+	Error      string `json:"error,omitempty"`
+}
+
+// Status is safe to call while Run runs.
+func (k *Keeper) Status() Status {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	head := k.log.Head()
+	status := Status{State: "catching-up", Unmirrored: head - min(k.held, head)}
+	if k.fault != nil {
+		status.Error = k.fault.Error()
+	}
+	switch mode, _ := k.log.Mode(); {
+	case k.contested():
+		status.State = "contested"
+	case !k.linked:
+		status.State = "down"
+	case mode != store.Numbering:
+		status.State = "restoring"
+	case k.log.TwinInStep() && k.claimed.Load():
+		status.State = "in-step"
+	}
+	return status
+}
+
+func (k *Keeper) noteLinked(held uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.linked, k.held = true, held
+}
+
+// noteWorking follows proof that the mirror takes this process's reports.
+func (k *Keeper) noteWorking(held uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.linked, k.held, k.fault, k.pause = true, held, nil, 0
+}
+
+// noteFault keeps a clone on record until the mirror works again, since only the
+// mirror can tell that it has gone.
+func (k *Keeper) noteFault(err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.linked = false; k.contested() {
+		return
+	}
+	if k.fault == nil || errors.Is(err, errRival) {
+		slog.Warn("cannot use the mirror", "address", k.address, "error", err)
+	}
+	k.fault = err
+}
+
+// contested needs mu, except on Run's goroutine.
+func (k *Keeper) contested() bool { return errors.Is(k.fault, errRival) }
