@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"os"
@@ -19,7 +20,8 @@ import (
 // Export says how a cloudlet's log is written out.
 type Export struct {
 	Producer string
-	// Received is written on every line, as a time by which all had arrived.
+	// Received is a time by which all had arrived. It stands in for the stamps
+	// that a cloudlet lacks until it has heard a hub.
 	Received time.Time
 	// PhotoDir, unless it is empty, gets the photos as they were sent.
 	PhotoDir string
@@ -38,12 +40,18 @@ func (e Export) Write(ctx context.Context, log *store.Store, out io.Writer) (pho
 			return 0, err
 		}
 	}
+	if log.HoldsReports() {
+		slog.Warn("held reports are left out, as they have no seq yet; start the cloudlet with its mirror, or after `crest mirror remove`")
+	}
 	lines := json.NewEncoder(out)
 	lines.SetEscapeHTML(false)
 	err = log.Scan(0, log.Head(), func(saved store.Saved) (err error) {
 		line := exported{Line: workload.Line{
-			Report: saved.Report, Producer: e.Producer, Received: e.Received, PhotoCount: saved.Photos, Seq: saved.Seq,
+			Report: saved.Report, Producer: e.Producer, Received: saved.Received.UTC(), PhotoCount: saved.Photos, Seq: saved.Seq,
 		}}
+		if saved.Received.IsZero() {
+			line.Received = e.Received
+		}
 		if e.PhotoDir == "" {
 			photosLeft += saved.Photos
 		} else if line.Photos, err = e.copyPhotos(log, saved); err != nil {
@@ -63,7 +71,8 @@ func (e Export) copyPhotos(log *store.Store, saved store.Saved) ([]string, error
 	for n := range saved.Photos {
 		data, err := log.Photo(saved.Seq, n)
 		if err != nil {
-			return nil, err
+			slog.Warn("a photo is left out", "error", err) // The other reports may need rescuing from this disk.
+			continue
 		}
 		name := fmt.Sprintf("%s-%d-%d.%s", url.PathEscape(e.Producer), saved.Seq, n+1, extension(data))
 		if err := os.WriteFile(filepath.Join(e.PhotoDir, name), data, 0o600); err != nil {

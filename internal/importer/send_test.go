@@ -179,13 +179,15 @@ func TestAnExportIsAWorkloadAndImportsUnchanged(t *testing.T) {
 		_, _, err := from.log.Save(t.Context(), &sent[i], [][]byte{smallPhoto(t)}[:i])
 		must(t, err)
 	}
+	hubTime := time.Date(2001, 2, 3, 4, 5, 6, 0, time.UTC)
+	must(t, from.log.SetClock(hubTime, time.Now(), 0))
 	var file strings.Builder
 	_, err := Export{Producer: "p0", Received: time.Now(), PhotoDir: filepath.Join(folder, "photos")}.Write(t.Context(), from.log, &file)
 	must(t, err)
 
 	var read []report.Report
 	must(t, workload.ReadLines(strings.NewReader(file.String()), func(line workload.Line) error {
-		if read = append(read, line.Report); line.Producer != "p0" || line.Seq != uint64(len(read)) {
+		if read = append(read, line.Report); line.Producer != "p0" || line.Seq != uint64(len(read)) || hubTime.Sub(line.Received).Abs() > time.Hour {
 			t.Errorf("line %d is %+v", len(read), line)
 		}
 		return nil
