@@ -180,7 +180,7 @@ func (w *writer) writeNodes(epoch time.Duration) (*Cluster, error) {
 }
 
 func uplinkOf(p fleet.Producer, epoch time.Duration) config.Uplink {
-	return config.Uplink{Kbps: p.Kbps, BudgetBytes: p.Budget(epoch)}
+	return config.Uplink{Kbps: p.Kbps, BudgetBytes: p.Budget(epoch), DailyBytes: p.DailyBytes}
 }
 
 // newNode is a node that has its folders and key, but no settings yet.

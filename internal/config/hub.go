@@ -52,6 +52,8 @@ type Uplink struct {
 	Kbps float64 `json:"kbps"`
 	// BudgetBytes limits the IP bytes of one epoch, each way.
 	BudgetBytes int64 `json:"budget_bytes"`
+	// DailyBytes limits those of any 24 hours, each way. Zero means no limit.
+	DailyBytes int64 `json:"daily_bytes,omitempty"`
 }
 
 // LoadHub reads a hub's settings file.

@@ -14,6 +14,8 @@ type Producer struct {
 	Kbps float64 `json:"kbps"`
 	// BudgetBytes limits the IP bytes of one epoch, each way. Zero means the default.
 	BudgetBytes int64 `json:"budget_bytes,omitempty"`
+	// DailyBytes limits those of any 24 hours, each way. Zero means no limit.
+	DailyBytes int64 `json:"daily_bytes,omitempty"`
 
 	// Only the link emulator reads these.
 	RTTMs      float64 `json:"rtt_ms,omitempty"`

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"crest/internal/geo"
+	"crest/internal/link/budget"
 )
 
 const (
@@ -72,6 +73,8 @@ func (p Producer) validate() error {
 		return fmt.Errorf(`"kbps" is %g; give the link's rate, above 0 and at most %.0f`, p.Kbps, maxKbps)
 	case p.BudgetBytes != 0 && p.BudgetBytes < MinBudgetBytes:
 		return fmt.Errorf(`"budget_bytes" is %d; give at least %d, or leave it out for 80%% of what the link carries`, p.BudgetBytes, MinBudgetBytes)
+	case p.DailyBytes != 0 && p.DailyBytes < budget.MinDailyBytes:
+		return fmt.Errorf(`"daily_bytes" is %d; give at least %d, or leave it out for no daily cap`, p.DailyBytes, budget.MinDailyBytes)
 	case p.RTTMs < 0:
 		return fmt.Errorf(`"rtt_ms" is %g; it cannot be negative`, p.RTTMs)
 	case p.Loss < 0 || p.Loss > 1:

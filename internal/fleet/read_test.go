@@ -46,6 +46,7 @@ func TestBadFleetsAreExplained(t *testing.T) {
 		`{"id": "a", "kbps": 1e300}`:                       `"kbps" is 1e+300`,
 		`{"id": "a", "kbps": 64, "budget_bytes": 11999}`:   "at least 12000",
 		`{"id": "a", "kbps": 64, "budget_bytes": -1}`:      "at least 12000",
+		`{"id": "a", "kbps": 64, "daily_bytes": 99999}`:    "at least 100000",
 		`{"id": "a", "kbps": 64, "loss": 2}`:               "a fraction",
 		`{"id": "a", "kbps": 64, "rtt_ms": -1}`:            "negative",
 	} {

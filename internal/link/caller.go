@@ -25,6 +25,8 @@ type caller struct {
 	key     ed25519.PublicKey
 	resets  *rate.Limiter
 	revoked atomic.Bool
+	// noticeAt is when it last said that its daily cap is spent, unless it has connected since.
+	noticeAt atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// A call replaces only pending. current gives way once the handshake has proved the key.
@@ -151,6 +153,7 @@ func (c *caller) promote(s *session) {
 		c.current.end(errReplaced)
 	}
 	c.current, c.pending = s, nil
+	c.noticeAt.Store(nil)
 }
 
 // hubRole follows the cloudlet's address, tells it the time, and drops it after a long silence.

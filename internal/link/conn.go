@@ -154,13 +154,17 @@ func (c *Conn) Err() error { return context.Cause(c.s.ctx) }
 
 // Close ends the Conn at once, and tells the peer. Messages still under way may be lost.
 func (c *Conn) Close() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.abort(net.ErrClosed)
+	c.closeFor(net.ErrClosed)
 	return nil
 }
 
-// abort is Close for a caller that holds the lock.
+func (c *Conn) closeFor(cause error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.abort(cause)
+}
+
+// abort is closeFor for a caller that holds the lock.
 func (c *Conn) abort(cause error) {
 	if c.Err() == nil {
 		c.s.post(budget.Control, kindSealed, c.out.close(c.lane.Farewell()))

@@ -28,6 +28,8 @@ const (
 	kindKnock
 	// kindReset says that the hub has no such session: the hub's signature of the header.
 	kindReset
+	// kindSpent says that the cloudlet has spent its daily cap: its signature of the header.
+	kindSpent
 )
 
 const (

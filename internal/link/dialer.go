@@ -6,11 +6,13 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,7 +27,8 @@ type CloudletOptions struct {
 	Hubs []string
 	// Socket, if set, takes the place of a new UDP socket, as on a simulated network. The Dialer closes it.
 	Socket net.PacketConn
-	// KeyFile holds the cloudlet's private key, and Dir its record of the budget.
+	// KeyFile holds the cloudlet's private key. The record of the budget lies
+	// beside it, or in Dir if nothing can be written there.
 	KeyFile, Dir string
 	HubKeys      []string
 	Epoch        time.Duration
@@ -68,15 +71,32 @@ func NewDialer(o CloudletOptions) (*Dialer, error) {
 	if d.socket, err = openSocket(o.Socket, ":0"); err != nil {
 		return nil, err
 	}
-	const name = "this cloudlet"
-	if d.book, err = budget.Open(filepath.Join(o.Dir, budgetFile), o.Epoch, map[string]int64{name: o.Uplink.BudgetBytes}); err != nil {
+	if err := d.openBook(o); err != nil {
 		return nil, errors.Join(err, d.socket.Close())
 	}
-	d.account = d.book.Account(name)
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	d.close = sync.OnceValue(d.shutDown)
 	go readDatagrams(d.socket, d.route)
+	if o.Uplink.DailyBytes > 0 {
+		go d.watchDay()
+	}
 	return d, nil
+}
+
+// openBook keeps the budget beside the key, so that emptying or rolling back
+// the state folder does not refill it.
+func (d *Dialer) openBook(o CloudletOptions) (err error) {
+	const name = "this cloudlet"
+	limits := map[string]budget.Limits{name: limitsOf(o.Uplink)}
+	d.book, err = budget.Open(strings.TrimSuffix(o.KeyFile, ".key")+budgetSuffix, o.Epoch, limits)
+	if errors.As(err, new(*fs.PathError)) {
+		slog.Warn("cannot keep the link budget beside the key, so losing the state folder would refill it", "error", err)
+		d.book, err = budget.Open(filepath.Join(o.Dir, budgetFile), o.Epoch, limits)
+	}
+	if err == nil {
+		d.account = d.book.Account(name)
+	}
+	return err
 }
 
 func (d *Dialer) check(o CloudletOptions) error {

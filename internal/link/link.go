@@ -23,8 +23,11 @@ import (
 // MaxMessage is the size of the largest message on the ranking lane.
 const MaxMessage = lane.MaxMessage
 
-// budgetFile is where a node keeps its budgets, under its Dir.
-const budgetFile = "link-budget"
+// A node keeps its budgets in budgetFile under its Dir, or beside its key with budgetSuffix.
+const (
+	budgetFile   = "link-budget"
+	budgetSuffix = ".budget"
+)
 
 // Why a Conn ends, besides net.ErrClosed, lane.ErrOverflow and wire.ErrMalformed.
 var (
@@ -47,6 +50,10 @@ func checkLink(name string, uplink config.Uplink, epoch time.Duration) error {
 		return fmt.Errorf("the link of %s needs a positive kbps and epoch, not %v and %v", name, uplink.Kbps, epoch)
 	}
 	return nil
+}
+
+func limitsOf(uplink config.Uplink) budget.Limits {
+	return budget.Limits{Epoch: uplink.BudgetBytes, Day: uplink.DailyBytes}
 }
 
 // send writes d to the socket, unless the budget has no room for it. A failed

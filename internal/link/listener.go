@@ -60,12 +60,12 @@ func Listen(o HubOptions) (*Listener, error) {
 		self: self, now: o.Now, byHint: map[keyHint]*caller{}, byID: map[string]*caller{},
 		accepted: make(chan *Conn), moved: make(chan struct{}, 1),
 	}
-	limits := map[string]int64{}
+	limits := map[string]budget.Limits{}
 	for _, e := range o.Cloudlets {
 		if err := l.enrol(e, o.Epoch); err != nil {
 			return nil, err
 		}
-		limits[e.ID] = e.BudgetBytes
+		limits[e.ID] = limitsOf(e.Uplink)
 	}
 	// The socket comes first: it keeps a second copy of the hub away from the book.
 	if l.socket, err = openSocket(o.Socket, o.Addr); err != nil {
@@ -140,6 +140,10 @@ func (l *Listener) route(d datagram, from net.Addr) {
 		if d.signedBy(c.key) {
 			c.open(d.session, from).toQUIC(d.body[ed25519.SignatureSize:])
 		}
+	case d.kind == kindSpent:
+		if c.uplink.DailyBytes > 0 && d.signedBy(c.key) {
+			c.noticeAt.Store(new(time.Now()))
+		}
 	case s != nil:
 		s.receive(d, from)
 	case d.kind == kindKnock && c.cannotAnswer():
@@ -176,6 +180,9 @@ func (l *Listener) OverBudget(id string) bool {
 	c := l.byID[id]
 	if c == nil {
 		return false
+	}
+	if c.daySpent() {
+		return true
 	}
 	conn := c.conn()
 	if conn != nil && conn.Err() == nil {

@@ -115,10 +115,10 @@ func (s *site) start(hubPorts ...int) {
 
 // kill stops a node as kill -9 would: it says nothing more, and its budget's
 // record stays as it was.
-func (r *rig) kill(name string, sock *socket, stop func() error) {
+func (r *rig) kill(file string, sock *socket, stop func() error) {
 	sock.Close()
 	synctest.Wait()
-	file := filepath.Join(r.dir, name, budgetFile)
+	file = filepath.Join(r.dir, file)
 	record := must(os.ReadFile(file))
 	if err := stop(); err != nil {
 		r.t.Fatal(err)
@@ -128,8 +128,8 @@ func (r *rig) kill(name string, sock *socket, stop func() error) {
 	}
 }
 
-func (r *rig) killHub() { r.kill("hub", r.hubSocket, r.hub.Close) }
-func (s *site) kill()   { s.rig.kill(s.ID, s.socket, s.dialer.Close) }
+func (r *rig) killHub() { r.kill(filepath.Join("hub", budgetFile), r.hubSocket, r.hub.Close) }
+func (s *site) kill()   { s.rig.kill(s.ID+budgetSuffix, s.socket, s.dialer.Close) }
 
 func (r *rig) within(d time.Duration) context.Context {
 	ctx, cancel := context.WithTimeout(r.t.Context(), d)

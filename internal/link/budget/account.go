@@ -1,5 +1,5 @@
 // Package budget keeps what one end of a link sends within a number of bytes
-// an epoch, across restarts and without a wall clock.
+// an epoch, and optionally a day, across restarts and without a wall clock.
 //
 // An Account counts over a sliding window a little longer than an epoch, so no
 // observer sees too much wherever its own epochs begin. A Book keeps an upper
@@ -26,8 +26,6 @@ const (
 const (
 	// MinBytes is the smallest budget that a handshake packet fits in.
 	MinBytes = 2000
-	// slots is how finely a window is divided.
-	slots = 64
 	// leasePoll is how soon to ask again while a lease is on its way to disk.
 	leasePoll = 5 * time.Millisecond
 )
@@ -38,43 +36,50 @@ func Window(epoch time.Duration) time.Duration {
 	return epoch + min(max(epoch/10, 250*time.Millisecond), 3*time.Second)
 }
 
-// charge is spending that stops counting at one moment.
-type charge struct {
-	expires      time.Time
-	total, photo int64
-}
+// Limits are the most that may be sent in an epoch and in any 24 hours. Day may be zero, for no cap.
+type Limits struct{ Epoch, Day int64 }
 
 // Account is the budget of one direction of one link. It is safe for concurrent use.
 type Account struct {
-	limit  int64
-	window time.Duration
-	renew  func()
+	renew func()
 
-	mu           sync.Mutex
-	charges      []charge // by rising expiry
-	total, photo int64    // the sums of charges
-	spent        int64    // since the book was opened
-	leased       int64    // what spent may reach, by the record on disk
+	mu     sync.Mutex
+	epoch  meter
+	day    dayMeter
+	spent  int64 // since the book was opened
+	leased int64 // what spent may reach, by the record on disk
+}
+
+func newAccount(limits Limits, epoch time.Duration, renew func()) *Account {
+	return &Account{
+		renew: renew,
+		epoch: meter{limit: limits.Epoch, window: Window(epoch)},
+		day:   dayMeter{meter: meter{limit: limits.Day, window: Window(Day)}},
+	}
 }
 
 // lease is how far spending may run ahead of the record on disk. A crash forfeits it.
 // Short epochs get more, to write less often: what they forfeit is soon back.
+// A daily cap gets less, since it stays forfeit for a day.
 func (a *Account) lease() int64 {
-	share := a.limit / 4
-	if a.window < 10*time.Second {
-		share = a.limit / 2
+	share := a.epoch.limit / 4
+	if a.epoch.window < 10*time.Second {
+		share = a.epoch.limit / 2
+	}
+	if a.day.limit > 0 {
+		share = min(share, a.day.limit/100)
 	}
 	return min(max(share, 3000), 64<<10)
 }
 
 // reserve is the part of the budget that photos leave alone.
-func (a *Account) reserve() int64 { return min(max(a.limit/5, 8000), a.limit*2/3) }
+func (a *Account) reserve() int64 { return min(max(a.epoch.limit/5, 8000), a.epoch.limit*2/3) }
 
 // Room returns how many bytes of the class may be sent now.
 func (a *Account) Room(class Class) int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return int(max(0, min(a.windowRoom(class), a.leaseRoom(class))))
+	return int(max(0, min(a.day.room(class), a.windowRoom(class), a.leaseRoom(class))))
 }
 
 // Spend charges size bytes and reports true, if there is room for them.
@@ -82,14 +87,15 @@ func (a *Account) Spend(class Class, size int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	n := int64(size)
-	if n > min(a.windowRoom(class), a.leaseRoom(class)) {
+	if n > min(a.day.room(class), a.windowRoom(class), a.leaseRoom(class)) {
 		return false
 	}
-	c := charge{expires: time.Now().Add(a.window), total: n}
+	var photo int64
 	if class == Photo {
-		c.photo = n
+		photo = n
 	}
-	a.add(c)
+	a.epoch.count(n, photo)
+	a.day.count(n)
 	a.spent += n
 	if a.leased-a.spent < a.lease()*3/4 {
 		a.renew()
@@ -103,11 +109,10 @@ func (a *Account) Wait(class Class, size int) (wait time.Duration, capped bool) 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch {
+	case int64(size) > a.day.room(class):
+		return a.day.untilMore(), true
 	case int64(size) > a.windowRoom(class):
-		if len(a.charges) == 0 {
-			return a.window, true
-		}
-		return max(time.Until(a.charges[0].expires), time.Millisecond), true
+		return a.epoch.untilMore(), true
 	case int64(size) > a.leaseRoom(class):
 		a.renew()
 		return leasePoll, false
@@ -116,13 +121,12 @@ func (a *Account) Wait(class Class, size int) (wait time.Duration, capped bool) 
 }
 
 func (a *Account) windowRoom(class Class) int64 {
-	a.expire(time.Now())
-	room := a.limit - a.total
+	room := a.epoch.left()
 	switch class {
 	case Ranking:
-		return room - min(a.limit/16, 2048)
+		return room - min(a.epoch.limit/16, 2048)
 	case Photo:
-		return min(room-a.reserve()/2, a.limit-a.reserve()-a.photo)
+		return min(room-a.reserve()/2, a.epoch.limit-a.reserve()-a.epoch.photo)
 	}
 	return room
 }
@@ -134,25 +138,4 @@ func (a *Account) leaseRoom(class Class) int64 {
 		return a.leased - a.spent - a.lease()/4
 	}
 	return a.leased - a.spent
-}
-
-// add joins c to the last charge if that lasts as long, and else opens a slot.
-func (a *Account) add(c charge) {
-	a.total += c.total
-	a.photo += c.photo
-	if n := len(a.charges); n > 0 && !a.charges[n-1].expires.Before(c.expires) {
-		a.charges[n-1].total += c.total
-		a.charges[n-1].photo += c.photo
-		return
-	}
-	c.expires = c.expires.Add(a.window / slots)
-	a.charges = append(a.charges, c)
-}
-
-func (a *Account) expire(now time.Time) {
-	for len(a.charges) > 0 && !a.charges[0].expires.After(now) {
-		a.total -= a.charges[0].total
-		a.photo -= a.charges[0].photo
-		a.charges = a.charges[1:]
-	}
 }

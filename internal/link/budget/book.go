@@ -36,7 +36,7 @@ type Shared interface {
 // Open reads or creates the book at path, with an account for each entry of
 // limits. If the file is damaged or cannot be written, every budget counts as
 // just spent.
-func Open(path string, epoch time.Duration, limits map[string]int64) (*Book, error) {
+func Open(path string, epoch time.Duration, limits map[string]Limits) (*Book, error) {
 	b, err := newBook(epoch, limits)
 	if err != nil {
 		return nil, err
@@ -56,7 +56,7 @@ func Open(path string, epoch time.Duration, limits map[string]int64) (*Book, err
 
 // OpenShared takes over the book from the hub that had it last, as Open does
 // after a crash. Nothing can be spent beyond what shared has recorded.
-func OpenShared(shared Shared, epoch time.Duration, limits map[string]int64) (*Book, error) {
+func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits) (*Book, error) {
 	b, err := newBook(epoch, limits)
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func OpenShared(shared Shared, epoch time.Duration, limits map[string]int64) (*B
 	return b, nil
 }
 
-func newBook(epoch time.Duration, limits map[string]int64) (*Book, error) {
+func newBook(epoch time.Duration, limits map[string]Limits) (*Book, error) {
 	b := &Book{
 		accounts: make(map[string]*Account, len(limits)),
 		renewals: make(chan struct{}, 1),
@@ -83,10 +83,13 @@ func newBook(epoch time.Duration, limits map[string]int64) (*Book, error) {
 		stopped:  make(chan struct{}),
 	}
 	for id, limit := range limits {
-		if limit < MinBytes {
-			return nil, fmt.Errorf("the budget of %s is %d bytes an epoch; set budget_bytes to at least %d", id, limit, MinBytes)
+		if limit.Epoch < MinBytes {
+			return nil, fmt.Errorf("the budget of %s is %d bytes an epoch; set budget_bytes to at least %d", id, limit.Epoch, MinBytes)
 		}
-		b.accounts[id] = &Account{limit: limit, window: Window(epoch), renew: b.requestRenewal}
+		if limit.Day != 0 && limit.Day < MinDailyBytes {
+			return nil, fmt.Errorf("the daily cap of %s is %d bytes; set daily_bytes to at least %d, or leave it out", id, limit.Day, MinDailyBytes)
+		}
+		b.accounts[id] = newAccount(limit, epoch, b.requestRenewal)
 	}
 	return b, nil
 }
@@ -101,10 +104,11 @@ func (b *Book) start(finish func() error) {
 	go b.run()
 }
 
+// assumeSpent spares the daily caps: a day's silence would cost more than its bytes.
 func (b *Book) assumeSpent(cause error) {
 	slog.Warn("cannot tell how much of the link budget is left; the link stays silent for an epoch", "error", cause)
 	for _, a := range b.accounts {
-		a.add(charge{expires: time.Now().Add(a.window), total: a.limit})
+		a.epoch.count(a.epoch.limit, 0)
 	}
 }
 

@@ -17,9 +17,10 @@ const (
 // node opens a book, and can leave its file as a crash would.
 type node struct {
 	*Account
-	t    *testing.T
-	path string
-	book *Book
+	t     *testing.T
+	path  string
+	book  *Book
+	daily int64
 }
 
 func simulate(t *testing.T, test func(*testing.T, *node)) {
@@ -40,7 +41,7 @@ func (n *node) check(err error) {
 
 func (n *node) open() {
 	var err error
-	n.book, err = Open(n.path, epoch, map[string]int64{"a": limit, "b": limit})
+	n.book, err = Open(n.path, epoch, map[string]Limits{"a": {limit, n.daily}, "b": {Epoch: limit}})
 	n.check(err)
 	n.Account = n.book.Account("a")
 }
@@ -135,7 +136,7 @@ func TestACrashForfeitsOneLeaseAndACleanStopNothing(t *testing.T) {
 func TestARecordAgesWhileTheNodeIsDown(t *testing.T) {
 	simulate(t, func(t *testing.T, n *node) {
 		left := min(uptime(), epoch) / 2
-		spent := entry{charges: []savedCharge{{left: left, total: limit}}}
+		spent := entry{epoch: []savedCharge{{left: left, total: limit}}}
 		n.restart(record{uptime() - left - time.Second, map[string]entry{"a": spent}}.encode())
 		if got := n.drain(Control); got != limit {
 			t.Errorf("after a long stop %d bytes were left", got)
@@ -165,19 +166,50 @@ func TestADamagedOrFailingRecordCostsOneEpoch(t *testing.T) {
 }
 
 func TestATinyBudgetIsRefused(t *testing.T) {
-	if _, err := Open(filepath.Join(t.TempDir(), "budget"), epoch, map[string]int64{"a": MinBytes - 1}); err == nil {
-		t.Error("no error")
+	for _, tiny := range []Limits{{Epoch: MinBytes - 1}, {limit, MinDailyBytes - 1}, {limit, -1}} {
+		if _, err := Open(filepath.Join(t.TempDir(), "budget"), epoch, map[string]Limits{"a": tiny}); err == nil {
+			t.Errorf("%+v was accepted", tiny)
+		}
 	}
 }
 
+func TestADailyCapStopsPhotosFirstAndOutlastsRestarts(t *testing.T) {
+	simulate(t, func(t *testing.T, n *node) {
+		n.daily = 160_000
+		n.check(n.book.Close())
+		n.open()
+		spend := func(class Class) (total int) {
+			for range 30 {
+				total += n.drain(class)
+				time.Sleep(2 * epoch)
+			}
+			return total
+		}
+		photo := spend(Photo)
+		n.restart(n.onDisk()) // forfeits 3,000
+		ranking, spent, control := spend(Ranking), n.DaySpent(), spend(Control)
+		if photo != 80_000 || ranking != 65_700 || !spent || control != 11_300 {
+			t.Errorf("photos got %d, the ranking %d and control %d; spent: %t", photo, ranking, control, spent)
+		}
+		time.Sleep(Day - 4*time.Hour)
+		if wait, capped := n.Wait(Ranking, 100); !capped || wait < time.Hour {
+			t.Errorf("within the day it was told to wait %v, capped: %t", wait, capped)
+		}
+		if time.Sleep(5 * time.Hour); n.DaySpent() || n.drain(Photo) == 0 {
+			t.Error("the next day brought nothing back")
+		}
+	})
+}
+
 func FuzzRecord(f *testing.F) {
-	f.Add(record{time.Hour, map[string]entry{"a": {3000, []savedCharge{{time.Second, 500, 100}}}}}.encode())
+	f.Add(record{time.Hour, map[string]entry{"a": {3000, []savedCharge{{time.Second, 500, 100}}, []savedCharge{{time.Hour, 500, 0}}}}}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r, err := decodeRecord(data)
 		if err != nil {
 			return
 		}
-		a := &Account{limit: limit, window: Window(epoch), leased: 2 * limit}
+		a := newAccount(Limits{limit, MinDailyBytes}, epoch, nil)
+		a.grant(2 * limit)
 		a.restore(r.entries["a"], 0)
 		if room := a.Room(Control); room > limit {
 			t.Errorf("a record gave %d bytes of room", room)

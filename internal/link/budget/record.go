@@ -14,7 +14,8 @@ import (
 //
 //	length, body, CRC-32 of the body; then whatever a longer record left behind
 //	body:  uptime in ms, count, entries
-//	entry: id, lease, count, and for each charge: ms left, bytes, photo bytes
+//	entry: id, lease, the epoch's charges, the day's charges
+//	charges: count, and for each: ms left, bytes, photo bytes
 type record struct {
 	uptime  time.Duration
 	entries map[string]entry
@@ -23,8 +24,8 @@ type record struct {
 // entry bounds an account from above: its charges when the record was made,
 // and the lease that it may have spent at any time since.
 type entry struct {
-	lease   int64
-	charges []savedCharge
+	lease      int64
+	epoch, day []savedCharge
 }
 
 type savedCharge struct {
@@ -39,23 +40,29 @@ const savedSlots = 8
 func (a *Account) snapshot(withLease bool) (e entry, leased int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	now := time.Now()
-	a.expire(now)
-	slot := a.window / savedSlots
-	for _, c := range a.charges {
-		left := c.expires.Sub(now)
-		if n := len(e.charges); n == 0 || e.charges[n-1].left/slot != left/slot {
-			e.charges = append(e.charges, savedCharge{})
-		}
-		last := &e.charges[len(e.charges)-1]
-		*last = savedCharge{left, last.total + c.total, last.photo + c.photo}
-	}
+	e.epoch, e.day = a.epoch.saved(), a.day.saved()
 	if withLease {
 		e.lease = a.lease()
 	} else {
 		a.leased = a.spent
 	}
 	return e, a.spent + e.lease
+}
+
+func (m *meter) saved() (charges []savedCharge) {
+	now, slot := time.Now(), m.window/savedSlots
+	for _, c := range m.charges {
+		left := c.expires.Sub(now)
+		if left <= 0 {
+			continue
+		}
+		if n := len(charges); n == 0 || charges[n-1].left/slot != left/slot {
+			charges = append(charges, savedCharge{})
+		}
+		last := &charges[len(charges)-1]
+		*last = savedCharge{left, last.total + c.total, last.photo + c.photo}
+	}
+	return charges
 }
 
 func (a *Account) grant(leased int64) {
@@ -66,13 +73,21 @@ func (a *Account) grant(leased int64) {
 
 // restore charges a fresh account with an entry that is at least elapsed old.
 func (a *Account) restore(e entry, elapsed time.Duration) {
+	a.epoch.restore(e.epoch, elapsed)
+	a.epoch.count(e.lease, 0)
+	if a.day.limit > 0 {
+		a.day.restore(e.day, elapsed)
+		a.day.count(e.lease)
+	}
+}
+
+func (m *meter) restore(charges []savedCharge, elapsed time.Duration) {
 	now := time.Now()
-	for _, c := range e.charges {
-		if left := min(c.left-elapsed, a.window); left > 0 {
-			a.add(charge{now.Add(left), c.total, c.photo})
+	for _, c := range charges {
+		if left := min(c.left-elapsed, m.window); left > 0 {
+			m.add(charge{now.Add(left), c.total, c.photo}, 0)
 		}
 	}
-	a.add(charge{expires: now.Add(a.window), total: e.lease})
 }
 
 func (r record) encode() []byte {
@@ -82,11 +97,13 @@ func (r record) encode() []byte {
 	for id, e := range r.entries {
 		body.Text(id)
 		body.Uint(uint64(e.lease))
-		body.Len(len(e.charges))
-		for _, c := range e.charges {
-			body.Uint(uint64(c.left.Milliseconds()) + 1)
-			body.Uint(uint64(c.total))
-			body.Uint(uint64(c.photo))
+		for _, charges := range [][]savedCharge{e.epoch, e.day} {
+			body.Len(len(charges))
+			for _, c := range charges {
+				body.Uint(uint64(c.left.Milliseconds()) + 1)
+				body.Uint(uint64(c.total))
+				body.Uint(uint64(c.photo))
+			}
 		}
 	}
 	w.Bytes(body)
@@ -106,8 +123,10 @@ func decodeRecord(data []byte) (record, error) {
 	for range r.Len() {
 		id := r.Text()
 		e := entry{lease: number()}
-		for range r.Len() {
-			e.charges = append(e.charges, savedCharge{time.Duration(number()) * time.Millisecond, number(), number()})
+		for _, charges := range []*[]savedCharge{&e.epoch, &e.day} {
+			for range r.Len() {
+				*charges = append(*charges, savedCharge{time.Duration(number()) * time.Millisecond, number(), number()})
+			}
 		}
 		saved.entries[id] = e
 	}

@@ -1,0 +1,57 @@
+package budget
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// Day is the span of a daily cap.
+	Day = 24 * time.Hour
+	// MinDailyBytes is the smallest daily cap.
+	MinDailyBytes = 100_000
+	// A day is spent once a full datagram no longer fits, and stays so until a
+	// handshake and a ranking do, lest every byte that comes back go on handshakes.
+	spentBelow = 1400
+	resumeAt   = 12_000
+)
+
+// DayReserve is the part of a daily cap that only Control packets may use.
+func DayReserve(dailyBytes int64) int64 { return dailyBytes / 16 }
+
+// dayMeter is a daily cap. A limit of zero means that there is none.
+type dayMeter struct {
+	meter
+	spent bool
+}
+
+func (d *dayMeter) count(total int64) {
+	if d.limit > 0 {
+		d.meter.count(total, 0)
+	}
+}
+
+func (d *dayMeter) room(class Class) int64 {
+	if d.limit == 0 {
+		return math.MaxInt64
+	}
+	left := d.left()
+	ranking := left - DayReserve(d.limit)
+	d.spent = ranking < spentBelow || d.spent && ranking < resumeAt
+	switch {
+	case class == Control:
+		return left
+	case d.spent:
+		return 0
+	case class == Photo:
+		return left - d.limit/2
+	}
+	return ranking
+}
+
+// DaySpent reports whether the daily cap holds back all but Control packets.
+func (a *Account) DaySpent() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.day.room(Ranking) == 0
+}

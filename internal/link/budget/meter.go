@@ -1,0 +1,55 @@
+package budget
+
+import "time"
+
+// slots is how finely a window is divided.
+const slots = 64
+
+// charge is spending that stops counting at one moment.
+type charge struct {
+	expires      time.Time
+	total, photo int64
+}
+
+// meter counts what was sent in a sliding window.
+type meter struct {
+	limit        int64
+	window       time.Duration
+	charges      []charge // by rising expiry
+	total, photo int64    // the sums of charges
+}
+
+// count charges bytes for a whole window from now.
+func (m *meter) count(total, photo int64) {
+	m.add(charge{time.Now().Add(m.window), total, photo}, m.window/slots)
+}
+
+// add joins c to the last charge if that lasts as long, and else opens a slot of the given length.
+func (m *meter) add(c charge, slot time.Duration) {
+	m.total += c.total
+	m.photo += c.photo
+	if n := len(m.charges); n > 0 && !m.charges[n-1].expires.Before(c.expires) {
+		m.charges[n-1].total += c.total
+		m.charges[n-1].photo += c.photo
+		return
+	}
+	c.expires = c.expires.Add(slot)
+	m.charges = append(m.charges, c)
+}
+
+// left returns how much of the limit is unspent.
+func (m *meter) left() int64 {
+	for now := time.Now(); len(m.charges) > 0 && !m.charges[0].expires.After(now); m.charges = m.charges[1:] {
+		m.total -= m.charges[0].total
+		m.photo -= m.charges[0].photo
+	}
+	return m.limit - m.total
+}
+
+// untilMore returns how long it is until left next rises.
+func (m *meter) untilMore() time.Duration {
+	if len(m.charges) == 0 {
+		return m.window
+	}
+	return max(time.Until(m.charges[0].expires), time.Millisecond)
+}
