@@ -103,6 +103,21 @@ func parse(data []byte) (*Cluster, error) {
 	return &c, nil
 }
 
+// LoadCopy is Load for a folder that may have been copied or moved: the Dir of
+// each hub and cloudlet lies under dir, whatever cluster.json says.
+func LoadCopy(dir string) (*Cluster, error) {
+	c, err := Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	for group, nodes := range map[string][]Node{hubsDir: c.Hubs, cloudletsDir: c.Cloudlets} {
+		for i, n := range nodes {
+			nodes[i].Dir = filepath.Join(dir, stateDir, group, n.ID)
+		}
+	}
+	return c, nil
+}
+
 // BoardURL returns the address of the live board. The token is in the
 // fragment, which a browser does not send.
 func (c *Cluster) BoardURL() string {

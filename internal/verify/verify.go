@@ -20,9 +20,9 @@ import (
 )
 
 // Cluster checks every published ranking of the cluster in dir, and tells out
-// what it found. It returns nil only if all were checked and are equal.
+// what it found. It reads nothing outside dir, and returns nil only if all were checked and are equal.
 func Cluster(ctx context.Context, dir string, out io.Writer) error {
-	c, err := cluster.Load(dir)
+	c, err := cluster.LoadCopy(dir)
 	if err != nil {
 		return err
 	}

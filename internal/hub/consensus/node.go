@@ -23,6 +23,7 @@ import (
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 	"golang.org/x/sync/errgroup"
 
+	"crest/internal/hub/boltfile"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/hub/witness"
@@ -114,7 +115,11 @@ func (n *Node) runRaft(ctx context.Context, lead func(context.Context) error) (e
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	disk, err := raftboltdb.NewBoltStore(filepath.Join(dir, "log.db"))
+	var disk *raftboltdb.BoltStore
+	err = boltfile.Guard(func() (err error) {
+		disk, err = raftboltdb.NewBoltStore(filepath.Join(dir, "log.db"))
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("opening the hubs' log in %s: %w; if it is damaged, empty %s and start this hub again", dir, err, n.Dir)
 	}
@@ -128,16 +133,19 @@ func (n *Node) runRaft(ctx context.Context, lead func(context.Context) error) (e
 		Stream: n.Network.Streams(), Logger: config.Logger, MaxPool: 3, MaxRPCsInFlight: 1, Timeout: 2 * time.Second,
 	})
 	defer transport.Close()
-	// Every hub writes the same first entry, so an empty one may do so at any time.
-	if err := raft.BootstrapCluster(config, disk, disk, snapshots, transport, n.members()); err != nil && !errors.Is(err, raft.ErrCantBootstrap) {
+	var r *raft.Raft
+	err = boltfile.Guard(func() error {
+		// Every hub writes the same first entry, so an empty one may do so at any time.
+		if err := raft.BootstrapCluster(config, disk, disk, snapshots, transport, n.members()); err != nil && !errors.Is(err, raft.ErrCantBootstrap) {
+			return err
+		}
+		store := &store{BoltStore: disk, snapshots: snapshots, witness: n.Witness, fail: n.machine.fail}
+		g, err := n.newGate(ctx, transport, store)
+		if err == nil {
+			r, err = raft.NewRaft(config, n.machine, store, store, snapshots, g)
+		}
 		return err
-	}
-	store := &store{BoltStore: disk, snapshots: snapshots, witness: n.Witness, fail: n.machine.fail}
-	g, err := n.newGate(ctx, transport, store)
-	if err != nil {
-		return err
-	}
-	r, err := raft.NewRaft(config, n.machine, store, store, snapshots, g)
+	})
 	if err != nil {
 		return fmt.Errorf("starting from %s: %w; if it is damaged, empty %s and start this hub again", dir, err, n.Dir)
 	}

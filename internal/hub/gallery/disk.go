@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	bolt "go.etcd.io/bbolt"
 
+	"crest/internal/hub/boltfile"
 	"crest/internal/photo"
 )
 
@@ -21,14 +21,14 @@ var (
 )
 
 // disk holds the previews and the events' records.
-type disk struct{ db *bolt.DB }
+type disk struct{ db boltfile.DB }
 
 func openDisk(dir string) (disk, map[uint64]record, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return disk{}, nil, err
 	}
 	path := filepath.Join(dir, "gallery.db")
-	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second})
+	db, err := boltfile.Open(path, false)
 	if err != nil {
 		return disk{}, nil, fmt.Errorf("%s: %w; stop any other hub that uses it, or delete it to fetch the photos again", path, err)
 	}
@@ -44,14 +44,14 @@ func openDisk(dir string) (disk, map[uint64]record, error) {
 		return events.ForEach(func(key, value []byte) error {
 			var r record
 			if len(key) != 8 || json.Unmarshal(value, &r) != nil {
-				return errors.New("a record is damaged; delete the file to fetch the photos again")
+				return errors.New("a record is damaged")
 			}
 			records[binary.BigEndian.Uint64(key)] = r
 			return nil
 		})
 	})
 	if err != nil {
-		return disk{}, nil, errors.Join(fmt.Errorf("%s: %w", path, err), db.Close())
+		return disk{}, nil, errors.Join(fmt.Errorf("%s: %w; delete the file to fetch the photos again", path, err), db.Close())
 	}
 	return disk{db}, records, nil
 }

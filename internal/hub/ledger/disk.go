@@ -9,13 +9,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 	"golang.org/x/sync/errgroup"
 
+	"crest/internal/hub/boltfile"
 	"crest/internal/ranking"
 	"crest/internal/rules"
 	"crest/internal/step"
@@ -54,9 +54,6 @@ const (
 	formatKey = "format"
 	rulesKey  = "rules"
 	nowKey    = "now"
-
-	// lockWait lets a hub that was just killed let go of the file.
-	lockWait = time.Second
 )
 
 // Neither constructor can fail with these options.
@@ -65,18 +62,18 @@ var (
 	decompressor, _ = zstd.NewReader(nil)
 )
 
-type disk struct{ db *bolt.DB }
+type disk struct{ db boltfile.DB }
 
 func openDisk(dir string, readOnly bool) (*disk, error) {
 	path := filepath.Join(dir, fileName)
-	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: lockWait, ReadOnly: readOnly})
+	db, err := boltfile.Open(path, readOnly)
 	switch {
 	case errors.Is(err, bolterrors.ErrTimeout):
 		return nil, fmt.Errorf("another process has the ledger in %s open; stop that hub or cluster first", dir)
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("there is no ledger in %s; check that a hub has run there: %w", dir, fs.ErrNotExist)
 	case err != nil:
-		return nil, fmt.Errorf("opening the ledger %s: %w", path, err)
+		return nil, fmt.Errorf("opening the ledger %s: %w", path, withRemedy(err))
 	}
 	return &disk{db}, nil
 }
@@ -102,7 +99,7 @@ func createDisk(dir string, first *rules.Rules) (*disk, error) {
 	})
 	// A new file is durable only once the folders that name it are.
 	if err = errors.Join(err, syncDir(dir), syncDir(filepath.Dir(dir))); err != nil {
-		return nil, errors.Join(fmt.Errorf("starting the ledger in %s: %w", dir, err), d.db.Close())
+		return nil, errors.Join(fmt.Errorf("starting the ledger in %s: %w", dir, withRemedy(err)), d.db.Close())
 	}
 	return d, nil
 }
@@ -209,13 +206,16 @@ func (d *disk) get(bucket, key string) (value []byte, err error) {
 		}
 		return nil
 	})
-	return value, err
+	if err != nil {
+		return nil, fmt.Errorf("reading the ledger %s: %w", d.db.Path(), withRemedy(err))
+	}
+	return value, nil
 }
 
 func fetch[T any](d *disk, bucket, key string) (*T, error) {
 	packed, err := d.get(bucket, key)
 	if err != nil {
-		return nil, fmt.Errorf("reading the ledger: %w", err)
+		return nil, err
 	}
 	var v T
 	if err := unpack(packed, &v); err != nil {
@@ -225,7 +225,16 @@ func fetch[T any](d *disk, bucket, key string) (*T, error) {
 }
 
 func (d *disk) damaged(bucket string, err error) error {
-	return fmt.Errorf("the ledger %s is damaged in its %s: %w; restore it from a backup", d.db.Path(), bucket, err)
+	return fmt.Errorf("the ledger %s is damaged in its %s: %w; %s", d.db.Path(), bucket, err, remedy)
+}
+
+const remedy = "empty this hub's folder if there are other hubs, or else use `crest restore`"
+
+func withRemedy(err error) error {
+	if errors.Is(err, boltfile.ErrDamaged) {
+		return fmt.Errorf("%w; %s", err, remedy)
+	}
+	return err
 }
 
 // restore fills memory from the file.
@@ -249,7 +258,9 @@ func (d *disk) restore(m *memory) error {
 	if err := d.replay(m); err != nil {
 		return d.damaged(factsBucket, err)
 	}
-	if packed, _ := d.get(appliedBucket, nowKey); packed != nil {
+	if packed, err := d.get(appliedBucket, nowKey); err != nil {
+		return err
+	} else if packed != nil {
 		if err := unpack(packed, &m.applied); err != nil {
 			return d.damaged(appliedBucket, err)
 		}

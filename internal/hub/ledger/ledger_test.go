@@ -1,7 +1,9 @@
 package ledger_test
 
 import (
+	"bytes"
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -208,5 +210,45 @@ func TestDamageIsNamed(t *testing.T) {
 		}
 		_, err := ledger.Open(dir, rules.Default())
 		wantError(t, err, words)
+	}
+}
+
+func TestADamagedFileIsRefusedOrReadRight(t *testing.T) {
+	dir := t.TempDir()
+	l := lt.Open(t, dir)
+	for epoch := range int64(8) {
+		lt.Commit(t, l, lt.Next(l, 1+epoch, "a", "b"))
+	}
+	want := must(l.Steps()).Steps
+	l.Close()
+	whole, page := must(os.ReadFile(filepath.Join(dir, "ledger.db"))), os.Getpagesize()
+	refused := 0
+	// The first two pages are bbolt's own, and it falls back from one to the other.
+	for at := 2 * page; at < len(whole); at += page {
+		overwritten := bytes.Clone(whole)
+		copy(overwritten[at:], bytes.Repeat([]byte{0xa5}, page))
+		for _, content := range [][]byte{whole[:at], overwritten} {
+			for _, open := range []func(string) (*ledger.Ledger, error){
+				ledger.OpenReadOnly, func(dir string) (*ledger.Ledger, error) { return ledger.Open(dir, rules.Default()) },
+			} {
+				dir := t.TempDir()
+				must(0, os.WriteFile(filepath.Join(dir, "ledger.db"), content, 0o600))
+				var got *ranking.Steps
+				l, err := open(dir)
+				if err == nil {
+					got, err = l.Steps()
+					l.Close()
+				}
+				if err != nil {
+					refused++
+					wantError(t, err, "crest restore")
+				} else if diff := cmp.Diff(want, got.Steps); diff != "" {
+					t.Errorf("with damage at %d the steps differ:\n%s", at, diff)
+				}
+			}
+		}
+	}
+	if refused == 0 {
+		t.Error("no damage was noticed")
 	}
 }

@@ -14,11 +14,11 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
+	"crest/internal/hub/boltfile"
 	"crest/internal/hub/ledger"
 )
 
@@ -57,7 +57,7 @@ func (r Record) Join(other Record) Record {
 
 // Witness is an open witness. It is safe for concurrent use.
 type Witness struct {
-	db *bolt.DB
+	db boltfile.DB
 
 	mu     sync.Mutex
 	record Record
@@ -69,7 +69,7 @@ func Open(dir string) (*Witness, error) {
 	w := &Witness{}
 	err := os.MkdirAll(dir, 0o700)
 	if err == nil {
-		w.db, err = bolt.Open(filepath.Join(dir, "witness.db"), 0o600, &bolt.Options{Timeout: time.Second})
+		w.db, err = boltfile.Open(filepath.Join(dir, "witness.db"), false)
 	}
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		return nil, fmt.Errorf("another process has the witness in %s open; stop that hub or cluster first", dir)
