@@ -38,6 +38,8 @@ func TestHubs(t *testing.T) {
 		{"three hubs start again from a backup", 3, restoredBackup},
 		{"a lone hub starts again from a backup", 1, restoredBackup},
 		{"a lone hub reuses nothing after losing its disk", 1, loneHubLosesDisk},
+		{"a fleet that comes back late is waited for", 1, lateFleet},
+		{"verify reads only the folder that it is given", 1, movedFolder},
 		{"verify skips and names the steps of lost reports", 1, lostReports},
 	} {
 		scenarios.Go(func() { t.Run(s.name, func(t *testing.T) { s.run(start(t, program, s.hubs)) }) })
@@ -117,6 +119,7 @@ func lostDisk(r *rig, older bool) {
 		r.revive(forgetful)
 		r.await(forgetful, complete)
 	}
+	r.await(absent, complete) // or it may die before it hears of the first ranking, and have none to show
 	r.kill(absent)
 	r.report(leader, "fire at the refinery")
 	r.kill(leader, forgetful)
@@ -246,5 +249,44 @@ func lostReports(r *rig) {
 	out, err := r.crest("verify")
 	if err == nil || strings.Count(out, "skipped steps") == 0 || !strings.Contains(out, "equal the centralized computation") || strings.Contains(out, " 0 rankings") {
 		r.Errorf("verify gave %v: %s", err, out)
+	}
+}
+
+func movedFolder(r *rig) {
+	r.report(0, "Pelican Bridge is down")
+	r.nodes.Stop()
+	original, moved := r.layout.Dir, r.TempDir()
+	r.must(os.CopyFS(moved, os.DirFS(original)))
+	r.layout.Dir = moved
+	r.must(os.Truncate(filepath.Join(moved, "state", "hubs", "h0", "ledger.db"), 3*int64(os.Getpagesize())))
+	if out, err := r.crest("verify"); err == nil || !strings.Contains(out, "damaged") || strings.Contains(out, "goroutine") {
+		r.Errorf("verifying a damaged copy gave %v: %s", err, out)
+	}
+	r.must(os.RemoveAll(filepath.Join(moved, "state")))
+	r.must(os.Rename(filepath.Join(original, "state"), filepath.Join(moved, "state")))
+	r.mustCrest("verify")
+}
+
+func lateFleet(r *rig) {
+	before := r.await(0, complete)
+	r.kill(0)
+	for _, cloudlet := range r.nodes.Cloudlets {
+		cloudlet.Pause()
+	}
+	r.revive(0)
+	r.until("the hub is back", func(ctx context.Context) bool {
+		var err error
+		before, err = r.clients[0].Latest(ctx)
+		return err == nil
+	})
+	time.Sleep(6 * time.Second)
+	for _, cloudlet := range r.nodes.Cloudlets {
+		cloudlet.Resume()
+		time.Sleep(600 * time.Millisecond)
+	}
+	for epoch := r.await(0, complete).Epoch; epoch > before.Epoch; epoch-- {
+		if first, err := r.clients[0].Revision(r.Context(), epoch, 1); err == nil && !first.Complete {
+			r.Errorf("epoch %d went out without %+v", epoch, first.Missing)
+		}
 	}
 }

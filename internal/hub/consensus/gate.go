@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,34 +17,6 @@ import (
 const termKey = "CurrentTerm"
 
 var errCatchingUp = errors.New("this hub lost part of its disk, and takes no part in elections until it has caught up")
-
-// swear gives a hub without a witness one that covers whatever it may have
-// promised. It promised that to some other hub, so it must hear from them all.
-func (n *Node) swear(ctx context.Context) error {
-	for tries := 1; !n.Witness.Record().Sworn; tries++ {
-		all, silent := n.othersRecords()
-		if len(silent) == 0 {
-			all.Sworn = true
-			return n.Witness.Raise(all)
-		}
-		if tries%100 == 0 {
-			slog.Warn("a new or replaced hub must hear from every other hub before it takes part", "waiting_for", silent)
-		}
-		if !pause(ctx, 50*time.Millisecond) {
-			break
-		}
-	}
-	return nil
-}
-
-func (n *Node) othersRecords() (all witness.Record, silent []string) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, record := range n.heard {
-		all = all.Join(record)
-	}
-	return all, slices.DeleteFunc(slices.Clone(n.Network.Others), func(id string) bool { _, ok := n.heard[id]; return ok })
-}
 
 // store is Raft's disk, with each promise copied to the witness before Raft
 // can act on it. A failed write stops the hub.
@@ -101,6 +72,7 @@ type gate struct {
 	owed     witness.Record
 	caughtUp atomic.Bool
 	admitted chan raft.RPC
+	lease    lease
 }
 
 // newGate brings the disk's term up to the witness, so that the hub follows no
@@ -120,7 +92,8 @@ func (n *Node) newGate(ctx context.Context, transport *raft.NetworkTransport, s 
 	}
 	g := &gate{NetworkTransport: transport, node: n, store: s, owed: owed, admitted: make(chan raft.RPC)}
 	if !g.mayVote() {
-		slog.Warn("this hub's disk is empty or older than it was; it neither votes nor answers until a leader has caught it up",
+		slog.Warn("this hub's disk is empty or older than it was; it neither votes nor answers until a leader has caught it up. "+
+			"If most hubs say so, none can lead: copy an intact hub's folder over theirs, or use `crest restore`",
 			"holds", last.Index, "needs", owed.Last.Index)
 	}
 	n.intact.Store(g.mayVote() && n.Ledger.Reach().Covers(owed.Reach))
@@ -183,7 +156,11 @@ func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *
 // grows to ten seconds, for which a hub that has returned would be left out.
 func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
 	for {
+		sent := time.Now()
 		err := g.NetworkTransport.AppendEntries(id, to, request, reply)
+		if err == nil && reply.Success {
+			g.lease.followed(id, request.Term, sent)
+		}
 		if r := g.node.raft.Load(); err == nil || r == nil || r.State() != raft.Leader || r.CurrentTerm() != request.Term {
 			return err
 		}

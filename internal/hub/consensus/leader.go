@@ -122,12 +122,12 @@ func (n *Node) reign(ctx context.Context, r *raft.Raft, lead func(context.Contex
 
 // confirm asks a majority whether the hub still leads in the term.
 func (n *Node) confirm(r *raft.Raft, term uint64) bool {
-	asked := time.Now()
 	if r.VerifyLeader().Error() != nil || r.CurrentTerm() != term {
 		return false
 	}
-	n.freshAt.Store(&asked)
-	n.followedAt.Store(&asked)
+	at := n.gate.Load().lease.since(term, (len(n.Network.Others)+1)/2)
+	n.freshAt.Store(&at)
+	n.followedAt.Store(&at)
 	return true
 }
 

@@ -176,3 +176,40 @@ func TestOnlyEnrolledHubsTalk(t *testing.T) {
 		}
 	}
 }
+
+func TestANewClusterWaitsUntilEveryHubIsSworn(t *testing.T) {
+	t.Parallel()
+	hubs := settings(t)
+	// The third hub answers the others, and dies before it has heard them.
+	network := must(peers.Listen(hubs[2]))
+	standingOf.Serve(network, func(struct{}) (standing, error) { return standing{}, nil })
+	nodes := []running{start(t, hubs[0]), start(t, hubs[1])}
+	until(t, "two are sworn", func() bool { return nodes[0].Witness.Record().Sworn && nodes[1].Witness.Record().Sworn })
+	time.Sleep(4 * leaderTimeout)
+	must(0, network.Close())
+
+	nodes = append(nodes, start(t, hubs[2]))
+	until(t, "the third takes part", func() bool { return nodes[2].gate.Load() != nil })
+	if !nodes[2].intact.Load() {
+		t.Errorf("a hub that lost nothing owes %+v", nodes[2].gate.Load().owed)
+	}
+	publish(t, nodes, 10)
+}
+
+func TestALeaseRunsFromWhenAMajorityWasAsked(t *testing.T) {
+	var l lease
+	now := time.Now()
+	l.followed("a", 3, now.Add(-time.Minute)) // its reply lay unread during a pause
+	l.followed("b", 3, now)
+	l.followed("b", 3, now.Add(-time.Hour))
+	l.followed("c", 2, now)
+	for _, c := range []struct {
+		term      uint64
+		followers int
+		want      time.Time
+	}{{3, 1, now}, {3, 2, now.Add(-time.Minute)}, {3, 3, time.Time{}}, {4, 1, time.Time{}}} {
+		if got := l.since(c.term, c.followers); !got.Equal(c.want) {
+			t.Errorf("term %d with %d followers: got %v, want %v", c.term, c.followers, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package consensus
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"crest/internal/hub/witness"
+)
+
+// swear gives a hub without a witness one that covers whatever it may have
+// promised. It promised that to some other hub, so it must hear from them all.
+//
+// A new cluster then begins only once all are sworn. One that swore later could
+// not tell itself from a replacement, and would owe entries that it never had.
+func (n *Node) swear(ctx context.Context) error {
+	for tries := 1; ; tries++ {
+		all, silent, unsworn := n.othersRecords()
+		mine, awaited := n.Witness.Record(), unsworn
+		switch {
+		case !mine.Sworn && len(silent) == 0:
+			all.Sworn = true
+			if err := n.Witness.Raise(all); err != nil {
+				return err
+			}
+			continue
+		case !mine.Sworn:
+			awaited = silent
+		case mine.Term > 0 || all.Term > 0 || len(unsworn) == 0:
+			return nil
+		}
+		if tries%100 == 0 {
+			slog.Warn("a new or replaced hub must hear from every other hub before it takes part", "waiting_for", awaited)
+		}
+		if !pause(ctx, 50*time.Millisecond) {
+			return nil
+		}
+	}
+}
+
+// othersRecords joins the other hubs' witnesses. unsworn includes the silent.
+func (n *Node) othersRecords() (all witness.Record, silent, unsworn []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, record := range n.heard {
+		all = all.Join(record)
+	}
+	silent = slices.DeleteFunc(slices.Clone(n.Network.Others), func(id string) bool { _, ok := n.heard[id]; return ok })
+	unsworn = slices.DeleteFunc(slices.Clone(n.Network.Others), func(id string) bool { return n.heard[id].Sworn })
+	return all, silent, unsworn
+}
