@@ -67,6 +67,10 @@ The mirror and the cloudlet share no clock, so they compare durations: how long 
 run. A difference under the 3 s for which a starting cloudlet waits leaves no room for a receipt. Doubt is recorded by raising the log's
 reach by one. That needs no new state, survives a crash during the restore, and ends as a void and a new identity, like any other loss.
 
+The torture found a false alarm in this. A cloudlet was paused for 5.8 s, said `in-step` on waking, and was at once killed and emptied. The mirror
+cannot tell a ping after such a silence from one that a cut cable delayed, so it would not vouch. The mirror was right, and the status wrong: it now says
+`in-step` only while the mirror would vouch.
+
 ## Parted logs
 
 Letting the mirror always win is simpler. But a cloudlet that was rolled back by a minute, and then ranked for days

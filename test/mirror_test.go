@@ -272,6 +272,19 @@ func TestADiskSwappedUnderLoadIsRestoredUnaided(t *testing.T) {
 	m.wantHeldBy(m.cloudlet, l, everyReceipt)
 }
 
+func TestADiskSwappedAsSoonAsAPauseEndsIsRestoredUnaided(t *testing.T) {
+	m := startMirrored(t)
+	m.post("a")
+	m.await("that is complete", complete)
+	m.cloudlet.Pause()
+	time.Sleep(3 * time.Second)
+	m.cloudlet.Resume()
+	m.awaitCaughtUp()
+	m.swapDisk(m.cloudlet, "")
+	m.cloudlet.Revive()
+	m.wantCounted(1)
+}
+
 func TestACloudletCarriesOnWithoutItsMirror(t *testing.T) {
 	m := startMirrored(t)
 	m.post("before-0")

@@ -41,8 +41,9 @@ type Keeper struct {
 	accounted bool
 	// short means that the mirror has shown reports which this disk has yet to take.
 	short bool
-	// claimed means that the mirror has been told that it has every acknowledged report.
-	claimed atomic.Bool
+	// claimed is nil unless the mirror has been told that it has every acknowledged
+	// report. It can be sure only that this was said after the request before.
+	claimed atomic.Pointer[time.Time]
 
 	// alone is when the store stops waiting for a mirror that does not answer.
 	alone time.Time
@@ -128,7 +129,7 @@ func (k *Keeper) converse(ctx context.Context) error {
 		return err
 	}
 	defer s.close()
-	defer k.claimed.Store(false)
+	defer k.claimed.Store(nil)
 	k.noteLinked(s.held)
 	// No process acknowledges a report within startPatience of its start.
 	k.accounted = k.accounted || theirs.blind-time.Since(k.started) < startPatience
@@ -166,7 +167,7 @@ func (k *Keeper) follow(ctx context.Context, s *session) error {
 			err = s.pullPhoto(k.log, photo)
 		case <-beat.C:
 			k.repair(ctx, lease, s.fetch)
-			if err = k.ping(ctx, s, k.claimed.Load() && k.log.TwinInStep()); !k.claimed.Load() {
+			if err = k.ping(ctx, s, k.covered()); !k.covered() {
 				moved = now
 			}
 		case <-moved:
@@ -184,7 +185,7 @@ func (k *Keeper) follow(ctx context.Context, s *session) error {
 
 // send pushes what the mirror lacks, and reports whether there is more to do.
 func (k *Keeper) send(ctx context.Context, s *session) (more bool, err error) {
-	if position, _ := k.log.Position(); position.Commit == s.commit && k.log.TwinInStep() && k.claimed.Load() {
+	if position, _ := k.log.Position(); position.Commit == s.commit && k.covered() {
 		return false, nil
 	}
 	began := time.Now()
@@ -203,20 +204,27 @@ func (k *Keeper) send(ctx context.Context, s *session) (more bool, err error) {
 		return true, nil
 	}
 	if !k.log.TwinHolds(commit) {
-		k.claimed.Store(false)
+		k.claimed.Store(nil)
 		return true, nil // Receipts that were sent during this push did not wait for it.
 	}
-	if k.claimed.Load() {
+	if k.covered() {
 		return false, nil
 	}
 	return false, k.ping(ctx, s, true)
 }
 
+// covered reports whether the mirror has every acknowledged report, and has been told so.
+func (k *Keeper) covered() bool { return k.claimed.Load() != nil && k.log.TwinInStep() }
+
 // ping tells the mirror whether it has every acknowledged report, and learns of
 // a clone. Neither process is ranked while both are running.
 func (k *Keeper) ping(ctx context.Context, s *session, inStep bool) error {
+	claim := new(s.asked)
 	err := s.ping(inStep)
-	k.claimed.Store(inStep && err == nil)
+	if !inStep || err != nil {
+		claim = nil
+	}
+	k.claimed.Store(claim)
 	if !errors.Is(err, errRival) {
 		return err
 	}

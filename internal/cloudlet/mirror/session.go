@@ -21,6 +21,8 @@ type session struct {
 	// held is the last report that the mirror is known to have, and commit the
 	// last commit that it was sent whole.
 	held, commit uint64
+	// asked is when the last request was sent.
+	asked time.Time
 }
 
 // dial returns a session that ends with ctx, and the mirror's greeting.
@@ -47,6 +49,7 @@ func dial(ctx context.Context, address string, config *tls.Config, instance uint
 }
 
 func (s *session) call(k kind, body []byte) ([]byte, error) {
+	s.asked = time.Now()
 	if err := writeFrame(s.conn, k, body); err != nil {
 		return nil, err
 	}

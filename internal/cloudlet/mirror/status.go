@@ -3,6 +3,7 @@ package mirror
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"crest/internal/cloudlet/store"
 )
@@ -32,10 +33,17 @@ func (k *Keeper) Status() Status {
 		status.State = "down"
 	case mode != store.Numbering:
 		status.State = "restoring"
-	case k.log.TwinInStep() && k.claimed.Load():
+	case k.safeToStop():
 		status.State = "in-step"
 	}
 	return status
+}
+
+// safeToStop reports whether the mirror would vouch for a process that ended
+// now. After a pause it would not, until it has heard two requests.
+func (k *Keeper) safeToStop() bool {
+	claimed := k.claimed.Load()
+	return claimed != nil && time.Since(*claimed) < claimLife-heartbeat && k.log.TwinInStep()
 }
 
 func (k *Keeper) noteLinked(held uint64) {
