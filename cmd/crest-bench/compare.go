@@ -22,7 +22,7 @@ func init() {
 		Long: `Rank a workload by crest and by each alternative, check every ranking against the
 centralized computation, and replay each method's messages over the same emulated
 links in virtual time. Computing takes no time, and faults.json is not applied.`,
-		Example: "  crest-bench compare daily\n  crest-bench compare daily --loss 0.05 --burst 3",
+		Example: "  crest-bench compare daily\n  crest-bench compare daily --loss 0.05 --burst-time 300ms",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !(loss >= 0 && loss < 1) {
@@ -52,7 +52,7 @@ links in virtual time. Computing takes no time, and faults.json is not applied.`
 	f.IntVar(&o.Warmup, "warmup", 6, "epochs that are checked but not measured")
 	f.IntVar(&o.Replays, "replays", 600, "epochs that are timed, by going round the measured ones")
 	f.Float64Var(&loss, "loss", 0, "fraction of packets lost each way, in place of the fleet's own")
-	f.Float64Var(&o.Burst, "burst", 1, "mean number of packets lost in a row")
+	f.DurationVar(&o.Burst, "burst-time", 0, "mean length of a run of losses; 0 loses each packet independently")
 	f.Uint64Var(&o.Seed, "seed", 1, "the seed of packet loss")
 	root.AddCommand(cmd)
 }

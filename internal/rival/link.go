@@ -37,14 +37,14 @@ type end struct {
 	lastSent, lastHeard time.Time
 }
 
-// newLink gives cloudlet i's link the same run of losses under every method.
+// newLink gives cloudlet i's link the same seed of losses under every method.
 func (t *trial) newLink(i int, now time.Time, redundant bool) *link {
 	l := &link{id: t.logs[i].ID, now: now, redundant: redundant, keepAlive: min(max(t.settings.Epoch()/3, time.Second), 25*time.Second)}
-	shape := t.logs[i].shape(t.Burst)
+	shape := t.logs[i].shape()
 	newEnd := func(direction netem.Direction) *end {
 		return &end{
 			lane:     lane.New(lane.Options{BytesPerSecond: shape.Kbps * 1000 / 8, Overhead: packetOverhead, MaxProbeGap: l.keepAlive}),
-			out:      path{Shape: shape, random: rand.New(rand.NewPCG(t.Seed, uint64(2*i)+uint64(direction)))},
+			out:      path{Shape: shape, burst: t.Burst, random: rand.New(rand.NewPCG(t.Seed, uint64(2*i)+uint64(direction)))},
 			lastSent: now, lastHeard: now,
 		}
 	}

@@ -1,6 +1,7 @@
 package rival
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -8,8 +9,8 @@ import (
 )
 
 // shape returns each direction of the cloudlet's link.
-func (l *log) shape(burst float64) netem.Shape {
-	return netem.Shape{Kbps: l.Kbps, Delay: time.Duration(l.RTTMs / 2 * float64(time.Millisecond)), Loss: l.Loss, Burst: burst}
+func (l *log) shape() netem.Shape {
+	return netem.Shape{Kbps: l.Kbps, Delay: time.Duration(l.RTTMs / 2 * float64(time.Millisecond)), Loss: l.Loss}
 }
 
 func airtime(shape netem.Shape, bytes int) time.Duration {
@@ -20,6 +21,8 @@ func airtime(shape netem.Shape, bytes int) time.Duration {
 // queue, a wire of fixed rate, a delay, and then loss.
 type path struct {
 	netem.Shape
+	// burst is the mean length of a fade, or zero for independent losses.
+	burst  time.Duration
 	random *rand.Rand
 	losing bool
 	idleAt time.Time
@@ -42,21 +45,25 @@ func (p *path) offer(now time.Time, d datagram) {
 	if sent.Sub(now) > airtime(p.Shape, netem.DefaultQueueBytes) {
 		return
 	}
+	p.losing = p.random.Float64() < p.lossChance(sent.Sub(p.idleAt))
 	p.idleAt, d.arrives = sent, sent.Add(p.Delay)
-	if p.losing = p.random.Float64() < p.lossChance(); !p.losing {
+	if !p.losing {
 		p.flying = append(p.flying, d)
 	}
 }
 
-// lossChance follows Gilbert's two-state model, which loses Loss of all packets, Burst in a row.
-func (p *path) lossChance() float64 {
-	switch {
-	case p.Burst <= 1:
+// lossChance is for a packet that leaves the given time after the last. The link
+// fades at random moments, for Loss of all time. Bursts are timed, not counted
+// in packets, or on a quiet link one would last for minutes.
+func (p *path) lossChance(after time.Duration) float64 {
+	if p.burst == 0 {
 		return p.Loss
-	case p.losing:
-		return 1 - 1/p.Burst
 	}
-	return p.Loss / (1 - p.Loss) / p.Burst
+	memory := math.Exp(-after.Seconds() / p.burst.Seconds() / (1 - p.Loss))
+	if p.losing {
+		return p.Loss + (1-p.Loss)*memory
+	}
+	return p.Loss * (1 - memory)
 }
 
 // next returns when a packet next arrives, or zero.

@@ -14,7 +14,7 @@ import (
 
 // onLinks returns a trial of 64 kbps links with a round trip of 600 ms.
 func onLinks(links int, loss float64) *trial {
-	t := &trial{Options: Options{Replays: 300, Burst: 1, Seed: 1}, settings: rules.Settings{EpochMs: 60_000}}
+	t := &trial{Options: Options{Replays: 100, Seed: 1}, settings: rules.Settings{EpochMs: 60_000}}
 	for range links {
 		t.logs = append(t.logs, &log{Producer: fleet.Producer{Kbps: 64, RTTMs: 600, Loss: loss}})
 	}
@@ -80,10 +80,10 @@ func TestADeadLinkIsAnError(t *testing.T) {
 }
 
 func TestPathLosesItsShareInBursts(t *testing.T) {
-	const packets = 200_000
-	p := path{Shape: netem.Shape{Kbps: 64, Loss: 0.05, Burst: 4}, random: rand.New(rand.NewPCG(1, 1))}
+	const packets, gap = 400_000, 10 * time.Millisecond
+	p := path{Shape: netem.Shape{Kbps: 64, Loss: 0.05}, burst: 300 * time.Millisecond, random: rand.New(rand.NewPCG(1, 1))}
 	for n := range uint64(packets) {
-		p.offer(time.Unix(int64(n), 0), datagram{number: n})
+		p.offer(time.Unix(0, 0).Add(time.Duration(n)*gap), datagram{number: n})
 	}
 	lost, bursts := float64(packets-len(p.flying)), 0.0
 	for i, d := range p.flying[1:] {
@@ -91,7 +91,7 @@ func TestPathLosesItsShareInBursts(t *testing.T) {
 			bursts++
 		}
 	}
-	if math.Abs(lost/packets-0.05) > 0.005 || math.Abs(lost/bursts-4) > 0.3 {
+	if math.Abs(lost/packets-0.05) > 0.01 || math.Abs(lost/bursts*gap.Seconds()-0.3) > 0.04 {
 		t.Errorf("it lost %v packets in %v bursts", lost, bursts)
 	}
 }

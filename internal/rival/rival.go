@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,8 +31,8 @@ type Options struct {
 	Warmup int
 	// Replays is how many epochs are timed, by going round the measured ones.
 	Replays int
-	// Burst is the mean number of packets lost in a row.
-	Burst float64
+	// Burst is the mean length of a run of losses, or zero for independent ones.
+	Burst time.Duration
 	// Seed decides which packets are lost.
 	Seed uint64
 }

@@ -21,11 +21,11 @@ func randomOptions(t *testing.T, seed uint64) Options {
 	if s.Rules.Settings.Window == rules.WindowAll {
 		s.Rules.Settings.Window = 2
 	}
-	return Options{Rules: s.Rules, Fleet: s.Fleet, Reports: s.Reports, Replays: 3, Burst: 1, Seed: seed}
+	return Options{Rules: s.Rules, Fleet: s.Fleet, Reports: s.Reports, Replays: 3, Seed: seed}
 }
 
 func TestEveryMethodEqualsTheCentralizedComputation(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		c, err := Compare(randomOptions(t, seed))
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

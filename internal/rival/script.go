@@ -59,7 +59,7 @@ func (s script) leastDelay(logs []*log, epoch time.Duration) time.Duration {
 	for _, r := range s.rounds {
 		start := now
 		for i, x := range r {
-			shape, at := logs[i].shape(1), start
+			shape, at := logs[i].shape(), start
 			if x.request.bytes > 0 {
 				at += airtime(shape, x.request.bytes) + shape.Delay
 			}

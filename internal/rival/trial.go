@@ -104,8 +104,8 @@ func (t *trial) checkOptions() error {
 		return errors.New("the reports are not in order of arrival: sort them by `received`")
 	case t.settings.Window == rules.WindowAll:
 		return errors.New("the rivals need votes that fade: give --window a number of epochs")
-	case t.Warmup < 0 || t.Replays < 1 || !(t.Burst >= 1):
-		return errors.New("give --warmup 0 or more, and --replays and --burst 1 or more")
+	case t.Warmup < 0 || t.Replays < 1 || t.Burst < 0:
+		return errors.New("give --warmup and --burst-time 0 or more, and --replays 1 or more")
 	}
 	first, last := t.span()
 	if epochs := last - first + 1; epochs <= int64(t.Warmup) || epochs > mostEpochs {
