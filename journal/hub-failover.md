@@ -67,3 +67,34 @@ majority confirmed it within the election timeout.
 "The leader's wall clock, but never back" lets one hub in 2037 drag the fleet there for good. The
 median of three is safe, but with one hub down a median of two is either of them. The earlier is
 taken, because a step forward cannot be undone, after leaving out a clock that is plainly behind.
+
+## A fleet that notices late
+
+A leader that was cut off at the cut took 10.5 to 15.5 s and left out half of eight cloudlets. There
+were two causes. The skipped check, above, kept the fleet away until 7 s after the cut. And the new
+leader's 5 s of waiting ran from its election, so by then it started as soon as half were linked.
+The second cause outlived the first: a leader that dies 5 s before the cut is also noticed late. The
+wait now lasts at least 2.5 s from the first link. With 30 cloudlets and 20 s epochs, four failures each:
+
+| The leader is killed | Median, s | Worst, s |
+|---|---|---|
+| 5 s before the cut, waiting from the election | 11.9 | 14.0 |
+| 5 s before | 5.2 | 6.4 |
+| 9 s before | 1.2 | 2.6 |
+| 2 s before | 5.3 | 6.5 |
+| 0.5 s before | 7.3 | 9.1 |
+| 0.3 s after | 6.7 | 9.1 |
+
+With 400 cloudlets, 500,000 reports an hour and a kill 0.5 s after the cut: 8.1, 9.7, 6.7 and 7.0 s,
+all complete, at a load of about 45. Tortures that cut the leader off (seeds 82 and 83, 15 s epochs, two
+failures each) took at worst 9.3 and 6.7 s. The 9.3 s lacked one cloudlet, which has 12,000 bytes an epoch.
+
+A farewell from the deposed leader was not built. It could save a second at most, much of which the
+election takes anyway, and it would need a hole in the fence that keeps the budgets.
+
+## The lease
+
+The fence first trusted `VerifyLeader`. In hashicorp/raft 1.7.3 a heartbeat's reply counts for every
+verification that is pending when it is read, even if the heartbeat was sent before the process was
+paused. This was found by reading, and not seen in a run. The lease now runs from when a majority's
+accepted requests were sent.

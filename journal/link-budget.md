@@ -59,3 +59,22 @@ before any sender can know, and it fills the link's 32 KB queue.
 After a partition QUIC's backoff stalled photos although messages flowed. The link now repeats
 QUIC's last datagram when the ranking lane hears the peer again. At first that datagram could be a
 bare acknowledgement, which draws no reply; the last large one is now kept as well.
+
+## Where a cloudlet keeps the record
+
+It was in `dir`, so a cloudlet that was emptied or rolled back came back with a full budget in the
+same epoch. It now lies beside the key. The price is that a small budget stays spent through such a
+fault. One torture of emptied, cloned and crash-looping cloudlets (seed 6, 5 s epochs) had 3 rankings
+later than 5 s with the record in `dir`, and 8 with it beside the key. Those are single runs.
+
+## The daily cap
+
+It is a second sliding window in the same account and record, so restarts and failovers needed nothing
+new. Calendar days were not used, since a cloudlet may have no clock. The hard part is the reason
+`budget`. The flag in each packet needs an open link, and an idle one costs 861 to 1,349 bytes in five
+minutes, or 250 to 390 KB a day, which is more than a small cap. So a spent cloudlet hangs up, and
+sends a signed 101-byte notice at a pace that a sixteenth of the cap pays for. It resumes only when
+12,000 bytes are back, or each slot that expired would go on one more handshake.
+
+Restoring a record used to round every charge up by a slot. That is harmless in an epoch, but would
+have added 22 minutes to a day's charges at every restart.

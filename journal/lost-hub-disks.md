@@ -43,3 +43,12 @@ empty hub, and catches up.
   when it applies the entry itself, so refusals need no second encoding.
 - A snapshot is not a copy of the bbolt file, whose long read transaction would hold up a writer that
   must grow it. All but three of the ledger's values never change, so they are read one at a time.
+
+## Found later
+
+- Two hubs could hear the third, swear and elect before it had heard them. It then took their log for
+  its own promises, and could neither vote nor answer until it had caught up. A new cluster now waits
+  until all are sworn. This was suspected of a failing test, wrongly: there a hub had been killed
+  before it heard of the first ranking, and answered 404.
+- Once a restarted hub revised its latest ranking, a rolled-back lone hub tried that too. The ledger
+  refused, since the lost steps might hold that revision, and the hub exited.
