@@ -18,12 +18,12 @@ func disc(east int64) []Disc { return []Disc{{origin.Move(east, 0), 160}} }
 
 func example() *Catalog {
 	pelican := []Name{{"bridge pelican", "Pelican Bridge"}, {"rusty swing", "RUSTY SWING"}}
-	return &Catalog{LastID: 9, Merged: map[ID]ID{8: 7, 7: 1}, Events: []Event{
+	return &Catalog{LastID: 9, Merged: map[ID]ID{8: 7, 7: 1}, Placeholders: []geo.Point{origin.Move(2030, 0)}, Events: []Event{
 		{ID: 1, Kind: "bridge", Shape: disc(0), Names: pelican, Reach: Reach{Km: 8}, Called: "Pelican Bridge"},
 		{ID: 2, Kind: "gas", Shape: disc(0), Names: pelican[:1], Reach: Reach{Km: 8}, Called: "Pelican Bridge"},
 		{ID: 3, Kind: "bridge", Shape: disc(30_000), Names: pelican[:1], Reach: Reach{Km: 8}},
 		{ID: 4, Kind: "fire", Shape: disc(2000)},
-		{ID: 5, Kind: "fire", Shape: disc(2300), Names: []Name{{Key: "heron market"}}},
+		{ID: 5, Kind: "fire", Shape: disc(2300), Names: []Name{{Key: "heron market"}, {Key: "alford school"}}},
 		{ID: 6, Kind: "flood", Also: []string{Other}, Names: []Name{{Key: "18 route"}}, Reach: Reach{Km: 6, From: &origin}},
 	}}
 }
@@ -54,6 +54,10 @@ func TestMatch(t *testing.T) {
 		{"Pelican Bridge is down", none, 0, 15_000, 0},
 		{"the bridge collapsed", none, 0, -3000, 0},
 		{"fire", 2120, 10, -3000, 4},
+		{"fire", 2030, 10, -3000, 0},
+		{"fire at Heron Market", 2030, 10, -3000, 5},
+		{"fire at Alfrod School", none, 0, -3000, 5},
+		{"fire at Alfrod School", 6000, 10, -3000, 0},
 		{"fire", 2180, 10, -3000, 5},
 		{"fire at Heron Market", 2120, 10, -3000, 5},
 		{"fire", 2100, 1000, -3000, 0},
@@ -129,7 +133,7 @@ func TestViewSurvivesItsEntries(t *testing.T) {
 		t.Fatalf("got %+v, %v\nwant %+v", parsed, err, view)
 	}
 	for name, bad := range map[string][]string{
-		"no header":    entries[1:],
+		"no header":    entries[2:], // after the placeholder
 		"repeated":     append(entries[:1:1], entries...),
 		"out of order": append(slices.Clone(entries[1:]), entries[0]),
 		"cut short":    {entries[0][:2]},

@@ -36,7 +36,7 @@ func namesDiffer(a, b *group, d doubt) bool {
 // landmark: each has nicknames of its own, and the ground between them is empty.
 func (s *sample) twins(large, small *group, d doubt) bool {
 	return hasOwnNames(large, small, d) && hasOwnNames(small, large, d) &&
-		s.slopeTo(small.kind, large.extent().centre, small.extent().centre).valley(2*grave)
+		s.slopeTo(small.kind, large.extent().centre, small.extent().centre).valley(d)
 }
 
 // sharesMark reports whether a mark of at least the given standing is prominent
@@ -113,7 +113,9 @@ func (s *sample) standsOut(g *group) bool {
 		// So much ground with no name, or with every sort of trouble, is a town.
 		return false
 	}
-	radius := max(min(s.sceneM/2+2*at.spreadM, s.sceneM), at.spreadM*3/2)
+	// A tight group is judged by nearer surroundings, which its neighbours are not in.
+	const tightestM = 75
+	radius := max(min(tightestM+2*at.spreadM, s.sceneM), at.spreadM*3/2)
 	own := max(g.peak.mass, held([]catalog.Disc{{Centre: at.centre, RadiusM: radius}}, g.pins))
 	if named && s.wide(g) {
 		// Its name sets it off from the crowd, if it has a fair share of its ground.

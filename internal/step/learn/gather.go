@@ -31,7 +31,8 @@ func findGroups(in Input, cluster method) *sample {
 }
 
 func (s *sample) isEvent(g *group) bool {
-	if g.kind == 0 && (g.top == nil || !g.top.isCode()) {
+	labelled := g.marks[g.top] == len(g.pins) && (g.top.standing == landmark || g.top.isCode())
+	if g.kind == 0 && !labelled {
 		tagged := count(g.pins, func(it *item) bool { return it.Tagged })
 		if shared := g.marks[g.top]; 2*tagged <= len(g.pins) && (shared < 2 || 4*shared < len(g.pins)) {
 			return false

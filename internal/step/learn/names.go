@@ -162,7 +162,7 @@ func (s *sample) sharesSpot(a, b *group) bool {
 	if a.kind != b.kind {
 		return distance <= s.sceneM
 	}
-	return distance <= slopeScenes*s.sceneM && a.top == b.top && a.named() && b.named()
+	return distance <= slopeScenes*s.sceneM && a.top == b.top && a.named() && b.named() && a.top.standing == landmark
 }
 
 // foreign reports whether an item that uses n is not pinned at g,

@@ -92,7 +92,7 @@ func (s *sample) toldApart(a, b *group, d doubt) bool {
 // A mark counts only if its users' cloudlets also report other, since one event
 // is worded and named differently from place to place.
 func hasOwnNames(g, other *group, d doubt) bool {
-	if min(len(g.pins), len(other.pins)) < cutPins {
+	if min(g.marked, len(other.pins)) < solidPins {
 		return false
 	}
 	reports := map[int]bool{}
