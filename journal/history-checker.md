@@ -40,7 +40,8 @@ both of the last two runs, in 62 to 94 s each. Two earlier plants taught more:
 | A cloudlet's bound on what it left out is one too low | **Not caught,** in 39 rankings. Likely contenders are sent exactly and the floors have slack, so no answer changed. Four tests in `bounds` catch it, as they look at the bounds themselves. The plant is now `<=` for `<` in the hub's pruning. |
 
 A skipped fsync cannot be seen by killing a process, since the kernel keeps the writes. The plant
-acknowledges 30 ms before it commits. The real thing needs `--attach` and a machine that loses power.
+acknowledges 30 ms before it commits. The real thing needs `--attach` and a machine that loses power:
+see [separate machines](separate-machines.md).
 
 ## What it found
 
@@ -57,8 +58,34 @@ budget. The machine was shared and at times badly overloaded, so the seconds bel
 | A straggler's revision was lost | A late epoch held the only slot for side jobs until the 30 s had passed. Several now run at once. |
 | A restarted hub published a ranking that counted nobody | Its 6 s wait ended before cloudlets were back from its crash loop. cfddd25 waits longer. |
 | With 1 to 3 s epochs, a dead cloudlet makes the hub skip epochs | The wait for it outlasts the epoch. The oldest came out up to 2 min 49 s late. |
-| A running clone can pass as complete | In 9 of 28 episodes without a mirror. Once the hub followed the clone's log, and the original was `data-lost`. The judge allows this, and the promises state it. |
+| A running clone can pass as complete | In 9 of 28 episodes without a mirror. Once the hub followed the clone's log, and the original was `data-lost`. See [clones](#clones). |
 | A leader cut off from the other hubs at the cut costs more than a dead one | 10.5 to 15.5 s in 6 of 6, against 5.7 to 9.5 s in 18 kills and pauses. |
+
+## Clones
+
+Since 749d598 a hub marks a cloudlet `data-lost` once two processes with its key have each taken the
+link from the other. The judge cannot see that moment, since a clone that merely lacks counted reports
+is listed with the same reason. So it goes by time: after a clone has run for 10 s, with no other fault
+at that cloudlet or any hub, no ranking may count the cloudlet until its loss is accepted.
+
+Of 41 clones without other faults, none was counted in an epoch that ended a second or more after it
+started. An eighth planted bug, which never sets the mark, gave 307 violations.
+
+At first the mark was only in the leader's memory. When a noticed clone was stopped and the hub restarted, the next
+ranking was `complete` without the clone's report. The judge flags that, but two runs that mixed clones
+with hub kills passed: every clone that was then forgotten had met a hub's fault too early to be held to
+the rule. Reading the records showed it. The mark is now in the ledger, and outlasts the same restart.
+
+## Late epochs, measured again
+
+At 749d598, which makes up a lag under 5 s in order. The seeds are the same, on a less loaded machine.
+
+| | Before | After |
+|---|---|---|
+| Longest wait for an epoch, with 1 s epochs (3 runs) | 101 to 169 s | 43 to 75 s |
+| Backlog after the last fault, with 3 s epochs (1 run) | Still there at 120 s | Gone at 89 s. Regular rankings took 2 to 9 s meanwhile, so five more epochs were skipped. |
+| A straggler's revision lost (seed 3) | 2 epochs | 1, behind six older side jobs |
+| A ranking that counts nobody | After a hub's restart, in 3 of 3 runs | Under load, only when the whole fleet restarted at the cut: 3 rankings in 5 runs |
 
 ## The checker's own mistakes
 
@@ -67,6 +94,7 @@ budget. The machine was shared and at times badly overloaded, so the seconds bel
 - It read IDs at the end while a ruling was taking effect. Rulings now stop with the faults.
 - Faults of the hubs overlapped so often that the majority was gone and no failover was timed. A fault
   of the leader now waits until the hubs are well.
+- It wanted a revision from a straggler whose loss had since been accepted, and which could not give one.
 - A fixed 2 minutes for recovery measured the size of the backlog. It now waits while that shrinks.
 - One `--slack` loosened both the deadlines and the check on cuts, and also kept the operator from
   accepting a loss. They are now separate.

@@ -68,7 +68,7 @@ var plants = []plant{
 	},
 	{
 		name: "a clone passes", file: "rounds/peer.go",
-		edits:  [][2]string{{"p.cloned = true", "p.cloned = false"}},
+		edits:  [][2]string{{"i < len(p.instances)-1", "i > len(p.instances)"}},
 		faults: []string{history.CloneFault}, breaks: history.Lost,
 	},
 }
