@@ -248,7 +248,7 @@ func (m *Matcher) considerShapes(best *choice, f *feature.Features) {
 	for band, last := m.bandsAround(f.Place, margin); band <= last; band++ {
 		for _, event := range m.bands[band] {
 			e, fit := &m.events[event], m.kindFit(event, f)
-			chatter := f.Kind == 0 && !e.Kinds.Has(0) && (e.Kind != 0 || !f.Tagged || len(e.Names) > 0)
+			chatter := f.Kind == 0 && !f.PhotoOnly && !e.Kinds.Has(0) && (e.Kind != 0 || !f.Tagged || len(e.Names) > 0)
 			if fit == unsuitable || chatter {
 				continue
 			}

@@ -125,7 +125,7 @@ func TestSanDiegoDuplicates(t *testing.T) {
 			}
 			if precision, _, _ := pairwiseF1(otherLabels, otherIncidents); precision < 0.2 {
 				for _, i := range scored {
-					chosen[i].Tags = nil
+					chosen[i].Tags, chosen[i].Text = nil, "-" // with no text it would pass for a photo
 				}
 			}
 		}
