@@ -22,6 +22,9 @@ func (r *run) result() *Result {
 
 	next := *r.State
 	next.Catalog, next.Divided = r.catalog, r.crowdedIn
+	if !r.reviews() {
+		next.Catalog = r.catalog.Publish(func(id catalog.ID) bool { return ranked[id] > 0 && r.State.Ranked[id] == 0 })
+	}
 	result.State = &next
 	if !r.Regular() {
 		if next.Catalog == r.State.Catalog && maps.Equal(next.Divided, r.State.Divided) {
