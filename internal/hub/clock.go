@@ -13,6 +13,8 @@ const (
 	heardFor = 2 * time.Second
 	// absurd is how far a wall clock must lie behind the last ranking to be ignored.
 	absurd = time.Hour
+	// unconfirmedStep is the longest step forward on the word of a minority.
+	unconfirmedStep = 7 * 24 * time.Hour
 )
 
 // firstPlausible is a time that every working wall clock has passed.
@@ -55,20 +57,24 @@ func (c *clock) now() time.Time {
 		}
 	}
 	if len(walls) > c.hubs/2 {
-		c.set = true
-		c.raise(c.agreed(walls), instant)
+		if agreed, sure := c.agreed(walls); sure || agreed.Sub(c.current.by(instant)) < unconfirmedStep {
+			c.set = true
+			c.raise(agreed, instant)
+		}
 	}
 	return c.current.by(instant)
 }
 
 // agreed returns the median of the wall clocks, or the earlier of the middle
 // two: a step forward cannot be taken back. Those that are plainly behind are
-// left out, unless all are.
-func (c *clock) agreed(walls []time.Time) time.Time {
+// left out, unless all are. It is sure if those left are a majority, or if no
+// hub remains to be heard.
+func (c *clock) agreed(walls []time.Time) (_ time.Time, sure bool) {
+	allHeard := len(walls) == c.hubs
 	slices.SortFunc(walls, time.Time.Compare)
 	plausible := func(t time.Time) bool { return t.After(firstPlausible) && t.After(c.floor.Add(-absurd)) }
 	walls = walls[max(slices.IndexFunc(walls, plausible), 0):]
-	return walls[(len(walls)-1)/2]
+	return walls[(len(walls)-1)/2], allHeard || len(walls) > c.hubs/2
 }
 
 func (c *clock) raise(t, instant time.Time) {

@@ -43,6 +43,9 @@ func TestOneWildClockDragsNobody(t *testing.T) {
 		{in1970, today}, {in2037, today}, // the third hub is down
 	} {
 		for _, floor := range []time.Time{in1970, lastRank} {
+			if floor.Equal(in1970) && len(walls) == 2 && walls[0].Equal(in1970) {
+				continue // nothing tells this from TestTwoWildClocksWaitForTheThird
+			}
 			synctest.Test(t, func(t *testing.T) {
 				clocks := clocksAt(floor, walls...)
 				if told := clocks[0].tell().Fleet; !told.IsZero() {
@@ -56,6 +59,23 @@ func TestOneWildClockDragsNobody(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestTwoWildClocksWaitForTheThird(t *testing.T) {
+	for _, floor := range []time.Time{in1970, lastRank} {
+		synctest.Test(t, func(t *testing.T) {
+			clocks := clocksAt(floor, in1970, in2037, today)
+			gossip(clocks[:2]...)
+			gossip(clocks...)
+			time.Sleep(2 * heardFor) // the right one falls silent again
+			gossip(clocks[:2]...)
+			for _, c := range clocks {
+				if want := today.Add(2 * heardFor); !c.now().Equal(want) {
+					t.Errorf("after a ranking at %v, the fleet's clock reads %v", floor, c.now())
+				}
+			}
+		})
 	}
 }
 
