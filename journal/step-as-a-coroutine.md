@@ -24,14 +24,19 @@ asked before the cut that it is about.
 
 - **Late epochs starved.** At first one revision or late epoch ran at a time, and each regular step
   restarted it. With 1 s epochs over a 600 ms round trip, regular steps follow one another without a
-  pause, and 4 of 20 epochs were published. Now six side jobs run at once, and a regular step waits
-  up to 2 s for one that it has overtaken twice. A second bug hid behind that one: only the newest
+  pause, and 4 of 20 epochs were published. Then six side jobs ran at once, and a regular step waited
+  up to 2 s for one that it had overtaken twice. A second bug hid behind that one: only the newest
   late epoch was considered, and while the hub is behind, that one is never yet eligible.
 - **That is still not enough at 1 s.** With ten cloudlets at 64 to 512 kbps, 2 s epochs now all come
   out, 3 to 7 s after their end, some as late epochs. At 1 s only about half are out 15 s after the
   last: a step needs two round trips or more, and the budget (6,400 bytes) allows few late ones.
   Catching up also costs the newest ranking, whose delay went from about 2.3 s to about 5 s there.
   Running regular steps in a pipeline would be the real fix.
+- **Giving way fed on itself.** The history checker found regular rankings taking 2 to 9 s at 3 s
+  epochs long after the faults had stopped. Each one waited for a side job, was restarted by its new
+  catalog, and so left no idle time for the next side job, which then had to be waited for too. Side
+  jobs now stand still while a regular step races the clock, and get a turn only if none has finished
+  for 8 s. A lag of under 5 s is made up in order, so one deadline no longer makes a late epoch.
 - **Small budgets collapsed.** At 12,000 bytes an epoch with bursty loss, three of five epochs got no
   ranking. Overdue cloudlets were dropped, the restart sent a new catalog to the rest and used up
   their budgets too, a step with nobody in it faded every event, and the next epoch had to send the

@@ -15,12 +15,8 @@ import (
 	"crest/internal/rounds"
 )
 
-const (
-	// longestSleep lets the hub notice a wall clock that has stepped forward.
-	longestSleep = time.Second
-	// firstLinkAfter is how soon a new leader hears from a fleet that is looking for it.
-	firstLinkAfter = 2500 * time.Millisecond
-)
+// longestSleep lets the hub notice a wall clock that has stepped forward.
+const longestSleep = time.Second
 
 // ranker does the I/O for a rounds.Coordinator.
 type ranker struct {
@@ -29,42 +25,22 @@ type ranker struct {
 	gallery     *gallery.Gallery
 	links       *links
 	clock       *clock
-	fleet       []rounds.Member
 	// conns holds each cloudlet's open link.
 	conns map[string]*link.Conn
-	// aloneSince is when the ranker started, and zero once any link has opened.
-	aloneSince time.Time
 }
 
 func newRanker(cloudlets []config.Enrolled, book *ledger.Ledger, photos *gallery.Gallery, links *links, clock *clock) *ranker {
-	r := &ranker{ledger: book, gallery: photos, links: links, clock: clock, conns: map[string]*link.Conn{}, aloneSince: time.Now()}
-	for _, c := range cloudlets {
-		r.fleet = append(r.fleet, rounds.Member{ID: c.ID, Kbps: c.Kbps, Budget: c.BudgetBytes})
-	}
-	r.begin(clock.now())
-	return r
-}
-
-// begin starts a coordinator from the ledger. Its wait for the fleet counts from the given time.
-func (r *ranker) begin(at time.Time) {
-	book := r.ledger
+	r := &ranker{ledger: book, gallery: photos, links: links, clock: clock, conns: map[string]*link.Conn{}}
 	start := rounds.Config{
-		Fleet: r.fleet, Latest: revisable(book), Unpublished: unpublished(book), Marks: book.Marks(),
+		Latest: revisable(book), Unpublished: unpublished(book), Marks: book.Marks(),
 		KnownRules: book.RulesVersions(), RulesFor: book.RulesFor, Link: r.linkHealth,
 	}
 	start.Steps, start.State, start.Rules = book.Head()
-	r.coordinator = rounds.NewCoordinator(start, at)
-}
-
-// expectFleet renews the wait for the fleet if the first link comes late. The
-// cloudlets then noticed the change of leader late, and all at once, and a step
-// would leave out those that are a lost packet behind the rest.
-func (r *ranker) expectFleet() {
-	if !r.aloneSince.IsZero() && time.Since(r.aloneSince) > firstLinkAfter {
-		r.coordinator.Close()
-		r.begin(r.clock.now().Add(-firstLinkAfter))
+	for _, c := range cloudlets {
+		start.Fleet = append(start.Fleet, rounds.Member{ID: c.ID, Kbps: c.Kbps, Budget: c.BudgetBytes})
 	}
-	r.aloneSince = time.Time{}
+	r.coordinator = rounds.NewCoordinator(start, clock.now())
+	return r
 }
 
 // revisable returns the latest ranking, unless an earlier incarnation may have revised it.
@@ -133,7 +109,6 @@ func (r *ranker) handle(event linkEvent) {
 	id := event.conn.Peer()
 	switch {
 	case event.opened:
-		r.expectFleet()
 		r.coordinator.Disconnected(id)
 		r.conns[id] = event.conn
 	case event.conn != r.conns[id]: // left over from a link that has been replaced

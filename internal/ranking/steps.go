@@ -58,4 +58,7 @@ type Mark struct {
 	Log  uint64 `json:"log"`
 	Cut  uint64 `json:"cut"`
 	Hash uint64 `json:"hash"`
+	// Forfeit means that reports are gone whatever log the cloudlet now shows:
+	// it gave some up before it had a mark, or a clone of it took some.
+	Forfeit bool `json:"forfeit,omitempty"`
 }

@@ -111,7 +111,7 @@ func (c *Coordinator) Marks(saved map[string]ranking.Mark) (restart []string) {
 	for _, p := range c.peers {
 		if _, ok := saved[p.ID]; p.markSaved && !ok {
 			p.mark, p.markSaved, p.lost, p.link = nil, false, false, nil
-			p.acceptedIn, p.instances, p.cloned = c.settings.EpochOf(c.now), nil, false
+			p.acceptedIn, p.instances = c.settings.EpochOf(c.now), nil
 			clear(p.epochs)
 			restart = append(restart, p.ID)
 		}

@@ -31,7 +31,7 @@ type peer struct {
 	epochs map[int64]*knowledge
 
 	// mark is the furthest that its log is known to reach, and markSaved says
-	// whether the ledger holds any mark of it.
+	// whether the ledger holds a mark of it that is as forfeit as this one.
 	mark      *ranking.Mark
 	markSaved bool
 	// lost means that its log no longer passes through the mark, or is cloned.
@@ -39,7 +39,6 @@ type peer struct {
 	// instances lists its last few processes, the newest last. One that calls
 	// again after another has shows a clone, whose reports are in neither log.
 	instances []uint64
-	cloned    bool
 	// acceptedIn is the epoch in which an operator accepted the loss. Its new
 	// log says nothing about the epochs before.
 	acceptedIn int64
@@ -125,18 +124,15 @@ func (p *peer) greet(data []byte) error {
 		return err
 	}
 	if p.mark == nil {
-		p.mark = &ranking.Mark{Log: hello.Log}
-		if hello.Damaged && p.acceptedIn == 0 {
-			p.mark.Log = 0 // no log's, so the loss stands until it is accepted
-		}
+		p.mark = &ranking.Mark{Log: hello.Log, Forfeit: hello.Damaged && p.acceptedIn == 0}
 	}
 	const keptInstances = 8
 	if i := slices.Index(p.instances, hello.Instance); i < 0 {
 		p.instances = append(p.instances[max(len(p.instances)-keptInstances+1, 0):], hello.Instance)
-	} else if i < len(p.instances)-1 {
-		p.cloned = true
+	} else if i < len(p.instances)-1 && !p.mark.Forfeit {
+		p.mark.Forfeit, p.markSaved = true, false
 	}
-	p.lost = p.cloned || hello.Log != p.mark.Log
+	p.lost = p.mark.Forfeit || hello.Log != p.mark.Log
 	p.link = &session{rules: hello.Rules, scheme: hello.Scheme, asked: map[int64]*question{}}
 	clear(p.epochs)
 	return nil
@@ -175,7 +171,7 @@ func (p *peer) absorb(q *question, data []byte) error {
 		return errContradiction
 	}
 	if q.At() == tally.Final && answer.Cuts.Cut > p.mark.Cut {
-		p.mark = &ranking.Mark{Log: p.mark.Log, Cut: answer.Cuts.Cut, Hash: answer.Hash}
+		p.mark.Cut, p.mark.Hash = answer.Cuts.Cut, answer.Hash
 	}
 	if q.Sample != nil {
 		return p.link.absorbEvidence(q, answer.Sample, codec.Site)

@@ -19,10 +19,12 @@ type bench struct {
 
 var benchStart = time.Unix(1_799_143_200, 0)
 
-func newBench(t *testing.T) bench {
+func newBench(t *testing.T) bench { return benchWith(t, nil) }
+
+func benchWith(t *testing.T, marks map[string]ranking.Mark) bench {
 	r := rules.Default()
 	c := NewCoordinator(Config{
-		Fleet: []Member{{ID: "p", Kbps: 64, Budget: 12_000}}, Rules: r, RulesFor: func(int64) *rules.Rules { return r },
+		Fleet: []Member{{ID: "p", Kbps: 64, Budget: 12_000}}, Marks: marks, Rules: r, RulesFor: func(int64) *rules.Rules { return r },
 		Link: func(string) (time.Duration, bool) { return 0, false },
 	}, benchStart)
 	t.Cleanup(c.Close)
@@ -73,6 +75,10 @@ func TestWhoHasLostData(t *testing.T) {
 		}
 		if !c.lost {
 			continue
+		}
+		restarted := benchWith(t, map[string]ranking.Mark{"p": *b.byID["p"].mark})
+		if restarted.call(c.calls[len(c.calls)-1]); restarted.missing() != ranking.DataLost {
+			t.Errorf("%s is forgotten when the hub restarts", name)
 		}
 		b.Marks(nil) // an operator accepts the loss
 		if b.call(c.calls[len(c.calls)-1]); b.byID["p"].lost {

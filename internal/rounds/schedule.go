@@ -30,8 +30,11 @@ const (
 type schedule struct {
 	// gatherFrom is when the hub started, and zero once it has stopped waiting.
 	gatherFrom time.Time
+	anyLinked  bool
 	regular    *job
 	side       []*job
+	// sideMovedAt is when a side job last finished, or there was none.
+	sideMovedAt time.Time
 	// late lists missed epochs that have no job yet, oldest first. lateLeft of
 	// them may start before the next regular step does.
 	late     []int64
@@ -46,9 +49,6 @@ type job struct {
 	// revises is nil for an epoch's first revision.
 	revises *publication
 	attempt *attempt
-	// overtaken counts the steps of the other sort, regular or side, that have
-	// cost the job an attempt.
-	overtaken int
 	// finishedAt is when a regular job first had a result.
 	finishedAt time.Time
 	effort     Effort
@@ -84,6 +84,13 @@ func (c *Coordinator) gathering() bool {
 			linked++
 		} else if p.missingSince.IsZero() {
 			awaited++
+		}
+	}
+	// A fleet that notices a new leader late does so all at once, so a late first
+	// link renews half of the wait.
+	if renewed := c.now.Add(-gatherFor / 2); linked > 0 && !c.anyLinked {
+		if c.anyLinked = true; renewed.After(c.gatherFrom) {
+			c.gatherFrom = renewed
 		}
 	}
 	wait := gatherFor
@@ -210,11 +217,8 @@ func (c *Coordinator) published(j *job, r *ranking.Ranking) {
 	c.noteRanking(r, first)
 	if j == c.regular {
 		c.regular = nil
-		for _, side := range c.side {
-			side.overtaken++
-		}
-	} else if c.racing() && c.regular.attempt.in.State != c.state {
-		c.regular.overtaken++
+	} else {
+		c.sideMovedAt = c.now
 	}
 	c.side = slices.DeleteFunc(c.side, func(side *job) bool { return side == j })
 	j.abandon()

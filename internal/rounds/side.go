@@ -19,10 +19,10 @@ const (
 	reviseAgain = 2 * time.Second
 	// lateBytes of the smallest budget are set aside for each late epoch.
 	lateBytes = 6000
-	// A regular step that is ready waits up to giveWayFor for side jobs that
-	// have been overtaken starvedAt times.
-	giveWayFor = 2 * time.Second
-	starvedAt  = 2
+	// Side jobs give way to the regular step, unless none has finished for
+	// starvedAfter. Then a regular step that is ready waits up to giveWayFor.
+	starvedAfter = 8 * time.Second
+	giveWayFor   = 2 * time.Second
 )
 
 // publication is the newest revision of a partial ranking.
@@ -68,11 +68,14 @@ func (c *Coordinator) advanceSide() (*Proposal, error) {
 	if c.regular.attempt.in.Rules != c.rules {
 		return nil, nil
 	}
+	if len(c.side) == 0 {
+		c.sideMovedAt = c.now
+	}
 	c.startSideJobs()
+	if c.racing() && !c.sideStarved() {
+		return nil, nil // their questions would queue ahead of the push, and a new catalog would restart it
+	}
 	for _, j := range slices.Clone(c.side) {
-		if c.racing() && j.overtaken < starvedAt {
-			continue // its questions would queue ahead of the push
-		}
 		if j.attempt != nil && j.attempt.in.State != c.state {
 			j.abandon()
 		}
@@ -84,7 +87,7 @@ func (c *Coordinator) advanceSide() (*Proposal, error) {
 			j.revises.notBefore = c.now.Add(reviseAgain)
 			c.wakeAt(j.revises.notBefore)
 			c.side = slices.DeleteFunc(c.side, func(side *job) bool { return side == j })
-		case done && !c.heldBack(j):
+		case done:
 			return c.propose(j), nil
 		}
 	}
@@ -96,10 +99,8 @@ func (c *Coordinator) racing() bool {
 	return !c.now.Before(c.settings.End(c.regular.epoch).Add(-min(joinBy, c.settings.Epoch()/4)))
 }
 
-// heldBack reports whether a finished side job must let the regular step go
-// first. A new catalog restarts that step, which it may do only once in the race.
-func (c *Coordinator) heldBack(j *job) bool {
-	return c.racing() && j.attempt.result.State != c.state && c.regular.overtaken > 0
+func (c *Coordinator) sideStarved() bool {
+	return len(c.side) > 0 && c.now.Sub(c.sideMovedAt) >= starvedAfter
 }
 
 func (c *Coordinator) lateEachEpoch() int {
@@ -116,8 +117,7 @@ func (c *Coordinator) givesWay(j *job) bool {
 	if j.finishedAt.IsZero() {
 		j.finishedAt = c.now
 	}
-	starved := slices.ContainsFunc(c.side, func(side *job) bool { return side.attempt != nil && side.overtaken >= starvedAt })
-	return starved && j.overtaken == 0 && !c.reached(j.finishedAt.Add(giveWayFor))
+	return c.sideStarved() && !c.reached(j.finishedAt.Add(giveWayFor))
 }
 
 func (c *Coordinator) hasSideJob(epoch int64) bool {
