@@ -37,6 +37,20 @@ asked before the cut that it is about.
   catalog, and so left no idle time for the next side job, which then had to be waited for too. Side
   jobs now stand still while a regular step races the clock, and get a turn only if none has finished
   for 8 s. A lag of under 5 s is made up in order, so one deadline no longer makes a late epoch.
+- **Standing still starved them again.** With that rule alone, one run had not caught up seven minutes
+  after its faults stopped: the hub never became idle. What helped was asking the next epoch's first
+  question while a slow step is still running. `crest-bench torture --for 60s --epoch 3s --faults
+  cut,kill`, seeds 43 and 44, one run each, read about two minutes after the last fault:
+
+  | Side jobs | Median delay of regular rankings, s | Epochs still unpublished |
+  |---|---|---|
+  | Waited for once overtaken twice (2a187f7) | 5.4, 4.6 | 0, 0 |
+  | Get a turn after 8 s (301d84c) | 3.8, 2.8 | 8, 2 |
+  | **The same, asking ahead** | **1.8, 1.4** | **4, 0** |
+  | A turn after 3 s, asking ahead | 3.3, 4.5 | 1, 1 |
+
+  The newest ranking matters most, so the third row stays. Every row misses the checker's deadlines:
+  3 s epochs over a 600 ms round trip leave no slack for faults.
 - **Small budgets collapsed.** At 12,000 bytes an epoch with bursty loss, three of five epochs got no
   ranking. Overdue cloudlets were dropped, the restart sent a new catalog to the rest and used up
   their budgets too, a step with nobody in it faded every event, and the next epoch had to send the

@@ -26,6 +26,8 @@ type attempt struct {
 	// peers and known follow in.Producers.
 	peers []*peer
 	known []*knowledge
+	// askedAhead is true once the next epoch's first question has gone out.
+	askedAhead bool
 
 	pause  func(struct{}) bool
 	resume func() (struct{}, bool)
@@ -134,8 +136,7 @@ func (a *attempt) pose(i int, q, pending *question) {
 			return
 		}
 	}
-	q.Epoch, q.reader, q.into, q.WantEarlier = a.in.Epoch, a.reader, a.known[i], !a.known[i].hasEarlier
-	a.c.outbox.post(a.peers[i], q, a.c.now)
+	a.c.outbox.post(a.peers[i], a.in.Epoch, a.known[i], q, a.c.now)
 }
 
 // asking returns the peer's unanswered question about an epoch, if any.

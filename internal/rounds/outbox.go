@@ -99,8 +99,10 @@ func (o *outbox) update(held *entries.Digest, digest entries.Digest, wanted entr
 	return update
 }
 
-// post queues a question, which must be under the outbox's current reader.
-func (o *outbox) post(p *peer, q *question, now time.Time) {
+// post queues a question about an epoch. The knowledge that will take its answer
+// must be under the outbox's current reader.
+func (o *outbox) post(p *peer, epoch int64, into *knowledge, q *question, now time.Time) {
+	q.Epoch, q.reader, q.into, q.WantEarlier = epoch, into.reader, into, !into.hasEarlier
 	link, settings := p.link, q.reader.Rules.Settings
 	if link.lastID++; link.lastID == 1 && p.mark.Cut > 0 {
 		q.Check = &message.Check{Cut: p.mark.Cut, Hash: p.mark.Hash}

@@ -138,6 +138,9 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 		}
 	}
 	done, err := c.drive(j, r)
+	if !done && c.reached(c.settings.LearnAt(j.epoch+1)) {
+		j.attempt.askAhead()
+	}
 	if !c.reached(end) || !done || c.givesWay(j) {
 		return nil, err
 	}

@@ -25,16 +25,33 @@ const (
 func (a *attempt) Load(at tally.Moment) (total tally.Load, _ error) {
 	err := a.gather(
 		func(i int) bool { _, ok := a.known[i].loads[at]; return ok },
-		func(i int) *question {
-			sample := a.sample(i, tally.Query{At: at, Stride: max(a.in.State.Stride, 1)})
-			likely, most := a.expectNew(a.peers[i].link)
-			sample.MostNew = most
-			return &question{Question: message.Question{Sample: sample}, replyBytes: min(likely, sample.Limit) * voteBytes}
-		})
+		func(i int) *question { return a.loadQuestion(i, at) })
 	for _, k := range a.known {
 		total.Add(k.loads[at])
 	}
 	return total, err
+}
+
+func (a *attempt) loadQuestion(i int, at tally.Moment) *question {
+	sample := a.sample(i, tally.Query{At: at, Stride: max(a.in.State.Stride, 1)})
+	likely, most := a.expectNew(a.peers[i].link)
+	sample.MostNew = most
+	return &question{Question: message.Question{Sample: sample}, replyBytes: min(likely, sample.Limit) * voteBytes}
+}
+
+// askAhead asks the first question of the next epoch's step. A step that is
+// still running when that is due thus spares its successor a round trip.
+func (a *attempt) askAhead() {
+	if a.askedAhead {
+		return
+	}
+	a.askedAhead = true
+	next := a.in.Epoch + 1
+	for i, p := range a.peers {
+		if k := p.about(next, a.reader); len(k.loads) == 0 && p.asking(next) == nil && p.available(next, a.c.now) {
+			a.c.outbox.post(p, next, k, a.loadQuestion(i, a.in.FirstMoment()), a.c.now)
+		}
+	}
 }
 
 // expectNew returns how many new votes a link's uniform sample is likely to bring,

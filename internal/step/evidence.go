@@ -70,16 +70,21 @@ func (r *run) nextStride() uint64 {
 	return ideal
 }
 
+// FirstMoment returns the cut that a step weighs first. A small load is learned
+// whole, up to the epoch's own cut, and a short epoch has no time to find out
+// first whether the load is still small.
+func (in Input) FirstMoment() tally.Moment {
+	const shortEpoch = 4 * time.Second
+	if in.State.Small && in.Rules.Settings.Epoch() < shortEpoch {
+		return tally.Final
+	}
+	return tally.Early
+}
+
 // takeUniformSample samples the whole window at the last step's stride, unless
 // the load has since surged or collapsed.
 func (r *run) takeUniformSample() error {
-	// A small load is learned whole, up to the epoch's own cut. A short epoch has
-	// no time to find out first whether the load is still small.
-	const shortEpoch = 4 * time.Second
-	at := tally.Early
-	if r.State.Small && r.Rules.Settings.Epoch() < shortEpoch {
-		at = tally.Final
-	}
+	at := r.FirstMoment()
 	load, err := r.source.Load(at)
 	if err == nil && at == tally.Early && load.Reports <= smallLoad {
 		at = tally.Final
