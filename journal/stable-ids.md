@@ -22,6 +22,18 @@ come back with current shapes. Rewriting the entries would have needed a saved c
 The cost is that an evidence merge may involve an event that is shown under another ID, which the
 announcement must allow for.
 
+**A change of the rules gets a second, lenient match.** Entries hold features as the old rules read
+them. On a running cluster, a new kind turned E-8 into E-12, and a place's alias moved all of E-9's
+reports to E-3, both unannounced. Matching leniently in every epoch would hand a silent event's ID to
+whatever comes next on its ground, so it is done only in the review that follows a change.
+
+**An event's alias merges by an order.** Adding only the name left a third of the reports with the event
+that went by it, since the nearer event wins a name. An order can be undone, and a redirect cannot.
+
+**A closing ruling ends after a silence.** It first held for ever, and a new fire at a resolved one's
+place, heavier than all else, was never shown. Fading is not the test, since an event that is merely
+light fades too, and a revision may revive one where nothing can be announced. The order notes the silence.
+
 **Names are sent as text,** not hashes, so that cloudlets can forgive a typo. They are most of the view.
 
 ## Size of the view

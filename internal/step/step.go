@@ -116,7 +116,9 @@ func (r *run) review() error {
 	if err := r.takeUniformSample(); err != nil {
 		return err
 	}
-	r.catalog, r.changes = learn.Review(r.catalog, r.learnInput())
+	in := r.learnInput()
+	in.Reread = r.State.Vocabulary != r.vocabulary()
+	r.catalog, r.changes = learn.Review(r.catalog, in)
 	if err := r.rebuildScheme(); err != nil {
 		return err
 	}

@@ -112,6 +112,8 @@ type Order struct {
 	Events []ID   `json:"events"`
 	Title  string `json:"title,omitempty"`
 	Names  []Name `json:"names,omitempty"`
+	// Silent is true once the event that the order closes has had a window with no reports.
+	Silent bool `json:"silent,omitempty"`
 }
 
 // Resolve returns the ID that id goes by now, after every merge. It reports

@@ -7,6 +7,7 @@ import (
 
 	"crest/internal/ranking"
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 )
 
 // maxFaded bounds the events that are remembered in case they return.
@@ -19,6 +20,8 @@ type draft struct {
 	changes []ranking.Change
 	// growOnly forbids merging, splitting, moving and fading.
 	growOnly bool
+	// extractor reads names, and is made when first needed.
+	extractor *feature.Extractor
 }
 
 func newDraft(prev *catalog.Catalog, in Input) *draft {
@@ -51,6 +54,15 @@ func (d *draft) redirect(from, to catalog.ID) {
 func (d *draft) announce(change ranking.Change, from, to []catalog.ID) {
 	change.From, change.To = idTexts(from), idTexts(to)
 	d.changes = append(d.changes, change)
+}
+
+// announceMerge announces that the events shown as before are now one with winner.
+// A ruling on one of them may show the whole under another ID than the winner's.
+func (d *draft) announceMerge(before []catalog.ID, winner catalog.ID) {
+	to := d.shown(winner)
+	if others := filter(before, func(id catalog.ID) bool { return id != to }); len(others) > 0 {
+		d.announce(ranking.Change{Type: ranking.Merge}, append([]catalog.ID{to}, others...), []catalog.ID{to})
+	}
 }
 
 func idTexts(ids []catalog.ID) (texts []string) {

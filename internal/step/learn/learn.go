@@ -44,6 +44,9 @@ type Input struct {
 	Evidence []Evidence
 	// Ranked holds the exact scores of the latest ranking.
 	Ranked map[catalog.ID]uint64
+	// Reread is true if the lexicon, settings or gazetteer changed since the last
+	// review, so that the same reports may now have other features.
+	Reread bool
 }
 
 // Review returns the catalog that follows prev, given a uniform sample of the

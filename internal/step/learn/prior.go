@@ -18,7 +18,8 @@ type prior struct {
 	// fixed is true if a ruling holds it apart from an event that the evidence
 	// would join it to, so the evidence must not reshape it.
 	fixed bool
-	// merged is true if it merged into another event, and grown if another merged into it.
+	// merged is true if it merged into another event, and grown if another
+	// merged into it or it found its reports again after a change of the rules.
 	merged, grown bool
 	// redundant is true if it is to fade, and leave its reports to another event.
 	redundant bool
@@ -49,6 +50,9 @@ func (d *draft) findPriors(s *sample) []*prior {
 				it.was = priors[first+i]
 				it.was.items = append(it.was.items, it)
 			}
+		}
+		if round == 0 && d.in.Reread {
+			d.followReread(s, priors)
 		}
 	}
 	for _, p := range priors {

@@ -32,6 +32,9 @@ func (d *draft) reconcile(s *sample) {
 		d.carryOver(s, p, bar)
 	}
 	d.foundAll(s, fresh, bar)
+	if !d.growOnly {
+		d.reopen(priors, bar)
+	}
 }
 
 // settle decides between the events that one group inherits: the heaviest, or
@@ -74,11 +77,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 			d.merge(winner, p)
 		}
 	}
-	// A ruling on one of them may show the whole under another ID than the winner's.
-	to := d.shown(winner.ID)
-	if others := filter(merged, func(id catalog.ID) bool { return id != to }); len(others) > 0 {
-		d.announce(ranking.Change{Type: ranking.Merge}, append([]catalog.ID{to}, others...), []catalog.ID{to})
-	}
+	d.announceMerge(merged, winner.ID)
 }
 
 func (d *draft) merge(winner, loser *prior) {

@@ -33,13 +33,19 @@ func (d *draft) hearRulings() {
 		d.changes[index].From = r.Events
 		for _, gone := range missing(before, after) {
 			d.retract(gone.Seq, cause)
+			d.in.Reread = d.in.Reread || changesGazetteer(gone)
 		}
 		for _, come := range missing(after, before) {
+			d.in.Reread = d.in.Reread || changesGazetteer(come)
 			if err := d.apply(come, cause); err != nil {
 				d.changes[index].Note = "not carried out: " + err.Error()
 			}
 		}
 	}
+}
+
+func changesGazetteer(r rules.Ruling) bool {
+	return r.Action == rules.AddPlace || r.Action == rules.AddAlias && len(r.Events) == 0
 }
 
 func as(sort ranking.ChangeType, cause ranking.Change) ranking.Change {
@@ -86,9 +92,35 @@ func (d *draft) apply(r rules.Ruling, cause ranking.Change) error {
 		if o.Names = d.namesIn(r.Aliases...); len(o.Names) == 0 {
 			return errors.New("the aliases hold no word that could be a name")
 		}
+		d.mergeNamesakes(o, cause)
 	}
 	d.Orders = append(d.Orders, o)
 	return nil
+}
+
+// mergeNamesakes joins to the event that alias names those of its town and kind
+// that have no place and go by the alias. It does so by an order of the same
+// ruling, so that an undo parts them again.
+func (d *draft) mergeNamesakes(alias catalog.Order, cause ranking.Change) {
+	kinds, named := catalog.NewKinds(d.in.Rules), d.Find(alias.Events[0])
+	ids := []catalog.ID{named.ID}
+	for _, e := range d.Events {
+		kind, own := kinds.Number(e.Kind), kinds.Number(named.Kind)
+		akin := kind == 0 || kind == own || (kinds.Set(named) | kinds.Related(own)).Has(kind)
+		near := e.Home() == nil || named.Home() == nil || named.Home().Distance(*e.Home()) <= max(2*townM, 1000*named.Reach.Km)
+		called := slices.ContainsFunc(e.Names, func(n catalog.Name) bool { return hasKey(alias.Names, n.Key) })
+		if len(e.Shape) == 0 && called && akin && near && e.ID != named.ID && d.shown(e.ID) == e.ID && !d.ruledApart(named.ID, e.ID) {
+			ids = append(ids, e.ID)
+		}
+	}
+	if len(ids) > 1 {
+		d.Orders = append(d.Orders, catalog.Order{Seq: alias.Seq, Action: rules.Merge, Events: ids})
+		d.announce(as(ranking.Merge, cause), ids, ids[:1])
+	}
+}
+
+func hasKey(names []catalog.Name, key string) bool {
+	return slices.ContainsFunc(names, func(n catalog.Name) bool { return n.Key == key })
 }
 
 // eventsOf returns the distinct events that r names, oldest first.
@@ -110,21 +142,28 @@ func (d *draft) eventsOf(r rules.Ruling) ([]catalog.ID, error) {
 
 // namesIn returns the names that a report would yield for each of texts.
 func (d *draft) namesIn(texts ...string) (names []catalog.Name) {
-	extractor := feature.NewExtractor(d.in.Rules)
+	if d.extractor == nil {
+		d.extractor = feature.NewExtractor(d.in.Rules)
+	}
 	for _, text := range texts {
-		for _, p := range extractor.Extract(&report.Report{Text: text}, nil).Phrases {
+		for _, p := range d.extractor.Extract(&report.Report{Text: text}, nil).Phrases {
 			names = append(names, catalog.Name{Key: p.Names[0], Text: p.Text})
 		}
 	}
 	return names
 }
 
-// retract removes a ruling's order, if it has one, and announces what that changes.
+// retract removes a ruling's orders, if it has any.
 func (d *draft) retract(seq uint64, cause ranking.Change) {
-	i := slices.IndexFunc(d.Orders, func(o catalog.Order) bool { return o.Seq == seq })
-	if i < 0 {
-		return
+	for i := len(d.Orders) - 1; i >= 0; i-- {
+		if d.Orders[i].Seq == seq {
+			d.removeOrder(i, cause)
+		}
 	}
+}
+
+// removeOrder removes the order at i, and announces what that changes.
+func (d *draft) removeOrder(i int, cause ranking.Change) {
 	o, before := d.Orders[i], d.shownAll(d.Orders[i].Events)
 	d.Orders = slices.Delete(d.Orders, i, i+1)
 	switch after := d.shownAll(o.Events); {
@@ -136,9 +175,7 @@ func (d *draft) retract(seq uint64, cause ranking.Change) {
 	case o.Action == rules.AddAlias:
 		// The event may have learnt the alias from the reports that it brought in.
 		e := d.Find(d.Heir(o.Events[0]))
-		e.Names = filter(e.Names, func(n catalog.Name) bool {
-			return !slices.ContainsFunc(o.Names, func(alias catalog.Name) bool { return alias.Key == n.Key })
-		})
+		e.Names = filter(e.Names, func(n catalog.Name) bool { return !hasKey(o.Names, n.Key) })
 	case o.Action == rules.Split && len(after) > 1:
 		kept, part := d.Heir(o.Events[0]), d.Heir(o.Events[1])
 		d.Find(kept).Absorb(d.Find(part))

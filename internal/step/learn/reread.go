@@ -1,0 +1,83 @@
+package learn
+
+import (
+	"cmp"
+	"slices"
+
+	"crest/internal/step/catalog"
+)
+
+// followReread finds the reports of the published events that lost them because
+// the rules now read them differently. Each such event keeps its ID, or merges
+// into the event that has its reports now.
+func (d *draft) followReread(s *sample, live []*prior) {
+	bereft := filter(live, func(p *prior) bool {
+		score := massOf(p.items) * int64(s.kinds.Of(s.kinds.Number(p.Kind)).Weight)
+		return p.Published && (score == 0 || 3*score < int64(d.in.Ranked[p.ID]))
+	})
+	if len(bereft) == 0 {
+		return
+	}
+	entries := make([]catalog.Event, len(bereft))
+	for i, p := range bereft {
+		entries[i] = d.lenient(p.Event)
+	}
+	match, found := s.matcher(entries), make([][]*item, len(bereft))
+	for _, it := range s.items {
+		if i := match(it); i >= 0 {
+			found[i] = append(found[i], it)
+		}
+	}
+	for i, p := range bereft {
+		d.follow(s, p, found[i])
+	}
+}
+
+// lenient returns e admitting any kind, and with its names as the rules now read them.
+func (d *draft) lenient(e catalog.Event) catalog.Event {
+	e.Also, e.Names = []string{catalog.Other}, slices.Clone(e.Names)
+	for _, k := range d.in.Rules.Lexicon.Kinds {
+		e.Also = append(e.Also, k.Name)
+	}
+	for _, n := range slices.Clone(e.Names) {
+		e.Names = append(e.Names, d.namesIn(cmp.Or(n.Text, n.Key))...)
+	}
+	return e
+}
+
+// follow sends p where most of items, its lenient matches, have gone.
+func (d *draft) follow(s *sample, p *prior, items []*item) {
+	_, ranked := d.in.Ranked[d.shown(p.ID)]
+	items = filter(items, func(it *item) bool {
+		if it.was == nil || it.was == p {
+			return true
+		}
+		// A sample may miss a light event by chance, and an unrelated kind is a neighbour.
+		akin := p.Kind == catalog.Other || s.akin(s.kinds.Number(p.Kind), s.kinds.Number(it.was.Kind))
+		return akin && (ranked || it.certain())
+	})
+	shares := partition(items, func(it *item) *prior { return it.was })
+	if len(shares) == 0 {
+		return
+	}
+	sortDown(shares, massOf)
+	switch holder := shares[0][0].was; {
+	case holder == nil:
+		p.adopt(shares[0])
+		p.grown = true
+	case holder != p && !d.ruledApart(holder.ID, p.ID):
+		before := []catalog.ID{d.shown(holder.ID), d.shown(p.ID)}
+		holder.adopt(p.items)
+		// The old readings of its names would keep the reports here if the change were undone.
+		p.items, p.Names = nil, nil
+		d.merge(holder, p)
+		d.announceMerge(before, holder.ID)
+	}
+}
+
+func (p *prior) adopt(items []*item) {
+	for _, it := range items {
+		it.was = p
+	}
+	p.items = append(p.items, items...)
+}

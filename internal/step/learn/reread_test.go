@@ -1,0 +1,98 @@
+package learn
+
+import (
+	"slices"
+	"testing"
+
+	"crest/internal/rules"
+	"crest/internal/step/feature"
+)
+
+var (
+	school  = rules.Place{Name: "Cypress School", At: *at(0, 0)}
+	zorblat = crowd{event: "b", n: 12, text: "Zorblat is on fire"}
+)
+
+func (c crowd) of(event string) crowd {
+	c.event = event
+	return c
+}
+
+// published marks every event as having been ranked, and reads reports by the rules as they are now.
+func (w *world) published() *world {
+	for i := range w.catalog.Events {
+		w.catalog.Events[i].Published = true
+	}
+	w.extractor = feature.NewExtractor(w.rules)
+	return w
+}
+
+func TestPlaceAliasAnnouncesTheMergeThatItCauses(t *testing.T) {
+	w, blaze := newWorld(t, 1, school), fire("a", 30, "fire at Cypress School", 0)
+	w.tell(blaze, zorblat).wantReview()
+	w.rule(rules.Ruling{Action: rules.AddAlias, Name: school.Name, Aliases: []string{"Zorblat"}})
+	w.published().tell(blaze, zorblat.of("a")).wantReview("ruling [] []", "merge [E-1 E-2] [E-1]")
+	w.wantIDs(ids{"a": 1})
+	if to, _ := w.catalog.Resolve(2); to != 1 {
+		t.Errorf("E-2 resolves to %v", to)
+	}
+}
+
+func TestEventKeepsItsIDWhenItsNameIsReadAnew(t *testing.T) {
+	w := newWorld(t, 2, school)
+	w.tell(zorblat).wantReview()
+	w.rule(rules.Ruling{Action: rules.AddAlias, Name: school.Name, Aliases: []string{"Zorblat"}})
+	w.published().tell(zorblat).wantReview("ruling [] []")
+	w.wantReview()
+	w.wantIDs(ids{"b": 1})
+}
+
+func TestEventKeepsItsIDWhenItGetsAKind(t *testing.T) {
+	w, spill := newWorld(t, 3), fire("a", 20, "glorp everywhere at Maple Depot", 0)
+	w.tell(spill).wantReview()
+	w.rules.Lexicon.Kinds = append(slices.Clone(w.rules.Lexicon.Kinds), rules.Kind{Name: "glorp", Label: "Glorp spill", Weight: 1, Words: []string{"glorp"}})
+	in := w.published().tell(spill).input()
+	in.Reread = true
+	w.catalog, _ = Review(w.catalog, in)
+	w.wantIDs(ids{"a": 1})
+	if d, _ := w.catalog.Describe(1, w.rules); d.Kind != "glorp" {
+		t.Errorf("its kind is %q", d.Kind)
+	}
+}
+
+func TestAliasMergesTheEventKnownOnlyByIt(t *testing.T) {
+	w, blaze := newWorld(t, 4), fire("a", 30, "fire at Cypress School", 0)
+	far := crowd{event: "far", n: 8, text: zorblat.text, site: at(90_000, 0)}
+	w.tell(blaze, zorblat, far).wantReview()
+	w.rule(rules.Ruling{Action: rules.AddAlias, Events: []string{"E-1"}, Aliases: []string{"Zorblat"}})
+	w.published().tell(blaze, zorblat.of("a"), far).wantReview("ruling [E-1] []", "merge [E-1 E-2] [E-1]")
+	w.wantReview()
+	w.wantIDs(ids{"a": 1, "far": 3})
+	w.undo(1).tell(blaze, zorblat, far).wantReview("ruling [] []", "split [E-1] [E-1 E-2]")
+	w.wantIDs(ids{"a": 1, "b": 2, "far": 3})
+}
+
+func TestClosedEventIsRankedIfItReturnsAfterSilence(t *testing.T) {
+	for _, action := range []rules.Action{rules.Resolve, rules.MarkFalse} {
+		w := newWorld(t, 5)
+		wantWeight := func(want uint64) {
+			t.Helper()
+			if got := w.catalog.View(w.rules).Events[0].Weight; got != want {
+				t.Fatalf("%s: in epoch %d the weight is %d, want %d", action, w.epoch, got, want)
+			}
+		}
+		w.tell(bridge).wantReview()
+		w.rule(on(action, "E-1")).wantReview("ruling [E-1] []")
+		w.wantReview()
+		wantWeight(0)
+		w.tell().wantReview()
+		// A revision may revive it first, and cannot announce anything.
+		w.catalog = Grow(w.catalog, w.tell(bridge).input())
+		w.wantReview("ruling [E-1] [] no longer holds: the event fell silent and is reported again, so it is ranked again")
+		w.wantIDs(ids{"bridge": 1})
+		wantWeight(1)
+		w.rule(on(action, "E-1")).wantReview("ruling [E-1] []")
+		w.wantReview()
+		wantWeight(0)
+	}
+}
