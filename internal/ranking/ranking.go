@@ -117,7 +117,7 @@ type Change struct {
 	Ruling uint64 `json:"ruling,omitempty"`
 	Action string `json:"action,omitempty"`
 	By     string `json:"by,omitempty"`
-	// Note says why a ruling could not be carried out, if it could not.
+	// Note says why a ruling could not be carried out, or no longer holds.
 	Note string `json:"note,omitempty"`
 }
 
