@@ -43,9 +43,8 @@ func TestOneWildClockDragsNobody(t *testing.T) {
 		{in1970, today}, {in2037, today}, // the third hub is down
 	} {
 		for _, floor := range []time.Time{in1970, lastRank} {
-			if floor.Equal(in1970) && len(walls) == 2 && walls[0].Equal(in1970) {
-				continue // nothing tells this from TestTwoWildClocksWaitForTheThird
-			}
+			// Nothing tells this case from a hub in 1970 beside one in 2037, so it must wait.
+			unsure := floor.Equal(in1970) && len(walls) == 2 && walls[0].Equal(in1970)
 			synctest.Test(t, func(t *testing.T) {
 				clocks := clocksAt(floor, walls...)
 				if told := clocks[0].tell().Fleet; !told.IsZero() {
@@ -53,7 +52,7 @@ func TestOneWildClockDragsNobody(t *testing.T) {
 				}
 				gossip(clocks...)
 				for _, c := range clocks {
-					if !c.now().Equal(today) {
+					if unsure && !c.tell().Fleet.IsZero() || !unsure && !c.now().Equal(today) {
 						t.Errorf("with wall clocks %v, the fleet's reads %v", walls, c.now())
 					}
 				}
