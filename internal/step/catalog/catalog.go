@@ -62,6 +62,9 @@ type Event struct {
 	Shape []Disc `json:"shape,omitempty"`
 	Names []Name `json:"names,omitempty"`
 	Reach Reach  `json:"reach,omitzero"`
+	// CatchmentM is how near a cloudlet must stand for its blank reports of the
+	// event's kinds to be about the event. Zero is no cloudlet.
+	CatchmentM int64 `json:"catchment_m,omitempty"`
 
 	// Called is the name that the title uses, as people write it.
 	Called string `json:"called,omitempty"`

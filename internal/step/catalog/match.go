@@ -23,6 +23,8 @@ type Matcher struct {
 	named      map[string][]int32
 	spellings  Spellings
 	facilities Facilities
+	// catching lists the events that have a catchment.
+	catching []int32
 	// A pin on a disc's centre was meant, and one on a placeholder was not.
 	centres, placeholders map[geo.Point]bool
 }
@@ -72,6 +74,9 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 	kinds := NewKinds(r)
 	for i, e := range v.Events {
 		m.admits[i] = e.Kinds | kinds.Related(e.Kind)
+		if e.CatchmentM > 0 {
+			m.catching = append(m.catching, int32(i))
+		}
 		for _, d := range e.Shape {
 			m.centres[d.Centre] = true
 			for band, last := m.bandsAround(d.Centre, d.RadiusM); band <= last; band++ {
@@ -132,7 +137,15 @@ func (m *Matcher) Match(f *feature.Features, site *geo.Point) int {
 	case Precise(f, m.sceneM):
 		m.considerShapes(&best, f)
 	case best.event < 0 && f.Kind != 0 && (f.Source == feature.Pin || f.Source == feature.Site):
-		return m.onlyEventNear(f)
+		best.event = m.onlyEventNear(f)
+	}
+	if best.event < 0 && site != nil && m.facilities.Blank(f) {
+		for _, event := range m.catching {
+			e := &m.events[event]
+			if away := distanceTo(e, *site); e.Kinds.Has(f.Kind) && away <= e.CatchmentM {
+				best.consider(event, -away)
+			}
+		}
 	}
 	return int(best.event)
 }
@@ -263,7 +276,7 @@ func (m *Matcher) considerShapes(best *choice, f *feature.Features) {
 
 // onlyEventNear returns the event of f's kind that its rough place points to, or
 // -1 if there is none or it has a rival.
-func (m *Matcher) onlyEventNear(f *feature.Features) int {
+func (m *Matcher) onlyEventNear(f *feature.Features) int32 {
 	margin := int64(f.PrecisionM) * 3 / 2
 	if f.Source != feature.Pin {
 		margin = 0
@@ -292,5 +305,5 @@ func (m *Matcher) onlyEventNear(f *feature.Features) int {
 			only = event
 		}
 	}
-	return int(only)
+	return only
 }

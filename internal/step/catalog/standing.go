@@ -74,3 +74,9 @@ func (f Facilities) Names(p *feature.Phrase) []string {
 func (f Facilities) Nameless(report *feature.Features) bool {
 	return !slices.ContainsFunc(report.Phrases, func(p *feature.Phrase) bool { return f.Standing(p) > Plain })
 }
+
+// Blank reports whether a report says what happened, and nothing sure of where.
+// No number of such reports can found an event.
+func (f Facilities) Blank(report *feature.Features) bool {
+	return report.Kind != 0 && (report.Source == feature.Nowhere || report.Source == feature.Site) && f.Nameless(report)
+}

@@ -31,9 +31,10 @@ type ViewEvent struct {
 	Kinds feature.KindSet
 	// Shape and Names are sorted, so that a view is the same after a trip
 	// through Entries.
-	Shape []Disc
-	Names []string
-	Reach Reach
+	Shape      []Disc
+	Names      []string
+	Reach      Reach
+	CatchmentM int64
 }
 
 // View returns the live events, with the rulings in force laid over them.
@@ -62,7 +63,7 @@ func (o Order) Closes() bool { return o.Action == rules.Resolve || o.Action == r
 // Viewed returns what matching needs of e.
 func (e *Event) Viewed(kinds *Kinds) ViewEvent {
 	kind := kinds.Number(e.Kind)
-	v := ViewEvent{ID: e.ID, Weight: kinds.Of(kind).Weight, Kind: kind, Kinds: kinds.Set(e), Shape: slices.Clone(e.Shape), Reach: e.Reach}
+	v := ViewEvent{ID: e.ID, Weight: kinds.Of(kind).Weight, Kind: kind, Kinds: kinds.Set(e), Shape: slices.Clone(e.Shape), Reach: e.Reach, CatchmentM: e.CatchmentM}
 	for _, n := range e.Names {
 		v.Names = append(v.Names, n.Key)
 	}
@@ -91,7 +92,7 @@ const placeholderEntry = 0
 
 // Any other entry starts with the varint ID<<2 | sort, and goes on by its sort.
 const (
-	headerEntry = iota // kind, weight, reach in km, and the other kinds as a bit set
+	headerEntry = iota // kind, weight, reach in km, catchment in metres, and the other kinds as a bit set
 	discEntry          // latitude, longitude, radius in metres
 	nameEntry          // the name, to the end of the entry
 	fromEntry          // latitude, longitude
@@ -133,7 +134,7 @@ func startEntry(start uint64, at *geo.Point) (w wire.Writer) {
 func (e *ViewEvent) entries() []wire.Writer {
 	start := func(sort uint64, at *geo.Point) wire.Writer { return startEntry(uint64(e.ID)<<2|sort, at) }
 	header := start(headerEntry, nil)
-	for _, n := range []uint64{uint64(e.Kind), e.Weight, uint64(e.Reach.Km), uint64(e.Kinds ^ mainBit(e.Kind))} {
+	for _, n := range []uint64{uint64(e.Kind), e.Weight, uint64(e.Reach.Km), uint64(e.CatchmentM), uint64(e.Kinds ^ mainBit(e.Kind))} {
 		header.Uint(n)
 	}
 	entries := []wire.Writer{header}
@@ -189,6 +190,7 @@ func (e *ViewEvent) read(r *wire.Reader, start uint64, entry string) error {
 	case headerEntry:
 		e.Kind = feature.Kind(r.UintUpTo(rules.MaxKinds))
 		e.Weight, e.Reach.Km = r.UintUpTo(maxWeight), int64(r.UintUpTo(maxReachKm))
+		e.CatchmentM = int64(r.UintUpTo(MaxRadiusM))
 		e.Kinds = feature.KindSet(r.Uint()) ^ mainBit(e.Kind)
 	case discEntry:
 		e.Shape = append(e.Shape, Disc{readPoint(r), int64(r.UintUpTo(MaxRadiusM))})

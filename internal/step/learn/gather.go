@@ -109,7 +109,9 @@ func (s *sample) attract(groups []*group) {
 func (s *sample) matcher(events []catalog.Event) func(*item) int {
 	view := &catalog.View{Placeholders: s.placeholders}
 	for i := range events {
-		view.Events = append(view.Events, events[i].Viewed(s.kinds))
+		e := events[i].Viewed(s.kinds)
+		e.CatchmentM = 0 // a guess is no evidence
+		view.Events = append(view.Events, e)
 	}
 	m := catalog.NewMatcher(view, s.rules)
 	return func(it *item) int { return m.Match(&it.Features, it.Site) }

@@ -163,6 +163,9 @@ func (d *draft) carryOver(s *sample, p *prior, bar *bar) {
 	if p.heir != nil && !p.fixed && (may == refit || !bar.light(p.heir)) {
 		e = s.update(e, p.heir, may)
 	}
+	if may > extend {
+		e.CatchmentM = s.catchment(&e, p.heir, bar)
+	}
 	e.FadedAt = 0
 	d.Events = append(d.Events, e)
 }
@@ -179,6 +182,9 @@ func (d *draft) foundAll(s *sample, groups []*group, bar *bar) {
 		e := s.update(catalog.Event{}, g, refit)
 		if bar.light(g) {
 			e.Names = e.Names[:min(len(e.Names), 1)]
+		}
+		if !d.growOnly {
+			e.CatchmentM = s.catchment(&e, g, bar)
 		}
 		entries = append(entries, e)
 	}
