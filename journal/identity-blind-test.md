@@ -64,7 +64,7 @@ The catalog's bytes a cloudlet an epoch, over the last six epochs of the daily c
 
 ## Tried and dropped
 
-- **Catchments** (tag `catchment-experiment`). Reports with a kind but no place and no name are most of
+- **Catchments** (commit a78e318). Reports with a kind but no place and no name are most of
   the lost recall. They were given to a heavy event near their cloudlet if its nameless pins predicted
   three in four of them. F1 rose from 0.916 to 0.955 on nameless big 1, but fell on all nine gulf and
   highlands workloads, by up to 0.009. The estimate assumes that having no pin and giving no name are
