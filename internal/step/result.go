@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"crest/internal/ranking"
+	"crest/internal/rules"
 	"crest/internal/step/catalog"
 )
 
@@ -40,7 +41,7 @@ func (r *run) result() *Result {
 	next.Ranked, next.RankedBefore, next.Rulings = ranked, r.State.Ranked, len(r.Rules.Rulings)
 	next.Threshold, next.Mass, next.Stride = r.threshold(), r.top.All.Mass, r.nextStride()
 	next.Small = r.top.All.Reports <= smallLoad
-	next.Vocabulary = r.vocabulary()
+	next.Vocabulary = r.vocabulary
 	if r.State.Vocabulary != "" && r.State.Vocabulary != next.Vocabulary {
 		result.Changes = append(result.Changes, ranking.Change{Type: ranking.Rules})
 	}
@@ -52,10 +53,10 @@ func (r *run) result() *Result {
 	return result
 }
 
-// vocabulary is the version of the rules without the rulings, which are
+// vocabularyOf returns the version of the rules without the rulings, which are
 // announced one by one.
-func (r *run) vocabulary() string {
-	base := *r.Rules
+func vocabularyOf(r *rules.Rules) string {
+	base := *r
 	base.Rulings = nil
 	return base.Version()
 }

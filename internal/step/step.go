@@ -72,6 +72,9 @@ type run struct {
 	scheme    *tally.Scheme
 	changes   []ranking.Change
 
+	// vocabulary becomes the next State.Vocabulary. Only a review sets it.
+	vocabulary string
+
 	evidence evidence
 	// examined counts how often evidence was taken from each guard.
 	examined map[guard.Key]uint
@@ -117,7 +120,8 @@ func (r *run) review() error {
 		return err
 	}
 	in := r.learnInput()
-	in.Reread = r.State.Vocabulary != r.vocabulary()
+	r.vocabulary = vocabularyOf(r.Rules)
+	in.Reread = r.State.Vocabulary != r.vocabulary
 	r.catalog, r.changes = learn.Review(r.catalog, in)
 	if err := r.rebuildScheme(); err != nil {
 		return err
