@@ -401,8 +401,9 @@ components:
         id: {type: string, example: E-142}
         score: *integer
         reporters: {type: integer, description: "Distinct (cloudlet, reporter) pairs in the window."}
+        disputed: {type: integer, description: Reporters whose newest word denies the event or says that it is over.}
         cloudlets: *integer
-        trend: {type: string, enum: [new, rising, steady, falling]}
+        trend: {type: string, enum: [new, rising, steady, falling, unknown]}
         kind: *string
         title: *string
         location: *location

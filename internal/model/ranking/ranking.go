@@ -14,9 +14,17 @@ type Ranking struct {
 	Missing     []Missing  `json:"missing"`
 	Events      []Event    `json:"events"`
 	Changes     []Change   `json:"changes"`
+	// Totals weighs every report of trouble in the window, by the name of its kind.
+	Totals map[string]Total `json:"totals,omitempty"`
 	// Unresolved lists groups of reports that are as heavy as a ranked event,
 	// but that the step could neither make an event of nor tell apart.
 	Unresolved []Unresolved `json:"unresolved,omitempty"`
+}
+
+// Total counts the reports of one kind, and those of them that ranked events count.
+type Total struct {
+	Reports uint64 `json:"reports"`
+	Ranked  uint64 `json:"ranked"`
 }
 
 // Producer is a cloudlet whose reports up to Cut the ranking counts.
@@ -50,6 +58,8 @@ type Event struct {
 	ID        string `json:"id"`
 	Score     uint64 `json:"score"`
 	Reporters uint64 `json:"reporters"`
+	// Disputed counts the reporters whose newest word denies the event or says that it is over.
+	Disputed uint64 `json:"disputed"`
 	// Cloudlets is how many of the producers hold a report of the event.
 	Cloudlets int   `json:"cloudlets"`
 	Trend     Trend `json:"trend"`
@@ -60,23 +70,29 @@ type Event struct {
 // Trend compares an event's score with its score in the epoch before.
 type Trend string
 
-// The trends. New means that the event was not ranked in the epoch before.
+// The trends. New means that the event was not ranked in the epoch before, and
+// Unknown that an outage, a merge or a split leaves nothing like it to compare with.
 const (
 	New     Trend = "new"
 	Rising  Trend = "rising"
 	Steady  Trend = "steady"
 	Falling Trend = "falling"
+	Unknown Trend = "unknown"
 )
 
 // Description says what and where an event is.
 type Description struct {
-	Kind     string    `json:"kind"`
+	Kind string `json:"kind"`
+	// Kinds lists all the event's main kinds, Kind first.
+	Kinds    []string  `json:"kinds,omitempty"`
 	Title    string    `json:"title"`
 	Location *Location `json:"location"`
 	// Place is the nearest place in the gazetteer, if one is near.
 	Place string `json:"place,omitempty"`
 	// ExtentM is the radius around Location that holds the event.
 	ExtentM int64 `json:"extent_m"`
+	// Area is the ground that a wide event covers. A compact one has none.
+	Area []Circle `json:"area,omitempty"`
 	// FirstSeen is the end of the epoch in which the event was founded.
 	FirstSeen time.Time `json:"first_seen"`
 	// Names are the other names that the event goes by.
@@ -87,6 +103,12 @@ type Description struct {
 type Location struct {
 	Lat float64 `json:"lat"`
 	Lon float64 `json:"lon"`
+}
+
+// Circle is a part of an event's area.
+type Circle struct {
+	Location
+	RadiusM int64 `json:"radius_m"`
 }
 
 // Photo is a preview that the hub holds.
@@ -103,6 +125,11 @@ const (
 	Split  ChangeType = "split"  // From: the whole; To: every part, the one that keeps the ID first
 	Ruling ChangeType = "ruling" // a ruling took effect; From: the events that it names
 	Rules  ChangeType = "rules"  // the rules file or the gazetteer changed
+	// Belated is announced by a revision or a late epoch. To: the events that it
+	// brought into the past ranking of Epoch.
+	Belated ChangeType = "late"
+	// Restore says that the hubs went back to an older ledger. Note: what was lost.
+	Restore ChangeType = "restore"
 )
 
 // Change is an announcement. Seq counts them from 1, without a gap.

@@ -23,6 +23,7 @@ const (
 	AddAlias  Action = "add-alias"  // Aliases; Name of a place, or Events: one
 	Resolve   Action = "resolve"    // Events: one
 	MarkFalse Action = "mark-false" // Events: one
+	Dismiss   Action = "dismiss"    // Events: one that was announced as late
 	Mute      Action = "mute"       // Reporter
 	Undo      Action = "undo"       // Undoes
 )
@@ -81,6 +82,7 @@ var shapes = map[Action]struct {
 	AddAlias:  {[]field{hasAliases | hasName, hasAliases | hasOneEvent}, "aliases, and either the name of a place or one event"},
 	Resolve:   {[]field{hasOneEvent}, "one event"},
 	MarkFalse: {[]field{hasOneEvent}, "one event"},
+	Dismiss:   {[]field{hasOneEvent}, "one event"},
 	Mute:      {[]field{hasReporter}, "a reporter"},
 	Undo:      {[]field{hasUndoes}, "undoes, the seq of an earlier ruling"},
 }
@@ -91,7 +93,7 @@ func (r Ruling) Validate() error {
 	shape, known := shapes[r.Action]
 	switch {
 	case !known:
-		return fmt.Errorf("unknown action %q: use merge, split, keep-apart, rename, add-place, add-alias, resolve, mark-false, mute or undo", r.Action)
+		return fmt.Errorf("unknown action %q: use merge, split, keep-apart, rename, add-place, add-alias, resolve, mark-false, dismiss, mute or undo", r.Action)
 	case (r.Lat == nil) != (r.Lon == nil):
 		return errors.New("give both lat and lon, or neither")
 	case !slices.Contains(shape.accepts, r.fields()):

@@ -28,11 +28,27 @@ const (
 	Site
 )
 
+// Stance is what a report says of its event.
+type Stance uint8
+
+const (
+	// Happening is a report of trouble, and the only stance that adds to a score.
+	Happening Stance = iota
+	// Disputing denies the event, or says that it is over.
+	Disputing
+	// Aside only asks, offers help or chats. It says nothing of whether an event is real.
+	Aside
+)
+
 // Features is all that Step knows of a report.
 type Features struct {
 	// Kinds holds every kind mentioned, and Kind the best supported of them.
 	Kinds KindSet
 	Kind  Kind
+	// Stance says whether the report is a vote for its event.
+	Stance Stance
+	// Danger is true if a life is in danger now.
+	Danger bool
 	// Tagged is true if the sender chose a tag, known or not.
 	Tagged bool
 	// PhotoOnly is true for a report with neither text nor tags. It has no kind,
