@@ -24,11 +24,13 @@ type command struct {
 	Revoke      *Revocation     `json:"revoke,omitempty"`
 	Reincarnate *rebirth        `json:"reincarnate,omitempty"`
 
-	Token  *tokenCommand      `json:"token,omitempty"`
-	Hide   *Hiding            `json:"hide,omitempty"`
-	Adopt  *[]config.Enrolled `json:"adopt,omitempty"`
-	Enrol  *Enrolment         `json:"enrol,omitempty"`
-	Retire *Retirement        `json:"retire,omitempty"`
+	Token   *tokenCommand      `json:"token,omitempty"`
+	Hide    *Hiding            `json:"hide,omitempty"`
+	Adopt   *[]config.Enrolled `json:"adopt,omitempty"`
+	Enrol   *Enrolment         `json:"enrol,omitempty"`
+	Retire  *Retirement        `json:"retire,omitempty"`
+	Photos  *photoCommand      `json:"photos,omitempty"`
+	Cluster *clusterCommand    `json:"cluster,omitempty"`
 }
 
 // fact is the small, permanent trace of an accepted command. Exactly one field
@@ -45,6 +47,8 @@ type fact struct {
 	Hiding  *Hiding            `json:"hiding,omitempty"`
 	Adopted *[]config.Enrolled `json:"adopted,omitempty"`
 	Member  *memberFact        `json:"member,omitempty"`
+	Photos  *photoCommand      `json:"photos,omitempty"`
+	Cluster *clusterCommand    `json:"cluster,omitempty"`
 }
 
 // effect is all that a command does. Only the fact is always there.
@@ -86,6 +90,8 @@ type memory struct {
 	tokens      []access.Token
 	hidings     []Hiding
 	hidden      map[string]bool
+	photos      photoMemory
+	cluster     clusterMemory
 
 	// fleet is the founders, with each of members in turn on top, worked out
 	// when it is first needed.
@@ -157,6 +163,10 @@ func (m *memory) decide(c command) (effect, error) {
 		return m.decideEnrolment(*c.Enrol)
 	case c.Retire != nil:
 		return m.decideRetirement(*c.Retire)
+	case c.Photos != nil:
+		return m.decidePhotos(c.Photos)
+	case c.Cluster != nil:
+		return m.decideCluster(c.Cluster)
 	}
 	return effect{}, errUnknownCommand
 }
@@ -191,6 +201,10 @@ func (m *memory) absorb(e effect) {
 		m.founders = *f.Adopted
 	case f.Member != nil:
 		m.absorbMember(f.Member)
+	case f.Photos != nil:
+		m.photos.absorb(f.Photos)
+	case f.Cluster != nil:
+		m.cluster.absorb(f.Cluster)
 	}
 	if f := e.fact; f.Adopted != nil || f.Member != nil || f.Revoked != nil || f.Reborn != nil {
 		m.fleet = sync.OnceValue((*m).listFleet)
