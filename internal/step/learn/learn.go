@@ -43,6 +43,9 @@ type Input struct {
 	Epoch int64
 	// Evidence is sorted by producer, then by arrival.
 	Evidence []Evidence
+	// Producers holds the IDs of the cloudlets that teach, indexed by Evidence.Producer.
+	// Absent holds those of the rest of the fleet.
+	Producers, Absent []string
 	// Ranked holds the exact scores of the latest ranking.
 	Ranked map[catalog.ID]uint64
 	// Revised is true if a ranking may have counted the newest reports already.
