@@ -14,7 +14,7 @@ import (
 //
 //	a byte: Source in bits 0-1, Tagged in bit 2, whether Kinds holds more than
 //	    Kind in bit 3, the number of phrases in bits 4-6, and PhotoOnly in bit 7
-//	a byte: Kind
+//	a byte: Kind in bits 0-5, and in bits 6-7 Stance, or 3 for Danger
 //	if there are more kinds, their number and a byte for each
 //	unless Source is Nowhere, a byte: the index of PrecisionM in precisions
 //	for Pin and Gazetteer, two zigzag varints: Place less the site
@@ -28,6 +28,9 @@ const (
 	phrasesShift  = 4
 	phrasesMask   = 7
 	photoOnlyBit  = 1 << 7
+	kindMask      = 1<<stanceShift - 1
+	stanceShift   = 6
+	inDanger      = Aside + 1
 	maxCoordinate = 360 * geo.UnitsPerDegree
 )
 
@@ -44,7 +47,11 @@ func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
 		head |= moreKindsBit
 	}
 	w.Byte(head)
-	w.Byte(byte(f.Kind))
+	stance := f.Stance
+	if f.Danger {
+		stance = inDanger
+	}
+	w.Byte(byte(f.Kind) | byte(stance)<<stanceShift)
 	if more != 0 {
 		w.Len(bits.OnesCount64(uint64(more)))
 	}
@@ -89,7 +96,7 @@ func (e *Extractor) Decode(r *wire.Reader, site *geo.Point) Features {
 	e.decodeKinds(r, &f, head&moreKindsBit != 0)
 	decodePlace(r, &f, site)
 	n := head >> phrasesShift & phrasesMask
-	if n > MaxPhrases || f.PhotoOnly && (n > 0 || f.Tagged || f.Kind != 0) {
+	if n > MaxPhrases || f.PhotoOnly && (n > 0 || f.Tagged || f.Kind != 0 || f.Stance != Happening || f.Danger) {
 		r.Fail()
 	}
 	for ; n > 0 && r.Err() == nil; n-- {
@@ -102,9 +109,15 @@ func (e *Extractor) Decode(r *wire.Reader, site *geo.Point) Features {
 }
 
 func (e *Extractor) decodeKinds(r *wire.Reader, f *Features, more bool) {
-	last := uint64(e.kinds)
-	if f.Kind = Kind(r.UintUpTo(last)); f.Kind != 0 {
+	last, both := uint64(e.kinds), r.Byte()
+	if f.Stance = Stance(both >> stanceShift); f.Stance == inDanger {
+		f.Stance, f.Danger = Happening, true
+	}
+	if f.Kind = Kind(both & kindMask); f.Kind != 0 {
 		f.Kinds = 1 << f.Kind
+	}
+	if uint64(f.Kind) > last {
+		r.Fail()
 	}
 	if more {
 		for range r.UintUpTo(last) {

@@ -47,7 +47,7 @@ type Features struct {
 	Kind  Kind
 	// Stance says whether the report is a vote for its event.
 	Stance Stance
-	// Danger is true if a life is in danger now.
+	// Danger is true if a life is in danger now. Stance is then Happening.
 	Danger bool
 	// Tagged is true if the sender chose a tag, known or not.
 	Tagged bool
