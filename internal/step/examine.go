@@ -7,6 +7,7 @@ import (
 	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 	"crest/internal/step/learn"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -169,4 +170,27 @@ func (r *run) describe(g guard.Sum) ranking.Unresolved {
 		}
 	}
 	return u
+}
+
+// guardEstimate is what the evidence says of a guard.
+type guardEstimate struct {
+	score, reporters uint64
+	// last is the last reporter counted.
+	last uint64
+}
+
+func (r *run) estimateGuards() map[guard.Key]guardEstimate {
+	const usualKeys = 16
+	keys := parallel.Map(r.evidence.unmatched, func(item *learn.Evidence) []guard.Key {
+		return r.divided.Keys(make([]guard.Key, 0, usualKeys), &item.Features)
+	})
+	estimates, weight := make(map[guard.Key]guardEstimate, usualKeys/4*len(keys)), r.Rules.MaxWeight()
+	for i, item := range r.evidence.unmatched {
+		for _, key := range keys[i] {
+			if e := estimates[key]; e.reporters == 0 || e.last != item.Reporter {
+				estimates[key] = guardEstimate{e.score + item.Weight*weight, e.reporters + 1, item.Reporter}
+			}
+		}
+	}
+	return estimates
 }

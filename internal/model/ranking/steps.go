@@ -54,6 +54,9 @@ type Cuts struct {
 	// Earlier holds the cuts of the epochs before, newest first, one for each
 	// epoch of the window. It is empty when the window holds every report.
 	Earlier []uint64 `json:"earlier_cuts,omitempty"`
+	// Closed gives, by the Seq of each resolve or mark-false ruling that was made
+	// within the window, the last report saved before it was made.
+	Closed map[uint64]uint64 `json:"closed_cuts,omitempty"`
 }
 
 // Mark is how far a cloudlet's log is known to reach: the log's identity, a

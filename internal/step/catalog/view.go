@@ -26,7 +26,9 @@ type ViewEvent struct {
 	// Weight multiplies the event's score. It is zero for an event ruled
 	// resolved or false, which takes its reports but is not ranked.
 	Weight uint64
-	Kind   feature.Kind
+	// ClosedBy is the Seq of the latest resolve or mark-false in force on the event, or zero.
+	ClosedBy uint64
+	Kind     feature.Kind
 	// Kinds has bit zero set if pinned reports with no kind and no name belong.
 	Kinds feature.KindSet
 	// Shape and Names are sorted, so that a view is the same after a trip
