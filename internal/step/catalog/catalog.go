@@ -120,12 +120,12 @@ type Order struct {
 	Seq    uint64       `json:"seq"`
 	Action rules.Action `json:"action"`
 	// Events are those ruled on. A merge's survivor is first, and so is the
-	// part of a split that kept the ID.
+	// part of a split that kept the ID. A closing order gains those split from its event.
 	Events []ID   `json:"events"`
 	Title  string `json:"title,omitempty"`
 	Names  []Name `json:"names,omitempty"`
-	// Silent is true once the event that the order closes has had a window with no reports.
-	Silent bool `json:"silent,omitempty"`
+	// Epoch is the one in which it was carried out. The first releases left it out.
+	Epoch int64 `json:"epoch,omitempty"`
 }
 
 // Resolve returns the ID that id goes by now, after every merge. It reports
@@ -134,13 +134,46 @@ func (c *Catalog) Resolve(id ID) (ID, bool) {
 	if id == 0 || id > c.LastID {
 		return 0, false
 	}
+	return c.shownUnder(c.Orders, id), true
+}
+
+// shownUnder returns the ID that id would go by if only these orders were in force.
+func (c *Catalog) shownUnder(orders []Order, id ID) ID {
 	id = c.Heir(id)
-	for _, o := range c.Orders {
+	for _, o := range orders {
 		if o.Action == rules.Merge && c.Binds(o, id) {
 			id = c.Heir(o.Events[0])
 		}
 	}
-	return id, true
+	return id
+}
+
+// Closes reports whether o closes the reports that its event had.
+func (o Order) Closes() bool { return o.Action == rules.Resolve || o.Action == rules.MarkFalse }
+
+// Closing returns the resolve or mark-false in force on the event that id goes by.
+// Of several it is the newest. A later merge closes nothing that was open, so it
+// leaves the oldest of its parts' closings, or none if a part had none.
+func (c *Catalog) Closing(id ID) (Order, bool) {
+	o := c.closingUnder(c.Orders, id)
+	return o, o.Closes()
+}
+
+func (c *Catalog) closingUnder(orders []Order, id ID) Order {
+	id = c.shownUnder(orders, id)
+	for i, o := range slices.Backward(orders) {
+		if o.Closes() && slices.ContainsFunc(o.Events, func(e ID) bool { return c.shownUnder(orders[:i], e) == id }) {
+			return o
+		}
+		if o.Action == rules.Merge && c.Heir(o.Events[0]) == id {
+			closings := make([]Order, len(o.Events))
+			for j, part := range o.Events {
+				closings[j] = c.closingUnder(orders[:i], part)
+			}
+			return slices.MinFunc(closings, func(a, b Order) int { return cmp.Compare(a.Seq, b.Seq) })
+		}
+	}
+	return Order{}
 }
 
 // Heir is like Resolve, but leaves out merges that a ruling in force holds together.

@@ -23,10 +23,9 @@ type View struct {
 // ViewEvent is a live event in a View.
 type ViewEvent struct {
 	ID ID
-	// Weight multiplies the event's score. It is zero for an event ruled
-	// resolved or false, which takes its reports but is not ranked.
+	// Weight multiplies the event's score.
 	Weight uint64
-	// ClosedBy is the Seq of the latest resolve or mark-false in force on the event, or zero.
+	// ClosedBy is the Seq of the event's Catalog.Closing, or zero.
 	ClosedBy uint64
 	Kind     feature.Kind
 	// Kinds has bit zero set if pinned reports with no kind and no name belong.
@@ -52,18 +51,13 @@ func (c *Catalog) View(r *rules.Rules) *View {
 	slices.Sort(ids)
 	v := &View{Placeholders: slices.SortedFunc(slices.Values(c.Placeholders), comparePoints)}
 	for _, id := range slices.Compact(ids) {
-		e, orders := c.ruled(id)
+		e, _ := c.ruled(id)
 		viewed := e.Viewed(kinds)
-		if slices.ContainsFunc(orders, Order.Closes) {
-			viewed.Weight = 0
-		}
+		viewed.ClosedBy = c.closingUnder(c.Orders, id).Seq
 		v.Events = append(v.Events, viewed)
 	}
 	return v
 }
-
-// Closes reports whether o takes its event out of the ranking.
-func (o Order) Closes() bool { return o.Action == rules.Resolve || o.Action == rules.MarkFalse }
 
 // Viewed returns what matching needs of e.
 func (e *Event) Viewed(kinds *Kinds) ViewEvent {
@@ -100,7 +94,7 @@ const placeholderEntry = 0
 
 // Any other entry starts with the varint ID<<2 | sort, and goes on by its sort.
 const (
-	headerEntry = iota // heft*kindCodes + kind, weight, reach in km, and the other kinds as a bit set
+	headerEntry = iota // heft*kindCodes + kind, weight, reach in km, the other kinds as a bit set, and the closing ruling
 	discEntry          // latitude, longitude, radius in metres
 	nameEntry          // the name, to the end of the entry
 	fromEntry          // latitude, longitude
@@ -146,7 +140,7 @@ func startEntry(start uint64, at *geo.Point) (w wire.Writer) {
 func (e *ViewEvent) entries() []wire.Writer {
 	start := func(sort uint64, at *geo.Point) wire.Writer { return startEntry(uint64(e.ID)<<2|sort, at) }
 	header := start(headerEntry, nil)
-	for _, n := range []uint64{uint64(e.Heft)*kindCodes + uint64(e.Kind), e.Weight, uint64(e.Reach.Km), uint64(e.Kinds ^ mainBit(e.Kind))} {
+	for _, n := range []uint64{uint64(e.Heft)*kindCodes + uint64(e.Kind), e.Weight, uint64(e.Reach.Km), uint64(e.Kinds ^ mainBit(e.Kind)), e.ClosedBy} {
 		header.Uint(n)
 	}
 	entries := []wire.Writer{header}
@@ -203,7 +197,7 @@ func (e *ViewEvent) read(r *wire.Reader, start uint64, entry string) error {
 		both := r.UintUpTo((MaxHeft+1)*kindCodes - 1)
 		e.Heft, e.Kind = int64(both/kindCodes), feature.Kind(both%kindCodes)
 		e.Weight, e.Reach.Km = r.UintUpTo(maxWeight), int64(r.UintUpTo(maxReachKm))
-		e.Kinds = feature.KindSet(r.Uint()) ^ mainBit(e.Kind)
+		e.Kinds, e.ClosedBy = feature.KindSet(r.Uint())^mainBit(e.Kind), r.Uint()
 	case discEntry:
 		e.Shape = append(e.Shape, Disc{readPoint(r), int64(r.UintUpTo(MaxRadiusM))})
 	case fromEntry:

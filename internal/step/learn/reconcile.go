@@ -39,7 +39,6 @@ func (d *draft) reconcile(s *sample) {
 	}
 	if !d.growOnly {
 		d.noteAliases()
-		d.reopen(priors, bar)
 	}
 }
 
@@ -114,7 +113,7 @@ func (g *group) giveUp(part *group) {
 func (d *draft) carryOver(s *sample, p *prior, bar *bar) {
 	_, ranked := d.in.Ranked[d.shown(p.ID)]
 	e := p.Event
-	if stays := d.growOnly || p.fixed || ranked && len(p.items) > 0 || p.splits || bar.keeps(p); p.redundant || !stays {
+	if stays := d.growOnly || p.fixed || ranked && len(p.items) > 0 || p.splits || d.holdsClosed(p) || bar.keeps(p); p.redundant || !stays {
 		e.FadedAt = d.in.Epoch
 		d.Faded = append(d.Faded, e)
 		return

@@ -69,31 +69,6 @@ func TestAliasMergesTheEventKnownOnlyByIt(t *testing.T) {
 	w.wantIDs(ids{"a": 1, "b": 2, "far": 3})
 }
 
-func TestClosedEventIsRankedIfItReturnsAfterSilence(t *testing.T) {
-	for _, action := range []rules.Action{rules.Resolve, rules.MarkFalse} {
-		w := newWorld(t, 5)
-		wantWeight := func(want uint64) {
-			t.Helper()
-			if got := w.catalog.View(w.rules).Events[0].Weight; got != want {
-				t.Fatalf("%s: in epoch %d the weight is %d, want %d", action, w.epoch, got, want)
-			}
-		}
-		w.tell(bridge).wantReview()
-		w.rule(on(action, "E-1")).wantReview("ruling [E-1] []")
-		w.wantReview()
-		wantWeight(0)
-		w.tell().wantReview()
-		// A revision may revive it first, and cannot announce anything.
-		w.catalog = Grow(w.catalog, w.tell(bridge).input())
-		w.wantReview("ruling [E-1] [] no longer holds: the event fell silent and is reported again, so it is ranked again")
-		w.wantIDs(ids{"bridge": 1})
-		wantWeight(1)
-		w.rule(on(action, "E-1")).wantReview("ruling [E-1] []")
-		w.wantReview()
-		wantWeight(0)
-	}
-}
-
 func TestDroppedPlaceAliasAnnouncesTheSplitThatItCauses(t *testing.T) {
 	w, blaze := newWorld(t, 6, school), fire("a", 30, "fire at Cypress School", 0)
 	w.rule(rules.Ruling{Action: rules.AddAlias, Name: school.Name, Aliases: []string{"Zorblat"}})

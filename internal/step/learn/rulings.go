@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
@@ -74,15 +75,14 @@ func (d *draft) apply(r rules.Ruling, cause ranking.Change) error {
 	if err != nil {
 		return err
 	}
-	o := catalog.Order{Seq: r.Seq, Action: r.Action, Events: ids}
+	o := catalog.Order{Seq: r.Seq, Action: r.Action, Events: ids, Epoch: d.in.Epoch}
 	switch r.Action {
 	case rules.Merge, rules.KeepApart:
 		if len(ids) < 2 {
 			return fmt.Errorf("these are one event already, %v: to part it, rule a split", ids[0])
 		}
 		if r.Action == rules.Merge {
-			sortDown(ids, func(id catalog.ID) int64 { return int64(d.in.Ranked[id]) })
-			d.announce(as(ranking.Merge, cause), ids, ids[:1])
+			d.ruleMerge(ids, cause)
 		}
 	case rules.Split:
 		if o.Events, err = d.split(ids[0], r); err != nil {
@@ -99,6 +99,44 @@ func (d *draft) apply(r rules.Ruling, cause ranking.Change) error {
 	}
 	d.Orders = append(d.Orders, o)
 	return nil
+}
+
+// ruleMerge puts first the survivor of ids, which is the heaviest and rather an
+// open one than a closed one, and announces their merge.
+func (d *draft) ruleMerge(ids []catalog.ID, cause ranking.Change) {
+	sortDown(ids, func(id catalog.ID) int64 {
+		if d.closed(id) {
+			return 2 * int64(d.in.Ranked[id])
+		}
+		return 2*int64(d.in.Ranked[id]) + 1
+	})
+	if closed := filter(ids, d.closed); len(closed) > 0 && len(closed) < len(ids) {
+		cause.Note = strings.Join(idTexts(closed), " and ") + " had been closed: as part of an open event, its reports count again"
+	}
+	d.announce(as(ranking.Merge, cause), ids, ids[:1])
+}
+
+func (d *draft) closed(id catalog.ID) bool {
+	_, closed := d.Closing(id)
+	return closed
+}
+
+// holdsClosed reports whether the window may still have reports that a ruling on p
+// closed. If p faded, they could pass to an open event.
+func (d *draft) holdsClosed(p *prior) bool {
+	o, closed := d.Closing(p.ID)
+	window := int64(d.in.Rules.Settings.Window)
+	return closed && (window == rules.WindowAll || d.in.Epoch < o.Epoch+window || o.Epoch == 0 && len(p.items) > 0)
+}
+
+// inheritClosing keeps closed the reports that part takes from whole.
+func (d *draft) inheritClosing(whole, part catalog.ID) {
+	closing, closed := d.Closing(whole)
+	if !closed || d.closed(part) {
+		return
+	}
+	i := slices.IndexFunc(d.Orders, func(o catalog.Order) bool { return o.Seq == closing.Seq })
+	d.Orders[i].Events = append(slices.Clip(closing.Events), part)
 }
 
 // mergeNamesakes joins to the event that alias names those of its town and kind
@@ -223,6 +261,7 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	smaller := d.found(parts[1])
 	*whole = parts[0]
 	d.Events = append(d.Events, smaller)
+	d.inheritClosing(id, smaller.ID)
 	return []catalog.ID{id, smaller.ID}, nil
 }
 

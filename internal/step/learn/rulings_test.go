@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"maps"
 	"strings"
 	"testing"
 
@@ -77,20 +78,63 @@ func TestRuledSplit(t *testing.T) {
 	}
 }
 
-func TestClosedEventKeepsItsReportsUnranked(t *testing.T) {
+// wantClosedBy checks which ruling closes each event of the view, as a cloudlet reads it.
+func (w *world) wantClosedBy(want map[catalog.ID]uint64) {
+	w.t.Helper()
+	view, err := catalog.ParseView(w.catalog.View(w.rules).Entries())
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	got := map[catalog.ID]uint64{}
+	for _, e := range view.Events {
+		if got[e.ID] = e.ClosedBy; e.Weight != 1 {
+			w.t.Errorf("the weight of %v is %d", e.ID, e.Weight)
+		}
+	}
+	if !maps.Equal(got, want) {
+		w.t.Fatalf("epoch %d: closed by %v, want %v", w.epoch, got, want)
+	}
+}
+
+type closedBy = map[catalog.ID]uint64
+
+func TestClosedEventKeepsItsIDAndItsNewestRuling(t *testing.T) {
 	for _, action := range []rules.Action{rules.Resolve, rules.MarkFalse} {
 		w := newWorld(t, 4)
 		w.tell(bridge).wantReview()
 		w.rule(on(action, "E-1")).wantReview("ruling [E-1] []")
+		w.tell().wantReview()
+		w.wantClosedBy(closedBy{1: 1})
+		w.tell(bridge).wantReview()
 		w.wantIDs(ids{"bridge": 1})
-		if weight := w.catalog.View(w.rules).Events[0].Weight; weight != 0 {
-			t.Errorf("after %s the weight is %d", action, weight)
-		}
+		w.rule(on(rules.Resolve, "E-1")).wantReview("ruling [E-1] []")
+		w.wantClosedBy(closedBy{1: 2})
+		w.undo(2).wantReview("ruling [] []")
+		w.wantClosedBy(closedBy{1: 1})
 		w.undo(1).wantReview("ruling [] []")
-		if weight := w.catalog.View(w.rules).Events[0].Weight; weight != 1 {
-			t.Errorf("after undoing %s the weight is %d", action, weight)
-		}
+		w.wantClosedBy(closedBy{1: 0})
 	}
+}
+
+func TestMergeClosesNothingThatWasOpen(t *testing.T) {
+	w := newWorld(t, 4)
+	w.tell(twoFires("b")...).wantReview()
+	w.rule(on(rules.Resolve, "E-1")).rule(on(rules.Merge, "E-1", "E-2"))
+	w.wantReview("ruling [E-1] []", "ruling [E-1 E-2] []", "merge [E-2 E-1] [E-2] E-1 had been closed: as part of an open event, its reports count again")
+	w.wantClosedBy(closedBy{2: 0})
+	w.rule(on(rules.MarkFalse, "E-1")).review()
+	w.wantClosedBy(closedBy{2: 3})
+	w.undo(3).undo(2).review()
+	w.wantClosedBy(closedBy{1: 1, 2: 0})
+	w.rule(on(rules.Resolve, "E-2")).rule(on(rules.Merge, "E-1", "E-2")).review()
+	w.wantClosedBy(closedBy{1: 1})
+}
+
+func TestBothPartsOfAClosedEventStayClosed(t *testing.T) {
+	w := newWorld(t, 4)
+	w.tell(fire("a", 30, "fire at Cypress School", 0), fire("a", 20, "fire at Heron Market", 0)).wantReview()
+	w.rule(on(rules.Resolve, "E-1")).rule(rules.Ruling{Action: rules.Split, Events: []string{"E-1"}, Name: "Heron Market"}).review()
+	w.wantClosedBy(closedBy{1: 1, 2: 1})
 }
 
 func TestRenameAndAlias(t *testing.T) {
