@@ -12,6 +12,9 @@ type Report struct {
 	Text     string    `json:"text,omitempty"`
 	Tags     []string  `json:"tags,omitempty"`
 	Location *Location `json:"location,omitempty"`
+	// Corrects, unless zero, is the seq that this cloudlet gave an earlier report of
+	// the same reporter. This report replaces it.
+	Corrects uint64 `json:"corrects,omitempty"`
 }
 
 // Location is a pin in degrees. Zero in both Lat and Lon means no pin, and a

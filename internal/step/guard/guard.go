@@ -56,10 +56,10 @@ func (d Divided) Keys(keys []Key, f *feature.Features) []Key {
 	return keys
 }
 
-// Guarded reports whether a report has a place or a name. One with neither can
-// belong to no event, and counts under no guard.
+// Guarded reports whether a report is of trouble, and has a place or a name. No
+// other can found an event, or counts under a guard.
 func Guarded(f *feature.Features) bool {
-	return f.Source == feature.Pin || f.Source == feature.Gazetteer || len(f.Phrases) > 0
+	return f.Stance == feature.Happening && (f.Source == feature.Pin || f.Source == feature.Gazetteer || len(f.Phrases) > 0)
 }
 
 // windows appends the undivided windows around p, going on to the next size

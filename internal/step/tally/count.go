@@ -1,96 +1,134 @@
 package tally
 
 import (
-	"cmp"
+	"math"
 	"slices"
 
+	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 )
 
-// Sum is an event's score and the number of reporters behind it.
+// Sum is an event's score, the number of reporters behind it, and the number
+// whose newest word denies it or says that it is over.
 type Sum struct {
-	Score, Reporters uint64
+	Score, Reporters, Disputed uint64
+}
+
+// Add adds another sum to s.
+func (s *Sum) Add(other Sum) {
+	*s = Sum{s.Score + other.Score, s.Reporters + other.Reporters, s.Disputed + other.Disputed}
+}
+
+// KindCount is a number of reports of trouble whose main kind is Kind.
+type KindCount struct {
+	Kind    feature.Kind
+	Reports uint64
+}
+
+// ByKind counts reports by rising kind. It holds no count of zero.
+type ByKind []KindCount
+
+// Add adds other counts to c.
+func (c *ByKind) Add(other ByKind) {
+	for _, count := range other {
+		c.add(count.Kind, count.Reports)
+	}
+}
+
+// Of returns the count of a kind.
+func (c ByKind) Of(kind feature.Kind) uint64 {
+	if i := slices.IndexFunc(c, func(count KindCount) bool { return count.Kind == kind }); i >= 0 {
+		return c[i].Reports
+	}
+	return 0
+}
+
+// Total adds up the counts.
+func (c ByKind) Total() (reports uint64) {
+	for _, count := range c {
+		reports += count.Reports
+	}
+	return reports
+}
+
+func (c *ByKind) add(kind feature.Kind, reports uint64) {
+	i := 0
+	for i < len(*c) && (*c)[i].Kind < kind {
+		i++
+	}
+	if i == len(*c) || (*c)[i].Kind != kind {
+		*c = slices.Insert(*c, i, KindCount{Kind: kind})
+	}
+	if (*c)[i].Reports += reports; (*c)[i].Reports == 0 {
+		*c = append(ByKind(nil), slices.Delete(*c, i, i+1)...)
+	}
 }
 
 // Sums is one cloudlet's share of every score at an epoch's cut.
 type Sums struct {
-	// Events is indexed like the scheme's events.
-	Events []Sum
-	Guards map[guard.Key]uint64
-	// All is every vote, and Unmatched those that count under guards.
+	// Events is indexed like the scheme's events, and so is Members, which counts their reports.
+	Events  []Sum
+	Members []ByKind
+	Guards  map[guard.Key]uint64
+	// Totals counts every report of trouble that nothing has replaced.
+	Totals ByKind
+	// All is every vote, and Unmatched those that a sample of the guards draws from.
 	All, Unmatched Load
 }
 
 // Count sums the window under a scheme. Under each key a reporter counts once,
 // with the value of their newest report there.
 func (w *Window) Count(s *Scheme) *Sums {
-	type ballot struct {
-		reporter, value uint64
-		vote            *Vote
-	}
-	var ballots []ballot
-	for vote, value := range w.Newest(Final) {
-		ballots = append(ballots, ballot{vote.Reporter, value, vote})
-	}
-	slices.SortFunc(ballots, func(a, b ballot) int {
-		return cmp.Or(cmp.Compare(a.reporter, b.reporter), cmp.Compare(b.value, a.value))
-	})
-
-	sums := &Sums{Events: make([]Sum, len(s.Events))}
-	lastVoter := make([]int, len(s.Events))
-	guards := NewGuardSums()
-	var keys []guard.Key
-	voter := 0
-	for i, b := range ballots {
-		if i == 0 || b.reporter != ballots[i-1].reporter {
-			voter++
-		}
-		sums.All.Add(Load{1, b.value})
-		event := s.Match(&b.vote.Features, w.Site)
-		switch {
-		case event >= 0 && lastVoter[event] != voter:
-			lastVoter[event] = voter
-			sums.Events[event].Score += b.value * s.Events[event].Weight
-			sums.Events[event].Reporters++
-		case event < 0 && guard.Guarded(&b.vote.Features):
-			sums.Unmatched.Add(Load{1, b.value})
-			keys = s.divided.Keys(keys[:0], &b.vote.Features)
-			guards.Add(keys, b.reporter, b.value*s.guardWeight)
-		}
-	}
-	sums.Guards = guards.Scores
+	sums := &Sums{Events: make([]Sum, len(s.Events)), Members: make([]ByKind, len(s.Events)), Guards: map[guard.Key]uint64{}}
+	w.count(s, sums, nil, 1)
 	return sums
 }
 
 // CountOn turns the sums of the window's votes up to through into those of all
-// its votes. It counts again only the reporters who have spoken since.
+// its votes. It counts again only the reporters whom the newer votes affect.
 func (w *Window) CountOn(s *Scheme, sums *Sums, through uint64) {
-	spoke := map[uint64]bool{}
+	affected, corrected, forwards := map[uint64]bool{}, map[uint64]bool{}, map[uint32]bool{}
 	for vote := range w.Newest(Final) {
-		if vote.Seq <= through {
-			break
+		if vote.Seq > through {
+			affected[vote.Reporter], corrected[vote.Corrects] = true, true
 		}
-		spoke[vote.Reporter] = true
-	}
-	theirs := Window{Site: w.Site, Cuts: w.Cuts}
-	for vote := range w.Newest(Final) {
-		if spoke[vote.Reporter] {
-			theirs.Votes = append(theirs.Votes, *vote)
+		if vote.Forward != 0 && (vote.Seq > through || corrected[vote.Seq] || forwards[vote.Forward]) {
+			affected[vote.Reporter], forwards[vote.Forward] = true, true
 		}
 	}
-	slices.Reverse(theirs.Votes)
-	now := theirs.Count(s)
-	theirs.Cuts.Cut = through
-	before := theirs.Count(s)
+	earlier := *w
+	earlier.Cuts.Cut = through
+	const minusOne = math.MaxUint64
+	earlier.count(s, sums, affected, minusOne)
+	w.count(s, sums, affected, 1)
+}
 
-	sums.All.Add(Load{now.All.Reports - before.All.Reports, now.All.Mass - before.All.Mass})
-	sums.Unmatched.Add(Load{now.Unmatched.Reports - before.Unmatched.Reports, now.Unmatched.Mass - before.Unmatched.Mass})
-	for i, sum := range now.Events {
-		sums.Events[i].Score += sum.Score - before.Events[i].Score
-		sums.Events[i].Reporters += sum.Reporters - before.Events[i].Reporters
-	}
-	for key, score := range now.Guards {
-		sums.Guards[key] += score - before.Guards[key]
+// count adds the ballots of some reporters to sums, times one or minus one.
+func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64) {
+	guards := GuardSums{Scores: sums.Guards}
+	var keys []guard.Key
+	for ballots := range w.byReporter(s, only) {
+		for _, b := range ballots {
+			load := Load{times, times * b.value}
+			sums.All.Add(load)
+			if b.Stance == feature.Happening && !b.replaced {
+				sums.Totals.add(b.Kind, times)
+			}
+			switch {
+			case b.role == scoring:
+				sums.Events[b.event].Add(Sum{Score: load.Mass * s.Events[b.event].Weight, Reporters: times})
+				fallthrough
+			case b.role == backing:
+				sums.Members[b.event].add(b.Kind, times)
+			case b.role == disputing:
+				sums.Events[b.event].Disputed += times
+			case b.event < 0 && guard.Guarded(&b.Features):
+				if sums.Unmatched.Add(load); !b.replaced {
+					keys = s.divided.Keys(keys[:0], &b.Features)
+					guards.Add(keys, b.reporter, load.Mass*s.guardWeight)
+				}
+			}
+		}
 	}
 }
 
@@ -115,7 +153,9 @@ func (g *GuardSums) Add(keys []guard.Key, reporter, value uint64) {
 	for _, key := range keys {
 		if at, found := slices.BinarySearch(g.counted, key); !found {
 			g.counted = slices.Insert(g.counted, at, key)
-			g.Scores[key] += value
+			if g.Scores[key] += value; g.Scores[key] == 0 {
+				delete(g.Scores, key)
+			}
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 // Query describes a sample of votes, drawn by hash in proportion to their
 // value. A stride is the mass that one drawn vote stands for: at a stride of 1
 // every vote is drawn, and a longer stride draws a subset of a shorter one.
+// Only a stride of 1 draws the votes that are no report of trouble.
 type Query struct {
 	At Moment
 	// Stride applies to every vote that the query covers, unless Guards is set.
@@ -33,6 +34,9 @@ type Drawn struct {
 
 // Device returns the part of Reporter that travels with evidence.
 func (v *Vote) Device() uint32 { return uint32(v.Reporter) }
+
+// Voice is the same for the votes of one device, and for all forwards of one text.
+func (v *Vote) Voice() uint32 { return cmp.Or(v.Forward, v.Device()) }
 
 // maxRepeats bounds how often a thinned sample holds one sender saying one thing.
 const maxRepeats = 3
@@ -66,6 +70,9 @@ func (w *Window) SampleFrom(q Query, floor uint64) []Drawn {
 			}
 		}
 		stride = max(stride, floor)
+		if stride > 1 && vote.Stance != feature.Happening {
+			continue
+		}
 		lot := vote.lot()
 		if stride > value && uint64(lot) >= value<<32/stride {
 			continue
@@ -105,5 +112,5 @@ func (v *Vote) lot() uint32 {
 	case len(v.Phrases) > 0:
 		about = xxhash.Sum64String(v.Phrases[0].Text)
 	}
-	return uint32(guard.Mix(uint64(v.Device()), uint64(v.Kind), about) >> 32)
+	return uint32(guard.Mix(uint64(v.Voice()), uint64(v.Kind), about) >> 32)
 }

@@ -80,7 +80,7 @@ func (s *Scheme) Match(f *feature.Features, site *geo.Point) int {
 func (s *Scheme) WeighDistricts(sums *[guard.Districts]uint64, sample []Drawn, site *geo.Point) {
 	var keys []guard.Key
 	for _, d := range sample {
-		if s.Match(&d.Features, site) >= 0 {
+		if !guard.Guarded(&d.Features) || s.Match(&d.Features, site) >= 0 {
 			continue
 		}
 		keys = s.divided.Keys(keys[:0], &d.Features)

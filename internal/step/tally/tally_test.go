@@ -95,7 +95,7 @@ func TestCountFollowsTheContract(t *testing.T) {
 		events, guards := make([]Sum, 2), map[guard.Key]uint64{}
 		for b, v := range newest {
 			if b.event >= 0 {
-				events[b.event] = Sum{events[b.event].Score + v, events[b.event].Reporters + 1}
+				events[b.event] = Sum{Score: events[b.event].Score + v, Reporters: events[b.event].Reporters + 1}
 			} else {
 				guards[b.key] += v
 			}

@@ -18,6 +18,11 @@ type Vote struct {
 	Seq uint64
 	// Reporter is a hash of the cloudlet and the sending device.
 	Reporter uint64
+	// Corrects, unless zero, is the Seq of the reporter's earlier vote that this replaces.
+	Corrects uint64
+	// Forward, unless zero, is a hash of the text that the report passes on. Of the
+	// forwards of one text at a cloudlet, only the newest counts.
+	Forward uint32
 	feature.Features
 }
 
@@ -53,5 +58,9 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 		identity.Uint(seq)
 	}
 	hash := sha256.Sum256(identity)
-	return Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Features: r.Extractor.Extract(rep, site)}, true
+	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Features: r.Extractor.Extract(rep, site)}
+	if text, ok := feature.Forward(rep.Text); ok {
+		vote.Forward = max(uint32(text), 1)
+	}
+	return vote, true
 }

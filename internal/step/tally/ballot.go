@@ -1,0 +1,166 @@
+package tally
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"crest/internal/step/feature"
+)
+
+// ballot is a vote of the window under a scheme.
+type ballot struct {
+	*Vote
+	reporter, value uint64
+	// event is the one that the vote speaks of, or -1.
+	event int32
+	// replaced is true if a correction, or a newer forward of the same text, took its place.
+	replaced bool
+	role     role
+}
+
+// role is what a ballot does for its event.
+type role uint8
+
+const (
+	// idle ballots were withdrawn, closed by a ruling or replaced, or say nothing.
+	idle role = iota
+	// scoring is a reporter's newest statement on the event, if it is of trouble.
+	scoring
+	// backing is an earlier report of trouble by a reporter who scores.
+	backing
+	// disputing is a reporter's newest statement, if it denies the event or ends it.
+	disputing
+)
+
+// byReporter yields each reporter's ballots, newest first. If only is not nil,
+// it skips the reporters who are not in it.
+func (w *Window) byReporter(s *Scheme, only map[uint64]bool) iter.Seq[[]ballot] {
+	return func(yield func([]ballot) bool) {
+		var ballots []ballot
+		type target struct{ reporter, seq uint64 }
+		corrected, forwarded := map[target]bool{}, map[uint32]bool{}
+		for vote, value := range w.Newest(Final) {
+			replaced := corrected[target{vote.Reporter, vote.Seq}]
+			if vote.Corrects != 0 {
+				corrected[target{vote.Reporter, vote.Corrects}] = true
+			}
+			if vote.Forward != 0 && !replaced {
+				replaced, forwarded[vote.Forward] = forwarded[vote.Forward], true
+			}
+			if only == nil || only[vote.Reporter] {
+				ballots = append(ballots, ballot{Vote: vote, reporter: vote.Reporter, value: value, replaced: replaced})
+			}
+		}
+		slices.SortFunc(ballots, func(a, b ballot) int {
+			if a.reporter != b.reporter {
+				return cmp.Compare(a.reporter, b.reporter)
+			}
+			return cmp.Compare(b.Seq, a.Seq)
+		})
+
+		judge := judge{window: w, scheme: s, verdicts: make([]verdict, len(s.Events))}
+		for len(ballots) > 0 {
+			n := 1
+			for n < len(ballots) && ballots[n].reporter == ballots[0].reporter {
+				n++
+			}
+			if judge.decide(ballots[:n]); !yield(ballots[:n]) {
+				return
+			}
+			ballots = ballots[n:]
+		}
+	}
+}
+
+// judge gives ballots their events and roles, one reporter after another.
+type judge struct {
+	window *Window
+	scheme *Scheme
+	// verdicts is indexed like the events. turn counts the reporters.
+	verdicts []verdict
+	turn     int
+}
+
+// verdict holds the last turn in which each thing was true of an event.
+type verdict struct {
+	// spoken: a newer statement has been seen. ended: no older one matters.
+	spoken, ended int
+}
+
+func (j *judge) decide(ballots []ballot) {
+	j.turn++
+	j.match(ballots)
+	for i := range ballots {
+		b := &ballots[i]
+		if b.event < 0 || b.replaced {
+			continue
+		}
+		v := &j.verdicts[b.event]
+		switch {
+		case v.ended == j.turn || j.closed(b):
+		case b.Stance == feature.Disputing:
+			if v.ended = j.turn; v.spoken != j.turn {
+				b.role = disputing
+			}
+		case v.spoken == j.turn:
+			b.role = backing
+		default:
+			b.role, v.spoken = scoring, j.turn
+		}
+	}
+}
+
+// match finds each ballot's event, and ends the reporter's say in those that a
+// ruling closed with their vote in it.
+func (j *judge) match(ballots []ballot) {
+	var last *ballot
+	for i := range slices.Backward(ballots) {
+		b := &ballots[i]
+		if b.event = -1; b.Stance != feature.Aside {
+			b.event = int32(j.scheme.Match(&b.Features, j.window.Site))
+		}
+		switch {
+		case b.replaced:
+		case b.Stance == feature.Happening:
+			if last = b; b.event >= 0 && j.closed(b) {
+				j.verdicts[b.event].ended = j.turn
+			}
+		case b.Stance == feature.Disputing && b.event < 0 && last != nil && takesBack(b.Vote, last.Vote):
+			b.event = last.event
+		}
+	}
+}
+
+func (j *judge) closed(b *ballot) bool {
+	ruling := j.scheme.Events[b.event].ClosedBy
+	return ruling != 0 && b.Seq <= j.window.Cuts.Closed[ruling]
+}
+
+// takesBack reports whether a dispute that matches no event, such as "false alarm"
+// or "we are safe now", is about its sender's last report of trouble.
+func takesBack(dispute, last *Vote) bool {
+	return len(dispute.Phrases) == 0 && (dispute.Kind == 0 || dispute.Kinds&last.Kinds != 0)
+}
+
+// Member is a vote that counts for an event.
+type Member struct {
+	*Vote
+	// Event is an index of the scheme's events.
+	Event int
+}
+
+// Members returns the votes that count for the scheme's events, newest first. A
+// vote that matches an event is left out if it is no report of trouble, or was
+// corrected, withdrawn, forwarded again, or closed by a ruling.
+func (w *Window) Members(s *Scheme) (members []Member) {
+	for ballots := range w.byReporter(s, nil) {
+		for _, b := range ballots {
+			if b.role == scoring || b.role == backing {
+				members = append(members, Member{b.Vote, int(b.event)})
+			}
+		}
+	}
+	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(b.Seq, a.Seq) })
+	return members
+}
