@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -32,6 +33,7 @@ var rulingCommands = []rulingCommand{
 		`--place "Pelican Bridge" "puente viejo"`, cobra.MinimumNArgs(1), []string{"place"}, fillAliases},
 	{rules.Resolve, "EVENT", "Take an event that is dealt with out of the ranking", "E-142", cobra.ExactArgs(1), nil, fillEvents},
 	{rules.MarkFalse, "EVENT", "Take an event that did not happen out of the ranking", "E-177", cobra.ExactArgs(1), nil, fillEvents},
+	{rules.Dismiss, "EVENT...", "Take events that were announced as late off the board", "E-190", cobra.MinimumNArgs(1), nil, fillEvents},
 	{rules.Mute, "REPORTER", `Stop counting the reports that carry this "reporter"`, "device-8841", cobra.ExactArgs(1), nil, fillReporter},
 	{rules.Undo, "RULING", "Undo a ruling, by its number in `crest rule list`", "12", cobra.ExactArgs(1), nil, fillUndo},
 }
@@ -79,8 +81,8 @@ func (c rulingCommand) build(hub *hubFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Ruling %d holds from epoch %d: %s\nTo take it back: crest rule undo %d\n",
-			r.Seq, r.FromEpoch, describeRuling(*r), r.Seq)
+		fmt.Fprintf(cmd.OutOrStdout(), "Ruling %d holds from epoch %d: %s\nIt was made by %q at %s. To take it back: crest rule undo %d\n",
+			r.Seq, r.FromEpoch, describeRuling(*r), r.By, r.At.Format(time.RFC3339), r.Seq)
 		return nil
 	})
 	flags := cmd.Flags()

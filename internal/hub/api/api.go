@@ -35,6 +35,16 @@ type LinkState struct {
 	Up        bool
 	SilentFor time.Duration
 	Usage     link.Usage
+	// Limited is how many reports of the last ten minutes met a limit at the
+	// cloudlet, and so count for less than their senders would.
+	Limited int64
+}
+
+// Identity tells one cluster from every other.
+type Identity struct {
+	ID string
+	// Drill means that its events are an exercise.
+	Drill bool
 }
 
 // Admin is what a hub hands out with new tokens and enrolments.
@@ -43,6 +53,8 @@ type Admin struct {
 	Pin string
 	// HubKeys and Dial are the hubs' public keys and UDP addresses.
 	HubKeys, Dial []string
+	// Form is where a cloudlet takes reports.
+	Form string
 }
 
 // Options are what the API serves.
@@ -58,6 +70,12 @@ type Options struct {
 	Unready func() error
 	// Links gives the cloudlets' links by their IDs, and none at a hub that does not lead.
 	Links func() map[string]LinkState
+	// Cluster, if set, gives the cluster's identity.
+	Cluster func() Identity
+	// Clock, if set, says whether the machine's wall clock has jumped, and
+	// AcceptClock has the fleet follow it, and returns the step.
+	Clock       func() ClockState
+	AcceptClock func(access.Act) (time.Duration, error)
 	// Hub is the hub's ID.
 	Hub string
 	// HubURLs holds the address of each hub by its ID, as a browser reaches it.
@@ -106,4 +124,15 @@ func New(o Options) http.Handler {
 
 func noSuchPath(w http.ResponseWriter, r *http.Request) {
 	writeError(w, fail(http.StatusNotFound, "a hub has no %s; rankings are at /v1/rankings/latest, and reports go to a cloudlet", r.URL.Path))
+}
+
+// identity names a cluster that has no ID by its first rules.
+func (s *server) identity() (id Identity) {
+	if s.Cluster != nil {
+		id = s.Cluster()
+	}
+	if id.ID == "" {
+		id.ID = s.Ledger.Version(s.Ledger.FirstRules())
+	}
+	return id
 }

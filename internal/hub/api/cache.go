@@ -21,6 +21,7 @@ const (
 // source at every use, so none is ever behind.
 type caches struct {
 	rankings *lru.Cache[int64, *ranking.Ranking]
+	placings *lru.Cache[revisionKey, []placing]
 	maps     *lru.Cache[mapKey, func() (*body, error)]
 	// paging lets only one of many readers make a page.
 	paging sync.Mutex
@@ -30,6 +31,7 @@ type caches struct {
 func newCaches() *caches {
 	return &caches{
 		rankings: newLRU[int64, *ranking.Ranking](keptRankings),
+		placings: newLRU[revisionKey, []placing](longestShift),
 		maps:     newLRU[mapKey, func() (*body, error)](2),
 		pages:    newLRU[pageKey, *page](keptPages),
 	}
@@ -54,9 +56,13 @@ func (s *server) rankingOf(epoch int64) (*ranking.Ranking, error) {
 	return found, err
 }
 
-type pageKey struct {
+type revisionKey struct {
 	epoch    int64
 	revision int
+}
+
+type pageKey struct {
+	revisionKey
 	redacted bool
 }
 
@@ -68,7 +74,7 @@ type page struct {
 
 // pageOf returns the same page while the ranking's photos stay the same.
 func (s *server) pageOf(source *ranking.Ranking, redacted bool) *page {
-	key, photos := pageKey{source.Epoch, source.Revision, redacted}, s.photoIDs(source)
+	key, photos := pageKey{revisionKey{source.Epoch, source.Revision}, redacted}, s.photoIDs(source)
 	s.paging.Lock()
 	defer s.paging.Unlock()
 	if p, ok := s.pages.Get(key); ok && slices.EqualFunc(p.photos, photos, slices.Equal) {

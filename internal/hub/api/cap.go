@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/xml"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -32,7 +33,7 @@ type capAlert struct {
 }
 
 type capInfo struct {
-	Category    string         `xml:"category"`
+	Categories  []string       `xml:"category"`
 	Event       string         `xml:"event"`
 	Urgency     string         `xml:"urgency"`
 	Severity    string         `xml:"severity"`
@@ -50,8 +51,8 @@ type capParameter struct {
 }
 
 type capArea struct {
-	Description string `xml:"areaDesc"`
-	Circle      string `xml:"circle"`
+	Description string   `xml:"areaDesc"`
+	Circles     []string `xml:"circle"`
 }
 
 // encodeCAP writes a ranking as one message with an info block for each event.
@@ -59,12 +60,19 @@ type capArea struct {
 // missed some is left with only this one. It leaves photos out, because a
 // message must not change once sent.
 func (s *server) encodeCAP(r *ranking.Ranking) ([]byte, error) {
-	first := s.Ledger.FirstRules()
-	life := capLifeEpochs * first.Settings.Epoch()
+	cluster := s.identity()
+	life := capLifeEpochs * s.Ledger.FirstRules().Settings.Epoch()
+	sender := "crest-" + cluster.ID
 	alert := capAlert{
-		Identifier: capIdentifier(r.Epoch, r.Revision), Sender: "crest-" + s.Ledger.Version(first), Sent: capTime(r.PublishedAt),
+		Identifier: capIdentifier(sender, r.Epoch, r.Revision), Sender: sender, Sent: capTime(r.PublishedAt),
 		Status: "Actual", Scope: "Restricted", Restriction: "For responders: unverified reports from the public",
 		Note: fmt.Sprintf("Epoch %d, revision %d, %s", r.Epoch, r.Revision, coverage(r)),
+	}
+	if cluster.Drill {
+		alert.Status = "Exercise"
+	}
+	if n := len(r.Unresolved); n > 0 {
+		alert.Note += fmt.Sprintf(", unresolved groups of reports: %d", n)
 	}
 	references, late := s.capReferences(r, alert.Sender, life)
 	if late {
@@ -74,7 +82,7 @@ func (s *server) encodeCAP(r *ranking.Ranking) ([]byte, error) {
 	switch {
 	case len(references) == 0:
 		alert.MsgType = "Alert"
-	case len(r.Events) == 0 && r.Complete: // only the whole fleet can say that nothing is left
+	case len(r.Events) == 0 && r.Complete && len(r.Unresolved) == 0: // or else something may be left
 		alert.MsgType = "Cancel"
 	default:
 		alert.MsgType = "Update"
@@ -94,7 +102,7 @@ func (s *server) capReferences(r *ranking.Ranking, sender string, life time.Dura
 			return nil, true
 		}
 		if p.At.Add(life).After(r.PublishedAt) {
-			references = append(references, sender+","+capIdentifier(p.Epoch, p.Revision)+","+capTime(p.At))
+			references = append(references, sender+","+capIdentifier(sender, p.Epoch, p.Revision)+","+capTime(p.At))
 		}
 	}
 	return references, false
@@ -115,11 +123,12 @@ func capMissing(r *ranking.Ranking) string {
 // says nothing of them.
 func capInfos(r *ranking.Ranking, note string, expires time.Time) []capInfo {
 	status := capInfo{
-		Category: "Other", Event: "none", Urgency: "Unknown", Severity: "Unknown", Certainty: "Unknown",
+		Categories: []string{"Other"}, Event: "none", Urgency: "Unknown", Severity: "Unknown", Certainty: "Unknown",
 		Expires: capTime(expires), Headline: "No events are ranked", Description: note + ".",
 		Parameters: []capParameter{
 			{"epoch", strconv.FormatInt(r.Epoch, 10)}, {"revision", strconv.Itoa(r.Revision)},
 			{"complete", strconv.FormatBool(r.Complete)}, {"coverage", coverage(r)}, {"missing", missingIDs(r)},
+			{"unresolved", strconv.Itoa(len(r.Unresolved))}, {"unresolved_groups", unresolvedGroups(r)}, {"totals", totals(r)},
 		},
 	}
 	if len(r.Events) == 0 {
@@ -128,23 +137,61 @@ func capInfos(r *ranking.Ranking, note string, expires time.Time) []capInfo {
 	infos := make([]capInfo, len(r.Events))
 	for i, e := range r.Events {
 		info := status
-		info.Event, info.Headline = cmp.Or(e.Kind, "event"), e.Title
-		info.Description = fmt.Sprintf("Rank %d, from %d reporters. %s.", e.Rank, e.Reporters, note)
+		info.Categories, info.Event, info.Headline = capCategoriesOf(e), cmp.Or(e.Kind, "event"), e.Title
+		var disputed string
+		if e.Disputed > 0 {
+			disputed = fmt.Sprintf("; disputed by %d", e.Disputed)
+		}
+		info.Description = fmt.Sprintf("Rank %d, from %d reporters%s. %s.", e.Rank, e.Reporters, disputed, note)
 		info.Parameters = append([]capParameter{
 			{"id", e.ID}, {"rank", strconv.Itoa(e.Rank)},
 			{"score", strconv.FormatUint(e.Score, 10)}, {"reporters", strconv.FormatUint(e.Reporters, 10)},
+			{"disputed", strconv.FormatUint(e.Disputed, 10)}, {"kinds", strings.Join(kindsOf(e), "|")},
 		}, status.Parameters...)
-		if at := e.Location; at != nil {
-			circle := fmt.Sprintf("%s,%s %.3f", degrees(at.Lat), degrees(at.Lon), float64(e.ExtentM)/1000)
-			info.Area = &capArea{cmp.Or(e.Place, e.Title), circle}
+		area := e.Area
+		if len(area) == 0 && e.Location != nil {
+			area = []ranking.Circle{{Location: *e.Location, RadiusM: e.ExtentM}}
+		}
+		if len(area) > 0 {
+			info.Area = &capArea{cmp.Or(e.Place, e.Title), circles(area)}
 		}
 		infos[i] = info
 	}
 	return infos
 }
 
-func capIdentifier(epoch int64, revision int) string {
-	return fmt.Sprintf("crest-%d-r%d", epoch, revision)
+// capCategories lists the built-in kinds under the standard's categories. Any other kind is "Other".
+var capCategories = map[string][]string{
+	"Geo":       {"landslide", "sinkhole", "earthquake", "tsunami"},
+	"Met":       {"flood", "tornado"},
+	"Safety":    {"water", "food", "shelter", "supplies", "fuel", "evacuation", "animal", "death"},
+	"Security":  {"security"},
+	"Rescue":    {"rescue", "missing", "boat", "collapse"},
+	"Fire":      {"fire", "explosion"},
+	"Health":    {"medical", "disease"},
+	"Env":       {"sewage", "debris", "tree"},
+	"Transport": {"bridge", "road", "crash"},
+	"Infra":     {"power", "communications", "levee", "building", "gas"},
+	"CBRNE":     {"chemical"},
+}
+
+func capCategoriesOf(e ranking.Event) (categories []string) {
+	for _, kind := range kindsOf(e) {
+		category := "Other"
+		for name, kinds := range capCategories {
+			if slices.Contains(kinds, kind) {
+				category = name
+			}
+		}
+		if !slices.Contains(categories, category) {
+			categories = append(categories, category)
+		}
+	}
+	return categories
+}
+
+func capIdentifier(sender string, epoch int64, revision int) string {
+	return fmt.Sprintf("%s-%d-r%d", sender, epoch, revision)
 }
 
 // capTime writes UTC as "-00:00", as the standard demands.

@@ -21,6 +21,8 @@ const (
 var (
 	eventColumns  = []string{"rank", "id", "title", "kind", "score", "reporters", "trend", "latitude", "longitude", "place"}
 	statusColumns = []string{"epoch", "revision", "ends_at", "complete", "producers", "missing", "missing_ids"}
+	// moreColumns come last, so that the others keep their positions.
+	moreColumns = []string{"kinds", "disputed", "extent_m", "area", "unresolved", "unresolved_groups", "totals"}
 )
 
 // encodeCSV writes a row for each event. A ranking without events gets one row
@@ -31,19 +33,22 @@ func encodeCSV(r *ranking.Ranking) ([]byte, error) {
 		strconv.FormatInt(r.Epoch, 10), strconv.Itoa(r.Revision), r.EndsAt.UTC().Format(time.RFC3339Nano),
 		strconv.FormatBool(r.Complete), strconv.Itoa(len(r.Producers)), strconv.Itoa(len(r.Missing)), missingIDs(r),
 	}
-	rows := [][]string{slices.Concat(eventColumns, statusColumns)}
+	rows := [][]string{slices.Concat(eventColumns, statusColumns, moreColumns)}
+	beyond := []string{strconv.Itoa(len(r.Unresolved)), inert(unresolvedGroups(r)), inert(totals(r))}
 	for _, e := range r.Events {
 		var lat, lon string
 		if e.Location != nil {
 			lat, lon = degrees(e.Location.Lat), degrees(e.Location.Lon)
 		}
-		rows = append(rows, append([]string{
+		rows = append(rows, slices.Concat([]string{
 			strconv.Itoa(e.Rank), e.ID, inert(e.Title), inert(e.Kind), strconv.FormatUint(e.Score, 10),
 			strconv.FormatUint(e.Reporters, 10), string(e.Trend), lat, lon, inert(e.Place),
-		}, status...))
+		}, status, []string{
+			inert(strings.Join(kindsOf(e), "|")), strconv.FormatUint(e.Disputed, 10), strconv.FormatInt(e.ExtentM, 10), inert(strings.Join(circles(e.Area), "|")),
+		}, beyond))
 	}
 	if len(r.Events) == 0 {
-		rows = append(rows, append(make([]string, len(eventColumns)), status...))
+		rows = append(rows, slices.Concat(make([]string, len(eventColumns)), status, make([]string, len(moreColumns)-len(beyond)), beyond))
 	}
 	return csvOf(rows)
 }

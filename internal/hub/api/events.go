@@ -22,6 +22,9 @@ type event struct {
 	// standing is from the last that did, and is left out if none ever did.
 	Ranked bool `json:"ranked"`
 	*standing
+	WhyNot *absence `json:"why_not,omitempty"`
+	// Late is there while the event is one of the open late events.
+	Late *lateness `json:"late,omitempty"`
 	// Texts are the Samples' texts.
 	Texts        []string         `json:"texts"`
 	Samples      []gallery.Sample `json:"samples"`
@@ -39,6 +42,7 @@ type standing struct {
 	Rank      int           `json:"rank"`
 	Score     uint64        `json:"score"`
 	Reporters uint64        `json:"reporters"`
+	Disputed  uint64        `json:"disputed"`
 	Cloudlets int           `json:"cloudlets"`
 	Trend     ranking.Trend `json:"trend"`
 	// Weight is what its kind multiplies its score by.
@@ -81,6 +85,12 @@ func (s *server) getEvent(r *http.Request) (any, error) {
 		if description, ok := known.Describe(current, rules); ok {
 			reply.Description = &description
 		}
+		if latest := s.Ledger.Latest(); latest != nil {
+			reply.WhyNot = s.absenceOf(current, latest)
+		}
+	}
+	if err := s.addLateness(&reply, current.String()); err != nil {
+		return nil, err
 	}
 	if redacted(r) {
 		reply.redact()
@@ -105,7 +115,20 @@ func (s *server) addStanding(reply *event, id string) error {
 		if e.ID == id {
 			reply.Description = &e.Description
 			reply.Ranked = last == latest || last == s.Ledger.Latest() // one may have come out meanwhile
-			reply.standing = &standing{last.Epoch, last.Revision, last.Complete, e.Rank, e.Score, e.Reporters, e.Cloudlets, e.Trend, s.weight(e.Kind, last.Epoch)}
+			reply.standing = &standing{last.Epoch, last.Revision, last.Complete, e.Rank, e.Score, e.Reporters, e.Disputed, e.Cloudlets, e.Trend, s.weight(e.Kind, last.Epoch)}
+		}
+	}
+	return nil
+}
+
+func (s *server) addLateness(reply *event, id string) error {
+	for _, open := range s.Ledger.OpenLate() {
+		if open.Event == id {
+			late, found, err := s.lateEvent(open)
+			if found {
+				reply.Late = &late.lateness
+			}
+			return err
 		}
 	}
 	return nil

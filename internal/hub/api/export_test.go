@@ -2,6 +2,9 @@ package api
 
 import "crest/internal/hub/access"
 
+// Parameters gives the query parameters of each route by its method and path.
+var Parameters = parameters
+
 // LeastRoles gives each route's least role by its method and path.
 func LeastRoles() map[string]access.Role {
 	roles := map[string]access.Role{}

@@ -11,9 +11,13 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/peterstace/simplefeatures/geom"
 	"github.com/santhosh-tekuri/jsonschema/v6"
 
+	"crest/internal/hub/api"
+	"crest/internal/hub/api/apitest"
 	lt "crest/internal/hub/ledger/ledgertest"
+	"crest/internal/model/ranking"
 )
 
 var awkwardTitles = []string{"Inundación en Peñón", "a, \"b\"\n<c> & ]]> \x00\x1b", "الجسر مغلق Route 9?", "no location"}
@@ -21,6 +25,13 @@ var awkwardTitles = []string{"Inundación en Peñón", "a, \"b\"\n<c> & ]]> \x00
 func (h *hub) publishAwkward() {
 	e := lt.Partial(lt.Next(h.ledger, lt.Epoch, awkwardTitles...), 2)
 	e.Ranking.Events[3].Location = nil
+	e.Ranking.Unresolved = []ranking.Unresolved{{Guard: "G-1", Score: 70, Name: "old pier"}}
+	e.Ranking.Totals = map[string]ranking.Total{"flood": {Reports: 90, Ranked: 60}, "fire": {Reports: 5}}
+	wide := &e.Ranking.Events[1]
+	wide.Kind, wide.Kinds, wide.Disputed = "flood", []string{"flood", "rescue"}, 37
+	for _, lon := range []float64{-89.92, -89.91, -89.8} {
+		wide.Area = append(wide.Area, ranking.Circle{Location: ranking.Location{Lat: 29.3, Lon: lon}, RadiusM: 1000})
+	}
 	lt.Commit(h.t, h.ledger, e)
 }
 
@@ -74,7 +85,7 @@ func TestGeoJSON(t *testing.T) {
 		Epoch    int
 		Coverage string
 		Features []struct {
-			Geometry   *struct{ Coordinates []float64 }
+			Geometry   *geom.Geometry
 			Properties map[string]any
 		}
 	}
@@ -86,12 +97,45 @@ func TestGeoJSON(t *testing.T) {
 			t.Errorf("feature %d: %v", i, p)
 		}
 	}
-	if !slices.Equal(c.Features[0].Geometry.Coordinates, []float64{-89.92, 29.31}) || c.Features[3].Geometry != nil {
+	if c.Features[0].Geometry.AsText() != "POINT(-89.92 29.31)" || c.Features[3].Geometry != nil {
 		t.Errorf("geometries %v and %v", c.Features[0].Geometry, c.Features[3].Geometry)
+	}
+	area := *c.Features[1].Geometry
+	for lon, inside := range map[float64]bool{-89.93: true, -89.915: true, -89.85: false, -89.8: true} {
+		if geom.Intersects(area, geom.XY{X: lon, Y: 29.3}.AsPoint().AsGeometry()) != inside || len(area.Dump()) != 2 {
+			t.Errorf("at %v, the area is %s", lon, area.AsText())
+		}
 	}
 	h.publish(1, 1)
 	if c := decode[collection](t, h.get("/v1/rankings/latest.geojson")); c.Epoch != lt.Epoch+1 || c.Coverage != "partial: 1 of 2 cloudlets" {
 		t.Errorf("an empty ranking: %+v", c)
+	}
+}
+
+func TestEveryFormatSaysWhatTheJSONSays(t *testing.T) {
+	made := apitest.New(t, 0)
+	made.Cluster = func() api.Identity { return api.Identity{ID: "5eed", Drill: true} }
+	h := serveHub(t, made)
+	h.publishAwkward()
+	for ending, phrases := range map[string][]string{
+		"csv":     {`,flood|rescue,37,150,"29.3,-89.92 1.000|29.3,-89.91`, ",1,old pier (score 70),fire=0/5|flood=60/90\n"},
+		"geojson": {`"kinds":["flood","rescue"]`, `"disputed":37`, `"unresolved_count":1`, `"name":"old pier"`, `"flood":{"reports":90,"ranked":60}`},
+		"cap": {
+			"<identifier>crest-5eed-5997144-r1<", "<sender>crest-5eed<", "<status>Exercise<", "<category>Met<", "<category>Rescue<", "<category>Transport<",
+			"disputed by 37", "unresolved groups of reports: 1", "old pier (score 70)", "flood=60/90", "<circle>29.3,-89.8 1.000<",
+		},
+	} {
+		for _, phrase := range phrases {
+			if got := h.get("/v1/rankings/latest." + ending); !strings.Contains(got, phrase) {
+				t.Errorf("no %q in %s", phrase, got)
+			}
+		}
+	}
+	e := lt.Next(h.ledger, lt.Epoch+1)
+	e.Ranking.Unresolved = []ranking.Unresolved{{Guard: "unexamined", Score: 900}}
+	lt.Commit(t, h.ledger, e)
+	if a := h.alert("latest.cap"); a.MsgType == "Cancel" || h.rows()[0]["unresolved"] != "1" {
+		t.Errorf("an empty ranking with a heavy group passes for calm: %+v", a)
 	}
 }
 

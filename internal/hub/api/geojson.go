@@ -1,7 +1,11 @@
 package api
 
 import (
+	"fmt"
+	"math"
 	"time"
+
+	"github.com/peterstace/simplefeatures/geom"
 
 	"crest/internal/model/ranking"
 )
@@ -14,26 +18,25 @@ type geoStatus struct {
 	EndsAt   time.Time `json:"ends_at"`
 	Complete bool      `json:"complete"`
 	Coverage string    `json:"coverage"`
+	// UnresolvedCount is the length of the collection's list.
+	UnresolvedCount int `json:"unresolved_count"`
 }
 
 type geoCollection struct {
 	Type string `json:"type"`
 	geoStatus
-	Missing  []ranking.Missing `json:"missing"`
-	Features []geoFeature      `json:"features"`
+	Missing    []ranking.Missing        `json:"missing"`
+	Unresolved []ranking.Unresolved     `json:"unresolved"`
+	Totals     map[string]ranking.Total `json:"totals,omitempty"`
+	Features   []geoFeature             `json:"features"`
 }
 
 type geoFeature struct {
 	Type string `json:"type"`
 	ID   string `json:"id"`
 	// Geometry is null for an event that has no location.
-	Geometry   *geoPoint     `json:"geometry"`
-	Properties geoProperties `json:"properties"`
-}
-
-type geoPoint struct {
-	Type        string     `json:"type"`
-	Coordinates [2]float64 `json:"coordinates"`
+	Geometry   *geom.Geometry `json:"geometry"`
+	Properties geoProperties  `json:"properties"`
 }
 
 type geoProperties struct {
@@ -42,13 +45,44 @@ type geoProperties struct {
 }
 
 func encodeGeoJSON(r *ranking.Ranking) ([]byte, error) {
-	status := geoStatus{r.Epoch, r.Revision, r.EndsAt, r.Complete, coverage(r)}
+	status := geoStatus{r.Epoch, r.Revision, r.EndsAt, r.Complete, coverage(r), len(r.Unresolved)}
 	features := make([]geoFeature, len(r.Events))
 	for i, e := range r.Events {
 		features[i] = geoFeature{Type: "Feature", ID: e.ID, Properties: geoProperties{e, status}}
-		if e.Location != nil {
-			features[i].Geometry = &geoPoint{"Point", [2]float64{e.Location.Lon, e.Location.Lat}}
+		if len(e.Area) > 0 {
+			area, err := outline(e.Area)
+			if err != nil {
+				return nil, fmt.Errorf("drawing the area of %s: %w", e.ID, err)
+			}
+			features[i].Geometry = &area
+		} else if e.Location != nil {
+			features[i].Geometry = new(geom.XY{X: e.Location.Lon, Y: e.Location.Lat}.AsPoint().AsGeometry())
 		}
 	}
-	return encodeJSON(geoCollection{"FeatureCollection", status, r.Missing, features})
+	return encodeJSON(geoCollection{"FeatureCollection", status, r.Missing, append([]ranking.Unresolved{}, r.Unresolved...), r.Totals, features})
+}
+
+const (
+	circleCorners   = 16
+	metresPerDegree = 111_195
+	// outlineDecimals is about a metre.
+	outlineDecimals = 5
+)
+
+// outline returns the union of an area's circles, since map programs refuse a
+// MultiPolygon whose parts overlap.
+func outline(area []ranking.Circle) (geom.Geometry, error) {
+	parts := make([]geom.Geometry, len(area))
+	for i, c := range area {
+		// The sides touch the circle, so that the polygon holds all of it.
+		reach := float64(max(c.RadiusM, circleCorners)) / metresPerDegree / math.Cos(math.Pi/circleCorners)
+		var ring []float64
+		for corner := range circleCorners + 1 {
+			sin, cos := math.Sincos(2 * math.Pi * float64(corner%circleCorners) / circleCorners)
+			ring = append(ring, c.Lon+reach*cos/math.Cos(c.Lat*math.Pi/180), c.Lat+reach*sin)
+		}
+		parts[i] = geom.NewPolygon([]geom.LineString{geom.NewLineString(geom.NewSequence(ring, geom.DimXY))}).AsGeometry().SnapToGrid(outlineDecimals)
+	}
+	union, err := geom.UnionMany(parts)
+	return union.ForceCCW(), err
 }

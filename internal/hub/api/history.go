@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
-	"slices"
 
 	"crest/internal/hub/ledger"
-	"crest/internal/model/ranking"
 )
 
 const (
@@ -59,8 +57,7 @@ func (s *server) history(id string, span int64) (points []historyPoint, err erro
 		if err != nil {
 			return nil, err
 		}
-		if i := slices.IndexFunc(r.Events, func(e ranking.Event) bool { return e.ID == id }); i >= 0 {
-			e := &r.Events[i]
+		if e := eventIn(r, id); e != nil {
 			points = append(points, historyPoint{epoch, r.Complete, &e.Rank, &e.Score, &e.Reporters})
 		} else if len(points) > 0 {
 			points = append(points, historyPoint{Epoch: epoch, Complete: r.Complete})

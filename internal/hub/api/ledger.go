@@ -1,8 +1,6 @@
 package api
 
 import (
-	"encoding/json"
-	"fmt"
 	"log/slog"
 	"net/http"
 
@@ -23,35 +21,20 @@ func (s *server) getChanges(r *http.Request) (any, error) {
 	return map[string][]ranking.Change{"changes": changes}, nil
 }
 
-// getSteps writes a ranking.Steps one step at a time: a week of a large
-// fleet's cuts is too much to hold in memory.
-func (s *server) getSteps(w http.ResponseWriter, r *http.Request) (err error) {
-	gzhttp.GzipHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { err = s.writeSteps(w, r) })).ServeHTTP(w, r)
-	return err
-}
-
-func (s *server) writeSteps(w http.ResponseWriter, r *http.Request) error {
+// getSteps streams: a week of a large fleet's cuts is too much to hold in memory.
+func (s *server) getSteps(w http.ResponseWriter, r *http.Request) error {
 	count, header := s.Ledger.StepsHeader()
-	rules, err := json.Marshal(header.Rules)
-	if err != nil {
-		return err
+	steps := func(yield func(*ranking.Step, error) bool) {
+		for index := uint64(1); index <= count && yield(s.Ledger.Step(index)); index++ {
+		}
 	}
-	w.Header().Set("Content-Type", jsonType)
-	fmt.Fprintf(w, `{"version":%d,"version_from":%d,"rules":%s,"steps":[`+"\n", header.Version, header.VersionFrom, rules)
-	encoder := json.NewEncoder(w)
-	for index := uint64(1); index <= count; index++ {
-		if index > 1 {
-			fmt.Fprint(w, ",")
-		}
-		step, err := s.Ledger.Step(index)
-		if err != nil {
-			slog.Error("serving the steps", "error", err)
-		}
-		if err != nil || r.Context().Err() != nil || encoder.Encode(step) != nil {
+	gzhttp.GzipHandler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", jsonType)
+		if err := ranking.WriteSteps(w, header, steps); err != nil {
+			slog.Warn("the steps broke off", "error", err)
 			panic(http.ErrAbortHandler) // net/http's way to break off a reply, so that a part cannot pass for the whole
 		}
-	}
-	fmt.Fprint(w, "]}\n")
+	})).ServeHTTP(w, r)
 	return nil
 }
 

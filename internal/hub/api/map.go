@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"net/http"
 	"os"
 	"sync"
@@ -60,13 +61,33 @@ func (s *server) geography(key mapKey) geography {
 			g.Cloudlets = append(g.Cloudlets, siteAt(member.ID, *member.Site))
 		}
 	}
-	for _, place := range key.rules.Gazetteer() {
-		if key.redacted {
-			place.Name = redact.Text(place.Name)
+	for _, place := range thinned(key.rules.Gazetteer()) {
+		shown := siteAt(place.Name, place.At)
+		if key.redacted { // a commander may have added somebody's house
+			shown = site{redact.Text(shown.Name), redact.Degrees(shown.Lat), redact.Degrees(shown.Lon)}
 		}
-		g.Places = append(g.Places, siteAt(place.Name, place.At))
+		g.Places = append(g.Places, shown)
 	}
 	return g
+}
+
+// mostPlaces is far more than a map has room to label.
+const mostPlaces = 4000
+
+// thinned keeps the first place of each cell, of the finest grid that leaves at most mostPlaces.
+func thinned(places []rules.Place) []rules.Place {
+	for cell := 0.001; len(places) > mostPlaces; cell *= 2 {
+		taken := map[[2]float64]bool{}
+		var kept []rules.Place
+		for _, p := range places {
+			lat, lon := p.At.Degrees()
+			if key := [2]float64{math.Floor(lat / cell), math.Floor(lon / cell)}; !taken[key] {
+				taken[key], kept = true, append(kept, p)
+			}
+		}
+		places = kept
+	}
+	return places
 }
 
 // getBasemap serves the PMTiles file, of which a board asks for the ranges that it needs.

@@ -36,11 +36,14 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	g.set("leader", "1 if the hub leads, or is alone.", oneIf(standing.Leader == c.Hub))
 	g.set("ledger_writable", "0 if the last write to the ledger failed.", oneIf(c.Ledger.Err() == nil))
 	g.set("clock_skew_seconds", "How far the machine's clock is ahead of the fleet's.", c.clockSkew().Seconds())
+	g.set("clock_jumps", "The jumps of the machine's wall clock since the hub started.", float64(c.clockState().Jumps))
+	g.set("clock_ignored", "1 while the machine's wall clock is being ignored.", oneIf(c.clockState().Warning != ""))
 	g.set("epoch_seconds", "The length of an epoch.", c.Ledger.FirstRules().Settings.Epoch().Seconds())
 	if d := c.disk(); d != nil {
 		g.set("disk_free_bytes", "Free space on the disk of the hub's state.", float64(d.FreeBytes))
 		g.set("disk_size_bytes", "The size of that disk.", float64(d.TotalBytes))
 	}
+	g.set("late_events", "The events announced as late that no commander has dismissed.", float64(len(c.Ledger.OpenLate())))
 	if latest != nil {
 		c.collectRanking(g, latest)
 	}
@@ -77,6 +80,7 @@ func (g gauges) setCloudlets(cloudlets []cloudletStatus) {
 	silent := g.family("link_silent_seconds", "The time since a connected cloudlet was heard.", "cloudlet")
 	used := g.family("link_epoch_bytes", "The IP bytes of this epoch.", "cloudlet", "direction")
 	budget := g.family("link_budget_bytes", "The limit on an epoch's bytes, each way.", "cloudlet")
+	limited := g.family("cloudlet_limited_reports", "The reports of the last ten minutes that met a limit at the cloudlet.", "cloudlet")
 	for _, c := range cloudlets {
 		if c.State == retired {
 			continue
@@ -89,6 +93,7 @@ func (g gauges) setCloudlets(cloudlets []cloudletStatus) {
 			silent(float64(l.SilentMs)/1000, c.ID)
 			used(float64(l.SentEpoch), c.ID, "sent")
 			used(float64(l.ReceivedEpoch), c.ID, "received")
+			limited(float64(l.Limited), c.ID)
 			budget(float64(c.BudgetBytes), c.ID)
 		}
 	}

@@ -5,7 +5,8 @@ info:
   description: |
     Rankings of crowd-reported events, and the decisions that commanders and admins make.
     `x-role` is the least role that may make a request: viewer, commander or admin.
-    A viewer's replies have phone numbers, house numbers and e-mail addresses taken out.
+    A viewer's replies have positions rounded to 0.01 degrees, and numbers, handles and addresses taken out.
+    A query parameter that is not listed is refused.
     Replies may gain fields. A list is never null.
 security:
   - bearer: []
@@ -55,6 +56,27 @@ paths:
         "200":
           description: The epochs.
           content: {application/json: {schema: {type: object, required: [epochs], properties: {epochs: &integers {type: array, items: &integer {type: integer, format: int64}}}}}}
+        "304": *unchanged
+        default: *error
+  /v1/events:
+    get:
+      summary: Every event that was ranked since an epoch, by its best rank
+      x-role: viewer
+      parameters: [{name: since, in: query, description: The first epoch. At most 2016 published epochs may follow., schema: {type: integer, minimum: 0}}]
+      responses:
+        "200":
+          description: The events.
+          content: {application/json: {schema: {type: object, required: [events], properties: {events: {type: array, items: {$ref: "#/components/schemas/ShiftEvent"}}}}}}
+        "304": *unchanged
+        default: *error
+  /v1/late:
+    get:
+      summary: The events that were announced as late, until a commander dismisses or closes them
+      x-role: viewer
+      responses:
+        "200":
+          description: The heaviest first.
+          content: {application/json: {schema: {type: object, required: [events], properties: {events: {type: array, items: {$ref: "#/components/schemas/LateEvent"}}}}}}
         "304": *unchanged
         default: *error
   /v1/events/{id}:
@@ -177,7 +199,7 @@ paths:
       parameters: [{name: Idempotency-Key, in: header, description: Makes a retry safe., schema: {type: string, maxLength: 200}}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Ruling"}}}}
       responses:
-        "200": {description: A retry. This is the first ruling., content: &ruling {application/json: {schema: {$ref: "#/components/schemas/Ruling"}}}}
+        "200": {description: "A retry, or a repeat of a ruling in force. This is the first ruling.", content: &ruling {application/json: {schema: {$ref: "#/components/schemas/Ruling"}}}}
         "201": {description: The ruling., content: *ruling}
         default: *error
   /v1/rules/file:
@@ -242,6 +264,16 @@ paths:
       requestBody: &decision {required: true, content: {application/json: {schema: {type: object, properties: {by: *by, note: *string}}}}}
       responses:
         "200": {description: The revocation., content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}}
+        default: *error
+  /v1/clock/accept:
+    post:
+      summary: Have the fleet's clock follow this hub's wall clock, which it is ignoring
+      x-role: admin
+      requestBody: *decision
+      responses:
+        "200":
+          description: The step. If it is negative, the fleet's clock runs slow until the two meet.
+          content: {application/json: {schema: {type: object, required: [step_ms], properties: {step_ms: *integer}}}}
         default: *error
   /v1/revocations:
     get:
@@ -319,7 +351,7 @@ paths:
         default: *error
   /v1/silences:
     get:
-      summary: The cloudlets that the leading hub has not heard lately. Any other hub lists none
+      summary: The cloudlets that the leading hub has not heard lately, and those at which a limit bites. Any other hub lists none
       x-role: viewer
       responses:
         "200":
@@ -328,8 +360,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [silences]
-                properties: {silences: {type: array, items: {type: object, required: [id, since], properties: {id: *string, since: {type: string, format: date-time}}}}}
+                required: [silences, limited]
+                properties:
+                  silences: {type: array, items: {type: object, required: [id, since], properties: {id: *string, since: {type: string, format: date-time}}}}
+                  limited: {type: array, items: {type: object, required: [id, reports], properties: {id: *string, reports: *integer}}}
         "304": *unchanged
         default: *error
   /v1/openapi.yaml:
@@ -380,6 +414,10 @@ components:
         missing: &missing {type: array, items: {$ref: "#/components/schemas/Missing"}}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         changes: *changes
+        totals:
+          type: object
+          description: By kind, the reports of trouble in the window, and how many of them ranked events count.
+          additionalProperties: {type: object, required: [reports, ranked], properties: {reports: *integer, ranked: *integer}}
         unresolved:
           type: array
           description: Groups of reports as heavy as a ranked event that could not be told apart.
@@ -404,13 +442,19 @@ components:
         disputed: {type: integer, description: Reporters whose newest word denies the event or says that it is over.}
         cloudlets: *integer
         trend: {type: string, enum: [new, rising, steady, falling, unknown]}
-        kind: *string
-        title: *string
-        location: *location
-        place: {type: string, description: The nearest place in the gazetteer.}
-        extent_m: {type: integer, description: The radius that holds the event.}
-        first_seen: *time
-        names: &strings {type: array, items: *string}
+        <<: &description
+          kind: *string
+          kinds: {type: array, description: "All its main kinds, kind first.", items: *string}
+          title: *string
+          location: *location
+          place: {type: string, description: The nearest place in the gazetteer.}
+          extent_m: {type: integer, description: The radius that holds the event.}
+          area:
+            type: array
+            description: Circles that cover a wide event. A compact one has none.
+            items: {type: object, required: [lat, lon, radius_m], properties: {lat: *number, lon: *number, radius_m: *integer}}
+          first_seen: *time
+          names: &strings {type: array, items: *string}
         photos: &photos {type: array, items: {type: object, required: [url], properties: {url: *string}}}
     EventDetails:
       type: object
@@ -425,12 +469,43 @@ components:
         complete: *boolean
         weight: {type: integer, description: What its kind multiplies its score by.}
         texts: *strings
-        samples:
+        why_not: &whyNot {$ref: "#/components/schemas/WhyNot"}
+        late:
+          type: object
+          description: There while /v1/late lists the event.
+          properties: &late
+            epoch: {type: integer, description: "The past epoch in which it scored highest, of those that it entered late."}
+            ends_at: *time
+            change: {type: integer, description: The seq of the newest announcement that calls it late.}
+            announced_at: *time
+            shown_live: {type: boolean, description: Whether the latest ranking listed it then or since.}
+        samples: &samples
           type: array
           description: The texts with their senders, whom a viewer is not told.
           items: {type: object, required: [text], properties: {text: *string, cloudlet: *string, reporter: *string}}
         hidden_photos: *photos
         lineage: *changes
+    LateEvent:
+      type: object
+      description: The numbers are those of its epoch.
+      required: [id, title, score, epoch, ends_at, change, announced_at, shown_live, samples, photos]
+      properties: {<<: [*event, *late], samples: *samples}
+    ShiftEvent:
+      type: object
+      required: [id, title, first_epoch, last_epoch, best_rank, most_reporters]
+      properties: {<<: *description, id: *string, first_epoch: *integer, last_epoch: *integer, best_rank: *integer, most_reporters: *integer, why_not: *whyNot}
+    WhyNot:
+      type: object
+      description: Why the latest ranking does not list an event. docs/api.md explains the reasons.
+      required: [reason]
+      properties:
+        reason: {type: string, enum: [merged, closed, reopening, missing, muted, withdrawn, outscored, no-reports]}
+        into: *string
+        ruling: *integer
+        action: *string
+        by: *string
+        cloudlets: *strings
+        last_score: *integer
     HistoryPoint:
       type: object
       description: The numbers are null where the event was not ranked.
@@ -442,20 +517,20 @@ components:
       properties:
         seq: *integer
         epoch: *integer
-        type: {type: string, enum: [merge, split, ruling, rules]}
+        type: {type: string, enum: [merge, split, ruling, rules, late, restore]}
         from: *strings
         to: *strings
         ruling: *integer
         action: *string
         by: *string
-        note: {type: string, description: "Why a ruling was not carried out, or no longer holds."}
+        note: {type: string, description: "Why a ruling was not carried out, or no longer holds; or what a restore lost."}
     Steps:
       type: object
       required: [rules, steps]
       properties:
         version: {type: integer, description: The version of the computation that made the steps from epoch version_from on.}
         version_from: *integer
-        rules: {type: object, description: Each version of the rules by its name., additionalProperties: {type: object}}
+        rules: {type: object, description: "Each version of the rules by its name. One with places_of has the places of that version.", additionalProperties: {type: object}}
         steps:
           type: array
           items:
@@ -499,7 +574,7 @@ components:
         from_epoch: {type: integer, readOnly: true}
         undone: {type: boolean, readOnly: true}
         lapsed: {type: boolean, readOnly: true, description: "It could not be carried out, or no longer holds."}
-        action: {type: string, enum: [merge, split, keep-apart, rename, add-place, add-alias, resolve, mark-false, mute, undo]}
+        action: {type: string, enum: [merge, split, keep-apart, rename, add-place, add-alias, resolve, mark-false, dismiss, mute, undo]}
         by: *by
         note: *string
         events: *strings
@@ -509,6 +584,9 @@ components:
         lon: *number
         reporter: *string
         undoes: *integer
+        last_change: {type: integer, description: "For dismiss, resolve and mark-false, the newest announcement that the author knew of. By default the hub's newest."}
+        seen: {type: integer, writeOnly: true, description: How many rulings the author knew of. A later one on the same subject makes this a 409.}
+        expires: {<<: *time, writeOnly: true, description: "By the fleet's clock. A ruling that arrives later is a 409."}
     RulesReceipt:
       type: object
       required: [version, from_epoch, changed]
@@ -552,10 +630,10 @@ components:
     Enrolled:
       type: object
       required: [cloudlet, hub_keys, dial, rules]
-      properties: {cloudlet: {$ref: "#/components/schemas/Member"}, hub_keys: *strings, dial: *strings, rules: {type: object}}
+      properties: {cloudlet: {$ref: "#/components/schemas/Member"}, hub_keys: *strings, dial: *strings, form: *string, rules: {type: object}}
     Summary:
       type: object
-      required: &summarized [now, epoch_ms, window, latest, changes, hub, role, leader, fresh, behind_ms, hubs, holder]
+      required: &summarized [now, epoch_ms, window, latest, changes, rulings, hidings, waiting, drill, hub, role, leader, fresh, behind_ms, hubs, holder]
       properties: &summary
         now: {<<: *time, description: By the fleet's clock.}
         epoch_ms: *integer
@@ -566,6 +644,13 @@ components:
           required: [epoch, revision, complete, coverage]
           properties: {epoch: *integer, revision: *integer, complete: *boolean, coverage: {type: string, example: "partial: 388 of 400 cloudlets"}}
         changes: {type: integer, description: The seq of the newest announcement.}
+        rulings: {type: integer, description: How many rulings there are.}
+        hidings: {type: integer, description: How many times a photo was hidden or shown again.}
+        waiting:
+          type: array
+          description: The rulings on events that the latest ranking does not follow yet.
+          items: {type: object, required: [seq, action, by, events, from_epoch], properties: {seq: *integer, action: *string, by: *string, events: *strings, from_epoch: *integer}}
+        drill: {type: boolean, description: Whether the cluster's events are an exercise.}
         hub: *string
         role: {type: string, enum: [lone, leader, follower]}
         leader: *string
@@ -580,6 +665,8 @@ components:
         <<: *summary
         disk: {type: object, nullable: true, required: [free_bytes, total_bytes], properties: {free_bytes: *integer, total_bytes: *integer}}
         clock_skew_ms: {type: integer, description: How far the machine's clock is ahead of the fleet's.}
+        clock_jumps: {type: integer, description: The jumps of the machine's wall clock since the hub started.}
+        clock_warning: {type: string, description: There while the wall clock is being ignored.}
         cloudlets:
           type: array
           items:
@@ -598,6 +685,7 @@ components:
                 properties:
                   up: *boolean
                   silent_ms: *integer
+                  limited: {type: integer, description: The reports of the last ten minutes that met a limit at the cloudlet.}
                   sent_epoch: *integer
                   received_epoch: *integer
                   sent_day: *integer

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -66,6 +67,15 @@ func TestTheOpenAPIFileListsEveryRouteWithItsRole(t *testing.T) {
 				t.Errorf("%s %s has no role", method, path)
 			}
 			listed[method+" "+path] = role
+			var query []string
+			for _, p := range operation.Parameters {
+				if p.Value.In == openapi3.ParameterInQuery {
+					query = append(query, p.Value.Name)
+				}
+			}
+			if diff := cmp.Diff(api.Parameters[method+" "+path], query); diff != "" {
+				t.Errorf("the parameters of %s %s: %s", method, path, diff)
+			}
 		}
 	}
 	if diff := cmp.Diff(api.LeastRoles(), listed); diff != "" {
@@ -78,6 +88,8 @@ func busyHub(t *testing.T) *hub {
 	made := apitest.New(t, 5)
 	made.Basemap, made.HubURLs = filepath.Join(t.TempDir(), "map.pmtiles"), map[string]string{"h0": "https://h0.example"}
 	made.Admin = api.Admin{HubKeys: []string{"key"}, Dial: []string{"h0.example:7100"}}
+	made.Clock = func() api.ClockState { return api.ClockState{Jumps: 1, Warning: "The clock is a day ahead."} }
+	made.AcceptClock = func(access.Act) (time.Duration, error) { return time.Hour, nil }
 	if err := os.WriteFile(made.Basemap, []byte("PMTiles"), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -87,7 +99,9 @@ func busyHub(t *testing.T) *hub {
 	e.Ranking.Events[3].Location = nil
 	e.Ranking.Changes = []ranking.Change{{Seq: 1, Type: ranking.Merge, From: []string{"E-1", "E-9"}, To: []string{"E-1"}, Ruling: 1, Action: "merge", By: "ops", Note: "a note"}}
 	e.Ranking.Unresolved = []ranking.Unresolved{{Guard: "G-1", Score: 7, Name: "pier", Location: &ranking.Location{}}}
+	apitest.Enrich(&e.Ranking)
 	made.Publish(e)
+	made.PublishLate(-3, 26, "School collapsed")
 	made.Shelf.Add(1, "abc")
 	made.Shelf.Add(1, "ready")
 	made.Shelf.SetFull("ready", gallery.Ready)
@@ -111,7 +125,7 @@ func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {
 		{200, "GET /v1/rankings/stream", ""}, {200, "GET /v1/epochs", ""}, {200, "GET /v1/changes?after=0", ""}, {200, "GET /v1/steps", ""},
 		{200, "GET /v1/photos/abc", ""}, {404, "GET /v1/photos/abc/full", ""}, {202, "POST /v1/photos/abc/full", ""},
 		{202, "GET /v1/photos/abc/full", ""}, {200, "GET /v1/photos/ready/full", ""}, {200, "POST /v1/photos/abc/hide", `{"by": "ops"}`},
-		{200, "GET /v1/events/E-1", ""}, {200, "GET /v1/events/E-1/history?epochs=9", ""},
+		{200, "GET /v1/events/E-1", ""}, {200, "GET /v1/events/E-26", ""}, {200, "GET /v1/late", ""}, {200, "GET /v1/events?since=0", ""}, {200, "GET /v1/events/E-1/history?epochs=9", ""},
 		{200, "POST /v1/photos/abc/unhide", `{}`}, {200, "GET /v1/hidings", ""}, {200, "GET /v1/map", ""}, {200, "GET /v1/basemap", ""},
 		{201, "POST /v1/rulings", merge}, {200, "POST /v1/rulings", merge},
 		{201, "POST /v1/rulings", `{"action": "add-place", "name": "Pier", "aliases": ["Muelle"], "lat": 29, "lon": -90, "note": "new"}`},
@@ -123,7 +137,7 @@ func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {
 		{200, "GET /v1/fleet", ""}, {200, "GET /v1/revocations", ""}, {200, "GET /v1/losses", ""},
 		{201, "POST /v1/tokens", `{"name": "press", "role": "viewer"}`}, {200, "DELETE /v1/tokens/press?note=left", ""}, {200, "GET /v1/tokens", ""},
 		{200, "GET /v1/backup", ""}, {200, "GET /v1/status", ""}, {200, "GET /v1/openapi.yaml", ""}, {200, "GET /metrics", ""},
-		{200, "GET /v1/silences", ""}, {200, "GET /healthz", ""}, {200, "GET /readyz", ""},
+		{200, "POST /v1/clock/accept", "{}"}, {200, "GET /v1/silences", ""}, {200, "GET /healthz", ""}, {200, "GET /readyz", ""},
 	} {
 		method, target, _ := strings.Cut(c.request, " ")
 		r := httptest.NewRequest(method, target, strings.NewReader(c.body))

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -134,4 +136,43 @@ func missingIDs(r *ranking.Ranking) string {
 		ids[i] = m.ID
 	}
 	return strings.Join(ids, " ")
+}
+
+// kindsOf also serves for rankings from before events had several kinds.
+func kindsOf(e ranking.Event) []string {
+	if len(e.Kinds) == 0 {
+		return []string{e.Kind}
+	}
+	return e.Kinds
+}
+
+// circles writes each as CAP does: "latitude,longitude kilometres".
+func circles(area []ranking.Circle) []string {
+	written := make([]string, len(area))
+	for i, c := range area {
+		written[i] = fmt.Sprintf("%s,%s %.3f", degrees(c.Lat), degrees(c.Lon), float64(c.RadiusM)/1000)
+	}
+	return written
+}
+
+// unresolvedGroups says in words which heavy groups of reports a ranking could not tell apart.
+func unresolvedGroups(r *ranking.Ranking) string {
+	groups := make([]string, len(r.Unresolved))
+	for i, g := range r.Unresolved {
+		name := g.Name
+		if name == "" && g.Location != nil {
+			name = fmt.Sprintf("near %.3f, %.3f", g.Location.Lat, g.Location.Lon)
+		}
+		groups[i] = fmt.Sprintf("%s (score %d)", cmp.Or(name, g.Guard), g.Score)
+	}
+	return strings.Join(groups, "; ")
+}
+
+// totals gives "kind=ranked/reports" for each kind.
+func totals(r *ranking.Ranking) string {
+	var written []string
+	for _, kind := range slices.Sorted(maps.Keys(r.Totals)) {
+		written = append(written, fmt.Sprintf("%s=%d/%d", kind, r.Totals[kind].Ranked, r.Totals[kind].Reports))
+	}
+	return strings.Join(written, "|")
 }

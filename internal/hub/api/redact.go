@@ -15,31 +15,62 @@ func redactRanking(r ranking.Ranking) *ranking.Ranking {
 		r.Events[i].Description = redactDescription(r.Events[i].Description)
 	}
 	for i, group := range r.Unresolved {
-		r.Unresolved[i].Name = redact.Text(group.Name)
+		// A guard's key is made from its name or its place.
+		if group.Guard != "more" && group.Guard != "unexamined" {
+			group.Guard = "withheld"
+		}
+		r.Unresolved[i] = ranking.Unresolved{Guard: group.Guard, Score: group.Score, Name: redact.Text(group.Name), Location: coarse(group.Location)}
 	}
 	return &r
 }
 
+// redactDescription names each field that a viewer gets, so that a new one is withheld until it is added here.
 func redactDescription(d ranking.Description) ranking.Description {
-	d.Title, d.Place, d.Names = redact.Text(d.Title), redact.Text(d.Place), redact.All(d.Names)
-	return d
+	shown := ranking.Description{
+		Kind: d.Kind, Kinds: d.Kinds, FirstSeen: d.FirstSeen,
+		Title: redact.Text(d.Title), Place: redact.Text(d.Place), Names: redact.All(d.Names), Location: coarse(d.Location),
+	}
+	if d.Location != nil {
+		shown.ExtentM = redact.Radius(d.ExtentM)
+	}
+	for _, c := range d.Area {
+		if c = (ranking.Circle{Location: *coarse(&c.Location), RadiusM: redact.Radius(c.RadiusM)}); !slices.Contains(shown.Area, c) {
+			shown.Area = append(shown.Area, c)
+		}
+	}
+	return shown
+}
+
+func coarse(at *ranking.Location) *ranking.Location {
+	if at == nil {
+		return nil
+	}
+	return &ranking.Location{Lat: redact.Degrees(at.Lat), Lon: redact.Degrees(at.Lon)}
 }
 
 func redactChanges(changes []ranking.Change) []ranking.Change {
 	changes = slices.Clone(changes)
 	for i, c := range changes {
-		changes[i].By, changes[i].Note = redact.Text(c.By), redact.Text(c.Note)
+		changes[i].By = redact.Text(c.By)
+		if c.Type != ranking.Restore { // whose note is the hub's own words
+			changes[i].Note = redact.Text(c.Note)
+		}
 	}
 	return changes
 }
 
-// redact also drops the senders, whose IDs are often phone numbers.
+// redactSamples also drops the senders, whose IDs are often phone numbers.
+func redactSamples(samples []gallery.Sample) {
+	for i, sample := range samples {
+		samples[i] = gallery.Sample{Text: redact.Text(sample.Text)}
+	}
+}
+
 func (e *event) redact() {
 	if e.Description != nil {
 		e.Description = new(redactDescription(*e.Description))
 	}
-	for i, sample := range e.Samples {
-		e.Samples[i] = gallery.Sample{Text: redact.Text(sample.Text)}
-	}
+	redactSamples(e.Samples)
+	e.WhyNot.redact()
 	e.Lineage, e.HiddenPhotos = redactChanges(e.Lineage), []ranking.Photo{}
 }

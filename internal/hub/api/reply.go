@@ -35,6 +35,9 @@ func statusOf(err error) int {
 	if _, ok := errors.AsType[*ledger.Refusal](err); ok {
 		return http.StatusBadRequest
 	}
+	if _, ok := errors.AsType[*ledger.Conflict](err); ok {
+		return http.StatusConflict
+	}
 	switch {
 	case errors.Is(err, ledger.ErrNotFound):
 		return http.StatusNotFound

@@ -2,11 +2,16 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
+	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 )
 
 func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
@@ -36,6 +41,24 @@ func readJSON(w http.ResponseWriter, r *http.Request, v any) error {
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return fail(http.StatusBadRequest, "the body goes on after its JSON object; send one at a time")
+	}
+	return nil
+}
+
+// checkQuery refuses what would be ignored: a reader must not take the whole
+// ranking for the filtered one that it asked for.
+func checkQuery(r *http.Request, known []string) error {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return fail(http.StatusBadRequest, "the query cannot be read: %v", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(query)) {
+		if !slices.Contains(known, name) {
+			return fail(http.StatusBadRequest, "%s has no parameter %q; it takes %s", r.URL.Path, name, cmp.Or(strings.Join(known, " and "), "none"))
+		}
+		if len(query[name]) > 1 {
+			return fail(http.StatusBadRequest, "%s is given more than once; give it once", name)
+		}
 	}
 	return nil
 }

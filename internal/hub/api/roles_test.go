@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -50,8 +51,9 @@ func TestAViewerGetsTheSameRedactionEverywhere(t *testing.T) {
 		e.Ranking.Changes = []ranking.Change{{Seq: uint64(after + 1), Type: ranking.Ruling, From: []string{"E-1"}, By: "ana@example.org", Note: full}}
 		made.Publish(e)
 	}
+	made.PublishLate(-2, 26, full)
 	for _, path := range strings.Fields(`rankings/latest rankings/latest.csv rankings/latest.csv?download rankings/latest.geojson rankings/latest.cap
-		rankings/5997144 rankings/5997144.cap?revision=1 rankings/stream events/E-1 changes map`) {
+		rankings/5997144 rankings/5997144.cap?revision=1 rankings/stream events/E-1 events/E-26 events late changes map`) {
 		read := func(token string) string {
 			if path == "rankings/stream" {
 				return h.firstEvents(token).Body.String()
@@ -67,6 +69,25 @@ func TestAViewerGetsTheSameRedactionEverywhere(t *testing.T) {
 			if strings.Contains(seen, secret) {
 				t.Errorf("%s shows a viewer %q", path, secret)
 			}
+		}
+	}
+}
+
+func TestAViewerGetsNoFinePositionInAnyFormat(t *testing.T) {
+	made := apitest.New(t, 0)
+	h, e := serveHub(t, made), made.Next(0, 0)
+	house := ranking.Location{Lat: 29.31789, Lon: -89.92678}
+	for i := range e.Ranking.Events {
+		e.Ranking.Events[i].Location, e.Ranking.Events[i].Title = &house, "People trapped at 29.318, -89.927"
+	}
+	e.Ranking.Events[0].Area = []ranking.Circle{{Location: house, RadiusM: 31}}
+	e.Ranking.Unresolved = []ranking.Unresolved{{Guard: "G-29317", Location: &house}}
+	made.Publish(e)
+	fine := regexp.MustCompile(`29\.31[78]\d*\b|89\.92[67]\d*\b|29317`)
+	for _, path := range strings.Fields("rankings/latest rankings/latest.csv rankings/latest.geojson rankings/latest.cap events/E-1 events") {
+		seen := h.getAs(apitest.ViewerToken, "/v1/"+path)
+		if !fine.MatchString(h.get("/v1/"+path)) || fine.MatchString(seen) || !strings.Contains(seen, "29.32") {
+			t.Errorf("%s shows a viewer %q", path, fine.FindString(seen))
 		}
 	}
 }

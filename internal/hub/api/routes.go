@@ -27,6 +27,8 @@ func (s *server) routes() []route {
 		{get, "/v1/rankings/{name}", access.Viewer, s.getRanking},
 		{get, "/v1/rankings/stream", access.Viewer, s.stream},
 		{get, "/v1/epochs", access.Viewer, s.rationed(s.getEpochs)},
+		{get, "/v1/events", access.Viewer, s.rationed(s.getEvents)},
+		{get, "/v1/late", access.Viewer, s.rationed(s.getLate)},
 		{get, "/v1/events/{id}", access.Viewer, s.rationed(s.getEvent)},
 		{get, "/v1/events/{id}/history", access.Viewer, s.rationed(s.getEventHistory)},
 		{get, "/v1/changes", access.Viewer, s.rationed(s.getChanges)},
@@ -56,6 +58,7 @@ func (s *server) routes() []route {
 		{post, "/v1/cloudlets/{id}/accept-loss", access.Admin, s.acceptLoss},
 		{post, "/v1/cloudlets/{id}/revoke", access.Admin, s.revoke},
 		{post, "/v1/cloudlets/{id}/retire", access.Admin, s.retire},
+		{post, "/v1/clock/accept", access.Admin, s.acceptClock},
 		{get, "/v1/fleet", access.Admin, s.getFleet},
 		{post, "/v1/fleet", access.Admin, s.enrol},
 		{get, "/v1/tokens", access.Admin, s.getTokens},
@@ -63,6 +66,17 @@ func (s *server) routes() []route {
 		{http.MethodDelete, "/v1/tokens/{name}", access.Admin, s.revokeToken},
 		{get, "/v1/backup", access.Admin, s.getBackup},
 	}
+}
+
+// parameters gives the query parameters of each route that takes any.
+var parameters = map[string][]string{
+	"GET /v1/rankings/{name}":     {"revision", "download"},
+	"GET /v1/events":              {"since"},
+	"GET /v1/events/{id}/history": {"epochs"},
+	"GET /v1/changes":             {"after"},
+	"PUT /v1/rules/file":          {"by"},
+	"PUT /v1/rules/places":        {"by"},
+	"DELETE /v1/tokens/{name}":    {"by", "note"},
 }
 
 // methods holds one path's routes.
@@ -87,6 +101,11 @@ func (m methods) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	if role := holderOf(r).Role; role < route.least {
 		return fail(http.StatusForbidden, "this needs the role %s, and the token has the role %s; ask an admin for another token", route.least, role)
+	}
+	if route.path != "" { // the health checks take what a load balancer adds
+		if err := checkQuery(r, parameters[method+" "+route.path]); err != nil {
+			return err
+		}
 	}
 	return route.handle(w, r)
 }

@@ -4,6 +4,9 @@ import (
 	"net/http"
 	"strings"
 
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/redact"
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
 
@@ -32,7 +35,10 @@ func (s *server) getRulings(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (s *server) postRuling(w http.ResponseWriter, r *http.Request) error {
-	var asked rules.Ruling
+	var asked struct {
+		rules.Ruling
+		ledger.Conditions
+	}
 	if err := readJSON(w, r, &asked); err != nil {
 		return err
 	}
@@ -44,7 +50,7 @@ func (s *server) postRuling(w http.ResponseWriter, r *http.Request) error {
 		return fail(http.StatusBadRequest, "an Idempotency-Key is at most %d printable ASCII characters", maxKeyBytes)
 	}
 	asked.By = holderOf(r).Author(asked.By)
-	ruling, repeated, err := s.Ledger.Rule(asked, key, s.Now())
+	ruling, repeated, err := s.Ledger.RuleIf(asked.Ruling, key, s.Now(), asked.Conditions)
 	if err != nil {
 		return err
 	}
@@ -52,4 +58,34 @@ func (s *server) postRuling(w http.ResponseWriter, r *http.Request) error {
 		return writeJSON(w, http.StatusOK, ruling)
 	}
 	return writeJSON(w, http.StatusCreated, ruling)
+}
+
+// waitingRuling is a ruling on events that the latest ranking does not follow yet.
+type waitingRuling struct {
+	Seq    uint64       `json:"seq"`
+	Action rules.Action `json:"action"`
+	By     string       `json:"by"`
+	// Events are, for an undo, those of the ruling that it undoes.
+	Events    []string `json:"events"`
+	FromEpoch int64    `json:"from_epoch"`
+}
+
+// waitingRulings lets every board show a ruling at once, and not an epoch later.
+func waitingRulings(newest *rules.Rules, latest *ranking.Ranking, redacted bool) []waitingRuling {
+	first := len(newest.Rulings)
+	for first > 0 && (latest == nil || newest.Rulings[first-1].FromEpoch > latest.Epoch) {
+		first--
+	}
+	waiting := []waitingRuling{}
+	for _, r := range (&rules.Rules{Rulings: newest.Rulings[first:]}).InForce() {
+		original := newest.Original(r)
+		if len(original.Events) == 0 || original.Action == rules.Dismiss || r.Undoes > uint64(first) {
+			continue
+		}
+		if redacted {
+			r.By = redact.Text(r.By)
+		}
+		waiting = append(waiting, waitingRuling{r.Seq, r.Action, r.By, original.Events, r.FromEpoch})
+	}
+	return waiting
 }

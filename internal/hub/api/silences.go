@@ -14,18 +14,26 @@ type silence struct {
 	Since time.Time `json:"since"`
 }
 
-// getSilences names the silent cloudlets at once, where a ranking could do so
-// only at the end of the epoch. It is small enough for every board to poll.
+type limited struct {
+	ID      string `json:"id"`
+	Reports int64  `json:"reports"`
+}
+
+// getSilences names the cloudlets that are silent, or at which a limit bites,
+// without waiting for the end of the epoch. It is small enough for every board to poll.
 func (s *server) getSilences(_ *http.Request) (any, error) {
 	links, now := s.links(), s.Now().UTC()
 	limit := min(max(s.Ledger.FirstRules().Settings.Epoch(), shortestSilence), longestSilence)
-	silences := []silence{}
+	silences, limits := []silence{}, []limited{}
 	for _, member := range s.Ledger.Fleet() {
 		if silent := links[member.ID].SilentFor; silent > limit && member.Retired == nil {
 			silences = append(silences, silence{member.ID, now.Add(-silent).Round(time.Second)})
 		}
+		if reports := links[member.ID].Limited; reports > 0 {
+			limits = append(limits, limited{member.ID, reports})
+		}
 	}
-	return map[string][]silence{"silences": silences}, nil
+	return map[string]any{"silences": silences, "limited": limits}, nil
 }
 
 func (s *server) links() map[string]LinkState {

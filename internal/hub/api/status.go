@@ -22,6 +22,12 @@ type summary struct {
 	Latest *edition `json:"latest"`
 	// Changes is the seq of the newest announcement.
 	Changes uint64 `json:"changes"`
+	// Rulings and Hidings count those decisions, so that a board sees another's at once.
+	Rulings int             `json:"rulings"`
+	Hidings int             `json:"hidings"`
+	Waiting []waitingRuling `json:"waiting"`
+	// Drill means that the cluster's events are an exercise.
+	Drill bool `json:"drill"`
 	Freshness
 	Hubs   map[string]string `json:"hubs"`
 	Holder access.Holder     `json:"holder"`
@@ -40,6 +46,9 @@ func (s *server) summary(r *http.Request, latest *ranking.Ranking) summary {
 		Now: s.Now().UTC(), EpochMs: settings.EpochMs, Window: settings.Window,
 		Freshness: s.freshness(s.standing()), Hubs: map[string]string{}, Holder: holderOf(r),
 	}
+	newest, _ := s.Ledger.NewestRules()
+	now.Rulings, now.Hidings, now.Waiting = len(newest.Rulings), len(s.Ledger.Hidings()), waitingRulings(newest, latest, redacted(r))
+	now.Drill = s.identity().Drill
 	maps.Copy(now.Hubs, s.HubURLs)
 	if latest != nil {
 		now.Latest = &edition{latest.Epoch, latest.Revision, latest.Complete, coverage(latest)}
@@ -52,14 +61,15 @@ func (s *server) summary(r *http.Request, latest *ranking.Ranking) summary {
 
 type status struct {
 	summary
-	Disk        *disk            `json:"disk"`
-	ClockSkewMs int64            `json:"clock_skew_ms"`
-	Cloudlets   []cloudletStatus `json:"cloudlets"`
+	Disk        *disk `json:"disk"`
+	ClockSkewMs int64 `json:"clock_skew_ms"`
+	ClockState
+	Cloudlets []cloudletStatus `json:"cloudlets"`
 }
 
 func (s *server) getStatus(r *http.Request) (any, error) {
 	latest := s.Ledger.Latest()
-	return status{s.summary(r, latest), s.disk(), s.clockSkew().Milliseconds(), s.cloudlets(latest)}, nil
+	return status{s.summary(r, latest), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.cloudlets(latest)}, nil
 }
 
 type disk struct {
@@ -74,9 +84,6 @@ func (s *server) disk() *disk {
 	}
 	return nil
 }
-
-// clockSkew is how far the machine's wall clock is ahead of the fleet's.
-func (s *server) clockSkew() time.Duration { return time.Now().Round(0).Sub(s.Now()) }
 
 // The states of a cloudlet, besides the reasons for being missing.
 const (
@@ -99,6 +106,7 @@ type cloudletStatus struct {
 type linkStatus struct {
 	Up       bool  `json:"up"`
 	SilentMs int64 `json:"silent_ms"`
+	Limited  int64 `json:"limited"`
 	link.Usage
 }
 
@@ -110,7 +118,7 @@ func (s *server) cloudlets(latest *ranking.Ranking) []cloudletStatus {
 		c := standings[member.ID]
 		c.ID, c.State, c.BudgetBytes = member.ID, stateOf(member, c.State), member.BudgetBytes
 		if l, ok := links[member.ID]; ok {
-			c.Link = &linkStatus{l.Up, l.SilentFor.Milliseconds(), l.Usage}
+			c.Link = &linkStatus{l.Up, l.SilentFor.Milliseconds(), l.Limited, l.Usage}
 		}
 		list[i] = c
 	}

@@ -50,12 +50,12 @@ func TestACloudletIsSilentAfterThreeMissedKeepAlives(t *testing.T) {
 	made := apitest.New(t, 4)
 	made.Links = func() map[string]api.LinkState {
 		return map[string]api.LinkState{
-			"p0": {Up: true, SilentFor: 80 * time.Second}, "p1": {Up: true, SilentFor: time.Minute}, "p2": {SilentFor: time.Second}, "p3": {SilentFor: time.Hour},
+			"p0": {Up: true, SilentFor: 80 * time.Second}, "p1": {Up: true, SilentFor: time.Minute, Limited: 300}, "p2": {SilentFor: time.Second}, "p3": {SilentFor: time.Hour},
 		}
 	}
 	h := serveHub(t, made)
 	h.do(http.MethodPost, "/v1/cloudlets/p3/retire", "{}")
-	want := fmt.Sprintf(`{"silences":[{"id":"p0","since":%q}]}`, made.Now().UTC().Add(-80*time.Second).Format(time.RFC3339))
+	want := fmt.Sprintf(`{"limited":[{"id":"p1","reports":300}],"silences":[{"id":"p0","since":%q}]}`, made.Now().UTC().Add(-80*time.Second).Format(time.RFC3339))
 	if got := h.getAs(apitest.ViewerToken, "/v1/silences"); strings.TrimSpace(got) != want {
 		t.Errorf("got %s, want %s", got, want)
 	}

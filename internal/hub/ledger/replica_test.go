@@ -67,7 +67,7 @@ func randomCommand(random *rand.Rand, l *ledger.Ledger, now int64) (object, erro
 		key := []string{"", "", "a", "b"}[random.IntN(4)]
 		_, _, err := l.Rule(r, key, at)
 		r.At = at
-		return object{"rule": object{"ruling": r, "key": key}}, err
+		return object{"rule": object{"ruling": r, "key": key, "if": object{}}}, err
 	case 2:
 		places := []rules.Place{{Name: "Peñón", At: geo.FromDegrees(29, -89)}}[:random.IntN(2)]
 		change := ledger.RulesChange{By: "ops", At: at, Places: &places}

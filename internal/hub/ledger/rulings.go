@@ -12,8 +12,7 @@ import (
 	"crest/internal/step/catalog"
 )
 
-// retryWindow is how long a ruling without a key can be retried. Only the
-// newest ruling can: after any other, the same words may mean something new.
+// retryWindow is how long the first release took a repeat of the newest ruling for a retry.
 const retryWindow = time.Minute
 
 // ErrKeyReused means that an idempotency key came with a different ruling before.
@@ -22,14 +21,25 @@ var ErrKeyReused = errors.New("this Idempotency-Key was used for a different rul
 type ruleCommand struct {
 	Ruling rules.Ruling `json:"ruling"`
 	Key    string       `json:"key,omitempty"`
+	// If is nil in the log entries of the first release, which must still be
+	// decided as they were then.
+	If *Conditions `json:"if,omitempty"`
 }
 
-// Rule records a ruling made at the given time, and returns it with its Seq,
-// At and FromEpoch. A retry, known by its key or else by repeating the newest
-// ruling, returns the first one again.
+// Rule is RuleIf without conditions.
 func (l *Ledger) Rule(r rules.Ruling, key string, at time.Time) (_ rules.Ruling, repeated bool, _ error) {
+	return l.RuleIf(r, key, at, Conditions{})
+}
+
+// RuleIf records a ruling made at the given time, and returns it with its Seq,
+// At and FromEpoch. A retry, or a ruling that only repeats one in force, returns
+// the first one again. Unmet conditions are a *Conflict.
+func (l *Ledger) RuleIf(r rules.Ruling, key string, at time.Time, conditions Conditions) (_ rules.Ruling, repeated bool, _ error) {
 	r.At = at.UTC()
-	e, err := l.submit(command{Rule: &ruleCommand{r, key}})
+	if m := l.view(); r.Action.ClearsLate() && (r.LastChange == 0 || r.LastChange > m.lastChange()) {
+		r.LastChange = m.lastChange()
+	}
+	e, err := l.submit(command{Rule: &ruleCommand{r, key, &conditions}})
 	if err != nil {
 		return rules.Ruling{}, false, err
 	}
@@ -49,13 +59,21 @@ func (m *memory) decideRuling(c ruleCommand) (effect, error) {
 	if earlier, err := m.retried(c); earlier != nil || err != nil {
 		return effect{fact: fact{Ruled: earlier}, repeated: true}, err
 	}
+	if c.If != nil {
+		if earlier := m.repeatedBy(*r); earlier != nil {
+			return effect{fact: fact{Ruled: &ruleCommand{Ruling: *earlier}}, repeated: true}, nil
+		}
+		if err := m.checkConditions(*r, *c.If); err != nil {
+			return effect{}, err
+		}
+	}
 	if err := m.checkEvents(r.Action, ids); err != nil {
 		return effect{}, err
 	}
 	if err := checkAgainstRules(*r, now); err != nil {
 		return effect{}, err
 	}
-	return effect{fact: fact{Ruled: &c}}, nil
+	return effect{fact: fact{Ruled: &ruleCommand{Ruling: *r, Key: c.Key}}}, nil
 }
 
 func parseIDs(events []string) ([]catalog.ID, error) {
@@ -77,7 +95,7 @@ func (m *memory) retried(c ruleCommand) (*ruleCommand, error) {
 		}
 		return earlier, nil
 	}
-	if all := m.newest().rules.Rulings; c.Key == "" && len(all) > 0 {
+	if all := m.newest().rules.Rulings; c.Key == "" && c.If == nil && len(all) > 0 {
 		if last := all[len(all)-1]; sameRequest(last, c.Ruling) && c.Ruling.At.Sub(last.At) < retryWindow {
 			return &ruleCommand{Ruling: last}, nil
 		}
@@ -88,7 +106,7 @@ func (m *memory) retried(c ruleCommand) (*ruleCommand, error) {
 // sameRequest compares all but the fields that the ledger sets.
 func sameRequest(a, b rules.Ruling) bool {
 	sameLists := slices.Equal(a.Events, b.Events) && slices.Equal(a.Aliases, b.Aliases)
-	b.Seq, b.At, b.FromEpoch, b.Events, b.Aliases = a.Seq, a.At, a.FromEpoch, a.Events, a.Aliases
+	b.Seq, b.At, b.FromEpoch, b.LastChange, b.Events, b.Aliases = a.Seq, a.At, a.FromEpoch, a.LastChange, a.Events, a.Aliases
 	return sameLists && reflect.DeepEqual(a, b)
 }
 
@@ -102,7 +120,11 @@ func (m *memory) checkEvents(action rules.Action, ids []catalog.ID) error {
 		if !ok {
 			return refuse("there is no event %s; use an ID from a ranking", id)
 		}
-		if known.Find(current) == nil {
+		if action == rules.Dismiss {
+			if !m.announcedLate(current, 0) {
+				return refuse("%s was never announced as late; to take it out of the ranking, resolve it", id)
+			}
+		} else if known.Find(current) == nil {
 			return refuse("%s faded too long ago to be ruled on; use an ID from a recent ranking", id)
 		}
 		distinct[current] = true
@@ -139,9 +161,11 @@ func checkAgainstRules(r rules.Ruling, now *rules.Rules) error {
 
 // Lapsed returns the rulings, by Seq, that are announced as having no effect:
 // they could not be carried out, or no longer hold.
-func (l *Ledger) Lapsed() map[uint64]bool {
+func (l *Ledger) Lapsed() map[uint64]bool { return new(l.view()).lapsed() }
+
+func (m *memory) lapsed() map[uint64]bool {
 	lapsed := map[uint64]bool{}
-	for _, change := range l.view().changes {
+	for _, change := range m.changes {
 		if change.Type == ranking.Ruling {
 			lapsed[change.Ruling] = change.Note != ""
 		}

@@ -2,12 +2,15 @@ package ledger_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"crest/internal/hub/ledger"
 	lt "crest/internal/hub/ledger/ledgertest"
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 )
@@ -83,7 +86,7 @@ func TestARetryMakesNoSecondRuling(t *testing.T) {
 		{"b", "", time.Second, 2},
 		{"a", "k", time.Hour, 1},
 		{"a", "", time.Second, 3}, // back to the first title is a new decision
-		{"a", "", time.Hour, 4},
+		{"a", "other", time.Hour, 3},
 	} {
 		if r := rule(t, l, rename(c.title), c.key, at.Add(c.after)); r.Seq != c.seq {
 			t.Errorf("request %d gave ruling %d, want %d", i, r.Seq, c.seq)
@@ -121,10 +124,9 @@ func TestRulingsAreCheckedAgainstTheRecord(t *testing.T) {
 		{rules.Ruling{Action: rules.Merge, Events: []string{"E-2", "E-3"}}, ""},
 		{rules.Ruling{Action: rules.Undo, Undoes: 3}, ""},
 		{rules.Ruling{Action: rules.Mute, Reporter: "d1"}, ""},
-		{rules.Ruling{Action: rules.Undo, Undoes: 3}, "undone already"},
 		{rules.Ruling{Action: rules.Undo, Undoes: 4}, ""},
 		{rules.Ruling{Action: rules.Undo, Undoes: 3}, ""},
-		{rules.Ruling{Action: rules.Mute, Reporter: "d1"}, "muted already"},
+		{rules.Ruling{Action: rules.Dismiss, Events: []string{"E-1"}}, "never announced as late"},
 		{rules.Ruling{Action: rules.KeepApart, Events: []string{"E-1", "E-3"}}, ""}, // an undo is waiting
 	} {
 		c.ruling.By = "ops"
@@ -134,6 +136,94 @@ func TestRulingsAreCheckedAgainstTheRecord(t *testing.T) {
 			t.Errorf("%+v: %v", c.ruling, err)
 		}
 	}
+}
+
+func TestTwoCommandersMakeOneRuling(t *testing.T) {
+	l, at := lt.Open(t, t.TempDir()), lt.During(11)
+	lt.Commit(t, l, lt.Next(l, 10, "a", "b", "c"))
+	on := func(action rules.Action, events ...string) rules.Ruling {
+		return rules.Ruling{Action: action, Events: events}
+	}
+	undo := func(seq uint64) rules.Ruling { return rules.Ruling{Action: rules.Undo, Undoes: seq} }
+	for i, c := range []struct {
+		ruling rules.Ruling
+		seq    uint64
+	}{
+		{on(rules.Merge, "E-1", "E-2"), 1},
+		{on(rules.Resolve, "E-3"), 2},
+		{on(rules.Merge, "E-2", "E-1"), 1},
+		{on(rules.Resolve, "E-3"), 2},
+		{undo(2), 3},
+		{rules.Ruling{Action: rules.Mute, Reporter: "d1"}, 4},
+		{undo(2), 3},
+		{rules.Ruling{Action: rules.Mute, Reporter: "d1"}, 4},
+		{on(rules.Resolve, "E-3"), 5},
+	} {
+		c.ruling.By = fmt.Sprint("commander ", i)
+		if r := rule(t, l, c.ruling, c.ruling.By, at); r.Seq != c.seq {
+			t.Errorf("request %d gave ruling %d, want %d", i, r.Seq, c.seq)
+		}
+	}
+	lt.Commit(t, l, lt.Next(l, 11, "a", "b", "reported again"))
+	if r := rule(t, l, rules.Ruling{By: "ops", Action: rules.Resolve, Events: []string{"E-3"}}, "", lt.During(12)); r.Seq != 6 {
+		t.Errorf("closing an event that is back gave ruling %d", r.Seq)
+	}
+}
+
+func TestAStaleRulingIsNotRecorded(t *testing.T) {
+	l, at := lt.Open(t, t.TempDir()), lt.During(11)
+	lt.Commit(t, l, lt.Next(l, 10, "a", "b"))
+	inTime := ledger.Conditions{Seen: new(uint64(0)), Expires: at}
+	ruleIf := func(r rules.Ruling, key string, at time.Time, c ledger.Conditions) error {
+		_, _, err := l.RuleIf(r, key, at, c)
+		return err
+	}
+	other := rules.Ruling{By: "night shift", Action: rules.Resolve, Events: []string{"E-2"}}
+	if err := errors.Join(ruleIf(rename("first"), "k", at, inTime), ruleIf(other, "", at, inTime)); err != nil {
+		t.Fatal(err)
+	}
+	wantError(t, ruleIf(rename("unaware"), "", at, inTime), "ops has just ruled on this too (ruling 1, rename)")
+	wantError(t, ruleIf(rename("held up"), "", at.Add(time.Second), ledger.Conditions{Expires: at}), "in time")
+	if err := ruleIf(rename("first"), "k", at.Add(time.Hour), inTime); err != nil {
+		t.Errorf("asking after a recorded ruling: %v", err)
+	}
+	if newest, _ := l.NewestRules(); len(newest.Rulings) != 2 {
+		t.Errorf("the rulings are %+v", newest.Rulings)
+	}
+}
+
+func TestALateEventIsOpenUntilItIsDismissed(t *testing.T) {
+	l, at := lt.Open(t, t.TempDir()), lt.During(21)
+	lt.Commit(t, l, lt.Next(l, 20))
+	announce := func(epoch int64, events ...string) {
+		e := lt.Next(l, epoch, "a", "b")
+		e.Ranking.Changes = []ranking.Change{{Seq: uint64(len(l.Changes(0)) + 1), Epoch: epoch, Type: ranking.Belated, To: events}}
+		lt.Commit(t, l, e)
+	}
+	want := func(after, open string) {
+		t.Helper()
+		var got []string
+		for _, late := range l.OpenLate() {
+			got = append(got, fmt.Sprint(late.Event, "x", len(late.Changes)))
+		}
+		if strings.Join(got, " ") != open {
+			t.Errorf("after %s: %v, want %s", after, got, open)
+		}
+	}
+	dismiss := rules.Ruling{By: "ops", Action: rules.Dismiss, Events: []string{"E-1"}}
+	announce(10, "E-1", "E-2")
+	announce(11, "E-1")
+	want("two revisions", "E-1x2 E-2x1")
+	rule(t, l, dismiss, "", at)
+	want("a dismissal", "E-2x1")
+	rule(t, l, rules.Ruling{By: "ops", Action: rules.Undo, Undoes: 1}, "", at)
+	want("its undo", "E-1x2 E-2x1")
+	rule(t, l, dismiss, "", at)
+	announce(12, "E-1")
+	want("more news", "E-2x1 E-1x1")
+	rule(t, l, dismiss, "", at)
+	rule(t, l, rules.Ruling{By: "ops", Action: rules.Resolve, Events: []string{"E-2"}}, "", at)
+	want("dealing with both", "")
 }
 
 func TestSetRules(t *testing.T) {

@@ -1,102 +1,113 @@
-// Package redact takes phone numbers, house numbers and e-mail addresses out of
-// people's words. It knows English, Spanish and French addresses, and where in
-// doubt it hides a number: a responder can still read the whole text.
+// Package redact takes out of people's words and positions what would lead to
+// one person or one house. A number is hidden unless its neighbours show it to
+// be harmless, since no list of patterns covers every way to write an address.
 package redact
 
 import (
+	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/width"
 )
 
 // What stands in place of the hidden text.
 const (
-	hiddenEmail  = "[e-mail]"
-	hiddenPhone  = "[phone]"
-	hiddenNumber = "[no.]"
+	hiddenEmail    = "[e-mail]"
+	hiddenHandle   = "[handle]"
+	hiddenLink     = "[link]"
+	hiddenPhone    = "[phone]"
+	hiddenPosition = "[position]"
+	hiddenName     = "[name]"
+	hiddenNumber   = "[no.]"
 )
 
 const (
-	// number is 12, 12B, 12-14 or 12/3, in any script's digits.
-	number = `\p{Nd}{1,6}(?:[-/]\p{Nd}{1,4})?[a-zA-Z]?`
-	// edge stands where \b would, which knows only ASCII.
-	edge = `(?:^|$|[^\p{L}\p{N}])`
-	gap  = `[\s\p{Z}]+`
-	word = `[\p{L}\p{N}][\p{L}\p{N}'’./-]*`
-
-	// English puts the street's type after its name; Spanish and French put it before.
-	longTypes  = `street|lane|road|avenue|drive|boulevard|court|place|circle|terrace|parkway|highway|freeway|trail|alley|crescent|square`
-	typesAfter = longTypes + `|st|ln|rd|ave?|dr|blvd|ct|pl|cir|ter|pkwy|hwy|fwy|trl|sq|way|wy|loop|row|close|cove|plaza|pike|walk|path`
-	// houseTypes leaves out the types that a road's own number follows: "County Road 12".
-	houseTypes = `street|st|lane|ln|avenue|ave|drive|boulevard|blvd|court|terrace|crescent`
-	typesFirst = `calle|callej[oó]n|avenida|avda|av|carrera|camino|paseo|pasaje|calzada|privada|bulevar|rua|rue|ruelle|impasse|avenue|boulevard|chemin|all[eé]e`
-	marks      = `(?:apt|apartment|apto|apartamento|depto|unit|suite|flat|house|home|casa|maison|kay|lot|no|nro|n[uú]m|n[uú]mero|num[eé]ro|number)\.?|n[°º]`
+	// perDegree is the grid of a coarse position: about a kilometre.
+	perDegree = 100
+	// shiftM is the farthest that Degrees moves a position.
+	shiftM = 800
+	// radiusStepM keeps a radius from telling a house from a street.
+	radiusStepM = 500
 )
+
+// Degrees returns a latitude or longitude on the coarse grid.
+func Degrees(d float64) float64 { return math.Round(d*perDegree) / perDegree }
+
+// Radius returns a coarse radius around a coarse position that holds all of the true circle.
+func Radius(m int64) int64 { return (m + shiftM + radiusStepM - 1) / radiusStepM * radiusStepM }
+
+const (
+	digitWords = `zero|oh|one|two|three|four|five|six|seven|eight|nine|cero|uno|dos|tres|cuatro|cinco|seis|siete|ocho|nueve`
+	tensWords  = `twenty|thirty|forty|fifty|sixty|seventy|eighty|ninety|hundred|veinte|treinta|cuarenta|cincuenta|sesenta|setenta|ochenta|noventa`
+	person     = `\p{Lu}[\p{L}'’-]+(?: \p{Lu}[\p{L}'’-]+){0,2}`
+)
+
+// patterns are replaced in order, before the numbers that are left are judged one by one.
+var patterns = []struct {
+	*regexp.Regexp
+	with string
+}{
+	{regexp.MustCompile(`(?i)(?:\b(?:https?:|geo:|www\.)|///|\b[\w.-]+\.\pL{2,}/)\S+`), hiddenLink},
+	{regexp.MustCompile(`(?i)[\pL\pN._%+'-]+(?:@| ?[(\[]at[)\]] ?)[\pL\pN-]+(?:\.[\pL\pN-]+)*`), hiddenEmail},
+	{regexp.MustCompile(`@[\pL\pN_]+(?:\.[\pL\pN_]+)*`), hiddenHandle},
+	{regexp.MustCompile(`(?i)\b(ig|insta|instagram|fb|facebook|twitter|tiktok|telegram|snapchat|whatsapp|signal)(: ?| )(?:\pL[\pL\pN]*[._][\pL\pN._]*[\pL\pN])`), "$1$2" + hiddenHandle},
+	{regexp.MustCompile(`(?i)\b[2-9CFGHJMPQRVWX]{4,8}\+[2-9CFGHJMPQRVWX]{2,}\b`), hiddenPosition},
+	{regexp.MustCompile(`-?\b\d{1,2}\.\d{3,}[,;]? ?-?\d{1,3}\.\d{3,}\b`), hiddenPosition},
+	{regexp.MustCompile(`\+?\(?\p{Nd}(?:[\s\pZ\p{Pd}\p{Cf}()./_,*]{0,3}\p{Nd}){6,}`), hiddenPhone},
+	{regexp.MustCompile(`(?i)\b(?:` + digitWords + `)(?:[ ,-]+(?:` + digitWords + `)){2,}\b`), hiddenPhone},
+	{regexp.MustCompile(`(?i)\b(?:` + tensWords + `)(?: y |[ -])(?:` + digitWords + `)\b`), hiddenNumber},
+	{regexp.MustCompile(`\b((?i:my name is|name's|named|me llamo|mi nombre es|se llama|mr|mrs|ms|miss|sr|sra|srta|señora?)\.? )` + person), "$1" + hiddenName},
+}
 
 var (
-	email = regexp.MustCompile(`[\p{L}\p{N}._%+'-]+@[\p{L}\p{N}-]+(?:\.[\p{L}\p{N}-]+)*`)
-	// phone is seven digits or more, with the usual marks between them.
-	phone = regexp.MustCompile(`\+?\(?\p{Nd}(?:[\s\p{Z}\p{Pd}\p{Cf}()./_]{0,3}\p{Nd}){6,}`)
+	// number is 12, 12B, 12-14, 12/3 or 1,200, in any script's digits.
+	number = regexp.MustCompile(`\pN+(?:[-/.,:]\pN+)*(?:(?i:st|nd|rd|th|am|pm|ft|[a-z])\b)?`)
+	// plainNumber matches ordinals, which name streets, times of day and depths.
+	plainNumber = regexp.MustCompile(`(?i)^(?:\d{1,3}(?:st|nd|rd|th|ft)|\d\d?(?::\d\d)?[ap]m|\d\d?:\d\d)$`)
 
-	// cutShort is the end of an excerpt, where a number may have lost the digits or the words that tell what it is.
-	cutShort = regexp.MustCompile(`(?:\S+ ){0,3}\S*…$`)
-	digits   = regexp.MustCompile(`\p{Nd}+`)
-
-	// counted things, and prose, show a number to be a count: "3 trapped on Oak Street".
-	counted = strings.Fields(`people persons families children residents homes houses cars dead injured feet ft inches yards miles m km meters metres
-		hours days personas familias niños casas metros heridos muertos personnes familles enfants moun`)
-	prose = append(strings.Fields(`at on in near off by from to of and are is en con hay y`), counted...)
-	// numbered things are not houses: "Route 9 Bridge".
-	numbered = strings.Fields(`route highway hwy interstate i us sr fm pier ward exit gate zone sector district ruta carretera`)
-
-	houses = []house{
-		// 12 Example Lane
-		newHouse(`(?i)`+edge+`(?P<n>`+number+`),?(?P<words>(?:`+gap+word+`){1,4}?)`+gap+`(?:`+typesAfter+`)`+edge, prose),
-		// 12, rue Capois
-		newHouse(`(?i)`+edge+`(?P<n>`+number+`),?`+gap+`(?:`+typesFirst+`)`+edge, nil),
-		// Calle Mayor 12
-		newHouse(`(?i)`+edge+`(?:`+typesFirst+`)\.?(?P<words>(?:`+gap+word+`){1,7}?),?`+gap+`(?P<n>`+number+`)`+edge, prose),
-		// Birch Lane 31
-		newHouse(`(?i)\p{L}`+gap+`(?:`+houseTypes+`)\.?,?`+gap+`(?P<n>`+number+`)(?P<words>`+gap+`\p{L}+|`+edge+`)`, slices.Concat(counted, []string{"trapped"})),
-		// apt 4B
-		newHouse(`(?i)(?:#|`+edge+`(?:`+marks+`))[\s:#]*(?P<n>`+number+`)`+edge, nil),
-		// #12ExampleLane
-		newHouse(`(?i)(?P<n>\p{Nd}{1,6})\p{L}{3,}(?:`+longTypes+`)`+edge, nil),
-		// 1200 Broadway
-		newHouse(`(?P<words>\p{L}*)(?:^|[^\p{L}\p{N}.])(?P<n>`+number+`)`+gap+`\p{Lu}`, numbered),
-		// 17103 quail bend
-		newHouse(`(?P<words>\p{L}*(?:^|[^\p{L}\p{N}.,])(?P<n>\p{Nd}{3,6})`+gap+`\p{L}+)`, slices.Concat(numbered, counted)),
-	}
+	// counted things follow a count: "3 trapped".
+	counted = strings.Fields(`people persons families kids children adults babies elderly patients residents homes houses cars dead injured hurt
+		trapped stuck of feet foot ft inches yards miles km meters metres minutes hours days weeks am pm years
+		personas familias niños casas metros heridos muertos atrapados horas días años personnes familles enfants moun`)
+	// numbered things are not houses: "Route 9 Bridge", "E-142".
+	numbered = strings.Fields(`route highway hwy interstate i- us- e- sr fm pier ward exit gate zone sector district ruta carretera`)
 )
 
-// house is one way to write a house number. In its pattern, "n" is the number,
-// which is left alone if one of "words" is in unless.
-type house struct {
-	*regexp.Regexp
-	unless []string
-}
-
-func newHouse(pattern string, unless []string) house {
-	return house{regexp.MustCompile(pattern), unless}
-}
-
-// Text returns text without its phone numbers, house numbers and e-mail addresses.
+// Text returns text without its phone numbers, house numbers, positions, links,
+// handles and e-mail addresses, and without the names of those who introduce themselves.
 func Text(text string) string {
-	if strings.Contains(text, "@") {
-		text = email.ReplaceAllLiteralString(text, hiddenEmail)
+	text = width.Fold.String(text)
+	for _, p := range patterns {
+		text = p.ReplaceAllString(text, p.with)
 	}
-	if !strings.ContainsFunc(text, unicode.IsDigit) {
-		return text
+	var out strings.Builder
+	done := 0
+	for _, at := range number.FindAllStringIndex(text, -1) {
+		if !isHarmless(text[:at[0]], text[at[0]:at[1]], text[at[1]:]) {
+			out.WriteString(text[done:at[0]] + hiddenNumber)
+			done = at[1]
+		}
 	}
-	text = phone.ReplaceAllLiteralString(text, hiddenPhone)
-	for _, h := range houses {
-		text = h.hide(text)
+	return out.String() + text[done:]
+}
+
+func isHarmless(before, n, after string) bool {
+	const longestCount = 5
+	if len(n) > len("12:30pm") {
+		return false
 	}
-	if !strings.HasSuffix(text, "…") {
-		return text
-	}
-	return cutShort.ReplaceAllStringFunc(text, func(end string) string { return digits.ReplaceAllLiteralString(end, hiddenNumber) })
+	before = strings.ToLower(strings.TrimSuffix(before, " "))
+	lead := before[len(strings.TrimRightFunc(strings.TrimSuffix(before, "-"), unicode.IsLetter)):]
+	after, spaced := strings.CutPrefix(after, " ")
+	next := strings.ToLower(after[:len(after)-len(strings.TrimLeftFunc(after, unicode.IsLetter))])
+	_, notWhole := strconv.Atoi(n)
+	return plainNumber.MatchString(n) ||
+		spaced && len(n) <= longestCount && slices.Contains(counted, next) && !strings.HasSuffix(before, " at") ||
+		notWhole == nil && (slices.Contains(numbered, strings.TrimSuffix(lead, "-")) || slices.Contains(numbered, lead) || strings.HasSuffix(before, "county road"))
 }
 
 // All returns a redacted copy of texts.
@@ -106,24 +117,4 @@ func All(texts []string) []string {
 		texts[i] = Text(texts[i])
 	}
 	return texts
-}
-
-// hide goes on from the end of each number, and not of its match, since the
-// words after a count may hold an address: "3 people at 12 Oak Street".
-func (h house) hide(text string) string {
-	n, words := 2*h.SubexpIndex("n"), 2*h.SubexpIndex("words")
-	var out strings.Builder
-	for at := h.FindStringSubmatchIndex(text); at != nil; at = h.FindStringSubmatchIndex(text) {
-		if words > 0 && h.excuses(text[at[words]:at[words+1]]) {
-			out.WriteString(text[:at[n+1]])
-		} else {
-			out.WriteString(text[:at[n]] + hiddenNumber)
-		}
-		text = text[at[n+1]:]
-	}
-	return out.String() + text
-}
-
-func (h house) excuses(words string) bool {
-	return slices.ContainsFunc(strings.Fields(strings.ToLower(words)), func(w string) bool { return slices.Contains(h.unless, w) })
 }

@@ -8,6 +8,10 @@ import (
 	"strings"
 	"testing"
 	"unicode/utf8"
+
+	"pgregory.net/rapid"
+
+	"crest/internal/model/geo"
 )
 
 var examples = map[string]string{
@@ -18,12 +22,23 @@ var examples = map[string]string{
 	"12 5th Street, apt 4B":                     "[no.] 5th Street, apt [no.]",
 	"#12ExampleLane":                            "#[no.]ExampleLane",
 	"atrapados en calle de la paz 45":           "atrapados en calle de la paz [no.]",
-	"Carrera 7 #12-34":                          "Carrera 7 #[no.]",
+	"Carrera 7 #12-34":                          "Carrera [no.] #[no.]",
 	"at 12 1/2 main st":                         "at [no.] [no.] main st",
 	"trapped at Birch Lane 31":                  "trapped at Birch Lane [no.]",
 	"Oak St, 7 is on fire":                      "Oak St, [no.] is on fire",
 	"Avenida de los Héroes del Norte 451":       "Avenida de los Héroes del Norte [no.]",
 	"2 of us, so please call 504 555…":          "2 of us, so please call [no.] [no.]…",
+	"45 elm":                                    "[no.] elm",
+	"elm 45, ask for @maria_l.99":               "elm [no.], ask for [handle]",
+	"504,555,0156":                              "[phone]",
+	"５０４＊５５５＊０１５６":                              "[phone]",
+	"five five five oh one five six":            "[phone]",
+	"forty-five elm, ig: maria_lopez":           "[no.] elm, ig: [handle]",
+	"Flooding at 29.310, -119.920":              "Flooding at [position]",
+	"29°18'36\"N 89°55'12\"W":                   "[no.]°[no.]'[no.]\"N [no.]°[no.]'[no.]\"W",
+	"76XG83CH+2V or maps.app.goo.gl/Xy":         "[position] or [link]",
+	"My name is Ana Peña, with Mrs. Thibodeaux": "My name is [name], with Mrs. [name]",
+	"Hauptstraße 7, 中山路45号":                     "Hauptstraße [no.], 中山路[no.]号",
 	"we are alone at 12 example…":               "we are alone at [no.] example…",
 	"12, rue Capois":                            "[no.], rue Capois",
 	"+1 (504) 555-0100 or 504.555.0199":         "[phone] or [phone]",
@@ -32,8 +47,8 @@ var examples = map[string]string{
 }
 
 var harmless = []string{
-	"الجسر مغلق Route 9?", "Highway 90 Bridge down", "Flooding at 29.310, -119.920", "3 people trapped on Oak Street",
-	"Fire at 5th Street", "water is 4 feet deep", "I-10 East closed", "calle inundada con 3 personas", "@mayor help",
+	"الجسر مغلق Route 9?", "Highway 90 Bridge down", "E-142 is back", "since 10:30", "3 people trapped on Oak Street",
+	"Fire at 5th Street", "water is 4 feet deep", "I-10 East closed", "calle inundada con 3 personas",
 	"200 families need water", "highway 190 bridge", "Oak Street 3 people hurt", "County Road 12 is out",
 }
 
@@ -89,7 +104,17 @@ func TestRealAddressesLoseTheirNumbers(t *testing.T) {
 	}
 }
 
+func TestACoarseCircleHoldsTheTrueOne(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		lat, lon, radius := rapid.Float64Range(-80, 80).Draw(t, "lat"), rapid.Float64Range(-179, 179).Draw(t, "lon"), rapid.Int64Range(0, 9000).Draw(t, "radius")
+		if moved := geo.FromDegrees(lat, lon).Distance(geo.FromDegrees(Degrees(lat), Degrees(lon))); moved+radius > Radius(radius) {
+			t.Errorf("it moved %d m, and the radius is %d m", moved, Radius(radius))
+		}
+	})
+}
+
 func FuzzText(f *testing.F) {
+	phone := regexp.MustCompile(`\d{8}`)
 	for text := range examples {
 		f.Add(text)
 	}

@@ -23,7 +23,7 @@ const (
 	AddAlias  Action = "add-alias"  // Aliases; Name of a place, or Events: one
 	Resolve   Action = "resolve"    // Events: one
 	MarkFalse Action = "mark-false" // Events: one
-	Dismiss   Action = "dismiss"    // Events: one that was announced as late
+	Dismiss   Action = "dismiss"    // Events: one or more that were announced as late
 	Mute      Action = "mute"       // Reporter
 	Undo      Action = "undo"       // Undoes
 )
@@ -46,7 +46,17 @@ type Ruling struct {
 	Lon      *float64 `json:"lon,omitempty"`
 	Reporter string   `json:"reporter,omitempty"`
 	Undoes   uint64   `json:"undoes,omitempty"`
+
+	// LastChange is the Seq of the newest announcement that the author knew of,
+	// for an action that ClearsLate. What is announced after it shows again.
+	LastChange uint64 `json:"last_change,omitempty"`
 }
+
+// Closes reports whether the action closes an event's reports.
+func (a Action) Closes() bool { return a == Resolve || a == MarkFalse }
+
+// ClearsLate reports whether the action takes an event off the list of late ones.
+func (a Action) ClearsLate() bool { return a == Dismiss || a.Closes() }
 
 // The limits of a ruling.
 const (
@@ -82,7 +92,7 @@ var shapes = map[Action]struct {
 	AddAlias:  {[]field{hasAliases | hasName, hasAliases | hasOneEvent}, "aliases, and either the name of a place or one event"},
 	Resolve:   {[]field{hasOneEvent}, "one event"},
 	MarkFalse: {[]field{hasOneEvent}, "one event"},
-	Dismiss:   {[]field{hasOneEvent}, "one event"},
+	Dismiss:   {[]field{hasOneEvent, hasTwoEvents, hasManyEvents}, "one or more events"},
 	Mute:      {[]field{hasReporter}, "a reporter"},
 	Undo:      {[]field{hasUndoes}, "undoes, the seq of an earlier ruling"},
 }
@@ -96,14 +106,14 @@ func (r Ruling) Validate() error {
 		return fmt.Errorf("unknown action %q: use merge, split, keep-apart, rename, add-place, add-alias, resolve, mark-false, dismiss, mute or undo", r.Action)
 	case (r.Lat == nil) != (r.Lon == nil):
 		return errors.New("give both lat and lon, or neither")
-	case !slices.Contains(shape.accepts, r.fields()):
+	case !slices.Contains(shape.accepts, r.fields()) || r.LastChange != 0 && !r.Action.ClearsLate():
 		return fmt.Errorf("%s takes %s, and nothing else", r.Action, shape.needs)
 	case r.Lat != nil && !geo.OnEarth(*r.Lat, *r.Lon):
 		return offMap(*r.Lat, *r.Lon)
 	case r.Seq != 0 && r.Undoes >= r.Seq:
 		return fmt.Errorf("there is no earlier ruling %d to undo", r.Undoes)
 	case len(r.Events) > maxRulingEvents:
-		return fmt.Errorf("%d events are named: merge at most %d at a time", len(r.Events), maxRulingEvents)
+		return fmt.Errorf("%d events are named: name at most %d at a time", len(r.Events), maxRulingEvents)
 	case len(set(r.Events)) < len(r.Events):
 		return errors.New("an event is named twice: name each once")
 	case len(r.Note) > maxNoteBytes:
@@ -155,6 +165,15 @@ func (r *Rules) InForce() []Ruling {
 	}
 	slices.Reverse(inForce)
 	return inForce
+}
+
+// Original returns the ruling that a chain of undos began with, which for any
+// other action is the ruling itself.
+func (r *Rules) Original(ruling Ruling) Ruling {
+	for ruling.Action == Undo && ruling.Undoes <= uint64(len(r.Rulings)) {
+		ruling = r.Rulings[ruling.Undoes-1]
+	}
+	return ruling
 }
 
 // Muted returns the reporters whose reports do not count, sorted.

@@ -23,8 +23,10 @@ type hub struct {
 	Hub, Role, Leader string
 	Fresh             bool
 	Now               time.Time
-	EpochMs           int64 `json:"epoch_ms"`
-	ClockSkewMs       int64 `json:"clock_skew_ms"`
+	EpochMs           int64  `json:"epoch_ms"`
+	ClockSkewMs       int64  `json:"clock_skew_ms"`
+	ClockJumps        int    `json:"clock_jumps"`
+	ClockWarning      string `json:"clock_warning"`
 	Latest            *struct {
 		Epoch    int64
 		Complete bool
@@ -42,13 +44,14 @@ type hubCloudlet struct {
 	BacklogEpochs int64 `json:"backlog_epochs"`
 	// Link is nil at a hub that does not lead.
 	Link *struct {
-		Up bool
+		Up      bool
+		Limited int64
 		link.Usage
 	}
 }
 
 func (h hub) lines() []status.Line {
-	lines := []status.Line{h.roleLine(), h.rankingLine(), status.Clock{SkewS: new(float64(h.ClockSkewMs) / 1000)}.Line()}
+	lines := []status.Line{h.roleLine(), h.rankingLine(), h.clockLine()}
 	if d := h.Disk; d != nil {
 		disk := status.NewLine("disk", status.OK, "%s free", status.Bytes(d.Free))
 		if store.SpaceState(d.Free, d.Total) != "ok" {
@@ -56,7 +59,7 @@ func (h hub) lines() []status.Line {
 		}
 		lines = append(lines, disk)
 	}
-	var behind, down, spent []string
+	var behind, down, spent, limited []string
 	for _, c := range h.Cloudlets {
 		if c.BacklogEpochs > 0 {
 			behind = append(behind, fmt.Sprintf("%s (%s for %s)", c.ID, c.State, epochs(c.BacklogEpochs)))
@@ -67,10 +70,14 @@ func (h hub) lines() []status.Line {
 		if c.Link != nil && status.NearlySpent(c.Link.Usage) {
 			spent = append(spent, c.ID)
 		}
+		if c.Link != nil && c.Link.Limited > 0 {
+			limited = append(limited, fmt.Sprintf("%s (%d reports)", c.ID, c.Link.Limited))
+		}
 	}
 	lines = append(lines, listLine("backlog", "no cloudlet is behind", "behind", behind))
 	if h.Leader == h.Hub {
-		lines = append(lines, listLine("link", "all are up", "down", down), listLine("budget", "all have room", "nearly spent", spent))
+		lines = append(lines, listLine("link", "all are up", "down", down), listLine("budget", "all have room", "nearly spent", spent),
+			listLine("senders", "no limit bites", "at the limit on new reporters", limited))
 	}
 	return lines
 }
@@ -83,6 +90,16 @@ func (h hub) roleLine() status.Line {
 		return status.NewLine("role", status.OK, "follows %s, which knows the links", h.Leader)
 	}
 	return status.NewLine("role", status.OK, "%s", h.Role)
+}
+
+func (h hub) clockLine() status.Line {
+	switch {
+	case h.ClockWarning != "":
+		return status.NewLine("clock", status.Warning, "%s", h.ClockWarning)
+	case h.ClockJumps > 0:
+		return status.NewLine("clock", status.Warning, "the wall clock has jumped %d times since the hub started, and was ignored", h.ClockJumps)
+	}
+	return status.Clock{SkewS: new(float64(h.ClockSkewMs) / 1000)}.Line()
 }
 
 func (h hub) rankingLine() status.Line {

@@ -17,6 +17,7 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
 )
 
 // A token of each role. The admin's is the one in the settings.
@@ -116,6 +117,33 @@ func (h *Hub) Next(after int64, missing int) ledger.Entry {
 		}
 	}
 	return e
+}
+
+// Enrich gives a ranking from Next totals, a wide event, one of several kinds and a disputed one.
+func Enrich(r *ranking.Ranking) {
+	r.Totals = map[string]ranking.Total{"flood": {Reports: 9400, Ranked: 6100}, "fire": {Reports: 1250, Ranked: 1190}, "rescue": {Reports: 830}}
+	wide := &r.Events[0]
+	for i := range 6 {
+		at := ranking.Location{Lat: wide.Location.Lat + 0.004*float64(i*i), Lon: wide.Location.Lon + 0.012*float64(i)}
+		wide.Area = append(wide.Area, ranking.Circle{Location: at, RadiusM: 2500})
+	}
+	r.Events[1].Kinds, r.Events[2].Disputed = []string{r.Events[1].Kind, "rescue", "medical"}, 37
+}
+
+// PublishLate commits a revision of a past epoch that brings in one event, and announces it.
+func (h *Hub) PublishLate(after int64, id int, title string) {
+	h.t.Helper()
+	titles := make([]string, id)
+	titles[id-1] = title
+	e, latest := lt.Next(h.Ledger, lt.Epoch+after, titles...), h.Ledger.Latest()
+	r := &e.Ranking
+	r.Events, r.PublishedAt = r.Events[id-1:], latest.PublishedAt.Add(time.Minute)
+	r.Events[0].Rank, r.Events[0].Score, r.Events[0].Reporters = 1, 1100, 200
+	r.Changes = []ranking.Change{{Seq: uint64(len(h.Ledger.Changes(0)) + 1), Epoch: r.Epoch, Type: ranking.Belated, To: []string{r.Events[0].ID}}}
+	c, at := e.State.Catalog, r.Events[0].Location
+	c.Events[id-1] = catalog.Event{ID: catalog.ID(id), Kind: "building", Founded: r.Epoch, Shape: []catalog.Disc{{Centre: geo.FromDegrees(at.Lat, at.Lon), RadiusM: 150}}}
+	c.Orders = []catalog.Order{{Action: rules.Rename, Events: []catalog.ID{catalog.ID(id)}, Title: title}}
+	h.Publish(e)
 }
 
 // Publish commits a step, and moves the clock into the next epoch.

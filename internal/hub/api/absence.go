@@ -1,0 +1,118 @@
+package api
+
+import (
+	"slices"
+
+	"crest/internal/hub/redact"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+)
+
+// The reasons why the latest ranking does not list an event.
+const (
+	mergedAway      = "merged"    // Into took it in
+	closedByRuling  = "closed"    // by Ruling
+	reopening       = "reopening" // Ruling has been undone, and the next ranking counts the event again
+	cloudletMissing = "missing"   // it lost its reporters when Cloudlets went missing
+	sendersMuted    = "muted"     // it lost them to Ruling
+	withdrawn       = "withdrawn" // they took their word back, or their reports went to another event
+	outscored       = "outscored" // it has at most LastScore, the score of the last ranked event
+	noReports       = "no-reports"
+)
+
+// absence says why the latest ranking does not list an event.
+type absence struct {
+	Reason    string       `json:"reason"`
+	Into      string       `json:"into,omitempty"`
+	Ruling    uint64       `json:"ruling,omitempty"`
+	Action    rules.Action `json:"action,omitempty"`
+	By        string       `json:"by,omitempty"`
+	Cloudlets []string     `json:"cloudlets,omitempty"`
+	LastScore uint64       `json:"last_score,omitempty"`
+}
+
+func (a *absence) redact() {
+	if a != nil {
+		a.By = redact.Text(a.By)
+	}
+}
+
+func byRuling(reason string, r rules.Ruling) *absence {
+	return &absence{Reason: reason, Ruling: r.Seq, Action: r.Action, By: r.By}
+}
+
+// absenceOf explains an event that latest does not list. The hub has no score for
+// such an event, so the reason comes from the rulings and from how it left.
+func (s *server) absenceOf(id catalog.ID, latest *ranking.Ranking) *absence {
+	known, _ := s.Ledger.Catalog()
+	if current, ok := known.Resolve(id); ok && current != id {
+		return &absence{Reason: mergedAway, Into: current.String()}
+	}
+	if order, closed := known.Closing(id); closed && !s.Ledger.Lapsed()[order.Seq] {
+		newest, _ := s.Ledger.NewestRules()
+		if slices.ContainsFunc(newest.InForce(), func(r rules.Ruling) bool { return r.Seq == order.Seq }) {
+			return byRuling(closedByRuling, newest.Rulings[order.Seq-1])
+		}
+		return byRuling(reopening, newest.Rulings[order.Seq-1])
+	}
+	if sudden := s.suddenLoss(id.String(), latest); sudden != nil {
+		return sudden
+	}
+	if bar, full := s.lastScore(latest); full {
+		return &absence{Reason: outscored, LastScore: bar}
+	}
+	return &absence{Reason: noReports}
+}
+
+// lastScore returns the score to beat, if r has as many events as it may.
+func (s *server) lastScore(r *ranking.Ranking) (score uint64, full bool) {
+	if len(r.Events) < s.Ledger.FirstRules().Settings.K {
+		return 0, false
+	}
+	return r.Events[len(r.Events)-1].Score, true
+}
+
+// suddenLoss explains an event that left the ranking although ageing alone would
+// have kept it there, for as long as the explanation holds.
+func (s *server) suddenLoss(id string, latest *ranking.Ranking) *absence {
+	last, err := s.Ledger.LastRanking(id)
+	if err != nil || last.Epoch >= latest.Epoch {
+		return nil
+	}
+	e, age := eventIn(last, id), uint64(latest.Epoch-last.Epoch)
+	left := e.Score
+	if s.Ledger.FirstRules().Settings.Window > 0 {
+		left -= min(left, age*e.Reporters*s.weight(e.Kind, last.Epoch))
+	}
+	var gone []string
+	for _, m := range latest.Missing {
+		if slices.ContainsFunc(last.Producers, func(p ranking.Producer) bool { return p.ID == m.ID }) && !m.Since.After(s.Ledger.FirstRules().Settings.End(last.Epoch+1)) {
+			gone = append(gone, m.ID)
+		}
+	}
+	bar, _ := s.lastScore(latest)
+	// Nobody can tell that the reports at a missing cloudlet have aged out, so this outlasts the window.
+	if len(gone) > 0 && (left > bar || s.outlastsAnEpoch(e, last)) {
+		return &absence{Reason: cloudletMissing, Cloudlets: gone}
+	}
+	if left <= bar {
+		return nil
+	}
+	for _, r := range s.Ledger.RulesFor(latest.Epoch).InForce() {
+		if r.Action == rules.Mute && r.FromEpoch == last.Epoch+1 {
+			return byRuling(sendersMuted, r)
+		}
+	}
+	return &absence{Reason: withdrawn}
+}
+
+// outlastsAnEpoch reports whether ageing alone would have kept e in the ranking after last.
+func (s *server) outlastsAnEpoch(e *ranking.Event, last *ranking.Ranking) bool {
+	next, err := s.rankingOf(last.Epoch + 1)
+	if err != nil {
+		return false
+	}
+	bar, _ := s.lastScore(next)
+	return e.Score > bar+e.Reporters*s.weight(e.Kind, last.Epoch)
+}

@@ -1,0 +1,107 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"time"
+
+	"crest/internal/hub/gallery"
+	"crest/internal/hub/ledger"
+	"crest/internal/model/ranking"
+	"crest/internal/step/catalog"
+)
+
+// lateEvent is an event as it stands in a past ranking that it entered late.
+type lateEvent struct {
+	ranking.Event
+	lateness
+	Samples []gallery.Sample `json:"samples"`
+}
+
+type lateness struct {
+	// Epoch is the one of those past epochs in which the event scored highest.
+	Epoch  int64     `json:"epoch"`
+	EndsAt time.Time `json:"ends_at"`
+	// Change is the seq of the newest announcement, and AnnouncedAt its time.
+	Change      uint64    `json:"change"`
+	AnnouncedAt time.Time `json:"announced_at"`
+	// ShownLive means that the latest ranking listed the event then or since.
+	ShownLive bool `json:"shown_live"`
+}
+
+// getLate gives the open late events, the heaviest first.
+func (s *server) getLate(r *http.Request) (any, error) {
+	events := []lateEvent{}
+	known, rules := s.Ledger.Catalog()
+	for _, open := range s.Ledger.OpenLate() {
+		e, found, err := s.lateEvent(open)
+		if err != nil {
+			return nil, err
+		}
+		if !found {
+			continue
+		}
+		id, _ := catalog.ParseID(e.ID) // the ledger gave it
+		if now, ok := known.Describe(id, rules); ok { // a commander may have renamed it
+			e.Description = now
+		}
+		shown, _ := s.sortOutHidden(s.Gallery.Photos(uint64(id)))
+		e.Photos, e.Samples = photoLinks(shown), append([]gallery.Sample{}, s.Gallery.Samples(uint64(id))...)
+		if redacted(r) {
+			e.Description = redactDescription(e.Description)
+			redactSamples(e.Samples)
+		}
+		events = append(events, e)
+	}
+	slices.SortStableFunc(events, func(a, b lateEvent) int { return cmp.Compare(b.Score, a.Score) })
+	return map[string][]lateEvent{"events": events}, nil
+}
+
+// lateEvent leaves out the photos and the samples.
+func (s *server) lateEvent(open ledger.Late) (late lateEvent, found bool, _ error) {
+	for _, change := range open.Changes {
+		revisions, err := s.revisionsSince(change)
+		if err != nil {
+			return late, false, err
+		}
+		for _, r := range slices.Backward(revisions) {
+			if e := eventIn(r, change.To[0]); e != nil {
+				if !found || e.Score > late.Score {
+					late.Event, late.Epoch, late.EndsAt, found = *e, r.Epoch, r.EndsAt, true
+				}
+				late.Change, late.AnnouncedAt = change.Seq, revisions[0].PublishedAt
+				break
+			}
+		}
+	}
+	late.ID = open.Event
+	if last, err := s.Ledger.LastRanking(open.Event); found && err == nil {
+		next, err := s.Ledger.Revision(last.Epoch+1, 1)
+		late.ShownLive = last.Epoch == s.Ledger.Latest().Epoch || err == nil && next.PublishedAt.After(late.AnnouncedAt) && s.wasLatest(last)
+	}
+	return late, found, nil
+}
+
+// wasLatest reports whether no higher epoch was out when r was published.
+func (s *server) wasLatest(r *ranking.Ranking) bool {
+	return !slices.ContainsFunc(s.Ledger.Superseded(r, time.Time{}), func(p ledger.Published) bool { return p.Epoch > r.Epoch })
+}
+
+// revisionsSince returns the revisions of a change's epoch, from the one that announced it.
+func (s *server) revisionsSince(change ranking.Change) ([]*ranking.Ranking, error) {
+	r, err := s.rankingOf(change.Epoch)
+	revisions := []*ranking.Ranking{r}
+	for err == nil && r.Revision > 1 && !slices.ContainsFunc(r.Changes, func(c ranking.Change) bool { return c.Seq == change.Seq }) {
+		r, err = s.Ledger.Revision(r.Epoch, r.Revision-1)
+		revisions = slices.Insert(revisions, 0, r)
+	}
+	return revisions, err
+}
+
+func eventIn(r *ranking.Ranking, id string) *ranking.Event {
+	if i := slices.IndexFunc(r.Events, func(e ranking.Event) bool { return e.ID == id }); i >= 0 {
+		return &r.Events[i]
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/model/ranking"
+	"crest/internal/step/catalog"
+)
+
+// longestShift is a week of five-minute epochs.
+const longestShift = 2016
+
+// shiftEvent is an event's course over a span of epochs.
+type shiftEvent struct {
+	ID string `json:"id"`
+	ranking.Description
+	FirstEpoch    int64  `json:"first_epoch"`
+	LastEpoch     int64  `json:"last_epoch"`
+	BestRank      int    `json:"best_rank"`
+	MostReporters uint64 `json:"most_reporters"`
+	// WhyNot is left out for an event that the latest ranking lists.
+	WhyNot *absence `json:"why_not,omitempty"`
+}
+
+// placing is what is kept of an event in a ranking, so that a long span is read from the disk once.
+type placing struct {
+	id        string
+	reporters uint64
+}
+
+// getEvents gives every event that was ranked in an epoch from "since" on, by its best rank.
+func (s *server) getEvents(r *http.Request) (any, error) {
+	since, err := queryNumber(r, "since")
+	if err != nil {
+		return nil, err
+	}
+	latest, epochs := s.Ledger.Latest(), s.Ledger.Epochs(int64(since))
+	if len(epochs) > longestShift {
+		return nil, fail(http.StatusBadRequest, "this covers at most %d epochs; ask with since=%d or later", longestShift, epochs[len(epochs)-longestShift].Epoch)
+	}
+	byID := map[string]*shiftEvent{}
+	events := []*shiftEvent{}
+	for _, p := range epochs {
+		if latest == nil || p.Epoch > latest.Epoch { // it came out meanwhile
+			break
+		}
+		placings, err := s.placingsOf(p)
+		if err != nil {
+			return nil, err
+		}
+		for i, placed := range placings {
+			e := byID[placed.id]
+			if e == nil {
+				e = &shiftEvent{ID: placed.id, FirstEpoch: p.Epoch, BestRank: i + 1}
+				byID[e.ID], events = e, append(events, e)
+			}
+			e.LastEpoch, e.BestRank, e.MostReporters = p.Epoch, min(e.BestRank, i+1), max(e.MostReporters, placed.reporters)
+		}
+	}
+	for _, e := range events {
+		if err := s.describeShiftEvent(e, latest, redacted(r)); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(events, func(a, b *shiftEvent) int {
+		return cmp.Or(cmp.Compare(a.BestRank, b.BestRank), cmp.Compare(b.MostReporters, a.MostReporters))
+	})
+	return map[string][]*shiftEvent{"events": events}, nil
+}
+
+func (s *server) placingsOf(p ledger.Published) ([]placing, error) {
+	key := revisionKey{p.Epoch, p.Revision}
+	if kept, ok := s.placings.Get(key); ok {
+		return kept, nil
+	}
+	r, err := s.Ledger.Revision(p.Epoch, p.Revision)
+	if err != nil {
+		return nil, err
+	}
+	placings := make([]placing, len(r.Events))
+	for i, e := range r.Events {
+		placings[i] = placing{e.ID, e.Reporters}
+	}
+	s.placings.Add(key, placings)
+	return placings, nil
+}
+
+func (s *server) describeShiftEvent(e *shiftEvent, latest *ranking.Ranking, redacted bool) error {
+	last, err := s.Ledger.LastRanking(e.ID)
+	if err != nil {
+		return err
+	}
+	e.Description = eventIn(last, e.ID).Description
+	if id, err := catalog.ParseID(e.ID); err == nil && eventIn(latest, e.ID) == nil {
+		e.WhyNot = s.absenceOf(id, latest)
+	}
+	if redacted {
+		e.Description = redactDescription(e.Description)
+		e.WhyNot.redact()
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+)
+
+// Conditions keep a ruling from being recorded after its author's view has gone stale.
+type Conditions struct {
+	// Seen is how many rulings the author knew of. A later one on the same subject refuses this one.
+	Seen *uint64 `json:"seen,omitempty"`
+	// Expires is when the author stops waiting for the answer, by the hubs' clock.
+	Expires time.Time `json:"expires,omitzero"`
+}
+
+// Conflict is the error for a ruling whose Conditions are not met.
+type Conflict struct{ Reason string }
+
+func (c *Conflict) Error() string { return c.Reason }
+
+func (m *memory) checkConditions(r rules.Ruling, c Conditions) error {
+	if !c.Expires.IsZero() && r.At.After(c.Expires) {
+		return &Conflict{"the ruling did not reach the hubs in time, and was not recorded; make it again"}
+	}
+	if c.Seen == nil {
+		return nil
+	}
+	all := m.newest().rules.Rulings
+	for _, other := range slices.Backward(all[min(*c.Seen, uint64(len(all))):]) {
+		if m.sameSubject(r, other) {
+			return &Conflict{fmt.Sprintf("%s has just ruled on this too (ruling %d, %s), so yours was not recorded; look again, and repeat it if it is still right",
+				other.By, other.Seq, other.Action)}
+		}
+	}
+	return nil
+}
+
+// repeatedBy returns the ruling in force to which r would add nothing, or nil.
+// Only the newest on its subject can be: after any other, the same words may
+// mean something new.
+func (m *memory) repeatedBy(r rules.Ruling) *rules.Ruling {
+	for _, last := range slices.Backward(m.newest().rules.InForce()) {
+		if !m.sameSubject(r, last) {
+			continue
+		}
+		if !sameDecision(last, r) || m.lapsed()[last.Seq] || m.cameBackSince(last) {
+			return nil
+		}
+		return &last
+	}
+	return nil
+}
+
+// sameDecision leaves out who ruled and why, and the order of the events.
+func sameDecision(a, b rules.Ruling) bool {
+	b.By, b.Note = a.By, a.Note
+	a.Events, b.Events = slices.Sorted(slices.Values(a.Events)), slices.Sorted(slices.Values(b.Events))
+	return sameRequest(a, b)
+}
+
+// cameBackSince reports whether an event that r took off the board is on it again.
+func (m *memory) cameBackSince(r rules.Ruling) bool {
+	return r.Action.ClearsLate() && slices.ContainsFunc(r.Events, func(event string) bool {
+		id := m.currentID(event)
+		ranked := r.Action.Closes() && m.latest != nil && m.latest.Epoch >= r.FromEpoch &&
+			slices.ContainsFunc(m.latest.Events, func(e ranking.Event) bool { return e.ID == id.String() })
+		return ranked || m.announcedLate(id, r.LastChange)
+	})
+}
+
+// sameSubject reports whether two rulings concern one event, sender or place.
+func (m *memory) sameSubject(a, b rules.Ruling) bool {
+	now := m.newest().rules
+	a, b = now.Original(a), now.Original(b)
+	if len(a.Events) == 0 && len(b.Events) == 0 {
+		return a.Reporter == b.Reporter && a.Name == b.Name
+	}
+	return slices.ContainsFunc(a.Events, func(x string) bool {
+		return slices.ContainsFunc(b.Events, func(y string) bool { return x == y || m.currentID(x) == m.currentID(y) })
+	})
+}
