@@ -8,6 +8,7 @@ import (
 
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 	"crest/internal/step/learn"
 	"crest/internal/step/parallel"
@@ -131,9 +132,12 @@ func (r *run) take(q tally.Query) error {
 		e.drawn[i] = slices.CompactFunc(all, func(a, b tally.Drawn) bool { return a.Seq == b.Seq })
 		site := r.Rules.Site(r.Producers[i].ID)
 		for _, d := range e.drawn[i] {
+			if d.Stance != feature.Happening {
+				continue
+			}
 			e.items = append(e.items, learn.Evidence{
 				Features: d.Features, Site: site, Producer: i,
-				Reporter: uint64(i)<<32 | uint64(d.Device()), Value: d.Value, Weight: d.Weight,
+				Reporter: uint64(i)<<32 | uint64(d.Voice()), Value: d.Value, Weight: d.Weight,
 			})
 		}
 	}

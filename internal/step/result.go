@@ -9,14 +9,14 @@ import (
 )
 
 func (r *run) result() *Result {
-	result := &Result{Events: []ranking.Event{}, Changes: []ranking.Change{}, Unresolved: r.unresolved, Scheme: r.scheme, Top: r.top.Events}
+	result := &Result{Events: []ranking.Event{}, Changes: []ranking.Change{}, Totals: r.top.Published(r.Rules), Unresolved: r.unresolved, Scheme: r.scheme, Top: r.top.Events}
 	ranked := map[catalog.ID]uint64{}
 	for i, scored := range r.top.Events {
 		id := r.scheme.Events[scored.Index].ID
 		ranked[id] = scored.Score
 		description, _ := r.catalog.Describe(id, r.Rules)
 		result.Events = append(result.Events, ranking.Event{
-			Rank: i + 1, ID: id.String(), Score: scored.Score, Reporters: scored.Reporters, Cloudlets: scored.Cloudlets,
+			Rank: i + 1, ID: id.String(), Score: scored.Score, Reporters: scored.Reporters, Disputed: scored.Disputed, Cloudlets: scored.Cloudlets,
 			Trend: r.trend(id, scored.Score), Description: description, Photos: []ranking.Photo{},
 		})
 	}
@@ -92,7 +92,7 @@ func (r *Result) Publish(record *ranking.Step, in Input) ranking.Ranking {
 	published := ranking.Ranking{
 		Epoch: record.Epoch, Revision: record.Revision, EndsAt: in.Rules.Settings.End(record.Epoch),
 		Complete: len(record.Missing) == 0, Producers: []ranking.Producer{}, Missing: append([]ranking.Missing{}, record.Missing...),
-		Events: r.Events, Changes: r.Changes, Unresolved: r.Unresolved,
+		Events: r.Events, Changes: r.Changes, Totals: r.Totals, Unresolved: r.Unresolved,
 	}
 	for _, p := range record.Producers {
 		published.Producers = append(published.Producers, ranking.Producer{ID: p.ID, Cut: p.Cut})

@@ -1,6 +1,9 @@
 package step
 
 import (
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
 	"crest/internal/step/guard"
 	"crest/internal/step/tally"
 )
@@ -27,6 +30,21 @@ type Top struct {
 	Events []Scored
 	// All is every vote, and Unmatched those that count under guards.
 	All, Unmatched tally.Load
+	// Totals counts every report of trouble.
+	Totals tally.ByKind
+}
+
+// Published returns the totals as a ranking gives them, by the names of their kinds.
+func (t Top) Published(r *rules.Rules) map[string]ranking.Total {
+	var ranked tally.ByKind
+	for _, e := range t.Events {
+		ranked.Add(e.Members)
+	}
+	kinds, totals := catalog.NewKinds(r), map[string]ranking.Total{}
+	for _, count := range t.Totals {
+		totals[kinds.Of(count.Kind).Name] = ranking.Total{Reports: count.Reports, Ranked: ranked.Of(count.Kind)}
+	}
+	return totals
 }
 
 // Scored is an event's exact total.
@@ -34,8 +52,19 @@ type Scored struct {
 	// Index is the event's position in the scheme.
 	Index int
 	tally.Sum
+	// Members counts the reports that the event counts.
+	Members tally.ByKind
 	// Cloudlets is how many producers have a share in the score.
 	Cloudlets int
+}
+
+// AddShare adds one producer's share of the event.
+func (s *Scored) AddShare(sum tally.Sum, members tally.ByKind) {
+	s.Add(sum)
+	s.Members.Add(members)
+	if sum.Score > 0 {
+		s.Cloudlets++
+	}
 }
 
 // Forecast is the step's guess at what Top will say. A source may use it to

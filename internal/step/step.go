@@ -54,6 +54,7 @@ type Result struct {
 	State      *State
 	Events     []ranking.Event
 	Changes    []ranking.Change
+	Totals     map[string]ranking.Total
 	Unresolved []ranking.Unresolved
 	// Scheme is the one that Events were scored under, and Top places them in it.
 	Scheme *tally.Scheme

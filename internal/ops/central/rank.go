@@ -98,10 +98,10 @@ func (f *File) WriteLabels(w *csv.Writer, o *Outcome) error {
 	epoch := strconv.FormatInt(o.Ranking.Epoch, 10)
 	byProducer, _ := each(len(o.Windows), func(i int) (rows [][4]string, _ error) {
 		producer, window := o.Ranking.Producers[i].ID, o.Windows[i]
-		for vote := range window.Newest(tally.Final) {
-			if event := o.Scheme.Match(&vote.Features, window.Site); event >= 0 && labels[event] != "" {
+		for _, vote := range window.Members(o.Scheme) {
+			if labels[vote.Event] != "" {
 				log := f.logs[producer]
-				rows = append(rows, [4]string{epoch, producer, log.rows[log.find(vote.Seq)].id, labels[event]})
+				rows = append(rows, [4]string{epoch, producer, log.rows[log.find(vote.Seq)].id, labels[vote.Event]})
 			}
 		}
 		return rows, nil

@@ -50,13 +50,10 @@ func (s *source) Top(scheme *tally.Scheme, k int, _ step.Forecast) (top step.Top
 	for _, sums := range s.sums {
 		top.All.Add(sums.All)
 		top.Unmatched.Add(sums.Unmatched)
+		top.Totals.Add(sums.Totals)
 		for i, sum := range sums.Events {
-			if sum.Score > 0 {
-				events[i].Index = i
-				events[i].Score += sum.Score
-				events[i].Reporters += sum.Reporters
-				events[i].Cloudlets++
-			}
+			events[i].Index = i
+			events[i].AddShare(sum, sums.Members[i])
 		}
 	}
 	events = slices.DeleteFunc(events, func(e step.Scored) bool { return e.Score == 0 })

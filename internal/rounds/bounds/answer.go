@@ -53,6 +53,7 @@ type Reply struct {
 type EventSum struct {
 	Index int
 	tally.Sum
+	Members tally.ByKind
 }
 
 // PageReply lists a page's guards, heaviest first.
@@ -73,10 +74,12 @@ func Answer(sums *tally.Sums, request *Request) *Reply {
 	for i, sum := range sums.Events {
 		_, wanted := slices.BinarySearch(request.Events, i)
 		switch {
-		case sum.Score > eventFloor || wanted && sum.Score > 0:
-			reply.Events = append(reply.Events, EventSum{i, sum})
+		case sum == tally.Sum{}:
+		case sum.Score > eventFloor || wanted:
+			reply.Events = append(reply.Events, EventSum{i, sum, sums.Members[i]})
 		case reply.Summary != nil:
-			reply.Summary.EventFloor = max(reply.Summary.EventFloor, sum.Score)
+			// A floor of zero would say that nobody here disputes the event.
+			reply.Summary.EventFloor = max(reply.Summary.EventFloor, sum.Score, 1)
 		}
 	}
 	for _, key := range request.Guards {

@@ -3,12 +3,14 @@ package bounds
 import (
 	"cmp"
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"crest/internal/step"
+	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 	"crest/internal/step/tally"
 )
@@ -36,7 +38,7 @@ func drawFleet(t *rapid.T) *fleet {
 	for range rapid.IntRange(0, 8).Draw(t, "cloudlets") {
 		sums := &tally.Sums{Guards: rapid.MapOf(key, rapid.Map(value, func(n uint64) uint64 { return n + 1 })).Draw(t, "guards")}
 		for _, score := range rapid.SliceOfN(value, f.events, f.events).Draw(t, "sums") {
-			sums.Events = append(sums.Events, tally.Sum{Score: score, Reporters: (score + 1) / 2})
+			sums.Events = append(sums.Events, tally.Sum{Score: score, Reporters: (score + 1) / 2, Disputed: uint64(len(sums.Events)+len(f.sums)) % 3})
 			sums.All.Mass += score
 		}
 		sums.All.Mass += uint64(len(sums.Guards))
@@ -51,10 +53,19 @@ func drawFleet(t *rapid.T) *fleet {
 	return f
 }
 
+// addMembers gives each reporter one report, of a kind that follows from the score.
+func addMembers(sums *tally.Sums) {
+	sums.Members = make([]tally.ByKind, len(sums.Events))
+	for i, sum := range sums.Events {
+		sums.Members[i].Add(tally.ByKind{{Kind: feature.Kind(sum.Score % 3), Reports: sum.Reporters}})
+	}
+}
+
 type failer interface{ Fatalf(string, ...any) }
 
 func (f *fleet) push(t failer, forecast Outlook) {
-	for range f.sums {
+	for _, sums := range f.sums {
+		addMembers(sums)
 		f.partials = append(f.partials, NewPartial(f.events))
 	}
 	f.pull(t, slices.Repeat([]*Request{FirstPush(forecast)}, len(f.sums)))
@@ -114,6 +125,8 @@ func (f *fleet) countTop(k int) (want []step.Scored) {
 		for _, sums := range f.sums {
 			total.Score += sums.Events[index].Score
 			total.Reporters += sums.Events[index].Reporters
+			total.Disputed += sums.Events[index].Disputed
+			total.Members.Add(sums.Members[index])
 			total.Cloudlets += int(min(sums.Events[index].Score, 1))
 		}
 		if total.Score > 0 {
@@ -127,7 +140,7 @@ func (f *fleet) countTop(k int) (want []step.Scored) {
 func TestProveTopEqualsCounting(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f, k := drawFleet(t), rapid.IntRange(1, 30).Draw(t, "k")
-		if got, want := f.top(t, k), f.countTop(k); !slices.Equal(got, want) {
+		if got, want := f.top(t, k), f.countTop(k); !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %v, want %v", got, want)
 		}
 	})
@@ -193,7 +206,7 @@ func TestAGoodForecastNeedsNoPull(t *testing.T) {
 	forecast.Threshold = forecast.Scores[24]
 	f.push(t, forecast)
 	top := f.top(t, 25)
-	if heavy := f.guards(t, top[24].Score, 10); len(heavy) > 0 || f.rounds > 0 || !slices.Equal(top, f.countTop(25)) {
+	if heavy := f.guards(t, top[24].Score, 10); len(heavy) > 0 || f.rounds > 0 || !reflect.DeepEqual(top, f.countTop(25)) {
 		t.Errorf("%d pulls gave %v and guards %v", f.rounds, top, heavy)
 	}
 	if pushed := len(Answer(f.sums[0], FirstPush(forecast)).Events); pushed > f.events/5 {
@@ -220,14 +233,15 @@ func TestAnEventAndAGuardShareAPull(t *testing.T) {
 
 func TestContradictionsAreRefused(t *testing.T) {
 	sums := &tally.Sums{Events: []tally.Sum{{Score: 3, Reporters: 1}}, Guards: map[guard.Key]uint64{2: 3}, All: tally.Load{Mass: 6}}
+	addMembers(sums)
 	push := &Request{Push: &Push{Events: Silent, Names: Silent, Windows: Silent}}
 	page := &Request{Pages: []Page{{Take: 2}}}
 	for name, c := range map[string]struct {
 		request *Request
 		reply   *Reply
 	}{
-		"an event above its floor":   {&Request{Events: []int{0}}, &Reply{Events: []EventSum{{0, tally.Sum{Score: 4, Reporters: 1}}}}},
-		"an event that is not there": {&Request{}, &Reply{Events: []EventSum{{1, tally.Sum{Score: 1, Reporters: 1}}}}},
+		"an event above its floor":   {&Request{Events: []int{0}}, &Reply{Events: []EventSum{{0, tally.Sum{Score: 4, Reporters: 1}, sums.Members[0]}}}},
+		"an event that is not there": {&Request{}, &Reply{Events: []EventSum{{1, tally.Sum{Score: 1, Reporters: 1}, sums.Members[0]}}}},
 		"a guard above its floor":    {&Request{Guards: []guard.Key{2}}, &Reply{Guards: []uint64{4}}},
 		"too few guards":             {&Request{Guards: []guard.Key{2}}, &Reply{}},
 		"a page that never ends":     {page, &Reply{Pages: []PageReply{{Rest: 3}}}},

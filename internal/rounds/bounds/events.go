@@ -55,6 +55,7 @@ func ProveTop(partials []*Partial, events, k int) (top step.Top, pulls []*Reques
 	for _, p := range partials {
 		top.All.Add(p.summary.All)
 		top.Unmatched.Add(p.summary.Unmatched)
+		top.Totals.Add(p.summary.Totals)
 		for i := range totals {
 			lower, upper := p.Event(i)
 			totals[i].lower += lower
@@ -78,11 +79,7 @@ func ProveTop(partials []*Partial, events, k int) (top step.Top, pulls []*Reques
 	for _, total := range totals[:min(k, len(totals))] {
 		scored := step.Scored{Index: total.key}
 		for _, p := range partials {
-			if share := p.events[total.key]; share.Score > 0 {
-				scored.Score += share.Score
-				scored.Reporters += share.Reporters
-				scored.Cloudlets++
-			}
+			scored.AddShare(p.events[total.key].Sum, p.events[total.key].Members)
 		}
 		top.Events = append(top.Events, scored)
 	}

@@ -20,7 +20,7 @@ type Partial struct {
 	// summary is that of the latest push.
 	summary *Summary
 
-	events     []tally.Sum
+	events     []EventSum
 	knownEvent []bool
 	eventFloor uint64
 
@@ -38,7 +38,7 @@ type paging struct {
 // NewPartial knows nothing yet of a scheme with the given number of events.
 func NewPartial(events int) *Partial {
 	return &Partial{
-		summary: &Summary{GuardFloor: MaxValue}, events: make([]tally.Sum, events), knownEvent: make([]bool, events), eventFloor: MaxValue,
+		summary: &Summary{GuardFloor: MaxValue}, events: make([]EventSum, events), knownEvent: make([]bool, events), eventFloor: MaxValue,
 		guards: map[guard.Key]uint64{}, paged: map[guard.Bucket]paging{},
 	}
 }
@@ -93,13 +93,13 @@ func (p *Partial) Absorb(request *Request, reply *Reply) error {
 
 func (p *Partial) absorbEvents(asked []int, given []EventSum) bool {
 	for _, e := range given {
-		if e.Index >= len(p.events) || e.Reporters == 0 || e.Reporters > e.Score {
+		if e.Index >= len(p.events) || e.Reporters > e.Score || e.Reporters == 0 && e.Score > 0 || e.Members.Total() < e.Reporters {
 			return false
 		}
 		if lower, upper := p.Event(e.Index); e.Score < lower || e.Score > upper {
 			return false
 		}
-		p.events[e.Index], p.knownEvent[e.Index] = e.Sum, true
+		p.events[e.Index], p.knownEvent[e.Index] = e, true
 	}
 	for _, index := range asked {
 		p.knownEvent[index] = true
@@ -111,6 +111,9 @@ func (p *Partial) absorbEvents(asked []int, given []EventSum) bool {
 // can work them out, so that lowering them always has an effect.
 func (p *Partial) absorbSummary(push *Push, s *Summary) bool {
 	if p.Replies > 0 && (s.All != p.summary.All || s.Unmatched != p.summary.Unmatched) {
+		return false
+	}
+	if s.Totals.Total() > s.All.Reports {
 		return false
 	}
 	if s.GuardFloor > min(push.Names, push.Windows).floor(s.All.Mass) || push.Local == 0 && push.Names == push.Windows && len(s.Districts) > 0 {

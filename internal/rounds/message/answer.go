@@ -112,15 +112,7 @@ func (c Codec) encodeEvidence(w *wire.Writer, e *Evidence) {
 	w.Byte(flags(e.Withheld, e.Whole))
 	w.Uint(e.Floor)
 	w.Len(e.Size)
-	w.Len(len(e.New))
-	var seq uint64
-	for i := range e.New {
-		vote := &e.New[i]
-		w.Uint(vote.Seq - seq - 1)
-		seq = vote.Seq
-		w.Fixed32(vote.Device())
-		c.Extractor.Encode(w, &vote.Features, c.Site)
-	}
+	c.encodeVotes(w, e.New)
 }
 
 func (c Codec) decodeEvidence(r *wire.Reader, asked *Sample) *Evidence {
@@ -133,11 +125,7 @@ func (c Codec) decodeEvidence(r *wire.Reader, asked *Sample) *Evidence {
 	} else if asked.MostNew > 0 {
 		most = min(most, uint64(asked.MostNew))
 	}
-	var seq uint64
-	for n := r.UintUpTo(most); n > 0 && r.Err() == nil; n-- {
-		seq += readValue(r) + 1
-		e.New = append(e.New, tally.Vote{Seq: seq, Reporter: uint64(r.Fixed32()), Features: c.Extractor.Decode(r, c.Site)})
-	}
+	e.New = c.decodeVotes(r, most)
 	return e
 }
 

@@ -37,7 +37,8 @@ type exchange struct {
 func exchanges() []exchange {
 	features := codec.Extractor.Extract(&report.Report{Text: "Pelican Bridge is down", Location: &report.Location{Lat: 29.31, Lon: -89.92}}, &site)
 	sums := &tally.Sums{
-		Events: []tally.Sum{{Score: 900, Reporters: 200}, {}, {Score: 6, Reporters: 1}}, All: tally.Load{Reports: 300, Mass: 1000},
+		Events: []tally.Sum{{Score: 900, Reporters: 200, Disputed: 3}, {}, {Score: 6, Reporters: 1}}, All: tally.Load{Reports: 300, Mass: 1000},
+		Members: []tally.ByKind{{{Kind: 0, Reports: 9}, {Kind: 4, Reports: 210}}, nil, {{Kind: 2, Reports: 1}}}, Totals: tally.ByKind{{Kind: 0, Reports: 50}, {Kind: 4, Reports: 250}},
 		Guards: map[guard.Key]uint64{5: 40, 7: 2, 9: 1, 1 << 20: 30, 1 << 31: 17, 1<<31 + 1<<14: 90, 3 << 30: 18},
 	}
 	request := &bounds.Request{
@@ -46,7 +47,7 @@ func exchanges() []exchange {
 	return []exchange{
 		{
 			&Question{ID: 1, Epoch: 5997144, WantEarlier: true, Check: &Check{9, 99}, Rules: NewUpdate(nil, entries.Set{"a"}), Sample: &Sample{Stride: 40, Limit: 9, MostNew: 3}},
-			&Answer{ID: 1, Cuts: ranking.Cuts{LearnCut: 30, Earlier: []uint64{20, 0}}, Sample: &Evidence{Floor: 1, Size: 2, New: []tally.Vote{{Seq: 4, Reporter: 77, Features: features}, {Seq: 5}}}},
+			&Answer{ID: 1, Cuts: ranking.Cuts{LearnCut: 30, Earlier: []uint64{20, 0}}, Sample: &Evidence{Floor: 1, Size: 2, New: []tally.Vote{{Seq: 4, Reporter: 77, Features: features}, {Seq: 5, Corrects: 4, Forward: 12}}}},
 		},
 		{
 			&Question{ID: 300, Urgent: true, Scheme: NewUpdate(entries.Set{"a"}, entries.Set{"b"}), Sums: request, Since: 2},

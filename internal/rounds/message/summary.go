@@ -13,7 +13,7 @@ import (
 // Ceilings are most of a push, and most of them outlast an epoch. So a summary
 // is written against an earlier one that both ends hold:
 //
-//	the loads and floors, and the districts' ceilings
+//	the loads, floors and totals, and the districts' ceilings
 //	for each earlier bucket, whether it stays, and if so its change of level
 //	for each district with new buckets, their gaps; then their levels above its floor
 //
@@ -28,6 +28,7 @@ func encodeSummary(w *wire.BitWriter, s, before *bounds.Summary) {
 	for _, n := range [...]uint64{s.All.Reports, s.All.Mass, s.Unmatched.Reports, s.Unmatched.Mass, s.EventFloor, s.GuardFloor} {
 		w.Number(n)
 	}
+	encodeTotals(w, s.Totals)
 	w.Rising(column(s.Districts, func(c bounds.Ceiling[guard.District]) guard.District { return c.Of }), 1)
 	w.Column(column(s.Districts, func(c bounds.Ceiling[guard.District]) bounds.Level { return c.Level - bounds.LevelOf(s.GuardFloor) }))
 
@@ -63,6 +64,7 @@ func decodeSummary(r *wire.BitReader, before *bounds.Summary) *bounds.Summary {
 	s := &bounds.Summary{
 		All: tally.Load{Reports: value(), Mass: value()}, Unmatched: tally.Load{Reports: value(), Mass: value()}, EventFloor: value(), GuardFloor: value(),
 	}
+	s.Totals = decodeTotals(r)
 	districts := r.Rising(1, guard.Districts, guard.Districts)
 	for i, above := range r.Column(len(districts), highestLevel) {
 		s.Districts = append(s.Districts, bounds.Ceiling[guard.District]{Of: guard.District(districts[i]), Level: level(uint64(bounds.LevelOf(s.GuardFloor)) + above)})

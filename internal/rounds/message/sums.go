@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"crest/internal/base/wire"
+	"crest/internal/model/rules"
 	"crest/internal/rounds/bounds"
+	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 	"crest/internal/step/tally"
 )
@@ -128,29 +130,34 @@ func decodeReply(r *wire.BitReader, request *bounds.Request, before *bounds.Summ
 // perReporter is the unit, in parts of a point, of a reply's mean score for a reporter.
 const perReporter = 8
 
-// encodeEvents gives the events that were not asked for, the reporters of all,
-// and how far each score is from what its reporters would make on average.
+// encodeEvents gives the events that were not asked for, the reporters of all, the
+// few that are disputed, and for each with reporters how far its score is from what
+// they would make on average, and its reports by kind.
 func encodeEvents(w *wire.BitWriter, asked []int, events []bounds.EventSum) {
-	listed := column(asked, func(index int) int { return index })
 	var unasked []uint64
 	var total tally.Sum
 	for _, e := range events {
 		if _, found := slices.BinarySearch(asked, e.Index); !found {
 			unasked = append(unasked, uint64(e.Index))
 		}
-		total.Score, total.Reporters = total.Score+e.Score, total.Reporters+e.Reporters
+		total.Add(e.Sum)
 	}
 	w.Rising(unasked, 1)
-	listed = slices.Sorted(slices.Values(append(listed, unasked...)))
-	reporters := make([]uint64, len(listed))
+	listed := slices.Sorted(slices.Values(append(column(asked, func(index int) int { return index }), unasked...)))
+	reporters, disputed := make([]uint64, len(listed)), make([]uint64, len(listed))
+	var scoring []bounds.EventSum
 	for _, e := range events {
 		i, _ := slices.BinarySearch(listed, uint64(e.Index))
-		reporters[i] = e.Reporters
+		if reporters[i], disputed[i] = e.Reporters, e.Disputed; e.Reporters > 0 {
+			scoring = append(scoring, e)
+		}
 	}
 	w.Column(reporters)
+	encodeSparse(w, disputed)
 	mean := min(total.Score*perReporter/max(total.Reporters, 1), maxCount)
 	w.Number(mean)
-	w.Column(column(events, func(e bounds.EventSum) uint64 { return zigzag(e.Score, expected(e.Reporters, mean)) }))
+	w.Column(column(scoring, func(e bounds.EventSum) uint64 { return zigzag(e.Score, expected(e.Reporters, mean)) }))
+	encodeMembers(w, scoring)
 }
 
 func expected(reporters, mean uint64) uint64 {
@@ -160,14 +167,124 @@ func expected(reporters, mean uint64) uint64 {
 func decodeEvents(r *wire.BitReader, asked []int) (events []bounds.EventSum) {
 	listed := append(column(asked, func(index int) int { return index }), r.Rising(1, maxEvents, maxEvents)...)
 	slices.Sort(listed)
-	for i, reporters := range r.Column(len(listed), bounds.MaxValue) {
-		if reporters > 0 {
-			events = append(events, bounds.EventSum{Index: int(listed[i]), Sum: tally.Sum{Reporters: reporters}})
+	reporters, disputed := r.Column(len(listed), bounds.MaxValue), decodeSparse(r, len(listed))
+	for i, index := range listed {
+		if sum := (tally.Sum{Reporters: reporters[i], Disputed: disputed[i]}); sum != (tally.Sum{}) {
+			events = append(events, bounds.EventSum{Index: int(index), Sum: sum})
+		}
+	}
+	var scoring []*bounds.EventSum
+	for i := range events {
+		if events[i].Reporters > 0 {
+			scoring = append(scoring, &events[i])
 		}
 	}
 	mean := r.Number(maxCount)
-	for i, difference := range r.Column(len(events), 2*bounds.MaxValue) {
-		events[i].Score = r.UpTo(unzigzag(difference, expected(events[i].Reporters, mean)), bounds.MaxValue)
+	for i, difference := range r.Column(len(scoring), 2*bounds.MaxValue) {
+		scoring[i].Score = r.UpTo(unzigzag(difference, expected(scoring[i].Reporters, mean)), bounds.MaxValue)
 	}
+	decodeMembers(r, scoring)
 	return events
+}
+
+// encodeSparse writes a column that is mostly zeros, by where it is not.
+func encodeSparse(w *wire.BitWriter, numbers []uint64) {
+	var places, values []uint64
+	for i, n := range numbers {
+		if n > 0 {
+			places, values = append(places, uint64(i)), append(values, n-1)
+		}
+	}
+	w.Rising(places, 1)
+	w.Column(values)
+}
+
+func decodeSparse(r *wire.BitReader, length int) []uint64 {
+	numbers, places := make([]uint64, length), r.Rising(1, length, uint64(length))
+	for i, n := range r.Column(len(places), bounds.MaxValue) {
+		numbers[places[i]] = n + 1
+	}
+	return numbers
+}
+
+// encodeMembers gives, for each event, how many more reports than reporters it has, how
+// many kinds, those kinds, and the reports of each but the last.
+func encodeMembers(w *wire.BitWriter, events []bounds.EventSum) {
+	encodeSparse(w, column(events, func(e bounds.EventSum) uint64 { return e.Members.Total() - e.Reporters }))
+	encodeSparse(w, column(events, func(e bounds.EventSum) int { return len(e.Members) - 1 }))
+	var kinds, counts []uint64
+	for _, e := range events {
+		for i, count := range e.Members {
+			if kinds = append(kinds, uint64(count.Kind)); i < len(e.Members)-1 {
+				counts = append(counts, count.Reports-1)
+			}
+		}
+	}
+	w.Column(kinds)
+	w.Column(counts)
+}
+
+func decodeMembers(r *wire.BitReader, events []*bounds.EventSum) {
+	repeats, others := decodeSparse(r, len(events)), decodeSparse(r, len(events))
+	more := 0
+	for _, n := range others {
+		more += int(r.UpTo(n, rules.MaxKinds))
+	}
+	kinds, counts := r.Column(len(events)+more, rules.MaxKinds), r.Column(more, bounds.MaxValue)
+	for i := 0; i < len(events) && r.Err() == nil; i++ {
+		left := r.UpTo(events[i].Reporters+repeats[i], bounds.MaxValue)
+		for n := range others[i] {
+			reports := r.UpTo(counts[n]+1, left-1)
+			events[i].Members.Add(tally.ByKind{{Kind: feature.Kind(kinds[n]), Reports: reports}})
+			left -= reports
+		}
+		events[i].Members.Add(tally.ByKind{{Kind: feature.Kind(kinds[others[i]]), Reports: left}})
+		kinds, counts = kinds[others[i]+1:], counts[others[i]:]
+	}
+}
+
+func encodeTotals(w *wire.BitWriter, totals tally.ByKind) {
+	w.Rising(column(totals, func(c tally.KindCount) uint64 { return uint64(c.Kind) }), 1)
+	w.Column(column(totals, func(c tally.KindCount) uint64 { return c.Reports - 1 }))
+}
+
+func decodeTotals(r *wire.BitReader) (totals tally.ByKind) {
+	kinds := r.Rising(1, rules.MaxKinds+1, rules.MaxKinds+1)
+	for i, n := range r.Column(len(kinds), bounds.MaxValue) {
+		totals = append(totals, tally.KindCount{Kind: feature.Kind(kinds[i]), Reports: n + 1})
+	}
+	return totals
+}
+
+// encodeVotes writes votes, by rising Seq, with all that counting them takes.
+func (c Codec) encodeVotes(w *wire.Writer, votes []tally.Vote) {
+	w.Len(len(votes))
+	var seq uint64
+	for i := range votes {
+		vote := &votes[i]
+		replaces := vote.Corrects != 0 || vote.Forward != 0
+		w.Uint((vote.Seq-seq-1)<<1 | uint64(flags(replaces)))
+		seq = vote.Seq
+		w.Fixed32(vote.Device())
+		if replaces {
+			w.Uint(vote.Corrects)
+			w.Fixed32(vote.Forward)
+		}
+		c.Extractor.Encode(w, &vote.Features, c.Site)
+	}
+}
+
+func (c Codec) decodeVotes(r *wire.Reader, most uint64) (votes []tally.Vote) {
+	var seq uint64
+	for n := r.UintUpTo(most); n > 0 && r.Err() == nil; n-- {
+		gap := readValue(r)
+		seq += gap>>1 + 1
+		vote := tally.Vote{Seq: seq, Reporter: uint64(r.Fixed32())}
+		if gap&1 == 1 {
+			vote.Corrects, vote.Forward = r.Uint(), r.Fixed32()
+		}
+		vote.Features = c.Extractor.Decode(r, c.Site)
+		votes = append(votes, vote)
+	}
+	return votes
 }

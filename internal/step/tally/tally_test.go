@@ -2,7 +2,6 @@ package tally
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 
@@ -13,6 +12,7 @@ import (
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 	"crest/internal/step/learn"
 )
@@ -22,6 +22,9 @@ var reader = NewReader(rules.Default())
 func spot(n int) report.Report {
 	return report.Report{Text: fmt.Sprintf("fire at Pier %d", n+1), Location: &report.Location{Lat: 29.1234 + float64(n)/10, Lon: -89.1234}}
 }
+
+// closing is the ruling that closed the second event.
+const closing = 7
 
 // twoEvents knows the fires at the first two spots.
 func twoEvents(t *testing.T) *Scheme {
@@ -35,6 +38,7 @@ func twoEvents(t *testing.T) *Scheme {
 	if err != nil || len(scheme.Events) != 2 {
 		t.Fatalf("got %+v, %v", scheme, err)
 	}
+	scheme.Events[1].ClosedBy = closing
 	return scheme
 }
 
@@ -45,13 +49,16 @@ func drawWindow(t *rapid.T) *Window {
 	for seq := range size {
 		r := spot(rapid.IntRange(0, 3).Draw(t, "spot"))
 		r.Reporter = rapid.SampledFrom([]string{"", "", "a", "b", "c"}).Draw(t, "reporter")
+		r.Text = rapid.SampledFrom([]string{"", "", "", "Fwd: ", "Fwd: big "}).Draw(t, "mark") + r.Text
+		r.Corrects = seq - min(seq, rapid.SampledFrom([]uint64{0, 1, 2, 5, size, size, size}).Draw(t, "corrects"))
 		vote, _ := reader.Vote("p", nil, seq+1, &r)
+		vote.Stance = rapid.SampledFrom([]feature.Stance{0, 0, 0, feature.Disputing, feature.Aside}).Draw(t, "stance")
 		w.Votes = append(w.Votes, vote)
 	}
 	cuts := rapid.SliceOfN(rapid.Uint64Range(0, size), 2, 8).Draw(t, "cuts")
 	slices.Sort(cuts)
 	slices.Reverse(cuts)
-	w.Cuts = ranking.Cuts{Cut: cuts[0], LearnCut: cuts[1], Earlier: cuts[2:]}
+	w.Cuts = ranking.Cuts{Cut: cuts[0], LearnCut: cuts[1], Earlier: cuts[2:], Closed: map[uint64]uint64{closing: rapid.Uint64Range(0, cuts[1]).Draw(t, "closed")}}
 	return w
 }
 
@@ -72,38 +79,92 @@ func value(cuts ranking.Cuts, seq uint64) uint64 {
 	return uint64(window - age)
 }
 
+// standing returns the window's votes that nothing has replaced, oldest first.
+func standing(w *Window) []Vote {
+	inWindow := slices.DeleteFunc(slices.Clone(w.Votes), func(v Vote) bool { return value(w.Cuts, v.Seq) == 0 })
+	without := func(votes []Vote, replaces func(newer, older Vote) bool) []Vote {
+		return slices.DeleteFunc(slices.Clone(votes), func(older Vote) bool {
+			return slices.ContainsFunc(votes, func(newer Vote) bool { return newer.Seq > older.Seq && replaces(newer, older) })
+		})
+	}
+	uncorrected := without(inWindow, func(newer, older Vote) bool { return newer.Reporter == older.Reporter && newer.Corrects == older.Seq })
+	return without(uncorrected, func(newer, older Vote) bool { return newer.Forward != 0 && newer.Forward == older.Forward })
+}
+
 func TestCountFollowsTheContract(t *testing.T) {
 	scheme := twoEvents(t)
 	rapid.Check(t, func(t *rapid.T) {
 		w := drawWindow(t)
-		type ballot struct {
+		type pair struct {
 			event    int
 			key      guard.Key
 			reporter uint64
 		}
-		newest := map[ballot]uint64{}
-		for _, vote := range w.Votes {
-			v := value(w.Cuts, vote.Seq)
-			if event := scheme.Match(&vote.Features, nil); v > 0 && event >= 0 {
-				newest[ballot{event: event, reporter: vote.Reporter}] = v
-			} else if v > 0 {
+		want := &Sums{Events: make([]Sum, 2), Members: make([]ByKind, 2), Guards: map[guard.Key]uint64{}, All: w.Load(Final)}
+		statements := map[pair][]Vote{}
+		for _, vote := range standing(w) {
+			if vote.Stance == feature.Happening {
+				want.Totals.Add(ByKind{{vote.Kind, 1}})
+			}
+			if event := scheme.Match(&vote.Features, nil); event >= 0 && vote.Stance != feature.Aside {
+				p := pair{event: event, reporter: vote.Reporter}
+				statements[p] = append(statements[p], vote)
+			} else if vote.Stance == feature.Happening {
 				for _, key := range scheme.divided.Keys(nil, &vote.Features) {
-					newest[ballot{-1, key, vote.Reporter}] = v
+					statements[pair{-1, key, vote.Reporter}] = []Vote{vote}
 				}
 			}
 		}
-		events, guards := make([]Sum, 2), map[guard.Key]uint64{}
-		for b, v := range newest {
-			if b.event >= 0 {
-				events[b.event] = Sum{Score: events[b.event].Score + v, Reporters: events[b.event].Reporters + 1}
-			} else {
-				guards[b.key] += v
+		var members []uint64
+		for p, votes := range statements {
+			newest := votes[len(votes)-1]
+			closed := func(v Vote) bool {
+				return p.event == 1 && v.Seq <= w.Cuts.Closed[closing] && (v.Stance == feature.Happening || v.Seq == newest.Seq)
+			}
+			switch {
+			case p.event < 0:
+				want.Guards[p.key] += value(w.Cuts, newest.Seq)
+			case slices.ContainsFunc(votes, closed):
+			case newest.Stance == feature.Disputing:
+				want.Events[p.event].Disputed++
+			default:
+				want.Events[p.event].Add(Sum{Score: value(w.Cuts, newest.Seq), Reporters: 1})
+				for i := len(votes) - 1; i >= 0 && votes[i].Stance == feature.Happening; i-- {
+					members = append(members, votes[i].Seq)
+					want.Members[p.event].Add(ByKind{{votes[i].Kind, 1}})
+				}
 			}
 		}
-		if got := w.Count(scheme); !slices.Equal(got.Events, events) || !maps.Equal(got.Guards, guards) || got.All != w.Load(Final) {
-			t.Fatalf("got %+v, want %v and %v", got, events, guards)
+		for _, d := range w.SampleFrom(Query{At: Final, Stride: 1, Unmatched: scheme}, 1) {
+			want.Unmatched.Add(Load{1, d.Value})
+		}
+		if diff := cmp.Diff(want, w.Count(scheme)); diff != "" {
+			t.Fatal(diff)
+		}
+		var got []uint64
+		for _, m := range slices.Backward(w.Members(scheme)) {
+			got = append(got, m.Seq)
+		}
+		if slices.Sort(members); !slices.Equal(got, members) {
+			t.Fatalf("the members are %v, not %v", got, members)
 		}
 	})
+}
+
+func TestAnAllClearThatNamesNothingTakesBackTheLastReport(t *testing.T) {
+	w := &Window{Cuts: ranking.Cuts{Cut: 3}}
+	for i, r := range []report.Report{spot(1), spot(0), {Text: "never mind"}} {
+		r.Reporter = "a"
+		vote, _ := reader.Vote("p", nil, uint64(i+1), &r)
+		w.Votes = append(w.Votes, vote)
+	}
+	w.Votes[2].Stance = feature.Disputing
+	scheme := twoEvents(t)
+	sums := w.Count(scheme)
+	first, last := scheme.Match(&w.Votes[0].Features, nil), scheme.Match(&w.Votes[1].Features, nil)
+	if sums.Events[first] != (Sum{Score: 1, Reporters: 1}) || sums.Events[last] != (Sum{Disputed: 1}) {
+		t.Errorf("the sums are %+v", sums.Events)
+	}
 }
 
 func TestCountingOnEqualsCountingAfresh(t *testing.T) {
