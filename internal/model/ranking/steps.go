@@ -15,12 +15,25 @@ type Steps struct {
 	Steps []Step `json:"steps"`
 }
 
-// Step is the input of one published ranking.
+// StepType says which of the two computations a step is.
+type StepType string
+
+// A Learn step decides what the events are, from the reports up to its producers'
+// learning cuts. A Rank step counts, and gives a ranking. A step without a type
+// is a Rank step, which learns first if its epoch is new.
+const (
+	Learn StepType = "learn"
+	Rank  StepType = "rank"
+)
+
+// Step is the input of one change of the catalog, or of one published ranking.
 type Step struct {
 	// Index counts steps from 1, in ledger order.
-	Index    uint64 `json:"index"`
-	Epoch    int64  `json:"epoch"`
-	Revision int    `json:"revision"`
+	Index uint64   `json:"index"`
+	Type  StepType `json:"type,omitempty"`
+	Epoch int64    `json:"epoch"`
+	// Revision is that of the ranking, and zero in a Learn step.
+	Revision int `json:"revision"`
 	// Rules is the version of the rules.
 	Rules     string         `json:"rules"`
 	Producers []StepProducer `json:"producers"`
@@ -35,6 +48,9 @@ type Incarnation struct {
 	Epoch      int64  `json:"epoch"`
 	LastID     uint64 `json:"last_id"`
 	LastChange uint64 `json:"last_change"`
+	// KeptEpoch and KeptChange are the newest epoch and announcement that were not lost, or zero.
+	KeptEpoch  int64  `json:"kept_epoch,omitempty"`
+	KeptChange uint64 `json:"kept_change,omitempty"`
 }
 
 // StepProducer is a cloudlet that a step counts, with its cuts.
@@ -42,6 +58,9 @@ type StepProducer struct {
 	ID string `json:"id"`
 	// BudgetBytes is its link's budget, which limits the evidence taken from it.
 	BudgetBytes int64 `json:"budget_bytes,omitempty"`
+	// Vocabulary is the version of the rules whose lexicon and gazetteer it read
+	// its reports by, if those of the step's own had not reached it.
+	Vocabulary string `json:"vocabulary,omitempty"`
 	Cuts
 }
 
@@ -68,4 +87,21 @@ type Mark struct {
 	// Forfeit means that reports are gone whatever log the cloudlet now shows:
 	// it gave some up before it had a mark, or a clone of it took some.
 	Forfeit bool `json:"forfeit,omitempty"`
+}
+
+// Backlog is what the hubs still owe about past epochs.
+type Backlog struct {
+	// Epochs counts those that wait for a first ranking, or for a revision that
+	// counts reports which no ranking has.
+	Epochs int `json:"epochs"`
+	// Cloudlets have saved reports that no ranking has counted, or may have.
+	Cloudlets []Uncounted `json:"cloudlets"`
+}
+
+// Uncounted is one cloudlet's part of a Backlog.
+type Uncounted struct {
+	ID string `json:"id"`
+	// Reports is how many the hubs know of. A cloudlet that is still missing may have more.
+	Reports uint64 `json:"reports"`
+	Missing bool   `json:"missing"`
 }

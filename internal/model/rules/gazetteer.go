@@ -24,8 +24,12 @@ type Place struct {
 // Gazetteer returns the places with those and the aliases that rulings in
 // force add. An alias goes to every place that has the ruling's name, in any
 // case. The result is sorted and has no repeats, so it does not depend on the
-// order of the input.
-func (r *Rules) Gazetteer() []Place {
+// order of the input. It is shared, and must not be changed.
+func (r *Rules) Gazetteer() []Place { return gazetteerOf(r.Vocabulary()) }
+
+var gazetteerOf = Derive(sortPlaces)
+
+func sortPlaces(r *Rules) []Place {
 	places := slices.Clone(r.Places)
 	added := map[string][]string{}
 	for _, ruling := range r.InForce() {

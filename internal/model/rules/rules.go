@@ -4,8 +4,6 @@ package rules
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -68,15 +66,6 @@ func (r *Rules) Validate() error {
 		}
 	}
 	return nil
-}
-
-// Version names the content of valid rules. It hashes their whole JSON form,
-// so a caller that needs it often should keep it.
-func (r *Rules) Version() string {
-	hash := sha256.New()
-	// Only a position or a time that Validate refuses can fail to encode.
-	_ = json.NewEncoder(hash).Encode(r)
-	return hex.EncodeToString(hash.Sum(nil)[:8])
 }
 
 // Site returns where a cloudlet stands, or nil if that is unknown.

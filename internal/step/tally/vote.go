@@ -34,13 +34,19 @@ type Reader struct {
 	muted     map[string]bool
 }
 
+var extractorOf = rules.Derive(feature.NewExtractor)
+
 // NewReader returns a Reader for the rules.
-func NewReader(r *rules.Rules) *Reader {
+func NewReader(r *rules.Rules) *Reader { return ReaderBy(r, r.Vocabulary()) }
+
+// ReaderBy returns a Reader that takes its sites, mutes and kinds from r, and
+// reads by a vocabulary that may be of other rules.
+func ReaderBy(r *rules.Rules, v *rules.Vocabulary) *Reader {
 	muted := map[string]bool{}
 	for _, reporter := range r.Muted() {
 		muted[reporter] = true
 	}
-	return &Reader{Rules: r, Extractor: feature.NewExtractor(r), muted: muted}
+	return &Reader{Rules: r, Extractor: extractorOf(v), muted: muted}
 }
 
 // Vote reads a report that the producer at site saved. It returns false if the
@@ -59,6 +65,10 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 	}
 	hash := sha256.Sum256(identity)
 	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Features: r.Extractor.Extract(rep, site)}
+	// A newer vocabulary may know kinds that the rules do not have yet.
+	if vote.Kinds &= 1<<(len(r.Rules.Lexicon.Kinds)+1) - 1; !vote.Kinds.Has(vote.Kind) {
+		vote.Kind, vote.Kinds = 0, 0
+	}
 	if text, ok := feature.Forward(rep.Text); ok {
 		vote.Forward = max(uint32(text), 1)
 	}
