@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"crest/internal/workload/generate"
+	"crest/internal/workload/hostile"
 	"crest/internal/workload/stranger"
 )
 
@@ -18,14 +19,15 @@ func init() {
 		Use:   "generate DIR",
 		Short: "Write a seeded workload folder with ground truth",
 		Example: `  crest-bench generate daily
-  crest-bench generate small --cloudlets 5 --reports-per-hour 2000 --world highlands --shape split`,
+  crest-bench generate small --cloudlets 5 --reports-per-hour 2000 --world highlands --shape split
+  crest-bench generate city --world hostile --shape city`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error { return writeWorkload(args[0], o) },
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "the same seed and flags give the same files")
-	flags.StringVar(&o.World, "world", o.World, "words, geography and noise: gulf, highlands, or a stranger's: "+strings.Join(stranger.Styles(), ", "))
-	flags.StringVar(&o.Shape, "shape", o.Shape, "the events' scores: ordinary, flat, split or surge")
+	flags.StringVar(&o.World, "world", o.World, "words, geography and noise: gulf, highlands, hostile, or a stranger's: "+strings.Join(stranger.Styles(), ", "))
+	flags.StringVar(&o.Shape, "shape", o.Shape, "the events' scores: ordinary, flat, split or surge; in the hostile world: "+strings.Join(hostile.Shapes(), ", "))
 	flags.IntVar(&o.Cloudlets, "cloudlets", o.Cloudlets, "number of cloudlets")
 	flags.IntVar(&o.ReportsPerHour, "reports-per-hour", o.ReportsPerHour, "reports an hour, over all cloudlets")
 	flags.DurationVar(&o.Duration, "duration", o.Duration, "length of the workload")
@@ -39,6 +41,16 @@ func init() {
 
 // writeWorkload calls the generator that has the world o names.
 func writeWorkload(dir string, o generate.Options) error {
+	if o.World == "hostile" {
+		world, err := hostile.New(hostile.Options{
+			Shape: o.Shape, Seed: o.Seed, Cloudlets: o.Cloudlets, ReportsPerHour: o.ReportsPerHour,
+			Start: o.Start, Duration: o.Duration, Epoch: o.Epoch, RoundTrip: o.RoundTrip, Loss: o.Loss,
+		})
+		if err != nil {
+			return err
+		}
+		return world.Write(dir)
+	}
 	if !slices.Contains(stranger.Styles(), o.World) {
 		return generate.Write(dir, o)
 	}
