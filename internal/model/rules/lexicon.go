@@ -79,6 +79,21 @@ type Kind struct {
 	Signs    []string `json:"signs,omitempty" yaml:"signs"`
 }
 
+// builtinNeeds says, of the built-in kinds that their lists would misjudge, whether each is a need.
+var builtinNeeds = map[string]bool{
+	"power": true, "water": true, "communications": true, "evacuation": true, "death": true, "missing": true,
+	"fire": false, "security": false,
+}
+
+// Need reports whether k is what people lack or suffer because of an incident,
+// and not a hazard. That is a kind with supplies to lack and no things to damage.
+func (k *Kind) Need() bool {
+	if need, known := builtinNeeds[k.Name]; known {
+		return need
+	}
+	return len(k.Supplies) > 0 && len(k.Things) == 0
+}
+
 // Synonyms is a word with its translations and abbreviations.
 type Synonyms struct {
 	// Name stands for all of Words in normalised names.
