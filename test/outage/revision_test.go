@@ -1,0 +1,189 @@
+package outage
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"crest/internal/model/ranking"
+)
+
+// wantLate requires a scene whose reports have all faded to be counted in a past
+// ranking, to be announced, and to have its photo and text.
+func (r *rig) wantLate(s scene, people uint64) {
+	r.Helper()
+	var id string
+	r.until(fmt.Sprintf("some ranking counts %d reporters of %q", people, s.text), func() bool {
+		time.Sleep(time.Second) // the whole history is many requests
+		return slices.ContainsFunc(r.history(0), func(p published) bool {
+			id = p.at(s).ID
+			return p.at(s).Reporters == people
+		})
+	})
+	if told := r.announced(ranking.Belated); !slices.ContainsFunc(told, func(c ranking.Change) bool { return slices.Contains(c.To, id) }) {
+		r.Errorf("%s is not announced as late: %+v", id, told)
+	}
+	r.wantShown(id, s)
+}
+
+// earlyInAnEpoch waits for an epoch of the given length to begin, so that what the test sends next has one age.
+func earlyInAnEpoch(length time.Duration) {
+	time.Sleep(time.Until(time.Now().Truncate(length).Add(length + length/8)))
+}
+
+func (r *rig) everyReportCounts() {
+	r.Helper()
+	type producer struct {
+		ID      string
+		Cut     int
+		Earlier []int `json:"earlier_cuts"`
+	}
+	type step struct {
+		Type      string
+		Producers []producer
+	}
+	r.until(fmt.Sprintf("each of the %d reports is in some ranking's window", len(r.sent)), func() bool {
+		counted := map[string]bool{}
+		for _, s := range get[struct{ Steps []step }](r, "/v1/steps").Steps {
+			for _, p := range s.Producers {
+				for seq := p.Cut; s.Type != "learn" && seq > p.Earlier[len(p.Earlier)-1]; seq-- {
+					counted[fmt.Sprint(p.ID, " ", seq)] = true
+				}
+			}
+		}
+		return len(counted) == len(r.sent)
+	})
+}
+
+func TestAnEventFromALongOutageIsCountedLate(t *testing.T) {
+	t.Parallel()
+	for name, f := range map[string]fault{
+		"a cut": cut,
+		"a cut, and the cloudlet restarts": func(r *rig, cloudlet int) func() {
+			heal := cut(r, cloudlet)
+			return func() { kill(r, cloudlet)(); heal() }
+		},
+		"a cut, and the hub restarts": func(r *rig, cloudlet int) func() {
+			heal := cut(r, cloudlet)
+			return func() { killHub(r)(); heal() }
+		},
+		"the hub is down": func(r *rig, _ int) func() { return killHub(r) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, plan{window: "3"})
+			r.settled()
+			heal := f(r, far)
+			earlyInAnEpoch(time.Second)
+			r.show(far, school, 200)
+			time.Sleep(outage)
+			heal()
+			r.wantLate(school, 200)
+			r.everyReportCounts()
+		})
+	}
+}
+
+// outage lasts many windows, and longer than a hub waits for a straggler.
+const outage = 36 * time.Second
+
+func TestEveryReportOfOverlappingCutsCounts(t *testing.T) {
+	r := start(t, plan{window: "2"})
+	r.settled()
+	trickle := func(d time.Duration) {
+		for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(300 * time.Millisecond) {
+			r.tell(near, market, 1)
+			r.tell(far, depot, 1)
+			r.tell(third, chapel, 1)
+		}
+	}
+	healFar := cut(r, far)
+	trickle(outage / 6)
+	healThird := cut(r, third)
+	trickle(outage * 5 / 6)
+	healFar()
+	trickle(outage / 6)
+	healThird()
+	r.everyReportCounts()
+}
+
+// The epochs are long, so that a revision that waits for the next one shows.
+func TestARulingDoesNotDelayARevision(t *testing.T) {
+	const epoch = 20 * time.Second
+	r := start(t, plan{epoch: epoch.String()})
+	r.tell(near, market, 30)
+	r.tell(far, depot, 20)
+	heal := cut(r, far)
+	partial := r.without(far)
+	r.rule("rename", partial.at(market).ID, "The fish market")
+	heal()
+	p := r.revised(partial)
+	if !p.PublishedAt.Before(partial.EndsAt.Add(epoch)) {
+		t.Errorf("the revision came %v after the partial ranking, and not within the next epoch", p.PublishedAt.Sub(partial.PublishedAt))
+	}
+	if p.at(market).Title != partial.at(market).Title || p.at(depot).Reporters != 20 {
+		t.Errorf("the revision is %v, and calls the fire %q", p, p.at(market).Title)
+	}
+}
+
+func TestARevisionObeysTheRulingsOfItsOwnEpoch(t *testing.T) {
+	r := start(t, plan{})
+	scenes := []scene{market, library, chapel, school, depot}
+	var reporters []string
+	for i, s := range scenes {
+		reporters = r.tell(near, s, 30-4*i)
+		r.tell(far, s, 1)
+	}
+	ids := r.ranked(scenes...)
+	resolved := r.rule("resolve", ids[3])
+	before := r.settled()
+	heal := cut(r, far)
+	partial := r.without(far)
+	r.rule("merge", ids[0], ids[1])
+	r.rule("resolve", ids[2])
+	r.rule("undo", resolved)
+	r.rule("mute", reporters[0])
+	r.without(far)
+	heal()
+	r.wantReporters(r.revised(partial), before.reporters())
+	r.wantReporters(r.settled(), map[string]uint64{ids[0]: 58, ids[3]: 19, ids[4]: 14})
+}
+
+// gazetteer returns places whose names and positions do not compress.
+func gazetteer(places int) string {
+	dice := rand.New(rand.NewPCG(1, 2))
+	var file strings.Builder
+	file.WriteString("name,aliases,lat,lon\n")
+	for range places {
+		file.WriteString("Q")
+		for range 9 {
+			file.WriteByte(byte('a' + dice.IntN(26)))
+		}
+		fmt.Fprintf(&file, " Hall,,%.5f,%.5f\n", 31+dice.Float64(), -91+dice.Float64())
+	}
+	return file.String()
+}
+
+// Each gazetteer needs more than a minute on its link.
+func TestNoRankingWaitsForAGazetteer(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ places, kbps int }{{100_000, 64}, {20_000, 20}} {
+		t.Run(fmt.Sprint(c.places, " places at ", c.kbps, " kbps"), func(t *testing.T) {
+			r := start(t, plan{epoch: "5s", slowKbps: c.kbps, slowBudget: max(12_000, c.kbps*500)})
+			r.tell(far, market, 30)
+			before := r.await("the fire is ranked", func(p published) bool { return p.Complete && len(p.Events) == 1 })
+			r.crest("rule", "load", "--places", r.write("places.csv", gazetteer(c.places)))
+			r.settled()
+			last := r.settled()
+			for epoch := before.Epoch; epoch <= last.Epoch; epoch++ {
+				p := get[published](r, fmt.Sprint("/v1/rankings/", epoch))
+				if delay := p.PublishedAt.Sub(p.EndsAt); !p.Complete || delay > 10*time.Second {
+					t.Fatalf("%v came %v after its end, and lacks %v", p, delay, p.Missing)
+				}
+			}
+			r.unchangedSince(before)
+		})
+	}
+}
