@@ -46,8 +46,9 @@ func TestDeployments(t *testing.T) {
 			d.useTokens()
 			d.verify()
 		})
-		for _, archive := range archives {
-			for _, from := range []string{"disk", "backup"} {
+		for _, from := range []string{"disk", "backup"} {
+			run(fmt.Sprint(hubs, " hubs of e62e221 from ", from), func(r *rig) { r.upgradeRelease(fmt.Sprint(hubs), from == "backup") })
+			for _, archive := range archives {
 				run(fmt.Sprint(hubs, " hubs of ", archive, " from ", from), func(r *rig) { r.upgrade(archive, fmt.Sprint(hubs), from == "backup") })
 			}
 		}

@@ -55,14 +55,7 @@ func (r *rig) upgradeRemote() {
 }
 
 func (r *rig) carryOn(c *cluster.Cluster) {
-	r.Cleanup(func() {
-		for _, log := range must(filepath.Glob(filepath.Join(c.LogDir(), "hubs", "*"))) {
-			if r.Failed() {
-				r.Logf("%s:\n%s", log, must(os.ReadFile(log)))
-			}
-		}
-	})
-	r.Cleanup(must(cluster.Start(c, cluster.Supervision{OnCrash: func(err error) { r.Error(err) }})).Stop)
+	r.start(c)
 	hub := client.New(c.Hubs[0].URL, c.Token)
 	if top := r.await(hub, "[p0 p1] [p2] 6").Events[0]; top.ID != "E-1" || top.Title != "Old Bridge" {
 		r.Errorf("the event is now %s, %q", top.ID, top.Title)
