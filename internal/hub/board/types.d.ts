@@ -5,6 +5,8 @@ interface Photo { url: string }
 
 interface Description {
   kind: string;
+  kinds?: string[];
+  area?: (Position & { radius_m: number })[];
   title: string;
   location: Position | null;
   place?: string;
@@ -13,7 +15,7 @@ interface Description {
   names?: string[];
 }
 
-interface Standing { rank: number; score: number; reporters: number; cloudlets: number; trend: string }
+interface Standing { rank: number; score: number; reporters: number; disputed: number; cloudlets: number; trend: string }
 interface RankedEvent extends Description, Standing { id: string; photos: Photo[] }
 interface Silence { id: string; since: string }
 interface Missing extends Silence { reason: string }
@@ -28,10 +30,18 @@ interface Ranking {
   missing: Missing[];
   events: RankedEvent[];
   unresolved?: Unresolved[];
+  totals?: Record<string, Total>;
 }
 
+interface Total { reports: number; ranked: number }
+interface Limited { id: string; reports: number }
+interface Lateness { epoch: number; ends_at: string; change: number; announced_at: string; shown_live: boolean }
+interface LateEvent extends RankedEvent, Lateness { samples: Sample[] }
+interface WhyNot { reason: string; into?: string; ruling?: number; action?: string; by?: string; cloudlets?: string[]; last_score?: number }
+interface ShiftEvent extends Description { id: string; first_epoch: number; last_epoch: number; best_rank: number; most_reporters: number; why_not?: WhyNot }
+
 interface Change { seq: number; epoch: number; type: string; from?: string[]; to?: string[]; ruling?: number; action?: string; by?: string; note?: string }
-interface Sample { text: string; cloudlet?: string; reporter?: string }
+interface Sample { text: string; cloudlet?: string; reporter?: string; received?: string }
 
 interface EventDetails extends Partial<Description>, Partial<Standing> {
   id: string;
@@ -39,6 +49,8 @@ interface EventDetails extends Partial<Description>, Partial<Standing> {
   ranked: boolean;
   epoch?: number;
   weight?: number;
+  why_not?: WhyNot;
+  late?: Lateness;
   samples: Sample[];
   photos: Photo[];
   hidden_photos: Photo[];
@@ -48,7 +60,7 @@ interface EventDetails extends Partial<Description>, Partial<Standing> {
 interface HistoryPoint { epoch: number; complete: boolean; rank: number | null; score: number | null; reporters: number | null }
 interface FullPhoto { state: string; received: number; size: number; reason?: string }
 
-interface RulingRequest { action: string; events?: string[]; name?: string; aliases?: string[]; lat?: number; lon?: number; reporter?: string; undoes?: number; note?: string }
+interface RulingRequest { action: string; events?: string[]; name?: string; aliases?: string[]; lat?: number; lon?: number; reporter?: string; undoes?: number; note?: string; last_change?: number; seen?: number }
 interface Ruling extends RulingRequest { seq: number; at: string; from_epoch: number; by: string; undone?: boolean; lapsed?: boolean }
 
 interface Pulse {
@@ -56,6 +68,10 @@ interface Pulse {
   epoch_ms: number;
   window: number;
   changes: number;
+  rulings: number;
+  hidings: number;
+  waiting: { seq: number; action: string; by: string; events: string[]; from_epoch: number }[];
+  drill: boolean;
   hub: string;
   role: string;
   leader: string;
@@ -72,12 +88,13 @@ interface CloudletStatus {
   state: string;
   backlog_epochs: number;
   budget_bytes: number;
-  link: (Usage & { up: boolean; silent_ms: number }) | null;
+  link: (Usage & { up: boolean; silent_ms: number; limited: number }) | null;
 }
 
 interface HubStatus extends Pulse {
   disk: { free_bytes: number; total_bytes: number } | null;
   clock_skew_ms: number;
+  clock_warning?: string;
   cloudlets: CloudletStatus[];
 }
 

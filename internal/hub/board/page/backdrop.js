@@ -71,13 +71,22 @@ export function drawGraticule(map, layer) {
   for (let lon = Math.ceil(west / step) * step; lon < east; lon += step) line(L.latLng(south, lon), L.latLng(north, lon), lon, "EW");
 }
 
+/** @param {L.Map} map */
+export function controlBoxes(map) {
+  const origin = map.getContainer().getBoundingClientRect();
+  return [...map.getContainer().querySelectorAll(".leaflet-control")].map((control) => {
+    const { left, top, right, bottom } = control.getBoundingClientRect();
+    return L.bounds([left - origin.left, top - origin.top], [right - origin.left, bottom - origin.top]);
+  });
+}
+
 /** Labels beside their points. One that finds no free side is left out. */
 export class Labels {
   #map;
   #layer;
   #view;
   /** @type {L.Bounds[]} */
-  #taken = [];
+  #taken;
   #placed = 0;
 
   /**
@@ -88,11 +97,7 @@ export class Labels {
     this.#map = map;
     this.#layer = layer;
     this.#view = map.getBounds();
-    const origin = map.getContainer().getBoundingClientRect();
-    for (const control of map.getContainer().querySelectorAll(".leaflet-control")) {
-      const { left, top, right, bottom } = control.getBoundingClientRect();
-      this.#taken.push(L.bounds([left - origin.left, top - origin.top], [right - origin.left, bottom - origin.top]));
-    }
+    this.#taken = controlBoxes(map);
   }
 
   /** @param {L.LatLng} at a mark that labels must not touch */

@@ -1,7 +1,7 @@
 // The board's state, and which view it shows.
 
 import { briefingView } from "./briefing.js";
-import { byId, make, refill, setText, toast } from "./dom.js";
+import { byId, make, refill, toast } from "./dom.js";
 import { eventView } from "./event.js";
 import { showHeader } from "./header.js";
 import { Hub, Refusal } from "./hub.js";
@@ -17,10 +17,15 @@ import { messageOf } from "./words.js";
 /** @type {Record<string, (board: Board, argument: string) => Shown | Promise<Shown>>} by the first part of the address's hash */
 const views = { live: liveView, epoch: pastView, event: eventView, briefing: briefingView, rulings: rulingsView, status: statusView };
 
-const recentChanges = 12;
 const tickMs = 250;
-// How often the status page, the cloudlets' silences and whatever could not be fetched are renewed.
+// How often the status page, an event's page, the late events, the cloudlets' silences and whatever could not be fetched are renewed.
 const againMs = 5000;
+
+/** Names the current entry of the browser's history, so that Back and Forward can be told from a link. */
+function markEntry() {
+  if (!history.state) history.replaceState(Math.random(), "");
+  return Number(history.state);
+}
 
 export class Board {
   /** @type {Pulse | undefined} */
@@ -35,6 +40,12 @@ export class Board {
   changes = [];
   /** @type {Silence[]} */
   silences = [];
+  /** @type {Limited[]} */
+  limited = [];
+  /** @type {LateEvent[]} */
+  late = [];
+  /** How many rulings this board has learnt of. */
+  rulingsSeen = 0;
   lost = false;
   /** The hub's clock less this device's, which may be wrong by any amount. */
   #skewMs = 0;
@@ -42,6 +53,14 @@ export class Board {
   #shown = { nodes: [] };
   #showing = 0;
   #failed = false;
+  #fetching = 0;
+  #fetched = 0;
+  /** The entry of the browser's history that is on show, and how far down each was left. */
+  #entry = markEntry();
+  /** @type {Map<number, number>} */
+  #scrolled = new Map();
+  /** @type {number | undefined} where the next view to be drawn starts */
+  #toScroll;
 
   /**
    * @param {string} token
@@ -107,8 +126,21 @@ export class Board {
   }
 
   async navigate() {
+    this.#scrolled.set(this.#entry, scrollY);
+    this.#entry = markEntry();
+    this.#toScroll = this.#scrolled.get(this.#entry) ?? 0;
+    for (const dialog of document.querySelectorAll("dialog")) dialog.close();
     await this.show();
-    scrollTo(0, 0);
+  }
+
+  /** @param {string} event */
+  waitingOn(event) {
+    return this.status?.waiting.filter((r) => r.events.includes(event)) ?? [];
+  }
+
+  /** @param {number} seq a ruling that is in the ledger, whether or not this board's hub has it yet */
+  recorded(seq) {
+    this.rulingsSeen = Math.max(this.rulingsSeen, seq);
   }
 
   /** Draws the view that the address names, from the newest data. */
@@ -129,7 +161,7 @@ export class Board {
     }
     if (turn !== this.#showing) return;
     this.#shown = shown;
-    if (shown.hash) history.replaceState(null, "", shown.hash);
+    if (shown.hash) history.replaceState(history.state, "", shown.hash);
     document.body.dataset.view = name;
     byId("view").dataset.hash = location.hash;
     for (const a of document.querySelectorAll("nav a")) a.ariaCurrent = a.getAttribute("href") === "#/" + wanted ? "page" : null;
@@ -138,6 +170,8 @@ export class Board {
     showTimeline(this, name, shown.timeline);
     showHeader(this, shown.ranking);
     this.#showBeside();
+    if (this.#toScroll !== undefined) scrollTo(0, this.#toScroll);
+    this.#toScroll = undefined;
   }
 
   /** @param {Pulse} status */
@@ -146,9 +180,10 @@ export class Board {
     this.status = status;
     this.#skewMs = Date.parse(status.now) - Date.now();
     this.lost = false;
-    setText("holder", `${status.holder.name} (${status.holder.role})`);
+    this.rulingsSeen = status.rulings;
     byId("rulings-link").hidden = !this.mayRule;
     if (!before) this.#fetchContext().then(() => this.#showSilences());
+    else if (status.rulings !== before.rulings || status.hidings !== before.hidings || status.changes !== before.changes) this.#fetchContext();
   }
 
   /** @param {Ranking} ranking */
@@ -164,15 +199,19 @@ export class Board {
 
   /** Fetches what stands around the latest ranking, which never waits for it. */
   async #fetchContext() {
-    const { latest, status } = this;
+    const { latest, changes: known } = this;
+    const turn = ++this.#fetching;
     try {
-      /** @type {[Geography, Change[], Ranking | undefined]} */
-      const [geography, changes, previous] = await Promise.all([
+      /** @type {[Geography, Change[], {events: LateEvent[]}, Ranking | undefined]} */
+      const [geography, changes, { events: late }, previous] = await Promise.all([
         this.hub.get("/v1/map"),
-        this.changesAfter(Math.max(0, (status?.changes ?? 0) - recentChanges)),
+        this.changesAfter(known.at(-1)?.seq ?? 0),
+        this.hub.get("/v1/late"),
         this.previous ?? (latest && this.rankingOf(latest.epoch - 1)),
       ]);
-      if (latest?.epoch === this.latest?.epoch) Object.assign(this, { geography, changes, previous });
+      if (turn < this.#fetched) return;
+      this.#fetched = turn;
+      Object.assign(this, { geography, late, changes: [...known, ...changes] }, latest?.epoch === this.latest?.epoch && { previous });
     } catch {
       this.#failed = true;
     }
@@ -180,20 +219,21 @@ export class Board {
   }
 
   #again() {
-    if (this.#failed) {
+    const { view } = document.body.dataset;
+    // Texts and photos of late events come in between rankings.
+    if (this.#failed || (view === "live" && this.late.length > 0)) {
       this.#failed = false;
       this.#fetchContext();
-    } else if (document.body.dataset.view === "status") this.show();
-    else this.#showSilences();
+    } else if (view === "status" || view === "event") this.show();
+    this.#showSilences();
   }
 
   async #showSilences() {
-    const before = this.silences.map((s) => s.id).join();
-    /** @type {{silences: Silence[]}} */
-    const { silences } = await this.hub.get("/v1/silences", this.leader).catch(() => ({ silences: this.silences }));
-    this.silences = silences;
-    if (silences.map((s) => s.id).join() !== before) this.#showBeside();
-    else if (silences.length > 0 || this.latest?.complete === false) {
+    const summary = () => JSON.stringify([this.silences.map((s) => s.id), this.limited]);
+    const before = summary();
+    Object.assign(this, await this.hub.get("/v1/silences", this.leader).catch(() => ({})));
+    if (summary() !== before) this.#showBeside();
+    else if (this.silences.length > 0 || this.latest?.complete === false) {
       showPanels(this, this.#shown);
       this.map.drawBackdrop();
     }

@@ -1,89 +1,124 @@
-// A briefing that fits one printed page: the ranking, and what has changed since a chosen time.
+// A briefing to print: the ranking, the late events, and all that has happened since a chosen time.
 
-import { isolated, joined, make, table } from "./dom.js";
-import { byUrgency, changeLines, silence } from "./panels.js";
-import { liveView, movement } from "./ranking.js";
+import { eventLink, isolated, joined, make, present, table } from "./dom.js";
+import { byUrgency, changeLines, groupName, silence, totalsByWeight } from "./panels.js";
+import { liveView, movement, waitingMarks } from "./ranking.js";
 import { nearest, publishedEpochs } from "./timeline.js";
-import { clock, count, coverage, namesItsPlace, position, reason } from "./words.js";
+import { clock, count, coverage, disputes, namesItsPlace, position, reason, whyNot } from "./words.js";
 
-const defaultSpanMs = 3600_000;
-// What fits on the page, on A4 and on US letter.
-const room = { events: 25, gone: 8, changes: 6, missing: 14 };
+/** @typedef {import("./board.js").Board} Board */
+
+const shiftMs = 12 * 3600_000;
+// The most epochs that the hub sums up at once, less some that may come out meanwhile.
+const mostEpochs = 2000;
 
 /**
- * @param {import("./board.js").Board} board
- * @param {string} wanted the epoch to compare with; by default that of an hour ago
+ * @param {Board} board
+ * @param {string} wanted the epoch to compare with; by default that of a shift ago
  * @returns {Promise<Shown>}
  */
 export async function briefingView(board, wanted) {
   const { latest, status } = board;
   if (!latest || !status) return liveView(board);
-  const epochs = await publishedEpochs(board);
-  const epoch = nearest(epochs, wanted ? Number(wanted) : latest.epoch - Math.ceil(defaultSpanMs / status.epoch_ms)) ?? latest.epoch;
-  const [then = latest, all] = await Promise.all([board.rankingOf(epoch), board.changesAfter(0)]);
+  const epochs = (await publishedEpochs(board)).slice(-mostEpochs);
+  const epoch = nearest(epochs, wanted ? Number(wanted) : latest.epoch - Math.ceil(shiftMs / status.epoch_ms)) ?? latest.epoch;
+  /** @type {[Ranking | undefined, Change[], {events: ShiftEvent[]}]} */
+  const [then = latest, all, { events }] = await Promise.all([board.rankingOf(epoch), board.changesAfter(0), board.hub.get(`/v1/events?since=${epoch}`)]);
   const since = clock(Date.parse(then.ends_at), Date.parse(latest.ends_at));
-  const changes = all.filter((c) => c.epoch > epoch);
-  const gone = then.events.filter((old) => !latest.events.some((e) => e.id === old.id));
+  // A late announcement names a past epoch, so it is placed by its number.
+  const first = all.findIndex((c) => c.epoch > epoch);
+  const changes = first < 0 ? [] : all.slice(first);
+  const gone = events.filter((e) => !latest.events.some((now) => now.id === e.id));
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
 
   const sheet = make("article", "card briefing",
-    make("h2", "", `Briefing as of ${clock(Date.parse(latest.ends_at))}`, make("span", "stamp", coverage(latest))),
+    make("h2", "", `${status.drill ? "Exercise: b" : "B"}riefing as of ${clock(Date.parse(latest.ends_at))}`, make("span", "stamp", coverage(latest))),
     make("p", "hint", `Epoch ${latest.epoch}, revision ${latest.revision}. Changes are since ${since} (${coverage(then).toLowerCase()}). `,
       `Times are in ${zone}. These are unverified reports from the public.`),
-    missing(board, latest),
-    table(["#Rank", "Change", "Event", "Position", "#Reporters", `#Since ${since}`], latest.events.slice(0, room.events).map((e) => row(e, then))),
-    latest.events.length > room.events && make("p", "hint", `${latest.events.length - room.events} more are on the board.`),
-    latest.events.length === 0 && make("p", "", "No events are ranked."),
-    !!latest.unresolved?.length && make("p", "", `${count(latest.unresolved.length, "heavy group")} of reports could not be told apart; see the board.`),
+    ...warnings(board, latest, changes),
+    ...late(board),
+    board.late.length > 0 && make("h3", "", "The ranking"),
+    latest.events.length === 0 ? make("p", "", "No events are ranked.")
+      : table(["#Rank", "Change", "Event", "Position", "#Reporters", `#Since ${since}`], latest.events.map((e) => row(board, e, then, latest))),
+    ...totals(latest),
     make("h3", "", `No longer ranked (${gone.length})`),
-    make("p", "clamped", ...some(gone.map((e) => make("span", "", isolated(e.title), ` (${fate(e, changes)})`)), room.gone)),
-    make("h3", "", `Merges, splits and rulings (${changes.length > room.changes ? `the last ${room.changes} of ` : ""}${changes.length})`),
-    changes.length > 0 ? make("ul", "lines", ...changeLines(board, changes.slice(-room.changes), latest)) : make("p", "", "None."),
+    gone.length === 0 ? make("p", "", "None.") : table(["#Best", "Ranked", "Event", "Why not now", "#Most reporters"], gone.map((e) => goneRow(board, e))),
+    make("h3", "", `Announcements (${changes.length})`),
+    changes.length === 0 ? make("p", "", "None.") : make("ul", "lines", ...changeLines(board, changes, [...latest.events, ...events, ...board.late])),
   );
   return { nodes: [sheet], timeline: { label: "Changes since", epochs, epoch } };
 }
 
 /**
- * @param {import("./board.js").Board} board
+ * @param {Board} board
  * @param {Ranking} ranking
+ * @param {Change[]} changes
  */
-function missing(board, ranking) {
-  const named = byUrgency(ranking.missing).map((m) => `${m.id} (${reason(m.reason)}, ${silence(board, m, ranking)})`);
-  const lead = make("strong", "", `${count(named.length, "cloudlet")} missing, so events near them may rank too low or not at all: `);
-  return named.length > 0 && make("p", "warning clamped", lead, ...some(named, room.missing));
+function warnings(board, ranking, changes) {
+  /**
+   * @param {string} lead
+   * @param {(Node | string)[]} items
+   */
+  const warning = (lead, items) => items.length > 0 && make("p", "warning", make("strong", "", lead + ": "), ...joined(items, "; "), ".");
+  return [
+    warning("The hubs went back to an older record", changes.filter((c) => c.type === "restore").map((c) => c.note ?? "")),
+    warning(`${count(ranking.missing.length, "cloudlet")} missing, so events near them may rank too low or not at all`,
+      byUrgency(ranking.missing).map((m) => `${m.id} (${reason(m.reason)}, ${silence(board, m, ranking)})`)),
+    warning("Many senders count as one, so events near these cloudlets may rank too low", board.limited.map((l) => `${l.id} (${count(l.reports, "report")})`)),
+    warning("As heavy as a ranked event, but not told apart", (ranking.unresolved ?? []).map((g) => make("span", "", groupName(g), ` (score ${g.score.toLocaleString()})`))),
+  ];
+}
+
+/** @param {Board} board */
+function late(board) {
+  if (board.late.length === 0) return [];
+  const rows = board.late.map((e) => [
+    clock(Date.parse(e.ends_at), board.now),
+    make("div", "", name(board, e), ...e.samples.slice(0, e.shown_live ? 0 : 2).map((s) => make("p", "quote", "“", isolated(s.text), "”")),
+      !e.shown_live && make("div", "photos", ...e.photos.map((p) => board.photos.tile(e, p.url)))),
+    e.location ? position(e.location) : "unknown", e.score.toLocaleString(), e.reporters.toLocaleString(),
+  ]);
+  return [make("h3", "", `Reported late, and not dismissed (${rows.length})`), table(["As of", "Event", "Position", "#Score", "#Reporters"], rows)];
+}
+
+/** @param {Ranking} ranking */
+function totals(ranking) {
+  const kinds = totalsByWeight(ranking).map(([kind, t]) => make("span", "", isolated(kind), ` ${t.reports.toLocaleString()} (${(t.reports - t.ranked).toLocaleString()})`));
+  return kinds.length === 0 ? [] : [make("h3", "", "Reports by kind (and those in no ranked event)"), make("p", "", ...joined(kinds, "; "), ".")];
 }
 
 /**
+ * @param {Board} board
+ * @param {Description & {id: string, disputed?: number}} e
+ */
+function name(board, e) {
+  const others = e.kinds?.slice(1) ?? [];
+  return make("span", "", `${e.id} `, make("strong", "", eventLink(e.id, isolated(e.title))),
+    ...present([!!e.place && !namesItsPlace(e) && make("span", "", ", near ", isolated(e.place)), others.length > 0 && isolated(`; also ${others.join(", ")}`)]),
+    " ", disputes(e), ...waitingMarks(board, e.id));
+}
+
+/**
+ * @param {Board} board
  * @param {RankedEvent} e
  * @param {Ranking} then
+ * @param {Ranking} now
  */
-function row(e, then) {
+function row(board, e, then, now) {
   const before = then.events.find((old) => old.id === e.id);
+  // Counts from different cloudlets say nothing of growth.
+  const alike = then.producers.map((p) => p.id).join() === now.producers.map((p) => p.id).join();
   return [
-    String(e.rank), movement(e, then),
-    make("span", "cut", `${e.id} `, make("strong", "", isolated(e.title)), !!e.place && !namesItsPlace(e) && make("span", "", ", near ", isolated(e.place))),
-    e.location ? position(e.location) : "unknown", e.reporters.toLocaleString(),
-    before && (e.reporters - before.reporters).toLocaleString([], { signDisplay: "exceptZero" }),
+    String(e.rank), alike && movement(e, then), name(board, e), e.location ? position(e.location) : "unknown", e.reporters.toLocaleString(),
+    before && (alike ? (e.reporters - before.reporters).toLocaleString([], { signDisplay: "exceptZero" }) : `was ${before.reporters.toLocaleString()}`),
   ];
 }
 
 /**
- * Says why an event has left the ranking, as far as the announcements tell.
- * @param {RankedEvent} e
- * @param {Change[]} changes
+ * @param {Board} board
+ * @param {ShiftEvent} e
  */
-function fate(e, changes) {
-  const last = changes.findLast((c) => c.from?.includes(e.id) && !c.note);
-  if (last?.type === "merge" && !last.to?.includes(e.id)) return `merged into ${last.to?.[0]}`;
-  if (last?.action === "resolve") return "resolved";
-  return last?.action === "mark-false" ? "marked false" : `was ${e.rank}`;
-}
-
-/**
- * @param {(Node | string)[]} items
- * @param {number} most
- */
-function some(items, most) {
-  if (items.length === 0) return ["None."];
-  return [...joined(items.slice(0, most), "; "), items.length > most ? `; and ${items.length - most} more.` : "."];
+function goneRow(board, e) {
+  const span = [...new Set([e.first_epoch, e.last_epoch])].map((epoch) => clock(board.endOf(epoch), board.now)).join(" to ");
+  return [String(e.best_rank), span, name(board, e), make("span", "", ...(e.why_not ? whyNot(e.why_not) : ["It is back."])), e.most_reporters.toLocaleString()];
 }

@@ -87,7 +87,11 @@ export function list(items, ifNone) {
 export function table(headings, rows) {
   const classes = headings.map((h) => (h.startsWith("#") ? "number" : ""));
   const head = make("tr", "", ...headings.map((h, i) => make("th", classes[i] ?? "", h.replace(/^#/, ""))));
-  const body = rows.map((cells) => make("tr", "", ...cells.map((cell, i) => make("td", classes[i] ?? "", cell))));
+  const body = rows.map((cells) => make("tr", "", ...cells.map((cell, i) => {
+    const node = make("td", classes[i] ?? "", cell);
+    node.dataset.heading = head.children[i]?.textContent ?? ""; // for a layout without columns
+    return node;
+  })));
   return make("div", "scroller", make("table", "", make("thead", "", head), make("tbody", "", ...body)));
 }
 
@@ -122,7 +126,7 @@ export function refill(parent, nodes) {
   const focused = parent.contains(document.activeElement) && document.activeElement?.outerHTML;
   parent.replaceChildren(...nodes);
   if (!focused) return;
-  const twin = [...parent.querySelectorAll("a, button")].find((node) => node.outerHTML === focused);
+  const twin = [...parent.querySelectorAll("a, button, summary")].find((node) => node.outerHTML === focused);
   if (twin instanceof HTMLElement) twin.focus({ preventScroll: true });
 }
 
@@ -144,6 +148,6 @@ export function openDialog(id, ...children) {
  */
 export function toast(...children) {
   const node = byId("toast");
-  node.replaceChildren(make("p", "", ...children), button("Dismiss", () => (node.hidden = true)));
+  node.replaceChildren(make("p", "", ...children), button("Close", () => (node.hidden = true)));
   node.hidden = false;
 }

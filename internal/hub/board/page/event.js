@@ -2,10 +2,10 @@
 
 import { button, card, eventLink, isolated, joined, link, list, make, present, table, toast } from "./dom.js";
 import { changeLines } from "./panels.js";
-import { kindOf, trendOf } from "./ranking.js";
+import { trendOf, waitingMarks } from "./ranking.js";
 import { hidePhoto, ruleButton } from "./rule.js";
 import { fetchRulings, rulingLines } from "./rulings.js";
-import { clock, count, duration, position, whereabouts } from "./words.js";
+import { clock, count, deed, disputes, duration, kindsOf, position, whereabouts, whyNot } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -56,12 +56,17 @@ function heading(board, e) {
     e.id, whereabouts(e), !!e.place && !!e.location && position(e.location), !!e.extent_m && `within ${e.extent_m.toLocaleString()} m`,
     !!e.first_seen && `first seen ${clock(Date.parse(e.first_seen), board.now)}`,
   ]);
+  const closed = e.why_not?.reason === "closed" && `This event is ${deed(e.why_not.action)}. Merged with a live one, it is live again.`;
+  const { late } = e;
   return make("section", "card heading",
     make("h2", "", e.ranked && make("span", "badge", String(e.rank)), isolated(e.title ?? e.id)),
     make("p", "", e.ranked ? make("strong", "", count(e.reporters ?? 0, "reporter"), " ", trendOf(e)) : make("strong", "", "Not in the latest ranking")),
-    make("p", "facts", kindOf(e), " ", ...joined(facts, " · ")),
+    late && make("p", "warning", `Reported late: at ${clock(Date.parse(late.announced_at), board.now)} it entered `,
+      link("#/epoch/" + late.epoch, `the ranking of ${clock(Date.parse(late.ends_at), board.now)}`), ". ",
+      board.mayRule && ruleButton(board, { action: "dismiss", events: [e.id], last_change: late.change }, { title: e.title })),
+    make("p", "facts", ...waitingMarks(board, e.id), e.ranked && disputes(e), ...kindsOf(e), " ", ...joined(facts, " · ")),
     !!e.names?.length && make("p", "facts", "Also called: ", ...joined(e.names.map(isolated), ", ")),
-    board.mayRule && make("div", "actions", ...actions.map((action) => ruleButton(board, { action, events: [e.id] }, e.title))),
+    board.mayRule && make("div", "actions", ...actions.map((action) => ruleButton(board, { action, events: [e.id] }, { title: e.title, warning: (action === "merge" && closed) || undefined }))),
   );
 }
 
@@ -80,11 +85,11 @@ function photos(board, e) {
  * @param {Board} board
  * @param {Sample} sample
  */
-function sample(board, { text, cloudlet, reporter }) {
-  const source = present([!!reporter && isolated(reporter), !!cloudlet && `at ${cloudlet}`]);
+function sample(board, { text, cloudlet, reporter, received }) {
+  const source = present([!!received && clock(Date.parse(received), board.now), !!reporter && isolated(reporter), !!cloudlet && `at ${cloudlet}`]);
   return make("li", "",
-    make("span", "grow", "“", isolated(text), "” ", make("span", "hint", ...joined(source, " "))),
-    !!reporter && board.mayRule && reporter !== crowd && ruleButton(board, { action: "mute", reporter }, reporter),
+    make("span", "grow", "“", isolated(text), "” ", make("span", "hint", ...joined(source, " · "))),
+    !!reporter && board.mayRule && reporter !== crowd && ruleButton(board, { action: "mute", reporter }, { title: reporter }),
   );
 }
 
@@ -98,8 +103,9 @@ function explanation(board, e) {
   const { rank = 0, score = 0, reporters = 0, cloudlets = 0, weight = 1 } = e;
   const missing = latest?.missing.length ? [[`${count(latest.missing.length, "cloudlet")} did not count, so it may rank too low.`]] : [];
   if (!e.ranked) {
-    const last = e.epoch ? `It was last number ${rank}, at ${clock(board.endOf(e.epoch), board.now)}.` : "It has never been ranked.";
-    return [[`${last} Other events outscore it, its reports have aged out, or a ruling closed it.`], ...missing];
+    const last = e.epoch ? `It was last number ${rank}, with ${count(reporters, "reporter")} and a score of ${score.toLocaleString()}, at ${clock(board.endOf(e.epoch), board.now)}.` : "It has never been ranked.";
+    const decided = ["closed", "reopening", "missing"].includes(e.why_not?.reason ?? "");
+    return [[make("strong", "", ...(e.why_not ? whyNot(e.why_not) : []))], [last], ...(decided ? [] : missing)];
   }
   const window = status?.window ?? 0;
   const span = window ? ` in the last ${duration(window * (status?.epoch_ms ?? 0))}` : "";
@@ -109,6 +115,7 @@ function explanation(board, e) {
   return [
     [`${count(reporters, "sender")} reported it through ${count(cloudlets, "cloudlet")}${span}. Each counts once, however often they write: ${worth}.`],
     [make("strong", "", `Score ${score.toLocaleString()}`), ` = ${reporters.toLocaleString()} × ${average} on average${weight === 1 ? "" : ` × ${weight} for its kind`}.`],
+    ...(e.disputed ? [[`The newest report of ${count(e.disputed, "other sender")} denies it, or says that it is over.`]] : []),
     ...gaps, ...missing,
   ];
 }

@@ -1,5 +1,6 @@
 // The header, which says how far to trust the board.
 
+import { author, tokenIsShared } from "./decisions.js";
 import { byId, setText } from "./dom.js";
 import { clock, coverage, duration } from "./words.js";
 
@@ -21,7 +22,10 @@ export function showHeader(board, past) {
   setText("epoch", r ? `Epoch ${r.epoch}${revision}${source}` : "");
   setText("age", r ? `As of ${clock(Date.parse(r.ends_at), now)}, ${duration(now - Date.parse(r.ends_at))} ago` : "");
   setText("coverage", r ? coverage(r) : "");
+  const as = tokenIsShared(board) && author(board) ? `, as ${author(board)}` : "";
+  setText("holder", status ? `${status.holder.name} (${status.holder.role})${as}` : "");
   setText("alarm", alarm);
+  byId("drill").hidden = !status?.drill;
   byId("alarm").hidden = !alarm;
   byId("past").hidden = !past;
   document.body.classList.toggle("stale", !!alarm);

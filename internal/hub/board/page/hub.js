@@ -60,11 +60,10 @@ export class Hub {
    * @template T
    * @param {string} path
    * @param {object} body
-   * @param {Record<string, string>} [headers]
    * @returns {Promise<T>}
    */
-  async post(path, body, headers) {
-    return (await this.fetch(path, { method: "POST", body: JSON.stringify(body), headers })).json();
+  async post(path, body) {
+    return (await this.fetch(path, { method: "POST", body: JSON.stringify(body) })).json();
   }
 
   /**

@@ -1,6 +1,7 @@
 // Gets the token, and runs the board with it.
 
 import { Board } from "./board.js";
+import { setAuthor } from "./decisions.js";
 import { byId, inputById } from "./dom.js";
 
 const tokenKey = "crest-token";
@@ -11,6 +12,7 @@ let board;
 // A change of token loads the page anew, so that nothing stays of what the last one could see.
 /** @param {string | null} token */
 function useToken(token) {
+  setAuthor("");
   if (token) sessionStorage.setItem(tokenKey, token);
   else sessionStorage.removeItem(tokenKey);
   if (board) location.reload();
@@ -48,5 +50,6 @@ byId("sign-in").addEventListener("submit", (event) => {
   inputById("token").value = "";
 });
 byId("sign-out").onclick = () => useToken(null);
+history.scrollRestoration = "manual"; // the board scrolls once it has drawn the page
 addEventListener("hashchange", route);
 route();

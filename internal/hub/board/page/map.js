@@ -1,12 +1,14 @@
 // The map of events and cloudlets.
 
-import { addBasemap, drawGraticule, Labels, marker } from "./backdrop.js";
+import { addBasemap, controlBoxes, drawGraticule, Labels, marker } from "./backdrop.js";
 import { byId, isolated, make } from "./dom.js";
 import { byUrgency, silence } from "./panels.js";
 import { spread } from "./spread.js";
 
 const closest = 15;
 const eventColor = "#0f766e";
+const lateColor = "#7c3aed";
+const circleCorners = 32;
 
 export class EventMap {
   #hub;
@@ -25,6 +27,8 @@ export class EventMap {
   #everything;
   #moved = false;
   #focus = "";
+  /** @type {[L.LatLng, number] | undefined} where somebody had moved the map before opening an event */
+  #left;
   #basemapAsked = false;
   #hasBasemap = false;
 
@@ -56,14 +60,24 @@ export class EventMap {
     this.#showCloudlets(board, cloudlets, ranking);
     const events = ranking?.events ?? [];
     for (const event of events) this.#showEvent(event, String(event.rank), events.length - event.rank);
+    const late = ranking === board.latest ? board.late.filter((e) => !e.shown_live && !this.#pins.has(e.id)) : [];
+    for (const event of late) this.#showEvent(event, "L", 0, lateColor);
     if (focus && !this.#pins.has(focus.id)) this.#showEvent(focus, "•", 0);
 
-    const points = [...cloudlets, ...events.flatMap((e) => e.location ?? [])].map(latLng);
+    const points = [...cloudlets, ...[...events, ...late].flatMap((e) => e.area ?? e.location ?? [])].map(latLng);
     this.#everything = points.length > 0 ? L.latLngBounds(points) : undefined;
-    this.#frame = focus?.location ? latLng(focus.location).toBounds(Math.max(6 * focus.extent_m, 4000)) : this.#everything;
-    if (this.#focus !== (focus?.id ?? "")) [this.#focus, this.#moved] = [focus?.id ?? "", false];
+    this.#frame = focus?.location ? latLng(focus.location).toBounds(Math.max((focus.area ? 2.2 : 6) * focus.extent_m, 4000)) : this.#everything;
+    this.#setFocus(focus?.id ?? "");
     this.highlight("");
     this.#fit();
+  }
+
+  /** @param {string} id an event, or "" for none */
+  #setFocus(id) {
+    if (id === this.#focus) return;
+    if (!this.#focus) this.#left = this.#moved ? [this.#map.getCenter(), this.#map.getZoom()] : undefined;
+    [this.#focus, this.#moved] = [id, !id && !!this.#left];
+    if (!id && this.#left) this.#map.setView(...this.#left, { animate: false });
   }
 
   /** @param {string} id an event, or "" for the one in focus */
@@ -107,11 +121,15 @@ export class EventMap {
    * @param {Description & {id: string}} event
    * @param {string} label
    * @param {number} layer a higher one lies on top
+   * @param {string} [color]
    */
-  #showEvent({ id, title, location: at, extent_m: radius }, label, layer) {
+  #showEvent({ id, title, location: at, extent_m: radius, area }, label, layer, color = eventColor) {
     if (!at) return;
-    L.circle(latLng(at), { radius, color: eventColor, weight: 1, fillOpacity: 0.12, interactive: false }).addTo(this.#marks);
-    const pin = marker(latLng(at), "pin", make("span", "", label), { zIndexOffset: 1000 + 100 * layer, keyboard: false });
+    // One path, so that overlapping circles fill evenly.
+    const ground = area ? L.polygon(area.map(ring), { color, stroke: false, fillOpacity: 0.28, fillRule: "nonzero", interactive: false })
+      : L.circle(latLng(at), { radius, color, weight: 1, fillOpacity: 0.12, interactive: false });
+    ground.addTo(this.#marks);
+    const pin = marker(latLng(at), color === lateColor ? "pin late" : "pin", make("span", "", label), { zIndexOffset: 1000 + 100 * layer, keyboard: false });
     pin.bindTooltip(isolated(title), { direction: "top", offset: [0, -12] }).on("click", () => (location.hash = "#/event/" + id));
     this.#pins.set(id, { pin: pin.addTo(this.#marks), at: latLng(at) });
   }
@@ -138,9 +156,13 @@ export class EventMap {
   /** Moves a covered pin aside, with a line to its event. */
   #spreadPins() {
     const pins = [...this.#pins.values()];
-    const points = spread(pins.map(({ at }) => this.#map.project(at)));
+    const map = this.#map;
+    /** @param {{at: L.LatLng}} mark */
+    const point = ({ at }) => map.latLngToContainerPoint(at);
+    const origins = pins.map(point);
+    const points = spread(origins, this.#silent.map(point), L.bounds([0, 0], map.getSize()), controlBoxes(map));
     pins.forEach(({ pin, at }, i) => {
-      const aside = points[i] ? this.#map.unproject(points[i]) : at;
+      const aside = points[i] && !origins[i]?.equals(points[i]) ? map.containerPointToLatLng(points[i]) : at;
       pin.setLatLng(aside);
       if (!aside.equals(at, 1e-7)) L.polyline([at, aside], { color: eventColor, weight: 1.5, interactive: false }).addTo(this.#backdrop);
     });
@@ -156,4 +178,13 @@ export class EventMap {
 /** @param {Position} at */
 function latLng({ lat, lon }) {
   return L.latLng(lat, lon);
+}
+
+/** @param {Position & {radius_m: number}} circle */
+function ring({ lat, lon, radius_m: radius }) {
+  const box = L.latLng(lat, lon).toBounds(2 * radius);
+  return Array.from({ length: circleCorners }, (_, corner) => {
+    const angle = (2 * Math.PI * corner) / circleCorners;
+    return L.latLng(lat + (box.getNorth() - lat) * Math.sin(angle), lon + (box.getEast() - lon) * Math.cos(angle));
+  });
 }

@@ -6,6 +6,9 @@ import { announcement, clock, count, duration, position, reason } from "./words.
 /** @typedef {import("./board.js").Board} Board */
 
 const shownChanges = 12;
+const restoreKey = "crest-restore-read";
+// A restore stays on a board that nobody attends for a shift.
+const restoreMs = 12 * 3600_000;
 
 /**
  * @param {Board} board
@@ -20,11 +23,7 @@ export function showPanels(board, { ranking = board.latest, changes: known = boa
    * @param {string} why
    */
   const line = (cloudlet, why) =>
-    make("li", "",
-      Object.assign(button(cloudlet.id, () => board.map.goToCloudlet(cloudlet.id)), { className: "plain" }),
-      make("span", "", why),
-      make("span", "when", `for ${silence(board, cloudlet, ranking)}`),
-    );
+    make("li", "", cloudletButton(board, cloudlet.id), make("span", "", why), make("span", "when", `for ${silence(board, cloudlet, ranking)}`));
   refill(byId("missing"), missing.map((m) => line(m, reason(m.reason))));
 
   const silent = board.silentSince(ranking);
@@ -32,15 +31,71 @@ export function showPanels(board, { ranking = board.latest, changes: known = boa
   setText("silent-title", `${count(silent.length, "cloudlet")} fell silent`);
   refill(byId("silent"), silent.map((s) => line(s, "not heard")));
 
+  const limited = ranking === board.latest ? board.limited : [];
+  byId("limited-panel").hidden = limited.length === 0;
+  setText("limited-title", `${count(limited.length, "cloudlet")} at the limit on new senders`);
+  refill(byId("limited"), limited.map((l) => make("li", "", cloudletButton(board, l.id), make("span", "when", `${count(l.reports, "report")} in 10 min`))));
+
+  showTotals(ranking);
+  showRestore(board);
+
   const groups = ranking?.unresolved ?? [];
   byId("unresolved-panel").hidden = groups.length === 0;
   refill(byId("unresolved"), groups.map((g) =>
-    make("li", "", isolated(g.name ?? (g.location ? `near ${position(g.location)}` : g.guard)), make("span", "when", `score ${g.score.toLocaleString()}`)),
+    make("li", "", groupName(g), make("span", "when", `score ${g.score.toLocaleString()}`)),
   ));
 
   const changes = known.filter((c) => c.epoch <= (ranking?.epoch ?? 0)).slice(-shownChanges);
   byId("changes-panel").hidden = changes.length === 0;
-  refill(byId("changes"), changeLines(board, changes, ranking));
+  refill(byId("changes"), changeLines(board, changes, [...(ranking?.events ?? []), ...board.late]));
+}
+
+/**
+ * @param {Board} board
+ * @param {string} id
+ */
+function cloudletButton(board, id) {
+  return Object.assign(button(id, () => board.map.goToCloudlet(id)), { className: "plain" });
+}
+
+/** @param {Unresolved} group */
+export function groupName({ name, location, guard }) {
+  /** @type {Record<string, string>} */
+  const special = { more: "more groups", unexamined: "reports that the links could not carry" };
+  return isolated(name ?? (location ? `near ${position(location)}` : (special[guard] ?? "a group without a name or a place")));
+}
+
+/** @param {Ranking} [ranking] */
+export function totalsByWeight(ranking) {
+  return Object.entries(ranking?.totals ?? {}).sort(([, a], [, b]) => b.reports - a.reports);
+}
+
+/** @param {Ranking} [ranking] */
+function showTotals(ranking) {
+  const totals = totalsByWeight(ranking);
+  byId("totals-panel").hidden = totals.length === 0;
+  refill(byId("totals"), totals.map(([kind, { reports, ranked }]) => {
+    const item = make("li", "", isolated(kind), make("strong", "", reports.toLocaleString()), make("span", "when", `(${(reports - ranked).toLocaleString()})`));
+    item.style.setProperty("--share", String(ranked / Math.max(reports, 1)));
+    return Object.assign(item, { title: `${ranked.toLocaleString()} of ${count(reports, "report")} are in ranked events` });
+  }));
+}
+
+/** @param {Board} board */
+function showRestore(board) {
+  const restore = board.changes.findLast((c) => c.type === "restore");
+  const band = byId("restore");
+  band.hidden = !restore || board.now - board.endOf(restore.epoch) > restoreMs || sessionStorage.getItem(restoreKey) === String(restore.seq);
+  if (!restore || band.hidden || band.dataset.seq === String(restore.seq)) return;
+  band.dataset.seq = String(restore.seq);
+  band.replaceChildren(
+    make("p", "grow", make("strong", "", `At ${clock(board.endOf(restore.epoch), board.now)} the hubs went back to an older record. `),
+      "Recent merges and rulings may be gone; check them. ", isolated(restore.note ?? "")),
+    button("I have read this", () => {
+      sessionStorage.setItem(restoreKey, String(restore.seq));
+      band.hidden = true;
+    }),
+  );
 }
 
 /**
@@ -69,12 +124,12 @@ export function silence(board, { id, since }, ranking) {
 /**
  * @param {Board} board
  * @param {Change[]} changes oldest first
- * @param {Ranking} [ranking] for the events' titles
+ * @param {{id: string, title: string}[]} [events] for their titles
  */
-export function changeLines(board, changes, ranking) {
+export function changeLines(board, changes, events = []) {
   return changes.toReversed().map((c) => {
     const words = make("span", "", ...announcement(c));
-    const title = ranking?.events.find((e) => e.id === (c.to ?? c.from)?.[0])?.title;
+    const title = events.find((e) => e.id === (c.to ?? c.from)?.[0])?.title;
     if (title) words.append(" (", isolated(title), ")");
     return make("li", "", make("span", "when", clock(board.endOf(c.epoch), board.now)), words);
   });

@@ -1,6 +1,7 @@
 // Photos need the token, so each is fetched once and shown from memory.
 
-import { button, make, openDialog } from "./dom.js";
+import { button, make, openDialog, toast } from "./dom.js";
+import { Refusal } from "./hub.js";
 import { hidePhoto } from "./rule.js";
 import { bytes, messageOf } from "./words.js";
 
@@ -78,7 +79,17 @@ export class Photos {
     });
     const dialog = openDialog("viewer", image, progress,
       make("div", "actions", button("Close", () => dialog.close()), board.mayRule && request, board.mayRule && hide));
-    dialog.onclose = () => image.src !== src && URL.revokeObjectURL(image.src);
+    // The photo may be hidden, or its sender muted, whatever page lies behind it.
+    const watch = setInterval(() => board.hub.fetch(url, { method: "HEAD" }).catch((error) => {
+      if (!(error instanceof Refusal && error.status === 404 && image.isConnected && dialog.open)) return;
+      dialog.close();
+      toast("A commander has taken this photo off the board.");
+    }), pollMs);
+    dialog.onclose = () => {
+      clearInterval(watch);
+      if (image.src !== src) URL.revokeObjectURL(image.src);
+      if (!dialog.open) dialog.replaceChildren();
+    };
   }
 
   /**

@@ -1,20 +1,21 @@
 // The ranked events, live or of a past epoch.
 
 import { eventLink, isolated, joined, make, present } from "./dom.js";
+import { lateSection } from "./late.js";
 import { publishedEpochs, nearest } from "./timeline.js";
-import { count, namesItsPlace, whereabouts } from "./words.js";
+import { clock, count, deed, disputes, kindsOf, namesItsPlace, whereabouts } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
 /** @type {Record<string, string>} */
-const trendMarks = { new: "●", rising: "↗", steady: "→", falling: "↘" };
+const trendMarks = { new: "● new", rising: "↗ rising", steady: "→ steady", falling: "↘ falling", unknown: "? unknown" };
 
 /**
  * @param {Board} board
  * @returns {Shown}
  */
 export function liveView(board) {
-  return { nodes: [events(board, board.latest, board.previous)] };
+  return { nodes: present([lateSection(board), events(board, board.latest, board.previous)]) };
 }
 
 /**
@@ -39,10 +40,11 @@ function events(board, ranking, previous) {
   if (!ranking) return make("p", "notice", "Waiting for the first ranking. It comes at the end of an epoch.");
   if (ranking.events.length === 0) {
     const partial = "No events are ranked, but cloudlets are missing. This does not mean that all is quiet.";
+    if (ranking.unresolved?.length) return make("p", "notice", "No events are ranked, but heavy groups of reports could not be told apart. All is not quiet.");
     return make("p", "notice", ranking.complete ? "No events are ranked in this epoch." : partial);
   }
   const top = Math.max(ranking.events[0]?.score ?? 0, 1);
-  const rows = make("ol", "events", ...ranking.events.map((e) => row(board, e, e.score / top, previous)));
+  const rows = make("ol", "events", ...ranking.events.map((e) => row(board, e, e.score / top, ranking === board.latest, previous)));
   rows.style.setProperty("--half", String(Math.ceil(ranking.events.length / 2)));
   return rows;
 }
@@ -51,17 +53,18 @@ function events(board, ranking, previous) {
  * @param {Board} board
  * @param {RankedEvent} e
  * @param {number} share its score as a part of the top one
+ * @param {boolean} live
  * @param {Ranking} [previous]
  */
-function row(board, e, share, previous) {
+function row(board, e, share, live, previous) {
   const details = present([e.id, !namesItsPlace(e) && whereabouts(e), `score ${e.score.toLocaleString()}`, count(e.cloudlets, "cloudlet")]);
-  const facts = make("p", "facts", kindOf(e), " ", ...joined(details, " · "));
+  const facts = make("p", "facts", ...(live ? waitingMarks(board, e.id) : []), disputes(e), ...kindsOf(e), " ", ...joined(details, " · "));
   const lines = [make("h3", "", eventLink(e.id, isolated(e.title))), facts];
   if (e.names?.length) lines.push(make("p", "facts names", "Also: ", ...joined(e.names.map(isolated), ", ")));
   for (const line of lines) line.title = line.textContent ?? ""; // long lines are cut short
 
   const item = make("li", "event",
-    make("div", "rank", make("strong", "", String(e.rank)), previous && movement(e, previous)),
+    make("div", "rank", make("strong", "", String(e.rank)), previous && e.trend !== "unknown" && movement(e, previous)),
     ...lines,
     make("div", "photos", ...e.photos.map((p) => board.photos.tile(e, p.url))),
     make("div", "count", make("strong", "", e.reporters.toLocaleString()), make("span", "", e.reporters === 1 ? "reporter" : "reporters"), trendOf(e)),
@@ -72,14 +75,20 @@ function row(board, e, share, previous) {
   return item;
 }
 
-/** @param {{kind?: string}} event */
-export function kindOf({ kind }) {
-  return make("span", "kind", isolated(kind || "event"));
+/**
+ * Marks an event with the rulings on it that its ranking does not follow yet.
+ * @param {Board} board
+ * @param {string} id
+ */
+export function waitingMarks(board, id) {
+  return board.waitingOn(id).map((r) =>
+    make("span", "mark ruled", r.action === "undo" ? "ruling undone" : deed(r.action), " by ", isolated(r.by), `, from ${clock(board.endOf(r.from_epoch), board.now)}`));
 }
 
 /** @param {{trend?: string}} event */
 export function trendOf({ trend = "" }) {
-  return make("span", "trend " + trend, `${trendMarks[trend] ?? ""} ${trend}`);
+  const title = trend === "unknown" ? "The trend is unknown: after an outage, a merge or a split there is nothing like it to compare with." : "";
+  return Object.assign(make("span", "trend " + trend, trendMarks[trend] ?? trend), { title });
 }
 
 /**

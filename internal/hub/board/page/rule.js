@@ -1,60 +1,78 @@
 // A commander's decisions: the question that each asks, and its undo.
 
+import { author, sendRuling, setAuthor, tokenIsShared } from "./decisions.js";
 import { button, isolated, make, openDialog, toast } from "./dom.js";
-import { clock, messageOf } from "./words.js";
+import { clock, deed, messageOf } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 /** @typedef {{label: string, effect: string, fields?: string[]}} Form */
-
-const authorKey = "crest-author";
-// The holder of the token in the hubs' settings, which is nobody's own.
-const sharedToken = "settings";
+/** @typedef {{title?: string, event?: string, warning?: string}} Subject */
+/** @typedef {(answers: Record<string, string>, cancelled?: AbortSignal) => Promise<void>} Act */
 
 /** @satisfies {Record<string, Form>} */
 export const forms = {
-  resolve: { label: "Resolve", effect: "It is dealt with, and leaves the ranking." },
-  "mark-false": { label: "Mark false", effect: "It did not happen, and leaves the ranking." },
-  merge: { label: "Merge", effect: "The two become one event, and the old ID redirects.", fields: ["other"] },
+  resolve: { label: "Resolve", effect: "It is dealt with, and leaves the ranking. It returns if new reporters alone would rank it." },
+  "mark-false": { label: "Mark false", effect: "It did not happen, and leaves the ranking. It returns if new reporters outnumber these, and alone would rank it." },
+  merge: { label: "Merge", effect: "The two become one event, and the old ID redirects. If only one of them is closed, the merged event stays live.", fields: ["other"] },
   split: { label: "Split", effect: "The reports with this name, or near this position, become an event of their own.", fields: ["name?", "lat?", "lon?"] },
   "keep-apart": { label: "Keep apart", effect: "The two are never merged.", fields: ["other"] },
   rename: { label: "Rename", effect: "It gets this title.", fields: ["name"] },
   "add-alias": { label: "Add a name", effect: "Reports that use this name count for it.", fields: ["alias"] },
   "add-place": { label: "Add a place", effect: "Reports that name it are placed there.", fields: ["name", "lat", "lon"] },
-  mute: { label: "Mute sender", effect: "This sender's reports stop counting at every cloudlet, earlier ones too. They stay saved." },
+  mute: { label: "Mute sender", effect: "This sender's reports stop counting at every cloudlet, earlier ones too, and their texts and photos go. They stay saved." },
+  dismiss: { label: "Dismiss", effect: "It leaves the late events on every board, and stays in its past ranking and in the briefing." },
 };
 
 /** @type {Record<string, string>} */
 const labels = { other: "The other event", name: "Name", alias: "Other name", lat: "Latitude", lon: "Longitude", note: "Note", by: "Your name" };
 
+// An undo moves other buttons under the pointer, so a second click this soon after it is not meant.
+const secondClickMs = 1000;
+let undoingUntil = 0;
+
 /**
  * Returns a button that asks for the rest of a ruling, and then makes it.
  * @param {Board} board
  * @param {RulingRequest & {action: keyof typeof forms}} start
- * @param {string} [subject] what it is about, in people's words
+ * @param {Subject} [subject] what it is about, in people's words
  */
 export function ruleButton(board, start, subject) {
   /** @type {Form} */
   const form = forms[start.action];
   return button(form.label, () => {
-    const key = newKey();
-    ask(board, { ...form, fields: [...(form.fields ?? []), "note?"] }, subject, start.events?.[0], ({ other, alias, lat, lon, ...rest }) =>
-      send(board, {
-        ...start, ...rest,
+    const seen = board.rulingsSeen;
+    ask(board, { ...form, fields: [...(form.fields ?? []), "note?"] }, { ...subject, event: start.events?.[0] }, ({ other, alias, lat, lon, ...rest }, cancelled) =>
+      rule(board, {
+        ...start, ...rest, seen,
         ...(other && { events: [...(start.events ?? []), other] }),
         ...(alias && { aliases: [alias] }),
         ...(lat && { lat: Number(lat) }),
         ...(lon && { lon: Number(lon) }),
-      }, key));
+      }, cancelled));
   });
 }
 
 /**
  * @param {Board} board
- * @param {number} seq
+ * @param {Ruling} ruling
  */
-export function undoButton(board, seq) {
-  const key = newKey();
-  return button("Undo", () => decide(board, `Undo ruling ${seq}`, () => send(board, { action: "undo", undoes: seq }, key)));
+export function undoButton(board, { seq, action }) {
+  return takeBack(board, action === "undo" ? "Restore" : "Undo", (_, cancelled) => rule(board, { action: "undo", undoes: seq, seen: board.rulingsSeen }, cancelled));
+}
+
+/**
+ * @param {Board} board
+ * @param {string} label
+ * @param {Act} act
+ */
+function takeBack(board, label, act) {
+  return button(label, () => {
+    if (performance.now() < undoingUntil) return;
+    decide(board, label, (answers, cancelled) => {
+      undoingUntil = Infinity;
+      return act(answers, cancelled).finally(() => (undoingUntil = performance.now() + secondClickMs));
+    });
+  });
 }
 
 /**
@@ -63,70 +81,79 @@ export function undoButton(board, seq) {
  * @param {boolean} hidden
  */
 export function hidePhoto(board, url, hidden) {
+  /** @param {boolean} hide */
+  const set = (hide) => board.hub.post(`${url}/${hide ? "hide" : "unhide"}`, { by: author(board) });
   decide(board, hidden ? "Hide the photo" : "Show the photo", async () => {
-    await board.hub.post(`${url}/${hidden ? "hide" : "unhide"}`, { by: author(board) });
-    toast(hidden ? "The photo is hidden from everyone. " : "The photo is shown again. ", button("Undo", () => hidePhoto(board, url, !hidden)));
-    board.show();
+    await set(hidden);
+    if (!hidden) return toast("The photo is shown again.");
+    toast("The photo is hidden from everyone. ", takeBack(board, "Undo", () => set(false).then(() => toast("The photo is shown again."))));
   });
 }
 
 /**
  * @param {Board} board
  * @param {RulingRequest} request
- * @param {string} key makes a second try harmless
+ * @param {AbortSignal} [cancelled]
  */
-async function send(board, request, key) {
-  /** @type {Ruling} */
-  const ruling = await board.hub.post("/v1/rulings", { ...request, by: author(board) }, { "Idempotency-Key": key });
-  toast(`Ruling ${ruling.seq} is recorded, and shows in the ranking of ${clock(board.endOf(ruling.from_epoch), board.now)}. `, undoButton(board, ruling.seq));
-  board.show();
-}
-
-/** crypto.randomUUID is missing over plain HTTP. */
-function newKey() {
-  return crypto.getRandomValues(new Uint32Array(4)).join("-");
-}
-
-/** @param {Board} board */
-function author(board) {
-  const name = board.status?.holder.name ?? "";
-  return name === sharedToken ? (sessionStorage.getItem(authorKey) ?? "") : name;
+async function rule(board, request, cancelled) {
+  const ruling = await sendRuling(board, request, cancelled);
+  const { seq, by, action, undoes } = ruling;
+  board.recorded(seq);
+  if (by !== author(board)) return toast(isolated(by), ` has already done this, as ruling ${seq}. Nothing more was recorded.`);
+  if (undoes) return toast(`Ruling ${undoes} is undone, by ruling ${seq}.`);
+  const when = action === "dismiss" ? "" : `, and shows in the ranking of ${clock(board.endOf(ruling.from_epoch), board.now)}`;
+  toast(cancelled?.aborted && "It was too late to cancel. ", `Ruling ${seq} is recorded${when}. `, undoButton(board, ruling));
 }
 
 /**
  * Acts at once, unless the board must first learn who is acting.
  * @param {Board} board
  * @param {string} label
- * @param {() => Promise<void>} act
+ * @param {Act} act
  */
 function decide(board, label, act) {
-  if (author(board)) act().catch((error) => toast(messageOf(error)));
-  else ask(board, { label, effect: "Each decision is recorded with its author." }, undefined, undefined, act);
+  if (!author(board)) return ask(board, { label, effect: "Each decision is recorded with its author." }, {}, act);
+  toast("Waiting for the hub…");
+  act({}).catch((error) => toast(messageOf(error)));
 }
 
 /**
  * @param {Board} board
  * @param {Form} form a field that ends in "?" may stay empty
- * @param {string | undefined} subject
- * @param {string | undefined} event the subject's ID, if it is an event
- * @param {(answers: Record<string, string>) => Promise<void>} act gets the fields that were filled in
+ * @param {Subject} subject
+ * @param {Act} act gets the fields that were filled in
  */
-function ask(board, { label, effect, fields = [] }, subject, event, act) {
+function ask(board, { label, effect, fields = [] }, { title, event, warning }, act) {
   const problem = Object.assign(make("p", "error"), { role: "alert" });
+  const confirm = make("button", "primary", label);
   const form = make("form", "",
-    Object.assign(make("h2", "", label, !!subject && ": ", !!subject && isolated(subject)), { id: "question-title" }),
+    Object.assign(make("h2", "", label, !!title && ": ", !!title && isolated(title)), { id: "question-title" }),
     make("p", "hint", effect),
-    ...[...fields, ...(author(board) ? [] : ["by"])].map((name) => field(board, name, event)),
+    !!warning && make("p", "warning", warning),
+    ...[...fields, ...(tokenIsShared(board) ? ["by"] : [])].map((name) => field(board, name, event)),
     problem,
-    make("div", "actions", make("button", "primary", label), button("Cancel", () => dialog.close())),
+    make("div", "actions", confirm, button("Cancel", () => dialog.close())),
   );
   const dialog = openDialog("question", form);
+  const closed = new AbortController();
+  dialog.onclose = () => {
+    closed.abort();
+    if (confirm.disabled) toast("It had been sent already. Asking the hubs whether it was recorded…");
+  };
   form.onsubmit = async (submit) => {
     submit.preventDefault();
+    if (confirm.disabled) return;
     const filled = [...new FormData(form)].map(([name, value]) => [name, String(value).trim()]).filter(([, value]) => value);
     const { by, ...answers } = Object.fromEntries(filled);
-    if (by) sessionStorage.setItem(authorKey, by);
-    await act(answers).then(() => dialog.close(), (error) => (problem.textContent = messageOf(error)));
+    if (tokenIsShared(board)) setAuthor(by ?? "");
+    [confirm.disabled, confirm.textContent, problem.textContent] = [true, "Waiting for the hub…", ""];
+    const error = await act(answers, closed.signal).catch((error) => error);
+    [confirm.disabled, confirm.textContent] = [false, label];
+    if (closed.signal.aborted) return error && toast(messageOf(error));
+    // After a conflict the commander must see the other ruling first, so the question closes too.
+    if (error && error.status !== 409) return (problem.textContent = messageOf(error));
+    if (error) toast(messageOf(error));
+    dialog.close();
   };
 }
 
@@ -137,10 +164,22 @@ function ask(board, { label, effect, fields = [] }, subject, event, act) {
  */
 function field(board, spec, event) {
   const name = spec.replace("?", "");
-  const others = (board.latest?.events ?? []).filter((e) => e.id !== event);
   const control = name === "other"
-    ? make("select", "", new Option("Choose…", ""), ...others.map((e) => new Option(`${e.rank}. ${e.id}: ${e.title}`, e.id)))
-    : Object.assign(make("input", ""), name === "lat" || name === "lon" ? { type: "number", step: "any" } : { dir: "auto" });
+    ? make("select", "", new Option("Choose…", ""), ...otherEvents(board, event))
+    : Object.assign(make("input", ""), name === "lat" || name === "lon" ? { type: "number", step: "any" } : { dir: "auto", value: name === "by" ? author(board) : "" });
   Object.assign(control, { name, required: name === spec });
   return make("label", "", labels[name], name !== spec && " (optional)", control);
+}
+
+/**
+ * @param {Board} board
+ * @param {string} [event]
+ */
+function otherEvents(board, event) {
+  const ranked = board.latest?.events ?? [];
+  const late = board.late.filter((e) => !ranked.some((other) => other.id === e.id));
+  return [...ranked, ...late].filter((e) => e.id !== event).map((e) => {
+    const ruled = board.waitingOn(e.id).map((r) => ` (just ${deed(r.action)})`).join("");
+    return new Option(`${"epoch" in e ? "Late" : e.rank}. ${e.id}: ${e.title}${ruled}`, e.id);
+  });
 }

@@ -37,7 +37,7 @@ export function rulingLines(board, rulings) {
     make("li", r.undone || r.lapsed ? "ended" : "",
       make("span", "when", clock(Date.parse(r.at), board.now)),
       make("span", "grow", make("strong", "", `${r.seq}. `), isolated(r.by), " ", ...sentence(r), make("span", "hint", ` · ${state(board, r)}`)),
-      !r.undone && !r.lapsed && undoButton(board, r.seq),
+      !r.undone && !r.lapsed && undoButton(board, r),
     ),
   );
 }
@@ -53,9 +53,10 @@ function sentence({ action, events = [], name, aliases = [], reporter, undoes, n
  * @param {Board} board
  * @param {Ruling} ruling
  */
-function state(board, { undone, lapsed, from_epoch }) {
+function state(board, { action, undone, lapsed, from_epoch }) {
   if (undone) return "undone";
   if (lapsed) return "lapsed: it no longer holds, or could not be carried out";
+  if (action === "dismiss") return "in force";
   const waiting = from_epoch > (board.latest?.epoch ?? 0);
   return `${waiting ? "takes effect at" : "in force since"} ${clock(board.endOf(from_epoch), board.now)}, epoch ${from_epoch}`;
 }

@@ -31,7 +31,7 @@ export async function statusView(board) {
 
 /** @param {CloudletStatus} c */
 function inTrouble(c) {
-  return c.state !== "retired" && c.state !== "revoked" && (c.backlog_epochs > 0 || c.link?.up === false);
+  return c.state !== "retired" && c.state !== "revoked" && (c.backlog_epochs > 0 || c.link?.up === false || !!c.link?.limited);
 }
 
 /**
@@ -46,21 +46,21 @@ function judged(text, bad) {
  * @param {HubStatus} status
  * @returns {[string, Node | string][]}
  */
-function figures({ role, leader, fresh, disk, now, clock_skew_ms: skew, hubs }) {
+function figures({ role, leader, fresh, disk, now, clock_skew_ms: skew, clock_warning: warning, hubs }) {
   const machine = Math.abs(skew) < 1000 ? "the machine agrees" : `the machine is ${duration(Math.abs(skew))} ${skew > 0 ? "ahead" : "behind"}`;
   const standing = role === "follower" ? `follows ${leader || "no hub"}` : role;
   const others = Object.entries(hubs).map(([id, url]) => link(url + "/#/status", id));
   return [
     ["Role", judged(fresh ? standing : `${standing}, out of touch`, !fresh)],
     ["Disk", disk ? judged(`${bytes(disk.free_bytes)} free of ${bytes(disk.total_bytes)}`, disk.free_bytes < lowDisk * disk.total_bytes) : "unknown"],
-    ["Clock", judged(`${clock(Date.parse(now))} (${machine})`, Math.abs(skew) > wrongClockMs)],
+    ["Clock", judged(`${clock(Date.parse(now))} (${warning ?? machine})`, !!warning || Math.abs(skew) > wrongClockMs)],
     ["Hubs", others.length > 1 ? make("span", "", ...joined(others, ", ")) : "this one alone"],
   ];
 }
 
 /** @param {CloudletStatus} c */
 function row({ id, state, backlog_epochs: backlog, budget_bytes: budget, link }) {
-  const start = [make("strong", "", id), judged(reason(state), backlog > 0)];
+  const start = [make("strong", "", id), judged(reason(state) + (link?.limited ? `, ${count(link.limited, "report")} limited` : ""), backlog > 0 || !!link?.limited)];
   const behind = backlog > 0 ? count(backlog, "epoch") : "none";
   if (!link) return [...start, "unknown", behind, "", "", "", bytes(budget), "", ""];
   const used = Math.max(link.received_epoch, link.sent_epoch);

@@ -1,6 +1,6 @@
 // How the board words times, amounts and the hub's terms.
 
-import { eventLink, isolated, joined, present } from "./dom.js";
+import { eventLink, isolated, joined, make, present } from "./dom.js";
 
 // Longer ago than this, a time of day would not say which day.
 const sameDayMs = 12 * 3600_000;
@@ -42,7 +42,8 @@ export function bytes(n) {
 
 /** @param {unknown} error */
 export function messageOf(error) {
-  return error instanceof Error ? error.message : String(error);
+  const message = error instanceof Error ? error.message : String(error);
+  return message.charAt(0).toUpperCase() + message.slice(1);
 }
 
 /** @param {Ranking} r */
@@ -52,7 +53,9 @@ export function coverage(r) {
 
 /** @param {Position} at */
 export function position({ lat, lon }) {
-  return `${lat.toFixed(4)}, ${lon.toFixed(4)}`;
+  // A viewer's positions are coarse, and must not look exact.
+  const coarse = [lat, lon].every((d) => Number(d.toFixed(2)) === d);
+  return coarse ? `about ${lat.toFixed(2)}, ${lon.toFixed(2)}` : `${lat.toFixed(4)}, ${lon.toFixed(4)}`;
 }
 
 /** @param {Partial<Description>} event */
@@ -63,6 +66,38 @@ export function whereabouts({ place, location }) {
 /** @param {Description} event */
 export function namesItsPlace({ title, place }) {
   return !!place && title.includes(place);
+}
+
+/** @param {{kind?: string, kinds?: string[]}} event */
+export function kindsOf({ kind, kinds = [kind || "event"] }) {
+  return joined(kinds.map((k) => make("span", "kind", isolated(k))), " ");
+}
+
+/** @param {{disputed?: number}} event */
+export function disputes({ disputed }) {
+  const title = "Their newest report denies it, or says that it is over. They are not in its score.";
+  return !!disputed && Object.assign(make("span", "mark", `${disputed.toLocaleString()} dispute${disputed === 1 ? "s" : ""} it`), { title });
+}
+
+/**
+ * Says why the latest ranking does not list an event.
+ * @param {WhyNot} why
+ * @returns {(Node | string)[]}
+ */
+export function whyNot({ reason, into = "", ruling, action, by = "", cloudlets = [], last_score: bar = 0 }) {
+  const named = cloudlets.slice(0, 5).join(", ") + (cloudlets.length > 5 ? ` and ${cloudlets.length - 5} more` : "");
+  /** @type {Record<string, (Node | string)[]>} */
+  const sentences = {
+    merged: ["Merged into ", eventLink(into), "."],
+    closed: [action === "resolve" ? "Resolved" : "Marked false", " by ", isolated(by), ` (ruling ${ruling}).`],
+    reopening: [`Ruling ${ruling}, which closed it, is undone. The next ranking counts it again.`],
+    missing: [`It dropped out when ${named} went missing. It may well be going on.`],
+    muted: ["It dropped out when ", isolated(by), ` muted a sender (ruling ${ruling}).`],
+    withdrawn: ["Its reporters took their word back, or their reports now count for another event."],
+    outscored: [`Outscored: the last ranked event has ${bar.toLocaleString()}.`],
+    "no-reports": ["No report of it is in the window now."],
+  };
+  return sentences[reason] ?? [reason];
 }
 
 /** @type {Record<string, string>} */
@@ -76,7 +111,7 @@ export function reason(code) {
 /** @type {Record<string, string>} */
 const actions = {
   merge: "merged", split: "split", "keep-apart": "kept apart", rename: "renamed", "add-place": "added a place",
-  "add-alias": "added a name", resolve: "resolved", "mark-false": "marked false", mute: "muted a sender", undo: "undid a ruling",
+  "add-alias": "added a name", resolve: "resolved", "mark-false": "marked false", dismiss: "dismissed", mute: "muted a sender", undo: "undid a ruling",
 };
 
 /** @param {string} [action] */
@@ -95,8 +130,10 @@ export function announcement({ type, from = [], to = [], ruling, action, by, not
   if (type === "merge") return [...links(from.filter((id) => !to.includes(id))), " merged into ", ...links(to), ...author];
   if (type === "split") return [...links(from), " split into ", ...links(to), ...author];
   if (type === "rules") return ["The rules or the gazetteer changed"];
-  if (note?.startsWith("no longer holds")) {
-    return [`Ruling ${ruling} has lapsed: `, ...links(from), `, once ${deed(action)}, is reported again and is back in the ranking`];
+  if (type === "late") return [...links(to), " entered this past ranking late"];
+  if (type === "restore") return ["The hubs went back to an older record: ", isolated(note ?? "")];
+  if (note && !note.startsWith("not carried out") && (action === "resolve" || action === "mark-false")) {
+    return [`Ruling ${ruling} has lapsed: `, ...links(from), `, once ${deed(action)}, is live again (`, isolated(note.replace("no longer holds: ", "")), ")"];
   }
   if (note) return [`Ruling ${ruling} (${action} `, ...links(from), ") was ", isolated(note), ...author];
   return present([`Ruling ${ruling}: ${deed(action)}`, from.length > 0 && " ", ...links(from), ...author]);
