@@ -42,7 +42,7 @@ func (s *server) getLate(r *http.Request) (any, error) {
 		if !found {
 			continue
 		}
-		id, _ := catalog.ParseID(e.ID) // the ledger gave it
+		id, _ := catalog.ParseID(e.ID)                // the ledger gave it
 		if now, ok := known.Describe(id, rules); ok { // a commander may have renamed it
 			e.Description = now
 		}

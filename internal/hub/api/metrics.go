@@ -48,6 +48,12 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		c.collectRanking(g, latest)
 	}
 	g.setCloudlets(c.cloudlets(latest))
+	backlog := c.backlog()
+	g.set("backlog_epochs", "The past epochs that wait for a first ranking, or for a revision that counts reports which no ranking has.", float64(backlog.Epochs))
+	uncounted := g.family("cloudlet_uncounted_reports", "The saved reports that no ranking has counted, as far as the hubs know.", "cloudlet")
+	for _, owing := range backlog.Cloudlets {
+		uncounted(float64(owing.Reports), owing.ID)
+	}
 }
 
 func (c collector) collectRanking(g gauges, r *ranking.Ranking) {

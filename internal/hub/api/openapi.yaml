@@ -360,8 +360,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [silences, limited]
+                required: [silences, limited, backlog]
                 properties:
+                  backlog: &backlog {$ref: "#/components/schemas/Backlog"}
                   silences: {type: array, items: {type: object, required: [id, since], properties: {id: *string, since: {type: string, format: date-time}}}}
                   limited: {type: array, items: {type: object, required: [id, reports], properties: {id: *string, reports: *integer}}}
         "304": *unchanged
@@ -538,17 +539,26 @@ components:
             required: [index, epoch, revision, rules, producers, missing]
             properties:
               index: *integer
+              type: {type: string, enum: [learn, rank], description: "A learn step decides what the events are, and has no ranking. Steps of the first release have no type."}
               epoch: *integer
-              revision: *integer
+              revision: {type: integer, description: 0 for a learn step.}
               rules: *string
               producers:
                 type: array
                 items:
                   type: object
                   required: [id, cut, learn_cut]
-                  properties: {id: *string, budget_bytes: *integer, cut: *integer, learn_cut: *integer, earlier_cuts: *integers}
+                  properties:
+                    id: *string
+                    budget_bytes: *integer
+                    vocabulary: {type: string, description: The version of the rules whose words it read its reports by.}
+                    cut: *integer
+                    learn_cut: *integer
+                    earlier_cuts: *integers
+                    older_epoch: *integer
+                    closed_cuts: {type: object, description: "By the seq of a resolve or mark-false, the last report saved before it.", additionalProperties: *integer}
               missing: *missing
-              incarnation: {type: object, properties: {epoch: *integer, last_id: *integer, last_change: *integer}}
+              incarnation: {type: object, properties: {epoch: *integer, last_id: *integer, last_change: *integer, kept_epoch: *integer, kept_change: *integer}}
     Progress:
       type: object
       required: [state, received, size]
@@ -658,6 +668,15 @@ components:
         behind_ms: *maybe
         hubs: {type: object, description: Each hub's URL by its ID., additionalProperties: *string}
         holder: {type: object, description: Whose token asked., required: [name, role], properties: {name: *string, role: *role}}
+    Backlog:
+      type: object
+      required: [epochs, cloudlets]
+      properties:
+        epochs: {type: integer, description: "The past epochs that wait for a first ranking, or for a revision that counts reports which no ranking has."}
+        cloudlets:
+          type: array
+          description: Those with saved reports that no ranking has counted. One that is still missing may have more than the hubs know of.
+          items: {type: object, required: [id, reports, missing], properties: {id: *string, reports: *integer, missing: *boolean}}
     Status:
       type: object
       required: *summarized
@@ -665,6 +684,8 @@ components:
         <<: *summary
         disk: {type: object, nullable: true, required: [free_bytes, total_bytes], properties: {free_bytes: *integer, total_bytes: *integer}}
         clock_skew_ms: {type: integer, description: How far the machine's clock is ahead of the fleet's.}
+        backlog: *backlog
+        late_events: {type: integer, description: How many events /v1/late lists.}
         clock_jumps: {type: integer, description: The jumps of the machine's wall clock since the hub started.}
         clock_warning: {type: string, description: There while the wall clock is being ignored.}
         cloudlets:

@@ -20,7 +20,8 @@ type limited struct {
 }
 
 // getSilences names the cloudlets that are silent, or at which a limit bites,
-// without waiting for the end of the epoch. It is small enough for every board to poll.
+// without waiting for the end of the epoch, and gives the backlog.
+// It is small enough for every board to poll.
 func (s *server) getSilences(_ *http.Request) (any, error) {
 	links, now := s.links(), s.Now().UTC()
 	limit := min(max(s.Ledger.FirstRules().Settings.Epoch(), shortestSilence), longestSilence)
@@ -33,7 +34,7 @@ func (s *server) getSilences(_ *http.Request) (any, error) {
 			limits = append(limits, limited{member.ID, reports})
 		}
 	}
-	return map[string]any{"silences": silences, "limited": limits}, nil
+	return map[string]any{"silences": silences, "limited": limits, "backlog": s.backlog()}, nil
 }
 
 func (s *server) links() map[string]LinkState {

@@ -64,12 +64,21 @@ type status struct {
 	Disk        *disk `json:"disk"`
 	ClockSkewMs int64 `json:"clock_skew_ms"`
 	ClockState
-	Cloudlets []cloudletStatus `json:"cloudlets"`
+	Backlog ranking.Backlog `json:"backlog"`
+	// LateEvents is how many /v1/late lists.
+	LateEvents int              `json:"late_events"`
+	Cloudlets  []cloudletStatus `json:"cloudlets"`
 }
 
 func (s *server) getStatus(r *http.Request) (any, error) {
 	latest := s.Ledger.Latest()
-	return status{s.summary(r, latest), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.cloudlets(latest)}, nil
+	return status{s.summary(r, latest), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.backlog(), len(s.Ledger.OpenLate()), s.cloudlets(latest)}, nil
+}
+
+func (s *server) backlog() ranking.Backlog {
+	backlog := s.Ledger.Backlog()
+	backlog.Cloudlets = append([]ranking.Uncounted{}, backlog.Cloudlets...)
+	return backlog
 }
 
 type disk struct {

@@ -1,7 +1,6 @@
 package board_test
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -34,6 +33,7 @@ func TestEveryPageFitsEveryScreen(t *testing.T) {
 		t.Fatal(err)
 	}
 	e.Rules = h.Ledger.RulesFor(e.Step.Epoch)
+	apitest.Enrich(&e.Ranking)
 	h.Publish(e)
 	for i := range uint64(75) {
 		h.Shelf.Add(1+i%25, fmt.Sprint(i))
@@ -49,6 +49,9 @@ func TestEveryPageFitsEveryScreen(t *testing.T) {
 		for name, size := range map[string][2]int64{"wall": {1920, 1080}, "laptop": {1366, 768}, "phone": {390, 844}} {
 			b.do(chromedp.EmulateViewport(size[0], size[1]))
 			b.until("innerWidth === %d && document.documentElement.scrollWidth <= innerWidth && !$('.photo[hidden]')", size[0])
+			if page.hash == "briefing" {
+				b.until("[...document.querySelectorAll('.scroller')].every((n) => n.scrollWidth <= n.clientWidth)")
+			}
 			if name == "wall" && page.hash == "" {
 				b.until("$('.event:nth-child(25)') && document.documentElement.scrollHeight <= innerHeight")
 			}
@@ -135,7 +138,7 @@ func TestTheSavedSpreadsheetHasTheByteOrderMark(t *testing.T) {
 	for deadline := time.Now().Add(patience); len(saved) == 0 && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		saved, _ = os.ReadFile(filepath.Join(folder, "crest-5997144-r1.csv"))
 	}
-	if text := string(saved); !strings.HasPrefix(text, "\ufeffrank,") || !strings.Contains(text, "Inundación en Peñón") || !strings.Contains(text, ",false,2,1,p0\n") {
+	if text := string(saved); !strings.HasPrefix(text, "\ufeffrank,") || !strings.Contains(text, "Inundación en Peñón") || !strings.Contains(text, ",false,2,1,p0,") {
 		t.Errorf("saved %q", text)
 	}
 }
@@ -148,7 +151,7 @@ func TestPeoplesWordsStayText(t *testing.T) {
 	e.Ranking.Events[0].Title, e.Ranking.Events[1].Title = "الجسر مغلق Route 9?", markup
 	e.Ranking.Events[0].Place = "\u2069\u202eالجسر"
 	h.Publish(e)
-	b := open(t, h, apitest.ViewerToken)
+	b := open(t, h, apitest.CommanderToken)
 	b.sees(".event h3 bdi", "الجسر مغلق Route 9?", markup)
 	// The count after the place keeps its number on the left of its noun.
 	b.until(`((facts) => {
@@ -228,6 +231,7 @@ func TestAPhotoIsFetchedInFullAndHidden(t *testing.T) {
 	h.Shelf.Add(1, "graphic")
 	wall, b := open(t, h, apitest.ViewerToken), open(t, h, apitest.CommanderToken)
 	wall.until("$('.photo:not([hidden])')")
+	wall.click(".photo", "")
 	b.visit("#/event/E-1")
 	b.click(".gallery .photo", "")
 	b.click("#viewer button", "Request full size")
@@ -235,39 +239,101 @@ func TestAPhotoIsFetchedInFullAndHidden(t *testing.T) {
 	h.Shelf.SetFull("graphic", gallery.Ready)
 	b.until("$('#viewer img').naturalWidth === 640")
 	b.click("#viewer button", "Hide")
-	wall.until("!$('.photo')")
+	wall.until("!$('.photo') && !$('#viewer').open && !$('#viewer img')")
 	b.click("#view button", "Show again")
 	wall.until("$('.photo:not([hidden])')")
 }
 
-func TestTheFullestBriefingFitsOnePage(t *testing.T) {
+func TestABriefingLeavesNothingOut(t *testing.T) {
 	t.Parallel()
 	h := apitest.New(t, 400)
-	for after, missing := range []int{0, 300} {
+	for after, missing := range []int{0, 0, 300} {
 		e := h.Next(int64(after), missing)
 		for i := range e.Ranking.Events {
 			event := &e.Ranking.Events[i]
-			event.Title, event.Place = event.Title+strings.Repeat(" and beyond", 8), strings.Repeat(event.Place, 4)
-			if after == 0 && i >= 12 {
-				event.ID = fmt.Sprint("E-", 100+i)
+			event.Title += strings.Repeat(" and beyond", i%8)
+			if after == 1 && i >= 12 {
+				event.ID, event.Title = fmt.Sprint("E-", 100+i), "Came and went"
 			}
-			if after == 1 {
+			if after == 2 {
 				e.Ranking.Changes = append(e.Ranking.Changes, ranking.Change{
-					Seq: uint64(i + 1), Epoch: e.Ranking.Epoch, Type: ranking.Merge, From: []string{event.ID, fmt.Sprint("E-", 100+i)}, To: []string{event.ID},
+					Seq: uint64(i + 1), Epoch: e.Ranking.Epoch, Type: ranking.Merge, From: []string{event.ID, fmt.Sprint("E-", 200+i)}, To: []string{event.ID},
 				})
 			}
 		}
+		e.State.Catalog.LastID, e.State.Catalog.Merged = 300, map[catalog.ID]catalog.ID{112: 13}
 		e.Ranking.Unresolved = []ranking.Unresolved{{Guard: "more", Score: 9}}
+		apitest.Enrich(&e.Ranking)
 		h.Publish(e)
 	}
 	b := open(t, h, apitest.ViewerToken)
 	b.visit("#/briefing")
-	b.sees(".briefing", "Partial: 100 of 400", "300 cloudlets missing", "No longer ranked (13)", "(merged into E-13)", "the last 6 of 25", "+8")
-	for name, paper := range map[string]chromedp.PaperSize{"a4": chromedp.PaperA4, "letter": chromedp.PaperLetter} {
-		pdf := run(b, chromedp.PrintToPDF(chromedp.PDFPaper(paper)))
-		b.keep(name+".pdf", pdf)
-		if pages := bytes.Count(pdf, []byte("/Type /Page\n")); pages != 1 {
-			t.Errorf("%d pages of %s", pages, name)
-		}
+	b.sees(".briefing", "Partial: 100 of 400", "300 cloudlets missing", "p299 (", "No longer ranked (13)", "E-124 Came and went", "Merged into E-13",
+		"Announcements (25)", "E-200 merged", "E-224 merged", "was 1,200", "more groups (score 9)", "flood 9,400 (3,300)", "37 dispute it")
+	b.keep("briefing.pdf", run(b, chromedp.PrintToPDF(chromedp.PDFPaper(chromedp.PaperA4))))
+}
+
+func TestTheBoardShowsLateEventsRestoresAndLimits(t *testing.T) {
+	t.Parallel()
+	h := storm(t, 1)
+	h.Links = func() map[string]api.LinkState { return map[string]api.LinkState{"p20": {Up: true, Limited: 300}} }
+	h.Cluster = func() api.Identity { return api.Identity{ID: "1", Drill: true} }
+	e := h.Next(1, 2)
+	apitest.Enrich(&e.Ranking)
+	e.Ranking.Events[1].Trend = ranking.Unknown
+	e.Ranking.Changes = []ranking.Change{{Seq: 1, Epoch: e.Ranking.Epoch, Type: ranking.Restore, Note: "3 announcements are lost"}}
+	h.Publish(e)
+	b, wall := open(t, h, apitest.CommanderToken), open(t, h, apitest.ViewerToken)
+	b.sees("#restore", "older record", "3 announcements are lost")
+	b.sees("header", "EXERCISE")
+	b.sees("#limited-panel", "p20", "300 reports")
+	b.sees("#totals", "flood", "9,400", "(3,300)")
+	b.sees(".event:nth-child(2)", "unknown", "rescue", "medical")
+	b.sees(".event:nth-child(3)", "37 dispute it")
+	b.until("!$('.event:nth-child(2) .moved')")
+
+	h.Shelf.Add(26, "school")
+	h.PublishLate(-9, 26, "Heron School collapsed")
+	for _, tab := range []*tab{b, wall} {
+		tab.sees(".card.late", "Heron School collapsed", "200 reporters", "score 1,100", "number 1 at 09:20")
+		tab.until("$('.card.late .photo:not([hidden])') && $('#map .pin.late')")
 	}
+	b.screenshot("late.png")
+	wall.do(chromedp.EmulateViewport(390, 844))
+	wall.screenshot("late-phone.png")
+	b.click("#restore button", "read")
+	b.click(".card.late button", "Dismiss")
+	b.click("#question button", "Dismiss")
+	wall.until("!$('.card.late')")
+	b.click("#toast button", "Undo")
+	wall.sees(".card.late", "Heron School collapsed")
+	b.until("$('#restore').hidden")
+}
+
+func TestAPhoneKeepsPinsInViewAndItsPlaceInTheList(t *testing.T) {
+	t.Parallel()
+	h := apitest.New(t, 3)
+	e := h.Next(0, 1)
+	lat, lon := h.Ledger.FirstRules().Sites["p0"].Degrees()
+	for i := range e.Ranking.Events {
+		e.Ranking.Events[i].Location = &ranking.Location{Lat: lat, Lon: lon}
+		h.Shelf.Add(uint64(i+1), fmt.Sprint(i))
+	}
+	h.Publish(e)
+	b := open(t, h, apitest.CommanderToken)
+	b.do(chromedp.EmulateViewport(390, 844))
+	b.until(`[...document.querySelectorAll('#map :is(.pin, .silent) > span')].filter((mark) => {
+		const box = mark.getBoundingClientRect(), map = $('#map').getBoundingClientRect();
+		return box.left >= map.left && box.right <= map.right && box.top >= map.top && box.bottom <= map.bottom &&
+			document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2) === mark;
+	}).length === 26`)
+	b.screenshot("pins.png")
+	b.until("scrollTo(0, 1500), scrollY === 1500")
+	b.click(".event:nth-child(12) a", "")
+	b.sees("#view", "Why it is number 12")
+	b.click(".gallery .photo", "")
+	b.until("((d) => d.open && d.scrollWidth <= d.clientWidth && d.scrollHeight <= d.clientHeight)($('#viewer'))")
+	b.screenshot("photo.png")
+	b.until("history.back(), true")
+	b.until("$('.event') && scrollY === 1500 && !$('#viewer').open")
 }

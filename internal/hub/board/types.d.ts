@@ -34,6 +34,7 @@ interface Ranking {
 }
 
 interface Total { reports: number; ranked: number }
+interface Backlog { epochs: number; cloudlets: { id: string; reports: number; missing: boolean }[] }
 interface Limited { id: string; reports: number }
 interface Lateness { epoch: number; ends_at: string; change: number; announced_at: string; shown_live: boolean }
 interface LateEvent extends RankedEvent, Lateness { samples: Sample[] }
@@ -95,6 +96,7 @@ interface HubStatus extends Pulse {
   disk: { free_bytes: number; total_bytes: number } | null;
   clock_skew_ms: number;
   clock_warning?: string;
+  backlog: Backlog;
   cloudlets: CloudletStatus[];
 }
 

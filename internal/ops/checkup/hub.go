@@ -8,6 +8,7 @@ import (
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
 
@@ -36,6 +37,7 @@ type hub struct {
 		Free  int64 `json:"free_bytes"`
 		Total int64 `json:"total_bytes"`
 	}
+	Backlog   ranking.Backlog
 	Cloudlets []hubCloudlet
 }
 
@@ -74,7 +76,7 @@ func (h hub) lines() []status.Line {
 			limited = append(limited, fmt.Sprintf("%s (%d reports)", c.ID, c.Link.Limited))
 		}
 	}
-	lines = append(lines, listLine("backlog", "no cloudlet is behind", "behind", behind))
+	lines = append(lines, listLine("backlog", "no cloudlet is behind", "behind", behind), h.uncountedLine())
 	if h.Leader == h.Hub {
 		lines = append(lines, listLine("link", "all are up", "down", down), listLine("budget", "all have room", "nearly spent", spent),
 			listLine("senders", "no limit bites", "at the limit on new reporters", limited))
@@ -90,6 +92,27 @@ func (h hub) roleLine() status.Line {
 		return status.NewLine("role", status.OK, "follows %s, which knows the links", h.Leader)
 	}
 	return status.NewLine("role", status.OK, "%s", h.Role)
+}
+
+func (h hub) uncountedLine() status.Line {
+	var owing []string
+	for _, c := range h.Backlog.Cloudlets {
+		switch {
+		case c.Missing && c.Reports == 0:
+			owing = append(owing, c.ID+" (unknown until it is back)")
+		case c.Missing:
+			owing = append(owing, fmt.Sprintf("%s (at least %d)", c.ID, c.Reports))
+		default:
+			owing = append(owing, fmt.Sprintf("%s (%d)", c.ID, c.Reports))
+		}
+	}
+	line := listLine("past", "no ranking is owed", "reports in no ranking yet", owing)
+	if n := int64(h.Backlog.Epochs); n > 0 && len(owing) > 0 {
+		line.Text = fmt.Sprintf("%s to rank or revise; %s", epochs(n), line.Text)
+	} else if n > 0 {
+		line = status.NewLine("past", status.Warning, "%s to rank or revise", epochs(n))
+	}
+	return line
 }
 
 func (h hub) clockLine() status.Line {

@@ -42,6 +42,8 @@ export class Board {
   silences = [];
   /** @type {Limited[]} */
   limited = [];
+  /** @type {Backlog} */
+  backlog = { epochs: 0, cloudlets: [] };
   /** @type {LateEvent[]} */
   late = [];
   /** How many rulings this board has learnt of. */
@@ -229,7 +231,7 @@ export class Board {
   }
 
   async #showSilences() {
-    const summary = () => JSON.stringify([this.silences.map((s) => s.id), this.limited]);
+    const summary = () => JSON.stringify([this.silences.map((s) => s.id), this.limited, this.backlog]);
     const before = summary();
     Object.assign(this, await this.hub.get("/v1/silences", this.leader).catch(() => ({})));
     if (summary() !== before) this.#showBeside();

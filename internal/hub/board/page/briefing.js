@@ -4,7 +4,7 @@ import { eventLink, isolated, joined, make, present, table } from "./dom.js";
 import { byUrgency, changeLines, groupName, silence, totalsByWeight } from "./panels.js";
 import { liveView, movement, waitingMarks } from "./ranking.js";
 import { nearest, publishedEpochs } from "./timeline.js";
-import { clock, count, coverage, disputes, namesItsPlace, position, reason, whyNot } from "./words.js";
+import { arrears, clock, count, coverage, disputes, namesItsPlace, position, reason, whyNot } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -28,7 +28,8 @@ export async function briefingView(board, wanted) {
   // A late announcement names a past epoch, so it is placed by its number.
   const first = all.findIndex((c) => c.epoch > epoch);
   const changes = first < 0 ? [] : all.slice(first);
-  const gone = events.filter((e) => !latest.events.some((now) => now.id === e.id));
+  const listed = [...latest.events, ...board.late.filter((e) => !e.shown_live)];
+  const gone = events.filter((e) => !listed.some((other) => other.id === e.id));
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
 
   const sheet = make("article", "card briefing",
@@ -37,7 +38,7 @@ export async function briefingView(board, wanted) {
       `Times are in ${zone}. These are unverified reports from the public.`),
     ...warnings(board, latest, changes),
     ...late(board),
-    board.late.length > 0 && make("h3", "", "The ranking"),
+    board.late.some((e) => !e.shown_live) && make("h3", "", "The ranking"),
     latest.events.length === 0 ? make("p", "", "No events are ranked.")
       : table(["#Rank", "Change", "Event", "Position", "#Reporters", `#Since ${since}`], latest.events.map((e) => row(board, e, then, latest))),
     ...totals(latest),
@@ -64,6 +65,7 @@ function warnings(board, ranking, changes) {
     warning("The hubs went back to an older record", changes.filter((c) => c.type === "restore").map((c) => c.note ?? "")),
     warning(`${count(ranking.missing.length, "cloudlet")} missing, so events near them may rank too low or not at all`,
       byUrgency(ranking.missing).map((m) => `${m.id} (${reason(m.reason)}, ${silence(board, m, ranking)})`)),
+    warning("Still catching up, so more events may be reported late", present([arrears(board.backlog)])),
     warning("Many senders count as one, so events near these cloudlets may rank too low", board.limited.map((l) => `${l.id} (${count(l.reports, "report")})`)),
     warning("As heavy as a ranked event, but not told apart", (ranking.unresolved ?? []).map((g) => make("span", "", groupName(g), ` (score ${g.score.toLocaleString()})`))),
   ];
@@ -71,11 +73,12 @@ function warnings(board, ranking, changes) {
 
 /** @param {Board} board */
 function late(board) {
-  if (board.late.length === 0) return [];
-  const rows = board.late.map((e) => [
+  const unseen = board.late.filter((e) => !e.shown_live);
+  if (unseen.length === 0) return [];
+  const rows = unseen.map((e) => [
     clock(Date.parse(e.ends_at), board.now),
-    make("div", "", name(board, e), ...e.samples.slice(0, e.shown_live ? 0 : 2).map((s) => make("p", "quote", "“", isolated(s.text), "”")),
-      !e.shown_live && make("div", "photos", ...e.photos.map((p) => board.photos.tile(e, p.url)))),
+    make("div", "", name(board, e), ...e.samples.slice(0, 2).map((s) => make("p", "quote", "“", isolated(s.text), "”")),
+      make("div", "photos", ...e.photos.map((p) => board.photos.tile(e, p.url)))),
     e.location ? position(e.location) : "unknown", e.score.toLocaleString(), e.reporters.toLocaleString(),
   ]);
   return [make("h3", "", `Reported late, and not dismissed (${rows.length})`), table(["As of", "Event", "Position", "#Score", "#Reporters"], rows)];

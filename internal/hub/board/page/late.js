@@ -15,9 +15,10 @@ let unfolded = false;
 
 /** @param {Board} board */
 export function lateSection(board) {
-  if (board.late.length === 0) return undefined;
-  const shown = board.late.filter((e) => !e.shown_live).slice(0, mostUnfolded);
-  const folded = board.late.filter((e) => !shown.includes(e));
+  const late = board.late.filter((e) => !board.latest?.events.some((ranked) => ranked.id === e.id));
+  if (late.length === 0) return undefined;
+  const shown = late.filter((e) => !e.shown_live).slice(0, mostUnfolded);
+  const folded = late.filter((e) => !shown.includes(e));
   const seen = folded.filter((e) => e.shown_live);
   const summary = present([
     folded.length > seen.length && `${folded.length - seen.length} more`, seen.length > 0 && `${seen.length} that the live ranking has also shown`,
@@ -27,7 +28,7 @@ export function lateSection(board) {
   if (unfolded) rest.append(make("ul", "", ...folded.map((e) => item(board, e))), make("div", "actions", dismissAll(board, seen.slice(0, mostDismissed))));
   rest.ontoggle = () => rest.open !== unfolded && ((unfolded = rest.open), board.show());
   return make("section", shown.length > 0 ? "card late" : "card late quiet",
-    make("h2", "", `${count(board.late.length, "event")} reported late`),
+    make("h2", "", `${count(late.length, "event")} reported late`),
     shown.length > 0 && make("p", "hint", "Their reports were held up behind a cut link. The numbers are from then, and nothing says that they are over."),
     make("ul", "", ...shown.map((e) => item(board, e))),
     folded.length > 0 && rest,

@@ -1,7 +1,7 @@
 // The panels beside the ranking: who is missing, what is unresolved, and what changed.
 
 import { button, byId, isolated, make, refill, setText } from "./dom.js";
-import { announcement, clock, count, duration, position, reason } from "./words.js";
+import { announcement, arrears, clock, count, duration, position, reason } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -36,6 +36,8 @@ export function showPanels(board, { ranking = board.latest, changes: known = boa
   setText("limited-title", `${count(limited.length, "cloudlet")} at the limit on new senders`);
   refill(byId("limited"), limited.map((l) => make("li", "", cloudletButton(board, l.id), make("span", "when", `${count(l.reports, "report")} in 10 min`))));
 
+  setText("backlog", arrears(board.backlog));
+  byId("backlog-panel").hidden = !arrears(board.backlog);
   showTotals(ranking);
   showRestore(board);
 

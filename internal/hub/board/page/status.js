@@ -1,7 +1,7 @@
 // The technicians' page: the hub's disk and clock, and each cloudlet's link.
 
-import { card, joined, link, make, table } from "./dom.js";
-import { bytes, clock, count, duration, reason } from "./words.js";
+import { card, joined, link, make, present, table } from "./dom.js";
+import { arrears, bytes, clock, count, duration, reason } from "./words.js";
 
 // The same limits as in the example alerts.
 const lowDisk = 0.1;
@@ -18,12 +18,12 @@ export async function statusView(board) {
   /** @type {HubStatus} */
   const { cloudlets } = leader ? await board.hub.get("/v1/status", leader).catch(() => here) : here;
   const troubled = cloudlets.filter(inTrouble);
-  const rows = [...troubled, ...cloudlets.filter((c) => !inTrouble(c))].map(row);
+  const rows = [...troubled, ...cloudlets.filter((c) => !inTrouble(c))].map((c) => row(c, here.backlog));
   return {
     nodes: [
       card(`Hub ${here.hub}`, make("dl", "figures", ...figures(here).map(([name, value]) => make("div", "", make("dt", "", name), make("dd", "", value))))),
       card(`${count(cloudlets.length, "cloudlet")}, ${troubled.length} needing attention`,
-        make("p", "hint", "Bytes are this epoch's, and the budget holds each way. The backlog is the epochs since the cloudlet last counted; queued bytes wait to reach it."),
+        make("p", "hint", "Bytes are this epoch's, and the budget holds each way. The backlog is the epochs since the cloudlet last counted, and its reports that are known to be in no ranking; queued bytes wait to reach it."),
         table(["Cloudlet", "Latest ranking", "Link", "#Backlog", "#Queued", "#Received", "#Sent", "#Budget", "Used", "#Received in 24 h"], rows)),
     ],
   };
@@ -46,7 +46,7 @@ function judged(text, bad) {
  * @param {HubStatus} status
  * @returns {[string, Node | string][]}
  */
-function figures({ role, leader, fresh, disk, now, clock_skew_ms: skew, clock_warning: warning, hubs }) {
+function figures({ role, leader, fresh, disk, now, clock_skew_ms: skew, clock_warning: warning, backlog, hubs }) {
   const machine = Math.abs(skew) < 1000 ? "the machine agrees" : `the machine is ${duration(Math.abs(skew))} ${skew > 0 ? "ahead" : "behind"}`;
   const standing = role === "follower" ? `follows ${leader || "no hub"}` : role;
   const others = Object.entries(hubs).map(([id, url]) => link(url + "/#/status", id));
@@ -54,14 +54,19 @@ function figures({ role, leader, fresh, disk, now, clock_skew_ms: skew, clock_wa
     ["Role", judged(fresh ? standing : `${standing}, out of touch`, !fresh)],
     ["Disk", disk ? judged(`${bytes(disk.free_bytes)} free of ${bytes(disk.total_bytes)}`, disk.free_bytes < lowDisk * disk.total_bytes) : "unknown"],
     ["Clock", judged(`${clock(Date.parse(now))} (${warning ?? machine})`, !!warning || Math.abs(skew) > wrongClockMs)],
+    ["Backlog", judged(arrears(backlog) || (backlog.cloudlets.length > 0 ? "at missing cloudlets only" : "none"), !!arrears(backlog))],
     ["Hubs", others.length > 1 ? make("span", "", ...joined(others, ", ")) : "this one alone"],
   ];
 }
 
-/** @param {CloudletStatus} c */
-function row({ id, state, backlog_epochs: backlog, budget_bytes: budget, link }) {
+/**
+ * @param {CloudletStatus} c
+ * @param {Backlog} owed
+ */
+function row({ id, state, backlog_epochs: backlog, budget_bytes: budget, link }, owed) {
   const start = [make("strong", "", id), judged(reason(state) + (link?.limited ? `, ${count(link.limited, "report")} limited` : ""), backlog > 0 || !!link?.limited)];
-  const behind = backlog > 0 ? count(backlog, "epoch") : "none";
+  const reports = owed.cloudlets.find((c) => c.id === id)?.reports ?? 0;
+  const behind = present([backlog > 0 && count(backlog, "epoch"), reports > 0 && count(reports, "report")]).join(", ") || "none";
   if (!link) return [...start, "unknown", behind, "", "", "", bytes(budget), "", ""];
   const used = Math.max(link.received_epoch, link.sent_epoch);
   return [

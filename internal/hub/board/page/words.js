@@ -42,13 +42,25 @@ export function bytes(n) {
 
 /** @param {unknown} error */
 export function messageOf(error) {
-  const message = error instanceof Error ? error.message : String(error);
-  return message.charAt(0).toUpperCase() + message.slice(1);
+  return error instanceof Error ? error.message : String(error);
 }
 
 /** @param {Ranking} r */
 export function coverage(r) {
   return `${r.complete ? "Complete" : "Partial"}: ${r.producers.length} of ${r.producers.length + r.missing.length} cloudlets`;
+}
+
+/**
+ * Says what the hubs still have to count of the past, apart from cloudlets that are missing now.
+ * @param {Backlog} backlog
+ */
+export function arrears({ epochs, cloudlets }) {
+  const back = cloudlets.filter((c) => !c.missing);
+  const reports = back.reduce((sum, c) => sum + c.reports, 0);
+  return present([
+    reports > 0 && `${count(reports, "report")} from ${back.length > 3 ? count(back.length, "cloudlet") : back.map((c) => c.id).join(", ")} in no ranking yet`,
+    epochs > 0 && `${count(epochs, "past epoch")} to rank or revise`,
+  ]).join("; ");
 }
 
 /** @param {Position} at */
