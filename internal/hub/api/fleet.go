@@ -61,7 +61,7 @@ func (s *server) enrol(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, map[string]any{"cloudlet": listMember(member), "hub_keys": s.Admin.HubKeys, "dial": s.Admin.Dial, "form": s.Admin.Form, "rules": current})
+	return writeJSON(w, http.StatusOK, map[string]any{"cloudlet": listMember(member), "hub_keys": s.Admin.HubKeys, "dial": s.Admin.Dial, "form": s.Admin.Form, "cluster": s.identity().ID, "rules": current})
 }
 
 // memberID returns the ID in a request's path, if the fleet has that cloudlet.

@@ -640,10 +640,10 @@ components:
     Enrolled:
       type: object
       required: [cloudlet, hub_keys, dial, rules]
-      properties: {cloudlet: {$ref: "#/components/schemas/Member"}, hub_keys: *strings, dial: *strings, form: *string, rules: {type: object}}
+      properties: {cloudlet: {$ref: "#/components/schemas/Member"}, hub_keys: *strings, dial: *strings, form: *string, cluster: *string, rules: {type: object}}
     Summary:
       type: object
-      required: &summarized [now, epoch_ms, window, latest, changes, rulings, hidings, waiting, drill, hub, role, leader, fresh, behind_ms, hubs, holder]
+      required: &summarized [now, epoch_ms, window, latest, changes, rulings, hidings, waiting, cluster, drill, hub, role, leader, fresh, behind_ms, hubs, holder]
       properties: &summary
         now: {<<: *time, description: By the fleet's clock.}
         epoch_ms: *integer
@@ -660,6 +660,7 @@ components:
           type: array
           description: The rulings on events that the latest ranking does not follow yet.
           items: {type: object, required: [seq, action, by, events, from_epoch], properties: {seq: *integer, action: *string, by: *string, events: *strings, from_epoch: *integer}}
+        cluster: {type: string, description: The cluster's ID.}
         drill: {type: boolean, description: Whether the cluster's events are an exercise.}
         hub: *string
         role: {type: string, enum: [lone, leader, follower]}

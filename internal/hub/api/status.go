@@ -26,8 +26,9 @@ type summary struct {
 	Rulings int             `json:"rulings"`
 	Hidings int             `json:"hidings"`
 	Waiting []waitingRuling `json:"waiting"`
-	// Drill means that the cluster's events are an exercise.
-	Drill bool `json:"drill"`
+	// Cluster is the cluster's ID, and Drill means that its events are an exercise.
+	Cluster string `json:"cluster"`
+	Drill   bool   `json:"drill"`
 	Freshness
 	Hubs   map[string]string `json:"hubs"`
 	Holder access.Holder     `json:"holder"`
@@ -48,7 +49,8 @@ func (s *server) summary(r *http.Request, latest *ranking.Ranking) summary {
 	}
 	newest, _ := s.Ledger.NewestRules()
 	now.Rulings, now.Hidings, now.Waiting = len(newest.Rulings), len(s.Ledger.Hidings()), waitingRulings(newest, latest, redacted(r))
-	now.Drill = s.identity().Drill
+	cluster := s.identity()
+	now.Cluster, now.Drill = cluster.ID, cluster.Drill
 	maps.Copy(now.Hubs, s.HubURLs)
 	if latest != nil {
 		now.Latest = &edition{latest.Epoch, latest.Revision, latest.Complete, coverage(latest)}

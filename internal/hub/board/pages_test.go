@@ -299,7 +299,12 @@ func TestTheBoardShowsLateEventsRestoresAndLimits(t *testing.T) {
 		tab.until("$('.card.late .photo:not([hidden])') && $('#map .pin.late')")
 	}
 	b.screenshot("late.png")
+	wall.do(chromedp.EmulateViewport(1920, 1080))
+	wall.click("#restore button", "read")
+	wall.until("$('aside .card.late') && document.documentElement.scrollHeight <= innerHeight")
+	wall.screenshot("late-wall.png")
 	wall.do(chromedp.EmulateViewport(390, 844))
+	wall.until("$('#view .card.late')")
 	wall.screenshot("late-phone.png")
 	b.click("#restore button", "read")
 	b.click(".card.late button", "Dismiss")

@@ -106,6 +106,8 @@ interface Geography { cloudlets: Site[]; places: Site[]; basemap: boolean }
 /** What a view of the board gives to show. */
 interface Shown {
   nodes: Node[];
+  /** What comes before the nodes, or beside them on a wall, which cannot scroll. */
+  lead?: Node;
   /** The address of what is shown, if it is not the one asked for. */
   hash?: string;
   /** The ranking that the header, the map and the panels describe, if not the latest. */

@@ -2,7 +2,7 @@
 
 import { eventLink, isolated, joined, link, make, present } from "./dom.js";
 import { ruleButton } from "./rule.js";
-import { clock, count, disputes, kindsOf, namesItsPlace, whereabouts } from "./words.js";
+import { clock, count, disputes, duration, kindsOf, namesItsPlace, whereabouts } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -29,7 +29,7 @@ export function lateSection(board) {
   rest.ontoggle = () => rest.open !== unfolded && ((unfolded = rest.open), board.show());
   return make("section", shown.length > 0 ? "card late" : "card late quiet",
     make("h2", "", `${count(late.length, "event")} reported late`),
-    shown.length > 0 && make("p", "hint", "Their reports were held up behind a cut link. The numbers are from then, and nothing says that they are over."),
+    shown.length > 0 && make("p", "hint", "The reports were held up on their way. The numbers are from then; the trouble may not be over."),
     make("ul", "", ...shown.map((e) => item(board, e))),
     folded.length > 0 && rest,
   );
@@ -52,7 +52,7 @@ function dismissAll(board, events) {
 function item(board, e) {
   const then = link("#/epoch/" + e.epoch, `number ${e.rank} at ${clock(Date.parse(e.ends_at), board.now)}`);
   const details = present([
-    e.id, !namesItsPlace(e) && whereabouts(e), then, `score ${e.score.toLocaleString()}`, `learnt at ${clock(Date.parse(e.announced_at), board.now)}`,
+    e.id, !namesItsPlace(e) && whereabouts(e), then, `score ${e.score.toLocaleString()}`, `learnt ${duration(board.now - Date.parse(e.announced_at))} ago`,
   ]);
   const node = make("li", "",
     make("div", "grow",

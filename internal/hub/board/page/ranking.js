@@ -15,7 +15,7 @@ const trendMarks = { new: "● new", rising: "↗ rising", steady: "→ steady",
  * @returns {Shown}
  */
 export function liveView(board) {
-  return { nodes: present([lateSection(board), events(board, board.latest, board.previous)]) };
+  return { lead: lateSection(board), nodes: [events(board, board.latest, board.previous)] };
 }
 
 /**
