@@ -75,7 +75,7 @@ func (l *loaded) fill(reports int64) {
 
 func (l *loaded) metric(name string) float64 {
 	req, _ := http.NewRequest(http.MethodGet, l.url+"/metrics", nil)
-	req.SetBasicAuth("", l.Token)
+	req.SetBasicAuth("", l.Cluster.Cloudlets[0].Token)
 	reply, err := l.http.Do(req)
 	l.must(err)
 	defer reply.Body.Close()

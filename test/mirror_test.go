@@ -58,7 +58,7 @@ func (m *mirrored) awaitStatus(what string, wanted func(status.Cloudlet) bool) {
 	m.t.Helper()
 	var last status.Cloudlet
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		if now, err := checkup.Fetch[status.Cloudlet](m.t.Context(), m.cloudlet.URL, m.Token); err == nil {
+		if now, err := checkup.Fetch[status.Cloudlet](m.t.Context(), m.cloudlet.URL, m.cloudlet.Token); err == nil {
 			if last = now; wanted(now) {
 				return
 			}

@@ -44,7 +44,7 @@ hubs know keeps its site and link, unless they are given.`,
 	flags.Int64Var(&f.BudgetBytes, "budget-bytes", 0, "the bytes that the uplink may carry in an epoch, each way (default 80% of its rate)")
 	flags.Int64Var(&f.DailyBytes, "daily-bytes", 0, "the bytes that it may carry in any 24 hours, each way (default no limit)")
 	flags.BoolVar(&f.Replace, "replace", false, "replace the key of a cloudlet in service, which shuts the old key out")
-	flags.StringVar(&f.Form, "form", "", "the address at which it takes reports (default "+cluster.DefaultForm+", or a free port for a cluster on this machine)")
+	flags.StringVar(&f.Form, "form", "", "the address at which it takes reports (default: as given to crest init, or a free port for a cluster on this machine)")
 	flags.StringSliceVar(&f.Dial, "dial", nil, "the hubs' UDP addresses as the cloudlet reaches them (default: as given to crest init)")
 	flags.StringVar(&f.Out, "out", "", "without --dir, the file to write (default ID.json)")
 	f.hub.addTo(cmd)

@@ -59,6 +59,8 @@ to run on a machine of its own instead. It starts nothing and overwrites nothing
 	flags.IntVar(&plan.Sources.K, "k", 25, "the number of events in a ranking")
 	flags.StringSliceVar(&plan.HubHosts, "hub-hosts", nil, "each hub's HOST or HOST:PORT as the others reach it (default port 8443, and the next between hubs)")
 	flags.StringVar(&plan.Form, "form", "", "with --hub-hosts, the address at which cloudlets take reports (default "+cluster.DefaultForm+")")
+	flags.StringVar(&plan.Witness, "witness", "", "with --hub-hosts, a folder on a second disk of each hub's machine, such as /var/lib/crest-witness")
+	flags.BoolVar(&plan.Drill, "drill", false, "mark all that the cluster publishes as an exercise")
 	flags.StringVar(&certificate.Cert, "tls-cert", "", "with --hub-hosts, the path of your own certificate on the hubs' machines")
 	flags.StringVar(&certificate.Key, "tls-key", "", "the path of its key there")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")

@@ -20,7 +20,8 @@ func init() {
 		Use:   "restore (FILE | --empty) (--dir D | --config FILE)",
 		Short: "Start stopped hubs again from a backup",
 		Long: `Make stopped hubs start from a backup. What they held is moved aside. They then
-reuse no epoch, event ID or announcement number from after the backup.
+reuse no epoch, event ID or announcement number from after the backup, and
+the next ranking announces the restore. --empty accepts the loss of everything.
 
 Restore every hub of a cluster, or none. One hub that lost its disk needs no
 backup: start it, and it catches up with the others.`,
@@ -41,7 +42,8 @@ backup: start it, and it catches up with the others.`,
 				fmt.Fprintf(cmd.OutOrStdout(), "Restored %s. What it held is in %s.\n", hubs[i].ID, path)
 			}
 			if err == nil {
-				fmt.Fprintln(cmd.OutOrStdout(), "Start the hubs once all are restored, and make any later rulings again.")
+				fmt.Fprintln(cmd.OutOrStdout(), "Start the hubs once all are restored, and make any later rulings again.\n"+
+					"Revoked tokens stay revoked. If that leaves no admin, `crest reissue` makes a new token.")
 			}
 			return err
 		},

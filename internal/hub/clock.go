@@ -19,6 +19,11 @@ const (
 	absurd = time.Hour
 	// unconfirmedStep is the longest step forward on the word of a minority.
 	unconfirmedStep = 7 * 24 * time.Hour
+	// maxDrift is the largest gap to the wall clocks that counts as drift, and not as a jump.
+	maxDrift = 2 * time.Second
+	// slewDivisor closes a gap by 1 ms a second. A cloudlet reads the time at least
+	// every 5 minutes, so its cuts stay within 0.3 s of the epoch's end.
+	slewDivisor = 1000
 )
 
 // firstPlausible is a time that every working wall clock has passed.
@@ -27,32 +32,41 @@ var firstPlausible = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 var errClocksDiffer = errors.New("nothing is published, since one hub's wall clock is plainly wrong, and another's is over a week " +
 	"past the last ranking with no hub to confirm it; set the wrong clock, or start the hub that is down")
 
-// clock is the time that the whole fleet keeps. It runs by the monotonic clock
-// and never goes back. It steps forward to any other hub's reading of it, and
-// to the time that most of the hubs' wall clocks have reached.
+// clock is the time that the whole fleet keeps. It starts from the hubs' wall
+// clocks, runs by the machine's uptime, and never goes back. It follows their
+// drift but not their jumps, and steps forward to any other hub's reading of it.
+// journal/hub-clock.md has the reasons.
 type clock struct {
 	hubs int
 	wall func() time.Time
+	// uptime cannot be set, and counts time spent suspended.
+	uptime func() time.Duration
 	// floor is a time that is known to have passed.
 	floor time.Time
 
 	mu sync.Mutex
-	// set is false until a majority of the hubs have been heard.
-	set      bool
-	current  reading
-	walls    map[string]reading // of the other hubs
-	warnings rate.Sometimes
+	// set is false until a majority of the hubs have been heard. Until the clock is
+	// settled too, it rests on a doubtful wall clock, and steps forward to a better one.
+	set, settled bool
+	current      reading
+	walls        map[string]reading // of the other hubs
+	// slowUntil is when an accepted correction backward has been made up.
+	slowUntil time.Time
+	warnings  rate.Sometimes
 }
 
-// reading says that a clock had reached time at the instant at.
-type reading struct{ time, at time.Time }
+// reading says that a clock had reached Time at an Uptime.
+type reading struct {
+	Time   time.Time     `json:"time"`
+	Uptime time.Duration `json:"uptime_ns"`
+}
 
-func (r reading) by(instant time.Time) time.Time { return r.time.Add(instant.Sub(r.at)) }
+func (r reading) by(uptime time.Duration) time.Time { return r.Time.Add(uptime - r.Uptime) }
 
-func newClock(hubs int, floor time.Time) *clock {
+func newClock(hubs int, floor time.Time, uptime func() time.Duration) *clock {
 	wall := func() time.Time { return time.Now().Round(0) }
 	return &clock{
-		hubs: hubs, wall: wall, floor: floor, current: reading{floor, time.Now()}, walls: map[string]reading{},
+		hubs: hubs, wall: wall, uptime: uptime, floor: floor, current: reading{floor, uptime()}, walls: map[string]reading{},
 		warnings: rate.Sometimes{Interval: time.Minute},
 	}
 }
@@ -60,76 +74,147 @@ func newClock(hubs int, floor time.Time) *clock {
 func (c *clock) now() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	wall, instant := c.wall(), time.Now()
-	walls := []time.Time{wall}
+	return c.advance().Time
+}
+
+// advance brings the clock up to this moment. It needs the lock, as do the next four.
+func (c *clock) advance() reading {
+	at := c.uptime()
+	elapsed := at - c.current.Uptime
+	c.current = reading{c.current.by(at), at}
+	walls := c.heardWalls(at)
+	if len(walls) <= c.hubs/2 {
+		return c.current
+	}
+	if !c.settled {
+		c.start(walls)
+		return c.current
+	}
+	gap := median(c.plausible(walls)).Sub(c.current.Time)
+	if gap.Abs() <= maxDrift || gap < 0 && c.current.Time.Before(c.slowUntil) {
+		c.current.Time = c.current.Time.Add(min(max(gap, -elapsed/slewDivisor), elapsed/slewDivisor))
+	}
+	return c.current
+}
+
+// start takes the time from the wall clocks, unless a minority asks for a long step.
+func (c *clock) start(heard []time.Time) {
+	walls, allHeard := c.plausible(heard), len(heard) >= c.hubs
+	agreed := median(walls)
+	if !allHeard && len(walls) <= c.hubs/2 && agreed.Sub(c.current.Time) >= unconfirmedStep {
+		if !c.set {
+			c.warnings.Do(func() { slog.Warn(errClocksDiffer.Error(), "wall_clocks", heard) })
+		}
+		return
+	}
+	c.set, c.settled = true, c.isPlausible(agreed) && (allHeard || walls[len(walls)-1].Sub(walls[0]) <= maxDrift)
+	c.raise(reading{agreed, c.current.Uptime})
+}
+
+// heardWalls returns this hub's wall clock and the others', earliest first.
+func (c *clock) heardWalls(at time.Duration) []time.Time {
+	walls := []time.Time{c.wall()}
 	for _, r := range c.walls {
-		if instant.Sub(r.at) < heardFor || !c.set {
-			walls = append(walls, r.by(instant))
+		if at-r.Uptime < heardFor || !c.set {
+			walls = append(walls, r.by(at))
 		}
 	}
-	if len(walls) > c.hubs/2 {
-		if agreed, sure := c.agreed(walls); sure || agreed.Sub(c.current.by(instant)) < unconfirmedStep {
-			c.set = true
-			c.raise(agreed, instant)
-		} else if !c.set {
-			c.warnings.Do(func() { slog.Warn(errClocksDiffer.Error(), "wall_clocks", walls) })
-		}
-	}
-	return c.current.by(instant)
-}
-
-// agreed returns the median of the wall clocks, or the earlier of the middle
-// two: a step forward cannot be taken back. Those that are plainly behind are
-// left out, unless all are. It is sure if those left are a majority, or if no
-// hub remains to be heard.
-func (c *clock) agreed(walls []time.Time) (_ time.Time, sure bool) {
-	allHeard := len(walls) == c.hubs
 	slices.SortFunc(walls, time.Time.Compare)
-	plausible := func(t time.Time) bool { return t.After(firstPlausible) && t.After(c.floor.Add(-absurd)) }
-	walls = walls[max(slices.IndexFunc(walls, plausible), 0):]
-	return walls[(len(walls)-1)/2], allHeard || len(walls) > c.hubs/2
+	return walls
 }
 
-func (c *clock) raise(t, instant time.Time) {
-	if t.After(c.current.by(instant)) {
-		c.current = reading{t, instant}
+func (c *clock) raise(to reading) {
+	if t := to.by(c.current.Uptime); t.After(c.current.Time) {
+		c.current.Time = t
 	}
 }
+
+// plausible leaves out the wall clocks that are plainly behind, unless all are.
+func (c *clock) plausible(walls []time.Time) []time.Time {
+	return walls[max(slices.IndexFunc(walls, c.isPlausible), 0):]
+}
+
+func (c *clock) isPlausible(t time.Time) bool {
+	return t.After(firstPlausible) && t.After(c.floor.Add(-absurd))
+}
+
+// median takes the earlier of the middle two, since a step forward cannot be taken back.
+func median(sorted []time.Time) time.Time { return sorted[(len(sorted)-1)/2] }
 
 // notBefore steps the clock forward to a time that is known to have passed.
 func (c *clock) notBefore(t time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.raise(t, time.Now())
+	c.raise(reading{t, c.uptime()})
+}
+
+// resume goes on from a reading that an earlier process took in this boot.
+func (c *clock) resume(r reading) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.set, c.settled = true, true
+	c.raise(r)
+}
+
+// correct takes an operator's word that it was to when the clock read from.
+func (c *clock) correct(from, to time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.raise(reading{to, c.uptime()})
+	c.slowUntil = from.Add(max(from.Sub(to), 0) * slewDivisor)
 }
 
 // hear takes in another hub's clocks. They were read a moment ago, so they
-// cannot push this one ahead of them.
+// cannot push this one ahead of them. A clock that runs outranks any wall clock.
 func (c *clock) hear(hub string, theirs consensus.Clocks) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	instant := time.Now()
-	c.walls[hub] = reading{theirs.Wall, instant}
-	c.raise(theirs.Fleet, instant)
+	at := c.uptime()
+	c.walls[hub] = reading{theirs.Wall, at}
+	if theirs.Fleet.IsZero() {
+		return
+	}
+	c.raise(reading{theirs.Fleet, at})
+	c.set, c.settled = true, c.settled || theirs.Settled
 }
 
 // tell returns the clocks that other hubs hear.
 func (c *clock) tell() consensus.Clocks {
-	mine := consensus.Clocks{Wall: c.wall(), Fleet: c.now()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	mine := consensus.Clocks{Wall: c.wall(), Fleet: c.advance().Time, Settled: c.settled}
 	if !c.set {
 		mine.Fleet = time.Time{}
 	}
 	return mine
 }
 
-// unset returns nil once the fleet's clock is set, and until then why it is not.
-func (c *clock) unset() error {
-	c.now()
+// comparison is the fleet's clock beside the wall clocks, at one moment.
+type comparison struct {
+	reading
+	settled, slowing bool
+	// own is how far this hub's wall clock is ahead, and agreed how far most
+	// hubs' are. That is known only if most are heard.
+	own, agreed time.Duration
+	known       bool
+}
+
+func (c *clock) compare() comparison {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch {
+	now := c.advance()
+	walls := c.heardWalls(now.Uptime)
+	return comparison{
+		reading: now, settled: c.settled, slowing: now.Time.Before(c.slowUntil),
+		own: c.wall().Sub(now.Time), agreed: median(walls).Sub(now.Time), known: c.set && len(walls) > c.hubs/2,
+	}
+}
+
+// unset returns nil once the fleet's clock is set, and until then why it is not.
+func (c *clock) unset() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch c.advance(); {
 	case c.set:
 		return nil
 	case len(c.walls)+1 <= c.hubs/2:

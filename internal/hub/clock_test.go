@@ -1,11 +1,19 @@
 package hub
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	machineclock "crest/internal/cloudlet/clock"
+	"crest/internal/hub/access"
+	"crest/internal/hub/ledger"
+	lt "crest/internal/hub/ledger/ledgertest"
 )
 
 var (
@@ -19,7 +27,7 @@ var (
 func clocksAt(floor time.Time, walls ...time.Time) (clocks []*clock) {
 	began := time.Now()
 	for _, wall := range walls {
-		c := newClock(3, floor)
+		c := newClock(3, floor, machineclock.Process().Uptime)
 		c.wall = func() time.Time { return wall.Add(time.Since(began)) }
 		clocks = append(clocks, c)
 	}
@@ -96,16 +104,115 @@ func TestTheClockOutlastsTheHubsThatSetIt(t *testing.T) {
 	})
 }
 
-func TestALoneHubsClockOnlyGoesForward(t *testing.T) {
+func TestALoneHubThatBootsWithoutATimeTakesTheFirstGoodOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newClock(0, lastRank)
-		for _, step := range [][2]time.Time{{in1970, lastRank}, {today, today}, {lastRank, today}} {
+		c := newClock(0, lastRank, machineclock.Process().Uptime)
+		for _, step := range [][2]time.Time{{in1970, lastRank}, {today, today}, {lastRank, today}, {in2037, today}} {
 			c.wall = func() time.Time { return step[0] }
 			if !c.now().Equal(step[1]) {
 				t.Errorf("with the wall clock at %v it reads %v, not %v", step[0], c.now(), step[1])
 			}
 		}
 	})
+}
+
+// Whatever the wall clocks do, and whichever hub restarts, the fleet's clock stays with the true time.
+func TestNoJumpIsFollowed(t *testing.T) {
+	jumps := []time.Duration{0, 0, 5 * time.Second, -5 * time.Second, 24 * time.Hour, -24 * time.Hour, 87600 * time.Hour, -876000 * time.Hour}
+	for seed := range uint64(50) {
+		synctest.Test(t, func(t *testing.T) {
+			dice, began, uptime := rand.New(rand.NewPCG(seed, 0)), time.Now(), machineclock.Process().Uptime
+			clocks := make([]*clock, 1+seed%2*2)
+			wrong := make([]time.Duration, len(clocks))
+			boot := func(i int) {
+				clocks[i] = newClock(len(clocks)/3*3, lastRank, uptime)
+				clocks[i].wall = func() time.Time { return today.Add(time.Since(began) + wrong[i]) }
+			}
+			for i := range clocks {
+				boot(i)
+			}
+			gossip(clocks...)
+			clocks[0].now()
+			for range 200 {
+				i := dice.IntN(len(clocks))
+				if wrong[i] = jumps[dice.IntN(len(jumps))]; len(clocks) > 1 && dice.IntN(10) == 0 {
+					boot(i)
+				}
+				time.Sleep(time.Duration(dice.IntN(3000)) * time.Millisecond)
+				gossip(clocks...)
+				for _, c := range clocks {
+					if off := c.now().Sub(today.Add(time.Since(began))); off != 0 {
+						t.Fatalf("seed %d: with wall clocks off by %v, the fleet's is off by %v", seed, wrong, off)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestDriftIsFollowedAndSuspendIsCounted(t *testing.T) {
+	for _, perSecond := range []time.Duration{-500 * time.Microsecond, 500 * time.Microsecond} {
+		var uptime time.Duration
+		wall := today
+		c := newClock(0, lastRank, func() time.Duration { return uptime })
+		c.wall = func() time.Time { return wall }
+		last := c.now()
+		for second := range 86400 {
+			// The drift comes as one step every ten minutes, as from a time client without slewing.
+			if uptime, wall = uptime+time.Second, wall.Add(time.Second); second%600 == 0 {
+				wall = wall.Add(600 * perSecond)
+			}
+			if passed := c.now().Sub(last); (passed - time.Second).Abs() > time.Millisecond {
+				t.Fatalf("a second took %v", passed)
+			}
+			last = c.now()
+		}
+		uptime, wall = uptime+9*time.Hour, wall.Add(9*time.Hour)
+		if now := c.compare(); now.own != 0 || now.warning() != "" {
+			t.Errorf("after a day of drift and a night asleep: %+v", now)
+		}
+	}
+}
+
+func TestACorrectionIsTakenOnlyOnAnOperatorsWord(t *testing.T) {
+	for step, takes := range map[time.Duration]time.Duration{24 * time.Hour: 0, -30 * time.Second: 30_000 * time.Second} {
+		book := lt.Open(t, t.TempDir())
+		synctest.Test(t, func(t *testing.T) {
+			began, dir, uptime := time.Now(), t.TempDir(), machineclock.Process().Uptime
+			var wrong time.Duration
+			start := func(boot string) *clockWatch {
+				c := newClock(0, lastRank, uptime)
+				c.wall = func() time.Time { return today.Add(time.Since(began) + wrong) }
+				w := newClockWatch(c, book, dir, boot)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				must(0, w.run(ctx))
+				return w
+			}
+			start("first")
+			wrong = step
+			if w := start("first"); w.clock.compare().own != step || w.state().Jumps != 1 || !strings.Contains(w.state().Warning, "accept-clock") {
+				t.Fatalf("after a restart the skew is %v: %+v", w.clock.compare().own, w.state())
+			} else if got := must(w.accept(access.Act{By: "ops"})); got != step {
+				t.Errorf("the step is %v", got)
+			}
+			w := start("first")
+			for range takes / time.Second {
+				time.Sleep(time.Second)
+				w.clock.now()
+			}
+			if w.clock.compare().own.Abs() > time.Millisecond || w.state().Warning != "" {
+				t.Errorf("after the correction the skew is %v", w.clock.compare().own)
+			}
+			wrong -= 2 * time.Hour
+			if _, err := w.accept(access.Act{By: "ops"}); !errors.As(err, new(*ledger.Refusal)) {
+				t.Errorf("two hours back gave %v", err)
+			}
+			if wrong = 48 * time.Hour; start("second").clock.compare().own != 0 {
+				t.Error("a new boot did not start from the wall clock")
+			}
+		})
+	}
 }
 
 func TestAWaitForTheThirdClockIsExplainedAndEndsWhenOneIsSet(t *testing.T) {

@@ -8,7 +8,9 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -17,6 +19,7 @@ import (
 
 	"crest/internal/base/authority"
 	"crest/internal/base/serve"
+	machineclock "crest/internal/cloudlet/clock"
 	"crest/internal/hub/access"
 	"crest/internal/hub/api"
 	"crest/internal/hub/consensus"
@@ -38,6 +41,12 @@ type hub struct {
 	ledger  *ledger.Ledger
 	gallery *gallery.Gallery
 	clock   *clock
+	watch   *clockWatch
+	// cluster is the cluster's ID, and hubKeys are every hub's public key.
+	cluster string
+	hubKeys []string
+	// firstStart means that the state folder came straight from `crest init`.
+	firstStart bool
 	// certificate is nil at a hub that serves plain HTTP.
 	certificate *tls.Certificate
 	// node and door are nil at a lone hub.
@@ -53,7 +62,10 @@ func Run(ctx context.Context, cfg *config.Hub) (err error) {
 	if err != nil {
 		return err
 	}
-	h := &hub{cfg: cfg}
+	h, err := newHub(cfg)
+	if err != nil {
+		return err
+	}
 	if cfg.TLS != nil {
 		certificate, err := tls.LoadX509KeyPair(cfg.TLS.Cert, cfg.TLS.Key)
 		if err != nil {
@@ -70,6 +82,10 @@ func Run(ctx context.Context, cfg *config.Hub) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, h.ledger.Close()) }()
+	if err := h.ledger.CheckCluster(h.cluster, cfg.Cloudlets); err != nil {
+		return fmt.Errorf("%s: %w; move that folder away, or use its own settings", cfg.Dir, err)
+	}
+	h.firstStart = os.Remove(filepath.Join(cfg.Dir, config.FirstStartFile)) == nil
 	if err := h.ledger.Witness(h.witness.NoteReach); err != nil {
 		return err
 	}
@@ -82,12 +98,20 @@ func Run(ctx context.Context, cfg *config.Hub) (err error) {
 	h.gallery.AvoidHidden(h.ledger.Hidden)
 	h.gallery.FollowSplits(lastSplit(h.ledger))
 
-	h.clock = newClock(len(cfg.Hubs), h.passed())
-	slog.Info("hub started", "id", cfg.ID, "http", cfg.HTTP, "link", cfg.Link, "tls", cfg.TLS != nil)
+	machine := machineclock.Local()
+	h.clock = newClock(len(cfg.Hubs), h.passed(), machine.Uptime)
+	h.watch = newClockWatch(h.clock, h.ledger, cfg.Witness, machine.Boot)
+	slog.Info("hub started", "id", cfg.ID, "cluster", h.cluster, "http", cfg.HTTP, "link", cfg.Link, "tls", cfg.TLS != nil)
 	if len(cfg.Hubs) == 0 {
 		return h.runAlone(ctx)
 	}
 	return h.runWithOthers(ctx)
+}
+
+func newHub(cfg *config.Hub) (*hub, error) {
+	own, err := link.PublicKey(cfg.Key)
+	keys := cfg.Keys(own)
+	return &hub{cfg: cfg, hubKeys: keys, cluster: config.ClusterID(cfg.Cluster, keys)}, err
 }
 
 func (h *hub) runAlone(ctx context.Context) error {
@@ -127,13 +151,10 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 
 // serve serves the API while work runs.
 func (h *hub) serve(ctx context.Context, standing func() api.Standing, work func(context.Context) error) error {
-	admin, err := h.admin()
-	if err != nil {
-		return err
-	}
 	options := api.Options{
-		Ledger: h.ledger, Gallery: h.gallery, Tokens: access.NewKeyring(h.cfg.Token, h.ledger), Admin: admin,
+		Ledger: h.ledger, Gallery: h.gallery, Tokens: access.NewKeyring(h.cfg.Token, h.ledger), Admin: h.admin(),
 		Now: h.clock.now, Unready: h.clock.unset, Standing: standing, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
+		Cluster: func() api.Identity { return api.Identity{ID: h.cluster, Drill: h.cfg.Drill} }, Clock: h.watch.state, AcceptClock: h.watch.accept,
 		Hub: h.cfg.ID, HubURLs: map[string]string{}, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap,
 	}
 	for _, a := range h.cfg.Addresses {
@@ -141,27 +162,20 @@ func (h *hub) serve(ctx context.Context, standing func() api.Standing, work func
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return work(ctx) })
-	group.Go(func() error { return serve.TLS(ctx, h.cfg.HTTP, h.certificate, api.New(options)) })
+	group.Go(func() error { return h.watch.run(ctx) })
+	group.Go(func() error { return serve.TLS(ctx, h.cfg.HTTP, h.certificate, h.withhold(api.New(options))) })
 	return group.Wait()
 }
 
-func (h *hub) admin() (a api.Admin, _ error) {
+func (h *hub) admin() api.Admin {
+	a := api.Admin{HubKeys: h.hubKeys, Dial: []string{}, Form: h.cfg.Form}
 	if h.certificate != nil {
 		a.Pin = authority.PinOfChain(*h.certificate)
 	}
-	a.Dial = []string{}
 	for _, address := range h.cfg.Addresses {
 		a.Dial = append(a.Dial, address.Link)
 	}
-	for _, peer := range h.cfg.Hubs {
-		a.HubKeys = append(a.HubKeys, peer.PublicKey)
-	}
-	if len(a.HubKeys) > 0 {
-		return a, nil
-	}
-	own, err := link.PublicKey(h.cfg.Key)
-	a.HubKeys = []string{own}
-	return a, err
+	return a
 }
 
 // passed returns the latest time that the fleet's clock is known to have reached.

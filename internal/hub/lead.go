@@ -22,9 +22,17 @@ func (h *hub) lead(ctx context.Context) error {
 		}
 	}
 	err := h.takeStock()
-	if err == nil {
+	for err == nil && ctx.Err() == nil {
+		if h.ledger.Standing() == ledger.Lost {
+			slog.Error(errLost.Error())
+			sleep.For(ctx, time.Minute)
+			continue
+		}
 		h.clock.notBefore(h.passed())
 		err = h.rank(ctx)
+		if more, ok := errors.AsType[*recall](err); ok {
+			err = h.takeBack(more.reach)
+		}
 	}
 	// A step that was in doubt may have been committed since, which makes the next one stale.
 	if errors.Is(err, ledger.ErrUnavailable) || h.node != nil && errors.Is(err, ledger.ErrStale) {
@@ -38,6 +46,14 @@ func (h *hub) lead(ctx context.Context) error {
 func (h *hub) takeStock() error {
 	if err := h.reincarnateIfBehind(); err != nil {
 		return err
+	}
+	if err := h.ledger.Claim(h.cluster); err != nil {
+		return err
+	}
+	if standing := h.ledger.Standing(); standing == ledger.Whole || standing == ledger.Unconfirmed && h.firstStart && h.ledger.Reach().Guessed == 0 {
+		if err := h.ledger.Confirm(h.clock.now()); err != nil {
+			return err
+		}
 	}
 	return h.ledger.Adopt(h.cfg.Cloudlets)
 }
@@ -69,12 +85,18 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, listener.Close()) }()
 
-	links := newLinks(listener)
+	remembered := newHistory(h.ledger, h.hubKeys, listener.SignMemo, h.clock.now)
+	links := newLinks(listener, remembered)
 	h.links.Store(links)
 	defer h.links.Store(nil)
-	ranker := newRanker(h.ledger, h.gallery, links, h.clock)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return links.accept(ctx, h.gallery.Connected) })
-	group.Go(func() error { return ranker.run(ctx) })
+	group.Go(func() error { return remembered.run(ctx) })
+	group.Go(func() error {
+		if err := h.confirm(ctx, remembered); err != nil || ctx.Err() != nil {
+			return err
+		}
+		return newRanker(h.ledger, h.gallery, links, h.clock).run(ctx)
+	})
 	return group.Wait()
 }

@@ -13,6 +13,7 @@ import (
 // links brings what happens on every cloudlet's link into one queue.
 type links struct {
 	listener *link.Listener
+	history  *history
 	events   chan linkEvent
 	began    time.Time
 	// newest holds each cloudlet's last link, open or not.
@@ -29,8 +30,8 @@ type linkEvent struct {
 // queuedEvents holds a whole fleet's pushes while the hub is computing.
 const queuedEvents = 4096
 
-func newLinks(listener *link.Listener) *links {
-	return &links{listener: listener, events: make(chan linkEvent, queuedEvents), began: time.Now()}
+func newLinks(listener *link.Listener, history *history) *links {
+	return &links{listener: listener, history: history, events: make(chan linkEvent, queuedEvents), began: time.Now()}
 }
 
 // accept takes calls until ctx ends, and shows each to connected as well.
@@ -53,8 +54,8 @@ func (l *links) accept(ctx context.Context, connected func(*link.Conn)) error {
 }
 
 func (l *links) read(ctx context.Context, conn *link.Conn) {
-	for {
-		message, err := conn.Receive(ctx)
+	for exchange := l.history.meet(conn); ; {
+		message, err := exchange.receive(ctx)
 		l.post(ctx, linkEvent{conn: conn, message: message, ended: err != nil})
 		if err != nil {
 			return

@@ -27,13 +27,18 @@ func Restore(hubs []*config.Hub, backup string, now time.Time) (setAside []strin
 	if err != nil {
 		return nil, err
 	}
+	h, err := newHub(hubs[0])
+	if err != nil {
+		return nil, err
+	}
+	var kept ledger.Reach
 	var source *os.File // stays open, since it may lie in a folder that is moved aside
 	if backup != "" {
 		if source, err = os.Open(backup); err != nil {
 			return nil, err
 		}
 		defer source.Close()
-		if err := checkBackup(source, first); err != nil {
+		if kept, err = h.checkBackup(source, first); err != nil {
 			return nil, fmt.Errorf("%s: %w", backup, err)
 		}
 	}
@@ -43,12 +48,19 @@ func Restore(hubs []*config.Hub, backup string, now time.Time) (setAside []strin
 			return nil, err
 		}
 		defer witnesses[i].Close()
+		if forgot(witnesses[i].Record().Reach, kept) && now.Before(firstPlausible) {
+			return nil, fmt.Errorf("the wall clock reads %v, and new IDs must follow from the time; set it first", now.UTC())
+		}
 	}
 	for i, cfg := range hubs {
-		if witnesses[i].Record().Reach.Facts == 0 {
-			if err := witnesses[i].NoteReach(reachBy(now, first.Settings)); err != nil {
-				return setAside, err
-			}
+		reached := witnesses[i].Record().Reach
+		if forgot(reached, kept) {
+			reached = reached.Join(reachBy(now, first.Settings))
+		}
+		// The restore counts as a fact that the backup lacks, so that it is announced even if nothing else is lost.
+		reached.Facts = max(reached.Facts, kept.Facts) + 1
+		if err := witnesses[i].NoteReach(reached); err != nil {
+			return setAside, err
 		}
 		aside := filepath.Join(cfg.Dir, "replaced-"+now.UTC().Format("20060102T150405.000"))
 		if err := errors.Join(moveContents(cfg.Dir, aside), witnesses[i].Unswear()); err != nil {
@@ -63,32 +75,40 @@ func Restore(hubs []*config.Hub, backup string, now time.Time) (setAside []strin
 	return setAside, nil
 }
 
+// forgot reports whether a witness is new, or younger than the history in a backup.
+func forgot(witnessed, kept ledger.Reach) bool {
+	return witnessed.Born == 0 && witnessed.Epoch == 0 || witnessed.Join(kept).Born != witnessed.Born
+}
+
 // reachBy bounds how far a ledger can have come, for a hub whose witness is lost
 // too. No cluster gives out a thousand IDs or announcements a second.
 func reachBy(now time.Time, s rules.Settings) ledger.Reach {
 	bound := uint64(max(now.UnixMilli(), 0))
-	return ledger.Reach{Facts: 1, Incarnation: ranking.Incarnation{Epoch: s.EpochOf(now) - 1, LastID: bound, LastChange: bound}}
+	return ledger.Reach{Guessed: max(now.UnixMilli(), 1), Incarnation: ranking.Incarnation{Epoch: s.EpochOf(now) - 1, LastID: bound, LastChange: bound}}
 }
 
-// checkBackup loads a backup into a scratch ledger, as a hub with those rules would.
-func checkBackup(backup io.Reader, first *rules.Rules) error {
+// checkBackup loads a backup into a scratch ledger, as the hub would, and returns how far it reaches.
+func (h *hub) checkBackup(backup io.Reader, first *rules.Rules) (reach ledger.Reach, _ error) {
 	dir, err := os.MkdirTemp("", "crest-restore-")
 	if err != nil {
-		return err
+		return reach, err
 	}
 	defer os.RemoveAll(dir)
 	book, err := ledger.Open(dir, first)
 	if err != nil {
-		return err
+		return reach, err
 	}
 	defer book.Close()
 	if err := book.Load(backup); err != nil {
-		return err
+		return reach, err
+	}
+	if err := book.CheckCluster(h.cluster, h.cfg.Cloudlets); err != nil {
+		return reach, fmt.Errorf("%w; use a backup of this cluster, or that one's settings", err)
 	}
 	if book.FirstRules().Version() != first.Version() {
-		return errors.New("this backup is of a cluster that began with other rules or another fleet; use that cluster's settings")
+		return reach, errors.New("this backup is of a cluster that began with other rules or another fleet; use that cluster's settings")
 	}
-	return nil
+	return book.Reach(), nil
 }
 
 // loadBackup gives a lone hub the backup that Restore left for it, if any.

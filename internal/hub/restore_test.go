@@ -9,6 +9,7 @@ import (
 
 	"crest/internal/base/durable"
 	lt "crest/internal/hub/ledger/ledgertest"
+	"crest/internal/link"
 	"crest/internal/model/config"
 )
 
@@ -16,6 +17,8 @@ func TestABackupInsideTheHubsFolderIsRestored(t *testing.T) {
 	book := lt.Open(t, t.TempDir())
 	lt.Commit(t, book, lt.Next(book, lt.Epoch, "a"))
 	cfg := &config.Hub{Dir: t.TempDir(), Witness: t.TempDir(), Rules: filepath.Join(t.TempDir(), "rules.json")}
+	cfg.Key = filepath.Join(t.TempDir(), "key")
+	must(link.NewKey(cfg.Key))
 	backup := filepath.Join(cfg.Dir, "monday")
 	err := errors.Join(os.WriteFile(cfg.Rules, must(json.Marshal(book.FirstRules())), 0o600), durable.Replace(backup, must(book.Copy()).Write))
 	if err != nil {

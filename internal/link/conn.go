@@ -30,6 +30,9 @@ type Conn struct {
 	photosOpen chan struct{} // closed once quic is set
 	quic       *quic.Conn
 
+	// divert, if set, takes some messages in place of Receive's caller.
+	divert func(msg []byte) bool
+
 	mu        sync.Mutex
 	lane      *lane.Lane
 	inbox     [][]byte
@@ -118,6 +121,9 @@ func (c *Conn) Receive(ctx context.Context) ([]byte, error) {
 	for {
 		ended := c.Err()
 		if msg, ok := c.pop(); ok {
+			if c.divert != nil && c.divert(msg) {
+				continue
+			}
 			return msg, nil
 		}
 		if ended != nil {

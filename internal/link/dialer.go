@@ -37,6 +37,8 @@ type CloudletOptions struct {
 	HubKeys      []string
 	Epoch        time.Duration
 	Uplink       config.Uplink
+	// MemoFile, if set, keeps the hubs' memo.
+	MemoFile string
 	// OnClock is told that the hub's clock read hubTime at the local instant at,
 	// give or take half of roundTrip. Calls never overlap.
 	OnClock func(hubTime, at time.Time, roundTrip time.Duration)
@@ -49,6 +51,7 @@ type Dialer struct {
 	hubs    []string
 	hubKeys []ed25519.PublicKey
 	book    *budget.Book
+	memo    string
 	ctx     context.Context
 	stop    context.CancelCauseFunc
 	close   func() error
@@ -65,7 +68,7 @@ type Dialer struct {
 
 // NewDialer prepares a link, and sends nothing yet.
 func NewDialer(o CloudletOptions) (*Dialer, error) {
-	d := &Dialer{line: line{uplink: o.Uplink, epoch: o.Epoch}, hubs: o.Hubs, onClock: o.OnClock}
+	d := &Dialer{line: line{uplink: o.Uplink, epoch: o.Epoch}, hubs: o.Hubs, memo: o.MemoFile, onClock: o.OnClock}
 	d.complaints.Interval = complaintGap
 	err := d.check(o)
 	if err != nil {
@@ -175,6 +178,9 @@ func (d *Dialer) Dial(ctx context.Context) (*Conn, error) {
 	for last, failures := d.hangUp(), 0; ; failures++ {
 		conn, err := d.attempt(ctx, last, failures)
 		if err == nil {
+			if d.memo != "" {
+				conn.keepMemo(d.memo)
+			}
 			return conn, nil
 		}
 		if err := cmp.Or(context.Cause(d.ctx), ctx.Err()); err != nil {

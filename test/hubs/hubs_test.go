@@ -12,7 +12,6 @@ import (
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
-	"crest/internal/ops/cluster/clustertest"
 	"crest/internal/ops/rehearsal"
 	"crest/internal/photo/phototest"
 	"crest/internal/step/catalog"
@@ -20,7 +19,7 @@ import (
 
 // The scenarios mostly wait on the clock, so they all go side by side.
 func TestHubs(t *testing.T) {
-	program := clustertest.Build(t)
+	program := buildSettable(t)
 	var scenarios sync.WaitGroup
 	for _, s := range []struct {
 		name string
@@ -38,6 +37,14 @@ func TestHubs(t *testing.T) {
 		{"three hubs start again from a backup", 3, restoredBackup},
 		{"a lone hub starts again from a backup", 1, restoredBackup},
 		{"a lone hub reuses nothing after losing its disk", 1, loneHubLosesDisk},
+		{"a lone hub that lost everything waits to be told so", 1, func(r *rig) { wholeLoss(r, false) }},
+		{"a lone hub that lost everything takes a backup", 1, func(r *rig) { wholeLoss(r, true) }},
+		{"three hubs that lost everything wait to be told so", 3, func(r *rig) { wholeLoss(r, false) }},
+		{"three hubs that lost everything take a backup", 3, func(r *rig) { wholeLoss(r, true) }},
+		{"a cloudlet that was away brings back a revocation", 1, lateMemory},
+		{"another cluster's folders and backups are refused", 1, foreignState},
+		{"a lone hub ignores a jump of its wall clock", 1, clockJumps},
+		{"three hubs ignore a jump of all their wall clocks", 3, clockJumps},
 		{"a fleet that comes back late is waited for", 1, lateFleet},
 		{"verify reads only the folder that it is given", 1, movedFolder},
 		{"verify skips and names the steps of lost reports", 1, lostReports},
@@ -149,7 +156,7 @@ func restartsAndReplacement(r *rig) {
 	r.await(0, complete)
 
 	r.replaceDisk(2, r.TempDir())
-	r.must(os.RemoveAll(strings.TrimSuffix(r.layout.Hubs[2].Config, ".json") + ".witness"))
+	r.must(os.RemoveAll(witnessOf(r.layout.Hubs[2])))
 	r.revive(2)
 	r.await(2, complete)
 	r.kill(0)
@@ -198,7 +205,7 @@ func restoredBackup(r *rig) {
 	if out, err := r.crest("restore", backup); err == nil || !strings.Contains(out, "stop that hub") {
 		r.Errorf("restoring running hubs gave %v: %s", err, out)
 	}
-	all := []int{0, 1, 2}[:len(r.clients)]
+	all := r.all()
 	r.kill(all...)
 	r.mustCrest("restore", backup)
 	r.revive(all...)
@@ -207,6 +214,7 @@ func restoredBackup(r *rig) {
 		if events[0].ID != kept.ID || r.number(events[1]) <= r.number(lost) {
 			r.Errorf("%s and %s became %+v", kept.ID, lost.ID, events)
 		}
+		r.checkAnnounced(hub, 1, 0)
 	}
 	r.verify()
 }
@@ -227,6 +235,7 @@ func loneHubLosesDisk(r *rig) {
 			r.Errorf("%s was given after %s", event.ID, newest.ID)
 		}
 		newest = event
+		r.checkAnnounced(0, 1, 0)
 		r.await(0, complete) // by now late epochs would be out
 		if again, err := r.clients[0].Ranking(r.Context(), last.Epoch); err == nil {
 			r.Errorf("a lost epoch was published again: %+v", again)

@@ -53,6 +53,7 @@ func start(t *testing.T, program string, hubs int) *rig {
 	r.must(err)
 	for i, hub := range r.layout.Hubs {
 		r.interpose(i, hub.Config)
+		r.layout.Hubs[i].Command = r.wallClock().Wrap(hub.Command)
 		r.clients = append(r.clients, client.New(hub.URL, r.layout.Token))
 	}
 	r.nodes, err = cluster.Start(r.layout, cluster.Supervision{OnCrash: func(err error) { t.Error(err) }})

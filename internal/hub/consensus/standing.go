@@ -18,6 +18,8 @@ const pollGap = 200 * time.Millisecond
 type Clocks struct {
 	Wall  time.Time `json:"wall"`
 	Fleet time.Time `json:"fleet"`
+	// Settled means that Fleet no longer follows the wall clocks' jumps.
+	Settled bool `json:"settled"`
 }
 
 // standing is what hubs tell each other outside Raft.

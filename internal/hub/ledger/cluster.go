@@ -1,9 +1,114 @@
 package ledger
 
-type clusterCommand struct{}
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
 
-type clusterMemory struct{}
+	"crest/internal/hub/access"
+	"crest/internal/model/config"
+)
 
-func (*memory) decideCluster(*clusterCommand) (effect, error) { return effect{}, errUnknownCommand }
+// clusterCommand records something about the cluster as a whole. Unset fields change nothing.
+type clusterCommand struct {
+	ID string `json:"id,omitempty"`
+	// Born begins the history, unless it has begun.
+	Born int64 `json:"born,omitempty"`
+	// Heard is the Reach.Guessed after which the cloudlets were asked what they remember.
+	Heard int64            `json:"heard,omitempty"`
+	Clock *ClockCorrection `json:"clock,omitempty"`
+}
 
-func (*clusterMemory) absorb(*clusterCommand) {}
+type clusterMemory struct {
+	id                   string
+	born, guessed, heard int64
+	lost                 bool
+	clock                *ClockCorrection
+}
+
+// ClockCorrection is an operator's word that the time was To when the fleet's clock read At.
+type ClockCorrection struct {
+	access.Act
+	To time.Time `json:"to"`
+}
+
+// Standing says whether a ledger may be shown and added to.
+type Standing int
+
+// The standings.
+const (
+	// Whole means that nothing is known to be missing.
+	Whole Standing = iota
+	// Unconfirmed means that the ledger is new or restored, with no witness to
+	// vouch for it, and the cloudlets have yet to say what they remember.
+	Unconfirmed
+	// Lost means that they remember a history that it lacks. Only a restore ends this.
+	Lost
+)
+
+// Standing returns how the ledger stands.
+func (l *Ledger) Standing() Standing {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	switch c := l.mem.cluster; {
+	case c.lost:
+		return Lost
+	case c.guessed > c.heard, c.born == 0 && countersOf(l.mem.state).Epoch == 0:
+		return Unconfirmed
+	}
+	return Whole
+}
+
+// CheckCluster refuses a ledger of another cluster than the one with this ID and
+// these first cloudlets. One from before clusters had IDs is known by its cloudlets' keys.
+func (l *Ledger) CheckCluster(id string, founders []config.Enrolled) error {
+	m := l.view()
+	known := func(e config.Enrolled) bool {
+		return slices.ContainsFunc(founders, func(f config.Enrolled) bool { return f.PublicKey == e.PublicKey })
+	}
+	if m.cluster.id == id || m.cluster.id == "" && (len(m.founders) == 0 || slices.ContainsFunc(m.founders, known)) {
+		return nil
+	}
+	return fmt.Errorf("this ledger is of cluster %s, and the settings are of cluster %s", cmp.Or(m.cluster.id, "(one with other keys)"), id)
+}
+
+// Claim marks the ledger as a cluster's own.
+func (l *Ledger) Claim(id string) error { return l.changeCluster(clusterCommand{ID: id}) }
+
+// Confirm makes an Unconfirmed ledger Whole, and begins its history at now if it has none.
+func (l *Ledger) Confirm(now time.Time) error {
+	return l.changeCluster(clusterCommand{Born: max(now.UnixMilli(), 1), Heard: l.view().cluster.guessed})
+}
+
+// CorrectClock records a correction, which every hub then makes.
+func (l *Ledger) CorrectClock(c ClockCorrection) error {
+	return l.changeCluster(clusterCommand{Clock: &c})
+}
+
+// ClockCorrection returns the last correction, or nil.
+func (l *Ledger) ClockCorrection() *ClockCorrection { return l.view().cluster.clock }
+
+func (l *Ledger) changeCluster(c clusterCommand) error {
+	if was := l.view().cluster; was.with(&c) == was {
+		return nil
+	}
+	_, err := l.submit(command{Cluster: &c})
+	return err
+}
+
+func (m *memory) decideCluster(c *clusterCommand) (effect, error) {
+	if c.Clock != nil {
+		if err := checkAuthor(c.Clock.By); err != nil {
+			return effect{}, err
+		}
+	}
+	return effect{fact: fact{Cluster: c}, repeated: m.cluster.with(c) == m.cluster}, nil
+}
+
+func (m *clusterMemory) absorb(c *clusterCommand) { *m = m.with(c) }
+
+func (m clusterMemory) with(c *clusterCommand) clusterMemory {
+	m.id, m.born, m.heard, m.clock = cmp.Or(m.id, c.ID), cmp.Or(m.born, c.Born), max(m.heard, c.Heard), cmp.Or(c.Clock, m.clock)
+	return m
+}

@@ -16,6 +16,11 @@ type Reach struct {
 	// Facts counts the changes ever made, lost ones included.
 	Facts uint64 `json:"facts"`
 	ranking.Incarnation
+	// Born is when the cluster's history began, in Unix milliseconds, or 0. Here an earlier one reaches further.
+	Born int64 `json:"born,omitempty"`
+	// Guessed is when the counters were last bounded by the time, because no witness knew them, or 0.
+	Guessed int64 `json:"guessed,omitempty"`
+
 	Revocations   []Revocation   `json:"revocations,omitempty"`
 	RevokedTokens []access.Token `json:"revoked_tokens,omitempty"`
 	// Enrolled lists the cloudlets that were enrolled while the hubs ran. Were
@@ -29,6 +34,7 @@ type Reach struct {
 func (r Reach) Join(other Reach) Reach {
 	r.Facts, r.Epoch = max(r.Facts, other.Facts), max(r.Epoch, other.Epoch)
 	r.LastID, r.LastChange = max(r.LastID, other.LastID), max(r.LastChange, other.LastChange)
+	r.Born, r.Guessed = min(cmp.Or(r.Born, other.Born), cmp.Or(other.Born, r.Born)), max(r.Guessed, other.Guessed)
 	r.Revocations = union(r.Revocations, other.Revocations, func(r Revocation) string { return r.Cloudlet + " " + r.PublicKey })
 	r.RevokedTokens = union(r.RevokedTokens, other.RevokedTokens, func(t access.Token) string { return t.Hash })
 	r.Enrolled = union(r.Enrolled, other.Enrolled, func(id string) string { return id })
@@ -54,7 +60,8 @@ func union[T any](list, more []T, key func(T) string) []T {
 // Covers reports whether r has come at least as far as other, in every respect.
 func (r Reach) Covers(other Reach) bool {
 	both := r.Join(other)
-	return both.Facts == r.Facts && both.Incarnation == r.Incarnation && len(both.Revocations) == len(r.Revocations) &&
+	return both.Facts == r.Facts && both.Incarnation == r.Incarnation && both.Born == r.Born && both.Guessed == r.Guessed &&
+		len(both.Revocations) == len(r.Revocations) &&
 		len(both.RevokedTokens) == len(r.RevokedTokens) && len(both.Enrolled) == len(r.Enrolled) && len(both.Hidings) == len(r.Hidings)
 }
 
@@ -75,6 +82,7 @@ func (l *Ledger) Witness(note func(Reach) error) error {
 
 func (m *memory) reach() Reach {
 	r := Reach{Facts: m.facts + m.lostFacts, Incarnation: countersOf(m.state), Revocations: m.revocations}
+	r.Born, r.Guessed = m.cluster.born, m.cluster.guessed
 	for _, t := range m.tokens {
 		if t.Revoked != nil {
 			r.RevokedTokens = append(r.RevokedTokens, t)
@@ -111,6 +119,8 @@ func (m *memory) reachAfter(e effect) Reach {
 		next.Enrolled = []string{f.Member.ID}
 	case f.Hiding != nil && f.Hiding.Hidden:
 		next.Hidings = []Hiding{*f.Hiding}
+	case f.Cluster != nil:
+		next.Born = m.cluster.with(f.Cluster).born
 	case f.Reborn != nil:
 		next = f.Reborn.Reach
 	}
@@ -121,13 +131,21 @@ func (m *memory) reachAfter(e effect) Reach {
 type rebirth struct {
 	Reach
 	At time.Time `json:"at"`
+	// Lost means that no operator has accepted the loss.
+	Lost bool `json:"lost,omitempty"`
 }
 
 // Reincarnate begins a new incarnation of a ledger that is known to have
 // reached further than it now does. No later step has an epoch, a new event ID
 // or an announcement number that the lost ones may have had.
 func (l *Ledger) Reincarnate(reached Reach, at time.Time) error {
-	_, err := l.submit(command{Reincarnate: &rebirth{reached, at.UTC()}})
+	_, err := l.submit(command{Reincarnate: &rebirth{Reach: reached, At: at.UTC()}})
+	return err
+}
+
+// DeclareLost is Reincarnate for a ledger that is then Lost. It serves to tell every hub's witness.
+func (l *Ledger) DeclareLost(reached Reach, at time.Time) error {
+	_, err := l.submit(command{Reincarnate: &rebirth{Reach: reached, At: at.UTC(), Lost: true}})
 	return err
 }
 
@@ -136,14 +154,29 @@ func (l *Ledger) Reincarnate(reached Reach, at time.Time) error {
 func (l *Ledger) LostThrough() int64 { return l.view().past.Epoch }
 
 func (m *memory) decideRebirth(c *rebirth) effect {
-	f := &rebirth{m.reach().Join(c.Reach), c.At}
+	f := &rebirth{m.reach().Join(c.Reach), c.At, c.Lost}
 	f.Facts += 2 // this one, and one at least that was lost
-	return effect{fact: fact{Reborn: f}, state: step.Reincarnate(cmp.Or(m.state, step.Start()), f.Incarnation)}
+	return effect{fact: fact{Reborn: f}, state: step.Reincarnate(cmp.Or(m.state, step.Start()), m.withKept(f.Incarnation))}
+}
+
+// withKept adds how far the surviving record reaches, for the announcement.
+func (m *memory) withKept(past ranking.Incarnation) ranking.Incarnation {
+	if m.latestStep > 0 {
+		past.KeptEpoch = m.published[m.latestStep-1].Epoch
+	}
+	if n := len(m.changes); n > 0 {
+		past.KeptChange = m.changes[n-1].Seq
+	}
+	return past
 }
 
 func (m *memory) absorbRebirth(f *rebirth) {
-	m.past, m.lostFacts, m.revocations, m.reborn = f.Incarnation, f.Facts-m.facts, f.Revocations, true
+	m.past, m.lostFacts, m.revocations, m.reborn = m.withKept(f.Incarnation), f.Facts-m.facts, f.Revocations, true
+	m.cluster.born, m.cluster.guessed, m.cluster.lost = f.Born, f.Guessed, m.cluster.lost || f.Lost
 	for _, t := range f.RevokedTokens {
+		if known, ok := m.token(t.Hash); ok { // the cloudlets remember no names
+			t.Holder, t.Created = known.Holder, known.Created
+		}
 		m.absorbToken(t)
 	}
 	for _, lost := range union(m.hidings, f.Hidings, Hiding.key)[len(m.hidings):] {

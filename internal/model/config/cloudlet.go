@@ -5,6 +5,8 @@ import "net/netip"
 // Cloudlet is the settings file of a cloudlet.
 type Cloudlet struct {
 	ID string `json:"id"`
+	// Cluster is the cluster's ID, which ClusterID gives if this is empty.
+	Cluster string `json:"cluster,omitempty"`
 	// HTTP is the address that takes reports.
 	HTTP string `json:"http"`
 	// Token opens the status and the metrics. Without one they stay closed.

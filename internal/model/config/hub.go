@@ -8,6 +8,12 @@ import (
 // Hub is the settings file of a hub.
 type Hub struct {
 	ID string `json:"id"`
+	// Cluster is the cluster's ID, which ClusterID gives if this is empty.
+	Cluster string `json:"cluster,omitempty"`
+	// Drill marks all that the cluster publishes as an exercise.
+	Drill bool `json:"drill,omitempty"`
+	// OneMachine means that the cloudlets run beside the hubs, so that their silence never shows a cluster to be new.
+	OneMachine bool `json:"one_machine,omitempty"`
 	// HTTP is the address of the API and the board, and Link the UDP address
 	// that cloudlets dial.
 	HTTP string `json:"http"`
@@ -36,6 +42,8 @@ type Hub struct {
 	Hubs []Peer `json:"hubs,omitempty"`
 	// Addresses says how browsers and new cloudlets reach each hub.
 	Addresses []Address `json:"addresses,omitempty"`
+	// Form is where a cloudlet that is enrolled later takes reports, unless it is given another address.
+	Form string `json:"form,omitempty"`
 	// Cloudlets is the fleet that the cluster began with. Later changes are in the ledger.
 	Cloudlets []Enrolled `json:"cloudlets"`
 }

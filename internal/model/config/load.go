@@ -14,7 +14,7 @@ import (
 )
 
 // Format is the version of the settings files that crest writes. A file that names none has format 1.
-const Format = 2
+const Format = 3
 
 // Kind is the sort of node that a file is for, and the command that runs it.
 type Kind string

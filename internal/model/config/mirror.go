@@ -4,6 +4,8 @@ package config
 type Mirror struct {
 	// ID is the cloudlet's.
 	ID string `json:"id"`
+	// Cluster is the cluster's ID.
+	Cluster string `json:"cluster,omitempty"`
 	// Listen is the TCP address that the cloudlet dials.
 	Listen string `json:"listen"`
 	// HTTP is the address of the mirror's health checks and status.

@@ -97,7 +97,7 @@ func TestEachFaultIsNamedWithItsLine(t *testing.T) {
 func TestOtherRefusals(t *testing.T) {
 	text := files(t)[config.CloudletKind]
 	_, open := check.File(save(t, text, 0o644))
-	_, newer := check.File(save(t, strings.Replace(text, `"format": 2`, `"format": 3`, 1), 0o600))
+	_, newer := check.File(save(t, strings.Replace(text, `"format": 3`, `"format": 4`, 1), 0o600))
 	_, damaged := check.File(save(t, strings.Replace(text, `"H4sI`, `"H5sI`, 1), 0o600))
 	_, mistaken := check.Start(save(t, text, 0o600), config.HubKind)
 	for words, err := range map[string]error{"chmod 600": open, "upgrade crest": newer, "copy the settings file again": damaged, "crest cloudlet --config": mistaken} {

@@ -21,11 +21,13 @@ func (c *checker) hub() error {
 		c.fault("token", `"token" is missing; give the one that the other hubs have, or a long random one`)
 	}
 	c.serving(h)
-	c.peers(h, c.privateKey(h.Key))
+	own := c.privateKey(h.Key)
+	c.peers(h, own)
 	c.fleet(h.Cloudlets, c.epoch(h.Rules))
 	if _, err := os.Stat(h.Basemap); h.Basemap != "" && err != nil {
 		c.fault("basemap", `%w; copy the .pmtiles file there, or remove "basemap"`, err)
 	}
+	c.belongs("witness", h.Witness, config.ClusterID(h.Cluster, h.Keys(own))) // the ledger names its cluster itself
 	return nil
 }
 
@@ -88,6 +90,7 @@ func (c *checker) cloudlet() error {
 		c.dialAddress("mirror.address", s.Mirror.Address)
 		c.publicKey("mirror.public_key", s.Mirror.PublicKey)
 	}
+	c.belongs("dir", s.Dir, config.ClusterID(s.Cluster, s.HubKeys))
 	return nil
 }
 
@@ -100,5 +103,6 @@ func (c *checker) mirror() error {
 	c.listenAddress("listen", s.Listen)
 	c.privateKey(s.Key)
 	c.publicKey("cloudlet_key", s.CloudletKey)
+	c.belongs("dir", s.Dir, s.Cluster)
 	return nil
 }

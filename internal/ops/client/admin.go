@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"time"
 
 	"crest/internal/hub/access"
 	"crest/internal/hub/ledger"
@@ -61,6 +62,9 @@ type Welcome struct {
 	HubKeys  []string        `json:"hub_keys"`
 	Dial     []string        `json:"dial"`
 	Rules    json.RawMessage `json:"rules"`
+	// Cluster is the cluster's ID, and Form where its cloudlets take reports, if the hub knows.
+	Cluster string `json:"cluster"`
+	Form    string `json:"form"`
 }
 
 // Enrol gives a cloudlet a key, and puts it in the fleet if it is not.
@@ -70,6 +74,21 @@ func (c *Client) Enrol(ctx context.Context, e fleet.Enrolment) (*Welcome, error)
 		return nil, err
 	}
 	return insist[Welcome](ctx, c, request{method: http.MethodPost, path: "/v1/fleet", body: body})
+}
+
+// AcceptClock has the fleet's clock follow a jump of the hubs' wall clocks, and returns the jump.
+func (c *Client) AcceptClock(ctx context.Context, by, note string) (time.Duration, error) {
+	body, err := json.Marshal(map[string]string{"by": by, "note": note})
+	if err != nil {
+		return 0, err
+	}
+	reply, err := call[struct {
+		StepMs int64 `json:"step_ms"`
+	}](ctx, c, request{method: http.MethodPost, path: "/v1/clock/accept", body: body})
+	if err != nil {
+		return 0, err
+	}
+	return time.Duration(reply.StepMs) * time.Millisecond, nil
 }
 
 // Retire takes a cloudlet out of the fleet from an epoch on, or from the running one if that is 0.

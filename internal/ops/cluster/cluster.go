@@ -40,7 +40,7 @@ const (
 )
 
 // format is the version of cluster.json. A file that names none has format 1.
-const format = 2
+const format = 3
 
 const (
 	secretMode = 0o600
@@ -55,6 +55,8 @@ const HubsFlag = "--hubs"
 // Cluster is the content of cluster.json.
 type Cluster struct {
 	Format int `json:"format,omitempty"`
+	// ID is random. It marks the nodes' folders, backups and CAP messages as this cluster's.
+	ID string `json:"id,omitempty"`
 	// Remote means that the nodes run on machines of their own. They then have
 	// no Dir or Command, and cloudlets have no URL.
 	Remote bool `json:"remote,omitempty"`
@@ -77,7 +79,7 @@ type Cluster struct {
 type Node struct {
 	ID  string `json:"id"`
 	URL string `json:"url,omitempty"`
-	// Token opens the status of a cloudlet or a mirror, where the cluster's does not.
+	// Token opens the status of a cloudlet or a mirror. It opens nothing else.
 	Token string `json:"token,omitempty"`
 	// Link is the UDP address of a hub, or the TCP address of a mirror.
 	Link string `json:"link,omitempty"`

@@ -72,7 +72,7 @@ func (c *Cluster) draftEnrolment(e *Enrolment) (*draft, config.Cloudlet, error) 
 		return nil, config.Cloudlet{}, fmt.Errorf("cannot write %s: %w", e.Out, err)
 	}
 	s := earlier.Cloudlet
-	s.HTTP, s.Token = cmp.Or(e.Form, s.HTTP), c.statusToken() // the old one may have gone with the old key
+	s.HTTP, s.Token = cmp.Or(e.Form, s.HTTP), statusToken() // the old one may have gone with the old key
 	if len(e.Dial) == 0 {
 		e.Dial = earlier.Dial
 	}
@@ -86,8 +86,7 @@ func (c *Cluster) draftEnrolment(e *Enrolment) (*draft, config.Cloudlet, error) 
 		}
 		s.HTTP = free[0]
 	}
-	s.HTTP = cmp.Or(s.HTTP, DefaultForm)
-	if _, _, err := config.SplitAddress(s.HTTP); err != nil {
+	if _, _, err := config.SplitAddress(cmp.Or(s.HTTP, DefaultForm)); err != nil {
 		return nil, s, fmt.Errorf("--form: %w", err)
 	}
 	d, err := newPortable(config.CloudletKind, e.ID, e.Out, nil)
@@ -104,6 +103,7 @@ func (c *Cluster) saveEnrolment(d *draft, s config.Cloudlet, dial []string, welc
 		}
 	}
 	d.encloseRules(config.Pack(welcome.Rules))
+	c.ID, s.HTTP = cmp.Or(welcome.Cluster, c.ID), cmp.Or(s.HTTP, welcome.Form, c.firstForm(), DefaultForm)
 	s.HubKeys, s.Uplink = welcome.HubKeys, welcome.Cloudlet.Uplink
 	if err := replaceJSON(d.Config, c.finishCloudlet(d, s, dial)); err != nil || c.Dir == "" {
 		return err
@@ -114,6 +114,15 @@ func (c *Cluster) saveEnrolment(d *draft, s config.Cloudlet, dial []string, welc
 		c.Cloudlets = append(c.Cloudlets, d.Node)
 	}
 	return errors.Join(c.rekeyMirror(d, s.Token), c.save())
+}
+
+// firstForm returns where the first cloudlet takes reports, for hubs whose settings do not say.
+func (c *Cluster) firstForm() string {
+	var first cloudletFile
+	if len(c.Cloudlets) == 0 || readSettings(c.Cloudlets[0].Config, config.CloudletKind, &first) != nil {
+		return ""
+	}
+	return first.HTTP
 }
 
 // rekeyMirror lets a cloudlet's mirror, if it has one, accept its new key.

@@ -30,6 +30,10 @@ type Plan struct {
 	TLS *config.TLS
 	// Form is where cloudlets on their own machines take reports, if not at DefaultForm.
 	Form string
+	// Witness is the folder of each hub's witness on its own machine, if not beside its settings.
+	Witness string
+	// Drill marks all that the cluster publishes as an exercise.
+	Drill bool
 	// Sources give the fleet and the first rules.
 	Sources rules.Sources
 }
@@ -68,8 +72,8 @@ func (p Plan) check() error {
 	if !slices.Contains([]int{1, 3, 5}, p.Hubs) {
 		return fmt.Errorf("%d hubs are not supported; use --hubs 1, 3 to outlast the loss of one hub, or 5 to outlast two, or as many --hub-hosts", p.Hubs)
 	}
-	if len(p.HubHosts) == 0 && (p.TLS != nil || p.Form != "") {
-		return errors.New("--tls-cert and --form are for a cluster across machines; give --hub-hosts too")
+	if len(p.HubHosts) == 0 && (p.TLS != nil || p.Form != "" || p.Witness != "") {
+		return errors.New("--tls-cert, --form and --witness are for a cluster across machines; give --hub-hosts too")
 	}
 	if _, _, err := config.SplitAddress(cmp.Or(p.Form, DefaultForm)); err != nil {
 		return fmt.Errorf("--form: %w", err)

@@ -90,7 +90,8 @@ func (c *Cluster) writeMirror(cloudlet Node, settings *cloudletFile, host string
 	if err != nil {
 		return Node{}, nil, err
 	}
-	s := config.Mirror{ID: d.ID, Token: settings.Token, Dir: d.state, Key: d.key, CloudletKey: cloudletKey}
+	d.Token = settings.Token
+	s := config.Mirror{ID: d.ID, Cluster: config.ClusterID(settings.Cluster, settings.HubKeys), Token: settings.Token, Dir: d.state, Key: d.key, CloudletKey: cloudletKey}
 	if c.Remote {
 		err = placeMirror(d, &s, host)
 	} else {
@@ -105,7 +106,7 @@ func (c *Cluster) writeMirror(cloudlet Node, settings *cloudletFile, host string
 func placeMirror(d *draft, s *config.Mirror, host string) error {
 	at, err := parseHost(host, defaultMirrorPort)
 	s.Listen, s.HTTP = at.listen(0), at.listen(1)
-	d.Link, d.URL, d.Token = at.reach(0), "http://"+at.reach(1), s.Token
+	d.Link, d.URL = at.reach(0), "http://"+at.reach(1)
 	return err
 }
 

@@ -46,12 +46,14 @@ func (w *writer) writeNodes(rules config.Packed, epoch time.Duration) (*Cluster,
 		shared.Addresses = append(shared.Addresses, config.Address{ID: hub.ID, URL: hub.URL, Link: hub.Link})
 		hubKeys, c.Hubs = append(hubKeys, hub.publicKey), append(c.Hubs, hub.Node)
 	}
+	c.ID = config.ClusterID("", hubKeys)
 	if shared.Cloudlets, err = w.writeCloudlets(c, rules, epoch, hubKeys); err != nil {
 		return nil, err
 	}
 	for _, hub := range hubs {
 		s := hub.settings
 		s.ID, s.Dir, s.Key, s.Rules, s.Token = hub.ID, hub.state, hub.key, hub.rules, c.Token
+		s.Cluster, s.Drill, s.OneMachine, s.Form = c.ID, w.Drill, !c.Remote, w.Form
 		if s.Cloudlets, s.Hubs, s.Addresses = shared.Cloudlets, shared.Hubs, shared.Addresses; len(hubs) == 1 {
 			s.Peer = ""
 		}
@@ -80,6 +82,9 @@ func (w *writer) draftHubs(c *Cluster, rules config.Packed) (hubs []*hubDraft, _
 	for i, hub := range hubs {
 		hub.settings = config.Hub{HTTP: free[3*i], Link: free[3*i+1], Peer: free[3*i+2]}
 		hub.URL, hub.Link, hub.peer = "http://"+hub.settings.HTTP, hub.settings.Link, hub.settings.Peer
+		if err := os.WriteFile(filepath.Join(hub.Dir, config.FirstStartFile), nil, secretMode); err != nil {
+			return nil, err
+		}
 	}
 	return hubs, nil
 }
@@ -104,7 +109,7 @@ func (w *writer) placeOnHosts(c *Cluster, hubs []*hubDraft) (err error) {
 		}
 		taken[at.reach(0)], taken[at.reach(1)] = true, true
 		hub.URL, hub.Link, hub.peer = "https://"+at.reach(0), at.reach(0), at.reach(1)
-		hub.settings = config.Hub{HTTP: at.listen(0), Link: at.listen(0), Peer: at.listen(1), Witness: hub.ID + ".witness", TLS: w.TLS}
+		hub.settings = config.Hub{HTTP: at.listen(0), Link: at.listen(0), Peer: at.listen(1), Witness: filepath.Join(w.Witness, hub.ID+".witness"), TLS: w.TLS}
 		if own != nil {
 			chain, key, err := own.Issue(at.name)
 			if err != nil {
@@ -171,7 +176,7 @@ func (w *writer) writeCloudlets(c *Cluster, rules config.Packed, epoch time.Dura
 		if err != nil {
 			return nil, err
 		}
-		s := config.Cloudlet{HTTP: cmp.Or(w.Form, DefaultForm), Token: c.statusToken(), HubKeys: hubKeys, Uplink: p.Uplink(epoch)}
+		s := config.Cloudlet{HTTP: cmp.Or(w.Form, DefaultForm), Token: statusToken(), HubKeys: hubKeys, Uplink: p.Uplink(epoch)}
 		if !c.Remote {
 			s.HTTP = free[i]
 		}
@@ -184,21 +189,14 @@ func (w *writer) writeCloudlets(c *Cluster, rules config.Packed, epoch time.Dura
 	return enrolled, nil
 }
 
-// statusToken returns the token for a new cloudlet's status. One in the field
-// may be stolen, so there it must open nothing else.
-func (c *Cluster) statusToken() string {
-	if c.Remote {
-		return rand.Text()
-	}
-	return c.Token
-}
+// statusToken returns the token for a cloudlet's status. It travels in the clear, so it must open nothing else.
+func statusToken() string { return rand.Text() }
 
 // finishCloudlet completes a draft's entry in cluster.json, and returns its file.
 func (c *Cluster) finishCloudlet(d *draft, s config.Cloudlet, dial []string) cloudletFile {
 	s.ID, s.Dir, s.Key, s.Rules = d.ID, cmp.Or(s.Dir, d.state), d.key, d.rules
-	if d.Dial = dial; c.Remote {
-		d.Token = s.Token
-	} else {
+	s.Cluster, d.Dial, d.Token = c.ID, dial, s.Token
+	if !c.Remote {
 		d.URL, d.Command = "http://"+s.HTTP, append(d.Command, HubsFlag, strings.Join(dial, ","))
 	}
 	return cloudletFile{s, d.Envelope}

@@ -115,7 +115,7 @@ func (d *demo) init(dir string) (*cluster.Cluster, error) {
 	}
 	settings := rules.Default().Settings
 	return cluster.Init(cluster.Plan{
-		Dir: filepath.Join(dir, "cluster"), Program: d.Program, Hubs: 1,
+		Dir: filepath.Join(dir, "cluster"), Program: d.Program, Hubs: 1, Drill: true,
 		Sources: rules.Sources{
 			PlacesFile: filepath.Join(dir, workload.PlacesFile), Fleet: d.storm.Fleet,
 			Epoch: d.Epoch, Window: fmt.Sprint(settings.Window), K: settings.K,

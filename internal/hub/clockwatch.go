@@ -1,0 +1,138 @@
+package hub
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"crest/internal/base/sleep"
+	"crest/internal/hub/access"
+	"crest/internal/hub/api"
+	"crest/internal/hub/ledger"
+)
+
+const (
+	watchGap = 100 * time.Millisecond
+	// anchorFile, beside the witness, carries the fleet's clock over a restart within one boot.
+	anchorFile = "clock"
+	anchorGap  = 10 * time.Second
+	// longestSlowing is the largest correction backward. It takes six weeks to make up.
+	longestSlowing = time.Hour
+)
+
+// anchor is a reading that holds for as long as the machine is not booted again.
+type anchor struct {
+	Boot string `json:"boot"`
+	reading
+}
+
+// clockWatch reports jumps of the wall clock, carries out accepted corrections,
+// and keeps the anchor.
+type clockWatch struct {
+	clock      *clock
+	ledger     *ledger.Ledger
+	path, boot string
+	jumps      atomic.Int64
+}
+
+// newClockWatch resumes the clock, so that a crash does not make the hub follow a jump after all.
+func newClockWatch(c *clock, book *ledger.Ledger, dir, boot string) *clockWatch {
+	w := &clockWatch{clock: c, ledger: book, path: filepath.Join(dir, anchorFile), boot: boot}
+	var last anchor
+	if data, err := os.ReadFile(w.path); err == nil && json.Unmarshal(data, &last) == nil && last.Boot == boot && last.Uptime <= c.uptime() {
+		c.resume(last.reading)
+	}
+	return w
+}
+
+func (w *clockWatch) run(ctx context.Context) error {
+	saving := rate.Sometimes{Interval: anchorGap}
+	var was time.Duration
+	for {
+		w.followLedger()
+		if now := w.clock.compare(); now.settled {
+			saving.Do(func() { w.save(now.reading) })
+			switch off := now.own.Abs() > maxDrift; {
+			case off && (was.Abs() <= maxDrift || (now.own-was).Abs() > maxDrift && !now.slowing):
+				w.jumps.Add(1)
+				slog.Warn(now.warning(), "skew", now.own.Round(time.Millisecond))
+				was = now.own
+			case now.own.Abs() < maxDrift/2 && was != 0:
+				slog.Info("the wall clock agrees with the fleet's again")
+				was = 0
+			}
+		}
+		if !sleep.For(ctx, watchGap) {
+			return nil
+		}
+	}
+}
+
+func (w *clockWatch) followLedger() {
+	if c := w.ledger.ClockCorrection(); c != nil {
+		w.clock.correct(c.At, c.To)
+	}
+}
+
+// save does not sync, since a power cut ends the boot.
+func (w *clockWatch) save(r reading) {
+	data, _ := json.Marshal(anchor{w.boot, r}) // a torn file is passed over
+	err := os.WriteFile(w.path+".new", data, 0o600)
+	if err == nil {
+		err = os.Rename(w.path+".new", w.path)
+	}
+	if err != nil {
+		slog.Warn("cannot note the fleet's clock, so a restart would take the time from the wall clock", "error", err)
+	}
+}
+
+func (w *clockWatch) state() api.ClockState {
+	return api.ClockState{Jumps: int(w.jumps.Load()), Warning: w.clock.compare().warning()}
+}
+
+// warning says what to do about a wall clock that is being ignored, or is empty.
+func (c comparison) warning() string {
+	if !c.settled || c.own.Abs() <= maxDrift {
+		return ""
+	}
+	gap := fmt.Sprintf("this hub's wall clock is %v ahead of the fleet's", c.own.Round(time.Second))
+	if c.own < 0 {
+		gap = fmt.Sprintf("this hub's wall clock is %v behind the fleet's", -c.own.Round(time.Second))
+	}
+	switch {
+	case c.slowing && c.own < 0:
+		return gap + ", which runs slow until they meet"
+	case c.known && c.agreed.Abs() > maxDrift:
+		return gap + ", and the jump is ignored; set the wall clock, or run `crest accept-clock` if it is right"
+	}
+	return gap + ", and the jump is ignored; set the wall clock"
+}
+
+// accept has the fleet's clock take the time of most hubs' wall clocks, and returns the difference.
+func (w *clockWatch) accept(act access.Act) (time.Duration, error) {
+	now := w.clock.compare()
+	switch {
+	case !now.known:
+		return 0, fmt.Errorf("%w: their wall clocks are needed", ledger.ErrUnavailable)
+	case now.agreed.Abs() <= maxDrift:
+		return 0, nil
+	case now.agreed < -longestSlowing:
+		return 0, &ledger.Refusal{Reason: fmt.Sprintf("the wall clock is %v behind the fleet's, which never goes back and makes up at most %v; "+
+			"rankings stay exact, but only a new cluster can bear earlier times", -now.agreed.Round(time.Second), longestSlowing)}
+	}
+	act.At = now.Time.UTC()
+	if err := w.ledger.CorrectClock(ledger.ClockCorrection{Act: act, To: act.At.Add(now.agreed)}); err != nil {
+		return 0, err
+	}
+	w.followLedger()
+	w.save(w.clock.compare().reading)
+	slog.Warn("a correction of the clock was accepted", "by", act.By, "step", now.agreed.Round(time.Millisecond))
+	return now.agreed, nil
+}

@@ -1,0 +1,188 @@
+package hub
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/hub/ledger"
+	"crest/internal/link"
+)
+
+const (
+	// A memo takes at most one part in memoShare of a link's budget over time, and one in memoBurst of an epoch's.
+	memoShare = 20
+	memoBurst = 4
+	// maxHeld is well above the one message that a cloudlet sends unasked.
+	maxHeld = 8
+)
+
+var errOutOfTurn = errors.New("the cloudlet spoke out of turn")
+
+// history has the cloudlets remember what must outlast the hubs' own disks, and
+// compares what each remembers with the ledger. journal/cluster-identity.md has the reasons.
+type history struct {
+	ledger  *ledger.Ledger
+	hubKeys []string
+	sign    func([]byte) []byte
+	now     func() time.Time
+	current atomic.Pointer[memo]
+	// recalled takes the first memo that goes beyond the ledger.
+	recalled chan ledger.Reach
+	// heard holds the IDs of the cloudlets that remember nothing beyond it.
+	heard sync.Map
+}
+
+// memo is one edition. signed is nil until the history has begun.
+type memo struct {
+	text, signed []byte
+	replaced     chan struct{}
+}
+
+// recall is the error that ends a hub's links when a cloudlet remembers more than the ledger.
+type recall struct{ reach ledger.Reach }
+
+func (*recall) Error() string { return "a cloudlet remembers more than the ledger holds" }
+
+func newHistory(book *ledger.Ledger, hubKeys []string, sign func([]byte) []byte, now func() time.Time) *history {
+	h := &history{ledger: book, hubKeys: hubKeys, sign: sign, now: now, recalled: make(chan ledger.Reach, 1)}
+	h.current.Store(&memo{replaced: make(chan struct{})})
+	h.update()
+	return h
+}
+
+// run keeps the memo up with the ledger, until ctx ends or it returns a recall.
+func (h *history) run(ctx context.Context) error {
+	for {
+		changed := h.ledger.Changed()
+		h.update()
+		select {
+		case <-ctx.Done():
+			return nil
+		case reach := <-h.recalled:
+			return &recall{reach}
+		case <-changed:
+		}
+	}
+}
+
+func (h *history) update() {
+	reach, was := h.ledger.Reach(), h.current.Load()
+	if text := encodeMemo(reach); reach.Born != 0 && !bytes.Equal(text, was.text) {
+		h.current.Store(&memo{text, h.sign(text), make(chan struct{})})
+		close(was.replaced)
+	}
+}
+
+// unheard counts the cloudlets that could call, and those of them that have not.
+func (h *history) unheard() (silent, all int) {
+	for _, m := range h.ledger.Fleet() {
+		if m.PublicKey == "" || m.Revoked || m.Retired != nil {
+			continue
+		}
+		if _, ok := h.heard.Load(m.ID); !ok {
+			silent++
+		}
+		all++
+	}
+	return silent, all
+}
+
+// exchange is the hub's side of the exchange on one link.
+type exchange struct {
+	*history
+	conn *link.Conn
+	// expected is the kind of message that the cloudlet owes, or 0.
+	expected byte
+	// holding keeps the rounds' messages in held, while the cloudlet may know of an older history.
+	holding bool
+	held    [][]byte
+}
+
+func (h *history) meet(conn *link.Conn) *exchange {
+	return &exchange{history: h, conn: conn, expected: link.MemoHead}
+}
+
+// receive returns the next message for the rounds.
+func (e *exchange) receive(ctx context.Context) ([]byte, error) {
+	for e.holding || len(e.held) == 0 {
+		msg, err := e.conn.Receive(ctx)
+		if err != nil {
+			return nil, err
+		}
+		switch kind, content := link.ParseMemo(msg); {
+		case kind == 0 && len(e.held) < maxHeld:
+			e.held = append(e.held, msg)
+		case kind == 0 || kind != e.expected:
+			return nil, errors.Join(errOutOfTurn, e.conn.Close())
+		case kind == link.MemoHead:
+			e.takeHead(ctx, content)
+		default:
+			e.takeMemo(ctx, content)
+		}
+	}
+	msg := e.held[0]
+	e.held = slices.Delete(e.held, 0, 1)
+	return msg, nil
+}
+
+func (e *exchange) takeHead(ctx context.Context, head []byte) {
+	ours := e.current.Load()
+	switch born := bornIn(head); {
+	case born == 0:
+		e.agree(ctx, nil)
+	case bytes.HasPrefix(ours.text, head):
+		e.agree(ctx, ours)
+	default:
+		e.expected, e.holding = link.MemoBody, born != bornIn(ours.text)
+		_ = e.conn.SendMemo(link.MemoAsk, nil) // a link that has ended fails the next Receive
+	}
+}
+
+// takeMemo passes over a memo that no hub signed, so that no cloudlet can stop the hubs or revoke anybody.
+func (e *exchange) takeMemo(ctx context.Context, signed []byte) {
+	text, genuine := link.OpenMemo(signed, e.hubKeys)
+	reach, err := decodeMemo(text, e.now().UTC())
+	if !genuine || err != nil || e.ledger.Reach().Covers(reach) {
+		e.agree(ctx, nil)
+		return
+	}
+	slog.Warn("a cloudlet remembers more of the cluster's history than the ledger holds", "cloudlet", e.conn.Peer())
+	e.expected, e.holding = 0, true
+	select {
+	case e.recalled <- reach:
+	default: // It is asked again on its next link.
+	}
+}
+
+// agree lets the rounds go ahead with a cloudlet that keeps the given edition, if any.
+func (e *exchange) agree(ctx context.Context, kept *memo) {
+	e.expected, e.holding = 0, false
+	e.heard.Store(e.conn.Peer(), true)
+	go e.supply(ctx, kept)
+}
+
+// supply sends each new edition, for as long as the link lasts.
+func (e *exchange) supply(ctx context.Context, kept *memo) {
+	member, _ := e.ledger.Member(e.conn.Peer())
+	epoch := e.ledger.FirstRules().Settings.Epoch()
+	for {
+		m := e.current.Load()
+		if part := float64(len(m.signed)) / float64(member.BudgetBytes); m != kept && m.signed != nil && part*memoBurst <= 1 {
+			if e.conn.SendMemo(link.MemoBody, m.signed) != nil || !sleep.For(ctx, time.Duration(part*memoShare*float64(epoch))) {
+				return
+			}
+		}
+		select {
+		case <-m.replaced:
+		case <-e.conn.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"crest/internal/base/serve"
+	"crest/internal/base/sleep"
+	"crest/internal/hub/ledger"
+)
+
+var (
+	errUnconfirmed = errors.New("this hub is new or restored, and serves nothing until the cloudlets have said what they remember of the cluster; " +
+		"start them and any other hubs, and try again in a minute")
+	errLost = errors.New("the cloudlets remember a history that this hub has lost, so it serves nothing; stop every hub, and run " +
+		"`crest restore FILE` with a backup, or `crest restore --empty` to accept the loss")
+)
+
+// withheld returns why the hub must serve nothing, or nil.
+func (h *hub) withheld() error {
+	return map[ledger.Standing]error{ledger.Unconfirmed: errUnconfirmed, ledger.Lost: errLost}[h.ledger.Standing()]
+}
+
+// withhold comes before the check of the token, which may be one that was revoked.
+func (h *hub) withhold(api http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		path, err := r.URL.Path, h.withheld()
+		if err == nil || r.Method == http.MethodOptions || !strings.HasPrefix(path, "/v1/") && path != "/metrics" && path != "/readyz" {
+			api.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Retry-After", "1")
+		serve.JSON(w, http.StatusServiceUnavailable, map[string]string{"error": err.Error()})
+	})
+}
+
+// confirm gives the cloudlets time to say what they remember, if nothing else vouches
+// for the ledger. That is long enough for any that is in reach to notice the hub and call.
+func (h *hub) confirm(ctx context.Context, remembered *history) error {
+	if h.ledger.Standing() != ledger.Unconfirmed {
+		return nil
+	}
+	slog.Info(errUnconfirmed.Error())
+	deadline := time.Now().Add(min(h.ledger.FirstRules().Settings.Epoch()+4*time.Second, time.Minute))
+	// Across machines, silence may mean that no cloudlet has been installed yet.
+	needsOne := h.cfg.OneMachine && h.ledger.Reach().Guessed == 0
+	for sleep.For(ctx, 20*time.Millisecond) {
+		silent, all := remembered.unheard()
+		if silent == 0 || time.Now().After(deadline) && len(remembered.recalled) == 0 && (silent < all || !needsOne) {
+			return h.ledger.Confirm(h.clock.now())
+		}
+	}
+	return nil
+}
+
+// takeBack brings the ledger up to what a cloudlet remembers. If that is a whole
+// history of which no operator has accepted the loss, the hubs then wait for one.
+func (h *hub) takeBack(remembered ledger.Reach) error {
+	now, own := h.clock.now(), h.ledger.Reach()
+	bound := reachBy(now, h.ledger.FirstRules().Settings)
+	if own.Guessed == 0 && own.Join(remembered).Born != own.Born {
+		return h.ledger.DeclareLost(remembered.Join(bound), now)
+	}
+	bound.Guessed = 0 // the cloudlets are being heard already
+	return h.ledger.Reincarnate(remembered.Join(bound), now)
+}

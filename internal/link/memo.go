@@ -1,0 +1,79 @@
+package link
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"log/slog"
+	"os"
+	"slices"
+
+	"crest/internal/base/durable"
+	"crest/internal/model/config"
+)
+
+// A cloudlet keeps a memo for its hubs, which it cannot forge and need not
+// understand. The exchange shares the ranking lane, behind memoPrefix:
+//
+//	cloudlet: MemoHead  the first MemoHeadSize bytes of its memo, first thing on a link
+//	hub:      MemoAsk   if it wants to see that memo
+//	cloudlet: MemoBody  the memo
+//	hub:      MemoBody  a new memo to keep, at any time
+const (
+	MemoHead = 'h'
+	MemoAsk  = 'a'
+	MemoBody = 'b'
+
+	MemoHeadSize = 16
+	memoPrefix   = "\xff\xffCH"
+	memoContext  = "crest memo"
+)
+
+// SendMemo sends one message of the exchange.
+func (c *Conn) SendMemo(kind byte, content []byte) error {
+	return c.queue(slices.Concat([]byte(memoPrefix), []byte{kind}, content), kind == MemoHead)
+}
+
+// ParseMemo returns the kind and content of a message of the exchange, and kind 0 for any other.
+func ParseMemo(msg []byte) (kind byte, content []byte) {
+	if rest, ok := bytes.CutPrefix(msg, []byte(memoPrefix)); ok && len(rest) > 0 {
+		return rest[0], rest[1:]
+	}
+	return 0, nil
+}
+
+// SignMemo returns the text with this hub's signature after it.
+func (l *Listener) SignMemo(text []byte) []byte {
+	return slices.Concat(text, ed25519.Sign(l.self.key, slices.Concat([]byte(memoContext), text)))
+}
+
+// OpenMemo returns the text of a memo, if one of the hubs signed it.
+func OpenMemo(memo []byte, hubKeys []string) (text []byte, ok bool) {
+	end := len(memo) - ed25519.SignatureSize
+	signedBy := func(hubKey string) bool {
+		key, err := config.ParsePublicKey(hubKey)
+		return err == nil && ed25519.Verify(key, slices.Concat([]byte(memoContext), memo[:end]), memo[end:])
+	}
+	if end < 0 || !slices.ContainsFunc(hubKeys, signedBy) {
+		return nil, false
+	}
+	return memo[:end], true
+}
+
+// keepMemo opens the cloudlet's side of the exchange, which Receive then carries on.
+func (c *Conn) keepMemo(path string) {
+	memo, _ := os.ReadFile(path) // the hub replaces one that is lost
+	// A send fails only if the Conn has ended, which Receive reports.
+	_ = c.SendMemo(MemoHead, memo[:min(len(memo), MemoHeadSize)])
+	c.divert = func(msg []byte) bool {
+		kind, content := ParseMemo(msg)
+		switch kind {
+		case MemoAsk:
+			_ = c.SendMemo(MemoBody, memo)
+		case MemoBody:
+			if err := durable.WriteFile(path, content); err != nil {
+				slog.Warn("cannot keep the cluster's history for the hubs", "error", err)
+			}
+		}
+		return kind != 0
+	}
+}
