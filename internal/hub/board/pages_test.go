@@ -304,7 +304,7 @@ func TestTheBoardShowsLateEventsRestoresAndLimits(t *testing.T) {
 	wall.until("$('aside .card.late') && document.documentElement.scrollHeight <= innerHeight")
 	wall.screenshot("late-wall.png")
 	wall.do(chromedp.EmulateViewport(390, 844))
-	wall.until("$('#view .card.late')")
+	wall.until("$('.card.late').getBoundingClientRect().bottom <= $('#map').getBoundingClientRect().top")
 	wall.screenshot("late-phone.png")
 	b.click("#restore button", "read")
 	b.click(".card.late button", "Dismiss")

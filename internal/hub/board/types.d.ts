@@ -106,7 +106,7 @@ interface Geography { cloudlets: Site[]; places: Site[]; basemap: boolean }
 /** What a view of the board gives to show. */
 interface Shown {
   nodes: Node[];
-  /** What comes before the nodes, or beside them on a wall, which cannot scroll. */
+  /** What comes before the nodes, or beside them on a wall, which cannot scroll, or before the map on a phone. */
   lead?: Node;
   /** The address of what is shown, if it is not the one asked for. */
   hash?: string;

@@ -17,8 +17,8 @@ import { messageOf } from "./words.js";
 /** @type {Record<string, (board: Board, argument: string) => Shown | Promise<Shown>>} by the first part of the address's hash */
 const views = { live: liveView, epoch: pastView, event: eventView, briefing: briefingView, rulings: rulingsView, status: statusView };
 
-// The same width as in board.css.
-const wall = matchMedia("screen and (min-width: 1700px)");
+// A wall and a single column, as in board.css.
+const leadApart = matchMedia("screen and (min-width: 1700px), (max-width: 1000px)");
 const tickMs = 250;
 // How often the status page, an event's page, the late events, the cloudlets' silences and whatever could not be fetched are renewed.
 const againMs = 5000;
@@ -75,7 +75,7 @@ export class Board {
     this.photos = new Photos(this);
     this.map = new EventMap(this.hub);
     setInterval(() => showHeader(this, this.#shown.ranking), tickMs);
-    wall.onchange = () => this.show();
+    leadApart.onchange = () => this.show();
     setInterval(() => this.#again(), againMs);
     for (const button of byId("downloads").querySelectorAll("button")) button.onclick = () => this.#download(button.value);
     this.hub.follow({ status: (s) => this.#heard(s), ranking: (r) => this.#ranked(r), lost: () => (this.lost = true), refused });
@@ -170,8 +170,8 @@ export class Board {
     document.body.dataset.view = name;
     byId("view").dataset.hash = location.hash;
     for (const a of document.querySelectorAll("nav a")) a.ariaCurrent = a.getAttribute("href") === "#/" + wanted ? "page" : null;
-    refill(byId("view"), present([!wall.matches && shown.lead, ...shown.nodes]));
-    refill(byId("beside"), present([wall.matches && shown.lead]));
+    refill(byId("view"), present([!leadApart.matches && shown.lead, ...shown.nodes]));
+    refill(byId("beside"), present([leadApart.matches && shown.lead]));
     this.photos.sweep();
     showTimeline(this, name, shown.timeline);
     showHeader(this, shown.ranking);

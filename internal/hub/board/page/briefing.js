@@ -64,7 +64,7 @@ function warnings(board, ranking, changes) {
   return [
     warning("The hubs went back to an older record", changes.filter((c) => c.type === "restore").map((c) => c.note ?? "")),
     warning(`${count(ranking.missing.length, "cloudlet")} missing, so events near them may rank too low or not at all`,
-      byUrgency(ranking.missing).map((m) => `${m.id} (${reason(m.reason)}, ${silence(board, m, ranking)})`)),
+      byUrgency(ranking.missing).map((m) => `${m.id} (${m.reason === "unreachable" ? "" : reason(m.reason) + ", "}${silence(board, m, ranking)})`)),
     warning("Still catching up, so more events may be reported late", present([arrears(board.backlog)])),
     warning("Many senders count as one, so events near these cloudlets may rank too low", board.limited.map((l) => `${l.id} (${count(l.reports, "report")})`)),
     warning("As heavy as a ranked event, but not told apart", (ranking.unresolved ?? []).map((g) => make("span", "", groupName(g), ` (score ${g.score.toLocaleString()})`))),
@@ -112,7 +112,7 @@ function row(board, e, then, now) {
   // Counts from different cloudlets say nothing of growth.
   const alike = then.producers.map((p) => p.id).join() === now.producers.map((p) => p.id).join();
   return [
-    String(e.rank), alike && movement(e, then), name(board, e), e.location ? position(e.location) : "unknown", e.reporters.toLocaleString(),
+    String(e.rank), alike ? movement(e, then) : before?.rank !== e.rank && make("span", "moved", before ? `was ${before.rank}` : "was unranked"), name(board, e), e.location ? position(e.location) : "unknown", e.reporters.toLocaleString(),
     before && (alike ? (e.reporters - before.reporters).toLocaleString([], { signDisplay: "exceptZero" }) : `was ${before.reporters.toLocaleString()}`),
   ];
 }
