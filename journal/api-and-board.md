@@ -53,6 +53,8 @@ for it still adds 40–80 ms. That is far past real use: with 1,000 readers poll
 
 ## Redaction
 
+The patterns described here were later replaced; see [what a viewer sees](what-a-viewer-sees.md).
+
 The ranking is redacted once, before any format is encoded, and cached by role, so a new format
 cannot forget it. Replies that cannot be redacted without making them wrong (steps, rulings, the
 rules) need a commander instead. A sender's ID is often a phone number, so a viewer gets none.

@@ -13,7 +13,7 @@ import (
 
 const (
 	maxRulesFileBytes = 1 << 20
-	maxPlacesBytes    = 16 << 20
+	maxPlacesBytes    = 32 << 20
 )
 
 func (s *server) getRulesFile(w http.ResponseWriter, _ *http.Request) error {

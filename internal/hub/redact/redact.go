@@ -53,6 +53,7 @@ var patterns = []struct {
 }{
 	{regexp.MustCompile(`(?i)(?:\b(?:https?:|geo:|www\.)|///|\b[\w.-]+\.\pL{2,}/)\S+`), hiddenLink},
 	{regexp.MustCompile(`(?i)[\pL\pN._%+'-]+(?:@| ?[(\[]at[)\]] ?)[\pL\pN-]+(?:\.[\pL\pN-]+)*`), hiddenEmail},
+	{regexp.MustCompile(`(?i)\S+ (?:at|arroba) \S+ (?:dot|punto) \pL+`), hiddenEmail},
 	{regexp.MustCompile(`@[\pL\pN_]+(?:\.[\pL\pN_]+)*`), hiddenHandle},
 	{regexp.MustCompile(`(?i)\b(ig|insta|instagram|fb|facebook|twitter|tiktok|telegram|snapchat|whatsapp|signal)(: ?| )(?:\pL[\pL\pN]*[._][\pL\pN._]*[\pL\pN])`), "$1$2" + hiddenHandle},
 	{regexp.MustCompile(`(?i)\b[2-9CFGHJMPQRVWX]{4,8}\+[2-9CFGHJMPQRVWX]{2,}\b`), hiddenPosition},
@@ -60,6 +61,8 @@ var patterns = []struct {
 	{regexp.MustCompile(`\+?\(?\p{Nd}(?:[\s\pZ\p{Pd}\p{Cf}()./_,*]{0,3}\p{Nd}){6,}`), hiddenPhone},
 	{regexp.MustCompile(`(?i)\b(?:` + digitWords + `)(?:[ ,-]+(?:` + digitWords + `)){2,}\b`), hiddenPhone},
 	{regexp.MustCompile(`(?i)\b(?:` + tensWords + `)(?: y |[ -])(?:` + digitWords + `)\b`), hiddenNumber},
+	{regexp.MustCompile(`(?i)\b(?:` + digitWords + `|` + tensWords + `|ten|eleven|twelve|\pL+teen)( \pL+ (?:street|st|lane|road|avenue|ave|drive|court))\b`), hiddenNumber + "$1"},
+	{regexp.MustCompile(`\b((?i:i am|i['’]m|soy|this is) )\p{Lu}\p{Ll}+ ` + person), "$1" + hiddenName},
 	{regexp.MustCompile(`\b((?i:my name is|name's|named|me llamo|mi nombre es|se llama|mr|mrs|ms|miss|sr|sra|srta|señora?)\.? )` + person), "$1" + hiddenName},
 }
 
@@ -71,7 +74,7 @@ var (
 
 	// counted things follow a count: "3 trapped".
 	counted = strings.Fields(`people persons families kids children adults babies elderly patients residents homes houses cars dead injured hurt
-		trapped stuck of feet foot ft inches yards miles km meters metres minutes hours days weeks am pm years
+		men women victims wounded deaths tents percent million trapped stuck of feet foot ft inches yards miles km meters metres minutes hours days weeks am pm years
 		personas familias niños casas metros heridos muertos atrapados horas días años personnes familles enfants moun`)
 	// numbered things are not houses: "Route 9 Bridge", "E-142".
 	numbered = strings.Fields(`route highway hwy interstate i- us- e- sr fm pier ward exit gate zone sector district ruta carretera`)
@@ -106,7 +109,7 @@ func isHarmless(before, n, after string) bool {
 	next := strings.ToLower(after[:len(after)-len(strings.TrimLeftFunc(after, unicode.IsLetter))])
 	_, notWhole := strconv.Atoi(n)
 	return plainNumber.MatchString(n) ||
-		spaced && len(n) <= longestCount && slices.Contains(counted, next) && !strings.HasSuffix(before, " at") ||
+		spaced && len(n) <= longestCount && slices.Contains(counted, next) && lead != "at" ||
 		notWhole == nil && (slices.Contains(numbered, strings.TrimSuffix(lead, "-")) || slices.Contains(numbered, lead) || strings.HasSuffix(before, "county road"))
 }
 
