@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -67,11 +68,13 @@ func (r *Ranking) Revisable() bool {
 	return slices.ContainsFunc(r.Missing, func(m Missing) bool { return m.Reason == "unreachable" || m.Reason == "late" })
 }
 
-// Producer is a counted cloudlet. Only a Step gives Earlier, newest first.
+// Producer is a counted cloudlet. Only a Step gives Earlier, newest first, and
+// Closed, which is its cut at the time of each ruling that closed an event.
 type Producer struct {
-	ID      string   `json:"id"`
-	Cut     uint64   `json:"cut"`
-	Earlier []uint64 `json:"earlier_cuts,omitempty"`
+	ID      string            `json:"id"`
+	Cut     uint64            `json:"cut"`
+	Earlier []uint64          `json:"earlier_cuts,omitempty"`
+	Closed  map[uint64]uint64 `json:"closed_cuts,omitempty"`
 }
 
 // Missing is a cloudlet that is not counted.
@@ -90,6 +93,7 @@ type Event struct {
 	ID        string    `json:"id"`
 	Score     uint64    `json:"score"`
 	Reporters int       `json:"reporters"`
+	Disputed  int       `json:"disputed"`
 	Cloudlets int       `json:"cloudlets"`
 	Kind      string    `json:"kind"`
 	Title     string    `json:"title"`
@@ -106,11 +110,24 @@ type Location struct {
 // sceneAt returns the index of the scene within about 500 m of at, or -1.
 func sceneAt(scenes []Scene, at *Location) int {
 	const nearDegrees = 0.005
-	if at == nil {
-		return -1
-	}
 	return slices.IndexFunc(scenes, func(s Scene) bool { return math.Hypot(s.Lat-at.Lat, s.Lon-at.Lon) < nearDegrees })
 }
+
+// sceneIn returns the index of the scene that a text names, or -1.
+func sceneIn(scenes []Scene, text string) int {
+	return slices.IndexFunc(scenes, func(s Scene) bool { return strings.Contains(strings.ToLower(text), strings.ToLower(s.Name)) })
+}
+
+// sceneOf finds an event by its place, or by its title if it has none.
+func sceneOf(scenes []Scene, at *Location, title string) int {
+	if at == nil {
+		return sceneIn(scenes, title)
+	}
+	return sceneAt(scenes, at)
+}
+
+// SceneOf returns the index of the scene that an event describes, or -1.
+func (r *Record) SceneOf(e Event) int { return sceneOf(r.Scenes, e.Location, e.Title) }
 
 // Change is an announcement.
 type Change struct {
@@ -125,7 +142,8 @@ type Change struct {
 
 // Step is an entry of /v1/steps.
 type Step struct {
-	Index int `json:"index"`
+	Index int    `json:"index"`
+	Type  string `json:"type,omitempty"`
 	Edition
 	Rules     string     `json:"rules"`
 	Producers []Producer `json:"producers"`
@@ -133,30 +151,36 @@ type Step struct {
 	Rulings []Ruling `json:"rulings,omitempty"`
 }
 
-// Ruling is a commander's decision. The hub gives Seq and FromEpoch.
+// Ranks reports whether the step gives a ranking.
+func (s Step) Ranks() bool { return s.Type != "learn" }
+
+// Ruling is a commander's decision. The hub gives Seq, At and FromEpoch.
 type Ruling struct {
-	Seq       uint64   `json:"seq,omitempty"`
-	FromEpoch int64    `json:"from_epoch,omitempty"`
-	Action    string   `json:"action"`
-	By        string   `json:"by"`
-	Note      string   `json:"note,omitempty"`
-	Events    []string `json:"events,omitempty"`
-	Reporter  string   `json:"reporter,omitempty"`
-	Undoes    uint64   `json:"undoes,omitempty"`
+	Seq       uint64    `json:"seq,omitempty"`
+	At        time.Time `json:"at,omitzero"`
+	FromEpoch int64     `json:"from_epoch,omitempty"`
+	Action    string    `json:"action"`
+	By        string    `json:"by"`
+	Note      string    `json:"note,omitempty"`
+	Events    []string  `json:"events,omitempty"`
+	Reporter  string    `json:"reporter,omitempty"`
+	Undoes    uint64    `json:"undoes,omitempty"`
 }
 
 // The actions that the judge understands.
 const (
-	Merge   = "merge"
-	Mute    = "mute"
-	Resolve = "resolve"
-	Undo    = "undo"
+	Merge     = "merge"
+	Mute      = "mute"
+	Resolve   = "resolve"
+	MarkFalse = "mark-false"
+	Undo      = "undo"
 )
 
 // Lookup is an answer of /v1/events.
 type Lookup struct {
 	ID         string    `json:"id"`
 	MergedInto string    `json:"merged_into,omitempty"`
+	Title      string    `json:"title"`
 	Location   *Location `json:"location"`
 }
 

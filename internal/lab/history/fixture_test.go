@@ -65,7 +65,7 @@ func addRanking(r *Record, epoch int) {
 			continue
 		}
 		ranking.Producers = append(ranking.Producers, Producer{ID: id, Cut: cut(0)})
-		step.Producers = append(step.Producers, Producer{id, cut(0), []uint64{cut(1), cut(2)}})
+		step.Producers = append(step.Producers, Producer{ID: id, Cut: cut(0), Earlier: []uint64{cut(1), cut(2)}})
 	}
 	// This epoch's people are worth 2 each, and the last epoch's 1.
 	worth, crowds, n := 3, 2, len(step.Producers)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,13 +12,20 @@ import (
 type naming struct {
 	ids    map[int][]string
 	scenes map[string][]int
+	// ever holds each ID with every scene that it has stood for.
+	ever map[pairing]bool
+}
+
+type pairing struct {
+	id    string
+	scene int
 }
 
 // checkIDs checks that a scene keeps its ID, and an ID its scene, but for
 // announced changes.
 func (j *judge) checkIDs() {
 	j.named = map[string]int{}
-	n := naming{map[int][]string{}, map[string][]int{}}
+	n := naming{map[int][]string{}, map[string][]int{}, map[pairing]bool{}}
 	mergedInto := map[string]string{}
 	for _, e := range j.ledger {
 		for _, change := range e.Changes {
@@ -26,9 +34,13 @@ func (j *judge) checkIDs() {
 				follow(mergedInto, change)
 			}
 		}
-		rulings := j.inForce(e.step)
+		rules := j.rulesOf(e)
 		for _, event := range e.Events {
-			j.bind(n, e, event.ID, j.scenesOf(event, rulings))
+			// A revision or a late epoch may go by an ID as it was before a merge or a split.
+			scenes := j.scenesOf(event, rules)
+			if e.regular || !slices.ContainsFunc(scenes, func(scene int) bool { return n.ever[pairing{event.ID, scene}] }) {
+				j.bind(n, e, event.ID, scenes)
+			}
 		}
 	}
 	j.checkLookups(mergedInto)
@@ -46,12 +58,12 @@ func follow(mergedInto map[string]string, change Change) {
 }
 
 func (j *judge) reshape(n naming, change Change) {
-	if change.Ruling == 0 {
-		j.fail(IDs, "announcement %d is a %s of %v into %v, which no ruling and no evidence calls for", change.Seq, change.Type, change.From, change.To)
-	}
 	var scenes []int
 	for _, id := range change.From {
 		scenes = append(scenes, n.scenes[id]...)
+	}
+	if change.Ruling == 0 {
+		j.fail(IDs, "announcement %d is a %s of %v into %v, which no ruling and no evidence calls for", change.Seq, change.Type, change.From, change.To)
 	}
 	for _, scene := range scenes {
 		n.ids[scene] = change.To
@@ -73,35 +85,12 @@ func (j *judge) bind(n naming, e entry, id string, scenes []int) {
 		if before := n.ids[scene]; len(before) > 0 && !slices.Contains(before, id) {
 			j.fail(IDs, "%v gives %s the ID %s in place of %v, unannounced", e.Edition, name, id, before)
 		}
-		n.ids[scene] = []string{id}
+		n.ids[scene], n.ever[pairing{id, scene}] = []string{id}, true
 		if _, ok := j.named[id]; !ok {
 			j.named[id] = scene
 		}
 	}
 	n.scenes[id] = scenes
-}
-
-// scenesOf returns the scenes that a ranked event stands for: those of a merge
-// that names it, or else the one at its location.
-func (j *judge) scenesOf(event Event, rulings []Ruling) []int {
-	for _, r := range rulings {
-		if r.Action == Merge && slices.Contains(r.Events, event.ID) {
-			return j.scenesNamed(r.Events)
-		}
-	}
-	if scene := sceneAt(j.Scenes, event.Location); scene >= 0 {
-		return []int{scene}
-	}
-	return nil
-}
-
-func (j *judge) scenesNamed(ids []string) (scenes []int) {
-	for _, id := range ids {
-		if scene, ok := j.named[id]; ok {
-			scenes = append(scenes, scene)
-		}
-	}
-	return scenes
 }
 
 // checkLookups checks that at the end every hub still knows each ID that was
@@ -111,10 +100,14 @@ func (j *judge) checkLookups(mergedInto map[string]string) {
 	for _, r := range j.Lookups {
 		l := r.Value
 		known[l.ID]++
-		if l.MergedInto != mergedInto[l.ID] {
-			j.fail(IDs, "%s says that %s is merged into %q, and the announcements say %q", r.Hub, l.ID, l.MergedInto, mergedInto[l.ID])
+		want := mergedInto[l.ID]
+		for range len(mergedInto) {
+			want = cmp.Or(mergedInto[want], want)
 		}
-		if scene, ok := j.named[l.ID]; ok && !j.reshaped(l.ID) && scene != sceneAt(j.Scenes, l.Location) {
+		if l.MergedInto != want {
+			j.fail(IDs, "%s says that %s is merged into %q, and the announcements say %q", r.Hub, l.ID, l.MergedInto, want)
+		}
+		if scene, ok := j.named[l.ID]; ok && !j.reshaped(l.ID) && scene != sceneOf(j.Scenes, l.Location, l.Title) {
 			j.fail(IDs, "%s no longer places %s at %s", r.Hub, l.ID, j.Scenes[scene].Name)
 		}
 	}
@@ -130,7 +123,7 @@ func (j *judge) checkLookups(mergedInto map[string]string) {
 
 func (j *judge) reshaped(id string) bool {
 	return slices.ContainsFunc(j.announced, func(c Change) bool {
-		return len(c.To) > 0 && slices.Contains(slices.Concat(c.From, c.To), id)
+		return (c.Type == "merge" || c.Type == "split") && slices.Contains(slices.Concat(c.From, c.To), id)
 	})
 }
 

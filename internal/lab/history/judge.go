@@ -14,12 +14,13 @@ const (
 	Exact    Promise = "exact"    // a ranking is the top k for its producers and cuts
 	Moment   Promise = "moment"   // a cut lies at its epoch's end, and never moves
 	Partial  Promise = "partial"  // a ranking that lacks a cloudlet says so, in every format
+	Counted  Promise = "counted"  // every saved report counts in some ranking, and a late event is announced
 	Lost     Promise = "lost"     // a log that lost counted reports, or has a clone, is not counted
 	IDs      Promise = "ids"      // IDs are stable and never reused, and changes are announced
 	Fixed    Promise = "fixed"    // what is published is the same for every reader, for ever
-	Ruled    Promise = "ruled"    // a confirmed ruling holds, once
+	Ruled    Promise = "ruled"    // a confirmed ruling holds, once, from its own epoch and through any outage
 	ShutOut  Promise = "shut-out" // a revoked key or token gets nothing, and a hidden photo is not served
-	Pictured Promise = "pictured" // an event shows only the photos of its own counted reports, and keeps them
+	Pictured Promise = "pictured" // an event shows only the photos and texts of its own counted reports, and keeps its photos
 	Budget   Promise = "budget"   // no link carries more than its budget
 	Alive    Promise = "alive"    // no node ends unasked
 )
@@ -52,6 +53,9 @@ type Verdict struct {
 	Ties, Announcements int
 	// Photos counts each hub's photos in each ranking, and Probes the requests for what was banned.
 	Photos, Probes int
+	// Texts counts the sample texts that were traced, Returns the closed events that
+	// came back, and Belated the events that were announced as late.
+	Texts, Returns, Belated int
 	// Streamed counts the rankings that came by stream, and Originals the full-size photos that were served.
 	Streamed, Originals int
 	// Delays, in rising order, are from an epoch's end to the first reading of it,
@@ -62,7 +66,9 @@ type Verdict struct {
 }
 
 type judge struct {
+	// Record is the whole record, less the answers that a restore took back.
 	*Record
+	whole   *Record
 	verdict Verdict
 	// logs are by cloudlet, oldest first.
 	logs map[string][]*log
@@ -75,19 +81,21 @@ type judge struct {
 
 // Judge checks a record against every promise.
 func Judge(r *Record) Verdict {
-	j := &judge{Record: r}
-	j.rebuildLogs()
-	j.rebuildLedger()
+	j := rebuild(r)
+	j.checkRestores()
 	j.checkCoverage()
 	j.checkFormats()
 	j.checkStreams()
 	j.checkRulings()
 	j.checkIDs()
 	j.checkScores()
+	j.checkReportsCount()
+	j.checkBelated()
 	j.checkVerification()
 	j.checkClones()
 	j.checkBans()
 	j.checkPhotos()
+	j.checkQuotes()
 	j.checkPhotosStay()
 	j.checkOriginals()
 	j.checkBudgets()
@@ -99,6 +107,14 @@ func Judge(r *Record) Verdict {
 		j.fail(Alive, "%s", words)
 	}
 	return j.verdict
+}
+
+// rebuild makes the logs and the ledger that the checks work on.
+func rebuild(r *Record) *judge {
+	j := &judge{whole: r, Record: r.surviving()}
+	j.rebuildLogs()
+	j.rebuildLedger()
+	return j
 }
 
 // JudgeLedger makes the checks that hold for any workload. It needs only the

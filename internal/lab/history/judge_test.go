@@ -81,6 +81,63 @@ func enlarge(r *Record, status int, report string) {
 	r.Originals = []Reading[Original]{{"h0", at(86), Original{"url", status, report}}}
 }
 
+// closeLeader closes Alpha as the last epoch begins, and gives it the ranking of its 16 new reporters.
+func closeLeader(r *Record, action string, seconds float64) {
+	ruling := Ruling{Seq: 1, At: at(seconds), FromEpoch: firstEpoch + epochs - 1, Action: action, Events: []string{"E-1"}}
+	r.Rulings, r.Steps[epochs-1].Value.Rulings = []Ruling{ruling}, []Ruling{ruling}
+	events := ranked(r, epochs-1).Events
+	events[0].Score, events[0].Reporters = 8*2*2, 8*2
+	events[0], events[1] = events[1], events[0]
+	events[0].Rank, events[1].Rank = 1, 2
+	r.Settings.K = 3
+	for i := range r.Rankings {
+		list := &ranked(r, i).Events
+		gamma := (*list)[slices.IndexFunc(*list, func(e Event) bool { return e.ID == "E-2" })]
+		gamma.ID, gamma.Rank, gamma.Location = "E-3", 3, &r.Scenes[2].Location
+		*list = append(*list, gamma)
+	}
+	r.Formats, events = nil, ranked(r, epochs-1).Events
+	events[1], events[2] = events[2], events[1]
+	events[1].Rank, events[2].Rank = 2, 3
+	announce(r, Change{Type: "ruling", Ruling: 1})
+}
+
+func reopen(r *Record) { announce(r, Change{Type: "ruling", Ruling: 1, Note: "reported again"}) }
+
+// deny makes the last report at a, which repeats a vote for Alpha, a denial.
+func deny(r *Record) { r.Reports[len(r.Reports)-perEpoch-1].Denies = true }
+
+// insertStep puts a step before the last one.
+func insertStep(r *Record, step Step) {
+	step.Index, r.Steps[epochs-1].Value.Index, r.Holdings[0].Value.Steps = epochs, epochs+1, epochs+1
+	r.Steps = append(r.Steps, Reading[Step]{"h0", at(75), step})
+}
+
+// revise gives the partial epoch a revision with b.
+func revise(r *Record, changes ...Change) {
+	whole := *ranked(r, partialAt+1)
+	whole.Edition, whole.EndsAt, whole.PublishedAt = Edition{firstEpoch + partialAt, 2}, ranked(r, partialAt).EndsAt, at(75)
+	step := Step{Edition: whole.Edition}
+	whole.Producers = nil
+	for _, id := range r.Cloudlets {
+		const cut = (partialAt + 1) * perEpoch
+		whole.Producers = append(whole.Producers, Producer{ID: id, Cut: cut})
+		step.Producers = append(step.Producers, Producer{ID: id, Cut: cut, Earlier: []uint64{cut - perEpoch, cut - 2*perEpoch}})
+	}
+	for _, c := range changes {
+		c.Seq = 1
+		whole.Changes, r.Changes = append(whole.Changes, c), append(r.Changes, Reading[Change]{"h0", at(76), c})
+	}
+	insertStep(r, step)
+	r.Rankings = append(r.Rankings, Reading[Ranking]{"h0", at(76), whole})
+}
+
+// restore takes back the last ranking but one.
+func restore(r *Record) {
+	r.Restores = []Restore{{Backup: at(65), At: at(75)}}
+	r.Steps[epochs-1].Value.Index--
+}
+
 const skipped = "7 rankings equal the centralized computation, but 1 could not be checked"
 
 func TestDoctoredRecords(t *testing.T) {
@@ -160,11 +217,33 @@ func TestDoctoredRecords(t *testing.T) {
 		"a cut-off hub publishes":    {Fixed, func(r *Record) { r.Faults = append(r.Faults, Fault{Isolate, r.Hubs, at(15), at(25)}) }},
 		"the CSV has another score":  {Fixed, func(r *Record) { r.Formats[0].Value.Events[0] = "E-1 1" }},
 		"a confirmed ruling is lost": {Ruled, func(r *Record) { r.Rulings = []Ruling{{Seq: 1, FromEpoch: firstEpoch + 3, Action: Mute}} }},
-		"a resolved event is ranked before that lapses": {Exact, func(r *Record) {
+		"a resolved event is ranked unannounced": {Ruled, func(r *Record) {
 			for _, epoch := range []int{epochs - 2, epochs - 1} {
 				r.Steps[epoch].Value.Rulings = []Ruling{{Seq: 1, FromEpoch: firstEpoch + epochs - 2, Action: Resolve, Events: []string{"E-1"}}}
 			}
 			announce(r, Change{Epoch: firstEpoch + epochs - 1, Type: "ruling", Ruling: 1, Note: "no longer holds"})
+		}},
+
+		"a closed event returns unannounced":     {Ruled, func(r *Record) { closeLeader(r, Resolve, 70.5) }},
+		"a closed event returns with nobody new": {Ruled, func(r *Record) { closeLeader(r, Resolve, 79); reopen(r) }},
+		"a merge lapses":                         {Ruled, func(r *Record) { mergeLeaders(r); reopen(r) }},
+		"a resolved event stays hidden": {Ruled, func(r *Record) {
+			closeLeader(r, Resolve, 70.5)
+			ranked(r, epochs-1).Events = ranked(r, epochs-1).Events[:2]
+		}},
+		"a ruling reaches back": {Exact, func(r *Record) {
+			mergeLeaders(r)
+			r.Steps[epochs-1].Value.Rulings[0].FromEpoch++
+		}},
+		"a denial counts":            {Exact, deny},
+		"a restore is not announced": {IDs, restore},
+		"reports are never counted": {Counted, func(r *Record) {
+			r.Steps[partialAt+1].Value.Producers, ranked(r, partialAt+1).Producers = r.Steps[partialAt+1].Value.Producers[:1], ranked(r, partialAt+1).Producers[:1]
+		}},
+		"a late event is not announced": {Counted, func(r *Record) { revise(r); ranked(r, partialAt).Events = ranked(r, partialAt).Events[:1] }},
+		"an event is late that was not": {Counted, func(r *Record) { revise(r, Change{Type: "late", To: []string{"E-2"}}) }},
+		"a text is of another event": {Pictured, func(r *Record) {
+			r.Quotes = []Reading[Quote]{{"h0", at(32), Quote{ranked(r, 2).Edition, "E-1", "Fire at Beta"}}}
 		}},
 
 		"a revoked key is counted":          {ShutOut, func(r *Record) { ban(r, Revoked, "a", 45, 55) }},
@@ -219,6 +298,18 @@ func TestSoundRecords(t *testing.T) {
 		"an announced merge": {0, func(r *Record) {
 			mergeLeaders(r)
 			announce(r, Change{Type: "merge", From: []string{"E-1", "E-2"}, To: []string{"E-1"}, Ruling: 1})
+		}},
+		"a learning step":          {0, func(r *Record) { insertStep(r, Step{Type: "learn", Edition: Edition{Epoch: firstEpoch + epochs - 1}}) }},
+		"a revision":               {-1, func(r *Record) { revise(r) }},
+		"a resolved event returns": {0, func(r *Record) { closeLeader(r, Resolve, 70.5); reopen(r) }},
+		"a denial withdraws its vote": {0, func(r *Record) {
+			deny(r)
+			e := &ranked(r, epochs-1).Events[0]
+			e.Score, e.Reporters, e.Disputed = e.Score-2, e.Reporters-1, 1
+		}},
+		"an announced restore": {1, func(r *Record) { restore(r); announce(r, Change{Type: "restore"}) }},
+		"a text of the event": {0, func(r *Record) {
+			r.Quotes = []Reading[Quote]{{"h0", at(32), Quote{ranked(r, 2).Edition, "E-1", "Fire at Alpha"}}}
 		}},
 		"a retired cloudlet is left out":        {0, func(r *Record) { ban(r, Retired, "b", 45, 55); leaveOut(r) }},
 		"a retirement at the cut":               {0, func(r *Record) { ban(r, Retired, "b", 49.5, 55) }},

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -16,8 +15,11 @@ type entry struct {
 	step Step
 	// seen is when a client first read it.
 	seen time.Time
-	// regular is true of the first step of a new highest epoch.
-	regular bool
+	// before is the epoch's previous revision, if it has one.
+	before *Ranking
+	// regular is true of the first ranking of a new highest epoch, and past of one
+	// that follows a higher epoch's.
+	regular, past bool
 }
 
 // agreed returns the earliest reading of each key, and checks that every other is the same.
@@ -41,14 +43,17 @@ func (j *judge) rebuildLedger() {
 	previous, highest := map[int64]*Ranking{}, int64(0)
 	for i, index := range slices.Sorted(maps.Keys(steps)) {
 		step := steps[index].Value
+		if !step.Ranks() && index == i+1 {
+			continue
+		}
 		r, ok := rankings[step.Edition]
 		if !ok || index != i+1 {
 			j.fail(Fixed, "step %d, of %v, has no ranking of its own or follows a gap", index, step.Edition)
 			continue
 		}
 		delete(rankings, step.Edition)
-		e := entry{Ranking: &r.Value, step: step, seen: r.At, regular: step.Epoch > highest}
-		j.checkEdition(e, previous[e.Epoch])
+		e := entry{Ranking: &r.Value, step: step, seen: r.At, before: previous[step.Epoch], regular: step.Epoch > highest, past: step.Epoch < highest}
+		j.checkEdition(e)
 		j.ledger, previous[e.Epoch], highest = append(j.ledger, e), e.Ranking, max(highest, e.Epoch)
 	}
 	for _, edition := range slices.SortedFunc(maps.Keys(rankings), Edition.compare) {
@@ -58,15 +63,17 @@ func (j *judge) rebuildLedger() {
 	j.checkLatest()
 }
 
-// checkEdition checks an entry's place among the others. before is the epoch's previous revision.
-func (j *judge) checkEdition(e entry, before *Ranking) {
+// checkEdition checks an entry's place among the others.
+func (j *judge) checkEdition(e entry) {
 	j.verdict.Rankings++
 	next := 1
-	if before != nil {
+	if before := e.before; before != nil {
 		j.verdict.Revisions++
 		next = before.Revision + 1
 		dropped := slices.ContainsFunc(before.Producers, func(p Producer) bool { return !e.Counts(p.ID) })
-		if dropped || len(e.Producers) <= len(before.Producers) {
+		added := slices.ContainsFunc(e.Producers, func(p Producer) bool { return !before.Counts(p.ID) })
+		// Reports that no ranking has counted need not wait for every other cloudlet.
+		if !added || dropped && !(e.past && slices.ContainsFunc(e.step.Producers, j.bringsUncounted)) {
 			j.fail(Fixed, "%v does not count all the cloudlets of the revision before, and more", e.Edition)
 		}
 	} else if !e.regular {
@@ -83,14 +90,19 @@ func (j *judge) checkEdition(e entry, before *Ranking) {
 	}
 }
 
-// checkAnnouncements checks that /v1/changes is the rankings' changes, in order and without a gap.
+// checkAnnouncements checks that /v1/changes is the rankings' changes, in order, and
+// without a gap but at a restore.
 func (j *judge) checkAnnouncements() {
 	listed := agreed(j, "announcement", j.Changes, func(c Change) uint64 { return c.Seq })
+	var next uint64
+	var last time.Time
 	for _, e := range j.ledger {
 		for _, change := range e.Changes {
-			j.announced = append(j.announced, change)
-			if !reflect.DeepEqual(change, listed[uint64(len(j.announced))].Value) {
-				j.fail(IDs, "%v announces %+v, which is not number %d of /v1/changes", e.Edition, change, len(j.announced))
+			if next++; change.Seq > next && j.restoredBetween(last, e.PublishedAt) {
+				next = change.Seq
+			}
+			if j.announced, last = append(j.announced, change), e.PublishedAt; !reflect.DeepEqual(change, listed[next].Value) {
+				j.fail(IDs, "%v announces %+v, which is not number %d of /v1/changes", e.Edition, change, next)
 			}
 		}
 	}
@@ -111,12 +123,12 @@ func (j *judge) checkLatest() {
 }
 
 func (j *judge) checkOrder(latest []Reading[Edition]) {
-	last := map[string]Edition{}
+	last := map[string]Reading[Edition]{}
 	for _, r := range latest {
-		if r.Value.compare(last[r.Hub]) < 0 {
-			j.fail(Fixed, "%s went back from %v to %v at %s", r.Hub, last[r.Hub], r.Value, clock(r.At))
+		if before := last[r.Hub]; r.Value.compare(before.Value) < 0 && !j.restoredBetween(before.At, r.At) {
+			j.fail(Fixed, "%s went back from %v to %v at %s", r.Hub, before.Value, r.Value, clock(r.At))
 		}
-		last[r.Hub] = r.Value
+		last[r.Hub] = r
 	}
 }
 
@@ -171,38 +183,4 @@ func (j *judge) checkFormats() {
 			j.fail(Fixed, "the %s of %v has other events than its JSON", f.Name, f.Edition)
 		}
 	}
-}
-
-// checkRulings checks that each confirmed ruling is announced, and is in the
-// rules of every later epoch exactly once. A ruling's Note is unique.
-func (j *judge) checkRulings() {
-	for _, ruling := range j.Rulings {
-		announced := false
-		for _, e := range j.ledger {
-			announced = announced || slices.ContainsFunc(e.Changes, func(c Change) bool { return c.Ruling == ruling.Seq })
-			held := slices.DeleteFunc(slices.Clone(e.step.Rulings), func(r Ruling) bool { return r.Note != ruling.Note })
-			due := e.Epoch >= ruling.FromEpoch
-			if due && (!announced || !reflect.DeepEqual(held, []Ruling{ruling})) || !due && e.regular && len(held) > 0 {
-				j.fail(Ruled, "ruling %d holds from epoch %d; %v has it %d times, announced: %t", ruling.Seq, ruling.FromEpoch, e.Edition, len(held), announced)
-				break
-			}
-		}
-	}
-}
-
-// inForce returns a step's rulings, less those that are undone or that the hub
-// has by then announced it could not carry out, or no longer holds.
-func (j *judge) inForce(step Step) (rulings []Ruling) {
-	void := map[uint64]bool{}
-	for _, e := range j.ledger {
-		for _, c := range e.Changes {
-			void[c.Ruling] = void[c.Ruling] || c.Note != "" && e.step.Index <= step.Index
-		}
-	}
-	for _, r := range slices.SortedFunc(slices.Values(step.Rulings), func(a, b Ruling) int { return cmp.Compare(b.Seq, a.Seq) }) {
-		if !void[r.Seq] {
-			void[r.Undoes], rulings = true, append(rulings, r)
-		}
-	}
-	return rulings
 }

@@ -45,6 +45,7 @@ type Record struct {
 	Steps    []Reading[Step]
 	Changes  []Reading[Change]
 	Showings []Reading[Showing]
+	Quotes   []Reading[Quote]
 	// Streamed are all the rankings that the hubs' event streams gave, and Pulses
 	// the last of them whenever a stream showed that it was alive.
 	Streamed []Reading[Ranking]
@@ -60,6 +61,7 @@ type Record struct {
 	Attached bool
 	Faults   []Fault
 	Forks    []Fork
+	Restores []Restore
 	Traffic  []Traffic
 	// Crashes are the last words of nodes that ended unasked.
 	Crashes      []string
@@ -86,6 +88,8 @@ type Report struct {
 	ID, Reporter string
 	// Scene is an index in Record.Scenes.
 	Scene int
+	// Denies means that it says the scene's trouble is not real, or is over.
+	Denies bool `json:",omitempty"`
 	// Form means that it is sent through the citizens' form.
 	Form     bool `json:",omitempty"`
 	Attempts []Attempt

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -10,12 +11,6 @@ import (
 // fewestReporters is the least that a scene needs before its absence is an
 // error: a handful of reports may be taken for chance, and found no event.
 const fewestReporters = 5
-
-// total is an event's part in a ranking, by the contract.
-type total struct {
-	score                uint64
-	reporters, cloudlets int
-}
 
 // checkScores recomputes every ranking, and checks the cuts that it rests on.
 func (j *judge) checkScores() {
@@ -107,16 +102,15 @@ func (j *judge) tally(e entry, c comparison) {
 }
 
 func (j *judge) compare(e entry, logs []*log) (c comparison) {
-	rulings := j.inForce(e.step)
-	totals := map[int]total{}
+	rules, totals := j.rulesOf(e), map[int]*total{}
 	c.recomputed = true
 	for i, p := range e.step.Producers {
 		j.compareCuts(&c, e, p, logs[i])
-		c.recomputed = j.count(totals, p, logs[i], rulings) && c.recomputed
+		c.recomputed = rules.count(totals, p, logs[i], j.closingCuts(&c, e, p, logs[i], rules)) && c.recomputed
 	}
 	if c.recomputed {
-		j.compareRanked(&c, e, totals, rulings)
-		j.compareUnranked(&c, e, totals)
+		j.compareRanked(&c, e, totals, rules)
+		j.compareUnranked(&c, e, totals, rules)
 	}
 	return c
 }
@@ -134,42 +128,6 @@ func (j *judge) compareCuts(c *comparison, e entry, p Producer, l *log) {
 	}
 }
 
-// count adds one cloudlet's votes to the totals, which are by scene. It returns
-// false if a report in the window is unknown.
-func (j *judge) count(totals map[int]total, p Producer, l *log, rulings []Ruling) bool {
-	type voter struct {
-		scene int
-		// A report without a reporter is its own.
-		reporter, report string
-	}
-	muted, countsFor := j.effects(rulings)
-	voted, present := map[voter]bool{}, map[int]bool{}
-	for seq := p.Cut; p.value(seq) > 0; seq-- {
-		s, known := l.saved[seq]
-		if !known {
-			return false
-		}
-		v := voter{scene: s.Scene, reporter: s.Reporter}
-		if s.Reporter == "" {
-			v.report = s.ID
-		}
-		if scene, ruled := countsFor[s.Scene]; ruled {
-			v.scene = scene
-		}
-		if voted[v] || muted[s.Reporter] || v.scene < 0 {
-			continue
-		}
-		t := totals[v.scene]
-		t.score += p.value(seq)
-		t.reporters++
-		if !present[v.scene] {
-			t.cloudlets++
-		}
-		totals[v.scene], voted[v], present[v.scene] = t, true, true
-	}
-	return true
-}
-
 // value is the window less the age of the report at seq, or 1 if nothing fades.
 func (p Producer) value(seq uint64) (value uint64) {
 	if len(p.Earlier) == 0 {
@@ -183,38 +141,24 @@ func (p Producer) value(seq uint64) (value uint64) {
 	return value
 }
 
-// effects returns the muted reporters, and for each scene that a ruling names
-// the scene that its reports count for, or -1 for none.
-func (j *judge) effects(rulings []Ruling) (muted map[string]bool, countsFor map[int]int) {
-	muted, countsFor = map[string]bool{}, map[int]int{}
-	for _, r := range rulings {
-		if r.Action == Mute {
-			muted[r.Reporter] = true
-		}
-		scenes := j.scenesNamed(r.Events)
-		for _, scene := range scenes {
-			switch r.Action {
-			case Merge:
-				countsFor[scene] = scenes[0]
-			case Resolve:
-				countsFor[scene] = -1
-			}
-		}
-	}
-	return muted, countsFor
-}
-
 // compareRanked checks each ranked event, and takes it out of the totals.
-func (j *judge) compareRanked(c *comparison, e entry, totals map[int]total, rulings []Ruling) {
+func (j *judge) compareRanked(c *comparison, e entry, totals map[int]*total, rules effects) {
 	for i, event := range e.Events {
-		scenes := j.scenesOf(event, rulings)
+		scenes := j.scenesOf(event, rules)
 		if len(scenes) == 0 {
-			c.fail(Exact, "%v ranks %s at %v, where nothing happened", e.Edition, event.ID, event.Location)
+			c.fail(Exact, "%v ranks %s (%s) at %v, where nothing happened", e.Edition, event.ID, event.Title, event.Location)
 			continue
 		}
-		want, got := totals[scenes[0]], total{event.Score, event.Reporters, event.Cloudlets}
-		if delete(totals, scenes[0]); got != want || got.score == 0 {
-			c.fail(Exact, "%v gives %s (%s) %+v, and the receipts give %+v", e.Edition, event.ID, j.Scenes[scenes[0]].Name, got, want)
+		want, name := cmp.Or(totals[scenes[0]], &total{}), j.Scenes[scenes[0]].Name
+		delete(totals, scenes[0])
+		got := sum{event.Score, event.Reporters, event.Cloudlets}
+		switch closing, closed := rules.closed[scenes[0]]; {
+		case closed && (want.open.score == 0 || closing.Action == MarkFalse && !closing.returned && want.open.reporters <= want.earlier):
+			c.fail(Ruled, "%v ranks %s (%s), which ruling %d closed, with %d new reporters and %d earlier ones", e.Edition, event.ID, name, closing.Seq, want.open.reporters, want.earlier)
+		case closed && !closing.returned && !e.past:
+			c.fail(Ruled, "%v ranks %s (%s), which ruling %d closed, and its return is not announced", e.Edition, event.ID, name, closing.Seq)
+		case got != want.open || got.score == 0 || !closed && event.Disputed != want.disputed:
+			c.fail(Exact, "%v gives %s (%s) %+v and %d disputed, and the receipts give %+v and %d", e.Edition, event.ID, name, got, event.Disputed, want.open, want.disputed)
 		}
 		if event.Rank != i+1 || i >= j.Settings.K || i > 0 && ahead(event, e.Events[i-1]) {
 			c.fail(Exact, "%v has %s out of order, at rank %d", e.Edition, event.ID, event.Rank)
@@ -228,7 +172,7 @@ func ahead(a, b Event) bool {
 
 // compareUnranked checks that nothing that was left out belongs in the ranking,
 // unless the ranking owns up to something as heavy that it could not resolve.
-func (j *judge) compareUnranked(c *comparison, e entry, totals map[int]total) {
+func (j *judge) compareUnranked(c *comparison, e entry, totals map[int]*total, rules effects) {
 	var last Event
 	if len(e.Events) >= j.Settings.K {
 		last = e.Events[len(e.Events)-1]
@@ -238,13 +182,18 @@ func (j *judge) compareUnranked(c *comparison, e entry, totals map[int]total) {
 		excused = max(excused, u.Score)
 	}
 	for _, scene := range slices.Sorted(maps.Keys(totals)) {
-		t := totals[scene]
+		t, promise := totals[scene].open, Exact
 		if t.score < last.Score || t.score <= excused || t.reporters < fewestReporters {
 			continue
 		}
+		if closing, closed := rules.closed[scene]; closed {
+			if promise = Ruled; closing.Action == MarkFalse && t.reporters <= j.everBefore(closing, rules.group(scene)) {
+				continue
+			}
+		}
 		c.tie = c.tie || t.score == last.Score
 		if t.score > last.Score || j.olderThan(scene, last.ID) {
-			c.fail(Exact, "%v leaves out %s with %+v, and ends with %s at %d", e.Edition, j.Scenes[scene].Name, t, last.ID, last.Score)
+			c.fail(promise, "%v leaves out %s with %+v, and ends with %s at %d", e.Edition, j.Scenes[scene].Name, t, last.ID, last.Score)
 		}
 	}
 }
@@ -252,6 +201,6 @@ func (j *judge) compareUnranked(c *comparison, e entry, totals map[int]total) {
 // olderThan reports whether the scene is known to have had an ID before id was given.
 func (j *judge) olderThan(scene int, id string) bool {
 	return slices.ContainsFunc(j.Lookups, func(r Reading[Lookup]) bool {
-		return serial(r.Value.ID) < serial(id) && sceneAt(j.Scenes, r.Value.Location) == scene && !j.reshaped(r.Value.ID)
+		return serial(r.Value.ID) < serial(id) && sceneOf(j.Scenes, r.Value.Location, r.Value.Title) == scene && !j.reshaped(r.Value.ID)
 	})
 }

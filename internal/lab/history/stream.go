@@ -22,7 +22,7 @@ func (j *judge) checkStreams() {
 	for _, p := range j.Pulses {
 		by := p.At.Add(-streamLag - j.Stall - j.Slack)
 		i := slices.IndexFunc(j.Latest, func(r Reading[Edition]) bool {
-			return r.Hub == p.Hub && r.At.Before(by) && r.Value.compare(p.Value) > 0
+			return r.Hub == p.Hub && r.At.Before(by) && r.Value.compare(p.Value) > 0 && !j.restoredBetween(r.At, p.At)
 		})
 		if i >= 0 {
 			j.fail(Fixed, "the stream of %s was at %v at %s, and it had given %v at %s", p.Hub, p.Value, clock(p.At), j.Latest[i].Value, clock(j.Latest[i].At))

@@ -33,7 +33,7 @@ func (j *judge) checkRecovery() {
 	newest := j.newestRevisions()
 	latest := slices.MaxFunc(j.ledger, func(a, b entry) int { return a.compare(b.Edition) })
 	for epoch := j.ledger[0].Epoch; epoch < latest.Epoch; epoch++ {
-		if _, ok := newest[epoch]; !ok {
+		if _, ok := newest[epoch]; !ok && !j.Lost(epoch) {
 			j.fail(Recovers, "epoch %d was never published", epoch)
 			break
 		}

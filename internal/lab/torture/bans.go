@@ -27,12 +27,14 @@ func (r *run) administer(ctx context.Context) {
 	pause := func() { sleep.For(ctx, time.Duration((1+2*dice.Float64())*float64(r.epoch()))) }
 	for n := 0; ctx.Err() == nil; n++ {
 		pause()
+		r.decisions.RLock()
 		name := fmt.Sprint("viewer-", r.Seed, "-", n)
 		unmade, revoked := history.Ban{Kind: history.Token, Subject: name}, history.Ban{Kind: history.Token, Subject: name}
 		var made struct {
 			Token string `json:"token"`
 		}
 		if unmade.Ends.Sent = time.Now(); !r.post(ctx, "/v1/tokens", name, map[string]string{"name": name, "role": "viewer", "by": author}, &made) {
+			r.decisions.RUnlock()
 			continue
 		}
 		unmade.Ends.Done = time.Now()
@@ -40,6 +42,7 @@ func (r *run) administer(ctx context.Context) {
 		r.hideWhile(ctx, made.Token, pause)
 		r.decide(ctx, &revoked.Begins, http.MethodDelete, "/v1/tokens/"+name+"?by="+author)
 		note(r, &r.record.Bans, unmade, revoked)
+		r.decisions.RUnlock()
 	}
 }
 

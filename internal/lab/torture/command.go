@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -15,49 +16,104 @@ import (
 
 const author = "torture"
 
-// command plays a commander, who makes a ruling and later takes it back.
+// command plays a commander, who makes a ruling or two, and later takes them back.
 func (r *run) command(ctx context.Context) {
 	dice := r.dice(forRulings)
-	ruled := map[string]bool{}
-	pause := func() bool { return sleep.For(ctx, time.Duration((1.5+2*dice.Float64())*float64(r.epoch()))) }
-	for n := 0; pause(); n += 2 {
-		ruling, ok := r.rule(ctx, r.choose(dice, ruled), n)
-		if ok && pause() {
-			r.rule(ctx, history.Ruling{Action: history.Undo, Undoes: ruling.Seq}, n+1)
-		}
+	pause := func() bool { return sleep.For(ctx, time.Duration((1+2*dice.Float64())*float64(r.epoch()))) }
+	// A ruling is chosen under the lock, so that it names no event that a restore has taken back.
+	decide := func(choose func() history.Ruling) (history.Ruling, bool) {
+		r.decisions.RLock()
+		defer r.decisions.RUnlock()
+		return r.rule(ctx, choose())
 	}
-}
-
-// choose names only leading events that no ruling has named, so that
-// the outcome is beyond doubt.
-func (r *run) choose(dice *rand.Rand, ruled map[string]bool) history.Ruling {
-	var ids []string
-	if latest := r.newest(); latest != nil {
-		for _, event := range latest.Events {
-			if !ruled[event.ID] {
-				ids = append(ids, event.ID)
+	for pause() {
+		first, ok := decide(func() history.Ruling { return r.choose(dice) })
+		if !ok {
+			continue
+		}
+		made := []history.Ruling{first}
+		if first.Action == history.Merge && pause() {
+			if outer, ok := decide(func() history.Ruling { return r.nest(first) }); ok {
+				made = append(made, outer)
+			}
+		}
+		for _, i := range dice.Perm(len(made)) {
+			if pause() {
+				decide(func() history.Ruling { return undo(made[i]) })
 			}
 		}
 	}
-	switch roll := dice.IntN(4); {
-	case roll == 0 || len(ids) < 2:
-		return history.Ruling{Action: history.Mute, Reporter: spammer}
-	case roll == 1:
-		ruled[ids[0]] = true
-		return history.Ruling{Action: history.Resolve, Events: ids[:1]}
-	}
-	ruled[ids[0]], ruled[ids[1]] = true, true
-	return history.Ruling{Action: history.Merge, Events: ids[:2]}
 }
 
-func (r *run) rule(ctx context.Context, ruling history.Ruling, n int) (history.Ruling, bool) {
-	ruling.By, ruling.Note = author, fmt.Sprint("ruling-", n)
+// pick returns up to n leading events that suit. No ruling has named them, and no
+// other will, so that the outcome is beyond doubt.
+func (r *run) pick(n int, suits func(scene int) bool) (ids []string, scenes []int) {
+	latest := r.newest()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := 0; latest != nil && i < len(latest.Events) && len(ids) < n; i++ {
+		event := latest.Events[i]
+		if scene := r.record.SceneOf(event); scene >= 0 && !r.ruled[event.ID] && suits(scene) {
+			ids, scenes, r.ruled[event.ID] = append(ids, event.ID), append(scenes, scene), true
+		}
+	}
+	return ids, scenes
+}
+
+func undo(r history.Ruling) history.Ruling {
+	return history.Ruling{Action: history.Undo, Undoes: r.Seq}
+}
+
+func anyScene(int) bool { return true }
+
+var closings = []string{history.Resolve, history.MarkFalse}
+
+// choose returns a ruling without an action if no event suits.
+func (r *run) choose(dice *rand.Rand) history.Ruling {
+	roll := dice.IntN(6)
+	if roll == 0 {
+		return history.Ruling{Action: history.Mute, Reporter: spammer}
+	} else if roll > len(closings) {
+		return r.merge()
+	} else if ids, _ := r.pick(1, anyScene); len(ids) == 1 {
+		return history.Ruling{Action: closings[roll-1], Events: ids}
+	}
+	return history.Ruling{}
+}
+
+// merge makes two events one: those given, and as many others as it takes.
+func (r *run) merge(ids ...string) history.Ruling {
+	others, _ := r.pick(2-len(ids), anyScene)
+	if ids = append(others, ids...); len(ids) < 2 {
+		return history.Ruling{}
+	}
+	return history.Ruling{Action: history.Merge, Events: ids}
+}
+
+// nest merges the survivor of a merge with a third event.
+func (r *run) nest(inner history.Ruling) history.Ruling {
+	if latest := r.newest(); latest != nil && latest.Epoch >= inner.FromEpoch {
+		for _, event := range latest.Events {
+			if slices.Contains(inner.Events, event.ID) {
+				return r.merge(event.ID)
+			}
+		}
+	}
+	return history.Ruling{}
+}
+
+func (r *run) rule(ctx context.Context, ruling history.Ruling) (history.Ruling, bool) {
+	r.mu.Lock()
+	r.rulings++
+	ruling.By, ruling.Note = author, fmt.Sprint("ruling-", r.rulings)
+	r.mu.Unlock()
 	var confirmed history.Ruling
-	if !r.post(ctx, "/v1/rulings", ruling.Note, ruling, &confirmed) {
+	// A ruling that only repeats another is answered with that one.
+	if ruling.Action == "" || !r.post(ctx, "/v1/rulings", ruling.Note, ruling, &confirmed) || confirmed.Note != ruling.Note {
 		return ruling, false
 	}
-	ruling.Seq, ruling.FromEpoch = confirmed.Seq, confirmed.FromEpoch
-	r.say.Printf("ruling %d: %s %v", ruling.Seq, ruling.Action, ruling.Events)
+	ruling.Seq, ruling.At, ruling.FromEpoch = confirmed.Seq, confirmed.At, confirmed.FromEpoch
+	r.say.Printf("ruling %d: %s %v %d", ruling.Seq, ruling.Action, ruling.Events, ruling.Undoes)
 	note(r, &r.record.Rulings, ruling)
 	return ruling, true
 }
@@ -66,9 +122,13 @@ func (r *run) post(ctx context.Context, path, key string, request, answer any) (
 	return r.request(ctx, http.MethodPost, path, key, request, answer)
 }
 
-// request tries the hubs in turn until one confirms it, or refuses it.
+// request tries the hubs in turn until one confirms it, or refuses it. Bytes are
+// sent as they are, and anything else as JSON.
 func (r *run) request(ctx context.Context, method, path, key string, request, answer any) (confirmed bool) {
-	data, _ := json.Marshal(request) // it holds only plain values
+	data, isFile := request.([]byte)
+	if !isFile {
+		data, _ = json.Marshal(request) // it holds only plain values
+	}
 	for i := len(key); ; i++ {
 		hub := r.readers[i%len(r.readers)]
 		header := bearer(r.cluster.Token)

@@ -28,6 +28,9 @@ var kinds = []kind{
 	{name: "rekey", part: cloudlet, epochs: 1, inflict: (*rig).rekey},
 
 	{name: "cut", part: uplink, epochs: 8, inflict: shaped(cut)},
+	{name: "long-cut", part: uplink, epochs: 14, inflict: (*rig).cutLong},
+	{name: "cut-and-load", part: uplink, epochs: 5, inflict: (*rig).cutAndLoad},
+	{name: "close-and-cut", part: uplink, epochs: 4, inflict: (*rig).closeAndCut},
 	{name: "deaf", part: uplink, epochs: 3, inflict: (*rig).deafen},
 	{name: "flap", part: uplink, epochs: 4, inflict: repeated(shaped(cut))},
 	{name: "slow", part: uplink, epochs: 4, inflict: shaped(func(s *netem.Shape) { s.Kbps = 20 })},
@@ -48,6 +51,7 @@ var kinds = []kind{
 	{name: "hub-clock", part: hub, replicated: true, clock: true, epochs: 5, inflict: (*rig).setHubClock},
 	{name: "hub-empty", part: hub, replicated: true, epochs: 2, inflict: hubDisk(false)},
 	{name: "hub-rollback", part: hub, replicated: true, epochs: 4, inflict: hubDisk(true)},
+	{name: "restore", part: hub, alone: true, epochs: 4, inflict: (*rig).restoreHubs},
 }
 
 type inflicter = func(*rig, context.Context, blow) error

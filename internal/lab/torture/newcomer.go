@@ -26,6 +26,8 @@ func (g *rig) welcome(ctx context.Context) {
 	if !sleep.For(ctx, g.For/3) {
 		return
 	}
+	g.decisions.RLock()
+	defer g.decisions.RUnlock()
 	n := g.newcomer
 	ban := history.Ban{Kind: history.Retired, Subject: n.ID}
 	g.say.Printf("enrolling %s", n.ID)

@@ -45,6 +45,8 @@ type kind struct {
 	aim  aim
 	// replicated means that it needs several hubs, and clock a binary from package wallclock.
 	replicated, clock bool
+	// alone means that it strikes every hub, and waits until nothing else changes the ledger.
+	alone bool
 	// epochs is the longest that it is planned to last.
 	epochs float64
 	// inflict returns once the fault is over.
@@ -161,6 +163,13 @@ func (g *rig) strike(ctx context.Context, k kind, b blow, lanes []lane, start ti
 	if !sleep.Until(ctx, start) {
 		return
 	}
+	if k.alone {
+		g.decisions.Lock()
+		defer g.decisions.Unlock()
+	} else if k.part != uplink {
+		g.decisions.RLock()
+		defer g.decisions.RUnlock()
+	}
 	if k.aim == leaderAtCut {
 		b.node = g.leader(ctx)
 	}
@@ -169,6 +178,9 @@ func (g *rig) strike(ctx context.Context, k kind, b blow, lanes []lane, start ti
 	id := g.process(k.part, b.node).ID
 	g.say.Printf("%s at %s for %v", k.name, id, b.length.Round(100*time.Millisecond))
 	fault := history.Fault{Kind: k.name, Nodes: []string{id}, From: time.Now()}
+	if k.alone {
+		fault.Nodes = g.record.Hubs
+	}
 	if err := k.inflict(g, ctx, b); err != nil {
 		g.say.Printf("%s at %s could not be carried out: %v", k.name, id, err)
 	}

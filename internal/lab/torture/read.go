@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strconv"
+	"strings"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -78,6 +80,7 @@ func hear[T any](r *reader, list *[]history.Reading[T], value T) {
 func (r *reader) inspect(ctx context.Context) {
 	for sleep.For(ctx, sweepEvery/2) {
 		_ = r.readPhotos(ctx, "latest", false) // it is asked again
+		r.readTexts(ctx)
 		r.repeatProbes(ctx)
 	}
 }
@@ -130,12 +133,12 @@ func (r *reader) sweep(ctx context.Context, again bool) (held history.Holding, e
 	}
 	for _, step := range steps.Steps {
 		which := fmt.Sprintf("%d?revision=%d", step.Epoch, step.Revision)
-		if again || !r.hasRead(step.Edition) {
+		if step.Ranks() && (again || !r.hasRead(step.Edition)) {
 			if _, err := r.readRanking(ctx, which); err != nil {
 				return held, err
 			}
 		}
-		if again {
+		if step.Ranks() && again {
 			if err := r.readPhotos(ctx, which, true); err != nil {
 				return held, err
 			}
@@ -174,17 +177,31 @@ func (r *run) readAllAgain(ctx context.Context) {
 		}
 	}
 	for _, reader := range r.readers {
-		for n := 1; ctx.Err() == nil; {
-			var lookup history.Lookup
-			if err := reader.get(ctx, fmt.Sprint("/v1/events/E-", n), &lookup); errors.Is(err, errNotFound) {
-				break
-			} else if err != nil {
-				sleep.For(ctx, poll)
-				continue
-			}
-			hear(reader, &r.record.Lookups, lookup)
-			n++
+		reader.lookUpAll(ctx)
+	}
+}
+
+// lookUpAll goes on past the highest ID that was ranked, since a restore leaves gaps.
+func (r *reader) lookUpAll(ctx context.Context) {
+	highest := 0
+	for _, reading := range r.record.Rankings {
+		for _, event := range reading.Value.Events {
+			n, _ := strconv.Atoi(strings.TrimPrefix(event.ID, "E-")) // the judge objects to an ID that it cannot look up
+			highest = max(highest, n)
 		}
+	}
+	for n := 1; ctx.Err() == nil; {
+		var lookup history.Lookup
+		switch err := r.get(ctx, fmt.Sprint("/v1/events/E-", n), &lookup); {
+		case err == nil:
+			hear(r, &r.record.Lookups, lookup)
+		case !errors.Is(err, errNotFound):
+			sleep.For(ctx, poll)
+			continue
+		case n > highest:
+			return
+		}
+		n++
 	}
 }
 
@@ -208,7 +225,9 @@ func (r *reader) owes() (n int) {
 	}
 	for epoch := first; epoch < r.latest.Epoch; epoch++ {
 		ranking := newest[epoch]
-		if ranking == nil {
+		if r.record.Lost(epoch) {
+			continue
+		} else if ranking == nil {
 			n++
 		} else if from, to := r.record.RevisionWindow(ranking.PublishedAt); ranking.Revisable() && from.After(r.record.Calm) && time.Now().Before(to.Add(sweepEvery)) {
 			n++

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"mime/multipart"
 	"net/http"
 	"slices"
@@ -55,24 +56,34 @@ func (r *run) load(ctx, finish context.Context) {
 		if !sleep.Until(ctx, next) {
 			return
 		}
-		r.record.Stall = max(r.record.Stall, time.Since(next))
 		scenes := c.next(next)
 		r.mu.Lock()
-		reporter, d := c.reporter(), r.desks[c.cloudlet(scenes[0], len(r.desks))]
+		r.record.Stall = max(r.record.Stall, time.Since(next))
+		reporter, desks, quiet := c.reporter(), r.desks, maps.Clone(r.quiet)
 		r.mu.Unlock()
-		if clone, heads := d.clone.Load(), c.dice.IntN(2) == 0; clone != nil && heads {
-			d = clone
-		}
+		common, heads := desks[c.cloudlet(scenes[0], len(desks))], c.dice.IntN(2) == 0
 		for _, scene := range scenes {
 			n++
-			report, manner := &history.Report{Cloudlet: d.cloudlet, ID: fmt.Sprintf(reportID, n), Reporter: reporter, Scene: scene}, c.dice.IntN(manners)
-			if report.Form = n%byForm == 0; report.Form {
+			d, manner, denies := common, c.dice.IntN(manners), c.dice.Float64() < r.Denials
+			if isLocal(scene) {
+				d = desks[r.home(scene)]
+			}
+			if clone := d.clone.Load(); clone != nil && heads {
+				d = clone
+			}
+			report := &history.Report{Cloudlet: d.cloudlet, ID: fmt.Sprintf(reportID, n), Reporter: reporter, Scene: scene, Denies: denies}
+			if report.Form = n%byForm == 0 && isPinned(scene); report.Form {
 				report.Reporter = formName(cmp.Or(reporter, report.ID))
 			}
-			senders.Go(func() { r.deliver(finish, d, report, manner) })
+			if !quiet[scene] {
+				senders.Go(func() { r.deliver(finish, d, report, manner) })
+			}
 		}
 	}
 }
+
+// home returns the cloudlet that hears a local scene. It is never the newcomer.
+func (r *run) home(scene int) int { return scene / 3 % len(r.cluster.Cloudlets) }
 
 // The manners of sending. All the others are plain.
 const (

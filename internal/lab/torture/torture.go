@@ -38,6 +38,8 @@ type Load struct {
 	For time.Duration
 	// Rate is in reports a second.
 	Rate float64
+	// Denials is the share of reports that deny their scene's trouble.
+	Denials float64
 	// Skew and Slack are as in history.Record.
 	Skew, Slack time.Duration
 	// Progress is told of each fault and phase.
@@ -52,12 +54,21 @@ type run struct {
 	say     *log.Logger
 	readers []*reader
 
+	// decisions is held for reading by whatever changes the ledger, and for
+	// writing from a backup until its restore.
+	decisions sync.RWMutex
+
 	mu     sync.Mutex
 	record *history.Record
 	desks  []*desk
 	probes []probe
 	// wanted lists the previews whose full-size photo has been asked for.
 	wanted []string
+	// ruled holds the IDs that rulings have named, and quiet the scenes that nobody reports for now.
+	ruled map[string]bool
+	quiet map[int]bool
+	// rulings counts those that were sent.
+	rulings int
 }
 
 // Attach loads and records a running cluster that holds no reports yet. It
@@ -77,6 +88,7 @@ func newRun(ctx context.Context, c *cluster.Cluster, load Load) (*run, error) {
 	}
 	r := &run{
 		Load: load, cluster: c, say: log.New(load.Progress, "", log.Ltime|log.Lmicroseconds|log.LUTC),
+		ruled: map[string]bool{}, quiet: map[int]bool{},
 		client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
 		record: &history.Record{Seed: load.Seed, Skew: load.Skew, Slack: load.Slack, Scenes: scenes()},
 	}
@@ -140,7 +152,9 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	clients.Go(func() { r.administer(disturbing) })
 	disturb(disturbing)
 	stop()
+	r.mu.Lock()
 	r.record.Calm = time.Now()
+	r.mu.Unlock()
 	r.say.Print("the faults have stopped")
 	r.awaitRecovery(whole)
 	r.record.Ended = time.Now()
@@ -158,13 +172,23 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	return r.record, ctx.Err()
 }
 
-// awaitRecovery returns once no hub has anything left to publish. It is patient
+// awaitRecovery returns once no hub has anything left to publish or to count. It is patient
 // for as long as that keeps shrinking.
 func (r *run) awaitRecovery(ctx context.Context) {
+	fewest := math.MaxInt
 	for least, shrank := math.MaxInt, time.Now(); least > 0 && time.Since(shrank) < patience && sleep.For(ctx, poll); {
 		owed := 0
 		for _, reader := range r.readers {
 			owed += reader.owes()
+		}
+		if owed == 0 && sleep.For(ctx, sweepEvery) {
+			r.mu.Lock()
+			uncounted := r.record.Uncounted()
+			r.mu.Unlock()
+			if uncounted < fewest {
+				fewest, shrank = uncounted, time.Now()
+			}
+			owed = min(uncounted, 1)
 		}
 		if owed < least {
 			least, shrank = owed, time.Now()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"crest/internal/lab/history"
+	"crest/internal/lab/picture"
 )
 
 const (
@@ -24,7 +25,16 @@ const (
 	phone = "555-0142"
 )
 
-var happenings = []string{"Fire at %s", "Gas leak at %s", "People trapped at %s", "Ambulance needed at %s"}
+var (
+	happenings = []string{"Fire at %s", "Gas leak at %s", "People trapped at %s", "Ambulance needed at %s"}
+	denials    = []string{"There is no fire at %s", "There is no gas leak at %s", "Nobody is trapped at %s", "No ambulance needed at %s"}
+)
+
+// isLocal reports whether only one cloudlet hears a scene, which is true of every third.
+func isLocal(scene int) bool { return scene%3 == 0 }
+
+// isPinned reports whether a scene's reports have a position. The others' have only its name.
+func isPinned(scene int) bool { return scene%9 != 0 }
 
 // scenes returns the true events. Their names differ in at least two syllables.
 func scenes() (all []history.Scene) {
@@ -107,10 +117,10 @@ func (c *crowd) cloudlet(scene, cloudlets int) int {
 
 // content is the body of a report.
 type content struct {
-	ID       string           `json:"id"`
-	Reporter string           `json:"reporter,omitempty"`
-	Text     string           `json:"text"`
-	Location history.Location `json:"location"`
+	ID       string            `json:"id"`
+	Reporter string            `json:"reporter,omitempty"`
+	Text     string            `json:"text"`
+	Location *history.Location `json:"location"`
 }
 
 // contentOf makes a report's body, the same each time. Altered, it tells of another scene.
@@ -122,11 +132,18 @@ func contentOf(r *history.Report, all []history.Scene, altered bool) (c content,
 	var seed [32]byte
 	copy(seed[:], r.ID)
 	dice := rand.New(rand.NewChaCha8(seed))
-	c = content{ID: r.ID, Reporter: r.Reporter, Text: fmt.Sprintf(happenings[index%len(happenings)], all[index].Name), Location: all[index].Location}
-	c.Location.Lat += (dice.Float64() - 0.5) * pinDegrees
-	c.Location.Lon += (dice.Float64() - 0.5) * pinDegrees
+	wordings := happenings
+	if r.Denies {
+		wordings = denials
+	}
+	c = content{ID: r.ID, Reporter: r.Reporter, Text: fmt.Sprintf(wordings[index%len(wordings)], all[index].Name)}
+	if at := all[index].Location; isPinned(r.Scene) {
+		c.Location = &history.Location{Lat: at.Lat + (dice.Float64()-0.5)*pinDegrees, Lon: at.Lon + (dice.Float64()-0.5)*pinDegrees}
+	}
 	if dice.IntN(50) == 0 {
-		photo = picture(dice, r.ID)
+		var number int
+		_, _ = fmt.Sscanf(r.ID, reportID, &number) // load made the id
+		photo = picture.Draw(dice, number)
 	}
 	if dice.IntN(2) == 0 {
 		c.Text += ", call " + phone

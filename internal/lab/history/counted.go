@@ -1,0 +1,107 @@
+package history
+
+import (
+	"slices"
+	"time"
+)
+
+// Uncounted returns how many saved reports still wait for a ranking that counts them.
+func (r *Record) Uncounted() (n int) {
+	for _, seqs := range rebuild(r).uncounted() {
+		n += len(seqs)
+	}
+	return n
+}
+
+// checkReportsCount checks that each saved report is in the window of some ranking
+// that counts its cloudlet.
+func (j *judge) checkReportsCount() {
+	uncounted := j.uncounted()
+	for _, id := range j.Cloudlets {
+		for _, l := range j.logs[id] {
+			if seqs := uncounted[l]; len(seqs) > 0 {
+				first, last := slices.Min(seqs), slices.Max(seqs)
+				j.fail(Counted, "no ranking counts %d reports of %s, from seq %d, saved at %s, to seq %d, saved at %s",
+					len(seqs), id, first, clock(l.saved[first].confirmed), last, clock(l.saved[last].confirmed))
+			}
+		}
+	}
+}
+
+// uncounted looks at the reports that were saved before the faults stopped, in
+// each log that was still in service then.
+func (j *judge) uncounted() map[*log][]uint64 {
+	missed := map[*log][]uint64{}
+	for id, logs := range j.logs {
+		for _, l := range logs {
+			if l.Clone || !l.replaced.IsZero() {
+				continue
+			}
+			counted := j.countedIn(l)
+			for seq, s := range l.saved {
+				_, retired := j.banned(Retired, id, s.sent.Add(-j.epsilon()), s.confirmed.Add(j.Settings.Epoch()+j.epsilon()))
+				if !counted[seq] && seq > l.Shared && s.confirmed.Before(j.Calm) && !retired {
+					missed[l] = append(missed[l], seq)
+				}
+			}
+		}
+	}
+	return missed
+}
+
+// countedIn includes the rankings that a restore took back, since they were published.
+func (j *judge) countedIn(l *log) map[uint64]bool {
+	counted := map[uint64]bool{}
+	for _, r := range j.whole.Steps {
+		if end := time.UnixMilli((r.Value.Epoch + 1) * j.Settings.EpochMs); !r.Value.Ranks() || r.At.Before(l.At) || end.Before(l.At.Add(-j.epsilon())) {
+			continue
+		}
+		for _, p := range r.Value.Producers {
+			for seq := min(p.Cut, l.head); p.ID == l.Cloudlet && p.value(seq) > 0; seq-- {
+				counted[seq] = true
+			}
+		}
+	}
+	return counted
+}
+
+// bringsUncounted reports whether a producer's window has a report that is in none of the ledger so far.
+func (j *judge) bringsUncounted(p Producer) bool {
+	for seq := p.Cut; p.value(seq) > 0; seq-- {
+		counts := func(other Producer) bool { return other.ID == p.ID && seq <= other.Cut && other.value(seq) > 0 }
+		if !slices.ContainsFunc(j.ledger, func(e entry) bool { return slices.ContainsFunc(e.step.Producers, counts) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkBelated checks that a past ranking announces the events that it brings in,
+// and no others. A late epoch's events are new if no ranking has had them.
+func (j *judge) checkBelated() {
+	ranked := map[string]bool{}
+	for _, e := range j.ledger {
+		var announced []string
+		for _, c := range e.Changes {
+			if c.Type == "late" {
+				announced = append(announced, c.To...)
+			}
+		}
+		j.verdict.Belated += len(announced)
+		for _, id := range announced {
+			if e.regular || !e.lists(id) || e.before != nil && e.before.lists(id) {
+				j.fail(Counted, "%v announces %s as late, and does not bring it in", e.Edition, id)
+			}
+		}
+		for _, event := range e.Events {
+			brought := e.before != nil && !e.before.lists(event.ID) || !ranked[event.ID]
+			if ranked[event.ID] = true; e.past && brought && !slices.Contains(announced, event.ID) {
+				j.fail(Counted, "%v brings %s into a past ranking, and does not announce it as late", e.Edition, event.ID)
+			}
+		}
+	}
+}
+
+func (r *Ranking) lists(id string) bool {
+	return slices.ContainsFunc(r.Events, func(e Event) bool { return e.ID == id })
+}

@@ -1,0 +1,150 @@
+package history
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"time"
+)
+
+// checkRulings checks that each confirmed ruling is announced, is in the rules of
+// every later epoch exactly once, and never lapses. A ruling's Note is unique.
+func (j *judge) checkRulings() {
+	for _, ruling := range j.Rulings {
+		announced, returns := false, 0
+		for _, e := range j.ledger {
+			for _, c := range e.Changes {
+				announced = announced || c.Ruling == ruling.Seq
+				if c.Ruling == ruling.Seq && c.Note != "" {
+					returns++
+					j.checkNote(e, c, ruling, returns)
+				}
+			}
+			held := slices.DeleteFunc(slices.Clone(e.step.Rulings), func(r Ruling) bool { return r.Note != ruling.Note })
+			if e.Epoch >= ruling.FromEpoch && (!announced || !reflect.DeepEqual(held, []Ruling{ruling})) {
+				j.fail(Ruled, "ruling %d holds from epoch %d; %v has it %d times, announced: %t", ruling.Seq, ruling.FromEpoch, e.Edition, len(held), announced)
+				break
+			}
+		}
+	}
+}
+
+// checkNote checks the nth announcement with a note about a ruling. Rulings name only events
+// that were just ranked, so the one good reason is that a closed event is back.
+func (j *judge) checkNote(e entry, c Change, ruling Ruling, n int) {
+	back := slices.ContainsFunc(e.Events, func(event Event) bool { return slices.Contains(ruling.Events, event.ID) })
+	if ruling.closes() && back && n == 1 {
+		j.verdict.Returns++
+		return
+	}
+	j.fail(Ruled, "%v says of ruling %d (%s %v): %s", e.Edition, ruling.Seq, ruling.Action, ruling.Events, c.Note)
+}
+
+func (r Ruling) closes() bool { return r.Action == Resolve || r.Action == MarkFalse }
+
+// effects is what the rulings of one epoch do to the scenes.
+type effects struct {
+	muted map[string]bool
+	// merged gives, for each scene that a merge names, all the scenes of its event.
+	merged map[int][]int
+	// closed is by the first scene of the event.
+	closed map[int]closing
+}
+
+type closing struct {
+	Ruling
+	// returned means that the event's return has been announced.
+	returned bool
+}
+
+// group returns the scenes that count as one with this one. The first stands for all.
+func (f effects) group(scene int) []int {
+	if scenes, ok := f.merged[scene]; ok {
+		return scenes
+	}
+	return []int{scene}
+}
+
+// rulesOf applies the rulings that hold in a ranking's epoch, whichever its step lists.
+func (j *judge) rulesOf(e entry) effects {
+	f, undone := effects{map[string]bool{}, map[int][]int{}, map[int]closing{}}, map[uint64]bool{}
+	for _, r := range slices.SortedFunc(slices.Values(e.step.Rulings), func(a, b Ruling) int { return cmp.Compare(b.Seq, a.Seq) }) {
+		if undone[r.Seq] || r.FromEpoch > e.Epoch {
+			continue
+		}
+		var scenes []int
+		for _, id := range r.Events {
+			if scene, ok := j.named[id]; ok {
+				scenes = append(scenes, f.group(scene)...)
+			}
+		}
+		switch undone[r.Undoes] = true; {
+		case r.Action == Mute:
+			f.muted[r.Reporter] = true
+		case r.Action == Merge:
+			scenes = slices.Compact(slices.Sorted(slices.Values(scenes)))
+			for _, scene := range scenes {
+				f.merged[scene] = scenes
+			}
+		case r.closes() && len(scenes) > 0:
+			f.closed[scenes[0]] = closing{r, j.returnedBy(r, e)}
+		}
+	}
+	return f
+}
+
+func (j *judge) returnedBy(r Ruling, e entry) bool {
+	return slices.ContainsFunc(j.ledger, func(earlier entry) bool {
+		return earlier.step.Index <= e.step.Index && slices.ContainsFunc(earlier.Changes, func(c Change) bool { return c.Ruling == r.Seq && c.Note != "" })
+	})
+}
+
+// scenesOf returns the scenes that a ranked event stands for: those of a merge
+// that holds its ID, or else the one that it describes.
+func (j *judge) scenesOf(event Event, rules effects) []int {
+	if scene, ok := j.named[event.ID]; ok && rules.merged[scene] != nil {
+		return rules.merged[scene]
+	}
+	if scene := j.SceneOf(event); scene >= 0 {
+		return rules.group(scene)
+	}
+	return nil
+}
+
+// closingCuts returns, by closed scene, the last report that a cloudlet saved before
+// the ruling. It takes the step's word where that is right to within ε.
+func (j *judge) closingCuts(c *comparison, e entry, p Producer, l *log, rules effects) map[int]uint64 {
+	cuts := map[int]uint64{}
+	for scene, ruling := range rules.closed {
+		cut, named := p.Closed[ruling.Seq]
+		if !named {
+			cut = l.cutAt(ruling.At)
+		} else if seq, by := l.misplaced(cut, ruling.At); by > j.epsilon() {
+			c.fail(Moment, "%v cuts %s at %d for ruling %d, which puts seq %d on the wrong side by %v", e.Edition, p.ID, cut, ruling.Seq, seq, by.Round(time.Millisecond))
+		}
+		cuts[scene] = cut
+	}
+	return cuts
+}
+
+func (l *log) cutAt(t time.Time) (cut uint64) {
+	for seq, s := range l.saved {
+		if s.confirmed.Before(t) {
+			cut = max(cut, seq)
+		}
+	}
+	return cut
+}
+
+// everBefore counts the reports of the scenes that a ruling may have taken for the
+// earlier ones. New reporters who outnumber these outnumber them by any count.
+func (j *judge) everBefore(ruling closing, scenes []int) (n int) {
+	window := time.Duration(j.Settings.Window+1) * j.Settings.Epoch()
+	for _, r := range j.Reports {
+		if slices.Contains(scenes, r.Scene) && len(r.Attempts) > 0 && r.Attempts[0].Sent.Before(ruling.At.Add(j.epsilon())) &&
+			(j.Settings.Window == 0 || r.Attempts[0].Done.After(ruling.At.Add(-window)) || r.Attempts[0].Open()) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,58 @@
+package history
+
+// sum is an event's part in a ranking, by the contract.
+type sum struct {
+	score                uint64
+	reporters, cloudlets int
+}
+
+// total is what the receipts say of an event.
+type total struct {
+	// open leaves out the earlier reporters, whose reports a ruling has closed.
+	open              sum
+	earlier, disputed int
+}
+
+// count adds one cloudlet's votes to the totals, which are by each event's first
+// scene. It returns false if a report in the window is unknown.
+func (f effects) count(totals map[int]*total, p Producer, l *log, closedAt map[int]uint64) bool {
+	type voter struct {
+		scene int
+		// A report without a reporter is its own.
+		reporter, report string
+	}
+	newest, closed := map[voter]uint64{}, map[voter]bool{}
+	for seq := p.Cut; p.value(seq) > 0; seq-- {
+		s, known := l.saved[seq]
+		if !known {
+			return false
+		}
+		v := voter{scene: f.group(s.Scene)[0], reporter: s.Reporter}
+		if s.Reporter == "" {
+			v.report = s.ID
+		}
+		if !f.muted[s.Reporter] {
+			newest[v], closed[v] = max(newest[v], seq), closed[v] || seq <= closedAt[v.scene] && !s.Denies
+		}
+	}
+	present := map[int]bool{}
+	for v, seq := range newest {
+		if totals[v.scene] == nil {
+			totals[v.scene] = &total{}
+		}
+		switch t := totals[v.scene]; {
+		case l.saved[seq].Denies:
+			t.disputed++
+		case closed[v]:
+			t.earlier++
+		default:
+			t.open.score += p.value(seq)
+			t.open.reporters++
+			present[v.scene] = true
+		}
+	}
+	for scene := range present {
+		totals[scene].open.cloudlets++
+	}
+	return true
+}
