@@ -12,7 +12,7 @@ import (
 )
 
 // wantLate requires a scene whose reports have all faded to be counted in a past
-// ranking, to be announced, and to have its photo and text.
+// ranking, to be announced, and to be on the board with its photo and text.
 func (r *rig) wantLate(s scene, people uint64) {
 	r.Helper()
 	var id string
@@ -27,6 +27,20 @@ func (r *rig) wantLate(s scene, people uint64) {
 		r.Errorf("%s is not announced as late: %+v", id, told)
 	}
 	r.wantShown(id, s)
+	type lateEvent struct {
+		ID      string
+		Photos  []ranking.Photo
+		Samples []struct{ Text string }
+	}
+	listed := get[struct{ Events []lateEvent }](r, "/v1/late").Events
+	if len(listed) != 1 || listed[0].ID != id || len(listed[0].Photos) == 0 || len(listed[0].Samples) == 0 {
+		r.Errorf("the board's late events are %+v, want %s with a photo and a text", listed, id)
+	}
+}
+
+func (r *rig) backlog() ranking.Backlog {
+	r.Helper()
+	return get[struct{ Backlog ranking.Backlog }](r, "/v1/status").Backlog
 }
 
 // earlyInAnEpoch waits for an epoch of the given length to begin, so that what the test sends next has one age.
@@ -55,6 +69,10 @@ func (r *rig) everyReportCounts() {
 			}
 		}
 		return len(counted) == len(r.sent)
+	})
+	r.until("the status shows no backlog", func() bool {
+		backlog := r.backlog()
+		return backlog.Epochs == 0 && len(backlog.Cloudlets) == 0
 	})
 }
 
@@ -103,6 +121,9 @@ func TestEveryReportOfOverlappingCutsCounts(t *testing.T) {
 	trickle(outage / 6)
 	healThird := cut(r, third)
 	trickle(outage * 5 / 6)
+	if backlog := r.backlog(); len(backlog.Cloudlets) != 2 {
+		t.Errorf("with two cloudlets away, the status gives the backlog %+v", backlog)
+	}
 	healFar()
 	trickle(outage / 6)
 	healThird()

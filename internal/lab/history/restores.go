@@ -101,7 +101,8 @@ func (j *judge) checkRestores() {
 		}
 		for _, r := range j.Lookups {
 			l := r.Value
-			if scene, ok := named[l.ID]; ok && !j.everMerged(l.ID) && scene != sceneOf(j.Scenes, l.Location, l.Title) {
+			now := sceneOf(j.Scenes, l.Location, l.Title) // an ID that was lost describes nothing
+			if scene, ok := named[l.ID]; ok && now >= 0 && now != scene && !j.everMerged(l.ID) {
 				j.fail(IDs, "%s stood for another event before the restore at %s", l.ID, clock(restore.At))
 			}
 		}
