@@ -215,9 +215,11 @@ export class Board {
         this.hub.get("/v1/late"),
         this.previous ?? (latest && this.rankingOf(latest.epoch - 1)),
       ]);
+      // A restore may have taken back announcements that this board knows.
+      const all = changes.some((c) => c.type === "restore") ? await this.changesAfter(0) : [...known, ...changes];
       if (turn < this.#fetched) return;
       this.#fetched = turn;
-      Object.assign(this, { geography, late, changes: [...known, ...changes] }, latest?.epoch === this.latest?.epoch && { previous });
+      Object.assign(this, { geography, late, changes: all }, latest?.epoch === this.latest?.epoch && { previous });
     } catch {
       this.#failed = true;
     }
@@ -225,7 +227,8 @@ export class Board {
   }
 
   #again() {
-    const { view } = document.body.dataset;
+    // Drawing again would take away what somebody is about to copy.
+    const view = getSelection()?.type === "Range" ? undefined : document.body.dataset.view;
     // Texts and photos of late events come in between rankings.
     if (this.#failed || (view === "live" && this.late.length > 0)) {
       this.#failed = false;
