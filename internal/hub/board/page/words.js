@@ -106,7 +106,7 @@ export function whyNot({ reason, into = "", ruling, action, by = "", cloudlets =
     missing: [`It dropped out when ${named} went missing. It may well be going on.`],
     muted: ["It dropped out when ", isolated(by), ` muted a sender (ruling ${ruling}).`],
     withdrawn: ["Its reporters took their word back, or their reports now count for another event."],
-    outscored: [`Outscored: the last ranked event has ${bar.toLocaleString()}.`],
+    outscored: [`Outscored: the last ranked event scores ${bar.toLocaleString()}.`],
     "no-reports": ["No report of it is in the window now."],
   };
   return sentences[reason] ?? [reason];
