@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,6 +56,11 @@ func (h *hub) takeStock() error {
 			return err
 		}
 	}
+	if renewed, err := h.ledger.RenewLexicon(h.clock.now()); err != nil {
+		return err
+	} else if renewed {
+		slog.Info("the lexicon was an earlier release's built-in one, so this release's takes its place")
+	}
 	return h.ledger.Adopt(h.cfg.Cloudlets)
 }
 
@@ -85,7 +91,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, listener.Close()) }()
 
-	remembered := newHistory(h.ledger, h.hubKeys, listener.SignMemo, h.clock.now)
+	remembered := newHistory(h.ledger, slices.Concat(h.hubKeys, h.cfg.FormerKeys), listener.SignMemo, h.clock.now)
 	links := newLinks(listener, remembered)
 	h.links.Store(links)
 	defer h.links.Store(nil)

@@ -46,6 +46,7 @@ func TestDeployments(t *testing.T) {
 			d.useTokens()
 			d.verify()
 		})
+		run(fmt.Sprint(hubs, " hubs after a theft"), func(r *rig) { deploy(r, hubs).replaceStolenHub() })
 		for _, from := range []string{"disk", "backup"} {
 			run(fmt.Sprint(hubs, " hubs of e62e221 from ", from), func(r *rig) { r.upgradeRelease(fmt.Sprint(hubs), from == "backup") })
 			for _, archive := range archives {
@@ -54,6 +55,7 @@ func TestDeployments(t *testing.T) {
 		}
 	}
 	run("settings for separate machines, of format 2", (*rig).upgradeRemote)
+	run("an edited lexicon is kept", (*rig).upgradeOwnWords)
 	run("one machine keeps what is enrolled", (*rig).enrolLocally)
 }
 

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"strings"
 
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/ops/checkup"
 	"crest/internal/ops/client"
 	"crest/internal/ops/cluster"
 )
@@ -32,10 +35,8 @@ func (r *rig) upgradeRelease(name string, fromBackup bool) {
 	r.unpack("e62e221", name)
 	old := &released{rig: r, name: name}
 	must(0, json.Unmarshal(must(os.ReadFile(r.path(name, "facts.json"))), old))
-	r.crest("check", "--dir", name)
-	if fromBackup {
-		r.crest("restore", name+"/ledger.backup", "--dir", name)
-	}
+	must(0, os.WriteFile(r.path("old.yaml"), must(os.ReadFile(r.path(name, "rules.yaml"))), 0o600))
+	r.prepare(name, fromBackup)
 	c := must(cluster.Load(r.path(name)))
 	stop := r.start(c)
 	old.hub = client.New(c.Hubs[0].URL, c.Token)
@@ -46,6 +47,12 @@ func (r *rig) upgradeRelease(name string, fromBackup bool) {
 	old.checkRecord()
 	old.checkPhotos(fromBackup)
 	old.checkTokens()
+	r.checkUpgraded(c, old.hub, !fromBackup)
+	r.crest("rule", "load", "--rules", "old.yaml", "--dir", name)
+	r.checkLexicon(old.hub)
+	if !fromBackup && !bytes.Equal(must(os.ReadFile(r.path(name, "rules.yaml"))), rules.DefaultFile()) {
+		r.Error("rules.yaml is still the old one")
+	}
 	for _, id := range []string{"x", "y", "z"} {
 		r.report(c.Cloudlets[0].URL, id)
 	}
@@ -56,6 +63,60 @@ func (r *rig) upgradeRelease(name string, fromBackup bool) {
 	// Only the steps of an earlier computation may be left unchecked.
 	if out, err := r.try("verify", "--dir", name); err != nil && (!strings.Contains(out, "equal the centralized computation") || strings.Contains(out, " 0 rankings")) {
 		r.Errorf("verify gave %v: %s", err, out)
+	}
+}
+
+// prepare follows the upgrade in docs/deploying.md. A cluster must also run from its old settings.
+func (r *rig) prepare(name string, fromBackup bool) {
+	r.crest("check", "--dir", name)
+	if fromBackup {
+		r.crest("restore", name+"/ledger.backup", "--dir", name)
+		return
+	}
+	r.crest("upgrade", "--dir", name)
+	r.crest("check", "--dir", name)
+}
+
+func (r *rig) checkUpgraded(c *cluster.Cluster, hub *client.Client, newSettings bool) {
+	if r.checkLexicon(hub); !newSettings {
+		return
+	}
+	for _, n := range slices.Concat(c.Cloudlets, c.Mirrors) {
+		if _, err := checkup.Fetch[struct{}](r.Context(), n.URL, c.Token); err == nil {
+			r.Errorf("the admin's token opens the status of %s", n.ID)
+		}
+	}
+	r.eventually("crest status finds no fault", func() bool {
+		_, err := r.try("status", "--dir", c.Dir, "h0", "p0", "p1")
+		return err == nil
+	})
+	if status := must(hub.Get(r.Context(), "/v1/status")); c.ID == "" || !bytes.Contains(status, []byte(c.ID)) {
+		r.Errorf("the folder is of cluster %q, and the hub says %s", c.ID, status)
+	}
+}
+
+func (r *rig) checkLexicon(hub *client.Client) {
+	if !bytes.Equal(must(hub.Document(r.Context(), client.RulesFile)), rules.DefaultFile()) {
+		r.Error("the hubs do not have the built-in lexicon")
+	}
+}
+
+// upgradeOwnWords edits the lexicon that a cluster began with, and has the hub start from that.
+func (r *rig) upgradeOwnWords() {
+	r.unpack("481f85f", "1")
+	first := must(rules.Load(r.path("1/config/rules.json")))
+	first.Lexicon.Kinds[0].Weight = 7
+	if renewed, ok := first.Lexicon.Renewed(); !ok || renewed.Kinds[0].Weight != 7 {
+		r.Error("a lexicon with a weight of its own is not renewed with that weight")
+	}
+	first.Lexicon.Kinds[0].Words = append(first.Lexicon.Kinds[0].Words, "kaputt")
+	must(0, os.WriteFile(r.path("1/config/rules.json"), must(json.Marshal(first)), 0o600))
+	must(0, errors.Join(os.RemoveAll(r.path("1/state/hubs/h0")), os.RemoveAll(r.path("1/config/hubs/h0.witness"))))
+	c := must(cluster.Load(r.path("1")))
+	r.start(c)
+	hub := client.New(c.Hubs[0].URL, c.Token)
+	if r.await(hub, "[p0 p1 p2] [] 6"); !bytes.Contains(must(hub.Document(r.Context(), client.RulesFile)), []byte("kaputt")) {
+		r.Error("a cluster's own word is gone")
 	}
 }
 

@@ -3,6 +3,7 @@ package deploy
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -28,11 +29,11 @@ var archives = []string{"481f85f", "format2"}
 
 func (r *rig) upgrade(archive, name string, fromBackup bool) {
 	r.unpack(archive, name)
-	r.crest("check", "--dir", name)
-	if fromBackup {
-		r.crest("restore", name+"/ledger.backup", "--dir", name)
+	r.prepare(name, fromBackup)
+	c := must(cluster.Load(r.path(name)))
+	if hub := r.carryOn(c); archive == "481f85f" { // the other's lexicon was never released
+		r.checkUpgraded(c, hub, !fromBackup)
 	}
-	r.carryOn(must(cluster.Load(r.path(name))))
 }
 
 // upgradeRemote runs settings files that enclose their keys and rules, as init wrote them for separate machines.
@@ -54,7 +55,7 @@ func (r *rig) upgradeRemote() {
 	}
 }
 
-func (r *rig) carryOn(c *cluster.Cluster) {
+func (r *rig) carryOn(c *cluster.Cluster) *client.Client {
 	r.start(c)
 	hub := client.New(c.Hubs[0].URL, c.Token)
 	if top := r.await(hub, "[p0 p1] [p2] 6").Events[0]; top.ID != "E-1" || top.Title != "Old Bridge" {
@@ -69,6 +70,7 @@ func (r *rig) carryOn(c *cluster.Cluster) {
 	}
 	r.crest("retire", "p2", "--dir", c.Dir)
 	r.await(hub, "[p0 p1] [] 6")
+	return hub
 }
 
 func (r *rig) checkCopies(c *cluster.Cluster, hub *client.Client) {
@@ -78,7 +80,7 @@ func (r *rig) checkCopies(c *cluster.Cluster, hub *client.Client) {
 	})
 	mirror := c.Mirrors[0]
 	r.eventually("the mirror has three reports", func() bool {
-		copied, err := checkup.Fetch[status.Mirror](r.Context(), mirror.URL, c.Token)
+		copied, err := checkup.Fetch[status.Mirror](r.Context(), mirror.URL, cmp.Or(mirror.Token, c.Token))
 		return err == nil && copied.Saved == 3
 	})
 	if tokens := r.crest("token", "list", "--dir", c.Dir); !strings.Contains(tokens, "ops") {

@@ -43,11 +43,28 @@ func (l *Ledger) SetRules(change RulesChange) (RulesReceipt, error) {
 	if change.Places != nil && *change.Places == nil {
 		change.Places = &[]rules.Place{} // as null in JSON, an emptied gazetteer would read as no change
 	}
+	// Nobody who loads an earlier release's built-in file means to keep its words.
+	if file := change.File; file != nil {
+		if lexicon, ok := file.Lexicon.Renewed(); ok {
+			change.File = &RulesFile{Settings: file.Settings, Lexicon: lexicon}
+		}
+	}
 	e, err := l.submit(command{SetRules: &change})
 	if err != nil {
 		return RulesReceipt{}, err
 	}
 	return RulesReceipt{e.fact.RulesSet.Version, e.fact.RulesSet.FromEpoch, !e.repeated}, nil
+}
+
+// RenewLexicon replaces an earlier release's built-in lexicon with this one's, and reports whether it did.
+func (l *Ledger) RenewLexicon(at time.Time) (bool, error) {
+	now, _ := l.NewestRules()
+	lexicon, ok := now.Lexicon.Renewed()
+	if !ok {
+		return false, nil
+	}
+	_, err := l.SetRules(RulesChange{By: "the upgrade", At: at, File: &RulesFile{Settings: now.Settings, Lexicon: lexicon}})
+	return err == nil, err
 }
 
 func (m *memory) decideRules(change RulesChange) (effect, error) {

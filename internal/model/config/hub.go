@@ -40,6 +40,8 @@ type Hub struct {
 	// every hub, this one included. A lone hub has neither.
 	Peer string `json:"peer,omitempty"`
 	Hubs []Peer `json:"hubs,omitempty"`
+	// FormerKeys are hubs' public keys that were replaced. They vouch only for what cloudlets remember.
+	FormerKeys []string `json:"former_keys,omitempty"`
 	// Addresses says how browsers and new cloudlets reach each hub.
 	Addresses []Address `json:"addresses,omitempty"`
 	// Form is where a cloudlet that is enrolled later takes reports, unless it is given another address.

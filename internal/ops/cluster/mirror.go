@@ -49,8 +49,8 @@ func RemoveMirror(dir, id string) (removed Node, err error) {
 
 func hasID(id string) func(Node) bool { return func(n Node) bool { return n.ID == id } }
 
-// editMirror saves what edit does to the cluster and to the cloudlet's settings.
-func editMirror(dir, id string, edit func(*Cluster, Node, *cloudletFile) error) error {
+// editMirror saves what change does to the cluster and to the cloudlet's settings.
+func editMirror(dir, id string, change func(*Cluster, Node, *cloudletFile) error) error {
 	c, err := loadToEdit(dir)
 	if err != nil {
 		return err
@@ -68,7 +68,7 @@ func editMirror(dir, id string, edit func(*Cluster, Node, *cloudletFile) error) 
 	if err := readSettings(c.Cloudlets[i].Config, config.CloudletKind, &settings); err != nil {
 		return err
 	}
-	if err := edit(c, c.Cloudlets[i], &settings); err != nil {
+	if err := change(c, c.Cloudlets[i], &settings); err != nil {
 		return err
 	}
 	if err := replaceJSON(c.Cloudlets[i].Config, settings); err != nil {

@@ -93,10 +93,9 @@ func (w *writer) draftHubs(c *Cluster, rules config.Packed) (hubs []*hubDraft, _
 func (w *writer) placeOnHosts(c *Cluster, hubs []*hubDraft) (err error) {
 	var own *authority.Authority
 	if w.TLS == nil {
-		if own, err = w.newAuthority(); err != nil {
+		if own, err = c.newAuthority(); err != nil {
 			return err
 		}
-		c.Token = authority.NewToken(own.Pin())
 	}
 	taken := map[string]bool{}
 	for i, hub := range hubs {
@@ -111,22 +110,28 @@ func (w *writer) placeOnHosts(c *Cluster, hubs []*hubDraft) (err error) {
 		hub.URL, hub.Link, hub.peer = "https://"+at.reach(0), at.reach(0), at.reach(1)
 		hub.settings = config.Hub{HTTP: at.listen(0), Link: at.listen(0), Peer: at.listen(1), Witness: filepath.Join(w.Witness, hub.ID+".witness"), TLS: w.TLS}
 		if own != nil {
-			chain, key, err := own.Issue(at.name)
-			if err != nil {
+			if hub.settings.TLS, err = certify(own, hub.ID, at.name, &hub.Envelope); err != nil {
 				return err
 			}
-			hub.settings.TLS = &config.TLS{Cert: hub.Enclose(hub.ID+".tls.crt", config.Pack(chain)), Key: hub.Enclose(hub.ID+".tls.key", config.Pack(key))}
 		}
 	}
 	return nil
 }
 
-func (w *writer) newAuthority() (*authority.Authority, error) {
+// newAuthority also gives the cluster a token that names it.
+func (c *Cluster) newAuthority() (*authority.Authority, error) {
 	own, err := authority.New()
 	if err != nil {
 		return nil, err
 	}
-	return own, os.WriteFile(filepath.Join(w.Dir, configDir, authorityFile), own.PEM(), publicMode)
+	c.Token = authority.NewToken(own.Pin())
+	return own, os.WriteFile(c.Authority(), own.PEM(), publicMode)
+}
+
+// certify encloses a new certificate for a hub.
+func certify(own *authority.Authority, id, host string, e *config.Envelope) (*config.TLS, error) {
+	chain, key, err := own.Issue(host)
+	return &config.TLS{Cert: e.Enclose(id+".tls.crt", config.Pack(chain)), Key: e.Enclose(id+".tls.key", config.Pack(key))}, err
 }
 
 // host is a machine, with the first of two ports that a node uses there.

@@ -16,6 +16,10 @@ func Up(ctx context.Context, dir string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	var stale error
+	if !c.Remote {
+		stale = c.whileStopped(c.upgrade)
+	}
 	if err := c.replaceLostPrograms(); err != nil {
 		return err
 	}
@@ -23,6 +27,9 @@ func Up(ctx context.Context, dir string, out io.Writer) error {
 	sup, err := Start(c, Supervision{OnCrash: func(err error) { say.Printf("%v; restarting it", err) }})
 	if err != nil {
 		return err
+	}
+	if stale != nil {
+		say.Printf("The nodes run from an earlier release's settings, since `crest upgrade` fails: %v", stale)
 	}
 	nodes := len(c.Hubs) + len(c.Cloudlets) + len(c.Mirrors)
 	say.Printf("Starting %d nodes. Their logs are in %s.", nodes, c.LogDir())
