@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"crest/internal/model/geo"
-	"crest/internal/model/rules"
 )
 
 // ID names an event for ever. A lower ID is an older event.
@@ -43,11 +42,15 @@ type Catalog struct {
 	Merged map[ID]ID `json:"merged,omitempty"`
 	// Heard holds the Seq of every ruling that has been announced, rising.
 	Heard []uint64 `json:"heard,omitempty"`
+	// Waiting holds the Seq of each split that waits for a missing cloudlet's reports.
+	Waiting []uint64 `json:"waiting,omitempty"`
 	// Orders are the rulings on events that are in force, in the order applied.
 	Orders []Order `json:"orders,omitempty"`
+	// AbsentSince gives each witness that is missing the epoch in which it was first missed.
+	AbsentSince map[string]int64 `json:"absent_since,omitempty"`
 }
 
-// Event is what the evidence says of one event. Its slices are shared between
+// Event is what the evidence says of one event. Its slices and maps are shared between
 // catalogs, so they are replaced and never changed.
 type Event struct {
 	ID ID `json:"id"`
@@ -57,6 +60,8 @@ type Event struct {
 	// Also holds the other kinds that people report at the scene. Other among
 	// them admits pinned reports that have neither a kind nor a name.
 	Also []string `json:"also,omitempty"`
+	// Main holds those of Also that a fair share of the reports have.
+	Main []string `json:"main,omitempty"`
 	// Shape is where the event's pins fall. It is empty for an event that is
 	// known only by name.
 	Shape []Disc `json:"shape,omitempty"`
@@ -69,6 +74,12 @@ type Event struct {
 	// Aliases are those that the gazetteer gave its names at the last review. Reports
 	// that use one are read as using the name, until the gazetteer drops it.
 	Aliases []string `json:"aliases,omitempty"`
+	// Stale is true if the rules' words have changed since its reports were last seen.
+	// Dropped then holds how its aliases are read that no longer mean its names.
+	Stale   bool   `json:"stale,omitempty"`
+	Dropped []Name `json:"dropped,omitempty"`
+	// Witnesses gives the cloudlets that report it most, each with its estimated score.
+	Witnesses map[string]int64 `json:"witnesses,omitempty"`
 
 	// Called is the name that the title uses, as people write it.
 	Called string `json:"called,omitempty"`
@@ -114,81 +125,6 @@ type Reach struct {
 	From *geo.Point `json:"from,omitempty"`
 }
 
-// Order is a ruling on events, as it was carried out. Orders lie over Events and
-// do not rewrite them, so that removing one undoes it.
-type Order struct {
-	Seq    uint64       `json:"seq"`
-	Action rules.Action `json:"action"`
-	// Events are those ruled on. A merge's survivor is first, and so is the
-	// part of a split that kept the ID. A closing order gains those split from its event.
-	Events []ID   `json:"events"`
-	Title  string `json:"title,omitempty"`
-	Names  []Name `json:"names,omitempty"`
-	// Epoch is the one in which it was carried out. The first releases left it out.
-	Epoch int64 `json:"epoch,omitempty"`
-}
-
-// Resolve returns the ID that id goes by now, after every merge. It reports
-// false for an ID that was never given.
-func (c *Catalog) Resolve(id ID) (ID, bool) {
-	if id == 0 || id > c.LastID {
-		return 0, false
-	}
-	return c.shownUnder(c.Orders, id), true
-}
-
-// shownUnder returns the ID that id would go by if only these orders were in force.
-func (c *Catalog) shownUnder(orders []Order, id ID) ID {
-	id = c.Heir(id)
-	for _, o := range orders {
-		if o.Action == rules.Merge && c.Binds(o, id) {
-			id = c.Heir(o.Events[0])
-		}
-	}
-	return id
-}
-
-// Closes reports whether o closes the reports that its event had.
-func (o Order) Closes() bool { return o.Action == rules.Resolve || o.Action == rules.MarkFalse }
-
-// Closing returns the resolve or mark-false in force on the event that id goes by.
-// Of several it is the newest. A later merge closes nothing that was open, so it
-// leaves the oldest of its parts' closings, or none if a part had none.
-func (c *Catalog) Closing(id ID) (Order, bool) {
-	o := c.closingUnder(c.Orders, id)
-	return o, o.Closes()
-}
-
-func (c *Catalog) closingUnder(orders []Order, id ID) Order {
-	id = c.shownUnder(orders, id)
-	for i, o := range slices.Backward(orders) {
-		if o.Closes() && slices.ContainsFunc(o.Events, func(e ID) bool { return c.shownUnder(orders[:i], e) == id }) {
-			return o
-		}
-		if o.Action == rules.Merge && c.Heir(o.Events[0]) == id {
-			closings := make([]Order, len(o.Events))
-			for j, part := range o.Events {
-				closings[j] = c.closingUnder(orders[:i], part)
-			}
-			return slices.MinFunc(closings, func(a, b Order) int { return cmp.Compare(a.Seq, b.Seq) })
-		}
-	}
-	return Order{}
-}
-
-// Heir is like Resolve, but leaves out merges that a ruling in force holds together.
-func (c *Catalog) Heir(id ID) ID {
-	for c.Merged[id] != 0 {
-		id = c.Merged[id]
-	}
-	return id
-}
-
-// Binds reports whether o rules on id, or on an event that id took in.
-func (c *Catalog) Binds(o Order, id ID) bool {
-	return slices.ContainsFunc(o.Events, func(e ID) bool { return c.Heir(e) == id })
-}
-
 // Find returns the live or faded entry of id, or nil.
 func (c *Catalog) Find(id ID) *Event {
 	for _, events := range [][]Event{c.Events, c.Faded} {
@@ -201,9 +137,9 @@ func (c *Catalog) Find(id ID) *Event {
 
 // Absorb adds to e the kinds, shape, names and reach of other.
 func (e *Event) Absorb(other *Event) {
-	e.Also = union(e.Also, other.Also)
+	e.Also, e.Main = union(e.Also, other.Also), union(e.Main, other.Main)
 	if other.Kind != e.Kind && other.Kind != Other {
-		e.Also = union(e.Also, []string{other.Kind})
+		e.Also, e.Main = union(e.Also, []string{other.Kind}), union(e.Main, []string{other.Kind})
 	}
 	e.Shape, e.Names = union(e.Shape, other.Shape), union(e.Names, other.Names)
 	e.Heft = max(e.Heft, other.Heft)
@@ -232,31 +168,4 @@ func union[T comparable](a, b []T) []T {
 		}
 	}
 	return a
-}
-
-// ruled returns the event id as commanders see it: with the events that
-// rulings merged into it, and with the aliases that they gave it. It also
-// returns the orders on it.
-func (c *Catalog) ruled(id ID) (Event, []Order) {
-	e := Event{ID: id, Kind: Other}
-	if found := c.Find(id); found != nil {
-		e = *found
-	}
-	var orders []Order
-	for _, o := range c.Orders {
-		if to, _ := c.Resolve(o.Events[0]); to != id {
-			continue
-		}
-		orders = append(orders, o)
-		e.Names = union(e.Names, o.Names)
-		if o.Action != rules.Merge {
-			continue
-		}
-		for _, part := range o.Events[1:] {
-			if other := c.Find(c.Heir(part)); other != nil {
-				e.Absorb(other)
-			}
-		}
-	}
-	return e, orders
 }

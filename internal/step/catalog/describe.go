@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,37 +22,64 @@ const (
 	// aroundM is the extent past which an event is not at any one place.
 	aroundM       = 300
 	maxOtherNames = 8
+	// wideScenes is the radius past which an event covers ground.
+	wideScenes = 4
 )
 
 // Describe says what and where the live or faded event id is. It reports false
 // for an event that was merged away or has been forgotten.
 func (c *Catalog) Describe(id ID, r *rules.Rules) (ranking.Description, bool) {
-	if c.Find(id) == nil {
+	return c.Describer(r).Describe(id)
+}
+
+// Describer describes many events of one catalog at little cost for each.
+type Describer struct {
+	overlay   Overlay
+	settings  rules.Settings
+	kinds     *Kinds
+	gazetteer *Gazetteer
+}
+
+// Describer returns one for c under r.
+func (c *Catalog) Describer(r *rules.Rules) Describer {
+	return Describer{c.Overlay(), r.Settings, NewKinds(r), GazetteerOf(r.Vocabulary())}
+}
+
+// Describe is Catalog.Describe.
+func (by Describer) Describe(id ID) (ranking.Description, bool) {
+	own, kinds := by.overlay.catalog.Find(id), by.kinds
+	if own == nil {
 		return ranking.Description{}, false
 	}
-	e, orders := c.ruled(id)
-	kinds := NewKinds(r)
+	e, ruledTitle := by.overlay.ruled(id)
 	kind := kinds.Of(kinds.Number(e.Kind))
-	d := ranking.Description{Kind: kind.Name, FirstSeen: r.Settings.End(e.Founded), Names: e.otherNames()}
+	d := ranking.Description{Kind: kind.Name, FirstSeen: by.settings.End(e.Founded), Names: e.otherNames()}
+	d.Kinds = union([]string{kind.Name}, slices.DeleteFunc(slices.Clone(e.Main), func(name string) bool { return kinds.Number(name) == 0 }))
 	var bearing string
 	if len(e.Shape) > 0 {
 		// Between events that a ruling merged there may be nothing, so the place is the survivor's.
-		whole := around(Outline(e.Shape[:max(len(c.Find(id).Shape), 1)]).Centre, e.Shape)
+		whole := around(Outline(e.Shape[:max(len(own.Shape), 1)]).Centre, e.Shape)
 		lat, lon := whole.Centre.Degrees()
 		d.Location, d.ExtentM = &ranking.Location{Lat: lat, Lon: lon}, whole.RadiusM
-		d.Place, bearing = nearestPlace(whole, r)
+		d.Place, bearing = nearestPlace(whole, by.gazetteer)
+		if whole.RadiusM > wideScenes*by.settings.SceneM {
+			d.Area = circles(e.Shape)
+		}
 	}
 	label := kind.Label
 	if e.Kind == Other && e.Topic != "" {
 		label = spoken(e.Topic) + " incident"
 	}
-	d.Title = title(label, spoken(e.Called), bearing, d)
-	for _, o := range orders {
-		if o.Action == rules.Rename {
-			d.Title = o.Title
-		}
-	}
+	d.Title = cmp.Or(ruledTitle, title(label, spoken(e.Called), bearing, d))
 	return d, true
+}
+
+func circles(shape []Disc) (area []ranking.Circle) {
+	for _, d := range shape {
+		lat, lon := d.Centre.Degrees()
+		area = append(area, ranking.Circle{Location: ranking.Location{Lat: lat, Lon: lon}, RadiusM: d.RadiusM})
+	}
+	return area
 }
 
 // Outline returns a disc that holds all of a shape, which must not be empty.
@@ -86,14 +114,9 @@ func (e *Event) otherNames() []string {
 
 // nearestPlace names the listed place that is at or near a disc, or else says
 // where the disc lies from the nearest one: "6 km NE of Jacmel".
-func nearestPlace(d Disc, r *rules.Rules) (near, bearing string) {
-	var from geo.Point
-	name, least := "", d.RadiusM+farPlaceM
-	for _, p := range r.Gazetteer() {
-		if distance := d.Centre.Distance(p.At); distance < least {
-			name, from, least = p.Name, p.At, distance
-		}
-	}
+func nearestPlace(d Disc, g *Gazetteer) (near, bearing string) {
+	place, least := g.nearest(d.Centre, d.RadiusM+farPlaceM)
+	name, from := place.Name, place.At
 	if name == "" || least < d.RadiusM+nearPlaceM {
 		return name, ""
 	}

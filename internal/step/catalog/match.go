@@ -14,7 +14,9 @@ import (
 // Matcher decides which event of a view a report belongs to. It is safe for
 // concurrent use.
 type Matcher struct {
+	// events are those of the view and then their parts, and shown gives the index in the view of each.
 	events []ViewEvent
+	shown  []int
 	// admits holds, for each event, every kind that may be compatible with it.
 	admits []feature.KindSet
 	sceneM int64
@@ -77,8 +79,8 @@ func Precise(f *feature.Features, sceneM int64) bool {
 // NewMatcher indexes v, which must not change afterwards.
 func NewMatcher(v *View, r *rules.Rules) *Matcher {
 	m := &Matcher{
-		events: v.Events, admits: make([]feature.KindSet, len(v.Events)), sceneM: r.Settings.SceneM,
-		bands: map[int64][]int32{}, bandUnits: max(bandScenes*r.Settings.SceneM, 100),
+		sceneM: r.Settings.SceneM,
+		bands:  map[int64][]int32{}, bandUnits: max(bandScenes*r.Settings.SceneM, 100),
 		named: map[string][]bearer{}, spellings: Spellings{}, facilities: NewFacilities(r),
 		centres: map[geo.Point]bool{}, placeholders: map[geo.Point]bool{},
 	}
@@ -86,8 +88,9 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 		m.placeholders[p] = true
 	}
 	kinds := NewKinds(r)
-	for i, e := range v.Events {
-		m.admits[i] = e.Kinds | kinds.Related(e.Kind)
+	m.flatten(v)
+	for i, e := range m.events {
+		m.admits = append(m.admits, e.Kinds|kinds.Related(e.Kind))
 		for _, d := range e.Shape {
 			m.centres[d.Centre] = true
 			for band, last := m.bandsAround(d.Centre, d.RadiusM); band <= last; band++ {
@@ -106,6 +109,16 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 	}
 	m.indexWords()
 	return m
+}
+
+func (m *Matcher) flatten(v *View) {
+	m.events = slices.Clone(v.Events)
+	for i, e := range v.Events {
+		m.events, m.shown = append(m.events, e.Parts...), append(m.shown, i)
+	}
+	for i, e := range v.Events {
+		m.shown = append(m.shown, slices.Repeat([]int{i}, len(e.Parts))...)
+	}
 }
 
 // indexWords lists the events by the words of their landmarks, but for the words
@@ -157,11 +170,18 @@ type hit struct {
 // site belongs to, or -1. site may be nil.
 func (m *Matcher) Match(f *feature.Features, site *geo.Point) int {
 	var room [16]hit
-	return m.choose(f, site, m.nameHits(room[:0], f))
+	return m.index(m.choose(f, site, m.nameHits(room[:0], f)))
 }
 
 // MatchByPlace is a quicker Match for a report that is known to name no event.
-func (m *Matcher) MatchByPlace(f *feature.Features) int { return m.choose(f, nil, nil) }
+func (m *Matcher) MatchByPlace(f *feature.Features) int { return m.index(m.choose(f, nil, nil)) }
+
+func (m *Matcher) index(event int) int {
+	if event < 0 {
+		return -1
+	}
+	return m.shown[event]
+}
 
 // choose picks between the events that f names and those at its place.
 func (m *Matcher) choose(f *feature.Features, site *geo.Point, named []hit) int {

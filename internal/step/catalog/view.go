@@ -36,6 +36,9 @@ type ViewEvent struct {
 	Names []string
 	Reach Reach
 	Heft  int64
+	// Parts are the events that rulings merged into it, by rising ID. Each matches
+	// reports by itself, so that a merge takes none from a third event.
+	Parts []ViewEvent
 }
 
 // recursMark is in no name's key.
@@ -43,17 +46,21 @@ const recursMark = "*"
 
 // View returns the live events, with the rulings in force laid over them.
 func (c *Catalog) View(r *rules.Rules) *View {
-	kinds := NewKinds(r)
+	kinds, overlay := NewKinds(r), c.Overlay()
 	ids := make([]ID, len(c.Events))
 	for i, e := range c.Events {
-		ids[i], _ = c.Resolve(e.ID)
+		ids[i] = overlay.Shown(e.ID)
 	}
 	slices.Sort(ids)
 	v := &View{Placeholders: slices.SortedFunc(slices.Values(c.Placeholders), comparePoints)}
 	for _, id := range slices.Compact(ids) {
-		e, _ := c.ruled(id)
-		viewed := e.Viewed(kinds)
-		viewed.ClosedBy = c.closingUnder(c.Orders, id).Seq
+		var parts []ViewEvent
+		for _, part := range overlay.Parts(id) {
+			e := c.Aliased(*cmp.Or(c.Find(part), &Event{ID: part}))
+			parts = append(parts, e.Viewed(kinds))
+		}
+		viewed := parts[0]
+		viewed.ClosedBy, viewed.Parts = overlay.closing[id].Seq, append(viewed.Parts, parts[1:]...)
 		v.Events = append(v.Events, viewed)
 	}
 	return v
@@ -94,7 +101,7 @@ const placeholderEntry = 0
 
 // Any other entry starts with the varint ID<<2 | sort, and goes on by its sort.
 const (
-	headerEntry = iota // heft*kindCodes + kind, weight, reach in km, the other kinds as a bit set, and the closing ruling
+	headerEntry = iota // heft*kindCodes + kind, weight, reach in km, the other kinds as a bit set, the closing ruling, and the event that it is a part of
 	discEntry          // latitude, longitude, radius in metres
 	nameEntry          // the name, to the end of the entry
 	fromEntry          // latitude, longitude
@@ -120,9 +127,7 @@ func (v *View) Entries() []string {
 		entries = append(entries, string(startEntry(placeholderEntry, &p)))
 	}
 	for i := range v.Events {
-		for _, w := range v.Events[i].entries() {
-			entries = append(entries, string(w))
-		}
+		entries = v.Events[i].appendEntries(entries, 0)
 	}
 	slices.Sort(entries)
 	return entries
@@ -137,23 +142,26 @@ func startEntry(start uint64, at *geo.Point) (w wire.Writer) {
 	return w
 }
 
-func (e *ViewEvent) entries() []wire.Writer {
+func (e *ViewEvent) appendEntries(entries []string, whole ID) []string {
 	start := func(sort uint64, at *geo.Point) wire.Writer { return startEntry(uint64(e.ID)<<2|sort, at) }
 	header := start(headerEntry, nil)
-	for _, n := range []uint64{uint64(e.Heft)*kindCodes + uint64(e.Kind), e.Weight, uint64(e.Reach.Km), uint64(e.Kinds ^ mainBit(e.Kind)), e.ClosedBy} {
+	for _, n := range []uint64{uint64(e.Heft)*kindCodes + uint64(e.Kind), e.Weight, uint64(e.Reach.Km), uint64(e.Kinds ^ mainBit(e.Kind)), e.ClosedBy, uint64(whole)} {
 		header.Uint(n)
 	}
-	entries := []wire.Writer{header}
+	entries = append(entries, string(header))
 	for _, d := range e.Shape {
 		w := start(discEntry, &d.Centre)
 		w.Uint(uint64(d.RadiusM))
-		entries = append(entries, w)
+		entries = append(entries, string(w))
 	}
 	for _, name := range e.Names {
-		entries = append(entries, append(start(nameEntry, nil), name...))
+		entries = append(entries, string(start(nameEntry, nil))+name)
 	}
 	if e.Reach.From != nil {
-		entries = append(entries, start(fromEntry, e.Reach.From))
+		entries = append(entries, string(start(fromEntry, e.Reach.From)))
+	}
+	for i := range e.Parts {
+		entries = e.Parts[i].appendEntries(entries, e.ID)
 	}
 	return entries
 }
@@ -162,7 +170,7 @@ func mainBit(k feature.Kind) feature.KindSet { return 1 << k &^ 1 }
 
 // ParseView reads what Entries returned, and accepts nothing else.
 func ParseView(entries []string) (*View, error) {
-	v, events := &View{}, map[ID]*ViewEvent{}
+	v, events := &View{}, map[ID]*parsedEvent{}
 	for i, entry := range entries {
 		r := wire.NewReader([]byte(entry))
 		start := r.Uint()
@@ -172,7 +180,7 @@ func ParseView(entries []string) (*View, error) {
 		}
 		id := ID(start >> 2)
 		if events[id] == nil {
-			events[id] = &ViewEvent{ID: id}
+			events[id] = &parsedEvent{ViewEvent: ViewEvent{ID: id}}
 		}
 		if err := events[id].read(r, start, entry); err != nil || id == 0 {
 			return nil, fmt.Errorf("catalog entry %d: %w", i, wire.ErrMalformed)
@@ -180,9 +188,17 @@ func ParseView(entries []string) (*View, error) {
 	}
 	slices.SortFunc(v.Placeholders, comparePoints)
 	v.Placeholders = slices.Compact(v.Placeholders)
-	for _, id := range slices.Sorted(maps.Keys(events)) {
+	ids := slices.Sorted(maps.Keys(events))
+	for _, id := range ids {
 		events[id].sort()
-		v.Events = append(v.Events, *events[id])
+		if whole := events[events[id].whole]; whole != nil && whole.whole == 0 {
+			whole.Parts = append(whole.Parts, events[id].ViewEvent)
+		}
+	}
+	for _, id := range ids {
+		if events[id].whole == 0 {
+			v.Events = append(v.Events, events[id].ViewEvent)
+		}
 	}
 	if !slices.Equal(v.Entries(), entries) {
 		return nil, fmt.Errorf("catalog entries are out of order, repeated or without a header: %w", wire.ErrMalformed)
@@ -190,14 +206,20 @@ func ParseView(entries []string) (*View, error) {
 	return v, nil
 }
 
+// parsedEvent is an event, or a part of the event whole.
+type parsedEvent struct {
+	ViewEvent
+	whole ID
+}
+
 // read adds an entry to e. r stands after the entry's start.
-func (e *ViewEvent) read(r *wire.Reader, start uint64, entry string) error {
+func (e *parsedEvent) read(r *wire.Reader, start uint64, entry string) error {
 	switch start & 3 {
 	case headerEntry:
 		both := r.UintUpTo((MaxHeft+1)*kindCodes - 1)
 		e.Heft, e.Kind = int64(both/kindCodes), feature.Kind(both%kindCodes)
 		e.Weight, e.Reach.Km = r.UintUpTo(maxWeight), int64(r.UintUpTo(maxReachKm))
-		e.Kinds, e.ClosedBy = feature.KindSet(r.Uint())^mainBit(e.Kind), r.Uint()
+		e.Kinds, e.ClosedBy, e.whole = feature.KindSet(r.Uint())^mainBit(e.Kind), r.Uint(), ID(r.Uint())
 	case discEntry:
 		e.Shape = append(e.Shape, Disc{readPoint(r), int64(r.UintUpTo(MaxRadiusM))})
 	case fromEntry:

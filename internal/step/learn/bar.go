@@ -37,9 +37,10 @@ const (
 )
 
 func (d *draft) newBar(s *sample, priors []*prior) *bar {
-	closed := map[*group]bool{}
+	closed, overlay := map[*group]bool{}, d.Overlay()
 	for _, p := range priors {
-		if slices.ContainsFunc(d.ordersOn(p.ID), catalog.Order.Closes) {
+		_, ranked := d.in.Ranked[overlay.Shown(p.ID)]
+		if _, ruled := overlay.Closing(p.ID); ruled && !ranked {
 			closed[p.heir] = true
 		}
 	}

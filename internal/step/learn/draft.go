@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
-	"crest/internal/step/feature"
 )
 
 // maxFaded bounds the events that are remembered in case they return.
@@ -20,20 +20,29 @@ type draft struct {
 	changes []ranking.Change
 	// growOnly forbids merging, splitting, moving and fading.
 	growOnly bool
+	// absent holds the IDs in in.Absent.
+	absent map[string]bool
+	// wasAbsent is the previous catalog's AbsentSince.
+	wasAbsent map[string]int64
 	// misplaced holds the events whose only shape may be the place of an undone ruling.
 	misplaced []catalog.ID
-	// extractor reads names, and is made when first needed.
-	extractor *feature.Extractor
+	// words is the vocabulary of in.Rules.
+	words *rules.Vocabulary
 }
 
 func newDraft(prev *catalog.Catalog, in Input) *draft {
-	d := &draft{in: in}
+	d := &draft{in: in, absent: map[string]bool{}, words: in.Rules.Vocabulary()}
+	for _, id := range in.Absent {
+		d.absent[id] = true
+	}
 	if prev != nil {
 		d.Catalog = catalog.Catalog{
 			Events: slices.Clone(prev.Events), Faded: slices.Clone(prev.Faded), Placeholders: prev.Placeholders, LastID: prev.LastID,
 			Merged: maps.Clone(prev.Merged), Heard: slices.Clone(prev.Heard), Orders: slices.Clone(prev.Orders),
+			Waiting: slices.Clone(prev.Waiting), AbsentSince: prev.AbsentSince,
 		}
 	}
+	d.wasAbsent = d.AbsentSince
 	return d
 }
 
@@ -44,8 +53,16 @@ func (d *draft) found(e catalog.Event) catalog.Event {
 	return e
 }
 
-// redirect sends from to its heir for ever.
+// redirect sends from to its heir for ever. That closes nothing that was open.
 func (d *draft) redirect(from, to catalog.ID) {
+	if d.closed(from) != d.closed(to) {
+		for i, o := range d.Orders {
+			if o.Closes() {
+				d.Orders[i].Events = filter(o.Events, func(id catalog.ID) bool { return d.Heir(id) != from && d.Heir(id) != to })
+			}
+		}
+		d.Orders = filter(d.Orders, func(o catalog.Order) bool { return len(o.Events) > 0 })
+	}
 	if d.Merged == nil {
 		d.Merged = map[catalog.ID]catalog.ID{}
 	}
@@ -75,15 +92,15 @@ func idTexts(ids []catalog.ID) (texts []string) {
 }
 
 // shown returns the ID under which the known event id is ranked.
-func (d *draft) shown(id catalog.ID) catalog.ID {
-	id, _ = d.Resolve(id)
-	return id
-}
+func (d *draft) shown(id catalog.ID) catalog.ID { return d.Overlay().Shown(id) }
 
 // ordersOn returns the orders that bind id.
 func (d *draft) ordersOn(id catalog.ID) []catalog.Order {
 	return filter(d.Orders, func(o catalog.Order) bool { return d.Binds(o, id) })
 }
+
+// known reports whether commanders know e, so that what becomes of its ID matters.
+func (d *draft) known(e *catalog.Event) bool { return e.Published || len(d.ordersOn(e.ID)) > 0 }
 
 func byID(a, b catalog.Event) int { return cmp.Compare(a.ID, b.ID) }
 

@@ -10,7 +10,7 @@ import (
 const (
 	// sureItems is the size of a group whose sample can overrule its entry.
 	sureItems = 16
-	maxDiscs  = 12
+	maxDiscs  = 48
 )
 
 // latitude is how far an entry may be changed.
@@ -82,6 +82,14 @@ func (s *sample) updateKinds(e, fresh *catalog.Event, g *group, may latitude) {
 	e.Also = filter(slices.Compact(also), func(kind string) bool {
 		gone := may == amend && len(g.pins) >= 2*sureItems && told(kind) == 0
 		return !gone && (kind != e.Kind || kind == catalog.Other)
+	})
+	// A kind becomes a main one at a twelfth of the reports, and stays one down to half of that.
+	was := e.Main
+	e.Main = filter(e.Also, func(kind string) bool {
+		if slices.Contains(was, kind) {
+			return may == extend || 24*told(kind) >= len(members)
+		}
+		return kind != catalog.Other && told(kind) > 1 && 12*told(kind) >= len(members)
 	})
 }
 

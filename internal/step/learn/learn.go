@@ -12,7 +12,8 @@
 //     reports are grouped by name (gather.go, strays.go, unpinned.go).
 //
 // The groups are then reconciled with the catalog, which changes only where the
-// evidence is clear (reconcile.go, found.go, entry.go, recurring.go). All arithmetic is in
+// evidence is clear (reconcile.go, entry.go) and whole (absence.go). No event gains
+// another's reports unannounced (transfers.go). All arithmetic is in
 // integers, and nothing depends on the order of a map or of goroutines.
 package learn
 
@@ -50,8 +51,8 @@ type Input struct {
 	Ranked map[catalog.ID]uint64
 	// Revised is true if a ranking may have counted the newest reports already.
 	Revised bool
-	// Reread is true if the lexicon, settings or gazetteer changed since the last
-	// review, so that the same reports may now have other features.
+	// Reread is true if a cloudlet reads by another lexicon, settings or gazetteer than
+	// when it last taught, so that the same reports may now have other features.
 	Reread bool
 }
 
@@ -60,6 +61,7 @@ type Input struct {
 // change any event. The caller fills in each Change's Seq and Epoch.
 func Review(prev *catalog.Catalog, in Input) (*catalog.Catalog, []ranking.Change) {
 	d := newDraft(prev, in)
+	d.noteAbsent()
 	d.hearRulings()
 	d.reconcile(findGroups(in, fitMixture))
 	return d.finish(), d.changes

@@ -7,56 +7,67 @@ import (
 	"crest/internal/step/catalog"
 )
 
-// prior is an event of the previous catalog, with the items that match it.
+// prior is an event of the previous catalog, with the items that match it, or
+// else a new one, which has no ID yet.
 type prior struct {
 	catalog.Event
-	live  bool
-	items []*item
+	// live is true if it was, and returns if it had faded and shares a group with another event.
+	live, returns bool
+	items         []*item
 	// heir is the group that holds most of items, and share is those items.
 	heir  *group
 	share []*item
-	// fixed is true if a ruling holds it apart from an event that the evidence
-	// would join it to, so the evidence must not reshape it.
+	// next is its entry among the next live events, or nil.
+	next *catalog.Event
+	// unheard is true if much of its evidence is missing. Like any event in Grow, it may then only be extended.
+	unheard bool
+	// fixed is true if reshaping it would take the reports of an event that it must not.
 	fixed bool
 	// merged is true if it merged into another event, and grown if another
 	// merged into it or it found its reports again after a change of the rules.
 	merged, grown bool
 	// redundant is true if it is to fade, and leave its reports to another event.
 	redundant bool
-	// splits is true if a group parts from it, and revived if it had faded and returns.
-	splits, revived bool
+	// splits is true if a group parts from it.
+	splits bool
 }
+
+// mayLose reports whether p may merge, split, move or fade.
+func (d *draft) mayLose(p *prior) bool { return !d.growOnly && !p.unheard }
 
 // findPriors matches every item against the live events, and the rest against
 // the faded ones. It returns both, the live ones first.
 func (d *draft) findPriors(s *sample) []*prior {
 	var priors []*prior
+	overlay := d.Overlay()
 	for round, events := range [][]catalog.Event{d.Events, d.Faded} {
-		first, aliased := len(priors), slices.Clone(events)
+		first, entries := len(priors), slices.Clone(events)
 		for i, e := range events {
 			// The last review's ranking came after its catalog was made.
-			_, ranked := d.in.Ranked[d.shown(e.ID)]
+			_, ranked := d.in.Ranked[overlay.Shown(e.ID)]
 			e.Published = e.Published || ranked
-			priors = append(priors, &prior{Event: e, live: round == 0})
-			for _, o := range d.ordersOn(e.ID) {
-				aliased[i].Names = slices.Concat(aliased[i].Names, o.Names)
+			if d.in.Reread && d.known(&e) {
+				d.reread(&e)
 			}
+			priors = append(priors, &prior{Event: e, live: round == 0, unheard: round == 0 && d.unheard(&e)})
+			entries[i] = d.Aliased(e)
 		}
-		for i, items := range s.match(aliased, filter(s.items, func(it *item) bool { return it.was == nil })) {
-			p := priors[first+i]
-			p.items = items
-			for _, it := range items {
-				it.was = p
-			}
+		for i, items := range s.match(entries, filter(s.items, func(it *item) bool { return it.was == nil })) {
+			priors[first+i].adopt(items)
 		}
-		if round == 0 && d.in.Reread {
-			d.followReread(s, priors)
-		}
+		d.followStale(s, priors[first:])
 	}
 	for _, p := range priors {
 		p.findHeir()
 	}
 	return priors
+}
+
+func (p *prior) adopt(items []*item) {
+	for _, it := range items {
+		it.was = p
+	}
+	p.items = append(p.items, items...)
 }
 
 func (p *prior) findHeir() {
@@ -66,7 +77,7 @@ func (p *prior) findHeir() {
 		g, mass := share[0].group, massOf(share)
 		// A few strays of a new event next door do not carry the ID there.
 		atHome := len(g.pins) > 0 && slices.ContainsFunc(p.Shape, func(d catalog.Disc) bool { return d.Holds(g.extent().centre, 0) })
-		enough := len(share) >= solidPins || len(p.Shape) == 0 && share[0].certain()
+		enough := !p.unheard && (len(share) >= solidPins || len(p.Shape) == 0 && share[0].certain())
 		if mass > most && (atHome || 5*mass >= g.mass || 2*len(share) > len(p.items) && enough) {
 			p.heir, p.share, most = g, share, mass
 		}
@@ -98,17 +109,14 @@ func (p *prior) part(kinds *catalog.Kinds) *group {
 // ruledApart reports whether a ruling forbids the evidence to merge a and b. It
 // does so too where a merge would change what the ruling covers, or prevent its undoing.
 func (d *draft) ruledApart(a, b catalog.ID) bool {
-	return slices.ContainsFunc(d.Orders, func(o catalog.Order) bool {
-		switch o.Action {
-		case rules.Resolve, rules.MarkFalse:
-			return d.Binds(o, a) || d.Binds(o, b)
-		case rules.Merge:
-			return d.Binds(o, a) && d.Binds(o, b)
-		case rules.KeepApart, rules.Split:
-			x, y := d.shown(o.Events[0]), d.shown(o.Events[1])
-			return x == d.shown(a) && y == d.shown(b) || x == d.shown(b) && y == d.shown(a)
+	v := d.Overlay()
+	a, b = v.Shown(a), v.Shown(b)
+	return a == b || d.holdsClosed(a) || d.holdsClosed(b) || slices.ContainsFunc(d.Orders, func(o catalog.Order) bool {
+		if o.Action != rules.KeepApart && o.Action != rules.Split {
+			return false
 		}
-		return false
+		x, y := v.Shown(o.Events[0]), v.Shown(o.Events[1])
+		return x == a && y == b || x == b && y == a
 	})
 }
 

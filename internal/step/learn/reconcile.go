@@ -12,53 +12,61 @@ const fewestSampled = 4
 // reconcile brings the draft into line with the groups of s.
 func (d *draft) reconcile(s *sample) {
 	d.notePlaceholders(s.placeholders)
+	d.keepRuled()
 	priors := d.findPriors(s)
 	bar := d.newBar(s, priors)
-	inherited, returning := map[*group]bool{}, map[*group]*prior{}
+	rivalsFor := map[*group][]*prior{}
 	for _, rivals := range partition(filter(priors, func(p *prior) bool { return p.heir != nil }), func(p *prior) *group { return p.heir }) {
-		g := rivals[0].heir
-		if d.settle(s, rivals, bar); rivals[0].live {
-			inherited[g] = true
-		} else {
-			returning[g] = rivals[0]
+		sortDown(rivals, (*prior).claim)
+		if rivalsFor[rivals[0].heir] = rivals; rivals[0].live {
+			d.settle(s, rivals, bar)
 		}
 	}
-	var newcomers []newcomer
+	var newcomers []*prior
+	room := max(s.mostEvents()-len(d.Events), s.rules.Settings.K)
 	for i, g := range s.groups {
-		if !inherited[g] && d.isNew(s, g, bar, i) {
-			newcomers = append(newcomers, newcomer{g, returning[g]})
+		switch rivals := rivalsFor[g]; {
+		case len(newcomers) == room || rivals != nil && rivals[0].live || !d.isNew(s, g, bar, i):
+		case rivals == nil:
+			newcomers = append(newcomers, &prior{heir: g})
+		default:
+			d.settle(s, rivals, bar)
+			newcomers = append(newcomers, rivals[0])
 		}
 	}
-	d.Events, d.Faded = nil, nil
-	for _, p := range filter(priors, func(p *prior) bool { return p.live && !p.merged }) {
-		d.carryOver(s, p, bar)
+	for _, p := range priors {
+		if (p.live || p.returns) && !p.merged && d.stays(s, p, bar) {
+			p.next = new(d.revised(s, p, bar))
+		}
 	}
-	d.foundAll(s, newcomers, bar)
-	for _, p := range filter(priors, func(p *prior) bool { return !p.live && !p.revived }) {
-		d.Faded = append(d.Faded, p.Event)
+	for _, p := range newcomers {
+		if p.next = new(d.revised(s, p, bar)); p.ID == 0 {
+			priors = append(priors, p)
+		}
 	}
-	if !d.growOnly {
-		d.noteAliases()
-	}
+	d.commit(s, priors, bar)
 }
 
-// settle decides between the events that one group inherits: the heaviest, or
-// one that commanders know, keeps the group, and each other merges into it or keeps its own part.
+// claim ranks the events that one group inherits: a live one first, then the heaviest,
+// or one that commanders know.
+func (p *prior) claim() int64 {
+	const liveFirst, publishedTimes = 1 << 50, 3
+	merit := massOf(p.share)
+	if p.Published {
+		merit *= publishedTimes
+	}
+	if p.live {
+		merit += liveFirst
+	}
+	return merit
+}
+
+// settle decides between the events that one group inherits: the first keeps the
+// group, and each other merges into it or keeps its own part.
 func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 	if len(rivals) == 1 {
 		return
 	}
-	sortDown(rivals, func(p *prior) int64 {
-		const liveFirst, publishedTimes = 1 << 50, 3
-		merit := massOf(p.share)
-		if p.Published {
-			merit *= publishedTimes
-		}
-		if p.live {
-			merit += liveFirst
-		}
-		return merit
-	})
 	winner, g := rivals[0], rivals[0].heir
 	main := winner.part(s.kinds)
 	merged := []catalog.ID{d.shown(winner.ID)}
@@ -66,15 +74,16 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 		part := p.part(s.kinds)
 		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain() && (len(p.share) >= solidPins || len(p.Shape) == 0 || 2*len(p.share) >= len(winner.share)))
 		p.heir, part.score = nil, part.mass*int64(s.kinds.Of(part.kind).Weight)
+		p.returns = !p.live && d.known(&p.Event) && (clear || len(p.share) >= solidPins)
 		switch {
-		case !p.live:
+		case !p.live && !p.returns:
 		case d.ruledApart(winner.ID, p.ID):
 			winner.fixed, p.fixed = true, true
 		case s.apart(main, part, slight) && len(p.share) >= solidPins:
 			g.giveUp(part)
 			p.heir = part
-		case !clear || d.growOnly:
-		case !p.Published && !bar.contends(part) && len(d.ordersOn(p.ID)) == 0:
+		case !clear || !d.mayLose(p) || !d.mayLose(winner):
+		case !d.known(&p.Event) && !bar.contends(part):
 			// Nobody has seen it in a ranking, and it is too light for one.
 			p.redundant = true
 		default:
@@ -88,6 +97,9 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 func (d *draft) merge(winner, loser *prior) {
 	d.redirect(loser.ID, winner.ID)
 	loser.merged, winner.grown = true, true
+	winner.adopt(loser.items)
+	winner.share = append(winner.share, loser.share...)
+	loser.items, loser.next = nil, nil
 	winner.Absorb(&loser.Event)
 	winner.Names = winner.Names[:min(len(winner.Names), maxNames)]
 	winner.Shape = winner.Shape[:min(len(winner.Shape), maxDiscs)]
@@ -109,31 +121,91 @@ func (g *group) giveUp(part *group) {
 	}
 }
 
-// carryOver puts the live event p among the live or the faded ones, as its heir shows it.
-func (d *draft) carryOver(s *sample, p *prior, bar *bar) {
+// isNew reports whether a group that inherits no live event is to enter the catalog.
+// If an event holds most of it already, that takes clear evidence; without it the
+// group stays with that event.
+func (d *draft) isNew(s *sample, g *group, bar *bar, place int) bool {
+	heavy := bar.admits(g, place)
+	var holder *prior
+	for _, same := range partition(g.members(), func(it *item) *prior { return it.was }) {
+		if p := same[0].was; p != nil && p.live && 2*massOf(same) >= g.mass {
+			holder = p
+		}
+	}
+	switch {
+	case holder == nil:
+		return heavy || bar.shields(g) && s.threatened(g, place)
+	case holder.heir == nil || holder.fixed:
+		return false
+	case s.readOtherwise(holder.heir, g):
+		holder.heir.take(g)
+		return false
+	case !s.apart(holder.heir, g, grave):
+		if len(g.pins) == 0 || sharesMark(holder.heir, g, plain) || heavy && 2*held(holder.Shape, g.pins) > massOf(g.pins) {
+			holder.heir.take(g)
+		}
+		return false
+	}
+	parts := heavy && d.maySplit(holder, g, bar) || (heavy || bar.shields(g)) && len(d.transfersTo(&prior{}, g.members())) == 0
+	holder.splits = holder.splits || parts
+	return parts
+}
+
+// threatened reports whether one of the heavier groups, which come before place,
+// is likely to take the reports of g: it lies beside g, or has g's name.
+func (s *sample) threatened(g *group, place int) bool {
+	return slices.ContainsFunc(s.groups[:min(place, 2*s.rules.Settings.K)], func(other *group) bool {
+		if len(other.pins) == 0 || !s.related(other, g) {
+			return false
+		}
+		at := other.extent()
+		return at.centre.Distance(g.extent().centre) <= s.sceneM+3*at.spreadM || g.named() && other.marks[g.top] > 1
+	})
+}
+
+// maySplit reports whether parting g from p matters enough to the ranking to be announced.
+func (d *draft) maySplit(p *prior, g *group, bar *bar) bool {
+	return d.mayLose(p) && g.size() >= fewestSampled && (bar.contends(g) || 3*g.mass >= massOf(p.items))
+}
+
+// stays reports whether p is to be live. Only a full catalog lets an unheard event fade.
+func (d *draft) stays(s *sample, p *prior, bar *bar) bool {
 	_, ranked := d.in.Ranked[d.shown(p.ID)]
+	waits := p.unheard && (len(d.Events) < s.mostEvents() || d.known(&p.Event))
+	return !p.redundant && (d.growOnly || waits || p.fixed || p.splits || ranked && len(p.items) > 0 || d.pinned(p.ID) || bar.keeps(p))
+}
+
+// revised returns p's entry as its heir shows it.
+func (d *draft) revised(s *sample, p *prior, bar *bar) catalog.Event {
 	e := p.Event
-	if stays := d.growOnly || p.fixed || ranked && len(p.items) > 0 || p.splits || d.holdsClosed(p) || bar.keeps(p); p.redundant || !stays {
-		e.FadedAt = d.in.Epoch
-		d.Faded = append(d.Faded, e)
-		return
+	switch {
+	case p.fixed:
+		return e
+	case p.ID == 0:
+		if e = s.update(e, p.heir, refit); bar.light(p.heir) {
+			e.Names = e.Names[:min(len(e.Names), 1)]
+		}
+		return e
 	}
 	may := amend
-	if d.growOnly {
+	switch {
+	case p.live && !d.mayLose(p):
 		may = extend
-	} else if p.splits || p.grown {
+	case p.live && !p.Stale && len(e.Shape) > 0 && s.hollow(p):
+		may, e.Shape = refit, []catalog.Disc{{Centre: catalog.Outline(e.Shape).Centre, RadiusM: s.sceneM}}
+	case (p.splits || p.grown) && !d.growOnly:
 		may = refit
 	}
-	if may > extend && !p.fixed && len(e.Shape) > 0 && s.hollow(p) {
-		may, e.Shape = refit, []catalog.Disc{{Centre: catalog.Outline(e.Shape).Centre, RadiusM: s.sceneM}}
+	if p.heir == nil {
+		return e
 	}
-	if p.heir != nil && len(p.heir.pins) == 0 && slices.Contains(d.misplaced, e.ID) {
+	if len(p.heir.pins) == 0 && slices.Contains(d.misplaced, e.ID) {
 		fresh := s.outline(p.heir)
 		e.Shape, e.Reach = fresh.Shape, fresh.Reach
 	}
-	if p.heir != nil && !p.fixed && (may == refit || !bar.light(p.heir)) {
+	if may == refit || p.Stale || d.missed(p) || !p.live || !bar.light(p.heir) {
 		s.reclaim(p)
 		e = s.update(e, p.heir, may)
 	}
-	d.Events = append(d.Events, e)
+	return e
 }

@@ -9,68 +9,133 @@ import (
 	"crest/internal/step/catalog"
 )
 
-// followReread finds the reports of the published events that lost them because
-// the rules now read them differently. Each such event keeps its ID, or merges
-// into the event that has its reports now.
-func (d *draft) followReread(s *sample, live []*prior) {
-	d.followAliases(s, live)
-	bereft := filter(live, func(p *prior) bool {
-		score := massOf(p.items) * int64(s.kinds.Of(s.kinds.Number(p.Kind)).Weight)
-		return p.Published && (score == 0 || 3*score < int64(d.in.Ranked[p.ID]))
-	})
-	if len(bereft) == 0 {
-		return
+// reread gives e its names as the rules now read them. It keeps the old readings
+// too, for the cloudlets that the new words have not reached.
+func (d *draft) reread(e *catalog.Event) {
+	e.Stale = true
+	add := func(names *[]catalog.Name, text string, recurs bool) {
+		for _, n := range d.namesIn(text) {
+			if !hasKey(e.Names, n.Key) && !hasKey(e.Dropped, n.Key) && len(*names) < 2*maxNames {
+				*names = append(slices.Clip(*names), catalog.Name{Key: n.Key, Recurs: recurs})
+			}
+		}
 	}
-	entries := make([]catalog.Event, len(bereft))
-	for i, p := range bereft {
-		entries[i] = d.lenient(p.Event)
+	for _, alias := range e.Aliases {
+		add(&e.Dropped, alias, false)
 	}
-	found := s.match(entries, s.items)
-	for i, p := range bereft {
-		d.follow(s, p, found[i])
+	for _, n := range e.Names {
+		if !hasKey(d.namesIn(cmp.Or(n.Text, n.Key)), n.Key) {
+			add(&e.Names, cmp.Or(n.Text, n.Key), n.Recurs)
+		}
 	}
 }
 
-// lenient returns e admitting any kind, and with its names as the rules now read them.
-func (d *draft) lenient(e catalog.Event) catalog.Event {
-	e.Also, e.Names = []string{catalog.Other}, slices.Clone(e.Names)
-	for _, k := range d.in.Rules.Lexicon.Kinds {
-		e.Also = append(e.Also, k.Name)
+// followStale finds the reports that events have lost because the rules now read
+// them as of another kind or have dropped their alias, or because another event
+// grew over them while their cloudlet was missing. They are the event's still.
+func (d *draft) followStale(s *sample, priors []*prior) {
+	stale := filter(priors, func(p *prior) bool { return p.Stale })
+	isBereft := func(p *prior) bool { return !p.unheard && 3*massOf(p.items) < max(d.had(p), 1) }
+	follow := func(events []*prior, items []*item, found func(*prior, []*item)) {
+		entries := make([]catalog.Event, len(events))
+		for i, p := range events {
+			entries[i] = d.lenient(s, p, isBereft(p))
+		}
+		for i, items := range s.match(entries, items) {
+			found(events[i], items)
+		}
 	}
-	for _, n := range slices.Clone(e.Names) {
-		e.Names = append(e.Names, d.namesIn(cmp.Or(n.Text, n.Key))...)
+	// Those that have lost something choose first.
+	for _, events := range [][]*prior{filter(stale, func(p *prior) bool { return p.unheard || isBereft(p) }), stale} {
+		follow(events, filter(s.items, func(it *item) bool { return it.was == nil && it.lostBy == nil }), func(p *prior, items []*item) {
+			d.recover(s, p, items, isBereft(p))
+		})
 	}
-	e.Names = append(e.Names, d.namesIn(e.Aliases...)...)
+	follow(filter(priors, func(p *prior) bool { return p.live && (p.Stale || d.missed(p)) && d.known(&p.Event) && isBereft(p) }), s.items, d.takeBack)
+}
+
+// had returns the score that the cloudlets now present gave p when it was last reviewed.
+func (d *draft) had(p *prior) (score int64) {
+	if len(p.Witnesses) == 0 {
+		return int64(d.in.Ranked[p.ID])
+	}
+	for id, share := range p.Witnesses {
+		if !d.absent[id] {
+			score += share
+		}
+	}
+	return score
+}
+
+// lenient returns p with its dropped aliases. It admits any kind, unless that would
+// take in strangers: those on a wide ground, or long after p's own reports are gone.
+func (d *draft) lenient(s *sample, p *prior, bereft bool) catalog.Event {
+	e, window := p.Event, int64(d.in.Rules.Settings.Window)
+	e.Names = slices.Concat(e.Names, e.Dropped)
+	long := !p.live && window != rules.WindowAll && d.in.Epoch >= p.FadedAt+window
+	if p.Stale && (s.kinds.Number(e.Kind) == 0 || !long && (bereft || !s.wideShape(e.Shape))) {
+		e.Also = []string{catalog.Other}
+		for _, k := range d.in.Rules.Lexicon.Kinds {
+			e.Also = append(e.Also, k.Name)
+		}
+	}
 	return e
 }
 
-// noteAliases records the gazetteer's aliases of each live event's names.
-func (d *draft) noteAliases() {
-	aliases := map[string][]string{}
-	for _, p := range d.in.Rules.Gazetteer() {
-		aliases[p.Name] = append(aliases[p.Name], p.Aliases...)
-	}
-	for i := range d.Events {
-		e := &d.Events[i]
-		e.Aliases = nil
-		for _, n := range e.Names {
-			e.Aliases = append(e.Aliases, aliases[n.Text]...)
+// recover gives p those of its lenient matches that are likely to be its own: all, if it
+// has lost nearly all it had, and else those of a cloudlet that has fallen silent on it.
+// The rest are its split if they form an event, as are those with a dropped alias.
+func (d *draft) recover(s *sample, p *prior, items []*item, bereft bool) {
+	left := d.heard(p.items)
+	for _, it := range items {
+		silent := 3*left[d.producer(it)] < p.Witnesses[d.producer(it)]
+		if bereft || !s.calls(it, p.Dropped) && (silent || p.Kind == catalog.Other && s.calls(it, p.Names)) {
+			p.adopt([]*item{it})
+		} else {
+			it.lostBy = p
 		}
 	}
 }
 
-// followAliases marks the reports that an event has lost because they name it by
-// a dropped alias, so that an event which they form is announced as its split.
-func (d *draft) followAliases(s *sample, live []*prior) {
-	entries := make([]catalog.Event, len(live))
-	for i, p := range live {
-		entries[i] = catalog.Event{Kind: p.Kind, Also: p.Also, Names: d.namesIn(p.Aliases...), Reach: catalog.Reach{Km: p.Reach.Km, From: p.Home()}}
-	}
-	for i, items := range s.match(entries, filter(s.items, func(it *item) bool { return it.was == nil })) {
-		for _, it := range items {
-			it.lostBy = live[i]
+// takeBack gives p, which has lost its reports, those of its lenient matches that another event has
+// gained from p's witnesses. An event that had as many from the same cloudlets before is a neighbour.
+func (d *draft) takeBack(p *prior, items []*item) {
+	for _, same := range partition(items, func(it *item) *prior { return it.was }) {
+		other := same[0].was
+		if other == nil || other == p {
+			continue
+		}
+		same = filter(same, func(it *item) bool { return len(p.Witnesses) == 0 || p.Witnesses[d.producer(it)] > 0 })
+		var gain int64
+		now := d.heard(other.items)
+		for id, share := range d.heard(same) {
+			gain += min(share, now[id]-other.Witnesses[id])
+		}
+		// Those that suit p best come first: on its ground, or like it without any.
+		sortDown(same, func(it *item) int64 {
+			if it.pinned && held(p.Shape, []*item{it}) > 0 || !it.pinned && len(p.Shape) == 0 {
+				return 1
+			}
+			return 0
+		})
+		n := 0
+		for left := gain; n < len(same) && left > 0; n++ {
+			left -= same[n].mass()
+		}
+		// A sample may miss a light event by chance.
+		if 3*gain > d.had(p) && (n >= fewestSampled || same[0].certain()) {
+			p.adopt(same[:n])
+			other.items = filter(other.items, func(it *item) bool { return it.was == other })
 		}
 	}
+}
+
+// aliasesOf returns the gazetteer's aliases of e's names.
+func aliasesOf(e *catalog.Event, g *catalog.Gazetteer) (aliases []string) {
+	for _, n := range e.Names {
+		aliases = append(aliases, g.Aliases(n.Text)...)
+	}
+	return aliases
 }
 
 // unlearn takes an undone ruling's aliases from the events that go by its place, and
@@ -100,39 +165,15 @@ func (d *draft) unlearn(gone rules.Ruling) {
 	}
 }
 
-// follow sends p where most of items, its lenient matches, have gone.
-func (d *draft) follow(s *sample, p *prior, items []*item) {
-	_, ranked := d.in.Ranked[d.shown(p.ID)]
-	items = filter(items, func(it *item) bool {
-		if it.was == nil || it.was == p {
-			return true
-		}
-		// A sample may miss a light event by chance, and an unrelated kind is a neighbour.
-		akin := p.Kind == catalog.Other || s.akin(s.kinds.Number(p.Kind), s.kinds.Number(it.was.Kind))
-		return akin && (ranked || it.certain())
-	})
-	shares := partition(items, func(it *item) *prior { return it.was })
-	if len(shares) == 0 {
-		return
+// readOtherwise reports whether two groups of unrelated kinds at one spot have no
+// cloudlet in common, as when some cloudlets read by newer words than others.
+func (s *sample) readOtherwise(a, b *group) bool {
+	if s.akin(a.kind, b.kind) || len(a.pins) == 0 || len(b.pins) == 0 || a.extent().centre.Distance(b.extent().centre) > s.sceneM {
+		return false
 	}
-	sortDown(shares, massOf)
-	switch holder := shares[0][0].was; {
-	case holder == nil:
-		p.adopt(shares[0])
-		p.grown = true
-	case holder != p && !d.ruledApart(holder.ID, p.ID):
-		before := []catalog.ID{d.shown(holder.ID), d.shown(p.ID)}
-		holder.adopt(p.items)
-		// The old readings of its names would keep the reports here if the change were undone.
-		p.items, p.Names = nil, nil
-		d.merge(holder, p)
-		d.announceMerge(before, holder.ID)
+	tells := map[int]bool{}
+	for _, it := range a.pins {
+		tells[it.Producer] = true
 	}
-}
-
-func (p *prior) adopt(items []*item) {
-	for _, it := range items {
-		it.was = p
-	}
-	p.items = append(p.items, items...)
+	return !slices.ContainsFunc(b.pins, func(it *item) bool { return tells[it.Producer] })
 }

@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,6 +18,7 @@ import (
 // hearRulings announces each new ruling, and brings the orders into line with the
 // rulings that it leaves in force.
 func (d *draft) hearRulings() {
+	d.retryWaiting()
 	var heard rules.Rules
 	for _, r := range d.in.Rules.Rulings {
 		at, old := slices.BinarySearch(d.Heard, r.Seq)
@@ -41,9 +43,39 @@ func (d *draft) hearRulings() {
 		}
 		for _, come := range missing(after, before) {
 			d.in.Reread = d.in.Reread || changesGazetteer(come)
-			if err := d.apply(come, cause); err != nil {
-				d.changes[index].Note = "not carried out: " + err.Error()
+			if note := d.try(come, cause); note != "" {
+				d.changes[index].Note = note
 			}
+		}
+	}
+}
+
+var errWaiting = errors.New("it waits for a missing cloudlet that reports the event")
+
+// try carries out a ruling, or else returns why not.
+func (d *draft) try(r rules.Ruling, cause ranking.Change) (note string) {
+	switch err := d.apply(r, cause); {
+	case errors.Is(err, errWaiting):
+		d.Waiting = append(d.Waiting, r.Seq)
+		return "not carried out yet: " + err.Error()
+	case err != nil:
+		return "not carried out: " + err.Error()
+	}
+	return ""
+}
+
+// retryWaiting tries again the rulings that wait for a cloudlet, and announces one that fails for good.
+func (d *draft) retryWaiting() {
+	waiting := d.Waiting
+	d.Waiting = nil
+	for _, r := range d.in.Rules.InForce() {
+		if !slices.Contains(waiting, r.Seq) {
+			continue
+		}
+		cause := ranking.Change{Ruling: r.Seq, Action: string(r.Action), By: r.By}
+		if note := d.try(r, cause); note != "" && !slices.Contains(d.Waiting, r.Seq) {
+			cause.From, cause.Note = r.Events, note
+			d.changes = append(d.changes, as(ranking.Ruling, cause))
 		}
 	}
 }
@@ -68,13 +100,14 @@ func missing(a, b []rules.Ruling) []rules.Ruling {
 
 // apply carries out a ruling on events. Other rulings act through the rules.
 func (d *draft) apply(r rules.Ruling, cause ranking.Change) error {
-	if len(r.Events) == 0 {
+	if len(r.Events) == 0 || r.Action == rules.Dismiss {
 		return nil
 	}
-	ids, err := d.eventsOf(r)
+	named, err := d.eventsOf(r)
 	if err != nil {
 		return err
 	}
+	ids := d.shownAll(named)
 	o := catalog.Order{Seq: r.Seq, Action: r.Action, Events: ids, Epoch: d.in.Epoch}
 	switch r.Action {
 	case rules.Merge, rules.KeepApart:
@@ -82,8 +115,10 @@ func (d *draft) apply(r rules.Ruling, cause ranking.Change) error {
 			return fmt.Errorf("these are one event already, %v: to part it, rule a split", ids[0])
 		}
 		if r.Action == rules.Merge {
-			d.ruleMerge(ids, cause)
+			o.Events = d.ruleMerge(named, cause)
 		}
+	case rules.Resolve, rules.MarkFalse:
+		o.Events = d.Overlay().Parts(ids[0])
 	case rules.Split:
 		if o.Events, err = d.split(ids[0], r); err != nil {
 			return err
@@ -101,19 +136,23 @@ func (d *draft) apply(r rules.Ruling, cause ranking.Change) error {
 	return nil
 }
 
-// ruleMerge puts first the survivor of ids, which is the heaviest and rather an
-// open one than a closed one, and announces their merge.
-func (d *draft) ruleMerge(ids []catalog.ID, cause ranking.Change) {
-	sortDown(ids, func(id catalog.ID) int64 {
+// ruleMerge announces the merge of events, and returns them with the survivor first:
+// the heaviest, and rather an open one than a closed one. The order keeps the events as
+// the commander named them, so that it means the same when an earlier merge is undone.
+func (d *draft) ruleMerge(named []catalog.ID, cause ranking.Change) []catalog.ID {
+	sortDown(named, func(id catalog.ID) int64 {
+		score := 2 * int64(d.in.Ranked[d.shown(id)])
 		if d.closed(id) {
-			return 2 * int64(d.in.Ranked[id])
+			return score
 		}
-		return 2*int64(d.in.Ranked[id]) + 1
+		return score + 1
 	})
+	ids := d.shownAll(named)
 	if closed := filter(ids, d.closed); len(closed) > 0 && len(closed) < len(ids) {
 		cause.Note = strings.Join(idTexts(closed), " and ") + " had been closed: as part of an open event, its reports count again"
 	}
 	d.announce(as(ranking.Merge, cause), ids, ids[:1])
+	return named
 }
 
 func (d *draft) closed(id catalog.ID) bool {
@@ -121,12 +160,35 @@ func (d *draft) closed(id catalog.ID) bool {
 	return closed
 }
 
-// holdsClosed reports whether the window may still have reports that a ruling on p
-// closed. If p faded, they could pass to an open event.
-func (d *draft) holdsClosed(p *prior) bool {
-	o, closed := d.Closing(p.ID)
+// holdsClosed reports whether the window may still have reports that a ruling on id closed.
+func (d *draft) holdsClosed(id catalog.ID) bool {
+	o, closed := d.Closing(id)
 	window := int64(d.in.Rules.Settings.Window)
-	return closed && (window == rules.WindowAll || d.in.Epoch < o.Epoch+window || o.Epoch == 0 && len(p.items) > 0)
+	return closed && (window == rules.WindowAll || d.in.Epoch < o.Epoch+window)
+}
+
+// pinned reports whether a ruling needs id to stay live. Once it faded, another
+// event could take the reports that the ruling closed, joined or parted.
+func (d *draft) pinned(id catalog.ID) bool {
+	return slices.ContainsFunc(d.ordersOn(id), func(o catalog.Order) bool {
+		return o.Action == rules.Merge || o.Action == rules.Split || o.Action == rules.KeepApart || o.Closes() && d.holdsClosed(id)
+	})
+}
+
+// keepRuled revives the faded events that rulings need.
+func (d *draft) keepRuled() {
+	for i, o := range d.Orders {
+		d.Orders[i].Epoch = cmp.Or(o.Epoch, d.in.Epoch)
+	}
+	d.Faded = filter(d.Faded, func(e catalog.Event) bool {
+		if !d.pinned(e.ID) {
+			return true
+		}
+		e.FadedAt = 0
+		d.Events = append(d.Events, e)
+		return false
+	})
+	slices.SortFunc(d.Events, byID)
 }
 
 // inheritClosing keeps closed the reports that part takes from whole.
@@ -164,7 +226,7 @@ func hasKey(names []catalog.Name, key string) bool {
 	return slices.ContainsFunc(names, func(n catalog.Name) bool { return n.Key == key })
 }
 
-// eventsOf returns the distinct events that r names, oldest first.
+// eventsOf returns the distinct events that r names, in the order of the IDs that they are shown under.
 func (d *draft) eventsOf(r rules.Ruling) ([]catalog.ID, error) {
 	var ids []catalog.ID
 	for _, text := range r.Events {
@@ -172,22 +234,19 @@ func (d *draft) eventsOf(r rules.Ruling) ([]catalog.ID, error) {
 		if err != nil {
 			return nil, err
 		}
-		if id = d.shown(id); d.Find(id) == nil {
+		if id = d.Heir(id); d.Find(id) == nil {
 			return nil, fmt.Errorf("there is no event %s, or it faded too long ago", text)
 		}
 		ids = append(ids, id)
 	}
-	slices.Sort(ids)
+	slices.SortFunc(ids, func(a, b catalog.ID) int { return cmp.Or(cmp.Compare(d.shown(a), d.shown(b)), cmp.Compare(a, b)) })
 	return slices.Compact(ids), nil
 }
 
 // namesIn returns the names that a report would yield for each of texts.
 func (d *draft) namesIn(texts ...string) (names []catalog.Name) {
-	if d.extractor == nil {
-		d.extractor = feature.NewExtractor(d.in.Rules)
-	}
 	for _, text := range texts {
-		for _, p := range d.extractor.Extract(&report.Report{Text: text}, nil).Phrases {
+		for _, p := range feature.ExtractorOf(d.words).Extract(&report.Report{Text: text}, nil).Phrases {
 			names = append(names, catalog.Name{Key: p.Names[0], Text: p.Text})
 		}
 	}
@@ -196,10 +255,10 @@ func (d *draft) namesIn(texts ...string) (names []catalog.Name) {
 
 // retract removes a ruling's orders, if it has any.
 func (d *draft) retract(seq uint64, cause ranking.Change) {
-	for i := len(d.Orders) - 1; i >= 0; i-- {
-		if d.Orders[i].Seq == seq {
-			d.removeOrder(i, cause)
-		}
+	d.Waiting = filter(d.Waiting, func(waits uint64) bool { return waits != seq })
+	ruled := func(o catalog.Order) bool { return o.Seq == seq }
+	for i := slices.IndexFunc(d.Orders, ruled); i >= 0; i = slices.IndexFunc(d.Orders, ruled) {
+		d.removeOrder(i, cause)
 	}
 }
 
@@ -209,10 +268,7 @@ func (d *draft) removeOrder(i int, cause ranking.Change) {
 	d.Orders = slices.Delete(d.Orders, i, i+1)
 	switch after := d.shownAll(o.Events); {
 	case o.Action == rules.Merge && len(after) > 1:
-		if !slices.Contains(after, before[0]) {
-			after = slices.Insert(after, 0, before[0])
-		}
-		d.announce(as(ranking.Split, cause), before, after)
+		d.announce(as(ranking.Split, cause), before, d.shownAll(slices.Concat(before, after)))
 	case o.Action == rules.AddAlias:
 		// The event may have learnt the alias from the reports that it brought in.
 		e := d.Find(d.Heir(o.Events[0]))
@@ -243,7 +299,7 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	if whole.FadedAt != 0 {
 		return nil, fmt.Errorf("%v has faded, so there are no reports to divide", id)
 	}
-	if slices.ContainsFunc(d.ordersOn(id), func(o catalog.Order) bool { return o.Action == rules.Merge }) {
+	if len(d.Overlay().Parts(id)) > 1 {
 		return nil, fmt.Errorf("%v was merged by a ruling: undo that instead", id)
 	}
 	s := newSample(d.in)
@@ -251,6 +307,9 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	inPart := d.chooser(s, members, r)
 	part, rest := gatherGroup(filter(members, inPart)), gatherGroup(filter(members, func(it *item) bool { return !inPart(it) }))
 	if part.size() == 0 || rest.size() == 0 {
+		if slices.ContainsFunc(d.in.Absent, func(id string) bool { return whole.Witnesses[id] > 0 }) || d.unheard(whole) {
+			return nil, errWaiting
+		}
 		return nil, fmt.Errorf("that place or name does not divide the reports of %v: give one that only some of them have", id)
 	}
 	// Reports without a pin follow their names, so only matching shows which part is the larger.
@@ -258,6 +317,8 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	if taken := s.match(parts, members); massOf(taken[1]) > massOf(taken[0]) {
 		slices.Reverse(parts)
 	}
+	// A missing witness may be either part's.
+	parts[0].Witnesses, parts[1].Witnesses = whole.Witnesses, whole.Witnesses
 	smaller := d.found(parts[1])
 	*whole = parts[0]
 	d.Events = append(d.Events, smaller)

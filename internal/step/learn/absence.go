@@ -1,0 +1,101 @@
+package learn
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+)
+
+// maxWitnesses bounds the cloudlets that an event remembers. They stand for the rest.
+const maxWitnesses = 12
+
+// noteAbsent records since when each missing cloudlet that witnesses a live event has been missing.
+func (d *draft) noteAbsent() {
+	var since map[string]int64
+	for _, e := range d.Events {
+		for id := range e.Witnesses {
+			if !d.absent[id] {
+				continue
+			}
+			if since == nil {
+				since = map[string]int64{}
+			}
+			since[id] = cmp.Or(d.AbsentSince[id], d.in.Epoch)
+		}
+	}
+	d.AbsentSince = since
+}
+
+// testimony returns what a witness that once gave an event a score counts for now.
+// A missing one's halves every two windows, so that a cloudlet that is gone for
+// good does not stop the others from teaching. It never reaches zero.
+func (d *draft) testimony(id string, score int64) int64 {
+	since, missed := d.AbsentSince[id]
+	window := int64(d.in.Rules.Settings.Window)
+	if !missed || !d.absent[id] || window == rules.WindowAll {
+		return score
+	}
+	return max(score>>(max(d.in.Epoch-since, 0)/(2*window)), 1)
+}
+
+// unheard reports whether a quarter of e's testimony is missing, so that the
+// evidence cannot show e whole. An earlier release's event has no witnesses.
+func (d *draft) unheard(e *catalog.Event) bool {
+	var missing, all int64
+	for id, score := range e.Witnesses {
+		if all += d.testimony(id, score); d.absent[id] {
+			missing += d.testimony(id, score)
+		}
+	}
+	return len(d.absent) > 0 && 4*missing >= all
+}
+
+// missed reports whether the last review missed one of p's witnesses.
+func (d *draft) missed(p *prior) bool {
+	for id := range p.Witnesses {
+		if _, was := d.wasAbsent[id]; was {
+			return true
+		}
+	}
+	return false
+}
+
+// producer returns the ID of the cloudlet that sent it.
+func (d *draft) producer(it *item) string {
+	if it.Producer >= len(d.in.Producers) {
+		return ""
+	}
+	return d.in.Producers[it.Producer]
+}
+
+// heard returns each cloudlet's share of items.
+func (d *draft) heard(items []*item) map[string]int64 {
+	scores := map[string]int64{}
+	for _, it := range items {
+		scores[d.producer(it)] += it.mass()
+	}
+	return scores
+}
+
+// witnesses returns those of an event that now has items. Only a review forgets
+// one, and only one that is there to say nothing.
+func (d *draft) witnesses(old map[string]int64, items []*item) map[string]int64 {
+	scores := d.heard(items)
+	for id, score := range old {
+		if d.growOnly || d.absent[id] {
+			scores[id] = score
+		}
+	}
+	if len(scores) == 0 {
+		return old
+	}
+	ids := slices.Sorted(maps.Keys(scores))
+	sortDown(ids, func(id string) int64 { return d.testimony(id, scores[id]) })
+	for _, id := range ids[min(len(ids), maxWitnesses):] {
+		delete(scores, id)
+	}
+	return scores
+}
