@@ -22,6 +22,7 @@ func (w *world) tell(n int, current lottery) line {
 	l.ID, l.Reporter = fmt.Sprintf("r%d", n), fmt.Sprintf("d%d", n)
 	c := w.draw(w.loads)
 	at := w.near(w.cloudlets[c].at, 900)
+	fled := false
 	switch roll := w.Float64(); {
 	case roll < w.chatter:
 		l.Text, l.Tags = w.pick(chatter), strings.Fields(w.pick(chatterTags))
@@ -32,6 +33,10 @@ func (w *world) tell(n int, current lottery) line {
 	default:
 		e := w.events[w.draw(current)]
 		c, at = e.hearers[w.draw(e.odds)], w.near(e.at, e.extentM)
+		if fled = w.fled > 0 && w.chance(w.fled); fled {
+			c = w.draw(w.loads)
+			at = w.cloudlets[c].at
+		}
 		l.Text, l.Tags = w.describe(e, c)
 		l.Truth = fmt.Sprintf("ev%d-%s", e.number, e.kind.tags[0])
 		if w.chance(w.repeats) {
@@ -39,6 +44,9 @@ func (w *world) tell(n int, current lottery) line {
 		}
 	}
 	l.Producer, l.Location = w.cloudlets[c].id, w.pin(at, w.cloudlets[c].at)
+	if fled && w.chance(0.5) {
+		l.Location = nil
+	}
 	if w.chance(0.1) {
 		l.PhotoCount = 1
 	}
@@ -90,7 +98,10 @@ func (w *world) describe(e *event, c int) (text string, tags []string) {
 	} else if w.chance(w.nicknamed) {
 		place = nickname
 	}
-	text = w.pick(openings) + strings.Replace(w.pick(phrases), "%", place, 1) + w.pick(closings)
+	if w.loose > 0 && w.chance(w.loose) {
+		phrases = looseWords
+	}
+	text = w.pick(openings) + w.mention(e, w.pick(phrases), place) + w.pick(closings)
 	if w.chance(w.lowered) {
 		text = strings.ToLower(text)
 	}
@@ -100,10 +111,21 @@ func (w *world) describe(e *event, c int) (text string, tags []string) {
 	return text, tags
 }
 
-// slang returns what the people at cloudlet c call e, the same each time.
+// mention puts place in a phrase. A few who tell of a twin also name the other one, or place theirs by it.
+func (w *world) mention(e *event, phrase, place string) string {
+	told := strings.Replace(phrase, "%", place, 1)
+	if w.mentions == 0 || e.twin == nil || !w.chance(w.mentions) {
+		return told
+	}
+	return strings.NewReplacer("%", told, "@", e.twin.landmark(), "&", strings.Replace(phrase, "%", "the block past "+e.twin.landmark(), 1)).Replace(w.pick(mentionFrames))
+}
+
+// slang returns what one circle of people, usually those at cloudlet c, call e.
 func (w *world) slang(e *event, c int) (nickname, hashtag string) {
 	circle := c
-	if !w.private {
+	if w.many > 0 {
+		circle = int(math.Pow(float64(w.many+1), w.Float64())) // Zipf
+	} else if !w.private {
 		circle %= 4
 	}
 	d := dice{rand.New(rand.NewPCG(w.Seed<<20+uint64(e.number), uint64(circle)))}

@@ -31,6 +31,10 @@ type style struct {
 	twinM                span
 	// namesakes is the share of events that have the kind and name of one in another town.
 	namesakes float64
+	// mentions is the share of a twin's texts that name the other twin too, or only the other.
+	mentions float64
+	// fled is the share of reports that come from any shelter of the region, with its pin or none.
+	fled float64
 
 	noiseM span
 	// Of the reports, those that state accuracy_m, and those with a coarse pin,
@@ -46,6 +50,10 @@ type style struct {
 	// An event has a few nicknames, or one for each cloudlet if private is set.
 	nicknamed float64
 	private   bool
+	// If many is set, it has so many nicknames, each rarer than the last, at every cloudlet.
+	many int
+	// loose is the share of texts that do not say what the trouble is.
+	loose float64
 
 	// Of the reports, those about nothing, about one household, and from a repeat reporter.
 	chatter, households, repeats float64
@@ -83,6 +91,22 @@ var styles = map[string]style{
 		noiseM: span{70, 150}, accurate: 0.8, coarse: 0.08, unpinned: 0.1, sheltered: 0.08, shelterJitterM: 10,
 		worded: 1, tagged: 0.5, hashtagged: 0.03, named: 0.35, spanish: 0.15, lowered: 0.3, typos: 0.15, nicknamed: 0.2,
 		chatter: 0.15, households: 0.15, repeats: 0.3,
+	},
+	"evacuated": {
+		kinds: stormKinds, syllables: true, listed: 0.4,
+		perTown: 15, townRadiusM: span{2000, 4000}, reach: 20, zipf: span{0.8, 1.1}, fled: 0.9,
+		twins: 0.05, stacked: 0.05, wide: 0.2, twinM: span{400, 800},
+		noiseM: span{25, 70}, accurate: 0.8, coarse: 0.05, unpinned: 0.1, sheltered: 0.05, shelterJitterM: 30,
+		worded: 1, tagged: 0.3, hashtagged: 0.2, named: 0.95, spanish: 0.25, lowered: 0.3, typos: 0.08, nicknamed: 0.6, many: 30, loose: 0.2,
+		chatter: 0.12, households: 0.05, repeats: 0.1,
+	},
+	"namesakes": {
+		kinds: stormKinds, syllables: true, listed: 0.5,
+		perTown: 20, townRadiusM: span{2000, 3500}, reach: 25, zipf: span{0.7, 1}, namesakes: 0.4, mentions: 0.3,
+		twins: 0.3, wide: 0.1, twinM: span{700, 900},
+		noiseM: span{25, 70}, accurate: 0.8, coarse: 0.05, unpinned: 0.2, sheltered: 0.15, shelterJitterM: 30,
+		worded: 1, tagged: 0.5, hashtagged: 0.15, named: 0.92, spanish: 0.25, lowered: 0.2, typos: 0.08, nicknamed: 0.2,
+		chatter: 0.1, households: 0.1, repeats: 0.1,
 	},
 	// Nothing is tuned on this one.
 	"bulletin": {

@@ -84,6 +84,11 @@ var (
 	openings  = list("||||URGENT: |Help! |Update: |Just saw: |OMG |Confirmed, ")
 	closings  = list("||||| please help|, stay away|!!|. Send someone|, getting worse|. Pls share| right now")
 
+	looseWords = list("it is really bad at %|my cousin sent a video of %, awful|somebody has to get over to %|% looks terrible|" +
+		"lo de % es horrible|nothing left of %|they still have not sent anyone to %")
+	// In a frame, % is the report, @ the twin's landmark and & the report placed by that.
+	mentionFrames = list("%, not far from @|%, you can see it from @|%, same as @|Coming from @: %|&")
+
 	chatter = list("we are safe|anyone know if the stores are open?|praying for everyone|thank you volunteers|test|phone at 5%|" +
 		"where can I charge my phone|estamos bien|has anyone seen my dog|is the shelter full?|so much wind last night|gracias a todos|" +
 		"when is the power coming back|glad we have no flooding")

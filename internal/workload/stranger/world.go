@@ -69,6 +69,8 @@ type event struct {
 	weight, onset, life float64
 	hearers             []int
 	odds                lottery
+	// twin is its neighbour of the same kind, if any.
+	twin *event
 }
 
 func (e *event) landmark() string { return e.name + " " + e.facility }
@@ -130,6 +132,7 @@ func (w *world) newEvent(at point) *event {
 		switch {
 		case w.chance(w.twins) && other.extentM == 0:
 			e.kind, e.at = other.kind, w.away(other.at, w.within(w.twinM))
+			e.twin, other.twin = other, e
 		case w.chance(w.stacked) && other.kind != e.kind:
 			e.at, e.name, e.facility, e.spanish = w.near(other.at, 15), other.name, other.facility, other.spanish
 			return e
