@@ -25,11 +25,20 @@ type hints struct {
 // its k-th highest estimate is one of the lucky ones.
 const usualExcess = 15
 
+// The most buckets that a push opens: at the cut, and when a step counts again.
+const (
+	mostWarm      = 12
+	mostWarmAgain = 400
+)
+
+// outlook plans the push for a scheme. It notes the scheme as the attempt's latest.
 func (a *attempt) outlook(s *tally.Scheme, f step.Forecast) bounds.Outlook {
-	if a.uniform != nil {
+	before := a.scheme
+	a.scheme, a.expected = s, f
+	if a.uniform != nil && before != s {
 		a.c.dense = !f.Guards || a.in.State.Stride != 0 && max(a.in.State.Stride, a.stride) <= 2
 	}
-	if a.uniform != nil && f.Guards {
+	if a.uniform != nil && f.Guards && before != s {
 		var sums [guard.Districts]uint64
 		for i, sample := range a.uniform {
 			s.WeighDistricts(&sums, sample, a.in.Rules.Site(a.peers[i].ID))
@@ -37,18 +46,24 @@ func (a *attempt) outlook(s *tally.Scheme, f step.Forecast) bounds.Outlook {
 		sums[guard.Names] = 0
 		a.c.densest = slices.Max(sums[:])
 	}
-	return bounds.Outlook{Forecast: f, Excess: a.c.excess, Densest: a.c.densest, Warm: a.c.warm}
+	o := bounds.Outlook{Forecast: f, Excess: a.c.excess, Densest: a.c.densest, Warm: a.c.warm}
+	if o.Recount = before != nil && before != s; o.Recount && f.Guards {
+		o.Warm = bounds.Warm(a.partials(before), f.Least(o.Likely(), f.Unmatched), mostWarmAgain)
+	}
+	return o
 }
 
 // remember takes hints from the latest ranking.
 func (c *Coordinator) remember(a *attempt) {
-	top := a.result.Top
-	if !a.expected.Guards || len(top) == 0 {
+	if !a.expected.Guards {
 		return
 	}
-	threshold := top[len(top)-1].Score
-	c.warm = bounds.Warm(a.partials(a.result.Scheme), threshold)
-	if a.uniform != nil {
+	var threshold uint64
+	if top := a.result.Top; len(top) == a.in.Rules.Settings.K {
+		threshold = top[len(top)-1].Score
+	}
+	c.warm = bounds.Warm(a.partials(a.result.Scheme), a.expected.Least(threshold, a.expected.Unmatched), mostWarm)
+	if a.uniform != nil && threshold > 0 {
 		excess := min(max(100*a.expected.Threshold/threshold, 100), 200) - 100
 		c.excess = (2*c.excess + excess) / 3
 	}

@@ -51,19 +51,19 @@ func newLyingFleet(t *testing.T, lie func(*Task, *message.Answer)) (f *idleFleet
 	return f, asked
 }
 
-// claimHeavyBuckets gives far more buckets a high ceiling than the hub will open.
+// claimHeavyBuckets gives thousands of buckets a high ceiling.
 func claimHeavyBuckets(_ *Task, a *message.Answer) {
 	if a.Sample != nil {
 		a.Sample.Whole = false
 	} else if s := a.Sums.Summary; s != nil {
 		s.Buckets = nil
-		for b := range guard.Bucket(6000) {
+		for b := range guard.Bucket(claimedBuckets) {
 			s.Buckets = append(s.Buckets, bounds.Ceiling[guard.Bucket]{Of: b, Level: bounds.LevelOf(claimed)})
 		}
 	}
 }
 
-const claimed = 8000
+const claimedBuckets, claimed = 6000, 8000
 
 func TestACeilingOverNothingIsCaughtByTheFirstPull(t *testing.T) {
 	f, asked := newLyingFleet(t, claimHeavyBuckets)
@@ -73,19 +73,23 @@ func TestACeilingOverNothingIsCaughtByTheFirstPull(t *testing.T) {
 	}
 }
 
-func TestWildBoundsAreNotPulledOnAgainInARevision(t *testing.T) {
-	pulls := map[int64]int{}
+// Cloudlets are trusted to count their own reports, so one whose claims fit together stays in.
+func TestWildBoundsTakeOnePull(t *testing.T) {
+	questions := map[int64]int{}
 	f, _ := newLyingFleet(t, func(t *Task, a *message.Answer) {
 		if claimHeavyBuckets(t, a); a.Sums != nil {
-			pulls[t.Epoch]++
-			for i, page := range t.Sums.Pages {
-				a.Sums.Pages[i] = bounds.PageReply{Guards: []guard.Sum{{Key: page.Bucket.First(), Score: claimed}}}
+			questions[t.Epoch]++
+			a.Sums.Guards = nil
+			for _, b := range t.Sums.Buckets {
+				if b < claimedBuckets {
+					a.Sums.Guards = append(a.Sums.Guards, guard.Sum{Key: b.First() + 1, Score: claimed})
+				}
 			}
 		}
 	})
 	f.runUntil(29 * time.Second)
-	if got := f.sizes(1); !slices.Equal(got, [][2]int{{2, 1}}) || pulls[f.epoch(1)] > maxPulls+2 {
-		t.Errorf("the revisions have %v producers and missing, after %d pulls", got, pulls[f.epoch(1)])
+	if got := f.sizes(1); !slices.Equal(got, [][2]int{{3, 0}}) || questions[f.epoch(1)] > 2 {
+		t.Errorf("the revisions have %v producers and missing, after %d questions about sums", got, questions[f.epoch(1)])
 	}
 }
 

@@ -1,10 +1,6 @@
 package rounds
 
 import (
-	"cmp"
-	"slices"
-
-	"crest/internal/model/ranking"
 	"crest/internal/rounds/bounds"
 	"crest/internal/rounds/message"
 	"crest/internal/step"
@@ -12,22 +8,41 @@ import (
 	"crest/internal/step/tally"
 )
 
+// Latest implements step.Source. The sample rides with the push.
+func (a *attempt) Latest(s *tally.Scheme, stride uint64, f step.Forecast) ([][]tally.Drawn, error) {
+	push := bounds.FirstPush(a.outlook(s, f))
+	draw := func(i int) bounds.Draw {
+		return bounds.Draw{Stride: stride, Limit: a.in.Producers[i].LatestLimit(a.in.Rules.Settings)}
+	}
+	err := a.gather(forPush,
+		func(i int) bool { p := a.known[i].partials[s.Digest]; return p != nil && p.Latest(draw(i)) != nil },
+		func(i int) *question {
+			request := *push
+			request.Latest = new(draw(i))
+			return a.pushQuestion(i, s, &request)
+		})
+	if err != nil {
+		return nil, err
+	}
+	samples := make([][]tally.Drawn, len(a.known))
+	for i, k := range a.known {
+		sample := k.partials[s.Digest].Latest(draw(i))
+		window := tally.Window{Cuts: k.cuts, Votes: tally.After(sample.Votes, k.cuts.LearnCut)}
+		samples[i] = window.SampleFrom(tally.Query{At: tally.Final, Stride: stride}, sample.Floor)
+	}
+	return samples, nil
+}
+
 // Top implements step.Source.
 func (a *attempt) Top(s *tally.Scheme, k int, f step.Forecast) (step.Top, error) {
-	a.scheme, a.expected = s, f
-	outlook := a.outlook(s, f)
-	push := bounds.FirstPush(outlook)
+	push := bounds.FirstPush(a.outlook(s, f))
 	err := a.gather(forPush,
 		func(i int) bool { return a.known[i].partials[s.Digest] != nil },
-		func(i int) *question { return cmp.Or(a.wholeQuestion(a.peers[i], a.known[i]), sumsQuestion(s, push)) })
+		func(i int) *question { return a.pushQuestion(i, s, push) })
 	if err != nil {
 		return step.Top{}, err
 	}
-	return prove(a, s, func(partials []*bounds.Partial) (step.Top, []*bounds.Request) {
-		top, pulls := bounds.ProveTop(partials, len(s.Events), k)
-		bounds.LookAhead(pulls, partials, outlook)
-		return top, pulls
-	})
+	return prove(a, s, func(partials []*bounds.Partial) (step.Top, []*bounds.Request) { return bounds.ProveTop(partials, k, f) })
 }
 
 // Guards implements step.Source.
@@ -37,26 +52,19 @@ func (a *attempt) Guards(s *tally.Scheme, least uint64, limit int) ([]guard.Sum,
 	})
 }
 
-// maxPulls is far more than honest bounds need. It keeps one cloudlet with wild
-// ones from holding up the rest.
-const maxPulls = 40
-
-// prove pulls, round after round, until the proof asks for nothing more.
+// prove pulls until the proof asks for nothing more, which takes at most two pulls
+// whatever the cloudlets say: a reply that leaves something open is refused.
 func prove[T any](a *attempt, s *tally.Scheme, proof func([]*bounds.Partial) (T, []*bounds.Request)) (T, error) {
 	partials := a.partials(s)
-	for round := 0; ; round++ {
+	for {
 		result, pulls := proof(partials)
 		if pulls == nil {
 			return result, nil
 		}
-		if round == maxPulls {
-			a.dropLoosest(partials)
-			return result, errStopped
-		}
 		replies := make([]int, len(partials))
 		for i, p := range partials {
 			if replies[i] = p.Replies; pulls[i] != nil {
-				a.effort.Pulled += len(pulls[i].Events) + len(pulls[i].Guards) + len(pulls[i].Pages)
+				a.effort.Pulled += len(pulls[i].Events) + len(pulls[i].Buckets)
 			}
 		}
 		err := a.gather(forPull,
@@ -68,17 +76,6 @@ func prove[T any](a *attempt, s *tally.Scheme, proof func([]*bounds.Partial) (T,
 	}
 }
 
-// dropLoosest leaves a cloudlet out of the epoch for good, or each revision would
-// spend everybody's budget on the same pulls.
-func (a *attempt) dropLoosest(partials []*bounds.Partial) {
-	slacks := make([]uint64, len(partials))
-	for i, p := range partials {
-		slacks[i] = p.Slack()
-	}
-	i := slices.Index(slacks, slices.Max(slacks))
-	a.known[i].refusal, a.dropped = ranking.Late, append(a.dropped, a.peers[i])
-}
-
 func (a *attempt) partials(s *tally.Scheme) []*bounds.Partial {
 	partials := make([]*bounds.Partial, len(a.known))
 	for i, k := range a.known {
@@ -87,6 +84,25 @@ func (a *attempt) partials(s *tally.Scheme) []*bounds.Partial {
 	return partials
 }
 
+// Generous sizes for the parts of a reply, for its deadline.
+const (
+	eventBytes   = 4
+	bucketBytes  = 10
+	ceilingBytes = 2
+)
+
+func (a *attempt) pushQuestion(i int, s *tally.Scheme, push *bounds.Request) *question {
+	if q := a.wholeQuestion(a.peers[i], a.known[i]); q != nil {
+		return q
+	}
+	q := sumsQuestion(s, push)
+	if link := a.peers[i].link; link != nil && link.summary != nil {
+		q.replyBytes += ceilingBytes * len(link.summary.Buckets)
+	}
+	return q
+}
+
 func sumsQuestion(s *tally.Scheme, request *bounds.Request) *question {
-	return &question{Question: message.Question{Sums: request}, under: s, replyBytes: sumsBytes + 2*len(request.Events)}
+	size := sumsBytes + eventBytes*len(request.Events) + bucketBytes*len(request.Buckets)
+	return &question{Question: message.Question{Sums: request}, under: s, replyBytes: size}
 }

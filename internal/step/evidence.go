@@ -117,6 +117,11 @@ func (r *run) take(q tally.Query) error {
 	if err != nil {
 		return err
 	}
+	r.addEvidence(samples)
+	return nil
+}
+
+func (r *run) addEvidence(samples [][]tally.Drawn) {
 	e := &r.evidence
 	e.taken, e.matchedTo = true, nil
 	if e.drawn == nil {
@@ -130,18 +135,22 @@ func (r *run) take(q tally.Query) error {
 			return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Weight, b.Weight))
 		})
 		e.drawn[i] = slices.CompactFunc(all, func(a, b tally.Drawn) bool { return a.Seq == b.Seq })
-		site := r.Rules.Site(r.Producers[i].ID)
-		for _, d := range e.drawn[i] {
-			if d.Stance != feature.Happening {
-				continue
-			}
-			e.items = append(e.items, learn.Evidence{
-				Features: d.Features, Site: site, Producer: i,
-				Reporter: uint64(i)<<32 | uint64(d.Voice()), Value: d.Value, Weight: d.Weight,
+		e.items = r.appendItems(e.items, i, e.drawn[i])
+	}
+}
+
+// appendItems appends a producer's reports of trouble, as learning takes them.
+func (r *run) appendItems(items []learn.Evidence, producer int, drawn []tally.Drawn) []learn.Evidence {
+	site := r.Rules.Site(r.Producers[producer].ID)
+	for _, d := range drawn {
+		if d.Stance == feature.Happening {
+			items = append(items, learn.Evidence{
+				Features: d.Features, Site: site, Producer: producer,
+				Reporter: uint64(producer)<<32 | uint64(d.Voice()), Value: d.Value, Weight: d.Weight,
 			})
 		}
 	}
-	return nil
+	return items
 }
 
 // evidence is the union of a step's samples.

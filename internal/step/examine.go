@@ -1,164 +1,153 @@
 package step
 
 import (
+	"cmp"
 	"slices"
 
 	"crest/internal/model/ranking"
 	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 	"crest/internal/step/learn"
-	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
 const (
-	// maxPasses bounds a step. Guards still heavy after it are listed as unresolved.
-	maxPasses = 8
-	// guardBatch is how many guards one pass examines.
-	guardBatch = 64
-	// crowd is the fewest sampled reporters that show a guard to hold no event.
-	crowd = 6
-	// dividedFor is how many epochs a guard stays divided without new evidence.
-	dividedFor = 4
+	// mostHeavy is how many guards a step weighs exactly, and can list.
+	mostHeavy = 64
+	// A closer look takes about lookVotes from each of at most lookGuards guards,
+	// which is a second or two on a slow link even if one cloudlet holds them all.
+	lookGuards, lookVotes = 8, 128
 )
 
-// examine looks for an event that the ranking has missed. It returns true if
-// the scores must be counted again. When it returns false, every guard is
-// lighter than the threshold, or was seen in full, or is listed as unresolved.
-func (r *run) examine(pass int) (changed bool, err error) {
-	r.unresolved = nil
-	if r.top.Unmatched.Reports == uint64(len(r.evidence.unmatched)) {
-		return false, nil // learning has seen every unmatched report
+// settle scores the events, and makes sure that no other is hiding. When it returns,
+// learning has seen every unmatched report, or else every guard is lighter than the
+// last ranked event or is listed as unresolved.
+//
+// Each change of the scheme after the cut costs the fleet another count, so there is
+// at most one: for a surge since the learning cut, or else for heavy guards.
+func (r *run) settle() error {
+	surged, err := r.prepare()
+	if err != nil {
+		return err
 	}
-	threshold := r.threshold()
-	if threshold == 0 || r.light(threshold) {
-		return r.sweep()
-	}
-	batch := guardBatch
-	if !r.evidence.taken {
-		batch = 1 // enough to show that the step needs a sample after all
-	}
-	heavy, err := r.source.Guards(r.scheme, threshold, batch)
-	if err != nil || len(heavy) == 0 {
-		return false, err
-	}
-	if !r.evidence.taken {
-		return true, r.recall()
-	}
-
-	estimates := r.estimateGuards()
-	unseen := map[guard.Key]uint64{}
-	for _, g := range heavy {
-		switch seen := r.wellSampled(g, estimates[g.Key]); {
-		case pass == maxPasses || seen && !g.Key.Divisible():
-			r.unresolved = append(r.unresolved, r.describe(g))
-		case seen:
-			r.divide(g.Key)
-			changed = true
-		default:
-			unseen[g.Key] = r.closerStride(g, estimates[g.Key])
-			r.examined[g.Key]++
+	heavy, err := r.count()
+	if err == nil && !r.evidence.taken && (len(heavy) > 0 || r.unseen()) {
+		// The step needs a sample after all.
+		if err := r.recall(); err != nil {
+			return err
 		}
+		return r.settle()
 	}
-	switch {
-	case len(unseen) > 0:
-		return true, r.lookCloser(tally.Query{At: tally.Final, Unmatched: r.scheme, Guards: unseen})
-	case changed:
-		r.divideCrowded(threshold)
-		return true, r.rebuildScheme()
-	case len(heavy) == guardBatch:
-		r.unresolved = append(r.unresolved, ranking.Unresolved{Guard: "more", Score: heavy[len(heavy)-1].Score})
+	if err == nil && len(heavy) > 0 && !surged {
+		heavy, err = r.examine(heavy)
 	}
-	return false, nil
+	if err == nil {
+		r.listUnresolved(heavy)
+	}
+	return err
 }
 
-// sweep takes the place of guards when the threshold is a few votes or none:
-// it shows learning every unmatched report. If they are too many for the
-// links, the ranking says how much was left unseen.
-func (r *run) sweep() (changed bool, err error) {
-	if r.swept {
-		unseen := r.top.Unmatched.Mass
-		for _, item := range r.evidence.unmatched {
-			unseen -= min(item.Value, unseen)
+// count scores the events, and returns the guards that are too heavy.
+func (r *run) count() (heavy []guard.Sum, err error) {
+	f := r.forecast()
+	if r.top, err = r.source.Top(r.scheme, r.Rules.Settings.K, f); err != nil || r.seenAll() || !r.evidence.taken && !f.Guards {
+		return nil, err
+	}
+	return r.source.Guards(r.scheme, r.least(), mostHeavy)
+}
+
+// least returns the weight from which a guard is too heavy.
+func (r *run) least() uint64 { return r.forecast().Least(r.threshold(), r.top.Unmatched) }
+
+// seenAll reports whether learning has seen every unmatched report.
+func (r *run) seenAll() bool { return r.top.Unmatched.Reports == uint64(len(r.evidence.unmatched)) }
+
+// unseen reports whether a group could rank, although it is too light for the guards.
+func (r *run) unseen() bool {
+	return !r.seenAll() && (r.least() > r.threshold() || !r.evidence.taken && !r.forecast().Guards)
+}
+
+// examine learns what it can from heavy guards, and returns those that are heavy afterwards.
+func (r *run) examine(heavy []guard.Sum) ([]guard.Sum, error) {
+	least, counted := r.least(), r.scheme.Digest
+	if err := r.addLatest(); err != nil {
+		return nil, err
+	}
+	estimates, strides := estimateGuards(r.evidence.unmatched, r.Rules.MaxWeight()), map[guard.Key]uint64{}
+	for _, g := range heavy {
+		if !r.wellSampled(g, estimates[g.Key]) && len(strides) < lookGuards {
+			strides[g.Key] = max(g.Score/r.Rules.MaxWeight()/lookVotes, 1)
 		}
-		r.unresolved = []ranking.Unresolved{{Guard: "unexamined", Score: unseen * r.Rules.MaxWeight()}}
-		return false, nil
 	}
-	r.swept = true
-	stride := uint64(1)
-	if most := 4 * r.sampleCap(); r.top.Unmatched.Reports > most {
-		stride = r.top.Unmatched.Mass / most
+	if len(strides) > 0 {
+		if err := cmp.Or(r.take(tally.Query{At: tally.Final, Unmatched: r.scheme, Guards: strides}), r.rebuildScheme()); err != nil {
+			return nil, err
+		}
 	}
-	return true, r.lookCloser(tally.Query{At: tally.Final, Stride: stride, Unmatched: r.scheme})
+	if err := r.growBy(least / worthCounting); err != nil {
+		return nil, err
+	}
+	// After a look there is no time to prove finer guards, so they are for the next step.
+	atOnce := len(strides) == 0 && slices.ContainsFunc(heavy, func(g guard.Sum) bool { return g.Key.Divisible() })
+	r.divideCrowded(estimateGuards(r.evidence.unmatched, r.Rules.MaxWeight()), least, atOnce)
+	if err := r.rebuildScheme(); err != nil || r.scheme.Digest == counted {
+		return heavy, err
+	}
+	return r.count()
 }
 
 // wellSampled reports whether learning has already seen enough of a guard to
 // have found an event in it.
-func (r *run) wellSampled(g guard.Sum, e guardEstimate) bool {
+func (r *run) wellSampled(g guard.Sum, e estimate) bool {
 	return e.score == g.Score || 3*e.score >= 2*g.Score && 2*e.reporters >= r.Rules.Settings.EvidencePerEvent
 }
 
-// closerStride returns the stride of the next look at a guard. A look costs a round
-// trip, so it aims at several times the reporters in hand, and each at twice the last.
-func (r *run) closerStride(g guard.Sum, e guardEstimate) uint64 {
-	const gain, most = 4, 8
-	denser := min(max(gain*e.reporters/max(r.Rules.Settings.EvidencePerEvent, 1), 1), most)
-	return max(r.strideFor(g.Score)/denser>>r.examined[g.Key], 1)
-}
-
-// lookCloser adds a sample of unmatched reports to the evidence, and learns from it.
-func (r *run) lookCloser(q tally.Query) error {
-	if !r.evidence.taken {
-		// Without their surroundings, the fringes of known events would look new.
-		if err := r.takeUniformSample(); err != nil {
-			return err
-		}
-	}
-	if uint64(len(r.evidence.items)) < r.top.All.Reports {
-		if err := r.take(q); err != nil {
-			return err
-		}
-	}
-	return r.grow()
-}
-
 // grow founds or extends the events that the evidence shows.
-func (r *run) grow() error {
-	r.catalog = learn.Grow(r.catalog, r.learnInput())
+func (r *run) grow() error { return r.growBy(0) }
+
+// worthCounting is the fraction of a heavy guard that events must take for the fleet to count again.
+const worthCounting = 8
+
+// growBy is grow, but keeps the catalog unless events take this much unmatched weight.
+func (r *run) growBy(least uint64) error {
 	if err := r.rebuildScheme(); err != nil {
 		return err
 	}
-	r.divideCrowded(max(r.threshold(), r.forecast().Threshold))
+	known, before := r.catalog, r.unmatchedLoad().Mass
+	r.catalog = learn.Grow(r.catalog, r.learnInput())
+	if err := r.rebuildScheme(); err != nil || (before-min(r.unmatchedLoad().Mass, before))*r.Rules.MaxWeight() >= least {
+		return err
+	}
+	r.catalog = known
 	return r.rebuildScheme()
 }
 
-func (r *run) divide(key guard.Key) {
-	r.divided[key], r.crowdedIn[key] = true, max(r.Epoch, r.State.Epoch)
-}
-
-// divideCrowded divides the guards that the evidence shows to be getting heavy
-// although learning found no event in them, level by level. A guard that was
-// divided before stays so until it is much lighter, which keeps the links quiet.
-func (r *run) divideCrowded(threshold uint64) {
-	for again := threshold > 0 && !r.light(threshold); again; {
-		again = false
-		for key, e := range r.estimateGuards() {
-			if !key.Divisible() || 4*e.score < threshold || e.reporters < crowd/2 {
-				continue
-			}
-			if _, wasDivided := r.State.Divided[key]; wasDivided || 5*e.score >= 2*threshold && e.reporters >= crowd {
-				r.divide(key)
-				again = true
-			}
+func (r *run) listUnresolved(heavy []guard.Sum) {
+	if r.seenAll() {
+		return
+	}
+	for _, g := range heavy {
+		r.unresolved = append(r.unresolved, r.describe(g))
+	}
+	if len(heavy) == mostHeavy {
+		r.unresolved = append(r.unresolved, ranking.Unresolved{Guard: "more", Score: heavy[len(heavy)-1].Score})
+	}
+	for _, g := range r.surges(r.least()) {
+		if r.divided[g.Key] {
+			r.unresolved = append(r.unresolved, r.describe(g))
 		}
+	}
+	if r.unseen() {
+		r.unresolved = append(r.unresolved, ranking.Unresolved{Guard: "unexamined", Score: min(r.least(), r.top.Unmatched.Mass*r.Rules.MaxWeight())})
 	}
 }
 
-// describe gives an unresolved guard a place and a name from its evidence.
+// describe gives an unresolved guard a place and a name from its newest evidence.
 func (r *run) describe(g guard.Sum) ranking.Unresolved {
 	u := ranking.Unresolved{Guard: g.Key.String(), Score: g.Score}
-	for _, item := range r.evidence.unmatched {
-		if !slices.Contains(r.divided.Keys(nil, &item.Features), g.Key) {
+	var keys []guard.Key
+	for _, item := range slices.Concat(r.latestUnmatched(), r.evidence.unmatched) {
+		if keys = guard.All(keys[:0], &item.Features); !slices.Contains(keys, g.Key) {
 			continue
 		}
 		if u.Location == nil && item.Source != feature.Nowhere {
@@ -168,29 +157,9 @@ func (r *run) describe(g guard.Sum) ranking.Unresolved {
 		if u.Name == "" && len(item.Phrases) > 0 {
 			u.Name = item.Phrases[0].Text
 		}
-	}
-	return u
-}
-
-// guardEstimate is what the evidence says of a guard.
-type guardEstimate struct {
-	score, reporters uint64
-	// last is the last reporter counted.
-	last uint64
-}
-
-func (r *run) estimateGuards() map[guard.Key]guardEstimate {
-	const usualKeys = 16
-	keys := parallel.Map(r.evidence.unmatched, func(item *learn.Evidence) []guard.Key {
-		return r.divided.Keys(make([]guard.Key, 0, usualKeys), &item.Features)
-	})
-	estimates, weight := make(map[guard.Key]guardEstimate, usualKeys/4*len(keys)), r.Rules.MaxWeight()
-	for i, item := range r.evidence.unmatched {
-		for _, key := range keys[i] {
-			if e := estimates[key]; e.reporters == 0 || e.last != item.Reporter {
-				estimates[key] = guardEstimate{e.score + item.Weight*weight, e.reporters + 1, item.Reporter}
-			}
+		if u.Location != nil {
+			break
 		}
 	}
-	return estimates
+	return u
 }

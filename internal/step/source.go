@@ -17,6 +17,9 @@ type Source interface {
 	// Evidence returns each producer's sample, in the order of Input.Producers,
 	// of at most that producer's limit of votes.
 	Evidence(q tally.Query) ([][]tally.Drawn, error)
+	// Latest is Evidence of the votes that came after the learning cut and count under
+	// the scheme's guards, within each producer's LatestLimit. Top is likely to follow.
+	Latest(s *tally.Scheme, stride uint64, f Forecast) ([][]tally.Drawn, error)
 	// Top returns the k events with the highest scores above zero.
 	Top(s *tally.Scheme, k int, f Forecast) (Top, error)
 	// Guards returns the guards that weigh at least least, heaviest first and
@@ -76,6 +79,21 @@ type Forecast struct {
 	Scores []uint64
 	// Guards says whether the step is likely to ask about guards.
 	Guards bool
+	// Unmatched is the load of the votes that count under them.
+	Unmatched tally.Load
+
+	// weight and light are the highest weight of a kind, and the lowest threshold
+	// that guards can save anything at.
+	weight, light uint64
+}
+
+// resolution limits the work of a proof: no guard is weighed against less than this
+// fraction of all the unmatched votes, so only about so many can be heavy at each size.
+const resolution = 500
+
+// Least returns the weight from which a step asks about guards, given its last ranked score.
+func (f Forecast) Least(threshold uint64, unmatched tally.Load) uint64 {
+	return max(threshold, unmatched.Mass*f.weight/resolution, f.light, 1)
 }
 
 // Producer is a cloudlet whose reports a step counts.
@@ -83,4 +101,14 @@ type Producer struct {
 	ID string
 	// Budget is its link's bytes for an epoch, or zero for no limit.
 	Budget int64
+}
+
+// LatestLimit returns how many votes may travel with the producer's push: what its
+// link carries in about a second.
+func (p Producer) LatestLimit(s rules.Settings) int {
+	const voteBytes, fewest = 10, 100
+	if p.Budget == 0 || s.EvidencePerEvent == 0 {
+		return p.Limit(s)
+	}
+	return int(min(int64(p.Limit(s)), max(p.Budget/voteBytes*1000/s.EpochMs, fewest)))
 }

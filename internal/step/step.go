@@ -9,7 +9,6 @@ package step
 
 import (
 	"cmp"
-	"slices"
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -77,10 +76,7 @@ type run struct {
 	vocabulary string
 
 	evidence evidence
-	// examined counts how often evidence was taken from each guard.
-	examined map[guard.Key]uint
-	// swept is true once evidence was taken from all unmatched reports.
-	swept bool
+	ahead
 
 	top        Top
 	unresolved []ranking.Unresolved
@@ -89,7 +85,7 @@ type run struct {
 // Run computes one step. Its only errors are the source's, and a catalog that
 // cannot be encoded.
 func Run(in Input, source Source) (*Result, error) {
-	r := &run{Input: in, source: source, catalog: in.State.Catalog, divided: guard.Divided{}, crowdedIn: map[guard.Key]int64{}, examined: map[guard.Key]uint{}}
+	r := &run{Input: in, source: source, catalog: in.State.Catalog, divided: guard.Divided{}, crowdedIn: map[guard.Key]int64{}}
 	begin := r.keepCatalog
 	if in.reviews() {
 		begin = r.review
@@ -99,19 +95,10 @@ func Run(in Input, source Source) (*Result, error) {
 	if err := begin(); err != nil {
 		return nil, err
 	}
-	for pass := 0; ; pass++ {
-		var err error
-		if r.top, err = source.Top(r.scheme, in.Rules.Settings.K, r.forecast()); err != nil {
-			return nil, err
-		}
-		changed, err := r.examine(pass)
-		if err != nil {
-			return nil, err
-		}
-		if !changed {
-			return r.result(), nil
-		}
+	if err := r.settle(); err != nil {
+		return nil, err
 	}
+	return r.result(), nil
 }
 
 // review brings the catalog and the divided guards up to date with a uniform
@@ -124,10 +111,6 @@ func (r *run) review() error {
 	r.vocabulary = vocabularyOf(r.Rules)
 	in.Reread = r.State.Vocabulary != r.vocabulary || r.State.Version != Version
 	r.catalog, r.changes = learn.Review(r.catalog, in)
-	if err := r.rebuildScheme(); err != nil {
-		return err
-	}
-	r.divideCrowded(r.forecast().Threshold)
 	return r.keepDivided(r.Epoch - dividedFor)
 }
 
@@ -171,23 +154,4 @@ func (r *run) threshold() uint64 {
 		return r.top.Events[k-1].Score
 	}
 	return 0
-}
-
-// forecast estimates the scores from the evidence, or repeats the latest ones
-// if there is none.
-func (r *run) forecast() Forecast {
-	f := Forecast{Threshold: r.State.Threshold, Mass: r.State.Mass, Scores: make([]uint64, len(r.scheme.Events))}
-	if r.evidence.taken {
-		f.Scores, f.Mass = r.evidence.scores, r.evidence.mass
-		f.Threshold = 0
-		if k := r.Rules.Settings.K; len(f.Scores) >= k {
-			f.Threshold = slices.Sorted(slices.Values(f.Scores))[len(f.Scores)-k]
-		}
-	} else {
-		for i, event := range r.scheme.Events {
-			f.Scores[i] = r.State.Ranked[event.ID]
-		}
-	}
-	f.Guards = !r.light(f.Threshold)
-	return f
 }

@@ -43,6 +43,15 @@ func (s *source) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 	})
 }
 
+// Latest implements step.Source.
+func (s *source) Latest(scheme *tally.Scheme, stride uint64, _ step.Forecast) ([][]tally.Drawn, error) {
+	return each(len(s.windows), func(i int) ([]tally.Drawn, error) {
+		latest := s.windows[i].Latest(scheme)
+		drawn, _ := latest.Sample(tally.Query{At: tally.Final, Stride: stride}, s.in.Producers[i].LatestLimit(s.in.Rules.Settings))
+		return drawn, nil
+	})
+}
+
 // Top implements step.Source.
 func (s *source) Top(scheme *tally.Scheme, k int, _ step.Forecast) (top step.Top, err error) {
 	s.sums, err = each(len(s.windows), func(i int) (*tally.Sums, error) { return s.windows[i].Count(scheme), nil })
@@ -76,10 +85,7 @@ func (s *source) Guards(_ *tally.Scheme, least uint64, limit int) ([]guard.Sum, 
 			heavy = append(heavy, guard.Sum{Key: key, Score: score})
 		}
 	}
-	slices.SortFunc(heavy, func(a, b guard.Sum) int {
-		return cmp.Or(cmp.Compare(b.Score, a.Score), cmp.Compare(a.Key, b.Key))
-	})
-	return heavy[:min(limit, len(heavy))], nil
+	return guard.Heaviest(heavy, limit), nil
 }
 
 // each returns f(0) to f(n-1), computed on all cores.

@@ -5,11 +5,11 @@
 // replies into one Partial for each cloudlet, which holds exact values for a
 // few keys and an upper bound for every other key, named or not. ProveTop and
 // ProveGuards either prove their result from the Partials, or return the
-// Requests that could still change it.
+// Requests that could still change it. One pull settles both, unless the push's
+// floors were too high for the threshold and have to be lowered first.
 package bounds
 
 import (
-	"cmp"
 	"slices"
 
 	"crest/internal/step/guard"
@@ -20,33 +20,41 @@ import (
 type Request struct {
 	// Push, if set, asks for everything above the cloudlet's floors.
 	Push *Push
-	// Events, by rising index, and Guards ask for exact values.
+	// Events, by rising index, asks for exact values.
 	Events []int
-	Guards []guard.Key
-	// Pages, by rising bucket, ask for the heaviest guards in buckets.
-	Pages []Page
+	// Buckets, in rising order, asks for every guard in them.
+	Buckets []guard.Bucket
+	// Latest, if set, asks for a sample of the unmatched votes since the learning cut.
+	Latest *Draw
+}
+
+// Draw is the stride of a sample, and the most votes that it may hold.
+type Draw struct {
+	Stride uint64
+	Limit  int
 }
 
 // MaxValue is the most that one cloudlet may claim for any sum. It keeps totals
 // far from overflow.
 const MaxValue = 1 << 39
 
-// Page asks for Take guards of a bucket, after its Skip heaviest.
-type Page struct {
-	Bucket     guard.Bucket
-	Skip, Take int
-}
-
 // Reply answers a Request.
 type Reply struct {
 	// Summary answers Push.
 	Summary *Summary
 	// Events holds, by rising index, each event that was asked for or is above
-	// the floor. One that was asked for and is absent has a score of zero.
+	// the floor. One that was asked for and is absent has no votes and no disputes.
 	Events []EventSum
-	// Guards and Pages follow the order of the request.
-	Guards []uint64
-	Pages  []PageReply
+	// Guards holds, by rising key, the guards of the buckets that were asked for.
+	Guards []guard.Sum
+	Latest *Sample
+}
+
+// Sample answers a Draw.
+type Sample struct {
+	// Floor is the shortest stride that kept it within its limit.
+	Floor uint64
+	Votes []tally.Vote
 }
 
 // EventSum is a cloudlet's exact share of an event.
@@ -54,13 +62,6 @@ type EventSum struct {
 	Index int
 	tally.Sum
 	Members tally.ByKind
-}
-
-// PageReply lists a page's guards, heaviest first.
-type PageReply struct {
-	Guards []guard.Sum
-	// Rest is the heaviest guard of the bucket after the page.
-	Rest uint64
 }
 
 // Answer is a cloudlet's reply to a request about its sums.
@@ -82,39 +83,20 @@ func Answer(sums *tally.Sums, request *Request) *Reply {
 			reply.Summary.EventFloor = max(reply.Summary.EventFloor, sum.Score, 1)
 		}
 	}
-	for _, key := range request.Guards {
-		reply.Guards = append(reply.Guards, sums.Guards[key])
+	if len(request.Buckets) > 0 {
+		for key, score := range sums.Guards {
+			if _, wanted := slices.BinarySearch(request.Buckets, key.Bucket()); wanted {
+				reply.Guards = append(reply.Guards, guard.Sum{Key: key, Score: score})
+			}
+		}
+		slices.SortFunc(reply.Guards, byKey)
 	}
-	reply.Pages = turnPages(sums, request.Pages)
+	if d := request.Latest; d != nil {
+		drawn, floor := sums.Latest.Sample(tally.Query{At: tally.Final, Stride: d.Stride}, d.Limit)
+		reply.Latest = &Sample{Floor: floor}
+		for _, vote := range drawn {
+			reply.Latest.Votes = append(reply.Latest.Votes, *vote.Vote)
+		}
+	}
 	return reply
-}
-
-func turnPages(sums *tally.Sums, pages []Page) (replies []PageReply) {
-	if len(pages) == 0 {
-		return nil
-	}
-	inBucket := map[guard.Bucket][]guard.Sum{}
-	for _, page := range pages {
-		inBucket[page.Bucket] = nil
-	}
-	for key, score := range sums.Guards {
-		if listed, ok := inBucket[key.Bucket()]; ok {
-			inBucket[key.Bucket()] = append(listed, guard.Sum{Key: key, Score: score})
-		}
-	}
-	for _, page := range pages {
-		listed := inBucket[page.Bucket]
-		slices.SortFunc(listed, heaviestFirst)
-		listed = listed[min(page.Skip, len(listed)):]
-		reply := PageReply{Guards: listed}
-		if len(listed) > page.Take {
-			reply = PageReply{listed[:page.Take], listed[page.Take].Score}
-		}
-		replies = append(replies, reply)
-	}
-	return replies
-}
-
-func heaviestFirst(a, b guard.Sum) int {
-	return cmp.Or(cmp.Compare(b.Score, a.Score), cmp.Compare(a.Key, b.Key))
 }

@@ -74,14 +74,14 @@ func (f *fleet) push(t failer, forecast Outlook) {
 
 // pull answers the requests, and checks that every bound still holds the truth.
 func (f *fleet) pull(t failer, requests []*Request) {
-	if f.rounds++; f.rounds > 40 {
+	if f.rounds++; f.rounds > 2 {
 		t.Fatalf("the proof does not end")
 	}
 	for i, request := range requests {
 		if request == nil {
 			continue
 		}
-		f.asked += len(request.Events) + len(request.Guards) + len(request.Pages)
+		f.asked += len(request.Events) + len(request.Buckets)
 		p, sums := f.partials[i], f.sums[i]
 		if err := p.Absorb(request, Answer(sums, request)); err != nil {
 			t.Fatalf("cloudlet %d: %v", i, err)
@@ -101,7 +101,7 @@ func (f *fleet) pull(t failer, requests []*Request) {
 
 func (f *fleet) top(t failer, k int) []step.Scored {
 	for {
-		top, pulls := ProveTop(f.partials, f.events, k)
+		top, pulls := ProveTop(f.partials, k, step.Forecast{Scores: make([]uint64, f.events)})
 		if pulls == nil {
 			return top.Events
 		}
@@ -140,8 +140,8 @@ func (f *fleet) countTop(k int) (want []step.Scored) {
 func TestProveTopEqualsCounting(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f, k := drawFleet(t), rapid.IntRange(1, 30).Draw(t, "k")
-		if got, want := f.top(t, k), f.countTop(k); !reflect.DeepEqual(got, want) {
-			t.Fatalf("got %v, want %v", got, want)
+		if got, want := f.top(t, k), f.countTop(k); !reflect.DeepEqual(got, want) || f.rounds > 1 {
+			t.Fatalf("%d pulls gave %v, want %v", f.rounds, got, want)
 		}
 	})
 }
@@ -159,7 +159,7 @@ func TestProveGuardsEqualsCounting(t *testing.T) {
 		for key, score := range totals {
 			all = append(all, guard.Sum{Key: key, Score: score})
 		}
-		slices.SortFunc(all[1:], heaviestFirst)
+		guard.Heaviest(all[1:], len(all))
 		// A threshold at, or one above, some guard's sum is where a bound that is
 		// off by one shows.
 		least := rapid.SampledFrom(all).Draw(t, "at").Score + rapid.Uint64Range(0, 1).Draw(t, "above")
@@ -183,6 +183,7 @@ func TestAKeyThatNoCloudletPushesIsFound(t *testing.T) {
 	if top := f.top(t, 1); top[0].Index != cloudlets || top[0].Score != cloudlets {
 		t.Errorf("the top event is %+v", top[0])
 	}
+	f.rounds = 0
 	if heavy := f.guards(t, 300, 10); !slices.Equal(heavy, []guard.Sum{{Key: thin, Score: cloudlets}}) {
 		t.Errorf("the heavy guards are %v", heavy)
 	}
@@ -223,8 +224,7 @@ func TestAnEventAndAGuardShareAPull(t *testing.T) {
 	}
 	outlook := Outlook{Forecast: step.Forecast{Threshold: 400, Mass: 710, Scores: []uint64{400, 0}, Guards: true}}
 	f.push(t, outlook)
-	_, pulls := ProveTop(f.partials, f.events, 1)
-	LookAhead(pulls, f.partials, outlook)
+	_, pulls := ProveTop(f.partials, 1, outlook.Forecast)
 	f.pull(t, pulls)
 	if top, heavy := f.top(t, 1), f.guards(t, 400, 5); f.rounds != 1 || top[0].Score != 110 || len(heavy) != 1 {
 		t.Errorf("%d pulls gave %v and guards %v", f.rounds, top, heavy)
@@ -235,17 +235,16 @@ func TestContradictionsAreRefused(t *testing.T) {
 	sums := &tally.Sums{Events: []tally.Sum{{Score: 3, Reporters: 1}}, Guards: map[guard.Key]uint64{2: 3}, All: tally.Load{Mass: 6}}
 	addMembers(sums)
 	push := &Request{Push: &Push{Events: Silent, Names: Silent, Windows: Silent}}
-	page := &Request{Pages: []Page{{Take: 2}}}
+	page := &Request{Buckets: []guard.Bucket{0}}
 	for name, c := range map[string]struct {
 		request *Request
 		reply   *Reply
 	}{
 		"an event above its floor":   {&Request{Events: []int{0}}, &Reply{Events: []EventSum{{0, tally.Sum{Score: 4, Reporters: 1}, sums.Members[0]}}}},
 		"an event that is not there": {&Request{}, &Reply{Events: []EventSum{{1, tally.Sum{Score: 1, Reporters: 1}, sums.Members[0]}}}},
-		"a guard above its floor":    {&Request{Guards: []guard.Key{2}}, &Reply{Guards: []uint64{4}}},
-		"too few guards":             {&Request{Guards: []guard.Key{2}}, &Reply{}},
-		"a page that never ends":     {page, &Reply{Pages: []PageReply{{Rest: 3}}}},
-		"a page from another bucket": {page, &Reply{Pages: []PageReply{{Guards: []guard.Sum{{Key: 1 << 30, Score: 1}}}}}},
+		"a guard above its floor":    {page, &Reply{Guards: []guard.Sum{{Key: 2, Score: 4}}}},
+		"a guard of another bucket":  {page, &Reply{Guards: []guard.Sum{{Key: 1 << 30, Score: 1}}}},
+		"no sample":                  {&Request{Latest: &Draw{}}, &Reply{}},
 		"another load":               {push, &Reply{Summary: &Summary{All: tally.Load{Mass: 7}}}},
 		"a floor that will not drop": {&Request{Push: &Push{}}, &Reply{Summary: &Summary{All: sums.All, GuardFloor: 3}}},
 	} {

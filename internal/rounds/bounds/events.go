@@ -7,79 +7,63 @@ import (
 	"crest/internal/step"
 )
 
-// eventPage is the most events that one pull asks of a cloudlet: under 1 KB.
-// On flat scores the likeliest go first, and what they reveal drops others.
-const eventPage = 256
-
-// interval holds a key's true total.
-type interval[K any] struct {
-	key          K
+// interval holds an event's true total.
+type interval struct {
+	index        int
 	lower, upper uint64
 }
 
-// contenders finds the keys that could be among the n heaviest of those that
-// weigh at least least. Its threshold is the n-th highest lower bound, if that
-// is more: n keys weigh that much, so a key whose upper bound is lower cannot
-// be one of them. Keys that could tie are kept. The highest upper bound is first.
-func contenders[K cmp.Ordered](keys []interval[K], n int, least uint64) (_ []interval[K], threshold uint64) {
-	threshold = least
-	if len(keys) >= n {
-		slices.SortFunc(keys, func(a, b interval[K]) int { return cmp.Compare(b.lower, a.lower) })
-		threshold = max(threshold, keys[n-1].lower)
-	}
-	keys = slices.DeleteFunc(keys, func(k interval[K]) bool { return k.upper < threshold })
-	slices.SortFunc(keys, func(a, b interval[K]) int {
-		return cmp.Or(cmp.Compare(b.upper, a.upper), cmp.Compare(a.key, b.key))
-	})
-	return keys, threshold
-}
-
-// open returns the first keys, up to limit, whose total is not known exactly.
-func open[K any](keys []interval[K], limit int) (unknown []K) {
-	for _, k := range keys {
-		if k.lower < k.upper && len(unknown) < limit {
-			unknown = append(unknown, k.key)
+// contenders finds the events that could be among the k highest, by rising index.
+// The threshold is the k-th highest lower bound: k events score that much, so one whose
+// upper bound is lower cannot be one of them. Events that could tie are kept.
+func contenders(partials []*Partial, events, k int) (_ []interval, threshold uint64) {
+	totals, lowers := make([]interval, events), make([]uint64, events)
+	for _, p := range partials {
+		for i := range totals {
+			lower, upper := p.Event(i)
+			lowers[i] += lower
+			totals[i] = interval{i, lowers[i], totals[i].upper + upper}
 		}
 	}
-	return unknown
+	if slices.Sort(lowers); events >= k {
+		threshold = lowers[events-k]
+	}
+	return slices.DeleteFunc(totals, func(t interval) bool { return t.upper < max(threshold, 1) }), threshold
 }
 
 // ProveTop returns the k highest of a scheme's events, given a Partial with a
 // push from each cloudlet. If the bounds do not prove them yet, it returns
-// pulls instead: one for each cloudlet, nil where nothing is needed.
-func ProveTop(partials []*Partial, events, k int) (top step.Top, pulls []*Request) {
-	totals := make([]interval[int], events)
-	for i := range totals {
-		totals[i].key = i
-	}
+// pulls instead: one for each cloudlet, nil where nothing is needed. Their replies
+// prove it. The pulls also ask for what the guards will need.
+func ProveTop(partials []*Partial, k int, f step.Forecast) (top step.Top, pulls []*Request) {
 	for _, p := range partials {
 		top.All.Add(p.summary.All)
 		top.Unmatched.Add(p.summary.Unmatched)
 		top.Totals.Add(p.summary.Totals)
-		for i := range totals {
-			lower, upper := p.Event(i)
-			totals[i].lower += lower
-			totals[i].upper += upper
-		}
 	}
-	totals, _ = contenders(totals, k, 1)
+	totals, threshold := contenders(partials, len(f.Scores), k)
 
-	if unknown := open(totals, eventPage); len(unknown) > 0 {
-		slices.Sort(unknown)
-		return step.Top{}, pullEach(partials, func(p *Partial) (pull Request) {
-			for _, index := range unknown {
-				if lower, upper := p.Event(index); lower < upper {
-					pull.Events = append(pull.Events, index)
+	if slices.ContainsFunc(totals, func(t interval) bool { return t.lower < t.upper }) {
+		pullGuards := func(*Partial) Request { return Request{} }
+		if f.Guards {
+			pullGuards = boundGuards(partials).pull(f.Least(threshold, top.Unmatched))
+		}
+		return step.Top{}, pullEach(partials, func(p *Partial) Request {
+			pull := pullGuards(p)
+			for _, total := range totals {
+				if lower, upper := p.Event(total.index); lower < upper {
+					pull.Events = append(pull.Events, total.index)
 				}
 			}
 			return pull
 		})
 	}
 
+	slices.SortStableFunc(totals, func(a, b interval) int { return cmp.Compare(b.lower, a.lower) })
 	for _, total := range totals[:min(k, len(totals))] {
-		scored := step.Scored{Index: total.key}
+		scored := step.Scored{Index: total.index}
 		for _, p := range partials {
-			scored.AddShare(p.events[total.key].Sum, p.events[total.key].Members)
+			scored.AddShare(p.events[total.index].Sum, p.events[total.index].Members)
 		}
 		top.Events = append(top.Events, scored)
 	}
@@ -87,11 +71,13 @@ func ProveTop(partials []*Partial, events, k int) (top step.Top, pulls []*Reques
 }
 
 // pullEach returns the request that pull makes for each cloudlet, or nil where
-// that asks for nothing.
-func pullEach(partials []*Partial, pull func(*Partial) Request) []*Request {
-	pulls := make([]*Request, len(partials))
+// that asks for nothing. It returns nil if none asks for anything.
+func pullEach(partials []*Partial, pull func(*Partial) Request) (pulls []*Request) {
 	for i, p := range partials {
-		if r := pull(p); r.Push != nil || len(r.Events)+len(r.Guards)+len(r.Pages) > 0 {
+		if r := pull(p); r.Push != nil || len(r.Events)+len(r.Buckets) > 0 {
+			if pulls == nil {
+				pulls = make([]*Request, len(partials))
+			}
 			pulls[i] = &r
 		}
 	}

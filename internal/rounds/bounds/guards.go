@@ -1,156 +1,130 @@
 package bounds
 
 import (
+	"cmp"
 	"slices"
 
 	"crest/internal/step/guard"
-)
-
-// One pull turns a page in at most bucketPage buckets, and asks for at most
-// guardPage exact sums. A bucket's first page lists firstTake guards.
-const (
-	bucketPage = 48
-	guardPage  = 128
-	firstTake  = 6
 )
 
 // ProveGuards returns the guards that weigh at least least, which must be above
 // zero: the heaviest first, up to limit of them. If the bounds do not prove
 // them yet, it returns pulls instead, as ProveTop does.
 func ProveGuards(partials []*Partial, least uint64, limit int) (heavy []guard.Sum, pulls []*Request) {
-	unnamed, floor := boundBuckets(partials)
+	bounds := boundGuards(partials)
+	if pulls = pullEach(partials, bounds.pull(least)); pulls != nil {
+		return nil, pulls
+	}
+	for key, score := range bounds.known {
+		if score >= least {
+			heavy = append(heavy, guard.Sum{Key: key, Score: score})
+		}
+	}
+	return guard.Heaviest(heavy, limit), nil
+}
+
+// Warm returns, in rising order, the buckets whose bounds come near the threshold, or
+// the most highest of them. Opening them in the next push is cheaper than risking a pull.
+func Warm(partials []*Partial, threshold uint64, most int) []guard.Bucket {
+	const hundredths = 78
+	bounds := boundGuards(partials)
+	// Opened buckets are judged by their ceilings too, which a push would otherwise go by.
+	warm := bounds.reaching(threshold*hundredths/100, func(b bucketBound) uint64 { return b.ceilings })
+	slices.SortStableFunc(warm, func(a, b guard.Bucket) int { return cmp.Compare(bounds.of(b).ceilings, bounds.of(a).ceilings) })
+	warm = warm[:min(most, len(warm))]
+	slices.Sort(warm)
+	return warm
+}
+
+// guardBounds adds up what a fleet has said of its guards.
+type guardBounds struct {
+	mass uint64
+	// floors bounds the buckets of each district that no reply has mentioned.
+	floors  [guard.Districts]uint64
+	buckets [guard.Districts][]bucketBound
+	// known adds up the exact sums of opened buckets.
+	known map[guard.Key]uint64
+}
+
+type bucketBound struct {
+	// ceilings is the sum of all, and unopened of those that no exact sums have replaced.
+	ceilings, unopened uint64
+	heaviestKnown      uint64
+}
+
+func (b bucketBound) upper() uint64 { return b.unopened + b.heaviestKnown }
+
+func boundGuards(partials []*Partial) *guardBounds {
+	g := &guardBounds{known: map[guard.Key]uint64{}}
 	for _, p := range partials {
-		for b := range p.paged {
-			unnamed[b] -= p.summary.ceiling(b) - p.unnamed(b)
+		g.mass += p.summary.All.Mass
+		for d := range g.floors {
+			g.floors[d] += p.summary.Floor(guard.District(d))
 		}
 	}
-	named, threshold := contenders(boundNamed(partials, unnamed), limit, least)
-	hot := reaching(unnamed, threshold)
-
-	// With floors this high, too many buckets would have to be opened.
-	if floor >= threshold || 4*floor >= 3*threshold && len(hot) > bucketPage {
-		return nil, lowerFloors(partials, threshold)
-	}
-	buckets, keys := open(hot, bucketPage), open(named, guardPage)
-	if len(buckets)+len(keys) > 0 {
-		slices.Sort(buckets)
-		return nil, pullEach(partials, func(p *Partial) Request { return p.pullGuards(buckets, keys) })
-	}
-
-	for _, g := range named[:min(limit, len(named))] {
-		heavy = append(heavy, guard.Sum{Key: g.key, Score: g.lower})
-	}
-	return heavy, nil
-}
-
-// LookAhead adds to pulls for events what the guards will need if the threshold is
-// about as expected, so that the two proofs share a round trip.
-func LookAhead(pulls []*Request, partials []*Partial, o Outlook) {
-	if pulls == nil || !o.Guards {
-		return
-	}
-	_, more := ProveGuards(partials, max(o.part(100), 1), guardPage)
-	for i, also := range more {
-		if also != nil && also.Push == nil {
-			if pulls[i] != nil {
-				also.Events = pulls[i].Events
-			}
-			pulls[i] = also
-		}
-	}
-}
-
-// Warm returns, in rising order, a few buckets whose ceilings come near the
-// threshold. Opening them in the next push is cheaper than risking a pull.
-func Warm(partials []*Partial, threshold uint64) []guard.Bucket {
-	const most, hundredths = 12, 78
-	upper, _ := boundBuckets(partials)
-	return slices.Sorted(slices.Values(open(reaching(upper, threshold*hundredths/100), most)))
-}
-
-// boundBuckets adds up the pushes' ceilings, for each bucket that a reply has
-// mentioned. Floor bounds all the other buckets.
-func boundBuckets(partials []*Partial) (upper map[guard.Bucket]uint64, floor uint64) {
-	var floors [guard.Districts]uint64
-	upper = map[guard.Bucket]uint64{}
 	for _, p := range partials {
-		for d := range floors {
-			floors[d] += p.summary.Floor(guard.District(d))
-		}
 		for _, c := range p.summary.Buckets {
-			upper[c.Of] += c.Level.Value() - p.summary.Floor(c.Of.District())
+			bound, above := g.of(c.Of), c.Level.Value()-p.summary.Floor(c.Of.District())
+			bound.ceilings, bound.unopened = bound.ceilings+above, bound.unopened+above
 		}
-		for b := range p.paged {
-			upper[b] += 0
+		for _, b := range p.opened {
+			g.of(b).unopened -= p.summary.ceiling(b)
 		}
-		for key := range p.guards {
-			upper[key.Bucket()] += 0
+		for _, sum := range p.guards {
+			g.known[sum.Key] += sum.Score
 		}
 	}
-	for b := range upper {
-		upper[b] += floors[b.District()]
+	for key, score := range g.known {
+		bound := g.of(key.Bucket())
+		bound.heaviestKnown = max(bound.heaviestKnown, score)
 	}
-	return upper, slices.Max(floors[:])
+	return g
 }
 
-// reaching returns the buckets whose bound reaches the threshold, the highest first.
-func reaching(upper map[guard.Bucket]uint64, threshold uint64) (hot []interval[guard.Bucket]) {
-	for b, bound := range upper {
-		if bound >= threshold {
-			hot = append(hot, interval[guard.Bucket]{key: b, upper: bound})
+func (g *guardBounds) of(b guard.Bucket) *bucketBound {
+	d := b.District()
+	if g.buckets[d] == nil {
+		g.buckets[d] = slices.Repeat([]bucketBound{{ceilings: g.floors[d], unopened: g.floors[d]}}, d.Size())
+	}
+	return &g.buckets[d][b-d.First()]
+}
+
+// reaching returns, in rising order, the buckets whose bound is at least least. It
+// needs floors that are lower than that.
+func (g *guardBounds) reaching(least uint64, bound func(bucketBound) uint64) (hot []guard.Bucket) {
+	for d, buckets := range g.buckets {
+		for i, b := range buckets {
+			if bound(b) >= least && (b.ceilings > g.floors[d] || b.heaviestKnown > 0) {
+				hot = append(hot, guard.District(d).First()+guard.Bucket(i))
+			}
 		}
 	}
-	hot, _ = contenders(hot, guard.Buckets+1, threshold)
 	return hot
 }
 
-// boundNamed bounds each guard that some cloudlet has named: that cloudlet's
-// exact value takes the place of its ceiling.
-func boundNamed(partials []*Partial, unnamed map[guard.Bucket]uint64) (named []interval[guard.Key]) {
-	position := map[guard.Key]int{}
-	for _, p := range partials {
-		for key, score := range p.guards {
-			i, ok := position[key]
-			if !ok {
-				i = len(named)
-				position[key] = i
-				named = append(named, interval[guard.Key]{key: key, upper: unnamed[key.Bucket()]})
+// manyBuckets take about half a second to open, on a link of 64 kbps.
+const manyBuckets = 400
+
+// pull returns what to ask of each cloudlet so as to know every guard of at least least:
+// all the guards of each bucket that could hold one, or else a push with lower floors.
+func (g *guardBounds) pull(least uint64) func(*Partial) Request {
+	hot, floor := g.reaching(least, bucketBound.upper), slices.Max(g.floors[:])
+	if floor >= least || 4*floor >= 3*least && len(hot) > manyBuckets {
+		share := ShareOf(least*windowSlack/100, g.mass)
+		push := &Push{Events: Silent, Names: share, Windows: share}
+		return func(p *Partial) (pull Request) {
+			if p.highestFloor() > share.floor(p.summary.All.Mass) {
+				pull.Push = push
 			}
-			named[i].lower += score
-			named[i].upper = named[i].upper - p.unnamed(key.Bucket()) + score
+			return pull
 		}
 	}
-	return named
-}
-
-// lowerFloors asks for a push with plain, low floors, of each cloudlet that has a higher one.
-func lowerFloors(partials []*Partial, threshold uint64) []*Request {
-	var mass uint64
-	for _, p := range partials {
-		mass += p.summary.All.Mass
-	}
-	share := ShareOf(threshold*windowSlack/100, mass)
-	push := &Push{Events: Silent, Names: share, Windows: share}
-	return pullEach(partials, func(p *Partial) (pull Request) {
-		if p.highestFloor() > share.floor(p.summary.All.Mass) {
-			pull.Push = push
+	return func(p *Partial) (pull Request) {
+		for _, b := range hot {
+			if p.unknown(b) > 0 {
+				pull.Buckets = append(pull.Buckets, b)
+			}
 		}
 		return pull
-	})
-}
-
-// pullGuards asks about those of the buckets and keys where the cloudlet could
-// hold something that the hub does not know.
-func (p *Partial) pullGuards(buckets []guard.Bucket, keys []guard.Key) (pull Request) {
-	for _, b := range buckets {
-		if listed := p.paged[b].listed; p.unnamed(b) > 0 {
-			pull.Pages = append(pull.Pages, Page{b, listed, max(firstTake, 3*listed)})
-		}
 	}
-	for _, key := range keys {
-		if lower, upper := p.Guard(key); lower < upper {
-			pull.Guards = append(pull.Guards, key)
-		}
-	}
-	return pull
 }

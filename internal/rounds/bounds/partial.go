@@ -1,7 +1,9 @@
 package bounds
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"crest/internal/step/guard"
 	"crest/internal/step/tally"
@@ -24,22 +26,18 @@ type Partial struct {
 	knownEvent []bool
 	eventFloor uint64
 
-	guards map[guard.Key]uint64
-	paged  map[guard.Bucket]paging
-}
+	// opened lists the buckets that are known exactly, and guards all that they hold. Both rise.
+	opened []guard.Bucket
+	guards []guard.Sum
 
-// paging says how many of a bucket's heaviest guards have been listed, and
-// bounds the rest.
-type paging struct {
-	listed int
-	rest   uint64
+	latest map[Draw]*Sample
 }
 
 // NewPartial knows nothing yet of a scheme with the given number of events.
 func NewPartial(events int) *Partial {
 	return &Partial{
 		summary: &Summary{GuardFloor: MaxValue}, events: make([]EventSum, events), knownEvent: make([]bool, events), eventFloor: MaxValue,
-		guards: map[guard.Key]uint64{}, paged: map[guard.Bucket]paging{},
+		latest: map[Draw]*Sample{},
 	}
 }
 
@@ -53,39 +51,36 @@ func (p *Partial) Event(index int) (lower, upper uint64) {
 
 // Guard returns the range of the cloudlet's sum for a guard.
 func (p *Partial) Guard(key guard.Key) (lower, upper uint64) {
-	if score, ok := p.guards[key]; ok {
-		return score, score
+	if i, found := slices.BinarySearchFunc(p.guards, guard.Sum{Key: key}, byKey); found {
+		return p.guards[i].Score, p.guards[i].Score
 	}
-	return 0, p.unnamed(key.Bucket())
+	return 0, p.unknown(key.Bucket())
 }
 
-// unnamed bounds the guards of a bucket that are not known exactly.
-func (p *Partial) unnamed(b guard.Bucket) uint64 {
-	if page, ok := p.paged[b]; ok {
-		return min(page.rest, p.summary.ceiling(b))
+func byKey(a, b guard.Sum) int { return cmp.Compare(a.Key, b.Key) }
+
+// unknown bounds the guards of a bucket that are not known exactly.
+func (p *Partial) unknown(b guard.Bucket) uint64 {
+	if _, opened := slices.BinarySearch(p.opened, b); opened {
+		return 0
 	}
 	return p.summary.ceiling(b)
 }
 
+// Latest returns the sample that the cloudlet has given for a Draw, or nil.
+func (p *Partial) Latest(d Draw) *Sample { return p.latest[d] }
+
 // Absorb takes in the reply to a request. After an error, p must be thrown away.
 func (p *Partial) Absorb(request *Request, reply *Reply) error {
-	fits := (request.Push != nil) == (reply.Summary != nil) &&
-		len(request.Guards) == len(reply.Guards) && len(request.Pages) == len(reply.Pages)
-	if !fits || !p.absorbEvents(request.Events, reply.Events) {
+	fits := (request.Push != nil) == (reply.Summary != nil) && (request.Latest != nil) == (reply.Latest != nil) &&
+		p.absorbEvents(request.Events, reply.Events) &&
+		(reply.Summary == nil || p.absorbSummary(request.Push, reply.Summary)) &&
+		p.absorbGuards(request.Buckets, reply.Guards)
+	if !fits {
 		return ErrContradiction
 	}
-	if reply.Summary != nil && !p.absorbSummary(request.Push, reply.Summary) {
-		return ErrContradiction
-	}
-	for i, key := range request.Guards {
-		if !p.learnGuard(guard.Sum{Key: key, Score: reply.Guards[i]}) {
-			return ErrContradiction
-		}
-	}
-	for i, page := range request.Pages {
-		if !p.absorbPage(page, reply.Pages[i]) {
-			return ErrContradiction
-		}
+	if request.Latest != nil {
+		p.latest[*request.Latest] = reply.Latest
 	}
 	p.Replies++
 	return nil
@@ -128,30 +123,29 @@ func (p *Partial) absorbSummary(push *Push, s *Summary) bool {
 	return true
 }
 
-func (p *Partial) absorbPage(page Page, reply PageReply) bool {
-	// A short page is the last one, and nothing has more pages than keys. So no
-	// cloudlet can keep the hub turning pages for ever.
-	if reply.Rest > 0 && (len(reply.Guards) < page.Take || page.Skip+page.Take >= page.Bucket.Size()) {
-		return false
-	}
-	// A bucket's own ceiling is its heaviest guard, rounded up.
-	level, hasCeiling := Find(p.summary.Buckets, page.Bucket)
-	if hasCeiling && page.Skip == 0 && (len(reply.Guards) == 0 || LevelOf(reply.Guards[0].Score) != level) {
-		return false
-	}
-	for _, g := range reply.Guards {
-		if g.Key.Bucket() != page.Bucket || g.Score < reply.Rest || !p.learnGuard(g) {
+// absorbGuards holds each bucket to its ceiling: its heaviest guard, rounded up.
+func (p *Partial) absorbGuards(buckets []guard.Bucket, given []guard.Sum) bool {
+	var fresh []guard.Sum
+	for _, b := range buckets {
+		var heaviest uint64
+		for ; len(given) > 0 && given[0].Key.Bucket() == b; given = given[1:] {
+			lower, upper := p.Guard(given[0].Key)
+			if given[0].Score < lower || given[0].Score > upper {
+				return false
+			}
+			if heaviest = max(heaviest, given[0].Score); lower < upper {
+				fresh = append(fresh, given[0])
+			}
+		}
+		if level, hasCeiling := Find(p.summary.Buckets, b); hasCeiling && LevelOf(heaviest) != level {
 			return false
 		}
 	}
-	p.paged[page.Bucket] = paging{page.Skip + len(reply.Guards), min(p.unnamed(page.Bucket), reply.Rest)}
-	return true
-}
-
-func (p *Partial) learnGuard(g guard.Sum) bool {
-	lower, upper := p.Guard(g.Key)
-	p.guards[g.Key] = g.Score
-	return lower <= g.Score && g.Score <= upper
+	p.opened, p.guards = append(p.opened, buckets...), append(p.guards, fresh...)
+	slices.Sort(p.opened)
+	p.opened = slices.Compact(p.opened)
+	slices.SortFunc(p.guards, byKey)
+	return len(given) == 0
 }
 
 // Unmatched returns the load of the cloudlet's votes that count under guards.
@@ -163,13 +157,4 @@ func (p *Partial) highestFloor() uint64 {
 		floor = max(floor, c.Level.Value())
 	}
 	return floor
-}
-
-// Slack adds up the bounds that still stand in for exact values.
-func (p *Partial) Slack() uint64 {
-	slack := p.eventFloor + p.highestFloor()
-	for _, c := range p.summary.Buckets {
-		slack += p.unnamed(c.Of)
-	}
-	return slack
 }

@@ -42,24 +42,27 @@ type Outlook struct {
 	Densest uint64
 	// Warm lists, in rising order, buckets whose ceilings came near an earlier threshold.
 	Warm []guard.Bucket
+	// Recount is true of a push after the epoch's end. It has no time for a pull, and lists every event.
+	Recount bool
 }
 
-// part returns so many hundredths of the likely threshold.
-func (o Outlook) part(hundredths uint64) uint64 { return o.Threshold * hundredths / (100 + o.Excess) }
+// Likely returns the likely threshold.
+func (o Outlook) Likely() uint64 { return o.Threshold * 100 / (100 + o.Excess) }
 
 // FirstPush returns the request that, if the outlook is near the truth, proves
 // both the top events and the guards without a pull.
 func FirstPush(o Outlook) *Request {
-	slack := func(hundredths, of uint64) Share { return ShareOf(o.part(hundredths), of) }
-	request := &Request{Push: &Push{Events: slack(eventSlack, o.Mass), Names: Silent, Windows: Silent}}
+	request := &Request{Push: &Push{Events: ShareOf(o.Likely()*eventSlack/100, o.Mass), Names: Silent, Windows: Silent}}
+	if o.Recount {
+		request.Push.Events = 0
+	}
 	if o.Guards {
+		slack := func(hundredths, of uint64) Share { return ShareOf(o.Least(o.Likely(), o.Unmatched)*hundredths/100, of) }
 		request.Push.Names, request.Push.Windows = slack(nameSlack, o.Mass), slack(windowSlack, o.Mass)
 		if o.Densest > 0 {
 			request.Push.Local = slack(localSlack, o.Densest)
 		}
-		for _, b := range o.Warm {
-			request.Pages = append(request.Pages, Page{Bucket: b, Take: firstTake})
-		}
+		request.Buckets = o.Warm
 	}
 	for i, score := range o.Scores {
 		if 100*score >= watchFrom*o.Threshold {

@@ -44,9 +44,7 @@ func (c Codec) Encode(q *Question, a *Answer) []byte {
 		if q.Sample != nil {
 			c.encodeEvidence(&w, a.Sample)
 		} else {
-			var bits wire.BitWriter
-			encodeReply(&bits, q.Sums, a.Sums, c.Before)
-			w.Bytes(bits.Data)
+			c.encodeReply(&w, q.Sums, a.Sums)
 		}
 	}
 	var out wire.Writer
@@ -69,10 +67,7 @@ func (c Codec) Decode(q *Question, data []byte) (*Answer, error) {
 		if q.Sample != nil {
 			a.Sample = c.decodeEvidence(r, q.Sample)
 		} else {
-			bits := wire.NewBitReader(r.Bytes())
-			if a.Sums = decodeReply(bits, q.Sums, c.Before); bits.End() != nil {
-				r.Fail()
-			}
+			a.Sums = c.decodeReply(r, q.Sums)
 		}
 	}
 	return a, r.End()

@@ -14,6 +14,7 @@ import (
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/bounds"
+	"crest/internal/step"
 	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 	"crest/internal/step/tally"
@@ -41,8 +42,10 @@ func exchanges() []exchange {
 		Members: []tally.ByKind{{{Kind: 0, Reports: 9}, {Kind: 4, Reports: 210}}, nil, {{Kind: 2, Reports: 1}}}, Totals: tally.ByKind{{Kind: 0, Reports: 50}, {Kind: 4, Reports: 250}},
 		Guards: map[guard.Key]uint64{5: 40, 7: 2, 9: 1, 1 << 20: 30, 1 << 31: 17, 1<<31 + 1<<14: 90, 3 << 30: 18},
 	}
+	sums.Latest = tally.Window{Cuts: ranking.Cuts{Cut: 31}, Votes: []tally.Vote{{Seq: 31, Reporter: 8, Features: features}}}
 	request := &bounds.Request{
-		Push: &bounds.Push{Events: 1 << 20, Names: 1 << 17, Windows: 1 << 17, Local: 1 << 23}, Events: []int{2, 70}, Guards: []guard.Key{7, 8}, Pages: []bounds.Page{{Skip: 1, Take: 1}},
+		Push: &bounds.Push{Events: 1 << 20, Names: 1 << 17, Windows: 1 << 17, Local: 1 << 23}, Events: []int{2, 70}, Buckets: []guard.Bucket{0, 3, guard.Key(1 << 31).Bucket()},
+		Latest: &bounds.Draw{Stride: 1, Limit: 5},
 	}
 	return []exchange{
 		{
@@ -123,7 +126,7 @@ func FuzzAnswer(f *testing.F) {
 		if partial.Absorb(question.Sums, answer.Sums) != nil {
 			return
 		}
-		top, _ := bounds.ProveTop([]*bounds.Partial{partial}, events, 3)
+		top, _ := bounds.ProveTop([]*bounds.Partial{partial}, 3, step.Forecast{Scores: make([]uint64, events), Guards: true})
 		for _, event := range top.Events {
 			if event.Score == 0 || event.Score > bounds.MaxValue {
 				t.Fatalf("ranked %+v", event)

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"math"
 	"slices"
 
 	"crest/internal/base/wire"
@@ -14,7 +15,7 @@ import (
 // These bound the memory that a short message can claim.
 const (
 	maxEvents = 1 << 17
-	maxKeys   = 1 << 12
+	maxKeys   = 1 << 20
 	maxCount  = 1 << 20
 )
 
@@ -35,13 +36,11 @@ func encodeRequest(w *wire.BitWriter, request *bounds.Request) {
 		}
 	}
 	w.Rising(edges, 1)
-	w.Number(uint64(len(request.Guards)))
-	for _, key := range request.Guards {
-		w.Bits(uint64(key), 32)
+	w.Rising(column(request.Buckets, func(b guard.Bucket) guard.Bucket { return b }), 1)
+	if d := request.Latest; w.Bool(d != nil) {
+		w.Number(d.Stride)
+		w.Number(uint64(d.Limit))
 	}
-	w.Rising(column(request.Pages, func(p bounds.Page) guard.Bucket { return p.Bucket }), 1)
-	w.Column(column(request.Pages, func(p bounds.Page) int { return p.Skip }))
-	w.Column(column(request.Pages, func(p bounds.Page) int { return p.Take }))
 }
 
 func decodeRequest(r *wire.BitReader) *bounds.Request {
@@ -54,13 +53,11 @@ func decodeRequest(r *wire.BitReader) *bounds.Request {
 			request.Events = append(request.Events, int(index))
 		}
 	}
-	for range r.Number(maxKeys) {
-		request.Guards = append(request.Guards, guard.Key(r.Bits(32)))
+	for _, b := range r.Rising(1, guard.Buckets, guard.Buckets) {
+		request.Buckets = append(request.Buckets, guard.Bucket(b))
 	}
-	buckets := r.Rising(1, maxKeys, guard.Buckets)
-	skips, takes := r.Column(len(buckets), maxCount), r.Column(len(buckets), maxCount)
-	for i, b := range buckets {
-		request.Pages = append(request.Pages, bounds.Page{Bucket: guard.Bucket(b), Skip: int(skips[i]), Take: int(takes[i])})
+	if r.Bool() {
+		request.Latest = &bounds.Draw{Stride: r.Number(1 << 60), Limit: int(r.Number(math.MaxInt32))}
 	}
 	return request
 }
@@ -89,42 +86,60 @@ func unzigzag(difference, from uint64) uint64 {
 	return from + difference/2
 }
 
-func encodeReply(w *wire.BitWriter, request *bounds.Request, reply *bounds.Reply, before *bounds.Summary) {
+func (c Codec) encodeReply(w *wire.Writer, request *bounds.Request, reply *bounds.Reply) {
+	var bits wire.BitWriter
 	if reply.Summary != nil {
-		encodeSummary(w, reply.Summary, before)
+		encodeSummary(&bits, reply.Summary, c.Before)
 	}
-	encodeEvents(w, request.Events, reply.Events)
-	w.Column(reply.Guards)
-	w.Column(column(reply.Pages, func(p bounds.PageReply) int { return len(p.Guards) }))
-	for i, page := range reply.Pages {
-		if len(page.Guards) == request.Pages[i].Take {
-			w.Number(page.Rest)
-		}
-		w.Column(column(page.Guards, func(g guard.Sum) guard.Key { return g.Key - g.Key.Bucket().First() }))
-		w.Column(column(page.Guards, func(g guard.Sum) uint64 { return g.Score }))
+	encodeEvents(&bits, request.Events, reply.Events)
+	encodeGuards(&bits, request.Buckets, reply.Guards)
+	if w.Bytes(bits.Data); reply.Latest != nil {
+		w.Uint(reply.Latest.Floor)
+		c.encodeVotes(w, reply.Latest.Votes)
 	}
 }
 
-func decodeReply(r *wire.BitReader, request *bounds.Request, before *bounds.Summary) *bounds.Reply {
-	reply := &bounds.Reply{}
+func (c Codec) decodeReply(r *wire.Reader, request *bounds.Request) *bounds.Reply {
+	reply, bits := &bounds.Reply{}, wire.NewBitReader(r.Bytes())
 	if request.Push != nil {
-		reply.Summary = decodeSummary(r, before)
+		reply.Summary = decodeSummary(bits, c.Before)
 	}
-	reply.Events = decodeEvents(r, request.Events)
-	reply.Guards = r.Column(len(request.Guards), bounds.MaxValue)
-	for i, length := range r.Column(len(request.Pages), maxCount) {
-		asked, page := request.Pages[i], bounds.PageReply{}
-		length := int(r.UpTo(length, uint64(asked.Take)))
-		if length == asked.Take {
-			page.Rest = r.Number(bounds.MaxValue)
-		}
-		keys, scores := r.Column(length, uint64(asked.Bucket.Size()-1)), r.Column(length, bounds.MaxValue)
-		for n, key := range keys {
-			page.Guards = append(page.Guards, guard.Sum{Key: asked.Bucket.First() + guard.Key(key), Score: scores[n]})
-		}
-		reply.Pages = append(reply.Pages, page)
+	reply.Events = decodeEvents(bits, request.Events)
+	if reply.Guards = decodeGuards(bits, request.Buckets); bits.End() != nil {
+		r.Fail()
+	}
+	if request.Latest != nil {
+		reply.Latest = &bounds.Sample{Floor: readValue(r), Votes: c.decodeVotes(r, uint64(request.Latest.Limit))}
 	}
 	return reply
+}
+
+// encodeGuards numbers the keys of the buckets that were asked for from zero, and
+// gives the gaps between those that have a sum, and then the sums.
+func encodeGuards(w *wire.BitWriter, buckets []guard.Bucket, guards []guard.Sum) {
+	var first uint64
+	w.Rising(column(guards, func(g guard.Sum) uint64 {
+		for ; buckets[0] != g.Key.Bucket(); buckets = buckets[1:] {
+			first += uint64(buckets[0].Size())
+		}
+		return first + uint64(g.Key-buckets[0].First())
+	}), 1)
+	w.Column(column(guards, func(g guard.Sum) uint64 { return g.Score - 1 }))
+}
+
+func decodeGuards(r *wire.BitReader, buckets []guard.Bucket) (guards []guard.Sum) {
+	var first, keys uint64
+	for _, b := range buckets {
+		keys += uint64(b.Size())
+	}
+	numbers := r.Rising(1, int(min(keys, maxKeys)), keys)
+	for i, score := range r.Column(len(numbers), bounds.MaxValue) {
+		for ; numbers[i] >= first+uint64(buckets[0].Size()); buckets = buckets[1:] {
+			first += uint64(buckets[0].Size())
+		}
+		guards = append(guards, guard.Sum{Key: buckets[0].First() + guard.Key(numbers[i]-first), Score: score + 1})
+	}
+	return guards
 }
 
 // perReporter is the unit, in parts of a point, of a reply's mean score for a reporter.

@@ -3,12 +3,14 @@
 // event that belongs in the ranking.
 //
 // A report counts under each of its names, and under the map windows that hold
-// its place, both for its kind and for any kind. A guard that turns out to
-// hold only unrelated reports is divided: its reports then count under finer
-// guards instead.
+// its place, both for its kind and for any kind. At first that is one window, the
+// whole earth. A guard that turns out to hold only unrelated reports is divided: its
+// reports then count under finer guards instead, down to a few houses.
 package guard
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,13 +28,16 @@ type Sum struct {
 // Divided is the set of guards that have been divided.
 type Divided map[Key]bool
 
-// Window sizes in geo units of about 1.1 m, coarsest first. Each size is laid
-// out three times, shifted diagonally by thirds, so any group that spans at
-// most a third of the size lies whole in one window.
-var (
-	kindSizes = []int64{3072, 768, 192}
-	anySizes  = []int64{768, 192}
-)
+// Heaviest sorts sums by falling score and then by key, and returns the first, up to limit.
+func Heaviest(sums []Sum, limit int) []Sum {
+	slices.SortFunc(sums, func(a, b Sum) int { return cmp.Or(cmp.Compare(b.Score, a.Score), cmp.Compare(a.Key, b.Key)) })
+	return sums[:min(limit, len(sums))]
+}
+
+// Window sizes in geo units of about 1.1 m, coarsest first. Above them is one window
+// for the whole earth. Each size is laid out three times, shifted diagonally by
+// thirds, so any group that spans at most a third of the size lies whole in one window.
+var sizes = [...]uint32{98304, 12288, 3072, 768, 192}
 
 const (
 	shifts       = 3
@@ -42,15 +47,27 @@ const (
 // Keys appends the guards that an unmatched report counts under. It may append
 // a key more than once.
 func (d Divided) Keys(keys []Key, f *feature.Features) []Key {
+	return walk(keys, f, func(key Key) (counts, finer bool) { divided := d[key]; return !divided, divided })
+}
+
+// All appends every guard that a report could count under, whichever are divided.
+func All(keys []Key, f *feature.Features) []Key {
+	return walk(keys, f, func(Key) (counts, finer bool) { return true, true })
+}
+
+// route says whether a report counts under a guard, and whether it goes on to finer ones.
+type route func(Key) (counts, finer bool)
+
+func walk(keys []Key, f *feature.Features, r route) []Key {
 	if f.Source == feature.Pin || f.Source == feature.Gazetteer {
-		keys = d.windows(keys, f.Place, 0, anySizes)
+		keys = r.windows(keys, f.Place, 0)
 		if f.Kind != 0 {
-			keys = d.windows(keys, f.Place, f.Kind, kindSizes)
+			keys = r.windows(keys, f.Place, f.Kind)
 		}
 	}
 	for _, phrase := range f.Phrases {
 		for _, name := range phrase.Names {
-			keys = d.name(keys, name)
+			keys = r.name(keys, name)
 		}
 	}
 	return keys
@@ -62,50 +79,63 @@ func Guarded(f *feature.Features) bool {
 	return f.Stance == feature.Happening && (f.Source == feature.Pin || f.Source == feature.Gazetteer || len(f.Phrases) > 0)
 }
 
-// windows appends the undivided windows around p, going on to the next size
-// only if a window of this size is divided.
-func (d Divided) windows(keys []Key, p geo.Point, kind feature.Kind, sizes []int64) []Key {
+// take appends a key if the report counts under it.
+func (r route) take(keys []Key, key Key) (_ []Key, finer bool) {
+	counts, finer := r(key)
+	if counts {
+		keys = append(keys, key)
+	}
+	return keys, finer
+}
+
+// windows appends the windows around p, from the coarsest on, for a kind or else for any.
+func (r route) windows(keys []Key, p geo.Point, kind feature.Kind) []Key {
 	const origin = 360 * geo.UnitsPerDegree // keeps coordinates positive
-	x, y := int64(p.Lon)+origin, int64(p.Lat)+origin
-	for level, size := range sizes {
-		finer := false
-		for shift := range int64(shifts) {
+	x, y := uint32(p.Lon+origin), uint32(p.Lat+origin)
+	keys, finer := r.take(keys, windowKey(uint64(kind), uint64(kind), 0))
+	for level := 0; finer && level < len(sizes); level++ {
+		finer = false
+		for shift := range uint32(shifts) {
+			size := sizes[level]
 			offset := shift * size / shifts
-			left, bottom := x-(x-offset)%size, y-(y-offset)%size
-			district := Mix(0, uint64(left/districtSize), uint64(bottom/districtSize))
-			corner := Mix(uint64(size)<<8|uint64(kind), uint64(left/size), uint64(bottom/size))
-			key := windowKey(district, corner, Mix(uint64(kind), uint64(left), uint64(bottom)))
+			column, row := (x-offset)/size, (y-offset)/size
+			left, bottom := column*size+offset, row*size+offset
+			district := scatter(uint64(left/districtSize)<<32 | uint64(bottom/districtSize))
+			corner := scatter(uint64(level)<<56 | uint64(kind)<<48 | uint64(column)<<24 | uint64(row))
+			key := windowKey(district, corner, corner>>32+uint64(2*shift))
 			if kind != 0 && level == len(sizes)-1 {
 				key |= 1
 			}
-			if d[key] {
-				finer = true
-			} else {
-				keys = append(keys, key)
-			}
-		}
-		if !finer {
-			break
+			var divided bool
+			keys, divided = r.take(keys, key)
+			finer = finer || divided
 		}
 	}
 	return keys
 }
 
 // name appends the guard of the name's longest word, which holds every use of
-// the name, or the name's own guard if that word is too common.
-func (d Divided) name(keys []Key, name string) []Key {
+// the name, and then the name's own guard.
+func (r route) name(keys []Key, name string) []Key {
 	longest := ""
 	for word := range strings.SplitSeq(name, " ") {
 		if len(word) > len(longest) {
 			longest = word
 		}
 	}
-	for _, text := range [...]string{longest, name} {
-		if key := nameKey(xxhash.Sum64String(text)); !d[key] {
-			return append(keys, key)
-		}
+	keys, finer := r.take(keys, nameKey(xxhash.Sum64String(longest)))
+	if finer {
+		keys, _ = r.take(keys, nameKey(xxhash.Sum64String(name)))
 	}
 	return keys
+}
+
+// scatter hashes a number.
+func scatter(n uint64) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	n = (n + 1) * odd
+	n = (n ^ n>>32) * odd
+	return n ^ n>>29
 }
 
 // Mix hashes three numbers into one.

@@ -32,19 +32,31 @@ func drawGroup(t *rapid.T, span int64, kinds *rapid.Generator[uint8]) (group []f
 
 func TestAGroupLiesWholeUnderSomeGuard(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		if len(shared(nil, drawGroup(t, kindSizes[0]/shifts, rapid.Just[uint8](3)))) == 0 {
-			t.Fatal("a group of one kind has no guard")
+		level := rapid.IntRange(0, len(sizes)-1).Draw(t, "level")
+		kinds := rapid.SampledFrom([]*rapid.Generator[uint8]{rapid.Just[uint8](3), rapid.Uint8Range(0, 5)}).Draw(t, "kinds")
+		group, coarser := drawGroup(t, int64(sizes[level]/shifts), kinds), Divided{}
+		for range level + 1 {
+			if len(shared(coarser, group)) == 0 {
+				t.Fatal("the group has no guard at a coarser size")
+			}
+			var keys []Key
+			for i := range group {
+				keys = coarser.Keys(keys, &group[i])
+			}
+			for _, key := range keys {
+				coarser[key] = true
+			}
 		}
-		if len(shared(nil, drawGroup(t, anySizes[0]/shifts, rapid.Uint8Range(0, 5)))) == 0 {
-			t.Fatal("a group of several kinds has no guard")
+		if len(shared(coarser, group)) == 0 {
+			t.Fatal("the group has no guard at its own size")
 		}
 	})
 }
 
 func TestACompactGroupStaysGuardedHoweverMuchIsDivided(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		group, d := drawGroup(t, kindSizes[len(kindSizes)-1]/shifts, rapid.Just[uint8](3)), Divided{}
-		for range 30 {
+		group, d := drawGroup(t, int64(sizes[len(sizes)-1]/shifts), rapid.Just[uint8](3)), Divided{}
+		for range 100 {
 			report := rapid.SampledFrom(group).Draw(t, "report")
 			if key := rapid.SampledFrom(d.Keys(nil, &report)).Draw(t, "key"); key.Divisible() {
 				d[key] = true

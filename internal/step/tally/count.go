@@ -74,6 +74,8 @@ type Sums struct {
 	Totals ByKind
 	// All is every vote, and Unmatched those that a sample of the guards draws from.
 	All, Unmatched Load
+	// Latest holds those of the unmatched votes that came after the learning cut.
+	Latest Window
 }
 
 // Count sums the window under a scheme. Under each key a reporter counts once,
@@ -81,6 +83,7 @@ type Sums struct {
 func (w *Window) Count(s *Scheme) *Sums {
 	sums := &Sums{Events: make([]Sum, len(s.Events)), Members: make([]ByKind, len(s.Events)), Guards: map[guard.Key]uint64{}}
 	w.count(s, sums, nil, 1)
+	sums.Latest = w.Latest(s)
 	return sums
 }
 
@@ -101,6 +104,21 @@ func (w *Window) CountOn(s *Scheme, sums *Sums, through uint64) {
 	const minusOne = math.MaxUint64
 	earlier.count(s, sums, affected, minusOne)
 	w.count(s, sums, affected, 1)
+	sums.Latest = w.Latest(s)
+}
+
+// Latest returns the part of the window that counts under guards, and came after the learning cut.
+func (w *Window) Latest(s *Scheme) Window {
+	latest := Window{Site: w.Site, Cuts: w.Cuts}
+	for _, vote := range After(w.Votes, w.Cuts.LearnCut) {
+		if vote.Seq > w.Cuts.Cut {
+			break
+		}
+		if s.Guards(&vote.Features, w.Site) {
+			latest.Votes = append(latest.Votes, vote)
+		}
+	}
+	return latest
 }
 
 // count adds the ballots of some reporters to sums, times one or minus one.

@@ -77,7 +77,7 @@ func (w *Window) SampleFrom(q Query, floor uint64) []Drawn {
 		if stride > value && uint64(lot) >= value<<32/stride {
 			continue
 		}
-		if q.Unmatched != nil && (!guard.Guarded(&vote.Features) || q.Unmatched.Match(&vote.Features, w.Site) >= 0) {
+		if q.Unmatched != nil && !q.Unmatched.Guards(&vote.Features, w.Site) {
 			continue
 		}
 		if stride > 1 {

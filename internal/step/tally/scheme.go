@@ -76,11 +76,16 @@ func (s *Scheme) Match(f *feature.Features, site *geo.Point) int {
 	return s.matcher.Match(f, site)
 }
 
+// Guards reports whether a report counts under guards.
+func (s *Scheme) Guards(f *feature.Features, site *geo.Point) bool {
+	return guard.Guarded(f) && s.Match(f, site) < 0
+}
+
 // WeighDistricts adds a sample's estimate of the sum of each district's guards.
 func (s *Scheme) WeighDistricts(sums *[guard.Districts]uint64, sample []Drawn, site *geo.Point) {
 	var keys []guard.Key
 	for _, d := range sample {
-		if !guard.Guarded(&d.Features) || s.Match(&d.Features, site) >= 0 {
+		if !s.Guards(&d.Features, site) {
 			continue
 		}
 		keys = s.divided.Keys(keys[:0], &d.Features)

@@ -100,7 +100,7 @@ func TestCountFollowsTheContract(t *testing.T) {
 			key      guard.Key
 			reporter uint64
 		}
-		want := &Sums{Events: make([]Sum, 2), Members: make([]ByKind, 2), Guards: map[guard.Key]uint64{}, All: w.Load(Final)}
+		want := &Sums{Events: make([]Sum, 2), Members: make([]ByKind, 2), Guards: map[guard.Key]uint64{}, All: w.Load(Final), Latest: Window{Cuts: w.Cuts}}
 		statements := map[pair][]Vote{}
 		for _, vote := range standing(w) {
 			if vote.Stance == feature.Happening {
@@ -136,7 +136,9 @@ func TestCountFollowsTheContract(t *testing.T) {
 			}
 		}
 		for _, d := range w.SampleFrom(Query{At: Final, Stride: 1, Unmatched: scheme}, 1) {
-			want.Unmatched.Add(Load{1, d.Value})
+			if want.Unmatched.Add(Load{1, d.Value}); d.Seq > w.Cuts.LearnCut {
+				want.Latest.Votes = append(want.Latest.Votes, *d.Vote)
+			}
 		}
 		if diff := cmp.Diff(want, w.Count(scheme)); diff != "" {
 			t.Fatal(diff)

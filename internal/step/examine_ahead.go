@@ -1,0 +1,204 @@
+package step
+
+import (
+	"cmp"
+	"slices"
+
+	"crest/internal/step/guard"
+	"crest/internal/step/learn"
+	"crest/internal/step/tally"
+)
+
+// What a step does about unmatched reports before it counts. All but the last part
+// needs no report after the learning cut, and so costs a ranking no time.
+
+// ahead is what a step knows of the guards before it counts.
+type ahead struct {
+	// early weighs them up to the learning cut, where all unmatched votes weighed earlyMass.
+	early     map[guard.Key]estimate
+	earlyMass uint64
+	// latest is the sample of the unmatched votes since then, by producer.
+	latest [][]tally.Drawn
+}
+
+const (
+	// crowd is the fewest sampled reporters that show a guard to hold no event.
+	crowd = 6
+	// dividedFor is how many epochs a guard stays divided without new evidence.
+	dividedFor = 4
+)
+
+// prepare samples the unmatched reports as densely as the likely threshold needs, and
+// divides the crowded guards. Then it learns from any surge since the learning cut, and
+// reports whether that changed the scheme.
+func (r *run) prepare() (surged bool, err error) {
+	if !r.evidence.taken {
+		return false, nil
+	}
+	stride := r.unmatchedStride()
+	if r.sparserThan(stride) {
+		if err := cmp.Or(r.take(tally.Query{At: tally.Early, Stride: stride, Unmatched: r.scheme}), r.grow()); err != nil {
+			return false, err
+		}
+	}
+	f := r.forecast()
+	least := f.Least(f.Threshold, f.Unmatched)
+	if f.Guards {
+		r.early, r.earlyMass = estimateGuards(r.evidence.unmatched, r.Rules.MaxWeight()), f.Unmatched.Mass
+		r.divideCrowded(r.early, least, true)
+		if err := r.rebuildScheme(); err != nil {
+			return false, err
+		}
+	}
+
+	counted, seen := r.scheme.Digest, len(r.evidence.items)
+	if r.latest, err = r.source.Latest(r.scheme, stride, f); err != nil {
+		return false, err
+	}
+	worth := least / worthCounting
+	switch {
+	case !f.Guards:
+		worth = 0
+	case len(r.surges(least/3)) == 0:
+		return false, nil
+	}
+	if err = r.addLatest(); err == nil && len(r.evidence.items) > seen {
+		err = r.growBy(worth)
+	}
+	return r.scheme.Digest != counted, err
+}
+
+func (r *run) addLatest() error {
+	r.addEvidence(r.latest)
+	return r.rebuildScheme()
+}
+
+// unmatchedStride returns the stride that draws the usual evidence from a group as heavy
+// as the likely threshold, or the shortest that the links can afford.
+func (r *run) unmatchedStride() uint64 {
+	f := r.forecast()
+	if most := 4 * r.sampleCap(); f.Unmatched.Reports > most && r.Rules.Settings.EvidencePerEvent > 0 {
+		return max(r.strideFor(f.Threshold), f.Unmatched.Mass/most)
+	}
+	return r.strideFor(f.Threshold)
+}
+
+// sparserThan reports whether a sample of the unmatched votes at the stride would
+// be twice the one in hand, or would complete it.
+func (r *run) sparserThan(stride uint64) bool {
+	if stride == 1 {
+		return !r.evidenceIsWhole()
+	}
+	const one = 16
+	var drawn uint64
+	for _, item := range r.evidence.unmatched {
+		drawn += one * item.Weight / max(item.Value, stride)
+	}
+	return drawn > 2*one*uint64(len(r.evidence.unmatched))
+}
+
+// evidenceIsWhole reports whether the unmatched votes seem to have been drawn without exception.
+func (r *run) evidenceIsWhole() bool {
+	return !slices.ContainsFunc(r.evidence.unmatched, func(item *learn.Evidence) bool { return item.Weight > item.Value })
+}
+
+// unmatchedLoad estimates the load of the votes that count under guards.
+func (r *run) unmatchedLoad() (load tally.Load) {
+	for _, item := range r.evidence.unmatched {
+		load.Add(tally.Load{Reports: (item.Weight + item.Value/2) / item.Value, Mass: item.Weight})
+	}
+	return load
+}
+
+// forecast estimates the scores from the evidence, or repeats the latest ones
+// if there is none.
+func (r *run) forecast() Forecast {
+	f := Forecast{weight: r.Rules.MaxWeight(), light: 2 * r.Rules.Settings.EvidencePerEvent * r.Rules.MaxWeight()}
+	if !r.evidence.taken {
+		f.Threshold, f.Mass, f.Unmatched.Mass = r.State.Threshold, r.State.Mass, r.State.Mass/2
+		for _, event := range r.scheme.Events {
+			f.Scores = append(f.Scores, r.State.Ranked[event.ID])
+		}
+		f.Guards = !r.light(f.Threshold)
+		return f
+	}
+	f.Scores, f.Mass, f.Unmatched = r.evidence.scores, r.evidence.mass, r.unmatchedLoad()
+	if k := r.Rules.Settings.K; len(f.Scores) >= k {
+		f.Threshold = slices.Sorted(slices.Values(f.Scores))[len(f.Scores)-k]
+	}
+	f.Guards = r.strideFor(f.Threshold) > 1 || !r.evidenceIsWhole()
+	return f
+}
+
+// divideCrowded divides the guards that the evidence shows to be getting heavy
+// although learning found no event in them: at once, or from the next step on. A guard
+// that was divided before stays so until it is much lighter, which keeps the links quiet.
+func (r *run) divideCrowded(estimates map[guard.Key]estimate, threshold uint64, atOnce bool) {
+	for key, e := range estimates {
+		if !key.Divisible() || 4*e.score < threshold || e.reporters < crowd/2 {
+			continue
+		}
+		if _, wasDivided := r.State.Divided[key]; wasDivided || 5*e.score >= 2*threshold && e.reporters >= crowd {
+			r.crowdedIn[key] = max(r.Epoch, r.State.Epoch)
+			if atOnce {
+				r.divided[key] = true
+			}
+		}
+	}
+}
+
+// surges returns the guards, divided or not, that have gained at least least more
+// since the learning cut than their share of all unmatched votes would give them.
+func (r *run) surges(least uint64) (surges []guard.Sum) {
+	latest := r.latestUnmatched()
+	var mass uint64
+	for _, item := range latest {
+		mass += item.Weight
+	}
+	const one = 1 << 10
+	pace := one * mass / max(r.earlyMass, 1)
+	for key, e := range estimateGuards(latest, r.Rules.MaxWeight()) {
+		usual := r.early[key].score * pace / one
+		if e.reporters >= crowd && e.score >= usual+max(least, usual/2) {
+			surges = append(surges, guard.Sum{Key: key, Score: e.score - usual})
+		}
+	}
+	return guard.Heaviest(surges, mostHeavy)
+}
+
+// latestUnmatched returns the votes since the learning cut that still count under guards.
+func (r *run) latestUnmatched() (unmatched []*learn.Evidence) {
+	for i, sample := range r.latest {
+		items := r.appendItems(nil, i, sample)
+		for n := range items {
+			if r.scheme.Guards(&items[n].Features, items[n].Site) {
+				unmatched = append(unmatched, &items[n])
+			}
+		}
+	}
+	slices.SortStableFunc(unmatched, func(a, b *learn.Evidence) int { return cmp.Compare(a.Reporter, b.Reporter) })
+	return unmatched
+}
+
+// estimate is what a sample says of a guard.
+type estimate struct {
+	score, reporters uint64
+	// last is the last reporter counted.
+	last uint64
+}
+
+// estimateGuards weighs every guard over some items, as if all coarser ones were divided.
+// A reporter's items must be together, the heaviest first.
+func estimateGuards(items []*learn.Evidence, weight uint64) map[guard.Key]estimate {
+	estimates := make(map[guard.Key]estimate, 8*len(items))
+	var keys []guard.Key
+	for _, item := range items {
+		keys = guard.All(keys[:0], &item.Features)
+		for _, key := range keys {
+			if e := estimates[key]; e.reporters == 0 || e.last != item.Reporter {
+				estimates[key] = estimate{e.score + item.Weight*weight, e.reporters + 1, item.Reporter}
+			}
+		}
+	}
+	return estimates
+}
