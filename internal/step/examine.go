@@ -30,7 +30,7 @@ func (r *run) settle() error {
 	if err != nil {
 		return err
 	}
-	heavy, err := r.count()
+	heavy, err := r.weigh()
 	if err == nil && !r.evidence.taken && (len(heavy) > 0 || r.unseen()) {
 		// The step needs a sample after all.
 		if err := r.recall(); err != nil {
@@ -47,8 +47,8 @@ func (r *run) settle() error {
 	return err
 }
 
-// count scores the events, and returns the guards that are too heavy.
-func (r *run) count() (heavy []guard.Sum, err error) {
+// weigh scores the events, and returns the guards that are too heavy.
+func (r *run) weigh() (heavy []guard.Sum, err error) {
 	f := r.forecast()
 	if r.top, err = r.source.Top(r.scheme, r.Rules.Settings.K, f); err != nil || r.seenAll() || !r.evidence.taken && !f.Guards {
 		return nil, err
@@ -87,13 +87,13 @@ func (r *run) examine(heavy []guard.Sum) ([]guard.Sum, error) {
 	if err := r.growBy(least / worthCounting); err != nil {
 		return nil, err
 	}
-	// After a look there is no time to prove finer guards, so they are for the next step.
-	atOnce := len(strides) == 0 && slices.ContainsFunc(heavy, func(g guard.Sum) bool { return g.Key.Divisible() })
-	r.divideCrowded(estimateGuards(r.evidence.unmatched, r.Rules.MaxWeight()), least, atOnce)
+	if slices.ContainsFunc(heavy, func(g guard.Sum) bool { return g.Key.Divisible() }) {
+		r.divideCrowded(estimateGuards(r.evidence.unmatched, r.Rules.MaxWeight()), least)
+	}
 	if err := r.rebuildScheme(); err != nil || r.scheme.Digest == counted {
 		return heavy, err
 	}
-	return r.count()
+	return r.weigh()
 }
 
 // wellSampled reports whether learning has already seen enough of a guard to

@@ -45,7 +45,7 @@ func (r *run) prepare() (surged bool, err error) {
 	least := f.Least(f.Threshold, f.Unmatched)
 	if f.Guards {
 		r.early, r.earlyMass = estimateGuards(r.evidence.unmatched, r.Rules.MaxWeight()), f.Unmatched.Mass
-		r.divideCrowded(r.early, least, true)
+		r.divideCrowded(r.early, least)
 		if err := r.rebuildScheme(); err != nil {
 			return false, err
 		}
@@ -131,18 +131,15 @@ func (r *run) forecast() Forecast {
 }
 
 // divideCrowded divides the guards that the evidence shows to be getting heavy
-// although learning found no event in them: at once, or from the next step on. A guard
-// that was divided before stays so until it is much lighter, which keeps the links quiet.
-func (r *run) divideCrowded(estimates map[guard.Key]estimate, threshold uint64, atOnce bool) {
+// although learning found no event in them. A guard that was divided before
+// stays so until it is much lighter, which keeps the links quiet.
+func (r *run) divideCrowded(estimates map[guard.Key]estimate, threshold uint64) {
 	for key, e := range estimates {
 		if !key.Divisible() || 4*e.score < threshold || e.reporters < crowd/2 {
 			continue
 		}
 		if _, wasDivided := r.State.Divided[key]; wasDivided || 5*e.score >= 2*threshold && e.reporters >= crowd {
-			r.crowdedIn[key] = max(r.Epoch, r.State.Epoch)
-			if atOnce {
-				r.divided[key] = true
-			}
+			r.divided[key], r.crowdedIn[key] = true, max(r.Epoch, r.State.Epoch)
 		}
 	}
 }
