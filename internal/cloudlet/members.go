@@ -1,59 +1,143 @@
 package cloudlet
 
 import (
+	"context"
+	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
+	"crest/internal/base/entries"
+	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/store"
+	"crest/internal/cloudlet/votes"
+	"crest/internal/model/rules"
 	"crest/internal/photo"
-	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
 )
 
-// recentCounts remembers the last few windows that were summed, so that the
-// album can tell which reports a ranked event has here.
+const (
+	keptCounts = 8
+	// A question can overtake the scheme that it names, and waits countWait for it.
+	countWait = 2 * time.Second
+	countPoll = 25 * time.Millisecond
+)
+
+// recentCounts tells the album which reports an event has here. It remembers
+// the last few windows that were summed, and counts any other again when the
+// hub sends its scheme and cuts.
 type recentCounts struct {
+	log      *store.Store
+	producer string
+	rules    func() *rules.Rules
+
 	mu     sync.Mutex
-	counts []count // newest last
+	counts []*count // newest last
+	// awaited is the last scheme that a question waited for.
+	awaited      entries.Digest
+	awaitedUntil time.Time
 }
 
 type count struct {
 	epoch  int64
+	digest entries.Digest
 	scheme *tally.Scheme
 	window *tally.Window
+	// members gives each event's seqs, newest first.
+	members func() map[uint64][]uint64
 }
-
-const keptCounts = 6
 
 func (r *recentCounts) add(epoch int64, scheme *tally.Scheme, window *tally.Window) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	others := slices.DeleteFunc(slices.Clone(r.counts), func(c count) bool { return c.epoch == epoch && c.scheme.Digest == scheme.Digest })
-	r.counts = append(others[max(len(others)-keptCounts+1, 0):], count{epoch, scheme, window})
+	r.keep(epoch, scheme.Digest, scheme, window)
 }
 
-// members returns the reports of an event, newest first, by the count that the
-// question names, or else the last one under its scheme. Under any other scheme
-// the ID may stand for more or less, by a merge or a split.
-func (r *recentCounts) members(q photo.Question) (seqs []uint64, known bool) {
+func (r *recentCounts) keep(epoch int64, digest entries.Digest, scheme *tally.Scheme, window *tally.Window) *count {
+	c := &count{epoch, digest, scheme, window, sync.OnceValue(func() map[uint64][]uint64 {
+		members := map[uint64][]uint64{}
+		for _, m := range window.Members(scheme) {
+			id := uint64(scheme.Events[m.Event].ID)
+			members[id] = append(members[id], m.Seq)
+		}
+		return members
+	})}
 	r.mu.Lock()
-	counts := r.counts
-	r.mu.Unlock()
+	defer r.mu.Unlock()
+	others := slices.DeleteFunc(r.counts, func(old *count) bool { return old.epoch == epoch && old.digest == digest })
+	r.counts = append(others[max(len(others)-keptCounts+1, 0):], c)
+	return c
+}
 
-	var best count
-	index := -1
-	for _, c := range counts {
-		i := slices.IndexFunc(c.scheme.Events, func(e catalog.ViewEvent) bool { return e.ID == catalog.ID(q.Event) })
-		if i >= 0 && c.scheme.Digest == q.Scheme && (index < 0 || best.epoch != q.Epoch) {
-			best, index = c, i
+// members returns the reports that count for an event, newest first.
+func (r *recentCounts) members(ctx context.Context, q photo.Question) (seqs []uint64, counted bool) {
+	c := r.find(q)
+	if c == nil && q.Basis != nil {
+		var err error
+		if c, err = r.recount(q); err != nil {
+			slog.Warn("cannot find an event's reports", "epoch", q.Epoch, "error", err)
 		}
 	}
-	if index < 0 {
+	for c == nil && r.awaits(q) && sleep.For(ctx, countPoll) {
+		c = r.find(q)
+	}
+	if c == nil {
 		return nil, false
 	}
-	for vote := range best.window.Newest(tally.Final) {
-		if best.scheme.Match(&vote.Features, best.window.Site) == index {
-			seqs = append(seqs, vote.Seq)
+	return c.members()[q.Event], true
+}
+
+// find returns the count of the question's window under its scheme, which may
+// have come with another epoch. Under any other scheme the event's ID may stand
+// for more or less, by a merge or a split.
+func (r *recentCounts) find(q photo.Question) *count {
+	var ofEpoch, ofScheme *count
+	r.mu.Lock()
+	counts := slices.Clone(r.counts)
+	r.mu.Unlock()
+	for _, c := range counts {
+		if c.digest == q.Scheme {
+			ofScheme = c
+		}
+		if c.epoch == q.Epoch && (q.Through == 0 || c.window.Cuts.Cut == q.Through) {
+			if ofEpoch = c; c.digest == q.Scheme {
+				return c
+			}
 		}
 	}
-	return seqs, true
+	if ofEpoch == nil || ofScheme == nil {
+		return nil
+	}
+	return r.keep(q.Epoch, q.Scheme, ofScheme.scheme, ofEpoch.window)
+}
+
+// awaits reports whether a count for the question may be on its way. All
+// questions about one scheme share one wait.
+func (r *recentCounts) awaits(q photo.Question) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if slices.ContainsFunc(r.counts, func(c *count) bool { return c.epoch > q.Epoch+1 }) {
+		return false
+	}
+	if r.awaited != q.Scheme {
+		r.awaited, r.awaitedUntil = q.Scheme, time.Now().Add(countWait)
+	}
+	return time.Now().Before(r.awaitedUntil)
+}
+
+// recount reads the epoch's window from the log, by today's rules. Where those
+// differ from the epoch's own, the hub turns down what does not belong.
+func (r *recentCounts) recount(q photo.Question) (*count, error) {
+	reader := tally.NewReader(r.rules())
+	set, err := entries.Patch(nil, q.Basis.Scheme)
+	if err != nil {
+		return nil, err
+	}
+	scheme, err := tally.ParseScheme(reader.Rules, set)
+	if err != nil {
+		return nil, err
+	}
+	window, err := votes.New(r.log, r.producer).Window(reader, q.Basis.Cuts, tally.Final)
+	if err != nil {
+		return nil, err
+	}
+	return r.keep(q.Epoch, q.Scheme, scheme, window), nil
 }

@@ -2,6 +2,7 @@ package cloudlet
 
 import (
 	"testing"
+	"time"
 
 	"crest/internal/base/entries"
 	"crest/internal/model/ranking"
@@ -16,21 +17,25 @@ import (
 func TestAnEventsReportsAreFoundOnlyUnderTheSchemeThatNamesIt(t *testing.T) {
 	const whole, part entries.Digest = 1, 2
 	var recent recentCounts
-	count := func(epoch int64, digest entries.Digest) {
+	count := func(epoch int64, digest entries.Digest, cut uint64) {
 		scheme, err := tally.NewScheme(rules.Default(), &catalog.Catalog{}, nil)
 		if err != nil {
-			t.Fatal(err)
+			t.Error(err)
 		}
-		scheme.Digest, scheme.Events = digest, []catalog.ViewEvent{{ID: 7}}
-		recent.add(epoch, scheme, &tally.Window{Cuts: ranking.Cuts{Earlier: []uint64{0}}})
+		scheme.Digest = digest
+		recent.add(epoch, scheme, &tally.Window{Cuts: ranking.Cuts{Cut: cut, Earlier: []uint64{0}}})
 	}
-	question := photo.Question{Epoch: 10, Scheme: part, Event: 7}
-	count(11, whole)
-	if _, known := recent.members(question); known {
+	question := photo.Question{Epoch: 10, Scheme: part, Event: 7, Through: 5}
+	count(10, whole, 5)
+	count(11, whole, 6)
+	if recent.find(question) != nil {
 		t.Error("the whole's reports were given for the part")
 	}
-	count(12, part)
-	if _, known := recent.members(question); !known {
-		t.Error("a later count under the same scheme was not used")
+	time.AfterFunc(2*countPoll, func() { count(11, part, 6) }) // the question has overtaken its scheme
+	if _, counted := recent.members(t.Context(), question); !counted || recent.find(question).window.Cuts.Cut != 5 {
+		t.Error("the epoch's own window was not counted under a scheme that came later")
+	}
+	if question.Through = 4; recent.find(question) != nil {
+		t.Error("a window with another cut was used")
 	}
 }

@@ -43,6 +43,7 @@ type uplink struct {
 func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder, outdated <-chan struct{}) *uplink {
 	log := health.log
 	u := &uplink{log: log, health: health, outdated: outdated, held: newHeldFile(cfg.Dir), responder: responder, votes: votes.New(log, cfg.ID)}
+	u.recent = recentCounts{log: log, producer: cfg.ID, rules: health.rules.Load}
 	u.album = album.New(log, u.recent.members)
 	return u
 }

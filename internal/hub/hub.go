@@ -90,13 +90,10 @@ func Run(ctx context.Context, cfg *config.Hub) (err error) {
 		return err
 	}
 
-	if h.gallery, err = gallery.Open(filepath.Join(cfg.Dir, "gallery"), cfg.Cloudlets); err != nil {
+	if h.gallery, err = gallery.Open(filepath.Join(cfg.Dir, "gallery"), cfg.Cloudlets, h.ledger); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, h.gallery.Close()) }()
-
-	h.gallery.AvoidHidden(h.ledger.Hidden)
-	h.gallery.FollowSplits(lastSplit(h.ledger))
 
 	machine := machineclock.Local()
 	h.clock = newClock(len(cfg.Hubs), h.passed(), machine.Uptime)
@@ -141,7 +138,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, h.door.Close()) }()
-	h.gallery.Share(network, h.clock.now)
+	h.gallery.Share(network)
 	h.node = consensus.New(consensus.Options{
 		Dir: h.cfg.Dir, Network: network, Ledger: h.ledger, Witness: h.witness, OnClocks: h.clock.hear, Clocks: h.clock.tell,
 	})

@@ -102,6 +102,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		if err := h.confirm(ctx, remembered); err != nil || ctx.Err() != nil {
 			return err
 		}
+		group.Go(func() error { return h.gallery.Lead(ctx) })
 		return newRanker(h.ledger, h.gallery, links, h.clock).run(ctx)
 	})
 	return group.Wait()

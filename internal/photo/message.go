@@ -3,11 +3,15 @@ package photo
 import (
 	"bufio"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"io"
+	"time"
 
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
+	"crest/internal/model/ranking"
+	"crest/internal/model/report"
 )
 
 // The hub opens a bulk stream for each request. A request is one frame: a
@@ -15,7 +19,7 @@ import (
 // low half, and the fields in the order of its type. The cloudlet sends the
 // reply that the type describes, and ends the stream.
 const (
-	version = 1
+	version = 2
 
 	kindWatch = version<<4 + iota
 	kindAsk
@@ -28,12 +32,12 @@ var ErrVersion = errors.New("the hub asks for photos in another version of the m
 
 // Limits of the messages.
 const (
-	PerEvent     = 3            // previews, and sample texts, kept for an event
-	MaxShots     = 3 * PerEvent // with those that replace hidden ones
+	PerEvent     = 3            // previews, and sample texts, shown for an event
+	MaxShots     = 4 * PerEvent // in a question's Have, and reports in its Shown
 	MaxQuestions = 64
 	MaxTextBytes = 500 // holds 99 in 100 real reports whole
 
-	maxFrameBytes = 20_000
+	maxFrameBytes = 1 << 20 // holds the largest report, or a large scheme
 	maxIndex      = 1<<16 - 1
 )
 
@@ -65,18 +69,53 @@ type Question struct {
 	// Scheme is the one that gave the event its ID. Under another, a new ID may name another event.
 	Scheme entries.Digest
 	Event  uint64
-	// Photos and Texts are how many of each the hub would like.
-	Photos, Texts int
-	// Have are the previews that the hub has or is fetching.
-	Have []Shot
+	// Through is the last report that may be given, or 0 before the epoch's cut.
+	Through uint64
+	// Shown are the reports whose texts or photos the hub shows under the event.
+	Shown []uint64
+	// Basis is sent to a cloudlet that has answered Uncounted.
+	Basis *Basis
+
+	// Photos is how many the hub would like, of reports after PhotosAfter. Have
+	// are the previews that it has, is fetching or has turned down.
+	Photos      int
+	PhotosAfter uint64
+	Have        []Shot
+
+	// Texts is how many the hub would like, of reports received after
+	// TextsAfter. HaveTexts are the reports whose texts it shows.
+	Texts      int
+	TextsAfter time.Time
+	HaveTexts  []uint64
+}
+
+// Basis is what a cloudlet needs to count an epoch again.
+type Basis struct {
+	Cuts ranking.Cuts
+	// Scheme is the scheme's entries, as their difference from none.
+	Scheme []byte
 }
 
 // Answer is the reply to a Question.
 type Answer struct {
 	Offers []Offer
-	Texts  []Sample
-	// More means that the cloudlet stopped looking, to answer sooner, or has yet to count under the scheme.
+	Texts  []Report
+	// Withdrawn are those of Shown that no longer count for the event, because
+	// a later report corrected them, took them back or forwarded them again.
+	Withdrawn []uint64
+	// More means that the cloudlet stopped looking, to answer sooner.
 	More bool
+	// Uncounted means that it does not hold a count of that epoch under that scheme.
+	Uncounted bool
+}
+
+// Report is a saved report. From it the hub works out under which events its
+// text and its photos belong.
+type Report struct {
+	Seq uint64 `json:"seq,omitempty"`
+	// Received is zero if the cloudlet had no clock.
+	Received time.Time     `json:"received,omitzero"`
+	Content  report.Report `json:"content,omitzero"`
 }
 
 // Source says how to make a preview, so that a restarted cloudlet can still serve it.
@@ -93,7 +132,7 @@ type Offer struct {
 	Size int `json:"size"`
 }
 
-// Fetch gets the reply Absent, or Present and the preview's bytes from Offset on.
+// Fetch gets the reply Absent, or Present, a Report frame and the preview's bytes from Offset on.
 type Fetch struct {
 	ID ID
 	Source
@@ -120,14 +159,7 @@ func (Watch) encode(w *wire.Writer) { w.Byte(kindWatch) }
 func (a Ask) encode(w *wire.Writer) {
 	w.Byte(kindAsk)
 	w.Len(a.Target)
-	writeList(w, a.Questions, func(w *wire.Writer, q Question) {
-		w.Int(q.Epoch)
-		w.Fixed64(uint64(q.Scheme))
-		w.Uint(q.Event)
-		w.Len(q.Photos)
-		w.Len(q.Texts)
-		writeList(w, q.Have, writeShot)
-	})
+	writeList(w, a.Questions, writeQuestion)
 }
 
 func (f Fetch) encode(w *wire.Writer) {
@@ -186,15 +218,14 @@ func WriteAnswer(to io.Writer, a Answer) error {
 		writeSource(w, o.Source)
 		w.Len(o.Size)
 	})
-	writeList(&w, a.Texts, func(w *wire.Writer, s Sample) {
-		w.Text(s.Text)
-		w.Text(s.Reporter)
-	})
+	writeList(&w, a.Texts, writeReport)
+	writeList(&w, a.Withdrawn, (*wire.Writer).Uint)
 	w.Bool(a.More)
+	w.Bool(a.Uncounted)
 	return writeFrame(to, w)
 }
 
-// ReadAnswer receives an answer. Its texts have passed through Excerpt.
+// ReadAnswer receives an answer.
 func ReadAnswer(from *bufio.Reader) (Answer, error) {
 	r, err := readFrame(from)
 	if err != nil {
@@ -204,10 +235,28 @@ func ReadAnswer(from *bufio.Reader) (Answer, error) {
 		Offers: readList(r, PerEvent, func(r *wire.Reader) Offer {
 			return Offer{readShot(r), readSource(r), upTo(r, MaxBytes)}
 		}),
-		Texts: readList(r, PerEvent, func(r *wire.Reader) Sample { return Sample{Text: Excerpt(r.Text()), Reporter: r.Text()} }),
-		More:  r.Bool(),
+		Texts:     readList(r, PerEvent, readReport),
+		Withdrawn: readList(r, MaxShots, (*wire.Reader).Uint),
+		More:      r.Bool(),
+		Uncounted: r.Bool(),
 	}
 	return a, r.End()
+}
+
+// WriteReport sends the report that a fetched preview belongs to.
+func WriteReport(to io.Writer, saved Report) error {
+	var w wire.Writer
+	writeReport(&w, saved)
+	return writeFrame(to, w)
+}
+
+// ReadReport receives the report that a fetched preview belongs to.
+func ReadReport(from *bufio.Reader) (Report, error) {
+	r, err := readFrame(from)
+	if err != nil {
+		return Report{}, err
+	}
+	return readReport(r), r.End()
 }
 
 // WriteSheet starts the reply to a Slice.
@@ -232,8 +281,66 @@ func ReadSheet(from *bufio.Reader) (Sheet, error) {
 	return s, r.End()
 }
 
+func writeQuestion(w *wire.Writer, q Question) {
+	w.Int(q.Epoch)
+	w.Fixed64(uint64(q.Scheme))
+	w.Uint(q.Event)
+	w.Uint(q.Through)
+	writeList(w, q.Shown, (*wire.Writer).Uint)
+	if w.Bool(q.Basis != nil); q.Basis != nil {
+		writeJSON(w, q.Basis.Cuts)
+		w.Bytes(q.Basis.Scheme)
+	}
+	w.Len(q.Photos)
+	w.Uint(q.PhotosAfter)
+	writeList(w, q.Have, writeShot)
+	w.Len(q.Texts)
+	writeTime(w, q.TextsAfter)
+	writeList(w, q.HaveTexts, (*wire.Writer).Uint)
+}
+
 func readQuestion(r *wire.Reader) Question {
-	return Question{r.Int(), entries.Digest(r.Fixed64()), r.Uint(), upTo(r, PerEvent), upTo(r, PerEvent), readList(r, MaxShots, readShot)}
+	q := Question{Epoch: r.Int(), Scheme: entries.Digest(r.Fixed64()), Event: r.Uint(), Through: r.Uint()}
+	q.Shown = readList(r, MaxShots, (*wire.Reader).Uint)
+	if r.Bool() {
+		q.Basis = &Basis{readJSON[ranking.Cuts](r), r.Bytes()}
+	}
+	q.Photos, q.PhotosAfter, q.Have = upTo(r, PerEvent), r.Uint(), readList(r, MaxShots, readShot)
+	q.Texts, q.TextsAfter, q.HaveTexts = upTo(r, PerEvent), readTime(r), readList(r, PerEvent, (*wire.Reader).Uint)
+	return q
+}
+
+func writeReport(w *wire.Writer, saved Report) {
+	w.Uint(saved.Seq)
+	writeTime(w, saved.Received)
+	writeJSON(w, saved.Content)
+}
+
+func readReport(r *wire.Reader) Report {
+	return Report{r.Uint(), readTime(r), readJSON[report.Report](r)}
+}
+
+// A time travels as Unix milliseconds, or 0 for none.
+func writeTime(w *wire.Writer, t time.Time) { w.Uint(uint64(max(t.UnixMilli(), 0))) }
+
+func readTime(r *wire.Reader) time.Time {
+	const lastMilli = 1 << 47 // in the year 6429; JSON takes none after 9999
+	if milli := r.UintUpTo(lastMilli); milli > 0 {
+		return time.UnixMilli(int64(milli)).UTC()
+	}
+	return time.Time{}
+}
+
+func writeJSON(w *wire.Writer, v any) {
+	data, _ := json.Marshal(v) // cuts and saved reports always encode
+	w.Bytes(data)
+}
+
+func readJSON[T any](r *wire.Reader) (v T) {
+	if json.Unmarshal(r.Bytes(), &v) != nil {
+		r.Fail()
+	}
+	return v
 }
 
 func writeShot(w *wire.Writer, s Shot) {

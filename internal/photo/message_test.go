@@ -3,6 +3,7 @@ package photo
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -10,10 +11,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	"unicode/utf8"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 	"pgregory.net/rapid"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/report"
 )
 
 func reader(b []byte) *bufio.Reader { return bufio.NewReader(bytes.NewReader(b)) }
@@ -22,10 +28,14 @@ func reader(b []byte) *bufio.Reader { return bufio.NewReader(bytes.NewReader(b))
 func samples() ([]Request, Answer) {
 	shot := Shot{ID{1, 15: 2}, math.MaxUint64}
 	source := Source{math.MaxUint64, maxIndex, MaxBytes}
-	question := Question{math.MinInt64, 7, math.MaxUint64, PerEvent, 1, slices.Repeat([]Shot{shot}, MaxShots)}
+	at := time.UnixMilli(1_800_000_000_123).UTC()
+	question := Question{Epoch: math.MinInt64, Scheme: 7, Event: math.MaxUint64, Through: 90, Shown: []uint64{3, 4},
+		Basis:  &Basis{ranking.Cuts{Cut: 90, Earlier: []uint64{80, 2}}, []byte("scheme")},
+		Photos: PerEvent, PhotosAfter: 2, Have: slices.Repeat([]Shot{shot}, MaxShots), Texts: 1, TextsAfter: at, HaveTexts: []uint64{4}}
 	requests := []Request{Watch{}, Ask{usualBytes, slices.Repeat([]Question{question}, MaxQuestions)}, Fetch{shot.ID, source, 77},
 		Slice{shot, source, MaxFullBytes, 77, 4000}}
-	return requests, Answer{[]Offer{{shot, source, 9000}}, []Sample{{Text: "Se cayó el puente", Reporter: "phone-7"}}, true}
+	return requests, Answer{[]Offer{{shot, source, 9000}},
+		[]Report{{5, at, report.Report{Text: "Se cayó el puente", Reporter: "phone-7"}}}, []uint64{3}, true, true}
 }
 
 // FuzzRequest checks that whatever is accepted survives a round trip.
@@ -46,7 +56,7 @@ func FuzzRequest(f *testing.F) {
 		}
 		var b bytes.Buffer
 		_ = WriteRequest(&b, request)
-		if got, err := ReadRequest(reader(b.Bytes())); err != nil || !cmp.Equal(got, request) {
+		if got, err := ReadRequest(reader(b.Bytes())); err != nil || !cmp.Equal(got, request, cmpopts.EquateEmpty()) {
 			t.Fatalf("%v came back as %v, %v", request, got, err)
 		}
 	})
@@ -66,8 +76,8 @@ func FuzzAnswer(f *testing.F) {
 			return
 		}
 		tooLarge := slices.ContainsFunc(a.Offers, func(o Offer) bool { return o.Size < 0 || o.Size > MaxBytes })
-		unclean := slices.ContainsFunc(a.Texts, func(s Sample) bool { return s.Text != Excerpt(s.Text) })
-		if len(a.Offers) > PerEvent || len(a.Texts) > PerEvent || tooLarge || unclean {
+		_, unstorable := json.Marshal(a.Texts)
+		if len(a.Offers) > PerEvent || len(a.Texts) > PerEvent || tooLarge || unstorable != nil {
 			t.Fatalf("accepted %+v", a)
 		}
 	})
@@ -96,7 +106,7 @@ func TestMessagesAreAsRecordedForTheirVersion(t *testing.T) {
 	for _, request := range requests {
 		_ = WriteRequest(&b, request)
 	}
-	_ = errors.Join(WriteAnswer(&b, answer), WriteSheet(&b, Sheet{Sum: ID{7}, Size: 9000}), WriteSheet(&b, Sheet{Refusal: "gone"}))
+	_ = errors.Join(WriteAnswer(&b, answer), WriteReport(&b, answer.Texts[0]), WriteSheet(&b, Sheet{Sum: ID{7}, Size: 9000}), WriteSheet(&b, Sheet{Refusal: "gone"}))
 	if want, err := os.ReadFile(fmt.Sprint("testdata/messages-", version)); !bytes.Equal(b.Bytes(), want) {
 		t.Errorf("the encoding has changed, so the version must (%v)", err)
 	}

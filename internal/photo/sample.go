@@ -1,19 +1,10 @@
 package photo
 
 import (
-	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 )
-
-// Sample is an excerpt of a report, and who sent it.
-type Sample struct {
-	Text string `json:"text"`
-	// Cloudlet is filled in by the hub. It and Reporter are empty if unknown.
-	Cloudlet string `json:"cloudlet,omitempty"`
-	Reporter string `json:"reporter,omitempty"`
-}
 
 // Excerpt gives a report's text as one line of at most MaxTextBytes.
 func Excerpt(text string) string {
@@ -34,12 +25,11 @@ func Excerpt(text string) string {
 	return text[:end] + ellipsis
 }
 
-// AddSample appends s to samples, unless its text is empty, they hold that
-// text already in any letter case, or there are PerEvent of them.
-func AddSample(samples []Sample, s Sample) []Sample {
-	same := func(known Sample) bool { return strings.EqualFold(known.Text, s.Text) }
-	if s.Text == "" || len(samples) >= PerEvent || slices.ContainsFunc(samples, same) {
-		return samples
-	}
-	return append(samples, s)
+// Wording is the same for two texts whose excerpts differ only in letter case.
+func Wording(text string) string { return strings.ToLower(Excerpt(text)) }
+
+// Bytes is about how much room a report takes.
+func (r *Report) Bytes() int {
+	const rest = 200
+	return rest + len(r.Content.Text) + len(r.Content.Reporter) + len(strings.Join(r.Content.Tags, ""))
 }

@@ -5,6 +5,7 @@ package album
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -35,20 +36,20 @@ type reports interface {
 type Album struct {
 	reports  reports
 	members  Members
-	previews *darkroom
+	previews *renderer
 
 	mu sync.Mutex
 	// bareThrough is the seq up to which no report has a photo.
 	bareThrough uint64
 }
 
-// Members gives the seqs of an event's reports, newest first, unless the cloudlet
-// has not counted them under the question's scheme. It is called from several goroutines.
-type Members func(photo.Question) (seqs []uint64, known bool)
+// Members gives the seqs of an event's reports, newest first, unless the cloudlet has
+// no count that the question names. It may wait, and is called from several goroutines.
+type Members func(context.Context, photo.Question) (seqs []uint64, counted bool)
 
 // New returns the album of a store.
 func New(s *store.Store, members Members) *Album {
-	return &Album{reports: s, members: members, previews: newDarkroom(s)}
+	return &Album{reports: s, members: members, previews: newRenderer(s)}
 }
 
 // Serve answers the hub's requests until ctx or the connection ends.
@@ -99,14 +100,17 @@ func (a *Album) reply(ctx context.Context, s io.ReadWriter) error {
 }
 
 func (a *Album) send(ctx context.Context, to io.Writer, f photo.Fetch) error {
-	reply := []byte{photo.Absent}
-	if p := a.previews.get(ctx, f.Source); p != nil && p.ID == f.ID && f.Offset <= len(p.Data) {
-		reply = append([]byte{photo.Present}, p.Data[f.Offset:]...)
+	reply := bytes.NewBuffer([]byte{photo.Absent})
+	p, saved := a.previews.get(ctx, f.Source), a.saved(f.Seq)
+	if p != nil && p.ID == f.ID && f.Offset <= len(p.Data) && saved.Photos > 0 {
+		reply = bytes.NewBuffer([]byte{photo.Present})
+		_ = photo.WriteReport(reply, forHub(saved)) // a buffer takes any write
+		reply.Write(p.Data[f.Offset:])
 	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	_, err := to.Write(reply)
+	_, err := reply.WriteTo(to)
 	return err
 }
 

@@ -3,9 +3,11 @@ package album
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -39,8 +41,9 @@ func (m *memory) Head() uint64 {
 func (m *memory) Scan(after, through uint64, fn func(store.Saved) error) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for i := after; i < through; i++ {
-		if err := fn(store.Saved{Seq: i + 1, Report: report.Report{Text: m.texts[i], Reporter: fmt.Sprint("phone-", i+1)}, Photos: len(m.photos[i])}); err != nil {
+	for i := after; i < min(through, uint64(len(m.texts))); i++ {
+		if err := fn(store.Saved{Seq: i + 1, Received: time.Unix(int64(i+1), 0),
+			Report: report.Report{Text: m.texts[i], Reporter: fmt.Sprint("phone-", i+1)}, Photos: len(m.photos[i])}); err != nil {
 			return err
 		}
 	}
@@ -56,15 +59,15 @@ func (m *memory) Photo(seq uint64, n int) ([]byte, error) {
 	return m.photos[seq-1][n], nil
 }
 
-func (m *memory) members(q photo.Question) (seqs []uint64, known bool) {
+func (m *memory) members(_ context.Context, q photo.Question) (seqs []uint64, counted bool) {
 	for seq := m.Head(); seq > 0 && q.Event == 1; seq-- {
 		seqs = append(seqs, seq)
 	}
-	return seqs, true
+	return seqs, q.Scheme == 0
 }
 
 func (m *memory) album() *Album {
-	return &Album{reports: m, members: m.members, previews: newDarkroom(m)}
+	return &Album{reports: m, members: m.members, previews: newRenderer(m)}
 }
 
 func call(t *testing.T, a *Album, request photo.Request) *bufio.Reader {
@@ -82,7 +85,7 @@ func call(t *testing.T, a *Album, request photo.Request) *bufio.Reader {
 func ask(t *testing.T, a *Album, q photo.Question) photo.Answer {
 	t.Helper()
 	if q.Photos > 0 {
-		members, _ := a.members(q)
+		members, _ := a.members(t.Context(), q)
 		a.offers(t.Context(), q, a.sources(members, 12_000), time.Now().Add(time.Hour))
 	}
 	answer, err := photo.ReadAnswer(call(t, a, photo.Ask{Target: 12_000, Questions: []photo.Question{q}}))
@@ -145,10 +148,24 @@ func TestTextsAreDistinctAndNewestFirst(t *testing.T) {
 		m.add(text, scene(1))
 	}
 	a := m.album()
-	answer := ask(t, a, photo.Question{Event: 1, Texts: 3})
-	if want := []photo.Sample{{Text: "Sin agua", Reporter: "phone-6"}, {Text: "Roof gone", Reporter: "phone-5"}, {Text: "Help", Reporter: "phone-2"}}; !slices.Equal(answer.Texts, want) || m.reads > 0 {
-		t.Errorf("texts %q after reading %d photos, want %q", answer.Texts, m.reads, want)
+	expect := func(q photo.Question, want ...uint64) {
+		t.Helper()
+		var got []uint64
+		q.Event, q.Texts = 1, 3
+		for _, r := range ask(t, a, q).Texts {
+			if got = append(got, r.Seq); r.Content.Text != m.texts[r.Seq-1] || r.Received.Unix() != int64(r.Seq) {
+				t.Errorf("report %d came as %+v", r.Seq, r)
+			}
+		}
+		if !slices.Equal(got, want) || m.reads > 0 {
+			t.Errorf("texts of %v after reading %d photos, want %v", got, m.reads, want)
+		}
 	}
+	expect(photo.Question{}, 6, 5, 2)
+	expect(photo.Question{HaveTexts: []uint64{5}}, 6, 2, 1)
+	m.add(strings.Repeat("A long story. ", 2000))
+	expect(photo.Question{TextsAfter: time.Unix(5, 0)}, 6)
+	expect(photo.Question{TextsAfter: time.Unix(6, 0)}, 7)
 	if answer := ask(t, a, photo.Question{Event: 2, Photos: 3, Texts: 3}); len(answer.Offers)+len(answer.Texts) > 0 {
 		t.Errorf("an event without members gives %+v", answer)
 	}
@@ -165,11 +182,20 @@ func TestFetchResumesAfterARestart(t *testing.T) {
 		}
 		return reply
 	}
-	whole, rest := fetch(photo.Fetch{ID: o.ID, Source: o.Source}), fetch(photo.Fetch{ID: o.ID, Source: o.Source, Offset: 500})
-	if p, err := photo.Parse(whole[1:]); err != nil || p.Shot != o.Shot || len(p.Data) != o.Size {
+	bytesOf := func(offset int) []byte {
+		reply := bufio.NewReader(bytes.NewReader(fetch(photo.Fetch{ID: o.ID, Source: o.Source, Offset: offset})))
+		status, _ := reply.ReadByte()
+		if r, err := photo.ReadReport(reply); status != photo.Present || err != nil || r.Content.Reporter != "phone-1" {
+			t.Fatalf("status %d, report %+v, %v", status, r, err)
+		}
+		data, _ := io.ReadAll(reply)
+		return data
+	}
+	whole := bytesOf(0)
+	if p, err := photo.Parse(whole); err != nil || p.Shot != o.Shot || len(p.Data) != o.Size {
 		t.Fatalf("the preview is not what was offered: %v", err)
 	}
-	if rest[0] != photo.Present || !bytes.Equal(rest[1:], whole[501:]) {
+	if !bytes.Equal(bytesOf(500), whole[500:]) || len(bytesOf(o.Size)) > 0 {
 		t.Error("the rest does not continue the start")
 	}
 	for _, f := range []photo.Fetch{
@@ -235,20 +261,22 @@ func TestSlicesMakeUpThePhotoThatThePreviewShows(t *testing.T) {
 	}
 }
 
-func TestQuestionWaitsForTheCountThatItNames(t *testing.T) {
+func TestOnlyACountCanSayThatAReportIsWithdrawn(t *testing.T) {
 	var m memory
 	m.add("Roof gone")
-	a, looks := m.album(), 0
-	a.members = func(q photo.Question) ([]uint64, bool) {
-		if looks++; looks < 3 || q.Scheme != 7 {
-			return nil, false
-		}
-		return m.members(q)
+	if answer := ask(t, m.album(), photo.Question{Event: 1, Shown: []uint64{1, 2}}); !slices.Equal(answer.Withdrawn, []uint64{2}) {
+		t.Errorf("with a count: %+v", answer)
 	}
-	if answer := ask(t, a, photo.Question{Event: 1, Scheme: 7, Texts: 1}); len(answer.Texts) != 1 {
-		t.Errorf("a count that comes late gives %+v", answer)
+	if answer := ask(t, m.album(), photo.Question{Event: 2, Scheme: 8, Shown: []uint64{1}}); len(answer.Withdrawn) > 0 || !answer.Uncounted {
+		t.Errorf("without one: %+v", answer)
 	}
-	if answer := ask(t, a, photo.Question{Event: 1, Scheme: 8, Texts: 1}); len(answer.Texts) > 0 || !answer.More {
-		t.Errorf("one that never comes gives %+v", answer)
+}
+
+func TestPhotosThatAreAboutToFadeAreNotOffered(t *testing.T) {
+	var m memory
+	m.add("", scene(1))
+	m.add("", scene(2))
+	if got := seqs(ask(t, m.album(), photo.Question{Event: 1, Photos: 3, PhotosAfter: 1}).Offers); !slices.Equal(got, []uint64{2}) {
+		t.Errorf("offered reports %v", got)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"sort"
 	"time"
 
 	"crest/internal/cloudlet/store"
@@ -15,26 +16,27 @@ const (
 	// hurryAfter is how long into an ask each answer is made as good as it can
 	// be. After that one offer will do, so that every event soon has its first.
 	hurryAfter = 500 * time.Millisecond
-	// A question can overtake the scheme that it names. An ask waits countWait for that.
-	countWait = 2 * time.Second
-	countPoll = 25 * time.Millisecond
 	// The newest maxPhotos photos and maxTexts reports of an event are looked at.
 	maxPhotos = 48
 	maxTexts  = 64
+	// A report travels whole, so one of over longReport bytes is a sample only for want of any other.
+	longReport = 2000
 )
 
 func (a *Album) answerAll(ctx context.Context, to io.Writer, ask photo.Ask) error {
-	hurryAt, countBy := time.Now().Add(hurryAfter), time.Now().Add(countWait)
+	hurryAt := time.Now().Add(hurryAfter)
 	for _, q := range ask.Questions {
-		members, known := a.members(q)
-		for ; !known && time.Now().Before(countBy); members, known = a.members(q) {
-			time.Sleep(countPoll)
+		members, counted := a.members(ctx, q)
+		answer := photo.Answer{Uncounted: !counted, Texts: a.texts(q, members)}
+		for _, seq := range q.Shown {
+			if counted && !slices.Contains(members, seq) {
+				answer.Withdrawn = append(answer.Withdrawn, seq)
+			}
 		}
-		answer := photo.Answer{More: !known}
-		if known && q.Photos > 0 {
-			answer.Offers, answer.More = a.offers(ctx, q, a.sources(members, ask.Target), hurryAt)
+		if q.Photos > 0 {
+			recent := members[:sort.Search(len(members), func(i int) bool { return members[i] <= q.PhotosAfter })]
+			answer.Offers, answer.More = a.offers(ctx, q, a.sources(recent, ask.Target), hurryAt)
 		}
-		answer.Texts = a.texts(members, q.Texts)
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -95,16 +97,37 @@ func (a *Album) sources(members []uint64, target int) iter.Seq[photo.Source] {
 	}
 }
 
-func (a *Album) texts(members []uint64, n int) []photo.Sample {
-	var texts []photo.Sample
+// texts gives the newest reports whose texts differ, but for those that the hub has.
+func (a *Album) texts(q photo.Question, members []uint64) []photo.Report {
+	var short, long []photo.Report
+	seen := map[string]bool{"": true}
 	for _, seq := range members[:min(len(members), maxTexts)] {
-		if len(texts) == n {
+		if len(short) == q.Texts {
 			break
 		}
-		r := a.saved(seq).Report
-		texts = photo.AddSample(texts, photo.Sample{Text: photo.Excerpt(r.Text), Reporter: r.Reporter})
+		r := forHub(a.saved(seq))
+		if !q.TextsAfter.IsZero() && r.Received.UnixMilli() <= q.TextsAfter.UnixMilli() {
+			break
+		}
+		text := photo.Wording(r.Content.Text)
+		switch {
+		case seen[text] || slices.Contains(q.HaveTexts, seq):
+		case r.Bytes() > longReport:
+			long = append(long, r)
+		default:
+			short = append(short, r)
+		}
+		seen[text] = true
 	}
-	return texts
+	if len(short) == 0 {
+		return long[:min(len(long), 1)]
+	}
+	return short
+}
+
+func forHub(saved store.Saved) photo.Report {
+	saved.Report.ID = "" // it serves only the sender's retries
+	return photo.Report{Seq: saved.Seq, Received: saved.Received, Content: saved.Report}
 }
 
 // saved reads a report. One that cannot be read has no text and no photos

@@ -13,20 +13,21 @@ import (
 	"crest/internal/hub/gallery"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
+	"crest/internal/model/ranking"
 )
 
-// Gallery holds the photos and sample texts of events. PhotosAt is called for
+// Gallery holds the photos and sample texts of events. PhotosIn is called for
 // every ranked event on every read, so it must answer from memory.
 type Gallery interface {
-	// Photos returns the IDs of an event's previews now, and PhotosAt those
-	// that belong in the ranking of an epoch.
+	// Photos returns the IDs of an event's previews now, and PhotosIn those
+	// that belong in a ranking.
 	Photos(event uint64) []string
-	PhotosAt(epoch int64, event uint64) []string
+	PhotosIn(r *ranking.Ranking, event uint64) []string
 	// Preview returns gallery.ErrNotFound for an unknown ID.
 	Preview(id string) (data []byte, contentType string, err error)
 	Samples(event uint64) []gallery.Sample
 	// RequestFull has a preview's full-size photo fetched, and Full says how far it has come.
-	RequestFull(id string) error
+	RequestFull(id string, at time.Time) error
 	Full(id string) (gallery.Full, error)
 }
 

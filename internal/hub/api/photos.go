@@ -42,7 +42,7 @@ func photoFailure(err error) error {
 	switch {
 	case errors.Is(err, gallery.ErrNotFound):
 		return fail(http.StatusNotFound, "there is no such photo; use a URL from a ranking")
-	case errors.Is(err, gallery.ErrBusy):
+	case errors.Is(err, ledger.ErrBusy):
 		return fail(http.StatusTooManyRequests, "%v", err)
 	}
 	return err
@@ -80,7 +80,7 @@ func (s *server) requestFullPhoto(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
-	if err := s.Gallery.RequestFull(id); err != nil {
+	if err := s.Gallery.RequestFull(id, s.Now()); err != nil {
 		return photoFailure(err)
 	}
 	full, err := s.Gallery.Full(id)

@@ -102,10 +102,10 @@ func (s *server) getEpochs(_ *http.Request) (any, error) {
 
 // photoIDs returns what the gallery holds now for each ranked event, but for hidden photos.
 func (s *server) photoIDs(r *ranking.Ranking) [][]string {
-	ids, epoch := make([][]string, len(r.Events)), s.Ledger.CatalogEpoch(r)
+	ids := make([][]string, len(r.Events))
 	for i := range r.Events {
 		if id, err := catalog.ParseID(r.Events[i].ID); err == nil {
-			ids[i], _ = s.sortOutHidden(s.Gallery.PhotosAt(epoch, uint64(id)))
+			ids[i], _ = s.sortOutHidden(s.Gallery.PhotosIn(r, uint64(id)))
 		}
 	}
 	return ids

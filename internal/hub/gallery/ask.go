@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/hub/ledger"
 	"crest/internal/photo"
 )
 
@@ -18,10 +19,9 @@ const (
 	shopAround = 15
 	// maxRepeats limits the questions in one epoch to a holder that keeps saying "more".
 	maxRepeats = 4
-	// An event that is short of texts asks textHolders holders, and again
-	// after textEpochs. One that has none asks in every epoch.
-	textHolders = 3
-	textEpochs  = 12
+	// In an epoch, an event asks up to textHolders for new texts, and records up to maxNewTexts.
+	textHolders = 13
+	maxNewTexts = 2 * photo.PerEvent
 )
 
 // ask is the questions that one holder has yet to answer. A holder has at most
@@ -29,88 +29,125 @@ const (
 type ask struct {
 	holder  *holder
 	request photo.Ask
+	// bases gives, by the index of a question, the ranking whose basis goes with it.
+	bases map[int]*counted
 	// open has an entry for each question without an answer, in order.
 	open []question
 }
 
 type question struct {
-	event  *event
-	visit  *visit // nil unless photos were asked for
-	texts  bool
-	waveAt time.Time
+	search *search
+	cut    uint64
+	shown  []uint64
+	// photos and texts are nil unless they were asked for.
+	photos, texts *visit
+	first         bool
+	waveAt        time.Time
 }
 
 // firstWidth makes the first wave as wide as it has lately had to be for
 // firstWave offers. Where few reports have photos, that saves a round trip.
 func (p *plan) firstWidth() int { return int(firstWave / max(p.yield, 1.0/widening)) }
 
-func (p *plan) askAround(now time.Time) {
-	for _, e := range p.wanted() {
-		if now.Before(e.idleUntil) || e.awaited > 0 && now.Sub(e.waveAt) < waveWait {
+func (p *plan) askAround(now time.Time, searches []*search) {
+	var idle []*search
+	for _, s := range searches {
+		if now.Before(s.idleUntil) || s.awaited > 0 && now.Sub(s.waveAt) < waveWait {
 			continue
 		}
-		forPhotos, forTexts := p.photoWave(now, e), p.textSource(now, e)
-		if len(forPhotos) == 0 && forTexts == nil {
-			e.idleUntil = now.Add(tick / 2)
-			continue
+		var forTexts []*holder
+		if len(s.shown.texts) == 0 {
+			forTexts = p.textWave(s, func(h *holder) bool { return p.askable(now, h) })
 		}
-		e.awaited, e.waveAt = 0, now
-		for _, h := range forPhotos {
-			p.question(e, h, true, h == forTexts)
+		if !p.wave(now, s, p.photoWave(now, s), forTexts, nil) {
+			idle = append(idle, s)
 		}
-		if forTexts != nil && !slices.Contains(forPhotos, forTexts) {
-			p.question(e, forTexts, false, true)
+	}
+	// Keeping up with new reports takes only the links that no photo needs.
+	spare := func(h *holder) bool {
+		return p.askable(now, h) && h.queued == 0 &&
+			(h.asking == nil || !slices.ContainsFunc(h.asking.open, func(q question) bool { return q.photos != nil }))
+	}
+	for _, s := range idle {
+		var toConfirm []*holder
+		for _, item := range slices.Concat(s.shown.photos, s.shown.texts) {
+			if h := p.holders[item.Cloudlet]; h != nil && spare(h) && len(s.unconfirmed(h.id)) > 0 {
+				toConfirm = append(toConfirm, h)
+			}
 		}
-		e.awaited -= e.awaited / 4 // a wide wave always has a straggler
+		if !p.wave(now, s, nil, p.textWave(s, spare), toConfirm) {
+			s.idleUntil = now.Add(tick / 2)
+		}
 	}
 }
 
-// photoWave chooses whom to ask about an event's photos: those that it was
-// fetched ahead from, then the quickest of the heaviest that were never asked.
-func (p *plan) photoWave(now time.Time, e *event) []*holder {
-	if len(e.timely) >= e.goal() {
+// wave puts one question to each of the holders, and reports whether there were any.
+func (p *plan) wave(now time.Time, s *search, forPhotos, forTexts, others []*holder) bool {
+	all := slices.Concat(forPhotos, forTexts, others)
+	if len(all) == 0 {
+		return false
+	}
+	s.awaited, s.waveAt = 0, now
+	for i, h := range all {
+		if slices.Index(all, h) == i {
+			p.question(s, h, slices.Contains(forPhotos, h), slices.Contains(forTexts, h))
+		}
+	}
+	s.awaited -= s.awaited / 4 // a wide wave always has a straggler
+	return true
+}
+
+// photoWave chooses whom to ask about an event's photos: the quickest of the
+// heaviest, and first those that were never asked.
+func (p *plan) photoWave(now time.Time, s *search) []*holder {
+	lacking := len(s.picks) < s.goal()
+	if len(s.timely) >= s.goal() || len(s.tried) >= maxTried || !lacking && len(s.photoVisits) >= shopAround {
 		return nil
 	}
-	lacking := len(e.picks) < e.goal()
-	if !lacking && len(e.visits) >= shopAround {
-		return nil
+	if slices.ContainsFunc(p.pinned[s.event], func(h *holder) bool { return h.usable(now) }) {
+		return nil // it is about to get back the photos that it had before an upgrade
 	}
-	var ahead, fresh, again []*holder
-	for _, h := range e.holders {
-		switch v := e.visits[h]; {
+	var fresh, again []*holder
+	for _, h := range s.holders {
+		switch v := s.photoVisits[h]; {
 		case !h.stocked || !p.askable(now, h):
-		case v == nil && slices.ContainsFunc(e.ahead, func(o offer) bool { return o.Holder == h.id }):
-			ahead = append(ahead, h)
 		case v == nil:
 			fresh = append(fresh, h)
-		case lacking && v.due(e.epoch):
+		case lacking && s.due(v, h):
 			again = append(again, h)
 		}
 	}
-	wave := slices.Concat(ahead, quickest(slices.Concat(fresh, again), max(e.width-len(ahead), 0)))
+	wave := quickest(slices.Concat(fresh, again), s.width)
 	if len(wave) > 0 {
-		e.width = min(e.width*widening, max(len(e.holders), firstWave))
+		s.width = min(s.width*widening, max(len(s.holders), firstWave))
 	}
 	return wave
 }
 
-func (p *plan) textSource(now time.Time, e *event) *holder {
-	if e.draft || len(e.Samples) >= photo.PerEvent {
+// textWave chooses one holder, then three, then nine, until new texts have come.
+// Those that were asked longest ago go first, so a light holder gets its turn.
+func (p *plan) textWave(s *search, usable func(*holder) bool) []*holder {
+	if s.members == nil || s.textsGained >= photo.PerEvent || s.textsAsked >= textHolders && len(s.shown.texts) > 0 {
 		return nil
 	}
-	if age := e.epoch - e.textsEpoch; age >= textEpochs || age > 0 && len(e.Samples) == 0 {
-		e.textsFrom, e.textsEpoch = nil, e.epoch
-	}
-	if len(e.textsFrom) >= textHolders {
+	// Only an event's last ranking shows texts.
+	if !s.current && !s.late && slices.ContainsFunc(p.current, func(other *search) bool { return other.event == s.event }) {
 		return nil
 	}
-	candidates := slices.DeleteFunc(slices.Clone(e.holders), func(h *holder) bool {
-		return !p.askable(now, h) || slices.Contains(e.textsFrom, h)
+	candidates := slices.DeleteFunc(slices.Clone(s.holders), func(h *holder) bool {
+		v := s.textVisits[h]
+		// Another scheme alone brings no newer text.
+		unchanged := v != nil && !v.again && len(s.shown.texts) == photo.PerEvent && v.cuts(h.id).Cut == s.cuts(h.id).Cut
+		return unchanged || !s.due(v, h) || !usable(h)
 	})
-	if len(candidates) == 0 {
-		return nil
+	age := func(h *holder) int64 {
+		if v := s.textVisits[h]; v != nil {
+			return s.epoch - v.epoch
+		}
+		return 1 << 62
 	}
-	return quickest(candidates, 1)[0]
+	slices.SortStableFunc(candidates, func(a, b *holder) int { return cmp.Compare(age(b), age(a)) })
+	return quickest(candidates, 1+2*s.textsAsked)
 }
 
 // quickest chooses n holders from the front of the list. It counts a preview
@@ -133,67 +170,96 @@ func (p *plan) askable(now time.Time, h *holder) bool {
 }
 
 // question adds to the ask that this pass sends to a holder.
-func (p *plan) question(e *event, h *holder, photos, texts bool) {
+func (p *plan) question(s *search, h *holder, photos, texts bool) {
 	if h.asking == nil {
-		h.asking = &ask{holder: h, request: photo.Ask{Target: h.target}}
+		h.asking = &ask{holder: h, request: photo.Ask{Target: h.target}, bases: map[int]*counted{}}
 		p.orders.asks = append(p.orders.asks, h.asking)
 	}
-	sent := photo.Question{Epoch: e.epoch, Scheme: e.scheme, Event: e.id}
-	q := question{event: e, texts: texts, waveAt: e.waveAt}
+	a, cuts := h.asking, s.cuts(h.id)
+	sent := photo.Question{Epoch: s.epoch, Scheme: s.scheme, Event: s.event, Through: cuts.Cut, Shown: s.unconfirmed(h.id)}
+	q := question{search: s, cut: cuts.Cut, shown: sent.Shown, first: s.photoVisits[h] == nil, waveAt: s.waveAt}
 	if photos {
-		sent.Photos, sent.Have = min(e.goal()-len(e.timely), h.portion()), slices.Concat(e.timely, e.hidden)
-		q.visit = &visit{epoch: e.epoch, open: true, first: e.visits[h] == nil}
-		if last := e.visits[h]; last != nil && last.epoch == e.epoch {
-			q.visit.repeats = last.repeats + 1
+		sent.Photos, sent.Have = min(s.goal()-len(s.timely), h.portion()), slices.Concat(s.timely, s.tried)
+		if sent.Have = sent.Have[:min(len(sent.Have), photo.MaxShots)]; s.renewing() {
+			sent.PhotosAfter = fadesThrough(cuts)
 		}
-		e.visits[h] = q.visit
+		q.photos = s.visit(s.photoVisits, h)
 	}
 	if texts {
 		sent.Texts = h.portion()
-		e.textsFrom = append(e.textsFrom, h)
+		for i, item := range s.shown.texts {
+			if item.Cloudlet == h.id {
+				sent.HaveTexts = append(sent.HaveTexts, item.Seq)
+			}
+			if i == photo.PerEvent-1 {
+				sent.TextsAfter = item.Received
+			}
+		}
+		q.texts = s.visit(s.textVisits, h)
+		s.textsAsked++
 	}
-	e.awaited++
-	h.asking.request.Questions = append(h.asking.request.Questions, sent)
-	h.asking.open = append(h.asking.open, q)
+	if s.uncounted[h] && !a.sendsBasis(s.counted) {
+		a.bases[len(a.open)] = s.counted
+	}
+	s.awaited++
+	a.request.Questions, a.open = append(a.request.Questions, sent), append(a.open, q)
 }
 
-// due tells whether asking again could bring anything new.
-func (v *visit) due(epoch int64) bool { return v.epoch < epoch || v.more && v.repeats < maxRepeats }
+func (s *search) visit(visits map[*holder]*visit, h *holder) *visit {
+	v := &visit{counted: s.counted, open: true}
+	if last := visits[h]; last != nil && last.epoch == s.epoch {
+		v.repeats = last.repeats + 1
+	}
+	visits[h] = v
+	return v
+}
 
-// searchedOut tells whether every holder that could answer has had its say.
-func (e *event) searchedOut() bool {
-	return !slices.ContainsFunc(e.holders, func(h *holder) bool {
-		v := e.visits[h]
-		return h.stocked && (v == nil || v.open || v.due(e.epoch))
-	})
+func (a *ask) sendsBasis(c *counted) bool {
+	for _, other := range a.bases {
+		if other == c {
+			return true
+		}
+	}
+	return false
 }
 
 // answered takes in the answer to an ask's next question.
-func (p *plan) answered(a *ask, answer photo.Answer) {
+func (p *plan) answered(now time.Time, a *ask, answer photo.Answer) {
 	if len(a.open) == 0 {
 		return // abandoned
 	}
-	q := a.pop()
-	e := q.event
-	if e.visits == nil {
-		return // no longer wanted
+	q, h := a.pop(), a.holder
+	s := q.search
+	confirm := func(seq uint64) { s.confirmed[reportKey{h.id, seq}] = q.cut }
+	// One that cannot count the epoch even with its basis is not pressed.
+	again := answer.Uncounted && !s.uncounted[h] && s.members != nil
+	if again {
+		s.uncounted[h] = true
 	}
-	if q.visit != nil {
-		q.visit.more = answer.More
-		if len(e.visits) <= firstWave*widening && q.visit.first {
+	for _, seq := range q.shown {
+		if confirm(seq); slices.Contains(answer.Withdrawn, seq) {
+			p.record(now, &ledger.Item{Cloudlet: h.id, Report: photo.Report{Seq: seq}, WithdrawnAt: q.cut})
+		}
+	}
+	if q.photos != nil {
+		q.photos.again = again || answer.More
+		if len(s.photoVisits) <= firstWave*widening && q.first && !answer.Uncounted {
 			p.yield += (float64(min(len(answer.Offers), 1)) - p.yield) / 16
 		}
 		for _, o := range answer.Offers {
-			if !p.hidden(o.ID) {
-				e.addOffer(offer{o, a.holder.id})
-			}
+			confirm(o.Seq)
+			s.addOffer(offer{o, h})
 		}
 	}
-	if q.texts {
-		for _, s := range answer.Texts {
-			s.Cloudlet = a.holder.id
-			e.Samples = photo.AddSample(e.Samples, s)
-			p.touch(e)
+	if q.texts != nil {
+		q.texts.again = again
+		for _, saved := range answer.Texts {
+			if s.textsGained++; s.textsGained > maxNewTexts {
+				delete(s.textVisits, h) // it is the first to be asked in the next epoch
+				break
+			}
+			confirm(saved.Seq)
+			p.record(now, &ledger.Item{Cloudlet: h.id, Report: saved})
 		}
 	}
 }
@@ -210,11 +276,11 @@ func (p *plan) unanswered(now time.Time, a *ask) {
 func (a *ask) abandon() {
 	for len(a.open) > 0 {
 		q := a.pop()
-		if q.visit != nil {
-			delete(q.event.visits, a.holder)
+		if q.photos != nil {
+			delete(q.search.photoVisits, a.holder)
 		}
-		if q.texts {
-			q.event.textsFrom = slices.DeleteFunc(q.event.textsFrom, func(h *holder) bool { return h == a.holder })
+		if q.texts != nil {
+			delete(q.search.textVisits, a.holder)
 		}
 	}
 }
@@ -224,11 +290,11 @@ func (a *ask) pop() question {
 	if a.open = a.open[1:]; len(a.open) == 0 {
 		a.holder.asking = nil
 	}
-	if q.visit != nil {
-		q.visit.open = false
+	if q.photos != nil {
+		q.photos.open = false
 	}
-	if q.event.waveAt.Equal(q.waveAt) {
-		q.event.awaited--
+	if q.search.waveAt.Equal(q.waveAt) {
+		q.search.awaited--
 	}
 	return q
 }

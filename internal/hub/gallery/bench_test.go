@@ -19,8 +19,8 @@ import (
 
 // design is the gallery with at most one of its habits taken away.
 type design struct {
-	name                      string
-	noAhead, declared, noHush bool
+	name                       string
+	noAhead, declared, noPause bool
 }
 
 const (
@@ -43,7 +43,7 @@ func BenchmarkEntrants(b *testing.B) {
 		loss      float64
 		slowEvery int // one in so many links falls to 20 kbps
 	}{{"loss2", 0.02, 0}, {"loss10", 0.1, 0}, {"stragglers", 0.02, 4}} {
-		for _, d := range []design{{name: "chosen"}, {name: "not-ahead", noAhead: true}, {name: "declared", declared: true}, {name: "no-hush", noHush: true}} {
+		for _, d := range []design{{name: "chosen"}, {name: "not-ahead", noAhead: true}, {name: "declared", declared: true}, {name: "no-pause", noPause: true}} {
 			b.Run(links.name+"/"+d.name, func(b *testing.B) {
 				var uplinks []config.Uplink
 				for i := range benchCloudlets {
@@ -107,7 +107,7 @@ func (f *field) measure(b *testing.B, d design) {
 			f.gallery.tell(count)
 			for i, times := range []*[]float64{&ones, &threes} {
 				for e, cut := range due[i] {
-					if len(f.gallery.Photos(e)) >= 1+2*i {
+					if len(f.gallery.photos(e)) >= 1+2*i {
 						*times = append(*times, time.Since(cut).Seconds())
 						delete(due[i], e)
 					}
@@ -118,23 +118,24 @@ func (f *field) measure(b *testing.B, d design) {
 	for epoch := range benchEpochs {
 		events := top(benchEpochs * benchEvents)[epoch*benchEvents:][:benchEvents]
 		cut := start.Add(time.Duration(epoch)*benchEpoch + benchLead)
-		if !d.noHush {
-			f.gallery.Hush(int64(epoch), time.Until(cut))
+		if !d.noPause {
+			f.gallery.Pause(time.Until(cut), benchEpoch)
 		}
 		if watch(cut.Add(-benchLead)); !d.noAhead {
-			f.gallery.Expect(int64(epoch), f.wanted(events[benchMisses:]...))
+			f.gallery.Expect(int64(epoch), 0, f.wanted(events[benchMisses:]...))
 		}
 		watch(cut)
 		pushes = append(pushes, f.push().Seconds())
 		f.gallery.tell(count)
 		f.want(int64(epoch), events[:25]...)
+		f.gallery.Pause(time.Hour, benchEpoch)
 		for _, e := range events[:25] {
 			due[0][e], due[1][e] = cut, cut
 		}
 	}
 	watch(time.Now().Add(35 * time.Second))
 	for _, e := range top(benchEpochs * benchEvents) {
-		for _, id := range f.gallery.Photos(e) {
+		for _, id := range f.gallery.photos(e) {
 			data, _, _ := f.gallery.Preview(id)
 			shown += len(data)
 		}

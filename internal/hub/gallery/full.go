@@ -1,16 +1,16 @@
 package gallery
 
 import (
+	"bufio"
+	"context"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
-	"crest/internal/base/sleep"
+	"crest/internal/hub/ledger"
 	"crest/internal/photo"
 )
-
-// At most maxFetching requests of the last hour may be unfinished.
-const maxFetching = 16
 
 // The states of a full-size photo.
 const (
@@ -19,9 +19,6 @@ const (
 	Ready    = "ready"
 	Failed   = "failed"
 )
-
-// ErrBusy refuses a request for a full-size photo while too many are on their way.
-var ErrBusy = errors.New("too many full-size photos are on their way; ask again when one has arrived")
 
 // Full is a full-size photo, or how far it has come.
 type Full struct {
@@ -35,74 +32,89 @@ type Full struct {
 	Reason string
 }
 
-// RequestFull has the full-size photo of a preview fetched. It may be called on
-// any hub, and again after a failure. The error may be ErrNotFound or ErrBusy.
-func (g *Gallery) RequestFull(photoID string) error {
-	id, err := g.known(photoID)
-	if err != nil {
+// RequestFull commits a request for the full-size photo of a preview. It may be
+// called on any hub, and again after a failure. The error may be ErrNotFound,
+// or one of the ledger's.
+func (g *Gallery) RequestFull(photoID string, at time.Time) error {
+	item, err := g.find(photoID)
+	if err != nil || item.Cloudlet == "" {
 		return err
 	}
-	old, asked := g.fulls.get(id)
-	if asked && old.state() != Failed {
-		return nil
-	}
-	origin, now := g.awaitOrigin(id)
-	recent := slices.DeleteFunc(g.fulls.fetching(), func(r fullRecord) bool { return now.Sub(time.UnixMilli(r.Asked)) > time.Hour })
-	if len(recent) >= maxFetching {
-		return ErrBusy
-	}
-	r := fullRecord{Origin: origin, Asked: max(now.UnixMilli(), old.Asked+1)}
-	if origin.Holder == "" {
-		r.Refusal = "the hub has no note of which cloudlet has the original; ask again, or choose a newer photo"
-	}
-	defer nudge(g.wakeFull)
-	return g.fulls.put(r, 0, nil)
+	return g.ledger.RequestFull(item.Photo.ID, at)
 }
 
 // Full gives the full-size photo of a preview, or ErrNotFound if there is no such preview.
 func (g *Gallery) Full(photoID string) (Full, error) {
-	id, err := g.known(photoID)
+	item, err := g.find(photoID)
 	if err != nil {
 		return Full{}, err
 	}
-	r, asked := g.fulls.get(id)
+	if item.Cloudlet == "" {
+		return Full{State: Failed, Reason: "an earlier release kept no note of which cloudlet has the original; choose a newer photo"}, nil
+	}
+	r, asked := g.request(item.Photo.ID)
 	if !asked {
 		return Full{State: None}, nil
 	}
-	full := Full{State: r.state(), Received: int64(r.Received), Size: int64(r.Size), Reason: r.Refusal}
-	if full.State == Ready {
-		full.ContentType = photo.ContentType
-		full.Data, err = g.fulls.tail(fullPlace{ID: id, Sum: r.Sum})
+	full := Full{State: Fetching, Received: int64(g.files.size(r.Sum)), Size: int64(r.Size), Reason: r.Refusal}
+	switch {
+	case r.Refusal != "":
+		full.State = Failed
+	case r.Arrived && full.Received == full.Size:
+		if full.Data, err = g.files.read(r.Sum); errors.Is(err, photo.ErrBadPreview) {
+			return Full{State: Fetching, Size: full.Size}, nil
+		}
+		full.State, full.ContentType = Ready, photo.ContentType
 	}
 	return full, err
 }
 
-func (g *Gallery) known(photoID string) (id photo.ID, err error) {
-	if _, _, err = g.Preview(photoID); err == nil {
-		err = id.UnmarshalText([]byte(photoID))
-	}
-	return id, err
-}
-
-// awaitOrigin allows for a preview that has come from another hub ahead of its event's record.
-func (g *Gallery) awaitOrigin(id photo.ID) (origin offer, now time.Time) {
-	for deadline := time.Now().Add(recordWait); ; {
-		origin, now = g.origin(id)
-		if origin.Holder != "" || g.network == nil || time.Now().After(deadline) || !sleep.For(g.ctx, shareGap/2) {
-			return origin, now
+// request allows for one that another hub has just accepted.
+func (g *Gallery) request(id photo.ID) (r ledger.FullRequest, asked bool) {
+	for deadline := time.Now().Add(catchUpWait / 4); ; {
+		changed, requests := g.ledger.Changed(), g.ledger.FullRequests()
+		if i := slices.IndexFunc(requests, func(r ledger.FullRequest) bool { return r.Photo == id }); i >= 0 {
+			return requests[i], true
+		}
+		if left := time.Until(deadline); !g.shared || left <= 0 || !wait(g.ctx, left, changed, nil) {
+			return r, false
 		}
 	}
 }
 
-// origin finds where a preview came from. Its Holder is empty if that is unknown.
-func (g *Gallery) origin(id photo.ID) (origin offer, now time.Time) {
+// fetchSlice keeps what arrives, even of a slice that is cut short, and
+// commits the photo's description and its end.
+func (g *Gallery) fetchSlice(ctx context.Context, c *connection, h *holder, e errand, length int) (received int, err error) {
+	r, offset := *e.request, g.files.size(e.request.Sum)
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, e := range g.plan.events {
-		if found, ok := e.origin(id); ok {
-			return found, g.now()
+	target := photo.FullTargetBytes(h.uplink.BudgetBytes)
+	g.mu.Unlock()
+	slice := photo.Slice{Shot: e.item.Photo.Shot, Source: e.item.Photo.Source, FullTarget: target, Offset: offset, Length: length}
+	err = c.exchange(ctx, slice, func(reply *bufio.Reader) error {
+		sheet, err := photo.ReadSheet(reply)
+		if err != nil {
+			return err
+		}
+		if sheet != r.Sheet {
+			// It is the first answer, a refusal, or other bytes than before, as another release may make.
+			if r.Sheet, r.Arrived = sheet, false; offset > 0 {
+				return nil
+			}
+		}
+		data, err := io.ReadAll(io.LimitReader(reply, int64(min(length, sheet.Size-offset))))
+		if received = len(data); received == 0 && offset < sheet.Size && err == nil {
+			err = io.ErrUnexpectedEOF
+		}
+		return errors.Join(err, g.files.write(sheet.Sum, offset, data))
+	})
+	if r.Refusal == "" && r.Size > 0 && g.files.size(r.Sum) >= r.Size {
+		data, _ := g.files.read(r.Sum)
+		if r.Arrived = photo.IsFull(data, r.Sum); !r.Arrived {
+			r.Refusal = "the photo arrived damaged; ask for it again"
 		}
 	}
-	origin.ID = id
-	return origin, g.now()
+	if r != *e.request {
+		err = errors.Join(err, g.ledger.UpdateFull(r))
+	}
+	return received, err
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"image/jpeg"
 	"net"
@@ -14,8 +13,7 @@ import (
 	"testing"
 	"time"
 
-	bolt "go.etcd.io/bbolt"
-
+	"crest/internal/hub/ledger/ledgertest"
 	"crest/internal/hub/peers"
 	"crest/internal/link"
 	"crest/internal/model/config"
@@ -68,14 +66,14 @@ func (e *enlarger) firstOffset() int {
 }
 
 // show has a gallery show the enlarger's preview, and gives its ID.
-func (e *enlarger) show(t *testing.T, g *Gallery) string {
+func (e *enlarger) show(t *testing.T, g *hub) string {
 	g.connected("a", nil, e.open)
-	g.Want(1, []Wanted{{Event: 1, Holders: []string{"a"}}})
-	awaitPhoto(t, g, 1, e.preview)
+	g.want(1, Wanted{1, []string{"a"}})
+	awaitPhoto(t, g, e.preview)
 	return e.preview.ID.String()
 }
 
-func awaitFull(t *testing.T, g *Gallery, id, state string, received int) Full {
+func awaitFull(t *testing.T, g *hub, id, state string, received int) Full {
 	t.Helper()
 	eventually(t, fmt.Sprint(state, " at ", received), func() bool {
 		full, _ := g.Full(id)
@@ -84,16 +82,18 @@ func awaitFull(t *testing.T, g *Gallery, id, state string, received int) Full {
 	return must(g.Full(id))
 }
 
-func request(t *testing.T, g *Gallery, id string) {
+func request(t *testing.T, g *hub, id string) {
 	t.Helper()
-	if err := g.RequestFull(id); err != nil {
+	if err := g.RequestFull(id, time.Now()); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func sharingGalleries(t *testing.T) (galleries []*Gallery) {
+// sharingGalleries have one ledger, which stands for its replicas.
+func sharingGalleries(t *testing.T) (galleries []*hub) {
 	var hubs []*config.Hub
 	var all []config.Peer
+	book := ledgertest.Open(t, t.TempDir())
 	for _, id := range []string{"h0", "h1", "h2"} {
 		port := must(net.Listen("tcp", "127.0.0.1:0"))
 		cfg := &config.Hub{ID: id, Peer: port.Addr().String(), Key: filepath.Join(t.TempDir(), "key")}
@@ -102,9 +102,9 @@ func sharingGalleries(t *testing.T) (galleries []*Gallery) {
 	}
 	for _, cfg := range hubs {
 		cfg.Hubs = all
-		network, g := must(peers.Listen(cfg)), openGallery(t, t.TempDir())
+		network, g := must(peers.Listen(cfg)), follower(t, t.TempDir(), book, fakeFleet)
 		t.Cleanup(func() { network.Close() })
-		g.Share(network, time.Now)
+		g.Share(network)
 		galleries = append(galleries, g)
 	}
 	return galleries
@@ -114,16 +114,16 @@ func TestFullIsAskedOfAnyHubResumedByTheNextLeaderAndKeptByAll(t *testing.T) {
 	t.Parallel()
 	hubs, stalling, healthy := sharingGalleries(t), newEnlarger(t, 1), newEnlarger(t, 1)
 	stalling.limit = 70_000
-	id := stalling.show(t, hubs[0])
-	awaitPhoto(t, hubs[1], 1, stalling.preview)
+	id := stalling.show(t, hubs[0].lead())
+	awaitPhoto(t, hubs[1], stalling.preview)
 	awaitFull(t, hubs[1], id, None, 0)
 	request(t, hubs[1], id)
 	if full := awaitFull(t, hubs[2], id, Fetching, 70_000); full.Size != int64(len(healthy.data)) || full.Data != nil {
 		t.Errorf("progress is %d of %d bytes", full.Received, full.Size)
 	}
 
-	hubs[0].Close()
-	hubs[2].connected("a", nil, healthy.open)
+	hubs[0].stop()
+	hubs[2].lead().connected("a", nil, healthy.open)
 	for _, g := range hubs[1:] {
 		if full := awaitFull(t, g, id, Ready, len(healthy.data)); !bytes.Equal(full.Data, healthy.data) || full.ContentType != "image/jpeg" {
 			t.Errorf("%d other bytes of %q", len(full.Data), full.ContentType)
@@ -134,34 +134,15 @@ func TestFullIsAskedOfAnyHubResumedByTheNextLeaderAndKeptByAll(t *testing.T) {
 	}
 }
 
-func TestFullIsAskedOfAHubThatHasThePreviewButNotYetItsRecord(t *testing.T) {
-	galleries, e := sharingGalleries(t), newEnlarger(t, 1)
-	if err := galleries[1].keep(e.preview.Data); err != nil {
-		t.Fatal(err)
-	}
-	asked := make(chan error, 1)
-	go func() { asked <- galleries[1].RequestFull(e.preview.ID.String()) }()
-	id := e.show(t, galleries[0])
-	if err := <-asked; err != nil {
-		t.Fatal(err)
-	}
-	if full := must(galleries[1].Full(id)); full.State == Failed {
-		t.Fatal(full.Reason)
-	}
-	awaitFull(t, galleries[1], id, Ready, len(e.data))
-}
-
 func TestFullSurvivesARestartAndStartsOverIfItsBytesChange(t *testing.T) {
 	t.Parallel()
-	dir, before, after := t.TempDir(), newEnlarger(t, 1), newEnlarger(t, 2)
+	g, before, after := loneHub(t), newEnlarger(t, 1), newEnlarger(t, 2)
 	before.limit = 5000
-	g := openGallery(t, dir)
 	id := before.show(t, g)
 	request(t, g, id)
 	awaitFull(t, g, id, Fetching, 5000)
-	g.Close()
 
-	g = openGallery(t, dir)
+	g = g.restart(t, g.dir())
 	g.connected("a", nil, after.open)
 	if full := awaitFull(t, g, id, Ready, len(after.data)); !bytes.Equal(full.Data, after.data) || after.firstOffset() != 5000 {
 		t.Errorf("the photo is mixed, or did not resume: first offset %d", after.firstOffset())
@@ -172,9 +153,9 @@ func TestFailedFullSaysWhyAndCanBeAskedForAgain(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range map[string]func(*enlarger) (received int){
 		"refused": func(e *enlarger) int { e.sheet = photo.Sheet{Refusal: "gone"}; return 0 },
-		"damaged": func(e *enlarger) int { e.data[9000]++; return len(e.data) },
+		"damaged": func(e *enlarger) int { e.data[9000]++; return 0 },
 	} {
-		g, bad, good := openGallery(t, t.TempDir()), newEnlarger(t, 1), newEnlarger(t, 1)
+		g, bad, good := loneHub(t), newEnlarger(t, 1), newEnlarger(t, 1)
 		received := spoil(bad)
 		id := bad.show(t, g)
 		request(t, g, id)
@@ -187,43 +168,17 @@ func TestFailedFullSaysWhyAndCanBeAskedForAgain(t *testing.T) {
 	}
 }
 
-func TestFullsAreBounded(t *testing.T) {
-	t.Parallel()
-	g := openGallery(t, t.TempDir())
-	g.disk.db.NoSync = true
-	id := newEnlarger(t, 1).show(t, g)
-	for i := range maxFulls + 20 {
-		r := fullRecord{Asked: time.Now().UnixMilli(), Sheet: photo.Sheet{Size: 2}}
-		r.Origin.ID[0] = byte(i)
-		if err := g.fulls.put(r, 0, []byte{1}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	_ = g.disk.db.View(func(tx *bolt.Tx) error {
-		if records, parts := tx.Bucket(fullBucket).Stats().KeyN, tx.Bucket(sliceBucket).Stats().KeyN; records != maxFulls || parts != maxFulls {
-			t.Errorf("%d records and %d slices are kept", records, parts)
-		}
-		return nil
-	})
-	if err := g.RequestFull(id); !errors.Is(err, ErrBusy) {
-		t.Errorf("one request too many gives %v", err)
-	}
-	if err := g.RequestFull(photo.ID{}.String()); !errors.Is(err, ErrNotFound) {
-		t.Errorf("an unknown photo gives %v", err)
-	}
-}
-
 func TestFullWaitsForPreviewsAndLeavesThemBudget(t *testing.T) {
 	h, now := newHolder(config.Enrolled{Uplink: uplink(64)}), time.Now()
 	h.online, h.queued = true, 1
-	if room := h.sliceRoom(now); room != 0 {
+	if room := h.errandRoom(now); room != 0 {
 		t.Errorf("%d bytes beside a preview", room)
 	}
-	for h.queued = 0; h.sliceRoom(now) > 0; {
-		h.spentOnFull += h.sliceRoom(now)
+	for h.queued = 0; h.errandRoom(now) > 0; {
+		h.spentOnErrands += h.errandRoom(now)
 	}
-	if int64(h.spentOnFull) != h.uplink.BudgetBytes/2 || !h.affords(h.target) {
-		t.Errorf("took %d of %d bytes", h.spentOnFull, h.uplink.BudgetBytes)
+	if int64(h.spentOnErrands) != h.uplink.BudgetBytes/2 || !h.affords(h.target) {
+		t.Errorf("took %d of %d bytes", h.spentOnErrands, h.uplink.BudgetBytes)
 	}
 }
 
@@ -235,7 +190,7 @@ func TestEveryCopyIsUprightWithoutMetadata(t *testing.T) {
 	f.report(0, 1, "Roof gone", slices.Insert(phototest.JPEG(1, 40, 20), 2, []byte(exif)...))
 	f.want(1, 1)
 	f.await(1, 1)
-	id := f.gallery.Photos(1)[0]
+	id := f.gallery.photos(1)[0]
 	request(t, f.gallery, id)
 	eventually(t, "the full-size photo", func() bool { return f.full(id).State == Ready })
 	preview, _, _ := f.gallery.Preview(id)
@@ -243,15 +198,5 @@ func TestEveryCopyIsUprightWithoutMetadata(t *testing.T) {
 		if c := must(jpeg.DecodeConfig(bytes.NewReader(data))); c.Width != 20 || c.Height != 40 || bytes.Contains(data, []byte("GPS")) {
 			t.Errorf("a copy of %dx%d, or one with its metadata", c.Width, c.Height)
 		}
-	}
-}
-
-func TestHubThatMissedARetryDropsItsDamagedBytes(t *testing.T) {
-	g, e := openGallery(t, t.TempDir()), newEnlarger(t, 1)
-	if err := g.fulls.put(fullRecord{Asked: 1, Sheet: e.sheet}, 0, make([]byte, len(e.data))); err != nil {
-		t.Fatal(err)
-	}
-	if offset, wanted := g.fulls.lacks(fullRecord{Asked: 2, Sheet: e.sheet, Received: 1000}); offset != 0 || !wanted {
-		t.Errorf("wanted is %v, from %d", wanted, offset)
 	}
 }

@@ -5,13 +5,23 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"crest/internal/base/entries"
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/config"
+	"crest/internal/model/ranking"
+	"crest/internal/model/report"
 	"crest/internal/photo"
 	"crest/internal/photo/phototest"
 )
@@ -26,10 +36,18 @@ type fake struct {
 	offset  atomic.Int64 // of the last fetch
 }
 
+var fakeReport = photo.Report{Seq: 1, Content: report.Report{Text: "Roof gone", Reporter: "phone-7", Tags: []string{"1"}}}
+
+func fetchReply(rest []byte) []byte {
+	reply := bytes.NewBuffer([]byte{photo.Present})
+	_ = photo.WriteReport(reply, fakeReport)
+	return append(reply.Bytes(), rest...)
+}
+
 func newFake(t *testing.T, seed uint64) *fake {
 	return &fake{
 		preview: must(photo.Make(t.Context(), phototest.JPEG(seed, 160, 120), 12_000)),
-		send:    func(to io.Writer, rest []byte) { _, _ = to.Write(append([]byte{photo.Present}, rest...)) },
+		send:    func(to io.Writer, rest []byte) { _, _ = to.Write(fetchReply(rest)) },
 		answer:  func(to io.Writer, a photo.Answer) { _ = photo.WriteAnswer(to, a) },
 	}
 }
@@ -50,8 +68,8 @@ func (f *fake) reply(to io.Writer, request photo.Request) {
 		_, _ = to.Write([]byte{photo.Present})
 	case photo.Ask:
 		for range r.Questions {
-			f.answer(to, photo.Answer{Offers: []photo.Offer{{Shot: f.preview.Shot, Size: len(f.preview.Data)}},
-				Texts: []Sample{{Text: "Roof gone", Reporter: "phone-7"}}})
+			f.answer(to, photo.Answer{Offers: []photo.Offer{{Shot: f.preview.Shot, Source: photo.Source{Seq: 1}, Size: len(f.preview.Data)}},
+				Texts: []photo.Report{fakeReport}})
 		}
 	case photo.Fetch:
 		f.offset.Store(int64(r.Offset))
@@ -60,16 +78,63 @@ func (f *fake) reply(to io.Writer, request photo.Request) {
 	}
 }
 
-func openGallery(t *testing.T, dir string) *Gallery {
-	g := must(Open(dir, []config.Enrolled{{ID: "a", Uplink: uplink(512)}, {ID: "b", Uplink: uplink(64)}}))
-	t.Cleanup(func() { g.Close() })
-	return g
+var fakeFleet = []config.Enrolled{{ID: "a", Uplink: uplink(512)}, {ID: "b", Uplink: uplink(64)}}
+
+// hub is a gallery whose rankings count a report for the event that its tag names.
+type hub struct {
+	*Gallery
+	stop func()
 }
 
-func awaitPhoto(t *testing.T, g *Gallery, event uint64, want *photo.Preview) {
+type byTag struct {
+	book  *ledger.Ledger
+	epoch int64
+}
+
+func (b byTag) Cuts(string) ranking.Cuts   { return ranking.Cuts{Cut: 1000 + uint64(b.epoch)} }
+func (byTag) Scheme() (entries.Set, error) { return nil, nil }
+func (byTag) Texts(uint64) []*ledger.Item  { return nil }
+
+func (b byTag) Photos(event uint64) []*ledger.Item {
+	return slices.DeleteFunc(slices.Clone(b.book.Photos()), func(item *ledger.Item) bool {
+		return !slices.Contains(item.Content.Tags, fmt.Sprint(event))
+	})
+}
+
+func follower(t testing.TB, dir string, book *ledger.Ledger, fleet []config.Enrolled) *hub {
+	h := &hub{Gallery: must(Open(dir, fleet, book))}
+	h.members = func(r *ranking.Ranking) (members, error) { return byTag{book, r.Epoch}, nil }
+	h.stop = func() { h.Close() }
+	t.Cleanup(func() { h.stop() })
+	return h
+}
+
+func (h *hub) lead() *hub {
+	var leading sync.WaitGroup
+	leading.Go(func() { _ = h.Lead(h.ctx) })
+	h.stop = func() { h.cancel(); leading.Wait(); h.Close() }
+	return h
+}
+
+func loneHub(t testing.TB) *hub {
+	return follower(t, t.TempDir(), ledgertest.Open(t, t.TempDir()), fakeFleet).lead()
+}
+
+func (h *hub) restart(t testing.TB, dir string) *hub {
+	h.stop()
+	return follower(t, dir, h.ledger, fakeFleet).lead()
+}
+
+func (h *hub) dir() string { return filepath.Dir(h.files.dir) }
+
+func (h *hub) want(epoch int64, events ...Wanted) { h.Want(&ranking.Ranking{Epoch: epoch}, 0, events) }
+
+func (h *hub) photos(event uint64) []string { return h.PhotosIn(&ranking.Ranking{}, event) }
+
+func awaitPhoto(t *testing.T, g *hub, want *photo.Preview) {
 	t.Helper()
-	eventually(t, "a photo", func() bool { return len(g.Photos(event)) > 0 })
-	ids := g.Photos(event)
+	eventually(t, "a photo", func() bool { return len(g.photos(1)) > 0 })
+	ids := g.photos(1)
 	data, contentType, err := g.Preview(ids[0])
 	if len(ids) != 1 || err != nil || contentType != "image/jpeg" || !bytes.Equal(data, want.Data) {
 		t.Fatalf("photos %v; the first is %d bytes of %q, error %v", ids, len(data), contentType, err)
@@ -78,55 +143,73 @@ func awaitPhoto(t *testing.T, g *Gallery, event uint64, want *photo.Preview) {
 
 func TestRestartsLoseAndRepeatNothing(t *testing.T) {
 	t.Parallel()
-	dir, wanted := t.TempDir(), []Wanted{{Event: 1, Holders: []string{"a"}}}
-	restart := func(g *Gallery) *Gallery {
-		if err := g.Close(); err != nil {
-			t.Fatal(err)
-		}
-		return openGallery(t, dir)
-	}
-
-	g, stalling := openGallery(t, dir), newFake(t, 1)
+	g, stalling, wanted := loneHub(t), newFake(t, 1), Wanted{1, []string{"a"}}
 	send := stalling.send
 	stalling.send = func(to io.Writer, rest []byte) { send(to, rest[:1000]) }
 	g.connected("a", nil, stalling.open)
-	g.Want(1, wanted)
-	eventually(t, "the first bytes", func() bool { return stalling.fetches.Load() == 1 })
+	g.want(1, wanted)
+	eventually(t, "the first bytes", func() bool { return g.files.size(stalling.preview.ID) == 1000 })
 
-	g, healthy := restart(g), newFake(t, 1)
+	g, healthy := g.restart(t, g.dir()), newFake(t, 1)
 	g.connected("a", nil, healthy.open)
-	g.Want(2, wanted)
-	awaitPhoto(t, g, 1, healthy.preview)
+	g.want(2, wanted)
+	awaitPhoto(t, g, healthy.preview)
 	if got := healthy.offset.Load(); got != 1000 {
 		t.Errorf("resumed at %d, want 1000", got)
 	}
+	awaitPhoto(t, g.restart(t, g.dir()), healthy.preview)
+}
 
-	g = restart(g)
-	awaitPhoto(t, g, 1, healthy.preview)
-	if got := g.Samples(1); !slices.Equal(got, []Sample{{Text: "Roof gone", Cloudlet: "a", Reporter: "phone-7"}}) {
-		t.Errorf("texts %q", got)
-	}
-	g.connected("a", nil, healthy.open)
-	g.Want(3, []Wanted{{Event: 2, Holders: []string{"a"}}})
-	awaitPhoto(t, g, 2, healthy.preview)
-	if got := healthy.fetches.Load(); got != 1 {
-		t.Errorf("%d fetches of one preview", got)
-	}
+func TestLostOrDamagedBytesAreFetchedAgain(t *testing.T) {
+	t.Parallel()
+	g, cloudlet := loneHub(t), newFake(t, 1)
+	g.connected("a", nil, cloudlet.open)
+	g.want(1, Wanted{1, []string{"a"}})
+	awaitPhoto(t, g, cloudlet.preview)
 
-	g.Reshaped(4, []uint64{2}, []uint64{2, 3})
-	g = restart(g)
-	if before, after := g.PhotosAt(3, 2), g.PhotosAt(4, 2); len(before) != 1 || len(after) != 0 {
-		t.Errorf("before the split %v, and after it %v", before, after)
+	if g = g.restart(t, t.TempDir()); len(g.photos(1)) > 0 {
+		t.Error("a photo is listed without its bytes")
 	}
+	g.connected("a", nil, cloudlet.open)
+	awaitPhoto(t, g, cloudlet.preview)
 
-	// The ledger has a split of event 1 that never reached the gallery.
-	g.FollowSplits(func(event uint64) int64 { return map[uint64]int64{1: 5}[event] })
-	if before, after := g.PhotosAt(4, 1), g.PhotosAt(5, 1); len(before) != 1 || len(after) != 0 {
-		t.Errorf("before the missed split %v, and after it %v", before, after)
+	if err := os.WriteFile(g.files.path(cloudlet.preview.ID), make([]byte, len(cloudlet.preview.Data)), 0o600); err != nil {
+		t.Fatal(err)
 	}
-	g.connected("a", nil, healthy.open)
-	g.Want(6, wanted)
-	awaitPhoto(t, g, 1, healthy.preview)
+	if _, _, err := g.Preview(cloudlet.preview.ID.String()); !errors.Is(err, ErrNotFound) {
+		t.Errorf("a damaged preview gives %v", err)
+	}
+	awaitPhoto(t, g, cloudlet.preview)
+}
+
+func TestSweepDeletesOnlyOldFilesThatNothingNames(t *testing.T) {
+	g, cloudlet, stray := loneHub(t), newFake(t, 1), photo.ID{1}
+	g.connected("a", nil, cloudlet.open)
+	g.want(1, Wanted{1, []string{"a"}})
+	awaitPhoto(t, g, cloudlet.preview)
+	if err := g.files.write(stray, 0, []byte("part")); err != nil {
+		t.Fatal(err)
+	}
+	if g.sweep(time.Now()); g.files.size(stray) == 0 {
+		t.Error("a preview on its way was deleted")
+	}
+	if g.sweep(time.Now().Add(2 * sweepGap)); len(must(os.ReadDir(g.files.dir))) != 1 {
+		t.Error("a file that nothing names stays")
+	}
+	awaitPhoto(t, g, cloudlet.preview)
+}
+
+func TestNothingIsCommittedWhileARankingIsDue(t *testing.T) {
+	t.Parallel()
+	g, cloudlet := loneHub(t), newFake(t, 1)
+	g.Pause(0, time.Second)
+	paused := time.Now()
+	g.connected("a", nil, cloudlet.open)
+	g.want(1, Wanted{1, []string{"a"}})
+	awaitPhoto(t, g, cloudlet.preview)
+	if took, facts := time.Since(paused), g.ledger.Reach().Facts; took < pauseAfter-tick || facts != 1 {
+		t.Errorf("the text and the photo took %d commits, after %v", facts, took)
+	}
 }
 
 func TestMisbehavingCloudletShowsNothingAndHoldsUpNobody(t *testing.T) {
@@ -142,17 +225,17 @@ func TestMisbehavingCloudletShowsNothingAndHoldsUpNobody(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			g, bad, good := openGallery(t, t.TempDir()), newFake(t, 1), newFake(t, 2)
+			g, bad, good := loneHub(t), newFake(t, 1), newFake(t, 2)
 			spoil(bad)
 			var heard atomic.Bool
 			answer := bad.answer
 			bad.answer = func(to io.Writer, a photo.Answer) { answer(to, a); heard.Store(true) }
 			g.connected("a", nil, bad.open)
 			g.connected("stranger", nil, bad.open)
-			g.Want(1, []Wanted{{Event: 1, Holders: []string{"stranger", "a", "b"}}})
+			g.want(1, Wanted{1, []string{"stranger", "a", "b"}})
 			eventually(t, "the bad cloudlet's turn", heard.Load)
 			g.connected("b", nil, good.open)
-			awaitPhoto(t, g, 1, good.preview)
+			awaitPhoto(t, g, good.preview)
 			if _, _, err := g.Preview(bad.preview.ID.String()); !errors.Is(err, ErrNotFound) {
 				t.Errorf("the bad preview gives %v", err)
 			}
@@ -162,15 +245,15 @@ func TestMisbehavingCloudletShowsNothingAndHoldsUpNobody(t *testing.T) {
 
 func TestNewConnectionTakesOverAStalledTransfer(t *testing.T) {
 	t.Parallel()
-	g, stalling, healthy := openGallery(t, t.TempDir()), newFake(t, 1), newFake(t, 1)
+	g, stalling, healthy := loneHub(t), newFake(t, 1), newFake(t, 1)
 	stalling.send = func(io.Writer, []byte) {}
 	done := make(chan struct{})
 	g.connected("a", done, stalling.open)
-	g.Want(1, []Wanted{{Event: 1, Holders: []string{"a"}}})
+	g.want(1, Wanted{1, []string{"a"}})
 	eventually(t, "a fetch", func() bool { return stalling.fetches.Load() == 1 })
 	g.connected("a", nil, healthy.open)
 	close(done) // late news of the old connection must not end the new one
-	awaitPhoto(t, g, 1, healthy.preview)
+	awaitPhoto(t, g, healthy.preview)
 }
 
 // ending is a stream that gives its last bytes together with io.EOF, as QUIC's may.
@@ -188,20 +271,20 @@ func (e ending) Read(p []byte) (int, error) {
 }
 
 func TestBytesThatComeWithTheStreamsEndCount(t *testing.T) {
-	g, data := openGallery(t, t.TempDir()), bytes.Repeat([]byte{photo.Present}, 11_000)
-	l := &line{open: func(context.Context) (photo.Stream, error) {
-		hub, s := phototest.Pipe()
-		go func() { _, _ = io.Copy(io.Discard, s) }()
-		return ending{hub, bytes.NewReader(append([]byte{photo.Present}, data...))}, nil
+	g, preview := loneHub(t), must(photo.Make(t.Context(), phototest.JPEG(1, 640, 480), 12_000))
+	c := &connection{open: func(context.Context) (photo.Stream, error) {
+		near, far := phototest.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, far) }()
+		return ending{near, bytes.NewReader(fetchReply(preview.Data))}, nil
 	}}
-	got, err := g.download(t.Context(), l, &transfer{offer: offer{Offer: photo.Offer{Size: len(data)}}})
-	if err != nil || !bytes.Equal(got, data) {
+	o := photo.Offer{Shot: preview.Shot, Source: photo.Source{Seq: 1}, Size: len(preview.Data)}
+	if _, err := g.download(t.Context(), c, "a", o, func(int) {}); err != nil {
 		t.Errorf("the download is not whole: %v", err)
 	}
 }
 
 func TestUnknownPreviews(t *testing.T) {
-	g := openGallery(t, t.TempDir())
+	g := loneHub(t)
 	for _, id := range []string{"", "../gallery.db", photo.ID{}.String()} {
 		if _, _, err := g.Preview(id); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("%q gives %v", id, err)
@@ -211,8 +294,7 @@ func TestUnknownPreviews(t *testing.T) {
 
 func TestACloudletThatIsEnrolledAgainGetsPreviewsThatFitItsNewBudget(t *testing.T) {
 	p := config.Enrolled{ID: "p", Uplink: config.Uplink{Kbps: 512, BudgetBytes: 1 << 20}}
-	g := must(Open(t.TempDir(), []config.Enrolled{p}))
-	defer g.Close()
+	g := follower(t, t.TempDir(), ledgertest.Open(t, t.TempDir()), []config.Enrolled{p})
 	p.Uplink = config.Uplink{Kbps: 64, BudgetBytes: 12_000}
 	g.Enrol(p)
 	g.mu.Lock()

@@ -36,8 +36,8 @@ type holder struct {
 	stocked bool
 	asking  *ask
 	// spent counts the preview bytes received since the newest ranking, and
-	// spentOnFull those of full-size photos.
-	spent, spentOnFull int
+	// spentOnErrands those of errands.
+	spent, spentOnErrands int
 	// A holder that failed rests, for twice as long each time in a row.
 	rest      time.Duration
 	restUntil time.Time
@@ -70,7 +70,7 @@ func (h *holder) declaredRate() float64 {
 // newEpoch refills the budget. It also forgets a little of the measured rate,
 // since a link that is passed over for being slow is never timed again.
 func (h *holder) newEpoch() {
-	h.spent, h.spentOnFull = 0, 0
+	h.spent, h.spentOnErrands = 0, 0
 	h.rate += (h.declaredRate() - h.rate) / 16
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"crest/internal/cloudlet/album"
 	"crest/internal/cloudlet/store"
+	"crest/internal/hub/ledger/ledgertest"
 	"crest/internal/link"
 	"crest/internal/model/config"
 	"crest/internal/model/report"
@@ -27,7 +28,7 @@ import (
 // field is a gallery and albums on real stores, joined by real, emulated links.
 type field struct {
 	t       testing.TB
-	gallery *Gallery
+	gallery *hub
 	posts   []*post
 }
 
@@ -64,11 +65,11 @@ func newField(t testing.TB, epoch time.Duration, shape netem.Shape, links ...con
 	hubKey := must(link.NewKey(filepath.Join(hubDir, "key")))
 	listener := must(link.Listen(link.HubOptions{Addr: "127.0.0.1:0", KeyFile: filepath.Join(hubDir, "key"),
 		Dir: hubDir, Epoch: epoch, Cloudlets: enrolled, Now: time.Now}))
-	f.gallery = must(Open(hubDir, enrolled))
+	f.gallery = follower(t, hubDir, ledgertest.Open(t, t.TempDir()), enrolled).lead()
 	var running sync.WaitGroup
 	t.Cleanup(func() {
 		running.Wait()
-		f.gallery.Close()
+		f.gallery.stop()
 		listener.Close()
 	})
 	for i, p := range f.posts {
@@ -94,7 +95,7 @@ func (p *post) run(ctx context.Context, epoch time.Duration, hubKey string) {
 	dialer := must(link.NewDialer(link.CloudletOptions{Hubs: []string{p.wire.Addr()}, KeyFile: filepath.Join(p.dir, "key"),
 		Dir: p.dir, HubKeys: []string{hubKey}, Epoch: epoch, Uplink: p.Uplink, OnClock: func(_, _ time.Time, _ time.Duration) {}}))
 	defer dialer.Close()
-	a := album.New(p.store, func(q photo.Question) ([]uint64, bool) {
+	a := album.New(p.store, func(_ context.Context, q photo.Question) ([]uint64, bool) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		return p.members[q.Event], true
@@ -107,7 +108,7 @@ func (p *post) run(ctx context.Context, epoch time.Duration, hubKey string) {
 
 func (f *field) report(cloudlet int, event uint64, text string, photos ...[]byte) {
 	p := f.posts[cloudlet]
-	seq, _, err := p.store.Save(f.t.Context(), &report.Report{Text: text}, photos)
+	seq, _, err := p.store.Save(f.t.Context(), &report.Report{Text: text, Tags: []string{fmt.Sprint(event)}}, photos)
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -116,7 +117,7 @@ func (f *field) report(cloudlet int, event uint64, text string, photos ...[]byte
 	p.members[event] = append([]uint64{seq}, p.members[event]...)
 }
 
-func (f *field) want(epoch int64, events ...uint64) { f.gallery.Want(epoch, f.wanted(events...)) }
+func (f *field) want(epoch int64, events ...uint64) { f.gallery.want(epoch, f.wanted(events...)...) }
 
 // wanted gives events, each with the cloudlets that have reports of it.
 func (f *field) wanted(events ...uint64) (ranked []Wanted) {
@@ -135,7 +136,7 @@ func (f *field) wanted(events ...uint64) (ranked []Wanted) {
 func (f *field) await(n int, events ...uint64) {
 	f.t.Helper()
 	eventually(f.t, fmt.Sprint(n, " photos each"), func() bool {
-		return !slices.ContainsFunc(events, func(e uint64) bool { return len(f.gallery.Photos(e)) < n })
+		return !slices.ContainsFunc(events, func(e uint64) bool { return len(f.gallery.photos(e)) < n })
 	})
 }
 
@@ -155,7 +156,7 @@ func eventually(t testing.TB, what string, done func() bool) {
 	}
 }
 
-func TestPhotosAndTextsCrossARealLink(t *testing.T) {
+func TestPhotosCrossARealLink(t *testing.T) {
 	t.Parallel()
 	f := newField(t, time.Minute, netem.Shape{Delay: 20 * time.Millisecond, Loss: 0.02}, uplinks(2, 512)...)
 	f.report(0, 1, "The bridge is down", phototest.JPEG(1, 400, 300))
@@ -167,7 +168,7 @@ func TestPhotosAndTextsCrossARealLink(t *testing.T) {
 	f.await(3, 1)
 
 	var shots []photo.Shot
-	for _, id := range f.gallery.Photos(1) {
+	for _, id := range f.gallery.photos(1) {
 		data, _, err := f.gallery.Preview(id)
 		if err != nil {
 			t.Fatal(err)
@@ -178,7 +179,6 @@ func TestPhotosAndTextsCrossARealLink(t *testing.T) {
 		}
 		shots = append(shots, p.Shot)
 	}
-	eventually(t, "both texts", func() bool { return len(f.gallery.Samples(1)) == 2 })
 }
 
 func TestPreviewCrossesARealLinkWithTheSmallestBudget(t *testing.T) {
@@ -224,8 +224,8 @@ func TestRoundGoesAheadOfTwoMegabytesAt50Kbps(t *testing.T) {
 	f.report(0, 1, "Roof gone", static(2400, 1800))
 	f.want(1, 1)
 	f.await(1, 1)
-	id, conn := f.gallery.Photos(1)[0], f.posts[0].near.Load()
-	if err := f.gallery.RequestFull(id); err != nil {
+	id, conn := f.gallery.photos(1)[0], f.posts[0].near.Load()
+	if err := f.gallery.RequestFull(id, time.Now()); err != nil {
 		t.Fatal(err)
 	}
 	eventually(t, "a first slice", func() bool { return f.full(id).Received > 0 })
@@ -237,14 +237,14 @@ func TestRoundGoesAheadOfTwoMegabytesAt50Kbps(t *testing.T) {
 		t.Errorf("a push in the midst of the photo took %v", took)
 	}
 
-	f.gallery.Hush(2, 0)
-	eventually(t, "the hush", func() bool {
+	f.gallery.Pause(0, time.Minute)
+	eventually(t, "the pause", func() bool {
 		f.gallery.mu.Lock()
 		defer f.gallery.mu.Unlock()
-		return len(f.gallery.slices) == 0
+		return len(f.gallery.errands) == 0
 	})
 	before := f.full(id).Received
-	f.want(2, 1)
+	f.gallery.Pause(time.Minute, time.Minute)
 	eventually(t, "the photo to go on", func() bool {
 		full := f.full(id)
 		if full.State != Fetching || full.Received < before {
@@ -262,17 +262,14 @@ func TestPreviewFetchedAheadIsNotFetchedAgain(t *testing.T) {
 	f := newField(t, time.Minute, netem.Shape{}, uplink(512))
 	f.report(0, 1, "", phototest.JPEG(1, 400, 300))
 	early := must(photo.Make(t.Context(), phototest.JPEG(1, 400, 300), 12_000))
-	f.gallery.Expect(1, f.wanted(1))
+	f.gallery.Expect(1, 0, f.wanted(1))
 	eventually(t, "the preview on disk", func() bool { _, _, err := f.gallery.Preview(early.ID.String()); return err == nil })
-	if shown := f.gallery.Photos(1); len(shown) > 0 {
-		t.Fatalf("a forecast alone shows %v", shown)
-	}
 	for seed := range uint64(5) {
 		f.report(0, 1, "", phototest.JPEG(2+seed, 400, 300))
 	}
 	f.want(1, 1)
 	f.await(3, 1)
-	if shown := f.gallery.Photos(1); shown[0] != early.ID.String() {
+	if shown := f.gallery.photos(1); shown[0] != early.ID.String() {
 		t.Errorf("%v does not start with %v", shown, early.ID)
 	}
 }

@@ -13,21 +13,29 @@ const (
 	// quicker holder.
 	firstSoonEnough = 4 * time.Second
 	laterSoonEnough = 15 * time.Second
-	// choosyFor is the longest that an event holds out for shots that look different.
+	// choosyFor is the longest that an event holds out for previews that look different.
 	choosyFor = 20 * time.Second
 )
 
-// pick gives each event its first shot, in rank order, then its second and its
-// third. A pick whose holder is busy only takes a place in that holder's line,
+// pick gives each event its first preview, in order, then its second and its
+// third. A pick whose holder is busy only takes a place in that holder's queue,
 // and the next pass may choose otherwise.
-func (p *plan) pick(now time.Time, events []*event) {
-	for _, e := range events {
-		e.picks, e.timely = e.visible(), e.visible()
+func (p *plan) pick(now time.Time, searches []*search) {
+	for _, s := range searches {
+		for _, o := range slices.Clone(s.offers) {
+			if o.Among(p.hidden) != photo.Different {
+				s.try(o.Shot)
+			}
+		}
+		s.picks = s.have(p.batch)
+		if s.timely = slices.Clone(s.picks); len(s.picks) >= s.goal() || len(s.tried) >= maxTried {
+			s.offers = nil
+		}
 	}
 	for level := range photo.PerEvent {
-		for _, e := range events {
-			if len(e.picks) == level && len(e.offers) > 0 {
-				p.pickOne(now, e)
+		for _, s := range searches {
+			if len(s.picks) == level && level < s.goal() && len(s.offers) > 0 {
+				p.pickOne(now, s)
 			}
 		}
 	}
@@ -46,60 +54,53 @@ type choice struct {
 type stage int
 
 const (
-	stored stage = iota
-	underWay
+	underWay stage = iota
 	begun
 	untouched
 )
 
-func (p *plan) pickOne(now time.Time, e *event) {
-	choices := p.choices(now, e)
+func (p *plan) pickOne(now time.Time, s *search) {
+	choices := p.choices(now, s)
 	if len(choices) == 0 {
 		return
 	}
 	best := slices.MinFunc(choices, func(a, b choice) int {
 		return cmp.Or(cmp.Compare(a.likeness, b.likeness), cmp.Compare(a.stage, b.stage), cmp.Compare(a.wait, b.wait))
 	})
-	if best.wait <= firstSoonEnough || len(e.picks) > 0 && best.wait <= laterSoonEnough {
-		e.timely = append(e.timely, best.Shot)
+	if best.wait <= firstSoonEnough || len(s.picks) > 0 && best.wait <= laterSoonEnough {
+		s.timely = append(s.timely, best.Shot)
 	}
-	e.picks = append(e.picks, best.Shot)
+	s.picks = append(s.picks, best.Shot)
 	if best.stage == underWay {
 		return
 	}
-	h, size := p.holders[best.Holder], p.remaining(best.offer)
-	if best.stage == stored {
-		size = 0
-	}
-	if best.stage == stored || h.hasRoom(size) && !p.hush.nears(now) {
+	h, size := best.holder, p.remaining(best.offer)
+	if h.hasRoom(size) && !p.pause.holdsStarts(now) {
 		p.start(now, best.offer)
 	}
 	h.queued += size
 }
 
-func (p *plan) choices(now time.Time, e *event) []choice {
-	differs := func(o offer) bool { return o.Among(e.picks) == photo.Different }
-	e.lenient = now.Sub(e.since) >= choosyFor || !slices.ContainsFunc(e.offers, differs) && e.searchedOut()
+// choices leaves out previews that look like the event's others, until there is no hope of better.
+func (p *plan) choices(now time.Time, s *search) []choice {
+	differs := func(o offer) bool { return o.Among(s.picks) == photo.Different }
+	lenient := now.Sub(s.since) >= choosyFor || !slices.ContainsFunc(s.offers, differs) && s.searchedOut()
 	var choices []choice
-	for _, o := range e.offers {
-		if !e.welcomes(o.Shot, e.picks) {
-			continue
-		}
-		h := p.holders[o.Holder]
-		c := choice{o, o.Among(e.picks), untouched, h.wait(p.remaining(o))}
+	for _, o := range s.offers {
+		c := choice{o, o.Among(s.picks), untouched, o.holder.wait(p.remaining(o))}
 		switch t := p.transferOf(o.ID); {
+		case c.likeness == photo.Same || c.likeness == photo.Alike && !lenient:
+			continue
 		case t != nil && !t.lags(now):
 			c.stage, c.wait = underWay, 0
-		case !h.usable(now):
+		case !o.holder.usable(now):
 			continue
-		case len(p.partial[o.ID]) > 0:
+		case p.held(o.ID) > 0:
 			c.stage = begun
-		case slices.ContainsFunc(e.ahead, func(a offer) bool { return a.ID == o.ID }):
-			c.stage, c.wait = stored, 0
 		}
 		choices = append(choices, c)
 	}
 	return choices
 }
 
-func (p *plan) remaining(o offer) int { return max(0, o.Size-len(p.partial[o.ID])) }
+func (p *plan) remaining(o offer) int { return max(0, o.Size-p.held(o.ID)) }

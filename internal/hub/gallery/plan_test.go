@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"crest/internal/model/config"
+	"crest/internal/model/ranking"
 	"crest/internal/photo"
 )
 
@@ -36,7 +37,7 @@ func dailyCase(t testing.TB, seed uint64) *sim {
 	return s
 }
 
-func TestDailyCaseMeetsItsGoalsThenFallsSilent(t *testing.T) {
+func TestDailyCaseMeetsItsGoalsThenFetchesNoMore(t *testing.T) {
 	for seed := range uint64(10) {
 		s := dailyCase(t, seed)
 		s.want(1, top(25)...)
@@ -52,25 +53,36 @@ func TestDailyCaseMeetsItsGoalsThenFallsSilent(t *testing.T) {
 			t.Errorf("seed %d: %d bytes wasted", seed, wasted)
 		}
 
+		s.run(10 * time.Second)
 		asks, sent := s.asks, s.bytesSent()
 		for epoch := range int64(20) {
-			s.want(2+epoch, top(25)...)
+			s.publish(2+epoch, false, top(25)...)
 			s.run(time.Second)
 		}
-		if s.asks != asks || s.bytesSent() != sent {
+		// Each event goes on asking for newer texts until every holder has had a turn.
+		if s.asks-asks > 20*25*textHolders || s.bytesSent() != sent {
 			t.Errorf("seed %d: steady epochs cost %d asks and %d bytes", seed, s.asks-asks, s.bytesSent()-sent)
 		}
 	}
 }
 
-func TestWithoutPhotosOnlyTextsAreAskedFor(t *testing.T) {
-	s := newSim(t, 1, uplinks(400, 64)...)
-	for epoch := range int64(20) {
-		s.want(epoch, top(25)...)
-		s.run(3 * time.Second)
+func TestTextsAreAskedForInTurnAndOnlyWhereReportsHaveCome(t *testing.T) {
+	s := newSim(t, 1, uplinks(40, 64)...)
+	s.want(0, 1)
+	s.run(10 * time.Second)
+	for epoch := range int64(4) {
+		before := s.asks
+		s.publish(1+epoch, false, 1)
+		if s.run(10 * time.Second); s.asks-before > textHolders {
+			t.Errorf("%d asks in one epoch", s.asks-before)
+		}
 	}
-	if s.asks > 25 || len(s.plan.event(24).Samples) != 3 {
-		t.Errorf("%d asks, and the texts %q", s.asks, s.plan.event(24).Samples)
+	if s.asks != 40 {
+		t.Errorf("%d asks of 40 holders without new reports", s.asks)
+	}
+	s.want(5, 1)
+	if s.run(10 * time.Second); s.asks == 40 {
+		t.Error("new reports brought no question")
 	}
 }
 
@@ -103,7 +115,7 @@ func TestOneLinkServesFirstPhotosInRankOrderBeforeAnyOther(t *testing.T) {
 	for level := 1; level <= 3; level++ {
 		for _, e := range top(5) {
 			s.await(5*time.Second, level, e)
-			if got, want := len(s.stored), 5*(level-1)+int(e)+1; got > want+1 {
+			if got, want := s.stored(), 5*(level-1)+int(e)+1; got > want+1 {
 				t.Fatalf("shot %d of event %d came as number %d, want %d", level, e, got, want)
 			}
 		}
@@ -194,34 +206,49 @@ func TestBadHoldersDoNotKeepPhotosAway(t *testing.T) {
 	}
 }
 
-func TestMergeAndSplit(t *testing.T) {
+func TestLateEventsGetAFirstPhotoAheadOfExtraOnes(t *testing.T) {
+	s := newSim(t, 1, uplink(64))
+	for _, e := range top(8) {
+		s.giveNew(0, e, 3)
+	}
+	s.step()
+	s.want(300, top(5)...)
+	s.publish(4, false, 6)
+	s.publish(3, true, 7)
+	s.await(time.Minute, 1, 7)
+	if s.stored() > 5+2 || len(s.shots(6)) > 0 || len(simRanking{sim: s}.Texts(7)) == 0 {
+		t.Errorf("it came as number %d, or after another past event's, or without texts", s.stored())
+	}
+}
+
+func TestPhotosAreRenewedBeforeTheyFade(t *testing.T) {
 	s := newSim(t, 1, uplink(512))
-	s.giveNew(0, 1, 1)
-	s.giveNew(0, 2, 3)
-	s.want(1, 1, 2)
-	s.run(10 * time.Second)
-	own, other := s.shots(1), s.shots(2)
-
-	s.plan.reshape(2, []uint64{1, 2}, []uint64{1})
+	s.giveNew(0, 1, 5)
+	s.want(1, 1)
+	s.await(10*time.Second, 3, 1)
+	before := s.shots(1)
+	s.faded = s.seq
+	s.giveNew(0, 1, 5)
 	s.want(2, 1)
-	merged := s.shots(1)
-	if !slices.Equal(merged, slices.Concat(own, other[:2])) || !slices.Equal(s.shots(2), other) {
-		t.Fatalf("after the merge: %v and %v", merged, s.shots(2))
+	s.run(time.Minute)
+	next := s.showing(simRanking{s, ranking.Cuts{Earlier: []uint64{s.faded}}}, 1)
+	if !slices.Equal(s.shots(1), before) || len(next.photos) != 3 || s.stored() != 6 {
+		t.Errorf("%v became %v, and the next ranking has %d of %d", before, s.shots(1), len(next.photos), s.stored())
 	}
+}
 
-	s.give(0, 3, s.cloudlets[0].offers[2]...)
-	s.plan.reshape(3, []uint64{1}, []uint64{1, 3})
-	s.want(3, 1, 3)
-	s.run(10 * time.Second)
-	if !slices.Equal(s.shots(1), own) || len(s.shots(3)) != 3 {
-		t.Errorf("after the split: %v and %v", s.shots(1), s.shots(3))
+func TestSplitFetchesNoPreviewAgain(t *testing.T) {
+	s := newSim(t, 1, uplink(512))
+	s.giveNew(0, 1, 5)
+	s.want(1, 1)
+	s.await(10*time.Second, 3, 1)
+	offers := s.cloudlets[0].offers
+	offers[1], offers[2] = offers[1][2:], offers[1][:2]
+	s.want(2, 1, 2)
+	if len(s.shots(1)) != 1 || len(s.shots(2)) != 2 {
+		t.Errorf("at once the parts show %v and %v", s.shots(1), s.shots(2))
 	}
-	if got := s.plan.event(1).shotsAt(1); !slices.Equal(got, own) {
-		t.Errorf("the ranking before the merge shows %v", got)
-	}
-	if got := s.plan.event(1).shotsAt(2); !slices.Equal(got, merged) {
-		t.Errorf("the ranking before the split shows %v", got)
-	}
+	s.await(10*time.Second, 3, 1)
 	s.checkNothingRepeated()
 }
 
@@ -237,10 +264,9 @@ func TestRandomFaults(t *testing.T) {
 				s.give(s.random.IntN(6), e, o)
 			}
 		}
-		disk := map[uint64]record{}
 		for epoch := range int64(40) {
 			before := slices.Clone(s.shots(0))
-			s.randomFault(epoch, disk)
+			s.randomFault(epoch)
 			s.run(time.Duration(s.random.IntN(1500)) * time.Millisecond)
 			if after := s.shots(0); len(after) < len(before) || !slices.Equal(after[:len(before)], before) {
 				t.Fatalf("seed %d: %v became %v", seed, before, after)
@@ -259,7 +285,7 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
-func (s *sim) randomFault(epoch int64, disk map[uint64]record) {
+func (s *sim) randomFault(epoch int64) {
 	c := s.cloudlets[s.random.IntN(len(s.cloudlets))]
 	switch s.random.IntN(7) {
 	case 0:
@@ -269,10 +295,7 @@ func (s *sim) randomFault(epoch int64, disk map[uint64]record) {
 	case 2:
 		s.breakStreams(c)
 	case 3:
-		for id, r := range s.plan.changes() {
-			disk[id] = r
-		}
-		s.boot(disk)
+		s.boot()
 	default:
 		first := uint64(s.random.IntN(6))
 		s.want(epoch-int64(s.random.IntN(5)), first, first+1, first+2)
@@ -286,19 +309,13 @@ func TestMemoryIsBoundedAsEventsComeAndGo(t *testing.T) {
 		s.want(int64(e), e)
 		s.step()
 	}
-	searching := 0
-	for _, e := range s.plan.events {
-		if e.visits != nil {
-			searching++
-		}
-	}
-	if searching > maxOlder+1 {
+	if searching := len(s.plan.searches()); searching > maxPast+1 {
 		t.Errorf("%d events are still searched for", searching)
 	}
 
-	e := s.plan.event(499)
+	e := s.plan.current[0]
 	for range 100 {
-		e.addOffer(offer{s.newPhoto(), "p0"})
+		e.addOffer(offer{s.newPhoto(), s.plan.holders["p0"]})
 	}
 	if len(e.offers) > 2*photo.PerEvent {
 		t.Errorf("%d offers of one holder are kept", len(e.offers))

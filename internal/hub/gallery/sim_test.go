@@ -9,8 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/base/entries"
+	"crest/internal/hub/ledger"
 	"crest/internal/model/config"
+	"crest/internal/model/ranking"
 	"crest/internal/photo"
+	"crest/internal/step/tally"
 )
 
 const simStep = 50 * time.Millisecond
@@ -23,8 +27,16 @@ type sim struct {
 	now       time.Time
 	cloudlets []*simCloudlet
 	byID      map[string]*simCloudlet
-	// stored are the previews on the hub's disk.
-	stored map[photo.ID]bool
+	// The hub's disk: how much it has of each preview, which of those are damaged, and the ledger.
+	held    map[photo.ID]int
+	damaged map[photo.ID]bool
+	items   []*ledger.Item
+	hidden  []photo.Shot
+	// cut is every cloudlet's in the next ranking, and faded the last report that it is the last to count.
+	cut, faded uint64
+	// texts gives the event of each seq that is a text.
+	texts map[uint64]uint64
+	seq   uint64
 	// Traffic so far: asks, and the bytes of each preview.
 	asks int
 	sent map[photo.ID]int
@@ -51,13 +63,13 @@ type simWork struct {
 
 func newSim(t testing.TB, seed uint64, uplinks ...config.Uplink) *sim {
 	s := &sim{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(0, 0),
-		byID: map[string]*simCloudlet{}, stored: map[photo.ID]bool{}, sent: map[photo.ID]int{}}
+		byID: map[string]*simCloudlet{}, held: map[photo.ID]int{}, damaged: map[photo.ID]bool{}, texts: map[uint64]uint64{}, sent: map[photo.ID]int{}}
 	for i, u := range uplinks {
 		c := &simCloudlet{Enrolled: config.Enrolled{ID: fmt.Sprint("p", i), Uplink: u},
 			offers: map[uint64][]photo.Offer{}, kbps: u.Kbps, allowance: int(u.BudgetBytes)}
 		s.cloudlets, s.byID[c.ID] = append(s.cloudlets, c), c
 	}
-	s.boot(nil)
+	s.boot()
 	return s
 }
 
@@ -69,13 +81,13 @@ func uplinks(n int, kbps float64) []config.Uplink {
 	return slices.Repeat([]config.Uplink{uplink(kbps)}, n)
 }
 
-// boot starts the hub from records, and connects every cloudlet.
-func (s *sim) boot(records map[uint64]record) {
+// boot starts the hub from its disk, and connects every cloudlet.
+func (s *sim) boot() {
 	var enrolled []config.Enrolled
 	for _, c := range s.cloudlets {
 		enrolled = append(enrolled, c.Enrolled)
 	}
-	s.plan = newPlan(enrolled, records)
+	s.plan = newPlan(enrolled, func(id photo.ID) int { return s.held[id] })
 	for _, c := range s.cloudlets {
 		s.setOnline(c, true)
 	}
@@ -91,6 +103,8 @@ func (s *sim) newPhoto() photo.Offer { return s.photoLike(s.random.Uint64()) }
 
 func (s *sim) photoLike(look uint64) photo.Offer {
 	o := photo.Offer{Shot: photo.Shot{Look: look}, Size: 11_000}
+	s.seq++
+	o.Seq = s.seq
 	binary.BigEndian.PutUint64(o.ID[:], s.random.Uint64())
 	return o
 }
@@ -106,8 +120,64 @@ func (s *sim) giveNew(cloudlet int, event uint64, n int) {
 	}
 }
 
-// want ranks events, with every cloudlet a holder of each.
-func (s *sim) want(epoch int64, events ...uint64) { s.plan.want(s.now, epoch, s.wanted(events...)) }
+// simRanking counts an item for the event that its cloudlet has it under.
+type simRanking struct {
+	*sim
+	cuts ranking.Cuts
+}
+
+func (r simRanking) Cuts(string) ranking.Cuts   { return r.cuts }
+func (simRanking) Scheme() (entries.Set, error) { return nil, nil }
+
+func (r simRanking) Photos(event uint64) []*ledger.Item {
+	return slices.DeleteFunc(slices.Clone(r.items), func(item *ledger.Item) bool {
+		return item.Photo == nil || item.Seq <= tally.Start(r.cuts) || slices.Contains(r.hidden, item.Photo.Shot) ||
+			!slices.Contains(r.byID[item.Cloudlet].offers[event], *item.Photo)
+	})
+}
+
+func (r simRanking) Texts(event uint64) []*ledger.Item {
+	return slices.DeleteFunc(slices.Clone(r.items), func(item *ledger.Item) bool {
+		of, isText := r.texts[item.Seq]
+		return !isText || of != event
+	})
+}
+
+func (s *sim) showing(m members, event uint64) showing {
+	first := func(items []*ledger.Item) []*ledger.Item {
+		items = slices.CompactFunc(items, func(a, b *ledger.Item) bool { return a.Photo != nil && a.Photo.ID == b.Photo.ID })
+		return items[:min(len(items), photo.PerEvent)]
+	}
+	lasting := slices.DeleteFunc(m.Photos(event), func(item *ledger.Item) bool { return item.Seq <= fadesThrough(m.Cuts("")) })
+	return showing{first(m.Photos(event)), first(lasting), first(m.Texts(event))}
+}
+
+// commit does what the leader does with a batch.
+func (s *sim) commit() {
+	s.items, s.plan.batch, s.plan.hidden = append(s.items, s.plan.batch...), nil, s.hidden
+	for _, search := range slices.Concat(s.plan.current, s.plan.past) {
+		search.update(s.now, s.showing(search.members, search.event))
+	}
+}
+
+// want ranks events, with every cloudlet a holder of each, and new reports at all of them.
+func (s *sim) want(epoch int64, events ...uint64) {
+	s.cut++
+	s.publish(epoch, false, events...)
+}
+
+func (s *sim) publish(epoch int64, late bool, events ...uint64) {
+	m := simRanking{s, ranking.Cuts{Cut: 1<<32 + s.cut, Earlier: []uint64{s.faded, 0}}}
+	var all []ranked
+	for _, w := range s.wanted(events...) {
+		all = append(all, ranked{w, s.showing(m, w.Event), late})
+	}
+	s.plan.want(s.now, &counted{epoch: epoch, members: m}, all)
+}
+
+func (s *sim) expect(epoch int64, events ...uint64) {
+	s.plan.expect(s.now, &counted{epoch: epoch}, s.wanted(events...))
+}
 
 func (s *sim) wanted(events ...uint64) []Wanted {
 	var holders []string
@@ -121,7 +191,20 @@ func (s *sim) wanted(events ...uint64) []Wanted {
 	return ranked
 }
 
-func (s *sim) shots(event uint64) []photo.Shot { return s.plan.event(event).Shots }
+func (s *sim) shots(event uint64) (shots []photo.Shot) {
+	for _, item := range s.showing(simRanking{sim: s}, event).photos {
+		shots = append(shots, item.Photo.Shot)
+	}
+	return shots
+}
+
+// stored counts the whole previews on the hub's disk.
+func (s *sim) stored() (n int) {
+	for _, size := range s.held {
+		n += size / 11_000
+	}
+	return n
+}
 
 // await runs until each event has n shots, which must take no longer than limit.
 func (s *sim) await(limit time.Duration, n int, events ...uint64) time.Duration {
@@ -150,11 +233,7 @@ func (s *sim) step() {
 		s.request(a.holder, simWork{ask: a})
 	}
 	for _, t := range orders.starts {
-		if s.stored[t.offer.ID] {
-			s.plan.delivered(s.now, t, t.offer.Shot)
-		} else {
-			s.request(t.holder, simWork{transfer: t, offset: len(t.head)})
-		}
+		s.request(t.holder, simWork{transfer: t, offset: s.held[t.ID]})
 	}
 	for _, t := range orders.stops {
 		c := s.byID[t.holder.id]
@@ -163,6 +242,9 @@ func (s *sim) step() {
 	s.now = s.now.Add(simStep)
 	for _, c := range s.cloudlets {
 		s.serve(c)
+	}
+	if len(s.plan.batch) > 0 {
+		s.commit()
 	}
 }
 
@@ -207,37 +289,38 @@ func (s *sim) answer(c *simCloudlet, a *ask) {
 		var answer photo.Answer
 		for _, worst := range []photo.Likeness{photo.Different, photo.Alike} {
 			for _, o := range c.offers[q.Event] {
-				if len(answer.Offers) < q.Photos && o.Among(q.Have) == worst {
+				if len(answer.Offers) < q.Photos && o.Among(q.Have) == worst && o.Seq > q.PhotosAfter {
 					answer.Offers = append(answer.Offers, o)
 					answer.More = len(answer.Offers) == q.Photos
 				}
 			}
 		}
-		for i := range q.Texts {
-			answer.Texts = append(answer.Texts, Sample{Text: fmt.Sprint("text ", i, " of ", q.Event)})
+		if len(simRanking{sim: s}.Texts(q.Event)) == 0 {
+			for range q.Texts {
+				s.seq++
+				s.texts[s.seq] = q.Event
+				answer.Texts = append(answer.Texts, photo.Report{Seq: s.seq})
+			}
 		}
-		s.plan.answered(a, answer)
+		s.plan.answered(s.now, a, answer)
 	}
 }
 
 func (s *sim) send(c *simCloudlet, w *simWork, share int) (done bool) {
 	t := w.transfer
-	n := min(share, c.allowance, t.offer.Size-w.offset)
+	n := min(share, c.allowance, t.Size-w.offset)
 	c.allowance, w.offset = c.allowance-n, w.offset+n
-	s.sent[t.offer.ID] += n
-	chunk := make([]byte, n)
-	if c.garbles && n > 0 {
-		chunk[0] = 1
-	}
-	s.plan.received(s.now, t, chunk)
+	s.sent[t.ID] += n
+	s.held[t.ID], s.damaged[t.ID] = w.offset, s.damaged[t.ID] || c.garbles && n > 0
+	s.plan.received(s.now, t, n)
 	switch {
-	case w.offset < t.offer.Size:
+	case w.offset < t.Size:
 		return false
-	case slices.Contains(s.plan.partial[t.offer.ID], 1):
+	case s.damaged[t.ID]:
+		s.held[t.ID], s.damaged[t.ID] = 0, false
 		s.plan.failed(s.now, t, photo.ErrBadPreview)
 	default:
-		s.stored[t.offer.ID] = true
-		s.plan.delivered(s.now, t, t.offer.Shot)
+		s.plan.delivered(s.now, t, &ledger.Item{Cloudlet: c.ID, Report: photo.Report{Seq: t.Seq}, Photo: &t.Offer})
 	}
 	return true
 }

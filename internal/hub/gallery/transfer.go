@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/hub/ledger"
 	"crest/internal/photo"
 )
 
@@ -20,10 +21,9 @@ var errAbsent = errors.New("the cloudlet no longer has the photo")
 
 // transfer is the fetching of one preview from one holder.
 type transfer struct {
-	offer  offer
-	holder *holder
-	// head is what had arrived before the transfer started.
-	head []byte
+	offer
+	// resumed is true if some bytes had arrived before the transfer started.
+	resumed bool
 	// load is what the holder had to send at the start, this preview included.
 	load           int
 	started, heard time.Time
@@ -35,7 +35,7 @@ func (t *transfer) lags(now time.Time) bool {
 
 func (p *plan) transferOf(id photo.ID) *transfer {
 	for _, t := range p.transfers {
-		if t.offer.ID == id {
+		if t.ID == id {
 			return t
 		}
 	}
@@ -50,7 +50,7 @@ func (p *plan) reviewTransfers(now time.Time) {
 		h.queued, h.stalled = 0, false
 	}
 	for _, t := range slices.Clone(p.transfers) {
-		if len(p.awaiting(t.offer.ID)) == 0 || p.hush.holds(now) {
+		if len(p.awaiting(t.ID)) == 0 || p.pause.holdsLinks(now) {
 			p.stop(t)
 			continue
 		}
@@ -62,9 +62,9 @@ func (p *plan) reviewTransfers(now time.Time) {
 	}
 }
 
-// awaiting gives the wanted events that were offered a preview and lack it.
-func (p *plan) awaiting(id photo.ID) []*event {
-	return slices.DeleteFunc(p.wanted(), func(e *event) bool { return !e.wasOffered(id) })
+// awaiting gives the searches that were offered a preview and lack it.
+func (p *plan) awaiting(id photo.ID) []*search {
+	return slices.DeleteFunc(p.searches(), func(s *search) bool { return !s.wasOffered(id) })
 }
 
 // start fetches the rest of a preview, in place of any holder that lags with it.
@@ -73,8 +73,7 @@ func (p *plan) start(now time.Time, o offer) {
 		p.stop(lagging)
 		lagging.holder.failed(now)
 	}
-	h := p.holders[o.Holder]
-	t := &transfer{o, h, slices.Clone(p.partial[o.ID]), h.queued + p.remaining(o), now, now}
+	t := &transfer{o, p.held(o.ID) > 0, o.holder.queued + p.remaining(o), now, now}
 	p.transfers = append(p.transfers, t)
 	p.orders.starts = append(p.orders.starts, t)
 }
@@ -94,41 +93,28 @@ func (p *plan) end(t *transfer) bool {
 	return i >= 0
 }
 
-// received takes in a transfer's next bytes.
-func (p *plan) received(now time.Time, t *transfer, chunk []byte) {
-	if !slices.Contains(p.transfers, t) {
-		return
-	}
+// received takes in the number of a transfer's next bytes.
+func (p *plan) received(now time.Time, t *transfer, n int) {
 	t.heard = now
-	t.holder.spent += len(chunk)
-	p.partial[t.offer.ID] = append(p.partial[t.offer.ID], chunk...)
-	for _, e := range p.awaiting(t.offer.ID) {
-		p.touch(e)
-	}
+	t.holder.spent += n
 }
 
-// delivered takes in a preview that is checked and stored. Its look is the
-// hub's own finding, and replaces what holders claimed.
-func (p *plan) delivered(now time.Time, t *transfer, s photo.Shot) {
+// delivered takes in a preview that is checked and stored, with its report.
+func (p *plan) delivered(now time.Time, t *transfer, item *ledger.Item) {
 	if p.end(t) && t.heard.After(t.started) {
 		t.holder.timed(t.load, now.Sub(t.started))
 		t.holder.rest = 0
 	}
-	if other := p.transferOf(s.ID); other != nil {
+	if other := p.transferOf(t.ID); other != nil {
 		p.stop(other)
 	}
-	delete(p.partial, s.ID)
-	for _, e := range p.awaiting(s.ID) {
-		for i := range e.offers {
-			if e.offers[i].ID == s.ID {
-				e.offers[i].Shot = s
-			}
+	for _, s := range p.awaiting(t.ID) {
+		// Another event may have the same photo from another report, and must fetch that.
+		if slices.Contains(s.offers, t.offer) {
+			s.try(item.Photo.Shot)
 		}
-		if e.welcomes(s, e.visible()) {
-			e.show(s, offer{photo.Offer{Shot: s, Source: t.offer.Source}, t.holder.id})
-		}
-		p.touch(e)
 	}
+	p.record(now, item)
 }
 
 // failed takes in a transfer that ended without its preview.
@@ -137,15 +123,10 @@ func (p *plan) failed(now time.Time, t *transfer, err error) {
 		return
 	}
 	t.holder.failed(now)
-	damaged := errors.Is(err, photo.ErrBadPreview)
-	if damaged {
-		delete(p.partial, t.offer.ID)
-	}
 	// Damage may be an earlier holder's doing, unless this one sent every byte.
-	if errors.Is(err, errAbsent) || damaged && len(t.head) == 0 {
-		for _, e := range p.awaiting(t.offer.ID) {
-			e.offers = slices.DeleteFunc(e.offers, func(o offer) bool { return o.ID == t.offer.ID && o.Holder == t.holder.id })
-			p.touch(e)
+	if errors.Is(err, errAbsent) || errors.Is(err, photo.ErrBadPreview) && !t.resumed {
+		for _, s := range p.awaiting(t.ID) {
+			s.offers = slices.DeleteFunc(s.offers, func(o offer) bool { return o.ID == t.ID && o.holder == t.holder })
 		}
 	}
 }

@@ -31,6 +31,14 @@ func (l *Ledger) Hidden(id string) bool {
 	return l.mem.hidden[id]
 }
 
+// EverHidden reports whether a photo is hidden, or was.
+func (l *Ledger) EverHidden(id string) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	_, ever := l.mem.hidden[id]
+	return ever
+}
+
 // Hidings returns each time that a photo was hidden or shown again, oldest first.
 func (l *Ledger) Hidings() []Hiding { return orEmpty(slices.Clip(l.view().hidings)) }
 

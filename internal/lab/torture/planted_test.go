@@ -78,7 +78,7 @@ var plants = []plant{
 	},
 	{
 		name: "an event shows its neighbour's photos", file: "hub/api/rankings.go",
-		edits:  [][2]string{{"PhotosAt(epoch, uint64(id))", "PhotosAt(epoch, uint64(id)+1)"}},
+		edits:  [][2]string{{"PhotosIn(r, uint64(id))", "PhotosIn(r, uint64(id)+1)"}},
 		breaks: history.Pictured,
 	},
 	{

@@ -3,10 +3,12 @@ package apitest
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/hub/gallery"
+	"crest/internal/model/ranking"
 	"crest/internal/photo/phototest"
 )
 
@@ -58,8 +60,8 @@ func (s *Shelf) Photos(event uint64) []string {
 	return slices.Clone(s.photos[event])
 }
 
-// PhotosAt is as in api.Gallery.
-func (s *Shelf) PhotosAt(_ int64, event uint64) []string { return s.Photos(event) }
+// PhotosIn is as in api.Gallery.
+func (s *Shelf) PhotosIn(_ *ranking.Ranking, event uint64) []string { return s.Photos(event) }
 
 // Samples is as in api.Gallery.
 func (s *Shelf) Samples(event uint64) []gallery.Sample {
@@ -75,7 +77,7 @@ func (s *Shelf) Preview(id string) ([]byte, string, error) {
 }
 
 // RequestFull is as in api.Gallery. The photo stays on its way until SetFull.
-func (s *Shelf) RequestFull(id string) error {
+func (s *Shelf) RequestFull(id string, _ time.Time) error {
 	state, err := s.state(id)
 	if state == gallery.None {
 		s.SetFull(id, gallery.Fetching)

@@ -18,9 +18,9 @@ const cachedPreviews = 256
 
 var errGone = errors.New("the cloudlet no longer has the photo")
 
-// darkroom makes previews one at a time, which bounds their memory and leaves
+// renderer makes previews one at a time, which bounds their memory and leaves
 // a core for reports and rankings.
-type darkroom struct {
+type renderer struct {
 	reports reports
 	busy    chan struct{}
 	// cache holds nil for a photo that cannot be decoded.
@@ -42,17 +42,17 @@ func (e *enlargement) serves(s photo.Slice) bool {
 	return e != nil && e.of == s.Shot && e.target == s.FullTarget
 }
 
-func newDarkroom(r reports) *darkroom {
+func newRenderer(r reports) *renderer {
 	cache, _ := lru.New[photo.Source, *photo.Preview](cachedPreviews) // fails only for a size below 1
-	return &darkroom{reports: r, busy: make(chan struct{}, 1), cache: cache}
+	return &renderer{reports: r, busy: make(chan struct{}, 1), cache: cache}
 }
 
 // ready tells whether get would return at once.
-func (d *darkroom) ready(source photo.Source) bool { return d.cache.Contains(source) }
+func (r *renderer) ready(source photo.Source) bool { return r.cache.Contains(source) }
 
 // made gives the cached previews of the reports, which are newest first.
-func (d *darkroom) made(members []uint64, target int) []photo.Source {
-	sources := slices.DeleteFunc(d.cache.Keys(), func(s photo.Source) bool {
+func (r *renderer) made(members []uint64, target int) []photo.Source {
+	sources := slices.DeleteFunc(r.cache.Keys(), func(s photo.Source) bool {
 		_, member := slices.BinarySearchFunc(members, s.Seq, func(a, b uint64) int { return cmp.Compare(b, a) })
 		return !member || s.Target != target
 	})
@@ -60,44 +60,44 @@ func (d *darkroom) made(members []uint64, target int) []photo.Source {
 	return sources
 }
 
-func (d *darkroom) enter(ctx context.Context) bool {
+func (r *renderer) enter(ctx context.Context) bool {
 	select {
-	case d.busy <- struct{}{}:
+	case r.busy <- struct{}{}:
 		return true
 	case <-ctx.Done():
 		return false
 	}
 }
 
-func (d *darkroom) leave() { <-d.busy }
+func (r *renderer) leave() { <-r.busy }
 
 // get gives a photo's preview, or nil if there is none to be had.
-func (d *darkroom) get(ctx context.Context, source photo.Source) *photo.Preview {
-	if p, ok := d.cache.Get(source); ok {
+func (r *renderer) get(ctx context.Context, source photo.Source) *photo.Preview {
+	if p, ok := r.cache.Get(source); ok {
 		return p
 	}
-	if interrupt := d.interrupt.Load(); interrupt != nil {
+	if interrupt := r.interrupt.Load(); interrupt != nil {
 		(*interrupt)()
 	}
-	if !d.enter(ctx) {
+	if !r.enter(ctx) {
 		return nil
 	}
-	defer d.leave()
-	if p, ok := d.cache.Get(source); ok { // made during the wait
+	defer r.leave()
+	if p, ok := r.cache.Get(source); ok { // made during the wait
 		return p
 	}
-	p, err := d.develop(ctx, source)
+	p, err := r.render(ctx, source)
 	if err != nil && ctx.Err() == nil {
 		slog.Warn("skipped a photo; the original stays saved", "seq", source.Seq, "photo", source.Index, "error", err)
 	}
 	if err == nil || errors.Is(err, photo.ErrNotAnImage) || errors.Is(err, photo.ErrTooLarge) {
-		d.cache.Add(source, p)
+		r.cache.Add(source, p)
 	}
 	return p
 }
 
-func (d *darkroom) develop(ctx context.Context, source photo.Source) (*photo.Preview, error) {
-	original, err := d.reports.Photo(source.Seq, source.Index)
+func (r *renderer) render(ctx context.Context, source photo.Source) (*photo.Preview, error) {
+	original, err := r.reports.Photo(source.Seq, source.Index)
 	if err != nil {
 		return nil, err
 	}
@@ -106,33 +106,33 @@ func (d *darkroom) develop(ctx context.Context, source photo.Source) (*photo.Pre
 
 // enlarge gives the full-size photo that a slice is of. If a preview interrupts
 // it, the error is context.Canceled, and the hub asks again.
-func (d *darkroom) enlarge(ctx context.Context, s photo.Slice) (*enlargement, error) {
-	if e := d.enlarged.Load(); e.serves(s) {
+func (r *renderer) enlarge(ctx context.Context, s photo.Slice) (*enlargement, error) {
+	if e := r.enlarged.Load(); e.serves(s) {
 		return e, nil
 	}
-	preview := d.get(ctx, s.Source)
-	if ctx.Err() != nil || !d.enter(ctx) {
+	preview := r.get(ctx, s.Source)
+	if ctx.Err() != nil || !r.enter(ctx) {
 		return nil, ctx.Err()
 	}
-	defer d.leave()
-	if e := d.enlarged.Load(); e.serves(s) { // made during the wait
+	defer r.leave()
+	if e := r.enlarged.Load(); e.serves(s) { // made during the wait
 		return e, nil
 	}
 	if preview == nil || preview.Among([]photo.Shot{s.Shot}) == photo.Different {
 		return nil, errGone
 	}
-	original, err := d.reports.Photo(s.Seq, s.Index)
+	original, err := r.reports.Photo(s.Seq, s.Index)
 	if err != nil {
 		return nil, errGone
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d.interrupt.Store(&cancel)
+	r.interrupt.Store(&cancel)
 	data, err := photo.MakeFull(ctx, original, s.FullTarget)
 	if err != nil {
 		return nil, err
 	}
 	e := &enlargement{photo.Sheet{Sum: photo.Sum(data), Size: len(data)}, s.Shot, s.FullTarget, data}
-	d.enlarged.Store(e)
+	r.enlarged.Store(e)
 	return e, nil
 }

@@ -8,19 +8,19 @@ import (
 	"crest/internal/photo"
 )
 
-func TestLikelyEntrantsShowAPhotoOneQuestionAfterTheRanking(t *testing.T) {
+func TestLikelyEntrantsShowAPhotoWithTheRanking(t *testing.T) {
 	s := newSim(t, 1, uplinks(25, 64)...)
 	for _, e := range top(25) {
 		s.giveNew(int(e), e, 3)
 	}
 	s.step()
-	s.plan.expect(s.now, 1, s.wanted(top(25)...))
+	s.expect(1, top(25)...)
 	s.run(15 * time.Second)
-	if got := s.bytesSent(); got != 25*11_000 || len(s.plan.changes()) > 0 {
-		t.Fatalf("fetching ahead took %d bytes, and must save no record", got)
+	if got := s.bytesSent(); got != 25*11_000 {
+		t.Fatalf("fetching ahead took %d bytes", got)
 	}
 	s.want(1, top(25)...)
-	s.await(2*time.Second, 1, top(25)...) // less than one transfer takes on these links
+	s.await(0, 1, top(25)...)
 	s.await(20*time.Second, 3, top(25)...)
 	s.checkNothingRepeated()
 }
@@ -29,7 +29,7 @@ func TestWrongForecastShowsNothingWrong(t *testing.T) {
 	s := newSim(t, 1, uplink(512))
 	s.giveNew(0, 1, 1)
 	s.step()
-	s.plan.expect(s.now, 1, s.wanted(1))
+	s.expect(1, 1)
 	s.run(5 * time.Second)
 
 	// In the end the ID names another event.
@@ -37,8 +37,8 @@ func TestWrongForecastShowsNothingWrong(t *testing.T) {
 	s.cloudlets[0].offers[1] = []photo.Offer{right}
 	s.want(1, 1)
 	s.run(time.Minute)
-	if len(s.stored) != 2 || !slices.Equal(s.shots(1), []photo.Shot{right.Shot}) {
-		t.Errorf("of %d previews the event shows %v", len(s.stored), s.shots(1))
+	if s.stored() != 2 || !slices.Equal(s.shots(1), []photo.Shot{right.Shot}) {
+		t.Errorf("of %d previews the event shows %v", s.stored(), s.shots(1))
 	}
 }
 
@@ -48,17 +48,18 @@ func TestLinksAreIdleAtTheCutAndTransfersResume(t *testing.T) {
 		s.giveNew(0, 1, 3)
 		s.step()
 		s.want(1, 1)
-		s.plan.hush = hush{2, s.now.Add(6 * time.Second)}
-		s.run(6*time.Second - hushBefore + 2*simStep)
+		s.plan.pause = pause{s.now.Add(6 * time.Second), true}
+		s.run(6*time.Second - linksBefore + 2*simStep)
 		before := s.bytesSent()
-		s.run(hushBefore + time.Second)
+		s.run(linksBefore + time.Second)
 		if before == 0 || before%11_000 == 0 || s.bytesSent() != before {
-			t.Errorf("%s: %d bytes before the hush, and %d after it", name, before, s.bytesSent())
+			t.Errorf("%s: %d bytes before the pause, and %d after it", name, before, s.bytesSent())
 		}
 		if published {
 			s.want(2, 1)
+			s.plan.pause.cut = s.now.Add(time.Minute)
 			if s.step(); len(s.plan.transfers) == 0 {
-				t.Error("the ranking did not end the hush")
+				t.Error("the ranking did not end the pause")
 			}
 		}
 		s.await(30*time.Second, 3, 1)
@@ -96,9 +97,10 @@ func TestHiddenPhotoIsReplacedByOneThatLooksDifferent(t *testing.T) {
 	s.await(10*time.Second, 3, 1)
 	before := slices.Clone(s.shots(1))
 	s.give(0, 1, s.photoLike(before[0].Look^1))
-	s.plan.hidden = func(id photo.ID) bool { return id == before[0].ID }
+	s.hidden = before[:1]
+	s.commit()
 	s.run(time.Minute)
-	if !slices.Equal(s.shots(1), before) {
+	if !slices.Equal(s.shots(1), before[1:]) {
 		t.Fatalf("a copy of the hidden photo took its place: %v", s.shots(1))
 	}
 
@@ -106,7 +108,7 @@ func TestHiddenPhotoIsReplacedByOneThatLooksDifferent(t *testing.T) {
 	s.give(0, 1, other, s.newPhoto())
 	s.want(2, 1)
 	s.run(time.Minute)
-	if !slices.Equal(s.shots(1), append(before, other.Shot)) {
+	if !slices.Equal(s.shots(1), append(before[1:], other.Shot)) {
 		t.Errorf("%v became %v", before, s.shots(1))
 	}
 }
@@ -118,11 +120,11 @@ func TestForecastsThatKeepFailingCostLittle(t *testing.T) {
 	}
 	s.step()
 	for epoch := range int64(10) {
-		s.plan.expect(s.now, epoch, s.wanted(top(250)[25*epoch:][:25]...))
+		s.expect(epoch, top(250)[25*epoch:][:25]...)
 		s.run(30 * time.Second)
 		s.want(epoch)
 	}
-	if got, want := len(s.stored), 25+9*minDrafts; got != want {
+	if got, want := s.stored(), 25+9*minForecasts; got != want {
 		t.Errorf("%d previews were fetched in vain, want %d", got, want)
 	}
 }

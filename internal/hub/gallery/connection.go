@@ -1,0 +1,182 @@
+package gallery
+
+import (
+	"bufio"
+	"context"
+	"log/slog"
+	"time"
+
+	"crest/internal/base/entries"
+	"crest/internal/hub/ledger"
+	"crest/internal/link"
+	"crest/internal/photo"
+)
+
+// giveUpAfter ends a request that is still open. The plan stops counting on it
+// long before; it is this long because a spent budget holds a reply for epochs.
+const giveUpAfter = 15 * time.Minute
+
+// connection is a cloudlet's current link.
+type connection struct {
+	open func(context.Context) (photo.Stream, error)
+	// ctx ends when the connection does, or is replaced.
+	ctx    context.Context
+	hangUp context.CancelFunc
+}
+
+// Connected makes the gallery use a cloudlet's new connection, until it ends. It never blocks.
+func (g *Gallery) Connected(c *link.Conn) {
+	// It may call before the hub has begun to rank, and so before Enrol.
+	for _, member := range g.ledger.Fleet() {
+		if member.ID == c.Peer() {
+			g.Enrol(member.Enrolled)
+		}
+	}
+	g.connected(c.Peer(), c.Done(), func(ctx context.Context) (photo.Stream, error) { return c.OpenBulk(ctx) })
+}
+
+func (g *Gallery) connected(peer string, done <-chan struct{}, open func(context.Context) (photo.Stream, error)) {
+	g.tell(func(time.Time) {
+		h := g.plan.holders[peer]
+		if h == nil || g.ctx.Err() != nil {
+			return
+		}
+		if old := g.connections[h]; old != nil {
+			old.hangUp()
+		}
+		c := &connection{open: open}
+		c.ctx, c.hangUp = context.WithCancel(g.ctx)
+		g.connections[h] = c
+		g.plan.setOnline(h, true)
+		g.workers.Go(func() { g.watchStock(h, c) })
+		g.workers.Go(func() { g.awaitEnd(h, c, done) })
+	})
+}
+
+func (g *Gallery) awaitEnd(h *holder, c *connection, done <-chan struct{}) {
+	select {
+	case <-done:
+	case <-c.ctx.Done():
+	}
+	g.tell(func(time.Time) {
+		if g.connections[h] == c {
+			delete(g.connections, h)
+			g.plan.setOnline(h, false)
+		}
+	})
+	c.hangUp()
+}
+
+// watchStock waits until the cloudlet has any photo. If the watch breaks, the
+// cloudlet counts as having some: needless questions only cost a few bytes.
+func (g *Gallery) watchStock(h *holder, c *connection) {
+	_ = c.exchange(c.ctx, photo.Watch{}, readPresent)
+	g.tell(func(time.Time) {
+		if g.connections[h] == c {
+			h.stocked = true
+		}
+	})
+}
+
+func (g *Gallery) ask(c *connection, a *ask) {
+	ctx, cancel := context.WithTimeout(c.ctx, giveUpAfter)
+	defer cancel()
+	for i, counted := range a.bases {
+		if scheme, err := counted.members.Scheme(); err == nil {
+			a.request.Questions[i].Basis = &photo.Basis{Cuts: counted.cuts(a.holder.id), Scheme: entries.Diff(nil, scheme)}
+		}
+	}
+	err := c.exchange(ctx, a.request, func(reply *bufio.Reader) error {
+		for range a.request.Questions {
+			answer, err := photo.ReadAnswer(reply)
+			if err != nil {
+				return err
+			}
+			g.tell(func(now time.Time) { g.plan.answered(now, a, answer) })
+		}
+		return nil
+	})
+	if err != nil {
+		g.tell(func(now time.Time) { g.plan.unanswered(now, a) })
+	}
+}
+
+func (g *Gallery) fetch(ctx context.Context, c *connection, t *transfer) {
+	item, err := g.download(ctx, c, t.holder.id, t.Offer, func(n int) {
+		g.tell(func(now time.Time) { g.plan.received(now, t, n) })
+	})
+	g.tell(func(now time.Time) {
+		delete(g.stops, t)
+		if err != nil {
+			g.plan.failed(now, t, err)
+		} else {
+			g.plan.delivered(now, t, item)
+		}
+	})
+}
+
+// download fetches a preview's report and the bytes that the hub lacks, and checks the whole.
+func (g *Gallery) download(ctx context.Context, c *connection, cloudlet string, o photo.Offer, progress func(n int)) (*ledger.Item, error) {
+	item, have := &ledger.Item{Cloudlet: cloudlet, Photo: &o}, min(g.files.size(o.ID), o.Size)
+	err := c.exchange(ctx, photo.Fetch{ID: o.ID, Source: o.Source, Offset: have}, func(reply *bufio.Reader) (err error) {
+		if err = readPresent(reply); err == nil {
+			item.Report, err = photo.ReadReport(reply)
+		}
+		for chunk := make([]byte, o.Size); err == nil && have < o.Size; {
+			var n int
+			n, err = reply.Read(chunk[have:])
+			if failure := g.files.write(o.ID, have, chunk[have:have+n]); failure != nil {
+				slog.Warn("cannot save a preview; check the hub's disk", "error", failure)
+				return failure
+			}
+			// After a lost packet, the last bytes come together with the stream's end.
+			if have += n; have == o.Size {
+				err = nil
+			}
+			if n > 0 {
+				progress(n)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	data, err := g.files.read(o.ID)
+	var preview *photo.Preview
+	if err == nil {
+		preview, err = photo.Parse(data)
+	}
+	if err != nil || item.Seq != o.Seq {
+		slog.Warn("discarded a preview that does not match its offer", "cloudlet", cloudlet, "photo", o.ID)
+		return nil, photo.ErrBadPreview
+	}
+	// These are the hub's own findings, and replace what the holder claimed.
+	o.Shot, o.Size = preview.Shot, len(data)
+	return item, nil
+}
+
+// exchange sends a request on a stream of its own, and has read take the reply.
+func (c *connection) exchange(ctx context.Context, request photo.Request, read func(*bufio.Reader) error) error {
+	s, err := c.open(ctx)
+	if err != nil {
+		return err
+	}
+	defer s.Abort()
+	defer context.AfterFunc(ctx, s.Abort)()
+	if err := photo.WriteRequest(s, request); err != nil {
+		return err
+	}
+	if err := s.Close(); err != nil {
+		return err
+	}
+	return read(bufio.NewReader(s))
+}
+
+func readPresent(reply *bufio.Reader) error {
+	status, err := reply.ReadByte()
+	if err == nil && status != photo.Present {
+		return errAbsent
+	}
+	return err
+}

@@ -1,0 +1,122 @@
+package gallery
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"crest/internal/hub/ledger"
+)
+
+const (
+	// A full-size photo comes in slices that take about sliceTime.
+	sliceTime = 4 * time.Second
+	minSlice  = 1000
+)
+
+// errand is what a holder sends while it has no preview to send: a slice of a
+// full-size photo, or a recorded preview whose bytes or report the hub lacks.
+// A preview from the same holder, or a cut, ends it early.
+type errand struct {
+	item *ledger.Item
+	// request is nil unless the errand is a slice.
+	request *ledger.FullRequest
+}
+
+// dueErrands gives the requests for full-size photos, oldest first, and then the previews, newest first.
+func (g *Gallery) dueErrands() (errands []errand) {
+	for _, r := range g.ledger.FullRequests() {
+		item := g.source(r.Photo)
+		if item != nil && r.Refusal == "" && (!r.Arrived || g.files.size(r.Sum) < r.Size) && !g.ledger.Hidden(r.Photo.String()) {
+			errands = append(errands, errand{item, &r})
+		}
+	}
+	for _, item := range slices.Backward(g.ledger.Photos()) {
+		fetched := func(other *ledger.Item) bool { return !other.Pinned() }
+		if !g.whole(item) || item.Pinned() && !slices.ContainsFunc(g.ledger.ItemsOf(item.Photo.ID), fetched) {
+			errands = append(errands, errand{item, nil})
+		}
+	}
+	return errands
+}
+
+func (g *Gallery) dispatchErrands() {
+	errands := g.dueErrands()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	for h, stop := range g.errands {
+		if g.plan.pause.holdsLinks(now) || h.queued > 0 {
+			stop()
+		}
+	}
+	g.plan.pinned = map[uint64][]*holder{}
+	for _, e := range errands {
+		h := g.plan.holders[e.item.Cloudlet]
+		if h == nil || e.request == nil && g.gone[e.item] {
+			continue
+		}
+		if event := e.item.Pin.Event; e.item.Pinned() && e.request == nil {
+			g.plan.pinned[event] = append(g.plan.pinned[event], h)
+		}
+		if g.errands[h] != nil || g.plan.pause.holdsStarts(now) || g.ctx.Err() != nil {
+			continue
+		}
+		if e.request == nil && g.plan.batch.holds(e.item.Photo.ID) {
+			continue
+		}
+		if room := h.errandRoom(now); room >= minSlice {
+			c := g.connections[h]
+			ctx, stop := context.WithTimeout(c.ctx, giveUpAfter)
+			g.errands[h] = stop
+			g.workers.Go(func() {
+				defer stop()
+				g.runErrand(ctx, c, h, e, room)
+			})
+		}
+	}
+}
+
+// errandRoom is how many bytes an errand may ask for now. It leaves previews
+// the link whenever they need it, and a share of the budget.
+func (h *holder) errandRoom(now time.Time) int {
+	if !h.usable(now) || h.queued > 0 || h.asking != nil {
+		return 0
+	}
+	share := h.uplink.BudgetBytes / 2
+	if h.uplink.BudgetBytes < tightBudget {
+		share = h.uplink.BudgetBytes / 8
+	}
+	return min(int(h.rate*sliceTime.Seconds()), int(share)-h.spentOnErrands)
+}
+
+func (g *Gallery) runErrand(ctx context.Context, c *connection, h *holder, e errand, room int) {
+	started := time.Now()
+	var again *ledger.Item
+	var received int
+	var err error
+	if e.request != nil {
+		received, err = g.fetchSlice(ctx, c, h, e, room)
+	} else {
+		again, err = g.download(ctx, c, h.id, *e.item.Photo, func(n int) { received += n })
+	}
+	g.tell(func(now time.Time) {
+		delete(g.errands, h)
+		h.spentOnErrands += received
+		switch {
+		case ctx.Err() != nil:
+		case errors.Is(err, errAbsent):
+			g.gone[e.item] = true
+		case err != nil:
+			h.failed(now)
+		case again != nil && e.item.Pinned():
+			h.spentOnErrands += again.Bytes()
+			g.plan.record(now, again)
+		case received == room && e.request != nil && e.request.Size > 0: // the first slice waits for the photo to be made
+			h.timed(room, now.Sub(started))
+			h.rest = 0
+		}
+	})
+	nudge(g.wakeErrands)
+}

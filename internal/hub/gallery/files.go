@@ -1,0 +1,125 @@
+package gallery
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"crest/internal/photo"
+)
+
+// sweepGap is how long a file may stay that nothing names, such as a part of a preview.
+const sweepGap = 30 * time.Minute
+
+var errGap = errors.New("the photo's earlier bytes are gone")
+
+// files holds photos of either size, or their first bytes, each in a file
+// named by the hash of the whole. Nothing is synced: a file that a power cut
+// has shortened or damaged fails its hash, and is fetched again.
+type files struct {
+	dir string
+	// writing is held during a change, and mu only to look at sizes.
+	writing sync.Mutex
+	mu      sync.RWMutex
+	sizes   map[photo.ID]int
+}
+
+func openFiles(dir string) (*files, error) {
+	f := &files{dir: filepath.Join(dir, "photos"), sizes: map[photo.ID]int{}}
+	if err := os.MkdirAll(f.dir, 0o700); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(f.dir)
+	for _, entry := range entries {
+		var id photo.ID
+		if info, err := entry.Info(); err == nil && id.UnmarshalText([]byte(entry.Name())) == nil {
+			f.sizes[id] = int(info.Size())
+		}
+	}
+	return f, err
+}
+
+func (f *files) path(id photo.ID) string { return filepath.Join(f.dir, id.String()) }
+
+// size tells how many of a photo's bytes are here. It does no I/O.
+func (f *files) size(id photo.ID) int {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.sizes[id]
+}
+
+// tail gives what is here of a photo, from an offset on.
+func (f *files) tail(id photo.ID, offset int) []byte {
+	if offset < 0 || offset >= f.size(id) {
+		return nil
+	}
+	data, _ := os.ReadFile(f.path(id))
+	return data[min(offset, len(data)):]
+}
+
+// read gives a whole photo. If the file is not that, it is deleted, and the error is photo.ErrBadPreview.
+func (f *files) read(id photo.ID) ([]byte, error) {
+	data, err := os.ReadFile(f.path(id))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if photo.Sum(data) != id {
+		f.remove(id)
+		return nil, photo.ErrBadPreview
+	}
+	return data, nil
+}
+
+// write adds a photo's bytes from an offset on, but for those that are here.
+func (f *files) write(id photo.ID, offset int, data []byte) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	size := f.size(id)
+	if offset > size {
+		return errGap
+	}
+	if offset+len(data) <= size {
+		return nil
+	}
+	file, err := os.OpenFile(f.path(id), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data[size-offset:], int64(size))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.sizes[id] = offset + len(data)
+	return nil
+}
+
+func (f *files) remove(id photo.ID) {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	_ = os.Remove(f.path(id)) // if it stays, it is written over
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.sizes, id)
+}
+
+// sweep deletes the files that are not named, and were last written before a time.
+func (f *files) sweep(named map[photo.ID]bool, before time.Time) {
+	f.mu.RLock()
+	ids := slices.Collect(maps.Keys(f.sizes))
+	f.mu.RUnlock()
+	for _, id := range ids {
+		if named[id] {
+			continue
+		}
+		if info, err := os.Stat(f.path(id)); err != nil || info.ModTime().Before(before) {
+			f.remove(id)
+		}
+	}
+}

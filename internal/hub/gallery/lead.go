@@ -1,0 +1,240 @@
+package gallery
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"crest/internal/base/entries"
+	"crest/internal/hub/ledger"
+	"crest/internal/model/ranking"
+	"crest/internal/photo"
+	"crest/internal/step/catalog"
+)
+
+const (
+	// Items are committed in batches, this far apart.
+	photoBatchGap = 100 * time.Millisecond
+	textBatchGap  = 500 * time.Millisecond
+	// A new leader looks at the last resumedChanges announcements for late events.
+	resumedChanges = 100
+)
+
+// Wanted is a ranked event, and the cloudlets with reports of it, heaviest first.
+type Wanted struct {
+	Event   uint64
+	Holders []string
+}
+
+// published is a ranking that the plan has yet to hear of.
+type published struct {
+	ranking *ranking.Ranking
+	scheme  entries.Digest
+	events  []Wanted
+}
+
+// Want names the events of a committed ranking, in rank order, and the scheme
+// that they were counted under. It never blocks.
+func (g *Gallery) Want(r *ranking.Ranking, scheme entries.Digest, events []Wanted) {
+	g.tell(func(time.Time) { g.published = append(g.published, published{r, scheme, events}) })
+	nudge(g.wakeLeader)
+}
+
+// Expect names the events that an epoch is likely to rank, ahead of its cut. It never blocks.
+func (g *Gallery) Expect(epoch int64, scheme entries.Digest, events []Wanted) {
+	g.tell(func(now time.Time) { g.plan.expect(now, &counted{epoch: epoch, scheme: scheme}, events) })
+}
+
+// Pause keeps photos out of the way of the next cut, which comes after wait and
+// ends an epoch of the given length. Call it again once that epoch is ranked.
+func (g *Gallery) Pause(wait, epoch time.Duration) {
+	g.tell(func(now time.Time) { g.plan.pause = pause{now.Add(wait), epoch >= shortestPaused} })
+}
+
+// Lead fetches from the cloudlets and writes to the ledger, until ctx ends. Only the leading hub calls it.
+func (g *Gallery) Lead(ctx context.Context) error {
+	var loops sync.WaitGroup
+	loops.Go(func() { repeat(ctx, tick, g.wakePlan, g.dispatch) })
+	g.importOld()
+	g.dispatchErrands()
+	loops.Go(func() { repeat(ctx, tick, g.wakeErrands, g.dispatchErrands) })
+	g.resume()
+	var committed time.Time
+	var followed <-chan struct{}
+	for ok := true; ok; ok = wait(ctx, photoBatchGap/2, g.wakeLeader, followed) {
+		batch := g.dueBatch(committed)
+		if len(batch) > 0 {
+			committed = time.Now()
+			if err := g.ledger.AddItems(batch); err != nil {
+				slog.Warn("cannot record photos and texts; they are fetched again", "error", err)
+			}
+		}
+		// Taken before reading, so that no change is missed.
+		if changed := g.ledger.Changed(); changed != followed || len(batch) > 0 {
+			followed = changed
+			g.follow(batch)
+		}
+		g.takePublished()
+	}
+	loops.Wait()
+	g.tell(func(time.Time) { g.plan.standDown(); g.published = nil })
+	return nil
+}
+
+// dueBatch gives the items to commit now. None goes while a ranking may be on its way to the ledger.
+func (g *Gallery) dueBatch(committed time.Time) []*ledger.Item {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now, gap := time.Now(), textBatchGap
+	if slices.ContainsFunc(g.plan.batch, func(item *ledger.Item) bool { return item.Photo != nil }) {
+		gap = photoBatchGap
+	}
+	if now.Sub(committed) < gap || g.plan.pause.holdsCommits(now) && now.Sub(g.plan.batchSince) < pauseAfter {
+		return nil
+	}
+	return slices.Clone(g.plan.batch)
+}
+
+// follow tells each search what the ledger now shows, a batch included.
+func (g *Gallery) follow(batch []*ledger.Item) {
+	var hidden []photo.Shot
+	for _, h := range g.ledger.Hidings() {
+		var id photo.ID
+		if id.UnmarshalText([]byte(h.Photo)) != nil || !g.ledger.Hidden(h.Photo) {
+			continue
+		}
+		if items := g.ledger.ItemsOf(id); len(items) > 0 {
+			hidden = append(hidden, items[0].Photo.Shot)
+		}
+	}
+	g.mu.Lock()
+	searches := slices.Concat(g.plan.current, g.plan.past)
+	g.mu.Unlock()
+	shown := make([]showing, len(searches))
+	for i, s := range searches {
+		shown[i] = g.showing(s.members, s.event) // only this goroutine changes either
+	}
+	g.tell(func(now time.Time) {
+		g.plan.hidden, g.plan.batch = hidden, g.plan.batch[len(batch):]
+		for i, s := range searches {
+			s.update(now, shown[i])
+		}
+	})
+}
+
+func (g *Gallery) showing(m members, event uint64) showing {
+	photos := slices.DeleteFunc(m.Photos(event), func(item *ledger.Item) bool { return g.ledger.Hidden(item.Photo.ID.String()) })
+	lasting := slices.DeleteFunc(slices.Clone(photos), func(item *ledger.Item) bool {
+		return item.Seq <= fadesThrough(m.Cuts(item.Cloudlet))
+	})
+	return showing{g.firstPhotos(photos), g.firstPhotos(lasting), g.newestTexts(m.Texts(event))}
+}
+
+// fadesThrough gives the last report that the next epoch's window will not hold,
+// or 0 if that is none of them, or all.
+func fadesThrough(cuts ranking.Cuts) uint64 {
+	if len(cuts.Earlier) < 2 {
+		return 0
+	}
+	return cuts.Earlier[len(cuts.Earlier)-2]
+}
+
+func (g *Gallery) takePublished() {
+	g.mu.Lock()
+	all := g.published
+	g.published = nil
+	g.mu.Unlock()
+	for _, p := range all {
+		m, err := g.members(p.ranking)
+		if err != nil {
+			slog.Warn("cannot fetch a ranking's photos", "epoch", p.ranking.Epoch, "error", err)
+			continue
+		}
+		var events []ranked
+		for _, w := range p.events {
+			events = append(events, ranked{w, g.showing(m, w.Event), announcesLate(p.ranking.Changes, w.Event)})
+		}
+		g.tell(func(now time.Time) { g.plan.want(now, &counted{p.ranking.Epoch, p.scheme, m}, events) })
+	}
+}
+
+func announcesLate(changes []ranking.Change, event uint64) bool {
+	return slices.ContainsFunc(changes, func(c ranking.Change) bool {
+		return c.Type == ranking.Belated && slices.Contains(c.To, catalog.ID(event).String())
+	})
+}
+
+// resume takes up the events that the last leader never got to: those without a
+// text, in the latest ranking or announced as late. Who holds them was known
+// only to that hub, so any producer may.
+func (g *Gallery) resume() {
+	latest := g.ledger.Latest()
+	if latest == nil {
+		return
+	}
+	g.resumeRanking(latest, nil)
+	changes := g.ledger.Changes(0)
+	for _, c := range changes[max(len(changes)-resumedChanges, 0):] {
+		if c.Type != ranking.Belated || c.Epoch == latest.Epoch {
+			continue
+		}
+		if past, err := g.ledger.Ranking(c.Epoch); err == nil {
+			g.resumeRanking(past, []ranking.Change{c})
+		}
+	}
+}
+
+func (g *Gallery) resumeRanking(r *ranking.Ranking, late []ranking.Change) {
+	m, err := g.members(r)
+	if err != nil {
+		return
+	}
+	var producers []string
+	for _, p := range r.Producers {
+		producers = append(producers, p.ID)
+	}
+	var events []ranked
+	for _, e := range r.Events {
+		id, _ := catalog.ParseID(e.ID)
+		if shown := g.showing(m, uint64(id)); len(shown.texts) == 0 && (late == nil || announcesLate(late, uint64(id))) {
+			events = append(events, ranked{Wanted{uint64(id), producers}, shown, late != nil})
+		}
+	}
+	if len(events) == 0 && late != nil {
+		return
+	}
+	scheme, err := m.Scheme()
+	if err != nil {
+		events = nil
+	}
+	g.tell(func(now time.Time) { g.plan.want(now, &counted{r.Epoch, scheme.Digest(), m}, events) })
+}
+
+func (g *Gallery) dispatch() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.ctx.Err() != nil {
+		return
+	}
+	orders := g.plan.next(time.Now())
+	for _, a := range orders.asks {
+		c := g.connections[a.holder]
+		g.workers.Go(func() { g.ask(c, a) })
+	}
+	for _, t := range orders.starts {
+		c := g.connections[t.holder]
+		ctx, stop := context.WithTimeout(c.ctx, giveUpAfter)
+		g.stops[t] = stop
+		g.workers.Go(func() {
+			defer stop()
+			g.fetch(ctx, c, t)
+		})
+	}
+	for _, t := range orders.stops {
+		if stop := g.stops[t]; stop != nil {
+			stop()
+		}
+	}
+}

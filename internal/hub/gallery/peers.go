@@ -1,0 +1,81 @@
+package gallery
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"crest/internal/hub/peers"
+	"crest/internal/photo"
+)
+
+const (
+	// A call names at most newestParts of the newest photos that a hub lacks, and
+	// as many others at random, so that those which nobody has keep none back.
+	newestParts = 128
+	// A reply ends once it holds replyBytes.
+	replyBytes = 4 << 20
+)
+
+// getParts gives what a hub has of each part, in order.
+const getParts peers.Method[[]part, [][]byte] = "/gallery/parts"
+
+// part is the rest of a photo.
+type part struct {
+	ID     photo.ID `json:"id"`
+	Offset int      `json:"offset"`
+}
+
+// Share has the gallery get the bytes that it lacks from the other hubs, and
+// give them theirs. Call it once, before any other method.
+func (g *Gallery) Share(network *peers.Network) {
+	g.shared = true
+	getParts.Serve(network, func(parts []part) (tails [][]byte, _ error) {
+		for size := 0; len(tails) < len(parts) && size < replyBytes; {
+			p := parts[len(tails)]
+			tail := g.files.tail(p.ID, p.Offset)
+			tails, size = append(tails, tail), size+len(tail)
+		}
+		return tails, nil
+	})
+	for _, hub := range network.Others {
+		g.workers.Go(func() {
+			for changed := g.ledger.Changed(); wait(g.ctx, tick, changed, nil); {
+				changed = g.ledger.Changed()
+				g.copyFrom(network, hub)
+			}
+		})
+	}
+}
+
+// copyFrom leaves what fails to the next time. Damage shows when a file is read.
+func (g *Gallery) copyFrom(network *peers.Network, hub string) {
+	parts := g.lackingParts()
+	if len(parts) == 0 {
+		return
+	}
+	tails, _ := getParts.Call(g.ctx, network, hub, parts)
+	for i, tail := range tails[:min(len(tails), len(parts))] {
+		_ = g.files.write(parts[i].ID, parts[i].Offset, tail)
+	}
+}
+
+func (g *Gallery) lackingParts() (parts []part) {
+	lacks := func(id photo.ID, size int) {
+		if have := g.files.size(id); have < size {
+			parts = append(parts, part{id, have})
+		}
+	}
+	for _, item := range slices.Backward(g.ledger.Photos()) {
+		lacks(item.Photo.ID, item.Photo.Size)
+	}
+	if older := parts[min(len(parts), newestParts):]; len(older) > newestParts {
+		rand.Shuffle(len(older), func(i, j int) { older[i], older[j] = older[j], older[i] })
+		parts = parts[:2*newestParts]
+	}
+	for _, r := range g.ledger.FullRequests() {
+		if r.Refusal == "" {
+			lacks(r.Sum, r.Size)
+		}
+	}
+	return parts
+}

@@ -1,0 +1,162 @@
+package gallery
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/hub/ledger"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/photo"
+	"crest/internal/step/catalog"
+)
+
+// catchUpWait is how long a hub waits for a preview that another may just have listed.
+const catchUpWait = time.Second
+
+// Sample is an excerpt of a report, who sent it, and when. All but Text may be unknown.
+type Sample struct {
+	Text     string    `json:"text"`
+	Cloudlet string    `json:"cloudlet,omitempty"`
+	Reporter string    `json:"reporter,omitempty"`
+	Received time.Time `json:"received,omitzero"`
+}
+
+// Photos is PhotosIn for the last ranking that lists an event.
+func (g *Gallery) Photos(event uint64) []string {
+	last, err := g.ledger.LastRanking(catalog.ID(event).String())
+	if err != nil {
+		return nil
+	}
+	return g.PhotosIn(last, event)
+}
+
+// PhotosIn gives the IDs of an event's previews in a ranking, in the order that
+// they arrived. Hidden ones are among them.
+func (g *Gallery) PhotosIn(r *ranking.Ranking, event uint64) (ids []string) {
+	m, err := g.members(r)
+	if err != nil {
+		return nil
+	}
+	for _, item := range g.firstPhotos(m.Photos(event)) {
+		if g.whole(item) {
+			ids = append(ids, item.Photo.ID.String())
+		}
+	}
+	return ids
+}
+
+// firstPhotos chooses the first that were recorded, so that a published ranking
+// only gains photos. One that has been hidden leaves its place to another for good.
+func (g *Gallery) firstPhotos(items []*ledger.Item) (chosen []*ledger.Item) {
+	places := photo.PerEvent
+	for _, item := range items {
+		same := func(other *ledger.Item) bool { return other.Photo.ID == item.Photo.ID }
+		if places == 0 || g.muted(item) || slices.ContainsFunc(chosen, same) {
+			continue
+		}
+		if chosen = append(chosen, item); !g.ledger.EverHidden(item.Photo.ID.String()) {
+			places--
+		}
+	}
+	return chosen
+}
+
+// Samples gives the newest different texts that the last ranking of an event counts for it.
+func (g *Gallery) Samples(event uint64) (samples []Sample) {
+	last, err := g.ledger.LastRanking(catalog.ID(event).String())
+	if err != nil {
+		return nil
+	}
+	m, err := g.members(last)
+	if err != nil {
+		return nil
+	}
+	for _, item := range g.newestTexts(m.Texts(event)) {
+		samples = append(samples, Sample{photo.Excerpt(item.Content.Text), item.Cloudlet, item.Content.Reporter, item.Received})
+	}
+	return samples
+}
+
+func (g *Gallery) newestTexts(items []*ledger.Item) (chosen []*ledger.Item) {
+	slices.SortStableFunc(items, func(a, b *ledger.Item) int { return b.Received.Compare(a.Received) })
+	seen := map[string]bool{"": true}
+	for _, item := range items {
+		if len(chosen) == photo.PerEvent {
+			break
+		}
+		if wording := photo.Wording(item.Content.Text); !seen[wording] && !g.muted(item) {
+			chosen, seen[wording] = append(chosen, item), true
+		}
+	}
+	return chosen
+}
+
+// mutes are the reporters whom a version of the rules mutes.
+type mutes struct {
+	rules     *rules.Rules
+	reporters []string // sorted
+}
+
+// muted reports whether an item's sender is muted now, whatever a ranking's own rules say.
+func (g *Gallery) muted(item *ledger.Item) bool {
+	if item.Pinned() && item.Photo != nil {
+		// Its sender is known once its report has been fetched.
+		fetched := slices.DeleteFunc(slices.Clone(g.ledger.ItemsOf(item.Photo.ID)), (*ledger.Item).Pinned)
+		return len(fetched) > 0 && !slices.ContainsFunc(fetched, func(other *ledger.Item) bool { return !g.muted(other) })
+	}
+	newest, _ := g.ledger.NewestRules()
+	m := g.mutes.Load()
+	if m == nil || m.rules != newest {
+		m = &mutes{newest, newest.Muted()}
+		g.mutes.Store(m)
+	}
+	_, muted := slices.BinarySearch(m.reporters, item.Content.Reporter)
+	return muted
+}
+
+func (g *Gallery) whole(item *ledger.Item) bool {
+	return g.files.size(item.Photo.ID) == item.Photo.Size
+}
+
+// source returns the newest item of a preview whose sender is not muted, or nil.
+func (g *Gallery) source(id photo.ID) *ledger.Item {
+	for _, item := range slices.Backward(g.ledger.ItemsOf(id)) {
+		if !g.muted(item) {
+			return item
+		}
+	}
+	return nil
+}
+
+// find returns an item of a preview that may be served, or ErrNotFound.
+func (g *Gallery) find(photoID string) (*ledger.Item, error) {
+	var id photo.ID
+	if id.UnmarshalText([]byte(photoID)) != nil {
+		return nil, ErrNotFound
+	}
+	for deadline := time.Now().Add(catchUpWait); ; {
+		item := g.source(id)
+		if item != nil && g.whole(item) {
+			return item, nil
+		}
+		muted := item == nil && len(g.ledger.ItemsOf(id)) > 0
+		if muted || !g.shared || time.Now().After(deadline) || !sleep.For(g.ctx, catchUpWait/50) {
+			return nil, ErrNotFound
+		}
+	}
+}
+
+// Preview gives the preview with an ID, or ErrNotFound.
+func (g *Gallery) Preview(id string) (data []byte, contentType string, err error) {
+	item, err := g.find(id)
+	if err != nil {
+		return nil, "", err
+	}
+	if data, err = g.files.read(item.Photo.ID); errors.Is(err, photo.ErrBadPreview) {
+		err = ErrNotFound
+	}
+	return data, photo.ContentType, err
+}

@@ -1,0 +1,176 @@
+package ledger
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"crest/internal/base/entries"
+	"crest/internal/model/ranking"
+	"crest/internal/step"
+	"crest/internal/step/tally"
+)
+
+// cachedMembers is how many rankings' Members are remembered.
+const cachedMembers = 16
+
+// Membership works out which events the ledger's items show under. It is safe for concurrent use.
+type Membership struct {
+	ledger  *Ledger
+	members *lru.Cache[uint64, *Members]
+}
+
+// Membership returns a Membership with an empty cache.
+func (l *Ledger) Membership() *Membership {
+	members, _ := lru.New[uint64, *Members](cachedMembers) // fails only for a size below 1
+	return &Membership{l, members}
+}
+
+// Members sorts items under the events of one ranking, by the code that scored
+// it. An item belongs to an event exactly if the ranking counts its report for
+// that event, so no merge, split, ruling or restore can leave it under another.
+type Members struct {
+	ledger *Ledger
+	step   *ranking.Step
+	// producers gives each one's index in the step.
+	producers map[string]int
+	// catalogEpoch is what pins go by.
+	catalogEpoch int64
+	// basis is worked out only once an item lies within the cuts.
+	basis func() (*step.Basis, error)
+
+	mu            sync.Mutex
+	photos, texts sorted
+	// withdrawn holds what the first withdrawals say of this ranking.
+	withdrawn   map[reportKey]bool
+	withdrawals int
+}
+
+type reportKey struct {
+	cloudlet string
+	seq      uint64
+}
+
+// sorted is the first items of a list, by event.
+type sorted struct {
+	count   int
+	byEvent map[uint64][]*Item
+}
+
+// Of returns the Members of a published ranking.
+func (s *Membership) Of(r *ranking.Ranking) (*Members, error) {
+	steps := s.ledger.stepsOf(r.Epoch)
+	if r.Revision < 1 || r.Revision > len(steps) {
+		return nil, fmt.Errorf("%w: epoch %d has no revision %d", ErrNotFound, r.Epoch, r.Revision)
+	}
+	index := steps[r.Revision-1]
+	if m, ok := s.members.Get(index); ok {
+		return m, nil
+	}
+	record, err := s.ledger.Step(index)
+	if err != nil {
+		return nil, err
+	}
+	m := &Members{ledger: s.ledger, step: record, producers: map[string]int{}, catalogEpoch: s.ledger.CatalogEpoch(r),
+		photos: sorted{byEvent: map[uint64][]*Item{}}, texts: sorted{byEvent: map[uint64][]*Item{}}, withdrawn: map[reportKey]bool{}}
+	for i, p := range record.Producers {
+		m.producers[p.ID] = i
+	}
+	m.basis = sync.OnceValues(func() (*step.Basis, error) {
+		b, err := s.ledger.Basis(record.Epoch, record.Revision)
+		if err != nil {
+			slog.Warn("a ranking goes without photos and texts", "epoch", record.Epoch, "revision", record.Revision, "error", err)
+		}
+		return b, err
+	})
+	if first, ok, _ := s.members.PeekOrAdd(index, m); ok {
+		return first, nil
+	}
+	return m, nil
+}
+
+// Cuts returns a producer's cuts in the ranking. They are zero unless it is listed.
+func (m *Members) Cuts(producer string) ranking.Cuts {
+	if i, listed := m.producers[producer]; listed {
+		return m.step.Producers[i].Cuts
+	}
+	return ranking.Cuts{}
+}
+
+// Scheme returns the entries of the scheme that the ranking was counted under.
+func (m *Members) Scheme() (entries.Set, error) {
+	b, err := m.basis()
+	if err != nil {
+		return nil, err
+	}
+	return b.Scheme.Entries, nil
+}
+
+// Photos returns an event's photos, in the order that they were recorded.
+func (m *Members) Photos(event uint64) []*Item {
+	now := m.ledger.view()
+	return m.of(event, &m.photos, now.photos.photos, &now)
+}
+
+// Texts returns an event's texts, in the order that they were recorded.
+func (m *Members) Texts(event uint64) []*Item {
+	now := m.ledger.view()
+	return m.of(event, &m.texts, now.photos.texts, &now)
+}
+
+func (m *Members) of(event uint64, s *sorted, list itemList, now *memory) []*Item {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, item := range list.after(&s.count) {
+		if id, counted := m.eventOf(item, now); counted {
+			s.byEvent[id] = append(s.byEvent[id], item)
+		}
+	}
+	for _, notice := range now.photos.withdrawals.after(&m.withdrawals) {
+		if m.inWindow(notice, now) && notice.WithdrawnAt <= m.Cuts(notice.Cloudlet).Cut {
+			m.withdrawn[reportKey{notice.Cloudlet, notice.Seq}] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(s.byEvent[event]), func(item *Item) bool { return m.withdrawn[reportKey{item.Cloudlet, item.Seq}] })
+}
+
+// after returns the items that follow the first count, and counts them too.
+func (l itemList) after(count *int) []*Item {
+	items := l.items[min(max(*count-l.dropped, 0), len(l.items)):]
+	*count = max(*count, l.dropped+len(l.items))
+	return items
+}
+
+// inWindow reports whether an item's report is of a listed producer, and within its cuts.
+func (m *Members) inWindow(item *Item, now *memory) bool {
+	cuts := m.Cuts(item.Cloudlet)
+	return tally.Start(cuts) < item.Seq && item.Seq <= cuts.Cut && item.Losses == now.lossesBefore(item.Cloudlet, m.step.Index)
+}
+
+// eventOf returns the event that the ranking counts an item's report for.
+func (m *Members) eventOf(item *Item, now *memory) (event uint64, counted bool) {
+	if old := m.step.Index <= now.photos.imported.Steps; old || item.Pinned() {
+		return item.Pin.Event, old && item.Pinned() && item.Pin.From <= m.catalogEpoch && m.catalogEpoch <= item.Pin.Through
+	}
+	if !m.inWindow(item, now) {
+		return 0, false
+	}
+	b, err := m.basis()
+	if err != nil {
+		return 0, false
+	}
+	site := b.Rules.Site(item.Cloudlet)
+	vote, heard := b.Readers[m.producers[item.Cloudlet]].Vote(item.Cloudlet, site, item.Seq, &item.Content)
+	if !heard {
+		return 0, false
+	}
+	window := tally.Window{Site: site, Cuts: m.Cuts(item.Cloudlet), Votes: []tally.Vote{vote}}
+	members := window.Members(b.Scheme)
+	if len(members) == 0 {
+		return 0, false
+	}
+	return uint64(b.Scheme.Events[members[0].Event].ID), true
+}
