@@ -1,11 +1,15 @@
 package cloudlet
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"crest/internal/base/entries"
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
+	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/photo"
 	"crest/internal/step/catalog"
@@ -37,5 +41,35 @@ func TestAnEventsReportsAreFoundOnlyUnderTheSchemeThatNamesIt(t *testing.T) {
 	}
 	if question.Through = 4; recent.find(question) != nil {
 		t.Error("a window with another cut was used")
+	}
+}
+
+func TestAPastEpochIsCountedAgainFromItsBasis(t *testing.T) {
+	log, err := store.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	for _, lat := range []float64{29.3, 29.3, 29.9, 29.3, 29.3} {
+		if _, _, err := log.Save(t.Context(), &report.Report{Text: "Fire", Location: &report.Location{Lat: lat, Lon: -90}}, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	fire := catalog.Event{ID: 7, Kind: "fire", Shape: []catalog.Disc{{Centre: geo.FromDegrees(29.3, -90), RadiusM: 160}}}
+	scheme, err := tally.NewScheme(rules.Default(), &catalog.Catalog{Events: []catalog.Event{fire}, LastID: 7}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	recent := recentCounts{log: log, producer: "p0", rules: rules.Default}
+	recent.add(300, scheme, &tally.Window{})
+	question := photo.Question{Epoch: 10, Scheme: scheme.Digest, Event: 7, Through: 4}
+	if _, counted := recent.members(t.Context(), question); counted {
+		t.Error("another epoch's count was used")
+	}
+	for _, basis := range []*photo.Basis{{Cuts: ranking.Cuts{Cut: 4, Earlier: []uint64{1}}, Scheme: entries.Diff(nil, scheme.Entries)}, nil} {
+		question.Basis = basis // the second time, the count is remembered
+		if seqs, _ := recent.members(t.Context(), question); !slices.Equal(seqs, []uint64{4, 2}) {
+			t.Errorf("the event has reports %v", seqs)
+		}
 	}
 }
