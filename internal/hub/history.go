@@ -1,10 +1,10 @@
 package hub
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +19,9 @@ const (
 	// A memo takes at most one part in memoShare of a link's budget over time, and one in memoBurst of an epoch's.
 	memoShare = 20
 	memoBurst = 4
+	// progressKeepers is about how many cloudlets are told of each new ID and announcement. One
+	// is enough to reveal a hub that was put back, witness and all, from an image.
+	progressKeepers = 6
 	// maxHeld is well above the one message that a cloudlet sends unasked.
 	maxHeld = 8
 )
@@ -39,10 +42,11 @@ type history struct {
 	heard sync.Map
 }
 
-// memo is one edition. signed is nil until the history has begun.
+// memo is one edition. It is empty until the history has begun.
 type memo struct {
-	text, signed []byte
-	replaced     chan struct{}
+	head
+	signed   []byte
+	replaced chan struct{}
 }
 
 // recall is the error that ends a hub's links when a cloudlet remembers more than the ledger.
@@ -74,8 +78,8 @@ func (h *history) run(ctx context.Context) error {
 
 func (h *history) update() {
 	reach, was := h.ledger.Reach(), h.current.Load()
-	if text := encodeMemo(reach); reach.Born != 0 && !bytes.Equal(text, was.text) {
-		h.current.Store(&memo{text, h.sign(text), make(chan struct{})})
+	if text := encodeMemo(reach); reach.Born != 0 && headOf(text) != was.head {
+		h.current.Store(&memo{headOf(text), h.sign(text), make(chan struct{})})
 		close(was.replaced)
 	}
 }
@@ -100,7 +104,7 @@ type exchange struct {
 	conn *link.Conn
 	// expected is the kind of message that the cloudlet owes, or 0.
 	expected byte
-	// holding keeps the rounds' messages in held, while the cloudlet may know of an older history.
+	// holding keeps the rounds' messages in held, while the cloudlet may know more than the ledger.
 	holding bool
 	held    [][]byte
 }
@@ -122,7 +126,7 @@ func (e *exchange) receive(ctx context.Context) ([]byte, error) {
 		case kind == 0 || kind != e.expected:
 			return nil, errors.Join(errOutOfTurn, e.conn.Close())
 		case kind == link.MemoHead:
-			e.takeHead(ctx, content)
+			e.takeHead(ctx, headOf(content))
 		default:
 			e.takeMemo(ctx, content)
 		}
@@ -132,25 +136,23 @@ func (e *exchange) receive(ctx context.Context) ([]byte, error) {
 	return msg, nil
 }
 
-func (e *exchange) takeHead(ctx context.Context, head []byte) {
-	ours := e.current.Load()
-	switch born := bornIn(head); {
-	case born == 0:
-		e.agree(ctx, nil)
-	case bytes.HasPrefix(ours.text, head):
-		e.agree(ctx, ours)
-	default:
-		e.expected, e.holding = link.MemoBody, born != bornIn(ours.text)
-		_ = e.conn.SendMemo(link.MemoAsk, nil) // a link that has ended fails the next Receive
+func (e *exchange) takeHead(ctx context.Context, theirs head) {
+	ours := e.current.Load().head
+	ahead := theirs.born != ours.born || theirs.progress > ours.progress
+	if theirs.born == 0 || theirs.saysAs(ours) && !ahead {
+		e.agree(ctx, theirs)
+		return
 	}
+	e.expected, e.holding = link.MemoBody, ahead
+	_ = e.conn.SendMemo(link.MemoAsk, nil) // a link that has ended fails the next Receive
 }
 
 // takeMemo passes over a memo that no hub signed, so that no cloudlet can stop the hubs or revoke anybody.
 func (e *exchange) takeMemo(ctx context.Context, signed []byte) {
 	text, genuine := link.OpenMemo(signed, e.hubKeys)
 	reach, err := decodeMemo(text, e.now().UTC())
-	if !genuine || err != nil || e.ledger.Reach().Covers(reach) {
-		e.agree(ctx, nil)
+	if own := e.ledger.Reach(); !genuine || err != nil || own.Covers(reach) && headOf(text).progress <= progress(own) {
+		e.agree(ctx, head{})
 		return
 	}
 	slog.Warn("a cloudlet remembers more of the cluster's history than the ledger holds", "cloudlet", e.conn.Peer())
@@ -161,21 +163,22 @@ func (e *exchange) takeMemo(ctx context.Context, signed []byte) {
 	}
 }
 
-// agree lets the rounds go ahead with a cloudlet that keeps the given edition, if any.
-func (e *exchange) agree(ctx context.Context, kept *memo) {
+// agree lets the rounds go ahead with a cloudlet that keeps the memo with this head.
+func (e *exchange) agree(ctx context.Context, kept head) {
 	e.expected, e.holding = 0, false
 	e.heard.Store(e.conn.Peer(), true)
 	go e.supply(ctx, kept)
 }
 
-// supply sends each new edition, for as long as the link lasts.
-func (e *exchange) supply(ctx context.Context, kept *memo) {
+// supply sends new editions, for as long as the link lasts.
+func (e *exchange) supply(ctx context.Context, kept head) {
 	member, _ := e.ledger.Member(e.conn.Peer())
 	epoch := e.ledger.FirstRules().Settings.Epoch()
 	for {
 		m := e.current.Load()
-		if part := float64(len(m.signed)) / float64(member.BudgetBytes); m != kept && m.signed != nil && part*memoBurst <= 1 {
-			if e.conn.SendMemo(link.MemoBody, m.signed) != nil || !sleep.For(ctx, time.Duration(part*memoShare*float64(epoch))) {
+		due := !m.saysAs(kept) || m.progress > kept.progress && rand.IntN(max(len(e.ledger.Fleet()), 1)) < progressKeepers
+		if part := float64(len(m.signed)) / float64(member.BudgetBytes); due && m.born != 0 && part*memoBurst <= 1 {
+			if kept = m.head; e.conn.SendMemo(link.MemoBody, m.signed) != nil || !sleep.For(ctx, time.Duration(part*memoShare*float64(epoch))) {
 				return
 			}
 		}

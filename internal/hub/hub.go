@@ -47,6 +47,8 @@ type hub struct {
 	hubKeys []string
 	// firstStart means that the state folder came straight from `crest init`.
 	firstStart bool
+	// owed is how many facts the witness knew of at the start, until the ledger has as many.
+	owed atomic.Uint64
 	// certificate is nil at a hub that serves plain HTTP.
 	certificate *tls.Certificate
 	// node and door are nil at a lone hub.
@@ -85,6 +87,7 @@ func Run(ctx context.Context, cfg *config.Hub) (err error) {
 	if err := h.ledger.CheckCluster(h.cluster, cfg.Cloudlets); err != nil {
 		return fmt.Errorf("%s: %w; move that folder away, or use its own settings", cfg.Dir, err)
 	}
+	h.owed.Store(h.witness.Record().Reach.Facts)
 	h.firstStart = os.Remove(filepath.Join(cfg.Dir, config.FirstStartFile)) == nil
 	if err := h.ledger.Witness(h.witness.NoteReach); err != nil {
 		return err

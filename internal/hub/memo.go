@@ -13,11 +13,11 @@ import (
 	"crest/internal/link"
 )
 
-// A memo is the part of a ledger's Reach that cloudlets keep. It leaves out what
-// changes with every epoch, since the time bounds that, and every person's name.
+// A memo is the part of a ledger's Reach that cloudlets keep. It holds nobody's name.
 //
 //	8 bytes  Born
-//	8 bytes  the start of the rest's SHA-256
+//	8 bytes  the start of the SHA-256 of the format and the lists
+//	8 bytes  progress
 //	1 byte   memoFormat
 //	lists    revoked keys, the hashes of revoked tokens, and cloudlets enrolled since init
 const memoFormat = 1
@@ -42,20 +42,32 @@ func encodeMemo(r ledger.Reach) []byte {
 		w.Text(id)
 	}
 	sum := sha256.Sum256(w)
-	return slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(r.Born)), sum[:8], w)
+	return slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(r.Born)), sum[:8], binary.BigEndian.AppendUint64(nil, progress(r)), w)
 }
 
-// bornIn reads a memo or its head, and returns 0 for none.
-func bornIn(head []byte) int64 {
-	if len(head) < link.MemoHeadSize {
-		return 0
-	}
-	return int64(binary.BigEndian.Uint64(head))
+// progress rises with each event ID and announcement.
+func progress(r ledger.Reach) uint64 { return r.LastID + r.LastChange }
+
+// head is the start of a memo. It is zero for none.
+type head struct {
+	born             int64
+	digest, progress uint64
 }
+
+func headOf(memo []byte) head {
+	if len(memo) < link.MemoHeadSize {
+		return head{}
+	}
+	r := wire.NewReader(memo)
+	return head{int64(r.Fixed64()), r.Fixed64(), r.Fixed64()}
+}
+
+// saysAs reports whether two memos differ in progress at most.
+func (h head) saysAs(other head) bool { return h.born == other.born && h.digest == other.digest }
 
 // decodeMemo dates the revocations now, since their own times are lost.
 func decodeMemo(memo []byte, now time.Time) (ledger.Reach, error) {
-	reach := ledger.Reach{Born: bornIn(memo)}
+	reach := ledger.Reach{Born: headOf(memo).born}
 	r := wire.NewReader(memo[min(len(memo), link.MemoHeadSize):])
 	if r.Byte() != memoFormat {
 		return reach, wire.ErrMalformed

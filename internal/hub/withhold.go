@@ -16,12 +16,18 @@ import (
 var (
 	errUnconfirmed = errors.New("this hub is new or restored, and serves nothing until the cloudlets have said what they remember of the cluster; " +
 		"start them and any other hubs, and try again in a minute")
-	errLost = errors.New("the cloudlets remember a history that this hub has lost, so it serves nothing; stop every hub, and run " +
+	errBehind = errors.New("this hub is restored, or has lost part of its disk, and answers only once a leader has caught it up; ask another hub")
+	errLost   = errors.New("the cloudlets remember a history that this hub has lost, so it serves nothing; stop every hub, and run " +
 		"`crest restore FILE` with a backup, or `crest restore --empty` to accept the loss")
 )
 
 // withheld returns why the hub must serve nothing, or nil.
 func (h *hub) withheld() error {
+	// Several hubs hold a restored backup for a moment before their leader can add what it lacks.
+	if owed := h.owed.Load(); owed > 0 && h.ledger.Reach().Facts < owed {
+		return errBehind
+	}
+	h.owed.Store(0)
 	return map[ledger.Standing]error{ledger.Unconfirmed: errUnconfirmed, ledger.Lost: errLost}[h.ledger.Standing()]
 }
 

@@ -23,7 +23,7 @@ const (
 	MemoAsk  = 'a'
 	MemoBody = 'b'
 
-	MemoHeadSize = 16
+	MemoHeadSize = 24
 	memoPrefix   = "\xff\xffCH"
 	memoContext  = "crest memo"
 )

@@ -129,6 +129,28 @@ func wholeLoss(r *rig, withBackup bool) {
 	r.verify()
 }
 
+// wholeImage takes the witness back with the ledger, so only the cloudlets know better.
+func wholeImage(r *rig) {
+	kept := r.report(0, "Pelican Bridge is down")
+	r.kill(0)
+	disk, witness, image := r.copyDisk(0), witnessOf(r.layout.Hubs[0]), r.TempDir()
+	r.must(os.CopyFS(image, os.DirFS(witness)))
+	r.revive(0)
+	lost := r.report(0, "fire at the refinery")
+	r.await(0, complete)
+	r.kill(0)
+	r.replaceDisk(0, disk)
+	r.must(os.RemoveAll(witness))
+	r.must(os.CopyFS(witness, os.DirFS(image)))
+	r.revive(0)
+	events := r.await(0, func(got *ranking.Ranking) bool { return got.Complete && len(got.Events) == 2 }).Events
+	if events[0].ID != kept.ID || r.number(events[1]) <= r.number(lost) {
+		r.Errorf("%s and %s became %+v", kept.ID, lost.ID, events)
+	}
+	r.checkAnnounced(0, 1, 0)
+	r.verify()
+}
+
 // lateMemory also gives a cloudlet a memo that no hub wrote, which must change nothing.
 func lateMemory(r *rig) {
 	r.report(0, "Pelican Bridge is down")
