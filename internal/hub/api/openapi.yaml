@@ -483,7 +483,7 @@ components:
         samples: &samples
           type: array
           description: The texts with their senders, whom a viewer is not told.
-          items: {type: object, required: [text], properties: {text: *string, cloudlet: *string, reporter: *string}}
+          items: {type: object, required: [text], properties: {text: *string, cloudlet: *string, reporter: *string, received: *time}}
         hidden_photos: *photos
         lineage: *changes
     LateEvent:

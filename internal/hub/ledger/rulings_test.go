@@ -170,6 +170,20 @@ func TestTwoCommandersMakeOneRuling(t *testing.T) {
 	}
 }
 
+func TestALogEntryOfTheFirstReleaseIsDecidedAsItWasThen(t *testing.T) {
+	l := lt.Open(t, t.TempDir())
+	lt.Commit(t, l, lt.Next(l, 10, "a"))
+	for _, key := range []string{"a", "b"} {
+		entry := `{"rule": {"key": "` + key + `", "ruling": {"by": "ops", "action": "resolve", "events": ["E-1"], "at": "1970-01-01T00:57:00Z"}}}`
+		if err := l.ApplyJSON([]byte(entry)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if newest, _ := l.NewestRules(); len(newest.Rulings) != 2 {
+		t.Errorf("the rulings are %+v", newest.Rulings)
+	}
+}
+
 func TestAStaleRulingIsNotRecorded(t *testing.T) {
 	l, at := lt.Open(t, t.TempDir()), lt.During(11)
 	lt.Commit(t, l, lt.Next(l, 10, "a", "b"))
