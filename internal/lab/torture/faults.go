@@ -48,7 +48,7 @@ var kinds = []kind{
 	{name: "leader-" + history.Isolate, part: hub, aim: leaderAtCut, replicated: true, epochs: 4, inflict: (*rig).isolate},
 	{name: "hub-" + history.Isolate, part: hub, replicated: true, epochs: 4, inflict: (*rig).isolate},
 	{name: "hubs-restart", part: hub, aim: everyOne, replicated: true, epochs: 1, inflict: kill(hub)},
-	{name: "hub-clock", part: hub, replicated: true, clock: true, epochs: 5, inflict: (*rig).setHubClock},
+	{name: "hub-clock", part: hub, clock: true, epochs: 5, inflict: (*rig).setHubClock},
 	{name: "hub-empty", part: hub, replicated: true, epochs: 2, inflict: hubDisk(false)},
 	{name: "hub-rollback", part: hub, replicated: true, epochs: 4, inflict: hubDisk(true)},
 	{name: "restore", part: hub, alone: true, epochs: 4, inflict: (*rig).restoreHubs},
