@@ -65,8 +65,10 @@ func (j *judge) reshape(n naming, change Change) {
 	if change.Ruling == 0 {
 		j.fail(IDs, "announcement %d is a %s of %v into %v, which no ruling and no evidence calls for", change.Seq, change.Type, change.From, change.To)
 	}
-	for _, scene := range scenes {
-		n.ids[scene] = change.To
+	for _, scene := range slices.Compact(slices.Sorted(slices.Values(scenes))) {
+		// After a split that no ranking has settled, the scene may be under another part.
+		others := slices.DeleteFunc(slices.Clone(n.ids[scene]), func(id string) bool { return slices.Contains(change.From, id) })
+		n.ids[scene] = append(others, change.To...)
 	}
 	for _, id := range change.To {
 		if slices.ContainsFunc(n.scenes[id], func(scene int) bool { return !slices.Contains(scenes, scene) }) {
