@@ -23,13 +23,11 @@ func (r *rig) closeChapel(action string) (id string, reporters []string) {
 	return id, reporters
 }
 
-func (r *rig) wantClosed() published {
+func (r *rig) wantClosed() {
 	r.Helper()
-	p := r.settled()
-	if p.at(chapel).ID != "" {
+	if p := r.settled(); p.at(chapel).ID != "" {
 		r.Fatalf("the closed event is in %v", p)
 	}
-	return p
 }
 
 // wantReturn requires the event to be back under its ID, and that to be announced once.

@@ -226,6 +226,7 @@ func TestDoctoredRecords(t *testing.T) {
 
 		"a closed event returns unannounced":     {Ruled, func(r *Record) { closeLeader(r, Resolve, 70.5) }},
 		"a closed event returns with nobody new": {Ruled, func(r *Record) { closeLeader(r, Resolve, 79); reopen(r) }},
+		"a false event returns with too few":     {Ruled, func(r *Record) { closeLeader(r, MarkFalse, 70.5); reopen(r) }},
 		"a merge lapses":                         {Ruled, func(r *Record) { mergeLeaders(r); reopen(r) }},
 		"a resolved event stays hidden": {Ruled, func(r *Record) {
 			closeLeader(r, Resolve, 70.5)

@@ -73,7 +73,7 @@ func (j *judge) checkEdition(e entry) {
 		dropped := slices.ContainsFunc(before.Producers, func(p Producer) bool { return !e.Counts(p.ID) })
 		added := slices.ContainsFunc(e.Producers, func(p Producer) bool { return !before.Counts(p.ID) })
 		// Reports that no ranking has counted need not wait for every other cloudlet.
-		if !added || dropped && !(e.past && slices.ContainsFunc(e.step.Producers, j.bringsUncounted)) {
+		if !added || dropped && (!e.past || !slices.ContainsFunc(e.step.Producers, j.bringsUncounted)) {
 			j.fail(Fixed, "%v does not count all the cloudlets of the revision before, and more", e.Edition)
 		}
 	} else if !e.regular {

@@ -87,15 +87,16 @@ func (j *judge) rulesOf(e entry) effects {
 				f.merged[scene] = scenes
 			}
 		case r.closes() && len(scenes) > 0:
-			f.closed[scenes[0]] = closing{r, j.returnedBy(r, e)}
+			f.closed[scenes[0]] = closing{r, j.returnedBy(r, e.step.Index)}
 		}
 	}
 	return f
 }
 
-func (j *judge) returnedBy(r Ruling, e entry) bool {
+// returnedBy reports whether a step up to the given one has announced that a closed event is back.
+func (j *judge) returnedBy(r Ruling, index int) bool {
 	return slices.ContainsFunc(j.ledger, func(earlier entry) bool {
-		return earlier.step.Index <= e.step.Index && slices.ContainsFunc(earlier.Changes, func(c Change) bool { return c.Ruling == r.Seq && c.Note != "" })
+		return earlier.step.Index <= index && slices.ContainsFunc(earlier.Changes, func(c Change) bool { return c.Ruling == r.Seq && c.Note != "" })
 	})
 }
 

@@ -153,7 +153,7 @@ func (j *judge) compareRanked(c *comparison, e entry, totals map[int]*total, rul
 		delete(totals, scenes[0])
 		got := sum{event.Score, event.Reporters, event.Cloudlets}
 		switch closing, closed := rules.closed[scenes[0]]; {
-		case closed && (want.open.score == 0 || closing.Action == MarkFalse && !closing.returned && want.open.reporters <= want.earlier):
+		case closed && (want.open.score == 0 || closing.Action == MarkFalse && !j.returnedBy(closing.Ruling, e.step.Index-1) && want.open.reporters <= want.earlier):
 			c.fail(Ruled, "%v ranks %s (%s), which ruling %d closed, with %d new reporters and %d earlier ones", e.Edition, event.ID, name, closing.Seq, want.open.reporters, want.earlier)
 		case closed && !closing.returned && !e.past:
 			c.fail(Ruled, "%v ranks %s (%s), which ruling %d closed, and its return is not announced", e.Edition, event.ID, name, closing.Seq)
