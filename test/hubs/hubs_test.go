@@ -215,7 +215,7 @@ func restoredBackup(r *rig) {
 		if events[0].ID != kept.ID || r.number(events[1]) <= r.number(lost) {
 			r.Errorf("%s and %s became %+v", kept.ID, lost.ID, events)
 		}
-		r.checkAnnounced(hub, 1, 0)
+		r.checkAnnounced(hub, 0)
 	}
 	r.verify()
 }
@@ -236,7 +236,7 @@ func loneHubLosesDisk(r *rig) {
 			r.Errorf("%s was given after %s", event.ID, newest.ID)
 		}
 		newest = event
-		r.checkAnnounced(0, 1, 0)
+		r.checkAnnounced(0, 0)
 		r.await(0, complete) // by now late epochs would be out
 		if again, err := r.clients[0].Ranking(r.Context(), last.Epoch); err == nil {
 			r.Errorf("a lost epoch was published again: %+v", again)

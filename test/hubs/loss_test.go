@@ -67,11 +67,11 @@ func (r *rig) changes(hub int) []ranking.Change {
 	return reply.Changes
 }
 
-// checkAnnounced expects so many restores, the last with a number above after.
-func (r *rig) checkAnnounced(hub, restores int, after uint64) {
+// checkAnnounced expects one restore, with a number above after.
+func (r *rig) checkAnnounced(hub int, after uint64) {
 	r.Helper()
 	got := slices.DeleteFunc(r.changes(hub), func(c ranking.Change) bool { return c.Type != ranking.Restore })
-	if len(got) != restores || got[restores-1].Seq <= after || got[restores-1].Note == "" {
+	if len(got) != 1 || got[0].Seq <= after || got[0].Note == "" {
 		r.Errorf("after announcement %d, the restores are %+v", after, got)
 	}
 }
@@ -124,7 +124,7 @@ func wholeLoss(r *rig, withBackup bool) {
 				r.Errorf("after %s, event %d is %s", last.ID, i, e.ID)
 			}
 		}
-		r.checkAnnounced(hub, 1, changes[len(changes)-1].Seq)
+		r.checkAnnounced(hub, changes[len(changes)-1].Seq)
 	}
 	r.verify()
 }
@@ -147,7 +147,7 @@ func wholeImage(r *rig) {
 	if events[0].ID != kept.ID || r.number(events[1]) <= r.number(lost) {
 		r.Errorf("%s and %s became %+v", kept.ID, lost.ID, events)
 	}
-	r.checkAnnounced(0, 1, 0)
+	r.checkAnnounced(0, 0)
 	r.verify()
 }
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// FirstStartFile, in a hub's state folder, says that `crest init` has just made
+// FirstStartFile in a hub's state folder says that `crest init` has just made
 // the folder, so that there is no history to lose. The hub removes it.
 const FirstStartFile = "first-start"
 
