@@ -42,6 +42,7 @@ func TestHubs(t *testing.T) {
 		{"three hubs that lost everything wait to be told so", 3, func(r *rig) { wholeLoss(r, false) }},
 		{"three hubs that lost everything take a backup", 3, func(r *rig) { wholeLoss(r, true) }},
 		{"a lone hub put back from an image reuses nothing", 1, wholeImage},
+		{"a lone hub announces a restore that loses nothing", 1, restoreLosingNothing},
 		{"a cloudlet that was away brings back a revocation", 1, lateMemory},
 		{"another cluster's folders and backups are refused", 1, foreignState},
 		{"a lone hub ignores a jump of its wall clock", 1, clockJumps},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,7 +13,9 @@ import (
 	"strings"
 	"time"
 
+	"crest/internal/base/durable"
 	"crest/internal/hub/access"
+	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
 	"crest/internal/ops/client"
 	"crest/internal/ops/cluster"
@@ -70,6 +73,11 @@ func (r *rig) changes(hub int) []ranking.Change {
 // checkAnnounced expects one restore, with a number above after.
 func (r *rig) checkAnnounced(hub int, after uint64) {
 	r.Helper()
+	steps, err := r.clients[hub].Steps(r.Context())
+	r.must(err)
+	if !slices.ContainsFunc(steps.Steps, func(s ranking.Step) bool { return s.Incarnation != nil && s.Incarnation.LastChange >= after }) {
+		r.Error("no step begins an incarnation")
+	}
 	got := slices.DeleteFunc(r.changes(hub), func(c ranking.Change) bool { return c.Type != ranking.Restore })
 	if len(got) != 1 || got[0].Seq <= after || got[0].Note == "" {
 		r.Errorf("after announcement %d, the restores are %+v", after, got)
@@ -126,6 +134,23 @@ func wholeLoss(r *rig, withBackup bool) {
 		}
 		r.checkAnnounced(hub, changes[len(changes)-1].Seq)
 	}
+	r.verify()
+}
+
+// restoreLosingNothing copies the ledger of a stopped hub.
+func restoreLosingNothing(r *rig) {
+	r.report(0, "Pelican Bridge is down")
+	r.kill(0)
+	book, err := ledger.OpenReadOnly(r.layout.Hubs[0].Dir)
+	r.must(err)
+	whole, err := book.Copy()
+	r.must(err)
+	backup := filepath.Join(r.TempDir(), "backup")
+	r.must(errors.Join(durable.Replace(backup, whole.Write), book.Close()))
+	r.mustCrest("restore", backup)
+	r.revive(0)
+	r.await(0, complete)
+	r.checkAnnounced(0, 0)
 	r.verify()
 }
 
