@@ -100,8 +100,8 @@ func (p *plan) wave(now time.Time, s *search, forPhotos, forTexts, others []*hol
 // photoWave chooses whom to ask about an event's photos: the quickest of the
 // heaviest, and first those that were never asked.
 func (p *plan) photoWave(now time.Time, s *search) []*holder {
-	lacking := len(s.picks) < s.goal()
-	if len(s.timely) >= s.goal() || len(s.tried) >= maxTried || !lacking && len(s.photoVisits) >= shopAround {
+	lacking := len(s.picks) < photo.PerEvent
+	if len(s.timely) >= photo.PerEvent || len(s.tried) >= maxTried || !lacking && len(s.photoVisits) >= shopAround {
 		return nil
 	}
 	if slices.ContainsFunc(p.pinned[s.event], func(h *holder) bool { return h.usable(now) }) {
@@ -179,7 +179,7 @@ func (p *plan) question(s *search, h *holder, photos, texts bool) {
 	sent := photo.Question{Epoch: s.epoch, Scheme: s.scheme, Event: s.event, Through: cuts.Cut, Shown: s.unconfirmed(h.id)}
 	q := question{search: s, cut: cuts.Cut, shown: sent.Shown, first: s.photoVisits[h] == nil, waveAt: s.waveAt}
 	if photos {
-		sent.Photos, sent.Have = min(s.goal()-len(s.timely), h.portion()), slices.Concat(s.timely, s.tried)
+		sent.Photos, sent.Have = min(photo.PerEvent-len(s.timely), h.portion()), slices.Concat(s.timely, s.tried)
 		if sent.Have = sent.Have[:min(len(sent.Have), photo.MaxShots)]; s.renewing() {
 			sent.PhotosAfter = fadesThrough(cuts)
 		}

@@ -8,7 +8,7 @@ import (
 	"crest/internal/photo"
 )
 
-func TestLikelyEntrantsShowAPhotoWithTheRanking(t *testing.T) {
+func TestLikelyEntrantsShowTheirPhotosWithTheRanking(t *testing.T) {
 	s := newSim(t, 1, uplinks(25, 64)...)
 	for _, e := range top(25) {
 		s.giveNew(int(e), e, 3)
@@ -16,12 +16,11 @@ func TestLikelyEntrantsShowAPhotoWithTheRanking(t *testing.T) {
 	s.step()
 	s.expect(1, top(25)...)
 	s.run(15 * time.Second)
-	if got := s.bytesSent(); got != 25*11_000 {
+	if got := s.bytesSent(); got != 75*11_000 {
 		t.Fatalf("fetching ahead took %d bytes", got)
 	}
 	s.want(1, top(25)...)
-	s.await(0, 1, top(25)...)
-	s.await(20*time.Second, 3, top(25)...)
+	s.await(0, 3, top(25)...)
 	s.checkNothingRepeated()
 }
 

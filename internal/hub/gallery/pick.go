@@ -28,13 +28,13 @@ func (p *plan) pick(now time.Time, searches []*search) {
 			}
 		}
 		s.picks = s.have(p.batch)
-		if s.timely = slices.Clone(s.picks); len(s.picks) >= s.goal() || len(s.tried) >= maxTried {
+		if s.timely = slices.Clone(s.picks); len(s.picks) >= photo.PerEvent || len(s.tried) >= maxTried {
 			s.offers = nil
 		}
 	}
 	for level := range photo.PerEvent {
 		for _, s := range searches {
-			if len(s.picks) == level && level < s.goal() && len(s.offers) > 0 {
+			if len(s.picks) == level && len(s.offers) > 0 {
 				p.pickOne(now, s)
 			}
 		}

@@ -175,7 +175,7 @@ func (p *plan) keepPast(more []*search) {
 	p.past = p.past[:min(len(p.past), maxPast)]
 }
 
-// expect fetches one preview for each likely event that will have none to show.
+// expect fetches previews for each likely event that will have none to show.
 // A wrong forecast costs only bytes, since the ledger judges what arrives.
 func (p *plan) expect(now time.Time, c *counted, likely []Wanted) {
 	if c.epoch <= p.epoch {

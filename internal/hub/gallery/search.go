@@ -94,14 +94,6 @@ func newSearch(now time.Time, event uint64, width int) *search {
 		confirmed: map[reportKey]uint64{}, uncounted: map[*holder]bool{}}
 }
 
-// goal is how many previews the event looks for.
-func (s *search) goal() int {
-	if s.members == nil {
-		return 1
-	}
-	return photo.PerEvent
-}
-
 // renewing tells whether the event has its photos, and looks only for those that take over when they fade.
 func (s *search) renewing() bool { return s.current && len(s.shown.photos) >= photo.PerEvent }
 
@@ -132,7 +124,7 @@ func (s *search) uncommitted(batch batch) []photo.Shot {
 	})
 }
 
-// have gives the previews that count toward the goal.
+// have gives the previews that the event can count on.
 func (s *search) have(batch batch) (shots []photo.Shot) {
 	if s.members == nil {
 		return slices.Clone(s.tried)
