@@ -87,10 +87,7 @@ func (r *rig) wantOwnPhotosSince(epoch int64) {
 	r.Helper()
 	for _, p := range r.history(epoch) {
 		for _, e := range p.Events {
-			// A partial ranking may keep the photos of a cloudlet that it lacks.
-			if p.Complete {
-				r.wantOwn(fmt.Sprint(e.ID, " in ", p), e.Photos, partsOf(e))
-			}
+			r.wantOwn(fmt.Sprint(e.ID, " in ", p), e.Photos, partsOf(e))
 		}
 	}
 }

@@ -72,7 +72,7 @@ func leaveOut(r *Record) {
 
 // show gives Alpha the photo of a report.
 func show(r *Record, report string) {
-	r.Showings = []Reading[Showing]{{"h0", at(32), Showing{ranked(r, 2).Edition, "E-1", "url", report, true}}}
+	r.Showings = []Reading[Showing]{{"h0", at(32), Showing{ranked(r, 1).Edition, "E-1", "url", report, true}}}
 }
 
 // enlarge answers for the full-size photo of Alpha's preview.
@@ -256,6 +256,7 @@ func TestDoctoredRecords(t *testing.T) {
 		"a full-size photo is another":      {Pictured, func(r *Record) { enlarge(r, 200, "a2") }},
 		"a full-size photo is forgotten":    {Pictured, func(r *Record) { enlarge(r, 404, "") }},
 		"a full-size photo fails":           {Pictured, func(r *Record) { enlarge(r, 502, "") }},
+		"a photo has left the window":       {Pictured, func(r *Record) { show(r, "a1"); r.Showings[0].Value.Epoch++ }},
 		"a photo is of no report":           {Pictured, func(r *Record) { show(r, "") }},
 		"a photo is of an uncounted report": {Pictured, func(r *Record) { show(r, "a1"); r.Reports[0].Attempts[0].Seq = 999 }},
 

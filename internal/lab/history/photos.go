@@ -3,7 +3,6 @@ package history
 import (
 	"net/http"
 	"slices"
-	"time"
 )
 
 // Showing is a photo in a ranking. Each recorded photo has its report's id drawn on it.
@@ -24,19 +23,12 @@ type Original struct {
 	Report string
 }
 
-// checkPhotos checks that each photo shown is from a report of that event, which
-// some ranking counts. An event keeps its photos when their reports fade.
+// checkPhotos checks that each photo shown is from a report that its ranking counts for that event.
 func (j *judge) checkPhotos() {
-	reports, counted := map[string]*Report{}, map[string]uint64{}
-	for _, r := range j.Reports {
-		reports[r.ID] = r
-	}
-	scenes, muted := j.scenesRanked(), map[Edition]map[string]bool{}
+	reports, scenes := j.reportsByID(), j.scenesRanked()
+	steps, rules := map[Edition]Step{}, map[Edition]effects{}
 	for _, e := range j.ledger {
-		for _, p := range e.Producers {
-			counted[p.ID] = max(counted[p.ID], p.Cut)
-		}
-		muted[e.Edition] = j.rulesOf(e).muted
+		steps[e.Edition], rules[e.Edition] = e.step, j.rulesOf(e)
 	}
 	for _, r := range j.Showings {
 		s, from := r.Value, reports[r.Value.Report]
@@ -46,12 +38,31 @@ func (j *judge) checkPhotos() {
 			j.fail(Pictured, "%s shows %s for %s in %v, which is no report's photo", r.Hub, s.URL, s.Event, s.Edition)
 		case !slices.Contains(scenes[Showing{Edition: s.Edition, Event: s.Event}], from.Scene):
 			j.fail(Pictured, "%s shows a photo of %s (%s) for %s in %v, at %s", r.Hub, j.Scenes[from.Scene].Name, from.ID, s.Event, s.Edition, clock(r.At))
-		case from.Denies || muted[s.Edition][from.Reporter]:
+		case from.Denies || rules[s.Edition].muted[from.Reporter]:
 			j.fail(Pictured, "%s shows the photo of %s for %s in %v, where that report is a denial or muted", r.Hub, from.ID, s.Event, s.Edition)
-		case slices.ContainsFunc(from.Attempts, func(a Attempt) bool { return a.Seq > counted[from.Cloudlet] }):
-			j.fail(Pictured, "%s shows the photo of %s for %s in %v, and no ranking counts that report", r.Hub, from.ID, s.Event, s.Edition)
+		case !steps[s.Edition].holds(from, rules[s.Edition].closed[from.Scene].Seq):
+			j.fail(Pictured, "%s shows the photo of %s for %s in %v, where that report is closed or outside the cuts", r.Hub, from.ID, s.Event, s.Edition)
 		}
 	}
+}
+
+func (j *judge) reportsByID() map[string]*Report {
+	reports := map[string]*Report{}
+	for _, r := range j.Reports {
+		reports[r.ID] = r
+	}
+	return reports
+}
+
+// holds reports whether a report is in the step's window, and came after the ruling that closed its event, if any did.
+func (s Step) holds(r *Report, closedBy uint64) bool {
+	var seq uint64
+	for _, a := range r.Attempts {
+		seq = max(seq, a.Seq)
+	}
+	return slices.ContainsFunc(s.Producers, func(p Producer) bool {
+		return p.ID == r.Cloudlet && (seq == 0 || seq <= p.Cut && p.value(seq) > 0 && seq > p.Closed[closedBy])
+	})
 }
 
 // scenesRanked returns the scenes of each event of each ranking.
@@ -86,35 +97,29 @@ func (j *judge) checkQuotes() {
 }
 
 // checkPhotosStay checks that a ranking ends with each photo that it ever showed,
-// unless that is hidden, its sender was muted, the hubs were restored, or a hub failed just as it first appeared.
+// unless that is hidden or withdrawn, or the hubs were restored.
 func (j *judge) checkPhotosStay() {
-	final, appeared := map[Reading[Showing]]bool{}, map[[2]string]time.Time{}
+	final, reports := map[Reading[Showing]]bool{}, j.reportsByID()
 	for _, r := range j.Showings {
 		final[Reading[Showing]{Hub: r.Hub, Value: r.Value}] = true
-		if key := [2]string{r.Value.Event, r.Value.URL}; appeared[key].IsZero() {
-			appeared[key] = r.At
-		}
 	}
 	for _, r := range j.Showings {
-		s, first := r.Value, appeared[[2]string{r.Value.Event, r.Value.URL}]
+		s := r.Value
 		s.Final = true
 		_, hidden := j.banned(Hidden, s.URL, j.Ended, j.Ended)
-		if !final[Reading[Showing]{Hub: r.Hub, Value: s}] && !hidden && !j.Attached && !j.unsettled(first) &&
-			!j.restoredBetween(r.At, j.Ended) && !j.everMuted(s.Report) {
+		if !final[Reading[Showing]{Hub: r.Hub, Value: s}] && !hidden && !j.Attached && !j.restoredBetween(r.At, j.Ended) && !j.withdrawn(reports[s.Report]) {
 			j.fail(Pictured, "%s showed %s for %s in %v at %s, and no longer does", r.Hub, s.URL, s.Event, s.Edition, clock(r.At))
 		}
 	}
 }
 
-func (j *judge) everMuted(report string) bool {
-	return slices.ContainsFunc(j.Reports, func(from *Report) bool {
-		return from.ID == report && slices.ContainsFunc(j.Rulings, func(r Ruling) bool { return r.Action == Mute && r.Reporter == from.Reporter })
-	})
-}
-
-// unsettled reports whether a hub failed just as a photo first appeared, so that the others may lack its record.
-func (j *judge) unsettled(appeared time.Time) bool {
-	return j.faulty(j.Hubs, appeared.Add(-time.Second), appeared.Add(time.Second)) > 0
+// withdrawn reports whether a report's sender was ever muted, or denied its scene.
+func (j *judge) withdrawn(from *Report) bool {
+	if from == nil || from.Reporter == "" {
+		return false
+	}
+	return slices.ContainsFunc(j.Rulings, func(r Ruling) bool { return r.Action == Mute && r.Reporter == from.Reporter }) ||
+		slices.ContainsFunc(j.Reports, func(r *Report) bool { return r.Denies && r.Reporter == from.Reporter && r.Scene == from.Scene })
 }
 
 // checkOriginals checks that a full-size photo is its preview's. It may take any time, but
