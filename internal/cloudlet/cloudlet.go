@@ -26,6 +26,7 @@ import (
 	"crest/internal/link"
 	"crest/internal/model/config"
 	"crest/internal/model/rules"
+	"crest/internal/rounds"
 )
 
 // Run runs a cloudlet that dials the given hubs, until ctx ends. It takes
@@ -47,11 +48,12 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 
 	token := status.Token(cfg.Token)
 	health, maintain := &health{id: cfg.ID, log: log, limiter: newcomer.New(cfg.Gateways, token.Opens)}, log.Mend
-	responder, err := newHeldFile(cfg.Dir).responder(cfg.ID, first)
-	if err != nil {
-		return err
+	held := heldFiles{cfg.Dir}
+	kept := held.vocabulary()
+	responder := rounds.NewResponder(cfg.ID, rounds.NewLibrary(), first, held.sets(), kept)
+	if health.rules.Store(first); kept != nil {
+		health.rules.Store(kept.With(&rules.Rules{Sites: first.Sites}))
 	}
-	health.rules.Store(responder.Rules())
 	if m := cfg.Mirror; m != nil {
 		if health.keeper, err = mirror.NewKeeper(log, cfg.Key, m.Address, m.PublicKey); err != nil {
 			return err

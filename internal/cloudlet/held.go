@@ -7,58 +7,77 @@ import (
 
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
-	"crest/internal/model/rules"
 	"crest/internal/rounds"
 )
 
-// heldFile keeps the rules and the scheme that came over the link, so that a
-// restart does not fetch them again. It is only a cache: it is not synced, and
-// each part carries its digest, so a torn or missing file costs only bytes.
+// heldFiles keep the vocabulary, the frames and the schemes that came over the link,
+// so that a restart does not fetch them again. They are only a cache: they are not
+// synced, and each set carries its digest, so a torn or missing file costs only bytes.
 // So does one of another format, which is passed over.
-type heldFile struct{ path string }
+type heldFiles struct{ dir string }
 
-// heldFormat begins the file. It covers the encoding of the rules and the scheme too.
-const heldFormat = "crest-held/2"
+const (
+	setsFile       = "held.cache"
+	vocabularyFile = "vocabulary.cache"
+	// heldFormat begins each file. It covers the encoding of the rules and the scheme too.
+	heldFormat = "crest-held/3"
+)
 
-func newHeldFile(dir string) *heldFile { return &heldFile{filepath.Join(dir, "held.cache")} }
-
-// responder starts from what the file holds, or else from the first rules.
-func (f *heldFile) responder(id string, first *rules.Rules) (*rounds.Responder, error) {
-	library := rounds.NewLibrary()
-	if rulesEntries, schemeEntries, err := f.load(); err == nil {
-		if responder, err := rounds.NewResponder(id, library, rulesEntries, schemeEntries); err == nil {
-			return responder, nil
-		}
+func (f heldFiles) sets() (sets rounds.Sets) {
+	if _, held := f.load(setsFile); len(held) == len(sets.Frames)+len(sets.Schemes) {
+		copy(sets.Schemes[:], held[copy(sets.Frames[:], held):])
 	}
-	return rounds.NewResponder(id, library, first.Entries(), nil)
+	return sets
 }
 
-func (f *heldFile) load() (rulesEntries, schemeEntries entries.Set, err error) {
-	data, err := os.ReadFile(f.path)
-	if err != nil {
-		return nil, nil, err
+func (f heldFiles) saveSets(sets rounds.Sets) {
+	f.save(setsFile, "", append(sets.Frames[:], sets.Schemes[:]...)...)
+}
+
+// vocabulary returns nil if none is kept.
+func (f heldFiles) vocabulary() (v *rounds.Vocabulary) {
+	if version, held := f.load(vocabularyFile); len(held) == 1 {
+		v, _ = rounds.ParseVocabulary(version, held[0])
 	}
+	return v
+}
+
+func (f heldFiles) saveVocabulary(v *rounds.Vocabulary) {
+	f.save(vocabularyFile, v.Version, v.Entries())
+}
+
+// load returns no sets unless the file is sound.
+func (f heldFiles) load(name string) (label string, sets []entries.Set) {
+	data, _ := os.ReadFile(filepath.Join(f.dir, name))
 	r := wire.NewReader(data)
 	if r.Text() != heldFormat {
-		return nil, nil, wire.ErrMalformed
+		return "", nil
 	}
-	if rulesEntries, err = entries.Patch(nil, r.Bytes()); err != nil {
-		return nil, nil, err
+	label = r.Text()
+	for range r.Len() {
+		set, err := entries.Patch(nil, r.Bytes())
+		if err != nil {
+			return "", nil
+		}
+		sets = append(sets, set)
 	}
-	schemeEntries, err = entries.Patch(nil, r.Bytes())
-	return rulesEntries, schemeEntries, err
+	return label, sets
 }
 
-func (f *heldFile) save(rulesEntries, schemeEntries entries.Set) {
+func (f heldFiles) save(name, label string, sets ...entries.Set) {
 	var w wire.Writer
 	w.Text(heldFormat)
-	w.Bytes(entries.Diff(nil, rulesEntries))
-	w.Bytes(entries.Diff(nil, schemeEntries))
-	err := os.WriteFile(f.path+".new", w, 0o600)
+	w.Text(label)
+	w.Len(len(sets))
+	for _, set := range sets {
+		w.Bytes(entries.Diff(nil, set))
+	}
+	path := filepath.Join(f.dir, name)
+	err := os.WriteFile(path+".new", w, 0o600)
 	if err == nil {
-		err = os.Rename(f.path+".new", f.path)
+		err = os.Rename(path+".new", path)
 	}
 	if err != nil {
-		slog.Warn("cannot cache the catalog", "error", err)
+		slog.Warn("cannot cache the rules and the catalog", "error", err)
 	}
 }

@@ -3,23 +3,34 @@ package cloudlet
 import (
 	"bytes"
 	"os"
+	"path/filepath"
+	"reflect"
 	"testing"
 
 	"crest/internal/base/entries"
 	"crest/internal/model/rules"
+	"crest/internal/rounds"
 )
 
 func TestACacheOfAnotherFormatIsPassedOver(t *testing.T) {
-	f, want := newHeldFile(t.TempDir()), rules.Default().Entries()
-	f.save(want, nil)
-	if got, _, err := f.load(); err != nil || got.Digest() != entries.Set(want).Digest() {
-		t.Fatalf("the rules did not come back: %v", err)
-	}
-	data, _ := os.ReadFile(f.path)
-	if err := os.WriteFile(f.path, bytes.Replace(data, []byte(heldFormat), []byte("crest-held/9"), 1), 0o600); err != nil {
+	f, r := heldFiles{t.TempDir()}, rules.Default()
+	vocabulary, err := rounds.ParseVocabulary("v1", r.Vocabulary().Entries())
+	if err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := f.load(); err == nil {
+	var sets rounds.Sets
+	sets.Frames[1], sets.Schemes[3] = r.Frame(), entries.Set{"a"}
+	f.saveSets(sets)
+	f.saveVocabulary(vocabulary)
+	if got := f.vocabulary(); !reflect.DeepEqual(f.sets(), sets) || got.Version != "v1" || got.Entries().Digest() != r.Vocabulary().Entries().Digest() {
+		t.Fatal("the rules did not come back")
+	}
+	path := filepath.Join(f.dir, vocabularyFile)
+	data, _ := os.ReadFile(path)
+	if err := os.WriteFile(path, bytes.Replace(data, []byte(heldFormat), []byte("crest-held/9"), 1), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if f.vocabulary() != nil {
 		t.Error("a later format was read")
 	}
 }

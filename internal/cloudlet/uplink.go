@@ -15,6 +15,7 @@ import (
 	"crest/internal/link"
 	"crest/internal/model/config"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/rounds"
 	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
@@ -27,7 +28,7 @@ var instance = rand.Uint64()
 type uplink struct {
 	log    *store.Store
 	health *health
-	held   *heldFile
+	held   heldFiles
 	recent recentCounts
 	album  *album.Album
 	// outdated is closed before the log stops being the one that the hub was told of.
@@ -37,12 +38,19 @@ type uplink struct {
 	// answers in order.
 	mu        sync.Mutex
 	responder *rounds.Responder
-	votes     *votes.Cache
+	// newest is the latest task about the highest epoch, and answered that epoch which
+	// is the highest to have had an answer.
+	newest   *rounds.Task
+	answered int64
+	// votes serves the latest epochs. pastVotes, which is dropped when an epoch has
+	// passed without its use, spares it the earlier ones.
+	votes, pastVotes *votes.Cache
+	pastUsedIn       int64
 }
 
 func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder, outdated <-chan struct{}) *uplink {
 	log := health.log
-	u := &uplink{log: log, health: health, outdated: outdated, held: newHeldFile(cfg.Dir), responder: responder, votes: votes.New(log, cfg.ID)}
+	u := &uplink{log: log, health: health, outdated: outdated, held: heldFiles{cfg.Dir}, responder: responder, votes: votes.New(log, cfg.ID)}
 	u.recent = recentCounts{log: log, producer: cfg.ID, rules: health.rules.Load}
 	u.album = album.New(log, u.recent.members)
 	return u
@@ -87,28 +95,58 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 		if err != nil {
 			return err
 		}
-		task, err := u.receive(data)
-		if err != nil {
+		got, err := u.receive(conn, data)
+		switch task := got.Task; {
+		case err != nil:
 			return err
-		}
-		intact = intact && u.passesThrough(task.Check)
-		if intact {
+		case got.Download != nil:
+			tasks.Go(func() { u.install(conn, got.Download) })
+		case task == nil:
+		case intact && u.passesThrough(task.Check):
 			tasks.Go(func() { u.answer(ctx, conn, task) })
-		} else {
+		default:
+			intact = false
 			u.refuse(conn, task, ranking.DataLost)
 		}
 	}
 }
 
-func (u *uplink) receive(data []byte) (*rounds.Task, error) {
+func (u *uplink) receive(conn *link.Conn, data []byte) (rounds.Received, error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	task, err := u.responder.Receive(data)
-	if err == nil && (task.Rules != nil || task.Scheme != nil) {
-		u.held.save(u.responder.Held())
-		u.health.rules.Store(u.responder.Rules())
+	got, err := u.responder.Receive(data)
+	task := got.Task
+	switch {
+	case err != nil || got.Download != nil:
+		return got, err
+	case task == nil:
+		return got, conn.Send(got.Receipt)
 	}
-	return task, err
+	if task.Frame.Update != nil || task.Scheme.Update != nil {
+		u.held.saveSets(u.responder.Sets())
+	}
+	if was := u.newest; was == nil || task.Epoch >= was.Epoch {
+		if u.newest = task; was == nil || was.Rules != task.Rules || was.Words != task.Words {
+			u.health.rules.Store(task.Words.With(task.Rules))
+		}
+	}
+	return got, nil
+}
+
+// install builds a new vocabulary while the rounds go on by the old one.
+func (u *uplink) install(conn *link.Conn, download *rounds.Download) {
+	v, err := download.Build()
+	if err != nil {
+		slog.Warn("cannot take new rules", "error", err)
+		conn.Close()
+		return
+	}
+	u.mu.Lock()
+	err = conn.Send(u.responder.Install(download, v))
+	u.mu.Unlock()
+	if u.held.saveVocabulary(v); err != nil {
+		conn.Close()
+	}
 }
 
 // passesThrough reports whether the log still holds all that the hub knows it held.
@@ -134,7 +172,7 @@ func (u *uplink) answer(ctx context.Context, conn *link.Conn, task *rounds.Task)
 		defer preparing.Wait()
 		earlier := cuts
 		preparing.Go(func() { u.prepare(ctx, task, earlier) })
-		cuts.Cut, err = u.log.CutAt(ctx, task.Reader.Rules.Settings.End(task.Epoch))
+		cuts.Cut, err = u.log.CutAt(ctx, task.Rules.Settings.End(task.Epoch))
 	}
 	if err == nil {
 		err = u.answerAt(conn, task, cuts)
@@ -150,23 +188,29 @@ func (u *uplink) answer(ctx context.Context, conn *link.Conn, task *rounds.Task)
 	}
 }
 
-// earlierCuts makes the cuts before the epoch's own durable, oldest first.
+// earlierCuts makes the cuts before the epoch's own durable.
 func (u *uplink) earlierCuts(ctx context.Context, task *rounds.Task) (cuts ranking.Cuts, err error) {
-	settings := task.Reader.Rules.Settings
-	// Earlier cuts only give reports their ages, which those saved without a
-	// clock take from the moment that it was set.
-	earlier := func(cut uint64, cutErr error) uint64 {
-		if !errors.Is(cutErr, store.ErrNoClock) {
-			err = errors.Join(err, cutErr)
+	cuts = tally.EarlyCuts(task.Rules, task.Epoch, func(t time.Time) (cut uint64) {
+		if err == nil {
+			cut, err = u.log.AgeCutAt(ctx, t, task.Rules.Settings.Epoch())
 		}
 		return cut
-	}
-	cuts.Earlier = make([]uint64, settings.Window)
-	for age := settings.Window; age > 0 && err == nil; age-- {
-		cuts.Earlier[age-1] = earlier(u.log.CutAt(ctx, settings.End(task.Epoch-int64(age))))
-	}
-	cuts.LearnCut = earlier(u.log.CutAt(ctx, settings.LearnAt(task.Epoch)))
+	})
 	return cuts, err
+}
+
+// window returns a task's votes. The caller holds u.mu.
+func (u *uplink) window(task *rounds.Task, cuts ranking.Cuts) (*tally.Window, error) {
+	if u.answered = max(u.answered, task.Epoch); task.Epoch >= u.answered-1 || task.Rules.Settings.Window == rules.WindowAll {
+		if u.answered > u.pastUsedIn+1 {
+			u.pastVotes = nil
+		}
+		return u.votes.Window(task.Reader, cuts, task.At())
+	}
+	if u.pastUsedIn = u.answered; u.pastVotes == nil {
+		u.pastVotes = votes.New(u.log, u.health.id)
+	}
+	return u.pastVotes.Window(task.Reader, cuts, task.At())
 }
 
 // prepare counts ahead while a push waits for the cut: at once, which also lets
@@ -176,7 +220,7 @@ func (u *uplink) prepare(ctx context.Context, task *rounds.Task, cuts ranking.Cu
 	lastCall := 200*time.Millisecond + rand.N(time.Second)
 	for task.Sums != nil {
 		now, _ := u.log.Now()
-		left := task.Due(task.Reader.Rules.Settings).Sub(now)
+		left := task.Due(task.Rules.Settings).Sub(now)
 		if left <= 0 || !u.countSoFar(task, cuts) || left < 2*lastCall || !sleep.For(ctx, left-lastCall) {
 			return
 		}
@@ -191,7 +235,7 @@ func (u *uplink) countSoFar(task *rounds.Task, cuts ranking.Cuts) bool {
 		return false
 	}
 	cuts.Cut = u.log.Head()
-	window, err := u.votes.Window(task.Reader, cuts, tally.Final)
+	window, err := u.window(task, cuts)
 	if err == nil {
 		u.responder.Prepare(task, window)
 		u.recent.add(task.Epoch, task.Under, window)
@@ -209,7 +253,7 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 	if !u.responder.Current(task) {
 		return nil
 	}
-	window, err := u.votes.Window(task.Reader, cuts, task.At())
+	window, err := u.window(task, cuts)
 	if err != nil {
 		return err
 	}

@@ -31,50 +31,37 @@ type ranker struct {
 	fleet []ledger.Member
 	// enrolled holds what the gallery and the listener were last told of each cloudlet.
 	enrolled map[string]config.Enrolled
+	// worked is signalled when work in the background is done.
+	worked chan struct{}
 }
 
 func newRanker(book *ledger.Ledger, photos *gallery.Gallery, links *links, clock *clock) *ranker {
-	r := &ranker{ledger: book, gallery: photos, links: links, clock: clock, conns: map[string]*link.Conn{}, fleet: book.Fleet(), enrolled: map[string]config.Enrolled{}}
-	start := rounds.Config{
-		Fleet: roundsFleet(r.fleet), Latest: revisable(book), Unpublished: unpublished(book), Marks: book.Marks(),
-		KnownRules: book.RulesVersions(), RulesFor: book.RulesFor, Link: r.linkHealth,
+	r := &ranker{
+		ledger: book, gallery: photos, links: links, clock: clock, conns: map[string]*link.Conn{},
+		fleet: book.Fleet(), enrolled: map[string]config.Enrolled{}, worked: make(chan struct{}, 1),
 	}
-	start.Steps, start.State, start.Rules = book.Head()
-	r.coordinator = rounds.NewCoordinator(start, clock.now())
+	r.coordinator = rounds.NewCoordinator(rounds.Config{Fleet: roundsFleet(r.fleet), Ledger: book, Link: r.linkState, Background: r.background}, clock.now())
 	r.followFleet()
 	return r
 }
 
-// revisable returns the latest ranking, unless an earlier incarnation may have revised it.
-func revisable(book *ledger.Ledger) *ranking.Ranking {
-	if latest := book.Latest(); latest != nil && latest.Epoch > book.LostThrough() {
-		return latest
-	}
-	return nil
-}
-
-// unpublished returns the recent epochs that the ledger has skipped.
-func unpublished(book *ledger.Ledger) (epochs []int64) {
-	first, ok := book.FirstEpoch()
-	if !ok {
-		return nil
-	}
-	_, state, r := book.Head()
-	next := max(first, rounds.OldestLate(r.Settings, state.Epoch), book.LostThrough()+1)
-	for _, published := range book.Epochs(next) {
-		for ; next < published.Epoch; next++ {
-			epochs = append(epochs, next)
-		}
-		next++
-	}
-	return epochs
-}
-
-func (r *ranker) linkHealth(id string) (silentFor time.Duration, overBudget bool) {
+func (r *ranker) linkState(id string) rounds.LinkState {
+	usage := r.links.listener.Usage(id)
+	state := rounds.LinkState{OverBudget: r.links.listener.OverBudget(id), Sent: usage.SentEpoch, Received: usage.ReceivedEpoch}
 	if conn := r.conns[id]; conn != nil {
-		silentFor = time.Since(conn.LastHeard())
+		state.SilentFor = time.Since(conn.LastHeard())
 	}
-	return silentFor, r.links.listener.OverBudget(id)
+	return state
+}
+
+func (r *ranker) background(work func()) {
+	go func() {
+		work()
+		select {
+		case r.worked <- struct{}{}:
+		default:
+		}
+	}()
 }
 
 func (r *ranker) run(ctx context.Context) error {
@@ -101,6 +88,7 @@ func (r *ranker) run(ctx context.Context) error {
 		case event := <-r.links.events:
 			r.handle(event)
 		case <-time.After(sleep):
+		case <-r.worked:
 		case <-changed:
 			changed = r.ledger.Changed()
 			r.restartAccepted()
@@ -119,7 +107,7 @@ func (r *ranker) handle(event linkEvent) {
 	case event.ended:
 		r.hangUp(id)
 	default:
-		if err := r.coordinator.Receive(id, event.message); err != nil {
+		if err := r.coordinator.Receive(id, event.message, r.clock.now()); err != nil {
 			slog.Warn("closing a link", "error", err)
 			r.hangUp(id)
 		}
@@ -149,15 +137,20 @@ func (r *ranker) advance() error {
 		if p == nil {
 			return err
 		}
-		p.Ranking.PublishedAt = r.clock.now().UTC()
-		err = r.ledger.Commit(ledger.Entry{Step: p.Step, Ranking: p.Ranking, State: p.State, Rules: p.Rules, Marks: p.Marks})
+		if p.Step.Type == ranking.Rank {
+			p.Ranking.PublishedAt = r.clock.now().UTC()
+		}
+		err = r.ledger.Commit(ledger.Entry{Step: p.Step, Ranking: p.Ranking, Snapshot: p.Snapshot, State: p.State, Rules: p.Rules, Marks: p.Marks})
 		if errors.Is(err, ledger.ErrStale) && (r.followFleet() || r.ledger.RulesFor(p.Step.Epoch) != p.Rules) {
 			continue // a ruling or an enrolment came in at the last moment
 		}
 		if err != nil {
 			return fmt.Errorf("cannot publish epoch %d: %w", p.Step.Epoch, err)
 		}
-		r.coordinator.Committed(p)
+		if r.coordinator.Committed(p); p.Step.Type == ranking.Learn {
+			slog.Debug("learnt", "epoch", p.Step.Epoch, "missing", len(p.Step.Missing), "ahead", p.Rules.Settings.End(p.Step.Epoch).Sub(r.clock.now()))
+			continue
+		}
 		r.wantPhotos(p)
 		slog.Info("published", "epoch", p.Step.Epoch, "revision", p.Step.Revision, "events", len(p.Ranking.Events),
 			"missing", len(p.Ranking.Missing), "delay", p.Ranking.PublishedAt.Sub(p.Ranking.EndsAt).Round(time.Millisecond),

@@ -24,7 +24,7 @@ import (
 // journal/link-handshake.md says why neither TLS nor Noise does this job.
 
 // version covers everything that travels on a link, the rounds' messages included.
-const version = 2
+const version = 3
 
 const (
 	otherVersion = "the other end of the link speaks another version of its protocol; run the same release of crest on both"

@@ -13,31 +13,25 @@ import (
 // errStopped unwinds a step whose attempt has been given up.
 var errStopped = errors.New("the attempt was stopped")
 
-// attempt is one run of Step for one epoch and one fixed set of producers. It
-// runs as a coroutine that pauses while answers are on their way. If any
-// producer leaves, the whole attempt is thrown away, so a ranking never holds
+// attempt is one run of Learn or Rank for one epoch and one fixed set of producers.
+// It runs as a coroutine that pauses while answers are on their way. If any
+// producer leaves, the whole attempt is thrown away, so a step never holds
 // anything from a cloudlet that it does not list.
 type attempt struct {
-	c       *Coordinator
-	in      step.Input
-	reader  *tally.Reader
-	started time.Time
-	effort  *Effort
+	c      *Coordinator
+	job    *job
+	in     step.Input
+	effort *Effort
 	// peers and known follow in.Producers.
 	peers []*peer
 	known []*knowledge
-	// askedAhead is the last epoch whose first question it has sent out.
-	askedAhead int64
-	// uniform is the step's sample of all votes, at stride. It last asked for the top events
-	// of scheme, expecting these scores.
+	// uniform is the step's sample of all votes, at stride. The
+	// step last asked for the top events of scheme, expecting these scores.
 	uniform  [][]tally.Drawn
 	stride   uint64
 	scheme   *tally.Scheme
 	expected step.Forecast
 
-	// lagging lists the cloudlets that it waits for, if all of them lag.
-	lagging  []*peer
-	fallback fallback
 	// heard is when the latest awaited answer came, or the wait began.
 	heard time.Time
 
@@ -45,31 +39,45 @@ type attempt struct {
 	resume func() (struct{}, bool)
 	stop   func()
 
-	// The attempt is over when one of these is set.
-	result  *step.Result
+	// The attempt is over when it is done, or when producers have dropped out.
+	done    bool
 	dropped []*peer
-	err     error
+	// result has only its State after a Learn.
+	result *step.Result
+	err    error
 }
 
-func (c *Coordinator) newAttempt(in step.Input, peers []*peer, effort *Effort) *attempt {
-	in.Producers = nil
-	a := &attempt{c: c, in: in, reader: c.outbox.readerOf(in.Rules), started: c.now, effort: effort, peers: peers, askedAhead: in.Epoch}
+func (c *Coordinator) newAttempt(j *job, in step.Input, peers []*peer) *attempt {
+	a := &attempt{c: c, job: j, in: in, effort: &j.effort, peers: peers}
+	own := c.vocabularies.of(in.Rules)
 	for _, p := range peers {
-		a.in.Producers = append(a.in.Producers, step.Producer{ID: p.ID, Budget: p.Budget})
-		a.known = append(a.known, p.about(in.Epoch, a.reader))
-	}
-	a.resume, a.stop = iter.Pull(func(pause func(struct{}) bool) {
-		a.pause = pause
-		if a.result, a.err = step.Run(a.in, a); errors.Is(a.err, errStopped) {
-			a.err = nil
+		k := c.about(p, in.Epoch, in.Rules)
+		producer := step.Producer{ID: p.ID, Budget: p.Budget}
+		if k.vocabulary != own {
+			producer.Vocabulary = k.vocabulary.version
 		}
-	})
+		a.in.Producers, a.known = append(a.in.Producers, producer), append(a.known, k)
+	}
+	a.resume, a.stop = iter.Pull(a.run)
 	return a
+}
+
+func (a *attempt) run(pause func(struct{}) bool) {
+	a.pause = pause
+	var err error
+	if a.job.learns {
+		a.result = &step.Result{}
+		a.result.State, err = step.Learn(a.in, a)
+	} else {
+		a.result, err = step.Rank(a.in, a)
+	}
+	if !errors.Is(err, errStopped) {
+		a.done, a.err = true, err
+	}
 }
 
 // advance runs the step as far as the answers at hand allow.
 func (a *attempt) advance() {
-	a.lagging = nil
 	for i, p := range a.peers {
 		// What a cloudlet said is void once it has come back on a new link, has
 		// contradicted itself, has turned out to have lost reports, or is retired.
@@ -80,6 +88,21 @@ func (a *attempt) advance() {
 	if len(a.dropped) == 0 {
 		a.resume()
 	}
+}
+
+// outdated reports whether a producer should now be asked in another way.
+func (a *attempt) outdated() bool {
+	for i, p := range a.peers {
+		if p.linked() && a.c.about(p, a.in.Epoch, a.in.Rules) != a.known[i] {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *attempt) includes(p *peer) bool {
+	_, found := slices.BinarySearchFunc(a.peers, p, byID)
+	return found
 }
 
 func (a *attempt) pastEnd() bool { return !a.c.now.Before(a.c.settings.End(a.in.Epoch)) }
@@ -93,7 +116,7 @@ const (
 
 // gather pauses the step until has is true of every producer, asking those of
 // which it is not. It ends the attempt if one of them cannot be asked, or once
-// all that are left are overdue.
+// all that are left are too slow.
 func (a *attempt) gather(what string, has func(i int) bool, ask func(i int) *question) error {
 	waiting := make([]int, len(a.peers))
 	for i := range waiting {
@@ -105,59 +128,81 @@ func (a *attempt) gather(what string, has func(i int) bool, ask func(i int) *que
 		}
 		return has(i)
 	}
-	for last := (*peer)(nil); ; last = a.peers[waiting[0]] {
+	// posed holds the question that each producer is expected to answer next.
+	posed := make([]*question, len(a.peers))
+	for last := (*peer)(nil); ; {
 		before := len(waiting)
 		if waiting = slices.DeleteFunc(waiting, answered); len(waiting) < before || last == nil {
 			a.heard = a.c.now
 		}
-		if len(waiting) == 0 {
+		if len(waiting) == 0 && !a.c.musters(a) {
 			if last != nil && a.pastEnd() {
 				a.effort.waited(Wait{what, last.ID, a.c.now.Sub(a.c.settings.End(a.in.Epoch))})
 			}
 			return nil
 		}
-		if a.sortOut(waiting); len(a.dropped) > 0 {
-			return errStopped
-		}
 		for _, i := range waiting {
-			if pending := a.peers[i].asking(a.in.Epoch); pending == nil || last == nil || pending.into != a.known[i] {
-				a.pose(i, ask(i), pending)
+			if last = a.peers[i]; !last.awaits(posed[i]) {
+				posed[i] = a.pose(i, ask)
 			}
 		}
-		if !a.pause(struct{}{}) {
+		if a.dropped = a.laggards(waiting, posed); len(a.dropped) > 0 || !a.pause(struct{}{}) {
 			return errStopped
 		}
 	}
 }
 
-// sortOut finds those of the awaited producers that drop out, or that lag.
-func (a *attempt) sortOut(waiting []int) {
-	var lagging, overdue []*peer
-	for _, i := range waiting {
-		p := a.peers[i]
-		switch q := p.asking(a.in.Epoch); {
-		case q == nil && !p.available(a.in.Epoch, a.c.now), a.known[i].refusal != "":
-			a.dropped = append(a.dropped, p)
-		case q == nil:
-		case q.overdue(a.c.now):
-			lagging, overdue = append(lagging, p), append(overdue, p)
-		case !q.lagsAt.IsZero() && !a.c.now.Before(q.lagsAt):
-			lagging = append(lagging, p)
-		}
+// pose returns the question whose answer a producer owes, or nil if it cannot be asked.
+// A link has one question about each cut in flight, so a slow one builds no
+// backlog. Only one that still waits for its cut, and is no longer of use, is replaced.
+func (a *attempt) pose(i int, ask func(i int) *question) *question {
+	p, k := a.peers[i], a.known[i]
+	if !p.linked() || k.refusal != "" {
+		return nil
 	}
-	if len(a.dropped) > 0 || len(overdue) == len(waiting) && !a.bearsWith(overdue) {
-		for _, p := range overdue {
-			p.overdueIn = a.in.Epoch
-		}
-		a.dropped = append(a.dropped, overdue...)
-		slices.SortFunc(a.dropped, byID)
-	} else if len(lagging) == len(waiting) {
-		a.lagging = lagging
+	q := ask(i)
+	if pending := p.asking(k.epoch, q.At()); pending != nil && (pending.into == k && pending.serves(q) || !a.c.now.Before(pending.due)) {
+		return pending
 	}
+	if !p.available(k.epoch, a.c.now) || !p.link.holds(k.vocabulary) {
+		return nil
+	}
+	a.c.outbox.post(p, k, q, a.c.now)
+	return q
 }
 
-// bearsWith reports whether to wait on for overdue producers, up to an epoch more.
-// Starting again would then cost everybody another push, for a ranking of few.
+// laggards returns those of the awaited producers that the step should go on without.
+func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
+	var gone, lagging []*peer
+	overdue := 0
+	for _, i := range waiting {
+		switch p, q := a.peers[i], posed[i]; {
+		case q == nil, a.known[i].refusal != "", !q.lags(a.c.now) && !p.available(a.in.Epoch, a.c.now):
+			gone = append(gone, p)
+		case q.lags(a.c.now):
+			if lagging = append(lagging, p); q.overdue(a.c.now) {
+				overdue++
+			}
+		}
+	}
+	switch {
+	case len(gone) > 0 || len(lagging) < len(waiting) || len(waiting) == 0:
+		return gone
+	case a.hurries(lagging), overdue == len(lagging) && !a.bearsWith(lagging):
+		return lagging
+	}
+	return nil
+}
+
+// hurries reports whether the next ranking should stop waiting for a few cloudlets
+// that lag while the rest have answered. One that answers after all is taken back.
+func (a *attempt) hurries(lagging []*peer) bool {
+	const quiet = 250 * time.Millisecond
+	return a.job == a.c.regular && 2*len(lagging) <= len(a.peers) && a.c.racing(learnBy) && a.c.reached(a.heard.Add(quiet))
+}
+
+// bearsWith reports whether to wait on for overdue producers, up to an epoch more,
+// since without them the ranking would be of few.
 func (a *attempt) bearsWith(overdue []*peer) bool {
 	return (a.starving(overdue) || a.flowing(overdue)) && !a.c.reached(a.c.settings.End(a.in.Epoch).Add(a.c.settings.Epoch()+patience))
 }
@@ -177,35 +222,9 @@ func (a *attempt) flowing(overdue []*peer) bool {
 func (a *attempt) starving(overdue []*peer) bool {
 	starved := 0
 	for _, p := range overdue {
-		if _, overBudget := a.c.config.Link(p.ID); overBudget {
+		if a.c.config.Link(p.ID).OverBudget {
 			starved++
 		}
 	}
 	return 2*starved > len(a.peers)
-}
-
-// pose sends a question, unless an earlier one should be answered first: a link
-// has one question an epoch in flight, so a slow one builds no backlog. Only a
-// push that still waits for the cut, and is no longer of use, is replaced. New
-// rules void every question at both ends.
-func (a *attempt) pose(i int, q, pending *question) {
-	if pending != nil && a.peers[i].link.rules == a.c.outbox.ruleDigest {
-		wanted := pending.into == a.known[i] && q.Sums != nil && pending.Sums != nil && pending.under.Digest == q.under.Digest
-		if wanted || pending.Sums == nil || !a.c.now.Before(pending.due) {
-			return
-		}
-	}
-	a.c.outbox.post(a.peers[i], a.in.Epoch, a.known[i], q, a.c.now)
-}
-
-// asking returns the peer's unanswered question about an epoch, if any.
-func (p *peer) asking(epoch int64) *question {
-	if p.link != nil {
-		for _, q := range p.link.asked {
-			if q.Epoch == epoch {
-				return q
-			}
-		}
-	}
-	return nil
 }

@@ -10,27 +10,46 @@ import (
 	"crest/internal/step"
 )
 
+// Ledger is what a Coordinator reads of the steps so far.
+type Ledger interface {
+	// Head returns the number of steps, the state after them, which is nil before
+	// any, and the rules of the latest Learn.
+	Head() (steps uint64, state *step.State, r *rules.Rules)
+	// RulesFor returns an epoch's rules, as the same pointer while they are unchanged.
+	RulesFor(epoch int64) *rules.Rules
+	// RulesVersions returns all that cloudlets may still hold, oldest first.
+	RulesVersions() []*rules.Rules
+	Version(r *rules.Rules) string
+	Marks() map[string]ranking.Mark
+
+	// Latest returns the latest ranking, and Revisable an epoch's newest revision. Either may be nil.
+	Latest() *ranking.Ranking
+	Revisable(epoch int64) (*ranking.Ranking, error)
+	Around(epoch int64) (step.Around, error)
+	// Missed lists the recent epochs that were passed over.
+	Missed() []int64
+	// LostThrough is the highest epoch that can have no more rankings, or zero.
+	LostThrough() int64
+}
+
 // Config is what a Coordinator starts from.
 type Config struct {
-	Fleet []Member
+	Fleet  []Member
+	Ledger Ledger
+	// Link describes a cloudlet's link. If it is nil, all are idle.
+	Link func(id string) LinkState
+	// Background runs work that may take seconds, and then has Advance called. If it
+	// is nil, the work is done at once.
+	Background func(work func())
+}
 
-	// Steps, State and Rules are the ledger's head. State is nil before any step.
-	Steps uint64
-	State *step.State
-	Rules *rules.Rules
-	// Latest is the latest ranking, if any.
-	Latest *ranking.Ranking
-	// Unpublished lists, oldest first, earlier epochs that have no ranking.
-	Unpublished []int64
-	Marks       map[string]ranking.Mark
-	// KnownRules are the versions that cloudlets may still hold.
-	KnownRules []*rules.Rules
-
-	// RulesFor returns the rules of a regular step, as the same pointer while
-	// they are unchanged.
-	RulesFor func(epoch int64) *rules.Rules
-	// Link says how long a cloudlet has been silent, and whether its budget holds it back.
-	Link func(id string) (silentFor time.Duration, overBudget bool)
+// LinkState is what the rounds need to know of a link.
+type LinkState struct {
+	SilentFor time.Duration
+	// OverBudget is true while the budget holds messages back.
+	OverBudget bool
+	// Sent and Received are the bytes that count against the budget now.
+	Sent, Received int64
 }
 
 // Coordinator is the hub's side of the rounds. It is not safe for concurrent use.
@@ -38,49 +57,61 @@ type Coordinator struct {
 	config   Config
 	settings rules.Settings
 	// peers are by rising ID.
-	peers  []*peer
-	byID   map[string]*peer
-	outbox *outbox
+	peers        []*peer
+	byID         map[string]*peer
+	outbox       *outbox
+	vocabularies *vocabularies
 
 	steps uint64
 	state *step.State
+	// rules are those of the latest Learn.
 	rules *rules.Rules
 
 	schedule
+	backlog
 	hints
 	now, wake time.Time
 }
 
 // NewCoordinator returns a coordinator with no link open yet.
 func NewCoordinator(config Config, now time.Time) *Coordinator {
-	c := &Coordinator{
-		config: config, settings: config.Rules.Settings, byID: map[string]*peer{}, outbox: newOutbox(config.KnownRules),
-		steps: config.Steps, state: cmp.Or(config.State, step.Start()), rules: config.Rules, now: now, hints: hints{excess: usualExcess},
+	if config.Link == nil {
+		config.Link = func(string) LinkState { return LinkState{} }
 	}
+	if config.Background == nil {
+		config.Background = func(work func()) { work() }
+	}
+	c := &Coordinator{config: config, byID: map[string]*peer{}, now: now, hints: hints{excess: usualExcess}}
+	c.steps, c.state, c.rules = config.Ledger.Head()
+	c.state, c.settings = cmp.Or(c.state, step.Start()), c.rules.Settings
 	c.dense = c.state.Stride == 1
-	c.outbox.knowScheme(c.rules, c.state)
+	known := config.Ledger.RulesVersions()
+	c.outbox, c.vocabularies = newOutbox(known), newVocabularies(known, config.Background)
+	c.vocabularies.of(c.rules).prepare()
+	c.outbox.knowScheme(c.state.Scheme(c.rules))
 	c.SetFleet(config.Fleet)
-	c.recall(config.Marks, config.Latest)
+	c.recall(config.Ledger.Marks(), config.Ledger.Latest())
 	c.startSchedule()
+	c.startBacklog()
 	return c
 }
 
 // Close ends the steps in progress.
 func (c *Coordinator) Close() {
 	c.regular.abandon()
-	for _, j := range c.side {
+	for _, j := range c.queue {
 		j.abandon()
 	}
 }
 
 // Receive takes a message from a cloudlet of the fleet. After an error the link
 // must be closed; everything that the cloudlet said has been thrown away.
-func (c *Coordinator) Receive(id string, data []byte) (err error) {
+func (c *Coordinator) Receive(id string, data []byte, now time.Time) (err error) {
 	p := c.byID[id]
 	if p.link == nil {
-		err = p.greet(data)
+		err = p.greet(data, c.vocabularies)
 	} else {
-		err = p.receive(data)
+		err = p.receive(data, now)
 	}
 	if err != nil {
 		p.link = nil
@@ -98,19 +129,16 @@ func (c *Coordinator) Disconnected(id string) { c.byID[id].link = nil }
 func (c *Coordinator) Advance(now time.Time) (*Proposal, error) {
 	c.forgiveStall(now)
 	c.now, c.wake = now, time.Time{}
-	if c.gathers() {
-		return nil, nil
-	}
 	if proposal, err := c.advanceRegular(); proposal != nil || err != nil {
 		return proposal, err
 	}
-	return c.advanceSide()
+	return c.advanceBacklog()
 }
 
 // forgiveStall moves deadlines back by any time for which the hub itself was
 // paused or starved, which is no fault of the cloudlets.
 func (c *Coordinator) forgiveStall(now time.Time) {
-	const noticed = 250 * time.Millisecond
+	const noticed = 100 * time.Millisecond
 	if c.wake.IsZero() || now.Sub(c.wake) < noticed {
 		return
 	}
@@ -139,7 +167,7 @@ func (c *Coordinator) Outbox(now time.Time) []Message {
 		c.wakeAt(q.lagsAt)
 		c.wakeAt(q.deadline)
 	})
-	return messages
+	return append(messages, c.parcels(now)...)
 }
 
 // Wake returns when Advance must next be called, if nothing happens before.

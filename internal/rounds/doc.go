@@ -14,10 +14,10 @@
 // A cloudlet feeds a Responder. For each Task it must make the cut durable
 // before it answers, and send answers in the order that they were made.
 //
-// A job is the work toward one ranking. schedule.go runs the regular job, that of
-// the next epoch, and side.go the side jobs: revisions and late epochs. An attempt
-// (attempt.go) is one run of Step for a job, over a fixed set of cloudlets, and
-// source.go answers that run's questions. A fallback (fallback.go) is a second
-// attempt, without the cloudlets that lag. peer.go and knowledge.go hold what each
-// cloudlet has said, and outbox.go what it is about to be asked.
+// A job (job.go) is the work toward one step. schedule.go runs the regular job, the
+// Learn and then the Rank of the next epoch, and backlog.go the queue of revisions
+// and late epochs. An attempt (attempt.go) is one run of a step, over a fixed set of
+// cloudlets, and source.go and prove.go answer that run's questions. peer.go and
+// knowledge.go hold what each cloudlet has said, and outbox.go what it is about to be
+// asked. delivery.go sends new vocabularies in the background.
 package rounds

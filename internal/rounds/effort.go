@@ -13,9 +13,8 @@ type Effort struct {
 	// and Waits describes the first few.
 	Rounds int
 	Waits  []Wait
-	// Restarts counts the times that it went on without some cloudlet, and
-	// Fallbacks the times that it prepared to.
-	Restarts, Fallbacks int
+	// Restarts counts the times that it went on without some cloudlet.
+	Restarts int
 	// Pulled counts the partial sums and pages asked for, over all cloudlets.
 	Pulled int
 }
@@ -46,6 +45,6 @@ func (e Effort) Timeline() string {
 
 // LogValue implements slog.LogValuer.
 func (e Effort) LogValue() slog.Value {
-	return slog.GroupValue(slog.Int("rounds", e.Rounds), slog.Int("restarts", e.Restarts), slog.Int("fallbacks", e.Fallbacks),
+	return slog.GroupValue(slog.Int("rounds", e.Rounds), slog.Int("restarts", e.Restarts),
 		slog.Int("pulled", e.Pulled), slog.String("waits", e.Timeline()))
 }

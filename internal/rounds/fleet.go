@@ -60,7 +60,7 @@ func (c *Coordinator) SetMarks(saved map[string]ranking.Mark) (restart []string)
 	for _, p := range c.peers {
 		if _, ok := saved[p.ID]; p.markSaved && !ok {
 			p.mark, p.markSaved, p.lost, p.link = nil, false, false, nil
-			p.acceptedIn, p.instances = c.settings.EpochOf(c.now), nil
+			p.accepted, p.instances = true, nil
 			clear(p.epochs)
 			restart = append(restart, p.ID)
 		}

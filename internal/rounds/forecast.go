@@ -30,7 +30,7 @@ type Holders struct {
 // and nil at any other time, or if the cloudlets will not hear of the catalog
 // before the ranking. Call it after Advance.
 func (c *Coordinator) Likely() *Forecast {
-	if c.regular == nil || c.regular.attempt == nil || c.regular.epoch <= c.foreseen {
+	if c.regular == nil || c.regular.learns || c.regular.attempt == nil || c.regular.epoch <= c.foreseen {
 		return nil
 	}
 	a := c.regular.attempt

@@ -1,10 +1,6 @@
 package rounds
 
-import (
-	"time"
-
-	"crest/internal/step"
-)
+import "time"
 
 // A hub that has just started waits for its cloudlets, so that a restart does not
 // publish a ranking without anybody in it. It waits for gatherFor, twice that
@@ -23,18 +19,19 @@ type gathering struct {
 	linkedAt time.Time
 }
 
-// gathers reports whether the hub still waits, and asks cloudlets for evidence as they
-// call. It does not wait for those that the latest ranking lacked, unless they are most
-// of the fleet: so many are more often restarting than gone.
-func (c *Coordinator) gathers() bool {
+func (g *gathering) gathers() bool { return !g.from.IsZero() }
+
+// gather ends the wait when it is time. It does not wait for cloudlets that the latest ranking
+// lacked, unless they are most of the fleet: so many are more often restarting than gone.
+func (c *Coordinator) gather(epoch int64) {
 	g := &c.gathering
-	if g.from.IsZero() {
-		return false
+	if !g.gathers() {
+		return
 	}
-	epoch, linked, awaited, lacked := c.dueEpoch(), 0, 0, 0
+	linked, awaited, lacked := 0, 0, 0
 	for _, p := range c.peers {
 		switch {
-		case p.link != nil:
+		case p.linked():
 			linked++
 		case !p.serves(epoch):
 		case p.missingSince.IsZero():
@@ -50,9 +47,6 @@ func (c *Coordinator) gathers() bool {
 			g.from = renewed
 		}
 		g.linked, g.linkedAt = linked, c.now
-		early := c.newAttempt(step.Input{Rules: c.config.RulesFor(epoch), State: c.state, Epoch: epoch}, c.available(epoch), nil)
-		early.askFirst(epoch)
-		early.abandon()
 	}
 
 	var over bool
@@ -62,12 +56,11 @@ func (c *Coordinator) gathers() bool {
 	case linked < awaited:
 		over = c.reached(g.from.Add(2 * gatherFor))
 	default:
-		latest := c.config.Latest
+		latest := c.config.Ledger.Latest()
 		mostLacked := latest != nil && len(latest.Missing) > len(latest.Producers)
 		over = awaited == 0 && (lacked == 0 || !mostLacked) || c.reached(g.from.Add(gatherFor)) || c.reached(g.linkedAt.Add(gatherPause))
 	}
 	if over {
 		g.from = time.Time{}
 	}
-	return !over
 }

@@ -35,7 +35,7 @@ const (
 func (a *attempt) outlook(s *tally.Scheme, f step.Forecast) bounds.Outlook {
 	before := a.scheme
 	a.scheme, a.expected = s, f
-	if a.uniform != nil && before != s {
+	if a.uniform != nil && before != s && a.in.Regular() {
 		a.c.dense = !f.Guards || a.in.State.Stride != 0 && max(a.in.State.Stride, a.stride) <= 2
 	}
 	if a.uniform != nil && f.Guards && before != s {

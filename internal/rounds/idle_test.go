@@ -8,6 +8,7 @@ import (
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
+	"crest/internal/rounds/memledger"
 	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
 )
@@ -16,6 +17,7 @@ import (
 type idleFleet struct {
 	*Coordinator
 	t          *testing.T
+	ledger     *memledger.Ledger
 	clock      time.Time
 	library    *Library
 	responders map[string]*Responder
@@ -27,18 +29,26 @@ type idleFleet struct {
 	votes map[string][]tally.Vote
 	// commitTakes is how long the ledger takes to save a ranking.
 	commitTakes time.Duration
-	published   []ranking.Ranking
+	// steps follows published.
+	published []ranking.Ranking
+	steps     []ranking.Step
+	// cutAt, if set, gives the votes their times.
+	cutAt func(id string, t time.Time) uint64
 }
 
-func newIdleFleet(t *testing.T, size int) *idleFleet {
+func newIdleFleet(t *testing.T, size int, changes ...func(*rules.Rules)) *idleFleet {
 	r := rules.Default()
 	r.Settings.EpochMs = 10_000
-	config := Config{Rules: r, RulesFor: func(int64) *rules.Rules { return r }, Link: func(string) (time.Duration, bool) { return 0, false }}
+	for _, change := range changes {
+		change(r)
+	}
+	ledger := memledger.New(r)
+	config := Config{Ledger: ledger}
 	for i := range size {
 		config.Fleet = append(config.Fleet, Member{ID: fmt.Sprint("p", i), Kbps: 64, Budget: 60_000})
 	}
 	f := &idleFleet{
-		Coordinator: NewCoordinator(config, benchStart), t: t, clock: benchStart, library: NewLibrary(),
+		Coordinator: NewCoordinator(config, benchStart), t: t, ledger: ledger, clock: benchStart, library: NewLibrary(),
 		responders: map[string]*Responder{}, tasks: map[string][]*Task{}, deaf: func(string, int64) bool { return false },
 	}
 	f.reply = func(id string, t *Task, window *tally.Window) []byte { return f.responders[id].Answer(t, window, 0) }
@@ -58,10 +68,19 @@ func (f *idleFleet) must(err error) {
 
 func (f *idleFleet) call(id string) {
 	f.hangUp(id)
-	responder, err := NewResponder(id, f.library, f.rules.Entries(), nil)
-	f.must(err)
-	f.responders[id] = responder
-	f.must(f.Receive(id, responder.Hello(message.Hello{Log: 1})))
+	f.responders[id] = NewResponder(id, f.library, f.ledger.RulesFor(0), Sets{}, nil)
+	f.must(f.Receive(id, f.responders[id].Hello(message.Hello{Log: 1}), f.clock))
+}
+
+// amend changes the rules from the first epoch that is still open.
+func (f *idleFleet) amend(change func(*rules.Rules)) {
+	r := *f.ledger.Newest()
+	change(&r)
+	f.ledger.SetRules(&r, f.ledger.OpenEpoch(f.settings.EpochOf(f.clock)))
+}
+
+func epochsOf(length time.Duration) func(*rules.Rules) {
+	return func(r *rules.Rules) { r.Settings.EpochMs = length.Milliseconds() }
 }
 
 func (f *idleFleet) hangUp(id string) {
@@ -80,15 +99,30 @@ func (f *idleFleet) runUntil(elapsed time.Duration) {
 			if f.must(err); p == nil {
 				break
 			}
-			f.Committed(p)
-			f.published, f.clock = append(f.published, p.Ranking), f.clock.Add(f.commitTakes)
+			f.ledger.Commit(&p.Step, p.State, &p.Ranking, p.Snapshot, p.Marks)
+			if f.Committed(p); p.Step.Type == ranking.Rank {
+				f.published, f.clock = append(f.published, p.Ranking), f.clock.Add(f.commitTakes)
+				f.steps = append(f.steps, p.Step)
+			}
 		}
 		for _, m := range f.Outbox(f.clock) {
-			task, err := f.responders[m.To].Receive(m.Data)
-			f.must(err)
-			f.tasks[m.To] = append(f.tasks[m.To], task)
+			f.deliver(m)
 		}
 	}
+}
+
+func (f *idleFleet) deliver(m Message) {
+	got, err := f.responders[m.To].Receive(m.Data)
+	if f.must(err); got.Task != nil {
+		f.tasks[m.To] = append(f.tasks[m.To], got.Task)
+		return
+	}
+	if got.Download != nil {
+		v, err := got.Download.Build()
+		f.must(err)
+		got.Receipt = f.responders[m.To].Install(got.Download, v)
+	}
+	f.must(f.Receive(m.To, got.Receipt, f.clock))
 }
 
 func (f *idleFleet) answer(id string, t *Task) bool {
@@ -98,7 +132,10 @@ func (f *idleFleet) answer(id string, t *Task) bool {
 	if f.responders[id].Current(t) && f.byID[id].link != nil {
 		last := uint64(len(f.votes[id]))
 		window := &tally.Window{Cuts: ranking.Cuts{Cut: last, LearnCut: last, Earlier: make([]uint64, f.settings.Window)}, Votes: f.votes[id]}
-		if err := f.Receive(id, f.reply(id, t, window)); id != liar {
+		if f.cutAt != nil {
+			window.Cuts = tally.CutsOf(t.Rules, t.Epoch, func(at time.Time) uint64 { return f.cutAt(id, at) })
+		}
+		if err := f.Receive(id, f.reply(id, t, window), f.clock); id != liar {
 			f.must(err)
 		}
 	}
@@ -120,7 +157,7 @@ func (f *idleFleet) sizes(n int64) (sizes [][2]int) {
 // succeed replaces the hub, at a time after the start, by one that knows only the ledger.
 func (f *idleFleet) succeed(elapsed time.Duration) {
 	config := f.config
-	config.Steps, config.State, config.Latest = f.steps, f.state, &f.published[len(f.published)-1]
+	f.must(f.ledger.Reopen())
 	f.Close()
 	clear(f.tasks)
 	f.clock = benchStart.Add(elapsed)

@@ -10,10 +10,14 @@ import (
 	"crest/internal/step/tally"
 )
 
-// knowledge is what one cloudlet has said about one epoch, under one version of
-// the rules. Cuts never change, so it stays true when the link is lost.
+// knowledge is what one cloudlet has said about one epoch, under one frame and one
+// vocabulary. Cuts never change, so it stays true when the link is lost.
 type knowledge struct {
-	reader  *tally.Reader
+	epoch      int64
+	frame      *frame
+	vocabulary *vocabulary
+	reader     *tally.Reader
+
 	refusal ranking.Reason
 
 	cuts               ranking.Cuts
@@ -24,6 +28,13 @@ type knowledge struct {
 	partials map[entries.Digest]*bounds.Partial
 	// whole is nil unless the hub holds all of the votes.
 	whole *whole
+}
+
+func newKnowledge(epoch int64, f *frame, v *vocabulary) *knowledge {
+	return &knowledge{
+		epoch: epoch, frame: f, vocabulary: v,
+		loads: map[tally.Moment]tally.Load{}, samples: map[sampleKey][]tally.Drawn{}, partials: map[entries.Digest]*bounds.Partial{},
+	}
 }
 
 type sampleKey struct {
@@ -41,7 +52,9 @@ func keyOf(sample *message.Sample, under *tally.Scheme) sampleKey {
 
 func (k *knowledge) absorbCuts(q *question, answer *message.Answer, window int) error {
 	if q.WantEarlier {
-		k.cuts.LearnCut, k.cuts.Earlier, k.hasEarlier = answer.Cuts.LearnCut, answer.Cuts.Earlier, true
+		cut := k.cuts.Cut
+		k.cuts, k.hasEarlier = answer.Cuts, true
+		k.cuts.Cut = cut
 	}
 	if q.At() != tally.Final {
 		return nil

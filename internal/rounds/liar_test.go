@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"crest/internal/model/report"
+	"crest/internal/model/rules"
 	"crest/internal/rounds/bounds"
 	"crest/internal/rounds/message"
 	"crest/internal/step/guard"
@@ -20,8 +21,8 @@ const liar = "p0"
 // The liar's answers pass through lie. It counts the questions put to another.
 // The first epoch learns from every report, so guards begin with the second.
 func newLyingFleet(t *testing.T, lie func(*Task, *message.Answer)) (f *idleFleet, asked *int) {
-	f, asked = newIdleFleet(t, 3), new(int)
-	f.rules.Settings.K, f.votes = 1, map[string][]tally.Vote{}
+	f, asked = newIdleFleet(t, 3, func(r *rules.Rules) { r.Settings.K = 1 }), new(int)
+	f.votes = map[string][]tally.Vote{}
 	reader := tally.NewReader(f.rules)
 	for n, p := range f.peers {
 		for i := range 600 {

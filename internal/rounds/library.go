@@ -5,43 +5,37 @@ import (
 
 	"crest/internal/base/entries"
 	"crest/internal/model/rules"
+	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
 )
 
-// Library parses rules and schemes, and keeps the latest few, since a hub may
+// Library parses frames and schemes, and keeps the latest few, since a hub may
 // go back to one. It is safe for concurrent use, so a simulated fleet can share one.
 type Library struct {
-	readers *lru.Cache[entries.Digest, *tally.Reader]
+	frames  *lru.Cache[entries.Digest, *rules.Rules]
 	schemes *lru.Cache[schemeKey, *tally.Scheme]
 }
 
 type schemeKey struct {
-	reader *tally.Reader
+	frame  *rules.Rules
 	digest entries.Digest
 }
 
 // NewLibrary returns an empty Library.
 func NewLibrary() *Library {
-	const keptRules, keptSchemes = 2, 4
 	l := &Library{}
 	// These fail only for a size below one.
-	l.readers, _ = lru.New[entries.Digest, *tally.Reader](keptRules)
-	l.schemes, _ = lru.New[schemeKey, *tally.Scheme](keptSchemes)
+	l.frames, _ = lru.New[entries.Digest, *rules.Rules](message.Slots)
+	l.schemes, _ = lru.New[schemeKey, *tally.Scheme](message.Slots)
 	return l
 }
 
-func (l *Library) reader(set entries.Set) (*tally.Reader, error) {
-	return cached(l.readers, set.Digest(), func() (*tally.Reader, error) {
-		parsed, err := rules.FromEntries(set)
-		if err != nil {
-			return nil, err
-		}
-		return tally.NewReader(parsed), nil
-	})
+func (l *Library) frame(held heldSet) (*rules.Rules, error) {
+	return cached(l.frames, held.digest, func() (*rules.Rules, error) { return rules.FromEntries(held.set) })
 }
 
-func (l *Library) scheme(reader *tally.Reader, set entries.Set) (*tally.Scheme, error) {
-	return cached(l.schemes, schemeKey{reader, set.Digest()}, func() (*tally.Scheme, error) { return tally.ParseScheme(reader.Rules, set) })
+func (l *Library) scheme(frame *rules.Rules, held heldSet) (*tally.Scheme, error) {
+	return cached(l.schemes, schemeKey{frame, held.digest}, func() (*tally.Scheme, error) { return tally.ParseScheme(frame, held.set) })
 }
 
 func cached[K comparable, V any](cache *lru.Cache[K, V], key K, parse func() (V, error)) (V, error) {

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"testing"
 
+	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/bounds"
+	"crest/internal/rounds/memledger"
 	"crest/internal/rounds/message"
 	"crest/internal/step"
 	"crest/internal/step/catalog"
@@ -23,22 +25,21 @@ func TestANewLeaderSendsOnlyTheChangesSinceTheLastRanking(t *testing.T) {
 		in.Evidence = append(in.Evidence, learn.Evidence{Features: reader.Extractor.Extract(&said, nil), Reporter: uint64(i), Value: 1, Weight: 1})
 	}
 	known, _ := learn.Review(&catalog.Catalog{}, in)
-	responder, err := NewResponder("p", NewLibrary(), r.Entries(), nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	responder := NewResponder("p", NewLibrary(), r, Sets{}, nil)
 	// lead is a leader that asks under each scheme in turn, and returns the size of its last question.
 	lead := func(state *step.State, schemes ...guard.Divided) (size int) {
-		c := NewCoordinator(Config{Fleet: []Member{{ID: "p", Kbps: 64}}, Rules: r, State: state}, benchStart)
-		if err := c.Receive("p", responder.Hello(message.Hello{Log: 1})); err != nil {
+		ledger := memledger.New(r)
+		ledger.Commit(&ranking.Step{Type: ranking.Learn}, state, nil, nil, nil)
+		c := NewCoordinator(Config{Fleet: []Member{{ID: "p", Kbps: 64}}, Ledger: ledger}, benchStart)
+		if err := c.Receive("p", responder.Hello(message.Hello{Log: 1}), benchStart); err != nil {
 			t.Fatal(err)
 		}
 		for _, divided := range schemes {
 			scheme, _ := tally.NewScheme(r, known, divided)
 			p := c.peers[0]
-			c.outbox.post(p, 1, p.about(1, c.outbox.readerOf(r)), sumsQuestion(scheme, &bounds.Request{}), benchStart)
+			c.outbox.post(p, c.about(p, 1, r), sumsQuestion(scheme, &bounds.Request{}), benchStart)
 			data := c.Outbox(benchStart)[0].Data
-			if task, err := responder.Receive(data); err != nil || task.Under.Digest != scheme.Digest {
+			if got, err := responder.Receive(data); err != nil || got.Task.Under.Digest != scheme.Digest {
 				t.Fatalf("the cloudlet holds another scheme: %v", err)
 			}
 			size = len(data)

@@ -32,24 +32,31 @@ type peer struct {
 	// instances lists its last few processes, the newest last. One that calls
 	// again after another has shows a clone, whose reports are in neither log.
 	instances []uint64
-	// acceptedIn is the epoch in which an operator accepted the loss. Its new
-	// log says nothing about the epochs before.
-	acceptedIn int64
+	// accepted means that an operator has accepted its loss.
+	accepted bool
 
-	// missingSince is zero if the latest regular step counted it.
+	// missingSince is zero if the latest ranking counted it.
 	missingSince time.Time
-	// overdueIn is the last epoch in which a step gave up waiting for it.
-	overdueIn int64
+	// trips are the round trips of its last two answers.
+	trips [2]time.Duration
 }
 
 // session mirrors the state that a cloudlet's Responder keeps for one link.
 type session struct {
-	rules, scheme entries.Digest
-	// earlier are the schemes of its Hello, until the first update.
-	earlier  []entries.Digest
+	frames, schemes shelf
+	// vocabularies has nil for one that the hub does not know.
+	vocabularies [2]*vocabulary
+	delivery     delivery
+	// partial is how much of a vocabulary came over an earlier link.
+	partial message.Parcel
+
 	received pool
-	lastID   uint64
-	// asked holds the unanswered question of each epoch.
+	// reading is that of the last sample that was asked for, and readings counts its changes.
+	reading  reading
+	readings uint64
+
+	lastID uint64
+	// asked holds the unanswered questions.
 	asked []*question
 	// newVotes counts the votes that uniform samples brought for sampledEpoch, and
 	// for the one before.
@@ -65,40 +72,26 @@ type session struct {
 	newestCut   uint64
 }
 
-// question is a message.Question with what is needed to take in its answer.
-type question struct {
-	message.Question
-	reader *tally.Reader
-	under  *tally.Scheme
-	into   *knowledge
-	before *bounds.Summary
-	// replyBytes is a generous guess at the size of the answer.
-	replyBytes int
-	// due is when the answer can first be made. The others are set on sending.
-	due, lagsAt, deadline time.Time
-}
-
-func (q *question) overdue(now time.Time) bool {
-	return !q.deadline.IsZero() && !now.Before(q.deadline)
-}
-
-// about returns the peer's knowledge of an epoch under the reader's rules.
-func (p *peer) about(epoch int64, reader *tally.Reader) *knowledge {
-	k := p.epochs[epoch]
-	if k == nil || k.reader != reader {
-		k = &knowledge{
-			reader: reader, loads: map[tally.Moment]tally.Load{},
-			samples: map[sampleKey][]tally.Drawn{}, partials: map[entries.Digest]*bounds.Partial{},
-		}
-		p.epochs[epoch] = k
+func (s *session) poolFor(r reading) uint64 {
+	if r != s.reading {
+		s.reading, s.readings = r, s.readings+1
 	}
-	return k
+	return s.readings
+}
+
+// linked reports whether the peer has a link, and a vocabulary that the hub can read by.
+func (p *peer) linked() bool { return p.link != nil && p.link.newest() != nil }
+
+// pushed reports whether the hub has the peer's first answer about an epoch's own cut.
+func (p *peer) pushed(epoch int64) bool {
+	k := p.epochs[epoch]
+	return k != nil && k.hasCut && p.refusal(epoch) == "" && p.serves(epoch)
 }
 
 // available reports whether the peer is worth asking about an epoch. One that
 // is known to be down, or is still behind with any answer, costs no wait.
 func (p *peer) available(epoch int64, now time.Time) bool {
-	if p.link == nil || !p.serves(epoch) || p.refusal(epoch) != "" {
+	if !p.linked() || !p.serves(epoch) || p.refusal(epoch) != "" {
 		return false
 	}
 	for _, q := range p.link.asked {
@@ -110,7 +103,7 @@ func (p *peer) available(epoch int64, now time.Time) bool {
 }
 
 func (p *peer) refusal(epoch int64) ranking.Reason {
-	if p.lost || epoch < p.acceptedIn {
+	if p.lost {
 		return ranking.DataLost
 	}
 	if k := p.epochs[epoch]; k != nil {
@@ -121,13 +114,13 @@ func (p *peer) refusal(epoch int64) ranking.Reason {
 
 // greet starts a session. The cloudlet may have come back with another disk, so
 // nothing that it said before is kept but the mark.
-func (p *peer) greet(data []byte) error {
+func (p *peer) greet(data []byte, known *vocabularies) error {
 	hello, err := message.DecodeHello(data)
 	if err != nil {
 		return err
 	}
 	if p.mark == nil {
-		p.mark = &ranking.Mark{Log: hello.Log, Forfeit: hello.Damaged && p.acceptedIn == 0}
+		p.mark = &ranking.Mark{Log: hello.Log, Forfeit: hello.Damaged && !p.accepted}
 	}
 	const keptInstances = 8
 	if i := slices.Index(p.instances, hello.Instance); i < 0 {
@@ -136,28 +129,43 @@ func (p *peer) greet(data []byte) error {
 		p.mark.Forfeit, p.markSaved = true, false
 	}
 	p.lost = p.mark.Forfeit || hello.Log != p.mark.Log
-	p.link = &session{rules: hello.Rules, scheme: hello.Scheme, earlier: hello.Earlier[:]}
+	p.link = &session{frames: shelf{digests: hello.Frames}, schemes: shelf{digests: hello.Schemes}, partial: hello.Partial}
+	for i, version := range hello.Vocabularies {
+		p.link.vocabularies[i] = known.named(version)
+	}
+	if !p.linked() {
+		known.want(p.link.vocabularies[0])
+		known.want(p.link.vocabularies[1])
+	}
 	clear(p.epochs)
 	return nil
 }
 
-// receive takes in an answer. One to a question that was replaced is ignored.
-func (p *peer) receive(data []byte) error {
+// receive takes in a receipt or an answer.
+func (p *peer) receive(data []byte, now time.Time) error {
+	if message.IsReceipt(data) {
+		return p.link.receipt(now)
+	}
 	id, err := message.AnswerID(data)
 	if err != nil {
 		return err
 	}
-	for _, q := range p.link.asked {
-		if q.ID == id {
-			p.link.withdraw(q.Epoch)
-			return p.absorb(q, data)
-		}
+	i := slices.IndexFunc(p.link.asked, func(q *question) bool { return q.ID == id })
+	if i < 0 {
+		return errContradiction
 	}
-	return nil
+	q := p.link.asked[i]
+	p.link.asked = slices.DeleteFunc(p.link.asked, func(other *question) bool {
+		return other.Epoch == q.Epoch && other.At() == q.At() && other.ID <= id
+	})
+	if !q.replaced {
+		p.timeAnswer(q, len(data), now)
+	}
+	return p.absorb(q, data)
 }
 
 func (p *peer) absorb(q *question, data []byte) error {
-	codec := codec(q.reader, p.ID, q.before)
+	codec := codec(q.into.reader, p.ID, q.before)
 	answer, err := codec.Decode(&q.Question, data)
 	if err != nil {
 		return err
@@ -174,7 +182,7 @@ func (p *peer) absorb(q *question, data []byte) error {
 		return errContradiction
 	}
 	if q.At() == tally.Final && answer.Cuts.Cut > p.mark.Cut {
-		p.mark.Cut, p.mark.Hash = answer.Cuts.Cut, answer.Hash
+		reach(p.mark, q.Epoch, answer.Cuts.Cut, answer.Hash)
 	}
 	if q.Sample != nil {
 		return p.link.absorbEvidence(q, answer.Sample, codec.Site)
@@ -183,10 +191,6 @@ func (p *peer) absorb(q *question, data []byte) error {
 		p.link.summary, p.link.summaryID = answer.Sums.Summary, q.ID
 	}
 	return k.absorbSums(q, answer.Sums)
-}
-
-func (s *session) withdraw(epoch int64) {
-	s.asked = slices.DeleteFunc(s.asked, func(q *question) bool { return q.Epoch == epoch })
 }
 
 // inOrder reports whether an epoch's cut agrees with the newest one on the link.
@@ -204,7 +208,7 @@ func (s *session) absorbEvidence(q *question, e *message.Evidence, site *geo.Poi
 	if !k.fits(e.Load, q.Sample.At) {
 		return errContradiction
 	}
-	s.received.fade(q.Epoch, k.cuts)
+	s.received.follow(&q.Question, k.cuts)
 	for _, vote := range e.New {
 		if vote.Seq <= start || vote.Seq > stop || s.received.holds(vote.Seq) {
 			return errContradiction

@@ -7,6 +7,7 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/bounds"
+	"crest/internal/rounds/memledger"
 	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
 )
@@ -14,7 +15,8 @@ import (
 // bench is a hub with one cloudlet, whose messages a test writes by hand.
 type bench struct {
 	*Coordinator
-	t *testing.T
+	t      *testing.T
+	ledger *memledger.Ledger
 }
 
 var benchStart = time.Unix(1_799_143_200, 0)
@@ -22,33 +24,45 @@ var benchStart = time.Unix(1_799_143_200, 0)
 func newBench(t *testing.T) bench { return benchWith(t, nil) }
 
 func benchWith(t *testing.T, marks map[string]ranking.Mark) bench {
-	r := rules.Default()
-	c := NewCoordinator(Config{
-		Fleet: []Member{{ID: "p", Kbps: 64, Budget: 12_000}}, Marks: marks, Rules: r, RulesFor: func(int64) *rules.Rules { return r },
-		Link: func(string) (time.Duration, bool) { return 0, false },
-	}, benchStart)
+	ledger := memledger.New(rules.Default())
+	ledger.Commit(&ranking.Step{Type: ranking.Learn}, nil, nil, nil, marks)
+	c := NewCoordinator(Config{Fleet: []Member{{ID: "p", Kbps: 64, Budget: 12_000}}, Ledger: ledger}, benchStart)
 	t.Cleanup(c.Close)
-	return bench{c, t}
+	return bench{c, t, ledger}
 }
 
 func (b bench) call(hello message.Hello) {
 	b.Disconnected("p")
-	if err := b.Receive("p", hello.Encode()); err != nil {
+	hello.Vocabularies[0] = b.rules.Vocabulary().Version
+	if err := b.Receive("p", hello.Encode(), benchStart); err != nil {
 		b.t.Fatal(err)
+	}
+}
+
+// advance commits any Learn, and returns the next ranking if it is ready.
+func (b bench) advance(now time.Time) *ranking.Ranking {
+	for {
+		p, err := b.Advance(now)
+		if err != nil {
+			b.t.Fatal(err)
+		}
+		if p == nil {
+			return nil
+		}
+		b.ledger.Commit(&p.Step, p.State, &p.Ranking, p.Snapshot, p.Marks)
+		if b.Committed(p); p.Step.Type == ranking.Rank {
+			return &p.Ranking
+		}
 	}
 }
 
 // missing returns why the first ranking lacks the cloudlet, which never answers.
 func (b bench) missing() ranking.Reason {
 	for now := benchStart; now.Before(benchStart.Add(time.Hour)); now = b.Wake() {
-		p, err := b.Advance(now)
-		if err != nil {
-			b.t.Fatal(err)
+		if r := b.advance(now); r != nil {
+			return r.Missing[0].Reason
 		}
-		if b.Outbox(now); p != nil {
-			b.Committed(p)
-			return p.Ranking.Missing[0].Reason
-		}
+		b.Outbox(now)
 	}
 	b.t.Fatal("nothing was published")
 	return ""
@@ -117,7 +131,7 @@ func TestImpossibleEvidenceEndsTheLink(t *testing.T) {
 			t.Fatal(err)
 		}
 		answer := &message.Answer{Cuts: ranking.Cuts{LearnCut: 2000, Earlier: make([]uint64, 6)}, Sample: &c.evidence}
-		if err := b.Receive("p", codec(b.outbox.reader, "p", nil).Encode(question, answer)); (err == nil) != c.sound {
+		if err := b.Receive("p", codec(tally.NewReader(b.rules), "p", nil).Encode(question, answer), benchStart); (err == nil) != c.sound {
 			t.Errorf("%s: got %v", name, err)
 		}
 		if reason := b.missing(); !c.sound && reason != ranking.Unreachable {
@@ -131,13 +145,8 @@ func TestImpossibleEvidenceEndsTheLink(t *testing.T) {
 func (b bench) answerAll(lie func(*message.Question, *message.Answer)) (published []ranking.Ranking) {
 	b.call(message.Hello{Log: 1})
 	for now := benchStart; len(published) < 2; {
-		p, err := b.Advance(now)
-		if err != nil {
-			b.t.Fatal(err)
-		}
-		if p != nil {
-			b.Committed(p)
-			published = append(published, p.Ranking)
+		if r := b.advance(now); r != nil {
+			published = append(published, *r)
 			continue
 		}
 		messages := b.Outbox(now)
@@ -151,7 +160,7 @@ func (b bench) answerAll(lie func(*message.Question, *message.Answer)) (publishe
 				a.Sums = bounds.Answer(&tally.Sums{}, q.Sums)
 			}
 			lie(q, a)
-			_ = b.Receive("p", codec(b.outbox.reader, "p", nil).Encode(q, a)) // the ranking shows what became of it
+			_ = b.Receive("p", codec(tally.NewReader(b.rules), "p", nil).Encode(q, a), now) // the ranking shows what became of it
 		}
 	}
 	return published

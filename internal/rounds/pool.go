@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"crest/internal/model/ranking"
+	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
 )
 
@@ -15,12 +16,18 @@ type pool struct {
 	// samples point into it.
 	votes []tally.Vote
 	epoch int64
+	// number is that of the reading that they are by.
+	number uint64
 }
 
-// fade drops the votes that have left the window, if the epoch is a new one.
-func (p *pool) fade(epoch int64, cuts ranking.Cuts) {
-	if epoch > p.epoch {
-		p.epoch, p.votes = epoch, tally.After(p.votes, tally.Start(cuts))
+// follow prepares for the answer to q. It drops the votes of another reading, and those
+// that have left the window.
+func (p *pool) follow(q *message.Question, cuts ranking.Cuts) {
+	if q.Pool != p.number {
+		*p = pool{number: q.Pool}
+	}
+	if q.Epoch > p.epoch {
+		p.epoch, p.votes = q.Epoch, tally.After(p.votes, tally.Start(cuts))
 	}
 }
 

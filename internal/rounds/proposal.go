@@ -9,13 +9,16 @@ import (
 	"crest/internal/step"
 )
 
-// Proposal is a finished step, for the ledger. Step lacks the version of Rules.
+// Proposal is a finished step, for the ledger.
 type Proposal struct {
-	Step    ranking.Step
-	Ranking ranking.Ranking
-	State   *step.State
-	Rules   *rules.Rules
-	Marks   map[string]ranking.Mark
+	Step  ranking.Step
+	State *step.State
+	Rules *rules.Rules
+
+	// The rest is for a Rank step.
+	Ranking  ranking.Ranking
+	Snapshot *step.Snapshot
+	Marks    map[string]ranking.Mark
 	// Scheme is the one that the events were counted under. Holders follows Ranking.Events.
 	Scheme  entries.Digest
 	Holders []Holders
@@ -26,41 +29,62 @@ type Proposal struct {
 
 func (c *Coordinator) propose(j *job) *Proposal {
 	a := j.attempt
-	p := &Proposal{
-		Step:  ranking.Step{Index: c.steps + 1, Epoch: j.epoch, Revision: 1, Producers: []ranking.StepProducer{}, Missing: []ranking.Missing{}},
-		State: a.result.State, Rules: a.in.Rules, Marks: map[string]ranking.Mark{},
-		Scheme: a.result.Scheme.Digest, Holders: a.holders(), Effort: j.effort, job: j,
+	p := &Proposal{Step: c.record(j), State: a.result.State, Rules: a.in.Rules, job: j}
+	if j.learns {
+		return p
 	}
-	if j.revises != nil {
-		p.Step.Revision = j.revises.revision + 1
-	}
-	for i, peer := range a.peers {
-		p.Step.Producers = append(p.Step.Producers, ranking.StepProducer{ID: peer.ID, BudgetBytes: peer.Budget, Cuts: a.known[i].cuts})
-	}
+	p.Snapshot, p.Marks, p.Scheme, p.Holders, p.Effort = a.result.Snapshot, map[string]ranking.Mark{}, a.result.Scheme.Digest, a.holders(), j.effort
 	for _, peer := range c.peers {
-		if !a.includes(peer) && peer.serves(j.epoch) {
-			p.Step.Missing = append(p.Step.Missing, c.missing(peer, j.epoch))
-		}
 		// The mark of a lost log is saved only once, so as not to bring back one
 		// that an operator has just removed.
 		if peer.mark != nil && (!peer.lost || !peer.markSaved) {
 			p.Marks[peer.ID] = *peer.mark
 		}
 	}
+	for _, producer := range p.Step.Producers {
+		mark := p.Marks[producer.ID]
+		mark.Gaps = fill(mark.Gaps, j.epoch, producer.Cuts)
+		p.Marks[producer.ID] = mark
+	}
 	p.Ranking = a.result.Publish(&p.Step, a.in)
 	p.Ranking.PublishedAt = c.now.UTC()
 	return p
 }
 
+func (c *Coordinator) record(j *job) ranking.Step {
+	a := j.attempt
+	record := ranking.Step{
+		Index: c.steps + 1, Type: ranking.Rank, Epoch: j.epoch, Revision: j.revision + 1, Rules: c.config.Ledger.Version(a.in.Rules),
+		Producers: []ranking.StepProducer{}, Missing: []ranking.Missing{}, Prepares: j.prepares,
+	}
+	if j.learns {
+		record.Type, record.Revision = ranking.Learn, 0
+	}
+	for i, peer := range a.peers {
+		producer := ranking.StepProducer{ID: peer.ID, BudgetBytes: peer.Budget, Cuts: a.known[i].cuts}
+		if j.learns {
+			producer.Cut = producer.LearnCut
+		}
+		if a.in.Producers[i].Vocabulary != "" {
+			producer.Vocabulary = c.config.Ledger.Version(a.known[i].vocabulary.rules)
+		}
+		record.Producers = append(record.Producers, producer)
+	}
+	for _, id := range a.in.Absent {
+		record.Missing = append(record.Missing, c.missing(c.byID[id], j.epoch))
+	}
+	return record
+}
+
 // missing says why a cloudlet is not in an epoch's ranking, and since when.
 func (c *Coordinator) missing(p *peer, epoch int64) ranking.Missing {
-	silentFor, overBudget := c.config.Link(p.ID)
-	silent := p.link == nil || !p.available(epoch, c.now) && silentFor >= shortPatience
+	link := c.config.Link(p.ID)
+	silent := p.link == nil || p.lags(c.now) && link.SilentFor >= lagAfter
 
 	m := ranking.Missing{ID: p.ID, Reason: p.refusal(epoch), Since: c.settings.End(epoch)}
 	switch {
 	case m.Reason != "":
-	case overBudget:
+	case link.OverBudget:
 		m.Reason = ranking.Budget
 	case silent:
 		m.Reason = ranking.Unreachable
@@ -74,10 +98,9 @@ func (c *Coordinator) missing(p *peer, epoch int64) ranking.Missing {
 }
 
 func (a *attempt) holders() (all []Holders) {
-	partials := a.partials(a.result.Scheme)
 	for _, event := range a.result.Top {
-		share := func(i int) uint64 { exact, _ := partials[i].Event(event.Index); return exact }
-		all = append(all, a.holdersOf(a.result.Scheme.Events[event.Index].ID, share))
+		shares := a.Shares(a.result.Scheme, event.Index)
+		all = append(all, a.holdersOf(a.result.Scheme.Events[event.Index].ID, func(i int) uint64 { return shares[i] }))
 	}
 	return all
 }
@@ -85,20 +108,32 @@ func (a *attempt) holders() (all []Holders) {
 // Committed tells the coordinator that the proposal which Advance just returned
 // is in the ledger. One that is not committed is made again, or dropped.
 func (c *Coordinator) Committed(p *Proposal) {
-	c.steps, c.state, c.rules = p.Step.Index, p.State, p.Rules
-	for id := range p.Marks {
-		c.byID[id].markSaved = true
+	j := p.job
+	c.steps, c.state = p.Step.Index, p.State
+	c.wake = c.now // no answer is taken in while the ledger is written, so that counts as a stall
+	if j.learns {
+		j.abandon()
+		c.rules, c.regular = p.Rules, &job{epoch: j.epoch, prepares: true, effort: j.effort}
+		return
 	}
-	if p.Step.Epoch == c.state.Epoch {
-		for _, peer := range p.job.attempt.peers {
+	for id, mark := range p.Marks {
+		*c.byID[id].mark, c.byID[id].markSaved = mark, true
+	}
+	if j.epoch == c.state.Epoch {
+		for _, peer := range j.attempt.peers {
 			peer.missingSince = time.Time{}
 		}
 		for _, missing := range p.Step.Missing {
 			c.byID[missing.ID].missingSince = missing.Since
 		}
-		c.remember(p.job.attempt)
-		p.job.attempt.announce()
+		c.remember(j.attempt)
 	}
-	c.published(p.job, &p.Ranking)
-	c.wake = c.now // no answer is taken in while the ledger is written, so that counts as a stall
+	if j.epoch == c.state.Epoch || len(p.Ranking.Changes) > 0 {
+		j.attempt.announce()
+	}
+	if j == c.regular {
+		c.regular, c.owedTurn = nil, true
+		c.vocabularies.release(c.peers)
+	}
+	c.reopen(j, &p.Ranking)
 }

@@ -92,7 +92,7 @@ const (
 )
 
 func (a *attempt) pushQuestion(i int, s *tally.Scheme, push *bounds.Request) *question {
-	if q := a.wholeQuestion(a.peers[i], a.known[i]); q != nil {
+	if q := a.c.wholeQuestion(a.peers[i], a.known[i]); q != nil {
 		return q
 	}
 	q := sumsQuestion(s, push)

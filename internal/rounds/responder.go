@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"crest/internal/base/entries"
 	"crest/internal/base/wire"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -19,129 +18,161 @@ type Responder struct {
 	id      string
 	library *Library
 
-	reader       *tally.Reader
-	rulesEntries entries.Set
-	// scheme is built from schemeEntries and the rules, when first needed.
-	schemeEntries entries.Set
-	scheme        *tally.Scheme
-	// earlier are the schemes before it, the newest first.
-	earlier [len(message.Hello{}.Earlier)]entries.Set
+	frames, schemes slots
+	vocabularies    [2]*Vocabulary
+	// partial holds the parcels of a vocabulary so far.
+	partial message.Parcel
+	// readers are the latest two, the newest first.
+	readers [2]keptReader
 
 	sent pool
-	// tasks holds the unanswered question of each epoch.
-	tasks map[int64]*Task
+	// tasks holds the unanswered question about each cut.
+	tasks map[taskKey]*Task
 	// counted holds the latest sums, newest last, for the pulls that follow a push.
 	counted []counted
 	// pushed holds the latest summaries, by the ID of their question.
 	pushed map[uint64]*bounds.Summary
 }
 
+type keptReader struct {
+	reading
+	*tally.Reader
+}
+
+type taskKey struct {
+	epoch int64
+	at    tally.Moment
+}
+
 type counted struct {
-	epoch  int64
-	scheme *tally.Scheme
+	task *Task
 	// sums are of the votes up to through.
 	sums    *tally.Sums
 	through uint64
 }
 
 // keptCounts allows for every job that a hub runs at once.
-const keptCounts = 1 + maxSide
+const keptCounts = 2 + maxRunning
 
 // Task is a question, with the rules and the scheme that it was asked under.
 type Task struct {
 	*message.Question
+	// Rules holds the frame, and Reader reads by Words.
+	Rules  *rules.Rules
+	Words  *Vocabulary
 	Reader *tally.Reader
 	// Under is nil if the question does not depend on a scheme.
 	Under *tally.Scheme
 }
 
-// NewResponder starts from the rules and the scheme, which may be empty, that
-// the cloudlet holds.
-func NewResponder(id string, library *Library, rulesEntries, schemeEntries entries.Set) (*Responder, error) {
-	r := &Responder{id: id, library: library, schemeEntries: schemeEntries}
-	return r, r.setRules(rulesEntries)
+// Received is what a message from the hub leads to. Exactly one field is set.
+type Received struct {
+	Task *Task
+	// Receipt is to be sent at once.
+	Receipt  []byte
+	Download *Download
 }
 
-// Held returns the rules and the scheme, which are worth keeping over a restart.
-func (r *Responder) Held() (rulesEntries, schemeEntries entries.Set) {
-	return r.rulesEntries, r.schemeEntries
+// NewResponder starts from the rules that the cloudlet was set up with, and from
+// whatever it has kept since. kept may be nil.
+func NewResponder(id string, library *Library, first *rules.Rules, sets Sets, kept *Vocabulary) *Responder {
+	if sets.Frames[0] == nil {
+		sets.Frames[0] = first.Frame()
+	}
+	own := first.Vocabulary()
+	return &Responder{
+		id: id, library: library, frames: slotsOf(sets.Frames), schemes: slotsOf(sets.Schemes),
+		vocabularies: [2]*Vocabulary{{own.Version, own}, kept},
+	}
 }
 
-// Rules returns the rules that the cloudlet holds.
-func (r *Responder) Rules() *rules.Rules { return r.reader.Rules }
+// Sets returns the frames and the schemes that the cloudlet holds.
+func (r *Responder) Sets() (sets Sets) {
+	for i := range message.Slots {
+		sets.Frames[i], sets.Schemes[i] = r.frames[i].set, r.schemes[i].set
+	}
+	return sets
+}
 
 // Hello starts a new link. It adds what the cloudlet holds to its first message.
 func (r *Responder) Hello(hello message.Hello) []byte {
-	r.forget()
-	r.pushed, r.counted = map[uint64]*bounds.Summary{}, nil
-	hello.Rules, hello.Scheme = r.rulesEntries.Digest(), r.schemeEntries.Digest()
-	for i, set := range r.earlier {
-		hello.Earlier[i] = set.Digest()
+	r.sent, r.tasks, r.pushed, r.counted = pool{}, map[taskKey]*Task{}, map[uint64]*bounds.Summary{}, nil
+	for i := range message.Slots {
+		hello.Frames[i], hello.Schemes[i] = r.frames[i].digest, r.schemes[i].digest
 	}
+	for i, v := range r.vocabularies {
+		if v != nil {
+			hello.Vocabularies[i] = v.Version
+		}
+	}
+	hello.Partial = r.partial
+	hello.Partial.Offset, hello.Partial.Data = len(r.partial.Data), nil
 	return hello.Encode()
 }
 
-func (r *Responder) forget() { r.sent, r.tasks = pool{}, map[int64]*Task{} }
-
-func (r *Responder) setRules(set entries.Set) error {
-	reader, err := r.library.reader(set)
-	if err != nil {
-		return err
+// Receive takes a message from the hub. After an error the link must be closed.
+func (r *Responder) Receive(data []byte) (got Received, err error) {
+	if !message.IsParcel(data) {
+		got.Task, err = r.receiveQuestion(data)
+		return got, err
 	}
-	r.reader, r.rulesEntries, r.scheme = reader, set, nil
-	r.forget()
-	return nil
+	parcel, err := message.DecodeParcel(data)
+	if err == nil {
+		got.Download, err = r.receiveParcel(parcel)
+	}
+	if got.Download == nil {
+		got.Receipt = message.Receipt()
+	}
+	return got, err
 }
 
-// Receive takes a message from the hub. After an error the link must be closed.
-func (r *Responder) Receive(data []byte) (*Task, error) {
+func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 	q, err := message.DecodeQuestion(data)
 	if err != nil {
 		return nil, err
 	}
-	if q.Rules != nil {
-		set, err := q.Rules.Apply(r.rulesEntries)
+	task := &Task{Question: q}
+	frame, err := r.frames.place(q.Frame)
+	if err == nil {
+		task.Rules, err = r.library.frame(frame)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("new rules: %w", err)
+	}
+	if task.Words = r.vocabularies[q.Vocabulary]; task.Words == nil {
+		return nil, wire.ErrMalformed
+	}
+	task.Reader = r.reader(task.Rules, task.Words)
+
+	if q.HasScheme() {
+		scheme, err := r.schemes.place(q.Scheme)
 		if err == nil {
-			err = r.setRules(set)
+			task.Under, err = r.library.scheme(task.Rules, scheme)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("new rules: %w", err)
-		}
-	}
-	if q.Scheme != nil {
-		if err := r.updateScheme(q); err != nil {
 			return nil, fmt.Errorf("new catalog: %w", err)
 		}
 	}
-
-	task := &Task{Question: q, Reader: r.reader}
-	if q.Sums != nil || q.Sample.Unmatched {
-		if r.scheme == nil {
-			if r.scheme, err = r.library.scheme(r.reader, r.schemeEntries); err != nil {
-				return nil, fmt.Errorf("new catalog: %w", err)
-			}
-		}
-		task.Under = r.scheme
-	}
-	r.tasks[q.Epoch] = task
+	r.tasks[task.key()] = task
 	return task, nil
 }
 
-func (r *Responder) updateScheme(q *message.Question) error {
-	held := append([]entries.Set{r.schemeEntries}, r.earlier[:]...)
-	if q.Back >= len(held) {
-		return wire.ErrMalformed
+// reader returns the same Reader for as long as it gives the same votes.
+func (r *Responder) reader(frame *rules.Rules, v *Vocabulary) *tally.Reader {
+	switch wanted := readingOf(v.Version, sendersOf(frame), frame.Site(r.id)); wanted {
+	case r.readers[0].reading:
+	case r.readers[1].reading:
+		r.readers[0], r.readers[1] = r.readers[1], r.readers[0]
+	default:
+		r.readers[0], r.readers[1] = keptReader{wanted, tally.ReaderBy(frame, v.shared)}, r.readers[0]
 	}
-	set, err := q.Scheme.Apply(held[q.Back])
-	if err == nil {
-		r.schemeEntries, r.scheme = set, nil
-		copy(r.earlier[:], held)
-	}
-	return err
+	return r.readers[0].Reader
 }
 
+func (t *Task) key() taskKey { return taskKey{t.Epoch, t.At()} }
+
 // Current reports whether a task still wants an answer.
-func (r *Responder) Current(t *Task) bool { return r.tasks[t.Epoch] == t }
+func (r *Responder) Current(t *Task) bool { return r.tasks[t.key()] == t }
 
 // Answer returns the message that answers a current task, given the window at
 // the task's cut and the log's hash there.
@@ -161,7 +192,7 @@ func (r *Responder) Refuse(t *Task, reason ranking.Reason) []byte {
 }
 
 func (r *Responder) finish(t *Task, answer *message.Answer) []byte {
-	delete(r.tasks, t.Epoch)
+	delete(r.tasks, t.key())
 	data := codec(t.Reader, r.id, r.pushed[t.ID-t.Since]).Encode(t.Question, answer)
 	if answer.Sums != nil && answer.Sums.Summary != nil {
 		if r.pushed[t.ID] = answer.Sums.Summary; len(r.pushed) > keptCounts {
@@ -178,7 +209,7 @@ func codec(reader *tally.Reader, producer string, before *bounds.Summary) messag
 func (r *Responder) sample(t *Task, window *tally.Window) *message.Evidence {
 	drawn, floor := window.Sample(t.Sample.Query(t.Under), t.Sample.Limit)
 	evidence := &message.Evidence{Load: window.Load(t.Sample.At), Floor: floor, Size: len(drawn)}
-	r.sent.fade(t.Epoch, window.Cuts)
+	r.sent.follow(t.Question, window.Cuts)
 	for _, d := range drawn {
 		if !r.sent.holds(d.Seq) {
 			evidence.New = append(evidence.New, *d.Vote)
@@ -198,7 +229,7 @@ func (r *Responder) Prepare(t *Task, window *tally.Window) { r.count(t, window) 
 
 func (r *Responder) count(t *Task, window *tally.Window) *tally.Sums {
 	for i := range r.counted {
-		if c := &r.counted[i]; c.epoch == t.Epoch && c.scheme == t.Under && c.through <= window.Cuts.Cut {
+		if c := &r.counted[i]; c.task.Epoch == t.Epoch && c.task.Under == t.Under && c.task.Reader == t.Reader && c.through <= window.Cuts.Cut {
 			if c.through < window.Cuts.Cut {
 				window.CountOn(t.Under, c.sums, c.through)
 				c.through = window.Cuts.Cut
@@ -207,7 +238,7 @@ func (r *Responder) count(t *Task, window *tally.Window) *tally.Sums {
 		}
 	}
 	sums := window.Count(t.Under)
-	r.counted = slices.DeleteFunc(r.counted, func(c counted) bool { return c.epoch == t.Epoch })
-	r.counted = append(r.counted[max(len(r.counted)-keptCounts+1, 0):], counted{t.Epoch, t.Under, sums, window.Cuts.Cut})
+	r.counted = slices.DeleteFunc(r.counted, func(c counted) bool { return c.task.Epoch == t.Epoch })
+	r.counted = append(r.counted[max(len(r.counted)-keptCounts+1, 0):], counted{t, sums, window.Cuts.Cut})
 	return sums
 }

@@ -12,16 +12,13 @@ import (
 
 // newTask puts a question to a new cloudlet.
 func newTask(t *testing.T, q message.Question) (*Responder, *Task) {
-	r, err := NewResponder("p", NewLibrary(), rules.Default().Entries(), nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	r := NewResponder("p", NewLibrary(), rules.Default(), Sets{}, nil)
 	r.Hello(message.Hello{})
-	task, err := r.Receive(q.Encode())
+	got, err := r.Receive(q.Encode())
 	if err != nil {
 		t.Fatal(err)
 	}
-	return r, task
+	return r, got.Task
 }
 
 // windowOf has a vote from each reporter.

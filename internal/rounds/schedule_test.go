@@ -11,6 +11,7 @@ import (
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
+	"crest/internal/rounds/message"
 )
 
 func TestAFleetThatRestartsAtTheCutIsWaitedFor(t *testing.T) {
@@ -62,11 +63,7 @@ func TestANewLeaderWaitsForAFleetThatWasAllMissing(t *testing.T) {
 }
 
 func TestEpochsThatAFailoverHeldUpAreMadeUpInOrder(t *testing.T) {
-	f := newIdleFleet(t, 2)
-	f.rules.Settings.EpochMs = 2000
-	f.Coordinator = NewCoordinator(f.config, benchStart)
-	f.call("p0")
-	f.call("p1")
+	f := newIdleFleet(t, 2, epochsOf(2*time.Second))
 	f.runUntil(3 * time.Second)
 	f.succeed(12 * time.Second)
 	f.call("p0")
@@ -82,9 +79,9 @@ func TestAnOverdueStepThatStartsAgainTakesInNobodyNew(t *testing.T) {
 	f := newIdleFleet(t, 4)
 	f.hangUp("p3")
 	f.deaf = func(id string, epoch int64) bool { return id >= "p2" && epoch == f.epoch(1) }
-	f.runUntil(22 * time.Second)
+	f.runUntil(20500 * time.Millisecond)
 	f.call("p3")
-	changed := *f.state // as by a side job
+	changed := *f.state // as by a job of the backlog
 	f.state = &changed
 	f.runUntil(23500 * time.Millisecond)
 	if got := f.sizes(1); !slices.Equal(got, [][2]int{{2, 2}}) {
@@ -112,7 +109,8 @@ func TestTheFleetChangesFromANamedEpoch(t *testing.T) {
 func TestASlowLedgerMakesNoCloudletLate(t *testing.T) {
 	f := newIdleFleet(t, 2)
 	f.runUntil(11 * time.Second)
-	f.late, f.commitTakes = []int64{f.epoch(-2), f.epoch(-1)}, 4*time.Second
+	f.miss(f.epoch(-2), f.epoch(0))
+	f.commitTakes = 4 * time.Second
 	f.deaf = func(_ string, epoch int64) bool { return epoch == f.epoch(-2) && len(f.sizes(-1)) == 0 }
 	f.runUntil(16 * time.Second)
 	if got := f.sizes(-2); !slices.Equal(got, [][2]int{{2, 0}}) {
@@ -120,14 +118,12 @@ func TestASlowLedgerMakesNoCloudletLate(t *testing.T) {
 	}
 }
 
-// The cloudlet's answer may be on its way. Only new rules make both ends forget its votes.
-func TestASampleIsNotAskedAgainWhenTheRulesComeBack(t *testing.T) {
+func TestARulingOnEventsCostsNoQuestion(t *testing.T) {
 	f := newIdleFleet(t, 1)
 	f.runUntil(time.Second)
-	changed, restored := *f.rules, *f.rules
-	changed.Settings.K++
-	f.outbox.readerOf(&changed)
-	f.config.RulesFor = func(int64) *rules.Rules { return &restored }
+	f.amend(func(r *rules.Rules) {
+		r.Rulings = []rules.Ruling{{Seq: 1, Action: rules.Rename, Events: []string{"E-1"}, Name: "a"}}
+	})
 	if f.runUntil(2 * time.Second); len(f.tasks["p0"]) != 1 {
 		t.Errorf("it has been asked %d questions", len(f.tasks["p0"]))
 	}
@@ -136,14 +132,28 @@ func TestASampleIsNotAskedAgainWhenTheRulesComeBack(t *testing.T) {
 	}
 }
 
-func TestAFallbackIsOnlyForTheCloudletsThatItLacks(t *testing.T) {
+func TestADropoutCostsNoRoundTripAndARevisionOnlyTheStragglersAnswer(t *testing.T) {
+	f, asked := newLyingFleet(t, func(*Task, *message.Answer) {})
+	f.runUntil(19900 * time.Millisecond)
+	f.deaf = func(id string, _ int64) bool { return id == "p2" && f.clock.Before(benchStart.Add(24*time.Second)) }
+	f.runUntil(20100 * time.Millisecond)
+	before := *asked
+	if f.runUntil(21500 * time.Millisecond); !slices.Equal(f.sizes(1), [][2]int{{2, 1}}) {
+		t.Errorf("after 1.5 s the revisions have %v producers and missing", f.sizes(1))
+	}
+	if f.runUntil(24100 * time.Millisecond); !slices.Equal(f.sizes(1), [][2]int{{2, 1}, {3, 0}}) || *asked != before {
+		t.Errorf("the revisions have %v producers and missing, after %d more answers from a prompt cloudlet", f.sizes(1), *asked-before)
+	}
+}
+
+func TestACloudletThatCallsAgainHasItsAnswerVoided(t *testing.T) {
 	f := newIdleFleet(t, 4)
 	f.runUntil(19900 * time.Millisecond)
-	f.deaf = func(id string, _ int64) bool { return id == "p0" && f.clock.Before(benchStart.Add(22*time.Second)) }
-	if f.runUntil(21800 * time.Millisecond); f.regular.attempt.fallback.attempt == nil {
-		t.Fatal("there is no fallback")
+	f.deaf = func(id string, _ int64) bool {
+		return id == "p0" && f.clock.Before(benchStart.Add(20700*time.Millisecond))
 	}
-	f.call("p1") // which voids its answer
+	f.runUntil(20500 * time.Millisecond)
+	f.call("p1")
 	f.runUntil(23 * time.Second)
 	if got := f.sizes(1); !slices.Equal(got, [][2]int{{3, 1}, {4, 0}}) {
 		t.Errorf("the revisions have %v producers and missing", got)
@@ -176,7 +186,7 @@ func TestAWeekOfFlappingLeavesNothingBehind(t *testing.T) {
 			f.call("p1")
 		}
 	}
-	kept := len(f.partial) + len(f.late) + len(f.side) + runtime.NumGoroutine() - goroutines
+	kept := len(f.queue) + runtime.NumGoroutine() - goroutines
 	for _, p := range f.peers {
 		kept += len(p.epochs)
 	}

@@ -60,8 +60,8 @@ func (k *knowledge) answer(q *question) {
 // wholeQuestion asks for all of a cloudlet's votes at the epoch's end. It is nil if
 // the latest step sampled thinly, if that has been tried, or if the votes that the
 // hub lacks would take more than a third of the budget.
-func (a *attempt) wholeQuestion(p *peer, k *knowledge) *question {
-	if _, tried := k.loads[tally.Final]; tried || !a.c.dense || p.link == nil {
+func (c *Coordinator) wholeQuestion(p *peer, k *knowledge) *question {
+	if _, tried := k.loads[tally.Final]; tried || !c.dense || p.link == nil {
 		return nil
 	}
 	most := int(p.Budget / 3 / voteBytes)
@@ -78,8 +78,8 @@ func (a *attempt) wholeQuestion(p *peer, k *knowledge) *question {
 func (a *attempt) announce() {
 	for i, p := range a.peers {
 		k, epoch := a.known[i], a.in.Epoch
-		if k.whole != nil && p.epochs[epoch] == k && k.reader == a.c.outbox.reader && p.available(epoch, a.c.now) && p.asking(epoch) == nil {
-			a.c.outbox.post(p, epoch, k, sumsQuestion(a.result.Scheme, &bounds.Request{}), a.c.now)
+		if k.whole != nil && p.epochs[epoch] == k && p.available(epoch, a.c.now) && p.link.holds(k.vocabulary) && p.asking(epoch, tally.Final) == nil {
+			a.c.outbox.post(p, k, sumsQuestion(a.result.Scheme, &bounds.Request{}), a.c.now)
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
@@ -73,42 +72,28 @@ func (r *run) nextStride() uint64 {
 	return ideal
 }
 
-// ShortEpoch is the length under which an epoch has no time for a spare round trip.
-const ShortEpoch = 4 * time.Second
-
-// FirstMoment returns the cut that a step weighs first. A small load is learned
-// whole, up to the epoch's own cut, and a short epoch has no time to find out
-// first whether the load is still small.
-func (in Input) FirstMoment() tally.Moment {
-	if in.State.Small && in.Rules.Settings.Epoch() < ShortEpoch {
-		return tally.Final
-	}
-	return tally.Early
-}
-
-// takeUniformSample samples the whole window at the last step's stride, unless
-// the load has since surged or collapsed.
+// takeUniformSample samples the whole window up to the learning cut. It keeps the
+// stride that it starts from, unless the load has since surged or collapsed.
 func (r *run) takeUniformSample() error {
-	at := r.FirstMoment()
-	load, err := r.source.Load(at)
-	if err == nil && at == tally.Early && load.Reports <= smallLoad {
-		at = tally.Final
-		load, err = r.source.Load(at)
-	}
+	load, err := r.source.Load(tally.Early)
 	if err != nil {
 		return err
 	}
-	stride := max(r.State.Stride, 1)
+	_, planned := r.plan()
+	stride := r.Stride()
 	switch most := r.sampleCap(); {
-	case load.Reports <= smallLoad || r.Rules.Settings.EvidencePerEvent == 0:
+	case r.Rules.Settings.EvidencePerEvent == 0:
 		stride = 1
 	case min(load.Reports, load.Mass/stride) > most+most/2:
 		stride = load.Mass / most
+	case planned:
+	case load.Reports <= smallLoad:
+		stride = 1
 	case load.Mass/stride < smallLoad*2/3:
 		stride = load.Mass / smallLoad
 	}
-	r.evidence.mass = load.Mass
-	return r.take(tally.Query{At: at, Stride: stride})
+	r.evidence.mass, r.evidence.stride = load.Mass, stride
+	return r.take(tally.Query{At: tally.Early, Stride: stride})
 }
 
 // take adds a sample to the evidence.
@@ -156,10 +141,10 @@ func (r *run) appendItems(items []learn.Evidence, producer int, drawn []tally.Dr
 // evidence is the union of a step's samples.
 type evidence struct {
 	taken bool
-	// mass is the value of all the votes that the uniform sample was drawn from.
-	mass  uint64
-	drawn [][]tally.Drawn
-	items []learn.Evidence
+	// mass is the value of all the votes that the uniform sample was drawn from, at stride.
+	mass, stride uint64
+	drawn        [][]tally.Drawn
+	items        []learn.Evidence
 
 	// matchedTo is the catalog that the fields below are up to date with.
 	matchedTo *catalog.Catalog

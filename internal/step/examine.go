@@ -50,7 +50,7 @@ func (r *run) settle() error {
 // weigh scores the events, and returns the guards that are too heavy.
 func (r *run) weigh() (heavy []guard.Sum, err error) {
 	f := r.forecast()
-	if r.top, err = r.source.Top(r.scheme, r.Rules.Settings.K, f); err != nil || r.seenAll() || !r.evidence.taken && !f.Guards {
+	if err = r.count(f); err != nil || r.seenAll() || !r.evidence.taken && !f.Guards {
 		return nil, err
 	}
 	return r.source.Guards(r.scheme, r.least(), mostHeavy)
@@ -60,7 +60,9 @@ func (r *run) weigh() (heavy []guard.Sum, err error) {
 func (r *run) least() uint64 { return r.forecast().Least(r.threshold(), r.top.Unmatched) }
 
 // seenAll reports whether learning has seen every unmatched report.
-func (r *run) seenAll() bool { return r.top.Unmatched.Reports == uint64(len(r.evidence.unmatched)) }
+func (r *run) seenAll() bool {
+	return r.top.Unmatched.Reports == 0 || r.learnt && r.top.Unmatched.Reports == uint64(len(r.evidence.unmatched))
+}
 
 // unseen reports whether a group could rank, although it is too light for the guards.
 func (r *run) unseen() bool {
@@ -114,7 +116,7 @@ func (r *run) growBy(least uint64) error {
 		return err
 	}
 	known, before := r.catalog, r.unmatchedLoad().Mass
-	r.catalog = learn.Grow(r.catalog, r.learnInput())
+	r.catalog, r.learnt = learn.Grow(r.catalog, r.learnInput()), true
 	if err := r.rebuildScheme(); err != nil || (before-min(r.unmatchedLoad().Mass, before))*r.Rules.MaxWeight() >= least {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"crest/internal/step/catalog"
 	"crest/internal/step/guard"
 	"crest/internal/step/learn"
 	"crest/internal/step/tally"
@@ -12,8 +13,27 @@ import (
 // What a step does about unmatched reports before it counts. All but the last part
 // needs no report after the learning cut, and so costs a ranking no time.
 
+// Plan is how Learn sampled an epoch, and what it expects of the count. Rank samples
+// alike, so that the answers in hand serve again whichever producers it has.
+type Plan struct {
+	Epoch int64 `json:"epoch"`
+	// Stride is that of the uniform sample. Unmatched votes are drawn at UnmatchedStride:
+	// those after the learning cut always, and those before it if Denser.
+	Stride          uint64 `json:"stride"`
+	UnmatchedStride uint64 `json:"unmatched_stride"`
+	Denser          bool   `json:"denser,omitempty"`
+
+	// The rest is as in Forecast.
+	Scores    map[catalog.ID]uint64 `json:"scores,omitempty"`
+	Mass      uint64                `json:"mass"`
+	Unmatched tally.Load            `json:"unmatched"`
+	Guards    bool                  `json:"guards,omitempty"`
+}
+
 // ahead is what a step knows of the guards before it counts.
 type ahead struct {
+	// planned is the epoch's plan, once the step has one.
+	planned Plan
 	// early weighs them up to the learning cut, where all unmatched votes weighed earlyMass.
 	early     map[guard.Key]estimate
 	earlyMass uint64
@@ -28,27 +48,52 @@ const (
 	dividedFor = 4
 )
 
-// prepare samples the unmatched reports as densely as the likely threshold needs, and
-// divides the crowded guards. Then it learns from any surge since the learning cut, and
-// reports whether that changed the scheme.
+// lookAhead makes the epoch's plan. It samples the unmatched reports as densely as the
+// likely threshold needs, and divides the crowded guards.
+func (r *run) lookAhead() error {
+	p := Plan{Epoch: r.Epoch, Stride: r.evidence.stride, UnmatchedStride: r.unmatchedStride(), Scores: map[catalog.ID]uint64{}}
+	if p.Denser = r.sparserThan(p.UnmatchedStride); p.Denser {
+		if err := cmp.Or(r.take(tally.Query{At: tally.Early, Stride: p.UnmatchedStride, Unmatched: r.scheme}), r.grow()); err != nil {
+			return err
+		}
+	}
+	f := r.forecast()
+	for i, score := range f.Scores {
+		if score > 0 {
+			p.Scores[r.scheme.Events[i].ID] = score
+		}
+	}
+	p.Mass, p.Unmatched, p.Guards = f.Mass, f.Unmatched, f.Guards
+	if r.planned = p; f.Guards {
+		r.divideCrowded(estimateGuards(r.evidence.unmatched, r.Rules.MaxWeight()), f.Least(f.Threshold, f.Unmatched))
+	}
+	return r.rebuildScheme()
+}
+
+// follow takes the samples of the epoch's plan, or makes a plan if it has none.
+func (r *run) follow() error {
+	p, own := r.plan()
+	if !own || p.UnmatchedStride == 0 {
+		return r.lookAhead()
+	}
+	if r.planned = p; !p.Denser {
+		return nil
+	}
+	return cmp.Or(r.take(tally.Query{At: tally.Early, Stride: p.UnmatchedStride, Unmatched: r.scheme}), r.rebuildScheme())
+}
+
+// prepare learns from any surge since the learning cut, and reports whether that changed the scheme.
 func (r *run) prepare() (surged bool, err error) {
 	if !r.evidence.taken {
 		return false, nil
 	}
-	stride := r.unmatchedStride()
-	if r.sparserThan(stride) {
-		if err := cmp.Or(r.take(tally.Query{At: tally.Early, Stride: stride, Unmatched: r.scheme}), r.grow()); err != nil {
-			return false, err
-		}
+	if err := r.follow(); err != nil {
+		return false, err
 	}
 	f := r.forecast()
-	least := f.Least(f.Threshold, f.Unmatched)
+	least, stride := f.Least(f.Threshold, f.Unmatched), r.planned.UnmatchedStride
 	if f.Guards {
 		r.early, r.earlyMass = estimateGuards(r.evidence.unmatched, r.Rules.MaxWeight()), f.Unmatched.Mass
-		r.divideCrowded(r.early, least)
-		if err := r.rebuildScheme(); err != nil {
-			return false, err
-		}
 	}
 
 	counted, seen := r.scheme.Digest, len(r.evidence.items)
@@ -62,7 +107,7 @@ func (r *run) prepare() (surged bool, err error) {
 	case len(r.surges(least/3)) == 0:
 		return false, nil
 	}
-	if err = r.addLatest(); err == nil && len(r.evidence.items) > seen {
+	if err = r.addLatest(); err == nil && (len(r.evidence.items) > seen || !r.learnt) {
 		err = r.growBy(worth)
 	}
 	return r.scheme.Digest != counted, err
@@ -110,23 +155,25 @@ func (r *run) unmatchedLoad() (load tally.Load) {
 	return load
 }
 
-// forecast estimates the scores from the evidence, or repeats the latest ones
-// if there is none.
+// forecast estimates the scores from the evidence, or repeats the plan's if there is none.
 func (r *run) forecast() Forecast {
 	f := Forecast{weight: r.Rules.MaxWeight(), light: 2 * r.Rules.Settings.EvidencePerEvent * r.Rules.MaxWeight()}
-	if !r.evidence.taken {
-		f.Threshold, f.Mass, f.Unmatched.Mass = r.State.Threshold, r.State.Mass, r.State.Mass/2
+	p, _ := r.plan()
+	if r.evidence.taken {
+		f.Scores, f.Mass, f.Unmatched = r.evidence.scores, r.evidence.mass, r.unmatchedLoad()
+	} else {
+		f.Mass, f.Unmatched = p.Mass, p.Unmatched
 		for _, event := range r.scheme.Events {
-			f.Scores = append(f.Scores, r.State.Ranked[event.ID])
+			f.Scores = append(f.Scores, p.Scores[event.ID])
 		}
-		f.Guards = !r.light(f.Threshold)
-		return f
 	}
-	f.Scores, f.Mass, f.Unmatched = r.evidence.scores, r.evidence.mass, r.unmatchedLoad()
 	if k := r.Rules.Settings.K; len(f.Scores) >= k {
 		f.Threshold = slices.Sorted(slices.Values(f.Scores))[len(f.Scores)-k]
 	}
 	f.Guards = r.strideFor(f.Threshold) > 1 || !r.evidenceIsWhole()
+	if !r.evidence.taken {
+		f.Guards = p.Guards
+	}
 	return f
 }
 

@@ -2,89 +2,79 @@ package step
 
 import (
 	"maps"
+	"slices"
 
 	"crest/internal/model/ranking"
-	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
+	"crest/internal/step/tally"
 )
 
+// Result is the outcome of Rank.
+type Result struct {
+	State    *State
+	Snapshot *Snapshot
+
+	Events     []ranking.Event
+	Changes    []ranking.Change
+	Totals     map[string]ranking.Total
+	Unresolved []ranking.Unresolved
+	// Scheme is the one that Events were scored under, and Top places them in it.
+	Scheme *tally.Scheme
+	Top    []Scored
+}
+
 func (r *run) result() *Result {
-	result := &Result{Events: []ranking.Event{}, Changes: []ranking.Change{}, Totals: r.top.Published(r.Rules), Unresolved: r.unresolved, Scheme: r.scheme, Top: r.top.Events}
-	ranked := map[catalog.ID]uint64{}
+	result := &Result{
+		Snapshot: r.snapshot(), Events: []ranking.Event{}, Changes: []ranking.Change{},
+		Totals: r.top.Published(r.Rules), Unresolved: r.unresolved, Scheme: r.scheme, Top: r.top.Events,
+	}
+	trends, describer := r.trends(result.Snapshot), r.catalog.Describer(r.Rules)
 	for i, scored := range r.top.Events {
 		id := r.scheme.Events[scored.Index].ID
-		ranked[id] = scored.Score
-		description, _ := r.catalog.Describe(id, r.Rules)
+		description, _ := describer.Describe(id)
 		result.Events = append(result.Events, ranking.Event{
 			Rank: i + 1, ID: id.String(), Score: scored.Score, Reporters: scored.Reporters, Disputed: scored.Disputed, Cloudlets: scored.Cloudlets,
-			Trend: r.trend(id, scored.Score), Description: description, Photos: []ranking.Photo{},
+			Trend: trends[i], Description: description, Photos: []ranking.Photo{},
 		})
 	}
 
-	next := *r.State
-	next.Catalog, next.Divided = r.catalog, r.crowdedIn
-	if !r.reviews() {
-		next.Catalog = r.catalog.Publish(func(id catalog.ID) bool { return ranked[id] > 0 && r.State.Ranked[id] == 0 })
+	next, ranked := *r.State, result.Snapshot.Plan.Scores
+	if r.current() {
+		next.Epoch, next.Catalog, next.Divided = r.Epoch, r.catalog.Publish(result.Snapshot.ranks), r.crowdedIn
+		next.Plan, next.Ranked, next.Reporters = result.Snapshot.Plan, ranked, r.reporters()
+		next.Mass, next.Stride = r.top.All.Mass, r.nextStride()
+	} else {
+		next.Catalog = next.Catalog.Adopt(r.catalog, result.Snapshot.ranks, next.Epoch)
 	}
-	result.State = &next
-	if !r.Regular() {
-		if next.Catalog == r.State.Catalog && maps.Equal(next.Divided, r.State.Divided) {
-			result.State = r.State
-		}
-		return result
+	if r.Regular() {
+		result.Changes, next.Pending = append(result.Changes, next.Pending...), nil
 	}
-
-	next.Epoch, next.Quorum = r.Epoch, max(len(r.Producers)/2, r.State.Quorum/2)
-	if next.Version != Version {
-		next.Version, next.VersionFrom = Version, r.Epoch
-	}
-	if !r.reviews() {
-		return result
-	}
-	next.Ranked, next.RankedBefore, next.Rulings = ranked, r.State.Ranked, len(r.Rules.Rulings)
-	next.Threshold, next.Mass, next.Stride = r.threshold(), r.top.All.Mass, r.nextStride()
-	next.Small = r.top.All.Reports <= smallLoad
-	next.Vocabulary = r.vocabulary
-	if r.State.Vocabulary != "" && r.State.Vocabulary != next.Vocabulary {
-		result.Changes = append(result.Changes, ranking.Change{Type: ranking.Rules})
-	}
-	result.Changes = append(result.Changes, r.changes...)
+	result.Changes = slices.Concat(result.Changes, r.announceReturns(&next), r.announceLate(ranked))
 	for i := range result.Changes {
 		next.LastChange++
 		result.Changes[i].Seq, result.Changes[i].Epoch = next.LastChange, r.Epoch
 	}
+	result.State = &next
 	return result
 }
 
-// vocabularyOf returns the version of the rules without the rulings, which are
-// announced one by one.
-func vocabularyOf(r *rules.Rules) string {
-	base := *r
-	base.Rulings = nil
-	return base.Version()
-}
-
-// trend calls a change of less than a tenth steady. A late epoch has nothing
-// to be compared with.
-func (r *run) trend(id catalog.ID, score uint64) ranking.Trend {
-	var before uint64
-	switch {
-	case r.Regular():
-		before = r.State.Ranked[id]
-	case r.Epoch == r.State.Epoch:
-		before = r.State.RankedBefore[id]
-	default:
-		return ranking.Steady
+// announceLate names the events that the step brings into a past ranking. For an
+// epoch that was missed, they are those that neither of its neighbours has.
+func (r *run) announceLate(ranked map[catalog.ID]uint64) []ranking.Change {
+	if r.Epoch >= r.State.Epoch {
+		return nil
 	}
-	switch {
-	case before == 0:
-		return ranking.New
-	case 10*score >= 11*before:
-		return ranking.Rising
-	case 10*score <= 9*before:
-		return ranking.Falling
+	missed := r.From == nil || r.From.Epoch != r.Epoch
+	late := ranking.Change{Type: ranking.Belated}
+	for _, id := range slices.Sorted(maps.Keys(ranked)) {
+		if known := r.From.ranks(id) || missed && r.Before.ranks(id) || r.From == nil && r.State.Ranked[id] > 0; !known {
+			late.To = append(late.To, id.String())
+		}
 	}
-	return ranking.Steady
+	if late.To == nil {
+		return nil
+	}
+	return []ranking.Change{late}
 }
 
 // Publish returns the ranking of a step, but for the time of its publication.
@@ -92,7 +82,7 @@ func (r *Result) Publish(record *ranking.Step, in Input) ranking.Ranking {
 	published := ranking.Ranking{
 		Epoch: record.Epoch, Revision: record.Revision, EndsAt: in.Rules.Settings.End(record.Epoch),
 		Complete: len(record.Missing) == 0, Producers: []ranking.Producer{}, Missing: append([]ranking.Missing{}, record.Missing...),
-		Events: r.Events, Changes: r.Changes, Totals: r.Totals, Unresolved: r.Unresolved,
+		Events: r.Events, Changes: append([]ranking.Change{}, r.Changes...), Totals: r.Totals, Unresolved: r.Unresolved,
 	}
 	for _, p := range record.Producers {
 		published.Producers = append(published.Producers, ranking.Producer{ID: p.ID, Cut: p.Cut})

@@ -22,6 +22,8 @@ type Source interface {
 	Latest(s *tally.Scheme, stride uint64, f Forecast) ([][]tally.Drawn, error)
 	// Top returns the k events with the highest scores above zero.
 	Top(s *tally.Scheme, k int, f Forecast) (Top, error)
+	// Shares returns each producer's part of the score of an event that Top has returned.
+	Shares(s *tally.Scheme, event int) []uint64
 	// Guards returns the guards that weigh at least least, heaviest first and
 	// then by key, up to limit of them. It follows a Top of the same scheme.
 	Guards(s *tally.Scheme, least uint64, limit int) ([]guard.Sum, error)
@@ -101,6 +103,8 @@ type Producer struct {
 	ID string
 	// Budget is its link's bytes for an epoch, or zero for no limit.
 	Budget int64
+	// Vocabulary is the version of the one that it read its reports by, unless that is the rules' own.
+	Vocabulary string
 }
 
 // LatestLimit returns how many votes may travel with the producer's push: what its

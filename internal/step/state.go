@@ -1,52 +1,62 @@
 package step
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
+
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/guard"
 )
 
 // Version rises with each release in which the same reports and rules may give
 // another step, whether by reading, matching or learning.
-const Version = 2
+const Version = 3
 
 // State is what one step hands to the next. A step never changes the State
 // that it is given, and a State survives a round trip through JSON.
 type State struct {
-	// Version is that of the latest regular step, and has made every step from the
+	// Version is that of the latest Learn, and has made every step from the
 	// first of epoch VersionFrom. The first release recorded neither.
 	Version     int   `json:"version,omitempty"`
 	VersionFrom int64 `json:"version_from,omitempty"`
 
-	// Epoch is the highest epoch that has had a step.
+	// Epoch is the highest epoch that has a ranking, and Learned that has had a Learn.
 	Epoch   int64            `json:"epoch"`
+	Learned int64            `json:"learned,omitempty"`
 	Catalog *catalog.Catalog `json:"catalog"`
 	// Divided gives each guard that holds only unrelated reports the last epoch
 	// in which evidence showed that.
 	Divided map[guard.Key]int64 `json:"divided,omitempty"`
 
-	// Threshold and Mass are the last ranked score and the value of all votes in
-	// the last review. Stride, which follows from them, is that of the next sample.
-	Threshold uint64 `json:"threshold"`
-	Mass      uint64 `json:"mass"`
-	Stride    uint64 `json:"stride"`
+	// Mass is the value of all votes when last weighed, and Stride that of the next sample.
+	Mass   uint64 `json:"mass"`
+	Stride uint64 `json:"stride"`
+	// Plan is that of the latest epoch, and Ranked holds the latest ranking's scores.
+	Plan   Plan                  `json:"plan,omitzero"`
+	Ranked map[catalog.ID]uint64 `json:"ranked,omitempty"`
 
-	// Small is true if the reports were few enough for all to be evidence.
-	Small bool `json:"small,omitempty"`
-	// Quorum is the fewest producers whose evidence may reshape the catalog.
-	Quorum int `json:"quorum"`
+	// Reporters gives each live event's reporters when it was last ranked.
+	Reporters map[catalog.ID]uint64 `json:"reporters,omitempty"`
+	// Closings is by the Seq of each resolve and mark-false in force.
+	Closings map[uint64]Closing `json:"closings,omitempty"`
 
-	// Ranked holds the ranked events' scores in the last review, and
-	// RankedBefore in the one before it.
-	Ranked       map[catalog.ID]uint64 `json:"ranked,omitempty"`
-	RankedBefore map[catalog.ID]uint64 `json:"ranked_before,omitempty"`
+	// LastChange is the Seq of the last announcement. Pending have none yet: they
+	// wait for the first ranking that they are true of.
+	LastChange uint64           `json:"last_change"`
+	Pending    []ranking.Change `json:"pending,omitempty"`
 
-	// LastChange is the Seq of the last announcement.
-	LastChange uint64 `json:"last_change"`
-	// Vocabulary identifies the lexicon, settings and gazetteer in use, and
-	// Rulings counts the rulings that have been carried out.
-	Vocabulary string `json:"vocabulary"`
-	Rulings    int    `json:"rulings"`
+	// Rules identifies those of the latest Learn, apart from the rulings, and
+	// Rulings counts the rulings that it has carried out.
+	Rules   string `json:"vocabulary"`
+	Rulings int    `json:"rulings"`
+	// ReadBy is the vocabulary that producers last taught by, but for those in Behind.
+	ReadBy string            `json:"read_by,omitempty"`
+	Behind map[string]string `json:"behind,omitempty"`
+	// Absent are the cloudlets that the latest Learn lacked.
+	Absent []string `json:"absent,omitempty"`
 }
 
 // Start returns the state before the first step.
@@ -58,5 +68,70 @@ func Reincarnate(left *State, past ranking.Incarnation) *State {
 	state, known := *left, *left.Catalog
 	state.Catalog, known.LastID = &known, max(known.LastID, catalog.ID(past.LastID))
 	state.Epoch, state.LastChange = max(state.Epoch, past.Epoch), max(state.LastChange, past.LastChange)
+
+	note := "The hubs lost their records, and began again. Earlier rankings, announcements and rulings are void."
+	if past.KeptEpoch > 0 {
+		note = fmt.Sprintf("The hubs were restored to how they stood at epoch %d, announcement %d. "+
+			"Later merges, splits and rulings no longer hold, and must be made again.", past.KeptEpoch, past.KeptChange)
+	}
+	others := slices.DeleteFunc(slices.Clone(left.Pending), func(c ranking.Change) bool { return c.Type == ranking.Restore })
+	state.Pending = append([]ranking.Change{{Type: ranking.Restore, Note: note}}, others...)
 	return &state
+}
+
+// learned returns the state after a Learn.
+func (r *run) learned(changes []ranking.Change) *State {
+	next := *r.State
+	next.Learned, next.Catalog, next.Divided = r.Epoch, r.catalog, r.crowdedIn
+	next.Mass, next.Stride, next.Plan = r.evidence.mass, r.evidence.stride, r.planned
+	if next.Version != Version {
+		next.Version, next.VersionFrom = Version, r.Epoch
+	}
+	next.Closings = r.closings()
+
+	next.Rules, next.Rulings = versionWithoutRulings(r.Rules), len(r.Rules.Rulings)
+	if r.State.Rules != "" && r.State.Rules != next.Rules {
+		changes = append([]ranking.Change{{Type: ranking.Rules}}, changes...)
+	}
+	next.Pending = slices.Concat(r.State.Pending, changes)
+
+	next.ReadBy, next.Behind, next.Absent = r.vocabulary, map[string]string{}, r.Absent
+	note := func(id, vocabulary string) {
+		if vocabulary != next.ReadBy {
+			next.Behind[id] = vocabulary
+		}
+	}
+	for _, id := range r.Absent {
+		note(id, r.State.taughtBy(id, r.vocabulary))
+	}
+	for _, p := range r.Producers {
+		note(p.ID, cmp.Or(p.Vocabulary, r.vocabulary))
+	}
+	return &next
+}
+
+// taughtBy returns the vocabulary that a producer last taught by, or first before any step.
+func (s *State) taughtBy(id, first string) string {
+	if vocabulary, ok := s.Behind[id]; ok {
+		return vocabulary
+	}
+	if s.Rules == "" {
+		return first
+	}
+	return s.ReadBy
+}
+
+// rereads reports whether the same reports may have other features than when
+// they last taught.
+func (r *run) rereads() bool {
+	return r.State.Version != Version || slices.ContainsFunc(r.Producers, func(p Producer) bool {
+		return cmp.Or(p.Vocabulary, r.vocabulary) != r.State.taughtBy(p.ID, r.vocabulary)
+	})
+}
+
+// versionWithoutRulings leaves the rulings out, since they are announced one by one.
+func versionWithoutRulings(r *rules.Rules) string {
+	base := *r
+	base.Rulings = nil
+	return base.Version()
 }

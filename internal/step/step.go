@@ -2,13 +2,14 @@
 // It is what one server holding every report would run each epoch: pure,
 // deterministic, and ignorant of links and rounds.
 //
-// A step learns events from a sample of the reports, scores them exactly, and
-// then checks that no guard over the remaining reports is heavy enough to hide
-// another. The sample shapes events. It never sets a score.
+// Learn decides what the events are, from a sample of the reports up to the
+// epoch's learning cut. Rank scores them exactly, and checks that no guard over
+// the remaining reports is heavy enough to hide another. Each has producers of
+// its own. The sample shapes events. It never sets a score.
 package step
 
 import (
-	"cmp"
+	"slices"
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -23,41 +24,43 @@ type Input struct {
 	Rules *rules.Rules
 	State *State
 	Epoch int64
-	// Producers are by rising ID.
+	// Producers are by rising ID. Absent is the rest of the fleet.
 	Producers []Producer
+	Absent    []string
+	// The rest is for Rank alone. If it Prepares, it has Learn's samples in hand before
+	// it counts, and so finds a sudden event sooner. Else it takes them only if it must.
+	Prepares bool
+	Around
 }
 
-// Regular reports whether this is the first step of a new highest epoch. Any
-// other is a revision or a late epoch, which may found and extend events, but
-// never merges, splits, moves or fades them.
+// Around holds the snapshots of the rankings next to an epoch. Either may be nil.
+type Around struct {
+	// Before is of the highest ranked epoch below it.
+	Before *Snapshot
+	// From is of the epoch's own newest revision or, if it was missed, of the next ranked epoch.
+	From *Snapshot
+}
+
+// Regular reports whether the epoch is higher than any that has a ranking.
 func (in Input) Regular() bool { return in.Epoch > in.State.Epoch }
 
-// reviews reports whether the step may reshape the catalog. When most of the
-// fleet has just vanished it waits an epoch or two, unless a ruling is due:
-// fading every event only to send them all again would swamp the links just as
-// they recover.
-func (in Input) reviews() bool {
-	return in.Regular() && (len(in.Producers) >= in.State.Quorum || len(in.Rules.Rulings) != in.State.Rulings)
+// current reports whether the state's catalog is still that of the epoch.
+func (in Input) current() bool { return in.Epoch >= max(in.State.Epoch, in.State.Learned) }
+
+// plan returns the epoch's own plan if it has one, or else the nearest.
+func (in Input) plan() (p Plan, own bool) {
+	if p = in.State.Plan; in.From != nil {
+		p = in.From.Plan
+	}
+	return p, p.Epoch == in.Epoch
 }
 
-// outdatesCatalog reports whether the epoch is so long past that the catalog
-// has probably lost events that it ranks.
-func (in Input) outdatesCatalog() bool {
-	window := int64(in.Rules.Settings.Window)
-	return window != rules.WindowAll && in.State.Epoch-in.Epoch >= max(window/2, 2)
-}
-
-// Result is the outcome of a step.
-type Result struct {
-	// State is Input.State itself if the step changed nothing.
-	State      *State
-	Events     []ranking.Event
-	Changes    []ranking.Change
-	Totals     map[string]ranking.Total
-	Unresolved []ranking.Unresolved
-	// Scheme is the one that Events were scored under, and Top places them in it.
-	Scheme *tally.Scheme
-	Top    []Scored
+// Stride returns the stride that the step's uniform sample starts from.
+func (in Input) Stride() uint64 {
+	if p, own := in.plan(); own || in.From != nil {
+		return max(p.Stride, 1)
+	}
+	return max(in.State.Stride, 1)
 }
 
 // run is a step in progress.
@@ -70,30 +73,60 @@ type run struct {
 	// crowdedIn becomes the next State.Divided.
 	crowdedIn map[guard.Key]int64
 	scheme    *tally.Scheme
-	changes   []ranking.Change
-
-	// vocabulary becomes the next State.Vocabulary. Only a review sets it.
+	// vocabulary is the version of that of the rules.
 	vocabulary string
 
 	evidence evidence
+	// learnt is true once learning has seen the evidence.
+	learnt bool
 	ahead
 
 	top        Top
 	unresolved []ranking.Unresolved
 }
 
-// Run computes one step. Its only errors are the source's, and a catalog that
-// cannot be encoded.
-func Run(in Input, source Source) (*Result, error) {
-	r := &run{Input: in, source: source, catalog: in.State.Catalog, divided: guard.Divided{}, crowdedIn: map[guard.Key]int64{}}
-	begin := r.keepCatalog
-	if in.reviews() {
-		begin = r.review
-	} else if in.outdatesCatalog() {
-		begin = r.recall
+func newRun(in Input, source Source) *run {
+	return &run{
+		Input: in, source: source, catalog: in.State.Catalog, vocabulary: in.Rules.Vocabulary().Version,
+		divided: guard.Divided{}, crowdedIn: map[guard.Key]int64{},
 	}
-	if err := begin(); err != nil {
+}
+
+// Learn brings the catalog and the divided guards up to date with a uniform
+// sample of the window, and carries out new rulings. Its announcements wait in
+// the state for the next ranking. Its only errors are the source's, and a
+// catalog that cannot be encoded.
+func Learn(in Input, source Source) (*State, error) {
+	r := newRun(in, source)
+	if err := r.takeUniformSample(); err != nil {
 		return nil, err
+	}
+	var changes []ranking.Change
+	r.catalog, changes = learn.Review(r.catalog, r.learnInput())
+	if err := r.keepDivided(r.State.Divided, r.Epoch-dividedFor); err != nil {
+		return nil, err
+	}
+	if err := r.lookAhead(); err != nil {
+		return nil, err
+	}
+	return r.learned(changes), nil
+}
+
+// Rank counts an epoch's reports under that epoch's catalog. It may found, revive
+// and extend events that its guards find, but never merges, splits, moves or
+// fades them. Its errors are as Learn's.
+func Rank(in Input, source Source) (*Result, error) {
+	r, divided := newRun(in, source), in.State.Divided
+	if !in.current() && in.From != nil {
+		r.catalog, divided = r.catalog.Rewind(in.From.Catalog, uint64(len(in.Rules.Rulings))), in.From.Divided
+	}
+	if err := r.keepDivided(divided, 0); err != nil {
+		return nil, err
+	}
+	if in.Prepares {
+		if err := r.recall(); err != nil {
+			return nil, err
+		}
 	}
 	if err := r.settle(); err != nil {
 		return nil, err
@@ -101,33 +134,23 @@ func Run(in Input, source Source) (*Result, error) {
 	return r.result(), nil
 }
 
-// review brings the catalog and the divided guards up to date with a uniform
-// sample of the window.
-func (r *run) review() error {
+// recall takes the uniform sample, and learns from it unless Learn has. A step that
+// prepares leaves that until it has counted, so that no producer's leaving changes the scheme.
+func (r *run) recall() error {
 	if err := r.takeUniformSample(); err != nil {
 		return err
 	}
-	in := r.learnInput()
-	r.vocabulary = vocabularyOf(r.Rules)
-	in.Reread = r.State.Vocabulary != r.vocabulary || r.State.Version != Version
-	r.catalog, r.changes = learn.Review(r.catalog, in)
-	return r.keepDivided(r.Epoch - dividedFor)
-}
-
-// recall is review for a step that may only add to the catalog.
-func (r *run) recall() error {
-	if err := cmp.Or(r.keepCatalog(), r.takeUniformSample()); err != nil {
-		return err
+	isAbsent := func(p Producer) bool { return slices.Contains(r.State.Absent, p.ID) }
+	if r.learnt = r.State.Learned == r.Epoch && !slices.ContainsFunc(r.Producers, isAbsent) && !r.rereads(); r.learnt || r.Prepares {
+		return r.rebuildScheme()
 	}
 	return r.grow()
 }
 
-func (r *run) keepCatalog() error { return r.keepDivided(0) }
-
 // keepDivided carries over the divided guards that were crowded in the given
 // epoch or later.
-func (r *run) keepDivided(since int64) error {
-	for key, epoch := range r.State.Divided {
+func (r *run) keepDivided(divided map[guard.Key]int64, since int64) error {
+	for key, epoch := range divided {
 		if epoch >= since && !r.divided[key] {
 			r.divided[key], r.crowdedIn[key] = true, epoch
 		}
@@ -136,7 +159,14 @@ func (r *run) keepDivided(since int64) error {
 }
 
 func (r *run) learnInput() learn.Input {
-	return learn.Input{Rules: r.Rules, Epoch: r.Epoch, Evidence: r.evidence.items, Ranked: r.State.Ranked, Revised: !r.Regular()}
+	in := learn.Input{
+		Rules: r.Rules, Epoch: r.Epoch, Evidence: r.evidence.items, Absent: r.Absent,
+		Ranked: r.State.Ranked, Revised: !r.Regular(), Reread: r.rereads(),
+	}
+	for _, p := range r.Producers {
+		in.Producers = append(in.Producers, p.ID)
+	}
+	return in
 }
 
 // rebuildScheme follows a change of the catalog or of the divided guards.

@@ -174,6 +174,20 @@ func (t *Timeline) Placed(cut Stamp) bool {
 	return !slices.ContainsFunc(t.Gaps, func(g Gap) bool { return g.After < cut && cut <= g.Through })
 }
 
+// LastPlaced turns the end of an epoch that is not placed into the last one before it
+// that is. The reports between then take their age from the next epoch that is
+// placed, which is the first that can count them. Any other time is left as it is.
+func (t *Timeline) LastPlaced(cut Stamp, epoch time.Duration) Stamp {
+	for cut%Stamp(epoch) == 0 {
+		i := slices.IndexFunc(t.Gaps, func(g Gap) bool { return g.After < cut && cut <= g.Through })
+		if i < 0 {
+			break
+		}
+		cut = t.Gaps[i].After - t.Gaps[i].After%Stamp(epoch)
+	}
+	return cut
+}
+
 // advance returns the stamp for a report saved now. After the hub's clock was
 // corrected backwards that is later than now, and the cuts between lack it.
 func (t *Timeline) advance(now Stamp) Stamp {

@@ -79,6 +79,19 @@ func (s *Store) CutAt(ctx context.Context, t time.Time) (uint64, error) {
 	}
 }
 
+// AgeCutAt is CutAt for a cut that only gives reports their ages, and so is always
+// placed: see clock.Timeline.LastPlaced.
+func (s *Store) AgeCutAt(ctx context.Context, t time.Time, epoch time.Duration) (uint64, error) {
+	cut, err := s.CutAt(ctx, t)
+	if errors.Is(err, ErrNoClock) {
+		cut, err = s.CutAt(ctx, s.current.Load().Timeline.LastPlaced(clock.StampOf(t), epoch).Time())
+	}
+	if errors.Is(err, ErrNoClock) {
+		return cut, nil
+	}
+	return cut, err
+}
+
 // recall brings a stranded timeline back to the hub's time. Only a request for a
 // cut leads here: it comes from the hub that publishes, whose clock is never
 // behind its rankings, so none of them rests on a later cut.

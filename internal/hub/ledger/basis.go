@@ -1,32 +1,108 @@
 package ledger
 
 import (
-	"crest/internal/model/ranking"
+	"cmp"
+	"fmt"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"crest/internal/model/rules"
 	"crest/internal/step"
+	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
 )
 
-// Basis returns what a revision of an epoch was counted under, or ErrNotFound.
+// caches hold what was last read or worked out about steps, by their index.
+type caches struct {
+	snapshots *lru.Cache[uint64, *step.Snapshot]
+	bases     *lru.Cache[uint64, *step.Basis]
+	shown     *lru.Cache[*step.State, *catalog.Catalog]
+}
+
+func newCaches() (c caches) {
+	// These fail only for a size below one.
+	c.snapshots, _ = lru.New[uint64, *step.Snapshot](16)
+	c.bases, _ = lru.New[uint64, *step.Basis](8)
+	c.shown, _ = lru.New[*step.State, *catalog.Catalog](1)
+	return c
+}
+
+// Snapshot returns what the ranking of a step was counted under. A Learn has none, and
+// nor has a step of the releases that kept none.
+func (l *Ledger) Snapshot(index uint64) (*step.Snapshot, error) {
+	if s, ok := l.snapshots.Get(index); ok {
+		return s, nil
+	}
+	s, err := fetchIfKept[step.Snapshot](l.disk, snapshotsBucket, index)
+	if s != nil {
+		l.snapshots.Add(index, s)
+	}
+	return s, err
+}
+
+// Around returns the snapshots of the rankings next to an epoch.
+func (l *Ledger) Around(epoch int64) (step.Around, error) {
+	return step.Neighbours(l.view().epochs, epoch, func(ranked int64) (*step.Snapshot, error) {
+		steps := l.stepsOf(ranked)
+		return l.Snapshot(steps[len(steps)-1])
+	})
+}
+
+// Catalog returns the events as readers know them, and the rules of the latest Learn.
+// What a Learn changes stays out of it until the ranking that announces it.
+func (l *Ledger) Catalog() (*catalog.Catalog, *rules.Rules) {
+	m := l.view()
+	if m.latest == nil || m.state.Learned <= m.latest.Epoch {
+		return m.catalog(), m.headRules()
+	}
+	shown, ok := l.shown.Get(m.state)
+	if !ok {
+		shown = m.catalog()
+		if s, _ := l.Snapshot(m.latestStep); s != nil {
+			shown = shown.Rewind(s.Catalog, uint64(len(m.headRules().Rulings)))
+		}
+		l.shown.Add(m.state, shown)
+	}
+	return shown, m.headRules()
+}
+
+// Basis returns what a revision of an epoch was counted under, or ErrNotFound. For a
+// ranking of a release that kept no snapshots, it has today's catalog.
 func (l *Ledger) Basis(epoch int64, revision int) (*step.Basis, error) {
 	steps := l.stepsOf(epoch)
 	if revision < 1 || revision > len(steps) {
-		return nil, ErrNotFound
+		return nil, fmt.Errorf("%w: epoch %d has no revision %d", ErrNotFound, epoch, revision)
 	}
-	record, err := l.Step(steps[revision-1])
+	index := steps[revision-1]
+	if b, ok := l.bases.Get(index); ok {
+		return b, nil
+	}
+	record, err := l.Step(index)
 	if err != nil {
 		return nil, err
 	}
 	m := l.view()
-	b := &step.Basis{Step: *record, Rules: m.editions[m.published[record.Index-1].Edition].rules, Catalog: m.catalog()}
-	reader := tally.NewReader(b.Rules)
-	for range record.Producers {
-		b.Readers = append(b.Readers, reader)
+	snapshot, err := l.Snapshot(index)
+	if err != nil {
+		return nil, err
 	}
-	b.Scheme, err = tally.NewScheme(b.Rules, b.Catalog, nil)
-	return b, err
-}
-
-// Backlog returns what the hubs still owe about past epochs.
-func (l *Ledger) Backlog() ranking.Backlog {
-	return ranking.Backlog{Cloudlets: []ranking.Uncounted{}}
+	snapshot = cmp.Or(snapshot, &step.Snapshot{Catalog: m.catalog()})
+	published := m.published[index-1]
+	b := &step.Basis{Step: *record, Rules: m.editions[published.Edition].rules, Catalog: snapshot.Catalog}
+	readers := map[string]*tally.Reader{}
+	for _, p := range record.Producers {
+		if readers[p.Vocabulary] == nil {
+			readBy := b.Rules
+			if edition, other := published.Vocabularies[p.Vocabulary]; other {
+				readBy = m.editions[edition].rules
+			}
+			readers[p.Vocabulary] = tally.ReaderBy(b.Rules, readBy.Vocabulary())
+		}
+		b.Readers = append(b.Readers, readers[p.Vocabulary])
+	}
+	if b.Scheme, err = snapshot.Scheme(b.Rules); err != nil {
+		return nil, err
+	}
+	l.bases.Add(index, b)
+	return b, nil
 }

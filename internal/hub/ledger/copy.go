@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"slices"
 )
 
 // A copy of a ledger, which serves as snapshot and as backup, is a gob stream:
@@ -45,7 +46,7 @@ const loadBatch = 16 << 20
 type Copy struct {
 	disk     *disk
 	header   copyHeader
-	steps    uint64
+	steps    []*publishedFact
 	changing []copyRecord
 }
 
@@ -53,7 +54,7 @@ type Copy struct {
 func (l *Ledger) Copy() (*Copy, error) {
 	l.applying.Lock()
 	defer l.applying.Unlock()
-	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied}, steps: uint64(len(l.mem.published))}
+	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied}, steps: l.mem.published}
 	for _, bucket := range []string{stateBucket, marksBucket, appliedBucket} {
 		value, err := l.disk.get(bucket, nowKey)
 		if err != nil {
@@ -82,15 +83,18 @@ func (c *Copy) Write(w io.Writer) error {
 		}
 		if value != nil {
 			write(copyRecord{bucket, key, value})
-		} else if err == nil && bucket != checkpointsBucket {
+		} else if err == nil && bucket != checkpointsBucket && bucket != snapshotsBucket {
 			err = c.disk.damaged(bucket, errors.New("a value is gone"))
 		}
 	}
 	add(metaBucket, rulesKey)
-	for index := range c.steps {
-		add(stepsBucket, number(index+1))
-		add(rankingsBucket, number(index+1))
-		add(checkpointsBucket, number(index+1))
+	for i, p := range c.steps {
+		index := number(uint64(i + 1))
+		if add(stepsBucket, index); p.Revision > 0 {
+			add(rankingsBucket, index)
+			add(snapshotsBucket, index)
+		}
+		add(checkpointsBucket, index)
 	}
 	for n := range c.header.Facts {
 		add(factsBucket, number(n+1))
@@ -182,7 +186,7 @@ func (d *disk) load(decoder *gob.Decoder, header copyHeader) error {
 		if _, err := decompressor.DecodeAll(r.Value, nil); err != nil {
 			return damagedCopy(err)
 		}
-		if r.Bucket != stepsBucket && r.Bucket != rankingsBucket && r.Bucket != checkpointsBucket {
+		if !slices.Contains([]string{stepsBucket, rankingsBucket, snapshotsBucket, checkpointsBucket}, r.Bucket) {
 			rest = append(rest, record{r.Bucket, r.Key, r.Value})
 			return nil
 		}

@@ -108,7 +108,7 @@ func TestANewIncarnationReusesNothing(t *testing.T) {
 	if err := errors.Join(announce(restored, 13, 3), announce(restored, 14, 4)); err != nil {
 		t.Fatal(err)
 	}
-	want := &ranking.Incarnation{Epoch: 12, LastID: 3, LastChange: 2}
+	want := &ranking.Incarnation{Epoch: 12, LastID: 3, LastChange: 2, KeptEpoch: 10, KeptChange: 1}
 	if diff := cmp.Diff(want, must(restored.Step(2)).Incarnation); diff != "" || must(restored.Step(3)).Incarnation != nil {
 		t.Errorf("only the first step must name the incarnation: %s", diff)
 	}

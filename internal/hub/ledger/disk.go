@@ -26,7 +26,8 @@ import (
 //	          "rules"   the first rules
 //	facts     n         the nth fact, from 1
 //	steps     index     the step
-//	rankings  index     its ranking
+//	rankings  index     its ranking, unless it is a Learn
+//	snapshots index     what that ranking was counted under
 //	checkpoints  index  the state after that step, for a few
 //	applied   "now"     the last fact's index in the replicated log, or 0
 //	state     "now"     the state after the last step
@@ -38,8 +39,8 @@ import (
 // neighbours with it.
 const (
 	fileName = "ledger.db"
-	// Format 2 added facts about tokens, the fleet and photos. Format 1 is read as it is.
-	format = "2"
+	// Format 3 added Learn steps and snapshots. Formats 1 and 2 are read as they are.
+	format = "3"
 
 	metaBucket     = "meta"
 	factsBucket    = "facts"
@@ -50,6 +51,7 @@ const (
 	appliedBucket  = "applied"
 
 	checkpointsBucket = "checkpoints"
+	snapshotsBucket   = "snapshots"
 
 	formatKey = "format"
 	rulesKey  = "rules"
@@ -63,7 +65,7 @@ var (
 	decompressor, _ = zstd.NewReader(nil)
 )
 
-func readable(stored string) bool { return stored == "1" || stored == format }
+func readable(stored string) bool { return stored == "1" || stored == "2" || stored == format }
 
 // trimEvery bounds how much of the file a backup or a snapshot leaves mapped into memory.
 const trimEvery = 8 << 20
@@ -155,7 +157,7 @@ func unpack(packed []byte, v any) error {
 // parts are packed side by side.
 func (d *disk) write(n, applied uint64, e effect) error {
 	var (
-		parts   [7]record
+		parts   [8]record
 		count   int
 		packing errgroup.Group
 	)
@@ -180,7 +182,12 @@ func (d *disk) write(n, applied uint64, e effect) error {
 	}
 	if e.step != nil {
 		add(stepsBucket, number(e.step.Index), e.step)
+	}
+	if e.ranking != nil {
 		add(rankingsBucket, number(e.step.Index), e.ranking)
+	}
+	if e.snapshot != nil {
+		add(snapshotsBucket, number(e.step.Index), e.snapshot)
 	}
 	if e.marks != nil {
 		add(marksBucket, nowKey, e.marks)
@@ -227,6 +234,14 @@ func fetch[T any](d *disk, bucket, key string) (*T, error) {
 		return nil, d.damaged(bucket, err)
 	}
 	return &v, nil
+}
+
+// fetchIfKept is fetch for a value that only some steps have. It returns nil for the others.
+func fetchIfKept[T any](d *disk, bucket string, index uint64) (*T, error) {
+	if packed, err := d.get(bucket, number(index)); packed == nil {
+		return nil, err
+	}
+	return fetch[T](d, bucket, number(index))
 }
 
 func (d *disk) damaged(bucket string, err error) error {

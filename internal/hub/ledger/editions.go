@@ -64,12 +64,19 @@ func (m *memory) editionFor(epoch int64) int {
 }
 
 // openEpoch returns the first epoch that a decision made at the given time can
-// affect: the one running, unless a clock that went back would put that before
-// a published epoch or an earlier decision.
+// affect: the one running, unless that has had its Learn, or a clock that went back
+// would put it before a published epoch or an earlier decision.
 func (m *memory) openEpoch(at time.Time) int64 {
-	epoch := max(m.newest().rules.Settings.EpochOf(at), m.newest().from)
+	return max(m.newest().rules.Settings.EpochOf(at), m.newest().from, m.firstOpenEpoch())
+}
+
+// firstOpenEpoch returns the first epoch that has had no step.
+func (m *memory) firstOpenEpoch() (epoch int64) {
 	if m.latest != nil {
-		epoch = max(epoch, m.latest.Epoch+1)
+		epoch = m.latest.Epoch + 1
+	}
+	if m.state != nil && m.state.Learned > 0 {
+		epoch = max(epoch, m.state.Learned+1)
 	}
 	return epoch
 }

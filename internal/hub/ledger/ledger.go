@@ -54,6 +54,8 @@ type Ledger struct {
 	// tickets holds a place for the outcome of each command that this hub is proposing.
 	tickets sync.Map
 
+	caches
+
 	// applying admits one command at a time. Its holder may read mem without
 	// mu, so readers do not wait for the disk.
 	applying sync.Mutex
@@ -93,7 +95,7 @@ func OpenReadOnly(dir string) (*Ledger, error) {
 }
 
 func load(d *disk) (*Ledger, error) {
-	l := &Ledger{disk: d, changed: make(chan struct{}), witness: func(Reach) error { return nil }}
+	l := &Ledger{disk: d, caches: newCaches(), changed: make(chan struct{}), witness: func(Reach) error { return nil }}
 	if err := d.restore(&l.mem); err != nil {
 		return nil, errors.Join(err, d.db.Close())
 	}

@@ -182,7 +182,7 @@ func TestMarksAndLosses(t *testing.T) {
 	high := ledger.Mark{Log: 1<<64 - 1, Cut: 50, Hash: 1<<63 + 1}
 	commit(10, high)
 	commit(9, ledger.Mark{Log: high.Log, Cut: 40})
-	if got := l.Marks()["p0"]; got != high {
+	if got := l.Marks()["p0"]; !cmp.Equal(got, high) {
 		t.Errorf("a late epoch moved the mark to %+v", got)
 	}
 	_, err := l.AcceptLoss(ledger.Loss{Cloudlet: "p0"})

@@ -57,10 +57,11 @@ type effect struct {
 	// repeated means that the command was carried out before, with this fact.
 	repeated bool
 
-	step    *ranking.Step
-	ranking *ranking.Ranking
-	state   *step.State
-	marks   map[string]Mark
+	step     *ranking.Step
+	ranking  *ranking.Ranking
+	snapshot *step.Snapshot
+	state    *step.State
+	marks    map[string]Mark
 	// checkpoint is the step after which to keep the state for good, or 0.
 	checkpoint uint64
 }
@@ -79,8 +80,11 @@ type memory struct {
 	// latestStep is the step of the newest revision of the highest epoch.
 	latestStep uint64
 	latest     *ranking.Ranking
-	firstEpoch int64
-	state      *step.State
+	// epochs are those that have a ranking, rising.
+	epochs []int64
+	// headEdition is that of the latest Learn.
+	headEdition int
+	state       *step.State
 
 	editions    []*edition
 	keys        map[string]*ruleCommand // rulings by their idempotency keys
@@ -126,7 +130,9 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 	if l.writeErr = err; err != nil {
 		return effect{}, err
 	}
-	l.mem.absorb(e)
+	if l.mem.absorb(e); e.snapshot != nil {
+		l.snapshots.Add(e.step.Index, e.snapshot)
+	}
 	l.mem.applied = index
 	l.announce()
 	return e, nil

@@ -12,12 +12,13 @@ import (
 )
 
 // checkpointEvery keeps the state after every so many steps, an hour's worth by default.
-const checkpointEvery = 12
+const checkpointEvery = 24
 
-// Entry is a finished step.
+// Entry is a finished step. A Learn has no Ranking, Snapshot or Marks.
 type Entry struct {
-	Step    ranking.Step
-	Ranking ranking.Ranking
+	Step     ranking.Step
+	Ranking  ranking.Ranking
+	Snapshot *step.Snapshot
 	// State is what the next step starts from.
 	State *step.State
 	// Rules are the rules that the step followed, as the ledger gave them.
@@ -37,18 +38,23 @@ type Published struct {
 
 type publishCommand struct {
 	Step    ranking.Step    `json:"step"`
-	Ranking ranking.Ranking `json:"ranking"`
+	Ranking ranking.Ranking `json:"ranking,omitzero"`
 	State   *step.State     `json:"state"`
 	Marks   map[string]Mark `json:"marks"`
+	// Snapshot lacks its catalog if that is the state's.
+	Snapshot *step.Snapshot `json:"snapshot,omitempty"`
 }
 
+// publishedFact is the trace of a step. That of a Learn has revision zero.
 type publishedFact struct {
 	Published
 	// Edition is the index of the step's rules, and Version the step's name for them.
-	Edition int              `json:"edition"`
-	Version string           `json:"version"`
-	Events  []string         `json:"events,omitempty"`
-	Changes []ranking.Change `json:"changes,omitempty"`
+	Edition int    `json:"edition"`
+	Version string `json:"version"`
+	// Vocabularies gives the edition of each other version that a producer read by.
+	Vocabularies map[string]int   `json:"vocabularies,omitempty"`
+	Events       []string         `json:"events,omitempty"`
+	Changes      []ranking.Change `json:"changes,omitempty"`
 }
 
 // Commit makes a step durable, and then visible. It returns ErrStale unless the
@@ -56,13 +62,24 @@ type publishedFact struct {
 // its rules are still RulesFor that epoch.
 func (l *Ledger) Commit(e Entry) error {
 	e.Step.Rules = l.Version(e.Rules)
-	_, err := l.submit(command{Publish: &publishCommand{e.Step, e.Ranking, e.State, e.Marks}})
+	c := &publishCommand{e.Step, e.Ranking, e.State, e.Marks, e.Snapshot}
+	if e.Snapshot != nil && e.State != nil && e.Step.Epoch >= max(e.State.Epoch, e.State.Learned) {
+		bare := *e.Snapshot
+		bare.Catalog, c.Snapshot = nil, &bare
+	}
+	_, err := l.submit(command{Publish: c})
 	return err
 }
 
 func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 	s, r := c.Step, c.Ranking
-	if index, revision := uint64(len(m.published)+1), len(m.revisions[s.Epoch])+1; s.Index != index || s.Revision != revision {
+	index, revision := uint64(len(m.published)+1), len(m.revisions[s.Epoch])+1
+	if s.Type == ranking.Learn {
+		if revision = 0; s.Epoch < m.firstOpenEpoch() {
+			return effect{}, fmt.Errorf("%w: epoch %d has had its Learn", ErrStale, s.Epoch)
+		}
+	}
+	if s.Index != index || s.Revision != revision {
 		return effect{}, fmt.Errorf("%w: it is step %d, revision %d, and the next of epoch %d is step %d, revision %d",
 			ErrStale, s.Index, s.Revision, s.Epoch, index, revision)
 	}
@@ -77,8 +94,11 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 		return effect{}, err
 	}
 	f := &publishedFact{
-		Published: Published{r.Epoch, r.Revision, r.Complete, r.PublishedAt},
+		Published: Published{s.Epoch, s.Revision, r.Complete, r.PublishedAt},
 		Edition:   edition, Version: s.Rules, Changes: r.Changes,
+	}
+	if f.Vocabularies, err = m.vocabulariesOf(&s); err != nil {
+		return effect{}, err
 	}
 	s.Producers, s.Missing = orEmpty(s.Producers), orEmpty(s.Missing)
 	r.Producers, r.Missing, r.Changes = orEmpty(r.Producers), orEmpty(r.Missing), orEmpty(r.Changes)
@@ -90,7 +110,14 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 	if past := m.past; m.reborn {
 		s.Incarnation = &past
 	}
-	e := effect{fact: fact{Published: f}, step: &s, ranking: &r, state: c.State, marks: m.marksWith(c.Marks)}
+	e := effect{fact: fact{Published: f}, step: &s, state: c.State, marks: m.marksWith(c.Marks), snapshot: c.Snapshot}
+	if s.Type != ranking.Learn {
+		e.ranking = &r
+	}
+	if c.Snapshot != nil && c.Snapshot.Catalog == nil {
+		whole := *c.Snapshot
+		whole.Catalog, e.snapshot = c.State.Catalog.Shown(), &whole
+	}
 	// Steps of another version cannot be recomputed, so verifying resumes after an upgrade.
 	if s.Index%checkpointEvery == 0 || m.state != nil && c.State.Version != m.state.Version {
 		e.checkpoint = s.Index
@@ -108,12 +135,28 @@ func (m *memory) editionOf(s *ranking.Step) (int, error) {
 		}
 		return i, nil
 	}
+	return m.editionNamed(s, s.Rules)
+}
+
+func (m *memory) editionNamed(s *ranking.Step, version string) (int, error) {
 	for i, e := range slices.Backward(m.editions) {
-		if e.version() == s.Rules {
+		if e.version() == version {
 			return i, nil
 		}
 	}
-	return 0, refuse("step %d follows rules %s, which the ledger never held", s.Index, s.Rules)
+	return 0, refuse("step %d follows rules %s, which the ledger never held", s.Index, version)
+}
+
+func (m *memory) vocabulariesOf(s *ranking.Step) (editions map[string]int, err error) {
+	editions = map[string]int{}
+	for _, p := range s.Producers {
+		if _, known := editions[p.Vocabulary]; !known && p.Vocabulary != "" {
+			if editions[p.Vocabulary], err = m.editionNamed(s, p.Vocabulary); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return editions, nil
 }
 
 // checkPromises is the last guard between a faulty step and its readers.
@@ -122,6 +165,8 @@ func (m *memory) checkPromises(c *publishCommand) error {
 	switch {
 	case c.State == nil:
 		return refuse("step %d has no state", s.Index)
+	case s.Type == ranking.Learn:
+		return nil
 	case r.Epoch != s.Epoch || r.Revision != s.Revision:
 		return refuse("step %d and its ranking name different epochs or revisions", s.Index)
 	case r.Complete != (len(r.Missing) == 0):
@@ -138,11 +183,16 @@ func (m *memory) checkPromises(c *publishCommand) error {
 func (m *memory) absorbPublished(f *publishedFact) {
 	m.published = append(m.published, f)
 	index := uint64(len(m.published))
+	if m.headEdition = max(m.headEdition, f.Edition); f.Revision == 0 {
+		return
+	}
+	if at, found := slices.BinarySearch(m.epochs, f.Epoch); !found && at == len(m.epochs) {
+		m.epochs = append(m.epochs, f.Epoch)
+	} else if !found {
+		m.epochs = slices.Insert(slices.Clip(m.epochs), at, f.Epoch) // views share the list
+	}
 	m.revisions[f.Epoch] = append(m.revisions[f.Epoch], index)
 	m.changes = append(m.changes, f.Changes...)
-	if index == 1 || f.Epoch < m.firstEpoch {
-		m.firstEpoch = f.Epoch
-	}
 	supersedes := func(earlier uint64) bool { return earlier == 0 || m.published[earlier-1].Epoch <= f.Epoch }
 	if supersedes(m.latestStep) {
 		m.latestStep = index

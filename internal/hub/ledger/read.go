@@ -21,17 +21,11 @@ func (l *Ledger) view() memory {
 	return l.mem
 }
 
-// Head returns the index, the state and the rules of the last step, or 0, nil
-// and the first rules before any.
+// Head returns the index of the last step, the state after it and the rules of the
+// latest Learn, or 0, nil and the first rules before any.
 func (l *Ledger) Head() (index uint64, state *step.State, r *rules.Rules) {
 	m := l.view()
 	return uint64(len(m.published)), m.state, m.headRules()
-}
-
-// Catalog returns the events known after the last step, and that step's rules.
-func (l *Ledger) Catalog() (*catalog.Catalog, *rules.Rules) {
-	m := l.view()
-	return m.catalog(), m.headRules()
 }
 
 func (m *memory) catalog() *catalog.Catalog {
@@ -41,12 +35,7 @@ func (m *memory) catalog() *catalog.Catalog {
 	return m.state.Catalog
 }
 
-func (m *memory) headRules() *rules.Rules {
-	if len(m.published) == 0 {
-		return m.editions[0].rules
-	}
-	return m.editions[m.published[len(m.published)-1].Edition].rules
-}
+func (m *memory) headRules() *rules.Rules { return m.editions[m.headEdition].rules }
 
 // Latest returns the newest revision of the highest epoch, or nil before the
 // first. It is the same pointer until there is a newer one.
@@ -112,8 +101,10 @@ func (l *Ledger) Epochs(from int64) []Published {
 
 // FirstEpoch returns the lowest epoch ever published, and whether there is one.
 func (l *Ledger) FirstEpoch() (int64, bool) {
-	m := l.view()
-	return m.firstEpoch, len(m.published) > 0
+	if epochs := l.view().epochs; len(epochs) > 0 {
+		return epochs[0], true
+	}
+	return 0, false
 }
 
 // Superseded returns the rankings that were once the latest, were published
@@ -123,8 +114,10 @@ func (l *Ledger) Superseded(r *ranking.Ranking, since time.Time) []Published {
 	published := l.view().published
 	highest := published[0].Epoch
 	for _, p := range published[:l.stepsOf(r.Epoch)[r.Revision-1]-1] {
-		highest = max(highest, p.Epoch)
-		if p.Epoch == highest && p.At.After(since) {
+		if p.Revision == 0 {
+			continue
+		}
+		if highest = max(highest, p.Epoch); p.Epoch == highest && p.At.After(since) {
 			earlier = append(earlier, p.Published)
 		}
 	}
@@ -151,12 +144,9 @@ func (l *Ledger) Changes(after uint64) []ranking.Change {
 }
 
 // Checkpoint returns the state after a step, or nil if that one was not kept.
-// One is kept every twelve steps, at each accepted loss, and after an upgrade.
+// One is kept every 24 steps, at each accepted loss, and after an upgrade.
 func (l *Ledger) Checkpoint(index uint64) (*step.State, error) {
-	if packed, err := l.disk.get(checkpointsBucket, number(index)); packed == nil {
-		return nil, err
-	}
-	return fetch[step.State](l.disk, checkpointsBucket, number(index))
+	return fetchIfKept[step.State](l.disk, checkpointsBucket, index)
 }
 
 // StepsHeader returns how many steps there are, and all of Steps but the steps.
@@ -168,6 +158,9 @@ func (l *Ledger) StepsHeader() (count uint64, header *ranking.Steps) {
 	}
 	for _, p := range m.published {
 		header.Rules[p.Version] = m.editions[p.Edition].rules
+		for version, edition := range p.Vocabularies {
+			header.Rules[version] = m.editions[edition].rules
+		}
 	}
 	return uint64(len(m.published)), header
 }

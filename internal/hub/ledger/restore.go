@@ -51,7 +51,9 @@ func (d *disk) restore(m *memory) error {
 	if err != nil {
 		return err
 	}
-	m.marks = *marks
+	if m.marks = *marks; m.latestStep == 0 {
+		return nil
+	}
 	m.latest, err = fetch[ranking.Ranking](d, rankingsBucket, number(m.latestStep))
 	return err
 }

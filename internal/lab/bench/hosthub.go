@@ -87,6 +87,9 @@ func (r *hubRecord) readLedger(ctx context.Context, reader *rehearsal.Reader) er
 		return err
 	}
 	for _, step := range ledger.Steps {
+		if step.Revision == 0 {
+			continue // a Learn
+		}
 		var served ranking.Ranking
 		if err := getJSON(ctx, reader, fmt.Sprintf("/v1/rankings/%d?revision=%d", step.Epoch, step.Revision), &served); err != nil {
 			return err

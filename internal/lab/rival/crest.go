@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"crest/internal/model/ranking"
-	"crest/internal/model/rules"
 	"crest/internal/rounds"
+	"crest/internal/rounds/memledger"
 	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
 )
@@ -19,6 +19,7 @@ type recorder struct {
 	*trial
 	now        time.Time
 	hub        *rounds.Coordinator
+	ledger     *memledger.Ledger
 	responders []*rounds.Responder
 	index      map[string]int
 	scripts    []script
@@ -35,21 +36,20 @@ func playCrest(t *trial) ([]script, error) {
 }
 
 func (r *recorder) connect() (err error) {
-	config := rounds.Config{
-		Rules: r.Rules, Marks: map[string]ranking.Mark{}, KnownRules: []*rules.Rules{r.Rules},
-		RulesFor: func(int64) *rules.Rules { return r.Rules },
-		Link:     func(string) (time.Duration, bool) { return 0, false },
-	}
+	r.ledger = memledger.New(r.Rules)
+	config := rounds.Config{Ledger: r.ledger}
 	for i, l := range r.logs {
 		r.index[l.ID] = i
 		config.Fleet = append(config.Fleet, rounds.Member{ID: l.ID, Kbps: l.Kbps, Budget: l.Budget(r.settings.Epoch())})
 	}
 	r.hub = rounds.NewCoordinator(config, r.now)
 
-	held, library := r.Rules.Entries(), rounds.NewLibrary()
-	r.responders, err = each(len(r.logs), func(i int) (*rounds.Responder, error) { return rounds.NewResponder(r.logs[i].ID, library, held, nil) })
+	library := rounds.NewLibrary()
+	r.responders, err = each(len(r.logs), func(i int) (*rounds.Responder, error) {
+		return rounds.NewResponder(r.logs[i].ID, library, r.Rules, rounds.Sets{}, nil), nil
+	})
 	for i := 0; err == nil && i < len(r.logs); i++ {
-		err = r.hub.Receive(r.logs[i].ID, r.responders[i].Hello(message.Hello{Log: 1}))
+		err = r.hub.Receive(r.logs[i].ID, r.responders[i].Hello(message.Hello{Log: 1}), r.now)
 	}
 	return err
 }
@@ -62,9 +62,12 @@ func (r *recorder) turn() error {
 		return err
 	}
 	if proposal != nil {
+		r.ledger.Commit(&proposal.Step, proposal.State, &proposal.Ranking, proposal.Snapshot, proposal.Marks)
+		if r.hub.Committed(proposal); proposal.Step.Type == ranking.Learn {
+			return nil
+		}
 		s.pulled = proposal.Effort.Pulled
 		r.scripts = append(r.scripts, script{})
-		r.hub.Committed(proposal)
 		// What the hub says on publishing opens the next epoch's script.
 		next := &r.scripts[len(r.scripts)-1]
 		return cmp.Or(e.checkRanking(proposal.Ranking), r.playRound(e, next, r.hub.Outbox(r.now), r.settings.Epoch()))
@@ -106,7 +109,7 @@ func (r *recorder) playRound(e *epoch, s *script, questions []rounds.Message, en
 		}
 		s.learning += a.learning
 		r.now = later(r.now, a.due)
-		if err := r.hub.Receive(q.To, a.data); err != nil {
+		if err := r.hub.Receive(q.To, a.data, r.now); err != nil {
 			return err
 		}
 	}
@@ -116,10 +119,11 @@ func (r *recorder) playRound(e *epoch, s *script, questions []rounds.Message, en
 
 func (r *recorder) answer(e *epoch, q rounds.Message) (answer, error) {
 	i := r.index[q.To]
-	task, err := r.responders[i].Receive(q.Data)
+	got, err := r.responders[i].Receive(q.Data)
 	if err != nil {
 		return answer{}, err
 	}
+	task := got.Task
 	if task.Epoch != e.Ranking.Epoch {
 		return answer{}, fmt.Errorf("the hub asks about epoch %d during epoch %d, which a script cannot hold", task.Epoch, e.Ranking.Epoch)
 	}
@@ -130,7 +134,7 @@ func (r *recorder) answer(e *epoch, q rounds.Message) (answer, error) {
 	a := answer{data: r.responders[i].Answer(task, &window, window.Cuts.Cut), due: task.Due(r.settings), urgent: task.Urgent}
 
 	bare := *task.Question
-	bare.Rules, bare.Scheme = nil, nil
+	bare.Frame.Update, bare.Scheme.Update = nil, nil
 	if a.learning = len(q.Data) - len(bare.Encode()); task.Sample != nil {
 		a.learning += len(a.data)
 	}

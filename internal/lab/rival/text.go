@@ -30,9 +30,9 @@ func playText(t *trial) ([]script, error) {
 	for _, s := range shipments {
 		votes = append(votes, s.votes)
 	}
-	fold, scripts := central.NewFold(votes), make([]script, len(t.epochs))
+	fold, scripts := central.NewFold(votes, central.Under(t.Rules)), make([]script, len(t.epochs))
 	for n, e := range t.epochs {
-		outcome, err := fold.Next(e.step, t.Rules)
+		outcome, err := fold.Next(e.step)
 		if err == nil {
 			err = e.checkRanking(outcome.Ranking)
 		}

@@ -64,7 +64,7 @@ func newTrial(o Options) (*trial, error) {
 		step := &ranking.Step{Index: uint64(number - first + 1), Epoch: number, Revision: 1}
 		for _, l := range t.logs {
 			step.Producers = append(step.Producers, ranking.StepProducer{
-				ID: l.ID, BudgetBytes: l.Budget(t.settings.Epoch()), Cuts: tally.CutsOf(t.settings, number, l.cutAt),
+				ID: l.ID, BudgetBytes: l.Budget(t.settings.Epoch()), Cuts: tally.CutsOf(o.Rules, number, l.cutAt),
 			})
 		}
 		t.epochs = append(t.epochs, &epoch{rules: o.Rules, step: step, guardWeight: o.Rules.MaxWeight()})
@@ -76,10 +76,10 @@ func newTrial(o Options) (*trial, error) {
 		}
 		return votes, nil
 	})
-	fold := central.NewFold(ballots(votes))
+	fold := central.NewFold(ballots(votes), central.Under(o.Rules))
 	for _, e := range t.epochs {
 		var err error
-		if e.Outcome, err = fold.Next(e.step, o.Rules); err != nil {
+		if e.Outcome, err = fold.Next(e.step); err != nil {
 			return nil, err
 		}
 	}

@@ -84,12 +84,8 @@ func (c *cloudlet) dial() {
 		return
 	}
 	if c.responder == nil {
-		var err error
 		c.starts++
-		if c.responder, err = rounds.NewResponder(c.ID, w.library, w.firstRules, nil); err != nil {
-			w.fail(err)
-			return
-		}
+		c.responder = rounds.NewResponder(c.ID, w.library, w.Rules, rounds.Sets{}, nil)
 	}
 	c.link = newLink(c)
 	c.disk.hearClock()
@@ -99,13 +95,19 @@ func (c *cloudlet) dial() {
 
 func (c *cloudlet) receive(l *link, data []byte) {
 	w := c.world
-	task, err := c.responder.Receive(data)
-	if err != nil {
-		w.fail(err)
+	got, err := c.responder.Receive(data)
+	if got.Download != nil {
+		var v *rounds.Vocabulary
+		v, err = got.Download.Build()
+		got.Receipt = c.responder.Install(got.Download, v)
+	}
+	task := got.Task
+	if w.fail(err); task == nil {
+		l.atCloudlet.send(got.Receipt, false)
 		return
 	}
 	bare := *task.Question
-	bare.Rules, bare.Scheme = nil, nil
+	bare.Frame.Update, bare.Scheme.Update = nil, nil
 	request := len(bare.Encode())
 	w.traffic(task.Epoch).Requests += request
 	w.traffic(task.Epoch).Catalog += len(data) - request
@@ -124,13 +126,13 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 	if wait := c.disk.until(due); wait > 0 {
 		if task.Sums != nil && c.disk.until(w.settings.LearnAt(task.Epoch)) <= 0 {
 			c.disk.seal(w.settings.LearnAt(task.Epoch))
-			c.responder.Prepare(task, c.disk.window(task.Reader, tally.CutsOf(w.settings, task.Epoch, c.disk.cutAt)))
+			c.responder.Prepare(task, c.disk.window(task.Reader, tally.CutsOf(task.Rules, task.Epoch, c.disk.cutAt)))
 		}
 		w.after(wait+time.Microsecond, func() { c.answer(l, task) })
 		return
 	}
 	c.disk.seal(due)
-	cuts := tally.CutsOf(w.settings, task.Epoch, c.disk.cutAt)
+	cuts := tally.CutsOf(task.Rules, task.Epoch, c.disk.cutAt)
 	if task.At() == tally.Early {
 		cuts.Cut = 0 // it has not happened yet
 	} else if !c.disk.timeline.Placed(clock.StampOf(due)) {

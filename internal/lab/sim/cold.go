@@ -12,7 +12,9 @@ import (
 // history also ranks, at the same cuts. Two events are the same if they share
 // more than half of the reports of the larger.
 func (r *Result) SharedWithCold() (shared int, _ error) {
-	cold, err := central.NewFold(r.judge).Next(&r.judge.last.Step, r.judge.last.Rules)
+	last := r.judge.last
+	record := ranking.Step{Epoch: last.Step.Epoch, Producers: last.Step.Producers}
+	cold, err := central.NewFold(r.judge, central.Under(last.Rules)).Next(&record)
 	if err != nil {
 		return 0, err
 	}

@@ -58,24 +58,28 @@ func TestTheFirstBusyEpochAfterAQuietOneIsLearntAheadOfItsCut(t *testing.T) {
 	}
 }
 
-// Each death falls in the push that the one before made necessary.
+// The first death makes no second push necessary, so the others come too late to matter.
 func TestDeathsOneAfterAnotherDoNotAddTheirDeadlines(t *testing.T) {
 	t.Parallel()
 	s := generated(t, generate.Ordinary, 2)
 	for i, at := range []float64{599.9, 600.8, 602} {
 		s.Faults = append(s.Faults, workload.Fault{AtS: at, ForS: 30, Producer: s.Fleet.Producers[i].ID, Fault: workload.Cut})
 	}
-	if first := inEpoch(s, mustRun(t, s), 1)[0]; len(first.Missing) != 3 || delay(first) > 5*time.Second {
+	if first := inEpoch(s, mustRun(t, s), 1)[0]; len(first.Missing) != 1 || delay(first) > 1500*time.Millisecond {
 		t.Errorf("it came after %v, with %+v missing: %s", delay(first), first.Missing, first.Effort.Timeline())
 	}
 }
 
-func TestAFallbackLeavesNoSlowCloudletOut(t *testing.T) {
+func TestACloudletThatLagsIsTakenBackOrRevisedInAtOnce(t *testing.T) {
 	t.Parallel()
-	s := generated(t, generate.Ordinary, 2)
-	s.Faults = []workload.Fault{{AtS: 599.9, ForS: 1.4, Producer: s.Fleet.Producers[0].ID, Fault: workload.Pause}}
-	if first := inEpoch(s, mustRun(t, s), 1)[0]; !first.Complete || first.Effort.Fallbacks == 0 {
-		t.Errorf("after %d fallbacks, %+v are missing", first.Effort.Fallbacks, first.Missing)
+	for pause, revisions := range map[float64]int{0.6: 1, 1.4: 2} {
+		s := generated(t, generate.Ordinary, 2)
+		s.Faults = []workload.Fault{{AtS: 599.9, ForS: pause, Producer: s.Fleet.Producers[0].ID, Fault: workload.Pause}}
+		got := inEpoch(s, mustRun(t, s), 1)
+		first, last := got[0], got[len(got)-1]
+		if len(got) > revisions || delay(first) > 1500*time.Millisecond || !last.Complete || delay(last) > 3*time.Second {
+			t.Errorf("after a pause of %v s, %d revisions came from %v to %v, and the last lacks %+v", pause, len(got), delay(first), delay(last), last.Missing)
+		}
 	}
 }
 

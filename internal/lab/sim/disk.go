@@ -97,7 +97,8 @@ func (d *disk) seal(t time.Time) {
 }
 
 func (d *disk) cutAt(t time.Time) uint64 {
+	cut := d.timeline.LastPlaced(clock.StampOf(t), d.world.settings.Epoch())
 	return uint64(sort.Search(int(d.timeline.Stamped), func(i int) bool {
-		return d.timeline.StampOf(uint64(i+1), d.readings[i]) >= clock.StampOf(t)
+		return d.timeline.StampOf(uint64(i+1), d.readings[i]) >= cut
 	}))
 }

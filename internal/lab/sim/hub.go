@@ -1,14 +1,13 @@
 package sim
 
 import (
-	"encoding/json"
-	"maps"
+	"slices"
 	"time"
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/rounds"
-	"crest/internal/step"
+	"crest/internal/rounds/memledger"
 )
 
 // hub is a rounds.Coordinator over a ledger in memory.
@@ -20,58 +19,45 @@ type hub struct {
 	nextTurn    alarm
 	computing   Computing
 
-	// What survives a crash: the ledger's head, and each epoch's last revision.
-	head       rounds.Config
-	revisions  map[int64]int
-	firstEpoch int64
-	versions   []*rules.Rules
-	judge      *judge
+	// ledger survives a crash.
+	ledger *memledger.Ledger
+	fleet  []rounds.Member
+	judge  *judge
 }
 
 func newHub(w *world) *hub {
-	h := &hub{world: w, revisions: map[int64]int{}, versions: []*rules.Rules{w.Rules}, judge: newJudge(w)}
-	for n := range w.Rulings {
-		version := *w.Rules
-		version.Rulings = w.Rulings[:n+1]
-		h.versions = append(h.versions, &version)
-	}
-	h.head = rounds.Config{
-		Rules: w.Rules, Marks: map[string]ranking.Mark{}, KnownRules: h.versions[:1], RulesFor: h.rulesFor,
-		Link: func(string) (time.Duration, bool) { return 0, false },
-	}
+	h := &hub{world: w, ledger: memledger.New(w.Rules)}
+	h.judge = newJudge(w, h.ledger.Rules)
 	for _, p := range w.Fleet.Producers {
-		h.head.Fleet = append(h.head.Fleet, rounds.Member{ID: p.ID, Kbps: p.Kbps, Budget: p.Budget(w.settings.Epoch())})
+		h.fleet = append(h.fleet, rounds.Member{ID: p.ID, Kbps: p.Kbps, Budget: p.Budget(w.settings.Epoch())})
+	}
+	for _, ruling := range w.Rulings {
+		h.amend(ruling.At, func(r *rules.Rules, from int64) {
+			ruling.Seq, ruling.FromEpoch = uint64(len(r.Rulings)+1), from
+			r.Rulings = append(slices.Clip(r.Rulings), ruling)
+		})
+	}
+	for _, gazetteer := range w.Gazetteers {
+		h.amend(gazetteer.At, func(r *rules.Rules, _ int64) { r.Places = gazetteer.Places })
 	}
 	h.start()
 	return h
 }
 
-func (h *hub) rulesFor(epoch int64) *rules.Rules {
-	const notice = 2 * time.Second
-	made := 0
-	for _, ruling := range h.world.Rulings {
-		if ruling.FromEpoch <= epoch && !h.world.now.Before(h.world.settings.End(ruling.FromEpoch).Add(-notice)) {
-			made++
-		}
-	}
-	return h.versions[made]
+// amend makes a new version of the rules at a given time.
+func (h *hub) amend(at time.Time, change func(r *rules.Rules, from int64)) {
+	w := h.world
+	w.after(at.Sub(w.now), func() {
+		r, from := *h.ledger.Newest(), h.ledger.OpenEpoch(w.settings.EpochOf(at))
+		change(&r, from)
+		h.ledger.SetRules(&r, from)
+		h.turnSoon()
+	})
 }
 
 func (h *hub) start() {
-	config := h.head
-	if config.State != nil {
-		for epoch := max(h.firstEpoch, rounds.OldestLate(h.world.settings, config.State.Epoch)); epoch < config.State.Epoch; epoch++ {
-			if h.revisions[epoch] == 0 {
-				config.Unpublished = append(config.Unpublished, epoch)
-			}
-		}
-		stored, err := json.Marshal(config.State)
-		config.State = &step.State{}
-		if err != nil || json.Unmarshal(stored, config.State) != nil {
-			h.world.fail(errNotStorable)
-		}
-	}
-	h.coordinator, h.links = rounds.NewCoordinator(config, h.world.now), map[string]*link{}
+	h.world.fail(h.ledger.Reopen())
+	h.coordinator, h.links = rounds.NewCoordinator(rounds.Config{Fleet: h.fleet, Ledger: h.ledger}, h.world.now), map[string]*link{}
 	h.turnBy(h.world.now)
 }
 
@@ -96,11 +82,11 @@ func (h *hub) crash() {
 	h.world.after(h.world.upTo(longestFault), h.start)
 }
 
-// settled reports whether every epoch up to last is published, and the latest
-// ranking is complete.
+// settled reports whether every epoch up to last is published, the latest ranking is
+// complete, and every report has counted.
 func (h *hub) settled(last int64) bool {
-	latest := h.head.Latest
-	return latest != nil && latest.Epoch >= last && latest.Complete && int64(len(h.revisions)) == latest.Epoch-h.firstEpoch+1
+	latest := h.ledger.Latest()
+	return latest != nil && latest.Epoch >= last && latest.Complete && len(h.ledger.Missed()) == 0 && h.judge.uncounted == 0
 }
 
 func (h *hub) linkOpened(l *link) {
@@ -118,7 +104,7 @@ func (h *hub) linkEnded(l *link) {
 }
 
 func (h *hub) receive(l *link, data []byte) {
-	h.timed(func() { h.world.fail(h.coordinator.Receive(l.cloudlet.ID, data)) })
+	h.timed(func() { h.world.fail(h.coordinator.Receive(l.cloudlet.ID, data, h.world.now)) })
 	h.turnSoon()
 }
 
@@ -158,16 +144,12 @@ func (h *hub) turn() {
 }
 
 func (h *hub) commit(p *rounds.Proposal) {
-	h.world.fail(h.judge.check(p, h.head.Steps, h.revisions[p.Step.Epoch]))
-	if h.head.Steps == 0 {
-		h.firstEpoch = p.Step.Epoch
-	}
-	h.head.Steps, h.head.State, h.head.Rules = p.Step.Index, p.State, p.Rules
-	maps.Copy(h.head.Marks, p.Marks)
-	if h.revisions[p.Step.Epoch] = p.Step.Revision; p.Step.Epoch == p.State.Epoch {
-		h.head.Latest = &p.Ranking
-	}
+	h.world.fail(h.judge.check(p, h.ledger.RulesFor(p.Step.Epoch)))
+	h.ledger.Commit(&p.Step, p.State, &p.Ranking, p.Snapshot, p.Marks)
 	h.coordinator.Committed(p)
+	if h.world.result.Steps = append(h.world.result.Steps, p.Step); p.Step.Type == ranking.Learn {
+		return
+	}
 	h.world.result.Published = append(h.world.result.Published, Published{p.Ranking, p.Effort})
 	h.world.result.Computing, h.computing = append(h.world.result.Computing, h.computing), Computing{}
 }

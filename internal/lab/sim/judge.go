@@ -1,31 +1,36 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/google/go-cmp/cmp"
+	gocmp "github.com/google/go-cmp/cmp"
 
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/ops/central"
 	"crest/internal/rounds"
 	"crest/internal/step/tally"
 )
-
-var errNotStorable = errors.New("the state between steps does not survive JSON")
 
 // judge holds each proposal to the centralized computation, over logs of its own.
 type judge struct {
 	world *world
 	logs  map[string]*log
 	fold  *central.Fold
-	// counted holds the producers of each epoch's last revision.
-	counted map[int64][]ranking.Producer
+	steps uint64
+	// newest holds each epoch's last revision, and latest is the highest epoch.
+	newest map[int64]*ranking.Ranking
+	latest int64
 	// cuts holds every cut that a step has used.
 	cuts map[cutOf]uint64
-	last *rounds.Proposal
+	// counted marks each report that a ranking has counted, and uncounted is how many are left.
+	counted   map[string][]bool
+	uncounted int
+	last      *rounds.Proposal
 }
 
 type cutOf struct {
@@ -33,12 +38,15 @@ type cutOf struct {
 	epoch    int64
 }
 
-func newJudge(w *world) *judge {
-	j := &judge{world: w, logs: map[string]*log{}, counted: map[int64][]ranking.Producer{}, cuts: map[cutOf]uint64{}}
-	for id, c := range w.cloudlets {
-		j.logs[id] = &log{id: id, reports: c.disk.reports}
+func newJudge(w *world, versions map[string]*rules.Rules) *judge {
+	j := &judge{
+		world: w, logs: map[string]*log{}, newest: map[int64]*ranking.Ranking{}, cuts: map[cutOf]uint64{},
+		counted: map[string][]bool{}, uncounted: len(w.Reports),
 	}
-	j.fold = central.NewFold(j)
+	for id, c := range w.cloudlets {
+		j.logs[id], j.counted[id] = &log{id: id, reports: c.disk.reports}, make([]bool, len(c.disk.reports))
+	}
+	j.fold = central.NewFold(j, versions)
 	return j
 }
 
@@ -50,36 +58,51 @@ func (j *judge) Windows(reader *tally.Reader, producers []ranking.StepProducer) 
 	return windows, nil
 }
 
-func (j *judge) check(p *rounds.Proposal, steps uint64, revisions int) error {
-	got := &p.Ranking
-	err := j.checkRecord(p, steps, revisions)
-	if err == nil {
-		err = j.checkRanking(p)
+// check is given the rules of the proposal's epoch.
+func (j *judge) check(p *rounds.Proposal, r *rules.Rules) error {
+	var err error
+	switch j.steps++; {
+	case p.Step.Index != j.steps || p.Rules != r:
+		err = errors.New("it is out of order, or follows the rules of another epoch")
+	case p.Step.Type == ranking.Learn:
+		_, err = j.fold.Next(&p.Step)
+	default:
+		err = cmp.Or(j.checkRecord(p), j.checkRanking(p))
+		j.newest[p.Step.Epoch], j.latest = &p.Ranking, max(j.latest, p.Step.Epoch)
 	}
 	if err != nil {
-		return fmt.Errorf("epoch %d, revision %d: %w", got.Epoch, got.Revision, err)
+		return fmt.Errorf("epoch %d, revision %d: %w", p.Step.Epoch, p.Step.Revision, err)
 	}
-	j.counted[got.Epoch] = got.Producers
 	return nil
 }
 
-func (j *judge) checkRecord(p *rounds.Proposal, steps uint64, revisions int) error {
-	got, before := &p.Ranking, j.counted[p.Step.Epoch]
+func (j *judge) checkRecord(p *rounds.Proposal) error {
+	got, before := &p.Ranking, cmp.Or(j.newest[p.Step.Epoch], &ranking.Ranking{})
+	lacks := func(r *ranking.Ranking) func(ranking.Producer) bool {
+		return func(p ranking.Producer) bool { return !slices.Contains(r.Producers, p) }
+	}
+	uncounted := j.uncounted
+	for _, producer := range p.Step.Producers {
+		if err := j.checkCuts(producer, got.Epoch); err != nil {
+			return fmt.Errorf("%s: %w", producer.ID, err)
+		}
+		for seq := producer.Weak(); seq < producer.Cut; seq++ {
+			if counted := &j.counted[producer.ID][seq]; !*counted {
+				*counted, j.uncounted = true, j.uncounted-1
+			}
+		}
+	}
 	switch {
-	case p.Step.Index != steps+1 || got.Revision != revisions+1:
+	case got.Revision != before.Revision+1:
 		return errors.New("it is out of order")
 	case j.world.now.Before(got.EndsAt):
 		return errors.New("it was published before the epoch's end")
 	case len(got.Producers)+len(got.Missing) != len(j.logs) || got.Complete != (len(got.Producers) == len(j.logs)):
 		return errors.New("it does not account for the fleet")
-	case revisions > 0 && len(got.Producers) <= len(before),
-		slices.ContainsFunc(before, func(p ranking.Producer) bool { return !slices.Contains(got.Producers, p) }):
+	case before.Revision > 0 && !slices.ContainsFunc(got.Producers, lacks(before)):
 		return errors.New("it does not add to the revision before")
-	}
-	for _, producer := range p.Step.Producers {
-		if err := j.checkCuts(producer, got.Epoch); err != nil {
-			return fmt.Errorf("%s: %w", producer.ID, err)
-		}
+	case slices.ContainsFunc(before.Producers, lacks(got)) && (got.Epoch == j.latest || j.uncounted == uncounted):
+		return errors.New("it drops a producer, although it is the latest or counts no report for the first time")
 	}
 	return nil
 }
@@ -105,13 +128,15 @@ func (j *judge) checkCuts(p ranking.StepProducer, epoch int64) error {
 }
 
 func (j *judge) checkRanking(p *rounds.Proposal) error {
-	outcome, err := j.fold.Next(&p.Step, p.Rules)
+	outcome, err := j.fold.Next(&p.Step)
 	if err != nil {
 		return err
 	}
-	j.last, j.world.result.Last, j.world.result.judge = p, outcome, j
+	if p.Step.Epoch >= j.latest {
+		j.last, j.world.result.Last, j.world.result.judge = p, outcome, j
+	}
 	outcome.Ranking.PublishedAt = p.Ranking.PublishedAt
-	if diff := cmp.Diff(outcome.Ranking, p.Ranking); diff != "" {
+	if diff := gocmp.Diff(outcome.Ranking, p.Ranking); diff != "" {
 		return fmt.Errorf("it differs from the centralized computation (-central +rounds):\n%s", diff)
 	}
 	return nil

@@ -41,7 +41,7 @@ func Random(seed uint64) (Scenario, error) {
 			rules.Ruling{Action: rules.Mute, Reporter: "phone 1"},
 			rules.Ruling{Action: rules.Merge, Events: []string{"E-1", "E-2"}},
 			rules.Ruling{Action: rules.Resolve, Events: []string{"E-1"}})
-		ruling.Seq, ruling.By, ruling.FromEpoch = uint64(n+1), "commander", firstEpoch+1+int64(n)
+		ruling.By, ruling.At = "commander", s.Rules.Settings.End(firstEpoch+1+int64(n)).Add(-2*time.Second)
 		s.Rulings = append(s.Rulings, ruling)
 	}
 	return s, nil

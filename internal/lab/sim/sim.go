@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"crest/internal/base/entries"
 	"crest/internal/model/fleet"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -26,8 +25,10 @@ type Scenario struct {
 	Fleet *fleet.Fleet
 	// Reports are in order of arrival. The run covers their epochs.
 	Reports []workload.Line
-	// Rulings take effect from their FromEpoch, and are made just before it ends.
+	// Rulings are made at their At, and given their Seq and FromEpoch then.
 	Rulings []rules.Ruling
+	// Gazetteers are loaded at their times.
+	Gazetteers []Gazetteer
 
 	// Faults are timed from the start of the first report's epoch.
 	Faults []workload.Fault
@@ -39,10 +40,18 @@ type Scenario struct {
 	HubCrashes int
 }
 
+// Gazetteer is a list of places that replaces the one in the rules.
+type Gazetteer struct {
+	At     time.Time
+	Places []rules.Place
+}
+
 // Result is what a run published, and at what cost.
 type Result struct {
 	// Published is in ledger order.
 	Published []Published
+	// Steps are all that were committed.
+	Steps []ranking.Step
 	// Computing follows Published. It alone differs from run to run.
 	Computing []Computing
 	// Traffic is by the epoch that messages were about.
@@ -82,12 +91,11 @@ const (
 
 type world struct {
 	Scenario
-	settings   rules.Settings
-	firstRules entries.Set
-	library    *rounds.Library
-	random     *rand.Rand
-	result     Result
-	err        error
+	settings rules.Settings
+	library  *rounds.Library
+	random   *rand.Rand
+	result   Result
+	err      error
 
 	now       time.Time
 	agenda    agenda
@@ -97,7 +105,7 @@ type world struct {
 }
 
 // Run plays a scenario. It fails if a ranking is wrong, if an epoch is never
-// published, or if the last ranking is not complete.
+// published, if a report counts in no ranking, or if the last ranking is not complete.
 func Run(s Scenario) (*Result, error) {
 	if len(s.Reports) == 0 {
 		return nil, errors.New("the scenario has no reports")
@@ -105,7 +113,7 @@ func Run(s Scenario) (*Result, error) {
 	settings := s.Rules.Settings
 	first, last := s.span()
 	w := &world{
-		Scenario: s, settings: settings, firstRules: s.Rules.Entries(), random: rand.New(rand.NewPCG(s.Seed, 0)), result: Result{Traffic: map[int64]*Traffic{}},
+		Scenario: s, settings: settings, random: rand.New(rand.NewPCG(s.Seed, 0)), result: Result{Traffic: map[int64]*Traffic{}},
 		library: rounds.NewLibrary(), now: settings.End(first - 1), calmFrom: settings.End(last),
 	}
 	if err := w.addCloudlets(); err != nil {
@@ -127,7 +135,8 @@ func Run(s Scenario) (*Result, error) {
 	for w.err == nil && !w.hub.settled(last) {
 		next := heap.Pop(&w.agenda).(appointment)
 		if w.now = next.at; w.now.After(giveUp) {
-			return nil, fmt.Errorf("seed %d: the rankings up to epoch %d were never all published, with the latest complete", s.Seed, last)
+			return nil, fmt.Errorf("seed %d: the rankings up to epoch %d were never all published, with the latest complete and every report counted: "+
+				"%d epochs are missed, %d reports uncounted, and the marks are %v", s.Seed, last, len(w.hub.ledger.Missed()), w.hub.judge.uncounted, w.hub.ledger.Marks())
 		}
 		next.do()
 	}

@@ -38,6 +38,8 @@ type Step struct {
 	Rules     string         `json:"rules"`
 	Producers []StepProducer `json:"producers"`
 	Missing   []Missing      `json:"missing"`
+	// Prepares is true of a Rank step that took Learn's samples before it counted.
+	Prepares bool `json:"prepares,omitempty"`
 	// Incarnation is set on the first step after the hubs lost part of their ledger.
 	Incarnation *Incarnation `json:"incarnation,omitempty"`
 }
@@ -73,9 +75,28 @@ type Cuts struct {
 	// Earlier holds the cuts of the epochs before, newest first, one for each
 	// epoch of the window. It is empty when the window holds every report.
 	Earlier []uint64 `json:"earlier_cuts,omitempty"`
+	// Older is the epoch of the report at Weak, or zero if there is none.
+	Older int64 `json:"older_epoch,omitempty"`
 	// Closed gives, by the Seq of each resolve or mark-false ruling that was made
 	// within the window, the last report saved before it was made.
 	Closed map[uint64]uint64 `json:"closed_cuts,omitempty"`
+}
+
+// Weak returns the last report that the epoch counts at half its value or less, or
+// not at all. Such a report is owed a ranking that gives it its weight.
+func (c Cuts) Weak() uint64 {
+	if len(c.Earlier) == 0 {
+		return 0
+	}
+	return c.Earlier[(len(c.Earlier)-1)/2]
+}
+
+// Gap is a stretch of a log that no ranking has counted: the reports after After,
+// through Through. The last of them is of Epoch, or earlier.
+type Gap struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
+	Epoch   int64  `json:"epoch"`
 }
 
 // Mark is how far a cloudlet's log is known to reach: the log's identity, a
@@ -87,6 +108,8 @@ type Mark struct {
 	// Forfeit means that reports are gone whatever log the cloudlet now shows:
 	// it gave some up before it had a mark, or a clone of it took some.
 	Forfeit bool `json:"forfeit,omitempty"`
+	// Gaps lie before the cut, in order. The list is replaced, never changed.
+	Gaps []Gap `json:"gaps,omitempty"`
 }
 
 // Backlog is what the hubs still owe about past epochs.

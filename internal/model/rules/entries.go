@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"crest/internal/base/wire"
 	"crest/internal/model/geo"
@@ -19,11 +20,12 @@ const (
 	entryPlace           // point, name, alias (empty for the place itself)
 	entrySite            // point, producer
 	entryMute            // reporter
+	entryClosing         // the ruling's seq, and its time in Unix milliseconds
 )
 
 // Entries returns what a cloudlet needs of r, as a sorted set of small byte
 // strings, so that a change travels as a set difference. Rulings appear only
-// through their effect on the gazetteer and on who is muted.
+// through their effect on the gazetteer, on who is muted and on what is closed.
 func (r *Rules) Entries() []string {
 	var entries []string
 	add := func(head wire.Writer, words ...string) {
@@ -51,13 +53,21 @@ func (r *Rules) Entries() []string {
 	for n, list := range r.Lexicon.lists() {
 		add(wire.Writer{entryWord, byte(n)}, *list...)
 	}
-	for _, p := range r.Gazetteer() {
+	for _, p := range sortPlaces(r) {
 		add(named(located(entryPlace, p.At), p.Name), append([]string{""}, p.Aliases...)...)
 	}
 	for producer, site := range r.Sites {
 		add(located(entrySite, site), producer)
 	}
 	add(wire.Writer{entryMute}, r.Muted()...)
+	for _, ruling := range r.InForce() {
+		if ruling.closes() {
+			w := wire.Writer{entryClosing}
+			w.Uint(ruling.Seq)
+			w.Int(ruling.At.UnixMilli())
+			entries = append(entries, string(w))
+		}
+	}
 	return set(entries)
 }
 
@@ -81,7 +91,7 @@ func located(tag byte, p geo.Point) wire.Writer {
 	return w
 }
 
-// FromEntries returns rules that extract, weigh and mute as those that gave
+// FromEntries returns rules that extract, weigh, mute and close as those that gave
 // the entries do. Their Version differs.
 func FromEntries(entries []string) (*Rules, error) {
 	r := &Rules{Sites: map[string]geo.Point{}}
@@ -130,6 +140,10 @@ func (r *Rules) addEntry(in *wire.Reader) {
 		r.Sites[in.Text()] = site
 	case entryMute:
 		r.Rulings = append(r.Rulings, Ruling{Seq: uint64(len(r.Rulings) + 1), By: "hub", Action: Mute, Reporter: in.Text()})
+	case entryClosing:
+		closing := Ruling{Seq: in.Uint(), By: "hub", Action: Resolve, Events: []string{"any"}}
+		closing.At = time.UnixMilli(in.Int())
+		r.Rulings = append(r.Rulings, closing)
 	default:
 		in.Fail()
 	}

@@ -57,6 +57,13 @@ func (s Settings) End(epoch int64) time.Time { return time.UnixMilli((epoch + 1)
 // LearnAt returns the time of an epoch's learning cut.
 func (s Settings) LearnAt(epoch int64) time.Time { return s.End(epoch).Add(-s.Lead()) }
 
+// OldestOwed returns the oldest missed epoch that is still published once the given one
+// is due: a day's worth of five-minute epochs, and at least half an hour's.
+func (s Settings) OldestOwed(epoch int64) int64 {
+	const epochs, atLeast = 288, 30 * time.Minute
+	return epoch - max(epochs, int64(atLeast/s.Epoch()))
+}
+
 // Lead returns how long before each epoch's end its learning cut comes.
 func (s Settings) Lead() time.Duration { return min(maxLead, s.Epoch()*2/5).Truncate(time.Millisecond) }
 

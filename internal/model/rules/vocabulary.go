@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"hash"
 	"slices"
 	"sync"
 
@@ -25,8 +26,8 @@ type Vocabulary struct {
 // The latest vocabularies are kept, since old rules stay in use while new ones
 // spread. These fail only for a size below one.
 var (
-	vocabularies, _  = lru.New[string, *Vocabulary](2)
-	placeVersions, _ = lru.New[placeList, string](4)
+	vocabularies, _ = lru.New[string, *Vocabulary](2)
+	prefixes, _     = lru.New[prefix, hash.Hash](4)
 )
 
 // Vocabulary returns that of r. It hashes the lexicon, so a loop should keep the result.
@@ -58,38 +59,53 @@ func Derive[T any](build func(*Rules) T) func(*Vocabulary) T {
 	}
 }
 
-// Version names the content of valid rules.
+// Version names the content of valid rules: it is a hash of their JSON form.
 func (r *Rules) Version() string {
+	// Only a position or a time that Validate refuses can fail to encode.
+	head, _ := json.Marshal(Rules{Settings: r.Settings, Lexicon: r.Lexicon})
 	rest := *r
 	rest.Places = nil
-	return hashOf(rest, placesVersion(r.Places))
+	whole, _ := json.Marshal(rest)
+	head = head[:len(head)-1]
+
+	sum := hashThrough(head, r.Places)
+	sum.Write(append(whole[len(head):], '\n'))
+	return hex.EncodeToString(sum.Sum(nil)[:8])
 }
 
-// placeList identifies a list that is never changed, without reading it.
-type placeList struct {
-	first *Place
-	count int
+// prefix identifies the JSON of some rules up to the end of their places. A list of
+// places is never changed, so it need not be read again.
+type prefix struct {
+	head   [sha256.Size]byte
+	first  *Place
+	places int
 }
 
-func placesVersion(places []Place) string {
+// hashThrough returns a hash that has taken in the JSON before the places, and those.
+func hashThrough(head []byte, places []Place) hash.Hash {
 	const batch = 1000
-	if len(places) < batch {
-		return hashOf(append([]Place{}, places...))
+	sum := sha256.New()
+	sum.Write(head)
+	if len(places) == 0 {
+		return sum
 	}
-	list := placeList{&places[0], len(places)}
-	version, ok := placeVersions.Get(list)
-	if !ok {
-		for some := range slices.Chunk(places, batch) {
-			version = hashOf(version, some)
-		}
-		placeVersions.Add(list, version)
+	key := prefix{sha256.Sum256(head), &places[0], len(places)}
+	if known, ok := prefixes.Get(key); ok {
+		return clone(known)
 	}
-	return version
+	before := `,"places":[`
+	for some := range slices.Chunk(places, batch) {
+		list, _ := json.Marshal(some)
+		sum.Write(append([]byte(before), list[1:len(list)-1]...))
+		before = ","
+	}
+	if sum.Write([]byte("]")); len(places) >= batch {
+		prefixes.Add(key, clone(sum))
+	}
+	return sum
 }
 
-func hashOf(parts ...any) string {
-	hash := sha256.New()
-	// Only a position or a time that Validate refuses can fail to encode.
-	_ = json.NewEncoder(hash).Encode(parts)
-	return hex.EncodeToString(hash.Sum(nil)[:8])
+func clone(sum hash.Hash) hash.Hash {
+	copied, _ := sum.(hash.Cloner).Clone() // SHA-256 can always be cloned
+	return copied
 }

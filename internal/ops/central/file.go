@@ -2,6 +2,7 @@ package central
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"runtime"
 	"slices"
@@ -11,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"crest/internal/base/entries"
 	"crest/internal/model/ranking"
 	"crest/internal/step/tally"
 	"crest/internal/workload"
@@ -30,9 +30,16 @@ type File struct {
 	// Lacking counts, by producer, the reports up to its cuts that the file lacks.
 	Lacking map[string]uint64
 
+	// logs are as the reader sees them. kept holds those of the latest few readings,
+	// since producers may read by different vocabularies.
 	reader *tally.Reader
-	digest entries.Digest
 	logs   map[string]*fileLog
+	kept   []keptLogs
+}
+
+type keptLogs struct {
+	reading string
+	logs    map[string]*fileLog
 }
 
 // fileLog is one producer's part of the file.
@@ -79,19 +86,22 @@ func (f *File) load(reader *tally.Reader) error {
 	if f.reader == reader {
 		return nil
 	}
-	digest := entries.Set(reader.Rules.Entries()).Digest()
 	if f.reader == nil {
 		f.Lacking = map[string]uint64{}
 	}
-	if f.reader == nil || digest != f.digest {
-		f.logs = nil
-		batches, err := f.read(reader)
-		if err != nil {
-			return err
-		}
-		f.arrange(batches)
+	r := reader.Rules
+	reading := fmt.Sprintf("%s %d %q %v", reader.Vocabulary, len(r.Lexicon.Kinds), r.Muted(), r.Sites)
+	if i := slices.IndexFunc(f.kept, func(k keptLogs) bool { return k.reading == reading }); i >= 0 {
+		f.reader, f.logs = reader, f.kept[i].logs
+		return nil
 	}
-	f.reader, f.digest = reader, digest
+	f.kept = slices.Clone(f.kept[max(len(f.kept)-1, 0):])
+	batches, err := f.read(reader)
+	if err != nil {
+		return err
+	}
+	f.arrange(batches)
+	f.reader, f.kept = reader, append(f.kept, keptLogs{reading, f.logs})
 	return nil
 }
 

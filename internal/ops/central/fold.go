@@ -1,7 +1,10 @@
 package central
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -18,17 +21,41 @@ type Reports interface {
 // Fold runs steps one after another, from an empty catalog.
 type Fold struct {
 	reports Reports
+	rules   map[string]*rules.Rules
 	state   *step.State
-	reader  *tally.Reader
+	// readers are those of the last step, by the versions of its rules and of their vocabulary.
+	readers map[[2]string]*tally.Reader
+
+	// ranked holds the epochs that have a ranking, rising, and snapshots those of
+	// them that a later step may need.
+	ranked    []int64
+	complete  map[int64]bool
+	snapshots map[int64]*step.Snapshot
 }
 
-// NewFold starts a fold over the reports.
-func NewFold(reports Reports) *Fold { return &Fold{reports: reports, state: step.Start()} }
+// NewFold starts a fold over the reports, given each version of the rules that its steps name.
+func NewFold(reports Reports, versions map[string]*rules.Rules) *Fold {
+	return &Fold{reports: reports, rules: versions, state: step.Start(), complete: map[int64]bool{}, snapshots: map[int64]*step.Snapshot{}}
+}
 
 // Resume makes the next step start from a checkpoint.
 func (f *Fold) Resume(state *step.State) { f.state = state }
 
-// Outcome is a recomputed step.
+// Pass notes a Rank step, whether or not the fold has run it. Its snapshot may be nil.
+func (f *Fold) Pass(record *ranking.Step, snapshot *step.Snapshot) {
+	epoch := record.Epoch
+	if at, found := slices.BinarySearch(f.ranked, epoch); !found {
+		f.ranked = slices.Insert(f.ranked, at, epoch)
+	}
+	f.snapshots[epoch], f.complete[epoch] = snapshot, len(record.Missing) == 0
+	for _, e := range []int64{epoch - 1, epoch, epoch + 1} {
+		if f.complete[e-1] && f.complete[e] && f.complete[e+1] {
+			delete(f.snapshots, e)
+		}
+	}
+}
+
+// Outcome is a recomputed ranking.
 type Outcome struct {
 	// Ranking has the epoch's end as its time of publication.
 	Ranking ranking.Ranking
@@ -37,49 +64,98 @@ type Outcome struct {
 	Windows []*tally.Window
 }
 
-// Next runs the next step.
-func (f *Fold) Next(record *ranking.Step, r *rules.Rules) (*Outcome, error) {
-	if f.reader == nil || f.reader.Rules != r {
-		f.reader = tally.NewReader(r)
-	}
+// Next runs the next step. A Learn has no outcome.
+func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 	if record.Incarnation != nil {
 		f.state = step.Reincarnate(f.state, *record.Incarnation)
 	}
-	in := step.Input{Rules: r, State: f.state, Epoch: record.Epoch}
-	for _, p := range record.Producers {
-		if err := tally.CheckCuts(p.Cuts, r.Settings.Window); err != nil {
-			return nil, fmt.Errorf("step %d, producer %s: %w", record.Index, p.ID, err)
-		}
-		in.Producers = append(in.Producers, step.Producer{ID: p.ID, Budget: p.BudgetBytes})
-	}
-	windows, err := f.reports.Windows(f.reader, record.Producers)
+	in, windows, err := f.input(record)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("step %d: %w", record.Index, err)
 	}
-	result, err := step.Run(in, newSource(in, windows))
+	if record.Type == ranking.Learn || record.Type == "" && in.Regular() {
+		if f.state, err = step.Learn(in, newSource(in, windows)); err != nil || record.Type == ranking.Learn {
+			return nil, err
+		}
+		in.State, in.Prepares = f.state, true
+	}
+	in.Around, _ = step.Neighbours(f.ranked, record.Epoch, func(epoch int64) (*step.Snapshot, error) { return f.snapshots[epoch], nil })
+	result, err := step.Rank(in, newSource(in, windows))
 	if err != nil {
 		return nil, err
 	}
 	f.state = result.State
+	f.Pass(record, result.Snapshot)
 	outcome := &Outcome{Ranking: result.Publish(record, in), Scheme: result.Scheme, Windows: windows}
 	outcome.Ranking.PublishedAt = outcome.Ranking.EndsAt
 	return outcome, nil
 }
 
-// Follow runs a cluster's own steps, and passes on each outcome.
-func Follow(reports Reports, steps *ranking.Steps, each func(*Outcome) error) error {
-	fold := NewFold(reports)
-	for i := range steps.Steps {
-		record := &steps.Steps[i]
-		r := steps.Rules[record.Rules]
-		if r == nil {
-			return fmt.Errorf("step %d names rules %q, which are not given; save all of /v1/steps", record.Index, record.Rules)
+func (f *Fold) input(record *ranking.Step) (in step.Input, windows []*tally.Window, err error) {
+	in = step.Input{State: f.state, Epoch: record.Epoch, Prepares: record.Prepares}
+	if in.Rules, err = f.version(record.Rules); err != nil {
+		return in, nil, err
+	}
+	for _, missing := range record.Missing {
+		in.Absent = append(in.Absent, missing.ID)
+	}
+	// alike holds the positions of the producers that read by each version of the rules.
+	alike := map[string][]int{}
+	for i, p := range record.Producers {
+		if err := tally.CheckCuts(p.Cuts, in.Rules.Settings.Window); err != nil {
+			return in, nil, fmt.Errorf("producer %s: %w", p.ID, err)
 		}
-		outcome, err := fold.Next(record, r)
+		in.Producers = append(in.Producers, step.Producer{ID: p.ID, Budget: p.BudgetBytes})
+		alike[p.Vocabulary] = append(alike[p.Vocabulary], i)
+	}
+
+	windows, readers := make([]*tally.Window, len(record.Producers)), map[[2]string]*tally.Reader{}
+	for _, version := range slices.Sorted(maps.Keys(alike)) {
+		readBy, err := f.version(cmp.Or(version, record.Rules))
 		if err != nil {
-			return err
+			return in, nil, err
 		}
-		if err := each(outcome); err != nil {
+		key, vocabulary := [2]string{record.Rules, version}, readBy.Vocabulary()
+		if readers[key] = f.readers[key]; readers[key] == nil {
+			readers[key] = tally.ReaderBy(in.Rules, vocabulary)
+		}
+		var producers []ranking.StepProducer
+		for _, i := range alike[version] {
+			if producers = append(producers, record.Producers[i]); version != "" {
+				in.Producers[i].Vocabulary = vocabulary.Version
+			}
+		}
+		some, err := f.reports.Windows(readers[key], producers)
+		if err != nil {
+			return in, nil, err
+		}
+		for n, i := range alike[version] {
+			windows[i] = some[n]
+		}
+	}
+	f.readers = readers
+	return in, windows, nil
+}
+
+func (f *Fold) version(name string) (*rules.Rules, error) {
+	if f.rules[name] == nil {
+		return nil, fmt.Errorf("it names rules %q, which are not given; save all of /v1/steps", name)
+	}
+	return f.rules[name], nil
+}
+
+// Under returns the versions for a fold whose steps all follow r, and name none.
+func Under(r *rules.Rules) map[string]*rules.Rules { return map[string]*rules.Rules{"": r} }
+
+// Follow runs a cluster's own steps, and passes on each ranking.
+func Follow(reports Reports, steps *ranking.Steps, each func(*Outcome) error) error {
+	fold := NewFold(reports, steps.Rules)
+	for i := range steps.Steps {
+		outcome, err := fold.Next(&steps.Steps[i])
+		if err == nil && outcome != nil {
+			err = each(outcome)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -20,12 +20,11 @@ import (
 // maxEpochs catches a file with one wild date before it costs hours.
 const maxEpochs = 500_000
 
-// Rank runs a step for each epoch from the file's first report to its last,
+// Rank learns and ranks each epoch from the file's first report to its last,
 // with no producer missing. The fleet, which may be nil, gives the budgets.
 func Rank(file *File, r *rules.Rules, f *fleet.Fleet, each func(*Outcome) error) error {
-	fold := NewFold(file)
-	fold.reader = tally.NewReader(r)
-	if err := file.load(fold.reader); err != nil {
+	fold := NewFold(file, Under(r))
+	if err := file.load(tally.NewReader(r)); err != nil {
 		return err
 	}
 	first, last, err := file.epochs(r.Settings)
@@ -47,10 +46,10 @@ func Rank(file *File, r *rules.Rules, f *fleet.Fleet, each func(*Outcome) error)
 	for epoch := first; epoch <= last; epoch++ {
 		record := &ranking.Step{Index: uint64(epoch - first + 1), Epoch: epoch, Revision: 1}
 		for _, id := range ids {
-			cuts := tally.CutsOf(r.Settings, epoch, cmp.Or(file.logs[id], &fileLog{}).cutAt)
+			cuts := tally.CutsOf(r, epoch, cmp.Or(file.logs[id], &fileLog{}).cutAt)
 			record.Producers = append(record.Producers, ranking.StepProducer{ID: id, BudgetBytes: budgets[id], Cuts: cuts})
 		}
-		outcome, err := fold.Next(record, r)
+		outcome, err := fold.Next(record)
 		if err != nil {
 			return err
 		}

@@ -71,6 +71,15 @@ func (s *source) Top(scheme *tally.Scheme, k int, _ step.Forecast) (top step.Top
 	return top, err
 }
 
+// Shares implements step.Source.
+func (s *source) Shares(_ *tally.Scheme, event int) []uint64 {
+	shares := make([]uint64, len(s.sums))
+	for i, sums := range s.sums {
+		shares[i] = sums.Events[event].Score
+	}
+	return shares
+}
+
 // Guards implements step.Source.
 func (s *source) Guards(_ *tally.Scheme, least uint64, limit int) ([]guard.Sum, error) {
 	totals := map[guard.Key]uint64{}

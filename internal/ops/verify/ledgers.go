@@ -75,8 +75,8 @@ func (l hubLedger) isBeginningOf(longer hubLedger) error {
 // published returns a step and its ranking.
 func (l hubLedger) published(index uint64) ([2]any, error) {
 	step, err := l.Step(index)
-	if err != nil {
-		return [2]any{}, err
+	if err != nil || step.Revision == 0 {
+		return [2]any{step}, err
 	}
 	ranking, err := l.Revision(step.Epoch, step.Revision)
 	return [2]any{step, ranking}, err

@@ -36,17 +36,23 @@ func Cluster(ctx context.Context, dir string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if len(steps.Steps) == 0 {
+	rankings := 0
+	for _, record := range steps.Steps {
+		if record.Type != ranking.Learn {
+			rankings++
+		}
+	}
+	if rankings == 0 {
 		return errors.New("the ledger holds no ranking to check; let the cluster run for an epoch first")
 	}
 	logs := newLogs(c, book.Fleet())
 	defer logs.close()
 
-	a := &audit{book: book, steps: steps, fleet: c.Cloudlets, fold: central.NewFold(logs), out: out}
+	a := &audit{book: book, steps: steps, fleet: c.Cloudlets, fold: central.NewFold(logs, steps.Rules), out: out}
 	if err := a.run(ctx); err != nil {
-		return fmt.Errorf("%d of %d rankings were verified; then: %w", a.checked, len(steps.Steps), err)
+		return fmt.Errorf("%d of %d rankings were verified; then: %w", a.checked, rankings, err)
 	}
-	if skipped := len(steps.Steps) - a.checked; skipped > 0 {
+	if skipped := rankings - a.checked; skipped > 0 {
 		return fmt.Errorf("%d rankings equal the centralized computation, but %d could not be checked, for the reasons given", a.checked, skipped)
 	}
 	_, err = fmt.Fprintf(out, "verified %d rankings (%d partial): each equals the centralized computation\n", a.checked, a.partial)
@@ -80,7 +86,7 @@ func (a *audit) run(ctx context.Context) error {
 		if cause == "" {
 			return fmt.Errorf("epoch %d, revision %d: %w", record.Epoch, record.Revision, err)
 		}
-		if done, err = a.skip(done); err != nil {
+		if done, err = a.skip(done, done+1); err != nil {
 			return err
 		}
 		fmt.Fprintf(a.out, "skipped steps %d to %d (epoch %d on): %s\n", record.Index, done, record.Epoch, cause)
@@ -99,15 +105,15 @@ func (a *audit) skipOtherVersions() (done int, err error) {
 	if others <= 0 {
 		return 0, nil
 	}
-	if done, err = a.skip(others - 1); err == nil {
+	if done, err = a.skip(0, others); err == nil {
 		fmt.Fprintf(a.out, "skipped steps 1 to %d: another version of crest made the first %d, and only that version can check them\n", done, others)
 	}
 	return done, err
 }
 
 func (a *audit) check(record *ranking.Step) error {
-	outcome, err := a.fold.Next(record, a.steps.Rules[record.Rules])
-	if err != nil {
+	outcome, err := a.fold.Next(record)
+	if outcome == nil {
 		return err
 	}
 	got, err := a.book.Revision(record.Epoch, record.Revision)
@@ -159,12 +165,19 @@ func (a *audit) excuse(record *ranking.Step, failure error) string {
 	return ""
 }
 
-// skip passes over steps up to the next checkpoint, and resumes from that. It
-// takes and returns the number of steps done.
-func (a *audit) skip(done int) (int, error) {
-	for done++; done < len(a.steps.Steps); done++ {
-		state, err := a.book.Checkpoint(uint64(done))
-		if err != nil || state != nil {
+// skip passes over the steps after done, through least and on to the next checkpoint,
+// and resumes from that. It returns the number of steps done.
+func (a *audit) skip(done, least int) (int, error) {
+	for done < len(a.steps.Steps) {
+		record := &a.steps.Steps[done]
+		if done++; record.Type != ranking.Learn {
+			snapshot, err := a.book.Snapshot(record.Index)
+			if err != nil {
+				return done, err
+			}
+			a.fold.Pass(record, snapshot)
+		}
+		if state, err := a.book.Checkpoint(record.Index); err != nil || state != nil && done >= least {
 			a.fold.Resume(state)
 			return done, err
 		}

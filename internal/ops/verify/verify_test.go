@@ -35,7 +35,7 @@ func TestStepsOfAnotherVersionAreNamedAndSkipped(t *testing.T) {
 				t.Fatal(err)
 			}
 			var out strings.Builder
-			a := &audit{book: book, steps: steps, fold: central.NewFold(nil), out: &out}
+			a := &audit{book: book, steps: steps, fold: central.NewFold(nil, nil), out: &out}
 			if done, err := a.skipOtherVersions(); done != c.wanted || err != nil || !strings.HasPrefix(out.String(), c.said) {
 				t.Errorf("it skipped %d steps (%v) and said %q, want %d and %q", done, err, &out, c.wanted, c.said)
 			}

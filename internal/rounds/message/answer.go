@@ -1,6 +1,7 @@
 package message
 
 import (
+	"maps"
 	"slices"
 
 	"crest/internal/base/wire"
@@ -14,9 +15,11 @@ import (
 // Codec encodes answers for one cloudlet under one version of the rules. An
 // answer repeats nothing that its question says:
 //
-//	ID, then packed:
+//	twice the ID, then packed:
 //	refusal: 0, or its position in refusals
-//	if wanted: the learning cut, and the distance back to each earlier cut
+//	if wanted: the learning cut, the distance back to each earlier cut, the distance
+//	    back to the older epoch if there is one, and each closing ruling with the
+//	    distance from its cut to the learning cut
 //	if about the epoch's own cut: that cut, and the log's hash
 //	the evidence, or the reply about sums
 type Codec struct {
@@ -32,7 +35,7 @@ var refusals = []ranking.Reason{"", ranking.Clock, ranking.DataLost}
 // AnswerID returns the ID of the question that an encoded answer is for.
 func AnswerID(data []byte) (uint64, error) {
 	r := wire.NewReader(data)
-	return r.Uint(), r.Err()
+	return r.Uint() / 2, r.Err()
 }
 
 // Encode encodes the answer to q.
@@ -48,7 +51,7 @@ func (c Codec) Encode(q *Question, a *Answer) []byte {
 		}
 	}
 	var out wire.Writer
-	out.Uint(q.ID)
+	out.Uint(2 * q.ID)
 	out.Bytes(pack(w))
 	return out
 }
@@ -56,7 +59,7 @@ func (c Codec) Encode(q *Question, a *Answer) []byte {
 // Decode reads the answer to q.
 func (c Codec) Decode(q *Question, data []byte) (*Answer, error) {
 	r := wire.NewReader(data)
-	a := &Answer{ID: r.Uint()}
+	a := &Answer{ID: r.Uint() / 2}
 	body, err := unpack(r.Bytes())
 	if err != nil || r.End() != nil {
 		return nil, wire.ErrMalformed
@@ -81,6 +84,14 @@ func encodeCuts(w *wire.Writer, q *Question, a *Answer) {
 			w.Uint(later - cut)
 			later = cut
 		}
+		if a.Cuts.Weak() > 0 {
+			w.Uint(uint64(q.Epoch - 1 - a.Cuts.Older))
+		}
+		w.Len(len(a.Cuts.Closed))
+		for _, ruling := range slices.Sorted(maps.Keys(a.Cuts.Closed)) {
+			w.Uint(ruling)
+			w.Uint(a.Cuts.LearnCut - a.Cuts.Closed[ruling])
+		}
 	}
 	if q.At() == tally.Final {
 		w.Uint(a.Cuts.Cut)
@@ -95,6 +106,16 @@ func (c Codec) decodeCuts(r *wire.Reader, q *Question, a *Answer) {
 		for range c.Window {
 			cut -= r.UintUpTo(cut)
 			a.Cuts.Earlier = append(a.Cuts.Earlier, cut)
+		}
+		if a.Cuts.Weak() > 0 {
+			a.Cuts.Older = q.Epoch - 1 - int64(r.UintUpTo(uint64(max(q.Epoch-1, 0))))
+		}
+		for range r.Len() {
+			if a.Cuts.Closed == nil {
+				a.Cuts.Closed = map[uint64]uint64{}
+			}
+			ruling := r.Uint()
+			a.Cuts.Closed[ruling] = a.Cuts.LearnCut - r.UintUpTo(a.Cuts.LearnCut)
 		}
 	}
 	if q.At() == tally.Final {

@@ -3,7 +3,8 @@
 // build on those before it. The link's own version covers this format.
 //
 // A cloudlet opens with a Hello. From then on the hub sends Questions, and the
-// cloudlet answers each once the cut that it is about has passed.
+// cloudlet answers each once the cut that it is about has passed. The hub also sends
+// Parcels of new vocabularies, and gets a Receipt for each.
 package message
 
 import (
@@ -17,24 +18,33 @@ import (
 	"crest/internal/step/tally"
 )
 
-// Hello says which log a cloudlet has, and which rules and scheme it holds.
+// Slots is how many frames a cloudlet holds, and how many schemes, so that questions
+// about several epochs need no update in between.
+const Slots = 4
+
+// Hello says which log a cloudlet has, and what it holds.
 type Hello struct {
 	Log uint64
 	// Damaged means that the log has had to give up reports.
 	Damaged bool
 	// Instance is drawn anew by each process, so that two with one key show.
-	Instance      uint64
-	Rules, Scheme entries.Digest
-	// Earlier are the schemes that it held before, the newest first. A new leader
-	// may know one of them, and so need not send a whole scheme.
-	Earlier [2]entries.Digest
+	Instance uint64
+	// An empty slot has a zero.
+	Frames, Schemes [Slots]entries.Digest
+	Vocabularies    [2]string
+	// Partial is the parcel that it expects next, without data.
+	Partial Parcel
 }
 
-// Question asks about one epoch, under the rules and the scheme that the
-// cloudlet holds once it has applied the updates. It replaces an unanswered
-// question about the sums of the same epoch.
+// Placed names a slot. Its Update, if any, first fills that slot from another.
+type Placed struct {
+	Slot, From int
+	Update     *Update
+}
+
+// Question asks about one epoch. It replaces an unanswered question about the same cut.
 type Question struct {
-	// ID rises with each question on a link.
+	// ID rises with each question on a link, from 1.
 	ID    uint64
 	Epoch int64
 	// Urgent asks for the answer to be sent with redundancy.
@@ -45,18 +55,23 @@ type Question struct {
 	// Check, in a link's first question, is the furthest that the log is known
 	// to have reached. A cloudlet whose log does not pass through it refuses.
 	Check *Check
-	// Rules, if set, voids every unanswered question and all evidence sent.
-	Rules, Scheme *Update
-	// Back, unless zero, makes Scheme start from that one of Hello.Earlier, counting from 1.
-	Back int
+	// Vocabulary is a slot. Scheme is unset unless HasScheme.
+	Vocabulary    int
+	Frame, Scheme Placed
 
 	// Exactly one of these is set.
 	Sample *Sample
 	Sums   *bounds.Request
+	// Pool goes with a Sample. If it differs from that of the last one answered, the
+	// votes sent so far are void.
+	Pool uint64
 	// Since, unless zero, says how many questions ago the hub asked for the summary
 	// that it has kept. A push may be written against that one.
 	Since uint64
 }
+
+// HasScheme reports whether the answer depends on a scheme.
+func (q *Question) HasScheme() bool { return q.Sample == nil || q.Sample.Unmatched }
 
 // At returns the cut that the question has to wait for.
 func (q *Question) At() tally.Moment {
@@ -108,7 +123,7 @@ type Answer struct {
 	// Refusal, if set, is why the cloudlet cannot answer. Nothing else is set.
 	Refusal ranking.Reason
 
-	// Cuts has LearnCut and Earlier if they were wanted. It has Cut, and Hash
+	// Cuts has all but Cut if they were wanted. It has Cut, and Hash
 	// is the log's hash there, if the question is about the epoch's own cut.
 	Cuts ranking.Cuts
 	Hash uint64

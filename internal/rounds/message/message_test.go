@@ -49,11 +49,11 @@ func exchanges() []exchange {
 	}
 	return []exchange{
 		{
-			&Question{ID: 1, Epoch: 5997144, WantEarlier: true, Check: &Check{9, 99}, Rules: NewUpdate(nil, entries.Set{"a"}), Sample: &Sample{Stride: 40, Limit: 9, MostNew: 3}},
-			&Answer{ID: 1, Cuts: ranking.Cuts{LearnCut: 30, Earlier: []uint64{20, 0}}, Sample: &Evidence{Floor: 1, Size: 2, New: []tally.Vote{{Seq: 4, Reporter: 77, Features: features}, {Seq: 5, Corrects: 4, Forward: 12}}}},
+			&Question{ID: 1, Epoch: 5997144, WantEarlier: true, Check: &Check{9, 99}, Vocabulary: 1, Frame: Placed{1, 3, NewUpdate(nil, entries.Set{"a"})}, Pool: 2, Sample: &Sample{Stride: 40, Limit: 9, MostNew: 3}},
+			&Answer{ID: 1, Cuts: ranking.Cuts{LearnCut: 30, Earlier: []uint64{20, 0}, Older: 5997100, Closed: map[uint64]uint64{7: 25}}, Sample: &Evidence{Floor: 1, Size: 2, New: []tally.Vote{{Seq: 4, Reporter: 77, Features: features}, {Seq: 5, Corrects: 4, Forward: 12}}}},
 		},
 		{
-			&Question{ID: 300, Urgent: true, Scheme: NewUpdate(entries.Set{"a"}, entries.Set{"b"}), Sums: request, Since: 2},
+			&Question{ID: 300, Urgent: true, Scheme: Placed{3, 2, NewUpdate(entries.Set{"a"}, entries.Set{"b"})}, Sums: request, Since: 2},
 			&Answer{ID: 300, Cuts: ranking.Cuts{Cut: 31}, Hash: 1 << 60, Sums: bounds.Answer(sums, request)},
 		},
 		{
@@ -130,6 +130,27 @@ func FuzzAnswer(f *testing.F) {
 		for _, event := range top.Events {
 			if event.Score == 0 || event.Score > bounds.MaxValue {
 				t.Fatalf("ranked %+v", event)
+			}
+		}
+	})
+}
+
+func FuzzHelloAndParcel(f *testing.F) {
+	parcel := Parcel{Version: "0123456789abcdef", From: 1, Last: true, Offset: 5000, Data: []byte("pelican")}
+	f.Add(parcel.Encode())
+	f.Add(Hello{Log: 7, Frames: [Slots]entries.Digest{1}, Schemes: [Slots]entries.Digest{0, 2, 0, 3}, Vocabularies: [2]string{"a"}, Partial: parcel}.Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if hello, err := DecodeHello(data); err == nil {
+			if again, err := DecodeHello(hello.Encode()); err != nil || !cmp.Equal(hello, again) {
+				t.Fatalf("%+v came back as %+v, %v", hello, again, err)
+			}
+		}
+		if !IsParcel(data) {
+			return
+		}
+		if parcel, err := DecodeParcel(data); err == nil {
+			if again, err := DecodeParcel(parcel.Encode()); err != nil || !cmp.Equal(parcel, again) {
+				t.Fatalf("%+v came back as %+v, %v", parcel, again, err)
 			}
 		}
 	})

@@ -12,27 +12,42 @@ import (
 	"crest/internal/step/tally"
 )
 
-// Encode returns the fields in order, each number in eight bytes.
+// Encode returns the fields in order. A list of digests is a byte with a bit for each
+// that is there, and then those.
 func (h Hello) Encode() []byte {
 	var w wire.Writer
-	w.Fixed64(h.Log)
 	w.Bool(h.Damaged)
+	w.Fixed64(h.Log)
 	w.Fixed64(h.Instance)
-	w.Fixed64(uint64(h.Rules))
-	w.Fixed64(uint64(h.Scheme))
-	for _, digest := range h.Earlier {
-		w.Fixed64(uint64(digest))
+	for _, digests := range [][Slots]entries.Digest{h.Frames, h.Schemes} {
+		w.Byte(flags(digests[0] != 0, digests[1] != 0, digests[2] != 0, digests[3] != 0))
+		for _, digest := range digests {
+			if digest != 0 {
+				w.Fixed64(uint64(digest))
+			}
+		}
 	}
+	w.Text(h.Vocabularies[0])
+	w.Text(h.Vocabularies[1])
+	h.Partial.encode(&w)
 	return w
 }
 
 // DecodeHello reads a Hello.
 func DecodeHello(data []byte) (Hello, error) {
 	r := wire.NewReader(data)
-	h := Hello{Log: r.Fixed64(), Damaged: r.Bool(), Instance: r.Fixed64(), Rules: entries.Digest(r.Fixed64()), Scheme: entries.Digest(r.Fixed64())}
-	for i := range h.Earlier {
-		h.Earlier[i] = entries.Digest(r.Fixed64())
+	h := Hello{Damaged: r.Bool(), Log: r.Fixed64(), Instance: r.Fixed64()}
+	for _, digests := range []*[Slots]entries.Digest{&h.Frames, &h.Schemes} {
+		var held [Slots]bool
+		readFlags(r, &held[0], &held[1], &held[2], &held[3])
+		for i := range digests {
+			if held[i] {
+				digests[i] = entries.Digest(r.Fixed64())
+			}
+		}
 	}
+	h.Vocabularies = [2]string{r.Text(), r.Text()}
+	h.Partial = decodeParcel(r)
 	return h, r.End()
 }
 
@@ -57,18 +72,19 @@ func readFlags(r *wire.Reader, bits ...*bool) {
 	}
 }
 
-// Encode returns a byte of flags, the ID, the epoch, and the parts that the
-// flags announce, in the order of the fields.
+// Encode returns a byte of flags whose top bit is clear, a byte with the slots, the
+// ID, the epoch, and the parts that the flags announce, in the order of the fields.
 func (q *Question) Encode() []byte {
 	var w wire.Writer
-	w.Byte(flags(q.Urgent, q.WantEarlier, q.Check != nil, q.Rules != nil, q.Scheme != nil, q.Sample != nil, q.Back&1 != 0, q.Back&2 != 0))
+	w.Byte(flags(q.Urgent, q.WantEarlier, q.Check != nil, q.Vocabulary == 1, q.Frame.Update != nil, q.Scheme.Update != nil, q.Sample != nil))
+	w.Byte(byte(q.Frame.Slot | q.Frame.From<<2 | q.Scheme.Slot<<4 | q.Scheme.From<<6))
 	w.Uint(q.ID)
 	w.Uint(uint64(q.Epoch))
 	if q.Check != nil {
 		w.Uint(q.Check.Cut)
 		w.Fixed64(q.Check.Hash)
 	}
-	for _, update := range []*Update{q.Rules, q.Scheme} {
+	for _, update := range []*Update{q.Frame.Update, q.Scheme.Update} {
 		if update != nil {
 			w.Bool(update.Whole)
 			w.Bytes(update.packed)
@@ -76,6 +92,7 @@ func (q *Question) Encode() []byte {
 	}
 	if q.Sample != nil {
 		q.Sample.encode(&w)
+		w.Uint(q.Pool)
 	} else {
 		var bits wire.BitWriter
 		bits.Number(q.Since)
@@ -88,21 +105,23 @@ func (q *Question) Encode() []byte {
 // DecodeQuestion reads a Question.
 func DecodeQuestion(data []byte) (*Question, error) {
 	r, q := wire.NewReader(data), &Question{}
-	var check, rules, scheme, sample, backOne, backTwo bool
-	readFlags(r, &q.Urgent, &q.WantEarlier, &check, &rules, &scheme, &sample, &backOne, &backTwo)
-	q.Back = int(flags(backOne, backTwo))
-	q.ID, q.Epoch = r.Uint(), int64(r.UintUpTo(bounds.MaxValue))
+	var check, secondVocabulary, frame, scheme, sample bool
+	readFlags(r, &q.Urgent, &q.WantEarlier, &check, &secondVocabulary, &frame, &scheme, &sample)
+	slots := int(r.Byte())
+	q.Vocabulary = int(flags(secondVocabulary))
+	q.Frame, q.Scheme = Placed{Slot: slots & 3, From: slots >> 2 & 3}, Placed{Slot: slots >> 4 & 3, From: slots >> 6}
+	q.ID, q.Epoch = r.UintUpTo(bounds.MaxValue), int64(r.UintUpTo(bounds.MaxValue))
 	if check {
 		q.Check = &Check{Cut: r.Uint(), Hash: r.Fixed64()}
 	}
-	if rules {
-		q.Rules = &Update{Whole: r.Bool(), packed: r.Bytes()}
+	if frame {
+		q.Frame.Update = &Update{Whole: r.Bool(), packed: r.Bytes()}
 	}
 	if scheme {
-		q.Scheme = &Update{Whole: r.Bool(), packed: r.Bytes()}
+		q.Scheme.Update = &Update{Whole: r.Bool(), packed: r.Bytes()}
 	}
 	if sample {
-		q.Sample = decodeSample(r)
+		q.Sample, q.Pool = decodeSample(r), r.Uint()
 	} else {
 		bits := wire.NewBitReader(r.Bytes())
 		if q.Since, q.Sums = bits.Number(bounds.MaxValue), decodeRequest(bits); bits.End() != nil {

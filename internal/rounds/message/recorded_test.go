@@ -5,14 +5,14 @@ import (
 	"testing"
 )
 
-// These questions and answers are as version 2 of the link has them. Another
+// These questions and answers are as version 3 of the link has them. Another
 // encoding is another version: raise it in link/handshake.go, and record them again.
 func TestRecordedMessagesAreReadAndWrittenAlike(t *testing.T) {
 	bytesOf := func(text string) []byte { data, _ := hex.DecodeString(text); return data }
 	for i, recorded := range []struct{ question, answer string }{
-		{"2e01d884ee02090000000000000063010e00429252db8b152fe000010001610028090300", "011200001e0a1400000001020104000000000000"},
-		{"11ac0200000f001bab2e286f0014b9010001000162240e000003000000c00000000006000000000c0000b08003873e0000004000000090c0d010", "ac022d00001f100000000000000021005b004c7fcb50f2739c040602b240392881a5ce274101b05cb00012c086725c21"},
-		{"20030003000000010000000502", "03020002"},
+		{"5e0d01d884ee02090000000000000063010e00429252db8b152fe00001000161002809030002", "022c00001e0a142b010705000000010202060000004d110111d00f9f1f1aecbfd1630100000000040000000c0000"},
+		{"21b0ac0200000f001bab2e286f0014b90100010001621f0e000003000000c00000000006000000000c0000b080038724d000c0febf28", "d8045400001f100000000000000035005b004c7f5bc1a2987c194a7e8e93c0404016280725b0d4f9242800962b8142b00052028b94400008294156e80700c8ff2f84b43001013c00000008110111d00f9f1f1aecbfd163"},
+		{"400003000300000001000000050200", "06020002"},
 	} {
 		question, err := DecodeQuestion(bytesOf(recorded.question))
 		if err != nil || hex.EncodeToString(question.Encode()) != recorded.question || question.ID != exchanges()[i].question.ID {
@@ -23,7 +23,7 @@ func TestRecordedMessagesAreReadAndWrittenAlike(t *testing.T) {
 			t.Errorf("answer %d is now %+v, %v", i, answer, err)
 		}
 	}
-	const hello = "00000000000000070100000000000000090000000000000000000000000000000000000000000000000000000000000000"
+	const hello = "01000000000000000700000000000000090000000000000000"
 	if got := (Hello{Log: 7, Damaged: true, Instance: 9}).Encode(); hex.EncodeToString(got) != hello {
 		t.Errorf("a hello is now %x", got)
 	}

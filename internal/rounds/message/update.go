@@ -24,6 +24,9 @@ func NewUpdate(from, to entries.Set) *Update {
 	return &Update{Whole: from == nil, packed: pack(entries.Diff(from, to))}
 }
 
+// Size returns the bytes that it takes on a link.
+func (u *Update) Size() int { return len(u.packed) }
+
 // Apply returns the updated set.
 func (u *Update) Apply(held entries.Set) (entries.Set, error) {
 	diff, err := unpack(u.packed)
@@ -68,13 +71,15 @@ func pack(data []byte) []byte {
 	return append([]byte{plain}, data...)
 }
 
-func unpack(packed []byte) ([]byte, error) {
+func unpack(packed []byte) ([]byte, error) { return unpackUpTo(packed, maxUnpacked) }
+
+func unpackUpTo(packed []byte, limit int) ([]byte, error) {
 	switch {
 	case len(packed) > 0 && packed[0] == plain:
 		return packed[1:], nil
 	case len(packed) > 0 && packed[0] == deflated:
-		data, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed[1:])), maxUnpacked+1))
-		if err == nil && len(data) <= maxUnpacked {
+		data, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed[1:])), int64(limit)+1))
+		if err == nil && len(data) <= limit {
 			return data, nil
 		}
 	}

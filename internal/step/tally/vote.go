@@ -31,10 +31,10 @@ type Vote struct {
 type Reader struct {
 	Rules     *rules.Rules
 	Extractor *feature.Extractor
-	muted     map[string]bool
+	// Vocabulary is the version of the one that the Extractor reads by.
+	Vocabulary string
+	muted      map[string]bool
 }
-
-var extractorOf = rules.Derive(feature.NewExtractor)
 
 // NewReader returns a Reader for the rules.
 func NewReader(r *rules.Rules) *Reader { return ReaderBy(r, r.Vocabulary()) }
@@ -46,7 +46,7 @@ func ReaderBy(r *rules.Rules, v *rules.Vocabulary) *Reader {
 	for _, reporter := range r.Muted() {
 		muted[reporter] = true
 	}
-	return &Reader{Rules: r, Extractor: extractorOf(v), muted: muted}
+	return &Reader{Rules: r, Extractor: feature.ExtractorOf(v), Vocabulary: v.Version, muted: muted}
 }
 
 // Vote reads a report that the producer at site saved. It returns false if the

@@ -1,15 +1,11 @@
 package tally
 
 import (
-	"fmt"
 	"iter"
-	"slices"
 	"sort"
-	"time"
 
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
-	"crest/internal/model/rules"
 )
 
 // Moment is one of an epoch's two cuts.
@@ -86,29 +82,4 @@ func (w *Window) Load(at Moment) (load Load) {
 		load.Add(Load{1, value})
 	}
 	return load
-}
-
-// CheckCuts returns an error unless the cuts are in order, and as many as the
-// window needs.
-func CheckCuts(cuts ranking.Cuts, window int) error {
-	if len(cuts.Earlier) != window {
-		return fmt.Errorf("%d earlier cuts are given for a window of %d epochs", len(cuts.Earlier), window)
-	}
-	later := cuts.Cut
-	for _, cut := range slices.Concat([]uint64{cuts.LearnCut}, cuts.Earlier) {
-		if cut > later {
-			return fmt.Errorf("cut %d comes before cut %d", cut, later)
-		}
-		later = cut
-	}
-	return nil
-}
-
-// CutsOf returns an epoch's cuts in a log, given the last seq before any time.
-func CutsOf(s rules.Settings, epoch int64, cutAt func(time.Time) uint64) ranking.Cuts {
-	cuts := ranking.Cuts{Cut: cutAt(s.End(epoch)), LearnCut: cutAt(s.LearnAt(epoch))}
-	for age := range int64(s.Window) {
-		cuts.Earlier = append(cuts.Earlier, cutAt(s.End(epoch-age-1)))
-	}
-	return cuts
 }

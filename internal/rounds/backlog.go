@@ -1,0 +1,242 @@
+package rounds
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"crest/internal/model/ranking"
+)
+
+const (
+	// maxRunning is how many jobs of the backlog run at once.
+	maxRunning = 4
+	// jobBytes is a generous guess at what one job takes of a link, each way.
+	jobBytes = 3000
+	// If budgets have let no job start for starvedEpochs, one starts all the same.
+	starvedEpochs = 3
+	// recent is how long a past ranking is revised for any cloudlet that returns, and
+	// how long a cloudlet that has gone is expected back.
+	recent = 30 * time.Second
+	// retryAfter is the pause after a job that could not be done.
+	retryAfter = time.Second
+	// reviseEvery spaces the revisions that cloudlets bring by returning one by one.
+	reviseEvery = 3 * time.Second
+)
+
+// backlog is the queue of all rankings but the next: revisions of partial ones, epochs
+// that were missed, and epochs whose reports no ranking has counted. The newest goes
+// first. They use the links only while the next ranking does not need them.
+type backlog struct {
+	// queue has at most one job an epoch, by falling epoch.
+	queue []*job
+	// startedIn is the regular epoch during which a past job last started.
+	startedIn int64
+	// owedTurn is true after each regular ranking, so that the queue moves even
+	// if the next one is due at once.
+	owedTurn bool
+}
+
+func (c *Coordinator) startBacklog() {
+	c.startedIn = c.settings.EpochOf(c.now)
+	for _, epoch := range c.config.Ledger.Missed() {
+		c.enqueue(&job{epoch: epoch})
+	}
+	if latest := c.config.Ledger.Latest(); latest != nil && latest.Epoch > c.config.Ledger.LostThrough() {
+		c.reopen(&job{epoch: latest.Epoch}, latest)
+	}
+}
+
+func (c *Coordinator) find(epoch int64) (at int, found bool) {
+	return slices.BinarySearchFunc(c.queue, epoch, func(j *job, epoch int64) int { return cmp.Compare(epoch, j.epoch) })
+}
+
+func (c *Coordinator) enqueue(j *job) {
+	if at, found := c.find(j.epoch); !found {
+		c.queue = slices.Insert(c.queue, at, j)
+	}
+}
+
+// miss queues the epochs that the regular job skips, from one up to another.
+func (c *Coordinator) miss(from, to int64) {
+	for epoch := max(from, c.settings.OldestOwed(to)); epoch < to; epoch++ {
+		c.enqueue(&job{epoch: epoch})
+	}
+}
+
+// reopen turns a job that has given a ranking into that of the next revision, if there can be one.
+func (c *Coordinator) reopen(j *job, r *ranking.Ranking) {
+	j.abandon()
+	if at, found := c.find(j.epoch); found {
+		c.queue = slices.Delete(c.queue, at, at+1)
+	}
+	if r.Complete {
+		return
+	}
+	next := &job{epoch: j.epoch, openUntil: cmp.Or(j.openUntil, c.now.Add(recent))}
+	if r.Revision > 1 {
+		next.pausedUntil = c.now.Add(reviseEvery)
+	}
+	c.follow(next, r)
+	c.enqueue(next)
+}
+
+func (c *Coordinator) advanceBacklog() (*Proposal, error) {
+	if c.gathers() || c.racing(min(learnBy, c.settings.Epoch()/4)) && !c.owedTurn {
+		return nil, nil
+	}
+	if err := c.sortQueue(); err != nil {
+		return nil, err
+	}
+	running := 0
+	for _, j := range c.queue {
+		if j.attempt != nil && j.epoch < c.state.Epoch {
+			running++
+		}
+	}
+	mayStart := running < maxRunning && len(c.queue) > 0 && c.linksHaveRoom(running)
+	for _, j := range c.queue {
+		peers := c.startWith(j, mayStart || j.epoch == c.state.Epoch)
+		if peers == nil {
+			continue
+		}
+		if j.attempt == nil && j.epoch < c.state.Epoch {
+			running++
+			c.startedIn = c.regular.epoch
+			mayStart = running < maxRunning && c.linksHaveRoom(running)
+		}
+		switch done, err := c.drive(j, peers, func(peers []*peer) bool { return c.improves(j, peers) }); {
+		case err != nil:
+			return nil, err
+		case done && j.keepsCuts():
+			return c.propose(j), nil
+		case j.attempt == nil:
+			j.notBefore = c.now.Add(retryAfter)
+			c.wakeAt(j.notBefore)
+		}
+	}
+	c.owedTurn = false
+	return nil, nil
+}
+
+// sortQueue adds a job for each gap of a cloudlet that can be reached, and removes
+// those that are no longer wanted, with all that is known about their epochs.
+func (c *Coordinator) sortQueue() error {
+	wanted, err := c.queueGaps()
+	if err != nil {
+		return err
+	}
+	oldest := c.settings.OldestOwed(c.regular.epoch)
+	c.queue = slices.DeleteFunc(c.queue, func(j *job) bool {
+		open := j.epoch == c.state.Epoch || c.now.Before(j.openUntil) || j.revision == 0 && j.epoch >= oldest
+		return j.attempt == nil && !open && !wanted[j.epoch]
+	})
+	if c.owedTurn {
+		for _, p := range c.peers {
+			maps.DeleteFunc(p.epochs, func(epoch int64, _ *knowledge) bool {
+				_, queued := c.find(epoch)
+				return epoch < c.regular.epoch && !queued
+			})
+		}
+	}
+	return nil
+}
+
+// linksHaveRoom reports whether every budget carries one more job beside those that
+// are running, and the next ranking.
+func (c *Coordinator) linksHaveRoom(running int) bool {
+	if running == 0 && c.regular.epoch >= c.startedIn+starvedEpochs {
+		return true
+	}
+	return c.queue[len(c.queue)-1].epoch < c.state.Epoch && !slices.ContainsFunc(c.peers, func(p *peer) bool {
+		if !p.available(c.regular.epoch, c.now) {
+			return false
+		}
+		link := c.config.Link(p.ID)
+		return link.OverBudget || max(link.Sent, link.Received)+int64(running+2)*jobBytes > p.Budget
+	})
+}
+
+// startWith returns the cloudlets to carry a job on with, or nil if it must wait. A
+// revision keeps those already counted even if they are down: their answers may be enough.
+func (c *Coordinator) startWith(j *job, mayStart bool) []*peer {
+	if j.attempt != nil {
+		return append([]*peer{}, j.attempt.peers...)
+	}
+	if !mayStart || j.epoch > c.state.Epoch || !c.reached(j.notBefore) {
+		return nil
+	}
+	straggler := false
+	peers := c.where(func(p *peer) bool {
+		if _, counted := j.counted[p]; counted || j.revision == 0 {
+			return p.available(j.epoch, c.now) || p.pushed(j.epoch)
+		}
+		joins := p.available(j.epoch, c.now) && !p.lags(c.now) || p.pushed(j.epoch) && p.link == nil
+		straggler = straggler || joins && p.pushed(j.epoch)
+		return joins
+	})
+	if !c.improves(j, peers) {
+		if !c.now.Before(j.openUntil) && j.epoch < c.state.Epoch {
+			j.notBefore = c.now.Add(retryAfter)
+		}
+		return nil
+	}
+	if !straggler && len(peers) < len(j.counted)+j.lacks && !c.reached(j.pausedUntil) {
+		return nil
+	}
+	return append([]*peer{}, peers...)
+}
+
+// improves reports whether a ranking of these cloudlets is worth publishing. A
+// revision keeps every producer and adds one. It does without a producer that has
+// gone only if reports would otherwise never count.
+func (c *Coordinator) improves(j *job, peers []*peer) bool {
+	if j.revision == 0 {
+		return c.mostOfFleet(j.epoch, peers)
+	}
+	kept, fillsGap := 0, false
+	for _, p := range peers {
+		if _, counted := j.counted[p]; counted {
+			kept++
+		} else {
+			fillsGap = fillsGap || p.hasGapIn(j.epoch)
+		}
+	}
+	if kept == len(j.counted) {
+		return len(peers) > kept
+	}
+	if !fillsGap || j.epoch == c.state.Epoch || !c.mostOfFleet(j.epoch, peers) {
+		return false
+	}
+	j.blockedAt = cmp.Or(j.blockedAt, c.now)
+	return c.now.Sub(j.blockedAt) >= recent || !slices.ContainsFunc(without(c.peers, peers), func(p *peer) bool {
+		_, counted := j.counted[p]
+		return counted && c.expects(p, j.epoch)
+	})
+}
+
+// mostOfFleet lets a past epoch, which is in no hurry, sit out a blackout.
+func (c *Coordinator) mostOfFleet(epoch int64, peers []*peer) bool {
+	expected := c.where(func(p *peer) bool { return c.expects(p, epoch) })
+	return 2*len(peers) >= len(expected) && slices.ContainsFunc(c.peers, (*peer).linked)
+}
+
+func (c *Coordinator) expects(p *peer, epoch int64) bool {
+	return (p.missingSince.IsZero() || c.now.Sub(p.missingSince) < recent) && p.serves(epoch) && p.refusal(epoch) == ""
+}
+
+// keepsCuts reports whether every former producer gave the cut that it gave before.
+// One that has had its loss accepted may not, and is left out.
+func (j *job) keepsCuts() bool {
+	a, kept := j.attempt, true
+	for i, p := range a.peers {
+		if cut, counted := j.counted[p]; counted && cut != a.known[i].cuts.Cut {
+			a.known[i].refusal, kept = ranking.DataLost, false
+		}
+	}
+	if !kept {
+		j.abandon()
+	}
+	return kept
+}

@@ -1,0 +1,193 @@
+package rounds
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/tally"
+)
+
+func TestShortEpochsAreOwedForHalfAnHour(t *testing.T) {
+	f := newIdleFleet(t, 1, epochsOf(time.Second))
+	f.runUntil(1500 * time.Millisecond)
+	f.succeed(10 * time.Minute)
+	f.call("p0")
+	f.runUntil(12 * time.Minute)
+	if got := f.sizes(1); !slices.Equal(got, [][2]int{{1, 0}}) {
+		t.Errorf("the first epoch of the outage has %v producers and missing", got)
+	}
+}
+
+func TestALateEpochThatNobodyCanAnswerForIsPublishedAsPartial(t *testing.T) {
+	f := newIdleFleet(t, 1)
+	f.runUntil(11 * time.Second)
+	f.succeed(42 * time.Second)
+	f.call("p0")
+	answer := f.reply
+	f.reply = func(id string, t *Task, window *tally.Window) []byte {
+		if t.Epoch < f.epoch(3) {
+			return f.responders[id].Refuse(t, ranking.Clock)
+		}
+		return answer(id, t, window)
+	}
+	f.runUntil(time.Minute)
+	if got := f.sizes(1); !slices.Equal(got, [][2]int{{0, 1}}) {
+		t.Errorf("the revisions have %v producers and missing", got)
+	}
+}
+
+func TestALateEpochSitsOutABlackout(t *testing.T) {
+	f := newIdleFleet(t, 4)
+	callAll := func() {
+		for id := range f.responders {
+			f.call(id)
+		}
+	}
+	f.runUntil(11 * time.Second)
+	f.succeed(42 * time.Second)
+	callAll()
+	f.deaf = func(_ string, epoch int64) bool { return epoch < f.epoch(3) }
+	f.runUntil(43 * time.Second)
+	for id := range f.responders {
+		f.hangUp(id)
+	}
+	f.runUntil(46 * time.Second)
+	f.deaf = func(string, int64) bool { return false }
+	callAll()
+	f.runUntil(55 * time.Second)
+	for n := range int64(4) {
+		if got := f.sizes(n); !slices.Equal(got, [][2]int{{4, 0}}) {
+			t.Errorf("epoch %d has %v producers and missing", n, got)
+		}
+	}
+}
+
+func TestALateEpochThatIsAlwaysAnsweredTooSlowlyIsStillPublished(t *testing.T) {
+	f := newIdleFleet(t, 4)
+	f.runUntil(11 * time.Second)
+	f.succeed(42 * time.Second)
+	for id := range f.responders {
+		f.call(id)
+		f.byID[id].Budget = 12_000
+	}
+	// The late epochs' answers come only in the middle of an epoch, as when a budget refills.
+	f.deaf = func(_ string, epoch int64) bool { return epoch < f.epoch(3) && f.clock.Unix()%10 != 6 }
+	f.runUntil(3 * time.Minute)
+	for n := range int64(4) {
+		if len(f.sizes(n)) == 0 {
+			t.Errorf("epoch %d was never published", n)
+		}
+	}
+}
+
+func TestTheLatestRevisionDoesNotWaitForOlderJobs(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.hangUp("p1")
+	f.runUntil(10500 * time.Millisecond)
+	f.miss(f.epoch(-2*maxRunning), f.epoch(0))
+	f.deaf = func(_ string, epoch int64) bool { return epoch < f.epoch(0) }
+	f.runUntil(11 * time.Second)
+	f.call("p1")
+	f.runUntil(12 * time.Second)
+	if got := f.sizes(0); !slices.Equal(got, [][2]int{{1, 1}, {2, 0}}) {
+		t.Errorf("the revisions have %v producers and missing", got)
+	}
+}
+
+func TestARulingHoldsUpNoRevision(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.hangUp("p1")
+	f.runUntil(10500 * time.Millisecond)
+	f.amend(func(r *rules.Rules) { r.Rulings = []rules.Ruling{{Seq: 1, Action: rules.Mute, Reporter: "a"}} })
+	f.runUntil(11 * time.Second)
+	f.call("p1")
+	if f.runUntil(11500 * time.Millisecond); len(f.sizes(0)) != 2 || f.steps[1].Rules != f.steps[0].Rules {
+		t.Errorf("the revisions have %v producers and missing, and follow %+v", f.sizes(0), f.steps)
+	}
+	if f.runUntil(20200 * time.Millisecond); len(f.sizes(1)) == 0 {
+		t.Error("the next ranking is late")
+	}
+}
+
+// reportAt gives a cloudlet a report at each of some times after the start.
+func (f *idleFleet) reportAt(id string, times ...time.Duration) {
+	f.votes = map[string][]tally.Vote{}
+	for i := range times {
+		f.votes[id] = append(f.votes[id], tally.Vote{Seq: uint64(i + 1), Reporter: uint64(i)})
+	}
+	f.cutAt = func(asked string, at time.Time) uint64 {
+		before, _ := slices.BinarySearch(times, at.Sub(benchStart))
+		return uint64(min(before, len(f.votes[asked])))
+	}
+}
+
+func (f *idleFleet) revised() (epochs []int64) {
+	for _, r := range f.published {
+		if r.Revision > 1 {
+			epochs = append(epochs, r.Epoch-f.epoch(0))
+		}
+	}
+	return epochs
+}
+
+func TestALongCutIsRevisedOnlyWhereItHasReports(t *testing.T) {
+	for _, otherIsGone := range []bool{false, true} {
+		f := newIdleFleet(t, 3)
+		f.reportAt("p1", 5*time.Second, 105*time.Second, 115*time.Second, 125*time.Second, 135*time.Second, 1005*time.Second)
+		f.runUntil(15 * time.Second)
+		f.hangUp("p1")
+		if f.runUntil(1900 * time.Second); otherIsGone {
+			f.hangUp("p2")
+		}
+		f.runUntil(2001 * time.Second)
+		f.succeed(2002 * time.Second)
+		for id := range f.responders {
+			if id != "p2" || !otherIsGone {
+				f.call(id)
+			}
+		}
+		f.runUntil(2030 * time.Second)
+		if got := f.revised(); !slices.Equal(got, []int64{199, 100, 13, 10}) || len(f.ledger.Marks()["p1"].Gaps) > 0 {
+			t.Errorf("epochs %v were revised, and %+v are left", got, f.ledger.Marks()["p1"].Gaps)
+		}
+	}
+}
+
+func TestTheBacklogLeavesRoomForTheNextRanking(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.runUntil(11 * time.Second)
+	used := int64(60_000 - jobBytes)
+	f.config.Link = func(id string) LinkState { return LinkState{Received: used} }
+	f.succeed(102 * time.Second)
+	f.call("p0")
+	f.call("p1")
+	if f.runUntil(115 * time.Second); len(f.ledger.Missed()) != 8 {
+		t.Errorf("on a full link %d epochs of 8 are left", len(f.ledger.Missed()))
+	}
+	if f.runUntil(165 * time.Second); len(f.ledger.Missed()) != 6 {
+		t.Errorf("after six epochs on a full link, %d of 8 are left", len(f.ledger.Missed()))
+	}
+	used = 0
+	if f.runUntil(167 * time.Second); len(f.ledger.Missed()) > 0 {
+		t.Errorf("on a free link %d epochs are left", len(f.ledger.Missed()))
+	}
+}
+
+func TestCloudletsThatReturnOneByOneShareRevisions(t *testing.T) {
+	f := newIdleFleet(t, 30)
+	for n := range 10 {
+		f.hangUp(fmt.Sprint("p", n))
+	}
+	for n := range 10 {
+		f.runUntil(11*time.Second + time.Duration(n)*400*time.Millisecond)
+		f.call(fmt.Sprint("p", n))
+	}
+	f.runUntil(15 * time.Second)
+	if got := f.sizes(0); len(got) > 4 || got[len(got)-1] != [2]int{30, 0} {
+		t.Errorf("the revisions have %v producers and missing", got)
+	}
+}

@@ -1,0 +1,130 @@
+package rounds
+
+import (
+	"slices"
+	"time"
+
+	"crest/internal/rounds/message"
+)
+
+// A new vocabulary goes down each link in parcels, between the rounds. No step waits
+// for it: the cloudlet reads by its old one until the new one is whole. Parcels share
+// the lane with questions, so only as many are in flight as the link carries without a queue.
+const (
+	parcelBytes = 1000
+	// The window shrinks when a receipt takes this much longer than the quickest.
+	queueFor = 400 * time.Millisecond
+	// Epochs of at least quietEpoch get no parcels from their learning cut to their
+	// ranking. Shorter ones get one at a time.
+	quietEpoch = 5 * time.Second
+)
+
+// delivery is a vocabulary on its way down a link.
+type delivery struct {
+	to *vocabulary
+	// from is the slot that the update starts from. The other one takes the result.
+	from int
+	// sent counts the update's bytes so far, and done is true once that is all of them.
+	sent int
+	done bool
+
+	inFlight []parcel
+	window   int
+	quickest time.Duration
+	lastAt   time.Time
+}
+
+type parcel struct {
+	bytes int
+	at    time.Time
+}
+
+func (c *Coordinator) parcels(now time.Time) (messages []Message) {
+	if c.regular == nil {
+		return nil
+	}
+	racing := c.racing(c.settings.Lead() + notice)
+	for _, p := range c.peers {
+		for p.link != nil && !p.lost {
+			data := c.nextParcel(p, now, racing)
+			if data == nil {
+				break
+			}
+			messages = append(messages, Message{To: p.ID, Data: data})
+		}
+	}
+	return messages
+}
+
+func (c *Coordinator) nextParcel(p *peer, now time.Time, racing bool) []byte {
+	link, d, target := p.link, &p.link.delivery, c.vocabularies.target
+	if d.to == nil {
+		if link.holds(target) {
+			return nil
+		}
+		link.startDelivery(target)
+	}
+	flying := 0
+	for _, parcel := range d.inFlight {
+		flying += parcel.bytes
+	}
+	size := max(d.window/4, parcelBytes)
+	if racing && p.linked() {
+		if size = parcelBytes; flying > 0 || c.settings.Epoch() >= quietEpoch && now.Sub(d.lastAt) < 2*c.settings.Epoch() && !d.lastAt.IsZero() {
+			return nil
+		}
+	}
+	if d.done || flying+size > d.window {
+		return nil
+	}
+	update := c.vocabularies.update(link.vocabularies[d.from], d.to)
+	d.sent = min(d.sent, len(update))
+	size = min(size, len(update)-d.sent)
+	// Half of the budget is left to the rankings, but the update always moves.
+	if update == nil || c.config.Link(p.ID).Sent+int64(flying+size) > p.Budget/2 && (flying > 0 || now.Sub(d.lastAt) < c.settings.Epoch()) {
+		return nil
+	}
+	next := message.Parcel{Version: d.to.version, From: d.from, Whole: link.vocabularies[d.from] == nil, Offset: d.sent, Data: update[d.sent:][:size]}
+	d.sent, d.lastAt, d.inFlight = d.sent+size, now, append(d.inFlight, parcel{size, now})
+	if next.Last = d.sent == len(update); next.Last {
+		d.done, link.vocabularies[1-d.from] = true, nil
+	}
+	return next.Encode()
+}
+
+// startDelivery starts from the link's newest vocabulary, and where an earlier link left off.
+func (s *session) startDelivery(to *vocabulary) {
+	from := slices.Index(s.vocabularies[:], s.newest())
+	if s.newest() == nil {
+		from = max(slices.IndexFunc(s.vocabularies[:], func(v *vocabulary) bool { return v != nil }), 0)
+	}
+	s.delivery = delivery{to: to, from: from, window: 2 * parcelBytes, lastAt: s.delivery.lastAt}
+	if partial := s.partial; partial.Version == to.version && partial.From == from && partial.Whole == (s.vocabularies[from] == nil) {
+		s.delivery.sent = partial.Offset
+	}
+	s.partial = message.Parcel{}
+}
+
+// receipt takes the answer to the oldest parcel in flight. That to the last one comes
+// once the cloudlet can read by the vocabulary.
+func (s *session) receipt(now time.Time) error {
+	d := &s.delivery
+	if len(d.inFlight) == 0 {
+		return errContradiction
+	}
+	oldest, took := d.inFlight[0], now.Sub(d.inFlight[0].at)
+	if d.inFlight = d.inFlight[1:]; d.quickest == 0 || took < d.quickest {
+		d.quickest = took
+	}
+	const mostBytes = 256 << 10
+	if took > d.quickest+queueFor {
+		d.window = max(d.window*3/4, parcelBytes)
+	} else {
+		d.window = min(d.window+oldest.bytes/2, mostBytes)
+	}
+	if d.done && len(d.inFlight) == 0 {
+		s.vocabularies[1-d.from] = d.to
+		*d = delivery{lastAt: d.lastAt}
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package rounds
+
+import (
+	"fmt"
+	"slices"
+
+	"crest/internal/base/entries"
+	"crest/internal/base/wire"
+	"crest/internal/model/rules"
+	"crest/internal/rounds/message"
+	"crest/internal/step/feature"
+)
+
+// Sets are a cloudlet's frames and schemes, which are worth keeping over a restart.
+type Sets struct {
+	Frames, Schemes [message.Slots]entries.Set
+}
+
+// Vocabulary is one that a cloudlet holds, under the hubs' name for it.
+type Vocabulary struct {
+	Version string
+	shared  *rules.Vocabulary
+}
+
+// ParseVocabulary reads the entries of a vocabulary.
+func ParseVocabulary(version string, set entries.Set) (*Vocabulary, error) {
+	r, err := rules.FromEntries(set)
+	if err != nil {
+		return nil, err
+	}
+	return &Vocabulary{version, r.Vocabulary()}, nil
+}
+
+// Entries is the reverse of ParseVocabulary.
+func (v *Vocabulary) Entries() entries.Set { return v.shared.Entries() }
+
+// With returns rules that have this vocabulary, and the sites and mutes of a frame.
+func (v *Vocabulary) With(frame *rules.Rules) *rules.Rules {
+	r := *v.shared.Rules()
+	r.Sites, r.Rulings = frame.Sites, slices.Concat(r.Rulings, frame.Rulings)
+	return &r
+}
+
+type heldSet struct {
+	set    entries.Set
+	digest entries.Digest
+}
+
+// slots are a cloudlet's side of a shelf.
+type slots [message.Slots]heldSet
+
+func slotsOf(sets [message.Slots]entries.Set) (s slots) {
+	for i, set := range sets {
+		if set != nil {
+			s[i] = heldSet{set, set.Digest()}
+		}
+	}
+	return s
+}
+
+func (s *slots) place(p message.Placed) (heldSet, error) {
+	if p.Update != nil {
+		set, err := p.Update.Apply(s[p.From].set)
+		if err != nil {
+			return heldSet{}, err
+		}
+		s[p.Slot] = heldSet{set, set.Digest()}
+	}
+	return s[p.Slot], nil
+}
+
+// Download is a vocabulary whose last parcel has come.
+type Download struct {
+	version string
+	from    *Vocabulary
+	slot    int
+	packed  []byte
+}
+
+// receiveParcel returns a Download after the last one.
+func (r *Responder) receiveParcel(p *message.Parcel) (*Download, error) {
+	have := &r.partial
+	if p.Offset == 0 {
+		*have = message.Parcel{Version: p.Version, From: p.From, Whole: p.Whole}
+	}
+	if p.Version != have.Version || p.From != have.From || p.Offset != len(have.Data) ||
+		p.Offset+len(p.Data) > message.MaxVocabularyBytes || !p.Whole && r.vocabularies[p.From] == nil {
+		*have = message.Parcel{}
+		return nil, wire.ErrMalformed
+	}
+	if have.Data = append(have.Data, p.Data...); !p.Last {
+		return nil, nil
+	}
+	d := &Download{version: p.Version, slot: 1 - p.From, packed: have.Data}
+	if !p.Whole {
+		d.from = r.vocabularies[p.From]
+	}
+	*have, r.vocabularies[d.slot] = message.Parcel{}, nil
+	return d, nil
+}
+
+// Build unpacks and indexes the vocabulary. It may take seconds, and may run beside
+// any method of the Responder. After an error the link must be closed.
+func (d *Download) Build() (*Vocabulary, error) {
+	var held entries.Set
+	if d.from != nil {
+		held = d.from.Entries()
+	}
+	set, err := message.UnpackVocabulary(held, d.packed)
+	if err != nil {
+		return nil, fmt.Errorf("new rules: %w", err)
+	}
+	v, err := ParseVocabulary(d.version, set)
+	if err == nil {
+		feature.ExtractorOf(v.shared)
+	}
+	return v, err
+}
+
+// Install takes what a Download of the current link has built, and returns the receipt to send.
+func (r *Responder) Install(d *Download, v *Vocabulary) []byte {
+	r.vocabularies[d.slot] = v
+	return message.Receipt()
+}

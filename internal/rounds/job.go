@@ -1,0 +1,115 @@
+package rounds
+
+import (
+	"slices"
+	"time"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step"
+)
+
+// job is the work toward one step, over as many attempts as it takes.
+type job struct {
+	epoch  int64
+	learns bool
+	// prepares is true of a Rank whose Learn this hub has just made, so that it has the samples.
+	prepares bool
+	attempt  *attempt
+	effort   Effort
+
+	// The rest is for the backlog. revision is the epoch's newest, and counted
+	// gives the cuts of its producers.
+	revision int
+	counted  map[*peer]uint64
+	lacks    int
+	// Until openUntil any cloudlet that returns brings a revision.
+	openUntil time.Time
+	// It does not start before notBefore, nor before pausedUntil if it must ask only some of those who are missing.
+	notBefore, pausedUntil time.Time
+	// blockedAt is when it first could not start for lack of a former producer.
+	blockedAt time.Time
+}
+
+func (j *job) abandon() {
+	if j != nil && j.attempt != nil {
+		j.attempt.stop()
+		j.attempt = nil
+	}
+}
+
+// drive carries a job on with the given cloudlets, and starts again without any
+// that drops out, for as long as the rest will do. That costs no round trip, since
+// every answer is kept. If the rest will not do, the job is left without an attempt.
+func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (done bool, err error) {
+	r := c.config.Ledger.RulesFor(j.epoch)
+	for {
+		if a := j.attempt; a == nil || a.in.Rules != r || a.in.State != c.state || !slices.Equal(a.peers, peers) {
+			if err := c.restart(j, r, peers); err != nil {
+				return false, err
+			}
+		}
+		a := j.attempt
+		if a.advance(); len(a.dropped) == 0 {
+			return a.done, a.err
+		}
+		if a.pastEnd() {
+			j.effort.Restarts++
+		}
+		if peers = without(peers, a.dropped); !willDo(peers) {
+			j.abandon()
+			return false, nil
+		}
+	}
+}
+
+func (c *Coordinator) restart(j *job, r *rules.Rules, peers []*peer) (err error) {
+	in := step.Input{Rules: r, State: c.state, Epoch: j.epoch, Prepares: j.prepares}
+	if before := j.attempt; before != nil && before.in.State == c.state {
+		in.Around = before.in.Around
+	} else if !j.learns {
+		if in.Around, err = c.config.Ledger.Around(j.epoch); err != nil {
+			return err
+		}
+	}
+	for _, p := range without(c.peers, peers) {
+		if p.serves(j.epoch) {
+			in.Absent = append(in.Absent, p.ID)
+		}
+	}
+	j.abandon()
+	j.attempt = c.newAttempt(j, in, peers)
+	return nil
+}
+
+// follow makes a job's next step the revision after r.
+func (c *Coordinator) follow(j *job, r *ranking.Ranking) {
+	j.revision, j.lacks, j.counted = r.Revision, len(r.Missing), map[*peer]uint64{}
+	for _, p := range r.Producers {
+		if peer := c.byID[p.ID]; peer != nil {
+			j.counted[peer] = p.Cut
+		}
+	}
+}
+
+// where returns the cloudlets of which keep is true, by rising ID.
+func (c *Coordinator) where(keep func(*peer) bool) (peers []*peer) {
+	for _, p := range c.peers {
+		if keep(p) {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
+
+// without returns peers but for leaving, which are some of them in the same order.
+func without(peers, leaving []*peer) (rest []*peer) {
+	for _, p := range peers {
+		if len(leaving) > 0 && leaving[0] == p {
+			leaving = leaving[1:]
+		} else {
+			rest = append(rest, p)
+		}
+	}
+	return rest
+}

@@ -1,0 +1,64 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A past epoch is ranked under the catalog that it had, but its IDs come from the
+// one counter, and an event that later epochs know keeps its ID there.
+
+// Shown returns c without the faded events that no order binds, which no count needs.
+func (c *Catalog) Shown() *Catalog {
+	shown := *c
+	shown.Faded = nil
+	for _, e := range c.Faded {
+		if slices.ContainsFunc(c.Orders, func(o Order) bool { return c.Binds(o, e.ID) }) {
+			shown.Faded = append(shown.Faded, e)
+		}
+	}
+	return &shown
+}
+
+// Rewind returns an earlier catalog of c's, with the orders of only so many
+// rulings. The events that c has and it lacks are among its faded ones.
+func (c *Catalog) Rewind(then *Catalog, rulings uint64) *Catalog {
+	past := *then
+	past.LastID, past.Faded = c.LastID, slices.Clone(then.Faded)
+	past.Orders = slices.DeleteFunc(slices.Clone(then.Orders), func(o Order) bool { return o.Seq > rulings })
+	for _, e := range slices.Concat(c.Events, c.Faded) {
+		if then.Find(e.ID) == nil {
+			past.Faded = append(past.Faded, e)
+		}
+	}
+	slices.SortFunc(past.Faded, compareIDs)
+	return &past
+}
+
+// Adopt returns c with what the ranking of a past epoch has added to a rewound
+// catalog: its ranked events are published, and those that c lacks count as having
+// faded in the given epoch. It returns c itself if there is nothing to add.
+func (c *Catalog) Adopt(past *Catalog, ranked func(ID) bool, epoch int64) *Catalog {
+	next := *c.Publish(ranked)
+	changed := len(c.Events) > 0 && &next.Events[0] != &c.Events[0]
+	next.Faded = slices.Clone(c.Faded)
+	for i, e := range c.Faded {
+		if ranked(e.ID) && (!e.Published || e.FadedAt < epoch) {
+			next.Faded[i].Published, next.Faded[i].FadedAt, changed = true, epoch, true
+		}
+	}
+	for _, e := range past.Events {
+		if e.ID > c.LastID || ranked(e.ID) && c.Find(c.Heir(e.ID)) == nil && c.Heir(e.ID) == e.ID {
+			e.Published, e.FadedAt = ranked(e.ID), epoch
+			next.Faded, changed = append(next.Faded, e), true
+		}
+	}
+	if !changed && past.LastID == c.LastID {
+		return c
+	}
+	next.LastID = past.LastID
+	slices.SortFunc(next.Faded, compareIDs)
+	return &next
+}
+
+func compareIDs(a, b Event) int { return cmp.Compare(a.ID, b.ID) }

@@ -1,0 +1,99 @@
+package step
+
+import (
+	"maps"
+	"slices"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+)
+
+// A resolve or mark-false closes the reports that its event had, and the count
+// leaves those out. So the event is ranked again as soon as new reporters alone
+// would rank it. After mark-false they must also outnumber the earlier ones, for as
+// long as those are in the window.
+
+// Closing is what is known of a resolve or mark-false.
+type Closing struct {
+	// Earlier is how many reporters an event that is marked false had.
+	Earlier uint64 `json:"earlier,omitempty"`
+	// Returned is true once the event has been announced as ranked again.
+	Returned bool `json:"returned,omitempty"`
+}
+
+// closings adds the closing rulings that Learn has just carried out to the state's.
+func (r *run) closings() map[uint64]Closing {
+	closings := map[uint64]Closing{}
+	for _, o := range r.catalog.Orders {
+		closing, known := r.State.Closings[o.Seq]
+		if !known && o.Action == rules.MarkFalse {
+			for id, reporters := range r.State.Reporters {
+				if now, _ := r.catalog.Closing(id); now.Seq == o.Seq {
+					closing.Earlier += reporters
+				}
+			}
+		}
+		if o.Closes() {
+			closings[o.Seq] = closing
+		}
+	}
+	return closings
+}
+
+// count finds the ranked events.
+func (r *run) count(f Forecast) (err error) {
+	outnumber := map[int]uint64{}
+	recent := r.Rules.ClosedAt(r.Epoch)
+	for i, e := range r.scheme.Events {
+		if _, inWindow := recent[e.ClosedBy]; inWindow {
+			if closing := r.State.Closings[e.ClosedBy]; closing.Earlier > 0 && !closing.Returned {
+				outnumber[i] = closing.Earlier
+			}
+		}
+	}
+	k := r.Rules.Settings.K
+	r.top, err = r.source.Top(r.scheme, k+len(outnumber), f)
+	ranked := slices.DeleteFunc(slices.Clone(r.top.Events), func(e Scored) bool { return e.Reporters <= outnumber[e.Index] })
+	r.top.Events = ranked[:min(k, len(ranked))]
+	return err
+}
+
+// announceReturns announces the closed events that are ranked again for the first time.
+func (r *run) announceReturns(next *State) (changes []ranking.Change) {
+	for _, scored := range r.top.Events {
+		e := r.scheme.Events[scored.Index]
+		closing, inForce := next.Closings[e.ClosedBy]
+		if !inForce || closing.Returned {
+			continue
+		}
+		closing.Returned = true
+		next.Closings = maps.Clone(next.Closings)
+		next.Closings[e.ClosedBy] = closing
+		change := ranking.Change{
+			Type: ranking.Ruling, Ruling: e.ClosedBy, From: []string{e.ID.String()},
+			Note: "no longer holds: the event is reported again by new people, so it is ranked again",
+		}
+		if i := slices.IndexFunc(r.Rules.Rulings, func(ruling rules.Ruling) bool { return ruling.Seq == e.ClosedBy }); i >= 0 {
+			change.Action, change.By = string(r.Rules.Rulings[i].Action), r.Rules.Rulings[i].By
+		}
+		changes = append(changes, change)
+	}
+	return changes
+}
+
+// reporters returns the next State.Reporters. A partial ranking lowers none.
+func (r *run) reporters() map[catalog.ID]uint64 {
+	reporters := map[catalog.ID]uint64{}
+	for _, e := range r.scheme.Events {
+		if before := r.State.Reporters[e.ID]; before > 0 {
+			reporters[e.ID] = before
+		}
+	}
+	for _, scored := range r.top.Events {
+		if id := r.scheme.Events[scored.Index].ID; len(r.Absent) == 0 || scored.Reporters > reporters[id] {
+			reporters[id] = scored.Reporters
+		}
+	}
+	return reporters
+}

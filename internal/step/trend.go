@@ -1,0 +1,57 @@
+package step
+
+import (
+	"slices"
+
+	"crest/internal/model/ranking"
+	"crest/internal/step/catalog"
+)
+
+// trends compares each event of a ranking with the epoch before, over the producers
+// that both have, so that a cloudlet's leaving or returning is no trend.
+func (r *run) trends(now *Snapshot) []ranking.Trend {
+	before := r.Before
+	if before == nil && len(r.State.Ranked) == 0 {
+		return slices.Repeat([]ranking.Trend{ranking.New}, len(now.Events))
+	}
+	trends := slices.Repeat([]ranking.Trend{ranking.Unknown}, len(now.Events))
+	if before == nil || before.Epoch != now.Epoch-1 {
+		return trends
+	}
+	earlier := map[catalog.ID]Shares{}
+	for _, e := range before.Events {
+		earlier[e.ID] = e
+	}
+	// An event that is lighter than this may have been there, unranked.
+	var threshold uint64
+	if k := r.Rules.Settings.K; len(before.Events) == k && !slices.Equal(before.Producers, now.Producers) {
+		threshold = before.Events[k-1].total()
+	}
+	for i, e := range now.Events {
+		was, ranked := earlier[e.ID]
+		score, old := now.sharedWith(before, e), before.sharedWith(now, was)
+		switch {
+		case slices.Contains(now.Reshaped, e.ID.String()), 2*score < e.total(), 2*old < was.total():
+		case !ranked && score < threshold:
+		case !ranked, e.ClosedBy != was.ClosedBy:
+			trends[i] = ranking.New
+		case 10*score >= 11*old:
+			trends[i] = ranking.Rising
+		case 10*score <= 9*old:
+			trends[i] = ranking.Falling
+		default:
+			trends[i] = ranking.Steady
+		}
+	}
+	return trends
+}
+
+// sharedWith returns the part of an event's score that is from producers which other has too.
+func (s *Snapshot) sharedWith(other *Snapshot, e Shares) (score uint64) {
+	for i, holder := range e.Holders {
+		if _, shared := slices.BinarySearch(other.Producers, s.Producers[holder]); shared {
+			score += e.Scores[i]
+		}
+	}
+	return score
+}
