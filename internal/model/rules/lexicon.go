@@ -94,6 +94,12 @@ func (k *Kind) Need() bool {
 	return len(k.Supplies) > 0 && len(k.Things) == 0
 }
 
+// Person reports whether k's reports are about someone who is sought, so that a
+// name in them is no place.
+func (k *Kind) Person() bool {
+	return k.Name == "missing" || slices.Contains(k.Words, "missing person")
+}
+
 // Synonyms is a word with its translations and abbreviations.
 type Synonyms struct {
 	// Name stands for all of Words in normalised names.
