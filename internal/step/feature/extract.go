@@ -11,6 +11,7 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
+	trained "crest/internal/step/sense"
 )
 
 // The sizes of the caches. An entry takes a few hundred bytes once it is filled.
@@ -28,6 +29,8 @@ type Extractor struct {
 	vocabulary *vocabulary
 	gazetteer  *gazetteer
 	dictionary dictionary
+	model      *trained.Model
+	bridge     *bridge
 
 	words    cache[*word]
 	splits   cache[[]int]
@@ -37,7 +40,11 @@ type Extractor struct {
 }
 
 // NewExtractor prepares to read reports by r, which must be valid.
-func NewExtractor(r *rules.Rules) *Extractor {
+func NewExtractor(r *rules.Rules) *Extractor { return NewExtractorWith(r, trained.Builtin()) }
+
+// NewExtractorWith is NewExtractor with another model, for training and comparison.
+// With none, the lexicon reads alone and every report is Happening.
+func NewExtractorWith(r *rules.Rules, model *trained.Model) *Extractor {
 	v := newVocabulary(&r.Lexicon)
 	g := newGazetteer(r.Gazetteer(), v)
 	return &Extractor{
@@ -46,6 +53,8 @@ func NewExtractor(r *rules.Rules) *Extractor {
 		vocabulary: v,
 		gazetteer:  g,
 		dictionary: newDictionary(v),
+		model:      model,
+		bridge:     newBridge(&r.Lexicon),
 		words:      make(cache[*word], wordSlots),
 		splits:     make(cache[[]int], splitSlots),
 		phrases:    make(cache[Phrase], phraseSlots),
@@ -57,6 +66,10 @@ func NewExtractor(r *rules.Rules) *Extractor {
 func (e *Extractor) Extract(rep *report.Report, site *geo.Point) Features {
 	r := e.newReading()
 	defer e.readings.Put(r)
+	return r.read(rep, site)
+}
+
+func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	r.tokens = r.tokens[:0]
 	r.addText(rep.Text)
 	inText := len(r.tokens)
@@ -64,13 +77,13 @@ func (e *Extractor) Extract(rep *report.Report, site *geo.Point) Features {
 		r.addTag(tag)
 	}
 	f := Features{Tagged: len(r.tokens) > inText, PhotoOnly: len(r.tokens) == 0 && strings.TrimSpace(rep.Text) == ""}
-	e.readPin(&f, rep.Location, site)
+	r.readPin(&f, rep.Location, site)
 
 	r.readContext()
 	r.findPlaces(&f, site)
 	r.placeByName(&f)
 	r.markNames()
-	f.Kinds, f.Kind = r.readKinds()
+	r.judge(&f, rep.Text, inText)
 	f.Phrases = r.readPhrases()
 	return f
 }

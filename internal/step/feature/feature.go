@@ -2,7 +2,12 @@
 // and the names that it uses.
 package feature
 
-import "crest/internal/model/geo"
+import (
+	"slices"
+
+	"crest/internal/model/geo"
+	"crest/internal/model/rules"
+)
 
 // Kind n is the lexicon's Kinds[n-1]. Zero is no known kind.
 type Kind uint8
@@ -40,6 +45,8 @@ const (
 	Aside
 )
 
+func (s Stance) String() string { return [...]string{"happening", "disputing", "aside"}[s] }
+
 // Features is all that Step knows of a report.
 type Features struct {
 	// Kinds holds every kind mentioned, and Kind the best supported of them.
@@ -61,6 +68,19 @@ type Features struct {
 	PrecisionM int32
 
 	Phrases []*Phrase
+}
+
+// KindNames returns the names of f's kinds, the main one first.
+func (f *Features) KindNames(l *rules.Lexicon) []string {
+	names := []string{}
+	for i, k := range l.Kinds {
+		if kind := Kind(i + 1); kind == f.Kind {
+			names = slices.Insert(names, 0, k.Name)
+		} else if f.Kinds.Has(kind) {
+			names = append(names, k.Name)
+		}
+	}
+	return names
 }
 
 // Phrase is a run of words that may name something. Phrases are shared

@@ -84,9 +84,9 @@ func (t *tally) result() (all KindSet, best Kind) {
 	return t.atLeast(min(strength, stated)) | t.by[backdrop], best
 }
 
-// readKinds returns what the report says happened, and turns the words that
+// readKinds returns the evidence for what happened, and turns the words that
 // say so into stop words, so that no name includes them.
-func (r *reading) readKinds() (KindSet, Kind) {
+func (r *reading) readKinds() tally {
 	r.findMentions()
 	var t tally
 	for i := range r.mentions {
@@ -115,9 +115,9 @@ func (r *reading) readKinds() (KindSet, Kind) {
 			}
 		}
 	}
-	all, best := t.result()
+	_, best := t.result()
 	r.spendHints(best)
-	return all, best
+	return t
 }
 
 // spendHints keeps the words that hint at the report's kind out of its names, so

@@ -7,9 +7,9 @@ import (
 	"crest/internal/model/rules"
 )
 
-func TestKinds(t *testing.T) {
+func TestKindsByTheLexiconAlone(t *testing.T) {
 	r := rules.Default()
-	e := NewExtractor(r)
+	e := NewExtractorWith(r, nil)
 	for line, want := range map[string]string{
 		// A facility is the event only when something is wrong with it.
 		"Pelican Bridge is down":              "bridge",

@@ -25,6 +25,8 @@ type piece struct {
 	raw     string
 	gap     gap
 	hashtag bool
+	// asks is true before a question mark.
+	asks bool
 }
 
 // pieces yields the words of text, without web addresses, handles and a
@@ -48,13 +50,22 @@ func pieces(text string) iter.Seq[piece] {
 				next.after(r, text[i:])
 				continue
 			}
-			next.raw = text[i : i+n]
+			next.raw, next.asks = text[i:i+n], opensWithQuestionMark(text[i+n:])
 			if !yield(next) {
 				return
 			}
 			i, next.gap = i+n, joined
 		}
 	}
+}
+
+func opensWithQuestionMark(text string) bool {
+	for i := range len(text) {
+		if b := text[i]; b != ' ' && b != '!' && b != '.' {
+			return b == '?'
+		}
+	}
+	return false
 }
 
 // after notes a character between words, which rest follows.

@@ -3,6 +3,8 @@ package feature
 import (
 	"html"
 	"strings"
+
+	trained "crest/internal/step/sense"
 )
 
 // Only so much of a report is read, so that none can take long.
@@ -28,6 +30,8 @@ type token struct {
 	name certainty
 	// listed is true inside a name from the gazetteer.
 	listed bool
+	// asks is true before a question mark.
+	asks bool
 }
 
 type certainty uint8
@@ -57,6 +61,7 @@ type reading struct {
 	mentions   []mention
 	candidates []candidate
 	buffer     []byte
+	text       trained.Text
 }
 
 // nobody stands beyond the ends of a run of words.
@@ -85,17 +90,24 @@ func (r *reading) addText(text string) {
 	for p := range pieces(html.UnescapeString(text[:min(len(text), maxTextBytes)])) {
 		if p.hashtag || numberStart(p.raw) > 0 {
 			r.addPiece(p, p.hashtag)
-			continue
+		} else {
+			r.addWord(p)
 		}
-		w := r.word(p.raw)
-		if at := r.seam(p.raw, w); at > 0 {
-			r.add(p.raw[:at], r.word(p.raw[:at]), p.gap, false)
-			p.raw, p.gap = p.raw[at:], space
-			w = r.word(p.raw)
+		if n := len(r.tokens); n > 0 && p.asks {
+			r.tokens[n-1].asks = true
 		}
-		r.add(p.raw, w, p.gap, false)
-		r.moveSpace()
 	}
+}
+
+func (r *reading) addWord(p piece) {
+	w := r.word(p.raw)
+	if at := r.seam(p.raw, w); at > 0 {
+		r.add(p.raw[:at], r.word(p.raw[:at]), p.gap, false)
+		p.raw, p.gap = p.raw[at:], space
+		w = r.word(p.raw)
+	}
+	r.add(p.raw, w, p.gap, false)
+	r.moveSpace()
 }
 
 // addPiece splits a hashtag at its capitals, or else at known words: the capitals

@@ -5,10 +5,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/model/rules"
+	trained "crest/internal/step/sense"
 )
 
 // class is the part that a word can play in a name. A word in several of the
@@ -86,6 +88,9 @@ type word struct {
 	listedAs       uint64
 	// seam counts the letters before a missing space, if it is two words.
 	seam int
+
+	// seen is filled in when the model first reads the word.
+	seen atomic.Pointer[trained.Word]
 }
 
 // term is a phrase of the lexicon, filed under its first word.

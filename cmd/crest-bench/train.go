@@ -1,0 +1,121 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/spf13/cobra"
+
+	"crest/internal/lab/train"
+	"crest/internal/step/sense"
+)
+
+type trainFlags struct {
+	data, vectors, out, test, split string
+	seed, holdOut          uint64
+	misses                 bool
+}
+
+func init() {
+	var flags trainFlags
+	cmd := &cobra.Command{
+		Use:   "train",
+		Short: "Train the reader's model, and compare it with the lexicon alone",
+		Long: `Train on the messages in internal/lab/train/corpus and on the public data that
+internal/step/sense/CREDITS.md lists. Without --out or --hold-out, train nothing and
+score the built-in model.`,
+		Example: `  crest-bench train --data ../shared/data --vectors vectors.txt --out internal/step/sense/weights.bin
+  crest-bench train --data ../shared/data --hold-out 5 --misses
+  crest-bench train --test my-messages.txt`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return flags.run(cmd) },
+	}
+	f := cmd.Flags()
+	f.StringVar(&flags.data, "data", "", "the folder of public data")
+	f.StringVar(&flags.vectors, "vectors", "", "word vectors, as internal/lab/train/vectors.py writes them")
+	f.StringVar(&flags.out, "out", "", "write the weights to this file")
+	f.StringVar(&flags.test, "test", "", "score these labelled messages, in the corpus's format")
+	f.StringVar(&flags.split, "split", "validation", `the public messages to score: "validation" or "test"`)
+	f.Uint64Var(&flags.seed, "seed", 1, "the same seed gives the same weights")
+	f.Uint64Var(&flags.holdOut, "hold-out", 0, "leave one in this many of the corpus out of training, and score those")
+	f.BoolVar(&flags.misses, "misses", false, "print each message that the model misreads")
+	root.AddCommand(cmd)
+}
+
+func (f *trainFlags) run(cmd *cobra.Command) error {
+	model, tests, err := f.prepare()
+	if err != nil {
+		return err
+	}
+	out := cmd.OutOrStdout()
+	for i, judge := range []*train.Judge{train.NewJudge(nil), train.NewJudge(model)} {
+		fmt.Fprintln(out, [...]string{"The lexicon alone", "With the model"}[i])
+		if len(tests) > 0 {
+			scores := judge.Score(tests)
+			if f.misses && i > 0 {
+				for _, miss := range scores.Misses {
+					fmt.Fprintln(out, " ", miss)
+				}
+			}
+			fmt.Fprintln(out, scores)
+		}
+		if f.data != "" {
+			precision, recall, err := judge.ScoreMunro(f.data, f.split)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(out, "public messages: precision %v, recall %v, F1 %.3f\n", precision, recall, train.F1(precision, recall))
+		}
+	}
+	return nil
+}
+
+// prepare returns the model to score, and the messages to score it on.
+func (f *trainFlags) prepare() (model *sense.Model, tests []train.Message, err error) {
+	if f.test != "" {
+		text, err := os.ReadFile(f.test)
+		if err != nil {
+			return nil, nil, err
+		}
+		if tests, err = train.Parse(string(text)); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", f.test, err)
+		}
+	}
+	if f.out == "" && f.holdOut == 0 {
+		return sense.Builtin(), tests, nil
+	}
+	corpus, err := train.Corpus()
+	if err != nil {
+		return nil, nil, err
+	}
+	corpus = slices.DeleteFunc(corpus, func(m train.Message) bool {
+		held := f.holdOut > 1 && xxhash.Sum64String(m.Text)%f.holdOut == 0
+		if held {
+			tests = append(tests, m)
+		}
+		return held
+	})
+	var public []train.Message
+	if f.data != "" {
+		if public, err = train.Public(f.data); err != nil {
+			return nil, nil, err
+		}
+	}
+	var vectors train.Vectors
+	if f.vectors != "" {
+		if vectors, err = train.ReadVectors(f.vectors); err != nil {
+			return nil, nil, err
+		}
+	}
+	weights, err := train.Train(corpus, public, vectors, f.seed)
+	if err == nil && f.out != "" {
+		err = os.WriteFile(f.out, weights, 0o644)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	model, err = sense.Decode(weights)
+	return model, tests, err
+}

@@ -1,0 +1,146 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+	"crest/internal/ops/importer"
+	"crest/internal/step/feature"
+)
+
+type readFlags struct {
+	rules.Sources
+	importer.Options
+	file string
+	tags []string
+}
+
+func init() { root.AddCommand(readCommand()) }
+
+func readCommand() *cobra.Command {
+	flags := readFlags{Sources: rules.Sources{Epoch: time.Minute, Window: "all", K: 1}}
+	cmd := &cobra.Command{
+		Use:   "read (TEXT | --file F)",
+		Short: "Show what crest makes of a text, or of each report in a file",
+		Long: `Print each report's kinds, stance, danger to life, place and names, as JSON Lines.
+Only a report whose stance is "happening" adds to a score. The file is any that
+crest import takes, or - for standard input.`,
+		Example: `  crest read "we are in the attic and the water is rising"
+  crest read "Pelican Bridge is fine" --places places.csv
+  crest read --file calls.csv --rules rules.yaml`,
+		RunE: func(cmd *cobra.Command, words []string) error { return flags.run(cmd, words) },
+	}
+	f := cmd.Flags()
+	f.StringVar(&flags.file, "file", "", "read each report in this file")
+	f.StringArrayVar(&flags.tags, "tag", nil, "a tag that comes with TEXT")
+	f.StringArrayVar(&flags.Columns, "column", nil, "take column NAME of the file for a field, as `FIELD=NAME`")
+	f.StringVar(&flags.PlacesFile, "places", "", "the gazetteer, as CSV")
+	f.StringVar(&flags.RulesFile, "rules", "", "a rules file, in place of the built-in one")
+	cmd.MarkFlagsMutuallyExclusive("file", "tag")
+	return cmd
+}
+
+func (f *readFlags) run(cmd *cobra.Command, words []string) error {
+	if (len(words)+len(f.tags) > 0) == (f.file != "") {
+		return errors.New(`give either a text, as in crest read "the bridge is down", or --file`)
+	}
+	r, err := f.Assemble()
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriter(cmd.OutOrStdout())
+	lines, reader := json.NewEncoder(out), feature.NewExtractor(r)
+	lines.SetEscapeHTML(false)
+	show := func(s sentReport) error { return lines.Encode(readingOf(s, reader.Extract(&s.Report, nil), r)) }
+	if f.file == "" {
+		err = show(sentReport{Report: report.Report{Text: strings.Join(words, " "), Tags: f.tags}})
+	} else {
+		err = f.eachReport(cmd, show)
+	}
+	return cmp.Or(err, out.Flush())
+}
+
+// sentReport is a line of importer.Preview.
+type sentReport struct {
+	report.Report
+	Producer string `json:"producer"`
+}
+
+func (f *readFlags) eachReport(cmd *cobra.Command, each func(sentReport) error) error {
+	file, err := openRereadable(cmd.Context(), f.file)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	f.Folder, f.Log = filepath.Dir(f.file), cmd.ErrOrStderr()
+	from, to := io.Pipe()
+	var importing errgroup.Group
+	importing.Go(func() error {
+		defer to.Close()
+		return importer.Preview(cmd.Context(), file, f.Options, to)
+	})
+	for lines := json.NewDecoder(from); err == nil && lines.More(); {
+		var s sentReport
+		if err = lines.Decode(&s); err == nil {
+			err = each(s)
+		}
+	}
+	_ = from.Close() // stops the import, if that has not ended
+	return cmp.Or(err, importing.Wait())
+}
+
+// reading is a line of the output.
+type reading struct {
+	ID       string   `json:"id,omitempty"`
+	Producer string   `json:"producer,omitempty"`
+	Text     string   `json:"text"`
+	Tags     []string `json:"tags,omitempty"`
+	// Kinds starts with the main kind, which is also Kind.
+	Kind    string     `json:"kind"`
+	Kinds   []string   `json:"kinds"`
+	Stance  string     `json:"stance"`
+	Danger  bool       `json:"danger"`
+	Forward bool       `json:"forward,omitempty"`
+	Place   *readPlace `json:"place"`
+	Names   []string   `json:"names"`
+}
+
+type readPlace struct {
+	Lat        float64 `json:"lat"`
+	Lon        float64 `json:"lon"`
+	PrecisionM int32   `json:"precision_m"`
+	// Source is "pin" or "gazetteer".
+	Source string `json:"source"`
+}
+
+func readingOf(s sentReport, f feature.Features, r *rules.Rules) reading {
+	out := reading{
+		ID: s.ID, Producer: s.Producer, Text: s.Text, Tags: s.Tags,
+		Kinds: f.KindNames(&r.Lexicon), Stance: f.Stance.String(), Danger: f.Danger, Names: []string{},
+	}
+	if len(out.Kinds) > 0 {
+		out.Kind = out.Kinds[0]
+	}
+	_, out.Forward = feature.Forward(s.Text)
+	if f.Source != feature.Nowhere {
+		out.Place = &readPlace{PrecisionM: f.PrecisionM, Source: "pin"}
+		if out.Place.Lat, out.Place.Lon = f.Place.Degrees(); f.Source == feature.Gazetteer {
+			out.Place.Source = "gazetteer"
+		}
+	}
+	for _, p := range f.Phrases {
+		out.Names = append(out.Names, p.Text)
+	}
+	return out
+}

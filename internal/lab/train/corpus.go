@@ -1,0 +1,125 @@
+// Package train makes the weights of package sense, and scores a reader against
+// labelled messages.
+package train
+
+import (
+	"embed"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"crest/internal/step/sense"
+)
+
+//go:embed corpus/*.txt
+var corpusFiles embed.FS
+
+// Stance is a message's label. Question, Offer and Chatter are all asides to the reader.
+type Stance string
+
+// The stances. Unlabelled teaches kinds only.
+const (
+	Trouble    Stance = "trouble"
+	Dispute    Stance = "dispute"
+	Question   Stance = "question"
+	Offer      Stance = "offer"
+	Chatter    Stance = "chatter"
+	Unlabelled Stance = ""
+)
+
+// Message is a labelled text. "~" in Text stands for any name.
+type Message struct {
+	Text   string
+	Tags   []string
+	Stance Stance
+	// Kinds are stated, Maybe are neither right nor wrong, and Not are wrong
+	// although the lexicon finds them.
+	Kinds, Maybe, Not sense.Set
+	// IfStated are stated if the lexicon finds them so, and are otherwise Maybe.
+	IfStated sense.Set
+	// MaybeDanger leaves Danger unlabelled.
+	Danger, MaybeDanger bool
+}
+
+const anyKind = sense.Set(1)<<len(sense.Kinds) - 1
+
+// setOf returns the named kinds. An unknown name adds nothing.
+func setOf(names ...string) (set sense.Set) {
+	for _, name := range names {
+		if i := slices.Index(sense.Kinds[:], name); i >= 0 {
+			set |= 1 << i
+		}
+	}
+	return set
+}
+
+// Corpus returns the model-written messages in corpus/.
+func Corpus() ([]Message, error) {
+	names, err := fs.Glob(corpusFiles, "corpus/*.txt")
+	if err != nil {
+		return nil, err
+	}
+	var all []Message
+	for _, name := range names {
+		data, err := corpusFiles.ReadFile(name)
+		if err != nil {
+			return nil, err
+		}
+		messages, err := Parse(string(data))
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		all = append(all, messages...)
+	}
+	return all, nil
+}
+
+// Parse reads messages in the format that corpus/README.md describes.
+func Parse(text string) (messages []Message, err error) {
+	var label Message
+	for n, line := range strings.Split(text, "\n") {
+		switch line = strings.TrimSpace(line); {
+		case line == "" || strings.HasPrefix(line, "# "):
+		case line[0] == '=':
+			if label, err = parseLabel(strings.Fields(line[1:])); err != nil {
+				return nil, fmt.Errorf("line %d: %w", n+1, err)
+			}
+		case label.Stance == Unlabelled:
+			return nil, fmt.Errorf(`line %d has no label: put a line such as "= trouble flood" above it`, n+1)
+		default:
+			parts, m := strings.Split(line, "|"), label
+			m.Text, m.Tags = parts[0], parts[1:]
+			messages = append(messages, m)
+		}
+	}
+	return messages, nil
+}
+
+func parseLabel(words []string) (m Message, err error) {
+	if len(words) == 0 || !slices.Contains([]Stance{Trouble, Dispute, Question, Offer, Chatter}, Stance(words[0])) {
+		return m, fmt.Errorf("a label starts with trouble, dispute, question, offer or chatter, not %q", words)
+	}
+	if m.Stance = Stance(words[0]); m.Stance == Offer {
+		m.Maybe = anyKind
+	}
+	for _, word := range words[1:] {
+		switch kind := setOf(strings.TrimLeft(word, "?-")); {
+		case word == "danger":
+			m.Danger = true
+		case word == "?danger":
+			m.MaybeDanger = true
+		case word == "?":
+			m.Maybe = anyKind
+		case kind == 0:
+			return m, fmt.Errorf("%q is no kind that the model knows", word)
+		case word[0] == '?':
+			m.Maybe |= kind
+		case word[0] == '-':
+			m.Not |= kind
+		default:
+			m.Kinds |= kind
+		}
+	}
+	return m, nil
+}

@@ -1,0 +1,113 @@
+package train
+
+import (
+	"encoding/csv"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"crest/internal/step/sense"
+)
+
+// munroKinds gives the kinds that each label of the disaster response messages may
+// stand for. The first is the one taught.
+var munroKinds = map[string][]string{
+	"search_and_rescue": {"rescue"}, "medical_help": {"medical", "disease"}, "water": {"water"}, "food": {"food"},
+	"shelter": {"shelter"}, "buildings": {"building", "collapse"}, "transport": {"road", "bridge"}, "electricity": {"power"},
+	"floods": {"flood"}, "fire": {"fire"},
+}
+
+// Public returns the training part of the public data in dir, which
+// step/sense/CREDITS.md lists.
+func Public(dir string) (messages []Message, err error) {
+	rows, err := readTable(filepath.Join(dir, "messages/disaster_response_training.csv"))
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range rows {
+		if row["genre"] == "direct" {
+			messages = append(messages, munroMessage(row))
+		}
+	}
+	if rows, err = readTable(filepath.Join(dir, "incidents/sandiego_get_it_done_2021.csv")); err != nil {
+		return nil, err
+	}
+	// These teach that a trouble need not be of any kind that the model knows.
+	for i, row := range rows {
+		if text := row["public_description"]; text != "" && i%5 == 0 {
+			messages = append(messages, Message{Text: text, Stance: Trouble, Maybe: anyKind})
+		}
+	}
+	return messages, nil
+}
+
+// munroMessage trusts the set's labels only where they fit the texts. Many
+// messages that name no road or flood are labelled with both.
+func munroMessage(row map[string]string) Message {
+	m := Message{Text: row["message"], Maybe: anyKind, MaybeDanger: row["search_and_rescue"] == "1" || row["medical_help"] == "1"}
+	for label, kinds := range munroKinds {
+		switch set := setOf(kinds...); {
+		case row[label] != "1":
+			m.Maybe &^= set
+		case label != "transport" && label != "floods" && label != "fire":
+			m.Kinds |= setOf(kinds[0])
+		default:
+			m.IfStated |= set
+		}
+	}
+	if row["medical_products"] == "1" {
+		m.Maybe |= setOf("medical")
+	}
+	switch {
+	case row["request"] == "1" && m.Kinds != 0:
+		m.Stance = Trouble
+	case row["request"] != "1" && row["direct_report"] != "1" && row["aid_related"] != "1" && asksForNews(m.Text):
+		m.Stance = Question
+	}
+	return m
+}
+
+func asksForNews(text string) bool {
+	text = strings.ToLower(text)
+	return strings.Contains(text, "?") || strings.Contains(text, "inform") || strings.Contains(text, "to know")
+}
+
+// Munro returns the messages from the public in one split of the held-out file,
+// with the ten labels that stand for kinds.
+func Munro(dir, split string) (texts []string, labels [][]sense.Set, err error) {
+	rows, err := readTable(filepath.Join(dir, "messages/disaster_response_messages.csv"))
+	for _, row := range rows {
+		if row["split"] != split || row["genre"] != "direct" {
+			continue
+		}
+		var has []sense.Set
+		for label, kinds := range munroKinds {
+			if row[label] == "1" {
+				has = append(has, setOf(kinds...))
+			}
+		}
+		texts, labels = append(texts, row["message"]), append(labels, has)
+	}
+	return texts, labels, err
+}
+
+func readTable(path string) (table []map[string]string, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	rows, err := csv.NewReader(file).ReadAll()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for i := 1; i < len(rows); i++ {
+		cells := map[string]string{}
+		for j, column := range rows[0] {
+			cells[strings.TrimSpace(column)] = rows[i][j]
+		}
+		table = append(table, cells)
+	}
+	return table, nil
+}

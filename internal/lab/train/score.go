@@ -1,0 +1,125 @@
+package train
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+	"crest/internal/step/feature"
+	"crest/internal/step/sense"
+)
+
+// Share counts how many of some messages had an outcome.
+type Share struct{ Of, Had int }
+
+func (s *Share) add(had bool) {
+	if s.Of++; had {
+		s.Had++
+	}
+}
+
+// Value returns the share, or 0 of nothing.
+func (s Share) Value() float64 { return float64(s.Had) / float64(max(s.Of, 1)) }
+
+func (s Share) String() string { return fmt.Sprintf("%.3f of %d", s.Value(), s.Of) }
+
+// Scores says how well a reader did on labelled messages.
+type Scores struct {
+	// Counted is of the troubles. RightKind is of those with a labelled kind: they
+	// count, and have one of their kinds. RightMain has it as the main kind.
+	Counted, RightKind, RightMain Share
+	// FalseEvents is of the other messages: they count, with a kind. FalseCounts may have none.
+	FalseEvents, FalseCounts Share
+	// Disputes is of the denials and all-clears. FalseDisputes is of the rest.
+	Disputes, FalseDisputes       Share
+	DangerRecall, DangerPrecision Share
+	// Misses describes each message that was misread.
+	Misses []string
+}
+
+func (s *Scores) String() string {
+	return fmt.Sprintf("troubles: counted %v, a right kind %v, as the main kind %v\nothers: counted %v, with a kind %v\n"+
+		"disputes: found %v, wrongly %v\ndanger: recall %v, precision %v",
+		s.Counted, s.RightKind, s.RightMain, s.FalseCounts, s.FalseEvents, s.Disputes, s.FalseDisputes, s.DangerRecall, s.DangerPrecision)
+}
+
+// Judge reads with a model under the built-in rules. With no model the lexicon reads alone.
+type Judge struct {
+	rules  *rules.Rules
+	reader *feature.Extractor
+}
+
+// NewJudge prepares to score model, which may be nil.
+func NewJudge(model *sense.Model) *Judge {
+	r := rules.Default()
+	return &Judge{r, feature.NewExtractorWith(r, model)}
+}
+
+// read returns the features of a text, and its kinds with the main one first.
+func (j *Judge) read(text string, tags []string) (f feature.Features, kinds []string) {
+	f = j.reader.Extract(&report.Report{Text: strings.ReplaceAll(text, "~", "Dunlow"), Tags: tags}, nil)
+	return f, f.KindNames(&j.rules.Lexicon)
+}
+
+// Score reads each message and compares it with its label.
+func (j *Judge) Score(messages []Message) *Scores {
+	s := new(Scores)
+	for _, m := range messages {
+		f, kinds := j.read(m.Text, m.Tags)
+		counts, disputes := f.Stance == feature.Happening, f.Stance == feature.Disputing
+		right := counts == (m.Stance == Trouble) && disputes == (m.Stance == Dispute)
+		if m.Stance == Trouble {
+			s.Counted.add(counts)
+		} else {
+			s.FalseCounts.add(counts)
+			s.FalseEvents.add(counts && f.Kind != 0)
+		}
+		if m.Stance == Trouble && m.Kinds != 0 {
+			right = right && setOf(kinds...)&m.Kinds != 0
+			s.RightKind.add(right)
+			s.RightMain.add(right && setOf(kinds[0])&(m.Kinds|m.Maybe) != 0)
+		}
+		if m.Stance == Dispute {
+			s.Disputes.add(disputes)
+		} else {
+			s.FalseDisputes.add(disputes)
+		}
+		if m.Danger {
+			s.DangerRecall.add(f.Danger)
+		}
+		if f.Danger && (m.Danger || !m.MaybeDanger) {
+			s.DangerPrecision.add(m.Danger)
+		}
+		if !right || f.Danger != m.Danger && !m.MaybeDanger {
+			s.Misses = append(s.Misses, fmt.Sprintf("%s, danger %t, read as %v %v, danger %t: %s", m.Stance, m.Danger, f.Stance, kinds, f.Danger, m.Text))
+		}
+	}
+	return s
+}
+
+// ScoreMunro returns the precision and recall of kinds on one split of the
+// disaster response messages in dir, over ten labels.
+func (j *Judge) ScoreMunro(dir, split string) (precision, recall Share, err error) {
+	texts, labels, err := Munro(dir, split)
+	for i, text := range texts {
+		_, names := j.read(text, nil)
+		for _, kinds := range munroKinds {
+			set := setOf(kinds...)
+			found, labelled := setOf(names...)&set != 0, slices.Contains(labels[i], set)
+			if found {
+				precision.add(labelled)
+			}
+			if labelled {
+				recall.add(found)
+			}
+		}
+	}
+	return precision, recall, err
+}
+
+// F1 is the harmonic mean of a precision and a recall.
+func F1(precision, recall Share) float64 {
+	return 2 * float64(precision.Had) / float64(max(precision.Of+recall.Of, 1))
+}

@@ -1,0 +1,214 @@
+package feature
+
+import (
+	"math/bits"
+	"slices"
+	"strings"
+	"unicode"
+
+	"crest/internal/model/report"
+	trained "crest/internal/step/sense"
+)
+
+// The sorts of clue that the model gets, after the strengths of evidence.
+const (
+	wordClue = labeled + 1 + iota
+	thingClue
+	supplyClue
+	hintClue
+	lackClue
+	deniedClue
+	// leadClue is the lexicon's own choice of the main kind.
+	leadClue
+)
+
+// maxEmoji is how many different pictures of a text are read.
+const maxEmoji = 4
+
+// judge sets f's kinds, stance and danger. The lexicon reads first, and the
+// model has the last word, except on tags and the operator's own words.
+func (r *reading) judge(f *Features, text string, inText int) {
+	found := r.readBoth(text, inText)
+	f.Kinds, f.Kind = found.result()
+	if r.model == nil || inText == 0 && len(r.text.Emoji) == 0 {
+		return
+	}
+	v := r.model.Read(&r.text)
+	own, changed := r.hideChanged(inText)
+	if own &= f.Kinds; changed {
+		first := v
+		if v = r.model.Read(&r.text); own == 0 || first.Danger {
+			v.Trouble, v.Dispute, v.Danger = first.Trouble, first.Dispute, first.Danger
+		} else {
+			v.Trouble = v.Trouble || !v.Dispute && !strings.Contains(text, "?") && v.Scores[trained.Trouble] > -ownDoubt
+		}
+	}
+	switch {
+	case v.Trouble:
+		f.Danger = v.Danger
+	case v.Dispute:
+		f.Stance = Disputing
+	default:
+		f.Stance = Aside
+	}
+	if !v.Foreign {
+		r.chooseKinds(f, &found, &v, own&^r.cleared(&found))
+	}
+}
+
+// ownDoubt is how far the model may doubt a trouble in the operator's words, and still yield.
+const ownDoubt = 3 * trained.Unit
+
+// cleared returns the kinds that the lexicon found first in a clause that a trouble sets aside.
+func (r *reading) cleared(found *tally) (kinds KindSet) {
+	for _, c := range r.text.Clauses {
+		for rest := found.atLeast(backdrop); c.Cleared && rest != 0; rest &= rest - 1 {
+			if k := rest.lowest(); c.From <= found.first[k] && found.first[k] < c.To {
+				kinds |= 1 << k
+			}
+		}
+	}
+	return kinds
+}
+
+// chooseKinds replaces the lexicon's kinds in f. Where the model accepts the kind
+// that the lexicon found stated first, that stays the main one: it is the same in
+// more of an event's reports than the highest score is.
+func (r *reading) chooseKinds(f *Features, found *tally, v *trained.Verdict, own KindSet) {
+	lead, kinds, best := f.Kind, own|(found.by[labeled]|found.by[backdrop])&^r.cleared(found), Kind(0)
+	top := -1
+	for rest := uint64(v.Kinds); rest != 0; rest &= rest - 1 {
+		output := bits.TrailingZeros64(rest)
+		if k := r.bridge.kindOf[output]; k != 0 {
+			if kinds |= 1 << k; top < 0 || v.Scores[output] > v.Scores[top] {
+				top, best = output, k
+			}
+		}
+	}
+	switch {
+	case lead != 0 && found.first[lead] >= len(r.text.Tokens) && (kinds == 0 || v.Guessed): // a tag's hint
+		return
+	case own.Has(lead), kinds.Has(lead) && found.atLeast(stated).Has(lead):
+		best = lead
+	case own != 0:
+		best = own.lowest()
+	case best == 0 && kinds != 0:
+		best = kinds.lowest()
+	}
+	f.Kinds, f.Kind = kinds, best
+}
+
+// readBoth returns the lexicon's evidence, and fills r.text for the model.
+func (r *reading) readBoth(text string, inText int) tally {
+	if r.model == nil {
+		return r.readKinds()
+	}
+	r.addTokens(inText) // before readKinds spends the words
+	found := r.readKinds()
+	r.addClues(&found)
+	for _, c := range text[:min(len(text), maxTextBytes)] {
+		if c > unicode.MaxLatin1 && len(r.text.Emoji) < maxEmoji && unicode.Is(unicode.So, c) && !slices.Contains(r.text.Emoji, c) {
+			r.text.Emoji = append(r.text.Emoji, c)
+		}
+	}
+	return found
+}
+
+func (r *reading) addTokens(inText int) {
+	r.text.Reset()
+	for i := range r.tokens {
+		t := &r.tokens[i]
+		token := trained.Token{Word: trained.Unspelt, Class: t.part(), Pause: t.gap >= comma, Asks: t.asks}
+		if token.Class != trained.Name {
+			token.Word = t.spelling().learnt(r.model)
+		}
+		if i < inText {
+			r.text.Tokens = append(r.text.Tokens, token)
+		} else {
+			r.text.Tags = append(r.text.Tags, token)
+		}
+	}
+}
+
+// spelling returns the word as typed, or the one that it is a typo of.
+func (t *token) spelling() *word {
+	if t.as == t.own.typoOf && !t.own.learnable() {
+		return t.as
+	}
+	return t.own
+}
+
+func (t *token) part() trained.Class {
+	switch s := &t.as.sense; {
+	case t.class != facility && t.class != link && (t.listed || t.name == surely || t.proper && t.class == unknown):
+		return trained.Name
+	case s.words != 0:
+		return trained.KindWord
+	case s.roles&damage != 0:
+		return trained.Damage
+	case s.supplies != 0:
+		return trained.Supply
+	case s.things != 0 || t.class == facility:
+		return trained.Thing
+	case t.class == stop || t.class == link:
+		return trained.Grammar
+	}
+	return trained.Other
+}
+
+// learnt returns w as the model sees it. A word belongs to one Extractor, and so to one model.
+func (w *word) learnt(m *trained.Model) *trained.Word {
+	seen := w.seen.Load()
+	if seen == nil {
+		seen = m.Word(w.text)
+		w.seen.Store(seen)
+	}
+	return seen
+}
+
+// learnable reports whether w is a real word that only looks like a typo.
+func (w *word) learnable() bool { return trained.Grouped(w.text) }
+
+func (r *reading) addClues(found *tally) {
+	add := func(at, sort int, kinds KindSet) {
+		if kinds != 0 {
+			r.text.Clues = append(r.text.Clues, trained.Clue{Token: at, Sort: uint8(sort), Kinds: r.bridge.toModel(kinds)})
+		}
+	}
+	for i := range r.mentions {
+		if m := &r.mentions[i]; !m.located {
+			add(m.from, wordClue, m.words)
+			add(m.from, thingClue, m.things)
+			add(m.from, supplyClue, m.supplies)
+			add(m.from, hintClue, m.hints)
+			if m.roles&lack != 0 {
+				add(m.from, lackClue, m.supplies)
+			} else if r.negated(i) {
+				add(m.from, deniedClue, m.words)
+			}
+		}
+	}
+	var stronger KindSet
+	for strength := labeled; strength >= backdrop; strength-- {
+		for rest := found.by[strength] &^ stronger; rest != 0; rest &= rest - 1 {
+			add(found.first[rest.lowest()], min(strength, trained.Stated), 1<<rest.lowest())
+		}
+		stronger |= found.by[strength]
+	}
+	if _, lead := found.result(); lead != 0 {
+		add(found.first[lead], leadClue, 1<<lead)
+	}
+}
+
+// Example returns a report as the model gets it, for training.
+func (e *Extractor) Example(rep *report.Report) *trained.Text {
+	r := e.newReading()
+	defer e.readings.Put(r)
+	r.read(rep, nil)
+	t := &trained.Text{
+		Tokens: slices.Clone(r.text.Tokens), Clues: slices.Clone(r.text.Clues),
+		Tags: slices.Clone(r.text.Tags), Emoji: slices.Clone(r.text.Emoji),
+	}
+	t.Analyse()
+	return t
+}

@@ -1,0 +1,193 @@
+// Package sense is the trained reader. It judges what a text is about, whether
+// it reports trouble, and whether a life is in danger.
+//
+// It is a linear model over hashed n-grams of letters, words and word groups,
+// and over what the lexicon found. Weights and sums are integers, so every
+// processor reads a text alike. `crest-bench train` makes weights.bin, and
+// CREDITS.md names the data behind it.
+package sense
+
+import "math"
+
+// Kinds names the kinds that the model knows, as the built-in rules do. A kind's
+// index here is its output and its bit in a Set.
+var Kinds = [...]string{
+	"bridge", "road", "flood", "fire", "gas", "power", "building", "rescue", "medical", "water", "food", "shelter",
+	"landslide", "levee", "chemical", "security", "missing", "tree", "sewage", "communications", "fuel", "sinkhole",
+	"boat", "crash", "explosion", "debris", "tornado", "disease", "death", "evacuation", "animal", "earthquake",
+	"supplies", "tsunami", "collapse",
+}
+
+// Set has bit n set for Kinds[n].
+type Set uint64
+
+func (s Set) has(k int) bool { return s>>k&1 == 1 }
+
+// The outputs after those of the kinds. Each of the three judgements has two:
+// the first is summed over the text, and the second is taken from the clause
+// where it is highest. So "the fire is out, but we have no water" is a trouble
+// by one clause, while "they say the levee broke. Not true" is none.
+const (
+	Trouble = len(Kinds) + 2*iota
+	Dispute
+	Danger
+	// Familiar is set for the words of the languages that the model was taught.
+	Familiar
+	Outputs = Familiar + 1
+)
+
+// Unit is the score that multiplies the odds by e.
+const Unit = 24
+
+// The scores above which a judgement holds. A missed trouble or danger costs more
+// than a false one. journal/trained-reader.md has the trade-offs.
+var (
+	troubleBar int32 = 0
+	dangerBar  int32 = -3 * Unit / 2
+	kindBar    int32 = 0
+	// statedBar is enough for a kind that the lexicon is sure of.
+	statedBar int32 = -Unit
+	// guessBar is enough for the best kind, if no kind reaches its bar.
+	guessBar int32 = -Unit
+	// cluedBar is enough for that, if the lexicon has a clue to it.
+	cluedBar int32 = -2 * Unit
+	// clearBar is how plainly a clause must dispute for its kinds to be left out of a trouble.
+	clearBar int32 = Unit
+	// plainCredit is added to the score of a text that states a kind plainly, or is tagged with one.
+	plainCredit int32 = Unit
+)
+
+// Verdict is what the model makes of a text.
+type Verdict struct {
+	// Trouble, Dispute and Danger are mutually consistent: Danger implies Trouble,
+	// which excludes Dispute.
+	Trouble, Dispute, Danger bool
+	// Foreign is true for a text that is mostly in words the model was not taught.
+	// It is then a Trouble, of no kinds.
+	Foreign bool
+	Kinds   Set
+	// Guessed is true if Kinds is only the likeliest of unlikely kinds.
+	Guessed bool
+	// Scores holds the score of each kind and judgement, at its first output.
+	Scores [Outputs]int32
+}
+
+type sums [Outputs]int32
+
+func (s *sums) add(weights []Weight) {
+	for _, w := range weights {
+		s[w.Output] += int32(w.Value)
+	}
+}
+
+// Read judges t, and uses it as working memory.
+func (m *Model) Read(t *Text) Verdict {
+	t.Analyse()
+	var whole sums
+	for _, f := range t.Whole {
+		whole.add(m.weightsOf(f))
+	}
+	t.sums = t.sums[:0]
+	for _, c := range t.Clauses {
+		t.sums = append(t.sums, sums{})
+		s := &t.sums[len(t.sums)-1]
+		for _, token := range t.Tokens[c.From:c.To] {
+			s.add(token.Word.weights)
+		}
+		for _, f := range c.Features {
+			s.add(m.weightsOf(f))
+		}
+	}
+	v := Verdict{Foreign: t.foreign()}
+	for _, o := range [...]int{Trouble, Dispute, Danger} {
+		v.Scores[o] = judge(o, &whole, t.sums)
+	}
+	// A likely danger settles a doubt about the stance, but never outweighs a plain denial.
+	trouble := v.Scores[Trouble] + min(max(v.Scores[Danger], 0), Unit)
+	if t.plain {
+		trouble += plainCredit
+	}
+	v.Trouble = v.Foreign || trouble > troubleBar
+	v.Dispute = !v.Trouble && v.Scores[Dispute] > 0
+	v.Danger = v.Trouble && v.Scores[Danger] > dangerBar
+	if !v.Foreign {
+		v.readKinds(t, &whole, m.live(t, v.Trouble))
+	}
+	return v
+}
+
+func judge(output int, whole *sums, clauses []sums) int32 {
+	sum, best := whole[output], int32(math.MinInt32)
+	for i := range clauses {
+		sum, best = sum+clauses[i][output], max(best, clauses[i][output+1])
+	}
+	return sum + best
+}
+
+// live returns the sums of t's clauses. For a trouble it leaves out those that
+// by themselves deny something, or say that it is over, and marks them Cleared.
+func (m *Model) live(t *Text, trouble bool) []sums {
+	if !trouble || len(t.sums) == 1 {
+		return t.sums
+	}
+	cleared := 0
+	for i := range t.sums {
+		alone := t.sums[i : i+1]
+		if judge(Dispute, &m.bias, alone) > clearBar && judge(Trouble, &m.bias, alone) < -clearBar {
+			t.Clauses[i].Cleared = true
+			cleared++
+		}
+	}
+	if cleared == len(t.sums) {
+		for i := range t.Clauses {
+			t.Clauses[i].Cleared = false
+		}
+		return t.sums
+	}
+	live := t.sums[:0]
+	for i := range t.sums {
+		if !t.Clauses[i].Cleared {
+			live = append(live, t.sums[i])
+		}
+	}
+	return live
+}
+
+// readKinds scores each kind by its best clause, with the others counting half.
+func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums) {
+	top, stated, clued := 0, t.Stated(), Set(0)
+	for _, c := range t.Clues {
+		clued |= c.Kinds
+	}
+	for k := range Kinds {
+		sum, best := int32(0), int32(math.MinInt32)
+		for i := range clauses {
+			sum, best = sum+clauses[i][k], max(best, clauses[i][k])
+		}
+		if v.Scores[k] = whole[k] + (sum+best)/2; v.Scores[k] > kindBar || stated.has(k) && v.Scores[k] > statedBar {
+			v.Kinds |= 1 << k
+		}
+		if v.Scores[k] > v.Scores[top] {
+			top = k
+		}
+	}
+	likely := v.Trouble && v.Scores[top] > guessBar || (v.Trouble || v.Dispute) && clued.has(top) && v.Scores[top] > cluedBar
+	if v.Kinds == 0 && likely {
+		v.Kinds, v.Guessed = 1<<top, true
+	}
+}
+
+// foreign reports whether most letters of t, names aside, are in unfamiliar words.
+func (t *Text) foreign() bool {
+	balance := 0
+	for _, token := range t.Tokens {
+		switch w := token.Word; {
+		case token.Class == Name || w.symbol == number:
+		case w.familiar:
+			balance += len(w.Text)
+		default:
+			balance -= len(w.Text)
+		}
+	}
+	return balance < 0
+}

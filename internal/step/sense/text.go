@@ -1,0 +1,267 @@
+package sense
+
+import (
+	"math/bits"
+	"slices"
+	"strings"
+)
+
+// Class is what the lexicon knows of a word.
+type Class uint8
+
+const (
+	// Other is a word that the lexicon says nothing of.
+	Other Class = iota
+	// Name is a word in a name, which means nothing else: "Flood Street".
+	Name
+	// Grammar is a word that no name has, such as "because".
+	Grammar
+	// Thing is a facility, or what can be damaged.
+	Thing
+	// Supply is what can be lacking.
+	Supply
+	// Damage says that a thing is broken.
+	Damage
+	// KindWord says by itself what happened.
+	KindWord
+)
+
+// Token is a word of a text.
+type Token struct {
+	Word  *Word
+	Class Class
+	// Pause is true after a comma, a full stop or the like.
+	Pause bool
+	// Asks is true before a question mark.
+	Asks bool
+}
+
+// Clue is something that the lexicon found at a token.
+type Clue struct {
+	Token int
+	// Sort tells apart the lexicon's ways of finding a kind.
+	Sort  uint8
+	Kinds Set
+}
+
+// Stated is the Sort of a kind that the lexicon is sure of.
+const Stated = 5
+
+// Stated returns the kinds that the lexicon is sure of.
+func (t *Text) Stated() (kinds Set) {
+	for _, c := range t.Clues {
+		if c.Sort == Stated {
+			kinds |= c.Kinds
+		}
+	}
+	return kinds
+}
+
+// Text is a report as the model takes it. Reset it, fill in the first four
+// fields, and give it to Read.
+type Text struct {
+	Tokens []Token
+	Clues  []Clue
+	// Tags holds the words of the report's tags.
+	Tags []Token
+	// Emoji holds the report's pictures.
+	Emoji []rune
+
+	// Analyse fills in the rest. There is at least one clause.
+	Clauses []Clause
+	// Whole holds the features that belong to no clause.
+	Whole []Feature
+
+	// plain is true if a tag states a kind, or a clause does with nothing to turn it.
+	plain                     bool
+	features, symbols, topics []Feature
+	sums                      []sums
+}
+
+// Clause is a run of tokens between pauses. It has its own features, and those of its words.
+type Clause struct {
+	From, To int
+	Features []Feature
+	// Cleared is set by Read for a denial or all-clear beside a trouble.
+	Cleared bool
+}
+
+// Reset empties t, and keeps its memory.
+func (t *Text) Reset() {
+	t.Tokens, t.Clues, t.Tags, t.Emoji = t.Tokens[:0], t.Clues[:0], t.Tags[:0], t.Emoji[:0]
+}
+
+// Bias is a feature of every text.
+var Bias = named("bias:").in(Shape)
+
+// The symbols of groups.txt that the code treats specially.
+var (
+	skipped  = named("=skip")
+	but      = named("=but")
+	number   = named("=number")
+	not      = named("=not")
+	none     = named("=no")
+	unknown  = named("=other")
+	symbolOf = [...]Feature{Other: unknown, Name: unknown, Thing: named("=thing"), Supply: named("=supply"), Damage: named("=damage"), KindWord: named("=trouble")}
+)
+
+// turns holds the symbols that can turn the mention of a trouble into something else.
+var turns = func() (symbols []Feature) {
+	for name := range strings.FieldsSeq("not no nothing nobody fine open ended saved came back over already false cancel true know offer thanks pray hello if would") {
+		symbols = append(symbols, named("="+name))
+	}
+	return symbols
+}()
+
+// These keep the sorts of feature apart.
+var (
+	letters, edge, question, negated = named("letters:"), named("edge:"), named("question:"), named("negated:")
+	plainly                          = named("plainly:")
+	near, together, clue, tag, emoji = named("near:"), named("together:"), named("clue:"), named("tag:"), named("emoji:")
+)
+
+const (
+	// nearSymbols is how far apart two symbols may be and still make a feature.
+	nearSymbols = 4
+	// negationReach is how many words a negation covers.
+	negationReach = 4
+	// maxTopics bounds the pairs of topics in a long text.
+	maxTopics = 12
+)
+
+func (t *Token) symbol() Feature {
+	switch {
+	case t.Word.symbol != 0:
+		return t.Word.symbol
+	case t.Class == Grammar:
+		return t.Word.id
+	}
+	return symbolOf[t.Class]
+}
+
+// Analyse splits t into clauses and lists their features.
+func (t *Text) Analyse() {
+	t.Clauses, t.features, t.topics = t.Clauses[:0], t.features[:0], t.topics[:0]
+	t.Whole = append(t.Whole[:0], Bias)
+	t.plain = slices.ContainsFunc(t.Clues, func(c Clue) bool { return c.Sort == Stated && c.Token >= len(t.Tokens) })
+	for from := 0; from < len(t.Tokens) || len(t.Clauses) == 0; {
+		to := min(from+1, len(t.Tokens))
+		for to < len(t.Tokens) && !t.Tokens[to].Pause && t.Tokens[to].Word.symbol != but {
+			to++
+		}
+		start, asks := len(t.features), to > from && t.Tokens[to-1].Asks
+		t.addWords(t.Tokens[from:to])
+		t.addSymbols(t.Tokens[from:to], asks)
+		t.addClues(from, to, asks)
+		t.Clauses = append(t.Clauses, Clause{From: from, To: to, Features: t.features[start:]})
+		from = to
+	}
+	for i, a := range t.topics {
+		for _, b := range t.topics[:i] {
+			t.Whole = append(t.Whole, together.with(min(a, b)).with(max(a, b)).in(TopicPair))
+		}
+	}
+	for _, token := range t.Tags {
+		t.Whole = append(t.Whole, tag.with(token.symbol()).in(Shape))
+	}
+	for _, r := range t.Emoji {
+		t.Whole = append(t.Whole, emoji.with(Feature(r)).in(Spelling))
+	}
+}
+
+func (t *Text) add(family Family, f Feature) { t.features = append(t.features, f.in(family)) }
+
+// addWords adds pairs of words, and words under a negation.
+func (t *Text) addWords(tokens []Token) {
+	last, lastSymbol, lastTopic, reach := edge, edge, Feature(0), 0
+	for i := range tokens {
+		w, symbol := tokens[i].Word, tokens[i].symbol()
+		if symbol == skipped {
+			continue
+		}
+		t.add(WordPair, last.with(w.id))
+		t.add(MixedPair, lastSymbol.with(w.id).with(near))
+		t.add(MixedPair, last.with(symbol).with(edge))
+		if reach--; reach >= 0 {
+			t.add(WordPair, negated.with(w.id))
+			t.add(TopicPair, negated.with(w.topic))
+		}
+		if symbol == not || symbol == none {
+			reach = negationReach
+		}
+		if w.topic != 0 {
+			t.add(TopicPair, lastTopic.with(w.topic))
+			if lastTopic = w.topic; len(t.topics) < maxTopics && !slices.Contains(t.topics, w.topic) {
+				t.topics = append(t.topics, w.topic)
+			}
+		}
+		last, lastSymbol = w.id, symbol
+	}
+	t.add(WordPair, last.with(edge))
+}
+
+// addSymbols adds the shape of a clause, in which "the levee has not broken"
+// and "Pelican Bridge did not fall" are nearly alike.
+func (t *Text) addSymbols(tokens []Token, asks bool) {
+	s := append(t.symbols[:0], edge)
+	for i := range tokens {
+		if symbol := tokens[i].symbol(); symbol != skipped && symbol != s[len(s)-1] {
+			s = append(s, symbol)
+		}
+	}
+	end := edge
+	if asks {
+		end = question
+		t.add(Shape, question.with(s[min(1, len(s)-1)]).with(edge))
+	}
+	s = append(s, end)
+	for i := 1; i < len(s); i++ {
+		pair := s[i-1].with(s[i]).with(together)
+		t.add(Shape, s[i])
+		t.add(Shape, pair)
+		if i > 1 {
+			t.add(Shape, pair.with(s[i-2]))
+		}
+		if s[i] == unknown || i == len(s)-1 {
+			continue
+		}
+		if asks {
+			t.add(Shape, question.with(s[i]))
+		}
+		for _, before := range s[max(i-nearSymbols, 1):i] {
+			if before != unknown {
+				t.add(Shape, near.with(before).with(s[i]))
+			}
+		}
+	}
+	t.symbols = s
+}
+
+// addClues adds what the lexicon found in a clause, and how the clause frames it.
+func (t *Text) addClues(from, to int, asks bool) {
+	var seen uint64
+	plain := !asks && !slices.ContainsFunc(t.symbols, func(s Feature) bool { return slices.Contains(turns, s) })
+	if plain {
+		t.add(Lexicon, plainly)
+	}
+	for _, c := range t.Clues {
+		if c.Token < from || c.Token >= to {
+			continue
+		}
+		sort := clue.with(Feature(c.Sort))
+		for rest := uint64(c.Kinds); rest != 0; rest &= rest - 1 {
+			t.add(Lexicon, sort.with(Feature(bits.TrailingZeros64(rest))))
+		}
+		if seen>>c.Sort&1 == 1 {
+			continue
+		}
+		seen |= 1 << c.Sort
+		t.add(Lexicon, sort)
+		if asks {
+			t.add(Lexicon, sort.with(question))
+		} else if plain {
+			t.add(Lexicon, sort.with(plainly))
+			t.plain = t.plain || c.Sort == Stated
+		}
+	}
+}

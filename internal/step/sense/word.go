@@ -1,0 +1,158 @@
+package sense
+
+import (
+	_ "embed" // for the word groups
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Feature is the hash of something that a text has.
+type Feature uint32
+
+// Family is a sort of feature. Training trusts some sorts more than others.
+type Family uint8
+
+// The families. Shape is the part that words play, whatever they are.
+const (
+	Spelling Family = iota
+	Letters
+	Topic
+	WordPair
+	MixedPair
+	Shape
+	Lexicon
+	TopicPair
+	Families
+)
+
+const familyShift = 29
+
+// Family returns the family of a feature that a Text or a Word lists.
+func (f Feature) Family() Family { return Family(f >> familyShift) }
+
+func (f Feature) in(family Family) Feature {
+	return f&(1<<familyShift-1) | Feature(family)<<familyShift
+}
+
+func named(name string) Feature { return Feature(xxhash.Sum64String(name)).in(Spelling) }
+
+// with returns the feature of having f and then g.
+func (f Feature) with(g Feature) Feature {
+	h := (uint64(f)<<32 | uint64(g)) * 0x9e3779b97f4a7c15
+	return Feature((h ^ h>>29) * 0xbf58476d1ce4e5b9 >> 32)
+}
+
+// Word is a folded spelling as one model sees it.
+type Word struct {
+	Text string
+	id   Feature
+	// symbol is the part that the word plays in a sentence, and topic what it is
+	// about. Either may be zero.
+	symbol, topic Feature
+	// weights is the sum over Features.
+	weights  []Weight
+	familiar bool
+}
+
+// Unspelt stands for a word whose spelling must not count.
+var Unspelt = &Word{}
+
+//go:embed groups.txt
+var groupsFile string
+
+type group struct{ symbol, topic Feature }
+
+// groups holds groups.txt by word. The first group of a word counts.
+var groups = sync.OnceValue(func() map[string]group {
+	all := map[string]group{}
+	var g group
+	for line := range strings.Lines(groupsFile) {
+		if line[0] == '#' {
+			continue
+		}
+		if head, words, found := strings.Cut(line, ":"); found {
+			symbol, topic, _ := strings.Cut(head, " ")
+			g, line = group{symbol: named("=" + symbol)}, words
+			if topic != "" {
+				g.topic = named("~" + topic)
+			}
+		}
+		for word := range strings.FieldsSeq(line) {
+			if _, taken := all[word]; !taken {
+				all[word] = g
+			}
+		}
+	}
+	return all
+})
+
+// groupOf also finds a plural, and a Spanish feminine.
+func groupOf(text string) group {
+	if '0' <= text[0] && text[0] <= '9' {
+		return group{symbol: number}
+	}
+	const minStem = 3
+	all := groups()
+	for _, e := range [...][2]string{{"", ""}, {"s", ""}, {"es", ""}, {"a", "o"}, {"as", "o"}} {
+		if stem, ok := strings.CutSuffix(text, e[0]); ok && (e[0] == "" || len(stem) >= minStem) {
+			if g, found := all[stem+e[1]]; found {
+				return g
+			}
+		}
+	}
+	return group{}
+}
+
+// Word describes a spelling in lower case, without accents or apostrophes.
+func (m *Model) Word(text string) *Word {
+	if text == "" {
+		return Unspelt
+	}
+	g := groupOf(text)
+	w := &Word{Text: text, id: named(text), symbol: g.symbol, topic: g.topic}
+	if '0' <= text[0] && text[0] <= '9' {
+		w.id = number
+	}
+	var s sums
+	for _, f := range w.Features() {
+		s.add(m.weightsOf(f))
+	}
+	w.familiar = s[Familiar] > 0 || w.symbol != 0
+	for o, value := range s[:Familiar] {
+		if value != 0 {
+			w.weights = append(w.weights, Weight{uint8(o), int16(value)})
+		}
+	}
+	return w
+}
+
+const (
+	gramLetters  = 4
+	stemLetters  = 5
+	maxWordBytes = 24
+)
+
+// Features returns those that w has wherever it stands: itself first, then its
+// topic, its stem and its runs of letters.
+func (w *Word) Features() []Feature {
+	if w == Unspelt {
+		return nil
+	}
+	features := []Feature{w.id}
+	if w.topic != 0 {
+		features = append(features, w.topic.in(Topic))
+	}
+	if len(w.Text) < gramLetters || len(w.Text) > maxWordBytes || w.id == number {
+		return features
+	}
+	features = append(features, named(w.Text[:min(len(w.Text), stemLetters)]+"-").in(Letters))
+	for rest := "<" + w.Text + ">"; len(rest) >= gramLetters; rest = rest[1:] {
+		features = append(features, named(rest[:gramLetters]).with(letters).in(Letters))
+	}
+	return features
+}
+
+// Grouped reports whether text is in one of the model's word groups.
+func Grouped(text string) bool { return groups()[text].symbol != 0 }
