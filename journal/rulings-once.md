@@ -15,7 +15,7 @@ of them: a key recognises the same request, and these were different requests.
 The expiry has a second use. Once it has passed, sending the same request with the same key can only
 return the ruling or a refusal, so the board needs no other call to learn what happened. It sends to
 whichever hub it follows until one answers. With three real hubs under TLS, a ruling confirmed just
-after the leader was killed was recorded once, 1.3 s later (one run, on a loaded machine).
+after the leader was killed was recorded once, 1.2 to 1.3 s later (five runs, on a loaded machine).
 
 One window is left. A hub that freezes after checking the expiry and before passing the ruling on can
 still record it. Every board then marks the event at once, since the stream carries the waiting rulings.

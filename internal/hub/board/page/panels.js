@@ -129,7 +129,9 @@ export function silence(board, { id, since }, ranking) {
  * @param {{id: string, title: string}[]} [events] for their titles
  */
 export function changeLines(board, changes, events = []) {
-  return changes.toReversed().map((c) => {
+  // Each epoch of a long cut announces the same events.
+  const news = changes.filter((c, i) => c.type !== "late" || changes[i - 1]?.type !== "late" || String(c.to) !== String(changes[i - 1]?.to));
+  return news.toReversed().map((c) => {
     const words = make("span", "", ...announcement(c));
     const title = events.find((e) => e.id === (c.to ?? c.from)?.[0])?.title;
     if (title) words.append(" (", isolated(title), ")");

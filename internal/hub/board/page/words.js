@@ -142,7 +142,7 @@ export function announcement({ type, from = [], to = [], ruling, action, by, not
   if (type === "merge") return [...links(from.filter((id) => !to.includes(id))), " merged into ", ...links(to), ...author];
   if (type === "split") return [...links(from), " split into ", ...links(to), ...author];
   if (type === "rules") return ["The rules or the gazetteer changed"];
-  if (type === "late") return [...links(to), " entered this past ranking late"];
+  if (type === "late") return [...links(to), " reported late"];
   if (type === "restore") return ["The hubs went back to an older record: ", isolated(note ?? "")];
   if (note && !note.startsWith("not carried out") && (action === "resolve" || action === "mark-false")) {
     return [`Ruling ${ruling} has lapsed: `, ...links(from), `, once ${deed(action)}, is live again (`, isolated(note.replace("no longer holds: ", "")), ")"];
