@@ -16,10 +16,17 @@ type Cache struct {
 	producer string
 
 	reader *tally.Reader
-	// votes covers the log after from, through to.
+	// older and then votes cover the log after from, through to.
+	older    []*tally.Block
 	votes    []tally.Vote
 	from, to uint64
 }
+
+// A long window is packed, blockVotes at a time, but for about its newest looseVotes.
+const (
+	blockVotes = 1 << 14
+	looseVotes = 4 * blockVotes
+)
 
 // New returns an empty cache of a producer's store.
 func New(s *store.Store, producer string) *Cache { return &Cache{store: s, producer: producer} }
@@ -28,36 +35,70 @@ func New(s *store.Store, producer string) *Cache { return &Cache{store: s, produ
 func (c *Cache) Window(reader *tally.Reader, cuts ranking.Cuts, at tally.Moment) (*tally.Window, error) {
 	start, stop := tally.Start(cuts), tally.Stop(cuts, at)
 	if reader != c.reader || start > c.to || stop < c.from {
-		c.reader, c.votes, c.from, c.to = reader, nil, start, start
+		*c = Cache{store: c.store, producer: c.producer, reader: reader, from: start, to: start}
 	}
 	if start < c.from {
-		older, err := c.read(nil, start, c.from)
-		if err != nil {
+		if err := c.readBackTo(start); err != nil {
 			return nil, err
 		}
-		c.votes, c.from = slices.Concat(older, c.votes), start
 	}
-	if stop > c.to {
-		votes, err := c.read(c.votes, c.to, stop)
-		if err != nil {
-			return nil, err
-		}
-		c.votes, c.to = votes, stop
+	if err := c.readThrough(stop); err != nil {
+		return nil, err
 	}
-	// Faded votes are kept for a while, since revisions of earlier epochs use them.
-	if live := tally.After(c.votes, start); len(c.votes) > len(live)+len(live)/2 {
-		c.votes, c.from = slices.Clone(live), start
-	}
-	return &tally.Window{Site: reader.Rules.Site(c.producer), Cuts: cuts, Votes: c.votes}, nil
+	c.dropFaded(start)
+	return &tally.Window{Site: reader.Rules.Site(c.producer), Cuts: cuts, Votes: c.votes, Older: c.older}, nil
 }
 
-func (c *Cache) read(votes []tally.Vote, after, through uint64) ([]tally.Vote, error) {
+// readBackTo serves a revision that reaches back before the votes at hand.
+func (c *Cache) readBackTo(start uint64) error {
+	earlier := Cache{store: c.store, producer: c.producer, reader: c.reader, to: start}
+	if err := earlier.readThrough(c.from); err != nil {
+		return err
+	}
+	if len(c.older) > 0 && len(earlier.votes) > 0 {
+		earlier.older, earlier.votes = append(earlier.older, c.reader.Pack(earlier.votes, c.reader.Rules.Site(c.producer))), nil
+	}
+	c.older, c.votes, c.from = slices.Concat(earlier.older, c.older), slices.Concat(earlier.votes, c.votes), start
+	c.pack()
+	return nil
+}
+
+func (c *Cache) pack() {
+	for len(c.votes) > looseVotes+blockVotes {
+		c.older, c.votes = append(c.older, c.reader.Pack(c.votes[:blockVotes], c.reader.Rules.Site(c.producer))), c.votes[blockVotes:]
+	}
+}
+
+func (c *Cache) readThrough(stop uint64) error {
+	if stop <= c.to {
+		return nil
+	}
 	site := c.reader.Rules.Site(c.producer)
-	err := c.store.Scan(after, through, func(saved store.Saved) error {
+	err := c.store.Scan(c.to, stop, func(saved store.Saved) error {
 		if vote, counts := c.reader.Vote(c.producer, site, saved.Seq, &saved.Report); counts {
-			votes = append(votes, vote)
+			c.votes = append(c.votes, vote)
 		}
+		c.to = saved.Seq
+		c.pack()
 		return nil
 	})
-	return votes, err
+	if err == nil {
+		c.to = stop
+	}
+	return err
+}
+
+// dropFaded keeps faded votes for a while, since revisions of earlier epochs use them.
+func (c *Cache) dropFaded(start uint64) {
+	faded := 0
+	for faded < len(c.older) && c.older[faded].Last <= start {
+		faded++
+	}
+	live := tally.After(c.votes, start)
+	if kept := len(live) + (len(c.older)-faded)*blockVotes; len(c.votes)-len(live)+faded*blockVotes > kept/2 {
+		if c.from = start; faded < len(c.older) {
+			c.from = c.older[faded-1].Last
+		}
+		c.older, c.votes = slices.Clone(c.older[faded:]), slices.Clone(live)
+	}
 }

@@ -277,7 +277,7 @@ func (c Codec) encodeVotes(w *wire.Writer, votes []tally.Vote) {
 	var seq uint64
 	for i := range votes {
 		vote := &votes[i]
-		replaces := vote.Corrects != 0 || vote.Forward != 0
+		replaces := vote.Replaces()
 		w.Uint((vote.Seq-seq-1)<<1 | uint64(flags(replaces)))
 		seq = vote.Seq
 		w.Fixed32(vote.Device())

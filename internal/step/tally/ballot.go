@@ -33,44 +33,57 @@ const (
 	disputing
 )
 
+// blocksAtOnce is about how many packed blocks' worth of votes a count unpacks at a time.
+const blocksAtOnce = 4
+
 // byReporter yields each reporter's ballots, newest first. If only is not nil,
 // it skips the reporters who are not in it.
 func (w *Window) byReporter(s *Scheme, only map[uint64]bool) iter.Seq[[]ballot] {
 	return func(yield func([]ballot) bool) {
-		var ballots []ballot
-		type target struct{ reporter, seq uint64 }
-		corrected, forwarded := map[target]bool{}, map[uint32]bool{}
-		for vote, value := range w.Newest(Final) {
-			replaced := corrected[target{vote.Reporter, vote.Seq}]
-			if vote.Corrects != 0 {
-				corrected[target{vote.Reporter, vote.Corrects}] = true
-			}
-			if vote.Forward != 0 && !replaced {
-				replaced, forwarded[vote.Forward] = forwarded[vote.Forward], true
-			}
-			if only == nil || only[vote.Reporter] {
-				ballots = append(ballots, ballot{Vote: vote, reporter: vote.Reporter, value: value, replaced: replaced})
-			}
+		judge, parts := judge{window: w, scheme: s, verdicts: make([]verdict, len(s.Events))}, uint64(1)
+		if only == nil {
+			parts += uint64(len(w.Older) / blocksAtOnce)
 		}
-		slices.SortFunc(ballots, func(a, b ballot) int {
-			if a.reporter != b.reporter {
-				return cmp.Compare(a.reporter, b.reporter)
+		for part := range parts {
+			ballots := w.ballots(func(reporter uint64) bool {
+				return (parts == 1 || reporter%parts == part) && (only == nil || only[reporter])
+			})
+			for len(ballots) > 0 {
+				n := 1
+				for n < len(ballots) && ballots[n].reporter == ballots[0].reporter {
+					n++
+				}
+				if judge.decide(ballots[:n]); !yield(ballots[:n]) {
+					return
+				}
+				ballots = ballots[n:]
 			}
-			return cmp.Compare(b.Seq, a.Seq)
-		})
-
-		judge := judge{window: w, scheme: s, verdicts: make([]verdict, len(s.Events))}
-		for len(ballots) > 0 {
-			n := 1
-			for n < len(ballots) && ballots[n].reporter == ballots[0].reporter {
-				n++
-			}
-			if judge.decide(ballots[:n]); !yield(ballots[:n]) {
-				return
-			}
-			ballots = ballots[n:]
 		}
 	}
+}
+
+// ballots returns those of some reporters: each one's together, the newest first.
+func (w *Window) ballots(wanted func(reporter uint64) bool) (ballots []ballot) {
+	type target struct{ reporter, seq uint64 }
+	corrected, forwarded, replaced := map[target]bool{}, map[uint32]bool{}, false
+	for vote, value := range w.newest(Final, 0, func(vote *Vote, _ uint64) bool {
+		if replaced = corrected[target{vote.Reporter, vote.Seq}]; vote.Corrects != 0 {
+			corrected[target{vote.Reporter, vote.Corrects}] = true
+		}
+		if vote.Forward != 0 && !replaced {
+			replaced, forwarded[vote.Forward] = forwarded[vote.Forward], true
+		}
+		return wanted(vote.Reporter)
+	}) {
+		ballots = append(ballots, ballot{Vote: vote, reporter: vote.Reporter, value: value, replaced: replaced})
+	}
+	slices.SortFunc(ballots, func(a, b ballot) int {
+		if a.reporter != b.reporter {
+			return cmp.Compare(a.reporter, b.reporter)
+		}
+		return cmp.Compare(b.Seq, a.Seq)
+	})
+	return ballots
 }
 
 // judge gives ballots their events and roles, one reporter after another.
@@ -145,7 +158,7 @@ func takesBack(dispute, last *Vote) bool {
 
 // Member is a vote that counts for an event.
 type Member struct {
-	*Vote
+	Seq uint64
 	// Event is an index of the scheme's events.
 	Event int
 }
@@ -157,7 +170,7 @@ func (w *Window) Members(s *Scheme) (members []Member) {
 	for ballots := range w.byReporter(s, nil) {
 		for _, b := range ballots {
 			if b.role == scoring || b.role == backing {
-				members = append(members, Member{b.Vote, int(b.event)})
+				members = append(members, Member{b.Seq, int(b.event)})
 			}
 		}
 	}

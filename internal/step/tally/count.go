@@ -91,14 +91,14 @@ func (w *Window) Count(s *Scheme) *Sums {
 // its votes. It counts again only the reporters whom the newer votes affect.
 func (w *Window) CountOn(s *Scheme, sums *Sums, through uint64) {
 	affected, corrected, forwards := map[uint64]bool{}, map[uint64]bool{}, map[uint32]bool{}
-	for vote := range w.Newest(Final) {
+	w.skim(Final, func(vote *Vote, _ uint64) {
 		if vote.Seq > through {
 			affected[vote.Reporter], corrected[vote.Corrects] = true, true
 		}
 		if vote.Forward != 0 && (vote.Seq > through || corrected[vote.Seq] || forwards[vote.Forward]) {
 			affected[vote.Reporter], forwards[vote.Forward] = true, true
 		}
-	}
+	})
 	earlier := *w
 	earlier.Cuts.Cut = through
 	const minusOne = math.MaxUint64
@@ -110,14 +110,12 @@ func (w *Window) CountOn(s *Scheme, sums *Sums, through uint64) {
 // Latest returns the part of the window that counts under guards, and came after the learning cut.
 func (w *Window) Latest(s *Scheme) Window {
 	latest := Window{Site: w.Site, Cuts: w.Cuts}
-	for _, vote := range After(w.Votes, w.Cuts.LearnCut) {
-		if vote.Seq > w.Cuts.Cut {
-			break
-		}
+	for vote := range w.newest(Final, w.Cuts.LearnCut, everyVote) {
 		if s.Guards(&vote.Features, w.Site) {
-			latest.Votes = append(latest.Votes, vote)
+			latest.Votes = append(latest.Votes, *vote)
 		}
 	}
+	slices.Reverse(latest.Votes)
 	return latest
 }
 

@@ -228,3 +228,22 @@ func TestAMutedReporterHasNoVote(t *testing.T) {
 		}
 	}
 }
+
+func TestAPackedWindowCountsAlike(t *testing.T) {
+	scheme := twoEvents(t)
+	rapid.Check(t, func(t *rapid.T) {
+		w := drawWindow(t)
+		packed, size := *w, rapid.IntRange(1, 30).Draw(t, "block")
+		for len(packed.Votes) > size && rapid.IntRange(0, 15).Draw(t, "more") > 0 {
+			packed.Older, packed.Votes = append(packed.Older, reader.Pack(packed.Votes[:size], nil)), packed.Votes[size:]
+		}
+		earlier := packed
+		earlier.Cuts.Cut = w.Cuts.LearnCut
+		sums := earlier.Count(scheme)
+		packed.CountOn(scheme, sums, w.Cuts.LearnCut)
+		q := Query{At: Early, Stride: 2}
+		if diff := cmp.Diff(w.Count(scheme), sums) + cmp.Diff(w.Members(scheme), packed.Members(scheme)) + cmp.Diff(w.SampleFrom(q, 1), packed.SampleFrom(q, 1)); diff != "" {
+			t.Fatal(diff)
+		}
+	})
+}

@@ -26,6 +26,9 @@ type Vote struct {
 	feature.Features
 }
 
+// Replaces reports whether the vote may take the place of another.
+func (v *Vote) Replaces() bool { return v.Corrects != 0 || v.Forward != 0 }
+
 // Reader turns reports into votes under one version of the rules. It is safe
 // for concurrent use.
 type Reader struct {

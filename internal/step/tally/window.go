@@ -24,6 +24,8 @@ type Window struct {
 	Cuts ranking.Cuts
 	// Votes are by rising Seq. Those outside the cuts are ignored.
 	Votes []Vote
+	// Older holds the votes before those, the oldest block first.
+	Older []*Block
 }
 
 // Start returns the last position in the log that has faded out of the window.
@@ -50,19 +52,44 @@ func After(votes []Vote, seq uint64) []Vote {
 // Newest yields each vote that counts at the moment, newest first, with its
 // value: the window's length less the vote's age, or 1 if nothing fades.
 func (w *Window) Newest(at Moment) iter.Seq2[*Vote, uint64] {
+	return w.newest(at, 0, everyVote)
+}
+
+func everyVote(*Vote, uint64) bool { return true }
+
+// newest is Newest for the votes after a position that are wanted. Older votes are
+// unpacked only then, so wanted must not look at a vote's features, nor keep it.
+func (w *Window) newest(at Moment, after uint64, wanted func(*Vote, uint64) bool) iter.Seq2[*Vote, uint64] {
 	return func(yield func(*Vote, uint64) bool) {
-		votes := After(w.Votes, Start(w.Cuts))
-		votes = votes[:len(votes)-len(After(votes, Stop(w.Cuts, at)))]
-		earlier := w.Cuts.Earlier
-		for i := len(votes) - 1; i >= 0; i-- {
-			for len(earlier) > 0 && votes[i].Seq <= earlier[0] {
+		after, stop, earlier := max(after, Start(w.Cuts)), Stop(w.Cuts, at), w.Cuts.Earlier
+		valueOf := func(vote *Vote) uint64 {
+			for len(earlier) > 0 && vote.Seq <= earlier[0] {
 				earlier = earlier[1:]
 			}
-			if !yield(&votes[i], uint64(max(len(earlier), 1))) {
+			return uint64(max(len(earlier), 1))
+		}
+		votes := After(w.Votes, after)
+		for i := len(votes) - len(After(votes, stop)) - 1; i >= 0; i-- {
+			if value := valueOf(&votes[i]); wanted(&votes[i], value) && !yield(&votes[i], value) {
 				return
 			}
 		}
+		for i := len(w.Older) - 1; i >= 0 && w.Older[i].Last > after; i-- {
+			for head, features := range w.Older[i].heads() {
+				if head.Seq > stop || head.Seq <= after {
+					continue
+				}
+				if value := valueOf(head); wanted(head, value) && !yield(w.Older[i].unpack(head, features, w.Site), value) {
+					return
+				}
+			}
+		}
 	}
+}
+
+// skim calls f with every vote that counts at the moment, as newest calls wanted.
+func (w *Window) skim(at Moment, f func(*Vote, uint64)) {
+	w.newest(at, 0, func(vote *Vote, value uint64) bool { f(vote, value); return false })(nil)
 }
 
 // Load is the number of some reports, and the sum of their values.
@@ -78,8 +105,6 @@ func (l *Load) Add(other Load) {
 
 // Load weighs every vote that counts at the moment.
 func (w *Window) Load(at Moment) (load Load) {
-	for _, value := range w.Newest(at) {
-		load.Add(Load{1, value})
-	}
+	w.skim(at, func(_ *Vote, value uint64) { load.Add(Load{1, value}) })
 	return load
 }

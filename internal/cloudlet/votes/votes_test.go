@@ -1,0 +1,50 @@
+package votes
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/ranking"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+	"crest/internal/step/tally"
+)
+
+func TestAnyWindowHasItsOwnVotesAndFewAreLoose(t *testing.T) {
+	const reports = 2 * looseVotes
+	log, err := store.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	for first := 0; first < reports; first += 1024 {
+		var batch []store.Submission
+		for n := range 1024 {
+			batch = append(batch, store.Submission{Report: &report.Report{Reporter: fmt.Sprint(first + n), Text: "fire"}})
+		}
+		if err := log.SaveAll(t.Context(), batch)[0].Err; err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	cache, reader, random := New(log, "p"), tally.NewReader(rules.Default()), rand.New(rand.NewPCG(1, 1))
+	for range 12 {
+		start, stop := random.Uint64N(reports*3/4), reports-random.Uint64N(reports/4)
+		window, err := cache.Window(reader, ranking.Cuts{Cut: stop, Earlier: []uint64{start}}, tally.Final)
+		if err != nil || len(window.Votes) > looseVotes+blockVotes {
+			t.Fatalf("%d votes are loose: %v", len(cache.votes), err)
+		}
+		next := stop
+		for vote := range window.Newest(tally.Final) {
+			if vote.Seq != next || vote.Kind == 0 {
+				t.Fatalf("from %d to %d, vote %d is %+v", start, stop, next, vote)
+			}
+			next--
+		}
+		if next != start {
+			t.Fatalf("the window from %d ends at %d", start, next)
+		}
+	}
+}
