@@ -25,7 +25,7 @@ type Cache struct {
 // A long window is packed, blockVotes at a time, but for about its newest looseVotes.
 const (
 	blockVotes = 1 << 14
-	looseVotes = 4 * blockVotes
+	looseVotes = 3 * blockVotes
 )
 
 // New returns an empty cache of a producer's store.

@@ -46,8 +46,7 @@ func (s *source) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 // Latest implements step.Source.
 func (s *source) Latest(scheme *tally.Scheme, stride uint64, _ step.Forecast) ([][]tally.Drawn, error) {
 	return each(len(s.windows), func(i int) ([]tally.Drawn, error) {
-		latest := s.windows[i].Latest(scheme)
-		drawn, _ := latest.Sample(tally.Query{At: tally.Final, Stride: stride}, s.in.Producers[i].LatestLimit(s.in.Rules.Settings))
+		drawn, _ := s.windows[i].Latest(scheme)(stride, s.in.Producers[i].LatestLimit(s.in.Rules.Settings))
 		return drawn, nil
 	})
 }

@@ -91,9 +91,12 @@ func Answer(sums *tally.Sums, request *Request) *Reply {
 		}
 		slices.SortFunc(reply.Guards, byKey)
 	}
-	if d := request.Latest; d != nil {
-		drawn, floor := sums.Latest.Sample(tally.Query{At: tally.Final, Stride: d.Stride}, d.Limit)
-		reply.Latest = &Sample{Floor: floor}
+	if request.Latest != nil {
+		reply.Latest = &Sample{}
+	}
+	if d := request.Latest; d != nil && sums.Unmatched.Reports > 0 {
+		var drawn []tally.Drawn
+		drawn, reply.Latest.Floor = sums.Latest(d.Stride, d.Limit)
 		for _, vote := range drawn {
 			reply.Latest.Votes = append(reply.Latest.Votes, *vote.Vote)
 		}

@@ -42,7 +42,10 @@ func exchanges() []exchange {
 		Members: []tally.ByKind{{{Kind: 0, Reports: 9}, {Kind: 4, Reports: 210}}, nil, {{Kind: 2, Reports: 1}}}, Totals: tally.ByKind{{Kind: 0, Reports: 50}, {Kind: 4, Reports: 250}},
 		Guards: map[guard.Key]uint64{5: 40, 7: 2, 9: 1, 1 << 20: 30, 1 << 31: 17, 1<<31 + 1<<14: 90, 3 << 30: 18},
 	}
-	sums.Latest = tally.Window{Cuts: ranking.Cuts{Cut: 31}, Votes: []tally.Vote{{Seq: 31, Reporter: 8, Features: features}}}
+	sums.Unmatched = tally.Load{Reports: 1, Mass: 2}
+	sums.Latest = func(uint64, int) ([]tally.Drawn, uint64) {
+		return []tally.Drawn{{Vote: &tally.Vote{Seq: 31, Reporter: 8, Features: features}}}, 1
+	}
 	request := &bounds.Request{
 		Push: &bounds.Push{Events: 1 << 20, Names: 1 << 17, Windows: 1 << 17, Local: 1 << 23}, Events: []int{2, 70}, Buckets: []guard.Bucket{0, 3, guard.Key(1 << 31).Bucket()},
 		Latest: &bounds.Draw{Stride: 1, Limit: 5},

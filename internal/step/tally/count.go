@@ -74,8 +74,8 @@ type Sums struct {
 	Totals ByKind
 	// All is every vote, and Unmatched those that a sample of the guards draws from.
 	All, Unmatched Load
-	// Latest holds those of the unmatched votes that came after the learning cut.
-	Latest Window
+	// Latest is Window.Latest, of the window and the scheme that were counted.
+	Latest func(stride uint64, limit int) (drawn []Drawn, floor uint64)
 }
 
 // Count sums the window under a scheme. Under each key a reporter counts once,
@@ -107,16 +107,12 @@ func (w *Window) CountOn(s *Scheme, sums *Sums, through uint64) {
 	sums.Latest = w.Latest(s)
 }
 
-// Latest returns the part of the window that counts under guards, and came after the learning cut.
-func (w *Window) Latest(s *Scheme) Window {
-	latest := Window{Site: w.Site, Cuts: w.Cuts}
-	for vote := range w.newest(Final, w.Cuts.LearnCut, everyVote) {
-		if s.Guards(&vote.Features, w.Site) {
-			latest.Votes = append(latest.Votes, *vote)
-		}
+// Latest returns a function that samples the votes that came after the learning cut and
+// count under the scheme's guards.
+func (w *Window) Latest(s *Scheme) func(stride uint64, limit int) (drawn []Drawn, floor uint64) {
+	return func(stride uint64, limit int) ([]Drawn, uint64) {
+		return w.Sample(Query{At: Final, Stride: stride, Unmatched: s, after: w.Cuts.LearnCut}, limit)
 	}
-	slices.Reverse(latest.Votes)
-	return latest
 }
 
 // count adds the ballots of some reporters to sums, times one or minus one.

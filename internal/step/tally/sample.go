@@ -2,6 +2,8 @@ package tally
 
 import (
 	"cmp"
+	"iter"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,6 +25,9 @@ type Query struct {
 	// Guards, if set, limits it further to votes under these guards of
 	// Unmatched, each with its own stride.
 	Guards map[guard.Key]uint64
+
+	// after leaves out the votes up to it.
+	after uint64
 }
 
 // Drawn is a vote in a sample.
@@ -45,12 +50,17 @@ const maxRepeats = 3
 // it lengthens every stride to at least the returned floor, so that they fit.
 func (w *Window) Sample(q Query, limit int) (drawn []Drawn, floor uint64) {
 	for floor = 1; ; {
-		drawn = w.SampleFrom(q, floor)
-		if len(drawn) <= limit {
+		size, lightest := 0, uint64(math.MaxUint64)
+		for d := range w.draw(q, floor) {
+			if size, lightest = size+1, min(lightest, d.Weight); size <= limit {
+				drawn = append(drawn, d)
+			}
+		}
+		if size <= limit {
+			slices.Reverse(drawn)
 			return drawn, floor
 		}
-		floor = slices.MinFunc(drawn, func(a, b Drawn) int { return cmp.Compare(a.Weight, b.Weight) }).Weight
-		floor = max(floor+floor/8+1, floor*uint64(len(drawn))/uint64(max(limit, 1)))
+		drawn, floor = nil, max(lightest+lightest/8+1, lightest*uint64(size)/uint64(max(limit, 1)))
 	}
 }
 
@@ -58,37 +68,44 @@ func (w *Window) Sample(q Query, limit int) (drawn []Drawn, floor uint64) {
 // any part of the window's votes that holds the whole result, it gives that
 // same result, so a hub can cache votes and need not be sent one twice.
 func (w *Window) SampleFrom(q Query, floor uint64) []Drawn {
-	var drawn []Drawn
-	var keys []guard.Key
-	repeats := map[uint32]int{}
-	for vote, value := range w.Newest(q.At) {
-		stride := q.Stride
-		if q.Guards != nil {
-			keys = q.Unmatched.divided.Keys(keys[:0], &vote.Features)
-			if stride = shortest(q.Guards, keys); stride == 0 {
-				continue
-			}
-		}
-		stride = max(stride, floor)
-		if stride > 1 && vote.Stance != feature.Happening {
-			continue
-		}
-		lot := vote.lot()
-		if stride > value && uint64(lot) >= value<<32/stride {
-			continue
-		}
-		if q.Unmatched != nil && !q.Unmatched.Guards(&vote.Features, w.Site) {
-			continue
-		}
-		if stride > 1 {
-			if repeats[lot]++; repeats[lot] > maxRepeats {
-				continue
-			}
-		}
-		drawn = append(drawn, Drawn{vote, value, max(value, stride)})
-	}
+	drawn := slices.Collect(w.draw(q, floor))
 	slices.Reverse(drawn)
 	return drawn
+}
+
+// draw yields a sample, newest first.
+func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
+	return func(yield func(Drawn) bool) {
+		var keys []guard.Key
+		repeats := map[uint32]int{}
+		for vote, value := range w.newest(q.At, q.after, everyVote) {
+			stride := q.Stride
+			if q.Guards != nil {
+				keys = q.Unmatched.divided.Keys(keys[:0], &vote.Features)
+				if stride = shortest(q.Guards, keys); stride == 0 {
+					continue
+				}
+			}
+			if stride = max(stride, floor); stride > 1 && vote.Stance != feature.Happening {
+				continue
+			}
+			lot := vote.lot()
+			if stride > value && uint64(lot) >= value<<32/stride {
+				continue
+			}
+			if q.Unmatched != nil && !q.Unmatched.Guards(&vote.Features, w.Site) {
+				continue
+			}
+			if stride > 1 {
+				if repeats[lot]++; repeats[lot] > maxRepeats {
+					continue
+				}
+			}
+			if !yield(Drawn{vote, value, max(value, stride)}) {
+				return
+			}
+		}
+	}
 }
 
 // shortest returns the shortest stride of any of the keys, or 0 if none has one.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 	"pgregory.net/rapid"
 
 	"crest/internal/model/ranking"
@@ -22,6 +23,8 @@ var reader = NewReader(rules.Default())
 func spot(n int) report.Report {
 	return report.Report{Text: fmt.Sprintf("fire at Pier %d", n+1), Location: &report.Location{Lat: 29.1234 + float64(n)/10, Lon: -89.1234}}
 }
+
+var butLatest = cmpopts.IgnoreFields(Sums{}, "Latest")
 
 // closing is the ruling that closed the second event.
 const closing = 7
@@ -100,7 +103,7 @@ func TestCountFollowsTheContract(t *testing.T) {
 			key      guard.Key
 			reporter uint64
 		}
-		want := &Sums{Events: make([]Sum, 2), Members: make([]ByKind, 2), Guards: map[guard.Key]uint64{}, All: w.Load(Final), Latest: Window{Cuts: w.Cuts}}
+		want := &Sums{Events: make([]Sum, 2), Members: make([]ByKind, 2), Guards: map[guard.Key]uint64{}, All: w.Load(Final)}
 		statements := map[pair][]Vote{}
 		for _, vote := range standing(w) {
 			if vote.Stance == feature.Happening {
@@ -116,6 +119,7 @@ func TestCountFollowsTheContract(t *testing.T) {
 			}
 		}
 		var members []uint64
+		var latest []Drawn
 		for p, votes := range statements {
 			newest := votes[len(votes)-1]
 			closed := func(v Vote) bool {
@@ -137,10 +141,12 @@ func TestCountFollowsTheContract(t *testing.T) {
 		}
 		for _, d := range w.SampleFrom(Query{At: Final, Stride: 1, Unmatched: scheme}, 1) {
 			if want.Unmatched.Add(Load{1, d.Value}); d.Seq > w.Cuts.LearnCut {
-				want.Latest.Votes = append(want.Latest.Votes, *d.Vote)
+				latest = append(latest, d)
 			}
 		}
-		if diff := cmp.Diff(want, w.Count(scheme)); diff != "" {
+		sums := w.Count(scheme)
+		drawn, _ := sums.Latest(1, len(w.Votes))
+		if diff := cmp.Diff(want, sums, butLatest) + cmp.Diff(latest, drawn); diff != "" {
 			t.Fatal(diff)
 		}
 		var got []uint64
@@ -177,7 +183,7 @@ func TestCountingOnEqualsCountingAfresh(t *testing.T) {
 		earlier.Cuts.Cut = rapid.Uint64Range(w.Cuts.LearnCut, w.Cuts.Cut).Draw(t, "through")
 		sums := earlier.Count(scheme)
 		w.CountOn(scheme, sums, earlier.Cuts.Cut)
-		if diff := cmp.Diff(w.Count(scheme), sums); diff != "" {
+		if diff := cmp.Diff(w.Count(scheme), sums, butLatest); diff != "" {
 			t.Fatal(diff)
 		}
 	})
@@ -242,7 +248,7 @@ func TestAPackedWindowCountsAlike(t *testing.T) {
 		sums := earlier.Count(scheme)
 		packed.CountOn(scheme, sums, w.Cuts.LearnCut)
 		q := Query{At: Early, Stride: 2}
-		if diff := cmp.Diff(w.Count(scheme), sums) + cmp.Diff(w.Members(scheme), packed.Members(scheme)) + cmp.Diff(w.SampleFrom(q, 1), packed.SampleFrom(q, 1)); diff != "" {
+		if diff := cmp.Diff(w.Count(scheme), sums, butLatest) + cmp.Diff(w.Members(scheme), packed.Members(scheme)) + cmp.Diff(w.SampleFrom(q, 1), packed.SampleFrom(q, 1)); diff != "" {
 			t.Fatal(diff)
 		}
 	})
