@@ -2,7 +2,10 @@
 package votes
 
 import (
+	"os"
+	"runtime/debug"
 	"slices"
+	"sync"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/ranking"
@@ -22,10 +25,10 @@ type Cache struct {
 	from, to uint64
 }
 
-// A long window is packed, blockVotes at a time, but for about its newest looseVotes.
+// A window of more than looseVotes is packed, blockVotes at a time.
 const (
-	blockVotes = 1 << 14
-	looseVotes = 3 * blockVotes
+	blockVotes = 1 << 12
+	looseVotes = 1 << 16
 )
 
 // New returns an empty cache of a producer's store.
@@ -63,10 +66,25 @@ func (c *Cache) readBackTo(start uint64) error {
 	return nil
 }
 
-func (c *Cache) pack() {
-	for len(c.votes) > looseVotes+blockVotes {
-		c.older, c.votes = append(c.older, c.reader.Pack(c.votes[:blockVotes], c.reader.Rules.Site(c.producer))), c.votes[blockVotes:]
+// collectSooner keeps the garbage collector from doubling the heap that blocks take. They hold
+// no pointers, so it costs little. An operator's own GOGC stands.
+var collectSooner = sync.OnceFunc(func() {
+	const percent = 30
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(percent)
 	}
+})
+
+// pack leaves the newest votes loose, since every cut counts them.
+func (c *Cache) pack() {
+	if len(c.votes) <= looseVotes && len(c.older) == 0 || len(c.votes) < 2*blockVotes {
+		return
+	}
+	collectSooner()
+	for ; len(c.votes) >= 2*blockVotes; c.votes = c.votes[blockVotes:] {
+		c.older = append(c.older, c.reader.Pack(c.votes[:blockVotes], c.reader.Rules.Site(c.producer)))
+	}
+	c.votes = append(make([]tally.Vote, 0, 2*blockVotes), c.votes...)
 }
 
 func (c *Cache) readThrough(stop uint64) error {

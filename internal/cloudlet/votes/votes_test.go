@@ -33,7 +33,7 @@ func TestAnyWindowHasItsOwnVotesAndFewAreLoose(t *testing.T) {
 	for range 12 {
 		start, stop := random.Uint64N(reports*3/4), reports-random.Uint64N(reports/4)
 		window, err := cache.Window(reader, ranking.Cuts{Cut: stop, Earlier: []uint64{start}}, tally.Final)
-		if err != nil || len(window.Votes) > looseVotes+blockVotes {
+		if err != nil || len(window.Votes) > looseVotes {
 			t.Fatalf("%d votes are loose: %v", len(cache.votes), err)
 		}
 		next := stop
