@@ -72,6 +72,9 @@ func (r *Reader) Err() error {
 	return nil
 }
 
+// More reports whether any bytes are left.
+func (r *Reader) More() bool { return len(r.rest) > 0 }
+
 // End is Err, and also fails if input is left over.
 func (r *Reader) End() error {
 	if len(r.rest) > 0 {

@@ -126,7 +126,8 @@ func (a *Album) texts(q photo.Question, members []uint64) []photo.Report {
 }
 
 func forHub(saved store.Saved) photo.Report {
-	saved.Report.ID = "" // it serves only the sender's retries
+	saved.Report.ID = ""                                   // it serves only the sender's retries
+	saved.Report.CorrectsID, saved.Report.Contact = "", "" // samples are shown to viewers
 	return photo.Report{Seq: saved.Seq, Received: saved.Received, Content: saved.Report}
 }
 

@@ -188,7 +188,6 @@ func TestRefusalsSayWhyAndSaveNothing(t *testing.T) {
 		{path: "/v1/report", body: "{}", status: 404, says: "/v1/reports"},
 		{status: 400, says: "empty"},
 		{body: "text=help", status: 400, says: "not valid JSON"},
-		{body: `{"text": "x", "location": {"lat": 91, "lon": 0}}`, status: 400, says: "not on earth"},
 		{body: `{"text": "` + strings.Repeat("x", report.MaxTextBytes+1) + `"}`, status: 413, says: "text is too large"},
 		{body: strings.Repeat(" ", 8<<20), status: 413, says: "larger than"},
 		{kind: "multipart/form-data", body: whole, status: 400, says: "malformed"},

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -13,11 +12,11 @@ import (
 
 	"crest/internal/base/wire"
 	"crest/internal/cloudlet/clock"
-	"crest/internal/model/report"
 )
 
-// formatVersion covers the tables below and the folder's layout.
-const formatVersion = 2
+// formatVersion covers the tables below and the folder's layout. Format 2 differs
+// only in that no content has a second part, so it is read as it is.
+const formatVersion, oldestFormat = 3, 2
 
 // A table's every value ends in the CRC-32C of its key and the rest of the value.
 type table string
@@ -113,9 +112,9 @@ func decodeState(payload []byte) (state, error) {
 	var s state
 	// A field of another version's type does not stop Version from being read.
 	err := json.Unmarshal(payload, &s)
-	if s.Version != 0 && s.Version != formatVersion {
-		return state{}, fmt.Errorf("the log has format %d, and this crest reads only format %d; run the crest that wrote it",
-			s.Version, formatVersion)
+	if s.Version != 0 && (s.Version < oldestFormat || s.Version > formatVersion) {
+		return state{}, fmt.Errorf("the log has format %d, and this crest reads only formats %d to %d; run the crest that wrote it",
+			s.Version, oldestFormat, formatVersion)
 	}
 	if err != nil {
 		return state{}, fmt.Errorf("its state is unreadable: %w", ErrCorrupt)
@@ -169,58 +168,4 @@ func decodeRecord(seq uint64, payload []byte) (record, error) {
 
 func corruptReport(seq uint64) error {
 	return fmt.Errorf("report %d is missing or fails its checksum: %w", seq, ErrCorrupt)
-}
-
-// Digest is a photo's SHA-256.
-type Digest [sha256.Size]byte
-
-// encodeContent gives equal bytes exactly for equal reports with equal photos.
-func encodeContent(r *report.Report, photos []Digest) []byte {
-	w := make(wire.Writer, 0, len(r.Text)+128)
-	w.Text(r.ID)
-	w.Text(r.Reporter)
-	w.Text(r.Time)
-	w.Text(r.Text)
-	w.Len(len(r.Tags))
-	for _, tag := range r.Tags {
-		w.Text(tag)
-	}
-	w.Bool(r.Location != nil)
-	if l := r.Location; l != nil {
-		w.Fixed64(math.Float64bits(l.Lat))
-		w.Fixed64(math.Float64bits(l.Lon))
-		w.Fixed64(math.Float64bits(l.AccuracyM))
-	}
-	w.Len(len(photos))
-	for _, p := range photos {
-		w.Bytes(p[:])
-	}
-	return w
-}
-
-func decodeContent(content []byte) (r report.Report, photos []Digest, err error) {
-	in := wire.NewReader(content)
-	r = report.Report{ID: in.Text(), Reporter: in.Text(), Time: in.Text(), Text: in.Text()}
-	if n := in.Len(); n > 0 {
-		r.Tags = make([]string, n)
-		for i := range r.Tags {
-			r.Tags[i] = in.Text()
-		}
-	}
-	if in.Bool() {
-		float := func() float64 { return math.Float64frombits(in.Fixed64()) }
-		r.Location = &report.Location{Lat: float(), Lon: float(), AccuracyM: float()}
-	}
-	photos = make([]Digest, in.Len())
-	for i := range photos {
-		copy(photos[i][:], in.Bytes())
-	}
-	return r, photos, in.End()
-}
-
-// withIDSuffix returns content whose id has a suffix, and still fits its limit.
-func withIDSuffix(content []byte, suffix uint64) []byte {
-	r, photos, _ := decodeContent(content) // It has passed its checksum.
-	r.ID = fmt.Sprintf("%.100s~%016x", r.ID, suffix)
-	return encodeContent(&r, photos)
 }

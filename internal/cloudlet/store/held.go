@@ -11,12 +11,16 @@ import (
 
 // heldEntry keeps a report that has no seq, under a key that its retries share.
 // One without an id gets one from unique, so that it enters the log once even if
-// a merge is repeated.
+// a merge is repeated. Corrections sort last, to follow what they correct.
 func heldEntry(content []byte, unique uint64) entry {
-	if pendingOf(content).key == (retryKey{}) {
+	p := pendingOf(content)
+	if p.key == (retryKey{}) {
 		content = withIDSuffix(content, unique)
 	}
 	sum := sha256.Sum256(content)
+	if p.corrects != (retryKey{}) {
+		sum[0], sum[1] = 0xFF, 0xFF
+	}
 	return newEntry(waitingTable, sum[:16], bytes.Clone(content))
 }
 
@@ -87,7 +91,7 @@ func (s *Store) admit(held []entry) error {
 		content, _ := verify(e.key, e.value)
 		reports[i], changes[i] = pendingOf(content), entry{e.table, e.key, nil}
 	}
-	fresh, _ := s.number(reports)
+	fresh, _ := s.number(originalsFirst(reports))
 	for _, p := range reports {
 		if errors.Is(p.result.Err, ErrConflict) {
 			changes = append(changes, heldEntry(p.alias().content, 0))
@@ -100,4 +104,25 @@ func (s *Store) admit(held []entry) error {
 	}
 	slog.Info("held reports are in the log now", "reports", len(fresh), "saved", s.Head())
 	return nil
+}
+
+// originalsFirst puts each correction after the report that it corrects.
+func originalsFirst(reports []pending) (ordered []pending) {
+	unplaced := map[retryKey][]pending{}
+	for _, p := range reports {
+		unplaced[p.key] = append(unplaced[p.key], p)
+	}
+	var place func(retryKey)
+	place = func(key retryKey) {
+		alike := unplaced[key]
+		delete(unplaced, key)
+		for _, p := range alike {
+			place(p.corrects)
+			ordered = append(ordered, p)
+		}
+	}
+	for _, p := range reports {
+		place(p.key)
+	}
+	return ordered
 }

@@ -166,6 +166,12 @@ func (s *Store) Photo(seq uint64, n int) ([]byte, error) {
 	return data, nil
 }
 
+// Digests lists a report's photos.
+func (s *Store) Digests(seq uint64) ([]Digest, error) {
+	r, err := s.record(seq)
+	return r.photos(), err
+}
+
 func (r record) photos() []Digest {
 	_, photos, _ := decodeContent(r.content) // A void has none.
 	return photos

@@ -15,12 +15,14 @@ import (
 type Submission struct {
 	Report *report.Report
 	Photos []*Upload
+	// Kept are photos of a saved report, which come first in this one.
+	Kept []Digest
 }
 
 func (sub Submission) encode() []byte {
-	digests := make([]Digest, len(sub.Photos))
-	for i, u := range sub.Photos {
-		digests[i] = u.digest
+	digests := slices.Clone(sub.Kept)
+	for _, u := range sub.Photos {
+		digests = append(digests, u.digest)
 	}
 	return encodeContent(sub.Report, digests)
 }
@@ -71,7 +73,7 @@ func (s *Store) saveHere(ctx context.Context, submissions []Submission) []Result
 	req := &request{done: make(chan struct{})}
 	results := make([]Result, len(submissions))
 	for i, sub := range submissions {
-		p := pending{retryKeyOf(sub.Report), sub.encode(), &results[i]}
+		p := newPending(sub.Report, sub.encode(), &results[i])
 		if len(sub.Photos) > 0 {
 			// Looking first keeps a retry or a conflict from writing photos.
 			if s.term.Load().mode == Numbering {
@@ -98,15 +100,20 @@ func (s *Store) saveHere(ctx context.Context, submissions []Submission) []Result
 
 // pending is an encoded report on its way to the log.
 type pending struct {
-	key     retryKey
-	content []byte
-	result  *Result
+	// corrects is the key of the report that this one replaces, or zero.
+	key, corrects retryKey
+	content       []byte
+	result        *Result
+}
+
+func newPending(r *report.Report, content []byte, result *Result) pending {
+	return pending{retryKeyOf(r), retryKeyOf(&report.Report{ID: r.CorrectsID, Reporter: r.Reporter}), content, result}
 }
 
 // pendingOf takes content that has passed its checksum.
 func pendingOf(content []byte) pending {
-	key, _ := record{content: content}.key()
-	return pending{key, content, new(Result)}
+	r, _, _ := decodeContent(content)
+	return newPending(&r, content, new(Result))
 }
 
 // alias returns p as it is saved if it was acknowledged before its id was found
@@ -154,7 +161,7 @@ func (s *Store) findByKey(p pending) Result {
 }
 
 func (p pending) repeatOf(seq uint64, content []byte) Result {
-	if !bytes.Equal(p.content, content) {
+	if !bytes.Equal(p.content, content) && !bytes.Equal(asSent(p.content), asSent(content)) {
 		return Result{Err: ErrConflict}
 	}
 	return Result{Seq: seq, Repeated: true}

@@ -136,6 +136,9 @@ func (s *Store) number(reports []pending) (fresh, dependent []pending) {
 			*p.result = p.repeatOf(original.result.Seq, original.content)
 			dependent = append(dependent, p)
 		} else if *p.result = s.findOriginal(p); *p.result == (Result{}) {
+			if p.result.Err = s.link(&p, originals); p.result.Err != nil {
+				continue
+			}
 			fresh = append(fresh, p)
 			p.result.Seq = head + uint64(len(fresh))
 			if p.key != (retryKey{}) {
@@ -144,6 +147,22 @@ func (s *Store) number(reports []pending) (fresh, dependent []pending) {
 		}
 	}
 	return fresh, dependent
+}
+
+// link gives a correction the seq that the report it names by id has in this log,
+// or none. The report may be among originals, which await the same commit.
+func (s *Store) link(p *pending, originals map[retryKey]pending) (err error) {
+	if p.corrects == (retryKey{}) {
+		return nil
+	}
+	r, photos, _ := decodeContent(p.content) // It was encoded here, or has passed its checksum.
+	if original, ok := originals[p.corrects]; ok {
+		r.Corrects = original.result.Seq
+	} else if r.Corrects, err = s.retries.find(s.disk, p.corrects); err != nil {
+		return s.notice(err)
+	}
+	p.content = encodeContent(&r, photos)
+	return nil
 }
 
 // append commits new reports, along with any other entries.
@@ -184,6 +203,7 @@ func (s *state) grow(records []record) []entry {
 // commit makes next and the entries durable, and then visible.
 func (s *Store) commit(next state, entries ...entry) error {
 	if s.role != copied {
+		next.Version = formatVersion
 		next.Commit++
 		next.Counted = max(next.Counted, s.counted.Load())
 	}

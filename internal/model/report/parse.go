@@ -20,7 +20,11 @@ func Parse(data []byte) (Report, error) {
 		return Report{}, nil
 	}
 	var in struct {
-		ID, Reporter, Time, Text, Tags, Location json.RawMessage
+		ID, Reporter, Time, Text, Tags, Location, Place, Landmark, Here json.RawMessage
+		Danger, Contact, Corrects, Withdraws                            json.RawMessage
+
+		PhotoLocation json.RawMessage `json:"photo_location"`
+		CorrectsID    json.RawMessage `json:"corrects_id"`
 	}
 	if err := json.Unmarshal(data, &in); err != nil {
 		cause := "it is not an object"
@@ -35,7 +39,16 @@ func Parse(data []byte) (Report, error) {
 	f.read(in.Reporter, &r.Reporter, "reporter", "a string")
 	f.read(in.Text, &r.Text, "text", "a string")
 	f.read(in.Tags, &r.Tags, "tags", "a list of strings")
-	r.Location = f.location(in.Location)
+	r.Location = f.location(in.Location, "location")
+	f.read(in.Place, &r.Place, "place", "a string")
+	f.read(in.Landmark, &r.Landmark, "landmark", `an object like {"name": "Mill Bridge", "lat": 29.31, "lon": -89.92}`)
+	f.read(in.Here, &r.Here, "here", "true")
+	r.PhotoLocation = f.location(in.PhotoLocation, "photo_location")
+	f.read(in.Danger, &r.Danger, "danger", "true")
+	f.read(in.Contact, &r.Contact, "contact", "a string")
+	f.read(in.Corrects, &r.Corrects, "corrects", "the seq of a receipt")
+	f.read(in.CorrectsID, &r.CorrectsID, "corrects_id", "a string")
+	f.read(in.Withdraws, &r.Withdraws, "withdraws", "true")
 	if !empty(in.Time) && json.Unmarshal(in.Time, &r.Time) != nil {
 		r.Time = string(bytes.ToValidUTF8(in.Time, nil))
 	}
@@ -52,16 +65,19 @@ func (f *fields) read(raw json.RawMessage, into any, name, want string) {
 	}
 }
 
-func (f *fields) location(raw json.RawMessage) *Location {
+func (f *fields) location(raw json.RawMessage, name string) *Location {
+	if empty(raw) {
+		return nil
+	}
 	var in struct {
 		Lat, Lon  json.RawMessage
 		AccuracyM json.RawMessage `json:"accuracy_m"`
 	}
 	var l Location
-	f.read(raw, &in, "location", `an object like {"lat": 29.31, "lon": -89.92}`)
-	f.read(in.Lat, &l.Lat, "location.lat", "a number of degrees")
-	f.read(in.Lon, &l.Lon, "location.lon", "a number of degrees")
-	f.read(in.AccuracyM, &l.AccuracyM, "location.accuracy_m", "a number of metres")
+	f.read(raw, &in, name, `an object like {"lat": 29.31, "lon": -89.92}`)
+	f.read(in.Lat, &l.Lat, name+".lat", "a number of degrees")
+	f.read(in.Lon, &l.Lon, name+".lon", "a number of degrees")
+	f.read(in.AccuracyM, &l.AccuracyM, name+".accuracy_m", "a number of metres")
 	if empty(in.Lat) || empty(in.Lon) {
 		return nil
 	}

@@ -8,13 +8,44 @@ type Report struct {
 	// Reporter names the sending device. A report without one is its own reporter.
 	Reporter string `json:"reporter,omitempty"`
 	// Time is the phone's claim. It never decides the epoch.
-	Time     string    `json:"time,omitempty"`
-	Text     string    `json:"text,omitempty"`
-	Tags     []string  `json:"tags,omitempty"`
+	Time string   `json:"time,omitempty"`
+	Text string   `json:"text,omitempty"`
+	Tags []string `json:"tags,omitempty"`
+
+	// Location is the phone's pin as it was sent, even if that is not on earth.
 	Location *Location `json:"location,omitempty"`
+	// Place is where the event is, as typed: an address, a name, or a position in any notation.
+	Place string `json:"place,omitempty"`
+	// Landmark says only that the event is near it.
+	Landmark *Landmark `json:"landmark,omitempty"`
+	// Here means that the event is at the cloudlet itself.
+	Here bool `json:"here,omitempty"`
+	// PhotoLocation is where the first photo that says so was taken.
+	PhotoLocation *Location `json:"photo_location,omitempty"`
+
+	// Danger is the sender's own word that a life is in danger now.
+	Danger bool `json:"danger,omitempty"`
+	// Contact is how responders can reach the sender. It must never reach a viewer.
+	Contact string `json:"contact,omitempty"`
+
 	// Corrects, unless zero, is the seq that this cloudlet gave an earlier report of
 	// the same reporter. This report replaces it.
 	Corrects uint64 `json:"corrects,omitempty"`
+	// CorrectsID is that report's ID. It holds in any log, so a cloudlet sets
+	// Corrects by it.
+	CorrectsID string `json:"corrects_id,omitempty"`
+	// Withdraws means that this correction takes that report back, and says nothing itself.
+	Withdraws bool `json:"withdraws,omitempty"`
+}
+
+// IsCorrection reports whether r names an earlier report.
+func (r *Report) IsCorrection() bool { return r.Corrects != 0 || r.CorrectsID != "" }
+
+// Landmark is a known place, in degrees.
+type Landmark struct {
+	Name string  `json:"name,omitempty"`
+	Lat  float64 `json:"lat"`
+	Lon  float64 `json:"lon"`
 }
 
 // Location is a pin in degrees. Zero in both Lat and Lon means no pin, and a

@@ -3,7 +3,6 @@ package report
 import (
 	"encoding/json"
 	"errors"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -14,17 +13,21 @@ import (
 var accepted = map[string]Report{
 	``:     {},
 	`null`: {},
-	"\uFEFF" + `{"text": "Peñón", "extra": [1]}`:                               {Text: "Peñón"},
-	`{"id": null, "reporter": "", "time": {}, "tags": "", "location": ""}`:     {},
-	`{"tags": [null, "", " ", "gas"], "location": {}}`:                         {Tags: []string{"gas"}},
-	`{"location": {"lat": null, "lon": null, "accuracy_m": null}}`:             {},
-	`{"location": {"lat": 29.31}}`:                                             {},
-	`{"location": {"lat": 0, "lon": 0, "accuracy_m": 5}}`:                      {},
-	`{"location": {"lat": 0, "lon": -78.5, "accuracy_m": -1}}`:                 {Location: &Location{Lon: -78.5}},
-	`{"location": {"lat": 29.31, "lon": -89.92, "accuracy_m": 30}, "id": "a"}`: {ID: "a", Location: &Location{29.31, -89.92, 30}},
-	`{"time": "yesterday"}`:                                                    {Time: "yesterday"},
-	`{"time": 1799143380}`:                                                     {Time: "1799143380"},
-	`{"time": "` + strings.Repeat("9", 1000) + `"}`:                            {},
+	"\uFEFF" + `{"text": "Peñón", "extra": [1]}`:                                    {Text: "Peñón"},
+	`{"id": null, "reporter": "", "time": {}, "tags": "", "location": ""}`:          {},
+	`{"tags": [null, "", " ", "gas"], "location": {}}`:                              {Tags: []string{"gas"}},
+	`{"location": {"lat": null, "lon": null, "accuracy_m": null}}`:                  {},
+	`{"location": {"lat": 29.31}}`:                                                  {},
+	`{"location": {"lat": 0, "lon": 0, "accuracy_m": 5}}`:                           {},
+	`{"location": {"lat": 0, "lon": -78.5, "accuracy_m": -1}}`:                      {Location: &Location{Lon: -78.5}},
+	`{"location": {"lat": 29.31, "lon": -89.92, "accuracy_m": 30}, "id": "a"}`:      {ID: "a", Location: &Location{29.31, -89.92, 30}},
+	`{"location": {"lat": -95.4, "lon": 29.7}, "landmark": {"name": "Mill"}}`:       {Location: &Location{Lat: -95.4, Lon: 29.7}},
+	`{"place": "Elm", "here": true, "landmark": {"name": "M", "lat": 1, "lon": 2}}`: {Place: "Elm", Here: true, Landmark: &Landmark{"M", 1, 2}},
+	`{"danger": true, "contact": "Ana", "photo_location": {"lat": 1, "lon": 2}}`:    {Danger: true, Contact: "Ana", PhotoLocation: &Location{Lat: 1, Lon: 2}},
+	`{"reporter": "a", "corrects": 4, "corrects_id": "x", "withdraws": true}`:       {Reporter: "a", Corrects: 4, CorrectsID: "x", Withdraws: true},
+	`{"time": "yesterday"}`:                         {Time: "yesterday"},
+	`{"time": 1799143380}`:                          {Time: "1799143380"},
+	`{"time": "` + strings.Repeat("9", 1000) + `"}`: {},
 }
 
 func TestParseTakesWhatPhonesSend(t *testing.T) {
@@ -69,11 +72,11 @@ func TestLimitsAreExact(t *testing.T) {
 	}
 }
 
-func TestAReportNeedsContentAndAPlaceOnEarth(t *testing.T) {
+func TestAReportNeedsContentAndACorrectionItsOriginal(t *testing.T) {
 	for _, r := range []Report{
 		{ID: "a", Text: " \n", Tags: []string{""}, Location: &Location{Lat: 1, Lon: 1}},
-		{Text: "x", Location: &Location{Lon: 181}},
-		{Text: "x", Location: &Location{Lat: math.NaN()}},
+		{Text: "x", Corrects: 4},
+		{Reporter: "a", Withdraws: true},
 	} {
 		if err := r.Validate(0); err == nil || errors.Is(err, ErrTooLarge) {
 			t.Errorf("%+v: %v", r, err)

@@ -14,6 +14,7 @@ import (
 const (
 	MaxJSONBytes  = 256 << 10
 	MaxTextBytes  = 32 << 10
+	MaxLineBytes  = 4 << 10 // for Place, Contact and a landmark's name
 	MaxTags       = 100
 	MaxTagBytes   = 256
 	MaxIDBytes    = 512 // for ID, and for Reporter
@@ -27,8 +28,9 @@ const (
 var ErrTooLarge = errors.New("too large")
 
 // Normalize removes what says nothing, so that absent, null and empty fields
-// all mean the same: blank tags, a pin at 0,0 and an impossible accuracy. A Time
-// too long to be one is dropped, since a bad claim must not lose the report.
+// all mean the same: blank tags, a pin at 0,0, a landmark without a position and an
+// impossible accuracy. A Time too long to be one is dropped, since a bad claim
+// must not lose the report.
 func (r *Report) Normalize() {
 	if r.Tags = slices.DeleteFunc(r.Tags, blank); len(r.Tags) == 0 {
 		r.Tags = nil
@@ -36,18 +38,30 @@ func (r *Report) Normalize() {
 	if len(r.Time) > maxTimeBytes {
 		r.Time = ""
 	}
-	switch l := r.Location; {
-	case l == nil:
-	case l.Lat == 0 && l.Lon == 0:
-		r.Location = nil
-	case l.AccuracyM < 0 || math.IsNaN(l.AccuracyM) || math.IsInf(l.AccuracyM, 0):
-		l.AccuracyM = 0
+	r.Location, r.PhotoLocation = r.Location.normal(), r.PhotoLocation.normal()
+	if l := r.Landmark; l != nil && (l.Lat == 0 && l.Lon == 0 || !geo.OnEarth(l.Lat, l.Lon)) {
+		r.Landmark = nil
 	}
 }
 
+func (l *Location) normal() *Location {
+	if l == nil || l.Lat == 0 && l.Lon == 0 || !finite(l.Lat) || !finite(l.Lon) {
+		return nil
+	}
+	if l.AccuracyM < 0 || !finite(l.AccuracyM) {
+		l.AccuracyM = 0
+	}
+	return l
+}
+
+func finite(x float64) bool { return !math.IsNaN(x) && !math.IsInf(x, 0) }
+
 // Validate says why a cloudlet would refuse r with that many photos, if it would.
 func (r *Report) Validate(photos int) error {
-	longestTag := 0
+	longestTag, landmark := 0, ""
+	if r.Landmark != nil {
+		landmark = r.Landmark.Name
+	}
 	for _, tag := range r.Tags {
 		longestTag = max(longestTag, len(tag))
 	}
@@ -58,6 +72,10 @@ func (r *Report) Validate(photos int) error {
 		{"text", "bytes", len(r.Text), MaxTextBytes},
 		{"id", "bytes", len(r.ID), MaxIDBytes},
 		{"reporter", "bytes", len(r.Reporter), MaxIDBytes},
+		{"corrects_id", "bytes", len(r.CorrectsID), MaxIDBytes},
+		{"place", "bytes", len(r.Place), MaxLineBytes},
+		{"contact", "bytes", len(r.Contact), MaxLineBytes},
+		{"the landmark's name", "bytes", len(landmark), MaxLineBytes},
 		{"a tag", "bytes", longestTag, MaxTagBytes},
 		{"the report", "tags", len(r.Tags), MaxTags},
 		{"the report", "photos", photos, MaxPhotos},
@@ -66,19 +84,20 @@ func (r *Report) Validate(photos int) error {
 			return fmt.Errorf("%s is %w with %d %s; send at most %d", limit.what, ErrTooLarge, limit.size, limit.unit, limit.max)
 		}
 	}
-	if l := r.Location; l != nil && !geo.OnEarth(l.Lat, l.Lon) {
-		return fmt.Errorf("location %g, %g is not on earth; give lat from -90 to 90 and lon from -180 to 180, or leave it out",
-			l.Lat, l.Lon)
-	}
-	if photos == 0 && r.Empty() {
+	switch {
+	case r.IsCorrection() && r.Reporter == "":
+		return errors.New("a correction needs the reporter of the report that it corrects")
+	case r.Withdraws && !r.IsCorrection():
+		return errors.New("withdraws needs the report to take back; give its seq as corrects, or its id as corrects_id")
+	case photos == 0 && r.Empty():
 		return errors.New("the report is empty; give it text, a tag or a photo")
 	}
 	return nil
 }
 
-// Empty reports whether r has neither text nor a tag.
+// Empty reports whether r has nothing to say without a photo.
 func (r *Report) Empty() bool {
-	return blank(r.Text) && !slices.ContainsFunc(r.Tags, func(tag string) bool { return !blank(tag) })
+	return !r.Danger && !r.Withdraws && blank(r.Text) && !slices.ContainsFunc(r.Tags, func(tag string) bool { return !blank(tag) })
 }
 
 func blank(s string) bool { return strings.TrimSpace(s) == "" }
