@@ -72,7 +72,7 @@ func (a *author) householdReport() Report {
 	s := a.Speech[p.language]
 	v := slots{word: pair(pick(a.own, a.Words))[p.language], town: c.town.name}
 	v.place = s.say(a.own, "address", &v)
-	v.what = pick(a.dice, k.Say[p.language])
+	v.what = a.wording(k, &p)
 	pin, _ := a.pin(&p, p.home)
 	truth := "home-" + strconv.FormatUint(key, 36)
 	return a.send(&p, truth, s.say(a.dice, "household", &v), a.tags(&p, k), pin)
@@ -88,6 +88,29 @@ func (a *author) chatterReport() Report {
 	}
 	pin, _ := a.pin(&p, where)
 	return a.send(&p, "", a.Speech[p.language].say(a.dice, "chatter", &v), a.tags(&p, nil), pin)
+}
+
+// talkReport is a stranger's word on e that does not report it, in the named pattern.
+func (a *author) talkReport(e *event, pattern string) Report {
+	p := a.person(a.stranger(), e.audience.draw(a.dice))
+	v := slots{what: pick(a.dice, e.kind.Say[p.language]), place: a.mention(e.place, &p, false), town: e.town.name}
+	if own := e.kind.Over[p.language]; len(own) > 0 && (pattern == "deny" || pattern == "allclear") && a.chance(0.6) {
+		pattern, v.what = "over", pick(a.dice, own)
+	}
+	where := p.home
+	if pattern != "ask" && a.chance(0.6) {
+		where = e.at
+	}
+	pin, _ := a.pin(&p, where)
+	return a.send(&p, "", a.Speech[p.language].say(a.dice, pattern, &v), a.tags(&p, nil), pin)
+}
+
+// wording returns how someone says what k's trouble is.
+func (a *author) wording(k *kind, p *person) string {
+	if free := k.Free[p.language]; len(free) > 0 && a.chance(a.Noise.Free) {
+		return pick(a.dice, free)
+	}
+	return pick(a.dice, k.Say[p.language])
 }
 
 // spamReport is one device's false alarm, sent more often than most real events are.

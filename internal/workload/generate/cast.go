@@ -40,6 +40,11 @@ func (b *builder) addEvents(count int) {
 	}
 	b.events = append(b.events, ranked...)
 	b.spam = b.minor()
+	for len(b.rumours) < 2 {
+		if e := b.minor(); !e.kind.Novel {
+			b.rumours = append(b.rumours, e)
+		}
+	}
 	for i, e := range slices.Concat(b.events, b.level) {
 		e.index = uint64(i)
 	}

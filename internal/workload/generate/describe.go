@@ -11,7 +11,7 @@ func (a *author) describe(e *event, p *person, where xy, atScene bool) (text str
 	if a.chance(e.markShare) {
 		spot = e.nearestMark(where)
 	}
-	v := slots{what: pick(a.dice, k.Say[p.language]), town: e.town.name}
+	v := slots{what: a.wording(k, p), town: e.town.name}
 	tags = a.tags(p, k)
 
 	named := a.chance(0.62) || !atScene && a.chance(0.85)

@@ -15,7 +15,7 @@ import (
 // Report is a line of reports.jsonl.
 type Report struct {
 	workload.Line
-	// Truth names the real event, and is empty for chatter and spam.
+	// Truth names the real event, and is empty for chatter, spam, and talk that reports nothing.
 	Truth string `json:"truth"`
 }
 

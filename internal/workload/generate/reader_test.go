@@ -56,7 +56,7 @@ func know(e *event) knownEvent {
 	}
 	for _, kind := range []*kind{e.kind, e.related} {
 		if kind != nil {
-			k.wording = append(k.wording, gramsOf(slices.Concat(kind.Say[:]...)...)...)
+			k.wording = append(k.wording, gramsOf(slices.Concat(kind.Say[0], kind.Say[1], kind.Free[0], kind.Free[1])...)...)
 		}
 	}
 	return k
@@ -84,7 +84,7 @@ func (k knownEvent) fit(r *region, report Report, from *town, text map[string]bo
 
 func TestTruthIsRecoverable(t *testing.T) {
 	for _, world := range worlds {
-		w := plan(t, Options{Seed: 1, World: world, Duration: 10 * time.Second})
+		w := plan(t, Options{Seed: 1, World: world, Duration: time.Minute})
 		var known []knownEvent
 		for _, e := range w.region.events[:decks*deckSize] {
 			known = append(known, know(e))

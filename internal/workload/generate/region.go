@@ -20,6 +20,8 @@ type region struct {
 	surges         []surge
 	householdKinds []*kind
 	spam           *event
+	// rumours never happen, but draw enough questions and denials to rank if those counted.
+	rumours []*event
 }
 
 type town struct {

@@ -12,6 +12,9 @@ const (
 	eventShare     = 0.70
 	householdShare = 0.17
 	spamShare      = 0.005
+	// talkShare asks about real events, offers help there or calls them over.
+	// rumourShare asks about or denies events that never happened.
+	talkShare, rumourShare = 0.025, 0.02
 	// levelShare of a flat workload goes to the level events, and the shares
 	// above divide the rest.
 	levelShare = 0.75
@@ -58,6 +61,10 @@ func (r *region) slice(i int) []Report {
 			reports[n] = a.householdReport()
 		case u < eventShare+householdShare+spamShare:
 			reports[n] = a.spamReport()
+		case u > 1-rumourShare:
+			reports[n] = a.talkReport(pick(a.dice, r.rumours), pick(a.dice, []string{"ask", "deny"}))
+		case u > 1-rumourShare-talkShare && active.total() > 0:
+			reports[n] = a.talkReport(active.draw(a.dice), pick(a.dice, []string{"ask", "allclear", "offer"}))
 		default:
 			reports[n] = a.chatterReport()
 		}

@@ -57,6 +57,8 @@ type noise struct {
 	NoAccuracy float64 `yaml:"no_accuracy"`
 	Rounded    float64 // to three decimals
 
+	// Free is of the reports of kinds that have free wording.
+	Free      float64
 	Typo      float64
 	NoAccents float64 `yaml:"no_accents"`
 	Lower     float64
@@ -80,6 +82,8 @@ type kind struct {
 	// Household marks a kind that single homes report.
 	Household bool
 	Say, Tags [2]choices
+	// Free tells of the trouble without its usual words. Over denies it, or says that it has ended.
+	Free, Over [2]choices
 }
 
 // speech holds one language's patterns by name. In a pattern, {name} stands for

@@ -12,6 +12,7 @@ noise:
   tower_gap_m: 2600
   no_accuracy: 0.35
   rounded: 0.12
+  free: 0.12
   typo: 0.3
   no_accents: 0.7
   lower: 0.45
@@ -72,6 +73,12 @@ kinds:
     say:
       - vía interrumpida | no hay pase | pista bloqueada | carros varados, no avanza nada | tránsito cortado | la carretera desapareció | quedamos incomunicados por tierra
       - route cut | no vehicles getting past | road buried | lorries backed up, road shut | the way is obstructed
+    free:
+      - las combis se regresan desde la curva | ni las motos logran seguir
+      - the minibuses are all turning back | not even motorbikes get past
+    over:
+      - ya hay pase normal | la pista ya fue limpiada
+      - the road is passable again | traffic is getting through
     tags: [vías | tránsito | carretera, access | roads]
   - name: bridge
     family: route
@@ -80,6 +87,12 @@ kinds:
     say:
       - colapsó el puente | el puente cedió | puente partido en dos | se soltaron los cables del puente | ya no hay puente | puente en el río
       - bridge has fallen | bridge snapped | the crossing is destroyed | bridge lying in the river
+    free:
+      - el tablero amaneció en el cauce | solo cuelgan los cables
+      - the deck is lying in the gorge | only the anchors are left
+    over:
+      - el puente sigue operativo | el puente no sufrió nada
+      - the bridge is undamaged | the bridge is in use
     tags: [puentes | vías, bridges | access]
   - name: collapse
     family: rescue
@@ -89,6 +102,12 @@ kinds:
     say:
       - se desplomó todo | paredes de adobe caídas | colapsó la construcción | quedó en ruinas | techo hundido y muros abajo | todo derrumbado | se vino abajo con el sismo
       - walls have come down | flattened by the quake | reduced to ruins | adobe collapsed | caved in completely
+    free:
+      - los adobes quedaron regados por el suelo | no quedó ni una pared parada
+      - the adobe has gone back to dust | not a wall is upright
+    over:
+      - las viviendas resistieron | ninguna casa se ha caído
+      - the houses stood up to it | no buildings fell
     tags: [viviendas | colapso | daño estructural, structural | collapsed]
   - name: buried
     family: rescue
@@ -135,6 +154,12 @@ kinds:
     say:
       - arde todo | candela fuerte | incendio sin control | se prendió fuego | humareda y llamaradas | quemándose, no llegan bomberos
       - ablaze | fire out of hand | thick smoke, it is alight | burning fiercely
+    free:
+      - el ichu está prendido hasta la cumbre | las chispas llegan a los techos
+      - the grass is alight to the ridge | sparks are reaching the thatch
+    over:
+      - el fuego ya fue sofocado | no hay tal incendio
+      - the fire has been beaten out | there is no fire
     tags: [incendios | bomberos, fires]
   - name: gas
     family: burning
@@ -160,6 +185,12 @@ kinds:
     say:
       - sin agua para tomar | matriz de agua rota, caños secos | urge cisterna de agua | el agua sale turbia, tenemos sed | desabastecidos de agua
       - no safe water | water main broken, taps dry | water tanker needed | nothing fit to drink
+    free:
+      - los caños no botan nada | el puquio se secó y los baldes están vacíos
+      - the standpipes give nothing | the spring has stopped and the buckets are empty
+    over:
+      - ya repusieron el agua | la cisterna ya nos abasteció
+      - water supply is restored | the tanker has filled every drum
     tags: [agua | saneamiento, WASH | water]
   - name: food
     family: supply
@@ -168,6 +199,12 @@ kinds:
     say:
       - sin víveres | la olla común se quedó vacía | pasando hambre | no llegan alimentos
       - rations finished | going hungry | food has not arrived
+    free:
+      - las ollas están vacías desde el lunes | solo queda un puñado de mote
+      - the pots have been empty since Monday | one handful of corn is left
+    over:
+      - ya recibimos los víveres | alimentos hay suficientes
+      - rations have been delivered | there is enough food
     tags: [alimentos | víveres, food]
   - name: cold
     family: supply
@@ -262,6 +299,16 @@ speech:
       sintieron la réplica? | busco a mi {kin}, no contesta | hay combi a {town}? | mañana atiende {place}? | probando probando |
       vendo papa y chuño | qué susto el temblor | gracias a los bomberos y rescatistas | ya tengo señal | mi {kin} ya apareció |
       nos vemos en {place} el domingo | ojalá no haya otro huaico | de cuántos grados fue
+    ask: >-
+      disculpen, verdad que {what} en {place}? | alguien de {place} que confirme si {what} | cómo estará {place}? comentan {what}
+    deny: >-
+      desmiento que {what} en {place} | falso lo de {place}, estoy acá mismo | no hagan caso, en {place} no ocurre nada
+    allclear: >-
+      en {place} ya se superó la emergencia | {place} ya está tranquilo | ya nos atendieron en {place}, gracias
+    over: >-
+      {what} en {place} | {greeting} en {place} {what} | {place}... {what}
+    offer: >-
+      pongo mi camioncito para llevar ayuda a {place} | tenemos frazadas para donar a {place} | la comunidad ofrece {few} voluntarios para {place}
     spam: "VIENE OTRO TERREMOTO evacuen {place} reenvía | el volcán erupciona hoy en {place} reenvía a todos"
     commontag: "#Sismo | #TerremotoSierra | #TodosPor{town} | #{town}Resiste | emergencia | reporte | #UnaSolaFuerza"
     hashtag: "#{place} | #TodosPor{place} | #{place}Urgente"
@@ -284,6 +331,16 @@ speech:
     chatter: >-
       Checking in, all well | Any flights leaving? | Is the embassy sending transport | Felt another aftershock | Radio check |
       Is {place} worth trying for wifi | Two of us can volunteer in {town} | So sad about the landslides
+    ask: >-
+      Can any team verify {what} at {place}? | Unconfirmed, {what} at {place}. Is this correct? | Any status for {place}?
+    deny: >-
+      Checked {place}, the report of {what} is incorrect | Negative on {place}, nothing found
+    allclear: >-
+      {place} is resolved, no further need | Standing down at {place}, all clear
+    over: >-
+      {place} / {what} | Sitrep {place}: {what}
+    offer: >-
+      Our team of {few} can deploy to {place} | We have spare tents to send to {place}
     spam: "BIGGER QUAKE TONIGHT leave {place} forward this | volcano erupting at {place} forward to all"
     commontag: "#earthquake | #SierraQuake | #PrayFor{town} | sitrep | general"
     hashtag: "#{place} | #{place}Relief | #{place}SOS"
