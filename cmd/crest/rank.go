@@ -26,7 +26,7 @@ import (
 
 type rankFlags struct {
 	rules.Sources
-	fleet, labels, steps string
+	fleet, labels, calls, steps string
 }
 
 func init() { root.AddCommand(rankCommand()) }
@@ -49,6 +49,7 @@ func rankCommand() *cobra.Command {
 	f.StringVar(&flags.Window, "window", "6", `epochs that a report counts for, or "all"`)
 	f.IntVar(&flags.K, "k", 25, "length of a ranking")
 	f.StringVar(&flags.labels, "labels", "", "write the event of each ranked report to this CSV file")
+	f.StringVar(&flags.calls, "calls", "", "write each report that is read as a life-safety call, ranked or not, to this CSV file")
 	f.StringVar(&flags.steps, "steps", "", "follow a cluster's steps and their rules, as saved from /v1/steps")
 	return cmd
 }
@@ -56,7 +57,7 @@ func rankCommand() *cobra.Command {
 func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 	file := &central.File{
 		Open:     func() (io.ReadCloser, error) { return os.Open(path) },
-		Numbered: f.steps != "", KeepIDs: f.labels != "",
+		Numbered: f.steps != "", KeepIDs: f.labels != "" || f.calls != "",
 	}
 	if f.steps != "" { // The reports are read again at each change of the rules.
 		reports, err := openRereadable(cmd.Context(), path)
@@ -68,31 +69,27 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 			return io.NopCloser(io.NewSectionReader(reports, 0, math.MaxInt64)), nil
 		}
 	}
-	var labels *csv.Writer
-	if f.labels != "" {
-		if slices.Contains([]string{path, f.fleet, f.steps, f.PlacesFile, f.RulesFile}, f.labels) {
-			return fmt.Errorf("--labels would overwrite %s, which is an input; name a new file", f.labels)
-		}
-		out, createErr := os.Create(f.labels)
-		if createErr != nil {
-			return createErr
-		}
-		labels = csv.NewWriter(out)
-		defer func() {
-			labels.Flush()
-			err = errors.Join(cmp.Or(err, labels.Error()), out.Close())
-		}()
-		if err := labels.Write(central.LabelHeader); err != nil {
-			return err
-		}
+	inputs := []string{path, f.fleet, f.steps, f.PlacesFile, f.RulesFile}
+	if err := cmp.Or(checkOutput("--labels", f.labels, inputs), checkOutput("--calls", f.calls, append(inputs, f.labels))); err != nil {
+		return err
 	}
+	labels, err := createTable(f.labels, central.LabelHeader)
+	if err != nil {
+		return err
+	}
+	defer labels.close(&err)
+	calls, err := createTable(f.calls, central.CallHeader)
+	if err != nil {
+		return err
+	}
+	defer calls.close(&err)
 
 	stdout := bufio.NewWriter(cmd.OutOrStdout())
 	rankings := json.NewEncoder(stdout)
 	rankings.SetEscapeHTML(false)
 	err = f.fold(cmd, file, func(o *central.Outcome) error {
 		if labels != nil {
-			if err := file.WriteLabels(labels, o); err != nil {
+			if err := file.WriteLabels(labels.Writer, o); err != nil {
 				return err
 			}
 		}
@@ -101,7 +98,48 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 	for _, producer := range slices.Sorted(maps.Keys(file.Lacking)) {
 		cmd.PrintErrf("crest: the file lacks %d of the reports that the steps count at %s, so rankings may differ from the cluster's\n", file.Lacking[producer], producer)
 	}
+	if err == nil && calls != nil {
+		err = file.WriteCalls(calls.Writer)
+	}
 	return cmp.Or(err, stdout.Flush())
+}
+
+// checkOutput refuses to write over one of the command's other files, by whatever name.
+func checkOutput(flag, path string, others []string) error {
+	out, _ := os.Stat(path)
+	for _, other := range others {
+		in, _ := os.Stat(other)
+		if path != "" && (path == other || os.SameFile(in, out) && out.Mode().IsRegular()) {
+			return fmt.Errorf("%s would overwrite %s, which this command also uses; name a new file", flag, other)
+		}
+	}
+	return nil
+}
+
+// table is a CSV file that is being written. It is nil if none was asked for.
+type table struct {
+	*csv.Writer
+	file *os.File
+}
+
+func createTable(path string, header []string) (t *table, err error) {
+	if path == "" {
+		return t, nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	t = &table{csv.NewWriter(file), file}
+	return t, t.Write(header)
+}
+
+// close adds any failure to *err.
+func (t *table) close(err *error) {
+	if t != nil {
+		t.Flush()
+		*err = errors.Join(cmp.Or(*err, t.Error()), t.file.Close())
+	}
 }
 
 func (f *rankFlags) fold(cmd *cobra.Command, file *central.File, each func(*central.Outcome) error) (err error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -40,9 +41,26 @@ func TestRankFollowsAChangeOfRulesOverAPipe(t *testing.T) {
 func TestRankDoesNotWriteLabelsOverItsInput(t *testing.T) {
 	const line = `{"producer": "p1", "received": "2027-01-05T10:03:00Z", "text": "fire"}`
 	path := writeTemp(t, line)
-	out := execute(t, rankCommand(), path, "--labels", path)
-	if left, _ := os.ReadFile(path); string(left) != line || !strings.Contains(out, "would overwrite") {
-		t.Errorf("it printed %q, and left %q", out, left)
+	for _, flag := range []string{"--labels", "--calls"} {
+		out := execute(t, rankCommand(), path, flag, filepath.Dir(path)+"/./"+filepath.Base(path))
+		if left, _ := os.ReadFile(path); string(left) != line || !strings.Contains(out, "would overwrite") {
+			t.Errorf("%s printed %q, and left %q", flag, out, left)
+		}
+	}
+}
+
+func TestRankWritesEveryCallRankedOrNot(t *testing.T) {
+	var lines strings.Builder
+	for i, text := range []string{
+		"Heron Flats is flooded", "Heron Flats is flooded", "flooded, we are trapped in the attic, send a boat",
+		"we have been rescued", "mi papá no respira", "my phone died",
+	} {
+		fmt.Fprintf(&lines, `{"id": "r%d", "producer": "p%d", "received": "2027-01-05T10:%d0:00Z", "text": %q}`+"\n", i, i/3, i, text)
+	}
+	calls := filepath.Join(t.TempDir(), "calls.csv")
+	out := execute(t, rankCommand(), writeTemp(t, lines.String()), "--calls", calls, "--k", "1", "--window", "1")
+	if got, _ := os.ReadFile(calls); string(got) != "producer,id\np0,r2\np1,r4\n" {
+		t.Errorf("the calls are %q, after %s", got, out)
 	}
 }
 
