@@ -1,0 +1,120 @@
+// Package position reads positions as people write them: degrees in any usual
+// style, map links, geo: addresses, plus codes, USNG, MGRS and UTM. Every
+// processor gets the same result.
+package position
+
+import (
+	"strings"
+
+	"crest/internal/model/geo"
+)
+
+// Fix is a position that was read from a text.
+type Fix struct {
+	At geo.Point
+	// PrecisionM is the error that the notation implies or states.
+	PrecisionM int32
+	// From and To are the bytes of the text that gave it.
+	From, To int
+	// Swapped is true if the numbers had to be exchanged, or given another sign,
+	// to be on earth or within reach.
+	Swapped bool
+	// period, unless zero, is how often a short plus code repeats, in units of a Point.
+	period int32
+}
+
+// finestM is the best precision of a written position, however many digits it has:
+// it was read from a phone or picked on a map.
+const finestM = 30
+
+// Find returns the first position in free text. near is where the text was
+// received, or nil. It completes a short code, and vouches for numbers that
+// could otherwise be prices or measurements.
+func Find(text string, near *geo.Point) (Fix, bool) {
+	if !strings.ContainsAny(text, "0123456789+") {
+		return Fix{}, false
+	}
+	for i := 0; i < len(text); i++ {
+		if i > 0 && isAlphanumeric(text[i-1]) || text[i] == ' ' {
+			continue
+		}
+		c := cursor{text, i}
+		if link := c.link(); link != "" {
+			if fix, ok := inLink(link, near); ok {
+				fix.From, fix.To = i, c.i
+				return fix, true
+			}
+			i = c.i
+		} else if fix, ok := at(text, i, near); ok {
+			return fix, true
+		}
+	}
+	return Fix{}, false
+}
+
+// at reads a position that starts at byte i.
+func at(text string, i int, near *geo.Point) (Fix, bool) {
+	for _, read := range [...]func(cursor, *geo.Point) (Fix, bool){plusCode, gridReference, pairInText} {
+		if fix, ok := read(cursor{text, i}, near); ok {
+			fix.From = i
+			return fix, true
+		}
+	}
+	return Fix{}, false
+}
+
+// Parse reads a field that is meant to hold a position, so that any two numbers
+// will do. It also takes "POINT (lon lat)" and "lat lon altitude accuracy".
+func Parse(field string, near *geo.Point) (Fix, bool) {
+	c := cursor{text: field}
+	c.skip(" \t\"'([{")
+	lonFirst := c.take("srid=4326;point", "point z", "point")
+	c.skip(" (")
+	p, ok := c.pair()
+	more := strings.FieldsFunc(c.rest(), func(r rune) bool { return strings.ContainsRune(" \t\r\n,;\"')]}", r) })
+	if !ok || len(more) > 2 || strings.Trim(strings.Join(more, ""), "0123456789.-") != "" || p.loose && !p.named {
+		return Find(field, near)
+	}
+	if lonFirst {
+		p.lat, p.lon = p.lon, p.lat
+	}
+	fix, ok := p.fix(near)
+	if fix.To = len(field); len(more) == 2 {
+		fix.PrecisionM = statedM(more[1], fix.PrecisionM)
+	}
+	return fix, ok
+}
+
+// Degrees reads one coordinate, such as "-89,92" or "89°55′12″W".
+func Degrees(field string) (float64, bool) {
+	c := cursor{text: strings.TrimSpace(field)}
+	a, ok := c.angle(true)
+	return float64(a.value) / degree, ok && c.rest() == ""
+}
+
+// statedM returns the metres that text gives, or otherwise if it gives none.
+func statedM(text string, otherwise int32) int32 {
+	c := cursor{text: text}
+	if digits := c.digits(); len(digits) <= 6 && atoi(digits) > 0 {
+		return int32(atoi(digits))
+	}
+	return otherwise
+}
+
+// Short reports whether f is of a short plus code, which names a place in every square degree.
+func (f Fix) Short() bool { return f.period != 0 }
+
+// Nearest returns the place that f names nearest to p.
+func (f Fix) Nearest(p geo.Point) geo.Point {
+	if !f.Short() {
+		return f.At
+	}
+	const turn, pole = 360 * geo.UnitsPerDegree, 90 * geo.UnitsPerDegree
+	nearest := func(own, to int32) int32 { return to + mod(own-to+f.period/2, f.period) - f.period/2 }
+	return geo.Point{
+		Lat: min(max(nearest(f.At.Lat, p.Lat), -pole), pole),
+		Lon: mod(nearest(f.At.Lon, p.Lon)+turn/2, turn) - turn/2,
+	}
+}
+
+func mod[T int32 | int64](n, m T) T { return (n%m + m) % m }
