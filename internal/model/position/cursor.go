@@ -34,8 +34,8 @@ func (c *cursor) take(options ...string) bool {
 // maxGap keeps the time to search a text in proportion to its length.
 const maxGap = 8
 
-// skip passes a few bytes of set and no-break spaces, and reports whether there were any.
-func (c *cursor) skip(set string) bool {
+// skip passes a few bytes of set and no-break spaces.
+func (c *cursor) skip(set string) {
 	start := c.i
 	for c.i < min(len(c.text), start+maxGap) {
 		if b := c.text[c.i]; strings.IndexByte(set, b) >= 0 {
@@ -44,7 +44,6 @@ func (c *cursor) skip(set string) bool {
 			break
 		}
 	}
-	return c.i > start
 }
 
 func (c *cursor) while(is func(byte) bool) string {

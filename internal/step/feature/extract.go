@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"cmp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/model/geo"
+	"crest/internal/model/position"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	trained "crest/internal/step/sense"
@@ -62,34 +64,64 @@ func NewExtractorWith(r *rules.Rules, model *trained.Model) *Extractor {
 	}
 }
 
-// Extract returns the features of a report received at site, which may be nil.
+// Extract returns the features of a report received at site, which may be nil, in a fleet of one.
 func (e *Extractor) Extract(rep *report.Report, site *geo.Point) Features {
+	return e.ExtractAt(rep, Where{Site: site})
+}
+
+// ExtractAt returns the features of a report.
+func (e *Extractor) ExtractAt(rep *report.Report, where Where) Features {
 	r := e.newReading()
 	defer e.readings.Put(r)
-	return r.read(rep, site)
+	r.fleet = where.Fleet
+	return r.read(rep, where.Site)
 }
 
 func (r *reading) read(rep *report.Report, site *geo.Point) Features {
-	r.tokens = r.tokens[:0]
-	r.addText(rep.Text)
+	where := Where{site, r.fleet}
+	r.tokens, r.hits, r.doubt = r.tokens[:0], r.hits[:0], position.None
+	if rep.Withdraws {
+		return Features{Stance: Aside}
+	}
+	box, inBox := cutPosition(rep.Place, maxTagBytes, site, position.Parse)
+	text, written := cutPosition(rep.Text, maxTextBytes, site, position.Find)
+	r.addText(text)
 	inText := len(r.tokens)
 	for _, tag := range rep.Tags[:min(len(rep.Tags), maxTags)] {
+		// A coarse position is the code of a grid's cell.
+		if rest, inTag := cutPosition(tag, maxTagBytes, site, position.Find); inTag.PrecisionM <= compactM {
+			tag, written = rest, cmp.Or(written, inTag)
+		}
 		r.addTag(tag)
 	}
-	f := Features{Tagged: len(r.tokens) > inText, PhotoOnly: len(r.tokens) == 0 && strings.TrimSpace(rep.Text) == ""}
-	r.readPin(&f, rep.Location, site)
+	written = cmp.Or(inBox, written)
+	f := Features{Tagged: len(r.tokens) > inText, PhotoOnly: len(r.tokens) == 0 && strings.TrimSpace(rep.Text) == "" && !rep.Danger}
+	r.addBox(box)
 
 	r.readContext()
-	r.findPlaces(&f, site)
-	r.placeByName(&f)
+	if written.PrecisionM > 0 && !written.Short() {
+		r.findPlaces(spot{at: written.At, precisionM: written.PrecisionM}, where.Site)
+	} else {
+		r.findPlaces(where.spotOf(rep.Location, nil), where.Site)
+	}
 	r.markNames()
-	r.judge(&f, rep.Text, inText)
+
+	// The place box never says what happened.
+	all := r.tokens
+	r.tokens = all[:r.inBox]
+	r.judge(&f, text, inText)
+	if r.tokens = all; rep.Danger {
+		f.Danger, f.Stance = true, Happening
+	}
 	f.Phrases = r.readPhrases()
+	r.locate(&f, rep, where, written)
+	f.PhotoOnly = f.PhotoOnly && len(f.Phrases) == 0
 	return f
 }
 
 func (e *Extractor) newReading() *reading {
 	if r, ok := e.readings.Get().(*reading); ok {
+		r.fleet = nil
 		return r
 	}
 	return &reading{Extractor: e, lookup: e.lookupWord}

@@ -166,11 +166,11 @@ func (g *gazetteer) nearest(first int32, written []token, from *geo.Point) (plac
 
 // findPlaces fills r.hits with the gazetteer's names in the report, longest
 // first from the left, and then sorts them with the most specific first.
-func (r *reading) findPlaces(f *Features, site *geo.Point) {
+func (r *reading) findPlaces(pin spot, site *geo.Point) {
 	r.hits = r.hits[:0]
-	from := site
-	if f.Source == Pin {
-		from = &f.Place
+	from, pinned := site, pin.usable() && !r.atSite(pin, site)
+	if pinned {
+		from = &pin.at
 	}
 	for i := 0; i < len(r.tokens); i++ {
 		h, first, misspelt := r.longestName(i)
@@ -178,8 +178,8 @@ func (r *reading) findPlaces(f *Features, site *geo.Point) {
 			continue
 		}
 		h.place, h.ambiguous = r.gazetteer.nearest(first, r.tokens[h.from:h.to], from)
-		reach := int64(typoReachM + r.gazetteer.extents[h.place] + f.PrecisionM)
-		if misspelt && f.Source == Pin && f.Place.Distance(r.gazetteer.places[h.place].At) > reach {
+		reach := int64(typoReachM + r.gazetteer.extents[h.place] + pin.precisionM)
+		if misspelt && pinned && pin.at.Distance(r.gazetteer.places[h.place].At) > reach {
 			continue
 		}
 		for k := h.from; k < h.to; k++ {
@@ -192,6 +192,11 @@ func (r *reading) findPlaces(f *Features, site *geo.Point) {
 			}
 		}
 		r.hits, i = append(r.hits, h), h.to-1
+	}
+	// The place box says where. The text may also say where the sender is, or has been.
+	if i := slices.IndexFunc(r.hits, func(h hit) bool { return h.from >= r.inBox && !h.ambiguous }); i >= 0 {
+		at, reach := r.gazetteer.places[r.hits[i].place].At, coarser*int64(r.gazetteer.extents[r.hits[i].place])
+		r.hits = slices.DeleteFunc(r.hits, func(h hit) bool { return h.from < r.inBox && at.Distance(r.gazetteer.places[h.place].At) > reach })
 	}
 	slices.SortStableFunc(r.hits, func(a, b hit) int {
 		return cmp.Or(cmp.Compare(r.gazetteer.extents[a.place], r.gazetteer.extents[b.place]), b.words-a.words)
@@ -251,21 +256,4 @@ func (r *reading) meansPlace(from, to int, misspelt bool) bool {
 		return t.shape == title && r.tokens[to-1].shape != lower || has[facility] && r.tokens[to-1].class == facility && !has[stop]
 	}
 	return true
-}
-
-// coarser is how many times less precise than a named place a pin must be for
-// the name to replace it.
-const coarser = 3
-
-// placeByName moves a report without a good pin to the best place it names. A
-// coarse pin still rules out a place of that name that is far from it.
-func (r *reading) placeByName(f *Features) {
-	for _, h := range r.hits {
-		at, extent := r.gazetteer.places[h.place].At, r.gazetteer.extents[h.place]
-		pinWins := f.Source == Pin && (f.PrecisionM < coarser*extent || f.Place.Distance(at) > int64(coarser*f.PrecisionM+extent))
-		if !h.ambiguous && !pinWins {
-			f.Source, f.Place, f.PrecisionM = Gazetteer, at, extent
-			return
-		}
-	}
 }

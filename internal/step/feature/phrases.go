@@ -21,6 +21,8 @@ const (
 type candidate struct {
 	from, to int // tokens
 	promise  int
+	// place is true if the run is surely the name of a place.
+	place bool
 }
 
 // What makes a run likely to be a name. One with less than strongPromise is weak.
@@ -100,7 +102,7 @@ func (r *reading) findCandidates() {
 			continue
 		}
 		c := candidate{from: i, to: r.runEnd(i)}
-		if c.promise = r.promise(c); c.promise > 0 {
+		if c.promise, c.place = r.promise(c); c.promise > 0 {
 			r.candidates = append(r.candidates, c)
 		}
 		i = c.to
@@ -184,9 +186,9 @@ func (r *reading) namesStorm(from, to int) bool {
 	return to-from == 1 && r.before(from).as.sense.roles&storm != 0
 }
 
-// promise scores a run. It is 0 for one that has no name, or that only repeats
+// promise scores a run, and says whether it surely names a place. It is 0 for one that has no name, or that only repeats
 // a name from the gazetteer.
-func (r *reading) promise(c candidate) int {
+func (r *reading) promise(c candidate) (promise int, place bool) {
 	var has [number + 1]bool
 	var capital, listed, news bool
 	for i := c.from; i < c.to; i++ {
@@ -200,9 +202,9 @@ func (r *reading) promise(c candidate) int {
 	afterNear := before.as.sense.roles&near != 0 || before.class == link && r.before(c.from-1).as.sense.roles&near != 0
 	verb := !afterNear && !first.proper && !first.tag && looksLikeVerb(first.own.text)
 	if r.namesStorm(c.from, c.to) || listed && !news || c.to-c.from == 1 && (!has[unknown] && !has[number] || verb) {
-		return 0
+		return 0, false
 	}
-	promise := 1
+	promise = 1
 	for _, sign := range [...]struct {
 		present bool
 		worth   int
@@ -219,7 +221,7 @@ func (r *reading) promise(c candidate) int {
 		}
 	}
 	if promise == 1 && !has[modifier] {
-		return 0 // everyday words with nothing to mark them: "nice day"
+		return 0, false // everyday words with nothing to mark them: "nice day"
 	}
-	return promise
+	return promise, has[facility] && (capital || has[unknown] || has[number] || has[modifier]) || afterNear && capital || c.from >= r.inBox && (capital || has[unknown])
 }

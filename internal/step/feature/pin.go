@@ -24,27 +24,12 @@ func precisionCode(metres int32) int {
 
 func quantise(metres int32) int32 { return precisions[precisionCode(metres)] }
 
-// readPin sets f's place from the phone's position, if that is usable.
-func (e *Extractor) readPin(f *Features, pin *report.Location, site *geo.Point) {
-	if pin == nil || !geo.OnEarth(pin.Lat, pin.Lon) {
-		return
-	}
-	at := geo.FromDegrees(pin.Lat, pin.Lon)
-	if at == (geo.Point{}) {
-		return
-	}
-	accuracy := int32(defaultAccuracyM)
+// accuracyM returns the likely error of a pin that lies at a point.
+func accuracyM(pin *report.Location, at geo.Point) int32 {
 	if pin.AccuracyM > 0 {
-		accuracy = int32(min(pin.AccuracyM, float64(precisions[len(precisions)-1])))
-	} else {
-		accuracy = max(accuracy, roundingM(at))
+		return max(1, int32(min(pin.AccuracyM, float64(precisions[len(precisions)-1]))))
 	}
-	f.Source, f.Place, f.PrecisionM = Pin, at, quantise(accuracy)
-	// A coarse fix earns only so much allowance: it is no more likely to come
-	// from the shelter than from anywhere else in its circle.
-	if site != nil && e.siteM > 0 && site.Distance(at) <= e.siteM+min(int64(accuracy), e.siteM)/2 {
-		f.Source, f.Place = Site, *site
-	}
+	return max(defaultAccuracyM, roundingM(at))
 }
 
 // Rounded reports whether f's pin is coarse only because it has few decimals.

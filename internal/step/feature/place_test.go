@@ -26,6 +26,7 @@ func TestPlace(t *testing.T) {
 	r := gulfRules()
 	e := NewExtractor(r)
 	away, nearBridge, farTown := shelter.Move(1234, -567), pelicanBridge.Move(700, 700), shelter.Move(39_000, 123)
+	otherSide := shelter.Move(-15_000, 123)
 	raw := func(lat, lon, accuracy float64) *report.Report {
 		return &report.Report{Text: "fire", Location: &report.Location{Lat: lat, Lon: lon, AccuracyM: accuracy}}
 	}
@@ -56,7 +57,7 @@ func TestPlace(t *testing.T) {
 		"named from the shelter":   {pinned(say("the old swing is gone"), shelter, 10), place{Gazetteer, pelicanBridge, 100}},
 		"named, with a good pin":   {pinned(say("Pelican Bridge"), away, 30), place{Pin, away, 30}},
 		"named, with a coarse pin": {pinned(say("Pelican Bridge"), nearBridge, 2000), place{Gazetteer, pelicanBridge, 100}},
-		"a coarse pin elsewhere":   {pinned(say("Pelican Bridge"), farTown, 2000), place{Pin, farTown, 2000}},
+		"a coarse pin elsewhere":   {pinned(say("Pelican Bridge"), otherSide, 2000), place{Pin, otherSide, 2000}},
 		"a town":                   {say("flooding in Marisol"), place{Gazetteer, r.Places[1].At, 1000}},
 		"a landmark beats a town":  {say("Marisol, Pelican Bridge"), place{Gazetteer, pelicanBridge, 100}},
 		"the longest name":         {say("oak street bridge is out"), place{Gazetteer, r.Places[9].At, 100}},

@@ -4,6 +4,8 @@ import (
 	"html"
 	"strings"
 
+	"crest/internal/model/geo"
+	"crest/internal/model/position"
 	trained "crest/internal/step/sense"
 )
 
@@ -56,7 +58,12 @@ type reading struct {
 	// lookup returns the word for a folded spelling.
 	lookup func(folded []byte) *word
 
-	tokens     []token
+	tokens []token
+	// inBox is the first token of the place box, which comes after the text and the tags.
+	inBox int
+	fleet map[string]geo.Point
+	doubt position.Doubt
+
 	hits       []hit
 	mentions   []mention
 	candidates []candidate
@@ -95,6 +102,19 @@ func (r *reading) addText(text string) {
 		}
 		if n := len(r.tokens); n > 0 && p.asks {
 			r.tokens[n-1].asks = true
+		}
+	}
+}
+
+// addBox reads the place box as if it followed "at". No word in it says what happened.
+func (r *reading) addBox(box string) {
+	if r.inBox = len(r.tokens); box == "" {
+		return
+	}
+	r.addText("at " + box)
+	for i := r.inBox; i < len(r.tokens); i++ {
+		if t := &r.tokens[i]; t.class == telling && r.after(i).class == facility {
+			t.class = plain
 		}
 	}
 }

@@ -1,0 +1,43 @@
+package feature
+
+import (
+	"slices"
+	"strings"
+)
+
+// The words for "here", and the neighbours that change their sense, folded.
+var (
+	hereWords = strings.Fields("here aqui aca")
+	// With one of these "here" is the very spot: "right here", "aquí mismo".
+	stressedBefore = strings.Fields("right justo")
+	stressedAfter  = strings.Fields("mismo mismito")
+	// With one of these it is not the scene: "far from here", "we got here", "here is a photo".
+	elsewhereBefore = strings.Fields("from to of de desde hasta hacia para not isnt arent no nobody new got get getting come came coming made arrived " +
+		"walked drove moved brought bring send sent click tap safe ok okay fine im am estoy vine vinimos llegue llegamos")
+	elsewhereAfter = strings.Fields("is are comes goes we you esta va van tienen")
+	thisWords      = strings.Fields("this este esta")
+	siteWords      = []string{"shelter", "station", "camp", "site", "center", "building", "gym"}
+)
+
+// saysHere reports whether the report puts its event where the sender stands: by
+// "right here" or "this shelter", or by a plain "here" and nothing that may be a name.
+func (r *reading) saysHere(f *Features) bool {
+	if r.namesPlace(f) {
+		return false
+	}
+	for i := range r.tokens {
+		t, before, after := &r.tokens[i], r.before(i), r.after(i)
+		switch {
+		case t.class == facility && slices.Contains(siteWords, t.as.key):
+			if slices.Contains(thisWords, before.own.text) && r.before(i-1).as.sense.roles&near != 0 && !slices.Contains(elsewhereBefore, r.before(i-1).own.text) {
+				return true
+			}
+		case !slices.Contains(hereWords, t.own.text) || slices.Contains(elsewhereBefore, before.own.text):
+		case slices.Contains(stressedBefore, before.own.text), slices.Contains(stressedAfter, after.own.text), i >= r.inBox:
+			return true
+		case len(f.Phrases) == 0 && (before != nobody || !slices.Contains(elsewhereAfter, after.own.text)):
+			return true
+		}
+	}
+	return false
+}

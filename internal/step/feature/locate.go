@@ -1,0 +1,261 @@
+package feature
+
+import (
+	"slices"
+	"strings"
+
+	"crest/internal/model/geo"
+	"crest/internal/model/position"
+	"crest/internal/model/report"
+)
+
+// A report may say where in many ways. The first of these that it has is its place:
+//
+//  1. a position that is written in the place box or the text
+//  2. "here" as the sender chose it
+//  3. the phone's pin, if that is good and can be the scene
+//  4. a listed place that it names
+//  5. where its photo was taken, or a pin that had to be mended
+//  6. the form's landmark, unless it names some other place
+//  7. "here" in the text, unless it names some other place
+//
+// One of these that is coarse yields to a finer one that lies inside it.
+
+// Where is what is known of where a report was received.
+type Where struct {
+	// Site is where the cloudlet stands, or nil.
+	Site *geo.Point
+	// Fleet holds the sites of all cloudlets, and may be empty.
+	Fleet map[string]geo.Point
+}
+
+// townM is how far from every cloudlet a pin must be to yield to a listed place.
+const townM = 20_000
+
+// covers reports whether some cloudlet stands within so many metres of p.
+func (w Where) covers(p geo.Point, metres int64) bool {
+	if w.Site != nil && w.Site.Distance(p) <= metres {
+		return true
+	}
+	for _, site := range w.Fleet {
+		if site.Distance(p) <= metres {
+			return true
+		}
+	}
+	return false
+}
+
+// spot is one of a report's positions. It has no precision if there is none.
+type spot struct {
+	at         geo.Point
+	precisionM int32
+	doubt      position.Doubt
+}
+
+func (s spot) usable() bool {
+	return s.precisionM > 0 && (s.doubt == position.None || s.doubt == position.Swapped)
+}
+
+// coarser is how many times less precise one place must be than another inside it, to yield.
+const coarser = 3
+
+// yieldsTo reports whether s is coarse, and finer lies inside it.
+func (s spot) yieldsTo(finer spot) bool {
+	return finer.usable() && s.precisionM >= coarser*finer.precisionM && s.at.Distance(finer.at) <= int64(coarser*s.precisionM+finer.precisionM)
+}
+
+// spotOf reads a pin. With no site, the place that the report names can show it to be wrong.
+func (w Where) spotOf(pin *report.Location, named *geo.Point) spot {
+	if pin == nil || geo.OnEarth(pin.Lat, pin.Lon) && geo.FromDegrees(pin.Lat, pin.Lon) == (geo.Point{}) {
+		return spot{}
+	}
+	from := w.Site
+	if from == nil {
+		from = named
+	}
+	at, doubt := position.Mend(pin.Lat, pin.Lon, from)
+	if doubt != position.None && geo.OnEarth(pin.Lat, pin.Lon) {
+		if given := geo.FromDegrees(pin.Lat, pin.Lon); w.covers(given, position.ReachM) || named != nil && named.Distance(given) <= townM {
+			at, doubt = given, position.None
+		}
+	}
+	return spot{at, accuracyM(pin, at), doubt}
+}
+
+// Placing is what a sender should be told of a report's place.
+type Placing struct {
+	// Placed is false if nothing says where the event is. A name that is not listed will do.
+	Placed bool
+	// Doubt is what was wrong with a position in the report, which is saved all the same.
+	Doubt position.Doubt
+}
+
+// Placing reads a report for its receipt.
+func (e *Extractor) Placing(rep *report.Report, where Where) Placing {
+	r := e.newReading()
+	defer e.readings.Put(r)
+	r.fleet = where.Fleet
+	f := r.read(rep, where.Site)
+	return Placing{f.Source == Pin || f.Source == Gazetteer || r.namesPlace(&f) || rep.Here, r.doubt}
+}
+
+// locate sets f's place, once its kinds and phrases are known. written is the
+// position in the report's words, if it has a precision.
+func (r *reading) locate(f *Features, rep *report.Report, where Where, written position.Fix) {
+	named := r.namedSpot(nil)
+	var landmark *geo.Point
+	if named.usable() && (where.Site != nil || named.precisionM < unknownExtentM) {
+		landmark = &named.at
+	}
+	pin, photo := where.spotOf(rep.Location, landmark), where.spotOf(rep.PhotoLocation, landmark)
+	typed := typedSpot(written, where, named, pin)
+	r.doubt = max(pin.doubt, typed.doubt)
+
+	good := pin.usable() && pin.doubt == position.None && !r.atSite(pin, where.Site)
+	if good && named.usable() && r.outside(pin, named, where) {
+		good, pin.doubt, r.doubt = false, position.Far, position.Far
+	}
+	if good {
+		// A coarse pin still rules out a place of that name that is far from it.
+		named = r.namedSpot(&pin)
+	}
+	weak := photo
+	if !weak.usable() && pin.doubt == position.Swapped {
+		weak = pin
+	}
+	switch {
+	case typed.usable() && (!good || !typed.yieldsTo(pin)):
+		f.place(Pin, typed)
+	case rep.Here && where.Site != nil:
+		f.place(Pin, spot{at: *where.Site, precisionM: defaultAccuracyM})
+	case good && !named.usable() && !pin.yieldsTo(photo):
+		f.place(Pin, pin)
+		if near := landmarkSpot(rep.Landmark); pin.yieldsTo(near) && !r.namesPlace(f) {
+			r.placeNear(f, rep.Landmark)
+		}
+	case weak.usable() && (!named.usable() || weak.precisionM < named.precisionM && named.at.Distance(weak.at) <= int64(coarser*named.precisionM)):
+		f.place(Pin, weak)
+	case named.usable():
+		f.place(Gazetteer, named)
+	case landmarkSpot(rep.Landmark).usable() && !r.namesPlace(f):
+		r.placeNear(f, rep.Landmark)
+	case where.Site != nil && r.saysHere(f):
+		f.place(Pin, spot{at: *where.Site, precisionM: defaultAccuracyM})
+	case pin.usable() && r.atSite(pin, where.Site):
+		f.place(Site, spot{at: *where.Site, precisionM: pin.precisionM})
+	}
+}
+
+func (f *Features) place(source Source, s spot) {
+	f.Source, f.Place, f.PrecisionM = source, s.at, quantise(s.precisionM)
+}
+
+// typedSpot completes a short code by the place that is named, or else by the site or the pin.
+func typedSpot(fix position.Fix, where Where, named, pin spot) spot {
+	s := spot{at: fix.At, precisionM: fix.PrecisionM}
+	switch {
+	case fix.PrecisionM == 0:
+	case fix.Short() && named.usable() && (where.Site == nil || where.covers(named.at, position.ReachM)):
+		s.at = fix.Nearest(named.at)
+	case fix.Short() && where.Site == nil:
+		if s.at = fix.Nearest(pin.at); !pin.usable() {
+			return spot{}
+		}
+	case where.Site != nil && !where.covers(s.at, position.ReachM):
+		s.doubt = position.Far
+	case fix.Swapped:
+		s.doubt = position.Swapped
+	}
+	return s
+}
+
+// namedSpot returns the best listed place that the report names. With a pin, it is one that the pin yields to.
+func (r *reading) namedSpot(pin *spot) spot {
+	for _, h := range r.hits {
+		s := spot{at: r.gazetteer.places[h.place].At, precisionM: r.gazetteer.extents[h.place]}
+		if !h.ambiguous && (pin == nil || pin.yieldsTo(s)) {
+			return s
+		}
+	}
+	return spot{}
+}
+
+// outside reports whether a pin is out of the fleet's towns and far from a landmark
+// that is much nearer to the cloudlet. It is then where the sender is, such as a relative.
+func (r *reading) outside(pin, named spot, where Where) bool {
+	return where.Site != nil && named.precisionM <= unknownExtentM && pin.at.Distance(named.at) > townM+int64(pin.precisionM) &&
+		2*where.Site.Distance(named.at) < where.Site.Distance(pin.at) && !where.covers(pin.at, townM) &&
+		!slices.ContainsFunc(r.hits, func(h hit) bool { return pin.at.Distance(r.gazetteer.places[h.place].At) <= typoReachM })
+}
+
+// atSite reports whether a pin is only the sender's own, at the cloudlet. A coarse fix earns only
+// so much allowance: it is no more likely to come from the shelter than from anywhere else in its circle.
+func (e *Extractor) atSite(pin spot, site *geo.Point) bool {
+	return site != nil && e.siteM > 0 && site.Distance(pin.at) <= e.siteM+min(int64(pin.precisionM), e.siteM)/2
+}
+
+// nearM is how far from a landmark something that is near it may be.
+const nearM = 250
+
+func landmarkSpot(l *report.Landmark) spot {
+	if l == nil || !geo.OnEarth(l.Lat, l.Lon) || l.Lat == 0 && l.Lon == 0 {
+		return spot{}
+	}
+	return spot{at: geo.FromDegrees(l.Lat, l.Lon), precisionM: nearM}
+}
+
+// placeNear puts a report at the form's landmark. One with no kind does not take
+// the landmark's name, by which it would count for whatever has happened to that.
+func (r *reading) placeNear(f *Features, l *report.Landmark) {
+	s := landmarkSpot(l)
+	var name *Phrase
+	if place, listed := r.gazetteer.indexOf(l.Name); listed {
+		name, s.precisionM = r.listedPhrase(place), max(nearM, r.gazetteer.extents[place])
+	} else if plain := r.tidyName(l.Name); len(plain) > 0 {
+		name = r.phrases.get(plain, r.newPhrase)
+	}
+	if f.Kind == 0 || name == nil || len(name.Names) == 0 {
+		s.precisionM = compactM
+		f.place(Pin, s)
+		return
+	}
+	f.place(Gazetteer, s)
+	f.Phrases = append([]*Phrase{name}, f.Phrases[:min(len(f.Phrases), MaxPhrases-1)]...)
+}
+
+// tidyName returns the first words of a name, as a phrase is written.
+func (r *reading) tidyName(name string) (text []byte) {
+	for p := range pieces(name[:min(len(name), maxTagBytes)]) {
+		if len(text)+1+len(p.raw) > maxPhraseBytes {
+			break
+		}
+		if len(text) > 0 {
+			text = append(text, ' ')
+		}
+		text = append(text, p.raw...)
+	}
+	return text
+}
+
+// namesPlace reports whether the report has what is surely the name of a place, listed or not.
+func (r *reading) namesPlace(f *Features) bool {
+	return len(r.hits) > 0 || len(f.Phrases) > 0 && slices.ContainsFunc(r.candidates, func(c candidate) bool { return c.place })
+}
+
+// cutPosition returns as much of text as is read, without its first position, and that position.
+func cutPosition(text string, limit int, site *geo.Point, find func(string, *geo.Point) (position.Fix, bool)) (string, position.Fix) {
+	// "5 y 7" in the place box is a corner.
+	const coarsestM = 5000
+	text = text[:min(len(text), limit+maxTextBytes)] // a link is long, and comes last
+	fix, ok := find(text, site)
+	if !ok && site == nil && strings.Contains(text, "+") {
+		fix, ok = find(text, &geo.Point{}) // typedSpot completes it
+		ok = ok && fix.Short()
+	}
+	if ok && fix.PrecisionM <= coarsestM {
+		text = text[:fix.From] + "," + text[fix.To:]
+	} else {
+		fix = position.Fix{}
+	}
+	return text[:min(len(text), limit)], fix
+}
