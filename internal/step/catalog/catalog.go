@@ -93,6 +93,9 @@ type Event struct {
 	Published bool `json:"published,omitempty"`
 }
 
+// HeftOf returns the heft of an event with a score.
+func HeftOf(score int64) int64 { return min((lg(max(score, 1))+bit/2)/bit, MaxHeft) }
+
 // Disc is a part of an event's shape.
 type Disc struct {
 	Centre  geo.Point `json:"centre"`
@@ -114,6 +117,9 @@ type Name struct {
 	// Recurs is true if other places go by the name too, so that a precise pin
 	// elsewhere is likelier to be one of those than to be wrong.
 	Recurs bool `json:"recurs,omitempty"`
+	// Rarity is roughly the logarithm to base 2 of the event's reports for each that uses
+	// the name, from 0 to MaxRarity. It tells the event that has a name from one that mentions it.
+	Rarity int64 `json:"rarity,omitempty"`
 }
 
 // Reach says which cloudlets mean this event by its names, so that one name can
@@ -141,7 +147,7 @@ func (e *Event) Absorb(other *Event) {
 	if other.Kind != e.Kind && other.Kind != Other {
 		e.Also, e.Main = union(e.Also, []string{other.Kind}), union(e.Main, []string{other.Kind})
 	}
-	e.Shape, e.Names = union(e.Shape, other.Shape), union(e.Names, other.Names)
+	e.Shape, e.Names = union(e.Shape, other.Shape), withNames(e.Names, other.Names)
 	e.Heft = max(e.Heft, other.Heft)
 	home, otherHome := e.Home(), other.Home()
 	if e.Reach.Km == 0 || other.Reach.Km == 0 || home == nil || otherHome == nil {
@@ -157,6 +163,17 @@ func (e *Event) Home() *geo.Point {
 		return &e.Shape[0].Centre
 	}
 	return e.Reach.From
+}
+
+// withNames returns names followed by those of more that have new keys.
+func withNames(names, more []Name) []Name {
+	names = slices.Clip(names)
+	for _, n := range more {
+		if !slices.ContainsFunc(names, func(have Name) bool { return have.Key == n.Key }) {
+			names = append(names, n)
+		}
+	}
+	return names
 }
 
 // union returns a followed by what is new in b, without changing either.

@@ -22,8 +22,6 @@ const (
 	// aroundM is the extent past which an event is not at any one place.
 	aroundM       = 300
 	maxOtherNames = 8
-	// wideScenes is the radius past which an event covers ground.
-	wideScenes = 4
 )
 
 // Describe says what and where the live or faded event id is. It reports false
@@ -62,7 +60,7 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 		lat, lon := whole.Centre.Degrees()
 		d.Location, d.ExtentM = &ranking.Location{Lat: lat, Lon: lon}, whole.RadiusM
 		d.Place, bearing = nearestPlace(whole, by.gazetteer)
-		if whole.RadiusM > wideScenes*by.settings.SceneM {
+		if coversGround(e.Shape, by.settings.SceneM) {
 			d.Area = circles(e.Shape)
 		}
 	}

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -19,6 +18,8 @@ type Matcher struct {
 	shown  []int
 	// admits holds, for each event, every kind that may be compatible with it.
 	admits []feature.KindSet
+	// wide is true for each event that covers ground.
+	wide   []bool
 	sceneM int64
 	// bands lists the events that reach into each strip of latitude.
 	bands     map[int64][]int32
@@ -35,35 +36,10 @@ type Matcher struct {
 type bearer struct {
 	event  int32
 	recurs bool
+	rarity int64
 }
 
-// A candidate's score is the grounds for the match, plus its fit of kind and of
-// name, minus a cost of distance that decides between equals.
 const (
-	byNameAlone   = 3000
-	byPlaceAlone  = 4000
-	byNameAndArea = 5000
-
-	// otherTown is the cost of a listed place far from the cloudlet: that of one about 6 km away.
-	otherTown = 300
-
-	mainKind  = 200
-	knownKind = 185
-	// nearKind loses to any event of the report's own kind at the same place.
-	nearKind   = -1500
-	noKind     = -1
-	unsuitable = math.MinInt64
-
-	fullName = 300
-	partName = 100
-
-	// doubling is what twice the likelihood adds to a score.
-	doubling = 7
-)
-
-const (
-	// townM is how far from its cloudlet a place may be in the same town.
-	townM = 10_000
 	// bandScenes is the height of a band.
 	bandScenes = 4
 	// MaxCoarseScenes is the precision past which a pin alone says nothing.
@@ -90,7 +66,7 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 	kinds := NewKinds(r)
 	m.flatten(v)
 	for i, e := range m.events {
-		m.admits = append(m.admits, e.Kinds|kinds.Related(e.Kind))
+		m.admits, m.wide = append(m.admits, e.Kinds|kinds.Related(e.Kind)), append(m.wide, coversGround(e.Shape, m.sceneM))
 		for _, d := range e.Shape {
 			m.centres[d.Centre] = true
 			for band, last := m.bandsAround(d.Centre, d.RadiusM); band <= last; band++ {
@@ -99,12 +75,11 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 				}
 			}
 		}
-		for _, name := range e.Names {
-			name, recurs := strings.CutSuffix(name, recursMark)
-			if m.named[name] == nil {
-				m.spellings.Add(name)
+		for _, n := range e.Names {
+			if m.named[n.Key] == nil {
+				m.spellings.Add(n.Key)
 			}
-			m.named[name] = append(m.named[name], bearer{int32(i), recurs})
+			m.named[n.Key] = append(m.named[n.Key], bearer{int32(i), n.Recurs, n.Rarity})
 		}
 	}
 	m.indexWords()
@@ -159,11 +134,12 @@ func (c *choice) consider(event int32, score int64) {
 	}
 }
 
-// hit is an event that a report names, with a score for how well.
+// hit is an event that a report names, with what its names say.
 type hit struct {
-	choice
-	// sole is true if one of those names is of no other place.
-	sole bool
+	event int32
+	clue
+	// phrase is the last that named it.
+	phrase int
 }
 
 // Match returns the index in the view of the event that a report received at
@@ -194,118 +170,74 @@ func (m *Matcher) choose(f *feature.Features, site *geo.Point, named []hit) int 
 	}
 	best := choice{-1, unsuitable}
 	for _, hit := range named {
-		grounds, fit := m.groundsByName(&m.events[hit.event], f, site), m.kindFit(hit.event, f)
-		// Only the very name, if no other place has it, and with the event's own kind,
-		// outweighs a good pin elsewhere. One that recurs needs that kind even with no pin.
-		doubtful := Precise(f, m.sceneM) && (hit.score < fullName || !hit.sole || fit == nearKind) || !hit.sole && fit == nearKind
-		overruled := grounds <= byNameAlone && doubtful
-		if grounds != unsuitable && !overruled {
-			best.consider(hit.event, grounds+hit.score+fit+doubling*m.events[hit.event].Heft)
-		}
+		m.weigh(&best, hit, f, site)
 	}
 	switch {
-	case best.score > byPlaceAlone+mainKind+doubling*MaxHeft:
 	case Precise(f, m.sceneM):
-		m.considerShapes(&best, f)
+		for band, last := m.bandsAround(f.Place, m.blur(f)); band <= last; band++ {
+			for _, event := range m.bands[band] {
+				if !slices.ContainsFunc(named, func(h hit) bool { return h.event == event }) {
+					m.weigh(&best, hit{event: event}, f, site)
+				}
+			}
+		}
 	case best.event < 0 && f.Kind != 0 && (f.Source == feature.Pin || f.Source == feature.Site):
 		return m.likeliestNear(f)
 	}
 	return int(best.event)
 }
 
+// weigh offers an event if all the clues together are grounds enough.
+func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Point) {
+	kind := m.kindClue(h.event, f)
+	if kind == against {
+		return
+	}
+	e := &m.events[h.event]
+	place, there := m.placeClue(h.event, f, h.grounds > 0)
+	if sum := kind.grounds + place.grounds + h.grounds; sum >= enough {
+		if from := m.siteClue(e, f, site, there); sum+from.grounds >= enough {
+			best.consider(h.event, bit*e.Heft+kind.odds+place.odds+h.odds+from.odds)
+		}
+	}
+}
+
 // nameHits appends the events of a compatible kind that f names.
 func (m *Matcher) nameHits(hits []hit, f *feature.Features) []hit {
-	add := func(bearers []bearer, score int64) (found bool) {
+	add := func(bearers []bearer, phrase int, how clue) (found bool) {
 		for _, b := range bearers {
-			if m.kindFit(b.event, f) == unsuitable {
+			if m.kindClue(b.event, f) == against {
 				continue
 			}
 			found = true
-			if i := slices.IndexFunc(hits, func(h hit) bool { return h.event == b.event }); i >= 0 {
-				hits[i].score, hits[i].sole = hits[i].score+score/4, hits[i].sole || !b.recurs
-			} else if len(hits) < maxAlike {
-				hits = append(hits, hit{choice{b.event, score}, !b.recurs})
+			says := nameClue(b, how, phrase)
+			switch i := slices.IndexFunc(hits, func(h hit) bool { return h.event == b.event }); {
+			case i < 0 && len(hits) < maxAlike:
+				hits = append(hits, hit{b.event, says, phrase})
+			case i >= 0 && hits[i].phrase != phrase:
+				h := &hits[i]
+				h.grounds, h.odds, h.phrase = max(h.grounds, says.grounds)+anotherName, h.odds+says.odds, phrase
 			}
 		}
 		return found
 	}
-	for _, p := range f.Phrases {
-		score := int64(fullName)
+	for i, p := range f.Phrases {
+		how := wholeName
 		for _, name := range m.facilities.Names(p) {
-			if !add(m.named[name], score) {
+			if !add(m.named[name], i, how) {
 				var room [4]string
 				for _, known := range m.spellings.Near(room[:0], name) {
-					add(m.named[known], score/2)
+					add(m.named[known], i, partName)
 				}
 			}
-			score = partName
+			how = partName
 		}
 	}
 	// With nothing better to go by, "old Pelican" is Pelican Bridge.
 	if len(hits) == 0 && f.Kind != 0 && !Precise(f, m.sceneM) {
-		for _, p := range f.Phrases {
-			add(m.worded[m.facilities.loneWord(p)], partName)
+		for i, p := range f.Phrases {
+			add(m.worded[m.facilities.loneWord(p)], i, partName)
 		}
 	}
 	return hits
-}
-
-func (m *Matcher) kindFit(event int32, f *feature.Features) int64 {
-	e := &m.events[event]
-	switch {
-	case f.Kind == e.Kind:
-		return mainKind
-	case e.Kinds.Has(f.Kind):
-		return knownKind
-	case f.Kind == 0:
-		return noKind
-	case m.admits[event].Has(f.Kind) || e.Kind != 0 && f.Kinds.Has(e.Kind):
-		return nearKind
-	}
-	return unsuitable
-}
-
-// groundsByName scores an event that f names, by whether f's place or its
-// cloudlet agrees.
-func (m *Matcher) groundsByName(e *ViewEvent, f *feature.Features, site *geo.Point) int64 {
-	cost := int64(-1)
-	if f.Source == feature.Pin || f.Source == feature.Gazetteer {
-		cost = shapeCost(e.Shape, f.Place, 2*m.sceneM+2*int64(f.PrecisionM))
-	}
-	var away int64
-	switch {
-	case site != nil:
-		away = distanceTo(e, *site)
-	case f.Source == feature.Pin:
-		// With no site, only a pin can tell one town from another.
-		away = distanceTo(e, f.Place)
-	}
-	switch {
-	case cost >= 0 && (f.Source == feature.Pin || away <= townM):
-		return byNameAndArea - cost
-	case cost >= 0:
-		// The gazetteer may list only a namesake of the place in the cloudlet's own town.
-		return byNameAlone - otherTown
-	case e.Reach.Km > 0 && away > e.Reach.Km*1000:
-		return unsuitable
-	}
-	// Nearness outweighs the fit of a name only between towns, and cannot tell
-	// neighbours apart.
-	const stepM = 2000
-	return byNameAlone - min(geo.Sqrt(away/stepM*stepM)*4, 900)
-}
-
-// distanceTo returns the metres from p to e's nearest centre, or zero if e has none.
-func distanceTo(e *ViewEvent, p geo.Point) int64 {
-	if len(e.Shape) == 0 {
-		if e.Reach.From == nil {
-			return 0
-		}
-		return e.Reach.From.Distance(p)
-	}
-	least := int64(math.MaxInt64)
-	for _, d := range e.Shape {
-		least = min(least, d.Centre.DistanceSquared(p))
-	}
-	return geo.Sqrt(least)
 }

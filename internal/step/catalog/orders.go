@@ -93,7 +93,7 @@ func (v Overlay) ruled(id ID) (e Event, title string) {
 		if v.Shown(o.Events[0]) != id {
 			continue
 		}
-		if e.Names = union(e.Names, o.Names); o.Action == rules.Rename {
+		if e.Names = withNames(e.Names, o.Names); o.Action == rules.Rename {
 			title = o.Title
 		}
 	}
@@ -104,7 +104,7 @@ func (v Overlay) ruled(id ID) (e Event, title string) {
 func (c *Catalog) Aliased(e Event) Event {
 	for _, o := range c.Orders {
 		if len(o.Names) > 0 && c.Binds(o, e.ID) {
-			e.Names = union(e.Names, o.Names)
+			e.Names = withNames(e.Names, o.Names)
 		}
 	}
 	return e

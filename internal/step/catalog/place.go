@@ -1,59 +1,108 @@
 package catalog
 
 import (
-	"math/bits"
+	"cmp"
+	"math"
 	"slices"
 
 	"crest/internal/model/geo"
 	"crest/internal/step/feature"
 )
 
-// shapeCost returns how unlikely p is as a pin of a shape, or -1 if it lies more
-// than marginM outside. It is the negative logarithm of a bell curve, so a small
-// disc wins its own ground inside a large one.
-func shapeCost(shape []Disc, p geo.Point, marginM int64) int64 {
-	best := int64(-1)
+// coversGround reports whether a shape is wider than any one scene.
+func coversGround(shape []Disc, sceneM int64) bool {
+	const wideScenes = 4
+	return len(shape) > 0 && Outline(shape).RadiusM > wideScenes*sceneM
+}
+
+// blur is how far outside a disc a precise pin's stated error may put it.
+func (m *Matcher) blur(f *feature.Features) int64 { return min(int64(f.PrecisionM), m.sceneM) }
+
+// placeClue returns what f's place says of an event, and whether it is at or beside it.
+// Only a report that names the event can be its own from outside its shape.
+func (m *Matcher) placeClue(event int32, f *feature.Features, named bool) (_ clue, there bool) {
+	shape, precise := m.events[event].Shape, Precise(f, m.sceneM)
+	if f.Source != feature.Pin && f.Source != feature.Gazetteer {
+		return clue{}, false
+	}
+	best, blur := clue{odds: unsuitable}, m.blur(f)
 	for _, d := range shape {
-		r, squared := d.RadiusM+marginM+1, d.Centre.DistanceSquared(p)
-		if squared >= r*r {
+		squared := d.Centre.DistanceSquared(f.Place)
+		// A disc allows for the usual error of a pin, and a worse one adds its square.
+		within := func(r int64) bool { return squared <= min(r*r+3*blur*blur, (r+blur)*(r+blur)) }
+		inside := precise && within(d.RadiusM)
+		if beside := d.RadiusM + 2*m.sceneM + 2*int64(f.PrecisionM); !inside && (!named || squared > beside*beside) {
 			continue
 		}
-		own := (d.RadiusM + 1) * (d.RadiusM + 1)
-		if cost := min(48*squared/own, 160) + doubling*int64(bits.Len64(uint64(own)*uint64(len(shape)))); best < 0 || cost < best {
-			best = cost
+		spread := d.RadiusM*d.RadiusM + 1
+		if !precise {
+			spread += 4 * int64(f.PrecisionM) * int64(f.PrecisionM)
+		}
+		there, best.odds = true, max(best.odds, m.bell(squared, spread, len(shape)))
+		switch {
+		case !inside:
+			best.grounds = max(best.grounds, besideShape)
+		case m.wide[event]:
+			best.grounds = onGround
+		case !named && !within(max(d.RadiusM*3/5, m.sceneM)) && m.namesLandmark(f):
+			// It is at the edge, and says that it is somewhere else.
+		default:
+			best.grounds = inScene
 		}
 	}
-	return best
-}
-
-// considerShapes offers the events whose shape holds f's precise pin.
-func (m *Matcher) considerShapes(best *choice, f *feature.Features) {
-	margin, named := min(int64(f.PrecisionM), m.sceneM), best.event >= 0
-	for band, last := m.bandsAround(f.Place, margin); band <= last; band++ {
-		for _, event := range m.bands[band] {
-			e, fit := &m.events[event], m.kindFit(event, f)
-			chatter := f.Kind == 0 && !f.PhotoOnly && !e.Kinds.Has(0) && (e.Kind != 0 || !f.Tagged || len(e.Names) > 0)
-			if fit == unsuitable || chatter {
-				continue
-			}
-			// Much else happens on the ground of a wide event, and people there tell of other places.
-			if (named || fit == nearKind || f.Kind == 0 && e.Kind != 0) && (len(e.Shape) > 1 || e.Shape[0].RadiusM > bandScenes*m.sceneM) {
-				continue
-			}
-			if slices.ContainsFunc(e.Shape, func(d Disc) bool { return m.takes(d, f) }) {
-				best.consider(event, byPlaceAlone+fit+doubling*e.Heft-shapeCost(e.Shape, f.Place, margin))
-			}
-		}
+	switch {
+	case there && f.Source == feature.Gazetteer:
+		best.odds = min(best.odds, listedPlace)
+		return best, true
+	case there:
+		return best, true
+	case precise:
+		return pinElsewhere, false
+	case len(shape) == 0:
+		return clue{}, false
 	}
+	return roughlyElsewhere, false
 }
 
-// takes reports whether f's precise pin is on d. A disc allows for the usual error
-// of a pin, and a worse one adds its square. A report that names a landmark, and
-// so not the event, must lie well inside a disc that is more than a scene.
-func (m *Matcher) takes(d Disc, f *feature.Features) bool {
-	squared, blur := d.Centre.DistanceSquared(f.Place), min(int64(f.PrecisionM), m.sceneM)
-	within := func(radius int64) bool { return squared <= min(radius*radius+3*blur*blur, (radius+blur)*(radius+blur)) }
-	return within(d.RadiusM) && (within(max(d.RadiusM*3/5, m.sceneM)) || !m.namesLandmark(f))
+// bell returns the odds of a pin so far, squared, from the centre of one of so many discs, whose
+// radius squared is spread, against those of a pin anywhere in town. So a small disc wins its own ground inside a large one.
+func (m *Matcher) bell(squared, spread int64, discs int) int64 {
+	const townScenes, atEdge = 80, 7 * bit
+	peak := lg(townScenes*townScenes*m.sceneM*m.sceneM) - lg(spread) - lg(int64(discs))
+	return max(max(peak, atEdge/2)-atEdge*squared/spread, pinElsewhere.odds+2*bit)
+}
+
+// siteClue returns what f's cloudlet says of e: it tells a name's two towns apart.
+func (m *Matcher) siteClue(e *ViewEvent, f *feature.Features, site *geo.Point, there bool) clue {
+	if site == nil && f.Source == feature.Pin {
+		site = &f.Place // then only a pin can tell one town from another
+	}
+	if site == nil || there && Precise(f, m.sceneM) {
+		return clue{}
+	}
+	const anyKm = 100
+	away, reach := distanceTo(e, *site), 1000*cmp.Or(e.Reach.Km, anyKm)
+	if !there && e.Reach.Km > 0 && away > reach {
+		return against
+	}
+	// Most reports come from the nearest quarter of the reach, and those beyond thin out by the fourth power.
+	usual := reach / 4
+	return clue{odds: min(lg(usual*usual)+lg(1500*1500)-2*lg(usual*usual+away*away), 0)}
+}
+
+// distanceTo returns the metres from p to e's nearest centre, or zero if e has none.
+func distanceTo(e *ViewEvent, p geo.Point) int64 {
+	if len(e.Shape) == 0 {
+		if e.Reach.From == nil {
+			return 0
+		}
+		return e.Reach.From.Distance(p)
+	}
+	least := int64(math.MaxInt64)
+	for _, d := range e.Shape {
+		least = min(least, d.Centre.DistanceSquared(p))
+	}
+	return geo.Sqrt(least)
 }
 
 func (m *Matcher) namesLandmark(f *feature.Features) bool {
@@ -76,7 +125,7 @@ func (m *Matcher) likeliestNear(f *feature.Features) int {
 	for band, last := m.bandsAround(f.Place, margin); band <= last; band++ {
 		for _, event := range m.bands[band] {
 			e := &m.events[event]
-			if event == best.event || !e.Kinds.Has(f.Kind) || shapeCost(e.Shape, f.Place, margin) < 0 {
+			if event == best.event || !e.Kinds.Has(f.Kind) || !slices.ContainsFunc(e.Shape, func(d Disc) bool { return d.Holds(f.Place, margin) }) {
 				continue
 			}
 			away := distanceTo(e, f.Place)
@@ -84,12 +133,12 @@ func (m *Matcher) likeliestNear(f *feature.Features) int {
 				continue
 			}
 			blur := margin + e.Shape[0].RadiusM + 1
-			score := doubling*e.Heft - 30*away*away/(blur*blur)
+			score := bit*e.Heft - 34*away*away/(blur*blur)
 			rival = max(rival, min(score, best.score))
 			best.consider(event, score)
 		}
 	}
-	if best.event < 0 || rival > best.score-doubling*3/2 {
+	if best.event < 0 || rival > best.score-bit*3/2 {
 		return -1
 	}
 	return int(best.event)

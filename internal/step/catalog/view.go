@@ -31,18 +31,15 @@ type ViewEvent struct {
 	// Kinds has bit zero set if pinned reports with no kind and no name belong.
 	Kinds feature.KindSet
 	// Shape and Names are sorted, so that a view is the same after a trip
-	// through Entries. A name that recurs ends with recursMark.
+	// through Entries. Names have no Text.
 	Shape []Disc
-	Names []string
+	Names []Name
 	Reach Reach
 	Heft  int64
 	// Parts are the events that rulings merged into it, by rising ID. Each matches
 	// reports by itself, so that a merge takes none from a third event.
 	Parts []ViewEvent
 }
-
-// recursMark is in no name's key.
-const recursMark = "*"
 
 // View returns the live events, with the rulings in force laid over them.
 func (c *Catalog) View(r *rules.Rules) *View {
@@ -71,10 +68,8 @@ func (e *Event) Viewed(kinds *Kinds) ViewEvent {
 	kind := kinds.Number(e.Kind)
 	v := ViewEvent{ID: e.ID, Weight: kinds.Of(kind).Weight, Kind: kind, Kinds: kinds.Set(e), Shape: slices.Clone(e.Shape), Reach: e.Reach, Heft: e.Heft}
 	for _, n := range e.Names {
-		if n.Recurs {
-			n.Key += recursMark
-		}
-		v.Names = append(v.Names, n.Key)
+		n.Text = ""
+		v.Names = append(v.Names, n)
 	}
 	if len(v.Shape) > 0 {
 		v.Reach.From = nil
@@ -87,8 +82,8 @@ func (e *ViewEvent) sort() {
 	slices.SortFunc(e.Shape, func(a, b Disc) int {
 		return cmp.Or(comparePoints(a.Centre, b.Centre), cmp.Compare(a.RadiusM, b.RadiusM))
 	})
-	slices.Sort(e.Names)
-	e.Shape, e.Names = slices.Compact(e.Shape), slices.Compact(e.Names)
+	slices.SortStableFunc(e.Names, func(a, b Name) int { return cmp.Compare(a.Key, b.Key) })
+	e.Shape, e.Names = slices.Compact(e.Shape), slices.CompactFunc(e.Names, func(a, b Name) bool { return a.Key == b.Key })
 }
 
 func comparePoints(a, b geo.Point) int {
@@ -103,7 +98,7 @@ const placeholderEntry = 0
 const (
 	headerEntry = iota // heft*kindCodes + kind, weight, reach in km, the other kinds as a bit set, the closing ruling, and the event that it is a part of
 	discEntry          // latitude, longitude, radius in metres
-	nameEntry          // the name, to the end of the entry
+	nameEntry          // rarity*2 + 1 if it recurs, then the key to the end of the entry
 	fromEntry          // latitude, longitude
 )
 
@@ -114,7 +109,9 @@ const (
 	// MaxRadiusM is the radius of the largest disc.
 	MaxRadiusM = 1_000_000
 	// MaxHeft is the heft of the heaviest events.
-	MaxHeft    = 15
+	MaxHeft = 40
+	// MaxRarity is that of the rarest names.
+	MaxRarity  = 7
 	maxReachKm = 1_000_000
 	maxWeight  = 1 << 20
 )
@@ -154,8 +151,13 @@ func (e *ViewEvent) appendEntries(entries []string, whole ID) []string {
 		w.Uint(uint64(d.RadiusM))
 		entries = append(entries, string(w))
 	}
-	for _, name := range e.Names {
-		entries = append(entries, string(start(nameEntry, nil))+name)
+	for _, n := range e.Names {
+		w, flags := start(nameEntry, nil), uint64(n.Rarity)<<1
+		if n.Recurs {
+			flags++
+		}
+		w.Uint(flags)
+		entries = append(entries, string(w)+n.Key)
 	}
 	if e.Reach.From != nil {
 		entries = append(entries, string(start(fromEntry, e.Reach.From)))
@@ -226,9 +228,14 @@ func (e *parsedEvent) read(r *wire.Reader, start uint64, entry string) error {
 		e.Reach.From = new(readPoint(r))
 	case nameEntry:
 		var prefix wire.Writer
+		flags := r.UintUpTo(2*MaxRarity + 1)
+		if r.Err() != nil {
+			return r.Err()
+		}
 		prefix.Uint(start)
-		e.Names = append(e.Names, entry[len(prefix):])
-		return r.Err()
+		prefix.Uint(flags)
+		e.Names = append(e.Names, Name{Key: entry[len(prefix):], Recurs: flags&1 == 1, Rarity: int64(flags >> 1)})
+		return nil
 	}
 	return r.End()
 }

@@ -133,15 +133,15 @@ func addKind(words ...string) func(*rules.Rules) {
 }
 
 // Two events that the evidence alone would make one.
-func twins(east int64) []crowd {
+func twins() []crowd {
 	return []crowd{
-		{event: "a", n: 30, text: "fire at Maple Depot", at: at(east, 0), scatterM: 10},
-		{event: "b", n: 20, text: "fire at Heron Market", at: at(east+120, 0), scatterM: 10},
+		{event: "a", n: 30, text: "fire at Maple Depot", at: at(0, 0), scatterM: 10},
+		{event: "b", n: 20, text: "fire at Heron Market", at: at(120, 0), scatterM: 10},
 	}
 }
 
 func splitTwins(t *testing.T) *fleet {
-	f := newFleet(t, 1, twins(0)...)
+	f := newFleet(t, 1, twins()...)
 	f.homes = []int{0, 0}
 	f.want().rule(rules.Ruling{Action: rules.Split, Events: []string{"E-1"}, Name: "Heron Market"})
 	return f
@@ -173,11 +173,11 @@ func TestSplitWaitsForAMissingCloudlet(t *testing.T) {
 }
 
 func TestRuledPartsOutlastASilence(t *testing.T) {
-	for _, silent := range [][]crowd{nil, twins(0)[:1], twins(0)[1:]} {
+	for _, silent := range [][]crowd{nil, twins()[:1], twins()[1:]} {
 		f := splitTwins(t).want("split[E-1] [E-1 E-2]")
 		f.crowds = silent
 		f.want().want()
-		f.crowds = twins(0)
+		f.crowds = twins()
 		f.revise().wantIDs(ids{"a": 1, "b": 2})
 		f.want().wantIDs(ids{"a": 1, "b": 2})
 	}

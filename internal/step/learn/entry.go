@@ -32,9 +32,7 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 	s.updateKinds(&e, &fresh, g, may)
 	e.Shape = s.updateShape(e.Shape, fresh.Shape, g, may)
 	e.Reach = updateReach(&e, g, may)
-	if heft := s.heftOf(g); may == refit || may == amend && max(heft-e.Heft, e.Heft-heft) > 1 {
-		e.Heft = heft
-	}
+	e.Heft = updateHeft(e.Heft, g, may)
 	own := s.ownNames(g)
 	e.Names = s.updateNames(e.Names, g, own, may > extend)
 	if may > extend {
@@ -52,12 +50,13 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 	return e
 }
 
-// heftOf weighs g against the last group that would be ranked, so that hefts stay
-// as they are while all scores rise or fall together.
-func (s *sample) heftOf(g *group) int64 {
-	const ofLast = 3
-	last := s.groups[min(s.rules.Settings.K, len(s.groups))-1]
-	return min(max((lnRatio(g.score, last.score)+ln(2)/2+ofLast*ln(2))/ln(2), 0), catalog.MaxHeft)
+// updateHeft goes by g's score alone, so that another event's missing cloudlets cannot change it.
+func updateHeft(old int64, g *group, may latitude) int64 {
+	heft := catalog.HeftOf(g.score)
+	if may == refit || may == amend && max(heft-old, old-heft) > 1 {
+		return heft
+	}
+	return old
 }
 
 func (s *sample) updateKinds(e, fresh *catalog.Event, g *group, may latitude) {

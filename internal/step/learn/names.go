@@ -138,7 +138,10 @@ func (s *sample) usageOf(g *group, n *name) usage {
 		u.common = 4*count(pins, func(it *item) bool { return it.group == g || it.ofEventNamed(n) }) < len(pins)
 	}
 	all := thin(n.items)
-	if len(g.pins) > 0 {
+	// People also tell of a landmark's neighbours and namesakes, so it stays the name of a scene whose pins often have it.
+	if len(g.pins) > 0 && n.standing == landmark && u.groupSize == len(g.pins) && 4*u.inside >= len(g.pins) && !s.wide(g) {
+		u.shared = 0
+	} else if len(g.pins) > 0 {
 		u.uses, u.foreign = len(all), count(all, func(it *item) bool { return s.foreign(g, it, n) })
 	}
 	if g.kind != 0 && u.inside > 0 {
@@ -260,6 +263,7 @@ func (s *sample) updateNames(old []catalog.Name, g *group, own []*tally, mayDrop
 		have[n] = n != nil
 		return true
 	})
+	kept := len(names)
 	// Whole phrases come first, since a word of one may be shared with other places.
 	own = slices.Clone(own)
 	sortDown(own, func(t *tally) int64 { return int64(t.whole) })
@@ -272,9 +276,12 @@ func (s *sample) updateNames(old []catalog.Name, g *group, own []*tally, mayDrop
 			if unused < 0 || !mayDrop || t.count < solidPins {
 				continue
 			}
-			names = slices.Delete(names, unused, unused+1)
+			names, kept = slices.Delete(names, unused, unused+1), kept-1
 		}
 		have[t.name], names = true, append(names, catalog.Name{Key: t.name.key})
+	}
+	for i, n := range names {
+		names[i].Rarity = s.rarity(g, n, i >= kept || mayDrop && len(g.pins) >= sureItems, i >= kept)
 	}
 	// What one person said matches reports, but is shown only for want of anything else.
 	for _, t := range own {
@@ -300,4 +307,25 @@ func (s *sample) worthSending(t *tally, g *group, have map[*name]bool) bool {
 		return len(unnamed) >= solidPins && 50*len(unnamed) >= g.size()
 	}
 	return len(unnamed) >= solidPins || len(have) == 0
+}
+
+// rarity returns how rare n is among g's reports. Pins tell it best, since the others are there because of their names.
+func (s *sample) rarity(g *group, n catalog.Name, may, fresh bool) int64 {
+	if !may {
+		return n.Rarity
+	}
+	users := g.pins
+	if len(users) < cutPins {
+		users = g.members()
+	}
+	// A use beside another landmark may be a mere mention.
+	own := s.byText[n.Key]
+	uses := count(users, func(it *item) bool {
+		return it.has(own) && !slices.ContainsFunc(it.uses, func(u use) bool { return u.whole && u.standing == landmark && u.name != own && !u.townLike() })
+	})
+	now := min(max((lnRatio(2*len(users)+1, 2*uses+1)+ln(2)/2)/ln(2), 0), catalog.MaxRarity)
+	if fresh || uses >= solidPins && now < n.Rarity-1 || now > n.Rarity+1 {
+		return now
+	}
+	return n.Rarity
 }

@@ -205,7 +205,8 @@ func (d *draft) revised(s *sample, p *prior, bar *bar) catalog.Event {
 	}
 	if may == refit || p.Stale || d.missed(p) || !p.live || !bar.light(p.heir) {
 		s.reclaim(p)
-		e = s.update(e, p.heir, may)
+		return s.update(e, p.heir, may)
 	}
+	e.Heft = updateHeft(e.Heft, p.heir, may)
 	return e
 }

@@ -51,7 +51,16 @@ func (d *draft) followStale(s *sample, priors []*prior) {
 			d.recover(s, p, items, isBereft(p))
 		})
 	}
-	follow(filter(priors, func(p *prior) bool { return p.live && (p.Stale || d.missed(p)) && d.known(&p.Event) && isBereft(p) }), s.items, d.takeBack)
+	robbed := func(p *prior) bool {
+		lighter := d.missed(p) && !p.unheard && fairPart*(d.had(p)-massOf(p.items)) >= d.had(p)
+		return p.live && d.known(&p.Event) && (lighter || p.Stale && isBereft(p))
+	}
+	follow(filter(priors, robbed), s.items, func(p *prior, items []*item) {
+		if !isBereft(p) {
+			items = filter(items, func(it *item) bool { return d.wasAbsent[d.producer(it)] != 0 })
+		}
+		d.takeBack(p, items)
+	})
 }
 
 // had returns the score that the cloudlets now present gave p when it was last reviewed.
@@ -123,7 +132,7 @@ func (d *draft) takeBack(p *prior, items []*item) {
 			left -= same[n].mass()
 		}
 		// A sample may miss a light event by chance.
-		if 3*gain > d.had(p) && (n >= fewestSampled || same[0].certain()) {
+		if fairPart*gain >= max(d.had(p), 1) && (n >= fewestSampled || same[0].certain()) {
 			p.adopt(same[:n])
 			other.items = filter(other.items, func(it *item) bool { return it.was == other })
 		}

@@ -6,6 +6,9 @@ import (
 	"crest/internal/step/catalog"
 )
 
+// One in fairPart of an event's reports is too many to change hands unannounced.
+const fairPart = 4
+
 // transfer is reports that rankings have counted for one event, and that another's next entry takes.
 type transfer struct {
 	from, to *prior
@@ -89,7 +92,6 @@ func (d *draft) audit(s *sample, priors []*prior, bar *bar) (map[*prior][]*item,
 // transfersTo returns the transfers among the items that p would have. A transfer is a fair part
 // of another event's reports, or of a new one's. Fewer are a border that shifts.
 func (d *draft) transfersTo(p *prior, items []*item) (transfers []transfer) {
-	const fairPart = 4
 	window := uint64(d.in.Rules.Settings.Window)
 	counted := filter(items, func(it *item) bool {
 		unseen := window != rules.WindowAll && window > 1 && it.Value == window && !d.in.Revised
