@@ -22,13 +22,12 @@ func (m Member) serves(epoch int64) bool { return m.Serves == nil || m.Serves(ep
 // SetFleet adds the members that are new, and updates the others. A cloudlet that
 // has been retired stays a member, since earlier epochs still account for it.
 func (c *Coordinator) SetFleet(fleet []Member) {
+	c.Close() // a step depends on who is absent, and on its producers' budgets
 	for _, member := range fleet {
 		p := c.byID[member.ID]
 		if p == nil {
 			p = &peer{epochs: map[int64]*knowledge{}}
 			c.peers, c.byID[member.ID] = append(c.peers, p), p
-		} else if p.Budget != member.Budget {
-			c.Close() // a step depends on its producers' budgets
 		}
 		p.Member = member
 	}
