@@ -56,6 +56,7 @@ func (l *Landmarks) Near(cloudlet string, r *rules.Rules, chosen string) []Landm
 
 func nearest(places []rules.Place, site *geo.Point) (list []Landmark) {
 	if site != nil {
+		places = slices.Clone(places) // the gazetteer is shared
 		slices.SortStableFunc(places, func(a, b rules.Place) int {
 			return cmp.Compare(site.DistanceSquared(a.At), site.DistanceSquared(b.At))
 		})
