@@ -34,13 +34,13 @@ func (v *Vocabulary) Entries() entries.Set { return v.rules.Entries() }
 func (r Ruling) closes() bool { return r.Action == Resolve || r.Action == MarkFalse }
 
 // ClosedAt returns, by Seq, when each resolve and mark-false in force was made, if
-// that was within an epoch's window. None is later than its learning cut.
+// that was within an epoch's window.
 func (r *Rules) ClosedAt(epoch int64) map[uint64]time.Time {
 	s, closed := r.Settings, map[uint64]time.Time{}
 	for _, ruling := range r.InForce() {
 		at := ruling.At.UnixMilli()
 		if ruling.closes() && (s.Window == WindowAll || at > s.End(epoch-int64(s.Window)).UnixMilli()) {
-			closed[ruling.Seq] = time.UnixMilli(min(at, s.LearnAt(epoch).UnixMilli()))
+			closed[ruling.Seq] = time.UnixMilli(at)
 		}
 	}
 	return closed

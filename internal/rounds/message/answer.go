@@ -90,7 +90,7 @@ func encodeCuts(w *wire.Writer, q *Question, a *Answer) {
 		w.Len(len(a.Cuts.Closed))
 		for _, ruling := range slices.Sorted(maps.Keys(a.Cuts.Closed)) {
 			w.Uint(ruling)
-			w.Uint(a.Cuts.LearnCut - a.Cuts.Closed[ruling])
+			w.Uint(a.Cuts.Closed[ruling])
 		}
 	}
 	if q.At() == tally.Final {
@@ -115,7 +115,7 @@ func (c Codec) decodeCuts(r *wire.Reader, q *Question, a *Answer) {
 				a.Cuts.Closed = map[uint64]uint64{}
 			}
 			ruling := r.Uint()
-			a.Cuts.Closed[ruling] = a.Cuts.LearnCut - r.UintUpTo(a.Cuts.LearnCut)
+			a.Cuts.Closed[ruling] = readValue(r)
 		}
 	}
 	if q.At() == tally.Final {
