@@ -43,7 +43,7 @@ func (c *Coordinator) startBacklog() {
 	for _, epoch := range c.config.Ledger.Missed() {
 		c.enqueue(&job{epoch: epoch})
 	}
-	if latest := c.config.Ledger.Latest(); latest != nil && latest.Epoch > c.config.Ledger.LostThrough() {
+	if latest := c.config.Ledger.Latest(); latest != nil && c.config.Ledger.LeastRevision(latest.Epoch) == 1 {
 		c.reopen(&job{epoch: latest.Epoch}, latest)
 	}
 }

@@ -28,8 +28,8 @@ type Ledger interface {
 	Around(epoch int64) (step.Around, error)
 	// Missed lists the recent epochs that were passed over.
 	Missed() []int64
-	// LostThrough is the highest epoch that can have no more rankings, or zero.
-	LostThrough() int64
+	// LeastRevision is 1, but for an epoch whose rankings may have been lost.
+	LeastRevision(epoch int64) int
 }
 
 // Config is what a Coordinator starts from.

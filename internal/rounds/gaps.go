@@ -62,9 +62,9 @@ func (c *Coordinator) queueGaps() (wanted map[int64]bool, err error) {
 }
 
 // queueGap reports false if no ranking of the epoch can count more of the cloudlet: it was not
-// yet enrolled, the hubs have lost that epoch, or it was counted there under an earlier mark.
+// yet enrolled, or it was counted there under an earlier mark.
 func (c *Coordinator) queueGap(p *peer, epoch int64) (fillable bool, _ error) {
-	if !p.serves(epoch) || epoch <= c.config.Ledger.LostThrough() {
+	if !p.serves(epoch) {
 		return false, nil
 	}
 	at, found := c.find(epoch)

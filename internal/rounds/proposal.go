@@ -54,7 +54,8 @@ func (c *Coordinator) propose(j *job) *Proposal {
 func (c *Coordinator) record(j *job) ranking.Step {
 	a := j.attempt
 	record := ranking.Step{
-		Index: c.steps + 1, Type: ranking.Rank, Epoch: j.epoch, Revision: j.revision + 1, Rules: c.config.Ledger.Version(a.in.Rules),
+		Index: c.steps + 1, Type: ranking.Rank, Epoch: j.epoch, Rules: c.config.Ledger.Version(a.in.Rules),
+		Revision:  max(j.revision+1, c.config.Ledger.LeastRevision(j.epoch)),
 		Producers: []ranking.StepProducer{}, Missing: []ranking.Missing{}, Prepares: j.prepares,
 	}
 	if j.learns {

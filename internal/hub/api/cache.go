@@ -1,13 +1,11 @@
 package api
 
 import (
-	"errors"
 	"slices"
 	"sync"
 
-	"github.com/hashicorp/golang-lru/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
 
-	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
 )
 
@@ -44,10 +42,8 @@ func newLRU[K comparable, V any](size int) *lru.Cache[K, V] {
 
 // rankingOf returns the newest revision of an epoch, or ledger.ErrNotFound.
 func (s *server) rankingOf(epoch int64) (*ranking.Ranking, error) {
-	if kept, ok := s.rankings.Get(epoch); ok {
-		if _, err := s.Ledger.Revision(epoch, kept.Revision+1); errors.Is(err, ledger.ErrNotFound) {
-			return kept, nil
-		}
+	if kept, ok := s.rankings.Get(epoch); ok && kept.Revision == slices.Max(s.Ledger.Revisions(epoch)) {
+		return kept, nil
 	}
 	found, err := s.Ledger.Ranking(epoch)
 	if err == nil {

@@ -90,13 +90,17 @@ func (s *server) wasLatest(r *ranking.Ranking) bool {
 
 // revisionsSince returns the revisions of a change's epoch, from the one that announced it.
 func (s *server) revisionsSince(change ranking.Change) ([]*ranking.Ranking, error) {
-	r, err := s.rankingOf(change.Epoch)
-	revisions := []*ranking.Ranking{r}
-	for err == nil && r.Revision > 1 && !slices.ContainsFunc(r.Changes, func(c ranking.Change) bool { return c.Seq == change.Seq }) {
-		r, err = s.Ledger.Revision(r.Epoch, r.Revision-1)
-		revisions = slices.Insert(revisions, 0, r)
+	var revisions []*ranking.Ranking
+	for _, revision := range slices.Backward(s.Ledger.Revisions(change.Epoch)) {
+		r, err := s.Ledger.Revision(change.Epoch, revision)
+		if err != nil {
+			return nil, err
+		}
+		if revisions = slices.Insert(revisions, 0, r); slices.ContainsFunc(r.Changes, func(c ranking.Change) bool { return c.Seq == change.Seq }) {
+			break
+		}
 	}
-	return revisions, err
+	return revisions, nil
 }
 
 func eventIn(r *ranking.Ranking, id string) *ranking.Event {

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"fmt"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -69,11 +68,10 @@ func (l *Ledger) Catalog() (*catalog.Catalog, *rules.Rules) {
 // Basis returns what a revision of an epoch was counted under, or ErrNotFound. For a
 // ranking of a release that kept no snapshots, it has today's catalog.
 func (l *Ledger) Basis(epoch int64, revision int) (*step.Basis, error) {
-	steps := l.stepsOf(epoch)
-	if revision < 1 || revision > len(steps) {
-		return nil, fmt.Errorf("%w: epoch %d has no revision %d", ErrNotFound, epoch, revision)
+	index, err := l.stepOf(epoch, revision)
+	if err != nil {
+		return nil, err
 	}
-	index := steps[revision-1]
 	if b, ok := l.bases.Get(index); ok {
 		return b, nil
 	}

@@ -27,7 +27,7 @@ func TestACopyBringsAnyEarlierLedgerUpToDate(t *testing.T) {
 	random, dir := rand.New(rand.NewPCG(1, 0)), t.TempDir()
 	source, replica := lt.Open(t, t.TempDir()), lt.Open(t, dir)
 	var earlier []byte
-	for round := range int64(4) {
+	for round := range int64(8) {
 		for i := range int64(10) {
 			_, _ = randomCommand(random, source, 10+round*4+i/3)
 		}
@@ -50,8 +50,8 @@ func TestACopyBringsAnyEarlierLedgerUpToDate(t *testing.T) {
 			t.Fatal(diff)
 		}
 	}
-	if state := must(replica.Checkpoint(12)); state == nil || must(replica.Checkpoint(11)) != nil && len(replica.Losses()) == 0 {
-		t.Errorf("the checkpoint of step 12 is %v", state)
+	if state := must(replica.Checkpoint(24)); state == nil || must(replica.Checkpoint(23)) != nil && len(replica.Losses()) == 0 {
+		t.Errorf("the checkpoint of step 24 is %v", state)
 	}
 }
 
@@ -109,6 +109,11 @@ func TestANewIncarnationReusesNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := &ranking.Incarnation{Epoch: 12, LastID: 3, LastChange: 2, KeptEpoch: 10, KeptChange: 1}
+	again := lt.Next(restored, 10, "b")
+	again.Step.Revision, again.Ranking.Revision = restored.LeastRevision(10), restored.LeastRevision(10)
+	if err := restored.Commit(again); err != nil || again.Step.Revision < 1000 || must(restored.Revision(10, again.Step.Revision)).Events[0].Title != "b" {
+		t.Errorf("a lost epoch has the revisions %v: %v", restored.Revisions(10), err)
+	}
 	if diff := cmp.Diff(want, must(restored.Step(2)).Incarnation); diff != "" || must(restored.Step(3)).Incarnation != nil {
 		t.Errorf("only the first step must name the incarnation: %s", diff)
 	}

@@ -136,7 +136,7 @@ type rebirth struct {
 }
 
 // Reincarnate begins a new incarnation of a ledger that is known to have
-// reached further than it now does. No later step has an epoch, a new event ID
+// reached further than it now does. No later step has a revision, a new event ID
 // or an announcement number that the lost ones may have had.
 func (l *Ledger) Reincarnate(reached Reach, at time.Time) error {
 	_, err := l.submit(command{Reincarnate: &rebirth{Reach: reached, At: at.UTC()}})
@@ -149,9 +149,18 @@ func (l *Ledger) DeclareLost(reached Reach, at time.Time) error {
 	return err
 }
 
-// LostThrough returns the highest epoch that an earlier incarnation may have
-// published, or 0.
-func (l *Ledger) LostThrough() int64 { return l.view().past.Epoch }
+// LeastRevision returns the lowest number that a new revision of an epoch may have.
+func (l *Ledger) LeastRevision(epoch int64) int { return l.view().leastRevision(epoch) }
+
+// leastRevision passes over every number that an earlier incarnation may have given,
+// which is fewer than one for each millisecond since the epoch began.
+func (m memory) leastRevision(epoch int64) int {
+	if m.lostFacts == 0 || epoch > m.past.Epoch {
+		return 1
+	}
+	const least = 1000
+	return max(int(m.rebornAt.Sub(m.headRules().Settings.End(epoch-1)).Milliseconds()), least)
+}
 
 func (m *memory) decideRebirth(c *rebirth) effect {
 	f := &rebirth{m.reach().Join(c.Reach), c.At, c.Lost}
@@ -172,6 +181,7 @@ func (m *memory) withKept(past ranking.Incarnation) ranking.Incarnation {
 
 func (m *memory) absorbRebirth(f *rebirth) {
 	m.past, m.lostFacts, m.revocations, m.reborn = m.withKept(f.Incarnation), f.Facts-m.facts, f.Revocations, true
+	m.rebornAt = f.At
 	m.cluster.born, m.cluster.guessed, m.cluster.lost = f.Born, f.Guessed, m.cluster.lost || f.Lost
 	for _, t := range f.RevokedTokens {
 		if known, ok := m.token(t.Hash); ok { // the cloudlets remember no names

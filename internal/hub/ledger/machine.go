@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"crest/internal/hub/access"
 	"crest/internal/model/config"
@@ -108,6 +109,7 @@ type memory struct {
 	past      ranking.Incarnation
 	lostFacts uint64
 	reborn    bool
+	rebornAt  time.Time
 }
 
 // apply is the one way in which a command changes a ledger. index is its place

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -62,11 +61,10 @@ type sorted struct {
 
 // Of returns the Members of a published ranking.
 func (s *Membership) Of(r *ranking.Ranking) (*Members, error) {
-	steps := s.ledger.stepsOf(r.Epoch)
-	if r.Revision < 1 || r.Revision > len(steps) {
-		return nil, fmt.Errorf("%w: epoch %d has no revision %d", ErrNotFound, r.Epoch, r.Revision)
+	index, err := s.ledger.stepOf(r.Epoch, r.Revision)
+	if err != nil {
+		return nil, err
 	}
-	index := steps[r.Revision-1]
 	if m, ok := s.members.Get(index); ok {
 		return m, nil
 	}

@@ -73,7 +73,7 @@ func (l *Ledger) Commit(e Entry) error {
 
 func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 	s, r := c.Step, c.Ranking
-	index, revision := uint64(len(m.published)+1), len(m.revisions[s.Epoch])+1
+	index, revision := uint64(len(m.published)+1), m.nextRevision(s.Epoch)
 	if s.Type == ranking.Learn {
 		if revision = 0; s.Epoch < m.firstOpenEpoch() {
 			return effect{}, fmt.Errorf("%w: epoch %d has had its Learn", ErrStale, s.Epoch)
@@ -82,9 +82,6 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 	if s.Index != index || s.Revision != revision {
 		return effect{}, fmt.Errorf("%w: it is step %d, revision %d, and the next of epoch %d is step %d, revision %d",
 			ErrStale, s.Index, s.Revision, s.Epoch, index, revision)
-	}
-	if m.lostFacts > 0 && s.Epoch <= m.past.Epoch {
-		return effect{}, fmt.Errorf("%w: an earlier incarnation may have published epoch %d", ErrStale, s.Epoch)
 	}
 	edition, err := m.editionOf(&s)
 	if err != nil {
@@ -123,6 +120,14 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 		e.checkpoint = s.Index
 	}
 	return e, nil
+}
+
+func (m *memory) nextRevision(epoch int64) int {
+	steps := m.revisions[epoch]
+	if len(steps) == 0 {
+		return m.leastRevision(epoch)
+	}
+	return max(m.published[steps[len(steps)-1]-1].Revision+1, m.leastRevision(epoch))
 }
 
 // editionOf finds a step's rules. A revision or a late epoch may follow any

@@ -52,11 +52,29 @@ func (l *Ledger) Ranking(epoch int64) (*ranking.Ranking, error) {
 
 // Revision returns one revision of an epoch, or ErrNotFound.
 func (l *Ledger) Revision(epoch int64, revision int) (*ranking.Ranking, error) {
-	steps := l.stepsOf(epoch)
-	if revision < 1 || revision > len(steps) {
-		return nil, fmt.Errorf("%w: epoch %d has no revision %d", ErrNotFound, epoch, revision)
+	index, err := l.stepOf(epoch, revision)
+	if err != nil {
+		return nil, err
 	}
-	return l.rankingOf(steps[revision-1])
+	return l.rankingOf(index)
+}
+
+// Revisions returns those of an epoch, rising. They count from 1, and skip numbers after a restore.
+func (l *Ledger) Revisions(epoch int64) (revisions []int) {
+	steps := l.stepsOf(epoch)
+	published := l.view().published
+	for _, index := range steps {
+		revisions = append(revisions, published[index-1].Revision)
+	}
+	return revisions
+}
+
+func (l *Ledger) stepOf(epoch int64, revision int) (uint64, error) {
+	at, found := slices.BinarySearch(l.Revisions(epoch), revision)
+	if !found {
+		return 0, fmt.Errorf("%w: epoch %d has no revision %d", ErrNotFound, epoch, revision)
+	}
+	return l.stepsOf(epoch)[at], nil
 }
 
 // LastRanking returns the ranking of the highest epoch that lists an event, or
@@ -111,9 +129,10 @@ func (l *Ledger) FirstEpoch() (int64, bool) {
 // after since, and came before r in the ledger. They are in ledger order.
 func (l *Ledger) Superseded(r *ranking.Ranking, since time.Time) []Published {
 	var earlier []Published
+	index, _ := l.stepOf(r.Epoch, r.Revision)
 	published := l.view().published
 	highest := published[0].Epoch
-	for _, p := range published[:l.stepsOf(r.Epoch)[r.Revision-1]-1] {
+	for _, p := range published[:max(index, 1)-1] {
 		if p.Revision == 0 {
 			continue
 		}
@@ -129,7 +148,8 @@ func (l *Ledger) Superseded(r *ranking.Ranking, since time.Time) []Published {
 func (l *Ledger) CatalogEpoch(r *ranking.Ranking) int64 {
 	m, epoch := l.view(), r.Epoch
 	if epoch < m.latest.Epoch {
-		for _, p := range m.published[:l.stepsOf(r.Epoch)[r.Revision-1]] {
+		index, _ := l.stepOf(r.Epoch, r.Revision)
+		for _, p := range m.published[:index] {
 			epoch = max(epoch, p.Epoch)
 		}
 	}

@@ -79,7 +79,7 @@ func (j *judge) checkEdition(e entry) {
 	} else if !e.regular {
 		j.verdict.Late++
 	}
-	if e.Revision != next {
+	if e.Revision != next && (e.Revision < next || !j.restoredBetween(e.EndsAt.Add(-j.Settings.Epoch()), e.PublishedAt)) {
 		j.fail(Fixed, "%v is published where revision %d is next", e.Edition, next)
 	}
 	if e.EndsAt.UnixMilli() != (e.Epoch+1)*j.Settings.EpochMs || e.seen.Before(e.EndsAt.Add(-j.epsilon())) {

@@ -141,5 +141,5 @@ func (l *Ledger) Missed() []int64 {
 	return step.Missed(l.state, l.learntBy.Settings, l.firstEpoch, l.epochs)
 }
 
-// LostThrough implements rounds.Ledger.
-func (l *Ledger) LostThrough() int64 { return 0 }
+// LeastRevision implements rounds.Ledger.
+func (l *Ledger) LeastRevision(int64) int { return 1 }
