@@ -67,3 +67,7 @@ above would end the chain, so it stays.
 - 25 cloudlets that healed one after another brought six revisions of each of two epochs within 9 s. They are now spaced.
 - A new leader did not know the catalog that its predecessor had sent ahead of the cut, and sent all of its own. A cloudlet
   now names its last three, one of which is the ledger's.
+
+## Afterwards
+
+Option 1 won in the end, in a stricter form, and the fallback was deleted: see [learn-and-rank.md](learn-and-rank.md).
