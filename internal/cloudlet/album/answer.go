@@ -109,7 +109,7 @@ func (a *Album) texts(q photo.Question, members []uint64) []photo.Report {
 		if !q.TextsAfter.IsZero() && r.Received.UnixMilli() <= q.TextsAfter.UnixMilli() {
 			break
 		}
-		text := photo.Wording(r.Content.Text)
+		text := photo.Wording(r.Content.Typed())
 		switch {
 		case seen[text] || slices.Contains(q.HaveTexts, seq):
 		case r.Bytes() > longReport:

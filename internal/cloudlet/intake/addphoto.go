@@ -9,8 +9,6 @@ import (
 	"strings"
 
 	"crest/internal/cloudlet/page"
-	"crest/internal/cloudlet/store"
-	"crest/internal/model/report"
 )
 
 // typable leaves out the letters that look like digits.
@@ -23,52 +21,57 @@ func photoPath(seq uint64, id string) string {
 	return fmt.Sprintf("/%d-%.6s", seq, typable.EncodeToString(sum[:]))
 }
 
-// savedAt returns the report whose photoPath someone has typed.
-func (h *handler) savedAt(path string) (store.Saved, bool) {
+// savedAt returns the id and reporter of the form whose photoPath someone has typed.
+func (h *handler) savedAt(path string) (ask page.AddPhoto, form, reporter string) {
 	path = strings.NewReplacer("o", "0", "i", "1", "l", "1").Replace(strings.ToLower(strings.TrimRight(path, "/. ")))
 	var seq uint64
 	_, _ = fmt.Sscanf(path, "/%d-", &seq) // No report has seq 0.
 	saved, err := h.Store.Get(seq)
-	return saved, err == nil && madeUp(saved.Report.ID) != "" && path == photoPath(seq, saved.Report.ID)
+	if form, _, _ = strings.Cut(saved.Report.ID, "."); err != nil || madeUp(form) == "" || path != photoPath(seq, form) {
+		return ask, "", ""
+	}
+	return page.AddPhoto{Seq: seq, Path: path}, form, saved.Report.Reporter
 }
 
-// photoPage asks for more photos of a saved report, or saves them.
-func (h *handler) photoPage(r *http.Request, in *body) (int, page.Page) {
-	saved, ok := h.savedAt(r.URL.Path)
-	if !ok {
+// photoPage asks for more photos of a saved report, or adds them to its newest
+// version. It gives away neither the report's words nor its sender.
+func (h *handler) photoPage(ctx context.Context, r *http.Request, in *body) (int, page.Page) {
+	ask, form, reporter := h.savedAt(r.URL.Path)
+	if form == "" {
 		return http.StatusNotFound, page.Missing{}
 	}
-	ask := page.AddPhoto{Seq: saved.Seq, Path: photoPath(saved.Seq, saved.Report.ID)}
-	if r.Method != http.MethodPost {
-		return http.StatusOK, ask
+	refuse := func(status int, problem page.Message) (int, page.Page) {
+		ask.Problem = problem
+		return status, ask
 	}
 	var f filled
 	defer f.photos.discard()
-	result := store.Result{Err: h.readForm(r, in, &f)}
-	if result.Err == nil && f.readable == 0 {
-		ask.Problem = append(f.notes, page.NoPhoto)[0]
-		return http.StatusBadRequest, ask
+	if r.Method == http.MethodPost {
+		if err := h.readForm(ctx, r, in, &f); err != nil {
+			return refuse(statusOf(err), problemOf(err))
+		}
 	}
-	if result.Err == nil {
-		result = h.addPhotos(r.Context(), saved.Report, f.photos)
-	}
-	if result.Err != nil {
-		ask.Problem = problemOf(result.Err)
-		return statusOf(result.Err), ask
-	}
-	receipt := h.receipt(r, &saved.Report, saved.Seq, &f)
-	receipt.Text, receipt.Place = "", "" // The address opens no report to whoever has it.
-	return savedStatus(result), receipt
-}
+	f.Fields = page.Fields{ID: form}
 
-// addPhotos saves a report again with other photos, since a saved one never
-// changes. The same words and reporter make it the same vote on the same event.
-// Its id comes from the photos, so a resend adds nothing.
-func (h *handler) addPhotos(ctx context.Context, r report.Report, photos uploads) store.Result {
-	sum := sha256.New()
-	for _, upload := range photos {
-		fmt.Fprint(sum, upload.Digest())
+	turn := h.turns.of(form)
+	turn.Lock()
+	defer turn.Unlock()
+	past, err := h.historyOf(reporter, form)
+	switch ask.Closed = h.over(&past.newest); {
+	case err != nil || past.versions == 0:
+		return refuse(http.StatusServiceUnavailable, page.TryAgain)
+	case ask.Closed:
+		return refuse(http.StatusGone, page.PhotoTooLate)
+	case r.Method != http.MethodPost:
+		return http.StatusOK, ask
+	case len(f.photos) == 0:
+		return refuse(http.StatusBadRequest, append(f.notes, page.NoPhoto)[0])
 	}
-	r.ID = fmt.Sprintf("%s+%.8x", r.ID, sum.Sum(nil))
-	return h.save(ctx, &r, photos)
+	result := h.saveVersion(ctx, reporter, wordsOf(past.newest.Report), &f, &past)
+	if result.Err != nil {
+		return refuse(statusOf(result.Err), problemOf(result.Err))
+	}
+	return savedStatus(result), page.Receipt{
+		Fields: page.Fields{Photos: len(past.photos)}, Cloudlet: h.Producer, Seq: past.newest.Seq, Notes: f.notes, PhotoPath: ask.Path,
+	}
 }

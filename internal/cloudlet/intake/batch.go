@@ -41,7 +41,7 @@ func (h *handler) saveBatch(w http.ResponseWriter, r *http.Request, in *body) er
 		if err != nil {
 			err = invalid(err)
 		} else {
-			err = h.admit(from, &parsed)
+			err = h.accept(from, &parsed)
 		}
 		if err != nil {
 			outcomes[i] = h.outcome(store.Result{Err: err})
@@ -51,7 +51,9 @@ func (h *handler) saveBatch(w http.ResponseWriter, r *http.Request, in *body) er
 		submissions, places = append(submissions, store.Submission{Report: &parsed}), append(places, i)
 	}
 	for i, result := range h.Store.SaveAll(r.Context(), submissions) {
-		outcomes[places[i]] = h.outcome(result)
+		if outcomes[places[i]] = h.outcome(result); result.Err == nil {
+			outcomes[places[i]].Warnings = h.pinWarnings(submissions[i].Report)
+		}
 	}
 
 	w.Header().Set("Content-Type", "application/x-ndjson")
@@ -84,6 +86,7 @@ func splitLines(data []byte) ([][]byte, error) {
 type outcome struct {
 	report.Outcome
 	safety
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 func (h *handler) outcome(result store.Result) outcome {
@@ -91,5 +94,5 @@ func (h *handler) outcome(result store.Result) outcome {
 	if result.Err != nil {
 		return outcome{Outcome: report.Outcome{Status: statusOf(result.Err), Error: result.Err.Error()}}
 	}
-	return outcome{report.Outcome{Status: savedStatus(result), Producer: h.Producer, Seq: result.Seq}, h.safetyOf(result)}
+	return outcome{Outcome: report.Outcome{Status: savedStatus(result), Producer: h.Producer, Seq: result.Seq}, safety: h.safetyOf(result)}
 }

@@ -40,6 +40,8 @@ type body struct {
 	read   int64
 	held   int64
 	ended  bool
+	// uploading means that the memory for receiving photos is held.
+	uploading bool
 }
 
 func newBody(w http.ResponseWriter, r *http.Request, memory *semaphore.Weighted) *body {
@@ -86,6 +88,20 @@ func (b *body) hold(size int) error {
 	}
 	b.held += int64(size)
 	return nil
+}
+
+// short reports whether the body is too small to be an upload, although a browser sends every form as multipart.
+func (b *body) short() bool {
+	return b.request.ContentLength >= 0 && b.request.ContentLength <= unchargedBytes
+}
+
+// beginUpload is called at each photo, so that the text before it is never refused for its sake.
+func (b *body) beginUpload() error {
+	if b.uploading || b.short() {
+		return nil
+	}
+	b.uploading = true
+	return b.hold(uploadBufferBytes)
 }
 
 func (b *body) release() { b.memory.Release(charge(b.held)) }

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"crest/internal/cloudlet/page"
 	"crest/internal/photo/phototest"
 )
 
@@ -98,7 +99,7 @@ func TestShortTextGetsInWhileLargeRequestsUseAllMemory(t *testing.T) {
 		t.Errorf("long text, a photo and short text got %v", got)
 	}
 	p := c.phone("192.0.2.1")
-	expectPage(t, p.send(p.open("/"), "text", "Roof gone", "photo@", long), 503, "Roof gone</textarea>")
+	expectPage(t, p.send(p.open("/"), "text", "Roof gone", "photo@", long), 201, "Roof gone", page.PhotoInterrupted.EN)
 	expectPage(t, p.send(p.open("/"), "text", "Roof gone", "photo@", ""), 201)
 }
 

@@ -2,74 +2,107 @@ package intake
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
+	"math"
 	"mime/multipart"
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"crest/internal/cloudlet/page"
 	"crest/internal/model/report"
+	"crest/internal/photo"
 )
-
-// landmarkAccuracyM suits a town. It is coarse enough that a bridge or a street,
-// named in the tag or the text, replaces it with its own precision.
-const landmarkAccuracyM = 1250
 
 // filled is a form as its sender filled it in.
 type filled struct {
-	page.Form
+	page.Fields
+	// photos are those that can be shown, and places where each was taken, or nil.
 	photos uploads
-	// readable is how many of the photos can be shown, and notes say why not all.
-	readable int
-	notes    []page.Message
+	places []*report.Location
+	// notes say what became of the others.
+	notes []page.Message
+	// namedPhoto means that the form came with only the name of a photo, and
+	// interrupted that it broke off among its photos.
+	namedPhoto, interrupted bool
 }
 
-// readForm fills f with as much as arrives, so that a failure can give the text back.
-func (h *handler) readForm(r *http.Request, in *body, f *filled) (err error) {
+// readForm fills f with as much as arrives, so that a failure can give the text
+// back. Trouble among the photos, which come last, is no failure.
+func (h *handler) readForm(ctx context.Context, r *http.Request, in *body, f *filled) error {
 	defer func() { f.ID, f.Reporter = cmp.Or(madeUp(f.ID), newName()), cmp.Or(madeUp(f.Reporter), newName()) }()
+	// What is past a limit is read and thrown away: a browser shows no answer until it has sent everything.
+	in.limit(math.MaxInt64, "")
 	boundary, isMultipart := boundaryOf(r)
 	if !isMultipart {
-		in.limit(report.MaxJSONBytes, "shorten the text")
-		data, err := in.readAll(in)
+		data, err := in.readAll(io.LimitReader(in, report.MaxJSONBytes))
 		values, _ := url.ParseQuery(string(data)) // It keeps the fields that it can read.
 		for name := range values {
 			f.set(name, values.Get(name))
 		}
+		if err == nil && len(data) == report.MaxJSONBytes {
+			err = invalid(report.ErrTooLarge)
+		}
 		return err
 	}
-	err = readParts(in, boundary, func(part *multipart.Part) error {
-		if part.FormName() == "photo" {
-			return f.readPhoto(part, h)
+	amongPhotos := false
+	err := readParts(in, boundary, func(part *multipart.Part) error {
+		if amongPhotos = part.FormName() == "photo"; amongPhotos {
+			return f.readPhoto(in, part, h)
 		}
 		value, err := in.readAll(io.LimitReader(part, report.MaxJSONBytes))
 		f.set(part.FormName(), string(value))
 		return err
 	})
-	if err != nil {
+	if err != nil && !amongPhotos {
 		return err
 	}
-	causes, err := h.unreadable(r.Context(), f.photos)
-	for _, cause := range causes {
-		if cause == nil {
-			f.readable++
-		} else {
-			f.note(page.PhotoUnreadable)
-		}
+	if f.interrupted = err != nil; f.interrupted {
+		f.note(page.PhotoInterrupted)
 	}
-	return err
+	if errors.Is(err, errBusy) {
+		_, _ = io.Copy(io.Discard, in)
+	}
+	return f.sortPhotos(ctx, h)
 }
 
 // readPhoto passes over a photo that is too large, which must not cost the text.
-func (f *filled) readPhoto(part io.Reader, h *handler) error {
-	err := f.photos.read(part, h.Store)
+func (f *filled) readPhoto(in *body, part io.Reader, h *handler) error {
+	err := f.photos.read(in, part, h.Store)
 	if errors.Is(err, report.ErrTooLarge) {
 		f.note(page.PhotoTooLarge)
 		_, err = io.Copy(io.Discard, part)
 	}
 	return err
+}
+
+// sortPhotos keeps those that can be shown.
+func (f *filled) sortPhotos(ctx context.Context, h *handler) error {
+	findings, err := h.examine(ctx, f.photos)
+	if err != nil {
+		return err
+	}
+	var good uploads
+	for i, found := range findings {
+		switch {
+		case found.fault == nil:
+			good, f.places = append(good, f.photos[i]), append(f.places, found.at)
+			continue
+		case errors.Is(found.fault, photo.ErrTooLarge):
+			f.note(page.PhotoTooManyPixels)
+		case errors.Is(found.fault, photo.ErrCutShort):
+			f.note(page.PhotoCutShort)
+		default:
+			f.note(page.PhotoUnreadable)
+		}
+		f.photos[i].Discard()
+	}
+	f.photos = good
+	return nil
 }
 
 func (f *filled) note(m page.Message) {
@@ -80,6 +113,7 @@ func (f *filled) note(m page.Message) {
 
 func (f *filled) set(name, value string) {
 	value = strings.TrimSpace(strings.ToValidUTF8(strings.ReplaceAll(value, "\r\n", "\n"), "\uFFFD"))
+	count, _ := strconv.ParseUint(value, 10, 8) // Anything else is 0, or 255.
 	switch name {
 	case "id":
 		f.ID = value
@@ -87,26 +121,50 @@ func (f *filled) set(name, value string) {
 		f.Reporter = value
 	case "cookieless":
 		f.Cookieless = madeUp(value)
+	case "version":
+		f.Version = int(count)
+	case "photos":
+		f.Photos = int(count)
 	case "text":
 		f.Text = value
 	case "where":
 		f.Where = value
+	case "contact":
+		f.Contact = value
 	case "landmark":
 		f.Landmark = value
+	case "kind":
+		f.Kind = value
+	case "here":
+		f.Here = value != ""
+	case "danger":
+		f.Danger = value != ""
+	case "other":
+		f.Other = value != ""
+	case "drop":
+		f.Drop = value != ""
+	case "photo":
+		f.namedPhoto = value != ""
 	}
 }
 
-// report leaves the reporter to be chosen. A typed place follows "at", which
-// keeps "Mill Bridge" from being read as what happened.
-func (f *filled) report(language page.Language) *report.Report {
-	r := &report.Report{ID: f.ID, Text: f.Text}
-	if f.Where != "" {
-		r.Text = strings.TrimSpace(r.Text + "\n" + language.T("at ", "en ") + f.Where)
-	}
+// words returns what the sender says, without who says it.
+func (f *filled) words() report.Report {
+	r := report.Report{Text: f.Text, Tags: []string{f.Kind}, Place: f.Where, Here: f.Here, Danger: f.Danger, Contact: f.Contact}
 	if place, ok := page.ParseLandmark(f.Landmark); ok {
 		lat, lon := place.At.Degrees()
-		r.Tags, r.Location = []string{place.Name}, &report.Location{Lat: lat, Lon: lon, AccuracyM: landmarkAccuracyM}
+		r.Landmark = &report.Landmark{Name: place.Name, Lat: lat, Lon: lon}
 	}
 	r.Normalize()
 	return r
+}
+
+// branch makes the form a report of its own, apart from any that it has saved. Its
+// id comes from what it says, so a resend is still a retry.
+func (f *filled) branch() {
+	says := []any{[]string{f.ID, f.Text, f.Where, f.Landmark, f.Contact, f.Kind}, f.Here, f.Danger}
+	if f.Text == "" && len(f.photos) > 0 {
+		says = append(says, f.photos[0].Digest())
+	}
+	f.ID, f.Version, f.Photos = nameFrom(says...), 0, 0
 }

@@ -4,104 +4,118 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"reflect"
-	"strings"
+	"slices"
 
 	"crest/internal/cloudlet/page"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
 )
 
-// sendPath takes the form. A POST to the form's own address would drop it from
-// the browser's cache, and the Back button would then fetch one with a new id.
-const sendPath = "/send"
+const (
+	// sendPath takes the form. A POST to the form's own address would drop it from
+	// the browser's cache, and the Back button would then fetch one with a new id.
+	sendPath = "/send"
+	// editPath shows a posted form again, and saves nothing.
+	editPath = "/edit"
+)
 
 // citizenPage does what a browser asks, and returns the page to show.
 func (h *handler) citizenPage(w http.ResponseWriter, r *http.Request, in *body) (int, page.Page) {
+	// What has arrived is saved even if its sender has gone.
+	ctx := context.WithoutCancel(r.Context())
 	switch {
-	case r.URL.Path != "/" && r.URL.Path != sendPath:
-		return h.photoPage(r, in)
-	case r.Method == http.MethodPost:
-		return h.submit(r, in)
+	case r.URL.Path != "/" && r.URL.Path != sendPath && r.URL.Path != editPath:
+		return h.photoPage(ctx, r, in)
+	case r.Method != http.MethodPost:
+		return http.StatusOK, h.form(h.blankForm(w, r))
 	}
-	return http.StatusOK, h.withLandmarks(h.blankForm(w, r))
+	var f filled
+	defer f.photos.discard()
+	err := h.readForm(ctx, r, in, &f)
+	if err != nil || r.URL.Path == editPath {
+		return h.again(&f, err)
+	}
+	return h.submit(ctx, r, f)
 }
 
-func (h *handler) withLandmarks(f page.Form) page.Form {
-	f.Landmarks = h.landmarks.Near(h.Producer, h.Rules(), f.Landmark)
-	return f
+func (h *handler) form(f page.Fields) page.Form {
+	return page.Form{Fields: f, Choices: h.choices(f.Landmark)}
+}
+
+func (h *handler) choices(landmark string) page.Choices {
+	r := h.Rules()
+	return page.Choices{Landmarks: h.landmarks.Near(h.Producer, r, landmark), Kinds: r.Lexicon.Kinds, HasSite: r.Site(h.Producer) != nil}
+}
+
+// again gives a form back with its text, and says why if there is an error.
+func (h *handler) again(f *filled, err error) (int, page.Form) {
+	form := h.form(f.Fields)
+	if form.HadPhoto = f.namedPhoto || len(f.photos) > 0; err == nil {
+		return http.StatusOK, form
+	}
+	if form.Problem = problemOf(err); errors.Is(err, errEmpty) && len(f.notes) > 0 {
+		form.Problem = f.notes[0]
+	}
+	return statusOf(err), form
 }
 
 // submit answers with a receipt, or with the form again and its text kept.
-func (h *handler) submit(r *http.Request, in *body) (int, page.Page) {
-	var f filled
-	defer f.photos.discard()
-	again := func(err error) (int, page.Page) {
-		f.Problem, f.HadPhoto = problemOf(err), len(f.photos) > 0
-		return statusOf(err), h.withLandmarks(f.Form)
+func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, page.Page) {
+	words, asPosted := f.words(), f
+	switch do := r.URL.Query().Get("do"); {
+	case do == "withdraw" && f.Version > 0:
+		words = report.Report{Withdraws: true}
+	case words.Empty() && len(f.photos) == 0 && (f.Photos == 0 || f.Drop):
+		return h.again(&f, errEmpty)
+	case do == "other" || f.Other:
+		f.branch()
+		f.Reporter, f.Cookieless, f.Other = nameFrom("reporter", f.ID), "", false
+	case do == "new":
+		f.branch()
 	}
-	if err := h.readForm(r, in, &f); err != nil {
-		return again(err)
+	past, result := h.saveForm(ctx, r, words, &f)
+	if errors.Is(result.Err, store.ErrConflict) && f.interrupted {
+		// Nobody is there to say whether it is a correction.
+		f.branch()
+		past, result = h.saveForm(ctx, r, words, &f)
 	}
-	sent := f.report(page.LanguageOf(r))
-	if f.Text == "" && f.readable == 0 {
-		return again(errEmpty)
+	switch {
+	case result.Err == nil:
+		return savedStatus(result), h.receipt(r, &f, &past)
+	case errors.Is(result.Err, store.ErrConflict):
+		return h.askIfCorrection(&f, &past)
 	}
-	if err := sent.Validate(len(f.photos)); err != nil {
-		return again(invalid(err))
-	}
+	return h.again(&asPosted, result.Err)
+}
 
+// saveForm gives store.ErrConflict for a form that was sent before with other words,
+// and is not marked as their correction.
+func (h *handler) saveForm(ctx context.Context, r *http.Request, words report.Report, f *filled) (history, store.Result) {
 	turn := h.turns.of(f.ID)
 	turn.Lock()
 	defer turn.Unlock()
-	reporter, earlier, err := h.reporterOf(r, &f.Form)
+	reporter, past, err := h.reporterOf(r, &f.Fields)
+	if err == nil && past.versions > 0 && !past.says(words) && !h.knownTo(&f.Fields, &past) {
+		err = store.ErrConflict
+	}
 	if err != nil {
-		return again(err)
+		return past, store.Result{Err: err}
 	}
-	if sent.Reporter = reporter; earlier != nil && !reflect.DeepEqual(*sent, earlier.Report) {
-		// The same reporter makes the correction no second vote.
-		f.ID, f.Reporter, f.Cookieless, f.Earlier = newName(), reporter, "", earlier.Report.Text
-		return again(store.ErrConflict)
-	}
-	result := h.saveForm(r.Context(), sent, &f, earlier)
-	if result.Err != nil {
-		return again(result.Err)
-	}
-	return savedStatus(result), h.receipt(r, sent, result.Seq, &f)
+	result := h.saveVersion(ctx, reporter, words, f, &past)
+	return past, result
 }
 
-// saveForm never lets photos cost the text: not on a full disk, and not in a
-// resend that has other photos than before.
-func (h *handler) saveForm(ctx context.Context, sent *report.Report, f *filled, earlier *store.Saved) store.Result {
-	result := h.save(ctx, sent, f.photos)
-	if errors.Is(result.Err, store.ErrConflict) && earlier != nil {
-		result = store.Result{Seq: earlier.Seq, Repeated: true}
-		if f.readable > 0 {
-			result.Err = h.addPhotos(ctx, *sent, f.photos).Err
-		}
+func (h *handler) askIfCorrection(f *filled, past *history) (int, page.Page) {
+	if past.versions == 0 { // The log has lost the earlier versions, and holds this one's id.
+		f.Version++
+	} else {
+		f.Version, f.Photos = past.versions, len(past.photos)
+		f.Reporter, f.Cookieless = past.newest.Report.Reporter, ""
 	}
-	if !errors.Is(result.Err, store.ErrNoRoomForPhotos) || f.Text == "" {
-		return result
-	}
-	f.readable, f.notes = 0, []page.Message{page.PhotoNoRoom}
-	if earlier != nil {
-		return store.Result{Seq: earlier.Seq, Repeated: true}
-	}
-	return h.save(ctx, sent, nil)
-}
-
-func (h *handler) receipt(r *http.Request, saved *report.Report, seq uint64, f *filled) page.Receipt {
-	receipt := page.Receipt{
-		Cloudlet: h.Producer, Seq: seq, Text: saved.Text, Place: strings.Join(saved.Tags, ", "),
-		Photos: f.readable, Notes: f.notes,
-	}
-	if seq != 0 {
-		receipt.PhotoPath = photoPath(seq, saved.ID)
-	}
-	if saved.Reporter != cookieOf(r) && saved.Reporter != crowd {
-		receipt.As = saved.Reporter
-	}
-	return receipt
+	status, form := h.again(f, store.ErrConflict)
+	form.Earlier = past.newest.Report.Text
+	form.HadPhoto = slices.ContainsFunc(f.photos, func(u *store.Upload) bool { return !slices.Contains(past.photos, u.Digest()) })
+	return status, form
 }
 
 var errEmpty = refusal{http.StatusBadRequest, "the form is empty"}
@@ -110,6 +124,8 @@ func problemOf(err error) page.Message {
 	switch {
 	case errors.Is(err, errEmpty):
 		return page.Empty
+	case errors.Is(err, errTooManyVersions):
+		return page.TooManyVersions
 	case errors.Is(err, store.ErrConflict):
 		return page.Changed
 	case errors.Is(err, store.ErrNoRoomForPhotos):

@@ -17,7 +17,7 @@ import (
 	"crest/internal/cloudlet/page"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
-	"crest/internal/step/feature"
+	"crest/internal/photo/phototest"
 )
 
 // phone is a browser on the cloudlet's own network.
@@ -26,10 +26,11 @@ type phone struct {
 	address string
 	// cookies is nil if they are turned off.
 	cookies map[string]*http.Cookie
+	agent   string
 }
 
 func (c cloudlet) phone(address string) *phone {
-	return &phone{c, address, map[string]*http.Cookie{}}
+	return &phone{c, address, map[string]*http.Cookie{}, ""}
 }
 
 type shown struct {
@@ -53,6 +54,7 @@ func (p *phone) do(method, target, kind, body string) shown {
 	req := httptest.NewRequest(method, target, strings.NewReader(body))
 	req.RemoteAddr = p.address + ":5000"
 	req.Header.Set("Content-Type", kind)
+	req.Header.Set("User-Agent", p.agent)
 	for _, cookie := range p.cookies {
 		req.AddCookie(cookie)
 	}
@@ -62,19 +64,26 @@ func (p *phone) do(method, target, kind, body string) shown {
 		p.cookies[cookie.Name] = cookie
 	}
 	for _, field := range hiddenField.FindAllStringSubmatch(s.Body.String(), -1) {
-		s.fields[field[1]] = field[2]
+		s.fields[field[1]] = html.UnescapeString(field[2])
 	}
 	return s
 }
 
 func (p *phone) open(target string) shown { return p.do(http.MethodGet, target, "", "") }
 
-func (p *phone) send(form shown, pairs ...string) shown {
+func (p *phone) send(form shown, pairs ...string) shown { return p.press(sendPath, form, pairs...) }
+
+// press posts a form as the button with that address does.
+func (p *phone) press(target string, form shown, pairs ...string) shown {
+	return p.do(http.MethodPost, target, formType, form.filledWith(pairs...))
+}
+
+func (form shown) filledWith(pairs ...string) string {
 	var hidden []string
 	for _, name := range slices.Sorted(maps.Keys(form.fields)) {
 		hidden = append(hidden, name, form.fields[name])
 	}
-	return p.do(http.MethodPost, sendPath, formType, parts(append(hidden, pairs...)...))
+	return parts(append(hidden, pairs...)...)
 }
 
 func (c cloudlet) saved(t *testing.T) (all []store.Saved) {
@@ -127,8 +136,8 @@ func TestAConflictKeepsTheTextAndItsCorrectionIsNoSecondVote(t *testing.T) {
 	expectPage(t, conflict, 409, "two people on roof", "three people on roof</textarea>", `value="Oak St"`, "Send as a correction", "photos again")
 	c.holds(t, 1, 1)
 	expectPage(t, p.send(conflict, "text", "three people on roof"), 201, "receipt 2")
-	if c.holds(t, 2, 1); c.saved(t)[0].Report.Text != "two people on roof" {
-		t.Error("the first report has changed")
+	if c.holds(t, 2, 1); c.saved(t)[0].Report.Text != "two people on roof" || c.saved(t)[1].Report.Corrects != 1 {
+		t.Errorf("saved %+v", c.saved(t))
 	}
 }
 
@@ -169,7 +178,7 @@ func TestWhoCountsAsOneReporter(t *testing.T) {
 func TestPastTheLimitTheFormSavesReportsUnderOneVote(t *testing.T) {
 	p := start(t).phone("192.0.2.1")
 	var form shown
-	for range 3 * newcomer.Burst {
+	for range newcomer.Burst + 100 {
 		form = p.open("/?as=new")
 		expectPage(t, p.send(form, "text", "dam burst"), 201)
 	}
@@ -177,47 +186,39 @@ func TestPastTheLimitTheFormSavesReportsUnderOneVote(t *testing.T) {
 	expectPage(t, p.send(form, "text", "dam burst"), 200)
 	all := p.saved(t)
 	// A slow machine earns a few more while the test runs.
-	if own := len(slices.DeleteFunc(slices.Clone(all), func(s store.Saved) bool { return s.Report.Reporter == crowd })); len(all) != 3*newcomer.Burst ||
+	if own := len(slices.DeleteFunc(slices.Clone(all), func(s store.Saved) bool { return s.Report.Reporter == crowd })); len(all) != newcomer.Burst+100 ||
 		own < newcomer.Burst || own > newcomer.Burst+20 {
 		t.Errorf("%d reports, of which %d have votes of their own", len(all), own)
 	}
 }
 
-func TestALandmarkPlacesTheReportAsItsNameWould(t *testing.T) {
-	p, extractor := start(t).phone("192.0.2.1"), feature.NewExtractor(marisol())
-	form := p.open("/")
-	options := regexp.MustCompile(`<option value="([^"]+)"`).FindAllStringSubmatch(form.Body.String(), -1)
-	if len(options) != len(marisol().Places) {
-		t.Fatalf("the form offers %q", options)
-	}
-	for i, option := range options {
-		place, _ := page.ParseLandmark(option[1])
-		expectPage(t, p.send(p.open("/"), "text", "gas leak", "landmark", option[1]), 201, place.Name)
-		expectPage(t, p.send(p.open("/"), "text", "gas leak", "where", place.Name), 201)
-		typed := extractor.Extract(&report.Report{Text: "gas leak at " + place.Name}, &shelter)
-		for _, saved := range p.saved(t)[2*i:] {
-			got := extractor.Extract(&saved.Report, &shelter)
-			if got.Place != place.At || got.Source == feature.Site || got.Kinds != typed.Kinds || got.PrecisionM > typed.PrecisionM*5/4 {
-				t.Errorf("%+v is read as %+v, and its name as %+v", saved.Report, got, typed)
-			}
-		}
-	}
-}
-
 func TestABadPhotoIsSaidPlainlyAndCostsNoText(t *testing.T) {
 	p := start(t).phone("192.0.2.1")
+	var dozen []string
+	for seed := range uint64(12) {
+		dozen = append(dozen, "photo@", string(phototest.JPEG(seed, 64, 48)))
+	}
 	for _, c := range []struct {
 		photos []string
 		says   []string
 	}{
 		{[]string{"photo@", "%PDF-1.7", "photo@", picture()}, []string{page.PhotoUnreadable.EN, "Photos saved: 1"}},
 		{[]string{"photo@", strings.Repeat("x", report.MaxPhotoBytes+9)}, []string{page.PhotoTooLarge.EN}},
-		{slices.Repeat([]string{"photo@", picture()}, 12), []string{page.PhotoTooLarge.EN, "Photos saved: 10"}},
+		{dozen, []string{page.PhotoTooLarge.EN, "Photos saved: 10"}},
+		{[]string{"photo@", dozen[1][:len(dozen[1])-50]}, []string{page.PhotoCutShort.EN, `class="doubtful"`}},
+		{[]string{"photo@", sixtyFourMegapixels()}, []string{page.PhotoTooManyPixels.EN}},
 	} {
 		expectPage(t, p.send(p.open("/"), append(c.photos, "text", "Roof gone")...), 201, append(c.says, "Roof gone")...)
 	}
-	expectPage(t, p.send(p.open("/"), "photo@", "%PDF-1.7"), 400, page.Empty.EN)
-	p.holds(t, 3, 1)
+	expectPage(t, p.send(p.open("/"), "photo@", "%PDF-1.7"), 400, page.PhotoUnreadable.EN)
+	expectPage(t, p.send(p.open("/"), "where", "Oak St"), 400, page.Empty.EN, `value="Oak St"`)
+	expectPage(t, p.send(p.open("/"), "photo@", picture()), 201, "Photos saved: 1", "where is it?")
+	p.holds(t, 6, 1)
+}
+
+// sixtyFourMegapixels is a JPEG whose header says so.
+func sixtyFourMegapixels() string {
+	return strings.Replace(string(phototest.JPEG(1, 64, 48)), "\x08\x00\x30\x00\x40", "\x08\x1b\x20\x24\x20", 1)
 }
 
 func TestPhotosAddedLaterAreTheSameVote(t *testing.T) {
@@ -233,12 +234,12 @@ func TestPhotosAddedLaterAreTheSameVote(t *testing.T) {
 	expectPage(t, browser.do("POST", address, formType, parts("photo@", "")), 400, page.NoPhoto.EN)
 	expectPage(t, browser.do("POST", address, formType, parts("photo@", "%PDF-1.7")), 400, page.PhotoUnreadable.EN)
 	expectPage(t, browser.do("POST", address, formType, parts("photo@", picture())), 201, "Photos saved: 1")
-	if again := browser.do("POST", address, formType, parts("photo@", picture())); again.Code != 200 || again.says("Example Lane") {
+	if again := browser.do("POST", address, formType, parts("photo@", picture())); again.Code != 200 || again.says("Example Lane") || again.says(formPrefix) {
 		t.Errorf("a resend gives %d: %s", again.Code, again.Body)
 	}
-	expectPage(t, captive.send(form, "text", "Alone at 12 Example Lane", "photo@", picture()), 200, "receipt 1", "Photos saved: 1")
+	expectPage(t, captive.send(form, "text", "Alone at 12 Example Lane", "photo@", picture()), 200, "receipt 2", "Photos saved: 1")
 	c.holds(t, 2, 1)
-	if all := c.saved(t); all[1].Photos != 1 || all[1].Report.Text != all[0].Report.Text {
+	if all := c.saved(t); all[1].Photos != 1 || all[1].Report.Corrects != 1 || all[1].Report.Text != all[0].Report.Text {
 		t.Errorf("saved %+v", all)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"mime/multipart"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,6 +44,7 @@ type handler struct {
 	meter     meter
 	landmarks page.Landmarks
 	turns     turns
+	reader    atomic.Pointer[reader]
 }
 
 // New serves POST /v1/reports and /v1/reports/batch, and the form's pages at
@@ -104,7 +106,7 @@ func (h *handler) saveOne(w http.ResponseWriter, r *http.Request, in *body) erro
 		h.meter.count(store.Result{Err: err})
 		return err
 	}
-	result := h.save(r.Context(), &p.report, p.photos)
+	result := h.save(r.Context(), store.Submission{Report: &p.report, Photos: p.photos})
 	if result.Err != nil {
 		return result.Err
 	}
@@ -113,13 +115,14 @@ func (h *handler) saveOne(w http.ResponseWriter, r *http.Request, in *body) erro
 		Seq      uint64 `json:"seq,omitempty"`
 		safety
 		Warnings []string `json:"warnings,omitempty"`
-	}{h.Producer, result.Seq, h.safetyOf(result), warnings})
+	}{h.Producer, result.Seq, h.safetyOf(result), append(warnings, h.pinWarnings(&p.report)...)})
 	return nil
 }
 
 // receive reads a posting, and returns an error unless it is fit to be saved.
 func (h *handler) receive(r *http.Request, in *body, p *posting) (warnings []string, err error) {
 	if boundary, ok := boundaryOf(r); ok {
+		in.limit(maxPostingBytes, "send fewer or smaller photos")
 		err = readParts(in, boundary, func(part *multipart.Part) error { return p.readPart(in, part, h.Store) })
 	} else {
 		in.limit(report.MaxJSONBytes, "send photos as multipart file parts")
@@ -134,7 +137,30 @@ func (h *handler) receive(r *http.Request, in *body, p *posting) (warnings []str
 	if warnings, err = h.inspect(r.Context(), p); err != nil {
 		return nil, err
 	}
-	return warnings, h.admit(h.Limiter.Sender(r), &p.report)
+	return warnings, h.accept(h.Limiter.Sender(r), &p.report)
+}
+
+// accept says why a program's valid report cannot be saved, if so.
+func (h *handler) accept(from newcomer.Sender, r *report.Report) error {
+	if err := h.checkCorrection(r); err != nil {
+		return err
+	}
+	return h.admit(from, r)
+}
+
+// checkCorrection refuses one that names another sender's report by its seq. An id
+// can name only the sender's own, and the store looks it up.
+func (h *handler) checkCorrection(r *report.Report) error {
+	if r.Corrects == 0 || r.CorrectsID != "" {
+		return nil
+	}
+	earlier, err := h.Store.Get(r.Corrects)
+	if errors.Is(err, store.ErrNotFound) || err == nil && (earlier.Report.Reporter != r.Reporter || r.Reporter == crowd) {
+		return refusal{http.StatusForbidden, fmt.Sprintf(
+			"report %d at this cloudlet is not this reporter's, so nothing was saved; give the seq of your own receipt, or leave corrects out", r.Corrects)}
+	}
+	r.CorrectsID = earlier.Report.ID
+	return err
 }
 
 // admit applies the limit on new reporters. A retry is free, so a report that
@@ -152,9 +178,9 @@ func (h *handler) admit(from newcomer.Sender, r *report.Report) error {
 	return nil
 }
 
-func (h *handler) save(ctx context.Context, r *report.Report, photos uploads) store.Result {
+func (h *handler) save(ctx context.Context, s store.Submission) store.Result {
 	began := time.Now()
-	result := h.Store.SaveAll(ctx, []store.Submission{{Report: r, Photos: photos}})[0]
+	result := h.Store.SaveAll(ctx, []store.Submission{s})[0]
 	h.meter.saving.Observe(time.Since(began).Seconds())
 	h.meter.count(result)
 	return result

@@ -30,11 +30,11 @@ func TestAFloodOfNewReportersIsRefusedAndNobodyElse(t *testing.T) {
 			return w
 		}
 		var flood strings.Builder
-		for i := range 250 {
+		for i := range newcomer.Burst {
 			fmt.Fprintf(&flood, `{"id": "%d", "text": "dam burst"}`+"\n"+`{"reporter": "r%d", "text": "dam burst"}`+"\n", i, i)
 		}
 		w := post("192.0.2.1", "", "/v1/reports/batch", flood.String())
-		if refused := strings.Count(w.Body.String(), `"status":429`); refused != 500-newcomer.Burst || s.Head() != newcomer.Burst || w.Header().Get("Retry-After") != "5" {
+		if refused := strings.Count(w.Body.String(), `"status":429`); refused != newcomer.Burst || s.Head() != newcomer.Burst || w.Header().Get("Retry-After") != "2" {
 			t.Fatalf("%d saved and %d refused, with %v", s.Head(), refused, w.Header())
 		}
 
@@ -51,7 +51,7 @@ func TestAFloodOfNewReportersIsRefusedAndNobodyElse(t *testing.T) {
 			{"a neighbour", "192.0.2.2", "", stranger, 201},
 		} {
 			w := post(c.from, c.bearer, "/v1/reports", c.body)
-			if w.Code != c.status || w.Code == 429 && (w.Header().Get("Retry-After") != "5" || !strings.Contains(w.Body.String(), "gateways")) {
+			if w.Code != c.status || w.Code == 429 && (w.Header().Get("Retry-After") != "2" || !strings.Contains(w.Body.String(), "gateways")) {
 				t.Errorf("%s got %d, %v, %s", c.who, w.Code, w.Header(), w.Body)
 			}
 		}
@@ -60,7 +60,7 @@ func TestAFloodOfNewReportersIsRefusedAndNobodyElse(t *testing.T) {
 				t.Errorf("%s was limited", exempt)
 			}
 		}
-		time.Sleep(5 * time.Second)
+		time.Sleep(newcomer.Interval)
 		if w := post("192.0.2.1", "", "/v1/reports", stranger); w.Code != 201 {
 			t.Errorf("after Retry-After: %d %s", w.Code, w.Body)
 		}

@@ -2,7 +2,6 @@ package intake
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,24 +10,20 @@ import (
 	"mime/multipart"
 	"net/http"
 	"strings"
-	"sync"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
-	"crest/internal/photo"
 )
 
 const (
-	// maxFormBytes leaves a megabyte for the report and the parts' headers.
-	maxFormBytes = report.MaxPhotos*report.MaxPhotoBytes + 1<<20
+	// maxPostingBytes leaves a megabyte for the report and the parts' headers.
+	maxPostingBytes = report.MaxPhotos*report.MaxPhotoBytes + 1<<20
 	// maxPartHeaderBytes stops a header from growing to the 10 MB that Go allows.
 	maxPartHeaderBytes = 32 << 10
 	// uploadBufferBytes is the memory that receiving photos takes.
 	uploadBufferBytes = 72 << 10
 	// readAheadBytes saves a system call for every 4 KB that package multipart asks for.
 	readAheadBytes = 32 << 10
-	// usualHeaderBytes holds a phone's metadata, and the photo's size after it.
-	usualHeaderBytes = 96 << 10
 )
 
 // posting is what one request to /v1/reports carries.
@@ -61,13 +56,9 @@ func boundaryOf(r *http.Request) (string, bool) {
 
 // readParts hands each part of a multipart body to read.
 func readParts(in *body, boundary string, read func(*multipart.Part) error) error {
-	in.limit(maxFormBytes, "send fewer or smaller photos")
-	// A short body is no upload, although a browser sends every form as multipart.
-	// A long one is charged at its first photo, so that a refusal can give its text back.
 	buffer := readAheadBytes
-	charge := sync.OnceValue(func() error { return in.hold(uploadBufferBytes) })
-	if size := in.request.ContentLength; size >= 0 && size <= unchargedBytes {
-		buffer, charge = int(size), func() error { return nil }
+	if in.short() {
+		buffer = int(in.request.ContentLength)
 	}
 	// The line end lets the closing boundary be the body's last bytes.
 	source := &partSource{r: io.MultiReader(bufio.NewReaderSize(in, buffer), strings.NewReader("\r\n"))}
@@ -78,9 +69,6 @@ func readParts(in *body, boundary string, read func(*multipart.Part) error) erro
 		if errors.Is(err, io.EOF) {
 			_, err = io.Copy(io.Discard, in)
 			return err
-		}
-		if err == nil && part.FormName() == "photo" {
-			err = charge()
 		}
 		if err == nil {
 			source.left = math.MaxInt
@@ -121,7 +109,7 @@ func (p *posting) readPart(in *body, part *multipart.Part, s *store.Store) error
 	case name == "report":
 		return p.readReport(in, part)
 	case name == "photo":
-		err := p.photos.read(part, s)
+		err := p.photos.read(in, part, s)
 		if errors.Is(err, report.ErrTooLarge) {
 			return invalid(err)
 		}
@@ -144,7 +132,10 @@ func (u *uploads) discard() {
 }
 
 // read adds a photo. It leaves out one past the limits, and returns report.ErrTooLarge.
-func (u *uploads) read(r io.Reader, s *store.Store) error {
+func (u *uploads) read(in *body, r io.Reader, s *store.Store) error {
+	if err := in.beginUpload(); err != nil {
+		return err
+	}
 	upload, err := s.Receive(io.LimitReader(r, report.MaxPhotoBytes+1))
 	if err != nil {
 		return err
@@ -162,43 +153,4 @@ func (u *uploads) read(r io.Reader, s *store.Store) error {
 	}
 	upload.Discard()
 	return err
-}
-
-// unreadable returns, for each photo, why crest cannot show it, or nil.
-func (h *handler) unreadable(ctx context.Context, photos []*store.Upload) ([]error, error) {
-	causes := make([]error, len(photos))
-	for i, upload := range photos {
-		if err := h.inspecting.Acquire(ctx, upload.Size()); err != nil {
-			return nil, err
-		}
-		if causes[i] = check(upload, usualHeaderBytes); causes[i] != nil {
-			causes[i] = check(upload, upload.Size())
-		}
-		h.inspecting.Release(upload.Size())
-	}
-	return causes, nil
-}
-
-// check finds no fault with a photo that the disk could not hold: saving it says so.
-func check(upload *store.Upload, size int64) (cause error) {
-	if head, err := upload.Head(size); err == nil {
-		cause = photo.Check(head)
-	}
-	return cause
-}
-
-// inspect returns a warning for each photo that crest cannot show. It refuses a
-// report that would have nothing else to say.
-func (h *handler) inspect(ctx context.Context, p *posting) (warnings []string, err error) {
-	causes, err := h.unreadable(ctx, p.photos)
-	for i, cause := range causes {
-		if cause != nil {
-			warnings = append(warnings, fmt.Sprintf("the report is saved, but photo %d cannot be shown: %v", i+1, cause))
-		}
-	}
-	if err == nil && p.report.Empty() && len(warnings) == len(p.photos) {
-		err = refusal{http.StatusUnsupportedMediaType, fmt.Sprintf(
-			"the report has no text, no tag and no photo that can be shown: %v", causes[0])}
-	}
-	return warnings, err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -14,7 +13,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/cloudlet/page"
-	"crest/internal/cloudlet/store"
 )
 
 const (
@@ -32,6 +30,11 @@ var formName = regexp.MustCompile(`^` + formPrefix + `[a-z0-9]{5,40}$`)
 
 func newName() string { return formPrefix + strings.ToLower(rand.Text()[:20]) }
 
+// nameFrom makes up the same name for the same things, and gives none of them away.
+func nameFrom(things ...any) string {
+	return fmt.Sprintf("%s%.10x", formPrefix, sha256.Sum256(fmt.Appendf(nil, "%q", things)))
+}
+
 // madeUp returns name if the form could have made it up, and otherwise "".
 func madeUp(name string) string { return formName.FindString(name) }
 
@@ -44,39 +47,39 @@ func cookieOf(r *http.Request) string {
 }
 
 // blankForm names its sender by the link that they followed, or else by a
-// cookie, or else by their address. A gateway's address says nothing of who is
-// behind it.
-func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Form {
+// cookie, or else by their address and browser. A gateway's address says nothing
+// of who is behind it.
+func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Fields {
 	if as := r.URL.Query().Get("as"); as != "" {
-		return page.Form{ID: newName(), Reporter: cmp.Or(madeUp(as), newName())}
+		return page.Fields{ID: newName(), Reporter: cmp.Or(madeUp(as), newName())}
 	}
-	f := page.Form{ID: newName(), Reporter: cmp.Or(cookieOf(r), newName())}
+	f := page.Fields{ID: newName(), Reporter: cmp.Or(cookieOf(r), newName())}
 	http.SetCookie(w, &http.Cookie{
 		Name: cookieName, Value: f.Reporter, Path: "/", MaxAge: cookieSeconds, HttpOnly: true, SameSite: http.SameSiteLaxMode,
 	})
 	if from := h.Limiter.Sender(r); !from.Exempt {
-		f.Cookieless = fmt.Sprintf("%s%.10x", formPrefix, sha256.Sum256(fmt.Append(nil, h.Store.LogID(), from.Address)))
+		f.Cookieless = nameFrom(h.Store.LogID(), from.Address, r.UserAgent())
 	}
 	return f
 }
 
-// reporterOf returns the name to save a form under. For a resend that is the
-// first one's, along with that report, whatever has become of the sender's
-// cookie, address and allowance since.
-func (h *handler) reporterOf(r *http.Request, f *page.Form) (string, *store.Saved, error) {
+// reporterOf returns the name to save a form under, and the versions that it has
+// saved so far. For a resend that is the first one's name, whatever has become of
+// the sender's cookie, address and allowance since.
+func (h *handler) reporterOf(r *http.Request, f *page.Fields) (string, history, error) {
 	for _, name := range []string{f.Reporter, f.Cookieless, crowd} {
-		if saved, err := h.Store.Find(name, f.ID); !errors.Is(err, store.ErrNotFound) {
-			return name, &saved, err
+		if saved, err := h.historyOf(name, f.ID); saved.versions > 0 || err != nil {
+			return name, saved, err
 		}
 	}
-	name := f.Reporter
-	if f.Cookieless != "" && cookieOf(r) == "" {
+	name, from := f.Reporter, h.Limiter.Sender(r)
+	if f.Cookieless != "" && cookieOf(r) == "" && h.Limiter.Guess(from, f.Cookieless) {
 		name = f.Cookieless
 	}
-	if h.Limiter.Admit(h.Limiter.Sender(r), name) > 0 {
+	if h.Limiter.Admit(from, name) > 0 {
 		name = crowd
 	}
-	return name, nil, nil
+	return name, history{}, nil
 }
 
 // turns keeps the two requests of a double tap from choosing different reporters.

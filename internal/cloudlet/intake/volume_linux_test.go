@@ -38,6 +38,6 @@ func TestTheFormOnAFillingDisk(t *testing.T) {
 
 	leave(1<<30, "ok")
 	expectPage(t, p.send(flood, "text", "Flood", "photo@", picture()), 201, "receipt 2", "Photos saved: 1")
-	expectPage(t, p.send(roof, "text", "Roof gone", "photo@", picture()), 200, "receipt 1", "Photos saved: 1")
+	expectPage(t, p.send(roof, "text", "Roof gone", "photo@", picture()), 201, "receipt 3", "Photos saved: 1")
 	p.holds(t, 3, 1)
 }

@@ -6,6 +6,7 @@ package newcomer
 import (
 	"hash/maphash"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -18,11 +19,23 @@ import (
 )
 
 const (
-	// Burst is how many new reporters an address may bring at once: a busload
+	// Burst is how many new reporters an address may bring at once: a full shelter
 	// behind one router.
-	Burst = 100
+	Burst = 500
 	// Interval is how often it may bring one more.
-	Interval = 5 * time.Second
+	Interval = 2 * time.Second
+	// networkShare is how many addresses' worth an IPv6 network may bring, since a
+	// machine may take any address in it.
+	networkShare    = 10
+	ipv6NetworkBits = 64
+	// routerNames is how many reporters show that an address is shared.
+	routerNames = 10
+	// usualReports is how many one person sends. More under a name that stands for
+	// an address may be several people's.
+	usualReports = 5
+
+	// Recent is how far back Lately looks.
+	Recent = 10 * time.Minute
 
 	// knownFor is not extended by use, or an address could hoard names for days
 	// and then vote with them all.
@@ -31,9 +44,6 @@ const (
 	// Beyond these the least recently used are forgotten.
 	maxReporters = 1 << 15
 	maxAddresses = 1 << 13
-
-	// A machine may take any address of its IPv6 network.
-	ipv6NetworkBits = 64
 )
 
 // Limiter is safe for concurrent use.
@@ -44,9 +54,22 @@ type Limiter struct {
 	warn     rate.Sometimes
 
 	mu        sync.Mutex
-	reporters *simplelru.LRU[uint64, time.Time]
-	addresses *simplelru.LRU[netip.Addr, *rate.Limiter]
+	reporters *simplelru.LRU[uint64, *reporter]
+	addresses *simplelru.LRU[netip.Prefix, *allowance]
 	limited   Limited
+	// minutes counts the limited reports of each recent minute since 1970.
+	minutes map[int64]int64
+}
+
+type reporter struct {
+	since time.Time
+	// guessed counts the reports that were given this name by their address.
+	guessed int
+}
+
+type allowance struct {
+	*rate.Limiter
+	names int
 }
 
 // Limited tells an operator who has met the limit since the cloudlet started.
@@ -61,8 +84,9 @@ type Limited struct {
 // that operator accepts.
 func New(gateways []netip.Prefix, operator func(*http.Request) bool) *Limiter {
 	l := &Limiter{gateways: gateways, operator: operator, seed: maphash.MakeSeed(), warn: rate.Sometimes{Interval: time.Minute}}
-	l.reporters, _ = simplelru.NewLRU[uint64, time.Time](maxReporters, nil) // It fails only for a size below 1.
-	l.addresses, _ = simplelru.NewLRU[netip.Addr, *rate.Limiter](maxAddresses, nil)
+	l.minutes = map[int64]int64{}
+	l.reporters, _ = simplelru.NewLRU[uint64, *reporter](maxReporters, nil) // It fails only for a size below 1.
+	l.addresses, _ = simplelru.NewLRU[netip.Prefix, *allowance](maxAddresses, nil)
 	return l
 }
 
@@ -91,40 +115,94 @@ func (l *Limiter) Sender(r *http.Request) Sender {
 
 // Admit returns 0 if the sender may report under a name now, and otherwise how
 // long until it may. A report without a name is a new reporter each time.
-func (l *Limiter) Admit(from Sender, reporter string) (wait time.Duration) {
+func (l *Limiter) Admit(from Sender, name string) (wait time.Duration) {
 	if from.Exempt {
 		return 0
 	}
-	now, name := time.Now(), maphash.String(l.seed, reporter)
+	now, key := time.Now(), maphash.String(l.seed, name)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if since, ok := l.reporters.Get(name); ok && now.Sub(since) < knownFor {
+	if known, ok := l.reporters.Get(key); ok && now.Sub(known.since) < knownFor {
 		return 0
 	}
-	allowance := l.allowance(from.Address)
-	if !allowance.AllowN(now, 1) {
-		l.limited = Limited{l.limited.Reports + 1, from.Address.String(), now}
-		l.warn.Do(func() {
-			slog.Warn(`an address brings new reporters too fast; if many people share it, add it to "gateways"`, "address", from.Address)
-		})
-		return max(time.Duration((1-allowance.TokensAt(now))*float64(Interval)), 1)
+	allowances := l.allowances(from.Address)
+	for _, a := range allowances {
+		if lack := 1 - a.TokensAt(now); lack > 0 {
+			wait = max(wait, time.Duration(lack/float64(a.Limit())*float64(time.Second)), 1)
+		}
 	}
-	if reporter != "" {
-		l.reporters.Add(name, now)
+	if wait > 0 {
+		l.note(from, now)
+		return wait
+	}
+	for _, a := range allowances {
+		a.AllowN(now, 1)
+		a.names++
+	}
+	if name != "" {
+		l.reporters.Add(key, &reporter{since: now})
 	}
 	return 0
 }
 
-func (l *Limiter) allowance(address netip.Addr) *rate.Limiter {
+// allowances returns that of an address, and then that of its network if it has one.
+func (l *Limiter) allowances(address netip.Addr) []*allowance {
+	get := func(bits, share int) *allowance {
+		key := netip.PrefixFrom(address, bits).Masked()
+		a, ok := l.addresses.Get(key)
+		if !ok {
+			a = &allowance{Limiter: rate.NewLimiter(rate.Every(Interval)*rate.Limit(share), Burst*share)}
+			l.addresses.Add(key, a)
+		}
+		return a
+	}
+	all := []*allowance{get(address.BitLen(), 1)}
 	if address.Is6() {
-		address = netip.PrefixFrom(address, ipv6NetworkBits).Masked().Addr()
+		all = append(all, get(ipv6NetworkBits, networkShare))
 	}
-	allowance, ok := l.addresses.Get(address)
-	if !ok {
-		allowance = rate.NewLimiter(rate.Every(Interval), Burst)
-		l.addresses.Add(address, allowance)
+	return all
+}
+
+// Guess reports whether a name that stands for the sender's address is fit for a
+// sender who has no other. It is not once the address is seen to be shared. If one
+// such name is used much, its reports count as limited, so that someone looks.
+func (l *Limiter) Guess(from Sender, name string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.allowances(from.Address)[0].names >= routerNames {
+		return false
 	}
-	return allowance
+	if known, ok := l.reporters.Get(maphash.String(l.seed, name)); ok {
+		if known.guessed++; known.guessed >= usualReports {
+			l.note(from, time.Now())
+		}
+	}
+	return true
+}
+
+func (l *Limiter) note(from Sender, now time.Time) {
+	l.limited = Limited{l.limited.Reports + 1, from.Address.String(), now}
+	l.forget(now)
+	l.minutes[now.Unix()/60]++
+	l.warn.Do(func() {
+		slog.Warn(`reports from one address count for less than their senders may; if many people share it, add it to "gateways"`,
+			"address", from.Address)
+	})
+}
+
+func (l *Limiter) forget(now time.Time) {
+	maps.DeleteFunc(l.minutes, func(minute, _ int64) bool { return minute < now.Add(-Recent).Unix()/60 || minute > now.Unix()/60 })
+}
+
+// Lately returns how many reports have met the limit within Recent, to the minute.
+func (l *Limiter) Lately() (reports int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.forget(time.Now())
+	for _, n := range l.minutes {
+		reports += n
+	}
+	return reports
 }
 
 // Limited returns who has met the limit.

@@ -36,18 +36,33 @@ func TestAnAddressCannotHoardNames(t *testing.T) {
 	})
 }
 
-func TestAnIPv6NetworkIsOneAddress(t *testing.T) {
+func TestAnIPv6NetworkHasRoomForATownButNotWithoutEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := New(nil, nil)
-		for i := range Burst + 1 {
-			if wait := l.Admit(from(fmt.Sprintf("2001:db8::%x", i)), ""); (wait == Interval) != (i == Burst) {
+		for i := range networkShare*Burst + 1 {
+			if wait := l.Admit(from(fmt.Sprintf("2001:db8::%x", i)), ""); (wait > 0) != (i == networkShare*Burst) {
 				t.Fatalf("reporter %d waits %v", i, wait)
 			}
 		}
-		if l.Admit(from("2001:db8:0:1::1"), "") != 0 || l.Limited().Reports != 1 || l.Limited().Address != "2001:db8::64" {
+		if l.Admit(from("2001:db8:0:1::1"), "") != 0 || l.Limited().Reports != 1 || l.Limited().Address != "2001:db8::1388" || l.Lately() != 1 {
 			t.Errorf("another network waits, or the record is wrong: %+v", l.Limited())
 		}
+		if time.Sleep(Recent + time.Minute); l.Lately() != 0 {
+			t.Error("the warning never ends")
+		}
 	})
+}
+
+func TestAFloodFromOneIPv6AddressLeavesItsNeighboursRoom(t *testing.T) {
+	l := New(nil, nil)
+	for range 2 * networkShare * Burst {
+		l.Admit(from("2001:db8::bad"), "")
+	}
+	for i := range 400 {
+		if l.Admit(from(fmt.Sprintf("2001:db8::%x", i)), "") != 0 {
+			t.Fatalf("phone %d was limited", i)
+		}
+	}
 }
 
 func TestOnlyAProxyOnTheMachineNamesItsClient(t *testing.T) {

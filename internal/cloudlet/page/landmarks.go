@@ -16,7 +16,7 @@ const (
 	// maxLandmarks is as far as anyone scrolls. A place beyond them can be typed.
 	maxLandmarks = 150
 	// listBytes keeps the form under 30 KB, however long the names are.
-	listBytes   = 18 << 10
+	listBytes   = 17 << 10
 	optionBytes = len(`<option value="" selected></option>`)
 )
 

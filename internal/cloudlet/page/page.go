@@ -8,8 +8,9 @@ import (
 	_ "embed"
 	"html/template"
 	"net/http"
-	"net/url"
 	"strconv"
+
+	"crest/internal/model/rules"
 )
 
 //go:embed page.html
@@ -20,16 +21,36 @@ var templates = template.Must(template.New("").Parse(source))
 // Page is a Form, a Receipt or an AddPhoto.
 type Page interface{ name() string }
 
-// Form asks for a report. Its fields are named as here, in lower case.
-type Form struct {
+// Fields is what a form posts. Each is named as here, in lower case.
+type Fields struct {
 	// ID makes a resend a retry. Reporter names the sender, unless Cookieless is
 	// set and the browser returns no cookie.
 	ID, Reporter, Cookieless string
-	Text, Where              string
-	// Landmark is the Value of the chosen one of Landmarks.
-	Landmark  string
-	Landmarks []Landmark
+	// Version, unless zero, is which version of the saved report this corrects,
+	// and Photos how many that has. Drop removes them.
+	Version, Photos int
+	Drop            bool
+	// Other means that the report is for someone else.
+	Other bool
 
+	Text, Where, Contact string
+	// Landmark is the Value of a Landmark, and Kind the name of a kind.
+	Landmark, Kind string
+	Here, Danger   bool
+}
+
+// Choices is what a form can offer at this cloudlet.
+type Choices struct {
+	Landmarks []Landmark
+	Kinds     []rules.Kind
+	// HasSite means that the cloudlet knows where it is.
+	HasSite bool
+}
+
+// Form asks for a report, or for a correction.
+type Form struct {
+	Fields
+	Choices
 	// Problem is why the form has come back, and HadPhoto that its photo was not kept.
 	Problem  Message
 	HadPhoto bool
@@ -39,17 +60,31 @@ type Form struct {
 
 // Receipt says that a report is saved.
 type Receipt struct {
+	// Fields is the report, as the form that corrects it. Without an ID the
+	// receipt is for a stranger's eyes, and has only the count of photos.
+	Fields
+	Choices
 	Cloudlet string
 	// Seq is 0 for a report that is held without one.
-	Seq         uint64
-	Text, Place string
-	// Photos is how many can be shown, and Notes say what became of the others.
-	Photos int
-	Notes  []Message
+	Seq uint64
+	// AskWhere and AskKind mean that responders may not see it until they are answered.
+	AskWhere, AskKind bool
+	Withdrawn         bool
+	// Notes say what became of the photos, and how the words were read.
+	Notes []Message
 	// PhotoPath is where to add a photo, if anywhere.
 	PhotoPath string
 	// As is the reporter for a further report, if the cookie would name another.
 	As string
+}
+
+// Doubtful reports whether the sender should read on.
+func (r Receipt) Doubtful() bool { return r.AskWhere || r.AskKind || len(r.Notes) > 0 }
+
+// Near is the name of the report's landmark.
+func (r Receipt) Near() string {
+	place, _ := ParseLandmark(r.Landmark)
+	return place.Name
 }
 
 // AddPhoto asks for photos of a saved report. It does not show the report,
@@ -58,6 +93,8 @@ type AddPhoto struct {
 	Seq     uint64
 	Path    string
 	Problem Message
+	// Closed means that the report takes no more photos.
+	Closed bool
 }
 
 // Missing is the page for an address that leads nowhere.
@@ -72,20 +109,15 @@ type view struct {
 	Language
 	Page Page
 	Host string
-	// Switch leads to the same page in the other language, if it can be asked for again.
-	Switch string
+	// Switch means that a link can lead to this page in the other language. A form
+	// has a button instead, which takes its text along.
+	Switch bool
 }
 
 // Write sends a page in the language of the request.
 func Write(w http.ResponseWriter, r *http.Request, status int, p Page) {
-	v := view{Language: LanguageOf(r), Page: p, Host: r.Host}
-	if r.Method == http.MethodGet {
-		query := url.Values{"lang": {string(v.Other())}}
-		if as := r.URL.Query().Get("as"); as != "" {
-			query.Set("as", as)
-		}
-		v.Switch = "?" + query.Encode()
-	}
+	_, isForm := p.(Form)
+	v := view{LanguageOf(r), p, r.Host, r.Method == http.MethodGet && !isForm}
 	var html bytes.Buffer
 	if err := templates.ExecuteTemplate(&html, p.name(), v); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)

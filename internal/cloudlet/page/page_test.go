@@ -33,7 +33,7 @@ func TestTheFormStaysUnder30KBWithTheNearestPlacesFirst(t *testing.T) {
 			}
 		}
 		w := httptest.NewRecorder()
-		Write(w, httptest.NewRequest(http.MethodGet, "/?lang=es", nil), 200, Form{Landmarks: list})
+		Write(w, httptest.NewRequest(http.MethodGet, "/?lang=es", nil), 200, Form{Fields: Fields{Version: 1, Photos: 1, Kind: "fire"}, Choices: Choices{list, rules.Default().Lexicon.Kinds, true}})
 		if t.Logf("%d places in %d bytes", len(list), w.Body.Len()); w.Body.Len() > 29_000 || len(list) < 5 || len(name) < 20 && len(list) != maxLandmarks {
 			t.Errorf("that is wrong for names like %.20q", name)
 		}
@@ -68,7 +68,10 @@ func TestLanguage(t *testing.T) {
 }
 
 func TestEveryPageStandsAloneInEitherLanguage(t *testing.T) {
-	for _, p := range []Page{Form{Problem: Changed, Earlier: "x"}, Receipt{Seq: 1, PhotoPath: "/1-a", Notes: []Message{PhotoNoRoom}}, AddPhoto{}, Missing{}} {
+	for _, p := range []Page{
+		Form{Problem: Changed, Earlier: "x", Fields: Fields{Version: 1, Photos: 1}}, Form{}, Receipt{Seq: 1, PhotoPath: "/1-a", Notes: []Message{PhotoNoRoom}},
+		Receipt{Fields: Fields{ID: "a"}, AskKind: true, AskWhere: true}, Receipt{Withdrawn: true}, AddPhoto{}, AddPhoto{Closed: true}, Missing{},
+	} {
 		for lang, foreign := range map[string]string{"en": `\b(de|la|una)\b`, "es": `\b(the|Report|Send|photos?)\b`} {
 			w := httptest.NewRecorder()
 			Write(w, httptest.NewRequest(http.MethodGet, "/?lang="+lang, nil), 200, p)
@@ -78,6 +81,14 @@ func TestEveryPageStandsAloneInEitherLanguage(t *testing.T) {
 				regexp.MustCompile(`<script|src=|://`).MatchString(w.Body.String()) {
 				t.Errorf("%T in %s: %q in %s", p, lang, found, body)
 			}
+		}
+	}
+}
+
+func TestEveryBuiltInKindHasASpanishLabel(t *testing.T) {
+	for _, kind := range rules.Default().Lexicon.Kinds {
+		if spanishKinds[kind.Name] == "" {
+			t.Errorf("%s has none", kind.Name)
 		}
 	}
 }

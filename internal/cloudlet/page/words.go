@@ -1,9 +1,12 @@
 package page
 
 import (
+	"cmp"
 	"net/http"
 
 	"golang.org/x/text/language"
+
+	"crest/internal/model/rules"
 )
 
 // Language is "en" or "es".
@@ -45,8 +48,11 @@ var (
 		"Not saved yet. The report is too long. Please shorten it.",
 		"Aún no se guardó. El reporte es demasiado largo. Acórtelo, por favor."}
 	Changed = Message{
-		"You sent this form before, with other details. That report stays as it was. What is in the form now is not saved yet: you can send it as a correction.",
-		"Ya envió este formulario con otros datos. Ese reporte queda igual. Lo que hay ahora en el formulario aún no se guardó: puede enviarlo como corrección."}
+		"You sent this form before, with other details. What is in the form now is not saved yet. At the bottom, choose whether it is a correction or a new report.",
+		"Ya envió este formulario con otros datos. Lo que hay ahora en el formulario aún no se guardó. Abajo, elija si es una corrección o un reporte nuevo."}
+	TooManyVersions = Message{
+		"Not saved yet. This report has been corrected too often. Please send it as a new report.",
+		"Aún no se guardó. Este reporte se corrigió demasiadas veces. Envíelo como reporte nuevo, por favor."}
 	DiskFull = Message{
 		"Not saved: this station's storage is full. Tell the staff, and send it again later.",
 		"No se guardó: la memoria de esta estación está llena. Avise al personal y envíelo de nuevo más tarde."}
@@ -58,15 +64,57 @@ var (
 		"No se eligió ninguna foto. Elija una, por favor."}
 )
 
-// Why a photo will not be seen.
+// Why a photo was not saved.
 var (
 	PhotoUnreadable = Message{
-		"A photo could not be read, so nobody will see it. Try another photo, or a screenshot of it.",
-		"No se pudo leer una foto, así que nadie la verá. Pruebe con otra foto o con una captura de pantalla."}
+		"A photo was not saved, because it could not be read. Try another photo, or a screenshot of it.",
+		"Una foto no se guardó, porque no se pudo leer. Pruebe con otra foto o con una captura de pantalla."}
+	PhotoCutShort = Message{
+		"A photo was not saved, because the file is incomplete. Send it again, or take another.",
+		"Una foto no se guardó, porque el archivo está incompleto. Envíela de nuevo o tome otra."}
+	PhotoTooManyPixels = Message{
+		"A photo was not saved, because it has too many megapixels. Take it at a lower resolution, or send a screenshot of it.",
+		"Una foto no se guardó, porque tiene demasiados megapíxeles. Tómela con menos resolución o envíe una captura de pantalla."}
 	PhotoTooLarge = Message{
 		"Not every photo was saved. The limit is 10 photos of 20 MB each.",
 		"No se guardaron todas las fotos. El límite es de 10 fotos de 20 MB cada una."}
+	PhotoInterrupted = Message{
+		"Not every photo arrived, because the connection broke or the station was busy. Please add them again.",
+		"No llegaron todas las fotos, porque se cortó la conexión o la estación estaba ocupada. Añádalas de nuevo, por favor."}
 	PhotoNoRoom = Message{
 		"Photos were not saved, because this station's storage is nearly full.",
 		"No se guardaron las fotos, porque la memoria de esta estación está casi llena."}
+	PhotoTooLate = Message{
+		"Photos cannot be added: this report is too old to be counted, or was taken back. If it is still happening, send a new report.",
+		"No se pueden añadir fotos: este reporte es demasiado antiguo para contarse, o se retiró. Si sigue ocurriendo, envíe un reporte nuevo."}
 )
+
+// How a saved report was read.
+var (
+	ReadAsAside = Message{
+		"This reads as a question, an offer or a greeting, so it adds to no event. If something is wrong, correct the report and say what is happening.",
+		"Esto se lee como una pregunta, un ofrecimiento o un saludo, así que no suma a ningún suceso. Si algo va mal, corrija el reporte y diga qué está pasando."}
+	ReadAsDispute = Message{
+		"This reads as saying that something is over, or is not true. If it is still happening, correct the report and say so.",
+		"Esto se lee como que algo ya terminó o no es cierto. Si sigue ocurriendo, corrija el reporte y dígalo."}
+	DoubtfulPosition = Message{
+		"The position that came with it is very far from here, or has latitude and longitude the wrong way round. Please check the place.",
+		"La posición que trae está muy lejos de aquí, o tiene la latitud y la longitud al revés. Revise el lugar, por favor."}
+)
+
+// Label names a kind. One that an operator added has only the label in the rules.
+func (l Language) Label(k rules.Kind) string {
+	return l.T(k.Label, cmp.Or(spanishKinds[k.Name], k.Label))
+}
+
+var spanishKinds = map[string]string{
+	"animal": "Animales", "boat": "Embarcación en peligro", "bridge": "Puente caído", "building": "Edificio dañado",
+	"chemical": "Derrame químico", "collapse": "Derrumbe", "communications": "Sin comunicaciones", "crash": "Accidente",
+	"death": "Muertes", "debris": "Escombros", "disease": "Brote de enfermedad", "earthquake": "Terremoto",
+	"evacuation": "Evacuación", "explosion": "Explosión", "fire": "Incendio", "flood": "Inundación", "food": "Falta comida",
+	"fuel": "Falta combustible", "gas": "Fuga de gas", "landslide": "Deslizamiento de tierra", "levee": "Dique o presa",
+	"medical": "Ayuda médica", "missing": "Persona desaparecida", "power": "Sin electricidad", "rescue": "Personas atrapadas",
+	"road": "Camino bloqueado", "security": "Violencia o saqueo", "sewage": "Aguas negras", "shelter": "Falta refugio",
+	"sinkhole": "Socavón", "supplies": "Faltan suministros", "tornado": "Tornado", "tree": "Árbol caído", "tsunami": "Tsunami",
+	"water": "Falta agua potable",
+}

@@ -75,7 +75,7 @@ func (g *Gallery) Samples(event uint64) (samples []Sample) {
 		return nil
 	}
 	for _, item := range g.newestTexts(m.Texts(event)) {
-		samples = append(samples, Sample{photo.Excerpt(item.Content.Text), item.Cloudlet, item.Content.Reporter, item.Received})
+		samples = append(samples, Sample{photo.Excerpt(item.Content.Typed()), item.Cloudlet, item.Content.Reporter, item.Received})
 	}
 	return samples
 }
@@ -87,7 +87,7 @@ func (g *Gallery) newestTexts(items []*ledger.Item) (chosen []*ledger.Item) {
 		if len(chosen) == photo.PerEvent {
 			break
 		}
-		if wording := photo.Wording(item.Content.Text); !seen[wording] && !g.muted(item) {
+		if wording := photo.Wording(item.Content.Typed()); !seen[wording] && !g.muted(item) {
 			chosen, seen[wording] = append(chosen, item), true
 		}
 	}

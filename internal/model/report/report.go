@@ -38,6 +38,14 @@ type Report struct {
 	Withdraws bool `json:"withdraws,omitempty"`
 }
 
+// Typed returns what the sender wrote of the event: the text, and then the place.
+func (r *Report) Typed() string {
+	if r.Text == "" || r.Place == "" {
+		return r.Text + r.Place
+	}
+	return r.Text + " — " + r.Place
+}
+
 // IsCorrection reports whether r names an earlier report.
 func (r *Report) IsCorrection() bool { return r.Corrects != 0 || r.CorrectsID != "" }
 

@@ -1,0 +1,138 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"reflect"
+	"slices"
+
+	"crest/internal/cloudlet/page"
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+)
+
+// maxVersions bounds the search for a form's newest version.
+const maxVersions = 100
+
+var errTooManyVersions = refusal{http.StatusConflict, "the report has too many versions"}
+
+// history is what one form has saved. A saved report never changes, so a correction
+// or a later photo is a new version, which replaces the one before.
+type history struct {
+	versions int
+	// newest is the last of them, and photos are its.
+	newest store.Saved
+	photos []store.Digest
+}
+
+// versionID is the id of a form's nth version, counting from 1.
+func versionID(form string, n int) string {
+	if n == 1 {
+		return form
+	}
+	return fmt.Sprintf("%s.%d", form, n)
+}
+
+func (h *handler) historyOf(reporter, form string) (past history, err error) {
+	for {
+		next, err := h.Store.Find(reporter, versionID(form, past.versions+1))
+		if errors.Is(err, store.ErrNotFound) {
+			break
+		} else if err != nil {
+			return history{}, err
+		}
+		past.versions, past.newest = past.versions+1, next
+	}
+	if past.newest.Photos > 0 {
+		past.photos, err = h.Store.Digests(past.newest.Seq)
+	}
+	return past, err
+}
+
+// wordsOf returns what a saved report says, as filled.words gives it.
+func wordsOf(r report.Report) report.Report {
+	r.ID, r.Reporter, r.PhotoLocation, r.Corrects, r.CorrectsID = "", "", nil, 0, ""
+	return r
+}
+
+func (p *history) says(words report.Report) bool {
+	return p.versions > 0 && reflect.DeepEqual(wordsOf(p.newest.Report), words)
+}
+
+// knownTo reports whether the sender of a form has seen the newest words, and so means to replace them.
+func (h *handler) knownTo(f *page.Fields, past *history) bool {
+	seen, err := h.Store.Find(past.newest.Report.Reporter, versionID(f.ID, f.Version))
+	return err == nil && past.says(wordsOf(seen.Report))
+}
+
+// over reports whether a saved report no longer counts. Saving it again for the
+// sake of a photo would bring its event back.
+func (h *handler) over(saved *store.Saved) bool {
+	settings := h.Rules().Settings
+	now, hasClock := h.Store.Now()
+	return saved.Report.Withdraws || hasClock && !saved.Received.IsZero() && settings.Window != rules.WindowAll &&
+		settings.EpochOf(now)-settings.EpochOf(saved.Received) >= int64(settings.Window)
+}
+
+// saveVersion saves words and f's photos after past, unless they add nothing, and
+// moves past on. Photos never cost the words: f's notes say which were left out.
+func (h *handler) saveVersion(ctx context.Context, reporter string, words report.Report, f *filled, past *history) store.Result {
+	next := store.Submission{Report: new(words)}
+	if !f.Drop && !words.Withdraws {
+		next.Kept, next.Report.PhotoLocation = past.photos, past.newest.Report.PhotoLocation
+	}
+	photos := f.attach(&next)
+	unchanged := past.says(words) && len(next.Kept) == len(past.photos)
+	switch {
+	case past.says(words) && slices.Equal(photos, past.photos):
+		return store.Result{Seq: past.newest.Seq, Repeated: true}
+	case unchanged && h.over(&past.newest):
+		f.note(page.PhotoTooLate)
+		return store.Result{Seq: past.newest.Seq, Repeated: true}
+	case past.versions >= maxVersions && !words.Withdraws:
+		return store.Result{Err: errTooManyVersions}
+	}
+	if err := next.Report.Validate(len(photos)); !words.Withdraws && err != nil {
+		return store.Result{Err: invalid(err)}
+	}
+
+	// A log that is holding reports finds none, so the form's own count serves.
+	before := past.versions
+	if before == 0 {
+		before = f.Version
+	}
+	if next.Report.ID, next.Report.Reporter = versionID(f.ID, before+1), reporter; before > 0 {
+		next.Report.CorrectsID = versionID(f.ID, before)
+	}
+	result := h.save(ctx, next)
+	if errors.Is(result.Err, store.ErrNoRoomForPhotos) && len(f.photos) > 0 && (past.versions > 0 || !words.Empty()) {
+		f.photos.discard()
+		f.photos, f.notes = nil, []page.Message{page.PhotoNoRoom}
+		return h.saveVersion(ctx, reporter, words, f, past)
+	}
+	if result.Err == nil {
+		*past = history{before + 1, store.Saved{Seq: result.Seq, Report: *next.Report}, photos}
+	}
+	return result
+}
+
+// attach adds those of f's photos that are new and that fit, and returns all that s then has.
+func (f *filled) attach(s *store.Submission) []store.Digest {
+	all := slices.Clone(s.Kept)
+	for i, upload := range f.photos {
+		switch {
+		case s.Report.Withdraws || slices.Contains(all, upload.Digest()):
+		case len(all) == report.MaxPhotos:
+			f.note(page.PhotoTooLarge)
+		default:
+			all, s.Photos = append(all, upload.Digest()), append(s.Photos, upload)
+			if s.Report.PhotoLocation == nil {
+				s.Report.PhotoLocation = f.places[i]
+			}
+		}
+	}
+	return all
+}

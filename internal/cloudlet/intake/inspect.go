@@ -1,0 +1,60 @@
+package intake
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/report"
+	"crest/internal/photo"
+)
+
+// finding is what a photo turned out to be.
+type finding struct {
+	// fault is why crest cannot show it, and at where it was taken. Either may be nil.
+	fault error
+	at    *report.Location
+}
+
+func (h *handler) examine(ctx context.Context, photos uploads) ([]finding, error) {
+	findings := make([]finding, len(photos))
+	for i, upload := range photos {
+		if err := h.inspecting.Acquire(ctx, upload.Size()); err != nil {
+			return nil, err
+		}
+		findings[i] = examineOne(upload)
+		h.inspecting.Release(upload.Size())
+	}
+	return findings, nil
+}
+
+// examineOne finds no fault with a photo that the disk could not hold: saving it says so.
+func examineOne(upload *store.Upload) (f finding) {
+	file, err := upload.Head(upload.Size())
+	if err != nil {
+		return f
+	}
+	if lat, lon, accuracyM, ok := photo.Position(file); ok {
+		f.at = &report.Location{Lat: lat, Lon: lon, AccuracyM: accuracyM}
+	}
+	f.fault = photo.CheckWhole(file)
+	return f
+}
+
+// inspect gives a program's report its photos' position, and returns a warning for
+// each photo that crest cannot show. It refuses a report that has nothing else to say.
+func (h *handler) inspect(ctx context.Context, p *posting) (warnings []string, err error) {
+	findings, err := h.examine(ctx, p.photos)
+	for i, f := range findings {
+		if p.report.PhotoLocation = cmp.Or(p.report.PhotoLocation, f.at); f.fault != nil {
+			warnings = append(warnings, fmt.Sprintf("the report is saved, but photo %d cannot be shown: %v", i+1, f.fault))
+		}
+	}
+	if err == nil && p.report.Empty() && len(warnings) == len(p.photos) {
+		err = refusal{http.StatusUnsupportedMediaType, fmt.Sprintf(
+			"the report has no text, no tag and no photo that can be shown: %v", findings[0].fault)}
+	}
+	return warnings, err
+}
