@@ -17,8 +17,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"crest/internal/base/serve"
 	"crest/internal/cloudlet/intake"
+	"crest/internal/cloudlet/lan"
 	"crest/internal/cloudlet/mirror"
 	"crest/internal/cloudlet/newcomer"
 	"crest/internal/cloudlet/status"
@@ -78,9 +78,13 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	slog.Info("cloudlet started", "id", cfg.ID, "http", cfg.HTTP, "saved", log.Head())
 	mux := http.NewServeMux()
 	metrics := status.Routes(mux, token, health.ready, health.describe)
-	mux.Handle("/", intake.New(intake.Options{Producer: cfg.ID, Store: log, Limiter: health.limiter, Rules: health.rules.Load, Metrics: metrics}))
+	reports := intake.New(intake.Options{Producer: cfg.ID, Store: log, Limiter: health.limiter, Rules: health.rules.Load, Metrics: metrics})
+	local := lan.New(cfg.Local, cfg.Gateways)
+	mux.Handle("/", local.Only(reports, token.Opens))
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return serve.HTTP(ctx, cfg.HTTP, mux) })
+	group.Go(func() error { return listen(ctx, cfg, mux) })
+	group.Go(func() error { local.FindHubs(ctx, hubs); return nil })
+	group.Go(func() error { health.tellLimited(ctx); return nil })
 	group.Go(func() error {
 		return whileNumbering(ctx, log, func(ctx context.Context, outdated <-chan struct{}) error {
 			return newUplink(cfg, health, responder, outdated).run(ctx, dialer)

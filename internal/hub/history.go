@@ -2,6 +2,7 @@ package hub
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -40,6 +41,8 @@ type history struct {
 	recalled chan ledger.Reach
 	// heard holds the IDs of the cloudlets that remember nothing beyond it.
 	heard sync.Map
+	// limited holds each cloudlet's last link.MemoLimited, which shares the exchange.
+	limited sync.Map
 }
 
 // memo is one edition. It is empty until the history has begun.
@@ -98,6 +101,13 @@ func (h *history) unheard() (silent, all int) {
 	return silent, all
 }
 
+// limitedAt returns how many reports have lately met a cloudlet's limit on new reporters.
+func (h *history) limitedAt(cloudlet string) int64 {
+	told, _ := h.limited.Load(cloudlet)
+	reports, _ := told.(int64)
+	return reports
+}
+
 // exchange is the hub's side of the exchange on one link.
 type exchange struct {
 	*history
@@ -110,6 +120,7 @@ type exchange struct {
 }
 
 func (h *history) meet(conn *link.Conn) *exchange {
+	h.limited.Delete(conn.Peer())
 	return &exchange{history: h, conn: conn, expected: link.MemoHead}
 }
 
@@ -121,6 +132,9 @@ func (e *exchange) receive(ctx context.Context) ([]byte, error) {
 			return nil, err
 		}
 		switch kind, content := link.ParseMemo(msg); {
+		case kind == link.MemoLimited:
+			reports, _ := binary.Varint(content)
+			e.limited.Store(e.conn.Peer(), max(reports, 0))
 		case kind == 0 && len(e.held) < maxHeld:
 			e.held = append(e.held, msg)
 		case kind == 0 || kind != e.expected:

@@ -80,6 +80,7 @@ func (l *links) states(fleet []ledger.Member) map[string]api.LinkState {
 		state := api.LinkState{SilentFor: time.Since(l.began), Usage: l.listener.Usage(m.ID)}
 		if newest, ok := l.newest.Load(m.ID); ok {
 			conn := newest.(*link.Conn)
+			state.Limited = l.history.limitedAt(m.ID)
 			state.Up, state.SilentFor = conn.Err() == nil, time.Since(conn.LastHeard())
 		}
 		states[m.ID] = state

@@ -18,10 +18,15 @@ import (
 //	hub:      MemoAsk   if it wants to see that memo
 //	cloudlet: MemoBody  the memo
 //	hub:      MemoBody  a new memo to keep, at any time
+//
+// MemoLimited shares the prefix. A cloudlet sends it at any time, with a varint: how
+// many reports have lately met its limit on new reporters.
 const (
 	MemoHead = 'h'
 	MemoAsk  = 'a'
 	MemoBody = 'b'
+
+	MemoLimited = 'l'
 
 	MemoHeadSize = 24
 	memoPrefix   = "\xff\xffCH"

@@ -51,7 +51,7 @@ func cookieOf(r *http.Request) string {
 // of who is behind it.
 func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Fields {
 	if as := r.URL.Query().Get("as"); as != "" {
-		return page.Fields{ID: newName(), Reporter: cmp.Or(madeUp(as), newName())}
+		return page.Fields{ID: newName(), Reporter: cmp.Or(madeUp(as), newName()), Other: madeUp(as) == ""}
 	}
 	f := page.Fields{ID: newName(), Reporter: cmp.Or(cookieOf(r), newName())}
 	http.SetCookie(w, &http.Cookie{

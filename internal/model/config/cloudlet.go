@@ -9,6 +9,11 @@ type Cloudlet struct {
 	Cluster string `json:"cluster,omitempty"`
 	// HTTP is the address that takes reports.
 	HTTP string `json:"http"`
+	// HTTPS, unless nil, takes them over TLS as well.
+	HTTPS *HTTPS `json:"https,omitempty"`
+	// Local lists the networks that phones are on. Without it they are told from
+	// the uplink by the machine's routes.
+	Local []netip.Prefix `json:"local,omitempty"`
 	// Token opens the status and the metrics. Without one they stay closed.
 	Token string `json:"token,omitempty"`
 	// Gateways are the networks, such as "10.0.0.5/32", that send on behalf of
@@ -28,8 +33,18 @@ type Cloudlet struct {
 	Uplink
 }
 
+// HTTPS is an address to listen on, and the certificate to serve there.
+type HTTPS struct {
+	Listen string `json:"listen"`
+	TLS
+}
+
 // LoadCloudlet reads a cloudlet's settings file.
 func LoadCloudlet(path string) (*Cloudlet, error) {
 	var c Cloudlet
-	return &c, load(path, &c, &c.Dir, &c.Key, &c.Rules)
+	err := load(path, &c, &c.Dir, &c.Key, &c.Rules)
+	if file := (&File{Path: path}); c.HTTPS != nil {
+		c.HTTPS.Cert, c.HTTPS.Key = file.Resolve(c.HTTPS.Cert), file.Resolve(c.HTTPS.Key)
+	}
+	return &c, err
 }

@@ -37,13 +37,17 @@ func (c *checker) serving(h *config.Hub) {
 	case h.TLS != nil && h.PlainHTTP:
 		c.fault("plain_http", `"tls" and "plain_http" contradict each other; remove one`)
 	case h.TLS != nil:
-		if _, err := tls.LoadX509KeyPair(c.locate(h.TLS.Cert), c.locate(h.TLS.Key)); err != nil {
-			c.fault("tls", `%w; "cert" and "key" must name a certificate chain and its private key, in PEM`, err)
-		}
+		c.certificate("tls", h.TLS)
 	case h.PlainHTTP || config.IsLoopback(h.HTTP):
 	default:
 		c.fault("http", `%q would serve tokens and reports unencrypted beyond this machine; make the cluster with `+
 			"`crest init --hub-hosts`"+`, set "tls" to a certificate of your own, or set "plain_http": true behind a proxy that adds TLS`, h.HTTP)
+	}
+}
+
+func (c *checker) certificate(field string, files *config.TLS) {
+	if _, err := tls.LoadX509KeyPair(c.locate(files.Cert), c.locate(files.Key)); err != nil {
+		c.fault(field, `%w; "cert" and "key" must name a certificate chain and its private key, in PEM`, err)
 	}
 }
 
@@ -85,6 +89,10 @@ func (c *checker) cloudlet() error {
 	}
 	for i, address := range c.Dial {
 		c.dialAddress(fmt.Sprint("dial.", i), address)
+	}
+	if s.HTTPS != nil {
+		c.listenAddress("https.listen", s.HTTPS.Listen)
+		c.certificate("https", &s.HTTPS.TLS)
 	}
 	if s.Mirror != nil {
 		c.dialAddress("mirror.address", s.Mirror.Address)

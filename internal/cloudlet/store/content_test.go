@@ -1,0 +1,61 @@
+package store
+
+import (
+	"reflect"
+	"testing"
+
+	"crest/internal/model/report"
+)
+
+// everything has every field set.
+var everything = report.Report{
+	ID: "b", Reporter: "ana", Time: "t", Text: "fire", Tags: []string{"x"}, Location: &report.Location{Lat: 1, Lon: 2, AccuracyM: 4},
+	Place: "Elm", Landmark: &report.Landmark{Name: "Mill", Lat: 1, Lon: 2}, Here: true, PhotoLocation: &report.Location{Lat: 2, Lon: 1},
+	Danger: true, Contact: "555", Corrects: 1, CorrectsID: "a", Withdraws: true,
+}
+
+// These bytes are on cloudlets' disks, and never change.
+const (
+	one, two, four = "\x3f\xf0\x00\x00\x00\x00\x00\x00", "\x40\x00\x00\x00\x00\x00\x00\x00", "\x40\x10\x00\x00\x00\x00\x00\x00"
+
+	firstPart  = "\x01b\x03ana\x01t\x04fire\x01\x01x\x01" + one + two + four + "\x00"
+	secondPart = "\x03Elm\x01\x04Mill" + one + two + "\x01\x01" + two + one + "\x00\x00\x00\x00\x00\x00\x00\x00\x01\x03555\x01\x01a\x01"
+)
+
+func TestContentKeepsItsBytes(t *testing.T) {
+	e := everything
+	for field, value := range reflect.ValueOf(e).Fields() {
+		if value.IsZero() {
+			t.Fatalf("%s is not tested, and may not be saved", field.Name)
+		}
+	}
+	for content, want := range map[string]report.Report{
+		firstPart:              {ID: e.ID, Reporter: e.Reporter, Time: e.Time, Text: e.Text, Tags: e.Tags, Location: e.Location},
+		firstPart + secondPart: e,
+	} {
+		if got, _, err := decodeContent([]byte(content)); err != nil || !reflect.DeepEqual(got, want) || string(encodeContent(&want, nil)) != content {
+			t.Errorf("%q is read as %+v, %v, and written as %q", content, got, err, encodeContent(&want, nil))
+		}
+	}
+}
+
+func TestAMirrorHoldsEveryField(t *testing.T) {
+	s := openStore(t, t.TempDir())
+	s.SaveAll(t.Context(), []Submission{{Report: &report.Report{ID: "a", Reporter: "ana", Text: "flood"}}, {Report: new(everything)}})
+	mirror, err := OpenCopy(t.TempDir())
+	must(t, err)
+	defer mirror.Close()
+	must(t, mirror.Adopt(t.Context(), exportAll(t, s, 0)))
+	if got, err := mirror.Get(2); err != nil || !reflect.DeepEqual(got.Report, everything) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestARetryMatchesAReportSavedBeforePhotosGavePositions(t *testing.T) {
+	s, photos := openStore(t, t.TempDir()), [][]byte{[]byte("photo")}
+	_, _, err := s.Save(t.Context(), &report.Report{ID: "a"}, photos)
+	must(t, err)
+	if seq, repeated, err := s.Save(t.Context(), &report.Report{ID: "a", PhotoLocation: everything.PhotoLocation}, photos); seq != 1 || !repeated {
+		t.Errorf("got %d, %t, %v", seq, repeated, err)
+	}
+}
