@@ -87,7 +87,7 @@ func (g *Guard) Only(next http.Handler, operator func(*http.Request) bool) http.
 		if w.Header().Set("Connection", "close"); strings.HasPrefix(r.URL.Path, "/v1/") {
 			serve.JSON(w, http.StatusForbidden, map[string]string{"error": refusal})
 		} else {
-			http.Error(w, refusal+"\n\nesta estación solo acepta reportes desde su propia red; conéctese a su Wi-Fi, o avise al personal", http.StatusForbidden)
+			http.Error(w, refusal+"\n\nesta estación solo atiende a su propia red; conéctese a su Wi-Fi, o avise al personal", http.StatusForbidden)
 		}
 	})
 }
