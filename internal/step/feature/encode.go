@@ -16,7 +16,7 @@ import (
 //	    Kind in bit 3, the number of phrases in bits 4-6, and PhotoOnly in bit 7
 //	a byte: Kind in bits 0-5, and in bits 6-7 Stance, or 3 for Danger
 //	if there are more kinds, their number and a byte for each
-//	unless Source is Nowhere, a byte: the index of PrecisionM in precisions
+//	unless Source is Nowhere, a byte: the index of PrecisionM in precisions, and Meant in bit 7
 //	for Pin and Gazetteer, two zigzag varints: Place less the site
 //	for each phrase, a varint: twice the sum of its casing and three times its
 //	    packed length, and then its packed text; or, for a listed one, twice its
@@ -28,6 +28,7 @@ const (
 	phrasesShift  = 4
 	phrasesMask   = 7
 	photoOnlyBit  = 1 << 7
+	meantBit      = 1 << 7
 	kindMask      = 1<<stanceShift - 1
 	stanceShift   = 6
 	inDanger      = Aside + 1
@@ -58,7 +59,9 @@ func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
 	for ; more != 0; more &= more - 1 {
 		w.Byte(byte(more.lowest()))
 	}
-	if f.Source != Nowhere {
+	if f.Meant {
+		w.Byte(byte(precisionCode(f.PrecisionM)) | meantBit)
+	} else if f.Source != Nowhere {
 		w.Byte(byte(precisionCode(f.PrecisionM)))
 	}
 	if f.Source == Pin || f.Source == Gazetteer {
@@ -105,6 +108,7 @@ func (e *Extractor) Decode(r *wire.Reader, site *geo.Point) Features {
 	if r.Err() != nil {
 		return Features{}
 	}
+	f.setHousesApart()
 	return f
 }
 
@@ -133,7 +137,12 @@ func decodePlace(r *wire.Reader, f *Features, site *geo.Point) {
 	if f.Source == Nowhere {
 		return
 	}
-	f.PrecisionM = precisions[r.UintUpTo(uint64(len(precisions)-1))]
+	code := r.Byte()
+	if f.Meant, code = code&meantBit != 0, code&^meantBit; int(code) >= len(precisions) || f.Meant && f.Source != Pin {
+		r.Fail()
+		return
+	}
+	f.PrecisionM = precisions[code]
 	f.Place = origin(site)
 	if f.Source == Site {
 		if site == nil {

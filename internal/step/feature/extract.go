@@ -79,7 +79,7 @@ func (e *Extractor) ExtractAt(rep *report.Report, where Where) Features {
 
 func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	where := Where{site, r.fleet}
-	r.tokens, r.hits, r.doubt = r.tokens[:0], r.hits[:0], position.None
+	r.tokens, r.doubt = r.tokens[:0], position.None
 	if rep.Withdraws {
 		return Features{Stance: Aside}
 	}
@@ -105,6 +105,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 		r.findPlaces(where.spotOf(rep.Location, nil), where.Site)
 	}
 	r.markNames()
+	r.findAddresses()
 
 	// The place box never says what happened.
 	all := r.tokens
@@ -114,6 +115,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 		f.Danger, f.Stance = true, Happening
 	}
 	f.Phrases = r.readPhrases()
+	f.setHousesApart()
 	r.locate(&f, rep, where, written)
 	f.PhotoOnly = f.PhotoOnly && len(f.Phrases) == 0
 	return f

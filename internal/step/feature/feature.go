@@ -24,9 +24,9 @@ type Source uint8
 const (
 	// Nowhere means that the report has no usable place.
 	Nowhere Source = iota
-	// Pin is the phone's position, away from the cloudlet.
+	// Pin is a position: one that was written, a photo's, or the phone's away from the cloudlet.
 	Pin
-	// Gazetteer is a place that the text names, for a report with no good pin.
+	// Gazetteer is a place that the text names, or else the form's landmark, for a report with no good pin.
 	Gazetteer
 	// Site is a pin at the cloudlet itself: weak, since people report from the
 	// shelter that they fled to.
@@ -66,6 +66,9 @@ type Features struct {
 	Place  geo.Point
 	// PrecisionM is the likely error of Place.
 	PrecisionM int32
+	// Meant is true for a Pin that the sender wrote or chose as the scene. Many may
+	// give the very same one, and it is still no device's default.
+	Meant bool
 
 	Phrases []*Phrase
 }
@@ -94,4 +97,12 @@ type Phrase struct {
 	Names []string
 	// Listed is true for a place in the gazetteer.
 	Listed bool
+	// Address is true for a house or a corner.
+	Address bool
+
+	// At and ExtentM are those of a listed place, if no other has its name.
+	At      geo.Point
+	ExtentM int32
+	// Alone, for a house that also goes by its street's name, is the phrase without that.
+	Alone *Phrase
 }

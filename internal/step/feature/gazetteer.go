@@ -65,6 +65,9 @@ func newGazetteer(places []rules.Place, v *vocabulary) *gazetteer {
 		for _, name := range append([]string{p.Name}, p.Aliases...) {
 			r.readName(name)
 			g.add(int32(i), r.tokens)
+			if a, ok := r.wholeAddress(); ok {
+				g.addAddress(int32(i), r.addressNames(a))
+			}
 		}
 		g.extents[i] = quantise(cmp.Or(g.extents[i], unknownExtentM))
 	}
@@ -108,6 +111,28 @@ func (g *gazetteer) add(place int32, tokens []token) {
 		g.names = append(g.names, listedName{sum.sum, spellingOf(tokens), place})
 		g.extents[place] = cmp.Or(g.extents[place], extent)
 	}
+}
+
+// addAddress files a house or a corner under its names, which no sum of words gives.
+func (g *gazetteer) addAddress(place int32, names []string) {
+	for _, name := range names {
+		g.names = append(g.names, listedName{xxhash.Sum64String(name), 0, place})
+	}
+	g.extents[place] = compactM
+}
+
+// listedAddress returns the listed place that is the house or corner of p, and makes it the best hit. If there is none it returns p.
+func (r *reading) listedAddress(p *Phrase, a address) *Phrase {
+	for _, name := range p.Names {
+		if first, ok := r.gazetteer.firsts[xxhash.Sum64String(name)]; ok {
+			place, ambiguous := r.gazetteer.nearest(first, nil, nil)
+			if listed := r.listedPhrase(int(place)); !ambiguous && !p.OtherHouse(listed.Names[0]) {
+				r.hits = slices.Insert(r.hits, 0, hit{from: a.from, to: a.to, place: place})
+				return listed
+			}
+		}
+	}
+	return p
 }
 
 // nameSum adds up the words of a name. A facility said twice counts once, so

@@ -19,23 +19,41 @@ var (
 	siteWords      = []string{"shelter", "station", "camp", "site", "center", "building", "gym"}
 )
 
-// saysHere reports whether the report puts its event where the sender stands: by
-// "right here" or "this shelter", or by a plain "here" and nothing that may be a name.
-func (r *reading) saysHere(f *Features) bool {
+// saysHere says whether the report puts its event where the sender stands: surely by
+// "right here" or "at this shelter", and perhaps by a plain "here" and nothing that may be a name.
+func (r *reading) saysHere(f *Features) (says certainty) {
 	if r.namesPlace(f) {
-		return false
+		return unlikely
 	}
 	for i := range r.tokens {
 		t, before, after := &r.tokens[i], r.before(i), r.after(i)
 		switch {
 		case t.class == facility && slices.Contains(siteWords, t.as.key):
 			if slices.Contains(thisWords, before.own.text) && r.before(i-1).as.sense.roles&near != 0 && !slices.Contains(elsewhereBefore, r.before(i-1).own.text) {
-				return true
+				return surely
 			}
 		case !slices.Contains(hereWords, t.own.text) || slices.Contains(elsewhereBefore, before.own.text):
 		case slices.Contains(stressedBefore, before.own.text), slices.Contains(stressedAfter, after.own.text), i >= r.inBox:
-			return true
+			return surely
 		case len(f.Phrases) == 0 && (before != nobody || !slices.Contains(elsewhereAfter, after.own.text)):
+			says = perhaps
+		}
+	}
+	return says
+}
+
+var (
+	myWords   = strings.Fields("my mi mis our nuestro nuestra nuestros")
+	relatives = strings.Fields("parents mother father mom mum dad sister brother son daughter aunt uncle cousin grandmother grandfather grandma grandpa " +
+		"grandparents nephew niece friend friends folks relatives padres papas madre padre mama papa hermana hermano hijo hija tia tio tios prima primo " +
+		"abuela abuelo abuelos abuelita sobrino sobrina amiga amigo suegra suegro")
+)
+
+// tellsOfRelative reports whether the sender writes for somebody else: "my parents", "mi anciana tía".
+func (r *reading) tellsOfRelative() bool {
+	for i := range r.tokens[:r.inBox] {
+		mine := slices.Contains(myWords, r.before(i).own.text) || r.before(i) != nobody && slices.Contains(myWords, r.before(i-1).own.text)
+		if mine && slices.Contains(relatives, r.tokens[i].own.text) {
 			return true
 		}
 	}

@@ -112,7 +112,7 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 	r.doubt = max(pin.doubt, typed.doubt)
 
 	good := pin.usable() && pin.doubt == position.None && !r.atSite(pin, where.Site)
-	if good && named.usable() && r.outside(pin, named, where) {
+	if good && r.outside(f, pin, named, where) {
 		good, pin.doubt, r.doubt = false, position.Far, position.Far
 	}
 	if good {
@@ -125,9 +125,9 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 	}
 	switch {
 	case typed.usable() && (!good || !typed.yieldsTo(pin)):
-		f.place(Pin, typed)
+		f.mean(typed)
 	case rep.Here && where.Site != nil:
-		f.place(Pin, spot{at: *where.Site, precisionM: defaultAccuracyM})
+		f.mean(spot{at: *where.Site, precisionM: defaultAccuracyM})
 	case good && !named.usable() && !pin.yieldsTo(photo):
 		f.place(Pin, pin)
 		if near := landmarkSpot(rep.Landmark); pin.yieldsTo(near) && !r.namesPlace(f) {
@@ -139,15 +139,34 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 		f.place(Gazetteer, named)
 	case landmarkSpot(rep.Landmark).usable() && !r.namesPlace(f):
 		r.placeNear(f, rep.Landmark)
-	case where.Site != nil && r.saysHere(f):
-		f.place(Pin, spot{at: *where.Site, precisionM: defaultAccuracyM})
-	case pin.usable() && r.atSite(pin, where.Site):
-		f.place(Site, spot{at: *where.Site, precisionM: pin.precisionM})
+	case landmarkSpot(rep.Landmark).usable() && len(r.addresses) > 0 && len(r.hits) == 0:
+		f.place(Gazetteer, landmarkSpot(rep.Landmark)) // the address says which house, and the landmark about where
+	case where.Site != nil:
+		r.placeAtSite(f, *where.Site, pin)
+	}
+}
+
+// placeAtSite places a report that has only the sender's own whereabouts. A phone may reach
+// the cloudlet from some way off, so a plain "here" is the site only if a pin agrees.
+func (r *reading) placeAtSite(f *Features, site geo.Point, pin spot) {
+	pinned := pin.usable() && r.atSite(pin, &site)
+	switch here := r.saysHere(f); {
+	case here == surely, here == perhaps && pinned:
+		f.mean(spot{at: site, precisionM: defaultAccuracyM})
+	case pinned:
+		f.place(Site, spot{at: site, precisionM: pin.precisionM})
+	case here != unlikely:
+		f.place(Site, spot{at: site, precisionM: compactM})
 	}
 }
 
 func (f *Features) place(source Source, s spot) {
 	f.Source, f.Place, f.PrecisionM = source, s.at, quantise(s.precisionM)
+}
+
+func (f *Features) mean(s spot) {
+	f.place(Pin, s)
+	f.Meant = true
 }
 
 // typedSpot completes a short code by the place that is named, or else by the site or the pin.
@@ -180,12 +199,20 @@ func (r *reading) namedSpot(pin *spot) spot {
 	return spot{}
 }
 
-// outside reports whether a pin is out of the fleet's towns and far from a landmark
-// that is much nearer to the cloudlet. It is then where the sender is, such as a relative.
-func (r *reading) outside(pin, named spot, where Where) bool {
-	return where.Site != nil && named.precisionM <= unknownExtentM && pin.at.Distance(named.at) > townM+int64(pin.precisionM) &&
-		2*where.Site.Distance(named.at) < where.Site.Distance(pin.at) && !where.covers(pin.at, townM) &&
-		!slices.ContainsFunc(r.hits, func(h hit) bool { return pin.at.Distance(r.gazetteer.places[h.place].At) <= typoReachM })
+// outside reports whether a pin is only where the sender is, out of the fleet's towns. The
+// report then names a landmark much nearer to the cloudlet, or tells where a relative is.
+func (r *reading) outside(f *Features, pin, named spot, where Where) bool {
+	site := where.Site
+	if site == nil || site.Distance(pin.at) <= townM || !r.namesPlace(f) {
+		return false
+	}
+	for _, h := range r.hits {
+		if pin.at.Distance(r.gazetteer.places[h.place].At) <= int64(typoReachM+r.gazetteer.extents[h.place]+pin.precisionM) {
+			return false
+		}
+	}
+	nearer := named.usable() && named.precisionM <= unknownExtentM && 2*site.Distance(named.at) < site.Distance(pin.at)
+	return (nearer || r.tellsOfRelative()) && !where.covers(pin.at, townM)
 }
 
 // atSite reports whether a pin is only the sender's own, at the cloudlet. A coarse fix earns only
@@ -216,7 +243,7 @@ func (r *reading) placeNear(f *Features, l *report.Landmark) {
 	}
 	if f.Kind == 0 || name == nil || len(name.Names) == 0 {
 		s.precisionM = compactM
-		f.place(Pin, s)
+		f.mean(s)
 		return
 	}
 	f.place(Gazetteer, s)
@@ -239,7 +266,7 @@ func (r *reading) tidyName(name string) (text []byte) {
 
 // namesPlace reports whether the report has what is surely the name of a place, listed or not.
 func (r *reading) namesPlace(f *Features) bool {
-	return len(r.hits) > 0 || len(f.Phrases) > 0 && slices.ContainsFunc(r.candidates, func(c candidate) bool { return c.place })
+	return len(f.Phrases) > 0 && (len(r.hits)+len(r.addresses) > 0 || slices.ContainsFunc(r.candidates, func(c candidate) bool { return c.place }))
 }
 
 // cutPosition returns as much of text as is read, without its first position, and that position.

@@ -12,6 +12,9 @@ func (e *Extractor) newPhrase(text string) Phrase {
 	r := e.newReading()
 	defer e.readings.Put(r)
 	r.readName(text)
+	if a, ok := r.wholeAddress(); ok {
+		return r.addressPhrase(text, a)
+	}
 	return Phrase{Text: text, Names: r.names(false)}
 }
 
@@ -25,6 +28,13 @@ func (e *Extractor) listedPhrase(place int) *Phrase {
 	text := e.gazetteer.places[place].Name
 	r.readName(text)
 	p := &Phrase{Text: text, Names: r.names(true), Listed: true}
+	if a, ok := r.wholeAddress(); ok {
+		p.Names, p.Address = r.addressNames(a), true
+	}
+	// A link carries only a listed name, which does not tell namesakes apart.
+	if places := e.gazetteer.places; (place == 0 || places[place-1].Name != text) && (place+1 == len(places) || places[place+1].Name != text) {
+		p.At, p.ExtentM = places[place].At, e.gazetteer.extents[place]
+	}
 	slot.Store(p)
 	return p
 }
@@ -34,8 +44,11 @@ func (r *reading) readName(text string) {
 	r.tokens = r.tokens[:0]
 	for p := range pieces(text) {
 		p.gap = min(p.gap, space)
+		first := len(r.tokens)
 		r.addPiece(p, false)
+		r.noteSigns(first, p)
 	}
+	r.inBox = len(r.tokens)
 	for i := range r.tokens {
 		r.tokens[i].proper = r.tokens[i].shape == title
 	}

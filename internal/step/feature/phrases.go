@@ -2,7 +2,6 @@ package feature
 
 import (
 	"slices"
-	"strings"
 )
 
 // Every phrase of a sampled report crosses a slow link, so there are few, and
@@ -46,9 +45,20 @@ func (r *reading) readPhrases() []*Phrase {
 			phrases = append(phrases, p)
 		}
 	}
+	for _, a := range r.addresses[:min(len(r.addresses), maxListed)] {
+		if text := r.spellAddress(a); len(text) <= maxPhraseBytes {
+			add(r.listedAddress(r.phrases.get(text, r.newPhrase), a))
+		}
+	}
 	for _, h := range r.hits {
-		if len(phrases) < maxListed {
+		// A street places its houses, but is not their name.
+		if len(phrases) < maxListed+min(len(r.addresses), 1) && !r.inAddress(h) {
 			add(r.listedPhrase(int(h.place)))
+		}
+	}
+	for _, a := range r.addresses {
+		for i := a.from; i < a.to; i++ {
+			r.tokens[i].class = stop
 		}
 	}
 	r.findCandidates()
@@ -72,25 +82,7 @@ func (r *reading) spell(c candidate) []byte {
 		}
 		r.buffer = append(append(r.buffer, separator), t.raw...)
 	}
-	if r.isAddress(c) {
-		for i, letter := range r.buffer {
-			if 'a' <= letter && letter <= 'z' && (i == 0 || r.buffer[i-1] == ' ') {
-				r.buffer[i] = letter - 'a' + 'A'
-			}
-		}
-	}
 	return r.buffer
-}
-
-// isAddress reports whether a house number shows two words to be a street's name,
-// though they have no capitals and no facility: "at 88 willow way".
-func (r *reading) isAddress(c candidate) bool {
-	house, first, last := r.before(c.from), &r.tokens[c.from], &r.tokens[c.to-1]
-	if c.to-c.from != 2 || house.own.class != number || first.class != unknown || last.class == facility || last.as.sense != (sense{}) || strings.HasSuffix(last.own.text, "s") {
-		return false
-	}
-	before := r.before(c.from - 1)
-	return before.as.sense.roles&near != 0 || before == nobody && len(house.raw) > 1
 }
 
 func (r *reading) findCandidates() {

@@ -60,3 +60,19 @@ func roundingM(p geo.Point) int32 {
 	}
 	return 0
 }
+
+// Unpinned returns f as if it had no pin: at the listed place that it names, or else nowhere.
+func (f Features) Unpinned() Features {
+	f.Source, f.Place, f.PrecisionM, f.Meant = Nowhere, geo.Point{}, 0, false
+	if i := slices.IndexFunc(f.Phrases, func(p *Phrase) bool { return p.ExtentM > 0 }); i >= 0 {
+		f.place(Gazetteer, spot{at: f.Phrases[i].At, precisionM: f.Phrases[i].ExtentM})
+	}
+	return f
+}
+
+// Belied reports whether f has a device's pin, and names a listed place that is not there.
+// One such report may mean a namesake. Several on one exact point show that to be a default.
+func (f *Features) Belied() bool {
+	named := f.Unpinned()
+	return f.Source == Pin && !f.Meant && named.Source == Gazetteer && f.Place.Distance(named.Place) > int64(coarser*(named.PrecisionM+f.PrecisionM))
+}

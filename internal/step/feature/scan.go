@@ -27,6 +27,8 @@ type piece struct {
 	hashtag bool
 	// asks is true before a question mark.
 	asks bool
+	// and is true after a sign that may join two streets, and numbered after a number sign.
+	and, numbered bool
 }
 
 // pieces yields the words of text, without web addresses, handles and a
@@ -54,7 +56,7 @@ func pieces(text string) iter.Seq[piece] {
 			if !yield(next) {
 				return
 			}
-			i, next.gap = i+n, joined
+			i, next = i+n, piece{hashtag: next.hashtag}
 		}
 	}
 }
@@ -71,6 +73,7 @@ func opensWithQuestionMark(text string) bool {
 // after notes a character between words, which rest follows.
 func (p *piece) after(r rune, rest string) {
 	g := edge
+	p.and = p.and || r == '&' || r == '/' || r == '@'
 	switch r {
 	case '_':
 		g = joined
@@ -92,8 +95,8 @@ func (p *piece) after(r rune, rest string) {
 		}
 	case '#':
 		// "Pier #12" has a number sign, not a hashtag.
-		if n := wordLength(rest); n > 0 && strings.Trim(rest[:n], digits) == "" {
-			g = space
+		if n := wordLength(rest); n > 0 && isDigit(rest[0]) && strings.Trim(rest[:n-1], digits+"-") == "" && (n < 6 || isDigit(rest[n-1])) || len(rest) > 1 && rest[0] == ' ' && isDigit(rest[1]) {
+			g, p.numbered = space, true
 		} else {
 			p.gap, p.hashtag = max(p.gap, edge), true
 			return

@@ -34,6 +34,8 @@ type token struct {
 	listed bool
 	// asks is true before a question mark.
 	asks bool
+	// and and numbered are those of its piece.
+	and, numbered bool
 }
 
 type certainty uint8
@@ -65,6 +67,7 @@ type reading struct {
 	doubt position.Doubt
 
 	hits       []hit
+	addresses  []address
 	mentions   []mention
 	candidates []candidate
 	buffer     []byte
@@ -95,14 +98,23 @@ func (r *reading) after(i int) *token {
 
 func (r *reading) addText(text string) {
 	for p := range pieces(html.UnescapeString(text[:min(len(text), maxTextBytes)])) {
+		first := len(r.tokens)
 		if p.hashtag || numberStart(p.raw) > 0 {
 			r.addPiece(p, p.hashtag)
 		} else {
 			r.addWord(p)
 		}
+		r.noteSigns(first, p)
 		if n := len(r.tokens); n > 0 && p.asks {
 			r.tokens[n-1].asks = true
 		}
+	}
+}
+
+// noteSigns gives token i the signs that stood before its piece.
+func (r *reading) noteSigns(i int, p piece) {
+	if i < len(r.tokens) {
+		r.tokens[i].and, r.tokens[i].numbered = p.and && i > 0, p.numbered
 	}
 }
 

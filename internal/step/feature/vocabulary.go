@@ -72,8 +72,10 @@ type word struct {
 	// listed is true if some name in the gazetteer has the key.
 	listed bool
 	// noun is true for one of the lexicon's translations.
-	noun    bool
-	extentM int32
+	noun bool
+	// joinsAddress is true for a number, and for a word that may join two streets.
+	joinsAddress bool
+	extentM      int32
 	// asModifier is the other reading of a facility such as "st".
 	asModifier *word
 
@@ -117,7 +119,7 @@ func keyOf(text string) string {
 }
 
 func newWord(text string, c class) *word {
-	w := &word{text: text, class: c}
+	w := &word{text: text, class: c, joinsAddress: text != "" && isDigit(text[0]) || slices.Contains(cornerWords, text)}
 	w.setKey(keyOf(text))
 	return w
 }

@@ -1,0 +1,376 @@
+package feature
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// address is a house or a corner in a report. It makes one phrase, whose names
+// are built from its parts, so that every way to write it has the same ones.
+type address struct {
+	from, to int // tokens, with any flat's number
+	street   street
+	// house is the token of a house's number, or -1 for a corner with cross.
+	house int
+	cross street
+}
+
+var (
+	numberWords = strings.Fields("no num numero nro n nº")
+	unitWords   = strings.Fields("apt apartment apto apartamento unit suite ste lot trailer depto dpto departamento int interior piso room rm")
+	cornerWords = strings.Fields("and y con at x esquina esq")
+	cornerCues  = strings.Fields("corner cnr intersection junction esquina esq cruce interseccion") //nolint:misspell // Spanish
+)
+
+// findAddresses fills r.addresses.
+func (r *reading) findAddresses() {
+	r.addresses = r.addresses[:0]
+	if !slices.ContainsFunc(r.tokens, func(t token) bool { return t.and || t.own.joinsAddress }) {
+		return
+	}
+	for i := 0; i < len(r.tokens); i++ {
+		if t := &r.tokens[i]; t.tag && t.gap == joined {
+			continue
+		}
+		if a, ok := r.addressAt(i, r.placedAt(i)); ok {
+			r.addresses, i = append(r.addresses, a), a.to-1
+		}
+	}
+}
+
+func (r *reading) inAddress(h hit) bool {
+	return slices.ContainsFunc(r.addresses, func(a address) bool { return a.from <= h.from && h.to <= a.to })
+}
+
+// placedAt reports whether the words before token i say that a place follows.
+func (r *reading) placedAt(i int) bool {
+	before := r.before(i)
+	if before.class == link && before.own.text != "and" && before.own.text != "y" {
+		before = r.before(i - 1)
+	}
+	return slices.Contains([]string{"at", "en", "address", "direccion"}, before.own.text) ||
+		i > 0 && slices.Contains([]string{"address", "direccion", "location"}, r.tokens[i-1].own.text)
+}
+
+// addressAt reads an address from token i. Less need show it to be one if it is placed.
+func (r *reading) addressAt(i int, placed bool) (a address, ok bool) {
+	t := &r.tokens[i]
+	if t.own.class == number {
+		if a, ok = r.numberFirst(i, placed); ok {
+			return a, true
+		}
+	}
+	if t.class == stop && !isDigit(t.raw[0]) && len(t.raw) > maxAbbreviation || t.class == link {
+		return a, false
+	}
+	s, ok := r.cornerStreet(i)
+	if !ok {
+		return a, false
+	}
+	if a, ok = r.numberLast(s); ok {
+		return a, true
+	}
+	return r.corner(s, placed)
+}
+
+const maxHouseDigits = 6
+
+// numberFirst reads "120 N Magnolia St", "120 Magnolia" and "el 120 de la calle Magnolia".
+func (r *reading) numberFirst(i int, placed bool) (a address, ok bool) {
+	t, before := &r.tokens[i], r.before(i)
+	if len(t.raw) > maxHouseDigits || t.gap == joined && before != nobody || before.own.class == number && len(t.raw) == maxLooseDigits ||
+		before.class == facility && (before.streetSort() == "route" || before.leads() || r.before(i-1).class == stop && len(t.raw) < 3) {
+		return a, false
+	}
+	start := i + 1
+	for start < i+3 && r.next(start).class == link && r.next(start).own.text != "y" && r.next(start).own.text != "con" && r.next(start).own.text != "and" {
+		start++
+	}
+	if r.next(start).raw == "1/2" {
+		start++
+	}
+	if r.next(start) == nobody {
+		return a, false
+	}
+	s, ok := r.readStreet(start)
+	if !ok {
+		return a, false
+	}
+	first, sortFirst := &r.tokens[s.nameFrom], s.sort != "" && s.nameFrom > s.from && r.tokens[s.nameFrom-1].streetSort() != ""
+	plural := strings.HasSuffix(first.own.text, "s") && !strings.HasSuffix(first.own.text, "ss")
+	marked := first.shape == title || first.class == unknown || first.as.noun || first.class == modifier
+	switch {
+	case slices.Contains([]string{"block", "blk"}, first.own.text), first.as.sense.roles&counted != 0 && (!first.proper || s.sort == ""):
+		ok = false
+	case r.tokens[i+1].class == link && !sortFirst: // "120 La Salle St", but not "3 of the Oak St houses"
+		ok = s.sort != "" && r.tokens[i+1].shape != lower && r.tokens[i+1].own.text != "of"
+	case sortFirst:
+		ok = placed || len(t.raw) > 1
+	case s.sort != "" && first.shape != title && s.nameTo-s.nameFrom > 1 && (plural || first.class == plain && !first.as.noun):
+		ok = placed && len(t.raw) > 2 // "20 gallons main st"
+	case s.sort != "":
+		ok = marked && (first.shape == title || placed || len(t.raw) > 1) || placed && len(t.raw) > 1 || len(t.raw) > 2
+	default:
+		r.trimUnsorted(&s)
+		ok = marked && len(t.raw) > 1 && !looksLikeVerb(first.own.text) && r.tokens[s.to-1].own.class != modifier &&
+			(placed && (first.proper || !plural && (len(t.raw) > 2 || r.next(s.to) == nobody)) || s.direction != "" && len(t.raw) > 2 || first.shape == caseless && r.tokens[i].gap == sentence && len(t.raw) > 2 && !plural && r.next(s.to) == nobody)
+	}
+	return address{from: i, to: r.unitEnd(s.to), house: i, street: s}, ok
+}
+
+// trimUnsorted ends a name that no sort of street closes at its first everyday word.
+func (r *reading) trimUnsorted(s *street) {
+	for i := s.nameFrom + 1; i < s.nameTo; i++ {
+		if t := &r.tokens[i]; slices.Contains(unitWords, t.own.text) || t.shape == lower && t.class != facility && (r.tokens[i-1].class != modifier || isDigit(r.tokens[i-1].as.key[0])) {
+			s.nameTo, s.to = i, i
+		}
+	}
+}
+
+// numberLast reads "calle Magnolia 120", "Av. Juárez No. 45" and "calle 5 #12-34".
+func (r *reading) numberLast(s street) (a address, ok bool) {
+	i := s.to
+	if i >= len(r.tokens) || i == r.inBox || r.tokens[i].gap > comma {
+		return a, false
+	}
+	t, signed := &r.tokens[i], r.tokens[i].numbered
+	if slices.Contains(numberWords, t.own.text) {
+		i++
+		t, signed = r.next(i), true
+	}
+	if t == nobody || !isDigit(t.raw[0]) || t.own.class != number && (!signed || strings.Trim(t.raw, digits+"-") != "") || len(t.raw) > maxHouseDigits {
+		return a, false
+	}
+	after := r.next(i + 1)
+	counts := after.as.sense.roles&counted != 0 && after.class != link && !slices.Contains(unitWords, after.own.text) || after.own.class == number
+	sortFirst := s.sort != "" && r.tokens[s.from].opensStreet()
+	ok = sortFirst && (signed || !counts && (t.gap <= space && after.class != unknown || after == nobody || after.proper)) ||
+		s.sort == "" && signed && r.tokens[s.nameFrom].shape == title && r.placedAt(s.from) && r.tokens[s.nameTo-1].class != facility
+	return address{from: s.from, to: r.unitEnd(i + 1), house: i, street: s}, ok
+}
+
+// unitEnd returns the end of "apt 2" or "#4B", if that starts at token i. All flats are one house.
+func (r *reading) unitEnd(i int) int {
+	if i >= len(r.tokens) || i == r.inBox || r.tokens[i].gap > period {
+		return i
+	}
+	t, after := &r.tokens[i], r.next(i+1)
+	switch {
+	case t.numbered:
+		return i + 1
+	case slices.Contains(unitWords, t.own.text) && after != nobody && (len(after.raw) == 1 || isDigit(after.raw[0])):
+		return i + 2
+	}
+	return i
+}
+
+// cornerStreet is readStreet, but a number alone is a street too: "la 100 con Salinas".
+func (r *reading) cornerStreet(i int) (street, bool) {
+	if t := &r.tokens[i]; t.own.class == number {
+		return street{from: i, to: i + 1, nameFrom: i, nameTo: i + 1}, len(t.raw) <= 3 && r.next(i+1).as.sense.roles&counted == 0 || r.next(i+1).class == link
+	}
+	s, ok := r.readStreet(i)
+	if ok && s.sort == "" {
+		r.trimUnsorted(&s)
+	}
+	return s, ok
+}
+
+// corner reads the rest of "Oak St and 5th Ave", "5th & Oak" or "calle 5 esquina con Roble".
+func (r *reading) corner(s street, placed bool) (a address, ok bool) {
+	i := s.to
+	if i >= len(r.tokens) || i == r.inBox {
+		return a, false
+	}
+	cued := false
+	for back := s.from - 1; back >= max(s.from-3, 0) && r.tokens[back+1].gap <= comma; back-- {
+		if cued = slices.Contains(cornerCues, r.tokens[back].own.text); cued || r.tokens[back].class != link {
+			break
+		}
+	}
+	signed, word := r.tokens[i].and, ""
+	for t := &r.tokens[i]; !signed && i < s.to+3 && t.gap <= period && (slices.Contains(cornerWords, t.own.text) || i > s.to && t.class == link); t = r.next(i) {
+		if i == s.to {
+			word = t.own.text
+		}
+		cued = cued || slices.Contains(cornerCues, t.own.text)
+		i++
+	}
+	if !signed && (word == "" || r.next(i) == nobody) {
+		return a, false
+	}
+	cross, ok := r.cornerStreet(i)
+	if !ok {
+		return a, false
+	}
+	a = address{from: s.from, to: cross.to, house: -1, street: s, cross: cross}
+	if after := r.next(a.to); cross.sort == "" && after != nobody && otherSorts[after.own.text] == "" && after.class == facility && after.as == after.own.formOf {
+		a.to, cued = a.to+1, true // "Oak and Pine streets"
+	}
+	one, two := r.streetlike(s), r.streetlike(cross)
+	switch {
+	case one == 0 || two == 0:
+		return a, false
+	case cued:
+		return a, true
+	case word == "at": // "Oak St at 5th Ave", but not "Oak St at Dunlow"
+		return a, min(one, two) >= ordinalStreet
+	}
+	least := sortedStreet + namedStreet
+	if placed || signed || max(one, two) >= ordinalStreet {
+		least = 2 * namedStreet
+	}
+	return a, one+two >= least
+}
+
+// How surely some words are a street.
+const (
+	wordStreet = 1 + iota
+	namedStreet
+	ordinalStreet
+	sortedStreet
+)
+
+func (r *reading) streetlike(s street) int {
+	first, last := &r.tokens[s.nameFrom], &r.tokens[s.nameTo-1]
+	named := first.proper || first.shape == title && first.own.class <= plain && first.as.sense == sense{} ||
+		first.class == unknown && !looksLikeVerb(first.own.text) || first.as.noun || first.as.key == "main"
+	switch {
+	case s.sort != "" && (named || first.shape != lower || first.class == modifier || first.class == facility):
+		return sortedStreet
+	case s.sort == "" && (last.listed || last.class == facility && s.nameTo-s.nameFrom > 1):
+		return 0 // two towns, or two landmarks
+	case last.class == modifier && isDigit(last.as.key[0]) && !slices.Contains(cardinals, last.own.text):
+		return ordinalStreet
+	case first.proper || named && (first.class != unknown || first.shape != lower):
+		return namedStreet
+	case named || first.own.class == number || s.sort != "":
+		return wordStreet
+	}
+	return 0
+}
+
+var cardinals = strings.Fields("two three four five six seven eight nine ten dos tres")
+
+// spellAddress writes an address so that newPhrase finds the same parts in it.
+func (r *reading) spellAddress(a address) []byte {
+	text := r.buffer[:0]
+	add := func(from, to int) {
+		for i := from; i < to; i++ {
+			t := &r.tokens[i]
+			if len(text) > 0 {
+				text = append(text, ' ')
+			}
+			initial, size := utf8.DecodeRuneInString(t.raw)
+			if t.class != link {
+				initial = unicode.ToUpper(initial)
+			}
+			text = append(utf8.AppendRune(text, initial), t.raw[size:]...)
+		}
+	}
+	switch s := a.street; {
+	case a.house < 0:
+		add(s.from, s.to)
+		text = append(text, " &"...)
+		add(a.cross.from, a.cross.to)
+	case r.tokens[s.from].opensStreet():
+		add(s.from, s.to)
+		text = append(append(text, " #"...), r.tokens[a.house].raw...)
+	case a.house < s.from && r.tokens[a.house+1].class == link:
+		add(a.house, s.to)
+	default:
+		add(a.house, a.house+1)
+		add(s.from, s.to)
+	}
+	r.buffer = text
+	return text
+}
+
+// wholeAddress returns the address that all the words of a name make.
+func (r *reading) wholeAddress() (address, bool) {
+	if !slices.ContainsFunc(r.tokens, func(t token) bool { return t.and || t.own.joinsAddress && isDigit(t.raw[0]) }) {
+		return address{}, false
+	}
+	a, ok := r.addressAt(0, true)
+	return a, ok && a.to == len(r.tokens)
+}
+
+// addressNames returns an address with all its parts, and then without those that
+// people leave out. A house is a "building" and a corner a "crossing".
+func (r *reading) addressNames(a address) (names []string) {
+	add := func(keys []string, more ...string) {
+		keys = slices.DeleteFunc(slices.Concat(keys, more), func(key string) bool { return key == "" })
+		if name := joinKeys(keys); !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	s, keys := a.street, r.keys(a.street)
+	if a.house < 0 {
+		crossKeys := r.keys(a.cross)
+		if isDigit(keys[0][0]) && isDigit(crossKeys[0][0]) && s.sort != "" && a.cross.sort != "" {
+			add(nil, cornerKey, keys[0]+s.sort, crossKeys[0]+a.cross.sort) // 5th St & 7th Ave is not 7th St & 5th Ave
+		}
+		add(slices.Concat(keys, crossKeys), cornerKey)
+		add(slices.Concat(keys, crossKeys))
+	} else {
+		number := r.tokens[a.house].own.text
+		for _, parts := range [...][2]string{{s.direction, s.sort}, {"", s.sort}, {s.direction, ""}, {}} {
+			add(keys, houseKey, houseMark+number, parts[0], parts[1])
+		}
+		add(keys, number)
+	}
+	return names
+}
+
+// addressPhrase returns the phrase of an address. A house also goes by its street, so
+// that it counts toward a flood or a leak there, but not while a life is in danger.
+func (r *reading) addressPhrase(text string, a address) Phrase {
+	p := Phrase{Text: text, Names: r.addressNames(a), Address: true}
+	if s := a.street; a.house >= 0 && s.sort != "" {
+		p.Alone = new(p)
+		p.Names = append(slices.Clip(p.Names), joinKeys(append(r.keys(s), s.sort)))
+	}
+	return p
+}
+
+// setHousesApart takes the street's name from the houses of a report of danger.
+func (f *Features) setHousesApart() {
+	for i, p := range f.Phrases {
+		if f.Danger && p.Alone != nil {
+			f.Phrases[i] = p.Alone
+		}
+	}
+}
+
+// OtherHouse reports whether p and a normalised name are both of houses, and not of the same.
+// A part that only one of them has, such as "North", is no difference.
+func (p *Phrase) OtherHouse(name string) bool {
+	if !strings.HasPrefix(name, houseMark) || !strings.HasPrefix(p.Names[0], houseMark) {
+		return false
+	}
+	var extra [2]struct{ direction, sort bool }
+	names := [2][]string{strings.Fields(name), strings.Fields(p.Names[0])}
+	for i, parts := range names {
+		for _, part := range parts {
+			switch {
+			case slices.Contains(names[1-i], part):
+			case directions[part] == part:
+				extra[i].direction = true
+			case slices.Contains(streetSorts, part) || otherSorts[part] == part:
+				extra[i].sort = true
+			default:
+				return true
+			}
+		}
+	}
+	return extra[0].direction && extra[1].direction || extra[0].sort && extra[1].sort
+}
+
+const (
+	// houseMark sorts a house's number first in its name.
+	houseMark = "#"
+	houseKey  = "building"
+	cornerKey = "crossing"
+)

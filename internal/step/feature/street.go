@@ -1,0 +1,167 @@
+package feature
+
+import (
+	"slices"
+	"strings"
+)
+
+// street is the name of a street in its parts.
+type street struct {
+	// from and to are all its tokens, and nameFrom and nameTo those of the name itself.
+	from, to, nameFrom, nameTo int
+	// sort is "avenue" or the like, and direction "n", "se" and so on. Either may be empty.
+	sort, direction string
+}
+
+// streetSorts are the lexicon's facilities that have house numbers, and otherSorts
+// the words that are too common to be facilities.
+var (
+	streetSorts = strings.Fields("street avenue road boulevard lane drive court trail parkway circle terrace route causeway square")
+	otherSorts  = map[string]string{
+		"way": "way", "wy": "way", "place": "place", "pl": "place", "loop": "loop", "row": "row", "pike": "pike", "crescent": "crescent",
+		"cir": "circle", "ter": "terrace", "terr": "terrace", "trl": "trail", "blv": "boulevard", "pky": "parkway",
+		"carrera": "carrera", "cra": "carrera", "cr": "carrera", "kr": "carrera", "diagonal": "diagonal", "transversal": "transversal",
+		"privada": "privada", "cerrada": "cerrada", "calz": "causeway", "cl": "street",
+	}
+	// leadingSorts stand only before a name, and eitherSorts before or after it.
+	leadingSorts = strings.Fields("calle cll cl jiron avenida avda camino bulevar callejon pasaje psje andador paseo sendero ruta carretera ctra carr " +
+		"autovia autopista calzada calz carrera cra cr kr diagonal transversal privada cerrada rue ri ruelle impasse chemin wout")
+	eitherSorts = strings.Fields("av ave blvd plaza")
+	directions  = map[string]string{
+		"n": "n", "north": "n", "norte": "n", "nte": "n", "s": "s", "south": "s", "sur": "s",
+		"e": "e", "east": "e", "este": "e", "oriente": "e", "ote": "e", "w": "w", "west": "w", "oeste": "w", "poniente": "w",
+		"ne": "ne", "northeast": "ne", "nw": "nw", "northwest": "nw", "se": "se", "southeast": "se", "sw": "sw", "southwest": "sw",
+	}
+)
+
+// streetSort returns the sort of street that t says, or "".
+func (t *token) streetSort() string {
+	w := t.as
+	if t.own.class == facility {
+		w = t.own // "St" may have been taken for "Saint"
+	}
+	if w.class == facility && w != t.own.formOf && slices.Contains(streetSorts, w.key) {
+		return w.key
+	}
+	return otherSorts[t.own.text]
+}
+
+func (t *token) opensStreet() bool {
+	return slices.Contains(leadingSorts, t.as.text) || slices.Contains(eitherSorts, t.as.text)
+}
+
+func (t *token) closesStreet() bool {
+	return t.streetSort() != "" && !slices.Contains(leadingSorts, t.as.text)
+}
+
+// next returns token i if it goes on with an address that began earlier. A full
+// stop may follow a short word: "120 N. Magnolia St. Apt. 2".
+func (r *reading) next(i int) *token {
+	const longest = 4
+	if i >= len(r.tokens) || i == r.inBox {
+		return nobody
+	}
+	t, last := &r.tokens[i], &r.tokens[i-1]
+	if t.gap <= space && !t.and || t.gap == period && len(last.raw) <= longest && !isDigit(last.raw[len(last.raw)-1]) &&
+		(len(last.raw) <= maxAbbreviation || last.streetSort() != "" || slices.Contains(numberWords, last.own.text) || slices.Contains(unitWords, last.own.text)) {
+		return t
+	}
+	return nobody
+}
+
+const maxStreetWords = 4
+
+// readStreet reads a street that starts at token i: "N Magnolia St", "calle de la Cruz", "Hwy 23" or "Magnolia".
+func (r *reading) readStreet(i int) (s street, ok bool) {
+	s.from = i
+	t := &r.tokens[i]
+	// In "West Street" the direction is the name.
+	if d := directions[t.own.text]; d != "" && (t.own.text != "se" && t.own.text != "este" || t.shape == caseless) {
+		if after := r.next(i + 1); after != nobody && (r.namesStreet(after) && after.streetSort() == "" || r.next(i+2).own.class == number) {
+			s.direction, i, t = d, i+1, after
+		}
+	}
+	after := r.next(i + 1)
+	numbered := after.own.class == number && r.next(i+2).as.sense.roles&counted == 0 || after.own.class == number && r.next(i+2).class == link
+	if sort := t.streetSort(); sort != "" && (t.opensStreet() && after.streetSort() == "" || numbered || len(after.raw) == 1 && after.shape == caseless && sort == "avenue") {
+		s.sort = sort
+		return r.readNameAfterSort(s, i+1)
+	}
+	s.nameFrom = i
+	for ; i-s.nameFrom <= maxStreetWords; i, t = i+1, r.next(i+1) {
+		// "Court" is part of the name in "Kings Court Road".
+		if i > s.nameFrom && t.closesStreet() && !r.next(i+1).closesStreet() {
+			s.sort = t.streetSort()
+			break
+		}
+		initial := len(t.raw) == 1 && t.shape == caseless && isLetter(t.raw[0]) && r.next(i+1).streetSort() != ""
+		if !initial && !r.namesStreet(t) || t.opensStreet() || i > s.nameFrom && !sameCase(&r.tokens[s.nameFrom], t) {
+			break
+		}
+	}
+	if s.nameTo, s.to = i, i; s.sort != "" {
+		s.to++
+		r.readDirection(&s)
+	}
+	return s, s.nameTo > s.nameFrom && s.nameTo-s.nameFrom <= maxStreetWords
+}
+
+// readNameAfterSort reads the rest of "calle 5", "avenida 5 de Mayo" or "calle de la Cruz".
+func (r *reading) readNameAfterSort(s street, i int) (street, bool) {
+	s.nameFrom, s.nameTo = i, i
+	for words := 0; words < maxStreetWords && i-s.nameTo <= 2; i++ {
+		t := r.next(i)
+		if t.class == link && !slices.Contains(cornerWords, t.own.text) && t.own.text != "the" {
+			continue
+		}
+		first := &r.tokens[s.nameTo-1]
+		opens := words == 0 && (t.own.class == number || len(t.raw) == 1 && t.shape == caseless)
+		dated := first.own.class == number && i == s.nameTo+1
+		if words > 0 && (directions[t.own.text] != "" || slices.Contains(numberWords, t.own.text) || slices.Contains(unitWords, t.own.text) ||
+			first.own.class == number && !dated || t.class == facility && t.leads()) || !opens && (!r.namesStreet(t) || words > 0 && !sameCase(first, t)) {
+			break
+		}
+		s.nameTo, words = i+1, words+1
+	}
+	s.to = s.nameTo
+	r.readDirection(&s)
+	return s, s.nameTo > s.nameFrom
+}
+
+// readDirection reads the end of "5th St NW", but not of "Oak St north of the school".
+func (r *reading) readDirection(s *street) {
+	t := r.next(s.to)
+	word := t.shape == lower && (t.own.text == "se" || t.own.text == "este" || len(t.raw) == 1 && r.next(s.to+1) != nobody)
+	if d := directions[t.own.text]; d != "" && s.direction == "" && !word && !slices.Contains([]string{"of", "de", "del", "side", "end", "bound"}, r.next(s.to+1).own.text) {
+		s.direction = d
+		s.to++
+	}
+}
+
+// namesStreet reports whether t may be a word of a street's name.
+func (r *reading) namesStreet(t *token) bool {
+	switch {
+	case t == nobody || t.own.class == number || t.own.class == link || len(t.raw) > maxWordBytes:
+		return false
+	case isDigit(t.raw[0]):
+		return t.own.class == modifier
+	case t.own.class == stop || t.class == stop || t.class == telling:
+		return t.proper && t.name != unlikely || t.own.noun || t.shape == title && t.own.class == unknown && t.as.sense == sense{}
+	}
+	return t.shape == title || t.as.sense.roles&counted == 0
+}
+
+// sameCase is false for a lower case word beside a capitalised one.
+func sameCase(a, b *token) bool {
+	return a.shape == b.shape || a.shape == caseless || b.shape == caseless
+}
+
+// keys returns those of the street's name.
+func (r *reading) keys(s street) (keys []string) {
+	for i := s.nameFrom; i < s.nameTo; i++ {
+		if t := &r.tokens[i]; t.class != link || s.nameTo-s.nameFrom == 1 {
+			keys = append(keys, t.keyWord().key)
+		}
+	}
+	return keys
+}
