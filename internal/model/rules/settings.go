@@ -40,9 +40,9 @@ type Settings struct {
 	SiteM int64 `json:"site_m" yaml:"site_m"`
 }
 
-// maxLead leaves time for evidence to go up and a catalog to come down a slow,
-// lossy link before the epoch ends.
-const maxLead = 10 * time.Second
+// The lead leaves time for evidence to go up and a catalog to come down a slow, lossy link
+// before the epoch ends. Both grow with the ranking, by about 8 KB for each hundred events.
+const usualLead, leadPerHundred = 10 * time.Second, 2 * time.Second
 
 // Epoch returns the length of an epoch.
 func (s Settings) Epoch() time.Duration { return time.Duration(s.EpochMs) * time.Millisecond }
@@ -65,7 +65,9 @@ func (s Settings) OldestOwed(epoch int64) int64 {
 }
 
 // Lead returns how long before each epoch's end its learning cut comes.
-func (s Settings) Lead() time.Duration { return min(maxLead, s.Epoch()*2/5).Truncate(time.Millisecond) }
+func (s Settings) Lead() time.Duration {
+	return min(usualLead+time.Duration(s.K/100)*leadPerHundred, s.Epoch()*2/5).Truncate(time.Millisecond)
+}
 
 func (s Settings) validate() error {
 	switch {
