@@ -25,6 +25,10 @@ type hints struct {
 // its k-th highest estimate is one of the lucky ones.
 const usualExcess = 15
 
+// smallLoadStride is the longest stride at which a cloudlet sends all its votes in place of a push.
+// Beyond it the hub would have to count a large load by itself, after the cut.
+const smallLoadStride = 8
+
 // The most buckets that a push opens: at the cut, and when a step counts again.
 const (
 	mostWarm      = 12
@@ -36,7 +40,8 @@ func (a *attempt) outlook(s *tally.Scheme, f step.Forecast) bounds.Outlook {
 	before := a.scheme
 	a.scheme, a.expected = s, f
 	if a.uniform != nil && before != s && a.in.Regular() {
-		a.c.dense = !f.Guards || a.in.State.Stride != 0 && max(a.in.State.Stride, a.stride) <= 2
+		stride := max(a.in.State.Stride, a.stride)
+		a.c.dense = !f.Guards && stride <= smallLoadStride || a.in.State.Stride != 0 && stride <= 2
 	}
 	if a.uniform != nil && f.Guards && before != s {
 		var sums [guard.Districts]uint64
