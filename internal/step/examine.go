@@ -2,9 +2,11 @@ package step
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"crest/internal/model/ranking"
+	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 	"crest/internal/step/learn"
@@ -20,8 +22,8 @@ const (
 )
 
 // settle scores the events, and makes sure that no other is hiding. When it returns,
-// learning has seen every unmatched report, or else every guard is lighter than the
-// last ranked event or is listed as unresolved.
+// every guard is lighter than the last ranked event or is listed as unresolved. Once learning
+// has seen every unmatched report, all guards count as divided.
 //
 // Each change of the scheme after the cut costs the fleet another count, so there is
 // at most one: for a surge since the learning cut, or else for heavy guards.
@@ -86,7 +88,7 @@ func (r *run) examine(heavy []guard.Sum) ([]guard.Sum, error) {
 			return nil, err
 		}
 	}
-	if err := r.growBy(least / worthCounting); err != nil {
+	if err := r.growLate(least / worthCounting); err != nil {
 		return nil, err
 	}
 	if slices.ContainsFunc(heavy, func(g guard.Sum) bool { return g.Key.Divisible() }) {
@@ -105,18 +107,31 @@ func (r *run) wellSampled(g guard.Sum, e estimate) bool {
 }
 
 // grow founds or extends the events that the evidence shows.
-func (r *run) grow() error { return r.growBy(0) }
+func (r *run) grow() error { return r.growBy(0, math.MaxInt) }
+
+// growLate is growBy after the cut, when the fleet waits for the new catalog. Once the ranking
+// is full, it founds no more events than a slow link carries in half a second.
+func (r *run) growLate(least uint64) error {
+	const most = 200
+	return r.growBy(least, max(most, r.Rules.Settings.K-len(r.catalog.Events)))
+}
 
 // worthCounting is the fraction of a heavy guard that events must take for the fleet to count again.
 const worthCounting = 8
 
-// growBy is grow, but keeps the catalog unless events take this much unmatched weight.
-func (r *run) growBy(least uint64) error {
+// growBy is grow, but if that would found more than most events, it founds the heaviest
+// and changes no other. It keeps the catalog unless events take least of the unmatched weight.
+func (r *run) growBy(least uint64, most int) error {
 	if err := r.rebuildScheme(); err != nil {
 		return err
 	}
 	known, before := r.catalog, r.unmatchedLoad().Mass
 	r.catalog, r.learnt = learn.Grow(r.catalog, r.learnInput()), true
+	if founded := int(r.catalog.LastID - known.LastID); founded > most {
+		some, first := *known, len(r.catalog.Events)-founded
+		some.Events, some.LastID = slices.Concat(known.Events, r.catalog.Events[first:first+most]), known.LastID+catalog.ID(most)
+		r.catalog, r.putOff = &some, most < r.Rules.Settings.K
+	}
 	if err := r.rebuildScheme(); err != nil || (before-min(r.unmatchedLoad().Mass, before))*r.Rules.MaxWeight() >= least {
 		return err
 	}
@@ -126,7 +141,7 @@ func (r *run) growBy(least uint64) error {
 
 func (r *run) listUnresolved(heavy []guard.Sum) {
 	if r.seenAll() {
-		return
+		heavy = r.piles()
 	}
 	for _, g := range heavy {
 		r.unresolved = append(r.unresolved, r.describe(g))
@@ -134,14 +149,33 @@ func (r *run) listUnresolved(heavy []guard.Sum) {
 	if len(heavy) == mostHeavy {
 		r.unresolved = append(r.unresolved, ranking.Unresolved{Guard: "more", Score: heavy[len(heavy)-1].Score})
 	}
-	for _, g := range r.surges(r.least()) {
-		if r.divided[g.Key] {
-			r.unresolved = append(r.unresolved, r.describe(g))
+	if !r.seenAll() {
+		for _, g := range r.surges(r.least()) {
+			if r.divided[g.Key] {
+				r.unresolved = append(r.unresolved, r.describe(g))
+			}
 		}
 	}
-	if r.unseen() {
+	if r.unseen() || r.putOff && r.seenAll() {
 		r.unresolved = append(r.unresolved, ranking.Unresolved{Guard: "unexamined", Score: min(r.least(), r.top.Unmatched.Mass*r.Rules.MaxWeight())})
 	}
+}
+
+// piles returns the guards that are heavy and cannot be divided, given evidence that holds every
+// unmatched report. Learning has made no event of them, as of a placeholder coordinate.
+func (r *run) piles() (heavy []guard.Sum) {
+	sums, least := tally.NewGuardSums(), r.least()
+	var keys []guard.Key
+	for _, item := range r.evidence.unmatched {
+		keys = guard.Finest(keys[:0], &item.Features)
+		sums.Add(keys, item.Reporter, item.Value*r.Rules.MaxWeight())
+	}
+	for key, score := range sums.Scores {
+		if score >= least && r.top.Unmatched.Reports > 0 {
+			heavy = append(heavy, guard.Sum{Key: key, Score: score})
+		}
+	}
+	return guard.Heaviest(heavy, mostHeavy)
 }
 
 // describe gives an unresolved guard a place and a name from its newest evidence.

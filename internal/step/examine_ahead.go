@@ -3,6 +3,7 @@ package step
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"crest/internal/step/catalog"
 	"crest/internal/step/guard"
@@ -35,10 +36,12 @@ type ahead struct {
 	// planned is the epoch's plan, once the step has one.
 	planned Plan
 	// early weighs them up to the learning cut, where all unmatched votes weighed earlyMass.
-	early     map[guard.Key]estimate
+	early     func() map[guard.Key]estimate
 	earlyMass uint64
 	// latest is the sample of the unmatched votes since then, by producer.
 	latest [][]tally.Drawn
+	// putOff is true if learning has found events that might rank, and left them to the next epoch.
+	putOff bool
 }
 
 const (
@@ -92,8 +95,10 @@ func (r *run) prepare() (surged bool, err error) {
 	}
 	f := r.forecast()
 	least, stride := f.Least(f.Threshold, f.Unmatched), r.planned.UnmatchedStride
+	early := r.evidence.unmatched
+	r.early, r.earlyMass = sync.OnceValue(func() map[guard.Key]estimate { return estimateGuards(early, r.Rules.MaxWeight()) }), f.Unmatched.Mass
 	if f.Guards {
-		r.early, r.earlyMass = estimateGuards(r.evidence.unmatched, r.Rules.MaxWeight()), f.Unmatched.Mass
+		r.early() // while the cut is still ahead
 	}
 
 	counted, seen := r.scheme.Digest, len(r.evidence.items)
@@ -108,7 +113,7 @@ func (r *run) prepare() (surged bool, err error) {
 		return false, nil
 	}
 	if err = r.addLatest(); err == nil && (len(r.evidence.items) > seen || !r.learnt) {
-		err = r.growBy(worth)
+		err = r.growLate(worth)
 	}
 	return r.scheme.Digest != counted, err
 }
@@ -202,7 +207,7 @@ func (r *run) surges(least uint64) (surges []guard.Sum) {
 	const one = 1 << 10
 	pace := one * mass / max(r.earlyMass, 1)
 	for key, e := range estimateGuards(latest, r.Rules.MaxWeight()) {
-		usual := r.early[key].score * pace / one
+		usual := r.early()[key].score * pace / one
 		if e.reporters >= crowd && e.score >= usual+max(least, usual/2) {
 			surges = append(surges, guard.Sum{Key: key, Score: e.score - usual})
 		}

@@ -55,6 +55,11 @@ func All(keys []Key, f *feature.Features) []Key {
 	return walk(keys, f, func(Key) (counts, finer bool) { return true, true })
 }
 
+// Finest appends the guards of a report that cannot be divided.
+func Finest(keys []Key, f *feature.Features) []Key {
+	return walk(keys, f, func(key Key) (counts, finer bool) { return !key.Divisible(), true })
+}
+
 // route says whether a report counts under a guard, and whether it goes on to finer ones.
 type route func(Key) (counts, finer bool)
 
