@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"crest/internal/model/ranking"
 	"crest/internal/photo/phototest"
 )
 
@@ -36,8 +37,8 @@ type loaded struct {
 	http *http.Client
 }
 
-func startLoaded(b *testing.B, epoch string) *loaded {
-	l := &loaded{running: lay(b, 1, "--epoch", epoch), b: b, http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}}
+func startLoaded(b *testing.B, epoch string, flags ...string) *loaded {
+	l := &loaded{running: lay(b, 1, append(flags, "--epoch", epoch)...), b: b, http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}}
 	node := &l.Cluster.Cloudlets[0]
 	l.url, node.Command = node.URL, append([]string{"taskset", "-c", *cores}, node.Command...)
 	l.up()
@@ -196,4 +197,27 @@ func BenchmarkWeek(b *testing.B) {
 		}
 	}
 	l.await("that is complete", complete)
+}
+
+// BenchmarkWeekUnfaded holds a week's reports in one window, and gives the highest memory
+// and the worst delay of the ten epochs that follow the first complete ranking of them all.
+func BenchmarkWeekUnfaded(b *testing.B) {
+	const epoch = 25 * time.Second
+	l := startLoaded(b, epoch.String(), "--window", "all")
+	l.fill(7 * meanDay)
+	l.await("of the whole week", func(r *ranking.Ranking) bool { return r.Complete && r.Producers[0].Cut == 7*meanDay })
+	var peak, delay float64
+	for b.Loop() {
+		for end := time.Now().Add(10 * epoch); time.Now().Before(end); time.Sleep(time.Second / 4) {
+			l.fill(4)
+			latest, err := l.hub.Latest(b.Context())
+			l.must(err)
+			if !latest.Complete {
+				b.Fatalf("epoch %d lacks %v", latest.Epoch, latest.Missing)
+			}
+			peak, delay = max(peak, l.residentMB()), max(delay, latest.PublishedAt.Sub(latest.EndsAt).Seconds())
+		}
+	}
+	b.ReportMetric(peak, "peak-MB")
+	b.ReportMetric(delay, "worst-delay-s")
 }

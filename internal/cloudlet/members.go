@@ -36,6 +36,14 @@ type recentCounts struct {
 	// awaited is the last scheme that a question waited for.
 	awaited      entries.Digest
 	awaitedUntil time.Time
+
+	listing sync.Mutex
+	listed  [2]listed // the latest first
+}
+
+type listed struct {
+	of      *count
+	members map[uint64][]uint64
 }
 
 type count struct {
@@ -43,8 +51,33 @@ type count struct {
 	digest entries.Digest
 	scheme *tally.Scheme
 	window *tally.Window
-	// members gives each event's seqs, newest first.
-	members func() map[uint64][]uint64
+}
+
+// members gives each event's seqs, newest first.
+func (c *count) members() map[uint64][]uint64 {
+	members := map[uint64][]uint64{}
+	for m := range c.window.EachMember(c.scheme) {
+		id := uint64(c.scheme.Events[m.Event].ID)
+		members[id] = append(members[id], m.Seq)
+	}
+	for _, seqs := range members {
+		slices.Sort(seqs)
+		slices.Reverse(seqs)
+	}
+	return members
+}
+
+// membersOf keeps the members of only two counts, and finds those of one at a time,
+// since a long window's take megabytes.
+func (r *recentCounts) membersOf(c *count) map[uint64][]uint64 {
+	r.listing.Lock()
+	defer r.listing.Unlock()
+	if r.listed[0].of != c {
+		if r.listed[0], r.listed[1] = r.listed[1], r.listed[0]; r.listed[0].of != c {
+			r.listed[0] = listed{c, c.members()}
+		}
+	}
+	return r.listed[0].members
 }
 
 func (r *recentCounts) add(epoch int64, scheme *tally.Scheme, window *tally.Window) {
@@ -52,14 +85,7 @@ func (r *recentCounts) add(epoch int64, scheme *tally.Scheme, window *tally.Wind
 }
 
 func (r *recentCounts) keep(epoch int64, digest entries.Digest, scheme *tally.Scheme, window *tally.Window) *count {
-	c := &count{epoch, digest, scheme, window, sync.OnceValue(func() map[uint64][]uint64 {
-		members := map[uint64][]uint64{}
-		for _, m := range window.Members(scheme) {
-			id := uint64(scheme.Events[m.Event].ID)
-			members[id] = append(members[id], m.Seq)
-		}
-		return members
-	})}
+	c := &count{epoch, digest, scheme, window}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	others := slices.DeleteFunc(r.counts, func(old *count) bool { return old.epoch == epoch && old.digest == digest })
@@ -82,7 +108,7 @@ func (r *recentCounts) members(ctx context.Context, q photo.Question) (seqs []ui
 	if c == nil {
 		return nil, false
 	}
-	return c.members()[q.Event], true
+	return r.membersOf(c)[q.Event], true
 }
 
 // find returns the count of the question's window under its scheme, which may

@@ -143,7 +143,7 @@ func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 		q.Scheme = o.place(&link.schemes, q.under.Digest, q.under.Entries, q.Epoch)
 	}
 	if q.Sample != nil {
-		q.Pool = link.poolFor(readingOf(into.vocabulary.version, into.frame.senders, into.reader.Rules.Site(p.ID)))
+		q.Pool = link.poolFor(reading{into.vocabulary.version, into.frame.senders})
 	} else if q.Sums.Push != nil && link.summary != nil {
 		q.Since, q.before = q.ID-link.summaryID, link.summary
 	}

@@ -1,9 +1,11 @@
 package rounds
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"crest/internal/base/entries"
-	"crest/internal/model/geo"
 	"crest/internal/model/rules"
+	"crest/internal/step/guard"
 )
 
 // reading is all that a cloudlet's votes depend on, beside its reports. While it
@@ -11,23 +13,20 @@ import (
 type reading struct {
 	vocabulary string
 	senders    senders
-	site       geo.Point
-	hasSite    bool
 }
 
-// senders is the part of a reading that a frame gives every cloudlet alike.
+// senders is the part of a reading that a frame gives.
 type senders struct {
 	muted entries.Digest
 	kinds int
+	// sites is a hash of the whole fleet's, since a pin is judged by its distance from all of them.
+	sites uint64
 }
 
 func sendersOf(r *rules.Rules) senders {
-	return senders{entries.Set(r.Muted()).Digest(), len(r.Lexicon.Kinds)}
-}
-
-func readingOf(vocabulary string, s senders, site *geo.Point) reading {
-	if site == nil {
-		return reading{vocabulary: vocabulary, senders: s}
+	s := senders{muted: entries.Set(r.Muted()).Digest(), kinds: len(r.Lexicon.Kinds)}
+	for id, site := range r.Sites {
+		s.sites += guard.Mix(xxhash.Sum64String(id), uint64(site.Lat), uint64(site.Lon))
 	}
-	return reading{vocabulary, s, *site, true}
+	return s
 }

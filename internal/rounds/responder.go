@@ -46,9 +46,9 @@ type taskKey struct {
 
 type counted struct {
 	task *Task
-	// sums are of the votes up to through.
-	sums    *tally.Sums
-	through uint64
+	// sums are of the votes within the cuts.
+	sums *tally.Sums
+	cuts ranking.Cuts
 }
 
 // keptCounts allows for every job that a hub runs at once.
@@ -159,7 +159,7 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 
 // reader returns the same Reader for as long as it gives the same votes.
 func (r *Responder) reader(frame *rules.Rules, v *Vocabulary) *tally.Reader {
-	switch wanted := readingOf(v.Version, sendersOf(frame), frame.Site(r.id)); wanted {
+	switch wanted := (reading{v.Version, sendersOf(frame)}); wanted {
 	case r.readers[0].reading:
 	case r.readers[1].reading:
 		r.readers[0], r.readers[1] = r.readers[1], r.readers[0]
@@ -227,18 +227,30 @@ func (r *Responder) sample(t *Task, window *tally.Window) *message.Evidence {
 // given a window that ends with them. Answer then has only the rest to add.
 func (r *Responder) Prepare(t *Task, window *tally.Window) { r.count(t, window) }
 
-func (r *Responder) count(t *Task, window *tally.Window) *tally.Sums {
-	for i := range r.counted {
-		if c := &r.counted[i]; c.task.Epoch == t.Epoch && c.task.Under == t.Under && c.task.Reader == t.Reader && c.through <= window.Cuts.Cut {
-			if c.through < window.Cuts.Cut {
-				window.CountOn(t.Under, c.sums, c.through)
-				c.through = window.Cuts.Cut
-			}
-			return c.sums
+func (r *Responder) count(t *Task, window *tally.Window) (sums *tally.Sums) {
+	for _, c := range slices.Backward(r.counted) {
+		if !c.leadsTo(t, window.Cuts) {
+			continue
 		}
+		if sums = c.sums; c.task.Epoch != t.Epoch {
+			sums = sums.Clone()
+		}
+		if c.task.Epoch != t.Epoch || c.cuts.Cut < window.Cuts.Cut {
+			window.CountOn(t.Under, sums, c.cuts.Cut)
+		}
+		break
 	}
-	sums := window.Count(t.Under)
+	if sums == nil {
+		sums = window.Count(t.Under)
+	}
 	r.counted = slices.DeleteFunc(r.counted, func(c counted) bool { return c.task.Epoch == t.Epoch })
-	r.counted = append(r.counted[max(len(r.counted)-keptCounts+1, 0):], counted{t, sums, window.Cuts.Cut})
+	r.counted = append(r.counted[max(len(r.counted)-keptCounts+1, 0):], counted{t, sums, window.Cuts})
 	return sums
+}
+
+// leadsTo reports whether the sums for a task are c's and those of some newer votes. Where
+// nothing fades, another epoch's will do, which spares a count of the whole log.
+func (c counted) leadsTo(t *Task, cuts ranking.Cuts) bool {
+	alike := c.task.Epoch == t.Epoch || t.Rules.Settings.Window == rules.WindowAll && maps.Equal(c.cuts.Closed, cuts.Closed)
+	return alike && c.task.Under == t.Under && c.task.Reader == t.Reader && c.cuts.Cut <= cuts.Cut
 }

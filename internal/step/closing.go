@@ -16,7 +16,8 @@ import (
 
 // Closing is what is known of a resolve or mark-false.
 type Closing struct {
-	// Earlier is how many reporters an event that is marked false had.
+	// Earlier is how many reporters an event that is marked false had when last ranked. It
+	// stands in for those of them whose cloudlets are missing, or whose reports have faded.
 	Earlier uint64 `json:"earlier,omitempty"`
 	// Returned is true once the event has been announced as ranked again.
 	Returned bool `json:"returned,omitempty"`
@@ -43,20 +44,27 @@ func (r *run) closings() map[uint64]Closing {
 
 // count finds the ranked events.
 func (r *run) count(f Forecast) (err error) {
-	outnumber := map[int]uint64{}
-	recent := r.Rules.ClosedAt(r.Epoch)
+	barred, recent := map[int]bool{}, r.Rules.ClosedAt(r.Epoch)
 	for i, e := range r.scheme.Events {
-		if _, inWindow := recent[e.ClosedBy]; inWindow {
-			if closing := r.State.Closings[e.ClosedBy]; closing.Earlier > 0 && !closing.Returned {
-				outnumber[i] = closing.Earlier
-			}
+		if _, inWindow := recent[e.ClosedBy]; inWindow && !r.State.Closings[e.ClosedBy].Returned && r.ruling(e.ClosedBy).Action == rules.MarkFalse {
+			barred[i] = true
 		}
 	}
 	k := r.Rules.Settings.K
-	r.top, err = r.source.Top(r.scheme, k+len(outnumber), f)
-	ranked := slices.DeleteFunc(slices.Clone(r.top.Events), func(e Scored) bool { return e.Reporters <= outnumber[e.Index] })
+	r.top, err = r.source.Top(r.scheme, k+len(barred), f)
+	ranked := slices.DeleteFunc(slices.Clone(r.top.Events), func(e Scored) bool {
+		return barred[e.Index] && e.Reporters <= max(e.Closed, r.State.Closings[r.scheme.Events[e.Index].ClosedBy].Earlier)
+	})
 	r.top.Events = ranked[:min(k, len(ranked))]
 	return err
+}
+
+// ruling returns the one with a Seq, which is empty if the rules lack it.
+func (r *run) ruling(seq uint64) rules.Ruling {
+	if i := slices.IndexFunc(r.Rules.Rulings, func(ruling rules.Ruling) bool { return ruling.Seq == seq }); i >= 0 {
+		return r.Rules.Rulings[i]
+	}
+	return rules.Ruling{}
 }
 
 // announceReturns announces the closed events that are ranked again for the first time.
@@ -70,14 +78,11 @@ func (r *run) announceReturns(next *State) (changes []ranking.Change) {
 		closing.Returned = true
 		next.Closings = maps.Clone(next.Closings)
 		next.Closings[e.ClosedBy] = closing
-		change := ranking.Change{
-			Type: ranking.Ruling, Ruling: e.ClosedBy, From: []string{e.ID.String()},
+		ruling := r.ruling(e.ClosedBy)
+		changes = append(changes, ranking.Change{
+			Type: ranking.Ruling, Ruling: e.ClosedBy, Action: string(ruling.Action), By: ruling.By, From: []string{e.ID.String()},
 			Note: "no longer holds: the event is reported again by new people, so it is ranked again",
-		}
-		if i := slices.IndexFunc(r.Rules.Rulings, func(ruling rules.Ruling) bool { return ruling.Seq == e.ClosedBy }); i >= 0 {
-			change.Action, change.By = string(r.Rules.Rulings[i].Action), r.Rules.Rulings[i].By
-		}
-		changes = append(changes, change)
+		})
 	}
 	return changes
 }

@@ -146,7 +146,7 @@ func decodeGuards(r *wire.BitReader, buckets []guard.Bucket) (guards []guard.Sum
 const perReporter = 8
 
 // encodeEvents gives the events that were not asked for, the reporters of all, the
-// few that are disputed, and for each with reporters how far its score is from what
+// few that are disputed or closed, and for each with reporters how far its score is from what
 // they would make on average, and its reports by kind.
 func encodeEvents(w *wire.BitWriter, asked []int, events []bounds.EventSum) {
 	var unasked []uint64
@@ -159,16 +159,16 @@ func encodeEvents(w *wire.BitWriter, asked []int, events []bounds.EventSum) {
 	}
 	w.Rising(unasked, 1)
 	listed := slices.Sorted(slices.Values(append(column(asked, func(index int) int { return index }), unasked...)))
-	reporters, disputed := make([]uint64, len(listed)), make([]uint64, len(listed))
+	reporters, disputed, closed := make([]uint64, len(listed)), make([]uint64, len(listed)), make([]uint64, len(listed))
 	var scoring []bounds.EventSum
 	for _, e := range events {
 		i, _ := slices.BinarySearch(listed, uint64(e.Index))
-		if reporters[i], disputed[i] = e.Reporters, e.Disputed; e.Reporters > 0 {
+		if reporters[i], disputed[i], closed[i] = e.Reporters, e.Disputed, e.Closed; e.Reporters > 0 {
 			scoring = append(scoring, e)
 		}
 	}
 	w.Column(reporters)
-	encodeSparse(w, disputed)
+	encodeSparse(w, slices.Concat(disputed, closed))
 	mean := min(total.Score*perReporter/max(total.Reporters, 1), maxCount)
 	w.Number(mean)
 	w.Column(column(scoring, func(e bounds.EventSum) uint64 { return zigzag(e.Score, expected(e.Reporters, mean)) }))
@@ -182,9 +182,9 @@ func expected(reporters, mean uint64) uint64 {
 func decodeEvents(r *wire.BitReader, asked []int) (events []bounds.EventSum) {
 	listed := append(column(asked, func(index int) int { return index }), r.Rising(1, maxEvents, maxEvents)...)
 	slices.Sort(listed)
-	reporters, disputed := r.Column(len(listed), bounds.MaxValue), decodeSparse(r, len(listed))
+	reporters, others := r.Column(len(listed), bounds.MaxValue), decodeSparse(r, 2*len(listed))
 	for i, index := range listed {
-		if sum := (tally.Sum{Reporters: reporters[i], Disputed: disputed[i]}); sum != (tally.Sum{}) {
+		if sum := (tally.Sum{Reporters: reporters[i], Disputed: others[i], Closed: others[len(listed)+i]}); sum != (tally.Sum{}) {
 			events = append(events, bounds.EventSum{Index: int(index), Sum: sum})
 		}
 	}

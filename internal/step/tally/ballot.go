@@ -23,7 +23,7 @@ type ballot struct {
 type role uint8
 
 const (
-	// idle ballots were withdrawn, closed by a ruling or replaced, or say nothing.
+	// idle ballots were withdrawn or replaced, come from a reporter who is closed, or say nothing.
 	idle role = iota
 	// scoring is a reporter's newest statement on the event, if it is of trouble.
 	scoring
@@ -31,6 +31,8 @@ const (
 	backing
 	// disputing is a reporter's newest statement, if it denies the event or ends it.
 	disputing
+	// closed is a reporter's newest statement before a ruling closed the event, if it is of trouble.
+	closed
 )
 
 // blocksAtOnce is about how many packed blocks' worth of votes a count unpacks at a time.
@@ -66,7 +68,7 @@ func (w *Window) byReporter(s *Scheme, only map[uint64]bool) iter.Seq[[]ballot] 
 func (w *Window) ballots(wanted func(reporter uint64) bool) (ballots []ballot) {
 	type target struct{ reporter, seq uint64 }
 	corrected, forwarded, replaced := map[target]bool{}, map[uint32]bool{}, false
-	for vote, value := range w.newest(Final, 0, func(vote *Vote, _ uint64) bool {
+	for vote, value := range w.newest(Final, 0, func(vote head, _ uint64) bool {
 		if replaced = corrected[target{vote.Reporter, vote.Seq}]; vote.Corrects != 0 {
 			corrected[target{vote.Reporter, vote.Corrects}] = true
 		}
@@ -98,7 +100,8 @@ type judge struct {
 // verdict holds the last turn in which each thing was true of an event.
 type verdict struct {
 	// spoken: a newer statement has been seen. ended: no older one matters.
-	spoken, ended int
+	// ruled: a newer one from before the closing ruling has been seen.
+	spoken, ended, ruled int
 }
 
 func (j *judge) decide(ballots []ballot) {
@@ -111,7 +114,12 @@ func (j *judge) decide(ballots []ballot) {
 		}
 		v := &j.verdicts[b.event]
 		switch {
-		case v.ended == j.turn || j.closed(b):
+		case j.closed(b):
+			if v.ruled != j.turn && b.Stance == feature.Happening {
+				b.role = closed
+			}
+			v.ruled = j.turn
+		case v.ended == j.turn:
 		case b.Stance == feature.Disputing:
 			if v.ended = j.turn; v.spoken != j.turn {
 				b.role = disputing
@@ -166,14 +174,19 @@ type Member struct {
 // Members returns the votes that count for the scheme's events, newest first. A
 // vote that matches an event is left out if it is no report of trouble, or was
 // corrected, withdrawn, forwarded again, or closed by a ruling.
-func (w *Window) Members(s *Scheme) (members []Member) {
-	for ballots := range w.byReporter(s, nil) {
-		for _, b := range ballots {
-			if b.role == scoring || b.role == backing {
-				members = append(members, Member{b.Seq, int(b.event)})
+func (w *Window) Members(s *Scheme) []Member {
+	return slices.SortedFunc(w.EachMember(s), func(a, b Member) int { return cmp.Compare(b.Seq, a.Seq) })
+}
+
+// EachMember is Members in no order, which takes less memory.
+func (w *Window) EachMember(s *Scheme) iter.Seq[Member] {
+	return func(yield func(Member) bool) {
+		for ballots := range w.byReporter(s, nil) {
+			for _, b := range ballots {
+				if (b.role == scoring || b.role == backing) && !yield(Member{b.Seq, int(b.event)}) {
+					return
+				}
 			}
 		}
 	}
-	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(b.Seq, a.Seq) })
-	return members
 }

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -8,15 +9,15 @@ import (
 	"crest/internal/step/guard"
 )
 
-// Sum is an event's score, the number of reporters behind it, and the number
-// whose newest word denies it or says that it is over.
+// Sum is an event's score, the number of reporters behind it, the number whose newest
+// word denies it or says that it is over, and the number whose vote a ruling has closed.
 type Sum struct {
-	Score, Reporters, Disputed uint64
+	Score, Reporters, Disputed, Closed uint64
 }
 
 // Add adds another sum to s.
 func (s *Sum) Add(other Sum) {
-	*s = Sum{s.Score + other.Score, s.Reporters + other.Reporters, s.Disputed + other.Disputed}
+	*s = Sum{s.Score + other.Score, s.Reporters + other.Reporters, s.Disputed + other.Disputed, s.Closed + other.Closed}
 }
 
 // KindCount is a number of reports of trouble whose main kind is Kind.
@@ -78,6 +79,16 @@ type Sums struct {
 	Latest func(stride uint64, limit int) (drawn []Drawn, floor uint64)
 }
 
+// Clone returns sums that CountOn can change while s stays as it is.
+func (s *Sums) Clone() *Sums {
+	c := *s
+	c.Events, c.Members, c.Guards, c.Totals = slices.Clone(s.Events), slices.Clone(s.Members), maps.Clone(s.Guards), slices.Clone(s.Totals)
+	for i := range c.Members {
+		c.Members[i] = slices.Clone(c.Members[i])
+	}
+	return &c
+}
+
 // Count sums the window under a scheme. Under each key a reporter counts once,
 // with the value of their newest report there.
 func (w *Window) Count(s *Scheme) *Sums {
@@ -134,6 +145,8 @@ func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64
 				sums.Members[b.event].add(b.Kind, times)
 			case b.role == disputing:
 				sums.Events[b.event].Disputed += times
+			case b.role == closed:
+				sums.Events[b.event].Closed += times
 			case b.event < 0 && guard.Guarded(&b.Features):
 				if sums.Unmatched.Add(load); !b.replaced {
 					keys = s.divided.Keys(keys[:0], &b.Features)

@@ -18,7 +18,7 @@ type Block struct {
 
 	extractor *feature.Extractor
 	// data has the newest vote first: its distance from the one before, doubled and
-	// plus one if Corrects and Forward follow the reporter, and then its features.
+	// plus one if Corrects and Forward follow the reporter and the lot, and then its features.
 	data []byte
 }
 
@@ -33,7 +33,8 @@ func (r *Reader) Pack(votes []Vote, site *geo.Point) *Block {
 			gap++
 		}
 		w.Uint(gap)
-		if w.Fixed64(vote.Reporter); vote.Replaces() {
+		w.Fixed64(vote.Reporter)
+		if w.Fixed32(vote.lot()); vote.Replaces() {
 			w.Uint(vote.Corrects)
 			w.Fixed32(vote.Forward)
 		}
@@ -46,26 +47,40 @@ func (r *Reader) Pack(votes []Vote, site *geo.Point) *Block {
 	return b
 }
 
-// heads yields the block's votes, newest first, with their features still encoded.
-// Each vote is overwritten by the next.
-func (b *Block) heads() iter.Seq2[*Vote, []byte] {
-	return func(yield func(*Vote, []byte) bool) {
-		r, head := wire.NewReader(b.data), &Vote{Seq: b.Last}
+// head is a vote that may still lack its features.
+type head struct {
+	*Vote
+	// features are still encoded. They are nil, and packedLot is unset, for a vote that has its own.
+	features  []byte
+	packedLot uint32
+}
+
+func (h head) lot() uint32 {
+	if h.features == nil {
+		return h.Vote.lot()
+	}
+	return h.packedLot
+}
+
+// heads yields the block's votes, newest first. Each is overwritten by the next.
+func (b *Block) heads() iter.Seq[head] {
+	return func(yield func(head) bool) {
+		r, h := wire.NewReader(b.data), head{Vote: &Vote{Seq: b.Last}}
 		for range b.votes {
 			gap := r.Uint()
-			head.Seq, head.Reporter, head.Corrects, head.Forward = head.Seq-gap>>1, r.Fixed64(), 0, 0
+			h.Seq, h.Reporter, h.packedLot, h.Corrects, h.Forward = h.Seq-gap>>1, r.Fixed64(), r.Fixed32(), 0, 0
 			if gap&1 == 1 {
-				head.Corrects, head.Forward = r.Uint(), r.Fixed32()
+				h.Corrects, h.Forward = r.Uint(), r.Fixed32()
 			}
-			if !yield(head, r.Bytes()) {
+			if h.features = r.Bytes(); !yield(h) {
 				return
 			}
 		}
 	}
 }
 
-func (b *Block) unpack(head *Vote, features []byte, site *geo.Point) *Vote {
-	vote := *head
-	vote.Features = b.extractor.Decode(wire.NewReader(features), site)
+func (b *Block) unpack(h head, site *geo.Point) *Vote {
+	vote := *h.Vote
+	vote.Features = b.extractor.Decode(wire.NewReader(h.features), site)
 	return &vote
 }

@@ -3,6 +3,7 @@ package tally
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 
@@ -78,7 +79,11 @@ func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
 	return func(yield func(Drawn) bool) {
 		var keys []guard.Key
 		repeats := map[uint32]int{}
-		for vote, value := range w.newest(q.At, q.after, everyVote) {
+		densest := q.Stride
+		if len(q.Guards) > 0 {
+			densest = slices.Min(slices.Collect(maps.Values(q.Guards)))
+		}
+		for vote, value := range w.newest(q.At, q.after, func(h head, value uint64) bool { return wins(h.lot(), value, max(densest, floor)) }) {
 			stride := q.Stride
 			if q.Guards != nil {
 				keys = q.Unmatched.divided.Keys(keys[:0], &vote.Features)
@@ -90,7 +95,7 @@ func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
 				continue
 			}
 			lot := vote.lot()
-			if stride > value && uint64(lot) >= value<<32/stride {
+			if !wins(lot, value, stride) {
 				continue
 			}
 			if q.Unmatched != nil && !q.Unmatched.Guards(&vote.Features, w.Site) {
@@ -106,6 +111,10 @@ func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
 			}
 		}
 	}
+}
+
+func wins(lot uint32, value, stride uint64) bool {
+	return stride <= value || uint64(lot) < value<<32/stride
 }
 
 // shortest returns the shortest stride of any of the keys, or 0 if none has one.

@@ -129,6 +129,9 @@ func TestCountFollowsTheContract(t *testing.T) {
 			case p.event < 0:
 				want.Guards[p.key] += value(w.Cuts, newest.Seq)
 			case slices.ContainsFunc(votes, closed):
+				if ruled := votes[:len(votes)-len(After(votes, w.Cuts.Closed[closing]))]; ruled[len(ruled)-1].Stance == feature.Happening {
+					want.Events[p.event].Closed++
+				}
 			case newest.Stance == feature.Disputing:
 				want.Events[p.event].Disputed++
 			default:

@@ -66,8 +66,8 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 	if rep.Reporter == "" {
 		identity.Uint(seq)
 	}
-	hash := sha256.Sum256(identity)
-	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Features: r.Extractor.Extract(rep, site)}
+	hash, where := sha256.Sum256(identity), feature.Where{Site: site, Fleet: r.Rules.Sites}
+	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Features: r.Extractor.ExtractAt(rep, where)}
 	// A newer vocabulary may know kinds that the rules do not have yet.
 	if vote.Kinds &= 1<<(len(r.Rules.Lexicon.Kinds)+1) - 1; !vote.Kinds.Has(vote.Kind) {
 		vote.Kind, vote.Kinds = 0, 0

@@ -52,14 +52,12 @@ func After(votes []Vote, seq uint64) []Vote {
 // Newest yields each vote that counts at the moment, newest first, with its
 // value: the window's length less the vote's age, or 1 if nothing fades.
 func (w *Window) Newest(at Moment) iter.Seq2[*Vote, uint64] {
-	return w.newest(at, 0, everyVote)
+	return w.newest(at, 0, func(head, uint64) bool { return true })
 }
-
-func everyVote(*Vote, uint64) bool { return true }
 
 // newest is Newest for the votes after a position that are wanted. Older votes are
 // unpacked only then, so wanted must not look at a vote's features, nor keep it.
-func (w *Window) newest(at Moment, after uint64, wanted func(*Vote, uint64) bool) iter.Seq2[*Vote, uint64] {
+func (w *Window) newest(at Moment, after uint64, wanted func(head, uint64) bool) iter.Seq2[*Vote, uint64] {
 	return func(yield func(*Vote, uint64) bool) {
 		after, stop, earlier := max(after, Start(w.Cuts)), Stop(w.Cuts, at), w.Cuts.Earlier
 		valueOf := func(vote *Vote) uint64 {
@@ -70,16 +68,16 @@ func (w *Window) newest(at Moment, after uint64, wanted func(*Vote, uint64) bool
 		}
 		votes := After(w.Votes, after)
 		for i := len(votes) - len(After(votes, stop)) - 1; i >= 0; i-- {
-			if value := valueOf(&votes[i]); wanted(&votes[i], value) && !yield(&votes[i], value) {
+			if value := valueOf(&votes[i]); wanted(head{Vote: &votes[i]}, value) && !yield(&votes[i], value) {
 				return
 			}
 		}
 		for i := len(w.Older) - 1; i >= 0 && w.Older[i].Last > after; i-- {
-			for head, features := range w.Older[i].heads() {
-				if head.Seq > stop || head.Seq <= after {
+			for h := range w.Older[i].heads() {
+				if h.Seq > stop || h.Seq <= after {
 					continue
 				}
-				if value := valueOf(head); wanted(head, value) && !yield(w.Older[i].unpack(head, features, w.Site), value) {
+				if value := valueOf(h.Vote); wanted(h, value) && !yield(w.Older[i].unpack(h, w.Site), value) {
 					return
 				}
 			}
@@ -89,7 +87,7 @@ func (w *Window) newest(at Moment, after uint64, wanted func(*Vote, uint64) bool
 
 // skim calls f with every vote that counts at the moment, as newest calls wanted.
 func (w *Window) skim(at Moment, f func(*Vote, uint64)) {
-	w.newest(at, 0, func(vote *Vote, value uint64) bool { f(vote, value); return false })(nil)
+	w.newest(at, 0, func(h head, value uint64) bool { f(h.Vote, value); return false })(nil)
 }
 
 // Load is the number of some reports, and the sum of their values.
