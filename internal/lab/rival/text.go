@@ -8,8 +8,11 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"crest/internal/base/wire"
+	"crest/internal/model/fleet"
+	"crest/internal/model/rules"
 	"crest/internal/ops/central"
 	"crest/internal/step/tally"
+	"crest/internal/workload"
 )
 
 // shipment is what one cloudlet sent, and what the hub made of it.
@@ -48,6 +51,23 @@ func playText(t *trial) ([]script, error) {
 	return scripts, nil
 }
 
+// TextBytes returns the payload of shipping the text, over all links and epochs.
+func TextBytes(r *rules.Rules, f *fleet.Fleet, reports []workload.Line) (total int, _ error) {
+	t := &trial{Options: Options{Rules: r, Fleet: f, Reports: reports}, settings: r.Settings, reader: tally.NewReader(r)}
+	if err := t.fileReports(); err != nil {
+		return 0, err
+	}
+	shipments, err := each(len(t.logs), func(i int) (shipment, error) { return t.ship(t.logs[i]) })
+	for _, s := range shipments {
+		for _, x := range s.sent {
+			for _, reply := range x.replies {
+				total += reply.bytes
+			}
+		}
+	}
+	return total, err
+}
+
 // flushes returns how long before an epoch's end each batch leaves. Halving the
 // time that is left gives a few large batches, which compress well, and lets
 // each cross any link that can keep up at all before the next one is due.
@@ -66,10 +86,10 @@ func (t *trial) ship(l *log) (s shipment, err error) {
 		return s, err
 	}
 	codec, sent, batches := newReportCodec(l.site), uint64(0), 0
-	for _, e := range t.epochs {
+	for epoch, last := t.span(); epoch <= last; epoch++ {
 		var x exchange
 		for _, ahead := range flushes(t.settings.Epoch()) {
-			cut := l.cutAt(e.Ranking.EndsAt.Add(-ahead))
+			cut := l.cutAt(t.settings.End(epoch).Add(-ahead))
 			if cut == sent && ahead > 0 {
 				continue
 			}
