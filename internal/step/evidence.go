@@ -53,12 +53,6 @@ func (r *run) strideFor(score uint64) uint64 {
 	return max(score/perEvent/r.Rules.MaxWeight(), 1)
 }
 
-// light reports whether a threshold is so low that every report near it would
-// be evidence, so that guards could save nothing.
-func (r *run) light(threshold uint64) bool {
-	return r.Rules.Settings.EvidencePerEvent > 0 && r.strideFor(threshold) == 1
-}
-
 // nextStride keeps the stride while it is nearly right, so that the next
 // sample holds mostly votes that this one did.
 func (r *run) nextStride() uint64 {

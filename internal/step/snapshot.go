@@ -84,7 +84,8 @@ func schemeOf(r *rules.Rules, c *catalog.Catalog, crowdedIn map[guard.Key]int64)
 
 func (r *run) snapshot() *Snapshot {
 	s := &Snapshot{Epoch: r.Epoch, Divided: r.crowdedIn, Plan: r.planned}
-	if own := true; !r.evidence.taken {
+	if !r.evidence.taken {
+		var own bool
 		if s.Plan, own = r.plan(); !own {
 			s.Plan = Plan{Epoch: r.Epoch, Stride: r.Stride(), Guards: s.Plan.Guards}
 		}

@@ -184,6 +184,9 @@ func TestAGroupThatTheSampleMissesIsFoundOrListed(t *testing.T) {
 				if g := groups["unlucky"]; g != nil && g.score > got.Events[0].Score && g.score < 2*got.Events[0].Score {
 					hidden = true
 				}
+				if slices.ContainsFunc(got.Unresolved, func(u ranking.Unresolved) bool { return u.Guard == "unexamined" }) {
+					t.Errorf("epoch %d gives up on the guards, at a threshold of %d", got.Epoch, got.Events[0].Score)
+				}
 			})
 			if !hidden {
 				t.Error("the group never lay between one and two thresholds outside the catalog, so this tests no guard")

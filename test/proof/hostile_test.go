@@ -20,7 +20,11 @@ var (
 	epochs    = flag.Int("epochs", 3, "how many epochs each workload lasts")
 )
 
-const epoch = 5 * time.Minute
+const (
+	epoch = 5 * time.Minute
+	// mostExchanges is the bound in docs/exactness.md.
+	mostExchanges = 7
+)
 
 func world(t *testing.T, shape string, seed uint64, k int) (*hostile.World, *rules.Rules) {
 	w, err := hostile.New(hostile.Options{
@@ -66,7 +70,7 @@ func TestAnyShapeIsRankedInTimeWithEveryCloudlet(t *testing.T) {
 			delay, traffic := p.PublishedAt.Sub(p.EndsAt), result.Traffic[p.Epoch]
 			up, down = up+traffic.Evidence+traffic.Sums, down+traffic.Catalog+traffic.Requests
 			t.Logf("delay %.2f s, hub %v, %d unresolved, %s", delay.Seconds(), result.Computing[i].All.Round(time.Millisecond), len(p.Unresolved), p.Effort.Timeline())
-			if !p.Complete || delay > 3*time.Second {
+			if !p.Complete || delay > 3*time.Second || p.Effort.Rounds > mostExchanges {
 				t.Errorf("epoch %d lacks %d cloudlets after %v: %s", p.Epoch, len(p.Missing), delay, p.Effort.Timeline())
 			}
 		}

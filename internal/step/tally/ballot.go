@@ -19,14 +19,12 @@ type ballot struct {
 	role     role
 }
 
-// role is what a ballot does for its event.
+// role is what a ballot does for its event. One that was withdrawn or replaced, or says nothing, has none.
 type role uint8
 
 const (
-	// idle ballots were withdrawn or replaced, come from a reporter who is closed, or say nothing.
-	idle role = iota
 	// scoring is a reporter's newest statement on the event, if it is of trouble.
-	scoring
+	scoring role = iota + 1
 	// backing is an earlier report of trouble by a reporter who scores.
 	backing
 	// disputing is a reporter's newest statement, if it denies the event or ends it.
