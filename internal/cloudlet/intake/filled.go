@@ -27,12 +27,12 @@ type filled struct {
 	// notes say what became of the others.
 	notes []page.Message
 	// namedPhoto means that the form came with only the name of a photo, and
-	// interrupted that it broke off among its photos.
+	// interrupted that it broke off.
 	namedPhoto, interrupted bool
 }
 
 // readForm fills f with as much as arrives, so that a failure can give the text
-// back. Trouble among the photos, which come last, is no failure.
+// back. Trouble after the text, as among the photos, is no failure.
 func (h *handler) readForm(ctx context.Context, r *http.Request, in *body, f *filled) error {
 	defer func() { f.ID, f.Reporter = cmp.Or(madeUp(f.ID), newName()), cmp.Or(madeUp(f.Reporter), newName()) }()
 	// What is past a limit is read and thrown away: a browser shows no answer until it has sent everything.
@@ -49,16 +49,20 @@ func (h *handler) readForm(ctx context.Context, r *http.Request, in *body, f *fi
 		}
 		return err
 	}
-	amongPhotos := false
+	// enough means that what has arrived is worth saving: a whole text, or a whole
+	// correction, since part of one would take the place of more.
+	enough := false
 	err := readParts(in, boundary, func(part *multipart.Part) error {
-		if amongPhotos = part.FormName() == "photo"; amongPhotos {
+		if part.FormName() == "photo" {
+			enough = true
 			return f.readPhoto(in, part, h)
 		}
 		value, err := in.readAll(io.LimitReader(part, report.MaxJSONBytes))
 		f.set(part.FormName(), string(value))
+		enough = enough || err == nil && part.FormName() == "text" && f.Text != "" && f.Version == 0
 		return err
 	})
-	if err != nil && !amongPhotos {
+	if err != nil && !enough {
 		return err
 	}
 	if f.interrupted = err != nil; f.interrupted {

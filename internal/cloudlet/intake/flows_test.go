@@ -188,6 +188,20 @@ func TestTextSurvivesAConnectionLostDuringItsPhoto(t *testing.T) {
 	p.holds(t, 3, 1)
 }
 
+func TestAFormThatBreaksOffAnywhereKeepsAWholeTextAndNeverHalfOfOne(t *testing.T) {
+	p := start(t).phone("127.0.0.1")
+	const text = "the fire is out"
+	sample := p.open("/").filledWith("text", text, "where", "Oak St", "photo@", picture())
+	textEnds, nextBegins := strings.Index(sample, text)+len(text), strings.Index(sample, `name="where"`)
+	for size := textEnds - 8; size < len(sample); size += 7 {
+		before := p.store.Head()
+		p.do("POST", sendPath, formType, p.open("/").filledWith("text", text, "where", "Oak St", "photo@", picture())[:size])
+		if saved := p.store.Head() > before; saved && p.newest(t).Report.Text != text || !saved && size >= nextBegins {
+			t.Fatalf("with %d of %d bytes, saved is %t", size, len(sample), saved)
+		}
+	}
+}
+
 type zeros struct{}
 
 func (zeros) Read(p []byte) (int, error) { clear(p); return len(p), nil }
