@@ -32,7 +32,7 @@ form and its resend: the cloudlet first looks for the id under each name that it
 ## The limit
 
 A token bucket for each address counts names that are new, not reports, so a known sender is never slowed.
-100 at once and one each 5 s is a judgement, not a measurement. A busload fits the burst. A mean cloudlet takes 1.4
+The first figures, 100 at once and one each 5 s, were a judgement, not a measurement. A busload fits the burst. A mean cloudlet takes 1.4
 reports a second, so a whole busy site behind one router does not fit, and has to be listed as a gateway; the status names it.
 
 A 429 suits a program, which retries. A person who is turned away may not. So the form saves such a report under
@@ -40,7 +40,7 @@ one shared reporter: the text reaches the log, and the flood gets one vote. The 
 changing a report's reporter would change its retry key.
 
 Names are forgotten an hour after they were admitted, used or not. If use kept them alive, an address could collect
-17,000 a day and vote with them all. `TestAnAddressCannotHoardNames` holds it to 920 over a day of trying.
+17,000 a day and vote with them all. `TestAnAddressCannotHoardNames` held it to 920 over a day of trying.
 That is still enough to put an invented event in most rankings: the limit buys commanders time, and no more.
 
 An import from another machine would take 3.6 hours for Houston's 2,663 rows at that rate. It sends the cloudlet's token,
@@ -52,14 +52,80 @@ A list of thousands cannot fit in 30 KB, and a search needs a script or another 
 and any other place can be typed, since the rules find it in the text. With 20,000 places the Spanish form is 18.6 KB for
 names like "Puente Pelícano 00001", and at most 21.1 KB for names of 200 bytes.
 
-A landmark is sent as a pin and a tag. A pin alone at the cloudlet's own shelter would be taken for the sender's position,
-and one without an accuracy would claim 50 m for a town. The pin says 1,250 m, and the name refines it.
+A landmark was first sent as a pin and a tag. A pin alone at the cloudlet's own shelter would be taken for the sender's position,
+and one without an accuracy would claim 50 m for a town. The pin says 1,250 m, and the name refines it. That was a mistake:
+the tag gave a kind, so "my grandmother is alone" near Mill Bridge became a bridge down, and the pin beat a place in the text. The landmark
+and the typed place now have fields of their own.
 
 ## What the browser showed
 
 The handler's tests passed while the Back button made a second report. The form was posted to its own address, which
 drops it from the browser's cache, so Back fetched a form with a new id and the browser filled in the old text. Only Chromium showed it.
 The form now posts to `/send`. A browser that fetches it anew all the same sends a second report, but under the same reporter.
+
+## The limit was wrong for the commonest shelter
+
+The first limit took an IPv6 /64 for one address. That is one Wi-Fi, so of 400 phones the last 300 shared a vote, in a
+ranking marked complete. One router had the same fault unless someone had listed it. The board had a panel for this, and
+its test fed it by hand: nothing carried the count over the link. Only a test on a running cluster showed that.
+
+| Design | 400 phones, IPv6 | 400 behind one router | One machine's flood, at once |
+|---|---|---|---|
+| 100 for each address or /64 (first) | 101 | 101 | 100 |
+| 100 for each full address | 400 | 101 | Without end on IPv6, and unseen |
+| 500 for each address, 5,000 for a /64 (chosen) | 400 | 400 | 500; 5,000 if it changes its IPv6 address |
+
+The last row is `TestFourHundredPhonesOnOneNetworkEachCount`; the others follow from their rules. Nothing in a request tells
+a router from a liar, so the choice is which error to make. A flood is seen and can be ruled false; a shelter that
+counts as one is a wrong answer about real people. A refused name takes nothing from its network's allowance, so one
+address cannot starve its neighbours. Names can now be hoarded up to 2,800, not 920.
+
+Phones without cookies behind a router had a second, silent way to share a vote. The browser's kind is now in the hash,
+although that was rejected above: alone it is weak, but ten different names from an address prove it shared, and from then on
+each form is its own reporter. A crowd of identical phones without cookies still counts once; its sixth report raises the warning.
+
+## Corrections
+
+A correction used to be only a second report by the same reporter: no second vote on one event, but a second event
+if the place had changed, and the old text stayed on the board. Now it names what it replaces.
+
+- **By seq or by id.** The tally wants a seq. But seqs change when an export is imported, and when held reports enter
+  the log. So a report also keeps its original's id, and the store's writer works out the seq as it numbers the report. Held
+  reports enter in the order of their hashes, which would put half of all corrections before their originals; they are now sorted.
+- **A chain, not a tree.** A later photo was a copy of the report, so a correction would have left that copy standing. Now every
+  change is the next version, with the id `FORM.N`, and carries the photos along. The newest is found by counting up, with no new index.
+- **Going back and changing the text** may be a correction, a second report, or the next person in a queue. Guessing
+  "correction" would let a volunteer erase one person after another, so the form asks. With "for someone else" ticked it
+  does not: the id comes from the words, so each different text is a new person and a resend is still a retry. A volunteer who
+  goes back to mend a typo makes two reporters. That was judged better than an unsaved form for each person.
+- **Old logs.** The new fields follow the old ones, and are left out when empty, so old records and their retries keep their bytes.
+  The format number still rose: an older crest would take the longer records for damage, and give them up.
+
+## Keeping text
+
+| Loss | Cause | Now |
+|---|---|---|
+| The address, on going back | `autocomplete="off"`, which also stops the browser from restoring it | Removed. The contact is a textarea, which is restored but never suggested to the next person |
+| All, on changing language | A link | A button that posts the form. It comes last in the page, or Enter would press it |
+| All, with 230 MB attached | Refused by its length before a byte was read | The excess is read and thrown away, since a browser shows no answer while it is still sending |
+| All, when a photo breaks off | One failure for the whole request | The photos come last, and a whole text is saved |
+
+Saving the text first and the photos as a second version would also survive a crash during the upload. It would double the
+records of every report with a photo, for text that had no receipt yet, and was not built.
+
+## Telling a photo's true outcome
+
+`BenchmarkExamine`, on a 12-megapixel JPEG of 0.83 MB and a busy machine:
+
+| Check | Time | Memory | Finds a photo cut short |
+|---|---|---|---|
+| The header (first) | 0.09 ms | 0.1 MB | No |
+| The header and the end marker (chosen) | 0.95 ms | The file | Yes |
+| Decoding it | 110 to 130 ms | 19 MB | Yes, and damage in the middle |
+
+Decoding alone is over twice the 50 ms allowed for a receipt. The end is searched for after the header's segments, since a
+thumbnail has an end of its own, and not only in the last bytes, since phones append films. Warning of an impossible pin reads
+the report once more before the receipt: 10 µs (`BenchmarkPinWarnings`), of about 130 for the whole request.
 
 ## Where each field case is held
 
@@ -68,7 +134,7 @@ The form now posts to `/send`. A browser that fetches it anew all the same sends
 | Ten resends around a restart | `TestTenRetriesAroundARestartSaveOneReport`, `TestKillingACloudletUnderLoadLosesNothing`, `TestAResentFormIsOneReportWhateverChangesBetween` |
 | A resend with other text | `TestReceiptRetryAndConflict`, `TestAConflictKeepsTheTextAndItsCorrectionIsNoSecondVote` |
 | A turned photo with GPS tags; HEIC named `.jpg` | `test/photos_test.go`, `TestABadPhotoIsSaidPlainlyAndCostsNoText` |
-| No scripts, cookies or file picker | `TestTheFormInABrowserWithoutScriptsOrCookies`, `TestTheFormOffersANewLandmarkAndItsReportsAreRankedThere` |
+| No scripts, cookies or file picker | `TestInABrowserNothingTypedIsLost`, `TestTheFormOffersANewLandmarkAndItsReportsAreRankedThere` |
 | Wrong clocks | `TestOneDeviceIsOneVoteWhateverTimeItClaims`, `TestTheMachinesOwnDateDecidesNothing`, `TestEachTroubleShowsOnThePageAndInTheMetrics` |
 | 200 reports without a position | `TestUnplacedReportsMakeNoGiantEventAtTheirShelter` |
 | A short row, imported twice | `TestAShortRowIsNamedAndASecondRunAddsNothing` |
