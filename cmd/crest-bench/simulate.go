@@ -24,6 +24,7 @@ func init() {
 	var sources rules.Sources
 	var scenario sim.Scenario
 	var loss, struck float64
+	var failAt time.Duration
 	cmd := &cobra.Command{
 		Use:   "simulate WORKLOAD_DIR",
 		Short: "Run the rounds on a workload in virtual time, and show what each ranking cost",
@@ -44,6 +45,9 @@ is shown beside each ranking.`,
 				scenario.Fleet.Producers[i].Loss = cmp.Or(loss, scenario.Fleet.Producers[i].Loss)
 			}
 			scenario.StrikeAtCuts(struck)
+			if cmd.Flags().Changed("fail-at") {
+				scenario.FailOverAtCuts(failAt)
+			}
 			result, err := sim.Run(scenario)
 			if err != nil {
 				return err
@@ -67,6 +71,7 @@ is shown beside each ranking.`,
 	f.IntVar(&scenario.HubCrashes, "hub-crashes", 0, "how often the hub crashes")
 	f.Float64Var(&loss, "loss", 0, "the fraction of packets lost each way, in place of the fleet's")
 	f.Float64Var(&struck, "struck", 0, "the share of the fleet that is cut off, killed or slowed around every cut")
+	f.DurationVar(&failAt, "fail-at", 0, "kill the leading hub this long after the end of every second epoch")
 	root.AddCommand(cmd)
 }
 

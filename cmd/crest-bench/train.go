@@ -14,8 +14,8 @@ import (
 
 type trainFlags struct {
 	data, vectors, out, test, split string
-	seed, holdOut          uint64
-	misses                 bool
+	seed, holdOut                   uint64
+	misses                          bool
 }
 
 func init() {

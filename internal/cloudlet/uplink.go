@@ -85,13 +85,20 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 	defer conn.Close()
 
 	position, _ := u.log.Position()
-	hello := message.Hello{Log: position.LogID, Damaged: position.Voids > 0, Instance: instance}
+	hello := message.Hello{Log: position.LogID, Damaged: position.Voids > 0, Instance: instance, Resumed: u.resumable()}
 	if err := conn.SendUrgent(u.responder.Hello(hello)); err != nil {
 		return err
 	}
 	tasks.Go(func() { u.album.Serve(ctx, conn) })
+	next := func() ([]byte, error) {
+		if resumed := hello.Resumed; resumed != nil {
+			hello.Resumed = nil
+			return resumed.Encode(), nil
+		}
+		return conn.Receive(ctx)
+	}
 	for intact := true; ; {
-		data, err := conn.Receive(ctx)
+		data, err := next()
 		if err != nil {
 			return err
 		}
@@ -109,6 +116,18 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 			u.refuse(conn, task, ranking.DataLost)
 		}
 	}
+}
+
+// resumable returns the question that a new link should answer unasked, or nil.
+func (u *uplink) resumable() *message.Question {
+	now, _ := u.log.Now()
+	q := u.responder.Resumable(now)
+	if q != nil && q.Check != nil {
+		if hash, err := u.log.Hash(q.Check.Cut); err != nil || hash != q.Check.Hash {
+			return nil
+		}
+	}
+	return q
 }
 
 func (u *uplink) receive(conn *link.Conn, data []byte) (rounds.Received, error) {

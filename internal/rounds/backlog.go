@@ -173,7 +173,7 @@ func (c *Coordinator) startWith(j *job, mayStart bool) []*peer {
 			return p.available(j.epoch, c.now) || p.pushed(j.epoch)
 		}
 		joins := p.available(j.epoch, c.now) && !p.lags(c.now) || p.pushed(j.epoch) && p.link == nil
-		straggler = straggler || joins && p.pushed(j.epoch)
+		straggler = straggler || joins && p.pushed(j.epoch) && c.now.Before(c.settings.End(j.epoch).Add(publishBy))
 		return joins
 	})
 	if !c.improves(j, peers) {

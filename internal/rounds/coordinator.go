@@ -7,6 +7,7 @@ import (
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
+	"crest/internal/rounds/message"
 	"crest/internal/step"
 )
 
@@ -65,7 +66,8 @@ type Coordinator struct {
 	steps uint64
 	state *step.State
 	// rules are those of the latest Learn.
-	rules *rules.Rules
+	rules     *rules.Rules
+	committed committed
 
 	schedule
 	backlog
@@ -109,7 +111,7 @@ func (c *Coordinator) Close() {
 func (c *Coordinator) Receive(id string, data []byte, now time.Time) (err error) {
 	p := c.byID[id]
 	if p.link == nil {
-		err = p.greet(data, c.vocabularies)
+		err = c.greet(p, data, now)
 	} else {
 		err = p.receive(data, now)
 	}
@@ -117,6 +119,17 @@ func (c *Coordinator) Receive(id string, data []byte, now time.Time) (err error)
 		p.link = nil
 		clear(p.epochs)
 		return fmt.Errorf("cloudlet %s: %w", id, err)
+	}
+	return nil
+}
+
+func (c *Coordinator) greet(p *peer, data []byte, now time.Time) error {
+	hello, err := message.DecodeHello(data)
+	if err != nil {
+		return err
+	}
+	if p.greet(hello, c.vocabularies); hello.Resumed != nil {
+		c.resume(p, hello.Resumed, now)
 	}
 	return nil
 }

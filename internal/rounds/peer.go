@@ -114,11 +114,7 @@ func (p *peer) refusal(epoch int64) ranking.Reason {
 
 // greet starts a session. The cloudlet may have come back with another disk, so
 // nothing that it said before is kept but the mark.
-func (p *peer) greet(data []byte, known *vocabularies) error {
-	hello, err := message.DecodeHello(data)
-	if err != nil {
-		return err
-	}
+func (p *peer) greet(hello message.Hello, known *vocabularies) {
 	if p.mark == nil {
 		p.mark = &ranking.Mark{Log: hello.Log, Forfeit: hello.Damaged && !p.accepted}
 	}
@@ -138,7 +134,6 @@ func (p *peer) greet(data []byte, known *vocabularies) error {
 		known.want(p.link.vocabularies[1])
 	}
 	clear(p.epochs)
-	return nil
 }
 
 // receive takes in a receipt or an answer.
@@ -151,14 +146,16 @@ func (p *peer) receive(data []byte, now time.Time) error {
 		return err
 	}
 	i := slices.IndexFunc(p.link.asked, func(q *question) bool { return q.ID == id })
-	if i < 0 {
+	if i < 0 && id == 0 { // a resumed push that is of no use
+		return nil
+	} else if i < 0 {
 		return errContradiction
 	}
 	q := p.link.asked[i]
 	p.link.asked = slices.DeleteFunc(p.link.asked, func(other *question) bool {
 		return other.Epoch == q.Epoch && other.At() == q.At() && other.ID <= id
 	})
-	if !q.replaced {
+	if !q.replaced && id > 0 {
 		p.timeAnswer(q, len(data), now)
 	}
 	return p.absorb(q, data)

@@ -32,6 +32,7 @@ type Responder struct {
 	counted []counted
 	// pushed holds the latest summaries, by the ID of their question.
 	pushed map[uint64]*bounds.Summary
+	last   lastPush
 }
 
 type keptReader struct {
@@ -154,6 +155,7 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 		}
 	}
 	r.tasks[task.key()] = task
+	r.last.asked(task, frame.digest)
 	return task, nil
 }
 
@@ -178,6 +180,9 @@ func (r *Responder) Current(t *Task) bool { return r.tasks[t.key()] == t }
 // the task's cut and the log's hash there.
 func (r *Responder) Answer(t *Task, window *tally.Window, hash uint64) []byte {
 	answer := &message.Answer{Cuts: window.Cuts, Hash: hash}
+	if t.At() == tally.Final {
+		r.last.reach(&message.Check{Cut: window.Cuts.Cut, Hash: hash})
+	}
 	if t.Sample != nil {
 		answer.Sample = r.sample(t, window)
 	} else {

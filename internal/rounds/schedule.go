@@ -16,8 +16,9 @@ const (
 	// learnBy is how long before the epoch's end Learn stops waiting for cloudlets that
 	// lag, so that the catalog still gets down the links in time.
 	learnBy = 3 * time.Second
-	// grace is how long a finished ranking waits for a cloudlet that has begun to lag.
-	grace = 400 * time.Millisecond
+	// A finished ranking waits for a cloudlet that lags for grace, and at least until
+	// resentBy after the cut, when a push that was lost on a satellite link has come again.
+	grace, resentBy = 200 * time.Millisecond, 1250 * time.Millisecond
 	// After publishBy, a ranking takes in no straggler. A revision does.
 	publishBy = 4 * time.Second
 )
@@ -135,7 +136,7 @@ func (c *Coordinator) musters(a *attempt) bool {
 func (c *Coordinator) awaitsLaggard(j *job) bool {
 	return !c.reached(c.cutOf(j).Add(publishBy)) && slices.ContainsFunc(without(c.peers, j.attempt.peers), func(p *peer) bool {
 		q := p.asking(j.epoch, tally.Final)
-		return q != nil && p.available(j.epoch, c.now) && !c.reached(p.lagsAt().Add(grace))
+		return q != nil && p.available(j.epoch, c.now) && (!c.reached(p.lagsAt().Add(grace)) || !c.reached(c.cutOf(j).Add(resentBy)))
 	})
 }
 

@@ -90,7 +90,10 @@ func (c *cloudlet) dial() {
 	c.link = newLink(c)
 	c.disk.hearClock()
 	w.hub.linkOpened(c.link)
-	c.link.atCloudlet.send(c.responder.Hello(message.Hello{Log: 1, Instance: c.starts}), true)
+	hello := message.Hello{Log: 1, Instance: c.starts, Resumed: c.responder.Resumable(w.now)}
+	if c.link.atCloudlet.send(c.responder.Hello(hello), true); hello.Resumed != nil {
+		c.receive(c.link, hello.Resumed.Encode())
+	}
 }
 
 func (c *cloudlet) receive(l *link, data []byte) {

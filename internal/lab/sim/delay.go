@@ -36,6 +36,14 @@ func (s *Scenario) StrikeAtCuts(share float64) {
 	}
 }
 
+// FailOverAtCuts kills the leader at the end of every second epoch, or so long after it.
+func (s *Scenario) FailOverAtCuts(after time.Duration) {
+	first, last := s.span()
+	for epoch := first + 2; epoch <= last; epoch += 2 {
+		s.Failovers = append(s.Failovers, s.Rules.Settings.End(epoch).Add(after))
+	}
+}
+
 // Delays returns, in rising order, how long after its end each of the scenario's
 // epochs had a ranking with every healthy cloudlet. leftOut counts the epochs
 // whose first ranking lacked one.

@@ -149,3 +149,15 @@ func TestShortEpochsCatchUpAfterAFault(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLeaderRanksOneRoundTripAfterItsElection(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{-500 * time.Millisecond, 0, 200 * time.Millisecond} {
+		s := generated(t, generate.Ordinary, 5)
+		s.FailOverAtCuts(after)
+		first := inEpoch(s, mustRun(t, s), 2)[0]
+		if !first.Complete || delay(first) > after+2100*time.Millisecond {
+			t.Errorf("killed at %v: it took %v, lacking %d: %s", after, delay(first), len(first.Missing), first.Effort.Timeline())
+		}
+	}
+}

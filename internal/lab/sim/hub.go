@@ -40,6 +40,9 @@ func newHub(w *world) *hub {
 	for _, gazetteer := range w.Gazetteers {
 		h.amend(gazetteer.At, func(r *rules.Rules, _ int64) { r.Places = gazetteer.Places })
 	}
+	for _, at := range w.Failovers {
+		w.after(at.Sub(w.now), h.failOver)
+	}
 	h.start()
 	return h
 }
@@ -80,6 +83,22 @@ func (h *hub) crash() {
 	}
 	h.links = nil
 	h.world.after(h.world.upTo(longestFault), h.start)
+}
+
+// failOver kills the leader. Another is elected, and calls every cloudlet.
+func (h *hub) failOver() {
+	const election = 1200 * time.Millisecond
+	w := h.world
+	h.stop()
+	for _, l := range h.links {
+		l.closed = true
+	}
+	w.after(election, func() {
+		h.start()
+		for _, p := range w.Fleet.Producers {
+			w.after(w.cloudlets[p.ID].roundTrip()/2, w.cloudlets[p.ID].dial)
+		}
+	})
 }
 
 // settled reports whether every epoch up to last is published, the latest ranking is

@@ -38,6 +38,8 @@ type Scenario struct {
 	// Faults stop with the last report, and the run goes on until they have healed.
 	Mishap     float64
 	HubCrashes int
+	// Failovers are when the leader dies. They go with no other fault.
+	Failovers []time.Time
 }
 
 // Gazetteer is a list of places that replaces the one in the rules.

@@ -18,8 +18,7 @@ import (
 //	twice the ID, then packed:
 //	refusal: 0, or its position in refusals
 //	if wanted: the learning cut, the distance back to each earlier cut, the distance
-//	    back to the older epoch if there is one, and each closing ruling with the
-//	    distance from its cut to the learning cut
+//	    back to the older epoch if there is one, and each closing ruling with its cut
 //	if about the epoch's own cut: that cut, and the log's hash
 //	the evidence, or the reply about sums
 type Codec struct {

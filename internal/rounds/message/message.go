@@ -34,6 +34,8 @@ type Hello struct {
 	Vocabularies    [2]string
 	// Partial is the parcel that it expects next, without data.
 	Partial Parcel
+	// Resumed, if set, was asked on an earlier link. The cloudlet answers it under the ID 0.
+	Resumed *Question
 }
 
 // Placed names a slot. Its Update, if any, first fills that slot from another.

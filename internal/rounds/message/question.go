@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -29,14 +30,18 @@ func (h Hello) Encode() []byte {
 	}
 	w.Text(h.Vocabularies[0])
 	w.Text(h.Vocabularies[1])
-	h.Partial.encode(&w)
+	if h.Partial.encode(&w); h.Resumed == nil {
+		w.Bytes(nil)
+	} else {
+		w.Bytes(h.Resumed.Encode())
+	}
 	return w
 }
 
 // DecodeHello reads a Hello.
-func DecodeHello(data []byte) (Hello, error) {
+func DecodeHello(data []byte) (h Hello, err error) {
 	r := wire.NewReader(data)
-	h := Hello{Damaged: r.Bool(), Log: r.Fixed64(), Instance: r.Fixed64()}
+	h = Hello{Damaged: r.Bool(), Log: r.Fixed64(), Instance: r.Fixed64()}
 	for _, digests := range []*[Slots]entries.Digest{&h.Frames, &h.Schemes} {
 		var held [Slots]bool
 		readFlags(r, &held[0], &held[1], &held[2], &held[3])
@@ -48,7 +53,10 @@ func DecodeHello(data []byte) (Hello, error) {
 	}
 	h.Vocabularies = [2]string{r.Text(), r.Text()}
 	h.Partial = decodeParcel(r)
-	return h, r.End()
+	if resumed := r.Bytes(); len(resumed) > 0 {
+		h.Resumed, err = DecodeQuestion(resumed)
+	}
+	return h, cmp.Or(r.End(), err)
 }
 
 // flags packs booleans into a byte, the first into its lowest bit.
