@@ -51,9 +51,9 @@ type hub struct {
 	owed atomic.Uint64
 	// certificate is nil at a hub that serves plain HTTP.
 	certificate *tls.Certificate
-	// node and door are nil at a lone hub.
+	// node and port are nil at a lone hub.
 	node *consensus.Node
-	door *link.Door
+	port *link.Port
 	// links is nil while the hub does not lead.
 	links atomic.Pointer[links]
 }
@@ -137,10 +137,14 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, network.Close()) }()
-	if h.door, err = link.OpenDoor(h.cfg.Link); err != nil {
+	enrolled := func() []config.Enrolled {
+		keyed, _ := admitted(h.ledger.Fleet(), nil)
+		return keyed
+	}
+	if h.port, err = link.OpenPort(h.cfg.Link, h.cfg.Key, enrolled); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, h.door.Close()) }()
+	defer func() { err = errors.Join(err, h.port.Close()) }()
 	h.gallery.Share(network)
 	h.node = consensus.New(consensus.Options{
 		Dir: h.cfg.Dir, Network: network, Ledger: h.ledger, Witness: h.witness, OnClocks: h.clock.hear, Clocks: h.clock.tell,

@@ -82,7 +82,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		Now: h.clock.now,
 	}
 	if h.node != nil {
-		options.Dir, options.Office, options.Door = h.cfg.Dir, h.node, h.door
+		options.Dir, options.Leadership, options.Port = h.cfg.Dir, h.node, h.port
 	}
 	options.Cloudlets, options.Revoked = admitted(h.ledger.Fleet(), h.ledger.Latest())
 	listener, err := link.Listen(options)

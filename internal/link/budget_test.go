@@ -3,7 +3,6 @@ package link
 import (
 	"errors"
 	"fmt"
-	"os"
 	"testing"
 	"time"
 )
@@ -21,7 +20,7 @@ func TestAHeldLinkSaysSoResumesAndDelaysNobodyElse(t *testing.T) {
 					from, to = to, from
 				}
 				up, down := rich.connect(3 * time.Second)
-				msg := noise(1, 24_000)
+				msg := junk(1, 24_000)
 				if err := from.Send(msg); err != nil {
 					t.Fatal(err)
 				}
@@ -69,15 +68,14 @@ func TestPhotosLeaveTheRankingItsReserve(t *testing.T) {
 	}
 }
 
-func TestAPhotoWriteThatWaitsForTheBudgetHonoursItsDeadline(t *testing.T) {
+func TestAbortEndsAPhotoWriteThatWaitsForTheBudget(t *testing.T) {
 	simulate(t, daily, func(t *testing.T, r *rig) {
 		s := r.add(512, 12_000, satellite(512, 0))
 		r.startHub()
 		up, _ := s.connect(3 * time.Second)
-		b := must(up.OpenBulk(t.Context()))
-		start := time.Now()
-		_ = b.SetDeadline(start.Add(10 * time.Second))
-		if _, err := b.Write(make([]byte, 15_000)); !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(start) != 10*time.Second {
+		b, start := must(up.OpenBulk(t.Context())), time.Now()
+		time.AfterFunc(10*time.Second, b.Abort)
+		if _, err := b.Write(make([]byte, 150_000)); !errors.Is(err, errAborted) || time.Since(start) != 10*time.Second {
 			t.Errorf("after %v the write gave %v", time.Since(start), err)
 		}
 	})
@@ -174,8 +172,9 @@ func TestACloudletThatCrashesOnASmallBudgetKeepsWhatIsLeftForTheRanking(t *testi
 		up, down := s.connect(2 * time.Second)
 		time.Sleep(10 * time.Second)
 		r.pass(up, down, 4000, 2*time.Second)
-		if err := down.await(r.within(2*daily), down.photosOpen); err != nil {
-			t.Errorf("the photo lane never opened: %v", err)
+		photos := flood(up, down)
+		if time.Sleep(2 * daily); photos() == 0 {
+			t.Error("photos never resumed")
 		}
 	})
 }

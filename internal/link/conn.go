@@ -7,85 +7,105 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quic-go/quic-go"
-
 	"crest/internal/link/budget"
 	"crest/internal/link/lane"
 )
 
-// inboxCost is what a message weighs in the inbox beyond its bytes.
-const inboxCost = 64
+// laneID names a lane of a Conn. One with a lower ID sends first.
+type laneID int
+
+const (
+	rankingLane laneID = iota
+	controlLane        // renews the keys
+	dispatchLane
+	photoLane
+	laneCount
+)
+
+var classOf = [laneCount]budget.Class{budget.Ranking, budget.Control, budget.Dispatch, budget.Photo}
+
+// messageCost is what a waiting message weighs beyond its bytes.
+const messageCost = 64
 
 // Conn is an authenticated connection between a cloudlet and a hub. It is safe
-// for concurrent use.
+// for concurrent use. It has a timer, and no goroutine.
 type Conn struct {
-	s        *session
-	peer     string
-	role     role
-	out, in  seal
-	wake     chan struct{} // for the sending goroutine
-	readable chan struct{}
-	ready    chan struct{} // closed once the cloudlet has the hub's time
-
-	photosOpen chan struct{} // closed once quic is set
-	quic       *quic.Conn
+	*line
+	id   sessionID
+	peer string
+	end  end
+	ctx  context.Context
+	stop context.CancelCauseFunc
 
 	// divert, if set, takes some messages in place of Receive's caller.
 	divert func(msg []byte) bool
 
-	mu        sync.Mutex
-	lane      *lane.Lane
-	inbox     [][]byte
-	inboxSize int
+	mu sync.Mutex
+	// changed is broadcast when something has arrived or left, or the Conn has ended.
+	changed sync.Cond
+	timer   *time.Timer
+	route   route
+	keys    keyring
+	lanes   [laneCount]*lane.Lane // nil until used
+	pacer   pacer
+	streams streams
+	inboxes [laneCount][][]byte
+	unread  int // the weight of all that waits to be read
+
+	proven    bool
 	lastHeard time.Time
 	lastSent  time.Time
-	held      bool // our budget is holding back messages
+	held      bool // our budget is holding back ranking messages
 	peerHeld  bool
 	excusedTo time.Time // until when a budget may explain the peer's silence
 }
 
-// role is what differs between the two ends. Its methods run under the Conn's lock.
-type role interface {
-	// heard sees each packet that is newer than all before it.
-	heard(c *Conn, now time.Time, p *lane.Packet, roundTrip time.Duration, from net.Addr)
+// end is what differs between a hub and a cloudlet. Its methods run under the Conn's lock.
+type end interface {
+	// heard sees each packet that is newer than all before it on its lane.
+	heard(c *Conn, now time.Time, p *lane.Packet, roundTrip time.Duration, from route)
 	// alive takes a datagram of kindAlive.
-	alive(c *Conn, from net.Addr)
-	// answering may add to a packet that answers an Ask.
-	answering(c *Conn, p *lane.Packet)
-	// frame returns the datagram for a sealed packet.
-	frame(c *Conn, p *lane.Packet, sealed []byte) datagram
-	// extra is what frame now adds beyond a header.
-	extra() int
+	alive(c *Conn, from route)
+	// renew takes a message of the control lane.
+	renew(c *Conn, msg []byte) error
+	// clock returns the time for a packet that answers an Ask, or zero.
+	clock() time.Time
+	// frame returns the datagram for a sealed packet, which is at most extra bytes longer than one of kindSealed.
+	frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte) datagram
+	extra(c *Conn) int
 	// tick does timed work. It returns when to call it next, and when to give up on the peer, if ever.
 	tick(c *Conn, now time.Time) (next, giveUp time.Time)
 }
 
-// newConn takes the keys of a handshake. Nothing is sent until run is called.
-func newConn(s *session, peer string, r role, out, in seal) *Conn {
+// newConn takes the keys of a handshake, and a guess of the round trip or zero.
+// Nothing is sent until the Conn is woken.
+func newConn(l *line, id sessionID, peer string, e end, k *keys, to route, roundTrip time.Duration) *Conn {
 	now := time.Now()
 	c := &Conn{
-		s: s, peer: peer, role: r, out: out, in: in,
-		wake: make(chan struct{}, 1), readable: make(chan struct{}, 1),
-		ready: make(chan struct{}), photosOpen: make(chan struct{}),
-		lastHeard: now, lastSent: now,
+		line: l, id: id, peer: peer, end: e, route: to, keys: keyring{current: k, madeAt: now},
+		pacer: newPacer(l.bytesPerSecond(), roundTrip), lastHeard: now, lastSent: now,
 	}
-	c.lane = lane.New(lane.Options{
-		BytesPerSecond: s.bytesPerSecond(), Overhead: PacketOverhead + ipOverhead(s.address()), MaxProbeGap: s.keepAlive(),
-	})
-	c.lane.Ask() // ends the handshake, and measures the round trip
+	_, c.streams.atHub = e.(*hubEnd)
+	c.changed.L = &c.mu
+	c.ctx, c.stop = context.WithCancelCause(context.Background())
+	c.lane(rankingLane).Ask() // ends the handshake, and measures the round trip
 	return c
 }
 
-// await waits for ch to be closed, and fails if the Conn or ctx ends first.
-func (c *Conn) await(ctx context.Context, ch <-chan struct{}) error {
-	select {
-	case <-ch:
-		return nil
-	case <-c.Done():
-		return c.Err()
-	case <-ctx.Done():
-		return ctx.Err()
+func (c *Conn) lane(id laneID) *lane.Lane {
+	if c.lanes[id] == nil {
+		c.lanes[id] = lane.New(lane.Options{
+			BytesPerSecond: c.bytesPerSecond(), Overhead: PacketOverhead + c.route.overhead(), MaxProbeGap: c.keepAlive(), RoundTrip: c.pacer.least,
+		})
 	}
+	return c.lanes[id]
+}
+
+// locked runs f under the lock.
+func (c *Conn) locked(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f()
 }
 
 // Peer returns the cloudlet's ID at a hub, and the hub's address at a cloudlet.
@@ -94,84 +114,198 @@ func (c *Conn) Peer() string { return c.peer }
 // Send queues a copy of msg on the ranking lane, and never blocks. Messages
 // arrive in order and exactly once, for as long as the Conn lasts. A message
 // above MaxMessage is refused, and a queue of twice that closes the Conn.
-func (c *Conn) Send(msg []byte) error { return c.queue(msg, false) }
+func (c *Conn) Send(msg []byte) error { return c.queue(rankingLane, msg, false) }
 
 // SendUrgent is Send for a message that someone is waiting for. What the link
 // carries in 1.2 s, from 4 to 11 KB, goes under an erasure code, so a few lost
 // packets do not cost a timeout.
-func (c *Conn) SendUrgent(msg []byte) error { return c.queue(msg, true) }
+func (c *Conn) SendUrgent(msg []byte) error { return c.queue(rankingLane, msg, true) }
 
-func (c *Conn) queue(msg []byte, urgent bool) error {
+// SendDispatch is SendUrgent for life-safety calls and what commanders ask for.
+// Dispatches keep their own order, travel behind the ranking and ahead of photos,
+// and go on when photos have spent their part of the budget. The peer must call ReceiveDispatch.
+func (c *Conn) SendDispatch(msg []byte) error { return c.queue(dispatchLane, msg, true) }
+
+func (c *Conn) queue(id laneID, msg []byte, urgent bool) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if err := c.Err(); err != nil {
 		return err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	err := c.lane.Queue(msg, urgent)
+	err := c.lane(id).Queue(msg, urgent && !c.route.overTCP())
 	if errors.Is(err, lane.ErrOverflow) {
 		c.abort(err)
 	}
-	signal(c.wake)
+	c.wakeIn(0)
 	return err
 }
 
-// Receive returns the next message. Those that arrived before the Conn ended
-// are still returned, and then the cause.
+// Receive returns the next message of the ranking lane. Those that arrived
+// before the Conn ended are still returned, and then the cause.
 func (c *Conn) Receive(ctx context.Context) ([]byte, error) {
 	for {
-		ended := c.Err()
-		if msg, ok := c.pop(); ok {
-			if c.divert != nil && c.divert(msg) {
-				continue
-			}
-			return msg, nil
-		}
-		if ended != nil {
-			return nil, ended
-		}
-		select {
-		case <-c.readable:
-		case <-c.Done():
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if msg, err := c.take(ctx, rankingLane); err != nil || c.divert == nil || !c.divert(msg) {
+			return msg, err
 		}
 	}
 }
 
-func (c *Conn) pop() ([]byte, bool) {
+// ReceiveDispatch is Receive for dispatches.
+func (c *Conn) ReceiveDispatch(ctx context.Context) ([]byte, error) { return c.take(ctx, dispatchLane) }
+
+func (c *Conn) take(ctx context.Context, id laneID) ([]byte, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.inbox) == 0 {
-		return nil, false
+	if err := c.await(ctx, func() bool { return len(c.inboxes[id]) > 0 }); err != nil {
+		return nil, err
 	}
-	msg := c.inbox[0]
-	c.inbox[0], c.inbox = nil, c.inbox[1:]
-	c.inboxSize -= len(msg) + inboxCost
-	if len(c.inbox) > 0 {
-		signal(c.readable)
+	inbox := c.inboxes[id]
+	msg := inbox[0]
+	inbox[0], c.inboxes[id] = nil, inbox[1:]
+	c.unread -= len(msg) + messageCost
+	return msg, nil
+}
+
+// await needs the lock. It waits until ready, and fails if the Conn or ctx ends first.
+func (c *Conn) await(ctx context.Context, ready func() bool) error {
+	if ready() {
+		return nil
 	}
-	return msg, true
+	defer context.AfterFunc(ctx, func() { c.locked(c.changed.Broadcast) })()
+	for !ready() {
+		if err := c.Err(); err != nil {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		c.changed.Wait()
+	}
+	return nil
+}
+
+// receive takes a datagram of the session from a socket's reader, and reports
+// whether the peer sealed it. One that it did, but is malformed, ends the Conn.
+func (c *Conn) receive(d datagram, from route) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.Err() != nil:
+		return false
+	case d.kind == kindAlive:
+		c.end.alive(c, from)
+		return false
+	case d.kind == kindWelcome:
+		d.body = d.body[min(welcomeSize, len(d.body)):]
+	}
+	nonce, plain, ok := c.keys.open(d.body)
+	if !ok {
+		return false
+	}
+	p, err := lane.Decode(nonce/uint64(laneCount), plain)
+	if err == nil {
+		err = c.absorb(time.Now(), laneID(nonce%uint64(laneCount)), p, from)
+	}
+	if err != nil {
+		c.abort(err)
+	}
+	c.pump()
+	return true
+}
+
+func (c *Conn) absorb(now time.Time, id laneID, p *lane.Packet, from route) error {
+	if p.Close {
+		c.finish(errPeerClosed)
+		return nil
+	}
+	l := c.lane(id)
+	narrow := l.Narrow()
+	a, err := l.Absorb(now, p)
+	if err != nil {
+		return err
+	}
+	if l.Narrow() != narrow {
+		logNarrow(c.peer)
+	}
+	c.pacer.measure(now, a.Feedback, id >= dispatchLane)
+	if a.Newest {
+		c.end.heard(c, now, p, a.RoundTrip, from)
+		c.proven, c.lastHeard, c.peerHeld = true, now, p.Held
+		if p.Held {
+			c.excuse(now)
+		}
+		for _, other := range c.lanes {
+			if other != nil && other != l {
+				other.Resume()
+			}
+		}
+	}
+	for _, msg := range a.Messages {
+		if err := c.deliver(id, msg); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Conn) deliver(id laneID, msg []byte) (err error) {
+	switch id {
+	case controlLane:
+		err = c.end.renew(c, msg)
+	case photoLane:
+		err = c.takeFrame(msg)
+	default:
+		c.inboxes[id] = append(c.inboxes[id], msg)
+		c.unread += len(msg) + messageCost
+	}
+	if c.changed.Broadcast(); c.unread > lane.MaxQueued {
+		return lane.ErrOverflow
+	}
+	return err
+}
+
+// Proven reports whether the peer has been heard. A new leader speaks to cloudlets
+// before it has heard them, and what it says can be read only with their keys.
+func (c *Conn) Proven() (proven bool) {
+	c.locked(func() { proven = c.proven })
+	return proven
 }
 
 // LastHeard returns when the peer was last heard, by the local clock. A cloudlet
 // that can reach its hub sends something every third of an epoch, within 1 to 25 s.
-func (c *Conn) LastHeard() time.Time {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.lastHeard
+func (c *Conn) LastHeard() (at time.Time) {
+	c.locked(func() { at = c.lastHeard })
+	return at
 }
 
-func (c *Conn) pending() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.lane.Pending()
+func (c *Conn) currentRoute() (r route) {
+	c.locked(func() { r = c.route })
+	return r
+}
+
+func (c *Conn) pending() (bytes int) {
+	c.locked(func() { bytes = c.lanes[rankingLane].Pending() })
+	return bytes
+}
+
+func (c *Conn) overBudget() (over bool) {
+	c.locked(func() { over = (c.held || c.peerHeld) && time.Now().Before(c.excusedTo) })
+	return over
+}
+
+// ifOpen returns the Conn, or nil if it is nil or has ended.
+func (c *Conn) ifOpen() *Conn {
+	if c == nil || c.Err() != nil {
+		return nil
+	}
+	return c
 }
 
 // Done is closed when the Conn has ended.
-func (c *Conn) Done() <-chan struct{} { return c.s.ctx.Done() }
+func (c *Conn) Done() <-chan struct{} { return c.ctx.Done() }
 
 // Err returns why the Conn ended, or nil while it lasts.
-func (c *Conn) Err() error { return context.Cause(c.s.ctx) }
+func (c *Conn) Err() error { return context.Cause(c.ctx) }
 
 // Close ends the Conn at once, and tells the peer. Messages still under way may be lost.
 func (c *Conn) Close() error {
@@ -179,22 +313,23 @@ func (c *Conn) Close() error {
 	return nil
 }
 
-func (c *Conn) closeFor(cause error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.abort(cause)
-}
+func (c *Conn) closeFor(cause error) { c.locked(func() { c.abort(cause) }) }
+
+// drop is closeFor without a word to the peer.
+func (c *Conn) drop(cause error) { c.locked(func() { c.finish(cause) }) }
 
 // abort is closeFor for a caller that holds the lock.
 func (c *Conn) abort(cause error) {
 	if c.Err() == nil {
-		c.transmit(budget.Control, c.lane.Farewell())
-		c.s.end(cause)
+		c.transmit(rankingLane, budget.Control, c.lanes[rankingLane].Farewell())
+		c.finish(cause)
 	}
 }
 
-func (c *Conn) overBudget() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return (c.held || c.peerHeld) && time.Now().Before(c.excusedTo)
+func (c *Conn) finish(cause error) {
+	c.stop(cause)
+	if c.changed.Broadcast(); c.timer != nil {
+		c.timer.Stop()
+	}
+	c.keys = keyring{}
 }

@@ -1,12 +1,11 @@
 package link
 
 import (
-	"bytes"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -31,8 +30,8 @@ func TestHandshakeIsSmallOnTheSlowestLink(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		up, down := s.up.since(start), s.down.since(start)
 		t.Logf("%v, %d bytes up, %d down", took, up, down)
-		if up > 3000 || down > 3000 {
-			t.Error("the handshake took more than a quarter of the smallest budget")
+		if up > 600 || down > 600 {
+			t.Error("the handshake took more than a twentieth of the smallest budget")
 		}
 	})
 }
@@ -75,7 +74,7 @@ func TestStrangersGetNowhere(t *testing.T) {
 	})
 }
 
-func TestOnlyTheEnrolledKeyCanTakeUpAnOffer(t *testing.T) {
+func TestOnlyTheEnrolledKeyCanFinishAHandshake(t *testing.T) {
 	simulate(t, time.Second, func(t *testing.T, r *rig) {
 		s := r.add(64, 0, satellite(64, 0))
 		r.startHub()
@@ -84,79 +83,98 @@ func TestOnlyTheEnrolledKeyCanTakeUpAnOffer(t *testing.T) {
 		must(NewKey(other))
 		s.kill()
 		s.start(hubPort)
-		// It names the enrolled key, and signs with another.
-		copy(s.dialer.self.key, must(loadIdentity(other)).key.Seed())
+		// It names the enrolled key, and holds another.
+		s.dialer.self.static.Private = must(loadIdentity(other)).static.Private
 		if _, err := s.dialer.Dial(r.within(20 * time.Second)); err == nil || down.Err() != nil {
 			t.Errorf("dialling gave %v, and the old connection ended with %v", err, down.Err())
 		}
 	})
 }
 
-func TestACallThatArrivesAgainLaterOpensNothing(t *testing.T) {
+func TestAHandshakeThatArrivesAgainLaterOpensNothing(t *testing.T) {
 	simulate(t, time.Second, func(t *testing.T, r *rig) {
 		s := r.add(64, 0, satellite(64, 0))
 		r.startHub()
-		o, id := must(s.dialer.find(t.Context())), s.dialer.newSessionID()
-		call, keys, _ := o.take(id, s.dialer.self)
-		first := parcel{datagram{kindCall, id, append(call, keys.up.close(&lane.Packet{Number: 1, Ask: true})...)}.bytes(), loopback(s.socket.port)}
-		r.network.deliver(hubPort, first)
+		h := s.newHello()
+		s.fromSite(h.datagram(kindHello))
+		synctest.Wait()
+		k, _, _ := h.finish(r.hub.fleet.named(s.ID).handshakes[0].welcome, s.dialer.hubKeys)
+		first := datagram{kindSealed, h.id, k.seal(rankingLane, &lane.Packet{Number: 1, Ask: true})}
+		s.fromSite(first)
 		must(r.hub.Accept(r.within(time.Second)))
 		up, down := s.connect(3 * time.Second)
-		for range 2 { // the second time, the hub has a share on offer
-			r.network.deliver(hubPort, first)
+		for _, again := range []datagram{first, h.datagram(kindHello), first} {
+			s.fromSite(again)
 			r.pass(up, down, 100, time.Second)
 		}
 	})
 }
 
-func TestThePhotoLaneProvesTheKeyAgain(t *testing.T) {
-	simulate(t, time.Second, func(t *testing.T, r *rig) {
-		s := r.add(64, 0, satellite(64, 0))
-		other := filepath.Join(r.dir, "other.key")
-		must(NewKey(other))
-		s.dialer.self.cert = must(loadIdentity(other)).cert
-		r.startHub()
-		_, down := s.connect(3 * time.Second)
-		if _, err := down.OpenBulk(r.within(time.Minute)); err == nil {
-			t.Error("a stream was opened")
-		}
+// captureLog returns a function that checks what has been logged since.
+func captureLog(t *testing.T) (expect func(wanted ...string)) {
+	file, before := must(os.Create(filepath.Join(t.TempDir(), "log"))), slog.Default()
+	slog.SetDefault(slog.New(slog.NewTextHandler(file, nil)))
+	t.Cleanup(func() {
+		slog.SetDefault(before)
+		file.Close()
 	})
+	return func(wanted ...string) {
+		t.Helper()
+		for _, want := range wanted {
+			if log := string(must(os.ReadFile(file.Name()))); !strings.Contains(log, want) {
+				t.Errorf("%q is not in the log: %s", want, log)
+			}
+		}
+	}
 }
 
 func TestAnotherVersionDoesNotConnectAndBothEndsLogIt(t *testing.T) {
-	var log bytes.Buffer
-	defer slog.SetDefault(slog.Default())
-	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+	logged := captureLog(t)
 	simulate(t, time.Second, func(t *testing.T, r *rig) {
 		s := r.add(64, 0, satellite(64, 0))
 		r.startHub()
-		r.network.deliver(hubPort, parcel{datagram{kind: kindKnock, session: s.dialer.newSessionID()}.bytes(), loopback(s.socket.port)})
-		synctest.Wait()
-
-		// The call is right in all but the version that it signs.
-		o, id, share := must(s.dialer.find(t.Context())), s.dialer.newSessionID(), newShare().PublicKey().Bytes()
-		text := transcript(id, o.key, s.dialer.self.public(), o.share, share)
-		text[bytes.Index(text, id[:])-1]++
-		call := datagram{kindCall, id, slices.Concat(ed25519.Sign(s.dialer.self.key, text), share)}
-		r.network.deliver(hubPort, parcel{call.bytes(), loopback(s.socket.port)})
-		if synctest.Wait(); r.hub.fleet.named(s.ID).conn() != nil {
-			t.Error("the call was taken")
+		older := s.newHello().datagram(kindHello)
+		older.body[0]--
+		s.fromSite(older)
+		if synctest.Wait(); len(r.hub.fleet.named(s.ID).handshakes) > 0 {
+			t.Error("the hello was answered")
 		}
-
 		r.hubSocket.Close()
-		time.AfterFunc(time.Second, func() {
-			newer := datagram{kindOffer, s.dialer.search.Load().ids[0], append([]byte{version + 1}, o.share...)}
-			r.network.deliver(s.socket.port, parcel{newer.signed(r.hub.self.key).bytes(), loopback(hubPort)})
-		})
-		if _, err := s.dialer.find(r.within(5 * time.Second)); err == nil {
-			t.Error("the offer was taken")
+		time.AfterFunc(time.Second, func() { s.toSite(datagram{kindUnknown, s.pendingHello(0).id, []byte{version + 1}}) })
+		if _, err := s.dialer.Dial(r.within(5 * time.Second)); err == nil || s.dialer.State().Trouble != otherVersion {
+			t.Errorf("dialling gave %v, and the state %+v", err, s.dialer.State())
 		}
 	})
-	for _, want := range []string{"cloudlet=p0 its_version=1", fmt.Sprint("its_version=", version+1)} {
-		if !strings.Contains(log.String(), want) {
-			t.Errorf("%q is not in the log: %s", want, &log)
+	logged(fmt.Sprint("cloudlet=p0 its_version=", version-1), fmt.Sprint("its_version=", version+1))
+}
+
+func TestKeysAreRenewedWithoutLosingAMessage(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s := r.add(64, 0, satellite(64, 0.1))
+		r.startHub()
+		up, down := s.connect(time.Minute)
+		stale := datagram{kindSealed, up.id, up.sealed(&lane.Packet{Number: 1 << 20, Close: true})}
+		for start := time.Now(); time.Since(start) < 2*expireAfter; time.Sleep(20 * time.Second) {
+			r.pass(up, down, 100, 10*time.Second)
+			r.pass(down, up, 100, 10*time.Second)
 		}
-	}
+		s.fromSite(stale)
+		r.pass(up, down, 100, 10*time.Second)
+	})
+}
+
+func TestKeysThatAreNotRenewedExpire(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s := r.add(64, 0, satellite(64, 0))
+		r.startHub()
+		up, down := s.connect(time.Minute)
+		up.locked(func() {
+			up.end.(*cloudletEnd).renewAt, up.keys.madeAt = time.Now().Add(24*time.Hour), time.Now().Add(24*time.Hour)
+		})
+		if _, err := down.Receive(r.within(expireAfter + time.Second)); !errors.Is(err, errExpired) {
+			t.Errorf("the hub's end gave %v", err)
+		}
+	})
 }
 
 func TestTheRankingLaneOpensOnAFewHundredBytes(t *testing.T) {
@@ -195,12 +213,12 @@ func TestBadPacketsHarmNoOtherConnection(t *testing.T) {
 		badUp, badDown := bad.connect(3 * time.Second)
 		up, down := good.connect(3 * time.Second)
 		for i := range 600 {
-			junk := datagram{kind(i%10 + i/500*0x80), up.s.id, noise(uint64(i), i*3)}.bytes()
-			r.network.deliver(hubPort, parcel{junk[:len(junk)-i%10], loopback(bad.socket.port)})
-			r.network.deliver(good.socket.port, parcel{junk, loopback(hubPort)})
+			data := datagram{kind(i%12 + i/500*0x80), up.id, junk(uint64(i), i*3)}.bytes()
+			r.network.deliver(hubPort, parcel{data[:len(data)-i%10], loopback(bad.socket().port)})
+			r.network.deliver(good.socket().port, parcel{data, loopback(hubPort)})
 			time.Sleep(time.Millisecond)
 		}
-		badUp.s.post(0, kindSealed, badUp.out.aead.Seal([]byte{99}, nonce(99), []byte{0xff}, nil))
+		bad.fromSite(datagram{kindSealed, badUp.id, badUp.sealed(&lane.Packet{Number: 99, Piece: &lane.Piece{}})})
 		r.pass(down, up, 100, time.Second)
 		r.pass(up, down, 100, time.Second)
 		if !errors.Is(badDown.Err(), wire.ErrMalformed) {
@@ -244,7 +262,7 @@ func TestClockSamplesIgnoreQueuesAndLoss(t *testing.T) {
 		for _, s := range r.sites {
 			up, down := s.connect(time.Minute)
 			flood(up, down)
-			_ = down.Send(noise(1, 30_000))
+			_ = down.Send(junk(1, 30_000))
 		}
 		time.Sleep(time.Minute)
 		for _, s := range r.sites {
@@ -258,7 +276,7 @@ func TestClockSamplesIgnoreQueuesAndLoss(t *testing.T) {
 	})
 }
 
-func TestThePhotoLaneOpensAndFallsSilentOnAnyRoundTrip(t *testing.T) {
+func TestAPhotoCrossesAndTheLinkFallsSilentOnAnyRoundTrip(t *testing.T) {
 	simulate(t, daily, func(t *testing.T, r *rig) {
 		for delay := time.Millisecond; delay < time.Second; delay += 15 * time.Millisecond {
 			r.add(64, 0, shape{kbps: 64, delay: delay, loss: 0.05})
@@ -266,13 +284,8 @@ func TestThePhotoLaneOpensAndFallsSilentOnAnyRoundTrip(t *testing.T) {
 		r.startHub()
 		for _, s := range r.sites {
 			up, down := s.connect(time.Minute)
-			start := time.Now()
-			if err := errors.Join(up.await(r.within(time.Minute), up.photosOpen), down.await(t.Context(), down.photosOpen)); err != nil {
-				t.Fatalf("%v each way: %v", s.up.shape.delay, err)
-			}
-			if s.up.shape.delay == 301*time.Millisecond {
-				t.Logf("open after %v", time.Since(start))
-			}
+			go servePhotos(up)
+			r.fetch(down, 5000, time.Minute)
 		}
 		time.Sleep(time.Minute)
 		start := time.Now()

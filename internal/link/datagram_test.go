@@ -3,24 +3,28 @@ package link
 import (
 	"bytes"
 	"crypto/ed25519"
-	"net"
+	"net/netip"
+	"path/filepath"
 	"testing"
 )
 
 func TestIPv6CostsMoreThanIPv4(t *testing.T) {
 	d := datagram{body: make([]byte, 100-headerSize)}
-	if v4, v6 := d.ipSize(loopback(1)), d.ipSize(&net.UDPAddr{IP: net.IPv6loopback}); v4 != 128 || v6 != 148 {
-		t.Errorf("100 bytes cost %d and %d", v4, v6)
+	to := func(addr string) route { return route{remote: netip.MustParseAddrPort(addr)} }
+	if v4, v6 := d.ipSize(to("127.0.0.1:1")), d.ipSize(to("[::1]:1")); v4 != 128 || v6 != 148 || maxDatagram+48 > 1000 {
+		t.Errorf("100 bytes cost %d and %d, and a datagram has up to %d", v4, v6, maxDatagram)
 	}
 }
 
 func FuzzDatagram(f *testing.F) {
-	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	genuine := datagram{kindOffer, sessionID{1}, []byte{version}}.signed(key)
-	f.Add(genuine.bytes())
+	path := filepath.Join(f.TempDir(), "key")
+	must(NewKey(path))
+	self := must(loadIdentity(path))
+	h := newHello(self, sessionID{1})
+	f.Add(datagram{kind: kindSpent, session: h.id}.signed(self.key).bytes())
 	f.Add(datagram{kindBrief, sessionID{1, 2}, make([]byte, 20)}.bytes())
-	f.Add(datagram{kindCall, sessionID{1}, make([]byte, callSize)}.bytes())
-	share := newShare()
+	f.Add(datagram{kindWelcome, h.id, make([]byte, welcomeSize)}.bytes())
+	f.Add(h.datagram(kindHello).bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		d, ok := parseDatagram(data)
 		if !ok {
@@ -29,12 +33,14 @@ func FuzzDatagram(f *testing.F) {
 		if !bytes.Equal(d.bytes(), data) {
 			t.Error("the datagram changed on a round trip")
 		}
-		if d.signedBy(key.Public().(ed25519.PublicKey)) != bytes.Equal(data, genuine.bytes()) {
+		if genuine := d.signed(self.key); d.signedBy(self.public()) != bytes.Equal(data, genuine.bytes()) {
 			t.Error("the signature covers the wrong bytes")
 		}
-		self := &identity{key: key}
-		if _, err := checkCall(d, self, share, self.public()); err == nil {
-			t.Error("it passed for a call")
+		if _, _, err := h.finish(d.body, []ed25519.PublicKey{self.public()}); err == nil {
+			t.Error("it passed for a welcome")
+		}
+		if _, _, err := answerHello(self, self.public(), d.session, d.body); err == nil && len(d.body) != helloSize {
+			t.Error("it passed for a hello")
 		}
 	})
 }

@@ -2,7 +2,6 @@ package link
 
 import (
 	"errors"
-	"net"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -45,16 +44,16 @@ func (d *Dialer) watchDay() {
 }
 
 func (d *Dialer) sendNotice() {
-	notice := datagram{kind: kindSpent, session: d.newSessionID()}.signed(d.self.key)
-	for _, hub := range d.hubs {
-		if addr, err := net.ResolveUDPAddr("udp", hub); err == nil {
-			d.send(budget.Control, notice, addr)
-		}
+	notice := datagram{kind: kindSpent, session: newSessionID(d.self.public())}.signed(d.self.key)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, t := range d.targets {
+		d.sendTo(budget.Control, notice, t)
 	}
 }
 
 // daySpent reports whether either end of the link has spent its daily cap.
-func (c *caller) daySpent() bool {
-	at := c.noticeAt.Load()
-	return c.account.DaySpent() || at != nil && time.Since(*at) < 3*c.noticeGap()
+func (m *member) daySpent() bool {
+	at := m.noticeAt.Load()
+	return m.account.DaySpent() || at != nil && time.Since(*at) < 3*m.noticeGap()
 }

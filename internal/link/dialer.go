@@ -1,8 +1,6 @@
 package link
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -11,26 +9,29 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"crest/internal/base/sleep"
 	"crest/internal/link/budget"
 	"crest/internal/model/config"
 )
 
+// redialPause bounds the random wait before a cloudlet replaces a link that has ended.
+const redialPause = 200 * time.Millisecond
+
 // CloudletOptions configure a Dialer.
 type CloudletOptions struct {
-	// Hubs are the only UDP addresses that the cloudlet sends to.
+	// Hubs are the only addresses that the cloudlet sends to, as host:port.
 	Hubs []string
-	// Socket, if set, takes the place of a new UDP socket, as on a simulated network. The Dialer closes it.
-	Socket net.PacketConn
+	// OpenSocket, if set, opens each UDP socket, as on a simulated network. TCP is then not tried.
+	OpenSocket func() (net.PacketConn, error)
+	// Lookup, if set, takes the place of DNS.
+	Lookup func(ctx context.Context, host string) ([]netip.Addr, error)
 	// KeyFile holds the cloudlet's private key. The record of the budget lies
 	// beside it, or in Dir if nothing can be written there.
 	KeyFile, Dir string
@@ -47,45 +48,60 @@ type CloudletOptions struct {
 // Dialer is a cloudlet's end of its link. It has one Conn at a time.
 type Dialer struct {
 	line
-	self    *identity
-	hubs    []string
-	hubKeys []ed25519.PublicKey
-	book    *budget.Book
-	memo    string
-	ctx     context.Context
-	stop    context.CancelCauseFunc
-	close   func() error
+	self     *identity
+	hubKeys  []ed25519.PublicKey
+	ports    *ports
+	names    *names
+	tryTCP   bool
+	book     *budget.Book
+	memo     string
+	troubles troubles
+	wake     chan struct{} // for the search
+	linked   chan struct{} // for Dial
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+	close    func() error
 
 	clockMu sync.Mutex
 	onClock func(hubTime, at time.Time, roundTrip time.Duration)
 
 	dialMu  sync.Mutex
-	current atomic.Pointer[Conn]
-	search  atomic.Pointer[search]
+	current atomic.Pointer[Conn] // the latest, which may have ended
+	given   *Conn                // the last that Dial returned
 
-	complaints rate.Sometimes
+	mu      sync.Mutex
+	dialing bool
+	targets []*target
+	search  search
 }
 
-// NewDialer prepares a link, and sends nothing yet.
-func NewDialer(o CloudletOptions) (*Dialer, error) {
-	d := &Dialer{line: line{uplink: o.Uplink, epoch: o.Epoch}, hubs: o.Hubs, memo: o.MemoFile, onClock: o.OnClock}
-	d.complaints.Interval = complaintGap
-	err := d.check(o)
-	if err != nil {
+// NewDialer prepares a link, and sends nothing to a hub yet.
+func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
+	d := &Dialer{
+		line: line{uplink: o.Uplink, epoch: o.Epoch}, memo: o.MemoFile, onClock: o.OnClock, tryTCP: o.OpenSocket == nil,
+		wake: make(chan struct{}, 1), linked: make(chan struct{}, 1),
+	}
+	if err := d.check(o); err != nil {
+		return nil, err
+	}
+	if d.names, err = newNames(o, &d.troubles); err != nil {
 		return nil, err
 	}
 	if d.self, err = loadIdentity(o.KeyFile); err != nil {
 		return nil, err
 	}
-	if d.socket, err = openSocket(o.Socket, ":0"); err != nil {
-		return nil, err
-	}
 	if err := d.openBook(o); err != nil {
-		return nil, errors.Join(err, d.socket.Close())
+		return nil, err
 	}
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	d.close = sync.OnceValue(d.shutDown)
-	go readDatagrams(d.socket, d.route)
+	d.ports = &ports{open: o.OpenSocket, handle: d.receive}
+	if err := d.ports.change(); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	d.setTargets()
+	go d.names.run(d.ctx, d.setTargets)
+	go d.runSearch()
 	if o.Uplink.DailyBytes > 0 {
 		go d.watchDay()
 	}
@@ -112,11 +128,6 @@ func (d *Dialer) check(o CloudletOptions) error {
 	if len(o.Hubs) == 0 || len(o.HubKeys) == 0 {
 		return errors.New("a cloudlet needs at least one hub address and one hub key; see --hubs and hub_keys")
 	}
-	for _, hub := range o.Hubs {
-		if _, _, err := net.SplitHostPort(hub); err != nil {
-			return fmt.Errorf("%w; give each hub as host:port", err)
-		}
-	}
 	for _, text := range o.HubKeys {
 		key, err := config.ParsePublicKey(text)
 		if err != nil {
@@ -127,46 +138,89 @@ func (d *Dialer) check(o CloudletOptions) error {
 	return checkLink("this cloudlet", o.Uplink, o.Epoch)
 }
 
-func (d *Dialer) route(g datagram, from net.Addr) {
+// conn returns the open Conn, or nil.
+func (d *Dialer) conn() *Conn { return d.current.Load().ifOpen() }
+
+func (d *Dialer) receive(g datagram, from route) {
 	d.account.Received(g.ipSize(from))
-	conn, search := d.current.Load(), d.search.Load()
-	ours := conn != nil && (g.session == conn.s.id || g.kind == kindBrief)
-	switch {
-	case ours && g.kind == kindOffer:
-		// The offer that was taken up is only repeated, by a hub that has yet to get the call.
-		taken := conn.role.(*cloudletRole).offer
-		if o, ok := d.readOffer(g, taken.hub); ok && !bytes.Equal(o.share, taken.share) {
-			conn.s.end(&hubReset{o})
-		}
+	conn := d.conn()
+	switch ours := conn != nil && (g.session == conn.id || g.kind == kindBrief); {
+	case g.kind == kindUnknown && ours:
+		conn.locked(func() { conn.end.(*cloudletEnd).lost(conn) })
 	case ours:
 		conn.receive(g, from)
-	case search != nil && g.kind == kindOffer && slices.Contains(search.ids, g.session):
-		if o, ok := d.readOffer(g, slices.Index(search.ids, g.session)); ok {
-			select {
-			case search.offers <- o:
-			default:
-			}
+	case g.kind == kindWelcome || g.kind == kindUnknown:
+		d.takeReply(g, from)
+	}
+}
+
+// takeReply takes a hub's reply to a hello. Only a leader replies.
+func (d *Dialer) takeReply(g datagram, from route) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	t := d.targetOf(g.session)
+	switch {
+	case t == nil || d.ctx.Err() != nil:
+	case g.kind == kindUnknown:
+		if theirs := versionIn(g.body); theirs != version {
+			d.troubles.report(otherVersion, "hub", t.name, "its_version", theirs, "our_version", version)
+		}
+	case len(g.body) >= welcomeSize && (d.dialing || d.conn() != nil):
+		k, hubKey, err := t.hello.finish(g.body[:welcomeSize], d.hubKeys)
+		if errors.Is(err, errStrangeHub) {
+			d.troubles.report(err.Error(), "hub", t.name)
+		}
+		if err == nil && d.shouldMove(hubKey, len(g.body) > welcomeSize) {
+			d.link(t, k, hubKey, g, route{socket: from.socket, remote: t.addr})
 		}
 	}
 }
 
-// readOffer reports whether an offer can be taken up, and logs why one cannot.
-func (d *Dialer) readOffer(g datagram, hub int) (offer, bool) {
-	signer := slices.IndexFunc(d.hubKeys, g.signedBy)
-	if signer < 0 {
-		d.complaints.Do(func() { slog.Warn("a hub answers with a key that is not in hub_keys", "hub", d.hubs[hub]) })
-		return offer{}, false
+// shouldMove keeps a working link from being replaced through another address of its own hub.
+func (d *Dialer) shouldMove(hubKey ed25519.PublicKey, hubSpokeFirst bool) bool {
+	conn := d.conn()
+	if conn == nil || hubSpokeFirst {
+		return true
 	}
-	body := g.body[ed25519.SignatureSize:]
-	if theirs := versionIn(body); theirs != version {
-		d.complaints.Do(func() { slog.Error(otherVersion, "hub", d.hubs[hub], "its_version", theirs, "our_version", version) })
-		return offer{}, false
-	}
-	return offer{hub, d.hubKeys[signer], bytes.Clone(body[1:])}, true
+	v := viewOf(conn)
+	return v.doubted || !v.hubKey.Equal(hubKey)
 }
 
-// Dial closes any earlier Conn and tries the hubs until one has accepted the
-// cloudlet and OnClock has returned, now or before a change of leader. It
+// link replaces the Conn. A cloudlet that follows a new leader brings its last
+// reading of the clock that all hubs share, so that it can speak at once.
+func (d *Dialer) link(t *target, k *keys, hubKey ed25519.PublicKey, welcome datagram, to route) {
+	var known clockSample
+	if old := d.current.Load(); old != nil {
+		if v := viewOf(old); !v.hubKey.Equal(hubKey) && time.Since(old.LastHeard()) < d.patience() {
+			known = v.clock
+		}
+	}
+	e := newCloudletEnd(d, hubKey, known)
+	conn := newConn(&d.line, t.hello.id, t.name, e, k, to, known.roundTrip)
+	t.hello = nil
+	if old := d.current.Swap(conn); old != nil {
+		old.drop(errMoved)
+	}
+	if !conn.receive(welcome, to) {
+		conn.locked(conn.pump)
+	}
+	go e.reportClock(conn)
+	d.search = search{}
+	d.names.linked(t.name, t.addr)
+	signal(d.linked)
+	signal(d.wake)
+}
+
+func (d *Dialer) tellClock(c *Conn, s clockSample) {
+	d.clockMu.Lock()
+	defer d.clockMu.Unlock()
+	if d.onClock != nil && c.Err() == nil {
+		d.onClock(s.hubTime, s.at, s.roundTrip)
+	}
+}
+
+// Dial closes the Conn that it last returned, and tries the hubs until one has accepted
+// the cloudlet and OnClock has returned, now or before a change of leader. It
 // fails only when ctx ends or the Dialer is closed. The Conn outlives ctx.
 func (d *Dialer) Dial(ctx context.Context) (*Conn, error) {
 	d.dialMu.Lock()
@@ -175,63 +229,61 @@ func (d *Dialer) Dial(ctx context.Context) (*Conn, error) {
 	defer cancel(nil)
 	defer context.AfterFunc(d.ctx, func() { cancel(net.ErrClosed) })()
 
-	for last, failures := d.hangUp(), 0; ; failures++ {
-		conn, err := d.attempt(ctx, last, failures)
-		if err == nil {
-			if d.memo != "" {
+	if d.given != nil {
+		if d.given.Close(); d.conn() == nil {
+			sleep.For(ctx, rand.N(redialPause))
+		}
+	}
+	d.setDialing(true)
+	defer d.setDialing(false)
+	for ctx.Err() == nil && d.ctx.Err() == nil {
+		var ready, ended <-chan struct{}
+		conn := d.conn()
+		if conn != nil {
+			ready, ended = conn.end.(*cloudletEnd).ready, conn.Done()
+		}
+		select {
+		case <-ready:
+			if d.given = conn; d.memo != "" {
 				conn.keepMemo(d.memo)
 			}
 			return conn, nil
+		case <-ended:
+			signal(d.wake)
+		case <-d.linked:
+		case <-ctx.Done():
 		}
-		if err := cmp.Or(context.Cause(d.ctx), ctx.Err()); err != nil {
-			return nil, err
-		}
-		slog.Info("cannot connect; check that the hub is up and has this cloudlet's key", "error", err)
-		last = err
 	}
+	if conn := d.conn(); conn != nil {
+		conn.Close()
+	}
+	if d.ctx.Err() != nil {
+		return nil, net.ErrClosed
+	}
+	return nil, ctx.Err()
 }
 
-// attempt makes one call. last is why the Conn before it ended, which may hold an offer.
-func (d *Dialer) attempt(ctx context.Context, last error, failures int) (*Conn, error) {
-	if moved, ok := errors.AsType[*leaderMoved](last); ok {
-		return d.call(ctx, moved.offer, moved.clock)
-	}
-	if last != nil {
-		pause := min(200*time.Millisecond<<min(failures, 8), d.keepAlive())
-		if !sleep.For(ctx, rand.N(pause)) {
-			return nil, context.Cause(ctx)
-		}
-	}
-	if reset, ok := errors.AsType[*hubReset](last); ok {
-		return d.call(ctx, reset.offer, clockSample{})
-	}
-	o, err := d.find(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return d.call(ctx, o, clockSample{})
-}
-
-// hangUp ends the latest Conn, and returns why it ended, or nil if there was none.
-func (d *Dialer) hangUp() error {
-	conn := d.current.Load()
-	if conn == nil {
-		return nil
-	}
-	conn.Close()
-	return conn.Err()
+func (d *Dialer) setDialing(on bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.dialing = on
+	signal(d.wake)
 }
 
 // Usage returns what the link has carried.
-func (d *Dialer) Usage() Usage { return d.usage(d.current.Load()) }
+func (d *Dialer) Usage() Usage { return d.usage(d.conn()) }
 
-// Close ends the connection and releases the socket.
+// Close ends the connection and releases the sockets.
 func (d *Dialer) Close() error { return d.close() }
 
 func (d *Dialer) shutDown() error {
-	_ = d.hangUp()
+	d.mu.Lock()
+	if conn := d.conn(); conn != nil {
+		conn.Close()
+	}
 	d.stop(net.ErrClosed)
+	d.mu.Unlock()
 	d.clockMu.Lock() // a call of OnClock that is under way finishes first
 	defer d.clockMu.Unlock()
-	return errors.Join(d.book.Close(), d.socket.Close())
+	return errors.Join(d.book.Close(), d.ports.close())
 }

@@ -44,7 +44,7 @@ func TestARestartDoesNotRefillTheBudgetOfACloudletEnrolledLater(t *testing.T) {
 				t.Fatal(err)
 			}
 			_, down := s.connect(2 * daily)
-			_ = down.Send(noise(1, 20_000))
+			_ = down.Send(junk(1, 20_000))
 			time.Sleep(10 * time.Second)
 			r.killHub()
 			r.sites = nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,28 +29,11 @@ type way func(up, down *Conn) (fromCloudlet, fromHub carrier)
 func overLane(repeat bool) way {
 	one := func(from, to *Conn) carrier {
 		return carrier{
-			func(msg []byte, urgent bool) { _ = from.queue(msg, urgent && repeat) },
+			func(msg []byte, urgent bool) { _ = from.queue(rankingLane, msg, urgent && repeat) },
 			func(int) error { _, err := to.Receive(context.Background()); return err },
 		}
 	}
 	return func(up, down *Conn) (carrier, carrier) { return one(up, down), one(down, up) }
-}
-
-// overStream is the rejected design: one QUIC stream, with QUIC's own loss recovery.
-func overStream(up, down *Conn) (fromCloudlet, fromHub carrier) {
-	<-up.photosOpen
-	<-down.photosOpen
-	a := must(up.quic.OpenStream())
-	must(a.Write([]byte{0}))
-	b := must(down.quic.AcceptStream(context.Background()))
-	must(b.Read([]byte{0}))
-	one := func(from io.Writer, to io.Reader) carrier {
-		return carrier{
-			func(msg []byte, _ bool) { _, _ = from.Write(msg) },
-			func(size int) error { _, err := io.ReadFull(to, make([]byte, size)); return err },
-		}
-	}
-	return one(a, b), one(b, a)
 }
 
 // runEpochs plays the usual epoch on every link: a request and a reply 10 s
@@ -114,7 +96,7 @@ func TestCompareWays(t *testing.T) {
 	if !*compare {
 		t.Skip("a measurement; run it with -compare")
 	}
-	for name, w := range map[string]way{"stream": overStream, "once": overLane(false), "coded": overLane(true)} {
+	for name, w := range map[string]way{"once": overLane(false), "coded": overLane(true)} {
 		for _, c := range []struct {
 			loss  float64
 			burst time.Duration

@@ -1,114 +1,116 @@
 package link
 
 import (
-	"crypto/ecdh"
+	"bytes"
 	"crypto/ed25519"
-	"crypto/hkdf"
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"slices"
-	"time"
+
+	"github.com/flynn/noise"
 )
 
-// The handshake is Diffie-Hellman with signatures:
+// The handshake is Noise_KX_25519_ChaChaPoly_SHA256, with the version and the
+// session's ID in its prologue:
 //
-//	cloudlet: knock  version
-//	hub:      offer  signature of the header, version and share; version; the hub's share
-//	cloudlet: call   signature of the transcript; the cloudlet's share; a packet of the lane
+//	cloudlet: hello    e
+//	hub:      welcome  e, ee, se, s, es
 //
-// A share is an X25519 public key that serves for one session. The transcript
-// holds the version, the session's ID, both enrolled keys and both shares. A hub
-// forgets its share at the first good call, so no call can be replayed. An offer
-// can be, and the hub has proved itself only with its first sealed packet.
-// journal/link-handshake.md says why neither TLS nor Noise does this job.
+// The session's ID names the cloudlet's key. The hub sends its own, since a cloudlet
+// does not know which hub has which address. A hello proves nothing: the cloudlet
+// proves its key with its first sealed packet. journal/link-handshake.md has the reasons.
 
 // version covers everything that travels on a link, the rounds' messages included.
 const version = 3
 
-const (
-	otherVersion = "the other end of the link speaks another version of its protocol; run the same release of crest on both"
-	// complaintGap spaces the log's lines about one peer.
-	complaintGap = time.Minute
-)
+const otherVersion = "the other end of the link speaks another version of its protocol; run the same release of crest on both"
 
 const (
-	shareSize = 32
-	// callSize is what a call adds to a packet of the lane.
-	callSize = ed25519.SignatureSize + shareSize
+	keySize     = 32
+	tagSize     = 16
+	helloSize   = keySize
+	welcomeSize = keySize + keySize + tagSize + tagSize
 )
 
-var errBadCall = errors.New("the call does not answer the latest offer with the enrolled key")
+var (
+	errBadHandshake = errors.New("the handshake is damaged")
+	errStrangeHub   = errors.New("a hub answers with a key that is not in hub_keys")
+)
 
-// versionIn reads the version at the start of a knock's body, or of an offer's
-// after the signature. The first version gave none.
+var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.HashSHA256)
+
+// keys seal the two directions of a Conn.
+type keys struct{ out, in noise.Cipher }
+
+func noiseConfig(self *identity, id sessionID) noise.Config {
+	return noise.Config{
+		CipherSuite: suite, Pattern: noise.HandshakeKX, StaticKeypair: self.static,
+		Prologue: slices.Concat([]byte("crest link"), []byte{version}, id[:]),
+	}
+}
+
+// hello is a handshake that a cloudlet has begun. It may be sent any number of times.
+type hello struct {
+	self    *identity
+	id      sessionID
+	secret  [keySize]byte
+	message []byte
+}
+
+func newHello(self *identity, id sessionID) *hello {
+	h := &hello{self: self, id: id}
+	_, _ = rand.Read(h.secret[:]) // never fails
+	_, h.message = h.begin()
+	return h
+}
+
+// begin is called afresh for each welcome, since a bad one spoils the library's state.
+func (h *hello) begin() (*noise.HandshakeState, []byte) {
+	c := noiseConfig(h.self, h.id)
+	c.Initiator, c.Random = true, bytes.NewReader(h.secret[:])
+	state, _ := noise.NewHandshakeState(c)           // fails only for a preshared key
+	message, _, _, _ := state.WriteMessage(nil, nil) // fails only without randomness
+	return state, message
+}
+
+func (h *hello) datagram(k kind) datagram {
+	return datagram{k, h.id, append([]byte{version}, h.message...)}
+}
+
+// finish returns the session's keys, and the hub's among those that are trusted.
+func (h *hello) finish(welcome []byte, trusted []ed25519.PublicKey) (*keys, ed25519.PublicKey, error) {
+	state, _ := h.begin()
+	_, up, down, err := state.ReadMessage(nil, welcome)
+	if err != nil {
+		return nil, nil, errBadHandshake
+	}
+	for _, hub := range trusted {
+		if bytes.Equal(staticOf(hub), state.PeerStatic()) {
+			return &keys{up.Cipher(), down.Cipher()}, hub, nil
+		}
+	}
+	return nil, nil, errStrangeHub
+}
+
+// answerHello is the hub's half. Only the holder of the cloudlet's key can use the welcome.
+func answerHello(self *identity, cloudlet ed25519.PublicKey, id sessionID, hello []byte) (welcome []byte, _ *keys, _ error) {
+	c := noiseConfig(self, id)
+	c.PeerStatic = staticOf(cloudlet)
+	state, _ := noise.NewHandshakeState(c) // fails only for a preshared key
+	if _, _, _, err := state.ReadMessage(nil, hello); err != nil || len(hello) != helloSize {
+		return nil, nil, errBadHandshake
+	}
+	welcome, up, down, err := state.WriteMessage(nil, nil)
+	if err != nil {
+		return nil, nil, errBadHandshake
+	}
+	return welcome, &keys{down.Cipher(), up.Cipher()}, nil
+}
+
+// versionIn reads the version at the start of a body. The first version gave none.
 func versionIn(body []byte) int {
 	if len(body) == 0 {
 		return 1
 	}
 	return int(body[0])
-}
-
-func newShare() *ecdh.PrivateKey {
-	share, _ := ecdh.X25519().GenerateKey(rand.Reader) // never fails
-	return share
-}
-
-// offer is a hub's invitation to call, as a cloudlet has verified it.
-type offer struct {
-	hub   int // the index of its address
-	key   ed25519.PublicKey
-	share []byte
-}
-
-func newOffer(id sessionID, hub ed25519.PrivateKey, share *ecdh.PrivateKey) datagram {
-	return datagram{kindOffer, id, append([]byte{version}, share.PublicKey().Bytes()...)}.signed(hub)
-}
-
-func transcript(id sessionID, hub, cloudlet ed25519.PublicKey, hubShare, cloudletShare []byte) []byte {
-	return slices.Concat([]byte("crest link call"), []byte{version}, id[:], hub, cloudlet, hubShare, cloudletShare)
-}
-
-// take returns the start of a call that takes up the offer, and the session's keys.
-func (o offer) take(id sessionID, self *identity) (call []byte, _ keys, _ error) {
-	share := newShare()
-	public := share.PublicKey().Bytes()
-	text := transcript(id, o.key, self.public(), o.share, public)
-	k, err := agree(share, o.share, text)
-	return append(ed25519.Sign(self.key, text), public...), k, err
-}
-
-// checkCall returns the session's keys, if the call takes up the offer of that share.
-func checkCall(call datagram, self *identity, share *ecdh.PrivateKey, cloudlet ed25519.PublicKey) (keys, error) {
-	if len(call.body) < callSize {
-		return keys{}, errBadCall
-	}
-	signature, theirs := call.body[:ed25519.SignatureSize], call.body[ed25519.SignatureSize:callSize]
-	text := transcript(call.session, self.public(), cloudlet, share.PublicKey().Bytes(), theirs)
-	if !ed25519.Verify(cloudlet, text, signature) {
-		return keys{}, errBadCall
-	}
-	return agree(share, theirs, text)
-}
-
-// keys protect the two directions of the ranking lane.
-type keys struct{ up, down seal }
-
-func agree(own *ecdh.PrivateKey, theirs, transcript []byte) (k keys, _ error) {
-	public, err := ecdh.X25519().NewPublicKey(theirs)
-	if err != nil {
-		return k, err
-	}
-	secret, err := own.ECDH(public)
-	if err != nil {
-		return k, err
-	}
-	both, err := hkdf.Key(sha256.New, secret, nil, string(transcript), 2*keySize)
-	if err != nil {
-		return k, err
-	}
-	var errUp, errDown error
-	k.up, errUp = newSeal(both[:keySize])
-	k.down, errDown = newSeal(both[keySize:])
-	return k, errors.Join(errUp, errDown)
 }

@@ -2,15 +2,16 @@ package link
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
-	"crypto/tls"
+	"crypto/sha512"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"math/big"
 	"os"
+
+	"filippo.io/edwards25519"
+	"github.com/flynn/noise"
 )
 
 // GenerateKey returns a new private key as the content of its file, and the public key to enrol.
@@ -73,10 +74,10 @@ func parseKey(path string, content []byte) (ed25519.PrivateKey, error) {
 	return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM; restore it, or enrol a new one", path)
 }
 
-// identity is a node's own key, and the certificate that presents it to TLS.
+// identity is a node's own key, and the same key as Noise takes it.
 type identity struct {
-	key  ed25519.PrivateKey
-	cert tls.Certificate
+	key    ed25519.PrivateKey
+	static noise.DHKey
 }
 
 func (id *identity) public() ed25519.PublicKey { return id.key.Public().(ed25519.PublicKey) }
@@ -90,11 +91,18 @@ func loadIdentity(path string) (*identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Peers check only the key, so the certificate has no names and no useful dates.
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	// Ed25519 and X25519 share a curve, and both take the first half of this hash for the scalar.
+	scalar := sha512.Sum512(key.Seed())
+	id := &identity{key: key}
+	id.static = noise.DHKey{Private: scalar[:32], Public: staticOf(id.public())}
+	return id, nil
+}
+
+// staticOf returns an enrolled key as an X25519 key, or nil if it is no point of the curve.
+func staticOf(key ed25519.PublicKey) []byte {
+	point, err := new(edwards25519.Point).SetBytes(key)
 	if err != nil {
-		return nil, err
+		return nil
 	}
-	return &identity{key, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}}, nil
+	return point.BytesMontgomery()
 }

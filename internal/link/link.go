@@ -1,17 +1,15 @@
 // Package link connects cloudlets to hubs over slow, lossy, metered links.
 //
-// A cloudlet dials out over UDP, and a small handshake proves both ends' enrolled
-// keys. The Conn then has two lanes. The ranking lane (package lane) carries
-// messages in datagrams sealed with keys from that handshake. The photo lane is
-// QUIC's streams, paced to leave the link's queue empty. Every datagram of either,
-// and of the handshake, passes through line.send, which charges it to a budget
-// (package budget).
+// A cloudlet dials out, and one Noise handshake proves both ends' enrolled keys.
+// The Conn then carries three kinds of traffic, each on a lane of its own (package
+// lane): the ranking's messages, then dispatches, then streams of photos. The last
+// two are paced to leave the link's queue empty. Every datagram passes through
+// line.send, which charges it to a budget (package budget).
 package link
 
 import (
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"crest/internal/link/budget"
@@ -19,7 +17,7 @@ import (
 	"crest/internal/model/config"
 )
 
-// MaxMessage is the size of the largest message on the ranking lane.
+// MaxMessage is the size of the largest message or dispatch.
 const MaxMessage = lane.MaxMessage
 
 // Usage is what a link has carried lately, and its limits.
@@ -31,24 +29,26 @@ const (
 	budgetSuffix = ".budget"
 )
 
+// complaintGap spaces the log's lines about one trouble.
+const complaintGap = time.Minute
+
 // Why a Conn ends, besides net.ErrClosed, lane.ErrOverflow and wire.ErrMalformed.
 var (
 	errPeerClosed = errors.New("the peer closed the link")
 	errReplaced   = errors.New("the cloudlet has connected again")
 	errSilent     = errors.New("the peer does not answer")
+	errMoved      = errors.New("another hub leads now, or this one has restarted or changed its address")
+	errExpired    = errors.New("the link's keys expired before they could be renewed")
 )
-
-// hubReset ends a Conn whose hub no longer knows it.
-type hubReset struct{ offer offer }
-
-func (*hubReset) Error() string { return "the hub has restarted, or has dropped the link" }
 
 // line is the sending side of one cloudlet's link, at either end. It outlives connections.
 type line struct {
-	socket  net.PacketConn
 	account *budget.Account
 	uplink  config.Uplink
 	epoch   time.Duration
+	// leadership, if set, mutes a hub that may have been replaced. Its successor
+	// counts its unspent leases against the budgets for one window only.
+	leadership Leadership
 }
 
 func checkLink(name string, uplink config.Uplink, epoch time.Duration) error {
@@ -62,25 +62,26 @@ func limitsOf(uplink config.Uplink) budget.Limits {
 	return budget.Limits{Epoch: uplink.BudgetBytes, Day: uplink.DailyBytes}
 }
 
-// send writes d to the socket, unless the budget has no room for it. A failed
-// write counts as a lost packet: routes come and go in the field.
-func (l *line) send(class budget.Class, d datagram, to net.Addr) bool {
-	size, start := d.ipSize(to), time.Now()
-	if !l.account.Spend(class, size) {
-		return false
+// send writes d to the socket, unless the budget has no room for it. Its error is
+// only news: routes come and go in the field, so a failed write is a lost packet.
+func (l *line) send(class budget.Class, d datagram, to route) error {
+	data, start := d.bytes(), time.Now()
+	size := len(data) + to.overhead()
+	if !l.account.Spend(class, size) || l.leadership != nil && !l.leadership.Leads() {
+		return nil
 	}
-	_, _ = l.socket.WriteTo(d.bytes(), to)
+	err := to.socket.write(data, to)
 	// If the process was paused in between, the packet left after its charge began to age.
 	if time.Since(start) > 100*time.Millisecond {
 		l.account.Spend(budget.Control, size)
 	}
-	return true
+	return err
 }
 
-// usage takes the line's latest Conn, or nil.
+// usage takes the line's open Conn, or nil.
 func (l *line) usage(conn *Conn) Usage {
 	u := l.account.Usage()
-	if conn != nil && conn.Err() == nil {
+	if conn != nil {
 		u.Queued = int64(conn.pending())
 	}
 	return u
@@ -97,13 +98,6 @@ func (l *line) keepAlive() time.Duration {
 // patience is how long a silent peer keeps its connection. It is long, since a
 // connection that outlasts a partition resumes without a handshake.
 func (l *line) patience() time.Duration { return max(6*l.keepAlive(), 30*time.Second) }
-
-// knockGap spaces knocks so that they take a small part of the budget.
-func (l *line) knockGap() time.Duration {
-	const bytesPerKnock = 500
-	gap := time.Duration(float64(l.epoch) * bytesPerKnock / float64(l.uplink.BudgetBytes))
-	return min(max(gap, time.Second), l.keepAlive())
-}
 
 // signal wakes the goroutine that waits on ch, which has room for one value.
 func signal(ch chan struct{}) {

@@ -29,7 +29,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func noise(seed uint64, size int) []byte {
+func junk(seed uint64, size int) []byte {
 	data := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}).Read(data)
 	return data
@@ -55,12 +55,12 @@ func TestBothLanesOverRealSockets(t *testing.T) {
 		t.Errorf("the peer is %q", down.Peer())
 	}
 	for _, size := range []int{0, 1, 900, 300_000} {
-		msg := noise(1, size)
+		msg := junk(1, size)
 		if err := up.SendUrgent(msg); err != nil || !bytes.Equal(must(down.Receive(ctx)), msg) {
 			t.Fatalf("a message of %d bytes did not arrive whole: %v", size, err)
 		}
 	}
-	photo := noise(2, 200_000)
+	photo := junk(2, 200_000)
 	go func() {
 		b := must(up.OpenBulk(ctx))
 		must(b.Write(photo))

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"net"
 	"path/filepath"
 	"sync"
@@ -13,129 +15,132 @@ import (
 	"crest/internal/model/config"
 )
 
+// Leadership is the right to speak to the cloudlets, which one hub holds at a time.
+type Leadership interface {
+	budget.Shared
+	// Leads reports whether no other hub can have taken over yet.
+	Leads() bool
+}
+
 // HubOptions configure a Listener.
 type HubOptions struct {
-	// Addr is the UDP address to listen on.
+	// Addr is the address to listen on, by UDP and by TCP.
 	Addr string
 	// Socket, if set, takes the place of Addr, as on a simulated network. The Listener closes it.
 	Socket net.PacketConn
-	// Door, if set, takes the place of both, and outlasts the Listener.
-	Door *Door
+	// Port, if set, takes the place of both, and outlasts the Listener.
+	Port *Port
 	// KeyFile holds the hub's private key, and Dir its record of the budgets.
 	KeyFile, Dir string
 	Epoch        time.Duration
 	Cloudlets    []config.Enrolled
 	// Now is the clock that cloudlets follow. It must not block.
 	Now func() time.Time
-	// Office is set where several hubs take turns. It then keeps the budgets, in place of Dir.
-	Office Office
+	// Leadership is set where several hubs take turns. It then keeps the budgets, in place of Dir.
+	Leadership Leadership
 	// Revoked lists the cloudlets that get no reply, although they are enrolled.
 	Revoked []string
 }
 
 // Listener is the hub's end of all its links.
 type Listener struct {
-	self *identity
-	now  func() time.Time
-	door *Door
-	// release closes the door, unless it outlasts the Listener.
-	release  func() error
-	socket   net.PacketConn
-	book     *budget.Book
-	epoch    time.Duration
-	fleet    fleet
-	accepted chan *Conn
-	moved    chan struct{} // signalled when a cloudlet has a new session or address
-	recorder sync.WaitGroup
-	ctx      context.Context
-	stop     context.CancelCauseFunc
-	close    func() error
+	now        func() time.Time
+	epoch      time.Duration
+	leadership Leadership
+	port       *Port
+	owned      []io.Closer // what ends with the Listener
+	book       *budget.Book
+	fleet      fleet
+	moved      chan struct{} // signalled when a cloudlet has a new session or address
+	background sync.WaitGroup
+	ctx        context.Context
+	stop       context.CancelCauseFunc
+	close      func() error
+
+	mu         sync.Mutex
+	unaccepted []*Conn
+	opened     chan struct{} // signalled while there are any
 }
 
 // Listen starts taking calls from the enrolled cloudlets.
 func Listen(o HubOptions) (*Listener, error) {
-	self, err := loadIdentity(o.KeyFile)
-	if err != nil {
-		return nil, err
-	}
 	l := &Listener{
-		self: self, now: o.Now, epoch: o.Epoch,
-		fleet:    fleet{byHint: map[keyHint]*caller{}, byBrief: map[briefID][]*caller{}, byID: map[string]*caller{}},
-		accepted: make(chan *Conn), moved: make(chan struct{}, 1),
+		now: o.Now, epoch: o.Epoch, leadership: o.Leadership, port: o.Port,
+		fleet:  fleet{byHint: map[keyHint]*member{}, byBrief: map[briefID][]*member{}, byID: map[string]*member{}},
+		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1),
 	}
-	limits := map[string]budget.Limits{}
 	for _, e := range o.Cloudlets {
-		if limits[e.ID] != (budget.Limits{}) {
+		if l.fleet.byID[e.ID] != nil {
 			return nil, fmt.Errorf("cloudlet %s is enrolled twice; remove one entry", e.ID)
 		}
-		c, err := l.newCaller(e)
+		m, err := l.newMember(e)
 		if err != nil {
 			return nil, err
 		}
-		l.fleet.add(c)
-		limits[e.ID] = limitsOf(e.Uplink)
+		l.fleet.add(m)
 	}
-	// The socket comes first: it keeps a second copy of the hub away from the book.
-	if err := l.openDoor(o); err != nil {
-		return nil, err
+	// The port comes first: it keeps a second copy of the hub away from the book.
+	if l.port == nil {
+		var err error
+		if l.port, err = openPort(o.Addr, o.Socket, o.KeyFile, nil); err != nil {
+			return nil, err
+		}
+		l.owned = append(l.owned, l.port)
 	}
-	if err := l.openBook(o, limits); err != nil {
+	if err := l.openBook(o); err != nil {
 		return nil, errors.Join(err, l.release())
 	}
 	for _, id := range o.Revoked {
 		l.Revoke(id)
 	}
-	l.ctx, l.stop = context.WithCancelCause(context.Background())
-	l.close = sync.OnceValue(l.shutDown)
-	visitors := l.door.handTo(l)
-	l.recorder.Go(func() {
-		path := filepath.Join(o.Dir, sessionsFile)
-		l.recall(append(visitors, lastSessions(path)...))
-		l.recordSessions(path)
-	})
+	l.start(filepath.Join(o.Dir, sessionsFile))
 	return l, nil
 }
 
-func (l *Listener) openDoor(o HubOptions) error {
-	if l.door, l.release = o.Door, func() error { return nil }; l.door == nil {
-		socket, err := openSocket(o.Socket, o.Addr)
-		if err != nil {
-			return err
+func (l *Listener) start(sessionsPath string) {
+	l.ctx, l.stop = context.WithCancelCause(context.Background())
+	l.close = sync.OnceValue(l.shutDown)
+	l.port.listener.Store(l)
+	if l.port.addr != nil {
+		if tcp, err := listenTCP(l.ctx, l.port.addr.String(), l.receive); err != nil {
+			slog.Warn("cannot listen for links by TCP, so a cloudlet whose UDP is blocked cannot connect", "error", err)
+		} else {
+			l.owned = append(l.owned, tcp)
 		}
-		l.door, l.release = newDoor(socket), socket.Close
 	}
-	if l.socket = l.door.socket; o.Office != nil {
-		l.socket = fencedSocket{l.socket, o.Office}
-	}
-	return nil
+	l.background.Go(func() {
+		for _, m := range l.fleet.all() {
+			m.speakFirst()
+		}
+		l.announceRestart(sessionsPath)
+		l.recordSessions(sessionsPath)
+	})
 }
 
-func (l *Listener) openBook(o HubOptions, limits map[string]budget.Limits) (err error) {
-	if o.Office == nil {
+func (l *Listener) openBook(o HubOptions) (err error) {
+	limits := make(map[string]budget.Limits, len(o.Cloudlets))
+	for _, e := range o.Cloudlets {
+		limits[e.ID] = limitsOf(e.Uplink)
+	}
+	if o.Leadership == nil {
 		l.book, err = budget.Open(filepath.Join(o.Dir, budgetFile), o.Epoch, limits)
 	} else {
-		l.book, err = budget.OpenShared(o.Office, o.Epoch, limits)
+		l.book, err = budget.OpenShared(o.Leadership, o.Epoch, limits)
 	}
 	if err != nil {
 		return err
 	}
-	for _, c := range l.fleet.all() {
-		c.socket, c.account = l.socket, l.book.Account(c.id)
+	for _, m := range l.fleet.all() {
+		m.account = l.book.Account(m.id)
 	}
 	return nil
 }
 
-func openSocket(given net.PacketConn, addr string) (net.PacketConn, error) {
-	if given != nil {
-		return given, nil
+func (l *Listener) release() (err error) {
+	for _, c := range l.owned {
+		err = errors.Join(err, c.Close())
 	}
-	socket, err := net.ListenPacket("udp", addr)
-	if err != nil {
-		return nil, fmt.Errorf("opening the link: %w", err)
-	}
-	// A whole fleet answers at the same moment. The kernel grants what it can.
-	_ = socket.(*net.UDPConn).SetReadBuffer(8 << 20)
-	return socket, nil
+	return err
 }
 
 // Enrol starts taking calls from a cloudlet. If its ID is known with another key
@@ -148,60 +153,78 @@ func (l *Listener) Enrol(e config.Enrolled) error {
 	if old != nil && old.enrolled == e {
 		return nil
 	}
-	c, err := l.newCaller(e)
+	m, err := l.newMember(e)
 	if err != nil {
 		return err
 	}
-	if c.account, err = l.book.Add(e.ID, limitsOf(e.Uplink)); err != nil {
+	if m.account, err = l.book.Add(e.ID, limitsOf(e.Uplink)); err != nil {
 		return err
 	}
-	if c.socket = l.socket; old != nil {
-		c.revoked.Store(old.revoked.Load() && old.key.Equal(c.key))
+	if old != nil {
+		m.revoked.Store(old.revoked.Load() && old.key.Equal(m.key))
 		old.shutOut(errReplaced)
 		l.fleet.remove(old)
 	}
-	l.fleet.add(c)
+	l.fleet.add(m)
 	return nil
 }
 
 // Usage returns what a cloudlet's link has carried, or zero if it is not enrolled.
 func (l *Listener) Usage(id string) Usage {
-	if c := l.fleet.named(id); c != nil {
-		return c.usage(c.conn())
+	if m := l.fleet.named(id); m != nil {
+		return m.usage(m.conn())
 	}
 	return Usage{}
 }
 
-func (l *Listener) route(d datagram, from net.Addr) {
+func (l *Listener) receive(d datagram, from route) {
 	if l.ctx.Err() != nil {
 		return
 	}
 	if d.kind != kindBrief {
-		if c := l.fleet.calling(d.session); c != nil && !c.revoked.Load() {
-			c.receive(d, from)
+		if m := l.fleet.owner(d.session); m != nil {
+			m.receive(d, from)
 		}
 		return
 	}
-	for _, c := range l.fleet.alike(d.session) {
-		if conn := c.conn(); conn != nil && conn.unseal(d.body, from) {
-			c.account.Received(d.ipSize(from))
+	for _, m := range l.fleet.alike(d.session) {
+		if conn := m.current.Load(); conn != nil && conn.receive(d, from) {
+			m.account.Received(d.ipSize(from))
 			return
 		}
 	}
 }
 
 // Addr returns the address that the Listener is bound to.
-func (l *Listener) Addr() net.Addr { return l.socket.LocalAddr() }
+func (l *Listener) Addr() net.Addr { return l.port.addr }
+
+func (l *Listener) handOver(conn *Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unaccepted = append(l.unaccepted, conn)
+	signal(l.opened)
+}
+
+// nextConn returns nil if none waits.
+func (l *Listener) nextConn() (conn *Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.unaccepted) > 0 {
+		conn, l.unaccepted[0], l.unaccepted = l.unaccepted[0], nil, l.unaccepted[1:]
+		signal(l.opened)
+	}
+	return conn
+}
 
 // Accept returns the next connection. By then any older Conn of that cloudlet has ended.
+// A hub that has just begun to lead gets one at once for each cloudlet that has
+// visited it, and may send on it before the Conn is Proven.
 func (l *Listener) Accept(ctx context.Context) (*Conn, error) {
 	for {
 		select {
-		case c := <-l.accepted:
-			if l.fleet.named(c.Peer()).revoked.Load() {
-				c.Close()
-			} else if !errors.Is(c.Err(), errReplaced) {
-				return c, nil
+		case <-l.opened:
+			if conn := l.nextConn().ifOpen(); conn != nil {
+				return conn, nil
 			}
 		case <-l.ctx.Done():
 			return nil, net.ErrClosed
@@ -214,24 +237,24 @@ func (l *Listener) Accept(ctx context.Context) (*Conn, error) {
 // OverBudget reports whether a budget is holding back ranking messages
 // in either direction of a cloudlet's link.
 func (l *Listener) OverBudget(id string) bool {
-	c := l.fleet.named(id)
-	if c == nil {
+	m := l.fleet.named(id)
+	if m == nil {
 		return false
 	}
-	if c.daySpent() {
+	if m.daySpent() {
 		return true
 	}
-	if conn := c.conn(); conn != nil {
+	if conn := m.conn(); conn != nil {
 		return conn.overBudget()
 	}
-	_, capped := c.account.Wait(budget.Ranking, maxDatagram)
+	_, capped := m.account.Wait(budget.Ranking, maxDatagram)
 	return capped
 }
 
 // Revoke closes a cloudlet's link, and ignores it from then on.
 func (l *Listener) Revoke(id string) {
-	if c := l.fleet.named(id); c != nil {
-		c.shutOut(net.ErrClosed)
+	if m := l.fleet.named(id); m != nil {
+		m.shutOut(net.ErrClosed)
 	}
 }
 
@@ -239,11 +262,11 @@ func (l *Listener) Revoke(id string) {
 func (l *Listener) Close() error { return l.close() }
 
 func (l *Listener) shutDown() error {
-	for _, c := range l.fleet.all() {
-		c.shutOut(net.ErrClosed)
+	for _, m := range l.fleet.all() {
+		m.shutOut(net.ErrClosed)
 	}
 	l.stop(net.ErrClosed)
-	l.door.handTo(nil)
-	l.recorder.Wait()
+	l.port.listener.CompareAndSwap(l, nil)
+	l.background.Wait()
 	return errors.Join(l.book.Close(), l.release())
 }

@@ -35,7 +35,7 @@ const (
 
 // SendMemo sends one message of the exchange.
 func (c *Conn) SendMemo(kind byte, content []byte) error {
-	return c.queue(slices.Concat([]byte(memoPrefix), []byte{kind}, content), kind == MemoHead)
+	return c.queue(rankingLane, slices.Concat([]byte(memoPrefix), []byte{kind}, content), kind == MemoHead)
 }
 
 // ParseMemo returns the kind and content of a message of the exchange, and kind 0 for any other.
@@ -48,7 +48,7 @@ func ParseMemo(msg []byte) (kind byte, content []byte) {
 
 // SignMemo returns the text with this hub's signature after it.
 func (l *Listener) SignMemo(text []byte) []byte {
-	return slices.Concat(text, ed25519.Sign(l.self.key, slices.Concat([]byte(memoContext), text)))
+	return slices.Concat(text, ed25519.Sign(l.port.self.key, slices.Concat([]byte(memoContext), text)))
 }
 
 // OpenMemo returns the text of a memo, if one of the hubs signed it.

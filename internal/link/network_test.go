@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -15,6 +16,10 @@ type shape struct {
 	loss  float64
 	burst time.Duration // if set, loss comes as outages of this length
 	cut   bool
+	mtu   int // if set, larger packets vanish
+	// jitter adds up to so much delay, without reordering. queue, if set, replaces the 32 KB.
+	jitter time.Duration
+	queue  int
 }
 
 func satellite(kbps, loss float64) shape {
@@ -33,6 +38,7 @@ type direction struct {
 	shape   shape
 	random  *rand.Rand
 	idleAt  time.Time
+	lastAt  time.Time // of arrival
 	seen    []sighting
 	slot    int64
 	slotBad bool
@@ -52,7 +58,7 @@ func (d *direction) carry(size int, deliver func()) {
 	size += 28
 	d.seen = append(d.seen, sighting{now, size})
 	airtime := func(size int) time.Duration { return time.Duration(float64(size*8) / d.shape.kbps * 1e6) }
-	if d.shape.cut || d.idleAt.Sub(now) > airtime(32<<10) {
+	if d.shape.cut || size > cmp.Or(d.shape.mtu, size) || d.idleAt.Sub(now) > airtime(cmp.Or(d.shape.queue, 32<<10)) {
 		return
 	}
 	if d.idleAt.Before(now) {
@@ -60,7 +66,12 @@ func (d *direction) carry(size int, deliver func()) {
 	}
 	d.idleAt = d.idleAt.Add(airtime(size))
 	if !d.lose() {
-		time.AfterFunc(d.idleAt.Sub(now)+d.shape.delay, deliver)
+		at := d.idleAt.Add(d.shape.delay)
+		if d.shape.jitter > 0 {
+			at = later(at.Add(time.Duration(d.random.Int64N(int64(d.shape.jitter)))), d.lastAt.Add(time.Microsecond))
+		}
+		d.lastAt = at
+		time.AfterFunc(at.Sub(now), deliver)
 	}
 }
 
@@ -119,8 +130,9 @@ func (p *path) set(s shape) {
 // network joins sockets by port.
 type network struct {
 	mu      sync.Mutex
-	sockets map[int]*socket
+	sockets map[int]*simSocket
 	paths   map[int]*path // by any port that a cloudlet has had
+	dead    map[int]bool  // ports whose NAT mapping has died
 	last    int
 }
 
@@ -129,31 +141,33 @@ type parcel struct {
 	from net.Addr
 }
 
-// socket is a net.PacketConn on a network. Closing it is all that the network
+// simSocket is a net.PacketConn on a network. Closing it is all that the network
 // sees of a process being killed.
-type socket struct {
+type simSocket struct {
 	net.PacketConn
 	network *network
 	port    int
 	inbox   chan parcel
 	closed  chan struct{}
 	once    sync.Once
+	// sentTo is a cloudlet's NAT: it lets in only what comes from a port that was sent to in the last 30 s.
+	sentTo map[int]time.Time
 }
 
 func loopback(port int) *net.UDPAddr { return &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port} }
 
 // open returns a hub's socket on a port, or a cloudlet's behind a path.
-func (n *network) open(port int, p *path) *socket {
-	s := &socket{network: n, inbox: make(chan parcel, 4096), closed: make(chan struct{})}
+func (n *network) open(port int, p *path) *simSocket {
+	s := &simSocket{network: n, inbox: make(chan parcel, 4096), closed: make(chan struct{})}
 	if p != nil {
-		s.inbox = make(chan parcel, 64)
+		s.inbox, s.sentTo = make(chan parcel, 64), map[int]time.Time{}
 	}
 	n.bind(s, port, p)
 	return s
 }
 
 // bind moves a socket to a port, as a NAT may. Port 0 is a fresh one.
-func (n *network) bind(s *socket, port int, p *path) {
+func (n *network) bind(s *simSocket, port int, p *path) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if port == 0 {
@@ -164,7 +178,7 @@ func (n *network) bind(s *socket, port int, p *path) {
 	s.port, n.sockets[port], n.paths[port] = port, s, p
 }
 
-func (s *socket) WriteTo(data []byte, to net.Addr) (int, error) {
+func (s *simSocket) WriteTo(data []byte, to net.Addr) (int, error) {
 	select {
 	case <-s.closed:
 		return 0, net.ErrClosed
@@ -173,21 +187,26 @@ func (s *socket) WriteTo(data []byte, to net.Addr) (int, error) {
 	n, port := s.network, to.(*net.UDPAddr).Port
 	n.mu.Lock()
 	p := parcel{bytes.Clone(data), loopback(s.port)}
+	dead := n.dead[s.port] || n.dead[port]
 	var way *direction
 	if own := n.paths[s.port]; own != nil {
-		way = &own.up
+		way, s.sentTo[port] = &own.up, time.Now()
 	} else {
 		way = &n.paths[port].down
 	}
 	n.mu.Unlock()
-	way.carry(len(data), func() { n.deliver(port, p) })
+	way.carry(len(data), func() {
+		if !dead {
+			n.deliver(port, p)
+		}
+	})
 	return len(data), nil
 }
 
 func (n *network) deliver(port int, p parcel) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if s := n.sockets[port]; s != nil {
+	if s := n.sockets[port]; s != nil && (s.sentTo == nil || time.Since(s.sentTo[p.from.(*net.UDPAddr).Port]) < 30*time.Second) {
 		select {
 		case s.inbox <- p:
 		default:
@@ -195,7 +214,7 @@ func (n *network) deliver(port int, p parcel) {
 	}
 }
 
-func (s *socket) ReadFrom(buf []byte) (int, net.Addr, error) {
+func (s *simSocket) ReadFrom(buf []byte) (int, net.Addr, error) {
 	select {
 	case p := <-s.inbox:
 		return copy(buf, p.data), p.from, nil
@@ -204,7 +223,7 @@ func (s *socket) ReadFrom(buf []byte) (int, net.Addr, error) {
 	}
 }
 
-func (s *socket) Close() error {
+func (s *simSocket) Close() error {
 	s.once.Do(func() { close(s.closed) })
 	return nil
 }

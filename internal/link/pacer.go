@@ -1,137 +1,138 @@
 package link
 
 import (
-	"sync"
+	"cmp"
 	"time"
 
-	"github.com/quic-go/quic-go"
+	"crest/internal/link/lane"
 )
 
 const (
-	// photoShare is the part of the declared rate that photos may reach.
-	photoShare = 0.85
-	// startRate, in bytes a second, is where each burst of photos begins, since
-	// the link may have slowed since the last. minRate is the least it falls to.
-	startRate = 7000
+	// pacedShare is the part of the link's rate that dispatches and photos may reach.
+	pacedShare = 0.92
+	// startRate, in bytes a second, is where each burst begins, since the link
+	// may have slowed since the last. minRate is the least that it falls to.
+	startRate = 7500
 	minRate   = 800
 	// restAfter is the pause that separates two bursts.
 	restAfter = 3 * time.Second
 	// queueTarget is the delay, beyond one packet's own, that shows a queue.
 	queueTarget = 80 * time.Millisecond
-	// smallPacket is the size up to which the socket does not pace: acknowledgements and requests.
-	smallPacket = 200
-	// yieldPoll is how soon photos look again while ranking messages wait.
-	yieldPoll = 50 * time.Millisecond
+	maxJitter   = 300 * time.Millisecond
+	// roundingSlack allows for the time that a peer holds a packet being given in whole milliseconds.
+	roundingSlack = 2 * time.Millisecond
+	// rankingShadow follows each piece of a ranking message, so that no photo gets in front of its spare pieces.
+	rankingShadow = 40 * time.Millisecond
+	// fullPacket is the IP size of a packet of photos.
+	fullPacket = lane.MaxSegment + 60
 )
 
-// pacer keeps photos below the link's real rate. Writers wait in admit, so that
-// QUIC measures the link and not our own queue; the socket waits too, for the
-// sake of QUIC's resends.
+// pacer keeps dispatches and photos below the link's real rate, so that no queue
+// builds in front of the ranking. It goes by delay, and by loss only when that is heavy.
 type pacer struct {
-	ceiling float64
+	declared float64
+	// least is the shortest round trip, or a guess, or zero.
+	least time.Duration
 
-	mu         sync.Mutex
 	rate       float64
 	limitFound bool      // by this burst
-	admitAt    time.Time // when writers may add more
 	idleAt     time.Time // when all that was sent will have left, at rate
-	yielding   bool
-	// A change of rate takes a round trip to show, and the next one waits for that.
-	raiseAt, steadyAt time.Time
-	last              quic.ConnectionStats
+	lastSent   time.Time
+	// lastDelay is that of the last packet since the pause that ended at resumedAt. A queue
+	// of ours only grows between pauses, so the falls in delay show the link's jitter.
+	resumedAt         time.Time
+	lastDelay, jitter time.Duration
+	// A change of rate takes a round trip to show. round holds what has been seen since the last.
+	round round
 }
 
-func newPacer(declared float64) *pacer {
-	return &pacer{ceiling: declared * photoShare, rate: min(declared*photoShare, startRate)}
+type round struct {
+	began       time.Time
+	acked, lost int
 }
 
-func (p *pacer) airtime(size int) time.Duration {
-	return time.Duration(float64(size) / p.rate * float64(time.Second))
+func newPacer(declared float64, roundTrip time.Duration) pacer {
+	return pacer{declared: declared, least: roundTrip, rate: min(declared*pacedShare, startRate)}
 }
 
-// advance moves a schedule on by size bytes. A little credit is kept, so that
-// late timers do not lower the rate.
-func (p *pacer) advance(at time.Time, size int) time.Time {
-	if floor := time.Now().Add(-2 * time.Millisecond); at.Before(floor) {
-		at = floor
+func airtime(size int, rate float64) time.Duration {
+	return time.Duration(float64(size) / rate * float64(time.Second))
+}
+
+// window bounds what is under way, which is what would queue if the link slowed suddenly.
+func (p *pacer) window() int {
+	return int(p.rate*(cmp.Or(p.least, time.Second)+2*queueTarget+p.jitter).Seconds()) + 2*lane.MaxSegment
+}
+
+// sent counts a packet of any lane.
+func (p *pacer) sent(now time.Time, size int, id laneID, hasData bool) {
+	paced := id >= dispatchLane && hasData
+	if paced {
+		if now.Sub(p.lastSent) > restAfter+p.least {
+			p.rate, p.limitFound, p.round = min(p.rate, startRate), false, round{began: now}
+			p.resumedAt, p.lastDelay = now, 0
+		}
+		p.lastSent = now
 	}
-	return at.Add(p.airtime(size))
-}
-
-// sentRanking leaves the link to a packet of the ranking lane, which goes at the declared rate.
-func (p *pacer) sentRanking(size int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.idleAt = p.advance(p.idleAt, int(float64(size)*p.rate/p.ceiling))
-}
-
-// sent counts a QUIC datagram.
-func (p *pacer) sent(size int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.idleAt = p.advance(p.idleAt, size)
-}
-
-// yield holds photos back, or lets them go again.
-func (p *pacer) yield(on bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.yielding = on
-}
-
-// socketWait returns how long a QUIC datagram must wait.
-func (p *pacer) socketWait(size int) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if size <= smallPacket {
-		return 0
+	// A little credit is kept, so that late timers do not lower the rate.
+	from, rate := later(p.idleAt, now.Add(-2*time.Millisecond)), p.declared
+	if paced {
+		rate = p.rate
 	}
-	return max(time.Until(p.idleAt), 0)
+	if p.idleAt = from.Add(airtime(size, rate)); id == rankingLane && hasData {
+		p.idleAt = later(p.idleAt, now.Add(rankingShadow))
+	}
 }
 
-// admit lets a writer add size bytes, or else returns how long it must wait.
-func (p *pacer) admit(size int, stats quic.ConnectionStats) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.yielding {
-		return yieldPoll
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
 	}
-	p.adjust(time.Now(), stats)
-	if wait := max(time.Until(p.admitAt), time.Until(p.idleAt)); wait > 0 {
-		return wait
-	}
-	p.admitAt = p.advance(p.admitAt, size)
-	return 0
+	return b
 }
 
-// adjust follows QUIC's round trips: up while they stay near their least, and
-// down, with a pause that drains the queue, when they rise.
-func (p *pacer) adjust(now time.Time, stats quic.ConnectionStats) {
-	last := p.last
-	p.last = stats
-	if now.Sub(p.admitAt) > restAfter {
-		p.rate, p.limitFound = min(p.rate, startRate), false
-		p.admitAt, p.raiseAt = now, now.Add(stats.MinRTT)
+// measure takes an acknowledgement of any lane.
+func (p *pacer) measure(now time.Time, f lane.Feedback, paced bool) {
+	if f.RoundTrip == 0 {
 		return
 	}
-	queue := min(stats.LatestRTT-stats.MinRTT, restAfter)
-	switch {
-	case queue > queueTarget+p.airtime(quicSize):
-		if stats.LatestRTT == last.LatestRTT {
-			return
-		}
-		if !now.Before(p.steadyAt) {
-			p.rate, p.limitFound = max(p.rate*0.6, min(minRate, p.ceiling)), true
-		}
-		p.admitAt = now.Add(queue)
-		p.steadyAt = p.admitAt.Add(stats.MinRTT)
-		p.raiseAt = p.steadyAt
-	case stats.PacketsReceived != last.PacketsReceived && !now.Before(p.raiseAt):
-		growth := 1.5
-		if p.limitFound {
-			growth = 1.05
-		}
-		p.rate = min(p.rate*growth, p.ceiling)
-		p.raiseAt = now.Add(stats.MinRTT + queue)
+	if p.least == 0 || f.RoundTrip < p.least {
+		p.least = f.RoundTrip
 	}
+	sentAt := now.Add(-f.RoundTrip)
+	if !paced || sentAt.Before(p.resumedAt.Add(-roundingSlack)) {
+		return
+	}
+	r, delay, full := &p.round, min(f.RoundTrip-p.least, restAfter), f.Acked > lane.MaxSegment/2
+	if full {
+		p.jitter = min(max(p.jitter-p.jitter/256, p.lastDelay-delay), maxJitter)
+		p.lastDelay = delay
+	}
+	r.acked, r.lost = r.acked+f.Acked, r.lost+f.Lost
+	capacity := float64(min(f.Acked, fullPacket)) / max(delay, time.Microsecond).Seconds()
+	switch queue := delay - airtime(fullPacket, p.rate); {
+	case queue > queueTarget+2*p.jitter || r.lost >= 3*lane.MaxSegment && r.lost > r.acked/3:
+		p.slowDown(now, max(queue, 0), capacity)
+	case full && !sentAt.Before(r.began.Add(-roundingSlack)) && r.acked > 6*r.lost:
+		p.speedUp(now, capacity)
+	}
+}
+
+func (p *pacer) slowDown(now time.Time, queue time.Duration, capacity float64) {
+	if p.rate <= minRate {
+		p.least += queue / 2 // it is no queue of ours, so the path has grown longer
+	}
+	p.rate = max(min(p.rate*0.7, max(capacity*pacedShare, p.rate*0.6)), min(minRate, p.declared*pacedShare))
+	p.idleAt = later(p.idleAt, now).Add(queue) // the pause drains the queue
+	p.limitFound, p.round, p.resumedAt, p.lastDelay = true, round{began: p.idleAt}, p.idleAt, 0
+}
+
+// speedUp goes toward the capacity that the delay of one packet shows. That may be too low under
+// jitter, so the rate always creeps up, and too high behind a token bucket, so it at most triples.
+func (p *pacer) speedUp(now time.Time, capacity float64) {
+	rate := min(max(capacity*pacedShare, p.rate*1.25), p.rate*3)
+	if p.limitFound {
+		rate = p.rate * 1.06
+	}
+	p.rate, p.round = min(rate, p.declared*pacedShare), round{began: now}
 }

@@ -87,9 +87,9 @@ func TestTheHubFollowsANewAddress(t *testing.T) {
 		r.startHub()
 		up, down := s.connect(3 * time.Second)
 		time.Sleep(time.Minute)
-		r.network.bind(s.socket, 0, s.path)
+		r.network.bind(s.socket(), 0, s.path)
 		r.pass(down, up, 100, 27*time.Second)
-		r.network.bind(s.socket, 0, s.path)
+		r.network.bind(s.socket(), 0, s.path)
 		r.pass(up, down, 100, time.Second)
 		r.pass(down, up, 100, time.Second)
 	})
@@ -98,12 +98,11 @@ func TestTheHubFollowsANewAddress(t *testing.T) {
 func TestACloudletFindsTheHubThatAnswers(t *testing.T) {
 	simulate(t, 2*time.Second, func(t *testing.T, r *rig) {
 		s := r.add(64, 0, satellite(64, 0))
-		s.dialer.Close()
-		s.start(hubPort+1, hubPort+2, hubPort)
+		s.restart(hubPort+1, hubPort+2, hubPort)
 		r.startHub()
 		up, _ := s.connect(10 * time.Second)
 		r.network.bind(r.hubSocket, hubPort+2, nil)
-		if _, err := up.Receive(r.within(4 * time.Second)); !errors.As(err, new(*leaderMoved)) {
+		if _, err := up.Receive(r.within(4 * time.Second)); !errors.Is(err, errMoved) {
 			t.Fatalf("the connection to a vanished hub gave %v", err)
 		}
 		if up, _ = s.connect(6 * time.Second); up.Peer() != loopback(hubPort+2).String() {
@@ -137,8 +136,7 @@ func TestAnIdleLinkIsCheapAndKeepsItsNATMapping(t *testing.T) {
 func TestASecondAddressOfTheLeaderDoesNotUnsettleALink(t *testing.T) {
 	simulate(t, time.Minute, func(t *testing.T, r *rig) {
 		s := r.add(64, 0, satellite(64, 0))
-		s.dialer.Close()
-		s.start(hubPort, hubPort+1)
+		s.restart(hubPort, hubPort+1)
 		r.startHub()
 		r.network.mu.Lock()
 		r.network.sockets[hubPort+1] = r.hubSocket

@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"crest/internal/link/lane"
 	"crest/internal/model/config"
 )
 
@@ -27,7 +29,7 @@ type rig struct {
 	network   *network
 	hubKeys   []string
 	hub       *Listener
-	hubSocket *socket
+	hubSocket *simSocket
 	sites     []*site
 }
 
@@ -37,16 +39,18 @@ type site struct {
 	*path
 	rig    *rig
 	dialer *Dialer
-	socket *socket
+	// options, if set, may change those of the next start.
+	options func(*CloudletOptions)
 
 	mu          sync.Mutex
+	sockets     []*simSocket
 	clockErrors []time.Duration
 }
 
 // simulate runs a test on a rig, and then checks that no link exceeded its budget.
 func simulate(t *testing.T, epoch time.Duration, test func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{t: t, dir: t.TempDir(), epoch: epoch, network: &network{sockets: map[int]*socket{}, paths: map[int]*path{}}}
+		r := &rig{t: t, dir: t.TempDir(), epoch: epoch, network: &network{sockets: map[int]*simSocket{}, paths: map[int]*path{}, dead: map[int]bool{}}}
 		for hub := range 3 {
 			r.hubKeys = append(r.hubKeys, must(NewKey(r.hubKeyFile(hub))))
 		}
@@ -59,6 +63,10 @@ func simulate(t *testing.T, epoch time.Duration, test func(*testing.T, *rig)) {
 		}()
 		test(t, r)
 	})
+}
+
+func simulateAs(t *testing.T, name string, epoch time.Duration, test func(*testing.T, *rig)) {
+	t.Run(name, func(t *testing.T) { simulate(t, epoch, test) })
 }
 
 func (r *rig) hubKeyFile(hub int) string { return filepath.Join(r.dir, fmt.Sprint("h", hub, ".key")) }
@@ -88,22 +96,17 @@ func (r *rig) add(kbps float64, budget int64, real shape) *site {
 }
 
 func (r *rig) startHub() {
-	var fleet []config.Enrolled
-	for _, s := range r.sites {
-		fleet = append(fleet, s.Enrolled)
-	}
 	r.hubSocket = r.network.open(hubPort, nil)
 	r.hub = must(Listen(HubOptions{
 		Socket: r.hubSocket, KeyFile: r.hubKeyFile(0), Dir: filepath.Join(r.dir, "hub"),
-		Epoch: r.epoch, Cloudlets: fleet, Now: func() time.Time { return time.Now().Add(hubSkew) },
+		Epoch: r.epoch, Cloudlets: r.fleet(), Now: func() time.Time { return time.Now().Add(hubSkew) },
 	}))
 }
 
 func (s *site) start(hubPorts ...int) {
 	r := s.rig
-	s.socket = r.network.open(0, s.path)
 	o := CloudletOptions{
-		Socket: s.socket, KeyFile: filepath.Join(r.dir, s.ID+".key"), Dir: filepath.Join(r.dir, s.ID),
+		OpenSocket: s.openSocket, KeyFile: filepath.Join(r.dir, s.ID+".key"), Dir: filepath.Join(r.dir, s.ID),
 		HubKeys: r.hubKeys, Epoch: r.epoch, Uplink: s.Uplink,
 		OnClock: func(hubTime, at time.Time, _ time.Duration) {
 			s.mu.Lock()
@@ -114,12 +117,61 @@ func (s *site) start(hubPorts ...int) {
 	for _, port := range hubPorts {
 		o.Hubs = append(o.Hubs, loopback(port).String())
 	}
+	if s.options != nil {
+		s.options(&o)
+	}
 	s.dialer = must(NewDialer(o))
+}
+
+func (s *site) restart(hubPorts ...int) {
+	s.dialer.Close()
+	s.start(hubPorts...)
+}
+
+func (s *site) openSocket() (net.PacketConn, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sockets = append(s.sockets[max(len(s.sockets)-1, 0):], s.rig.network.open(0, s.path))
+	return s.sockets[len(s.sockets)-1], nil
+}
+
+// socket returns the one that the cloudlet sends from.
+func (s *site) socket() *simSocket {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sockets[len(s.sockets)-1]
+}
+
+// fromSite delivers a datagram to the hub, as if from the cloudlet's address.
+func (s *site) fromSite(d datagram) {
+	s.rig.network.deliver(hubPort, parcel{d.bytes(), loopback(s.socket().port)})
+}
+
+// toSite delivers a datagram to the cloudlet, as if from the hub's address.
+func (s *site) toSite(d datagram) {
+	s.rig.network.deliver(s.socket().port, parcel{d.bytes(), loopback(hubPort)})
+}
+
+// pendingHello returns the cloudlet's hello for one of its hubs.
+func (s *site) pendingHello(hub int) *hello {
+	s.dialer.mu.Lock()
+	defer s.dialer.mu.Unlock()
+	return s.dialer.targets[hub].hello
+}
+
+func (s *site) newHello() *hello {
+	return newHello(s.dialer.self, newSessionID(s.dialer.self.public()))
+}
+
+// sealed returns a packet under the Conn's keys.
+func (c *Conn) sealed(p *lane.Packet) (body []byte) {
+	c.locked(func() { body = c.keys.current.seal(rankingLane, p) })
+	return body
 }
 
 // kill stops a node as kill -9 would: it says nothing more, and its budget's
 // record stays as it was.
-func (r *rig) kill(file string, sock *socket, stop func() error) {
+func (r *rig) kill(file string, sock *simSocket, stop func() error) {
 	sock.Close()
 	synctest.Wait()
 	file = filepath.Join(r.dir, file)
@@ -133,7 +185,7 @@ func (r *rig) kill(file string, sock *socket, stop func() error) {
 }
 
 func (r *rig) killHub() { r.kill(filepath.Join("hub", budgetFile), r.hubSocket, r.hub.Close) }
-func (s *site) kill()   { s.rig.kill(s.ID+budgetSuffix, s.socket, s.dialer.Close) }
+func (s *site) kill()   { s.rig.kill(s.ID+budgetSuffix, s.socket(), s.dialer.Close) }
 
 func (r *rig) within(d time.Duration) context.Context {
 	ctx, cancel := context.WithTimeout(r.t.Context(), d)
@@ -146,7 +198,7 @@ func (s *site) connect(limit time.Duration) (up, down *Conn) {
 	s.rig.t.Helper()
 	ctx := s.rig.within(limit)
 	up, err := s.dialer.Dial(ctx)
-	for err == nil && (down == nil || down.s.id != up.s.id) {
+	for err == nil && (down == nil || down.id != up.id) {
 		down, err = s.rig.hub.Accept(ctx)
 	}
 	if err != nil {
@@ -167,7 +219,7 @@ func (r *rig) expect(c *Conn, want []byte, limit time.Duration) {
 // pass sends a message and expects it within limit.
 func (r *rig) pass(from, to *Conn, size int, limit time.Duration) {
 	r.t.Helper()
-	msg := noise(uint64(size), size)
+	msg := junk(uint64(size), size)
 	if err := from.SendUrgent(msg); err != nil {
 		r.t.Fatal(err)
 	}

@@ -1,10 +1,11 @@
 package link
 
 import (
-	"cmp"
-	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
+	"net/netip"
+	"slices"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -13,137 +14,133 @@ import (
 )
 
 const (
-	// Knocks come quickKnock apart for as long as an election takes, and then ever more slowly.
-	quickKnock  = 300 * time.Millisecond
-	quickKnocks = 6
-	// doubtAfter is how much longer than a round trip an answer may take before
-	// the cloudlet looks for another leader.
-	doubtAfter = 400 * time.Millisecond
+	// Hellos come quickGap apart for as long as an election takes, and then ever more slowly.
+	quickGap    = 700 * time.Millisecond
+	quickRounds = 3
+	// helloCost is a hello's size over IPv6, rounded up.
+	helloCost = 100
+	// A search that has lasted newPortAfter goes on from another port, in case the NAT's mapping
+	// has died, and looks the hubs' names up again. After tcpAfter it tries TCP as well.
+	newPortAfter = 4 * time.Second
+	tcpAfter     = 8 * time.Second
 	// visitGap is the least time between two visits, which matters in short epochs.
 	visitGap = 2 * time.Second
 )
 
-// visits are when, around each epoch's end, a cloudlet shows itself to the hubs
-// that do not lead. That opens its NAT to them, so whichever is elected can call
-// it over at once, even if the old leader had acknowledged everything.
-var visits = []time.Duration{-15 * time.Second, -time.Second, 1500 * time.Millisecond}
+// visits are when, before each epoch's end, a cloudlet leaves a hello with the hubs
+// that do not lead. That also opens its NAT to them, until well after the end.
+var visits = []time.Duration{-15 * time.Second, -time.Second}
 
-// leaderMoved ends a Conn when another hub makes an offer. Only a leader does.
-type leaderMoved struct {
-	offer offer
-	clock clockSample
+// target is one address of a hub.
+type target struct {
+	name string // as in --hubs
+	addr netip.AddrPort
+	// hello is the same until it is used or old, so that any copy's welcome will do.
+	hello  *hello
+	madeAt time.Time
 }
 
-func (*leaderMoved) Error() string { return "another hub leads now" }
-
-// search is a wait for an offer from any hub.
+// search is the state of the hunt for a leader, under the Dialer's lock. It is
+// zero but for visitAt while the link works.
 type search struct {
-	ids    []sessionID // one for each hub
-	offers chan offer
+	since           time.Time
+	rounds          int
+	gap             time.Duration
+	helloAt, portAt time.Time
+	tcpAt           time.Time
+	toldUnknown     bool
+	visitAt         time.Time
 }
 
-func (d *Dialer) newSearch() *search {
-	s := &search{offers: make(chan offer, 1)}
-	for range d.hubs {
-		s.ids = append(s.ids, d.newSessionID())
-	}
-	return s
-}
-
-// find knocks at every hub until one makes an offer.
-func (d *Dialer) find(ctx context.Context) (offer, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	s := d.newSearch()
-	d.search.Store(s)
-	go d.keepKnocking(ctx, s, "")
-	select {
-	case o := <-s.offers:
-		return o, nil
-	case <-ctx.Done():
-		return offer{}, context.Cause(ctx)
-	}
-}
-
-// knock sends a knock or a visit to every hub but one.
-func (d *Dialer) knock(k kind, s *search, except string) {
-	for i, hub := range d.hubs {
-		if hub == except {
-			continue
+func (d *Dialer) setTargets() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	old := d.targets
+	d.targets = nil
+	for name, addr := range d.names.addresses() {
+		same := func(t *target) bool { return t.addr == addr }
+		if i := slices.IndexFunc(old, same); i < 0 {
+			old = append(old, &target{name: name, addr: addr})
+			d.search.helloAt = time.Time{}
 		}
-		if addr, err := net.ResolveUDPAddr("udp", hub); err == nil {
-			d.send(budget.Ranking, datagram{k, s.ids[i], []byte{version}}, addr)
+		if !slices.ContainsFunc(d.targets, same) {
+			d.targets = append(d.targets, old[slices.IndexFunc(old, same)])
 		}
 	}
+	signal(d.wake)
 }
 
-func (d *Dialer) keepKnocking(ctx context.Context, s *search, except string) {
-	gap, quick := time.Second, 0
-	if except != "" {
-		gap, quick = quickKnock, quickKnocks
-	}
-	for round := 0; ; round++ {
-		d.knock(kindKnock, s, except)
-		if !sleep.For(ctx, gap*3/4+rand.N(gap/2)) {
-			return
-		}
-		if round >= quick {
-			gap = min(gap*3/2, d.knockGap())
+func (d *Dialer) targetOf(id sessionID) *target {
+	for _, t := range d.targets {
+		if t.hello != nil && t.hello.id == id {
+			return t
 		}
 	}
+	return nil
 }
 
-// lookout keeps a cloudlet within reach of a new leader. It visits the other hubs,
-// and knocks at them while its own does not answer. The Conn stays open, since a
-// cut link is the likelier cause.
-type lookout struct {
-	search  *search
-	visitAt time.Time
-	// stop ends the knocking, if there is any.
-	stop context.CancelFunc
+func (d *Dialer) helloFor(t *target, k kind) datagram {
+	if t.hello == nil || time.Since(t.madeAt) > renewAfter {
+		t.hello, t.madeAt = newHello(d.self, newSessionID(d.self.public())), time.Now()
+	}
+	return t.hello.datagram(k)
 }
 
-// tick runs under the Conn's lock, and returns when to call it next. clock is a
-// reading of the hub's clock, or zero if there has been none yet.
-func (l *lookout) tick(d *Dialer, c *Conn, clock clockSample, now time.Time) time.Time {
-	if clock.roundTrip > 0 && !now.Before(l.visitAt) {
-		go d.knock(kindVisit, l.search, c.peer)
-		from := now.Add(visitGap)
-		l.visitAt = from.Add(untilVisit(clock.hubTime.Add(from.Sub(clock.at)), d.epoch))
+func (d *Dialer) sendTo(class budget.Class, g datagram, t *target) {
+	if err := d.send(class, g, route{socket: d.ports, remote: t.addr}); err != nil && !errors.Is(err, net.ErrClosed) {
+		d.troubles.report("cannot send to an address of a hub", "hub", t.name, "error", err)
 	}
-	since := c.lane.Unanswered()
-	if since.IsZero() {
-		since = now // whatever is sent next goes out now at the earliest
-	}
-	if doubtAt := since.Add(cmp.Or(clock.roundTrip, slowFlight) + doubtAfter); now.Before(doubtAt) {
-		if l.stop != nil {
-			l.stop()
-			l.stop = nil
-		}
-		return lane.Earlier(l.visitAt, doubtAt)
-	}
-	if l.stop == nil {
-		var ctx context.Context
-		ctx, l.stop = context.WithCancel(c.s.ctx)
-		go d.keepKnocking(ctx, l.search, c.peer)
-	}
-	return l.visitAt
 }
 
-// followLeader ends the Conn when another hub makes an offer. Its own hub makes
-// one to whoever knocks, so that counts only while the cloudlet is knocking: the
-// hub may have another address that works.
-func (r *cloudletRole) followLeader(c *Conn) {
-	for {
+func (d *Dialer) runSearch() {
+	for timer := time.NewTimer(time.Hour); ; {
 		select {
-		case <-c.Done():
+		case <-d.ctx.Done():
+			timer.Stop()
 			return
-		case o := <-r.lookout.search.offers:
-			c.mu.Lock()
-			if r.lookout.stop != nil || !o.key.Equal(r.offer.key) {
-				c.s.end(&leaderMoved{o, r.best})
+		case <-d.wake:
+		case <-timer.C:
+		}
+		now := time.Now()
+		timer.Reset(lane.Earlier(d.step(now), now.Add(time.Hour)).Sub(now))
+	}
+}
+
+// step searches or visits, and returns when to call it next, or zero.
+func (d *Dialer) step(now time.Time) time.Time {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var v connView
+	conn := d.conn()
+	if conn != nil {
+		v = viewOf(conn)
+	}
+	if d.ctx.Err() != nil {
+		return time.Time{}
+	}
+	if v.doubted || conn == nil && d.dialing {
+		return d.hunt(now, v)
+	}
+	if d.search = (search{visitAt: d.search.visitAt}); v.clock.roundTrip == 0 {
+		return time.Time{}
+	}
+	if !now.Before(d.search.visitAt) {
+		d.visit(conn.peer, v.route.remote)
+		from := now.Add(visitGap)
+		d.search.visitAt = from.Add(untilVisit(v.clock.hubTime.Add(from.Sub(v.clock.at)), d.epoch))
+	}
+	return d.search.visitAt
+}
+
+// visit goes to one address of each other hub, of the family that works if it has one.
+func (d *Dialer) visit(own string, working netip.AddrPort) {
+	visited := map[string]bool{own: true}
+	for _, sameFamily := range []bool{true, false} {
+		for _, t := range d.targets {
+			if !visited[t.name] && (t.addr.Addr().Is4() == working.Addr().Is4()) == sameFamily {
+				visited[t.name] = true
+				d.sendTo(budget.Ranking, d.helloFor(t, kindVisit), t)
 			}
-			c.mu.Unlock()
 		}
 	}
 }
@@ -156,4 +153,108 @@ func untilVisit(now time.Time, epoch time.Duration) time.Duration {
 		wait = min(wait, epoch-past)
 	}
 	return wait
+}
+
+// hunt sends a round of hellos if one is due. v is of the doubted Conn, or zero.
+func (d *Dialer) hunt(now time.Time, v connView) time.Time {
+	s := &d.search
+	if s.since.IsZero() {
+		*s = search{since: now, gap: quickGap, portAt: now.Add(newPortAfter), tcpAt: now.Add(tcpAfter), visitAt: s.visitAt}
+	}
+	if v.unknown && !s.toldUnknown {
+		s.toldUnknown, s.helloAt, s.gap, s.rounds = true, now, quickGap, 0
+	}
+	if now.Before(s.helloAt) {
+		return s.helloAt
+	}
+	d.widen(now)
+	for _, t := range d.targets {
+		switch {
+		case t.addr != v.route.remote || v.route.overTCP() || v.unknown && !v.proven:
+			d.sendTo(budget.Ranking, d.helloFor(t, kindHello), t)
+		case v.unknown: // The notice proves nothing, and a hub that has the link ignores a visit.
+			d.sendTo(budget.Ranking, d.helloFor(t, kindVisit), t)
+		} // Else the Conn's own probes try this address.
+	}
+	if s.rounds++; s.rounds > quickRounds {
+		s.gap = min(s.gap*3/2, d.slowestGap())
+	}
+	s.helloAt = now.Add(s.gap*7/8 + rand.N(s.gap/8))
+	return s.helloAt
+}
+
+// widen tries other ways as a search goes on.
+func (d *Dialer) widen(now time.Time) {
+	s := &d.search
+	if d.account.DaySpent() {
+		return
+	}
+	if !now.Before(s.portAt) {
+		s.portAt = now.Add(min(max(now.Sub(s.since)/2, newPortAfter), time.Minute))
+		if err := d.ports.change(); err != nil {
+			d.troubles.report("cannot open another port", "error", err)
+		}
+		d.names.refresh()
+	}
+	if !now.Before(s.tcpAt) {
+		s.tcpAt = now.Add(max(8*d.slowestGap(), time.Duration(len(d.targets))*dialPatience+tcpAfter))
+		d.troubles.log("no hub answers; check the uplink, that a hub is up and has this cloudlet's key, and --hubs", "for", now.Sub(s.since).Round(time.Second))
+		if d.tryTCP {
+			go d.dialTCP(slices.Clone(d.targets))
+		}
+	}
+}
+
+// slowestGap spaces hellos so that they take a quarter of either budget, but come as often as keep-alives.
+func (d *Dialer) slowestGap() time.Duration {
+	spend := float64(4 * helloCost * max(len(d.targets), 1))
+	gap := time.Duration(float64(d.epoch) * spend / float64(d.uplink.BudgetBytes))
+	if d.uplink.DailyBytes > 0 {
+		gap = max(gap, time.Duration(float64(budget.Day)*spend/float64(d.uplink.DailyBytes)))
+	}
+	return min(max(gap, 2*time.Second), d.keepAlive())
+}
+
+// dialTCP tries each address in turn, and holds a connection for as long as a Conn uses it.
+func (d *Dialer) dialTCP(targets []*target) {
+	dialer := net.Dialer{Timeout: dialPatience, Control: tuneTCP, KeepAlive: -1}
+	for _, t := range targets {
+		if !d.searching() || !d.account.Spend(budget.Dispatch, dialCost) {
+			return
+		}
+		c, err := dialer.DialContext(d.ctx, "tcp", t.addr.String())
+		if err != nil {
+			continue
+		}
+		s := newTCPSocket(d.ctx, c, d.receive)
+		s.meter(d.account)
+		d.mu.Lock()
+		_ = d.send(budget.Ranking, d.helloFor(t, kindHello), s.route) // it only queues
+		d.mu.Unlock()
+		go d.holdTCP(s, t.name)
+	}
+}
+
+func (d *Dialer) holdTCP(s *tcpSocket, hub string) {
+	defer s.end()
+	sleep.For(s.ctx, tcpPatience/2)
+	conn := d.conn()
+	if conn == nil || conn.currentRoute() != s.route {
+		return
+	}
+	d.troubles.report("UDP does not reach the hub, so the link runs over TCP, which is slower; open the hub's UDP port", "hub", hub)
+	select {
+	case <-conn.Done():
+		sleep.For(s.ctx, meterGap) // lets a farewell out
+	case <-s.ctx.Done():
+		if conn.currentRoute() == s.route {
+			conn.drop(errTCPClosed)
+		}
+	}
+}
+
+func (d *Dialer) searching() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !d.search.since.IsZero()
 }

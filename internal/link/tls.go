@@ -2,25 +2,22 @@ package link
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"math/big"
 	"slices"
 
 	"crest/internal/model/config"
 )
 
-// protocol names the photo lane in TLS.
-const protocol = "crest/2"
-
 // tlsConfig serves either end, and accepts only a peer that holds one of the keys.
-func (id *identity) tlsConfig(trusted ...ed25519.PublicKey) *tls.Config {
+func tlsConfig(cert tls.Certificate, trusted []ed25519.PublicKey) *tls.Config {
 	return &tls.Config{
-		Certificates: []tls.Certificate{id.cert},
-		NextProtos:   []string{protocol},
-		MinVersion:   tls.VersionTLS13,
-		ServerName:   "hub",
-		// A post-quantum share would not fit the handshake's single datagrams.
-		CurvePreferences:       []tls.CurveID{tls.X25519},
+		Certificates:           []tls.Certificate{cert},
+		MinVersion:             tls.VersionTLS13,
+		ServerName:             "hub",
 		SessionTicketsDisabled: true,
 		ClientAuth:             tls.RequireAnyClientCert,
 		// Pinned keys take the place of chains, which would need a wall clock.
@@ -48,7 +45,13 @@ func PinnedTLS(keyFile string, trusted ...string) (*tls.Config, error) {
 			return nil, err
 		}
 	}
-	return self.tlsConfig(keys...), nil
+	// Peers check only the key, so the certificate has no names and no useful dates.
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, self.public(), self.key)
+	if err != nil {
+		return nil, err
+	}
+	return tlsConfig(tls.Certificate{Certificate: [][]byte{der}, PrivateKey: self.key}, keys), nil
 }
 
 // PairTLS is PinnedTLS for two nodes that speak the named protocol.

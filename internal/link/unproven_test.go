@@ -1,6 +1,7 @@
 package link
 
 import (
+	"errors"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -19,17 +20,17 @@ func (s *site) elsewhere() net.Addr {
 	return &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2), Port: port}
 }
 
-// keepKnockingFrom knocks in the site's name, ten times a second, until the test ends.
-func (s *site) keepKnockingFrom(from net.Addr) {
-	knock := parcel{datagram{kindKnock, s.dialer.newSessionID(), []byte{version}}.bytes(), from}
+// keepCallingFrom sends hellos in the site's name, ten times a second, until the test ends.
+func (s *site) keepCallingFrom(from net.Addr) {
+	forged := parcel{s.newHello().datagram(kindHello).bytes(), from}
 	go func() {
 		for sleep.For(s.rig.t.Context(), 100*time.Millisecond) {
-			s.rig.network.deliver(hubPort, knock)
+			s.rig.network.deliver(hubPort, forged)
 		}
 	}()
 }
 
-func TestKnocksInACloudletsNameTakeLittleOfItsBudget(t *testing.T) {
+func TestHellosInACloudletsNameTakeLittleOfItsBudget(t *testing.T) {
 	for _, c := range []struct {
 		epoch         time.Duration
 		budget, daily int64
@@ -38,7 +39,7 @@ func TestKnocksInACloudletsNameTakeLittleOfItsBudget(t *testing.T) {
 			s := r.add(64, c.budget, satellite(64, 0))
 			s.DailyBytes = c.daily
 			r.startHub()
-			s.keepKnockingFrom(s.elsewhere())
+			s.keepCallingFrom(s.elsewhere())
 			time.Sleep(time.Hour)
 			inEpoch, inAll := int64(s.down.busiest(c.epoch)), int64(s.down.since(time.Time{}))
 			if inEpoch > c.budget/4 || c.daily > 0 && inAll > c.daily/8 {
@@ -48,12 +49,12 @@ func TestKnocksInACloudletsNameTakeLittleOfItsBudget(t *testing.T) {
 	}
 }
 
-func TestKnocksFromElsewhereDoNotShutACloudletOut(t *testing.T) {
+func TestHellosFromElsewhereDoNotShutACloudletOut(t *testing.T) {
 	simulate(t, daily, func(t *testing.T, r *rig) {
 		s := r.add(64, 12_000, satellite(64, 0))
 		r.startHub()
 		s.connect(3 * time.Second)
-		s.keepKnockingFrom(s.elsewhere())
+		s.keepCallingFrom(s.elsewhere())
 		time.Sleep(time.Minute)
 		s.kill()
 		s.start(hubPort)
@@ -61,30 +62,28 @@ func TestKnocksFromElsewhereDoNotShutACloudletOut(t *testing.T) {
 	})
 }
 
-func TestAnOfferFromItsOwnHubDoesNotMoveAWorkingLink(t *testing.T) {
+func TestAWelcomeFromItsOwnHubDoesNotMoveAWorkingLink(t *testing.T) {
 	simulate(t, daily, func(t *testing.T, r *rig) {
 		s := r.add(64, 0, satellite(64, 0))
-		s.dialer.Close()
-		s.start(hubPort, hubPort+1, hubPort+2)
+		s.restart(hubPort, hubPort+1, hubPort+2)
 		r.startHub()
 		up, down := s.connect(3 * time.Second)
 		time.Sleep(time.Minute)
-		// The session ID is that of the cloudlet's visits to another hub.
-		knock := datagram{kindKnock, s.dialer.search.Load().ids[1], []byte{version}}
-		r.network.deliver(hubPort, parcel{knock.bytes(), loopback(s.socket.port)})
+		// It is the hello of the cloudlet's visits to another hub.
+		s.fromSite(s.pendingHello(1).datagram(kindHello))
 		time.Sleep(time.Second)
 		r.pass(up, down, 100, time.Second)
 	})
 }
 
-func TestAHubMakesNoOfferForASessionThatItHas(t *testing.T) {
+func TestAForgedNoticeOfALostSessionEndsNoLink(t *testing.T) {
 	simulate(t, daily, func(t *testing.T, r *rig) {
 		s := r.add(64, 0, satellite(64, 0))
 		r.startHub()
 		up, down := s.connect(3 * time.Second)
-		// As when a damaged copy of a call is turned down just before a good one is taken.
-		r.hub.fleet.named(s.ID).offer(up.s.id, loopback(s.socket.port))
-		time.Sleep(time.Second)
+		time.Sleep(time.Minute)
+		s.toSite(datagram{kindUnknown, up.id, []byte{version}})
+		time.Sleep(10 * time.Second)
 		r.pass(up, down, 100, time.Second)
 	})
 }
@@ -97,7 +96,7 @@ func TestChallengesTakeLittleOfACloudletsBudget(t *testing.T) {
 		time.Sleep(daily)
 		start := time.Now()
 		for time.Since(start) < daily {
-			r.network.deliver(s.socket.port, parcel{datagram{kind: kindAlive, session: up.s.id}.bytes(), loopback(hubPort)})
+			r.network.deliver(s.socket().port, parcel{datagram{kind: kindAlive, session: up.id}.bytes(), loopback(hubPort)})
 			time.Sleep(100 * time.Millisecond)
 		}
 		if sent := s.up.since(start); sent > 2000 {
@@ -124,40 +123,42 @@ func TestAPacketOpensOnlyInItsOwnDirectionAndSession(t *testing.T) {
 	simulate(t, daily, func(t *testing.T, r *rig) {
 		s := r.add(64, 0, satellite(64, 0))
 		r.startHub()
+		farewell := &lane.Packet{Number: 1000, Close: true}
 		old, _ := s.connect(3 * time.Second)
+		ofOld := old.sealed(farewell)
 		up, down := s.connect(3 * time.Second)
-		for _, c := range []struct {
-			from, to *Conn
-			port     int
-		}{{up, up, s.socket.port}, {down, down, hubPort}, {old, down, hubPort}} {
-			farewell := c.from.out.close(&lane.Packet{Number: 1000, Close: true})
-			r.network.deliver(c.port, parcel{datagram{kindSealed, c.to.s.id, farewell}.bytes(), loopback(hubPort)})
-			synctest.Wait()
-		}
+		s.toSite(datagram{kindSealed, up.id, up.sealed(farewell)})
+		s.fromSite(datagram{kindSealed, up.id, down.sealed(farewell)})
+		s.fromSite(datagram{kindSealed, up.id, ofOld})
+		synctest.Wait()
 		r.pass(up, down, 100, time.Second)
 	})
 }
 
-func TestACallHoldsOnlyForItsOwnHubSessionAndShares(t *testing.T) {
+func TestAWelcomeHoldsOnlyForItsOwnHelloAndAForgedOneSpoilsNothing(t *testing.T) {
 	simulate(t, daily, func(t *testing.T, r *rig) {
-		self := r.add(64, 0, satellite(64, 0)).dialer.self
+		s := r.add(64, 0, satellite(64, 0))
 		r.startHub()
-		hub, share, id := r.hub.self, newShare(), newSessionID(self.public())
-		body, _, _ := offer{key: hub.public(), share: share.PublicKey().Bytes()}.take(id, self)
-		call := datagram{kindCall, id, body}
-		must(checkCall(call, hub, share, self.public()))
-		_, errHub := checkCall(call, must(loadIdentity(r.hubKeyFile(1))), share, self.public())
-		_, errShare := checkCall(call, hub, newShare(), self.public())
-		if errHub == nil || errShare == nil {
-			t.Errorf("another hub gave %v, and another share %v", errHub, errShare)
+		h, trusted := s.newHello(), s.dialer.hubKeys
+		welcome, _, _ := answerHello(r.hub.port.self, h.self.public(), h.id, h.message)
+		otherSession, otherSecret := *h, newHello(h.self, h.id)
+		otherSession.id[7]++
+		_, _, errSession := otherSession.finish(welcome, trusted)
+		_, _, errSecret := otherSecret.finish(welcome, trusted)
+		_, _, errHub := h.finish(welcome, trusted[1:])
+		_, _, errZeros := h.finish(make([]byte, welcomeSize), trusted)
+		if errSession == nil || errSecret == nil || !errors.Is(errHub, errStrangeHub) || errZeros == nil {
+			t.Errorf("got %v; %v; %v; %v", errSession, errSecret, errHub, errZeros)
 		}
-		for i := 1; i < len(call.bytes()); i++ {
-			changed := call.bytes()
-			changed[i] ^= 1
-			d, _ := parseDatagram(changed)
-			if _, err := checkCall(d, hub, share, self.public()); err == nil {
+		for i := range welcome {
+			welcome[i] ^= 1
+			if _, _, err := h.finish(welcome, trusted); err == nil {
 				t.Errorf("byte %d is not bound", i)
 			}
+			welcome[i] ^= 1
+		}
+		if _, hub, err := h.finish(welcome, trusted); err != nil || !hub.Equal(trusted[0]) {
+			t.Errorf("the true welcome gave %v", err)
 		}
 	})
 }

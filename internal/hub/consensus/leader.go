@@ -111,6 +111,7 @@ func (n *Node) reign(ctx context.Context, r *raft.Raft, lead func(context.Contex
 		return nil
 	}
 	n.reignTerm.Store(term)
+	n.freshMark.Store(true)
 	n.leading.Store(true)
 	confirming.Go(func() {
 		for sleep.For(ctx, leaderTimeout/10) && n.confirm(r, term) {
@@ -181,18 +182,4 @@ func install(r *raft.Raft, backup *os.File) error {
 	}
 	meta := &raft.SnapshotMeta{Version: raft.SnapshotVersionMax, Index: index, Size: int64(head.Len()) + info.Size()}
 	return r.Restore(meta, io.MultiReader(&head, backup), time.Minute)
-}
-
-// LoadBudgets returns the last record of the link budgets that any leader
-// saved, and a lower bound on its age.
-func (n *Node) LoadBudgets() (record []byte, age time.Duration) {
-	n.machine.mu.Lock()
-	defer n.machine.mu.Unlock()
-	return n.machine.Budget, time.Since(n.machine.budgetAt)
-}
-
-// SaveBudgets makes sure that every later leader finds the record.
-func (n *Node) SaveBudgets(record []byte) error {
-	_, err := n.commit(append([]byte{budgetEntry}, record...))
-	return err
 }

@@ -19,17 +19,23 @@ import (
 const (
 	// ledgerEntry holds a command of the ledger.
 	ledgerEntry byte = iota + 1
-	// budgetEntry holds the leader's record of the link budgets, and replaces the one before.
+	// budgetEntry holds the leader's record of the link budgets, and replaces all before.
 	budgetEntry
 	// markEntry is empty. A new leader commits one, to know that it has applied all before.
+	// It also stands for that leader's first lease on every link's budget.
 	markEntry
+	// budgetChangeEntry holds a record of some of the link budgets.
+	budgetChangeEntry
 )
 
 // progress is the state beside the ledger. A snapshot is a progress, as a gob,
 // and then a copy of the ledger.
 type progress struct {
 	Applied uint64
-	Budget  []byte
+	// Budget is the last whole record of the link budgets. BudgetChanges are
+	// those since, with an empty one for each mark.
+	Budget        []byte
+	BudgetChanges [][]byte
 }
 
 // machine is what Raft applies the log to.
@@ -44,13 +50,13 @@ type machine struct {
 
 	mu sync.Mutex
 	progress
-	// budgetAt is when this process learned of the budgets' record.
-	budgetAt time.Time
-	moved    chan struct{} // closed when Applied next rises
+	// budgetsAt is when this process learned of Budget, and then of each of BudgetChanges.
+	budgetsAt []time.Time
+	moved     chan struct{} // closed when Applied next rises
 }
 
 func newMachine(book *ledger.Ledger) *machine {
-	m := &machine{ledger: book, moved: make(chan struct{})}
+	m := &machine{ledger: book, budgetsAt: []time.Time{time.Now()}, moved: make(chan struct{})}
 	m.broken, m.halt = context.WithCancelCause(context.Background())
 	return m
 }
@@ -78,27 +84,32 @@ func (m *machine) Apply(entry *raft.Log) any {
 	}
 	m.applying.start()
 	defer m.applying.stop()
-	next := progress{Applied: entry.Index}
+	next, _ := m.now()
+	next.Applied = entry.Index
+	known := 1 + len(next.BudgetChanges)
 	var err error
 	switch data := entry.Data; {
-	case len(data) == 0 || data[0] < ledgerEntry || data[0] > markEntry:
+	case len(data) == 0 || data[0] < ledgerEntry || data[0] > budgetChangeEntry:
 		err = fmt.Errorf("entry %d of the hubs' log is of a kind that this crest does not know; run the same version at every hub", entry.Index)
 	case data[0] == ledgerEntry:
 		err = m.ledger.Apply(entry.Index, data[1:])
 	case data[0] == budgetEntry:
-		next.Budget = data[1:]
+		next.Budget, next.BudgetChanges, known = data[1:], nil, 0
+	default:
+		next.BudgetChanges = append(next.BudgetChanges, data[1:])
 	}
 	if m.fail(err) == nil {
-		m.advance(next)
+		m.advance(next, known)
 	}
 	return nil
 }
 
-func (m *machine) advance(next progress) {
+// advance takes how many of next's records of the budgets are not new.
+func (m *machine) advance(next progress, known int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.Applied = next.Applied; next.Budget != nil {
-		m.Budget, m.budgetAt = next.Budget, time.Now()
+	for m.progress, m.budgetsAt = next, m.budgetsAt[:known]; len(m.budgetsAt) <= len(m.BudgetChanges); {
+		m.budgetsAt = append(m.budgetsAt, time.Now())
 	}
 	close(m.moved)
 	m.moved = make(chan struct{})
@@ -140,7 +151,7 @@ func (m *machine) Restore(file io.ReadCloser) error {
 	if err := m.ledger.Load(r); err != nil {
 		return m.fail(err)
 	}
-	m.advance(p)
+	m.advance(p, 0)
 	return m.fail(m.restored())
 }
 

@@ -64,6 +64,8 @@ type Node struct {
 	intact atomic.Bool
 	// leading is true from when a leader has applied every earlier entry.
 	leading atomic.Bool
+	// freshMark is true until the leases of the reign's first mark have been taken.
+	freshMark atomic.Bool
 	// freshAt is the last moment at which the hub held every committed entry.
 	freshAt atomic.Pointer[time.Time]
 	// reignTerm is the last term in which this hub took over.

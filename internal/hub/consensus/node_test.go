@@ -114,9 +114,9 @@ func TestAnEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
 	for epoch := range int64(5) {
 		publish(t, nodes, 10+epoch)
 	}
-	until(t, "the budgets are saved", func() bool { return nodes[publish(t, nodes, 15)].SaveBudgets([]byte("spent")) == nil })
+	until(t, "the budgets are saved", func() bool { return nodes[publish(t, nodes, 15)].SaveBudgets([]byte("spent"), true) == nil })
 	for _, n := range nodes {
-		until(t, "every hub has the budgets", func() bool { record, _ := n.LoadBudgets(); return len(record) > 0 })
+		until(t, "every hub has the budgets", func() bool { log, _ := n.LoadBudgets(); return len(log.Whole.Record) > 0 })
 		compact(n)
 		if first := must(n.gate.Load().store.FirstIndex()); first < 5 {
 			t.Errorf("the log still begins at %d", first)
@@ -131,8 +131,8 @@ func TestAnEmptyDiskCatchesUpFromASnapshot(t *testing.T) {
 		nodes[victim] = start(t, hubs[victim])
 		n := nodes[victim]
 		until(t, "the hub has caught up", func() bool { return !n.Status().CatchingUp && (wipe || !n.Status().FreshAt.IsZero()) })
-		if record, _ := n.LoadBudgets(); len(n.Ledger.Epochs(0)) != 7 || string(record) != "spent" {
-			t.Errorf("it answers with the epochs %v and the budgets %q", n.Ledger.Epochs(0), record)
+		if log, _ := n.LoadBudgets(); len(n.Ledger.Epochs(0)) != 7 || string(log.Whole.Record) != "spent" {
+			t.Errorf("it answers with the epochs %v and the budgets %q", n.Ledger.Epochs(0), log.Whole.Record)
 		}
 	}
 }

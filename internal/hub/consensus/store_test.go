@@ -69,7 +69,7 @@ func moveOn(t *testing.T, hubs []*config.Hub, entries int) []running {
 	nodes := []running{start(t, hubs[1]), start(t, hubs[2])}
 	for range entries {
 		until(t, "an entry is committed", func() bool {
-			return nodes[0].SaveBudgets([]byte("a")) == nil || nodes[1].SaveBudgets([]byte("a")) == nil
+			return nodes[0].SaveBudgets([]byte("a"), true) == nil || nodes[1].SaveBudgets([]byte("a"), true) == nil
 		})
 	}
 	publish(t, nodes, 11)
@@ -181,7 +181,7 @@ func TestALogThatCannotBeTrustedStopsTheHub(t *testing.T) {
 }
 
 func TestAnEntryOfALaterReleaseIsNotPassedOver(t *testing.T) {
-	for _, data := range [][]byte{nil, {markEntry + 1}} {
+	for _, data := range [][]byte{nil, {budgetChangeEntry + 1}} {
 		m := newMachine(lt.Open(t, t.TempDir()))
 		if m.Apply(&raft.Log{Index: 5, Data: data}); m.broken.Err() == nil || m.Applied != 0 {
 			t.Errorf("it went on after the entry %v", data)
@@ -212,8 +212,8 @@ func startFrom(t *testing.T, path string) {
 	for _, n := range nodes {
 		awaitEpoch(t, n, 13)
 		budgets, _ := n.LoadBudgets()
-		if first := must(n.Ledger.Ranking(10)); len(n.Ledger.Epochs(0)) != 4 || first.Events[0].Title != "a" || !bytes.Equal(budgets, []byte("spent")) {
-			t.Errorf("it has %+v, the epochs %v and the budgets %q", first, n.Ledger.Epochs(0), budgets)
+		if first := must(n.Ledger.Ranking(10)); len(n.Ledger.Epochs(0)) != 4 || first.Events[0].Title != "a" || !bytes.Equal(budgets.Whole.Record, []byte("spent")) {
+			t.Errorf("it has %+v, the epochs %v and the budgets %q", first, n.Ledger.Epochs(0), budgets.Whole.Record)
 		}
 		if left := must(fs.Glob(os.DirFS(n.Dir), "raft/snapshots/*.tmp")); len(left) > 0 {
 			t.Errorf("it keeps %v", left)

@@ -17,7 +17,7 @@ const (
 	sealBytes       = reallink.PacketOverhead
 	fullHeader      = 7
 	aliveBytes      = 9
-	quietKeepAlives = 5
+	quietKeepAlives = reallink.QuietKeepAlives
 	// hopeless is how long an exchange may take before the replay gives up.
 	hopeless = 24 * time.Hour
 )

@@ -83,8 +83,9 @@ func TestAConditionReplacesTheFleetsLoss(t *testing.T) {
 	if err != nil || row.Delay[worst] > 400*time.Millisecond {
 		t.Fatalf("without loss, got %+v, %v", row, err)
 	}
+	// One way takes 300 ms, the message 69, and the keep-alive in front of it 7.
 	table := Percentiles([]Comparison{{Condition: Condition{Loss: new(0.0)}, Rows: []Row{row}}})
-	if len(table) != 102 || table[0][1] != "Delay at 0% loss (s): test_once" || !slices.Equal(table[51], []string{"50", "0.37"}) {
+	if len(table) != 102 || table[0][1] != "Delay at 0% loss (s): test_once" || !slices.Equal(table[51], []string{"50", "0.38"}) {
 		t.Errorf("got %v", table)
 	}
 }

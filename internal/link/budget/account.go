@@ -20,15 +20,17 @@ type Class int
 const (
 	// Control packets may use all of it, so a link at its cap can still say so.
 	Control Class = iota
-	// Ranking covers messages and knocks.
+	// Ranking covers the ranking's messages, and hellos.
 	Ranking
+	// Dispatch packets share what photos may use, and a quarter of the ranking reserve.
+	Dispatch
 	// Photo packets never touch the ranking reserve.
 	Photo
 )
 
 const (
 	// leasePoll is how soon to ask again while a lease is on its way to disk.
-	leasePoll = 5 * time.Millisecond
+	leasePoll = 20 * time.Millisecond
 )
 
 // Window is how long sent bytes count: an epoch, plus an allowance for packets
@@ -59,6 +61,8 @@ type Account struct {
 	day    dayMeter
 	spent  int64 // since the book was opened
 	leased int64 // what spent may reach, by the record on disk
+	// unmetered counts the open sockets whose kernel sends packets of its own.
+	unmetered int
 
 	epochIn, dayIn meter // what the other end has sent
 }
@@ -90,18 +94,11 @@ func (a *Account) lease() int64 {
 // reserve is the part of the budget that photos leave alone.
 func (a *Account) reserve() int64 { return min(max(a.epoch.limit/5, 8000), a.epoch.limit*2/3) }
 
-// Spares reports whether the ranking's reserve would be whole after size more bytes.
-func (a *Account) Spares(size int) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.epoch.left()-int64(size) >= a.reserve()
-}
-
 // Room returns how many bytes of the class may be sent now.
 func (a *Account) Room(class Class) int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return int(max(0, min(a.day.room(class), a.windowRoom(class), a.leaseRoom(class))))
+	return int(max(0, a.room(class)))
 }
 
 // Spend charges size bytes and reports true, if there is room for them.
@@ -109,21 +106,59 @@ func (a *Account) Spend(class Class, size int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	n := int64(size)
-	if n > min(a.day.room(class), a.windowRoom(class), a.leaseRoom(class)) {
+	if n > a.room(class) {
 		return false
 	}
+	a.count(class, n)
+	return true
+}
+
+func (a *Account) room(class Class) int64 {
+	return min(a.dayRoom(class), a.windowRoom(class), a.leaseRoom(class))
+}
+
+func (a *Account) count(class Class, n int64) {
 	var photo int64
-	if class == Photo {
+	if class >= Dispatch {
 		photo = n
 	}
 	a.epoch.count(n, photo)
 	a.day.count(n, 0)
 	a.spent += n
-	if a.leased-a.spent < a.lease()*3/4 {
+	if a.leaseIsLow() {
 		a.renew()
 	}
-	return true
 }
+
+func (a *Account) leaseIsLow() bool { return a.leased-a.spent < a.lease()*3/4 }
+
+// KeepMargin leaves part of the budget to Charge, until release is called.
+func (a *Account) KeepMargin() (release func()) {
+	add := func(n int) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.unmetered += n
+	}
+	add(1)
+	return sync.OnceFunc(func() { add(-1) })
+}
+
+func (a *Account) margin() int64 {
+	if a.unmetered == 0 {
+		return 0
+	}
+	return min(a.epoch.limit/4, 32<<10)
+}
+
+// Charge counts bytes that the kernel has sent unasked, and reports whether half the margin is left.
+func (a *Account) Charge(size int) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.count(Control, int64(size))
+	return min(a.dayRoom(Control), a.windowRoom(Control)) >= -a.margin()/2
+}
+
+func (a *Account) dayRoom(class Class) int64 { return a.day.room(class) - a.margin() }
 
 // Wait returns zero if size bytes may be sent now, or else how long to wait
 // before asking again. capped says that the budget is the cause, not the disk.
@@ -131,7 +166,7 @@ func (a *Account) Wait(class Class, size int) (wait time.Duration, capped bool) 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch {
-	case int64(size) > a.day.room(class):
+	case int64(size) > a.dayRoom(class):
 		return a.day.untilMore(), true
 	case int64(size) > a.windowRoom(class):
 		return a.epoch.untilMore(), true
@@ -143,20 +178,22 @@ func (a *Account) Wait(class Class, size int) (wait time.Duration, capped bool) 
 }
 
 func (a *Account) windowRoom(class Class) int64 {
-	room := a.epoch.left()
+	room := a.epoch.left() - a.margin()
 	switch class {
 	case Ranking:
 		return room - min(a.epoch.limit/16, 2048)
+	case Dispatch:
+		return min(room-a.reserve()/2, a.epoch.limit-a.reserve()*3/4-a.epoch.photo)
 	case Photo:
 		return min(room-a.reserve()/2, a.epoch.limit-a.reserve()-a.epoch.photo)
 	}
 	return room
 }
 
-// leaseRoom keeps part of each lease from photos, so that they never make a
-// ranking message wait for the disk.
+// leaseRoom keeps part of each lease for the ranking, so that nothing else
+// makes its messages wait for the disk.
 func (a *Account) leaseRoom(class Class) int64 {
-	if class == Photo {
+	if class >= Dispatch {
 		return a.leased - a.spent - a.lease()/4
 	}
 	return a.leased - a.spent

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -15,9 +16,7 @@ import (
 
 // Book holds the accounts of one node, and renews their leases in the background.
 type Book struct {
-	// A book is kept in file, or else in shared.
-	file    *os.File
-	shared  Shared
+	file    *os.File // nil in a shared book
 	epoch   time.Duration
 	failing bool
 	// unknownUntil is when all that a lost record may have held has expired.
@@ -32,14 +31,6 @@ type Book struct {
 	stop     chan struct{}
 	stopped  chan struct{}
 	close    func() error
-}
-
-// Shared keeps one book for hubs that take turns to send.
-type Shared interface {
-	// LoadBudgets returns the last record saved, if any, and a lower bound on its age.
-	LoadBudgets() (record []byte, age time.Duration)
-	// SaveBudgets returns nil only if every later LoadBudgets will find the record or a newer one.
-	SaveBudgets(record []byte) error
 }
 
 // Open reads or creates the book at path, with an account for each entry of
@@ -59,28 +50,7 @@ func Open(path string, epoch time.Duration, limits map[string]Limits) (*Book, er
 	if err := b.save(true); err != nil {
 		b.assumeSpent(err)
 	}
-	b.start(func() error { return errors.Join(b.save(false), b.file.Close()) })
-	return b, nil
-}
-
-// OpenShared takes over the book from the hub that had it last, as Open does
-// after a crash. Nothing can be spent beyond what shared has recorded.
-func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits) (*Book, error) {
-	b, err := newBook(epoch, limits)
-	if err != nil {
-		return nil, err
-	}
-	b.shared = shared
-	if data, age := shared.LoadBudgets(); len(data) > 0 {
-		saved, err := decodeRecord(data)
-		if b.restore(saved, age); err != nil {
-			b.assumeSpent(err)
-		}
-	}
-	if b.save(true) != nil {
-		b.requestRenewal()
-	}
-	b.start(func() error { return nil })
+	b.start(b.renewInFile, func() error { return errors.Join(b.save(false), b.file.Close()) })
 	return b, nil
 }
 
@@ -101,14 +71,14 @@ func newBook(epoch time.Duration, limits map[string]Limits) (*Book, error) {
 	return b, nil
 }
 
-// start renews leases until Close, which then calls finish.
-func (b *Book) start(finish func() error) {
+// start calls renew when a lease runs low, until Close, which then calls finish.
+func (b *Book) start(renew func(), finish func() error) {
 	b.close = sync.OnceValue(func() error {
 		close(b.stop)
 		<-b.stopped
 		return finish()
 	})
-	go b.run()
+	go b.run(renew)
 }
 
 // assumeSpent spares the daily caps: a day's silence would cost more than its bytes.
@@ -178,7 +148,7 @@ func (b *Book) requestRenewal() {
 	}
 }
 
-func (b *Book) run() {
+func (b *Book) run(renew func()) {
 	defer close(b.stopped)
 	for {
 		select {
@@ -186,11 +156,7 @@ func (b *Book) run() {
 			return
 		case <-b.renewals:
 		}
-		err := b.save(true)
-		if err != nil && !b.failing && b.shared == nil {
-			slog.Warn("cannot record the link budget; a restart will silence the link for an epoch", "error", err)
-		}
-		b.failing = err != nil
+		renew()
 	}
 }
 
@@ -203,44 +169,58 @@ func (b *Book) load() error {
 	if err != nil {
 		return err
 	}
-	b.restore(saved, elapsedSince(saved.uptime))
+	for id, e := range saved.entries {
+		b.recorded(id).restore(e, elapsedSince(saved.uptime))
+	}
 	return nil
 }
 
-func (b *Book) restore(saved record, elapsed time.Duration) {
-	for id, e := range saved.entries {
-		if b.accounts[id] == nil {
-			b.accounts[id] = newAccount(Limits{Day: config.MinDailyBytes}, b.epoch, b.requestRenewal)
-		}
-		b.accounts[id].restore(e, elapsed)
+// recorded returns the account that a record names, and makes one if the book has none.
+func (b *Book) recorded(id string) *Account {
+	if b.accounts[id] == nil {
+		b.accounts[id] = newAccount(Limits{Day: config.MinDailyBytes}, b.epoch, b.requestRenewal)
 	}
+	return b.accounts[id]
 }
 
-// save records every account, with a fresh lease or with none. A failing disk
-// must not cut the link, so the leases are granted even then, and the record is
-// spoiled instead: the next start then assumes the worst. A shared record cannot
-// be spoiled, so there a failure grants nothing.
-func (b *Book) save(withLeases bool) error {
-	b.mu.Lock()
-	r := record{uptime: uptime(), entries: make(map[string]entry, len(b.accounts))}
-	grants := make(map[*Account]int64, len(b.accounts))
-	for id, a := range b.accounts {
+// draft returns a record of some accounts, and a function that grants its leases.
+func draft(accounts map[string]*Account, withLeases bool) (data []byte, grant func()) {
+	r := record{uptime: uptime(), entries: make(map[string]entry, len(accounts))}
+	grants := make(map[*Account]int64, len(accounts))
+	for id, a := range accounts {
 		var e entry
 		if e, grants[a] = a.snapshot(withLeases); e.lease > 0 || len(e.epoch)+len(e.day) > 0 {
 			r.entries[id] = e
 		}
 	}
-	b.mu.Unlock()
-	var err error
-	if b.shared == nil {
-		err = b.write(r.encode())
-	} else if err := b.shared.SaveBudgets(r.encode()); err != nil {
-		return err
+	return r.encode(), func() {
+		for a, leased := range grants {
+			a.grant(leased)
+		}
 	}
-	for a, leased := range grants {
-		a.grant(leased)
+}
+
+func (b *Book) all() map[string]*Account {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return maps.Clone(b.accounts)
+}
+
+// save records every account, with a fresh lease or with none. A failing disk
+// must not cut the link, so the leases are granted even then, and the record is
+// spoiled instead: the next start then assumes the worst.
+func (b *Book) save(withLeases bool) error {
+	data, grant := draft(b.all(), withLeases)
+	defer grant()
+	return b.write(data)
+}
+
+func (b *Book) renewInFile() {
+	err := b.save(true)
+	if err != nil && !b.failing {
+		slog.Warn("cannot record the link budget; a restart will silence the link for an epoch", "error", err)
 	}
-	return err
+	b.failing = err != nil
 }
 
 // write works in place, which needs no free space and only one sync.

@@ -35,6 +35,8 @@ func (d *dayMeter) room(class Class) int64 {
 		return left
 	case d.spent:
 		return 0
+	case class == Dispatch:
+		return left - d.limit/4
 	case class == Photo:
 		return left - d.limit/2
 	}

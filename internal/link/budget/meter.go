@@ -6,6 +6,7 @@ import "time"
 const slots = 64
 
 // charge is spending that stops counting at one moment.
+// Its photo bytes include those of class Dispatch.
 type charge struct {
 	expires      time.Time
 	total, photo int64

@@ -55,6 +55,12 @@ func (a *Account) snapshot(withLease bool) (e entry, leased int64) {
 	return e, a.spent + e.lease
 }
 
+func (a *Account) needsLease() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.epoch.limit > 0 && a.leaseIsLow()
+}
+
 func (m *meter) saved() (charges []savedCharge) {
 	now, slot := time.Now(), m.window/savedSlots
 	for _, c := range m.charges {
@@ -84,6 +90,14 @@ func (a *Account) restore(e entry, elapsed time.Duration) {
 	if a.day.limit > 0 {
 		a.day.restore(e.day, elapsed)
 		a.day.count(e.lease, 0)
+	}
+}
+
+// forfeit charges a lease that an earlier leader gave up at least elapsed ago.
+func (a *Account) forfeit(lease int64, elapsed time.Duration) {
+	a.epoch.restore([]savedCharge{{left: a.epoch.window, total: lease}}, elapsed)
+	if a.day.limit > 0 {
+		a.day.restore([]savedCharge{{left: a.day.window, total: lease}}, elapsed)
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 const (
 	maxNeed  = 6
 	maxSpare = 6
+	// maxCoded bounds a coded segment, which need not fit one packet.
+	maxCoded = 1200
 	// pieceCost is about what one more packet costs, in IP bytes.
 	pieceCost = 54
 	// failureAim is the chance that a coded segment must be sent again. A round
@@ -86,9 +88,6 @@ func join(pieces []*Piece) ([]byte, error) {
 	first := pieces[0]
 	shards := make([][]byte, first.Need+maxSpare)
 	for _, p := range pieces {
-		if p.Need != first.Need {
-			return nil, wire.ErrMalformed
-		}
 		shards[p.Index] = p.Data
 	}
 	if coders()[first.Need].ReconstructData(shards) != nil {

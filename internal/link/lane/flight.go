@@ -22,6 +22,7 @@ type flight struct {
 	urgent bool
 	packet uint64 // the last one to carry any of it
 	sentAt time.Time
+	missed int // how often a later packet has arrived without it
 
 	// pieces are still to be sent, the next at dueAt. The peer cannot do without
 	// the first needed of them. The rest go gap apart, if the budget has room.
@@ -36,9 +37,14 @@ func (f *flight) encode(now time.Time, c code) {
 	f.pieces, f.needed, f.dueAt, f.gap = c.split(f.whole), c.need, now, spareSpan/time.Duration(c.spare)
 }
 
-// send has the segment sent whole, so many times or until it is acknowledged.
-func (f *flight) send(at time.Time, times int) {
-	f.pieces, f.needed, f.dueAt, f.gap = slices.Repeat([]Piece{f.whole}, times), 1, at, retryGap
+// send has the segment sent so many times, or until it is acknowledged. It goes
+// whole, unless it is larger than limit.
+func (f *flight) send(at time.Time, times, limit int) {
+	once := []Piece{f.whole}
+	if size := len(f.whole.Data); size > limit {
+		once = code{need: (size + limit - 1) / limit}.split(f.whole)
+	}
+	f.pieces, f.needed, f.dueAt, f.gap = slices.Repeat(once, times), len(once), at, retryGap/time.Duration(len(once))
 }
 
 // back adds copies of a segment that went without a code, if none are on their way.

@@ -48,6 +48,8 @@ type Options struct {
 	Overhead int
 	// MaxProbeGap is the longest wait between probes of a silent peer.
 	MaxProbeGap time.Duration
+	// RoundTrip, if set, serves until the lane has measured one.
+	RoundTrip time.Duration
 }
 
 // New returns a lane that has sent and received nothing.
@@ -69,7 +71,19 @@ func (l *Lane) Poke() { l.poked = true }
 
 // Ask has the peer probed until it answers. It does nothing while the lane is
 // waiting for an answer anyway.
-func (l *Lane) Ask() { l.out.ask = l.out.ask || !l.out.awaiting() }
+func (l *Lane) Ask() { l.out.ask = l.out.ask || l.out.probeAt.IsZero() }
+
+// Resume has a lane that has given up resending probe at once, since the link has healed.
+func (l *Lane) Resume() { l.out.resume() }
+
+// Limit sets the bytes that may be under way, for an owner that judges the link's rate itself.
+func (l *Lane) Limit(bytes int) { l.out.limit = bytes }
+
+// Narrow reports whether the path loses large packets, so that the lane sends small ones.
+func (l *Lane) Narrow() bool { return l.out.path.narrow }
+
+// Unsent returns the bytes that have yet to be sent for the first time.
+func (l *Lane) Unsent() int { return len(l.out.unsent) }
 
 // Retrying reports whether a timeout has passed since the last acknowledgement.
 func (l *Lane) Retrying() bool { return l.out.timeouts > 0 }
@@ -85,14 +99,15 @@ func (l *Lane) Unanswered() time.Time { return l.out.owedSince }
 func (l *Lane) Backlog() int { return l.out.backlog() }
 
 // Emit returns the next packet to send, or nil. room is the most that a packet
-// with a piece may take; one without takes at most MaxBare. answers says that
-// the packet answers an Ask, so it is bare and fit to carry a clock reading.
+// with a piece may take; one without takes at most MaxBare. Spare pieces that do
+// not fit are dropped, unless room is zero, which holds all pieces back. answers says
+// that the packet answers an Ask, so it is bare and fit to carry a clock reading.
 func (l *Lane) Emit(now time.Time, room int) (p *Packet, answers bool) {
 	l.out.runTimers(now)
 	p = &Packet{Number: l.number + 1, Ask: l.out.ask}
 	answers = l.in.asked
 	if !answers && !p.Ask {
-		p.Piece = l.out.fill(now, p.Number, min(room, MaxPacket)-MaxBare)
+		p.Piece = l.out.fill(now, p.Number, room)
 	}
 	elicits := p.Ask || p.Piece != nil
 	if !elicits && !l.poked && !due(l.in.ackAt, now) {
@@ -112,15 +127,22 @@ func (l *Lane) Farewell() *Packet {
 	return &Packet{Number: l.number, Close: true}
 }
 
+// Feedback is what an acknowledgement shows of the link.
+type Feedback struct {
+	// RoundTrip is the time that it and the packet it echoes spent on the link, or zero.
+	RoundTrip time.Duration
+	// Acked and Lost are the bytes that it shows to have arrived, and not to have.
+	Acked, Lost int
+}
+
 // Arrival is what a packet brought.
 type Arrival struct {
+	Feedback
 	// Newest says that no packet sent after this one has arrived.
 	Newest bool
 	// Healed says that the packet ends a silence of several probes.
-	Healed bool
-	// RoundTrip is the time that it and the packet it echoes spent on the link, or zero.
-	RoundTrip time.Duration
-	Messages  [][]byte
+	Healed   bool
+	Messages [][]byte
 }
 
 // Absorb takes a packet from the peer. After an error the lane is unusable.
@@ -133,7 +155,7 @@ func (l *Lane) Absorb(now time.Time, p *Packet) (Arrival, error) {
 	l.out.ask = l.out.ask || (a.Healed && p.Ack == nil)
 	var err error
 	if p.Ack != nil {
-		if a.RoundTrip, err = l.out.acknowledge(now, p.Ack, l.number); err != nil {
+		if a.Feedback, err = l.out.acknowledge(now, p.Ack, l.number); err != nil {
 			return a, err
 		}
 	}

@@ -104,7 +104,11 @@ func TestMessagesArriveInOrderExactlyOnce(t *testing.T) {
 		w := newPair(t.Fatalf)
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		var loss float64
-		w.fate = func(int, *Packet) (delays []time.Duration) {
+		largest := rapid.SampledFrom([]int{MaxPacket, MaxPacket - 200, MaxPacket - 424}).Draw(t, "largest")
+		w.fate = func(_ int, p *Packet) (delays []time.Duration) {
+			if len(p.Encode()) > largest {
+				return nil
+			}
 			for range 1 + random.IntN(10)/9 {
 				if random.Float64() >= loss {
 					delays = append(delays, oneWay+time.Duration(random.IntN(200))*time.Millisecond)
@@ -191,11 +195,15 @@ func TestAPushOutlastsAnyThreeLostPacketsAndAShortOneAnyTwo(t *testing.T) {
 	})
 }
 
-func TestPiecesThatDoNotFitTogetherAreRefused(t *testing.T) {
-	for _, second := range []Piece{{Need: 2, Data: []byte{1, 2}}, {Need: 6, Index: 11, Data: []byte{1, 2}}, {Need: 2, Index: 3, Data: []byte{1}}} {
+func TestPiecesThatDoNotFitTogetherMakeNoSegment(t *testing.T) {
+	for second, want := range map[*Piece]error{
+		{Need: 2, Data: []byte{1, 2}}:            nil, // sent again
+		{Need: 6, Index: 11, Data: []byte{1, 2}}: nil, // cut another way
+		{Need: 2, Index: 3, Data: []byte{1}}:     wire.ErrMalformed,
+	} {
 		l := newLane()
 		_, errFirst := l.Absorb(start, &Packet{Number: 1, Piece: &Piece{Need: 2, Data: []byte{1, 2}}})
-		if _, err := l.Absorb(start, &Packet{Number: 2, Piece: &second}); errFirst != nil || !errors.Is(err, wire.ErrMalformed) {
+		if a, err := l.Absorb(start, &Packet{Number: 2, Piece: second}); errFirst != nil || !errors.Is(err, want) || len(a.Messages) > 0 {
 			t.Errorf("%+v: got %v and %v", second, errFirst, err)
 		}
 	}

@@ -61,14 +61,17 @@ const (
 )
 
 const (
-	// MaxPacket bounds an encoded packet.
-	MaxPacket = 1170
+	// MaxPacket bounds an encoded packet, so that it fits an MTU of 1,000 on IPv6.
+	MaxPacket = 922
 	// MaxBare bounds an encoded packet without a piece.
 	MaxBare = 42
 	// pieceHeader bounds what describes a piece.
 	pieceHeader = 10
-	maxSegment  = MaxPacket - MaxBare - pieceHeader
-	maxHold     = time.Hour
+	// MaxSegment is the most that one packet carries of the messages.
+	MaxSegment = MaxPacket - MaxBare - pieceHeader
+	// narrowSegment takes its place on a path that loses large packets, and fits an MTU of 576.
+	narrowSegment = MaxSegment - (1000 - 576)
+	maxHold       = time.Hour
 )
 
 // Encode returns the packet's bytes.

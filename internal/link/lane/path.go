@@ -10,7 +10,7 @@ const (
 	firstTimeout = 1200 * time.Millisecond
 	// queueLimit is the queueing delay at which the window shrinks.
 	queueLimit = 400 * time.Millisecond
-	minWindow  = 2 * maxSegment
+	minWindow  = 2 * MaxSegment
 )
 
 // path estimates a link's round trip, and how many bytes may be under way on
@@ -19,6 +19,9 @@ type path struct {
 	least, smooth, spread time.Duration
 	window                int
 	probed                bool // the window has met the link's limit
+	// widest is the largest segment known to have crossed whole. narrow says that large ones do not.
+	widest int
+	narrow bool
 }
 
 // measure takes a round trip, and the bytes that it acknowledged while more waited.
@@ -39,19 +42,39 @@ func (p *path) measure(roundTrip time.Duration, acked int) {
 	default:
 		p.window += acked
 	}
-	p.window = min(p.window, span*maxSegment)
+	p.window = min(p.window, span*MaxSegment)
 }
 
 func (p *path) shrink() {
 	p.window, p.probed = max(p.window*7/8, minWindow), true
 }
 
-// timeout is how long an acknowledgement may take before a probe is sent.
-func (p *path) timeout() time.Duration {
-	if p.smooth == 0 {
-		return firstTimeout
+// missed notes that a segment has been lost so many times while later packets
+// arrived. A path's MTU seldom falls, so a size that has crossed gets more tries.
+func (p *path) missed(size, times int) {
+	if size > narrowSegment && (times >= 6 || times >= 2 && size > p.widest) {
+		p.narrow = true
 	}
-	return p.smooth + max(4*p.spread, 50*time.Millisecond) + ackDelay
+}
+
+// segmentSize is the most that a packet may carry on this path.
+func (p *path) segmentSize() int {
+	if p.narrow {
+		return narrowSegment
+	}
+	return MaxSegment
+}
+
+// timeout is how long an acknowledgement may take before a probe is sent. The
+// guess of the round trip, which may be zero, serves until one has been measured.
+func (p *path) timeout(guess time.Duration) time.Duration {
+	switch {
+	case p.smooth > 0:
+		return p.smooth + max(4*p.spread, 50*time.Millisecond) + ackDelay
+	case guess > 0:
+		return guess*5/4 + 50*time.Millisecond + ackDelay
+	}
+	return firstTimeout
 }
 
 const (

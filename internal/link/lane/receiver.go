@@ -3,6 +3,7 @@ package lane
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"crest/internal/base/wire"
@@ -80,8 +81,9 @@ func (r *receiver) restore(p *Piece) ([]byte, error) {
 	case p.Segment < r.next || r.early[p.Segment] != nil:
 		return nil, nil
 	}
-	parts := append(r.parts[p.Segment], p)
-	if r.parts[p.Segment] = parts; len(parts) < parts[0].Need {
+	// A segment may be sent again in the same pieces, or cut another way.
+	parts := append(slices.DeleteFunc(r.parts[p.Segment], func(old *Piece) bool { return old.Need != p.Need || old.Index == p.Index }), p)
+	if r.parts[p.Segment] = parts; len(parts) < p.Need {
 		return nil, nil
 	}
 	return join(parts)

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// This is version 2 of the link. Another encoding, or another erasure code in the
+// This is version 3 of the link. Another encoding, or another erasure code in the
 // library, is another version: raise it in link/handshake.go, and record this again.
 func TestAPacketAndItsCodeAreAsRecorded(t *testing.T) {
 	pieces := code{need: 2, spare: 3}.split(Piece{Segment: 3, Data: []byte("segment")})

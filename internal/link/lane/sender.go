@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -37,6 +38,8 @@ type sender struct {
 	path path
 	// choose picks the code for an urgent segment.
 	choose func(size int) code
+	// limit, if set, takes the place of the path's window.
+	limit int
 
 	unsent    []byte
 	urgentEnd int // the length of unsent up to the end of its last urgent message
@@ -65,13 +68,15 @@ func (s *sender) queue(msg []byte, urgent bool) error {
 	if urgent {
 		s.urgentEnd = len(s.unsent)
 	}
-	s.ask = s.ask || s.stalled() // the link may have healed since the last probe
+	s.resume() // the link may have healed since the last probe
 	return nil
 }
 
+func (s *sender) resume() { s.ask = s.ask || s.stalled() }
+
 // quickBytes is the most that is coded, and the first window.
 func (o Options) quickBytes() int {
-	return min(max(int(o.BytesPerSecond*quickFor.Seconds()), 4*maxSegment), 10*maxSegment)
+	return min(max(int(o.BytesPerSecond*quickFor.Seconds()), 4500), 11_000)
 }
 
 func (s *sender) awaiting() bool { return s.asked != 0 || len(s.flights) > 0 }
@@ -91,7 +96,7 @@ func (s *sender) mayCut() bool {
 	if len(s.unsent) == 0 || s.stalled() {
 		return false
 	}
-	return len(s.flights) == 0 || (s.next < s.flights[0].whole.Segment+span && s.inFlight() < s.path.window)
+	return len(s.flights) == 0 || (s.next < s.flights[0].whole.Segment+span && s.inFlight() < cmp.Or(s.limit, s.path.window))
 }
 
 func (s *sender) backlog() int {
@@ -106,13 +111,13 @@ func (s *sender) backlog() int {
 	return 0
 }
 
-// fill returns the piece for a packet with room bytes for it, or nil: one that
+// fill returns the piece for a packet of at most room bytes, or nil: one that
 // the peer needs, or else one of a new segment, or else a spare.
 func (s *sender) fill(now time.Time, packet uint64, room int) *Piece {
-	if now.Before(s.paceAt()) {
+	if room == 0 || now.Before(s.paceAt()) {
 		return nil
 	}
-	room -= pieceHeader
+	room = min(room, MaxPacket) - MaxBare - pieceHeader
 	var spare *flight
 	for _, f := range s.flights {
 		if !due(f.dueAt, now) {
@@ -129,7 +134,7 @@ func (s *sender) fill(now time.Time, packet uint64, room int) *Piece {
 			spare = f
 		}
 	}
-	if size := min(room, len(s.unsent)); s.mayCut() && size >= min(len(s.unsent), minCut) {
+	if size := min(room, len(s.unsent), s.path.segmentSize()); s.mayCut() && size >= min(len(s.unsent), minCut) {
 		return s.cut(now, size).next(now, packet)
 	}
 	if spare != nil {
@@ -141,14 +146,17 @@ func (s *sender) fill(now time.Time, packet uint64, room int) *Piece {
 // cut starts a segment. An urgent message is delivered only after all that is
 // under way, so that gets copies too.
 func (s *sender) cut(now time.Time, size int) *flight {
-	f := &flight{whole: Piece{Segment: s.next, Data: s.unsent[:size:size]}}
-	if f.urgent = s.urgentEnd > 0 && s.inFlight()+s.urgentEnd <= s.quickBytes(); f.urgent {
+	f := &flight{urgent: s.urgentEnd > 0 && s.inFlight()+s.urgentEnd <= s.quickBytes()}
+	if f.urgent && size == MaxSegment {
+		size = min(len(s.unsent), maxCoded)
+	}
+	if f.whole = (Piece{Segment: s.next, Data: s.unsent[:size:size]}); f.urgent {
 		for _, earlier := range s.flights {
 			earlier.back(now)
 		}
 		f.encode(now, s.choose(size))
 	} else {
-		f.send(now, 1)
+		f.send(now, 1, size)
 	}
 	s.next++
 	s.flights = append(s.flights, f)
@@ -159,8 +167,8 @@ func (s *sender) cut(now time.Time, size int) *flight {
 	return f
 }
 
-// paceAt lets one full packet wait in the link's queue, and no more.
-func (s *sender) paceAt() time.Time { return s.idleAt.Add(-s.airtime(MaxPacket)) }
+// paceAt lets one coded segment wait in the link's queue, and no more.
+func (s *sender) paceAt() time.Time { return s.idleAt.Add(-s.airtime(maxCoded)) }
 
 func (s *sender) airtime(size int) time.Duration {
 	return time.Duration(float64(size+s.Overhead) / s.BytesPerSecond * float64(time.Second))
@@ -196,7 +204,7 @@ func (s *sender) retries(f *flight) int {
 func (s *sender) hurried() bool { return len(s.flights) > 0 && s.flights[0].urgent }
 
 func (s *sender) armProbe(from time.Time) {
-	timeout := s.path.timeout()
+	timeout := s.path.timeout(s.RoundTrip)
 	backedOff := timeout << min(max(s.timeouts-steadyProbes, 0), 10)
 	s.probeAt = from.Add(max(timeout, min(backedOff, s.MaxProbeGap)))
 }
@@ -211,6 +219,10 @@ func (s *sender) runTimers(now time.Time) {
 	if !due(s.probeAt, now) {
 		return
 	}
+	if s.asked == 0 && !s.ask && slices.ContainsFunc(s.flights, func(f *flight) bool { return f.needed > 0 }) {
+		s.probeAt, s.owedSince = time.Time{}, time.Time{} // the peer owes nothing for what waits to be sent
+		return
+	}
 	s.timeouts++
 	s.armProbe(now)
 	if s.stalled() || len(s.flights) == 0 {
@@ -222,28 +234,33 @@ func (s *sender) runTimers(now time.Time) {
 	}
 	for i, f := range s.flights {
 		if i == 0 || f.urgent {
-			f.send(now, s.retries(f))
+			f.send(now, s.retries(f), s.path.segmentSize())
 		}
 	}
 }
 
-// acknowledge applies an Ack, and returns the round trip that it shows, if any.
-func (s *sender) acknowledge(now time.Time, a *Ack, lastPacket uint64) (roundTrip time.Duration, err error) {
+// acknowledge applies an Ack, and returns what it shows.
+func (s *sender) acknowledge(now time.Time, a *Ack, lastPacket uint64) (shown Feedback, err error) {
 	if a.Next > s.next || a.Echo > lastPacket {
-		return 0, wire.ErrMalformed
+		return shown, wire.ErrMalformed
 	}
 	before := s.inFlight()
 	s.flights = slices.DeleteFunc(s.flights, func(f *flight) bool {
 		n := f.whole.Segment
-		return n < a.Next || (n > a.Next && a.Later>>(n-a.Next-1)&1 == 1)
+		arrived := n < a.Next || (n > a.Next && a.Later>>(n-a.Next-1)&1 == 1)
+		if arrived && !f.urgent {
+			s.path.widest = max(s.path.widest, len(f.whole.Data))
+		}
+		return arrived
 	})
+	shown.Acked = before - s.inFlight()
 	if i := slices.IndexFunc(s.stamps, func(t stamp) bool { return t.packet == a.Echo }); i >= 0 {
-		roundTrip = max(now.Sub(s.stamps[i].at)-a.Hold, time.Microsecond)
+		roundTrip := max(now.Sub(s.stamps[i].at)-a.Hold, time.Microsecond)
 		// Timers run from when a packet has left, so its own time on the wire does not count.
 		afterLeaving := max(now.Sub(s.stamps[i].left)-a.Hold, roundTrip/2)
 		s.stamps = s.stamps[i+1:]
-		s.path.measure(afterLeaving, min(before-s.inFlight(), len(s.unsent)))
-		s.markOvertaken(a.Echo, roundTrip)
+		s.path.measure(afterLeaving, min(shown.Acked, len(s.unsent)))
+		shown.RoundTrip, shown.Lost = roundTrip, s.markOvertaken(a.Echo, roundTrip)
 	}
 	if a.Echo >= s.asked {
 		s.asked = 0
@@ -256,18 +273,22 @@ func (s *sender) acknowledge(now time.Time, a *Ack, lastPacket uint64) (roundTri
 			s.armProbe(s.idleAt)
 		}
 	}
-	return roundTrip, nil
+	return shown, nil
 }
 
 // markOvertaken takes segments for lost when a later packet has arrived, and
-// resends them after a little more time in case they were only reordered.
-func (s *sender) markOvertaken(echo uint64, roundTrip time.Duration) {
+// resends them after a little more time in case they were only reordered. It returns their bytes.
+func (s *sender) markOvertaken(echo uint64, roundTrip time.Duration) (lost int) {
 	for _, f := range s.flights {
 		if f.packet < echo && len(f.pieces) == 0 {
-			f.send(f.sentAt.Add(roundTrip*9/8), s.retries(f))
+			f.missed++
+			lost += len(f.whole.Data)
+			s.path.missed(len(f.whole.Data), f.missed)
 			s.path.shrink()
+			f.send(f.sentAt.Add(roundTrip*9/8), s.retries(f), s.path.segmentSize())
 		}
 	}
+	return lost
 }
 
 func (s *sender) wake(now time.Time) time.Time {

@@ -12,8 +12,11 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -65,6 +68,7 @@ func (s Shape) fade() time.Duration {
 // concurrent use.
 type Link struct {
 	socket   *net.UDPConn
+	tcp      *os.File
 	hub      netip.AddrPort
 	cloudlet atomic.Pointer[netip.AddrPort] // where it last sent from
 	pipes    [2]*pipe
@@ -78,18 +82,38 @@ func New(hub string, shape Shape, seed uint64) (*Link, error) {
 	if err != nil || !address.Addr().Is4() || !address.Addr().IsLoopback() {
 		return nil, fmt.Errorf("emulate a link: %q is not an address like 127.0.0.1:7100", hub)
 	}
-	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	socket, tcp, err := openPort()
 	if err != nil {
 		return nil, fmt.Errorf("emulate a link: %w", err)
 	}
 	if err := requestStamps(socket); err != nil {
-		return nil, errors.Join(fmt.Errorf("emulate a link: %w", err), socket.Close())
+		return nil, errors.Join(fmt.Errorf("emulate a link: %w", err), socket.Close(), tcp.Close())
 	}
-	l := &Link{socket: socket, hub: address, stopped: make(chan struct{})}
+	l := &Link{socket: socket, tcp: tcp, hub: address, stopped: make(chan struct{})}
 	l.pipes[Up] = newPipe(shape, seed, Up, l.deliverUp)
 	l.pipes[Down] = newPipe(shape, seed, Down, l.deliverDown)
 	go l.relay()
 	return l, nil
+}
+
+// openPort also holds the TCP port of the same number, which refuses every call.
+// A cloudlet whose link is cut tries that, and must not reach another program.
+func openPort() (udp *net.UDPConn, tcp *os.File, err error) {
+	for range 100 {
+		if udp, err = net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}); err != nil {
+			return nil, nil, err
+		}
+		var fd int
+		if fd, err = unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0); err != nil {
+			return nil, nil, errors.Join(err, udp.Close())
+		}
+		tcp = os.NewFile(uintptr(fd), "tcp")
+		if err = unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: udp.LocalAddr().(*net.UDPAddr).Port}); err == nil {
+			return udp, tcp, nil
+		}
+		err = errors.Join(err, udp.Close(), tcp.Close())
+	}
+	return nil, nil, err
 }
 
 // Addr returns the address that the cloudlet dials in place of the hub's.
@@ -124,7 +148,7 @@ func (l *Link) Forget(t time.Time) {
 
 // Close stops the link and loses what is on its way. Offered still answers.
 func (l *Link) Close() error {
-	err := l.socket.Close()
+	err := errors.Join(l.socket.Close(), l.tcp.Close())
 	<-l.stopped
 	l.Set(Shape{Cut: true})
 	return err

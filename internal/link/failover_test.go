@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/link/budget"
 	"crest/internal/model/config"
 )
 
@@ -14,56 +15,82 @@ import (
 type council struct {
 	mu      sync.Mutex
 	leader  int
-	record  []byte
-	savedAt time.Time
-	doors   [3]*Door
+	records [][]byte // a whole one, and the changes
+	savedAt []time.Time
+	written int // bytes, in all
+	// commit is how long a record takes to save.
+	commit time.Duration
+	ports  [3]*Port
 }
 
-type office struct {
+type seat struct {
 	*council
 	hub int
 }
 
-func (o office) Leads() bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.leader == o.hub
+func (s seat) Leads() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.leader == s.hub
 }
 
-func (o office) LoadBudgets() ([]byte, time.Duration) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.record, time.Since(o.savedAt)
+func (s seat) LoadBudgets() (log budget.Log, leased bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, record := range s.records {
+		log.Changes = append(log.Changes, budget.Saved{Record: record, Age: time.Since(s.savedAt[i])})
+	}
+	return budget.Log{Whole: log.Changes[0], Changes: log.Changes[1:]}, true
 }
 
-func (o office) SaveBudgets(record []byte) error {
-	if !o.Leads() {
+func (s seat) SaveBudgets(record []byte, whole bool) error {
+	if time.Sleep(s.commit); !s.Leads() {
 		return errors.New("not the leader")
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.record, o.savedAt = record, time.Now()
+	s.add(record, whole)
 	return nil
 }
 
-// elect makes another hub the leader. The one before runs on, unaware.
-func (r *rig) elect(c *council, hub int) {
+func (c *council) add(record []byte, whole bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if whole {
+		c.records, c.savedAt = nil, nil
+	}
+	c.records, c.savedAt, c.written = append(c.records, record), append(c.savedAt, time.Now()), c.written+len(record)
+}
+
+// seat makes a hub the leader, or none for -1. The one before runs on, unaware.
+func (c *council) seat(hub int) seat {
 	c.mu.Lock()
 	c.leader = hub
+	first := c.records == nil
 	c.mu.Unlock()
-	for i, door := range c.doors {
-		if door == nil {
-			c.doors[i] = newDoor(r.network.open(hubPort+i, nil))
-			r.t.Cleanup(func() { c.doors[i].Close() })
-		}
+	if first {
+		c.add(nil, true)
 	}
-	var fleet []config.Enrolled
+	if hub >= 0 {
+		c.add(nil, false)
+	}
+	return seat{c, hub}
+}
+
+func (r *rig) fleet() (fleet []config.Enrolled) {
 	for _, s := range r.sites {
 		fleet = append(fleet, s.Enrolled)
 	}
+	return fleet
+}
+
+func (r *rig) elect(c *council, hub int) {
+	for i, port := range c.ports {
+		if port == nil {
+			c.ports[i] = must(openPort("", r.network.open(hubPort+i, nil), r.hubKeyFile(i), r.fleet))
+			r.t.Cleanup(func() { c.ports[i].Close() })
+		}
+	}
 	listener := must(Listen(HubOptions{
-		Door: c.doors[hub], KeyFile: r.hubKeyFile(hub), Dir: r.t.TempDir(),
-		Epoch: r.epoch, Cloudlets: fleet, Now: time.Now, Office: office{c, hub},
+		Port: c.ports[hub], Dir: r.t.TempDir(), Epoch: r.epoch, Cloudlets: r.fleet(), Now: time.Now, Leadership: c.seat(hub),
 	}))
 	r.t.Cleanup(func() { listener.Close() })
 	r.hub = listener
@@ -72,13 +99,12 @@ func (r *rig) elect(c *council, hub int) {
 func TestHubsInTurnShareOneBudget(t *testing.T) {
 	simulate(t, time.Minute, func(t *testing.T, r *rig) {
 		s, c := r.add(64, 24_000, satellite(64, 0)), &council{}
-		s.dialer.Close()
-		s.start(hubPort, hubPort+1, hubPort+2)
+		s.restart(hubPort, hubPort+1, hubPort+2)
 		began := time.Now()
 		for hub := range 3 {
 			r.elect(c, hub)
 			_, down := s.connect(2 * time.Minute)
-			if err := down.Send(noise(1, 100_000)); err != nil {
+			if err := down.Send(junk(1, 100_000)); err != nil {
 				t.Fatal(err)
 			}
 			time.Sleep(10 * time.Second)
@@ -97,16 +123,27 @@ func (s *site) stayLinked(ctx context.Context) {
 	}
 }
 
-// awaitFleet returns how long each cloudlet takes to link to the hub, and fails the test after a minute.
+// awaitFleet returns how long each cloudlet takes to be heard by the hub, and fails the test after a minute.
 func (r *rig) awaitFleet() (delays []time.Duration) {
 	start, ctx := time.Now(), r.within(time.Minute)
-	for came := map[string]bool{}; len(came) < len(r.sites); {
-		conn, err := r.hub.Accept(ctx)
-		if err != nil {
-			r.t.Fatalf("only %d came: %v", len(came), err)
+	hub, spoke := r.hub, make(chan string, 4*len(r.sites))
+	go func() {
+		for conn, err := hub.Accept(ctx); err == nil; conn, err = hub.Accept(ctx) {
+			go func() {
+				if _, err := conn.Receive(ctx); err == nil {
+					spoke <- conn.Peer()
+				}
+			}()
 		}
-		if !came[conn.Peer()] {
-			came[conn.Peer()], delays = true, append(delays, time.Since(start))
+	}()
+	for came := map[string]bool{}; len(came) < len(r.sites); {
+		select {
+		case id := <-spoke:
+			if !came[id] {
+				came[id], delays = true, append(delays, time.Since(start))
+			}
+		case <-ctx.Done():
+			r.t.Fatalf("only %d came", len(came))
 		}
 	}
 	return delays
@@ -117,13 +154,8 @@ func TestAFleetThatHasBeenIdleFindsTheNewLeaderAtTheCut(t *testing.T) {
 		c := &council{}
 		for range 50 {
 			s := r.add(64, 12_000, satellite(64, 0.02))
-			s.dialer.Close()
-			s.start(hubPort, hubPort+1, hubPort+2)
-			go func() {
-				for conn, err := s.dialer.Dial(t.Context()); err == nil; conn, err = s.dialer.Dial(t.Context()) {
-					<-conn.Done()
-				}
-			}()
+			s.restart(hubPort, hubPort+1, hubPort+2)
+			go s.stayLinked(t.Context())
 		}
 		r.elect(c, 0)
 		time.Sleep(time.Until(time.Now().Truncate(daily).Add(3 * daily)))
@@ -139,8 +171,7 @@ func TestAThousandCloudletsOnSmallBudgetsFollowANewLeaderAtOnce(t *testing.T) {
 		c := &council{}
 		for range 1000 {
 			s := r.add(64, 12_000, satellite(64, 0.02))
-			s.dialer.Close()
-			s.start(hubPort, hubPort+1, hubPort+2)
+			s.restart(hubPort, hubPort+1, hubPort+2)
 		}
 		r.elect(c, 0)
 		for _, s := range r.sites {
@@ -168,8 +199,7 @@ func TestALeaderThatDiesAfterAnAcknowledgementIsNoticed(t *testing.T) {
 	for after := 400 * time.Millisecond; after < 6*time.Second; after += 400 * time.Millisecond {
 		simulate(t, daily, func(t *testing.T, r *rig) {
 			s, c := r.add(64, 0, satellite(64, 0)), &council{}
-			s.dialer.Close()
-			s.start(hubPort, hubPort+1, hubPort+2)
+			s.restart(hubPort, hubPort+1, hubPort+2)
 			r.elect(c, 0)
 			up, down := s.connect(10 * time.Second)
 			cut := time.Now().Truncate(daily).Add(daily)
@@ -177,7 +207,7 @@ func TestALeaderThatDiesAfterAnAcknowledgementIsNoticed(t *testing.T) {
 			r.pass(up, down, 100, time.Second)
 			time.Sleep(time.Until(cut.Add(after)))
 			r.elect(c, 1)
-			if _, err := up.Receive(r.within(6 * time.Second)); !errors.As(err, new(*leaderMoved)) {
+			if _, err := up.Receive(r.within(6 * time.Second)); !errors.Is(err, errMoved) {
 				t.Errorf("with the leader gone %v after the cut: %v", after, err)
 			}
 		})
@@ -188,8 +218,7 @@ func TestALeaderMayFailAtAnyPointOfAHandshake(t *testing.T) {
 	for after := time.Duration(0); after < 4*time.Second; after += 200 * time.Millisecond {
 		simulate(t, daily, func(t *testing.T, r *rig) {
 			s, c := r.add(64, 0, satellite(64, 0)), &council{}
-			s.dialer.Close()
-			s.start(hubPort, hubPort+1, hubPort+2)
+			s.restart(hubPort, hubPort+1, hubPort+2)
 			r.elect(c, 0)
 			dialled := make(chan error)
 			go func() {

@@ -1,0 +1,118 @@
+package budget
+
+import (
+	"maps"
+	"time"
+)
+
+// Shared keeps one book for hubs that take turns to send, as a log of records.
+type Shared interface {
+	// LoadBudgets returns the log. leased says that it ends with a takeover that
+	// was recorded for this call, whose leases the caller may spend at once.
+	LoadBudgets() (log Log, leased bool)
+	// SaveBudgets returns nil only if every later LoadBudgets will find the record.
+	// A whole record begins a new log, and any other is added to the old.
+	SaveBudgets(record []byte, whole bool) error
+}
+
+// Log is the last whole record, which is empty if there is none, and the changes
+// since. An empty change is a takeover: it ends every account's lease, and grants another.
+type Log struct {
+	Whole   Saved
+	Changes []Saved
+}
+
+// Saved is a record, and a lower bound on its age.
+type Saved struct {
+	Record []byte
+	Age    time.Duration
+}
+
+// OpenShared takes over the book from the hub that had it last, as Open does
+// after a crash. Nothing can be spent beyond what shared has recorded. It waits for no write.
+func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits) (*Book, error) {
+	b, err := newBook(epoch, limits)
+	if err != nil {
+		return nil, err
+	}
+	log, leased := shared.LoadBudgets()
+	if !leased {
+		log.Changes = append(log.Changes, Saved{}) // ends the last leader's leases, and grants none
+	}
+	if err := b.replay(log); err != nil {
+		b.assumeSpent(err)
+	}
+	for _, a := range b.accounts {
+		if leased && a.epoch.limit > 0 {
+			a.grant(a.lease())
+		}
+	}
+	// The first record is whole, so that takeovers do not pile up in the log.
+	renewer := sharedRenewer{book: b, shared: shared}
+	b.requestRenewal()
+	b.start(renewer.renew, func() error { return nil })
+	return b, nil
+}
+
+// replay charges each account with its last entry, and with each lease that has ended since.
+func (b *Book) replay(log Log) error {
+	type latest struct {
+		entry
+		age       time.Duration
+		takeovers int // those before it
+	}
+	entries := map[string]latest{}
+	var takeovers []time.Duration // their ages
+	for i, saved := range append([]Saved{log.Whole}, log.Changes...) {
+		if len(saved.Record) == 0 {
+			if i > 0 {
+				takeovers = append(takeovers, saved.Age)
+			}
+			continue
+		}
+		r, err := decodeRecord(saved.Record)
+		if err != nil {
+			return err
+		}
+		for id, e := range r.entries {
+			b.recorded(id)
+			entries[id] = latest{e, saved.Age, len(takeovers)}
+		}
+	}
+	for id, a := range b.accounts {
+		e := entries[id]
+		a.restore(entry{epoch: e.epoch, day: e.day}, e.age)
+		lease := e.lease
+		for _, age := range takeovers[e.takeovers:] {
+			a.forfeit(lease, age)
+			lease = max(e.lease, a.lease())
+		}
+	}
+	return nil
+}
+
+// sharedRenewer records only the accounts whose leases run low, until the changes are as long as a whole record.
+type sharedRenewer struct {
+	book   *Book
+	shared Shared
+	// spare is how many more entries the changes may take.
+	spare int
+}
+
+// renew grants nothing if the record cannot be saved.
+func (s *sharedRenewer) renew() {
+	accounts := s.book.all()
+	low := maps.Clone(accounts)
+	maps.DeleteFunc(low, func(_ string, a *Account) bool { return !a.needsLease() })
+	whole, spare := len(low) >= s.spare, len(accounts)
+	if !whole {
+		accounts, spare = low, s.spare-len(low)
+	}
+	if len(accounts) == 0 {
+		return
+	}
+	if data, grant := draft(accounts, true); s.shared.SaveBudgets(data, whole) == nil {
+		grant()
+		s.spare = spare
+	}
+}

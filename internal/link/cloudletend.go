@@ -1,0 +1,244 @@
+package link
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"math/rand/v2"
+	"time"
+
+	"crest/internal/base/wire"
+	"crest/internal/link/budget"
+	"crest/internal/link/lane"
+)
+
+const (
+	// firstSamples is how many readings of the hub's clock a new Conn takes in quick succession.
+	firstSamples = 3
+	sampleGap    = time.Second
+	// sampleSlack is how much slower than the best a reading may be. It allows half that in error.
+	sampleSlack = 30 * time.Millisecond
+	// driftDivisor ages the best reading as if two clocks parted by 100 parts in a million.
+	driftDivisor = 5000
+	// QuietKeepAlives is how many keep-alives in a row ask for no answer.
+	QuietKeepAlives = 2
+	// doubtAfter is how much longer than a round trip an answer may take before the
+	// cloudlet searches for another way to a leader. slowTrip serves until one is measured.
+	doubtAfter = 400 * time.Millisecond
+	slowTrip   = 1800 * time.Millisecond
+)
+
+type clockSample struct {
+	hubTime, at time.Time
+	roundTrip   time.Duration
+}
+
+// cloudletEnd keeps the NAT's mapping open, notices a lost hub, reads the hub's clock and renews the keys.
+type cloudletEnd struct {
+	dialer  *Dialer
+	hubKey  ed25519.PublicKey
+	samples chan clockSample
+	// ready is closed once the cloudlet has the hub's time.
+	ready chan struct{}
+
+	askAt    time.Time // when to read the clock next
+	taken    int
+	best     clockSample
+	unsealed bool // a keep-alive has gone, which the hub may ask to have proved
+	// doubted says that an answer is overdue, and unknown that the hub has lost the session.
+	doubted, unknown bool
+
+	renewAt time.Time
+	renewal *hello // the one under way
+}
+
+// newCloudletEnd takes the best reading of an earlier Conn, if that still holds.
+func newCloudletEnd(d *Dialer, hubKey ed25519.PublicKey, known clockSample) *cloudletEnd {
+	e := &cloudletEnd{
+		dialer: d, hubKey: hubKey, best: known, samples: make(chan clockSample, firstSamples), ready: make(chan struct{}),
+		askAt: time.Now().Add(sampleGap), renewAt: nextRenewal(),
+	}
+	if known.roundTrip > 0 {
+		e.taken, e.askAt = firstSamples, time.Now().Add(d.keepAlive())
+		close(e.ready)
+	}
+	return e
+}
+
+func nextRenewal() time.Time { return time.Now().Add(renewAfter + rand.N(renewAfter)) }
+
+func (e *cloudletEnd) heard(_ *Conn, now time.Time, p *lane.Packet, roundTrip time.Duration, _ route) {
+	e.unknown = false
+	if !p.Clock.IsZero() && roundTrip > 0 {
+		e.consider(clockSample{p.Clock, now.Add(-roundTrip / 2), roundTrip})
+	}
+}
+
+// consider passes on a reading unless it was slow: time spent in a queue in one
+// direction shifts the midpoint by half as much.
+func (e *cloudletEnd) consider(s clockSample) {
+	bar := e.best.roundTrip + s.at.Sub(e.best.at)/driftDivisor
+	if e.taken > 0 && s.roundTrip > bar+sampleSlack {
+		return
+	}
+	if e.taken == 0 || s.roundTrip < bar {
+		e.best = s
+	}
+	if e.taken++; e.taken == 1 {
+		signal(e.dialer.wake) // it can now tell when to visit
+	}
+	e.askAt = s.at.Add(sampleGap)
+	if e.taken >= firstSamples {
+		e.askAt = s.at.Add(min(max(2*e.dialer.epoch, 10*time.Second), 5*time.Minute))
+	}
+	select {
+	case e.samples <- s:
+	default:
+	}
+}
+
+// reportClock calls OnClock, which may wait for a disk, away from the socket's reader.
+func (e *cloudletEnd) reportClock(c *Conn) {
+	for {
+		select {
+		case <-c.Done():
+			return
+		case s := <-e.samples:
+			e.dialer.tellClock(c, s)
+		}
+		select {
+		case <-e.ready:
+		default:
+			close(e.ready)
+		}
+	}
+}
+
+// alive answers once for each keep-alive, since anyone can ask. A link by TCP
+// moves to UDP when the question comes that way.
+func (e *cloudletEnd) alive(c *Conn, from route) {
+	if !e.unsealed {
+		return
+	}
+	if c.route.overTCP() && !from.overTCP() {
+		time.AfterFunc(tcpPatience, c.route.endTCP)
+		c.route.socket = from.socket
+	}
+	e.unsealed = false
+	c.lanes[rankingLane].Ask()
+	c.pump()
+}
+
+func (e *cloudletEnd) renew(c *Conn, welcome []byte) error {
+	if e.renewal == nil {
+		return wire.ErrMalformed
+	}
+	k, _, err := e.renewal.finish(welcome, []ed25519.PublicKey{e.hubKey})
+	if err == nil {
+		c.keys = keyring{current: k, madeAt: time.Now(), previous: c.keys.current}
+		e.renewal, e.renewAt = nil, nextRenewal()
+	}
+	return err
+}
+
+func (e *cloudletEnd) clock() time.Time { return time.Time{} }
+
+// frame names the whole session whenever the hub may not have it, so that the hub can say so.
+func (e *cloudletEnd) frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte) datagram {
+	if !c.proven || p.Ask || p.Piece == nil && p.Ack == nil || l.Retrying() {
+		return datagram{kindSealed, c.id, sealed}
+	}
+	return datagram{kindBrief, c.id, sealed}
+}
+
+func (e *cloudletEnd) extra(*Conn) int { return 0 }
+
+func (e *cloudletEnd) tick(c *Conn, now time.Time) (next, giveUp time.Time) {
+	if !now.Before(e.askAt) {
+		c.lanes[rankingLane].Ask()
+		if e.askAt = now.Add(c.keepAlive()); e.taken == 0 {
+			e.askAt = now.Add(sampleGap)
+		}
+	}
+	if e.renewal == nil && !now.Before(e.renewAt) {
+		e.renewal = newHello(e.dialer.self, c.id)
+		_ = c.lane(controlLane).Queue(e.renewal.message, false) // the lane is empty
+	}
+	if next = c.lastSent.Add(c.keepAlive()); !now.Before(next) {
+		e.keepAlive(c, now)
+		next = now.Add(c.keepAlive())
+	}
+	if since := c.lanes[rankingLane].Unanswered(); !since.IsZero() {
+		giveUp = since.Add(c.patience())
+	}
+	return lane.Earlier(lane.Earlier(next, e.askAt), e.watch(c, now)), giveUp
+}
+
+// unanswered returns since when the hub has owed an answer, or zero.
+func unanswered(c *Conn) (since time.Time) {
+	for _, l := range c.lanes {
+		if l != nil {
+			since = lane.Earlier(since, l.Unanswered())
+		}
+	}
+	return since
+}
+
+// watch tells the Dialer when an answer is overdue, and returns when one will be.
+// The Conn stays open, since a cut link is the likeliest cause.
+func (e *cloudletEnd) watch(c *Conn, now time.Time) (overdueAt time.Time) {
+	doubted := e.unknown
+	if since := unanswered(c); !since.IsZero() {
+		if overdueAt = since.Add(cmp.Or(e.best.roundTrip, slowTrip) + doubtAfter); !now.Before(overdueAt) {
+			doubted, overdueAt = true, time.Time{}
+		}
+	}
+	if doubted != e.doubted {
+		e.doubted = doubted
+		signal(e.dialer.wake)
+	}
+	return overdueAt
+}
+
+// keepAlive mostly asks for no answer, to save bytes. A restarted hub answers any.
+func (e *cloudletEnd) keepAlive(c *Conn, now time.Time) {
+	l, alive := c.lanes[rankingLane], datagram{kind: kindAlive, session: c.id}
+	if c.route.overTCP() {
+		_ = c.send(budget.Control, alive, route{socket: e.dialer.ports, remote: c.route.remote}) // it only tries UDP
+		e.unsealed = true
+	}
+	switch {
+	case now.Sub(c.lastHeard) > QuietKeepAlives*c.keepAlive():
+		l.Poke()
+		l.Ask()
+	case c.held:
+		l.Poke()
+	default:
+		_ = c.send(budget.Control, alive, c.route) // the search reports routes that fail
+		c.lastSent, e.unsealed = now, true
+	}
+}
+
+// lost takes the hub's word that it has no such session. Anyone could say so, so a probe checks it.
+func (e *cloudletEnd) lost(c *Conn) {
+	if !e.unknown {
+		e.unknown = true
+		c.lanes[rankingLane].Ask()
+		c.pump()
+		signal(e.dialer.wake)
+	}
+}
+
+// connView is what the Dialer needs to know of its open Conn.
+type connView struct {
+	doubted, unknown, proven bool
+	route                    route
+	clock                    clockSample
+	hubKey                   ed25519.PublicKey
+	unanswered               time.Time
+}
+
+func viewOf(c *Conn) (s connView) {
+	e := c.end.(*cloudletEnd)
+	c.locked(func() { s = connView{e.doubted, e.unknown, c.proven, c.route, e.best, e.hubKey, unanswered(c)} })
+	return s
+}

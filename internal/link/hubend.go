@@ -1,0 +1,103 @@
+package link
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"crest/internal/base/wire"
+	"crest/internal/link/budget"
+	"crest/internal/link/lane"
+)
+
+const (
+	// A hub that speaks first puts its welcome in front of so many packets, at most welcomeGap apart.
+	welcomeCopies = 3
+	welcomeGap    = 20 * time.Millisecond
+	// provePatience is how long it then waits for the cloudlet.
+	provePatience = 12 * time.Second
+)
+
+// hubEnd follows the cloudlet's address, tells it the time, and drops it after a long silence.
+type hubEnd struct {
+	member *member
+	// welcome is set until the cloudlet is heard, if the hub spoke first. copies are still to be sent.
+	welcome []byte
+	copies  int
+}
+
+func (e *hubEnd) heard(c *Conn, _ time.Time, _ *lane.Packet, _ time.Duration, from route) {
+	e.welcome, e.copies = nil, 0
+	e.member.noticeAt.Store(nil)
+	if from != c.route {
+		c.route.endTCP()
+		e.takeRoute(c, from)
+	}
+}
+
+func (e *hubEnd) takeRoute(c *Conn, to route) {
+	c.route = to
+	e.member.lastRoute.Store(&to)
+	signal(e.member.hub.moved)
+	if s, ok := to.socket.(*tcpSocket); ok {
+		s.meter(c.account)
+		// The pause lets a farewell out.
+		context.AfterFunc(c.ctx, func() { time.AfterFunc(meterGap, s.end) })
+	}
+}
+
+// welcomeAgain answers a copy of the Conn's own hello.
+func (e *hubEnd) welcomeAgain(c *Conn, from route) {
+	if e.welcome != nil && e.member.mayReply(from) {
+		if !from.overTCP() {
+			c.route = from
+		}
+		_ = c.send(budget.Control, datagram{kindWelcome, c.id, e.welcome}, from) // the cloudlet asks again
+	}
+}
+
+func (e *hubEnd) alive(c *Conn, from route) {
+	if from == c.route && c.proven {
+		c.lastHeard, c.peerHeld = time.Now(), false
+	} else if e.member.mayReply(from) {
+		_ = c.send(budget.Control, datagram{kind: kindAlive, session: c.id}, from) // the next keep-alive draws another
+	}
+}
+
+// renew takes no more handshakes than an honest cloudlet makes.
+func (e *hubEnd) renew(c *Conn, hello []byte) error {
+	if c.keys.next != nil || time.Since(c.keys.madeAt) < renewAfter/2 {
+		return wire.ErrMalformed
+	}
+	welcome, next, err := answerHello(e.member.hub.port.self, e.member.key, c.id, hello)
+	if err != nil {
+		return err
+	}
+	c.keys.next = next
+	return c.lane(controlLane).Queue(welcome, false)
+}
+
+func (e *hubEnd) clock() time.Time { return e.member.hub.now() }
+
+func (e *hubEnd) frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte) datagram {
+	if e.welcome != nil && (e.copies > 0 || p.Ask || l.Retrying()) {
+		e.copies--
+		return datagram{kindWelcome, c.id, slices.Concat(e.welcome, sealed)}
+	}
+	return datagram{kindBrief, c.id, sealed}
+}
+
+func (e *hubEnd) extra(*Conn) int { return len(e.welcome) }
+
+func (e *hubEnd) tick(c *Conn, now time.Time) (next, giveUp time.Time) {
+	if c.proven {
+		return time.Time{}, c.lastHeard.Add(c.patience())
+	}
+	if e.copies > 0 {
+		if next = c.lastSent.Add(welcomeGap); !now.Before(next) {
+			c.lanes[rankingLane].Poke()
+			next = now.Add(welcomeGap)
+		}
+	}
+	return next, c.lastHeard.Add(provePatience)
+}

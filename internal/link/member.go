@@ -1,0 +1,171 @@
+package link
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"crest/internal/link/budget"
+	"crest/internal/model/config"
+)
+
+// member is an enrolled cloudlet, as the leading hub sees it.
+type member struct {
+	line
+	hub      *Listener
+	id       string
+	enrolled config.Enrolled
+	key      ed25519.PublicKey
+	revoked  atomic.Bool
+	// home and away are for the host that it last spoke from, and for all others.
+	home, away replyLimit
+	// noticeAt is when it last said that its daily cap is spent, unless it has been heard since.
+	noticeAt atomic.Pointer[time.Time]
+	// current is the latest Conn, which may have ended.
+	current    atomic.Pointer[Conn]
+	lastRoute  atomic.Pointer[route]
+	complaints rate.Sometimes
+
+	mu         sync.Mutex
+	handshakes handshakes
+}
+
+// conn returns the open Conn, or nil.
+func (m *member) conn() *Conn { return m.current.Load().ifOpen() }
+
+// shutOut closes the link for good.
+func (m *member) shutOut(cause error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.revoked.Store(true)
+	if conn := m.conn(); conn != nil {
+		conn.closeFor(cause)
+	}
+}
+
+// receive takes a datagram with a full header.
+func (m *member) receive(d datagram, from route) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.revoked.Load() {
+		return
+	}
+	m.account.Received(d.ipSize(from))
+	conn := m.conn()
+	ours := conn != nil && conn.id == d.session
+	switch d.kind {
+	case kindSpent:
+		if m.uplink.DailyBytes > 0 && d.signedBy(m.key) {
+			m.noticeAt.Store(new(time.Now()))
+		}
+	case kindHello, kindVisit:
+		switch {
+		case ours:
+			conn.locked(func() { conn.end.(*hubEnd).welcomeAgain(conn, from) })
+		case d.kind == kindHello || conn == nil || !conn.Proven(): // else it visits its own hub, by another address
+			m.greet(d, from)
+		}
+	case kindSealed, kindAlive:
+		if ours && (conn.receive(d, from) || conn.Proven()) || !ours && m.finishHandshake(d, from) {
+			return
+		}
+		m.sayUnknown(d.session, from)
+	}
+}
+
+func (m *member) greet(d datagram, from route) {
+	if theirs := versionIn(d.body); theirs != version {
+		m.complaints.Do(func() { slog.Error(otherVersion, "cloudlet", m.id, "its_version", theirs, "our_version", version) })
+		m.sayUnknown(d.session, from)
+		return
+	}
+	// With the day spent, a link would only waste the cloudlet's bytes as well.
+	if m.account.DaySpent() || !m.mayReply(from) {
+		return
+	}
+	if h := m.handshakes.answer(m.hub.port.self, m.key, d, from); h != nil {
+		_ = m.send(budget.Control, datagram{kindWelcome, h.id, h.welcome}, from) // the cloudlet asks again
+	}
+}
+
+func (m *member) sayUnknown(id sessionID, to route) {
+	if m.mayReply(to) {
+		_ = m.send(budget.Control, datagram{kindUnknown, id, []byte{version}}, to) // the cloudlet asks again
+	}
+}
+
+// finishHandshake opens a Conn, if the datagram proves the cloudlet's key.
+func (m *member) finishHandshake(d datagram, from route) bool {
+	h := m.handshakes.find(d.session)
+	if h == nil {
+		return false
+	}
+	if _, _, ok := h.keys.open(d.body); !ok {
+		return false
+	}
+	conn := m.open(h, from, &hubEnd{member: m})
+	conn.receive(d, from)
+	m.hub.handOver(conn)
+	return true
+}
+
+// speakFirst opens a Conn by the last handshake that a hub held before it led. The
+// welcome then travels with the first messages. A stale or forged hello only wastes those.
+func (m *member) speakFirst() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	held := m.hub.port.takeHandshakes(m.key)
+	if held.remove(nil); len(held) == 0 || m.revoked.Load() || m.current.Load() != nil || m.account.DaySpent() {
+		return
+	}
+	if h := held[len(held)-1]; time.Since(h.heardAt) < 2*m.epoch+m.patience() {
+		conn := m.open(h, h.from, &hubEnd{member: m, welcome: h.welcome, copies: welcomeCopies})
+		conn.locked(func() { conn.wakeIn(welcomeGap) })
+		m.hub.handOver(conn)
+	}
+}
+
+// open replaces the cloudlet's Conn. A handshake opens only one, so no key seals a number twice.
+func (m *member) open(h *handshake, to route, e *hubEnd) *Conn {
+	m.handshakes.remove(h)
+	conn := newConn(&m.line, h.id, m.id, e, h.keys, to, 0)
+	if old := m.current.Swap(conn); old != nil {
+		old.drop(errReplaced)
+	}
+	conn.locked(func() { e.takeRoute(conn, to) })
+	return conn
+}
+
+const (
+	// replyCost is a welcome's size over IPv6, rounded up.
+	replyCost = 160
+	// quickReplies is enough for a hub's restart and a few losses.
+	quickReplies = 6
+)
+
+// replyLimit bounds a hub's replies to datagrams that prove nothing, and so may come
+// from anyone. Over time they take at most a sixth of the budget, and an eighth of the daily cap.
+type replyLimit struct{ epoch, day *rate.Limiter }
+
+func (l *line) newReplyLimit() replyLimit {
+	gap := max(l.epoch/time.Duration(max(l.uplink.BudgetBytes/6/replyCost, 1)), time.Second)
+	r := replyLimit{rate.NewLimiter(rate.Every(gap), quickReplies), rate.NewLimiter(rate.Inf, 0)}
+	if replies := l.uplink.DailyBytes / 16 / replyCost; replies > 0 {
+		r.day = rate.NewLimiter(rate.Every(budget.Day/time.Duration(replies)), int(replies))
+	}
+	return r
+}
+
+// mayReply takes one reply from a limit. The host that the cloudlet last spoke
+// from has its own, so hellos from elsewhere cannot shut the cloudlet out.
+func (m *member) mayReply(to route) bool {
+	r := m.away
+	if last := m.lastRoute.Load(); last != nil && last.remote.Addr() == to.remote.Addr() {
+		r = m.home
+	}
+	return r.epoch.Allow() && r.day.Allow()
+}

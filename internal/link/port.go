@@ -1,0 +1,174 @@
+package link
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"crest/internal/model/config"
+)
+
+// Port is a hub's UDP port. At one of several hubs it stays open while the hub does
+// not lead. It then sends nothing, but does its half of each cloudlet's handshake and
+// keeps the welcome, so that the hub can speak to the whole fleet as soon as it is elected.
+type Port struct {
+	self    *identity
+	addr    net.Addr
+	replyBy socket // for a cloudlet that has yet to speak
+	sockets []io.Closer
+	fleet   func() []config.Enrolled
+
+	listener atomic.Pointer[Listener]
+
+	mu       sync.Mutex
+	visitors map[keyHint]*visitor
+	readAt   time.Time // when fleet was last called
+}
+
+// visitor is an enrolled cloudlet, as a hub that does not lead sees it.
+type visitor struct {
+	key  ed25519.PublicKey
+	work *rate.Limiter // of handshakes
+
+	mu         sync.Mutex
+	handshakes handshakes
+}
+
+// OpenPort opens a UDP address, for Listeners to use in turn. fleet returns the enrolled cloudlets.
+func OpenPort(addr, keyFile string, fleet func() []config.Enrolled) (*Port, error) {
+	return openPort(addr, nil, keyFile, fleet)
+}
+
+// openPort uses simulated in place of addr, if it is set.
+func openPort(addr string, simulated net.PacketConn, keyFile string, fleet func() []config.Enrolled) (*Port, error) {
+	self, err := loadIdentity(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	p := &Port{self: self, fleet: fleet, visitors: map[keyHint]*visitor{}}
+	if simulated != nil {
+		s := packetSocket{simulated}
+		p.replyBy, p.sockets = s, []io.Closer{s}
+		go s.read(s, p.receive)
+		return p, nil
+	}
+	sockets, err := openHubSockets(addr)
+	if err != nil {
+		return nil, err
+	}
+	p.addr, p.replyBy = sockets[0].LocalAddr(), sockets[0]
+	for _, s := range sockets {
+		p.sockets = append(p.sockets, s)
+		go s.read(p.receive)
+	}
+	return p, nil
+}
+
+// Close releases the port.
+func (p *Port) Close() (err error) {
+	for _, s := range p.sockets {
+		err = errors.Join(err, s.Close())
+	}
+	return err
+}
+
+func (p *Port) receive(d datagram, from route) {
+	if l := p.listener.Load(); l != nil {
+		l.receive(d, from)
+	} else if (d.kind == kindVisit || d.kind == kindHello) && versionIn(d.body) == version {
+		if v := p.visitor(d.session.hint()); v != nil {
+			v.mu.Lock()
+			defer v.mu.Unlock()
+			if v.handshakes.find(d.session) != nil || v.work.Allow() {
+				v.handshakes.answer(p.self, v.key, d, from)
+			}
+		}
+	}
+}
+
+// visitor returns nil for a key that is not enrolled.
+func (p *Port) visitor(hint keyHint) *visitor {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.visitors[hint] == nil && p.fleet != nil && time.Since(p.readAt) > time.Second {
+		for _, e := range p.fleet() {
+			if key, err := config.ParsePublicKey(e.PublicKey); err == nil && p.visitors[keyHint(key)] == nil {
+				p.visitors[keyHint(key)] = &visitor{key: key, work: rate.NewLimiter(1, maxHandshakes)}
+			}
+		}
+		p.readAt = time.Now()
+	}
+	return p.visitors[hint]
+}
+
+// takeHandshakes returns those that wait for the cloudlet with this key. Each is given out once.
+func (p *Port) takeHandshakes(key ed25519.PublicKey) (taken handshakes) {
+	p.mu.Lock()
+	v := p.visitors[keyHint(key)]
+	p.mu.Unlock()
+	if v == nil || !v.key.Equal(key) {
+		return nil
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	taken, v.handshakes = v.handshakes, nil
+	return taken
+}
+
+// maxHandshakes bounds those that a hub holds for one cloudlet. It is above
+// quickReplies, so that a burst of forged hellos does not displace a true one.
+const maxHandshakes = 8
+
+// handshake is one that a hub has answered, and the cloudlet has yet to finish.
+type handshake struct {
+	id             sessionID
+	hello, welcome []byte
+	keys           *keys
+	madeAt         time.Time
+	// from and heardAt are of the hello's last copy.
+	from    route
+	heardAt time.Time
+}
+
+// handshakes are in the order of heardAt.
+type handshakes []*handshake
+
+func (hs handshakes) find(id sessionID) *handshake {
+	for _, h := range hs {
+		if h.id == id {
+			return h
+		}
+	}
+	return nil
+}
+
+func (hs *handshakes) remove(h *handshake) {
+	*hs = slices.DeleteFunc(*hs, func(other *handshake) bool { return other == h || time.Since(other.madeAt) > 2*renewAfter })
+}
+
+// answer returns the handshake for a hello, which is the same for each copy, or nil if the hello is bad.
+func (hs *handshakes) answer(self *identity, cloudlet ed25519.PublicKey, d datagram, from route) *handshake {
+	hs.remove(nil)
+	h, hello := hs.find(d.session), d.body[1:]
+	if h == nil {
+		welcome, keys, err := answerHello(self, cloudlet, d.session, hello)
+		if err != nil {
+			return nil
+		}
+		h = &handshake{id: d.session, hello: bytes.Clone(hello), welcome: welcome, keys: keys, madeAt: time.Now()}
+	} else if !bytes.Equal(h.hello, hello) {
+		return nil
+	}
+	h.from, h.heardAt = from, time.Now()
+	hs.remove(h)
+	*hs = append((*hs)[max(len(*hs)+1-maxHandshakes, 0):], h)
+	return h
+}

@@ -1,0 +1,160 @@
+package link
+
+import (
+	"log/slog"
+	"time"
+
+	"crest/internal/link/budget"
+	"crest/internal/link/lane"
+)
+
+// overhead bounds what a lane's packet gains on its way to the link.
+func (c *Conn) overhead() int { return sealOverhead + c.end.extra(c) + c.route.overhead() }
+
+// wakeIn needs the lock.
+func (c *Conn) wakeIn(wait time.Duration) {
+	if c.timer == nil {
+		c.timer = time.AfterFunc(wait, func() { c.locked(c.pump) })
+	} else {
+		c.timer.Reset(wait)
+	}
+}
+
+// pump needs the lock. It sends what is due, and sets the timer for the rest.
+func (c *Conn) pump() {
+	if c.Err() == nil {
+		if next := c.sendDue(time.Now()); c.Err() == nil {
+			c.wakeIn(time.Until(next))
+		}
+	}
+}
+
+func (c *Conn) sendDue(now time.Time) (next time.Time) {
+	for {
+		if next = c.tick(now); c.Err() != nil {
+			return next
+		}
+		if wait, capped := c.account.Wait(budget.Control, lane.MaxBare+c.overhead()); wait > 0 {
+			if capped {
+				c.setHeld(now, true)
+			}
+			return now.Add(wait)
+		}
+		if retry, sent := c.sendOne(now); !sent {
+			return lane.Earlier(next, retry)
+		}
+	}
+}
+
+// tick ends a Conn that has run out of time, and else returns when to look again.
+func (c *Conn) tick(now time.Time) time.Time {
+	next, giveUp := c.end.tick(c, now)
+	if !giveUp.IsZero() && giveUp.Before(c.excusedTo) {
+		giveUp = c.excusedTo
+	}
+	expiry := c.keys.madeAt.Add(expireAfter)
+	switch {
+	case !giveUp.IsZero() && !now.Before(giveUp):
+		c.abort(errSilent)
+	case !now.Before(expiry):
+		c.abort(errExpired)
+	}
+	return lane.Earlier(lane.Earlier(next, giveUp), expiry)
+}
+
+// sendOne sends a packet of the first lane that has one, or else returns when one may.
+func (c *Conn) sendOne(now time.Time) (retry time.Time, sent bool) {
+	behind := false // a lane before has a packet that waits for the link
+	for id := range laneCount {
+		paced := id >= dispatchLane
+		mayGo := !paced || c.proven && !behind && !now.Before(c.pacer.idleAt)
+		if id == photoLane && mayGo {
+			c.feedPhotos()
+		}
+		l := c.lanes[id]
+		if paced && now.Before(c.pacer.idleAt) && (len(c.streams.sending) > 0 || l != nil && l.Pending() > 0) {
+			retry = lane.Earlier(retry, c.pacer.idleAt)
+		}
+		if l == nil {
+			continue
+		}
+		if paced {
+			l.Limit(c.pacer.window())
+		}
+		wait := c.budgetWait(now, id)
+		if c.emit(now, id, mayGo) {
+			return time.Time{}, true
+		}
+		if retry = lane.Earlier(retry, l.Wake(now)); wait > 0 {
+			retry = lane.Earlier(retry, now.Add(wait))
+		} else if l.Backlog() > 0 {
+			behind, retry = true, lane.Earlier(retry, now.Add(recheckAfter))
+		}
+	}
+	return retry, false
+}
+
+// recheckAfter bounds the wait of a packet for which the budget had no room a moment ago.
+const recheckAfter = 250 * time.Millisecond
+
+// budgetWait returns how long the budget holds a lane's backlog, and notes it if that is the ranking's.
+func (c *Conn) budgetWait(now time.Time, id laneID) time.Duration {
+	size := c.lanes[id].Backlog()
+	if size == 0 && id != rankingLane {
+		return 0
+	}
+	wait, capped := c.account.Wait(classOf[id], size+c.overhead())
+	if id == rankingLane {
+		c.setHeld(now, capped || (c.held && size > 0))
+	}
+	return wait
+}
+
+func (c *Conn) setHeld(now time.Time, held bool) {
+	if held {
+		c.excuse(now)
+	}
+	if held != c.held {
+		c.held = held
+		c.lanes[rankingLane].Poke()
+	}
+}
+
+// excuse allows for a silence until a spent budget has refilled.
+func (c *Conn) excuse(now time.Time) {
+	c.excusedTo = now.Add(budget.Window(c.epoch)*9/8 + 2*c.keepAlive())
+}
+
+// emit sends one packet, if the lane has any. Only acknowledgements and probes go without withData.
+func (c *Conn) emit(now time.Time, id laneID, withData bool) bool {
+	l, room := c.lanes[id], 0
+	if withData && l.Pending() > 0 {
+		room = max(min(c.account.Room(classOf[id])-c.overhead(), lane.MaxPacket-c.end.extra(c)), 1)
+	}
+	p, answers := l.Emit(now, room)
+	if p == nil {
+		return false
+	}
+	if p.Held = c.held; answers && id == rankingLane {
+		p.Clock = c.end.clock()
+	}
+	class := budget.Control
+	if p.Piece != nil {
+		class = classOf[id]
+	}
+	// If another sender has just taken the room, this is a lost packet like any other.
+	size := c.transmit(id, class, p)
+	c.pacer.sent(now, size, id, p.Piece != nil)
+	c.lastSent = now
+	return true
+}
+
+func (c *Conn) transmit(id laneID, class budget.Class, p *lane.Packet) (ipSize int) {
+	d := c.end.frame(c, c.lanes[id], p, c.keys.current.seal(id, p))
+	_ = c.send(class, d, c.route) // a cloudlet's search reports routes that fail
+	return d.ipSize(c.route)
+}
+
+func logNarrow(peer string) {
+	slog.Warn("the link loses large packets, so it now sends smaller ones", "peer", peer)
+}
