@@ -124,7 +124,9 @@ records of every report with a photo, for text that had no receipt yet, and was 
 | Decoding it | 110 to 130 ms | 19 MB | Yes, and damage in the middle |
 
 Decoding alone is over twice the 50 ms allowed for a receipt. The end is searched for after the header's segments, since a
-thumbnail has an end of its own, and not only in the last bytes, since phones append films. Warning of an impossible pin reads
+thumbnail has an end of its own, and not only in the last bytes, since phones append films. Of 522 images from libraries' test data
+and system packages, in all five formats, none was wrongly called cut short, and none that failed to decode when cut to 60% passed.
+Warning of an impossible pin reads
 the report once more before the receipt: 10 µs (`BenchmarkPinWarnings`), of about 130 for the whole request.
 
 ## Where each field case is held
