@@ -44,15 +44,7 @@ func (h *health) describe() status.Node {
 	fates := map[store.Mode]string{store.Numbering: "saved", store.Holding: "held", store.Paused: "refused"}
 	s := status.Cloudlet{
 		ID: h.id, Reports: fates[mode], Log: status.Of(h.log),
-		Backlog: h.backlog(), Budget: h.dialer.Usage(), Limited: h.limiter.Limited(),
-	}
-	if conn := h.conn.Load(); conn != nil {
-		s.Link.SilentS = status.Seconds(time.Since(conn.LastHeard()))
-		select {
-		case <-conn.Done():
-		default:
-			s.Link.Up = true
-		}
+		Link: status.LinkOf(h.dialer.State()), Backlog: h.backlog(), Budget: h.dialer.Usage(), Limited: h.limiter.Limited(),
 	}
 	if now, ok := h.log.Now(); ok {
 		s.Clock = status.Clock{HubTime: new(now.UTC()), SkewS: status.Seconds(time.Since(now))}

@@ -81,7 +81,7 @@ func (l *links) states(fleet []ledger.Member) map[string]api.LinkState {
 		if newest, ok := l.newest.Load(m.ID); ok {
 			conn := newest.(*link.Conn)
 			state.Limited = l.history.limitedAt(m.ID)
-			state.Up, state.SilentFor = conn.Err() == nil, time.Since(conn.LastHeard())
+			state.Up, state.SilentFor = conn.Err() == nil && conn.Proven(), time.Since(conn.LastHeard())
 		}
 		states[m.ID] = state
 	}

@@ -124,7 +124,7 @@ func (m *member) speakFirst() {
 	}
 	if h := held[len(held)-1]; time.Since(h.heardAt) < 2*m.epoch+m.patience() {
 		conn := m.open(h, h.from, &hubEnd{member: m, welcome: h.welcome, copies: welcomeCopies})
-		conn.locked(func() { conn.wakeIn(welcomeGap) })
+		conn.locked(func() { conn.wakeIn(0) })
 		m.hub.handOver(conn)
 	}
 }

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -78,10 +79,14 @@ func (l Log) line() Line {
 }
 
 func (l Link) line() Line {
-	const remedy = "check the uplink, --hubs, and that the cloudlet is enrolled"
+	remedy := cmp.Or(l.Trouble, "check the uplink, --hubs, and that the cloudlet is enrolled")
 	switch {
 	case l.SilentS == nil:
 		return NewLine("link", Fault, "no hub has been reached since the start; %s", remedy)
+	case l.Overdue:
+		return NewLine("link", Warning, "the hub has stopped answering, and was last heard %s ago; %s", Span(*l.SilentS), remedy)
+	case l.OverTCP:
+		return NewLine("link", Warning, "up by TCP, which is slower; the hub was heard %s ago; let UDP through to the hubs", Span(*l.SilentS))
 	case !l.Up:
 		return NewLine("link", Fault, "down; a hub was last heard %s ago; %s", Span(*l.SilentS), remedy)
 	}

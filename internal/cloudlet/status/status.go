@@ -69,6 +69,23 @@ type Link struct {
 	Up bool `json:"up"`
 	// SilentS is how many seconds ago the hub was last heard by this process.
 	SilentS *float64 `json:"silent_s"`
+	// Overdue means that the link is open, but not up, since the hub has stopped answering.
+	Overdue bool `json:"overdue,omitempty"`
+	OverTCP bool `json:"over_tcp,omitempty"`
+	// Trouble is the latest failure of a link that is not up.
+	Trouble string `json:"trouble,omitempty"`
+}
+
+// LinkOf describes a link as it is now.
+func LinkOf(s link.State) Link {
+	l := Link{Up: s.Up && !s.Overdue, Overdue: s.Overdue, OverTCP: s.OverTCP}
+	if !s.LastHeard.IsZero() {
+		l.SilentS = Seconds(time.Since(s.LastHeard))
+	}
+	if !l.Up {
+		l.Trouble = s.Trouble
+	}
+	return l
 }
 
 // Clock compares the machine's wall clock, which decides nothing, with the hub's.

@@ -13,7 +13,7 @@ import (
 
 func healthy() Cloudlet {
 	return Cloudlet{
-		ID: "p017", Reports: "saved", Log: Log{Saved: 7, Disk: Disk{"ok", 21e9}}, Link: Link{true, new(0.5)},
+		ID: "p017", Reports: "saved", Log: Log{Saved: 7, Disk: Disk{"ok", 21e9}}, Link: Link{Up: true, SilentS: new(0.5)},
 		Clock: Clock{SkewS: new(0.002)}, Budget: link.Usage{SentEpoch: 2000, BudgetBytes: 12_000},
 	}
 }
@@ -64,7 +64,10 @@ func TestEachTroubleShowsOnThePageAndInTheMetrics(t *testing.T) {
 		says, metric string
 	}{
 		{func(c *Cloudlet) { c.Clock.SkewS = new(-7 * 24 * 3600.0) }, Warning, "7.0 days behind the cluster", "clock_skew_seconds -604800"},
-		{func(c *Cloudlet) { c.Link = Link{false, new(600.0)} }, Fault, "last heard 10 min ago", "link_up 0"},
+		{func(c *Cloudlet) { c.Link = Link{SilentS: new(600.0)} }, Fault, "last heard 10 min ago", "link_up 0"},
+		{func(c *Cloudlet) { c.Link = LinkOf(link.State{Up: true, Overdue: true, LastHeard: time.Now()}) }, Warning, "stopped answering", "link_up 0"},
+		{func(c *Cloudlet) { c.Link = LinkOf(link.State{Up: true, OverTCP: true, LastHeard: time.Now()}) }, Warning, "by TCP", "link_up 1"},
+		{func(c *Cloudlet) { c.Link = LinkOf(link.State{Trouble: "cannot look up"}) }, Fault, "cannot look up", "link_up 0"},
 		{func(c *Cloudlet) { c.Link, c.Clock = Link{}, Clock{} }, Fault, "no hub has been reached", "link_up 0"},
 		{func(c *Cloudlet) { c.Disk = Disk{"low", 1e9} }, Warning, "1.0 GB free", "disk_low 1"},
 		{func(c *Cloudlet) { c.Disk = Disk{"text-only", 1e8} }, Fault, "photos are refused", "disk_refusing 1"},

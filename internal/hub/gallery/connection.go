@@ -27,10 +27,8 @@ type connection struct {
 // Connected makes the gallery use a cloudlet's new connection, until it ends. It never blocks.
 func (g *Gallery) Connected(c *link.Conn) {
 	// It may call before the hub has begun to rank, and so before Enrol.
-	for _, member := range g.ledger.Fleet() {
-		if member.ID == c.Peer() {
-			g.Enrol(member.Enrolled)
-		}
+	if member, ok := g.ledger.Member(c.Peer()); ok {
+		g.Enrol(member.Enrolled)
 	}
 	g.connected(c.Peer(), c.Done(), func(ctx context.Context) (photo.Stream, error) { return c.OpenBulk(ctx) })
 }
