@@ -184,10 +184,21 @@ func FuzzExtract(f *testing.F) {
 	}
 	f.Add(strings.Repeat("Zork", 5000), "#"+strings.Repeat("a", 39), -90.0, 180.0, -1.0)
 	f.Add("한국 İstanbul ǅ e\u0301 1️⃣ ß", "#Peli\u0301canobridge's", 0.0, 0.0, 0.0)
-	sender, receiver := NewExtractor(gulfRules()), NewExtractor(gulfRules())
+	for _, ways := range addresses {
+		f.Add(strings.Join(ways, ". "), ways[0], 0.0, 0.0, 0.0)
+	}
+	for name, ways := range foreignNames {
+		f.Add(strings.Join(ways, ". "), name, 0.0, 0.0, 0.0)
+	}
+	f.Add("right here, 29.45123, -89.60456 or G8JV+F9", "geo:29.5,-89.6", 25.2, 55.3, 0.0)
+	r := gulfRules()
+	r.Places = append(r.Places, foreignRules().Places...)
+	sender, receiver := NewExtractor(r), NewExtractor(r)
 	f.Fuzz(func(t *testing.T, text, tag string, lat, lon, accuracy float64) {
 		r := &report.Report{Text: text, Tags: []string{tag}, Location: &report.Location{Lat: lat, Lon: lon, AccuracyM: accuracy}}
 		checkRoundTrip(t, sender, receiver, r, &shelter)
+		checkRoundTrip(t, sender, receiver, &report.Report{Text: tag, Place: text}, nil)
+		checkRoundTrip(t, sender, receiver, &report.Report{Text: "fire", Landmark: &report.Landmark{Name: text, Lat: lat, Lon: lon}}, &shelter)
 		sender.Phrase(text)
 	})
 }

@@ -32,8 +32,12 @@ type gazetteer struct {
 	// firsts gives the index in names of the first with each sum.
 	firsts map[uint64]int32
 	// words holds the key of every word of every name.
-	words   map[string]bool
-	speller speller
+	words    map[string]bool
+	speller  speller
+	variants variants
+	unspaced unspacedWords
+	// foreign is true if some name is not in plain Latin letters.
+	foreign bool
 }
 
 type listedName struct {
@@ -51,7 +55,10 @@ type hit struct {
 }
 
 func newGazetteer(places []rules.Place, v *vocabulary) *gazetteer {
-	g := &gazetteer{places: places, extents: make([]int32, len(places)), words: map[string]bool{}, speller: speller{}}
+	g := &gazetteer{
+		places: places, extents: make([]int32, len(places)), words: map[string]bool{}, speller: speller{},
+		variants: variants{}, unspaced: unspacedWords{},
+	}
 	strangers := map[string]*word{}
 	r := reading{lookup: func(folded []byte) *word {
 		w := cmp.Or(v.words[string(folded)], strangers[string(folded)])
@@ -81,6 +88,7 @@ func newGazetteer(places []rules.Place, v *vocabulary) *gazetteer {
 	}
 	for _, w := range v.words {
 		w.listed = g.words[w.key]
+		g.unspaced.add(w.text)
 		if w.asModifier != nil {
 			w.asModifier.listed = g.words[w.asModifier.key]
 		}
@@ -99,6 +107,9 @@ func (g *gazetteer) add(place int32, tokens []token) {
 			continue
 		}
 		sum.add(w.hash, w.class)
+		if g.unspaced.add(w.text); !g.words[w.key] || !isASCII(tokens[i].raw) {
+			g.addVariant(&tokens[i])
+		}
 		if !g.words[w.key] {
 			g.words[w.key] = true
 			g.speller.add(w.key)
@@ -192,7 +203,7 @@ func (g *gazetteer) nearest(first int32, written []token, from *geo.Point) (plac
 // findPlaces fills r.hits with the gazetteer's names in the report, longest
 // first from the left, and then sorts them with the most specific first.
 func (r *reading) findPlaces(pin spot, site *geo.Point) {
-	r.hits = r.hits[:0]
+	r.hits, r.foreign = r.hits[:0], isForeign(r.tokens[:r.inBox])
 	from, pinned := site, pin.usable() && !r.atSite(pin, site)
 	if pinned {
 		from = &pin.at
@@ -232,7 +243,7 @@ func (r *reading) findPlaces(pin spot, site *geo.Point) {
 // index in the gazetteer's names.
 func (r *reading) longestName(from int) (h hit, first int32, misspelt bool) {
 	var sum nameSum
-	typos := 0
+	typos, varied := 0, false
 	for i := from; i < min(from+maxListedWords, len(r.tokens)) && (i == from || r.tokens[i].gap <= space); i++ {
 		t := &r.tokens[i]
 		w := t.keyWord()
@@ -241,21 +252,24 @@ func (r *reading) longestName(from int) (h hit, first int32, misspelt bool) {
 			continue
 		case w.listed && (w.class != number || t.class == number || i == from):
 			sum.add(w.hash, w.class)
+		case r.variantOf(t) != 0:
+			sum.add(r.variantOf(t), unknown)
+			varied = true
 		case w.listedAs != 0 && t.class == unknown && typos == 0:
 			sum.add(w.listedAs, unknown)
 			typos++
 		default:
 			return h, first, misspelt
 		}
-		if index, ok := r.gazetteer.firsts[sum.sum]; ok && r.meansPlace(from, i+1, typos > 0) {
-			h, first, misspelt = hit{from: from, to: i + 1, words: sum.words}, index, typos > 0
+		if index, ok := r.gazetteer.firsts[sum.sum]; ok && r.meansPlace(from, i+1, typos > 0, varied) {
+			h, first, misspelt = hit{from: from, to: i + 1, words: sum.words}, index, typos > 0 || varied
 		}
 	}
 	return h, first, misspelt
 }
 
 // meansPlace reports whether words that spell a listed name are used as one.
-func (r *reading) meansPlace(from, to int, misspelt bool) bool {
+func (r *reading) meansPlace(from, to int, misspelt, varied bool) bool {
 	var has [number + 1]bool
 	for i := from; i < to; i++ {
 		has[r.tokens[i].class] = true
@@ -269,6 +283,10 @@ func (r *reading) meansPlace(from, to int, misspelt bool) bool {
 	switch {
 	case r.namesStorm(from, to):
 		return false
+	case single && varied:
+		return t.shape != lower || len(t.own.key) > minTypoLength[dropped] && !isASCII(t.own.text) || before.as.sense.roles&near != 0 || t.tag
+	case varied:
+		return true
 	case single && misspelt:
 		return len(t.own.text) >= minTypoLength[changed] && (t.shape != lower || before.as.sense.roles&near != 0 || t.tag)
 	case has[unknown]:

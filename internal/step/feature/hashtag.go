@@ -163,18 +163,3 @@ func (e *Extractor) partCost(text string, from, end int) (cost int, ok bool) {
 	}
 	return unknownCost + len(part), len(part) >= minUnknownPart && !strings.ContainsAny(part, digits)
 }
-
-// letterOffset returns where in raw the letter with the given index starts,
-// counting as appendFolded does.
-func letterOffset(raw string, index int) int {
-	for i, r := range raw {
-		if isApostrophe(r) || unicode.Is(unicode.Mn, r) {
-			continue
-		}
-		if index == 0 {
-			return i
-		}
-		index--
-	}
-	return len(raw)
-}

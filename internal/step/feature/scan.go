@@ -110,15 +110,18 @@ func (p *piece) after(r rune, rest string) {
 
 // wordLength returns the length of the word that text starts with. Apostrophes
 // stay inside a word, except after an elided article as in "l'eau". So do the
-// marks inside a number, as in "10:30" and "555-0100".
+// marks inside a number, as in "10:30" and "555-0100". A run of a script without spaces is one word.
 func wordLength(text string) int {
-	n := 0
+	n, unspaced := 0, text != "" && text[0] >= utf8.RuneSelf && startsUnspaced(text)
 	for n < len(text) {
-		if b := text[n]; isLetter(b) || isDigit(b) {
+		if b := text[n]; (isLetter(b) || isDigit(b)) && !unspaced {
 			n++
 			continue
 		}
 		r, size := utf8.DecodeRuneInString(text[n:])
+		if isUnspaced(r) != unspaced && !unicode.IsMark(r) {
+			break
+		}
 		if !isWordRune(r, n > 0) && (n == 0 || !continuesWord(text[:n], r, text[n+size:])) {
 			break
 		}
@@ -136,7 +139,8 @@ func continuesWord(before string, r rune, rest string) bool {
 	if r == ' ' || rest == "" {
 		return false
 	}
-	if isApostrophe(r) {
+	const softHyphen, nonJoiner, joiner = '\u00ad', '\u200c', '\u200d'
+	if isApostrophe(r) || r == softHyphen || r == nonJoiner || r == joiner {
 		next, _ := utf8.DecodeRuneInString(rest)
 		return unicode.IsLetter(next) && (len(before) > 1 || !strings.Contains("lLdD", before))
 	}

@@ -3,32 +3,7 @@ package feature
 import (
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
-
-	"golang.org/x/text/unicode/norm"
 )
-
-// appendFolded appends a word in lower case, without accents or apostrophes.
-func appendFolded(dst []byte, word string) []byte {
-	for i, r := range word {
-		switch {
-		case 'A' <= r && r <= 'Z':
-			dst = append(dst, byte(r)+'a'-'A')
-		case isApostrophe(r):
-		case r < utf8.RuneSelf:
-			dst = append(dst, byte(r))
-		case !unicode.Is(unicode.Mn, r):
-			if parts := norm.NFD.PropertiesString(word[i:]).Decomposition(); parts != nil {
-				r, _ = utf8.DecodeRune(parts)
-			}
-			dst = utf8.AppendRune(dst, unicode.ToLower(r))
-		}
-	}
-	return dst
-}
-
-func isApostrophe(r rune) bool { return r == '\'' || r == '’' }
 
 // ending is a regular inflection, with what the base form ends in.
 type ending struct {

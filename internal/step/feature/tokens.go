@@ -65,6 +65,8 @@ type reading struct {
 	inBox int
 	fleet map[string]geo.Point
 	doubt position.Doubt
+	// foreign is true for a text in a language that the lexicon lacks.
+	foreign bool
 
 	hits       []hit
 	addresses  []address
@@ -99,7 +101,7 @@ func (r *reading) after(i int) *token {
 func (r *reading) addText(text string) {
 	for p := range pieces(html.UnescapeString(text[:min(len(text), maxTextBytes)])) {
 		first := len(r.tokens)
-		if p.hashtag || numberStart(p.raw) > 0 {
+		if p.hashtag || numberStart(p.raw) > 0 || startsUnspaced(p.raw) {
 			r.addPiece(p, p.hashtag)
 		} else {
 			r.addWord(p)
@@ -145,6 +147,10 @@ func (r *reading) addWord(p piece) {
 // addPiece splits a hashtag at its capitals, or else at known words: the capitals
 // in "#MagatorBridge" show that there is no gator.
 func (r *reading) addPiece(p piece, tag bool) {
+	if startsUnspaced(p.raw) && r.Extractor != nil { // the gazetteer's own names are whole words
+		r.addUnspaced(p, tag)
+		return
+	}
 	camel := p.hashtag && humpLength(p.raw) < len(p.raw)
 	for raw, g := p.raw, p.gap; raw != ""; g = joined {
 		n := len(raw)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -88,6 +89,8 @@ type word struct {
 	formOf, typoOf *word
 	typo           edit
 	listedAs       uint64
+	// varies is filled in when the word is first looked up among the variants.
+	varies atomic.Pointer[variation]
 	// seam counts the letters before a missing space, if it is two words.
 	seam int
 
@@ -109,6 +112,7 @@ const (
 )
 
 func keyOf(text string) string {
+	text = romanised(text)
 	if len(text) >= minPlural && !strings.HasSuffix(text, "ss") {
 		text = strings.TrimSuffix(text, "s")
 	}
@@ -305,7 +309,7 @@ func (v *vocabulary) stranger(text string) *word {
 		w.setKey(key)
 		return w
 	}
-	if len(text) > maxWordBytes || text == "" {
+	if utf8.RuneCountInString(text) > maxWordBytes || text == "" {
 		return newWord(text, stop)
 	}
 	w := newWord(text, unknown)

@@ -1,0 +1,152 @@
+package feature
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// variants finds the gazetteer's word that a word stands for in another
+// romanisation ("Kyiv" for "Київ"), or with a case ending ("Москве", "İzmir'de").
+// It files each word by its sound, without the vowels that it ends in.
+type variants map[string]variant
+
+type variant struct {
+	hash uint64
+	// foreign is true if the gazetteer does not write the word in plain Latin letters.
+	foreign bool
+	// shared is true if several words sound so.
+	shared bool
+}
+
+// variation is the gazetteer's word that a word varies from. Its hash is zero if there is none.
+type variation struct {
+	hash      uint64
+	inflected bool
+}
+
+// The sizes of stems and endings, in Latin letters.
+const (
+	minSound     = 3
+	minInflected = 4
+	maxEnding    = 6
+)
+
+// alikeLetters are those that romanisations use for one sound.
+var alikeLetters = strings.NewReplacer(
+	"shch", "s", "sch", "s", "tch", "k", "sh", "s", "sz", "s", "zh", "z", "dzh", "i", "dj", "i", "kh", "k", "ch", "k", "cz", "k", "gh", "k",
+	"ph", "f", "th", "t", "dh", "d", "ts", "k", "tz", "k", "x", "ks", "c", "k", "q", "k", "g", "k", "h", "k", "w", "v", "b", "v",
+	"ou", "u", "oo", "u", "ue", "u", "oe", "o", "ae", "a", "aa", "a", "y", "i", "j", "i", "e", "i",
+)
+
+// sound returns what the romanisations of a key have in common.
+func sound(key string) string {
+	return strings.TrimRight(string(slices.Compact([]byte(alikeLetters.Replace(key)))), "aiou")
+}
+
+// consonants is sound for the scripts that leave vowels out. Its mark keeps it apart from those.
+func consonants(key string) string {
+	return "~" + strings.Map(func(r rune) rune {
+		if strings.ContainsRune("aeiou", r) {
+			return -1
+		}
+		return r
+	}, sound(strings.NewReplacer("w", "u", "p", "f").Replace(strings.TrimSuffix(key, "h"))))
+}
+
+func omitsVowels(text string) bool {
+	r, _ := utf8.DecodeRuneInString(text)
+	return r >= utf8.RuneSelf && unicode.In(r, unicode.Arabic, unicode.Hebrew, unicode.Devanagari, unicode.Bengali, unicode.Tamil, unicode.Thai)
+}
+
+func (g *gazetteer) addVariant(t *token) {
+	w, v := t.own, g.variants
+	g.foreign = g.foreign || !isASCII(t.raw)
+	if len(w.key) < minSound || w.translated() || strings.ContainsAny(w.key, digits) {
+		return
+	}
+	file := func(stem string) {
+		old, known := v[stem]
+		if !known || old.hash == w.hash {
+			v[stem] = variant{w.hash, old.foreign || !isASCII(t.raw), old.shared}
+		} else {
+			v[stem] = variant{shared: true}
+		}
+	}
+	if file(sound(w.key)); omitsVowels(w.text) {
+		file(consonants(romanised(strings.TrimPrefix(w.text, article))))
+	}
+}
+
+// article is the Arabic "al", and prefixes the words that Arabic and Hebrew join to a name: "in", "to", "and".
+const article = "ال"
+
+var prefixes = strings.Fields("و ب ل ف وب ול וב ב ל מ ו ה")
+
+// variationOf looks up a word that the gazetteer does not have as it stands.
+func (g *gazetteer) variationOf(w *word) variation {
+	found := func(stem string, least int) (variant, bool) {
+		v, ok := g.variants[stem]
+		return v, ok && !v.shared && len(stem) >= least
+	}
+	roman, latin := romanised(w.text), isASCII(w.text)
+	for _, prefix := range prefixes {
+		if rest, ok := strings.CutPrefix(w.text, prefix); ok && utf8.RuneCountInString(rest) >= minSound {
+			for _, text := range []string{rest, "ا" + rest} { // "لل" is "ل" and the article
+				if listed := newWord(text, unknown); g.words[listed.key] {
+					return variation{hash: listed.hash}
+				}
+			}
+		}
+	}
+	v, ok := found(sound(w.key), minSound)
+	if !ok && latin {
+		v, ok = found(consonants(roman), len("~")+minSound)
+	}
+	if ok && (v.foreign || !latin) {
+		return variation{hash: v.hash}
+	}
+	// In a script without spaces, what follows a name is another word.
+	for end := len(roman); end >= max(len(roman)-maxEnding, minInflected) && !startsUnspaced(w.text); end-- {
+		if v, ok := found(sound(roman[:end]), minSound); ok {
+			return variation{v.hash, true}
+		}
+	}
+	return variation{}
+}
+
+// variantOf returns the hash of the gazetteer's word that t may be taken for, or 0. English
+// and Spanish put no endings on names, so those are believed only where something shows another language.
+func (r *reading) variantOf(t *token) uint64 {
+	w := t.own
+	if w.class != unknown || t.class != unknown && t.shape != title || len(r.gazetteer.variants) == 0 {
+		return 0
+	}
+	inflects := r.foreign || !isASCII(w.text) || t.shape == title && strings.ContainsFunc(t.raw, isApostrophe)
+	if !inflects && !r.gazetteer.foreign {
+		return 0
+	}
+	v := w.varies.Load()
+	if v == nil {
+		v = new(r.gazetteer.variationOf(w))
+		w.varies.Store(v)
+	}
+	if v.inflected && !inflects {
+		return 0
+	}
+	return v.hash
+}
+
+// isForeign reports whether the lexicon knows few of the words of a text and its tags.
+func isForeign(tokens []token) bool {
+	known, strange := 0, false
+	for i := range tokens {
+		if t := &tokens[i]; t.class != unknown && len(t.raw) > 1 {
+			known++
+		} else if t.shape == lower && !t.tag {
+			strange = true
+		}
+	}
+	return strange && len(tokens) > 1 && 3*known <= len(tokens)
+}
