@@ -177,6 +177,17 @@ type pair struct {
 }
 
 func (c *cursor) pair() (p pair, ok bool) {
+	// "Lat/Lon: 18.3, -73.8" gives both labels first.
+	var first axis
+	if both := *c; both.label() != anyAxis {
+		if both.skip(" /,&-"); both.take("and", "y") {
+			both.skip(" ")
+		}
+		if second := both.label(); second != anyAxis {
+			first, *c = latitude+longitude-second, both
+			c.skip(" (")
+		}
+	}
 	start := *c
 	start.label()
 	prefixed := start.compass(new(angle))
@@ -196,6 +207,9 @@ func (c *cursor) pair() (p pair, ok bool) {
 	if a.axis == anyAxis && b.axis != anyAxis { // the O of "29.45, -89.60 o cerca" is a word
 		*c = next
 		b, ok = c.angle(false)
+	}
+	if first != anyAxis && a.axis == anyAxis {
+		a.axis, b.axis = first, latitude+longitude-first
 	}
 	if !ok || a.axis != anyAxis && a.axis == b.axis {
 		return p, false

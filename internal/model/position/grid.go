@@ -28,9 +28,10 @@ func gridReference(c cursor, near *geo.Point) (Fix, bool) {
 	if number == "" {
 		return localReference(c, near)
 	}
+	apart := c.peek(0) == ' '
 	c.skip(" ")
 	zone, band := atoi(number[:min(len(number), 3)]), int64(strings.IndexByte(bands, lower(c.peek(0))))
-	if len(number) > 2 || zone < 1 || zone > zones || band < 0 {
+	if len(number) > 2 || zone < 1 || zone > zones || band < 0 || apart && c.peek(1) != ' ' { // "4 per 100,000"
 		return Fix{}, false
 	}
 	c.i++

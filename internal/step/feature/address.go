@@ -114,7 +114,8 @@ func (r *reading) numberFirst(i int, placed bool) (a address, ok bool) {
 		ok = marked && (first.shape == title || placed || len(t.raw) > 1) || placed && len(t.raw) > 1 || len(t.raw) > 2
 	default:
 		r.trimUnsorted(&s)
-		ok = marked && len(t.raw) > 1 && !looksLikeVerb(first.own.text) && r.tokens[s.to-1].own.class != modifier &&
+		unit := first.shape != title && len(first.raw) <= 3 && !first.as.noun && first.class != modifier // "at 1003 hPa"
+		ok = marked && !unit && len(t.raw) > 1 && t.raw[0] != '0' && !slices.Contains(times, first.own.text) && !looksLikeVerb(first.own.text) && r.tokens[s.to-1].own.class != modifier &&
 			(placed && (first.proper || !plural && (len(t.raw) > 2 || r.next(s.to) == nobody)) || s.direction != "" && len(t.raw) > 2 || first.shape == caseless && r.tokens[i].gap == sentence && len(t.raw) > 2 && !plural && r.next(s.to) == nobody)
 	}
 	return address{from: i, to: r.unitEnd(s.to), house: i, street: s}, ok
@@ -218,11 +219,12 @@ func (r *reading) corner(s street, placed bool) (a address, ok bool) {
 	case word == "at": // "Oak St at 5th Ave", but not "Oak St at Dunlow"
 		return a, min(one, two) >= ordinalStreet
 	}
-	least := sortedStreet + namedStreet
-	if placed || signed || max(one, two) >= ordinalStreet {
-		least = 2 * namedStreet
+	// Two names are as likely two towns or two firms, unless they follow "at" or are all that is said.
+	alone := s.from == 0 && a.to == len(r.tokens)
+	if max(one, two) == sortedStreet || placed || alone {
+		return a, one+two >= 2*namedStreet
 	}
-	return a, one+two >= least
+	return a, one+two == ordinalStreet+namedStreet && (signed || s.to-s.from+cross.to-cross.from == 2 && r.before(s.from).shape != title)
 }
 
 // How surely some words are a street.
@@ -240,7 +242,7 @@ func (r *reading) streetlike(s street) int {
 	switch {
 	case s.sort != "" && (named || first.shape != lower || first.class == modifier || first.class == facility):
 		return sortedStreet
-	case s.sort == "" && (last.listed || last.class == facility && s.nameTo-s.nameFrom > 1):
+	case s.sort == "" && (last.listed || s.nameTo-s.nameFrom > 2 || slices.Contains(times, first.own.text) || last.class == facility && s.nameTo-s.nameFrom > 1):
 		return 0 // two towns, or two landmarks
 	case last.class == modifier && isDigit(last.as.key[0]) && !slices.Contains(cardinals, last.own.text):
 		return ordinalStreet
@@ -252,7 +254,12 @@ func (r *reading) streetlike(s street) int {
 	return 0
 }
 
-var cardinals = strings.Fields("two three four five six seven eight nine ten dos tres")
+var (
+	cardinals = strings.Fields("two three four five six seven eight nine ten dos tres")
+	// times follow a number that is no house's.
+	times = strings.Fields("million billion oclock utc gmt january february march april may june july august september october november december " +
+		"jan feb mar apr jun jul aug sep sept oct nov dec")
+)
 
 // spellAddress writes an address so that newPhrase finds the same parts in it.
 func (r *reading) spellAddress(a address) []byte {

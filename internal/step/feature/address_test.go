@@ -80,7 +80,7 @@ func TestCountsAndListsAreNoAddress(t *testing.T) {
 		"at 5 pm Main St flooded", "500 Haitians need food", "water at 3 feet", "call 504 555 0100 Oak St", "Route 9 Pelican Bridge", "I-10 West Street exit",
 		"200 block Laurel St", "3 of the Elm St houses", "calle Olmo 3 personas atrapadas", "calle Olmo, 2 heridos", "food and water", "agua y comida",
 		"Tom and Maria are missing", "flooding in Marisol and Hope", "Pelican Bridge and Cypress School", "the road and bridge are out", "1st and 2nd floor flooded",
-		"Oak Street and we need help", "between 5 and 7", "food & water", "at 10 tonight", "en 2 horas", "w/ baby",
+		"Oak Street and we need help", "between 5 and 7", "food & water", "at 10 tonight", "en 2 horas", "w/ baby", "rain at 458 mm", "USAID/OFDA sent tents", "Red Cross and Red Crescent", "on March 24th and 25th",
 	} {
 		if p := addressIn(e, text); p != nil {
 			t.Errorf("%q gives %+v", text, p)

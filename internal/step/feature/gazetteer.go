@@ -284,7 +284,7 @@ func (r *reading) meansPlace(from, to int, misspelt, varied bool) bool {
 	case r.namesStorm(from, to):
 		return false
 	case single && varied:
-		return t.shape != lower || len(t.own.key) > minTypoLength[dropped] && !isASCII(t.own.text) || before.as.sense.roles&near != 0 || t.tag
+		return t.shape == title || !t.own.varies.Load().short && (t.shape != lower || !isASCII(t.own.text) || before.as.sense.roles&near != 0 || t.tag)
 	case varied:
 		return true
 	case single && misspelt:

@@ -18,7 +18,7 @@ type street struct {
 var (
 	streetSorts = strings.Fields("street avenue road boulevard lane drive court trail parkway circle terrace route causeway square")
 	otherSorts  = map[string]string{
-		"way": "way", "wy": "way", "place": "place", "pl": "place", "loop": "loop", "row": "row", "pike": "pike", "crescent": "crescent",
+		"way": "way", "wy": "way", "place": "place", "pl": "place", "loop": "loop", "row": "row", "pike": "pike",
 		"cir": "circle", "ter": "terrace", "terr": "terrace", "trl": "trail", "blv": "boulevard", "pky": "parkway",
 		"carrera": "carrera", "cra": "carrera", "cr": "carrera", "kr": "carrera", "diagonal": "diagonal", "transversal": "transversal",
 		"privada": "privada", "cerrada": "cerrada", "calz": "causeway", "cl": "street",

@@ -14,8 +14,8 @@ type variants map[string]variant
 
 type variant struct {
 	hash uint64
-	// foreign is true if the gazetteer does not write the word in plain Latin letters.
-	foreign bool
+	// accented is true if the gazetteer does not write the word in plain Latin letters, and romanised if in another script.
+	accented, romanised bool
 	// shared is true if several words sound so.
 	shared bool
 }
@@ -24,13 +24,16 @@ type variant struct {
 type variation struct {
 	hash      uint64
 	inflected bool
+	// short is true if so few sounds agree that the word is no name alone, unless a capital shows it.
+	short bool
 }
 
-// The sizes of stems and endings, in Latin letters.
+// The sizes of stems and endings, in Latin letters. Latin words have to agree
+// in more, since every word of an English text is tried.
 const (
-	minSound     = 3
-	minInflected = 4
-	maxEnding    = 6
+	minSound      = 3
+	minLatinSound = 5
+	maxEnding     = 6
 )
 
 // alikeLetters are those that romanisations use for one sound.
@@ -69,7 +72,7 @@ func (g *gazetteer) addVariant(t *token) {
 	file := func(stem string) {
 		old, known := v[stem]
 		if !known || old.hash == w.hash {
-			v[stem] = variant{w.hash, old.foreign || !isASCII(t.raw), old.shared}
+			v[stem] = variant{w.hash, old.accented || !isASCII(t.raw), old.romanised || !isASCII(w.text), old.shared}
 		} else {
 			v[stem] = variant{shared: true}
 		}
@@ -100,17 +103,23 @@ func (g *gazetteer) variationOf(w *word) variation {
 			}
 		}
 	}
-	v, ok := found(sound(w.key), minSound)
+	stem := sound(w.key)
+	v, ok := found(stem, minSound)
 	if !ok && latin {
-		v, ok = found(consonants(roman), len("~")+minSound)
+		stem = consonants(roman)
+		v, ok = found(stem, len("~")+minSound)
 	}
-	if ok && (v.foreign || !latin) {
-		return variation{hash: v.hash}
+	if ok && (!latin || v.romanised || v.accented && len(stem) >= minLatinSound) {
+		return variation{hash: v.hash, short: len(stem) < minLatinSound}
+	}
+	least, longest := minSound+1, len(roman)
+	if latin {
+		least, longest = minLatinSound, len(roman)-1
 	}
 	// In a script without spaces, what follows a name is another word.
-	for end := len(roman); end >= max(len(roman)-maxEnding, minInflected) && !startsUnspaced(w.text); end-- {
-		if v, ok := found(sound(roman[:end]), minSound); ok {
-			return variation{v.hash, true}
+	for end := longest; end >= max(len(roman)-maxEnding, least) && !startsUnspaced(w.text); end-- {
+		if v, ok := found(sound(roman[:end]), least); ok {
+			return variation{hash: v.hash, inflected: true}
 		}
 	}
 	return variation{}
