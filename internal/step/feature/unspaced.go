@@ -17,7 +17,7 @@ func startsUnspaced(text string) bool {
 	return isUnspaced(r)
 }
 
-// unspacedWords holds the folded words of such scripts that the rules know, and the start of each.
+// unspacedWords holds the folded words of such scripts that the rules know as true, and their beginnings as false.
 type unspacedWords map[string]bool
 
 func (u unspacedWords) add(text string) {
@@ -25,7 +25,9 @@ func (u unspacedWords) add(text string) {
 		return
 	}
 	for end := range text {
-		u[text[:end]] = u[text[:end]]
+		if !u[text[:end]] {
+			u[text[:end]] = false
+		}
 	}
 	u[text] = true
 }
