@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,9 +30,9 @@ func importCommand() *cobra.Command {
 	var flags importFlags
 	cmd := &cobra.Command{
 		Use:   "import FILE (--to URL | --dir D | --dry-run)",
-		Short: "Send the reports in a CSV or JSON Lines file to running cloudlets",
-		Long: `Send the reports in a CSV or JSON Lines file, or - for standard input, to running
-cloudlets. Columns are recognised by their names. A bad row is named and the rest
+		Short: "Send the reports in a CSV, JSON, GeoJSON or xlsx file to running cloudlets",
+		Long: `Send the reports in a CSV, JSON, GeoJSON or xlsx file, or - for standard input, to
+running cloudlets. Columns are recognised by their names. A bad row is named and the rest
 are saved. Importing a file again adds nothing.`,
 		Example: `  crest import calls.csv --dry-run
   crest import calls.csv --to http://127.0.0.1:8217 --column text=Remarks
@@ -46,9 +45,7 @@ are saved. Importing a file again adds nothing.`,
 	f.StringVar(&flags.token, "token", "", "the token of the cloudlet at --to, if that is on another machine (default $"+cloudletTokenVariable+")")
 	f.StringVar(&flags.dir, "dir", "", "the folder of a cluster to spread the reports over")
 	f.BoolVar(&flags.dryRun, "dry-run", false, "print the reports as JSON Lines, and send nothing")
-	f.StringArrayVar(&flags.Columns, "column", nil, "take column NAME for a field, or none if it is empty, as `FIELD=NAME`; fields: "+
-		strings.Join(importer.FieldNames(), ", "))
-	f.StringVar(&flags.Dates, "dates", "", importer.DayFirst+" or "+importer.MonthFirst+", if the file's dates do not settle it")
+	addFileFlags(cmd, &flags.Options.Options)
 	f.DurationVar(&flags.Over, "over", 0, "replay the reports in time order over this long")
 	f.DurationVar(&flags.Patience, "retry-for", 30*time.Second, "how long to keep trying a cloudlet that fails")
 	cmd.MarkFlagsMutuallyExclusive("to", "dir")

@@ -6,7 +6,22 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"crest/internal/model/reportfile"
 )
+
+// addFileFlags adds the flags of every command that reads a file of reports.
+func addFileFlags(cmd *cobra.Command, o *reportfile.Options) {
+	f := cmd.Flags()
+	f.StringArrayVar(&o.Columns, "column", nil, "take column NAME for a field, or none if it is empty, as `FIELD=NAME`; fields: "+
+		strings.Join(reportfile.FieldNames(), ", "))
+	f.StringVar(&o.Sheet, "sheet", "", "read only this sheet of a workbook, or this list of a JSON file")
+	f.StringVar(&o.Dates, "dates", "", reportfile.DayFirst+" or "+reportfile.MonthFirst+", if the file's dates do not settle it")
+	f.StringVar(&o.Zone, "zone", "", "the zone of the file's times, such as America/Chicago (default UTC)")
+}
 
 // openRereadable copies standard input or a pipe to a temporary file, which has
 // no name and so vanishes however the process ends.

@@ -7,9 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"math"
 	"os"
 	"slices"
 	"time"
@@ -21,11 +19,13 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/ops/central"
+	"crest/internal/ops/importer"
 	"crest/internal/step"
 )
 
 type rankFlags struct {
 	rules.Sources
+	file                        importer.Options
 	fleet, labels, calls, steps string
 }
 
@@ -36,7 +36,11 @@ func rankCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rank FILE",
 		Short: "Rank a file of reports centrally: one ranking a line, an epoch each",
-		Example: `  crest rank storm/reports.jsonl --fleet storm/fleet.json --places storm/places.csv
+		Long: `Rank a file of reports centrally: one ranking a line, an epoch each. The file is any
+that crest import takes, or - for standard input. If it has no "received" column,
+all its reports count in one epoch, as they would if it were imported.`,
+		Example: `  crest rank calls.xlsx
+  crest rank storm/reports.jsonl --fleet storm/fleet.json --places storm/places.csv
   crest rank acknowledged.jsonl --steps steps.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return flags.run(cmd, args[0]) },
@@ -51,28 +55,32 @@ func rankCommand() *cobra.Command {
 	f.StringVar(&flags.labels, "labels", "", "write the event of each ranked report to this CSV file")
 	f.StringVar(&flags.calls, "calls", "", "write each report that is read as a life-safety call, ranked or not, to this CSV file")
 	f.StringVar(&flags.steps, "steps", "", "follow a cluster's steps and their rules, as saved from /v1/steps")
+	addFileFlags(cmd, &flags.file.Options)
 	return cmd
 }
 
 func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
-	file := &central.File{
-		Open:     func() (io.ReadCloser, error) { return os.Open(path) },
-		Numbered: f.steps != "", KeepIDs: f.labels != "" || f.calls != "",
-	}
-	if f.steps != "" { // The reports are read again at each change of the rules.
-		reports, err := openRereadable(cmd.Context(), path)
-		if err != nil {
-			return err
-		}
-		defer reports.Close()
-		file.Open = func() (io.ReadCloser, error) {
-			return io.NopCloser(io.NewSectionReader(reports, 0, math.MaxInt64)), nil
-		}
-	}
 	inputs := []string{path, f.fleet, f.steps, f.PlacesFile, f.RulesFile}
 	if err := cmp.Or(checkOutput("--labels", f.labels, inputs), checkOutput("--calls", f.calls, append(inputs, f.labels))); err != nil {
 		return err
 	}
+	if f.fleet != "" && f.steps == "" {
+		if f.Fleet, err = fleet.Read(f.fleet); err != nil {
+			return err
+		}
+		f.file.To = importer.InFleet(f.Fleet)
+	}
+	in, err := openRereadable(cmd.Context(), path)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	f.file.Log = cmd.ErrOrStderr()
+	reports, err := importer.Record(cmd.Context(), in, f.file)
+	if err != nil {
+		return err
+	}
+	file := &central.File{Read: reports.Lines, Numbered: f.steps != "", KeepIDs: f.labels != "" || f.calls != ""}
 	labels, err := createTable(f.labels, central.LabelHeader)
 	if err != nil {
 		return err
@@ -101,7 +109,7 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 	if err == nil && calls != nil {
 		err = file.WriteCalls(calls.Writer)
 	}
-	return cmp.Or(err, stdout.Flush())
+	return cmp.Or(err, stdout.Flush(), reports.Err())
 }
 
 // checkOutput refuses to write over one of the command's other files, by whatever name.
@@ -152,11 +160,6 @@ func (f *rankFlags) fold(cmd *cobra.Command, file *central.File, each func(*cent
 			cmd.PrintErrln("crest: an earlier version of crest made some of these steps, so rankings may differ from the cluster's")
 		}
 		return central.Follow(file, steps, each)
-	}
-	if f.fleet != "" {
-		if f.Fleet, err = fleet.Read(f.fleet); err != nil {
-			return err
-		}
 	}
 	r, err := f.Assemble()
 	if err != nil {

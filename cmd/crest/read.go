@@ -44,9 +44,9 @@ crest import takes, or - for standard input.`,
 	f := cmd.Flags()
 	f.StringVar(&flags.file, "file", "", "read each report in this file")
 	f.StringArrayVar(&flags.tags, "tag", nil, "a tag that comes with TEXT")
-	f.StringArrayVar(&flags.Columns, "column", nil, "take column NAME of the file for a field, as `FIELD=NAME`")
 	f.StringVar(&flags.PlacesFile, "places", "", "the gazetteer, as CSV")
 	f.StringVar(&flags.RulesFile, "rules", "", "a rules file, in place of the built-in one")
+	addFileFlags(cmd, &flags.Options.Options)
 	cmd.MarkFlagsMutuallyExclusive("file", "tag")
 	return cmd
 }

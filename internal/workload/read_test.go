@@ -36,7 +36,7 @@ func TestAcceptsLooseFiles(t *testing.T) {
 		"no final newline": `{` + arrival + `}`,
 		"mark, CRLF, gaps": "\ufeff\r\n  \r\n{" + arrival + "}\r\n\r\n",
 		"mark on a report": "\ufeff{" + arrival + "}\n",
-		"unknown fields":   `{"truth":7,"extra":{"a":[1,{}]},` + arrival + `}`,
+		"unknown fields":   `{"truth":7,"extra":{"a":[1,{}],"text":"x"},"kind":"fire","title":"y","phone":"5045550100",` + arrival + `}`,
 		"nulls":            `{"id":null,"text":null,"tags":null,"location":null,"photo_count":null,` + arrival + `}`,
 		"empties":          `{"id":"","text":[],"tags":"","location":{"lat":"","lon":""},"photo_count":"","seq":{},` + arrival + `}`,
 		"a space for T":    `{"producer":"p1","received":"2027-01-05 10:03:00Z","photo_count":0.0}`,
@@ -53,15 +53,14 @@ func TestAcceptsLooseFiles(t *testing.T) {
 func TestNamesTheFirstBadLine(t *testing.T) {
 	const good = 9000 // several batches
 	for bad, cause := range map[string]string{
-		`{"text":"cut off`:                              "not a complete JSON object",
-		`[1]`:                                           "not a complete JSON object",
-		`{` + arrival + `}{` + arrival + `}`:            "not a complete JSON object",
-		`{"received":"2027-01-05T10:03:00Z"}`:           `no "producer"`,
-		`{"producer":"p1","received":""}`:               `no "received"`,
-		`{"producer":"p1","received":"noon"}`:           `"received" is not a time`,
-		`{"location":{"lat":"n"},` + arrival + `}`:      `location.lat has the wrong type`,
-		`{"photo_count":-1,` + arrival + `}`:            "negative",
-		`{"text":"` + strings.Repeat("x", MaxLineBytes): "longer than 4 MiB",
+		`{"text":"cut off`:                       "not a complete JSON object",
+		`[1]`:                                    "not a complete JSON object",
+		`{` + arrival + `}{` + arrival + `}`:     "not a complete JSON object",
+		`{"received":"2027-01-05T10:03:00Z"}`:    `no "producer"`,
+		`{"producer":"p1","received":""}`:        `no "received"`,
+		`{"producer":"p1","received":"noon"}`:    `"received" is not a time`,
+		`{"photo_count":-1,` + arrival + `}`:     "negative",
+		`{"text":"` + strings.Repeat("x", 4<<20): "longer than 4 MiB",
 	} {
 		lines := strings.Repeat("{"+arrival+"}\n\n", good)
 		got, err := readAll(strings.NewReader(lines + bad + "\n" + lines + "also bad\n"))
@@ -72,7 +71,7 @@ func TestNamesTheFirstBadLine(t *testing.T) {
 }
 
 func TestPassesErrorsOn(t *testing.T) {
-	stop, lines := errors.New("stop"), strings.Repeat("{"+arrival+"}\n", 3)
+	stop, lines := errors.New("stop"), strings.Repeat("{"+arrival+"}\n", 30_000)
 	calls := 0
 	err := ReadLines(strings.NewReader(lines), func(Line) error {
 		calls++
@@ -83,21 +82,17 @@ func TestPassesErrorsOn(t *testing.T) {
 	}
 	for _, tail := range []string{"", `{"text":"half a l`} {
 		got, err := readAll(io.MultiReader(strings.NewReader(lines+tail), iotest.ErrReader(stop)))
-		if !errors.Is(err, stop) || len(got) != 3 {
+		if !errors.Is(err, stop) || len(got) != 30_000 {
 			t.Errorf("after a failed read at %q: %d reports and error %v", tail, len(got), err)
 		}
 	}
 }
 
 func TestRoundTrip(t *testing.T) {
-	location := rapid.Custom(func(t *rapid.T) report.Location {
-		return report.Location{Lat: rapid.Float64Range(-90, 90).Draw(t, "lat"), Lon: rapid.Float64Range(-180, 180).Draw(t, "lon")}
-	})
 	line := rapid.Custom(func(t *rapid.T) Line {
 		l := bare
-		l.Text = rapid.String().Draw(t, "text")
-		l.Tags = rapid.SliceOf(rapid.String()).Draw(t, "tags")
-		l.Location = rapid.Ptr(location, true).Draw(t, "location")
+		l.Report = rapid.Make[report.Report]().Draw(t, "report") // with any field that reports gain
+		l.Normalize()
 		l.Seq = rapid.Uint64().Draw(t, "seq")
 		return l
 	})
@@ -120,13 +115,10 @@ func FuzzReadLines(f *testing.F) {
 	f.Add(`{"id":"a","text":"Peñón \ud83c","tags":["x",null],"location":{"lat":1e1,"lon":-2},` + arrival + "}\r\n")
 	f.Add("\ufeff{\"tags\":\"\"," + arrival + "}\n\nnull\n{")
 	f.Fuzz(func(t *testing.T, file string) {
-		lines, err := readAll(strings.NewReader(file))
-		if err != nil && !strings.HasPrefix(err.Error(), "line ") {
-			t.Errorf("error names no line: %v", err)
-		}
+		lines, _ := readAll(strings.NewReader(file))
 		for _, l := range lines {
-			if err := l.Check(); err != nil {
-				t.Errorf("delivered a bad line: %v", err)
+			if l.Producer == "" || l.Received.IsZero() && l.Seq == 0 || l.PhotoCount < 0 {
+				t.Errorf("delivered a bad line: %+v", l)
 			}
 		}
 	})

@@ -3,8 +3,6 @@
 package workload
 
 import (
-	"errors"
-	"io"
 	"time"
 
 	"crest/internal/model/report"
@@ -28,26 +26,4 @@ type Line struct {
 	PhotoCount int       `json:"photo_count,omitempty"`
 	// Seq is the report's position in its cloudlet's log, or 0 if the file does not say.
 	Seq uint64 `json:"seq,omitempty"`
-}
-
-func (l *Line) line() *Line { return l }
-
-// Check reports whether the line says where and when it was received. A seq may
-// stand in for the time.
-func (l *Line) Check() error {
-	switch {
-	case l.Producer == "":
-		return errors.New(`no "producer": give the id of the cloudlet that received the report`)
-	case l.Received.IsZero() && l.Seq == 0:
-		return errors.New(`no "received": give the time of arrival, such as 2027-01-05T10:03:00Z`)
-	case l.PhotoCount < 0:
-		return errors.New(`"photo_count" is negative: give 0 or more`)
-	}
-	return nil
-}
-
-// ReadLines calls fn with each report of a reports.jsonl file, in order, as
-// ReadRecords does.
-func ReadLines(r io.Reader, fn func(Line) error) error {
-	return ReadRecords(r, fn)
 }

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,63 +10,74 @@ import (
 // noSeparator, which no line holds, leaves the commas in a file of one column.
 const noSeparator = "\n"
 
-var separators = []string{",", ";", "\t", "|"}
+var (
+	separators = []string{",", ";", "\t", "|"}
+	// rareSeparators count only if the row below the header bears them out.
+	rareSeparators = []string{":", "~", "^", "\x1f"}
+)
 
 // delimited is CSV with any of the separators.
 type delimited struct {
+	heading
+	in        *lines
+	header    []*column
 	separator string
-	// header ends at its last name.
-	header []string
 	// width is how many cells a row has, with the empty ones that some programs add.
 	width int
-	// positions holds each field's column, or -1.
-	positions []int
-	// line is where the header stands.
-	line int
+	// end is the header's last line.
+	end int
 }
 
 // newDelimited takes for the header the first of the sampled lines that names
 // the most fields, and drops the lines up to it.
-func newDelimited(in *lines, sampled int, schema Schema) (*delimited, error) {
-	m := newMatcher(schema)
-	best, bestScore, bestEnd := &delimited{}, -1, 0
-	for offset := range sampled {
-		for _, separator := range separators {
-			names, span, _ := split(in, offset, separator)
-			d := &delimited{separator, withoutTail(names), len(names), m.bind(names), offset + 1}
-			score := 2 * countBound(d.positions)
-			// A title such as "Notes" names a field too, but has no cells below it.
-			if below, _, _ := split(in, offset+span, separator); len(d.header) > 1 && len(below) == len(names) {
-				score++
+func newDelimited(in *lines, m *matcher, layout *Layout) (*delimited, error) {
+	d, line := &delimited{in: in}, 0
+	sample, tried := in.sample(sampleRows), slices.Concat(separators, rareSeparators)
+	if len(sample) > 0 && len(sample[0]) == len("sep=;") && strings.HasPrefix(sample[0], "sep=") {
+		tried = []string{sample[0][len("sep="):]}
+	}
+	for offset, text := range sample {
+		for i, separator := range tried {
+			if i > 0 && !strings.Contains(text, separator) {
+				continue
 			}
-			if score > bestScore && len(d.header) > 0 {
-				best, bestScore, bestEnd = d, score, offset+span
+			cells, span, _ := split(in, offset, separator)
+			below, _, _ := split(in, offset+span, separator)
+			full := len(below) == len(cells)
+			if h := m.newHeading(cells, full); h.score > d.score && (full || i < len(separators)) {
+				d.heading, d.separator, d.width, d.end, line = h, separator, len(cells), offset+span, offset
 			}
 		}
 	}
-	if bestScore < 0 {
-		return nil, errEmpty
+	above := make([][]string, line)
+	for offset := range above {
+		above[offset], _, _ = split(in, offset, d.separator)
 	}
-	if !isText(strings.Join(best.header, "")) {
+	switch {
+	case !isText(strings.Join(d.names, "")), m.lacking(d.fields) != nil && !isText(strings.Join(sample, "")):
 		return nil, errNotText
+	case d.score == 0:
+		return nil, cmp.Or(in.err(), ErrEmpty)
+	case d.belowData(above):
+		return nil, errNoHeader
 	}
-	if err := schema.check(best.columns(), best.header); err != nil {
-		return nil, err
+	if layout.Format = "CSV"; line > 0 {
+		layout.Format = fmt.Sprintf("CSV, below the header on line %d", line+1)
 	}
-	in.drop(bestEnd)
-	if best.width == 1 {
-		best.separator = noSeparator
+	in.drop(d.end)
+	if d.width == 1 {
+		d.separator = noSeparator
 	}
-	best.width = max(best.width, best.usualWidth(in))
-	return best, nil
+	d.header, d.width = m.header(d.names), max(d.width, d.usualWidth())
+	return d, nil
 }
 
 // usualWidth returns the median width of the first rows, or 0 if they have
 // values beyond the header.
-func (d *delimited) usualWidth(in *lines) int {
+func (d *delimited) usualWidth() int {
 	widths := []int{0}
-	for offset := range len(in.sample(sampleLines)) {
-		cells, _, _ := split(in, offset, d.separator)
+	for offset := range len(d.in.sample(sampleRows)) {
+		cells, _, _ := split(d.in, offset, d.separator)
 		switch filled := len(withoutTail(cells)); {
 		case filled > d.width:
 			widths = append(widths, 0)
@@ -77,36 +89,39 @@ func (d *delimited) usualWidth(in *lines) int {
 	return widths[len(widths)/2]
 }
 
-func (d *delimited) columns() []string { return namesAt(d.header, d.positions) }
-
-func (d *delimited) take(in *lines) ([]Cell, error) {
-	values, span, err := split(in, 0, d.separator)
-	filled := withoutTail(values)
-	if len(filled) > 0 && (len(values) < len(d.header) || len(values) > d.width) {
-		// If the row ran over several lines, a stray quote may have joined good rows to it.
-		span, err = 1, fmt.Errorf("the row has %d cells and the header %d: give each column a cell, and quote a cell that holds %q",
-			len(values), len(d.header), d.separator)
-	}
-	in.drop(span)
-	if slices.ContainsFunc(filled, func(value string) bool { return !isText(value) }) {
-		return nil, errNotText
-	}
-	if err != nil || len(filled) == 0 || slices.Equal(filled, d.header) {
-		return nil, err
-	}
-	cells := make([]Cell, len(d.positions))
-	for field, position := range d.positions {
-		if position >= 0 {
-			cells[field].Text = values[position]
+func (d *delimited) sample() (records []record) {
+	for offset, sampled := 0, len(d.in.sample(sampleRows)); offset < sampled; {
+		rec, span, holdsData := d.peek(offset)
+		if offset += span; holdsData {
+			records = append(records, rec)
 		}
 	}
-	return cells, nil
+	return records
 }
 
-// withoutTail leaves out the empty cells at the end of a row.
-func withoutTail(cells []string) []string {
-	for len(cells) > 0 && cells[len(cells)-1] == "" {
-		cells = cells[:len(cells)-1]
+func (d *delimited) each(yield func(record) bool) error {
+	for _, ok := d.in.peek(0); ok; _, ok = d.in.peek(0) {
+		rec, span, holdsData := d.peek(0)
+		if d.in.drop(span); holdsData && !yield(rec) {
+			return nil
+		}
 	}
-	return cells
+	return d.in.err()
+}
+
+// peek returns the row that starts at an offset, and how many lines it takes.
+func (d *delimited) peek(offset int) (rec record, span int, holdsData bool) {
+	rec = record{at: At{"line", d.in.taken + offset + 1}, header: d.header}
+	if line, _ := d.in.peek(offset); len(line) >= maxRowBytes {
+		rec.err = errTooLong
+		return rec, 1, true
+	}
+	rec.values, span, rec.err = split(d.in, offset, d.separator)
+	holdsData = rec.err != nil || d.holdsData(rec.values, rec.at.N == d.end+1)
+	if n := len(rec.values); holdsData && rec.err == nil && (n < len(d.names) || n > d.width) {
+		// If the row ran over several lines, a stray quote may have joined good rows to it.
+		span, rec.err = 1, fmt.Errorf("the row has %d cells and the header %d: give each column a cell, and quote a cell that holds %q",
+			n, len(d.names), d.separator)
+	}
+	return rec, span, holdsData
 }

@@ -4,13 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"io"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
-
-// maxRowBytes limits one row, and so the memory that reading takes.
-const maxRowBytes = 1 << 20
 
 // lines is a file's lines, with as much look-ahead as its user asks for.
 type lines struct {
@@ -25,7 +19,7 @@ type lines struct {
 }
 
 func newLines(r io.Reader) *lines {
-	l := &lines{scanner: bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))}
+	l := &lines{scanner: bufio.NewScanner(r)}
 	l.scanner.Buffer(make([]byte, 64<<10), 2*maxRowBytes)
 	l.scanner.Split(l.split)
 	return l
@@ -33,7 +27,7 @@ func newLines(r io.Reader) *lines {
 
 // split ends a line at CR, LF or CRLF. A line that is too long is cut short.
 func (l *lines) split(data []byte, atEOF bool) (advance int, line []byte, err error) {
-	end := bytes.IndexAny(data[l.searched:], "\r\n")
+	end := lineEnd(data[l.searched:])
 	if end >= 0 {
 		end += l.searched
 	}
@@ -59,6 +53,24 @@ func (l *lines) split(data []byte, atEOF bool) (advance int, line []byte, err er
 	return advance, line, nil
 }
 
+// lineEnd is bytes.IndexAny for CR and LF, at several times its speed.
+func lineEnd(data []byte) int {
+	const stride = 512
+	for from := 0; from < len(data); from += stride {
+		part := data[from:min(from+stride, len(data))]
+		end := bytes.IndexByte(part, '\n')
+		if end >= 0 {
+			part = part[:end]
+		}
+		if cr := bytes.IndexByte(part, '\r'); cr >= 0 {
+			return from + cr
+		} else if end >= 0 {
+			return from + end
+		}
+	}
+	return -1
+}
+
 // peek returns the line that lies n after the next one, if the file has it.
 func (l *lines) peek(n int) (string, bool) {
 	for len(l.ahead) <= n {
@@ -78,7 +90,11 @@ func (l *lines) sample(n int) []string {
 
 // drop consumes n lines that were peeked at.
 func (l *lines) drop(n int) {
-	l.ahead = l.ahead[n:]
+	if n == len(l.ahead) {
+		l.ahead = l.ahead[:0]
+	} else {
+		l.ahead = l.ahead[n:]
+	}
 	l.taken += n
 }
 

@@ -1,118 +1,165 @@
 package table
 
 import (
+	"bytes"
 	"errors"
+	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/segmentio/encoding/json"
 )
 
-// objectStart matches the start of a line of JSON Lines, or of a whole JSON file.
-var objectStart = regexp.MustCompile(`^[\[\s]*\{\s*"`)
+var errNotObject = errors.New("not a complete JSON object")
 
-// objects is JSON Lines, or a JSON array with one object a line. A member of a
-// nested object is a column named like "location.lat".
-type objects struct {
-	matcher *matcher
-	taken   []string
+// flattener is the memory that reading an object takes.
+type flattener struct {
+	data, path []byte
+	open       []level
+	// shapes names the GeoJSON objects met, each with a closing dot.
+	shapes []string
+	// known spares the matcher's lock.
+	known map[string]*column
 }
 
-// looksLikeJSON goes by most lines, so that a damaged one does not decide.
-func looksLikeJSON(sample []string) bool {
-	lead := 0
-	for _, line := range sample {
-		if objectStart.MatchString(line) {
-			lead++
-		} else if objectText(line) != "" {
-			lead--
+// level is an object or list that has been opened.
+type level struct {
+	// path is the length of its own name.
+	path int
+	list bool
+	// inList is true of an object inside a list, and of all that it holds.
+	inList bool
+	items  int
+}
+
+// wrappers hold a GeoJSON or ArcGIS feature's columns.
+var wrappers = [][]byte{[]byte("properties."), []byte("attributes.")}
+
+// flatten lists an object's values. One in a nested object is named like
+// "location.lat". Those in lists, however deep, make one List for each name.
+func (d *decoder) flatten(object string) error {
+	f := &d.object
+	if f.data = append(f.data[:0], object...); !isText(object) {
+		return errNotText
+	}
+	if !strings.HasPrefix(object, "{") || !json.Valid(f.data) {
+		return errNotObject
+	}
+	f.path, f.open, f.shapes = f.path[:0], f.open[:0], f.shapes[:0]
+	for t := json.NewTokenizer(f.data); t.Next(); {
+		var top level
+		if len(f.open) > 0 {
+			top = f.open[len(f.open)-1]
+		}
+		switch t.Delim {
+		case ':', ',':
+		case '{', '[':
+			f.open = append(f.open, level{path: len(f.path), list: t.Delim == '[', inList: top.inList || top.list && t.Delim == '{'})
+		case '}', ']':
+			f.path, f.open = f.path[:top.path], f.open[:len(f.open)-1]
+		default:
+			if t.IsKey {
+				if f.path = f.path[:top.path]; top.path > 0 {
+					f.path = append(f.path, '.')
+				}
+				f.path = append(f.path, t.String()...)
+				continue
+			}
+			d.value(t, &f.open[len(f.open)-1])
 		}
 	}
-	return lead >= 0 && slices.ContainsFunc(sample, objectStart.MatchString)
+	for _, owner := range f.shapes {
+		d.locate(owner)
+	}
+	return nil
 }
 
-func newObjects(sample []string, schema Schema) (*objects, error) {
-	var seen []string
-	for _, line := range sample {
-		names, _, _ := members(objectText(line))
-		seen = append(seen, names...)
+// value adds the token under the current path.
+func (d *decoder) value(t *json.Tokenizer, in *level) {
+	name := d.object.path
+	for _, wrapper := range wrappers {
+		name = bytes.TrimPrefix(name, wrapper)
 	}
-	if len(seen) == 0 {
-		return nil, errNotObject
+	if owner, ok := bytes.CutSuffix(name, []byte("type")); ok && string(d.object.path) != "properties.type" && geoJSONType.Match(t.Value) {
+		d.object.shapes = append(d.object.shapes, string(owner))
+		return
 	}
-	slices.Sort(seen)
-	seen = slices.Compact(seen)
-	o := &objects{matcher: newMatcher(schema)}
-	o.taken = namesAt(seen, o.matcher.bind(seen))
-	return o, schema.check(o.taken, seen)
-}
-
-func (o *objects) columns() []string { return o.taken }
-
-func (o *objects) take(in *lines) ([]Cell, error) {
-	line, _ := in.peek(0)
-	in.drop(1)
-	if line = objectText(line); line == "" {
-		return nil, nil
+	const planar = 2 // An altitude is left out.
+	coordinate := in.list && bytes.HasSuffix(name, []byte("coordinates"))
+	if in.items++; coordinate && in.items > planar || len(name) > maxNameBytes {
+		return
 	}
-	names, values, err := members(line)
-	if err != nil {
-		return nil, err
+	c := d.column(name, in.inList)
+	if len(c.meanings) == 0 && !d.all && !coordinate {
+		return
 	}
-	positions := o.matcher.bind(names)
-	cells := make([]Cell, len(positions))
-	for field, position := range positions {
-		if position >= 0 {
-			cells[field] = values[position]
-		}
-	}
-	return cells, nil
-}
-
-// objectText leaves out the brackets and commas of an array around the objects.
-func objectText(line string) string {
-	return strings.TrimLeft(strings.TrimRight(strings.TrimFunc(line, isPadding), ",]"), "[")
-}
-
-var errNotObject = errors.New("not a complete JSON object: write one object a line")
-
-// members lists an object's values that are not null or "", in order.
-func members(line string) (names []string, values []Cell, err error) {
-	if !isText(line) {
-		return nil, nil, errNotText
-	}
-	data := []byte(strings.TrimSpace(line))
-	if !json.Valid(data) || data[0] != '{' {
-		return nil, nil, errNotObject
-	}
-	const usual = 16
-	names, values = make([]string, 0, usual), make([]Cell, 0, usual)
-	var outer, name string
-	var inList bool
-	for t := json.NewTokenizer(data); t.Next(); {
-		switch {
-		case t.Delim == '[' && t.Depth == 1:
-			inList, names, values = true, append(names, name), append(values, Cell{})
-		case t.Delim != 0 || t.Depth > 2 || t.Value.Null():
-		case t.IsKey && t.Depth == 1:
-			outer = string(t.String())
-			name, inList = outer, false
-		case t.IsKey:
-			name = outer + "." + string(t.String())
-		case inList:
-			list := &values[len(values)-1].List
-			*list = append(*list, scalar(t))
-		case string(t.Value) != `""`:
-			names, values = append(names, name), append(values, Cell{Text: scalar(t)})
-		}
-	}
-	return names, values, nil
-}
-
-func scalar(t *json.Tokenizer) string {
+	var text string
 	if t.Value.String() {
-		return string(t.String())
+		text = string(t.String())
+	} else if !t.Value.Null() {
+		text = string(t.Value)
 	}
-	return string(t.Value)
+	if !in.list && !in.inList {
+		d.found = append(d.found, member{Cell{Text: text}, c})
+	} else if i := d.find(c.name); i >= 0 {
+		d.found[i].List = append(d.found[i].List, text)
+	} else if !t.Value.Null() {
+		d.found = append(d.found, member{Cell{List: []string{text}}, c})
+	}
+}
+
+func (d *decoder) column(name []byte, inList bool) *column {
+	c := d.object.known[string(name)]
+	if c == nil {
+		if c = d.matcher.column(string(name), inList); d.object.known == nil || len(d.object.known) == maxColumns {
+			d.object.known = map[string]*column{}
+		}
+		d.object.known[c.name] = c
+	}
+	return c
+}
+
+// find returns the position of the last member with a name, or -1.
+func (d *decoder) find(name string) int {
+	for i, m := range slices.Backward(d.found) {
+		if m.column.name == name {
+			return i
+		}
+	}
+	return -1
+}
+
+var geoJSONType = regexp.MustCompile(`^(?i)"(Feature|(Feature|Geometry)Collection|(Multi)?(Point|LineString|Polygon))"$`)
+
+// locate replaces a GeoJSON geometry with the "lat" and "lon" of its middle. One that
+// is more than a point gets an "accuracy" too: the metres from there to its corners.
+func (d *decoder) locate(owner string) {
+	const metresPerDegree = 111_195
+	i := d.find(owner + "coordinates")
+	if i < 0 {
+		return
+	}
+	d.found[i].column.replaced.Store(true)
+	low, high := [2]float64{math.Inf(1), math.Inf(1)}, [2]float64{math.Inf(-1), math.Inf(-1)}
+	for j, text := range d.found[i].List {
+		n, ok := Number(text)
+		if !ok {
+			n = math.NaN()
+		}
+		low[j%2], high[j%2] = min(low[j%2], n), max(high[j%2], n)
+	}
+	if high[0]-low[0] > 180 && high[0] <= 180 { // It crosses the date line.
+		low[0], high[0] = 180, 180
+	}
+	lon, lat := (low[0]+high[0])/2, (low[1]+high[1])/2
+	named := func(name string, n float64) member {
+		return member{Cell{Text: strconv.FormatFloat(n, 'f', -1, 64)}, d.column([]byte(owner+name), false)}
+	}
+	d.found[i] = named("lat", lat)
+	d.found = append(d.found, named("lon", lon))
+	if reach := math.Hypot((high[0]-lon)*math.Cos(lat*math.Pi/180), high[1]-lat); reach > 0 {
+		d.found = append(d.found, named("accuracy", math.Ceil(reach*metresPerDegree)))
+	}
 }

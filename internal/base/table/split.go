@@ -86,5 +86,8 @@ func (s *splitter) nextLine() (ok bool) {
 	return ok && s.last-s.first < maxRowLines && s.bytes < maxRowBytes
 }
 
-// isPadding includes the marks that pasting, or joining two files, leaves behind.
-func isPadding(r rune) bool { return unicode.IsSpace(r) || r == '\uFEFF' || r == '\u200B' }
+// isPadding includes the marks that pasting, or joining two files, leaves behind,
+// and the separator of a JSON sequence.
+func isPadding(r rune) bool {
+	return unicode.IsSpace(r) || r == '\uFEFF' || r == '\u200B' || r == '\x1e'
+}

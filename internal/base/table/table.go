@@ -1,26 +1,41 @@
-// Package table reads CSV and JSON Lines as people save them, and finds the
-// columns that a caller wants by their usual names.
+// Package table reads CSV, JSON, GeoJSON and xlsx as people and programs save
+// them, and finds the columns that a caller wants by their usual names.
 //
-// It takes commas, semicolons, tabs or bars, any line ending, a byte-order mark,
-// title rows above the header, empty rows and padded cells. It holds one row at
-// a time. A bad row comes back with its line and reason, and costs no other row.
+// The format is told from the bytes. A bad row comes back with its place and
+// reason, and costs no other row. Only a workbook is held in memory.
 package table
 
 import (
+	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"runtime"
 	"strings"
 	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
-// sampleLines is how far into a file its layout is looked for.
-const sampleLines = 100
+const (
+	// A file's layout is looked for in its first sampleRows rows, or for JSON in its first headBytes.
+	sampleRows = 100
+	headBytes  = 1 << 20
+	// maxRowBytes limits one row, and so the memory that reading takes.
+	maxRowBytes = 4 << 20
+
+	formats = "save it as CSV, JSON, GeoJSON or xlsx"
+)
+
+// ErrEmpty is the error for a file that holds nothing.
+var ErrEmpty = errors.New("the file is empty: it needs a header and a row, or a JSON object")
 
 var (
 	errNotText = errors.New(`this is not UTF-8 text: save the file as "CSV UTF-8", or convert it with iconv`)
-	errEmpty   = errors.New("the file is empty: it needs a header and a row, or one JSON object a line")
+	errTooLong = fmt.Errorf("the row is longer than %d MiB: shorten it", maxRowBytes>>20)
 )
 
 // Cell is a field's value in one row. It is empty if the row has none.
@@ -28,96 +43,170 @@ type Cell struct {
 	Text string
 	// List holds the items of a JSON array, in place of Text.
 	List []string
+	// Column is the name that the value stood under.
+	Column string
 }
+
+// At is where a row starts: a line, an item of a list or a row of a sheet.
+type At struct {
+	Unit string
+	// N counts from 1.
+	N int
+}
+
+func (a At) String() string { return fmt.Sprint(a.Unit, " ", a.N) }
 
 // Row is one record of a file.
 type Row struct {
-	// Line is where the row starts, counting from 1.
-	Line int
+	At At
 	// Cells has one cell for each field of the Schema, in order.
 	Cells []Cell
 	// Err says why the row cannot be read. Cells is then nil.
 	Err error
 }
 
-// Reader reads the rows of one file.
-type Reader struct {
-	lines  *lines
-	format format
+// record is a row as its format found it: a JSON object, or values under a header.
+type record struct {
+	at     At
+	object string
+	header []*column
+	values []string
+	err    error
 }
 
-// format is a way to turn lines into cells.
-type format interface {
-	// take consumes the row that starts at the next line. It returns neither
-	// cells nor an error for a row that holds no data.
-	take(in *lines) ([]Cell, error)
-	columns() []string
+// source is a file in one format.
+type source interface {
+	// sample returns some of the first records, and leaves them to be read again.
+	sample() []record
+	// each yields every record, and returns what ended the file early.
+	each(yield func(record) bool) error
+}
+
+// Reader reads the rows of one file, once.
+type Reader struct {
+	source  source
+	matcher *matcher
+	layout  Layout
+	err     error
+}
+
+// otherFormats are known by their first bytes, and are not read.
+var otherFormats = []struct{ start, name string }{
+	{"\xd0\xcf\x11\xe0", "an xls workbook, or one with a password"},
+	{"\x1f\x8b", "compressed with gzip"},
+	{"%PDF", "a PDF"},
+	{`{\rtf`, "rich text"},
+	{"SQLite format", "a database"},
+	{"<", "XML or a web page"},
 }
 
 // NewReader reads the start of a file, and finds the schema's fields in it.
-func NewReader(r io.Reader, schema Schema) (*Reader, error) {
-	in := newLines(r)
-	sample := in.sample(sampleLines)
-	if err := in.err(); err != nil {
+func NewReader(file io.Reader, schema Schema) (*Reader, error) {
+	in := bufio.NewReaderSize(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), headBytes)
+	head, err := in.Peek(headBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	all := strings.TrimSpace(strings.Join(sample, "\n"))
-	var f format
-	var err error
-	switch {
-	case all == "":
-		err = errEmpty
-	case looksLikeJSON(sample):
-		f, err = newObjects(sample, schema)
-	case objectStart.MatchString(all):
-		err = errors.New("this JSON does not have one object a line: convert it, as with jq -c '.[]'")
-	default:
-		f, err = newDelimited(in, len(sample), schema)
+	start := bytes.TrimLeftFunc(head, isPadding)
+	for _, other := range otherFormats {
+		if bytes.HasPrefix(start, []byte(other.start)) {
+			return nil, fmt.Errorf("the file is %s: %s", other.name, formats)
+		}
 	}
-	if err != nil && !isText(all) {
-		err = errNotText
+	r := &Reader{matcher: newMatcher(schema)}
+	switch {
+	case len(start) == 0 && err != nil:
+		return nil, ErrEmpty
+	case bytes.HasPrefix(head, []byte("PK\x03\x04")):
+		r.source, err = newWorkbook(in, r.matcher, &r.layout)
+	case looksLikeJSON(head):
+		r.source, err = newJSON(in, string(head), r.matcher, &r.layout)
+	default:
+		r.source, err = newDelimited(newLines(in), r.matcher, &r.layout)
+	}
+	if err == nil {
+		err = r.settle()
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{in, f}, nil
+	return r, nil
 }
 
-// Columns returns the name of the column taken for each field, or "". In JSON
-// Lines each row has its own names, and these are the ones in the first rows.
-func (r *Reader) Columns() []string { return r.format.columns() }
-
-// HeaderLine returns the header's line, above which nothing is read, or 0 for JSON Lines.
-func (r *Reader) HeaderLine() int {
-	if d, ok := r.format.(*delimited); ok {
-		return d.line
-	}
-	return 0
-}
-
-// Rows yields the rows that hold data, bad ones included. Check Err afterwards.
-func (r *Reader) Rows() iter.Seq[Row] {
-	return func(yield func(Row) bool) {
-		for {
-			first, ok := r.lines.peek(0)
-			if !ok {
-				return
-			}
-			row := Row{Line: r.lines.taken + 1}
-			if len(first) >= maxRowBytes {
-				r.lines.drop(1)
-				row.Err = fmt.Errorf("the row is longer than %d MiB: shorten it", maxRowBytes>>20)
-			} else {
-				row.Cells, row.Err = r.format.take(r.lines)
-			}
-			if (row.Cells != nil || row.Err != nil) && !yield(row) {
-				return
+// settle decides by the first rows what the names alone leave open.
+func (r *Reader) settle() error {
+	m, values := r.matcher, map[*column][]string{}
+	d, bad := newDecoder(m), error(nil)
+	d.all = true
+	for _, rec := range r.source.sample() {
+		members, err := d.members(rec)
+		if bad == nil && err != nil {
+			bad = fmt.Errorf("%v: %w", rec.at, err)
+		}
+		for _, member := range members {
+			if !Missing(member.Text) {
+				values[member.column] = append(values[member.column], member.Text)
 			}
 		}
 	}
+	if len(m.columns) == 0 && bad != nil {
+		return bad
+	}
+	if r.layout.Own = r.layout.JSON && m.schema.IsOwn != nil && m.schema.IsOwn(m.names()); r.layout.Own {
+		m.useOwnNames()
+	} else {
+		m.guess(values)
+	}
+	return m.check()
 }
 
-// Err returns the failure to read that ended Rows early, if there was one.
-func (r *Reader) Err() error { return r.lines.err() }
+// Rows yields the rows that hold data, bad ones included. A row's Cells last
+// until the next row. Check Err afterwards.
+func (r *Reader) Rows() iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		d := newDecoder(r.matcher)
+		r.err = r.source.each(func(rec record) bool { return yield(d.row(rec)) })
+	}
+}
 
-func isText(s string) bool { return utf8.ValidString(s) && !strings.ContainsRune(s, 0) }
+// Convert is Rows with each row put through convert, on all cores. The results keep their order.
+func Convert[T any](r *Reader, convert func(Row) T) iter.Seq[T] {
+	const batchRows, batchBytes = 512, 256 << 10
+	return func(yield func(T) bool) {
+		var pending []chan []T
+		var batch []record
+		size, wanted := 0, true
+		flush := func(ahead int) {
+			records, done := batch, make(chan []T, 1)
+			batch, size, pending = make([]record, 0, len(batch)), 0, append(pending, done)
+			go func() {
+				d, results := newDecoder(r.matcher), make([]T, len(records))
+				for i, rec := range records {
+					results[i] = convert(d.row(rec))
+				}
+				done <- results
+			}()
+			for ; len(pending) > ahead; pending = pending[1:] {
+				for _, result := range <-pending[0] {
+					wanted = wanted && yield(result)
+				}
+			}
+		}
+		r.err = r.source.each(func(rec record) bool {
+			size += len(rec.object)
+			for _, value := range rec.values {
+				size += len(value)
+			}
+			if batch = append(batch, rec); len(batch) == batchRows || size >= batchBytes {
+				flush(2 * runtime.GOMAXPROCS(0))
+			}
+			return wanted
+		})
+		flush(0)
+	}
+}
+
+// Err returns the failure that ended the rows early, if there was one.
+func (r *Reader) Err() error { return r.err }
+
+func isText(s string) bool { return utf8.ValidString(s) && strings.IndexByte(s, 0) < 0 }

@@ -5,18 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
 	"unicode/utf8"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/xuri/excelize/v2"
 	"golang.org/x/text/encoding/unicode"
 	"pgregory.net/rapid"
 )
 
 var testSchema = Schema{
-	Fields:     []Field{{"id", "number"}, {"text", "senalizacion notes"}, Lat},
+	Fields:     []Field{{Name: "id", Synonyms: "number"}, {Name: "text", Synonyms: "senalizacion notes"}, Lat},
 	Qualifiers: []string{"case"},
 	Needs:      [][]string{{"text"}},
 	Remedy:     "add a header",
@@ -31,7 +34,7 @@ func readAll(r io.Reader, schema Schema) ([]string, error) {
 	var rows []string
 	for row := range reader.Rows() {
 		if row.Err != nil {
-			rows = append(rows, fmt.Sprintf("line %d: %v", row.Line, row.Err))
+			rows = append(rows, fmt.Sprintf("%v: %v", row.At, row.Err))
 			continue
 		}
 		var cells []string
@@ -45,26 +48,95 @@ func readAll(r io.Reader, schema Schema) ([]string, error) {
 
 const plain = "id,text,lat\n1,\"Peñón, gone\",2.5\n2,dry,\n"
 
+const (
+	two     = `{"id": 1, "text": "Peñón, gone", "lat": 2.5}, {"id": 2, "text": "dry"}`
+	point   = `{"type": "Feature", "id": 1, "geometry": {"type": "Point", "coordinates": [7, 2.5]}, "properties": {"text": "Peñón, gone"}}`
+	nowhere = `{"type": "Feature", "geometry": null, "properties": {"id": 2, "text": "dry"}}`
+)
+
+// book returns an xlsx file with the sheets in the order of their names.
+func book(sheets map[string][][]any) string {
+	file := excelize.NewFile()
+	for _, name := range slices.Sorted(maps.Keys(sheets)) {
+		_, _ = file.NewSheet(name)
+		for i, row := range sheets[name] {
+			_ = file.SetSheetRow(name, fmt.Sprint("A", i+1), &row)
+		}
+	}
+	data, _ := file.WriteToBuffer()
+	return data.String()
+}
+
+func TestTheLayoutNamesWhatIsUsedAndIgnored(t *testing.T) {
+	for file, want := range map[string]string{
+		"id,number,text,colour\n1,2,a,red":                                               `id "id" text "text" Ignored columns: "number", "colour"`,
+		strings.Repeat(`{"text": "a"}`+"\n", 5000) + `{"text": "b", "late": {"x1": 1}}`:  `text "text" Ignored columns: "late.x1"`,
+		`{"rows": [{"id": 1, "text": "a"}], "users": [{"id": 1}]}`:                       `id "id" text "text" Ignored sheets or lists: "users"`,
+		book(map[string][][]any{"A": {{"id", "text"}, {1, "a"}}, "B": {{"total"}, {1}}}): `id "id" text "text" Ignored sheets or lists: "B"`,
+	} {
+		reader, err := NewReader(strings.NewReader(file), testSchema)
+		if err != nil {
+			t.Fatal(err)
+		}
+		last := 0
+		for n := range Convert(reader, func(row Row) int { return row.At.N }) {
+			if n <= last {
+				t.Fatalf("row %d came after %d", n, last)
+			}
+			last = n
+		}
+		if got := strings.Join(strings.Fields(reader.Layout().Columns()), " "); got != want {
+			t.Errorf("%.50q: %s; want %s", file, got, want)
+		}
+	}
+}
+
+func TestAFileLongerThanItsHeadIsReadWhole(t *testing.T) {
+	const rows = 2 * headBytes / len(point)
+	for _, around := range [][2]string{{"[", "]"}, {`{"features": [`, `], "type": "FeatureCollection"}`}} {
+		got, err := readAll(strings.NewReader(around[0]+strings.Repeat(point+",", rows)+nowhere+around[1]), testSchema)
+		if err != nil || len(got) != rows+1 || got[rows] != "2/dry/" {
+			t.Errorf("%s: %d rows, %v", around[0], len(got), err)
+		}
+	}
+}
+
 func spellings() map[string]string {
 	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(plain)
 	return map[string]string{
-		"plain":            plain,
-		"byte-order mark":  "\uFEFF" + plain,
-		"Unicode text":     wide,
-		"CR":               strings.ReplaceAll(plain, "\n", "\r"),
-		"CRLF":             strings.ReplaceAll(plain, "\n", "\r\n"),
-		"no last ending":   strings.TrimSpace(plain),
-		"semicolons":       "sep=;\nid;text;lat\n1;Peñón, gone;2.5\n2;dry;\n",
-		"tabs":             "id\ttext\tlat\n1\tPeñón, gone\t2.5\n2\tdry\t\n",
-		"bars":             "\"id\"|\"text\"|lat   \n  1|Peñón, gone|2.5\n  2|dry|\n",
-		"titles":           "Notes\nCalls, \"week 2\n,,\n\n" + plain,
-		"empty rows":       "id,text,lat\n\n1,\"Peñón, gone\",2.5\n,,\n \n2,dry,\n\n",
-		"padding":          " id , text , lat\n 1 , \"Peñón, gone\" ,\u00a02.5\n2, dry ,\n",
-		"synonyms":         "Latitude (deg),Case Number,Notes,SEÑALIZACIÓN\n2.5,1,x,\"Peñón, gone\"\n,2,y,dry\n",
-		"closing commas":   "id,text,lat\n1,\"Peñón, gone\",2.5,\n2,dry,,\n",
-		"two files in one": "id,text,lat\n1,\"Peñón, gone\",2.5\n\uFEFFid,text,lat\n2,dry,\n",
-		"JSON Lines":       `{"id": 1, "text": "Pe\u00f1ón, gone", "location": {"lat": 2.5}}` + "\r\n\n" + `{"x": [{"id": 9}], "ID": "2", "notes": ["dry"], "lat": null}`,
-		"JSON array":       "[\n" + `{"id": 1, "text": "Peñón, gone", "lat": 2.5},` + "\n" + `{"id": 2, "text": "dry"}` + "\n]\n",
+		"plain":             plain,
+		"byte-order mark":   "\uFEFF" + plain,
+		"Unicode text":      wide,
+		"CR":                strings.ReplaceAll(plain, "\n", "\r"),
+		"CRLF":              strings.ReplaceAll(plain, "\n", "\r\n"),
+		"no last ending":    strings.TrimSpace(plain),
+		"semicolons":        "sep=;\nid;text;lat\n1;Peñón, gone;2.5\n2;dry;\n",
+		"tabs":              "id\ttext\tlat\n1\tPeñón, gone\t2.5\n2\tdry\t\n",
+		"bars":              "\"id\"|\"text\"|lat   \n  1|Peñón, gone|2.5\n  2|dry|\n",
+		"titles":            "Notes\nCalls, \"week 2\n,,\n\n" + plain,
+		"empty rows":        "id,text,lat\n\n1,\"Peñón, gone\",2.5\n,,\n \n2,dry,\n\n",
+		"padding":           " id , text , lat\n 1 , \"Peñón, gone\" ,\u00a02.5\n2, dry ,\n",
+		"synonyms":          "Latitude (deg),Case Number,Notes,SEÑALIZACIÓN\n2.5,1,x,\"Peñón, gone\"\n,2,y,dry\n",
+		"closing commas":    "id,text,lat\n1,\"Peñón, gone\",2.5,\n2,dry,,\n",
+		"two files in one":  "id,text,lat\n1,\"Peñón, gone\",2.5\n\uFEFFid,text,lat\n2,dry,\n",
+		"JSON Lines":        `{"id": 1, "text": "Pe\u00f1ón, gone", "location": {"lat": 2.5}}` + "\r\n\n" + `{"x": [{"id": 9}], "ID": "2", "notes": ["dry"], "lat": null}`,
+		"colons":            "id:text:lat\n1:Peñón, gone:2.5\n2:dry:\n",
+		"a named separator": "sep=#\nid#text#lat\n1#Peñón, gone#2.5\n2#dry#\n",
+		"HXL":               strings.Replace(plain, "\n", "\n#id,#description,#geo+lat\n", 1),
+		"Markdown":          "| id | text | lat |\n|---|:--|---|\n| 1 | Peñón, gone | 2.5 |\n| 2 | dry | |\n",
+		"groups":            "meta-id,a/b/text,_Where is it?_latitude\n1,\"Peñón, gone\",2.5\n2,dry,\n",
+		"one line":          "[" + two + "]",
+		"indented":          strings.NewReplacer("{", "{\n  ", `, "`, ",\n  \"").Replace("[\n" + two + "\n]"),
+		"indented, no list": strings.NewReplacer("{", "{\n  ", "}, ", "\n}\n").Replace(two),
+		"envelope":          `{"count": 2, "text": "export", "links": [{"id": 1}], "payload": {"calls": [` + two + `]}}`,
+		"pages":             `{"results": [` + strings.Replace(two, "}, ", "}]}\n{\"results\": [", 1) + "]}",
+		"GeoJSON":           `{"type": "FeatureCollection", "features": [` + "\n" + point + ",\n" + nowhere + "\n]}",
+		"GeoJSON sequence":  "\x1e" + point + "\n\x1e" + nowhere + "\n",
+		"a polygon":         `[{"id": 1, "text": "Peñón, gone", "area": {"coordinates": [[[1, 2, 9], [1, 3, 9], [2, 3, 9]]], "type": "Polygon"}}, ` + nowhere + "]",
+		"xlsx":              book(map[string][][]any{"Calls": {{"Week 2"}, {}, {"id", "text", "lat"}, {1, " Peñón, gone", 2.5}, {}, {2, "dry"}}}),
+		"a sheet a day": book(map[string][][]any{"About": {{"Notes"}, {"Made by hand"}},
+			"Day 1": {{"id", "text", "lat"}, {1, "Peñón, gone", 2.5}}, "Day 2": {{"lat", "text", "id"}, {nil, "dry", 2}}}),
+		"JSON array": "[\n" + `{"id": 1, "text": "Peñón, gone", "lat": 2.5},` + "\n" + `{"id": 2, "text": "dry"}` + "\n]\n",
 	}
 }
 
@@ -86,8 +158,8 @@ func TestABadRowCostsNoOther(t *testing.T) {
 		`2,"never closed,1`:  "is not closed",
 		"2,Pe\xf1\xf3n,1":    "not UTF-8",
 		"2,a\x00b,1":         "not UTF-8",
-		longLine(1):          "longer than 1 MiB",
-		longLine(3) + ",x,1": "longer than 1 MiB",
+		longLine(4):          "longer than 4 MiB",
+		longLine(9) + ",x,1": "longer than 4 MiB",
 	} {
 		for _, ending := range []string{"\n", "\r", "\r\n"} {
 			file := strings.Join([]string{"id,text,lat", `1,"two`, `lines",1`, row, "3,c,1", `4,"d",1`, "5,e"}, ending)
@@ -141,15 +213,23 @@ func TestQuotesAndCommasInPlainTextStay(t *testing.T) {
 
 func TestAFileThatCannotBeReadSaysWhy(t *testing.T) {
 	for file, says := range map[string]string{
-		"":                                "is empty",
-		",,\n\n":                          "add a header",
-		"id,text,Descripci\xf3n\n1,a,b":   "not UTF-8",
-		"Calls\nfoo,bar\n1,2":             `no column for text among "foo, bar": add a header`,
-		"t\x00e\x00x\x00t\x00\n\x00":      "not UTF-8",
-		"PK\x03\x04\x14\x00\xff\xfe":      "not UTF-8",
-		"[\n {\n  \"text\": \"a\"\n }\n]": "one object a line",
-		`[{"text": "a"}, {"text": "b"}]`:  "one object a line",
-		`{"foo": 1}`:                      `no column for text among "foo"`,
+		"":                              "is empty",
+		",,\n\n":                        "is empty",
+		"id,text,Descripci\xf3n\n1,a,b": "not UTF-8",
+		"Calls\nfoo,bar\n1,2":           `no column for text among "foo, bar": add a header`,
+		"t\x00e\x00x\x00t\x00\n\x00":    "not UTF-8",
+		"PK\x03\x04\x14\x00\xff\xfe":    "not an xlsx workbook",
+		"\xd0\xcf\x11\xe0\xa1":          "an xls workbook",
+		"<?xml version=\"1.0\"?>\n<text>\na\n</text>":                   "XML",
+		`{"a": {"text": "x"}, "b": {"text": "y"}}`:                      "not in a list",
+		`{"text": {"0": "x", "1": "y"}}`:                                "no column for text",
+		`[["text"], ["x"]]`:                                             "item 1: not a complete JSON object",
+		`{"features": [{"type": "Feature", "properties": {"foo": 1}}]}`: `no column for text among "foo"`,
+		`{"type": "FeatureCollection", "features": []}`:                 "no column for text",
+		`[{"text": "a"}, {"text": "b"`:                                  "item 2: the JSON is damaged or cut off",
+		`{"results": [{"text": "a"}]`:                                   "cut off",
+		"1,a\n2,b\n3,c\n4,notes\n5,d":                                   "no header stands above them",
+		`{"foo": 1}`:                                                    `no column for text among "foo"`,
 	} {
 		if _, err := readAll(strings.NewReader(file), testSchema); err == nil || !strings.Contains(err.Error(), says) {
 			t.Errorf("%q: %v; want %q", file, err, says)
@@ -158,9 +238,9 @@ func TestAFileThatCannotBeReadSaysWhy(t *testing.T) {
 }
 
 func TestAFailedReadIsNotTheEndOfTheFile(t *testing.T) {
-	file := "id,text\n" + strings.Repeat("1,whole\n", 2*sampleLines) + "2,cut sh"
+	file := "id,text\n" + strings.Repeat("1,whole\n", headBytes/4) + "2,cut sh"
 	rows, err := readAll(io.MultiReader(strings.NewReader(file), iotest.ErrReader(io.ErrClosedPipe)), testSchema)
-	if !errors.Is(err, io.ErrClosedPipe) || len(rows) != 2*sampleLines {
+	if !errors.Is(err, io.ErrClosedPipe) || len(rows) != headBytes/4 {
 		t.Errorf("%d rows, %v", len(rows), err)
 	}
 }
@@ -201,19 +281,6 @@ func TestWhatEncodingCSVWritesComesBack(t *testing.T) {
 	})
 }
 
-func TestPosition(t *testing.T) {
-	for _, pair := range [][2]string{{"29.5", "-89.25"}, {"29,5", "−89,25"}, {"29.5° N", "89.25°W"}, {"'+29.5", "w 89.25"}, {"2.95e1", "-89.25 W"}} {
-		if lat, lon, err := Position(pair[0], pair[1]); lat != 29.5 || lon != -89.25 || err != nil {
-			t.Errorf("%q: %v, %v, %v", pair, lat, lon, err)
-		}
-	}
-	for _, lat := range []string{"", "north", "NaN", "Inf", "1,2.3", "29.5 W", "29°30'"} {
-		if _, _, err := Position(lat, "1"); err == nil {
-			t.Errorf("%q was taken for a latitude", lat)
-		}
-	}
-}
-
 // Rows come in order, are text, and do not depend on how the bytes arrive.
 func FuzzReader(f *testing.F) {
 	for _, file := range spellings() {
@@ -224,12 +291,12 @@ func FuzzReader(f *testing.F) {
 		if err != nil {
 			return
 		}
-		last := reader.HeaderLine()
+		last := 0
 		for row := range reader.Rows() {
-			if row.Line <= last || (row.Err == nil) != (len(row.Cells) == len(testSchema.Fields)) {
+			if row.At.N <= last && !strings.HasPrefix(row.At.Unit, "sheet") || (row.Err == nil) != (len(row.Cells) == len(testSchema.Fields)) {
 				t.Fatalf("after line %d: %+v", last, row)
 			}
-			last = row.Line
+			last = row.At.N
 			for _, cell := range row.Cells {
 				if !utf8.ValidString(cell.Text) {
 					t.Fatalf("%q is not UTF-8", cell.Text)

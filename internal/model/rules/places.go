@@ -7,6 +7,7 @@ import (
 
 	"crest/internal/base/table"
 	"crest/internal/model/geo"
+	"crest/internal/model/reportfile"
 )
 
 var placeColumns = table.Schema{
@@ -32,7 +33,7 @@ func ReadPlaces(r io.Reader) ([]Place, error) {
 	for row := range file.Rows() {
 		place, err := parsePlace(row)
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", row.Line, err)
+			return nil, fmt.Errorf("%v: %w", row.At, err)
 		}
 		places = append(places, place)
 	}
@@ -44,9 +45,10 @@ func parsePlace(row table.Row) (Place, error) {
 		return Place{}, row.Err
 	}
 	name, aliases, latCell, lonCell := row.Cells[0], row.Cells[1], row.Cells[2], row.Cells[3]
-	lat, lon, err := table.Position(latCell.Text, lonCell.Text)
-	if err != nil {
-		return Place{}, err
+	lat, latOK := reportfile.Degrees(latCell.Text)
+	lon, lonOK := reportfile.Degrees(lonCell.Text)
+	if !latOK || !lonOK {
+		return Place{}, fmt.Errorf("%.40q, %.40q is not a position: give lat and lon in degrees, such as 29.31, -89.92", latCell.Text, lonCell.Text)
 	}
 	if !geo.OnEarth(lat, lon) {
 		return Place{}, offMap(lat, lon)

@@ -3,7 +3,6 @@ package central
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"runtime"
 	"slices"
 	"sort"
@@ -17,11 +16,11 @@ import (
 	"crest/internal/workload"
 )
 
-// File is a reports.jsonl as a source of Reports. It keeps votes in memory, not
+// File is a file of reports as a source of Reports. It keeps votes in memory, not
 // reports, and so reads the file again when the rules change.
 type File struct {
-	// Open opens the file from its start.
-	Open func() (io.ReadCloser, error)
+	// Read calls each with the file's reports, from its start.
+	Read func(each func(workload.Line) error) error
 	// Numbered means that lines carry the seq that their cloudlet gave them.
 	// Otherwise each producer's lines are numbered by the time received.
 	Numbered bool
@@ -116,12 +115,6 @@ type parsed struct {
 // read extracts the lines' votes on all cores, and leaves out retries.
 func (f *File) read(reader *tally.Reader) ([][]parsed, error) {
 	const batchSize = 2048
-	file, err := f.Open()
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-
 	var batches [][]parsed
 	var pending []workload.Line
 	var workers errgroup.Group
@@ -138,7 +131,7 @@ func (f *File) read(reader *tally.Reader) ([][]parsed, error) {
 	}
 
 	arrivals := newArrivals(f.Numbered)
-	err = workload.ReadLines(file, func(line workload.Line) error {
+	err := f.Read(func(line workload.Line) error {
 		first, err := arrivals.admit(&line)
 		if first {
 			if pending = append(pending, line); len(pending) == batchSize {
@@ -156,7 +149,6 @@ func (f *File) parse(reader *tally.Reader, line *workload.Line) parsed {
 	if f.KeepIDs {
 		p.id = strings.Clone(line.ID)
 	}
-	line.Normalize() // as its cloudlet did
 	var counts bool
 	p.vote, counts = reader.Vote(line.Producer, reader.Rules.Site(line.Producer), line.Seq, &line.Report)
 	p.muted = !counts

@@ -3,7 +3,6 @@ package central
 import (
 	"encoding/csv"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +10,7 @@ import (
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
+	"crest/internal/workload"
 )
 
 func line(producer, id, reporter, received string, seq int) string {
@@ -19,7 +19,9 @@ func line(producer, id, reporter, received string, seq int) string {
 }
 
 func fileOf(lines ...string) *File {
-	return &File{KeepIDs: true, Open: func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(strings.Join(lines, ""))), nil }}
+	return &File{KeepIDs: true, Read: func(each func(workload.Line) error) error {
+		return workload.ReadLines(strings.NewReader(strings.Join(lines, "")), each)
+	}}
 }
 
 func rulesOf(t *testing.T, window string) *rules.Rules {

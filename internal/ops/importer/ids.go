@@ -16,7 +16,7 @@ type digest [12]byte
 func (d digest) String() string { return hex.EncodeToString(d[:]) }
 
 func (it *item) digest() digest {
-	sum := sha256.Sum256(append(it.json(), it.producer+"\n"+strings.Join(it.photos, "\n")...))
+	sum := sha256.Sum256(append(it.json(), it.Producer+"\n"+strings.Join(it.Photos, "\n")...))
 	return digest(sum[:len(digest{})])
 }
 
@@ -71,4 +71,11 @@ func (n *namer) name(d digest) string {
 		return "row-" + d.String()
 	}
 	return "row-" + d.String() + "-" + strconv.Itoa(before+1)
+}
+
+// restart prepares for a reading that names the rows.
+func (n *namer) restart() {
+	for d := range n.counts {
+		n.counts[d] = 0
+	}
 }

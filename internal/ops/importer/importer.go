@@ -10,19 +10,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"time"
+
+	"crest/internal/model/reportfile"
 )
 
 // Options says how to read a file and where its reports go.
 type Options struct {
+	reportfile.Options
 	// To holds the cloudlets to spread the reports over.
 	To []Cloudlet
-	// Columns holds the user's choices, each written FIELD=COLUMN.
-	Columns []string
-	// Dates is DayFirst or MonthFirst, or empty to learn that from the file.
-	Dates string
 	// Over, if it is not zero, sends the reports in time order over that long.
 	Over time.Duration
 	// Patience is how long a failing cloudlet is tried for.
@@ -35,7 +33,7 @@ type Options struct {
 
 // Import sends the reports of a file. It saves every row that it can, and then
 // returns an error if there was one that it could not.
-func Import(ctx context.Context, file io.ReadSeeker, o Options) (Counts, error) {
+func Import(ctx context.Context, file io.ReaderAt, o Options) (Counts, error) {
 	if len(o.To) == 0 {
 		return Counts{}, errors.New("the cluster has no cloudlets to send reports to")
 	}
@@ -45,7 +43,7 @@ func Import(ctx context.Context, file io.ReadSeeker, o Options) (Counts, error) 
 	}
 	to := newSender(o, p)
 	if o.Over == 0 {
-		err = s.items(ctx, p, func(it *item) { to.add(ctx, it) })
+		err = s.items(ctx, p, func(it *item) error { to.add(ctx, it); return nil })
 	} else if items, readErr := inTimeOrder(ctx, s, p); readErr != nil {
 		err = readErr
 	} else {
@@ -60,43 +58,16 @@ func Import(ctx context.Context, file io.ReadSeeker, o Options) (Counts, error) 
 }
 
 // Preview writes the reports that Import would send, as JSON Lines.
-func Preview(ctx context.Context, file io.ReadSeeker, o Options, out io.Writer) error {
+func Preview(ctx context.Context, file io.ReaderAt, o Options, out io.Writer) error {
 	s, p, err := start(ctx, file, o)
 	if err != nil {
 		return err
 	}
-	var writeErr error
-	err = s.items(ctx, p, func(it *item) {
-		if writeErr == nil {
-			_, writeErr = out.Write(append(it.json(), '\n'))
-		}
+	err = s.items(ctx, p, func(it *item) error {
 		p.add(Counts{Saved: 1})
+		_, err := out.Write(append(it.preview(), '\n'))
+		return err
 	})
 	_, incomplete := p.finish()
-	return cmp.Or(err, writeErr, incomplete)
-}
-
-// start surveys the file, and says how it is read.
-func start(ctx context.Context, file io.ReadSeeker, o Options) (*source, *progress, error) {
-	if o.Dates != "" && o.Dates != DayFirst && o.Dates != MonthFirst {
-		return nil, nil, fmt.Errorf("--dates %s: write %s or %s", o.Dates, DayFirst, MonthFirst)
-	}
-	if o.Over < 0 {
-		return nil, nil, fmt.Errorf("--over %v is negative: give a length of time, such as 10m", o.Over)
-	}
-	s, err := survey(ctx, file, o)
-	if err != nil {
-		return nil, nil, err
-	}
-	if s.rows == 0 {
-		return nil, nil, errors.New("nothing was imported, since there are no rows below the header")
-	}
-	fmt.Fprintf(o.Log, "Reading %d rows from these columns (--column FIELD=NAME takes another):\n%s", s.rows, describeColumns(s.columns))
-	if s.headerLine > 1 {
-		fmt.Fprintf(o.Log, "The header is line %d, and the lines above it are passed over.\n", s.headerLine)
-	}
-	if s.mapping.dateOrder != "" {
-		fmt.Fprintf(o.Log, "Dates are %s.\n", s.mapping.dateOrder)
-	}
-	return s, newProgress(o.Log, s.rows), nil
+	return cmp.Or(err, incomplete)
 }

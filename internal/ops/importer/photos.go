@@ -12,18 +12,6 @@ import (
 	"crest/internal/model/report"
 )
 
-// setPhotos keeps the names of files. Other values are common in such a
-// column, and must not cost the report.
-func (it *item) setPhotos(names []string) {
-	for _, name := range names {
-		if strings.Contains(name, "://") || filepath.Ext(name) == "" {
-			it.caution("a photo is not the name of a file, and is left out")
-		} else {
-			it.photos = append(it.photos, name)
-		}
-	}
-}
-
 // multipart returns the report with its photos as the body of a request.
 func (it *item) multipart(folder string) (contentType string, body []byte, err error) {
 	var buffer bytes.Buffer
@@ -31,7 +19,7 @@ func (it *item) multipart(folder string) (contentType string, body []byte, err e
 	if err := form.WriteField("report", string(it.json())); err != nil {
 		return "", nil, err
 	}
-	for _, name := range it.photos {
+	for _, name := range it.Photos {
 		if err := attach(form, folder, name); err != nil {
 			return "", nil, fmt.Errorf("photo %.80q: %w: put it in or below the imported file's folder, or leave photos out with --column photos=", name, err)
 		}

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"pgregory.net/rapid"
 
 	"crest/internal/model/report"
+	"crest/internal/model/reportfile"
 )
 
 // preview returns the reports of a file, and what the user is told.
@@ -36,19 +36,19 @@ func TestRowsBecomeReports(t *testing.T) {
 	for file, want := range map[string]report.Report{
 		"Serial,INCIDENT TITLE,Description,INCIDENT DATE,LOCATION,CATEGORY,LATITUDE,LONGITUDE\n" +
 			`7,Fire,Two &quot;huts&quot;,18/05/2010 16:26,Old Mill,"1d. Incendie | Fire, 3. Public Health, ",18.5,-72.25`: {
-			Time: "2010-05-18T16:26:00Z", Text: `Fire. Two "huts" at Old Mill`, Tags: []string{"incendie", "fire", "public health"}, Location: pin(0)},
+			Time: "2010-05-18T16:26:00Z", Text: `Fire. Two "huts"`, Place: "Old Mill", Tags: []string{"incendie", "fire", "public health"}, Location: pin(0)},
 		"Folio;Fecha;Hora;Descripción;Latitud;Longitud;Precisión (m)\n7;18.05.2010;16:26;Peñón;18,5;-72,25;1.500": {
 			Time: "2010-05-18T16:26:00Z", Text: "Peñón", Location: pin(1500)},
 		"id,text,lat,lon,accuracy\n7,x,18.5,-72.25,\"1,500 m\"":             {Text: "x", Location: pin(1500)},
 		"id,text,lat,lon,accuracy\n7,x,18.5,-72.25,1.500":                   {Text: "x", Location: pin(1.5)},
 		"id,text,location\n7,x,\"(18.50000001, -72.25)\"":                   {Text: "x", Location: pin(0)},
-		"id,text,address\n7,Old Mill burns,Old Mill":                        {Text: "Old Mill burns"},
+		"id,text,address\n7,Old Mill burns,Old Mill":                        {Text: "Old Mill burns", Place: "Old Mill"},
 		"id,phone,text,time,lat,lon\n7,N/A,x,after dark,NULL,-72":           {Text: "x", Time: "after dark"},
 		"id,user,text\n7,Anonymous,x":                                       {Text: "x"},
 		"id,tags\n7,#OldMill #fire":                                         {Tags: []string{"#OldMill", "#fire"}},
 		"parent_id,sr_number,street_number,type,department\n1,7,12,,Drains": {Tags: []string{"Drains"}},
-		`{"id": 7, "reporter": "none", "time": "05/07/2010", "text": " a &amp; b", "tags": ["1. A, b"], "truth": "x"}`: {
-			Reporter: "none", Time: "05/07/2010", Text: " a &amp; b", Tags: []string{"1. A, b"}},
+		`{"id": 7, "reporter": "d 1", "time": "05/07/2010", "text": " a &amp; b", "tags": ["1. A, b"], "truth": "x"}`: {
+			Reporter: "d 1", Time: "05/07/2010", Text: " a &amp; b", Tags: []string{"1. A, b"}},
 	} {
 		want.ID = "7"
 		got, log, err := preview(t, file, Options{})
@@ -58,26 +58,16 @@ func TestRowsBecomeReports(t *testing.T) {
 	}
 }
 
-func TestDateSpellings(t *testing.T) {
-	want := time.Date(2010, 7, 5, 18, 0, 0, 0, time.UTC)
-	for _, written := range []string{"2010-07-05T13:00:00-05:00", "2010-07-05 18:00:00.000", "2010/07/05 18:00", "05/07/2010 18:00",
-		"5.7.10 18:00", "05-07-2010, 6:00 PM", "July 5, 2010 6:00:00 PM", "5 Jul 2010 18:00", "1278352800", "1278352800000", "40364.75"} {
-		if got, ok := readTime(written, DayFirst); !ok || !got.Equal(want) {
-			t.Errorf("%q: %v, %v", written, got, ok)
-		}
-	}
-}
-
 func TestDayAndMonthAreNeverGuessed(t *testing.T) {
 	for _, c := range []struct{ others, flag, want string }{
 		{"13/01/2010", "", "2010-07-05T00:00:00Z"},
 		{"01/13/2010", "", "2010-05-07T00:00:00Z"},
-		{"01/02/2010", DayFirst, "2010-07-05T00:00:00Z"},
-		{"01/02/2010", MonthFirst, "2010-05-07T00:00:00Z"},
+		{"01/02/2010", reportfile.DayFirst, "2010-07-05T00:00:00Z"},
+		{"01/02/2010", reportfile.MonthFirst, "2010-05-07T00:00:00Z"},
 		{"01/02/2010", "", ""},
 		{"13/01/2010\nc,01/13/2010", "", ""},
 	} {
-		got, _, err := preview(t, "text,date\na,05/07/2010\nb,"+c.others, Options{Dates: c.flag})
+		got, _, err := preview(t, "text,date\na,05/07/2010\nb,"+c.others, Options{Options: reportfile.Options{Dates: c.flag}})
 		if c.want == "" && (len(got) > 0 || !says(err, "line 2", "05/07/2010", "--dates")) || c.want != "" && (err != nil || got[0].Time != c.want) {
 			t.Errorf("%+v: %+v, %v", c, got, err)
 		}
@@ -93,8 +83,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"id,text\n", Options{}, "no rows"},
 		{"id,text\n1,\n2,\n", Options{}, "every row is bad"},
 		{"id,what\n1,x", Options{}, "--column text=NAME"},
-		{"text\nx", Options{Columns: []string{"colour=red"}}, "FIELD is one of id, reporter"},
-		{"text\nx", Options{Dates: "us"}, "day-first or month-first"},
+		{"text\nx", Options{Options: reportfile.Options{Columns: []string{"colour=red"}}}, "FIELD is one of id, reporter"},
+		{"text\nx", Options{Options: reportfile.Options{Dates: "us"}}, "day-first or month-first"},
 		{"text\nx", Options{Over: -1}, "negative"},
 	} {
 		if _, _, err := preview(t, c.file, c.o); !says(err, c.want) {
@@ -141,17 +131,6 @@ func FuzzRows(f *testing.F) {
 			if err := r.Validate(1); err != nil || r.ID == "" {
 				t.Errorf("%+v: %v", r, err)
 			}
-		}
-	})
-}
-
-func FuzzReadTime(f *testing.F) {
-	for _, written := range []string{"05-07-2010, 6:00 PM", "July 5, 2010 6:00:00 PM", "Mon Jan 2 15:04:05 MST 2006", "40364.75", "2010-07-05 18:00 +0100"} {
-		f.Add(written)
-	}
-	f.Fuzz(func(t *testing.T, written string) {
-		if got, ok := readTime(written, DayFirst); ok && !strings.ContainsAny(written, "0123456789") {
-			t.Errorf("%q was read as %v", written, got)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -13,11 +14,12 @@ const replayTick = 50 * time.Millisecond
 // inTimeOrder reads all items. One without a time stays behind the row above it.
 func inTimeOrder(ctx context.Context, s *source, p *progress) ([]*item, error) {
 	var items []*item
-	err := s.items(ctx, p, func(it *item) {
-		if it.when.IsZero() && len(items) > 0 {
+	err := s.items(ctx, p, func(it *item) error {
+		if it.when = cmp.Or(it.Received, it.Claimed); it.when.IsZero() && len(items) > 0 {
 			it.when = items[len(items)-1].when
 		}
 		items = append(items, it)
+		return nil
 	})
 	slices.SortStableFunc(items, func(a, b *item) int { return a.when.Compare(b.when) })
 	return items, err

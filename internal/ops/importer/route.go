@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"crest/internal/model/fleet"
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 	"crest/internal/ops/cluster"
@@ -53,6 +54,18 @@ func InCluster(dir string) ([]Cloudlet, error) {
 	return cloudlets, nil
 }
 
+// InFleet returns a fleet's cloudlets, for choosing among them. They have no addresses.
+func InFleet(f *fleet.Fleet) []Cloudlet {
+	cloudlets := make([]Cloudlet, len(f.Producers))
+	for i, p := range f.Producers {
+		cloudlets[i] = Cloudlet{ID: p.ID}
+		if site := geo.FromDegrees(p.Lat, p.Lon); site != (geo.Point{}) {
+			cloudlets[i].Site = &site
+		}
+	}
+	return cloudlets
+}
+
 // router chooses a report's cloudlet from the row alone. A second run must
 // choose the same, since only that cloudlet knows the report.
 type router struct {
@@ -71,7 +84,7 @@ func newRouter(cloudlets []Cloudlet) router {
 // route returns a position in cloudlets. It reports false if the row names a
 // producer that is not among several.
 func (r router) route(it *item) (int, bool) {
-	if i, ok := r.byID[it.producer]; ok || len(r.cloudlets) == 1 {
+	if i, ok := r.byID[it.Producer]; ok || len(r.cloudlets) == 1 {
 		return i, true
 	}
 	i := r.nearest(it)
@@ -79,7 +92,7 @@ func (r router) route(it *item) (int, bool) {
 		// A reporter has a vote at each cloudlet, so their reports stay together.
 		i = int(xxhash.Sum64String(cmp.Or(it.Reporter, it.ID)) % uint64(len(r.cloudlets)))
 	}
-	return i, it.producer == ""
+	return i, it.Producer == ""
 }
 
 func (r router) nearest(it *item) int {

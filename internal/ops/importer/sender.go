@@ -55,7 +55,7 @@ func newSender(o Options, p *progress) *sender {
 func (s *sender) add(ctx context.Context, it *item) {
 	to, known := s.router.route(it)
 	if !known {
-		s.progress.caution(it.line, "the producer is not in this cluster, so another cloudlet takes the report")
+		s.progress.caution(it.At, "the producer is not in this cluster, so another cloudlet takes the report")
 	}
 	s.waiting[to] = append(s.waiting[to], it)
 	if s.waitingBytes += itemBytes + len(it.Text); s.waitingBytes >= roundBytes {
@@ -91,10 +91,10 @@ func (s *sender) deliver(ctx context.Context, to int, items []*item) {
 	taken := s.send(ctx, to, items)
 	for _, it := range taken {
 		it.rename()
-		s.progress.caution(it.line, "the id belongs to a different report, so the row is saved beside it as ID~HASH")
+		s.progress.caution(it.At, "the id belongs to a different report, so the row is saved beside it as ID~HASH")
 	}
 	for _, it := range s.send(ctx, to, taken) {
-		s.progress.bad(it.line, errors.New("the row was imported before with different photos: give it a new id"))
+		s.progress.bad(it.At, errors.New("the row was imported before with different photos: give it a new id"))
 	}
 }
 
@@ -104,7 +104,7 @@ func (s *sender) send(ctx context.Context, to int, items []*item) (taken []*item
 	for len(items) > 0 && !s.lost[to] {
 		r, err := s.nextRequest(cloudlet, items)
 		if err != nil {
-			s.progress.bad(items[0].line, err)
+			s.progress.bad(items[0].At, err)
 			items = items[1:]
 			continue
 		}
@@ -116,7 +116,7 @@ func (s *sender) send(ctx context.Context, to int, items []*item) (taken []*item
 			unsent, err = i, errLimited
 		}
 		if s.lost[to] = err != nil; s.lost[to] && ctx.Err() == nil {
-			s.progress.printf("cloudlet %s: %v; its rows from line %d on are not sent\n", cloudlet.ID, err, items[unsent].line)
+			s.progress.printf("cloudlet %s: %v; its rows from %v on are not sent\n", cloudlet.ID, err, items[unsent].At)
 		}
 		taken = append(taken, s.count(items, outcomes)...)
 		items = items[len(outcomes):]
@@ -127,14 +127,14 @@ func (s *sender) send(ctx context.Context, to int, items []*item) (taken []*item
 
 // nextRequest holds the first items. A report with photos travels alone.
 func (s *sender) nextRequest(to Cloudlet, items []*item) (r request, err error) {
-	if len(items[0].photos) > 0 {
+	if len(items[0].Photos) > 0 {
 		r = request{url: to.URL + reportsPath, token: to.Token, reports: 1}
 		r.contentType, r.body, err = items[0].multipart(s.folder)
 		return r, err
 	}
 	r = request{url: to.URL + batchPath, token: to.Token, contentType: "application/x-ndjson"}
 	for _, it := range items {
-		if len(it.photos) > 0 || r.reports == batchReports || len(r.body) >= batchBytes {
+		if len(it.Photos) > 0 || r.reports == batchReports || len(r.body) >= batchBytes {
 			break
 		}
 		r.body = append(append(r.body, it.json()...), '\n')
@@ -156,7 +156,7 @@ func (s *sender) count(items []*item, outcomes []report.Outcome) (taken []*item)
 		case http.StatusTooManyRequests:
 			counts.Unsent++
 		default:
-			s.progress.bad(items[i].line, errors.New(outcome.Error))
+			s.progress.bad(items[i].At, errors.New(outcome.Error))
 		}
 	}
 	s.progress.add(counts)

@@ -3,87 +3,88 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"io"
+	"slices"
 
-	"crest/internal/base/table"
+	"crest/internal/model/reportfile"
 )
 
 // source is a file of reports. It is read more than once, since the order of
 // its dates and which of its rows are identical depend on all of it.
 type source struct {
-	file    io.ReadSeeker
-	schema  table.Schema
-	mapping mapping
-	columns []string
-	// headerLine is 0 for JSON Lines.
-	headerLine int
-	// rows counts good and bad rows.
-	rows  int
+	*reportfile.File
+	reportfile.Survey
 	names *namer
 }
 
-// survey reads what must be known before the first report is sent.
-func survey(ctx context.Context, file io.ReadSeeker, o Options) (*source, error) {
-	schema, err := newSchema(o.Columns)
+// start surveys the file for sending, and says how it is read.
+func start(ctx context.Context, file io.ReaderAt, o Options) (*source, *progress, error) {
+	if o.Over < 0 {
+		return nil, nil, fmt.Errorf("--over %v is negative: give a length of time, such as 10m", o.Over)
+	}
+	f, err := reportfile.Open(file, o.Options)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	s := &source{file: file, schema: schema, mapping: mapping{dateOrder: o.Dates}, names: newNamer()}
-	var dates dateSurvey
-	unnamed := false
-	err = s.scan(ctx, func(row table.Row) {
-		if s.rows++; row.Err == nil {
-			dates.see(writtenTime(row.Cells), row.Line)
-			dates.see(row.Cells[receivedField].Text, row.Line)
-			unnamed = unnamed || table.Missing(row.Cells[idField].Text)
-		}
-	})
-	if err == nil && o.Dates == "" && (!s.mapping.verbatim || o.Over > 0) {
-		s.mapping.dateOrder, err = dates.order()
+	s, err := survey(ctx, f)
+	if err != nil {
+		return nil, nil, err
 	}
-	if err != nil || !unnamed {
+	// JSON's times are sent as written, so only a replay depends on their order.
+	if s.Unsettled != nil && (!s.Layout.JSON || o.Over > 0) {
+		return nil, nil, s.Unsettled
+	}
+	s.describe(o.Log)
+	return s, newProgress(o.Log, s.Rows), nil
+}
+
+// survey reads what must be known before the first report is sent.
+func survey(ctx context.Context, f *reportfile.File) (s *source, err error) {
+	s = &source{File: f, names: newNamer()}
+	switch s.Survey, err = f.Survey(ctx); {
+	case err != nil || s.Unnamed == 0 && s.Rows > 0:
 		return s, err
+	case s.Rows == 0:
+		return nil, errors.New("there are no rows below the header")
 	}
-	return s, s.scan(ctx, func(row table.Row) {
-		if it, err := s.mapping.item(row); err == nil && it.ID == "" {
-			s.names.expect(it.digest())
+	return s, s.Each(ctx, func(row *reportfile.Row) error {
+		if row.Err == nil && row.ID == "" {
+			s.names.expect((&item{Row: row}).digest())
 		}
+		return nil
 	})
 }
 
-// items calls send for each good row, and tells p about the others. Call it once.
-func (s *source) items(ctx context.Context, p *progress, send func(*item)) error {
-	return s.scan(ctx, func(row table.Row) {
-		it, err := s.mapping.item(row)
-		if err != nil {
-			p.bad(row.Line, err)
-			return
+func (s *source) describe(log io.Writer) {
+	fmt.Fprintf(log, "Reading %d rows of %s, from these columns (--column FIELD=NAME takes another):\n%s", s.Rows, s.Layout.Format, s.Layout.Columns())
+	if s.Dates != "" {
+		fmt.Fprintf(log, "Dates are %s.\n", s.Dates)
+	}
+	if l := s.Layout; !l.Has("lat") && !l.Has("position") && !l.Has("place") {
+		fmt.Fprintln(log, "No column gives a position or a place, so only the text can.")
+	}
+}
+
+// items calls send for each row that a cloudlet would take, and tells p about the others.
+func (s *source) items(ctx context.Context, p *progress, send func(*item) error) error {
+	s.names.restart()
+	return s.Each(ctx, func(row *reportfile.Row) error {
+		it := &item{Row: row}
+		if err := cmp.Or(row.Err, row.Validate(len(row.Photos))); err != nil {
+			p.bad(row.At, err)
+			return nil
 		}
 		if it.ID == "" {
 			it.ID = s.names.name(it.digest())
 		}
-		for _, text := range it.cautions {
-			p.caution(row.Line, text)
+		if it.Location != nil && !slices.Contains(it.Cautions, reportfile.UnreadPosition) {
+			p.pinned++
 		}
-		send(it)
+		for _, text := range it.Cautions {
+			p.caution(row.At, text)
+		}
+		return send(it)
 	})
-}
-
-func (s *source) scan(ctx context.Context, each func(table.Row)) error {
-	if _, err := s.file.Seek(0, io.SeekStart); err != nil {
-		return err
-	}
-	reader, err := table.NewReader(s.file, s.schema)
-	if err != nil {
-		return err
-	}
-	s.columns, s.headerLine = reader.Columns(), reader.HeaderLine()
-	s.mapping.verbatim = s.headerLine == 0
-	for row := range reader.Rows() {
-		if ctx.Err() != nil {
-			break
-		}
-		each(row)
-	}
-	return cmp.Or(reader.Err(), ctx.Err())
 }

@@ -80,8 +80,8 @@ func TestFolderHoldsTheStream(t *testing.T) {
 		return file
 	}
 	var read []Report
-	err := workload.ReadRecords(open(workload.ReportsFile), func(r Report) error {
-		read = append(read, r)
+	err := workload.ReadTruth(open(workload.ReportsFile), func(l workload.Line, truth string) error {
+		read = append(read, Report{Line: l, Truth: truth})
 		return nil
 	})
 	if diff := gocmp.Diff(slices.Collect(w.Reports()), read); err != nil || diff != "" || len(read) != 2000 {
@@ -119,7 +119,7 @@ func TestAnyOptionsGiveValidReports(t *testing.T) {
 		o.Duration = o.Epoch * time.Duration(rapid.IntRange(1, 60).Draw(t, "tenths")) / 10
 		w, last, ids := plan(t, o), o.Start, map[string]bool{}
 		for r := range w.Reports() {
-			if r.Check() != nil || r.Text == "" || strings.ContainsAny(r.Text, "{}*|") || ids[r.ID] ||
+			if r.Producer == "" || r.Received.IsZero() || r.Text == "" || strings.ContainsAny(r.Text, "{}*|") || ids[r.ID] ||
 				r.Received.Before(last) || !r.Received.Before(o.Start.Add(o.Duration)) ||
 				r.Location != nil && !geo.OnEarth(r.Location.Lat, r.Location.Lon) {
 				t.Fatalf("after %v: %+v", last, r)

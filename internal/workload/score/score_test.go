@@ -266,3 +266,9 @@ func TestEpochsArePlacedByTheirEnds(t *testing.T) {
 	r.labels.WriteString("5,p1,0,1\n")
 	r.expect(t, "epochs=1 f1=1.0000")
 }
+
+// trueLine is a line of reports.jsonl with its ground truth.
+type trueLine struct {
+	workload.Line
+	Truth string `json:"truth"`
+}

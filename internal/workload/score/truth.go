@@ -11,12 +11,6 @@ import (
 	"crest/internal/workload"
 )
 
-// trueLine is a line of reports.jsonl with its ground truth.
-type trueLine struct {
-	workload.Line
-	Truth string `json:"truth"`
-}
-
 const (
 	// noEvent is the true event of chatter and spam.
 	noEvent = 0
@@ -61,13 +55,13 @@ func (t *truth) vote(report int32, epoch int64) int64 {
 func readTruth(reports io.Reader, o Options) (*truth, error) {
 	t := &truth{Options: o, names: []string{noEvent: "no event"}, byEpoch: map[int64][]int32{}, byID: map[uint64]int32{}, seed: maphash.MakeSeed()}
 	events := map[string]int32{"": noEvent}
-	err := workload.ReadRecords(reports, func(l trueLine) error {
-		event, known := events[l.Truth]
+	err := workload.ReadTruth(reports, func(l workload.Line, name string) error {
+		event, known := events[name]
 		if !known {
 			event = int32(len(t.names))
-			events[l.Truth], t.names = event, append(t.names, l.Truth)
+			events[name], t.names = event, append(t.names, name)
 		}
-		t.add(&l.Line, event)
+		t.add(&l, event)
 		return nil
 	})
 	if err != nil {

@@ -1,0 +1,85 @@
+package table
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Layout says how a file is read.
+type Layout struct {
+	// Format is its name in words, with where the rows are.
+	Format string
+	JSON   bool
+	// Own is true if only Schema.Own's names are read.
+	Own bool
+	// Dates1904 is true for a workbook that counts its days from 1904.
+	Dates1904 bool
+	// Used lists the columns of each field that has some.
+	Used []Use
+	// Ignored lists the other columns, and IgnoredParts the sheets and lists that are not read.
+	Ignored, IgnoredParts []string
+}
+
+// Use is the columns that a field was taken from.
+type Use struct {
+	Field   string
+	Columns []string
+}
+
+// Layout describes the file. Its columns are those of the rows read so far.
+func (r *Reader) Layout() Layout {
+	l, m := r.layout, r.matcher
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	columns := slices.Clone(m.columns)
+	if l.JSON { // whose names are met in no set order
+		slices.SortFunc(columns, func(a, b *column) int { return strings.Compare(a.name, b.name) })
+	}
+	byField := make([][]string, len(m.schema.Fields))
+	for _, c := range columns {
+		used := c.replaced.Load()
+		for _, is := range c.meanings {
+			if is.used.Load() {
+				used, byField[is.field] = true, append(byField[is.field], c.name)
+			}
+		}
+		if !used && c.name != "" {
+			l.Ignored = append(l.Ignored, c.name)
+		}
+	}
+	for field, names := range byField {
+		if names != nil {
+			l.Used = append(l.Used, Use{m.schema.Fields[field].Name, names})
+		}
+	}
+	return l
+}
+
+// Has reports whether a column was used for the field.
+func (l Layout) Has(field string) bool {
+	return slices.ContainsFunc(l.Used, func(u Use) bool { return u.Field == field })
+}
+
+// Columns lists what was used and what was ignored, a line each.
+func (l Layout) Columns() string {
+	var text strings.Builder
+	for _, use := range l.Used {
+		fmt.Fprintf(&text, "  %-11s %s\n", use.Field, quoted(use.Columns))
+	}
+	if len(l.Ignored) > 0 {
+		fmt.Fprintf(&text, "Ignored columns: %s\n", quoted(l.Ignored))
+	}
+	if len(l.IgnoredParts) > 0 {
+		fmt.Fprintf(&text, "Ignored sheets or lists: %s\n", quoted(l.IgnoredParts))
+	}
+	return text.String()
+}
+
+func quoted(names []string) string {
+	each := make([]string, len(names))
+	for i, name := range names {
+		each[i] = fmt.Sprintf("%.200q", name)
+	}
+	return strings.Join(each, ", ")
+}

@@ -1,0 +1,269 @@
+package table
+
+import (
+	"fmt"
+	"math/bits"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// The ways to find a field, best first.
+const (
+	byName = iota
+	byLastStep
+	byWords
+	byValues
+)
+
+// These bound the memory that a file of ever new JSON names takes.
+const (
+	maxColumns   = 4096
+	maxNameBytes = 500
+)
+
+// column is a name in a file, with the fields that it stands for.
+type column struct {
+	name     string
+	meanings []*meaning
+	// replaced is true of a geometry's coordinates, which are read under other names.
+	replaced atomic.Bool
+}
+
+type meaning struct {
+	// A lower rank is a better name.
+	field, way, rank int
+	used             atomic.Bool
+}
+
+type synonym struct{ field, rank int }
+
+// matcher finds a schema's fields among names. Once the Reader is made, it is safe for concurrent use.
+type matcher struct {
+	schema   Schema
+	synonyms map[string][]synonym
+	own      bool
+	// unsure is why the values do not settle a column.
+	unsure error
+
+	mu      sync.Mutex
+	columns []*column
+	named   map[string]*column
+}
+
+func newMatcher(s Schema) *matcher {
+	m := &matcher{schema: s, synonyms: map[string][]synonym{}, named: map[string]*column{}}
+	for i, field := range s.Fields {
+		if m.open(i) {
+			for rank, name := range strings.Fields(field.Name + " " + field.Synonyms) {
+				m.synonyms[fold(name)] = append(m.synonyms[fold(name)], synonym{i, 2 * rank})
+			}
+		}
+	}
+	return m
+}
+
+// open reports whether the user has left a field's column to be found.
+func (m *matcher) open(field int) bool {
+	_, chosen := m.schema.Chosen[m.schema.Fields[field].Name]
+	return !chosen
+}
+
+// column notes that the file has a name. inList is true for a member of a JSON list of objects.
+func (m *matcher) column(name string, inList bool) *column {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	c := m.named[name]
+	if c == nil {
+		c = &column{name: name, meanings: m.meanings(name, inList)}
+		if len(m.columns) < maxColumns && len(name) <= maxNameBytes {
+			m.named[name], m.columns = c, append(m.columns, c)
+		}
+	}
+	return c
+}
+
+func (m *matcher) header(names []string) []*column {
+	columns := make([]*column, len(names))
+	for i, name := range names {
+		columns[i] = m.column(name, false)
+	}
+	return columns
+}
+
+func (m *matcher) names() []string {
+	names := make([]string, len(m.columns))
+	for i, c := range m.columns {
+		names[i] = c.name
+	}
+	return names
+}
+
+func (m *matcher) useOwnNames() {
+	m.own = true
+	for _, c := range m.columns {
+		c.meanings = m.meanings(c.name, false)
+	}
+}
+
+func (m *matcher) meanings(name string, inList bool) (all []*meaning) {
+	for i, field := range m.schema.Fields {
+		chosen := m.schema.Chosen[field.Name]
+		if chosen != "" && strings.EqualFold(chosen, name) || m.own && m.open(i) && m.schema.Own[strings.ToLower(name)] == field.Name {
+			all = append(all, &meaning{field: i})
+		}
+	}
+	if all != nil || m.own || len(name) > maxNameBytes {
+		return all
+	}
+	if all = m.lookUp(name, byName); all != nil {
+		return all
+	}
+	name = remark.ReplaceAllString(name, "")
+	spelt := words(name)
+	if all = m.lookUp(name[strings.LastIndexAny(name, "/.-:")+1:], byLastStep); all == nil {
+		for i, field := range m.schema.Fields {
+			if m.open(i) && field.Like != nil && field.Like.MatchString(spelt) {
+				all = append(all, &meaning{field: i, way: byWords})
+			}
+		}
+	}
+	return slices.DeleteFunc(all, func(is *meaning) bool {
+		field := m.schema.Fields[is.field]
+		return inList && !field.InLists || field.Unlike != nil && field.Unlike.MatchString(spelt)
+	})
+}
+
+func (m *matcher) lookUp(name string, way int) (all []*meaning) {
+	for rest, qualified := fold(name), 0; ; qualified = 1 {
+		for _, s := range m.synonyms[rest] {
+			all = append(all, &meaning{field: s.field, way: way, rank: s.rank + qualified})
+		}
+		i := slices.IndexFunc(m.schema.Qualifiers, func(q string) bool { return strings.HasPrefix(rest, q) })
+		if all != nil || i < 0 {
+			return all
+		}
+		rest = rest[len(m.schema.Qualifiers[i]):]
+	}
+}
+
+// fieldSet has a bit for each field.
+type fieldSet uint64
+
+func fieldsOf(meanings []*meaning) (set fieldSet) {
+	for _, is := range meanings {
+		set |= 1 << is.field
+	}
+	return set
+}
+
+// fieldsIn returns the fields that a line would name, were it the header.
+func (m *matcher) fieldsIn(names []string) (set fieldSet) {
+	for _, name := range names {
+		// Words are no sign of a header, since any row's text may have them.
+		set |= fieldsOf(slices.DeleteFunc(m.meanings(name, false), func(is *meaning) bool { return is.way == byWords }))
+	}
+	return set
+}
+
+func (m *matcher) found() (set fieldSet) {
+	for _, c := range m.columns {
+		set |= fieldsOf(c.meanings)
+	}
+	return set
+}
+
+func (m *matcher) has(set fieldSet, name string) bool {
+	i := slices.IndexFunc(m.schema.Fields, func(f Field) bool { return f.Name == name })
+	return i >= 0 && set&(1<<i) != 0
+}
+
+// lacking returns the first needed group that the set has no field of.
+func (m *matcher) lacking(set fieldSet) []string {
+	for _, group := range m.schema.Needs {
+		if !slices.ContainsFunc(group, func(name string) bool { return m.has(set, name) }) {
+			return group
+		}
+	}
+	return nil
+}
+
+// score orders the parts of a file by how like its rows they are.
+func (m *matcher) score(fields fieldSet) int {
+	if m.lacking(fields) != nil {
+		return bits.OnesCount64(uint64(fields))
+	}
+	return len(m.schema.Fields) + bits.OnesCount64(uint64(fields))
+}
+
+// alike reports whether a further sheet or list holds rows like the best one's:
+// it has what rows need, and lacks or adds at most a quarter of the fields.
+func (m *matcher) alike(other, best fieldSet) bool {
+	return m.lacking(other) == nil && 4*bits.OnesCount64(uint64(other^best)) <= bits.OnesCount64(uint64(best))
+}
+
+// guess gives a field that no name stands for the one spare column that holds
+// such values. Some name must be known and none be a number, or the header may be a row of data.
+func (m *matcher) guess(values map[*column][]string) {
+	found := m.found()
+	if found == 0 || countNumbers(m.names()) > 0 {
+		return
+	}
+	for i, field := range m.schema.Fields {
+		if field.Holds == nil || !m.open(i) || m.has(found, field.Name) || m.has(found, field.Unless) {
+			continue
+		}
+		likely := slices.DeleteFunc(slices.Clone(m.columns), func(c *column) bool {
+			return len(c.meanings) > 0 || len(values[c]) == 0 || field.Unlike != nil && field.Unlike.MatchString(words(c.name)) || !field.Holds(values[c])
+		})
+		if len(likely) == 1 {
+			likely[0].meanings = []*meaning{{field: i, way: byValues}}
+		} else if len(likely) > 1 && m.unsure == nil {
+			m.unsure = fmt.Errorf("both %.80q and %.80q may hold the %s: %s", likely[0].name, likely[1].name, field.Name, fmt.Sprintf(m.schema.Choose, field.Name))
+		}
+	}
+}
+
+// check refuses a file that lacks a chosen or needed column.
+func (m *matcher) check() error {
+	found, names := m.found(), strings.Join(m.names(), ", ")
+	for _, field := range m.schema.Fields {
+		if chosen := m.schema.Chosen[field.Name]; chosen != "" && !m.has(found, field.Name) {
+			return fmt.Errorf("there is no column %q to take for %s: choose one of %.600q", chosen, field.Name, names)
+		}
+	}
+	if group := m.lacking(found); group != nil && !m.own && m.unsure == nil {
+		return fmt.Errorf("there is no column for %s among %.600q: %s", strings.Join(group, " or "), names, m.schema.Remedy)
+	}
+	return m.unsure
+}
+
+var (
+	remark    = regexp.MustCompile(`\(.*\)|\[.*\]`)
+	camelHump = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
+)
+
+// fold keeps a name's letters and digits, without a remark such as a unit.
+func fold(name string) string {
+	return strings.ReplaceAll(Words(remark.ReplaceAllString(name, "")), " ", "")
+}
+
+func words(name string) string { return Words(camelHump.ReplaceAllString(name, "$1 $2")) }
+
+// Words returns a text's words in lower case, without accents, with a space between them.
+func Words(text string) string {
+	return strings.Join(strings.Fields(strings.Map(func(r rune) rune {
+		switch {
+		case unicode.IsLetter(r) || unicode.IsDigit(r):
+			return unicode.ToLower(r)
+		case unicode.IsMark(r):
+			return -1
+		}
+		return ' '
+	}, norm.NFKD.String(text))), " ")
+}

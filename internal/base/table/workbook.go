@@ -1,0 +1,164 @@
+package table
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/xuri/excelize/v2"
+)
+
+// maxWorkbookBytes limits a workbook's size when unpacked, all of which is held in memory.
+const maxWorkbookBytes = 1 << 30
+
+// workbook is an xlsx file. Its rows are those of the sheet that names the most fields, and of any like it.
+type workbook struct {
+	file   *excelize.File
+	sheets []*sheet
+}
+
+type sheet struct {
+	heading
+	name   string
+	header []*column
+	// first holds its first rows, and line says which of them is the header.
+	first [][]string
+	line  int
+}
+
+func newWorkbook(in io.Reader, m *matcher, layout *Layout) (w *workbook, err error) {
+	defer recoverDamage(&err)
+	// With both limits the same, the library writes no temporary files, and there is nothing to close.
+	file, err := excelize.OpenReader(in, excelize.Options{UnzipSizeLimit: maxWorkbookBytes, UnzipXMLSizeLimit: maxWorkbookBytes})
+	if err != nil {
+		return nil, fmt.Errorf("the file is not an xlsx workbook of at most %d GiB unpacked (%w): %s", maxWorkbookBytes>>30, err, formats)
+	}
+	w = &workbook{file: file}
+	var all []*sheet
+	for _, name := range file.GetSheetList() {
+		s, err := w.findHeader(name, m)
+		if err != nil {
+			return nil, err
+		}
+		if s.score > 0 {
+			all = append(all, s)
+		}
+	}
+	wanted := slices.DeleteFunc(slices.Clone(all), func(s *sheet) bool {
+		if m.schema.Part != "" {
+			return !strings.EqualFold(s.name, m.schema.Part)
+		}
+		visible, _ := file.GetSheetVisible(s.name)
+		return !visible
+	})
+	if len(wanted) == 0 && m.schema.Part != "" {
+		return nil, fmt.Errorf("there is no sheet %q with rows: choose one of %s", m.schema.Part, quoted(file.GetSheetList()))
+	} else if len(wanted) == 0 {
+		return nil, errors.New("the file is a zip archive, but has no xlsx sheet with rows: unzip it, or " + formats)
+	}
+	best := slices.MaxFunc(wanted, func(a, b *sheet) int { return m.score(a.fields) - m.score(b.fields) })
+	if best.belowData(slices.Clone(best.first[:best.line-1])) {
+		return nil, errNoHeader
+	}
+	var read []string
+	for _, s := range all {
+		if slices.Contains(wanted, s) && (slices.Equal(s.names, best.names) || m.alike(s.fields, best.fields)) {
+			s.header, w.sheets = m.header(s.names), append(w.sheets, s)
+			read = append(read, fmt.Sprintf("%q below row %d", s.name, s.line))
+		} else {
+			layout.IgnoredParts = append(layout.IgnoredParts, s.name)
+		}
+	}
+	properties, err := file.GetWorkbookProps()
+	layout.Format, layout.Dates1904 = "xlsx, in sheet "+strings.Join(read, " and "), properties.Date1904 != nil && *properties.Date1904
+	return w, err
+}
+
+// recoverDamage turns the library's panic at a damaged file into an error.
+func recoverDamage(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("the workbook is damaged (%v): save it again", cause)
+	}
+}
+
+func (w *workbook) findHeader(name string, m *matcher) (*sheet, error) {
+	s := &sheet{name: name}
+	err := w.rows(name, func(_ int, cells []string) bool {
+		s.first = append(s.first, cells)
+		return len(s.first) < sampleRows
+	})
+	for i, cells := range s.first {
+		if h := m.newHeading(cells, true); h.score > s.score {
+			s.heading, s.line = h, i+1
+		}
+	}
+	return s, err
+}
+
+// exponent is how some programs store a long whole number, such as a phone's.
+var exponent = regexp.MustCompile(`^\d\.\d+E\d\d?$`)
+
+// rows yields a sheet's values as they are stored, since their display may round them.
+func (w *workbook) rows(name string, yield func(line int, cells []string) bool) error {
+	rows, err := w.file.Rows(name)
+	if err != nil {
+		return fmt.Errorf("sheet %q: %w", name, err)
+	}
+	defer rows.Close()
+	for line := 1; ; line++ {
+		cells, more, err := nextRow(rows)
+		if err != nil {
+			return fmt.Errorf("sheet %q, row %d: %w", name, line, err)
+		}
+		for i, cell := range cells {
+			if cells[i] = strings.TrimFunc(strings.ReplaceAll(cell, "\r\n", "\n"), isPadding); exponent.MatchString(cell) {
+				n, _ := Number(cell)
+				cells[i] = strconv.FormatFloat(n, 'f', -1, 64)
+			}
+		}
+		if !more || !yield(line, cells) {
+			return nil
+		}
+	}
+}
+
+func nextRow(rows *excelize.Rows) (cells []string, more bool, err error) {
+	defer recoverDamage(&err)
+	if more = rows.Next(); more {
+		cells, err = rows.Columns(excelize.Options{RawCellValue: true})
+	}
+	return cells, more, cmp.Or(err, rows.Error())
+}
+
+func (w *workbook) sample() (records []record) {
+	for _, s := range w.sheets {
+		for i, cells := range s.first[s.line:] {
+			if s.holdsData(cells, i == 0) {
+				records = append(records, record{header: s.header, values: cells})
+			}
+		}
+	}
+	return records
+}
+
+func (w *workbook) each(yield func(record) bool) error {
+	wanted := true
+	for _, s := range w.sheets {
+		unit := fmt.Sprintf("sheet %q, row", s.name)
+		err := w.rows(s.name, func(line int, cells []string) bool {
+			if line > s.line && s.holdsData(cells, line == s.line+1) {
+				wanted = yield(record{at: At{unit, line}, header: s.header, values: cells})
+			}
+			return wanted
+		})
+		if err != nil || !wanted {
+			return err
+		}
+	}
+	return nil
+}

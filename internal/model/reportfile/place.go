@@ -1,0 +1,148 @@
+package reportfile
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"regexp"
+	"strings"
+
+	"crest/internal/base/table"
+	"crest/internal/model/position"
+	"crest/internal/model/report"
+)
+
+// UnreadPosition is the caution for a row whose position makes no sense.
+const UnreadPosition = "the position cannot be read as degrees, and is kept as written"
+
+// setPlace takes the pin from two columns, or else from one that holds a position.
+// What it cannot read goes in the place, where a cloudlet or a responder may make sense of it.
+func (m mapping) setPlace(r *Row, cells []table.Cell) {
+	r.Place = cells[placeField].Text
+	r.Location = pin(cells[latField], cells[lonField])
+	lat, lon := first(cells[latField]), first(cells[lonField])
+	written := cmp.Or(cells[positionField].Text, pair(cells[positionField].List), pair(cells[placeField].List))
+	if !m.own && isPosition(r.Place) {
+		written, r.Place = cmp.Or(written, r.Place), ""
+	}
+	if r.Location == nil || *r.Location == (report.Location{}) {
+		m.setWrittenPin(r, lat, lon, written)
+	}
+	if l := r.Location; l != nil {
+		if _, doubt := position.Mend(l.Lat, l.Lon, nil); doubt == position.OffEarth {
+			r.caution(UnreadPosition)
+		}
+		l.AccuracyM = cmp.Or(r.accuracy(cells[accuracyField].Text, strings.Contains(lat+lon, ",")), l.AccuracyM)
+		if !m.verbatim {
+			// Spreadsheets drop the last digits, which must not make a row a new report.
+			const perDegree = 1e6
+			l.Lat, l.Lon = math.Round(l.Lat*perDegree)/perDegree, math.Round(l.Lon*perDegree)/perDegree
+		}
+	}
+	if r.PhotoLocation = pin(cells[photoLatField], cells[photoLonField]); r.PhotoLocation != nil {
+		r.PhotoLocation.AccuracyM = r.accuracy(cells[photoAccuracyField].Text, false)
+	}
+	if name, at := cells[landmarkField].Text, pin(cells[landmarkLatField], cells[landmarkLonField]); at != nil {
+		r.Landmark = &report.Landmark{Name: name, Lat: at.Lat, Lon: at.Lon}
+	} else if !m.own {
+		r.Place = cmp.Or(r.Place, name)
+	}
+	if !m.own && len(r.Place) > report.MaxLineBytes {
+		r.Place = strings.ToValidUTF8(r.Place[:report.MaxLineBytes], "")
+	}
+}
+
+func (m mapping) setWrittenPin(r *Row, lat, lon, written string) {
+	const geopointNumbers = 4
+	noFix := r.Location != nil
+	if !noFix && written == "" && !m.own {
+		written = strings.TrimSpace(lat + " " + lon) // One of the two may hold both.
+	}
+	switch fix, ok := position.Parse(written, nil); {
+	case ok:
+		r.Location = &report.Location{}
+		r.Location.Lat, r.Location.Lon = fix.At.Degrees()
+		// A geopoint states its accuracy, and a grid square has one. Decimals tell little, since programs drop their last zeros.
+		if len(strings.Fields(written)) == geopointNumbers || !strings.ContainsAny(written, ".,") {
+			r.Location.AccuracyM = float64(fix.PrecisionM)
+		}
+	case noFix || strings.Trim(written+lat+lon, "0.,; ") == "":
+	case (lat == "") != (lon == ""):
+		r.caution("only one of lat and lon is given, so there is no position")
+	default:
+		r.Place = joinText(r.Place, ", ", written)
+		r.caution(UnreadPosition)
+	}
+}
+
+// pair writes out a JSON list of a latitude and a longitude.
+func pair(list []string) string {
+	if len(list) >= 2 {
+		if l := pin(table.Cell{Text: list[0]}, table.Cell{Text: list[1]}); l != nil {
+			return fmt.Sprintf("%f, %f", l.Lat, l.Lon)
+		}
+	}
+	return strings.TrimSpace(strings.Join(list, " "))
+}
+
+// isPosition reports whether a text is a position and nothing more.
+func isPosition(text string) bool {
+	fix, ok := position.Parse(text, nil)
+	return ok && strings.Trim(text[:fix.From]+text[fix.To:], " ()[]") == ""
+}
+
+// first returns a cell's value, or the first of several.
+func first(cell table.Cell) string {
+	if len(cell.List) > 0 {
+		cell.Text = cell.List[0]
+	}
+	if table.Missing(cell.Text) {
+		return ""
+	}
+	return cell.Text
+}
+
+// pin returns nil unless both cells are degrees. A cloudlet takes a pin that is off the earth, and may mend it.
+func pin(latCell, lonCell table.Cell) *report.Location {
+	lat, latOK := Degrees(first(latCell))
+	lon, lonOK := Degrees(first(lonCell))
+	if !latOK || !lonOK {
+		return nil
+	}
+	return &report.Location{Lat: lat, Lon: lon}
+}
+
+// Degrees reads a cell that holds one coordinate, in any notation.
+func Degrees(cell string) (float64, bool) {
+	if cell == "" {
+		return 0, false
+	}
+	if n, ok := table.Number(cell); ok {
+		return n, true
+	}
+	return position.Degrees(cell)
+}
+
+var (
+	groupedByCommas = regexp.MustCompile(`^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$`)
+	groupedByPoints = regexp.MustCompile(`^[1-9]\d{0,2}(\.\d{3})+(,\d+)?$`)
+)
+
+// accuracy lets the row's position settle whether 1,500 has decimals or thousands.
+func (r *Row) accuracy(cell string, decimalComma bool) float64 {
+	if cell == "" {
+		return 0
+	}
+	cell = strings.Join(strings.Fields(strings.Trim(cell, "±m")), "")
+	if decimalComma && groupedByPoints.MatchString(cell) {
+		cell = strings.ReplaceAll(cell, ".", "")
+	} else if !decimalComma && strings.Contains(cell, ",") && groupedByCommas.MatchString(cell) {
+		cell = strings.ReplaceAll(cell, ",", "")
+	}
+	metres, ok := table.Number(cell)
+	if !ok {
+		r.caution("the accuracy is not a number of metres, and is left out")
+		return 0
+	}
+	return metres
+}

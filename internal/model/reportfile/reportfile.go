@@ -1,0 +1,169 @@
+// Package reportfile reads a file of reports in any form that package table
+// takes: a spreadsheet, the export of a survey or 311 system, a workload, or
+// crest's own export. Every command that takes such a file reads it here.
+package reportfile
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"math"
+	"time"
+
+	"crest/internal/base/table"
+	"crest/internal/model/report"
+)
+
+// Options holds what the user says about a file. The zero value suits most.
+type Options struct {
+	// Columns holds the user's choices, each written FIELD=COLUMN.
+	Columns []string
+	// Sheet, unless empty, is the only sheet or JSON list to read.
+	Sheet string
+	// Dates is DayFirst or MonthFirst, or empty to learn that from the file.
+	Dates string
+	// Zone is that of the times that name none, such as America/Chicago. It is UTC if empty.
+	Zone string
+	// Truth reads a workload's "truth", which only scoring code may.
+	Truth bool
+}
+
+// Row is a report with what its file says beside it.
+type Row struct {
+	report.Report
+	At table.At
+	// Err says why the row cannot be read. The report is not validated.
+	Err error
+	// Cautions say what was left out of a row that is good all the same.
+	Cautions []string
+
+	Producer string
+	// Received and Claimed, which is Time as read, are zero if they are absent or cannot be read.
+	Received, Claimed time.Time
+	// BadReceived holds a received time that cannot be read.
+	BadReceived string
+	Seq         uint64
+	PhotoCount  int
+	// Photos are files in the folder of this one.
+	Photos []string
+	Truth  string
+}
+
+func (r *Row) caution(text string) { r.Cautions = append(r.Cautions, text) }
+
+// Stream reads a file once, on all cores, and calls each with its rows in order until that fails.
+// It does not learn the order of dates.
+func Stream(file io.Reader, o Options, each func(*Row) error) error {
+	reader, m, err := o.open(file)
+	if err != nil {
+		return err
+	}
+	return m.read(reader, each)
+}
+
+func (o Options) open(file io.Reader) (*table.Reader, mapping, error) {
+	c, err := o.calendar()
+	if err != nil {
+		return nil, mapping{}, err
+	}
+	schema, err := o.schema()
+	if err != nil {
+		return nil, mapping{}, err
+	}
+	reader, err := table.NewReader(file, schema)
+	if err != nil {
+		return nil, mapping{}, err
+	}
+	layout := reader.Layout()
+	c.from1904 = layout.Dates1904
+	return reader, mapping{calendar: c, own: layout.Own, verbatim: layout.JSON}, nil
+}
+
+func (m mapping) read(reader *table.Reader, each func(*Row) error) error {
+	for row := range table.Convert(reader, m.row) {
+		if err := each(row); err != nil {
+			return err
+		}
+	}
+	return reader.Err()
+}
+
+// File is a file of reports that can be read again and again.
+type File struct {
+	// Layout is as of the latest reading.
+	Layout table.Layout
+
+	file    io.ReaderAt
+	options Options
+}
+
+// Open reads the start of a file, and refuses one that it does not understand.
+func Open(file io.ReaderAt, o Options) (*File, error) {
+	f := &File{file: file, options: o}
+	_, _, err := f.start()
+	return f, err
+}
+
+func (f *File) start() (*table.Reader, mapping, error) {
+	reader, m, err := f.options.open(io.NewSectionReader(f.file, 0, math.MaxInt64))
+	if err == nil {
+		f.Layout = reader.Layout()
+	}
+	return reader, m, err
+}
+
+// Each calls each with the rows in order, bad ones included, until that fails.
+func (f *File) Each(ctx context.Context, each func(*Row) error) error {
+	reader, m, err := f.start()
+	if err != nil {
+		return err
+	}
+	err = m.read(reader, func(row *Row) error { return cmp.Or(ctx.Err(), each(row)) })
+	f.Layout = reader.Layout()
+	return err
+}
+
+// Survey is what a whole file shows.
+type Survey struct {
+	// Rows counts good and bad rows, and Unnamed those without an id.
+	Rows, Unnamed int
+	// Dates is the order of days and months, if any date depends on it.
+	Dates string
+	// Unsettled, unless nil, says which date could be read both ways.
+	Unsettled error
+}
+
+// Survey reads the whole file. Later readings take dates in the order that it finds.
+func (f *File) Survey(ctx context.Context) (Survey, error) {
+	reader, _, err := f.start()
+	if err != nil {
+		return Survey{}, err
+	}
+	type seen struct {
+		at             table.At
+		time, received string
+		unnamed        bool
+	}
+	var s Survey
+	var dates dateSurvey
+	for row := range table.Convert(reader, func(row table.Row) seen {
+		if row.Err != nil {
+			return seen{}
+		}
+		return seen{row.At, calendar{}.written(row.Cells), row.Cells[receivedField].Text, table.Missing(row.Cells[idField].Text) || rounded.MatchString(row.Cells[idField].Text)}
+	}) {
+		if ctx.Err() != nil {
+			break
+		}
+		if s.Rows++; row.unnamed {
+			s.Unnamed++
+		}
+		dates.see(row.time, row.at)
+		dates.see(row.received, row.at)
+	}
+	if f.Layout = reader.Layout(); f.options.Dates == "" {
+		f.options.Dates, s.Unsettled = dates.order()
+	}
+	s.Dates = f.options.Dates
+	return s, cmp.Or(reader.Err(), ctx.Err())
+}

@@ -1,0 +1,124 @@
+package reportfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"crest/internal/base/table"
+)
+
+// mapping turns a file's cells into reports.
+type mapping struct {
+	calendar
+	// verbatim, for JSON, keeps strings as they are. own keeps the reporter too, so
+	// that a report that was exported is still the same report to its cloudlet.
+	verbatim, own bool
+}
+
+// entities are those that web forms leave in their exports.
+var entities = strings.NewReplacer("&quot;", `"`, "&amp;", "&", "&lt;", "<", "&gt;", ">", "&#39;", "'", "&#039;", "'")
+
+// rounded is a long number that a spreadsheet has cut to a few digits, so that many are now alike.
+var rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+
+func (m mapping) row(in table.Row) *Row {
+	r, cells := &Row{At: in.At, Err: in.Err}, in.Cells
+	if r.Err != nil {
+		return r
+	}
+	if len(cells[textField].List) > 1 {
+		r.Err = errors.New("the text is a list: write an object for each report")
+		return r
+	}
+	if r.Reporter, r.Contact = cells[reporterField].Text, cells[contactField].Text; !m.own {
+		r.setReporter(cells)
+	}
+	if !m.verbatim {
+		tidy(cells)
+	}
+	if r.ID, r.Producer, r.Truth = cells[idField].Text, cells[producerField].Text, cells[truthField].Text; !m.own && rounded.MatchString(r.ID) {
+		r.ID = ""
+		r.caution("a spreadsheet has rounded the id, so it is left out")
+	}
+	if !m.verbatim {
+		r.ID = strings.TrimSuffix(r.ID, ".0") // as a column of numbers may be saved
+	}
+	r.Text = joinText(cells[titleField].Text, ". ", cmp.Or(cells[textField].Text, strings.Join(cells[textField].List, ""), cells[notesField].Text))
+	if r.Tags = cells[tagsField].List; cells[tagsField].Text != "" {
+		r.Tags = splitTags(cells[tagsField].Text)
+	}
+	r.Danger, r.Here, r.Withdraws = isYes(cells[dangerField].Text), isYes(cells[hereField].Text), isYes(cells[withdrawsField].Text)
+	if r.Empty() {
+		// Where a call was sent is the last clue to what it was about.
+		r.Tags = splitTags(cells[departmentField].Text)
+	}
+	r.CorrectsID, r.Corrects, r.Seq = cells[correctsIDField].Text, m.count(r, cells[correctsField]), m.count(r, cells[seqField])
+	r.PhotoCount = int(min(m.count(r, cells[photoCountField]), math.MaxInt32))
+	r.setPhotos(append(cells[photosField].List, splitList(cells[photosField].Text)...))
+	m.setTimes(r, cells)
+	m.setPlace(r, cells)
+	r.Normalize()
+	return r
+}
+
+func tidy(cells []table.Cell) {
+	for i := range cells {
+		if text := cells[i].Text; table.Missing(text) {
+			cells[i].Text = ""
+		} else if strings.Contains(text, "&") {
+			cells[i].Text = entities.Replace(text)
+		}
+	}
+}
+
+// joinText leaves out a part that the other one already says.
+func joinText(first, joint, second string) string {
+	switch {
+	case strings.Contains(second, first):
+		return second
+	case strings.Contains(first, second):
+		return first
+	}
+	return first + joint + second
+}
+
+func isYes(cell string) bool {
+	switch strings.ToLower(cell) {
+	case "true", "yes", "y", "1", "1.0", "x", "ok", "si", "sí", "oui", "wi", "verdadero", "vrai":
+		return true
+	}
+	return false
+}
+
+// count reads a whole number. Another system's column of the same name may hold anything.
+func (m mapping) count(r *Row, cell table.Cell) uint64 {
+	if cell.Text == "" {
+		return 0
+	}
+	n, err := strconv.ParseUint(strings.TrimSuffix(cell.Text, ".0"), 10, 64)
+	if err != nil && m.own {
+		r.Err = fmt.Errorf("%q is %.40q: give a whole number that is not negative", cell.Column, cell.Text)
+	}
+	if err != nil {
+		return 0
+	}
+	return n
+}
+
+// setPhotos keeps the names of files. Other values are common in such a
+// column, and must not cost the report.
+func (r *Row) setPhotos(names []string) {
+	for _, name := range names {
+		if strings.Contains(name, "://") || filepath.Ext(name) == "" {
+			r.caution("a photo is not the name of a file, and is left out")
+		} else {
+			r.Photos = append(r.Photos, name)
+		}
+	}
+}

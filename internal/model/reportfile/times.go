@@ -1,0 +1,189 @@
+package reportfile
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+	_ "time/tzdata" // A field machine may have no zones of its own.
+
+	"github.com/araddon/dateparse"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"crest/internal/base/table"
+)
+
+const secondsPerDay = 24 * 60 * 60
+
+var (
+	clockOnly = regexp.MustCompile(`^\d{1,2}:\d\d`)
+	// serialDate is a spreadsheet's count of days, from 1982 to 2064, and serialClock a part of a day.
+	serialDate  = regexp.MustCompile(`^[345]\d{4}([.,]\d+)?$`)
+	serialClock = regexp.MustCompile(`^0([.,]\d+)?$`)
+	// zoned splits a time at the end of its clock: into that, its zone, and any year that comes last.
+	zoned = regexp.MustCompile(`^(.*?\d:\d\d(?::\d\d(?:[.,]\d+)?)?(?: ?(?i:[ap]\.? ?m\b\.?))?) *(.*?)((?: |^)(?:19|20)\d\d)?$`)
+	// offset may be followed by the zone's name.
+	offset = regexp.MustCompile(`^(?:UTC|GMT)? ?([-+−])(\d\d?):?(\d\d)?(?: [A-Z]+| ?[(\[].*[)\]])?$`)
+	// zoneInName finds the zone in a name such as "Time (CST)".
+	zoneInName = regexp.MustCompile(`[(\[] *((?:UTC|GMT)[-+][\d:]+|UTC|[A-Z]{1,3}T|\w+/\w+_?\w*[a-z]) *[)\]]`)
+	// dateWord matches the words that may stand in a date. The parser would pass over others.
+	dateWord = regexp.MustCompile(`(?i)\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun)[a-z]*|\d(st|nd|rd|th|t| ?[ap]m)|\bat\b|[^\pL]`)
+	meridiem = strings.NewReplacer("a.m.", "AM", "p.m.", "PM", "a. m.", "AM", "p. m.", "PM", "\u202f", " ", "\u00a0", " ")
+)
+
+// calendar is what reading a file's times takes.
+type calendar struct {
+	order string
+	// zone is nil if the user gave none.
+	zone     *time.Location
+	from1904 bool
+}
+
+func (o Options) calendar() (c calendar, err error) {
+	if c.order = o.Dates; o.Dates != "" && o.Dates != DayFirst && o.Dates != MonthFirst {
+		return c, fmt.Errorf("--dates %s: write %s or %s", o.Dates, DayFirst, MonthFirst)
+	}
+	if o.Zone != "" {
+		if c.zone = namedZone(o.Zone); c.zone == nil {
+			return c, fmt.Errorf("--zone %s: write a zone such as America/Chicago, or an offset such as -06:00", o.Zone)
+		}
+	}
+	return c, nil
+}
+
+func (m mapping) setTimes(r *Row, cells []table.Cell) {
+	if r.Time = cells[timeField].Text; !m.own {
+		r.Time = m.written(cells)
+	}
+	var ok bool
+	if r.Claimed, ok = m.parse(r.Time); !m.verbatim && ok {
+		r.Time = r.Claimed.UTC().Format(time.RFC3339Nano)
+	} else if !m.verbatim && r.Time != "" {
+		r.caution("the time or its zone cannot be read for certain, so it is kept as written; --zone settles a name such as CST")
+	}
+	received := m.inZone(cells[receivedField].Text, cells[receivedField].Column, cells)
+	if r.Received, ok = m.parse(received); !ok {
+		r.BadReceived = received
+	}
+}
+
+// written returns a row's time, which may be spread over several columns.
+func (c calendar) written(cells []table.Cell) string {
+	date, clock := cells[dateField], cells[timeField]
+	if date.Text != "" && serialClock.MatchString(clock.Text) {
+		part, _ := table.Number(clock.Text)
+		clock.Text = time.Unix(int64(math.Round(part*secondsPerDay)), 0).UTC().Format(time.TimeOnly)
+	}
+	if date.Text != "" && clockOnly.MatchString(clock.Text) && !strings.Contains(clock.Text, "/") {
+		day, _, _ := strings.Cut(c.spelt(date.Text), " 00:00:00")
+		clock.Text = day + " " + clock.Text
+	}
+	if clock.Text == "" {
+		clock = date
+	}
+	return c.inZone(clock.Text, clock.Column, cells)
+}
+
+// inZone adds the zone that the row or the column's name gives to a time that has none.
+func (c calendar) inZone(written, column string, cells []table.Cell) string {
+	zone := cells[zoneField].Text
+	if zone == "" && strings.ContainsAny(column, "([") {
+		if parts := zoneInName.FindStringSubmatch(column); parts != nil {
+			zone = parts[1]
+		}
+	}
+	if zone != "" {
+		if parts := zoned.FindStringSubmatch(c.spelt(written)); parts != nil && parts[2] == "" {
+			return parts[0] + " " + zone
+		}
+	}
+	return written
+}
+
+// spelt writes out a spreadsheet's day number, and leaves other times alone.
+func (c calendar) spelt(written string) string {
+	if !serialDate.MatchString(written) {
+		return written
+	}
+	dayZero := time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)
+	if c.from1904 {
+		dayZero = time.Date(1904, 1, 1, 0, 0, 0, 0, time.UTC)
+	}
+	days, _ := table.Number(written)
+	return dayZero.Add(time.Duration(math.Round(days*secondsPerDay)) * time.Second).Format(time.DateTime)
+}
+
+// parse reads a time, unless any part of it is in doubt.
+func (c calendar) parse(written string) (time.Time, bool) {
+	const longest = 80
+	if written == "" || len(written) > longest {
+		return time.Time{}, false
+	}
+	if t, err := time.Parse(time.RFC3339, written); err == nil {
+		return t, true
+	}
+	written, name := c.spelt(meridiem.Replace(written)), ""
+	if parts := zoned.FindStringSubmatch(written); parts != nil {
+		written, name = strings.TrimSpace(parts[1]+" "+strings.TrimSpace(parts[3])), parts[2]
+	}
+	if parts := numericDate.FindStringSubmatch(written); parts != nil {
+		month, day := parts[1], parts[2]
+		first, _ := strconv.Atoi(month)
+		second, _ := strconv.Atoi(day)
+		if first > 12 || second <= 12 && c.order == DayFirst {
+			month, day = day, month
+		}
+		written = month + "/" + day + "/" + parts[3] + written[len(parts[0]):]
+	}
+	named := namedZone(name)
+	t, err := dateparse.ParseIn(written, cmp.Or(named, c.zone, time.UTC))
+	if err != nil || t.Year() <= 0 || dateWord.ReplaceAllString(written, "") != "" {
+		return time.Time{}, false
+	}
+	if name == "" || named != nil {
+		return t, true
+	}
+	// CST is Chicago's, Havana's and Beijing's. Only the user's own zone says which.
+	t, err = time.ParseInLocation(time.DateTime+".999999999 MST", t.Format(time.DateTime+".999999999 ")+name, cmp.Or(c.zone, time.UTC))
+	if err != nil || c.zone == nil || t.Location() != c.zone {
+		return time.Time{}, false
+	}
+	return t, true
+}
+
+// namedZone returns nil for a name that does not fix a zone.
+func namedZone(name string) *time.Location {
+	switch name {
+	case "":
+		return nil
+	case "Z", "z", "UTC", "GMT", "utc", "(UTC)":
+		return time.UTC
+	}
+	if parts := offset.FindStringSubmatch(name); parts != nil {
+		hours, _ := strconv.Atoi(parts[2])
+		minutes, _ := strconv.Atoi(parts[3])
+		seconds := 3600*hours + 60*minutes
+		if parts[1] != "+" {
+			seconds = -seconds
+		}
+		if hours > 14 || minutes > 59 {
+			return nil
+		}
+		return time.FixedZone("", seconds)
+	}
+	if !strings.Contains(name, "/") {
+		return nil
+	}
+	zone, known := zones.Get(name)
+	if !known {
+		zone, _ = time.LoadLocation(name)
+		zones.Add(name, zone)
+	}
+	return zone
+}
+
+// zones spares reading a zone's rules for each row.
+var zones, _ = lru.New[string, *time.Location](64)
