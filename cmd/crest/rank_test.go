@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -68,5 +69,54 @@ func TestStepsOfALaterVersionAreRefused(t *testing.T) {
 	path := writeTemp(t, `{"version": 99, "steps": []}`)
 	if _, err := readSteps(path); err == nil || !strings.Contains(err.Error(), "upgrade crest") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// rankings returns each ranking's events, as kind:reporters, and all else that rank said.
+func rankings(t *testing.T, file string, flags ...string) (events []string, said string) {
+	for line := range strings.Lines(execute(t, rankCommand(), append(flags, writeTemp(t, file))...)) {
+		var r ranking.Ranking
+		if json.Unmarshal([]byte(line), &r) != nil {
+			said += line
+			continue
+		}
+		var each []string
+		for _, e := range r.Events {
+			each = append(each, fmt.Sprint(e.Kind, ":", e.Reporters))
+		}
+		slices.Sort(each)
+		events = append(events, strings.Join(each, " "))
+	}
+	return events, said
+}
+
+func TestRankCountsWhatAnImportWouldSave(t *testing.T) {
+	const fire = ",house on fire,29.5,-89.6,red\n"
+	events, said := rankings(t, "id,phone,time,text,lat,lon,colour\n"+
+		"1,504-555-0100,2027-01-05 10:00 CST"+fire+"2,+1 504 555 0100,2020-01-01"+fire+
+		"3,Withheld,"+fire+"3,Withheld,"+fire+"3,Withheld,2027-01-05"+fire+",Withheld,"+fire+",Withheld,"+fire+"9,short\n")
+	if fmt.Sprint(events) != "[fire:5]" {
+		t.Errorf("got %q", events)
+	}
+	for _, want := range []string{`Ignored columns: "colour"`, "line 9: ", "1 of 8 rows are bad"} {
+		if !strings.Contains(said, want) {
+			t.Errorf("%q is not in:\n%s", want, said)
+		}
+	}
+	events, said = rankings(t, "time,text,lat,lon,colour\n2027-01-05 10:01"+fire+"2027-01-05 10:06"+fire, "--column", "received=time")
+	if fmt.Sprint(events) != "[fire:1 fire:2]" {
+		t.Errorf("over time: %q\n%s", events, said)
+	}
+}
+
+func TestACorrectionFindsItsOriginalWhateverItsSeqWas(t *testing.T) {
+	line := func(minute int, fields string) string {
+		return fmt.Sprintf(`{"producer": "p1", "received": "2027-01-05T10:0%d:00Z", "location": {"lat": 29.5, "lon": -89.6}, %s}`+"\n", minute, fields)
+	}
+	events, said := rankings(t, line(2, `"reporter": "a", "id": "x", "text": "house on fire"`)+
+		line(1, `"reporter": "b", "seq": 70, "text": "house on fire"`)+line(0, `"reporter": "c", "text": "house on fire"`)+
+		line(3, `"reporter": "a", "corrects": 9, "corrects_id": "x", "text": "gas leak"`)+line(4, `"reporter": "b", "seq": 71, "corrects": 70, "withdraws": true`))
+	if fmt.Sprint(events) != "[fire:1 gas:1]" {
+		t.Errorf("got %q\n%s", events, said)
 	}
 }

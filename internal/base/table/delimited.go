@@ -32,7 +32,7 @@ type delimited struct {
 // the most fields, and drops the lines up to it.
 func newDelimited(in *lines, m *matcher, layout *Layout) (*delimited, error) {
 	d, line := &delimited{in: in}, 0
-	sample, tried := in.sample(sampleRows), slices.Concat(separators, rareSeparators)
+	sample, tried := in.sample(), slices.Concat(separators, rareSeparators)
 	if len(sample) > 0 && len(sample[0]) == len("sep=;") && strings.HasPrefix(sample[0], "sep=") {
 		tried = []string{sample[0][len("sep="):]}
 	}
@@ -76,7 +76,7 @@ func newDelimited(in *lines, m *matcher, layout *Layout) (*delimited, error) {
 // values beyond the header.
 func (d *delimited) usualWidth() int {
 	widths := []int{0}
-	for offset := range len(d.in.sample(sampleRows)) {
+	for offset := range len(d.in.sample()) {
 		cells, _, _ := split(d.in, offset, d.separator)
 		switch filled := len(withoutTail(cells)); {
 		case filled > d.width:
@@ -90,7 +90,7 @@ func (d *delimited) usualWidth() int {
 }
 
 func (d *delimited) sample() (records []record) {
-	for offset, sampled := 0, len(d.in.sample(sampleRows)); offset < sampled; {
+	for offset, sampled := 0, len(d.in.sample()); offset < sampled; {
 		rec, span, holdsData := d.peek(offset)
 		if offset += span; holdsData {
 			records = append(records, rec)

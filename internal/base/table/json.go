@@ -22,7 +22,7 @@ func looksLikeJSON(head []byte) bool {
 // objectALine goes by most lines, so that a damaged one does not decide.
 func objectALine(head io.Reader) bool {
 	good, bad := 0, 0
-	for _, line := range newLines(head).sample(sampleRows) {
+	for _, line := range newLines(head).sample() {
 		if line = objectText(line); strings.HasPrefix(line, "{") && json.Valid([]byte(line)) {
 			good++
 		} else if line != "" {

@@ -82,10 +82,10 @@ func (l *lines) peek(n int) (string, bool) {
 	return l.ahead[n], true
 }
 
-// sample returns up to n of the next lines.
-func (l *lines) sample(n int) []string {
-	l.peek(n - 1)
-	return l.ahead[:min(n, len(l.ahead))]
+// sample returns up to sampleRows of the next lines.
+func (l *lines) sample() []string {
+	l.peek(sampleRows - 1)
+	return l.ahead[:min(sampleRows, len(l.ahead))]
 }
 
 // drop consumes n lines that were peeked at.

@@ -8,6 +8,7 @@ import (
 	"context"
 	"io"
 	"math"
+	"strings"
 	"time"
 
 	"crest/internal/base/table"
@@ -131,6 +132,8 @@ type Survey struct {
 	Dates string
 	// Unsettled, unless nil, says which date could be read both ways.
 	Unsettled error
+	// Corrected holds the ids and the seqs that corrections name.
+	Corrected map[string]bool
 }
 
 // Survey reads the whole file. Later readings take dates in the order that it finds.
@@ -142,21 +145,26 @@ func (f *File) Survey(ctx context.Context) (Survey, error) {
 	type seen struct {
 		at             table.At
 		time, received string
+		corrects       string
 		unnamed        bool
 	}
-	var s Survey
+	s := Survey{Corrected: map[string]bool{}}
 	var dates dateSurvey
 	for row := range table.Convert(reader, func(row table.Row) seen {
 		if row.Err != nil {
 			return seen{}
 		}
-		return seen{row.At, calendar{}.written(row.Cells), row.Cells[receivedField].Text, table.Missing(row.Cells[idField].Text) || rounded.MatchString(row.Cells[idField].Text)}
+		return seen{row.At, calendar{}.written(row.Cells), row.Cells[receivedField].Text,
+			cmp.Or(row.Cells[correctsIDField].Text, row.Cells[correctsField].Text), table.Missing(row.Cells[idField].Text) || rounded.MatchString(row.Cells[idField].Text)}
 	}) {
 		if ctx.Err() != nil {
 			break
 		}
 		if s.Rows++; row.unnamed {
 			s.Unnamed++
+		}
+		if row.corrects != "" {
+			s.Corrected[strings.Clone(row.corrects)] = true
 		}
 		dates.see(row.time, row.at)
 		dates.see(row.received, row.at)

@@ -13,7 +13,8 @@ import (
 type arrivals struct {
 	numbered bool
 	seed     maphash.Seed
-	seen     map[uint64]struct{}
+	// seen gives the seq of a report by a hash of its id, and of the seq that its line has.
+	seen map[uint64]uint64
 	// producers holds one copy of each producer's ID, and counts its lines.
 	producers map[string]*arrivalCount
 }
@@ -24,7 +25,7 @@ type arrivalCount struct {
 }
 
 func newArrivals(numbered bool) *arrivals {
-	return &arrivals{numbered, maphash.MakeSeed(), map[uint64]struct{}{}, map[string]*arrivalCount{}}
+	return &arrivals{numbered, maphash.MakeSeed(), map[uint64]uint64{}, map[string]*arrivalCount{}}
 }
 
 // admit reports whether the line is new, and gives it a seq if it needs one.
@@ -36,22 +37,33 @@ func (a *arrivals) admit(line *workload.Line) (first bool, err error) {
 	}
 	line.Producer = count.id
 
-	var identity uint64
+	bySeq := func(seq uint64) uint64 { return maphash.Comparable(a.seed, arrivalCount{line.Producer, seq}) }
+	byID := func(id string) uint64 { return maphash.Comparable(a.seed, [3]string{line.Producer, line.Reporter, id}) }
 	switch {
 	case a.numbered && line.Seq == 0:
 		return false, fmt.Errorf("report %q has no seq; to follow a cluster's steps, give each report the seq of its receipt", line.ID)
 	case !a.numbered && line.Received.IsZero():
 		return false, errors.New(`no "received": add the time at which the cloudlet got it, or use --steps`)
 	case a.numbered:
-		identity = maphash.Comparable(a.seed, arrivalCount{line.Producer, line.Seq})
-	default:
-		count.lines++
-		if line.Seq = count.lines; line.ID == "" {
-			return true, nil
-		}
-		identity = maphash.Comparable(a.seed, [3]string{line.Producer, line.Reporter, line.ID})
+		first = a.seen[bySeq(line.Seq)] == 0
+		a.seen[bySeq(line.Seq)] = line.Seq
+		return first, nil
+	case line.ID != "" && a.seen[byID(line.ID)] != 0:
+		return false, nil
 	}
-	_, repeated := a.seen[identity]
-	a.seen[identity] = struct{}{}
-	return !repeated, nil
+
+	// The report gets a new seq, and a correction must follow its original to that one's.
+	if line.CorrectsID != "" {
+		line.Corrects = a.seen[byID(line.CorrectsID)]
+	} else if line.Corrects != 0 && line.Seq != 0 {
+		line.Corrects = a.seen[bySeq(line.Corrects)]
+	}
+	if count.lines++; line.ID != "" {
+		a.seen[byID(line.ID)] = count.lines
+	}
+	if line.Seq != 0 {
+		a.seen[bySeq(line.Seq)] = count.lines
+	}
+	line.Seq = count.lines
+	return true, nil
 }

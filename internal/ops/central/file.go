@@ -155,6 +155,17 @@ func (f *File) parse(reader *tally.Reader, line *workload.Line) parsed {
 	return p
 }
 
+// renumber replaces the seqs that lines got in the file's order with those of their own.
+func renumber(lines []*parsed) {
+	seqs := make([]uint64, len(lines)+1)
+	for i, line := range lines {
+		if seqs[line.seq] = uint64(i + 1); line.vote.Corrects < uint64(len(seqs)) {
+			line.vote.Corrects = seqs[line.vote.Corrects]
+		}
+		line.seq, line.vote.Seq = uint64(i+1), uint64(i+1)
+	}
+}
+
 // arrange sorts the lines into one log for each producer.
 func (f *File) arrange(batches [][]parsed) {
 	byProducer := map[string][]*parsed{}
@@ -172,10 +183,10 @@ func (f *File) arrange(batches [][]parsed) {
 			return cmp.Compare(a.receivedMs, b.receivedMs)
 		})
 		log := &fileLog{rows: make([]row, 0, len(lines)), votes: make([]tally.Vote, 0, len(lines))}
-		for i, line := range lines {
-			if !f.Numbered {
-				line.seq, line.vote.Seq = uint64(i+1), uint64(i+1)
-			}
+		if !f.Numbered {
+			renumber(lines)
+		}
+		for _, line := range lines {
 			log.rows = append(log.rows, line.row)
 			if !line.muted {
 				log.votes = append(log.votes, line.vote)

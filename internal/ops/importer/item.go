@@ -14,6 +14,14 @@ type item struct {
 	*reportfile.Row
 	// when orders a replay.
 	when time.Time
+	// original, unless nil, is the earlier row that this one corrects.
+	original *item
+}
+
+// clone is safe to read while the item is being sent.
+func (it *item) clone() *item {
+	row := *it.Row
+	return &item{&row, it.when, it.original}
 }
 
 func (it *item) json() []byte {

@@ -91,7 +91,8 @@ func (r *Recording) imported(ctx context.Context, s *source, to router, each fun
 	defer r.quieten()
 	p, timed := newProgress(r.log, s.Rows), s.Layout.Has("received")
 	seed, saved := maphash.MakeSeed(), map[uint64]digest{}
-	// Without received times, the one epoch is that of the first row.
+	// Without received times, all arrive in the hour that the first row claims, or at the start of 2000.
+	const earliest = 946_684_800
 	var now time.Time
 	err := s.items(ctx, p, func(it *item) error {
 		if i, _ := to.route(it); it.Producer == "" {
@@ -99,7 +100,7 @@ func (r *Recording) imported(ctx context.Context, s *source, to router, each fun
 		}
 		if !timed {
 			if now.IsZero() {
-				now = time.Unix(max(it.Claimed.Unix(), 0), 0)
+				now = time.Unix(max(it.Claimed.Unix(), earliest), 0).Truncate(time.Hour)
 			}
 			it.Received = now
 		}

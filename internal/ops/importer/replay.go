@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -11,12 +10,16 @@ import (
 
 const replayTick = 50 * time.Millisecond
 
-// inTimeOrder reads all items. One without a time stays behind the row above it.
+// inTimeOrder reads all items. One without a time stays behind the row above it,
+// and a correction behind its original.
 func inTimeOrder(ctx context.Context, s *source, p *progress) ([]*item, error) {
 	var items []*item
 	err := s.items(ctx, p, func(it *item) error {
-		if it.when = cmp.Or(it.Received, it.Claimed); it.when.IsZero() && len(items) > 0 {
+		if it.when.IsZero() && len(items) > 0 {
 			it.when = items[len(items)-1].when
+		}
+		if it.original != nil && it.when.Before(it.original.when) {
+			it.when = it.original.when
 		}
 		items = append(items, it)
 		return nil

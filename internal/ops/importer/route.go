@@ -84,6 +84,9 @@ func newRouter(cloudlets []Cloudlet) router {
 // route returns a position in cloudlets. It reports false if the row names a
 // producer that is not among several.
 func (r router) route(it *item) (int, bool) {
+	for it.original != nil { // Only its cloudlet can replace it.
+		it = it.original
+	}
 	if i, ok := r.byID[it.Producer]; ok || len(r.cloudlets) == 1 {
 		return i, true
 	}

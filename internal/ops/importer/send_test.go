@@ -219,3 +219,19 @@ func TestAnExportIsAWorkloadAndImportsUnchanged(t *testing.T) {
 	expect(t, file.String(), Options{Folder: folder}, Counts{Repeated: 2}, from)
 	expect(t, file.String(), Options{Folder: folder}, Counts{Saved: 2}, to)
 }
+
+func TestACorrectionFollowsItsOriginal(t *testing.T) {
+	west, east := newStation(t, "west"), newStation(t, "east")
+	west.Site, east.Site = new(geo.FromDegrees(29, -91)), new(geo.FromDegrees(29, -89))
+	const from = `{"producer": "lost", "reporter": "a", `
+	expect(t, from+`"seq": 70, "text": "fire", "location": {"lat": 29, "lon": -91}}`+"\n"+
+		from+`"seq": 71, "corrects": 70, "text": "gas", "location": {"lat": 29, "lon": -89}}`, Options{}, Counts{Saved: 2}, west, east)
+	var corrects []uint64
+	must(t, west.log.Scan(0, west.log.Head(), func(saved store.Saved) error {
+		corrects = append(corrects, saved.Report.Corrects)
+		return nil
+	}))
+	if fmt.Sprint(corrects) != "[0 1]" {
+		t.Errorf("the original's cloudlet has reports that correct %v", corrects)
+	}
+}

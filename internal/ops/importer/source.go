@@ -70,8 +70,9 @@ func (s *source) describe(log io.Writer) {
 // items calls send for each row that a cloudlet would take, and tells p about the others.
 func (s *source) items(ctx context.Context, p *progress, send func(*item) error) error {
 	s.names.restart()
+	originals := originals{s.Corrected, map[originalKey]*item{}}
 	return s.Each(ctx, func(row *reportfile.Row) error {
-		it := &item{Row: row}
+		it := &item{Row: row, when: cmp.Or(row.Received, row.Claimed)}
 		if err := cmp.Or(row.Err, row.Validate(len(row.Photos))); err != nil {
 			p.bad(row.At, err)
 			return nil
@@ -79,6 +80,7 @@ func (s *source) items(ctx context.Context, p *progress, send func(*item) error)
 		if it.ID == "" {
 			it.ID = s.names.name(it.digest())
 		}
+		originals.link(it)
 		if it.Location != nil && !slices.Contains(it.Cautions, reportfile.UnreadPosition) {
 			p.pinned++
 		}

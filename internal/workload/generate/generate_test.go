@@ -84,7 +84,11 @@ func TestFolderHoldsTheStream(t *testing.T) {
 		read = append(read, Report{Line: l, Truth: truth})
 		return nil
 	})
-	if diff := gocmp.Diff(slices.Collect(w.Reports()), read); err != nil || diff != "" || len(read) != 2000 {
+	made := slices.Collect(w.Reports())
+	for i := range made {
+		made[i].Normalize() // as the reader does
+	}
+	if diff := gocmp.Diff(made, read); err != nil || diff != "" || len(read) != 2000 {
 		t.Errorf("%d reports, error %v, difference %s", len(read), err, diff)
 	}
 	f, err := fleet.Read(filepath.Join(dir, workload.FleetFile))
