@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +18,7 @@ import (
 	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 	"crest/internal/step/tally"
+	"crest/internal/workload"
 	"crest/internal/workload/hostile"
 )
 
@@ -98,7 +98,9 @@ func rankAndCheck(t *testing.T, r *rules.Rules, f *fleet.Fleet, lines iter.Seq[h
 			t.Fatal(err)
 		}
 	}
-	file := &central.File{Open: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data.Bytes())), nil }}
+	file := &central.File{Read: func(each func(workload.Line) error) error {
+		return workload.ReadLines(bytes.NewReader(data.Bytes()), each)
+	}}
 	err := central.Rank(file, r, f, func(o *central.Outcome) error {
 		groups := weighGroups(o, truth)
 		if all := missed(&o.Ranking, r.Settings, groups); len(all) > 0 {
