@@ -39,7 +39,8 @@ type Row struct {
 	Cautions []string
 
 	Producer string
-	// Received and Claimed, which is Time as read, are zero if they are absent or cannot be read.
+	// Received and Claimed are zero if they are absent or cannot be read. Claimed is Time
+	// as read, and is not worked out for crest's own format.
 	Received, Claimed time.Time
 	// BadReceived holds a received time that cannot be read.
 	BadReceived string

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 	_ "time/tzdata" // A field machine may have no zones of its own.
+	"unicode"
 
 	"github.com/araddon/dateparse"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -29,9 +31,7 @@ var (
 	offset = regexp.MustCompile(`^(?:UTC|GMT)? ?([-+−])(\d\d?):?(\d\d)?(?: [A-Z]+| ?[(\[].*[)\]])?$`)
 	// zoneInName finds the zone in a name such as "Time (CST)".
 	zoneInName = regexp.MustCompile(`[(\[] *((?:UTC|GMT)[-+][\d:]+|UTC|[A-Z]{1,3}T|\w+/\w+_?\w*[a-z]) *[)\]]`)
-	// dateWord matches the words that may stand in a date. The parser would pass over others.
-	dateWord = regexp.MustCompile(`(?i)\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun)[a-z]*|\d(st|nd|rd|th|t| ?[ap]m)|\bat\b|[^\pL]`)
-	meridiem = strings.NewReplacer("a.m.", "AM", "p.m.", "PM", "a. m.", "AM", "p. m.", "PM", "\u202f", " ", "\u00a0", " ")
+	meridiem   = strings.NewReplacer("a.m.", "AM", "p.m.", "PM", "a. m.", "AM", "p. m.", "PM", "\u202f", " ", "\u00a0", " ")
 )
 
 // calendar is what reading a file's times takes.
@@ -55,18 +55,19 @@ func (o Options) calendar() (c calendar, err error) {
 }
 
 func (m mapping) setTimes(r *Row, cells []table.Cell) {
-	if r.Time = cells[timeField].Text; !m.own {
-		r.Time = m.written(cells)
+	received, ok := m.inZone(cells[receivedField].Text, cells[receivedField].Column, cells), false
+	if r.Received, ok = m.parse(received); !ok {
+		r.BadReceived = received
 	}
-	var ok bool
+	if m.own {
+		r.Time = cells[timeField].Text
+		return
+	}
+	r.Time = m.written(cells)
 	if r.Claimed, ok = m.parse(r.Time); !m.verbatim && ok {
 		r.Time = r.Claimed.UTC().Format(time.RFC3339Nano)
 	} else if !m.verbatim && r.Time != "" {
 		r.caution("the time or its zone cannot be read for certain, so it is kept as written; --zone settles a name such as CST")
-	}
-	received := m.inZone(cells[receivedField].Text, cells[receivedField].Column, cells)
-	if r.Received, ok = m.parse(received); !ok {
-		r.BadReceived = received
 	}
 }
 
@@ -140,7 +141,7 @@ func (c calendar) parse(written string) (time.Time, bool) {
 	}
 	named := namedZone(name)
 	t, err := dateparse.ParseIn(written, cmp.Or(named, c.zone, time.UTC))
-	if err != nil || t.Year() <= 0 || dateWord.ReplaceAllString(written, "") != "" {
+	if err != nil || t.Year() <= 0 || hasOtherWords(written) {
 		return time.Time{}, false
 	}
 	if name == "" || named != nil {
@@ -152,6 +153,18 @@ func (c calendar) parse(written string) (time.Time, bool) {
 		return time.Time{}, false
 	}
 	return t, true
+}
+
+var dateWords = strings.Fields("jan feb mar apr may jun jul aug sep oct nov dec mon tue wed thu fri sat sun st nd rd th t am pm at")
+
+// hasOtherWords reports whether a date has words that the parser would pass over, such as a zone's.
+func hasOtherWords(written string) bool {
+	for word := range strings.FieldsFuncSeq(written, func(r rune) bool { return !unicode.IsLetter(r) }) {
+		if !slices.Contains(dateWords, strings.ToLower(word[:min(len(word), len("jan"))])) {
+			return true
+		}
+	}
+	return false
 }
 
 // namedZone returns nil for a name that does not fix a zone.
