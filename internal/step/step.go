@@ -101,8 +101,14 @@ func Learn(in Input, source Source) (*State, error) {
 	if err := r.takeUniformSample(); err != nil {
 		return nil, err
 	}
+	naming, err := r.takeNamingSample()
+	if err != nil {
+		return nil, err
+	}
+	lesson := r.learnInput()
+	lesson.Naming = naming
 	var changes []ranking.Change
-	r.catalog, changes = learn.Review(r.catalog, r.learnInput())
+	r.catalog, changes = learn.Review(r.catalog, lesson)
 	if err := r.keepDivided(r.State.Divided, r.Epoch-dividedFor); err != nil {
 		return nil, err
 	}

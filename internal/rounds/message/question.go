@@ -149,7 +149,7 @@ func (s Sample) Key() string {
 }
 
 func (s *Sample) encode(w *wire.Writer) {
-	w.Byte(flags(s.At == tally.Final, s.Unmatched))
+	w.Byte(flags(s.At == tally.Final, s.Unmatched, s.Naming))
 	w.Uint(s.Stride)
 	w.Len(s.Limit)
 	w.Len(s.MostNew)
@@ -163,8 +163,11 @@ func (s *Sample) encode(w *wire.Writer) {
 func decodeSample(r *wire.Reader) *Sample {
 	s := &Sample{}
 	var final bool
-	if readFlags(r, &final, &s.Unmatched); final {
+	if readFlags(r, &final, &s.Unmatched, &s.Naming); final {
 		s.At = tally.Final
+	}
+	if s.Naming && !s.Unmatched {
+		r.Fail()
 	}
 	s.Stride, s.Limit, s.MostNew = r.Uint(), readInt(r), readInt(r)
 	if n := r.Len(); n > 0 {

@@ -127,6 +127,8 @@ type Name struct {
 type Reach struct {
 	// Km is how far away they stand. Zero is any distance.
 	Km int64 `json:"km,omitempty"`
+	// NearKm, unless zero, is how far away those stand that tell of little else of its kind.
+	NearKm int64 `json:"near_km,omitempty"`
 	// From is where they stand, for an event without a shape.
 	From *geo.Point `json:"from,omitempty"`
 }

@@ -44,6 +44,8 @@ var (
 
 	wholeName = clue{22, 12 * bit}
 	partName  = clue{18, 9 * bit}
+	// oneWord is the word that tells a landmark from others, in a phrase that is no landmark.
+	oneWord = clue{18, 6 * bit}
 
 	pinElsewhere     = clue{-10, -6 * bit}
 	roughlyElsewhere = clue{0, -1 * bit}

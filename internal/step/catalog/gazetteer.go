@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"strings"
 
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
@@ -32,11 +31,16 @@ var GazetteerOf = rules.Derive(func(r *rules.Rules) *Gazetteer {
 	return g
 })
 
+// Named returns the places with a name.
+func (g *Gazetteer) Named(name string) []rules.Place {
+	from := sort.Search(len(g.places), func(i int) bool { return g.places[i].Name >= name })
+	return g.places[from:sort.Search(len(g.places), func(i int) bool { return g.places[i].Name > name })]
+}
+
 // Aliases returns those of every place with a name.
 func (g *Gazetteer) Aliases(name string) (aliases []string) {
-	i, _ := slices.BinarySearchFunc(g.places, name, func(p rules.Place, name string) int { return strings.Compare(p.Name, name) })
-	for ; i < len(g.places) && g.places[i].Name == name; i++ {
-		aliases = union(aliases, g.places[i].Aliases)
+	for _, p := range g.Named(name) {
+		aliases = union(aliases, p.Aliases)
 	}
 	return aliases
 }

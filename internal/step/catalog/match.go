@@ -19,8 +19,10 @@ type Matcher struct {
 	// admits holds, for each event, every kind that may be compatible with it.
 	admits []feature.KindSet
 	// wide is true for each event that covers ground.
-	wide   []bool
-	sceneM int64
+	wide []bool
+	// talkedOf lists, by kind, the events that have a NearKm.
+	talkedOf [rules.MaxKinds + 1][]int32
+	sceneM   int64
 	// bands lists the events that reach into each strip of latitude.
 	bands     map[int64][]int32
 	bandUnits int64
@@ -67,6 +69,9 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 	m.flatten(v)
 	for i, e := range m.events {
 		m.admits, m.wide = append(m.admits, e.Kinds|kinds.Related(e.Kind)), append(m.wide, coversGround(e.Shape, m.sceneM))
+		if e.Reach.NearKm > 0 {
+			m.talkedOf[e.Kind] = append(m.talkedOf[e.Kind], int32(i))
+		}
 		for _, d := range e.Shape {
 			m.centres[d.Centre] = true
 			for band, last := m.bandsAround(d.Centre, d.RadiusM); band <= last; band++ {
@@ -149,6 +154,18 @@ func (m *Matcher) Match(f *feature.Features, site *geo.Point) int {
 	return m.index(m.choose(f, site, m.nameHits(room[:0], f)))
 }
 
+// Unexplained reports whether f has a phrase that its event, if it has one, does not go by.
+func (m *Matcher) Unexplained(f *feature.Features, site *geo.Point) bool {
+	if len(f.Phrases) == 0 {
+		return false
+	}
+	index := m.Match(f, site)
+	borne := func(name string) bool {
+		return slices.ContainsFunc(m.named[name], func(b bearer) bool { return m.shown[b.event] == index })
+	}
+	return slices.ContainsFunc(f.Phrases, func(p *feature.Phrase) bool { return !slices.ContainsFunc(m.facilities.Names(p), borne) })
+}
+
 // MatchByPlace is a quicker Match for a report that is known to name no event.
 func (m *Matcher) MatchByPlace(f *feature.Features) int { return m.index(m.choose(f, nil, nil)) }
 
@@ -162,9 +179,8 @@ func (m *Matcher) index(event int) int {
 // choose picks between the events that f names and those at its place.
 func (m *Matcher) choose(f *feature.Features, site *geo.Point, named []hit) int {
 	switch {
-	case f.Source == feature.Pin && m.placeholders[f.Place]:
-		unpinned := *f
-		unpinned.Source, f = feature.Nowhere, &unpinned
+	case f.Source == feature.Pin && !f.Meant && m.placeholders[f.Place]:
+		f = new(f.Unpinned())
 	case (f.Rounded() || f.Source == feature.Site) && m.centres[f.Place] && (f.Source != feature.Site || m.facilities.Nameless(f)):
 		f = new(f.Exact())
 	}
@@ -181,8 +197,13 @@ func (m *Matcher) choose(f *feature.Features, site *geo.Point, named []hit) int 
 				}
 			}
 		}
-	case best.event < 0 && f.Kind != 0 && (f.Source == feature.Pin || f.Source == feature.Site):
-		return m.likeliestNear(f)
+	case best.event < 0 && f.Kind != 0:
+		if f.Source == feature.Pin || f.Source == feature.Site {
+			if event := m.likeliestNear(f); event >= 0 {
+				return event
+			}
+		}
+		return m.talkOfTown(f, site)
 	}
 	return int(best.event)
 }
@@ -190,16 +211,29 @@ func (m *Matcher) choose(f *feature.Features, site *geo.Point, named []hit) int 
 // weigh offers an event if all the clues together are grounds enough.
 func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Point) {
 	kind := m.kindClue(h.event, f)
-	if kind == against {
+	if kind == against || m.otherHouse(h.event, f) {
 		return
 	}
 	e := &m.events[h.event]
 	place, there := m.placeClue(h.event, f, h.grounds > 0)
+	if place == pinElsewhere && AtShelter(f, site, m.sceneM) {
+		place = roughlyElsewhere
+	}
 	if sum := kind.grounds + place.grounds + h.grounds; sum >= enough {
 		if from := m.siteClue(e, f, site, there); sum+from.grounds >= enough {
 			best.consider(h.event, bit*e.Heft+kind.odds+place.odds+h.odds+from.odds)
 		}
 	}
+}
+
+// otherHouse reports whether a compact event goes by houses, and f gives the address of none of them.
+func (m *Matcher) otherHouse(event int32, f *feature.Features) bool {
+	if len(f.Phrases) == 0 || !f.Phrases[0].Address || m.wide[event] {
+		return false
+	}
+	p, names := f.Phrases[0], m.events[event].Names
+	return slices.ContainsFunc(names, func(n Name) bool { return p.OtherHouse(n.Key) && n.Rarity <= 1 }) &&
+		!slices.ContainsFunc(names, func(n Name) bool { return n.Key == p.Names[0] })
 }
 
 // nameHits appends the events of a compatible kind that f names.
@@ -234,9 +268,14 @@ func (m *Matcher) nameHits(hits []hit, f *feature.Features) []hit {
 		}
 	}
 	// With nothing better to go by, "old Pelican" is Pelican Bridge.
-	if len(hits) == 0 && f.Kind != 0 && !Precise(f, m.sceneM) {
+	if len(hits) == 0 {
 		for i, p := range f.Phrases {
-			add(m.worded[m.facilities.loneWord(p)], i, partName)
+			if m.facilities.Standing(p) == Landmark {
+				continue
+			}
+			for _, word := range p.Names {
+				add(m.worded[word], i, oneWord)
+			}
 		}
 	}
 	return hits

@@ -143,3 +143,25 @@ func (m *Matcher) likeliestNear(f *feature.Features) int {
 	}
 	return int(best.event)
 }
+
+// talkOfTown returns the event that nearly all reports of f's kind at its cloudlet
+// are about, unless f says that it is elsewhere, or else -1.
+func (m *Matcher) talkOfTown(f *feature.Features, site *geo.Point) int {
+	best := choice{-1, unsuitable}
+	if site == nil || len(m.talkedOf[f.Kind]) == 0 || !m.facilities.Vague(f, m.sceneM) {
+		return -1
+	}
+	for _, event := range m.talkedOf[f.Kind] {
+		e := &m.events[event]
+		placed := f.Source == feature.Pin || f.Source == feature.Gazetteer
+		if distanceTo(e, *site) < 1000*e.Reach.NearKm && (!placed || distanceTo(e, f.Place) <= 3*int64(f.PrecisionM)) {
+			best.consider(event, bit*e.Heft+m.siteClue(e, f, site, false).odds)
+		}
+	}
+	return int(best.event)
+}
+
+// AtShelter reports whether f's pin may be no more than where its sender stood, near the cloudlet at site.
+func AtShelter(f *feature.Features, site *geo.Point, sceneM int64) bool {
+	return site != nil && site.Distance(f.Place) <= sceneM+3*int64(f.PrecisionM)
+}

@@ -56,23 +56,6 @@ func (f Facilities) Broad(name string) (broad bool) {
 	return broad
 }
 
-// loneWord returns the one word of p that is not an everyday one, if p may be
-// short for a landmark. One word in lower case may be any word that the lexicon lacks.
-func (f Facilities) loneWord(p *feature.Phrase) (lone string) {
-	if standing := f.Standing(p); standing == Landmark || standing == Plain && len(p.Names) == 1 {
-		return ""
-	}
-	for word := range strings.SplitSeq(p.Names[0], " ") {
-		if slices.Contains(p.Names, word) {
-			if lone != "" {
-				return ""
-			}
-			lone = word
-		}
-	}
-	return lone
-}
-
 // Standing judges p.
 func (f Facilities) Standing(p *feature.Phrase) Standing {
 	if p.Listed || f.In(p.Names[0]) {
@@ -104,4 +87,13 @@ func (f Facilities) Names(p *feature.Phrase) []string {
 // Nameless reports whether a report has no phrase that is surely a name.
 func (f Facilities) Nameless(report *feature.Features) bool {
 	return !slices.ContainsFunc(report.Phrases, func(p *feature.Phrase) bool { return f.Standing(p) > Plain })
+}
+
+// Vague reports whether a report says of its place at most which town it is in.
+func (f Facilities) Vague(report *feature.Features, sceneM int64) bool {
+	const townScenes = 4
+	inTown := report.Source == feature.Gazetteer && int64(report.PrecisionM) > townScenes*sceneM
+	return !Precise(report, sceneM) && !slices.ContainsFunc(report.Phrases, func(p *feature.Phrase) bool {
+		return f.Standing(p) > Plain && (!p.Listed || !inTown)
+	})
 }

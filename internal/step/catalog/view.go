@@ -96,7 +96,7 @@ const placeholderEntry = 0
 
 // Any other entry starts with the varint ID<<2 | sort, and goes on by its sort.
 const (
-	headerEntry = iota // heft*kindCodes + kind, weight, reach in km, the other kinds as a bit set, the closing ruling, and the event that it is a part of
+	headerEntry = iota // heft*kindCodes + kind, weight, both reaches in km, the other kinds as a bit set, the closing ruling, and the event that it is a part of
 	discEntry          // latitude, longitude, radius in metres
 	nameEntry          // rarity*2 + 1 if it recurs, then the key to the end of the entry
 	fromEntry          // latitude, longitude
@@ -142,7 +142,7 @@ func startEntry(start uint64, at *geo.Point) (w wire.Writer) {
 func (e *ViewEvent) appendEntries(entries []string, whole ID) []string {
 	start := func(sort uint64, at *geo.Point) wire.Writer { return startEntry(uint64(e.ID)<<2|sort, at) }
 	header := start(headerEntry, nil)
-	for _, n := range []uint64{uint64(e.Heft)*kindCodes + uint64(e.Kind), e.Weight, uint64(e.Reach.Km), uint64(e.Kinds ^ mainBit(e.Kind)), e.ClosedBy, uint64(whole)} {
+	for _, n := range []uint64{uint64(e.Heft)*kindCodes + uint64(e.Kind), e.Weight, uint64(e.Reach.Km), uint64(e.Reach.NearKm), uint64(e.Kinds ^ mainBit(e.Kind)), e.ClosedBy, uint64(whole)} {
 		header.Uint(n)
 	}
 	entries = append(entries, string(header))
@@ -220,7 +220,7 @@ func (e *parsedEvent) read(r *wire.Reader, start uint64, entry string) error {
 	case headerEntry:
 		both := r.UintUpTo((MaxHeft+1)*kindCodes - 1)
 		e.Heft, e.Kind = int64(both/kindCodes), feature.Kind(both%kindCodes)
-		e.Weight, e.Reach.Km = r.UintUpTo(maxWeight), int64(r.UintUpTo(maxReachKm))
+		e.Weight, e.Reach.Km, e.Reach.NearKm = r.UintUpTo(maxWeight), int64(r.UintUpTo(maxReachKm)), int64(r.UintUpTo(maxReachKm))
 		e.Kinds, e.ClosedBy, e.whole = feature.KindSet(r.Uint())^mainBit(e.Kind), r.Uint(), ID(r.Uint())
 	case discEntry:
 		e.Shape = append(e.Shape, Disc{readPoint(r), int64(r.UintUpTo(MaxRadiusM))})

@@ -1,10 +1,12 @@
 package learn
 
 import (
+	"math/bits"
 	"slices"
 	"strings"
 
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 )
 
 const (
@@ -191,4 +193,70 @@ func readability(text string) int {
 		return 2
 	}
 	return 4
+}
+
+const (
+	// An event is the talk of the cloudlets at which it has talkPercent of the reports of its kind
+	// that say where they are, and talkItems in all. It stays so down to stillTalkPercent.
+	talkPercent, stillTalkPercent = 75, 65
+	talkItems                     = 12
+	// Ring n holds the cloudlets within 2^n km that are in no earlier one.
+	rings = 8
+)
+
+// addNearby gives the next entries their NearKm.
+func (d *draft) addNearby(s *sample, next []*prior) {
+	eventOf := map[*item]*prior{}
+	for i, items := range s.match(d.entriesOf(next), s.items) {
+		for _, it := range items {
+			eventOf[it] = next[i]
+		}
+	}
+	told := map[feature.Kind][]*item{}
+	for _, it := range s.items {
+		if it.Site != nil && it.Kind != 0 {
+			told[it.Kind] = append(told[it.Kind], it)
+		}
+	}
+	for _, p := range next {
+		if p.fixed || p.live && !d.mayLose(p) {
+			continue
+		}
+		e := *p.next
+		if e.Reach.NearKm = 0; e.Home() != nil && p.heir != nil && p.heir.size() >= talkItems {
+			e.Reach.NearKm = s.nearKm(&e, p.Reach.NearKm, told[s.kinds.Number(e.Kind)], func(it *item) bool { return eventOf[it] == p })
+		}
+		p.next = &e
+	}
+}
+
+// nearKm returns how far from e it is the talk of the cloudlets, given the items of its kind. If the
+// vague ones are many beside its own, they must be of something else.
+func (s *sample) nearKm(e *catalog.Event, old int64, items []*item, isOwn func(*item) bool) (km int64) {
+	var within [rings]struct{ own, placed, vague int }
+	for _, it := range items {
+		ring := bits.Len64(uint64(e.Home().Distance(*it.Site) / 1000))
+		switch {
+		case ring >= rings:
+		case s.facilities.Vague(&it.Features, s.sceneM):
+			within[ring].vague++
+		case isOwn(it):
+			within[ring].own++
+			fallthrough
+		default:
+			within[ring].placed++
+		}
+	}
+	own, vague, merit, best := 0, 0, 0, 0
+	for i, ring := range within {
+		percent := talkPercent
+		if 1<<i <= old {
+			percent = stillTalkPercent
+		}
+		own, vague, merit = own+ring.own, vague+ring.vague, merit+100*ring.own-percent*ring.placed
+		if merit > best && own >= talkItems && 2*vague <= own && (vague > 0 || old > 0) {
+			best, km = merit, 1<<i
+		}
+	}
+	return km
 }

@@ -254,3 +254,65 @@ func TestAnUnknownKindIsTitledByItsWord(t *testing.T) {
 		t.Errorf("the title is %q", d.Title)
 	}
 }
+
+// others are events of another kind, enough to show which words are rare.
+func others() []crowd {
+	return []crowd{{event: "far", n: 200, text: "gas leak at Heron Market", at: at(3000, 0), scatterM: 30}}
+}
+
+func TestADenserSampleTeachesRareNames(t *testing.T) {
+	w := newWorld(t, 1)
+	w.stride = 8
+	nicknamed := []crowd{fire("a", 3, "fire at zorblat", 0), {event: "a", n: 12, text: "fire at zorblat"}}
+	// Its pins show that this word is said of other fires too.
+	common := []crowd{fire("a", 2, "fire at yonder", 0), {n: 12, text: "fire at yonder"}, fire("", 1, "fire at yonder", 900), fire("", 1, "fire at yonder", -900)}
+	uniform := append(others(), fire("a", 40, "fire at Maple Depot", 0))
+	naming := w.tell(slices.Concat(nicknamed, common)...).evidence
+	for i := range naming {
+		naming[i].Weight = 1
+	}
+	for _, dense := range []bool{false, true} {
+		in := w.tell(uniform...).input()
+		if dense {
+			in.Naming = naming
+		}
+		w.catalog, _ = Review(w.catalog, in)
+		nickname, word := w.tell(nicknamed[1]).labels()[0], w.tell(common[1]).labels()[0]
+		if (nickname != 0) != dense || word != 0 {
+			t.Errorf("with the second sample %v, the nickname is of %v and the common word of %v", dense, nickname, word)
+		}
+	}
+}
+
+func TestAVagueReportCountsOnlyWhereOneEventIsTheTalk(t *testing.T) {
+	main, vague := fire("a", 40, "fire at Maple Depot", 0), crowd{n: 5, text: "big fire, send help"}
+	for name, c := range map[string]struct {
+		more   []crowd
+		probe  crowd
+		counts bool
+	}{
+		"one fire":         {nil, vague, true},
+		"two fires":        {[]crowd{fire("b", 30, "fire at Heron Market", 1500)}, vague, false},
+		"too many":         {[]crowd{{n: 60, text: vague.text}}, vague, false},
+		"another town":     {nil, crowd{n: 1, text: vague.text, site: at(40_000, 0)}, false},
+		"another kind":     {nil, crowd{n: 1, text: "gas leak"}, false},
+		"another landmark": {nil, crowd{n: 1, text: "fire at Finch School"}, false},
+	} {
+		w := newWorld(t, 2).tell(append(c.more, main, vague)...)
+		w.review()
+		if got := w.tell(c.probe).labels()[0]; (got != 0) != c.counts {
+			t.Errorf("%s: it counts for %v", name, got)
+		}
+	}
+}
+
+func TestPinsAtADistantShelterMakeNoNamesake(t *testing.T) {
+	const text = "fire at Maple Depot"
+	shelter := at(50_000, 0)
+	w := newWorld(t, 3).tell(fire("a", 40, text, 0),
+		crowd{event: "a", n: 60, text: text, site: shelter},
+		crowd{event: "a", n: 8, text: text, site: shelter, at: at(50_200, 0), scatterM: 30})
+	w.wantReview()
+	w.wantReview()
+	w.wantIDs(ids{"a": 1})
+}

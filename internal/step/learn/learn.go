@@ -44,6 +44,9 @@ type Input struct {
 	Epoch int64
 	// Evidence is sorted by producer, then by arrival.
 	Evidence []Evidence
+	// Naming is a denser sample, in the same order, of the reports with a phrase that
+	// their event, if they have one, does not go by. It teaches only names.
+	Naming []Evidence
 	// Producers holds the IDs of the cloudlets that teach, indexed by Evidence.Producer.
 	// Absent holds those of the rest of the fleet.
 	Producers, Absent []string

@@ -323,7 +323,7 @@ func (s *sample) rarity(g *group, n catalog.Name, may, fresh bool) int64 {
 	uses := count(users, func(it *item) bool {
 		return it.has(own) && !slices.ContainsFunc(it.uses, func(u use) bool { return u.whole && u.standing == landmark && u.name != own && !u.townLike() })
 	})
-	now := min(max((lnRatio(2*len(users)+1, 2*uses+1)+ln(2)/2)/ln(2), 0), catalog.MaxRarity)
+	now := rarityOf(2*len(users)+1, 2*uses+1)
 	if fresh || uses >= solidPins && now < n.Rarity-1 || now > n.Rarity+1 {
 		return now
 	}

@@ -13,6 +13,7 @@ const fewestSampled = 4
 func (d *draft) reconcile(s *sample) {
 	d.notePlaceholders(s.placeholders)
 	d.keepRuled()
+	s.sendHome()
 	priors := d.findPriors(s)
 	bar := d.newBar(s, priors)
 	rivalsFor := map[*group][]*prior{}
@@ -43,6 +44,10 @@ func (d *draft) reconcile(s *sample) {
 		if p.next = new(d.revised(s, p, bar)); p.ID == 0 {
 			priors = append(priors, p)
 		}
+	}
+	if next := filter(priors, func(p *prior) bool { return p.next != nil }); !d.growOnly {
+		d.addRareNames(s, next, bar)
+		d.addNearby(s, next)
 	}
 	d.commit(s, priors, bar)
 }
@@ -209,4 +214,50 @@ func (d *draft) revised(s *sample, p *prior, bar *bar) catalog.Event {
 	}
 	e.Heft = updateHeft(e.Heft, p.heir, may)
 	return e
+}
+
+// sendHome joins each group that is mostly told of from afar to the event whose name it uses,
+// if its few pins are only where people have fled to.
+func (s *sample) sendHome() {
+	for _, g := range slices.Backward(s.groups) {
+		if home := s.homeOf(g); home != nil {
+			for _, it := range g.members() {
+				home.addOther(it)
+			}
+			home.score += g.score
+			*g = group{}
+		}
+	}
+	s.groups = filter(s.groups, func(g *group) bool { return g.size() > 0 })
+	sortDown(s.groups, func(g *group) int64 { return g.score })
+}
+
+// homeOf returns the group that has the most pins with a name that g's reports often use,
+// unless g has pins enough to be a namesake.
+func (s *sample) homeOf(g *group) (home *group) {
+	if 2*len(g.pins) >= g.size() {
+		return nil
+	}
+	members, most, sheltered := thin(g.members()), 0, s.sheltered(g)
+	for _, t := range tallyNames(members) {
+		if t.name.district || t.townLike || 10*t.whole < len(members) {
+			continue
+		}
+		for _, pins := range partition(t.name.pins, func(it *item) *group { return it.group }) {
+			h := pins[0].group
+			if pins[0].loose() || h == g || len(pins) <= most || len(h.pins) < 2 || 8*len(pins) < len(h.pins) || !s.akin(h.kind, g.kind) || s.sheltered(h) {
+				continue
+			}
+			if evacuated := 3*len(h.pins) < h.size(); sheltered || evacuated && len(h.pins) > 2*len(g.pins) {
+				home, most = h, len(pins)
+			}
+		}
+	}
+	return home
+}
+
+// sheltered reports whether g has pins, and most lie by their own cloudlets.
+func (s *sample) sheltered(g *group) bool {
+	pins := thin(g.pins)
+	return len(pins) > 0 && 3*count(pins, func(it *item) bool { return catalog.AtShelter(&it.Features, it.Site, s.sceneM) }) >= 2*len(pins)
 }

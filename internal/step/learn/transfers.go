@@ -62,13 +62,9 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 func (d *draft) audit(s *sample, priors []*prior, bar *bar) (map[*prior][]*item, []transfer) {
 	for {
 		next := filter(priors, func(p *prior) bool { return p.next != nil })
-		entries := make([]catalog.Event, len(next))
-		for i, p := range next {
-			entries[i] = d.Aliased(*p.next)
-		}
 		var transfers []transfer
 		taken, settled := map[*prior][]*item{}, true
-		for i, items := range s.match(entries, s.items) {
+		for i, items := range s.match(d.entriesOf(next), s.items) {
 			p := next[i]
 			taken[p] = items
 			if !p.live && !p.returns && !p.fixed && 3*count(items, func(it *item) bool { return it.group == p.heir }) < p.heir.size() {
@@ -87,6 +83,15 @@ func (d *draft) audit(s *sample, priors []*prior, bar *bar) (map[*prior][]*item,
 			return taken, transfers
 		}
 	}
+}
+
+// entriesOf returns the next entries of priors that have one, as matching will see them.
+func (d *draft) entriesOf(next []*prior) []catalog.Event {
+	entries := make([]catalog.Event, len(next))
+	for i, p := range next {
+		entries[i] = d.Aliased(*p.next)
+	}
+	return entries
 }
 
 // transfersTo returns the transfers among the items that p would have. A transfer is a fair part

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"crest/internal/model/geo"
 	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 )
@@ -26,6 +27,9 @@ type Query struct {
 	// Guards, if set, limits it further to votes under these guards of
 	// Unmatched, each with its own stride.
 	Guards map[guard.Key]uint64
+	// Naming, with Unmatched, covers instead the votes with a phrase that their
+	// event there, if they have one, does not go by.
+	Naming bool
 
 	// after leaves out the votes up to it.
 	after uint64
@@ -98,7 +102,7 @@ func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
 			if !wins(lot, value, stride) {
 				continue
 			}
-			if q.Unmatched != nil && !q.Unmatched.Guards(&vote.Features, w.Site) {
+			if !q.covers(vote, w.Site) {
 				continue
 			}
 			if stride > 1 {
@@ -115,6 +119,13 @@ func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
 
 func wins(lot uint32, value, stride uint64) bool {
 	return stride <= value || uint64(lot) < value<<32/stride
+}
+
+func (q Query) covers(v *Vote, site *geo.Point) bool {
+	if q.Naming {
+		return v.Stance == feature.Happening && q.Unmatched.Unexplained(&v.Features, site)
+	}
+	return q.Unmatched == nil || q.Unmatched.Guards(&v.Features, site)
 }
 
 // shortest returns the shortest stride of any of the keys, or 0 if none has one.
@@ -139,4 +150,9 @@ func (v *Vote) lot() uint32 {
 		about = xxhash.Sum64String(v.Phrases[0].Text)
 	}
 	return uint32(guard.Mix(uint64(v.Voice()), uint64(v.Kind), about) >> 32)
+}
+
+// Unexplained reports whether a report has a phrase that its event, if it has one, does not go by.
+func (s *Scheme) Unexplained(f *feature.Features, site *geo.Point) bool {
+	return s.matcher.Unexplained(f, site)
 }

@@ -1,0 +1,84 @@
+package learn
+
+import (
+	"slices"
+
+	"crest/internal/step/catalog"
+)
+
+const (
+	// A rare name must bring an event one more report in worthOneIn, and no more than mostPerVoucher
+	// for each that vouches for it. It must be rareLift times as common in that event as elsewhere.
+	worthOneIn, mostPerVoucher, rareLift = 500, 30, 6
+)
+
+// addRareNames gives the next entries the names that the uniform sample s is too thin to show.
+// A report that an event takes by its pin or by a known name vouches for its other phrases.
+// That does not hold for a wide event, which has other people's troubles on its ground.
+func (d *draft) addRareNames(s *sample, next []*prior, bar *bar) {
+	if len(d.in.Naming) == 0 {
+		return
+	}
+	dense, all := newSample(Input{Rules: d.in.Rules, Evidence: d.in.Naming}), massOf(s.items)
+	entries := d.entriesOf(next)
+	taken := dense.match(entries, dense.items)
+	for i, items := range taken {
+		for _, it := range items {
+			it.was = next[i]
+		}
+	}
+	for i, p := range next {
+		e := *p.next
+		if p.heir == nil || p.fixed || bar.light(p.heir) || s.wideShape(e.Shape) {
+			continue
+		}
+		vouchers := filter(taken[i], func(it *item) bool { return it.pinned || dense.calls(it, entries[i].Names) })
+		for _, t := range tallyNames(vouchers) {
+			if len(e.Names) >= maxNames || 2*t.whole <= t.count || hasKey(entries[i].Names, t.name.key) {
+				continue
+			}
+			seen := s.byText[t.name.key]
+			if n, ok := dense.vouched(p, t, all); ok && (seen == nil || !s.contradicted(p.heir, seen)) {
+				e.Names = append(slices.Clip(e.Names), n)
+			}
+		}
+		p.next = &e
+	}
+}
+
+// vouched returns the name that t counts among p's vouchers, and whether it would bring p
+// more of its own reports and few others. all is the mass of the window.
+func (s *sample) vouched(p *prior, t *tally, all int64) (catalog.Name, bool) {
+	g, home, reachM := p.heir, p.next.Home(), 1000*p.next.Reach.Km
+	// p would take the wanted items, and could take rival ones by mistake.
+	var wanted []*item
+	var rival, other int64
+	for _, it := range t.name.items {
+		inReach := home == nil || it.Site == nil || reachM == 0 || home.Distance(*it.Site) <= reachM
+		fits := inReach && (it.Kind == 0 || s.akin(g.kind, it.Kind))
+		switch {
+		case it.was == p:
+		case it.was == nil && !it.pinned && fits:
+			wanted = append(wanted, it)
+		case fits && (it.Kind != 0 || it.was == nil):
+			rival += it.mass()
+			fallthrough
+		default:
+			other += it.mass()
+		}
+	}
+	reporters, inside := votes(t.users)
+	gain := massOf(wanted)
+	n := catalog.Name{Key: t.name.key, Recurs: other > 0 || reporters < solidPins, Rarity: rarityOf(g.mass, inside+gain)}
+	// A lone word in lower case may be one for the trouble, which others of its kind use too.
+	if t.name.standing == plain && !t.name.several() && rival > 0 {
+		return n, false
+	}
+	return n, len(wanted) > 1 && worthOneIn*gain >= g.mass && gain <= mostPerVoucher*inside && inside >= 2*rival &&
+		lnRatio(inside+gain, g.mass) >= ln(rareLift)+lnRatio(other, max(all-g.mass, 1))
+}
+
+// rarityOf returns the catalog.Name.Rarity of a name that so many of all reports use.
+func rarityOf[T int | int64](all, users T) int64 {
+	return min(max((lnRatio(all, users)+ln(2)/2)/ln(2), 0), catalog.MaxRarity)
+}

@@ -1,0 +1,52 @@
+package step
+
+import (
+	"time"
+
+	"crest/internal/step/learn"
+	"crest/internal/step/tally"
+)
+
+const (
+	// namingLead is the shortest lead that leaves Learn time for a second round trip.
+	namingLead = 8 * time.Second
+	// namingTimes is how much denser than the uniform sample the second one may be.
+	namingTimes = 8
+)
+
+// takeNamingSample samples the reports with phrases that the last catalog does not explain,
+// densely enough to show rare names. Cloudlets hold that catalog already, and it does not
+// depend on who teaches, so the answers stand when one drops out. Where there is no
+// time or no need for it, the uniform sample serves.
+func (r *run) takeNamingSample() ([]learn.Evidence, error) {
+	// A Learn that follows a gap may be late already.
+	late := r.Rules.Settings.Lead() < namingLead || r.State.Epoch != r.Epoch-1
+	if late || r.evidence.stride == 1 || len(r.State.Catalog.Events) == 0 {
+		return r.evidence.items, nil
+	}
+	scheme, err := r.State.Scheme(r.Rules)
+	if err != nil {
+		return nil, err
+	}
+	samples, err := r.source.Evidence(tally.Query{At: tally.Early, Stride: r.namingStride(scheme), Unmatched: scheme, Naming: true})
+	var items []learn.Evidence
+	for i, sample := range samples {
+		items = r.appendItems(items, i, sample)
+	}
+	return items, err
+}
+
+// namingStride returns the shortest stride that draws at most twice the uniform sample's cap.
+func (r *run) namingStride(scheme *tally.Scheme) uint64 {
+	var mass uint64
+	for i := range r.evidence.items {
+		if item := &r.evidence.items[i]; scheme.Unexplained(&item.Features, item.Site) {
+			mass += item.Weight
+		}
+	}
+	stride := max(r.evidence.stride/namingTimes, 1)
+	for stride < r.evidence.stride && mass/stride > 2*r.sampleCap() {
+		stride *= 2
+	}
+	return stride
+}
