@@ -30,10 +30,7 @@ var worlds = []string{"gulf", "namesakes", "nicknames", "evacuated", "highlands"
 func (s storm) scenario(t *testing.T, seed uint64) sim.Scenario {
 	t.Helper()
 	scenario := sim.Scenario{Seed: seed, Rules: s.rules, Fleet: s.fleet}
-	reports, err := s.open()
-	must(t, err)
-	defer reports.Close()
-	must(t, workload.ReadLines(reports, func(line workload.Line) error {
+	must(t, s.read(func(line workload.Line) error {
 		scenario.Reports = append(scenario.Reports, line)
 		return nil
 	}))

@@ -53,7 +53,16 @@ func (s storm) open() (io.ReadCloser, error) {
 	return os.Open(filepath.Join(s.dir, workload.ReportsFile))
 }
 
-func (s storm) file() *central.File { return &central.File{Open: s.open, KeepIDs: true} }
+func (s storm) read(each func(workload.Line) error) error {
+	reports, err := s.open()
+	if err != nil {
+		return err
+	}
+	defer reports.Close()
+	return workload.ReadLines(reports, each)
+}
+
+func (s storm) file() *central.File { return &central.File{Read: s.read, KeepIDs: true} }
 
 func must(t *testing.T, err error) {
 	t.Helper()
