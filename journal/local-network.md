@@ -30,7 +30,7 @@ those who were not neighbours, which would have closed a station in a container 
 A refused report is worse than a false one, which commanders can see and mute.
 
 With phones on the uplink's interface and a second network for something else, such as a cable to the mirror, the phones are
-refused. They are told why, and so is the log. `"local"` settles both cases.
+refused. They are told why, and the status warns. `"local"` settles both cases.
 
 ## TLS
 

@@ -48,6 +48,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 
 	token := status.Token(cfg.Token)
 	health, maintain := &health{id: cfg.ID, log: log, limiter: newcomer.New(cfg.Gateways, token.Opens)}, log.Mend
+	health.local = lan.New(cfg.Local, cfg.Gateways)
 	held := heldFiles{cfg.Dir}
 	kept := held.vocabulary()
 	responder := rounds.NewResponder(cfg.ID, rounds.NewLibrary(), first, held.sets(), kept)
@@ -79,11 +80,10 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	mux := http.NewServeMux()
 	metrics := status.Routes(mux, token, health.ready, health.describe)
 	reports := intake.New(intake.Options{Producer: cfg.ID, Store: log, Limiter: health.limiter, Rules: health.rules.Load, Metrics: metrics})
-	local := lan.New(cfg.Local, cfg.Gateways)
-	mux.Handle("/", local.Only(reports, token.Opens))
+	mux.Handle("/", health.local.Only(reports, token.Opens))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return listen(ctx, cfg, mux) })
-	group.Go(func() error { local.FindHubs(ctx, hubs); return nil })
+	group.Go(func() error { health.local.FindHubs(ctx, hubs); return nil })
 	group.Go(func() error { health.tellLimited(ctx); return nil })
 	group.Go(func() error {
 		return whileNumbering(ctx, log, func(ctx context.Context, outdated <-chan struct{}) error {

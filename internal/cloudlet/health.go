@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"crest/internal/cloudlet/lan"
 	"crest/internal/cloudlet/mirror"
 	"crest/internal/cloudlet/newcomer"
 	"crest/internal/cloudlet/status"
@@ -24,6 +25,7 @@ type health struct {
 	keeper  *mirror.Keeper // nil without a mirror
 	dialer  *link.Dialer
 	limiter *newcomer.Limiter
+	local   *lan.Guard
 
 	conn  atomic.Pointer[link.Conn] // the latest link
 	rules atomic.Pointer[rules.Rules]
@@ -45,6 +47,7 @@ func (h *health) describe() status.Node {
 	s := status.Cloudlet{
 		ID: h.id, Reports: fates[mode], Log: status.Of(h.log),
 		Link: status.LinkOf(h.dialer.State()), Backlog: h.backlog(), Budget: h.dialer.Usage(), Limited: h.limiter.Limited(),
+		Refused: h.local.Refused(),
 	}
 	if now, ok := h.log.Now(); ok {
 		s.Clock = status.Clock{HubTime: new(now.UTC()), SkewS: status.Seconds(time.Since(now))}

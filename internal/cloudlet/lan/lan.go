@@ -37,6 +37,15 @@ type Guard struct {
 	mu       sync.Mutex
 	hubs     []netip.Addr
 	verdicts *simplelru.LRU[netip.Addr, verdict]
+	refused  Refused
+}
+
+// Refused tells an operator who has been turned away since the cloudlet started.
+type Refused struct {
+	Requests uint64 `json:"requests"`
+	// Address is the last of them, and At is when, by the machine's clock.
+	Address string    `json:"address,omitempty"`
+	At      time.Time `json:"at,omitzero"`
 }
 
 type verdict struct {
@@ -80,6 +89,9 @@ func (g *Guard) Only(next http.Handler, operator func(*http.Request) bool) http.
 			next.ServeHTTP(w, r)
 			return
 		}
+		g.mu.Lock()
+		g.refused = Refused{g.refused.Requests + 1, remote.Addr().Unmap().String(), time.Now()}
+		g.mu.Unlock()
 		g.warn.Do(func() {
 			slog.Warn(`refused a sender outside the local network; if phones are there, list their networks as "local"`, "address", remote.Addr())
 		})
@@ -90,6 +102,13 @@ func (g *Guard) Only(next http.Handler, operator func(*http.Request) bool) http.
 			http.Error(w, refusal+"\n\nesta estación solo atiende a su propia red; conéctese a su Wi-Fi, o avise al personal", http.StatusForbidden)
 		}
 	})
+}
+
+// Refused returns who has been turned away.
+func (g *Guard) Refused() Refused {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.refused
 }
 
 func (g *Guard) admits(sender netip.Addr) bool {

@@ -69,4 +69,7 @@ func TestListedNetworksReplaceTheGuess(t *testing.T) {
 			t.Errorf("%+v got %d: %s", c, w.Code, w.Body)
 		}
 	}
+	if got := guard.Refused(); got.Requests != 2 || got.Address != "10.0.0.1" {
+		t.Errorf("the record is %+v", got)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"crest/internal/cloudlet/newcomer"
 	"crest/internal/link"
 )
 
@@ -22,8 +23,6 @@ const (
 const (
 	// notableSkewS is more than a link's delay explains.
 	notableSkewS = 5
-	// limitedLately is how long meeting the limit on new reporters stays a warning.
-	limitedLately = 10 * time.Minute
 )
 
 // Line is one fact for a person, with the remedy if it is bad.
@@ -47,10 +46,14 @@ func (m Mirror) Title() string { return "mirror of " + m.Of }
 // Lines describes the cloudlet.
 func (c Cloudlet) Lines() []Line {
 	lines := []Line{c.reportsLine(), c.Link.line(), c.Clock.Line(), c.Disk.Line(), c.Backlog.line(), c.budgetLine(), c.Mirror.line()}
-	if l := c.Limited; l.Reports > 0 && time.Since(l.At) < limitedLately {
+	if l := c.Limited; l.Reports > 0 && time.Since(l.At) < newcomer.Recent {
 		lines = append(lines, NewLine("senders", Warning,
 			`%d reports met the limit on new reporters, the last from %s; if many people share that address, add it to "gateways"`,
 			l.Reports, l.Address))
+	}
+	if r := c.Refused; r.Requests > 0 && time.Since(r.At) < newcomer.Recent {
+		lines = append(lines, NewLine("network", Warning,
+			`%d requests were refused as not local, the last from %s; if phones are there, list their networks as "local"`, r.Requests, r.Address))
 	}
 	return lines
 }

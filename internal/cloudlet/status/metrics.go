@@ -41,6 +41,7 @@ func (c Cloudlet) gauges() []gauge {
 		{"cloudlet_day_sent_bytes", "IP bytes sent in the last day.", number(c.Budget.SentDay)},
 		{"cloudlet_day_budget_bytes", "The limit on a day's bytes, or 0 for none.", number(c.Budget.DailyBytes)},
 		{"cloudlet_limited_reports", "Reports that have met the limit on new reporters since the start.", number(c.Limited.Reports)},
+		{"cloudlet_refused_requests", "Requests from outside the local network since the start.", number(c.Refused.Requests)},
 	}...)
 	if m := c.Mirror; m != nil {
 		gauges = append(gauges,

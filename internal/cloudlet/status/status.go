@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"crest/internal/cloudlet/lan"
 	"crest/internal/cloudlet/newcomer"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
@@ -29,6 +30,7 @@ type Cloudlet struct {
 	Budget  link.Usage       `json:"budget"`
 	Clock   Clock            `json:"clock"`
 	Limited newcomer.Limited `json:"limited"`
+	Refused lan.Refused      `json:"refused"`
 	// Mirror is nil for a cloudlet that has none.
 	Mirror *Copy `json:"mirror"`
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/cloudlet/lan"
 	"crest/internal/cloudlet/newcomer"
 	"crest/internal/link"
 )
@@ -76,6 +77,7 @@ func TestEachTroubleShowsOnThePageAndInTheMetrics(t *testing.T) {
 		{func(c *Cloudlet) { c.Reports = "held" }, Fault, "new ones are held", "ready 0"},
 		{func(c *Cloudlet) { c.Mirror = &Copy{"down", 3, "<refused>"} }, Fault, "&lt;refused&gt;", "unmirrored_reports 3"},
 		{func(c *Cloudlet) { c.Limited = newcomer.Limited{Reports: 4, Address: "192.0.2.1", At: time.Now()} }, Warning, "192.0.2.1", "limited_reports 4"},
+		{func(c *Cloudlet) { c.Refused = lan.Refused{Requests: 2, Address: "10.1.0.8", At: time.Now()} }, Warning, "10.1.0.8", "refused_requests 2"},
 	} {
 		node := healthy()
 		c.spoil(&node)
