@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"crest/internal/base/cli"
+	"crest/internal/base/heap"
 	"crest/internal/cloudlet"
 	"crest/internal/model/config"
 	"crest/internal/ops/check"
@@ -35,6 +36,7 @@ func init() {
 			if err != nil {
 				return err
 			}
+			go heap.Tighten(cmd.Context(), 64<<20)
 			return cloudlet.Run(cmd.Context(), cfg, hubs)
 		},
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"crest/internal/base/cli"
+	"crest/internal/base/heap"
 	"crest/internal/hub"
 	"crest/internal/model/config"
 	"crest/internal/ops/check"
@@ -26,6 +27,7 @@ func init() {
 			if err != nil {
 				return err
 			}
+			go heap.Tighten(cmd.Context(), 256<<20)
 			return hub.Run(cmd.Context(), cfg)
 		},
 	}

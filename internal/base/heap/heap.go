@@ -1,0 +1,25 @@
+// Package heap keeps the garbage collector from doubling a large heap.
+package heap
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"crest/internal/base/sleep"
+)
+
+// Tighten waits until the live heap is over a size, as with a large gazetteer, and from then
+// on has it collected whenever it has grown by under a third. An operator's own GOGC stands.
+func Tighten(ctx context.Context, overBytes uint64) {
+	const percent, every = 30, time.Second
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for os.Getenv("GOGC") == "" && sleep.For(ctx, every) {
+		if metrics.Read(live); live[0].Value.Uint64() > overBytes {
+			debug.SetGCPercent(percent)
+			return
+		}
+	}
+}
