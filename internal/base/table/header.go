@@ -2,7 +2,6 @@ package table
 
 import (
 	"errors"
-	"math/bits"
 	"slices"
 	"strings"
 )
@@ -19,12 +18,13 @@ type heading struct {
 
 // newHeading rates a row by the fields that it names. full is true if the row below is as wide.
 func (m *matcher) newHeading(cells []string, full bool) heading {
-	h := heading{names: withoutTail(cells), fields: m.fieldsIn(cells)}
+	// Words are no sign of a header, since any row's text may have them.
+	h := heading{names: withoutTail(cells), fields: m.fieldsIn(cells, byLastStep)}
 	if len(h.names) == 0 {
 		return h
 	}
 	// A title such as "Notes" names a field too, but has no cells below it.
-	if h.score = 1 + 2*bits.OnesCount64(uint64(h.fields)); len(h.names) > 1 && full {
+	if h.score = 1 + 2*h.fields.count(); len(h.names) > 1 && full {
 		h.score++
 	}
 	// A row of data may hold a word such as "phone", but a header seldom holds a number.
@@ -49,7 +49,7 @@ func (h heading) belowData(above [][]string) bool {
 	as := slices.DeleteFunc(above, func(cells []string) bool {
 		return len(withoutTail(cells)) != len(h.names) || slices.Contains(withoutTail(cells), "")
 	})
-	return bits.OnesCount64(uint64(h.fields)) == 1 && len(as) > titles
+	return h.fields.count() == 1 && len(as) > titles
 }
 
 // holdsData is false for an empty row, a repeat of the header, a rule of dashes and a row of HXL hashtags.

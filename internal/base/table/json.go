@@ -72,29 +72,30 @@ func (f *jsonFile) fieldsOf(object string) fieldSet {
 	return m.found()
 }
 
-// findList decides whether the first value is an envelope. It is if a list in it has
-// objects with as many fields as it has itself, unless it is one of several good rows.
+// findList decides whether the first value is an envelope. It is if a list in it has several
+// good rows, or an object with as many fields as itself, unless it is one of several good rows.
 func (f *jsonFile) findList() error {
 	var own []string
-	best := -1
+	best, several := -1, false
 	w := newWalker(strings.NewReader(f.head))
 	w.other = func(path string) { own = append(own, path) }
 	w.item = func(path string, n int, object string) bool {
-		if n > 1 || !strings.HasPrefix(object, "{") || !strings.EqualFold(path, cmp.Or(f.matcher.schema.Part, path)) {
+		if several = several || n > 1 && path == f.list; n > 1 || !strings.HasPrefix(object, "{") || !strings.EqualFold(path, cmp.Or(f.matcher.schema.Part, path)) {
 			return true
 		}
 		fields := f.fieldsOf(object)
 		if score := f.matcher.score(fields); score > best {
-			f.list, f.fields, best = path, fields, score
+			f.list, f.fields, best, several = path, fields, score, false
 		}
 		return path != ""
 	}
 	more := w.walk("", 0) == nil && w.More()
-	fields := f.matcher.fieldsIn(own)
+	fields := f.matcher.fieldsIn(own, byWords)
 	switch part := f.matcher.schema.Part; {
 	case f.list == "features": // GeoJSON, whose own "type" is no column
 	case part != "" && best < 0:
 		return fmt.Errorf("there is no list %q of objects in this JSON", part)
+	case several && !more && f.matcher.lacking(f.fields) == nil:
 	case part == "" && (best < f.matcher.score(fields) || more && (f.matcher.lacking(fields) == nil || f.matcher.lacking(f.fields) != nil)):
 		f.list = ""
 	}
@@ -114,11 +115,11 @@ func (f *jsonFile) keyed(paths []string) bool {
 	}
 	rows := 0
 	for _, names := range inside {
-		if f.matcher.lacking(f.matcher.fieldsIn(names)) == nil {
+		if f.matcher.lacking(f.matcher.fieldsIn(names, byLastStep)) == nil {
 			rows++
 		}
 	}
-	return rows > 1 && f.matcher.lacking(f.matcher.fieldsIn(inside[""])) != nil
+	return rows > 1 && f.matcher.lacking(f.matcher.fieldsIn(inside[""], byWords)) != nil
 }
 
 func (f *jsonFile) sample() (records []record) {

@@ -155,6 +155,8 @@ func (m *matcher) lookUp(name string, way int) (all []*meaning) {
 // fieldSet has a bit for each field.
 type fieldSet uint64
 
+func (s fieldSet) count() int { return bits.OnesCount64(uint64(s)) }
+
 func fieldsOf(meanings []*meaning) (set fieldSet) {
 	for _, is := range meanings {
 		set |= 1 << is.field
@@ -162,11 +164,10 @@ func fieldsOf(meanings []*meaning) (set fieldSet) {
 	return set
 }
 
-// fieldsIn returns the fields that a line would name, were it the header.
-func (m *matcher) fieldsIn(names []string) (set fieldSet) {
+// fieldsIn returns the fields that names stand for, in any way up to the given one.
+func (m *matcher) fieldsIn(names []string, worst int) (set fieldSet) {
 	for _, name := range names {
-		// Words are no sign of a header, since any row's text may have them.
-		set |= fieldsOf(slices.DeleteFunc(m.meanings(name, false), func(is *meaning) bool { return is.way == byWords }))
+		set |= fieldsOf(slices.DeleteFunc(m.meanings(name, false), func(is *meaning) bool { return is.way > worst }))
 	}
 	return set
 }
@@ -196,15 +197,15 @@ func (m *matcher) lacking(set fieldSet) []string {
 // score orders the parts of a file by how like its rows they are.
 func (m *matcher) score(fields fieldSet) int {
 	if m.lacking(fields) != nil {
-		return bits.OnesCount64(uint64(fields))
+		return 2 * fields.count()
 	}
-	return len(m.schema.Fields) + bits.OnesCount64(uint64(fields))
+	return 2*fields.count() + 1
 }
 
 // alike reports whether a further sheet or list holds rows like the best one's:
 // it has what rows need, and lacks or adds at most a quarter of the fields.
 func (m *matcher) alike(other, best fieldSet) bool {
-	return m.lacking(other) == nil && 4*bits.OnesCount64(uint64(other^best)) <= bits.OnesCount64(uint64(best))
+	return m.lacking(other) == nil && 4*(other^best).count() <= best.count()
 }
 
 // guess gives a field that no name stands for the one spare column that holds
@@ -222,7 +223,7 @@ func (m *matcher) guess(values map[*column][]string) {
 			return len(c.meanings) > 0 || len(values[c]) == 0 || field.Unlike != nil && field.Unlike.MatchString(words(c.name)) || !field.Holds(values[c])
 		})
 		if len(likely) == 1 {
-			likely[0].meanings = []*meaning{{field: i, way: byValues}}
+			likely[0].meanings, found = []*meaning{{field: i, way: byValues}}, found|1<<i
 		} else if len(likely) > 1 && m.unsure == nil {
 			m.unsure = fmt.Errorf("both %.80q and %.80q may hold the %s: %s", likely[0].name, likely[1].name, field.Name, fmt.Sprintf(m.schema.Choose, field.Name))
 		}

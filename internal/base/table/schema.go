@@ -45,10 +45,12 @@ type Field struct {
 	InLists bool
 }
 
+var notOneCoordinate = regexp.MustCompile(`^truth|how long|\blat\w* (and |y )?(lon|lng)|\b(lon|lng)\w* (and |y )?lat`)
+
 // The fields of a position.
 var (
 	Lat = Field{Name: "lat", Synonyms: "latitude latitud locationlat locationlatitude positionlat positionlatitude geometrylat geometryy y",
-		Like: regexp.MustCompile(`\b(lat|latitude?)( dd| deg| wgs ?84)?$`), Unlike: regexp.MustCompile(`^truth`), Spread: true, InLists: true}
+		Like: regexp.MustCompile(`\b(lat|latitude?)\b|^(point y|y coord\w*)$`), Unlike: notOneCoordinate, Spread: true, InLists: true}
 	Lon = Field{Name: "lon", Synonyms: "longitude lng long longitud locationlon locationlng locationlongitude positionlon positionlng positionlongitude geometrylon geometryx x",
-		Like: regexp.MustCompile(`\b(lon|lng|long|longitude?)( dd| deg| wgs ?84)?$`), Unlike: regexp.MustCompile(`^truth|how long`), Spread: true, InLists: true}
+		Like: regexp.MustCompile(`\b(lon|lng|longitude?)\b|^long \d|\blong( dd| deg)?$|^(point x|x coord\w*)$`), Unlike: notOneCoordinate, Spread: true, InLists: true}
 )

@@ -71,6 +71,7 @@ func TestTheLayoutNamesWhatIsUsedAndIgnored(t *testing.T) {
 	for file, want := range map[string]string{
 		"id,number,text,colour\n1,2,a,red":                                               `id "id" text "text" Ignored columns: "number", "colour"`,
 		strings.Repeat(`{"text": "a"}`+"\n", 5000) + `{"text": "b", "late": {"x1": 1}}`:  `text "text" Ignored columns: "late.x1"`,
+		`{"id": 9, "text": "export", "calls": [{"notes": "a"}, {"notes": "b"}]}`:         `text "notes"`,
 		`{"rows": [{"id": 1, "text": "a"}], "users": [{"id": 1}]}`:                       `id "id" text "text" Ignored sheets or lists: "users"`,
 		book(map[string][][]any{"A": {{"id", "text"}, {1, "a"}}, "B": {{"total"}, {1}}}): `id "id" text "text" Ignored sheets or lists: "B"`,
 	} {
@@ -128,7 +129,7 @@ func spellings() map[string]string {
 		"one line":          "[" + two + "]",
 		"indented":          strings.NewReplacer("{", "{\n  ", `, "`, ",\n  \"").Replace("[\n" + two + "\n]"),
 		"indented, no list": strings.NewReplacer("{", "{\n  ", "}, ", "\n}\n").Replace(two),
-		"envelope":          `{"count": 2, "text": "export", "links": [{"id": 1}], "payload": {"calls": [` + two + `]}}`,
+		"envelope":          `{"count": 2, "text": "export", "id": 9, "lat": 1, "number": 3, "links": [{"id": 1}], "payload": {"calls": [` + two + `]}}`,
 		"pages":             `{"results": [` + strings.Replace(two, "}, ", "}]}\n{\"results\": [", 1) + "]}",
 		"GeoJSON":           `{"type": "FeatureCollection", "features": [` + "\n" + point + ",\n" + nowhere + "\n]}",
 		"GeoJSON sequence":  "\x1e" + point + "\n\x1e" + nowhere + "\n",

@@ -97,6 +97,7 @@ func (w *workbook) findHeader(name string, m *matcher) (*sheet, error) {
 			s.heading, s.line = h, i+1
 		}
 	}
+	s.fields = m.fieldsIn(s.names, byWords)
 	return s, err
 }
 

@@ -2,7 +2,6 @@ package reportfile
 
 import (
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -51,7 +50,7 @@ const (
 )
 
 // notTheReport matches the names of columns that describe something else.
-var notTheReport = regexp.MustCompile(`\b(status|resolution|closed?|action|response|agency|department|location|address|place|photo|image|url|name|type|category|code|truth)\b`)
+var notTheReport = regexp.MustCompile(`\b(status|resolution|closed?|action|response|agency|department|location|address|place|photo|image|url|name|type|category|code|user|author|profile|truth)\b`)
 
 var fields = []table.Field{
 	idField: {Name: "id", Synonyms: "uuid guid uniqueid uniquekey identifier serial serialnumber number no num reference ref folio numero " +
@@ -65,30 +64,31 @@ var fields = []table.Field{
 	producerField: {Name: "producer", Synonyms: "producerid cloudlet cloudletid"},
 	receivedField: {Name: "received", Synonyms: "receivedat"},
 	dateField: {Name: "date", Synonyms: "createddate createdate creationdate datecreated daterequested requesteddate datereported " +
-		"reporteddate datereceived receiveddate dateopened openeddate opendate datesubmitted submitteddate postdate fecha submissiondate",
+		"reporteddate datereceived receiveddate dateopened openeddate opendate datesubmitted submitteddate postdate fecha submissiondate sentdate",
 		Like: regexp.MustCompile(`^date of (the )?(incident|report|call|event)`)},
 	timeField: {Name: "time", Synonyms: "timestamp datetime createdat created createdtime requesteddatetime reportedat reported " +
 		"submittedat submitted sentat opened when fechahora fechayhora hora heure starttime start submissiontime datesent horodateur marcatemporal",
 		Like: regexp.MustCompile(`^(date and )?time of (the )?(incident|report|call|event)`)},
 	zoneField:  {Name: "timezone", Synonyms: "tz utcoffset"},
 	titleField: {Name: "title", Synonyms: "subject headline summary titulo asunto titre", Spread: true},
-	textField: {Name: "text", Synonyms: "description message details body content report narrative unstructureddescription " +
+	textField: {Name: "text", Synonyms: "description message details body content report narrative unstructureddescription fulltext " +
 		"texto descripcion mensaje texte", //nolint:misspell // Spanish
 		Like:   regexp.MustCompile(`\b(describe|description|descripcion|describa|decrivez|happened|happening|que (paso|ocurrio|sucede))\b`), //nolint:misspell // Spanish
 		Unlike: notTheReport, Holds: holdsProse, Spread: true},
 	notesField: {Name: "notes", Synonyms: "comment comments note remarks observations observaciones comentarios commentaire", Spread: true},
-	tagsField: {Name: "tags", Synonyms: "tag hashtags categories category categoriestag categoriescategorytitle servicename type kind labels keywords " +
+	tagsField: {Name: "tags", Synonyms: "tag hashtags categories category categoriestag categoriescategorytitle servicename type kind labels keywords nature " +
 		"etiquetas categoria categorias categorie tipo",
 		Like: regexp.MustCompile(`^((what )?(type|kind)|tipo) (of|de|d) (incident|emergenc|problem|event|damage|hazard|report)|^(emergency|event|damage|hazard) type$`), Spread: true},
 	departmentField: {Name: "department", Synonyms: "recordtype agency agencyresponsible ownerdepartment division"},
 	dangerField:     {Name: "danger", Synonyms: "lifeindanger lifethreatening"},
 	placeField: {Name: "place", Synonyms: "address streetaddress fulladdress locationname locationdescription placename landmark location " +
 		"where direccion lugar ubicacion adresse lieu",
-		Like: regexp.MustCompile(`^(where|donde)\b|^(location|address) of\b`), Spread: true},
+		Like: regexp.MustCompile(`^(where|donde)\b|^(location|address) (of\b|\d$)`), Unlike: regexp.MustCompile(`\b(user|author|profile|truth)\b`), Spread: true},
 	positionField: {Name: "position", Synonyms: "coordinates coords latlon latlng latlong geopoint geolocation gps geometry geom thegeom wkt point coordenadas",
-		Unlike: regexp.MustCompile(`^truth`), Holds: holdsPositions, Unless: "lat", Spread: true},
-	latField: table.Lat,
-	lonField: table.Lon,
+		Like:   regexp.MustCompile(`\b(coords|coordinates|coordenadas|coordonnees|gps|geojson|geopoint|wkt)$|\blat\w* (and |y )?(lon|lng)|\b(lon|lng)\w* lat`),
+		Unlike: regexp.MustCompile(`^truth|\b(has|have)\b`), Holds: holdsPositions, Unless: "lat", Spread: true},
+	latField: byValuesToo(table.Lat),
+	lonField: byValuesToo(table.Lon),
 	accuracyField: {Name: "accuracy", Synonyms: "accuracym locationaccuracym locationaccuracy horizontalaccuracy precision",
 		Like: regexp.MustCompile(`\b(accuracy|precision)$`), Spread: true},
 	photosField: {Name: "photos", Synonyms: "photo photofile images image picture foto fotos mediaurl"},
@@ -146,6 +146,17 @@ func holdsPositions(values []string) bool {
 	return 2*len(others) < len(values)
 }
 
+var fineDegrees = regexp.MustCompile(`^-?([1-9]\d?|1[0-7]\d)[.,]\d{4,}$`)
+
+// byValuesToo keeps degrees under an unknown name from being lost. Two such columns make the user choose.
+func byValuesToo(coordinate table.Field) table.Field {
+	coordinate.Unless = "position"
+	coordinate.Holds = func(values []string) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(values), fineDegrees.MatchString)) < len(values)
+	}
+	return coordinate
+}
+
 // FieldNames lists the fields that people choose columns for.
 func FieldNames() []string {
 	names := make([]string, hereField)
@@ -168,14 +179,17 @@ func (o Options) schema() (table.Schema, error) {
 		chosen[field] = strings.TrimSpace(column)
 	}
 	// A choice also rules out the fields that would stand in for it.
-	for field := range maps.Clone(chosen) {
-		other := map[string]string{"reporter": "phone", "text": "notes", "position": "lat"}[field]
-		if _, decided := chosen[other]; other != "" && !decided && (chosen[field] != "" || field == "reporter") {
-			if chosen[other] = ""; other == "lat" {
-				chosen["lon"] = ""
-			}
+	ruleOut := func(field string, applies bool) {
+		if _, decided := chosen[field]; applies && !decided {
+			chosen[field] = ""
 		}
 	}
+	_, reporter := chosen["reporter"]
+	ruleOut("phone", reporter)
+	ruleOut("notes", chosen["text"] != "")
+	ruleOut("lat", chosen["position"] != "")
+	lat, decided := chosen["lat"]
+	ruleOut("lon", decided && lat == "")
 	return table.Schema{
 		Fields: fields,
 		Qualifiers: []string{"incident", "report", "case", "service", "request", "sr", "ticket", "call", "complaint",

@@ -22,8 +22,16 @@ func (m mapping) setPlace(r *Row, cells []table.Cell) {
 	r.Location = pin(cells[latField], cells[lonField])
 	lat, lon := first(cells[latField]), first(cells[lonField])
 	written := cmp.Or(cells[positionField].Text, pair(cells[positionField].List), pair(cells[placeField].List))
-	if !m.own && isPosition(r.Place) {
-		written, r.Place = cmp.Or(written, r.Place), ""
+	if written != "" {
+		written = latFirst(written, cells[positionField].Column)
+	}
+	if !m.own && r.Place != "" {
+		// Open data portals put the position below the address.
+		if fix, ok := position.Parse(r.Place, nil); ok {
+			if written = cmp.Or(written, r.Place[fix.From:fix.To]); isPosition(r.Place) {
+				r.Place = ""
+			}
+		}
 	}
 	if r.Location == nil || *r.Location == (report.Location{}) {
 		m.setWrittenPin(r, lat, lon, written)
@@ -73,6 +81,22 @@ func (m mapping) setWrittenPin(r *Row, lat, lon, written string) {
 		r.Place = joinText(r.Place, ", ", written)
 		r.caution(UnreadPosition)
 	}
+}
+
+var (
+	lonFirstName = regexp.MustCompile(`(?i)(lon|lng)[a-z]*[\W_]*lat`)
+	// lonFirstPair matches two numbers, alone or as a GeoJSON point.
+	lonFirstPair = regexp.MustCompile(`^(?:\{.*coordinates["']: *)?[(\[]? *(-?\d+\.\d+)[,; ]+(-?\d+\.\d+)`)
+)
+
+// latFirst turns a position round if its column's name or its notation puts the longitude first.
+func latFirst(written, column string) string {
+	if strings.HasPrefix(written, "{") || lonFirstName.MatchString(column) {
+		if parts := lonFirstPair.FindStringSubmatch(written); parts != nil {
+			return parts[2] + ", " + parts[1]
+		}
+	}
+	return written
 }
 
 // pair writes out a JSON list of a latitude and a longitude.

@@ -47,6 +47,16 @@ func samples(t testing.TB) map[string]string {
 		}
 		files[path] = string(data)
 	}
+	repeats := excelize.NewFile()
+	_, _ = repeats.NewSheet("people")
+	_ = repeats.SetSheetRow("people", "A1", &[]any{"Name", "Notes", "_submission__id"})
+	_ = repeats.SetSheetRow("people", "A2", &[]any{"A", "hurt leg", 7})
+	for i, row := range [][]any{{"start", "Tell us more", "_Site_latitude", "_Site_longitude", "_id"},
+		{claimed, "House on fire now", 29.45123, -89.60456, 7}, {claimed.Add(2 * time.Minute), "Road under water now", nil, nil, 8}} {
+		_ = repeats.SetSheetRow("Sheet1", fmt.Sprint("A", i+1), &row)
+	}
+	data, _ := repeats.WriteToBuffer()
+	files["Kobo's xlsx"] = data.String()
 	for _, from1904 := range []bool{false, true} {
 		book := excelize.NewFile()
 		_ = book.SetWorkbookProps(&excelize.WorkbookPropsOptions{Date1904: &from1904})
@@ -192,12 +202,41 @@ func TestABadPositionNeverCostsTheReport(t *testing.T) {
 	}
 }
 
+func TestAPositionIsFoundUnderAnyLikelyName(t *testing.T) {
+	for header, cells := range map[string]string{
+		"lat_2_Site\tlong_2_Site": "29.51234\t-89.25678",
+		"X_COORD\tY_COORD":        "-89.25678\t29.51234",
+		"Lon/Lat":                 "-89.25678, 29.51234",
+		"Latitude and longitude":  "29.51234 -89.25678",
+		"Coordonnées GPS":         "29,51234; -89,25678",
+		"geojson":                 `{"type": "Point", "coordinates": [-89.25678, 29.51234]}`,
+		"Location 1":              "\"12 Elm St\n(29.51234, -89.25678)\"",
+		"q7":                      "https://maps.google.com/?q=29.51234,-89.25678",
+	} {
+		if got := readOne(t, "text\t"+header+"\nfire\t"+cells, Options{}).Location; got == nil || *got != (report.Location{Lat: 29.51234, Lon: -89.25678}) {
+			t.Errorf("%q: %+v", header, got)
+		}
+	}
+}
+
+func TestAChoiceRulesOutWhatWouldStandInForIt(t *testing.T) {
+	const file = "text,notes,phone,desk,a,b\n,call back,5045550100,7,29.51234,-89.25678"
+	r := readOne(t, file, Options{Columns: []string{"text=text", "reporter=desk", "lat="}})
+	if r.Text != "" || r.Reporter != "7" || r.Location != nil {
+		t.Errorf("%+v", r)
+	}
+	if r = readOne(t, file, Options{Columns: []string{"lat=a"}}); r.Text != "call back" || r.Location == nil || r.Location.Lon != -89.25678 {
+		t.Errorf("%+v", r)
+	}
+}
+
 func TestWhatIsNotUnderstoodIsRefused(t *testing.T) {
 	for file, says := range map[string]string{
 		"type,q1,q2\nfire,the old mill is burning,we have sent two crews":                                `both "q1" and "q2" may hold the text`,
 		"1,the old mill is burning\n2,the road is under water":                                           "no column for text",
 		"1,the old mill is burning,phone\n2,the road is under water,app":                                 "no column for text",
 		`{"type": "Feature", "geometry": {"type": "Point", "coordinates": []}, "properties": {"x1": 1}}`: "no column for text",
+		"text,a,b\nfire,29.51234,-89.25678":                                                              "--column lat=NAME",
 		"name,aliases,lat,lon\nOld Mill,,29.5,-89.25":                                                    "no column for text",
 		`{"text": ["fire", "flood"], "lat": [1, 2]}`:                                                     "the text is a list",
 		`{"type": "FeatureCollection", "features": []}`:                                                  "no column for text",
