@@ -49,25 +49,23 @@ func (c *cursor) angle(suffixed bool) (a angle, ok bool) {
 		c.skip(" .:")
 		suffixed = false
 	}
-	if c.take("-", "−", "–", "‐", "‑") {
+	if c.take("-", "−", "–", "‐", "‑", "—", "minus", "menos") {
 		a.minus = true
 		c.skip(" ")
 	} else {
 		c.take("+")
 	}
-	const maxDegrees = 360
-	if a.value, a.step, a.comma = c.number(degree, maxDegrees); a.step == 0 {
+	if !c.packed(&a) && !c.sexagesimal(&a) {
 		return a, false
 	}
-	a.marked = c.mark(degreeMarks)
-	if a.step == degree && c.sixtieths(&a, minute, minuteMarks) {
-		if a.loose = !a.marked; a.step == minute {
-			c.sixtieths(&a, minute/60, secondMarks)
-		}
-	}
+	// "33° latitud sur" and "33° S latitude" have their label last.
 	if next := *c; suffixed {
-		if next.skip(" "); next.compass(&a) {
+		next.skip(" ")
+		if next.label(); next.compass(&a) {
 			*c = next
+			if next.skip(" "); next.axisWord() == a.axis {
+				*c = next
+			}
 		}
 	}
 	if a.minus {
@@ -76,18 +74,61 @@ func (c *cursor) angle(suffixed bool) (a angle, ok bool) {
 	return a, true
 }
 
-func (c *cursor) label() (named axis) {
-	switch {
-	case c.take("latitude", "latitud", "lat"):
-		named = latitude
-	case c.take("longitude", "longitud", "long", "lon", "lng"):
-		named = longitude
-	default:
-		return anyAxis
+// sexagesimal reads degrees, and any minutes and seconds.
+func (c *cursor) sexagesimal(a *angle) bool {
+	const maxDegrees = 360
+	if a.value, a.step, a.comma = c.number(degree, maxDegrees); a.step == 0 {
+		return false
 	}
-	c.skip(` .:="`)
-	if c.take("is", "es", "of", "de") {
-		c.skip(" :")
+	if a.marked = c.mark(degreeMarks); !a.marked && a.step == degree && c.peek(0) == 'o' && isDigit(c.peek(1)) {
+		a.marked = c.take("o")
+	}
+	if a.step == degree && c.sixtieths(a, minute, minuteMarks) {
+		if a.loose = !a.marked; a.step == minute {
+			c.sixtieths(a, minute/60, secondMarks)
+		}
+	}
+	return true
+}
+
+// packed reads the digits of "1018.943N" and "1235308E", as ships and aircraft give them.
+func (c *cursor) packed(a *angle) bool {
+	next := *c
+	whole := next.digits()
+	if len(whole) < 4 || len(whole) > 7 {
+		return false
+	}
+	degrees, unit := 2+len(whole)%2, int64(minute)
+	value := atoi(whole[:degrees]) * degree
+	if len(whole) > 5 {
+		value, unit = value+atoi(whole[degrees:degrees+2])*minute, minute/60
+	}
+	next.i -= 2
+	last, step, _ := next.number(unit, 60)
+	if step == 0 || strings.IndexByte([...]string{"NS", "EW"}[degrees-2], next.peek(0)) < 0 {
+		return false
+	}
+	a.value, a.step, a.loose, *c = value+last, step, true, next
+	return true
+}
+
+func (c *cursor) axisWord() axis {
+	switch {
+	case c.take("latitude", "latitud", "lat", "y:", "y="):
+		return latitude
+	case c.take("longitude", "longitud", "long", "lon", "lng", "x:", "x="):
+		return longitude
+	}
+	return anyAxis
+}
+
+// label reads "lat: " or the like.
+func (c *cursor) label() axis {
+	named := c.axisWord()
+	if named != anyAxis {
+		if c.skip(` .:="`); c.take("is", "es", "of", "de") {
+			c.skip(" :")
+		}
 	}
 	return named
 }
@@ -97,13 +138,13 @@ func (c *cursor) compass(a *angle) bool {
 	switch {
 	case c.peek(1) >= 0xc3 && c.peek(1) <= 0xc5: // a word such as "sí"
 		return false
-	case c.take("n", "north", "norte"):
+	case c.take("n", "north", "norte", "nord", "北纬"):
 		a.axis = latitude
-	case c.take("s", "south", "sur"):
+	case c.take("s", "south", "sur", "sud", "南纬"):
 		a.axis, a.minus = latitude, true
-	case c.take("e", "east", "este"):
+	case c.take("e", "east", "este", "est", "东经"):
 		a.axis = longitude
-	case c.take("w", "west", "o", "oeste"):
+	case c.take("w", "west", "o", "oeste", "ouest", "西经"):
 		a.axis, a.minus = longitude, true
 	default:
 		return false
@@ -197,7 +238,9 @@ func (c *cursor) pair() (p pair, ok bool) {
 	}
 	end := c.i
 	c.skip(" \t\r\n")
-	p.listed = c.take(",", ";", "/", "|", "~", "&", "and", "y", "x", "by")
+	if labelled := *c; labelled.label() == anyAxis {
+		p.listed = c.take(",", ";", "/", "|", "~", "&", "and", "y", "x", "by", "，", "،")
+	}
 	c.skip(" \t\r\n\"")
 	if p.dashed = !p.listed && c.take("- ", "– "); c.i == end && isDigit(c.peek(0)) && isDigit(c.peek(-1)) {
 		return p, false
@@ -207,6 +250,11 @@ func (c *cursor) pair() (p pair, ok bool) {
 	if a.axis == anyAxis && b.axis != anyAxis { // the O of "29.45, -89.60 o cerca" is a word
 		*c = next
 		b, ok = c.angle(false)
+		if last := *c; b.axis != anyAxis { // "29.45 lat -89.60 lon"
+			if last.skip(" "); last.axisWord() == latitude+longitude-b.axis {
+				a.axis, b.axis, *c = b.axis, latitude+longitude-b.axis, last
+			}
+		}
 	}
 	if first != anyAxis && a.axis == anyAxis {
 		a.axis, b.axis = first, latitude+longitude-first
@@ -250,7 +298,7 @@ func pairInText(c cursor, near *geo.Point) (Fix, bool) {
 		ok = ok && (p.named && (local || p.step < minute) || local && p.minus && !fix.Swapped && p.step < minute/60)
 	case p.named, p.marked && (local || p.step < degree/100 || p.step == minute):
 	case p.step <= degree/10_000:
-		ok = ok && (local || !p.dashed && (p.minus || p.listed && !inList) && !c.measures())
+		ok = ok && (local || !p.dashed && (p.minus || (p.listed || p.step < degree/10_000) && !inList) && !c.measures())
 	case p.step <= degree/1000 && !p.comma:
 		ok = ok && (local || p.minus && p.listed) && !c.measures()
 	default:
@@ -263,7 +311,7 @@ func pairInText(c cursor, near *geo.Point) (Fix, bool) {
 func (c cursor) measures() bool {
 	c.skip(" ,;")
 	if c.take("km", "m", "cm", "mm", "mi", "miles", "ft", "feet", "metres", "meters", "metros", "kg", "l", "mg", "ppm", "mhz", "khz",
-		"usd", "dollars", "pesos", "euros", "€", "%") {
+		"million", "billion", "usd", "dollars", "pesos", "euros", "€", "%") {
 		return true
 	}
 	c.take("-")

@@ -35,9 +35,9 @@ var linkForms = []struct {
 }{
 	{pattern: regexp.MustCompile(`.*!3d` + decimal + `!4d` + decimal)},
 	{pattern: regexp.MustCompile(`(?i)[?&#]m?lat(?:itude)?=` + decimal + `.*?&m?(?:lon|lng|long|longitude)=` + decimal)},
-	{pattern: regexp.MustCompile(`(?i)[?&#]m?(?:lon|lng|long|longitude)=` + decimal + `.*?&m?lat(?:itude)?=` + decimal), lonFirst: true},
+	{pattern: regexp.MustCompile(`(?i)[?&#]m?(?:lon|lng|long|longitude|x)=` + decimal + `.*?&(?:m?lat(?:itude)?|y)=` + decimal), lonFirst: true},
 	{pattern: regexp.MustCompile(`(?i)(?:yandex\..*[?&](?:pt|ll)|arcgis\..*[?&](?:marker|center))=` + decimal + `[,;]` + decimal), lonFirst: true},
-	{pattern: regexp.MustCompile(`(?i)[?&](?:q|query|daddr|destination|coordinate|where1|to|pin|markers?)=(?:loc:|ll\.|@)?([^&(]+)`)},
+	{pattern: regexp.MustCompile(`(?i)[?&](?:q|query|daddr|destination|coordinate|where1|to|pin|markers?)=(?:loc:|ll\.|@|\()?([^&(]+)`)},
 	{pattern: regexp.MustCompile(`(?i)/(?:place|search|dir/[^/]*|plus\.codes)/([^/@?]+)`)},
 	{pattern: regexp.MustCompile(`(?i)^(?:geo:|plus\.codes/)([^;?]+)`)},
 	{pattern: regexp.MustCompile(`(?i)[?&](?:ll|sll|cp|center|map|latlng|viewpoint)=` + decimal + `[,~]` + decimal)},

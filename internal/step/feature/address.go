@@ -20,8 +20,8 @@ type address struct {
 var (
 	numberWords = strings.Fields("no num numero nro n nº")
 	unitWords   = strings.Fields("apt apartment apto apartamento unit suite ste lot trailer depto dpto departamento int interior piso room rm")
-	cornerWords = strings.Fields("and y con at x esquina esq")
-	cornerCues  = strings.Fields("corner cnr intersection junction esquina esq cruce interseccion") //nolint:misspell // Spanish
+	cornerWords = strings.Fields("and y e con at x meets cor esquina esq")
+	cornerCues  = strings.Fields("corner cor cnr intersection junction esquina esq cruce interseccion") //nolint:misspell // Spanish
 )
 
 // findAddresses fills r.addresses.
@@ -88,11 +88,15 @@ func (r *reading) numberFirst(i int, placed bool) (a address, ok bool) {
 	for start < i+3 && r.next(start).class == link && r.next(start).own.text != "y" && r.next(start).own.text != "con" && r.next(start).own.text != "and" {
 		start++
 	}
-	if r.next(start).raw == "1/2" {
+	if part := r.next(start); part.raw == "1/2" || part.gap == joined && len(part.raw) == 1 { // "33-A" is at 33
 		start++
 	}
-	if r.next(start) == nobody {
-		return a, false
+	if r.next(start) == nobody { // but "9, rue Capois" and "number 16, Plover Way"
+		signed := t.numbered || slices.Contains(numberWords, before.own.text) || before.own.text == "house" || before.own.text == "casa"
+		if start >= len(r.tokens) || start == r.inBox || r.tokens[start].gap != comma || !signed && (!placed || !r.tokens[start].opensStreet()) {
+			return a, false
+		}
+		placed = true
 	}
 	s, ok := r.readStreet(start)
 	if !ok {
@@ -100,7 +104,8 @@ func (r *reading) numberFirst(i int, placed bool) (a address, ok bool) {
 	}
 	first, sortFirst := &r.tokens[s.nameFrom], s.sort != "" && s.nameFrom > s.from && r.tokens[s.nameFrom-1].streetSort() != ""
 	plural := strings.HasSuffix(first.own.text, "s") && !strings.HasSuffix(first.own.text, "ss")
-	marked := first.shape == title || first.class == unknown || first.as.noun || first.class == modifier
+	marked := first.shape == title || s.direction != "" || first.class == unknown || first.as.noun || first.class == modifier ||
+		first.class == facility && s.sort != ""
 	switch {
 	case slices.Contains([]string{"block", "blk"}, first.own.text), first.as.sense.roles&counted != 0 && (!first.proper || s.sort == ""):
 		ok = false
@@ -322,9 +327,9 @@ func (r *reading) addressNames(a address) (names []string) {
 		add(slices.Concat(keys, crossKeys), cornerKey)
 		add(slices.Concat(keys, crossKeys))
 	} else {
-		number := r.tokens[a.house].own.text
+		number, name := r.tokens[a.house].own.text, strings.Join(keys, "") // "Harbor View" is "Harborview"
 		for _, parts := range [...][2]string{{s.direction, s.sort}, {"", s.sort}, {s.direction, ""}, {}} {
-			add(keys, houseKey, houseMark+number, parts[0], parts[1])
+			add(nil, name, houseKey, houseMark+number, parts[0], parts[1])
 		}
 		add(keys, number)
 	}

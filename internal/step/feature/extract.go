@@ -83,15 +83,14 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	if rep.Withdraws {
 		return Features{Stance: Aside}
 	}
-	box, inBox := cutPosition(rep.Place, maxTagBytes, site, position.Parse)
-	text, written := cutPosition(rep.Text, maxTextBytes, site, position.Find)
+	box, inBox := cutPosition(rep.Place, maxTagBytes, coarsestM, site, position.Parse)
+	text, written := cutPosition(rep.Text, maxTextBytes, coarsestM, site, position.Find)
 	r.addText(text)
 	inText := len(r.tokens)
 	for _, tag := range rep.Tags[:min(len(rep.Tags), maxTags)] {
 		// A coarse position is the code of a grid's cell.
-		if rest, inTag := cutPosition(tag, maxTagBytes, site, position.Find); inTag.PrecisionM <= compactM {
-			tag, written = rest, cmp.Or(written, inTag)
-		}
+		tag, inTag := cutPosition(tag, maxTagBytes, compactM, site, position.Find)
+		written = cmp.Or(written, inTag)
 		r.addTag(tag)
 	}
 	written = cmp.Or(inBox, written)

@@ -92,6 +92,24 @@ func romanised(text string) string {
 	return roman
 }
 
+// plainDigits writes the numbers of other scripts in ASCII.
+func plainDigits(text string) string {
+	if isASCII(text) {
+		return text
+	}
+	return strings.Map(func(r rune) rune {
+		switch {
+		case r == '．' || r == '٫':
+			return '.'
+		case r == '－':
+			return '-'
+		case r >= utf8.RuneSelf && unicode.IsDigit(r) && len(folded(r)) == 1:
+			return rune(folded(r)[0])
+		}
+		return r
+	}, text)
+}
+
 func isASCII(text string) bool {
 	for i := range len(text) {
 		if text[i] >= utf8.RuneSelf {

@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"html"
 	"slices"
 	"strings"
 
@@ -269,17 +270,19 @@ func (r *reading) namesPlace(f *Features) bool {
 	return len(f.Phrases) > 0 && (len(r.hits)+len(r.addresses) > 0 || slices.ContainsFunc(r.candidates, func(c candidate) bool { return c.place }))
 }
 
+// coarsestM is the worst precision of a written position. "5 y 7" in the place box is a corner.
+const coarsestM = 5000
+
 // cutPosition returns as much of text as is read, without its first position, and that position.
-func cutPosition(text string, limit int, site *geo.Point, find func(string, *geo.Point) (position.Fix, bool)) (string, position.Fix) {
-	// "5 y 7" in the place box is a corner.
-	const coarsestM = 5000
+func cutPosition(text string, limit int, withinM int32, site *geo.Point, find func(string, *geo.Point) (position.Fix, bool)) (string, position.Fix) {
 	text = text[:min(len(text), limit+maxTextBytes)] // a link is long, and comes last
+	text = plainDigits(html.UnescapeString(text))
 	fix, ok := find(text, site)
 	if !ok && site == nil && strings.Contains(text, "+") {
 		fix, ok = find(text, &geo.Point{}) // typedSpot completes it
 		ok = ok && fix.Short()
 	}
-	if ok && fix.PrecisionM <= coarsestM {
+	if ok && fix.PrecisionM <= withinM {
 		text = text[:fix.From] + "," + text[fix.To:]
 	} else {
 		fix = position.Fix{}

@@ -38,6 +38,7 @@ func TestWhereAReportIs(t *testing.T) {
 	}{
 		"in the text":                  {rep{Text: "trapped at 29.45123, -89.60456"}, Pin, house, 0},
 		"in the box":                   {rep{Text: "trapped", Place: "29,45123 -89,60456"}, Pin, house, 0},
+		"in other digits":              {rep{Text: "trapped ２９．４５１２３，－８９．６０４５６"}, Pin, house, 0},
 		"in a tag":                     {rep{Text: "trapped", Tags: []string{"geo:29.45123,-89.60456"}}, Pin, house, 0},
 		"written by a relative":        {rep{Text: "my mother is at 29.45123, -89.60456", Location: dubai}, Pin, house, position.Far},
 		"written, with a good pin":     {rep{Text: "fire at 29.45123, -89.60456", Location: good}, Pin, house, 0},

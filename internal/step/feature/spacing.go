@@ -1,5 +1,7 @@
 package feature
 
+import "strings"
+
 // seamOf returns where a space is missing from text, as in "floodingat", or 0. One
 // side must be a long word that says what happened, and the other a stop word:
 // "firestone" is no fire, and "marshall" no marsh.
@@ -20,7 +22,7 @@ func (r *reading) seam(raw string, w *word) int {
 	if w.spelt() {
 		return 0
 	}
-	if at := humpLength(raw); at > 1 && at < len(raw) {
+	if at := humpLength(raw); at > 1 && at < len(raw) && !strings.ContainsFunc(raw[:at], isApostrophe) {
 		if left, right := r.word(raw[:at]).class, r.word(raw[at:]).class; left != link && left != unknown || right == facility || right == telling {
 			return at
 		}

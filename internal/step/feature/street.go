@@ -27,6 +27,8 @@ var (
 	leadingSorts = strings.Fields("calle cll cl jiron avenida avda camino bulevar callejon pasaje psje andador paseo sendero ruta carretera ctra carr " +
 		"autovia autopista calzada calz carrera cra cr kr diagonal transversal privada cerrada rue ri ruelle impasse chemin wout")
 	eitherSorts = strings.Fields("av ave blvd plaza")
+	// roadKeepers number their roads.
+	roadKeepers = strings.Fields("county parish state farm ranch us")
 	directions  = map[string]string{
 		"n": "n", "north": "n", "norte": "n", "nte": "n", "s": "s", "south": "s", "sur": "s",
 		"e": "e", "east": "e", "este": "e", "oriente": "e", "ote": "e", "w": "w", "west": "w", "oeste": "w", "poniente": "w",
@@ -63,7 +65,8 @@ func (r *reading) next(i int) *token {
 	}
 	t, last := &r.tokens[i], &r.tokens[i-1]
 	if t.gap <= space && !t.and || t.gap == period && len(last.raw) <= longest && !isDigit(last.raw[len(last.raw)-1]) &&
-		(len(last.raw) <= maxAbbreviation || last.streetSort() != "" || slices.Contains(numberWords, last.own.text) || slices.Contains(unitWords, last.own.text)) {
+		(len(last.raw) <= maxAbbreviation || last.streetSort() != "" || slices.Contains(cornerCues, last.own.text) ||
+			slices.Contains(numberWords, last.own.text) || slices.Contains(unitWords, last.own.text)) {
 		return t
 	}
 	return nobody
@@ -77,7 +80,7 @@ func (r *reading) readStreet(i int) (s street, ok bool) {
 	t := &r.tokens[i]
 	// In "West Street" the direction is the name.
 	if d := directions[t.own.text]; d != "" && (t.own.text != "se" && t.own.text != "este" || t.shape == caseless) {
-		if after := r.next(i + 1); after != nobody && (r.namesStreet(after) && after.streetSort() == "" || r.next(i+2).own.class == number) {
+		if after := r.next(i + 1); after != nobody && (r.namesStreet(after) && after.streetSort() == "" || r.next(i+2).own.class == number || r.next(i+2).closesStreet()) {
 			s.direction, i, t = d, i+1, after
 		}
 	}
@@ -94,13 +97,17 @@ func (r *reading) readStreet(i int) (s street, ok bool) {
 			s.sort = t.streetSort()
 			break
 		}
-		initial := len(t.raw) == 1 && t.shape == caseless && isLetter(t.raw[0]) && r.next(i+1).streetSort() != ""
-		if !initial && !r.namesStreet(t) || t.opensStreet() || i > s.nameFrom && !sameCase(&r.tokens[s.nameFrom], t) {
+		// Anything may be a name just before the sort: "K St", "W 3 St", "Pass Rd".
+		sole := t != nobody && t.class != link && r.next(i+1).closesStreet() && (len(t.raw) == 1 && t.shape == caseless && isLetter(t.raw[0]) ||
+			i == s.nameFrom && (s.direction != "" || t.shape == title && !t.initial) && t.own.sense.roles == 0 && !looksLikeVerb(t.own.text))
+		if !sole && !r.namesStreet(t) || t.opensStreet() || i > s.nameFrom && !sameCase(&r.tokens[s.nameFrom], t) {
 			break
 		}
 	}
 	if s.nameTo, s.to = i, i; s.sort != "" {
-		s.to++
+		if s.to++; s.nameTo == s.nameFrom+1 && slices.Contains(roadKeepers, r.tokens[s.nameFrom].own.text) && r.next(s.to).own.class == number {
+			s.nameFrom, s.nameTo, s.to = s.to, s.to+1, s.to+1 // "County Road 12"
+		}
 		r.readDirection(&s)
 	}
 	return s, s.nameTo > s.nameFrom && s.nameTo-s.nameFrom <= maxStreetWords
@@ -159,7 +166,7 @@ func sameCase(a, b *token) bool {
 // keys returns those of the street's name.
 func (r *reading) keys(s street) (keys []string) {
 	for i := s.nameFrom; i < s.nameTo; i++ {
-		if t := &r.tokens[i]; t.class != link || s.nameTo-s.nameFrom == 1 {
+		if t := &r.tokens[i]; t.class != link && t.own.text != "jr" || s.nameTo-s.nameFrom == 1 {
 			keys = append(keys, t.keyWord().key)
 		}
 	}

@@ -1,14 +1,13 @@
 package feature
 
 import (
-	"html"
 	"regexp"
 	"strings"
 )
 
 // addTag reads a tag without spaces as a hashtag.
 func (r *reading) addTag(tag string) {
-	tag = strings.TrimSpace(html.UnescapeString(tag[:min(len(tag), maxTagBytes)]))
+	tag = strings.TrimSpace(tag)
 	tag = r.withoutKey(r.asCode(tag))
 	compact := !strings.Contains(tag, " ")
 	for p := range pieces(tag) {

@@ -1,7 +1,6 @@
 package feature
 
 import (
-	"html"
 	"strings"
 
 	"crest/internal/model/geo"
@@ -99,7 +98,7 @@ func (r *reading) after(i int) *token {
 }
 
 func (r *reading) addText(text string) {
-	for p := range pieces(html.UnescapeString(text[:min(len(text), maxTextBytes)])) {
+	for p := range pieces(text) {
 		first := len(r.tokens)
 		if p.hashtag || numberStart(p.raw) > 0 || startsUnspaced(p.raw) {
 			r.addPiece(p, p.hashtag)
@@ -117,6 +116,12 @@ func (r *reading) addText(text string) {
 func (r *reading) noteSigns(i int, p piece) {
 	if i < len(r.tokens) {
 		r.tokens[i].and, r.tokens[i].numbered = p.and && i > 0, p.numbered
+	}
+	// "C/ Olmo" is "calle Olmo", but "Ave C/5th" is a corner.
+	if i > 0 && i < len(r.tokens) && p.and && r.tokens[i-1].own.text == "c" && r.before(i-1).class != facility && r.tokens[i].shape == title {
+		c, w := &r.tokens[i-1], r.word("calle")
+		c.raw, c.own, c.as, c.class, c.shape = "Calle", w, w, w.class, title
+		r.tokens[i].gap, r.tokens[i].and, r.tokens[i].initial = space, false, false
 	}
 }
 
