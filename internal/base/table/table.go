@@ -82,7 +82,7 @@ type source interface {
 	each(yield func(record) bool) error
 }
 
-// Reader reads the rows of one file, once.
+// Reader reads the rows of one file.
 type Reader struct {
 	source  source
 	matcher *matcher
@@ -204,6 +204,12 @@ func Convert[T any](r *Reader, convert func(Row) T) iter.Seq[T] {
 		})
 		flush(0)
 	}
+}
+
+// Rereads reports whether the rows are in memory, and so can be read more than once.
+func (r *Reader) Rereads() bool {
+	_, held := r.source.(*workbook)
+	return held
 }
 
 // Err returns the failure that ended the rows early, if there was one.

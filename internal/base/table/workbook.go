@@ -20,6 +20,8 @@ const maxWorkbookBytes = 1 << 30
 type workbook struct {
 	file   *excelize.File
 	sheets []*sheet
+	// records replaces file once that has been read, since unpacking it is slow.
+	records []record
 }
 
 type sheet struct {
@@ -148,18 +150,20 @@ func (w *workbook) sample() (records []record) {
 }
 
 func (w *workbook) each(yield func(record) bool) error {
-	wanted := true
-	for _, s := range w.sheets {
+	for ; len(w.sheets) > 0; w.sheets = w.sheets[1:] {
+		s := w.sheets[0]
 		unit := fmt.Sprintf("sheet %q, row", s.name)
 		err := w.rows(s.name, func(line int, cells []string) bool {
 			if line > s.line && s.holdsData(cells, line == s.line+1) {
-				wanted = yield(record{at: At{unit, line}, header: s.header, values: cells})
+				w.records = append(w.records, record{at: At{unit, line}, header: s.header, values: cells})
 			}
-			return wanted
+			return true
 		})
-		if err != nil || !wanted {
+		if err != nil {
 			return err
 		}
 	}
+	w.file = nil
+	slices.Values(w.records)(yield)
 	return nil
 }

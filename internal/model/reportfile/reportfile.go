@@ -56,32 +56,27 @@ func (r *Row) caution(text string) { r.Cautions = append(r.Cautions, text) }
 // Stream reads a file once, on all cores, and calls each with its rows in order until that fails.
 // It does not learn the order of dates.
 func Stream(file io.Reader, o Options, each func(*Row) error) error {
-	reader, m, err := o.open(file)
+	reader, err := o.open(file)
 	if err != nil {
 		return err
 	}
-	return m.read(reader, each)
+	return o.read(reader, each)
 }
 
-func (o Options) open(file io.Reader) (*table.Reader, mapping, error) {
-	c, err := o.calendar()
-	if err != nil {
-		return nil, mapping{}, err
-	}
+func (o Options) open(file io.Reader) (*table.Reader, error) {
+	_, errTimes := o.calendar()
 	schema, err := o.schema()
-	if err != nil {
-		return nil, mapping{}, err
+	if err = cmp.Or(err, errTimes); err != nil {
+		return nil, err
 	}
-	reader, err := table.NewReader(file, schema)
-	if err != nil {
-		return nil, mapping{}, err
-	}
-	layout := reader.Layout()
-	c.from1904 = layout.Dates1904
-	return reader, mapping{calendar: c, own: layout.Own, verbatim: layout.JSON}, nil
+	return table.NewReader(file, schema)
 }
 
-func (m mapping) read(reader *table.Reader, each func(*Row) error) error {
+func (o Options) read(reader *table.Reader, each func(*Row) error) error {
+	layout := reader.Layout()
+	m := mapping{own: layout.Own, verbatim: layout.JSON}
+	m.calendar, _ = o.calendar() // open has checked it
+	m.from1904 = layout.Dates1904
 	for row := range table.Convert(reader, m.row) {
 		if err := each(row); err != nil {
 			return err
@@ -97,30 +92,34 @@ type File struct {
 
 	file    io.ReaderAt
 	options Options
+	// reader is the latest one.
+	reader *table.Reader
 }
 
 // Open reads the start of a file, and refuses one that it does not understand.
 func Open(file io.ReaderAt, o Options) (*File, error) {
 	f := &File{file: file, options: o}
-	_, _, err := f.start()
+	_, err := f.start()
 	return f, err
 }
 
-func (f *File) start() (*table.Reader, mapping, error) {
-	reader, m, err := f.options.open(io.NewSectionReader(f.file, 0, math.MaxInt64))
-	if err == nil {
-		f.Layout = reader.Layout()
+func (f *File) start() (_ *table.Reader, err error) {
+	if f.reader == nil || !f.reader.Rereads() {
+		if f.reader, err = f.options.open(io.NewSectionReader(f.file, 0, math.MaxInt64)); err != nil {
+			return nil, err
+		}
 	}
-	return reader, m, err
+	f.Layout = f.reader.Layout()
+	return f.reader, nil
 }
 
 // Each calls each with the rows in order, bad ones included, until that fails.
 func (f *File) Each(ctx context.Context, each func(*Row) error) error {
-	reader, m, err := f.start()
+	reader, err := f.start()
 	if err != nil {
 		return err
 	}
-	err = m.read(reader, func(row *Row) error { return cmp.Or(ctx.Err(), each(row)) })
+	err = f.options.read(reader, func(row *Row) error { return cmp.Or(ctx.Err(), each(row)) })
 	f.Layout = reader.Layout()
 	return err
 }
@@ -139,7 +138,7 @@ type Survey struct {
 
 // Survey reads the whole file. Later readings take dates in the order that it finds.
 func (f *File) Survey(ctx context.Context) (Survey, error) {
-	reader, _, err := f.start()
+	reader, err := f.start()
 	if err != nil {
 		return Survey{}, err
 	}

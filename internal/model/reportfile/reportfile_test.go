@@ -91,6 +91,24 @@ func TestEveryProductsExportIsReadUnaided(t *testing.T) {
 	}
 }
 
+func TestAFileReadsTheSameEachTime(t *testing.T) {
+	for name, file := range samples(t) {
+		want, _ := readAll(file, Options{})
+		f, err := Open(strings.NewReader(file), Options{})
+		if err != nil {
+			t.Fatal(name, err)
+		}
+		for range 2 {
+			var got []*Row
+			s, errSurvey := f.Survey(t.Context())
+			err := f.Each(t.Context(), func(r *Row) error { got = append(got, r); return nil })
+			if diff := cmp.Diff(want, got); diff != "" || err != nil || errSurvey != nil || s.Rows != len(want) {
+				t.Errorf("%s: %+v, %v, %v\n%s", name, s, errSurvey, err, diff)
+			}
+		}
+	}
+}
+
 func reporterOf(t *testing.T, column, cell string) string {
 	t.Helper()
 	return readOne(t, "text\t"+column+"\nfire\t"+cell, Options{}).Reporter
