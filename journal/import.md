@@ -73,7 +73,79 @@ A four-row CSV and its JSON Lines were saved again in 124 ways. Two were silentl
 
 San Diego lost 20 rows that have neither a description nor a service name, which is why `department` exists.
 
+## One reader
+
+`crest rank` had a reader of its own, for JSON Lines with exact names, and refused what `crest import` took.
+Import read a one-line FeatureCollection as one report tagged "FeatureCollection". Both now use
+`model/reportfile` over `base/table`. The format is told from the bytes, and each yields named values
+that one matcher binds to fields.
+
+| Reading a workload's lines, one core (`BenchmarkRead`) | µs a line |
+|---|---|
+| Decoding straight into a struct, as before "Read every file of reports with one reader" | 1.8 |
+| Named values, bound to fields (chosen) | 5.3 |
+
+That is 7 CPU seconds on two million reports, spread over all cores. RANKFIGURES
+Keeping the struct decoder as a fast path would have kept two readings of one line that must agree.
+A property test fills every field of a report by reflection, so a new field fails it until the reader carries it.
+
+A workload's unknown fields must mean nothing, as they mean nothing to a cloudlet. With synonyms, a field
+`kind` would have become a tag in `crest rank` alone. So JSON with `producer` and `received` is read by exact names.
+
+Without `received`, a file is one epoch. Going by claimed times, Haiti's six months would be some 50,000
+rankings, nearly all empty, and a phone's claim would decide an epoch. The first try put timeless rows
+in epoch 0, where nothing was ranked; they now arrive in 2000.
+
+## Phones
+
+A file seldom says its country. These were reasoned about, and only the last built:
+
+- A `--region` flag with a default: wrong without a word everywhere else.
+- The country that most of the file's `+` numbers have: a longer export could change every reporter, and count rows again.
+- The national number. libphonenumber removes a country code after `+` or `00`, or from more than ten digits.
+  It needs no state. Two countries' phones with the same digits would share a vote on one event at one cloudlet.
+
+In a phone column, anything without digits is nobody, which needs no list of words for "withheld". Other
+reporter columns hold names, so they do need one. The library costs every crest process 18 ms and 2.5 MB at start.
+
+## Zones
+
+The date parser gave an unknown zone name an offset of 0, and passed over other trailing words. The zone is
+now cut off first, and a date with any word left that is no month or day is kept as written. A table of short
+names was rejected: CST is Chicago, Havana and Beijing, and PST is also Manila.
+
+## Files in styles not thought of
+
+Three reports were written in the styles of other products after the reader was done, from memory of those
+products and not from real exports. A file is right if every text and position comes out.
+
+| Set | Reader | Right | Refused | Wrong with exit 0 |
+|---|---|---|---|---|
+| First, 26 files | e62e221 | 1 | 17 | 8 |
+| | New, unseen | 18 | 1 | 7 |
+| | After fixes | 25 | 1 | 0 |
+| Second, 21 files | e62e221 | 2 | 17 | 2 |
+| | New, unseen | 16 | 2 | 3 |
+| | After fixes | 18 | 3 | 0 |
+THIRD
+Seven of the first two sets' ten misreads were positions under unknown names. More names did not end that, so columns that hold
+fine degrees and have no known name now stop the import. The worst was a Kobo workbook whose repeat group had a
+"Notes" column and so beat the main sheet; sheets now compete by how many fields they name.
+Rewriting samples as spreadsheets save them found one more: `89.6-` lost its sign.
+
 ## Speed
+
+`--dry-run` on 200,000 rows, with four cores of a machine at a load of 20. Three rows take 0.05 s in any format.
+
+| Format | Time | Peak memory | Time at e62e221 |
+|---|---|---|---|
+| JSON Lines | 1.1 s | 49 MiB | 3.7 s |
+| CSV | 1.5 s | 49 MiB | 2.6 s |
+| GeoJSON | 2.4 s | 48 MiB | |
+| xlsx, unpacked for each reading | 23 s | 584 MiB | |
+| xlsx, unpacked once (chosen) | 11 s | 634 MiB | |
+
+The figures below are of e62e221, which read on one core.
 
 Seven cloudlets on the same machine, with synthetic rows of eight words:
 
