@@ -85,7 +85,9 @@ that one matcher binds to fields.
 | Decoding straight into a struct, as before "Read every file of reports with one reader" | 1.8 |
 | Named values, bound to fields (chosen) | 5.3 |
 
-That is 7 CPU seconds on two million reports, spread over all cores. RANKFIGURES
+That is 7 CPU seconds on two million reports, spread over all cores. `crest rank` on them gave the same bytes, in 26.9 s
+and 147 CPU seconds against 24.3 s and 126 (one run each, eight cores of a machine at a load of 30). That was before it
+stopped reading claimed times, which it does not use.
 Keeping the struct decoder as a fast path would have kept two readings of one line that must agree.
 A property test fills every field of a report by reflection, so a new field fails it until the reader carries it.
 
@@ -127,8 +129,10 @@ products and not from real exports. A file is right if every text and position c
 | Second, 21 files | e62e221 | 2 | 17 | 2 |
 | | New, unseen | 16 | 2 | 3 |
 | | After fixes | 18 | 3 | 0 |
-THIRD
-Seven of the first two sets' ten misreads were positions under unknown names. More names did not end that, so columns that hold
+| Third, 16 files | e62e221 | 2 | 10 | 4 |
+| | New, unseen | 13 | 3 | 0 |
+
+Eight of the first two sets' ten misreads were positions under unknown names or in unknown notations. More names did not end that, so columns that hold
 fine degrees and have no known name now stop the import. The worst was a Kobo workbook whose repeat group had a
 "Notes" column and so beat the main sheet; sheets now compete by how many fields they name.
 Rewriting samples as spreadsheets save them found one more: `89.6-` lost its sign.

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/model/config"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/ops/client"
@@ -133,6 +134,9 @@ func (d *deployment) changeFleet() {
 
 	// It returns with its disk and a new key. Until then its old key gets nowhere.
 	d.crest("enrol", "p1", "--dir", "d")
+	if form := must(config.LoadCloudlet(d.path(file))).HTTP; form != d.address(11) {
+		d.Errorf("enrolling again moved the form to %s", form)
+	}
 	d.await(d.hub, "[p0] [p1] 2")
 	d.stops["p1"]()
 	d.stops["p1"] = d.run("p1", "cloudlet", file)

@@ -50,7 +50,7 @@ const (
 )
 
 // notTheReport matches the names of columns that describe something else.
-var notTheReport = regexp.MustCompile(`\b(status|resolution|closed?|action|response|agency|department|location|address|place|photo|image|url|name|type|category|code|user|author|profile|truth)\b`)
+var notTheReport = regexp.MustCompile(`\b(status|resolution|closed?|action|response|agency|department|location|address|place|photo|image|url|name|type|category|code|contact|user|author|profile|truth)\b`)
 
 var fields = []table.Field{
 	idField: {Name: "id", Synonyms: "uuid guid uniqueid uniquekey identifier serial serialnumber number no num reference ref folio numero " +
@@ -73,9 +73,10 @@ var fields = []table.Field{
 	titleField: {Name: "title", Synonyms: "subject headline summary titulo asunto titre", Spread: true},
 	textField: {Name: "text", Synonyms: "description message details body content report narrative unstructureddescription fulltext " +
 		"texto descripcion mensaje texte", //nolint:misspell // Spanish
-		Like:   regexp.MustCompile(`\b(describe|description|descripcion|describa|decrivez|happened|happening|que (paso|ocurrio|sucede))\b`), //nolint:misspell // Spanish
+		Like:   regexp.MustCompile(`\b(describe|description|details|narrative|descripcion|describa|decrivez|happened|happening|que (paso|ocurrio|sucede))\b`), //nolint:misspell // Spanish
 		Unlike: notTheReport, Holds: holdsProse, Spread: true},
-	notesField: {Name: "notes", Synonyms: "comment comments note remarks observations observaciones comentarios commentaire", Spread: true},
+	notesField: {Name: "notes", Synonyms: "comment comments note remarks observations observaciones comentarios commentaire",
+		Like: regexp.MustCompile(`^(any )?(other|additional|further) (comments|notes|remarks)$`), Spread: true},
 	tagsField: {Name: "tags", Synonyms: "tag hashtags categories category categoriestag categoriescategorytitle servicename type kind labels keywords nature " +
 		"etiquetas categoria categorias categorie tipo",
 		Like: regexp.MustCompile(`^((what )?(type|kind)|tipo) (of|de|d) (incident|emergenc|problem|event|damage|hazard|report)|^(emergency|event|damage|hazard) type$`), Spread: true},
