@@ -31,7 +31,7 @@ const finestM = 30
 // received, or nil. It completes a short code, and vouches for numbers that
 // could otherwise be prices or measurements.
 func Find(text string, near *geo.Point) (Fix, bool) {
-	if !strings.ContainsAny(text, "0123456789+") {
+	if !mayHold(text) {
 		return Fix{}, false
 	}
 	for i := 0; i < len(text); i++ {
@@ -50,6 +50,17 @@ func Find(text string, near *geo.Point) (Fix, bool) {
 		}
 	}
 	return Fix{}, false
+}
+
+// mayHold is false for most texts: a position has four digits at least, or is a plus code.
+func mayHold(text string) bool {
+	digits := 0
+	for i := range len(text) {
+		if isDigit(text[i]) {
+			digits++
+		}
+	}
+	return digits >= 4 || strings.Contains(text, "+") || digits > 0 && strings.Contains(text, "%2B")
 }
 
 // at reads a position that starts at byte i.

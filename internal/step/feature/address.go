@@ -27,17 +27,34 @@ var (
 // findAddresses fills r.addresses.
 func (r *reading) findAddresses() {
 	r.addresses = r.addresses[:0]
-	if !slices.ContainsFunc(r.tokens, func(t token) bool { return t.and || t.own.joinsAddress }) {
-		return
-	}
-	for i := 0; i < len(r.tokens); i++ {
-		if t := &r.tokens[i]; t.tag && t.gap == joined {
+	// An address starts at its number, or a street's length before that or its "and".
+	next := 0
+	for joint := range r.tokens {
+		if joint < next || !r.joins(joint) {
 			continue
 		}
-		if a, ok := r.addressAt(i, r.placedAt(i)); ok {
-			r.addresses, i = append(r.addresses, a), a.to-1
+		for next = max(next, joint-maxStreetTokens); next <= joint; next++ {
+			if t := &r.tokens[next]; t.tag && t.gap == joined {
+				continue
+			}
+			if a, ok := r.addressAt(next); ok {
+				r.addresses, next = append(r.addresses, a), a.to-1
+			}
 		}
 	}
+}
+
+// joins reports whether token i may be a house's number, or stand between two streets.
+func (r *reading) joins(i int) bool {
+	t := &r.tokens[i]
+	if !t.own.joinsAddress || isDigit(t.raw[0]) || i == 0 {
+		return t.and || t.own.joinsAddress
+	}
+	last := &r.tokens[i-1]
+	if t.own.text == "at" {
+		return last.own.class >= modifier || last.streetSort() != ""
+	}
+	return last.class != telling && (last.class != stop || last.shape != lower || len(last.raw) <= maxAbbreviation)
 }
 
 func (r *reading) inAddress(h hit) bool {
@@ -54,16 +71,22 @@ func (r *reading) placedAt(i int) bool {
 		i > 0 && slices.Contains([]string{"address", "direccion", "location"}, r.tokens[i-1].own.text)
 }
 
-// addressAt reads an address from token i. Less need show it to be one if it is placed.
-func (r *reading) addressAt(i int, placed bool) (a address, ok bool) {
+// addressAt reads an address from token i.
+func (r *reading) addressAt(i int) (a address, ok bool) {
+	t := &r.tokens[i]
+	if t.class == link || t.class == telling || t.class == stop && !isDigit(t.raw[0]) && len(t.raw) > maxAbbreviation {
+		return a, false
+	}
+	return r.readAddress(i, r.placedAt(i))
+}
+
+// readAddress needs fewer signs of an address if it is placed.
+func (r *reading) readAddress(i int, placed bool) (a address, ok bool) {
 	t := &r.tokens[i]
 	if t.own.class == number {
 		if a, ok = r.numberFirst(i, placed); ok {
 			return a, true
 		}
-	}
-	if t.class == stop && !isDigit(t.raw[0]) && len(t.raw) > maxAbbreviation || t.class == link {
-		return a, false
 	}
 	s, ok := r.cornerStreet(i)
 	if !ok {
@@ -172,93 +195,6 @@ func (r *reading) unitEnd(i int) int {
 	return i
 }
 
-// cornerStreet is readStreet, but a number alone is a street too: "la 100 con Salinas".
-func (r *reading) cornerStreet(i int) (street, bool) {
-	if t := &r.tokens[i]; t.own.class == number {
-		return street{from: i, to: i + 1, nameFrom: i, nameTo: i + 1}, len(t.raw) <= 3 && r.next(i+1).as.sense.roles&counted == 0 || r.next(i+1).class == link
-	}
-	s, ok := r.readStreet(i)
-	if ok && s.sort == "" {
-		r.trimUnsorted(&s)
-	}
-	return s, ok
-}
-
-// corner reads the rest of "Oak St and 5th Ave", "5th & Oak" or "calle 5 esquina con Roble".
-func (r *reading) corner(s street, placed bool) (a address, ok bool) {
-	i := s.to
-	if i >= len(r.tokens) || i == r.inBox {
-		return a, false
-	}
-	cued := false
-	for back := s.from - 1; back >= max(s.from-3, 0) && r.tokens[back+1].gap <= comma; back-- {
-		if cued = slices.Contains(cornerCues, r.tokens[back].own.text); cued || r.tokens[back].class != link {
-			break
-		}
-	}
-	signed, word := r.tokens[i].and, ""
-	for t := &r.tokens[i]; !signed && i < s.to+3 && t.gap <= period && (slices.Contains(cornerWords, t.own.text) || i > s.to && t.class == link); t = r.next(i) {
-		if i == s.to {
-			word = t.own.text
-		}
-		cued = cued || slices.Contains(cornerCues, t.own.text)
-		i++
-	}
-	if !signed && (word == "" || r.next(i) == nobody) {
-		return a, false
-	}
-	cross, ok := r.cornerStreet(i)
-	if !ok {
-		return a, false
-	}
-	a = address{from: s.from, to: cross.to, house: -1, street: s, cross: cross}
-	if after := r.next(a.to); cross.sort == "" && after != nobody && otherSorts[after.own.text] == "" && after.class == facility && after.as == after.own.formOf {
-		a.to, cued = a.to+1, true // "Oak and Pine streets"
-	}
-	one, two := r.streetlike(s), r.streetlike(cross)
-	switch {
-	case one == 0 || two == 0:
-		return a, false
-	case cued:
-		return a, true
-	case word == "at": // "Oak St at 5th Ave", but not "Oak St at Dunlow"
-		return a, min(one, two) >= ordinalStreet
-	}
-	// Two names are as likely two towns or two firms, unless they follow "at" or are all that is said.
-	alone := s.from == 0 && a.to == len(r.tokens)
-	if max(one, two) == sortedStreet || placed || alone {
-		return a, one+two >= 2*namedStreet
-	}
-	return a, one+two == ordinalStreet+namedStreet && (signed || s.to-s.from+cross.to-cross.from == 2 && r.before(s.from).shape != title)
-}
-
-// How surely some words are a street.
-const (
-	wordStreet = 1 + iota
-	namedStreet
-	ordinalStreet
-	sortedStreet
-)
-
-func (r *reading) streetlike(s street) int {
-	first, last := &r.tokens[s.nameFrom], &r.tokens[s.nameTo-1]
-	named := first.proper || first.shape == title && first.own.class <= plain && first.as.sense == sense{} ||
-		first.class == unknown && !looksLikeVerb(first.own.text) || first.as.noun || first.as.key == "main"
-	switch {
-	case s.sort != "" && (named || first.shape != lower || first.class == modifier || first.class == facility):
-		return sortedStreet
-	case s.sort == "" && (last.listed || s.nameTo-s.nameFrom > 2 || slices.Contains(times, first.own.text) || last.class == facility && s.nameTo-s.nameFrom > 1):
-		return 0 // two towns, or two landmarks
-	case last.class == modifier && isDigit(last.as.key[0]) && !slices.Contains(cardinals, last.own.text):
-		return ordinalStreet
-	case first.proper || named && (first.class != unknown || first.shape != lower):
-		return namedStreet
-	case named || first.own.class == number || s.sort != "":
-		return wordStreet
-	}
-	return 0
-}
-
 var (
 	cardinals = strings.Fields("two three four five six seven eight nine ten dos tres")
 	// times follow a number that is no house's.
@@ -305,7 +241,10 @@ func (r *reading) wholeAddress() (address, bool) {
 	if !slices.ContainsFunc(r.tokens, func(t token) bool { return t.and || t.own.joinsAddress && isDigit(t.raw[0]) }) {
 		return address{}, false
 	}
-	a, ok := r.addressAt(0, true)
+	if slices.ContainsFunc(r.tokens, func(t token) bool { return t.own.key == "" }) {
+		return address{}, false
+	}
+	a, ok := r.readAddress(0, true)
 	return a, ok && a.to == len(r.tokens)
 }
 
@@ -321,7 +260,7 @@ func (r *reading) addressNames(a address) (names []string) {
 	s, keys := a.street, r.keys(a.street)
 	if a.house < 0 {
 		crossKeys := r.keys(a.cross)
-		if isDigit(keys[0][0]) && isDigit(crossKeys[0][0]) && s.sort != "" && a.cross.sort != "" {
+		if isOrdinal(keys) && isOrdinal(crossKeys) && s.sort != "" && a.cross.sort != "" {
 			add(nil, cornerKey, keys[0]+s.sort, crossKeys[0]+a.cross.sort) // 5th St & 7th Ave is not 7th St & 5th Ave
 		}
 		add(slices.Concat(keys, crossKeys), cornerKey)
@@ -335,6 +274,8 @@ func (r *reading) addressNames(a address) (names []string) {
 	}
 	return names
 }
+
+func isOrdinal(keys []string) bool { return len(keys) > 0 && strings.IndexAny(keys[0], digits) == 0 }
 
 // addressPhrase returns the phrase of an address. A house also goes by its street, so
 // that it counts toward a flood or a leak there, but not while a life is in danger.

@@ -1,7 +1,9 @@
 package feature
 
 import (
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"crest/internal/model/rules"
@@ -123,5 +125,22 @@ func TestAHouseGoesByItsStreetUnlessALifeIsInDanger(t *testing.T) {
 		if p := addressIn(e, text); slices.Contains(p.Names, "magnolia street") != want {
 			t.Errorf("%q gives %+v", text, p)
 		}
+	}
+}
+
+func TestAnyJumbleOfAddressWordsCrossesALink(t *testing.T) {
+	words := strings.Fields("& / @ # , . - | at en and y de la the no N S St St. Ave calle C/ Oak oak Pass County Road Hwy 5 120 5th 12-34 1/2 A Jr apt esq. corner here ـ 南 trapped")
+	random := rand.New(rand.NewPCG(1, 2))
+	sender, receiver := NewExtractor(gulfRules()), NewExtractor(gulfRules())
+	for range 20_000 {
+		var text []string
+		for range 1 + random.IntN(7) {
+			text = append(text, words[random.IntN(len(words))])
+		}
+		rep := say(strings.Join(text, " "))
+		if random.IntN(3) == 0 {
+			rep.Text, rep.Place = text[0], strings.Join(text[1:], " ")
+		}
+		checkRoundTrip(t, sender, receiver, rep, &shelter)
 	}
 }

@@ -275,6 +275,9 @@ const coarsestM = 5000
 
 // cutPosition returns as much of text as is read, without its first position, and that position.
 func cutPosition(text string, limit int, withinM int32, site *geo.Point, find func(string, *geo.Point) (position.Fix, bool)) (string, position.Fix) {
+	if text == "" {
+		return "", position.Fix{}
+	}
 	text = text[:min(len(text), limit+maxTextBytes)] // a link is long, and comes last
 	text = plainDigits(html.UnescapeString(text))
 	fix, ok := find(text, site)

@@ -72,7 +72,11 @@ func (r *reading) next(i int) *token {
 	return nobody
 }
 
-const maxStreetWords = 4
+// A street has so many words in its name, and so many tokens with its sort, direction and links.
+const (
+	maxStreetWords  = 4
+	maxStreetTokens = 7
+)
 
 // readStreet reads a street that starts at token i: "N Magnolia St", "calle de la Cruz", "Hwy 23" or "Magnolia".
 func (r *reading) readStreet(i int) (s street, ok bool) {
