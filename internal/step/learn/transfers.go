@@ -79,10 +79,28 @@ func (d *draft) audit(s *sample, priors []*prior, bar *bar) (map[*prior][]*item,
 				transfers = append(transfers, t)
 			}
 		}
-		if settled {
+		if settled && !d.keepShed(next, taken) {
 			return taken, transfers
 		}
 	}
+}
+
+// keepShed takes back each change that would leave a third of a known event's reports to no
+// event, although they form a group. A later step could found that without knowing whose they were.
+func (d *draft) keepShed(next []*prior, taken map[*prior][]*item) (kept bool) {
+	matched := map[*item]bool{}
+	for _, items := range taken {
+		for _, it := range items {
+			matched[it] = true
+		}
+	}
+	for _, p := range next {
+		shed := count(p.items, func(it *item) bool { return !matched[it] && !it.loose() })
+		if p.live && !p.fixed && !p.Stale && shed >= solidPins && 3*shed >= len(p.items) && d.known(&p.Event) {
+			p.next, p.fixed, kept = &p.Event, true, true
+		}
+	}
+	return kept
 }
 
 // entriesOf returns the next entries of priors that have one, as matching will see them.
