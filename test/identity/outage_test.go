@@ -13,6 +13,7 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/ops/central"
+	"crest/internal/step/tally"
 	"crest/internal/workload"
 )
 
@@ -109,10 +110,12 @@ func (f *follower) followReports(o *central.Outcome) {
 	const fewest = 4
 	had, moved := map[string]int{}, map[[2]string]int{}
 	for i, w := range o.Windows {
+		for vote := range w.Newest(tally.Final) {
+			had[f.last[reportKey{o.Ranking.Producers[i].ID, vote.Seq}].id]++
+		}
 		for _, vote := range w.Members(o.Scheme) {
 			key, id := reportKey{o.Ranking.Producers[i].ID, vote.Seq}, o.Scheme.Events[vote.Event].ID.String()
-			was, known := f.last[key]
-			if had[was.id]++; known && !f.leads(was, id) {
+			if was, known := f.last[key]; known && !f.leads(was, id) {
 				moved[[2]string{was.id, id}]++
 			}
 			if slices.Contains(f.ranked, id) {
