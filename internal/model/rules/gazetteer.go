@@ -30,7 +30,7 @@ func (r *Rules) Gazetteer() []Place { return gazetteerOf(r.Vocabulary()) }
 var gazetteerOf = Derive(sortPlaces)
 
 func sortPlaces(r *Rules) []Place {
-	places := slices.Clone(r.Places)
+	places := append(make([]Place, 0, len(r.Places)+len(r.Rulings)), r.Places...)
 	added := map[string][]string{}
 	for _, ruling := range r.InForce() {
 		switch ruling.Action {

@@ -29,8 +29,6 @@ type gazetteer struct {
 	places  []rules.Place // sorted by name
 	extents []int32
 	names   []listedName // sorted by sum, then place
-	// firsts gives the index in names of the first with each sum.
-	firsts map[uint64]int32
 	// words holds the key of every word of every name.
 	words    map[string]bool
 	speller  speller
@@ -81,11 +79,7 @@ func newGazetteer(places []rules.Place, v *vocabulary) *gazetteer {
 	slices.SortFunc(g.names, func(a, b listedName) int {
 		return cmp.Or(cmp.Compare(a.sum, b.sum), cmp.Compare(a.place, b.place), cmp.Compare(a.spelling, b.spelling))
 	})
-	g.names = slices.Compact(g.names)
-	g.firsts = make(map[uint64]int32, len(g.names))
-	for i, name := range slices.Backward(g.names) {
-		g.firsts[name.sum] = int32(i)
-	}
+	g.names = slices.Clone(slices.Compact(g.names))
 	for _, w := range v.words {
 		w.listed = g.words[w.key]
 		g.unspaced.add(w.text)
@@ -135,7 +129,7 @@ func (g *gazetteer) addAddress(place int32, names []string) {
 // listedAddress returns the listed place that is the house or corner of p, and makes it the best hit. If there is none it returns p.
 func (r *reading) listedAddress(p *Phrase, a address) *Phrase {
 	for _, name := range p.Names {
-		if first, ok := r.gazetteer.firsts[xxhash.Sum64String(name)]; ok {
+		if first, ok := r.gazetteer.first(xxhash.Sum64String(name)); ok {
 			place, ambiguous := r.gazetteer.nearest(first, nil, nil)
 			if listed := r.listedPhrase(int(place)); !ambiguous && !p.OtherHouse(listed.Names[0]) {
 				r.hits = slices.Insert(r.hits, 0, hit{from: a.from, to: a.to, place: place})
@@ -158,6 +152,12 @@ func (s *nameSum) add(hash uint64, c class) {
 		s.sum, s.last = s.sum+hash, hash
 		s.words++
 	}
+}
+
+// first returns the index in names of the first with a sum.
+func (g *gazetteer) first(sum uint64) (int32, bool) {
+	i, found := slices.BinarySearchFunc(g.names, sum, func(n listedName, sum uint64) int { return cmp.Compare(n.sum, sum) })
+	return int32(i), found
 }
 
 // indexOf returns the first place that has a name.
@@ -261,7 +261,7 @@ func (r *reading) longestName(from int) (h hit, first int32, misspelt bool) {
 		default:
 			return h, first, misspelt
 		}
-		if index, ok := r.gazetteer.firsts[sum.sum]; ok && r.meansPlace(from, i+1, typos > 0, varied) {
+		if index, ok := r.gazetteer.first(sum.sum); ok && r.meansPlace(from, i+1, typos > 0, varied) {
 			h, first, misspelt = hit{from: from, to: i + 1, words: sum.words}, index, typos > 0 || varied
 		}
 	}

@@ -102,7 +102,15 @@ var minTypoLength = [...]int{slipped: 4, dropped: 5, changed: 6}
 
 // speller finds the word that a typo stands for. One edit leaves a word's first
 // two or last two letters alone, so each word is filed under both pairs.
-type speller map[[3]byte][]string
+// A gazetteer may have very many, so the words under a pair are one text, a word to a line.
+type speller map[[3]byte]*strings.Builder
+
+func (s speller) file(key [3]byte, text string) {
+	if s[key] == nil {
+		s[key] = &strings.Builder{}
+	}
+	s[key].WriteString(text + "\n")
+}
 
 func spellerKeys(text string) [2][3]byte {
 	return [2][3]byte{{'^', text[0], text[1]}, {'$', text[len(text)-2], text[len(text)-1]}}
@@ -111,11 +119,11 @@ func spellerKeys(text string) [2][3]byte {
 func (s speller) add(text string) {
 	if len(text) >= minTypoLength[slipped] && !strings.ContainsAny(text, digits) {
 		for _, key := range spellerKeys(text) {
-			s[key] = append(s[key], text)
+			s.file(key, text)
 		}
 		// The exception is a swap in the middle of four letters: "frie".
 		if swapped := [3]byte{'^', text[0], text[2]}; len(text) == 4 {
-			s[swapped] = append(s[swapped], text)
+			s.file(swapped, text)
 		}
 	}
 }
@@ -127,7 +135,11 @@ func (s speller) correct(typed string) (best string, how edit) {
 		return "", unrelated
 	}
 	for _, key := range spellerKeys(typed) {
-		for _, want := range s[key] {
+		if s[key] == nil {
+			continue
+		}
+		for line := range strings.Lines(s[key].String()) {
+			want := line[:len(line)-1]
 			if len(want) > len(typed)+1 || len(want) < len(typed)-1 {
 				continue
 			}

@@ -5,12 +5,14 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // variants finds the gazetteer's word that a word stands for in another
 // romanisation ("Kyiv" for "Київ"), or with a case ending ("Москве", "İzmir'de").
-// It files each word by its sound, without the vowels that it ends in.
-type variants map[string]variant
+// It files each word by a hash of its sound, without the vowels that it ends in.
+type variants map[uint64]variant
 
 type variant struct {
 	hash uint64
@@ -70,11 +72,12 @@ func (g *gazetteer) addVariant(t *token) {
 		return
 	}
 	file := func(stem string) {
-		old, known := v[stem]
+		key := xxhash.Sum64String(stem)
+		old, known := v[key]
 		if !known || old.hash == w.hash {
-			v[stem] = variant{w.hash, old.accented || !isASCII(t.raw), old.romanised || !isASCII(w.text), old.shared}
+			v[key] = variant{w.hash, old.accented || !isASCII(t.raw), old.romanised || !isASCII(w.text), old.shared}
 		} else {
-			v[stem] = variant{shared: true}
+			v[key] = variant{shared: true}
 		}
 	}
 	if file(sound(w.key)); omitsVowels(w.text) {
@@ -90,7 +93,7 @@ var prefixes = strings.Fields("و ب ل ف وب ול וב ב ל מ ו ה")
 // variationOf looks up a word that the gazetteer does not have as it stands.
 func (g *gazetteer) variationOf(w *word) variation {
 	found := func(stem string, least int) (variant, bool) {
-		v, ok := g.variants[stem]
+		v, ok := g.variants[xxhash.Sum64String(stem)]
 		return v, ok && !v.shared && len(stem) >= least
 	}
 	roman, latin := romanised(w.text), isASCII(w.text)

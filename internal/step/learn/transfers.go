@@ -1,6 +1,8 @@
 package learn
 
 import (
+	"slices"
+
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
@@ -79,15 +81,15 @@ func (d *draft) audit(s *sample, priors []*prior, bar *bar) (map[*prior][]*item,
 				transfers = append(transfers, t)
 			}
 		}
-		if settled && !d.keepShed(next, taken) {
+		if settled && !d.keepShed(s, next, taken) {
 			return taken, transfers
 		}
 	}
 }
 
-// keepShed takes back each change that would leave a third of a known event's reports to no
-// event, although they form a group. A later step could found that without knowing whose they were.
-func (d *draft) keepShed(next []*prior, taken map[*prior][]*item) (kept bool) {
+// keepShed gives a known event back its names, if without them a third of its reports would be left to
+// no event although they form a group. A later step could found that without knowing whose they were.
+func (d *draft) keepShed(s *sample, next []*prior, taken map[*prior][]*item) (kept bool) {
 	matched := map[*item]bool{}
 	for _, items := range taken {
 		for _, it := range items {
@@ -95,9 +97,12 @@ func (d *draft) keepShed(next []*prior, taken map[*prior][]*item) (kept bool) {
 		}
 	}
 	for _, p := range next {
-		shed := count(p.items, func(it *item) bool { return !matched[it] && !it.loose() })
-		if p.live && !p.fixed && !p.Stale && shed >= solidPins && 3*shed >= len(p.items) && d.known(&p.Event) {
-			p.next, p.fixed, kept = &p.Event, true, true
+		dropped := filter(p.Names, func(n catalog.Name) bool { return !hasKey(p.next.Names, n.Key) })
+		shed := count(p.items, func(it *item) bool { return !matched[it] && !it.loose() && s.calls(it, dropped) })
+		if p.live && !p.Stale && shed >= solidPins && 3*shed >= len(p.items) && d.known(&p.Event) {
+			e := *p.next
+			e.Names = slices.Concat(e.Names, dropped)
+			p.next, kept = &e, true
 		}
 	}
 	return kept
