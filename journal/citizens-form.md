@@ -120,14 +120,26 @@ records of every report with a photo, for text that had no receipt yet, and was 
 | Check | Time | Memory | Finds a photo cut short |
 |---|---|---|---|
 | The header (first) | 0.09 ms | 0.1 MB | No |
-| The header and the end marker (chosen) | 0.95 ms | The file | Yes |
+| The header and the end marker (chosen) | 0.95 ms; 0.33 with a reused buffer | The file | Yes |
 | Decoding it | 110 to 130 ms | 19 MB | Yes, and damage in the middle |
 
 Decoding alone is over twice the 50 ms allowed for a receipt. The end is searched for after the header's segments, since a
 thumbnail has an end of its own, and not only in the last bytes, since phones append films. Of 522 images from libraries' test data
 and system packages, in all five formats, none was wrongly called cut short, and none that failed to decode when cut to 60% passed.
-Warning of an impossible pin reads
-the report once more before the receipt: 10 µs (`BenchmarkPinWarnings`), of about 130 for the whole request.
+
+## What the checks cost a busy cloudlet
+
+Warning of an impossible pin means reading the report before its receipt. A loop over one text said 10 µs, which was wrong:
+real words miss the reader's caches. `BenchmarkText` and `BenchmarkPhotos`, on two pinned cores of a busy machine, two runs each:
+
+| | CPU a report, 256 senders | p99 receipt with photos |
+|---|---|---|
+| e62e221 | 118 to 124 µs | 31 to 34 ms |
+| Every pinned report read; a new buffer for each photo | 187 to 188 µs | 59 to 70 ms |
+| Only pins out of reach read; buffers reused | 112 to 130 µs | 47 to 49 ms |
+
+The last lost a real warning: a relative in the next city, whose pin is possible and whose words show it is not the scene.
+So pins out of reach are always read, and the others up to 500 a second, which is 350 times the mean load.
 
 ## Where each field case is held
 

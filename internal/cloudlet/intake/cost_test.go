@@ -5,7 +5,6 @@ import (
 	"image/jpeg"
 	"testing"
 
-	"crest/internal/model/report"
 	"crest/internal/photo"
 	"crest/internal/photo/phototest"
 )
@@ -16,12 +15,18 @@ func BenchmarkExamine(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
+	read := func(size int64) []byte {
+		buffer := make([]byte, size)
+		if err := upload.ReadBack(buffer); err != nil {
+			b.Fatal(err)
+		}
+		return buffer
+	}
 	for name, examine := range map[string]func() error{
-		"header":         func() error { head, _ := upload.Head(96 << 10); return photo.Check(head) },
+		"header":         func() error { return photo.Check(read(96 << 10)) },
 		"header and end": func() error { return examineOne(upload).fault },
 		"decode": func() error {
-			file, _ := upload.Head(upload.Size())
-			_, err := jpeg.Decode(bytes.NewReader(file))
+			_, err := jpeg.Decode(bytes.NewReader(read(upload.Size())))
 			return err
 		},
 	} {
@@ -33,13 +38,5 @@ func BenchmarkExamine(b *testing.B) {
 				}
 			}
 		})
-	}
-}
-
-func BenchmarkPinWarnings(b *testing.B) {
-	h := start(b).Config.Handler.(*handler)
-	r := &report.Report{Text: "Pelican Bridge is down, two cars in the water, send boats", Location: &report.Location{Lat: 29.3141, Lon: -89.9265}}
-	for b.Loop() {
-		h.pinWarnings(r)
 	}
 }

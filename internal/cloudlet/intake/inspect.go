@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
+	"sync"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
@@ -30,10 +32,16 @@ func (h *handler) examine(ctx context.Context, photos uploads) ([]finding, error
 	return findings, nil
 }
 
+// photoBuffers keeps each photo from being a few megabytes of garbage.
+var photoBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // examineOne finds no fault with a photo that the disk could not hold: saving it says so.
 func examineOne(upload *store.Upload) (f finding) {
-	file, err := upload.Head(upload.Size())
-	if err != nil {
+	buffer, size := photoBuffers.Get().(*[]byte), int(upload.Size())
+	defer photoBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	file := *buffer
+	if upload.ReadBack(file) != nil {
 		return f
 	}
 	if lat, lon, accuracyM, ok := photo.Position(file); ok {

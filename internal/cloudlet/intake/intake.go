@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"crest/internal/base/serve"
 	"crest/internal/cloudlet/newcomer"
@@ -45,13 +46,15 @@ type handler struct {
 	landmarks page.Landmarks
 	turns     turns
 	reader    atomic.Pointer[reader]
+
+	plausiblePins *rate.Limiter
 }
 
 // New serves POST /v1/reports and /v1/reports/batch, and the form's pages at
 // every address outside /v1.
 func New(o Options) http.Handler {
 	return &handler{
-		Options: o, meter: newMeter(o.Metrics),
+		Options: o, meter: newMeter(o.Metrics), plausiblePins: rate.NewLimiter(plausiblePinsPerSecond, plausiblePinsPerSecond),
 		arriving: semaphore.NewWeighted(maxArrivingBytes), inspecting: semaphore.NewWeighted(report.MaxPhotoBytes),
 	}
 }

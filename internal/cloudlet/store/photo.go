@@ -62,19 +62,18 @@ func (u *Upload) Size() int64 { return u.size }
 // Digest returns the photo's SHA-256.
 func (u *Upload) Digest() Digest { return u.digest }
 
-// Head reads back at most size bytes of a photo that has not been saved yet.
-func (u *Upload) Head(size int64) ([]byte, error) {
+// ReadBack fills buffer with the start of a photo that has not been saved yet.
+func (u *Upload) ReadBack(buffer []byte) error {
 	if u.err != nil {
-		return nil, u.err
+		return u.err
 	}
 	f, err := os.Open(u.path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer f.Close()
-	head := make([]byte, min(size, u.size))
-	_, err = io.ReadFull(f, head)
-	return head, err
+	_, err = io.ReadFull(f, buffer)
+	return err
 }
 
 // Discard removes the photo, unless it was saved with a report.
