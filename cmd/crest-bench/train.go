@@ -13,9 +13,9 @@ import (
 )
 
 type trainFlags struct {
-	data, vectors, out, test, split string
-	seed, holdOut                   uint64
-	misses                          bool
+	data, out, test, split string
+	seed, holdOut          uint64
+	misses                 bool
 }
 
 func init() {
@@ -26,7 +26,7 @@ func init() {
 		Long: `Train on the messages in internal/lab/train/corpus and on the public data that
 internal/step/sense/CREDITS.md lists. Without --out or --hold-out, train nothing and
 score the built-in model.`,
-		Example: `  crest-bench train --data ../shared/data --vectors vectors.txt --out internal/step/sense/weights.bin
+		Example: `  crest-bench train --data ../shared/data --out internal/step/sense/weights.bin
   crest-bench train --data ../shared/data --hold-out 5 --misses
   crest-bench train --test my-messages.txt`,
 		Args: cobra.NoArgs,
@@ -34,7 +34,6 @@ score the built-in model.`,
 	}
 	f := cmd.Flags()
 	f.StringVar(&flags.data, "data", "", "the folder of public data")
-	f.StringVar(&flags.vectors, "vectors", "", "word vectors, as internal/lab/train/vectors.py writes them")
 	f.StringVar(&flags.out, "out", "", "write the weights to this file")
 	f.StringVar(&flags.test, "test", "", "score these labelled messages, in the corpus's format")
 	f.StringVar(&flags.split, "split", "validation", `the public messages to score: "validation" or "test"`)
@@ -103,13 +102,7 @@ func (f *trainFlags) prepare() (model *sense.Model, tests []train.Message, err e
 			return nil, nil, err
 		}
 	}
-	var vectors train.Vectors
-	if f.vectors != "" {
-		if vectors, err = train.ReadVectors(f.vectors); err != nil {
-			return nil, nil, err
-		}
-	}
-	weights, err := train.Train(corpus, public, vectors, f.seed)
+	weights, err := train.Train(corpus, public, f.seed)
 	if err == nil && f.out != "" {
 		err = os.WriteFile(f.out, weights, 0o644)
 	}

@@ -185,8 +185,14 @@ func (w *writer) join(m Message) Message {
 	return m
 }
 
-// doubt turns a short trouble into a rumour that is asked about or denied.
+// doubt turns a short trouble into hearsay that is passed on, asked about or denied.
 func (w *writer) doubt(m Message) Message {
+	if w.chance(0.4) {
+		m.Text = w.inLanguageOf(m.Text,
+			"heard |they say |they saying |heard on the radio |scanner says |my cousin says |someone said |people are saying |news says |word is |apparently ",
+			"dicen que |me dijeron que |oí en el radio que |dice mi vecina que |andan diciendo que |al parecer ") + m.Text
+		return m
+	}
 	m.Danger, m.MaybeDanger = false, false
 	if w.chance(0.5) {
 		m.Stance = Question
@@ -229,14 +235,13 @@ func rumourLike(text string) bool {
 	})
 }
 
-// fromAnyWords returns troubles of no known kind, such as "jellyfish at the pier".
-// They make counting the default for words that the model has no view of.
-func (w *writer) fromAnyWords(words []string) (messages []Message) {
-	const everyNth = 12
-	for range len(words) / everyNth {
-		text := pick(w, words)
+// fromAnyWords returns troubles of no known kind, in made-up words. They make
+// counting the default for words that the model has no view of.
+func (w *writer) fromAnyWords() (messages []Message) {
+	for range strangers {
+		text := w.name()
 		for w.chance(0.4) {
-			text += " " + pick(w, words)
+			text += " " + w.name()
 		}
 		messages = append(messages, Message{Text: text + " " + w.place(w.oneOf("the|el")), Stance: Trouble})
 	}

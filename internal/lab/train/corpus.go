@@ -28,6 +28,8 @@ const (
 	Unlabelled Stance = ""
 )
 
+var stanceOutputs = map[Stance]int{Trouble: sense.Trouble, Dispute: sense.Dispute, Question: sense.Question, Offer: sense.Offer, Chatter: sense.Chatter}
+
 // Message is a labelled text. "~" in Text stands for any name.
 type Message struct {
 	Text   string
@@ -97,7 +99,7 @@ func Parse(text string) (messages []Message, err error) {
 }
 
 func parseLabel(words []string) (m Message, err error) {
-	if len(words) == 0 || !slices.Contains([]Stance{Trouble, Dispute, Question, Offer, Chatter}, Stance(words[0])) {
+	if len(words) == 0 || stanceOutputs[Stance(words[0])] == 0 {
 		return m, fmt.Errorf("a label starts with trouble, dispute, question, offer or chatter, not %q", words)
 	}
 	if m.Stance = Stance(words[0]); m.Stance == Offer {

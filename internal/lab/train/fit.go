@@ -10,32 +10,29 @@ import (
 
 type row [sense.Outputs]float32
 
-// fit is a logistic regression by AdaGrad. Its rows are those of the features,
-// and then one for each dimension of the word vectors.
+// fit is a logistic regression by AdaGrad. It has a row for each feature.
 type fit struct {
 	features         []sense.Feature
 	weights, squares []row
-	dimensions       int
 }
 
-// sample is a part after dropout, with its vectors summed.
+// sample is a part after dropout.
 type sample struct {
-	rows   []int32
-	vector []float32
-	sums   row
+	rows []int32
+	sums row
 }
 
 func (t *trainer) fit(seed uint64) *fit {
-	f := &fit{features: t.features, dimensions: t.vectors.dimensions()}
-	f.weights, f.squares = make([]row, len(t.features)+f.dimensions), make([]row, len(t.features)+f.dimensions)
+	f := &fit{features: t.features}
+	f.weights, f.squares = make([]row, len(t.features)), make([]row, len(t.features))
 	dice := rand.New(rand.NewPCG(seed, 2))
 	var samples []sample
 	mean, rounds := make([]row, len(f.weights)), 0
-	for pass := range int(passes) {
+	for pass := range passes {
 		for done, i := range dice.Perm(len(t.examples)) {
 			e := &t.examples[i]
 			for len(samples) < len(e.parts) {
-				samples = append(samples, sample{vector: make([]float32, f.dimensions)})
+				samples = append(samples, sample{})
 			}
 			for n, p := range e.parts {
 				f.draw(&samples[n], p, dice)
@@ -76,33 +73,14 @@ func (f *fit) shrink() {
 	}
 }
 
-func (f *fit) draw(s *sample, p part, dice *rand.Rand) {
+func (f *fit) draw(s *sample, part []int32, dice *rand.Rand) {
 	s.rows, s.sums = s.rows[:0], row{}
-	clear(s.vector)
-	for _, n := range p.rows {
+	for _, n := range part {
 		if f.features[n] == sense.Bias || dice.Float64() >= dropout {
 			s.rows = append(s.rows, n)
 			for o, w := range &f.weights[n] {
 				s.sums[o] += w
 			}
-		}
-	}
-	for _, v := range p.vectors {
-		if dice.Float64() >= dropout {
-			for d, x := range v {
-				s.vector[d] += x
-			}
-		}
-	}
-	if len(p.vectors) > 0 {
-		f.addVector(&s.sums, s.vector, 1)
-	}
-}
-
-func (f *fit) addVector(sums *row, vector []float32, scale float32) {
-	for d, x := range vector {
-		for o, w := range &f.weights[len(f.features)+d] {
-			sums[o] += w * x * scale
 		}
 	}
 }
@@ -119,45 +97,60 @@ func (f *fit) effective(n int) *row {
 }
 
 // learn takes one step on an example. The scores are those of sense.Model.Read.
+// The stances compete, and each other output stands by itself.
 func (f *fit) learn(e *example, parts []sample) {
+	var odds [sense.Outputs]float64
+	var best [sense.Outputs]int
+	stances := 0.0
 	for rest := e.known; rest != 0; rest &= rest - 1 {
 		o := bits.TrailingZeros64(rest)
-		// The clauses' sum is of output o, and their best of output top.
-		top, share := o+1, float32(1)
-		if o < len(sense.Kinds) {
-			top, share = o, 0.5
-		}
-		score, best := parts[0].sums[o], 1
+		top, share := e.pooling(o)
+		score := parts[0].sums[o]
+		best[o] = 1
 		for i := 1; i < len(parts); i++ {
-			if score += share * parts[i].sums[o]; parts[i].sums[top] > parts[best].sums[top] {
-				best = i
+			if score += share * parts[i].sums[o]; parts[i].sums[top] > parts[best[o]].sums[top] {
+				best[o] = i
 			}
 		}
-		score += share * parts[best].sums[top]
-		miss := float32(e.want>>o&1) - float32(1/(1+math.Exp(-float64(score))))
-		if math.Abs(float64(miss)) < minError {
+		if odds[o] = math.Exp(float64(score + share*parts[best[o]].sums[top])); isStance(o) {
+			stances += odds[o]
+		}
+	}
+	for rest := e.known; rest != 0; rest &= rest - 1 {
+		o := bits.TrailingZeros64(rest)
+		chance := odds[o] / (1 + odds[o])
+		if isStance(o) {
+			chance = odds[o] / stances
+		}
+		miss := float64(e.want>>o&1) - chance
+		if math.Abs(miss) < minError {
 			continue
 		}
-		f.nudge(&parts[0], o, miss)
+		top, share := e.pooling(o)
+		f.nudge(&parts[0], o, float32(miss))
 		for i := 1; i < len(parts); i++ {
-			f.nudge(&parts[i], o, share*miss)
+			f.nudge(&parts[i], o, share*float32(miss))
 		}
-		f.nudge(&parts[best], top, share*miss)
+		f.nudge(&parts[best[o]], top, share*float32(miss))
 	}
+}
+
+func isStance(output int) bool { return sense.Trouble <= output && output <= sense.Chatter }
+
+// pooling returns the output whose best clause is added to the clauses' sum of
+// output o, and the share of each that counts.
+func (e *example) pooling(o int) (top int, share float32) {
+	if o < len(sense.Kinds) {
+		return o, e.emphasis / 2
+	}
+	return o + 1, 1
 }
 
 func (f *fit) nudge(s *sample, output int, by float32) {
 	judgement := min(output/len(sense.Kinds), 1)
-	step := func(n int, by, trust float32) {
-		f.squares[n][output] += by * by
-		f.weights[n][output] += trust * float32(rate) * by / float32(math.Sqrt(float64(f.squares[n][output])+damping))
-	}
 	for _, n := range s.rows {
-		step(int(n), by, trust[f.features[n].Family()][judgement])
-	}
-	for d, x := range s.vector {
-		if x != 0 {
-			step(len(f.features)+d, by*x, vectorTrust[judgement])
-		}
+		f.squares[n][output] += by * by
+		step := rate / math.Sqrt(float64(f.squares[n][output])+damping)
+		f.weights[n][output] += trust[f.features[n].Family()][judgement] * float32(step) * by
 	}
 }

@@ -26,21 +26,38 @@ func Public(dir string) (messages []Message, err error) {
 		return nil, err
 	}
 	for _, row := range rows {
-		if row["genre"] == "direct" {
-			messages = append(messages, munroMessage(row))
-		}
+		messages = append(messages, munroMessage(row))
 	}
 	if rows, err = readTable(filepath.Join(dir, "incidents/sandiego_get_it_done_2021.csv")); err != nil {
 		return nil, err
 	}
 	// These teach that a trouble need not be of any kind that the model knows.
 	for i, row := range rows {
-		if text := row["public_description"]; text != "" && i%5 == 0 {
+		if text := row["public_description"]; text != "" && i%3 == 0 {
 			messages = append(messages, Message{Text: text, Stance: Trouble, Maybe: anyKind})
+		}
+	}
+	for _, disaster := range taughtDisasters {
+		if rows, err = readTable(filepath.Join(dir, "messages/crisislex", disaster+"-tweets_labeled.csv")); err != nil {
+			return nil, err
+		}
+		for _, row := range rows {
+			stance := tweetStances[row["Information Type"]]
+			if row["Informativeness"] == "Not related" {
+				stance = Chatter
+			}
+			messages = append(messages, Message{Text: row["Tweet Text"], Stance: stance, Maybe: anyKind, MaybeDanger: stance != Chatter})
 		}
 	}
 	return messages, nil
 }
+
+// taughtDisasters are half of those in CrisisLex. Their tweets teach no kinds.
+var taughtDisasters = []string{
+	"2012_Colorado_wildfires", "2012_Costa_Rica_earthquake", "2013_Colorado_floods", "2013_Savar_building_collapse", "2013_West_Texas_explosion",
+}
+
+var tweetStances = map[string]Stance{"Sympathy and support": Chatter, "Affected individuals": Trouble, "Infrastructure and utilities": Trouble}
 
 // munroMessage trusts the set's labels only where they fit the texts. Many
 // messages that name no road or flood are labelled with both.
@@ -50,7 +67,7 @@ func munroMessage(row map[string]string) Message {
 		switch set := setOf(kinds...); {
 		case row[label] != "1":
 			m.Maybe &^= set
-		case label != "transport" && label != "floods" && label != "fire":
+		case row["genre"] != "direct" || label != "transport" && label != "floods" && label != "fire":
 			m.Kinds |= setOf(kinds[0])
 		default:
 			m.IfStated |= set
@@ -60,7 +77,9 @@ func munroMessage(row map[string]string) Message {
 		m.Maybe |= setOf("medical")
 	}
 	switch {
-	case row["request"] == "1" && m.Kinds != 0:
+	case row["genre"] != "direct":
+		m.MaybeDanger = true
+	case row["request"] == "1" && (m.Kinds != 0 || !asksForNews(m.Text)):
 		m.Stance = Trouble
 	case row["request"] != "1" && row["direct_report"] != "1" && row["aid_related"] != "1" && asksForNews(m.Text):
 		m.Stance = Question
@@ -73,12 +92,12 @@ func asksForNews(text string) bool {
 	return strings.Contains(text, "?") || strings.Contains(text, "inform") || strings.Contains(text, "to know")
 }
 
-// Munro returns the messages from the public in one split of the held-out file,
+// Munro returns the messages and news lines in one split of the held-out file,
 // with the ten labels that stand for kinds.
 func Munro(dir, split string) (texts []string, labels [][]sense.Set, err error) {
 	rows, err := readTable(filepath.Join(dir, "messages/disaster_response_messages.csv"))
 	for _, row := range rows {
-		if row["split"] != split || row["genre"] != "direct" {
+		if row["split"] != split {
 			continue
 		}
 		var has []sense.Set

@@ -23,6 +23,7 @@ func (s *Share) add(had bool) {
 // Value returns the share, or 0 of nothing.
 func (s Share) Value() float64 { return float64(s.Had) / float64(max(s.Of, 1)) }
 
+// String gives the share and its base.
 func (s Share) String() string { return fmt.Sprintf("%.3f of %d", s.Value(), s.Of) }
 
 // Scores says how well a reader did on labelled messages.

@@ -1,9 +1,7 @@
 package train
 
 import (
-	"maps"
 	"math"
-	"slices"
 
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -12,50 +10,45 @@ import (
 )
 
 // The settings of training. journal/trained-reader.md has what each is worth.
-var (
-	// How many times each message of the corpus, each pattern and each entry of the lexicon is written anew.
-	variants, expansions, repeats float64 = 8, 250, 4
-	passes                        float64 = 4
-	rate                          float64 = 0.18
+const (
+	// How many times each message of the corpus, and each pattern, is written anew.
+	variants, expansions = 14, 100
+	// strangers is the number of troubles in made-up words.
+	strangers = 400
+	passes    = 3
+	rate      = 0.3
 	// damping keeps a rare feature's first steps small.
-	damping float64 = 10
+	damping = 10
 	// dropout is the share of an example's features that each pass ignores, so that none is relied on.
-	dropout float64 = 0.15
+	dropout = 0.15
 	// fade is the share of each weight that a round takes away.
-	fade float64 = 0.01
+	fade = 0.01
 	// minError spares the weights an update from an output that is already right.
-	minError float64 = 0.02
-	// The least weights that are kept, in the model's units: of any feature, and of a word that only the vectors know.
-	minWeight, minVectorWeight float64 = 3, 10
+	minError = 0.02
+	// minWeight is the least that is kept, in the model's units.
+	minWeight = 3
 )
 
 // trust scales the steps of each family's features, for the kinds and for the
 // judgements. A family with little is leaned on only where the others fall short.
-var (
-	trust = [sense.Families][2]float32{
-		sense.Spelling: {1, 1.5}, sense.Letters: {0.3, 0.1}, sense.Topic: {3, 2}, sense.WordPair: {0.3, 1},
-		sense.MixedPair: {0.1, 0.5}, sense.Shape: {0.1, 0.7}, sense.Lexicon: {1, 2}, sense.TopicPair: {1, 1},
-	}
-	vectorTrust = [2]float32{6, 5}
-)
+var trust = [sense.Families][2]float32{
+	sense.Spelling: {1, 1.5}, sense.Letters: {0.8, 0.2}, sense.Topic: {3, 2}, sense.Field: {3, 2}, sense.WordPair: {0.3, 1},
+	sense.MixedPair: {0.1, 0.5}, sense.Shape: {0.1, 1.2}, sense.Lexicon: {2, 2}, sense.TopicPair: {0.6, 1},
+}
 
 // example is a message as features, with its targets.
 type example struct {
 	// parts holds the features of the whole text, and then those of each clause.
-	parts []part
+	parts [][]int32
 	want  uint64 // by output
 	known uint64
-}
-
-type part struct {
-	rows    []int32
-	vectors [][]float32
+	// emphasis is how much the clauses count for the kinds.
+	emphasis float32
 }
 
 // trainer gathers examples.
 type trainer struct {
 	reader   *feature.Extractor
-	vectors  Vectors
 	rows     map[sense.Feature]int32
 	features []sense.Feature
 	familiar map[sense.Feature]int
@@ -64,15 +57,15 @@ type trainer struct {
 
 // Train returns a model's weights in their file form. The same messages and seed
 // give the same file on the same sort of processor.
-func Train(corpus, public []Message, vectors Vectors, seed uint64) ([]byte, error) {
+func Train(corpus, public []Message, seed uint64) ([]byte, error) {
 	blank, err := sense.Decode(sense.Encode(nil))
 	if err != nil {
 		return nil, err
 	}
 	r := rules.Default()
 	t := &trainer{
-		reader: feature.NewExtractorWith(r, blank), vectors: vectors,
-		rows: map[sense.Feature]int32{}, familiar: map[sense.Feature]int{},
+		reader: feature.NewExtractorWith(r, blank),
+		rows:   map[sense.Feature]int32{}, familiar: map[sense.Feature]int{},
 	}
 	g, err := parseGrammar(patternsFile)
 	if err != nil {
@@ -81,11 +74,11 @@ func Train(corpus, public []Message, vectors Vectors, seed uint64) ([]byte, erro
 	w := newWriter(seed, g, &r.Lexicon, corpus)
 	for _, m := range corpus {
 		t.noteWords(m.Text, familiarUses)
-		for range int(variants) {
+		for range variants {
 			switch draw := w.Float64(); {
 			case draw < 0.35:
 				t.add(w.vary(w.join(m)), true)
-			case draw > 0.95 && m.Stance == Trouble && m.Kinds != 0 && rumourLike(m.Text):
+			case draw > 0.9 && m.Stance == Trouble && m.Kinds != 0 && rumourLike(m.Text):
 				t.add(w.vary(w.doubt(m)), true)
 			default:
 				t.add(w.vary(m), true)
@@ -93,7 +86,7 @@ func Train(corpus, public []Message, vectors Vectors, seed uint64) ([]byte, erro
 		}
 	}
 	for _, pattern := range g.patterns {
-		for range int(expansions) {
+		for range expansions {
 			m := w.expand(pattern)
 			if w.chance(0.15) {
 				m = w.join(m)
@@ -102,12 +95,7 @@ func Train(corpus, public []Message, vectors Vectors, seed uint64) ([]byte, erro
 			t.add(w.vary(m), true)
 		}
 	}
-	for range int(repeats) {
-		for _, m := range w.fromLexicon() {
-			t.add(w.vary(m), true)
-		}
-	}
-	for _, m := range w.fromAnyWords(slices.Sorted(maps.Keys(vectors))) {
+	for _, m := range append(w.fromLexicon(), w.fromAnyWords()...) {
 		t.add(w.vary(m), true)
 	}
 	for _, m := range public {
@@ -115,7 +103,7 @@ func Train(corpus, public []Message, vectors Vectors, seed uint64) ([]byte, erro
 		t.add(m, false)
 	}
 	t.dropRare()
-	return sense.Encode(t.quantised(t.fit(seed), blank)), nil
+	return sense.Encode(t.quantised(t.fit(seed))), nil
 }
 
 // familiarUses is how often the public messages, which have stray words of other
@@ -138,7 +126,7 @@ func (t *trainer) add(m Message, lenient bool) {
 	if lenient && m.Stance != Chatter {
 		m.Maybe |= text.Stated() &^ m.Not
 	}
-	e := example{want: uint64(m.Kinds), known: uint64(anyKind&^m.Maybe | m.Kinds)}
+	e := example{want: uint64(m.Kinds), known: uint64(anyKind&^m.Maybe | m.Kinds), emphasis: float32(text.Emphasis()) / sense.FullEmphasis}
 	teach := func(output int, known, want bool) {
 		if known {
 			e.known |= 1 << output
@@ -147,17 +135,15 @@ func (t *trainer) add(m Message, lenient bool) {
 			e.want |= 1 << output
 		}
 	}
-	teach(sense.Trouble, m.Stance != Unlabelled, m.Stance == Trouble)
-	teach(sense.Dispute, m.Stance != Unlabelled, m.Stance == Dispute)
+	for stance, output := range stanceOutputs {
+		teach(output, m.Stance != Unlabelled, m.Stance == stance)
+	}
 	teach(sense.Danger, m.Stance != Dispute && (m.Danger || !m.MaybeDanger), m.Danger)
-	e.parts = []part{{rows: t.rowsOf(nil, text.Whole)}}
+	e.parts = [][]int32{t.rowsOf(nil, text.Whole)}
 	for _, c := range text.Clauses {
-		p := part{rows: t.rowsOf(nil, c.Features)}
+		p := t.rowsOf(nil, c.Features)
 		for _, token := range text.Tokens[c.From:c.To] {
-			p.rows = t.rowsOf(p.rows, token.Word.Features())
-			if v := t.vectors[token.Word.Text]; v != nil {
-				p.vectors = append(p.vectors, v)
-			}
+			p = t.rowsOf(p, token.Word.Features())
 		}
 		e.parts = append(e.parts, p)
 	}
@@ -184,7 +170,7 @@ func (t *trainer) dropRare() {
 	uses := make([]int32, len(t.features))
 	for _, e := range t.examples {
 		for _, part := range e.parts {
-			for _, n := range part.rows {
+			for _, n := range part {
 				uses[n]++
 			}
 		}
@@ -198,10 +184,10 @@ func (t *trainer) dropRare() {
 	}
 	for _, e := range t.examples {
 		for i, part := range e.parts {
-			e.parts[i].rows = part.rows[:0]
-			for _, n := range part.rows {
+			e.parts[i] = part[:0]
+			for _, n := range part {
 				if renumbered[n] >= 0 {
-					e.parts[i].rows = append(e.parts[i].rows, renumbered[n])
+					e.parts[i] = append(e.parts[i], renumbered[n])
 				}
 			}
 		}
@@ -209,25 +195,12 @@ func (t *trainer) dropRare() {
 	t.features, t.rows = kept, nil
 }
 
-// quantised folds what each word's vector adds into the word's own weights, so
-// that the reader needs no vectors.
-func (t *trainer) quantised(f *fit, blank *sense.Model) map[sense.Feature][]sense.Weight {
-	rows := map[sense.Feature]*row{}
-	for n, feature := range t.features {
-		rows[feature] = f.effective(n)
-	}
-	least := map[sense.Feature]float64{}
-	for _, text := range slices.Sorted(maps.Keys(t.vectors)) {
-		id := blank.Word(text).Features()[0]
-		if t.familiar[id] = familiarUses; rows[id] == nil {
-			rows[id], least[id] = new(row), minVectorWeight
-		}
-		f.addVector(rows[id], t.vectors[text], float32(1-dropout))
-	}
+// quantised rounds the weights, and drops the small ones.
+func (t *trainer) quantised(f *fit) map[sense.Feature][]sense.Weight {
 	all := map[sense.Feature][]sense.Weight{}
-	for feature, weights := range rows {
-		for o, w := range weights {
-			if value := math.Round(float64(w) * sense.Unit); math.Abs(value) >= max(minWeight, least[feature]) {
+	for n, feature := range t.features {
+		for o, w := range f.effective(n) {
+			if value := math.Round(float64(w) * sense.Unit); math.Abs(value) >= minWeight {
 				all[feature] = append(all[feature], sense.Weight{Output: uint8(o), Value: int16(value)})
 			}
 		}

@@ -29,6 +29,7 @@ var (
 // forwardClues spare nearly every report the patterns: each mark has one of these words.
 var forwardClues = func() map[string]bool {
 	clues := map[string]bool{}
+	//nolint:misspell // French
 	for clue := range strings.FieldsSeq(`rt mt rv retweet fwd fw forwarded repost reposted reenviado reenviada enviado enviada reenviaron
 		pasaron transfere encaminhado encaminhada copied copiado paste passing shared sharing`) {
 		clues[clue] = true

@@ -35,6 +35,7 @@ func (r *reading) judge(f *Features, text string, inText int) {
 	}
 	v := r.model.Read(&r.text)
 	own, changed := r.hideChanged(inText)
+	denied := own & r.denied()
 	if own &= f.Kinds; changed {
 		first := v
 		if v = r.model.Read(&r.text); own == 0 || first.Danger {
@@ -47,9 +48,12 @@ func (r *reading) judge(f *Features, text string, inText int) {
 	case v.Trouble:
 		f.Danger = v.Danger
 	case v.Dispute:
-		f.Stance = Disputing
+		f.Stance, own = Disputing, own|denied
 	default:
 		f.Stance = Aside
+	}
+	if len(r.mentions) == 1 && r.mentions[0].from == 0 && r.mentions[0].to == inText {
+		own |= r.mentions[0].words // one entry of the lexicon has no context to turn it
 	}
 	if !v.Foreign {
 		r.chooseKinds(f, &found, &v, own&^r.cleared(&found))
@@ -58,6 +62,16 @@ func (r *reading) judge(f *Features, text string, inText int) {
 
 // ownDoubt is how far the model may doubt a trouble in the operator's words, and still yield.
 const ownDoubt = 3 * trained.Unit
+
+// denied returns the kinds whose words come straight after a negation.
+func (r *reading) denied() (kinds KindSet) {
+	for i := range r.mentions {
+		if r.negated(i) {
+			kinds |= r.mentions[i].words
+		}
+	}
+	return kinds
+}
 
 // cleared returns the kinds that the lexicon found first in a clause that a trouble sets aside.
 func (r *reading) cleared(found *tally) (kinds KindSet) {

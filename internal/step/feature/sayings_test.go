@@ -83,3 +83,76 @@ func TestMessages(t *testing.T) {
 		t.Errorf("%.3f are read rightly, want 0.87", right)
 	}
 }
+
+// checkReadings takes for each line its stance, then any of: "danger" or "-danger",
+// a kind that it must have, and "-kind" for one that it must not.
+func checkReadings(t *testing.T, r *rules.Rules, cases map[string]string) {
+	t.Helper()
+	e := NewExtractor(r)
+	for line, want := range cases {
+		f := e.Extract(say(line), nil)
+		got := append(f.KindNames(&r.Lexicon), f.Stance.String())
+		if f.Danger {
+			got = append(got, "danger")
+		}
+		for word := range strings.FieldsSeq(want) {
+			if name, without := strings.CutPrefix(word, "-"); slices.Contains(got, name) == without {
+				t.Errorf("%q is read as %v, want %s", line, got, want)
+			}
+		}
+	}
+}
+
+func TestStanceKindsAndDanger(t *testing.T) {
+	checkReadings(t, rules.Default(), map[string]string{
+		"no water":                         "happening water",
+		"can't get out":                    "happening",
+		"the fire is not out":              "happening fire",
+		"the fire is out":                  "disputing fire",
+		"the power is out":                 "happening power",
+		"el dique no aguantó":              "happening levee",
+		"el dique no se rompió":            "disputing levee",
+		"heard the bridge fell":            "happening bridge",
+		"is it true that the bridge fell?": "aside",
+		"we have extra water to give away": "aside",
+		"my phone died":                    "aside -death",
+		"our generator died":               "happening power -death",
+
+		"the fire is out, but we have no water":             "happening water -fire",
+		"flooded, we are trapped in the attic, send a boat": "happening flood rescue danger",
+		"thank you coast guard for rescuing us":             "-happening -danger",
+		"mi papá no respira":                                "happening medical danger",
+		"tree down on Oak Street":                           "happening tree -danger",
+		"nou pa gen dlo ak manje":                           "happening water",
+	})
+}
+
+func TestADenialStandsWhateverFollowsIt(t *testing.T) {
+	cases := map[string]string{}
+	for _, denial := range []string{"There is no fire", "There is no gas leak", "Nobody is trapped", "No ambulance needed", "No hace falta ambulancia"} {
+		for _, rest := range []string{"", " at Tibzanrus", " at Korvel Market, call 555-0142", " at Tibzanrus, call 555-0142"} {
+			cases[denial+rest] = "disputing"
+		}
+	}
+	checkReadings(t, rules.Default(), cases)
+}
+
+func TestAnOperatorsWordsAndKindsWin(t *testing.T) {
+	r := rules.Default()
+	kind := func(name string) *rules.Kind {
+		return &r.Lexicon.Kinds[slices.IndexFunc(r.Lexicon.Kinds, func(k rules.Kind) bool { return k.Name == name })]
+	}
+	kind("flood").Words = append(kind("flood").Words, "gumbo")
+	kind("fire").Words = slices.DeleteFunc(kind("fire").Words, func(w string) bool { return w == "inferno" })
+	kind("security").Words = append(kind("security").Words, "inferno")
+	r.Lexicon.Kinds = append(r.Lexicon.Kinds, rules.Kind{Name: "pests", Label: "Locusts", Words: []string{"locust", "hopper swarm"}})
+	checkReadings(t, r, map[string]string{
+		"gumbo on Oak Street":              "happening flood -food",
+		"inferno at the market":            "happening security -fire",
+		"locusts all over the corn":        "happening pests",
+		"hopper swarm":                     "happening pests",
+		"there are no locusts here":        "disputing pests",
+		"are there locusts at the market?": "aside",
+		"the house is on fire":             "happening fire",
+	})
+}

@@ -26,12 +26,12 @@ var Builtin = sync.OnceValue(func() *Model {
 	return m
 })
 
-// Version names the built-in model's weights and word groups. Programs with
+// Version names the built-in model's weights, groups and fields. Programs with
 // different versions may read a report differently.
 var Version = sync.OnceValue(func() string {
 	hash := sha256.New()
 	hash.Write(builtinWeights)
-	hash.Write([]byte(groupsFile))
+	hash.Write([]byte(groupsFile + fieldsFile))
 	return hex.EncodeToString(hash.Sum(nil)[:6])
 })
 

@@ -23,13 +23,16 @@ type Set uint64
 
 func (s Set) has(k int) bool { return s>>k&1 == 1 }
 
-// The outputs after those of the kinds. Each of the three judgements has two:
+// The outputs after those of the kinds. Each judgement has two:
 // the first is summed over the text, and the second is taken from the clause
 // where it is highest. So "the fire is out, but we have no water" is a trouble
 // by one clause, while "they say the levee broke. Not true" is none.
 const (
 	Trouble = len(Kinds) + 2*iota
 	Dispute
+	Question
+	Offer
+	Chatter
 	Danger
 	// Familiar is set for the words of the languages that the model was taught.
 	Familiar
@@ -39,22 +42,23 @@ const (
 // Unit is the score that multiplies the odds by e.
 const Unit = 24
 
-// The scores above which a judgement holds. A missed trouble or danger costs more
-// than a false one. journal/trained-reader.md has the trade-offs.
-var (
-	troubleBar int32 = 0
-	dangerBar  int32 = -3 * Unit / 2
-	kindBar    int32 = 0
+// The scores above which a judgement holds. journal/trained-reader.md has the trade-offs.
+const (
+	// troubleBar is above zero because most training messages are troubles.
+	troubleBar = 3 * Unit / 2
+	// dangerBar is low because a missed call costs more than a false one.
+	dangerBar = -5 * Unit / 2
+	kindBar   = Unit / 2
 	// statedBar is enough for a kind that the lexicon is sure of.
-	statedBar int32 = -Unit
+	statedBar = -Unit
 	// guessBar is enough for the best kind, if no kind reaches its bar.
-	guessBar int32 = -Unit
+	guessBar = -Unit
 	// cluedBar is enough for that, if the lexicon has a clue to it.
-	cluedBar int32 = -2 * Unit
+	cluedBar = -2 * Unit
 	// clearBar is how plainly a clause must dispute for its kinds to be left out of a trouble.
-	clearBar int32 = Unit
+	clearBar = Unit
 	// plainCredit is added to the score of a text that states a kind plainly, or is tagged with one.
-	plainCredit int32 = Unit
+	plainCredit = Unit
 )
 
 // Verdict is what the model makes of a text.
@@ -68,7 +72,8 @@ type Verdict struct {
 	Kinds   Set
 	// Guessed is true if Kinds is only the likeliest of unlikely kinds.
 	Guessed bool
-	// Scores holds the score of each kind and judgement, at its first output.
+	// Scores holds the score of each kind and of Danger. Trouble's is its lead over
+	// every other stance, and Dispute's its lead over the asides.
 	Scores [Outputs]int32
 }
 
@@ -99,11 +104,10 @@ func (m *Model) Read(t *Text) Verdict {
 		}
 	}
 	v := Verdict{Foreign: t.foreign()}
-	for _, o := range [...]int{Trouble, Dispute, Danger} {
-		v.Scores[o] = judge(o, &whole, t.sums)
-	}
-	// A likely danger settles a doubt about the stance, but never outweighs a plain denial.
-	trouble := v.Scores[Trouble] + min(max(v.Scores[Danger], 0), Unit)
+	v.Scores[Trouble], v.Scores[Dispute] = stance(&whole, t.sums)
+	v.Scores[Danger] = judge(Danger, &whole, t.sums)
+	// A likely danger settles a doubt about the stance, but does not outweigh a plain denial.
+	trouble := v.Scores[Trouble] + min(max(v.Scores[Danger]+Unit, 0), troubleBar+Unit/2)
 	if t.plain {
 		trouble += plainCredit
 	}
@@ -114,6 +118,14 @@ func (m *Model) Read(t *Text) Verdict {
 		v.readKinds(t, &whole, m.live(t, v.Trouble))
 	}
 	return v
+}
+
+// stance returns by how much a trouble outscores every other stance, and a
+// dispute every aside.
+func stance(whole *sums, clauses []sums) (trouble, dispute int32) {
+	aside := max(judge(Question, whole, clauses), judge(Offer, whole, clauses), judge(Chatter, whole, clauses))
+	dispute = judge(Dispute, whole, clauses)
+	return judge(Trouble, whole, clauses) - max(dispute, aside), dispute - aside
 }
 
 func judge(output int, whole *sums, clauses []sums) int32 {
@@ -132,8 +144,7 @@ func (m *Model) live(t *Text, trouble bool) []sums {
 	}
 	cleared := 0
 	for i := range t.sums {
-		alone := t.sums[i : i+1]
-		if judge(Dispute, &m.bias, alone) > clearBar && judge(Trouble, &m.bias, alone) < -clearBar {
+		if trouble, dispute := stance(&m.bias, t.sums[i:i+1]); dispute > 0 && trouble < -clearBar {
 			t.Clauses[i].Cleared = true
 			cleared++
 		}
@@ -153,9 +164,12 @@ func (m *Model) live(t *Text, trouble bool) []sums {
 	return live
 }
 
+// guessTokens is the longest text that gets a guess. A longer one has had room to say.
+const guessTokens = 18
+
 // readKinds scores each kind by its best clause, with the others counting half.
 func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums) {
-	top, stated, clued := 0, t.Stated(), Set(0)
+	top, stated, clued, emphasis := 0, t.Stated(), Set(0), t.Emphasis()
 	for _, c := range t.Clues {
 		clued |= c.Kinds
 	}
@@ -164,7 +178,7 @@ func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums) {
 		for i := range clauses {
 			sum, best = sum+clauses[i][k], max(best, clauses[i][k])
 		}
-		if v.Scores[k] = whole[k] + (sum+best)/2; v.Scores[k] > kindBar || stated.has(k) && v.Scores[k] > statedBar {
+		if v.Scores[k] = whole[k] + (sum+best)*emphasis/(2*FullEmphasis); v.Scores[k] > kindBar || stated.has(k) && v.Scores[k] > statedBar {
 			v.Kinds |= 1 << k
 		}
 		if v.Scores[k] > v.Scores[top] {
@@ -172,8 +186,11 @@ func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums) {
 		}
 	}
 	likely := v.Trouble && v.Scores[top] > guessBar || (v.Trouble || v.Dispute) && clued.has(top) && v.Scores[top] > cluedBar
-	if v.Kinds == 0 && likely {
+	if v.Kinds == 0 && likely && len(t.Tokens) <= guessTokens {
 		v.Kinds, v.Guessed = 1<<top, true
+	}
+	if v.Kinds == 0 && v.Trouble && len(t.Tokens) <= shortTokens {
+		v.Kinds, v.Guessed = stated, true
 	}
 }
 

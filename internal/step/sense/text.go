@@ -116,6 +116,7 @@ var turns = func() (symbols []Feature) {
 // These keep the sorts of feature apart.
 var (
 	letters, edge, question, negated = named("letters:"), named("edge:"), named("question:"), named("negated:")
+	long                             = named("long:")
 	plainly                          = named("plainly:")
 	near, together, clue, tag, emoji = named("near:"), named("together:"), named("clue:"), named("tag:"), named("emoji:")
 )
@@ -125,6 +126,8 @@ const (
 	nearSymbols = 4
 	// negationReach is how many words a negation covers.
 	negationReach = 4
+	// shortTokens is the longest text whose words count in full for its kinds.
+	shortTokens = 12
 	// maxTopics bounds the pairs of topics in a long text.
 	maxTopics = 12
 )
@@ -135,6 +138,8 @@ func (t *Token) symbol() Feature {
 		return t.Word.symbol
 	case t.Class == Grammar:
 		return t.Word.id
+	case t.Class == Other && len(t.Word.fields) > 0:
+		return t.Word.fields[0]
 	}
 	return symbolOf[t.Class]
 }
@@ -161,11 +166,35 @@ func (t *Text) Analyse() {
 			t.Whole = append(t.Whole, together.with(min(a, b)).with(max(a, b)).in(TopicPair))
 		}
 	}
+	if len(t.Tokens) > shortTokens {
+		t.addLength()
+	}
 	for _, token := range t.Tags {
 		t.Whole = append(t.Whole, tag.with(token.symbol()).in(Shape))
 	}
 	for _, r := range t.Emoji {
 		t.Whole = append(t.Whole, emoji.with(Feature(r)).in(Spelling))
+	}
+}
+
+// Emphasis is how much t's clauses count for its kinds, out of FullEmphasis. In a
+// long text, many words that each say little would add up to a kind.
+func (t *Text) Emphasis() int32 {
+	return int32(FullEmphasis * 2 * shortTokens / (max(len(t.Tokens), shortTokens) + shortTokens))
+}
+
+// FullEmphasis is that of a short text.
+const FullEmphasis = 64
+
+// addLength gives the lexicon's clues in a long text weights of their own, which Emphasis does not lessen.
+func (t *Text) addLength() {
+	t.Whole = append(t.Whole, long.with(Feature(bits.Len(uint(len(t.Tokens))))).in(Lexicon))
+	for _, c := range t.Clues {
+		for rest := uint64(c.Kinds); rest != 0; rest &= rest - 1 {
+			if f := long.with(Feature(c.Sort)).with(Feature(bits.TrailingZeros64(rest))).in(Lexicon); !slices.Contains(t.Whole, f) {
+				t.Whole = append(t.Whole, f)
+			}
+		}
 	}
 }
 
@@ -185,6 +214,9 @@ func (t *Text) addWords(tokens []Token) {
 		if reach--; reach >= 0 {
 			t.add(WordPair, negated.with(w.id))
 			t.add(TopicPair, negated.with(w.topic))
+			for _, field := range w.fields {
+				t.add(TopicPair, negated.with(field))
+			}
 		}
 		if symbol == not || symbol == none {
 			reach = negationReach

@@ -24,10 +24,11 @@ const (
 	Shape
 	Lexicon
 	TopicPair
+	Field
 	Families
 )
 
-const familyShift = 29
+const familyShift = 28
 
 // Family returns the family of a feature that a Text or a Word lists.
 func (f Feature) Family() Family { return Family(f >> familyShift) }
@@ -51,6 +52,8 @@ type Word struct {
 	// symbol is the part that the word plays in a sentence, and topic what it is
 	// about. Either may be zero.
 	symbol, topic Feature
+	// fields is what it brings to mind. The first stands in for a missing topic.
+	fields []Feature
 	// weights is the sum over Features.
 	weights  []Weight
 	familiar bool
@@ -67,22 +70,14 @@ type group struct{ symbol, topic Feature }
 // groups holds groups.txt by word. The first group of a word counts.
 var groups = sync.OnceValue(func() map[string]group {
 	all := map[string]group{}
-	var g group
-	for line := range strings.Lines(groupsFile) {
-		if line[0] == '#' {
-			continue
+	for head, word := range listed(groupsFile) {
+		symbol, topic, _ := strings.Cut(head, " ")
+		g := group{symbol: named("=" + symbol)}
+		if topic != "" {
+			g.topic = named("~" + topic)
 		}
-		if head, words, found := strings.Cut(line, ":"); found {
-			symbol, topic, _ := strings.Cut(head, " ")
-			g, line = group{symbol: named("=" + symbol)}, words
-			if topic != "" {
-				g.topic = named("~" + topic)
-			}
-		}
-		for word := range strings.FieldsSeq(line) {
-			if _, taken := all[word]; !taken {
-				all[word] = g
-			}
+		if _, taken := all[word]; !taken {
+			all[word] = g
 		}
 	}
 	return all
@@ -111,15 +106,18 @@ func (m *Model) Word(text string) *Word {
 		return Unspelt
 	}
 	g := groupOf(text)
-	w := &Word{Text: text, id: named(text), symbol: g.symbol, topic: g.topic}
+	w := &Word{Text: text, id: named(text), symbol: g.symbol, topic: g.topic, fields: fields()[stem(text)]}
 	if '0' <= text[0] && text[0] <= '9' {
 		w.id = number
+	}
+	if w.topic == 0 && w.symbol == 0 && len(w.fields) > 0 {
+		w.topic = w.fields[0]
 	}
 	var s sums
 	for _, f := range w.Features() {
 		s.add(m.weightsOf(f))
 	}
-	w.familiar = s[Familiar] > 0 || w.symbol != 0
+	w.familiar = s[Familiar] > 0 || w.symbol != 0 || len(w.fields) > 0
 	for o, value := range s[:Familiar] {
 		if value != 0 {
 			w.weights = append(w.weights, Weight{uint8(o), int16(value)})
@@ -135,7 +133,7 @@ const (
 )
 
 // Features returns those that w has wherever it stands: itself first, then its
-// topic, its stem and its runs of letters.
+// topic, its fields, its stem and its runs of letters.
 func (w *Word) Features() []Feature {
 	if w == Unspelt {
 		return nil
@@ -144,10 +142,11 @@ func (w *Word) Features() []Feature {
 	if w.topic != 0 {
 		features = append(features, w.topic.in(Topic))
 	}
+	features = append(features, w.fields...)
 	if len(w.Text) < gramLetters || len(w.Text) > maxWordBytes || w.id == number {
 		return features
 	}
-	features = append(features, named(w.Text[:min(len(w.Text), stemLetters)]+"-").in(Letters))
+	features = append(features, named(stem(w.Text)+"+").in(Spelling), named(w.Text[:min(len(w.Text), stemLetters)]+"-").in(Letters))
 	for rest := "<" + w.Text + ">"; len(rest) >= gramLetters; rest = rest[1:] {
 		features = append(features, named(rest[:gramLetters]).with(letters).in(Letters))
 	}

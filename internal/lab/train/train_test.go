@@ -1,0 +1,96 @@
+package train
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+
+	"crest/internal/model/rules"
+	"crest/internal/step/sense"
+)
+
+func mustCorpus(t *testing.T) []Message {
+	t.Helper()
+	corpus, err := Corpus()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return corpus
+}
+
+func TestTrainingRepeatsAndBeatsTheLexiconOnOtherMessages(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it trains two models")
+	}
+	var taught, heldOut []Message
+	for _, m := range mustCorpus(t) {
+		switch xxhash.Sum64String(m.Text) % 8 {
+		case 0:
+			taught = append(taught, m)
+		case 1:
+			heldOut = append(heldOut, m)
+		}
+	}
+	var weights [2][]byte
+	var both sync.WaitGroup
+	for i := range weights {
+		both.Go(func() { weights[i], _ = Train(taught, nil, 7) }) // Decode fails if this does
+	}
+	both.Wait()
+	model, err := sense.Decode(weights[0])
+	if err != nil || !bytes.Equal(weights[0], weights[1]) {
+		t.Fatalf("one seed gave %d and %d bytes that differ, or: %v", len(weights[0]), len(weights[1]), err)
+	}
+	with, alone := NewJudge(model).Score(heldOut), NewJudge(nil).Score(heldOut)
+	if with.RightKind.Had <= alone.RightKind.Had || 2*with.FalseEvents.Had >= alone.FalseEvents.Had {
+		t.Errorf("with the model:\n%v\nthe lexicon alone:\n%v", with, alone)
+	}
+}
+
+// A change to the lexicon or to the features can leave the weights behind.
+func TestTheBuiltInWeightsFitTheCorpus(t *testing.T) {
+	s := NewJudge(sense.Builtin()).Score(mustCorpus(t))
+	if s.Counted.Value() < 0.98 || s.RightKind.Value() < 0.97 || s.FalseCounts.Value() > 0.03 || s.DangerRecall.Value() < 0.99 {
+		t.Errorf("train the model again, as docs/reading.md says:\n%v", s)
+	}
+}
+
+func TestTheModelKnowsTheBuiltInKinds(t *testing.T) {
+	var names []string
+	for _, k := range rules.Default().Lexicon.Kinds {
+		names = append(names, k.Name)
+	}
+	if !slices.Equal(names, sense.Kinds[:]) {
+		t.Errorf("the rules have %v, and the model %v", names, sense.Kinds)
+	}
+}
+
+func TestParseReadsLabelsAndNamesABadLine(t *testing.T) {
+	got, err := Parse("# a comment\n= trouble rescue ?flood -fire danger\r\nup on the roof|sos\n")
+	if err != nil || len(got) != 1 {
+		t.Fatal(got, err)
+	}
+	if m := got[0]; m.Text != "up on the roof" || !slices.Equal(m.Tags, []string{"sos"}) || m.Stance != Trouble || !m.Danger ||
+		m.Kinds != setOf("rescue") || m.Maybe != setOf("flood") || m.Not != setOf("fire") {
+		t.Errorf("got %+v", m)
+	}
+	for _, text := range []string{"\nno label", "\n=", "\n= rumour", "\n= trouble flod"} {
+		if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), "line 2") {
+			t.Errorf("%q: got %v", text, err)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add("= trouble ?flood danger\nhelp|sos")
+	f.Fuzz(func(t *testing.T, text string) {
+		messages, _ := Parse(text)
+		if slices.ContainsFunc(messages, func(m Message) bool { return m.Stance == Unlabelled }) {
+			t.Errorf("%q gives a message without a stance", text)
+		}
+	})
+}

@@ -1,0 +1,16 @@
+package sense_test
+
+import (
+	"testing"
+
+	"crest/internal/step"
+	"crest/internal/step/sense"
+)
+
+// Hubs and cloudlets must read alike, and a step must name the reader that made it.
+func TestEachVersionOfTheStepHasOneReader(t *testing.T) {
+	readers := map[int]string{3: "11403203c350"}
+	if got := sense.Version(); got != readers[step.Version] {
+		t.Errorf("the reader is now %s. If version %d of the step was released, raise step.Version and the link's version; then record the reader here", got, step.Version)
+	}
+}
