@@ -46,7 +46,7 @@ func saying(n int, texts ...string) (reports []report.Report) {
 }
 
 // awaitPlaced waits for a ranking with these scores, and checks where its events are, in order.
-func (r *running) awaitPlaced(want string, at ...geo.Point) *ranking.Ranking {
+func (r *running) awaitPlaced(want string, at ...geo.Point) {
 	r.t.Helper()
 	got := r.awaitScores(want)
 	for i, e := range got.Events {
@@ -58,7 +58,6 @@ func (r *running) awaitPlaced(want string, at ...geo.Point) *ranking.Ranking {
 			r.t.Errorf("%q is at %v, want %v", e.Title, place, at[i])
 		}
 	}
-	return got
 }
 
 // fillForm sends the form as a new phone would. A landmark is given by its name.
@@ -68,7 +67,7 @@ func (r *running) fillForm(text, landmark, where string) {
 	form := r.text(http.Get(home))
 	fields := url.Values{"text": {text}, "where": {where}}
 	if landmark != "" {
-		fields.Set("landmark", regexp.MustCompile(`<option value="([^"]+ `+landmark+`)"`).FindStringSubmatch(form)[1])
+		fields.Set("landmark", regexp.MustCompile(`<option value="([^"]+ ` + landmark + `)"`).FindStringSubmatch(form)[1])
 	}
 	for _, hidden := range regexp.MustCompile(`name="(id|reporter)" value="([^"]*)"`).FindAllStringSubmatch(form, -1) {
 		fields.Set(hidden[1], hidden[2])

@@ -19,6 +19,7 @@ type address struct {
 
 var (
 	numberWords = strings.Fields("no num numero nro n nº")
+	particles   = strings.Fields("el la los las del de le du van")
 	unitWords   = strings.Fields("apt apartment apto apartamento unit suite ste lot trailer depto dpto departamento int interior piso room rm")
 	cornerWords = strings.Fields("and y e con at x meets cor esquina esq")
 	cornerCues  = strings.Fields("corner cor cnr intersection junction esquina esq cruce interseccion") //nolint:misspell // Spanish
@@ -130,10 +131,10 @@ func (r *reading) numberFirst(i int, placed bool) (a address, ok bool) {
 	marked := first.shape == title || s.direction != "" || first.class == unknown || first.as.noun || first.class == modifier ||
 		first.class == facility && s.sort != ""
 	switch {
-	case slices.Contains([]string{"block", "blk"}, first.own.text), first.as.sense.roles&counted != 0 && (!first.proper || s.sort == ""):
+	case slices.Contains([]string{"block", "blk"}, first.own.text), first.as.sense.roles&counted != 0 && (!first.proper && s.direction == "" || s.sort == ""):
 		ok = false
 	case r.tokens[i+1].class == link && !sortFirst: // "120 La Salle St", but not "3 of the Oak St houses"
-		ok = s.sort != "" && r.tokens[i+1].shape != lower && r.tokens[i+1].own.text != "of"
+		ok = s.sort != "" && slices.Contains(particles, r.tokens[i+1].own.text) && (r.tokens[i+1].shape != lower || len(t.raw) > 2)
 	case sortFirst:
 		ok = placed || len(t.raw) > 1
 	case s.sort != "" && first.shape != title && s.nameTo-s.nameFrom > 1 && (plural || first.class == plain && !first.as.noun):
@@ -142,11 +143,28 @@ func (r *reading) numberFirst(i int, placed bool) (a address, ok bool) {
 		ok = marked && (first.shape == title || placed || len(t.raw) > 1) || placed && len(t.raw) > 1 || len(t.raw) > 2
 	default:
 		r.trimUnsorted(&s)
-		unit := first.shape != title && len(first.raw) <= 3 && !first.as.noun && first.class != modifier // "at 1003 hPa"
-		ok = marked && !unit && len(t.raw) > 1 && t.raw[0] != '0' && !slices.Contains(times, first.own.text) && !looksLikeVerb(first.own.text) && r.tokens[s.to-1].own.class != modifier &&
-			(placed && (first.proper || !plural && (len(t.raw) > 2 || r.next(s.to) == nobody)) || s.direction != "" && len(t.raw) > 2 || first.shape == caseless && r.tokens[i].gap == sentence && len(t.raw) > 2 && !plural && r.next(s.to) == nobody)
+		ok = r.isUnsortedHouse(i, s, placed, marked, plural)
 	}
 	return address{from: i, to: r.unitEnd(s.to), house: i, street: s}, ok
+}
+
+// isUnsortedHouse reports whether the number at i and a name with no sort of street are a house, and no count.
+func (r *reading) isUnsortedHouse(i int, s street, placed, marked, plural bool) bool {
+	t, first, last := &r.tokens[i], &r.tokens[s.nameFrom], &r.tokens[s.to-1]
+	unit := first.shape != title && len(first.raw) <= 3 && s.direction == "" && !first.as.noun && first.class != modifier // "at 1003 hPa"
+	if unit || len(t.raw) < 2 || t.raw[0] == '0' || slices.Contains(times, first.own.text) {
+		return false
+	}
+	long, closed := len(t.raw) > 2, r.next(s.to) == nobody
+	switch {
+	case long && closed && (s.direction != "" || placed && first.shape != lower):
+		return true
+	case !marked || looksLikeVerb(first.own.text) || last.own.class == modifier:
+		return false
+	case placed:
+		return first.proper || !plural && (long || closed) || long && s.direction != ""
+	}
+	return long && (s.direction != "" || first.shape == caseless && t.gap == sentence && !plural && closed)
 }
 
 // trimUnsorted ends a name that no sort of street closes at its first everyday word.

@@ -84,7 +84,8 @@ func (r *reading) readStreet(i int) (s street, ok bool) {
 	t := &r.tokens[i]
 	// In "West Street" the direction is the name.
 	if d := directions[t.own.text]; d != "" && (t.own.text != "se" && t.own.text != "este" || t.shape == caseless) {
-		if after := r.next(i + 1); after != nobody && (r.namesStreet(after) && after.streetSort() == "" || r.next(i+2).own.class == number || r.next(i+2).closesStreet()) {
+		if after := r.next(i + 1); after != nobody && ((r.namesStreet(after) || slices.Contains(particles, after.own.text)) && after.streetSort() == "" ||
+			r.next(i+2).own.class == number || r.next(i+2).closesStreet()) {
 			s.direction, i, t = d, i+1, after
 		}
 	}
@@ -94,6 +95,9 @@ func (r *reading) readStreet(i int) (s street, ok bool) {
 		s.sort = sort
 		return r.readNameAfterSort(s, i+1)
 	}
+	if s.direction != "" && slices.Contains(particles, t.own.text) && r.namesStreet(after) { // "S La Salle St"
+		i, t = i+1, after
+	}
 	s.nameFrom = i
 	for ; i-s.nameFrom <= maxStreetWords; i, t = i+1, r.next(i+1) {
 		// "Court" is part of the name in "Kings Court Road".
@@ -102,7 +106,7 @@ func (r *reading) readStreet(i int) (s street, ok bool) {
 			break
 		}
 		// Anything may be a name just before the sort: "K St", "W 3 St", "Pass Rd".
-		sole := t != nobody && t.class != link && r.next(i+1).closesStreet() && (len(t.raw) == 1 && t.shape == caseless && isLetter(t.raw[0]) ||
+		sole := t != nobody && t.class != link && r.next(i+1).closesStreet() && (len(t.raw) == 1 && isLetter(t.raw[0]) && (t.shape == caseless || len(r.before(i).raw) > 2 && r.before(i).own.class == number) ||
 			i == s.nameFrom && (s.direction != "" || t.shape == title && !t.initial) && t.own.sense.roles == 0 && !looksLikeVerb(t.own.text))
 		if !sole && !r.namesStreet(t) || t.opensStreet() || i > s.nameFrom && !sameCase(&r.tokens[s.nameFrom], t) {
 			break
