@@ -36,7 +36,13 @@ func newDelimited(in *lines, m *matcher, layout *Layout) (*delimited, error) {
 	if len(sample) > 0 && len(sample[0]) == len("sep=;") && strings.HasPrefix(sample[0], "sep=") {
 		tried = []string{sample[0][len("sep="):]}
 	}
+	searched := 0
 	for offset, text := range sample {
+		// Titles are short, so a header lies near the start.
+		if searched > headBytes/4 {
+			break
+		}
+		searched += len(text)
 		for i, separator := range tried {
 			if i > 0 && !strings.Contains(text, separator) {
 				continue

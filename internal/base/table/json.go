@@ -9,8 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/segmentio/encoding/json"
 )
 
 var jsonStart = regexp.MustCompile(`^[\s\x1e\x{FEFF}]*(\{|\[\s*[\[\]{"])`)
@@ -23,7 +21,7 @@ func looksLikeJSON(head []byte) bool {
 func objectALine(head io.Reader) bool {
 	good, bad := 0, 0
 	for _, line := range newLines(head).sample() {
-		if line = objectText(line); strings.HasPrefix(line, "{") && json.Valid([]byte(line)) {
+		if line = objectText(line); strings.HasPrefix(line, "{") && isJSON([]byte(line)) {
 			good++
 		} else if line != "" {
 			bad++
@@ -51,8 +49,11 @@ type jsonFile struct {
 	fields fieldSet
 }
 
-func newJSON(in io.Reader, head string, m *matcher, layout *Layout) (*jsonFile, error) {
-	f := &jsonFile{in: in, head: head, matcher: m, layout: layout}
+func newJSON(in io.Reader, m *matcher, layout *Layout) (*jsonFile, error) {
+	// The head must hold a whole row. A failure to read is met again with the rows.
+	start, _ := io.ReadAll(io.LimitReader(in, headBytes+maxRowBytes))
+	head := string(start)
+	f := &jsonFile{in: io.MultiReader(strings.NewReader(head), in), head: head, matcher: m, layout: layout}
 	if err := f.findList(); err != nil {
 		return nil, err
 	}

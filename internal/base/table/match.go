@@ -23,7 +23,7 @@ const (
 
 // These bound the memory that a file of ever new JSON names takes.
 const (
-	maxColumns   = 4096
+	maxColumns   = 1 << 15
 	maxNameBytes = 500
 )
 
@@ -80,7 +80,7 @@ func (m *matcher) column(name string, inList bool) *column {
 	defer m.mu.Unlock()
 	c := m.named[name]
 	if c == nil {
-		c = &column{name: name, meanings: m.meanings(name, inList)}
+		c = &column{name: name, meanings: m.meanings(name, inList, byWords)}
 		if len(m.columns) < maxColumns && len(name) <= maxNameBytes {
 			m.named[name], m.columns = c, append(m.columns, c)
 		}
@@ -107,11 +107,12 @@ func (m *matcher) names() []string {
 func (m *matcher) useOwnNames() {
 	m.own = true
 	for _, c := range m.columns {
-		c.meanings = m.meanings(c.name, false)
+		c.meanings = m.meanings(c.name, false, byWords)
 	}
 }
 
-func (m *matcher) meanings(name string, inList bool) (all []*meaning) {
+// meanings looks for a name in the ways up to the worst one.
+func (m *matcher) meanings(name string, inList bool, worst int) (all []*meaning) {
 	for i, field := range m.schema.Fields {
 		chosen := m.schema.Chosen[field.Name]
 		if chosen != "" && strings.EqualFold(chosen, name) || m.own && m.open(i) && m.schema.Own[strings.ToLower(name)] == field.Name {
@@ -124,9 +125,15 @@ func (m *matcher) meanings(name string, inList bool) (all []*meaning) {
 	if all = m.lookUp(name, byName); all != nil {
 		return all
 	}
-	name = remark.ReplaceAllString(name, "")
+	name = withoutRemark(name)
+	if step := strings.LastIndexAny(name, "/.-:"); step >= 0 {
+		all = m.lookUp(name[step+1:], byLastStep)
+	}
+	if all == nil && worst < byWords {
+		return nil
+	}
 	spelt := words(name)
-	if all = m.lookUp(name[strings.LastIndexAny(name, "/.-:")+1:], byLastStep); all == nil {
+	if all == nil {
 		for i, field := range m.schema.Fields {
 			if m.open(i) && field.Like != nil && field.Like.MatchString(spelt) {
 				all = append(all, &meaning{field: i, way: byWords})
@@ -167,7 +174,7 @@ func fieldsOf(meanings []*meaning) (set fieldSet) {
 // fieldsIn returns the fields that names stand for, in any way up to the given one.
 func (m *matcher) fieldsIn(names []string, worst int) (set fieldSet) {
 	for _, name := range names {
-		set |= fieldsOf(slices.DeleteFunc(m.meanings(name, false), func(is *meaning) bool { return is.way > worst }))
+		set |= fieldsOf(m.meanings(name, false, worst))
 	}
 	return set
 }
@@ -251,7 +258,14 @@ var (
 
 // fold keeps a name's letters and digits, without a remark such as a unit.
 func fold(name string) string {
-	return strings.ReplaceAll(Words(remark.ReplaceAllString(name, "")), " ", "")
+	return strings.ReplaceAll(Words(withoutRemark(name)), " ", "")
+}
+
+func withoutRemark(name string) string {
+	if !strings.ContainsAny(name, "([") {
+		return name
+	}
+	return remark.ReplaceAllString(name, "")
 }
 
 func words(name string) string { return Words(camelHump.ReplaceAllString(name, "$1 $2")) }

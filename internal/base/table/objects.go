@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	stdjson "encoding/json"
 	"errors"
 	"math"
 	"regexp"
@@ -13,6 +14,15 @@ import (
 )
 
 var errNotObject = errors.New("not a complete JSON object")
+
+// isJSON leaves long texts to the slower check, which limits how deeply they nest.
+func isJSON(data []byte) bool {
+	const long = 20_000
+	if len(data) > long {
+		return stdjson.Valid(data)
+	}
+	return json.Valid(data)
+}
 
 // flattener is the memory that reading an object takes.
 type flattener struct {
@@ -44,7 +54,7 @@ func (d *decoder) flatten(object string) error {
 	if f.data = append(f.data[:0], object...); !isText(object) {
 		return errNotText
 	}
-	if !strings.HasPrefix(object, "{") || !json.Valid(f.data) {
+	if !strings.HasPrefix(object, "{") || !isJSON(f.data) {
 		return errNotObject
 	}
 	f.path, f.open, f.shapes = f.path[:0], f.open[:0], f.shapes[:0]
@@ -92,7 +102,7 @@ func (d *decoder) value(t *json.Tokenizer, in *level) {
 		return
 	}
 	c := d.column(name, in.inList)
-	if len(c.meanings) == 0 && !d.all && !coordinate {
+	if len(c.meanings) == 0 && (!d.all || in.list || in.inList) && !coordinate {
 		return
 	}
 	var text string

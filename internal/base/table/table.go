@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// A file's layout is looked for in its first sampleRows rows, or for JSON in its first headBytes.
+	// A file's format is told from its first headBytes, and its layout from its first sampleRows rows.
 	sampleRows = 100
 	headBytes  = 1 << 20
 	// maxRowBytes limits one row, and so the memory that reading takes.
@@ -120,7 +120,7 @@ func NewReader(file io.Reader, schema Schema) (*Reader, error) {
 	case bytes.HasPrefix(head, []byte("PK\x03\x04")):
 		r.source, err = newWorkbook(in, r.matcher, &r.layout)
 	case looksLikeJSON(head):
-		r.source, err = newJSON(in, string(head), r.matcher, &r.layout)
+		r.source, err = newJSON(in, r.matcher, &r.layout)
 	default:
 		r.source, err = newDelimited(newLines(in), r.matcher, &r.layout)
 	}

@@ -92,8 +92,22 @@ func TestTheLayoutNamesWhatIsUsedAndIgnored(t *testing.T) {
 	}
 }
 
+func TestLargeRowsAreReadOrRefusedQuickly(t *testing.T) {
+	outline := `[{"text": "a", "area": {"type": "LineString", "coordinates": [` + strings.Repeat("[1, 2], ", headBytes/4) + `[1, 3]]}}]`
+	wide := strings.Repeat(",x1", 16_000) + "\n"
+	for file, want := range map[string]string{
+		outline: "/a/2.5",
+		"text" + wide + strings.Repeat("a"+wide, 10):                                                 "/a/",
+		`{"x": ` + strings.Repeat("[", 1<<20) + strings.Repeat("]", 1<<20) + "}\n" + `{"text": "a"}`: "line 1: not a complete JSON object",
+	} {
+		if got, err := readAll(strings.NewReader(file), testSchema); err != nil || len(got) == 0 || got[0] != want {
+			t.Errorf("%.40s: %.80q, %v", file, got, err)
+		}
+	}
+}
+
 func TestAFileLongerThanItsHeadIsReadWhole(t *testing.T) {
-	const rows = 2 * headBytes / len(point)
+	const rows = (2*headBytes + maxRowBytes) / len(point)
 	for _, around := range [][2]string{{"[", "]"}, {`{"features": [`, `], "type": "FeatureCollection"}`}} {
 		got, err := readAll(strings.NewReader(around[0]+strings.Repeat(point+",", rows)+nowhere+around[1]), testSchema)
 		if err != nil || len(got) != rows+1 || got[rows] != "2/dry/" {
