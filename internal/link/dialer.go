@@ -73,6 +73,8 @@ type Dialer struct {
 	dialing bool
 	targets []*target
 	search  search
+	// wasOverTCP says how the last link began.
+	wasOverTCP bool
 }
 
 // NewDialer prepares a link, and sends nothing to a hub yet.
@@ -205,7 +207,7 @@ func (d *Dialer) link(t *target, k *keys, hubKey ed25519.PublicKey, welcome data
 		conn.locked(conn.pump)
 	}
 	go e.reportClock(conn)
-	d.search = search{}
+	d.search, d.wasOverTCP = search{}, to.overTCP()
 	d.names.linked(t.name, t.addr)
 	signal(d.linked)
 	signal(d.wake)

@@ -21,6 +21,8 @@ type council struct {
 	// commit is how long a record takes to save.
 	commit time.Duration
 	ports  [3]*Port
+	// strangers keeps the fleet from the hubs that do not lead.
+	strangers bool
 }
 
 type seat struct {
@@ -83,9 +85,13 @@ func (r *rig) fleet() (fleet []config.Enrolled) {
 }
 
 func (r *rig) elect(c *council, hub int) {
+	known := r.fleet
+	if c.strangers {
+		known = nil
+	}
 	for i, port := range c.ports {
 		if port == nil {
-			c.ports[i] = must(openPort("", r.network.open(hubPort+i, nil), r.hubKeyFile(i), r.fleet))
+			c.ports[i] = must(openPort("", r.network.open(hubPort+i, nil), r.hubKeyFile(i), known))
 			r.t.Cleanup(func() { c.ports[i].Close() })
 		}
 	}
@@ -193,6 +199,48 @@ func (r *rig) meanBytes(t time.Time) (bytes int) {
 		bytes += s.up.since(t) + s.down.since(t)
 	}
 	return bytes / len(r.sites)
+}
+
+func TestANewLeaderHasEveryPushOneRoundTripLaterWhoeverSpeaksFirst(t *testing.T) {
+	for _, hubAsks := range []bool{false, true} {
+		simulate(t, daily, func(t *testing.T, r *rig) {
+			for range 50 {
+				r.add(64, 12_000, satellite(64, 0.02))
+			}
+			delays, bytes := failover{hubAsks: hubAsks}.play(r, 3)
+			if worst := quantile(delays, 1) - electionTakes; worst > 1100*time.Millisecond || bytes > 7000 {
+				t.Errorf("it took %v after the election, and %d bytes", worst, bytes)
+			}
+		})
+	}
+}
+
+func TestANewLeaderSpeaksBeforeItHasSavedAnythingAndThenSavesOnlyWhatChanges(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		c := &council{commit: 5 * time.Second}
+		for range 100 {
+			s := r.add(64, 12_000, satellite(64, 0))
+			s.restart(hubPort, hubPort+1, hubPort+2)
+			go s.stayLinked(t.Context())
+		}
+		r.elect(c, 0)
+		time.Sleep(time.Until(time.Now().Truncate(daily).Add(daily)))
+		r.elect(c, 1)
+		if worst := quantile(r.awaitFleet(), 1); worst > time.Second {
+			t.Errorf("the fleet took %v", worst)
+		}
+		time.Sleep(20 * time.Second)
+		c.mu.Lock()
+		whole, before := len(c.records[0]), c.written
+		c.mu.Unlock()
+		must(0, r.hub.fleet.named("p0").conn().Send(make([]byte, 5000)))
+		time.Sleep(20 * time.Second)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if added := c.written - before; added == 0 || added > whole/10 {
+			t.Errorf("one busy link added %d bytes to a record of %d", added, whole)
+		}
+	})
 }
 
 func TestALeaderThatDiesAfterAnAcknowledgementIsNoticed(t *testing.T) {

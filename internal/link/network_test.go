@@ -14,7 +14,7 @@ type shape struct {
 	kbps  float64
 	delay time.Duration
 	loss  float64
-	burst time.Duration // if set, loss comes as outages of this length
+	fade  time.Duration // if set, loss comes as outages of this mean length
 	cut   bool
 	mtu   int // if set, larger packets vanish
 	// jitter adds up to so much delay, without reordering. queue, if set, replaces the 32 KB.
@@ -34,15 +34,15 @@ type sighting struct {
 // direction is a queue of 32 KB, a wire and a delay, in virtual time. It counts
 // what it is offered without the help of the code under test.
 type direction struct {
-	mu      sync.Mutex
-	shape   shape
-	random  *rand.Rand
-	idleAt  time.Time
-	lastAt  time.Time // of arrival
-	seen    []sighting
-	slot    int64
-	slotBad bool
-	phase   time.Duration // of the slots, so that links do not fail in step
+	mu     sync.Mutex
+	shape  shape
+	random *rand.Rand
+	idleAt time.Time
+	lastAt time.Time // of arrival
+	seen   []sighting
+	// fading is the state of the link until changeAt.
+	fading   bool
+	changeAt time.Time
 }
 
 func (d *direction) set(s shape) {
@@ -76,13 +76,20 @@ func (d *direction) carry(size int, deliver func()) {
 }
 
 func (d *direction) lose() bool {
-	if d.shape.burst == 0 {
+	if d.shape.fade == 0 {
 		return d.random.Float64() < d.shape.loss
 	}
-	if slot := d.idleAt.Add(d.phase).UnixNano() / int64(d.shape.burst); slot != d.slot {
-		d.slot, d.slotBad = slot, d.random.Float64() < d.shape.loss
+	if d.idleAt.Sub(d.changeAt) > time.Minute {
+		d.changeAt, d.fading = d.idleAt, d.random.Float64() >= d.shape.loss
 	}
-	return d.slotBad
+	for !d.changeAt.After(d.idleAt) {
+		mean := float64(d.shape.fade)
+		if d.fading = !d.fading; !d.fading {
+			mean *= (1 - d.shape.loss) / d.shape.loss
+		}
+		d.changeAt = d.changeAt.Add(time.Duration(d.random.ExpFloat64() * mean))
+	}
+	return d.fading
 }
 
 // since returns the bytes offered from t on.
@@ -117,7 +124,6 @@ type path struct{ up, down direction }
 func newPath(seed uint64, s shape) *path {
 	p := &path{}
 	p.up.random, p.down.random = rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
-	p.up.phase, p.down.phase = time.Duration(p.up.random.Int32()), time.Duration(p.down.random.Int32())
 	p.set(s)
 	return p
 }
@@ -140,6 +146,9 @@ type parcel struct {
 	data []byte
 	from net.Addr
 }
+
+// nowhere is the one address that reaches no socket.
+var nowhere = net.IPv4(127, 0, 0, 9)
 
 // simSocket is a net.PacketConn on a network. Closing it is all that the network
 // sees of a process being killed.
@@ -187,7 +196,7 @@ func (s *simSocket) WriteTo(data []byte, to net.Addr) (int, error) {
 	n, port := s.network, to.(*net.UDPAddr).Port
 	n.mu.Lock()
 	p := parcel{bytes.Clone(data), loopback(s.port)}
-	dead := n.dead[s.port] || n.dead[port]
+	dead := n.dead[s.port] || n.dead[port] || to.(*net.UDPAddr).IP.Equal(nowhere)
 	var way *direction
 	if own := n.paths[s.port]; own != nil {
 		way, s.sentTo[port] = &own.up, time.Now()

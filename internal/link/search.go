@@ -20,7 +20,8 @@ const (
 	// helloCost is a hello's size over IPv6, rounded up.
 	helloCost = 100
 	// A search that has lasted newPortAfter goes on from another port, in case the NAT's mapping
-	// has died, and looks the hubs' names up again. After tcpAfter it tries TCP as well.
+	// has died, and looks the hubs' names up again. After tcpAfter it tries TCP as well,
+	// or sooner if the last link began that way and has lost its connection.
 	newPortAfter = 4 * time.Second
 	tcpAfter     = 8 * time.Second
 	// visitGap is the least time between two visits, which matters in short epochs.
@@ -160,6 +161,9 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 	s := &d.search
 	if s.since.IsZero() {
 		*s = search{since: now, gap: quickGap, portAt: now.Add(newPortAfter), tcpAt: now.Add(tcpAfter), visitAt: s.visitAt}
+		if d.wasOverTCP && !v.route.overTCP() {
+			s.tcpAt = now.Add(quickGap)
+		}
 	}
 	if v.unknown && !s.toldUnknown {
 		s.toldUnknown, s.helloAt, s.gap, s.rounds = true, now, quickGap, 0
@@ -247,9 +251,11 @@ func (d *Dialer) holdTCP(s *tcpSocket, hub string) {
 	case <-conn.Done():
 		sleep.For(s.ctx, meterGap) // lets a farewell out
 	case <-s.ctx.Done():
-		if conn.currentRoute() == s.route {
-			conn.drop(errTCPClosed)
-		}
+		conn.locked(func() { // UDP may work by now, and else the search goes on to TCP
+			conn.route.socket = d.ports
+			conn.lanes[rankingLane].Ask()
+			conn.pump()
+		})
 	}
 }
 

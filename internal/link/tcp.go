@@ -32,12 +32,10 @@ const (
 	// A dial sends at most three SYNs in dialPatience, which cost dialCost over IPv6.
 	dialPatience = 2800 * time.Millisecond
 	dialCost     = 3 * 80
-	meterGap     = 250 * time.Millisecond
+	meterGap     = 200 * time.Millisecond
 	// maxStrangers bounds the connections that have not proved a key.
 	maxStrangers = 1024
 )
-
-var errTCPClosed = errors.New("the TCP connection has ended")
 
 // tcpSocket is one TCP connection.
 type tcpSocket struct {
@@ -48,10 +46,13 @@ type tcpSocket struct {
 	end   context.CancelFunc
 	// metered is closed once the socket has an account.
 	metered chan struct{}
-	once    sync.Once
 
-	mu     sync.Mutex
-	frames int // each was charged with one header
+	mu      sync.Mutex
+	account *budget.Account
+	// settled is the IP bytes that the kernel had sent at the last look, and prepaid those of the frames since.
+	settled, prepaid int
+	// maxUnsent bounds what waits in the kernel, and so may leave in a later epoch.
+	maxUnsent int
 }
 
 func tuneTCP(_, _ string, raw syscall.RawConn) error {
@@ -67,7 +68,10 @@ func newTCPSocket(ctx context.Context, conn net.Conn, handle handler) *tcpSocket
 	s.route = route{socket: s, remote: addrPortOf(conn.RemoteAddr())}
 	s.ctx, s.end = context.WithCancel(ctx)
 	_ = s.conn.SetLinger(0) // nothing is resent after the close
-	context.AfterFunc(s.ctx, func() { conn.Close() })
+	context.AfterFunc(s.ctx, func() {
+		s.settle()
+		conn.Close()
+	})
 	go s.read(handle)
 	go s.flush()
 	return s
@@ -103,49 +107,72 @@ func (s *tcpSocket) flush() {
 		case <-s.ctx.Done():
 			return
 		case frame := <-s.queue:
-			s.mu.Lock()
-			s.frames++
-			s.mu.Unlock()
-			if _, err := s.conn.Write(frame); err != nil {
+			if s.send(frame) != nil {
 				return
 			}
 		}
 	}
 }
 
-// unasked returns the IP bytes that the kernel has sent beyond the frames.
-func (s *tcpSocket) unasked() (bytes int) {
-	raw, err := s.conn.SyscallConn()
-	if err != nil {
-		return 0
+// send drops a frame that would have to wait behind too much.
+func (s *tcpSocket) send(frame []byte) error {
+	s.mu.Lock()
+	crowded := int(s.info().Notsent_bytes) > s.maxUnsent
+	if !crowded {
+		s.prepaid += len(frame) + ipHeader(s.route.remote) + tcpHeader
 	}
+	s.mu.Unlock()
+	if crowded {
+		return nil
+	}
+	_, err := s.conn.Write(frame)
+	return err
+}
+
+func (s *tcpSocket) info() (info unix.TCPInfo) {
+	if raw, err := s.conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *got
+			}
+		})
+	}
+	return info
+}
+
+// settle charges what the kernel has sent since the last call beyond the frames of that
+// time, so a frame that waited in the kernel is charged again. It reports whether the socket may go on.
+func (s *tcpSocket) settle() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_ = raw.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			// The two more are the handshake's, and the reset at the end.
-			bytes = int(info.Bytes_retrans) + (int(info.Segs_out)-s.frames+2)*(ipHeader(s.route.remote)+tcpHeader)
-		}
-	})
-	return bytes
+	if s.account == nil {
+		return true
+	}
+	info := s.info()
+	// The two more segments are the handshake's, and the reset at the end.
+	sent := max(int(info.Bytes_sent)+int(info.Segs_out+2)*(ipHeader(s.route.remote)+tcpHeader), s.settled)
+	owed := sent - s.settled - s.prepaid
+	s.settled, s.prepaid = sent, 0
+	return owed <= 0 || s.account.Charge(owed)
 }
 
 // meter charges an account with what the kernel sends unasked, and ends the socket before that could overspend it.
 func (s *tcpSocket) meter(account *budget.Account) {
-	s.once.Do(func() {
-		close(s.metered)
-		release := account.KeepMargin()
-		go func() {
-			defer release()
-			defer s.end()
-			for charged := 0; ; {
-				owed := max(s.unasked()-charged, 0)
-				if charged += owed; owed > 0 && !account.Charge(owed) || !sleep.For(s.ctx, meterGap) {
-					return
-				}
-			}
-		}()
-	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.account != nil {
+		return
+	}
+	s.account = account
+	close(s.metered)
+	margin, release := account.KeepMargin()
+	s.maxUnsent = margin / 4
+	go func() {
+		for s.settle() && sleep.For(s.ctx, meterGap) {
+		}
+		s.end()
+		time.AfterFunc(meterGap, release)
+	}()
 }
 
 // endTCP closes a route's connection, if it has one.

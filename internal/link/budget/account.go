@@ -132,15 +132,15 @@ func (a *Account) count(class Class, n int64) {
 
 func (a *Account) leaseIsLow() bool { return a.leased-a.spent < a.lease()*3/4 }
 
-// KeepMargin leaves part of the budget to Charge, until release is called.
-func (a *Account) KeepMargin() (release func()) {
-	add := func(n int) {
+// KeepMargin leaves so many bytes of the budget to Charge, until release is called.
+func (a *Account) KeepMargin() (margin int, release func()) {
+	add := func(n int) int {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.unmetered += n
+		return int(a.margin())
 	}
-	add(1)
-	return sync.OnceFunc(func() { add(-1) })
+	return add(1), sync.OnceFunc(func() { add(-1) })
 }
 
 func (a *Account) margin() int64 {
@@ -150,12 +150,12 @@ func (a *Account) margin() int64 {
 	return min(a.epoch.limit/4, 32<<10)
 }
 
-// Charge counts bytes that the kernel has sent unasked, and reports whether half the margin is left.
+// Charge counts bytes that the kernel has sent unasked, and reports whether two thirds of the margin are left.
 func (a *Account) Charge(size int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.count(Control, int64(size))
-	return min(a.dayRoom(Control), a.windowRoom(Control)) >= -a.margin()/2
+	return min(a.dayRoom(Control), a.windowRoom(Control)) >= -a.margin()/3
 }
 
 func (a *Account) dayRoom(class Class) int64 { return a.day.room(class) - a.margin() }
