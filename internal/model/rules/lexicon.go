@@ -94,6 +94,12 @@ func (k *Kind) Need() bool {
 	return len(k.Supplies) > 0 && len(k.Things) == 0
 }
 
+// Spreads reports whether k is one of the built-in kinds that usually cover ground.
+// An event of any kind may do so, given more evidence.
+func (k *Kind) Spreads() bool {
+	return slices.Contains([]string{"flood", "power", "water", "chemical", "communications", "earthquake", "tsunami", "tornado"}, k.Name)
+}
+
 // Person reports whether k's reports are about someone who is sought, so that a
 // name in them is no place.
 func (k *Kind) Person() bool {

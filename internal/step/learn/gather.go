@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 	"crest/internal/step/parallel"
 )
 
@@ -16,11 +17,14 @@ func (s *sample) mostEvents() int { return max(maxLive, 2*s.rules.Settings.K) }
 func findGroups(in Input, cluster method) *sample {
 	s := newSample(in)
 	groups := s.groupPins(cluster)
+	s.admit(filter(groups, func(g *group) bool { return len(g.pins) >= solidPins && s.isEvent(g) }))
 	// Small groups wait for the others to take their strays.
-	s.admit(filter(groups, func(g *group) bool { return len(g.pins) >= solidPins && !g.crowd && s.isEvent(g) }))
-	s.admit(filter(remainingPins(groups), s.isSmallEvent))
+	s.admit(filter(groups, func(g *group) bool {
+		return len(g.pins) < solidPins && !slices.ContainsFunc(g.pins, func(it *item) bool { return it.group != g }) && s.isEvent(g)
+	}))
 	s.admit(s.groupByName())
 	s.admit(s.roughGroups())
+	s.adoptStrays()
 	s.groups = remaining(s.groups)
 	for _, g := range s.groups {
 		_, mass := votes(g.members())
@@ -30,35 +34,54 @@ func findGroups(in Input, cluster method) *sample {
 	return s
 }
 
+// isEvent reports whether a group is more than a patch of the crowd.
 func (s *sample) isEvent(g *group) bool {
-	labelled := g.marks[g.top] == len(g.pins) && (g.top.standing == landmark || g.top.isCode())
-	if g.kind == 0 && !labelled {
-		tagged := count(g.pins, (*item).labelled)
-		// People may have so many words for an event that none is on a quarter of its pins.
-		shared := g.marks[g.top]
-		worded := shared >= cutPins && 2*g.marked > len(g.pins) || shared > 1 && 4*shared >= len(g.pins)
-		if !worded && 2*tagged <= len(g.pins) {
+	const chatterCost = 4 * nat
+	n, unpinned := len(g.pins), s.unpinnedUses(g.top, g.kind, g.marks[g.top])
+	evidence, alone := s.evidence(g), g.certain() && s.quiet(g.pins[0])
+	switch {
+	case g.area != nil:
+		return true
+	case n < solidPins && !g.certain() && unpinned < 2*n+solidPins, g.extent().spreadM > 2*areaScenes*s.sceneM:
+		return false
+	case s.wide(g) && (g.kind == 0 || s.kinds.Of(g.kind).Person()):
+		// Chatter and first names are spread like that too.
+		alone = false
+		if !g.named() || g.top.standing < landmark {
+			return false
+		}
+	case g.kind == 0 && !g.labelled():
+		if evidence, alone = evidence-chatterCost, false; n < solidPins {
 			return false
 		}
 	}
-	return s.standsOut(g)
-}
-
-// isSmallEvent reports whether a group of a pin or two deserves an event: it is
-// all that there is, or many reports without a pin use its name.
-func (s *sample) isSmallEvent(g *group) bool {
-	if len(g.pins) >= solidPins && !g.crowd {
-		return false
+	if unpinned > 0 {
+		evidence += int64(min(unpinned, 2*n+solidPins)) * g.top.rarity
 	}
-	mostlyUnpinned := g.top != nil && g.top.standing > plain && len(g.top.items) >= 3*len(g.top.pins)+solidPins
-	return (g.certain() || mostlyUnpinned) && s.isEvent(g)
+	if alone {
+		return evidence >= lnRatio(1, fewLone)
+	}
+	// The more pins the crowd has, the more heaps chance makes.
+	return evidence >= lnRatio(len(s.flat.all), fewLone)
 }
 
-// remainingPins returns the groups that are not standing and have lost no pin.
-func remainingPins(groups []*group) []*group {
-	return filter(groups, func(g *group) bool {
-		return !g.standing && g.size() > 0 && count(g.pins, func(it *item) bool { return it.group != g }) == 0
-	})
+// fewLone is a number of unrelated pins so low that chance makes no heap of them.
+const fewLone = 20
+
+// quiet reports whether any report of trouble like it is an event, and not one of many households.
+func (s *sample) quiet(it *item) bool { return s.sparse || s.atLandmark(it) }
+
+// labelled reports whether a group of no known kind says what it is, by tags, a landmark or a code.
+func (g *group) labelled() bool {
+	return g.marks[g.top] == len(g.pins) && (g.top.standing == landmark || g.top.isCode()) || 2*count(g.pins, (*item).labelled) > len(g.pins)
+}
+
+// unpinnedUses counts the reports of a kind that use the name n and have no pin, if so many are most of its pins.
+func (s *sample) unpinnedUses(n *name, kind feature.Kind, pins int) int {
+	if n == nil || n.standing == plain || 2*pins < len(n.pins) {
+		return 0
+	}
+	return count(n.items, func(it *item) bool { return !it.pinned && s.akin(it.Kind, kind) })
 }
 
 // admit makes would-be events of groups, which are heaviest first, and gives them
@@ -68,30 +91,14 @@ func (s *sample) admit(groups []*group) {
 	for _, g := range groups {
 		g.standing = true
 	}
-	s.groups = append(s.groups, filter(groups, func(g *group) bool {
-		if g.standing = !s.isEcho(g) && !s.isFringe(g); !g.standing {
-			return false
-		}
-		g.own = s.ownNames(g)
-		for _, own := range g.own {
-			if own.name.owner == nil && len(g.pins) > 0 {
-				own.name.owner = g
-			}
-		}
-		return true
-	})...)
-	s.attract(filter(groups, func(g *group) bool { return g.standing }))
-}
-
-// attract gives groups the loose items that they match.
-func (s *sample) attract(groups []*group) {
+	s.groups = append(s.groups, groups...)
 	if len(groups) == 0 {
 		return
 	}
 	events := make([]catalog.Event, len(groups))
 	for i, g := range groups {
 		events[i] = s.outline(g)
-		for _, own := range g.own {
+		for _, own := range s.ownNames(g) {
 			events[i].Names = append(events[i].Names, catalog.Name{Key: own.name.key})
 		}
 	}

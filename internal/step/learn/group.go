@@ -19,8 +19,6 @@ type group struct {
 	mass         int64
 	// kinds holds those that a fair share of its pins have.
 	kinds feature.KindSet
-	// gain is the evidence that its pins are not the crowd's.
-	gain odds
 
 	// marks counts the pins with each mark, marked those with any, and top is
 	// the commonest.
@@ -31,12 +29,10 @@ type group struct {
 	// measured is cleared when pins change, and model is kept by modelOf.
 	measured *extent
 	model    *model
-	// crowd is true for pins that merely lie together.
-	crowd bool
+	// area is its ground, if it is a wide event of that sort.
+	area *area
 	// standing is true for a would-be event.
 	standing bool
-	// own holds the names that meant it when it was admitted.
-	own []*tally
 	// score is the estimated score, once the members are settled.
 	score int64
 }
@@ -78,7 +74,6 @@ func (g *group) take(other *group) {
 	for _, it := range other.others {
 		g.addOther(it)
 	}
-	g.gain += other.gain
 	*other = group{}
 }
 
@@ -147,6 +142,11 @@ func votes(items []*item) (reporters int, mass int64) {
 	}
 	return len(best), mass
 }
+
+// wide reports whether g covers much more than a scene.
+func (s *sample) wide(g *group) bool { return len(g.pins) > 0 && g.extent().spreadM > s.wideM() }
+
+func (s *sample) wideM() int64 { return max(s.sceneM, s.noiseM) * 3 / 2 }
 
 // extent is where pins lie, measured so that a few wrong ones do not matter.
 type extent struct {

@@ -3,7 +3,8 @@ package learn
 import (
 	"slices"
 
-	"crest/internal/model/geo"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 )
 
@@ -13,6 +14,8 @@ const (
 	areaScenes = 6
 	// widestScenes is the greatest spread of one event.
 	widestScenes = 20
+	// neighbourScenes is how far apart two compact events are still neighbours.
+	neighbourScenes = 4
 	// lift is how many times commoner a name must be in a place than elsewhere
 	// to belong there.
 	lift = 4
@@ -62,6 +65,7 @@ func (s *sample) findMarks() []claim {
 		if n.district || len(pins) == 0 || len(pins) == 1 && n.standing == plain {
 			continue
 		}
+		var largest claim
 		for _, c := range s.claimsOf(n, pins, counts) {
 			for _, it := range c.pins {
 				it.marks = append(it.marks, n)
@@ -69,12 +73,34 @@ func (s *sample) findMarks() []claim {
 			if len(c.pins) > 1 {
 				claims = append(claims, c)
 			}
+			if len(c.pins) > len(largest.pins) {
+				largest = c
+			}
+		}
+		if largest.name != nil {
+			n.rarity = s.rarityOf(largest)
 		}
 	}
 	for _, it := range s.pins {
+		it.lead = it.leadMark()
 		it.named = len(it.marks) > 0 || slices.ContainsFunc(it.uses, func(u use) bool { return u.standing > plain && !u.name.district })
 	}
 	return claims
+}
+
+// rarityOf returns the odds against a claim's name on a pin of the crowd, which is the
+// rest of the sample. However few the pins, a town has many names.
+func (s *sample) rarityOf(c claim) odds {
+	const townNames, surest = 200, 6 * nat
+	n := c.name
+	rarity := min(lnRatio(len(s.pins)+townNames, len(n.pins)-len(c.pins)+1), surest)
+	switch {
+	case n.kindWord:
+		return 0
+	case n.standing == plain || n.standing == proper && s.kinds.Of(mainKind(c.pins)).Person():
+		return min(rarity, surest/2) // it may be any word, or a first name
+	}
+	return rarity
 }
 
 // claimsOf returns the parts of pins, which all use n, for which n is a mark.
@@ -83,7 +109,12 @@ func (s *sample) claimsOf(n *name, pins []*item, counts census) []claim {
 		return []claim{{name: n, pins: pins}}
 	}
 	var claims []claim
-	for _, area := range areas(pins, s.areaCell) {
+	// The few pins of a rare name may lie far apart, and still be one event's.
+	linkM := areaScenes * s.sceneM
+	if len(pins) <= sureItems {
+		linkM *= 2
+	}
+	for _, area := range areas(pins, func(it *item) cell { return cellOf(it.Place, linkM) }) {
 		var cells []cell
 		for _, part := range partition(area, s.areaCell) {
 			cells = append(cells, s.areaCell(part[0]))
@@ -92,26 +123,20 @@ func (s *sample) claimsOf(n *name, pins []*item, counts census) []claim {
 			n.district = n.district || 8*len(area) >= len(pins)
 			continue
 		}
-		if n.standing == plain && 4*len(area) < len(pins) {
-			continue
-		}
-		// A name that is also used elsewhere must be far commoner here, or it is "the main road".
-		elsewhere := len(pins) - len(area)
 		for len(area) > 0 {
 			main := mainKind(area)
 			akin := func(it *item) bool { return s.akin(main, it.Kind) }
-			here := filter(area, akin)
-			if around := counts.sum(cells, main); elsewhere < sureItems || 4*len(here) >= around || len(here)*len(s.pins) > lift*elsewhere*around {
-				claims = append(claims, claim{n, here})
-			}
+			claims = append(claims, claim{n, filter(area, akin)})
 			area = filter(area, func(it *item) bool { return !akin(it) })
 		}
 	}
 	return claims
 }
 
-// places returns how many atoms pins are in.
-func places(pins []*item) int { return len(partition(pins, func(it *item) *atom { return it.atom })) }
+// places returns how many separate places pins are at.
+func (s *sample) places(pins []*item) int { return len(areas(pins, s.sceneCell)) }
+
+func (s *sample) sceneCell(it *item) cell { return cellOf(it.Place, s.sceneM/2) }
 
 // isDistrict reports whether the pins of a name in an area show that it names
 // the area: it is too wide for an event, or things of other kinds at other places
@@ -127,7 +152,7 @@ func (s *sample) isDistrict(area []*item, cells []cell, counts census) bool {
 	strangers := filter(area, func(it *item) bool {
 		return it.Kind != 0 && !s.akin(main, it.Kind) && !it.Kinds.Has(main) && middle.centre.Distance(it.Place) > 2*s.sceneM
 	})
-	if n := places(strangers); n < solidPins || 3*n < places(area) || len(partition(strangers, kindOf)) < 2 {
+	if n := s.places(strangers); n < solidPins || 3*n < s.places(area) || len(partition(strangers, kindOf)) < 2 {
 		return false
 	}
 	own, ownAround := count(area, func(it *item) bool { return it.Kind == main }), counts.sum(cells, main)
@@ -137,10 +162,7 @@ func (s *sample) isDistrict(area []*item, cells []cell, counts census) bool {
 // doubtListedNames demotes the gazetteer's names whose pins lie away from the place
 // itself. Such a name tells the area, so neighbouring events may share it.
 func (s *sample) doubtListedNames() {
-	places := map[string][]geo.Point{}
-	for _, p := range s.rules.Gazetteer() {
-		places[p.Name] = append(places[p.Name], p.At)
-	}
+	gazetteer := catalog.GazetteerOf(s.rules.Vocabulary())
 	for _, n := range s.names {
 		if n.standing != landmark || len(n.pins) < solidPins {
 			continue
@@ -150,7 +172,7 @@ func (s *sample) doubtListedNames() {
 			for _, u := range it.uses {
 				if u.name == n && u.whole && u.phrase.Listed {
 					listed++
-					there += count(places[u.phrase.Text], func(p geo.Point) bool { return p.Distance(it.Place) <= 2*s.sceneM })
+					there += count(gazetteer.Named(u.phrase.Text), func(p rules.Place) bool { return p.At.Distance(it.Place) <= 2*s.sceneM })
 				}
 			}
 		}
@@ -175,6 +197,6 @@ func (s *sample) findStamps() {
 		for _, same := range partition(n.items, producerOf) {
 			all += sent[same[0].Producer]
 		}
-		n.district = 4*len(n.items) >= 3*all && s.unrelatedKinds(n.items)
+		n.district = 4*len(n.items) >= 3*all && s.unrelatedKinds(n.items) && !s.atOneBuilding(n.items)
 	}
 }

@@ -9,8 +9,8 @@ import (
 // clusterByChains is the usual rival, single linkage: pins of one kind within a
 // scene of each other are one event. To score it on a workload, give it to
 // findGroups in Review and Grow.
-func clusterByChains(s *sample, _ []*atom, _ []claim) (groups []*group) {
-	for _, spots := range s.spots {
+func clusterByChains(s *sample, _ [][]*item, _ []claim) (groups []*group) {
+	for _, spots := range s.spotsOfKind {
 		for _, p := range spots.all {
 			groups = append(groups, gatherGroup(p.value.pins))
 		}
@@ -22,7 +22,7 @@ func clusterByChains(s *sample, _ []*atom, _ []claim) (groups []*group) {
 			})
 		}
 	}
-	return s.joinKin(remaining(groups), anyKinds)
+	return s.join(remaining(groups), s.related)
 }
 
 func TestMixtureBeatsChains(t *testing.T) {

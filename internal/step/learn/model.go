@@ -4,89 +4,82 @@ import (
 	"math/bits"
 	"slices"
 
-	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 	"crest/internal/step/feature"
 )
 
-// model says how likely a group is to give any pin: where, of what kind and with
-// what names. It is fitted to the group's own pins.
+// The model: every pin comes from the crowd or from an event. An event has a size, a
+// bell of places, a mix of kinds and a mix of names, all unknown and summed over. One
+// likelihood then answers each question. Parts are joined if they are likelier as one
+// event than as several (oneness), and a group is an event if it is likelier as one than
+// as so many pins of the crowd (evidence). A pin goes to its likeliest source (fitness).
+
+// model is what the likelihood needs of a group's pins.
 type model struct {
-	extent
-	// bells are one for a round group, and several along a long one.
-	bells []bell
-	// pins is the number that it was fitted to, and kinds counts them by kind.
-	pins  int
+	bell
 	kinds [rules.MaxKinds + 1]int32
 	// takes holds the kinds that it may take in.
 	takes feature.KindSet
-	// nameless counts the pins with no name, and novel those with none that the others use.
-	nameless, novel int
-	// sprawls is true for a wide group with a name.
-	sprawls bool
+	// leads counts the pins by their lead mark. named counts those with any name, and
+	// different the names, where each that is no mark is unlike all others.
+	leads            map[*name]int
+	named, different int
+	// crowd is the mean, over its pins, of the crowd's pins for each square metre.
+	crowd odds
 }
 
-// bell is a round bell curve of pins.
-type bell struct {
-	centre   geo.Point
-	variance int64
-	// peak is the mass for each square metre at the centre.
-	peak odds
+// The model's priors.
+const (
+	// kindCost is the odds against each further kind at a scene, and longCost those against a long bell.
+	kindCost = 3 * nat / 2
+	longCost = 3 * nat
+	// misfit is how much worse than the model says each pin may fit, in parts that use the same names.
+	misfit = nat / 2
+)
+
+// habit is what a kind leads one to expect before any pin is seen.
+type habit struct {
+	// wideCost is the most that a bell pays, along each axis, for being wider than usual.
+	wideCost odds
+	// crowdPct is how much of a rise in the kind's density is put down to the crowd.
+	crowdPct int64
+	// An empty map is taken to hold one report of the kind in a square of so many scenes.
+	emptyScenes int64
 }
 
-// reachSigmas is how many standard deviations from its centre a bell ends.
-const reachSigmas = 4
-
-func (b bell) sigmaM() int64 { return geo.Sqrt(b.variance) }
-
-// fall returns the density at a squared distance, against that at the centre. It
-// is Student's curve with 12 degrees of freedom, since phones' errors have long tails.
-func (b bell) fall(squared int64) odds {
-	const freedom = 12
-	return (freedom/2 + 1) * lnRatio(freedom*b.variance, freedom*b.variance+squared)
-}
-
-// at returns the density at p.
-func (b bell) at(p geo.Point) odds { return b.peak + b.fall(b.centre.DistanceSquared(p)) }
-
-// bellOf fits a bell to pins, which stand for mass. A few pins say little of
-// their spread, so it leans towards that of the sample's usual event.
-func (s *sample) bellOf(pins []*item, at extent, mass int64) bell {
-	const priorPins = 3
-	n := int64(len(pins) - 1)
-	squared := (n*at.spreadM*at.spreadM + priorPins*s.noiseM*s.noiseM) / (n + priorPins)
-	// Half of a bell's pins lie within 1.18 standard deviations.
-	variance := max(squared*18/25, square(s.sceneM/4), square(s.noiseM*3/5), 1)
-	return bell{at.centre, variance, lnRatio(mass, variance*44/7)}
+func (s *sample) habitOf(kind feature.Kind) habit {
+	switch {
+	case kind == 0: // chatter is as dense as it looks
+		return habit{3 * nat, 100, 12}
+	case s.kinds.Of(kind).Spreads():
+		return habit{nat / 2, 20, 50}
+	}
+	return habit{3 * nat, 80, 36}
 }
 
 // modelOf returns g's model, and fits it anew once g has grown by an eighth.
 func (s *sample) modelOf(g *group) *model {
-	if g.model != nil && 8*len(g.pins) <= 9*g.model.pins {
+	if g.model != nil && 8*int64(len(g.pins)) <= 9*g.model.pins {
 		return g.model
 	}
-	m := &model{extent: g.extent(), pins: len(g.pins), takes: s.kinOf(g)}
-	m.sprawls = s.wide(g) && g.named()
-	pins, mass := thin(g.pins), massOf(g.pins)
-	if parts, _ := s.cut(pins, m.extent, maxCuts); len(parts) == 1 {
-		m.bells = []bell{s.bellOf(pins, m.extent, mass)}
-	} else {
-		for _, part := range parts {
-			m.bells = append(m.bells, s.bellOf(part, measure(part), mass*int64(len(part))/int64(len(pins))))
-		}
-	}
+	m := &model{bell: s.bellOf(s.scatterOf(g.pins, g.extent()), g.kind), takes: s.kinOf(g)}
 	for _, it := range g.pins {
-		known := slices.ContainsFunc(it.marks, func(n *name) bool { return g.goesBy(n, 1) })
-		// Chatter has no kind either, so only a name or a tag shows that such pins belong.
-		if it.Kind != 0 || g.kind == 0 || known || it.labelled() {
-			m.kinds[it.Kind]++
-		}
+		m.kinds[it.Kind]++
+		m.crowd += it.spot.crowd - ln(it.mass())
 		if !it.named {
-			m.nameless++
-		} else if !known {
-			m.novel++
+			continue
+		}
+		if m.named++; it.lead == nil || m.leads[it.lead] == 0 {
+			m.different++
+		}
+		if it.lead != nil {
+			if m.leads == nil {
+				m.leads = map[*name]int{}
+			}
+			m.leads[it.lead]++
 		}
 	}
+	m.crowd /= m.pins
 	g.model = m
 	return m
 }
@@ -100,66 +93,135 @@ func (s *sample) kinOf(g *group) feature.KindSet {
 	return kin
 }
 
-// goesBy reports whether a fair share of g's pins have the mark n, without
-// counting so many of them.
-func (g *group) goesBy(n *name, without int) bool {
-	const rarest = 50
-	uses := g.marks[n] - without
-	return uses > 0 && rarest*uses >= len(g.pins)
-}
+// sizing returns the likelihood of a source with n pins, in any order. Sources get rarer by the square of their size.
+func sizing(n int64) odds { return lnFactorial(int(n)) - 2*ln(n) }
 
-// placing returns how densely m's pins lie at an item's, or false if that is out of its reach.
-func (m *model) placing(it *item) (best odds, reached bool) {
-	for _, b := range m.bells {
-		if blurred := square(int64(it.PrecisionM)) / 2; blurred > b.variance {
-			b.peak, b.variance = b.peak+lnRatio(b.variance, blurred), blurred
-		}
-		if squared := b.centre.DistanceSquared(it.Place); squared <= reachSigmas*reachSigmas*b.variance {
-			if density := b.peak + b.fall(squared); !reached || density > best {
-				best, reached = density, true
-			}
+// mixing returns the likelihood of a mix of kinds.
+func mixing(kinds *[rules.MaxKinds + 1]int32) (total odds) {
+	all := 0
+	for _, n := range kinds {
+		if n > 0 {
+			all, total = all+int(n), total+lnFactorial(int(n))-kindCost
 		}
 	}
-	return best, reached
+	return total - lnFactorial(all) + kindCost
+}
+
+// An event's names follow a Pitman-Yor process whose parameters are both a half: a report
+// repeats a name about as often as it has been used, and is the likelier to bring a new one
+// the more there are already. naming and repeating together give the odds against the crowd's.
+
+func naming(named, different int) odds {
+	if named == 0 {
+		return 0
+	}
+	return lnFactorial(different) - int64(different)*ln(2) - lnGamma(2*named+1) + lnGamma(1)
+}
+
+func repeating(n *name, uses int) odds {
+	if uses < 2 {
+		return 0
+	}
+	return lnGamma(2*uses-1) - lnGamma(1) + int64(uses-1)*n.rarity
+}
+
+// evidence returns the odds that g's pins are an event's and not the crowd's.
+func (s *sample) evidence(g *group) odds {
+	m := s.modelOf(g)
+	total := sizing(m.pins) + m.likelihood + mixing(&m.kinds) + naming(m.named, m.different) - (m.pins-1)*m.crowd
+	for n, uses := range m.leads {
+		total += repeating(n, uses)
+	}
+	return total
+}
+
+// oneness returns the odds that groups with pins, the first the heaviest, are one event and
+// not several: those that their names give, and all the rest.
+func (s *sample) oneness(parts ...*group) (names, total odds) {
+	first := s.modelOf(parts[0])
+	whole, kinds, named, different := first.scatter, first.kinds, first.named, first.different
+	added := map[*name]int{}
+	for i, g := range parts {
+		m := s.modelOf(g)
+		total -= sizing(m.pins) + m.likelihood + mixing(&m.kinds)
+		names -= naming(m.named, m.different)
+		if i == 0 {
+			continue
+		}
+		at := m.scatter
+		if at.centre.Distance(first.centre) <= s.sceneM {
+			at.centre = first.centre // a scene has sides, and each its own witnesses
+		}
+		whole, named, different = whole.join(at), named+m.named, different+m.different
+		total -= m.crowd
+		for kind, n := range m.kinds {
+			kinds[kind] += n
+		}
+		for n, uses := range m.leads {
+			if first.leads[n]+added[n] > 0 {
+				different--
+			}
+			added[n], names = added[n]+uses, names-repeating(n, uses)
+		}
+	}
+	// alike is the share of the others' names, in 256ths, that the first uses as readily.
+	alike := 0
+	for n, uses := range added {
+		names += repeating(n, first.leads[n]+uses) - repeating(n, first.leads[n])
+		alike += min(256*uses/(named-first.named), 256*first.leads[n]/max(first.named, 1))
+	}
+	names += naming(named, different)
+	allowance := min(whole.pins-first.pins, int64(len(parts)-1)*first.pins) * misfit * int64(alike) / 256
+	total += sizing(whole.pins) + s.bellOf(whole, parts[0].kind).likelihood + mixing(&kinds) + allowance
+	return names, total
 }
 
 // fitness returns the odds that g rather than the crowd gave a pin. A member is
 // judged by the other members, so that no group is its own evidence.
-func (g *group) fitness(it *item, crowd *background) odds {
-	const never = -1 << 32
+func (s *sample) fitness(g *group, it *item) odds {
 	m, self := g.model, 0
 	if it.group == g {
 		self = 1
 	}
-	if it.Kind != 0 && !m.takes.Has(it.Kind) {
+	placing := m.density(it)
+	if placing == never || it.Kind != 0 && !m.takes.Has(it.Kind) && !it.Kinds.Has(g.kind) || s.atOtherHouse(g, it) {
 		return never
 	}
-	placing, reached := m.placing(it)
-	if !reached {
-		return never
-	}
-	others := m.pins - self
-	usual := m.novel
-	if !it.named {
-		usual = m.nameless
-	}
-	byName := lnRatio(2*max(usual-self, 0)+1, 2*others+2) - crowd.wording(it)
-	density := it.crowdDensity
-	if m.sprawls {
-		// Its nameless pins are the last to be found, and until then they pass for a crowd.
-		if density = it.foretold; !it.named {
-			byName = max(byName, lnRatio(1, 3)-crowd.wording(it))
+	var names odds
+	if it.named {
+		others := 2*(m.named-self) + 1
+		names = min(lnRatio(m.different-self+1, others), 0)
+		for _, n := range it.marks {
+			if uses := g.marks[n] - self; uses > 0 {
+				names = max(names, min(lnRatio(2*uses-1, others), 0)+n.rarity)
+			}
 		}
 	}
-	known := false
-	for _, n := range it.marks {
-		if g.goesBy(n, self) {
-			byName, known = max(byName, lnRatio(g.marks[n]-self, others+1)-crowd.naming(it, n)), true
-		}
+	return placing + lnRatio(4*max(int64(m.kinds[it.Kind])-int64(self), 0)+1, 4*m.pins) + names - it.spot.crowd
+}
+
+// atOtherHouse reports whether g is at one house, and it gives the address of another.
+func (s *sample) atOtherHouse(g *group, it *item) bool {
+	return g.top != nil && 2*g.marks[g.top] >= len(g.pins) && !s.kinds.Of(g.kind).Spreads() && it.otherHouse(g.top)
+}
+
+func (it *item) otherHouse(n *name) bool {
+	return !it.has(n) && slices.ContainsFunc(it.Phrases, func(p *feature.Phrase) bool { return p.OtherHouse(n.key) })
+}
+
+// twoHouses reports whether a is at one house, and most of b's reports at others.
+func (s *sample) twoHouses(a, b *group) bool {
+	members := thin(b.members())
+	return 2*count(members, func(it *item) bool { return s.atOtherHouse(a, it) }) > len(members)
+}
+
+// goesBy reports whether a fair share of g's pins have the mark n.
+func (g *group) goesBy(n *name) bool { return g.marks[n] > 0 && 4*g.marks[n] >= g.marked }
+
+// leadMark returns the commonest of its proper names, or failing that of its marks.
+func (it *item) leadMark() *name {
+	if len(it.marks) == 0 {
+		return nil
 	}
-	kin := max(int(m.kinds[it.Kind])-self, 0)
-	if it.Kind == 0 && kin == 0 && !known && !it.labelled() {
-		return never
-	}
-	return placing + lnRatio(4*kin+1, 4*m.pins) - density + byName
+	return it.marks[max(slices.IndexFunc(it.marks, func(n *name) bool { return n.standing > plain }), 0)]
 }

@@ -6,36 +6,40 @@ import "math/bits"
 // likelier the evidence is under one account than under another.
 type odds = int64
 
-// nat is the odds of e to 1.
-const nat odds = 256
+const (
+	// nat is the odds of e to 1.
+	nat   odds = 1 << 16
+	never odds = -1 << 40
+)
 
-// mantissas holds the logarithms of 1 to 2 in 256 steps, times 2^16.
+// mantissas holds the logarithms of 1 to 2 in 256 steps, times 2^32.
 var mantissas = func() (table [257]int64) {
-	var sum int64
 	for i := range int64(256) {
-		sum += 1 << 32 / (2*(256+i) + 1) * 2 // the integral of 1/x over the step
-		table[i+1] = sum >> 16
+		table[i+1] = table[i] + 1<<33/(2*(256+i)+1) // the integral of 1/x over the step
 	}
 	return table
 }()
 
 // ln returns the natural logarithm of n, or zero if n is below 1.
-func ln(n int64) odds {
+func ln[T int | int64](n T) odds {
 	if n <= 1 {
 		return 0
 	}
 	power := bits.Len64(uint64(n)) - 1
-	mantissa := uint64(n) << (63 - power) >> 55 & 255
-	return (int64(power)*mantissas[256] + mantissas[mantissa]) * nat >> 16
+	fraction := int64(uint64(n) << (64 - power) >> 48)
+	below, above := mantissas[fraction>>8], mantissas[fraction>>8+1]
+	return (int64(power)*mantissas[256] + below + (above-below)*(fraction&255)>>8) >> 16
 }
 
 // lnRatio returns the logarithm of a/b.
-func lnRatio[T int | int64](a, b T) odds { return ln(int64(a)) - ln(int64(b)) }
+func lnRatio[T int | int64](a, b T) odds { return ln(a) - ln(b) }
 
-// either returns the logarithm of the sum of two densities.
-func either(a, b odds) odds {
-	// The parabola is within 0.07 nats of ln(1 + e^-gap).
-	const farthest = 3 * nat
-	near := max(farthest-max(a-b, b-a), 0)
-	return max(a, b) + near*near*ln(2)/(farthest*farthest)
+// lnGamma returns the logarithm of the gamma function at halves/2, by Stirling's formula.
+func lnGamma(halves int) odds {
+	const lnRoot2Pi = 60223
+	x := int64(halves)
+	return (x-1)*lnRatio(x, 2)/2 - x*nat/2 + lnRoot2Pi + nat/(6*x)
 }
+
+// lnFactorial returns the logarithm of n!.
+func lnFactorial(n int) odds { return lnGamma(2*n + 2) }

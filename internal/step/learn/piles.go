@@ -2,6 +2,7 @@ package learn
 
 import (
 	"slices"
+	"strings"
 
 	"crest/internal/model/geo"
 	"crest/internal/step/feature"
@@ -90,17 +91,72 @@ func (s *sample) atShelter(pile []*item) bool {
 }
 
 // dropPlaceholders unpins the items on an exact point that many unrelated things
-// share, such as the middle of a town that a form fills in.
-func (s *sample) dropPlaceholders() {
+// share, or that is not where they say, such as the middle of a town that a form fills in. It returns those at a call centre's desk.
+func (s *sample) dropPlaceholders() (atDesks []*item) {
 	const fewest = 8
-	for _, point := range piles(filter(s.items, isPinned)) {
-		if len(point) >= fewest && s.unrelatedKinds(point) {
+	for _, point := range piles(filter(s.items, func(it *item) bool { return it.pinned && !it.Meant })) {
+		desk := isDesk(point, s.items)
+		belied := len(point) >= solidPins && 2*count(point, (*item).Belied) > len(point)
+		if desk || belied || len(point) >= fewest && s.unrelatedKinds(point) && !s.atOneBuilding(point) {
 			s.placeholders = append(s.placeholders, point[0].Place)
 			for _, it := range point {
-				it.pinned = false
+				unpinned := *it.Evidence
+				unpinned.Features = unpinned.Unpinned()
+				it.Evidence, it.pinned = &unpinned, false
+			}
+		}
+		if desk {
+			atDesks = append(atDesks, point...)
+		}
+	}
+	return atDesks
+}
+
+// atOneBuilding reports whether items tell of one building: most of them name it,
+// and their pins lie together.
+func (s *sample) atOneBuilding(items []*item) bool {
+	items = thin(items)
+	if pins := filter(items, isPinned); len(pins) > 0 && (2*len(pins) < len(items) || measure(pins).spreadM > s.sceneM) {
+		return false
+	}
+	named := map[string]int{}
+	for _, it := range items {
+		for _, p := range it.Phrases {
+			if key := p.Names[0]; s.namesBuilding(key, s.facilities.Standing(p)) && !strings.HasPrefix(p.Text, "#") {
+				named[key]++
 			}
 		}
 	}
+	for _, n := range named {
+		if 3*n > len(items) {
+			return true
+		}
+	}
+	return false
+}
+
+// isDesk reports whether a pile is the address that a call centre gives to calls
+// with no place: it tells of no known trouble, and outnumbers all other piles together.
+func isDesk(pile, all []*item) bool {
+	const fewest = 100
+	if len(pile) < fewest || 4*count(pile, (*item).unread) < 3*len(pile) {
+		return false
+	}
+	sizes := map[geo.Point]int{}
+	for _, it := range all {
+		if it.Source == feature.Pin && it.Place != pile[0].Place {
+			sizes[it.Place]++
+		}
+	}
+	piled, single := 0, 0
+	for _, n := range sizes {
+		if n < solidPins {
+			single += n
+		} else {
+			piled += n
+		}
+	}
+	return piled < len(pile) && single > piled
 }
 
 func (d *draft) notePlaceholders(found []geo.Point) {

@@ -95,7 +95,11 @@ func groupStreetReports(t *testing.T, reports []report.Report) []catalog.ID {
 	w.rules.Lexicon = servicesAsKinds(filter(reports, func(r report.Report) bool { return len(r.Tags) > 0 }))
 	extractor := feature.NewExtractor(w.rules)
 	for i := range reports {
-		w.evidence = append(w.evidence, Evidence{Features: extractor.Extract(&reports[i], nil), Reporter: uint64(i), Value: 1, Weight: 1})
+		features := extractor.Extract(&reports[i], nil)
+		if len(reports[i].Tags) == 0 { // it is not to be ranked
+			features = feature.Features{}
+		}
+		w.evidence = append(w.evidence, Evidence{Features: features, Reporter: uint64(i), Value: 1, Weight: 1})
 	}
 	w.review()
 	return w.labels()
@@ -125,7 +129,7 @@ func TestSanDiegoDuplicates(t *testing.T) {
 			}
 			if precision, _, _ := pairwiseF1(otherLabels, otherIncidents); precision < 0.2 {
 				for _, i := range scored {
-					chosen[i].Tags, chosen[i].Text = nil, "-" // with no text it would pass for a photo
+					chosen[i].Tags = nil
 				}
 			}
 		}

@@ -35,7 +35,7 @@ func (s *sample) spreadOf(n *name, shape []catalog.Disc) (here, away, together i
 	elsewhere := filter(pins, func(it *item) bool {
 		return !slices.ContainsFunc(shape, func(d catalog.Disc) bool { return d.Holds(it.Place, 2*s.sceneM) })
 	})
-	for _, same := range partition(elsewhere, func(it *item) *atom { return it.atom }) {
+	for _, same := range areas(elsewhere, s.sceneCell) {
 		if points := len(piles(same)); points > 1 {
 			together += points
 		}

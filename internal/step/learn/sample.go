@@ -19,23 +19,29 @@ type sample struct {
 	kinds *catalog.Kinds
 	// sceneM is the setting, and noiseM the spread of the pins of a usual event.
 	sceneM, noiseM int64
-	facilities     catalog.Facilities
+	// precisionM is the error that the usual pin states.
+	precisionM int64
+	facilities catalog.Facilities
 
 	items []*item
 	// pins are the items with a precise pin that is not a placeholder.
 	pins                    []*item
 	pinsOfKind, itemsOfKind [rules.MaxKinds + 1]int
 	placeholders            []geo.Point
-	// tiles holds the cells with pins.
-	tiles map[cell]*tile
-	// spots holds the pins of each kind, for measuring density.
-	spots [rules.MaxKinds + 1]*grid[*spot]
+	// spots holds the pins in small heaps, for measuring density.
+	spots       []*spot
+	spotsOfKind [rules.MaxKinds + 1]*grid[*spot]
+	// flat holds the spots that are in no peak, and shares how common each kind is there beside the others.
+	flat   *grid[*spot]
+	shares [rules.MaxKinds + 1]odds
+	// sparse is true if those are few, or far between.
+	sparse bool
 
 	names  []*name
 	byText map[string]*name
 
-	// scenes holds the places of the heaviest groups of each kind.
-	scenes [rules.MaxKinds + 1][]extent
+	// scenes holds those of the heaviest groups of each topic.
+	scenes map[topic][]scene
 
 	// groups are the would-be events, heaviest first.
 	groups []*group
@@ -50,11 +56,10 @@ type item struct {
 	marks []*name
 	// named is true if it has a mark, or another name that is more than a town's.
 	named bool
-	// crowdDensity is the background at its pin, and foretold what other kinds say of that.
-	crowdDensity, foretold odds
-	patch                  *patch
-	atom                   *atom
-	group                  *group
+	// lead is the mark that best says what it is about, or nil.
+	lead  *name
+	spot  *spot
+	group *group
 	// drawn is true if it is among its group's others.
 	drawn bool
 	// was is the catalog's event for it, if any.
@@ -101,14 +106,14 @@ type name struct {
 	// standing is the usual one of the phrases that it stands for whole.
 	standing    catalog.Standing
 	items, pins []*item
+	// rarity is the odds against it on a pin of the crowd, where it is a mark.
+	rarity odds
 	// district is true for the name of an area that holds unrelated events.
 	district bool
 	// kindWord is true for a kind of trouble that the lexicon lacks.
 	kindWord bool
 	// misspells is the name that it was folded into, if any.
 	misspells *name
-	// owner is the heaviest would-be event with pins that goes by it.
-	owner *group
 }
 
 func newSample(in Input) *sample {
@@ -117,10 +122,11 @@ func newSample(in Input) *sample {
 	s.facilities = catalog.NewFacilities(in.Rules)
 	s.addItems(in.Evidence)
 	s.trustPiles()
-	s.dropPlaceholders()
+	atDesks := s.dropPlaceholders()
 	s.readNames()
-	s.inferKinds()
+	s.findKindWords()
 	s.pins = filter(s.items, isPinned)
+	s.precisionM = quantile(thin(s.pins), 50, func(it *item) int64 { return int64(it.PrecisionM) })
 	for _, it := range s.pins {
 		s.pinsOfKind[it.Kind]++
 	}
@@ -129,6 +135,10 @@ func newSample(in Input) *sample {
 	}
 	s.doubtListedNames()
 	s.findStamps()
+	// A desk's address says no more than its pin.
+	for _, t := range tallyNames(atDesks) {
+		t.name.district = t.name.district || 2*t.count > len(t.name.items) && t.count >= sureItems
+	}
 	return s
 }
 
@@ -287,8 +297,10 @@ func (s *sample) foldTypos() {
 	})
 }
 
-// small reports whether the items are so few that a single use of a name deserves attention.
-func (s *sample) small() bool { return len(s.items) < 300 }
+// fewItems is a number so low that each item, and each use of a name, deserves attention.
+const fewItems = 300
+
+func (s *sample) small() bool { return len(s.items) < fewItems }
 
 // placedApart reports whether pins show that a rare name is not a typo of a common one.
 func (s *sample) placedApart(rare, common *name) bool {

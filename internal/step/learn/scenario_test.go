@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -92,7 +93,40 @@ var mustMerge = []scenario{
 	{name: "rounded pins beside good ones", crowds: []crowd{
 		{event: "a", n: 30, text: "fire", at: at(0, 0), scatterM: 30}, {event: "a", n: 8, text: "fire", at: degrees(29.31, -89.92)},
 	}},
+	{name: "many needs at one building", crowds: atNursingHome(3, "no power", "water rising", "need oxygen", "need diesel", "need evacuation", "residents trapped")},
+	{name: "one report of each need", crowds: atNursingHome(1, "no power", "water rising", "need oxygen", "need diesel", "need evacuation", "residents trapped")},
+	{name: "many needs among other events", crowds: append(atNursingHome(12, "no power", "flooding", "need oxygen", "need diesel", "residents trapped"),
+		slices.Concat(distant(4, 1500, "flooding at Lot N"), distant(4, 3000, "no power at Plant N"), distant(4, 4500, "people trapped at School N"))...)},
+	{name: "the injured of a fire", crowds: []crowd{
+		{event: "a", n: 30, text: "fire at Cypress School", at: at(0, 0), scatterM: 30}, {event: "a", n: 12, text: "people injured at Cypress School", at: at(0, 0), scatterM: 30},
+		{event: "a", n: 6, text: "people trapped at Cypress School"},
+	}},
+	{name: "needs at one building without pins", crowds: []crowd{
+		{event: "a", n: 30, text: "explosion at Delta Plant|many injured at Delta Plant|people trapped at Delta Plant|explosion at Delta Plant"},
+	}},
+	{name: "an unread language", crowds: append(append(
+		distant(3, 1500, "banjir besar tolong kami|air naik terus sampai dada|rumah terendam semua|tolong kirim perahu|sudah setinggi atap|kami terjebak di sini"),
+		distant(3, 3000, "cháy lớn quá|khói đen mù mịt|xin cứu giúp chúng tôi|lửa lan rất nhanh|có người kẹt bên trong|nhà đang cháy")...),
+		crowd{event: "?", n: 150, text: "terima kasih semuanya|kami baik baik saja|cảm ơn mọi người|semoga semua selamat", at: at(0, 0), squareM: 9000})},
 	{name: "an event at the shelter", crowds: []crowd{{event: "a", n: 20, text: "fire at Cypress School", at: shelter, scatterM: 20}}},
+}
+
+func atNursingHome(n int, needs ...string) (crowds []crowd) {
+	for _, need := range needs {
+		crowds = append(crowds, crowd{event: "home", n: n, text: need + " at St. Anne Nursing Home", at: at(0, 0), scatterM: 20})
+	}
+	return crowds
+}
+
+// distant returns events that lie far from each other and from origin. In text, N is the event's number.
+func distant(events int, north int64, text string) (crowds []crowd) {
+	for i := range int64(events) {
+		label := strconv.FormatInt(i+1, 10)
+		crowds = append(crowds, crowd{
+			event: text[:3] + label, n: 20, text: strings.ReplaceAll(text, " N", " "+label), at: at(1500*(i+1), north), scatterM: 35,
+		})
+	}
+	return crowds
 }
 
 func row(events int, gapM int64, n int, texts ...string) (crowds []crowd) {
@@ -216,10 +250,16 @@ var mustStayApart = []scenario{
 		bridge, {event: "?", n: 70, text: "roof gone in Puerto Lindo|no power in Puerto Lindo|flooding in Puerto Lindo|need insulin in Puerto Lindo", at: at(900, 900), scatterM: 1200},
 		{n: 60, text: "roof gone in Puerto Lindo|flooding in Puerto Lindo"},
 	}},
-	{name: "households", crowds: append(streets(), bridge, crowd{event: "?", n: 150, text: "roof torn off", at: at(0, 0), scatterM: 1500})},
+	{name: "households", crowds: append(streets(), bridge, crowd{event: "?", n: 300, text: "roof torn off|roof torn off|" + troubles, at: at(0, 0), scatterM: 1500})},
 	{name: "a giant's fringe", crowds: []crowd{
 		{event: "a", n: 900, text: "fire at Cypress School|fire", at: at(0, 0), scatterM: 50}, {event: "a", n: 80, text: "fire at Cypress School", at: at(0, 0), scatterM: 900},
 	}},
+	{name: "a first name all over a town", crowds: []crowd{
+		bridge, {event: "?", n: 60, text: "looking for Rafa|looking for my cousin Rafa|has anyone seen Rafa", at: at(0, 0), scatterM: 1200},
+		{n: 30, text: "looking for Rafa|looking for my cousin Rafa|has anyone seen Rafa"},
+	}},
+	{name: "a first name without pins", crowds: []crowd{bridge, {n: 40, text: "looking for Rafa|looking for my cousin Rafa|has anyone seen Rafa"}}},
+	{name: "a desk's address on every call", crowds: []crowd{bridge, {n: 300, text: "at 2111 W Lexington St", tags: []string{"zorblat call"}, at: at(3000, 3000)}}},
 	{name: "chatter", crowds: []crowd{bridge, {n: 20, text: "thank you all|is anyone there?|God bless us|we are fine", at: at(0, 0), scatterM: 60}, {n: 20, text: "praying for Marisol"}}},
 }
 

@@ -1,19 +1,57 @@
 package learn
 
-import "crest/internal/step/feature"
+import (
+	"slices"
+	"strings"
 
-const (
-	// scenePins is the size of a group that shows which kinds its kind is told with.
-	scenePins = 8
-	maxScenes = 64
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 )
 
-// noteScenes remembers where the heaviest groups of each kind are.
+// topic is what a group tells of: a kind, or else a word for one that the lexicon lacks.
+// The zero topic is that of reports which do not say.
+type topic struct {
+	kind feature.Kind
+	word *name
+}
+
+func topicOfGroup(g *group) (t topic) {
+	if t.kind = g.kind; g.kind != 0 {
+		return t
+	}
+	for _, told := range tallyNames(thin(g.pins)) {
+		if told.name.kindWord && 4*told.count > len(thin(g.pins)) {
+			return topic{word: told.name}
+		}
+	}
+	return t
+}
+
+// toldBy reports whether it mentions t.
+func (t topic) toldBy(it *item) bool {
+	return t.word != nil && it.has(t.word) || t.kind != 0 && (it.Kind == t.kind || it.Kinds.Has(t.kind))
+}
+
+// scene is the pins of every kind around a compact group.
+type scene struct {
+	at   extent
+	pins []*item
+}
+
+func (s *sample) sceneAt(at extent) scene {
+	return scene{at, thin(s.pinsNear(at.centre, max(s.sceneM, at.spreadM)))}
+}
+
+// noteScenes remembers the scenes of the heaviest groups of each topic.
 func (s *sample) noteScenes(groups []*group) {
-	clear(s.scenes[:])
+	const most = 32
+	s.scenes = map[topic][]scene{}
 	for _, g := range groups {
-		if len(g.pins) >= scenePins && len(s.scenes[g.kind]) < maxScenes && s.standsOut(g) {
-			s.scenes[g.kind] = append(s.scenes[g.kind], g.extent())
+		if len(g.pins) < fewestSampled || s.wide(g) && !g.named() {
+			continue
+		}
+		if t := topicOfGroup(g); len(s.scenes[t]) < most {
+			s.scenes[t] = append(s.scenes[t], s.sceneAt(g.extent()))
 		}
 	}
 }
@@ -21,146 +59,91 @@ func (s *sample) noteScenes(groups []*group) {
 // related reports whether either group's kinds go with the other's main one.
 func (s *sample) related(a, b *group) bool { return s.kinOf(a).Has(b.kind) || s.kinOf(b).Has(a.kind) }
 
-// oneScene reports whether two groups at one place tell of the same thing.
-func (s *sample) oneScene(large, small *group, d doubt) bool {
-	a, b := large.kind, small.kind
-	if a == 0 && b != 0 || b == 0 && a != 0 {
-		switch with, without := s.wordWith(large, small); {
-		case with > 1 && 2*with > without:
-			return true
-		case without > 1+2*with+int(d/grave):
-			return false
-		}
-	}
+// kinship returns the odds that two groups of different kinds at one place are one incident. It
+// starts from what the lexicon says, and adds what other scenes show and the reports that tell of both.
+func (s *sample) kinship(large, small *group) odds {
+	// strong is about what the lexicon's word is worth, or twice as many scenes with both kinds as without.
+	const strong = 5 * nat
+	a, b := topicOfGroup(large), topicOfGroup(small)
+	total, least := -strong, never
 	switch {
-	case s.toldApart(large, small, d):
-		return false
-	case a == 0:
-		return wordless(large, small, d)
-	case b == 0:
-		return wordless(small, large, d)
+	case s.related(large, small):
+		total, least = strong, strong/2
+	case (s.isNeed(a.kind) || s.isNeed(b.kind)) && !s.wide(large) && !s.wide(small) && s.atBuilding(large):
+		// Two events may share a building by chance, but hardly three or four.
+		total = strong * int64(max(s.troublesAt(large)-2, 0)) * 6 / 5
 	}
-	// Two unrelated events seldom share a wide ground as well as a name.
-	if s.wide(large) && s.wide(small) && 3*small.mass <= large.mass && sharesMark(large, small, proper) {
-		return true
+	with, without := s.scenesWith(a, b, large, small)
+	alsoWith, alsoWithout := s.scenesWith(b, a, small, large)
+	total = max(total+strong/nat*lnRatio(with+alsoWith+1, without+alsoWithout+1), least)
+	mentions := func(g *group, t topic) int64 {
+		return int64(count(g.pins, func(it *item) bool { return t.toldBy(it) && (t.kind == 0 || it.Kind != t.kind) }))
 	}
-	minor := 2*small.mass <= large.mass || d == grave
-	return s.related(large, small) || toldTogether(large, small, d) || minor && (s.usuallyWith(large, small, d) || s.usuallyWith(small, large, d))
+	// Some reports are misread, and mention any kind.
+	misread := nat*int64(len(small.pins))/7 + nat*int64(len(large.pins))/50
+	return total + max(nat*(mentions(large, b)+mentions(small, a))-misread, 0)
 }
 
-// toldApart reports whether two groups at one spot are two events, although their
-// kinds might be one scene's: each has nicknames that the other's reporters never
-// use, few reports mention both kinds, and other scenes have one without the other.
-func (s *sample) toldApart(a, b *group, d doubt) bool {
-	names := compareNames(thin(a.pins), thin(b.pins))
-	// Any large group has a few odd phrases of its own.
-	nicknamed := func(g *group, own int) bool { return own >= max(2, len(thin(g.pins))/25) }
-	if names.differ < d || !nicknamed(a, names.own[0]) || !nicknamed(b, names.own[1]) || toldTogether(a, b, fair) {
-		return false
-	}
-	if a.kind == 0 {
-		a, b = b, a
-	}
-	with, without := s.scenesWith(a, b)
-	return without > with
-}
-
-// toldTogether reports whether many reports mention the kinds of both groups.
-func toldTogether(large, small *group, d doubt) bool {
-	mentions := func(g *group, kind feature.Kind) int {
-		return count(g.pins, func(it *item) bool { return it.Kinds.Has(kind) })
-	}
-	forth, back := mentions(large, small.kind), mentions(small, large.kind)
-	// A few mentions in a large group are noise.
-	if 30*forth < len(large.pins) {
-		forth = 0
-	}
-	return (forth+back)*(2+int(d/nat)/2) >= len(small.pins) && (forth > 0 || 2*len(small.pins) <= len(large.pins))
-}
-
-// usuallyWith reports whether other scenes of g's kind have about as much of the
-// other group's kind. That shows related kinds that the lexicon does not list,
-// and words that it misreads.
-func (s *sample) usuallyWith(g, other *group, d doubt) bool {
-	with, without := s.scenesWith(g, other)
-	if d == grave {
-		return with > without
-	}
-	return with >= 3*without+2
-}
-
-// scenesWith counts the other scenes of g's kind that have about as much of the
-// other group's kind as g's has, and those that clearly lack it.
-func (s *sample) scenesWith(g, other *group) (with, without int) {
-	share := 256 * other.mass / max(g.mass, 1)
-	pin := other.mass / int64(other.size())
-	for _, at := range s.scenes[g.kind] {
-		radius := max(s.sceneM, at.spreadM)
-		expected, seen := s.massNear(g.kind, at.centre, radius)*share/256, s.massNear(other.kind, at.centre, radius)
-		switch {
-		case at.centre.Distance(g.extent().centre) <= radius:
-		case 5*seen+5*pin >= 2*expected && 2*seen <= 5*expected+5*pin && seen >= 2*pin:
+// scenesWith counts the other scenes of g's topic, own, that have about as much of
+// the other group's topic as g's has, and those that clearly lack it.
+func (s *sample) scenesWith(own, added topic, g, other *group) (with, without int) {
+	for _, at := range s.scenes[own] {
+		if at.at.centre.Distance(g.extent().centre) <= max(s.sceneM, at.at.spreadM) {
+			continue
+		}
+		// Both counts are in pins of g.
+		expected, seen := count(at.pins, own.toldBy)*len(other.pins), count(at.pins, added.toldBy)*len(g.pins)
+		switch pin := len(g.pins); {
+		case seen >= 2*pin && 3*seen >= expected:
 			with++
-		case expected >= 3*pin && 5*seen < expected:
+		case expected >= pin && 5*seen < expected:
 			without++
 		}
 	}
 	return with, without
 }
 
-// wordWith takes a group of no known kind and one of a known kind, in either order.
-// If the first has a word in common with other scenes, that is a kind which the
-// lexicon lacks, and wordWith counts those scenes that have the known kind too, and
-// those that do not.
-func (s *sample) wordWith(kindless, known *group) (with, without int) {
-	if kindless.kind != 0 {
-		kindless, known = known, kindless
-	}
-	word := kindless.commonWord()
-	if word == nil {
-		return 0, 0
-	}
-	// Reports that give both the word and the kind are worth several scenes.
-	if pins := thin(known.pins); 4*count(pins, func(it *item) bool { return !it.unread() && it.has(word) }) >= len(pins) && len(word.pins) > 2*len(kindless.pins) {
-		with = solidPins
-	}
-	for _, pins := range partition(thin(word.pins), func(it *item) *group { return it.group }) {
-		g := pins[0].group
-		switch {
-		case g == nil || g == kindless || g == known || len(g.pins) < solidPins || 4*count(thin(g.pins), func(it *item) bool { return it.has(word) }) < len(thin(g.pins)):
-		case 6*s.massNear(known.kind, g.extent().centre, max(s.sceneM, g.extent().spreadM)) >= g.mass:
-			with++
-		default:
-			without++
+// troublesAt counts the unrelated kinds that have a fair share of the pins at g's scene.
+func (s *sample) troublesAt(g *group) (n int) {
+	pins := s.sceneAt(g.extent()).pins
+	var seen feature.KindSet
+	hazard := 0
+	for _, same := range partition(pins, kindOf) {
+		if kind := same[0].Kind; kind != 0 && !seen.Has(kind) && 16*len(same) >= len(pins) && lnRatio(massOf(same), 3*square(s.sceneM)) > same[0].spot.crowd+nat {
+			if seen |= s.kinds.Related(kind); s.isNeed(kind) {
+				n++
+			} else {
+				hazard = 1
+			}
 		}
 	}
-	return with, without
+	return n + hazard
 }
 
-// commonWord returns, of the names that most of g's pins use, the one that is most
-// often said without a known kind, or nil.
-func (g *group) commonWord() (word *name) {
-	pins, most := thin(g.pins), 0
-	for _, t := range tallyNames(pins) {
-		if 2*t.count <= len(pins) {
-			break
-		}
-		if unread := count(t.name.pins, (*item).unread); unread > most {
-			word, most = t.name, unread
-		}
-	}
-	return word
+// atBuilding reports whether a report at g's scene names a building.
+func (s *sample) atBuilding(g *group) bool {
+	return slices.ContainsFunc(s.sceneAt(g.extent()).pins, func(it *item) bool { return slices.ContainsFunc(it.marks, s.isBuilding) })
 }
 
-// wordless reports whether a group of no known kind tells of its neighbour's
-// event in words that the lexicon lacks, and is not chatter.
-func wordless(kindless, known *group, d doubt) bool {
-	tagged := count(kindless.pins, (*item).labelled)
-	named := count(kindless.pins, func(it *item) bool {
-		return count(it.marks, func(n *name) bool { return known.marks[n] > 0 }) > 0
-	})
-	if count(known.pins, (*item).unread)*(4+int(d/nat)) >= len(known.pins) && !kindless.named() {
-		return true
-	}
-	return named*(2+int(d/nat)/2) >= len(kindless.pins) || 2*tagged > len(kindless.pins) && !kindless.named()
+// atLandmark reports whether it goes by a building's name, and not by an address.
+func (s *sample) atLandmark(it *item) bool {
+	return s.isBuilding(it.lead) && !slices.ContainsFunc(it.uses, func(u use) bool { return u.name == it.lead && u.phrase.Address })
 }
+
+func (s *sample) isBuilding(n *name) bool {
+	return n != nil && !n.district && s.namesBuilding(n.key, n.standing)
+}
+
+// namesBuilding reports whether a name may be that of one building, and not a street's or a district's.
+func (s *sample) namesBuilding(key string, standing catalog.Standing) bool {
+	return (standing == landmark || standing == proper && strings.Contains(key, " ")) && !s.facilities.Broad(key)
+}
+
+// oneBuilding reports whether a group without pins goes by a building of the heavier one's,
+// and one of them is a need.
+func (s *sample) oneBuilding(large, small *group) bool {
+	return (s.isNeed(large.kind) || s.isNeed(small.kind)) && s.isBuilding(small.top) &&
+		(large.top == small.top || large.goesBy(small.top))
+}
+
+func (s *sample) isNeed(k feature.Kind) bool { return s.kinds.Of(k).Need() }

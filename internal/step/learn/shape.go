@@ -9,12 +9,8 @@ import (
 	"crest/internal/step/feature"
 )
 
-const (
-	// maxCuts gives a shape at most eight discs.
-	maxCuts = 3
-	// cutPins is the fewest pins that show the form of a shape.
-	cutPins = 8
-)
+// cutPins is the fewest pins that show the form of a shape.
+const cutPins = 8
 
 // outline returns the kinds, shape and reach that g shows.
 func (s *sample) outline(g *group) catalog.Event {
@@ -28,9 +24,12 @@ func (s *sample) otherKinds(g *group) (names []string) {
 	if len(told) == 0 {
 		told = g.others
 	}
+	// A need that was joined by its building's name has no pins.
+	told = append(slices.Clip(told), filter(g.others, func(it *item) bool { return len(g.pins) > 0 && !s.akin(it.Kind, g.kind) && !it.Kinds.Has(g.kind) })...)
 	for _, items := range partition(told, kindOf) {
 		kind, n := items[0].Kind, len(items)
-		if kind != 0 && kind != g.kind && (n >= 2 && 25*n >= len(told) || 8*n >= len(told) && !s.akin(kind, g.kind)) {
+		joined := !s.akin(kind, g.kind) && (8*n >= len(told) || items[0].certain() && !items[0].Kinds.Has(g.kind) && 25*n >= len(told))
+		if kind != 0 && kind != g.kind && (n >= 2 && 25*n >= len(told) || joined) {
 			names = append(names, s.kinds.Of(kind).Name)
 		}
 	}
@@ -43,8 +42,11 @@ func (s *sample) otherKinds(g *group) (names []string) {
 }
 
 func (s *sample) shapeOf(g *group) []catalog.Disc {
+	if g.area != nil || len(g.pins) >= cutPins && s.long(g) {
+		return s.pave(g.pins)
+	}
 	if len(g.pins) > 0 {
-		return s.cover(g.pins)
+		return []catalog.Disc{s.discOf(thin(g.pins), massOf(g.pins))}
 	}
 	if it := listedPlace(g); it != nil {
 		return []catalog.Disc{{Centre: it.Place, RadiusM: s.sceneM}}
@@ -56,50 +58,70 @@ func (s *sample) shapeOf(g *group) []catalog.Disc {
 	return nil
 }
 
-// cover returns discs that hold nearly all of pins.
-func (s *sample) cover(all []*item) (shape []catalog.Disc) {
-	pins := thin(all)
-	parts, _ := s.cut(pins, measure(pins), maxCuts)
-	for _, part := range parts {
-		shape = append(shape, s.discOf(part, massOf(all)*int64(len(part))/int64(len(pins))))
-	}
-	return shape
+// long reports whether g lies along a line that one disc would fit badly.
+func (s *sample) long(g *group) bool {
+	b := s.bellOf(s.scatterOf(g.pins, g.extent()), g.kind)
+	return s.wide(g) && b.along > 9*b.across
 }
 
-// cut divides pins, which lie at an extent, where discs around the parts save much
-// of the area. They do for a long event, but not for a round one.
-func (s *sample) cut(pins []*item, at extent, cuts int) (parts [][]*item, area int64) {
-	parts, area = [][]*item{pins}, square(max(at.spreadM, s.noiseM, s.sceneM/2))
-	if cuts == 0 || len(pins) < cutPins || at.spreadM <= max(s.sceneM, s.noiseM*3/2) {
-		return parts, area
+// pave returns discs that hold an area's pins, whatever its form. It halves the
+// largest disc until there are enough, or each has only a few pins.
+func (s *sample) pave(all []*item) []catalog.Disc {
+	const areaDiscs = 40
+	type tile struct {
+		catalog.Disc
+		pins []*item
 	}
-	a, b := halve(pins, at.centre)
-	if min(len(a), len(b)) < solidPins {
-		return parts, area
+	tileOf := func(pins []*item) tile {
+		origin := pins[0].Place
+		var west, east, south, north int64
+		for _, it := range pins {
+			x, y := origin.Offset(it.Place)
+			west, east, south, north = min(west, x), max(east, x), min(south, y), max(north, y)
+		}
+		t := tile{catalog.Disc{Centre: origin.Move((west+east)/2, (south+north)/2)}, pins}
+		for _, it := range pins {
+			t.RadiusM = max(t.RadiusM, t.Centre.Distance(it.Place))
+		}
+		// The ground goes on for about the gap between two pins.
+		t.RadiusM = min(roundUp(max(t.RadiusM+t.RadiusM/geo.Sqrt(int64(len(pins))), s.sceneM)), catalog.MaxRadiusM)
+		return t
 	}
-	first, firstArea := s.cut(a, measure(a), cuts-1)
-	second, secondArea := s.cut(b, measure(b), cuts-1)
-	// Fewer pins more often look long by chance.
-	if n := int64(len(pins)); 10*(firstArea+secondArea)*(n+4) < 7*area*n {
-		return append(first, second...), firstArea + secondArea
+	var shape []catalog.Disc
+	for tiles := []tile{tileOf(all)}; len(tiles) > 0; {
+		sortDown(tiles, func(t tile) int64 { return t.RadiusM })
+		t := tiles[0]
+		tiles = tiles[1:]
+		if len(shape)+len(tiles) < areaDiscs-1 && t.RadiusM > 2*s.sceneM {
+			if a, b := halve(t.pins, t.Centre); len(a) > 0 && len(b) > 0 {
+				// A few pins show no form, unless they lie far apart.
+				if p, q := tileOf(a), tileOf(b); len(t.pins) >= sureItems || 2*(square(p.RadiusM)+square(q.RadiusM)) < square(t.RadiusM) {
+					tiles = append(tiles, p, q)
+					continue
+				}
+			}
+		}
+		shape = append(shape, t.Disc)
 	}
-	return parts, area
+	return shape
 }
 
 // discOf returns a disc that holds 99% of a bell curve with the spread of pins,
 // which stand for mass. It ends sooner if the pins do, or where the crowd is the denser.
 func (s *sample) discOf(pins []*item, mass int64) catalog.Disc {
 	at := measure(pins)
-	b := s.bellOf(pins, at, mass)
+	n := int64(len(pins) - 1)
+	variance := max((n*square(at.spreadM)+3*square(s.noiseM))/(n+3)*18/25, square(s.sceneM/4), square(s.noiseM*3/5), 1)
+	peak := lnRatio(mass, variance*44/7)
 	farthest := quantile(pins, 100, func(it *item) int64 { return at.centre.Distance(it.Place) })
-	radius := min(b.sigmaM()*33/10, farthest*3/2)
+	radius := min(geo.Sqrt(variance)*33/10, farthest*3/2)
 	if len(pins) < cutPins {
 		radius = max(radius, min(farthest, 3*s.sceneM))
 	}
-	crowd := quantile(pins, 50, func(it *item) int64 { return it.crowdDensity })
-	if crowd != 0 { // it is unmeasured for the pins of a ruled split
+	if pins[0].spot != nil { // the crowd is unmeasured for the pins of a ruled split
+		crowd := quantile(pins, 50, func(it *item) int64 { return it.spot.crowd })
 		// A bell falls by half a nat for each square of its standard deviation.
-		even := geo.Sqrt(2 * b.variance * max(b.peak-crowd+nat, 0) / nat)
+		even := geo.Sqrt(2 * variance * max(peak-crowd+nat, 0) / nat)
 		radius = min(radius, max(even, min(quantile(pins, 85, func(it *item) int64 { return at.centre.Distance(it.Place) }), areaScenes*s.sceneM)))
 	}
 	return catalog.Disc{Centre: at.centre, RadiusM: min(roundUp(max(radius, s.sceneM)), 2*widestScenes*s.sceneM, catalog.MaxRadiusM)}

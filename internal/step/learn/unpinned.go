@@ -18,12 +18,6 @@ func townCell(it *item) cell {
 	return cellOf(*it.Site, townM)
 }
 
-// sameTown reports whether two groups without pins may be reported from one town.
-func sameTown(a, b *group) bool {
-	p, q := middleSite(a.others), middleSite(b.others)
-	return p == nil || q == nil || p.Distance(*q) <= 2*townM
-}
-
 // middleSite returns the median of the items' sites, or nil if they have none.
 func middleSite(items []*item) *geo.Point {
 	items = thin(filter(items, func(it *item) bool { return it.Site != nil }))
@@ -56,14 +50,10 @@ func (s *sample) groupByName() []*group {
 			}
 		}
 	}
-	groups = remaining(groups)
-	users := map[*name][]*group{}
-	placed := newGrid[*group](2 * s.sceneM)
-	for _, g := range s.groups {
-		placed.add(g.extent().centre, g)
-	}
-	return remaining(filter(groups[:min(len(groups), 2*s.mostEvents())], func(g *group) bool {
-		return !s.settledByPins(g, placed) && s.standsAlone(g, users)
+	// A name that is often pinned, and made no event there, makes none without pins either.
+	return remaining(filter(groups, func(g *group) bool {
+		pins := filter(thin(g.top.pins), func(it *item) bool { return s.akin(it.Kind, g.kind) && it.loose() })
+		return len(pins) < 2 || 4*len(pins) < g.size()
 	}))
 }
 
@@ -91,6 +81,9 @@ func (s *sample) leadName(it *item) *name {
 		if !u.whole || u.name.district || u.name.standing == plain || it.Kind == 0 && !u.name.isCode() && !it.tellsWhat() {
 			continue
 		}
+		if s.kinds.Of(it.Kind).Person() && u.name.standing < landmark && !u.name.several() {
+			continue // many people have one first name
+		}
 		rank := 1 + int(u.name.standing)
 		if u.townLike() {
 			rank = 1
@@ -117,80 +110,10 @@ func (it *item) tellsWhat() bool {
 // townLike reports whether u is of a listed place that is not a sort of facility.
 func (u use) townLike() bool { return u.phrase.Listed && len(u.phrase.Names) == 1 }
 
-// settledByPins reports whether the pins already account for g's name, and if they
-// show g's event, joins g to it. placed holds the would-be events.
-func (s *sample) settledByPins(g *group, placed *grid[*group]) bool {
-	pins := filter(thin(g.top.pins), func(it *item) bool { return s.akin(it.Kind, g.kind) })
-	home := g.top.owner
-	if home != nil && (!s.akin(home.kind, g.kind) || slices.ContainsFunc(pins, func(it *item) bool { return it.group != home })) {
-		home = nil
-	}
-	if listed := listedPlace(g); listed != nil && len(pins) == 0 {
-		placed.near(listed.Place, s.sceneM*3/2, func(other *group, _ int64) {
-			if s.akin(other.kind, g.kind) && (home == nil || other.mass > home.mass) {
-				home = other
-			}
-		})
-	}
-	if home != nil {
-		// The pins know of no other such place, so even far cloudlets mean this one.
-		home.take(g)
-		return true
-	}
-	// Pins that made no event of the name know better.
-	return len(pins) >= 2 && 4*len(pins) >= g.size()
-}
-
-// standsAlone joins g to a heavier group that goes by its name, or else reports
-// true. users lists the groups without pins that use each name.
-func (s *sample) standsAlone(g *group, users map[*name][]*group) bool {
-	names := tallyNames(g.others)
-	home := s.namesake(g, names, users)
-	if home == nil {
-		home = g
-	} else {
-		home.take(g)
-	}
-	for _, t := range names {
-		if list := users[t.name]; len(list) < maxNamesakes && !slices.Contains(list, home) {
-			users[t.name] = append(list, home)
-		}
-	}
-	return home == g
-}
-
-// maxNamesakes bounds the work when many groups use one name.
-const maxNamesakes = 16
-
-// namesake returns a group of g's town and kind whose reports often use g's lead
-// name, or whose lead name g's reports often use.
-func (s *sample) namesake(g *group, names []*tally, users map[*name][]*group) *group {
-	for _, t := range names {
-		if t.name.district || t.name != g.top && (t.townLike || !often(t.count, g.size())) {
-			continue
-		}
-		for _, other := range users[t.name] {
-			if !s.akin(other.kind, g.kind) || t.name != g.top && t.name != other.top || !sameTown(g, other) {
-				continue
-			}
-			both := count(thin(other.others), func(it *item) bool { return it.has(t.name) })
-			if t.name == other.top || !t.townLike && often(both, min(g.size(), len(thin(other.others)))) {
-				return other
-			}
-		}
-	}
-	return nil
-}
-
-// often reports whether two names come together in enough of total reports to be one thing's.
-func often(together, total int) bool {
-	return 3*together >= total || together > 1 && 16*together >= total
-}
-
 // listedPlace returns an item that the gazetteer places where most of g's are, or nil.
 func listedPlace(g *group) *item {
 	listed := filter(g.others, func(it *item) bool {
-		return it.Source == feature.Gazetteer && slices.ContainsFunc(it.uses, func(u use) bool { return u.phrase.Listed && !u.name.district })
+		return it.Source == feature.Gazetteer && slices.ContainsFunc(it.uses, func(u use) bool { return (u.phrase.Listed || u.phrase.Address) && !u.name.district })
 	})
 	for _, same := range partition(listed, func(it *item) geo.Point { return it.Place }) {
 		if 2*len(same) > len(listed) && 4*len(same) >= g.size() {

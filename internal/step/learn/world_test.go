@@ -34,6 +34,8 @@ type crowd struct {
 	at, to    *geo.Point
 	scatterM  float64
 	accuracyM float64
+	// squareM spreads the pins evenly over a square of that side too.
+	squareM float64
 	// site is their cloudlet's, by default 2 km from origin.
 	site      *geo.Point
 	oneSender bool
@@ -76,10 +78,14 @@ func newWorld(t testing.TB, seed uint64, places ...rules.Place) *world {
 // tell replaces the evidence.
 func (w *world) tell(crowds ...crowd) *world {
 	w.evidence, w.truth = nil, nil
+	var sites []geo.Point
 	for c, people := range crowds {
 		texts, site := strings.Split(people.text, "|"), people.site
 		if site == nil {
 			site = at(-2000, 500)
+		}
+		if !slices.Contains(sites, *site) {
+			sites = append(sites, *site)
 		}
 		for i := range people.n {
 			text := strings.ReplaceAll(texts[i%len(texts)], "%d", fmt.Sprint(100+7*i))
@@ -88,7 +94,7 @@ func (w *world) tell(crowds ...crowd) *world {
 			if people.oneSender {
 				reporter = uint64(c) << 32
 			}
-			w.evidence = append(w.evidence, Evidence{Features: w.extractor.Extract(&r, site), Site: site, Reporter: reporter, Value: 1, Weight: w.stride})
+			w.evidence = append(w.evidence, Evidence{Features: w.extractor.Extract(&r, site), Site: site, Producer: slices.Index(sites, *site), Reporter: reporter, Value: 1, Weight: w.stride})
 			w.truth = append(w.truth, people.event)
 		}
 	}
@@ -100,6 +106,9 @@ func (w *world) pin(people crowd) *report.Location {
 		return nil
 	}
 	east, north := w.random.NormFloat64()*people.scatterM, w.random.NormFloat64()*people.scatterM
+	if people.squareM > 0 {
+		east, north = east+(w.random.Float64()-0.5)*people.squareM, north+(w.random.Float64()-0.5)*people.squareM
+	}
 	if people.to != nil {
 		x, y := people.at.Offset(*people.to)
 		along := w.random.Float64()

@@ -1,0 +1,137 @@
+package learn
+
+// area is connected ground on which one kind is far denser than usual, such as a
+// flooded town. It may have any size and form.
+type area struct {
+	spots []*spot
+	// near holds the spots of its kind that are in the surroundings of its own.
+	near map[*spot]bool
+}
+
+const (
+	// farDenser is how many times its usual density a kind has on an area: nearly four.
+	farDenser = 13 * nat / 10
+	// areaOdds is the evidence that an area needs beyond that. Chance has many places to try.
+	areaOdds = 18 * nat
+)
+
+// findAreas returns the areas, and makes each the crowd on its ground, so that
+// only what stands out from it forms a group of its own.
+func (s *sample) findAreas() (found []*area) {
+	tried := map[*spot]bool{}
+	dense := func(p *spot) bool {
+		return !tried[p] && p.area == nil && p.kind != 0 && p.near.seen-p.near.usual >= nat && !s.kinds.Of(p.kind).Person()
+	}
+	for _, start := range s.spots {
+		if !dense(start) {
+			continue
+		}
+		// Two spots are connected if each is in the other's surroundings.
+		spots := []*spot{start}
+		tried[start] = true
+		for i := 0; i < len(spots); i++ {
+			p := spots[i]
+			s.spotsOfKind[p.kind].near(p.at, p.near.radiusM, func(q *spot, squared int64) {
+				if dense(q) && squared <= square(q.near.radiusM) {
+					tried[q], spots = true, append(spots, q)
+				}
+			})
+		}
+		if a := s.areaOf(spots); a != nil {
+			found = append(found, a)
+		}
+	}
+	return found
+}
+
+// areaOf returns the area that connected spots make, or nil if chance would make as much.
+func (s *sample) areaOf(all []*spot) *area {
+	spots := filter(all, func(p *spot) bool { return !p.peak })
+	if len(spots) <= neighbours {
+		return nil
+	}
+	var pins []*item
+	for _, p := range spots {
+		pins = append(pins, p.pins...)
+	}
+	// Each scene on it counts once, and a few scenes together are left to the bells.
+	kind, lift := spots[0].kind, s.lift(spots, massOf(pins))
+	scenes := partition(pins, func(it *item) cell { return cellOf(it.Place, s.sceneM) })
+	if int64(len(scenes))*(lift-farDenser) < areaOdds || 2*measure(pins).spreadM < areaScenes*s.sceneM || s.atBuildings(pins) {
+		return nil
+	}
+	a := &area{near: map[*spot]bool{}}
+	for _, p := range all {
+		// The surroundings of a household just outside reach into the area, but its nearest pins do not.
+		closeM := max(s.spotsOfKind[kind].reach(p.at, solidPins+1, p.near.radiusM), s.sceneM)
+		if p.peak || perArea(s.massNear(kind, p.at, closeM)*3/4, closeM)-p.near.usual >= min(lift-ln(2), 2*nat) {
+			p.area, p.crowd, a.spots = a, max(p.crowd, p.near.seen), append(a.spots, p)
+			s.spotsOfKind[kind].near(p.at, p.near.radiusM, func(q *spot, _ int64) { a.near[q] = true })
+		}
+	}
+	return a
+}
+
+// lift returns how many times denser than usual a kind is on the ground of some of its spots. They
+// were chosen for their own surroundings, so it is measured anew over all that ground.
+func (s *sample) lift(spots []*spot, mass int64) odds {
+	var ground kindMasses
+	var mean odds
+	kind, counted := spots[0].kind, map[*spot]bool{}
+	for _, p := range spots {
+		mean += (p.near.seen - p.near.usual) / int64(len(spots))
+		s.flat.near(p.at, p.near.radiusM/2, func(q *spot, _ int64) {
+			if !counted[q] {
+				counted[q], ground[q.kind] = true, ground[q.kind]+q.mass
+			}
+		})
+	}
+	rest, _ := ground.others(kind)
+	return min(mean, lnRatio(max(ground[kind], mass), rest)-s.shares[kind])
+}
+
+// fillAreas makes a group of each area. It takes in the groups of its kind on or
+// beside its ground, unless they stand out from it.
+func (s *sample) fillAreas(areas []*area, groups []*group) []*group {
+	for _, a := range filter(areas, func(a *area) bool { return len(a.spots) > 0 }) {
+		whole := &group{kind: a.spots[0].kind, area: a}
+		for _, p := range a.spots {
+			for _, it := range filter(p.pins, inCrowd) {
+				whole.addPin(it)
+			}
+		}
+		for _, g := range groups {
+			if g.kind == whole.kind && g.area == nil && a.covers(g.pins) && !s.standsOn(a, g) {
+				whole.take(g)
+			}
+		}
+		if len(whole.pins) > neighbours {
+			groups = append(groups, whole)
+		} else {
+			whole.dissolve()
+		}
+	}
+	return remaining(groups)
+}
+
+// covers reports whether a fair share of pins lie on or beside a.
+func (a *area) covers(pins []*item) bool {
+	return 3*count(pins, func(it *item) bool { return a.near[it.spot] }) > len(pins)
+}
+
+// standsOn reports whether a group that an area covers is an event of its own: a building,
+// a good part of the whole with a name to itself, or a clear peak outside.
+func (s *sample) standsOn(a *area, g *group) bool {
+	peaked := 2*count(g.pins, inPeak) > len(g.pins)
+	if g.named() {
+		return !s.wide(g) && s.isBuilding(g.top) && (peaked || g.top.standing == landmark) || peaked && 4*len(g.pins) >= len(a.spots)
+	}
+	return peaked && len(g.pins) > neighbours && 2*count(g.pins, func(it *item) bool { return it.spot.area == a }) < len(g.pins)
+}
+
+func inPeak(it *item) bool { return it.spot.peak }
+
+// atBuildings reports whether most pins name a building, and so tell of places and not of ground.
+func (s *sample) atBuildings(pins []*item) bool {
+	return 3*count(pins, s.atLandmark) > 2*len(pins)
+}

@@ -1,0 +1,36 @@
+package learn
+
+import "slices"
+
+// findKindWords marks the names that say what and not where.
+func (s *sample) findKindWords() {
+	for _, n := range s.names {
+		if n.kindWord = s.isKindWord(n); n.kindWord {
+			n.standing = plain
+		}
+	}
+}
+
+// isKindWord reports whether n says what and not where. A kind that the lexicon lacks is said
+// at several scenes, and seldom with a known kind. A form's category is tagged all over a city.
+func (s *sample) isKindWord(n *name) bool {
+	pins := thin(n.pins)
+	if len(pins) < cutPins {
+		return false
+	}
+	scenes := areas(pins, s.sceneCell)
+	if !s.facilities.Broad(n.key) && len(pins) >= sureItems && 4*count(pins, (*item).unread) >= 3*len(pins) && count(scenes, func(scene []*item) bool { return len(scene) > 1 }) >= solidPins {
+		return true
+	}
+	var places []*item
+	for _, scene := range scenes {
+		places = append(places, scene[0])
+	}
+	// A street is tagged too, but with all sorts of trouble.
+	tagged := partition(filter(places, func(it *item) bool { return it.Tagged }), func(it *item) bool { return n.standing < landmark || it.Kind == places[0].Kind })
+	return len(places) >= 2*solidPins && slices.ContainsFunc(tagged, func(same []*item) bool { return 8*len(same) >= 7*len(places) }) &&
+		measure(places).spreadM > 2*areaScenes*s.sceneM && !slices.ContainsFunc(scenes, func(scene []*item) bool { return 2*len(scene) > len(pins) })
+}
+
+// unread reports whether the lexicon found no kind in it.
+func (it *item) unread() bool { return it.Kinds == 0 }
