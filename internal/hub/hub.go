@@ -54,6 +54,8 @@ type hub struct {
 	// node and port are nil at a lone hub.
 	node *consensus.Node
 	port *link.Port
+	// sharedTCP is set if cloudlets whose UDP is blocked call on the API's port.
+	sharedTCP *link.SharedTCP
 	// links is nil while the hub does not lead.
 	links atomic.Pointer[links]
 }
@@ -164,10 +166,18 @@ func (h *hub) serve(ctx context.Context, standing func() api.Standing, work func
 	for _, a := range h.cfg.Addresses {
 		options.HubURLs[a.ID] = a.URL
 	}
+	listener, err := serve.Listen(ctx, h.cfg.HTTP)
+	if err != nil {
+		return err
+	}
+	if link.SamePort(h.cfg.HTTP, h.cfg.Link) {
+		h.sharedTCP = link.ShareTCP(listener)
+		listener = h.sharedTCP
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return work(ctx) })
 	group.Go(func() error { return h.watch.run(ctx) })
-	group.Go(func() error { return serve.TLS(ctx, h.cfg.HTTP, h.certificate, h.withhold(api.New(options))) })
+	group.Go(func() error { return serve.On(ctx, listener, h.certificate, h.withhold(api.New(options))) })
 	return group.Wait()
 }
 

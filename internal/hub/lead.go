@@ -79,7 +79,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	// A lone hub keeps its budgets with the witness, so that losing its disk does not refill them.
 	options := link.HubOptions{
 		Addr: h.cfg.Link, KeyFile: h.cfg.Key, Dir: h.cfg.Witness, Epoch: h.ledger.FirstRules().Settings.Epoch(),
-		Now: h.clock.now,
+		Now: h.clock.now, SharedTCP: h.sharedTCP,
 	}
 	if h.node != nil {
 		options.Dir, options.Leadership, options.Port = h.cfg.Dir, h.node, h.port

@@ -114,15 +114,20 @@ func TestPhotosBarelyDelayTheRanking(t *testing.T) {
 	for _, c := range []struct {
 		declared, real, leastShare float64
 		limit                      time.Duration
+		bucket                     int
 	}{
-		{64, 64, 0.6, 750 * time.Millisecond},
-		{512, 512, 0.6, 400 * time.Millisecond},
-		{512, 64, 0.5, 1300 * time.Millisecond},
-		{512, 20, 0.4, 2500 * time.Millisecond},
+		{64, 64, 0.6, 750 * time.Millisecond, 0},
+		{512, 512, 0.6, 400 * time.Millisecond, 0},
+		{512, 64, 0.5, 1300 * time.Millisecond, 0},
+		{512, 20, 0.4, 2500 * time.Millisecond, 0},
+		{512, 64, 0.5, 1500 * time.Millisecond, 3000},
+		{512, 20, 0.4, 5 * time.Second, 3000},
 	} {
-		t.Run(fmt.Sprint(c.real, " of ", c.declared, " kbps"), func(t *testing.T) {
+		t.Run(fmt.Sprint(c.real, " of ", c.declared, " kbps, bucket ", c.bucket), func(t *testing.T) {
 			simulate(t, daily, func(t *testing.T, r *rig) {
-				s := r.add(c.declared, 0, satellite(c.real, 0))
+				real := satellite(c.real, 0)
+				real.bucket = c.bucket
+				s := r.add(c.declared, 0, real)
 				r.startHub()
 				up, down := s.connect(4 * time.Second)
 				start, photos := time.Now(), flood(up, down)

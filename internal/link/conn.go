@@ -95,7 +95,8 @@ func newConn(l *line, id sessionID, peer string, e end, k *keys, to route, round
 func (c *Conn) lane(id laneID) *lane.Lane {
 	if c.lanes[id] == nil {
 		c.lanes[id] = lane.New(lane.Options{
-			BytesPerSecond: c.bytesPerSecond(), Overhead: PacketOverhead + c.route.overhead(), MaxProbeGap: c.keepAlive(), RoundTrip: c.pacer.least,
+			BytesPerSecond: c.bytesPerSecond(), Overhead: PacketOverhead + c.route.overhead(), MaxProbeGap: c.keepAlive(),
+			RoundTrip: c.pacer.least, RetryBytes: int(min(c.uplink.BudgetBytes/8, 9000)),
 		})
 	}
 	return c.lanes[id]

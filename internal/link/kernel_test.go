@@ -6,7 +6,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -61,12 +63,12 @@ func ip(t *testing.T, commands ...string) {
 }
 
 // realPair starts a hub on every address, and a cloudlet.
-func realPair(t *testing.T, epoch time.Duration, uplink config.Uplink, o CloudletOptions) (*Listener, *Dialer) {
+func realPair(t *testing.T, epoch time.Duration, uplink config.Uplink, shared *SharedTCP, o CloudletOptions) (*Listener, *Dialer) {
 	dir := t.TempDir()
 	hubKey := filepath.Join(dir, "hub.key")
 	o.KeyFile, o.Dir, o.HubKeys, o.Epoch, o.Uplink = filepath.Join(dir, "p.key"), dir, []string{must(NewKey(hubKey))}, epoch, uplink
 	l := must(Listen(HubOptions{
-		Addr: fmt.Sprint(":", hubPort), KeyFile: hubKey, Dir: filepath.Join(dir, "hub"), Epoch: epoch, Now: time.Now,
+		Addr: fmt.Sprint(":", hubPort), KeyFile: hubKey, Dir: filepath.Join(dir, "hub"), Epoch: epoch, Now: time.Now, SharedTCP: shared,
 		Cloudlets: []config.Enrolled{{ID: "p", PublicKey: must(NewKey(o.KeyFile)), Uplink: uplink}},
 	}))
 	d := must(NewDialer(o))
@@ -115,7 +117,7 @@ func TestAHubRepliesFromTheAddressThatWasDialled(t *testing.T) {
 	ip(t, "address add fd00::2/128 dev lo")
 	for own, hub := range map[string]string{"127.0.0.1:0": "127.0.0.2:7000", "[::1]:0": "[fd00::2]:7000"} {
 		t.Run(hub, func(t *testing.T) {
-			l, d := realPair(t, daily, roomy, CloudletOptions{Hubs: []string{hub}, OpenSocket: func() (net.PacketConn, error) {
+			l, d := realPair(t, daily, roomy, nil, CloudletOptions{Hubs: []string{hub}, OpenSocket: func() (net.PacketConn, error) {
 				conn, err := net.ListenPacket("udp", own)
 				return strictNAT{conn, netip.MustParseAddrPort(hub)}, err
 			}})
@@ -132,7 +134,7 @@ func TestANameLinksWhenOnlyIPv6Works(t *testing.T) {
 		return
 	}
 	logged := captureLog(t)
-	l, d := realPair(t, daily, roomy, CloudletOptions{Hubs: []string{"hub.invalid:7000"}, Lookup: func(context.Context, string) ([]netip.Addr, error) {
+	l, d := realPair(t, daily, roomy, nil, CloudletOptions{Hubs: []string{"hub.invalid:7000"}, Lookup: func(context.Context, string) ([]netip.Addr, error) {
 		return []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.IPv6Loopback()}, nil // the namespace has no route to the first
 	}})
 	linkAndFetch(t, l, d)
@@ -164,14 +166,44 @@ func tap(t *testing.T) *path {
 	return p
 }
 
+const noUDP = " pref 1 ipproto udp blackhole"
+
+func blockUDP(t *testing.T) {
+	ip(t, "rule add pref 9 lookup local", "rule delete pref 0", "rule add"+noUDP)
+}
+
+func TestALinkByTCPSharesItsPortWithTheAPI(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	blockUDP(t)
+	shared := ShareTCP(must(net.Listen("tcp", ":7000")))
+	defer shared.Close()
+	go func() {
+		_ = http.Serve(shared, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "the board") }))
+	}()
+	defer must(net.Dial("tcp", "127.0.0.1:7000")).Close() // a caller who says nothing holds up nobody
+	l, d := realPair(t, daily, roomy, shared, CloudletOptions{Hubs: []string{"127.0.0.1:7000"}})
+	linkAndFetch(t, l, d)
+	reply, err := http.Get("http://127.0.0.1:7000")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reply.Body.Close()
+	if got := must(io.ReadAll(reply.Body)); string(got) != "the board" || !d.State().OverTCP {
+		t.Errorf("got %q, beside a link that is %+v", got, d.State())
+	}
+}
+
 func TestALinkFallsBackToTCPWithinItsBudgetAndReturnsToUDP(t *testing.T) {
 	if !isolated(t) {
 		return
 	}
-	const epoch, noUDP, noAcks = 3 * time.Second, " pref 1 ipproto udp blackhole", " pref 2 ipproto tcp sport 7000 blackhole"
-	ip(t, "link set lo mtu 1000 gso_max_segs 1", "rule add pref 9 lookup local", "rule delete pref 0", "rule add"+noUDP)
+	const epoch, noAcks = 3 * time.Second, " pref 2 ipproto tcp sport 7000 blackhole"
+	ip(t, "link set lo mtu 1000 gso_max_segs 1")
+	blockUDP(t)
 	logged, wire := captureLog(t), tap(t)
-	l, d := realPair(t, epoch, config.Uplink{Kbps: 512, BudgetBytes: 12_000}, CloudletOptions{Hubs: []string{"127.0.0.1:7000"}})
+	l, d := realPair(t, epoch, config.Uplink{Kbps: 512, BudgetBytes: 12_000}, nil, CloudletOptions{Hubs: []string{"127.0.0.1:7000"}})
 	up, down := linkAndFetch(t, l, d)
 	if !d.State().OverTCP {
 		t.Errorf("the link is %+v", d.State())

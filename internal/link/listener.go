@@ -9,6 +9,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/link/budget"
@@ -30,6 +31,8 @@ type HubOptions struct {
 	Socket net.PacketConn
 	// Port, if set, takes the place of both, and outlasts the Listener.
 	Port *Port
+	// SharedTCP, if set, has the TCP port of Addr.
+	SharedTCP *SharedTCP
 	// KeyFile holds the hub's private key, and Dir its record of the budgets.
 	KeyFile, Dir string
 	Epoch        time.Duration
@@ -56,6 +59,7 @@ type Listener struct {
 	ctx        context.Context
 	stop       context.CancelCauseFunc
 	close      func() error
+	strangers  atomic.Int32 // TCP connections that have proved nothing
 
 	mu         sync.Mutex
 	unaccepted []*Conn
@@ -93,20 +97,16 @@ func Listen(o HubOptions) (*Listener, error) {
 	for _, id := range o.Revoked {
 		l.Revoke(id)
 	}
-	l.start(filepath.Join(o.Dir, sessionsFile))
+	l.start(filepath.Join(o.Dir, sessionsFile), o.SharedTCP)
 	return l, nil
 }
 
-func (l *Listener) start(sessionsPath string) {
+func (l *Listener) start(sessionsPath string, shared *SharedTCP) {
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
 	l.close = sync.OnceValue(l.shutDown)
 	l.port.listener.Store(l)
-	if l.port.addr != nil {
-		if tcp, err := listenTCP(l.ctx, l.port.addr.String(), l.receive); err != nil {
-			slog.Warn("cannot listen for links by TCP, so a cloudlet whose UDP is blocked cannot connect", "error", err)
-		} else {
-			l.owned = append(l.owned, tcp)
-		}
+	if err := l.listenTCP(shared); err != nil {
+		slog.Warn("cannot listen for links by TCP, so a cloudlet whose UDP is blocked cannot connect", "error", err)
 	}
 	l.background.Go(func() {
 		for _, m := range l.fleet.all() {

@@ -20,6 +20,8 @@ type shape struct {
 	// jitter adds up to so much delay, without reordering. queue, if set, replaces the 32 KB.
 	jitter time.Duration
 	queue  int
+	// bucket, if set, lets so many bytes through at once after a pause, as a token bucket does.
+	bucket int
 }
 
 func satellite(kbps, loss float64) shape {
@@ -61,12 +63,10 @@ func (d *direction) carry(size int, deliver func()) {
 	if d.shape.cut || size > cmp.Or(d.shape.mtu, size) || d.idleAt.Sub(now) > airtime(cmp.Or(d.shape.queue, 32<<10)) {
 		return
 	}
-	if d.idleAt.Before(now) {
-		d.idleAt = now
-	}
+	d.idleAt = later(d.idleAt, now.Add(-airtime(d.shape.bucket)))
 	d.idleAt = d.idleAt.Add(airtime(size))
 	if !d.lose() {
-		at := d.idleAt.Add(d.shape.delay)
+		at := later(d.idleAt, now).Add(d.shape.delay)
 		if d.shape.jitter > 0 {
 			at = later(at.Add(time.Duration(d.random.Int64N(int64(d.shape.jitter)))), d.lastAt.Add(time.Microsecond))
 		}

@@ -21,6 +21,8 @@ const (
 	maxJitter   = 300 * time.Millisecond
 	// roundingSlack allows for the time that a peer holds a packet being given in whole milliseconds.
 	roundingSlack = 2 * time.Millisecond
+	// proofPackets is more than a shaper's token bucket usually lets through at once.
+	proofPackets = 10
 	// rankingShadow follows each piece of a ranking message, so that no photo gets in front of its spare pieces.
 	rankingShadow = 40 * time.Millisecond
 	// fullPacket is the IP size of a packet of photos.
@@ -49,6 +51,8 @@ type pacer struct {
 type round struct {
 	began       time.Time
 	acked, lost int
+	// unproven is how many more packets must cross without delay before the next rise.
+	unproven int
 }
 
 func newPacer(declared float64, roundTrip time.Duration) pacer {
@@ -113,8 +117,10 @@ func (p *pacer) measure(now time.Time, f lane.Feedback, paced bool) {
 	switch queue := delay - airtime(fullPacket, p.rate); {
 	case queue > queueTarget+2*p.jitter || r.lost >= 3*lane.MaxSegment && r.lost > r.acked/3:
 		p.slowDown(now, max(queue, 0), capacity)
-	case full && !sentAt.Before(r.began.Add(-roundingSlack)) && r.acked > 6*r.lost:
-		p.speedUp(now, capacity)
+	case full && !sentAt.Before(r.began.Add(-roundingSlack)) && r.acked >= 2*r.lost:
+		if r.unproven--; r.unproven <= 0 {
+			p.speedUp(now, capacity)
+		}
 	}
 }
 
@@ -128,11 +134,11 @@ func (p *pacer) slowDown(now time.Time, queue time.Duration, capacity float64) {
 }
 
 // speedUp goes toward the capacity that the delay of one packet shows. That may be too low under
-// jitter, so the rate always creeps up, and too high behind a token bucket, so it at most triples.
+// jitter, so the rate always creeps up, and too high behind a token bucket, so it at most doubles.
 func (p *pacer) speedUp(now time.Time, capacity float64) {
-	rate := min(max(capacity*pacedShare, p.rate*1.25), p.rate*3)
+	rate := min(max(capacity*pacedShare, p.rate*1.25), p.rate*2)
 	if p.limitFound {
 		rate = p.rate * 1.06
 	}
-	p.rate, p.round = min(rate, p.declared*pacedShare), round{began: now}
+	p.rate, p.round = min(rate, p.declared*pacedShare), round{began: now, unproven: proofPackets}
 }

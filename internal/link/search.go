@@ -221,7 +221,7 @@ func (d *Dialer) slowestGap() time.Duration {
 
 // dialTCP tries each address in turn, and holds a connection for as long as a Conn uses it.
 func (d *Dialer) dialTCP(targets []*target) {
-	dialer := net.Dialer{Timeout: dialPatience, Control: tuneTCP, KeepAlive: -1}
+	dialer := net.Dialer{Timeout: dialPatience, Control: tuneTCP}
 	for _, t := range targets {
 		if !d.searching() || !d.account.Spend(budget.Dispatch, dialCost) {
 			return

@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"crest/internal/base/sleep"
@@ -33,8 +32,6 @@ const (
 	dialPatience = 2800 * time.Millisecond
 	dialCost     = 3 * 80
 	meterGap     = 200 * time.Millisecond
-	// maxStrangers bounds the connections that have not proved a key.
-	maxStrangers = 1024
 )
 
 // tcpSocket is one TCP connection.
@@ -67,6 +64,10 @@ func newTCPSocket(ctx context.Context, conn net.Conn, handle handler) *tcpSocket
 	s := &tcpSocket{conn: conn.(*net.TCPConn), queue: make(chan []byte, 64), metered: make(chan struct{})}
 	s.route = route{socket: s, remote: addrPortOf(conn.RemoteAddr())}
 	s.ctx, s.end = context.WithCancel(ctx)
+	if raw, err := s.conn.SyscallConn(); err == nil {
+		_ = tuneTCP("", "", raw) // it only saves bytes
+	}
+	_ = s.conn.SetKeepAlive(false)
 	_ = s.conn.SetLinger(0) // nothing is resent after the close
 	context.AfterFunc(s.ctx, func() {
 		s.settle()
@@ -180,33 +181,4 @@ func (r route) endTCP() {
 	if s, ok := r.socket.(*tcpSocket); ok {
 		s.end()
 	}
-}
-
-// listenTCP takes connections at addr until ctx ends. The caller then closes the listener.
-func listenTCP(ctx context.Context, addr string, handle handler) (io.Closer, error) {
-	listener, err := (&net.ListenConfig{Control: tuneTCP, KeepAlive: -1}).Listen(ctx, "tcp", addr)
-	if err != nil {
-		return nil, err
-	}
-	go func() {
-		for strangers := semaphore.NewWeighted(maxStrangers); strangers.Acquire(ctx, 1) == nil; {
-			conn, err := listener.Accept()
-			if err != nil {
-				strangers.Release(1)
-				sleep.For(ctx, meterGap)
-				continue
-			}
-			go func() {
-				defer strangers.Release(1)
-				s := newTCPSocket(ctx, conn, handle)
-				select {
-				case <-s.metered:
-				case <-s.ctx.Done():
-				case <-time.After(tcpPatience):
-					s.end()
-				}
-			}()
-		}
-	}()
-	return listener, nil
 }

@@ -29,10 +29,24 @@ func HTTP(ctx context.Context, addr string, handler http.Handler) error {
 
 // TLS is HTTP with a certificate, if that is not nil.
 func TLS(ctx context.Context, addr string, cert *tls.Certificate, handler http.Handler) error {
+	listener, err := Listen(ctx, addr)
+	if err != nil {
+		return err
+	}
+	return On(ctx, listener, cert, handler)
+}
+
+// Listen opens the port for On.
+func Listen(ctx context.Context, addr string) (net.Listener, error) {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", addr)
 	if err != nil {
-		return fmt.Errorf(`%w; stop whatever has that port, or change "http" in the settings`, err)
+		return nil, fmt.Errorf(`%w; stop whatever has that port, or change "http" in the settings`, err)
 	}
+	return listener, nil
+}
+
+// On is TLS on a listener, which it closes.
+func On(ctx context.Context, listener net.Listener, cert *tls.Certificate, handler http.Handler) error {
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		BaseContext: func(net.Listener) context.Context { return ctx }, // ends event streams

@@ -48,6 +48,8 @@ type Options struct {
 	Overhead int
 	// MaxProbeGap is the longest wait between probes of a silent peer.
 	MaxProbeGap time.Duration
+	// RetryBytes, if set, raises what may go on repeating an urgent message that seems lost.
+	RetryBytes int
 	// RoundTrip, if set, serves until the lane has measured one.
 	RoundTrip time.Duration
 }

@@ -194,10 +194,13 @@ func (s *sender) sent(now time.Time, p *Packet) {
 
 // retries returns how many times to send a segment that seems lost.
 func (s *sender) retries(f *flight) int {
-	if !f.urgent || s.timeouts > 1 {
+	switch {
+	case s.timeouts > 1 || !f.urgent && s.limit == 0:
 		return 1
+	case !f.urgent:
+		return 2 // a second loss would hold up a whole photo again
 	}
-	return min(max(retryBytes/(s.inFlight()+pieceCost), 2), maxRetries)
+	return min(max(max(s.RetryBytes, retryBytes)/(s.inFlight()+pieceCost), 2), maxRetries)
 }
 
 // hurried reports whether an urgent message waits for what is under way.
@@ -269,7 +272,7 @@ func (s *sender) acknowledge(now time.Time, a *Ack, lastPacket uint64) (shown Fe
 	if s.awaiting() {
 		s.owedSince = now
 		s.armProbe(now)
-		if s.hurried() {
+		if s.hurried() || s.limit > 0 {
 			s.armProbe(s.idleAt)
 		}
 	}
