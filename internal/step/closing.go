@@ -19,9 +19,12 @@ type Closing struct {
 	// Earlier is how many reporters an event that is marked false had when last ranked. It
 	// stands in for those of them whose cloudlets are missing, or whose reports have faded.
 	Earlier uint64 `json:"earlier,omitempty"`
-	// Returned is true once the event has been announced as ranked again.
-	Returned bool `json:"returned,omitempty"`
+	// ReturnedIn is the epoch whose ranking announced the event as ranked again, or 0.
+	ReturnedIn int64 `json:"returned_in,omitempty"`
 }
+
+// lapsedBy reports whether the event had returned by an epoch. Revisions of earlier ones still obey the ruling.
+func (c Closing) lapsedBy(epoch int64) bool { return c.ReturnedIn != 0 && c.ReturnedIn <= epoch }
 
 // closings adds the closing rulings that Learn has just carried out to the state's.
 func (r *run) closings() map[uint64]Closing {
@@ -46,7 +49,7 @@ func (r *run) closings() map[uint64]Closing {
 func (r *run) count(f Forecast) (err error) {
 	barred, recent := map[int]bool{}, r.Rules.ClosedAt(r.Epoch)
 	for i, e := range r.scheme.Events {
-		if _, inWindow := recent[e.ClosedBy]; inWindow && !r.State.Closings[e.ClosedBy].Returned && r.ruling(e.ClosedBy).Action == rules.MarkFalse {
+		if _, inWindow := recent[e.ClosedBy]; inWindow && !r.State.Closings[e.ClosedBy].lapsedBy(r.Epoch) && r.ruling(e.ClosedBy).Action == rules.MarkFalse {
 			barred[i] = true
 		}
 	}
@@ -72,10 +75,10 @@ func (r *run) announceReturns(next *State) (changes []ranking.Change) {
 	for _, scored := range r.top.Events {
 		e := r.scheme.Events[scored.Index]
 		closing, inForce := next.Closings[e.ClosedBy]
-		if !inForce || closing.Returned {
+		if !inForce || closing.ReturnedIn != 0 {
 			continue
 		}
-		closing.Returned = true
+		closing.ReturnedIn = r.Epoch
 		next.Closings = maps.Clone(next.Closings)
 		next.Closings[e.ClosedBy] = closing
 		ruling := r.ruling(e.ClosedBy)

@@ -91,6 +91,20 @@ func TestAFalseEventReturnsOnceNewReportersOutnumberTheOld(t *testing.T) {
 	r.wantReturn(chapel, id, 480)
 }
 
+func TestAFalseEventStaysOutOfRevisionsFromBeforeItsReturn(t *testing.T) {
+	r := start(t, plan{})
+	id, _ := r.closeChapel("mark-false")
+	r.tell(near, chapel, 4)
+	heal := cut(r, third)
+	partial := r.without(third)
+	r.tell(near, chapel, 20)
+	r.await("the event returns", func(p published) bool { return p.at(chapel).ID == id })
+	heal()
+	if p := r.revised(partial); p.at(chapel).ID != "" {
+		t.Fatalf("four new reporters against eight brought the false event into %v", p)
+	}
+}
+
 func TestOnlyNewReportersReopenAnEvent(t *testing.T) {
 	t.Parallel()
 	for _, action := range closings {
