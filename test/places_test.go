@@ -133,9 +133,24 @@ func TestAPositionIsReadWhereverItIsPut(t *testing.T) {
 	}
 }
 
+func TestRankAndReadFindThePositionInAFilesPhoto(t *testing.T) {
+	t.Parallel()
+	r, dir := &running{t: t, program: program(t)}, t.TempDir()
+	photo, err := os.ReadFile("testdata/geotagged.jpg")
+	r.must(err)
+	r.must(os.WriteFile(filepath.Join(dir, "roof.jpg"), photo, 0o600))
+	file := filepath.Join(dir, "reports.csv")
+	r.must(os.WriteFile(file, []byte("text,photo\nFamily trapped on this roof,roof.jpg\n"), 0o600))
+	for _, args := range [][]string{{"rank", file}, {"read", "--file", file}} {
+		if out, err := r.crest(args...); err != nil || !strings.Contains(out, `"lat":29.45123`) {
+			t.Error(args, out, err)
+		}
+	}
+}
+
 func TestAPinThatCannotBeTheSceneYieldsToTheNamedPlace(t *testing.T) {
 	t.Parallel()
-	r := startWithPlaces(t)
+	r := startWithPlaces(t, "Cypress School,29.1505,-90.5606")
 	send := func(text string, lat, lon float64, warning string) {
 		body, _ := json.Marshal(report.Report{Text: text, Location: &report.Location{Lat: lat, Lon: lon, AccuracyM: 15}})
 		receipt := r.text(http.Post(r.Cluster.Cloudlets[0].URL+"/v1/reports", "application/json", strings.NewReader(string(body))))
@@ -154,7 +169,13 @@ func TestAPinThatCannotBeTheSceneYieldsToTheNamedPlace(t *testing.T) {
 	}
 	send("Pelican Bridge is down", 999, 999, "not on earth")
 	send("My parents are trapped at Heron Market", 0, 0, "")
-	r.awaitPlaced("rescue 9, bridge 7", heron, pelican)
+	// The middle of town, which a browser gives to every device without a fix.
+	for range 3 {
+		send("gas leak at Mill Bridge", 29.11234, -90.51234, "")
+		send("gas leak at Mill Bridge", 29.11234, -90.51234, "")
+		send("fire at Cypress School", 29.11234, -90.51234, "")
+	}
+	r.awaitPlaced("rescue 9, bridge 7, gas 6, fire 3", heron, pelican, mill, geo.FromDegrees(29.1505, -90.5606))
 	r.verified()
 }
 

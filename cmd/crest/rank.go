@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -75,7 +76,7 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 		return err
 	}
 	defer in.Close()
-	f.file.Log = cmd.ErrOrStderr()
+	f.file.Folder, f.file.Log = filepath.Dir(path), cmd.ErrOrStderr()
 	reports, err := importer.Record(cmd.Context(), in, f.file)
 	if err != nil {
 		return err

@@ -65,6 +65,7 @@ func Preview(ctx context.Context, file io.ReaderAt, o Options, out io.Writer) er
 	}
 	err = s.items(ctx, p, func(it *item) error {
 		p.add(Counts{Saved: 1})
+		it.locatePhotos(o.Folder)
 		_, err := out.Write(append(it.preview(), '\n'))
 		return err
 	})

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"crest/internal/model/report"
+	"crest/internal/photo"
 )
 
 // multipart returns the report with its photos as the body of a request.
@@ -28,10 +29,32 @@ func (it *item) multipart(folder string) (contentType string, body []byte, err e
 	return form.FormDataContentType(), buffer.Bytes(), err
 }
 
-// attach stays inside folder, so that a file from a stranger cannot have other
+// locatePhotos gives a report that is not sent the position that a cloudlet would find in its photos.
+func (it *item) locatePhotos(folder string) {
+	for _, name := range it.Photos {
+		if it.PhotoLocation != nil {
+			return
+		}
+		file, err := openPhoto(folder, name)
+		if err != nil {
+			continue // The text can be read without it.
+		}
+		data, _ := io.ReadAll(io.LimitReader(file, report.MaxPhotoBytes))
+		_ = file.Close() // it was only read
+		if lat, lon, accuracyM, ok := photo.Position(data); ok {
+			it.PhotoLocation = &report.Location{Lat: lat, Lon: lon, AccuracyM: accuracyM}
+		}
+	}
+}
+
+// openPhoto stays inside folder, so that a file from a stranger cannot have other
 // files of this machine sent.
+func openPhoto(folder, name string) (*os.File, error) {
+	return os.OpenInRoot(folder, strings.ReplaceAll(name, `\`, "/"))
+}
+
 func attach(form *multipart.Writer, folder, name string) error {
-	file, err := os.OpenInRoot(folder, strings.ReplaceAll(name, `\`, "/"))
+	file, err := openPhoto(folder, name)
 	if err != nil {
 		return err
 	}

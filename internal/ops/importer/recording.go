@@ -23,13 +23,14 @@ type Recording struct {
 	// Lines calls each with the reports, in the file's order. It may be called again.
 	Lines func(each func(workload.Line) error) error
 
-	log io.Writer
-	err error
+	folder string
+	log    io.Writer
+	err    error
 }
 
 // Record reads a file for ranking. Its rows are spread over o.To, which may be empty.
 func Record(ctx context.Context, file io.ReaderAt, o Options) (*Recording, error) {
-	r := &Recording{log: o.Log}
+	r := &Recording{folder: o.Folder, log: o.Log}
 	f, err := reportfile.Open(file, o.Options)
 	switch {
 	case errors.Is(err, table.ErrEmpty): // as is the export of a cloudlet that got nothing
@@ -95,6 +96,7 @@ func (r *Recording) imported(ctx context.Context, s *source, to router, each fun
 	const earliest = 946_684_800
 	var now time.Time
 	err := s.items(ctx, p, func(it *item) error {
+		it.locatePhotos(r.folder)
 		if i, _ := to.route(it); it.Producer == "" {
 			it.Producer = to.cloudlets[i].ID
 		}

@@ -63,7 +63,7 @@ func (s *source) describe(log io.Writer) {
 		fmt.Fprintf(log, "Dates are %s.\n", s.Dates)
 	}
 	if l := s.Layout; !l.Has("lat") && !l.Has("position") && !l.Has("place") {
-		fmt.Fprintln(log, "No column gives a position or a place, so only the text can.")
+		fmt.Fprintln(log, "No column gives a position or a place, so only the text or a photo can.")
 	}
 }
 
