@@ -59,6 +59,11 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 		c.regular = c.nextRegular()
 	}
 	j := c.regular
+	if !j.learns && c.state.Learned < j.epoch && c.config.Ledger.RulesFor(j.epoch) != c.rules {
+		// It cannot make do after all, since only Learn carries out a ruling.
+		j.abandon()
+		j.learns = true
+	}
 	c.vocabularies.aimAt(c.config.Ledger.RulesFor(c.nextToLearn()))
 	if a := j.attempt; a != nil && j.learns && a.outdated() {
 		j.abandon()

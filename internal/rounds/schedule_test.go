@@ -132,6 +132,23 @@ func TestARulingOnEventsCostsNoQuestion(t *testing.T) {
 	}
 }
 
+// An epoch that has ended goes without a Learn of its own, but only Learn carries out rulings.
+func TestARulingThatCommitsAfterItsEpochsEndIsCarriedOutInThatEpoch(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.runUntil(11 * time.Second)
+	f.succeed(21 * time.Second)
+	f.runUntil(21500 * time.Millisecond)
+	r := *f.ledger.Newest()
+	r.Rulings = []rules.Ruling{{Seq: 1, Action: rules.Mute, Reporter: "a"}}
+	f.ledger.SetRules(&r, f.epoch(1))
+	f.call("p0")
+	f.call("p1")
+	f.runUntil(25 * time.Second)
+	if last := f.published[len(f.published)-1]; last.Epoch != f.epoch(1) || len(last.Changes) != 1 {
+		t.Errorf("epoch %d announces %+v", last.Epoch-f.epoch(0), last.Changes)
+	}
+}
+
 func TestADropoutCostsNoRoundTripAndARevisionOnlyTheStragglersAnswer(t *testing.T) {
 	f, asked := newLyingFleet(t, func(*Task, *message.Answer) {})
 	f.runUntil(19900 * time.Millisecond)
