@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -14,7 +15,7 @@ import (
 
 type trainFlags struct {
 	data, out, test, split string
-	seed, holdOut          uint64
+	seed, models, holdOut  uint64
 	misses                 bool
 }
 
@@ -38,6 +39,7 @@ score the built-in model.`,
 	f.StringVar(&flags.test, "test", "", "score these labelled messages, in the corpus's format")
 	f.StringVar(&flags.split, "split", "validation", `the public messages to score: "validation" or "test"`)
 	f.Uint64Var(&flags.seed, "seed", 1, "the same seed gives the same weights")
+	f.Uint64Var(&flags.models, "models", 8, "how many models to train and average; each takes about 45 s of one core")
 	f.Uint64Var(&flags.holdOut, "hold-out", 0, "leave one in this many of the corpus out of training, and score those")
 	f.BoolVar(&flags.misses, "misses", false, "print each message that the model misreads")
 	root.AddCommand(cmd)
@@ -85,6 +87,9 @@ func (f *trainFlags) prepare() (model *sense.Model, tests []train.Message, err e
 	if f.out == "" && f.holdOut == 0 {
 		return sense.Builtin(), tests, nil
 	}
+	if f.models == 0 {
+		return nil, nil, errors.New("--models must be at least 1")
+	}
 	corpus, err := train.Corpus()
 	if err != nil {
 		return nil, nil, err
@@ -102,7 +107,11 @@ func (f *trainFlags) prepare() (model *sense.Model, tests []train.Message, err e
 			return nil, nil, err
 		}
 	}
-	weights, err := train.Train(corpus, public, f.seed)
+	var seeds []uint64
+	for i := range f.models {
+		seeds = append(seeds, f.seed*f.models+i)
+	}
+	weights, err := train.Train(corpus, public, seeds)
 	if err == nil && f.out != "" {
 		err = os.WriteFile(f.out, weights, 0o644)
 	}

@@ -107,7 +107,7 @@ func (w *writer) pad(text string, stance Stance) string {
 	}
 	for i, list := range lists {
 		switch words := w.expand(Message{Text: list}).Text; {
-		case !w.chance(0.18) || i >= 2 && stance != Trouble:
+		case !w.chance(0.22) || i >= 2 && stance != Trouble:
 		case i%2 == 0:
 			text = words + w.oneOf(" |, |: | ") + text
 		case !strings.HasSuffix(text, "?"):

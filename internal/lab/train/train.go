@@ -1,7 +1,11 @@
 package train
 
 import (
+	"cmp"
 	"math"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
 
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -14,7 +18,7 @@ const (
 	// How many times each message of the corpus, and each pattern, is written anew.
 	variants, expansions = 14, 100
 	// strangers is the number of troubles in made-up words.
-	strangers = 400
+	strangers = 1000
 	passes    = 3
 	rate      = 0.3
 	// damping keeps a rare feature's first steps small.
@@ -26,7 +30,7 @@ const (
 	// minError spares the weights an update from an output that is already right.
 	minError = 0.02
 	// minWeight is the least that is kept, in the model's units.
-	minWeight = 3
+	minWeight = 2
 )
 
 // trust scales the steps of each family's features, for the kinds and for the
@@ -55,9 +59,26 @@ type trainer struct {
 	examples []example
 }
 
-// Train returns a model's weights in their file form. The same messages and seed
-// give the same file on the same sort of processor.
-func Train(corpus, public []Message, seed uint64) ([]byte, error) {
+// Train returns a model's weights in their file form. They are the mean of a model
+// for each seed, since one alone reads a doubtful text by the luck of its draws.
+// The same messages and seeds give the same file on the same sort of processor.
+func Train(corpus, public []Message, seeds []uint64) ([]byte, error) {
+	members := make([]map[sense.Feature]*row, len(seeds))
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for i, seed := range seeds {
+		workers.Go(func() (err error) {
+			members[i], err = trainOne(corpus, public, seed)
+			return err
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return nil, err
+	}
+	return sense.Encode(quantisedMean(members)), nil
+}
+
+func trainOne(corpus, public []Message, seed uint64) (map[sense.Feature]*row, error) {
 	blank, err := sense.Decode(sense.Encode(nil))
 	if err != nil {
 		return nil, err
@@ -76,7 +97,7 @@ func Train(corpus, public []Message, seed uint64) ([]byte, error) {
 		t.noteWords(m.Text, familiarUses)
 		for range variants {
 			switch draw := w.Float64(); {
-			case draw < 0.35:
+			case draw < 0.4:
 				t.add(w.vary(w.join(m)), true)
 			case draw > 0.9 && m.Stance == Trouble && m.Kinds != 0 && rumourLike(m.Text):
 				t.add(w.vary(w.doubt(m)), true)
@@ -103,7 +124,7 @@ func Train(corpus, public []Message, seed uint64) ([]byte, error) {
 		t.add(m, false)
 	}
 	t.dropRare()
-	return sense.Encode(t.quantised(t.fit(seed))), nil
+	return t.weights(t.fit(seed)), nil
 }
 
 // familiarUses is how often the public messages, which have stray words of other
@@ -195,19 +216,39 @@ func (t *trainer) dropRare() {
 	t.features, t.rows = kept, nil
 }
 
-// quantised rounds the weights, and drops the small ones.
-func (t *trainer) quantised(f *fit) map[sense.Feature][]sense.Weight {
-	all := map[sense.Feature][]sense.Weight{}
+// weights returns the fitted weights by feature, and marks the familiar words.
+func (t *trainer) weights(f *fit) map[sense.Feature]*row {
+	all := map[sense.Feature]*row{}
 	for n, feature := range t.features {
-		for o, w := range f.effective(n) {
-			if value := math.Round(float64(w) * sense.Unit); math.Abs(value) >= minWeight {
-				all[feature] = append(all[feature], sense.Weight{Output: uint8(o), Value: int16(value)})
-			}
-		}
+		all[feature] = f.effective(n)
 	}
 	for feature, uses := range t.familiar {
 		if uses >= familiarUses {
-			all[feature] = append(all[feature], sense.Weight{Output: uint8(sense.Familiar), Value: 1})
+			all[feature] = cmp.Or(all[feature], new(row))
+			all[feature][sense.Familiar] = float32(minWeight) / sense.Unit // kept only if nearly all members agree
+		}
+	}
+	return all
+}
+
+// quantisedMean rounds the members' mean weights, and drops the small ones.
+func quantisedMean(members []map[sense.Feature]*row) map[sense.Feature][]sense.Weight {
+	sums := map[sense.Feature]*row{}
+	for _, member := range members {
+		for feature, weights := range member {
+			sum := cmp.Or(sums[feature], new(row))
+			for o, w := range weights {
+				sum[o] += w
+			}
+			sums[feature] = sum
+		}
+	}
+	all := map[sense.Feature][]sense.Weight{}
+	for feature, sum := range sums {
+		for o, w := range sum {
+			if value := math.Round(float64(w) * sense.Unit / float64(len(members))); math.Abs(value) >= minWeight {
+				all[feature] = append(all[feature], sense.Weight{Output: uint8(o), Value: int16(value)})
+			}
 		}
 	}
 	return all

@@ -38,7 +38,7 @@ func TestTrainingRepeatsAndBeatsTheLexiconOnOtherMessages(t *testing.T) {
 	var weights [2][]byte
 	var both sync.WaitGroup
 	for i := range weights {
-		both.Go(func() { weights[i], _ = Train(taught, nil, 7) }) // Decode fails if this does
+		both.Go(func() { weights[i], _ = Train(taught, nil, []uint64{7}) }) // Decode fails if this does
 	}
 	both.Wait()
 	model, err := sense.Decode(weights[0])

@@ -45,7 +45,7 @@ const Unit = 24
 // The scores above which a judgement holds. journal/trained-reader.md has the trade-offs.
 const (
 	// troubleBar is above zero because most training messages are troubles.
-	troubleBar = 3 * Unit / 2
+	troubleBar = Unit
 	// dangerBar is low because a missed call costs more than a false one.
 	dangerBar = -5 * Unit / 2
 	kindBar   = Unit / 2
@@ -58,7 +58,7 @@ const (
 	// clearBar is how plainly a clause must dispute for its kinds to be left out of a trouble.
 	clearBar = Unit
 	// plainCredit is added to the score of a text that states a kind plainly, or is tagged with one.
-	plainCredit = Unit
+	plainCredit = 3 * Unit / 2
 )
 
 // Verdict is what the model makes of a text.
@@ -103,11 +103,14 @@ func (m *Model) Read(t *Text) Verdict {
 			s.add(m.weightsOf(f))
 		}
 	}
-	v := Verdict{Foreign: t.foreign()}
+	foreign, strange := t.strangeness()
+	v := Verdict{Foreign: foreign}
+	// A word that the model was not taught may name a trouble that it has never heard of.
+	whole[Chatter] -= Unit * min(strange, 2)
 	v.Scores[Trouble], v.Scores[Dispute] = stance(&whole, t.sums)
 	v.Scores[Danger] = judge(Danger, &whole, t.sums)
 	// A likely danger settles a doubt about the stance, but does not outweigh a plain denial.
-	trouble := v.Scores[Trouble] + min(max(v.Scores[Danger]+Unit, 0), troubleBar+Unit/2)
+	trouble := v.Scores[Trouble] + min(max(v.Scores[Danger]+Unit, 0), 2*Unit)
 	if t.plain {
 		trouble += plainCredit
 	}
@@ -115,7 +118,7 @@ func (m *Model) Read(t *Text) Verdict {
 	v.Dispute = !v.Trouble && v.Scores[Dispute] > 0
 	v.Danger = v.Trouble && v.Scores[Danger] > dangerBar
 	if !v.Foreign {
-		v.readKinds(t, &whole, m.live(t, v.Trouble))
+		v.readKinds(t, &whole, m.live(t, v.Trouble), strange > 0)
 	}
 	return v
 }
@@ -167,8 +170,9 @@ func (m *Model) live(t *Text, trouble bool) []sums {
 // guessTokens is the longest text that gets a guess. A longer one has had room to say.
 const guessTokens = 18
 
-// readKinds scores each kind by its best clause, with the others counting half.
-func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums) {
+// readKinds scores each kind by its best clause, with the others counting half. For
+// a text with a strange word, it guesses only what the lexicon has a clue to.
+func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums, strange bool) {
 	top, stated, clued, emphasis := 0, t.Stated(), Set(0), t.Emphasis()
 	for _, c := range t.Clues {
 		clued |= c.Kinds
@@ -185,7 +189,7 @@ func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums) {
 			top = k
 		}
 	}
-	likely := v.Trouble && v.Scores[top] > guessBar || (v.Trouble || v.Dispute) && clued.has(top) && v.Scores[top] > cluedBar
+	likely := v.Trouble && !strange && v.Scores[top] > guessBar || (v.Trouble || v.Dispute) && clued.has(top) && v.Scores[top] > cluedBar
 	if v.Kinds == 0 && likely && len(t.Tokens) <= guessTokens {
 		v.Kinds, v.Guessed = 1<<top, true
 	}
@@ -194,8 +198,9 @@ func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums) {
 	}
 }
 
-// foreign reports whether most letters of t, names aside, are in unfamiliar words.
-func (t *Text) foreign() bool {
+// strangeness reports whether most letters of t, names aside, are in unfamiliar
+// words, and counts those words.
+func (t *Text) strangeness() (foreign bool, words int32) {
 	balance := 0
 	for _, token := range t.Tokens {
 		switch w := token.Word; {
@@ -204,7 +209,8 @@ func (t *Text) foreign() bool {
 			balance += len(w.Text)
 		default:
 			balance -= len(w.Text)
+			words++
 		}
 	}
-	return balance < 0
+	return balance < 0, words
 }

@@ -269,10 +269,15 @@ func (t *Text) addSymbols(tokens []Token, asks bool) {
 	t.symbols = s
 }
 
+// turned reports whether the latest clause has any of the turns but one.
+func (t *Text) turned(except Feature) bool {
+	return slices.ContainsFunc(t.symbols, func(s Feature) bool { return s != except && slices.Contains(turns, s) })
+}
+
 // addClues adds what the lexicon found in a clause, and how the clause frames it.
 func (t *Text) addClues(from, to int, asks bool) {
 	var seen uint64
-	plain := !asks && !slices.ContainsFunc(t.symbols, func(s Feature) bool { return slices.Contains(turns, s) })
+	plain := !asks && !t.turned(0)
 	if plain {
 		t.add(Lexicon, plainly)
 	}
@@ -293,7 +298,8 @@ func (t *Text) addClues(from, to int, asks bool) {
 			t.add(Lexicon, sort.with(question))
 		} else if plain {
 			t.add(Lexicon, sort.with(plainly))
-			t.plain = t.plain || c.Sort == Stated
 		}
+		// The lexicon tells "no water" from "no fire", so that word turns nothing here.
+		t.plain = t.plain || c.Sort == Stated && !asks && !t.turned(none)
 	}
 }
