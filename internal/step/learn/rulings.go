@@ -306,10 +306,13 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	members := s.match(d.Events, s.items)[slices.IndexFunc(d.Events, func(e catalog.Event) bool { return e.ID == id })]
 	inPart := d.chooser(s, members, r)
 	part, rest := gatherGroup(filter(members, inPart)), gatherGroup(filter(members, func(it *item) bool { return !inPart(it) }))
-	if part.size() == 0 || rest.size() == 0 {
-		if slices.ContainsFunc(d.in.Absent, func(id string) bool { return whole.Witnesses[id] > 0 }) || d.unheard(whole) {
-			return nil, errWaiting
-		}
+	empty := part.size() == 0 || rest.size() == 0
+	// With a witness missing, these may be the reports of one part alone, and a place divides any crowd.
+	lacksWitness := slices.ContainsFunc(d.in.Absent, func(id string) bool { return whole.Witnesses[id] > 0 })
+	if (d.unheard(whole) || lacksWitness && (empty || r.Lat != nil)) && !s.lieApart(part, rest) {
+		return nil, errWaiting
+	}
+	if empty {
 		return nil, fmt.Errorf("that place or name does not divide the reports of %v: give one that only some of them have", id)
 	}
 	// Reports without a pin follow their names, so only matching shows which part is the larger.
@@ -324,6 +327,15 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	d.Events = append(d.Events, smaller)
 	d.inheritClosing(id, smaller.ID)
 	return []catalog.ID{id, smaller.ID}, nil
+}
+
+// lieApart reports whether the pins of two groups are plainly in two places.
+func (s *sample) lieApart(a, b *group) bool {
+	if len(a.pins) == 0 || len(b.pins) == 0 {
+		return false
+	}
+	x, y := a.extent(), b.extent()
+	return x.centre.Distance(y.centre) > max(x.spreadM+y.spreadM, s.sceneM/4)
 }
 
 // chooser returns a test for the part that r splits off: the reports with its

@@ -170,6 +170,31 @@ func TestImpossibleRulingIsAnnouncedWithItsReason(t *testing.T) {
 	}
 }
 
+// The reports at hand may be of one part alone, which the ruling was not meant to divide.
+func TestASplitIsNotMadeOfOnePartWhileTheOtherIsMissing(t *testing.T) {
+	for _, metres := range []int64{0, 120} {
+		for cut := range 2 {
+			lat, lon := at(metres, 0).Degrees()
+			f := newFleet(t, 1, twins()...)
+			f.want().rule(rules.Ruling{Action: rules.Split, Events: []string{"E-1"}, Lat: &lat, Lon: &lon})
+			f.cut[cut] = true
+			f.want().want()
+			f.cut[cut] = false
+			f.want("split[E-1] [E-1 E-2]").want().wantIDs(ids{"a": 1, "b": 2})
+		}
+	}
+}
+
+func TestASplitWhosePartsAreBothHeardWaitsForNobody(t *testing.T) {
+	lat, lon := at(120, 0).Degrees()
+	f := newFleet(t, 1, append(twins(), twins()[0])...)
+	f.want().rule(rules.Ruling{Action: rules.Split, Events: []string{"E-1"}, Lat: &lat, Lon: &lon})
+	f.cut[2] = true
+	f.want("split[E-1] [E-1 E-2]")
+	f.cut[2] = false
+	f.want().wantIDs(ids{"a": 1, "b": 2})
+}
+
 func TestRulingsOnTheRulesAreAnnouncedOnce(t *testing.T) {
 	w := newWorld(t, 7)
 	w.rule(rules.Ruling{Action: rules.Mute, Reporter: "phone-7"})
