@@ -69,19 +69,23 @@ func (s *sample) adoptStrays() {
 	crowding := max(lnRatio(lone, fewLone*4/3), 0) * 3 / 2
 	homes, placed := map[clue][]*wording{}, newGrid[*wording](areaScenes*s.sceneM)
 	for _, g := range remaining(s.groups) {
-		w, clues, rivals := s.wordingOf(g), []clue{{kind: g.kind}}, map[*wording]bool{}
+		var clues []clue
+		w, rivals := s.wordingOf(g), map[*wording]bool{}
 		for n := range w.uses {
 			clues = append(clues, clue{name: n})
 		}
-		for word := range w.words {
-			clues = append(clues, clue{word: word})
+		if crowding < sameWord { // or else only names can tell
+			clues = append(clues, clue{kind: g.kind})
+			for word := range w.words {
+				clues = append(clues, clue{word: word})
+			}
 		}
 		for _, c := range clues {
 			for _, home := range homes[c] {
 				rivals[home] = true
 			}
 		}
-		if w.at != nil {
+		if w.at != nil && crowding < samePlace {
 			placed.near(*w.at, 2*areaScenes*s.sceneM, func(home *wording, _ int64) { rivals[home] = true })
 		}
 		home := s.likeliestHome(w, rivals, crowding)
@@ -175,14 +179,15 @@ func (s *sample) belonging(home, w *wording, crowding odds) odds {
 
 // namingOf returns the odds that w's names give.
 func (s *sample) namingOf(home, w *wording) odds {
+	person := s.kinds.Of(w.kind).Person()
 	for n, uses := range w.uses {
 		both := home.uses[n]
-		if both > 0 && n.standing > plain && (n == w.top || often(uses, w.reports)) &&
+		if both > 0 && n.standing > plain && (!person || n.standing == landmark || n.several()) && (n == w.top || often(uses, w.reports)) &&
 			(n == home.top || home.marks[n] > 0 && often(both, w.reports) || n == w.top && often(both, min(w.reports, home.reports))) {
 			return sameName
 		}
 	}
-	if home.once == 0 || s.spellsOut(w) {
+	if home.once == 0 || person || s.spellsOut(w) {
 		return 0
 	}
 	for word := range w.words {
@@ -236,7 +241,9 @@ func (s *sample) placingOf(home, w *wording) odds {
 	points := len(piles(thin(w.pins)))
 	gathered := points >= fewestSampled && !s.wide(w.group) && len(partition(w.pins, producerOf)) > 1
 	outweighed := len(home.pins) >= 8*len(w.pins) || points < solidPins && (len(piles(thin(home.pins))) >= 2*points || len(home.pins) == 0 && home.mass > 2*w.mass)
-	if gathered || !outweighed || len(w.pins) >= solidPins && home.at.Distance(*w.at) > 2*townM || !s.confusable(home.group, w.pins[0]) {
+	// A name that is pinned all over has no one home.
+	widespread := w.top != nil && len(w.top.pins) > 8*len(home.pins)+cutPins
+	if gathered || widespread || !outweighed || len(w.pins) >= solidPins && home.at.Distance(*w.at) > 2*townM || !s.confusable(home.group, w.pins[0]) {
 		return never
 	}
 	return wrongPlace

@@ -141,7 +141,7 @@ func (s *sample) measureCrowd() {
 		totals[p.kind] += p.mass
 	}
 	s.flat = all
-	s.sparse = len(all.all) <= max(fewItems, 2*len(partition(all.all, func(p placed[*spot]) cell { return cellOf(p.at, areaScenes*s.sceneM) })))
+	s.sparse = len(all.all) <= max(fewItems, len(partition(all.all, func(p placed[*spot]) cell { return cellOf(p.at, areaScenes*s.sceneM) }))*4/3)
 	// A kind is usually as common beside the others as it is over the whole map,
 	// unless it is far commoner than all of them.
 	for kind, mass := range totals {

@@ -36,7 +36,7 @@ func findGroups(in Input, cluster method) *sample {
 
 // isEvent reports whether a group is more than a patch of the crowd.
 func (s *sample) isEvent(g *group) bool {
-	const chatterCost = 4 * nat
+	const chatterCost, namelessCost = 4 * nat, 5 * nat
 	n, unpinned := len(g.pins), s.unpinnedUses(g.top, g.kind, g.marks[g.top])
 	evidence, alone := s.evidence(g), g.certain() && s.quiet(g.pins[0])
 	switch {
@@ -61,7 +61,10 @@ func (s *sample) isEvent(g *group) bool {
 	if alone {
 		return evidence >= lnRatio(1, fewLone)
 	}
-	// The more pins the crowd has, the more heaps chance makes.
+	// The more pins the crowd has, the more heaps chance makes, and those share no name.
+	if !s.sparse && g.marks[g.top] < 2 {
+		evidence -= namelessCost
+	}
 	return evidence >= lnRatio(len(s.flat.all), fewLone)
 }
 

@@ -258,6 +258,10 @@ var mustStayApart = []scenario{
 		bridge, {event: "?", n: 60, text: "looking for Rafa|looking for my cousin Rafa|has anyone seen Rafa", at: at(0, 0), scatterM: 1200},
 		{n: 30, text: "looking for Rafa|looking for my cousin Rafa|has anyone seen Rafa"},
 	}},
+	{name: "a first name all over a region", crowds: []crowd{
+		bridge, {event: "?", n: 400, text: "looking for Rafa|looking for my cousin Rafa|buscamos a Rafa", at: at(0, 0), squareM: 30_000},
+		{event: "?", n: 200, text: "looking for Rafa"},
+	}},
 	{name: "a first name without pins", crowds: []crowd{bridge, {n: 40, text: "looking for Rafa|looking for my cousin Rafa|has anyone seen Rafa"}}},
 	{name: "a desk's address on every call", crowds: []crowd{bridge, {n: 300, text: "at 2111 W Lexington St", tags: []string{"zorblat call"}, at: at(3000, 3000)}}},
 	{name: "chatter", crowds: []crowd{bridge, {n: 20, text: "thank you all|is anyone there?|God bless us|we are fine", at: at(0, 0), scatterM: 60}, {n: 20, text: "praying for Marisol"}}},
