@@ -88,22 +88,26 @@ func (s *sample) adoptStrays() {
 		if w.at != nil && crowding < samePlace {
 			placed.near(*w.at, 2*areaScenes*s.sceneM, func(home *wording, _ int64) { rivals[home] = true })
 		}
-		home := s.likeliestHome(w, rivals, crowding)
-		if home != nil {
+		switch home, sure := s.likeliestHome(w, rivals, crowding); {
+		case sure:
 			s.adopt(home, w)
-		} else if home = w; w.at != nil {
+			w = home
+		case home != nil && w.at == nil && w.reports < solidPins && !s.isNeed(w.kind):
+			g.dissolve() // it tells of one of two events, and not of a third
+			continue
+		case w.at != nil:
 			placed.add(*w.at, w)
 		}
 		for _, c := range clues {
-			if list := homes[c]; len(list) < mostRivals && !slices.Contains(list, home) {
-				homes[c] = append(list, home)
+			if list := homes[c]; len(list) < mostRivals && !slices.Contains(list, w) {
+				homes[c] = append(list, w)
 			}
 		}
 	}
 }
 
-// likeliestHome returns the rival that w belongs to, or nil if it stands alone or two fit it nearly alike.
-func (s *sample) likeliestHome(w *wording, rivals map[*wording]bool, crowding odds) (best *wording) {
+// likeliestHome returns the rival that w belongs to, or nil, and whether no other fits it nearly as well.
+func (s *sample) likeliestHome(w *wording, rivals map[*wording]bool, crowding odds) (best *wording, sure bool) {
 	first, second := never, never
 	for home := range rivals {
 		if fit := s.belonging(home, w, crowding); fit >= 0 {
@@ -113,10 +117,7 @@ func (s *sample) likeliestHome(w *wording, rivals map[*wording]bool, crowding od
 			second = max(second, fit)
 		}
 	}
-	if first-second <= ln(3) {
-		return nil
-	}
-	return best
+	return best, first-second > ln(3)
 }
 
 func (s *sample) adopt(home, w *wording) {

@@ -169,7 +169,7 @@ func (s *sample) measureCrowd() {
 		usual = max(usual, p.near.usual)
 		p.crowd = usual + max(seen-usual, 0)*habit.crowdPct/100
 		// Reports must be fairly close to cover ground, even where there is nothing else.
-		p.near.usual = max(p.near.usual, oneIn(localM))
+		p.near.usual = max(p.near.usual, oneIn(2*localM))
 		return true
 	})
 }

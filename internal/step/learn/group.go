@@ -77,10 +77,10 @@ func (g *group) take(other *group) {
 	*other = group{}
 }
 
-// dissolve leaves g's pins in no group.
+// dissolve leaves g's members in no group.
 func (g *group) dissolve() {
-	for _, it := range g.pins {
-		it.group = nil
+	for _, it := range g.members() {
+		it.group, it.drawn = nil, false
 	}
 	*g = group{}
 }

@@ -1,6 +1,10 @@
 package learn
 
-import "slices"
+import (
+	"slices"
+
+	"crest/internal/step/feature"
+)
 
 // findKindWords marks the names that say what and not where.
 func (s *sample) findKindWords() {
@@ -26,10 +30,18 @@ func (s *sample) isKindWord(n *name) bool {
 	for _, scene := range scenes {
 		places = append(places, scene[0])
 	}
-	// A street is tagged too, but with all sorts of trouble.
-	tagged := partition(filter(places, func(it *item) bool { return it.Tagged }), func(it *item) bool { return n.standing < landmark || it.Kind == places[0].Kind })
-	return len(places) >= 2*solidPins && slices.ContainsFunc(tagged, func(same []*item) bool { return 8*len(same) >= 7*len(places) }) &&
-		measure(places).spreadM > 2*areaScenes*s.sceneM && !slices.ContainsFunc(scenes, func(scene []*item) bool { return 2*len(scene) > len(pins) })
+	tagged := filter(places, func(it *item) bool { return it.Tagged })
+	if len(places) < 2*solidPins || 8*len(tagged) < 7*len(places) || slices.ContainsFunc(scenes, func(scene []*item) bool { return 2*len(scene) > len(pins) }) {
+		return false
+	}
+	// A street is tagged too, but with all sorts of trouble, and is its own address.
+	spreadM, kind := measure(places).spreadM, mainKind(tagged)
+	alike := count(tagged, func(it *item) bool { return n.standing < landmark || it.Kind == kind })
+	addressed := count(tagged, func(it *item) bool {
+		return slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && u.whole && !u.phrase.Listed && !u.phrase.Address }) &&
+			slices.ContainsFunc(it.Phrases, func(p *feature.Phrase) bool { return p.Address })
+	})
+	return spreadM > 2*areaScenes*s.sceneM && 8*alike >= 7*len(places) || spreadM > 2*s.sceneM && 3*addressed >= 2*len(places)
 }
 
 // unread reports whether the lexicon found no kind in it.

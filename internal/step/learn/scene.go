@@ -21,7 +21,7 @@ func topicOfGroup(g *group) (t topic) {
 	}
 	for _, told := range tallyNames(thin(g.pins)) {
 		// Several words with no tag are likelier a sentence in another language.
-		if told.name.kindWord && 4*told.count > len(thin(g.pins)) && (!told.name.several() || told.users[0].Tagged) {
+		if told.name.kindWord && 4*told.count > len(thin(g.pins)) && (!told.name.several() && 2*told.whole > told.count || told.users[0].Tagged) {
 			return topic{word: told.name}
 		}
 	}
