@@ -71,7 +71,8 @@ func (j *judge) reshape(n naming, change Change) {
 		n.ids[scene] = append(others, change.To...)
 	}
 	for _, id := range change.To {
-		if slices.ContainsFunc(n.scenes[id], func(scene int) bool { return !slices.Contains(scenes, scene) }) {
+		// What an ID took in before it was merged away may since have been split off again.
+		if own, ranked := j.named[id]; ranked && !slices.Contains(scenes, own) {
 			j.fail(IDs, "announcement %d reuses %s, which stood for another event", change.Seq, id)
 		}
 		n.scenes[id] = scenes
