@@ -104,6 +104,39 @@ func TestAnEventFromALongOutageIsCountedLate(t *testing.T) {
 	}
 }
 
+// The last ranking of the event counts only the stragglers, who sent no photo.
+func TestALateEventShowsThePhotosOfItsPeak(t *testing.T) {
+	r := start(t, plan{window: "3"})
+	r.settled()
+	heal := cut(r, far)
+	earlyInAnEpoch(time.Second)
+	r.show(far, school, 60)
+	time.Sleep(6 * time.Second)
+	r.tell(far, school, 5)
+	time.Sleep(6 * time.Second)
+	heal()
+	r.until("the board's late event has its photo", func() bool {
+		late := get[struct{ Events []ranking.Event }](r, "/v1/late").Events
+		return len(late) == 1 && late[0].Reporters == 60 && len(late[0].Photos) == 1
+	})
+}
+
+func TestALateEventGetsItsPhotoAfterTheHubDiesWithOnlyItsText(t *testing.T) {
+	r := start(t, plan{window: "3", slowKbps: 32})
+	r.settled()
+	heal := cut(r, far)
+	earlyInAnEpoch(time.Second)
+	r.show(far, school, 20)
+	time.Sleep(6 * time.Second)
+	heal()
+	r.until("the late event has a text", func() bool {
+		late := get[struct{ Events []struct{ Samples []any } }](r, "/v1/late").Events
+		return len(late) == 1 && len(late[0].Samples) > 0
+	})
+	killHub(r)()
+	r.wantLate(school, 20)
+}
+
 // outage lasts many windows, and longer than a hub waits for a straggler.
 const outage = 36 * time.Second
 

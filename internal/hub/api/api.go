@@ -26,6 +26,7 @@ type Gallery interface {
 	// Preview returns gallery.ErrNotFound for an unknown ID.
 	Preview(id string) (data []byte, contentType string, err error)
 	Samples(event uint64) []gallery.Sample
+	SamplesIn(r *ranking.Ranking, event uint64) []gallery.Sample
 	// RequestFull has a preview's full-size photo fetched, and Full says how far it has come.
 	RequestFull(id string, at time.Time) error
 	Full(id string) (gallery.Full, error)

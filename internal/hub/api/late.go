@@ -17,6 +17,9 @@ type lateEvent struct {
 	ranking.Event
 	lateness
 	Samples []gallery.Sample `json:"samples"`
+	// in is that ranking, and as is the event's ID there.
+	in *ranking.Ranking
+	as catalog.ID
 }
 
 type lateness struct {
@@ -46,8 +49,15 @@ func (s *server) getLate(r *http.Request) (any, error) {
 		if now, ok := known.Describe(id, rules); ok { // a commander may have renamed it
 			e.Description = now
 		}
-		shown, _ := s.sortOutHidden(s.Gallery.Photos(uint64(id)))
-		e.Photos, e.Samples = photoLinks(shown), append([]gallery.Sample{}, s.Gallery.Samples(uint64(id))...)
+		shown, _ := s.sortOutHidden(s.Gallery.PhotosIn(e.in, uint64(e.as)))
+		if len(shown) == 0 {
+			shown, _ = s.sortOutHidden(s.Gallery.Photos(uint64(id)))
+		}
+		samples := s.Gallery.SamplesIn(e.in, uint64(e.as))
+		if len(samples) == 0 {
+			samples = s.Gallery.Samples(uint64(id))
+		}
+		e.Photos, e.Samples = photoLinks(shown), append([]gallery.Sample{}, samples...)
 		if redacted(r) {
 			e.Description = redactDescription(e.Description)
 			redactSamples(e.Samples)
@@ -69,6 +79,8 @@ func (s *server) lateEvent(open ledger.Late) (late lateEvent, found bool, _ erro
 			if e := eventIn(r, change.To[0]); e != nil {
 				if !found || e.Score > late.Score {
 					late.Event, late.Epoch, late.EndsAt, found = *e, r.Epoch, r.EndsAt, true
+					late.in = r
+					late.as, _ = catalog.ParseID(e.ID) // the ledger gave it
 				}
 				late.Change, late.AnnouncedAt = change.Seq, revisions[0].PublishedAt
 				break

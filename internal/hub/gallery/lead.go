@@ -166,9 +166,9 @@ func announcesLate(changes []ranking.Change, event uint64) bool {
 	})
 }
 
-// resume takes up the events that the last leader never got to: those without a
-// text, in the latest ranking or announced as late. Who holds them was known
-// only to that hub, so any producer may.
+// resume takes up the events that the last leader never got to: those of the latest
+// ranking without a text, and the late ones without a text or a photo, which no next
+// ranking will ask for. Who holds them was known only to that hub, so any producer may.
 func (g *Gallery) resume() {
 	latest := g.ledger.Latest()
 	if latest == nil {
@@ -198,7 +198,8 @@ func (g *Gallery) resumeRanking(r *ranking.Ranking, late []ranking.Change) {
 	var events []ranked
 	for _, e := range r.Events {
 		id, _ := catalog.ParseID(e.ID)
-		if shown := g.showing(m, uint64(id)); len(shown.texts) == 0 && (late == nil || announcesLate(late, uint64(id))) {
+		shown := g.showing(m, uint64(id))
+		if late == nil && len(shown.texts) == 0 || announcesLate(late, uint64(id)) && min(len(shown.texts), len(shown.photos)) == 0 {
 			events = append(events, ranked{Wanted{uint64(id), producers}, shown, late != nil})
 		}
 	}

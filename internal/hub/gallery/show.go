@@ -64,13 +64,18 @@ func (g *Gallery) firstPhotos(items []*ledger.Item) (chosen []*ledger.Item) {
 	return chosen
 }
 
-// Samples gives the newest different texts that the last ranking of an event counts for it.
-func (g *Gallery) Samples(event uint64) (samples []Sample) {
+// Samples is SamplesIn for the last ranking that lists an event.
+func (g *Gallery) Samples(event uint64) []Sample {
 	last, err := g.ledger.LastRanking(catalog.ID(event).String())
 	if err != nil {
 		return nil
 	}
-	m, err := g.members(last)
+	return g.SamplesIn(last, event)
+}
+
+// SamplesIn gives the newest different texts that a ranking counts for an event.
+func (g *Gallery) SamplesIn(r *ranking.Ranking, event uint64) (samples []Sample) {
+	m, err := g.members(r)
 	if err != nil {
 		return nil
 	}

@@ -68,6 +68,9 @@ func (s *Shelf) Samples(event uint64) []gallery.Sample {
 	return map[uint64][]gallery.Sample{1: {Sample}}[event]
 }
 
+// SamplesIn is as in api.Gallery.
+func (s *Shelf) SamplesIn(_ *ranking.Ranking, event uint64) []gallery.Sample { return s.Samples(event) }
+
 // Preview is as in api.Gallery.
 func (s *Shelf) Preview(id string) ([]byte, string, error) {
 	if _, err := s.state(id); err != nil {
