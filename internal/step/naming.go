@@ -3,6 +3,7 @@ package step
 import (
 	"time"
 
+	"crest/internal/step/catalog"
 	"crest/internal/step/learn"
 	"crest/internal/step/tally"
 )
@@ -22,13 +23,17 @@ func (r *run) takeNamingSample() ([]learn.Evidence, error) {
 	// A Learn that follows a gap may be late already.
 	late := r.Rules.Settings.Lead() < namingLead || r.State.Epoch != r.Epoch-1
 	if late || r.evidence.stride == 1 || len(r.State.Catalog.Events) == 0 {
-		return r.evidence.items, nil
+		return nil, nil
 	}
 	scheme, err := r.State.Scheme(r.Rules)
 	if err != nil {
 		return nil, err
 	}
-	samples, err := r.source.Evidence(tally.Query{At: tally.Early, Stride: r.namingStride(scheme), Unmatched: scheme, Naming: true})
+	stride := r.namingStride(scheme)
+	if 2*stride > r.evidence.stride {
+		return nil, nil
+	}
+	samples, err := r.source.Evidence(tally.Query{At: tally.Early, Stride: stride, Unmatched: scheme, Naming: true})
 	var items []learn.Evidence
 	for i, sample := range samples {
 		items = r.appendItems(items, i, sample)
@@ -36,16 +41,26 @@ func (r *run) takeNamingSample() ([]learn.Evidence, error) {
 	return items, err
 }
 
-// namingStride returns the shortest stride that draws at most twice the uniform sample's cap.
+// namingStride returns the shortest stride that is worth its bytes. Names matter
+// most where few reports have a pin, as after an evacuation.
 func (r *run) namingStride(scheme *tally.Scheme) uint64 {
 	var mass uint64
+	pinned := 0
 	for i := range r.evidence.items {
-		if item := &r.evidence.items[i]; scheme.Unexplained(&item.Features, item.Site) {
+		item := &r.evidence.items[i]
+		if scheme.Unexplained(&item.Features, item.Site) {
 			mass += item.Weight
 		}
+		if catalog.Precise(&item.Features, r.Rules.Settings.SceneM) {
+			pinned++
+		}
+	}
+	most := r.sampleCap() / 2
+	if 3*pinned < len(r.evidence.items) {
+		most = 2 * r.sampleCap()
 	}
 	stride := max(r.evidence.stride/namingTimes, 1)
-	for stride < r.evidence.stride && mass/stride > 2*r.sampleCap() {
+	for stride < r.evidence.stride && mass/stride > most {
 		stride *= 2
 	}
 	return stride

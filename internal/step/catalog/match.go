@@ -29,6 +29,7 @@ type Matcher struct {
 	// named lists the events with each name, and worded those with a landmark that has each word.
 	named, worded map[string][]bearer
 	spellings     Spellings
+	lookups       lookups
 	facilities    Facilities
 	// A pin on a disc's centre was meant, and one on a placeholder was not.
 	centres, placeholders map[geo.Point]bool
@@ -154,18 +155,6 @@ func (m *Matcher) Match(f *feature.Features, site *geo.Point) int {
 	return m.index(m.choose(f, site, m.nameHits(room[:0], f)))
 }
 
-// Unexplained reports whether f has a phrase that its event, if it has one, does not go by.
-func (m *Matcher) Unexplained(f *feature.Features, site *geo.Point) bool {
-	if len(f.Phrases) == 0 {
-		return false
-	}
-	index := m.Match(f, site)
-	borne := func(name string) bool {
-		return slices.ContainsFunc(m.named[name], func(b bearer) bool { return m.shown[b.event] == index })
-	}
-	return slices.ContainsFunc(f.Phrases, func(p *feature.Phrase) bool { return !slices.ContainsFunc(m.facilities.Names(p), borne) })
-}
-
 // MatchByPlace is a quicker Match for a report that is known to name no event.
 func (m *Matcher) MatchByPlace(f *feature.Features) int { return m.index(m.choose(f, nil, nil)) }
 
@@ -234,49 +223,4 @@ func (m *Matcher) otherHouse(event int32, f *feature.Features) bool {
 	p, names := f.Phrases[0], m.events[event].Names
 	return slices.ContainsFunc(names, func(n Name) bool { return p.OtherHouse(n.Key) && n.Rarity <= 1 }) &&
 		!slices.ContainsFunc(names, func(n Name) bool { return n.Key == p.Names[0] })
-}
-
-// nameHits appends the events of a compatible kind that f names.
-func (m *Matcher) nameHits(hits []hit, f *feature.Features) []hit {
-	add := func(bearers []bearer, phrase int, how clue) (found bool) {
-		for _, b := range bearers {
-			if m.kindClue(b.event, f) == against {
-				continue
-			}
-			found = true
-			says := nameClue(b, how, phrase)
-			switch i := slices.IndexFunc(hits, func(h hit) bool { return h.event == b.event }); {
-			case i < 0 && len(hits) < maxAlike:
-				hits = append(hits, hit{b.event, says, phrase})
-			case i >= 0 && hits[i].phrase != phrase:
-				h := &hits[i]
-				h.grounds, h.odds, h.phrase = max(h.grounds, says.grounds)+anotherName, h.odds+says.odds, phrase
-			}
-		}
-		return found
-	}
-	for i, p := range f.Phrases {
-		how := wholeName
-		for _, name := range m.facilities.Names(p) {
-			if !add(m.named[name], i, how) {
-				var room [4]string
-				for _, known := range m.spellings.Near(room[:0], name) {
-					add(m.named[known], i, partName)
-				}
-			}
-			how = partName
-		}
-	}
-	// With nothing better to go by, "old Pelican" is Pelican Bridge.
-	if len(hits) == 0 {
-		for i, p := range f.Phrases {
-			if m.facilities.Standing(p) == Landmark {
-				continue
-			}
-			for _, word := range p.Names {
-				add(m.worded[word], i, oneWord)
-			}
-		}
-	}
-	return hits
 }

@@ -206,12 +206,7 @@ const (
 
 // addNearby gives the next entries their NearKm.
 func (d *draft) addNearby(s *sample, next []*prior) {
-	eventOf := map[*item]*prior{}
-	for i, items := range s.match(d.entriesOf(next), s.items) {
-		for _, it := range items {
-			eventOf[it] = next[i]
-		}
-	}
+	eventOf := owners(s.match(d.entriesOf(next), s.items), next)
 	told := map[feature.Kind][]*item{}
 	for _, it := range s.items {
 		if it.Site != nil && it.Kind != 0 {

@@ -16,17 +16,13 @@ const (
 // A report that an event takes by its pin or by a known name vouches for its other phrases.
 // That does not hold for a wide event, which has other people's troubles on its ground.
 func (d *draft) addRareNames(s *sample, next []*prior, bar *bar) {
-	if len(d.in.Naming) == 0 {
-		return
+	dense, all := s, massOf(s.items)
+	if len(d.in.Naming) > 0 {
+		dense = newSample(Input{Rules: d.in.Rules, Evidence: d.in.Naming})
 	}
-	dense, all := newSample(Input{Rules: d.in.Rules, Evidence: d.in.Naming}), massOf(s.items)
 	entries := d.entriesOf(next)
 	taken := dense.match(entries, dense.items)
-	for i, items := range taken {
-		for _, it := range items {
-			it.was = next[i]
-		}
-	}
+	eventOf := owners(taken, next)
 	for i, p := range next {
 		e := *p.next
 		if p.heir == nil || p.fixed || bar.light(p.heir) || s.wideShape(e.Shape) {
@@ -34,11 +30,11 @@ func (d *draft) addRareNames(s *sample, next []*prior, bar *bar) {
 		}
 		vouchers := filter(taken[i], func(it *item) bool { return it.pinned || dense.calls(it, entries[i].Names) })
 		for _, t := range tallyNames(vouchers) {
-			if len(e.Names) >= maxNames || 2*t.whole <= t.count || hasKey(entries[i].Names, t.name.key) {
+			if len(e.Names) >= maxNames || len(t.name.items) < t.count+2 || 2*t.whole <= t.count || hasKey(entries[i].Names, t.name.key) {
 				continue
 			}
 			seen := s.byText[t.name.key]
-			if n, ok := dense.vouched(p, t, all); ok && (seen == nil || !s.contradicted(p.heir, seen)) {
+			if n, ok := dense.vouched(p, t, eventOf, all); ok && (seen == nil || !s.contradicted(p.heir, seen)) {
 				e.Names = append(slices.Clip(e.Names), n)
 			}
 		}
@@ -46,9 +42,20 @@ func (d *draft) addRareNames(s *sample, next []*prior, bar *bar) {
 	}
 }
 
+// owners returns the prior that takes each item.
+func owners(taken [][]*item, next []*prior) map[*item]*prior {
+	eventOf := map[*item]*prior{}
+	for i, items := range taken {
+		for _, it := range items {
+			eventOf[it] = next[i]
+		}
+	}
+	return eventOf
+}
+
 // vouched returns the name that t counts among p's vouchers, and whether it would bring p
 // more of its own reports and few others. all is the mass of the window.
-func (s *sample) vouched(p *prior, t *tally, all int64) (catalog.Name, bool) {
+func (s *sample) vouched(p *prior, t *tally, eventOf map[*item]*prior, all int64) (catalog.Name, bool) {
 	g, home, reachM := p.heir, p.next.Home(), 1000*p.next.Reach.Km
 	// p would take the wanted items, and could take rival ones by mistake.
 	var wanted []*item
@@ -56,11 +63,11 @@ func (s *sample) vouched(p *prior, t *tally, all int64) (catalog.Name, bool) {
 	for _, it := range t.name.items {
 		inReach := home == nil || it.Site == nil || reachM == 0 || home.Distance(*it.Site) <= reachM
 		fits := inReach && (it.Kind == 0 || s.akin(g.kind, it.Kind))
-		switch {
-		case it.was == p:
-		case it.was == nil && !it.pinned && fits:
+		switch of := eventOf[it]; {
+		case of == p:
+		case of == nil && !it.pinned && fits:
 			wanted = append(wanted, it)
-		case fits && (it.Kind != 0 || it.was == nil):
+		case fits && (it.Kind != 0 || of == nil):
 			rival += it.mass()
 			fallthrough
 		default:

@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"hash/maphash"
+	"slices"
+	"sync/atomic"
+
+	"crest/internal/model/geo"
+	"crest/internal/step/feature"
+)
+
+// lookup is what a matcher's indexes hold for one phrase. It depends on nothing else in a report.
+type lookup struct {
+	phrase *feature.Phrase
+	// names are those of the phrase's names that some event bears, or nearly.
+	names []borneName
+	// words lists the events whose landmarks have one of its words.
+	words []bearer
+}
+
+type borneName struct {
+	whole           bool
+	exact, misspelt []bearer
+}
+
+// lookups holds the latest lookup in each slot. Reports share their phrases, so most are found here.
+type lookups [1 << 13]atomic.Pointer[lookup]
+
+var lookupSeed = maphash.MakeSeed()
+
+func (m *Matcher) lookUp(p *feature.Phrase) *lookup {
+	slot := &m.lookups[maphash.Comparable(lookupSeed, p)%uint64(len(m.lookups))]
+	if l := slot.Load(); l != nil && l.phrase == p {
+		return l
+	}
+	l := &lookup{phrase: p}
+	for i, name := range m.facilities.Names(p) {
+		n := borneName{whole: i == 0, exact: m.named[name]}
+		var room [4]string
+		for _, known := range m.spellings.Near(room[:0], name) {
+			n.misspelt = append(n.misspelt, m.named[known]...)
+		}
+		if len(n.exact)+len(n.misspelt) > 0 {
+			l.names = append(l.names, n)
+		}
+	}
+	for _, word := range p.Names {
+		l.words = append(l.words, m.worded[word]...)
+	}
+	if len(l.words) > 0 && m.facilities.Standing(p) == Landmark {
+		l.words = nil
+	}
+	slot.Store(l)
+	return l
+}
+
+// Unexplained reports whether f has a phrase that its event, if it has one, does not go by.
+func (m *Matcher) Unexplained(f *feature.Features, site *geo.Point) bool {
+	if len(f.Phrases) == 0 {
+		return false
+	}
+	index := m.Match(f, site)
+	borne := func(n borneName) bool {
+		return slices.ContainsFunc(n.exact, func(b bearer) bool { return m.shown[b.event] == index })
+	}
+	return slices.ContainsFunc(f.Phrases, func(p *feature.Phrase) bool { return !slices.ContainsFunc(m.lookUp(p).names, borne) })
+}
+
+// nameHits appends the events of a compatible kind that f names.
+func (m *Matcher) nameHits(hits []hit, f *feature.Features) []hit {
+	add := func(bearers []bearer, phrase int, how clue) (found bool) {
+		for _, b := range bearers {
+			if m.kindClue(b.event, f) == against {
+				continue
+			}
+			found = true
+			says := nameClue(b, how, phrase)
+			switch i := slices.IndexFunc(hits, func(h hit) bool { return h.event == b.event }); {
+			case i < 0 && len(hits) < maxAlike:
+				hits = append(hits, hit{b.event, says, phrase})
+			case i >= 0 && hits[i].phrase != phrase:
+				h := &hits[i]
+				h.grounds, h.odds, h.phrase = max(h.grounds, says.grounds)+anotherName, h.odds+says.odds, phrase
+			}
+		}
+		return found
+	}
+	for i, p := range f.Phrases {
+		for _, n := range m.lookUp(p).names {
+			how := partName
+			if n.whole {
+				how = wholeName
+			}
+			if !add(n.exact, i, how) {
+				add(n.misspelt, i, partName)
+			}
+		}
+	}
+	// With nothing better to go by, "old Pelican" is Pelican Bridge.
+	if len(hits) == 0 {
+		for i, p := range f.Phrases {
+			add(m.lookUp(p).words, i, oneWord)
+		}
+	}
+	return hits
+}
