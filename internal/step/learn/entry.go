@@ -242,7 +242,7 @@ func (s *sample) nearKm(e *catalog.Event, old int64, items []*item, isOwn func(*
 			within[ring].placed++
 		}
 	}
-	own, vague, merit, best := 0, 0, 0, 0
+	own, vague, merit, best, holds := 0, 0, 0, 0, false
 	for i, ring := range within {
 		percent := talkPercent
 		if 1<<i <= old {
@@ -252,6 +252,11 @@ func (s *sample) nearKm(e *catalog.Event, old int64, items []*item, isOwn func(*
 		if merit > best && own >= talkItems && 2*vague <= own && (vague > 0 || old > 0) {
 			best, km = merit, 1<<i
 		}
+		holds = holds || 1<<i == old && merit > 0 && 2*own >= talkItems && vague <= own
+	}
+	// A change goes down every link.
+	if holds && km <= 2*old {
+		return old
 	}
 	return km
 }
