@@ -141,14 +141,18 @@ func updateReach(e *catalog.Event, g *group, may latitude) catalog.Reach {
 }
 
 // chooseCalled returns the name for e's title. The present one stays until
-// another is far commoner.
+// another is far commoner. No address titles a wide event.
 func (s *sample) chooseCalled(e *catalog.Event, own []*tally) string {
-	merit := map[*name]int{}
+	merit, houses := map[*name]int{}, map[*name]bool{}
 	for _, t := range own {
+		houses[t.name] = slices.ContainsFunc(t.users[0].uses, func(u use) bool { return u.name == t.name && u.phrase.Address })
 		merit[t.name] = t.whole * int(t.name.standing)
 	}
 	called, best := "", 0
 	for _, n := range e.Names {
+		if houses[s.byText[n.Key]] && s.wideShape(e.Shape) {
+			continue
+		}
 		score := merit[s.byText[n.Key]] * readability(n.Text)
 		if n.Text == e.Called {
 			score = 3*score + 8
