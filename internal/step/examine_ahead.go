@@ -94,7 +94,6 @@ func (r *run) prepare() (surged bool, err error) {
 		return false, err
 	}
 	f := r.forecast()
-	least, stride := f.Least(f.Threshold, f.Unmatched), r.planned.UnmatchedStride
 	early := r.evidence.unmatched
 	r.early, r.earlyMass = sync.OnceValue(func() map[guard.Key]estimate { return estimateGuards(early, r.Rules.MaxWeight()) }), f.Unmatched.Mass
 	if f.Guards {
@@ -102,15 +101,16 @@ func (r *run) prepare() (surged bool, err error) {
 	}
 
 	counted, seen := r.scheme.Digest, len(r.evidence.items)
-	if r.latest, err = r.source.Latest(r.scheme, stride, f); err != nil {
+	if r.latest, err = r.source.Latest(r.scheme, r.planned.UnmatchedStride, f); err != nil {
 		return false, err
 	}
-	worth := least / worthCounting
-	switch {
-	case !f.Guards:
-		worth = 0
-	case len(r.surges(least/3)) == 0:
-		return false, nil
+	var worth uint64
+	if f.Guards {
+		// An estimate may be low by an eighth. A guard that is heavy after all costs a round more.
+		if err = r.count(f); err != nil || len(r.surges(r.least()*7/8)) == 0 {
+			return false, err
+		}
+		worth = r.least() / worthCounting
 	}
 	if err = r.addLatest(); err == nil && (len(r.evidence.items) > seen || !r.learnt) {
 		err = r.growLate(worth)
@@ -196,8 +196,8 @@ func (r *run) divideCrowded(estimates map[guard.Key]estimate, threshold uint64) 
 	}
 }
 
-// surges returns the guards, divided or not, that have gained at least least more
-// since the learning cut than their share of all unmatched votes would give them.
+// surges returns the guards that seem to weigh least, and have gained far more since the learning cut than
+// their share of all unmatched votes would give them. Of a divided guard, only that gain is weighed.
 func (r *run) surges(least uint64) (surges []guard.Sum) {
 	latest := r.latestUnmatched()
 	var mass uint64
@@ -208,8 +208,15 @@ func (r *run) surges(least uint64) (surges []guard.Sum) {
 	pace := one * mass / max(r.earlyMass, 1)
 	for key, e := range estimateGuards(latest, r.Rules.MaxWeight()) {
 		usual := r.early()[key].score * pace / one
-		if e.reporters >= crowd && e.score >= usual+max(least, usual/2) {
-			surges = append(surges, guard.Sum{Key: key, Score: e.score - usual})
+		if e.reporters < crowd || e.score < usual+max(least/3, usual/2) {
+			continue
+		}
+		weight := e.score + r.early()[key].score
+		if r.divided[key] {
+			weight = e.score - usual
+		}
+		if weight >= least {
+			surges = append(surges, guard.Sum{Key: key, Score: weight})
 		}
 	}
 	return guard.Heaviest(surges, mostHeavy)
