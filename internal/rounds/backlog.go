@@ -83,7 +83,8 @@ func (c *Coordinator) reopen(j *job, r *ranking.Ranking) {
 }
 
 func (c *Coordinator) advanceBacklog() (*Proposal, error) {
-	if c.gathers() || c.racing(min(learnBy, c.settings.Epoch()/4)) && !c.owedTurn {
+	// Where rankings take longer than epochs, the links are never free, and the queue must move all the same.
+	if c.gathers() || c.racing(min(learnBy, c.settings.Epoch()/4)) && !c.owedTurn && !c.racing(-publishBy-c.settings.Epoch()) {
 		return nil, nil
 	}
 	if err := c.sortQueue(); err != nil {
@@ -109,6 +110,8 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 		switch done, err := c.drive(j, peers, func(peers []*peer) bool { return c.improves(j, peers) }); {
 		case err != nil:
 			return nil, err
+		case done && j.revision > 0 && !c.improves(j, j.attempt.peers): // another ranking has counted what it was for
+			j.abandon()
 		case done && j.keepsCuts():
 			return c.propose(j), nil
 		case j.attempt == nil:

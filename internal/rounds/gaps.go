@@ -11,13 +11,16 @@ import (
 // one, and a ranking takes out what it counts. What is left names the epoch to
 // revise next, so a long cut is worked off from its end, and quiet stretches cost nothing.
 
-// reach moves a mark on to an epoch's cut.
-func reach(mark *ranking.Mark, epoch int64, cut, hash uint64) {
-	gap, gaps := ranking.Gap{After: mark.Cut, Through: cut, Epoch: epoch}, slices.Clip(mark.Gaps)
+// reach moves a mark on to an epoch's cut. A gap names an epoch that counts its last report.
+func reach(mark *ranking.Mark, epoch int64, cuts ranking.Cuts, hash uint64) {
+	if cuts.Weak() == cuts.Cut {
+		epoch = cuts.Older
+	}
+	gap, gaps := ranking.Gap{After: mark.Cut, Through: cuts.Cut, Epoch: epoch}, slices.Clip(mark.Gaps)
 	if last := len(gaps) - 1; last >= 0 && gaps[last].Through == gap.After {
 		gap.After, gaps = gaps[last].After, slices.Clip(gaps[:last])
 	}
-	mark.Cut, mark.Hash, mark.Gaps = cut, hash, append(gaps, gap)
+	mark.Cut, mark.Hash, mark.Gaps = cuts.Cut, hash, append(gaps, gap)
 }
 
 // fill returns the gaps that are left after a ranking of an epoch with these cuts.

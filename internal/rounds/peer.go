@@ -179,7 +179,7 @@ func (p *peer) absorb(q *question, data []byte) error {
 		return errContradiction
 	}
 	if q.At() == tally.Final && answer.Cuts.Cut > p.mark.Cut {
-		reach(p.mark, q.Epoch, answer.Cuts.Cut, answer.Hash)
+		reach(p.mark, q.Epoch, k.cuts, answer.Hash)
 	}
 	if q.Sample != nil {
 		return p.link.absorbEvidence(q, answer.Sample, codec.Site)
