@@ -24,6 +24,7 @@ func init() {
 	var sources rules.Sources
 	var scenario sim.Scenario
 	var loss, struck float64
+	var asks int
 	var failAt time.Duration
 	cmd := &cobra.Command{
 		Use:   "simulate WORKLOAD_DIR",
@@ -45,6 +46,7 @@ is shown beside each ranking.`,
 				scenario.Fleet.Producers[i].Loss = cmp.Or(loss, scenario.Fleet.Producers[i].Loss)
 			}
 			scenario.StrikeAtCuts(struck)
+			scenario.AskAtRandom(asks)
 			if cmd.Flags().Changed("fail-at") {
 				scenario.FailOverAtCuts(failAt)
 			}
@@ -53,6 +55,7 @@ is shown beside each ranking.`,
 				return err
 			}
 			printCosts(cmd.OutOrStdout(), result, len(scenario.Fleet.Producers))
+			printAnswers(cmd.OutOrStdout(), result.Answers)
 			printDelays(cmd.OutOrStdout(), result, &scenario)
 			shared, err := result.SharedWithCold()
 			if err == nil {
@@ -72,6 +75,7 @@ is shown beside each ranking.`,
 	f.Float64Var(&loss, "loss", 0, "the fraction of packets lost each way, in place of the fleet's")
 	f.Float64Var(&struck, "struck", 0, "the share of the fleet that is cut off, killed or slowed around every cut")
 	f.DurationVar(&failAt, "fail-at", 0, "kill the leading hub this long after the end of every second epoch")
+	f.IntVar(&asks, "asks", 0, "how many rankings on demand to ask for, at random moments")
 	root.AddCommand(cmd)
 }
 
@@ -112,6 +116,13 @@ func printCosts(out io.Writer, result *sim.Result, cloudlets int) {
 			t.Evidence/cloudlets, t.Sums/cloudlets, t.Catalog/cloudlets, t.Requests/cloudlets,
 			slices.Max(slices.Collect(maps.Values(t.Up))), len(p.Unresolved),
 			result.Computing[i].All.Milliseconds(), result.Computing[i].Last.Milliseconds(), p.Effort.Timeline())
+	}
+}
+
+func printAnswers(out io.Writer, answers []sim.Answer) {
+	for _, a := range answers {
+		fmt.Fprintf(out, "on demand: %.2f s, ready %.0f s after epoch %d, %d events, %d missing, %d unresolved: %v\n",
+			a.Took.Seconds(), a.PublishedAt.Sub(a.EndsAt).Seconds(), a.Epoch, len(a.Events), len(a.Missing), len(a.Unresolved), a.Query)
 	}
 }
 

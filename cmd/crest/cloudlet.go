@@ -36,7 +36,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			go heap.Tighten(cmd.Context(), 64<<20)
+			go heap.Tighten(cmd.Context(), 40<<20)
 			return cloudlet.Run(cmd.Context(), cfg, hubs)
 		},
 	}

@@ -28,6 +28,9 @@ type rankFlags struct {
 	rules.Sources
 	file                        importer.Options
 	fleet, labels, calls, steps string
+	// kind, bbox and top ask for rankings on demand, which lack the producers in without.
+	kind, bbox, top string
+	without         []string
 }
 
 func init() { root.AddCommand(rankCommand()) }
@@ -42,7 +45,8 @@ that crest import takes, or - for standard input. If it has no "received" column
 all its reports count in one epoch, as they would if it were imported.`,
 		Example: `  crest rank calls.xlsx
   crest rank storm/reports.jsonl --fleet storm/fleet.json --places storm/places.csv
-  crest rank acknowledged.jsonl --steps steps.json`,
+  crest rank acknowledged.jsonl --steps steps.json
+  crest rank storm/reports.jsonl --kind flood --bbox -90.1,29.2,-89.8,29.4 --top 100`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return flags.run(cmd, args[0]) },
 	}
@@ -56,6 +60,10 @@ all its reports count in one epoch, as they would if it were imported.`,
 	f.StringVar(&flags.labels, "labels", "", "write the event of each ranked report to this CSV file")
 	f.StringVar(&flags.calls, "calls", "", "write each report that is read as a life-safety call, ranked or not, to this CSV file")
 	f.StringVar(&flags.steps, "steps", "", "follow a cluster's steps and their rules, as saved from /v1/steps")
+	f.StringVar(&flags.kind, "kind", "", "print rankings on demand, as a hub gives them: of the reports that mention this kind")
+	f.StringVar(&flags.bbox, "bbox", "", "the same, of the reports in an area: `W,S,E,N` in degrees")
+	f.StringVar(&flags.top, "top", "", "the same, of `N` events")
+	f.StringSliceVar(&flags.without, "without", nil, "the `cloudlets` that a ranking on demand lacked")
 	addFileFlags(cmd, &flags.file.Options)
 	return cmd
 }
@@ -64,6 +72,14 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 	inputs := []string{path, f.fleet, f.steps, f.PlacesFile, f.RulesFile}
 	if err := cmp.Or(checkOutput("--labels", f.labels, inputs), checkOutput("--calls", f.calls, append(inputs, f.labels))); err != nil {
 		return err
+	}
+	query, err := ranking.ParseQuery(f.kind, f.bbox, f.top)
+	if err != nil {
+		return err
+	}
+	asks := query != ranking.Query{}
+	if len(f.without) > 0 && !asks {
+		return errors.New("--without goes with --kind, --bbox or --top")
 	}
 	if f.fleet != "" && f.steps == "" {
 		if f.Fleet, err = fleet.Read(f.fleet); err != nil {
@@ -96,7 +112,12 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 	stdout := bufio.NewWriter(cmd.OutOrStdout())
 	rankings := json.NewEncoder(stdout)
 	rankings.SetEscapeHTML(false)
-	err = f.fold(cmd, file, func(o *central.Outcome) error {
+	err = f.fold(cmd, file, func(o *central.Outcome) (err error) {
+		if asks {
+			if o, err = o.Ask(query, f.without); err != nil {
+				return err
+			}
+		}
 		if labels != nil {
 			if err := file.WriteLabels(labels.Writer, o); err != nil {
 				return err

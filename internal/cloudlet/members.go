@@ -81,7 +81,9 @@ func (r *recentCounts) membersOf(c *count) map[uint64][]uint64 {
 }
 
 func (r *recentCounts) add(epoch int64, scheme *tally.Scheme, window *tally.Window) {
-	r.keep(epoch, scheme.Digest, scheme, window)
+	if !scheme.Filtered() { // a ranking on demand has no photos
+		r.keep(epoch, scheme.Digest, scheme, window)
+	}
 }
 
 func (r *recentCounts) keep(epoch int64, digest entries.Digest, scheme *tally.Scheme, window *tally.Window) *count {

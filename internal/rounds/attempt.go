@@ -65,10 +65,13 @@ func (c *Coordinator) newAttempt(j *job, in step.Input, peers []*peer) *attempt 
 func (a *attempt) run(pause func(struct{}) bool) {
 	a.pause = pause
 	var err error
-	if a.job.learns {
+	switch {
+	case a.job.learns:
 		a.result = &step.Result{}
 		a.result.State, err = step.Learn(a.in, a)
-	} else {
+	case a.job.demand != nil:
+		a.result, err = step.Ask(a.in, a.job.demand.query, demandSource{a})
+	default:
 		a.result, err = step.Rank(a.in, a)
 	}
 	if !errors.Is(err, errStopped) {
@@ -164,7 +167,7 @@ func (a *attempt) pose(i int, ask func(i int) *question) *question {
 	if pending := p.asking(k.epoch, q.At()); pending != nil && (pending.into == k && pending.serves(q) || !a.c.now.Before(pending.due)) {
 		return pending
 	}
-	if !p.available(k.epoch, a.c.now) || !p.link.holds(k.vocabulary) {
+	if !p.available(k.epoch, a.c.now) || !p.link.holds(k.vocabulary) || !a.c.affords(a.job, p, q) {
 		return nil
 	}
 	a.c.outbox.post(p, k, q, a.c.now)

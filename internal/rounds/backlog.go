@@ -31,6 +31,8 @@ const (
 type backlog struct {
 	// queue has at most one job an epoch, by falling epoch.
 	queue []*job
+	// asked holds the rankings on demand, in the order of their asking. They commit nothing.
+	asked []*job
 	// startedIn is the regular epoch during which a past job last started.
 	startedIn int64
 	// owedTurn is true after each regular ranking, so that the queue moves even
@@ -90,6 +92,7 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 	if err := c.sortQueue(); err != nil {
 		return nil, err
 	}
+	c.advanceAsked()
 	running := 0
 	for _, j := range c.queue {
 		if j.attempt != nil && j.epoch < c.state.Epoch {
@@ -139,7 +142,7 @@ func (c *Coordinator) sortQueue() error {
 		for _, p := range c.peers {
 			maps.DeleteFunc(p.epochs, func(epoch int64, _ *knowledge) bool {
 				_, queued := c.find(epoch)
-				return epoch < c.regular.epoch && !queued
+				return epoch < c.state.Epoch && !queued && !c.asksAbout(epoch)
 			})
 		}
 	}

@@ -3,6 +3,7 @@ package rounds
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"crest/internal/model/ranking"
@@ -101,7 +102,7 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 // Close ends the steps in progress.
 func (c *Coordinator) Close() {
 	c.regular.abandon()
-	for _, j := range c.queue {
+	for _, j := range slices.Concat(c.queue, c.asked) {
 		j.abandon()
 	}
 }

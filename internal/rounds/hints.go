@@ -43,18 +43,24 @@ func (a *attempt) outlook(s *tally.Scheme, f step.Forecast) bounds.Outlook {
 		stride := max(a.in.State.Stride, a.stride)
 		a.c.dense = !f.Guards && stride <= smallLoadStride || a.in.State.Stride != 0 && stride <= 2
 	}
+	o := bounds.Outlook{Forecast: f, Excess: a.c.excess, Densest: a.c.densest, Warm: a.c.warm}
 	if a.uniform != nil && f.Guards && before != s {
 		var sums [guard.Districts]uint64
 		for i, sample := range a.uniform {
 			s.WeighDistricts(&sums, sample, a.in.Rules.Site(a.peers[i].ID))
 		}
 		sums[guard.Names] = 0
-		a.c.densest = slices.Max(sums[:])
+		o.Densest = slices.Max(sums[:])
 	}
-	o := bounds.Outlook{Forecast: f, Excess: a.c.excess, Densest: a.c.densest, Warm: a.c.warm}
+	if s.Filtered() {
+		o.Excess, o.Warm = usualExcess, nil
+	} else {
+		a.c.densest = o.Densest
+	}
 	if o.Recount = before != nil && before != s; o.Recount && f.Guards {
 		o.Warm = bounds.Warm(a.partials(before), f.Least(o.Likely(), f.Unmatched), mostWarmAgain)
 	}
+	o.Recount = o.Recount || s.Filtered()
 	return o
 }
 

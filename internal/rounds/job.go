@@ -17,6 +17,8 @@ type job struct {
 	prepares bool
 	attempt  *attempt
 	effort   Effort
+	// demand is nil but for a ranking on demand.
+	demand *demand
 
 	// The rest is for the backlog. revision is the epoch's newest, and counted
 	// gives the cuts of its producers.
@@ -44,7 +46,7 @@ func (j *job) abandon() {
 func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (done bool, err error) {
 	r := c.config.Ledger.RulesFor(j.epoch)
 	for {
-		if a := j.attempt; a == nil || a.in.Rules != r || a.in.State != c.state || !slices.Equal(a.peers, peers) {
+		if a := j.attempt; a == nil || a.in.Rules != r || a.in.State != c.state && j.demand == nil || !slices.Equal(a.peers, peers) {
 			if err := c.restart(j, r, peers); err != nil {
 				return false, err
 			}
@@ -65,7 +67,9 @@ func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (d
 
 func (c *Coordinator) restart(j *job, r *rules.Rules, peers []*peer) (err error) {
 	in := step.Input{Rules: r, State: c.state, Epoch: j.epoch, Prepares: j.prepares}
-	if before := j.attempt; before != nil && before.in.State == c.state {
+	if j.demand != nil {
+		in.From = j.demand.snapshot
+	} else if before := j.attempt; before != nil && before.in.State == c.state {
 		in.Around = before.in.Around
 	} else if !j.learns {
 		if in.Around, err = c.config.Ledger.Around(j.epoch); err != nil {

@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"cmp"
 	"slices"
 
 	"crest/internal/base/entries"
@@ -72,6 +73,9 @@ func (k *knowledge) absorbSums(q *question, reply *bounds.Reply) error {
 	}
 	partial := k.partials[q.under.Digest]
 	if partial == nil {
+		if q.Sums.Push == nil { // the push has been forgotten
+			return nil
+		}
 		partial = bounds.NewPartial(len(q.under.Events))
 	}
 	if err := partial.Absorb(q.Sums, reply); err != nil {
@@ -118,7 +122,7 @@ func (k *knowledge) provesEmpty(q tally.Query) bool {
 
 // likelyVotes estimates the size of the cloudlet's sample.
 func (k *knowledge) likelyVotes(q tally.Query) (votes uint64) {
-	load := k.loads[q.At]
+	load := cmp.Or(k.loads[q.At], k.loads[tally.Early])
 	if q.Unmatched != nil && !q.Naming && k.partials[q.Unmatched.Digest] != nil {
 		partial := k.partials[q.Unmatched.Digest]
 		load = partial.Unmatched()

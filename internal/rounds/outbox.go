@@ -140,11 +140,15 @@ func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 	q.Vocabulary = slices.Index(link.vocabularies[:], into.vocabulary)
 	q.Frame = o.place(&link.frames, into.frame.digest, into.frame.set, q.Epoch)
 	if q.under != nil {
-		q.Scheme = o.place(&link.schemes, q.under.Digest, q.under.Entries, q.Epoch)
+		usedFor := q.Epoch
+		if q.under.Filtered() {
+			usedFor = 0 // each takes the place of the one before
+		}
+		q.Scheme = o.place(&link.schemes, q.under.Digest, q.under.Entries, usedFor)
 	}
 	if q.Sample != nil {
 		q.Pool = link.poolFor(reading{into.vocabulary.version, into.frame.senders})
-	} else if q.Sums.Push != nil && link.summary != nil {
+	} else if q.Sums.Push != nil && link.summary != nil && !q.under.Filtered() {
 		q.Since, q.before = q.ID-link.summaryID, link.summary
 	}
 

@@ -184,7 +184,7 @@ func (p *peer) absorb(q *question, data []byte) error {
 	if q.Sample != nil {
 		return p.link.absorbEvidence(q, answer.Sample, codec.Site)
 	}
-	if answer.Sums.Summary != nil {
+	if answer.Sums.Summary != nil && !q.under.Filtered() {
 		p.link.summary, p.link.summaryID = answer.Sums.Summary, q.ID
 	}
 	return k.absorbSums(q, answer.Sums)

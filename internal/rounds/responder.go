@@ -199,7 +199,7 @@ func (r *Responder) Refuse(t *Task, reason ranking.Reason) []byte {
 func (r *Responder) finish(t *Task, answer *message.Answer) []byte {
 	delete(r.tasks, t.key())
 	data := codec(t.Reader, r.id, r.pushed[t.ID-t.Since]).Encode(t.Question, answer)
-	if answer.Sums != nil && answer.Sums.Summary != nil {
+	if answer.Sums != nil && answer.Sums.Summary != nil && !t.Under.Filtered() {
 		if r.pushed[t.ID] = answer.Sums.Summary; len(r.pushed) > keptCounts {
 			delete(r.pushed, slices.Min(slices.Collect(maps.Keys(r.pushed))))
 		}

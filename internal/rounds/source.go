@@ -12,9 +12,9 @@ import (
 
 // Guesses at the sizes of answers, for their deadlines.
 const (
-	voteBytes = 40
-	sumsBytes = 600
-	fewVotes  = 48
+	voteBytes, usualVoteBytes = 40, 16
+	sumsBytes                 = 600
+	fewVotes                  = 48
 )
 
 // Load implements step.Source. The step will most likely go on to ask for a
@@ -54,7 +54,7 @@ func (c *Coordinator) expectNew(link *session) (likely, most int) {
 func sampleOf(p *peer, r *rules.Rules, q tally.Query) *message.Sample {
 	return &message.Sample{
 		At: q.At, Stride: q.Stride, Unmatched: q.Unmatched != nil, Naming: q.Naming, Guards: q.Guards,
-		Limit: step.Producer{Budget: p.Budget}.Limit(r.Settings),
+		Limit: step.Producer{Budget: p.Budget}.LimitFor(q, r.Settings),
 	}
 }
 
@@ -82,7 +82,11 @@ func (a *attempt) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 		func(i int) *question {
 			sample := a.sample(i, q)
 			votes := min(a.known[i].likelyVotes(q), uint64(sample.Limit))
-			return &question{Question: message.Question{Sample: sample}, under: q.Unmatched, replyBytes: int(votes) * voteBytes}
+			size := int(votes) * voteBytes
+			if q.Unmatched.Filtered() { // its limit is tight, so a close guess will do
+				size = min(size, sample.Limit*usualVoteBytes)
+			}
+			return &question{Question: message.Question{Sample: sample}, under: q.Unmatched, replyBytes: size}
 		})
 	samples := make([][]tally.Drawn, len(a.peers))
 	for i, k := range a.known {

@@ -53,12 +53,11 @@ func (r *run) count(f Forecast) (err error) {
 			barred[i] = true
 		}
 	}
-	k := r.Rules.Settings.K
-	r.top, err = r.source.Top(r.scheme, k+len(barred), f)
+	r.top, err = r.source.Top(r.scheme, r.k+len(barred), f)
 	ranked := slices.DeleteFunc(slices.Clone(r.top.Events), func(e Scored) bool {
 		return barred[e.Index] && e.Reporters <= max(e.Closed, r.State.Closings[r.scheme.Events[e.Index].ClosedBy].Earlier)
 	})
-	r.top.Events = ranked[:min(k, len(ranked))]
+	r.top.Events = ranked[:min(r.k, len(ranked))]
 	return err
 }
 

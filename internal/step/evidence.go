@@ -18,13 +18,13 @@ const (
 	// smallLoad is a number of reports so low that all of them are evidence.
 	// It is also the least that a sample of more reports aims at.
 	smallLoad = 1000
-	// evidenceBytes is a generous size for one vote on a link.
-	evidenceBytes = 36
+	// evidenceBytes is a generous size for one vote on a link, and packedVoteBytes that of one among many.
+	evidenceBytes, packedVoteBytes = 36, 10
 )
 
 // Limit returns how many votes a sample may take from the producer. Samples of
 // successive epochs overlap, so the votes new in each take at most about a
-// third of its budget.
+// third of its budget. A sample that is all new must still cross the link well within the lead.
 func (p Producer) Limit(s rules.Settings) int {
 	if p.Budget == 0 || s.EvidencePerEvent == 0 {
 		return math.MaxInt32
@@ -34,7 +34,9 @@ func (p Producer) Limit(s rules.Settings) int {
 	if s.Window != rules.WindowAll {
 		epochsKept = min(int64(s.Window+1)/2, mostEpochs)
 	}
-	return int(min(p.Budget/3/evidenceBytes*epochsKept, math.MaxInt32))
+	const slowLink = 2500 // a small budget is no sign of a link slower than 64 kbps
+	inTime := max(p.Budget/packedVoteBytes*(s.Lead()*2/5).Milliseconds()/s.EpochMs, slowLink)
+	return int(min(p.Budget/3/evidenceBytes*epochsKept, inTime, math.MaxInt32))
 }
 
 // sampleCap is the most votes that the uniform sample aims at. Its share for
@@ -122,7 +124,7 @@ func (r *run) addEvidence(samples [][]tally.Drawn) {
 func (r *run) appendItems(items []learn.Evidence, producer int, drawn []tally.Drawn) []learn.Evidence {
 	site := r.Rules.Site(r.Producers[producer].ID)
 	for _, d := range drawn {
-		if d.Stance == feature.Happening {
+		if d.Stance == feature.Happening && r.scheme.Admits(&d.Features, site) {
 			items = append(items, learn.Evidence{
 				Features: d.Features, Site: site, Producer: producer,
 				Reporter: uint64(producer)<<32 | uint64(d.Voice()), Value: d.Value, Weight: d.Weight,

@@ -113,7 +113,7 @@ func (r *run) grow() error { return r.growBy(0, math.MaxInt) }
 // is full, it founds no more events than a slow link carries in half a second.
 func (r *run) growLate(least uint64) error {
 	const most = 200
-	return r.growBy(least, max(most, r.Rules.Settings.K-len(r.catalog.Events)))
+	return r.growBy(least, max(most, r.k-len(r.catalog.Events)))
 }
 
 // worthCounting is the fraction of a heavy guard that events must take for the fleet to count again.
@@ -130,7 +130,7 @@ func (r *run) growBy(least uint64, most int) error {
 	if founded := int(r.catalog.LastID - known.LastID); founded > most {
 		some, first := *known, len(r.catalog.Events)-founded
 		some.Events, some.LastID = slices.Concat(known.Events, r.catalog.Events[first:first+most]), known.LastID+catalog.ID(most)
-		r.catalog, r.putOff = &some, most < r.Rules.Settings.K
+		r.catalog, r.putOff = &some, most < r.k
 	}
 	if err := r.rebuildScheme(); err != nil || (before-min(r.unmatchedLoad().Mass, before))*r.Rules.MaxWeight() >= least {
 		return err

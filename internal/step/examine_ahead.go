@@ -54,7 +54,7 @@ const (
 // lookAhead makes the epoch's plan. It samples the unmatched reports as densely as the
 // likely threshold needs, and divides the crowded guards.
 func (r *run) lookAhead() error {
-	p := Plan{Epoch: r.Epoch, Stride: r.evidence.stride, UnmatchedStride: r.unmatchedStride(), Scores: map[catalog.ID]uint64{}}
+	p := Plan{Epoch: r.Epoch, Stride: r.evidence.stride, UnmatchedStride: r.unmatchedStride(4 * r.sampleCap()), Scores: map[catalog.ID]uint64{}}
 	if p.Denser = r.sparserThan(p.UnmatchedStride); p.Denser {
 		if err := cmp.Or(r.take(tally.Query{At: tally.Early, Stride: p.UnmatchedStride, Unmatched: r.scheme}), r.grow()); err != nil {
 			return err
@@ -124,10 +124,10 @@ func (r *run) addLatest() error {
 }
 
 // unmatchedStride returns the stride that draws the usual evidence from a group as heavy
-// as the likely threshold, or the shortest that the links can afford.
-func (r *run) unmatchedStride() uint64 {
+// as the likely threshold, or the shortest that draws about most votes.
+func (r *run) unmatchedStride(most uint64) uint64 {
 	f := r.forecast()
-	if most := 4 * r.sampleCap(); f.Unmatched.Reports > most && r.Rules.Settings.EvidencePerEvent > 0 {
+	if f.Unmatched.Reports > most && r.Rules.Settings.EvidencePerEvent > 0 {
 		return max(r.strideFor(f.Threshold), f.Unmatched.Mass/most)
 	}
 	return r.strideFor(f.Threshold)
@@ -172,8 +172,8 @@ func (r *run) forecast() Forecast {
 			f.Scores = append(f.Scores, p.Scores[event.ID])
 		}
 	}
-	if k := r.Rules.Settings.K; len(f.Scores) >= k {
-		f.Threshold = slices.Sorted(slices.Values(f.Scores))[len(f.Scores)-k]
+	if len(f.Scores) >= r.k {
+		f.Threshold = slices.Sorted(slices.Values(f.Scores))[len(f.Scores)-r.k]
 	}
 	f.Guards = r.strideFor(f.Threshold) > 1 || !r.evidenceIsWhole()
 	if !r.evidence.taken {

@@ -23,12 +23,13 @@ type Result struct {
 	Top    []Scored
 }
 
-func (r *run) result() *Result {
+// counted returns the part of the result that the count gives.
+func (r *run) counted(trends []ranking.Trend) *Result {
 	result := &Result{
-		Snapshot: r.snapshot(), Events: []ranking.Event{}, Changes: []ranking.Change{},
+		Events: []ranking.Event{}, Changes: []ranking.Change{},
 		Totals: r.top.Published(r.Rules), Unresolved: r.unresolved, Scheme: r.scheme, Top: r.top.Events,
 	}
-	trends, describer := r.trends(result.Snapshot), r.catalog.Describer(r.Rules)
+	describer := r.catalog.Describer(r.Rules)
 	for i, scored := range r.top.Events {
 		id := r.scheme.Events[scored.Index].ID
 		description, _ := describer.Describe(id)
@@ -37,6 +38,13 @@ func (r *run) result() *Result {
 			Trend: trends[i], Description: description, Photos: []ranking.Photo{},
 		})
 	}
+	return result
+}
+
+func (r *run) result() *Result {
+	snapshot := r.snapshot()
+	result := r.counted(r.trends(snapshot))
+	result.Snapshot = snapshot
 
 	next, ranked := *r.State, result.Snapshot.Plan.Scores
 	if r.current() {
@@ -54,7 +62,7 @@ func (r *run) result() *Result {
 		next.LastChange++
 		result.Changes[i].Seq, result.Changes[i].Epoch = next.LastChange, r.Epoch
 	}
-	result.State = &next
+	result.State, snapshot.Closings = &next, next.Closings
 	return result
 }
 

@@ -17,6 +17,8 @@ type Snapshot struct {
 	// Catalog and Divided are what it was counted under.
 	Catalog *catalog.Catalog    `json:"catalog"`
 	Divided map[guard.Key]int64 `json:"divided,omitempty"`
+	// Closings are those of the state that it left.
+	Closings map[uint64]Closing `json:"closings,omitempty"`
 	// Plan has the exact scores.
 	Plan Plan `json:"plan"`
 

@@ -107,12 +107,21 @@ type Producer struct {
 	Vocabulary string
 }
 
+// LimitFor returns how many votes a sample may take from the producer. Somebody is waiting
+// for a ranking on demand, and it must leave the budget to the regular ones.
+func (p Producer) LimitFor(q tally.Query, s rules.Settings) int {
+	if q.Unmatched.Filtered() {
+		return min(p.Limit(s)/2, p.LatestLimit(s))
+	}
+	return p.Limit(s)
+}
+
 // LatestLimit returns how many votes may travel with the producer's push: what its
 // link carries in about a second.
 func (p Producer) LatestLimit(s rules.Settings) int {
-	const voteBytes, fewest = 10, 100
+	const fewest = 100
 	if p.Budget == 0 || s.EvidencePerEvent == 0 {
 		return p.Limit(s)
 	}
-	return int(min(int64(p.Limit(s)), max(p.Budget/voteBytes*1000/s.EpochMs, fewest)))
+	return int(min(int64(p.Limit(s)), max(p.Budget/packedVoteBytes*1000/s.EpochMs, fewest)))
 }

@@ -67,6 +67,9 @@ func (in Input) Stride() uint64 {
 type run struct {
 	Input
 	source Source
+	// k is the length of the ranking. filter is nil unless that is on demand.
+	k      int
+	filter *tally.Filter
 
 	catalog *catalog.Catalog
 	divided guard.Divided
@@ -87,7 +90,7 @@ type run struct {
 
 func newRun(in Input, source Source) *run {
 	return &run{
-		Input: in, source: source, catalog: in.State.Catalog, vocabulary: in.Rules.Vocabulary().Version,
+		Input: in, source: source, k: in.Rules.Settings.K, catalog: in.State.Catalog, vocabulary: in.Rules.Vocabulary().Version,
 		divided: guard.Divided{}, crowdedIn: map[guard.Key]int64{},
 	}
 }
@@ -166,7 +169,7 @@ func (r *run) keepDivided(divided map[guard.Key]int64, since int64) error {
 
 func (r *run) learnInput() learn.Input {
 	in := learn.Input{
-		Rules: r.Rules, Epoch: r.Epoch, Evidence: r.evidence.items, Absent: r.Absent,
+		Rules: r.Rules, K: r.k, Epoch: r.Epoch, Evidence: r.evidence.items, Absent: r.Absent,
 		Ranked: r.State.Ranked, Revised: !r.Regular(), Reread: r.rereads(),
 	}
 	for _, p := range r.Producers {
@@ -177,7 +180,7 @@ func (r *run) learnInput() learn.Input {
 
 // rebuildScheme follows a change of the catalog or of the divided guards.
 func (r *run) rebuildScheme() (err error) {
-	if r.scheme, err = tally.NewScheme(r.Rules, r.catalog, r.divided); err == nil && r.evidence.matchedTo != r.catalog {
+	if r.scheme, err = tally.NewFilteredScheme(r.Rules, r.catalog, r.divided, r.filter); err == nil && r.evidence.matchedTo != r.catalog {
 		r.evidence.match(r.scheme)
 		r.evidence.matchedTo = r.catalog
 	}
@@ -186,8 +189,8 @@ func (r *run) rebuildScheme() (err error) {
 
 // threshold returns the last ranked score, or 0 if the ranking is not full.
 func (r *run) threshold() uint64 {
-	if k := r.Rules.Settings.K; len(r.top.Events) == k {
-		return r.top.Events[k-1].Score
+	if len(r.top.Events) == r.k {
+		return r.top.Events[r.k-1].Score
 	}
 	return 0
 }

@@ -2,10 +2,7 @@
 package votes
 
 import (
-	"os"
-	"runtime/debug"
 	"slices"
-	"sync"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/ranking"
@@ -66,21 +63,11 @@ func (c *Cache) readBackTo(start uint64) error {
 	return nil
 }
 
-// collectSooner keeps the garbage collector from doubling the heap that blocks take. They hold
-// no pointers, so it costs little. An operator's own GOGC stands.
-var collectSooner = sync.OnceFunc(func() {
-	const percent = 30
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(percent)
-	}
-})
-
 // pack leaves the newest votes loose, since every cut counts them.
 func (c *Cache) pack() {
 	if len(c.votes) <= looseVotes && len(c.older) == 0 || len(c.votes) < 2*blockVotes {
 		return
 	}
-	collectSooner()
 	for ; len(c.votes) >= 2*blockVotes; c.votes = c.votes[blockVotes:] {
 		c.older = append(c.older, c.reader.Pack(c.votes[:blockVotes], c.reader.Rules.Site(c.producer)))
 	}

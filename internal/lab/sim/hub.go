@@ -18,6 +18,8 @@ type hub struct {
 	links       map[string]*link
 	nextTurn    alarm
 	computing   Computing
+	// awaited counts the rankings on demand that the coordinator owes.
+	awaited int
 
 	// ledger survives a crash.
 	ledger *memledger.Ledger
@@ -43,6 +45,9 @@ func newHub(w *world) *hub {
 	for _, at := range w.Failovers {
 		w.after(at.Sub(w.now), h.failOver)
 	}
+	for _, a := range w.Asks {
+		w.after(a.At.Sub(w.now), func() { h.ask(a) })
+	}
 	h.start()
 	return h
 }
@@ -67,7 +72,7 @@ func (h *hub) start() {
 func (h *hub) stop() {
 	if h.coordinator != nil {
 		h.coordinator.Close()
-		h.coordinator = nil
+		h.coordinator, h.awaited = nil, 0
 	}
 }
 
@@ -105,7 +110,8 @@ func (h *hub) failOver() {
 // complete, and every report has counted.
 func (h *hub) settled(last int64) bool {
 	latest := h.ledger.Latest()
-	return latest != nil && latest.Epoch >= last && latest.Complete && len(h.ledger.Missed()) == 0 && h.judge.uncounted == 0
+	return latest != nil && latest.Epoch >= last && latest.Complete && len(h.ledger.Missed()) == 0 && h.judge.uncounted == 0 &&
+		h.awaited == 0 && !slices.ContainsFunc(h.world.Asks, func(a Ask) bool { return !a.At.Before(h.world.now) })
 }
 
 func (h *hub) linkOpened(l *link) {

@@ -31,6 +31,8 @@ type judge struct {
 	counted   map[string][]bool
 	uncounted int
 	last      *rounds.Proposal
+	// outcomes are kept only for a scenario with rankings on demand.
+	outcomes map[revisionOf]*central.Outcome
 }
 
 type cutOf struct {
@@ -41,7 +43,7 @@ type cutOf struct {
 func newJudge(w *world, versions map[string]*rules.Rules) *judge {
 	j := &judge{
 		world: w, logs: map[string]*log{}, newest: map[int64]*ranking.Ranking{}, cuts: map[cutOf]uint64{},
-		counted: map[string][]bool{}, uncounted: len(w.Reports),
+		counted: map[string][]bool{}, uncounted: len(w.Reports), outcomes: map[revisionOf]*central.Outcome{},
 	}
 	for id, c := range w.cloudlets {
 		j.logs[id], j.counted[id] = &log{id: id, reports: c.disk.reports}, make([]bool, len(c.disk.reports))
@@ -134,6 +136,9 @@ func (j *judge) checkRanking(p *rounds.Proposal) error {
 	}
 	if p.Step.Epoch >= j.latest {
 		j.last, j.world.result.Last, j.world.result.judge = p, outcome, j
+	}
+	if len(j.world.Asks) > 0 {
+		j.outcomes[revisionOf{p.Step.Epoch, p.Step.Revision}] = outcome
 	}
 	outcome.Ranking.PublishedAt = p.Ranking.PublishedAt
 	if diff := gocmp.Diff(outcome.Ranking, p.Ranking); diff != "" {

@@ -44,6 +44,7 @@ func Random(seed uint64) (Scenario, error) {
 		ruling.By, ruling.At = "commander", s.Rules.Settings.End(firstEpoch+1+int64(n)).Add(-2*time.Second)
 		s.Rulings = append(s.Rulings, ruling)
 	}
+	s.AskAtRandom(int(seed % 3))
 	return s, nil
 }
 

@@ -58,6 +58,17 @@ func TestRoundsEqualStep(t *testing.T) {
 }
 
 func countCases(seen map[string]int, result *Result) {
+	for name, happened := range map[string]func(Answer) bool{
+		"on demand":         func(a Answer) bool { return len(a.Events) > 0 },
+		"partial on demand": func(a Answer) bool { return len(a.Events) > 0 && !a.Complete },
+		"found on demand": func(a Answer) bool {
+			return slices.ContainsFunc(a.Events, func(e ranking.Event) bool { return e.ID[0] == 'Q' })
+		},
+	} {
+		if seen[name] += 0; slices.ContainsFunc(result.Answers, happened) {
+			seen[name]++
+		}
+	}
 	var highest int64
 	for _, p := range result.Published {
 		tied := false

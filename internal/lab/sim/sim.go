@@ -29,6 +29,7 @@ type Scenario struct {
 	Rulings []rules.Ruling
 	// Gazetteers are loaded at their times.
 	Gazetteers []Gazetteer
+	Asks       []Ask
 
 	// Faults are timed from the start of the first report's epoch.
 	Faults []workload.Fault
@@ -52,6 +53,7 @@ type Gazetteer struct {
 type Result struct {
 	// Published is in ledger order.
 	Published []Published
+	Answers   []Answer
 	// Steps are all that were committed.
 	Steps []ranking.Step
 	// Computing follows Published. It alone differs from run to run.

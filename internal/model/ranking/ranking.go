@@ -19,6 +19,8 @@ type Ranking struct {
 	// Unresolved lists groups of reports that are as heavy as a ranked event,
 	// but that the step could neither make an event of nor tell apart.
 	Unresolved []Unresolved `json:"unresolved,omitempty"`
+	// Query is set in a ranking on demand, which is about this epoch and revision but is never committed.
+	Query *Query `json:"query,omitempty"`
 }
 
 // Total counts the reports of one kind, and those of them that ranked events count.

@@ -62,6 +62,11 @@ type Outcome struct {
 	// Scheme and Windows, one for each producer, tell which reports it counts.
 	Scheme  *tally.Scheme
 	Windows []*tally.Window
+
+	// top places the ranking's events in the scheme. The rest is for Ask.
+	top      []step.Scored
+	in       step.Input
+	snapshot *step.Snapshot
 }
 
 // Next runs the next step. A Learn has no outcome.
@@ -86,7 +91,7 @@ func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 	}
 	f.state = result.State
 	f.Pass(record, result.Snapshot)
-	outcome := &Outcome{Ranking: result.Publish(record, in), Scheme: result.Scheme, Windows: windows}
+	outcome := &Outcome{Ranking: result.Publish(record, in), Scheme: result.Scheme, Windows: windows, top: result.Top, in: in, snapshot: result.Snapshot}
 	outcome.Ranking.PublishedAt = outcome.Ranking.EndsAt
 	return outcome, nil
 }

@@ -88,11 +88,8 @@ var LabelHeader = []string{"epoch", "producer", "id", "event"}
 // count. The file must keep IDs.
 func (f *File) WriteLabels(w *csv.Writer, o *Outcome) error {
 	labels := make([]string, len(o.Scheme.Events))
-	for i, event := range o.Scheme.Events {
-		id := event.ID.String()
-		if slices.ContainsFunc(o.Ranking.Events, func(e ranking.Event) bool { return e.ID == id }) {
-			labels[i] = id
-		}
+	for i, scored := range o.top {
+		labels[scored.Index] = o.Ranking.Events[i].ID
 	}
 	epoch := strconv.FormatInt(o.Ranking.Epoch, 10)
 	byProducer, _ := each(len(o.Windows), func(i int) (rows [][4]string, _ error) {

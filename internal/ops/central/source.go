@@ -38,7 +38,7 @@ func (s *source) Load(at tally.Moment) (total tally.Load, _ error) {
 // Evidence implements step.Source.
 func (s *source) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 	return each(len(s.windows), func(i int) ([]tally.Drawn, error) {
-		drawn, _ := s.windows[i].Sample(q, s.in.Producers[i].Limit(s.in.Rules.Settings))
+		drawn, _ := s.windows[i].Sample(q, s.in.Producers[i].LimitFor(q, s.in.Rules.Settings))
 		return drawn, nil
 	})
 }

@@ -18,6 +18,8 @@
 package learn
 
 import (
+	"cmp"
+
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -41,6 +43,8 @@ type Evidence struct {
 // Input is what a catalog is learnt from.
 type Input struct {
 	Rules *rules.Rules
+	// K, unless zero, is the length of the ranking that Grow learns for, in place of the rules' own.
+	K     int
 	Epoch int64
 	// Evidence is sorted by producer, then by arrival.
 	Evidence []Evidence
@@ -76,6 +80,8 @@ func Review(prev *catalog.Catalog, in Input) (*catalog.Catalog, []ranking.Change
 func Grow(prev *catalog.Catalog, in Input) *catalog.Catalog {
 	d := newDraft(prev, in)
 	d.growOnly = true
+	in.Rules = new(*in.Rules) // the draft keeps the real ones, whose vocabulary is indexed
+	in.Rules.Settings.K = cmp.Or(in.K, in.Rules.Settings.K)
 	d.reconcile(findGroups(in, fitMixture))
 	return d.finish()
 }

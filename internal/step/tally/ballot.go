@@ -16,7 +16,9 @@ type ballot struct {
 	event int32
 	// replaced is true if a correction, or a newer forward of the same text, took its place.
 	replaced bool
-	role     role
+	// outside is true of a report of trouble that the scheme's filter leaves out.
+	outside bool
+	role    role
 }
 
 // role is what a ballot does for its event. One that was withdrawn or replaced, or says nothing, has none.
@@ -99,7 +101,8 @@ type judge struct {
 type verdict struct {
 	// spoken: a newer statement has been seen. ended: no older one matters.
 	// ruled: a newer one from before the closing ruling has been seen.
-	spoken, ended, ruled int
+	// restated: so has a newer report of trouble that the filter leaves out.
+	spoken, ended, ruled, restated int
 }
 
 func (j *judge) decide(ballots []ballot) {
@@ -118,8 +121,10 @@ func (j *judge) decide(ballots []ballot) {
 			}
 			v.ruled = j.turn
 		case v.ended == j.turn:
+		case b.outside:
+			v.restated = j.turn
 		case b.Stance == feature.Disputing:
-			if v.ended = j.turn; v.spoken != j.turn {
+			if v.ended = j.turn; v.spoken != j.turn && v.restated != j.turn {
 				b.role = disputing
 			}
 		case v.spoken == j.turn:
@@ -139,6 +144,7 @@ func (j *judge) match(ballots []ballot) {
 		if b.event = -1; b.Stance != feature.Aside {
 			b.event = int32(j.scheme.Match(&b.Features, j.window.Site))
 		}
+		b.outside = b.Stance == feature.Happening && !j.scheme.admits(&b.Features, j.window.Site, int(b.event))
 		switch {
 		case b.replaced:
 		case b.Stance == feature.Happening:

@@ -134,7 +134,7 @@ func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64
 		for _, b := range ballots {
 			load := Load{times, times * b.value}
 			sums.All.Add(load)
-			if b.Stance == feature.Happening && !b.replaced {
+			if b.Stance == feature.Happening && !b.replaced && !b.outside {
 				sums.Totals.add(b.Kind, times)
 			}
 			switch {
@@ -147,7 +147,7 @@ func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64
 				sums.Events[b.event].Disputed += times
 			case b.role == closed:
 				sums.Events[b.event].Closed += times
-			case b.event < 0 && guard.Guarded(&b.Features):
+			case b.event < 0 && !b.outside && guard.Guarded(&b.Features):
 				if sums.Unmatched.Add(load); !b.replaced {
 					keys = s.divided.Keys(keys[:0], &b.Features)
 					guards.Add(keys, b.reporter, load.Mass*s.guardWeight)

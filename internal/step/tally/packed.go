@@ -3,6 +3,7 @@ package tally
 import (
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"crest/internal/base/wire"
 	"crest/internal/model/geo"
@@ -10,7 +11,7 @@ import (
 )
 
 // Block holds consecutive votes in about a sixth of the memory, for windows that
-// are too long to keep unpacked. It is never changed.
+// are too long to keep unpacked. Its votes never change.
 type Block struct {
 	// Last is the Seq of its newest vote.
 	Last  uint64
@@ -20,11 +21,21 @@ type Block struct {
 	// data has the newest vote first: its distance from the one before, doubled and
 	// plus one if Corrects and Forward follow the reporter and the lot, and then its features.
 	data []byte
+	// guarded holds the votes that count under the guards of the scheme that it was last narrowed by.
+	guarded atomic.Pointer[guardedPart]
+}
+
+type guardedPart struct {
+	scheme *Scheme
+	// block is nil if there are none.
+	block *Block
 }
 
 // Pack returns a block of some votes, by rising Seq, that the reader gave at site.
-func (r *Reader) Pack(votes []Vote, site *geo.Point) *Block {
-	b := &Block{Last: votes[len(votes)-1].Seq, votes: len(votes), extractor: r.Extractor}
+func (r *Reader) Pack(votes []Vote, site *geo.Point) *Block { return pack(r.Extractor, votes, site) }
+
+func pack(extractor *feature.Extractor, votes []Vote, site *geo.Point) *Block {
+	b := &Block{Last: votes[len(votes)-1].Seq, votes: len(votes), extractor: extractor}
 	var w, features wire.Writer
 	seq := b.Last
 	for _, vote := range slices.Backward(votes) {
@@ -39,7 +50,7 @@ func (r *Reader) Pack(votes []Vote, site *geo.Point) *Block {
 			w.Fixed32(vote.Forward)
 		}
 		features = features[:0]
-		r.Extractor.Encode(&features, &vote.Features, site)
+		extractor.Encode(&features, &vote.Features, site)
 		w.Bytes(features)
 		seq = vote.Seq
 	}
@@ -83,4 +94,38 @@ func (b *Block) unpack(h head, site *geo.Point) *Vote {
 	vote := *h.Vote
 	vote.Features = b.extractor.Decode(wire.NewReader(h.features), site)
 	return &vote
+}
+
+// narrowed returns a window that gives the same sample, without the packed votes that cannot be
+// in it. A sample of every unmatched vote would otherwise match the whole log again in each epoch.
+func (w *Window) narrowed(q Query) *Window {
+	if q.Unmatched == nil || q.Naming || q.Stride != 1 || q.after > 0 || q.Unmatched.Filtered() {
+		return w
+	}
+	narrow := *w
+	narrow.Older = nil
+	for _, b := range w.Older {
+		if part := b.under(q.Unmatched, w.Site); part != nil {
+			narrow.Older = append(narrow.Older, part)
+		}
+	}
+	return &narrow
+}
+
+func (b *Block) under(s *Scheme, site *geo.Point) *Block {
+	if kept := b.guarded.Load(); kept != nil && kept.scheme == s {
+		return kept.block
+	}
+	var votes []Vote
+	for h := range b.heads() {
+		if vote := b.unpack(h, site); s.Guards(&vote.Features, site) {
+			votes = append(votes, *vote)
+		}
+	}
+	part := &guardedPart{scheme: s}
+	if slices.Reverse(votes); len(votes) > 0 {
+		part.block = pack(b.extractor, votes, site)
+	}
+	b.guarded.Store(part)
+	return part.block
 }

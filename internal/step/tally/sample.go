@@ -87,7 +87,7 @@ func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
 		if len(q.Guards) > 0 {
 			densest = slices.Min(slices.Collect(maps.Values(q.Guards)))
 		}
-		for vote, value := range w.newest(q.At, q.after, func(h head, value uint64) bool { return wins(h.lot(), value, max(densest, floor)) }) {
+		for vote, value := range w.narrowed(q).newest(q.At, q.after, func(h head, value uint64) bool { return wins(h.lot(), value, max(densest, floor)) }) {
 			stride := q.Stride
 			if q.Guards != nil {
 				keys = q.Unmatched.divided.Keys(keys[:0], &vote.Features)

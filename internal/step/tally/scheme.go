@@ -29,17 +29,26 @@ type Scheme struct {
 	divided guard.Divided
 	// guardWeight is the most that a vote's value is multiplied by in an event.
 	guardWeight uint64
+	// filter is nil but in a ranking on demand. grounds then follows Events.
+	filter  *Filter
+	grounds []ground
 }
 
 // The first byte of an entry says which part of the scheme it belongs to.
 const (
 	catalogEntry = "c"
 	dividedEntry = "d"
+	filterEntry  = "f"
 )
 
 // NewScheme returns the scheme of a catalog and its divided guards. It goes by
 // way of the entries, so the centre and the cloudlets build it from the same bytes.
 func NewScheme(r *rules.Rules, c *catalog.Catalog, divided guard.Divided) (*Scheme, error) {
+	return NewFilteredScheme(r, c, divided, nil)
+}
+
+// NewFilteredScheme is NewScheme with a filter, unless that is nil.
+func NewFilteredScheme(r *rules.Rules, c *catalog.Catalog, divided guard.Divided, filter *Filter) (*Scheme, error) {
 	var set entries.Set
 	for _, entry := range c.View(r).Entries() {
 		set = append(set, catalogEntry+entry)
@@ -47,11 +56,14 @@ func NewScheme(r *rules.Rules, c *catalog.Catalog, divided guard.Divided) (*Sche
 	for _, key := range slices.Sorted(maps.Keys(divided)) {
 		set = append(set, string(binary.BigEndian.AppendUint32([]byte(dividedEntry), uint32(key))))
 	}
+	if filter != nil {
+		set = append(set, filterEntry+filter.encode())
+	}
 	return ParseScheme(r, set)
 }
 
 // ParseScheme builds a scheme from its entries.
-func ParseScheme(r *rules.Rules, set entries.Set) (*Scheme, error) {
+func ParseScheme(r *rules.Rules, set entries.Set) (_ *Scheme, err error) {
 	s := &Scheme{Entries: set, Digest: set.Digest(), divided: guard.Divided{}, guardWeight: r.MaxWeight()}
 	var viewEntries []string
 	for _, entry := range set {
@@ -59,6 +71,10 @@ func ParseScheme(r *rules.Rules, set entries.Set) (*Scheme, error) {
 			viewEntries = append(viewEntries, rest)
 		} else if rest, ok := strings.CutPrefix(entry, dividedEntry); ok && len(rest) == 4 {
 			s.divided[guard.Key(binary.BigEndian.Uint32([]byte(rest)))] = true
+		} else if rest, ok := strings.CutPrefix(entry, filterEntry); ok {
+			if s.filter, err = parseFilter(rest); err != nil {
+				return nil, err
+			}
 		} else {
 			return nil, wire.ErrMalformed
 		}
@@ -68,6 +84,9 @@ func ParseScheme(r *rules.Rules, set entries.Set) (*Scheme, error) {
 		return nil, err
 	}
 	s.Events, s.matcher = view.Events, catalog.NewMatcher(view, r)
+	for i := 0; i < len(s.Events) && s.filter != nil; i++ {
+		s.grounds = append(s.grounds, groundOf(&s.Events[i], r.Settings.SceneM))
+	}
 	return s, nil
 }
 
@@ -78,7 +97,7 @@ func (s *Scheme) Match(f *feature.Features, site *geo.Point) int {
 
 // Guards reports whether a report counts under guards.
 func (s *Scheme) Guards(f *feature.Features, site *geo.Point) bool {
-	return guard.Guarded(f) && s.Match(f, site) < 0
+	return guard.Guarded(f) && s.admits(f, site, -1) && s.Match(f, site) < 0
 }
 
 // WeighDistricts adds a sample's estimate of the sum of each district's guards.

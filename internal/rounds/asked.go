@@ -1,0 +1,187 @@
+package rounds
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"crest/internal/base/entries"
+	"crest/internal/model/ranking"
+	"crest/internal/step"
+	"crest/internal/step/tally"
+)
+
+// A ranking on demand is a job of the backlog that commits nothing. Its filter travels
+// in its schemes, so it asks the same questions as any other.
+
+// MostAsked is how many rankings on demand may wait their turn.
+const MostAsked = 8
+
+// Why a ranking on demand is refused.
+var (
+	ErrBusy      = errors.New("too many rankings on demand are waiting; ask again in half a minute")
+	ErrNoRanking = errors.New("no ranking can be asked about yet; ask again after the next epoch's end")
+)
+
+// refills is the longest epoch at which a ranking on demand waits for budgets to refill.
+const refills = 5 * time.Second
+
+// demand is the part of a job that only a ranking on demand has.
+type demand struct {
+	query ranking.Query
+	reply func(*ranking.Ranking, error)
+
+	// of is the ranking that was the latest when the job began, and snapshot is its own.
+	of       *ranking.Ranking
+	snapshot *step.Snapshot
+	began    time.Time
+	// starved holds the cloudlets whose budgets had no room, and schemes those that it has asked under.
+	starved map[*peer]bool
+	schemes map[entries.Digest]bool
+}
+
+// Ask queues a checked query about the latest ranking. reply is called once, by Ask or by
+// Advance, unless the coordinator is closed first.
+func (c *Coordinator) Ask(q ranking.Query, reply func(*ranking.Ranking, error)) {
+	if len(c.asked) == MostAsked {
+		reply(nil, ErrBusy)
+		return
+	}
+	c.asked = append(c.asked, &job{demand: &demand{query: q, reply: reply, starved: map[*peer]bool{}, schemes: map[entries.Digest]bool{}}})
+}
+
+// advanceAsked runs the rankings on demand one at a time, in order.
+func (c *Coordinator) advanceAsked() {
+	for len(c.asked) > 0 {
+		j := c.asked[0]
+		answer, err := c.answer(j)
+		if answer == nil && err == nil {
+			return
+		}
+		j.abandon()
+		c.forget(j)
+		c.asked = slices.Delete(c.asked, 0, 1)
+		j.demand.reply(answer, err)
+	}
+}
+
+// answer returns neither a ranking nor an error while the job must wait.
+func (c *Coordinator) answer(j *job) (*ranking.Ranking, error) {
+	d := j.demand
+	if d.of == nil {
+		if err := c.begin(j); err != nil {
+			return nil, err
+		}
+	}
+	if !c.reached(j.notBefore) {
+		return nil, nil
+	}
+	counted := c.where(func(p *peer) bool { _, ok := j.counted[p]; return ok })
+	peers := slices.DeleteFunc(slices.Clone(counted), func(p *peer) bool { return !p.available(j.epoch, c.now) && !p.pushed(j.epoch) })
+	if j.attempt != nil {
+		peers = j.attempt.peers
+	} else {
+		clear(d.starved)
+	}
+	waits := c.settings.Epoch() <= refills && c.now.Sub(d.began) < refills
+	done, err := c.drive(j, peers, func([]*peer) bool { return len(d.starved) == 0 || !waits })
+	if err != nil || !done || !j.keepsCuts() {
+		if j.attempt == nil {
+			j.notBefore = c.now.Add(retryAfter / 4)
+			c.wakeAt(j.notBefore)
+		}
+		return nil, err
+	}
+
+	var leftOut []ranking.Missing
+	for _, p := range without(counted, j.attempt.peers) {
+		missing := c.missing(p, j.epoch)
+		if d.starved[p] {
+			missing.Reason = ranking.Budget
+		}
+		leftOut = append(leftOut, missing)
+	}
+	answer := j.attempt.result.Answer(d.query, d.of, leftOut)
+	answer.PublishedAt = c.now.UTC()
+	return answer, nil
+}
+
+func (c *Coordinator) begin(j *job) error {
+	latest := c.config.Ledger.Latest()
+	if latest == nil {
+		return ErrNoRanking
+	}
+	around, err := c.config.Ledger.Around(latest.Epoch)
+	if err != nil {
+		return err
+	}
+	if around.From == nil || c.config.Ledger.LeastRevision(latest.Epoch) > 1 {
+		return ErrNoRanking
+	}
+	// The lexicon may have lost the kind since the query was checked.
+	if _, err := step.CheckQuery(j.demand.query, c.config.Ledger.RulesFor(latest.Epoch)); err != nil {
+		return err
+	}
+	j.epoch, j.demand.of, j.demand.snapshot, j.demand.began = latest.Epoch, latest, around.From, c.now
+	c.follow(j, latest)
+	return nil
+}
+
+// forget frees the answers that only a finished job could use.
+func (c *Coordinator) forget(j *job) {
+	schemes := j.demand.schemes
+	for p := range j.counted {
+		k := p.epochs[j.epoch]
+		if k == nil {
+			continue
+		}
+		maps.DeleteFunc(k.samples, func(key sampleKey, _ []tally.Drawn) bool { return schemes[key.under] })
+		for digest := range schemes {
+			if delete(k.partials, digest); k.whole != nil {
+				delete(k.whole.sums, digest)
+			}
+		}
+	}
+}
+
+// asksAbout reports whether the running ranking on demand is of an epoch.
+func (c *Coordinator) asksAbout(epoch int64) bool {
+	return len(c.asked) > 0 && c.asked[0].epoch == epoch
+}
+
+// affords reports whether a job may put a question to a cloudlet. A ranking on demand may
+// not touch the part of a budget that the next ranking needs.
+func (c *Coordinator) affords(j *job, p *peer, q *question) bool {
+	if j.demand == nil {
+		return true
+	}
+	down := 0
+	if q.under != nil {
+		shelf := p.link.schemes
+		if update := c.outbox.place(&shelf, q.under.Digest, q.under.Entries, 0).Update; update != nil {
+			down = update.Size()
+		}
+	}
+	link, room := c.config.Link(p.ID), p.Budget-min(max(p.Budget/10, 2*jobBytes), p.Budget/3)
+	// A message takes up to half as much again, in headers and spare copies.
+	if link.OverBudget || link.Sent+int64(down*3/2) > room || link.Received+int64(q.replyBytes*3/2) > room {
+		j.demand.starved[p] = true
+	}
+	return !j.demand.starved[p]
+}
+
+// demandSource notes the schemes that a ranking on demand asks under.
+type demandSource struct{ *attempt }
+
+func (s demandSource) Evidence(q tally.Query) ([][]tally.Drawn, error) {
+	if q.Unmatched != nil {
+		s.job.demand.schemes[q.Unmatched.Digest] = true
+	}
+	return s.attempt.Evidence(q)
+}
+
+func (s demandSource) Top(scheme *tally.Scheme, k int, f step.Forecast) (step.Top, error) {
+	s.job.demand.schemes[scheme.Digest] = true
+	return s.attempt.Top(scheme, k, f)
+}

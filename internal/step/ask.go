@@ -1,0 +1,114 @@
+package step
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"crest/internal/model/geo"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+	"crest/internal/step/tally"
+)
+
+// MostAsked is the longest ranking on demand, unless the regular one is longer.
+const MostAsked = 1000
+
+// CheckQuery returns the query with its kind spelt as the rules do, and with their K if it has none.
+func CheckQuery(q ranking.Query, r *rules.Rules) (ranking.Query, error) {
+	if q.K = cmp.Or(q.K, r.Settings.K); q.K > max(MostAsked, r.Settings.K) {
+		return q, fmt.Errorf("a ranking on demand has at most %d events: ask for fewer, or for one kind or area at a time", max(MostAsked, r.Settings.K))
+	}
+	names := []string{catalog.Other}
+	for _, kind := range r.Lexicon.Kinds {
+		names = append(names, kind.Name)
+	}
+	if i := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, q.Kind) }); i >= 0 {
+		q.Kind = names[i]
+	} else if q.Kind != "" {
+		slices.Sort(names)
+		return q, fmt.Errorf("there is no kind %q: use one of %s", q.Kind, strings.Join(names, ", "))
+	}
+	return q, nil
+}
+
+// Ask is Rank for a checked query, over some producers of the ranking that in.From is of. It
+// starts from that ranking's catalog, and learns the events that only the query's reports
+// show. It reads no State and leaves none, so its result has no State or Snapshot either.
+func Ask(in Input, q ranking.Query, source Source) (*Result, error) {
+	from := in.From
+	in.State = &State{Version: Version, Epoch: in.Epoch, Catalog: from.Catalog, Closings: from.Closings}
+	in.Absent = nil
+	r := newRun(in, source)
+	r.k, r.filter = q.K, filterOf(q, in.Rules)
+	if err := r.keepDivided(from.Divided, 0); err != nil {
+		return nil, err
+	}
+	if err := r.learnAsked(); err != nil {
+		return nil, err
+	}
+	// The sample was fitted to this threshold a moment ago, so a closer look would show nothing new.
+	heavy, err := r.weigh()
+	if err != nil {
+		return nil, err
+	}
+	r.listUnresolved(heavy)
+
+	result := r.counted(slices.Repeat([]ranking.Trend{ranking.Unknown}, len(r.top.Events)))
+	for i, scored := range r.top.Events {
+		if id := r.scheme.Events[scored.Index].ID; id > from.Catalog.LastID {
+			result.Events[i].ID = fmt.Sprintf("Q-%06x-%d", uint64(r.scheme.Digest)>>40, id-from.Catalog.LastID)
+		}
+	}
+	return result, nil
+}
+
+func filterOf(q ranking.Query, r *rules.Rules) *tally.Filter {
+	f := &tally.Filter{SouthWest: geo.FromDegrees(q.Box[1], q.Box[0]), NorthEast: geo.FromDegrees(q.Box[3], q.Box[2])}
+	if q.Box != (ranking.Box{}) && f.SouthWest == f.NorthEast {
+		f.NorthEast.Lat++ // a box of under a metre is still a box
+	}
+	if q.Kind != "" {
+		f.Kinds = 1 << catalog.NewKinds(r).Number(q.Kind)
+	}
+	return f
+}
+
+// learnAsked samples the query's unmatched reports as densely as its own threshold needs,
+// however far below the ranking's that is. The epoch's uniform sample says how many they are.
+func (r *run) learnAsked() error {
+	if err := r.takeUniformSample(); err != nil {
+		return err
+	}
+	if err := r.rebuildScheme(); err != nil {
+		return err
+	}
+	const votesPerRank = 80
+	most := min(max(votesPerRank*uint64(r.k), r.sampleCap()), 4*r.sampleCap())
+	if err := r.take(tally.Query{At: tally.Final, Stride: r.unmatchedStride(most), Unmatched: r.scheme}); err != nil {
+		return err
+	}
+	if err := r.grow(); err != nil {
+		return err
+	}
+	if f := r.forecast(); f.Guards {
+		r.divideCrowded(estimateGuards(r.evidence.unmatched, r.Rules.MaxWeight()), f.Least(f.Threshold, f.Unmatched))
+	}
+	return r.rebuildScheme()
+}
+
+// Answer returns the ranking of what Ask has found, but for the time of its publication.
+// It is given the ranking that was asked about, and those of its producers that were left out.
+func (r *Result) Answer(q ranking.Query, of *ranking.Ranking, leftOut []ranking.Missing) *ranking.Ranking {
+	answer := *of
+	answer.Query, answer.Events, answer.Changes, answer.Totals, answer.Unresolved = &q, r.Events, r.Changes, r.Totals, r.Unresolved
+	answer.Missing = append(append([]ranking.Missing{}, of.Missing...), leftOut...)
+	slices.SortFunc(answer.Missing, func(a, b ranking.Missing) int { return cmp.Compare(a.ID, b.ID) })
+	answer.Producers = slices.DeleteFunc(slices.Clone(of.Producers), func(p ranking.Producer) bool {
+		return slices.ContainsFunc(leftOut, func(m ranking.Missing) bool { return m.ID == p.ID })
+	})
+	answer.Complete = len(answer.Missing) == 0
+	return &answer
+}

@@ -1,0 +1,81 @@
+package tally
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"pgregory.net/rapid"
+
+	"crest/internal/model/geo"
+	"crest/internal/model/report"
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
+)
+
+func filtered(t interface{ Fatal(...any) }, s *Scheme, f Filter) *Scheme {
+	narrow, err := ParseScheme(reader.Rules, append(slices.Clone(s.Entries), filterEntry+f.encode()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return narrow
+}
+
+func TestAKindCountsAsIfTheOtherTroubleHadNotBeenSent(t *testing.T) {
+	known, kinds := twoEvents(t), catalog.NewKinds(reader.Rules)
+	rescue := feature.KindSet(1) << kinds.Number("rescue")
+	whole, narrow := filtered(t, known, Filter{}), filtered(t, known, Filter{Kinds: rescue})
+	rapid.Check(t, func(t *rapid.T) {
+		w := drawWindow(t)
+		for i := range w.Votes {
+			if rapid.Bool().Draw(t, "rescue") {
+				w.Votes[i].Kinds |= rescue
+			}
+		}
+		// An aside says nothing, but still replaces what it corrects.
+		others := *w
+		others.Votes = slices.Clone(w.Votes)
+		for i, v := range others.Votes {
+			if v.Stance == feature.Happening && v.Kinds&rescue == 0 {
+				others.Votes[i].Stance = feature.Aside
+			}
+		}
+		want, got, all := others.Count(whole), w.Count(narrow), w.Count(whole)
+		for i := range want.Events {
+			want.Events[i].Disputed = all.Events[i].Disputed
+		}
+		if diff := cmp.Diff(want, got, butLatest); diff != "" {
+			t.Fatal(diff)
+		}
+	})
+}
+
+func TestAReportLiesWhereItsEventDoes(t *testing.T) {
+	known := twoEvents(t)
+	box := func(west, south, east, north float64) *Scheme {
+		return filtered(t, known, Filter{SouthWest: geo.FromDegrees(south, west), NorthEast: geo.FromDegrees(north, east)})
+	}
+	first, second, dateLine := box(-89.2, 29.1, -89.1, 29.15), box(-89.2, 29.2, -89.1, 29.35), box(179, -18, -179, -16)
+	at := func(lat, lon float64) report.Report {
+		return report.Report{Text: "our house is flooded", Location: &report.Location{Lat: lat, Lon: lon}}
+	}
+	for name, c := range map[string]struct {
+		report report.Report
+		in     *Scheme
+	}{
+		"pinned at an event":      {spot(0), first},
+		"naming an event":         {report.Report{Text: spot(0).Text}, first},
+		"in no event":             {spot(2), second},
+		"with no place":           {report.Report{Text: spot(2).Text}, nil},
+		"west of the date line":   {at(-17.1234, 179.5123), dateLine},
+		"east of the date line":   {at(-17.1234, -179.5123), dateLine},
+		"across the world, alike": {at(-17.1234, 10.5123), nil},
+	} {
+		features := reader.Extractor.Extract(&c.report, nil)
+		for i, s := range []*Scheme{first, second, dateLine} {
+			if got := s.Admits(&features, nil); got != (s == c.in) {
+				t.Errorf("a report %s: box %d admits it: %v", name, i, got)
+			}
+		}
+	}
+}
