@@ -42,6 +42,7 @@ type hub struct {
 	gallery *gallery.Gallery
 	clock   *clock
 	watch   *clockWatch
+	asker   *asker
 	// cluster is the cluster's ID, and hubKeys are every hub's public key.
 	cluster string
 	hubKeys []string
@@ -100,6 +101,7 @@ func Run(ctx context.Context, cfg *config.Hub) (err error) {
 	}
 	defer func() { err = errors.Join(err, h.gallery.Close()) }()
 
+	h.asker = newAsker(h.ledger)
 	machine := machineclock.Local()
 	h.clock = newClock(len(cfg.Hubs), h.passed(), machine.Uptime)
 	h.watch = newClockWatch(h.clock, h.ledger, cfg.Witness, machine.Boot)
@@ -151,6 +153,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 	h.node = consensus.New(consensus.Options{
 		Dir: h.cfg.Dir, Network: network, Ledger: h.ledger, Witness: h.witness, OnClocks: h.clock.hear, Clocks: h.clock.tell,
 	})
+	h.asker.share(network, func() string { return h.node.Status().Leader })
 	standing := func() api.Standing { return api.Standing(h.node.Status()) }
 	return h.serve(ctx, standing, func(ctx context.Context) error { return h.node.Run(ctx, h.lead) })
 }
@@ -161,7 +164,7 @@ func (h *hub) serve(ctx context.Context, standing func() api.Standing, work func
 		Ledger: h.ledger, Gallery: h.gallery, Tokens: access.NewKeyring(h.cfg.Token, h.ledger), Admin: h.admin(),
 		Now: h.clock.now, Unready: h.clock.unset, Standing: standing, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
 		Cluster: func() api.Identity { return api.Identity{ID: h.cluster, Drill: h.cfg.Drill} }, Clock: h.watch.state, AcceptClock: h.watch.accept,
-		Hub: h.cfg.ID, HubURLs: map[string]string{}, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap,
+		Hub: h.cfg.ID, HubURLs: map[string]string{}, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ask: h.asker.ask,
 	}
 	for _, a := range h.cfg.Addresses {
 		options.HubURLs[a.ID] = a.URL

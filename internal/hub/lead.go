@@ -103,7 +103,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 			return err
 		}
 		group.Go(func() error { return h.gallery.Lead(ctx) })
-		return newRanker(h.ledger, h.gallery, links, h.clock).run(ctx)
+		return newRanker(h.ledger, h.gallery, links, h.clock).run(ctx, h.asker)
 	})
 	return group.Wait()
 }

@@ -64,7 +64,9 @@ func (r *ranker) background(work func()) {
 	}()
 }
 
-func (r *ranker) run(ctx context.Context) error {
+func (r *ranker) run(ctx context.Context, asker *asker) error {
+	asks, stopAsks := asker.open()
+	defer stopAsks()
 	defer func() { r.coordinator.Close() }()
 	changed := r.ledger.Changed()
 	r.followFleet()
@@ -89,6 +91,8 @@ func (r *ranker) run(ctx context.Context) error {
 			r.handle(event)
 		case <-time.After(sleep):
 		case <-r.worked:
+		case request := <-asks:
+			r.ask(request)
 		case <-changed:
 			changed = r.ledger.Changed()
 			r.restartAccepted()

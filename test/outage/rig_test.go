@@ -87,6 +87,8 @@ type rig struct {
 	hub int
 	// sent holds each report's scene, by the report's number.
 	sent []scene
+	// receipts holds a line for each that has no photo, as `crest rank --steps` reads it.
+	receipts [][]byte
 	// seq counts the rulings.
 	seq int
 }

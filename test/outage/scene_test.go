@@ -69,7 +69,9 @@ func (r *rig) send(cloudlet int, s scene, reporter string, withPhoto bool) {
 	// Writing plain values to memory cannot fail.
 	data, _ := json.Marshal(report)
 	if !withPhoto {
-		r.post(cloudlet, "application/json", data)
+		_ = json.Unmarshal(r.post(cloudlet, "application/json", data), &report) // it gains the producer and the seq
+		data, _ = json.Marshal(report)
+		r.receipts = append(r.receipts, append(data, '\n'))
 		return
 	}
 	var body bytes.Buffer
@@ -81,10 +83,11 @@ func (r *rig) send(cloudlet int, s scene, reporter string, withPhoto bool) {
 	r.post(cloudlet, form.FormDataContentType(), body.Bytes())
 }
 
-func (r *rig) post(cloudlet int, contentType string, body []byte) {
+func (r *rig) post(cloudlet int, contentType string, body []byte) (receipt []byte) {
 	r.Helper()
 	status, answer := exchange(http.MethodPost, r.layout.Cloudlets[cloudlet].URL+"/v1/reports", http.Header{"Content-Type": {contentType}}, body)
 	if status != http.StatusCreated {
 		r.Fatalf("a report got %d: %s", status, answer)
 	}
+	return answer
 }

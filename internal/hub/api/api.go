@@ -3,6 +3,7 @@
 package api
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"slices"
@@ -64,6 +65,8 @@ type Options struct {
 	Ledger  *ledger.Ledger
 	Gallery Gallery
 	Tokens  *access.Keyring
+	// Ask gives the ranking on demand for a checked query. Its errors are for the reader.
+	Ask func(context.Context, ranking.Query) (*ranking.Ranking, error)
 	// Now is the hub's clock.
 	Now func() time.Time
 	// Standing says how the hub stands among the others. A lone hub has none.

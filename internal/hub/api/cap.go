@@ -64,9 +64,12 @@ func (s *server) encodeCAP(r *ranking.Ranking) ([]byte, error) {
 	life := capLifeEpochs * s.Ledger.FirstRules().Settings.Epoch()
 	sender := "crest-" + cluster.ID
 	alert := capAlert{
-		Identifier: capIdentifier(sender, r.Epoch, r.Revision), Sender: sender, Sent: capTime(r.PublishedAt),
+		Identifier: identifier(sender, r), Sender: sender, Sent: capTime(r.PublishedAt),
 		Status: "Actual", Scope: "Restricted", Restriction: "For responders: unverified reports from the public",
 		Note: fmt.Sprintf("Epoch %d, revision %d, %s", r.Epoch, r.Revision, coverage(r)),
+	}
+	if r.Query != nil {
+		alert.Note = "On demand: " + queryOf(r) + ". " + alert.Note
 	}
 	if cluster.Drill {
 		alert.Status = "Exercise"
@@ -95,8 +98,12 @@ func (s *server) encodeCAP(r *ranking.Ranking) ([]byte, error) {
 
 // capReferences lists the earlier messages that are live when r is sent. A late
 // ranking, published behind a higher epoch, is only a record: it replaces none,
-// and no later one will replace it, so it must expire at once.
+// and no later one will replace it, so it must expire at once. One on demand
+// replaces none either.
 func (s *server) capReferences(r *ranking.Ranking, sender string, life time.Duration) (references []string, late bool) {
+	if r.Query != nil {
+		return nil, false
+	}
 	for _, p := range s.Ledger.Superseded(r, time.Time{}) {
 		if p.Epoch > r.Epoch {
 			return nil, true

@@ -19,7 +19,8 @@ type geoStatus struct {
 	Complete bool      `json:"complete"`
 	Coverage string    `json:"coverage"`
 	// UnresolvedCount is the length of the collection's list.
-	UnresolvedCount int `json:"unresolved_count"`
+	UnresolvedCount int    `json:"unresolved_count"`
+	Query           string `json:"query,omitempty"`
 }
 
 type geoCollection struct {
@@ -45,7 +46,7 @@ type geoProperties struct {
 }
 
 func encodeGeoJSON(r *ranking.Ranking) ([]byte, error) {
-	status := geoStatus{r.Epoch, r.Revision, r.EndsAt, r.Complete, coverage(r), len(r.Unresolved)}
+	status := geoStatus{r.Epoch, r.Revision, r.EndsAt, r.Complete, coverage(r), len(r.Unresolved), queryOf(r)}
 	features := make([]geoFeature, len(r.Events))
 	for i, e := range r.Events {
 		features[i] = geoFeature{Type: "Feature", ID: e.ID, Properties: geoProperties{e, status}}

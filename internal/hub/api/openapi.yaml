@@ -25,6 +25,14 @@ paths:
           example: latest.csv
         - {name: revision, in: query, description: Needs an epoch. By default the newest., schema: {type: integer, minimum: 1}}
         - {name: download, in: query, allowEmptyValue: true, description: Serve it as a file. CSV gets a byte-order mark., schema: {type: string}}
+        - name: kind
+          in: query
+          description: >-
+            With `latest`, any of `kind`, `bbox` and `k` asks the cloudlets for a ranking on demand, which takes a few seconds and a
+            commander's token. It is a 503 while eight others are waiting. This one counts only reports that mention the kind.
+          schema: {type: string, example: flood}
+        - {name: bbox, in: query, description: "Count only reports in this area: west,south,east,north in degrees.", schema: {type: string, example: "-90.1,29.2,-89.8,29.4"}}
+        - {name: k, in: query, description: "The length, up to 1000. By default that of the regular ranking.", schema: {type: integer, minimum: 1}}
       responses:
         "200":
           description: The ranking. docs/api.md describes the formats other than JSON.
@@ -67,6 +75,17 @@ paths:
         "200":
           description: The events.
           content: {application/json: {schema: {type: object, required: [events], properties: {events: {type: array, items: {$ref: "#/components/schemas/ShiftEvent"}}}}}}
+        "304": *unchanged
+        default: *error
+  /v1/search:
+    get:
+      summary: The known events that go by a name, or lie near a place
+      x-role: viewer
+      parameters: [{name: q, in: query, required: true, description: "Words of a title, name, place or kind; a position; or an ID.", schema: {type: string, maxLength: 200}}]
+      responses:
+        "200":
+          description: At most 50 of the total. Names come before places, and ranked events first.
+          content: {application/json: {schema: {type: object, required: [events, total], properties: {total: *integer, events: {type: array, items: {$ref: "#/components/schemas/Found"}}}}}}
         "304": *unchanged
         default: *error
   /v1/late:
@@ -423,6 +442,11 @@ components:
           type: array
           description: Groups of reports as heavy as a ranked event that could not be told apart.
           items: {type: object, required: [guard, score], properties: {guard: *string, score: *integer, name: *string, location: &location {$ref: "#/components/schemas/Location"}}}
+        query:
+          type: object
+          description: Set in a ranking on demand. An event there whose ID starts with `Q-` is known to no other ranking.
+          required: [k]
+          properties: {kind: *string, bbox: {type: array, minItems: 4, maxItems: 4, items: {type: number}}, k: *integer}
     Missing:
       type: object
       required: [id, reason, since]
@@ -495,6 +519,15 @@ components:
       type: object
       required: [id, title, first_epoch, last_epoch, best_rank, most_reporters]
       properties: {<<: *description, id: *string, first_epoch: *integer, last_epoch: *integer, best_rank: *integer, most_reporters: *integer, why_not: *whyNot}
+    Found:
+      type: object
+      required: [id, title, live, by]
+      properties:
+        <<: *description
+        id: *string
+        rank: {type: integer, description: In the latest ranking. Left out if that does not list it.}
+        live: {type: boolean, description: False once it has faded from the catalog.}
+        by: {type: string, enum: [name, place]}
     WhyNot:
       type: object
       description: Why the latest ranking does not list an event. docs/api.md explains the reasons.

@@ -43,11 +43,24 @@ func (s *server) getRanking(w http.ResponseWriter, r *http.Request) error {
 	if name == "latest" && !download { // it is cached, and must never wait
 		prepare = func(_ *http.Request, work func() (*body, error)) (*body, error) { return work() }
 	}
-	reply, err := prepare(r, func() (reply *body, err error) {
+	encode := func() (reply *body, err error) {
 		if found, err = s.findRanking(name, r); err != nil {
 			return nil, err
 		}
-		if reply, err = s.pageOf(found, redacted(r)).bodies[ending](); download && ending == "csv" {
+		return s.pageOf(found, redacted(r)).bodies[ending]()
+	}
+	if asksForMore(r) {
+		var err error
+		if found, err = s.askRanking(name, r); err != nil {
+			return err
+		}
+		prepare, encode = s.turns.prepare, func() (*body, error) {
+			data, err := f.encode(s, found)
+			return newBody(data), err
+		}
+	}
+	reply, err := prepare(r, func() (reply *body, err error) {
+		if reply, err = encode(); err == nil && download && ending == "csv" {
 			reply = newBody(append([]byte(byteOrderMark), reply.plain...))
 		}
 		return reply, err
@@ -60,7 +73,7 @@ func (s *server) getRanking(w http.ResponseWriter, r *http.Request) error {
 	h.Set("Crest-Revision", strconv.Itoa(found.Revision))
 	h.Set("Crest-Complete", strconv.FormatBool(found.Complete))
 	if download {
-		h.Set("Content-Disposition", fmt.Sprintf(`attachment; filename="crest-%d-r%d.%s"`, found.Epoch, found.Revision, ending))
+		h.Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s.%s"`, identifier("crest", found), ending))
 	}
 	reply.serve(w, r, f.contentType)
 	return nil

@@ -28,6 +28,7 @@ func (s *server) routes() []route {
 		{get, "/v1/rankings/stream", access.Viewer, s.stream},
 		{get, "/v1/epochs", access.Viewer, s.rationed(s.getEpochs)},
 		{get, "/v1/events", access.Viewer, s.rationed(s.getEvents)},
+		{get, "/v1/search", access.Viewer, s.rationed(s.getSearch)},
 		{get, "/v1/late", access.Viewer, s.rationed(s.getLate)},
 		{get, "/v1/events/{id}", access.Viewer, s.rationed(s.getEvent)},
 		{get, "/v1/events/{id}/history", access.Viewer, s.rationed(s.getEventHistory)},
@@ -70,7 +71,8 @@ func (s *server) routes() []route {
 
 // parameters gives the query parameters of each route that takes any.
 var parameters = map[string][]string{
-	"GET /v1/rankings/{name}":     {"revision", "download"},
+	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k"},
+	"GET /v1/search":              {"q"},
 	"GET /v1/events":              {"since"},
 	"GET /v1/events/{id}/history": {"epochs"},
 	"GET /v1/changes":             {"after"},

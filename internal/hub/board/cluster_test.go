@@ -28,6 +28,7 @@ func TestOnARunningCluster(t *testing.T) {
 	t.Run("a frozen hub", func(t *testing.T) { frozenHub(startRig(t, program, "--window", "all")) })
 	t.Run("a failover on a phone", func(t *testing.T) { failover(startRig(t, program, "--window", "all", "--hubs", "3")) })
 	t.Run("a viewer", func(t *testing.T) { viewer(startRig(t, program, "--window", "all")) })
+	t.Run("finding", func(t *testing.T) { finding(startRig(t, program, "--window", "all", "--k", "1")) })
 	t.Run("a long cut", func(t *testing.T) { longCut(startRig(t, program, "--window", "3")) })
 }
 

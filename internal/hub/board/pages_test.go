@@ -41,7 +41,7 @@ func TestEveryPageFitsEveryScreen(t *testing.T) {
 	b := open(t, h, apitest.CommanderToken)
 	b.until("document.querySelectorAll('.photo:not([hidden])').length === 75")
 	for _, page := range []struct{ hash, selector, text string }{
-		{"", ".moved", "▲1"}, {"event/E-1", "#view", "Lineage"}, {"epoch", "#past", "past ranking"},
+		{"", ".moved", "▲1"}, {"event/E-1", "#view", "Lineage"}, {"epoch", "#past", "past ranking"}, {"find/k=20", "#view", "Top 20"},
 		{"briefing", ".briefing", "No longer ranked"}, {"rulings", "#view", "Add a place"}, {"status", "#view", "400 cloudlets, 12 needing attention"},
 	} {
 		b.visit("#/" + page.hash)

@@ -31,8 +31,10 @@ interface Ranking {
   events: RankedEvent[];
   unresolved?: Unresolved[];
   totals?: Record<string, Total>;
+  query?: { kind?: string; bbox?: number[]; k: number };
 }
 
+interface Found extends Description { id: string; rank?: number; live: boolean; by: string }
 interface Total { reports: number; ranked: number }
 interface Backlog { epochs: number; cloudlets: { id: string; reports: number; missing: boolean }[] }
 interface Limited { id: string; reports: number }

@@ -130,8 +130,6 @@ func (n *Network) dial(ctx context.Context, id, protocol string) (net.Conn, erro
 }
 
 func (n *Network) post(ctx context.Context, id, path string, body []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, Timeout)
-	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+id+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -169,7 +167,14 @@ func (m Method[Request, Reply]) Serve(n *Network, answer func(Request) (Reply, e
 }
 
 // Call asks another hub.
-func (m Method[Request, Reply]) Call(ctx context.Context, n *Network, id string, request Request) (reply Reply, _ error) {
+func (m Method[Request, Reply]) Call(ctx context.Context, n *Network, id string, request Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	return m.Await(ctx, n, id, request)
+}
+
+// Await is Call for an answer that may take longer than Timeout.
+func (m Method[Request, Reply]) Await(ctx context.Context, n *Network, id string, request Request) (reply Reply, _ error) {
 	body, err := json.Marshal(request)
 	if err == nil {
 		body, err = n.post(ctx, id, string(m), body)

@@ -3,6 +3,7 @@
 import { briefingView } from "./briefing.js";
 import { byId, make, present, refill, toast } from "./dom.js";
 import { eventView } from "./event.js";
+import { findView } from "./find.js";
 import { showHeader } from "./header.js";
 import { Hub, Refusal } from "./hub.js";
 import { EventMap } from "./map.js";
@@ -15,7 +16,7 @@ import { showTimeline } from "./timeline.js";
 import { messageOf } from "./words.js";
 
 /** @type {Record<string, (board: Board, argument: string) => Shown | Promise<Shown>>} by the first part of the address's hash */
-const views = { live: liveView, epoch: pastView, event: eventView, briefing: briefingView, rulings: rulingsView, status: statusView };
+const views = { live: liveView, find: findView, epoch: pastView, event: eventView, briefing: briefingView, rulings: rulingsView, status: statusView };
 
 // A wall and a single column, as in board.css.
 const leadApart = matchMedia("screen and (min-width: 1700px), (max-width: 1000px)");
@@ -258,9 +259,12 @@ export class Board {
     const ranking = this.#shown.ranking ?? this.latest;
     if (!ranking) return toast("There is no ranking to save yet.");
     try {
-      const file = await this.hub.fetch(`/v1/rankings/${ranking.epoch}.${ending}?revision=${ranking.revision}&download`);
+      const { query } = ranking;
+      const asked = query && new URLSearchParams({ kind: query.kind ?? "", bbox: String(query.bbox ?? ""), k: String(query.k) });
+      const file = await this.hub.fetch(`/v1/rankings/${asked ? `latest.${ending}?${asked}` : `${ranking.epoch}.${ending}?revision=${ranking.revision}`}&download`);
+      const name = query ? `crest-top-${query.k}-${query.kind ?? "events"}` : `crest-${ranking.epoch}-r${ranking.revision}`;
       const href = URL.createObjectURL(await file.blob());
-      Object.assign(make("a", ""), { href, download: `crest-${ranking.epoch}-r${ranking.revision}.${ending}` }).click();
+      Object.assign(make("a", ""), { href, download: `${name}.${ending}` }).click();
       URL.revokeObjectURL(href);
     } catch (error) {
       toast(messageOf(error));

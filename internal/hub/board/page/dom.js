@@ -53,7 +53,8 @@ export function link(href, ...children) {
  * @param {Child} [label]
  */
 export function eventLink(id, label = id) {
-  return link("#/event/" + id, label);
+  // An event that only a ranking on demand has found has no page.
+  return id.startsWith("Q-") ? make("span", "", label) : link("#/event/" + id, label);
 }
 
 /**

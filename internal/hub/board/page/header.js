@@ -27,7 +27,7 @@ export function showHeader(board, past) {
   setText("alarm", alarm);
   byId("drill").hidden = !status?.drill;
   byId("alarm").hidden = !alarm;
-  byId("past").hidden = !past;
+  byId("past").hidden = !past || !!past.query;
   document.body.classList.toggle("stale", !!alarm);
   document.body.classList.toggle("partial", !!r && !r.complete);
   document.title = [alarm && "STALE", r && coverage(r), "crest"].filter(Boolean).join(" · ");

@@ -1,7 +1,8 @@
 // The map of events and cloudlets.
 
+import { boundsOf } from "./area.js";
 import { addBasemap, controlBoxes, drawGraticule, Labels, marker } from "./backdrop.js";
-import { byId, isolated, make } from "./dom.js";
+import { byId, eventLink, isolated, make } from "./dom.js";
 import { byUrgency, silence } from "./panels.js";
 import { spread } from "./spread.js";
 
@@ -47,6 +48,10 @@ export class EventMap {
     };
   }
 
+  get leaflet() {
+    return this.#map;
+  }
+
   /**
    * @param {import("./board.js").Board} board
    * @param {Ranking} [ranking]
@@ -66,7 +71,7 @@ export class EventMap {
 
     const points = [...cloudlets, ...[...events, ...late].flatMap((e) => e.area ?? e.location ?? [])].map(latLng);
     this.#everything = points.length > 0 ? L.latLngBounds(points) : undefined;
-    this.#frame = focus?.location ? latLng(focus.location).toBounds(Math.max((focus.area ? 2.2 : 6) * focus.extent_m, 4000)) : this.#everything;
+    this.#frame = focus?.location ? latLng(focus.location).toBounds(Math.max((focus.area ? 2.2 : 6) * focus.extent_m, 4000)) : (boundsOf(ranking?.query?.bbox) ?? this.#everything);
     this.#setFocus(focus?.id ?? "");
     this.highlight("");
     this.#fit();
@@ -130,7 +135,7 @@ export class EventMap {
       : L.circle(latLng(at), { radius, color, weight: 1, fillOpacity: 0.12, interactive: false });
     ground.addTo(this.#marks);
     const pin = marker(latLng(at), color === lateColor ? "pin late" : "pin", make("span", "", label), { zIndexOffset: 1000 + 100 * layer, keyboard: false });
-    pin.bindTooltip(isolated(title), { direction: "top", offset: [0, -12] }).on("click", () => (location.hash = "#/event/" + id));
+    pin.bindTooltip(isolated(title), { direction: "top", offset: [0, -12] }).on("click", () => eventLink(id).click());
     this.#pins.set(id, { pin: pin.addTo(this.#marks), at: latLng(at) });
   }
 

@@ -36,12 +36,12 @@ export async function pastView(board, wanted) {
  * @param {Ranking} [ranking]
  * @param {Ranking} [previous]
  */
-function events(board, ranking, previous) {
+export function events(board, ranking, previous) {
   if (!ranking) return make("p", "notice", "Waiting for the first ranking. It comes at the end of an epoch.");
   if (ranking.events.length === 0) {
     const partial = "No events are ranked, but cloudlets are missing. This does not mean that all is quiet.";
     if (ranking.unresolved?.length) return make("p", "notice", "No events are ranked, but heavy groups of reports could not be told apart. All is not quiet.");
-    return make("p", "notice", ranking.complete ? "No events are ranked in this epoch." : partial);
+    return make("p", "notice", ranking.complete ? `No events ${ranking.query ? "fit" : "are ranked"} in this epoch.` : partial);
   }
   const top = Math.max(ranking.events[0]?.score ?? 0, 1);
   const rows = make("ol", "events", ...ranking.events.map((e) => row(board, e, e.score / top, ranking === board.latest, previous)));

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/cespare/xxhash/v2"
+
+	"crest/internal/hub/access"
+	"crest/internal/model/ranking"
+	"crest/internal/step"
+)
+
+// asksForMore reports whether a request is for a ranking on demand. Empty parameters, as a form sends them, ask for nothing.
+func asksForMore(r *http.Request) bool {
+	values := r.URL.Query()
+	return values.Get("kind")+values.Get("bbox")+values.Get("k") != ""
+}
+
+// askRanking returns the ranking on demand that a request is for, as its reader may see it.
+func (s *server) askRanking(name string, r *http.Request) (*ranking.Ranking, error) {
+	if name != "latest" {
+		return nil, fail(http.StatusBadRequest, "kind, bbox and k go with /v1/rankings/latest only; for an earlier epoch, use `crest rank --steps`")
+	}
+	latest, err := s.findRanking(name, r)
+	if err != nil {
+		return nil, err
+	}
+	values, rules := r.URL.Query(), s.Ledger.RulesFor(latest.Epoch)
+	q, err := ranking.ParseQuery(values.Get("kind"), values.Get("bbox"), values.Get("k"))
+	if err == nil {
+		q, err = step.CheckQuery(q, rules)
+	}
+	if err != nil {
+		return nil, fail(http.StatusBadRequest, "%v", err)
+	}
+	if answer := withPhotos(latest, s.photoIDs(latest)).Answer(q, rules.Settings.K); answer != nil {
+		if redacted(r) {
+			answer = redactRanking(*answer)
+		}
+		return answer, nil
+	}
+	// It spends the links' budgets, and ever smaller boxes would reveal the positions that redaction blurs.
+	if holderOf(r).Role < access.Commander {
+		return nil, fail(http.StatusForbidden, "a ranking by kind or area, or of more than %d events, needs the role %s; ask an admin for another token", rules.Settings.K, access.Commander)
+	}
+	answer, err := s.Ask(r.Context(), q)
+	if err != nil {
+		return nil, fail(http.StatusServiceUnavailable, "%v", err)
+	}
+	return answer, nil
+}
+
+// identifier names a ranking. One on demand has a name of its own, which changes with its content.
+func identifier(sender string, r *ranking.Ranking) string {
+	name := capIdentifier(sender, r.Epoch, r.Revision)
+	if r.Query != nil {
+		name += fmt.Sprintf("-q%08x", uint32(xxhash.Sum64String(fmt.Sprint(r.Query, r.PublishedAt.UnixNano()))))
+	}
+	return name
+}
+
+// queryOf gives the query of a ranking on demand in words, and nothing for a regular one.
+func queryOf(r *ranking.Ranking) string {
+	if r.Query == nil {
+		return ""
+	}
+	return r.Query.String()
+}

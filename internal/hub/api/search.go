@@ -1,0 +1,123 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/language"
+	"golang.org/x/text/search"
+
+	"crest/internal/model/geo"
+	"crest/internal/model/ranking"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
+)
+
+const (
+	maxFound       = 50
+	maxSearchBytes = 200
+	// searchReachM is how far from a place that is searched for an event's edge may be.
+	searchReachM = 2000
+)
+
+// found is a known event that fits a search.
+type found struct {
+	ID string `json:"id"`
+	ranking.Description
+	// Rank is in the latest ranking. Live is false for an event that has left the catalog.
+	Rank int  `json:"rank,omitempty"`
+	Live bool `json:"live"`
+	// By is "name" or "place".
+	By string `json:"by"`
+
+	heft int64
+}
+
+// getSearch finds the catalog's events by words of their titles, names, places, kinds or
+// IDs, and those near a place or position that the words give.
+func (s *server) getSearch(r *http.Request) (any, error) {
+	text := strings.TrimSpace(r.URL.Query().Get("q"))
+	if text == "" || len(text) > maxSearchBytes {
+		return nil, fail(http.StatusBadRequest, "give a name or a place of at most %d bytes, as in /v1/search?q=Pelican+Bridge", maxSearchBytes)
+	}
+	known, rules := s.Ledger.Catalog()
+	wanted, describer, overlay, latest := newSought(text, rules), known.Describer(rules), known.Overlay(), s.Ledger.Latest()
+	events := []found{}
+	for i, e := range slices.Concat(known.Events, known.Faded) {
+		if overlay.Shown(e.ID) != e.ID {
+			continue
+		}
+		f := found{ID: e.ID.String(), Live: i < len(known.Events), heft: e.Heft}
+		f.Description, _ = describer.Describe(e.ID)
+		// A viewer's search goes by what a viewer sees, or it would confirm what is withheld.
+		if redacted(r) {
+			f.Description, e.Names = redactDescription(f.Description), nil
+		}
+		if f.By = wanted.fits(&f, e.Names); f.By == "" {
+			continue
+		}
+		if latest != nil {
+			f.Rank = slices.IndexFunc(latest.Events, func(e ranking.Event) bool { return e.ID == f.ID }) + 1
+		}
+		events = append(events, f)
+	}
+	slices.SortStableFunc(events, func(a, b found) int { return slices.Compare(a.order(), b.order()) })
+	return map[string]any{"events": events[:min(len(events), maxFound)], "total": len(events)}, nil
+}
+
+// order puts names before places, then ranked events, then live ones by weight.
+func (f *found) order() []int64 {
+	const last = rules.MaxK + 1
+	order := []int64{0, int64(cmp.Or(f.Rank, last)), 0, -f.heft}
+	if f.By != "name" {
+		order[0] = 1
+	}
+	if !f.Live {
+		order[2] = 1
+	}
+	return order
+}
+
+// sought is a search, as typed and as a report of those words would be read.
+type sought struct {
+	text  string
+	words []*search.Pattern
+	read  feature.Features
+}
+
+func newSought(text string, r *rules.Rules) *sought {
+	s := &sought{text: text, read: feature.ExtractorOf(r.Vocabulary()).Extract(&report.Report{Text: text}, nil)}
+	matcher := search.New(language.Und, search.Loose)
+	for _, word := range strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }) {
+		s.words = append(s.words, matcher.CompileString(word))
+	}
+	return s
+}
+
+// fits returns by what an event fits, or nothing.
+func (s *sought) fits(f *found, names []catalog.Name) string {
+	if id, err := catalog.ParseID(strings.ToUpper(s.text)); err == nil {
+		if id.String() == f.ID {
+			return "name"
+		}
+		return ""
+	}
+	shown := strings.Join(slices.Concat([]string{f.Title, f.Place}, f.Names, f.Kinds), " ")
+	lacks := func(word *search.Pattern) bool { at, _ := word.IndexString(shown); return at < 0 }
+	named := func(p *feature.Phrase) bool {
+		return slices.ContainsFunc(names, func(n catalog.Name) bool { return len(p.Names) > 0 && n.Key == p.Names[0] })
+	}
+	if len(s.words) > 0 && !slices.ContainsFunc(s.words, lacks) || slices.ContainsFunc(s.read.Phrases, named) {
+		return "name"
+	}
+	if s.read.Source != feature.Nowhere && f.Location != nil &&
+		geo.FromDegrees(f.Location.Lat, f.Location.Lon).Distance(s.read.Place) <= searchReachM+f.ExtentM {
+		return "place"
+	}
+	return ""
+}
