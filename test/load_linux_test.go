@@ -3,9 +3,11 @@ package test
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
+	"iter"
 	"mime/multipart"
 	"net/http"
 	"os"
@@ -22,6 +24,7 @@ import (
 
 	"crest/internal/model/ranking"
 	"crest/internal/photo/phototest"
+	"crest/internal/workload/generate"
 )
 
 var cores = flag.String("cores", "0,1", "the cores to which benchmarks pin the cloudlet")
@@ -199,17 +202,36 @@ func BenchmarkWeek(b *testing.B) {
 	l.await("that is complete", complete)
 }
 
-// BenchmarkWeekUnfaded holds a week's reports in one window, and gives the highest memory
-// and the worst delay of the ten epochs that follow the first complete ranking of them all.
+// BenchmarkWeekUnfaded holds a week's generated reports in one window, and gives the highest
+// memory and the worst delay of ten epochs, once the cloudlet has read them all.
 func BenchmarkWeekUnfaded(b *testing.B) {
 	const epoch = 25 * time.Second
 	l := startLoaded(b, epoch.String(), "--window", "all")
-	l.fill(7 * meanDay)
-	l.await("of the whole week", func(r *ranking.Ranking) bool { return r.Complete && r.Producers[0].Cut == 7*meanDay })
+	storm, err := generate.New(generate.Options{Seed: 1, Cloudlets: 1, ReportsPerHour: meanDay / 24, Duration: 8 * 24 * time.Hour})
+	l.must(err)
+	next, stop := iter.Pull(storm.Reports())
+	defer stop()
+	send := func(reports int) {
+		var batch bytes.Buffer
+		for range reports {
+			line, _ := next()
+			l.must(json.NewEncoder(&batch).Encode(line.Line.Report))
+		}
+		reply, err := l.http.Post(l.url+"/v1/reports/batch", "", &batch)
+		l.must(err)
+		_, _ = io.Copy(io.Discard, reply.Body)
+		reply.Body.Close()
+	}
+	for range 7 * meanDay / 2000 {
+		send(2000)
+	}
+	for range 2 {
+		l.await("of the whole week", func(r *ranking.Ranking) bool { return r.Complete && r.Producers[0].Cut == 7*meanDay })
+	}
 	var peak, delay float64
 	for b.Loop() {
 		for end := time.Now().Add(10 * epoch); time.Now().Before(end); time.Sleep(time.Second / 4) {
-			l.fill(4)
+			send(4)
 			latest, err := l.hub.Latest(b.Context())
 			l.must(err)
 			if !latest.Complete {

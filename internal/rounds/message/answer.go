@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -21,12 +22,16 @@ import (
 //	    back to the older epoch if there is one, and each closing ruling with its cut
 //	if about the epoch's own cut: that cut, and the log's hash
 //	the evidence, or the reply about sums
+//	after the packed part, the votes' devices, which are random and would spoil its compression
 type Codec struct {
 	Extractor *feature.Extractor
 	Site      *geo.Point
 	Window    int
 	// Before is the summary that the question names in Since, if this end holds it.
 	Before *bounds.Summary
+
+	devicesOut *wire.Writer
+	devicesIn  *wire.Reader
 }
 
 var refusals = []ranking.Reason{"", ranking.Clock, ranking.DataLost}
@@ -39,7 +44,8 @@ func AnswerID(data []byte) (uint64, error) {
 
 // Encode encodes the answer to q.
 func (c Codec) Encode(q *Question, a *Answer) []byte {
-	var w wire.Writer
+	var w, devices wire.Writer
+	c.devicesOut = &devices
 	w.Len(slices.Index(refusals, a.Refusal))
 	if a.Refusal == "" {
 		encodeCuts(&w, q, a)
@@ -52,7 +58,7 @@ func (c Codec) Encode(q *Question, a *Answer) []byte {
 	var out wire.Writer
 	out.Uint(2 * q.ID)
 	out.Bytes(pack(w))
-	return out
+	return append(out, devices...)
 }
 
 // Decode reads the answer to q.
@@ -60,10 +66,10 @@ func (c Codec) Decode(q *Question, data []byte) (*Answer, error) {
 	r := wire.NewReader(data)
 	a := &Answer{ID: r.Uint() / 2}
 	body, err := unpack(r.Bytes())
-	if err != nil || r.End() != nil {
+	if err != nil || r.Err() != nil {
 		return nil, wire.ErrMalformed
 	}
-	r = wire.NewReader(body)
+	r, c.devicesIn = wire.NewReader(body), r
 	if a.Refusal = refusals[r.UintUpTo(uint64(len(refusals)-1))]; a.Refusal == "" {
 		c.decodeCuts(r, q, a)
 		if q.Sample != nil {
@@ -72,7 +78,7 @@ func (c Codec) Decode(q *Question, data []byte) (*Answer, error) {
 			a.Sums = c.decodeReply(r, q.Sums)
 		}
 	}
-	return a, r.End()
+	return a, cmp.Or(r.End(), c.devicesIn.End())
 }
 
 func encodeCuts(w *wire.Writer, q *Question, a *Answer) {

@@ -280,7 +280,7 @@ func (c Codec) encodeVotes(w *wire.Writer, votes []tally.Vote) {
 		replaces := vote.Replaces()
 		w.Uint((vote.Seq-seq-1)<<1 | uint64(flags(replaces)))
 		seq = vote.Seq
-		w.Fixed32(vote.Device())
+		c.devicesOut.Fixed32(vote.Device())
 		if replaces {
 			w.Uint(vote.Corrects)
 			w.Fixed32(vote.Forward)
@@ -291,10 +291,10 @@ func (c Codec) encodeVotes(w *wire.Writer, votes []tally.Vote) {
 
 func (c Codec) decodeVotes(r *wire.Reader, most uint64) (votes []tally.Vote) {
 	var seq uint64
-	for n := r.UintUpTo(most); n > 0 && r.Err() == nil; n-- {
+	for n := r.UintUpTo(most); n > 0 && r.Err() == nil && c.devicesIn.Err() == nil; n-- {
 		gap := readValue(r)
 		seq += gap>>1 + 1
-		vote := tally.Vote{Seq: seq, Reporter: uint64(r.Fixed32())}
+		vote := tally.Vote{Seq: seq, Reporter: uint64(c.devicesIn.Fixed32())}
 		if gap&1 == 1 {
 			vote.Corrects, vote.Forward = r.Uint(), r.Fixed32()
 		}

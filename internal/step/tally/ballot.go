@@ -36,7 +36,7 @@ const (
 )
 
 // blocksAtOnce is about how many packed blocks' worth of votes a count unpacks at a time.
-const blocksAtOnce = 8
+const blocksAtOnce = 4
 
 // byReporter yields each reporter's ballots, newest first. If only is not nil,
 // it skips the reporters who are not in it.
