@@ -225,9 +225,8 @@ func BenchmarkWeekUnfaded(b *testing.B) {
 	for range 7 * meanDay / 2000 {
 		send(2000)
 	}
-	for range 2 {
-		l.await("of the whole week", func(r *ranking.Ranking) bool { return r.Complete && r.Producers[0].Cut == 7*meanDay })
-	}
+	time.Sleep(4 * epoch) // a week came in a minute, and has yet to be read
+	l.await("of the whole week", func(r *ranking.Ranking) bool { return r.Complete && r.Producers[0].Cut == 7*meanDay })
 	var peak, delay float64
 	for b.Loop() {
 		for end := time.Now().Add(10 * epoch); time.Now().Before(end); time.Sleep(time.Second / 4) {

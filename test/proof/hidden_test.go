@@ -7,7 +7,6 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"crest/internal/model/fleet"
@@ -51,7 +50,7 @@ func weighGroups(o *central.Outcome, truth truths) map[string]*group {
 			if v.Stance != feature.Happening || o.Scheme.Match(&v.Features, w.Site) >= 0 {
 				continue
 			}
-			if event := truth[o.Ranking.Producers[i].ID][v.Seq-1]; event != "" && !strings.HasPrefix(event, "flood") {
+			if event := truth[o.Ranking.Producers[i].ID][v.Seq-1]; event != "" {
 				add(event, v, value)
 			}
 			for shift := int32(0); shift < square && v.Source == feature.Pin && v.Kind != 0; shift += square / 4 {
@@ -176,7 +175,7 @@ func TestAGroupThatTheSampleMissesIsFoundOrListed(t *testing.T) {
 	}
 	for name, tell := range map[string]func(*hostile.Line, *rand.Rand){
 		"a name":  func(line *hostile.Line, _ *rand.Rand) { line.Text, line.Location = "fire at Corvina Market", nil },
-		"a house": over(30), "a block": over(200), "a district": over(1000),
+		"a house": over(30), "a block": over(200), "a district": over(1000), "a town": over(4000), "a county": over(15_000),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
