@@ -203,9 +203,9 @@ func BenchmarkWeek(b *testing.B) {
 }
 
 // BenchmarkWeekUnfaded holds a week's generated reports in one window, and gives the highest
-// memory and the worst delay of ten epochs, once the cloudlet has read them all.
+// memory and the worst delay of four epochs, once the cloudlet has read them all.
 func BenchmarkWeekUnfaded(b *testing.B) {
-	const epoch = 25 * time.Second
+	const epoch = time.Minute
 	l := startLoaded(b, epoch.String(), "--window", "all")
 	storm, err := generate.New(generate.Options{Seed: 1, Cloudlets: 1, ReportsPerHour: meanDay / 24, Duration: 8 * 24 * time.Hour})
 	l.must(err)
@@ -225,11 +225,11 @@ func BenchmarkWeekUnfaded(b *testing.B) {
 	for range 7 * meanDay / 2000 {
 		send(2000)
 	}
-	time.Sleep(4 * epoch) // a week came in a minute, and has yet to be read
+	time.Sleep(2 * epoch) // a week came in a minute, and has yet to be read
 	l.await("of the whole week", func(r *ranking.Ranking) bool { return r.Complete && r.Producers[0].Cut == 7*meanDay })
 	var peak, delay float64
 	for b.Loop() {
-		for end := time.Now().Add(10 * epoch); time.Now().Before(end); time.Sleep(time.Second / 4) {
+		for end := time.Now().Add(4 * epoch); time.Now().Before(end); time.Sleep(time.Second / 4) {
 			send(4)
 			latest, err := l.hub.Latest(b.Context())
 			l.must(err)

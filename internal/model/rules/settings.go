@@ -42,7 +42,11 @@ type Settings struct {
 
 // The lead leaves time for evidence to go up and a catalog to come down a slow, lossy link
 // before the epoch ends. Both grow with the ranking, by about 8 KB for each hundred events.
-const usualLead, leadPerHundred = 10 * time.Second, 2 * time.Second
+// A cloudlet must also count its window under the new catalog, which takes seconds for a long one.
+const (
+	usualLead, leadPerHundred = 10 * time.Second, 2 * time.Second
+	longWindow, leadToCount   = 12 * time.Hour, 20 * time.Second
+)
 
 // Epoch returns the length of an epoch.
 func (s Settings) Epoch() time.Duration { return time.Duration(s.EpochMs) * time.Millisecond }
@@ -66,7 +70,11 @@ func (s Settings) OldestOwed(epoch int64) int64 {
 
 // Lead returns how long before each epoch's end its learning cut comes.
 func (s Settings) Lead() time.Duration {
-	return min(usualLead+time.Duration(s.K/100)*leadPerHundred, s.Epoch()*2/5).Truncate(time.Millisecond)
+	lead := usualLead + time.Duration(s.K/100)*leadPerHundred
+	if s.Window == WindowAll || int64(s.Window)*s.EpochMs > longWindow.Milliseconds() {
+		lead += leadToCount
+	}
+	return min(lead, s.Epoch()*2/5).Truncate(time.Millisecond)
 }
 
 func (s Settings) validate() error {
