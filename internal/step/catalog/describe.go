@@ -60,7 +60,7 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 		lat, lon := whole.Centre.Degrees()
 		d.Location, d.ExtentM = &ranking.Location{Lat: lat, Lon: lon}, whole.RadiusM
 		d.Place, bearing = nearestPlace(whole, by.gazetteer)
-		if CoversGround(e.Shape, by.settings.SceneM) {
+		if coversGround(e.Shape, by.settings.SceneM) {
 			d.Area = circles(e.Shape)
 		}
 	}

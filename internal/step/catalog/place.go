@@ -9,11 +9,14 @@ import (
 	"crest/internal/step/feature"
 )
 
-// CoversGround reports whether a shape is wider than any one scene.
-func CoversGround(shape []Disc, sceneM int64) bool {
+// coversGround reports whether a shape is wider than any one scene.
+func coversGround(shape []Disc, sceneM int64) bool {
 	const wideScenes = 4
 	return len(shape) > 0 && Outline(shape).RadiusM > wideScenes*sceneM
 }
+
+// CoversGround reports whether an event of the view is wider than any one scene.
+func (m *Matcher) CoversGround(event int) bool { return m.wide[event] }
 
 // blur is how far outside a disc a precise pin's stated error may put it.
 func (m *Matcher) blur(f *feature.Features) int64 { return min(int64(f.PrecisionM), m.sceneM) }

@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"slices"
+
 	"crest/internal/base/wire"
 	"crest/internal/model/geo"
 	"crest/internal/step/catalog"
@@ -38,22 +40,12 @@ func (f *Filter) holds(p geo.Point) bool {
 	return between && f.SouthWest.Lat <= p.Lat && p.Lat <= f.NorthEast.Lat
 }
 
-// ground is where an event lies.
-type ground struct {
-	// centre is nil for an event that is known only by name.
-	centre *geo.Point
-	// wide is the shape of an event that covers ground, and otherwise nil.
-	wide []catalog.Disc
-}
-
-func groundOf(e *catalog.ViewEvent, sceneM int64) (g ground) {
-	if len(e.Shape) > 0 {
-		g.centre = new(catalog.Outline(e.Shape).Centre)
+// centreOf is nil for an event that is known only by name.
+func centreOf(e *catalog.ViewEvent) *geo.Point {
+	if len(e.Shape) == 0 {
+		return nil
 	}
-	if catalog.CoversGround(e.Shape, sceneM) {
-		g.wide = e.Shape
-	}
-	return g
+	return new(catalog.Outline(e.Shape).Centre)
 }
 
 // Filtered reports whether the scheme is for a ranking on demand.
@@ -88,13 +80,12 @@ func (s *Scheme) placeOf(f *feature.Features, site *geo.Point, event int) (own *
 		own = site
 	case feature.Nowhere:
 	}
-	if event < 0 || s.grounds[event].centre == nil {
+	if event < 0 || s.centres[event] == nil {
 		return own
 	}
-	for _, disc := range s.grounds[event].wide {
-		if own != nil && disc.Holds(*own, 0) {
-			return own
-		}
+	holds := func(d catalog.Disc) bool { return d.Holds(*own, 0) }
+	if own != nil && s.matcher.CoversGround(event) && slices.ContainsFunc(s.Events[event].Shape, holds) {
+		return own
 	}
-	return s.grounds[event].centre
+	return s.centres[event]
 }

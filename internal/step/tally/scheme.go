@@ -29,9 +29,9 @@ type Scheme struct {
 	divided guard.Divided
 	// guardWeight is the most that a vote's value is multiplied by in an event.
 	guardWeight uint64
-	// filter is nil but in a ranking on demand. grounds then follows Events.
+	// filter is nil but in a ranking on demand. centres then follows Events.
 	filter  *Filter
-	grounds []ground
+	centres []*geo.Point
 }
 
 // The first byte of an entry says which part of the scheme it belongs to.
@@ -85,7 +85,7 @@ func ParseScheme(r *rules.Rules, set entries.Set) (_ *Scheme, err error) {
 	}
 	s.Events, s.matcher = view.Events, catalog.NewMatcher(view, r)
 	for i := 0; i < len(s.Events) && s.filter != nil; i++ {
-		s.grounds = append(s.grounds, groundOf(&s.Events[i], r.Settings.SceneM))
+		s.centres = append(s.centres, centreOf(&s.Events[i]))
 	}
 	return s, nil
 }
