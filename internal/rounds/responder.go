@@ -249,7 +249,11 @@ func (r *Responder) count(t *Task, window *tally.Window) (sums *tally.Sums) {
 		sums = window.Count(t.Under)
 	}
 	r.counted = slices.DeleteFunc(r.counted, func(c counted) bool { return c.task.Epoch == t.Epoch })
-	r.counted = append(r.counted[max(len(r.counted)-keptCounts+1, 0):], counted{t, sums, window.Cuts})
+	kept := keptCounts
+	if len(window.Older) > 0 {
+		kept = 2 // a long window's sums take megabytes
+	}
+	r.counted = append(slices.Delete(r.counted, 0, max(len(r.counted)-kept+1, 0)), counted{t, sums, window.Cuts})
 	return sums
 }
 

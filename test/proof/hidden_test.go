@@ -175,7 +175,7 @@ func TestAGroupThatTheSampleMissesIsFoundOrListed(t *testing.T) {
 	}
 	for name, tell := range map[string]func(*hostile.Line, *rand.Rand){
 		"a name":  func(line *hostile.Line, _ *rand.Rand) { line.Text, line.Location = "fire at Corvina Market", nil },
-		"a house": over(30), "a block": over(200), "a district": over(1000), "a town": over(4000), "a county": over(15_000),
+		"a house": over(30), "a block": over(200), "a district": over(1000), "a town": over(4000), "a region": over(30_000),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -4,12 +4,12 @@
 // Each call groups the evidence afresh, without regard to the catalog:
 //
 //  1. Names that are used in one area and little elsewhere become marks (marks.go).
-//  2. Precise pins are explained as a mixture of groups (model.go) and a crowd
-//     (background.go), starting from peaks of density (atoms.go) and from marks (fit.go).
-//     Sparse wide events are sought among what is left (sprawl.go).
-//  3. Groups join unless a test parts them by place or name (apart.go) or by kind (scene.go).
-//  4. Groups that stand out take the reports that name them, and the remaining
-//     reports are grouped by name (gather.go, strays.go, unpinned.go).
+//  2. Precise pins are explained as a mixture of events and a crowd (crowd.go). One
+//     likelihood (model.go) joins, splits and admits them (fit.go, join.go, gather.go).
+//  3. Ground where a kind is far denser than usual is one event (area.go), and kinds
+//     at one place may be one incident (scene.go).
+//  4. Events take the reports that name them. The rest are grouped by name
+//     (unpinned.go), and small groups join the events that they tell of (adopt.go).
 //
 // The groups are then reconciled with the catalog, which changes only where the
 // evidence is clear (reconcile.go, entry.go) and whole (absence.go). No event gains
