@@ -6,7 +6,7 @@ About a third of reports have no usable position, so their words are all that ti
 A wrong kind is worse than none: different kinds at one spot must stay apart, so "fire near Pelican
 Bridge" read as `bridge` joins the wrong event, while a report with no kind can still join by place or
 name. The reader must also give the same answer on every processor, and be editable by an operator.
-That ruled out a trained model, which was not built.
+We took that to rule out a trained model, wrongly: see [the trained reader](trained-reader.md).
 
 ## Kinds: keywords, or keywords in context
 

@@ -123,6 +123,11 @@ func TestStanceKindsAndDanger(t *testing.T) {
 		"thank you coast guard for rescuing us":             "-happening -danger",
 		"mi papá no respira":                                "happening medical danger",
 		"tree down on Oak Street":                           "happening tree -danger",
+		"at Tarpon Library|zorblat":                         "happening",
+		"phone at 5%":                                       "aside",
+		"at Grey Mabel":                                     "happening -medical",
+		"ada yang tahu toko buka":                           "-flood",
+		"se inundó todo el bajo":                            "happening flood",
 		"nou pa gen dlo ak manje":                           "happening water",
 	})
 }
@@ -145,13 +150,13 @@ func TestAnOperatorsWordsAndKindsWin(t *testing.T) {
 	kind("flood").Words = append(kind("flood").Words, "gumbo")
 	kind("fire").Words = slices.DeleteFunc(kind("fire").Words, func(w string) bool { return w == "inferno" })
 	kind("security").Words = append(kind("security").Words, "inferno")
-	r.Lexicon.Kinds = append(r.Lexicon.Kinds, rules.Kind{Name: "pests", Label: "Locusts", Words: []string{"locust", "hopper swarm"}})
+	r.Lexicon.Kinds = append(r.Lexicon.Kinds, rules.Kind{Name: "locusts", Label: "Locusts", Words: []string{"locust", "hopper swarm"}})
 	checkReadings(t, r, map[string]string{
 		"gumbo on Oak Street":              "happening flood -food",
 		"inferno at the market":            "happening security -fire",
-		"locusts all over the corn":        "happening pests",
-		"hopper swarm":                     "happening pests",
-		"there are no locusts here":        "disputing pests",
+		"locusts all over the corn":        "happening locusts",
+		"hopper swarm":                     "happening locusts",
+		"there are no locusts here":        "disputing locusts",
 		"are there locusts at the market?": "aside",
 		"the house is on fire":             "happening fire",
 	})

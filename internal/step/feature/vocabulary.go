@@ -158,6 +158,9 @@ func newVocabulary(l *rules.Lexicon) *vocabulary {
 	for i, k := range l.Kinds {
 		kind := KindSet(1) << (i + 1)
 		add([]string{k.Name}, plain, sense{named: kind})
+		if slices.Contains(k.Words, strings.TrimSuffix(k.Name, "s")) { // else the name would hide the word's plural
+			add([]string{k.Name}, telling, sense{words: kind})
+		}
 		add(k.Words, telling, sense{words: kind})
 		if len(k.Words) == 0 {
 			v.vague |= kind

@@ -66,8 +66,8 @@ type Verdict struct {
 	// Trouble, Dispute and Danger are mutually consistent: Danger implies Trouble,
 	// which excludes Dispute.
 	Trouble, Dispute, Danger bool
-	// Foreign is true for a text that is mostly in words the model was not taught.
-	// It is then a Trouble, of no kinds.
+	// Foreign is true for a text that is mostly in words the model was not taught,
+	// or only names a place. It is then a Trouble, of no kinds.
 	Foreign bool
 	Kinds   Set
 	// Guessed is true if Kinds is only the likeliest of unlikely kinds.
@@ -198,19 +198,23 @@ func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums, strange bool) 
 	}
 }
 
-// strangeness reports whether most letters of t, names aside, are in unfamiliar
-// words, and counts those words.
+// strangeness counts the unfamiliar words of t. The text is foreign if they have
+// most of its letters, names aside, or if the rest only says where.
 func (t *Text) strangeness() (foreign bool, words int32) {
-	balance := 0
+	balance, named, says := 0, false, len(t.Emoji) > 0
 	for _, token := range t.Tokens {
+		says = says || token.Asks
 		switch w := token.Word; {
-		case token.Class == Name || w.symbol == number:
+		case token.Class == Name:
+			named = true
+		case w.symbol == number:
 		case w.familiar:
 			balance += len(w.Text)
+			says = says || token.Class != Thing && w.symbol != at && w.symbol != skipped
 		default:
 			balance -= len(w.Text)
 			words++
 		}
 	}
-	return balance < 0, words
+	return balance < 0 || !says && (named || words > 0), words
 }

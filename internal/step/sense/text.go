@@ -97,6 +97,7 @@ var Bias = named("bias:").in(Shape)
 // The symbols of groups.txt that the code treats specially.
 var (
 	skipped  = named("=skip")
+	at       = named("=at")
 	but      = named("=but")
 	number   = named("=number")
 	not      = named("=not")

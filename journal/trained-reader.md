@@ -1,0 +1,89 @@
+# A trained reader for stance, kinds and danger
+
+## The problem
+
+The lexicon knew only kinds. On freely worded messages it gave 70% of troubles a right kind, and 66% of denials,
+all-clears, questions, offers and chatter made an event. [The first reader](reading-reports.md) had ruled out a model,
+because cloudlets and hubs must agree. That was wrong: a linear model with integer weights agrees everywhere.
+
+## The design
+
+The model sums hashed features over each clause: words, stems, runs of letters, pairs, word groups, word fields and the
+lexicon's findings. Each judgement is the sum over the clauses plus the best clause, so one clause can carry a trouble,
+and a later one can deny it. Words that an operator changed are hidden from it. It is trained by AdaGrad on 7,237
+model-written messages, varied and joined at random, on sentence patterns, and on [public data](../internal/step/sense/CREDITS.md).
+
+## How it was measured
+
+| Set | What it is | How far to trust it |
+|---|---|---|
+| Folds | Eighths of the corpus, held out in turn | Purposely oblique, so low. It grew as we worked, and its misses were studied. |
+| Dev | 500 model-written messages by a writer who saw none of the project | Fair at first sight, flattering after: we wrote patterns and messages like its misses. |
+| Test | 600 more by that writer | Never read, and scored twice. |
+| Public | Disaster response messages and news, ten labels | Tuned on the validation part. The test part was scored four times, and a regression test watches its messages from the public. |
+
+## Word vectors, or words that we list
+
+The first model folded 60,000 pretrained word vectors into its weights. They came from two outside downloads and a Python
+script, so nobody could train it again from the project. Without them it was far worse, which showed that what it lacked was
+knowledge of words. `fields.txt` supplies that: about 2,500 words, by what they bring to mind.
+
+| At first sight of dev | Right kind | Others that count, with a kind | Danger: recall, precision | Size |
+|---|---|---|---|---|
+| Lexicon alone | 0.65 | 0.55 | none | |
+| Vectors, 3,726 messages ("Read stance, kinds and danger with a trained model") | 0.84 | 0.15 | 0.94, 0.89 | 2.3 MB |
+| Fields, about 6,300 messages (chosen) | 0.92 | 0.11 | 0.96, 0.92 | 0.7 MB |
+
+The rows differ in both corpus and design. Vectors with the larger corpus were not tried, and might be better still.
+
+## What each change gained
+
+On folds, each against the run before it. A difference of 0.01 is noise.
+
+| Change | Right kind | Others that count, with a kind | Kept |
+|---|---|---|---|
+| No vectors, no fields | 0.72 | 0.16 | |
+| More trust in runs of letters | 0.72 → 0.76 | no change | yes |
+| Fields, written after seeing the folds' misses | 0.72 → 0.80 | no change | yes |
+| Fields also stand in for a word's role and topic | 0.84 → 0.84 | 0.145 → 0.138 | yes |
+| Five stances that compete, in place of two yes-or-no outputs | no change | no change | yes: disputes found rose from 0.78 to 0.85 |
+| 550 terse non-reports, and more patterns | no change | 0.13 → 0.10 | yes |
+| Twice the dropout | 0.72 → 0.70 | no change | no |
+| Dropping weights under 5 units, not 3 (354 KB against 842) | 0.83 → 0.80 | 0.105 → 0.126 | no |
+| Guessing a kind at any odds | 0.82 → 0.84 | 0.16 → 0.19 | no |
+
+**Averaging eight models.** Two trainings that differed in a few patterns dropped 0.9% and 3.4% of one generated world's true
+reports, because whole templates sat near the bar. The mean of eight dropped 1.4%, and took dev's false events from 0.049 to 0.022.
+
+**Doubt counts.** A higher bar for trouble looked free on dev. Generated worlds showed that it dropped plain reports
+("no hay agua en parque cedar") and troubles of unknown kinds (a geyser). So a kind that the lexicon states plainly earns credit,
+each unfamiliar word counts against chatter, and no kind is guessed for a text that has one. In the `highlands` world,
+the true reports that were dropped fell from 4.7% to 1.7%.
+
+## Real messages
+
+Adding the news lines to training first made the model worse than the lexicon (F1 0.59 against 0.61, validation). In a long
+sentence, many weak words added up to a kind. Words now count less as a text grows, and the lexicon's findings have separate
+weights in long texts: 0.64. Before that change, training on the public set alone reached only 0.62, and 0.71 on the test part, so the
+model-written messages are not what holds it back. The labels are noisy: of 204 training messages from the public that are
+labelled as floods, 69 have the word. The lexicon scores 0.69 on the test part; the goal of 0.76 is missed.
+
+Tweets of five disasters teach stance. On two other disasters, the tweets of sympathy that count fell from 68% to 44%, and
+rose to 53% once doubt counted.
+
+## The result
+
+| | Right kind | Others that count, with a kind | Danger: recall, precision | Public F1 |
+|---|---|---|---|---|
+| Lexicon alone, test | 0.576 | 0.489 | none | 0.692 |
+| Test, first scoring | 0.852 | 0.115 | 0.86, 0.76 | 0.710 |
+| Test, after 230 more messages, mostly dangers (shipped, 1.4 MB) | 0.855 | 0.096 | 0.88, 0.76 | 0.704 |
+| The same on dev | 0.960 | 0.036 | 1.00, 0.88 | |
+| Goal | 0.90 | 0.05 | 0.95, 0.75 | 0.76 |
+
+Two trainings from the same sources gave the same file. In a profile of `BenchmarkExtract` on a loaded machine, the model takes
+37% of the time of reading a report, mostly in looking up and adding weights.
+
+The gap between dev and test is what studying a set's misses buys on that set and nowhere else. On folds and dev, what is left is mostly
+figurative speech, all-clears told as stories, and dangers that follow only from knowing the world. A linear model learns
+those one phrase at a time.
