@@ -1,0 +1,50 @@
+# Absence is not evidence
+
+## The problem
+
+At e62e221 a step saw only the cloudlets that had answered. An event whose cloudlet was cut had no reports, so it faded.
+On its return two ruled parts were one event again, a new alias gave a new ID, and a resolved event was "reported again".
+Each took one cut across one epoch's end to show, and none was announced.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Keep a missing cloudlet's last evidence in the sample | Not built. A replay would need each old sample's cuts and vocabulary, and the evidence leaves the window during a long cut anyway. |
+| Learn nothing while any cloudlet is missing | Not built. Among 400, one nearly always is. |
+| **Each event remembers its 12 main witnesses** | Chosen. While a quarter of their weight is missing, the event may only be extended. A lost witness halves every two windows, so it does not hold an event for ever. |
+
+That stops the known causes. For the unknown ones, each review ends with an audit: the sample is matched against the old
+and the new entries, and a move of a quarter of an event's reports is announced or taken back, whatever led to it.
+
+## What the audit missed
+
+Two tests look for the rest. `TestOutagesChangeNoIDUnannounced` lives one history of rulings and new words twice, once with
+outages. `TestFaultsMoveNoIDUnannounced` runs generated storms through the rounds, with a third of the cloudlets out for up to
+eight epochs and two hub crashes, and follows every report from ranking to ranking. They found two causes.
+
+- **Hefts were relative.** An event's heft was its weight against the last group in the sample, which kept the links quiet
+  as all scores rose. With a cloudlet missing, the last group was another, a present event's heft jumped by five, and it took the
+  missing cloudlet's reports from its namesake. The audit could not see them. A heft is now the logarithm of the event's own
+  score, and a returning witness's reports are checked for having changed hands.
+- **A move in two steps.** Learn dropped a name, which left 32 of an event's 43 reports to no event: no move, so nothing to
+  announce. Rank then found them under a guard, and founded them under a new ID. An event now keeps a name whose loss would
+  shed a third of its reports as a group. Freezing the whole entry was tried first. It also kept wrong wide shapes, and cost
+  0.7 and 0.6 events shown once on two of four workloads.
+
+The storm's judge was wrong at first. It weighed a move against only those of an event's reports that still matched something,
+so six strays of an event of some thirty counted as most of it. It now counts them all.
+
+## Results
+
+An hour of storm at 12 to 36 cloudlets, eight worlds in turn: `go test ./test/identity -run Faults -storms 104 -v`.
+
+| Learner | Reports | Storms | With an unannounced move | Merges and splits an hour | Top 25 shared with a cold step |
+|---|---|---|---|---|---|
+| Before the one likelihood | 20,000 | 104 | 2, of 7 and 11 reports | 4.3 | 23.8 |
+| With it | 12,000 | 104 | 3, of 4 to 17 reports | 6.4 | 23.7 |
+
+The goals of no such move, one change an hour and 24 shared are not met. In the one move that was traced, the event had been merged,
+with an announcement, into an unranked one, and its 11 reports left that for a third. Weighing a move against only the reports that
+rankings have counted, and not this epoch's too, was tried on the worst storm. Two other moves appeared, one of 17 reports, so it was dropped.
+The audit sees a sample, so certainty would take exact counts of the reports that two catalogs match differently.
