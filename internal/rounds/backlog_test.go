@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -154,6 +155,27 @@ func TestALongCutIsRevisedOnlyWhereItHasReports(t *testing.T) {
 		if got := f.revised(); !slices.Equal(got, []int64{199, 100, 13, 10}) || len(f.ledger.Marks()["p1"].Gaps) > 0 {
 			t.Errorf("epochs %v were revised, and %+v are left", got, f.ledger.Marks()["p1"].Gaps)
 		}
+	}
+}
+
+func TestAcceptingALossForgetsNoReportThatIsStillThere(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.reportAt("p1", 5*time.Second, 105*time.Second, 295*time.Second)
+	f.runUntil(15 * time.Second)
+	f.hangUp("p1")
+	f.runUntil(295 * time.Second)
+	f.deaf = func(id string, epoch int64) bool { return id == "p1" && epoch == f.epoch(10) }
+	f.call("p1")
+	f.runUntil(301 * time.Second)
+	f.hangUp("p1")
+	f.runUntil(400 * time.Second)
+	marks := maps.Clone(f.ledger.Marks())
+	delete(marks, "p1")
+	f.SetMarks(marks)
+	f.deaf = func(string, int64) bool { return false }
+	f.call("p1")
+	if f.runUntil(450 * time.Second); !slices.Contains(f.revised(), 10) {
+		t.Errorf("only the epochs %v were revised", f.revised())
 	}
 }
 

@@ -58,8 +58,8 @@ func (c *Coordinator) recall(marks map[string]ranking.Mark, latest *ranking.Rank
 func (c *Coordinator) SetMarks(saved map[string]ranking.Mark) (restart []string) {
 	for _, p := range c.peers {
 		if _, ok := saved[p.ID]; p.markSaved && !ok {
+			p.accepted, p.instances = p.mark, nil
 			p.mark, p.markSaved, p.lost, p.link = nil, false, false, nil
-			p.accepted, p.instances = true, nil
 			clear(p.epochs)
 			restart = append(restart, p.ID)
 		}

@@ -32,8 +32,8 @@ type peer struct {
 	// instances lists its last few processes, the newest last. One that calls
 	// again after another has shows a clone, whose reports are in neither log.
 	instances []uint64
-	// accepted means that an operator has accepted its loss.
-	accepted bool
+	// accepted is the mark that it had when an operator accepted its loss, or nil.
+	accepted *ranking.Mark
 
 	// missingSince is zero if the latest ranking counted it.
 	missingSince time.Time
@@ -116,7 +116,10 @@ func (p *peer) refusal(epoch int64) ranking.Reason {
 // nothing that it said before is kept but the mark.
 func (p *peer) greet(hello message.Hello, known *vocabularies) {
 	if p.mark == nil {
-		p.mark = &ranking.Mark{Log: hello.Log, Forfeit: hello.Damaged && !p.accepted}
+		p.mark = &ranking.Mark{Log: hello.Log, Forfeit: hello.Damaged && p.accepted == nil}
+		if p.accepted != nil && p.accepted.Log == hello.Log { // what is left of its backlog is still owed
+			p.mark.Gaps = p.accepted.Gaps
+		}
 	}
 	const keptInstances = 8
 	if i := slices.Index(p.instances, hello.Instance); i < 0 {
