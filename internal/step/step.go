@@ -149,6 +149,9 @@ func (r *run) recall() error {
 	if err := r.takeUniformSample(); err != nil {
 		return err
 	}
+	if !r.current() {
+		r.catalog = r.catalog.WithHindsight(r.State.Catalog)
+	}
 	isAbsent := func(p Producer) bool { return slices.Contains(r.State.Absent, p.ID) }
 	if r.learnt = r.State.Learned == r.Epoch && !slices.ContainsFunc(r.Producers, isAbsent) && !r.rereads(); r.learnt || r.Prepares {
 		return r.rebuildScheme()

@@ -5,6 +5,7 @@ import (
 	"os"
 	"regexp"
 	"testing"
+	"time"
 
 	"crest/internal/model/ranking"
 )
@@ -159,6 +160,33 @@ func TestAnIDOutlastsNewRulesDuringACut(t *testing.T) {
 			r.settled()
 			r.unchangedSince(before)
 		})
+	}
+}
+
+// A cloudlet keeps two vocabularies, so after two loads a new hub has it read a past epoch by later words.
+func TestARevisionReadByLaterWordsKeepsItsIDs(t *testing.T) {
+	r := start(t, plan{window: "3"})
+	r.settled()
+	heal := cut(r, far)
+	r.without(far)
+	earlyInAnEpoch(time.Second)
+	r.tell(near, scene{text: "Fire at Big Rusty"}, 40)
+	r.tell(far, depot.north(20_000), 10)
+	fire := r.without(far).Events[0].ID
+	for _, more := range []string{"", "Osprey Library,,29.7,-89.6\n"} {
+		r.crest("rule", "load", "--places", r.write("places.csv", "name,aliases,lat,lon\nPelican Bridge,Big Rusty,29.5,-89.6\n"+more))
+		r.without(far)
+		r.without(far)
+	}
+	killHub(r)()
+	heal()
+	r.everyReportCounts()
+	for _, p := range r.history(0) {
+		for _, e := range p.Events {
+			if e.Kind == "fire" && e.ID != fire {
+				t.Fatalf("the fire was %s, and is %s in %v", fire, e.ID, p)
+			}
+		}
 	}
 }
 

@@ -35,6 +35,36 @@ func (c *Catalog) Rewind(then *Catalog, rulings uint64) *Catalog {
 	return &past
 }
 
+// WithHindsight returns a rewound catalog whose events also go by the names and kinds that they have
+// in a later one. Else reports that use those, or are read by later words, would found the events anew.
+// A name that another event had then stays that event's.
+func (c *Catalog) WithHindsight(later *Catalog) *Catalog {
+	taken := map[string]bool{}
+	for _, e := range c.Events {
+		for _, n := range e.Names {
+			taken[n.Key] = true
+		}
+	}
+	past := *c
+	past.Events = slices.Clone(c.Events)
+	for i, e := range c.Events {
+		now := later.Find(e.ID)
+		if now == nil {
+			continue
+		}
+		for _, n := range now.Names {
+			if !taken[n.Key] {
+				e.Names = withNames(e.Names, []Name{{Key: n.Key, Recurs: n.Recurs}})
+			}
+		}
+		if now.Kind != e.Kind && now.Kind != Other {
+			e.Also = union(e.Also, []string{now.Kind})
+		}
+		past.Events[i] = e
+	}
+	return &past
+}
+
 // Adopt returns c with what the ranking of a past epoch has added to a rewound
 // catalog: its ranked events are published, and those that c lacks count as having
 // faded in the given epoch. It returns c itself if there is nothing to add.
