@@ -65,10 +65,12 @@ func (j *judge) countedIn(l *log) map[uint64]bool {
 	return counted
 }
 
-// bringsUncounted reports whether a producer's window has a report that is in none of the ledger so far.
+// bringsUncounted reports whether a producer's window has a report in its newer half
+// that the ledger so far has counted only in an older half, or not at all.
 func (j *judge) bringsUncounted(p Producer) bool {
-	for seq := p.Cut; p.value(seq) > 0; seq-- {
-		counts := func(other Producer) bool { return other.ID == p.ID && seq <= other.Cut && other.value(seq) > 0 }
+	half := uint64(len(p.Earlier) / 2)
+	for seq := p.Cut; p.value(seq) > half; seq-- {
+		counts := func(other Producer) bool { return other.ID == p.ID && seq <= other.Cut && other.value(seq) > half }
 		if !slices.ContainsFunc(j.ledger, func(e entry) bool { return slices.ContainsFunc(e.step.Producers, counts) }) {
 			return true
 		}

@@ -134,11 +134,12 @@ func (j *judge) checkOriginals() {
 		}
 		from := j.Reports[of]
 		_, hidden := j.banned(Hidden, o.URL, r.At, r.At)
+		muted := slices.ContainsFunc(j.Rulings, func(m Ruling) bool { return m.Action == Mute && m.Reporter == from.Reporter && m.At.Before(r.At) })
 		gone := slices.ContainsFunc(j.Forks, func(f Fork) bool { return f.Cloudlet == from.Cloudlet })
 		switch {
 		case o.Status == http.StatusOK && o.Report == from.ID:
 			j.verdict.Originals++
-		case o.Status == http.StatusAccepted, o.Status == http.StatusNotFound && hidden, o.Status == http.StatusBadGateway && gone:
+		case o.Status == http.StatusAccepted, o.Status == http.StatusNotFound && (hidden || muted), o.Status == http.StatusBadGateway && gone:
 		case o.Status != http.StatusOK && j.restoredBetween(j.Showings[i].At, r.At): // a backup holds no photos
 		default:
 			j.fail(Pictured, "%s answered %s/full, which is of %s at %s, with %d and the photo of %q", r.Hub, o.URL, from.ID, from.Cloudlet, o.Status, o.Report)
