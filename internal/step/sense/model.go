@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -57,11 +58,39 @@ type slot struct {
 
 const lengthBits = 6
 
-func (m *Model) weightsOf(f Feature) []Weight {
+func (m *Model) spanOf(f Feature) uint32 {
 	mask := uint32(len(m.slots) - 1)
 	for i := uint32(f) & mask; ; i = (i + 1) & mask {
 		if s := m.slots[i]; s.feature == f || s.span == 0 {
-			return m.weights[s.span>>lengthBits:][:s.span&(1<<lengthBits-1)]
+			return s.span
+		}
+	}
+}
+
+func (m *Model) weightsAt(span uint32) []Weight {
+	return m.weights[span>>lengthBits:][:span&(1<<lengthBits-1)]
+}
+
+func (m *Model) weightsOf(f Feature) []Weight { return m.weightsAt(m.spanOf(f)) }
+
+// add adds the weights of some features to s. The tables are larger than a processor's
+// cache, so each is first touched in a loop with no branches, whose misses overlap.
+func (m *Model) add(s *sums, features []Feature) {
+	var spans [128]uint32
+	for batch := range slices.Chunk(features, len(spans)) {
+		mask, touched := uint32(len(m.slots)-1), uint32(0)
+		for _, f := range batch {
+			touched += m.slots[uint32(f)&mask].span
+		}
+		for i, f := range batch {
+			spans[i] = m.spanOf(f)
+		}
+		for _, span := range spans[:len(batch)] {
+			touched += uint32(m.weights[span>>lengthBits].Output)
+		}
+		runtime.KeepAlive(touched)
+		for _, span := range spans[:len(batch)] {
+			s.add(m.weightsAt(span))
 		}
 	}
 }
@@ -107,6 +136,7 @@ func Decode(data []byte) (*Model, error) {
 	if r.End() != nil {
 		return nil, errors.New("not a file of weights")
 	}
+	m.weights = append(m.weights, Weight{}) // so that an empty span starts at one too
 	m.bias.add(m.weightsOf(Bias))
 	return m, nil
 }

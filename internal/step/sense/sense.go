@@ -89,9 +89,7 @@ func (s *sums) add(weights []Weight) {
 func (m *Model) Read(t *Text) Verdict {
 	t.Analyse()
 	var whole sums
-	for _, f := range t.Whole {
-		whole.add(m.weightsOf(f))
-	}
+	m.add(&whole, t.Whole)
 	t.sums = t.sums[:0]
 	for _, c := range t.Clauses {
 		t.sums = append(t.sums, sums{})
@@ -99,9 +97,7 @@ func (m *Model) Read(t *Text) Verdict {
 		for _, token := range t.Tokens[c.From:c.To] {
 			s.add(token.Word.weights)
 		}
-		for _, f := range c.Features {
-			s.add(m.weightsOf(f))
-		}
+		m.add(s, c.Features)
 	}
 	foreign, strange := t.strangeness()
 	v := Verdict{Foreign: foreign}
