@@ -3,6 +3,7 @@ package feature
 import (
 	"bytes"
 	"math/bits"
+	"slices"
 	"unicode"
 	"unicode/utf8"
 
@@ -94,6 +95,11 @@ func origin(site *geo.Point) geo.Point {
 // Decode reads what Encode wrote with the same rules and site. Anything that
 // Extract could not have given fails r.
 func (e *Extractor) Decode(r *wire.Reader, site *geo.Point) Features {
+	return e.DecodeOver(nil, r, site)
+}
+
+// DecodeOver is Decode that reuses the memory of some earlier features' phrases.
+func (e *Extractor) DecodeOver(phrases []*Phrase, r *wire.Reader, site *geo.Point) Features {
 	head := r.Byte()
 	f := Features{Source: Source(head & sourceMask), Tagged: head&taggedBit != 0, PhotoOnly: head&photoOnlyBit != 0}
 	e.decodeKinds(r, &f, head&moreKindsBit != 0)
@@ -102,7 +108,7 @@ func (e *Extractor) Decode(r *wire.Reader, site *geo.Point) Features {
 	if n > MaxPhrases || f.PhotoOnly && (n > 0 || f.Tagged || f.Kind != 0 || f.Stance != Happening || f.Danger) {
 		r.Fail()
 	}
-	for ; n > 0 && r.Err() == nil; n-- {
+	for f.Phrases = slices.Grow(phrases[:0], int(n)); n > 0 && r.Err() == nil; n-- {
 		f.Phrases = append(f.Phrases, e.decodePhrase(r))
 	}
 	if r.Err() != nil {
@@ -164,11 +170,13 @@ func (e *Extractor) decodePhrase(r *wire.Reader) *Phrase {
 	case code%2 == 1 && code/2 < uint64(len(e.listed)):
 		p = e.listedPhrase(int(code / 2))
 	case code%2 == 0 && code/2/uint64(casings) <= maxPackedBytes:
-		packed := make([]byte, code/2/uint64(casings))
+		var packedRoom [maxPackedBytes]byte
+		var room [maxPhraseBytes]byte
+		packed := packedRoom[:code/2/uint64(casings)]
 		for i := range packed {
 			packed[i] = r.Byte()
 		}
-		text := e.dictionary.unpack(packed, casing(code/2)%casings)
+		text := e.dictionary.unpack(room[:0], packed, casing(code/2)%casings)
 		if len(text) <= maxPhraseBytes && utf8.Valid(text) && !bytes.ContainsFunc(text, unicode.IsControl) {
 			p = e.phrases.get(text, e.newPhrase)
 		}

@@ -172,7 +172,7 @@ func TestANameTakesAboutHalfItsLength(t *testing.T) {
 	e := NewExtractor(rules.Default())
 	for text, want := range map[string]int{"Zorvath Bridge": 7, "ZORVATH BRIDGE": 7, "puente de zorvath": 9, "Pelican Causeway": 4, "Peñón": 10} {
 		packed, c := e.dictionary.pack(text)
-		if got := string(e.dictionary.unpack(packed, c)); got != text || len(packed) != want {
+		if got := string(e.dictionary.unpack(nil, packed, c)); got != text || len(packed) != want {
 			t.Errorf("%q takes %d bytes, want %d, and comes back as %q", text, len(packed), want, got)
 		}
 	}

@@ -35,12 +35,20 @@ const (
 // write appends the lower case letters of word to text, with the expected capitals.
 func (c casing) write(text []byte, word string) []byte {
 	for _, b := range []byte(word) {
-		if isLetter(b) && (c == allCapitals || c == initialCapitals && (len(text) == 0 || text[len(text)-1] == ' ')) {
-			b &^= caseBit
+		if isLetter(b) {
+			b = c.letter(text, b)
 		}
 		text = append(text, b)
 	}
 	return text
+}
+
+// letter gives a lower case letter the case that is expected after text.
+func (c casing) letter(text []byte, b byte) byte {
+	if c == allCapitals || c == initialCapitals && (len(text) == 0 || text[len(text)-1] == ' ') {
+		return b &^ caseBit
+	}
+	return b
 }
 
 const caseBit = 'a' - 'A'
@@ -102,26 +110,24 @@ func (d dictionary) symbols(text string, c casing) (symbols []byte) {
 	return symbols
 }
 
-// unpack returns nil for what pack could not have given.
-func (d dictionary) unpack(packed []byte, c casing) (text []byte) {
-	var symbols []int
+// unpack writes into an empty text. It returns nil for what pack could not have given.
+func (d dictionary) unpack(text, packed []byte, c casing) []byte {
+	symbols := make([]byte, 0, maxPhraseBytes)
 	pending, bits := 0, 0
 	for _, b := range packed {
 		for pending, bits = pending&symbolMask<<8|int(b), bits+8; bits >= symbolBits; bits -= symbolBits {
-			symbols = append(symbols, pending>>(bits-symbolBits)&symbolMask)
+			symbols = append(symbols, byte(pending>>(bits-symbolBits)&symbolMask))
 		}
 	}
 	var flip byte
 	for len(symbols) > 0 && symbols[0] != padSymbol {
 		s, operand := symbols[0], maxPackable
 		if symbols = symbols[1:]; (s == byteSymbol || s == wordSymbol) && len(symbols) >= 2 {
-			operand, symbols = symbols[0]<<symbolBits|symbols[1], symbols[2:]
+			operand, symbols = int(symbols[0])<<symbolBits|int(symbols[1]), symbols[2:]
 		}
 		switch {
 		case s < spaceSymbol:
-			text = c.write(text, string(rune('a'+s)))
-			text[len(text)-1] ^= flip
-			flip = 0
+			text, flip = append(text, c.letter(text, 'a'+s)^flip), 0
 		case s == spaceSymbol:
 			text = append(text, ' ')
 		case s == flipSymbol:

@@ -14,23 +14,26 @@ const batch = 256
 // Map returns f of each value. No call of f may write what another reads.
 func Map[T, R any](values []T, f func(T) R) []R {
 	results := make([]R, len(values))
+	Each((len(values)+batch-1)/batch, func(n int) {
+		for i := n * batch; i < min((n+1)*batch, len(values)); i++ {
+			results[i] = f(values[i])
+		}
+	})
+	return results
+}
+
+// Each calls f(0) to f(n-1), each of which is worth handing to another core.
+func Each(n int, f func(int)) {
 	var taken atomic.Int64
 	work := func() {
-		for {
-			from := int(taken.Add(batch)) - batch
-			if from >= len(values) {
-				return
-			}
-			for i := from; i < min(from+batch, len(values)); i++ {
-				results[i] = f(values[i])
-			}
+		for i := int(taken.Add(1)); i <= n; i = int(taken.Add(1)) {
+			f(i - 1)
 		}
 	}
 	var helpers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), len(values)/batch) - 1 {
+	for range min(runtime.GOMAXPROCS(0), n) - 1 {
 		helpers.Go(work)
 	}
 	work()
 	helpers.Wait()
-	return results
 }

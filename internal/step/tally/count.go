@@ -129,29 +129,26 @@ func (w *Window) Latest(s *Scheme) func(stride uint64, limit int) (drawn []Drawn
 // count adds the ballots of some reporters to sums, times one or minus one.
 func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64) {
 	guards := GuardSums{Scores: sums.Guards}
-	var keys []guard.Key
-	for ballots := range w.byReporter(s, only) {
+	for ballots := range (poll{window: w, scheme: s, only: only, keyed: true}).byReporter() {
 		for _, b := range ballots {
-			load := Load{times, times * b.value}
+			load := Load{times, times * uint64(b.value)}
 			sums.All.Add(load)
-			if b.Stance == feature.Happening && !b.replaced && !b.outside {
-				sums.Totals.add(b.Kind, times)
+			if b.stance == feature.Happening && !b.replaced && !b.outside {
+				sums.Totals.add(b.kind, times)
 			}
 			switch {
 			case b.role == scoring:
 				sums.Events[b.event].Add(Sum{Score: load.Mass * s.Events[b.event].Weight, Reporters: times})
 				fallthrough
 			case b.role == backing:
-				sums.Members[b.event].add(b.Kind, times)
+				sums.Members[b.event].add(b.kind, times)
 			case b.role == disputing:
 				sums.Events[b.event].Disputed += times
 			case b.role == closed:
 				sums.Events[b.event].Closed += times
-			case b.event < 0 && !b.outside && guard.Guarded(&b.Features):
-				if sums.Unmatched.Add(load); !b.replaced {
-					keys = s.divided.Keys(keys[:0], &b.Features)
-					guards.Add(keys, b.reporter, load.Mass*s.guardWeight)
-				}
+			case b.unmatched:
+				sums.Unmatched.Add(load)
+				guards.Add(b.keys, b.reporter, load.Mass*s.guardWeight)
 			}
 		}
 	}
@@ -178,7 +175,7 @@ func (g *GuardSums) Add(keys []guard.Key, reporter, value uint64) {
 	for _, key := range keys {
 		if at, found := slices.BinarySearch(g.counted, key); !found {
 			g.counted = slices.Insert(g.counted, at, key)
-			if g.Scores[key] += value; g.Scores[key] == 0 {
+			if g.Scores[key] += value; int64(value) <= 0 && g.Scores[key] == 0 {
 				delete(g.Scores, key)
 			}
 		}

@@ -90,10 +90,10 @@ func (b *Block) heads() iter.Seq[head] {
 	}
 }
 
+// unpack gives a head's vote its features.
 func (b *Block) unpack(h head, site *geo.Point) *Vote {
-	vote := *h.Vote
-	vote.Features = b.extractor.Decode(wire.NewReader(h.features), site)
-	return &vote
+	h.Features = b.extractor.DecodeOver(h.Phrases, wire.NewReader(h.features), site)
+	return h.Vote
 }
 
 // narrowed returns a window that gives the same sample, without the packed votes that cannot be
@@ -120,6 +120,7 @@ func (b *Block) under(s *Scheme, site *geo.Point) *Block {
 	for h := range b.heads() {
 		if vote := b.unpack(h, site); s.Guards(&vote.Features, site) {
 			votes = append(votes, *vote)
+			vote.Phrases = nil // or the next would overwrite them
 		}
 	}
 	part := &guardedPart{scheme: s}

@@ -110,7 +110,7 @@ func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
 					continue
 				}
 			}
-			if !yield(Drawn{vote, value, max(value, stride)}) {
+			if !yield(Drawn{w.keep(vote), value, max(value, stride)}) {
 				return
 			}
 		}

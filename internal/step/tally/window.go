@@ -6,6 +6,7 @@ import (
 
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
+	"crest/internal/step/feature"
 )
 
 // Moment is one of an epoch's two cuts.
@@ -52,11 +53,27 @@ func After(votes []Vote, seq uint64) []Vote {
 // Newest yields each vote that counts at the moment, newest first, with its
 // value: the window's length less the vote's age, or 1 if nothing fades.
 func (w *Window) Newest(at Moment) iter.Seq2[*Vote, uint64] {
-	return w.newest(at, 0, func(head, uint64) bool { return true })
+	return func(yield func(*Vote, uint64) bool) {
+		for vote, value := range w.newest(at, 0, func(head, uint64) bool { return true }) {
+			if !yield(w.keep(vote), value) {
+				return
+			}
+		}
+	}
+}
+
+// keep returns a vote from newest in a form that lasts.
+func (w *Window) keep(vote *Vote) *Vote {
+	if len(w.Votes) > 0 && vote.Seq >= w.Votes[0].Seq {
+		return vote
+	}
+	kept := *vote
+	kept.Phrases = append([]*feature.Phrase(nil), vote.Phrases...)
+	return &kept
 }
 
 // newest is Newest for the votes after a position that are wanted. Older votes are
-// unpacked only then, so wanted must not look at a vote's features, nor keep it.
+// unpacked only then, so wanted must not look at a vote's features. Each may be overwritten by the next.
 func (w *Window) newest(at Moment, after uint64, wanted func(head, uint64) bool) iter.Seq2[*Vote, uint64] {
 	return func(yield func(*Vote, uint64) bool) {
 		after, stop, earlier := max(after, Start(w.Cuts)), Stop(w.Cuts, at), w.Cuts.Earlier
