@@ -59,6 +59,9 @@ Thirty changes to the constants, one at a time, each moved the mean by 0.12 at m
 - **An allowance for every pair.** It fused twins in noisy worlds. It now applies only as far as two groups share names.
 - **One prior for all kinds.** Five reports of a chemical cloud over 2 km are one event, and three pairs of fires 400 m apart are three. Kinds that usually
   cover ground pay less for width.
+- **The same cheap width in a dense crowd.** At 200,000 reports an hour it joined light floods into one. With that prior kept for sparse
+  samples, `nameless` (seed 11) went from 21.3 shown once to 23.3, and `highlands` from 21.8 to 21.4. Folding the ring of coarse fixes
+  around a heavy event into it took `reserve` from 21.4 to 22.2. Both came after the table below.
 - **Logarithms to 1/256 of a nat.** Times 2,000 pins, the rounding outweighed the evidence. They now have 16 bits.
 - **A floor of one report a square kilometre as "usual" for areas.** It showed Houston's flooding as a dozen districts, which reads better than
   one event of 21 km with its worst streets beside it. But it declined 1,900 reports over an empty 30 km, so the floor is a quarter of that.
@@ -102,4 +105,6 @@ The grouping is no shorter than the rules were. It does more, and the package as
 
 - A trouble that the lexicon lacks may be read as two known kinds at one landmark, and takes two rows.
 - In San Diego, two categories that lie within one district still appear as places ("around Monday Street Sweeping").
+- A rumour whose questions and denials are partly read as reports can become an area. One ranked about 20th in the daily case at seed 77,
+  which showed 24.0 events once, with F1 0.946 and two needless changes.
 - `Grow` regroups the whole sample, though only the unmatched reports can found anything.

@@ -130,7 +130,7 @@ func (s *sample) adopt(home, w *wording) {
 	for word, names := range w.words {
 		home.words[word] += names
 	}
-	if len(w.pins) > 0 && len(home.pins) > 0 && !s.beside(home, w) {
+	if len(w.pins) > 0 && len(home.pins) > 0 && (s.wide(w.group) || !s.beside(home, w)) {
 		w.pins, w.others = nil, w.members()
 	}
 	home.take(w.group)
@@ -224,6 +224,8 @@ func (s *sample) placingOf(home, w *wording) odds {
 			return never
 		}
 		return 0
+	case s.wide(w.group) && !s.wide(home.group) && len(home.pins) >= 3*len(w.pins) && home.at.Distance(*w.at) <= 2*w.extent().spreadM:
+		return wrongPlace // coarse fixes that state no error ring a heavy event
 	case s.beside(home, w):
 		if len(w.pins) >= solidPins {
 			return never // the bells have judged it

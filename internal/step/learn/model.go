@@ -51,10 +51,13 @@ func (s *sample) habitOf(kind feature.Kind) habit {
 	switch {
 	case kind == 0: // chatter is as dense as it looks
 		return habit{3 * nat, 100, 12}
-	case s.kinds.Of(kind).Spreads():
+	case !s.kinds.Of(kind).Spreads():
+		return habit{3 * nat, 80, 36}
+	case s.sparse:
 		return habit{nat / 2, 20, 50}
 	}
-	return habit{3 * nat, 80, 36}
+	// A crowd has light events in it, which easily pass for one wide one.
+	return habit{3 * nat / 2, 60, 50}
 }
 
 // modelOf returns g's model, and fits it anew once g has grown by an eighth.
