@@ -56,7 +56,7 @@ func TestTheRoundsPrune(t *testing.T) {
 	t.Parallel()
 	s := generated(t, generate.Ordinary, 7)
 	result := mustRun(t, s)
-	last := result.Published[len(result.Published)-1]
+	last := inEpoch(s, result, 6)[0]
 	traffic := result.Traffic[last.Epoch]
 
 	// Sending every count takes at least two bytes for each key of each cloudlet.
