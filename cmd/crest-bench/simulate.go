@@ -74,6 +74,7 @@ is shown beside each ranking.`,
 	f.IntVar(&scenario.HubCrashes, "hub-crashes", 0, "how often the hub crashes")
 	f.Float64Var(&loss, "loss", 0, "the fraction of packets lost each way, in place of the fleet's")
 	f.Float64Var(&struck, "struck", 0, "the share of the fleet that is cut off, killed or slowed around every cut")
+	f.Float64Var(&scenario.Burst, "burst", 1, "above 1, losses come in fades as long as so many full packets")
 	f.DurationVar(&failAt, "fail-at", 0, "kill the leading hub this long after the end of every second epoch")
 	f.IntVar(&asks, "asks", 0, "how many rankings on demand to ask for, at random moments")
 	root.AddCommand(cmd)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"crest/internal/link/lane"
+	"crest/internal/ops/netem"
 )
 
 const (
@@ -31,6 +32,8 @@ type end struct {
 	timer   alarm
 	// busyUntil is when its last packet has left.
 	busyUntil time.Time
+	// fades is nil unless losses come in those.
+	fades *netem.Wire
 }
 
 func newLink(c *cloudlet) *link {
@@ -41,6 +44,10 @@ func newLink(c *cloudlet) *link {
 	}
 	l.atHub, l.atCloudlet = newEnd(c.world.hub.receive), newEnd(c.receive)
 	l.atHub.peer, l.atCloudlet.peer = l.atCloudlet, l.atHub
+	if w := c.world; w.Burst > 1 {
+		shape, seed := netem.Shape{Kbps: c.Kbps, Loss: c.Loss, Burst: w.Burst}, w.random.Uint64()
+		l.atHub.fades, l.atCloudlet.fades = netem.NewWire(shape, seed, netem.Down), netem.NewWire(shape, seed, netem.Up)
+	}
 	return l
 }
 
@@ -89,10 +96,17 @@ func (e *end) transmit(number uint64, data []byte) {
 		if w.random.Float64() < w.Mishap {
 			arrival, copies = arrival.Add(w.upTo(time.Second)), copies+1 // overtaken by its own copy
 		}
-		if w.random.Float64() >= c.Loss {
+		if !e.loses() {
 			w.at(arrival, func() { e.peer.absorb(number, data) })
 		}
 	}
+}
+
+func (e *end) loses() bool {
+	if e.fades != nil {
+		return e.fades.DrawLoss(e.busyUntil)
+	}
+	return e.link.cloudlet.world.random.Float64() < e.link.cloudlet.Loss
 }
 
 func (e *end) absorb(number uint64, data []byte) {

@@ -39,6 +39,8 @@ type Scenario struct {
 	// Faults stop with the last report, and the run goes on until they have healed.
 	Mishap     float64
 	HubCrashes int
+	// Burst is as in netem.Shape.
+	Burst float64
 	// Failovers are when the leader dies. They go with no other fault.
 	Failovers []time.Time
 }

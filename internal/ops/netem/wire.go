@@ -50,7 +50,7 @@ func (w *Wire) Offer(data []byte, now time.Time) {
 		p.sent = queue[len(queue)-1].sent
 	}
 	p.sent = p.sent.Add(w.timeToSend(p))
-	p.data, p.lost = bytes.Clone(data), w.drawLoss(p.sent)
+	p.data, p.lost = bytes.Clone(data), w.DrawLoss(p.sent)
 	w.packets = append(w.packets, p)
 }
 
@@ -70,10 +70,10 @@ func (w *Wire) timeToSend(p packet) time.Duration {
 	return time.Duration(math.Ceil(float64(p.ipBytes()*8) * float64(time.Millisecond) / w.shape.Kbps))
 }
 
-// drawLoss decides the fate of a packet that leaves at the given time. With
+// DrawLoss decides the fate of a packet that leaves at the given time. With
 // fades, the link is a Markov chain in continuous time that is down for Loss of
 // all time, so what befell the last packet matters less the longer ago it left.
-func (w *Wire) drawLoss(at time.Time) bool {
+func (w *Wire) DrawLoss(at time.Time) bool {
 	chance := w.shape.Loss
 	if fade := w.shape.fade(); fade > 0 && chance < 1 {
 		memory := math.Exp(-at.Sub(w.drawnAt).Abs().Seconds() / fade.Seconds() / (1 - chance))

@@ -90,8 +90,8 @@ func TestLossHasItsRateAndFadesTheirLength(t *testing.T) {
 		var lost, runs float64
 		for previous, n := false, 0; n < packets; n++ {
 			at := origin.Add(time.Duration(n) * c.gap)
-			now := w.drawLoss(at)
-			if now != twin.drawLoss(at) {
+			now := w.DrawLoss(at)
+			if now != twin.DrawLoss(at) {
 				t.Fatal("the same seed lost different packets")
 			}
 			if now {
