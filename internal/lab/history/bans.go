@@ -49,7 +49,10 @@ func (j *judge) banned(kind, subject string, from, to time.Time) (surely, maybe 
 // fleetOf returns, in order, the cloudlets that a ranking must name. Where a
 // retirement or an enrolment falls between the epoch's learning cut and its end, either answer is right.
 func (j *judge) fleetOf(e entry) []string {
-	lead := min(10*time.Second, j.Settings.Epoch()*2/5)
+	var lead time.Duration
+	if slices.ContainsFunc(j.Steps, func(s Reading[Step]) bool { return s.Value.Epoch == e.Epoch && !s.Value.Ranks() }) {
+		lead = min(10*time.Second, j.Settings.Epoch()*2/5)
+	}
 	return slices.DeleteFunc(slices.Sorted(slices.Values(j.Cloudlets)), func(id string) bool {
 		surely, maybe := j.banned(Retired, id, e.EndsAt.Add(-lead-j.epsilon()), e.EndsAt.Add(j.epsilon()))
 		return surely || maybe && !e.Counts(id) && e.Reason(id) == ""

@@ -105,7 +105,8 @@ func (j *judge) checkDelay(first entry) {
 
 func (j *judge) checkCounted(first, last entry) {
 	from, to := first.EndsAt.Add(-j.Rejoin()), first.seen.Add(due+j.Slack)
-	if from.Before(j.Began) || to.After(j.Ended) || j.faulty(j.Hubs, from, to) > 0 {
+	takenBack := first.Revision > 1 // by a restore, so it was ranked again long after its end
+	if from.Before(j.Began) || to.After(j.Ended) || j.faulty(j.Hubs, from, to) > 0 || takenBack {
 		return
 	}
 	for _, m := range last.Missing {
