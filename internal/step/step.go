@@ -47,6 +47,15 @@ func (in Input) Regular() bool { return in.Epoch > in.State.Epoch }
 // current reports whether the state's catalog is still that of the epoch.
 func (in Input) current() bool { return in.Epoch >= max(in.State.Epoch, in.State.Learned) }
 
+// then returns the snapshot whose catalog a past epoch goes by. One that was missed takes the next
+// ranking's, unless a ruling lies between: a later split or undo cannot be taken out of a catalog.
+func (in Input) then() *Snapshot {
+	if n := len(in.Rules.Rulings); in.From.Epoch != in.Epoch && in.From.Rulings != n && in.Before != nil && in.Before.Rulings == n {
+		return in.Before
+	}
+	return in.From
+}
+
 // plan returns the epoch's own plan if it has one, or else the nearest.
 func (in Input) plan() (p Plan, own bool) {
 	if p = in.State.Plan; in.From != nil {
@@ -127,7 +136,8 @@ func Learn(in Input, source Source) (*State, error) {
 func Rank(in Input, source Source) (*Result, error) {
 	r, divided := newRun(in, source), in.State.Divided
 	if !in.current() && in.From != nil {
-		r.catalog, divided = r.catalog.Rewind(in.From.Catalog, uint64(len(in.Rules.Rulings))), in.From.Divided
+		then := in.then()
+		r.catalog, divided = r.catalog.Rewind(then.Catalog, uint64(len(in.Rules.Rulings))), then.Divided
 	}
 	if err := r.keepDivided(divided, 0); err != nil {
 		return nil, err
