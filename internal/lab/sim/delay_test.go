@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -66,6 +67,27 @@ func TestDeathsOneAfterAnotherDoNotAddTheirDeadlines(t *testing.T) {
 		s.Faults = append(s.Faults, workload.Fault{AtS: at, ForS: 30, Producer: s.Fleet.Producers[i].ID, Fault: workload.Cut})
 	}
 	if first := inEpoch(s, mustRun(t, s), 1)[0]; len(first.Missing) != 1 || delay(first) > 1500*time.Millisecond {
+		t.Errorf("it came after %v, with %+v missing: %s", delay(first), first.Missing, first.Effort.Timeline())
+	}
+}
+
+// An event that erupts after the learning cut takes more rounds, and a death falls in each.
+func TestDeathsInOneRoundAfterAnotherDoNotAddTheirDeadlines(t *testing.T) {
+	t.Parallel()
+	s := generated(t, generate.Ordinary, 2)
+	end := s.Reports[0].Received.Truncate(epoch).Add(2 * epoch)
+	at := slices.IndexFunc(s.Reports, func(r workload.Line) bool { return r.Received.After(end.Add(-time.Second)) })
+	for i := range 300 {
+		r := s.Reports[at]
+		r.ID, r.Reporter, r.Producer = fmt.Sprint("sudden-", i), fmt.Sprint("witness-", i), s.Fleet.Producers[5+i%3].ID
+		r.Text, r.Tags, r.Location = "Gas leak at Zorblat Depot", nil, nil
+		s.Reports = slices.Insert(s.Reports, at, r)
+	}
+	for i, at := range []float64{599.9, 600.8, 602} {
+		s.Faults = append(s.Faults, workload.Fault{AtS: at, ForS: 30, Producer: s.Fleet.Producers[i].ID, Fault: workload.Cut})
+	}
+	first := inEpoch(s, mustRun(t, s), 1)[0]
+	if len(first.Missing) != 3 || delay(first) > 5*time.Second {
 		t.Errorf("it came after %v, with %+v missing: %s", delay(first), first.Missing, first.Effort.Timeline())
 	}
 }
