@@ -30,7 +30,7 @@ var (
 func (r *rig) busyRegion() {
 	const events = 130
 	for i := range events {
-		name := fmt.Sprintf("%cal%can", 'B'+i%13, 'm'+i/13)
+		name := fmt.Sprintf("%cur%cik", 'B'+i%13, 'm'+i/13)
 		r.tell(i%2*third, scene{"Fire at " + name + " School", 28.5 + float64(i/10)/20, -90.5 + float64(i%10)/20}, 18)
 	}
 	r.tell(near, quietFire, 2)
