@@ -182,7 +182,7 @@ func (r *run) keepDivided(divided map[guard.Key]int64, since int64) error {
 
 func (r *run) learnInput() learn.Input {
 	in := learn.Input{
-		Rules: r.Rules, K: r.k, Epoch: r.Epoch, Evidence: r.evidence.items, Absent: r.Absent,
+		Rules: r.Rules, K: r.k, OneKind: r.filter != nil && r.filter.Kinds != 0, Epoch: r.Epoch, Evidence: r.evidence.items, Absent: r.Absent,
 		Ranked: r.State.Ranked, Revised: !r.Regular(), Reread: r.rereads(),
 	}
 	for _, p := range r.Producers {

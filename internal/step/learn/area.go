@@ -20,7 +20,7 @@ const (
 func (s *sample) findAreas() (found []*area) {
 	tried := map[*spot]bool{}
 	dense := func(p *spot) bool {
-		return !tried[p] && p.area == nil && p.kind != 0 && p.near.seen-p.near.usual >= nat && !s.kinds.Of(p.kind).Person()
+		return !s.oneKind && !tried[p] && p.area == nil && p.kind != 0 && p.near.seen-p.near.usual >= nat && !s.kinds.Of(p.kind).Person()
 	}
 	for _, start := range s.spots {
 		if !dense(start) {

@@ -15,6 +15,9 @@ import (
 
 // sample is the evidence of one call, indexed.
 type sample struct {
+	// oneKind is as in Input.
+	oneKind bool
+
 	rules *rules.Rules
 	kinds *catalog.Kinds
 	// sceneM is the setting, and noiseM the spread of the pins of a usual event.
@@ -117,7 +120,7 @@ type name struct {
 }
 
 func newSample(in Input) *sample {
-	s := &sample{rules: in.Rules, kinds: catalog.NewKinds(in.Rules), sceneM: in.Rules.Settings.SceneM, byText: map[string]*name{}}
+	s := &sample{rules: in.Rules, oneKind: in.OneKind, kinds: catalog.NewKinds(in.Rules), sceneM: in.Rules.Settings.SceneM, byText: map[string]*name{}}
 	s.noiseM = s.sceneM / 2
 	s.facilities = catalog.NewFacilities(in.Rules)
 	s.addItems(in.Evidence)
