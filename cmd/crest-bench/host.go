@@ -38,11 +38,11 @@ After a power cut, repeat the command. docs/scale.md has the whole method.`,
 	flags := cmd.Flags()
 	flags.StringVar(&o.Node.ID, "node", "", "the ID of this machine's hub or cloudlet")
 	flags.StringVar(&o.Node.URL, "url", "", "the node's HTTP address, as seen from this machine")
-	flags.StringVar(&o.Device, "device", "", "the network device that leads to the other machines")
+	flags.StringVar(&o.Device, "device", "", "the network device that leads to the other machines; leave it out for cloudlets that share a machine")
 	flags.Int64Var(&start, "start", 0, "when the first epoch begins, in Unix seconds: a multiple of --epoch")
 	flags.StringVar(&o.Dir, "dir", "", "a folder for the record and the node's log")
 	addRunFlags(cmd, &o.Options)
-	for _, name := range []string{"node", "url", "device", "start", "dir"} {
+	for _, name := range []string{"node", "url", "start", "dir"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
 	return cmd

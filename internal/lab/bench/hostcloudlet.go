@@ -50,21 +50,12 @@ func (h *host) runCloudlet(ctx context.Context) error {
 		return err
 	}
 	defer notes.Close()
-	hubs := slices.Index(h.Node.Command, cluster.HubsFlag) + 1
-	if hubs == 0 || hubs == len(h.Node.Command) {
-		return fmt.Errorf("the command of %s has no %s ADDRESSES", h.Node.ID, cluster.HubsFlag)
-	}
-	shaper, err := kernel.NewShaper(h.Device, strings.Split(h.Node.Command[hubs], ","))
+	setRate, release, err := h.shapeLink(notes)
 	if err != nil {
 		return err
 	}
-	defer func() { h.fail(shaper.Close()) }()
-	stopTap, err := kernel.Tap(kernel.Offered, func(p kernel.Packet) { h.note(notes, note{Packet: &p}) })
-	if err != nil {
-		return err
-	}
-	defer func() { h.fail(stopTap()) }()
-	if err := shaper.Set(h.kbpsAt(time.Now())); err != nil {
+	defer release()
+	if err := setRate(h.kbpsAt(time.Now())); err != nil {
 		return err
 	}
 	supervisor, err := cluster.Start(&cluster.Cluster{Dir: h.Dir, Cloudlets: []cluster.Node{h.Node}}, cluster.Supervision{
@@ -79,13 +70,39 @@ func (h *host) runCloudlet(ctx context.Context) error {
 	ctx, cancel := context.WithDeadline(ctx, h.finish())
 	defer cancel()
 	var running sync.WaitGroup
-	running.Go(func() { h.injectFaults(ctx, shaper) })
+	running.Go(func() { h.injectFaults(ctx, setRate) })
 	running.Go(func() { h.send(ctx, share, notes) })
 	for sleep.For(ctx, heartbeat) {
 		h.note(notes, note{})
 	}
 	running.Wait()
 	return nil
+}
+
+// shapeLink takes over the cloudlet's link, and counts its bytes. Without a device it does
+// neither, so that many cloudlets can share a machine.
+func (h *host) shapeLink(notes io.Writer) (setRate func(kbps float64) error, release func(), err error) {
+	if h.Device == "" {
+		return func(kbps float64) error {
+			if kbps != h.known[h.Node.ID].Kbps {
+				return errors.New("a link cannot be cut or slowed without --device")
+			}
+			return nil
+		}, func() {}, nil
+	}
+	hubs := slices.Index(h.Node.Command, cluster.HubsFlag) + 1
+	if hubs == 0 || hubs == len(h.Node.Command) {
+		return nil, nil, fmt.Errorf("the command of %s has no %s ADDRESSES", h.Node.ID, cluster.HubsFlag)
+	}
+	shaper, err := kernel.NewShaper(h.Device, strings.Split(h.Node.Command[hubs], ","))
+	if err != nil {
+		return nil, nil, err
+	}
+	stopTap, err := kernel.Tap(kernel.Offered, func(p kernel.Packet) { h.note(notes, note{Packet: &p}) })
+	if err != nil {
+		return nil, nil, errors.Join(err, shaper.Close())
+	}
+	return shaper.Set, func() { h.fail(errors.Join(stopTap(), shaper.Close())) }, nil
 }
 
 // readShare returns this cloudlet's reports, and makes room for their answers.
@@ -204,7 +221,7 @@ func (h *host) send(ctx context.Context, share []*rehearsal.Delivery, notes io.W
 }
 
 // injectFaults brings the link and the process in line with the plan whenever that changes.
-func (h *host) injectFaults(ctx context.Context, shaper *kernel.Shaper) {
+func (h *host) injectFaults(ctx context.Context, setRate func(kbps float64) error) {
 	var changes []time.Time
 	for _, o := range h.plan.outages[h.Node.ID] {
 		changes = append(changes, o.From, o.To)
@@ -215,7 +232,7 @@ func (h *host) injectFaults(ctx context.Context, shaper *kernel.Shaper) {
 			return
 		}
 		now := time.Now()
-		h.fail(shaper.Set(h.kbpsAt(now)))
+		h.fail(setRate(h.kbpsAt(now)))
 		if h.suffers(workload.Kill, now) {
 			h.process.Kill()
 		} else {
