@@ -74,18 +74,14 @@ snapshot truncates the stranded entries in the ordinary way. The test now restar
 | libheif's memory is bounded | wazero's `Grow` refuses pages past the limit before it asks the allocator | Holds. |
 | libheif's time is bounded | wazero does not interrupt a module unless asked to | Only by the parent, which may be killed. The child now has a limit on processor time too. |
 
-## quic-go 0.67.0 and reedsolomon 1.14.2
+## flynn/noise 1.1.0 and reedsolomon 1.14.2
 
-No mismatch. [The handshake's entry](link-handshake.md) has what was found earlier.
-
-| Assumption | Where the library says |
+| Assumption | Found |
 |---|---|
-| Ten years is no timeout | The handshake gets twice that, which fits a `Duration`, and the idle timeout is the lesser of both ends'. |
-| Datagrams of 1,200 bytes are allowed | That is `MinInitialPacketSize`. Less would be raised in silence. |
-| A round trip of 100 ms means none was measured | `DefaultInitialRTT` |
-| Back-off lasts a minute at most | `maxPTODuration` |
-| `Transport.Close` returns although deadlines do nothing | It waits for `ReadFrom`, which ends with the session. |
-| Empty, unequal or repeated pieces are an error and no panic | `checkShards`, and the count of shards present |
+| A bad handshake message leaves the state as it was | **False** when an exchange fails. [The state is built afresh](link-handshake.md) for each. |
+| The ephemeral key comes from `Config.Random` alone | Holds. `EphemeralKeypair` is overwritten. |
+| A cipher takes nonces out of order | Holds for `CipherState.Cipher`. |
+| Empty, unequal or repeated pieces are an error and no panic | Holds: `checkShards`, and the count of shards present. |
 
 The erasure code's matrix is the library's default, and so is part of the link's version.
 

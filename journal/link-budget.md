@@ -17,48 +17,44 @@ Every simulated test ends by summing what the network was offered in each slidin
 processes, a budget of 12,000 bytes a second, a flood on both lanes, two pauses and five kills, the
 link emulator's busiest second was 11,256 bytes.
 
-## Holding photo packets was wrong
+## Leases among several hubs
 
-The plan was to hold packets at the cap, because dropping them leaves QUIC in backoff. At 12,000
-bytes in 5 minutes, holding delivered 5,750 photo bytes in 20 epochs. A trace showed the budget
-spent in full each epoch, and nothing new arriving. quic-go declares a packet lost when it probes
-for it, so each held packet was already written off, its acknowledgement was ignored, and more copies
-queued behind it.
+Each renewal once wrote every account through Raft, and a new leader wrote them all before its first packet. Now a renewal holds only the accounts that run low, until
+the changes are as long as a whole record. The empty entry that every new leader commits anyway stands for "all leases end, and each account has a new one", so it speaks without another
+commit. A standing allowance that needs no entry at all cannot work: a third leader could not tell whether the second had spent it.
 
-Now writers wait above QUIC until there is room, the socket drops the rare resend that meets the
-cap, and QUIC measures a round trip before the first large write. Together these deliver 68,050
-bytes in the same test. The ranking lane does not have the problem: it builds a packet only when
-there is room for it.
+The first record of each reign is whole. A hub that restarts knows no entry's age, and would otherwise forfeit a lease for every takeover in its log.
+
+## Holding QUIC's packets was wrong
+
+While photos went by QUIC, holding its packets at the cap delivered 5,750 bytes in 20 epochs of 12,000: quic-go wrote each held packet off, and queued more copies behind it.
+Making writers wait above it gave 68,050. A lane builds a packet only when there is room for it, and gives 71,712.
 
 ## Pacing
 
-A message of 200 bytes every 1.5 s beside an endless photo, with 600 ms round trips and no loss
-(`TestPhotosBarelyDelayTheRanking`). One way is 300 ms.
+A message of 200 bytes every 1.5 s beside an endless photo, with 600 ms round trips and no loss (`TestPhotosBarelyDelayTheRanking`). One way is 300 ms.
+Cells are median / p95 / worst in ms, and the photos' share of the link.
 
-| Real rate, of declared | Median | p95 | Worst | Photos' share of the link |
-|---|---|---|---|---|
-| 512 of 512 kbps | 315 ms | 317 ms | 317 ms | 75% |
-| 64 of 64 | 408 ms | 418 ms | 467 ms | 74% |
-| 64 of 512 | 397 ms | 557 ms | 651 ms | 73% |
-| 20 of 512 | 564 ms | 888 ms | 2.29 s | 67% |
+| Real rate, of declared | Over QUIC | On a lane |
+|---|---|---|
+| 512 of 512 kbps | 319 / 322 / 322, 74% | 308 / 317 / 317, 80% |
+| 64 of 64 | 438 / 448 / 450, 72% | 351 / 356 / 363, 82% |
+| 64 of 512 | 384 / 574 / 686, 68% | 416 / 546 / 546, 72% |
+| 20 of 512 | 605 / 901 / 1,980, 61% | 647 / 803 / 2,322, 64% |
+| 64 of 512, behind a token bucket of 3 KB | 300 / 511 / 991, 77% | 300 / 431 / 696, 77% |
+| 20 of 512, the same | 300 / 1,037 / 3,447, 75% | 300 / 998 / 3,508, 75% |
 
-The first controller (54bd1e8) doubled its rate each round trip, and looked at delay only when it
-was due to change the rate. At 64 of 512 it overshot, and a message took 2.7 s. Growing by half and
-reacting to each sample fixed that, but 20 of 512 still reached 5.8 s (both with 500-byte messages).
-Pausing at every high sample, not only the first, and measuring QUIC's round trip beforehand gave
-the last row. Its worst case is the first second of a burst, before any acknowledgement.
+The worst cases are the first second of a burst, before any acknowledgement. Each burst starts at 60 kbps, since the link may have slowed while idle. The delay of one full packet
+shows the link's capacity, and the rate goes toward that. What was tried on the way:
 
-Each burst starts again at 56 kbps, since the link may have slowed while idle. A preview of 15 KB
-therefore takes a median of 2.0 s at 512 kbps, 2.0 s at 128 and 2.7 s at 64. Sustained, a link of 512 kbps
-carries 393 kbps of photos, and 183 at 2% loss, where QUIC's congestion control is the limit.
+| Rule | Result |
+|---|---|
+| A queue takes two slow packets in a row, to allow for jitter | 3.8 s at 20 of 512, and only 14% of a link with 150 ms of jitter. The falls in delay now measure the jitter, which gives 50%. |
+| Triple the rate on each quick packet | A preview took 1.76 s at 512 kbps, not 1.96. But a token bucket makes every first packet quick, and a message waited 3.2 s at 64 of 512. |
+| Double it, and again after six quick packets | A message still waited 1.8 s. Ten packets gave the table's figure. |
+| Time a lost tail from the last acknowledgement | The p99 of a preview at 128 kbps was 3.3 s. Timing it from the last packet sent gave 2.8 s. |
 
-One case remains. When a link fell from 512 to 20 kbps under a full-rate photo, one message took
-13.4 s (4.2 s at 2% loss, where the photo was slower). A round trip's worth of bytes is under way
-before any sender can know, and it fills the link's 32 KB queue.
-
-After a partition QUIC's backoff stalled photos although messages flowed. The link now repeats
-QUIC's last datagram when the ranking lane hears the peer again. At first that datagram could be a
-bare acknowledgement, which draws no reply; the last large one is now kept as well.
+If a link falls from 512 to 20 kbps under a full-rate photo, a round trip's worth of bytes is under way before any sender can know. Over QUIC one message then took 13.4 s. That was not measured again, and the cause remains.
 
 ## Where a cloudlet keeps the record
 

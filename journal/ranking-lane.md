@@ -54,7 +54,7 @@ included. Bursts are outages of 300 ms.
 | twice, 200 ms apart | 0.60 / 1.49 | 1.22 / 1.59 | 1.47 / 2.44 | 1.54 / 2.81 | 3,188 |
 | twice, 400 ms apart | 0.80 / 1.74 | | | 1.44 / 2.08 | 3,188 |
 
-These are at 481f85f. The first three rows are variants in its `fleet_test.go`, where the stream still is; the others change `repeatGap`. The stream runs
+These are at 481f85f. The first three rows are variants in its `fleet_test.go`; the others change `repeatGap`. The stream runs
 inside the same envelope, with the same keep-alives.
 
 A stream is better than expected: at 2% its p99 equals that of two copies, because quic-go sends two
@@ -65,18 +65,23 @@ under heavy or bursty loss. The copy costs 650 bytes an epoch, so only the push 
 links, some link loses both copies to a 300 ms outage at either spacing. Only a gap longer than the
 outage helps, and that costs 0.3 s in every ordinary epoch.
 
-## Why the lane is beside QUIC and not inside it
+## Fades, again
 
-Copies could have been QUIC datagrams. That was not built, for reasons found in quic-go's source:
+A fade's length is exponential, so the p99 over 400 links is the longest of some 2,000 fades: 2.3 s at 5% and 2.5 s at 10%, and then one way. The retries stopped after 2,700 bytes, which for a
+push of 900 is two copies. They may now take an eighth of the budget, up to 9,000 bytes, so a small budget is spared as before. `CompareWays` with fades of a mean 300 ms, one run each:
 
-- Datagrams share the congestion window with photos. After a partition the window is full of lost
-  packets, and the probe timer has backed off as far as 60 s, with no way to reset it.
-- The application cannot tell when a packet left, which a clock reading needs.
-- QUIC's timers keep running while a packet waits for the budget. That did livelock the photo lane
-  (see `link-budget.md`).
+| Retries | 5% in fades: median / p90 / p99, s | Bytes | 10% | Bytes |
+|---|---|---|---|---|
+| 2,700 bytes | 1.57 / 2.52 / 3.26 | 3,507 | 2.21 / 2.96 / 4.25 | 4,132 |
+| **By the budget** | 1.58 / 2.15 / 2.80 | 3,539 | 1.90 / 2.55 / 3.17 | 4,203 |
 
-So QUIC carries the photos, and the lane has [keys of its own](link-handshake.md). The price is a small reliability protocol of our own. It does no I/O, and a property test
-drives it through loss, duplication, reordering and partitions.
+At 10% that misses the goal of 3 s, and the floor is 2.8. At 2% without fades the same test gives 0.47 / 0.48 / 0.51 s on 3,152 bytes.
+
+## Why the lane was never inside QUIC
+
+Copies could have been QUIC datagrams. But those share the congestion window with photos, whose probe timer backs off as far as 60 s after a partition. The application cannot tell when a packet
+left, which a clock reading needs. And QUIC's timers keep running while a packet waits for the budget. So the lane is a small protocol of our own, which does no I/O, and which a property test drives through loss,
+duplication, reordering, partitions and small MTUs. It [now carries the photos too](link-handshake.md#photos-do-not-need-quic).
 
 ## What failed
 

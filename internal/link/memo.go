@@ -20,7 +20,8 @@ import (
 //	hub:      MemoBody  a new memo to keep, at any time
 //
 // MemoLimited shares the prefix. A cloudlet sends it at any time, with a varint: how
-// many reports have lately met its limit on new reporters.
+// many reports have lately met its limit on new reporters. A second says how many
+// life-safety calls wait for the link.
 const (
 	MemoHead = 'h'
 	MemoAsk  = 'a'

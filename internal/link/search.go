@@ -140,7 +140,10 @@ func (d *Dialer) visit(own string, working netip.AddrPort) {
 		for _, t := range d.targets {
 			if !visited[t.name] && (t.addr.Addr().Is4() == working.Addr().Is4()) == sameFamily {
 				visited[t.name] = true
-				d.sendTo(budget.Ranking, d.helloFor(t, kindVisit), t)
+				g := d.helloFor(t, kindVisit)
+				if d.sendTo(budget.Ranking, g, t); time.Since(t.madeAt) < d.epoch {
+					d.sendTo(budget.Ranking, g, t) // the hub has no copy from an earlier epoch to fall back on
+				}
 			}
 		}
 	}
