@@ -16,7 +16,7 @@ func (f *File) WriteCalls(w *csv.Writer) error {
 		log := f.logs[producer]
 		for i := range log.votes {
 			if vote := &log.votes[i]; vote.Danger {
-				if err := w.Write([]string{producer, log.rows[log.find(vote.Seq)].id}); err != nil {
+				if err := w.Write([]string{producer, f.idOf(producer, vote.Seq)}); err != nil {
 					return err
 				}
 			}

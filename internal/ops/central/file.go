@@ -3,15 +3,18 @@ package central
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"crest/internal/model/ranking"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 	"crest/internal/workload"
 )
@@ -34,6 +37,8 @@ type File struct {
 	reader *tally.Reader
 	logs   map[string]*fileLog
 	kept   []keptLogs
+	// ids is by line.
+	ids []string
 }
 
 type keptLogs struct {
@@ -51,7 +56,8 @@ type fileLog struct {
 type row struct {
 	seq        uint64
 	receivedMs int64
-	id         string
+	// line is its position among the file's reports.
+	line int
 }
 
 // cutAt returns the last seq received before t.
@@ -95,103 +101,93 @@ func (f *File) load(reader *tally.Reader) error {
 		return nil
 	}
 	f.kept = slices.Clone(f.kept[max(len(f.kept)-1, 0):])
-	batches, err := f.read(reader)
+	logs, batches, err := f.read(reader)
 	if err != nil {
 		return err
 	}
-	f.arrange(batches)
-	f.reader, f.kept = reader, append(f.kept, keptLogs{reading, f.logs})
+	all := slices.Collect(maps.Values(logs))
+	parallel.Each(len(all), func(i int) { all[i].arrange(batches, f.Numbered) })
+	runtime.GC() // or the heap would grow to twice what it held with both copies of the votes
+	f.reader, f.logs, f.kept = reader, logs, append(f.kept, keptLogs{reading, logs})
 	return nil
 }
 
-// parsed is a line with its vote.
-type parsed struct {
-	producer string
-	row
-	vote  tally.Vote
-	muted bool
-}
+// batchLines is how many lines one core reads at a time.
+const batchLines = 1024
 
-// read extracts the lines' votes on all cores, and leaves out retries.
-func (f *File) read(reader *tally.Reader) ([][]parsed, error) {
-	const batchSize = 2048
-	var batches [][]parsed
-	var pending []workload.Line
+// read gives each producer its rows, without retries, and extracts the lines' votes on all cores.
+// Those come in batches, in the file's order. A muted line's has no Seq.
+func (f *File) read(reader *tally.Reader) (map[string]*fileLog, [][]tally.Vote, error) {
+	var batches [][]tally.Vote
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	flush := func() {
-		lines, batch := pending, make([]parsed, len(pending))
-		batches, pending = append(batches, batch), make([]workload.Line, 0, batchSize)
+	spare := sync.Pool{New: func() any { return new([batchLines]workload.Line) }}
+	pending, lines := spare.Get().(*[batchLines]workload.Line), 0
+	flush := func(n int) {
+		full, votes := pending, make([]tally.Vote, n)
+		batches, pending = append(batches, votes), spare.Get().(*[batchLines]workload.Line)
 		workers.Go(func() error {
-			for i := range lines {
-				batch[i] = f.parse(reader, &lines[i])
+			defer spare.Put(full)
+			for i := range votes {
+				line := &full[i]
+				votes[i], _ = reader.Vote(line.Producer, reader.Rules.Site(line.Producer), line.Seq, &line.Report)
 			}
 			return nil
 		})
 	}
 
-	arrivals := newArrivals(f.Numbered)
+	logs, arrivals := map[string]*fileLog{}, newArrivals(f.Numbered)
 	err := f.Read(func(line workload.Line) error {
-		first, err := arrivals.admit(&line)
-		if first {
-			if pending = append(pending, line); len(pending) == batchSize {
-				flush()
-			}
+		if first, err := arrivals.admit(&line); !first {
+			return err
 		}
-		return err
+		log := logs[line.Producer]
+		if log == nil {
+			log = &fileLog{}
+			logs[line.Producer] = log
+		}
+		log.rows = append(log.rows, row{line.Seq, line.Received.UnixMilli(), lines})
+		if f.KeepIDs && lines == len(f.ids) {
+			f.ids = append(f.ids, strings.Clone(line.ID))
+		}
+		pending[lines%batchLines] = line
+		if lines++; lines%batchLines == 0 {
+			flush(batchLines)
+		}
+		return nil
 	})
-	flush()
-	return batches, cmp.Or(err, workers.Wait())
+	flush(lines % batchLines)
+	return logs, batches, cmp.Or(err, workers.Wait())
 }
 
-func (f *File) parse(reader *tally.Reader, line *workload.Line) parsed {
-	p := parsed{producer: line.Producer, row: row{seq: line.Seq, receivedMs: line.Received.UnixMilli()}}
-	if f.KeepIDs {
-		p.id = strings.Clone(line.ID)
-	}
-	var counts bool
-	p.vote, counts = reader.Vote(line.Producer, reader.Rules.Site(line.Producer), line.Seq, &line.Report)
-	p.muted = !counts
-	return p
-}
-
-// renumber replaces the seqs that lines got in the file's order with those of their own.
-func renumber(lines []*parsed) {
-	seqs := make([]uint64, len(lines)+1)
-	for i, line := range lines {
-		if seqs[line.seq] = uint64(i + 1); line.vote.Corrects < uint64(len(seqs)) {
-			line.vote.Corrects = seqs[line.vote.Corrects]
+// arrange sorts the rows, and gathers their votes. Rows that are not numbered
+// trade the seqs that they got in the file's order for those of their own.
+func (l *fileLog) arrange(batches [][]tally.Vote, numbered bool) {
+	slices.SortStableFunc(l.rows, func(a, b row) int {
+		if numbered {
+			return cmp.Compare(a.seq, b.seq)
 		}
-		line.seq, line.vote.Seq = uint64(i+1), uint64(i+1)
-	}
-}
-
-// arrange sorts the lines into one log for each producer.
-func (f *File) arrange(batches [][]parsed) {
-	byProducer := map[string][]*parsed{}
-	for _, batch := range batches {
-		for i := range batch {
-			byProducer[batch[i].producer] = append(byProducer[batch[i].producer], &batch[i])
-		}
-	}
-	f.logs = map[string]*fileLog{}
-	for producer, lines := range byProducer {
-		slices.SortStableFunc(lines, func(a, b *parsed) int {
-			if f.Numbered {
-				return cmp.Compare(a.seq, b.seq)
-			}
-			return cmp.Compare(a.receivedMs, b.receivedMs)
-		})
-		log := &fileLog{rows: make([]row, 0, len(lines)), votes: make([]tally.Vote, 0, len(lines))}
-		if !f.Numbered {
-			renumber(lines)
-		}
-		for _, line := range lines {
-			log.rows = append(log.rows, line.row)
-			if !line.muted {
-				log.votes = append(log.votes, line.vote)
+		return cmp.Compare(a.receivedMs, b.receivedMs)
+	})
+	seqs := make([]uint64, len(l.rows)+1)
+	l.votes = make([]tally.Vote, 0, len(l.rows))
+	for i := range l.rows {
+		r := &l.rows[i]
+		vote := batches[r.line/batchLines][r.line%batchLines]
+		if !numbered {
+			if seqs[r.seq], r.seq = uint64(i+1), uint64(i+1); vote.Corrects < uint64(len(seqs)) {
+				vote.Corrects = seqs[vote.Corrects]
 			}
 		}
-		f.logs[producer] = log
+		if vote.Seq != 0 {
+			vote.Seq = r.seq
+			l.votes = append(l.votes, vote)
+		}
 	}
+}
+
+// idOf returns the id of a producer's report. The file must keep IDs.
+func (f *File) idOf(producer string, seq uint64) string {
+	log := f.logs[producer]
+	return f.ids[log.rows[log.find(seq)].line]
 }
