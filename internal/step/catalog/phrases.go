@@ -3,6 +3,7 @@ package catalog
 import (
 	"hash/maphash"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"crest/internal/model/geo"
@@ -26,14 +27,17 @@ type borneName struct {
 // lookups holds the latest lookup in each slot. Reports share their phrases, so most are found here.
 type lookups [1 << 13]atomic.Pointer[lookup]
 
-var lookupSeed = maphash.MakeSeed()
+var (
+	lookupSeed = maphash.MakeSeed()
+	nothing    lookup
+)
 
 func (m *Matcher) lookUp(p *feature.Phrase) *lookup {
 	slot := &m.lookups[maphash.Comparable(lookupSeed, p)%uint64(len(m.lookups))]
 	if l := slot.Load(); l != nil && l.phrase == p {
 		return l
 	}
-	l := &lookup{phrase: p}
+	l := lookup{phrase: p}
 	for i, name := range m.facilities.Names(p) {
 		n := borneName{whole: i == 0, exact: m.named[name]}
 		var room [4]string
@@ -45,13 +49,20 @@ func (m *Matcher) lookUp(p *feature.Phrase) *lookup {
 		}
 	}
 	for _, word := range p.Names {
-		l.words = append(l.words, m.worded[word]...)
+		if !strings.Contains(word, " ") {
+			l.words = append(l.words, m.worded[word]...)
+		}
 	}
 	if len(l.words) > 0 && m.facilities.Standing(p) == Landmark {
 		l.words = nil
 	}
-	slot.Store(l)
-	return l
+	// Few addresses come twice, and they would push out the phrases that do.
+	if p.Address && len(l.names)+len(l.words) == 0 {
+		return &nothing
+	}
+	kept := new(l)
+	slot.Store(kept)
+	return kept
 }
 
 // Unexplained reports whether f has a phrase that its event, if it has one, does not go by.

@@ -27,7 +27,7 @@ func halves(name string, length int) [2]half {
 
 // Add makes name known. A name with a digit is never taken to be misspelt.
 func (s Spellings) Add(name string) {
-	if len(name) < shortestMisspelt || strings.ContainsAny(name, "0123456789") {
+	if len(name) < shortestMisspelt || hasDigit(name) {
 		return
 	}
 	for length := len(name) - 1; length <= len(name)+1; length++ {
@@ -41,7 +41,7 @@ func (s Spellings) Add(name string) {
 
 // Near appends to found the known names that are one typo from name.
 func (s Spellings) Near(found []string, name string) []string {
-	if len(name) < shortestMisspelt-1 {
+	if len(name) < shortestMisspelt-1 || hasDigit(name) {
 		return found
 	}
 	both := halves(name, len(name))
@@ -79,6 +79,15 @@ func OneTypo(a, b string) bool {
 		return !isDigit(b[i]) && i > 0 && a[i-1] != ' ' && wordLength(a, i) > shortestMisspelt
 	}
 	return a[i] == b[i+1] && a[i+1] == b[i] && a[i+2:] == b[i+2:] && wordLength(a, i) >= shortest
+}
+
+func hasDigit(name string) bool {
+	for i := range len(name) {
+		if isDigit(name[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 func isDigit(c byte) bool { return '0' <= c && c <= '9' }

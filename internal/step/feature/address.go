@@ -298,12 +298,12 @@ func isOrdinal(keys []string) bool { return len(keys) > 0 && strings.IndexAny(ke
 // addressPhrase returns the phrase of an address. A house also goes by its street, so
 // that it counts toward a flood or a leak there, but not while a life is in danger.
 func (r *reading) addressPhrase(text string, a address) Phrase {
-	p := Phrase{Text: text, Names: r.addressNames(a), Address: true}
-	if s := a.street; a.house >= 0 && s.sort != "" {
-		p.Alone = new(p)
-		p.Names = append(slices.Clip(p.Names), joinKeys(append(r.keys(s), s.sort)))
+	own, s := r.addressNames(a), a.street
+	if a.house < 0 || s.sort == "" {
+		return Phrase{Text: text, Names: together(own), Address: true}
 	}
-	return p
+	names := together(append(own, joinKeys(append(r.keys(s), s.sort))))
+	return Phrase{Text: text, Names: names, Address: true, Alone: &Phrase{Text: text, Names: slices.Clip(names[:len(own)]), Address: true}}
 }
 
 // setHousesApart takes the street's name from the houses of a report of danger.

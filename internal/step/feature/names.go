@@ -15,7 +15,7 @@ func (e *Extractor) newPhrase(text string) Phrase {
 	if a, ok := r.wholeAddress(); ok {
 		return r.addressPhrase(text, a)
 	}
-	return Phrase{Text: text, Names: r.names(false)}
+	return Phrase{Text: text, Names: together(r.names(false))}
 }
 
 func (e *Extractor) listedPhrase(place int) *Phrase {
@@ -37,6 +37,16 @@ func (e *Extractor) listedPhrase(place int) *Phrase {
 	}
 	slot.Store(p)
 	return p
+}
+
+// together returns a copy of names that lies in one piece of memory. A window
+// holds very many phrases, and each count reads all their names.
+func together(names []string) []string {
+	all, names := strings.Join(names, ""), append([]string(nil), names...)
+	for i, name := range names {
+		names[i], all = all[:len(name)], all[len(name):]
+	}
+	return names
 }
 
 // readName reads text as one name.

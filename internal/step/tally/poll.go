@@ -1,8 +1,12 @@
 package tally
 
 import (
+	"hash/maphash"
 	"iter"
+	"math/bits"
+	"runtime"
 	"slices"
+	"sync"
 
 	"crest/internal/step/feature"
 	"crest/internal/step/guard"
@@ -24,7 +28,7 @@ const (
 	// blocksAtOnce is about how many packed blocks' worth of ballots a poll holds at a time.
 	blocksAtOnce = 16
 	// runVotes is how many loose votes one core takes at a time.
-	runVotes = 2048
+	runVotes = 1024
 )
 
 // byReporter yields each reporter's ballots, newest first. Each slice is overwritten by the next.
@@ -35,13 +39,18 @@ func (p poll) byReporter() iter.Seq[[]ballot] {
 			parts += uint64(len(p.window.Older) / blocksAtOnce)
 		}
 		runs, replaced := p.window.runs(), p.window.replaced()
+		boxes, groups := make([]*box, len(runs)), spareGroups.Get().(*groups)
+		defer spareGroups.Put(groups)
+		for i := range boxes {
+			boxes[i] = spareBoxes.Get().(*box)
+			defer spareBoxes.Put(boxes[i])
+		}
 		for part := range parts {
 			wanted := func(h head, _ uint64) bool {
 				return (parts == 1 || h.Reporter%parts == part) && (p.only == nil || p.only[h.Reporter])
 			}
-			cast := make([][]ballot, len(runs))
-			parallel.Each(len(runs), func(i int) { cast[i] = p.cast(&runs[i], wanted, replaced, parts) })
-			for ballots := range grouped(cast) {
+			parallel.Each(len(runs), func(i int) { p.cast(boxes[i], &runs[i], wanted, replaced) })
+			for ballots := range groups.of(boxes) {
 				if judge.decide(ballots); !yield(ballots) {
 					return
 				}
@@ -49,6 +58,18 @@ func (p poll) byReporter() iter.Seq[[]ballot] {
 		}
 	}
 }
+
+// box holds the ballots of one run, newest first, and their keys.
+type box struct {
+	ballots []ballot
+	keys    []guard.Key
+}
+
+// The memory of a poll serves the next, or it would be most of the garbage.
+var (
+	spareBoxes  = sync.Pool{New: func() any { return new(box) }}
+	spareGroups = sync.Pool{New: func() any { return &groups{seed: maphash.MakeSeed()} }}
+)
 
 // runs cuts the window into short ones, the newest first.
 func (w *Window) runs() (runs []Window) {
@@ -80,15 +101,12 @@ func (w *Window) replaced() map[uint64]bool {
 	return replaced
 }
 
-// cast returns the ballots of a run's wanted votes, newest first. Those are about one in so many parts.
-func (p poll) cast(run *Window, wanted func(head, uint64) bool, replaced map[uint64]bool, parts uint64) (ballots []ballot) {
-	if size := len(run.Votes); p.only == nil {
-		for _, b := range run.Older {
-			size += b.votes
-		}
-		ballots = make([]ballot, 0, min(size, size/int(parts)*9/8))
+// cast fills a box with the ballots of a run's wanted votes.
+func (p poll) cast(into *box, run *Window, wanted func(head, uint64) bool, replaced map[uint64]bool) {
+	if p.only == nil {
+		warm(run.Votes)
 	}
-	var keys []guard.Key
+	ballots, keys := into.ballots[:0], into.keys[:0]
 	for vote, value := range run.newest(Final, 0, wanted) {
 		b := ballot{
 			seq: vote.Seq, reporter: vote.Reporter, kinds: vote.Kinds, value: uint32(value), event: -1,
@@ -99,52 +117,82 @@ func (p poll) cast(run *Window, wanted func(head, uint64) bool, replaced map[uin
 		}
 		b.outside = b.stance == feature.Happening && !p.scheme.admits(&vote.Features, run.Site, int(b.event))
 		if b.unmatched = b.event < 0 && !b.outside && guard.Guarded(&vote.Features); b.unmatched && p.keyed && !b.replaced {
-			const room, usual = 1024, 32
-			if keys = keys[len(keys):]; cap(keys) < usual {
-				keys = make([]guard.Key, 0, min(room, usual*(1+len(ballots))))
-			}
+			from := len(keys)
 			keys = p.scheme.divided.Keys(keys, &vote.Features)
-			b.keys = keys
+			b.keys = keys[from:]
 		}
 		ballots = append(ballots, b)
 	}
-	return ballots
+	*into = box{ballots, keys}
 }
 
-// grouped yields each reporter's ballots, in the order that they have in the runs.
-func grouped(runs [][]ballot) iter.Seq[[]ballot] {
-	return func(yield func([]ballot) bool) {
-		type link struct {
-			*ballot
-			// next is the reporter's next link, or zero. follows is true of all but their first.
-			next    int32
-			follows bool
-		}
-		size := 0
-		for _, run := range runs {
-			size += len(run)
-		}
-		links, last := make([]link, 0, size), make(map[uint64]int32, size)
-		for _, run := range runs {
-			for i := range run {
-				before, follows := last[run[i].reporter]
-				if last[run[i].reporter] = int32(len(links)); follows {
-					links[before].next = int32(len(links))
-				}
-				links = append(links, link{ballot: &run[i], follows: follows})
+// warm brings the votes' names into the processor's cache. Matching would wait
+// for each in turn, whereas the misses of so short a loop overlap.
+func warm(votes []Vote) {
+	var touched byte
+	for i := range votes {
+		for _, p := range votes[i].Phrases {
+			if name := p.Names[0]; name != "" && p.Text != "" {
+				touched += name[0] + p.Text[0]
 			}
 		}
+	}
+	runtime.KeepAlive(touched)
+}
+
+// groups puts each reporter's ballots together.
+type groups struct {
+	seed maphash.Seed
+	// links[0] stands for none.
+	links []link
+	// last is a hash table, at most half full, of each reporter's last link so far.
+	last []int32
+}
+
+type link struct {
+	*ballot
+	// next is the reporter's next link, or zero. follows is true of all but their first.
+	next    int32
+	follows bool
+}
+
+// of yields each reporter's ballots, in the order that they have in the boxes.
+func (g *groups) of(boxes []*box) iter.Seq[[]ballot] {
+	return func(yield func([]ballot) bool) {
+		g.link(boxes)
 		var ballots []ballot
-		for _, l := range links {
+		for _, l := range g.links[1:] {
 			if l.follows {
 				continue
 			}
 			for ballots = append(ballots[:0], *l.ballot); l.next != 0; ballots = append(ballots, *l.ballot) {
-				l = links[l.next]
+				l = g.links[l.next]
 			}
 			if !yield(ballots) {
 				return
 			}
+		}
+	}
+}
+
+func (g *groups) link(boxes []*box) {
+	size := 0
+	for _, b := range boxes {
+		size += len(b.ballots)
+	}
+	slots := 2 << bits.Len(uint(size))
+	g.links, g.last = append(slices.Grow(g.links[:0], size+1), link{}), slices.Grow(g.last[:0], slots)[:slots]
+	clear(g.last)
+	for _, b := range boxes {
+		for i := range b.ballots {
+			reporter, mask := b.ballots[i].reporter, uint64(slots-1)
+			slot := maphash.Comparable(g.seed, reporter) & mask
+			for g.last[slot] != 0 && g.links[g.last[slot]].reporter != reporter {
+				slot = (slot + 1) & mask
+			}
+			before := g.last[slot]
+			g.last[slot], g.links[before].next = int32(len(g.links)), int32(len(g.links))
+			g.links = append(g.links, link{ballot: &b.ballots[i], follows: before != 0})
 		}
 	}
 }
