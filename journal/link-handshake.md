@@ -85,7 +85,7 @@ same epoch; the new link's log shows four rounds for it. An earlier run of the n
 10,000 pushes of 300 bytes are 70,000 datagrams. The kernel counts nearly a kilobyte for each, and grants one socket 0.4 MB by default. At e62e221 one goroutine copied them to a queue of 16,384, and one more opened
 them all. Each link had a QUIC transport: 45 KB and five goroutines.
 
-A hub now opens as many sockets on its port as hold 64 MB together, up to 160, each with one goroutine that reads in batches and does the work. The kernel's buffers are the only queue. A link has a timer and no goroutine.
+A hub now opens as many sockets on its port as hold 128 MB together, up to 320, each with one goroutine that reads in batches and does the work. The kernel's buffers are the only queue. A link has a timer and no goroutine.
 `SO_REUSEPORT` is set after the first bind, so a second hub still fails to get the port.
 
 `go test ./internal/link -run '^$' -bench TenThousand -benchtime 1x` with `GOMAXPROCS=8`, real sockets and `rmem_max` of 4 MB, four runs at a load of 15 to 40. The readers are held until every datagram is in the kernel.
@@ -96,7 +96,8 @@ A hub now opens as many sockets on its port as hold 64 MB together, up to 160, e
 | From the election to the last welcome | 0.21 to 0.28 s | 1.2 to 1.3 s | 0.03 s: 10,000 sends, which take 23 µs each here. The copies and the setting up are the rest. |
 | All pushes read, opened, decoded and delivered | 0.09 to 0.14 s | 0.69 to 0.85 s | 0.05 s: 2 µs a datagram, and 10,000 acknowledgements |
 
-None was dropped. The links took 80 to 87 MB, with a waiting reader for each. The default `rmem_max` was not tried. The hub's other packages still keep three more goroutines for each link.
+None was dropped. The links took 80 to 87 MB, with a waiting reader for each. Those runs had 64 MB of buffers. With each socket held to the default 208 KB of `rmem_max`, that failed, and 128 MB passed three runs of three: 315 sockets,
+90 to 96 MB, a takeover in 0.18 to 0.23 s, and the pushes in 0.07 to 0.08 s. The hub's other packages still keep three more goroutines for each link.
 
 ## What failed
 

@@ -118,7 +118,11 @@ func BenchmarkTenThousandLinks(b *testing.B) {
 		l = must(Listen(HubOptions{Port: port, Dir: dir, Epoch: daily, Cloudlets: fleet, Now: time.Now, Leadership: new(council).seat(0)}))
 		for range size {
 			conn := must(l.Accept(b.Context()))
-			pushes.Go(func() { must(conn.Receive(b.Context())) })
+			pushes.Go(func() {
+				if _, err := conn.Receive(b.Context()); err != nil && !b.Failed() {
+					b.Error(err)
+				}
+			})
 		}
 		for _, e := range fleet {
 			for l.Usage(e.ID).SentEpoch == 0 {

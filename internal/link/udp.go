@@ -87,10 +87,10 @@ func (s packetSocket) read(via socket, handle handler) {
 }
 
 const (
-	// hubBuffer, in the kernel's reckoning, holds the pushes of 10,000 cloudlets, which come at one
-	// moment. A kernel grants one socket far less, so a hub shares its port among up to maxSockets.
-	hubBuffer  = 64 << 20
-	maxSockets = 160
+	// hubBuffer, in the kernel's reckoning, holds twice the pushes of 10,000 cloudlets, which come at one
+	// moment and fall unevenly. A kernel grants one socket far less, so a hub shares its port among up to maxSockets.
+	hubBuffer  = 128 << 20
+	maxSockets = 320
 	batchSize  = 16
 )
 
