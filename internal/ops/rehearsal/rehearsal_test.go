@@ -1,14 +1,17 @@
 package rehearsal
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -112,6 +115,48 @@ func TestSenderRetriesUntilAnsweredAndIsNotHeldUpByOthers(t *testing.T) {
 	}
 	if empty := got["empty"]; empty.Seq != 0 || !strings.Contains(empty.Refusal, "400") {
 		t.Errorf("the refusal is %+v", empty)
+	}
+}
+
+func TestABurstGoesInBatchesAndEachLineIsAnsweredByItself(t *testing.T) {
+	const reports = 2000
+	var mu sync.Mutex
+	tries, requests, queued := map[string]int{}, 0, make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		<-queued
+		mu.Lock()
+		defer mu.Unlock()
+		requests++
+		for line := range bytes.Lines(body) {
+			var sent report.Report
+			_ = json.Unmarshal(line, &sent)
+			n, _ := strconv.ParseUint(sent.ID, 10, 64)
+			outcome := report.Outcome{Status: http.StatusCreated, Producer: "p1", Seq: n}
+			if tries[sent.ID]++; n%100 == 0 {
+				outcome = report.Outcome{Status: http.StatusBadRequest, Error: "no"}
+			} else if n%7 == 0 && tries[sent.ID] == 1 {
+				outcome = report.Outcome{Status: http.StatusTooManyRequests}
+			}
+			_ = json.NewEncoder(w).Encode(outcome)
+		}
+	}))
+	defer server.Close()
+	answers := make(chan *Delivery, 2*reports)
+	sender := NewSender([]cluster.Node{{ID: "p1", URL: server.URL}}, func(d *Delivery) { answers <- d })
+	for n := range reports {
+		sender.Send(t.Context(), &Delivery{Producer: "p1", Report: report.Report{ID: fmt.Sprint(n + 1), Text: "bridge down"}})
+	}
+	close(queued)
+	sender.Wait()
+
+	if close(answers); len(answers) != reports || requests > reports/10 {
+		t.Errorf("%d reports got %d answers in %d requests", reports, len(answers), requests)
+	}
+	for d := range answers {
+		if refused := strings.HasSuffix(d.Report.ID, "00"); refused != strings.Contains(d.Refusal, "400") || !refused && fmt.Sprint(d.Seq) != d.Report.ID {
+			t.Errorf("report %s got seq %d and refusal %q", d.Report.ID, d.Seq, d.Refusal)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"mime/multipart"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,9 +18,11 @@ import (
 )
 
 const (
-	// maxInFlight lets one cloudlet take 1,000 reports a second even when each
-	// waits 60 ms for the disk.
-	maxInFlight    = 64
+	// Reports go one to a request, until maxInFlight requests are waiting for a cloudlet. Then
+	// short ones go up to maxBatch together, as from a gateway, so that no burst is held back.
+	maxInFlight    = 16
+	maxBatch       = 256
+	shortBytes     = 4096
 	requestTimeout = 30 * time.Second
 	retryPause     = 100 * time.Millisecond
 	// idleTimeout returns the sockets of a burst, so that a thousand cloudlets
@@ -56,7 +59,7 @@ type Sender struct {
 type lane struct {
 	url    string
 	client *http.Client
-	// retrying lets one report at a time knock on a cloudlet that is down.
+	// retrying lets one request at a time knock on a cloudlet that is down.
 	retrying sync.Mutex
 
 	mu      sync.Mutex
@@ -89,10 +92,8 @@ func (s *Sender) Send(ctx context.Context, d *Delivery) {
 	}
 	l.workers++
 	s.workers.Go(func() {
-		for d := l.take(); d != nil; d = l.take() {
-			if l.deliver(ctx, d) {
-				s.done(d)
-			}
+		for some := l.take(); len(some) > 0; some = l.take() {
+			l.deliver(ctx, some, s.done)
 		}
 	})
 }
@@ -105,66 +106,91 @@ func (s *Sender) Wait() {
 	}
 }
 
-// take returns the next report, or nil when the calling worker should end.
-func (l *lane) take() *Delivery {
+// take returns the reports of the next request, or none when the calling worker should end.
+func (l *lane) take() []*Delivery {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.queue) == 0 {
 		l.workers--
 		return nil
 	}
-	d := l.queue[0]
-	l.queue[0], l.queue = nil, l.queue[1:]
-	return d
+	n, short := 1, func(d *Delivery) bool { return len(d.Photos) == 0 && len(d.Report.Text) <= shortBytes }
+	for l.workers == maxInFlight && n < min(len(l.queue), maxBatch) && short(l.queue[0]) && short(l.queue[n]) {
+		n++
+	}
+	some := slices.Clone(l.queue[:n])
+	clear(l.queue[:n])
+	l.queue = l.queue[n:]
+	return some
 }
 
-// deliver reports whether the cloudlet answered before ctx ended.
-func (l *lane) deliver(ctx context.Context, d *Delivery) bool {
-	if ctx.Err() != nil {
-		return false
+// deliver calls done with each report that the cloudlet answers before ctx ends.
+func (l *lane) deliver(ctx context.Context, some []*Delivery, done func(*Delivery)) {
+	for _, d := range some {
+		d.Sent = time.Now()
 	}
-	body, contentType := encode(d)
-	d.Sent = time.Now()
-	if l.post(ctx, d, body, contentType) {
-		return true
+	if some = l.try(ctx, some, done); len(some) == 0 {
+		return
 	}
 	l.retrying.Lock()
 	defer l.retrying.Unlock()
-	for !l.post(ctx, d, body, contentType) {
-		if !sleep.For(ctx, retryPause) {
-			return false
+	for {
+		if some = l.try(ctx, some, done); len(some) == 0 || !sleep.For(ctx, retryPause) {
+			return
 		}
 	}
-	return true
 }
 
-// post tries once, and reports whether the answer is final.
-func (l *lane) post(ctx context.Context, d *Delivery, body []byte, contentType string) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.url, bytes.NewReader(body))
+// try posts once, and returns the reports that have no final answer.
+func (l *lane) try(ctx context.Context, some []*Delivery, done func(*Delivery)) (left []*Delivery) {
+	if ctx.Err() != nil {
+		return some
+	}
+	status, reply := l.post(ctx, some)
+	now, lines := time.Now(), bytes.Split(bytes.TrimSpace(reply), []byte("\n"))
+	for i, d := range some {
+		outcome, text := report.Outcome{Status: status}, bytes.TrimSpace(reply)
+		if len(lines) == len(some) {
+			text = lines[i]
+		}
+		_ = json.Unmarshal(text, &outcome) // Anything but a receipt is a refusal.
+		if s := outcome.Status; s >= 500 || s == http.StatusRequestTimeout || s == http.StatusTooManyRequests {
+			left = append(left, d)
+			continue
+		}
+		if d.Answered = now; outcome.Status < 300 && outcome.Producer == d.Producer {
+			d.Seq = outcome.Seq
+		}
+		if d.Seq == 0 {
+			d.Refusal = fmt.Sprintf("%d %s: %s", outcome.Status, http.StatusText(outcome.Status), text)
+		}
+		done(d)
+	}
+	return left
+}
+
+// post takes a cloudlet that cannot be reached for one that is unavailable.
+func (l *lane) post(ctx context.Context, some []*Delivery) (status int, reply []byte) {
+	url := l.url
+	body, contentType := encode(some[0])
+	for _, d := range some[1:] {
+		line, _ := encode(d)
+		url, body, contentType = l.url+"/batch", append(append(body, '\n'), line...), "application/x-ndjson"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
-		d.Refusal = err.Error()
-		return true
+		return http.StatusBadRequest, []byte(err.Error())
 	}
 	request.Header.Set("Content-Type", contentType)
 	response, err := l.client.Do(request)
 	if err != nil {
-		return false
+		return http.StatusServiceUnavailable, nil
 	}
 	defer response.Body.Close()
-	answer, err := io.ReadAll(response.Body)
-	status := response.StatusCode
-	if err != nil || status >= 500 || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests {
-		return false
+	if reply, err = io.ReadAll(response.Body); err != nil {
+		return http.StatusServiceUnavailable, nil
 	}
-	d.Answered = time.Now()
-	var receipt report.Receipt
-	if status < 300 && json.Unmarshal(answer, &receipt) == nil && receipt.Producer == d.Producer {
-		d.Seq = receipt.Seq
-	}
-	if d.Seq == 0 {
-		d.Refusal = fmt.Sprintf("%s: %s", response.Status, bytes.TrimSpace(answer))
-	}
-	return true
+	return response.StatusCode, reply
 }
 
 // encode cannot fail: it writes to memory, and the report was read from JSON.
