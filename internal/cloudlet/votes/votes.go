@@ -6,6 +6,7 @@ import (
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/ranking"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -27,6 +28,9 @@ const (
 	blockVotes = 1 << 12
 	looseVotes = 1 << 16
 )
+
+// readAtOnce is how many reports are taken from the store, and then read on all cores.
+const readAtOnce = 256
 
 // New returns an empty cache of a producer's store.
 func New(s *store.Store, producer string) *Cache { return &Cache{store: s, producer: producer} }
@@ -75,22 +79,22 @@ func (c *Cache) pack() {
 }
 
 func (c *Cache) readThrough(stop uint64) error {
-	if stop <= c.to {
-		return nil
-	}
 	site := c.reader.Rules.Site(c.producer)
-	err := c.store.Scan(c.to, stop, func(saved store.Saved) error {
-		if vote, counts := c.reader.Vote(c.producer, site, saved.Seq, &saved.Report); counts {
-			c.votes = append(c.votes, vote)
+	for c.to < stop {
+		var reports []store.Saved
+		through := min(c.to+readAtOnce, stop)
+		if err := c.store.Scan(c.to, through, func(saved store.Saved) error { reports = append(reports, saved); return nil }); err != nil {
+			return err
 		}
-		c.to = saved.Seq
+		votes := make([]tally.Vote, len(reports))
+		parallel.Each(len(reports), func(i int) {
+			votes[i], _ = c.reader.Vote(c.producer, site, reports[i].Seq, &reports[i].Report)
+		})
+		muted := func(v tally.Vote) bool { return v.Seq == 0 }
+		c.votes, c.to = append(c.votes, slices.DeleteFunc(votes, muted)...), through
 		c.pack()
-		return nil
-	})
-	if err == nil {
-		c.to = stop
 	}
-	return err
+	return nil
 }
 
 // dropFaded keeps faded votes for a while, since revisions of earlier epochs use them.
