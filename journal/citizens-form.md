@@ -140,7 +140,7 @@ real words miss the reader's caches. `BenchmarkText` and `BenchmarkPhotos`, on t
 
 The last lost a real warning: a relative in the next city, whose pin is possible and whose words show it is not the scene.
 So pins out of reach are always read, and the others up to 500 a second, which is 350 times the mean load.
-One run of that, on a quieter machine, gave 91 µs and 39 ms.
+One run of that, on a quieter machine, gave 91 µs and 39 ms. An exact shortcut has since replaced the rate: see hot-paths.md.
 
 ## Where each field case is held
 

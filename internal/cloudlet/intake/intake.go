@@ -16,7 +16,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"crest/internal/base/serve"
 	"crest/internal/cloudlet/newcomer"
@@ -46,15 +45,13 @@ type handler struct {
 	landmarks page.Landmarks
 	turns     turns
 	reader    atomic.Pointer[reader]
-
-	plausiblePins *rate.Limiter
 }
 
 // New serves POST /v1/reports and /v1/reports/batch, and the form's pages at
 // every address outside /v1.
 func New(o Options) http.Handler {
 	return &handler{
-		Options: o, meter: newMeter(o.Metrics), plausiblePins: rate.NewLimiter(plausiblePinsPerSecond, plausiblePinsPerSecond),
+		Options: o, meter: newMeter(o.Metrics),
 		arriving: semaphore.NewWeighted(maxArrivingBytes), inspecting: semaphore.NewWeighted(report.MaxPhotoBytes),
 	}
 }

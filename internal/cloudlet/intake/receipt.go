@@ -26,23 +26,13 @@ func (h *handler) currentReader() *reader {
 	return known
 }
 
-// plausiblePinsPerSecond is how many reports with a pin within reach are read for
-// their receipts. Only the words can cast doubt on such a pin, and reading them adds half
-// to a report's cost. Past this rate it gets no warning, and is ranked just the same.
-const plausiblePinsPerSecond = 500
-
 // pinWarnings tells a program that its report's position cannot be the scene.
 func (h *handler) pinWarnings(r *report.Report) []string {
-	if pin := r.Location; r.Place == "" {
-		if pin == nil {
-			return nil
-		}
-		if _, doubt := position.Mend(pin.Lat, pin.Lon, h.Rules().Site(h.Producer)); doubt == position.None && !h.plausiblePins.Allow() {
-			return nil
-		}
+	if r.Location == nil && r.Place == "" {
+		return nil
 	}
 	reader := h.currentReader()
-	if doubt := reader.Placing(r, reader.where).Doubt; doubt != position.None {
+	if doubt := reader.Doubt(r, reader.where); doubt != position.None {
 		return []string{"the report is saved, but " + doubt.String()}
 	}
 	return nil
