@@ -40,6 +40,8 @@ func (s *sample) isEvent(g *group) bool {
 	n, unpinned := len(g.pins), s.unpinnedUses(g.top, g.kind, g.marks[g.top])
 	evidence, alone := s.evidence(g), g.certain() && s.quiet(g.pins[0])
 	switch {
+	case s.wide(g) && tellOfOneAddress(g.pins):
+		return false
 	case g.area != nil:
 		return true
 	case n < solidPins && !g.certain() && unpinned < 2*n+solidPins, g.extent().spreadM > 2*areaScenes*s.sceneM:
@@ -66,6 +68,15 @@ func (s *sample) isEvent(g *group) bool {
 		evidence -= namelessCost
 	}
 	return evidence >= lnRatio(len(s.flat.all), fewLone)
+}
+
+// tellOfOneAddress reports whether a third of some far-flung pins name one house or corner. They
+// are then where people heard of it, and not the ground of an event.
+func tellOfOneAddress(pins []*item) bool {
+	pins = thin(pins)
+	return slices.ContainsFunc(tallyNames(pins), func(t *tally) bool {
+		return t.whole >= fewestSampled && 3*t.whole >= len(pins) && slices.ContainsFunc(t.users[0].uses, func(u use) bool { return u.name == t.name && u.whole && u.phrase.Address })
+	})
 }
 
 // fewLone is a number of unrelated pins so low that chance makes no heap of them.
