@@ -1,5 +1,11 @@
 package learn
 
+import (
+	"slices"
+
+	"crest/internal/step/feature"
+)
+
 // area is connected ground on which one kind is far denser than usual, such as a
 // flooded town. It may have any size and form.
 type area struct {
@@ -119,14 +125,18 @@ func (a *area) covers(pins []*item) bool {
 	return 3*count(pins, func(it *item) bool { return a.near[it.spot] }) > len(pins)
 }
 
-// standsOn reports whether a group that an area covers is an event of its own: a building,
-// a good part of the whole with a name to itself, or a clear peak outside.
+// standsOn reports whether a group that an area covers is an event of its own: a building, or
+// a clear peak that has nicknames, is a good part of the whole or lies outside.
 func (s *sample) standsOn(a *area, g *group) bool {
 	peaked := 2*count(g.pins, inPeak) > len(g.pins)
-	if g.named() {
-		return !s.wide(g) && s.isBuilding(g.top) && (peaked || g.top.standing == landmark) || peaked && 4*len(g.pins) >= len(a.spots)
+	if g.named() && !s.wide(g) && s.isBuilding(g.top) && (peaked || g.top.standing == landmark) {
+		return true
 	}
-	return peaked && len(g.pins) > neighbours && 2*count(g.pins, func(it *item) bool { return it.spot.area == a }) < len(g.pins)
+	nicknamed := count(g.pins, func(it *item) bool {
+		return it.lead != nil && g.marks[it.lead] > 1 && !slices.ContainsFunc(it.Phrases, func(p *feature.Phrase) bool { return p.Address })
+	})
+	inside := count(g.pins, func(it *item) bool { return it.spot.area == a })
+	return peaked && len(g.pins) > neighbours && (2*nicknamed > len(g.pins) || 4*len(g.pins) >= len(a.spots) || 2*inside < len(g.pins))
 }
 
 func inPeak(it *item) bool { return it.spot.peak }

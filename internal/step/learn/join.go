@@ -25,7 +25,7 @@ func (s *sample) apart(large, small *group, d doubt) bool {
 
 const (
 	// stacked is the odds against two events at one spot, beside those against two that merely lie near.
-	stacked = 4 * nat
+	stacked = 8 * nat
 	// decisive is the most that names or the lexicon may say for or against joining two kinds.
 	decisive = 12 * nat
 )

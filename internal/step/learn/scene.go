@@ -94,8 +94,10 @@ func (s *sample) shareWord(a, b *group) bool {
 			return false
 		}
 		pins := thin(t.name.pins)
-		here, places := count(ours, func(it *item) bool { return it.has(t.name) }), s.places(pins)
-		return here > 1 && 8*here >= len(ours) && (places > 1 || t.name.kindWord) && 4*places <= len(pins)
+		here, scenes := count(ours, func(it *item) bool { return it.has(t.name) }), areas(pins, s.sceneCell)
+		// A manner of speaking goes with every kind.
+		return here > 1 && 8*here >= len(ours) && len(partition(pins, kindOf)) <= 2*solidPins && 4*len(scenes) <= len(pins) &&
+			count(scenes, func(scene []*item) bool { return len(scene) >= solidPins }) > 1
 	})
 }
 
