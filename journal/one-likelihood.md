@@ -101,10 +101,29 @@ definition. It has twice as many, of mixed kinds.
 
 The grouping is no shorter than the rules were. It does more, and the package as a whole has grown from 4,482 lines to about 5,400.
 
+## What costs the daily case
+
+Seed 1, 35 minutes, with the generator's questions, denials and rumours. Events shown once, phantoms an epoch, and F1:
+
+| Commit | |
+|---|---|
+| e62e221 | 21.6, 2.00, 0.874 |
+| Before "Train the reader from committed messages and credited data alone" | 22.6, 1.71, 0.915 |
+| Rules | 23.0, 1.00, 0.913 |
+| Likelihood | 23.3, 0.71, 0.920 |
+| With later changes to reading, matching and areas | 22.3, 1.71, 0.911 |
+| "Make no wide event of pins that all name one corner" | 23.3, 0.14, 0.932 |
+
+The phantoms were rumours: questions from all over a town, read as reports, made an area. Recall is about 0.88 in every row.
+
+A flooded town whose other reports were of outages and rescues fell into pieces, because those kinds foretold the flood. A kind that is
+nearly half of all lone pins is now expected to be rarer than the next. At seeds 47001 to 47037, which guided these last changes, the ten worlds
+end at 3.51 missed, F1 0.902 and 5.3 changes, against e62e221's 3.69, 0.890 and 4.6.
+
 ## Left
 
 - A trouble that the lexicon lacks may be read as two known kinds at one landmark, and takes two rows.
 - In San Diego, two categories that lie within one district still appear as places ("around Monday Street Sweeping").
-- A rumour whose questions and denials are partly read as reports can become an area. One ranked about 20th in the daily case at seed 77,
-  which showed 24.0 events once, with F1 0.946 and two needless changes.
+- Small and flat workloads have more fused events than at e62e221 (1.5 and 3.0 an epoch, against 1.4 and 2.3): related kinds at one spot,
+  neighbours under 150 m of noise, and named floods that touch. Narrowing "one scene" to two thirds helped, but split the ten fragments.
 - `Grow` regroups the whole sample, though only the unmatched reports can found anything.

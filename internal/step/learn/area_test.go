@@ -57,6 +57,9 @@ var (
 		{"thinning towards its edge", 5, 40, []crowd{{event: "flood", n: 2000, text: "street is flooded", at: at(0, 0), scatterM: 1200}}},
 		{"street by street", 3, 9, streetByStreet()},
 		{"with an outage", 5, 9, []crowd{flood("flood", 800, at(0, 0), 3000), {event: "outage", n: 700, text: "no power", at: at(500, 0), squareM: 3000}}},
+		{"with other troubles in its wake", 3, 9, []crowd{
+			flood("flood", 1200, at(0, 0), 3000), {event: "?", n: 900, text: "no power|trapped upstairs|need insulin", at: at(0, 0), squareM: 3000},
+		}},
 		{"among households", 50, 9, []crowd{flood("flood", 150, at(0, 0), 3000), cityHomes, schoolFire}},
 		{"households alone", 50, 0, []crowd{cityHomes, schoolFire}},
 		{"a town of households", 1, 0, []crowd{{event: "?", n: 2000, text: eightKinds, at: at(0, 0), scatterM: 1500}, schoolFire}},

@@ -142,11 +142,19 @@ func (s *sample) measureCrowd() {
 	}
 	s.flat = all
 	s.sparse = len(all.all) <= max(fewItems, len(partition(all.all, func(p placed[*spot]) cell { return cellOf(p.at, areaScenes*s.sceneM) }))*4/3)
-	// A kind is usually as common beside the others as it is over the whole map,
-	// unless it is far commoner than all of them.
+	// A kind is usually as common beside the others as it is over the whole map, unless it is far
+	// commoner than they are. One that is nearly half of all is the disaster itself, and they its wake.
+	var known int64
+	for _, mass := range totals[1:] {
+		known += mass
+	}
 	for kind, mass := range totals {
 		rest, next := totals.others(feature.Kind(kind))
-		s.shares[kind] = lnRatio(min(mass, 3*next)+1, rest+1)
+		usual := min(mass, 3*next)
+		if 9*mass > 4*known && mass > 2*next {
+			usual = next / 2
+		}
+		s.shares[kind] = lnRatio(usual+1, rest+1)
 	}
 	parallel.Map(s.spots, func(p *spot) bool {
 		habit, localM := s.habitOf(p.kind), areaScenes*s.sceneM
