@@ -18,7 +18,8 @@ func tokenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "token",
 		Short: "Create, list and revoke the tokens of a running cluster",
-		Long: "A viewer reads rankings, with personal details removed. A commander also reads reports in full\n" +
+		Long: "A viewer reads rankings and calls, with personal details removed. A feed reads only their exports, and\n" +
+			"its token may stand in an address, as ?token=. A commander also reads reports in full\n" +
 			"and makes rulings. An admin also manages tokens, the fleet, the rules and backups.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
@@ -50,7 +51,7 @@ func tokenCreateCommand(hub *hubFlags) *cobra.Command {
 			return nil
 		}),
 	}
-	cmd.Flags().StringVar(&role, "role", access.Viewer.String(), "viewer, commander or admin")
+	cmd.Flags().StringVar(&role, "role", access.Viewer.String(), "feed, viewer, commander or admin")
 	record.addTo(cmd)
 	return cmd
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"crest/internal/cloudlet/alarm"
 	"crest/internal/cloudlet/lan"
 	"crest/internal/cloudlet/mirror"
 	"crest/internal/cloudlet/newcomer"
@@ -29,6 +30,7 @@ type health struct {
 
 	conn  atomic.Pointer[link.Conn] // the latest link
 	rules atomic.Pointer[rules.Rules]
+	alarm atomic.Pointer[alarm.Alarm] // that of the log as it is now
 }
 
 func (h *health) ready() error {

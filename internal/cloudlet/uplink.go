@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/alarm"
 	"crest/internal/cloudlet/album"
 	"crest/internal/cloudlet/store"
 	"crest/internal/cloudlet/votes"
 	"crest/internal/link"
 	"crest/internal/model/config"
+	"crest/internal/model/dispatch"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/rounds"
@@ -53,6 +55,7 @@ func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder
 	u := &uplink{log: log, health: health, outdated: outdated, held: heldFiles{cfg.Dir}, responder: responder, votes: votes.New(log, cfg.ID)}
 	u.recent = recentCounts{log: log, producer: cfg.ID, rules: health.rules.Load}
 	u.album = album.New(log, u.recent.members)
+	health.alarm.Store(alarm.New(alarm.Options{Producer: cfg.ID, Log: log, Uplink: cfg.Uplink, Rules: health.rules.Load, Scheme: u.recent.newestScheme}))
 	return u
 }
 
@@ -90,6 +93,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 		return err
 	}
 	tasks.Go(func() { u.album.Serve(ctx, conn) })
+	tasks.Go(func() { dispatch.Serve(ctx, conn, u.handlers()) })
 	next := func() ([]byte, error) {
 		if resumed := hello.Resumed; resumed != nil {
 			hello.Resumed = nil

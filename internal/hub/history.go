@@ -2,9 +2,9 @@ package hub
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/base/wire"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
 )
@@ -43,6 +44,8 @@ type history struct {
 	heard sync.Map
 	// limited holds each cloudlet's last link.MemoLimited, which shares the exchange.
 	limited sync.Map
+	// waiting is told the number of waiting calls that comes with it.
+	waiting func(cloudlet string, calls int)
 }
 
 // memo is one edition. It is empty until the history has begun.
@@ -57,8 +60,8 @@ type recall struct{ reach ledger.Reach }
 
 func (*recall) Error() string { return "a cloudlet remembers more than the ledger holds" }
 
-func newHistory(book *ledger.Ledger, hubKeys []string, sign func([]byte) []byte, now func() time.Time) *history {
-	h := &history{ledger: book, hubKeys: hubKeys, sign: sign, now: now, recalled: make(chan ledger.Reach, 1)}
+func newHistory(book *ledger.Ledger, hubKeys []string, sign func([]byte) []byte, now func() time.Time, waiting func(string, int)) *history {
+	h := &history{ledger: book, hubKeys: hubKeys, sign: sign, now: now, waiting: waiting, recalled: make(chan ledger.Reach, 1)}
 	h.current.Store(&memo{replaced: make(chan struct{})})
 	h.update()
 	return h
@@ -121,6 +124,7 @@ type exchange struct {
 
 func (h *history) meet(conn *link.Conn) *exchange {
 	h.limited.Delete(conn.Peer())
+	h.waiting(conn.Peer(), 0)
 	return &exchange{history: h, conn: conn, expected: link.MemoHead}
 }
 
@@ -133,7 +137,9 @@ func (e *exchange) receive(ctx context.Context) ([]byte, error) {
 		}
 		switch kind, content := link.ParseMemo(msg); {
 		case kind == link.MemoLimited:
-			reports, _ := binary.Varint(content)
+			counts := wire.NewReader(content)
+			reports, calls := counts.Int(), counts.Int()
+			e.waiting(e.conn.Peer(), int(min(max(calls, 0), math.MaxInt32)))
 			e.limited.Store(e.conn.Peer(), max(reports, 0))
 		case kind == 0 && len(e.held) < maxHeld:
 			e.held = append(e.held, msg)

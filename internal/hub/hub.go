@@ -22,6 +22,7 @@ import (
 	machineclock "crest/internal/cloudlet/clock"
 	"crest/internal/hub/access"
 	"crest/internal/hub/api"
+	"crest/internal/hub/calls"
 	"crest/internal/hub/consensus"
 	"crest/internal/hub/gallery"
 	"crest/internal/hub/ledger"
@@ -40,6 +41,7 @@ type hub struct {
 	witness *witness.Witness
 	ledger  *ledger.Ledger
 	gallery *gallery.Gallery
+	calls   *calls.Register
 	clock   *clock
 	watch   *clockWatch
 	asker   *asker
@@ -100,6 +102,11 @@ func Run(ctx context.Context, cfg *config.Hub) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, h.gallery.Close()) }()
+
+	if h.calls, err = calls.Open(cfg.Dir, h.ledger); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, h.calls.Close()) }()
 
 	h.asker = newAsker(h.ledger)
 	machine := machineclock.Local()
@@ -165,6 +172,7 @@ func (h *hub) serve(ctx context.Context, standing func() api.Standing, work func
 		Now: h.clock.now, Unready: h.clock.unset, Standing: standing, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
 		Cluster: func() api.Identity { return api.Identity{ID: h.cluster, Drill: h.cfg.Drill} }, Clock: h.watch.state, AcceptClock: h.watch.accept,
 		Hub: h.cfg.ID, HubURLs: map[string]string{}, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ask: h.asker.ask,
+		Calls: h.calls, Inquire: newInquirer(h).page,
 	}
 	for _, a := range h.cfg.Addresses {
 		options.HubURLs[a.ID] = a.URL
@@ -180,6 +188,7 @@ func (h *hub) serve(ctx context.Context, standing func() api.Standing, work func
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return work(ctx) })
 	group.Go(func() error { return h.watch.run(ctx) })
+	group.Go(func() error { return h.calls.Follow(ctx) })
 	group.Go(func() error { return serve.On(ctx, listener, h.certificate, h.withhold(api.New(options))) })
 	return group.Wait()
 }

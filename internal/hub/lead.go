@@ -10,8 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"crest/internal/base/sleep"
+	"crest/internal/hub/calls"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
+	"crest/internal/model/dispatch"
 )
 
 // lead takes the cloudlets' links and publishes, until ctx ends or the other
@@ -91,17 +93,27 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, listener.Close()) }()
 
-	remembered := newHistory(h.ledger, slices.Concat(h.hubKeys, h.cfg.FormerKeys), listener.SignMemo, h.clock.now)
+	collector := calls.NewCollector(h.calls, h.clock.now)
+	remembered := newHistory(h.ledger, slices.Concat(h.hubKeys, h.cfg.FormerKeys), listener.SignMemo, h.clock.now, collector.Waiting)
 	links := newLinks(listener, remembered)
 	h.links.Store(links)
 	defer h.links.Store(nil)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return links.accept(ctx, h.gallery.Connected) })
+	group.Go(func() error {
+		return links.accept(ctx, func(conn *link.Conn, asker *dispatch.Asker) {
+			h.gallery.Connected(conn)
+			collector.Meet(ctx, conn.Peer(), asker)
+		})
+	})
 	group.Go(func() error { return remembered.run(ctx) })
 	group.Go(func() error {
 		if err := h.confirm(ctx, remembered); err != nil || ctx.Err() != nil {
 			return err
 		}
+		if err := collector.Begin(h.ledger.Marks(), h.ledger.Latest()); err != nil {
+			return err
+		}
+		group.Go(func() error { return collector.Run(ctx) })
 		group.Go(func() error { return h.gallery.Lead(ctx) })
 		return newRanker(h.ledger, h.gallery, links, h.clock).run(ctx, h.asker)
 	})

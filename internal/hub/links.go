@@ -2,12 +2,14 @@ package hub
 
 import (
 	"context"
+	"net"
 	"sync"
 	"time"
 
 	"crest/internal/hub/api"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
+	"crest/internal/model/dispatch"
 )
 
 // links brings what happens on every cloudlet's link into one queue.
@@ -18,6 +20,8 @@ type links struct {
 	began    time.Time
 	// newest holds each cloudlet's last link, open or not.
 	newest sync.Map
+	// askers holds the dispatch.Asker of each of those.
+	askers sync.Map
 }
 
 // linkEvent is a link opening, a message on it, or its end, in that order.
@@ -35,7 +39,7 @@ func newLinks(listener *link.Listener, history *history) *links {
 }
 
 // accept takes calls until ctx ends, and shows each to connected as well.
-func (l *links) accept(ctx context.Context, connected func(*link.Conn)) error {
+func (l *links) accept(ctx context.Context, connected func(*link.Conn, *dispatch.Asker)) error {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	for {
@@ -46,11 +50,23 @@ func (l *links) accept(ctx context.Context, connected func(*link.Conn)) error {
 			}
 			return err
 		}
-		connected(conn)
+		asker := dispatch.NewAsker(ctx, conn)
+		connected(conn, asker)
 		l.newest.Store(conn.Peer(), conn)
+		l.askers.Store(conn.Peer(), asker)
 		l.post(ctx, linkEvent{conn: conn, opened: true})
 		readers.Go(func() { l.read(ctx, conn) })
 	}
+}
+
+// ask puts a question to a cloudlet, behind the ranking's messages. A hub that does not lead has no links.
+func (l *links) ask(ctx context.Context, cloudlet string, topic dispatch.Topic, question []byte) ([]byte, error) {
+	if l != nil {
+		if asker, ok := l.askers.Load(cloudlet); ok {
+			return asker.(*dispatch.Asker).Ask(ctx, topic, question)
+		}
+	}
+	return nil, net.ErrClosed
 }
 
 func (l *links) read(ctx context.Context, conn *link.Conn) {

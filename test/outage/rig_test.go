@@ -91,6 +91,8 @@ type rig struct {
 	receipts [][]byte
 	// seq counts the rulings.
 	seq int
+	// lost means that the test destroyed saved reports, so that the rankings cannot be verified.
+	lost bool
 }
 
 // start runs the test in parallel, and ends it with `crest verify`.
@@ -133,8 +135,9 @@ func start(t *testing.T, p plan) *rig {
 
 func (r *rig) finish() {
 	if !r.Failed() {
-		r.nodes.Stop()
-		r.crest("verify")
+		if r.nodes.Stop(); !r.lost {
+			r.crest("verify")
+		}
 		return
 	}
 	_, latest := r.request(http.MethodGet, "/v1/rankings/latest", "")

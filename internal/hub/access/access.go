@@ -15,15 +15,17 @@ type Role int
 
 // The roles, lowest first.
 const (
-	// Viewer reads rankings.
-	Viewer Role = iota + 1
+	// Feed reads the published rankings and the calls' exports, as a viewer would. Only its token may stand in an address.
+	Feed Role = iota + 1
+	// Viewer reads all that the board shows, redacted.
+	Viewer
 	// Commander also reads reports in full, and makes rulings.
 	Commander
 	// Admin also manages tokens, the fleet and backups.
 	Admin
 )
 
-var roleNames = []string{"none", "viewer", "commander", "admin"}
+var roleNames = []string{"none", "feed", "viewer", "commander", "admin"}
 
 func (r Role) String() string { return roleNames[r] }
 
@@ -33,8 +35,8 @@ func (r Role) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
 // UnmarshalText reads a role's name.
 func (r *Role) UnmarshalText(text []byte) error {
 	role := Role(slices.Index(roleNames, string(text)))
-	if role < Viewer {
-		return fmt.Errorf("there is no role %q; use viewer, commander or admin", text)
+	if role < Feed {
+		return fmt.Errorf("there is no role %q; use feed, viewer, commander or admin", text)
 	}
 	*r = role
 	return nil

@@ -11,7 +11,9 @@ import (
 
 	"crest/internal/hub/access"
 	"crest/internal/hub/board"
+	"crest/internal/hub/calls"
 	"crest/internal/hub/gallery"
+	"crest/internal/hub/inquiry"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
 	"crest/internal/model/ranking"
@@ -65,6 +67,9 @@ type Options struct {
 	Ledger  *ledger.Ledger
 	Gallery Gallery
 	Tokens  *access.Keyring
+	Calls   *calls.Register
+	// Inquire fetches a page of an event's reports. Its errors are for the reader.
+	Inquire func(context.Context, inquiry.Query) (*inquiry.Page, error)
 	// Ask gives the ranking on demand for a checked query. Its errors are for the reader.
 	Ask func(context.Context, ranking.Query) (*ranking.Ranking, error)
 	// Now is the hub's clock.

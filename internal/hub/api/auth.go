@@ -42,18 +42,27 @@ func allowOtherOrigins(next http.Handler) http.Handler {
 	})
 }
 
-func (s *server) identify(r *http.Request) (access.Holder, bool) {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return access.Holder{}, false
+// bearerOf returns a request's token, or "".
+func bearerOf(r *http.Request) string {
+	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return token
 	}
-	return s.Tokens.Identify(token)
+	return ""
+}
+
+func (s *server) identify(r *http.Request) (access.Holder, bool) {
+	return s.Tokens.Identify(bearerOf(r))
 }
 
 func (s *server) requireToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "private, no-cache")
+		r, err := s.takeFeedToken(r)
+		if err != nil {
+			writeError(w, err)
+			return
+		}
 		holder, ok := s.identify(r)
 		if !ok && s.standing().CatchingUp { // it may not know the token yet
 			writeCatchingUp(w)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,11 +49,25 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		c.collectRanking(g, latest)
 	}
 	g.setCloudlets(c.cloudlets(latest))
+	c.collectCalls(g)
 	backlog := c.backlog()
 	g.set("backlog_epochs", "The past epochs that wait for a first ranking, or for a revision that counts reports which no ranking has.", float64(backlog.Epochs))
 	uncounted := g.family("cloudlet_uncounted_reports", "The saved reports that no ranking has counted, as far as the hubs know.", "cloudlet")
 	for _, owing := range backlog.Cloudlets {
 		uncounted(float64(owing.Reports), owing.ID)
+	}
+}
+
+func (c collector) collectCalls(g gauges) {
+	counts, waiting := c.callCounts(context.Background())
+	scenes := g.family("calls", "The scenes of life-safety calls.", "state")
+	scenes(float64(counts.Open), "open")
+	scenes(float64(counts.Acknowledged), "acknowledged")
+	scenes(float64(counts.Closed), "closed")
+	g.set("call_reports", "The reports behind those scenes.", float64(counts.Calls))
+	queued := g.family("cloudlet_waiting_calls", "The calls that wait at a cloudlet for its link.", "cloudlet")
+	for _, w := range waiting {
+		queued(float64(w.Count), w.Producer)
 	}
 }
 

@@ -4,18 +4,20 @@ info:
   version: "1"
   description: |
     Rankings of crowd-reported events, and the decisions that commanders and admins make.
-    `x-role` is the least role that may make a request: viewer, commander or admin.
+    `x-role` is the least role that may make a request: feed, viewer, commander or admin.
     A viewer's replies have positions rounded to 0.01 degrees, and numbers, handles and addresses taken out.
+    A feed gets what a viewer would, and only its token may be given as `?token=`.
     A query parameter that is not listed is refused.
     Replies may gain fields. A list is never null.
 security:
   - bearer: []
+  - feed: []
 
 paths:
   /v1/rankings/{name}:
     get:
       summary: A ranking, in any format
-      x-role: viewer
+      x-role: feed
       parameters:
         - name: name
           in: path
@@ -338,7 +340,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [name, role], properties: {name: *string, role: &role {type: string, enum: [viewer, commander, admin]}, by: *by, note: *string}}
+            schema: {type: object, required: [name, role], properties: {name: *string, role: &role {type: string, enum: [feed, viewer, commander, admin]}, by: *by, note: *string}}
       responses:
         "201":
           description: The only time that its secret is shown.
@@ -409,10 +411,86 @@ paths:
         default: *error
   /readyz:
     get: {<<: *probe, summary: "200 while the hub is fresh and can write its ledger, and else 503"}
+  /v1/alerts.atom:
+    get:
+      summary: An Atom index of the live CAP message, for CAP readers
+      x-role: feed
+      responses:
+        "200": {description: "Its link carries a feed's own token.", content: {application/atom+xml: {}}}
+        "304": *unchanged
+        default: *error
+  /v1/calls:
+    get:
+      summary: Life-safety calls, a row for each scene
+      description: Open ones come first, then acknowledged ones, then those of floods, each with the newest first.
+      x-role: viewer
+      parameters:
+        - &states {name: state, in: query, description: "States with commas between, or `all`. By default `open,acknowledged`.", schema: *string}
+        - &after {name: after, in: query, description: The last page's `next`., schema: *string}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 200}}
+      responses:
+        "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/Calls"}}}}
+        "304": *unchanged
+        default: *error
+  /v1/calls.csv:
+    get:
+      summary: All of those calls as CSV
+      x-role: feed
+      parameters: &exported [*states, {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
+      responses:
+        "200": {description: A row for each scene., content: {text/csv: {}}}
+        default: *error
+  /v1/calls.geojson:
+    get:
+      summary: All of those calls as GeoJSON
+      x-role: feed
+      parameters: *exported
+      responses:
+        "200": {description: A feature for each scene., content: {application/geo+json: {}}}
+        default: *error
+  /v1/calls/{id}:
+    parameters: *id
+    get:
+      summary: One scene, with up to 100 items of its history
+      x-role: viewer
+      parameters: [{name: through, in: query, description: The version that the history starts from. By default the newest., schema: *integer}]
+      responses:
+        "200": &aCall {description: The scene., content: {application/json: {schema: {$ref: "#/components/schemas/Call"}}}}
+        "304": *unchanged
+        default: *error
+    post:
+      summary: Acknowledge, close or reopen a scene
+      x-role: commander
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [state]
+              properties:
+                state: &callState {type: string, enum: [open, acknowledged, closed]}
+                by: *by
+                note: *string
+                seen: {type: integer, description: "The `version` that the commander saw. It is a 409 if someone new has called since."}
+                sender: {type: boolean, description: Do the same to every scene that only this device has called about.}
+      responses:
+        "200": *aCall
+        default: *error
+  /v1/events/{id}/reports:
+    parameters: *id
+    get:
+      summary: The reports that an event's last ranking counts, newest first, fetched from the cloudlets
+      x-role: commander
+      parameters: [*after, {name: limit, in: query, description: A page is shorter where a link is slow., schema: {type: integer, minimum: 1, maximum: 100, default: 25}}]
+      responses:
+        "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/Reports"}}}}
+        default: *error
 
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}
+    feed: {type: apiKey, in: query, name: token}
   responses:
     Error:
       description: 401 for a missing, wrong or revoked token; 403 for too low a role; 503 while the hub catches up or lacks a majority.
@@ -674,9 +752,83 @@ components:
       type: object
       required: [cloudlet, hub_keys, dial, rules]
       properties: {cloudlet: {$ref: "#/components/schemas/Member"}, hub_keys: *strings, dial: *strings, form: *string, cluster: *string, rules: {type: object}}
+    Calls:
+      type: object
+      required: [calls, counts, waiting]
+      properties:
+        calls: {type: array, items: {$ref: "#/components/schemas/Call"}}
+        next: {type: string, description: There if more follow.}
+        counts: &callCounts
+          type: object
+          required: [open, flood, acknowledged, closed, calls, version, waiting]
+          properties:
+            open: *integer
+            flood: {type: integer, description: The open scenes that only a flooding or muted device has called about.}
+            acknowledged: *integer
+            closed: *integer
+            calls: {type: integer, description: The reports behind all scenes.}
+            version: {type: integer, description: It rises whenever a scene changes.}
+            waiting: {type: integer, description: The calls that wait for a link.}
+        waiting: {type: array, items: {type: object, required: [producer, count], properties: {producer: *string, count: *integer}}}
+    Call:
+      type: object
+      description: Its message is the scene's first call, with the best place and the newest contact.
+      required: [id, state, producer, seq, received, text, location, event, crowd, reporters, calls, updated, cleared, all_clear, flood, version, history]
+      properties:
+        <<: &message
+          <<: &told
+            producer: *string
+            seq: *integer
+            received: *time
+            text: *string
+            location: &maybeAt {type: object, nullable: true, required: [lat, lon], properties: {lat: *number, lon: *number}}
+            precision_m: *integer
+            at_cloudlet: {type: boolean, description: The location is only where the sender reported from.}
+            reporter: {type: string, description: Never for a viewer.}
+          kind: *string
+          place: {type: string, description: An address or a name in the text.}
+          contact: {type: string, description: Never for a viewer.}
+        id: *string
+        state: *callState
+        event: {type: string, nullable: true, description: The event that it matches.}
+        crowd: {type: boolean, description: "These calls are about that event's own scene, and not a household in or near it."}
+        reporters: *integer
+        calls: *integer
+        updated: *time
+        cleared: {type: integer, description: The reporters whose last word is that there is no danger.}
+        all_clear: {type: boolean, description: All of them have said so. It stays until it is closed.}
+        flood: *boolean
+        decision: &callDecision {type: object, required: [state, by, at], properties: {<<: *act, state: *callState}}
+        version: {type: integer, description: The length of its history.}
+        history:
+          type: array
+          description: Its newest messages and decisions, newest first.
+          items:
+            type: object
+            properties:
+              <<: *message
+              says: {type: string, enum: [danger, all-clear, taken-back, corrected]}
+              more: {type: integer, description: The calls that travelled with it only as a number.}
+              decision: *callDecision
+    Reports:
+      type: object
+      required: [event, epoch, revision, total, reports, places, missing, complete]
+      properties:
+        event: *string
+        epoch: *integer
+        revision: *integer
+        total: {type: integer, description: The event's reports at the cloudlets that answered.}
+        reports: {type: array, items: {type: object, required: [producer, seq, received, text, location, danger], properties: {<<: *told, tags: *strings, danger: *boolean, places: *strings}}}
+        places:
+          type: array
+          description: The places and addresses that this page's reports name.
+          items: {type: object, required: [name, address, reports, location], properties: {name: *string, address: *boolean, reports: *integer, location: *maybeAt}}
+        missing: {type: array, items: {type: object, required: [id, reason], properties: {id: *string, reason: *string}}}
+        complete: *boolean
+        next: {type: string, description: There if more follow. It keeps to the same ranking.}
     Summary:
       type: object
-      required: &summarized [now, epoch_ms, window, latest, changes, rulings, hidings, waiting, cluster, drill, hub, role, leader, fresh, behind_ms, hubs, holder]
+      required: &summarized [now, epoch_ms, window, latest, changes, rulings, hidings, waiting, calls, cluster, drill, hub, role, leader, fresh, behind_ms, hubs, holder]
       properties: &summary
         now: {<<: *time, description: By the fleet's clock.}
         epoch_ms: *integer
@@ -693,6 +845,7 @@ components:
           type: array
           description: The rulings on events that the latest ranking does not follow yet.
           items: {type: object, required: [seq, action, by, events, from_epoch], properties: {seq: *integer, action: *string, by: *string, events: *strings, from_epoch: *integer}}
+        calls: *callCounts
         cluster: {type: string, description: The cluster's ID.}
         drill: {type: boolean, description: Whether the cluster's events are an exercise.}
         hub: *string

@@ -102,6 +102,7 @@ func busyHub(t *testing.T) *hub {
 	apitest.Enrich(&e.Ranking)
 	made.Publish(e)
 	made.PublishLate(-3, 26, "School collapsed")
+	made.Call("p0", apitest.Attic(1), apitest.Attic(2))
 	made.Shelf.Add(1, "abc")
 	made.Shelf.Add(1, "ready")
 	made.Shelf.SetFull("ready", gallery.Ready)
@@ -138,6 +139,8 @@ func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {
 		{200, "GET /v1/fleet", ""}, {200, "GET /v1/revocations", ""}, {200, "GET /v1/losses", ""},
 		{201, "POST /v1/tokens", `{"name": "press", "role": "viewer"}`}, {200, "DELETE /v1/tokens/press?note=left", ""}, {200, "GET /v1/tokens", ""},
 		{200, "GET /v1/backup", ""}, {200, "GET /v1/status", ""}, {200, "GET /v1/openapi.yaml", ""}, {200, "GET /metrics", ""},
+		{200, "POST /v1/calls/C-p0-1", `{"state": "acknowledged", "note": "boat 3"}`}, {200, "GET /v1/calls?limit=1", ""}, {200, "GET /v1/calls/C-p0-1", ""},
+		{200, "GET /v1/calls.csv?state=all", ""}, {200, "GET /v1/calls.geojson", ""}, {200, "GET /v1/events/E-1/reports", ""}, {200, "GET /v1/alerts.atom", ""},
 		{200, "POST /v1/clock/accept", "{}"}, {200, "GET /v1/silences", ""}, {200, "GET /healthz", ""}, {200, "GET /readyz", ""},
 	} {
 		method, target, _ := strings.Cut(c.request, " ")

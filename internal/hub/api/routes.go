@@ -24,7 +24,13 @@ type route struct {
 func (s *server) routes() []route {
 	const get, post, put = http.MethodGet, http.MethodPost, http.MethodPut
 	return []route{
-		{get, "/v1/rankings/{name}", access.Viewer, s.getRanking},
+		{get, "/v1/rankings/{name}", access.Feed, s.getRanking},
+		{get, "/v1/alerts.atom", access.Feed, s.getAlerts},
+		{get, "/v1/calls.csv", access.Feed, s.withCalls(s.exportCalls(callsCSV))},
+		{get, "/v1/calls.geojson", access.Feed, s.withCalls(s.exportCalls(callsGeoJSON))},
+
+		{get, "/v1/calls", access.Viewer, s.withCalls(s.rationed(s.getCalls))},
+		{get, "/v1/calls/{id}", access.Viewer, s.withCalls(s.rationed(s.getCall))},
 		{get, "/v1/rankings/stream", access.Viewer, s.stream},
 		{get, "/v1/epochs", access.Viewer, s.rationed(s.getEpochs)},
 		{get, "/v1/events", access.Viewer, s.rationed(s.getEvents)},
@@ -41,6 +47,8 @@ func (s *server) routes() []route {
 		{get, "/v1/openapi.yaml", access.Viewer, getOpenAPI},
 		{get, "/metrics", access.Viewer, s.getMetrics},
 
+		{post, "/v1/calls/{id}", access.Commander, s.withCalls(s.postCall)},
+		{get, "/v1/events/{id}/reports", access.Commander, s.getEventReports},
 		{get, "/v1/steps", access.Commander, s.getSteps},
 		{get, "/v1/rulings", access.Commander, s.getRulings},
 		{post, "/v1/rulings", access.Commander, s.postRuling},
@@ -73,6 +81,11 @@ func (s *server) routes() []route {
 var parameters = map[string][]string{
 	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k"},
 	"GET /v1/search":              {"q"},
+	"GET /v1/calls":               {"state", "after", "limit"},
+	"GET /v1/calls.csv":           {"state", "download"},
+	"GET /v1/calls.geojson":       {"state", "download"},
+	"GET /v1/calls/{id}":          {"through"},
+	"GET /v1/events/{id}/reports": {"after", "limit"},
 	"GET /v1/events":              {"since"},
 	"GET /v1/events/{id}/history": {"epochs"},
 	"GET /v1/changes":             {"after"},

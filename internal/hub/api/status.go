@@ -26,6 +26,7 @@ type summary struct {
 	Rulings int             `json:"rulings"`
 	Hidings int             `json:"hidings"`
 	Waiting []waitingRuling `json:"waiting"`
+	Calls   callCounts      `json:"calls"`
 	// Cluster is the cluster's ID, and Drill means that its events are an exercise.
 	Cluster string `json:"cluster"`
 	Drill   bool   `json:"drill"`
@@ -49,6 +50,7 @@ func (s *server) summary(r *http.Request, latest *ranking.Ranking) summary {
 	}
 	newest, _ := s.Ledger.NewestRules()
 	now.Rulings, now.Hidings, now.Waiting = len(newest.Rulings), len(s.Ledger.Hidings()), waitingRulings(newest, latest, redacted(r))
+	now.Calls, _ = s.callCounts(r.Context())
 	cluster := s.identity()
 	now.Cluster, now.Drill = cluster.ID, cluster.Drill
 	maps.Copy(now.Hubs, s.HubURLs)

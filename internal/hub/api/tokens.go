@@ -34,7 +34,7 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if asked.Role == 0 {
-		return fail(http.StatusBadRequest, `a token needs a "role": viewer, commander or admin`)
+		return fail(http.StatusBadRequest, `a token needs a "role": feed, viewer, commander or admin`)
 	}
 	secret := authority.NewToken(s.Admin.Pin)
 	if err := s.Ledger.CreateToken(asked.Holder, access.Hash(secret), s.act(r, asked.By, asked.Note)); err != nil {

@@ -60,6 +60,37 @@ interface EventDetails extends Partial<Description>, Partial<Standing> {
   lineage: Change[];
 }
 
+interface CallCounts { open: number; flood: number; acknowledged: number; closed: number; waiting: number; version: number }
+interface CallDecision { state: Call["state"]; by: string; note?: string; at: string }
+interface Told { producer: string; seq: number; received: string; text: string; location: Position | null; precision_m?: number; at_cloudlet?: boolean; reporter?: string }
+interface CallMessage extends Told { kind?: string; place?: string; contact?: string }
+interface CallPast extends CallMessage { says?: "danger" | "all-clear" | "taken-back" | "corrected"; more?: number; decision?: CallDecision }
+interface CallsPage { calls: Call[]; next?: string; counts: CallCounts; waiting: { producer: string; count: number }[] }
+
+interface Call extends CallMessage {
+  id: string;
+  state: "open" | "acknowledged" | "closed";
+  event: string | null;
+  crowd: boolean;
+  reporters: number;
+  calls: number;
+  cleared: number;
+  all_clear: boolean;
+  flood: boolean;
+  decision?: CallDecision;
+  version: number;
+  history: CallPast[];
+}
+
+interface ReportsPage {
+  epoch: number;
+  total: number;
+  reports: (Told & { tags?: string[]; danger: boolean })[];
+  places: { name: string; address: boolean; reports: number }[];
+  missing: { id: string; reason: string }[];
+  next?: string;
+}
+
 interface HistoryPoint { epoch: number; complete: boolean; rank: number | null; score: number | null; reporters: number | null }
 interface FullPhoto { state: string; received: number; size: number; reason?: string }
 
@@ -74,6 +105,7 @@ interface Pulse {
   rulings: number;
   hidings: number;
   waiting: { seq: number; action: string; by: string; events: string[]; from_epoch: number }[];
+  calls: CallCounts;
   drill: boolean;
   hub: string;
   role: string;
@@ -117,6 +149,8 @@ interface Shown {
   changes?: Change[];
   /** The event that the map goes to. */
   focus?: Description & { id: string };
+  /** The calls that the map shows in place of the events. */
+  calls?: Call[];
   /** The time controls, for a view that has them. */
   timeline?: { label: string; epochs: number[]; epoch: number };
 }

@@ -47,6 +47,7 @@ type Copy struct {
 	disk     *disk
 	header   copyHeader
 	steps    []*publishedFact
+	calls    uint64
 	changing []copyRecord
 }
 
@@ -54,7 +55,7 @@ type Copy struct {
 func (l *Ledger) Copy() (*Copy, error) {
 	l.applying.Lock()
 	defer l.applying.Unlock()
-	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied}, steps: l.mem.published}
+	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied}, steps: l.mem.published, calls: l.mem.callEntries}
 	for _, bucket := range []string{stateBucket, marksBucket, appliedBucket} {
 		value, err := l.disk.get(bucket, nowKey)
 		if err != nil {
@@ -95,6 +96,9 @@ func (c *Copy) Write(w io.Writer) error {
 			add(snapshotsBucket, index)
 		}
 		add(checkpointsBucket, index)
+	}
+	for n := range c.calls {
+		add(callsBucket, number(n+1))
 	}
 	for n := range c.header.Facts {
 		add(factsBucket, number(n+1))
@@ -186,7 +190,7 @@ func (d *disk) load(decoder *gob.Decoder, header copyHeader) error {
 		if _, err := decompressor.DecodeAll(r.Value, nil); err != nil {
 			return damagedCopy(err)
 		}
-		if !slices.Contains([]string{stepsBucket, rankingsBucket, snapshotsBucket, checkpointsBucket}, r.Bucket) {
+		if !slices.Contains([]string{stepsBucket, rankingsBucket, snapshotsBucket, checkpointsBucket, callsBucket}, r.Bucket) {
 			rest = append(rest, record{r.Bucket, r.Key, r.Value})
 			return nil
 		}

@@ -29,6 +29,7 @@ import (
 //	rankings  index     its ranking, unless it is a Learn
 //	snapshots index     what that ranking was counted under
 //	checkpoints  index  the state after that step, for a few
+//	calls     n         the nth entry of the journal of calls, from 1
 //	applied   "now"     the last fact's index in the replicated log, or 0
 //	state     "now"     the state after the last step
 //	marks     "now"     every cloudlet's mark
@@ -52,6 +53,7 @@ const (
 
 	checkpointsBucket = "checkpoints"
 	snapshotsBucket   = "snapshots"
+	callsBucket       = "calls"
 
 	formatKey = "format"
 	rulesKey  = "rules"
@@ -188,6 +190,9 @@ func (d *disk) write(n, applied uint64, e effect) error {
 	}
 	if e.snapshot != nil {
 		add(snapshotsBucket, number(e.step.Index), e.snapshot)
+	}
+	if e.calls != nil {
+		add(callsBucket, number(e.fact.Calls), e.calls)
 	}
 	if e.marks != nil {
 		add(marksBucket, nowKey, e.marks)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"crest/internal/hub/access"
+	"crest/internal/model/call"
 	"crest/internal/model/config"
 	"crest/internal/model/ranking"
 	"crest/internal/step"
@@ -32,6 +33,7 @@ type command struct {
 	Retire  *Retirement        `json:"retire,omitempty"`
 	Photos  *photoCommand      `json:"photos,omitempty"`
 	Cluster *clusterCommand    `json:"cluster,omitempty"`
+	Calls   *call.Entry        `json:"calls,omitempty"`
 }
 
 // fact is the small, permanent trace of an accepted command. Exactly one field
@@ -50,6 +52,8 @@ type fact struct {
 	Member  *memberFact        `json:"member,omitempty"`
 	Photos  *photoCommand      `json:"photos,omitempty"`
 	Cluster *clusterCommand    `json:"cluster,omitempty"`
+	// Calls is the number of an entry in the journal of calls.
+	Calls uint64 `json:"calls,omitempty"`
 }
 
 // effect is all that a command does. Only the fact is always there.
@@ -63,6 +67,7 @@ type effect struct {
 	snapshot *step.Snapshot
 	state    *step.State
 	marks    map[string]Mark
+	calls    *call.Entry
 	// checkpoint is the step after which to keep the state for good, or 0.
 	checkpoint uint64
 }
@@ -97,6 +102,7 @@ type memory struct {
 	hidden      map[string]bool
 	photos      photoMemory
 	cluster     clusterMemory
+	callEntries uint64
 
 	// fleet is the founders, with each of members in turn on top, worked out
 	// when it is first needed.
@@ -175,6 +181,8 @@ func (m *memory) decide(c command) (effect, error) {
 		return m.decidePhotos(c.Photos)
 	case c.Cluster != nil:
 		return m.decideCluster(c.Cluster)
+	case c.Calls != nil:
+		return m.decideCalls(c.Calls)
 	}
 	return effect{}, errUnknownCommand
 }
@@ -213,6 +221,8 @@ func (m *memory) absorb(e effect) {
 		m.photos.absorb(f.Photos)
 	case f.Cluster != nil:
 		m.cluster.absorb(f.Cluster)
+	case f.Calls != 0:
+		m.callEntries = f.Calls
 	}
 	if f := e.fact; f.Adopted != nil || f.Member != nil || f.Revoked != nil || f.Reborn != nil {
 		m.fleet = sync.OnceValue((*m).listFleet)

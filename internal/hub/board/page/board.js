@@ -1,6 +1,7 @@
 // The board's state, and which view it shows.
 
 import { briefingView } from "./briefing.js";
+import { callsView } from "./calls.js";
 import { byId, make, present, refill, toast } from "./dom.js";
 import { eventView } from "./event.js";
 import { findView } from "./find.js";
@@ -16,7 +17,7 @@ import { showTimeline } from "./timeline.js";
 import { messageOf } from "./words.js";
 
 /** @type {Record<string, (board: Board, argument: string) => Shown | Promise<Shown>>} by the first part of the address's hash */
-const views = { live: liveView, find: findView, epoch: pastView, event: eventView, briefing: briefingView, rulings: rulingsView, status: statusView };
+const views = { live: liveView, calls: callsView, find: findView, epoch: pastView, event: eventView, briefing: briefingView, rulings: rulingsView, status: statusView };
 
 // A wall and a single column, as in board.css.
 const leadApart = matchMedia("screen and (min-width: 1700px), (max-width: 1000px)");
@@ -58,6 +59,9 @@ export class Board {
   #shown = { nodes: [] };
   #showing = 0;
   #failed = false;
+  #newCalls = false;
+  #showingCalls = false;
+  #callsShownAt = 0;
   #fetching = 0;
   #fetched = 0;
   /** The entry of the browser's history that is on show, and how far down each was left. */
@@ -191,6 +195,17 @@ export class Board {
     byId("rulings-link").hidden = !this.mayRule;
     if (!before) this.#fetchContext().then(() => this.#showSilences());
     else if (status.rulings !== before.rulings || status.hidings !== before.hidings || status.changes !== before.changes) this.#fetchContext();
+    if (JSON.stringify(status.calls) !== JSON.stringify(before?.calls)) this.#newCalls = true;
+    this.#showNewCalls();
+  }
+
+  /** Draws them one page at a time, however fast they come, and never moves a row from under a pointer that is choosing. */
+  async #showNewCalls() {
+    const choosing = document.querySelector(".call button:hover") && Date.now() - this.#callsShownAt < againMs;
+    if (!this.#newCalls || this.#showingCalls || document.body.dataset.view !== "calls" || choosing || getSelection()?.type === "Range") return;
+    [this.#newCalls, this.#showingCalls] = [false, true];
+    await this.show();
+    [this.#showingCalls, this.#callsShownAt] = [false, Date.now()];
   }
 
   /** @param {Ranking} ranking */
@@ -251,7 +266,7 @@ export class Board {
 
   #showBeside() {
     showPanels(this, this.#shown);
-    this.map.show(this, this.#shown.ranking ?? this.latest, this.#shown.focus);
+    this.map.show(this, this.#shown.ranking ?? this.latest, this.#shown.focus, this.#shown.calls);
   }
 
   /** @param {string} ending */
@@ -261,13 +276,21 @@ export class Board {
     try {
       const { query } = ranking;
       const asked = query && new URLSearchParams({ kind: query.kind ?? "", bbox: String(query.bbox ?? ""), k: String(query.k) });
-      const file = await this.hub.fetch(`/v1/rankings/${asked ? `latest.${ending}?${asked}` : `${ranking.epoch}.${ending}?revision=${ranking.revision}`}&download`);
+      const path = `/v1/rankings/${asked ? `latest.${ending}?${asked}` : `${ranking.epoch}.${ending}?revision=${ranking.revision}`}&download`;
       const name = query ? `crest-top-${query.k}-${query.kind ?? "events"}` : `crest-${ranking.epoch}-r${ranking.revision}`;
-      const href = URL.createObjectURL(await file.blob());
-      Object.assign(make("a", ""), { href, download: `${name}.${ending}` }).click();
-      URL.revokeObjectURL(href);
+      await this.save(path, `${name}.${ending}`);
     } catch (error) {
       toast(messageOf(error));
     }
+  }
+
+  /**
+   * @param {string} path
+   * @param {string} download the file's name
+   */
+  async save(path, download) {
+    const href = URL.createObjectURL(await (await this.hub.fetch(path)).blob());
+    Object.assign(make("a", ""), { href, download }).click();
+    URL.revokeObjectURL(href);
   }
 }

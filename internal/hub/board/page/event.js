@@ -3,6 +3,7 @@
 import { button, card, eventLink, isolated, joined, link, list, make, present, table, toast } from "./dom.js";
 import { changeLines } from "./panels.js";
 import { trendOf, waitingMarks } from "./ranking.js";
+import { reportsCard } from "./reports.js";
 import { hidePhoto, ruleButton } from "./rule.js";
 import { fetchRulings, rulingLines } from "./rulings.js";
 import { clock, count, deed, disputes, duration, kindsOf, position, whereabouts, whyNot } from "./words.js";
@@ -40,6 +41,7 @@ export async function eventView(board, id) {
       ruled.length > 0 && card("Rulings", list(rulingLines(board, ruled), "")),
       photos(board, event),
       card("What people say", list(event.samples.map((s) => sample(board, s)), "No sample texts have arrived.")),
+      board.mayRule && reportsCard(board, id),
       card(event.ranked ? `Why it is number ${event.rank}` : "Why it is not ranked", ...explanation(board, event).map((line) => make("p", "", ...line))),
       points.length > 0 && card("History", chart(board, points), recent(board, points)),
       card("Lineage", list(changeLines(board, event.lineage), "It has never been merged, split or ruled on.")),

@@ -2,7 +2,7 @@
 
 import { author, tokenIsShared } from "./decisions.js";
 import { byId, setText } from "./dom.js";
-import { clock, coverage, duration } from "./words.js";
+import { clock, count, coverage, duration } from "./words.js";
 
 // The hub speaks every second, so this much silence is a missed beat and some slack.
 const quietMs = 2500;
@@ -24,13 +24,24 @@ export function showHeader(board, past) {
   setText("coverage", r ? coverage(r) : "");
   const as = tokenIsShared(board) && author(board) ? `, as ${author(board)}` : "";
   setText("holder", status ? `${status.holder.name} (${status.holder.role})${as}` : "");
+  showCalls(status?.calls);
   setText("alarm", alarm);
   byId("drill").hidden = !status?.drill;
   byId("alarm").hidden = !alarm;
   byId("past").hidden = !past || !!past.query;
   document.body.classList.toggle("stale", !!alarm);
   document.body.classList.toggle("partial", !!r && !r.complete);
-  document.title = [alarm && "STALE", r && coverage(r), "crest"].filter(Boolean).join(" · ");
+  document.title = [alarm && "STALE", status?.calls.open && count(status.calls.open, "open call"), r && coverage(r), "crest"].filter(Boolean).join(" · ");
+}
+
+/** @param {CallCounts} [calls] */
+function showCalls(calls) {
+  byId("calls-count").hidden = !calls;
+  if (!calls) return;
+  const { open, acknowledged, waiting } = calls;
+  const rest = [acknowledged && `${acknowledged.toLocaleString()} acknowledged`, waiting && `${waiting.toLocaleString()} waiting`];
+  setText("calls-count", [open ? count(open, "open call") : "No open calls", ...rest].filter(Boolean).join(" · "));
+  byId("calls-count").classList.toggle("urgent", open + waiting > 0);
 }
 
 /**

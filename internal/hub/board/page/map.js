@@ -2,7 +2,7 @@
 
 import { boundsOf } from "./area.js";
 import { addBasemap, controlBoxes, drawGraticule, Labels, marker } from "./backdrop.js";
-import { byId, eventLink, isolated, make } from "./dom.js";
+import { byId, eventLink, isolated, link, make } from "./dom.js";
 import { byUrgency, silence } from "./panels.js";
 import { spread } from "./spread.js";
 
@@ -10,6 +10,7 @@ const closest = 15;
 const eventColor = "#0f766e";
 const lateColor = "#7c3aed";
 const circleCorners = 32;
+const tooltipLetters = 80;
 
 export class EventMap {
   #hub;
@@ -18,6 +19,8 @@ export class EventMap {
   #backdrop = L.layerGroup().addTo(this.#map);
   /** @type {Map<string, {pin: L.Marker, at: L.LatLng}>} by event, in rank order */
   #pins = new Map();
+  /** @type {Map<string, L.Marker>} by call. These are never moved aside. */
+  #callPins = new Map();
   /** @type {{at: L.LatLng, label: () => string}[]} the missing and the silent cloudlets */
   #silent = [];
   /** @type {Geography | undefined} */
@@ -56,22 +59,26 @@ export class EventMap {
    * @param {import("./board.js").Board} board
    * @param {Ranking} [ranking]
    * @param {Shown["focus"]} [focus]
+   * @param {Call[]} [calls] which take the place of the events
    */
-  show(board, ranking, focus) {
+  show(board, ranking, focus, calls) {
     const { cloudlets, basemap } = (this.#geography = board.geography);
     if (basemap && !this.#basemapAsked) this.#addBasemap();
     this.#marks.clearLayers();
     this.#pins.clear();
+    this.#callPins.clear();
     this.#showCloudlets(board, cloudlets, ranking);
-    const events = ranking?.events ?? [];
+    const events = calls ? [] : (ranking?.events ?? []);
     for (const event of events) this.#showEvent(event, String(event.rank), events.length - event.rank);
-    const late = ranking === board.latest ? board.late.filter((e) => !e.shown_live && !this.#pins.has(e.id)) : [];
+    const late = ranking === board.latest && !calls ? board.late.filter((e) => !e.shown_live && !this.#pins.has(e.id)) : [];
     for (const event of late) this.#showEvent(event, "L", 0, lateColor);
     if (focus && !this.#pins.has(focus.id)) this.#showEvent(focus, "•", 0);
+    const called = (calls ?? []).flatMap((c) => this.#showCall(c, cloudlets));
 
-    const points = [...cloudlets, ...[...events, ...late].flatMap((e) => e.area ?? e.location ?? [])].map(latLng);
+    const points = [...cloudlets, ...called, ...[...events, ...late].flatMap((e) => e.area ?? e.location ?? [])].map(latLng);
     this.#everything = points.length > 0 ? L.latLngBounds(points) : undefined;
     this.#frame = focus?.location ? latLng(focus.location).toBounds(Math.max((focus.area ? 2.2 : 6) * focus.extent_m, 4000)) : (boundsOf(ranking?.query?.bbox) ?? this.#everything);
+    if (calls?.length === 1 && called[0]) this.#frame = latLng(called[0]).toBounds(4000);
     this.#setFocus(focus?.id ?? "");
     this.highlight("");
     this.#fit();
@@ -88,6 +95,7 @@ export class EventMap {
   /** @param {string} id an event, or "" for the one in focus */
   highlight(id) {
     for (const [event, { pin }] of this.#pins) pin.getElement()?.classList.toggle("lit", event === (id || this.#focus));
+    for (const [call, pin] of this.#callPins) pin.getElement()?.classList.toggle("lit", call === id);
   }
 
   /** @param {string} id */
@@ -137,6 +145,20 @@ export class EventMap {
     const pin = marker(latLng(at), color === lateColor ? "pin late" : "pin", make("span", "", label), { zIndexOffset: 1000 + 100 * layer, keyboard: false });
     pin.bindTooltip(isolated(title), { direction: "top", offset: [0, -12] }).on("click", () => eventLink(id).click());
     this.#pins.set(id, { pin: pin.addTo(this.#marks), at: latLng(at) });
+  }
+
+  /**
+   * Marks a call, at its cloudlet if it has no position, and gives where.
+   * @param {Call} call
+   * @param {Site[]} cloudlets
+   */
+  #showCall({ id, state, text, location, at_cloudlet: vague, producer }, cloudlets) {
+    const at = location ?? cloudlets.find((c) => c.name === producer);
+    if (!at) return [];
+    const pin = marker(latLng(at), `pin help ${state}`, make("span", "", location && !vague ? "!" : "?"), { zIndexOffset: state === "open" ? 2000 : 1000, keyboard: false });
+    pin.bindTooltip(isolated(text.slice(0, tooltipLetters) || id), { direction: "top", offset: [0, -12] }).on("click", () => link("#/calls/" + id).click());
+    this.#callPins.set(id, pin.addTo(this.#marks));
+    return [at];
   }
 
   #fit() {

@@ -111,7 +111,7 @@ async function rule(board, request, cancelled) {
  * @param {string} label
  * @param {Act} act
  */
-function decide(board, label, act) {
+export function decide(board, label, act) {
   if (!author(board)) return ask(board, { label, effect: "Each decision is recorded with its author." }, {}, act);
   toast("Waiting for the hub…");
   act({}).catch((error) => toast(messageOf(error)));
@@ -123,7 +123,7 @@ function decide(board, label, act) {
  * @param {Subject} subject
  * @param {Act} act gets the fields that were filled in
  */
-function ask(board, { label, effect, fields = [] }, { title, event, warning }, act) {
+export function ask(board, { label, effect, fields = [] }, { title, event, warning }, act) {
   const problem = Object.assign(make("p", "error"), { role: "alert" });
   const confirm = make("button", "primary", label);
   const form = make("form", "",

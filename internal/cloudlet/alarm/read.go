@@ -1,0 +1,147 @@
+package alarm
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"crest/internal/base/wire"
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/call"
+	"crest/internal/model/geo"
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
+	"crest/internal/step/tally"
+)
+
+const (
+	// A longer text or contact loses its middle, so that any call fits the least budget.
+	maxTextBytes    = 1500
+	maxContactBytes = 200
+	// An event that reaches further than compactM from its centre covers ground, and holds many scenes.
+	compactM = 500
+	// When few report, one household makes an event. It takes about leastCrowd reporters to make a crowd.
+	leastCrowd = 10
+)
+
+// reading is a report with what the rules make of it.
+type reading struct {
+	store.Saved
+	feature.Features
+	muted bool
+}
+
+// reader reads one cloudlet's reports by the rules and the catalog of one moment.
+type reader struct {
+	*tally.Reader
+	producer string
+	// scheme is nil until the hub has sent one.
+	scheme *tally.Scheme
+}
+
+func (r reader) read(saved store.Saved) *reading {
+	site := r.Rules.Site(r.producer)
+	vote, heard := r.Vote(r.producer, site, saved.Seq, &saved.Report)
+	if !heard {
+		vote.Features = r.Extractor.ExtractAt(&saved.Report, feature.Where{Site: site, Fleet: r.Rules.Sites})
+	}
+	vote.Danger = vote.Danger && !saved.Report.Withdraws
+	return &reading{saved, vote.Features, !heard}
+}
+
+// call returns a report as it travels.
+func (r reader) call(got *reading, says call.Word) call.Call {
+	content := &got.Report
+	c := call.Call{
+		Seq: got.Seq, Key: keyOf(r.producer, got.Saved), Received: got.Received, Says: says, Reporter: content.Reporter, Ticked: content.Danger,
+		Text: clip(cmp.Or(content.Typed(), strings.Join(content.Tags, ", ")), maxTextBytes), Contact: clip(content.Contact, maxContactBytes),
+		Where: whereOf(&got.Features),
+	}
+	if kinds := r.Rules.Lexicon.Kinds; got.Kind > 0 && int(got.Kind) <= len(kinds) {
+		c.Kind = kinds[got.Kind-1].Name
+	}
+	if r.scheme == nil || says != call.Danger {
+		return c
+	}
+	if i := r.scheme.Match(&got.Features, r.Rules.Site(r.producer)); i >= 0 {
+		event := &r.scheme.Events[i]
+		centre, reachM := extent(event)
+		heavy := event.Heft >= catalog.HeftOf(leastCrowd*int64(max(r.Rules.Settings.Window, 1)))
+		there := len(event.Shape) > 0 && c.Exact() && c.At.Distance(centre) <= call.SceneM
+		c.Event, c.Crowd = uint64(event.ID), heavy && reachM <= compactM && tellsOf(event, got, &c, there)
+		if c.Crowd && !there && len(event.Shape) > 0 {
+			c.At, c.PrecisionM, c.AtSite = centre, call.SceneM, false
+		}
+	}
+	return c
+}
+
+func whereOf(f *feature.Features) (w call.Where) {
+	if f.Source != feature.Nowhere {
+		w.At, w.PrecisionM, w.AtSite = f.Place, max(f.PrecisionM, 1), f.Source == feature.Site
+	}
+	for _, p := range slices.Backward(f.Phrases) {
+		switch {
+		case p.Address:
+			w.Place, w.House = p.Text, p.Names[0]
+		case w.House == "":
+			w.Place = p.Text
+			fallthrough
+		default:
+			w.Name = p.Names[0]
+		}
+	}
+	return w
+}
+
+// extent returns the centre of an event, and how far it reaches from there.
+func extent(e *catalog.ViewEvent) (centre geo.Point, reachM int64) {
+	if len(e.Shape) > 0 {
+		centre = slices.MaxFunc(e.Shape, func(a, b catalog.Disc) int { return cmp.Compare(a.RadiusM, b.RadiusM) }).Centre
+	}
+	for _, d := range e.Shape {
+		reachM = max(reachM, centre.Distance(d.Centre)+d.RadiusM)
+	}
+	return centre, reachM
+}
+
+// tellsOf reports whether a call that matches an event is about that very scene. A household
+// nearby matches it too, but has its own address, or its own pin and its own trouble or contact.
+func tellsOf(e *catalog.ViewEvent, got *reading, c *call.Call, pinnedThere bool) bool {
+	goesBy := func(name string) bool {
+		return slices.ContainsFunc(e.Names, func(n catalog.Name) bool { return n.Key == name })
+	}
+	if c.House != "" {
+		return goesBy(c.House)
+	}
+	named := slices.ContainsFunc(got.Phrases, func(p *feature.Phrase) bool { return slices.ContainsFunc(p.Names, goesBy) })
+	return pinnedThere || named && (got.Source != feature.Pin || got.Kinds.Has(e.Kind) && !c.Ticked && c.Contact == "")
+}
+
+// keyOf leaves out the seq of a report with an ID, since a mirror's restore may give it another.
+func keyOf(producer string, saved store.Saved) uint64 {
+	var w wire.Writer
+	for _, text := range []string{producer, saved.Report.Reporter, saved.Report.ID, saved.Report.Typed()} {
+		w.Text(text)
+	}
+	if pin := saved.Report.Location; pin != nil {
+		at := geo.FromDegrees(pin.Lat, pin.Lon)
+		w.Int(int64(at.Lat))
+		w.Int(int64(at.Lon))
+	}
+	if saved.Report.ID == "" {
+		w.Uint(saved.Seq)
+	}
+	sum := sha256.Sum256(w)
+	return max(binary.BigEndian.Uint64(sum[:]), 1)
+}
+
+// clip keeps both ends of a long text, since people often end with where they are.
+func clip(text string, limit int) string {
+	if len(text) > limit {
+		text = text[:limit*2/3] + " … " + text[len(text)-limit/3:]
+	}
+	return strings.ToValidUTF8(text, "")
+}

@@ -1,0 +1,231 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"crest/internal/hub/calls"
+	"crest/internal/hub/redact"
+	"crest/internal/model/call"
+	"crest/internal/model/report"
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
+)
+
+const (
+	usualCalls = 200
+	mostCalls  = 1000
+	// A row in a list has so much of its history, and a row by itself has up to longHistory.
+	shortHistory = 4
+	longHistory  = 100
+	maxNoteBytes = 2000
+	// countsPatience is how long a status waits for the index of calls, which is usually a few milliseconds behind the ledger.
+	countsPatience = 100 * time.Millisecond
+)
+
+// callCounts is the calls' part of the status.
+type callCounts struct {
+	calls.Counts
+	// Waiting counts the calls that wait at cloudlets.
+	Waiting int `json:"waiting"`
+}
+
+type waitingCalls struct {
+	Producer string `json:"producer"`
+	Count    int    `json:"count"`
+}
+
+type callsPage struct {
+	Calls   []calls.Row    `json:"calls"`
+	Next    string         `json:"next,omitempty"`
+	Counts  callCounts     `json:"counts"`
+	Waiting []waitingCalls `json:"waiting"`
+}
+
+// callCounts also lists where calls wait, the longest queue first.
+func (s *server) callCounts(ctx context.Context) (counts callCounts, waiting []waitingCalls) {
+	if waiting = []waitingCalls{}; s.Calls == nil {
+		return counts, waiting
+	}
+	_ = s.Calls.CatchUp(ctx, countsPatience) // the next status has the rest
+	var queues map[string]int
+	counts.Counts, queues = s.Calls.Counts()
+	for _, producer := range slices.Sorted(maps.Keys(queues)) {
+		if member, _ := s.Ledger.Member(producer); member.Retired == nil {
+			waiting, counts.Waiting = append(waiting, waitingCalls{producer, queues[producer]}), counts.Waiting+queues[producer]
+		}
+	}
+	slices.SortStableFunc(waiting, func(a, b waitingCalls) int { return b.Count - a.Count })
+	return counts, waiting
+}
+
+func callsFailure(err error) error {
+	for cause, status := range map[error]int{
+		calls.ErrNotFound: http.StatusNotFound, calls.ErrBadPage: http.StatusBadRequest, calls.ErrMissed: http.StatusConflict, calls.ErrBehind: http.StatusServiceUnavailable,
+	} {
+		if errors.Is(err, cause) {
+			return fail(status, "%v", err)
+		}
+	}
+	return err
+}
+
+// withCalls has a handler wait until the index has all that the ledger has.
+func (s *server) withCalls(next handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		err := s.Calls.CatchUp(r.Context(), calls.Patience)
+		if err == nil {
+			err = next(w, r)
+		}
+		return callsFailure(err)
+	}
+}
+
+// callsQuery reads which states are wanted: all but closed, unless the request says otherwise.
+func callsQuery(r *http.Request) (q calls.Query, _ error) {
+	asked := cmp.Or(r.URL.Query().Get("state"), "open,acknowledged")
+	if asked == "all" {
+		asked = "open,acknowledged,closed"
+	}
+	for name := range strings.SplitSeq(asked, ",") {
+		var state call.State
+		if err := state.UnmarshalText([]byte(name)); err != nil {
+			return q, fail(http.StatusBadRequest, "%v, several with commas, or all", err)
+		}
+		q.States = append(q.States, state)
+	}
+	return q, nil
+}
+
+func (s *server) getCalls(r *http.Request) (any, error) {
+	q, err := callsQuery(r)
+	if err != nil {
+		return nil, err
+	}
+	if q.Limit, err = queryLimit(r, usualCalls, mostCalls); err != nil {
+		return nil, err
+	}
+	q.After, q.History = r.URL.Query().Get("after"), shortHistory
+	var page callsPage
+	page.Counts, page.Waiting = s.callCounts(r.Context())
+	page.Calls, page.Next, err = s.Calls.Page(q)
+	s.presentCalls(r, page.Calls)
+	return page, err
+}
+
+func (s *server) getCall(r *http.Request) (any, error) {
+	through, err := queryNumber(r, "through")
+	if err != nil {
+		return nil, err
+	}
+	row, err := s.Calls.Row(r.PathValue("id"), cmp.Or(int(through), math.MaxInt), longHistory)
+	if err != nil {
+		return nil, err
+	}
+	rows := []calls.Row{row}
+	s.presentCalls(r, rows)
+	return rows[0], nil
+}
+
+func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {
+	var asked struct {
+		State  call.State `json:"state"`
+		By     string     `json:"by"`
+		Note   string     `json:"note"`
+		Seen   int        `json:"seen"`
+		Sender bool       `json:"sender"`
+	}
+	if err := readJSON(w, r, &asked); err != nil {
+		return err
+	}
+	if asked.State == "" || len(asked.Note) > maxNoteBytes {
+		return fail(http.StatusBadRequest, `give a "state" of open, acknowledged or closed, and a "note" of at most %d bytes`, maxNoteBytes)
+	}
+	act := s.act(r, asked.By, asked.Note)
+	decision := call.Decision{ID: r.PathValue("id"), State: asked.State, By: act.By, Note: act.Note, Seen: asked.Seen, Sender: asked.Sender}
+	if err := s.Calls.Decide(r.Context(), decision, act.At); err != nil {
+		return err
+	}
+	row, err := s.getCall(r)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, row)
+}
+
+// presentCalls gives each row the event's present ID, and redacts it for those who need that.
+func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
+	known, _ := s.Ledger.Catalog()
+	for i := range rows {
+		row := &rows[i]
+		if row.Event == nil {
+			row.Event = s.eventOfCall(row)
+		} else if id, err := catalog.ParseID(*row.Event); err == nil {
+			if id, ok := known.Resolve(id); ok {
+				row.Event = new(id.String())
+			}
+		}
+		if redacted(r) {
+			redactCall(row)
+		}
+	}
+}
+
+// eventOfCall matches a scene of the last hour whose calls came before its event was known.
+func (s *server) eventOfCall(row *calls.Row) *string {
+	latest := s.Ledger.Latest()
+	if latest == nil || latest.EndsAt.Sub(row.Updated) > time.Hour {
+		return nil
+	}
+	basis, err := s.Ledger.Basis(latest.Epoch, latest.Revision)
+	if err != nil || len(basis.Readers) == 0 {
+		return nil
+	}
+	told, site := report.Report{Text: row.Text}, basis.Rules.Site(row.Producer)
+	if at := row.Location; at != nil {
+		told.Location = &report.Location{Lat: at.Lat, Lon: at.Lon, AccuracyM: float64(row.PrecisionM)}
+	}
+	f := basis.Readers[0].Extractor.ExtractAt(&told, feature.Where{Site: site, Fleet: basis.Rules.Sites})
+	if i := basis.Scheme.Match(&f, site); i >= 0 {
+		return new(basis.Scheme.Events[i].ID.String())
+	}
+	return nil
+}
+
+func redactCall(row *calls.Row) {
+	row.Message, row.Decision = redactMessage(row.Message), redactDecision(row.Decision)
+	for i, past := range row.History {
+		if row.History[i].Decision = redactDecision(past.Decision); past.Message != nil {
+			row.History[i].Message = new(redactMessage(*past.Message))
+		}
+	}
+}
+
+// redactMessage names each field that a viewer gets, so that a new one is withheld until it is added here.
+func redactMessage(m calls.Message) calls.Message {
+	if m.Contact != "" { // the sender may have written it in the text too
+		m.Text = strings.ReplaceAll(m.Text, m.Contact, "[contact]")
+	}
+	shown := calls.Message{Producer: m.Producer, Seq: m.Seq, Received: m.Received, Text: redact.Text(m.Text), Kind: m.Kind}
+	if shown.Name = redact.Text(m.Name); m.Location != nil {
+		shown.Location, shown.PrecisionM, shown.AtCloudlet = coarse(m.Location), redact.Radius(m.PrecisionM), m.AtCloudlet
+	}
+	return shown
+}
+
+// redactDecision drops the note, which often repeats a name or an address.
+func redactDecision(d *calls.Decision) *calls.Decision {
+	if d == nil {
+		return nil
+	}
+	shown := &calls.Decision{State: d.State}
+	shown.By, shown.At = redact.Text(d.By), d.At
+	return shown
+}

@@ -1,0 +1,116 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"time"
+
+	"crest/internal/hub/calls"
+)
+
+// callsFormat writes an export piece by piece, since it may hold a week's calls.
+type callsFormat struct {
+	ending, contentType string
+	head, between, tail string
+	row                 func(*calls.Row) ([]byte, error)
+}
+
+var (
+	callsCSV = callsFormat{
+		ending: "csv", contentType: csvType, row: callLine,
+		head: "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note\n",
+	}
+	callsGeoJSON = callsFormat{
+		ending: "geojson", contentType: "application/geo+json", row: callFeature,
+		head: `{"type":"FeatureCollection","features":[`, between: ",\n", tail: "]}\n",
+	}
+)
+
+func (s *server) exportCalls(f callsFormat) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		q, err := callsQuery(r)
+		if err != nil {
+			return err
+		}
+		q.Limit, q.History = mostCalls, shortHistory
+		var out bytes.Buffer
+		if r.URL.Query().Has("download") {
+			w.Header().Set("Content-Disposition", `attachment; filename="crest-calls.`+f.ending+`"`)
+			if f.ending == "csv" {
+				out.WriteString(byteOrderMark)
+			}
+		}
+		out.WriteString(f.head)
+		for first, between := true, ""; first || q.After != ""; first = false {
+			_, err := s.turns.prepare(r, func() (*body, error) {
+				rows, next, err := s.Calls.Page(q)
+				s.presentCalls(r, rows)
+				for i := 0; i < len(rows) && err == nil; i++ {
+					var row []byte
+					row, err = f.row(&rows[i])
+					out.WriteString(between)
+					out.Write(row)
+					between = f.between
+				}
+				q.After = next
+				return newBody(nil), err
+			})
+			if err != nil && first {
+				return err
+			} else if err != nil {
+				panic(http.ErrAbortHandler) // so that the reader cannot take a part for the whole
+			}
+			if w.Header().Set("Content-Type", f.contentType); q.After == "" {
+				out.WriteString(f.tail)
+			}
+			_, _ = out.WriteTo(w) // a reader that has gone gets no further turn
+		}
+		return nil
+	}
+}
+
+// latestText is the newest that anyone has said of a scene, if that is not what the row shows.
+func latestText(row *calls.Row) string {
+	for _, past := range row.History {
+		if past.Message != nil && past.Text != row.Text {
+			return past.Text
+		}
+	}
+	return ""
+}
+
+func callLine(row *calls.Row) ([]byte, error) {
+	var lat, lon, precision, event, by, at, note string
+	if row.Location != nil {
+		lat, lon, precision = degrees(row.Location.Lat), degrees(row.Location.Lon), strconv.FormatInt(row.PrecisionM, 10)
+	}
+	if row.Event != nil {
+		event = *row.Event
+	}
+	if d := row.Decision; d != nil {
+		by, at, note = d.By, d.At.Format(time.RFC3339), d.Note
+	}
+	return csvOf([][]string{{
+		row.ID, string(row.State), row.Received.Format(time.RFC3339), row.Updated.Format(time.RFC3339), inert(row.Text), inert(row.Kind),
+		lat, lon, precision, strconv.FormatBool(row.AtCloudlet), inert(row.Name), inert(row.Contact), inert(row.Reporter),
+		strconv.Itoa(row.Reporters), strconv.Itoa(row.Calls), strconv.FormatBool(row.AllClear), event, row.Producer, strconv.FormatUint(row.Seq, 10),
+		inert(latestText(row)), inert(by), at, inert(note),
+	}})
+}
+
+// callFeature has a null geometry for a call without a place.
+func callFeature(row *calls.Row) ([]byte, error) {
+	var geometry any
+	if at := row.Location; at != nil {
+		geometry = map[string]any{"type": "Point", "coordinates": []float64{at.Lon, at.Lat}}
+	}
+	return json.Marshal(map[string]any{"type": "Feature", "id": row.ID, "geometry": geometry, "properties": struct {
+		*calls.Row
+		LatestText string `json:"latest_text"`
+		// A map program's table has no room for these.
+		History  any `json:"history,omitempty"`
+		Location any `json:"location,omitempty"`
+	}{Row: row, LatestText: latestText(row)}})
+}

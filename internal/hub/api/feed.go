@@ -1,0 +1,82 @@
+package api
+
+import (
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"crest/internal/hub/access"
+)
+
+// feedToken is the query parameter in which a program that can send no header gives its token.
+const feedToken = "token"
+
+// takeFeedToken moves a token from the address to the header, so that no later handler, error or log
+// can repeat it. Addresses end up in other people's logs and files, so only a feed's token is taken there.
+func (s *server) takeFeedToken(r *http.Request) (*http.Request, error) {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil || !query.Has(feedToken) {
+		return r, nil //nolint:nilerr // the route refuses a query that cannot be read
+	}
+	token := query.Get(feedToken)
+	if holder, known := s.Tokens.Identify(token); known && holder.Role != access.Feed {
+		return nil, fail(http.StatusForbidden, "only a feed's token may stand in an address; revoke this one, and make one with `crest token create NAME --role feed`")
+	}
+	query.Del(feedToken)
+	r = r.Clone(r.Context())
+	r.URL.RawQuery, r.RequestURI = query.Encode(), ""
+	r.Header.Set("Authorization", "Bearer "+token)
+	return r, nil
+}
+
+// atomFeed is the index that CAP readers and aggregators poll.
+type atomFeed struct {
+	XMLName xml.Name    `xml:"http://www.w3.org/2005/Atom feed"`
+	ID      string      `xml:"id"`
+	Title   string      `xml:"title"`
+	Updated string      `xml:"updated"`
+	Author  string      `xml:"author>name"`
+	Entries []atomEntry `xml:"entry"`
+}
+
+type atomEntry struct {
+	ID      string `xml:"id"`
+	Title   string `xml:"title"`
+	Updated string `xml:"updated"`
+	Summary string `xml:"summary"`
+	Link    struct {
+		Type string `xml:"type,attr"`
+		Href string `xml:"href,attr"`
+	} `xml:"link"`
+}
+
+// getAlerts lists the latest CAP message, which replaces all earlier ones. Its link carries a feed's own token, and no other.
+func (s *server) getAlerts(w http.ResponseWriter, r *http.Request) error {
+	sender := "crest-" + s.identity().ID
+	feed := atomFeed{ID: "urn:crest:" + sender, Title: "crest: the top events", Updated: s.Now().UTC().Format(time.RFC3339), Author: sender}
+	if latest := s.Ledger.Latest(); latest != nil {
+		feed.Updated = latest.PublishedAt.UTC().Format(time.RFC3339)
+		entry := atomEntry{
+			ID: "urn:crest:" + identifier(sender, latest), Updated: feed.Updated,
+			Title: fmt.Sprintf("Epoch %d, revision %d", latest.Epoch, latest.Revision), Summary: fmt.Sprintf("%d events, %s", len(latest.Events), coverage(latest)),
+		}
+		link := url.URL{Scheme: "http", Host: r.Host, Path: fmt.Sprintf("/v1/rankings/%d.cap", latest.Epoch)}
+		if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
+			link.Scheme = "https"
+		}
+		query := url.Values{"revision": {fmt.Sprint(latest.Revision)}}
+		if holderOf(r).Role == access.Feed {
+			query.Set(feedToken, bearerOf(r))
+		}
+		link.RawQuery = query.Encode()
+		entry.Link.Type, entry.Link.Href = formats["cap"].contentType, link.String()
+		feed.Entries = []atomEntry{entry}
+	}
+	data, err := xml.MarshalIndent(feed, "", "  ")
+	if err == nil {
+		newBody(append([]byte(xml.Header), data...)).serve(w, r, "application/atom+xml")
+	}
+	return err
+}

@@ -1,0 +1,41 @@
+package board_test
+
+import (
+	"testing"
+
+	"crest/internal/hub/api/apitest"
+	"crest/internal/model/call"
+)
+
+func TestACallShowsOnEveryPageUntilItIsClosed(t *testing.T) {
+	t.Parallel()
+	h := storm(t, 2)
+	b := open(t, h, apitest.CommanderToken)
+	b.sees("#calls-count", "No open calls")
+	h.Call("p0", apitest.Attic(1))
+	b.sees("#calls-count", "1 open call")
+
+	b.click("a", "1 open call")
+	safe, placeless := apitest.Attic(1), call.Call{Seq: 3, Key: 3, Received: h.Now(), Ticked: true}
+	safe.Seq, safe.Key, safe.Says, safe.Text = 2, 2, call.AllClear, "<b>we are safe</b>"
+	h.Call("p0", safe, placeless)
+	if _, err := h.Ledger.AddCalls(&call.Entry{Waiting: map[string]int{"p7": 41}}); err != nil {
+		t.Fatal(err)
+	}
+	b.sees("#view", "trapped in the attic", "Contact: Ana", "the danger is over", "<b>we are safe</b>", "no position, sent from p0", "41 at p7")
+	b.until("document.querySelectorAll('.pin.help').length === 2")
+	b.screenshot("calls")
+
+	b.click(".call button", "Acknowledge")
+	b.sees("#view", "acknowledged by sector-4")
+	b.click(".call button", "Close")
+	b.click("#question button", "Close")
+	b.sees("#calls-count", "No open calls · 1 acknowledged · 41 waiting")
+	b.sees("#toast", "is closed")
+	b.click("#toast button", "Undo")
+	b.sees("#calls-count", "1 open call")
+
+	b.visit("#/event/E-1")
+	b.click("#view button", "Fetch the reports")
+	b.sees("#view", "Addresses: 12 Oak Street (1)", "Water at the door", "Not heard: p1")
+}

@@ -1,0 +1,165 @@
+// The life-safety calls: a row for each scene.
+
+import { author } from "./decisions.js";
+import { button, card, eventLink, isolated, joined, link, list, make, present, toast } from "./dom.js";
+import { ask, decide, ruleButton } from "./rule.js";
+import { clock, count, duration, messageOf, position } from "./words.js";
+
+/** @typedef {import("./board.js").Board} Board */
+
+const pageSize = 200;
+const mostNamed = 12;
+const labels = { open: "Open", acknowledged: "Acknowledged", closed: "Closed" };
+const words = { "all-clear": "All-clear", "taken-back": "Taken back", corrected: "Corrected" };
+
+/**
+ * @param {Board} board
+ * @param {string} argument a call's ID, or a list's states and page as a query
+ * @returns {Promise<Shown>}
+ */
+export async function callsView(board, argument) {
+  if (argument.startsWith("C-")) return oneCall(board, argument);
+  const asked = new URLSearchParams(argument);
+  const state = asked.get("state") ?? "open,acknowledged";
+  /** @type {CallsPage} */
+  const page = await board.hub.get(`/v1/calls?${new URLSearchParams({ state, after: asked.get("after") ?? "", limit: String(pageSize) })}`);
+  const { open, flood, acknowledged, closed } = page.counts;
+  /** @type {[string, string][]} */
+  const tabs = [["", "All not closed"], ["open", `${open.toLocaleString()} open`], ["acknowledged", `${acknowledged.toLocaleString()} acknowledged`], ["closed", `${closed.toLocaleString()} closed`]];
+  const heading = card("Life-safety calls",
+    make("p", "tabs", ...tabs.map(([to, label]) => Object.assign(link(to ? "#/calls/state=" + to : "#/calls", label), { ariaCurrent: (asked.get("state") ?? "") === to ? "true" : null })),
+      make("span", "hint", "Save as ", ...["csv", "geojson"].map((ending) => Object.assign(button(ending === "csv" ? "CSV" : "GeoJSON", () => save(board, ending, state)), { className: "plain" })))),
+    flood > 0 && make("p", "hint", `${flood.toLocaleString()} of the open ones come from a device that is muted or calls far more often than one person would. They are listed last.`),
+    ...unheard(board, page.waiting),
+  );
+  return {
+    calls: page.calls,
+    nodes: present([
+      heading,
+      page.calls.length > 0 ? make("ol", "calls", ...page.calls.map((c) => row(board, c))) : make("p", "notice", "There are no such calls."),
+      !!page.next && make("p", "", link(`#/calls/${new URLSearchParams({ ...Object.fromEntries(asked), after: page.next })}`, "Older calls ›")),
+    ]),
+  };
+}
+
+/**
+ * @param {Board} board
+ * @param {string} argument an ID, and after "=" the version that its history starts from
+ * @returns {Promise<Shown>}
+ */
+async function oneCall(board, argument) {
+  const [id = "", through = "0"] = argument.split("=");
+  /** @type {Call} */
+  const c = await board.hub.get(`/v1/calls/${encodeURIComponent(id)}?through=${Number(through)}`);
+  const older = Math.min(Number(through) || c.version, c.version) - c.history.length;
+  return {
+    calls: [c],
+    nodes: [
+      make("ol", "calls", row(board, { ...c, history: [] })),
+      card("Messages and decisions", list(c.history.map((p) => past(board, p)), ""), older > 0 && make("p", "", link(`#/calls/${id}=${older}`, "Older ›"))),
+    ],
+  };
+}
+
+/**
+ * Says where calls may be that the board lacks.
+ * @param {Board} board
+ * @param {CallsPage["waiting"]} waiting
+ */
+function unheard(board, waiting) {
+  /** @param {string[]} names */
+  const some = (names) => names.slice(0, mostNamed).join(", ") + (names.length > mostNamed ? `, and ${names.length - mostNamed} more` : "");
+  const away = [...new Set([...(board.latest?.missing.filter((m) => m.reason === "unreachable") ?? []), ...board.silences].map((m) => m.id))];
+  return [
+    waiting.length > 0 && make("p", "warning", make("strong", "", `${count(waiting.reduce((sum, w) => sum + w.count, 0), "call")} waiting for a full link: `),
+      some(waiting.map((w) => `${w.count.toLocaleString()} at ${w.producer}`)), ". Each sender's first call goes first."),
+    away.length > 0 && make("p", "warning", `Calls cannot arrive from ${some(away)}. They will once the link is back.`),
+  ];
+}
+
+/**
+ * @param {Board} board
+ * @param {Call} c
+ */
+function row(board, c) {
+  const others = c.history.filter((p) => p.says && (p.seq !== c.seq || p.producer !== c.producer));
+  const facts = present([
+    link("#/calls/" + c.id, c.id), whereOf(c), `${clock(Date.parse(c.received), board.now)}, ${duration(board.now - Date.parse(c.received))} ago`,
+    c.calls > 1 && link("#/calls/" + c.id, `${count(c.calls, "call")} from ${count(c.reporters, "sender")}`),
+    !!c.event && eventLink(c.event, `${c.crowd ? "about" : "near"} ${c.event}`),
+    c.decision?.state === c.state && make("span", "", `${c.state === "open" ? "opened" : c.state} by `, isolated(c.decision.by)),
+  ]);
+  const node = make("li", `card call ${c.state}`,
+    make("h3", "", make("span", "state", labels[c.state]), isolated(c.text || "No text: the sender ticked that a life is in danger.")),
+    make("p", "facts",
+      c.cleared > 0 && make("span", "mark", c.all_clear ? "The sender says that the danger is over" : `${c.cleared} of ${c.reporters} say that it is over`),
+      c.flood && make("span", "mark", "Repeated caller"),
+      !!c.decision && c.decision.state !== c.state && make("span", "mark", `Called again since it was ${c.decision.state}`),
+      !!c.kind && make("span", "kind", c.kind), " ", ...joined(facts, " · ")),
+    !!c.contact && make("p", "", make("strong", "", "Contact: "), isolated(c.contact)),
+    others.length > 0 && list(others.map((p) => past(board, p)), ""),
+    board.mayRule && make("div", "actions", ...actions(board, c)),
+  );
+  node.onpointerenter = () => board.map.highlight(c.id);
+  node.onpointerleave = () => board.map.highlight("");
+  return node;
+}
+
+/** @param {CallMessage} m */
+function whereOf(m) {
+  const pin = m.location && !m.at_cloudlet ? `${position(m.location)} ± ${(m.precision_m ?? 0).toLocaleString()} m` : `no position, sent from ${m.producer}`;
+  return make("span", "", !!m.place && isolated(m.place), !!m.place && ", ", pin);
+}
+
+/**
+ * @param {Board} board
+ * @param {CallPast} p
+ */
+function past(board, p) {
+  if (p.decision) {
+    const { state, by, note, at } = p.decision;
+    return make("li", "", make("span", "grow", `${labels[state]} by `, isolated(by), !!note && ": ", !!note && isolated(note)), make("span", "when", clock(Date.parse(at), board.now)));
+  }
+  const source = present([whereOf(p), !!p.contact && isolated(p.contact), !!p.reporter && isolated(p.reporter), !!p.more && `and ${count(p.more, "similar call")}`]);
+  return make("li", "",
+    make("span", "grow", p.says && p.says !== "danger" && make("span", "mark", words[p.says]), !!p.text && make("q", "", isolated(p.text)), " ", make("span", "hint", ...joined(source, " · "))),
+    make("span", "when", clock(Date.parse(p.received), board.now)));
+}
+
+/**
+ * @param {Board} board
+ * @param {Call} c
+ */
+function actions(board, c) {
+  /**
+   * @param {Call["state"]} state
+   * @param {{note?: string, sender?: boolean}} [more]
+   */
+  const set = async (state, more) => {
+    // Opening a scene needs no knowledge of it.
+    await board.hub.post("/v1/calls/" + c.id, { state, by: author(board), seen: state === "open" ? 0 : c.version, ...more }).finally(() => board.show());
+    toast(`${more?.sender ? "This sender's calls are" : `${c.id} is`} ${state}. `, state !== c.state && button("Undo", () => decide(board, "Undo", () => set(c.state, { sender: more?.sender }))));
+  };
+  /**
+   * @param {string} label
+   * @param {boolean} sender
+   */
+  const closing = (label, sender) => button(label, () =>
+    ask(board, { label, effect: "It leaves the list until somebody calls again, or it is reopened.", fields: ["note?"] }, { title: sender ? c.reporter : c.id }, ({ note }) => set("closed", { note, sender })));
+  return [
+    c.state === "open" && Object.assign(button("Acknowledge", () => decide(board, "Acknowledge", () => set("acknowledged"))), { className: "primary" }),
+    c.state !== "closed" && closing("Close", false),
+    c.state !== "open" && button("Reopen", () => decide(board, "Reopen", () => set("open"))),
+    c.flood && c.state !== "closed" && c.reporters === 1 && closing("Close all of this sender's", true),
+    c.flood && !!c.reporter && ruleButton(board, { action: "mute", reporter: c.reporter }, { title: c.reporter }),
+  ];
+}
+
+/**
+ * @param {Board} board
+ * @param {string} ending
+ * @param {string} state
+ */
+function save(board, ending, state) {
+  board.save(`/v1/calls.${ending}?state=${encodeURIComponent(state)}&download`, `crest-calls.${ending}`).catch((error) => toast(messageOf(error)));
+}

@@ -1,0 +1,214 @@
+package calls
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"crest/internal/base/boltfile"
+	"crest/internal/base/sleep"
+	"crest/internal/base/wire"
+	"crest/internal/model/call"
+	"crest/internal/model/dispatch"
+	"crest/internal/model/ranking"
+)
+
+const (
+	// commitGap is the least time between two entries, which bounds their number whatever the fleet sends.
+	commitGap = 400 * time.Millisecond
+	// An entry takes batches until it has so many calls, so that no ranking waits long behind it.
+	callsPerEntry = 1000
+	retryPause    = 200 * time.Millisecond
+	refusalPause  = 5 * time.Second
+)
+
+// Collector is the leading hub's end of the calls. It asks each cloudlet for a batch, commits
+// what has come from all of them in one entry, and only then asks for the next.
+type Collector struct {
+	register *Register
+	now      func() time.Time
+	ready    chan struct{}
+	wake     chan struct{}
+
+	mu      sync.Mutex
+	batches []offered
+	// waiting is what cloudlets have said since the last entry, and told what the journal says.
+	waiting, told map[string]int
+	// busy is closed, for each cloudlet, once its last link is done with.
+	busy map[string]chan struct{}
+}
+
+type offered struct {
+	call.Delivery
+	committed chan struct{}
+}
+
+// NewCollector returns a Collector that asks nobody until Run.
+func NewCollector(r *Register, now func() time.Time) *Collector {
+	return &Collector{register: r, now: now, ready: make(chan struct{}), wake: make(chan struct{}, 1),
+		waiting: map[string]int{}, told: map[string]int{}, busy: map[string]chan struct{}{}}
+}
+
+// Begin starts the journal, unless it has begun. A ledger that has rankings by then is of a release without
+// calls. Of the reports that it counted, only those of its last hour become calls: the rest would flood the board.
+func (c *Collector) Begin(marks map[string]ranking.Mark, latest *ranking.Ranking) error {
+	if c.register.journal.CallEntries() > 0 {
+		return nil
+	}
+	entry := &call.Entry{At: c.now().UTC(), Old: map[string]uint64{}}
+	if latest != nil {
+		entry.OldBefore = latest.EndsAt.Add(-time.Hour).UTC()
+		for producer, mark := range marks {
+			entry.Old[producer] = mark.Cut
+		}
+	}
+	_, err := c.register.journal.AddCalls(entry)
+	return err
+}
+
+// Run commits what comes, until ctx ends.
+func (c *Collector) Run(ctx context.Context) error {
+	for c.register.CatchUp(ctx, time.Minute) != nil {
+		if !sleep.For(ctx, retryPause) {
+			return nil
+		}
+	}
+	_, waiting := c.register.Counts()
+	maps.Copy(c.told, waiting)
+	close(c.ready)
+	for {
+		entry, taken := c.gather()
+		if entry == nil {
+			select {
+			case <-c.wake:
+				continue
+			case <-ctx.Done():
+				return nil
+			}
+		}
+		// One that is in doubt is committed again, which does no harm.
+		for {
+			_, err := c.register.journal.AddCalls(entry)
+			if err == nil {
+				break
+			}
+			if slog.Warn("cannot commit calls", "error", err); !sleep.For(ctx, retryPause) {
+				return nil
+			}
+		}
+		for _, o := range taken {
+			close(o.committed)
+		}
+		if !sleep.For(ctx, commitGap) {
+			return nil
+		}
+	}
+}
+
+// gather returns nil if there is nothing to commit.
+func (c *Collector) gather() (*call.Entry, []offered) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.waiting, func(cloudlet string, calls int) bool { return calls == c.told[cloudlet] })
+	maps.Copy(c.told, c.waiting)
+	if len(c.batches) == 0 && len(c.waiting) == 0 {
+		return nil, nil
+	}
+	entry, n := &call.Entry{At: c.now().UTC(), Waiting: maps.Clone(c.waiting)}, 0
+	for calls := 0; n < len(c.batches) && calls < callsPerEntry; n++ {
+		entry.Deliveries, calls = append(entry.Deliveries, c.batches[n].Delivery), calls+len(c.batches[n].Calls)
+	}
+	taken := c.batches[:n]
+	c.batches = append([]offered{}, c.batches[n:]...)
+	clear(c.waiting)
+	return entry, taken
+}
+
+func (c *Collector) tell(news func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	news()
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Waiting notes how many calls a cloudlet says are waiting for its link.
+func (c *Collector) Waiting(cloudlet string, calls int) {
+	c.tell(func() { c.waiting[cloudlet] = calls })
+}
+
+// Meet takes the calls of a cloudlet's new link, until that or ctx ends. It never blocks.
+func (c *Collector) Meet(ctx context.Context, cloudlet string, link *dispatch.Asker) {
+	done := make(chan struct{})
+	c.mu.Lock()
+	last := c.busy[cloudlet]
+	c.busy[cloudlet] = done
+	c.mu.Unlock()
+	go func() {
+		defer close(done)
+		for _, first := range []chan struct{}{last, c.ready} {
+			if first != nil && !await(ctx, first) {
+				return
+			}
+		}
+		for {
+			err := c.collect(ctx, cloudlet, link)
+			select {
+			case <-link.Done():
+				return
+			default:
+			}
+			if ctx.Err() != nil {
+				return
+			}
+			pause := retryPause // the link may be ending
+			if errors.As(err, new(dispatch.Refusal)) || errors.Is(err, wire.ErrMalformed) || errors.Is(err, boltfile.ErrDamaged) {
+				slog.Warn("cannot take a cloudlet's calls", "cloudlet", cloudlet, "error", err)
+				pause = refusalPause
+			}
+			sleep.For(ctx, pause)
+		}
+	}()
+}
+
+func await(ctx context.Context, done <-chan struct{}) bool {
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// collect begins with the cloudlet's cursor, and returns only with an error.
+func (c *Collector) collect(ctx context.Context, cloudlet string, link *dispatch.Asker) error {
+	var cursor call.Cursor
+	err := c.register.CatchUp(ctx, Patience)
+	if err == nil {
+		err = c.register.view(func(x index) error { x.load(cursorsBucket, []byte(cloudlet), &cursor); return nil })
+	}
+	for question := cursor.Encode(); err == nil; question = nil {
+		answer, err := link.Ask(ctx, dispatch.Calls, question)
+		if err != nil {
+			return err
+		}
+		batch, err := call.DecodeBatch(answer)
+		if err != nil {
+			return err
+		}
+		for i := range batch.Calls {
+			if arrived := &batch.Calls[i]; arrived.Received.IsZero() { // it was saved before the cloudlet knew the time
+				arrived.Received = c.now().UTC()
+			}
+		}
+		o := offered{call.Delivery{Producer: cloudlet, Batch: *batch}, make(chan struct{})}
+		if c.tell(func() { c.batches = append(c.batches, o) }); !await(ctx, o.committed) {
+			return ctx.Err()
+		}
+	}
+	return err
+}

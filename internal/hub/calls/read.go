@@ -1,0 +1,221 @@
+package calls
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"crest/internal/hub/access"
+	"crest/internal/model/call"
+	"crest/internal/model/geo"
+	"crest/internal/model/ranking"
+	"crest/internal/step/catalog"
+)
+
+// Errors that callers tell apart.
+var (
+	ErrNotFound = errors.New("there is no such call; take an ID from /v1/calls")
+	ErrBadPage  = errors.New(`"after" must be the "next" of an earlier page`)
+	ErrMissed   = errors.New("someone new has called about this scene, so nothing was changed; read it again")
+)
+
+// Patience is how long a request waits for the index to catch up with the ledger.
+const Patience = 3 * time.Second
+
+// Row is one scene. Its Message is the first call, or that call's correction, with the scene's best place and newest contact.
+type Row struct {
+	ID    string     `json:"id"`
+	State call.State `json:"state"`
+	Message
+	// Event is null for a scene that matches none.
+	Event *string `json:"event"`
+	// Crowd means that these are the calls about the event's own scene.
+	Crowd     bool      `json:"crowd"`
+	Reporters int       `json:"reporters"`
+	Calls     int       `json:"calls"`
+	Updated   time.Time `json:"updated"`
+	// Cleared counts the reporters who have since given the all-clear or taken their call back, and AllClear means that all have.
+	Cleared  int  `json:"cleared"`
+	AllClear bool `json:"all_clear"`
+	Flood    bool `json:"flood"`
+	// Decision is the last that a commander made. A new call may have opened the scene since.
+	Decision *Decision `json:"decision,omitempty"`
+	// Version is the length of the scene's history, and History holds a part of that, newest first.
+	Version int    `json:"version"`
+	History []Past `json:"history"`
+}
+
+// Message is one report.
+type Message struct {
+	Producer string    `json:"producer"`
+	Seq      uint64    `json:"seq"`
+	Received time.Time `json:"received"`
+	Text     string    `json:"text"`
+	Kind     string    `json:"kind,omitempty"`
+	Place
+	Reporter string `json:"reporter,omitempty"`
+	Contact  string `json:"contact,omitempty"`
+}
+
+// Place is where a call is.
+type Place struct {
+	Location   *ranking.Location `json:"location"`
+	PrecisionM int64             `json:"precision_m,omitempty"`
+	// AtCloudlet means that Location is only where the sender reported from.
+	AtCloudlet bool   `json:"at_cloudlet,omitempty"`
+	Name       string `json:"place,omitempty"`
+}
+
+// Past is a message or a decision.
+type Past struct {
+	Says string `json:"says,omitempty"`
+	*Message
+	// More counts the calls that travelled with the message only as a number.
+	More     int       `json:"more,omitempty"`
+	Decision *Decision `json:"decision,omitempty"`
+}
+
+// Decision says who set a state.
+type Decision struct {
+	State call.State `json:"state"`
+	access.Act
+}
+
+// Query chooses a page of rows.
+type Query struct {
+	States []call.State
+	// After is the last page's next.
+	After string
+	Limit int
+	// History is how much of each row's history to give.
+	History int
+}
+
+// Page returns some rows, and what to ask for next, or "". Open scenes come first, those of floods last, and the newest first within each.
+func (r *Register) Page(q Query) (rows []Row, next string, _ error) {
+	after, err := hex.DecodeString(q.After)
+	if err != nil || len(after) != 0 && len(after) != len(lineKey(0, 0)) {
+		return nil, "", ErrBadPage
+	}
+	rows = []Row{}
+	err = r.view(func(x index) error {
+		lines := x.Bucket(linesBucket).Cursor()
+		for line, state := range []call.State{call.Open, call.Acknowledged, call.Open, call.Closed} {
+			start := slices.MaxFunc([][]byte{{byte(line)}, after}, bytes.Compare)
+			for k, v := lines.Seek(start); slices.Contains(q.States, state) && k != nil && k[0] == byte(line); k, v = lines.Next() {
+				if len(rows) == q.Limit {
+					next = hex.EncodeToString(k)
+					return nil
+				}
+				row, err := r.rowOf(x, x.scene(binary.BigEndian.Uint64(v)), math.MaxInt, q.History)
+				if err != nil {
+					return err
+				}
+				rows = append(rows, row)
+			}
+		}
+		return nil
+	})
+	return rows, next, err
+}
+
+// Row returns one scene, with up to limit items of its history, from the version `through` back.
+func (r *Register) Row(id string, through, limit int) (row Row, err error) {
+	err = r.view(func(x index) (err error) {
+		sc := x.named(idName(id))
+		if sc == nil {
+			return ErrNotFound
+		}
+		row, err = r.rowOf(x, sc, through, limit)
+		return err
+	})
+	return row, err
+}
+
+// Decide sets a scene's state at every hub. The error may be ErrMissed.
+func (r *Register) Decide(ctx context.Context, d call.Decision, at time.Time) error {
+	check := func() error {
+		if err := r.CatchUp(ctx, Patience); err != nil {
+			return err
+		}
+		return r.view(func(x index) error {
+			sc := x.named(idName(d.ID))
+			if sc == nil {
+				return ErrNotFound
+			}
+			if sc.State != d.State && d.Seen != 0 && d.Seen < sc.Alarmed {
+				return ErrMissed
+			}
+			return nil
+		})
+	}
+	// It is recorded even if it seems to change nothing, since this hub may be behind the others.
+	if err := check(); err != nil {
+		return err
+	}
+	if _, err := r.journal.AddCalls(&call.Entry{At: at.UTC(), Decision: &d}); err != nil {
+		return err
+	}
+	return check()
+}
+
+func (r *Register) rowOf(x index, sc *scene, through, limit int) (_ Row, err error) {
+	past := func(at ref) (p Past) {
+		if err == nil {
+			p, err = r.pastAt(at)
+		}
+		if err != nil {
+			return Past{Message: &Message{}}
+		}
+		return p
+	}
+	row := Row{
+		ID: sc.ID, State: sc.State, Message: *past(sc.First).Message, Crowd: sc.Crowd, Reporters: sc.Reporters, Calls: sc.Calls,
+		Updated: time.Unix(sc.Spot.Last, 0).UTC(), Cleared: sc.Cleared, AllClear: sc.Cleared >= sc.Reporters, Flood: sc.Flood, Version: sc.History, History: []Past{},
+	}
+	if sc.Placed != sc.First {
+		row.Place = past(sc.Placed).Place
+	}
+	if sc.Contact != (ref{}) {
+		row.Contact = past(sc.Contact).Contact
+	}
+	if sc.Decision != 0 {
+		row.Decision = past(ref{sc.Decision}).Decision
+	}
+	if sc.Event != 0 {
+		row.Event = new(catalog.ID(sc.Event).String())
+	}
+	for n := min(through, sc.History); n > 0 && len(row.History) < limit; n-- {
+		var at ref
+		x.load(historyBucket, key(sc.number, uint64(n)), &at)
+		row.History = append(row.History, past(at))
+	}
+	return row, err
+}
+
+func (r *Register) pastAt(at ref) (Past, error) {
+	e, err := r.entry(at[0])
+	if err != nil {
+		return Past{}, err
+	}
+	if d := e.Decision; d != nil {
+		return Past{Decision: &Decision{d.State, access.Act{By: d.By, Note: d.Note, At: e.At}}}, nil
+	}
+	delivery := &e.Deliveries[at[1]]
+	c := &delivery.Calls[at[2]]
+	m := &Message{Producer: delivery.Producer, Seq: c.Seq, Received: c.Received, Text: c.Text, Kind: c.Kind, Reporter: c.Reporter, Contact: c.Contact}
+	if m.Name = c.Place; c.PrecisionM > 0 {
+		m.Location, m.PrecisionM, m.AtCloudlet = locationOf(c.At), int64(c.PrecisionM), c.AtSite
+	}
+	return Past{Says: c.Says.String(), Message: m, More: c.More}, nil
+}
+
+func locationOf(p geo.Point) *ranking.Location {
+	lat, lon := p.Degrees()
+	return &ranking.Location{Lat: lat, Lon: lon}
+}

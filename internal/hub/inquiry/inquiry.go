@@ -1,0 +1,237 @@
+// Package inquiry fetches the reports behind an event from the cloudlets, a page at a
+// time, when a commander asks. The hubs keep none of them.
+package inquiry
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+
+	"crest/internal/base/entries"
+	"crest/internal/hub/ledger"
+	"crest/internal/model/dispatch"
+	"crest/internal/model/ranking"
+	"crest/internal/photo"
+	"crest/internal/step/catalog"
+	"crest/internal/step/tally"
+)
+
+const (
+	// Each of a page's two steps goes on without stragglers after stepTime, if it has anything to show, and else after giveUpAfter.
+	stepTime    = 1400 * time.Millisecond
+	giveUpAfter = 8 * time.Second
+	// Inquiries get one part in linkShare of a link's budget, and an answer takes at most answerTime, so that calls never wait long behind them.
+	linkShare  = 8
+	answerTime = 600 * time.Millisecond
+	// exchangeBytes is about what a question costs in headers and spare packets.
+	exchangeBytes = 200
+	keptHolders   = 64
+)
+
+var errBudget = errors.New("the link's share is spent")
+
+// Ask puts a question to a cloudlet.
+type Ask func(ctx context.Context, cloudlet string, topic dispatch.Topic, question []byte) ([]byte, error)
+
+// Desk takes inquiries at the leading hub. It is safe for concurrent use.
+type Desk struct {
+	ledger     *ledger.Ledger
+	membership *ledger.Membership
+	ask        Ask
+	// shares holds each cloudlet's rate.Limiter.
+	shares sync.Map
+	// bare holds, for a first page, the cloudlets that have none of the event's reports.
+	bare *lru.Cache[Query, map[string]bool]
+}
+
+// New returns a Desk.
+func New(book *ledger.Ledger, ask Ask) *Desk {
+	bare, _ := lru.New[Query, map[string]bool](keptHolders) // fails only for a size below one
+	return &Desk{ledger: book, membership: book.Membership(), ask: ask, bare: bare}
+}
+
+// inquiry is the work on one page.
+type inquiry struct {
+	*Desk
+	Query
+	ranking *ranking.Ranking
+	members *ledger.Members
+	page    Page
+}
+
+// Page fetches a page.
+func (d *Desk) Page(ctx context.Context, q Query) (*Page, error) {
+	r, err := d.ledger.Revision(q.Epoch, q.Revision)
+	if err != nil {
+		return nil, err
+	}
+	in := &inquiry{Desk: d, Query: q, ranking: r}
+	in.page = Page{Event: catalog.ID(q.Event).String(), Epoch: q.Epoch, Revision: q.Revision, Reports: []Report{}, Places: []Place{}, Missing: []Absent{}}
+	for _, m := range r.Missing {
+		in.page.Missing = append(in.page.Missing, Absent{m.ID, m.Reason})
+	}
+	if in.members, err = d.membership.Of(r); err != nil {
+		return nil, err
+	}
+	scheme, err := in.members.Scheme()
+	if err != nil {
+		return nil, err
+	}
+	newest := in.list(ctx, scheme)
+	in.fill(newest, in.fetch(ctx, newest[:min(len(newest), q.Limit)]))
+	slices.SortStableFunc(in.page.Places, func(a, b Place) int { return b.Reports - a.Reports })
+	in.page.Complete = len(in.page.Missing) == 0
+	return &in.page, ctx.Err()
+}
+
+// list returns the positions of the next reports, newest first: more than a page of them, if there are more.
+func (in *inquiry) list(ctx context.Context, scheme entries.Set) (newest []position) {
+	first := Query{Event: in.Event, Epoch: in.Epoch, Revision: in.Revision}
+	bare, _ := in.bare.Get(first)
+	var asked []string
+	for _, p := range in.ranking.Producers {
+		if cuts := in.members.Cuts(p.ID); !bare[p.ID] && tally.Start(cuts) < cuts.Cut {
+			asked = append(asked, p.ID)
+		}
+	}
+	digest, basis := scheme.Digest(), sync.OnceValue(func() []byte { return entries.Diff(nil, scheme) })
+	answers := askAll(ctx, &in.page, asked, func(ctx context.Context, cloudlet string) (listed photo.Listed, useful bool, err error) {
+		cuts := in.members.Cuts(cloudlet)
+		q := photo.Listing{Question: photo.Question{Epoch: in.Epoch, Scheme: digest, Event: in.Event, Through: cuts.Cut}, Before: in.After.stampAt(cloudlet), Limit: in.Limit + 1}
+		for range 2 {
+			answer, err := in.exchange(ctx, cloudlet, dispatch.ReportTimes, q.Encode())
+			if err != nil {
+				return listed, false, err
+			}
+			if listed, err = photo.DecodeListed(answer); err != nil || !listed.Uncounted {
+				return listed, len(listed.Stamps) > 0, err
+			}
+			q.Basis = &photo.Basis{Cuts: cuts, Scheme: basis()}
+		}
+		return listed, false, dispatch.Refusal("it cannot count the epoch again")
+	})
+	nowBare := map[string]bool{}
+	maps.Copy(nowBare, bare)
+	for cloudlet, listed := range answers {
+		in.page.Total, nowBare[cloudlet] = in.page.Total+listed.Total, listed.Total == 0
+		for _, s := range listed.Stamps {
+			newest = append(newest, position{s.Received.UnixMilli(), cloudlet, s.Seq})
+		}
+	}
+	in.bare.Add(first, nowBare)
+	slices.SortFunc(newest, func(a, b position) int { return b.compare(a) })
+	return newest
+}
+
+// fetch returns, for each cloudlet that answers, the first of its wanted reports.
+func (in *inquiry) fetch(ctx context.Context, wanted []position) map[string][]photo.Report {
+	seqs := map[string][]uint64{}
+	for _, p := range wanted {
+		seqs[p.Producer] = append(seqs[p.Producer], p.Seq)
+	}
+	return askAll(ctx, &in.page, slices.Collect(maps.Keys(seqs)), func(ctx context.Context, cloudlet string) ([]photo.Report, bool, error) {
+		member, _ := in.ledger.Member(cloudlet)
+		pick := photo.Pick{Seqs: seqs[cloudlet], Bytes: min(int(member.Kbps*1000/8*answerTime.Seconds()), in.share(cloudlet).Burst(), 1<<18)}
+		answer, err := in.exchange(ctx, cloudlet, dispatch.Reports, pick.Encode())
+		if err != nil {
+			return nil, false, err
+		}
+		reports, err := photo.DecodeReports(answer)
+		return reports, true, err
+	})
+}
+
+// fill ends the page before the first report that did not fit its link. It shows
+// only those that the ranking, by the hub's own reading, counts for the event.
+func (in *inquiry) fill(newest []position, fetched map[string][]photo.Report) {
+	rules, _ := in.ledger.NewestRules()
+	muted := rules.Muted()
+	for i, p := range newest {
+		reports, answered := fetched[p.Producer]
+		if i == in.Limit || answered && len(reports) == 0 && i > 0 {
+			in.page.Next = in.next(newest[i-1])
+			return
+		}
+		if len(reports) == 0 {
+			continue
+		}
+		item := &ledger.Item{Cloudlet: p.Producer, Report: reports[0]}
+		fetched[p.Producer] = reports[1:]
+		if f, counted := in.members.Read(item, in.Event); counted && item.Seq == p.Seq && !slices.Contains(muted, item.Content.Reporter) {
+			in.page.add(item, &f)
+		}
+	}
+}
+
+// askAll asks some cloudlets at once, and lists on the page those that fail or are too slow.
+func askAll[T any](ctx context.Context, page *Page, cloudlets []string, ask func(context.Context, string) (answer T, useful bool, _ error)) map[string]T {
+	type outcome struct {
+		cloudlet string
+		answer   T
+		useful   bool
+		err      error
+	}
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	defer cancel()
+	outcomes, answers, reasons := make(chan outcome, len(cloudlets)), map[string]T{}, map[string]ranking.Reason{}
+	for _, cloudlet := range cloudlets {
+		reasons[cloudlet] = ranking.Late
+		go func() {
+			answer, useful, err := ask(ctx, cloudlet)
+			outcomes <- outcome{cloudlet, answer, useful, err}
+		}()
+	}
+	soon, haveSome := time.NewTimer(stepTime), false
+	defer soon.Stop()
+	for open := len(cloudlets); open > 0; open-- {
+		var enough <-chan time.Time
+		if haveSome && open <= len(cloudlets)/2 {
+			enough = soon.C
+		}
+		select {
+		case <-enough:
+			open = 0
+		case o := <-outcomes:
+			switch haveSome = haveSome || o.useful; {
+			case o.err == nil:
+				answers[o.cloudlet] = o.answer
+				delete(reasons, o.cloudlet)
+			case errors.Is(o.err, errBudget):
+				reasons[o.cloudlet] = ranking.Budget
+			case ctx.Err() == nil:
+				reasons[o.cloudlet] = ranking.Unreachable
+			}
+		}
+	}
+	for _, cloudlet := range slices.Sorted(maps.Keys(reasons)) {
+		page.Missing = append(page.Missing, Absent{cloudlet, reasons[cloudlet]})
+	}
+	return answers
+}
+
+func (d *Desk) share(cloudlet string) *rate.Limiter {
+	share, ok := d.shares.Load(cloudlet)
+	if !ok {
+		member, _ := d.ledger.Member(cloudlet)
+		bytes := member.BudgetBytes / linkShare
+		share, _ = d.shares.LoadOrStore(cloudlet, rate.NewLimiter(rate.Limit(float64(bytes)/d.ledger.FirstRules().Settings.Epoch().Seconds()), int(bytes)))
+	}
+	return share.(*rate.Limiter)
+}
+
+// exchange asks a cloudlet, within the link's share.
+func (d *Desk) exchange(ctx context.Context, cloudlet string, topic dispatch.Topic, question []byte) ([]byte, error) {
+	share := d.share(cloudlet)
+	if share.WaitN(ctx, len(question)+exchangeBytes) != nil {
+		return nil, errBudget
+	}
+	answer, err := d.ask(ctx, cloudlet, topic, question)
+	share.ReserveN(time.Now(), min(len(answer), share.Burst()))
+	return answer, err
+}

@@ -1,0 +1,31 @@
+package ledger
+
+import "crest/internal/model/call"
+
+// AddCalls appends an entry to the journal of life-safety calls, and returns its number. The ledger only keeps
+// the entries, on disk. Package calls works out what they mean, and takes one that is repeated as it took the first.
+func (l *Ledger) AddCalls(entry *call.Entry) (uint64, error) {
+	e, err := l.submit(command{Calls: entry})
+	return e.fact.Calls, err
+}
+
+// CallEntries counts the entries of that journal.
+func (l *Ledger) CallEntries() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.mem.callEntries
+}
+
+// CallEntry returns its nth entry, from 1.
+func (l *Ledger) CallEntry(n uint64) (*call.Entry, error) {
+	return fetch[call.Entry](l.disk, callsBucket, number(n))
+}
+
+func (m *memory) decideCalls(entry *call.Entry) (effect, error) {
+	if d := entry.Decision; d != nil {
+		if err := checkAuthor(d.By); err != nil {
+			return effect{}, err
+		}
+	}
+	return effect{fact: fact{Calls: m.callEntries + 1}, calls: entry}, nil
+}

@@ -1,0 +1,15 @@
+package ledger
+
+import "crest/internal/step/feature"
+
+// Read returns what the ranking made of an item's report, if it counts that for the event.
+func (m *Members) Read(item *Item, event uint64) (f feature.Features, counted bool) {
+	now := m.ledger.view()
+	item.Losses = now.lossesBefore(item.Cloudlet, uint64(len(now.published))+1)
+	if of, counted := m.eventOf(item, &now); !counted || of != event {
+		return f, false
+	}
+	b, _ := m.basis() // eventOf has had it
+	vote, _ := b.Readers[m.producers[item.Cloudlet]].Vote(item.Cloudlet, b.Rules.Site(item.Cloudlet), item.Seq, &item.Content)
+	return vote.Features, true
+}

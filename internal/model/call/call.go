@@ -1,0 +1,128 @@
+// Package call defines life-safety calls, as they travel from a cloudlet and as the ledger keeps them.
+package call
+
+import (
+	"slices"
+	"time"
+
+	"crest/internal/model/geo"
+)
+
+// Word is what a sender says.
+type Word byte
+
+// The words. All but Danger follow an earlier call of the same sender.
+const (
+	Danger Word = iota
+	AllClear
+	TakenBack
+	// Corrected replaces a call with a report that tells of no danger.
+	Corrected
+)
+
+func (w Word) String() string {
+	return [...]string{"danger", "all-clear", "taken-back", "corrected"}[w]
+}
+
+// Call is one report, as its cloudlet read it.
+type Call struct {
+	Seq uint64 `json:"seq"`
+	// Key stays the same if the report gets another seq, or is sent again.
+	Key      uint64    `json:"key"`
+	Received time.Time `json:"received"`
+	Says     Word      `json:"says,omitempty"`
+	// Corrects is the Key of the call that this replaces, or 0.
+	Corrects uint64 `json:"corrects,omitempty"`
+	Reporter string `json:"reporter,omitempty"`
+	Text     string `json:"text,omitempty"`
+	Contact  string `json:"contact,omitempty"`
+	Kind     string `json:"kind,omitempty"`
+	Where
+
+	// Event is the one that the report matched, or 0. Crowd means that it tells
+	// of that event's own scene, and not of a household in or near it.
+	Event uint64 `json:"event,omitempty"`
+	Crowd bool   `json:"crowd,omitempty"`
+	// Ticked is the sender's own word that a life is in danger.
+	Ticked bool `json:"ticked,omitempty"`
+	// Flood means that the sender is muted, or has called far more often than one person would.
+	Flood bool `json:"flood,omitempty"`
+	// More counts the earlier calls about the same scene that did not travel, and Others their senders.
+	More   int `json:"more,omitempty"`
+	Others int `json:"others,omitempty"`
+}
+
+// Where is the place of a call.
+type Where struct {
+	// At means nothing if PrecisionM is 0.
+	At         geo.Point `json:"at,omitzero"`
+	PrecisionM int32     `json:"precision_m,omitempty"`
+	// AtSite means that the pin is the cloudlet's own site, where the sender may only have fled to.
+	AtSite bool `json:"at_site,omitempty"`
+	// Place is an address or a name, as written. House and Name are their normalised forms.
+	Place string `json:"place,omitempty"`
+	House string `json:"house,omitempty"`
+	Name  string `json:"name,omitempty"`
+}
+
+// SceneM is how far apart two good pins of one scene may be.
+const SceneM = 75
+
+// Within reports whether w is the scene's own position, to so many metres.
+func (w *Where) Within(metres int32) bool {
+	return w.PrecisionM > 0 && w.PrecisionM <= metres && !w.AtSite
+}
+
+// Exact reports whether w tells one scene from the next.
+func (w *Where) Exact() bool { return w.Within(2 * SceneM) }
+
+// Mark is a position in a log, with the log's hash there.
+type Mark struct {
+	Seq  uint64 `json:"seq"`
+	Hash uint64 `json:"hash"`
+}
+
+// Batch is a cloudlet's answer to a Cursor, or to the word that its last Batch is committed.
+type Batch struct {
+	Calls []Call `json:"calls,omitempty"`
+	// Through is where no call waits any longer, once this batch is committed.
+	Through Mark `json:"through"`
+	// Done lists, rising, the batch's reports after Through. They belong to the log that has Top.
+	Done []uint64 `json:"done,omitempty"`
+	Top  Mark     `json:"top,omitzero"`
+	// Parted means that the Cursor's Done were of another log.
+	Parted bool `json:"parted,omitempty"`
+}
+
+// Cursor tells a cloudlet which of its calls the hubs have, so it need remember none.
+type Cursor struct {
+	// Marks begins with the last Through. Ever earlier ones follow, for a log that has been rolled back.
+	Marks [markLevels]Mark `json:"marks"`
+	Done  []uint64         `json:"done,omitempty"`
+	Top   Mark             `json:"top,omitzero"`
+	// Reports up to OldThrough that came before OldBefore predate calls, and are none.
+	OldThrough uint64    `json:"old_through,omitempty"`
+	OldBefore  time.Time `json:"old_before,omitzero"`
+}
+
+const (
+	markLevels = 7
+	// maxDone keeps a Cursor small enough for the least budget. A call that it leaves out is only sent again.
+	maxDone = 1000
+)
+
+// Advance takes in a committed batch.
+func (c *Cursor) Advance(b *Batch) {
+	for level := 1; level < markLevels; level++ {
+		if was := c.Marks[0]; was.Seq>>(3*level) != b.Through.Seq>>(3*level) {
+			c.Marks[level] = was
+		}
+	}
+	if b.Parted {
+		c.Done = nil
+	}
+	done := slices.DeleteFunc(slices.Concat(c.Done, b.Done), func(seq uint64) bool { return seq <= b.Through.Seq })
+	slices.Sort(done)
+	done = slices.Compact(done)
+	c.Marks[0], c.Top, c.Done = b.Through, b.Top, done[max(len(done)-maxDone, 0):]
+}

@@ -1,0 +1,57 @@
+package call
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// State is how a scene stands with the commanders.
+type State string
+
+// The states.
+const (
+	Open         State = "open"
+	Acknowledged State = "acknowledged"
+	Closed       State = "closed"
+)
+
+// UnmarshalText refuses any other state.
+func (s *State) UnmarshalText(text []byte) error {
+	if *s = State(text); !slices.Contains([]State{Open, Acknowledged, Closed}, *s) {
+		return fmt.Errorf("there is no state %q; use open, acknowledged or closed", text)
+	}
+	return nil
+}
+
+// Entry is one addition to the ledger's journal of calls.
+type Entry struct {
+	At time.Time `json:"at"`
+	// Old is only in the first entry. It gives the cut up to which earlier releases had
+	// ranked each cloudlet's reports. Those that came before OldBefore are no calls.
+	Old       map[string]uint64 `json:"old,omitempty"`
+	OldBefore time.Time         `json:"old_before,omitzero"`
+
+	Deliveries []Delivery `json:"deliveries,omitempty"`
+	// Waiting gives, where that has changed, how many calls wait at a cloudlet for its link.
+	Waiting  map[string]int `json:"waiting,omitempty"`
+	Decision *Decision      `json:"decision,omitempty"`
+}
+
+// Delivery is a cloudlet's batch.
+type Delivery struct {
+	Producer string `json:"producer"`
+	Batch
+}
+
+// Decision is a commander's word on a scene.
+type Decision struct {
+	ID    string `json:"id"`
+	State State  `json:"state"`
+	By    string `json:"by"`
+	Note  string `json:"note,omitempty"`
+	// Seen, unless 0, is the version that the commander saw. If someone new has called since, the decision does nothing.
+	Seen int `json:"seen,omitempty"`
+	// Sender extends it to every scene that only the same device has called about.
+	Sender bool `json:"sender,omitempty"`
+}

@@ -1,0 +1,148 @@
+// Package dispatch lets a hub ask a cloudlet questions on a link's dispatch lane.
+// Many may be open at once, and each is answered when it is ready.
+//
+// A question is a number, a Topic and a body. Its answer is that number, a byte
+// that is 1 for a refusal, and a body or the reason.
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"crest/internal/base/wire"
+)
+
+// Topic says which Handler a question is for.
+type Topic byte
+
+// The topics.
+const (
+	Calls Topic = iota + 1
+	ReportTimes
+	Reports
+)
+
+// Lane is the part of a link.Conn that carries dispatches.
+type Lane interface {
+	SendDispatch(msg []byte) error
+	ReceiveDispatch(ctx context.Context) ([]byte, error)
+}
+
+// Handler answers a question at a cloudlet, in a goroutine of its own. Its ctx ends with the link.
+// The lane keeps its order, so a long answer holds up the life-safety calls behind it.
+type Handler func(ctx context.Context, question []byte) (answer []byte, err error)
+
+// Refusal is the error that a cloudlet's Handler returned.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// Serve answers a hub's questions until ctx or the link ends.
+func Serve(ctx context.Context, lane Lane, handlers map[Topic]Handler) {
+	var answering sync.WaitGroup
+	defer answering.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for {
+		msg, err := lane.ReceiveDispatch(ctx)
+		if err != nil {
+			return
+		}
+		r := wire.NewReader(msg)
+		number, handler, question := r.Uint(), handlers[Topic(r.Byte())], r.Bytes()
+		answering.Go(func() {
+			answer, err := []byte(nil), errors.New("the cloudlet does not know this question; run the same release on hubs and cloudlets")
+			if handler != nil && r.End() == nil {
+				answer, err = handler(ctx, question)
+			}
+			var w wire.Writer
+			w.Uint(number)
+			if w.Bool(err != nil); err != nil {
+				answer = []byte(err.Error())
+			}
+			if w.Bytes(answer); ctx.Err() == nil {
+				_ = lane.SendDispatch(w) // it fails only on a link that has ended
+			}
+		})
+	}
+}
+
+// Asker is a hub's end of one link's dispatch lane. It is safe for concurrent use.
+type Asker struct {
+	lane  Lane
+	ended context.Context
+
+	mu   sync.Mutex
+	last uint64
+	open map[uint64]chan outcome
+}
+
+type outcome struct {
+	answer []byte
+	err    error
+}
+
+// NewAsker takes the lane's answers until ctx or the link ends.
+func NewAsker(ctx context.Context, lane Lane) *Asker {
+	ended, end := context.WithCancelCause(ctx)
+	a := &Asker{lane: lane, ended: ended, open: map[uint64]chan outcome{}}
+	go func() { end(a.listen(ctx)) }()
+	return a
+}
+
+func (a *Asker) listen(ctx context.Context) error {
+	for {
+		msg, err := a.lane.ReceiveDispatch(ctx)
+		if err != nil {
+			return err
+		}
+		r := wire.NewReader(msg)
+		number, refused, body := r.Uint(), r.Bool(), r.Bytes()
+		got := outcome{body, r.End()}
+		if refused {
+			got = outcome{nil, Refusal(body)}
+		}
+		if waiting := a.take(number); waiting != nil {
+			waiting <- got
+		}
+	}
+}
+
+func (a *Asker) take(number uint64) chan outcome {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	waiting := a.open[number]
+	delete(a.open, number)
+	return waiting
+}
+
+// Done is closed once the link has ended.
+func (a *Asker) Done() <-chan struct{} { return a.ended.Done() }
+
+// Ask returns the cloudlet's answer, a Refusal, or why ctx or the link ended first.
+func (a *Asker) Ask(ctx context.Context, topic Topic, question []byte) ([]byte, error) {
+	waiting := make(chan outcome, 1)
+	a.mu.Lock()
+	a.last++
+	number := a.last
+	a.open[number] = waiting
+	a.mu.Unlock()
+	defer a.take(number)
+
+	var w wire.Writer
+	w.Uint(number)
+	w.Byte(byte(topic))
+	w.Bytes(question)
+	if err := a.lane.SendDispatch(w); err != nil {
+		return nil, err
+	}
+	select {
+	case got := <-waiting:
+		return got.answer, got.err
+	case <-a.ended.Done():
+		return nil, context.Cause(a.ended)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

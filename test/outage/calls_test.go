@@ -1,0 +1,223 @@
+package outage
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"crest/internal/hub/calls"
+	"crest/internal/hub/inquiry"
+	"crest/internal/model/call"
+	"crest/internal/model/report"
+)
+
+type callsPage struct {
+	Calls   []calls.Row
+	Counts  calls.Counts
+	Waiting []struct {
+		Producer string
+		Count    int
+	}
+}
+
+// household is a report from the nth house of a row, 500 m apart.
+func household(n int, text string) report.Report {
+	return report.Report{
+		ID: fmt.Sprint(text, n), Reporter: fmt.Sprint("house-", n), Text: text,
+		Location: &report.Location{Lat: 29.1 + float64(n)*500/metresPerDegree, Lon: -89.7123, AccuracyM: 20},
+	}
+}
+
+const attic = "4 of us trapped in the attic, water rising, baby not breathing"
+
+// call sends a report to far, and returns the ID that the report's scene gets, if it is the first there.
+func (r *rig) call(content report.Report) string {
+	r.Helper()
+	data, err := json.Marshal(content)
+	r.must(err)
+	var receipt report.Receipt
+	r.must(json.Unmarshal(r.post(far, "application/json", data), &receipt))
+	return fmt.Sprintf("C-%s-%d", receipt.Producer, receipt.Seq)
+}
+
+func (r *rig) callsUntil(what string, wanted func(callsPage) bool) (p callsPage) {
+	r.Helper()
+	defer func() {
+		if r.Failed() {
+			r.Logf("the calls: %.2500s", fmt.Sprintf("%+v", p))
+		}
+	}()
+	r.until(what, func() bool {
+		p = get[callsPage](r, "/v1/calls?state=all")
+		return wanted(p)
+	})
+	return p
+}
+
+// wantCalls waits for exactly these scenes, of one call each.
+func (r *rig) wantCalls(states map[string]call.State) {
+	r.Helper()
+	p := r.callsUntil(fmt.Sprint("the calls are ", states), func(p callsPage) bool { return p.Counts.Calls >= len(states) })
+	for _, row := range p.Calls {
+		if row.State != states[row.ID] || row.Calls != 1 || len(p.Calls) != len(states) {
+			r.Fatalf("want %v, got %+v", states, p.Calls)
+		}
+	}
+}
+
+func (r *rig) decide(id string, state call.State) {
+	r.Helper()
+	r.until("the hub takes a decision", func() bool {
+		status, _ := r.request(http.MethodPost, "/v1/calls/"+id, fmt.Sprintf(`{"state": %q, "by": "Sector 4"}`, state))
+		return status == http.StatusOK
+	})
+}
+
+func TestACallOutlastsEveryFaultAndAppearsOnce(t *testing.T) {
+	for _, hubs := range []int{1, 3} {
+		t.Run(fmt.Sprint(hubs, " hubs"), func(t *testing.T) {
+			r, want := start(t, plan{hubs: hubs}), map[string]call.State{}
+			add := func() string {
+				id := r.call(household(len(want), attic))
+				want[id] = call.Open
+				return id
+			}
+			first := add()
+			r.wantCalls(want)
+			want[first] = call.Closed
+			r.decide(first, call.Closed)
+			restore := r.backUp()
+
+			heal := cut(r, far)
+			add()
+			kill(r, far)()
+			r.awaitReady(r.layout.Cloudlets[far])
+			second := add()
+			heal()
+			r.wantCalls(want)
+
+			want[second] = call.Acknowledged
+			r.decide(second, call.Acknowledged)
+			leader := r.nodes.Hubs[r.leader()]
+			add()
+			r.kill(leader)
+			add()
+			leader.Revive()
+			for r.hub = range hubs {
+				r.wantCalls(want)
+			}
+			if d := get[calls.Row](r, "/v1/calls/"+second).Decision; d == nil || d.By != "Sector 4" {
+				t.Errorf("the decision is %+v", d)
+			}
+
+			// What a restore loses is decisions, never calls.
+			restore()
+			want[second] = call.Open
+			r.wantCalls(want)
+			for _, hub := range r.nodes.Hubs {
+				r.kill(hub)
+			}
+			r.crest("restore", "--empty")
+			for _, hub := range r.nodes.Hubs {
+				hub.Revive()
+			}
+			want[first] = call.Open
+			r.wantCalls(want)
+		})
+	}
+}
+
+func TestACloudletThatIsRolledBackOrEmptiedStillCalls(t *testing.T) {
+	r, want := start(t, plan{}), map[string]call.State{}
+	r.lost = true
+	dir, older := r.layout.Cloudlets[far].Dir, t.TempDir()
+	restart := func(meanwhile func()) {
+		revive := kill(r, far)
+		meanwhile()
+		revive()
+		r.awaitReady(r.layout.Cloudlets[far])
+	}
+	want[r.call(household(0, attic))] = call.Open
+	restart(func() { r.must(os.CopyFS(older, os.DirFS(dir))) })
+	want[r.call(household(1, attic))] = call.Open
+	r.wantCalls(want)
+	for n, refill := range []func() error{func() error { return os.CopyFS(dir, os.DirFS(older)) }, func() error { return nil }} {
+		restart(func() { r.must(os.RemoveAll(dir)); r.must(refill()) })
+		r.call(household(2+n, attic))
+		r.callsUntil("the call with a seq that was used before arrives", func(p callsPage) bool { return len(p.Calls) == 3+n && p.Counts.Calls == 3+n })
+	}
+}
+
+func TestACrowdAndAFloodBuryNoHousehold(t *testing.T) {
+	r := start(t, plan{slowKbps: 64, slowBudget: 12_000, epoch: "2s"})
+	r.tell(far, chapel, 20)
+	event := r.ranked(chapel)[0]
+	r.tell(far, chapel, 280)
+	for n := range 300 {
+		flood := household(10+n, fmt.Sprint("help we are trapped and drowning ", n))
+		flood.Reporter = "flooder"
+		r.call(flood)
+	}
+	r.callsUntil("calls wait at p2", func(p callsPage) bool {
+		return len(p.Waiting) == 1 && p.Waiting[0].Producer == "p2" && p.Waiting[0].Count > 100
+	})
+
+	lone := household(0, attic)
+	lone.Location.Lat, lone.Location.Lon, lone.Contact = chapel.north(150).lat, chapel.lon, "504-555-0156"
+	id, sent := r.call(lone), time.Now()
+	p := r.callsUntil("the household is first", func(p callsPage) bool { return p.Calls[0].ID == id })
+	if took := time.Since(sent); took > 5*time.Second || len(p.Waiting) == 0 || p.Calls[0].Contact != lone.Contact {
+		t.Errorf("after %v, with %v waiting, the first call is %+v", took, p.Waiting, p.Calls[0])
+	}
+
+	crowd := func(row calls.Row) bool { return row.Crowd && row.Reporters == 300 }
+	p = r.callsUntil("the crowd is one row", func(p callsPage) bool { return slices.ContainsFunc(p.Calls, crowd) })
+	if row := p.Calls[slices.IndexFunc(p.Calls, crowd)]; *row.Event != event || row.Calls != 300 || row.Version > 40 {
+		t.Errorf("the crowd's row is %+v", row)
+	}
+
+	lone.ID, lone.Text, lone.Contact = "later", "we have been rescued, everyone is safe now", ""
+	r.call(lone)
+	r.callsUntil("the all-clear marks the call", func(p callsPage) bool {
+		return p.Calls[0].ID == id && p.Calls[0].AllClear && p.Calls[0].State == call.Open
+	})
+	r.await("the link still carries the ranking", func(p published) bool { return p.Complete })
+}
+
+func TestAnEventsReportsComeInPagesFromAnyHub(t *testing.T) {
+	r := start(t, plan{hubs: 3})
+	want := slices.Concat(r.tell(near, market, 12), r.tell(far, market, 12), r.tell(near, market, 3))
+	r.tell(far, depot, 10)
+	r.send(far, scene{"The fire at Harbor Market is out, all clear", market.lat, market.lon}, "denier", false)
+	event := r.ranked(market, depot)[0]
+	r.hub = (r.leader() + 1) % 3
+	var got []string
+	for path, pages := "/v1/events/"+event+"/reports?limit=10", 0; ; pages++ {
+		page := get[inquiry.Page](r, path)
+		for _, one := range page.Reports {
+			got = append(got, one.Reporter)
+		}
+		if !page.Complete || page.Total != len(want) || len(page.Places) != 1 || page.Places[0].Name != "Harbor Market" {
+			t.Fatalf("page %d is %+v", pages, page)
+		}
+		if path, _, _ = strings.Cut(path, "&"); page.Next == "" {
+			break
+		}
+		if path += "&after=" + page.Next; pages == 0 { // it must count the page's epoch again
+			kill(r, far)()
+			r.settled()
+		}
+	}
+	if slices.Reverse(want); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	cut(r, far)
+	if page := get[inquiry.Page](r, "/v1/events/"+event+"/reports"); page.Complete || page.Missing[0].ID != "p2" || len(page.Reports) != 15 {
+		t.Errorf("without p2, the page is %+v", page)
+	}
+}
