@@ -11,7 +11,7 @@ epoch has no catalog of its own. New torture seeds and new stories on real proce
 | The same, for an event that no ranking had shown | Only published events had their names read anew, and a revision published another. | All are read anew. |
 | A missed epoch showed a merge undone an epoch early | It took the next ranking's catalog, from which an undo or a split cannot be taken out. | It takes the earlier catalog if only that has its rulings. |
 | A false event with 4 new reporters against 8 was in a revision | Its return was a flag, and a later epoch had set it. | The return has an epoch. |
-| 59 saved reports were never counted | Accepting a clone's loss dropped the mark with its gaps. | The same log keeps its gaps. |
+| 59 saved reports were never counted | Accepting a clone's loss dropped the mark with its gaps. | The ledger keeps the gaps, for the same log. Keeping them in memory lost 20 more reports to a restore. |
 | A late event had no photo | Photos came from its last ranking, and a new leader resumed only events without a text. | They come from its peak, and the search resumes. |
 
 ## Choices
@@ -25,7 +25,7 @@ and the ruling was spent. Always waiting would be simpler, but a cloudlet that i
 ## Still open
 
 - A missed epoch with rulings on both sides of it, between two rankings, still takes the later catalog.
-- The gaps of an accepted loss are in memory until the cloudlet is next ranked, so a change of leader just then forgets them.
+- An unpublished event that a review drops as redundant has no redirect, so a revision might still publish it. This was read, not seen.
 
 ## Wrong guesses
 

@@ -2,7 +2,6 @@ package rounds
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -159,25 +158,38 @@ func TestALongCutIsRevisedOnlyWhereItHasReports(t *testing.T) {
 }
 
 func TestAcceptingALossForgetsNoReportThatIsStillThere(t *testing.T) {
-	f := newIdleFleet(t, 2)
-	f.reportAt("p1", 5*time.Second, 105*time.Second, 295*time.Second)
-	f.runUntil(15 * time.Second)
-	f.hangUp("p1")
-	f.runUntil(295 * time.Second)
-	f.deaf = func(id string, epoch int64) bool { return id == "p1" && epoch == f.epoch(10) }
-	f.call("p1")
-	f.runUntil(301 * time.Second)
-	f.hangUp("p1")
-	f.runUntil(400 * time.Second)
-	marks := maps.Clone(f.ledger.Marks())
-	delete(marks, "p1")
-	f.SetMarks(marks)
-	f.deaf = func(string, int64) bool { return false }
-	f.call("p1")
-	if f.runUntil(450 * time.Second); !slices.Contains(f.revised(), 10) {
-		t.Errorf("only the epochs %v were revised", f.revised())
+	for _, newLeader := range []bool{false, true} {
+		f := newIdleFleet(t, 2)
+		f.reportAt("p1", 5*time.Second, 105*time.Second, 295*time.Second)
+		f.runUntil(15 * time.Second)
+		f.hangUp("p1")
+		f.runUntil(295 * time.Second)
+		f.deaf = func(id string, epoch int64) bool { return id == "p1" && epoch == f.epoch(10) }
+		f.call("p1")
+		f.runUntil(301 * time.Second)
+		f.hangUp("p1")
+		f.runUntil(401 * time.Second)
+		marks := f.ledger.Marks()
+		marks["p1"] = ranking.Mark{Log: 1, Gaps: marks["p1"].Gaps, Accepted: true}
+		if f.SetMarks(marks); newLeader {
+			f.config.Ledger = withMarks{f.ledger, marks}
+			f.succeed(402 * time.Second)
+			f.call("p0")
+		}
+		f.deaf = func(string, int64) bool { return false }
+		f.call("p1")
+		if f.runUntil(450 * time.Second); !slices.Contains(f.revised(), 10) {
+			t.Errorf("only the epochs %v were revised", f.revised())
+		}
 	}
 }
+
+type withMarks struct {
+	Ledger
+	marks map[string]ranking.Mark
+}
+
+func (l withMarks) Marks() map[string]ranking.Mark { return l.marks }
 
 func TestTheBacklogLeavesRoomForTheNextRanking(t *testing.T) {
 	f := newIdleFleet(t, 2)

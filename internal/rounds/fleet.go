@@ -39,7 +39,9 @@ func byID(a, b *peer) int { return cmp.Compare(a.ID, b.ID) }
 // recall takes what the ledger knows of the cloudlets.
 func (c *Coordinator) recall(marks map[string]ranking.Mark, latest *ranking.Ranking) {
 	for _, p := range c.peers {
-		if mark, ok := marks[p.ID]; ok {
+		if mark, ok := marks[p.ID]; mark.Accepted {
+			p.accepted = &mark
+		} else if ok {
 			p.mark, p.markSaved = &mark, true
 		}
 	}
@@ -57,7 +59,7 @@ func (c *Coordinator) recall(marks map[string]ranking.Mark, latest *ranking.Rank
 // a loss, the cloudlet starts afresh: its link, if returned, must be closed.
 func (c *Coordinator) SetMarks(saved map[string]ranking.Mark) (restart []string) {
 	for _, p := range c.peers {
-		if _, ok := saved[p.ID]; p.markSaved && !ok {
+		if mark, ok := saved[p.ID]; p.markSaved && (!ok || mark.Accepted) {
 			p.accepted, p.instances = p.mark, nil
 			p.mark, p.markSaved, p.lost, p.link = nil, false, false, nil
 			clear(p.epochs)

@@ -32,7 +32,7 @@ func (l *Ledger) Marks() map[string]Mark {
 	return maps.Clone(l.mem.marks)
 }
 
-// AcceptLoss removes a cloudlet's mark, so that the log which it has now is
+// AcceptLoss removes a cloudlet's mark, but for its gaps, so that the log which it has now is
 // counted again.
 func (l *Ledger) AcceptLoss(loss Loss) (Loss, error) {
 	e, err := l.submit(command{AcceptLoss: &loss})
@@ -64,7 +64,7 @@ func (m *memory) decideLoss(loss Loss) (effect, error) {
 		return effect{}, err
 	}
 	mark, ok := m.marks[loss.Cloudlet]
-	if !ok {
+	if !ok || mark.Accepted {
 		for _, earlier := range slices.Backward(m.losses) {
 			if earlier.Cloudlet == loss.Cloudlet {
 				return effect{fact: fact{Loss: &earlier}, repeated: true}, nil
@@ -74,7 +74,9 @@ func (m *memory) decideLoss(loss Loss) (effect, error) {
 	}
 	loss.Cut, loss.Step, loss.At = mark.Cut, uint64(len(m.published)), loss.At.UTC()
 	marks := maps.Clone(m.marks)
-	delete(marks, loss.Cloudlet)
+	if delete(marks, loss.Cloudlet); len(mark.Gaps) > 0 {
+		marks[loss.Cloudlet] = Mark{Log: mark.Log, Gaps: mark.Gaps, Accepted: true}
+	}
 	e := effect{fact: fact{Loss: &loss}, marks: marks}
 	if !m.reborn { // the state is still the last step's own
 		e.state, e.checkpoint = m.state, loss.Step

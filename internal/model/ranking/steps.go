@@ -108,6 +108,9 @@ type Mark struct {
 	// Forfeit means that reports are gone whatever log the cloudlet now shows:
 	// it gave some up before it had a mark, or a clone of it took some.
 	Forfeit bool `json:"forfeit,omitempty"`
+	// Accepted means that an operator has accepted its loss. Only Log and Gaps are
+	// left then, and the gaps are still owed if the cloudlet shows that log.
+	Accepted bool `json:"accepted,omitempty"`
 	// Gaps lie before the cut, in order. The list is replaced, never changed.
 	Gaps []Gap `json:"gaps,omitempty"`
 }
