@@ -5,7 +5,6 @@ import (
 	"os"
 	"regexp"
 	"testing"
-	"time"
 
 	"crest/internal/model/ranking"
 )
@@ -169,7 +168,7 @@ func TestARevisionReadByLaterWordsKeepsItsIDs(t *testing.T) {
 	r.settled()
 	heal := cut(r, far)
 	r.without(far)
-	earlyInAnEpoch(time.Second)
+	earlyInAnEpoch()
 	r.tell(near, scene{text: "Fire at Big Rusty"}, 40)
 	r.tell(far, depot.north(20_000), 10)
 	fire := r.without(far).Events[0].ID

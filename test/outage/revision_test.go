@@ -43,8 +43,9 @@ func (r *rig) backlog() ranking.Backlog {
 	return get[struct{ Backlog ranking.Backlog }](r, "/v1/status").Backlog
 }
 
-// earlyInAnEpoch waits for an epoch of the given length to begin, so that what the test sends next has one age.
-func earlyInAnEpoch(length time.Duration) {
+// earlyInAnEpoch waits for an epoch of a second to begin, so that what the test sends next has one age.
+func earlyInAnEpoch() {
+	const length = time.Second
 	time.Sleep(time.Until(time.Now().Truncate(length).Add(length + length/8)))
 }
 
@@ -94,7 +95,7 @@ func TestAnEventFromALongOutageIsCountedLate(t *testing.T) {
 			r := start(t, plan{window: "3"})
 			r.settled()
 			heal := f(r, far)
-			earlyInAnEpoch(time.Second)
+			earlyInAnEpoch()
 			r.show(far, school, 200)
 			time.Sleep(outage)
 			heal()
@@ -109,7 +110,7 @@ func TestALateEventShowsThePhotosOfItsPeak(t *testing.T) {
 	r := start(t, plan{window: "3"})
 	r.settled()
 	heal := cut(r, far)
-	earlyInAnEpoch(time.Second)
+	earlyInAnEpoch()
 	r.show(far, school, 60)
 	time.Sleep(6 * time.Second)
 	r.tell(far, school, 5)
@@ -125,7 +126,7 @@ func TestALateEventGetsItsPhotoAfterTheHubDiesWithOnlyItsText(t *testing.T) {
 	r := start(t, plan{window: "3", slowKbps: 32})
 	r.settled()
 	heal := cut(r, far)
-	earlyInAnEpoch(time.Second)
+	earlyInAnEpoch()
 	r.show(far, school, 20)
 	time.Sleep(6 * time.Second)
 	heal()
