@@ -36,6 +36,12 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	if err != nil {
 		return err
 	}
+	own, err := rounds.Compact(first)
+	if err != nil {
+		return err
+	}
+	frame := first.Frame()
+	first = own.With(&rules.Rules{Sites: first.Sites})
 	open := store.Open
 	if cfg.Mirror != nil {
 		open = store.OpenMirrored
@@ -51,7 +57,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	health.local = lan.New(cfg.Local, cfg.Gateways)
 	held := heldFiles{cfg.Dir}
 	kept := held.vocabulary()
-	responder := rounds.NewResponder(cfg.ID, rounds.NewLibrary(), first, held.sets(), kept)
+	responder := rounds.NewResponderWith(cfg.ID, rounds.NewLibrary(), frame, held.sets(), own, kept)
 	if health.rules.Store(first); kept != nil {
 		health.rules.Store(kept.With(&rules.Rules{Sites: first.Sites}))
 	}

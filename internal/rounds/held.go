@@ -31,6 +31,14 @@ func ParseVocabulary(version string, set entries.Set) (*Vocabulary, error) {
 	return &Vocabulary{version, r.Vocabulary()}, nil
 }
 
+// Compact returns the vocabulary of r in the form in which one arrives, which takes
+// a fraction of the memory once r is dropped.
+func Compact(r *rules.Rules) (*Vocabulary, error) {
+	v := r.Vocabulary()
+	defer v.Forget()
+	return ParseVocabulary(v.Version, v.Entries())
+}
+
 // Entries is the reverse of ParseVocabulary.
 func (v *Vocabulary) Entries() entries.Set { return v.shared.Entries() }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"crest/internal/base/entries"
 	"crest/internal/base/wire"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -77,13 +78,18 @@ type Received struct {
 // NewResponder starts from the rules that the cloudlet was set up with, and from
 // whatever it has kept since. kept may be nil.
 func NewResponder(id string, library *Library, first *rules.Rules, sets Sets, kept *Vocabulary) *Responder {
-	if sets.Frames[0] == nil {
-		sets.Frames[0] = first.Frame()
-	}
 	own := first.Vocabulary()
+	return NewResponderWith(id, library, first.Frame(), sets, &Vocabulary{own.Version, own}, kept)
+}
+
+// NewResponderWith is NewResponder, given the frame and the vocabulary of the first rules.
+func NewResponderWith(id string, library *Library, frame entries.Set, sets Sets, first, kept *Vocabulary) *Responder {
+	if sets.Frames[0] == nil {
+		sets.Frames[0] = frame
+	}
 	return &Responder{
 		id: id, library: library, frames: slotsOf(sets.Frames), schemes: slotsOf(sets.Schemes),
-		vocabularies: [2]*Vocabulary{{own.Version, own}, kept},
+		vocabularies: [2]*Vocabulary{first, kept},
 	}
 }
 

@@ -3,6 +3,8 @@
 package entries
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/base/wire"
@@ -17,10 +19,13 @@ type Digest uint64
 // Digest hashes the whole set.
 func (s Set) Digest() Digest {
 	var w wire.Writer
+	sum := xxhash.New()
 	for _, entry := range s {
+		w = w[:0]
 		w.Text(entry)
+		_, _ = sum.Write(w) // it cannot fail
 	}
-	return Digest(xxhash.Sum64(w))
+	return Digest(sum.Sum64())
 }
 
 // Diff encodes the change from one set to another:
@@ -30,21 +35,21 @@ func (s Set) Digest() Digest {
 //	count, then each added entry as (bytes shared with the one before, the rest)
 func Diff(from, to Set) []byte {
 	var removed []int
-	var added []string
+	added, size := make([]int32, 0, max(len(to)-len(from), 0)), 0
 	for i, j := 0, 0; i < len(from) || j < len(to); {
 		switch {
 		case j == len(to) || i < len(from) && from[i] < to[j]:
 			removed = append(removed, i)
 			i++
 		case i == len(from) || to[j] < from[i]:
-			added = append(added, to[j])
+			added, size = append(added, int32(j)), size+len(to[j])
 			j++
 		default:
 			i, j = i+1, j+1
 		}
 	}
 
-	var w wire.Writer
+	w := make(wire.Writer, 0, size)
 	w.Fixed64(uint64(to.Digest()))
 	w.Len(len(removed))
 	next := 0
@@ -54,8 +59,8 @@ func Diff(from, to Set) []byte {
 	}
 	w.Len(len(added))
 	before := ""
-	for _, entry := range added {
-		shared := 0
+	for _, j := range added {
+		entry, shared := to[j], 0
 		for shared < min(len(before), len(entry), maxShared) && before[shared] == entry[shared] {
 			shared++
 		}
@@ -74,26 +79,34 @@ func Patch(from Set, diff []byte) (Set, error) {
 	r := wire.NewReader(diff)
 	want := Digest(r.Fixed64())
 
-	var kept Set
+	// runs are the stretches of from that stay.
+	var runs []Set
+	kept := len(from)
 	for range r.Len() {
 		gap := r.Uint()
 		if gap >= uint64(len(from)) {
 			return nil, wire.ErrMalformed
 		}
-		kept, from = append(kept, from[:gap]...), from[gap+1:]
+		runs, from, kept = append(runs, from[:gap]), from[gap+1:], kept-1
 	}
-	kept = append(kept, from...)
+	runs = append(runs, from)
 
-	var to Set
-	entry := ""
-	for range r.Len() {
+	added, entry := r.Len(), ""
+	to := slices.Grow(Set(nil), kept+added)
+	for range added {
 		entry = entry[:r.UintUpTo(uint64(min(len(entry), maxShared)))] + r.Text()
-		for len(kept) > 0 && kept[0] < entry {
-			to, kept = append(to, kept[0]), kept[1:]
+		for len(runs) > 0 && (len(runs[0]) == 0 || runs[0][0] < entry) {
+			if len(runs[0]) == 0 {
+				runs = runs[1:]
+			} else {
+				to, runs[0] = append(to, runs[0][0]), runs[0][1:]
+			}
 		}
 		to = append(to, entry)
 	}
-	to = append(to, kept...)
+	for _, run := range runs {
+		to = append(to, run...)
+	}
 
 	if r.End() != nil || to.Digest() != want {
 		return nil, wire.ErrMalformed

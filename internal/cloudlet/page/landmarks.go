@@ -54,15 +54,23 @@ func (l *Landmarks) Near(cloudlet string, r *rules.Rules, chosen string) []Landm
 	return l.list
 }
 
-func nearest(places []rules.Place, site *geo.Point) (list []Landmark) {
+func nearest(g *rules.Gazetteer, site *geo.Point) (list []Landmark) {
+	order := g.Compare
 	if site != nil {
-		places = slices.Clone(places) // the gazetteer is shared
-		slices.SortStableFunc(places, func(a, b rules.Place) int {
-			return cmp.Compare(site.DistanceSquared(a.At), site.DistanceSquared(b.At))
-		})
+		order = func(a, b int) int {
+			return cmp.Or(cmp.Compare(site.DistanceSquared(g.At(a)), site.DistanceSquared(g.At(b))), g.Compare(a, b))
+		}
+	}
+	var first []int
+	for n := range g.Len() {
+		if len(first) < maxLandmarks || order(n, first[maxLandmarks-1]) < 0 {
+			i, _ := slices.BinarySearchFunc(first, n, order)
+			first = slices.Insert(first[:min(len(first), maxLandmarks-1)], i, n)
+		}
 	}
 	size := 0
-	for _, p := range places[:min(len(places), maxLandmarks)] {
+	for _, n := range first {
+		p := g.Place(n)
 		m := Landmark{fmt.Sprintf("%d,%d %s", p.At.Lat, p.At.Lon, p.Name), p.Name}
 		if site != nil {
 			m.Label = fmt.Sprintf("\u2068%s\u2069 (%.1f km)", p.Name, float64(site.Distance(p.At))/1000)

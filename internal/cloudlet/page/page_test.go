@@ -40,14 +40,6 @@ func TestTheFormStaysUnder30KBWithTheNearestPlacesFirst(t *testing.T) {
 	}
 }
 
-// Cloudlets and hubs name a place by its position in the gazetteer.
-func TestTheFormLeavesTheGazetteerInOrder(t *testing.T) {
-	r := gazetteer(3, "A")
-	if new(Landmarks).Near("p0", r, ""); r.Gazetteer()[0].Name != "A 00000" {
-		t.Errorf("the gazetteer has become %v", r.Gazetteer())
-	}
-}
-
 func TestWithoutASitePlacesGoByName(t *testing.T) {
 	if list := new(Landmarks).Near("p1", gazetteer(3, "A"), ""); len(list) != 3 || list[0].Label != "A 00000" {
 		t.Errorf("got %+v", list)

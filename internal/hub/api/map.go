@@ -61,8 +61,9 @@ func (s *server) geography(key mapKey) geography {
 			g.Cloudlets = append(g.Cloudlets, siteAt(member.ID, *member.Site))
 		}
 	}
-	for _, place := range thinned(key.rules.Gazetteer()) {
-		shown := siteAt(place.Name, place.At)
+	places := key.rules.Gazetteer()
+	for _, n := range thinned(places) {
+		shown := siteAt(places.Name(n), places.At(n))
 		if key.redacted { // a commander may have added somebody's house
 			shown = site{redact.Text(shown.Name), redact.Degrees(shown.Lat), redact.Degrees(shown.Lon)}
 		}
@@ -75,12 +76,16 @@ func (s *server) geography(key mapKey) geography {
 const mostPlaces = 4000
 
 // thinned keeps the first place of each cell, of the finest grid that leaves at most mostPlaces.
-func thinned(places []rules.Place) []rules.Place {
+func thinned(g *rules.Gazetteer) []int {
+	places := make([]int, g.Len())
+	for n := range places {
+		places[n] = n
+	}
 	for cell := 0.001; len(places) > mostPlaces; cell *= 2 {
 		taken := map[[2]float64]bool{}
-		var kept []rules.Place
+		kept := places[:0]
 		for _, p := range places {
-			lat, lon := p.At.Degrees()
+			lat, lon := g.At(p).Degrees()
 			if key := [2]float64{math.Floor(lat / cell), math.Floor(lon / cell)}; !taken[key] {
 				taken[key], kept = true, append(kept, p)
 			}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
 
 	"crest/internal/model/ranking"
@@ -152,7 +151,7 @@ func checkAgainstRules(r rules.Ruling, now *rules.Rules) error {
 			return refuse("reporter %q is muted already", r.Reporter)
 		}
 	case r.Action == rules.AddAlias && r.Name != "":
-		if !slices.ContainsFunc(now.Gazetteer(), func(p rules.Place) bool { return strings.EqualFold(p.Name, r.Name) }) {
+		if !now.Gazetteer().Has(r.Name) {
 			return refuse("the gazetteer has no place %q; check the spelling, or use add-place", r.Name)
 		}
 	}

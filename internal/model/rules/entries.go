@@ -1,8 +1,11 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
+	"sort"
 	"time"
 
 	"crest/internal/base/wire"
@@ -12,21 +15,27 @@ import (
 // An entry is one of these bytes and then its fields. They rise in the order
 // in which FromEntries needs them. A point is two zigzag varints.
 const (
-	entrySettings = iota // epoch, window, k, evidence per event, scene, site
-	entryKind            // position, name, weight, label
-	entryKindWord        // the list's number, the kind's name, word
-	entrySynonym         // the list's number, name, extent, word (empty for the name itself)
-	entryWord            // the list's number, word
-	entryPlace           // point, name, alias (empty for the place itself)
-	entrySite            // point, producer
-	entryMute            // reporter
-	entryClosing         // the ruling's seq, and its time in Unix milliseconds
+	entrySettings   = iota // epoch, window, k, evidence per event, scene, site
+	entryKind              // position, name, weight, label
+	entryKindWord          // the list's number, the kind's name, word
+	entrySynonym           // the list's number, name, extent, word (empty for the name itself)
+	entryWord              // the list's number, word
+	entrySite              // point, producer
+	entryMute              // reporter
+	entryClosing           // the ruling's seq, and its time in Unix milliseconds
+	entryPlace             // as placeList has it
+	entryRuledPlace        // the same, with only the aliases that rulings give
 )
 
 // Entries returns what a cloudlet needs of r, as a sorted set of small byte
 // strings, so that a change travels as a set difference. Rulings appear only
 // through their effect on the gazetteer, on who is muted and on what is closed.
 func (r *Rules) Entries() []string {
+	g := r.Gazetteer()
+	return g.ruled.appendTo(g.file.appendTo(slices.Grow(r.placelessEntries(), g.file.len()+g.ruled.len())))
+}
+
+func (r *Rules) placelessEntries() []string {
 	var entries []string
 	add := func(head wire.Writer, words ...string) {
 		for _, word := range words {
@@ -52,9 +61,6 @@ func (r *Rules) Entries() []string {
 	}
 	for n, list := range r.Lexicon.lists() {
 		add(wire.Writer{entryWord, byte(n)}, *list...)
-	}
-	for _, p := range sortPlaces(r) {
-		add(named(located(entryPlace, p.At), p.Name), append([]string{""}, p.Aliases...)...)
 	}
 	for producer, site := range r.Sites {
 		add(located(entrySite, site), producer)
@@ -94,19 +100,31 @@ func located(tag byte, p geo.Point) wire.Writer {
 // FromEntries returns rules that extract, weigh, mute and close as those that gave
 // the entries do. Their Version differs.
 func FromEntries(entries []string) (*Rules, error) {
+	if !slices.IsSorted(entries) {
+		entries = set(entries)
+	}
 	r := &Rules{Sites: map[string]geo.Point{}}
-	for _, entry := range set(entries) {
+	from := func(tag byte) int { return sort.SearchStrings(entries, string(tag)) }
+	for _, entry := range set(slices.Concat(entries[:from(entryPlace)], entries[from(entryRuledPlace+1):])) {
 		in := wire.NewReader([]byte(entry))
-		r.addEntry(in)
-		if err := in.End(); err != nil {
-			return nil, fmt.Errorf("rules entry %.40q: %w", entry, err)
+		if r.addEntry(in); in.End() != nil {
+			return nil, malformed(entry)
 		}
 	}
-	r.Places = combinePlaces(r.Places)
+	file, fileErr := parsePlaces(entries[from(entryPlace):from(entryRuledPlace)])
+	ruled, ruledErr := parsePlaces(entries[from(entryRuledPlace):from(entryRuledPlace+1)])
+	if err := cmp.Or(fileErr, ruledErr); err != nil {
+		return nil, fmt.Errorf("rules entries: %w", err)
+	}
+	r.Received = newGazetteer(file, ruled)
 	if err := r.Validate(); err != nil {
 		return nil, fmt.Errorf("rules entries: %w", err)
 	}
 	return r, nil
+}
+
+func malformed(entry string) error {
+	return fmt.Errorf("rules entry %.40q: %w", entry, wire.ErrMalformed)
 }
 
 func (r *Rules) addEntry(in *wire.Reader) {
@@ -133,8 +151,6 @@ func (r *Rules) addEntry(in *wire.Reader) {
 		addSynonym(in, l.synonyms()[in.UintUpTo(uint64(len(l.synonyms())-1))])
 	case entryWord:
 		addWord(in, l.lists(), in.Byte())
-	case entryPlace:
-		r.Places = append(r.Places, Place{At: readPoint(in), Name: in.Text(), Aliases: optional(in.Text())})
 	case entrySite:
 		site := readPoint(in)
 		r.Sites[in.Text()] = site

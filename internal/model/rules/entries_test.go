@@ -17,7 +17,7 @@ func checkEntries(t *testing.T, r *Rules) {
 		t.Fatal(err)
 	}
 	essence := func(r *Rules) []any {
-		return []any{r.Entries(), r.Settings, r.Gazetteer(), r.Muted(), r.MaxWeight(), r.Site("p1")}
+		return []any{r.Entries(), r.Settings, placesOf(r), r.Muted(), r.MaxWeight(), r.Site("p1")}
 	}
 	if diff := cmp.Diff(essence(r), essence(got)); diff != "" {
 		t.Fatalf("(-sent +received):\n%s", diff)
@@ -74,7 +74,9 @@ func TestFromEntriesRefusals(t *testing.T) {
 		"a gap in the kinds":   "\x01\x02\x01b\x01\x01B",
 		"a word of no kind":    "\x02\x01\x01b\x01x",
 		"an unknown list":      "\x04\x63\x01x",
-		"bytes after the last": "\x07\x01xy",
+		"bytes after the last": "\x06\x01xy",
+		"half a position":      "\x08Pier\x00\x80\x00",
+		"a place off the map":  "\x08Pier\x00\xff\xff\xff\xff\x80\x00\x00\x00",
 	} {
 		if _, err := FromEntries(append(small.Entries(), extra)); err == nil {
 			t.Errorf("%s was accepted", name)

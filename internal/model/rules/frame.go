@@ -22,7 +22,7 @@ func (r *Rules) Frame() entries.Set {
 			frame.Rulings = append(frame.Rulings, ruling)
 		}
 	}
-	return frame.Entries()
+	return frame.placelessEntries()
 }
 
 // Rules returns rules that hold only the vocabulary.

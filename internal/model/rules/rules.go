@@ -3,9 +3,9 @@
 package rules
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 
 	"crest/internal/model/geo"
@@ -17,6 +17,8 @@ type Rules struct {
 	Settings Settings `json:"settings"`
 	Lexicon  Lexicon  `json:"lexicon"`
 	Places   []Place  `json:"places,omitempty"`
+	// Received stands for Places, and for the rulings on places, in rules that were made from entries.
+	Received *Gazetteer `json:"-"`
 	// Sites is where each cloudlet stands, by its ID. A cloudlet may have none.
 	Sites map[string]geo.Point `json:"sites,omitempty"`
 	// Rulings holds every ruling that has taken effect, in order, undos included.
@@ -26,20 +28,60 @@ type Rules struct {
 // Load reads rules in their JSON form. It refuses a key that it does not know,
 // since to rank without a later release's rule would be to rank wrongly.
 func Load(path string) (*Rules, error) {
-	data, err := os.ReadFile(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the rules: %w", err)
 	}
-	r := new(Rules)
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(r); err != nil {
+	defer file.Close()
+	r, err := decode(file)
+	if err != nil {
 		return nil, fmt.Errorf("%s is not a JSON rules file as this crest init writes it: %w; if a later one wrote it, upgrade crest", path, err)
 	}
 	if err := r.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return r, nil
+}
+
+// decode reads the places one by one, since a decoder holds the whole text of a value.
+func decode(from io.Reader) (*Rules, error) {
+	r, in := new(Rules), json.NewDecoder(from)
+	in.DisallowUnknownFields()
+	fields := map[json.Token]any{"settings": &r.Settings, "lexicon": &r.Lexicon, "sites": &r.Sites, "rulings": &r.Rulings}
+	err := within(in, '{', func() error {
+		key, err := in.Token()
+		switch {
+		case err != nil:
+			return err
+		case key == "places":
+			return within(in, '[', func() error {
+				r.Places = append(r.Places, Place{})
+				return in.Decode(&r.Places[len(r.Places)-1])
+			})
+		case fields[key] == nil:
+			return fmt.Errorf("unknown field %q", key)
+		}
+		return in.Decode(fields[key])
+	})
+	return r, err
+}
+
+// within calls each for every member of the next object or array, which may be null.
+func within(in *json.Decoder, opening json.Delim, each func() error) error {
+	token, err := in.Token()
+	if err != nil || token == nil {
+		return err
+	}
+	if token != opening {
+		return fmt.Errorf("%v stands in place of %v", token, opening)
+	}
+	for in.More() {
+		if err := each(); err != nil {
+			return err
+		}
+	}
+	_, err = in.Token()
+	return err
 }
 
 // Validate reports the first thing in r that Step could not work with.

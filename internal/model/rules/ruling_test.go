@@ -74,6 +74,14 @@ func TestAnUndoCanBeUndone(t *testing.T) {
 	}
 }
 
+func placesOf(r *Rules) (places []Place) {
+	g := r.Gazetteer()
+	for n := range g.Len() {
+		places = append(places, g.Place(n))
+	}
+	return places
+}
+
 func TestGazetteer(t *testing.T) {
 	here, there := geo.FromDegrees(1, 1), geo.FromDegrees(2, 2)
 	places := func() []Place {
@@ -85,8 +93,8 @@ func TestGazetteer(t *testing.T) {
 		Ruling{Action: AddAlias, Events: []string{"E-1"}, Aliases: []string{"of an event"}},
 		Ruling{Action: AddAlias, Name: "Camp", Aliases: []string{"undone"}},
 		Ruling{Action: Undo, Undoes: 4})
-	want := []Place{{"Camp", nil, here}, {"Pier", []string{"a"}, here}, {"Pier", []string{"a", "x", "y", "z"}, there}}
-	if diff := cmp.Diff(want, r.Gazetteer()); diff != "" {
+	want := []Place{{"Pier", []string{"a"}, here}, {"Pier", []string{"a", "x", "y", "z"}, there}, {"Camp", nil, here}}
+	if diff := cmp.Diff(want, placesOf(r)); diff != "" {
 		t.Errorf("(-want +got):\n%s", diff)
 	}
 	if diff := cmp.Diff(places(), r.Places); diff != "" {

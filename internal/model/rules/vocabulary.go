@@ -1,12 +1,15 @@
 package rules
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"hash"
 	"slices"
 	"sync"
+	"weak"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 )
@@ -19,32 +22,55 @@ type Vocabulary struct {
 	// Version names its content.
 	Version string
 
-	rules   *Rules
+	rules *Rules
+	// unruled is nil if no ruling adds to the gazetteer.
+	unruled *Vocabulary
 	derived sync.Map
 }
 
 // The latest vocabularies are kept, since old rules stay in use while new ones
 // spread. These fail only for a size below one.
 var (
-	vocabularies, _ = lru.New[string, *Vocabulary](2)
-	prefixes, _     = lru.New[prefix, hash.Hash](4)
+	latest, _   = lru.New[string, *Vocabulary](2)
+	prefixes, _ = lru.New[prefix, hash.Hash](4)
 )
+
+var vocabularies registry[string, Vocabulary]
 
 // Vocabulary returns that of r. It hashes the lexicon, so a loop should keep the result.
 func (r *Rules) Vocabulary() *Vocabulary {
-	words := &Rules{Settings: r.Settings, Lexicon: r.Lexicon, Places: r.Places}
+	words := &Rules{Settings: r.Settings, Lexicon: r.Lexicon, Places: r.Places, Received: r.Received}
 	for _, ruling := range r.InForce() {
 		if ruling.Action == AddPlace || ruling.Action == AddAlias && ruling.Name != "" {
 			words.Rulings = append(words.Rulings, ruling)
 		}
 	}
-	v := &Vocabulary{Version: words.Version(), rules: words}
-	if known, ok := vocabularies.Get(v.Version); ok {
-		return known
-	}
-	vocabularies.Add(v.Version, v)
+	v := vocabularyOf(words)
+	latest.Add(v.Version, v)
 	return v
 }
+
+func vocabularyOf(words *Rules) *Vocabulary {
+	v := &Vocabulary{Version: words.Version(), rules: words}
+	if known, ok := latest.Get(v.Version); ok {
+		return known
+	}
+	if g := words.Received; len(words.Rulings) > 0 || g != nil && g.ruled.len() > 0 {
+		unruled := *words
+		if unruled.Rulings = nil; g != nil {
+			unruled.Received = newGazetteer(g.file, noPlaces)
+		}
+		v.unruled = vocabularyOf(&unruled)
+	}
+	return vocabularies.get(v.Version, func() *Vocabulary { return v })
+}
+
+// Forget lets v be collected as soon as nothing uses it.
+func (v *Vocabulary) Forget() { latest.Remove(v.Version) }
+
+// Unruled returns v without what rulings add to the gazetteer. What is derived from
+// that outlasts them, and its places have the same numbers.
+func (v *Vocabulary) Unruled() *Vocabulary { return cmp.Or(v.unruled, v) }
 
 // Derive returns a function that calls build once for each vocabulary. build is
 // given rules that hold only that vocabulary, and its result must never change.
@@ -70,6 +96,9 @@ func (r *Rules) Version() string {
 
 	sum := hashThrough(head, r.Places)
 	sum.Write(append(whole[len(head):], '\n'))
+	if g := r.Received; g != nil {
+		fmt.Fprint(sum, g.file.digest, g.ruled.digest)
+	}
 	return hex.EncodeToString(sum.Sum(nil)[:8])
 }
 
@@ -77,7 +106,7 @@ func (r *Rules) Version() string {
 // places is never changed, so it need not be read again.
 type prefix struct {
 	head   [sha256.Size]byte
-	first  *Place
+	first  weak.Pointer[Place]
 	places int
 }
 
@@ -89,7 +118,7 @@ func hashThrough(head []byte, places []Place) hash.Hash {
 	if len(places) == 0 {
 		return sum
 	}
-	key := prefix{sha256.Sum256(head), &places[0], len(places)}
+	key := prefix{sha256.Sum256(head), weak.Make(&places[0]), len(places)}
 	if known, ok := prefixes.Get(key); ok {
 		return clone(known)
 	}

@@ -1,9 +1,7 @@
 package catalog
 
 import (
-	"cmp"
 	"slices"
-	"sort"
 
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
@@ -11,30 +9,32 @@ import (
 
 // Gazetteer looks up the places of one vocabulary without a scan.
 type Gazetteer struct {
-	// places are by name, and byLat holds their positions by rising latitude.
-	places []rules.Place
-	byLat  []int32
+	places *rules.Gazetteer
+	// byLat holds the file's places by rising latitude, each as that above its number.
+	byLat []int64
 }
 
-// GazetteerOf returns a vocabulary's gazetteer. Only the first call takes time.
+// GazetteerOf returns a vocabulary's gazetteer. Only the first call for a file takes time.
 var GazetteerOf = rules.Derive(func(r *rules.Rules) *Gazetteer {
-	g := &Gazetteer{places: r.Gazetteer()}
-	keys := make([]int64, len(g.places))
-	for i, p := range g.places {
-		keys[i] = int64(p.At.Lat)<<32 | int64(i)
+	return &Gazetteer{r.Gazetteer(), latitudesOf(r.Vocabulary().Unruled())}
+})
+
+var latitudesOf = rules.Derive(func(r *rules.Rules) []int64 {
+	g := r.Gazetteer()
+	keys := make([]int64, g.Len())
+	for n := range keys {
+		keys[n] = int64(g.At(n).Lat)<<32 | int64(n)
 	}
 	slices.Sort(keys)
-	g.byLat = make([]int32, len(keys))
-	for i, key := range keys {
-		g.byLat[i] = int32(key)
-	}
-	return g
+	return keys
 })
 
 // Named returns the places with a name.
-func (g *Gazetteer) Named(name string) []rules.Place {
-	from := sort.Search(len(g.places), func(i int) bool { return g.places[i].Name >= name })
-	return g.places[from:sort.Search(len(g.places), func(i int) bool { return g.places[i].Name > name })]
+func (g *Gazetteer) Named(name string) (places []rules.Place) {
+	for n := range g.places.Named(name) {
+		places = append(places, g.places.Place(n))
+	}
+	return places
 }
 
 // Aliases returns those of every place with a name.
@@ -48,24 +48,31 @@ func (g *Gazetteer) Aliases(name string) (aliases []string) {
 // nearest returns the place nearest to p and its distance, or no place if none is
 // nearer than withinM. Of two as near it returns the first by name.
 func (g *Gazetteer) nearest(p geo.Point, withinM int64) (rules.Place, int64) {
-	best, least := int32(-1), withinM
+	best, least := -1, withinM
+	try := func(n int) {
+		if metres := p.Distance(g.places.At(n)); metres < least || metres == least && best >= 0 && g.places.Compare(n, best) < 0 {
+			best, least = n, metres
+		}
+	}
+	for _, n := range g.places.Ruled() {
+		try(n)
+	}
 	// Go north and south in turn, until latitude alone is too far. A unit of it is over a metre.
-	north := sort.Search(len(g.byLat), func(i int) bool { return g.places[g.byLat[i]].At.Lat >= p.Lat })
+	north, _ := slices.BinarySearch(g.byLat, int64(p.Lat)<<32)
 	for south, near := north-1, true; near; north, south = north+1, south-1 {
 		near = false
 		for _, i := range [2]int{north, south} {
 			if i < 0 || i >= len(g.byLat) {
 				continue
 			}
-			if at := g.places[g.byLat[i]].At; int64(max(at.Lat-p.Lat, p.Lat-at.Lat)) <= least {
-				if near = true; cmp.Or(cmp.Compare(p.Distance(at), least), cmp.Compare(g.byLat[i], best)) < 0 {
-					best, least = g.byLat[i], p.Distance(at)
-				}
+			if apart := g.byLat[i]>>32 - int64(p.Lat); max(apart, -apart) <= least {
+				near = true
+				try(int(int32(g.byLat[i])))
 			}
 		}
 	}
 	if best < 0 {
 		return rules.Place{}, least
 	}
-	return g.places[best], least
+	return g.places.Place(best), least
 }

@@ -167,7 +167,7 @@ func decodePlace(r *wire.Reader, f *Features, site *geo.Point) {
 func (e *Extractor) decodePhrase(r *wire.Reader) *Phrase {
 	var p *Phrase
 	switch code := r.Uint(); {
-	case code%2 == 1 && code/2 < uint64(len(e.listed)):
+	case code%2 == 1 && code/2 < uint64(e.gazetteer.Len()):
 		p = e.listedPhrase(int(code / 2))
 	case code%2 == 0 && code/2/uint64(casings) <= maxPackedBytes:
 		var packedRoom [maxPackedBytes]byte

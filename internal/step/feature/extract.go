@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
@@ -37,7 +36,7 @@ type Extractor struct {
 	words    cache[*word]
 	splits   cache[[]int]
 	phrases  cache[Phrase]
-	listed   []atomic.Pointer[Phrase] // by place
+	listed   cache[*Phrase] // by name
 	readings sync.Pool
 }
 
@@ -48,7 +47,7 @@ func NewExtractor(r *rules.Rules) *Extractor { return NewExtractorWith(r, traine
 // With none, the lexicon reads alone and every report is Happening.
 func NewExtractorWith(r *rules.Rules, model *trained.Model) *Extractor {
 	v := newVocabulary(&r.Lexicon)
-	g := newGazetteer(r.Gazetteer(), v)
+	g := newGazetteer(r, v)
 	return &Extractor{
 		siteM:      r.Settings.SiteM,
 		kinds:      len(r.Lexicon.Kinds),
@@ -60,7 +59,7 @@ func NewExtractorWith(r *rules.Rules, model *trained.Model) *Extractor {
 		words:      make(cache[*word], wordSlots),
 		splits:     make(cache[[]int], splitSlots),
 		phrases:    make(cache[Phrase], phraseSlots),
-		listed:     make([]atomic.Pointer[Phrase], len(g.places)),
+		listed:     make(cache[*Phrase], min(8*g.Len()+1, phraseSlots)),
 	}
 }
 
@@ -136,13 +135,13 @@ func (e *Extractor) describe(text string) *word {
 		return w
 	}
 	w := e.vocabulary.stranger(text)
-	w.listed = e.gazetteer.words[w.key]
+	w.listed = e.gazetteer.lists(w.key)
 	if w.class != unknown || w.listed || w.formOf != nil {
 		return w
 	}
 	e.vocabulary.findTypo(w)
 	w.seam = utf8.RuneCountInString(text[:e.vocabulary.seamOf(text)])
-	if key, how := e.gazetteer.speller.correct(w.key); how != unrelated {
+	if key, how := e.gazetteer.correct(w.key); how != unrelated {
 		w.listedAs = xxhash.Sum64String(key)
 	}
 	return w

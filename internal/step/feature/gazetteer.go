@@ -3,7 +3,6 @@ package feature
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -23,115 +22,72 @@ const (
 	typoReachM = 3000
 )
 
-// gazetteer finds places by name. A name is known by the sum of its words'
-// hashes, so word order does not matter.
+// gazetteer finds places by name, in an index of the file's, which outlasts the
+// rulings, and a small one of those that rulings have added or given an alias.
 type gazetteer struct {
-	places  []rules.Place // sorted by name
-	extents []int32
-	names   []listedName // sorted by sum, then place
-	// words holds the key of every word of every name.
-	words    map[string]bool
-	speller  speller
-	variants variants
+	*rules.Gazetteer
+	file, ruled *placeIndex
+	// unspaced holds the lexicon's words.
 	unspaced unspacedWords
-	// foreign is true if some name is not in plain Latin letters.
-	foreign bool
-}
-
-type listedName struct {
-	sum, spelling uint64
-	place         int32
 }
 
 // hit is a name from the gazetteer in a report.
 type hit struct {
 	from, to int // tokens
-	place    int32
+	place    int
 	words    int
 	// ambiguous is true if nothing tells which of several places is meant.
 	ambiguous bool
 }
 
-func newGazetteer(places []rules.Place, v *vocabulary) *gazetteer {
-	g := &gazetteer{
-		places: places, extents: make([]int32, len(places)), words: map[string]bool{}, speller: speller{},
-		variants: variants{}, unspaced: unspacedWords{},
-	}
-	strangers := map[string]*word{}
-	r := reading{lookup: func(folded []byte) *word {
-		w := cmp.Or(v.words[string(folded)], strangers[string(folded)])
-		if w == nil {
-			w = v.stranger(string(folded))
-			strangers[w.text] = w
-		}
-		return w
-	}}
-	for i, p := range places {
-		for _, name := range append([]string{p.Name}, p.Aliases...) {
-			r.readName(name)
-			g.add(int32(i), r.tokens)
-			if a, ok := r.wholeAddress(); ok {
-				g.addAddress(int32(i), r.addressNames(a))
-			}
-		}
-		g.extents[i] = quantise(cmp.Or(g.extents[i], unknownExtentM))
-	}
-	slices.SortFunc(g.names, func(a, b listedName) int {
-		return cmp.Or(cmp.Compare(a.sum, b.sum), cmp.Compare(a.place, b.place), cmp.Compare(a.spelling, b.spelling))
-	})
-	g.names = slices.Clone(slices.Compact(g.names))
+var fileIndexOf = rules.Derive(func(r *rules.Rules) *placeIndex {
+	places := r.Gazetteer()
+	return newPlaceIndex(places, places.Len(), func(i int) int { return i }, newVocabulary(&r.Lexicon))
+})
+
+// newGazetteer also marks the words of v that are listed.
+func newGazetteer(r *rules.Rules, v *vocabulary) *gazetteer {
+	g := &gazetteer{Gazetteer: r.Gazetteer(), file: fileIndexOf(r.Vocabulary().Unruled()), unspaced: unspacedWords{}}
+	g.ruled = newPlaceIndex(g.Gazetteer, len(g.Ruled()), func(i int) int { return g.Ruled()[i] }, v)
 	for _, w := range v.words {
-		w.listed = g.words[w.key]
+		w.listed = g.lists(w.key)
 		g.unspaced.add(w.text)
 		if w.asModifier != nil {
-			w.asModifier.listed = g.words[w.asModifier.key]
+			w.asModifier.listed = g.lists(w.asModifier.key)
 		}
 	}
 	return g
 }
 
-// add files one name of a place. The first name with a facility sets the
-// place's extent, by the smallest of them: "Oak Street Bridge" is a bridge.
-func (g *gazetteer) add(place int32, tokens []token) {
-	var sum nameSum
-	var extent int32
-	for i := range tokens {
-		w := tokens[i].keyWord()
-		if w.class == link {
-			continue
-		}
-		sum.add(w.hash, w.class)
-		if g.unspaced.add(w.text); !g.words[w.key] || !isASCII(tokens[i].raw) {
-			g.addVariant(&tokens[i])
-		}
-		if !g.words[w.key] {
-			g.words[w.key] = true
-			g.speller.add(w.key)
-		}
-		if own := cmp.Or(w.extentM, compactM); w.class == facility && (extent == 0 || own < extent) {
-			extent = own
-		}
-	}
-	if sum.words > 0 {
-		g.names = append(g.names, listedName{sum.sum, spellingOf(tokens), place})
-		g.extents[place] = cmp.Or(g.extents[place], extent)
-	}
+// lists reports whether some name has a word with the key.
+func (g *gazetteer) lists(key string) bool {
+	hash := xxhash.Sum64String(key)
+	return g.file.lists(hash) || g.ruled.lists(hash)
 }
 
-// addAddress files a house or a corner under its names, which no sum of words gives.
-func (g *gazetteer) addAddress(place int32, names []string) {
-	for _, name := range names {
-		g.names = append(g.names, listedName{xxhash.Sum64String(name), 0, place})
+// correct is speller.correct for the words of all names.
+func (g *gazetteer) correct(typed string) (string, edit) {
+	best, how := g.file.speller.correct(typed)
+	if other, e := g.ruled.speller.correct(typed); e > how || e == how && other < best {
+		return other, e
 	}
-	g.extents[place] = compactM
+	return best, how
+}
+
+// extent returns how large a place is, in metres.
+func (g *gazetteer) extent(place int) int32 {
+	if i, ruled := slices.BinarySearchFunc(g.Ruled(), place, g.Compare); ruled {
+		return g.ruled.extents[i]
+	}
+	return g.file.extents[place]
 }
 
 // listedAddress returns the listed place that is the house or corner of p, and makes it the best hit. If there is none it returns p.
 func (r *reading) listedAddress(p *Phrase, a address) *Phrase {
 	for _, name := range p.Names {
-		if first, ok := r.gazetteer.first(xxhash.Sum64String(name)); ok {
-			place, ambiguous := r.gazetteer.nearest(first, nil, nil)
-			if listed := r.listedPhrase(int(place)); !ambiguous && !p.OtherHouse(listed.Names[0]) {
+		if names := r.gazetteer.named(xxhash.Sum64String(name)); len(names) > 0 {
+			place, ambiguous := r.gazetteer.nearest(names, nil, nil)
+			if listed := r.listedPhrase(place); !ambiguous && !p.OtherHouse(listed.Names[0]) {
 				r.hits = slices.Insert(r.hits, 0, hit{from: a.from, to: a.to, place: place})
 				return listed
 			}
@@ -154,22 +110,24 @@ func (s *nameSum) add(hash uint64, c class) {
 	}
 }
 
-// first returns the index in names of the first with a sum.
-func (g *gazetteer) first(sum uint64) (int32, bool) {
-	i, found := slices.BinarySearchFunc(g.names, sum, func(n listedName, sum uint64) int { return cmp.Compare(n.sum, sum) })
-	return int32(i), found
+// named returns the names with a sum.
+func (g *gazetteer) named(sum uint64) []listedName {
+	return append(g.file.named(sum), g.ruled.named(sum)...)
 }
 
 // indexOf returns the first place that has a name.
 func (g *gazetteer) indexOf(name string) (int, bool) {
-	return slices.BinarySearchFunc(g.places, name, func(p rules.Place, name string) int { return strings.Compare(p.Name, name) })
+	for place := range g.Named(name) {
+		return place, true
+	}
+	return 0, false
 }
 
 // spellingOf tells apart names that translate alike, such as "Oak Chapel" and "Oak Church".
-func spellingOf(tokens []token) (sum uint64) {
+func spellingOf(tokens []token) (sum uint32) {
 	for i := range tokens {
 		if tokens[i].class != link {
-			sum += xxhash.Sum64String(tokens[i].own.text)
+			sum += uint32(xxhash.Sum64String(tokens[i].own.text))
 		}
 	}
 	return sum
@@ -179,25 +137,20 @@ func spellingOf(tokens []token) (sum uint64) {
 // does not spell it as the gazetteer does.
 const respeltPenalty = 4
 
-// nearest returns the place with the name at index first that is nearest to from.
-func (g *gazetteer) nearest(first int32, written []token, from *geo.Point) (place int32, ambiguous bool) {
-	names := g.names[first:]
-	end := 1
-	for end < len(names) && names[end].sum == names[0].sum {
-		end++
-	}
-	if ambiguous = names[end-1].place != names[0].place; !ambiguous || from == nil {
-		return names[0].place, ambiguous
+// nearest returns the place with one of names that is nearest to from.
+func (g *gazetteer) nearest(names []listedName, written []token, from *geo.Point) (place int, ambiguous bool) {
+	if ambiguous = slices.ContainsFunc(names, func(n listedName) bool { return n.place != names[0].place }); !ambiguous || from == nil {
+		return int(names[0].place), ambiguous
 	}
 	spelling := spellingOf(written)
 	distance := func(name listedName) int64 {
-		metres := from.Distance(g.places[name.place].At)
+		metres := from.Distance(g.At(int(name.place)))
 		if name.spelling != spelling {
 			metres *= respeltPenalty
 		}
 		return metres
 	}
-	return slices.MinFunc(names[:end], func(a, b listedName) int { return cmp.Compare(distance(a), distance(b)) }).place, false
+	return int(slices.MinFunc(names, func(a, b listedName) int { return cmp.Compare(distance(a), distance(b)) }).place), false
 }
 
 // findPlaces fills r.hits with the gazetteer's names in the report, longest
@@ -209,13 +162,13 @@ func (r *reading) findPlaces(pin spot, site *geo.Point) {
 		from = &pin.at
 	}
 	for i := 0; i < len(r.tokens); i++ {
-		h, first, misspelt := r.longestName(i)
+		h, names, misspelt := r.longestName(i)
 		if h.words == 0 {
 			continue
 		}
-		h.place, h.ambiguous = r.gazetteer.nearest(first, r.tokens[h.from:h.to], from)
-		reach := int64(typoReachM + r.gazetteer.extents[h.place] + pin.precisionM)
-		if misspelt && pinned && pin.at.Distance(r.gazetteer.places[h.place].At) > reach {
+		h.place, h.ambiguous = r.gazetteer.nearest(names, r.tokens[h.from:h.to], from)
+		reach := int64(typoReachM + r.gazetteer.extent(h.place) + pin.precisionM)
+		if misspelt && pinned && pin.at.Distance(r.gazetteer.At(h.place)) > reach {
 			continue
 		}
 		for k := h.from; k < h.to; k++ {
@@ -231,17 +184,16 @@ func (r *reading) findPlaces(pin spot, site *geo.Point) {
 	}
 	// The place box says where. The text may also say where the sender is, or has been.
 	if i := slices.IndexFunc(r.hits, func(h hit) bool { return h.from >= r.inBox && !h.ambiguous }); i >= 0 {
-		at, reach := r.gazetteer.places[r.hits[i].place].At, coarser*int64(r.gazetteer.extents[r.hits[i].place])
-		r.hits = slices.DeleteFunc(r.hits, func(h hit) bool { return h.from < r.inBox && at.Distance(r.gazetteer.places[h.place].At) > reach })
+		at, reach := r.gazetteer.At(r.hits[i].place), coarser*int64(r.gazetteer.extent(r.hits[i].place))
+		r.hits = slices.DeleteFunc(r.hits, func(h hit) bool { return h.from < r.inBox && at.Distance(r.gazetteer.At(h.place)) > reach })
 	}
 	slices.SortStableFunc(r.hits, func(a, b hit) int {
-		return cmp.Or(cmp.Compare(r.gazetteer.extents[a.place], r.gazetteer.extents[b.place]), b.words-a.words)
+		return cmp.Or(cmp.Compare(r.gazetteer.extent(a.place), r.gazetteer.extent(b.place)), b.words-a.words)
 	})
 }
 
-// longestName returns the longest name that starts at token from, and its
-// index in the gazetteer's names.
-func (r *reading) longestName(from int) (h hit, first int32, misspelt bool) {
+// longestName returns the longest name that starts at token from, and the listed names that it may be.
+func (r *reading) longestName(from int) (h hit, names []listedName, misspelt bool) {
 	var sum nameSum
 	typos, varied := 0, false
 	for i := from; i < min(from+maxListedWords, len(r.tokens)) && (i == from || r.tokens[i].gap <= space); i++ {
@@ -259,13 +211,13 @@ func (r *reading) longestName(from int) (h hit, first int32, misspelt bool) {
 			sum.add(w.listedAs, unknown)
 			typos++
 		default:
-			return h, first, misspelt
+			return h, names, misspelt
 		}
-		if index, ok := r.gazetteer.first(sum.sum); ok && r.meansPlace(from, i+1, typos > 0, varied) {
-			h, first, misspelt = hit{from: from, to: i + 1, words: sum.words}, index, typos > 0 || varied
+		if found := r.gazetteer.named(sum.sum); len(found) > 0 && r.meansPlace(from, i+1, typos > 0, varied) {
+			h, names, misspelt = hit{from: from, to: i + 1, words: sum.words}, found, typos > 0 || varied
 		}
 	}
-	return h, first, misspelt
+	return h, names, misspelt
 }
 
 // meansPlace reports whether words that spell a listed name are used as one.

@@ -149,11 +149,11 @@ func (e *Extractor) partCost(text string, from, end int) (cost int, ok bool) {
 		return distinctiveCost, true
 	case w.class == modifier && len(part) >= minUnknownPart && !last:
 		return distinctiveCost, true
-	case len(part) >= minDistinctive && (e.gazetteer.words[keyOf(part)] || w.class == facility || w.class == telling || w.noun || w.sense.roles&storm != 0):
+	case len(part) >= minDistinctive && (e.gazetteer.lists(keyOf(part)) || w.class == facility || w.class == telling || w.noun || w.sense.roles&storm != 0):
 		return distinctiveCost, true
 	case w.class == link && len(part) > 1:
 		return linkCost, true
-	case w != nobody.own && len(part) > 1, len(part) >= minUnknownPart && e.gazetteer.words[part]:
+	case w != nobody.own && len(part) > 1, len(part) >= minUnknownPart && e.gazetteer.lists(part):
 		return commonCost, true
 	case from == 0 && end == initialsBytes && len(text) >= end+minSplitBytes && e.partWord(text[end:]).sense.words != 0: // "abflood"
 		return unknownCost, true

@@ -192,7 +192,7 @@ func typedSpot(fix position.Fix, where Where, named, pin spot) spot {
 // namedSpot returns the best listed place that the report names. With a pin, it is one that the pin yields to.
 func (r *reading) namedSpot(pin *spot) spot {
 	for _, h := range r.hits {
-		s := spot{at: r.gazetteer.places[h.place].At, precisionM: r.gazetteer.extents[h.place]}
+		s := spot{at: r.gazetteer.At(h.place), precisionM: r.gazetteer.extent(h.place)}
 		if !h.ambiguous && (pin == nil || pin.yieldsTo(s)) {
 			return s
 		}
@@ -208,7 +208,7 @@ func (r *reading) outside(f *Features, pin, named spot, where Where) bool {
 		return false
 	}
 	for _, h := range r.hits {
-		if pin.at.Distance(r.gazetteer.places[h.place].At) <= int64(typoReachM+r.gazetteer.extents[h.place]+pin.precisionM) {
+		if pin.at.Distance(r.gazetteer.At(h.place)) <= int64(typoReachM+r.gazetteer.extent(h.place)+pin.precisionM) {
 			return false
 		}
 	}
@@ -238,7 +238,7 @@ func (r *reading) placeNear(f *Features, l *report.Landmark) {
 	s := landmarkSpot(l)
 	var name *Phrase
 	if place, listed := r.gazetteer.indexOf(l.Name); listed {
-		name, s.precisionM = r.listedPhrase(place), max(nearM, r.gazetteer.extents[place])
+		name, s.precisionM = r.listedPhrase(place), max(nearM, r.gazetteer.extent(place))
 	} else if plain := r.tidyName(l.Name); len(plain) > 0 {
 		name = r.phrases.get(plain, r.newPhrase)
 	}

@@ -19,23 +19,21 @@ func (e *Extractor) newPhrase(text string) Phrase {
 }
 
 func (e *Extractor) listedPhrase(place int) *Phrase {
-	slot := &e.listed[place]
-	if p := slot.Load(); p != nil {
-		return p
-	}
+	return *e.listed.get([]byte(e.gazetteer.Name(place)), e.newListedPhrase)
+}
+
+func (e *Extractor) newListedPhrase(text string) *Phrase {
 	r := e.newReading()
 	defer e.readings.Put(r)
-	text := e.gazetteer.places[place].Name
 	r.readName(text)
 	p := &Phrase{Text: text, Names: r.names(true), Listed: true}
 	if a, ok := r.wholeAddress(); ok {
 		p.Names, p.Address = r.addressNames(a), true
 	}
 	// A link carries only a listed name, which does not tell namesakes apart.
-	if places := e.gazetteer.places; (place == 0 || places[place-1].Name != text) && (place+1 == len(places) || places[place+1].Name != text) {
-		p.At, p.ExtentM = places[place].At, e.gazetteer.extents[place]
+	if places := slices.Collect(e.gazetteer.Named(text)); len(places) == 1 {
+		p.At, p.ExtentM = e.gazetteer.At(places[0]), e.gazetteer.extent(places[0])
 	}
-	slot.Store(p)
 	return p
 }
 

@@ -38,7 +38,11 @@ func (r *reading) longestAt(raw string) (n int) {
 	for end := 0; end < len(raw); {
 		letter, size := utf8.DecodeRuneInString(raw[end:])
 		r.buffer, end = append(r.buffer, folded(letter)...), end+size
-		whole, begun := r.gazetteer.unspaced[string(r.buffer)]
+		var whole, begun bool
+		for _, words := range []unspacedWords{r.gazetteer.unspaced, r.gazetteer.file.unspaced, r.gazetteer.ruled.unspaced} {
+			is, begins := words[string(r.buffer)]
+			whole, begun = whole || is, begun || begins
+		}
 		if !begun {
 			break
 		}

@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode"
@@ -12,14 +13,47 @@ import (
 // variants finds the gazetteer's word that a word stands for in another
 // romanisation ("Kyiv" for "Київ"), or with a case ending ("Москве", "İzmir'de").
 // It files each word by a hash of its sound, without the vowels that it ends in.
-type variants map[uint64]variant
+type variants []variant
 
 type variant struct {
-	hash uint64
+	sound, hash uint64
 	// accented is true if the gazetteer does not write the word in plain Latin letters, and romanised if in another script.
 	accented, romanised bool
 	// shared is true if several words sound so.
 	shared bool
+}
+
+// with returns what is known of a sound that two words have.
+func (v variant) with(other variant) variant {
+	if v.hash != other.hash {
+		return variant{sound: v.sound, shared: true}
+	}
+	v.accented, v.romanised = v.accented || other.accented, v.romanised || other.romanised
+	return v
+}
+
+// sorted leaves one variant of each sound, in order.
+func (all variants) sorted() variants {
+	slices.SortFunc(all, func(a, b variant) int { return cmp.Compare(a.sound, b.sound) })
+	joined := all[:0]
+	for _, v := range all {
+		if last := len(joined) - 1; last >= 0 && joined[last].sound == v.sound {
+			joined[last] = joined[last].with(v)
+		} else {
+			joined = append(joined, v)
+		}
+	}
+	return joined
+}
+
+// variant returns the word that has a sound.
+func (g *gazetteer) variant(sound uint64) (v variant, known bool) {
+	for _, all := range []variants{g.file.variants, g.ruled.variants} {
+		if i, ok := slices.BinarySearchFunc(all, sound, func(v variant, sound uint64) int { return cmp.Compare(v.sound, sound) }); ok {
+			v, known = cmp.Or(v, all[i]).with(all[i]), true
+		}
+	}
+	return v, known
 }
 
 // variation is the gazetteer's word that a word varies from. Its hash is zero if there is none.
@@ -65,20 +99,18 @@ func omitsVowels(text string) bool {
 	return r >= utf8.RuneSelf && unicode.In(r, unicode.Arabic, unicode.Hebrew, unicode.Devanagari, unicode.Bengali, unicode.Tamil, unicode.Thai)
 }
 
-func (g *gazetteer) addVariant(t *token) {
-	w, v := t.own, g.variants
-	g.foreign = g.foreign || !isASCII(t.raw)
+func (x *placeIndex) addVariant(t *token) {
+	w := t.own
+	x.foreign = x.foreign || !isASCII(t.raw)
 	if len(w.key) < minSound || w.translated() || strings.ContainsAny(w.key, digits) {
 		return
 	}
 	file := func(stem string) {
-		key := xxhash.Sum64String(stem)
-		old, known := v[key]
-		if !known || old.hash == w.hash {
-			v[key] = variant{w.hash, old.accented || !isASCII(t.raw), old.romanised || !isASCII(w.text), old.shared}
-		} else {
-			v[key] = variant{shared: true}
+		if len(x.variants) == cap(x.variants) { // many words sound alike, so this often makes room
+			x.variants = x.variants.sorted()
+			x.variants = slices.Grow(x.variants, len(x.variants)/2)
 		}
+		x.variants = append(x.variants, variant{xxhash.Sum64String(stem), w.hash, !isASCII(t.raw), !isASCII(w.text), false})
 	}
 	if file(sound(w.key)); omitsVowels(w.text) {
 		file(consonants(romanised(strings.TrimPrefix(w.text, article))))
@@ -93,14 +125,14 @@ var prefixes = strings.Fields("و ب ل ف وب ול וב ב ל מ ו ה")
 // variationOf looks up a word that the gazetteer does not have as it stands.
 func (g *gazetteer) variationOf(w *word) variation {
 	found := func(stem string, least int) (variant, bool) {
-		v, ok := g.variants[xxhash.Sum64String(stem)]
+		v, ok := g.variant(xxhash.Sum64String(stem))
 		return v, ok && !v.shared && len(stem) >= least
 	}
 	roman, latin := romanised(w.text), isASCII(w.text)
 	for _, prefix := range prefixes {
 		if rest, ok := strings.CutPrefix(w.text, prefix); ok && utf8.RuneCountInString(rest) >= minSound {
 			for _, text := range []string{rest, "ا" + rest} { // "لل" is "ل" and the article
-				if listed := newWord(text, unknown); g.words[listed.key] {
+				if listed := newWord(text, unknown); g.lists(listed.key) {
 					return variation{hash: listed.hash}
 				}
 			}
@@ -132,11 +164,11 @@ func (g *gazetteer) variationOf(w *word) variation {
 // and Spanish put no endings on names, so those are believed only where something shows another language.
 func (r *reading) variantOf(t *token) uint64 {
 	w := t.own
-	if w.class != unknown || t.class != unknown && t.shape != title || len(r.gazetteer.variants) == 0 {
+	if w.class != unknown || t.class != unknown && t.shape != title || r.gazetteer.Len() == 0 {
 		return 0
 	}
 	inflects := r.foreign || !isASCII(w.text) || t.shape == title && strings.ContainsFunc(t.raw, isApostrophe)
-	if !inflects && !r.gazetteer.foreign {
+	if !inflects && !r.gazetteer.file.foreign && !r.gazetteer.ruled.foreign {
 		return 0
 	}
 	v := w.varies.Load()
