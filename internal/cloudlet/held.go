@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
@@ -70,7 +71,9 @@ func (f heldFiles) save(name, label string, sets ...entries.Set) {
 	w.Text(label)
 	w.Len(len(sets))
 	for _, set := range sets {
-		w.Bytes(entries.Diff(nil, set))
+		diff := entries.Diff(nil, set)
+		w.Len(len(diff))
+		w = slices.Insert(diff, 0, w...) // in place, since a gazetteer is large
 	}
 	path := filepath.Join(f.dir, name)
 	err := os.WriteFile(path+".new", w, 0o600)

@@ -12,9 +12,9 @@ import (
 )
 
 // Tighten waits until the live heap is over a size, as with a large gazetteer, and from then
-// on has it collected whenever it has grown by under a third. An operator's own GOGC stands.
+// on has it collected whenever it has grown by a fifth. An operator's own GOGC stands.
 func Tighten(ctx context.Context, overBytes uint64) {
-	const percent, every = 30, time.Second
+	const percent, every = 20, time.Second
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for os.Getenv("GOGC") == "" && sleep.For(ctx, every) {
 		if metrics.Read(live); live[0].Value.Uint64() > overBytes {

@@ -53,7 +53,7 @@ func (r *reading) readPhrases() []*Phrase {
 	for _, h := range r.hits {
 		// A street places its houses, but is not their name.
 		if len(phrases) < maxListed+min(len(r.addresses), 1) && !r.inAddress(h) {
-			add(r.listedPhrase(int(h.place)))
+			add(r.listedPhrase(h.place))
 		}
 	}
 	for _, a := range r.addresses {
