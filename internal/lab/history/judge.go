@@ -21,6 +21,7 @@ const (
 	Ruled    Promise = "ruled"    // a confirmed ruling holds, once, from its own epoch and through any outage
 	ShutOut  Promise = "shut-out" // a revoked key or token gets nothing, and a hidden photo is not served
 	Pictured Promise = "pictured" // an event shows only the photos and texts of its own counted reports, and keeps its photos
+	Called   Promise = "called"   // a life-safety call reaches every hub once, and a confirmed decision on it stays
 	Budget   Promise = "budget"   // no link carries more than its budget
 	Alive    Promise = "alive"    // no node ends unasked
 )
@@ -58,6 +59,8 @@ type Verdict struct {
 	Texts, Returns, Belated int
 	// Streamed counts the rankings that came by stream, and Originals the full-size photos that were served.
 	Streamed, Originals int
+	// Calls counts the life-safety calls that every hub had to show.
+	Calls int
 	// Delays, in rising order, are from an epoch's end to the first reading of it,
 	// for the epochs that had to be on time.
 	Delays []time.Duration
@@ -98,6 +101,7 @@ func Judge(r *Record) Verdict {
 	j.checkQuotes()
 	j.checkPhotosStay()
 	j.checkOriginals()
+	j.checkCalls()
 	j.checkBudgets()
 	j.checkRecovery()
 	if !r.Attached {

@@ -57,6 +57,11 @@ type Record struct {
 	// Holdings are the lengths of each hub's lists at the end.
 	Holdings []Reading[Holding]
 
+	// CallLists are each hub's calls at the end, and CallDecisions the notes of the decisions on them that
+	// were confirmed. ShutOut are the cloudlets that were retired or revoked by then, and so may keep some.
+	CallLists              []Reading[CallList]
+	CallDecisions, ShutOut []string
+
 	// Attached means that someone else ran the cluster, so that the rest is unknown.
 	Attached bool
 	Faults   []Fault
@@ -90,6 +95,8 @@ type Report struct {
 	Scene int
 	// Denies means that it says the scene's trouble is not real, or is over.
 	Denies bool `json:",omitempty"`
+	// Call means that it ticks that a life is in danger.
+	Call bool `json:",omitempty"`
 	// Form means that it is sent through the citizens' form.
 	Form     bool `json:",omitempty"`
 	Attempts []Attempt

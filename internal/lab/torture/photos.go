@@ -59,6 +59,9 @@ func (r *reader) readPhotos(ctx context.Context, which string, final bool) error
 func (r *reader) readTexts(ctx context.Context) {
 	var latest history.Ranking
 	_ = r.get(ctx, "/v1/rankings/latest", &latest) // it is asked again
+	if n := len(latest.Events); n > 0 {
+		defer r.readReports(ctx, latest.Events[int(latest.Epoch)%n].ID)
+	}
 	for _, event := range latest.Events {
 		var page struct {
 			history.Edition

@@ -75,6 +75,7 @@ func (r *run) load(ctx, finish context.Context) {
 			if report.Form = n%byForm == 0 && isPinned(scene); report.Form {
 				report.Reporter = formName(cmp.Or(reporter, report.ID))
 			}
+			report.Call = n%callEvery == 0 && !denies && !report.Form && reporter != spammer
 			if !quiet[scene] {
 				senders.Go(func() { r.deliver(finish, d, report, manner) })
 			}

@@ -150,6 +150,7 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	// Rulings stop with the faults, so that no ID changes while the hubs are read at the end.
 	clients.Go(func() { r.command(disturbing) })
 	clients.Go(func() { r.administer(disturbing) })
+	clients.Go(func() { r.answerCalls(disturbing) })
 	disturb(disturbing)
 	stop()
 	r.mu.Lock()
@@ -169,6 +170,7 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	r.record.Watched = time.Now()
 	r.readAllAgain(ctx)
 	r.readOriginals(ctx)
+	r.readCalls(ctx)
 	return r.record, ctx.Err()
 }
 
@@ -208,6 +210,7 @@ const (
 	forFaults
 	forFleet
 	forBans
+	forCalls
 )
 
 // note appends to one of the record's lists.

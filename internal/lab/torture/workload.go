@@ -121,6 +121,8 @@ type content struct {
 	Reporter string            `json:"reporter,omitempty"`
 	Text     string            `json:"text"`
 	Location *history.Location `json:"location"`
+	Danger   bool              `json:"danger,omitempty"`
+	Contact  string            `json:"contact,omitempty"`
 }
 
 // contentOf makes a report's body, the same each time. Altered, it tells of another scene.
@@ -139,6 +141,9 @@ func contentOf(r *history.Report, all []history.Scene, altered bool) (c content,
 	c = content{ID: r.ID, Reporter: r.Reporter, Text: fmt.Sprintf(wordings[index%len(wordings)], all[index].Name)}
 	if at := all[index].Location; isPinned(r.Scene) {
 		c.Location = &history.Location{Lat: at.Lat + (dice.Float64()-0.5)*pinDegrees, Lon: at.Lon + (dice.Float64()-0.5)*pinDegrees}
+	}
+	if r.Call {
+		c.Danger, c.Contact = true, r.ID
 	}
 	if dice.IntN(50) == 0 {
 		var number int

@@ -133,6 +133,10 @@ func (d *demo) replay(ctx context.Context, c *cluster.Cluster, rig *rehearsal.Ri
 		}
 	})
 	defer sender.Wait()
+	var calling sync.WaitGroup
+	defer calling.Wait()
+	callAt := timeline.At(stormEpoch * 3 / 2)
+	calling.Go(func() { d.callForHelp(ctx, sender, rehearsal.NewReader(c), callAt) })
 	photos := rehearsal.SyntheticPhotos(photoPool, seed)
 	for lap := 0; ; lap++ {
 		epochs := timeline

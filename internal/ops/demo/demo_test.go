@@ -57,7 +57,7 @@ func TestDemoRanksLosesACloudletRecoversAndCleansUp(t *testing.T) {
 
 	_ = cmd.Process.Signal(os.Interrupt)
 	await(`^Stopped`)
-	if err := cmd.Wait(); err != nil || strings.Contains(transcript.String(), "refused") {
+	if err := cmd.Wait(); err != nil || strings.Contains(transcript.String(), "refused") || !strings.Contains(transcript.String(), "on the board's Calls page") {
 		t.Errorf("the demo ended with %v:\n%s", err, &transcript)
 	}
 	if statusOf(board) != 0 {

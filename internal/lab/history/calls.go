@@ -1,0 +1,58 @@
+package history
+
+import "slices"
+
+// CallList is what a hub held of the calls at the end, closed ones too.
+type CallList struct {
+	// Contacts has an entry for each message with a contact, which is its report's id.
+	Contacts []string
+	// Notes are those of all decisions.
+	Notes []string
+	// States gives each scene's state, by its ID.
+	States map[string]string
+}
+
+// checkCalls holds each hub to the calls in the logs that still exist. The rest may have arrived before their log was lost.
+func (j *judge) checkCalls() {
+	owed, sent := map[string]bool{}, map[string]bool{}
+	for _, r := range j.Reports {
+		sent[r.ID] = r.Call
+	}
+	for cloudlet, logs := range j.logs {
+		for _, l := range logs {
+			for _, s := range l.saved {
+				if s.Call && l.replaced.IsZero() && !l.Clone && !slices.Contains(j.ShutOut, cloudlet) {
+					owed[s.ID] = true
+				}
+			}
+		}
+	}
+	j.verdict.Calls = len(owed)
+	if len(owed) > 0 && len(j.whole.CallLists) < len(j.Hubs) {
+		j.fail(Called, "only %d hubs listed their calls", len(j.whole.CallLists))
+	}
+	for _, r := range j.whole.CallLists {
+		shown := map[string]int{}
+		for _, id := range r.Value.Contacts {
+			if shown[id]++; shown[id] == 2 || !sent[id] {
+				j.fail(Called, "%s shows the call %s more often than it was made", r.Hub, id)
+			}
+		}
+		for id := range owed {
+			if shown[id] == 0 {
+				j.fail(Called, "%s lacks the call %s", r.Hub, id)
+			}
+		}
+		for _, note := range j.CallDecisions {
+			if !slices.Contains(r.Value.Notes, note) {
+				j.fail(Called, "%s lacks the confirmed decision %q", r.Hub, note)
+			}
+		}
+		first := j.whole.CallLists[0]
+		for id, state := range r.Value.States {
+			if other, both := first.Value.States[id]; both && other != state {
+				j.fail(Called, "%s is %s at %s, and %s at %s", id, state, r.Hub, other, first.Hub)
+			}
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package torture
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/lab/history"
+)
+
+// One report in callEvery ticks that a life is in danger, and gives its id as the contact.
+const callEvery = 47
+
+type callRow struct {
+	ID       string `json:"id"`
+	State    string `json:"state"`
+	Version  int    `json:"version"`
+	Decision struct {
+		Note string `json:"note"`
+	} `json:"decision"`
+	History []struct {
+		Contact  string `json:"contact"`
+		Decision struct {
+			Note string `json:"note"`
+		} `json:"decision"`
+	} `json:"history"`
+}
+
+type callsPage struct {
+	Calls  []callRow `json:"calls"`
+	Next   string    `json:"next"`
+	Counts struct {
+		Version int `json:"version"`
+	} `json:"counts"`
+}
+
+// answerCalls acknowledges, closes and reopens scenes until ctx ends.
+func (r *run) answerCalls(ctx context.Context) {
+	dice := r.dice(forCalls)
+	for n := 0; sleep.For(ctx, sweepEvery/2); n++ {
+		r.decisions.RLock()
+		var page callsPage
+		if r.readers[n%len(r.readers)].get(ctx, "/v1/calls?state=all&limit=50", &page) == nil && len(page.Calls) > 0 {
+			var row callRow
+			state := []string{"open", "acknowledged", "closed"}[dice.IntN(3)]
+			words := fmt.Sprint(state, " ", n)
+			// A decision that changes nothing is not kept.
+			if r.post(ctx, "/v1/calls/"+page.Calls[dice.IntN(len(page.Calls))].ID, words, map[string]string{"state": state, "by": author, "note": words}, &row) && row.Decision.Note == words {
+				note(r, &r.record.CallDecisions, words)
+			}
+		}
+		r.decisions.RUnlock()
+	}
+}
+
+// readCalls records each hub's calls, once no more are coming.
+func (r *run) readCalls(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, reader := range r.readers {
+		var fleet struct {
+			Cloudlets []struct{ ID, State string } `json:"cloudlets"`
+		}
+		_ = reader.get(ctx, "/v1/status", &fleet) // without it, every cloudlet owes its calls
+		for _, c := range fleet.Cloudlets {
+			if (c.State == "retired" || c.State == "revoked") && !slices.Contains(r.record.ShutOut, c.ID) {
+				r.record.ShutOut = append(r.record.ShutOut, c.ID)
+			}
+		}
+	}
+	// A crowd's last calls wait for an epoch.
+	quiet := r.epoch() + 5*time.Second + min(r.Slack, 5*time.Second)
+	for version, since := -1, time.Now(); time.Since(since) < quiet && sleep.For(ctx, sweepEvery/2); {
+		var page callsPage
+		if r.readers[0].get(ctx, "/v1/calls?limit=1", &page) != nil || page.Counts.Version != version {
+			version, since = page.Counts.Version, time.Now()
+		}
+	}
+	for _, reader := range r.readers {
+		list, err := reader.listCalls(context.WithoutCancel(ctx))
+		if err != nil {
+			r.say.Print("cannot list the calls: ", err)
+			continue
+		}
+		note(r, &r.record.CallLists, history.Reading[history.CallList]{Hub: reader.hub.ID, At: time.Now(), Value: list})
+	}
+}
+
+func (r *reader) listCalls(ctx context.Context) (history.CallList, error) {
+	list := history.CallList{States: map[string]string{}}
+	for first, after := true, ""; first || after != ""; first = false {
+		var page callsPage
+		if err := r.get(ctx, "/v1/calls?state=all&after="+after, &page); err != nil {
+			return list, err
+		}
+		for _, row := range page.Calls {
+			list.States[row.ID] = row.State
+			for through := row.Version; through > 0; through -= max(len(row.History), 1) {
+				if through < row.Version {
+					row.History = nil
+					if err := r.get(ctx, fmt.Sprintf("/v1/calls/%s?through=%d", row.ID, through), &row); err != nil {
+						return list, err
+					}
+				}
+				for _, past := range row.History {
+					if past.Contact != "" {
+						list.Contacts = append(list.Contacts, past.Contact)
+					} else if past.Decision.Note != "" {
+						list.Notes = append(list.Notes, past.Decision.Note)
+					}
+				}
+			}
+		}
+		after = page.Next
+	}
+	return list, nil
+}
+
+// readReports records the texts of the reports behind one event, which the judge traces as it does sample texts.
+func (r *reader) readReports(ctx context.Context, event string) {
+	var page struct {
+		history.Edition
+		Event   string `json:"event"`
+		Reports []struct {
+			Text string `json:"text"`
+		} `json:"reports"`
+	}
+	_ = r.get(ctx, "/v1/events/"+event+"/reports?limit=5", &page) // it is asked again
+	for _, report := range page.Reports {
+		hear(r, &r.record.Quotes, history.Quote{Edition: page.Edition, Event: page.Event, Text: report.Text})
+	}
+}
