@@ -244,9 +244,32 @@ func (u *uplink) prepare(ctx context.Context, task *rounds.Task, cuts ranking.Cu
 	for task.Sums != nil {
 		now, _ := u.log.Now()
 		left := task.Due(task.Rules.Settings).Sub(now)
-		if left <= 0 || !u.countSoFar(task, cuts) || left < 2*lastCall || !sleep.For(ctx, left-lastCall) {
+		if left <= 0 || !u.countSoFar(task, cuts) {
 			return
 		}
+		if left < 2*lastCall {
+			u.keepUp(ctx, task, cuts)
+			return
+		}
+		if !sleep.For(ctx, left-lastCall) {
+			return
+		}
+	}
+}
+
+// keepUp reads reports as they come, until the cut. Reading takes ten times as
+// long as counting, so a burst would otherwise hold up the answer.
+func (u *uplink) keepUp(ctx context.Context, task *rounds.Task, cuts ranking.Cuts) {
+	const every = 50 * time.Millisecond
+	for sleep.For(ctx, every) {
+		if now, known := u.log.Now(); !known || !now.Before(task.Due(task.Rules.Settings)) {
+			return
+		}
+		u.mu.Lock()
+		if cuts.Cut = u.log.Head(); u.responder.Current(task) {
+			_, _ = u.window(task, cuts) // A log that cannot be read is reported with the answer.
+		}
+		u.mu.Unlock()
 	}
 }
 
