@@ -110,12 +110,30 @@ func (w *Window) CountOn(s *Scheme, sums *Sums, through uint64) {
 			affected[vote.Reporter], forwards[vote.Forward] = true, true
 		}
 	})
-	earlier := *w
+	some := w.of(affected)
+	earlier := *some
 	earlier.Cuts.Cut = through
 	const minusOne = math.MaxUint64
 	earlier.count(s, sums, affected, minusOne)
-	w.count(s, sums, affected, 1)
+	some.count(s, sums, affected, 1)
 	sums.Latest = w.Latest(s)
+}
+
+// of returns a short window in which some reporters count as they do in w. It has
+// their votes, and any other that may replace one, without its features.
+func (w *Window) of(reporters map[uint64]bool) *Window {
+	some := &Window{Site: w.Site, Cuts: w.Cuts}
+	for vote := range w.newest(Final, 0, func(h head, _ uint64) bool {
+		wanted := reporters[h.Reporter]
+		if !wanted && h.Replaces() {
+			some.Votes = append(some.Votes, Vote{Seq: h.Seq, Reporter: h.Reporter, Corrects: h.Corrects, Forward: h.Forward})
+		}
+		return wanted
+	}) {
+		some.Votes = append(some.Votes, *w.keep(vote))
+	}
+	slices.Reverse(some.Votes)
+	return some
 }
 
 // Latest returns a function that samples the votes that came after the learning cut and

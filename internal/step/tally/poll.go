@@ -103,9 +103,7 @@ func (w *Window) replaced() map[uint64]bool {
 
 // cast fills a box with the ballots of a run's wanted votes.
 func (p poll) cast(into *box, run *Window, wanted func(head, uint64) bool, replaced map[uint64]bool) {
-	if p.only == nil {
-		warm(run.Votes)
-	}
+	warm(run.Votes)
 	ballots, keys := into.ballots[:0], into.keys[:0]
 	for vote, value := range run.newest(Final, 0, wanted) {
 		b := ballot{
