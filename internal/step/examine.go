@@ -73,6 +73,9 @@ func (r *run) unseen() bool {
 
 // examine learns what it can from heavy guards, and returns those that are heavy afterwards.
 func (r *run) examine(heavy []guard.Sum) ([]guard.Sum, error) {
+	if r.learnt && r.early != nil && !slices.ContainsFunc(heavy, func(g guard.Sum) bool { return g.Key.Divisible() || !r.wellSampled(g, r.early()[g.Key]) }) {
+		return heavy, nil // learning has declined them already
+	}
 	least, counted := r.least(), r.scheme.Digest
 	if err := r.addLatest(); err != nil {
 		return nil, err
@@ -88,7 +91,7 @@ func (r *run) examine(heavy []guard.Sum) ([]guard.Sum, error) {
 			return nil, err
 		}
 	}
-	if err := r.growLate(least / worthCounting); err != nil {
+	if err := r.growLate(heavy); err != nil {
 		return nil, err
 	}
 	if slices.ContainsFunc(heavy, func(g guard.Sum) bool { return g.Key.Divisible() }) {
@@ -107,36 +110,52 @@ func (r *run) wellSampled(g guard.Sum, e estimate) bool {
 }
 
 // grow founds or extends the events that the evidence shows.
-func (r *run) grow() error { return r.growBy(0, math.MaxInt) }
+func (r *run) grow() error { return r.growBy(nil, math.MaxInt) }
 
 // growLate is growBy after the cut, when the fleet waits for the new catalog. Once the ranking
 // is full, it founds no more events than a slow link carries in half a second.
-func (r *run) growLate(least uint64) error {
+func (r *run) growLate(heavy []guard.Sum) error {
 	const most = 200
-	return r.growBy(least, max(most, r.k-len(r.catalog.Events)))
+	return r.growBy(heavy, max(most, r.k-len(r.catalog.Events)))
 }
 
 // worthCounting is the fraction of a heavy guard that events must take for the fleet to count again.
 const worthCounting = 8
 
 // growBy is grow, but if that would found more than most events, it founds the heaviest
-// and changes no other. It keeps the catalog unless events take least of the unmatched weight.
-func (r *run) growBy(least uint64, most int) error {
+// and changes no other. Given heavy guards, it keeps the catalog unless events take enough from those.
+func (r *run) growBy(heavy []guard.Sum, most int) error {
 	if err := r.rebuildScheme(); err != nil {
 		return err
 	}
-	known, before := r.catalog, r.unmatchedLoad().Mass
+	known, before := r.catalog, r.weightUnder(heavy)
 	r.catalog, r.learnt = learn.Grow(r.catalog, r.learnInput()), true
 	if founded := int(r.catalog.LastID - known.LastID); founded > most {
 		some, first := *known, len(r.catalog.Events)-founded
 		some.Events, some.LastID = slices.Concat(known.Events, r.catalog.Events[first:first+most]), known.LastID+catalog.ID(most)
 		r.catalog, r.putOff = &some, most < r.k
 	}
-	if err := r.rebuildScheme(); err != nil || (before-min(r.unmatchedLoad().Mass, before))*r.Rules.MaxWeight() >= least {
+	if err := r.rebuildScheme(); err != nil || len(heavy) == 0 || before >= r.weightUnder(heavy)+r.least()/worthCounting {
 		return err
 	}
 	r.catalog = known
 	return r.rebuildScheme()
+}
+
+// weightUnder estimates the unmatched weight under any of some guards.
+func (r *run) weightUnder(guards []guard.Sum) (weight uint64) {
+	wanted := map[guard.Key]bool{}
+	for _, g := range guards {
+		wanted[g.Key] = true
+	}
+	var keys []guard.Key
+	for i := 0; i < len(r.evidence.unmatched) && len(guards) > 0; i++ {
+		item := r.evidence.unmatched[i]
+		if keys = guard.All(keys[:0], &item.Features); slices.ContainsFunc(keys, func(key guard.Key) bool { return wanted[key] }) {
+			weight += item.Weight * r.Rules.MaxWeight()
+		}
+	}
+	return weight
 }
 
 func (r *run) listUnresolved(heavy []guard.Sum) {

@@ -104,16 +104,18 @@ func (r *run) prepare() (surged bool, err error) {
 	if r.latest, err = r.source.Latest(r.scheme, r.planned.UnmatchedStride, f); err != nil {
 		return false, err
 	}
-	var worth uint64
+	var surges []guard.Sum
 	if f.Guards {
-		// An estimate may be low by an eighth. A guard that is heavy after all costs a round more.
-		if err = r.count(f); err != nil || len(r.surges(r.least()*7/8)) == 0 {
+		if err = r.count(f); err != nil {
 			return false, err
 		}
-		worth = r.least() / worthCounting
+		// An estimate may be low by an eighth. A guard that is heavy after all costs a round more.
+		if surges = r.surges(r.least() * 7 / 8); len(surges) == 0 {
+			return false, nil
+		}
 	}
 	if err = r.addLatest(); err == nil && (len(r.evidence.items) > seen || !r.learnt) {
-		err = r.growLate(worth)
+		err = r.growLate(surges)
 	}
 	return r.scheme.Digest != counted, err
 }
