@@ -27,7 +27,26 @@ Daily case, seed 42, third epoch, global threshold 7,719. "True" events are the 
 
 | Query | Threshold | True top k shown | Of them twice |
 |---|---|---|---|
-TABLE
+| Top 50, 100 and 300 | 3,372; 1,667; 479 | 47, 95 and 278 | 0 or 1 |
+| Top 1,000 | 151 | 913 | 16 |
+| Top 25 of six kinds | 267 to 695 | 20 to 24 | 0 to 3 |
+| Top 25 of seven boxes of 10 km | 247 to 645 | 21 to 24 | 0 or 1 |
+| Top 10 of seven boxes of 2 km | 88 to 140 | 7 to 10 | 0 or 1 |
+
+**A kind alone misleads learning.** An area is ground where one kind outweighs the others. With the others filtered out, every town's
+scattered households became one, and three kinds showed only 11 or 12 of their true 25. Learning now founds no area from one kind.
+Sampling the other kinds thinly beside it would be better, at more bytes and time, and was not built.
+
+## How long it takes
+
+| Setting | Queries | Time |
+|---|---|---|
+| 400 cloudlets, virtual time, where computing is free (`crest-bench simulate --asks 30`) | 30 at random, k up to 120 | median 2.7 s; the worst two 5.0 and 5.1 s, at k of 100 and 120 |
+| 100 real cloudlets at the daily load of each, behind emulated links, on a busy machine | 9 of a kind or a box | 2.4 to 3.9 s |
+| The same | k = 50, 75, 100, 200 | 3.6, 4.2, 5.1 and 6.1 s |
+| The same | A box, 5 s before a cut | 5.7 s, since it rested for the ranking |
+
+The regular ranking that followed those 14 queries took 0.51 s, as did the one before them. A query costs a cloudlet about 9 KB down and 2 KB up.
 
 ## The closer look, built and removed
 

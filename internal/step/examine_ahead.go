@@ -49,6 +49,8 @@ const (
 	crowd = 6
 	// dividedFor is how many epochs a guard stays divided without new evidence.
 	dividedFor = 4
+	// mostUnguarded is the most unmatched reports that learning takes in place of guards.
+	mostUnguarded = 20_000
 )
 
 // lookAhead makes the epoch's plan. It samples the unmatched reports as densely as the
@@ -177,7 +179,8 @@ func (r *run) forecast() Forecast {
 	if len(f.Scores) >= r.k {
 		f.Threshold = slices.Sorted(slices.Values(f.Scores))[len(f.Scores)-r.k]
 	}
-	f.Guards = r.strideFor(f.Threshold) > 1 || !r.evidenceIsWhole()
+	// Without guards, every late report is learnt after the cut, which only a small load has time for.
+	f.Guards = r.strideFor(f.Threshold) > 1 || !r.evidenceIsWhole() || f.Unmatched.Reports > mostUnguarded && r.Rules.Settings.EvidencePerEvent > 0
 	if !r.evidence.taken {
 		f.Guards = p.Guards
 	}
