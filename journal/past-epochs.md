@@ -12,7 +12,7 @@ epoch has no catalog of its own. New torture seeds and new stories on real proce
 | A missed epoch showed a merge undone an epoch early | It took the next ranking's catalog, from which an undo or a split cannot be taken out. | It takes the earlier catalog if only that has its rulings. |
 | A false event with 4 new reporters against 8 was in a revision | Its return was a flag, and a later epoch had set it. | The return has an epoch. |
 | 59 saved reports were never counted | Accepting a clone's loss dropped the mark with its gaps. | The ledger keeps the gaps, for the same log. Keeping them in memory lost 20 more reports to a restore. |
-| A late event had no photo | Photos came from its last ranking, and a new leader resumed only events without a text. | They come from its peak, and the search resumes. |
+| A late event had no photo | Photos came from its last ranking, and a new leader resumed only events without a text. | They come from its peak or any other late ranking, and the search resumes. |
 
 ## Choices
 

@@ -105,20 +105,21 @@ func TestAnEventFromALongOutageIsCountedLate(t *testing.T) {
 	}
 }
 
-// The last ranking of the event counts only the stragglers, who sent no photo.
-func TestALateEventShowsThePhotosOfItsPeak(t *testing.T) {
+// Neither the event's heaviest ranking nor its last counts the report with the photo.
+func TestALateEventShowsAPhotoFromAnyOfItsRankings(t *testing.T) {
 	r := start(t, plan{window: "3"})
 	r.settled()
 	heal := cut(r, far)
-	earlyInAnEpoch()
-	r.show(far, school, 60)
-	time.Sleep(6 * time.Second)
+	r.tell(far, school, 60)
+	time.Sleep(4 * time.Second)
+	r.show(far, school, 8)
+	time.Sleep(4 * time.Second)
 	r.tell(far, school, 5)
 	time.Sleep(6 * time.Second)
 	heal()
 	r.until("the board's late event has its photo", func() bool {
 		late := get[struct{ Events []ranking.Event }](r, "/v1/late").Events
-		return len(late) == 1 && late[0].Reporters == 60 && len(late[0].Photos) == 1
+		return len(late) == 1 && late[0].Reporters >= 20 && len(late[0].Photos) == 1
 	})
 }
 

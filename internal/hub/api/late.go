@@ -17,9 +17,13 @@ type lateEvent struct {
 	ranking.Event
 	lateness
 	Samples []gallery.Sample `json:"samples"`
-	// in is that ranking, and as is the event's ID there.
+	// listings are the rankings that it entered late, first the one that its numbers are from.
+	listings []listing
+}
+
+type listing struct {
 	in *ranking.Ranking
-	as catalog.ID
+	as uint64
 }
 
 type lateness struct {
@@ -49,15 +53,10 @@ func (s *server) getLate(r *http.Request) (any, error) {
 		if now, ok := known.Describe(id, rules); ok { // a commander may have renamed it
 			e.Description = now
 		}
-		shown, _ := s.sortOutHidden(s.Gallery.PhotosIn(e.in, uint64(e.as)))
-		if len(shown) == 0 {
-			shown, _ = s.sortOutHidden(s.Gallery.Photos(uint64(id)))
+		if last, err := s.Ledger.LastRanking(e.ID); err == nil {
+			e.listings = append(e.listings, listing{last, uint64(id)})
 		}
-		samples := s.Gallery.SamplesIn(e.in, uint64(e.as))
-		if len(samples) == 0 {
-			samples = s.Gallery.Samples(uint64(id))
-		}
-		e.Photos, e.Samples = photoLinks(shown), append([]gallery.Sample{}, samples...)
+		s.illustrate(&e)
 		if redacted(r) {
 			e.Description = redactDescription(e.Description)
 			redactSamples(e.Samples)
@@ -66,6 +65,21 @@ func (s *server) getLate(r *http.Request) (any, error) {
 	}
 	slices.SortStableFunc(events, func(a, b lateEvent) int { return cmp.Compare(b.Score, a.Score) })
 	return map[string][]lateEvent{"events": events}, nil
+}
+
+// illustrate takes the photos, and the samples, from the first listing that has any.
+func (s *server) illustrate(e *lateEvent) {
+	var shown []string
+	e.Samples = []gallery.Sample{}
+	for _, l := range e.listings {
+		if len(shown) == 0 {
+			shown, _ = s.sortOutHidden(s.Gallery.PhotosIn(l.in, l.as))
+		}
+		if len(e.Samples) == 0 {
+			e.Samples = append(e.Samples, s.Gallery.SamplesIn(l.in, l.as)...)
+		}
+	}
+	e.Photos = photoLinks(shown)
 }
 
 // lateEvent leaves out the photos and the samples.
@@ -77,11 +91,13 @@ func (s *server) lateEvent(open ledger.Late) (late lateEvent, found bool, _ erro
 		}
 		for _, r := range slices.Backward(revisions) {
 			if e := eventIn(r, change.To[0]); e != nil {
+				id, _ := catalog.ParseID(e.ID) // the ledger gave it
+				at := len(late.listings)
 				if !found || e.Score > late.Score {
 					late.Event, late.Epoch, late.EndsAt, found = *e, r.Epoch, r.EndsAt, true
-					late.in = r
-					late.as, _ = catalog.ParseID(e.ID) // the ledger gave it
+					at = 0
 				}
+				late.listings = slices.Insert(late.listings, at, listing{r, uint64(id)})
 				late.Change, late.AnnouncedAt = change.Seq, revisions[0].PublishedAt
 				break
 			}
