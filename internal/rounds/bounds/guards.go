@@ -40,13 +40,16 @@ func Warm(partials []*Partial, threshold uint64, most int) []guard.Bucket {
 type guardBounds struct {
 	mass uint64
 	// floors bounds the buckets of each district that no reply has mentioned.
-	floors  [guard.Districts]uint64
-	buckets [guard.Districts][]bucketBound
+	floors [guard.Districts]uint64
+	// buckets holds those that some reply has, and places gives each one's index plus one.
+	buckets []bucketBound
+	places  [guard.Districts][]int32
 	// known adds up the exact sums of opened buckets.
 	known map[guard.Key]uint64
 }
 
 type bucketBound struct {
+	bucket guard.Bucket
 	// ceilings is the sum of all, and unopened of those that no exact sums have replaced.
 	ceilings, unopened uint64
 	heaviestKnown      uint64
@@ -58,13 +61,14 @@ func boundGuards(partials []*Partial) *guardBounds {
 	g := &guardBounds{known: map[guard.Key]uint64{}}
 	for _, p := range partials {
 		g.mass += p.summary.All.Mass
-		for d := range g.floors {
-			g.floors[d] += p.summary.Floor(guard.District(d))
+		for d, floor := range p.summary.floors() {
+			g.floors[d] += floor
 		}
 	}
 	for _, p := range partials {
+		floors := p.summary.floors()
 		for _, c := range p.summary.Buckets {
-			bound, above := g.of(c.Of), c.Level.Value()-p.summary.Floor(c.Of.District())
+			bound, above := g.of(c.Of), c.Level.Value()-floors[c.Of.District()]
 			bound.ceilings, bound.unopened = bound.ceilings+above, bound.unopened+above
 		}
 		for _, b := range p.opened {
@@ -81,24 +85,40 @@ func boundGuards(partials []*Partial) *guardBounds {
 	return g
 }
 
+// floors returns the Floor of every district.
+func (s *Summary) floors() (floors [guard.Districts]uint64) {
+	for d := range floors {
+		floors[d] = s.GuardFloor
+	}
+	for _, c := range s.Districts {
+		floors[c.Of] = c.Level.Value()
+	}
+	return floors
+}
+
+// of returns a bucket's bound, which may move when another is first asked for.
 func (g *guardBounds) of(b guard.Bucket) *bucketBound {
 	d := b.District()
-	if g.buckets[d] == nil {
-		g.buckets[d] = slices.Repeat([]bucketBound{{ceilings: g.floors[d], unopened: g.floors[d]}}, d.Size())
+	if g.places[d] == nil {
+		g.places[d] = make([]int32, d.Size())
 	}
-	return &g.buckets[d][b-d.First()]
+	place := &g.places[d][b-d.First()]
+	if *place == 0 {
+		g.buckets = append(g.buckets, bucketBound{bucket: b, ceilings: g.floors[d], unopened: g.floors[d]})
+		*place = int32(len(g.buckets))
+	}
+	return &g.buckets[*place-1]
 }
 
 // reaching returns, in rising order, the buckets whose bound is at least least. It
 // needs floors that are lower than that.
 func (g *guardBounds) reaching(least uint64, bound func(bucketBound) uint64) (hot []guard.Bucket) {
-	for d, buckets := range g.buckets {
-		for i, b := range buckets {
-			if bound(b) >= least && (b.ceilings > g.floors[d] || b.heaviestKnown > 0) {
-				hot = append(hot, guard.District(d).First()+guard.Bucket(i))
-			}
+	for _, b := range g.buckets {
+		if bound(b) >= least && (b.ceilings > g.floors[b.bucket.District()] || b.heaviestKnown > 0) {
+			hot = append(hot, b.bucket)
 		}
 	}
+	slices.Sort(hot)
 	return hot
 }
 
