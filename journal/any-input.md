@@ -26,7 +26,7 @@ none of the first four of these. All figures are virtual time at 400 cloudlets.
 | That other seed | 4.6 s, and then 3.7 s in each epoch | All late reports were learnt after the cut. Then a placeholder point set off a recount, for events elsewhere | Guards above 20,000 unmatched reports; recount only for events that take from the heavy guard | 1.4 s; 1.2 to 1.5 s |
 | Nine reports in ten at one point | In no event, and not `unresolved` | When learning had seen every report, no guard was weighed | The finest guards are summed from the evidence | Listed |
 
-Over 18 runs of the nine shapes, with k from 1 to 1,000, the worst delay was then 2.1 s, in at most three exchanges. The city takes 0.9 to 1.8 s.
+Over 18 runs of the nine shapes, with k from 1 to 1,000, the worst delay was 2.1 s, in at most three exchanges (before the fourth change). The city takes 0.9 to 1.8 s.
 
 ## Bytes: a goal missed
 

@@ -215,7 +215,7 @@ func BenchmarkWeekUnfaded(b *testing.B) {
 		var batch bytes.Buffer
 		for range reports {
 			line, _ := next()
-			l.must(json.NewEncoder(&batch).Encode(line.Line.Report))
+			l.must(json.NewEncoder(&batch).Encode(line.Report))
 		}
 		reply, err := l.http.Post(l.url+"/v1/reports/batch", "", &batch)
 		l.must(err)
