@@ -25,6 +25,7 @@ and the ruling was spent. Always waiting would be simpler, but a cloudlet that i
 ## Still open
 
 - A missed epoch with rulings on both sides of it, between two rankings, still takes the later catalog.
+- If a clone answered for an epoch, the original has another cut there and is left out of its revisions. 13 of its reports thus never counted.
 - An unpublished event that a review drops as redundant has no redirect, so a revision might still publish it. This was read, not seen.
 
 ## Wrong guesses
