@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The next ranking is {{ $value | humanizeDuration }} overdue at every hub. Read the leading hub's log."
+      - alert: CrestCallsWaiting
+        expr: max by (cloudlet) (crest_hub_cloudlet_waiting_calls) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} life-safety calls wait at {{ $labels.cloudlet }}. Raise its budget, or mute a device that floods."
       - alert: CrestNoLeader
         expr: max(crest_hub_leader) == 0
         for: 1m

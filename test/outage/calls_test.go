@@ -221,3 +221,16 @@ func TestAnEventsReportsComeInPagesFromAnyHub(t *testing.T) {
 		t.Errorf("without p2, the page is %+v", page)
 	}
 }
+
+func TestAHouseholdThatLosesToPowerCutsIsTheFirstCall(t *testing.T) {
+	r := start(t, plan{})
+	lines, err := os.ReadFile("testdata/attic.jsonl")
+	r.must(err)
+	for line := range strings.Lines(string(lines)) {
+		r.post(near, "application/json", []byte(line))
+	}
+	p := r.callsUntil("the attic's five reports have come", func(p callsPage) bool { return p.Counts.Calls >= 5 })
+	if row := p.Calls[0]; len(p.Calls) != 1 || row.Text != attic || row.Reporters != 1 || row.Location.Lat != 29.392 {
+		t.Errorf("the calls are %+v", p.Calls)
+	}
+}

@@ -146,7 +146,7 @@ func TestALoneCallOvertakesAFloodAndACrowd(t *testing.T) {
 			t.Errorf("call %d is %+v", i, c)
 		}
 	}
-	if whole > usualRun+2 || crowd != 200 || len(calls) != 202+whole || !calls[len(calls)-2].Flood {
+	if whole > crowdRun+2 || crowd != 200 || len(calls) != 202+whole || !calls[len(calls)-2].Flood {
 		t.Errorf("of %d calls, %d told of a crowd of %d", len(calls), whole, crowd)
 	}
 }

@@ -3,6 +3,7 @@ package alarm
 import (
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
+	"crest/internal/model/report"
 	"crest/internal/step/feature"
 )
 
@@ -71,7 +72,7 @@ func (a *Alarm) recallCallers(r reader) {
 	a.unread = 0
 	// The ranking's own scan is what reports a damaged log.
 	_ = a.Log.Scan(through-min(through, lookBack), through, func(saved store.Saved) error {
-		if who := saved.Report.Reporter; who != "" && !a.callers.Contains(who) {
+		if who := saved.Report.Reporter; who != "" && who != report.Crowd && !a.callers.Contains(who) {
 			if got := r.read(saved); got.Danger {
 				a.callers.Add(who, caller{kinds: got.Kinds})
 			}

@@ -11,11 +11,12 @@ import (
 )
 
 const (
-	// A sender or a scene may call usualRun times in quick succession. It earns one more call every
-	// runDrain, and a crowd every crowdDrain. Calls beyond that come last, and a scene's are folded.
+	// A sender or a scene may call usualRun times in quick succession, and earns one more call every runDrain. A crowd,
+	// which the ranking shows too, has crowdRun and crowdDrain. Calls beyond that come last, and a scene's are folded.
 	usualRun   = 8
+	crowdRun   = 2
 	runDrain   = time.Minute
-	crowdDrain = 10 * time.Minute
+	crowdDrain = 30 * time.Minute
 	// lastTurn is where all long runs share one line.
 	lastTurn = 4 * usualRun
 	// cellUnits is the side of the map's cells that stand for scenes here: about 55 m.
@@ -87,7 +88,7 @@ func sceneOf(c *call.Call) (scene topic, ok bool) {
 	case c.House != "":
 		return topic{words: c.House}, true
 	}
-	return topic{reporter: c.Reporter, words: " " + c.Text[:min(len(c.Text), 200)]}, c.Reporter != ""
+	return topic{reporter: c.Reporter, words: " " + c.Text[:min(len(c.Text), 200)]}, c.Sender() != ""
 }
 
 // count adds a call to a topic's run, and returns how many came before it.
@@ -111,18 +112,23 @@ func (q *queue) add(c *call.Call, muted bool, notBefore int, now time.Time) (tur
 	}
 	it.flood = muted || turn >= usualRun
 	scene, known := sceneOf(c)
+	named := c.Sender() != ""
 	if muted {
 		scene, known = topic{reporter: c.Reporter}, true
 	}
 	if known && (c.Says == call.Danger || muted) {
+		run := usualRun
+		if scene.event != 0 {
+			run = crowdRun
+		}
 		// Nobody who ticks the box, leaves a contact or corrects a call is folded with strangers.
 		if !muted && (c.Ticked || c.Contact != "" || c.Corrects != 0) {
 			turn = max(turn, min(q.count(scene, c.Received), usualRun-1))
-			scene.reporter, known = c.Reporter+"\x00", c.Reporter != ""
+			scene.reporter, known, run = c.Reporter+"\x00", named, usualRun
 		}
-		before, heard := q.count(scene, c.Received), c.Reporter != "" && q.voices.Contains(voice{scene, c.Reporter})
+		before, heard := q.count(scene, c.Received), named && q.voices.Contains(voice{scene, c.Reporter})
 		q.voices.Add(voice{scene, c.Reporter}, struct{}{})
-		if muted || known && before >= usualRun {
+		if muted || known && before >= run {
 			q.fold(scene, it, heard)
 			return -1
 		}

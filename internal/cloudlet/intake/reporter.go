@@ -13,14 +13,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/cloudlet/page"
+	"crest/internal/model/report"
 )
 
 const (
 	// formPrefix starts every id and reporter that the form makes up.
 	formPrefix = "form-"
-	// crowd is the one reporter of all who use the form past their address's
-	// limit. Their reports are saved, and share a vote.
-	crowd = formPrefix + "crowd"
+	crowd      = report.Crowd
 
 	cookieName    = "crest-reporter"
 	cookieSeconds = 30 * 24 * 60 * 60

@@ -24,7 +24,6 @@ func TestACallShowsOnEveryPageUntilItIsClosed(t *testing.T) {
 	}
 	b.sees("#view", "trapped in the attic", "Contact: Ana", "the danger is over", "<b>we are safe</b>", "no position, sent from p0", "41 at p7")
 	b.until("document.querySelectorAll('.pin.help').length === 2")
-	b.screenshot("calls")
 
 	b.click(".call button", "Acknowledge")
 	b.sees("#view", "acknowledged by sector-4")

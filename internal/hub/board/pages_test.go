@@ -38,10 +38,13 @@ func TestEveryPageFitsEveryScreen(t *testing.T) {
 	for i := range uint64(75) {
 		h.Shelf.Add(1+i%25, fmt.Sprint(i))
 	}
+	neighbour := apitest.Attic(9)
+	neighbour.At = apitest.Attic(1).At
+	h.Call("p20", apitest.Attic(1), apitest.Attic(5), neighbour)
 	b := open(t, h, apitest.CommanderToken)
 	b.until("document.querySelectorAll('.photo:not([hidden])').length === 75")
 	for _, page := range []struct{ hash, selector, text string }{
-		{"", ".moved", "▲1"}, {"event/E-1", "#view", "Lineage"}, {"epoch", "#past", "past ranking"}, {"find/k=20", "#view", "Top 20"},
+		{"", ".moved", "▲1"}, {"event/E-1", "#view", "Lineage"}, {"epoch", "#past", "past ranking"}, {"find/k=20", "#view", "Top 20"}, {"calls", "#view", "trapped in the attic"},
 		{"briefing", ".briefing", "No longer ranked"}, {"rulings", "#view", "Add a place"}, {"status", "#view", "400 cloudlets, 12 needing attention"},
 	} {
 		b.visit("#/" + page.hash)

@@ -96,6 +96,10 @@ func TestCallsAreSortedIntoScenes(t *testing.T) {
 			d.deliver(d.from("a", 0, house("#12 oak")), d.from("b", 20, house("#14 oak")), d.from("c", 0, house("#12 oak"), nowhere))
 		}, "1 ope 2/2, 2 ope 1/1"},
 		"strangers at a shelter": {func(d *desk) { d.deliver(d.from("a", 0, atSite), d.from("b", 0, atSite), d.from("a", 0, nowhere)) }, "2 ope 1/1, 1 ope 1/2"},
+		"two hazards, and a crowd under one name": {func(d *desk) {
+			kind := func(name string) func(*call.Call) { return func(c *call.Call) { c.Kind = name } }
+			d.deliver(d.from("a", 0, kind("fire")), d.from("b", 60, kind("security")), d.from("c", -40, kind("rescue")), d.from("form-crowd", 0, nowhere), d.from("form-crowd", 0, nowhere))
+		}, "5 ope 1/1, 4 ope 1/1, 1 ope 2/2, 2 ope 1/1"},
 		"sent again": {func(d *desk) {
 			c := d.from("a", 0)
 			d.deliver(c)

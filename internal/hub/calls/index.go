@@ -60,6 +60,7 @@ type scene struct {
 	FirstKey uint64 `json:"y"`
 	Sender   uint64 `json:"v"`
 	Producer string `json:"z"`
+	Kind     string `json:"i,omitempty"`
 	House    string `json:"u,omitempty"`
 	Spot     spot   `json:"x"`
 
@@ -148,7 +149,7 @@ func houseName(name string) uint64 { return hashOf("house", name) }
 
 // senderOf makes a report without a reporter its own.
 func senderOf(producer string, c *call.Call) uint64 {
-	if c.Reporter == "" {
+	if c.Sender() == "" {
 		return hashOf("anonymous", c.Key)
 	}
 	return hashOf("sender", producer, c.Reporter)

@@ -208,7 +208,7 @@ func (r *Register) pastAt(at ref) (Past, error) {
 	}
 	delivery := &e.Deliveries[at[1]]
 	c := &delivery.Calls[at[2]]
-	m := &Message{Producer: delivery.Producer, Seq: c.Seq, Received: c.Received, Text: c.Text, Kind: c.Kind, Reporter: c.Reporter, Contact: c.Contact}
+	m := &Message{Producer: delivery.Producer, Seq: c.Seq, Received: c.Received, Text: c.Text, Kind: c.Kind, Reporter: c.Sender(), Contact: c.Contact}
 	if m.Name = c.Place; c.PrecisionM > 0 {
 		m.Location, m.PrecisionM, m.AtCloudlet = locationOf(c.At), int64(c.PrecisionM), c.AtSite
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"crest/internal/model/call"
 	"crest/internal/step/feature"
@@ -114,16 +115,25 @@ func (s sorter) sceneOf(producer string, sender uint64, c *call.Call) *scene {
 		return nil
 	}
 	return s.nearest(c, func(sc *scene) bool {
+		if !c.Crowd && (c.Name == "" || nameOf(c) != sc.Spot.Name) && unrelated(c.Kind, sc.Kind) && apart(sc, quietM) {
+			return false
+		}
 		// No household is put with a crowd, or with a flood, where nobody would look for it.
 		return !apart(sc, namedM) && (c.Flood || !sc.Flood) && (!sc.Crowd || c.Crowd || c.House == "" && c.Event == 0 && nameOf(c) == sc.Spot.Name)
 	})
+}
+
+// unrelated reports whether two kinds are different hazards. People may be trapped, hurt or missing in any.
+func unrelated(a, b string) bool {
+	anywhere := []string{"", "rescue", "medical", "missing", "death"}
+	return a != b && !slices.Contains(anywhere, a) && !slices.Contains(anywhere, b)
 }
 
 // found makes a scene. Its ID is its first call's receipt, so it comes back the same after a restore.
 func (s sorter) found(producer string, c *call.Call, at ref) *scene {
 	s.head.Scenes++
 	sc := &scene{ID: fmt.Sprintf("C-%s-%d", producer, c.Seq), First: at, Placed: at, FirstKey: c.Key,
-		Sender: senderOf(producer, c), Producer: producer, Flood: c.Flood, number: s.head.Scenes}
+		Sender: senderOf(producer, c), Producer: producer, Kind: c.Kind, Flood: c.Flood, number: s.head.Scenes}
 	if s.named(idName(sc.ID)) != nil { // another log had this seq
 		sc.ID += fmt.Sprintf("x%04x", uint16(c.Key))
 	}

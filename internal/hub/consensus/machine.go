@@ -46,6 +46,8 @@ type machine struct {
 	halt   context.CancelCauseFunc
 	// restored is called once a snapshot has been loaded.
 	restored func() error
+	// copied is told the size of each snapshot that is taken.
+	copied   func(bytes int64) error
 	applying stopwatch
 
 	mu sync.Mutex
@@ -139,7 +141,7 @@ func (m *machine) await(ctx context.Context, index uint64) error {
 func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
 	p, _ := m.now()
 	book, err := m.ledger.Copy()
-	return snapshot{p, book}, errors.Join(err, context.Cause(m.broken))
+	return snapshot{p, book, m.copied}, errors.Join(err, context.Cause(m.broken))
 }
 
 func (m *machine) Restore(file io.ReadCloser) error {
@@ -158,13 +160,22 @@ func (m *machine) Restore(file io.ReadCloser) error {
 type snapshot struct {
 	progress progress
 	ledger   *ledger.Copy
+	copied   func(bytes int64) error
 }
 
 func (s snapshot) Persist(sink raft.SnapshotSink) error {
-	if err := errors.Join(gob.NewEncoder(sink).Encode(s.progress), s.ledger.Write(sink)); err != nil {
+	var size byteCount
+	if err := errors.Join(gob.NewEncoder(sink).Encode(s.progress), s.ledger.Write(io.MultiWriter(sink, &size))); err != nil {
 		return errors.Join(err, sink.Cancel())
 	}
-	return sink.Close()
+	return errors.Join(sink.Close(), s.copied(int64(size)))
+}
+
+type byteCount int64
+
+func (n *byteCount) Write(p []byte) (int, error) {
+	*n += byteCount(len(p))
+	return len(p), nil
 }
 
 func (snapshot) Release() {}

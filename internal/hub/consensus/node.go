@@ -36,8 +36,11 @@ const (
 	commitNotice = 20 * time.Millisecond
 	// The log is compacted to keptEntries once it has snapshotEntries more.
 	snapshotEntries = 1024
-	keptEntries     = 256
-	snapshotCheck   = 10 * time.Second
+	// A snapshot copies the whole ledger, and calls make snapshotEntries within minutes.
+	// So a large one is not taken again before there is an entry for every copiedPerEntry bytes of it.
+	copiedPerEntry = 64 << 10
+	keptEntries    = 256
+	snapshotCheck  = 10 * time.Second
 )
 
 // Options are what a Node is made of.
@@ -115,7 +118,7 @@ func (n *Node) runRaft(ctx context.Context, lead func(context.Context) error) (e
 		return err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
-	n.machine.restored = disk.dropReplaced
+	n.machine.restored, n.machine.copied = disk.dropReplaced, n.spaceSnapshots
 	transport := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
 		Stream: n.Network.Streams(), Logger: config.Logger, MaxPool: 3, MaxRPCsInFlight: 1, Timeout: 2 * time.Second,
 	})
@@ -157,4 +160,14 @@ func (n *Node) members() (c raft.Configuration) {
 		c.Servers = append(c.Servers, raft.Server{ID: raft.ServerID(id), Address: raft.ServerAddress(id)})
 	}
 	return c
+}
+
+func (n *Node) spaceSnapshots(copied int64) error {
+	r := n.raft.Load()
+	if r == nil {
+		return nil
+	}
+	c := r.ReloadableConfig()
+	c.SnapshotThreshold = max(c.SnapshotThreshold, uint64(copied/copiedPerEntry))
+	return r.ReloadConfig(c)
 }

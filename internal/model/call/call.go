@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/model/report"
 	"crest/internal/model/geo"
 )
 
@@ -50,6 +51,14 @@ type Call struct {
 	// More counts the earlier calls about the same scene that did not travel, and Others their senders.
 	More   int `json:"more,omitempty"`
 	Others int `json:"others,omitempty"`
+}
+
+// Sender returns the reporter, or "" unless that names one device.
+func (c *Call) Sender() string {
+	if c.Reporter == report.Crowd {
+		return ""
+	}
+	return c.Reporter
 }
 
 // Where is the place of a call.

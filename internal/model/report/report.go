@@ -1,6 +1,9 @@
 // Package report defines a citizen's report as phones send it.
 package report
 
+// Crowd is the one reporter of all who use the form past their address's limit. Their reports are saved, and share a vote.
+const Crowd = "form-crowd"
+
 // Report is what one person sent. Every field is optional.
 type Report struct {
 	// ID is chosen by the sender, so that a retry is saved once.

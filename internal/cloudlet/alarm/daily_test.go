@@ -1,0 +1,100 @@
+package alarm
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/hub/calls"
+	"crest/internal/hub/ledger"
+	"crest/internal/model/call"
+	"crest/internal/model/rules"
+	"crest/internal/ops/central"
+	"crest/internal/step/tally"
+	"crest/internal/workload"
+	"crest/internal/workload/generate"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// BenchmarkDaily puts half an hour of the daily case through the cloudlets' queues and the hub's register,
+// in virtual time, and says for each epoch how many calls travel and how many rows they make.
+func BenchmarkDaily(b *testing.B) {
+	options, dir := generate.Daily(), b.TempDir()
+	options.Seed, options.Duration = 23, 30*time.Minute
+	storm := must(generate.New(options))
+	must(0, storm.WriteSetting(dir))
+	r := must(rules.Sources{PlacesFile: filepath.Join(dir, workload.PlacesFile), Fleet: storm.Fleet, Epoch: options.Epoch, Window: "6", K: 25}.Assemble())
+	each := func(fn func(workload.Line) error) (err error) {
+		for report := range storm.Reports() {
+			err = cmp.Or(err, fn(report.Line))
+		}
+		return err
+	}
+	schemes := map[int64]*tally.Scheme{}
+	must(0, central.Rank(&central.File{Read: each}, r, storm.Fleet, func(o *central.Outcome) error { schemes[o.Ranking.Epoch+1] = o.Scheme; return nil }))
+
+	book := must(ledger.Open(dir, r))
+	register := must(calls.Open(dir, book))
+	ctx, stop := context.WithCancel(b.Context())
+	followed := make(chan error)
+	go func() { followed <- register.Follow(ctx) }()
+	defer func() { stop(); must(0, cmp.Or(<-followed, register.Close(), book.Close())) }()
+
+	queues, waiting, words := map[string]*queue{}, map[uint64]call.Call{}, tally.NewReader(r)
+	var entry call.Entry
+	var seq uint64
+	var epoch int64
+	var reports, danger, crowd, hauled, bytes, rows int
+	send := func(producer string, now time.Time) {
+		for queues[producer].ripen(now); ; {
+			it, _ := queues[producer].take(true)
+			if it == nil {
+				return
+			}
+			c := waiting[it.seq]
+			if c.Crowd {
+				hauled++
+			}
+			c.More, c.Others, bytes = len(it.folded), max(it.others-1, 0), bytes+c.Bytes()
+			entry.Deliveries = append(entry.Deliveries, call.Delivery{Producer: producer, Batch: call.Batch{Calls: []call.Call{c}}})
+		}
+	}
+	tell := func() {
+		must(book.AddCalls(&entry))
+		must(0, register.CatchUp(ctx, time.Hour))
+		counts, _ := register.Counts()
+		b.Logf("%d reports, %d calls, %d of crowds; %d travel, %d of crowds, in %d bytes, and make %d new rows", reports, danger, crowd, len(entry.Deliveries), hauled, bytes, counts.Open-rows)
+		entry, reports, danger, crowd, hauled, bytes, rows = call.Entry{}, 0, 0, 0, 0, 0, counts.Open
+	}
+	for report := range storm.Reports() {
+		if now := r.Settings.EpochOf(report.Received); now != epoch {
+			if epoch != 0 {
+				tell()
+			}
+			epoch = now
+		}
+		seq, reports = seq+1, reports+1
+		reader := reader{words, report.Producer, schemes[epoch]}
+		if queues[report.Producer] == nil {
+			queues[report.Producer] = newQueue(options.Epoch)
+		}
+		if got := reader.read(store.Saved{Seq: seq, Report: report.Report, Received: report.Received}); got.Danger {
+			c := reader.call(got, call.Danger)
+			if waiting[seq], danger = c, danger+1; c.Crowd {
+				crowd++
+			}
+			queues[report.Producer].add(&c, false, 0, report.Received)
+		}
+		send(report.Producer, report.Received)
+	}
+	tell()
+}
