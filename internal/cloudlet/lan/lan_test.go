@@ -20,7 +20,7 @@ func pretend(ports ...string) (m machine) {
 	}
 	m.toward = func(to netip.Addr) string {
 		for _, p := range m.ports {
-			if within(p.networks, to) || p.name == "wifi" && netip.MustParsePrefix("10.77.0.0/16").Contains(to) {
+			if within(p.networks, to) || p.name == "wifi" && netip.MustParsePrefix("10.20.0.0/16").Contains(to) {
 				return p.name
 			}
 		}
@@ -37,7 +37,7 @@ func TestWhoIsLocal(t *testing.T) {
 		local, foreign string
 	}{
 		"a mesh and a Wi-Fi": {pretend("mesh 10.1.0.7/16", "wifi 192.168.4.1/24 2001:db8:4::1/64"), hubs,
-			"192.168.4.20 2001:db8:4::99 10.77.3.4 10.1.0.7", "10.1.0.8 10.2.0.1 100.64.0.9 198.51.100.7 2001:db8:5::1"},
+			"192.168.4.20 2001:db8:4::99 10.20.3.4 10.1.0.7", "10.1.0.8 10.2.0.1 100.64.0.9 198.51.100.7 2001:db8:5::1"},
 		"one port, beside the terminal": {pretend("eth0 192.168.1.2/24 2001:db8:4::1/64", "docker0 172.17.0.1/16"), hubs,
 			"192.168.1.20 2001:db8:4::99 10.2.0.1", "100.64.0.9 198.51.100.7"},
 		"no hub found yet": {pretend("eth0 192.168.1.2/24"), nil, "192.168.1.20 10.2.0.1", "198.51.100.7 2001:db8:5::1"},

@@ -54,9 +54,9 @@ func TestTheKernelsRoutesTellTheUplinkFromTheWiFi(t *testing.T) {
 	lay("docker0", "172.17.0.1/16", "")
 	want("10.1.0.8", true)
 	want("198.51.100.7", false)
-	lay("wifi", "192.168.4.1/24", "route add 10.77.0.0/16 via 192.168.4.2\n")
+	lay("wifi", "192.168.4.1/24", "route add 10.20.0.0/16 via 192.168.4.2\n")
 	for sender, local := range map[string]bool{
-		"192.168.4.20": true, "10.77.0.5": true, "10.1.0.7": true, "10.1.0.8": false, "192.168.9.9": false, "198.51.100.7": false,
+		"192.168.4.20": true, "10.20.0.5": true, "10.1.0.7": true, "10.1.0.8": false, "192.168.9.9": false, "198.51.100.7": false,
 	} {
 		want(sender, local)
 	}
