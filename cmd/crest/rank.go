@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"crest/internal/base/heap"
 	"crest/internal/base/jsonfile"
 	"crest/internal/model/fleet"
 	"crest/internal/model/ranking"
@@ -69,6 +70,8 @@ all its reports count in one epoch, as they would if it were imported.`,
 }
 
 func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
+	const growthPercent = 75 // keeps 2 million reports within 1 GB
+	heap.CollectAt(growthPercent)
 	inputs := []string{path, f.fleet, f.steps, f.PlacesFile, f.RulesFile}
 	if err := cmp.Or(checkOutput("--labels", f.labels, inputs), checkOutput("--calls", f.calls, append(inputs, f.labels))); err != nil {
 		return err
