@@ -64,4 +64,4 @@ A packed vote now carries its lot (a sample takes 0.04 s), sums carry on from th
 has 20 s more of lead. `BenchmarkWeekUnfaded` then ranks every epoch whole, within 1.7 s.
 
 **Memory still misses its goal of 150 MB:** it peaked at 238 MB, of which 39 were mapped files. The live heap was 112 MB: 24 of votes, 22 or more of
-the reader's caches, 16 of guard sums and 10 of the events' members. Two counts are now kept in place of six, which was not measured again.
+the reader's caches, 16 of guard sums and 10 of the events' members. Two counts are now kept in place of six. A second run, after that and other changes, peaked at 301 MB, and was not profiled.
