@@ -100,6 +100,12 @@ func (k *Kind) Spreads() bool {
 	return slices.Contains([]string{"flood", "power", "water", "chemical", "communications", "earthquake", "tsunami", "tornado"}, k.Name)
 }
 
+// Public reports whether k is one of the built-in kinds that few households have
+// by themselves, so that two reports of it in a town are likely to be of one event.
+func (k *Kind) Public() bool {
+	return slices.Contains([]string{"bridge", "levee", "landslide", "sinkhole", "chemical", "boat", "explosion", "tsunami", "tornado"}, k.Name)
+}
+
 // Person reports whether k's reports are about someone who is sought, so that a
 // name in them is no place.
 func (k *Kind) Person() bool {

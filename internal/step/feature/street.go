@@ -48,6 +48,11 @@ func (t *token) streetSort() string {
 	return otherSorts[t.own.text]
 }
 
+// IsStreetSort reports whether a word of a normalised name is a sort of street, such as "lane".
+func IsStreetSort(word string) bool {
+	return slices.Contains(streetSorts, word) || otherSorts[word] != ""
+}
+
 func (t *token) opensStreet() bool {
 	return slices.Contains(leadingSorts, t.as.text) || slices.Contains(eitherSorts, t.as.text)
 }

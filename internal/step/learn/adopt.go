@@ -3,60 +3,35 @@ package learn
 import (
 	"cmp"
 	"slices"
-	"strings"
-	"unicode"
 
-	"crest/internal/model/geo"
 	"crest/internal/step/feature"
 )
 
 // A group with few pins or none says too little of its place for the bells to judge it. It may
 // be an event, or a heavier one's reports under another name, another kind or a wrong pin.
 
-// wording is how a group's members name it.
-type wording struct {
-	*group
-	// uses counts each name among so many reports, and words the different proper names with each word.
-	uses    map[*name]int
-	words   map[string]int
-	reports int
-	// once counts the names that only one of them uses. By Good and Turing's rule about as many more
-	// will bring a new name, so an event that all call alike takes no strangers. taken counts those it has taken.
-	once, taken int
-	// at is its place, if it has one, and site the middle of its cloudlets.
-	at, site *geo.Point
-}
-
-func (s *sample) wordingOf(g *group) *wording {
-	members := thin(g.members())
-	w := &wording{group: g, uses: map[*name]int{}, words: map[string]int{}, reports: len(members), site: middleSite(members)}
-	for _, t := range tallyNames(members) {
-		if t.name.district || t.name.kindWord || t.townLike && t.name != g.top {
-			continue
-		}
-		if w.uses[t.name] = t.count; t.whole == 0 {
-			continue
-		}
-		if t.count == 1 {
-			w.once++
-		}
-		for word := range strings.SplitSeq(t.name.key, " ") {
-			if !s.facilities.In(word) && len(word) > 3 {
-				w.words[word] += min(int(t.name.standing), 1)
-			}
-		}
-	}
-	w.once = w.once * g.size() / len(members)
-	if len(g.pins) > 0 {
-		w.at = new(g.extent().centre)
-	} else if listed := listedPlace(g); listed != nil {
-		w.at = &listed.Place
-	}
-	return w
-}
-
 // adoptStrays gives each group to the heavier one that it most likely tells of, if that is clear.
 func (s *sample) adoptStrays() {
+	// The more small troubles there are, the likelier a few reports are to be one of them.
+	lone := count(s.pins, func(it *item) bool { return it.loose() || len(it.group.pins) == 1 })
+	a := adoption{sample: s, crowding: max(lnRatio(lone, fewLone*4/3), 0) * 3 / 2}
+	// One stray may show what another means, so where they are few the guesses wait for a second pass.
+	if s.small() {
+		a.pass()
+	}
+	a.guess = true
+	a.pass()
+}
+
+// adoption is what the odds of a stray depend on, beside itself and its home.
+type adoption struct {
+	*sample
+	crowding odds
+	// guess is true if a stray may go by its kind alone, and free if people name the events in many ways.
+	guess, free bool
+}
+
+func (s *adoption) pass() {
 	// mostRivals bounds the work when many groups have a word or a kind in common.
 	const mostRivals = 32
 	type clue struct {
@@ -64,36 +39,45 @@ func (s *sample) adoptStrays() {
 		word string
 		kind feature.Kind
 	}
-	// The more small troubles there are, the likelier a few reports are to be one of them.
-	lone := count(s.pins, func(it *item) bool { return it.loose() || len(it.group.pins) == 1 })
-	crowding := max(lnRatio(lone, fewLone*4/3), 0) * 3 / 2
-	homes, placed := map[clue][]*wording{}, newGrid[*wording](areaScenes*s.sceneM)
+	var all []*wording
+	once, reports := 0, 0
 	for _, g := range remaining(s.groups) {
+		w := s.wordingOf(g)
+		if all = append(all, w); w.reports > 1 {
+			once, reports = once+w.once, reports+w.reports
+		}
+	}
+	s.free = s.small() && once > 0 && 12*once >= reports
+	homes, placed := map[clue][]*wording{}, newGrid[*wording](areaScenes*s.sceneM)
+	for _, w := range all {
 		var clues []clue
-		w, rivals := s.wordingOf(g), map[*wording]bool{}
 		for n := range w.uses {
 			clues = append(clues, clue{name: n})
 		}
-		if crowding < sameWord { // or else only names can tell
-			clues = append(clues, clue{kind: g.kind})
+		if s.crowding < sameWord { // or else only names can tell
+			clues = append(clues, clue{kind: w.kind})
 			for word := range w.words {
 				clues = append(clues, clue{word: word})
 			}
 		}
+		if s.small() {
+			clues = append(clues, clue{})
+		}
+		rivals := map[*wording]bool{}
 		for _, c := range clues {
 			for _, home := range homes[c] {
 				rivals[home] = true
 			}
 		}
-		if w.at != nil && crowding < samePlace {
+		if w.at != nil && s.crowding < samePlace {
 			placed.near(*w.at, 2*areaScenes*s.sceneM, func(home *wording, _ int64) { rivals[home] = true })
 		}
-		switch home, sure := s.likeliestHome(w, rivals, crowding); {
+		switch home, sure := s.likeliestHome(w, rivals); {
 		case sure:
 			s.adopt(home, w)
 			w = home
-		case home != nil && w.at == nil && w.reports < solidPins && !s.isNeed(w.kind):
-			g.dissolve() // it tells of one of two events, and not of a third
+		case s.guess && home != nil && w.at == nil && w.reports < solidPins && !s.isNeed(w.kind) && w.gives != aHouse:
+			w.dissolve() // it tells of one of two events, and not of a third
 			continue
 		case w.at != nil:
 			placed.add(*w.at, w)
@@ -107,10 +91,10 @@ func (s *sample) adoptStrays() {
 }
 
 // likeliestHome returns the rival that w belongs to, or nil, and whether no other fits it nearly as well.
-func (s *sample) likeliestHome(w *wording, rivals map[*wording]bool, crowding odds) (best *wording, sure bool) {
+func (s *adoption) likeliestHome(w *wording, rivals map[*wording]bool) (best *wording, sure bool) {
 	first, second := never, never
 	for home := range rivals {
-		if fit := s.belonging(home, w, crowding); fit >= 0 {
+		if fit := s.belonging(home, w); fit >= 0 {
 			if fit += ln(home.mass); fit > first {
 				best, first, fit = home, fit, first
 			}
@@ -120,7 +104,7 @@ func (s *sample) likeliestHome(w *wording, rivals map[*wording]bool, crowding od
 	return best, first-second > ln(3)
 }
 
-func (s *sample) adopt(home, w *wording) {
+func (s *adoption) adopt(home, w *wording) {
 	if s.namingOf(home, w) == newName {
 		home.taken += w.reports
 	}
@@ -130,6 +114,10 @@ func (s *sample) adopt(home, w *wording) {
 	for word, names := range w.words {
 		home.words[word] += names
 	}
+	for sort, is := range w.sorts {
+		home.sorts[sort] = home.sorts[sort] || is
+	}
+	home.street, home.corner = home.street || w.street, home.corner || w.corner
 	if len(w.pins) > 0 && len(home.pins) > 0 && (s.wide(w.group) || !s.beside(home, w)) {
 		w.pins, w.others = nil, w.members()
 	}
@@ -141,6 +129,7 @@ func (s *sample) adopt(home, w *wording) {
 const (
 	sameName   = 7 * nat
 	sameWord   = 9 * nat / 2
+	sameSort   = 7 * nat / 2
 	samePlace  = 9 * nat / 2
 	newName    = 2 * nat
 	wrongPlace = -2 * nat
@@ -151,15 +140,21 @@ const (
 func (w *wording) few(home *wording) bool { return w.reports <= max(solidPins, home.reports/16) }
 
 // belonging returns the odds that w's reports tell of home, and not of an event of their own.
-func (s *sample) belonging(home, w *wording, crowding odds) odds {
+func (s *adoption) belonging(home, w *wording) odds {
+	if s.oneGround(home, w) {
+		return samePlace
+	}
 	naming := s.namingOf(home, w)
+	if s.free && home.at == nil && w.at != nil && home.few(w) {
+		naming = max(naming, s.namingOf(w, home)) // the heavier is the stray
+	}
 	if naming < sameName && len(w.pins) > 0 && !w.few(home) || naming == 0 && w.kind == 0 && len(home.pins) == 0 {
 		return never
 	}
 	placing, akin := s.placingOf(home, w), s.akin(home.kind, w.kind) || w.kind == 0
 	total := naming + placing - newName
 	if naming < sameName || !akin {
-		total -= crowding
+		total -= s.crowding
 	}
 	if total < 0 {
 		return never
@@ -172,51 +167,81 @@ func (s *sample) belonging(home, w *wording, crowding odds) odds {
 		return total
 	case naming == 0 && s.wide(home.group):
 		return never // much else happens on the ground of a wide event
-	case minor && (s.isNeed(w.kind) || s.isNeed(home.kind)) && (w.few(home) || s.isBuilding(w.top)), minor && w.few(home) && home.once > 0:
+	case s.small() && placing == samePlace && w.few(home) && (s.isNeed(w.kind) || s.isNeed(home.kind)) && (home.gives == aBuilding || w.gives == aBuilding):
+		return total + otherKind
+	case minor && (s.isNeed(w.kind) || s.isNeed(home.kind)) && (w.few(home) || s.isBuilding(w.top)), minor && w.few(home) && s.varied(home):
 		return total + otherKind
 	}
 	return never
 }
 
 // namingOf returns the odds that w's names give.
-func (s *sample) namingOf(home, w *wording) odds {
+func (s *adoption) namingOf(home, w *wording) odds {
 	person := s.kinds.Of(w.kind).Person()
 	for n, uses := range w.uses {
 		both := home.uses[n]
+		if both > 0 && w.gives == aHouse && !s.akin(home.kind, w.kind) && s.isStreet(n) {
+			continue // another trouble, at one house of that street
+		}
 		if both > 0 && n.standing > plain && (!person || n.standing == landmark || n.several()) && (n == w.top || often(uses, w.reports)) &&
 			(n == home.top || home.marks[n] > 0 && often(both, w.reports) || n == w.top && often(both, min(w.reports, home.reports))) {
 			return sameName
 		}
 	}
-	if home.once == 0 || person || s.spellsOut(w) {
+	if !s.varied(home) || person {
 		return 0
 	}
-	for word := range w.words {
-		if home.words[word] > 1 || home.words[word] > 0 && w.few(home) {
-			return sameWord
+	// A household's need, or another corner, may be on the same street.
+	switch shared := s.sharedWords(home, w); {
+	case shared > 1:
+		return sameWord + ln(4)
+	case w.gives == aCorner && home.corner, w.gives == aHouse && (s.isNeed(w.kind) && w.reports == 1 || !s.akin(home.kind, w.kind)):
+		return 0
+	case shared > 0:
+		return sameWord
+	case !w.few(home) || w.at != nil || w.gives >= aBuilding:
+		return 0
+	}
+	for sort, is := range w.sorts {
+		if is && home.sorts[sort] && s.small() && s.akin(home.kind, w.kind) {
+			return sameSort
 		}
 	}
-	// Households have needs, but a second fire or flood is rarer than a second name for the first.
-	if w.few(home) && w.at == nil && home.reports > solidPins && home.taken+w.reports <= 2*home.once && w.kind == home.kind && !s.isNeed(w.kind) {
+	if s.guess && s.renames(home, w) {
 		return newName
 	}
 	return 0
 }
 
-// spellsOut reports whether w goes by a building that is listed, or written as a name in full.
-func (s *sample) spellsOut(w *wording) bool {
-	inFull := func(u use) bool {
-		return u.name == w.top && (u.phrase.Listed || !slices.ContainsFunc(strings.Fields(u.phrase.Text), startsLower))
+// renames reports whether w is likelier home under a new name than a second event of its kind.
+// Households have needs, but a second fire or flood is rarer than a second name for the first.
+func (s *adoption) renames(home, w *wording) bool {
+	public, room := s.kinds.Of(w.kind).Public(), 2*home.once
+	if s.free {
+		room += 2
 	}
-	return s.isBuilding(w.top) && w.top.standing == landmark &&
-		2*count(thin(w.members()), func(it *item) bool { return slices.ContainsFunc(it.uses, inFull) }) > w.reports
+	known := home.reports > solidPins || s.free && (public || home.reports > 1)
+	switch {
+	case s.isNeed(w.kind), home.taken+w.reports > room, !known:
+		return false
+	case w.gives != noPlace && !s.wide(home.group) && (home.street || !public && w.reports == 1 && w.gives == aStreet):
+		return false // a street is a place of its own
+	case w.gives == noPlace && w.reports > 1 && !public && home.reports <= solidPins:
+		return false // and so is a name that as many agree on
+	}
+	return w.kind == home.kind || s.free && (public || s.akin(home.kind, w.kind)) && 4*count(thin(home.members()), func(it *item) bool { return it.Kinds.Has(w.kind) }) >= home.reports
 }
 
-func startsLower(word string) bool { return strings.IndexFunc(word, unicode.IsLower) == 0 }
+// varied reports whether home may well go by a name that has not been heard yet.
+func (s *adoption) varied(home *wording) bool {
+	return home.once > 0 || s.free && home.reports < cutPins
+}
 
 // placingOf returns the odds that w's place and cloudlets give.
 func (s *sample) placingOf(home, w *wording) odds {
 	switch {
+	case s.sentFrom(home, w):
+		return samePlace
 	case w.at == nil || home.at == nil:
 		// A name that is pinned at only one place means it, from however far.
 		elsewhere := w.top == nil || home.marks[w.top] == 0 || home.marks[w.top] < len(w.top.pins)
@@ -232,6 +257,9 @@ func (s *sample) placingOf(home, w *wording) odds {
 		}
 		if w.top != nil && w.top.standing == landmark && home.uses[w.top] == 0 && !s.wide(home.group) && home.at.Distance(*w.at) > s.sceneM*3/2 {
 			return 0
+		}
+		if w.gives == aHouse && !s.wide(home.group) && home.at.Distance(*w.at) > s.sceneM*2/3 {
+			return 0 // a neighbour
 		}
 		return samePlace
 	case len(w.pins) == 0:
@@ -250,6 +278,29 @@ func (s *sample) placingOf(home, w *wording) odds {
 		return never
 	}
 	return wrongPlace
+}
+
+// oneGround reports whether two groups are neighbouring streets of one flood, or the like, that is too thinly told to be an area.
+func (s *adoption) oneGround(home, w *wording) bool {
+	ground := func(w *wording) bool {
+		return len(w.pins) > 0 && len(w.pins) < cutPins && w.gives != aBuilding || s.wide(w.group)
+	}
+	if !s.free || w.kind != home.kind || !s.kinds.Of(w.kind).Spreads() || s.isNeed(w.kind) || !ground(home) || !ground(w) || len(w.pins) >= cutPins {
+		return false
+	}
+	return slices.ContainsFunc(thin(home.pins), func(it *item) bool { return it.Place.Distance(*w.at) <= areaScenes*s.sceneM })
+}
+
+// sentFrom reports whether a need without a place was sent from a shelter that is home's place.
+func (s *sample) sentFrom(home, w *wording) bool {
+	if w.at != nil || w.stood == nil || w.gives != noPlace || !s.small() || !s.isNeed(w.kind) && !s.isNeed(home.kind) {
+		return false
+	}
+	if home.at != nil {
+		return !s.wide(home.group) && home.at.Distance(*w.stood) <= s.sceneM
+	}
+	there := count(home.others, func(it *item) bool { return it.Source == feature.Site && it.Place.Distance(*w.stood) <= s.sceneM })
+	return home.gives == noPlace && home.kind == w.kind && 3*there >= home.reports
 }
 
 // beside reports whether w lies on home's ground, or just outside.

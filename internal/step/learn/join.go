@@ -18,9 +18,15 @@ const (
 // apart reports whether two groups, the first the heavier, are different events.
 func (s *sample) apart(large, small *group, d doubt) bool {
 	if len(large.pins) == 0 || len(small.pins) == 0 {
-		return !s.akin(large.kind, small.kind) && large.kind != 0 && small.kind != 0 && !s.oneBuilding(large, small)
+		return d == grave && s.outgrown(large, small) || !s.akin(large.kind, small.kind) && large.kind != 0 && small.kind != 0 && !s.oneBuilding(large, small)
 	}
 	return s.together(large, small) < -d
+}
+
+// outgrown reports whether a building that was taken for another name of large now has too many reports for that.
+func (s *sample) outgrown(large, small *group) bool {
+	return s.small() && small.size() >= fewestSampled && small.certain() && s.isBuilding(small.top) && small.top.standing == landmark &&
+		!slices.ContainsFunc(large.members(), func(it *item) bool { return it.has(small.top) })
 }
 
 const (

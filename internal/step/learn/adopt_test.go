@@ -1,0 +1,69 @@
+package learn
+
+import (
+	"slices"
+	"testing"
+)
+
+// town is a few events, each told in several ways.
+var town = []crowd{
+	{event: "bridge", n: 5, text: "Pigeon Bridge washed out|the bridge is gone|green bridge collapsed|Pigeon Bridge is down|Pigeon Bridge fell", at: at(0, 0), scatterM: 20},
+	{event: "fire", n: 4, text: "fire at Mabolo Market|the market is burning|Mabolo Market on fire|fire at the fish stalls", at: at(1500, 0), scatterM: 20},
+	{event: "home", n: 4, text: "no power at Maple Manor|no electricity at Maple Manor|power is out on Orchard Road", at: at(0, 1500), scatterM: 20},
+	{event: "tree", n: 3, text: "tree down on Tank Road|fallen tree on Tank Road|tree fell by Zorka", at: at(-900, -900), scatterM: 20},
+	{event: "crash", n: 3, text: "car crash at Elm Street and Salinas Road", at: at(2500, 2500), scatterM: 20},
+	{event: "flood", n: 3, text: "Coral Street is flooded|flooding in the house|Coral Street flooded", at: at(0, -2500), scatterM: 60},
+}
+
+func TestOneMoreReportInASmallScene(t *testing.T) {
+	for _, c := range []crowd{
+		{event: "bridge", text: "the bridge by the bait shop is gone"},
+		{event: "bridge", text: "the one lane bridge going to Hatchers is washed away"},
+		{event: "fire", text: "Mabolo public market is burning"},
+		{event: "fire", text: "fire near the mabollo terminal"},
+		{event: "home", text: "Maple Manor Nursing Center has no power"},
+		{event: "flood", text: "Marlin Street is flooded", at: at(600, -2500)},
+
+		{event: "own", text: "kitchen fire at 58 Poplar Drive"},
+		{event: "own", text: "my house is on fire", at: at(3000, -1000)},
+		{event: "own", text: "fire at Heron School"},
+		{event: "own", text: "Heron Bridge collapsed"},
+		{event: "own", text: "need insulin at 712 Orchard Road"},
+		{event: "own", text: "no power at the Hendersons"},
+		{event: "own", text: "need insulin at 14 Birch Street", at: at(170, 1500)},
+		{event: "own", text: "a tree fell on my garage on Juniper Way"},
+		{event: "own", text: "car crash at Elm Street and Dupree Avenue"},
+		{event: "own", text: "my house is flooded", at: at(4000, -2500)},
+	} {
+		t.Run(c.text, func(t *testing.T) {
+			for seed := range uint64(3) {
+				c.n = 1
+				w := newWorld(t, seed).tell(append(slices.Clip(town), c)...)
+				w.wantReview()
+				labels := w.labels()
+				last := len(labels) - 1
+				if first := slices.Index(labels, labels[last]); labels[last] == 0 || w.truth[first] != c.event {
+					t.Fatalf("seed %d: it is in %v with %q, want it with %q", seed, labels[last], w.truth[first], c.event)
+				}
+				w.wantReview()
+			}
+		})
+	}
+}
+
+// A guess must not hide a second event once that has reports enough.
+func TestAGuessIsTakenBack(t *testing.T) {
+	second := crowd{event: "bridge", n: 1, text: "heron bridge collapsed"}
+	w := newWorld(t, 1).tell(append(slices.Clip(town), second)...)
+	w.wantReview()
+	if labels := w.labels(); labels[len(labels)-1] != labels[0] {
+		t.Fatal("the lone report was not taken for the first bridge")
+	}
+	second.event, second.n = "second", fewestSampled
+	if said := w.tell(append(slices.Clip(town), second)...).review(); len(said) != 1 {
+		t.Errorf("announced %q, want one split", said)
+	}
+	if labels := w.labels(); labels[len(labels)-1] == labels[0] || labels[len(labels)-1] == 0 {
+		t.Errorf("the second bridge is in %v, and the first in %v", labels[len(labels)-1], labels[0])
+	}
+}
