@@ -1,13 +1,27 @@
 package cloudlet
 
 import (
+	"context"
+
+	"crest/internal/cloudlet/store"
 	"crest/internal/model/dispatch"
 	"crest/internal/step/tally"
 )
 
 // handlers answer a link's dispatches.
 func (u *uplink) handlers() map[dispatch.Topic]dispatch.Handler {
-	return map[dispatch.Topic]dispatch.Handler{dispatch.Calls: u.health.alarm.Load().Answer, dispatch.ReportTimes: u.album.List, dispatch.Reports: u.album.Pick}
+	return map[dispatch.Topic]dispatch.Handler{dispatch.Calls: u.sendCalls, dispatch.ReportTimes: u.album.List, dispatch.Reports: u.album.Pick}
+}
+
+// sendCalls holds back a batch that may have been made while the log was rewritten, since its cursor could pass over calls.
+func (u *uplink) sendCalls(ctx context.Context, question []byte) ([]byte, error) {
+	batch, err := u.health.alarm.Load().Answer(ctx, question)
+	select {
+	case <-u.outdated:
+		return nil, store.ErrPaused
+	default:
+		return batch, err
+	}
 }
 
 // newestScheme returns the one that the highest epoch was last counted under, or nil.

@@ -35,6 +35,8 @@ const (
 	longRunShare = 12
 	// batchOverhead is about what a batch costs beside its calls, in headers and spare packets.
 	batchOverhead = 300
+	// A batch names at most maxDone reports that are ahead of its cursor. The rest may be counted again on a new link.
+	maxDone = 250
 	// An empty batch moves the cursor once so many reports have been read, so that a new link reads few again.
 	checkpointEvery = 5000
 	// The log is read at most every scanGap, and scanChunk reports at a time.
@@ -264,7 +266,7 @@ func (a *Alarm) nextBatch(s *session, hurry bool) (*call.Batch, error) {
 			return nil, err // the hub begins again from its cursor
 		}
 		b.Calls, b.Done = append(b.Calls, c), append(append(b.Done, it.folded...), it.seq)
-		cost := c.Bytes() + len(it.folded)
+		cost := c.Bytes() + min(len(it.folded), maxDone)
 		if size += cost; longRun {
 			a.longRuns.ReserveN(now, min(cost+overhead, a.longRuns.Burst()))
 			overhead = 0
@@ -278,7 +280,8 @@ func (a *Alarm) nextBatch(s *session, hurry bool) (*call.Batch, error) {
 		return nil, nil
 	}
 	b.Done = slices.DeleteFunc(b.Done, func(seq uint64) bool { return seq <= through })
-	if slices.Sort(b.Done); len(b.Done) > 0 && b.Done[len(b.Done)-1] > s.cursor.Top.Seq {
+	slices.Sort(b.Done)
+	if b.Done = b.Done[max(len(b.Done)-maxDone, 0):]; len(b.Done) > 0 && b.Done[len(b.Done)-1] > s.cursor.Top.Seq {
 		s.cursor.Top = a.mark(b.Done[len(b.Done)-1])
 	}
 	if b.Through = a.mark(through); s.cursor.Top.Seq > through {

@@ -19,6 +19,8 @@ const (
 	crowdDrain = 30 * time.Minute
 	// lastTurn is where all long runs share one line.
 	lastTurn = 4 * usualRun
+	// Once that line is longestLine long, which is hours of a slow link, a device that floods is treated as muted.
+	longestLine = 50_000
 	// cellUnits is the side of the map's cells that stand for scenes here: about 55 m.
 	cellUnits = 50
 	// remembered bounds each table of senders and scenes.
@@ -113,7 +115,7 @@ func (q *queue) add(c *call.Call, muted bool, notBefore int, now time.Time) (tur
 	it.flood = muted || turn >= usualRun
 	scene, known := sceneOf(c)
 	named := c.Sender() != ""
-	if muted {
+	if muted = muted || it.flood && named && len(q.turns[lastTurn-1])+len(q.turns[lastTurn]) >= longestLine; muted {
 		scene, known = topic{reporter: c.Reporter}, true
 	}
 	if known && (c.Says == call.Danger || muted) {

@@ -29,6 +29,8 @@ const (
 	// Inquiries get one part in linkShare of a link's budget, and an answer takes at most answerTime, so that calls never wait long behind them.
 	linkShare  = 8
 	answerTime = 600 * time.Millisecond
+	// A question that carries a catalog may take the shares of largestQuestion epochs at once.
+	largestQuestion = 3
 	// exchangeBytes is about what a question costs in headers and spare packets.
 	exchangeBytes = 200
 	keptHolders   = 64
@@ -228,10 +230,12 @@ func (d *Desk) share(cloudlet string) *rate.Limiter {
 // exchange asks a cloudlet, within the link's share.
 func (d *Desk) exchange(ctx context.Context, cloudlet string, topic dispatch.Topic, question []byte) ([]byte, error) {
 	share := d.share(cloudlet)
-	if share.WaitN(ctx, len(question)+exchangeBytes) != nil {
+	if len(question) > largestQuestion*share.Burst() || share.WaitN(ctx, min(len(question)+exchangeBytes, share.Burst())) != nil {
 		return nil, errBudget
 	}
 	answer, err := d.ask(ctx, cloudlet, topic, question)
-	share.ReserveN(time.Now(), min(len(answer), share.Burst()))
+	for owed := max(len(answer), len(question)-share.Burst()); owed > 0; owed -= share.Burst() {
+		share.ReserveN(time.Now(), min(owed, share.Burst()))
+	}
 	return answer, err
 }

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"crest/internal/model/report"
 	"crest/internal/model/geo"
+	"crest/internal/model/report"
 )
 
 // Word is what a sender says.
