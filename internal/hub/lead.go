@@ -93,7 +93,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, listener.Close()) }()
 
-	collector := calls.NewCollector(h.calls, h.clock.now)
+	collector := calls.NewCollector(h.calls, h.clock.now, h.rankingDue)
 	remembered := newHistory(h.ledger, slices.Concat(h.hubKeys, h.cfg.FormerKeys), listener.SignMemo, h.clock.now, collector.Waiting)
 	links := newLinks(listener, remembered)
 	h.links.Store(links)
@@ -118,4 +118,11 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		return newRanker(h.ledger, h.gallery, links, h.clock).run(ctx, h.asker)
 	})
 	return group.Wait()
+}
+
+// rankingDue is true from an epoch's end until its ranking is committed, or for as long as that usually takes.
+func (h *hub) rankingDue() bool {
+	now, settings, latest := h.clock.now(), h.ledger.FirstRules().Settings, h.ledger.Latest()
+	ended := settings.EpochOf(now) - 1
+	return latest != nil && latest.Epoch < ended && now.Sub(settings.End(ended)) < min(time.Second, settings.Epoch()/8)
 }

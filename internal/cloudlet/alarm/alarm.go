@@ -31,6 +31,10 @@ const (
 	batchTime  = 500 * time.Millisecond
 	batchShare = 12
 	maxBatch   = 32 << 10
+	// A packet that has begun to leave holds up the ranking's. So for up to quietTime on each side of
+	// a cut, long runs wait, and a batch holds what the link carries in quietBatchTime.
+	quietTime      = 1500 * time.Millisecond
+	quietBatchTime = 40 * time.Millisecond
 	// Long runs get one part in longRunShare of the budget, so that a flood leaves room for the next lone call.
 	longRunShare = 12
 	// batchOverhead is about what a batch costs beside its calls, in headers and spare packets.
@@ -256,8 +260,12 @@ func (a *Alarm) nextBatch(s *session, hurry bool) (*call.Batch, error) {
 	}
 	s.queue.ripen(now)
 	b := &call.Batch{Parted: s.parted}
-	for size, overhead := 0, batchOverhead; size < a.batchBytes; {
-		it, longRun := s.queue.take(a.longRuns.TokensAt(now) > batchOverhead)
+	room, quiet := a.batchBytes, a.nearCut()
+	if quiet {
+		room = min(room, int(a.Uplink.Kbps*1000/8*quietBatchTime.Seconds())+1)
+	}
+	for size, overhead := 0, batchOverhead; size < room; {
+		it, longRun := s.queue.take(!quiet && a.longRuns.TokensAt(now) > batchOverhead)
 		if it == nil {
 			break
 		}
@@ -289,6 +297,13 @@ func (a *Alarm) nextBatch(s *session, hurry bool) (*call.Batch, error) {
 	}
 	s.told, s.parted, s.sent, s.sentAt = through, false, len(b.Calls), now
 	return b, nil
+}
+
+func (a *Alarm) nearCut() bool {
+	now, known := a.Log.Now()
+	settings := a.Rules().Settings
+	left, quiet := settings.End(settings.EpochOf(now)).Sub(now), min(quietTime, settings.Epoch()/5)
+	return known && (left < quiet || settings.Epoch()-left < quiet)
 }
 
 func (a *Alarm) callOf(r reader, it *item) (call.Call, error) {

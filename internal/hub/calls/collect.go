@@ -28,10 +28,11 @@ const (
 // Collector is the leading hub's end of the calls. It asks each cloudlet for a batch, commits
 // what has come from all of them in one entry, and only then asks for the next.
 type Collector struct {
-	register *Register
-	now      func() time.Time
-	ready    chan struct{}
-	wake     chan struct{}
+	register   *Register
+	now        func() time.Time
+	rankingDue func() bool
+	ready      chan struct{}
+	wake       chan struct{}
 
 	mu      sync.Mutex
 	batches []offered
@@ -46,9 +47,9 @@ type offered struct {
 	committed chan struct{}
 }
 
-// NewCollector returns a Collector that asks nobody until Run.
-func NewCollector(r *Register, now func() time.Time) *Collector {
-	return &Collector{register: r, now: now, ready: make(chan struct{}), wake: make(chan struct{}, 1),
+// NewCollector returns a Collector that asks nobody until Run. It commits nothing while rankingDue, which must soon end.
+func NewCollector(r *Register, now func() time.Time, rankingDue func() bool) *Collector {
+	return &Collector{register: r, now: now, rankingDue: rankingDue, ready: make(chan struct{}), wake: make(chan struct{}, 1),
 		waiting: map[string]int{}, told: map[string]int{}, busy: map[string]chan struct{}{}}
 }
 
@@ -80,6 +81,8 @@ func (c *Collector) Run(ctx context.Context) error {
 	maps.Copy(c.told, waiting)
 	close(c.ready)
 	for {
+		for c.rankingDue() && sleep.For(ctx, commitGap/20) {
+		}
 		entry, taken := c.gather()
 		if entry == nil {
 			select {
