@@ -35,8 +35,9 @@ const (
 	// One transaction takes entries until it has so many calls.
 	callsAtOnce   = 2000
 	cachedEntries = 256
-	// trimEvery is how many transactions may add to the mapped part of the file.
-	trimEvery = 16
+	// trimEvery is how many calls may be written before the mapped part of the file is let go. A reading counts as readWork.
+	trimEvery = 500
+	readWork  = 20
 )
 
 // ErrBehind means that the index is still being derived.
@@ -75,11 +76,11 @@ type head struct {
 
 // Register is a hub's index of the calls. It is safe for concurrent use.
 type Register struct {
-	journal      Journal
-	path         string
-	db           boltfile.DB
-	entries      *lru.Cache[uint64, *call.Entry]
-	transactions atomic.Uint64
+	journal Journal
+	path    string
+	db      boltfile.DB
+	entries *lru.Cache[uint64, *call.Entry]
+	touched atomic.Int64
 
 	mu      sync.Mutex
 	head    head
@@ -159,7 +160,8 @@ func (r *Register) takeIn(at head) error {
 	at.Waiting = maps.Clone(at.Waiting)
 	err := r.db.Update(func(tx *bolt.Tx) (err error) {
 		var last *call.Entry
-		for taken, s := 0, newSorter(index{tx}, &at); taken < callsAtOnce && at.Entries < r.journal.CallEntries(); taken++ {
+		taken := 0
+		for s := newSorter(index{tx}, &at); taken < callsAtOnce && at.Entries < r.journal.CallEntries(); taken++ {
 			if last, err = r.entry(at.Entries + 1); err != nil {
 				return err
 			}
@@ -168,7 +170,7 @@ func (r *Register) takeIn(at head) error {
 		}
 		at.Digest = digestOf(last)
 		index{tx}.store(metaBucket, metaBucket, at)
-		r.trim(tx)
+		r.trim(tx, taken)
 		return nil
 	})
 	if err != nil {
@@ -190,15 +192,16 @@ func (r *Register) dropIfDamaged(err error) error {
 	return err
 }
 
-func (r *Register) trim(tx *bolt.Tx) {
-	if r.transactions.Add(1)%trimEvery == 0 {
+func (r *Register) trim(tx *bolt.Tx, work int) {
+	if r.touched.Add(int64(work)) >= trimEvery {
+		r.touched.Store(0)
 		mapping.Trim(tx)
 	}
 }
 
 func (r *Register) view(read func(index) error) error {
 	return r.dropIfDamaged(r.db.View(func(tx *bolt.Tx) error {
-		defer r.trim(tx)
+		defer r.trim(tx, readWork)
 		return read(index{tx})
 	}))
 }
