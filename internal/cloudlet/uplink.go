@@ -189,10 +189,11 @@ func (u *uplink) passesThrough(check *message.Check) bool {
 
 // answer waits for the task's cut, and answers it.
 func (u *uplink) answer(ctx context.Context, conn *link.Conn, task *rounds.Task) {
+	var preparing sync.WaitGroup
+	defer preparing.Wait()
+	preparing.Go(func() { u.keepUp(ctx, task) })
 	cuts, err := u.earlierCuts(ctx, task)
 	if err == nil && task.At() == tally.Final {
-		var preparing sync.WaitGroup
-		defer preparing.Wait()
 		earlier := cuts
 		preparing.Go(func() { u.prepare(ctx, task, earlier) })
 		cuts.Cut, err = u.log.CutAt(ctx, task.Rules.Settings.End(task.Epoch))
@@ -244,32 +245,28 @@ func (u *uplink) prepare(ctx context.Context, task *rounds.Task, cuts ranking.Cu
 	for task.Sums != nil {
 		now, _ := u.log.Now()
 		left := task.Due(task.Rules.Settings).Sub(now)
-		if left <= 0 || !u.countSoFar(task, cuts) {
-			return
-		}
-		if left < 2*lastCall {
-			u.keepUp(ctx, task, cuts)
-			return
-		}
-		if !sleep.For(ctx, left-lastCall) {
+		if left <= 0 || !u.countSoFar(task, cuts) || left < 2*lastCall || !sleep.For(ctx, left-lastCall) {
 			return
 		}
 	}
 }
 
-// keepUp reads reports as they come, until the cut. Reading takes ten times as
-// long as counting, so a burst would otherwise hold up the answer.
-func (u *uplink) keepUp(ctx context.Context, task *rounds.Task, cuts ranking.Cuts) {
-	const every = 50 * time.Millisecond
-	for sleep.For(ctx, every) {
-		if now, known := u.log.Now(); !known || !now.Before(task.Due(task.Rules.Settings)) {
+// keepUp reads reports as they come while a task waits for its cut, the more often the nearer
+// that is. Reading takes ten times as long as counting, and would otherwise hold up the answer.
+func (u *uplink) keepUp(ctx context.Context, task *rounds.Task) {
+	const shortest, longest = 50 * time.Millisecond, 2 * time.Second
+	for more := false; ctx.Err() == nil; {
+		now, known := u.log.Now()
+		left := task.Due(task.Rules.Settings).Sub(now)
+		if !known || left <= shortest || !more && !sleep.For(ctx, min(max(left/4, shortest), longest)) {
 			return
 		}
 		u.mu.Lock()
-		if cuts.Cut = u.log.Head(); u.responder.Current(task) {
-			_, _ = u.window(task, cuts) // A log that cannot be read is reported with the answer.
+		current := u.responder.Current(task)
+		more = current && u.votes.ReadAhead(task.Reader)
+		if u.mu.Unlock(); !current {
+			return
 		}
-		u.mu.Unlock()
 	}
 }
 

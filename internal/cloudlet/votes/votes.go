@@ -53,6 +53,16 @@ func (c *Cache) Window(reader *tally.Reader, cuts ranking.Cuts, at tally.Moment)
 	return &tally.Window{Site: reader.Rules.Site(c.producer), Cuts: cuts, Votes: c.votes, Older: c.older}, nil
 }
 
+// ReadAhead reads a few of the log's new reports before a window needs them, and reports whether
+// there are more. It leaves a long backlog, a change of reader and any error to Window.
+func (c *Cache) ReadAhead(reader *tally.Reader) (more bool) {
+	head := c.store.Head()
+	if c.reader == nil {
+		c.reader = reader
+	}
+	return reader == c.reader && head-c.to <= looseVotes && c.readThrough(min(c.to+readAtOnce, head)) == nil && c.to < head
+}
+
 // readBackTo serves a revision that reaches back before the votes at hand.
 func (c *Cache) readBackTo(start uint64) error {
 	earlier := Cache{store: c.store, producer: c.producer, reader: c.reader, to: start}

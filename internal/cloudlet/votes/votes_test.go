@@ -3,6 +3,7 @@ package votes
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"crest/internal/cloudlet/store"
@@ -31,6 +32,9 @@ func TestAnyWindowHasItsOwnVotesAndFewAreLoose(t *testing.T) {
 
 	cache, reader, random := New(log, "p"), tally.NewReader(rules.Default()), rand.New(rand.NewPCG(1, 1))
 	for range 12 {
+		for range 8 {
+			cache.ReadAhead(reader)
+		}
 		start, stop := random.Uint64N(reports*3/4), reports-random.Uint64N(reports/4)
 		window, err := cache.Window(reader, ranking.Cuts{Cut: stop, Earlier: []uint64{start}}, tally.Final)
 		if err != nil || len(window.Votes) > looseVotes {
@@ -46,5 +50,28 @@ func TestAnyWindowHasItsOwnVotesAndFewAreLoose(t *testing.T) {
 		if next != start {
 			t.Fatalf("the window from %d ends at %d", start, next)
 		}
+	}
+}
+
+func TestReadingAheadLeavesAWindowNothingToRead(t *testing.T) {
+	const reports = 2*readAtOnce + 1
+	log, err := store.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch := slices.Repeat([]store.Submission{{Report: &report.Report{Text: "fire"}}}, reports)
+	if err := log.SaveAll(t.Context(), batch)[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	cache, reader := New(log, "p"), tally.NewReader(rules.Default())
+	for more := true; more; {
+		more = cache.ReadAhead(reader)
+	}
+	if err := log.Close(); err != nil {
+		t.Fatal(err)
+	}
+	window, err := cache.Window(reader, ranking.Cuts{Cut: reports - 1}, tally.Final)
+	if err != nil || window.Load(tally.Final).Reports != reports-1 {
+		t.Errorf("the window is %+v: %v", window, err)
 	}
 }
