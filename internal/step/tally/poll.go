@@ -26,7 +26,7 @@ type poll struct {
 
 const (
 	// blocksAtOnce is about how many packed blocks' worth of ballots a poll holds at a time.
-	blocksAtOnce = 16
+	blocksAtOnce = 12
 	// runVotes is how many loose votes one core takes at a time.
 	runVotes = 1024
 )
@@ -38,7 +38,7 @@ func (p poll) byReporter() iter.Seq[[]ballot] {
 		if p.only == nil {
 			parts += uint64(len(p.window.Older) / blocksAtOnce)
 		}
-		runs, replaced := p.window.runs(), p.window.replaced()
+		runs, replaced := p.window.runs(int(parts)), p.window.replaced()
 		boxes, groups := make([]*box, len(runs)), spareGroups.Get().(*groups)
 		defer spareGroups.Put(groups)
 		for i := range boxes {
@@ -71,10 +71,10 @@ var (
 	spareGroups = sync.Pool{New: func() any { return &groups{seed: maphash.MakeSeed()} }}
 )
 
-// runs cuts the window into short ones, the newest first.
-func (w *Window) runs() (runs []Window) {
-	for _, b := range w.Older {
-		runs = append(runs, Window{Site: w.Site, Cuts: w.Cuts, Older: []*Block{b}})
+// runs cuts the window into short ones, the newest first, of up to so many blocks.
+func (w *Window) runs(blocks int) (runs []Window) {
+	for some := range slices.Chunk(w.Older, blocks) {
+		runs = append(runs, Window{Site: w.Site, Cuts: w.Cuts, Older: some})
 	}
 	votes := After(w.Votes, Start(w.Cuts))
 	for some := range slices.Chunk(votes[:len(votes)-len(After(votes, w.Cuts.Cut))], runVotes) {
