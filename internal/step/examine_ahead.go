@@ -2,6 +2,7 @@ package step
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 
@@ -40,6 +41,7 @@ type ahead struct {
 	earlyMass uint64
 	// latest is the sample of the unmatched votes since then, by producer.
 	latest [][]tally.Drawn
+	gained gained
 	// putOff is true if learning has found events that might rank, and left them to the next epoch.
 	putOff bool
 }
@@ -106,6 +108,7 @@ func (r *run) prepare() (surged bool, err error) {
 	if r.latest, err = r.source.Latest(r.scheme, r.planned.UnmatchedStride, f); err != nil {
 		return false, err
 	}
+	r.gained = gained{}
 	var surges []guard.Sum
 	if f.Guards {
 		if err = r.count(f); err != nil {
@@ -201,19 +204,30 @@ func (r *run) divideCrowded(estimates map[guard.Key]estimate, threshold uint64) 
 	}
 }
 
+// gained is what the latest sample holds under a scheme: the mass of its
+// unmatched votes, and the guards that a crowd of them count under.
+type gained struct {
+	under  *tally.Scheme
+	mass   uint64
+	guards map[guard.Key]estimate
+}
+
 // surges returns the guards that seem to weigh least, and have gained far more since the learning cut than
 // their share of all unmatched votes would give them. Of a divided guard, only that gain is weighed.
 func (r *run) surges(least uint64) (surges []guard.Sum) {
-	latest := r.latestUnmatched()
-	var mass uint64
-	for _, item := range latest {
-		mass += item.Weight
+	if r.gained.under != r.scheme {
+		latest := r.latestUnmatched()
+		r.gained = gained{under: r.scheme, guards: estimateGuards(latest, r.Rules.MaxWeight())}
+		maps.DeleteFunc(r.gained.guards, func(_ guard.Key, e estimate) bool { return e.reporters < crowd })
+		for _, item := range latest {
+			r.gained.mass += item.Weight
+		}
 	}
 	const one = 1 << 10
-	pace := one * mass / max(r.earlyMass, 1)
-	for key, e := range estimateGuards(latest, r.Rules.MaxWeight()) {
+	pace := one * r.gained.mass / max(r.earlyMass, 1)
+	for key, e := range r.gained.guards {
 		usual := r.early()[key].score * pace / one
-		if e.reporters < crowd || e.score < usual+max(least/3, usual/2) {
+		if e.score < usual+max(least/3, usual/2) {
 			continue
 		}
 		weight := e.score + r.early()[key].score
