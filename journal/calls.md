@@ -1,0 +1,85 @@
+# Life-safety calls
+
+## The problem
+
+"4 of us trapped in the attic, baby not breathing" lost to 25 power cuts of three people, and was on no page. A ranking
+cannot mend that: a lone household is light by definition. It needs a way of its own, which must be quick, lose nothing
+in any fault, and stay usable when a crowd, one device or a week of calls fills it.
+
+## Who remembers what was sent
+
+| Option | Verdict |
+|---|---|
+| An outbox or a "sent" mark at the cloudlet | Not built. It is wrong after a hub's restore, and needs its own mirroring. |
+| The hub gives one seq to go on from | Forces the log's order, so a flood of 5,000 stands before the next household. |
+| **The hub gives a cursor: a seq with the log's hash, the seqs done beyond it, and some earlier marks** | Chosen. The cloudlet stores nothing. A restored hub has an older cursor, and so gets the calls again. A log that was rolled back fails the hash, and goes back to a mark that it has. |
+
+A key made from the report's content drops what comes twice. One batch travels at a time, and the next question says that
+it is committed. That wastes about half of a saturated link, but nothing queues below the fair order, and the hub needs no window.
+
+The count of waiting calls first was to ride in each batch. But when the budget is spent, the batch is what is stuck.
+It goes on the ranking's lane instead, only while a call has waited 3 s, and at most twice a minute.
+
+## Where the hub keeps them
+
+2% of the daily load is 6.7 million calls a week. As ledger facts they would all be in memory, and be replayed at each start.
+So the ledger has only an append-only journal on disk, which backups and snapshots copy like steps, and each hub derives
+the scenes in a file of its own. The rules for scenes can then change without touching the ledger.
+Entries are at least 0.4 s apart, whatever the fleet sends. Even so they fill Raft's 1,024 entries in seven minutes, and each
+snapshot copies the whole ledger, so the threshold now grows with the ledger. That change was reasoned, not timed.
+
+`calls.BenchmarkHours`, all households different and none closed, on an overloaded machine:
+
+| Calls | Ledger | Index | Live heap | Deriving the index again |
+|---|---|---|---|---|
+| 120,000 | 140 B a call | 890 B | 28 MB | 7,500 a second |
+| 240,000 | 140 B | 800 B | 33 MB | 6,100 a second |
+| 960,000 | 105 B | 710 B | not read | stopped after a quarter, at about 1,400 a second under a load average of 150 |
+
+A week is then about 1 GB of ledger and 5 GB of index; that is extrapolated. **The cost of this design is the deriving.** After
+a restore no hub shows or takes calls until it is done, which is a quarter of an hour at best for such a week. The profile is flat:
+bbolt's puts and commits, and JSON. Putting the index into the backup would mend it. Letting go of the mapped file every 16
+transactions peaked at 985 MB resident while deriving, so it now goes by the calls written.
+
+## Crowds
+
+The wrong guess was that most danger would be crowds about ranked events. `alarm.BenchmarkDaily` (seed 23, 400 cloudlets, virtual time)
+finds that the reader takes 14% of the generated reports for danger, and that three quarters of those match no crowd. For the sixth epoch:
+
+| | Calls | Of crowds | Travel | Payload | New rows |
+|---|---|---|---|---|---|
+| Nothing folded (the first epoch, with no catalog) | 23,360 | | 23,021 | 3.05 MB | 13,218 |
+| A crowd sends 8 whole, and one more each 10 minutes | 22,694 | 5,445 | 19,053 | 2.55 MB | 8,464 |
+| **2 whole, one more each 30 minutes, and unrelated hazards apart** | 22,694 | 5,445 | 18,611 | 2.49 MB | 8,607 |
+
+1,426 of the crowds' 5,445 still travel, since a crowd is spread over many cloudlets and each sends its newest once an epoch. Matching
+an event was not taken to mean the same scene: an attic inside a ranked flood matches the flood. And the first test on real processes
+showed that, in a quiet hour, each single household becomes an event, so that a flooding device's calls passed as crowds and went
+to the top. A crowd now needs an event of about ten reporters. A crowd that erupts before the catalog has it is folded only by
+map cell, and without pins or a listed place it makes a row for each sender.
+
+## Keeping out of the ranking's way
+
+`go test ./test/calls -cloudlets 40 -epochs 16 -epoch 8s -share 0.06 -hubs 3`: real processes on the daily links, with one device sending
+50 calls a second at the slowest link. Each pair ran side by side, on a machine that others loaded. With 15 epochs, the ranking's figures are rough.
+
+| Version | Control, with calls switched off | Ranking's median and worst | The control's | Calls' median and p99, of 441 |
+|---|---|---|---|---|
+| First | No households, no flood | 0.84 s, 1.23 s | 0.55 s, 0.84 s | 1.33 s, 4.02 s, at a load average of 186 |
+| Quiet at the cut | The same | 0.65 s, 0.83 s | 0.48 s, 0.64 s | 0.81 s, 1.87 s |
+| Quiet at the cut | **The same reports** | 0.62 s, 0.77 s | 0.62 s, 0.75 s | 0.78 s, 1.87 s |
+
+The first gap was blamed on a flood's packets ahead of the push, and on commits of calls ahead of the ranking's. So floods now wait around
+each cut, batches there are small, and the hub holds its commit for up to a second while a ranking is due. But the first control was unfair: it
+lacked the flood's reports, which the ranking must count whether or not they are calls. Against the fair one, calls do not move the delay. What the
+quiet gains by itself was not measured apart from the machine's load.
+
+## Other decisions
+
+- **Muted senders** still get through, as one call and a count twice a minute, listed last. Muting is for a liar's votes, and a liar can drown.
+- **An upgrade** makes calls of the last hour's reports only, and of all that no ranking had counted. The first entry of the journal records that line.
+- **A new caller reopens** an acknowledged row, and a close names the version that the commander saw, so that nobody is closed unseen.
+- **A long text** loses its middle, not its end, where people put the address.
+- **An event's reports** come in two round trips: times from every cloudlet, and then only the newest page. One trip would haul a page from each of 400.
+  The hub reads each again under the ranking's own catalog before showing it.
+- **A feed** is a role below viewer, and not a viewer's token in the address, since addresses end up in proxies' logs and project files.
