@@ -128,6 +128,7 @@ func TestACallOutlastsEveryFaultAndAppearsOnce(t *testing.T) {
 			}
 			want[first] = call.Open
 			r.wantCalls(want)
+			r.settled() // so that there is a ranking to verify
 		})
 	}
 }
@@ -229,6 +230,7 @@ func TestAHouseholdThatLosesToPowerCutsIsTheFirstCall(t *testing.T) {
 	for line := range strings.Lines(string(lines)) {
 		r.post(near, "application/json", []byte(line))
 	}
+	r.settled()
 	p := r.callsUntil("the attic's five reports have come", func(p callsPage) bool { return p.Counts.Calls >= 5 })
 	if row := p.Calls[0]; len(p.Calls) != 1 || row.Text != attic || row.Reporters != 1 || row.Location.Lat != 29.392 {
 		t.Errorf("the calls are %+v", p.Calls)

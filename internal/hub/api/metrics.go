@@ -66,8 +66,14 @@ func (c collector) collectCalls(g gauges) {
 	scenes(float64(counts.Closed), "closed")
 	g.set("call_reports", "The reports behind those scenes.", float64(counts.Calls))
 	queued := g.family("cloudlet_waiting_calls", "The calls that wait at a cloudlet for its link.", "cloudlet")
+	queues := map[string]int{}
 	for _, w := range waiting {
-		queued(float64(w.Count), w.Producer)
+		queues[w.Producer] = w.Count
+	}
+	for _, member := range c.Ledger.Fleet() {
+		if member.Retired == nil {
+			queued(float64(queues[member.ID]), member.ID)
+		}
 	}
 }
 
