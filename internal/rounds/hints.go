@@ -57,7 +57,8 @@ func (a *attempt) outlook(s *tally.Scheme, f step.Forecast) bounds.Outlook {
 	} else {
 		a.c.densest = o.Densest
 	}
-	if o.Recount = before != nil && before != s; o.Recount && f.Guards {
+	o.Recount = before != nil && before != s
+	if a.job.recounts = a.job.recounts || o.Recount && before.Digest != s.Digest; o.Recount && f.Guards {
 		o.Warm = bounds.Warm(a.partials(before), f.Least(o.Likely(), f.Unmatched), mostWarmAgain)
 	}
 	o.Recount = o.Recount || s.Filtered()

@@ -15,6 +15,8 @@ type job struct {
 	learns bool
 	// prepares is true of a Rank whose Learn this hub has just made, so that it has the samples.
 	prepares bool
+	// recounts is true once an attempt has asked the fleet to count under a second scheme.
+	recounts bool
 	attempt  *attempt
 	effort   Effort
 	// demand is nil but for a ranking on demand.

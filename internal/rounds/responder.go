@@ -103,7 +103,10 @@ func (r *Responder) Sets() (sets Sets) {
 
 // Hello starts a new link. It adds what the cloudlet holds to its first message.
 func (r *Responder) Hello(hello message.Hello) []byte {
-	r.sent, r.tasks, r.pushed, r.counted = pool{}, map[taskKey]*Task{}, map[uint64]*bounds.Summary{}, nil
+	r.sent, r.tasks, r.pushed = pool{}, map[taskKey]*Task{}, map[uint64]*bounds.Summary{}
+	if hello.Resumed == nil {
+		r.counted = nil
+	}
 	for i := range message.Slots {
 		hello.Frames[i], hello.Schemes[i] = r.frames[i].digest, r.schemes[i].digest
 	}

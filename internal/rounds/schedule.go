@@ -111,7 +111,8 @@ func (c *Coordinator) members(j *job) []*peer {
 	}
 	joiners := slices.DeleteFunc(prompt, a.includes)
 	if !c.now.Before(c.cutOf(j)) && len(joiners) <= len(a.peers) && !c.musters(a) {
-		tooLate := j.learns || !c.now.Before(c.cutOf(j).Add(publishBy))
+		// One that joins a recount would change the catalog again, and with it every answer.
+		tooLate := j.learns || j.recounts || !c.now.Before(c.cutOf(j).Add(publishBy))
 		joiners = slices.DeleteFunc(joiners, func(p *peer) bool { return tooLate || !p.pushed(j.epoch) })
 	}
 	if len(joiners) == 0 {
