@@ -11,6 +11,7 @@ went wrong on the way. Figures here belong to the day they were taken. Current o
 | Links | [ranking lane](ranking-lane.md), [link handshake](link-handshake.md), [link budget](link-budget.md), [difficult networks](difficult-networks.md) |
 | Cloudlets | [report store](report-store.md), [store repair](store-repair.md), [cuts and clocks](cuts-and-clocks.md), [mirror](mirror.md), [cloudlet under load](cloudlet-under-load.md), [the form](citizens-form.md), [local network](local-network.md) |
 | Hubs | [ledger](ledger.md), [hub failover](hub-failover.md), [lost hub disks](lost-hub-disks.md), [API and board](api-and-board.md), [hub clock](hub-clock.md), [cluster identity](cluster-identity.md), [rulings once](rulings-once.md), [what a viewer sees](what-a-viewer-sees.md), [why not ranked](why-not-ranked.md) |
+| Calls | [calls](calls.md) |
 | Photos | [previews](previews.md), [fetching photos](fetching-photos.md) |
 | Running it | [local cluster](local-cluster.md), [deployment](deployment.md), [import](import.md), [safe defaults](safe-defaults.md), [library assumptions](library-assumptions.md) |
-| Measuring and testing | [baseline](baseline.md), [benchmark](benchmark.md), [link emulator](link-emulator.md), [rivals](rivals.md), [history checker](history-checker.md), [what the torture missed](what-the-torture-missed.md), [separate machines](separate-machines.md), [many machines](many-machines.md) |
+| Measuring and testing | [baseline](baseline.md), [benchmark](benchmark.md), [link emulator](link-emulator.md), [rivals](rivals.md), [history checker](history-checker.md), [what the torture missed](what-the-torture-missed.md), [separate machines](separate-machines.md), [many machines](many-machines.md), [ten thousand](ten-thousand.md) |
