@@ -106,6 +106,12 @@ func (k *Kind) Public() bool {
 	return slices.Contains([]string{"bridge", "levee", "landslide", "sinkhole", "chemical", "boat", "explosion", "tsunami", "tornado"}, k.Name)
 }
 
+// Household reports whether k is one of the built-in kinds that befall one home at a time, so
+// that reports of it all over a town are so many troubles and not one.
+func (k *Kind) Household() bool {
+	return slices.Contains([]string{"medical", "building", "tree", "supplies", "animal"}, k.Name)
+}
+
 // Person reports whether k's reports are about someone who is sought, so that a
 // name in them is no place.
 func (k *Kind) Person() bool {

@@ -20,7 +20,9 @@ const (
 	// farPlaceM is how far away a place may be and still give it a bearing.
 	farPlaceM = 50_000
 	// aroundM is the extent past which an event is not at any one place.
-	aroundM       = 300
+	aroundM = 300
+	// acrossM is the extent from which a title gives the size.
+	acrossM       = 5000
 	maxOtherNames = 8
 )
 
@@ -67,6 +69,10 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 	label := kind.Label
 	if e.Kind == Other && e.Topic != "" {
 		label = spoken(e.Topic) + " incident"
+	}
+	// One name cannot say where an event is that covers a city.
+	if len(own.Shape) > 0 && Outline(own.Shape).RadiusM >= acrossM {
+		label += fmt.Sprintf(", %d km across,", (Outline(own.Shape).RadiusM+250)/500)
 	}
 	d.Title = cmp.Or(ruledTitle, title(label, spoken(e.Called), bearing, d))
 	return d, true
@@ -136,7 +142,7 @@ func nearestPlace(d Disc, g *Gazetteer) (near, bearing string) {
 func title(label, called, bearing string, d ranking.Description) string {
 	subject, state, twoWords := strings.Cut(label, " ")
 	switch {
-	case twoWords && strings.HasSuffix(strings.ToLower(called), " "+strings.ToLower(subject)):
+	case twoWords && d.ExtentM < acrossM && strings.HasSuffix(strings.ToLower(called), " "+strings.ToLower(subject)):
 		return called + " " + state
 	case called != "" && d.ExtentM > aroundM:
 		return label + " around " + called
@@ -146,6 +152,8 @@ func title(label, called, bearing string, d ranking.Description) string {
 		return label + " near " + d.Place
 	case bearing != "":
 		return label + " " + bearing
+	case d.Location != nil && d.ExtentM > aroundM:
+		return fmt.Sprintf("%s around %.3f, %.3f", label, d.Location.Lat, d.Location.Lon)
 	case d.Location != nil:
 		return fmt.Sprintf("%s at %.3f, %.3f", label, d.Location.Lat, d.Location.Lon)
 	}

@@ -104,3 +104,26 @@ func groundKm2(shape []catalog.Disc) float64 {
 	}
 	return float64(inside) * math.Pow(float64(2*all.RadiusM)/steps/1000, 2)
 }
+
+// A trouble that befalls one home at a time makes no area, even where nothing else is reported.
+func TestHouseholdsOfOneKind(t *testing.T) {
+	for seed := range uint64(4) {
+		for _, households := range [][]crowd{
+			append(streets(), crowd{event: "?", n: 150, text: "roof torn off", at: at(0, 0), scatterM: 1500}),
+			{{event: "?", n: 1500, text: "need insulin", at: at(0, 0), squareM: 20_000}},
+		} {
+			w := newWorld(t, seed).tell(append(households, bridge)...)
+			w.wantReview()
+			w.wantIDs(nil)
+		}
+		w := newWorld(t, seed).tell(bridge, crowd{event: "razed", n: 500, text: "our house collapsed", at: at(3000, 3000), squareM: 2000})
+		w.wantReview()
+		w.wantIDs(nil)
+	}
+}
+
+func TestAHouseThatIsToldOfFromAllOverTown(t *testing.T) {
+	w := newWorld(t, 1).tell(bridge, crowd{event: "house", n: 40, text: "house on fire at 12 Oak Street", at: at(3000, 0), scatterM: 900})
+	w.wantReview()
+	w.wantIDs(nil)
+}

@@ -176,8 +176,10 @@ func (s *sample) measureCrowd() {
 		}
 		usual = max(usual, p.near.usual)
 		p.crowd = usual + max(seen-usual, 0)*habit.crowdPct/100
-		// Reports must be fairly close to cover ground, even where there is nothing else.
-		p.near.usual = max(p.near.usual, oneIn(2*localM))
+		// Reports must be fairly close to cover ground, even where there is nothing else. Those of households must be on every block.
+		if p.near.usual = max(p.near.usual, oneIn(2*localM)); s.kinds.Of(p.kind).Household() {
+			p.near.usual = max(p.near.usual, oneIn(2*s.sceneM))
+		}
 		return true
 	})
 }

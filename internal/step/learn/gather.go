@@ -40,8 +40,8 @@ func (s *sample) isEvent(g *group) bool {
 	n, unpinned := len(g.pins), s.unpinnedUses(g.top, g.kind, g.marks[g.top])
 	evidence, alone := s.evidence(g), g.certain() && s.quiet(g.pins[0])
 	switch {
-	case s.wide(g) && tellOfOneAddress(g.pins):
-		return false
+	case s.wide(g) && !g.certain() && tellOfOneAddress(g.pins):
+		return false // it is then listed as unresolved, which a full count has no guards for
 	case g.area != nil:
 		return true
 	case n < solidPins && !g.certain() && unpinned < 2*n+solidPins, g.extent().spreadM > 2*areaScenes*s.sceneM:
@@ -75,7 +75,9 @@ func (s *sample) isEvent(g *group) bool {
 func tellOfOneAddress(pins []*item) bool {
 	pins = thin(pins)
 	return slices.ContainsFunc(tallyNames(pins), func(t *tally) bool {
-		return t.whole >= fewestSampled && 3*t.whole >= len(pins) && slices.ContainsFunc(t.users[0].uses, func(u use) bool { return u.name == t.name && u.whole && u.phrase.Address })
+		// A corner is often written so that it is not known for one.
+		address := func(u use) bool { return u.name == t.name && u.phrase.Address && (u.whole || isCorner(u.phrase)) }
+		return t.count >= fewestSampled && 3*t.count >= len(pins) && slices.ContainsFunc(t.users, func(it *item) bool { return slices.ContainsFunc(it.uses, address) })
 	})
 }
 
