@@ -67,7 +67,8 @@ func newJSON(in io.Reader, m *matcher, layout *Layout) (*jsonFile, error) {
 // fieldsOf returns the fields of an object, without noting its names as the file's.
 func (f *jsonFile) fieldsOf(object string) fieldSet {
 	m := &matcher{schema: f.matcher.schema, synonyms: f.matcher.synonyms, named: map[string]*column{}}
-	if newDecoder(m).flatten(object) != nil {
+	if err := newDecoder(m).flatten(object); err != nil {
+		f.matcher.overflowed.CompareAndSwap(false, m.overflowed.Load())
 		return 0
 	}
 	return m.found()
@@ -77,7 +78,7 @@ func (f *jsonFile) fieldsOf(object string) fieldSet {
 // good rows, or an object with as many fields as itself, unless it is one of several good rows.
 func (f *jsonFile) findList() error {
 	var own []string
-	best, several := -1, false
+	best, lists, several := -1, 0, false
 	w := newWalker(strings.NewReader(f.head))
 	w.other = func(path string) { own = append(own, path) }
 	w.item = func(path string, n int, object string) bool {
@@ -88,9 +89,16 @@ func (f *jsonFile) findList() error {
 		if score := f.matcher.score(fields); score > best {
 			f.list, f.fields, best, several = path, fields, score, false
 		}
-		return path != ""
+		lists++
+		return path != "" && lists <= maxColumns && f.matcher.overflow() == nil
 	}
 	more := w.walk("", 0) == nil && w.More()
+	if own = slices.Compact(slices.Sorted(slices.Values(own))); len(own)+lists > maxColumns {
+		return errTooManyNames
+	}
+	if err := f.matcher.overflow(); err != nil {
+		return err
+	}
 	fields := f.matcher.fieldsIn(own, byWords)
 	switch part := f.matcher.schema.Part; {
 	case f.list == "features": // GeoJSON, whose own "type" is no column

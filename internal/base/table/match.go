@@ -21,11 +21,13 @@ const (
 	byValues
 )
 
-// These bound the memory that a file of ever new JSON names takes.
+// These bound the time and memory that a file of ever new names takes. A workbook has at most maxColumns.
 const (
-	maxColumns   = 1 << 15
+	maxColumns   = 1 << 14
 	maxNameBytes = 500
 )
+
+var errTooManyNames = fmt.Errorf("the file has more than %d different column names: export only the columns that describe the reports", maxColumns)
 
 // column is a name in a file, with the fields that it stands for.
 type column struct {
@@ -54,6 +56,8 @@ type matcher struct {
 	mu      sync.Mutex
 	columns []*column
 	named   map[string]*column
+	// overflowed says that the file has too many names. The later ones then mean nothing.
+	overflowed atomic.Bool
 }
 
 func newMatcher(s Schema) *matcher {
@@ -79,13 +83,24 @@ func (m *matcher) column(name string, inList bool) *column {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	c := m.named[name]
+	if c == nil && len(m.columns) == maxColumns {
+		m.overflowed.Store(true)
+		return &column{}
+	}
 	if c == nil {
-		c = &column{name: name, meanings: m.meanings(name, inList, byWords)}
-		if len(m.columns) < maxColumns && len(name) <= maxNameBytes {
+		if c = (&column{name: name, meanings: m.meanings(name, inList, byWords)}); len(name) <= maxNameBytes {
 			m.named[name], m.columns = c, append(m.columns, c)
 		}
 	}
 	return c
+}
+
+// overflow returns an error once the file has shown too many names.
+func (m *matcher) overflow() error {
+	if m.overflowed.Load() {
+		return errTooManyNames
+	}
+	return nil
 }
 
 func (m *matcher) header(names []string) []*column {

@@ -80,6 +80,9 @@ func (d *decoder) flatten(object string) error {
 			d.value(t, &f.open[len(f.open)-1])
 		}
 	}
+	if err := d.matcher.overflow(); err != nil {
+		return err
+	}
 	for _, owner := range f.shapes {
 		d.locate(owner)
 	}
@@ -123,7 +126,7 @@ func (d *decoder) value(t *json.Tokenizer, in *level) {
 func (d *decoder) column(name []byte, inList bool) *column {
 	c := d.object.known[string(name)]
 	if c == nil {
-		if c = d.matcher.column(string(name), inList); d.object.known == nil || len(d.object.known) == maxColumns {
+		if c = d.matcher.column(string(name), inList); d.object.known == nil {
 			d.object.known = map[string]*column{}
 		}
 		d.object.known[c.name] = c

@@ -8,6 +8,7 @@ package table
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -149,6 +150,9 @@ func (r *Reader) settle() error {
 			}
 		}
 	}
+	if err := m.overflow(); err != nil {
+		return err
+	}
 	if len(m.columns) == 0 && bad != nil {
 		return bad
 	}
@@ -165,7 +169,7 @@ func (r *Reader) settle() error {
 func (r *Reader) Rows() iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		d := newDecoder(r.matcher)
-		r.err = r.source.each(func(rec record) bool { return yield(d.row(rec)) })
+		r.err = r.source.each(func(rec record) bool { return yield(d.row(rec)) && r.matcher.overflow() == nil })
 	}
 }
 
@@ -200,7 +204,7 @@ func Convert[T any](r *Reader, convert func(Row) T) iter.Seq[T] {
 			if batch = append(batch, rec); len(batch) == batchRows || size >= batchBytes {
 				flush(2 * runtime.GOMAXPROCS(0))
 			}
-			return wanted
+			return wanted && r.matcher.overflow() == nil
 		})
 		flush(0)
 	}
@@ -213,6 +217,6 @@ func (r *Reader) Rereads() bool {
 }
 
 // Err returns the failure that ended the rows early, if there was one.
-func (r *Reader) Err() error { return r.err }
+func (r *Reader) Err() error { return cmp.Or(r.matcher.overflow(), r.err) }
 
 func isText(s string) bool { return utf8.ValidString(s) && strings.IndexByte(s, 0) < 0 }

@@ -324,3 +324,22 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func TestAFileOfEverNewNamesIsRefused(t *testing.T) {
+	for _, shape := range [][3]string{
+		{`{"text": "a"`, `, "k%d": 1`, `}`},
+		{`[{"text": "a", "l": [{}`, `, {"k%d": 1}`, `]}]`},
+		{`[{"text": "a"`, `, "k%d": {"type": "Point", "coordinates": [1, 2]}`, `}]`},
+		{`{"l": []`, `, "l%d": [{"text": "a"}]`, `}`},
+		{"", `{"text": "a", "k%d": 1}` + "\n", ""},
+		{"text", ",k%d", "\na"},
+	} {
+		var file strings.Builder
+		for i := range 3 * maxColumns {
+			fmt.Fprintf(&file, shape[1], i)
+		}
+		if rows, err := readAll(strings.NewReader(shape[0]+file.String()+shape[2]), testSchema); !errors.Is(err, errTooManyNames) || len(rows) > maxColumns {
+			t.Errorf("%q gave %d rows and %v", shape, len(rows), err)
+		}
+	}
+}
