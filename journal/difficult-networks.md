@@ -24,8 +24,10 @@ found that it no longer outlasted three losses. A coded segment need not fit one
 The same datagrams travel over TCP with a length in front. The hard part is the budget, since the kernel acknowledges and resends by itself.
 
 The first version charged the kernel's resends and bare acknowledgements after the fact, from `TCP_INFO`, out of a margin. A test that watches the device found 12,069 bytes in an epoch of 12,000. By reading, frames had been charged, waited in the
-kernel through an outage, and left in a later window. What waits there is now bounded, and is charged again if it leaves late. The busiest epoch of twelve runs then had 11,317 bytes. A TCP stack in the process
-would give a proof, but needs raw sockets.
+kernel through an outage, and left in a later window. What waits there is now bounded, and is charged again if it leaves late. The busiest epoch of twelve runs then had 11,317 bytes. 
+That test could not lose packets, and the margin did not hold under loss. Through a device with delay, 8,000 bytes that were all lost and then resent took 15,679 to 17,634 bytes of 12,000, in three runs:
+the kernel resent more between two looks than the whole margin. Now the lanes wait while the kernel holds two fifths of the margin, and the same test takes 8,504 to 9,147. The price is one full packet a round trip on a budget
+of 12,000, and about 170 kbps at 600 ms on a large one, by calculation. A smaller budget's margin holds no full packet, so it gets no TCP. A TCP stack in the process would also cover a frozen process, but needs raw sockets.
 
 A deployed hub has one port number for its API and its links, so at first the fallback could not listen. The two now share the port, by the first byte of a connection.
 

@@ -80,8 +80,9 @@ type Dialer struct {
 // NewDialer prepares a link, and sends nothing to a hub yet.
 func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
 	d := &Dialer{
-		line: line{uplink: o.Uplink, epoch: o.Epoch}, memo: o.MemoFile, onClock: o.OnClock, tryTCP: o.OpenSocket == nil,
-		wake: make(chan struct{}, 1), linked: make(chan struct{}, 1),
+		line: line{uplink: o.Uplink, epoch: o.Epoch}, memo: o.MemoFile, onClock: o.OnClock,
+		tryTCP: o.OpenSocket == nil && o.Uplink.BudgetBytes >= leastTCPBudget,
+		wake:   make(chan struct{}, 1), linked: make(chan struct{}, 1),
 	}
 	if err := d.check(o); err != nil {
 		return nil, err
@@ -172,7 +173,8 @@ func (d *Dialer) takeReply(g datagram, from route) {
 		if errors.Is(err, errStrangeHub) {
 			d.troubles.report(err.Error(), "hub", t.name)
 		}
-		if err == nil && d.shouldMove(hubKey, len(g.body) > welcomeSize) {
+		// Only a hub that speaks first puts a packet behind its welcome.
+		if _, _, spokeFirst := k.open(g.body[welcomeSize:]); err == nil && d.shouldMove(hubKey, spokeFirst) {
 			d.link(t, k, hubKey, g, route{socket: from.socket, remote: t.addr})
 		}
 	}

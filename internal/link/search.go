@@ -236,7 +236,7 @@ func (d *Dialer) dialTCP(targets []*target) {
 		s := newTCPSocket(d.ctx, c, d.receive)
 		s.meter(d.account)
 		d.mu.Lock()
-		_ = d.send(budget.Ranking, d.helloFor(t, kindHello), s.route) // it only queues
+		_ = d.send(budget.Ranking, d.helloFor(t, kindHello), s.route) // it does not wait
 		d.mu.Unlock()
 		go d.holdTCP(s, t.name)
 	}

@@ -129,7 +129,7 @@ func (c *Conn) excuse(now time.Time) {
 func (c *Conn) emit(now time.Time, id laneID, withData bool) bool {
 	l, room := c.lanes[id], 0
 	if withData && l.Pending() > 0 {
-		room = max(min(c.account.Room(classOf[id])-c.overhead(), lane.MaxPacket-c.end.extra(c)), 1)
+		room = max(min(min(c.account.Room(classOf[id]), c.route.room())-c.overhead(), lane.MaxPacket-c.end.extra(c)), 1)
 	}
 	p, answers := l.Emit(now, room)
 	if p == nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"syscall"
@@ -13,13 +14,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"crest/internal/base/sleep"
 	"crest/internal/link/budget"
 )
 
 // Where UDP is blocked, the same datagrams travel over TCP, each after its length.
 // The kernel then sends acknowledgements and resends of its own. The budget keeps
-// a margin for those, and is charged with what the kernel has counted.
+// a margin for those, and is charged with what the kernel has counted. The kernel
+// never holds more than half of the margin, and the socket is reset when a third is
+// spent, so the rest pays even if all that it holds is sent again before the next look.
 
 const (
 	lengthSize = 2
@@ -31,14 +33,17 @@ const (
 	// A dial sends at most three SYNs in dialPatience, which cost dialCost over IPv6.
 	dialPatience = 2800 * time.Millisecond
 	dialCost     = 3 * 80
-	meterGap     = 200 * time.Millisecond
+	// The kernel's count is read after each frame, meterGap apart, and busyGap apart while it may resend.
+	meterGap = 200 * time.Millisecond
+	busyGap  = 20 * time.Millisecond
+	// leastTCPBudget has a margin of leastMargin, which is the least that holds a full packet.
+	leastTCPBudget, leastMargin = 12_000, 3000
 )
 
 // tcpSocket is one TCP connection.
 type tcpSocket struct {
 	conn  *net.TCPConn
 	route route
-	queue chan []byte
 	ctx   context.Context
 	end   context.CancelFunc
 	// metered is closed once the socket has an account.
@@ -46,10 +51,10 @@ type tcpSocket struct {
 
 	mu      sync.Mutex
 	account *budget.Account
-	// settled is the IP bytes that the kernel had sent at the last look, and prepaid those of the frames since.
+	// settled is the IP bytes that the kernel had sent at the last look, and prepaid those of the frame since.
 	settled, prepaid int
-	// maxUnsent bounds what waits in the kernel, and so may leave in a later epoch.
-	maxUnsent int
+	margin           int
+	timer            *time.Timer
 }
 
 func tuneTCP(_, _ string, raw syscall.RawConn) error {
@@ -61,7 +66,7 @@ func tuneTCP(_, _ string, raw syscall.RawConn) error {
 
 // newTCPSocket serves a connection until it or ctx ends.
 func newTCPSocket(ctx context.Context, conn net.Conn, handle handler) *tcpSocket {
-	s := &tcpSocket{conn: conn.(*net.TCPConn), queue: make(chan []byte, 64), metered: make(chan struct{})}
+	s := &tcpSocket{conn: conn.(*net.TCPConn), metered: make(chan struct{}), margin: leastMargin}
 	s.route = route{socket: s, remote: addrPortOf(conn.RemoteAddr())}
 	s.ctx, s.end = context.WithCancel(ctx)
 	if raw, err := s.conn.SyscallConn(); err == nil {
@@ -70,11 +75,10 @@ func newTCPSocket(ctx context.Context, conn net.Conn, handle handler) *tcpSocket
 	_ = s.conn.SetKeepAlive(false)
 	_ = s.conn.SetLinger(0) // nothing is resent after the close
 	context.AfterFunc(s.ctx, func() {
-		s.settle()
+		s.look()
 		conn.Close()
 	})
 	go s.read(handle)
-	go s.flush()
 	return s
 }
 
@@ -88,92 +92,112 @@ func (s *tcpSocket) read(handle handler) {
 		if _, err := io.ReadFull(from, buf[:size]); err != nil {
 			return
 		}
+		s.look()
 		handle.take(buf[:size], s.route)
 	}
 }
 
-// write never blocks: a datagram that finds the queue full is lost.
+// write hands a datagram to the kernel, or loses it if the margin could not pay for its resend.
 func (s *tcpSocket) write(data []byte, _ route) error {
-	select {
-	case s.queue <- append(binary.BigEndian.AppendUint16(nil, uint16(len(data))), data...):
-	default:
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	frame := append(binary.BigEndian.AppendUint16(nil, uint16(len(data))), data...)
+	if s.settle(); s.ctx.Err() != nil || s.unacknowledged()+s.onWire(len(frame)) > s.margin/2 {
+		return nil
 	}
+	s.prepaid = len(frame) + s.header()
+	_ = s.conn.SetWriteDeadline(time.Now().Add(meterGap)) // it waits only if the kernel is short of memory
+	if _, err := s.conn.Write(frame); err != nil {
+		s.end()
+	}
+	s.meterIn(busyGap)
 	return nil
 }
 
-func (s *tcpSocket) flush() {
-	defer s.end()
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case frame := <-s.queue:
-			if s.send(frame) != nil {
-				return
-			}
-		}
-	}
-}
-
-// send drops a frame that would have to wait behind too much.
-func (s *tcpSocket) send(frame []byte) error {
+// room returns the most that a packet with data may cost now. It leaves some for those without.
+func (s *tcpSocket) room() int {
 	s.mu.Lock()
-	crowded := int(s.info().Notsent_bytes) > s.maxUnsent
-	if !crowded {
-		s.prepaid += len(frame) + ipHeader(s.route.remote) + tcpHeader
-	}
-	s.mu.Unlock()
-	if crowded {
-		return nil
-	}
-	_, err := s.conn.Write(frame)
-	return err
+	defer s.mu.Unlock()
+	return s.margin*2/5 - s.unacknowledged() - 2*s.header()
 }
 
-func (s *tcpSocket) info() (info unix.TCPInfo) {
+func (s *tcpSocket) header() int { return ipHeader(s.route.remote) + tcpHeader }
+
+func (s *tcpSocket) onWire(size int) int { return size + (size/segmentSize+1)*s.header() }
+
+// unacknowledged returns the IP bytes that it would take to send all that the kernel holds.
+func (s *tcpSocket) unacknowledged() int {
+	info, held := s.info()
+	if held == 0 {
+		return 0
+	}
+	return held + (int(info.Unacked)+(int(info.Notsent_bytes)+segmentSize-1)/segmentSize)*s.header()
+}
+
+func (s *tcpSocket) info() (info unix.TCPInfo, held int) {
 	if raw, err := s.conn.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 				info = *got
 			}
+			held, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 		})
 	}
-	return info
+	return info, held
 }
 
-// settle charges what the kernel has sent since the last call beyond the frames of that
-// time, so a frame that waited in the kernel is charged again. It reports whether the socket may go on.
-func (s *tcpSocket) settle() bool {
+// settle needs the lock. It charges what the kernel has sent since the last call beyond the frame
+// of that time, so a frame that waited in the kernel is charged again. It ends the socket when
+// the rest of the margin is needed for what the kernel may yet send.
+func (s *tcpSocket) settle() {
+	if s.account == nil {
+		return
+	}
+	info, held := s.info()
+	// The two more segments are the handshake's, and the reset at the end.
+	sent := max(int(info.Bytes_sent)+int(info.Segs_out+2)*s.header(), s.settled)
+	owed := sent - s.settled - s.prepaid
+	if s.settled, s.prepaid = sent, 0; owed > 0 && !s.account.Charge(owed) {
+		s.end()
+	}
+	if held > 0 {
+		s.meterIn(busyGap)
+	} else {
+		s.meterIn(meterGap)
+	}
+}
+
+func (s *tcpSocket) look() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.account == nil {
-		return true
-	}
-	info := s.info()
-	// The two more segments are the handshake's, and the reset at the end.
-	sent := max(int(info.Bytes_sent)+int(info.Segs_out+2)*(ipHeader(s.route.remote)+tcpHeader), s.settled)
-	owed := sent - s.settled - s.prepaid
-	s.settled, s.prepaid = sent, 0
-	return owed <= 0 || s.account.Charge(owed)
+	s.settle()
 }
 
-// meter charges an account with what the kernel sends unasked, and ends the socket before that could overspend it.
+func (s *tcpSocket) meterIn(wait time.Duration) {
+	if s.timer != nil && s.ctx.Err() == nil {
+		s.timer.Reset(wait)
+	}
+}
+
+// meter charges an account with what the kernel sends unasked, from now until the socket ends.
 func (s *tcpSocket) meter(account *budget.Account) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.account != nil {
 		return
 	}
-	s.account = account
-	close(s.metered)
 	margin, release := account.KeepMargin()
-	s.maxUnsent = margin / 4
-	go func() {
-		for s.settle() && sleep.For(s.ctx, meterGap) {
-		}
-		s.end()
-		time.AfterFunc(meterGap, release)
-	}()
+	s.account, s.margin, s.timer = account, margin, time.AfterFunc(0, s.look)
+	close(s.metered)
+	context.AfterFunc(s.ctx, func() { time.AfterFunc(meterGap, release) })
+}
+
+// room returns the most that a packet with data may cost, as far as the socket is concerned.
+func (r route) room() int {
+	if s, ok := r.socket.(*tcpSocket); ok {
+		return s.room()
+	}
+	return math.MaxInt32
 }
 
 // endTCP closes a route's connection, if it has one.

@@ -162,3 +162,18 @@ func TestAWelcomeHoldsOnlyForItsOwnHelloAndAForgedOneSpoilsNothing(t *testing.T)
 		}
 	})
 }
+
+func TestBytesBehindAWelcomeDoNotMakeItANewLeaders(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s := r.add(64, 0, satellite(64, 0))
+		s.restart(hubPort, hubPort+1, hubPort+2)
+		r.startHub()
+		up, down := s.connect(3 * time.Second)
+		time.Sleep(time.Minute)
+		h := s.pendingHello(1)
+		welcome, _, _ := answerHello(r.hub.port.self, h.self.public(), h.id, h.message)
+		s.toSite(datagram{kindWelcome, h.id, append(welcome, junk(1, 30)...)})
+		time.Sleep(time.Second)
+		r.pass(up, down, 100, time.Second)
+	})
+}

@@ -1,0 +1,85 @@
+package link
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"crest/internal/model/config"
+)
+
+// tcpOnly puts a path between the namespace and itself, as seen from 10.0.0.2. It carries TCP alone.
+func tcpOnly(t *testing.T, p *path) {
+	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK, 0)
+	if err == nil {
+		request := must(unix.NewIfreq("far"))
+		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+		err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request)
+	}
+	if err != nil {
+		t.Skip("cannot make a device: ", err)
+	}
+	device := os.NewFile(uintptr(fd), "far")
+	t.Cleanup(func() { device.Close() })
+	ip(t, "address add 10.0.0.1/24 dev far", "link set far up")
+	go func() {
+		for buf := make([]byte, 1<<16); ; {
+			size, err := device.Read(buf)
+			if err != nil {
+				return
+			}
+			if buf[0]>>4 != 4 {
+				continue
+			}
+			// Swapping the addresses leaves the checksums right.
+			packet, way := slices.Concat(buf[:12], buf[16:20], buf[12:16], buf[20:size]), &p.up
+			if binary.BigEndian.Uint16(packet[20:]) == hubPort {
+				way = &p.down
+			}
+			way.carry(size-28, func() {
+				if packet[9] == unix.IPPROTO_TCP {
+					_, _ = device.Write(packet)
+				}
+			})
+		}
+	}()
+}
+
+// The worst for a budget is to lose all that was sent just as it ran out, and then to heal.
+func TestTheKernelsResendsStayWithinTheBudget(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	const epoch, limit = 4 * time.Second, 12_000
+	clean := shape{kbps: 2000, delay: 30 * time.Millisecond}
+	wire := newPath(1, clean)
+	tcpOnly(t, wire)
+	l, d := realPair(t, epoch, config.Uplink{Kbps: 2000, BudgetBytes: limit}, nil, CloudletOptions{Hubs: []string{fmt.Sprint("10.0.0.2:", hubPort)}})
+	up, down := linkAndFetch(t, l, d)
+	defer func() {
+		sent, got := wire.up.busiest(epoch), wire.down.busiest(epoch)
+		if t.Logf("the busiest epochs had %d bytes up and %d down", sent, got); max(sent, got) > limit || min(sent, got) < limit/2 {
+			t.Error("the budget was exceeded, or not put to the test")
+		}
+	}()
+	for _, sender := range []struct {
+		conn *Conn
+		way  *direction
+	}{{up, &wire.up}, {down, &wire.down}} {
+		time.Sleep(epoch + time.Second)
+		cut := clean
+		cut.cut = true
+		sender.way.set(cut)
+		must(0, sender.conn.Send(junk(1, 8000)))
+		time.Sleep(100 * time.Millisecond)
+		lossy := clean
+		lossy.loss = 0.1
+		sender.way.set(lossy)
+		(&rig{t: t}).expect(map[*Conn]*Conn{up: down, down: up}[sender.conn], junk(1, 8000), 40*time.Second)
+	}
+}
