@@ -17,6 +17,11 @@ const (
 	waveWait  = 1500 * time.Millisecond
 	// shopAround is how many holders are asked for the sake of speed alone.
 	shopAround = 15
+	// A holder that has maxAsks to answer is asked nothing. Only a question about
+	// photos goes to one that has any, so the others travel together in the next.
+	maxAsks = 4
+	// leastYield bounds how wide a first wave gets where photos are rare.
+	leastYield = 1.0 / 64
 	// maxRepeats limits the questions in one epoch to a holder that keeps saying "more".
 	maxRepeats = 4
 	// In an epoch, an event asks up to textHolders for new texts, and records up to maxNewTexts.
@@ -24,8 +29,7 @@ const (
 	maxNewTexts = 2 * photo.PerEvent
 )
 
-// ask is the questions that one holder has yet to answer. A holder has at most
-// one, so questions that come up meanwhile travel together in the next.
+// ask is questions that travel together to one holder.
 type ask struct {
 	holder  *holder
 	request photo.Ask
@@ -41,13 +45,14 @@ type question struct {
 	shown  []uint64
 	// photos and texts are nil unless they were asked for.
 	photos, texts *visit
-	first         bool
-	waveAt        time.Time
+	// early means that the holder was among the first to be asked, so its answer counts toward the yield.
+	early  bool
+	waveAt time.Time
 }
 
 // firstWidth makes the first wave as wide as it has lately had to be for
 // firstWave offers. Where few reports have photos, that saves a round trip.
-func (p *plan) firstWidth() int { return int(firstWave / max(p.yield, 1.0/widening)) }
+func (p *plan) firstWidth() int { return int(firstWave / max(p.yield, leastYield)) }
 
 func (p *plan) askAround(now time.Time, searches []*search) {
 	var idle []*search
@@ -57,7 +62,7 @@ func (p *plan) askAround(now time.Time, searches []*search) {
 		}
 		var forTexts []*holder
 		if len(s.shown.texts) == 0 {
-			forTexts = p.textWave(s, func(h *holder) bool { return p.askable(now, h) })
+			forTexts = p.textWave(s, func(h *holder) bool { return p.askable(now, h, 1) })
 		}
 		if !p.wave(now, s, p.photoWave(now, s), forTexts, nil) {
 			idle = append(idle, s)
@@ -65,8 +70,8 @@ func (p *plan) askAround(now time.Time, searches []*search) {
 	}
 	// Keeping up with new reports takes only the links that no photo needs.
 	spare := func(h *holder) bool {
-		return p.askable(now, h) && h.queued == 0 &&
-			(h.asking == nil || !slices.ContainsFunc(h.asking.open, func(q question) bool { return q.photos != nil }))
+		_, aboutPhotos := h.questions()
+		return p.askable(now, h, 1) && h.queued == 0 && aboutPhotos == 0
 	}
 	for _, s := range idle {
 		var toConfirm []*holder
@@ -110,7 +115,7 @@ func (p *plan) photoWave(now time.Time, s *search) []*holder {
 	var fresh, again []*holder
 	for _, h := range s.holders {
 		switch v := s.photoVisits[h]; {
-		case !h.stocked || !p.askable(now, h):
+		case !h.stocked || !p.askable(now, h, maxAsks):
 		case v == nil:
 			fresh = append(fresh, h)
 		case lacking && s.due(v, h):
@@ -155,29 +160,36 @@ func (p *plan) textWave(s *search, usable func(*holder) bool) []*holder {
 func quickest(holders []*holder, n int) []*holder {
 	holders = holders[:min(len(holders), n*widening)]
 	wait := func(h *holder) time.Duration {
-		if h.asking == nil {
-			return h.wait(h.target)
-		}
-		return h.wait(h.target * (1 + len(h.asking.open)))
+		open, _ := h.questions()
+		return h.wait(h.target * (1 + open))
 	}
 	slices.SortStableFunc(holders, func(a, b *holder) int { return cmp.Compare(wait(a), wait(b)) })
 	return holders[:min(len(holders), n)]
 }
 
-func (p *plan) askable(now time.Time, h *holder) bool {
-	a := h.asking
-	return h.usable(now) && (a == nil || len(a.open) < photo.MaxQuestions && slices.Contains(p.orders.asks, a))
+// askable tells whether a question would leave the holder with at most so many asks.
+func (p *plan) askable(now time.Time, h *holder, asks int) bool {
+	return h.usable(now) && (len(h.asks) < asks || p.unsent(h) != nil)
+}
+
+// unsent gives the ask that this pass sends to a holder, if there is one with room.
+func (p *plan) unsent(h *holder) *ask {
+	if n := len(h.asks); n > 0 && len(h.asks[n-1].open) < photo.MaxQuestions && slices.Contains(p.orders.asks, h.asks[n-1]) {
+		return h.asks[n-1]
+	}
+	return nil
 }
 
 // question adds to the ask that this pass sends to a holder.
 func (p *plan) question(s *search, h *holder, photos, texts bool) {
-	if h.asking == nil {
-		h.asking = &ask{holder: h, request: photo.Ask{Target: h.target}, bases: map[int]*counted{}}
-		p.orders.asks = append(p.orders.asks, h.asking)
+	a, cuts := p.unsent(h), s.cuts(h.id)
+	if a == nil {
+		a = &ask{holder: h, request: photo.Ask{Target: h.target}, bases: map[int]*counted{}}
+		h.asks, p.orders.asks = append(h.asks, a), append(p.orders.asks, a)
 	}
-	a, cuts := h.asking, s.cuts(h.id)
 	sent := photo.Question{Epoch: s.epoch, Scheme: s.scheme, Event: s.event, Through: cuts.Cut, Shown: s.unconfirmed(h.id)}
-	q := question{search: s, cut: cuts.Cut, shown: sent.Shown, first: s.photoVisits[h] == nil, waveAt: s.waveAt}
+	q := question{search: s, cut: cuts.Cut, shown: sent.Shown, waveAt: s.waveAt}
+	q.early = s.photoVisits[h] == nil && len(s.photoVisits) < firstWave*widening
 	if photos {
 		sent.Photos, sent.Have = min(photo.PerEvent-len(s.timely), h.portion()), slices.Concat(s.timely, s.tried)
 		if sent.Have = sent.Have[:min(len(sent.Have), photo.MaxShots)]; s.renewing() {
@@ -243,7 +255,7 @@ func (p *plan) answered(now time.Time, a *ask, answer photo.Answer) {
 	}
 	if q.photos != nil {
 		q.photos.again = again || answer.More
-		if len(s.photoVisits) <= firstWave*widening && q.first && !answer.Uncounted {
+		if q.early && !answer.Uncounted {
 			p.yield += (float64(min(len(answer.Offers), 1)) - p.yield) / 16
 		}
 		for _, o := range answer.Offers {
@@ -288,7 +300,7 @@ func (a *ask) abandon() {
 func (a *ask) pop() question {
 	q := a.open[0]
 	if a.open = a.open[1:]; len(a.open) == 0 {
-		a.holder.asking = nil
+		a.holder.asks = slices.DeleteFunc(a.holder.asks, func(other *ask) bool { return other == a })
 	}
 	if q.photos != nil {
 		q.photos.open = false

@@ -60,7 +60,7 @@ func (g *Gallery) dispatchErrands() {
 		if event := e.item.Pin.Event; e.item.Pinned() && e.request == nil {
 			g.plan.pinned[event] = append(g.plan.pinned[event], h)
 		}
-		if g.errands[h] != nil || g.plan.pause.holdsStarts(now) || g.ctx.Err() != nil {
+		if g.errands[h] != nil || g.plan.pause.holdsStart(now, lastStart) || g.ctx.Err() != nil {
 			continue
 		}
 		if e.request == nil && g.plan.batch.holds(e.item.Photo.ID) {
@@ -81,7 +81,7 @@ func (g *Gallery) dispatchErrands() {
 // errandRoom is how many bytes an errand may ask for now. It leaves previews
 // the link whenever they need it, and a share of the budget.
 func (h *holder) errandRoom(now time.Time) int {
-	if !h.usable(now) || h.queued > 0 || h.asking != nil {
+	if !h.usable(now) || h.queued > 0 || len(h.asks) > 0 {
 		return 0
 	}
 	share := h.uplink.BudgetBytes / 2

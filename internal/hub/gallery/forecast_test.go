@@ -127,3 +127,46 @@ func TestForecastsThatKeepFailingCostLittle(t *testing.T) {
 		t.Errorf("%d previews were fetched in vain, want %d", got, want)
 	}
 }
+
+func TestARankedEventsFirstPhotoIsFetchedAheadToo(t *testing.T) {
+	s := newSim(t, 1, uplinks(10, 64)...)
+	s.giveNew(3, 99, 1)
+	s.want(1, 1)
+	s.run(time.Minute)
+	s.giveNew(3, 1, 1)
+	s.expect(2, 1)
+	s.run(5 * time.Second)
+	s.want(2, 1)
+	s.await(0, 1, 1)
+}
+
+func TestJustBeforeTheCutOnlyTransfersThatWillEndInTimeStart(t *testing.T) {
+	for kbps, want := range map[float64]int{512: 11_000, 32: 0} {
+		s := newSim(t, 1, uplink(kbps))
+		s.giveNew(0, 1, 1)
+		s.step()
+		s.plan.pause = pause{s.now.Add(lastStart), true}
+		s.expect(1, 1)
+		if s.run(lastStart); s.bytesSent() != want {
+			t.Errorf("at %v kbps %d bytes came", kbps, s.bytesSent())
+		}
+	}
+}
+
+func TestRarePhotosAreFoundInOneWaveWhateverElseTheHoldersAreAsked(t *testing.T) {
+	s := newSim(t, 1, uplinks(60, 512)...)
+	for c := range 60 {
+		s.giveNew(c, 99, 1)
+	}
+	s.step()
+	s.want(1, top(20)...)
+	s.run(time.Minute)
+	s.giveNew(59, 50, 1)
+	s.want(2, top(20)...)
+	s.step() // every holder now has questions to answer
+	s.want(3, 50)
+	if s.step(); len(s.plan.current[0].photoVisits) != 60 {
+		t.Errorf("the first wave went to %d holders", len(s.plan.current[0].photoVisits))
+	}
+	s.await(4*time.Second, 1, 50)
+}

@@ -34,7 +34,8 @@ type holder struct {
 	online bool
 	// stocked means that the cloudlet has a photo of something.
 	stocked bool
-	asking  *ask
+	// asks are those that it has yet to answer, oldest first.
+	asks []*ask
 	// spent counts the preview bytes received since the newest ranking, and
 	// spentOnErrands those of errands.
 	spent, spentOnErrands int
@@ -97,6 +98,18 @@ func (h *holder) affords(size int) bool {
 // the budget is short, one whole preview is better than halves of two.
 func (h *holder) hasRoom(size int) bool {
 	return h.queued == 0 || timeFor(h.queued, h.linkRate) <= roundTrip && h.affords(size)
+}
+
+// questions counts those that it has yet to answer, and those of them that are about photos.
+func (h *holder) questions() (all, aboutPhotos int) {
+	for _, a := range h.asks {
+		for _, q := range a.open {
+			if all++; q.photos != nil {
+				aboutPhotos++
+			}
+		}
+	}
+	return all, aboutPhotos
 }
 
 // portion is the most offers, and texts, to ask for in one question.

@@ -7,8 +7,8 @@ import "time"
 const (
 	// shortestPaused is the shortest epoch that leaves photos time enough outside the pause on the links.
 	shortestPaused = 15 * time.Second
-	// lastStart is how long before the cut the last transfer may start. A
-	// preview takes about that long to drain from a link that has fallen to 20 kbps.
+	// Within lastStart of the cut, a transfer starts only if it should end before the links
+	// pause. A preview takes about that long to drain from a link that has fallen to 20 kbps.
 	lastStart = 4 * time.Second
 	// Transfers stop linksBefore the cut, which lets an abort arrive, and commits commitsBefore it.
 	linksBefore   = time.Second
@@ -23,7 +23,11 @@ type pause struct {
 	links bool
 }
 
-func (p pause) holdsStarts(now time.Time) bool  { return p.links && p.within(now, lastStart) }
+// holdsStart takes the time that a transfer is expected to need.
+func (p pause) holdsStart(now time.Time, need time.Duration) bool {
+	return p.links && p.within(now, min(lastStart, linksBefore+need))
+}
+
 func (p pause) holdsLinks(now time.Time) bool   { return p.links && p.within(now, linksBefore) }
 func (p pause) holdsCommits(now time.Time) bool { return p.within(now, commitsBefore) }
 

@@ -75,7 +75,7 @@ func (p *plan) pickOne(now time.Time, s *search) {
 		return
 	}
 	h, size := best.holder, p.remaining(best.offer)
-	if h.hasRoom(size) && !p.pause.holdsStarts(now) {
+	if h.hasRoom(size) && !p.pause.holdsStart(now, h.wait(size)) {
 		p.start(now, best.offer)
 	}
 	h.queued += size

@@ -125,6 +125,7 @@ func (p *plan) want(now time.Time, c *counted, events []ranked) {
 			s = earlier[i]
 		}
 		s.counted, s.holders, s.late = c, p.lookUp(e.Holders), !newest && (s.late || e.late)
+		s.firstWidth = p.firstWidth()
 		s.update(now, e.shown)
 		s.newEpoch(p.batch)
 		searches = append(searches, s)
@@ -175,22 +176,26 @@ func (p *plan) keepPast(more []*search) {
 	p.past = p.past[:min(len(p.past), maxPast)]
 }
 
-// expect fetches previews for each likely event that will have none to show.
+// expect fetches previews for each likely event that will lack some.
 // A wrong forecast costs only bytes, since the ledger judges what arrives.
 func (p *plan) expect(now time.Time, c *counted, likely []Wanted) {
 	if c.epoch <= p.epoch {
 		return
 	}
 	p.forecasts = nil
+	entrants := 0
 	for _, w := range likely {
-		seenTo := func(s *search) bool {
-			return s.event == w.Event && (len(s.shown.lasting) > 0 || len(s.shown.photos) == 0)
+		s := newSearch(now, w.Event, p.firstWidth())
+		s.counted, s.holders = c, p.lookUp(w.Holders)
+		if i := slices.IndexFunc(p.current, func(ranked *search) bool { return ranked.event == w.Event }); i >= 0 {
+			if ranked := p.current[i]; ranked.renewing() && len(ranked.shown.lasting) > 0 {
+				continue
+			}
+			s.continueFrom(p.current[i])
+		} else if s.entrant, entrants = true, entrants+1; entrants > p.maxForecasts {
+			continue
 		}
-		if len(p.forecasts) < p.maxForecasts && !slices.ContainsFunc(p.current, seenTo) {
-			s := newSearch(now, w.Event, p.firstWidth())
-			s.counted, s.holders = c, p.lookUp(w.Holders)
-			p.forecasts = append(p.forecasts, s)
-		}
+		p.forecasts = append(p.forecasts, s)
 	}
 }
 
@@ -207,7 +212,9 @@ func (p *plan) settleForecasts() {
 			for _, o := range forecast.offers {
 				p.current[i].addOffer(o)
 			}
-			cameTrue++
+			if forecast.entrant {
+				cameTrue++
+			}
 		}
 		p.maxForecasts = minForecasts + 2*cameTrue
 		return true
@@ -221,8 +228,8 @@ func (p *plan) setOnline(h *holder, online bool) {
 			p.stop(t)
 		}
 	}
-	if h.asking != nil {
-		h.asking.abandon()
+	for len(h.asks) > 0 {
+		h.asks[0].abandon()
 	}
 	h.online, h.stocked = online, false
 	h.rest, h.restUntil = 0, time.Time{}

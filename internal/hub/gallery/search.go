@@ -48,15 +48,17 @@ type search struct {
 	shown showing
 	// current is true while the event is in the newest ranking, and late if it was announced as late.
 	current, late bool
-	since         time.Time
-	holders       []*holder // heaviest first
+	// entrant is true of a forecast for an event that is not ranked yet.
+	entrant bool
+	since   time.Time
+	holders []*holder // heaviest first
 
 	offers []offer
 	// tried are the previews that it has fetched or turned down in this epoch.
 	tried                   []photo.Shot
 	photoVisits, textVisits map[*holder]*visit
-	// width is how many holders the next wave of questions about photos goes to.
-	width int
+	// width is how many holders the next wave of questions about photos goes to, and firstWidth a first one.
+	width, firstWidth int
 	// In this epoch, so many holders were asked for texts and so many texts came.
 	textsAsked, textsGained int
 	// confirmed gives the cut at which each report was last known to count.
@@ -90,8 +92,18 @@ type visit struct {
 }
 
 func newSearch(now time.Time, event uint64, width int) *search {
-	return &search{event: event, since: now, width: width, photoVisits: map[*holder]*visit{}, textVisits: map[*holder]*visit{},
+	return &search{event: event, since: now, width: width, firstWidth: width, photoVisits: map[*holder]*visit{}, textVisits: map[*holder]*visit{},
 		confirmed: map[reportKey]uint64{}, uncounted: map[*holder]bool{}}
+}
+
+// continueFrom makes a forecast look only for what a ranked event will lack, and among its holders too,
+// of which a sample misses the light ones.
+func (s *search) continueFrom(ranked *search) {
+	for _, item := range ranked.shown.lasting {
+		s.tried = append(s.tried, item.Photo.Shot)
+	}
+	s.holders = append(s.holders, slices.DeleteFunc(slices.Clone(ranked.holders), func(h *holder) bool { return slices.Contains(s.holders, h) })...)
+	s.width = max(s.width, ranked.width)
 }
 
 // renewing tells whether the event has its photos, and looks only for those that take over when they fade.
@@ -100,7 +112,7 @@ func (s *search) renewing() bool { return s.current && len(s.shown.photos) >= ph
 // update takes in what the ledger shows. If that is less, what the holders passed over is wanted again.
 func (s *search) update(now time.Time, shown showing) {
 	if len(shown.photos) < len(s.shown.photos) || len(shown.lasting) < len(s.shown.lasting) {
-		s.since, s.width = now, firstWave
+		s.since, s.width = now, s.firstWidth
 		clear(s.photoVisits)
 	}
 	if len(shown.texts) < len(s.shown.texts) {
@@ -113,6 +125,7 @@ func (s *search) update(now time.Time, shown showing) {
 // newEpoch renews the limits that hold for one epoch.
 func (s *search) newEpoch(batch batch) {
 	s.tried, s.textsAsked, s.textsGained = s.uncommitted(batch), 0, 0
+	s.awaited, s.waveAt = 0, time.Time{} // a wave about the last ranking holds up none about this one
 	clear(s.uncounted)
 	maps.DeleteFunc(s.confirmed, func(key reportKey, cut uint64) bool { return cut < s.cuts(key.cloudlet).Cut })
 }
