@@ -62,9 +62,11 @@ func (c *Cluster) requireAlone() error {
 }
 
 // replaceLostPrograms has this binary run the nodes whose own has been moved or deleted.
-func (c *Cluster) replaceLostPrograms() (err error) {
+func (c *Cluster) replaceLostPrograms() error { return c.replacePrograms(isAbsent) }
+
+func (c *Cluster) replacePrograms(unfit func(program string) bool) (err error) {
 	for kind, n := range c.nodes() {
-		if len(n.Command) > 1 && n.Command[1] == string(kind) && filepath.IsAbs(n.Command[0]) && isAbsent(n.Command[0]) && err == nil {
+		if len(n.Command) > 1 && n.Command[1] == string(kind) && filepath.IsAbs(n.Command[0]) && unfit(n.Command[0]) && err == nil {
 			n.Command[0], err = os.Executable()
 		}
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
@@ -43,5 +44,19 @@ func TestALinkToAClusterIsNoCopy(t *testing.T) {
 	}
 	if c := must(Load(link)); c.movedFrom != "" || c.Hubs[0].Dir != original.Hubs[0].Dir {
 		t.Errorf("it became %+v", c)
+	}
+}
+
+func TestAnUpgradeLeavesNoNodeToTheEarlierRelease(t *testing.T) {
+	c := must(Init(testPlan(filepath.Join(t.TempDir(), "old"), "p1")))
+	for _, n := range c.nodes() {
+		n.Command[0] = "/bin/sh" // it is still there
+	}
+	c.Format = format - 1
+	must(0, errors.Join(c.save(), Upgrade(c.Dir)))
+	for _, n := range must(Load(c.Dir)).nodes() {
+		if n.Command[0] != must(os.Executable()) {
+			t.Errorf("%s runs %q", n.ID, n.Command)
+		}
 	}
 }

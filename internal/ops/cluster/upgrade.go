@@ -56,6 +56,10 @@ func (c *Cluster) upgrade() error {
 			return err
 		}
 	}
+	// The earlier release may still be where it was, and cannot read the files now.
+	if err := c.replacePrograms(func(string) bool { return true }); err != nil {
+		return err
+	}
 	c.Format = format
 	return c.save()
 }
