@@ -165,3 +165,17 @@ A run of repeats is no faster, which points at reading, on one core, and not at 
 
 A million CSV rows without ids into one cloudlet on two cores of a busy machine took 68 s and 144 MiB. Reading alone
 ran at 56,000 rows a second that hour, so there the cloudlet set the pace.
+
+## Files that the first release imported
+
+A cloudlet knows a retry by its reporter and id. The one reader changed both, and with `--dir` the cloudlet too: a phone became its national number, and a place left the text. So a file imported
+before the upgrade was saved and counted again after it.
+
+| Option | Why not |
+|---|---|
+| Keep the old ids | The reporter is in the key too, and "Withheld" must stop being one |
+| A list of imported files beside the cluster | The first release wrote none |
+| **Keep the old reading, and ask each cloudlet first whether it has the row so** | Chosen. It costs two more readings of the file and a lookup for each row |
+
+Against the released binary's `--dry-run`, the kept reading gave the same report for all 45,913 rows of 67 files. It differed in five more files: four whose whole content that release had taken for one
+report, and one for two rows that say only `#NAME?`. New ids differ from the old in one bit. Otherwise a row saved today could hide a later one that differs only in a column that the old reading overlooks.

@@ -9,7 +9,7 @@ import (
 )
 
 func TestImportKeepsAHubsTokenFromCloudlets(t *testing.T) {
-	sent := make(chan string, 1)
+	sent := make(chan string, 2) // it is asked what it has, and then sent the report
 	cloudlet := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		sent <- r.Header.Get("Authorization")
 		fmt.Fprintln(w, `{"status": 201, "producer": "p1", "seq": 1}`)
@@ -22,8 +22,8 @@ func TestImportKeepsAHubsTokenFromCloudlets(t *testing.T) {
 		if out := execute(t, importCommand(), file, "--to", cloudlet.URL); !strings.Contains(out, "1 saved") {
 			t.Fatal(out)
 		}
-		if got := <-sent; got != want {
-			t.Errorf("the cloudlet got %q, want %q", got, want)
+		if first, second := <-sent, <-sent; first != want || second != want {
+			t.Errorf("the cloudlet got %q and %q, want %q", first, second, want)
 		}
 	}
 }

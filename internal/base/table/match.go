@@ -137,7 +137,7 @@ func (m *matcher) meanings(name string, inList bool, worst int) (all []*meaning)
 	if all != nil || m.own || len(name) > maxNameBytes {
 		return all
 	}
-	if all = m.lookUp(name, byName); all != nil {
+	if all = m.lookUp(name, byName); all != nil || m.schema.WholeNames {
 		return all
 	}
 	name = withoutRemark(name)

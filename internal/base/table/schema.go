@@ -10,6 +10,8 @@ type Schema struct {
 	// Chosen gives the column for a field, by their names, in place of its
 	// synonyms. An empty name means no column.
 	Chosen map[string]string
+	// WholeNames keeps a field from being found by the last step of a path.
+	WholeNames bool
 	// Part, unless empty, is the only sheet or JSON list to read.
 	Part string
 	// Needs lists groups of fields. The file must have one field of each group.

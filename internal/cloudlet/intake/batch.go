@@ -20,22 +20,18 @@ const (
 
 // saveBatch answers each line that is not blank with one report.Outcome.
 func (h *handler) saveBatch(w http.ResponseWriter, r *http.Request, in *body) error {
-	in.limit(MaxBatchBytes, "split the batch")
-	data, err := in.readAll(in)
-	if err != nil {
-		return err
-	}
-	lines, err := splitLines(data)
+	lines, err := readBatch(in)
 	if err != nil {
 		return err
 	}
 	outcomes := make([]outcome, len(lines))
 	var submissions []store.Submission
 	var places []int
+	noFix := make([]bool, len(lines))
 	from := h.Limiter.Sender(r)
 	for i, line := range lines {
-		parsed, err := report.Parse(line)
-		if err == nil {
+		parsed, zero, err := report.ParsePinned(line)
+		if noFix[i] = zero; err == nil {
 			err = parsed.Validate(0)
 		}
 		if err != nil {
@@ -52,10 +48,14 @@ func (h *handler) saveBatch(w http.ResponseWriter, r *http.Request, in *body) er
 	}
 	for i, result := range h.Store.SaveAll(r.Context(), submissions) {
 		if outcomes[places[i]] = h.outcome(result); result.Err == nil {
-			outcomes[places[i]].Warnings = h.pinWarnings(submissions[i].Report)
+			outcomes[places[i]].Warnings = h.pinWarnings(submissions[i].Report, noFix[places[i]])
 		}
 	}
+	writeOutcomes(w, in, outcomes)
+	return nil
+}
 
+func writeOutcomes(w http.ResponseWriter, in *body, outcomes []outcome) {
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	_ = in.control.SetWriteDeadline(time.Now().Add(stallTimeout))
 	out := bufio.NewWriter(w)
@@ -64,10 +64,14 @@ func (h *handler) saveBatch(w http.ResponseWriter, r *http.Request, in *body) er
 		_ = encoder.Encode(outcome) // A client that has gone will retry.
 	}
 	_ = out.Flush()
-	return nil
 }
 
-func splitLines(data []byte) ([][]byte, error) {
+func readBatch(in *body) ([][]byte, error) {
+	in.limit(MaxBatchBytes, "split the batch")
+	data, err := in.readAll(in)
+	if err != nil {
+		return nil, err
+	}
 	var lines [][]byte
 	for line := range bytes.Lines(data) {
 		if len(bytes.TrimSpace(line)) == 0 {

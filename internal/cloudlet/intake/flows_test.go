@@ -270,7 +270,7 @@ func TestACorrectionThatWasHeldFindsItsOriginal(t *testing.T) {
 func TestAnImpossiblePinIsSavedWithAWarning(t *testing.T) {
 	c := start(t)
 	for pin, warns := range map[report.Location]bool{
-		{Lat: 29.3, Lon: -89.9}: false, {Lat: -89.9, Lon: 29.3}: true, {Lat: -95.4, Lon: 29.7}: true, {Lat: 25.2, Lon: 55.3}: true, {Lat: 999, Lon: 999}: true,
+		{Lat: 29.3, Lon: -89.9}: false, {Lat: -89.9, Lon: 29.3}: true, {Lat: -95.4, Lon: 29.7}: true, {Lat: 25.2, Lon: 55.3}: true, {Lat: 999, Lon: 999}: true, {}: true,
 	} {
 		body := fmt.Sprintf(`{"text": "Pelican Bridge is down", "location": {"lat": %g, "lon": %g}}`, pin.Lat, pin.Lon)
 		_, line := c.call(t, "POST", "/v1/reports/batch", "", body)

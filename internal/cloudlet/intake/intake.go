@@ -47,7 +47,7 @@ type handler struct {
 	reader    atomic.Pointer[reader]
 }
 
-// New serves POST /v1/reports and /v1/reports/batch, and the form's pages at
+// New serves POST /v1/reports, /v1/reports/batch and /v1/reports/saved, and the form's pages at
 // every address outside /v1.
 func New(o Options) http.Handler {
 	return &handler{
@@ -74,6 +74,8 @@ func (h *handler) route(w http.ResponseWriter, r *http.Request, in *body) error 
 		serve = h.saveOne
 	case "/v1/reports/batch":
 		serve = h.saveBatch
+	case "/v1/reports/saved":
+		serve = h.findBatch
 	default:
 		return refusal{http.StatusNotFound, "there is nothing at this address; POST reports to /v1/reports"}
 	}
@@ -115,7 +117,7 @@ func (h *handler) saveOne(w http.ResponseWriter, r *http.Request, in *body) erro
 		Seq      uint64 `json:"seq,omitempty"`
 		safety
 		Warnings []string `json:"warnings,omitempty"`
-	}{h.Producer, result.Seq, h.safetyOf(result), append(warnings, h.pinWarnings(&p.report)...)})
+	}{h.Producer, result.Seq, h.safetyOf(result), append(warnings, h.pinWarnings(&p.report, p.noFix)...)})
 	return nil
 }
 

@@ -30,7 +30,9 @@ const (
 type posting struct {
 	report    report.Report
 	hasReport bool
-	photos    uploads
+	// noFix means that the report came with a pin at 0, 0.
+	noFix  bool
+	photos uploads
 }
 
 func (p *posting) readReport(in *body, r io.Reader) error {
@@ -42,7 +44,7 @@ func (p *posting) readReport(in *body, r io.Reader) error {
 		return err
 	}
 	p.hasReport = true
-	if p.report, err = report.Parse(data); err != nil {
+	if p.report, p.noFix, err = report.ParsePinned(data); err != nil {
 		return invalid(err)
 	}
 	return nil

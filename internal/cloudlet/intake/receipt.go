@@ -27,7 +27,10 @@ func (h *handler) currentReader() *reader {
 }
 
 // pinWarnings tells a program that its report's position cannot be the scene.
-func (h *handler) pinWarnings(r *report.Report) []string {
+func (h *handler) pinWarnings(r *report.Report, noFix bool) []string {
+	if noFix {
+		return []string{"the report is saved, but " + report.NoFix}
+	}
 	if r.Location == nil && r.Place == "" {
 		return nil
 	}

@@ -11,6 +11,27 @@ import (
 // may be absent, null or empty, unknown fields are ignored, and time may be
 // anything. The result has yet to be validated.
 func Parse(data []byte) (Report, error) {
+	r, _, err := ParsePinned(data)
+	return r, err
+}
+
+// NoFix is the warning for a pin at 0, 0.
+const NoFix = "the position is 0, 0, as from a phone that has no fix, so it is not used; name the place, or give the position of the scene"
+
+// ParsePinned is Parse, and also tells whether a pin at 0, 0 was left out.
+func ParsePinned(data []byte) (r Report, noFix bool, err error) {
+	r, err = decode(data)
+	noFix = r.AtZero()
+	r.Normalize()
+	return r, noFix, err
+}
+
+// AtZero reports whether r has a pin at 0, 0, which Normalize removes.
+func (r *Report) AtZero() bool {
+	return r.Location != nil && r.Location.Lat == 0 && r.Location.Lon == 0
+}
+
+func decode(data []byte) (Report, error) {
 	if len(data) > MaxJSONBytes {
 		return Report{}, fmt.Errorf("the report's JSON is %w; send at most %d bytes, and photos as multipart file parts",
 			ErrTooLarge, MaxJSONBytes)
@@ -52,7 +73,6 @@ func Parse(data []byte) (Report, error) {
 	if !empty(in.Time) && json.Unmarshal(in.Time, &r.Time) != nil {
 		r.Time = string(bytes.ToValidUTF8(in.Time, nil))
 	}
-	r.Normalize()
 	return r, f.err
 }
 

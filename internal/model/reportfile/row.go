@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"crest/internal/base/table"
+	"crest/internal/model/report"
 )
 
 // mapping turns a file's cells into reports.
@@ -62,7 +63,9 @@ func (m mapping) row(in table.Row) *Row {
 	r.PhotoCount = int(min(m.count(r, cells[photoCountField]), math.MaxInt32))
 	r.setPhotos(append(cells[photosField].List, splitList(cells[photosField].Text)...))
 	m.setTimes(r, cells)
-	m.setPlace(r, cells)
+	if m.setPlace(r, cells); r.AtZero() {
+		r.caution(report.NoFix)
+	}
 	r.Normalize()
 	return r
 }

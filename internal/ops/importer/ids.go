@@ -20,6 +20,16 @@ func (it *item) digest() digest {
 	return digest(sum[:len(digest{})])
 }
 
+// digest is what names a row. It differs from every digest by the first release, which overlooked
+// some columns, so that a row saved now is never taken for one that the first release saved.
+func (s *source) digest(it *item) digest {
+	d := it.digest()
+	if !s.Layout.Own {
+		d[len(d)-1] ^= 1
+	}
+	return d
+}
+
 // rename gives the report an id that only a row with the same id and content
 // gets, for when its own id belongs to a different report.
 func (it *item) rename() {

@@ -42,12 +42,8 @@ func Import(ctx context.Context, file io.ReaderAt, o Options) (Counts, error) {
 		return Counts{}, err
 	}
 	to := newSender(o, p)
-	if o.Over == 0 {
-		err = s.items(ctx, p, func(it *item) error { to.add(ctx, it); return nil })
-	} else if items, readErr := inTimeOrder(ctx, s, p); readErr != nil {
-		err = readErr
-	} else {
-		err = replay(ctx, items, o.Over, to)
+	if err = to.findFormer(ctx, s); err == nil {
+		err = sendAll(ctx, s, to, o.Over)
 	}
 	to.close(ctx)
 	counts, incomplete := p.finish()
@@ -55,6 +51,17 @@ func Import(ctx context.Context, file io.ReaderAt, o Options) (Counts, error) {
 		err = errors.New("interrupted: import the file again to send the rest; no row is saved twice")
 	}
 	return counts, cmp.Or(err, incomplete)
+}
+
+func sendAll(ctx context.Context, s *source, to *sender, over time.Duration) error {
+	if over == 0 {
+		return s.items(ctx, to.progress, func(it *item) error { to.add(ctx, it); return nil })
+	}
+	items, err := inTimeOrder(ctx, s, to.progress)
+	if err != nil {
+		return err
+	}
+	return replay(ctx, items, over, to)
 }
 
 // Preview writes the reports that Import would send, as JSON Lines.

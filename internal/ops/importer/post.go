@@ -18,6 +18,7 @@ import (
 const (
 	reportsPath = "/v1/reports"
 	batchPath   = reportsPath + "/batch"
+	savedPath   = reportsPath + "/saved"
 
 	firstPause, longestPause = 100 * time.Millisecond, 2 * time.Second
 	// A request may take requestTime, and a second more for each slowestBytesPerSecond.
@@ -27,7 +28,7 @@ const (
 )
 
 // errNoCloudlet is an answer that sending again will not change.
-var errNoCloudlet = errors.New("it does not answer as a cloudlet does; check the address")
+var errNoCloudlet = errors.New("it does not answer as a cloudlet does; check the address, and that it runs this release")
 
 // errLimited ends an import at once, since waiting out the limit would take hours.
 var errLimited = errors.New(`it limits new reporters from this address; give --token the "token" in its settings file`)
@@ -96,7 +97,7 @@ func (r request) outcomes(status int, answer []byte) ([]report.Outcome, error) {
 		if passing(outcome.Status) {
 			return nil, errors.New(cmp.Or(outcome.Error, http.StatusText(outcome.Status)))
 		}
-		if outcome.Seq > 0 || refused(outcome.Status) {
+		if outcome.Seq > 0 || refused(outcome.Status) || status == http.StatusOK && outcome.Status == http.StatusNotFound {
 			outcomes = append(outcomes, outcome)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,6 +34,11 @@ type sender struct {
 	patience time.Duration
 	progress *progress
 
+	// work is what is done with a cloudlet's items: deliver, or lookUp before that.
+	work func(ctx context.Context, to int, items []*item)
+	// former gives the Counts of the rows that are not to be sent, by their numbers.
+	former sync.Map
+
 	waiting      [][]*item
 	waitingBytes int
 	sending      errgroup.Group
@@ -53,10 +59,17 @@ func newSender(o Options, p *progress) *sender {
 }
 
 func (s *sender) add(ctx context.Context, it *item) {
+	if s.skipsFormer(it) {
+		return
+	}
 	to, known := s.router.route(it)
 	if !known {
 		s.progress.caution(it.At, "the producer is not in this cluster, so another cloudlet takes the report")
 	}
+	s.queue(ctx, to, it)
+}
+
+func (s *sender) queue(ctx context.Context, to int, it *item) {
 	s.waiting[to] = append(s.waiting[to], it)
 	if s.waitingBytes += itemBytes + len(it.Text); s.waitingBytes >= roundBytes {
 		s.flush(ctx)
@@ -72,17 +85,21 @@ func (s *sender) flush(ctx context.Context) {
 		cloudlets.SetLimit(parallelCloudlets)
 		for to, items := range round {
 			if len(items) > 0 {
-				cloudlets.Go(func() error { s.deliver(ctx, to, items); return nil })
+				cloudlets.Go(func() error { s.work(ctx, to, items); return nil })
 			}
 		}
 		return cloudlets.Wait()
 	})
 }
 
-// close returns once every item has been dealt with.
-func (s *sender) close(ctx context.Context) {
+// wait returns once every item has been dealt with.
+func (s *sender) wait(ctx context.Context) {
 	s.flush(ctx)
 	_ = s.sending.Wait() // Failures are counted by row.
+}
+
+func (s *sender) close(ctx context.Context) {
+	s.wait(ctx)
 	s.client.CloseIdleConnections()
 }
 
@@ -108,21 +125,31 @@ func (s *sender) send(ctx context.Context, to int, items []*item) (taken []*item
 			items = items[1:]
 			continue
 		}
-		outcomes, err := r.post(ctx, s.client, s.patience, func(err error) {
-			s.progress.printf("cloudlet %s: %v; trying for %v more\n", cloudlet.ID, err, s.patience)
-		})
+		outcomes, err := s.post(ctx, cloudlet, r)
 		unsent := 0
 		if i := slices.IndexFunc(outcomes, func(o report.Outcome) bool { return o.Status == http.StatusTooManyRequests }); i >= 0 {
 			unsent, err = i, errLimited
 		}
-		if s.lost[to] = err != nil; s.lost[to] && ctx.Err() == nil {
-			s.progress.printf("cloudlet %s: %v; its rows from %v on are not sent\n", cloudlet.ID, err, items[unsent].At)
+		if err != nil {
+			s.giveUp(ctx, to, items[unsent], err)
 		}
 		taken = append(taken, s.count(items, outcomes)...)
 		items = items[len(outcomes):]
 	}
 	s.progress.add(Counts{Unsent: len(items)})
 	return taken
+}
+
+func (s *sender) post(ctx context.Context, to Cloudlet, r request) ([]report.Outcome, error) {
+	return r.post(ctx, s.client, s.patience, func(err error) {
+		s.progress.printf("cloudlet %s: %v; trying for %v more\n", to.ID, err, s.patience)
+	})
+}
+
+func (s *sender) giveUp(ctx context.Context, to int, first *item, err error) {
+	if s.lost[to] = true; ctx.Err() == nil {
+		s.progress.printf("cloudlet %s: %v; its rows from %v on are not sent\n", s.router.cloudlets[to].ID, err, first.At)
+	}
 }
 
 // nextRequest holds the first items. A report with photos travels alone.
@@ -132,15 +159,20 @@ func (s *sender) nextRequest(to Cloudlet, items []*item) (r request, err error) 
 		r.contentType, r.body, err = items[0].multipart(s.folder)
 		return r, err
 	}
-	r = request{url: to.URL + batchPath, token: to.Token, contentType: "application/x-ndjson"}
+	return batch(to, batchPath, items), nil
+}
+
+// batch holds the first items, up to one whose photos must be sent.
+func batch(to Cloudlet, path string, items []*item) request {
+	r := request{url: to.URL + path, token: to.Token, contentType: "application/x-ndjson"}
 	for _, it := range items {
-		if len(it.Photos) > 0 || r.reports == batchReports || len(r.body) >= batchBytes {
+		if len(it.Photos) > 0 && path == batchPath || r.reports == batchReports || len(r.body) >= batchBytes {
 			break
 		}
 		r.body = append(append(r.body, it.json()...), '\n')
 		r.reports++
 	}
-	return r, nil
+	return r
 }
 
 func (s *sender) count(items []*item, outcomes []report.Outcome) (taken []*item) {

@@ -51,7 +51,7 @@ func survey(ctx context.Context, f *reportfile.File) (s *source, err error) {
 	}
 	return s, s.Each(ctx, func(row *reportfile.Row) error {
 		if row.Err == nil && row.ID == "" {
-			s.names.expect((&item{Row: row}).digest())
+			s.names.expect(s.digest(&item{Row: row}))
 		}
 		return nil
 	})
@@ -78,7 +78,7 @@ func (s *source) items(ctx context.Context, p *progress, send func(*item) error)
 			return nil
 		}
 		if it.ID == "" {
-			it.ID = s.names.name(it.digest())
+			it.ID = s.names.name(s.digest(it))
 		}
 		originals.link(it)
 		if it.Location != nil && !slices.Contains(it.Cautions, reportfile.UnreadPosition) {
