@@ -70,7 +70,7 @@ all its reports count in one epoch, as they would if it were imported.`,
 }
 
 func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
-	const growthPercent = 75 // keeps 2 million reports within 1 GB
+	const growthPercent = 60 // keeps 2 million reports within 1 GB
 	heap.CollectAt(growthPercent)
 	inputs := []string{path, f.fleet, f.steps, f.PlacesFile, f.RulesFile}
 	if err := cmp.Or(checkOutput("--labels", f.labels, inputs), checkOutput("--calls", f.calls, append(inputs, f.labels))); err != nil {

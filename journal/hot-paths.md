@@ -1,0 +1,69 @@
+# Winning back the hot paths
+
+## Problem
+
+The trained reader, addresses, the file reader and the new matching together made `crest rank` take 171 to 186 CPU-seconds
+and 1.25 GB for 2 million generated reports, where e62e221 took 68 to 70 and 0.9 GB. A cloudlet's count under a new scheme,
+which a sudden event puts on the ranking's path, took 3 to 4 µs a vote on one core.
+
+All figures are CPU time on a 32-core AMD EPYC virtual machine that other jobs kept at a load of 20 to 130, with no hardware
+counters. The same binary varied by up to a factor of two from minute to minute, so two versions were run side by side, and a
+difference under 10% means nothing. `crest rank` printed the same bytes before and after, on the gulf, highlands and nicknames worlds.
+
+## The limit
+
+A vote is 88 bytes. Streaming 80,000 takes under a millisecond, and the arithmetic of a match is about 0.3 µs, so a count on two cores
+could take 15 ms. What the profiles show instead is waiting for memory: a vote points to a list, which points to a phrase, to its
+names and to their letters, and each step is a miss of 100 ns or more. A quarter of all uses are of phrases too rare for any
+memo (173,000 different ones in a million reports, mostly addresses and typos). The model is alike: over a hundred features a report, each two
+dependent misses in 4 MB of tables. So most of what worked removes misses, or lets them overlap.
+
+## What each change gains
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Match in log order on all cores, group by reporter afterwards, unpack without allocating | 24,713 packed votes, 2 cores | 92 ms CPU, 72 wall | 61 CPU, 34 wall |
+| The same | those votes loose | 62 ms CPU, 43 wall | 54 CPU, 31 wall |
+| Touch a run's names first, store a phrase's names together, skip typos of names with digits | loose | 40 ms | 30 ms |
+| Count on from the affected reporters' votes alone | 50 new votes, packed | 4.9 ms (3.3 before the first change) | 1.9 ms |
+| All of these, with pooled ballots | 96,339 packed votes, 2 cores | 231 ms CPU, 233 wall | 138 CPU, 103 wall |
+| Touch the model's slots, then its weights, before adding | reading a report | 19 µs | 15 µs |
+| Keep a word's first 16 bytes in its cache entry | share of `crest rank` | 5.7% | 3.3% |
+| Rows without pointers, pooled lines and ballots, a collection after arranging | `crest rank` | 1.27 GB | 1.07 GB |
+| Collect at 75% growth | `crest rank` | 1.07 GB, collector 9% | 0.96 to 1.02 GB, 13% |
+| Collect at 60%, which is kept | `crest rank` | 0.96 to 1.02 GB | 0.94 to 0.96 GB |
+| Read a pinned report for its receipt only if it is out of town or writes a position | cloudlets' CPU in `crest-bench run` | 4.9% | under 1% |
+| The sender batches its backlog | 10 cloudlets, 8,300 reports/s and a surge: lag p99 | 88 s | 0.35 s |
+
+Three changes move work off the ranking's path, and were sized by profile but not timed alone:
+
+- A cloudlet read an epoch's reports only when a cut came, at 15 to 60 µs each on one core. It now reads them while a question
+  waits, every 50 ms near the cut, and on both cores.
+- The hub weighed the sample since the learning cut twice, for 14 ms each time. It now does once.
+- The proof of the guards filled and scanned up to 12 MB of bounds, in 12 ms. It now holds only the buckets that a push names.
+
+In turn with the figures at the top, `crest rank` took 153 to 155 CPU-seconds at 75%, and 28 s where e62e221 took 14. At 60% it took
+168 to 174, beside 75 for e62e221. **That is still over twice e62e221's, and misses the goal of 15 s on 8 cores.** Reading reports is 38% of it, counting 22%, the collector 13%, the file 11%
+and learning 5% on one core. No function but the model's sum and the collector's scan has over 4%.
+
+## What did not help
+
+| Tried | Result |
+|---|---|
+| Profile-guided compilation | 5%, for 200 CPU-seconds more in a cold build. Left out. |
+| An open-addressed table of the divided guards | Nothing: the time charged to the map was mispredicted branches. |
+| Sizing the map of guard sums ahead | Nothing. |
+| Two letters to rule out a forward's mark before its map | Nothing: splitting the words is the cost. |
+| Sixteen times the slots in the matcher's memo of phrases | Nothing: the misses are of phrases that come once. |
+| A timer slack of 1 ms for the benchmark's cloudlets | The runtime's monitor thread fell from 10% to 5% of all CPU. Too little to run them otherwise than in the field. |
+
+Keeping each vote's match when a scheme differs in a few events was not built. To know that a vote is untouched takes its
+phrases and their look-ups, which are 45% of a count, and exactness would rest on a list of all that `Match` depends on.
+
+## Where a benchmark's cores go
+
+With 50 cloudlets at the daily load, 15 times faster than life, a report costs 1.3 to 2.4 ms in all. At 21 reports a second nearly each has a
+commit of its own, and wakes an idle process. The commit, with its two syncs, is 21% of all CPU, the runtime's monitor and scheduler 18%,
+HTTP 12%, and the benchmark itself 23%, most of it its HTTP client and scheduler. The emulated links do not show. Reading the words is under 10%.
+So the cost is the kernel's for each request, and it did not fall measurably. One sync a commit would need a log in front of bbolt. Waiting
+to gather a commit would slow every sender that waits for its receipt.
