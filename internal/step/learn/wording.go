@@ -47,6 +47,7 @@ func (s *sample) wordingOf(g *group) *wording {
 		group: g, uses: map[*name]int{}, words: map[string]int{}, sorts: map[string]bool{},
 		reports: len(members), site: middleSite(members),
 	}
+	var commoner []*tally
 	for _, t := range tallyNames(members) {
 		if t.name.district || t.name.kindWord || t.townLike && t.name != g.top {
 			continue
@@ -54,9 +55,10 @@ func (s *sample) wordingOf(g *group) *wording {
 		if w.uses[t.name] = t.count; t.whole == 0 {
 			continue
 		}
-		if t.count == 1 {
+		if t.count == 1 && !slices.ContainsFunc(commoner, t.isListedAs) {
 			w.once++
 		}
+		commoner = append(commoner, t)
 		address := t.users[0].addressFor(t.name)
 		street := address != nil || s.isStreet(t.name)
 		w.street, w.corner = w.street || street, w.corner || address != nil && isCorner(address)
@@ -78,6 +80,17 @@ func (s *sample) wordingOf(g *group) *wording {
 		w.stood = &there[0].Place
 	}
 	return w
+}
+
+// isListedAs reports whether one name is the gazetteer's spelling of the other. Cloudlets that have
+// yet to get a new gazetteer read the same words differently, which is no sign that people do.
+func (t *tally) isListedAs(other *tally) bool {
+	lists := func(long, short *tally) bool {
+		return slices.ContainsFunc(long.users[0].uses, func(u use) bool {
+			return u.name == long.name && u.phrase.Listed && slices.Contains(u.phrase.Names, short.name.key)
+		})
+	}
+	return lists(t, other) || lists(other, t)
 }
 
 // placeGiven judges the place that most of members give, whose commonest name is top.
