@@ -243,10 +243,10 @@ func (d *draft) eventsOf(r rules.Ruling) ([]catalog.ID, error) {
 	return slices.Compact(ids), nil
 }
 
-// namesIn returns the names that a report would yield for each of texts.
+// namesIn returns the names that a report would yield for each of texts, given as its place.
 func (d *draft) namesIn(texts ...string) (names []catalog.Name) {
 	for _, text := range texts {
-		for _, p := range feature.ExtractorOf(d.words).Extract(&report.Report{Text: text}, nil).Phrases {
+		for _, p := range feature.ExtractorOf(d.words).Extract(&report.Report{Place: text}, nil).Phrases {
 			names = append(names, catalog.Name{Key: p.Names[0], Text: p.Text})
 		}
 	}

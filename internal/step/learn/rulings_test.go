@@ -216,3 +216,11 @@ func TestRuledMergeKeepsTheSurvivorsPlace(t *testing.T) {
 		t.Errorf("it is at %v, within %d m; want it still at %v, and reaching the other", after.Location, after.ExtentM, before.Location)
 	}
 }
+
+func TestAnAliasMayBeginWithAnEverydayWord(t *testing.T) {
+	w, blaze := newWorld(t, 4), fire("a", 30, "fire at Osprey Library", 0)
+	w.tell(blaze).wantReview()
+	w.rule(rules.Ruling{Action: rules.AddAlias, Events: []string{"E-1"}, Aliases: []string{"Book Barn"}})
+	w.tell(blaze, crowd{event: "a", n: 8, text: "Fire at Book Barn"}).wantReview("ruling [E-1] []")
+	w.wantIDs(ids{"a": 1})
+}
