@@ -47,13 +47,20 @@ func (in Input) Regular() bool { return in.Epoch > in.State.Epoch }
 // current reports whether the state's catalog is still that of the epoch.
 func (in Input) current() bool { return in.Epoch >= max(in.State.Epoch, in.State.Learned) }
 
-// then returns the snapshot whose catalog a past epoch goes by. One that was missed takes the next
-// ranking's, unless a ruling lies between: a later split or undo cannot be taken out of a catalog.
-func (in Input) then() *Snapshot {
-	if n := len(in.Rules.Rulings); in.From.Epoch != in.Epoch && in.From.Rulings != n && in.Before != nil && in.Before.Rulings == n {
-		return in.Before
+// rewind returns the catalog and the divided guards that a past epoch goes by. One that was missed takes
+// the next ranking's, unless a ruling lies between, since a split or an undo cannot be taken out of a catalog.
+// It then takes the earlier ranking's, and carries out the rulings since, if none of them needs evidence.
+func (in Input) rewind() (*catalog.Catalog, map[guard.Key]int64) {
+	all := in.Rules.Rulings
+	if in.From.Epoch == in.Epoch || in.From.Rulings == len(all) || in.Before == nil || in.Before.Rulings > len(all) ||
+		slices.ContainsFunc(all[in.Before.Rulings:], func(r rules.Ruling) bool { return r.Action == rules.Split }) {
+		return in.State.Catalog.Rewind(in.From.Catalog, uint64(len(all))), in.From.Divided
 	}
-	return in.From
+	past := in.State.Catalog.Rewind(in.Before.Catalog, uint64(len(all)))
+	if in.Before.Rulings < len(all) {
+		past = learn.Obey(past, in.Before.Rulings, in.From.Catalog, learn.Input{Rules: in.Rules, Epoch: in.Epoch, Ranked: in.Before.Plan.Scores})
+	}
+	return past, in.Before.Divided
 }
 
 // plan returns the epoch's own plan if it has one, or else the nearest.
@@ -136,8 +143,7 @@ func Learn(in Input, source Source) (*State, error) {
 func Rank(in Input, source Source) (*Result, error) {
 	r, divided := newRun(in, source), in.State.Divided
 	if !in.current() && in.From != nil {
-		then := in.then()
-		r.catalog, divided = r.catalog.Rewind(then.Catalog, uint64(len(in.Rules.Rulings))), then.Divided
+		r.catalog, divided = in.rewind()
 	}
 	if err := r.keepDivided(divided, 0); err != nil {
 		return nil, err

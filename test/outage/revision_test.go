@@ -117,9 +117,15 @@ func TestALateEventShowsAPhotoFromAnyOfItsRankings(t *testing.T) {
 	r.tell(far, school, 5)
 	time.Sleep(6 * time.Second)
 	heal()
-	r.until("the board's late event has its photo", func() bool {
+	r.until("the board's late event has its highest score, and its photo", func() bool {
 		late := get[struct{ Events []ranking.Event }](r, "/v1/late").Events
-		return len(late) == 1 && late[0].Reporters >= 20 && len(late[0].Photos) == 1
+		var peak ranking.Event
+		for _, p := range r.history(0) {
+			if e := p.at(school); e.Score > peak.Score {
+				peak = e
+			}
+		}
+		return len(late) == 1 && peak.Reporters >= 20 && late[0].Score == peak.Score && len(late[0].Photos) == 1
 	})
 }
 
@@ -205,6 +211,33 @@ func TestARevisionObeysTheRulingsOfItsOwnEpoch(t *testing.T) {
 	heal()
 	r.wantReporters(r.revised(partial), before.reporters())
 	r.wantReporters(r.settled(), map[string]uint64{ids[0]: 58, ids[3]: 19, ids[4]: 14})
+}
+
+// No epoch is ranked while every cloudlet is away, and each of these has rulings on both sides.
+func TestAMissedEpochObeysTheRulingsOfItsOwnTime(t *testing.T) {
+	r := start(t, plan{})
+	for i, s := range []scene{market, library, chapel} {
+		r.tell(near, s, 30-10*i)
+	}
+	ids := r.ranked(market, library, chapel)
+	merged := r.rule("merge", ids[0], ids[1])
+	r.settled()
+	heals := []func(){cut(r, near), cut(r, far), cut(r, third)}
+	epochAfter := func(args ...string) (p published) {
+		r.rule(args...)
+		time.Sleep(2 * time.Second)
+		p.Epoch = time.Now().Unix() - 1
+		return p
+	}
+	threeInOne := epochAfter("merge", ids[0], ids[2])
+	twoInOne := epochAfter("undo", merged)
+	r.rule("undo", "2")
+	for _, heal := range heals {
+		heal()
+	}
+	r.wantReporters(r.settled(), map[string]uint64{ids[0]: 30, ids[1]: 20, ids[2]: 10})
+	r.wantReporters(r.revised(threeInOne), map[string]uint64{ids[0]: 60})
+	r.wantReporters(r.revised(twoInOne), map[string]uint64{ids[0]: 40, ids[1]: 20})
 }
 
 // gazetteer returns places whose names and positions do not compress.
