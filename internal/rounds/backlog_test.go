@@ -225,3 +225,25 @@ func TestCloudletsThatReturnOneByOneShareRevisions(t *testing.T) {
 		t.Errorf("the revisions have %v producers and missing", got)
 	}
 }
+
+func TestReportsCountInAnEpochThatACloneAnsweredFor(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.reportAt("p1", 5*time.Second)
+	f.runUntil(101 * time.Second)
+	f.hangUp("p1")
+	f.runUntil(201 * time.Second)
+	clear(f.votes)
+	f.reportAt("p1", 4*time.Second, 55*time.Second)
+	f.SetMarks(map[string]ranking.Mark{"p0": *f.byID["p0"].mark})
+	f.call("p1")
+	f.runUntil(250 * time.Second)
+	var cuts []uint64
+	for _, r := range f.published {
+		if r.Epoch == f.epoch(5) {
+			cuts = append(cuts, r.Producers[1].Cut)
+		}
+	}
+	if !slices.Equal(cuts, []uint64{1, 2}) {
+		t.Errorf("the revisions of the second report's epoch have the cuts %v", cuts)
+	}
+}

@@ -52,7 +52,7 @@ func (c *Coordinator) queueGaps() (wanted map[int64]bool, err error) {
 			if gap.Epoch >= c.state.Epoch {
 				continue
 			}
-			fillable, err := c.queueGap(p, gap.Epoch)
+			fillable, err := c.queueGap(p, gap)
 			if err != nil {
 				return nil, err
 			}
@@ -66,7 +66,8 @@ func (c *Coordinator) queueGaps() (wanted map[int64]bool, err error) {
 
 // queueGap reports false if no ranking of the epoch can count more of the cloudlet: it was not
 // yet enrolled, or it was counted there under an earlier mark.
-func (c *Coordinator) queueGap(p *peer, epoch int64) (fillable bool, _ error) {
+func (c *Coordinator) queueGap(p *peer, gap ranking.Gap) (fillable bool, _ error) {
+	epoch := gap.Epoch
 	if !p.serves(epoch) {
 		return false, nil
 	}
@@ -82,6 +83,10 @@ func (c *Coordinator) queueGap(p *peer, epoch int64) (fillable bool, _ error) {
 		}
 		c.enqueue(j)
 	}
-	_, counted := c.queue[at].counted[p]
+	cut, counted := c.queue[at].counted[p]
+	if counted && cut < gap.Through { // a clone answered for the epoch, with a log that has been given up
+		delete(c.queue[at].counted, p)
+		return true, nil
+	}
 	return !counted, nil
 }
