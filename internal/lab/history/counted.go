@@ -67,15 +67,29 @@ func (j *judge) countedIn(l *log) map[uint64]bool {
 
 // bringsUncounted reports whether a producer's window has a report in its newer half
 // that the ledger so far has counted only in an older half, or not at all.
-func (j *judge) bringsUncounted(p Producer) bool {
+func (j *judge) bringsUncounted(e entry, p Producer) bool {
 	half := uint64(len(p.Earlier) / 2)
 	for seq := p.Cut; p.value(seq) > half; seq-- {
 		counts := func(other Producer) bool { return other.ID == p.ID && seq <= other.Cut && other.value(seq) > half }
-		if !slices.ContainsFunc(j.ledger, func(e entry) bool { return slices.ContainsFunc(e.step.Producers, counts) }) {
+		if !slices.ContainsFunc(j.ledger, func(before entry) bool {
+			return slices.ContainsFunc(before.step.Producers, counts) && !j.mayBeAnother(p.ID, seq, before, e)
+		}) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayBeAnother reports whether a seq may stand for different reports in two rankings: the
+// cloudlet's log was replaced between them, or the first may have counted a clone.
+func (j *judge) mayBeAnother(id string, seq uint64, before, after entry) bool {
+	return slices.ContainsFunc(j.Forks, func(f Fork) bool {
+		parted := f.At.After(before.EndsAt.Add(-j.epsilon()))
+		if f.Clone {
+			parted = f.At.Before(before.PublishedAt)
+		}
+		return f.Cloudlet == id && seq > f.Shared && parted && f.At.Before(after.PublishedAt) && j.lastAccepted(id, before.PublishedAt).Before(f.At)
+	})
 }
 
 // checkBelated checks that a past ranking announces the events that it brings in,

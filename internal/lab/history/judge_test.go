@@ -51,7 +51,7 @@ func rollBack(r *Record, shared uint64) {
 // clone starts an empty copy of a cloudlet beside it.
 func clone(r *Record, id string, seconds float64) {
 	r.Forks = []Fork{{Cloudlet: id, Log: 1, At: at(seconds), Clone: true}}
-	r.Faults = append(r.Faults, Fault{CloneFault, []string{id}, at(seconds), at(seconds + 11)})
+	r.Faults = append(r.Faults, Fault{Kind: CloneFault, Nodes: []string{id}, From: at(seconds), To: at(seconds + 11)})
 }
 
 // ban shuts something out between two times, each to within a second.
@@ -190,7 +190,7 @@ func TestDoctoredRecords(t *testing.T) {
 		"a cloned cloudlet is counted":      {Lost, func(r *Record) { clone(r, "a", 69) }},
 		"a clone is forgotten in a restart": {Lost, func(r *Record) {
 			clone(r, "a", 61)
-			r.Faults = append(r.Faults, Fault{"hub-kill", r.Hubs, at(73), at(74)})
+			r.Faults = append(r.Faults, Fault{Kind: "hub-kill", Nodes: r.Hubs, From: at(73), To: at(74)})
 		}},
 
 		"an ID changes unannounced": {IDs, func(r *Record) { ranked(r, 2).Events[0].ID = "E-3" }},
@@ -214,7 +214,7 @@ func TestDoctoredRecords(t *testing.T) {
 		"a stream is stuck":          {Fixed, func(r *Record) { r.Pulses = []Reading[Edition]{{"h0", at(24), ranked(r, 0).Edition}} }},
 		"a hub goes back":            {Fixed, func(r *Record) { r.Latest = append(r.Latest, r.Latest[0]) }},
 		"a hub forgets its steps":    {Fixed, func(r *Record) { r.Holdings[0].Value.Steps = 2 }},
-		"a cut-off hub publishes":    {Fixed, func(r *Record) { r.Faults = append(r.Faults, Fault{Isolate, r.Hubs, at(15), at(25)}) }},
+		"a cut-off hub publishes":    {Fixed, func(r *Record) { r.Faults = append(r.Faults, Fault{Kind: Isolate, Nodes: r.Hubs, From: at(15), To: at(25)}) }},
 		"the CSV has another score":  {Fixed, func(r *Record) { r.Formats[0].Value.Events[0] = "E-1 1" }},
 		"a confirmed ruling is lost": {Ruled, func(r *Record) { r.Rulings = []Ruling{{Seq: 1, FromEpoch: firstEpoch + 3, Action: Mute}} }},
 		"a resolved event is ranked unannounced": {Ruled, func(r *Record) {

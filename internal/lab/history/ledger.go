@@ -71,9 +71,13 @@ func (j *judge) checkEdition(e entry) {
 		j.verdict.Revisions++
 		next = before.Revision + 1
 		dropped := slices.ContainsFunc(before.Producers, func(p Producer) bool { return !e.Counts(p.ID) })
-		added := slices.ContainsFunc(e.Producers, func(p Producer) bool { return !before.Counts(p.ID) })
+		added := slices.ContainsFunc(e.Producers, func(p Producer) bool {
+			i := slices.IndexFunc(before.Producers, func(was Producer) bool { return was.ID == p.ID })
+			return i < 0 || p.Cut > before.Producers[i].Cut && j.mayBeAnother(p.ID, p.Cut, entry{Ranking: before}, e)
+		})
+		brings := func(p Producer) bool { return j.bringsUncounted(e, p) }
 		// Reports that no ranking has counted need not wait for every other cloudlet.
-		if !added || dropped && (!e.past || !slices.ContainsFunc(e.step.Producers, j.bringsUncounted)) {
+		if !added || dropped && (!e.past || !slices.ContainsFunc(e.step.Producers, brings)) {
 			j.fail(Fixed, "%v does not count all the cloudlets of the revision before, and more", e.Edition)
 		}
 	} else if !e.regular {

@@ -134,7 +134,9 @@ func (j *judge) checkOriginals() {
 		}
 		from := j.Reports[of]
 		_, hidden := j.banned(Hidden, o.URL, r.At, r.At)
-		muted := slices.ContainsFunc(j.Rulings, func(m Ruling) bool { return m.Action == Mute && m.Reporter == from.Reporter && m.At.Before(r.At) })
+		muted := slices.ContainsFunc(j.Rulings, func(m Ruling) bool {
+			return m.Action == Mute && m.Reporter == from.Reporter && m.At.Before(r.At) && !j.undone(m)
+		})
 		gone := slices.ContainsFunc(j.Forks, func(f Fork) bool { return f.Cloudlet == from.Cloudlet })
 		switch {
 		case o.Status == http.StatusOK && o.Report == from.ID:
@@ -145,4 +147,8 @@ func (j *judge) checkOriginals() {
 			j.fail(Pictured, "%s answered %s/full, which is of %s at %s, with %d and the photo of %q", r.Hub, o.URL, from.ID, from.Cloudlet, o.Status, o.Report)
 		}
 	}
+}
+
+func (j *judge) undone(r Ruling) bool {
+	return slices.ContainsFunc(j.Rulings, func(u Ruling) bool { return u.Action == Undo && u.Undoes == r.Seq && !j.undone(u) })
 }

@@ -140,6 +140,8 @@ type Fault struct {
 	Kind     string
 	Nodes    []string
 	From, To time.Time
+	// Unhealed means that the run gave up waiting for its end.
+	Unhealed bool `json:",omitempty"`
 }
 
 // Isolate ends the Kind of each fault that cuts a hub off from the other hubs.

@@ -28,7 +28,7 @@ func (j *judge) checkScores() {
 		// if it is right for any that it may count.
 		var best comparison
 		for i, logs := range choices {
-			if c := j.compare(e, logs); i == 0 || len(c.violations) < len(best.violations) {
+			if c := j.compare(e, logs); i == 0 || cmp.Or(c.misfits-best.misfits, len(c.violations)-len(best.violations)) < 0 {
 				best = c
 			}
 		}
@@ -80,7 +80,9 @@ func (j *judge) choices(e entry) [][]*log {
 
 // comparison is the outcome of recomputing one ranking.
 type comparison struct {
-	violations      []Violation
+	violations []Violation
+	// misfits counts the violations that are about cuts, which show a log to be the wrong one.
+	misfits         int
 	recomputed, tie bool
 }
 
@@ -108,7 +110,7 @@ func (j *judge) compare(e entry, logs []*log) (c comparison) {
 		j.compareCuts(&c, e, p, logs[i])
 		c.recomputed = rules.count(totals, p, logs[i], j.closingCuts(&c, e, p, logs[i], rules)) && c.recomputed
 	}
-	if c.recomputed {
+	if c.misfits = len(c.violations); c.recomputed {
 		j.compareRanked(&c, e, totals, rules)
 		j.compareUnranked(&c, e, totals, rules)
 	}
@@ -199,8 +201,16 @@ func (j *judge) compareUnranked(c *comparison, e entry, totals map[int]*total, r
 }
 
 // olderThan reports whether the scene is known to have had an ID before id was given.
+// An ID that no ranking has shown may give way to a later one.
 func (j *judge) olderThan(scene int, id string) bool {
-	return slices.ContainsFunc(j.Lookups, func(r Reading[Lookup]) bool {
-		return serial(r.Value.ID) < serial(id) && sceneOf(j.Scenes, r.Value.Location, r.Value.Title) == scene && !j.reshaped(r.Value.ID)
+	var ids []string
+	for _, r := range j.Lookups {
+		if l := r.Value; sceneOf(j.Scenes, l.Location, l.Title) == scene && !j.reshaped(l.ID) {
+			ids = append(ids, l.ID)
+		}
+	}
+	return slices.ContainsFunc(ids, func(own string) bool {
+		_, ranked := j.named[own]
+		return serial(own) < serial(id) && (ranked || !slices.ContainsFunc(ids, func(later string) bool { return serial(later) > serial(id) }))
 	})
 }

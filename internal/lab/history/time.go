@@ -42,6 +42,11 @@ func (j *judge) checkRecovery() {
 		j.fail(Recovers, "no ranking is complete %v after the faults stopped; the latest is %v, which lacks %v",
 			j.Ended.Sub(j.Calm).Round(time.Second), latest.Edition, latest.Missing)
 	}
+	for _, f := range j.Faults {
+		if f.Unhealed {
+			j.fail(Recovers, "%v had not recovered by %s from the %s at %s", f.Nodes, clock(f.To), f.Kind, clock(f.From))
+		}
+	}
 	for _, hub := range j.Hubs {
 		j.checkHolding(hub)
 	}
@@ -105,12 +110,13 @@ func (j *judge) checkDelay(first entry) {
 
 func (j *judge) checkCounted(first, last entry) {
 	from, to := first.EndsAt.Add(-j.Rejoin()), first.seen.Add(due+j.Slack)
-	takenBack := first.Revision > 1 // by a restore, so it was ranked again long after its end
-	if from.Before(j.Began) || to.After(j.Ended) || j.faulty(j.Hubs, from, to) > 0 || takenBack {
+	if from.Before(j.Began) || to.After(j.Ended) || j.faulty(j.Hubs, from, to) > 0 {
 		return
 	}
 	for _, m := range last.Missing {
-		if j.faulty([]string{m.ID}, from, to) == 0 {
+		// Whether a later revision may drop it is for checkEdition to say.
+		once := slices.ContainsFunc(j.ledger, func(e entry) bool { return e.Epoch == last.Epoch && e.Counts(m.ID) })
+		if !once && j.faulty([]string{m.ID}, from, to) == 0 {
 			j.fail(Rejoins, "%v, which ended at %s, lacks %s (%s), which had had no fault for %v", last.Edition, clock(last.EndsAt), m.ID, m.Reason, j.Rejoin())
 		}
 	}

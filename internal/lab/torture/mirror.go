@@ -1,7 +1,6 @@
 package torture
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -11,14 +10,16 @@ import (
 
 // awaitMirror returns once a cloudlet says that its mirror holds all that it does.
 func (g *rig) awaitMirror(ctx context.Context, s *station) {
-	header := bearer(cmp.Or(s.process.Token, g.cluster.Token))
 	for sleep.For(ctx, poll) {
+		// Each enrolment gives the cloudlet a new token.
+		settings, _ := readSettings(s.process.Config) // it is read again
+		token, _ := settings["token"].(string)
 		var status struct {
 			Mirror struct {
 				State string `json:"state"`
 			} `json:"mirror"`
 		}
-		_, body, _ := g.exchange(ctx, http.MethodGet, s.process.URL+"/v1/status", header, nil)
+		_, body, _ := g.exchange(ctx, http.MethodGet, s.process.URL+"/v1/status", bearer(token), nil)
 		if json.Unmarshal(body, &status) == nil && status.Mirror.State == "in-step" {
 			return
 		}

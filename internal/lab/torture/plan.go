@@ -184,7 +184,7 @@ func (g *rig) strike(ctx context.Context, k kind, b blow, lanes []lane, start ti
 	if err := k.inflict(g, ctx, b); err != nil {
 		g.say.Printf("%s at %s could not be carried out: %v", k.name, id, err)
 	}
-	fault.To = time.Now()
+	fault.To, fault.Unhealed = time.Now(), ctx.Err() != nil
 	note(g.run, &g.record.Faults, fault)
 }
 
