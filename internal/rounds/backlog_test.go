@@ -228,19 +228,19 @@ func TestCloudletsThatReturnOneByOneShareRevisions(t *testing.T) {
 
 func TestReportsCountInAnEpochThatACloneAnsweredFor(t *testing.T) {
 	f := newIdleFleet(t, 2)
-	f.reportAt("p1", 5*time.Second)
+	f.reportAt("p0", 5*time.Second)
 	f.runUntil(101 * time.Second)
-	f.hangUp("p1")
+	f.hangUp("p0")
 	f.runUntil(201 * time.Second)
 	clear(f.votes)
-	f.reportAt("p1", 4*time.Second, 55*time.Second)
-	f.SetMarks(map[string]ranking.Mark{"p0": *f.byID["p0"].mark})
-	f.call("p1")
+	f.reportAt("p0", 4*time.Second, 55*time.Second)
+	f.SetMarks(map[string]ranking.Mark{"p1": *f.byID["p1"].mark})
+	f.call("p0")
 	f.runUntil(250 * time.Second)
 	var cuts []uint64
 	for _, r := range f.published {
 		if r.Epoch == f.epoch(5) {
-			cuts = append(cuts, r.Producers[1].Cut)
+			cuts = append(cuts, r.Producers[0].Cut)
 		}
 	}
 	if !slices.Equal(cuts, []uint64{1, 2}) {

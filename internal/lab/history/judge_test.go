@@ -210,11 +210,13 @@ func TestDoctoredRecords(t *testing.T) {
 			r.Streamed = slices.Clone(r.Rankings)
 			r.Streamed[partialAt].Value.Complete = true
 		}},
-		"a stream goes back":         {Fixed, func(r *Record) { r.Streamed = append(slices.Clone(r.Rankings), r.Rankings[0]) }},
-		"a stream is stuck":          {Fixed, func(r *Record) { r.Pulses = []Reading[Edition]{{"h0", at(24), ranked(r, 0).Edition}} }},
-		"a hub goes back":            {Fixed, func(r *Record) { r.Latest = append(r.Latest, r.Latest[0]) }},
-		"a hub forgets its steps":    {Fixed, func(r *Record) { r.Holdings[0].Value.Steps = 2 }},
-		"a cut-off hub publishes":    {Fixed, func(r *Record) { r.Faults = append(r.Faults, Fault{Kind: Isolate, Nodes: r.Hubs, From: at(15), To: at(25)}) }},
+		"a stream goes back":      {Fixed, func(r *Record) { r.Streamed = append(slices.Clone(r.Rankings), r.Rankings[0]) }},
+		"a stream is stuck":       {Fixed, func(r *Record) { r.Pulses = []Reading[Edition]{{"h0", at(24), ranked(r, 0).Edition}} }},
+		"a hub goes back":         {Fixed, func(r *Record) { r.Latest = append(r.Latest, r.Latest[0]) }},
+		"a hub forgets its steps": {Fixed, func(r *Record) { r.Holdings[0].Value.Steps = 2 }},
+		"a cut-off hub publishes": {Fixed, func(r *Record) {
+			r.Faults = append(r.Faults, Fault{Kind: Isolate, Nodes: r.Hubs, From: at(15), To: at(25)})
+		}},
 		"the CSV has another score":  {Fixed, func(r *Record) { r.Formats[0].Value.Events[0] = "E-1 1" }},
 		"a confirmed ruling is lost": {Ruled, func(r *Record) { r.Rulings = []Ruling{{Seq: 1, FromEpoch: firstEpoch + 3, Action: Mute}} }},
 		"a resolved event is ranked unannounced": {Ruled, func(r *Record) {
