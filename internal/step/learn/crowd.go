@@ -112,6 +112,22 @@ func (s *sample) pinsNear(p geo.Point, radiusM int64) (pins []*item) {
 // kindMasses holds a mass for each kind.
 type kindMasses [rules.MaxKinds + 1]int64
 
+type kindMass struct {
+	kind feature.Kind
+	mass int64
+}
+
+// addNear adds the masses within radiusM of p. In a city this is most of learning's
+// time, so it takes no branch on the distance, which no processor could foretell.
+func (m *kindMasses) addNear(g *grid[kindMass], p geo.Point, radiusM int64) {
+	g.around(p, radiusM, func(list []placed[kindMass]) {
+		for _, q := range list {
+			outside := (radiusM*radiusM - p.DistanceSquared(q.at)) >> 63
+			m[q.value.kind] += q.value.mass &^ outside
+		}
+	})
+}
+
 // others returns the mass of the known kinds other than own, without the heaviest,
 // which may be a wide event itself, and the heaviest of those that remain.
 func (m *kindMasses) others(own feature.Kind) (rest, next int64) {
@@ -135,7 +151,9 @@ func (s *sample) measureCrowd() {
 	for k := range ofKind {
 		ofKind[k] = newGrid[*spot](8 * s.sceneM)
 	}
+	weights := newGrid[kindMass](all.sizeM)
 	for _, p := range filter(s.spots, func(p *spot) bool { return !p.peak }) {
+		weights.add(p.at, kindMass{p.kind, p.mass})
 		all.add(p.at, p)
 		ofKind[p.kind].add(p.at, p)
 		totals[p.kind] += p.mass
@@ -162,11 +180,9 @@ func (s *sample) measureCrowd() {
 		oneIn := func(sideM int64) odds { return lnRatio(int64(p.pins[0].Value), square(sideM)) }
 		densities := func(radiusM int64) (seen, usual odds) {
 			var masses kindMasses
-			all.near(p.at, radiusM, func(q *spot, _ int64) {
-				if q != p {
-					masses[q.kind] += q.mass
-				}
-			})
+			if masses.addNear(weights, p.at, radiusM); !p.peak {
+				masses[p.kind] -= p.mass
+			}
 			rest, _ := masses.others(p.kind)
 			return perArea(masses[p.kind], radiusM), max(perArea(rest, radiusM)+s.shares[p.kind], oneIn(habit.emptyScenes*s.sceneM))
 		}

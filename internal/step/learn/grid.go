@@ -49,13 +49,17 @@ func (g *grid[T]) add(at geo.Point, value T) {
 // near visits each value within radiusM of p, with its squared distance, in an
 // order that depends only on what was added.
 func (g *grid[T]) near(p geo.Point, radiusM int64, visit func(value T, squared int64)) {
-	scan := func(list []placed[T]) {
+	g.around(p, radiusM, func(list []placed[T]) {
 		for _, q := range list {
 			if squared := p.DistanceSquared(q.at); squared <= radiusM*radiusM {
 				visit(q.value, squared)
 			}
 		}
-	}
+	})
+}
+
+// around scans lists that hold each value within radiusM of p, and some others.
+func (g *grid[T]) around(p geo.Point, radiusM int64, scan func([]placed[T])) {
 	first, last := cellsAround(p, radiusM, g.sizeM)
 	if last.column < first.column || int64(last.row-first.row+1)*int64(last.column-first.column+1) > int64(len(g.all)) {
 		scan(g.all)
