@@ -33,6 +33,7 @@ dependent misses in 4 MB of tables. So most of what worked removes misses, or le
 | Collect at 75% growth | `crest rank` | 1.07 GB, collector 9% | 0.96 to 1.02 GB, 13% |
 | Collect at 60%, which is kept | `crest rank` | 0.96 to 1.02 GB | 0.94 to 0.96 GB |
 | Read a pinned report for its receipt only if it is out of town or writes a position | cloudlets' CPU in `crest-bench run` | 4.9% | under 1% |
+| Weigh a spot's surroundings from compact records, with no branch on the distance | learning a hostile city, and all of `crest rank` on it | 5.1 s, 29.9 s | 2.3 s, 25.7 s |
 | The sender batches its backlog | 10 cloudlets, 8,300 reports/s and a surge: lag p99 | 88 s | 0.35 s |
 
 Three changes move work off the ranking's path, and were sized by profile but not timed alone:
@@ -43,7 +44,8 @@ Three changes move work off the ranking's path, and were sized by profile but no
 - The proof of the guards filled and scanned up to 12 MB of bounds, in 12 ms. It now holds only the buckets that a push names.
 
 In turn with the figures at the top, `crest rank` took 153 to 155 CPU-seconds at 75%, and 28 s where e62e221 took 14. At 60% it took
-168 to 174, beside 75 for e62e221. **That is still over twice e62e221's, and misses the goal of 15 s on 8 cores.** Reading reports is 38% of it, counting 22%, the collector 13%, the file 11%
+168 to 174, beside 75 for e62e221. **That is still over twice e62e221's, and misses the goal of 15 s on 8 cores.** On a quiet machine, before the
+last changes and with the collector at its default, it took 17.6 s and 97 CPU-seconds. Reading reports is 38% of it, counting 22%, the collector 13%, the file 11%
 and learning 5% on one core. No function but the model's sum and the collector's scan has over 4%.
 
 ## What did not help
@@ -55,6 +57,7 @@ and learning 5% on one core. No function but the model's sum and the collector's
 | Sizing the map of guard sums ahead | Nothing. |
 | Two letters to rule out a forward's mark before its map | Nothing: splitting the words is the cost. |
 | Sixteen times the slots in the matcher's memo of phrases | Nothing: the misses are of phrases that come once. |
+| Let the heap grow to 1.5 times the file's size before collecting | The collector fell from 13% to 9%, but the peak was 1.1 GB. |
 | A timer slack of 1 ms for the benchmark's cloudlets | The runtime's monitor thread fell from 10% to 5% of all CPU. Too little to run them otherwise than in the field. |
 
 Keeping each vote's match when a scheme differs in a few events was not built. To know that a vote is untouched takes its

@@ -29,10 +29,11 @@ func newSource(in step.Input, windows []*tally.Window) *source {
 
 // Load implements step.Source.
 func (s *source) Load(at tally.Moment) (total tally.Load, _ error) {
-	for _, w := range s.windows {
-		total.Add(w.Load(at))
+	loads, err := each(len(s.windows), func(i int) (tally.Load, error) { return s.windows[i].Load(at), nil })
+	for _, load := range loads {
+		total.Add(load)
 	}
-	return total, nil
+	return total, err
 }
 
 // Evidence implements step.Source.
@@ -81,19 +82,24 @@ func (s *source) Shares(_ *tally.Scheme, event int) []uint64 {
 
 // Guards implements step.Source.
 func (s *source) Guards(_ *tally.Scheme, least uint64, limit int) ([]guard.Sum, error) {
-	totals := map[guard.Key]uint64{}
-	for _, sums := range s.sums {
-		for key, score := range sums.Guards {
-			totals[key] += score
+	const parts = 3
+	heavy, err := each(parts, func(part int) (heavy []guard.Sum, _ error) {
+		totals := map[guard.Key]uint64{}
+		for _, sums := range s.sums {
+			for key, score := range sums.Guards {
+				if int(key%parts) == part {
+					totals[key] += score
+				}
+			}
 		}
-	}
-	var heavy []guard.Sum
-	for key, score := range totals {
-		if score >= least {
-			heavy = append(heavy, guard.Sum{Key: key, Score: score})
+		for key, score := range totals {
+			if score >= least {
+				heavy = append(heavy, guard.Sum{Key: key, Score: score})
+			}
 		}
-	}
-	return guard.Heaviest(heavy, limit), nil
+		return heavy, nil
+	})
+	return guard.Heaviest(slices.Concat(heavy...), limit), err
 }
 
 // each returns f(0) to f(n-1), computed on all cores.
