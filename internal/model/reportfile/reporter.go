@@ -81,6 +81,9 @@ func isFiller(digits string) bool {
 	return len(digits) >= shortestPhone && strings.Trim(digits, digits[:1]) == ""
 }
 
+// mobileMark matches the digit that only callers from abroad put before a mobile number of Mexico or Argentina.
+var mobileMark = regexp.MustCompile(`^(?:(52)1|(54)9)(\d{10})$`)
+
 // phoneKey returns the digits that all ways of writing a phone number share, or "" if
 // the cell is none. They are its national number, since a file seldom says which country it is from.
 func phoneKey(cell string) string {
@@ -101,7 +104,7 @@ func phoneKey(cell string) string {
 	if rest, ok := strings.CutPrefix(written, "011"); ok && len(rest) > longestNational {
 		written = rest
 	}
-	digits := strings.TrimLeft(written, "0")
+	digits := mobileMark.ReplaceAllString(strings.TrimLeft(written, "0"), "$1$2$3")
 	for ; abroad || len(digits) > longestNational; abroad = false {
 		number, err := phonenumbers.Parse("+"+digits, "")
 		if err != nil || phonenumbers.IsPossibleNumberWithReason(number) != phonenumbers.IS_POSSIBLE {

@@ -3,6 +3,7 @@ package importer
 import (
 	"bytes"
 	"context"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -133,4 +134,13 @@ func FuzzRows(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAServersErrorIsNoReport(t *testing.T) {
+	for _, file := range []string{`{"error": "Unauthorized", "message": "Please log in"}`, `{"errors": [{"status": 403, "message": "No access"}], "message": "Failed"}`,
+		`{"message": "Could not authenticate.", "code": 401.2}`} {
+		if err := Preview(t.Context(), strings.NewReader(file), Options{Log: io.Discard}, io.Discard); err == nil {
+			t.Errorf("%s was taken", file)
+		}
+	}
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
+	"strings"
 
 	"crest/internal/model/reportfile"
 )
@@ -40,10 +42,24 @@ func start(ctx context.Context, file io.ReaderAt, o Options) (*source, *progress
 	return s, newProgress(o.Log, s.Rows), nil
 }
 
+// errorName matches a name that an API's refusal has beside its "message".
+var errorName = regexp.MustCompile(`^(?i)errors?(\.|$)|^(status_?)?code$`)
+
+func (s *source) isServersError() bool {
+	l := s.Layout
+	return l.JSON && !l.Own && !s.placed() && (strings.HasSuffix(l.Format, `"errors"`) || s.Rows == 1 && slices.ContainsFunc(l.Ignored, errorName.MatchString))
+}
+
+func (s *source) placed() bool {
+	return s.Layout.Has("lat") || s.Layout.Has("position") || s.Layout.Has("place")
+}
+
 // survey reads what must be known before the first report is sent.
 func survey(ctx context.Context, f *reportfile.File) (s *source, err error) {
 	s = &source{File: f, names: newNamer()}
 	switch s.Survey, err = f.Survey(ctx); {
+	case err == nil && s.isServersError():
+		return nil, errors.New("this JSON is a server's error message, not its reports: download it again")
 	case err != nil || s.Unnamed == 0 && s.Rows > 0:
 		return s, err
 	case s.Rows == 0:
@@ -62,7 +78,7 @@ func (s *source) describe(log io.Writer) {
 	if s.Dates != "" {
 		fmt.Fprintf(log, "Dates are %s.\n", s.Dates)
 	}
-	if l := s.Layout; !l.Has("lat") && !l.Has("position") && !l.Has("place") {
+	if !s.placed() {
 		fmt.Fprintln(log, "No column gives a position or a place, so only the text or a photo can.")
 	}
 }
