@@ -151,3 +151,28 @@ commander has no other way to read a report. On the non-empty texts of two real 
 | 1,000 | 0.5%, 145 | 0.1%, 73 |
 
 500 costs about 23 more bytes a sample. 1,000 gains little, and lets three long texts take half of the least preview's room.
+
+## Rare photos on real processes
+
+With the gallery in the ledger, a first photo took longer than at e62e221. A trace of every question, offer and transfer showed four causes, none of which the simulation had, since there most holders have a photo.
+In this workload an event has up to three photos among some 40 holders.
+
+| Cause | Change |
+|---|---|
+| A holder had one ask at a time, and questions about texts kept most busy. A wave meant for all reached 1 to 5, and a search took up to seven round trips | A holder may have four asks, if the later ones are about photos |
+| The first wave was at most 12 wide | It follows the yield up to 192 |
+| A ranked event without photos was not looked at ahead of the cut | It is, among all its known holders |
+| The forecast comes 5 to 7 s before the cut, so its offers came just after the last start at 4 s | A transfer may start later if it should end before the pause |
+
+`crest-bench run`, 60 cloudlets, 300,000 reports an hour, seven timed epochs of 20 s, at a load of 30 to 180. Each pair ran side by side. Cells are median / worst, in seconds.
+
+| Build | One photo | Three | e62e221 beside it: one | Three |
+|---|---|---|---|---|
+| Before | 5.8 / 8.8 | 5.8 / 12.5 | 3.2 / 4.4 | 3.7 / 7.4 |
+| Before, again | 5.9 / 8.3 | 8.6 / over 19 | | |
+| The first three changes | 3.5 / 5.4 | 4.9 / 9.8 | | |
+| All four | 3.7 / 5.4 | 3.5 / 9.6 | 3.4 / 7.1 | 4.7 / 9.6 |
+| All four, seed 2, at the highest load | 4.5 / 6.3 | 4.7 / 5.7 | 4.4 / 6.1 | 5.1 / 7.6 |
+
+The fourth change moved fetches ahead of the cut in the trace, but seven epochs do not show its gain. The goal of 3 s is still missed. The slowest events had their only photo sent after the forecast, which in a 20 s epoch
+leaves out two fifths of the reports, or were not foreseen. They then need the ranking (0.7 s), a question (0.9 s) and a fetch, which takes 2.3 to 3 s at 64 kbps. Sending a preview unasked behind its offer would save a round trip; it was not built.
