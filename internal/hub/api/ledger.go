@@ -18,7 +18,22 @@ func (s *server) getChanges(r *http.Request) (any, error) {
 	if redacted(r) {
 		changes = redactChanges(changes)
 	}
-	return map[string][]ranking.Change{"changes": changes}, nil
+	newest, _ := s.Ledger.NewestRules()
+	undoes := map[uint64]uint64{}
+	for _, ruling := range newest.Rulings {
+		undoes[ruling.Seq] = ruling.Undoes
+	}
+	list := make([]announcement, len(changes))
+	for i, c := range changes {
+		list[i] = announcement{c, undoes[c.Ruling]}
+	}
+	return map[string][]announcement{"changes": list}, nil
+}
+
+type announcement struct {
+	ranking.Change
+	// Undoes is the ruling that this one's takes back.
+	Undoes uint64 `json:"undoes,omitempty"`
 }
 
 // getSteps streams: a week of a large fleet's cuts is too much to hold in memory.

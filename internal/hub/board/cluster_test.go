@@ -77,7 +77,7 @@ func twoCommanders(r *rig) {
 	ana.click("#view li button", "Undo")
 	ana.sees("#toast", "Ruling 1 is undone")
 	ana.until("document.querySelectorAll('#view li button, #toast p button').forEach((n) => /Undo|Restore/.test(n.innerText) && n.click()), true")
-	ben.sees(".briefing", "No longer ranked (0)", "Heron School", "undid a ruling")
+	ben.sees(".briefing", "No longer ranked (0)", "Heron School", "undid ruling 1", "since undone")
 	if text := ben.text(".briefing table"); strings.Contains(strings.ToLower(text), "resolved") {
 		r.Errorf("the briefing says %s", text)
 	}

@@ -43,7 +43,7 @@ interface LateEvent extends RankedEvent, Lateness { samples: Sample[] }
 interface WhyNot { reason: string; into?: string; ruling?: number; action?: string; by?: string; cloudlets?: string[]; last_score?: number }
 interface ShiftEvent extends Description { id: string; first_epoch: number; last_epoch: number; best_rank: number; most_reporters: number; why_not?: WhyNot }
 
-interface Change { seq: number; epoch: number; type: string; from?: string[]; to?: string[]; ruling?: number; action?: string; by?: string; note?: string }
+interface Change { seq: number; epoch: number; type: string; from?: string[]; to?: string[]; ruling?: number; action?: string; by?: string; undoes?: number; note?: string }
 interface Sample { text: string; cloudlet?: string; reporter?: string; received?: string }
 
 interface EventDetails extends Partial<Description>, Partial<Standing> {

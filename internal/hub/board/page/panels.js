@@ -131,10 +131,13 @@ export function silence(board, { id, since }, ranking) {
 export function changeLines(board, changes, events = []) {
   // Each epoch of a long cut announces the same events.
   const news = changes.filter((c, i) => c.type !== "late" || changes[i - 1]?.type !== "late" || String(c.to) !== String(changes[i - 1]?.to));
+  const undone = new Set();
   return news.toReversed().map((c) => {
+    if (c.undoes && !c.note && !undone.has(c.ruling)) undone.add(c.undoes);
     const words = make("span", "", ...announcement(c));
     const title = events.find((e) => e.id === (c.to ?? c.from)?.[0])?.title;
     if (title) words.append(" (", isolated(title), ")");
+    if (c.ruling && undone.has(c.ruling)) words.append(" · since undone");
     return make("li", "", make("span", "when", clock(board.endOf(c.epoch), board.now)), words);
   });
 }

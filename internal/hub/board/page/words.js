@@ -135,7 +135,7 @@ export function deed(action = "") {
  * @param {Change} change
  * @returns {(Node | string)[]}
  */
-export function announcement({ type, from = [], to = [], ruling, action, by, note }) {
+export function announcement({ type, from = [], to = [], ruling, action, by, undoes, note }) {
   /** @param {string[]} ids */
   const links = (ids) => joined(ids.map((id) => eventLink(id)), ", ");
   const author = by ? [", by ", isolated(by)] : [];
@@ -148,5 +148,5 @@ export function announcement({ type, from = [], to = [], ruling, action, by, not
     return [`Ruling ${ruling} has lapsed: `, ...links(from), `, once ${deed(action)}, is live again (`, isolated(note.replace("no longer holds: ", "")), ")"];
   }
   if (note) return [`Ruling ${ruling} (${action} `, ...links(from), ") was ", isolated(note), ...author];
-  return present([`Ruling ${ruling}: ${deed(action)}`, from.length > 0 && " ", ...links(from), ...author]);
+  return present([`Ruling ${ruling}: ${undoes ? `undid ruling ${undoes}` : deed(action)}`, from.length > 0 && " ", ...links(from), ...author]);
 }
