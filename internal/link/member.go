@@ -92,8 +92,9 @@ func (m *member) greet(d datagram, from route) {
 	}
 }
 
+// sayUnknown leaves the last replies for welcomes. Else a busy old session would draw them all, and keep a new one out.
 func (m *member) sayUnknown(id sessionID, to route) {
-	if m.mayReply(to) {
+	if m.limitFor(to).epoch.Tokens() >= keptForWelcomes+1 && m.mayReply(to) {
 		_ = m.send(budget.Control, datagram{kindUnknown, id, []byte{version}}, to) // the cloudlet asks again
 	}
 }
@@ -144,7 +145,7 @@ const (
 	// replyCost is a welcome's size over IPv6, rounded up.
 	replyCost = 160
 	// quickReplies is enough for a hub's restart and a few losses.
-	quickReplies = 6
+	quickReplies, keptForWelcomes = 6, 2
 )
 
 // replyLimit bounds a hub's replies to datagrams that prove nothing, and so may come
@@ -160,12 +161,17 @@ func (l *line) newReplyLimit() replyLimit {
 	return r
 }
 
-// mayReply takes one reply from a limit. The host that the cloudlet last spoke
-// from has its own, so hellos from elsewhere cannot shut the cloudlet out.
-func (m *member) mayReply(to route) bool {
-	r := m.away
+// limitFor gives the host that the cloudlet last spoke from its own limit, so hellos
+// from elsewhere cannot shut the cloudlet out.
+func (m *member) limitFor(to route) replyLimit {
 	if last := m.lastRoute.Load(); last != nil && last.remote.Addr() == to.remote.Addr() {
-		r = m.home
+		return m.home
 	}
+	return m.away
+}
+
+// mayReply takes one reply from a limit.
+func (m *member) mayReply(to route) bool {
+	r := m.limitFor(to)
 	return r.epoch.Allow() && r.day.Allow()
 }
