@@ -9,7 +9,10 @@ epoch has no catalog of its own. New torture seeds and new stories on real proce
 |---|---|---|
 | Ten unannounced ID changes in three runs, all after a new gazetteer | A cloudlet holds two vocabularies, so it read an old epoch by words that its catalog never knew. A guard then founded the event again, and the copy later won. | Once a past epoch takes a sample, its events also go by the names that they got later. |
 | The same, for an event that no ranking had shown | Only published events had their names read anew, and a revision published another. | All are read anew. |
-| A missed epoch showed a merge undone an epoch early | It took the next ranking's catalog, from which an undo or a split cannot be taken out. | It takes the earlier catalog if only that has its rulings. |
+| A missed epoch showed a merge undone an epoch early | It took the next ranking's catalog, from which an undo or a split cannot be taken out. | It takes the earlier catalog, and carries out the rulings since. |
+| A missed epoch between a merge and its undo showed no merge: 18 wrong scores in one torture, 2 in another | The first fix took the earlier catalog only if no ruling lay between. | As above. |
+| 13 saved reports were never counted | A clone had answered for their epochs, and a gap was dropped wherever the cloudlet was counted. | A gap that reaches past the counted cut brings a revision. |
+| An event counted a stranger's reports under that one's name | With two gazetteers in the fleet, one name was read as "X" and "X Hall". The rarer form passed for a nickname, so the event seemed freely named and adopted a lone report. | A gazetteer's spelling is no new name. Over 2,100 samples of a torture's reports with mixed readers, 166 fusions fell to 0. |
 | A false event with 4 new reporters against 8 was in a revision | Its return was a flag, and a later epoch had set it. | The return has an epoch. |
 | 59 saved reports were never counted | Accepting a clone's loss dropped the mark with its gaps. | The ledger keeps the gaps, for the same log. Keeping them in memory lost 20 more reports to a restore. |
 | A late event had no photo | Photos came from its last ranking, and a new leader resumed only events without a text. | They come from its peak or any other late ranking, and the search resumes. |
@@ -22,10 +25,13 @@ every cloudlet's answer again and not only the straggler's. If no guard is heavy
 **A split waits unless its parts plainly lie apart.** With one part's cloudlet cut off, a split by position divided the other part,
 and the ruling was spent. Always waiting would be simpler, but a cloudlet that is gone for good would then block it under `--window all`.
 
+**A clone's epoch is revised only for a higher cut.** A lower one looks the same as a rollback's, whose reports were all counted, and
+revising that would take reports out of a ranking. Telling the two apart needs the log's hash at each cut, and the ledger keeps only the last.
+
 ## Still open
 
-- A missed epoch with rulings on both sides of it, between two rankings, still takes the later catalog.
-- If a clone answered for an epoch, the original has another cut there and is left out of its revisions. 13 of its reports thus never counted.
+- A split needs evidence, so a missed epoch that follows one takes the later catalog, with any later split or undo.
+- If a clone answered for an epoch with a cut as high as the kept log's, that log's reports there count only in later windows.
 - An unpublished event that a review drops as redundant has no redirect, so a revision might still publish it. This was read, not seen.
 
 ## Wrong guesses
@@ -34,3 +40,14 @@ Restarting a cloudlet did not reproduce the second ID, since it starts with the 
 Five sorts of violation were the judge's: it held a returning ID to a part that had been split off, dated enrolments by the epoch's end
 and not its Learn, expected a muted sender's originals, wanted a cloudlet back in an epoch that a restore took back, and did not know
 that a report which counted at half its value or less still calls for a revision.
+
+A second look at those five kept three as they were. The last goes beyond the plain rule that a revision has a larger set, for the sake of events
+that a faded count would leave out. The mute excused a missing original even after its undo, and the restore's excuse could never apply; both are tighter now.
+Three more violations were the judge's. It compared seqs across a cloudlet's logs. Of several logs it took the one with the fewest violations,
+so two wrong scores came out as one wrong cut. And it broke a tie by an ID that no ranking had shown.
+
+The stranger's name was first blamed on rare names, which Rank never learns. Giving one step's reports to `Grow` alone showed the cause.
+
+A cloudlet once stayed out for 19 s after a hub's restart. The hub answers unproven packets once a second, and the old session's probes drew
+every answer, so no hello got a welcome. Notices now leave two answers for welcomes. With the first notices lost, 36 of 40 simulated
+restarts took over 3 s before, and none after.
