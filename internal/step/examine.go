@@ -129,7 +129,12 @@ func (r *run) growBy(heavy []guard.Sum, most int) error {
 		return err
 	}
 	known, before := r.catalog, r.weightUnder(heavy)
-	r.catalog, r.learnt = learn.Grow(r.catalog, r.learnInput()), true
+	lesson := r.learnInput()
+	// Learning must see everything once, and always where it stands in for the guards.
+	if len(heavy) > 0 && r.learnt && !r.evidenceIsWhole() {
+		lesson.Heavy = r.focus(heavy)
+	}
+	r.catalog, r.learnt = learn.Grow(r.catalog, lesson), true
 	if founded := int(r.catalog.LastID - known.LastID); founded > most {
 		some, first := *known, len(r.catalog.Events)-founded
 		some.Events, some.LastID = slices.Concat(known.Events, r.catalog.Events[first:first+most]), known.LastID+catalog.ID(most)

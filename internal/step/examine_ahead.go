@@ -241,6 +241,35 @@ func (r *run) surges(least uint64) (surges []guard.Sum) {
 	return guard.Heaviest(surges, mostHeavy)
 }
 
+// focus returns the guards under which to seek what makes some heavy, and any lesser surge. A divided
+// guard holds a crowd, so it is left out if the finer ones explain its surge.
+func (r *run) focus(heavy []guard.Sum) []guard.Key {
+	least, wanted, unexplained := r.least()/2, map[guard.Key]bool{}, map[guard.Key]uint64{}
+	for _, g := range slices.Concat(heavy, r.surges(least)) {
+		if r.divided[g.Key] {
+			unexplained[g.Key] = g.Score
+		} else {
+			wanted[g.Key] = true
+		}
+	}
+	var keys []guard.Key
+	for _, item := range r.latestUnmatched() {
+		if keys = guard.All(keys[:0], &item.Features); slices.ContainsFunc(keys, func(key guard.Key) bool { return wanted[key] }) {
+			for _, key := range keys {
+				if left := unexplained[key]; left > 0 {
+					unexplained[key] = left - min(left, item.Weight*r.Rules.MaxWeight())
+				}
+			}
+		}
+	}
+	for key, left := range unexplained {
+		if left >= least {
+			wanted[key] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(wanted))
+}
+
 // latestUnmatched returns the votes since the learning cut that still count under guards.
 func (r *run) latestUnmatched() (unmatched []*learn.Evidence) {
 	for i, sample := range r.latest {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"crest/internal/model/geo"
 	"crest/internal/step/feature"
 )
 
@@ -136,6 +137,14 @@ const (
 	otherKind  = -2 * nat
 )
 
+// roughlyFarFrom reports whether w has no pins, and most of its reports were placed in another town than p.
+func (w *wording) roughlyFarFrom(p geo.Point) bool {
+	far := func(it *item) bool {
+		return (it.Source == feature.Gazetteer || it.Source == feature.Pin) && it.Place.Distance(p) > townM+2*int64(it.PrecisionM)
+	}
+	return len(w.pins) == 0 && 2*count(thin(w.others), far) > len(thin(w.others))
+}
+
 // few reports whether w could be the odd reports of home.
 func (w *wording) few(home *wording) bool { return w.reports <= max(solidPins, home.reports/16) }
 
@@ -149,6 +158,9 @@ func (s *adoption) belonging(home, w *wording) odds {
 		naming = max(naming, s.namingOf(w, home)) // the heavier is the stray
 	}
 	if naming < sameName && len(w.pins) > 0 && !w.few(home) || naming == 0 && w.kind == 0 && len(home.pins) == 0 {
+		return never
+	}
+	if naming < sameName && home.at != nil && w.roughlyFarFrom(*home.at) {
 		return never
 	}
 	placing, akin := s.placingOf(home, w), s.akin(home.kind, w.kind) || w.kind == 0

@@ -33,6 +33,7 @@ func TestOneMoreReportInASmallScene(t *testing.T) {
 		{event: "own", text: "need insulin at 14 Birch Street", at: at(170, 1500)},
 		{event: "own", text: "a tree fell on my garage on Juniper Way"},
 		{event: "own", text: "car crash at Elm Street and Dupree Avenue"},
+		{event: "own", text: "the bridge by the bait shop is gone", at: at(30_000, 0), accuracyM: 900},
 		{event: "own", text: "my house is flooded", at: at(4000, -2500)},
 	} {
 		t.Run(c.text, func(t *testing.T) {

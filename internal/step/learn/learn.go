@@ -25,6 +25,7 @@ import (
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
+	"crest/internal/step/guard"
 )
 
 // Evidence is a sampled report.
@@ -64,6 +65,8 @@ type Input struct {
 	// OneKind is true if the evidence leaves out other kinds. An area is ground where a kind
 	// outweighs the others, so none can be told then.
 	OneKind bool
+	// Heavy, unless empty, holds the only guards under which Grow need look.
+	Heavy []guard.Key
 }
 
 // Review returns the catalog that follows prev, given a uniform sample of the
@@ -85,6 +88,20 @@ func Grow(prev *catalog.Catalog, in Input) *catalog.Catalog {
 	d.growOnly = true
 	in.Rules = new(*in.Rules) // the draft keeps the real ones, whose vocabulary is indexed
 	in.Rules.Settings.K = cmp.Or(in.K, in.Rules.Settings.K)
-	d.reconcile(findGroups(in, fitMixture))
+	if len(in.Heavy) == 0 || len(in.Evidence) <= quickItems {
+		d.reconcile(findGroups(in, fitMixture))
+		return d.finish()
+	}
+	var news map[*Evidence]bool
+	in.Evidence, news = narrowed(prev, in)
+	s := findGroups(in, fitMixture)
+	s.keepGroupsWith(news)
+	d.reconcile(s)
+	// So thin a sample does not show who reports the other events.
+	for i, e := range d.Events {
+		if old := prev.Find(e.ID); old != nil && old.FadedAt == 0 {
+			d.Events[i].Witnesses = old.Witnesses
+		}
+	}
 	return d.finish()
 }
