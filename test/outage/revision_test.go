@@ -96,7 +96,7 @@ func TestAnEventFromALongOutageIsCountedLate(t *testing.T) {
 			r.settled()
 			heal := f(r, far)
 			earlyInAnEpoch()
-			r.show(far, school, 200)
+			r.showAtOnce(far, school, 200)
 			time.Sleep(outage)
 			heal()
 			r.wantLate(school, 200)

@@ -56,8 +56,23 @@ func (r *rig) show(cloudlet int, s scene, people int) {
 	r.send(cloudlet, s, fmt.Sprint("phone-", len(r.sent)), true)
 }
 
-func (r *rig) send(cloudlet int, s scene, reporter string, withPhoto bool) {
+// showAtOnce is show within one epoch, however slow the disk: all but the last come in one batch.
+func (r *rig) showAtOnce(cloudlet int, s scene, people int) {
 	r.Helper()
+	var lines bytes.Buffer
+	for range people - 1 {
+		report, _ := r.compose(s, fmt.Sprint("phone-", len(r.sent)))
+		_ = json.NewEncoder(&lines).Encode(report)
+	}
+	_, answer := exchange(http.MethodPost, r.layout.Cloudlets[cloudlet].URL+"/v1/reports/batch", nil, lines.Bytes())
+	if bytes.Count(answer, []byte(`"status":201`)) != people-1 {
+		r.Fatalf("a batch got %s", answer)
+	}
+	r.show(cloudlet, s, 1)
+}
+
+// compose notes a report as sent, and returns it with the dice for its photo.
+func (r *rig) compose(s scene, reporter string) (map[string]any, *rand.Rand) {
 	number := len(r.sent)
 	r.sent = append(r.sent, s)
 	dice := rand.New(rand.NewPCG(uint64(number), 0))
@@ -66,6 +81,13 @@ func (r *rig) send(cloudlet int, s scene, reporter string, withPhoto bool) {
 	if s.lat != 0 {
 		report["location"] = map[string]float64{"lat": around(s.lat), "lon": around(s.lon), "accuracy_m": 20}
 	}
+	return report, dice
+}
+
+func (r *rig) send(cloudlet int, s scene, reporter string, withPhoto bool) {
+	r.Helper()
+	number := len(r.sent)
+	report, dice := r.compose(s, reporter)
 	// Writing plain values to memory cannot fail.
 	data, _ := json.Marshal(report)
 	if !withPhoto {
