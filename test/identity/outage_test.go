@@ -13,7 +13,6 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/ops/central"
-	"crest/internal/step/tally"
 	"crest/internal/workload"
 )
 
@@ -68,7 +67,8 @@ type follower struct {
 	changes []ranking.Change
 	ranked  []string
 
-	// unannounced describes each move of most of an event's reports that no announcement leads to.
+	// unannounced describes each move that no announcement leads to, of most of an event's
+	// reports. Those that now count for no event do not dilute it.
 	unannounced []string
 	// reshaped counts the merges and splits of ranked events.
 	reshaped int
@@ -110,12 +110,10 @@ func (f *follower) followReports(o *central.Outcome) {
 	const fewest = 4
 	had, moved := map[string]int{}, map[[2]string]int{}
 	for i, w := range o.Windows {
-		for vote := range w.Newest(tally.Final) {
-			had[f.last[reportKey{o.Ranking.Producers[i].ID, vote.Seq}].id]++
-		}
 		for _, vote := range w.Members(o.Scheme) {
 			key, id := reportKey{o.Ranking.Producers[i].ID, vote.Seq}, o.Scheme.Events[vote.Event].ID.String()
-			if was, known := f.last[key]; known && !f.leads(was, id) {
+			was, known := f.last[key]
+			if had[was.id]++; known && !f.leads(was, id) {
 				moved[[2]string{was.id, id}]++
 			}
 			if slices.Contains(f.ranked, id) {

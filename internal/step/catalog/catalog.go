@@ -40,6 +40,9 @@ type Catalog struct {
 	LastID ID `json:"last_id"`
 	// Merged gives, for each event that was merged away, the one that took it in.
 	Merged map[ID]ID `json:"merged,omitempty"`
+	// Absorbed holds the known events that the last review merged away, with only their IDs and, as
+	// Strays, all their reports. Until the next one, those must stay with the event that was announced.
+	Absorbed []Event `json:"absorbed,omitempty"`
 	// Heard holds the Seq of every ruling that has been announced, rising.
 	Heard []uint64 `json:"heard,omitempty"`
 	// Waiting holds the Seq of each split that waits for a missing cloudlet's reports.
@@ -80,6 +83,8 @@ type Event struct {
 	Dropped []Name `json:"dropped,omitempty"`
 	// Witnesses gives the cloudlets that report it most, each with its estimated score.
 	Witnesses map[string]int64 `json:"witnesses,omitempty"`
+	// Strays holds, by cloudlet, the sorted keys of sampled reports that it has lost with no announcement.
+	Strays map[string][]uint32 `json:"strays,omitempty"`
 
 	// Called is the name that the title uses, as people write it.
 	Called string `json:"called,omitempty"`
@@ -89,7 +94,7 @@ type Event struct {
 	Founded int64 `json:"founded"`
 	// FadedAt is the epoch in which a faded event left the live ones.
 	FadedAt int64 `json:"faded_at,omitempty"`
-	// Published is true once the event has been in a ranking.
+	// Published is true once the event has been in a ranking, or has been announced to hold the reports of one that has.
 	Published bool `json:"published,omitempty"`
 }
 

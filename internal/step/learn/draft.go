@@ -26,6 +26,8 @@ type draft struct {
 	wasAbsent map[string]int64
 	// misplaced holds the events whose only shape may be the place of an undone ruling.
 	misplaced []catalog.ID
+	// counted gives the event that rankings have counted an item for.
+	counted map[*item]*prior
 	// words is the vocabulary of in.Rules.
 	words *rules.Vocabulary
 }
@@ -39,7 +41,7 @@ func newDraft(prev *catalog.Catalog, in Input) *draft {
 		d.Catalog = catalog.Catalog{
 			Events: slices.Clone(prev.Events), Faded: slices.Clone(prev.Faded), Placeholders: prev.Placeholders, LastID: prev.LastID,
 			Merged: maps.Clone(prev.Merged), Heard: slices.Clone(prev.Heard), Orders: slices.Clone(prev.Orders),
-			Waiting: slices.Clone(prev.Waiting), AbsentSince: prev.AbsentSince,
+			Waiting: slices.Clone(prev.Waiting), AbsentSince: prev.AbsentSince, Absorbed: prev.Absorbed,
 		}
 	}
 	d.wasAbsent = d.AbsentSince

@@ -14,6 +14,8 @@ type prior struct {
 	// live is true if it was, and returns if it had faded and shares a group with another event.
 	live, returns bool
 	items         []*item
+	// counted are the items that rankings have counted for it, wherever they are now.
+	counted []*item
 	// heir is the group that holds most of items, and share is those items.
 	heir  *group
 	share []*item
@@ -57,6 +59,7 @@ func (d *draft) findPriors(s *sample) []*prior {
 		}
 		d.followStale(s, priors[first:])
 	}
+	d.findCounted(s, priors)
 	for _, p := range priors {
 		p.findHeir()
 	}

@@ -151,7 +151,7 @@ func (d *draft) isNew(s *sample, g *group, bar *bar, place int) bool {
 		}
 		return false
 	}
-	parts := heavy && d.maySplit(holder, g, bar) || (heavy || bar.shields(g)) && len(d.transfersTo(&prior{}, g.members())) == 0
+	parts := heavy && d.maySplit(holder, g, bar) || (heavy || bar.shields(g)) && len(d.transfersTo(&prior{}, g.members(), nil)) == 0
 	holder.splits = holder.splits || parts
 	return parts
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"crest/internal/model/ranking"
-	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 )
 
@@ -14,7 +13,9 @@ const fairPart = 4
 // transfer is reports that rankings have counted for one event, and that another's next entry takes.
 type transfer struct {
 	from, to *prior
-	items    int
+	items    []*item
+	// doubtful is true if the sample is too thin to announce it by. It only keeps the first event from fading.
+	doubtful bool
 }
 
 // commit makes the priors' next entries the live events, and the rest the faded ones.
@@ -28,9 +29,12 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 			p.next = &p.Event
 		}
 	}
+	// The rest become strays, and wait for a review that has the evidence.
+	transfers = filter(transfers, func(t transfer) bool { return d.mayLose(t.from) && !t.doubtful })
 	for _, t := range transfers {
 		d.announceTransfer(t, len(taken[t.from]))
 	}
+	d.noteStrays(priors, taken, transfers)
 	d.Events, d.Faded = nil, nil
 	gazetteer := catalog.GazetteerOf(d.words)
 	for _, p := range priors {
@@ -40,9 +44,9 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 			e = *p.next
 			if d.growOnly {
 				// The next review must still see what it has gained from others.
-				taken[p] = filter(taken[p], func(it *item) bool { return it.countedFor() == nil || it.countedFor() == p })
+				taken[p] = filter(taken[p], func(it *item) bool { return d.counted[it] == nil || d.Heir(d.counted[it].ID) == p.ID })
 			}
-			e.FadedAt, e.Published, e.Witnesses = 0, p.Published, d.witnesses(p.Witnesses, taken[p])
+			e.FadedAt, e.Published, e.Strays, e.Witnesses = 0, p.Published, p.Strays, d.witnesses(p.Witnesses, taken[p])
 			if d.mayLose(p) && !d.in.Reread {
 				e.Stale, e.Dropped = false, nil
 			}
@@ -67,45 +71,26 @@ func (d *draft) audit(s *sample, priors []*prior, bar *bar) (map[*prior][]*item,
 		var transfers []transfer
 		taken, settled := map[*prior][]*item{}, true
 		for i, items := range s.match(d.entriesOf(next), s.items) {
-			p := next[i]
-			taken[p] = items
+			taken[next[i]] = items
+		}
+		for _, p := range next {
+			items := taken[p]
 			if !p.live && !p.returns && !p.fixed && 3*count(items, func(it *item) bool { return it.group == p.heir }) < p.heir.size() {
 				p.next, settled = nil, false // its reports would not match it
 				continue
 			}
-			for _, t := range d.transfersTo(p, items) {
-				if d.prevent(t, bar) {
+			for _, t := range d.transfersTo(p, items, taken) {
+				if d.prevent(s, t, len(items), bar) {
 					settled = false
 					break
 				}
 				transfers = append(transfers, t)
 			}
 		}
-		if settled && !d.keepShed(s, next, taken) {
+		if settled {
 			return taken, transfers
 		}
 	}
-}
-
-// keepShed gives a known event back its names, if without them a third of its reports would be left to
-// no event although they form a group. A later step could found that without knowing whose they were.
-func (d *draft) keepShed(s *sample, next []*prior, taken map[*prior][]*item) (kept bool) {
-	matched := map[*item]bool{}
-	for _, items := range taken {
-		for _, it := range items {
-			matched[it] = true
-		}
-	}
-	for _, p := range next {
-		dropped := filter(p.Names, func(n catalog.Name) bool { return !hasKey(p.next.Names, n.Key) })
-		shed := count(p.items, func(it *item) bool { return !matched[it] && !it.loose() && s.calls(it, dropped) })
-		if p.live && !p.Stale && shed >= solidPins && 3*shed >= len(p.items) && d.known(&p.Event) {
-			e := *p.next
-			e.Names = slices.Concat(e.Names, dropped)
-			p.next, kept = &e, true
-		}
-	}
-	return kept
 }
 
 // entriesOf returns the next entries of priors that have one, as matching will see them.
@@ -117,43 +102,53 @@ func (d *draft) entriesOf(next []*prior) []catalog.Event {
 	return entries
 }
 
-// transfersTo returns the transfers among the items that p would have. A transfer is a fair part
-// of another event's reports, or of a new one's. Fewer are a border that shifts.
-func (d *draft) transfersTo(p *prior, items []*item) (transfers []transfer) {
-	window := uint64(d.in.Rules.Settings.Window)
-	counted := filter(items, func(it *item) bool {
-		unseen := window != rules.WindowAll && window > 1 && it.Value == window && !d.in.Revised
-		return it.countedFor() != nil && it.countedFor() != p && !unseen
-	})
-	for _, same := range partition(counted, (*item).countedFor) {
-		from, n := same[0].countedFor(), len(same)
-		fair := (n > 1 || same[0].certain() && p.live) && fairPart*n >= len(from.items)
+// transfersTo returns the transfers among the items that p would have. A transfer is a fair part of another
+// event's reports or of a new one's, or more than the other keeps of taken. Fewer are a border that shifts.
+func (d *draft) transfersTo(p *prior, items []*item, taken map[*prior][]*item) (transfers []transfer) {
+	countedFor := func(it *item) *prior { return d.counted[it] }
+	for _, same := range partition(filter(items, func(it *item) bool { return countedFor(it) != nil && countedFor(it) != p }), countedFor) {
+		from, n := countedFor(same[0]), len(same)
 		if p.live && !d.known(&from.Event) || from.redundant || p.ID != 0 && d.shown(p.ID) == d.shown(from.ID) {
 			continue
 		}
-		if fair || !p.live && fairPart*n >= len(items) {
-			transfers = append(transfers, transfer{from, p, n})
+		enough := n >= solidPins || n > 1 && !p.live || p.live && n == len(from.counted) && (n > 1 || same[0].certain())
+		most := taken != nil && !from.merged && n >= solidPins && n > count(taken[from], func(it *item) bool { return countedFor(it) == from })
+		if most || enough && fairPart*n >= len(from.counted) || !p.live && fairPart*n >= len(items) {
+			transfers = append(transfers, transfer{from, p, same, false})
+		} else if reports := reportsOf(same); p.live && reports >= solidPins && (fairPart+1)*reports >= reportsOf(from.counted) {
+			transfers = append(transfers, transfer{from, p, same, true})
 		}
 	}
 	return transfers
 }
 
-// countedFor returns the event whose report it has been, or nil.
-func (it *item) countedFor() *prior {
-	if it.was != nil && (it.was.live || it.was.returns) {
-		return it.was
+// reportsOf estimates how many reports items stand for. A sample holds fewer of the old ones.
+func reportsOf(items []*item) int {
+	const one = 16
+	var sum uint64
+	for _, it := range items {
+		sum += one * it.Weight / max(it.Value, 1)
 	}
-	return it.lostBy
+	return int(sum / one)
 }
 
-// prevent takes back one change that leads to t, unless t is to be announced. It reports whether it did.
-func (d *draft) prevent(t transfer, bar *bar) bool {
+// prevent takes back one change that leads to t, unless t is to be announced. It reports
+// whether it did. The event that gains would have so many items.
+func (d *draft) prevent(s *sample, t transfer, items int, bar *bar) bool {
 	from, to := t.from, t.to
 	if from.next == nil && !from.merged && from.live && d.known(&from.Event) {
 		from.next, from.fixed = &from.Event, true // it stays for as long as another would take its reports
 		return true
 	}
-	matters := to.live || to.heir == nil || from.splits || d.in.Reread || d.maySplit(from, to.heir, bar)
+	if t.doubtful {
+		return false
+	}
+	if to.live && !d.in.Reread && from.next != nil && returnNames(s, t) {
+		return true
+	}
+	// A change of a live event is worth an announcement if it brings a tenth more than the reports that move.
+	matters := to.live && (to.fixed || to.grown || 10*(items-len(t.items)) > 11*len(to.items))
+	matters = matters || from.splits || d.in.Reread || !to.live && (to.heir == nil || d.maySplit(from, to.heir, bar))
 	switch {
 	case d.mayLose(from) && matters && (to.ID == 0 || !d.ruledApart(from.ID, to.ID)):
 		return false
@@ -169,18 +164,34 @@ func (d *draft) prevent(t transfer, bar *bar) bool {
 	return true
 }
 
+// returnNames takes back the changes of names that lead to t, and reports whether there were any.
+func returnNames(s *sample, t transfer) bool {
+	used := func(n catalog.Name) bool {
+		return slices.ContainsFunc(t.items, func(it *item) bool { return it.has(s.byText[n.Key]) })
+	}
+	from, to := *t.from.next, *t.to.next
+	lost := filter(t.from.Names, func(n catalog.Name) bool { return !hasKey(from.Names, n.Key) && used(n) })
+	kept := filter(to.Names, func(n catalog.Name) bool { return hasKey(t.to.Names, n.Key) || !used(n) })
+	if len(lost) == 0 && len(kept) == len(to.Names) {
+		return false
+	}
+	from.Names, to.Names = slices.Concat(from.Names, lost), kept
+	t.from.next, t.to.next = &from, &to
+	return true
+}
+
 // announceTransfer announces t, whose first event keeps so many items: as a merge if
 // an event that was there already takes nearly all, and otherwise as a split.
 func (d *draft) announceTransfer(t transfer, kept int) {
 	from, to := d.shown(t.from.ID), d.shown(t.to.ID)
 	switch {
-	case from == to || !d.mayLose(t.from):
-	case t.to.live && !t.to.merged && !t.from.merged && 3*kept < t.items && 3*t.items >= 2*len(t.from.items) && !d.ruledApart(from, to):
+	case from == to:
+	case t.to.live && !t.to.merged && !t.from.merged && 3*kept < len(t.items) && 3*len(t.items) >= 2*len(t.from.counted) && !d.ruledApart(from, to):
 		d.redirect(t.from.ID, t.to.ID)
 		t.from.merged, t.to.Published = true, true
 		d.announceMerge([]catalog.ID{to, from}, t.to.ID)
 	default:
-		if !t.to.live {
+		if t.to.Published = t.to.Published || d.known(&t.from.Event); !t.to.live {
 			d.inheritClosing(from, to)
 		}
 		d.announce(ranking.Change{Type: ranking.Split}, []catalog.ID{from}, []catalog.ID{from, to})

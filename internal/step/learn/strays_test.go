@@ -1,0 +1,94 @@
+package learn
+
+import (
+	"testing"
+
+	"crest/internal/step/catalog"
+)
+
+func (w *world) publish() { w.catalog = w.catalog.Publish(func(catalog.ID) bool { return true }) }
+
+// reviewInto is a review that makes of each live event whatever change says, or fades it.
+func (w *world) reviewInto(change func(catalog.Event) *catalog.Event) {
+	w.epoch++
+	d, s := newDraft(w.catalog, w.input()), findGroups(w.input(), fitMixture)
+	priors := d.findPriors(s)
+	for _, p := range priors {
+		p.next = change(p.Event)
+	}
+	d.commit(s, priors, d.newBar(s, priors))
+	if w.catalog = d.finish(); len(d.changes) > 0 {
+		w.t.Fatalf("announced %v", d.changes)
+	}
+}
+
+// However an event comes to lose its reports to no event, a later step gives them no other ID.
+func TestStraysAreStillTheirEvents(t *testing.T) {
+	elsewhere := func(e catalog.Event) *catalog.Event {
+		e.Names, e.Shape = nil, []catalog.Disc{{Centre: *at(5000, 0), RadiusM: 150}}
+		return &e
+	}
+	for name, later := range map[string]func(*world){
+		"Grow":   func(w *world) { w.catalog = Grow(w.catalog, w.input()) },
+		"Review": func(w *world) { w.wantReview() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 5)
+			w.tell(fire("a", 30, "fire at Cypress School", 0)).wantReview()
+			w.publish()
+			w.reviewInto(elsewhere)
+			w.reviewInto(elsewhere)
+			later(w)
+			w.wantIDs(ids{"a": 1})
+			if w.wantReview(); w.catalog.Events[0].Strays != nil {
+				t.Errorf("it has its reports back, and still remembers %v", w.catalog.Events[0].Strays)
+			}
+		})
+	}
+}
+
+func TestANeighbourTakesNoReportsOfAnEventThatHasJustFaded(t *testing.T) {
+	w := newWorld(t, 6)
+	w.tell(fire("a", 40, "fire at Cypress School", 0), fire("b", 8, "fire at Heron Market", 900)).wantReview()
+	w.publish()
+	w.reviewInto(func(e catalog.Event) *catalog.Event { return map[catalog.ID]*catalog.Event{1: &e}[e.ID] })
+
+	w.epoch++
+	d, s := newDraft(w.catalog, w.input()), findGroups(w.input(), fitMixture)
+	priors := d.findPriors(s)
+	wider := priors[0].Event
+	wider.Shape, wider.Names = []catalog.Disc{{Centre: *at(450, 0), RadiusM: 900}}, append(priors[1].Names, wider.Names...)
+	priors[0].next = &wider
+	d.commit(s, priors, d.newBar(s, priors))
+	if w.catalog = d.finish(); len(d.changes) == 0 && w.labels()[40] == 1 {
+		t.Error("E-1 has the reports of E-2, unannounced")
+	}
+}
+
+// The ranking that announces a merge must show it, however small the part is beside the whole.
+func TestGrowLeavesMergedReportsWhereTheyWereAnnounced(t *testing.T) {
+	w := newWorld(t, 7)
+	w.tell(fire("a", 200, "fire at Cypress School", 0), fire("b", 12, "fire at Heron Market", 900), fire("c", 30, "fire at Finch Wharf", 9000)).wantReview()
+	w.publish()
+	commit := func(growOnly bool, change func(d *draft, a, b, c *prior)) {
+		d, s := newDraft(w.catalog, w.input()), findGroups(w.input(), fitMixture)
+		d.growOnly = growOnly
+		priors := d.findPriors(s)
+		for _, p := range priors {
+			p.next = &p.Event
+		}
+		change(d, priors[0], priors[len(priors)-1], priors[1])
+		d.commit(s, priors, d.newBar(s, priors))
+		w.catalog = d.finish()
+	}
+	b := *w.catalog.Find(3)
+	commit(false, func(d *draft, a, b, _ *prior) { d.merge(a, b) })
+	commit(true, func(_ *draft, _, _, c *prior) {
+		c.next = new(c.Event)
+		c.next.Absorb(&b)
+		c.next.Heft = catalog.MaxHeft
+	})
+	if id := w.labels()[200]; id != 1 {
+		t.Errorf("the reports of E-3, which merged into E-1, are under %v", id)
+	}
+}
