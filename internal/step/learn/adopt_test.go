@@ -3,6 +3,8 @@ package learn
 import (
 	"slices"
 	"testing"
+
+	"crest/internal/model/rules"
 )
 
 // town is a few events, each told in several ways.
@@ -66,5 +68,17 @@ func TestAGuessIsTakenBack(t *testing.T) {
 	}
 	if labels := w.labels(); labels[len(labels)-1] == labels[0] || labels[len(labels)-1] == 0 {
 		t.Errorf("the second bridge is in %v, and the first in %v", labels[len(labels)-1], labels[0])
+	}
+}
+
+func TestAnEventLeavesAPinThatProvesToBeAPlaceholder(t *testing.T) {
+	mill := rules.Place{Name: "Mill Bridge", At: *at(0, 5000)}
+	w := newWorld(t, 1, mill, rules.Place{Name: "Cypress School", At: *at(5000, 0)})
+	gas := crowd{event: "gas", n: 1, text: "gas leak at Mill Bridge", at: at(0, 0)}
+	w.tell(gas).wantReview()
+	gas.n = 6
+	w.tell(gas, crowd{event: "fire", n: 3, text: "fire at Cypress School", at: at(0, 0)}).wantReview()
+	if got := w.catalog.Events[0].Shape; len(got) != 1 || got[0].Centre != mill.At {
+		t.Errorf("the leak is at %v, want %v", got, mill.At)
 	}
 }

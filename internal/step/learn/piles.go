@@ -165,4 +165,10 @@ func (d *draft) notePlaceholders(found []geo.Point) {
 	}
 	added := filter(found, func(p geo.Point) bool { return !slices.Contains(d.Placeholders, p) })
 	d.Placeholders = append(slices.Clip(d.Placeholders), added...)
+	// An event may have been founded on one before there were reports enough to tell.
+	for _, e := range d.Events {
+		if !d.growOnly && len(e.Shape) == 1 && slices.Contains(d.Placeholders, e.Shape[0].Centre) {
+			d.misplaced = append(d.misplaced, e.ID)
+		}
+	}
 }
