@@ -15,6 +15,7 @@ epoch has no catalog of its own. New torture seeds and new stories on real proce
 | An event counted a stranger's reports under that one's name | With two gazetteers in the fleet, one name was read as "X" and "X Hall". The rarer form passed for a nickname, so the event seemed freely named and adopted a lone report. | A gazetteer's spelling is no new name. Over 2,100 samples of a torture's reports with mixed readers, 166 fusions fell to 0. |
 | A false event with 4 new reporters against 8 was in a revision | Its return was a flag, and a later epoch had set it. | The return has an epoch. |
 | 59 saved reports were never counted | Accepting a clone's loss dropped the mark with its gaps. | The ledger keeps the gaps, for the same log. Keeping them in memory lost 20 more reports to a restore. |
+| After a hub outage of 295 epochs, the board gave a late event 16 of its 100 reporters | Missed epochs are ranked from the newest back, and only the first announces the event. | The board looks back through the missed epochs for its peak. |
 | A late event had no photo | Photos came from its last ranking, and a new leader resumed only events without a text. | They come from its peak or any other late ranking, and the search resumes. |
 
 ## Choices
@@ -27,6 +28,12 @@ and the ruling was spent. Always waiting would be simpler, but a cloudlet that i
 
 **A clone's epoch is revised only for a higher cut.** A lower one looks the same as a rollback's, whose reports were all counted, and
 revising that would take reports out of a ranking. Telling the two apart needs the log's hash at each cut, and the ledger keeps only the last.
+
+## A day's outage
+
+Three real cloudlets had 1 s epochs and a window of 6. One was cut for 295 epochs, and got 950 reports meanwhile. It was in a complete ranking
+1.1 s after the cut healed, and every report had been counted after 4 s, or 16 s on a budget of 12 KB. With the hub down instead, it took 7 s.
+No ID changed. These are single runs, polled every 3 s.
 
 ## Still open
 

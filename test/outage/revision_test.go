@@ -29,9 +29,17 @@ func (r *rig) wantLate(s scene, people uint64) {
 	r.wantShown(id, s)
 	type lateEvent struct {
 		ID      string
+		Score   uint64
 		Photos  []ranking.Photo
 		Samples []struct{ Text string }
 	}
+	r.until("the board gives the event's highest score", func() bool {
+		var peak uint64
+		for _, p := range r.history(0) {
+			peak = max(peak, p.at(s).Score)
+		}
+		return slices.ContainsFunc(get[struct{ Events []lateEvent }](r, "/v1/late").Events, func(e lateEvent) bool { return e.Score == peak })
+	})
 	listed := get[struct{ Events []lateEvent }](r, "/v1/late").Events
 	if len(listed) != 1 || listed[0].ID != id || len(listed[0].Photos) == 0 || len(listed[0].Samples) == 0 {
 		r.Errorf("the board's late events are %+v, want %s with a photo and a text", listed, id)

@@ -128,7 +128,7 @@ func (s *server) addStanding(reply *event, id string) error {
 func (s *server) addLateness(reply *event, id string) error {
 	for _, open := range s.Ledger.OpenLate() {
 		if open.Event == id {
-			late, found, err := s.lateEvent(open)
+			late, found, err := s.lateEvent(open, map[int64]*ranking.Ranking{})
 			if found {
 				reply.Late = &late.lateness
 			}

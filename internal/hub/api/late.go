@@ -41,8 +41,9 @@ type lateness struct {
 func (s *server) getLate(r *http.Request) (any, error) {
 	events := []lateEvent{}
 	known, rules := s.Ledger.Catalog()
+	read := map[int64]*ranking.Ranking{}
 	for _, open := range s.Ledger.OpenLate() {
-		e, found, err := s.lateEvent(open)
+		e, found, err := s.lateEvent(open, read)
 		if err != nil {
 			return nil, err
 		}
@@ -83,7 +84,7 @@ func (s *server) illustrate(e *lateEvent) {
 }
 
 // lateEvent leaves out the photos and the samples.
-func (s *server) lateEvent(open ledger.Late) (late lateEvent, found bool, _ error) {
+func (s *server) lateEvent(open ledger.Late, read map[int64]*ranking.Ranking) (late lateEvent, found bool, _ error) {
 	for _, change := range open.Changes {
 		revisions, err := s.revisionsSince(change)
 		if err != nil {
@@ -91,14 +92,11 @@ func (s *server) lateEvent(open ledger.Late) (late lateEvent, found bool, _ erro
 		}
 		for _, r := range slices.Backward(revisions) {
 			if e := eventIn(r, change.To[0]); e != nil {
-				id, _ := catalog.ParseID(e.ID) // the ledger gave it
-				at := len(late.listings)
-				if !found || e.Score > late.Score {
-					late.Event, late.Epoch, late.EndsAt, found = *e, r.Epoch, r.EndsAt, true
-					at = 0
+				late.Change, late.AnnouncedAt, found = change.Seq, revisions[0].PublishedAt, true
+				late.list(r, e)
+				if peak := s.peakBefore(r, e, revisions[0].PublishedAt, read); peak != r {
+					late.list(peak, eventIn(peak, e.ID))
 				}
-				late.listings = slices.Insert(late.listings, at, listing{r, uint64(id)})
-				late.Change, late.AnnouncedAt = change.Seq, revisions[0].PublishedAt
 				break
 			}
 		}
@@ -109,6 +107,33 @@ func (s *server) lateEvent(open ledger.Late) (late lateEvent, found bool, _ erro
 		late.ShownLive = last.Epoch == s.Ledger.Latest().Epoch || err == nil && next.PublishedAt.After(late.AnnouncedAt) && s.wasLatest(last)
 	}
 	return late, found, nil
+}
+
+func (late *lateEvent) list(r *ranking.Ranking, e *ranking.Event) {
+	id, _ := catalog.ParseID(e.ID) // the ledger gave it
+	at := len(late.listings)
+	if at == 0 || e.Score > late.Score {
+		late.Event, late.Epoch, late.EndsAt, at = *e, r.Epoch, r.EndsAt, 0
+	}
+	late.listings = slices.Insert(late.listings, at, listing{r, uint64(id)})
+}
+
+// peakBefore returns r, or the missed epoch before it in which e scored highest. Missed epochs are
+// ranked from the newest back, so only the one in which an event has all but faded announces it.
+// read holds the first revisions that this request has read.
+func (s *server) peakBefore(r *ranking.Ranking, e *ranking.Event, announced time.Time, read map[int64]*ranking.Ranking) *ranking.Ranking {
+	for epoch := r.Epoch - 1; ; epoch-- {
+		if revisions := s.Ledger.Revisions(epoch); read[epoch] == nil && len(revisions) > 0 {
+			read[epoch], _ = s.Ledger.Revision(epoch, revisions[0]) // without it, the search ends here
+		}
+		earlier := read[epoch]
+		if earlier == nil || earlier.PublishedAt.Before(announced) || eventIn(earlier, e.ID) == nil {
+			return r
+		}
+		if was := eventIn(earlier, e.ID); was.Score > e.Score {
+			r, e = earlier, was
+		}
+	}
 }
 
 // wasLatest reports whether no higher epoch was out when r was published.
