@@ -114,3 +114,10 @@ Signing a hello would not help, since it could be replayed, and a cloudlet has n
 
 With resets sent only in reply to keep-alives, a cloudlet on 5-minute epochs came back 18.5 s after a hub's restart. The hub keeps an unsynced list of sessions and addresses, and tells them as it starts. That took 0.8 s
 when the notice was also a signed offer, and takes 1.2 s now that the cloudlet must begin the handshake.
+
+## A hello too many
+
+Hellos were 612 to 700 ms apart, and a welcome takes 625 ms at 64 kbps, so one connection in seven paid for two. They are now 700 to 800 ms apart.
+
+That second hello had also shifted the random losses of the test of photos under jitter, which took 50% of the link with it and 32% without. An early delay, before the jitter is known, passed for a queue and held the rest of the burst
+to 6% a round. The pacer now speeds up freely again once it is a tenth above the rate at which it met the queue. Over 24 seeds the worst share went from 18% to 25%, and those under 35% from nine to four.

@@ -36,10 +36,10 @@ type pacer struct {
 	// least is the shortest round trip, or a guess, or zero.
 	least time.Duration
 
-	rate       float64
-	limitFound bool      // by this burst
-	idleAt     time.Time // when all that was sent will have left, at rate
-	lastSent   time.Time
+	rate     float64
+	limit    float64   // the rate at which this burst last met a queue, or zero
+	idleAt   time.Time // when all that was sent will have left, at rate
+	lastSent time.Time
 	// lastDelay is that of the last packet since the pause that ended at resumedAt. A queue
 	// of ours only grows between pauses, so the falls in delay show the link's jitter.
 	resumedAt         time.Time
@@ -73,7 +73,7 @@ func (p *pacer) sent(now time.Time, size int, id laneID, hasData bool) {
 	paced := id >= dispatchLane && hasData
 	if paced {
 		if now.Sub(p.lastSent) > restAfter+p.least {
-			p.rate, p.limitFound, p.round = min(p.rate, startRate), false, round{began: now}
+			p.rate, p.limit, p.round = min(p.rate, startRate), 0, round{began: now}
 			p.resumedAt, p.lastDelay = now, 0
 		}
 		p.lastSent = now
@@ -128,16 +128,17 @@ func (p *pacer) slowDown(now time.Time, queue time.Duration, capacity float64) {
 	if p.rate <= minRate {
 		p.least += queue / 2 // it is no queue of ours, so the path has grown longer
 	}
+	p.limit = p.rate
 	p.rate = max(min(p.rate*0.7, max(capacity*pacedShare, p.rate*0.6)), min(minRate, p.declared*pacedShare))
 	p.idleAt = later(p.idleAt, now).Add(queue) // the pause drains the queue
-	p.limitFound, p.round, p.resumedAt, p.lastDelay = true, round{began: p.idleAt}, p.idleAt, 0
+	p.round, p.resumedAt, p.lastDelay = round{began: p.idleAt}, p.idleAt, 0
 }
 
 // speedUp goes toward the capacity that the delay of one packet shows. That may be too low under
 // jitter, so the rate always creeps up, and too high behind a token bucket, so it at most doubles.
 func (p *pacer) speedUp(now time.Time, capacity float64) {
 	rate := min(max(capacity*pacedShare, p.rate*1.25), p.rate*2)
-	if p.limitFound {
+	if p.rate < p.limit*1.1 { // beyond that, the queue was only jitter
 		rate = p.rate * 1.06
 	}
 	p.rate, p.round = min(rate, p.declared*pacedShare), round{began: now, unproven: proofPackets}

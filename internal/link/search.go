@@ -15,7 +15,8 @@ import (
 
 const (
 	// Hellos come quickGap apart for as long as an election takes, and then ever more slowly.
-	quickGap    = 700 * time.Millisecond
+	// Less its jitter, that is still above a satellite's round trip with a handshake at 20 kbps.
+	quickGap    = 800 * time.Millisecond
 	quickRounds = 3
 	// helloCost is a hello's size over IPv6, rounded up.
 	helloCost = 100
@@ -187,6 +188,9 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 		s.gap = min(s.gap*3/2, d.slowestGap())
 	}
 	s.helloAt = now.Add(s.gap*7/8 + rand.N(s.gap/8))
+	if first := s.since.Add(newPortAfter); now.Before(first) {
+		s.helloAt = lane.Earlier(s.helloAt, first) // the first new port does not wait for a round
+	}
 	return s.helloAt
 }
 
