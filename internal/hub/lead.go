@@ -93,7 +93,8 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, listener.Close()) }()
 
-	collector := calls.NewCollector(h.calls, h.clock.now, h.rankingDue)
+	began := time.Now()
+	collector := calls.NewCollector(h.calls, h.clock.now, func() bool { return h.rankingDue(began) })
 	remembered := newHistory(h.ledger, slices.Concat(h.hubKeys, h.cfg.FormerKeys), listener.SignMemo, h.clock.now, collector.Waiting)
 	links := newLinks(listener, remembered)
 	h.links.Store(links)
@@ -120,9 +121,10 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	return group.Wait()
 }
 
-// rankingDue is true from an epoch's end until its ranking is committed, or for as long as that usually takes.
-func (h *hub) rankingDue() bool {
+// rankingDue is true from just before an epoch's end until its ranking is committed, but for no longer than
+// that usually takes: from the end, or from when this hub began to take links.
+func (h *hub) rankingDue(began time.Time) bool {
 	now, settings, latest := h.clock.now(), h.ledger.FirstRules().Settings, h.ledger.Latest()
-	ended := settings.EpochOf(now) - 1
-	return latest != nil && latest.Epoch < ended && now.Sub(settings.End(ended)) < min(time.Second, settings.Epoch()/8)
+	ended := settings.EpochOf(now.Add(min(time.Second, settings.Epoch()/20))) - 1
+	return latest != nil && latest.Epoch < ended && min(now.Sub(settings.End(ended)), time.Since(began)) < min(2*time.Second, settings.Epoch()/8)
 }

@@ -130,7 +130,7 @@ func TestDispatchesGoBehindTheRankingAndAheadOfPhotos(t *testing.T) {
 		photos := flood(up, down)
 		time.Sleep(10 * time.Second)
 		call, reports := junk(1, 200), junk(2, 40_000)
-		must(0, errors.Join(up.SendDispatch(call), up.SendDispatch(reports)))
+		must(0, errors.Join(up.SendDispatch(call, true), up.SendDispatch(reports, true)))
 		if got, err := down.ReceiveDispatch(r.within(600 * time.Millisecond)); !bytes.Equal(got, call) {
 			t.Fatalf("the call did not overtake the photo: %v", err)
 		}
@@ -143,6 +143,31 @@ func TestDispatchesGoBehindTheRankingAndAheadOfPhotos(t *testing.T) {
 	})
 }
 
+func TestPlainDispatchesCarryEachOthersAcknowledgementsAndOutlastLoss(t *testing.T) {
+	for _, loss := range []float64{0, 0.1} {
+		simulateAs(t, fmt.Sprint(loss), daily, func(t *testing.T, r *rig) {
+			s := r.add(64, 0, satellite(64, loss))
+			r.startHub()
+			up, down := s.connect(time.Minute)
+			time.Sleep(10 * time.Second)
+			const rounds = 50
+			start := time.Now()
+			for n := range rounds {
+				must(0, up.SendDispatch(junk(1, 300), false))
+				must(down.ReceiveDispatch(r.within(5 * time.Second)))
+				time.Sleep(200 * time.Millisecond)
+				must(0, down.SendDispatch([]byte{byte(n)}, false))
+				must(up.ReceiveDispatch(r.within(6 * time.Second)))
+				time.Sleep(1600 * time.Millisecond)
+			}
+			// One more packet in each round would take over 50 bytes.
+			if each := s.up.since(start) / rounds; loss == 0 && each > 380 {
+				t.Errorf("a dispatch of 300 bytes took %d", each)
+			}
+		})
+	}
+}
+
 func TestOnASmallBudgetDispatchesOutlastPhotosAndSpareTheRanking(t *testing.T) {
 	simulate(t, daily, func(t *testing.T, r *rig) {
 		s := r.add(64, 12_000, satellite(64, 0))
@@ -150,7 +175,7 @@ func TestOnASmallBudgetDispatchesOutlastPhotosAndSpareTheRanking(t *testing.T) {
 		up, down := s.connect(3 * time.Second)
 		flood(up, down)
 		time.Sleep(time.Minute)
-		must(0, errors.Join(up.SendDispatch(junk(1, 200)), up.SendDispatch(junk(2, 100_000))))
+		must(0, errors.Join(up.SendDispatch(junk(1, 200), false), up.SendDispatch(junk(2, 100_000), false)))
 		must(down.ReceiveDispatch(r.within(time.Second)))
 		for range 10 {
 			time.Sleep(daily)

@@ -27,6 +27,13 @@ var classOf = [laneCount]budget.Class{budget.Ranking, budget.Control, budget.Dis
 // messageCost is what a waiting message weighs beyond its bytes.
 const messageCost = 64
 
+// The acknowledgement of a plain dispatch waits so long for a reply to ride on. A hub
+// replies to a batch of calls once it is committed, and a cloudlet with its next batch.
+const (
+	hubHold      = 500 * time.Millisecond
+	cloudletHold = 2 * time.Second
+)
+
 // Conn is an authenticated connection between a cloudlet and a hub. It is safe
 // for concurrent use. It has a timer, and no goroutine.
 type Conn struct {
@@ -94,10 +101,16 @@ func newConn(l *line, id sessionID, peer string, e end, k *keys, to route, round
 
 func (c *Conn) lane(id laneID) *lane.Lane {
 	if c.lanes[id] == nil {
-		c.lanes[id] = lane.New(lane.Options{
+		o := lane.Options{
 			BytesPerSecond: c.bytesPerSecond(), Overhead: PacketOverhead + c.route.overhead(), MaxProbeGap: c.keepAlive(),
 			RoundTrip: c.pacer.least, RetryBytes: int(min(c.uplink.BudgetBytes/8, 9000)),
-		})
+		}
+		if id == dispatchLane {
+			if o.Hold, o.PeerHold = min(cloudletHold, c.epoch/10), min(hubHold, c.epoch/10); c.streams.atHub {
+				o.Hold, o.PeerHold = o.PeerHold, o.Hold
+			}
+		}
+		c.lanes[id] = lane.New(o)
 	}
 	return c.lanes[id]
 }
@@ -122,10 +135,10 @@ func (c *Conn) Send(msg []byte) error { return c.queue(rankingLane, msg, false) 
 // packets do not cost a timeout.
 func (c *Conn) SendUrgent(msg []byte) error { return c.queue(rankingLane, msg, true) }
 
-// SendDispatch is SendUrgent for life-safety calls and what commanders ask for.
+// SendDispatch is Send, or SendUrgent, for life-safety calls and what commanders ask for.
 // Dispatches keep their own order, travel behind the ranking and ahead of photos,
 // and go on when photos have spent their part of the budget. The peer must call ReceiveDispatch.
-func (c *Conn) SendDispatch(msg []byte) error { return c.queue(dispatchLane, msg, true) }
+func (c *Conn) SendDispatch(msg []byte, urgent bool) error { return c.queue(dispatchLane, msg, urgent) }
 
 func (c *Conn) queue(id laneID, msg []byte, urgent bool) error {
 	c.mu.Lock()

@@ -31,14 +31,18 @@ const (
 	batchTime  = 500 * time.Millisecond
 	batchShare = 12
 	maxBatch   = 32 << 10
-	// A packet that has begun to leave holds up the ranking's. So for up to quietTime on each side of
-	// a cut, long runs wait, and a batch holds what the link carries in quietBatchTime.
-	quietTime      = 1500 * time.Millisecond
+	// A packet that has begun to leave holds up the ranking's. So from quietBefore a cut until quietAfter
+	// it, long runs wait, and a batch holds what the link carries in quietBatchTime.
+	quietBefore    = 1500 * time.Millisecond
+	quietAfter     = 800 * time.Millisecond
 	quietBatchTime = 40 * time.Millisecond
+	// An epoch has at least leastSlots slots, of at most longestSlot. A link sends one batch in each, unless that is full.
+	longestSlot = 2500 * time.Millisecond
+	leastSlots  = 8
 	// Long runs get one part in longRunShare of the budget, so that a flood leaves room for the next lone call.
 	longRunShare = 12
-	// batchOverhead is about what a batch costs beside its calls, in headers and spare packets.
-	batchOverhead = 300
+	// batchOverhead is about what a batch costs beside its calls, in headers and acknowledgements.
+	batchOverhead = 150
 	// A batch names at most maxDone reports that are ahead of its cursor. The rest may be counted again on a new link.
 	maxDone = 250
 	// An empty batch moves the cursor once so many reports have been read, so that a new link reads few again.
@@ -49,7 +53,7 @@ const (
 	// catchUpWait is how long a batch waits for a backlog to be read, so that its order is fair.
 	catchUpWait = time.Second
 	// overdueAfter is when a call counts as waiting.
-	overdueAfter = 3 * time.Second
+	overdueAfter = 5 * time.Second
 	poll         = 250 * time.Millisecond
 )
 
@@ -93,6 +97,9 @@ type session struct {
 	// sent counts the calls of the batch that is on its way, since sentAt.
 	sent   int
 	sentAt time.Time
+	// restUntil is the earliest time for the next batch.
+	restUntil time.Time
+	codec     call.Codec
 }
 
 // New returns the alarm of a log.
@@ -126,11 +133,16 @@ func (a *Alarm) Answer(ctx context.Context, question []byte) ([]byte, error) {
 	if s == nil {
 		return nil, errors.New("the hub has sent no cursor")
 	}
+	s.mu.Lock()
+	s.sent = 0
+	rest := time.Until(s.restUntil)
+	s.mu.Unlock()
+	if rest > 0 && !sleep.For(ctx, rest) {
+		return nil, ctx.Err()
+	}
 	for asked := time.Now(); ; {
-		if b, err := a.nextBatch(s, time.Since(asked) > catchUpWait); err != nil {
-			return nil, err
-		} else if b != nil {
-			return b.Encode(), nil
+		if batch, err := a.nextBatch(s, time.Since(asked) > catchUpWait); batch != nil || err != nil {
+			return batch, err
 		}
 		select {
 		case <-ctx.Done():
@@ -251,20 +263,21 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) {
 }
 
 // nextBatch returns nil if there is nothing to tell yet.
-func (a *Alarm) nextBatch(s *session, hurry bool) (*call.Batch, error) {
+func (a *Alarm) nextBatch(s *session, hurry bool) ([]byte, error) {
 	r, now := a.reader(), time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.sent = 0; !hurry && a.Log.Head() > s.scanned+scanChunk {
+	if !hurry && a.Log.Head() > s.scanned+scanChunk {
 		return nil, nil
 	}
 	s.queue.ripen(now)
 	b := &call.Batch{Parted: s.parted}
-	room, quiet := a.batchBytes, a.nearCut()
+	room, size := a.batchBytes, 0
+	quiet, slotLeft := a.timing()
 	if quiet {
 		room = min(room, int(a.Uplink.Kbps*1000/8*quietBatchTime.Seconds())+1)
 	}
-	for size, overhead := 0, batchOverhead; size < room; {
+	for overhead := batchOverhead; size < room; {
 		it, longRun := s.queue.take(!quiet && a.longRuns.TokensAt(now) > batchOverhead)
 		if it == nil {
 			break
@@ -296,14 +309,22 @@ func (a *Alarm) nextBatch(s *session, hurry bool) (*call.Batch, error) {
 		b.Top = s.cursor.Top
 	}
 	s.told, s.parted, s.sent, s.sentAt = through, false, len(b.Calls), now
-	return b, nil
+	if len(b.Calls) > 0 && size < room {
+		s.restUntil = now.Add(slotLeft)
+	}
+	return s.codec.Encode(b), nil
 }
 
-func (a *Alarm) nearCut() bool {
+// timing says whether a cut is near, and when the next slot begins. The whole fleet has the same
+// slots, so that the hubs commit its batches together, and one begins as the quiet around a cut ends.
+func (a *Alarm) timing() (quiet bool, slotLeft time.Duration) {
 	now, known := a.Log.Now()
 	settings := a.Rules().Settings
-	left, quiet := settings.End(settings.EpochOf(now)).Sub(now), min(quietTime, settings.Epoch()/5)
-	return known && (left < quiet || settings.Epoch()-left < quiet)
+	epoch, left := settings.Epoch(), settings.End(settings.EpochOf(now)).Sub(now)
+	before, after := min(quietBefore, epoch/5), min(quietAfter, epoch/5)
+	slot := epoch / max((epoch+longestSlot-1)/longestSlot, leastSlots)
+	// The millisecond keeps a batch that wakes for a slot from falling just short of it.
+	return known && (left < before || epoch-left < after), (left+after)%slot + time.Millisecond
 }
 
 func (a *Alarm) callOf(r reader, it *item) (call.Call, error) {

@@ -25,6 +25,7 @@ type bench struct {
 	Options
 	alarm  *Alarm
 	cursor call.Cursor
+	codec  call.Codec
 	linked bool
 	link   context.Context
 }
@@ -69,14 +70,14 @@ func (b *bench) save(reports ...report.Report) {
 func (b *bench) next() *call.Batch {
 	var question []byte
 	if !b.linked {
-		question, b.linked = b.cursor.Encode(), true
+		question, b.linked, b.codec = b.cursor.Encode(), true, call.Codec{}
 	}
 	defer time.AfterFunc(time.Minute, func() { panic("no batch came") }).Stop()
 	answer, err := b.alarm.Answer(b.link, question)
 	if err != nil {
 		b.Fatal(err)
 	}
-	batch, err := call.DecodeBatch(answer)
+	batch, err := b.codec.Decode(answer)
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -186,5 +187,21 @@ func TestReportsFromBeforeAnUpgradeAreNoCalls(t *testing.T) {
 	b.cursor = call.Cursor{OldThrough: 1, OldBefore: time.Now().Add(time.Hour)}
 	if calls := b.drain(); len(calls) != 1 || calls[0].Bytes() > 2000 || !strings.HasSuffix(calls[0].Text, "the blue house") {
 		t.Errorf("got %+v", calls)
+	}
+}
+
+func TestALoneCallGoesAtOnceAndTheNextShareABatch(t *testing.T) {
+	b := newBench(t)
+	b.Rules().Settings.EpochMs = 20_000
+	b.save(at("ana", trapped, 0))
+	b.next()
+	s := b.alarm.session.Load()
+	if rest := s.restUntil.Sub(s.sentAt); rest <= 0 || rest > longestSlot+time.Millisecond {
+		t.Fatalf("the link rests for %v", rest)
+	}
+	b.save(at("ben", trapped, 900), at("cy", trapped, 1800))
+	until := s.restUntil
+	if batch := b.next(); len(batch.Calls) != 2 || s.sentAt.Before(until) {
+		t.Errorf("%d calls went, %v after the rest", len(batch.Calls), s.sentAt.Sub(until))
 	}
 }

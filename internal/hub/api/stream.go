@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"time"
@@ -43,20 +44,26 @@ func (s *server) send(w http.ResponseWriter, r *http.Request, sent *string) erro
 	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Now().Add(stallLimit)) // not every writer has deadlines
 	latest := s.Ledger.Latest()
-	status, err := encodeJSON(s.summary(r, latest))
-	if err != nil {
-		return err
-	}
-	fmt.Fprintf(w, "event: status\ndata: %s\n", status)
+	var fresh []byte
 	if latest != nil {
 		body, err := s.pageOf(latest, redacted(r)).bodies["json"]()
 		if err != nil {
 			return err
 		}
 		if body.etag != *sent {
-			fmt.Fprintf(w, "event: ranking\ndata: %s\n", body.plain)
-			*sent = body.etag
+			fresh, *sent = body.plain, body.etag
+			// A new ranking does not wait for the counts of calls.
+			ended, end := context.WithCancel(r.Context())
+			end()
+			r = r.WithContext(ended)
 		}
+	}
+	status, err := encodeJSON(s.summary(r, latest))
+	if err != nil {
+		return err
+	}
+	if fmt.Fprintf(w, "event: status\ndata: %s\n", status); fresh != nil {
+		fmt.Fprintf(w, "event: ranking\ndata: %s\n", fresh)
 	}
 	return control.Flush()
 }

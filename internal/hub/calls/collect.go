@@ -19,6 +19,8 @@ import (
 const (
 	// commitGap is the least time between two entries, which bounds their number whatever the fleet sends.
 	commitGap = 400 * time.Millisecond
+	// gatherFor lets the batches that cloudlets send in one slot share an entry.
+	gatherFor = 100 * time.Millisecond
 	// An entry takes batches until it has so many calls, so that no ranking waits long behind it.
 	callsPerEntry = 1000
 	retryPause    = 200 * time.Millisecond
@@ -79,14 +81,15 @@ func (c *Collector) Run(ctx context.Context) error {
 	}
 	_, waiting := c.register.Counts()
 	maps.Copy(c.told, waiting)
+	c.awaitRanking(ctx) // a new leader's first comes before the whole fleet's cursors and backlogs
 	close(c.ready)
 	for {
-		for c.rankingDue() && sleep.For(ctx, commitGap/20) {
-		}
+		c.awaitRanking(ctx)
 		entry, taken := c.gather()
 		if entry == nil {
 			select {
 			case <-c.wake:
+				sleep.For(ctx, gatherFor)
 				continue
 			case <-ctx.Done():
 				return nil
@@ -108,6 +111,11 @@ func (c *Collector) Run(ctx context.Context) error {
 		if !sleep.For(ctx, commitGap) {
 			return nil
 		}
+	}
+}
+
+func (c *Collector) awaitRanking(ctx context.Context) {
+	for c.rankingDue() && sleep.For(ctx, commitGap/20) {
 	}
 }
 
@@ -190,6 +198,7 @@ func await(ctx context.Context, done <-chan struct{}) bool {
 // collect begins with the cloudlet's cursor, and returns only with an error.
 func (c *Collector) collect(ctx context.Context, cloudlet string, link *dispatch.Asker) error {
 	var cursor call.Cursor
+	var codec call.Codec
 	err := c.register.CatchUp(ctx, Patience)
 	if err == nil {
 		err = c.register.view(func(x index) error { x.load(cursorsBucket, []byte(cloudlet), &cursor); return nil })
@@ -199,7 +208,7 @@ func (c *Collector) collect(ctx context.Context, cloudlet string, link *dispatch
 		if err != nil {
 			return err
 		}
-		batch, err := call.DecodeBatch(answer)
+		batch, err := codec.Decode(answer)
 		if err != nil {
 			return err
 		}

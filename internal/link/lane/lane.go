@@ -52,13 +52,16 @@ type Options struct {
 	RetryBytes int
 	// RoundTrip, if set, serves until the lane has measured one.
 	RoundTrip time.Duration
+	// Hold, if set, is how long the acknowledgement of a message that is not urgent may
+	// wait to ride on a reply. PeerHold is the peer's, which timeouts allow for.
+	Hold, PeerHold time.Duration
 }
 
 // New returns a lane that has sent and received nothing.
 func New(o Options) *Lane {
 	l := &Lane{
 		out: sender{Options: o, path: path{window: o.quickBytes()}},
-		in:  receiver{early: map[uint64][]byte{}, parts: map[uint64][]*Piece{}},
+		in:  receiver{hold: o.Hold, early: map[uint64][]byte{}, parts: map[uint64][]*Piece{}},
 	}
 	l.out.choose = func(size int) code { return fit(size, l.in.loss.loss()) }
 	return l
@@ -94,7 +97,12 @@ func (l *Lane) Retrying() bool { return l.out.timeouts > 0 }
 func (l *Lane) Pending() int { return len(l.out.unsent) + l.out.inFlight() }
 
 // Unanswered returns since when the peer has owed an answer, or zero.
-func (l *Lane) Unanswered() time.Time { return l.out.owedSince }
+func (l *Lane) Unanswered() time.Time {
+	if l.out.owedSince.IsZero() {
+		return time.Time{}
+	}
+	return l.out.owedSince.Add(l.out.peerHold())
+}
 
 // Backlog returns the size of the smallest packet that would carry more of the
 // waiting messages, or zero if there are none or they wait for acknowledgements.

@@ -20,6 +20,7 @@ type receiver struct {
 	echoAt time.Time
 	ackAt  time.Time // zero if no acknowledgement is owed
 	asked  bool
+	hold   time.Duration
 
 	next   uint64
 	early  map[uint64][]byte
@@ -56,10 +57,7 @@ func (r *receiver) take(now time.Time, p *Packet) ([][]byte, error) {
 	if p.Number > r.echo {
 		r.echo, r.echoAt = p.Number, now
 	}
-	r.ackAt = Earlier(r.ackAt, now.Add(ackDelay))
-	if p.Ask {
-		r.ackAt, r.asked = now, true
-	}
+	plain := data != nil && p.Piece.Need == 0 && p.Piece.Segment == r.next && len(r.early) == 0
 	if data != nil && p.Piece.Segment >= r.next {
 		r.early[p.Piece.Segment] = data
 		delete(r.parts, p.Piece.Segment)
@@ -68,7 +66,16 @@ func (r *receiver) take(now time.Time, p *Packet) ([][]byte, error) {
 		r.stream = append(r.stream, r.early[r.next]...)
 		delete(r.early, r.next)
 	}
-	return r.messages()
+	msgs, err := r.messages()
+	switch {
+	case p.Ask:
+		r.ackAt, r.asked = now, true
+	case plain && len(r.stream) == 0: // nothing is missing, and the sender waits for no window
+		r.ackAt = Earlier(r.ackAt, now.Add(max(r.hold, ackDelay)))
+	default:
+		r.ackAt = Earlier(r.ackAt, now.Add(ackDelay))
+	}
+	return msgs, err
 }
 
 // restore returns the segment that a piece is or completes, or nil.

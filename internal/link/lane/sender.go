@@ -206,7 +206,18 @@ func (s *sender) retries(f *flight) int {
 // hurried reports whether an urgent message waits for what is under way.
 func (s *sender) hurried() bool { return len(s.flights) > 0 && s.flights[0].urgent }
 
+// peerHold is how long the peer may keep back what it owes. It answers a repeat at once.
+func (s *sender) peerHold() time.Duration {
+	if s.asked != 0 || s.hurried() {
+		return 0
+	}
+	return s.PeerHold
+}
+
 func (s *sender) armProbe(from time.Time) {
+	if s.timeouts == 0 {
+		from = from.Add(s.peerHold())
+	}
 	timeout := s.path.timeout(s.RoundTrip)
 	backedOff := timeout << min(max(s.timeouts-steadyProbes, 0), 10)
 	s.probeAt = from.Add(max(timeout, min(backedOff, s.MaxProbeGap)))

@@ -2,6 +2,8 @@ package call
 
 import (
 	"encoding/json"
+	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 	"time"
@@ -16,15 +18,15 @@ func FuzzMessages(f *testing.F) {
 	}}}
 	cursor := &Cursor{OldThrough: 3, OldBefore: time.UnixMilli(1e12).UTC()}
 	cursor.Advance(batch)
-	gotBatch, _ := DecodeBatch(batch.Encode())
+	gotBatch, _ := new(Codec).Decode(new(Codec).Encode(batch))
 	if got, err := DecodeCursor(cursor.Encode()); err != nil || !reflect.DeepEqual(got, cursor) || !reflect.DeepEqual(gotBatch, batch) {
 		f.Fatalf("got %+v and %+v (%v)", gotBatch, got, err)
 	}
-	f.Add(batch.Encode())
+	f.Add(new(Codec).Encode(batch))
 	f.Add(cursor.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = DecodeCursor(data)
-		b, err := DecodeBatch(data)
+		b, err := new(Codec).Decode(data)
 		if err != nil {
 			return
 		}
@@ -32,8 +34,31 @@ func FuzzMessages(f *testing.F) {
 		if _, err := json.Marshal(b); err != nil {
 			t.Error(err)
 		}
-		if again, err := DecodeBatch(b.Encode()); err != nil || !reflect.DeepEqual(again, b) {
+		if again, err := new(Codec).Decode(new(Codec).Encode(b)); err != nil || !reflect.DeepEqual(again, b) {
 			t.Errorf("%+v came back as %+v (%v)", b, again, err)
 		}
 	})
+}
+
+func TestLaterBatchesAreWrittenAgainstEarlierOnes(t *testing.T) {
+	var up, down Codec
+	dice, plain, sent := rand.New(rand.NewPCG(1, 2)), 0, 0
+	for n := range 300 {
+		b := &Batch{}
+		for range dice.IntN(9) + n/299*500 {
+			c := Call{Seq: dice.Uint64N(9999), Key: dice.Uint64(), Text: fmt.Sprint("we are trapped in the attic and the water is rising, at number ", dice.IntN(999))}
+			if dice.IntN(3) > 0 {
+				c.Received, c.At, c.PrecisionM = time.UnixMilli(1e12+dice.Int64N(1e6)).UTC(), geo.Point{Lat: dice.Int32N(9999), Lon: -dice.Int32N(9999)}, 9
+			}
+			b.Calls, plain = append(b.Calls, c), plain+c.Bytes()
+		}
+		data := up.Encode(b)
+		if got, err := down.Decode(data); err != nil || !reflect.DeepEqual(got, b) {
+			t.Fatalf("%+v came back as %+v (%v)", b, got, err)
+		}
+		sent += len(data)
+	}
+	if sent > plain/2 || len(down.texts) > recalled {
+		t.Errorf("%d bytes travelled as %d, and %d are recalled", plain, sent, len(down.texts))
+	}
 }

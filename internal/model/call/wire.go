@@ -19,6 +19,7 @@ const (
 	floodBit
 	atSiteBit
 	correctsBit
+	foldedBit
 )
 
 // lastMilli is in the year 6429. JSON takes no time after 9999.
@@ -33,7 +34,7 @@ func (c *Cursor) Encode() []byte {
 	writeRising(&w, c.Done)
 	writeMark(&w, c.Top)
 	w.Uint(c.OldThrough)
-	writeTime(&w, c.OldBefore)
+	w.Int(milliOf(c.OldBefore))
 	return w
 }
 
@@ -43,37 +44,14 @@ func DecodeCursor(data []byte) (*Cursor, error) {
 	for i := range c.Marks {
 		c.Marks[i] = readMark(r)
 	}
-	c.Done, c.Top, c.OldThrough, c.OldBefore = readRising(r), readMark(r), r.Uint(), readTime(r)
+	c.Done, c.Top, c.OldThrough, c.OldBefore = readRising(r), readMark(r), r.Uint(), timeAt(r, r.Int())
 	return c, r.End()
 }
 
-// Encode returns the batch as an answer.
-func (b *Batch) Encode() []byte {
-	var w wire.Writer
-	writeMark(&w, b.Through)
-	writeRising(&w, b.Done)
-	writeMark(&w, b.Top)
-	w.Bool(b.Parted)
-	for i := range b.Calls {
-		b.Calls[i].write(&w)
-	}
-	return w
-}
-
-// DecodeBatch is the reverse of Encode.
-func DecodeBatch(data []byte) (*Batch, error) {
-	r := wire.NewReader(data)
-	b := &Batch{Through: readMark(r), Done: readRising(r), Top: readMark(r), Parted: r.Bool()}
-	for r.More() && r.Err() == nil {
-		b.Calls = append(b.Calls, readCall(r))
-	}
-	return b, r.End()
-}
-
-// Bytes is what a call adds to a batch.
+// Bytes is about the most that a call adds to a batch.
 func (c *Call) Bytes() int {
 	var w wire.Writer
-	c.write(&w)
+	c.write(&w, &w, &Call{})
 	return len(w)
 }
 
@@ -81,48 +59,59 @@ func (c *Call) texts() []*string {
 	return []*string{&c.Reporter, &c.Text, &c.Contact, &c.Kind, &c.Place, &c.House, &c.Name}
 }
 
-func (c *Call) write(w *wire.Writer) {
+// write puts the texts apart, and gives the seq, the time and the place as steps from those in last, which it moves on.
+func (c *Call) write(w, texts *wire.Writer, last *Call) {
 	flags := byte(c.Says)
-	for bit, set := range map[byte]bool{crowdBit: c.Crowd, tickedBit: c.Ticked, floodBit: c.Flood, atSiteBit: c.AtSite, correctsBit: c.Corrects != 0} {
+	for bit, set := range map[byte]bool{
+		crowdBit: c.Crowd, tickedBit: c.Ticked, floodBit: c.Flood, atSiteBit: c.AtSite, correctsBit: c.Corrects != 0,
+		foldedBit: c.More+c.Others > 0,
+	} {
 		if set {
 			flags |= bit
 		}
 	}
 	w.Byte(flags)
-	w.Uint(c.Seq)
+	w.Int(int64(c.Seq - last.Seq))
 	w.Fixed64(c.Key)
-	writeTime(w, c.Received)
+	w.Int(milliOf(c.Received) - milliOf(last.Received))
 	if c.Corrects != 0 {
 		w.Fixed64(c.Corrects)
 	}
 	for _, text := range c.texts() {
-		w.Text(*text)
+		texts.Text(*text)
 	}
 	if w.Uint(uint64(c.PrecisionM)); c.PrecisionM > 0 {
-		w.Int(int64(c.At.Lat))
-		w.Int(int64(c.At.Lon))
+		w.Int(int64(c.At.Lat - last.At.Lat))
+		w.Int(int64(c.At.Lon - last.At.Lon))
+		last.At = c.At
 	}
-	w.Uint(c.Event)
-	w.Len(c.More)
-	w.Len(c.Others)
+	if w.Uint(c.Event); flags&foldedBit != 0 {
+		w.Len(c.More)
+		w.Len(c.Others)
+	}
+	last.Seq, last.Received = c.Seq, c.Received
 }
 
-func readCall(r *wire.Reader) Call {
+func readCall(r, texts *wire.Reader, last *Call) Call {
 	flags := r.Byte()
-	c := Call{Says: Word(flags & wordMask), Seq: r.Uint(), Key: r.Fixed64(), Received: readTime(r)}
+	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(r.Int()), Key: r.Fixed64(), Received: timeAt(r, milliOf(last.Received)+r.Int())}
 	c.Crowd, c.Ticked, c.Flood, c.AtSite = flags&crowdBit != 0, flags&tickedBit != 0, flags&floodBit != 0, flags&atSiteBit != 0
 	if flags&correctsBit != 0 {
 		c.Corrects = r.Fixed64()
 	}
 	for _, text := range c.texts() {
-		*text = r.Text()
+		*text = texts.Text()
 	}
 	if c.PrecisionM = int32(r.UintUpTo(math.MaxInt32)); c.PrecisionM > 0 {
-		if c.At = (geo.Point{Lat: int32(r.Int()), Lon: int32(r.Int())}); !geo.OnEarth(c.At.Degrees()) {
+		if c.At = (geo.Point{Lat: last.At.Lat + int32(r.Int()), Lon: last.At.Lon + int32(r.Int())}); !geo.OnEarth(c.At.Degrees()) {
 			r.Fail()
 		}
+		last.At = c.At
 	}
-	c.Event, c.More, c.Others = r.Uint(), int(r.UintUpTo(math.MaxInt32)), int(r.UintUpTo(math.MaxInt32))
+	if c.Event = r.Uint(); flags&foldedBit != 0 {
+		c.More, c.Others = int(r.UintUpTo(math.MaxInt32)), int(r.UintUpTo(math.MaxInt32))
+	}
+	last.Seq, last.Received = c.Seq, c.Received
 	return c
 }
 
@@ -157,11 +146,14 @@ func readRising(r *wire.Reader) (seqs []uint64) {
 	return seqs
 }
 
-func writeTime(w *wire.Writer, t time.Time) { w.Uint(uint64(max(t.UnixMilli(), 0))) }
+func milliOf(t time.Time) int64 { return max(t.UnixMilli(), 0) }
 
-func readTime(r *wire.Reader) time.Time {
-	if milli := r.UintUpTo(lastMilli); milli > 0 {
-		return time.UnixMilli(int64(milli)).UTC()
+// timeAt is the reverse of milliOf. It fails r for a time out of range.
+func timeAt(r *wire.Reader, milli int64) time.Time {
+	if milli < 0 || milli > lastMilli {
+		r.Fail()
+	} else if milli > 0 {
+		return time.UnixMilli(milli).UTC()
 	}
 	return time.Time{}
 }

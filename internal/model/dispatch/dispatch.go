@@ -23,9 +23,12 @@ const (
 	Reports
 )
 
+// urgent is false for calls, which never stop coming: a resend for the odd lost packet costs far less than spares for all.
+func (t Topic) urgent() bool { return t != Calls }
+
 // Lane is the part of a link.Conn that carries dispatches.
 type Lane interface {
-	SendDispatch(msg []byte) error
+	SendDispatch(msg []byte, urgent bool) error
 	ReceiveDispatch(ctx context.Context) ([]byte, error)
 }
 
@@ -50,10 +53,10 @@ func Serve(ctx context.Context, lane Lane, handlers map[Topic]Handler) {
 			return
 		}
 		r := wire.NewReader(msg)
-		number, handler, question := r.Uint(), handlers[Topic(r.Byte())], r.Bytes()
+		number, topic, question := r.Uint(), Topic(r.Byte()), r.Bytes()
 		answering.Go(func() {
 			answer, err := []byte(nil), errors.New("the cloudlet does not know this question; run the same release on hubs and cloudlets")
-			if handler != nil && r.End() == nil {
+			if handler := handlers[topic]; handler != nil && r.End() == nil {
 				answer, err = handler(ctx, question)
 			}
 			var w wire.Writer
@@ -62,7 +65,7 @@ func Serve(ctx context.Context, lane Lane, handlers map[Topic]Handler) {
 				answer = []byte(err.Error())
 			}
 			if w.Bytes(answer); ctx.Err() == nil {
-				_ = lane.SendDispatch(w) // it fails only on a link that has ended
+				_ = lane.SendDispatch(w, topic.urgent()) // it fails only on a link that has ended
 			}
 		})
 	}
@@ -134,7 +137,7 @@ func (a *Asker) Ask(ctx context.Context, topic Topic, question []byte) ([]byte, 
 	w.Uint(number)
 	w.Byte(byte(topic))
 	w.Bytes(question)
-	if err := a.lane.SendDispatch(w); err != nil {
+	if err := a.lane.SendDispatch(w, topic.urgent()); err != nil {
 		return nil, err
 	}
 	select {

@@ -8,7 +8,7 @@ import (
 
 type pipe struct{ out, in chan []byte }
 
-func (p pipe) SendDispatch(msg []byte) error { p.out <- msg; return nil }
+func (p pipe) SendDispatch(msg []byte, _ bool) error { p.out <- msg; return nil }
 
 func (p pipe) ReceiveDispatch(ctx context.Context) ([]byte, error) {
 	select {
