@@ -18,7 +18,7 @@ A key made from the report's content drops what comes twice. One batch travels a
 it is committed. That wastes about half of a saturated link, but nothing queues below the fair order, and the hub needs no window.
 
 The count of waiting calls first was to ride in each batch. But when the budget is spent, the batch is what is stuck.
-It goes on the ranking's lane instead, only while a call has waited 3 s, and at most twice a minute.
+It goes on the ranking's lane instead, only while a call has waited 5 s, and at most twice a minute.
 
 ## Where the hub keeps them
 
@@ -37,9 +37,14 @@ snapshot copies the whole ledger, so the threshold now grows with the ledger. Th
 | 960,000 | 105 B | 710 B | not read | stopped after a quarter, at about 1,400 a second under a load average of 150 |
 
 A week is then about 1 GB of ledger and 5 GB of index; that is extrapolated. **The cost of this design is the deriving.** After
-a restore no hub shows or takes calls until it is done, which is a quarter of an hour at best for such a week. The profile is flat:
-bbolt's puts and commits, and JSON. Putting the index into the backup would mend it. Letting go of the mapped file every 16
+a restore that is a quarter of an hour at best for such a week, and at first no hub showed or took calls until it was done. The profile is flat:
+bbolt's puts and commits, and JSON. Letting go of the mapped file every 16
 transactions peaked at 985 MB resident while deriving, so it now goes by the calls written.
+
+So that new calls need not wait, one entry in each 10,000 calls holds every cursor. An index that is two of those behind has a second, passing one
+begin at the last, and that is shown, marked `partial`, until the whole one has caught up. It refuses decisions, since the whole index may put
+the same calls in other scenes. Not built: the index in the backup, which makes a backup six times larger and does nothing for a damaged index; and
+a first pass for the cursors alone, which still reads the whole week, and would take calls without showing them.
 
 ## Crowds
 
@@ -58,6 +63,9 @@ showed that, in a quiet hour, each single household becomes an event, so that a 
 to the top. A crowd now needs an event of about ten reporters. A crowd that erupts before the catalog has it is folded only by
 map cell, and without pins or a listed place it makes a row for each sender.
 
+At first any pin within 75 m joined a crowd. On a running cluster an attic 58 m from a collapsed school got no row, and its words could be
+folded to a count. The narrower rule costs 37 more calls of 18,611 in the sixth epoch, and no more rows.
+
 ## Keeping out of the ranking's way
 
 `go test ./test/calls -cloudlets 40 -epochs 16 -epoch 8s -share 0.06 -hubs 3`: real processes on the daily links, with one device sending
@@ -73,6 +81,30 @@ The first gap was blamed on a flood's packets ahead of the push, and on commits 
 each cut, batches there are small, and the hub holds its commit for up to a second while a ranking is due. But the first control was unfair: it
 lacked the flood's reports, which the ranking must count whether or not they are calls. Against the fair one, calls do not move the delay. What the
 quiet gains by itself was not measured apart from the machine's load.
+
+## What calls cost the link
+
+With 400 cloudlets, calls took the IP bytes from 4 to 25 KB a cloudlet and epoch, for 6 KB of payload. The link was built for a few urgent
+messages, so each batch, and each question for the next, went with three or so spare packets and drew its own acknowledgement. And a batch
+went every round trip, with about three calls.
+
+`crest-bench generate w --cloudlets 40 --reports-per-hour 200000 --duration 20m`, then `run w --epoch 20s --photo-share 0`. Bytes are the mean for
+a cloudlet and epoch. So small a fleet, so soon after its start, spends much more on the ranking than 400 do, so the last column is what counts.
+
+| Version | Up | Down | Of which calls |
+|---|---|---|---|
+| Calls switched off | 6,310 | 5,920 | |
+| First | 25,280 | 10,236 | 23,286 |
+| One batch in each slot, with its texts deflated | 14,713 | 8,406 | 10,889 |
+| **And no spare packets, with acknowledgements that ride on replies** | 9,763 | 6,704 | 4,237 |
+
+- **Slots** are at most 2.5 s, and the same for the whole fleet, so that the hub commits a slot's batches together. With a timer for each link,
+  the quiet at the cut would have added to its wait. So one slot begins 0.8 s after the cut, and the last 1.7 s before the next. A full batch is followed at once.
+- **Texts** are deflated against the last 16 KB of the same link, which the cursor resets. Seqs, times and pins are steps from the last call's. Generated
+  texts repeat more than real ones, so real ones will gain less.
+- **A lost packet** now costs a timeout: by the timers, about 1.2 s for a batch and 2.7 s for the question, which has most of a slot to spare. Commanders' questions keep their spares.
+- **The hub** commits no calls from 1 s before a cut until its ranking, or for 2 s after. A new leader asks for no cursor until its first ranking, or
+  for 2 s. The stream sent a status first, which waited up to 0.1 s for the index; with a new ranking it no longer does.
 
 ## Other decisions
 

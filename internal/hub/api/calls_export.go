@@ -45,6 +45,9 @@ func (s *server) exportCalls(f callsFormat) handler {
 		out.WriteString(f.head)
 		for first, between := true, ""; first || q.After != ""; first = false {
 			_, err := s.turns.prepare(r, func() (*body, error) {
+				if counts, _ := s.Calls.Counts(); counts.Partial { // a file has no way to say so
+					return nil, calls.ErrBehind
+				}
 				rows, next, err := s.Calls.Page(q)
 				s.presentCalls(r, rows)
 				for i := 0; i < len(rows) && err == nil; i++ {

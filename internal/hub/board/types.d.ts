@@ -60,7 +60,7 @@ interface EventDetails extends Partial<Description>, Partial<Standing> {
   lineage: Change[];
 }
 
-interface CallCounts { open: number; flood: number; acknowledged: number; closed: number; waiting: number; version: number }
+interface CallCounts { open: number; flood: number; acknowledged: number; closed: number; waiting: number; version: number; partial?: boolean }
 interface CallDecision { state: Call["state"]; by: string; note?: string; at: string }
 interface Told { producer: string; seq: number; received: string; text: string; location: Position | null; precision_m?: number; at_cloudlet?: boolean; reporter?: string }
 interface CallMessage extends Told { kind?: string; place?: string; contact?: string }

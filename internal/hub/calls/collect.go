@@ -83,7 +83,11 @@ func (c *Collector) Run(ctx context.Context) error {
 	maps.Copy(c.told, waiting)
 	c.awaitRanking(ctx) // a new leader's first comes before the whole fleet's cursors and backlogs
 	close(c.ready)
-	for {
+	for sinceCursors := 0; ; {
+		var cursors map[string]call.Cursor
+		if sinceCursors >= cursorsEvery {
+			cursors = c.register.cursors(ctx)
+		}
 		c.awaitRanking(ctx)
 		entry, taken := c.gather()
 		if entry == nil {
@@ -95,6 +99,10 @@ func (c *Collector) Run(ctx context.Context) error {
 				return nil
 			}
 		}
+		if entry.Cursors = cursors; cursors != nil {
+			sinceCursors = 0
+		}
+		sinceCursors++
 		// One that is in doubt is committed again, which does no harm.
 		for {
 			_, err := c.register.journal.AddCalls(entry)
@@ -106,6 +114,7 @@ func (c *Collector) Run(ctx context.Context) error {
 			}
 		}
 		for _, o := range taken {
+			sinceCursors += len(o.Calls)
 			close(o.committed)
 		}
 		if !sleep.For(ctx, commitGap) {

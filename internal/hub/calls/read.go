@@ -129,7 +129,7 @@ func (r *Register) Row(id string, through, limit int) (row Row, err error) {
 	err = r.view(func(x index) (err error) {
 		sc := x.named(idName(id))
 		if sc == nil {
-			return ErrNotFound
+			return r.unknown()
 		}
 		row, err = r.rowOf(x, sc, through, limit)
 		return err
@@ -144,6 +144,9 @@ func (r *Register) Decide(ctx context.Context, d call.Decision, at time.Time) er
 			return err
 		}
 		return r.view(func(x index) error {
+			if r.recent.Load() != nil { // the whole index may put these calls in other scenes
+				return ErrBehind
+			}
 			sc := x.named(idName(d.ID))
 			if sc == nil {
 				return ErrNotFound

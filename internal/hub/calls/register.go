@@ -62,6 +62,8 @@ type Counts struct {
 	Calls int `json:"calls"`
 	// Version rises whenever any scene changes.
 	Version uint64 `json:"version"`
+	// Partial means that the hub shows only recent calls, while it sorts the earlier ones.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // head is where the index stands.
@@ -81,6 +83,9 @@ type Register struct {
 	db      boltfile.DB
 	entries *lru.Cache[uint64, *call.Entry]
 	touched atomic.Int64
+	// recent, if set, stands in for this one. A reader holds swapping, so that its file stays open.
+	recent   atomic.Pointer[Register]
+	swapping sync.RWMutex
 
 	mu      sync.Mutex
 	head    head
@@ -89,8 +94,8 @@ type Register struct {
 
 // Open opens the index in dir. It starts afresh if the file is damaged, or is of another journal.
 func Open(dir string, journal Journal) (*Register, error) {
-	r := &Register{journal: journal, path: filepath.Join(dir, fileName), changed: make(chan struct{})}
-	r.entries, _ = lru.New[uint64, *call.Entry](cachedEntries) // fails only for a size below one
+	r := newRegister(filepath.Join(dir, fileName), journal)
+	_ = os.Remove(r.path + recentSuffix) // only a crash leaves one
 	err := r.open()
 	if errors.Is(err, boltfile.ErrDamaged) {
 		slog.Info("deriving the index of calls from the ledger again", "cause", err)
@@ -102,6 +107,12 @@ func Open(dir string, journal Journal) (*Register, error) {
 		return nil, fmt.Errorf("opening the index of calls %s: %w", r.path, err)
 	}
 	return r, nil
+}
+
+func newRegister(path string, journal Journal) *Register {
+	r := &Register{journal: journal, path: path, changed: make(chan struct{})}
+	r.entries, _ = lru.New[uint64, *call.Entry](cachedEntries) // fails only for a size below one
+	return r
 }
 
 func (r *Register) open() (err error) {
@@ -142,18 +153,27 @@ func (r *Register) Close() error { return r.db.Close() }
 func (r *Register) Follow(ctx context.Context) error {
 	for ctx.Err() == nil {
 		changed := r.journal.Changed()
-		if at, _ := r.position(); at.Entries < r.journal.CallEntries() {
-			if err := r.takeIn(at); err != nil {
-				return fmt.Errorf("writing the index of calls %s: %w", r.path, err)
-			}
-			continue
+		at, _ := r.position()
+		first, err := r.recentStart(at.Entries)
+		if err == nil && first != 0 {
+			err = r.deriveBehind(ctx, first)
+		} else if err == nil {
+			err = r.derive(ctx)
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		if err != nil {
+			return fmt.Errorf("writing the index of calls %s: %w", r.path, err)
 		}
+		await(ctx, changed)
 	}
 	return nil
+}
+
+// derive takes in entries until it has them all, or ctx ends.
+func (r *Register) derive(ctx context.Context) (err error) {
+	for at, _ := r.position(); err == nil && ctx.Err() == nil && at.Entries < r.journal.CallEntries(); at, _ = r.position() {
+		err = r.takeIn(at)
+	}
+	return err
 }
 
 func (r *Register) takeIn(at head) error {
@@ -176,11 +196,15 @@ func (r *Register) takeIn(at head) error {
 	if err != nil {
 		return r.dropIfDamaged(err)
 	}
+	r.announce(at)
+	return nil
+}
+
+func (r *Register) announce(at head) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	close(r.changed)
 	r.head, r.changed = at, make(chan struct{})
-	return nil
 }
 
 // dropIfDamaged has the next start derive the index again.
@@ -200,6 +224,9 @@ func (r *Register) trim(tx *bolt.Tx, work int) {
 }
 
 func (r *Register) view(read func(index) error) error {
+	r.swapping.RLock()
+	defer r.swapping.RUnlock()
+	r = r.shown()
 	return r.dropIfDamaged(r.db.View(func(tx *bolt.Tx) error {
 		defer r.trim(tx, readWork)
 		return read(index{tx})
@@ -223,17 +250,19 @@ func (r *Register) position() (head, <-chan struct{}) {
 	return r.head, r.changed
 }
 
-// CatchUp waits until the index has all that the ledger has now, or returns ErrBehind after so long.
+// CatchUp waits until the index that is shown has all that the ledger has now, or returns ErrBehind after so long.
 func (r *Register) CatchUp(ctx context.Context, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for goal := r.journal.CallEntries(); ; {
-		at, changed := r.position()
+		_, swapped := r.position()
+		at, changed := r.shown().position()
 		if at.Entries >= goal {
 			return nil
 		}
 		select {
 		case <-changed:
+		case <-swapped:
 		case <-ctx.Done():
 			return ErrBehind
 		}
@@ -242,6 +271,6 @@ func (r *Register) CatchUp(ctx context.Context, patience time.Duration) error {
 
 // Counts returns the sums, and how many calls wait at each cloudlet that has any. The map must not be changed.
 func (r *Register) Counts() (Counts, map[string]int) {
-	at, _ := r.position()
+	at, _ := r.shown().position()
 	return at.Counts, at.Waiting
 }

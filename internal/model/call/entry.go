@@ -32,6 +32,9 @@ type Entry struct {
 	Old       map[string]uint64 `json:"old,omitempty"`
 	OldBefore time.Time         `json:"old_before,omitzero"`
 
+	// Cursors is in an entry now and then. It has them all as they stood before it, so that a hub can begin there.
+	Cursors map[string]Cursor `json:"cursors,omitempty"`
+
 	Deliveries []Delivery `json:"deliveries,omitempty"`
 	// Waiting gives, where that has changed, how many calls wait at a cloudlet for its link.
 	Waiting  map[string]int `json:"waiting,omitempty"`

@@ -29,6 +29,7 @@ export async function callsView(board, argument) {
   const heading = card("Life-safety calls",
     make("p", "tabs", ...tabs.map(([to, label]) => Object.assign(link(to ? "#/calls/state=" + to : "#/calls", label), { ariaCurrent: (asked.get("state") ?? "") === to ? "true" : null })),
       make("span", "hint", "Save as ", ...["csv", "geojson"].map((ending) => Object.assign(button(ending === "csv" ? "CSV" : "GeoJSON", () => save(board, ending, state)), { className: "plain" })))),
+    !!page.counts.partial && make("p", "notice", "Only recent calls are here while this hub sorts the earlier ones. Until then, none can be acknowledged or closed."),
     flood > 0 && make("p", "hint", `${flood.toLocaleString()} of the open ones come from a device that is muted or calls far more often than one person would. They are listed last.`),
     ...unheard(board, page.waiting),
   );

@@ -38,8 +38,8 @@ export function showHeader(board, past) {
 function showCalls(calls) {
   byId("calls-count").hidden = !calls;
   if (!calls) return;
-  const { open, acknowledged, waiting } = calls;
-  const rest = [acknowledged && `${acknowledged.toLocaleString()} acknowledged`, waiting && `${waiting.toLocaleString()} waiting`];
+  const { open, acknowledged, waiting, partial } = calls;
+  const rest = [acknowledged && `${acknowledged.toLocaleString()} acknowledged`, waiting && `${waiting.toLocaleString()} waiting`, partial && "earlier ones not yet shown"];
   setText("calls-count", [open ? count(open, "open call") : "No open calls", ...rest].filter(Boolean).join(" · "));
   byId("calls-count").classList.toggle("urgent", open + waiting > 0);
 }

@@ -1,0 +1,120 @@
+package calls
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"os"
+
+	bolt "go.etcd.io/bbolt"
+	"golang.org/x/sync/errgroup"
+
+	"crest/internal/model/call"
+)
+
+// Deriving a week's index takes a quarter of an hour, and new calls cannot wait for that. So the journal
+// has every cursor now and then, and an index that is far behind has a second one begin at the last such entry.
+
+const (
+	recentSuffix = ".recent"
+	// cursorsEvery is how many calls and entries lie between two entries with the cursors.
+	cursorsEvery = 10_000
+)
+
+// shown returns the Register that readers get.
+func (r *Register) shown() *Register {
+	if recent := r.recent.Load(); recent != nil {
+		return recent
+	}
+	return r
+}
+
+// show makes readers get recent, or r if that is nil, and wakes those who wait.
+func (r *Register) show(recent *Register) {
+	r.swapping.Lock()
+	defer r.swapping.Unlock()
+	r.recent.Store(recent)
+	at, _ := r.position()
+	r.announce(at)
+}
+
+// unknown is the error for an ID that the index lacks.
+func (r *Register) unknown() error {
+	if r.recent.Load() != nil {
+		return ErrBehind
+	}
+	return ErrNotFound
+}
+
+// recentStart returns the last entry with the cursors if two come after the entry from, and else 0.
+func (r *Register) recentStart(from uint64) (newest uint64, _ error) {
+	for n := r.journal.CallEntries(); n > from; n-- {
+		switch e, err := r.entry(n); {
+		case err != nil:
+			return 0, err
+		case e.Cursors != nil && newest != 0:
+			return newest, nil
+		case e.Cursors != nil:
+			newest = n
+		}
+	}
+	return 0, nil
+}
+
+// deriveBehind is derive, while an index that begins at the entry first is shown.
+func (r *Register) deriveBehind(ctx context.Context, first uint64) (err error) {
+	e, err := r.entry(first)
+	if err != nil {
+		return err
+	}
+	recent := newRegister(r.path+recentSuffix, r.journal)
+	if err := recent.open(); err != nil {
+		return err
+	}
+	defer func() {
+		r.show(nil)
+		err = errors.Join(err, recent.Close(), os.Remove(recent.path))
+	}()
+	recent.head.Entries, recent.head.Counts.Partial = first-1, true
+	err = recent.db.Update(func(tx *bolt.Tx) error {
+		for producer, cursor := range e.Cursors {
+			index{tx}.store(cursorsBucket, []byte(producer), cursor)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	slog.Warn("showing only recent calls, until the earlier ones are sorted")
+	r.show(recent)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var both errgroup.Group
+	both.Go(func() error { defer stop(); return r.derive(ctx) })
+	both.Go(func() error {
+		defer stop()
+		for changed := r.journal.Changed(); ; changed = r.journal.Changed() {
+			if err := recent.derive(ctx); err != nil || !await(ctx, changed) {
+				return err
+			}
+		}
+	})
+	return both.Wait()
+}
+
+// cursors returns them all as the journal has them now, or nil if the index is not there soon.
+func (r *Register) cursors(ctx context.Context) map[string]call.Cursor {
+	all := map[string]call.Cursor{}
+	if r.CatchUp(ctx, commitGap) != nil || r.view(func(x index) error {
+		return x.Bucket(cursorsBucket).ForEach(func(producer, value []byte) error {
+			var cursor call.Cursor
+			err := json.Unmarshal(value, &cursor)
+			all[string(producer)] = cursor
+			return err
+		})
+	}) != nil {
+		return nil
+	}
+	return all
+}
