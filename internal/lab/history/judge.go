@@ -22,6 +22,7 @@ const (
 	ShutOut  Promise = "shut-out" // a revoked key or token gets nothing, and a hidden photo is not served
 	Pictured Promise = "pictured" // an event shows only the photos and texts of its own counted reports, and keeps its photos
 	Called   Promise = "called"   // a life-safety call reaches every hub once, and a confirmed decision on it stays
+	OnDemand Promise = "asked"    // a ranking on demand is the top k of its kind and area, under the same cuts and IDs
 	Budget   Promise = "budget"   // no link carries more than its budget
 	Alive    Promise = "alive"    // no node ends unasked
 )
@@ -61,6 +62,8 @@ type Verdict struct {
 	Streamed, Originals int
 	// Calls counts the life-safety calls that every hub had to show.
 	Calls int
+	// Answers counts the rankings on demand that were recomputed, and Narrower those that lacked more cloudlets than their ranking.
+	Answers, Narrower int
 	// Delays, in rising order, are from an epoch's end to the first reading of it,
 	// for the epochs that had to be on time.
 	Delays []time.Duration
@@ -102,6 +105,7 @@ func Judge(r *Record) Verdict {
 	j.checkPhotosStay()
 	j.checkOriginals()
 	j.checkCalls()
+	j.checkAnswers()
 	j.checkBudgets()
 	j.checkRecovery()
 	if !r.Attached {

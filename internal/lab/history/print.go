@@ -21,6 +21,7 @@ func (v Verdict) Print(out io.Writer, r *Record) {
 	fmt.Fprintf(out, "texts: %d traced; events: %d announced as late, %d back after being closed; restores: %d\n", v.Texts, v.Belated, v.Returns, len(r.Restores))
 	fmt.Fprintf(out, "streams: %d rankings; full-size photos: %d served of %d\n", v.Streamed, v.Originals, len(r.Originals))
 	fmt.Fprintf(out, "calls: %d traced, with %d decisions\n", v.Calls, len(r.CallDecisions))
+	fmt.Fprintf(out, "on demand: %d recomputed of %d answers to %d queries; %d lacked more cloudlets than their ranking\n", v.Answers, len(r.Answers), r.Queries, v.Narrower)
 	if r.Verification != nil {
 		said := strings.Split(strings.TrimSpace(r.Verification.Said), "\n")
 		fmt.Fprintln(out, "verify:", said[len(said)-1])

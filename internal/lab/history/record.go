@@ -62,6 +62,11 @@ type Record struct {
 	CallLists              []Reading[CallList]
 	CallDecisions, ShutOut []string
 
+	// Answers are those that came to the Queries for rankings on demand. Natures has an entry for each scene.
+	Queries int
+	Answers []Reading[Answer]
+	Natures []Nature
+
 	// Attached means that someone else ran the cluster, so that the rest is unknown.
 	Attached bool
 	Faults   []Fault
@@ -202,6 +207,9 @@ func parse(data []byte) (*Record, error) {
 	}
 	if r.Settings.EpochMs <= 0 || r.Settings.K <= 0 {
 		return nil, fmt.Errorf("it has the settings %+v", r.Settings)
+	}
+	if len(r.Answers) > 0 && len(r.Natures) != len(r.Scenes) {
+		return nil, fmt.Errorf("it has %d natures for %d scenes", len(r.Natures), len(r.Scenes))
 	}
 	for i, report := range r.Reports {
 		if report == nil || report.Scene < 0 || report.Scene >= len(r.Scenes) {

@@ -90,7 +90,7 @@ func newRun(ctx context.Context, c *cluster.Cluster, load Load) (*run, error) {
 		Load: load, cluster: c, say: log.New(load.Progress, "", log.Ltime|log.Lmicroseconds|log.LUTC),
 		ruled: map[string]bool{}, quiet: map[int]bool{},
 		client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
-		record: &history.Record{Seed: load.Seed, Skew: load.Skew, Slack: load.Slack, Scenes: scenes()},
+		record: &history.Record{Seed: load.Seed, Skew: load.Skew, Slack: load.Slack, Scenes: scenes(), Natures: natures()},
 	}
 	for _, node := range c.Cloudlets {
 		if node.URL == "" {
@@ -151,6 +151,7 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	clients.Go(func() { r.command(disturbing) })
 	clients.Go(func() { r.administer(disturbing) })
 	clients.Go(func() { r.answerCalls(disturbing) })
+	clients.Go(func() { r.askAtRandom(loading) })
 	disturb(disturbing)
 	stop()
 	r.mu.Lock()
@@ -211,6 +212,7 @@ const (
 	forFleet
 	forBans
 	forCalls
+	forQueries
 )
 
 // note appends to one of the record's lists.

@@ -21,7 +21,7 @@ func TestShortRun(t *testing.T) {
 		t.Fatal(err)
 	}
 	verdict := judgeSaved(t, record)
-	if len(verdict.Violations) > 0 || verdict.Recomputed < 8 || verdict.Partial == 0 || verdict.Calls == 0 || len(record.Faults) < 3 {
+	if len(verdict.Violations) > 0 || verdict.Recomputed < 8 || verdict.Partial == 0 || verdict.Calls == 0 || verdict.Answers == 0 || len(record.Faults) < 3 {
 		t.Error("want no violation, in a run with faults and partial rankings")
 	}
 }

@@ -104,6 +104,7 @@ func (d *demo) run(ctx context.Context, c *cluster.Cluster) error {
 	}
 	var background sync.WaitGroup
 	background.Go(func() { d.narrate(ctx, rehearsal.NewReader(c), timeline.Start) })
+	background.Go(func() { d.askForMore(ctx, rehearsal.NewReader(c), timeline.At(2*stormEpoch)) })
 	abort(d.replay(ctx, c, rig, timeline, &background))
 	background.Wait()
 	return context.Cause(ctx)

@@ -60,6 +60,9 @@ func TestDemoRanksLosesACloudletRecoversAndCleansUp(t *testing.T) {
 	if err := cmd.Wait(); err != nil || strings.Contains(transcript.String(), "refused") || !strings.Contains(transcript.String(), "on the board's Calls page") {
 		t.Errorf("the demo ended with %v:\n%s", err, &transcript)
 	}
+	if !regexp.MustCompile(`the district's leaders in epoch .*\n +1\. [EQ]-\S+ score \d+: \S`).MatchString(transcript.String()) {
+		t.Errorf("the demo ranked no district:\n%s", &transcript)
+	}
 	if statusOf(board) != 0 {
 		t.Error("the hub outlived the demo")
 	}

@@ -1,0 +1,186 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Query asks for the top K of one kind, or any, in a box of west, south, east and north, or anywhere.
+type Query struct {
+	Kind string     `json:"kind,omitempty"`
+	Box  [4]float64 `json:"bbox,omitzero"`
+	K    int        `json:"k"`
+}
+
+// Answer is a ranking on demand. Query is what it says that it answers.
+type Answer struct {
+	Ranking
+	Query Query `json:"query"`
+	Asked Query `json:"asked"`
+}
+
+// checkAnswers holds each ranking on demand to the receipts, for the cuts of the ranking that it names.
+func (j *judge) checkAnswers() {
+	if j.Queries > 0 && len(j.Answers) == 0 {
+		j.fail(OnDemand, "none of %d rankings on demand was answered", j.Queries)
+	}
+	for _, r := range j.Answers {
+		i := slices.IndexFunc(j.ledger, func(e entry) bool { return e.Edition == r.Value.Edition })
+		_, takenBack := j.takenBack(r.At)
+		if i < 0 && takenBack {
+			continue
+		}
+		found := []Violation{violation(Fixed, "%v is in no step", r.Value.Edition)}
+		if i >= 0 {
+			found = j.judgeAnswer(r.Value, j.ledger[i])
+		}
+		for _, v := range found {
+			j.fail(OnDemand, "%s, asked at %s for %+v: %s", r.Hub, clock(r.At), r.Value.Asked, v.Detail)
+		}
+	}
+}
+
+// judgeAnswer makes the checks of a regular ranking, with the query's k and reports.
+func (j *judge) judgeAnswer(a Answer, of entry) []Violation {
+	// Without lookups, either of two events that tie may be the last: a faded one is new to a query.
+	record := *j.Record
+	record.Settings.K, record.Lookups = a.Asked.K, nil
+	sub := &judge{Record: &record, whole: j.whole, logs: j.logs, named: j.named}
+
+	// It counts the logs that its ranking did, and announces nothing, not even an event's return.
+	e := entry{Ranking: &a.Ranking, step: of.step, past: true}
+	e.PublishedAt, e.step.Index = of.PublishedAt, of.step.Index+1
+	e.step.Producers = slices.DeleteFunc(slices.Clone(of.step.Producers), func(p Producer) bool { return !a.Counts(p.ID) })
+	if a.Query != a.Asked || !a.EndsAt.Equal(of.EndsAt) || len(a.Changes) > 0 {
+		sub.fail(Fixed, "%v answers %+v, ends at %s and announces %v", a.Edition, a.Query, clock(a.EndsAt), a.Changes)
+	}
+	if !slices.EqualFunc(a.Producers, e.step.Producers, func(a, b Producer) bool { return a.ID == b.ID && a.Cut == b.Cut }) {
+		sub.fail(Moment, "%v counts %v, and its ranking %v", a.Edition, a.Producers, of.Producers)
+	}
+	if got, want := a.listed(), of.listed(); !slices.Equal(got, want) || a.Complete != (len(a.Missing) == 0) {
+		sub.fail(Partial, "%v lists %v as producers or missing, of %v, and says complete: %t", a.Edition, got, want, a.Complete)
+	}
+	sub.ledger = slices.DeleteFunc(slices.Clone(j.ledger), func(later entry) bool { return later.step.Index > of.step.Index })
+	rules := sub.rulesOf(e)
+	e.Events = slices.Clone(a.Events)
+	for i, event := range e.Events {
+		if problem := j.misnamed(event, of, rules); problem != "" {
+			sub.fail(IDs, "%v gives %s the ID %s, %s", a.Edition, event.Title, event.ID, problem)
+		}
+		if strings.HasPrefix(event.ID, "Q-") {
+			e.Events[i].ID = fmt.Sprint("Q-", afterAllIDs+serial(event.ID))
+		}
+	}
+
+	var best comparison
+	for i, logs := range sub.choices(e) {
+		if c := sub.compareAnswer(e, a.Asked, logs, rules); i == 0 || len(c.violations) < len(best.violations) {
+			best = c
+		}
+	}
+	if best.recomputed {
+		j.verdict.Answers++
+	}
+	if len(a.Producers) < len(of.Producers) {
+		j.verdict.Narrower++
+	}
+	return append(sub.verdict.Violations, best.violations...)
+}
+
+// afterAllIDs makes an event that only a query has found younger than any other.
+const afterAllIDs = 1 << 30
+
+// listed returns the producers and the missing, sorted.
+func (r *Ranking) listed() (ids []string) {
+	for _, p := range r.Producers {
+		ids = append(ids, p.ID)
+	}
+	for _, m := range r.Missing {
+		ids = append(ids, m.ID)
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// misnamed says what is wrong with the ID of an answer's event, if anything.
+func (j *judge) misnamed(event Event, of entry, rules effects) string {
+	scenes := j.scenesOf(event, rules)
+	for _, ranked := range of.Events {
+		if ranked.ID != event.ID && slices.Equal(j.scenesOf(ranked, rules), scenes) {
+			return "and its ranking " + ranked.ID
+		}
+	}
+	for _, r := range j.Lookups {
+		l := r.Value
+		// An ID that a restore lost describes nothing.
+		if scene := sceneOf(j.Scenes, l.Location, l.Title); l.ID == event.ID && scene >= 0 && !slices.Contains(scenes, scene) && !j.reshaped(l.ID) {
+			return "which stands for " + j.Scenes[scene].Name
+		}
+	}
+	known := slices.ContainsFunc(j.Lookups, func(r Reading[Lookup]) bool { return r.Value.ID == event.ID })
+	if !known && !strings.HasPrefix(event.ID, "Q-") && serial(event.ID) <= j.highestLookup() {
+		return "which no hub knows"
+	}
+	return ""
+}
+
+func (j *judge) highestLookup() (highest int) {
+	for _, r := range j.Lookups {
+		highest = max(highest, serial(r.Value.ID))
+	}
+	return highest
+}
+
+func (j *judge) compareAnswer(e entry, q Query, logs []*log, rules effects) (c comparison) {
+	totals := map[int]*total{}
+	c.recomputed = true
+	for i, p := range e.step.Producers {
+		c.recomputed = rules.count(totals, p, j.ofKind(q.Kind, p, logs[i]), j.closingCuts(&c, e, p, logs[i], rules)) && c.recomputed
+	}
+	if !c.recomputed {
+		return c
+	}
+	delete(totals, noScene)
+	for scene := range totals {
+		// A merged event lies somewhere among its scenes, so with some of them outside the box it may count or not.
+		group := rules.group(scene)
+		listed := slices.ContainsFunc(e.Events, func(event Event) bool { return slices.Equal(j.scenesOf(event, rules), group) })
+		if outside := slices.ContainsFunc(group, func(s int) bool { return !q.holds(j.Scenes[s], j.Natures[s]) }); outside && (len(group) == 1 || !listed) {
+			delete(totals, scene)
+		}
+	}
+	j.compareRanked(&c, e, totals, rules)
+	j.compareUnranked(&c, e, totals, rules)
+	return c
+}
+
+// Nature is what a scene's reports say of it.
+type Nature struct {
+	Kind   string
+	Pinned bool
+}
+
+func (q Query) holds(s Scene, n Nature) bool {
+	return q.Box == [4]float64{} || n.Pinned && q.Box[0] <= s.Lon && q.Box[1] <= s.Lat && s.Lon <= q.Box[2] && s.Lat <= q.Box[3]
+}
+
+const noScene = -1
+
+// ofKind returns a producer's window, in which reports of trouble of other kinds are of noScene.
+func (j *judge) ofKind(kind string, p Producer, l *log) *log {
+	window := &log{saved: map[uint64]saved{}}
+	for seq := p.Cut; p.value(seq) > 0; seq-- {
+		s, known := l.saved[seq]
+		if !known {
+			break
+		}
+		if own := j.Natures[s.Scene].Kind; cmp.Or(kind, own) != own && !s.Denies {
+			report := *s.Report
+			report.Scene, s.Report = noScene, &report
+		}
+		window.saved[seq] = s
+	}
+	return window
+}

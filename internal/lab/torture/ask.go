@@ -1,0 +1,74 @@
+package torture
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/lab/history"
+)
+
+// troubles are the kinds of the happenings.
+var troubles = []string{"fire", "gas", "rescue", "medical"}
+
+func natures() (all []history.Nature) {
+	for scene := range gridSide * gridSide {
+		all = append(all, history.Nature{Kind: troubles[scene%len(troubles)], Pinned: isPinned(scene)})
+	}
+	return all
+}
+
+// askAtRandom asks the hubs in turn for rankings on demand, until ctx ends.
+func (r *run) askAtRandom(ctx context.Context) {
+	dice := r.dice(forQueries)
+	for n := 0; sleep.For(ctx, time.Duration(dice.Int64N(int64(r.epoch())))); n++ {
+		r.readers[n%len(r.readers)].ask(ctx, r.randomQuery(dice))
+	}
+}
+
+// randomQuery draws a box's edges halfway between the scenes. Nobody reports a flood.
+func (r *run) randomQuery(dice *rand.Rand) history.Query {
+	q := history.Query{K: 1 + dice.IntN(r.record.Settings.K*[]int{1, 3, 12}[dice.IntN(3)])}
+	if dice.IntN(2) == 0 {
+		if q.Kind = troubles[dice.IntN(len(troubles))]; dice.IntN(10) == 0 {
+			q.Kind = "flood"
+		}
+	}
+	if dice.IntN(2) == 0 {
+		corner := r.record.Scenes[dice.IntN(len(r.record.Scenes))]
+		edge := func() float64 { return (0.5 + float64(dice.IntN(gridSide/2))) * gridDegrees }
+		q.Box = [4]float64{corner.Lon - edge(), corner.Lat - edge(), corner.Lon + edge(), corner.Lat + edge()}
+	}
+	return q
+}
+
+// ask records the answer, if one comes. It may take far longer than other requests.
+func (r *reader) ask(ctx context.Context, q history.Query) {
+	values := url.Values{"kind": {q.Kind}, "k": {fmt.Sprint(q.K)}}
+	if q.Box != [4]float64{} {
+		values.Set("bbox", fmt.Sprintf("%v,%v,%v,%v", q.Box[0], q.Box[1], q.Box[2], q.Box[3]))
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*requestTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.hub.URL+"/v1/rankings/latest?"+values.Encode(), nil)
+	if err != nil {
+		return
+	}
+	request.Header = bearer(r.cluster.Token)
+	r.mu.Lock()
+	r.record.Queries++
+	r.mu.Unlock()
+	response, err := r.client.Do(request)
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	if answer := (history.Answer{Asked: q}); response.StatusCode == http.StatusOK && json.NewDecoder(response.Body).Decode(&answer) == nil {
+		hear(r, &r.record.Answers, answer)
+	}
+}
