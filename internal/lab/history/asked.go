@@ -144,10 +144,11 @@ func (j *judge) compareAnswer(e entry, q Query, logs []*log, rules effects) (c c
 	}
 	delete(totals, noScene)
 	for scene := range totals {
-		// A merged event lies somewhere among its scenes, so with some of them outside the box it may count or not.
 		group := rules.group(scene)
 		listed := slices.ContainsFunc(e.Events, func(event Event) bool { return slices.Equal(j.scenesOf(event, rules), group) })
-		if outside := slices.ContainsFunc(group, func(s int) bool { return !q.holds(j.Scenes[s], j.Natures[s]) }); outside && (len(group) == 1 || !listed) {
+		// A merged event lies somewhere among its scenes, and one without pins has a place only if a gazetteer gives it.
+		surely := !slices.ContainsFunc(group, func(s int) bool { return !q.holds(j.Scenes[s]) || q.hasBox() && !j.Natures[s].Pinned })
+		if perhaps := len(group) > 1 || q.holds(j.Scenes[scene]); !surely && (!perhaps || !listed) {
 			delete(totals, scene)
 		}
 	}
@@ -162,8 +163,10 @@ type Nature struct {
 	Pinned bool
 }
 
-func (q Query) holds(s Scene, n Nature) bool {
-	return q.Box == [4]float64{} || n.Pinned && q.Box[0] <= s.Lon && q.Box[1] <= s.Lat && s.Lon <= q.Box[2] && s.Lat <= q.Box[3]
+func (q Query) hasBox() bool { return q.Box != [4]float64{} }
+
+func (q Query) holds(s Scene) bool {
+	return !q.hasBox() || q.Box[0] <= s.Lon && q.Box[1] <= s.Lat && s.Lon <= q.Box[2] && s.Lat <= q.Box[3]
 }
 
 const noScene = -1

@@ -53,7 +53,7 @@ func (r *reader) ask(ctx context.Context, q history.Query) {
 	if q.Box != [4]float64{} {
 		values.Set("bbox", fmt.Sprintf("%v,%v,%v,%v", q.Box[0], q.Box[1], q.Box[2], q.Box[3]))
 	}
-	ctx, cancel := context.WithTimeout(ctx, 5*requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 10*requestTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.hub.URL+"/v1/rankings/latest?"+values.Encode(), nil)
 	if err != nil {
