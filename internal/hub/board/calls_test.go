@@ -7,6 +7,17 @@ import (
 	"crest/internal/model/call"
 )
 
+func TestAFloodDoesNotCoverAHouseholdOnTheMap(t *testing.T) {
+	t.Parallel()
+	h := storm(t, 2)
+	flood := apitest.Attic(2)
+	flood.Flood, flood.Reporter, flood.House, flood.At = true, "flooder", "", flood.At.Move(-400, -400)
+	h.Call("p0", apitest.Attic(1), flood)
+	b := open(t, h, apitest.CommanderToken)
+	b.click("a", "2 open calls")
+	b.until("+$('.pin.repeated')?.style.zIndex < +$('.pin.help:not(.repeated)')?.style.zIndex")
+}
+
 func TestACallShowsOnEveryPageUntilItIsClosed(t *testing.T) {
 	t.Parallel()
 	h := storm(t, 2)

@@ -149,6 +149,6 @@ export function openDialog(id, ...children) {
  */
 export function toast(...children) {
   const node = byId("toast");
-  node.replaceChildren(make("p", "", ...children), button("Close", () => (node.hidden = true)));
+  node.replaceChildren(make("p", "", ...children), button("Dismiss", () => (node.hidden = true)));
   node.hidden = false;
 }

@@ -148,14 +148,14 @@ export class EventMap {
   }
 
   /**
-   * Marks a call, at its cloudlet if it has no position, and gives where.
+   * Marks a call, at its cloudlet if it has no position, and gives where. A flooding device's marks lie beneath the others.
    * @param {Call} call
    * @param {Site[]} cloudlets
    */
-  #showCall({ id, state, text, location, at_cloudlet: vague, producer }, cloudlets) {
+  #showCall({ id, state, flood, text, location, at_cloudlet: vague, producer }, cloudlets) {
     const at = location ?? cloudlets.find((c) => c.name === producer);
     if (!at) return [];
-    const pin = marker(latLng(at), `pin help ${state}`, make("span", "", location && !vague ? "!" : "?"), { zIndexOffset: state === "open" ? 2000 : 1000, keyboard: false });
+    const pin = marker(latLng(at), `pin help ${state}${flood ? " repeated" : ""}`, make("span", "", location && !vague ? "!" : "?"), { zIndexOffset: flood ? 1000 : state === "open" ? 9000 : 5000, keyboard: false });
     pin.bindTooltip(isolated(text.slice(0, tooltipLetters) || id), { direction: "top", offset: [0, -12] }).on("click", () => link("#/calls/" + id).click());
     this.#callPins.set(id, pin.addTo(this.#marks));
     return [at];
