@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/csv"
 	"slices"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -61,11 +62,14 @@ func csvOf(rows [][]string) ([]byte, error) {
 
 func degrees(d float64) string { return strconv.FormatFloat(d, 'f', -1, 64) }
 
-// inert puts an apostrophe before text that a spreadsheet would run as a
+// figures is text that a spreadsheet takes for a number, a time or a date. A phone number would lose its first zero, or its last digits.
+var figures = regexp.MustCompile(`^[\d(.][\d\s.,:/()%-]*(?:[eE][+-]?\d+)?$`)
+
+// inert puts an apostrophe before text that a spreadsheet would change, or run as a
 // formula. Some also take the full-width signs, or skip what is invisible.
 func inert(text string) string {
 	visible := strings.TrimLeftFunc(text, func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) })
-	if strings.IndexAny(visible, "=+-@＝＋－＠") == 0 {
+	if strings.IndexAny(visible, "=+-@＝＋－＠") == 0 || figures.MatchString(visible) {
 		return "'" + text
 	}
 	return text

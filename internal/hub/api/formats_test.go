@@ -67,7 +67,7 @@ func TestCSV(t *testing.T) {
 		t.Error("only the download must have a byte-order mark")
 	}
 
-	formulas := []string{"=1+1", "+1", "-1", "@SUM(A1)", "\t=1", " =1", "\u200b=1", "＝1"}
+	formulas := []string{"=1+1", "+1", "-1", "@SUM(A1)", "\t=1", " =1", "\u200b=1", "＝1", "07700900123", "12/3", "1e5"}
 	h.publish(1, 0, formulas...)
 	for i, r := range h.rows() {
 		if r["title"] != "'"+formulas[i] {
