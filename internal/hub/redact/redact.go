@@ -64,6 +64,7 @@ var patterns = []struct {
 	{regexp.MustCompile(`(?i)\b(?:` + digitWords + `|` + tensWords + `|ten|eleven|twelve|\pL+teen)( \pL+ (?:street|st|lane|road|avenue|ave|drive|court))\b`), hiddenNumber + "$1"},
 	{regexp.MustCompile(`\b((?i:i am|i['’]m|soy|this is) )\p{Lu}\p{Ll}+ ` + person), "$1" + hiddenName},
 	{regexp.MustCompile(`\b((?i:my name is|name's|named|me llamo|mi nombre es|se llama|mr|mrs|ms|miss|sr|sra|srta|señora?)\.? )` + person), "$1" + hiddenName},
+	{regexp.MustCompile(`\b((?i:call|contact|text|phone|ask for|llam(?:e|en|ar) a):? )` + person + `((?: at| on| al)?[,:]? \(?\[(?:phone|e-mail|handle)\])`), "$1" + hiddenName + "$2"},
 }
 
 var (
@@ -81,7 +82,7 @@ var (
 )
 
 // Text returns text without its phone numbers, house numbers, positions, links,
-// handles and e-mail addresses, and without the names of those who introduce themselves.
+// handles and e-mail addresses, and without the names of those who introduce themselves or are given as a contact.
 func Text(text string) string {
 	text = width.Fold.String(text)
 	for _, p := range patterns {

@@ -40,6 +40,7 @@ var examples = map[string]string{
 	"29°18'36\"N 89°55'12\"W":                   "[no.]°[no.]'[no.]\"N [no.]°[no.]'[no.]\"W",
 	"76XG83CH+2V or maps.app.goo.gl/Xy":         "[position] or [link]",
 	"My name is Ana Peña, with Mrs. Thibodeaux": "My name is [name], with Mrs. [name]",
+	"Call Maria Lopez at 504-555-0199":          "Call [name] at [phone]",
 	"Hauptstraße 7, 中山路45号":                     "Hauptstraße [no.], 中山路[no.]号",
 	"we are alone at 12 example…":               "we are alone at [no.] example…",
 	"12, rue Capois":                            "[no.], rue Capois",
