@@ -47,7 +47,14 @@ func tokenCreateCommand(hub *hubFlags) *cobra.Command {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), token)
-			cmd.PrintErrf("This %s token for %q is not shown again. Board: %s/#token=%s\n", holder.Role, holder.Name, hub.URL(), token)
+			use := "Board: " + hub.URL() + "/#token=" + token
+			if holder.Role == access.Feed { // which the board does not take
+				use = "Its feeds:"
+				for _, feed := range []string{"rankings/latest.geojson", "calls.geojson", "alerts.atom"} {
+					use += "\n  " + hub.URL() + "/v1/" + feed + "?token=" + token
+				}
+			}
+			cmd.PrintErrf("This %s token for %q is not shown again. %s\n", holder.Role, holder.Name, use)
 			return nil
 		}),
 	}
