@@ -22,6 +22,8 @@ const (
 	maxContactBytes = 200
 	// An event that reaches further than compactM from its centre covers ground, and holds many scenes.
 	compactM = 500
+	// spotM is how far from its centre a scene is still one building.
+	spotM = 25
 	// When few report, one household makes an event. It takes about leastCrowd reporters to make a crowd.
 	leastCrowd = 10
 )
@@ -70,7 +72,7 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 		centre, reachM := extent(event)
 		heavy := event.Heft >= catalog.HeftOf(leastCrowd*int64(max(r.Rules.Settings.Window, 1)))
 		there := len(event.Shape) > 0 && c.Exact() && c.At.Distance(centre) <= call.SceneM
-		c.Event, c.Crowd = uint64(event.ID), heavy && reachM <= compactM && tellsOf(event, got, &c, there)
+		c.Event, c.Crowd = uint64(event.ID), heavy && reachM <= compactM && r.tellsOf(event, got, &c, there, centre)
 		if c.Crowd && !there && len(event.Shape) > 0 {
 			c.At, c.PrecisionM, c.AtSite = centre, call.SceneM, false
 		}
@@ -109,7 +111,8 @@ func extent(e *catalog.ViewEvent) (centre geo.Point, reachM int64) {
 
 // tellsOf reports whether a call that matches an event is about that very scene. A household
 // nearby matches it too, but has its own address, or its own pin and its own trouble or contact.
-func tellsOf(e *catalog.ViewEvent, got *reading, c *call.Call, pinnedThere bool) bool {
+// Only a pin that may be on the very spot is enough by itself.
+func (r reader) tellsOf(e *catalog.ViewEvent, got *reading, c *call.Call, pinnedThere bool, centre geo.Point) bool {
 	goesBy := func(name string) bool {
 		return slices.ContainsFunc(e.Names, func(n catalog.Name) bool { return n.Key == name })
 	}
@@ -117,7 +120,12 @@ func tellsOf(e *catalog.ViewEvent, got *reading, c *call.Call, pinnedThere bool)
 		return goesBy(c.House)
 	}
 	named := slices.ContainsFunc(got.Phrases, func(p *feature.Phrase) bool { return slices.ContainsFunc(p.Names, goesBy) })
-	return pinnedThere || named && (got.Source != feature.Pin || got.Kinds.Has(e.Kind) && !c.Ticked && c.Contact == "")
+	onlooker := got.Kinds.Has(e.Kind) && !c.Ticked && c.Contact == ""
+	if named {
+		return pinnedThere || got.Source != feature.Pin || onlooker
+	}
+	otherHazards := got.Kinds &^ (1<<e.Kind | r.kindsOfSafety())
+	return pinnedThere && (c.At.Distance(centre) <= spotM+int64(c.PrecisionM) || onlooker && otherHazards == 0)
 }
 
 // keyOf leaves out the seq of a report with an ID, since a mirror's restore may give it another.
