@@ -3,8 +3,8 @@ package api
 import (
 	"bytes"
 	"encoding/csv"
-	"slices"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
