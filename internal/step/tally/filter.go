@@ -40,12 +40,17 @@ func (f *Filter) holds(p geo.Point) bool {
 	return between && f.SouthWest.Lat <= p.Lat && p.Lat <= f.NorthEast.Lat
 }
 
-// centreOf is nil for an event that is known only by name.
+// centreOf is nil for an event that is known only by name, as are all that rulings merged into it.
 func centreOf(e *catalog.ViewEvent) *geo.Point {
-	if len(e.Shape) == 0 {
-		return nil
+	if len(e.Shape) > 0 {
+		return new(catalog.Outline(e.Shape).Centre)
 	}
-	return new(catalog.Outline(e.Shape).Centre)
+	for i := range e.Parts {
+		if centre := centreOf(&e.Parts[i]); centre != nil {
+			return centre
+		}
+	}
+	return nil
 }
 
 // Filtered reports whether the scheme is for a ranking on demand.

@@ -79,3 +79,22 @@ func TestAReportLiesWhereItsEventDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEventKnownByNameLiesWhereItsMergedPartDoes(t *testing.T) {
+	known := twoEvents(t)
+	merged := known.Events[0]
+	merged.Shape, merged.Parts = nil, known.Events[1:]
+	entries := []string{filterEntry + (&Filter{SouthWest: geo.FromDegrees(29.2, -89.2), NorthEast: geo.FromDegrees(29.35, -89.1)}).encode()}
+	for _, entry := range (&catalog.View{Events: []catalog.ViewEvent{merged}}).Entries() {
+		entries = append(entries, catalogEntry+entry)
+	}
+	slices.Sort(entries)
+	s, err := ParseScheme(reader.Rules, entries)
+	if err != nil {
+		t.Fatal(err)
+	}
+	features := reader.Extractor.Extract(&report.Report{Text: spot(0).Text}, nil)
+	if s.Match(&features, nil) != 0 || !s.Admits(&features, nil) {
+		t.Error("a report that names the survivor is not counted in the area of the merged event")
+	}
+}
