@@ -152,9 +152,31 @@ func (j *judge) compareAnswer(e entry, q Query, logs []*log, rules effects) (c c
 			delete(totals, scene)
 		}
 	}
-	j.compareRanked(&c, e, totals, rules)
+	j.compareRanked(&c, j.withoutHandfuls(&c, e, totals, rules), totals, rules)
 	j.compareUnranked(&c, e, totals, rules)
 	return c
+}
+
+// withoutHandfuls checks the order, and returns the answer without the events that only it has found in
+// a handful of reports. Those may lack some of them, and are checked only to count no more than there are.
+func (j *judge) withoutHandfuls(c *comparison, e entry, totals map[int]*total, rules effects) entry {
+	rest := *e.Ranking
+	rest.Events = nil
+	for i, event := range e.Events {
+		if event.Rank != i+1 || i >= j.Settings.K || i > 0 && ahead(event, e.Events[i-1]) {
+			c.fail(Exact, "%v has %s out of order, at rank %d", e.Edition, event.ID, event.Rank)
+		}
+		if scenes := j.scenesOf(event, rules); len(scenes) == 1 && strings.HasPrefix(event.ID, "Q-") {
+			if t := totals[scenes[0]]; t != nil && t.open.reporters < fewestReporters && event.Score <= t.open.score && event.Reporters <= t.open.reporters {
+				t.open.score, t.open.reporters = t.open.score-event.Score, t.open.reporters-event.Reporters
+				continue
+			}
+		}
+		event.Rank = len(rest.Events) + 1
+		rest.Events = append(rest.Events, event)
+	}
+	e.Ranking = &rest
+	return e
 }
 
 // Nature is what a scene's reports say of it.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -29,6 +30,17 @@ func (r *run) askAtRandom(ctx context.Context) {
 	for n := 0; sleep.For(ctx, time.Duration(dice.Int64N(int64(r.epoch())))); n++ {
 		r.readers[n%len(r.readers)].ask(ctx, r.randomQuery(dice))
 	}
+}
+
+// askEveryHub asks once the cluster has recovered.
+func (r *run) askEveryHub(ctx context.Context) {
+	dice := r.dice(forLastQueries)
+	var asking sync.WaitGroup
+	for _, reader := range r.readers {
+		q := r.randomQuery(dice)
+		asking.Go(func() { reader.ask(ctx, q) })
+	}
+	asking.Wait()
 }
 
 // randomQuery draws a box's edges halfway between the scenes. Nobody reports a flood.

@@ -151,7 +151,7 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	clients.Go(func() { r.command(disturbing) })
 	clients.Go(func() { r.administer(disturbing) })
 	clients.Go(func() { r.answerCalls(disturbing) })
-	clients.Go(func() { r.askAtRandom(loading) })
+	clients.Go(func() { r.askAtRandom(disturbing) })
 	disturb(disturbing)
 	stop()
 	r.mu.Lock()
@@ -159,6 +159,7 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	r.mu.Unlock()
 	r.say.Print("the faults have stopped")
 	r.awaitRecovery(whole)
+	r.askEveryHub(whole)
 	r.record.Ended = time.Now()
 	stopLoad()
 	defer time.AfterFunc(patience, cancel).Stop()
@@ -213,6 +214,7 @@ const (
 	forBans
 	forCalls
 	forQueries
+	forLastQueries
 )
 
 // note appends to one of the record's lists.
