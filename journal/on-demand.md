@@ -65,6 +65,16 @@ a cloudlet finds photos. Each question is priced against the link's budget befor
 Only commanders. A viewer could have shrunk a box until it gave away a position that redaction blurs, and a wall screen's token could have
 spent the links. Snapping a viewer's box to the coarse grid would cure only the first.
 
+## In the torture
+
+The simulator compares an answer with `step.Ask`, which shares the filter's code. The torture's judge shares none, and recomputes each answer from the receipts.
+In its first four runs, of 141 recomputed answers, it found one bug: a merged event whose survivor was known only by name had no centre, so a box
+counted its pinned part alone, 58 for 66. The judge was wrong twice. A gazetteer may place a scene that has no pins. And a `Q-` event founded on one pin
+may lack a report that came by the form with only a landmark, so one of under five reporters is checked only to count no more than there are.
+
+Queries stop with the faults. With one always waiting, at 5 s epochs, late epochs came at their least rate of one in three, and recovery took two
+to three minutes. How much of that the queries caused was not measured.
+
 ## What is left
 
 - A faded event that a query finds again gets a `Q-` ID, since a snapshot keeps no faded events.
