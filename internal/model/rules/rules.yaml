@@ -1028,7 +1028,11 @@ stop: [a, nearest, closest, about, above, after, again, against, ago, ahead, all
   alejarse, aléjense, amenazar, aparecer, apurar, asegurar, atiendan, bajar, buenas, buenos, cambiar, causar, comentar, confirman, contar,
   contestar, correr, cuenten, descontrolado, detener, empeora, entender, evacúen, extender, extiende, indicar, informan, informo, insistir,
   lamentablemente, mostrar, muestra, observar, ofrecer, parar, presentar, provocar, recomendar, recordar, registrar, reporto, responde,
-  resultar, señores, sirve, soportar, suplicar, temer, tocar, trabajar, ubicado, vigilar, visitar]
+  resultar, señores, sirve, soportar, suplicar, temer, tocar, trabajar, ubicado, vigilar, visitar,
+  # The words of news posts
+  afp, bbc, cnn, reuters, usgs, http, https, htt, hashtag, headline, viral, blog, richter, powerful, destructive, historic, raging, aerial,
+  hundreds, dozens, thousands, million, containment, officials, rescuers, fundraiser, declaration, praying, miracle, acres, cifra, asciende,
+  sacude, sacudió, sintió, grados, sobreviviente, impactante, nuevamente, actualidad, incluye, luto, milagro, titular]
 
 # Everyday words. They may be part of a name, but are no name alone. A real word
 # that is one letter from a kind word belongs here, so that it is not read as a typo.

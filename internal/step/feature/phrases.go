@@ -192,8 +192,9 @@ func (r *reading) promise(c candidate) (promise int, place bool) {
 	}
 	first, before := &r.tokens[c.from], r.before(c.from)
 	afterNear := before.as.sense.roles&near != 0 || before.class == link && r.before(c.from-1).as.sense.roles&near != 0
-	verb := !afterNear && !first.proper && !first.tag && looksLikeVerb(first.own.text)
-	if r.namesStorm(c.from, c.to) || listed && !news || c.to-c.from == 1 && (!has[unknown] && !has[number] || verb) {
+	// Alone and unmarked, a verb or a word that the model knows is no name: "es mentira".
+	everyday := c.to-c.from == 1 && !afterNear && !first.proper && !first.tag && (looksLikeVerb(first.own.text) || first.own.learnable())
+	if r.namesStorm(c.from, c.to) || listed && !news || c.to-c.from == 1 && !has[unknown] && !has[number] || everyday {
 		return 0, false
 	}
 	promise = 1

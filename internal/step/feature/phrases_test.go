@@ -87,6 +87,8 @@ func TestPhrases(t *testing.T) {
 		"INTERSECTION 6800 ZORK RD":                           "ZORK RD",
 		"flooding near Medicine Hat":                          "Medicine Hat",
 		"flooding at rusty Marlin":                            "rusty Marlin",
+		"no se cayó, es mentira":                              "",
+		"BBC: powerful quake shakes Zork":                     "Zork",
 		"fuego en Peñón|sos|urgent":                           "Peñón",
 	} {
 		if got := texts(e.Extract(say(line), nil)); got != want {
