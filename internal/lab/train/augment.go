@@ -59,6 +59,9 @@ func (w *writer) name() string {
 }
 
 func (w *writer) place(text string) string {
+	if w.chance(0.35) {
+		return w.expand(Message{Text: w.inLanguageOf(text, "{at/near/by} $named", "{en/por} $llamado")}).Text
+	}
 	return w.inLanguageOf(text,
 		"at ~|at ~ Market|at the old ~|at ~ Church|around ~ Plaza|near ~ Clinic|at ~ Mall|by ~ Warehouse|on my street|in this area|on our block|here|on ~ St|near ~ Market|at ~ School|in ~|by the ~ church|at 41 ~ Ave|at ~ Apartments|in ~ Heights|near ~ Bridge|at ~ and ~|at ~ Park|on ~ Road|at ~ Hospital",
 		"en ~|en mi barrio|aquí|en esta zona|en el parque ~|en la plaza ~|en la calle ~|cerca del Mercado ~|en la Escuela ~|en la colonia ~|frente a la iglesia ~|por el Puente ~|en el barrio ~")
@@ -94,6 +97,11 @@ func (w *writer) vary(m Message) Message {
 		m.Tags = []string{w.name()}
 	case w.chance(0.05):
 		text += " #" + w.name() + w.oneOf("|Strong|Storm|Now")
+	case m.Stance != Trouble && w.chance(0.05):
+		// A disaster's hashtag is on every post about it, and reports nothing.
+		topic := w.oneOf("flood|fire|quake|rescue|relief|sismo|incendio")
+		text += " #" + w.oneOf(topic+"PH|"+topic+"MX|"+w.name()+topic+"|PrayFor"+w.name())
+		m.Maybe = anyKind
 	}
 	m.Text = w.mistype(text)
 	return m
@@ -217,6 +225,9 @@ func (w *writer) fromLexicon() (messages []Message) {
 		}
 		for _, supply := range k.Supplies {
 			texts = append(texts, w.oneOf("we need |need |out of |necesitamos |falta ")+supply)
+		}
+		for _, subject := range k.Subjects {
+			texts = append(texts, subject+" "+k.Signs[0], subject+" "+pick(w, k.Signs))
 		}
 		for _, text := range texts {
 			messages = append(messages, Message{Text: text, Stance: Trouble, Kinds: setOf(k.Name), MaybeDanger: mayEndanger&setOf(k.Name) != 0})

@@ -34,14 +34,18 @@ func (t *trainer) fit(seed uint64) *fit {
 			for len(samples) < len(e.parts) {
 				samples = append(samples, sample{})
 			}
+			var hidden [sense.Families]bool
+			for family := range hidden {
+				hidden[family] = pass < earlyPasses && dice.Float64() < familyDropout
+			}
 			for n, p := range e.parts {
-				f.draw(&samples[n], p, dice)
+				f.draw(&samples[n], p, &hidden, dice)
 			}
 			f.learn(e, samples[:len(e.parts)])
 			if (done+1)%max(len(t.examples)/roundsPerPass, 1) != 0 {
 				continue
 			}
-			if pass > 0 {
+			if pass >= earlyPasses {
 				rounds++
 				f.addTo(mean, rounds)
 			}
@@ -52,7 +56,7 @@ func (t *trainer) fit(seed uint64) *fit {
 	return f
 }
 
-// roundsPerPass is how often in a pass the weights are shrunk, and from the second pass on averaged.
+// roundsPerPass is how often in a pass the weights are shrunk, and after the early passes averaged.
 const roundsPerPass = 8
 
 // addTo makes the weights the last of the n that mean is the mean of.
@@ -73,10 +77,10 @@ func (f *fit) shrink() {
 	}
 }
 
-func (f *fit) draw(s *sample, part []int32, dice *rand.Rand) {
+func (f *fit) draw(s *sample, part []int32, hidden *[sense.Families]bool, dice *rand.Rand) {
 	s.rows, s.sums = s.rows[:0], row{}
 	for _, n := range part {
-		if f.features[n] == sense.Bias || dice.Float64() >= dropout {
+		if feature := f.features[n]; feature == sense.Bias || !hidden[feature.Family()] && dice.Float64() >= dropout {
 			s.rows = append(s.rows, n)
 			for o, w := range &f.weights[n] {
 				s.sums[o] += w

@@ -16,22 +16,31 @@ import (
 // The settings of training. journal/trained-reader.md has what each is worth.
 const (
 	// How many times each message of the corpus, and each pattern, is written anew.
-	variants, expansions = 14, 100
+	variants, expansions = 20, 160
+	// entryRepeats is how many times each entry of the lexicon is.
+	entryRepeats = 4
+	// publicRepeats keeps the real messages from being outweighed by those.
+	publicRepeats = 4
 	// strangers is the number of troubles in made-up words.
 	strangers = 1000
-	passes    = 3
+	passes    = 4
 	rate      = 0.3
 	// damping keeps a rare feature's first steps small.
 	damping = 10
 	// dropout is the share of an example's features that each pass ignores, so that none is relied on.
 	dropout = 0.15
+	// familyDropout is how often the early passes ignore a whole family, so that each can read a text
+	// that the others cannot. The later passes must not, or "not out" stays a denial by its words alone.
+	familyDropout, earlyPasses = 0.3, 2
 	// fade is the share of each weight that a round takes away.
-	fade = 0.01
+	fade = 0.03
 	// minError spares the weights an update from an output that is already right.
 	minError = 0.02
-	// minWeight is the least that is kept, in the model's units.
-	minWeight = 2
 )
+
+// minWeight is the least that is kept, in the model's units, for the kinds and for the
+// judgements. Their many small weights are mostly against, so dropping more makes false calls.
+var minWeight = [2]float64{2.5, 1.5}
 
 // trust scales the steps of each family's features, for the kinds and for the
 // judgements. A family with little is leaned on only where the others fall short.
@@ -116,7 +125,11 @@ func trainOne(corpus, public []Message, seed uint64) (map[sense.Feature]*row, er
 			t.add(w.vary(m), true)
 		}
 	}
-	for _, m := range append(w.fromLexicon(), w.fromAnyWords()...) {
+	made := w.fromAnyWords()
+	for range entryRepeats {
+		made = append(made, w.fromLexicon()...)
+	}
+	for _, m := range made {
 		t.add(w.vary(m), true)
 	}
 	for _, m := range public {
@@ -124,6 +137,9 @@ func trainOne(corpus, public []Message, seed uint64) (map[sense.Feature]*row, er
 		t.add(m, false)
 	}
 	t.dropRare()
+	for range publicRepeats - 1 {
+		t.examples = append(t.examples, t.examples[len(t.examples)-len(public):]...)
+	}
 	return t.weights(t.fit(seed)), nil
 }
 
@@ -225,7 +241,7 @@ func (t *trainer) weights(f *fit) map[sense.Feature]*row {
 	for feature, uses := range t.familiar {
 		if uses >= familiarUses {
 			all[feature] = cmp.Or(all[feature], new(row))
-			all[feature][sense.Familiar] = float32(minWeight) / sense.Unit // kept only if nearly all members agree
+			all[feature][sense.Familiar] = 2.0 / sense.Unit // kept only if nearly all members agree
 		}
 	}
 	return all
@@ -246,8 +262,8 @@ func quantisedMean(members []map[sense.Feature]*row) map[sense.Feature][]sense.W
 	all := map[sense.Feature][]sense.Weight{}
 	for feature, sum := range sums {
 		for o, w := range sum {
-			if value := math.Round(float64(w) * sense.Unit / float64(len(members))); math.Abs(value) >= minWeight {
-				all[feature] = append(all[feature], sense.Weight{Output: uint8(o), Value: int16(value)})
+			if value := float64(w) * sense.Unit / float64(len(members)); math.Abs(value) >= minWeight[min(o/len(sense.Kinds), 1)] {
+				all[feature] = append(all[feature], sense.Weight{Output: uint8(o), Value: int16(math.Round(value))})
 			}
 		}
 	}

@@ -124,11 +124,15 @@ func TestStanceKindsAndDanger(t *testing.T) {
 		"mi papá no respira":                                "happening medical danger",
 		"tree down on Oak Street":                           "happening tree -danger",
 		"at Tarpon Library|zorblat":                         "happening",
-		"phone at 5%":                                       "aside",
-		"at Grey Mabel":                                     "happening -medical",
-		"ada yang tahu toko buka":                           "-flood",
-		"se inundó todo el bajo":                            "happening flood",
-		"nou pa gen dlo ak manje":                           "happening water",
+		"stay away from Korvel Shipyard":                    "happening -boat",
+		"taps are dry, 911 not answering":                   "happening water -danger",
+		"the wall came down on my son":                      "happening danger",
+		"praying for the flood victims #rescuePH":           "aside",
+		"phone at 5%":             "aside",
+		"at Grey Mabel":           "happening -medical",
+		"ada yang tahu toko buka": "-flood",
+		"se inundó todo el bajo":  "happening flood",
+		"nou pa gen dlo ak manje": "happening water",
 	})
 }
 

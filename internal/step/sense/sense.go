@@ -7,7 +7,10 @@
 // CREDITS.md names the data behind it.
 package sense
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // Kinds names the kinds that the model knows, as the built-in rules do. A kind's
 // index here is its output and its bit in a Set.
@@ -17,6 +20,8 @@ var Kinds = [...]string{
 	"boat", "crash", "explosion", "debris", "tornado", "disease", "death", "evacuation", "animal", "earthquake",
 	"supplies", "tsunami", "collapse",
 }
+
+var rescue = slices.Index(Kinds[:], "rescue")
 
 // Set has bit n set for Kinds[n].
 type Set uint64
@@ -47,8 +52,10 @@ const (
 	// troubleBar is above zero because most training messages are troubles.
 	troubleBar = Unit
 	// dangerBar is low because a missed call costs more than a false one.
-	dangerBar = -5 * Unit / 2
+	dangerBar = -2 * Unit
 	kindBar   = Unit / 2
+	// rescueCredit is the most by which a danger lowers the bar for a rescue.
+	rescueCredit = 2 * Unit
 	// statedBar is enough for a kind that the lexicon is sure of.
 	statedBar = -Unit
 	// guessBar is enough for the best kind, if no kind reaches its bar.
@@ -178,7 +185,14 @@ func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums, strange bool) 
 		for i := range clauses {
 			sum, best = sum+clauses[i][k], max(best, clauses[i][k])
 		}
-		if v.Scores[k] = whole[k] + (sum+best)*emphasis/(2*FullEmphasis); v.Scores[k] > kindBar || stated.has(k) && v.Scores[k] > statedBar {
+		bar := int32(kindBar)
+		if k == rescue && v.Danger {
+			bar -= min(max(v.Scores[Danger], 0), rescueCredit)
+		}
+		if stated.has(k) {
+			bar = min(bar, statedBar)
+		}
+		if v.Scores[k] = whole[k] + (sum+best)*emphasis/(2*FullEmphasis); v.Scores[k] > bar {
 			v.Kinds |= 1 << k
 		}
 		if v.Scores[k] > v.Scores[top] {
