@@ -10,7 +10,7 @@ because cloudlets and hubs must agree. That was wrong: a linear model with integ
 
 The model sums hashed features over each clause: words, stems, runs of letters, pairs, word groups, word fields and the
 lexicon's findings. Each judgement is the sum over the clauses plus the best clause, so one clause can carry a trouble,
-and a later one can deny it. Words that an operator changed are hidden from it. It is trained by AdaGrad on 7,237
+and a later one can deny it. Words that an operator changed are hidden from it. It is trained by AdaGrad on 11,766
 model-written messages, varied and joined at random, on sentence patterns, and on [public data](../internal/step/sense/CREDITS.md).
 
 ## How it was measured
@@ -19,8 +19,8 @@ model-written messages, varied and joined at random, on sentence patterns, and o
 |---|---|---|
 | Folds | Eighths of the corpus, held out in turn | Purposely oblique, so low. It grew as we worked, and its misses were studied. |
 | Dev | 500 model-written messages by a writer who saw none of the project | Fair at first sight, flattering after: we wrote patterns and messages like its misses. |
-| Test | 600 more by that writer | Never read, and scored twice. |
-| Public | Disaster response messages and news, ten labels | Tuned on the validation part. The test part was scored four times, and a regression test watches its messages from the public. |
+| Test | 600 more by that writer | Never read, and scored four times. |
+| Public | Disaster response messages and news, ten labels | Tuned on the validation part. The test part was scored six times, and a regression test watches its messages from the public. |
 
 ## Word vectors, or words that we list
 
@@ -71,14 +71,51 @@ labelled as floods, 69 have the word. The lexicon scores 0.69 on the test part; 
 Tweets of five disasters teach stance. On two other disasters, the tweets of sympathy that count fell from 68% to 44%, and
 rose to 53% once doubt counted.
 
+## A second round
+
+Fresh messages, written before the model had read any, gave it what the test had: 0.82, 0.07 and a recall of 0.89. So whole new files
+were held out. Later files echo the misses of earlier ones, so these figures flatter too. Each row is one model, and 0.01 is noise.
+
+| Held out | Change | Right kind | Others that count, with a kind | Danger: recall, precision | Kept |
+|---|---|---|---|---|---|
+| `street-*` | None | 0.82 | 0.06 | 0.88, 0.93 | |
+| | 1,250 more words in fields | 0.84 | 0.09 | 0.89, 0.94 | yes |
+| | And 1,800 more messages | 0.86 | 0.07 | 0.89, 0.91 | yes |
+| | And every pair of fields as a feature | 0.86 | 0.07 | 0.90, 0.93 | no: slower |
+| `coast`, `city`, `voices` | The first round's weights, with the new fields | 0.69 | 0.14 | 0.83, 0.91 | |
+| | 3,100 more messages | 0.76 | 0.14 | 0.91, 0.88 | yes |
+| | And hiding whole families of features, with 20 variants | 0.78 | 0.14 | 0.95, 0.83 | in part |
+| Those and `street-b` | No hiding | 0.88 | 0.08 | 0.94, 0.87 | |
+| | Hiding in every pass | 0.90 | 0.08 | 0.97, 0.85 | no |
+| | Hiding in two passes of four | 0.89 | 0.07 | 0.97, 0.90 | yes |
+
+Other rates, more passes, and more trust in runs of letters gained nothing.
+
+- **Hiding in every pass** read "the fire is not out" as an all-clear. With pairs and shapes hidden, each word had to carry the label alone.
+- **Rescue.** A sure danger lowers the bar for `rescue`, which gave about 0.02 in right kinds and no more wrong ones. Guessing a kind for
+  every danger gave 0.01, but made "partido en dos" medical. A wrong kind keeps a report from its event, and no kind does not.
+- **Size.** Dropping every weight under 2 units took 2.0 MB to 1.4 MB, and dev's danger precision from 0.82 to 0.76. Only the kinds' small weights are dropped now.
+- **The first model was not shipped**, although it met the goal for kinds. It cost `highlands` 0.5 events shown once, over five seeds, was larger, and took 24% of
+  a `gulf` sample for calls, against 19% before and 18% now. Pleas such as "911 not answering" had come to mean danger. Most of the rest there are armed robberies and rescues.
+  The repairs were written after reading those worlds' misses, so the worlds are no longer a blind test of the reader.
+- **Non-reports did not improve on the test**, while dev fell to 0.01. More of the same messages is unlikely to reach 0.05.
+- **Real messages.** A logistic regression over words, letters and the lexicon's kinds, trained on the public set alone and given its best threshold, scores 0.66 on the
+  validation part. The shipped model scores 0.63 there. Repeating the public messages, a lower bar, and separate word weights for long texts each gave under 0.01.
+  The test part scores about 0.07 above validation, so 0.76 looks beyond a linear model on these labels.
+- **Real tweets** gave "Earthquake at Powerful" and "Deaths at BBC". News words are now stop words, and a lone word that the model knows is no name.
+  Capitalised words in headlines still become places, warnings read as events, and a typhoon's "signal no. 3" reads as communications.
+
 ## The result
 
 | | Right kind | Others that count, with a kind | Danger: recall, precision | Public F1 |
 |---|---|---|---|---|
 | Lexicon alone, test | 0.576 | 0.489 | none | 0.692 |
 | Test, first scoring | 0.852 | 0.115 | 0.86, 0.76 | 0.710 |
-| Test, after 230 more messages, mostly dangers (shipped, 1.4 MB) | 0.855 | 0.096 | 0.88, 0.76 | 0.704 |
+| Test, after 230 more messages, mostly dangers (1.4 MB) | 0.855 | 0.096 | 0.88, 0.76 | 0.704 |
 | The same on dev | 0.960 | 0.036 | 1.00, 0.88 | |
+| Test, second round, first model (2.0 MB) | 0.906 | 0.100 | 0.96, 0.69 | 0.709 |
+| Test, second round (shipped, 1.6 MB) | 0.879 | 0.089 | 0.95, 0.70 | 0.712 |
+| The same on dev | 0.978 | 0.013 | 1.00, 0.85 | |
 | Goal | 0.90 | 0.05 | 0.95, 0.75 | 0.76 |
 
 Two trainings from the same sources gave the same file. In a profile of `BenchmarkExtract` on a loaded machine, the model takes
