@@ -35,13 +35,14 @@ func (e Edition) compare(other Edition) int {
 // Ranking is an answer of /v1/rankings, without the photos, which may change.
 type Ranking struct {
 	Edition
-	EndsAt      time.Time  `json:"ends_at"`
-	PublishedAt time.Time  `json:"published_at"`
-	Complete    bool       `json:"complete"`
-	Producers   []Producer `json:"producers"`
-	Missing     []Missing  `json:"missing"`
-	Events      []Event    `json:"events"`
-	Changes     []Change   `json:"changes"`
+	EndsAt      time.Time        `json:"ends_at"`
+	PublishedAt time.Time        `json:"published_at"`
+	Complete    bool             `json:"complete"`
+	Producers   []Producer       `json:"producers"`
+	Missing     []Missing        `json:"missing"`
+	Events      []Event          `json:"events"`
+	Changes     []Change         `json:"changes"`
+	Totals      map[string]Total `json:"totals,omitempty"`
 	Unresolved  []struct {
 		Guard string `json:"guard"`
 		Score uint64 `json:"score"`

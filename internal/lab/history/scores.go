@@ -111,6 +111,7 @@ func (j *judge) compare(e entry, logs []*log) (c comparison) {
 		c.recomputed = rules.count(totals, p, logs[i], j.closingCuts(&c, e, p, logs[i], rules)) && c.recomputed
 	}
 	if c.misfits = len(c.violations); c.recomputed {
+		j.compareTotals(&c, e, logs, rules)
 		j.compareRanked(&c, e, totals, rules)
 		j.compareUnranked(&c, e, totals, rules)
 	}

@@ -1,0 +1,56 @@
+package history
+
+// Total is a kind's reports of trouble in the window, and how many of them are in ranked events.
+type Total struct {
+	Reports int `json:"reports"`
+	Ranked  int `json:"ranked"`
+}
+
+// kinds are those of the scenes, in turn.
+var kinds = []string{"fire", "gas", "rescue", "medical"}
+
+// compareTotals counts each kind's reports. Those in ranked events must be at least
+// one for each reporter there, and at most all that tell of those events.
+func (j *judge) compareTotals(c *comparison, e entry, logs []*log, rules effects) {
+	if e.Totals == nil && !j.hasTotals() {
+		return
+	}
+	ranked, reporters := map[int]bool{}, 0
+	for _, event := range e.Events {
+		reporters += event.Reporters
+		for _, scene := range j.scenesOf(event, rules) {
+			ranked[scene] = true
+		}
+	}
+	want := map[string]Total{}
+	for i, p := range e.step.Producers {
+		for seq := p.Cut; p.value(seq) > 0; seq-- {
+			if s := logs[i].saved[seq]; !s.Denies && !rules.muted[s.Reporter] {
+				kind := kinds[s.Scene%len(kinds)]
+				t := want[kind]
+				if t.Reports++; ranked[s.Scene] {
+					t.Ranked++
+				}
+				want[kind] = t
+			}
+		}
+	}
+	right := len(e.Totals) == len(want)
+	for kind, got := range e.Totals {
+		right = right && got.Reports == want[kind].Reports && got.Ranked <= want[kind].Ranked
+		reporters -= got.Ranked
+	}
+	if !right || reporters > 0 {
+		c.fail(Exact, "%v has the totals %v, and the receipts give %v, of which the second figures are upper limits", e.Edition, e.Totals, want)
+	}
+}
+
+// hasTotals is false for a release that gave none.
+func (j *judge) hasTotals() bool {
+	for _, e := range j.ledger {
+		if e.Totals != nil {
+			return true
+		}
+	}
+	return false
+}
