@@ -247,7 +247,11 @@ func (r *reading) placeNear(f *Features, l *report.Landmark) {
 		f.mean(s)
 		return
 	}
-	f.place(Gazetteer, s)
+	if name.Listed {
+		f.place(Gazetteer, s)
+	} else {
+		f.mean(s) // the hub cannot look it up, so only the report says where it is
+	}
 	f.Phrases = append([]*Phrase{name}, f.Phrases[:min(len(f.Phrases), MaxPhrases-1)]...)
 }
 
