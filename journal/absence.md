@@ -48,3 +48,19 @@ The goals of no such move, one change an hour and 24 shared are not met. In the 
 with an announcement, into an unranked one, and its 11 reports left that for a third. Weighing a move against only the reports that
 rankings have counted, and not this epoch's too, was tried on the worst storm. Two other moves appeared, one of 17 reports, so it was dropped.
 The audit sees a sample, so certainty would take exact counts of the reports that two catalogs match differently.
+
+## Moves in several steps
+
+That change of the judge was a mistake. It hid real moves, such as 25 of 30 and 12 of 23 reports, whenever the event had also shed many to no
+event. The first judge is back. By it, 8 of the 104 storms had a move. Tracing each report through the catalogs showed one root: the audit
+compared a catalog with the one before, and commanders compare a ranking with the one before.
+
+- An event shed reports to no event, by a lost name, kind or shape, or by fading, and a later step gave them to another.
+- A review merged an event, and the ranking's own growth then took its reports from the winner, of which they were a small part.
+- This epoch's reports were left out of the move but not out of the whole, so 4 of 7 looked like 4 of 17.
+
+An event now remembers its *strays*: the keys of sampled reports that it lost in silence. Each audit goes by the event that a report was counted for.
+That replaced the rule on shed names. Keeping an event's old entry instead was considered, but it cannot tell its own reports from a neighbour's that also fit.
+
+Now 2 of those 104 storms have a move (7 of 13 and 4 of 6 reports, of which the sample held 4 and 2), and 2 of 56 new ones (7 of 9, 6 of 6).
+Old reports are sampled least, so the gate is still not certain. A judge that never forgets a small shift was tried too, and flagged the leftovers of announced merges.

@@ -17,6 +17,21 @@ All the time of an epoch was one map of every place by name, which Learn built a
 The indexes lost a map of first names, and keep the speller's words as one text. A heap that is large is collected when it has
 grown by 30%, not doubled, which trades CPU for memory while indexes are built.
 
-The cloudlet's goal of 150 MB is missed. The places are held twice, as loaded and as sorted, at 48 bytes each before their text.
-A ruling that adds a place or an alias builds every index again, beside the old ones, and takes the hub past 1 GB if several come together.
-A small index of the rulings' places over a shared one of the file's would cure that. It was not built.
+That left the cloudlet at twice its goal of 150 MB, and each ruling on a place built every index again.
+
+## A packed list, and rulings as a layer
+
+The places are now one sorted text, in the very form that travels, and indexes hold hashes in sorted slices: 45 MB in all. Places and aliases
+from rulings are a second, small list with its own index. The file's list is found again by its digest, so the link needed no new message.
+A seeded test shows that reports read alike whichever layer a place is in. Highest resident MB, by the same benchmark, one run each:
+
+| | Cloudlet, an epoch | Cloudlet, added places | Hub, added places | Hub, `GET /v1/steps` |
+|---|---|---|---|---|
+| Before | 305 | 639 | 1,422 | 1,537 |
+| Packed, with the layer | 183 | 279 | 326 | 427 |
+| A cloudlet streams its first rules and packs them too; a known list is not checked again | 138 | 165 | 306 | 406 |
+| The cache is written without a copy; collection at a fifth's growth | 117 | 150 | 301 | 418 |
+
+The second row was a surprise: the cloudlet still held the rules that it was installed with, and a cache of hashes kept a pointer into their places.
+An added place costs the hub 0.4 s of CPU in 4 s, in place of 9.7 s. `crest rule load` of such a file (17 MB) works with one hub and with three.
+It takes the hub to 589 MB and the cloudlet to 221 MB, since both files are indexed for a time. That is over the goal, and is left.

@@ -59,3 +59,28 @@ Gulf, with a uniform sample at about 60 reports for rank 25, counting the entrie
 
 The first version kept every word seen twice. A name is now sent only if about three sampled reports
 have no other. The aim of 3 to 5 KB is not met.
+
+## Fewer announcements
+
+Once strays were followed, moves that had been silent were announced. Of 250 announcements in 32 storms, a third were new splits, a third
+moves between two live events, and a quarter merges. Means over ten worlds at 12,000 reports an hour and three seeds, one run each:
+
+| | Shown once | F1 | Changes an hour |
+|---|---|---|---|
+| Before strays | 22.77 | 0.9293 | 6.0 |
+| With them | 22.81 | 0.9299 | 6.9 |
+| A change of names that moves reports between live events is taken back | 22.81 | 0.9302 | 6.0 |
+| And so is any other change that does | 22.78 | 0.9298 | 5.4 |
+| And a merge or a small split must show in two reviews running | 22.64 | 0.9274 | 3.1 |
+| In place of the last three, twice the odds for a split | 22.68 | 0.9285 | 6.5 |
+
+Waiting for a second review halves the changes, but shows a wrong ranking meanwhile, so it was dropped. Taking changes back was kept, unless the
+change brings the event a tenth more besides, so that a growing event is not held. On new seeds:
+
+| | Before strays | With them | And changes taken back |
+|---|---|---|---|
+| 12,000 reports, 50 workloads | 22.47, 0.9241, 7.0 | 22.47, 0.9241, 8.6 | 22.42, 0.9235, 7.1 |
+| 60,000 reports, 30 workloads | 23.15, 0.9359, 3.3 | 23.15, 0.9360, 4.1 | 23.15, 0.9361, 3.5 |
+
+The goal of one an hour is missed. In storms with faults it is 6.5, from 0.7 on `tags` to 12 on `highlands` and 22 on `evacuated`, and a cold
+step shares 23.8. Much of the rest is a grouping that flips with the sample, which no rule about IDs cured without costing events.
