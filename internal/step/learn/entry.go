@@ -104,9 +104,9 @@ func (s *sample) updateShape(old, fresh []catalog.Disc, g *group, may latitude) 
 	pins := thin(g.pins)
 	before, after := held(old, pins), held(fresh, pins)
 	// One pin of a sample is chance, and one pin of a full count is a report left out.
-	tolerance := after / 20
+	tolerance := after / 100
 	if !pins[0].certain() {
-		tolerance = max(tolerance, after/int64(len(pins))*3/2)
+		tolerance = max(after/20, after/int64(len(pins))*3/2)
 	}
 	misses := after-before > tolerance
 	// A thin sample of a wide event shows only a part of it.
@@ -201,12 +201,20 @@ func readability(text string) int {
 
 const (
 	// An event is the talk of the cloudlets at which it has talkPercent of the reports of its kind
-	// that say where they are, and talkItems in all. It stays so down to stillTalkPercent.
+	// that say where they are, and enough in all. It stays so down to stillTalkPercent.
 	talkPercent, stillTalkPercent = 75, 65
-	talkItems                     = 12
 	// Ring n holds the cloudlets within 2^n km that are in no earlier one.
 	rings = 8
 )
+
+// talkItems returns the fewest reports that make an event the talk of a town. In a small scene
+// a few will do, unless any household may have such a trouble.
+func (s *sample) talkItems(kind feature.Kind) int {
+	if s.small() && s.kinds.Of(kind).Public() {
+		return solidPins
+	}
+	return 12
+}
 
 // addNearby gives the next entries their NearKm.
 func (d *draft) addNearby(s *sample, next []*prior) {
@@ -222,7 +230,7 @@ func (d *draft) addNearby(s *sample, next []*prior) {
 			continue
 		}
 		e := *p.next
-		if e.Reach.NearKm = 0; e.Home() != nil && p.heir != nil && p.heir.size() >= talkItems {
+		if e.Reach.NearKm = 0; e.Home() != nil && p.heir != nil && p.heir.size() >= s.talkItems(p.heir.kind) {
 			e.Reach.NearKm = s.nearKm(&e, p.Reach.NearKm, told[s.kinds.Number(e.Kind)], func(it *item) bool { return eventOf[it] == p })
 		}
 		p.next = &e
@@ -246,17 +254,17 @@ func (s *sample) nearKm(e *catalog.Event, old int64, items []*item, isOwn func(*
 			within[ring].placed++
 		}
 	}
-	own, vague, merit, best, holds := 0, 0, 0, 0, false
+	own, vague, merit, best, holds, fewest := 0, 0, 0, 0, false, s.talkItems(s.kinds.Number(e.Kind))
 	for i, ring := range within {
 		percent := talkPercent
 		if 1<<i <= old {
 			percent = stillTalkPercent
 		}
 		own, vague, merit = own+ring.own, vague+ring.vague, merit+100*ring.own-percent*ring.placed
-		if merit > best && own >= talkItems && 2*vague <= own && (vague > 0 || old > 0) {
+		if merit > best && own >= fewest && 2*vague <= own && (vague > 0 || old > 0) {
 			best, km = merit, 1<<i
 		}
-		holds = holds || 1<<i == old && merit > 0 && 2*own >= talkItems && vague <= own
+		holds = holds || 1<<i == old && merit > 0 && 2*own >= fewest && vague <= own
 	}
 	// A change goes down every link.
 	if holds && km <= 2*old {

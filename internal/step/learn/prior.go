@@ -61,7 +61,7 @@ func (d *draft) findPriors(s *sample) []*prior {
 	}
 	d.findCounted(s, priors)
 	for _, p := range priors {
-		p.findHeir()
+		p.findHeir(s.small())
 	}
 	return priors
 }
@@ -73,14 +73,14 @@ func (p *prior) adopt(items []*item) {
 	p.items = append(p.items, items...)
 }
 
-func (p *prior) findHeir() {
+func (p *prior) findHeir(small bool) {
 	standing := filter(p.items, func(it *item) bool { return !it.loose() })
 	var most int64
 	for _, share := range partition(standing, func(it *item) *group { return it.group }) {
 		g, mass := share[0].group, massOf(share)
 		// A few strays of a new event next door do not carry the ID there.
 		atHome := len(g.pins) > 0 && slices.ContainsFunc(p.Shape, func(d catalog.Disc) bool { return d.Holds(g.extent().centre, 0) })
-		enough := !p.unheard && (len(share) >= solidPins || len(p.Shape) == 0 && share[0].certain())
+		enough := !p.unheard && (len(share) >= solidPins || (small || len(p.Shape) == 0) && share[0].certain())
 		if mass > most && (atHome || 5*mass >= g.mass || 2*len(share) > len(p.items) && enough) {
 			p.heir, p.share, most = g, share, mass
 		}

@@ -77,7 +77,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 	merged := []catalog.ID{d.shown(winner.ID)}
 	for _, p := range rivals[1:] {
 		part := p.part(s.kinds)
-		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain() && (len(p.share) >= solidPins || len(p.Shape) == 0 || 2*len(p.share) >= len(winner.share)))
+		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain() && (s.small() || len(p.share) >= solidPins || len(p.Shape) == 0 || 2*len(p.share) >= len(winner.share)))
 		p.heir, part.score = nil, part.mass*int64(s.kinds.Of(part.kind).Weight)
 		p.returns = !p.live && d.known(&p.Event) && (clear || len(p.share) >= solidPins)
 		switch {
