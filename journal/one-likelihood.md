@@ -126,4 +126,5 @@ end at 3.51 missed, F1 0.902 and 5.3 changes, against e62e221's 3.69, 0.890 and 
 - In San Diego, two categories that lie within one district still appear as places ("around Monday Street Sweeping").
 - Small and flat workloads have more fused events than at e62e221 (1.5 and 3.0 an epoch, against 1.4 and 2.3): related kinds at one spot,
   neighbours under 150 m of noise, and named floods that touch. Narrowing "one scene" to two thirds helped, but split the ten fragments.
-- `Grow` regroups the whole sample, though only the unmatched reports can found anything.
+
+[Small scenes](small-scenes.md) continues this.

@@ -108,6 +108,10 @@ func (s *sample) updateShape(old, fresh []catalog.Disc, g *group, may latitude) 
 	if !pins[0].certain() {
 		tolerance = max(after/20, after/int64(len(pins))*3/2)
 	}
+	// An area that was drawn from far fewer pins has holes that few of them show.
+	if len(old) > 1 && len(fresh) > len(old)*3/2 && len(pins) == mostThinned && may == amend {
+		return fresh
+	}
 	misses := after-before > tolerance
 	// A thin sample of a wide event shows only a part of it.
 	thinned := s.wideShape(old) && areaOf(fresh) < areaOf(old) && (len(g.pins) < sureItems || len(g.pins) < 2*sureItems && areaOf(old) < 6*areaOf(fresh))

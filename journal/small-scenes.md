@@ -1,0 +1,58 @@
+# Small scenes, households of one kind, and a quicker Grow
+
+## The problem
+
+In scenes of about 75 freely worded reports, half of the real events took more than one row. Most extra rows were one unpinned
+report: "the bridge by the bait shop is gone", beside "Pigeon Creek Bridge down".
+
+## Method
+
+All scenes are model-written and model-labelled. Three were studied, and two were only scored, once before and once after. Five more, in other
+styles (a valley, Spanish, radio traffic, teenagers, texts with few pins), were written before any change and played in three orders each.
+An event counts in each epoch in which it has two reports. It is shown once if it has one row, and shares no row with a third of another.
+
+| Shown once, mean over epochs | Five new, studied | Three studied | Two held out |
+|---|---|---|---|
+| Before | 46% | 48% | 51% |
+| Misspelt and run-together words, sorts of place, the shelter, guesses last, and free wording judged over the scene | 77% | 68% | |
+| Several shared words, neighbouring flooded streets, and a lower bar for free wording | 82% | 68% | |
+| The heavier group may be the stray; a pin at a building; related kinds | 87% | 76% | |
+| A lone row that has a shape may merge | 89% | 76% | 76% |
+
+In the last epoch the held-out scenes went from 6 of 13 to 8. The reports that their events count went from 65% to 77%. Every lone
+household kept its row (63 before and after in the studied scenes), and no rumour ranked in them. The goal of 90% is missed. What is left
+in the studied scenes is mostly a building known by its name to some and by its address to others, with no report that gives both.
+
+The old test for free wording was whether the one event had a name that was used once. With two or three reports it seldom has, so it is now
+asked of the whole scene. A tidy input, in which everyone writes "Pelican Bridge", still takes no strangers.
+
+## Wrong guesses
+
+- **A guess was for ever.** Two groups without pins were never "apart", so a second bridge that was once taken for the first stayed in it. It now parts at four reports.
+- **A need beside a building.** Joining it whatever the sizes fused two troubles that the form placed near one landmark. One of them now needs a real pin.
+- **Any two agreeing reports as a nickname.** It fused a body shop's fire with a station's.
+- **No odds for a name that an event only mentions.** Of 80 reports of a light neighbour, 6 in place of 13 went to the heavy one. But five seeds of `namesakes` lost 0.17 of an event. Not kept.
+- **"Street Sweeping" as work and not a place.** San Diego's title became "around Sweeping Sign". Not kept.
+
+## Households of one kind
+
+3,000 requests for insulin over 30 km ranked first, as one emergency: with no other kinds to foretell the crowd, anything over one report a square kilometre was an area.
+The scripted case that would have shown it had been changed to mixed kinds. Kinds that befall one home at a time now need about 40, and the
+case is back as a test. 500 collapsed houses on 4 square kilometres are still one event. Mixed households (100,000 over 30 km) made no phantom before or after.
+
+The rule that far-flung pins which name one address are a rumour also hid a house fire that 60 people reported from across a small town,
+with nothing unresolved. It now applies only to a sample.
+
+## Where the daily case loses reports
+
+Seed 5101, the 21 heaviest of the latest events, by share of each event's reports: about 3% are read as a wrong kind or none, 0.8% as a denial or an aside,
+and 2.7% have the right kind but no usable name or pin. No one cause is over 2%, and none was mended here. Every lasting phantom that was traced, in it and in `gulf` and `highlands`, was
+the generator's rumour, a third to a half of whose questions and denials were read as reports. `bulletin` is below e62e221 partly because it labels
+"can anyone confirm" as a report (6% of them), and partly because troubles that the lexicon lacks are read as several kinds. On these seeds `template` and `nameless` equal e62e221 in events shown once.
+
+## Grow
+
+Grouping only the unmatched reports could at best halve the work, since they are 55% of the sample, and their neighbours would no longer claim their fringes.
+Looking under all heavy guards left 19,879 of 24,527 items, because a surge also lifts the guards of a whole region. Leaving those out where finer guards explain their gain
+leaves 2,849. On a machine that was overloaded throughout, a surge on the daily case went from 560 to 980 ms to 156 ms, and the hostile
+sudden event takes 39 ms. The rankings' scores were the same in both. An idle machine was not measured.
