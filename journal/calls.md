@@ -43,7 +43,8 @@ transactions peaked at 985 MB resident while deriving, so it now goes by the cal
 
 So that new calls need not wait, one entry in each 10,000 calls holds every cursor. An index that is two of those behind has a second, passing one
 begin at the last, and that is shown, marked `partial`, until the whole one has caught up. It refuses decisions, since the whole index may put
-the same calls in other scenes. Not built: the index in the backup, which makes a backup six times larger and does nothing for a damaged index; and
+the same calls in other scenes. With 160,000 calls, `BenchmarkHours` showed rows after 1.4 s, and had the whole index after 36 s.
+Not built: the index in the backup, which makes a backup six times larger and does nothing for a damaged index; and
 a first pass for the cursors alone, which still reads the whole week, and would take calls without showing them.
 
 ## Crowds
@@ -98,6 +99,10 @@ a cloudlet and epoch. So small a fleet, so soon after its start, spends much mor
 | One batch in each slot, with its texts deflated | 14,713 | 8,406 | 10,889 |
 | **And no spare packets, with acknowledgements that ride on replies** | 9,763 | 6,704 | 4,237 |
 
+A second pair of runs, on a quieter machine, put calls at 4,471 bytes. The ranking's median of three epochs was 0.50 s with them and 0.49 s without,
+and the hub's CPU 1.9 s an epoch against 1.3 s; the first version took 3.0 s, under more load. Most of what calls still cost the hub is the index, and over
+half of that is its commits. Slots and deflating were not measured apart. The price is delay: from a median of 0.8 s to the board to 1.6 s, with a p99 of 3.9 s.
+
 - **Slots** are at most 2.5 s, and the same for the whole fleet, so that the hub commits a slot's batches together. With a timer for each link,
   the quiet at the cut would have added to its wait. So one slot begins 0.8 s after the cut, and the last 1.7 s before the next. A full batch is followed at once.
 - **Texts** are deflated against the last 16 KB of the same link, which the cursor resets. Seqs, times and pins are steps from the last call's. Generated
@@ -105,6 +110,7 @@ a cloudlet and epoch. So small a fleet, so soon after its start, spends much mor
 - **A lost packet** now costs a timeout: by the timers, about 1.2 s for a batch and 2.7 s for the question, which has most of a slot to spare. Commanders' questions keep their spares.
 - **The hub** commits no calls from 1 s before a cut until its ranking, or for 2 s after. A new leader asks for no cursor until its first ranking, or
   for 2 s. The stream sent a status first, which waited up to 0.1 s for the index; with a new ranking it no longer does.
+  With three hubs and the leader killed 0.3 s before each cut, a client then had the ranking 0.06 to 0.08 s after the hub. With 400 cloudlets it had been 0.6 to 0.8 s.
 
 ## Other decisions
 

@@ -183,6 +183,10 @@ func BenchmarkHours(b *testing.B) {
 	for b.Loop() {
 		for range perHour / perEntry {
 			var entry call.Entry
+			if d.seq%cursorsEvery == 0 {
+				must(d.CatchUp(b.Context(), time.Hour))
+				entry.Cursors = d.cursors(b.Context())
+			}
 			for range perEntry {
 				c := d.from(fmt.Sprintf("%016x", dice.Uint64()), 0)
 				c.At, c.Received = c.At.Move(dice.Int64N(200_000), dice.Int64N(100_000)), noon.Add(time.Duration(d.seq)*time.Hour/perHour)
@@ -209,6 +213,10 @@ func BenchmarkHours(b *testing.B) {
 	began = time.Now()
 	d = openDesk(b, dirs[0], b.TempDir())
 	d.rows()
+	b.ReportMetric(time.Since(began).Seconds(), "s-to-show")
+	for d.shown() != d.Register {
+		time.Sleep(10 * time.Millisecond)
+	}
 	b.ReportMetric(float64(d.head.Counts.Calls)/time.Since(began).Seconds(), "derived/s")
 	d.stop()
 }
