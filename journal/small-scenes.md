@@ -7,7 +7,7 @@ report: "the bridge by the bait shop is gone", beside "Pigeon Creek Bridge down"
 
 ## Method
 
-All scenes are model-written and model-labelled. Three were studied, and two were only scored, once before and once after. Five more, in other
+All scenes are model-written and model-labelled. Three were studied, and two were only scored, before and after. Five more, in other
 styles (a valley, Spanish, radio traffic, teenagers, texts with few pins), were written before any change and played in three orders each.
 An event counts in each epoch in which it has two reports. It is shown once if it has one row, and shares no row with a third of another.
 
@@ -19,7 +19,7 @@ An event counts in each epoch in which it has two reports. It is shown once if i
 | The heavier group may be the stray; a pin at a building; related kinds | 87% | 76% | |
 | A lone row that has a shape may merge | 89% | 76% | 76% |
 
-In the last epoch the held-out scenes went from 6 of 13 to 8. The reports that their events count went from 65% to 77%. Every lone
+With the reader's next weights they score 73%. In the last epoch the held-out scenes went from 6 of 13 to 8. The reports that their events count went from 65% to 77%. Every lone
 household kept its row (63 before and after in the studied scenes), and no rumour ranked in them. The goal of 90% is missed. What is left
 in the studied scenes is mostly a building known by its name to some and by its address to others, with no report that gives both.
 
@@ -49,6 +49,9 @@ Seed 5101, the 21 heaviest of the latest events, by share of each event's report
 and 2.7% have the right kind but no usable name or pin. No one cause is over 2%, and none was mended here. Every lasting phantom that was traced, in it and in `gulf` and `highlands`, was
 the generator's rumour, a third to a half of whose questions and denials were read as reports. `bulletin` is below e62e221 partly because it labels
 "can anyone confirm" as a report (6% of them), and partly because troubles that the lexicon lacks are read as several kinds. On these seeds `template` and `nameless` equal e62e221 in events shown once.
+
+With the reader's next weights, that daily seed went from 24.2 shown once and F1 0.944 to 24.7 and 0.951, with no phantom. The ten worlds
+(seeds 5201 to 5210, 60,000 an hour) went from 23.5 to 23.3, mostly because `bulletin` fell from 22.1 to 20.6. e62e221 has 23.4 there.
 
 ## Grow
 

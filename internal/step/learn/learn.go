@@ -13,7 +13,7 @@
 //
 // The groups are then reconciled with the catalog, which changes only where the
 // evidence is clear (reconcile.go, entry.go) and whole (absence.go). No event gains
-// another's reports unannounced (transfers.go). All arithmetic is in
+// another's reports unannounced (transfers.go, strays.go). All arithmetic is in
 // integers, and nothing depends on the order of a map or of goroutines.
 package learn
 
