@@ -28,7 +28,7 @@ func admitted(fleet []ledger.Member, latest *ranking.Ranking) (keyed []config.En
 
 func roundsFleet(members []ledger.Member) (fleet []rounds.Member) {
 	for _, m := range members {
-		fleet = append(fleet, rounds.Member{ID: m.ID, Kbps: m.Kbps, Budget: m.BudgetBytes, Serves: m.Serves})
+		fleet = append(fleet, rounds.Member{ID: m.ID, Kbps: m.Kbps, Budget: m.BudgetBytes, Serves: m.Serves, LastServed: m.LastServed})
 	}
 	return fleet
 }

@@ -247,3 +247,24 @@ func TestReportsCountInAnEpochThatACloneAnsweredFor(t *testing.T) {
 		t.Errorf("the revisions of the second report's epoch have the cuts %v", cuts)
 	}
 }
+
+func TestReportsFromBeforeARetirementCountAfterIt(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.reportAt("p1", 25*time.Second, 95*time.Second, 145*time.Second)
+	f.runUntil(15 * time.Second)
+	f.hangUp("p1")
+	retired := func(epoch int64) bool { return epoch >= f.epoch(10) && epoch < f.epoch(20) }
+	f.byID["p1"].Serves = func(epoch int64) bool { return !retired(epoch) }
+	f.byID["p1"].LastServed = func(epoch int64) int64 {
+		if retired(epoch) {
+			return f.epoch(9)
+		}
+		return epoch
+	}
+	f.runUntil(301 * time.Second)
+	f.call("p1")
+	f.runUntil(400 * time.Second)
+	if got := f.revised(); !slices.Contains(got, 9) || !slices.Contains(got, 2) || len(f.byID["p1"].mark.Gaps) > 0 {
+		t.Errorf("epochs %v are revised, and the gaps are %v", got, f.byID["p1"].mark.Gaps)
+	}
+}

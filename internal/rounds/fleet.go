@@ -15,6 +15,8 @@ type Member struct {
 	// Serves reports whether an epoch's ranking accounts for the cloudlet. If it
 	// is nil, all do.
 	Serves func(epoch int64) bool
+	// LastServed, if set, returns the highest such epoch up to the given one, or 0.
+	LastServed func(epoch int64) int64
 }
 
 func (m Member) serves(epoch int64) bool { return m.Serves == nil || m.Serves(epoch) }

@@ -37,7 +37,16 @@ func fill(gaps []ranking.Gap, epoch int64, cuts ranking.Cuts) (left []ranking.Ga
 }
 
 func (p *peer) hasGapIn(epoch int64) bool {
-	return p.mark != nil && slices.ContainsFunc(p.mark.Gaps, func(gap ranking.Gap) bool { return gap.Epoch == epoch })
+	return p.mark != nil && slices.ContainsFunc(p.mark.Gaps, func(gap ranking.Gap) bool { return p.epochFor(gap) == epoch })
+}
+
+// epochFor returns the epoch to revise for a gap. One that ends while the
+// cloudlet was retired may begin before that.
+func (p *peer) epochFor(gap ranking.Gap) int64 {
+	if p.LastServed == nil {
+		return gap.Epoch
+	}
+	return p.LastServed(gap.Epoch)
 }
 
 // queueGaps returns the past epochs in which cloudlets that can be reached have gaps,
@@ -56,7 +65,9 @@ func (c *Coordinator) queueGaps() (wanted map[int64]bool, err error) {
 			if err != nil {
 				return nil, err
 			}
-			if wanted[gap.Epoch] = wanted[gap.Epoch] || fillable; !fillable {
+			if fillable {
+				wanted[p.epochFor(gap)] = true
+			} else {
 				p.mark.Gaps = slices.DeleteFunc(slices.Clone(p.mark.Gaps), func(other ranking.Gap) bool { return other == gap })
 			}
 		}
@@ -67,8 +78,8 @@ func (c *Coordinator) queueGaps() (wanted map[int64]bool, err error) {
 // queueGap reports false if no ranking of the epoch can count more of the cloudlet: it was not
 // yet enrolled, or it was counted there under an earlier mark.
 func (c *Coordinator) queueGap(p *peer, gap ranking.Gap) (fillable bool, _ error) {
-	epoch := gap.Epoch
-	if !p.serves(epoch) {
+	epoch := p.epochFor(gap)
+	if epoch == 0 || !p.serves(epoch) {
 		return false, nil
 	}
 	at, found := c.find(epoch)
@@ -84,7 +95,7 @@ func (c *Coordinator) queueGap(p *peer, gap ranking.Gap) (fillable bool, _ error
 		c.enqueue(j)
 	}
 	cut, counted := c.queue[at].counted[p]
-	if counted && cut < gap.Through { // a clone answered for the epoch, with a log that has been given up
+	if counted && epoch == gap.Epoch && cut < gap.Through { // a clone answered for the epoch, with a log that has been given up
 		delete(c.queue[at].counted, p)
 		return true, nil
 	}

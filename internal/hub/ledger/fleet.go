@@ -37,6 +37,18 @@ func (m Member) Serves(epoch int64) bool {
 	return slices.ContainsFunc(m.Terms, func(t Term) bool { return t.From <= epoch && (t.Until == 0 || epoch < t.Until) })
 }
 
+// LastServed returns the highest epoch, up to the given one, that it serves, or 0.
+func (m Member) LastServed(epoch int64) (last int64) {
+	for _, t := range m.Terms {
+		if t.From <= epoch && t.Until == 0 {
+			return epoch
+		} else if end := min(epoch, t.Until-1); t.From <= end {
+			last = end
+		}
+	}
+	return last
+}
+
 // LastTerm returns the term that it is serving, or served last.
 func (m Member) LastTerm() Term { return m.Terms[len(m.Terms)-1] }
 
