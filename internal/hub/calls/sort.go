@@ -15,6 +15,8 @@ const (
 	// One sender's calls are of one scene up to movedM apart, and those that give one address up to houseM.
 	movedM = 150
 	houseM = 1000
+	// In a row of manyReporters, nobody would notice one more household.
+	manyReporters = 10
 )
 
 // sorter takes entries into the index. What it does depends on nothing but the journal.
@@ -115,7 +117,9 @@ func (s sorter) sceneOf(producer string, sender uint64, c *call.Call) *scene {
 		return nil
 	}
 	return s.nearest(c, func(sc *scene) bool {
-		if !c.Crowd && (c.Name == "" || nameOf(c) != sc.Spot.Name) && unrelated(c.Kind, sc.Kind) && apart(sc, quietM) {
+		// A crowd that called before its event was known is marked as none, and would hide a neighbour all the same.
+		beside := unrelated(c.Kind, sc.Kind) && apart(sc, quietM) || sc.Reporters >= manyReporters && apart(sc, quietM+int64(c.PrecisionM))
+		if !c.Crowd && (c.Name == "" || nameOf(c) != sc.Spot.Name) && beside {
 			return false
 		}
 		// No household is put with a crowd, or with a flood, where nobody would look for it.

@@ -1,0 +1,18 @@
+package calls
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestACrowdWithNoEventYetTakesNoNeighbour(t *testing.T) {
+	d := openDesk(t, t.TempDir(), t.TempDir())
+	defer d.stop()
+	for n := range 20 {
+		d.deliver(d.from(fmt.Sprint("onlooker-", n), int64(n)))
+	}
+	d.deliver(d.from("next door", 65), d.from("one more", -25))
+	if got, want := d.board(), "1 ope 21/21, 21 ope 1/1"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
