@@ -64,3 +64,5 @@ That replaced the rule on shed names. Keeping an event's old entry instead was c
 
 Now 2 of those 104 storms have a move (7 of 13 and 4 of 6 reports, of which the sample held 4 and 2), and 2 of 56 new ones (7 of 9, 6 of 6).
 Old reports are sampled least, so the gate is still not certain. A judge that never forgets a small shift was tried too, and flagged the leftovers of announced merges.
+In the first new case the reports left in the epoch of an announced merge, for a third event. In the second, only a revision had ranked the event, probably
+after the review in which it shed them, and strays are kept only for known events. Neither cause is confirmed. Keeping strays for every contender is the next thing to try.
