@@ -184,3 +184,12 @@ func TestAnOlderLedgerShowsNoHiddenPhotoAgain(t *testing.T) {
 		t.Errorf("it has %+v", restored.Hidings())
 	}
 }
+
+func TestLastServedPassesOverRetirements(t *testing.T) {
+	m := ledger.Member{Terms: []ledger.Term{{From: 5, Until: 10}, {From: 12, Until: 12}, {From: 20}}}
+	for epoch, want := range map[int64]int64{4: 0, 5: 5, 9: 9, 10: 9, 12: 9, 19: 9, 20: 20, 99: 99} {
+		if got := m.LastServed(epoch); got != want {
+			t.Errorf("up to epoch %d it last served %d, want %d", epoch, got, want)
+		}
+	}
+}
