@@ -13,6 +13,7 @@ epoch has no catalog of its own. New torture seeds and new stories on real proce
 | A missed epoch between a merge and its undo showed no merge: 18 wrong scores in one torture, 2 in another | The first fix took the earlier catalog only if no ruling lay between. | As above. |
 | 13 saved reports were never counted | A clone had answered for their epochs, and a gap was dropped wherever the cloudlet was counted. | A gap that reaches past the counted cut brings a revision. |
 | 104 reports from before a retirement were never counted | The cloudlet was cut off, retired and enrolled again. Its gap ended in an epoch without it, and was dropped whole. | The last epoch that it served is revised. |
+| A published ranking lost a photo | It had taken the place of a muted sender's, and the mute was undone. | Such a place is given up for good, as a hidden photo's is. |
 | An event counted a stranger's reports under that one's name | With two gazetteers in the fleet, one name was read as "X" and "X Hall". The rarer form passed for a nickname, so the event seemed freely named and adopted a lone report. | A gazetteer's spelling is no new name. Over 2,100 samples of a torture's reports with mixed readers, 166 fusions fell to 0. |
 | A false event with 4 new reporters against 8 was in a revision | Its return was a flag, and a later epoch had set it. | The return has an epoch. |
 | 59 saved reports were never counted | Accepting a clone's loss dropped the mark with its gaps. | The ledger keeps the gaps, for the same log. Keeping them in memory lost 20 more reports to a restore. |

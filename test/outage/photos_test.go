@@ -180,3 +180,25 @@ func TestARequestForAFullSizePhotoOutlastsItsHub(t *testing.T) {
 		})
 	}
 }
+
+func TestUndoingAMuteTakesNoPhotoAway(t *testing.T) {
+	r := start(t, plan{})
+	r.tell(near, market, 10)
+	r.send(near, market, "pest", true)
+	id := r.ranked(market)[0]
+	r.wantShown(id, market)
+	for range 3 {
+		r.show(near, market, 1)
+	}
+	before := fmt.Sprint("/v1/rankings/", r.settled().Epoch)
+	photos := func() []ranking.Photo { return get[published](r, before).at(market).Photos }
+	mute := r.rule("mute", "pest")
+	r.settled()
+	r.until("three other photos show", func() bool { return len(photos()) == 3 })
+	others := photos()
+	r.rule("undo", mute)
+	r.settled()
+	if now := photos(); slices.ContainsFunc(others, func(p ranking.Photo) bool { return !slices.Contains(now, p) }) {
+		t.Errorf("the photos %v became %v", others, now)
+	}
+}

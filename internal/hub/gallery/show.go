@@ -49,7 +49,7 @@ func (g *Gallery) PhotosIn(r *ranking.Ranking, event uint64) (ids []string) {
 }
 
 // firstPhotos chooses the first that were recorded, so that a published ranking
-// only gains photos. One that has been hidden leaves its place to another for good.
+// only gains photos. One that has been hidden or muted leaves its place to another for good.
 func (g *Gallery) firstPhotos(items []*ledger.Item) (chosen []*ledger.Item) {
 	places := photo.PerEvent
 	for _, item := range items {
@@ -57,7 +57,7 @@ func (g *Gallery) firstPhotos(items []*ledger.Item) (chosen []*ledger.Item) {
 		if places == 0 || g.muted(item) || slices.ContainsFunc(chosen, same) {
 			continue
 		}
-		if chosen = append(chosen, item); !g.ledger.EverHidden(item.Photo.ID.String()) {
+		if chosen = append(chosen, item); !g.ledger.EverHidden(item.Photo.ID.String()) && !g.sentBy(item, g.muteList().ever) {
 			places--
 		}
 	}
@@ -103,23 +103,38 @@ func (g *Gallery) newestTexts(items []*ledger.Item) (chosen []*ledger.Item) {
 type mutes struct {
 	rules     *rules.Rules
 	reporters []string // sorted
+	// ever also holds those whose mute was undone.
+	ever []string
 }
 
 // muted reports whether an item's sender is muted now, whatever a ranking's own rules say.
-func (g *Gallery) muted(item *ledger.Item) bool {
+func (g *Gallery) muted(item *ledger.Item) bool { return g.sentBy(item, g.muteList().reporters) }
+
+// sentBy reports whether an item's sender is in a sorted list.
+func (g *Gallery) sentBy(item *ledger.Item, reporters []string) bool {
 	if item.Pinned() && item.Photo != nil {
 		// Its sender is known once its report has been fetched.
 		fetched := slices.DeleteFunc(slices.Clone(g.ledger.ItemsOf(item.Photo.ID)), (*ledger.Item).Pinned)
-		return len(fetched) > 0 && !slices.ContainsFunc(fetched, func(other *ledger.Item) bool { return !g.muted(other) })
+		return len(fetched) > 0 && !slices.ContainsFunc(fetched, func(other *ledger.Item) bool { return !g.sentBy(other, reporters) })
 	}
+	_, listed := slices.BinarySearch(reporters, item.Content.Reporter)
+	return listed
+}
+
+func (g *Gallery) muteList() *mutes {
 	newest, _ := g.ledger.NewestRules()
 	m := g.mutes.Load()
 	if m == nil || m.rules != newest {
-		m = &mutes{newest, newest.Muted()}
+		m = &mutes{rules: newest, reporters: newest.Muted()}
+		for _, r := range newest.Rulings {
+			if r.Action == rules.Mute {
+				m.ever = append(m.ever, r.Reporter)
+			}
+		}
+		slices.Sort(m.ever)
 		g.mutes.Store(m)
 	}
-	_, muted := slices.BinarySearch(m.reporters, item.Content.Reporter)
-	return muted
+	return m
 }
 
 func (g *Gallery) whole(item *ledger.Item) bool {
