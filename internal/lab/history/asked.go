@@ -134,16 +134,18 @@ func (j *judge) highestLookup() (highest int) {
 }
 
 func (j *judge) compareAnswer(e entry, q Query, logs []*log, rules effects) (c comparison) {
-	totals := map[int]*total{}
+	totals, ofAnyKind := map[int]*total{}, map[int]*total{}
 	c.recomputed = true
 	for i, p := range e.step.Producers {
-		c.recomputed = rules.count(totals, p, j.ofKind(q.Kind, p, logs[i]), j.closingCuts(&c, e, p, logs[i], rules)) && c.recomputed
+		closedAt := j.closingCuts(&c, e, p, logs[i], rules)
+		c.recomputed = rules.count(totals, p, j.ofKind(q.Kind, p, logs[i]), closedAt) && rules.count(ofAnyKind, p, logs[i], closedAt) && c.recomputed
 	}
 	if !c.recomputed {
 		return c
 	}
 	delete(totals, noScene)
-	for scene := range totals {
+	for scene, t := range totals {
+		t.disputed = ofAnyKind[scene].disputed // a newer report of another kind also ends a denial
 		group := rules.group(scene)
 		listed := slices.ContainsFunc(e.Events, func(event Event) bool { return slices.Equal(j.scenesOf(event, rules), group) })
 		// A merged event lies somewhere among its scenes, and one without pins has a place only if a gazetteer gives it.
