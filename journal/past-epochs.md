@@ -55,6 +55,9 @@ that a faded count would leave out. The mute excused a missing original even aft
 Three more violations were the judge's. It compared seqs across a cloudlet's logs. Of several logs it took the one with the fewest violations,
 so two wrong scores came out as one wrong cut. And it broke a tie by an ID that no ranking had shown.
 
+Two later ones were too: a form that broke off in its photo takes one seq for its text and another for the retry, and a query by kind
+does not count a denial that its sender followed with a report of another kind.
+
 The stranger's name was first blamed on rare names, which Rank never learns. Giving one step's reports to `Grow` alone showed the cause.
 
 A cloudlet once stayed out for 19 s after a hub's restart. The hub answers unproven packets once a second, and the old session's probes drew

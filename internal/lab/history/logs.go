@@ -53,9 +53,29 @@ func (j *judge) addLog(l *log) {
 			j.enter(l, r)
 		}
 	}
-	if strangers := l.head - uint64(len(l.saved)); strangers > uint64(l.doubtful) {
+	if strangers := l.head - uint64(len(l.saved)) - l.firstVersions(); strangers > uint64(l.doubtful) {
 		j.fail(Saved, "%s gave receipts up to seq %d, and %d of those numbers belong to no report", l.Cloudlet, l.head, strangers)
 	}
+}
+
+// firstVersions counts the unknown seqs that a form may have taken. One that breaks off in its photo
+// is saved without it, and the retry corrects that.
+func (l *log) firstVersions() (n uint64) {
+	taken := map[uint64]bool{}
+	for seq, s := range l.saved {
+		if !s.Form || !slices.ContainsFunc(s.Attempts, Attempt.Open) {
+			continue
+		}
+		for earlier := seq - 1; earlier > 0; earlier-- {
+			if other, known := l.saved[earlier]; known && other.confirmed.Before(s.sent) {
+				break
+			} else if !known && !taken[earlier] {
+				taken[earlier], n = true, n+1
+				break
+			}
+		}
+	}
+	return n
 }
 
 func (j *judge) enter(l *log, r *Report) {
