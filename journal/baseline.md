@@ -34,7 +34,7 @@ as median / worst: daily with photos 0.76 / 3.58 s over 12 epochs; and over six,
 
 ## On an idle machine
 
-The same commands as in [performance.md](../docs/performance.md#real-processes), alternately, on 32 idle cores. One harness and one
+The same commands as in [performance.md](figures-at-e62e221.md#real-processes), alternately, on 32 idle cores. One harness and one
 generator, the newer, drove both binaries. The sender kept up, and no run had a violation.
 
 | Seed | Baseline: median / worst, bytes | Epochs of 12 over 1 s | 2de4a58 | Over 1 s | First ranking with reports: baseline, 2de4a58 |

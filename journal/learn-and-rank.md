@@ -52,3 +52,12 @@ The simulation passed 600 seeds, and the first torture run on real processes the
 | A closing ruling's cut was clipped to the learning cut, so for one epoch the last reports before a ruling counted as new. | It shares that function with its judge. The torture's judge uses receipts. |
 | A hub stopped when an absent cloudlet was retired during a step. | Its fleet never changes. |
 | Reports of a cut that spanned a restore were never counted ([counting-every-report.md](counting-every-report.md)). | It has no restore. |
+
+## On real processes
+
+The first run of 400 processes had a median of 2.35 s, where the simulation with five-minute epochs had 0.44 s. With 20 s epochs the lead hides two minutes of reports, and any guard that
+gained a third of the *forecast* threshold set off a second push: 5 epochs of 9. Rank now counts first, and looks again only if a guard's estimate reaches seven eighths of the *exact* threshold.
+That alone gave 2 of 9, one of which needed it. We should have simulated the benchmark's own epochs from the start.
+
+Calls then took the daily case from about 4 to 25 KB a cloudlet and 0.82 s, until they were batched ([calls.md](calls.md)). What is left against e62e221 is 0.1 s of median, and a second push
+that takes 1.3 s on shared cores where the links need 0.75 s. That was not traced further.

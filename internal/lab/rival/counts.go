@@ -28,7 +28,12 @@ func pushCounts(e *epoch, moments ...tally.Moment) (script, error) {
 			if err := e.applyVotes(held, known, data); err != nil {
 				return script{}, err
 			}
-			push := atCut(data)
+			before.Cuts.Cut = to
+			mended, err := e.mend(held, e.count(&before))
+			if err != nil {
+				return script{}, err
+			}
+			push := atCut(append(data, mended...))
 			if at == tally.Early {
 				push.ahead, push.urgent = e.Ranking.EndsAt.Sub(settings.LearnAt(e.Ranking.Epoch)), false
 			}
@@ -37,6 +42,34 @@ func pushCounts(e *epoch, moments ...tally.Moment) (script, error) {
 		totals.add(held)
 	}
 	return script{rounds: []round{pushes}}, e.checkSums(totals)
+}
+
+// mend brings the hub's scores to the cloudlet's own where all-clears, corrections and
+// forwards have taken votes back. It returns the differences as they travel.
+func (e *epoch) mend(held, own sums) ([]byte, error) {
+	less, more := sums{}, sums{}
+	for k, score := range held {
+		if score > own[k] {
+			less[k] = score - own[k]
+		}
+	}
+	for k, score := range own {
+		if score > held[k] {
+			more[k] = score - held[k]
+		}
+	}
+	if len(less)+len(more) == 0 {
+		return nil, nil
+	}
+	var p packer
+	p.sums(less)
+	p.sums(more)
+	u := unpack(p.Data)
+	for k, score := range u.sums(len(e.Scheme.Events)) {
+		held[k] -= score
+	}
+	held.add(u.sums(len(e.Scheme.Events)))
+	return p.Data, u.Err()
 }
 
 // newVotes counts, by key, the reporters of some new reports. One who already

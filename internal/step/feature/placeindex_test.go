@@ -2,6 +2,7 @@ package feature
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -53,12 +54,16 @@ func TestARulingKeepsTheFilesIndex(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		cloudlet = append(cloudlet, ExtractorOf(sent.Vocabulary()))
+		held := sent.Vocabulary()
+		defer runtime.KeepAlive(held) // as a cloudlet does
+		cloudlet = append(cloudlet, ExtractorOf(held))
 	}
 	if cloudlet[0] == cloudlet[1] || cloudlet[0].gazetteer.file != cloudlet[1].gazetteer.file {
 		t.Error("a cloudlet indexes the file again")
 	}
-	if held := before.Vocabulary(); ExtractorOf(held).gazetteer.file != ExtractorOf(after.Vocabulary()).gazetteer.file {
+	held := before.Vocabulary()
+	defer runtime.KeepAlive(held)
+	if ExtractorOf(held).gazetteer.file != ExtractorOf(after.Vocabulary()).gazetteer.file {
 		t.Error("a hub indexes the file again")
 	}
 }
