@@ -7,6 +7,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -93,7 +94,7 @@ func testFaults(t *testing.T, program string) {
 			t.Errorf("no %q in:\n%s", want, &out)
 		}
 	}
-	if strings.Contains(out.String(), "NaN") || !strings.Contains(progress.String(), "revision 2") {
+	if strings.Contains(out.String(), "NaN") || !regexp.MustCompile(`revision [2-9]`).MatchString(progress.String()) {
 		t.Errorf("a figure is absent, or no fault had any effect:\n%s%s", &progress, &out)
 	}
 }
