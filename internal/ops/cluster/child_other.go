@@ -10,3 +10,6 @@ import "syscall"
 func childAttributes() *syscall.SysProcAttr {
 	return nil
 }
+
+// awaitStop does not wait, since only Linux can do so without reaping the child.
+func awaitStop(int) {}

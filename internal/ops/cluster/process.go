@@ -63,17 +63,21 @@ func (p *Process) Revive() {
 	}
 }
 
-// Pause freezes the node until Resume.
-func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
+// Pause returns once the node is frozen, which it stays until Resume.
+func (p *Process) Pause() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.running != nil && p.running.Signal(syscall.SIGSTOP) == nil {
+		awaitStop(p.running.Pid)
+	}
+}
 
 // Resume wakes a paused node.
-func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
-
-func (p *Process) signal(s syscall.Signal) {
+func (p *Process) Resume() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.running != nil {
-		_ = p.running.Signal(s) // it fails only if the node has just ended
+		_ = p.running.Signal(syscall.SIGCONT) // it fails only if the node has just ended
 	}
 }
 

@@ -96,7 +96,9 @@ func TestKillAndPauseAreNotCrashes(t *testing.T) {
 	second := awaitPid(t, p.Node, first)
 
 	p.Pause()
-	eventually(t, "the node is frozen", func() bool { return pidOf(p.Node) == 0 })
+	if pidOf(p.Node) != 0 {
+		t.Error("a node answered after Pause had returned")
+	}
 	p.Resume()
 	if awaitPid(t, p.Node, 0) != second {
 		t.Error("a paused node was restarted")

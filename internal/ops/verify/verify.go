@@ -49,7 +49,7 @@ func Cluster(ctx context.Context, dir string, out io.Writer) error {
 	defer logs.close()
 
 	a := &audit{book: book, steps: steps, fleet: c.Cloudlets, fold: central.NewFold(logs, steps.Rules), out: out}
-	if err := a.run(ctx); err != nil {
+	if err := a.run(ctx, a.check); err != nil {
 		return fmt.Errorf("%d of %d rankings were verified; then: %w", a.checked, rankings, err)
 	}
 	if skipped := rankings - a.checked; skipped > 0 {
@@ -70,19 +70,28 @@ type audit struct {
 	checked, partial int
 }
 
-func (a *audit) run(ctx context.Context) error {
+func (a *audit) run(ctx context.Context, check func(*ranking.Step) error) error {
 	done, err := a.skipOtherVersions()
 	if err != nil {
 		return err
 	}
+	// A replaced log may have grown past its cuts again. A step that reads it can then pass and
+	// still leave another catalog, so the doubt lasts until the fold resumes from a checkpoint.
+	doubt := ""
 	for done < len(a.steps.Steps) && ctx.Err() == nil {
 		record := &a.steps.Steps[done]
-		err := a.check(record)
+		if doubt == "" {
+			doubt = a.lossIn(record)
+		}
+		err := check(record)
 		if err == nil {
 			done++
 			continue
 		}
-		cause := a.excuse(record, err)
+		cause := doubt
+		if doubt = ""; cause == "" && errors.Is(err, errGone) {
+			cause = err.Error()
+		}
 		if cause == "" {
 			return fmt.Errorf("epoch %d, revision %d: %w", record.Epoch, record.Revision, err)
 		}
@@ -142,10 +151,8 @@ func (a *audit) fleetIn(epoch int64) (ids []string) {
 	return ids
 }
 
-// excuse says why a step that failed cannot be checked, or returns "" if it is
-// simply wrong. A replaced log may have grown past the cut again, so only a
-// loss that the hubs noticed tells that its reports are others.
-func (a *audit) excuse(record *ranking.Step, failure error) string {
+// lossIn says which of a step's producers has lost reports since, or returns "".
+func (a *audit) lossIn(record *ranking.Step) string {
 	counts := func(id string) bool {
 		return slices.ContainsFunc(record.Producers, func(p ranking.StepProducer) bool { return p.ID == id })
 	}
@@ -153,9 +160,6 @@ func (a *audit) excuse(record *ranking.Step, failure error) string {
 		if counts(loss.Cloudlet) && record.Index <= loss.Step {
 			return fmt.Sprintf("cloudlet %s lost reports, which %s accepted", loss.Cloudlet, loss.By)
 		}
-	}
-	if errors.Is(failure, errGone) {
-		return failure.Error()
 	}
 	for _, m := range a.book.Latest().Missing {
 		if m.Reason == ranking.DataLost && counts(m.ID) {

@@ -43,7 +43,8 @@ func TestStepsOfAnotherVersionAreNamedAndSkipped(t *testing.T) {
 	}
 }
 
-func TestALossThatNobodyHasAcceptedIsNotTakenForAWrongRanking(t *testing.T) {
+// The step that read the replaced log passes. The next, which does not count that cloudlet, differs.
+func TestALossIsNotTakenForAWrongRanking(t *testing.T) {
 	for reason, excused := range map[ranking.Reason]bool{ranking.DataLost: true, ranking.Unreachable: false} {
 		book := ledgertest.Open(t, t.TempDir())
 		counting := ledgertest.Next(book, ledgertest.Epoch)
@@ -53,11 +54,23 @@ func TestALossThatNobodyHasAcceptedIsNotTakenForAWrongRanking(t *testing.T) {
 		missing := []ranking.Missing{{ID: id, Reason: reason}}
 		lacking.Step.Producers, lacking.Ranking.Producers = lacking.Step.Producers[1:], lacking.Ranking.Producers[1:]
 		lacking.Step.Missing, lacking.Ranking.Missing, lacking.Ranking.Complete = missing, missing, false
+		lacking.State.Version = step.Version
 		ledgertest.Commit(t, book, lacking)
+		steps, err := book.Steps()
+		if err != nil {
+			t.Fatal(err)
+		}
 
-		cause := (&audit{book: book}).excuse(&counting.Step, errors.New("the rankings differ"))
-		if strings.Contains(cause, id) != excused {
-			t.Errorf("with %s missing as %s, a step that counted it is skipped because %q", id, reason, cause)
+		var out strings.Builder
+		a := &audit{book: book, steps: steps, fold: central.NewFold(nil, nil), out: &out}
+		err = a.run(t.Context(), func(record *ranking.Step) error {
+			if record.Index == lacking.Step.Index {
+				return errors.New("the rankings differ")
+			}
+			return nil
+		})
+		if (err == nil) != excused || strings.Contains(out.String(), id+" has lost reports") != excused {
+			t.Errorf("with %s missing as %s, verify ends with %v and says %q", id, reason, err, &out)
 		}
 	}
 }
