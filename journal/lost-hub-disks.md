@@ -52,3 +52,25 @@ empty hub, and catches up.
   before it heard of the first ranking, and answered 404.
 - Once a restarted hub revised its latest ranking, a rolled-back lone hub tried that too. The ledger
   refused, since the lost steps might hold that revision, and the hub exited.
+
+## Why the witness is enough
+
+Raft is safe only if a hub remembers its votes and the entries that it acknowledged. Suppose that a
+ranking is on hubs A and B, B forgets it, and A is down: B and C would elect a leader without it. So:
+
+- A hub writes its term and its last log position to `dir`, then to the witness, and only then
+  replies. The witness therefore covers every promise that it ever made.
+- At each start it takes the witness's term, so it follows no leader that it had turned down. It
+  gives no vote in that term or an earlier one, so it never votes twice.
+- While its log ends before the witness's position it neither votes nor stands. Raft's elections
+  compare only last positions, so once it is level it refuses every candidate that it would have
+  refused without the loss. What it acknowledges meanwhile is really on its disk.
+- It answers reads only once it has also applied all that a leader had committed after it started.
+- A hub **without a witness** is new, or lost that too. Whatever it promised, it promised to another
+  hub, whose own witness covers it. So it waits to hear from *every* other hub, and takes the furthest
+  of their witnesses as its own. On a first start all are empty, and the cluster begins once every
+  hub has written its own.
+
+**Snapshots.** After 1,024 entries a hub copies its ledger and drops all but the last 256 of the
+log. A hub that is further behind gets the copy, and drops its own log. If that log
+reached past the copy with entries that were never committed, the hub then exits, to be started again.

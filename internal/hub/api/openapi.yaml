@@ -45,7 +45,12 @@ paths:
             ETag: {required: true, schema: {type: string}}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Ranking"}}
-            text/csv: {}
+            text/csv:
+              schema:
+                type: string
+                description: >-
+                  A row for each event, or one with empty event columns. producers, missing and unresolved are counts, and missing_ids has
+                  spaces between its items. Other lists have |: a circle is "latitude,longitude kilometres", and a total "kind=ranked/reports".
             application/geo+json: {}
             application/cap+xml: {}
         "304": &unchanged {description: It still has the ETag given in If-None-Match.}
@@ -608,7 +613,11 @@ components:
         by: {type: string, enum: [name, place]}
     WhyNot:
       type: object
-      description: Why the latest ranking does not list an event. docs/api.md explains the reasons.
+      description: >-
+        Why the latest ranking does not list an event. merged: it went into another. closed, reopening: a ruling resolved it or
+        marked it false, or that was just undone. missing: it left when these cloudlets went missing. muted, withdrawn: it left
+        at a mute, or because reporters took their word back or now count for another event. outscored: the ranking is full, and it
+        has at most last_score. no-reports: none of its reports is in the window.
       required: [reason]
       properties:
         reason: {type: string, enum: [merged, closed, reopening, missing, muted, withdrawn, outscored, no-reports]}
