@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -15,14 +16,21 @@ import (
 
 func init() {
 	o := generate.Daily()
+	var with map[string]int
 	cmd := &cobra.Command{
 		Use:   "generate DIR",
 		Short: "Write a seeded workload folder with ground truth",
 		Example: `  crest-bench generate daily
   crest-bench generate small --cloudlets 5 --reports-per-hour 2000 --world highlands --shape split
-  crest-bench generate city --world hostile --shape city`,
+  crest-bench generate city --world hostile --shape city
+  crest-bench generate mixed --shape surge --reports-per-hour 1400000 --with city=400000,wide=200000`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error { return writeWorkload(args[0], o) },
+		RunE: func(_ *cobra.Command, args []string) error {
+			if err := writeWorkload(args[0], o); err != nil {
+				return err
+			}
+			return addShapes(args[0], o, with)
+		},
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "the same seed and flags give the same files")
@@ -36,16 +44,14 @@ func init() {
 	flags.DurationVar(&o.RoundTrip, "rtt", o.RoundTrip, "round trip of every link")
 	flags.Float64Var(&o.Loss, "loss", o.Loss, "fraction of packets lost, each way")
 	flags.Float64Var(&o.Faulty, "faulty", o.Faulty, "fraction of cloudlets that are cut, slowed, killed or paused")
+	flags.StringToIntVar(&with, "with", nil, "hostile shapes to mix in, each with its reports an hour")
 	root.AddCommand(cmd)
 }
 
 // writeWorkload calls the generator that has the world o names.
 func writeWorkload(dir string, o generate.Options) error {
 	if o.World == "hostile" {
-		world, err := hostile.New(hostile.Options{
-			Shape: o.Shape, Seed: o.Seed, Cloudlets: o.Cloudlets, ReportsPerHour: o.ReportsPerHour,
-			Start: o.Start, Duration: o.Duration, Epoch: o.Epoch, RoundTrip: o.RoundTrip, Loss: o.Loss,
-		})
+		world, err := hostileWorld(o)
 		if err != nil {
 			return err
 		}
@@ -61,4 +67,27 @@ func writeWorkload(dir string, o generate.Options) error {
 		Style: o.World, Seed: o.Seed, Flat: o.Shape == "flat", Cloudlets: o.Cloudlets, ReportsPerHour: o.ReportsPerHour,
 		Start: o.Start, Duration: o.Duration, RoundTrip: o.RoundTrip, Loss: o.Loss,
 	})
+}
+
+func hostileWorld(o generate.Options) (*hostile.World, error) {
+	return hostile.New(hostile.Options{
+		Shape: o.Shape, Seed: o.Seed, Cloudlets: o.Cloudlets, ReportsPerHour: o.ReportsPerHour,
+		Start: o.Start, Duration: o.Duration, Epoch: o.Epoch, RoundTrip: o.RoundTrip, Loss: o.Loss,
+	})
+}
+
+// addShapes mixes hostile shapes into a workload, given each one's reports an hour.
+func addShapes(dir string, o generate.Options, rates map[string]int) error {
+	for _, shape := range slices.Sorted(maps.Keys(rates)) {
+		o.Shape, o.ReportsPerHour = shape, rates[shape]
+		o.Seed++ // or two shapes would have the same reporters
+		world, err := hostileWorld(o)
+		if err != nil {
+			return err
+		}
+		if err := world.AddTo(dir); err != nil {
+			return err
+		}
+	}
+	return nil
 }

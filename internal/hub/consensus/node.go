@@ -3,7 +3,7 @@
 //
 // Raft trusts the disk, so a Node checks the disk against the hub's witness
 // first, and keeps a hub that has lost anything out of elections until it has
-// caught up. docs/hubs.md gives the argument.
+// caught up. journal/lost-hub-disks.md gives the argument.
 package consensus
 
 import (

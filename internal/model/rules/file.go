@@ -43,7 +43,7 @@ func ParseFile(data []byte) (Settings, Lexicon, error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(&file); err != nil && !errors.Is(err, io.EOF) {
-		return Settings{}, Lexicon{}, fmt.Errorf("%w\ndocs/rules.md lists the keys of a rules file", err)
+		return Settings{}, Lexicon{}, fmt.Errorf("%w\nthe built-in rules.yaml explains each key", err)
 	}
 	if !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF) {
 		return Settings{}, Lexicon{}, errors.New(`the rules file goes on after a "---" line: remove that line`)
