@@ -2,10 +2,12 @@ package rounds
 
 import (
 	"slices"
+	"sync"
 
 	"crest/internal/rounds/bounds"
 	"crest/internal/step"
 	"crest/internal/step/guard"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -35,34 +37,46 @@ const (
 	mostWarmAgain = 400
 )
 
-// outlook plans the push for a scheme. It notes the scheme as the attempt's latest.
-func (a *attempt) outlook(s *tally.Scheme, f step.Forecast) bounds.Outlook {
+// firstPush notes a scheme as the attempt's latest, and returns what plans its push. An attempt
+// that starts again has its answers already, and need not spend the time.
+func (a *attempt) firstPush(s *tally.Scheme, f step.Forecast) func() *bounds.Request {
 	before := a.scheme
 	a.scheme, a.expected = s, f
 	if a.uniform != nil && before != s && a.in.Regular() {
 		stride := max(a.in.State.Stride, a.stride)
 		a.c.dense = !f.Guards && stride <= smallLoadStride || a.in.State.Stride != 0 && stride <= 2
 	}
-	o := bounds.Outlook{Forecast: f, Excess: a.c.excess, Densest: a.c.densest, Warm: a.c.warm}
-	if a.uniform != nil && f.Guards && before != s {
-		var sums [guard.Districts]uint64
-		for i, sample := range a.uniform {
-			s.WeighDistricts(&sums, sample, a.in.Rules.Site(a.peers[i].ID))
+	recount := before != nil && before != s
+	a.job.recounts = a.job.recounts || recount && before.Digest != s.Digest
+	return sync.OnceValue(func() *bounds.Request {
+		o := bounds.Outlook{Forecast: f, Excess: a.c.excess, Densest: a.c.densest, Warm: a.c.warm, Recount: recount || s.Filtered()}
+		if a.uniform != nil && f.Guards && before != s {
+			o.Densest = a.densest(s)
 		}
-		sums[guard.Names] = 0
-		o.Densest = slices.Max(sums[:])
+		if s.Filtered() {
+			o.Excess, o.Warm = usualExcess, nil
+		} else {
+			a.c.densest = o.Densest
+		}
+		if recount && f.Guards {
+			o.Warm = bounds.Warm(a.partials(before), f.Least(o.Likely(), f.Unmatched), mostWarmAgain)
+		}
+		return bounds.FirstPush(o)
+	})
+}
+
+// densest estimates the highest sum of one district's windows.
+func (a *attempt) densest(s *tally.Scheme) uint64 {
+	each := make([][guard.Districts]uint64, len(a.uniform))
+	parallel.Each(len(each), func(i int) { s.WeighDistricts(&each[i], a.uniform[i], a.in.Rules.Site(a.peers[i].ID)) })
+	var sums [guard.Districts]uint64
+	for i := range each {
+		for d, sum := range each[i] {
+			sums[d] += sum
+		}
 	}
-	if s.Filtered() {
-		o.Excess, o.Warm = usualExcess, nil
-	} else {
-		a.c.densest = o.Densest
-	}
-	o.Recount = before != nil && before != s
-	if a.job.recounts = a.job.recounts || o.Recount && before.Digest != s.Digest; o.Recount && f.Guards {
-		o.Warm = bounds.Warm(a.partials(before), f.Least(o.Likely(), f.Unmatched), mostWarmAgain)
-	}
-	o.Recount = o.Recount || s.Filtered()
-	return o
+	sums[guard.Names] = 0
+	return slices.Max(sums[:])
 }
 
 // remember takes hints from the latest ranking.

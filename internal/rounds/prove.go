@@ -10,14 +10,14 @@ import (
 
 // Latest implements step.Source. The sample rides with the push.
 func (a *attempt) Latest(s *tally.Scheme, stride uint64, f step.Forecast) ([][]tally.Drawn, error) {
-	push := bounds.FirstPush(a.outlook(s, f))
+	push := a.firstPush(s, f)
 	draw := func(i int) bounds.Draw {
 		return bounds.Draw{Stride: stride, Limit: a.in.Producers[i].LatestLimit(a.in.Rules.Settings)}
 	}
 	err := a.gather(forPush,
 		func(i int) bool { p := a.known[i].partials[s.Digest]; return p != nil && p.Latest(draw(i)) != nil },
 		func(i int) *question {
-			request := *push
+			request := *push()
 			request.Latest = new(draw(i))
 			return a.pushQuestion(i, s, &request)
 		})
@@ -35,10 +35,10 @@ func (a *attempt) Latest(s *tally.Scheme, stride uint64, f step.Forecast) ([][]t
 
 // Top implements step.Source.
 func (a *attempt) Top(s *tally.Scheme, k int, f step.Forecast) (step.Top, error) {
-	push := bounds.FirstPush(a.outlook(s, f))
+	push := a.firstPush(s, f)
 	err := a.gather(forPush,
 		func(i int) bool { return a.known[i].partials[s.Digest] != nil },
-		func(i int) *question { return a.pushQuestion(i, s, push) })
+		func(i int) *question { return a.pushQuestion(i, s, push()) })
 	if err != nil {
 		return step.Top{}, err
 	}

@@ -94,7 +94,7 @@ func (r *run) learnAsked() error {
 		return err
 	}
 	if f := r.forecast(); f.Guards {
-		r.divideCrowded(estimateGuards(r.evidence.unmatched, r.Rules.MaxWeight()), f.Least(f.Threshold, f.Unmatched))
+		r.divideCrowded(f.Least(f.Threshold, f.Unmatched))
 	}
 	return r.rebuildScheme()
 }

@@ -73,14 +73,15 @@ func (r *run) unseen() bool {
 
 // examine learns what it can from heavy guards, and returns those that are heavy afterwards.
 func (r *run) examine(heavy []guard.Sum) ([]guard.Sum, error) {
-	if r.learnt && r.early != nil && !slices.ContainsFunc(heavy, func(g guard.Sum) bool { return g.Key.Divisible() || !r.wellSampled(g, r.early()[g.Key]) }) {
+	early := r.estimateGuards(r.early, among(heavy))
+	if r.learnt && !slices.ContainsFunc(heavy, func(g guard.Sum) bool { return g.Key.Divisible() || !r.wellSampled(g, early[g.Key]) }) {
 		return heavy, nil // learning has declined them already
 	}
 	least, counted := r.least(), r.scheme.Digest
 	if err := r.addLatest(); err != nil {
 		return nil, err
 	}
-	estimates, strides := estimateGuards(r.evidence.unmatched, r.Rules.MaxWeight()), map[guard.Key]uint64{}
+	estimates, strides := r.estimateGuards(r.evidence.unmatched, among(heavy)), map[guard.Key]uint64{}
 	for _, g := range heavy {
 		if !r.wellSampled(g, estimates[g.Key]) && len(strides) < lookGuards {
 			strides[g.Key] = max(g.Score/r.Rules.MaxWeight()/lookVotes, 1)
@@ -95,7 +96,7 @@ func (r *run) examine(heavy []guard.Sum) ([]guard.Sum, error) {
 		return nil, err
 	}
 	if slices.ContainsFunc(heavy, func(g guard.Sum) bool { return g.Key.Divisible() }) {
-		r.divideCrowded(estimateGuards(r.evidence.unmatched, r.Rules.MaxWeight()), least)
+		r.divideCrowded(least)
 	}
 	if err := r.rebuildScheme(); err != nil || r.scheme.Digest == counted {
 		return heavy, err
@@ -149,15 +150,12 @@ func (r *run) growBy(heavy []guard.Sum, most int) error {
 
 // weightUnder estimates the unmatched weight under any of some guards.
 func (r *run) weightUnder(guards []guard.Sum) (weight uint64) {
-	wanted := map[guard.Key]bool{}
-	for _, g := range guards {
-		wanted[g.Key] = true
+	if len(guards) == 0 {
+		return 0
 	}
-	var keys []guard.Key
-	for i := 0; i < len(r.evidence.unmatched) && len(guards) > 0; i++ {
-		item := r.evidence.unmatched[i]
-		if keys = guard.All(keys[:0], &item.Features); slices.ContainsFunc(keys, func(key guard.Key) bool { return wanted[key] }) {
-			weight += item.Weight * r.Rules.MaxWeight()
+	for i, keys := range guardsOf(r.evidence.unmatched, among(guards)) {
+		if len(keys) > 0 {
+			weight += r.evidence.unmatched[i].Weight * r.Rules.MaxWeight()
 		}
 	}
 	return weight

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync"
 
 	"crest/internal/step/catalog"
 	"crest/internal/step/guard"
@@ -36,12 +35,13 @@ type Plan struct {
 type ahead struct {
 	// planned is the epoch's plan, once the step has one.
 	planned Plan
-	// early weighs them up to the learning cut, where all unmatched votes weighed earlyMass.
-	early     func() map[guard.Key]estimate
+	// early is the sample of the unmatched votes up to the learning cut, which all weighed earlyMass.
+	early     []*learn.Evidence
 	earlyMass uint64
-	// latest is the sample of the unmatched votes since then, by producer.
-	latest [][]tally.Drawn
-	gained gained
+	// latest is that of the votes since then that were unmatched under latestUnder, by producer.
+	latest      [][]tally.Drawn
+	latestUnder *tally.Scheme
+	gained      gained
 	// putOff is true if learning has found events that might rank, and left them to the next epoch.
 	putOff bool
 }
@@ -53,12 +53,15 @@ const (
 	dividedFor = 4
 	// mostUnguarded is the most unmatched reports that learning takes in place of guards.
 	mostUnguarded = 20_000
+	// unmatchedPerRank lets a long ranking sample more of them than that.
+	unmatchedPerRank = 300
 )
 
 // lookAhead makes the epoch's plan. It samples the unmatched reports as densely as the
 // likely threshold needs, and divides the crowded guards.
 func (r *run) lookAhead() error {
-	p := Plan{Epoch: r.Epoch, Stride: r.evidence.stride, UnmatchedStride: r.unmatchedStride(4 * r.sampleCap()), Scores: map[catalog.ID]uint64{}}
+	most := min(max(mostUnguarded, unmatchedPerRank*uint64(r.k)), 4*r.sampleCap())
+	p := Plan{Epoch: r.Epoch, Stride: r.evidence.stride, UnmatchedStride: r.unmatchedStride(most), Scores: map[catalog.ID]uint64{}}
 	if p.Denser = r.sparserThan(p.UnmatchedStride); p.Denser {
 		if err := cmp.Or(r.take(tally.Query{At: tally.Early, Stride: p.UnmatchedStride, Unmatched: r.scheme}), r.grow()); err != nil {
 			return err
@@ -72,7 +75,7 @@ func (r *run) lookAhead() error {
 	}
 	p.Mass, p.Unmatched, p.Guards = f.Mass, f.Unmatched, f.Guards
 	if r.planned = p; f.Guards {
-		r.divideCrowded(estimateGuards(r.evidence.unmatched, r.Rules.MaxWeight()), f.Least(f.Threshold, f.Unmatched))
+		r.divideCrowded(f.Least(f.Threshold, f.Unmatched))
 	}
 	return r.rebuildScheme()
 }
@@ -98,17 +101,12 @@ func (r *run) prepare() (surged bool, err error) {
 		return false, err
 	}
 	f := r.forecast()
-	early := r.evidence.unmatched
-	r.early, r.earlyMass = sync.OnceValue(func() map[guard.Key]estimate { return estimateGuards(early, r.Rules.MaxWeight()) }), f.Unmatched.Mass
-	if f.Guards {
-		r.early() // while the cut is still ahead
-	}
-
+	r.early, r.earlyMass = r.evidence.unmatched, f.Unmatched.Mass
 	counted, seen := r.scheme.Digest, len(r.evidence.items)
 	if r.latest, err = r.source.Latest(r.scheme, r.planned.UnmatchedStride, f); err != nil {
 		return false, err
 	}
-	r.gained = gained{}
+	r.latestUnder, r.gained = r.scheme, gained{}
 	var surges []guard.Sum
 	if f.Guards {
 		if err = r.count(f); err != nil {
@@ -193,8 +191,8 @@ func (r *run) forecast() Forecast {
 // divideCrowded divides the guards that the evidence shows to be getting heavy
 // although learning found no event in them. A guard that was divided before
 // stays so until it is much lighter, which keeps the links quiet.
-func (r *run) divideCrowded(estimates map[guard.Key]estimate, threshold uint64) {
-	for key, e := range estimates {
+func (r *run) divideCrowded(threshold uint64) {
+	for key, e := range r.estimateGuards(r.evidence.unmatched, sharedBy(crowd/2, r.evidence.unmatched)) {
 		if !key.Divisible() || 4*e.score < threshold || e.reporters < crowd/2 {
 			continue
 		}
@@ -205,11 +203,11 @@ func (r *run) divideCrowded(estimates map[guard.Key]estimate, threshold uint64) 
 }
 
 // gained is what the latest sample holds under a scheme: the mass of its
-// unmatched votes, and the guards that a crowd of them count under.
+// unmatched votes, and the guards that a crowd of them count under, with what those held before.
 type gained struct {
-	under  *tally.Scheme
-	mass   uint64
-	guards map[guard.Key]estimate
+	under          *tally.Scheme
+	mass           uint64
+	guards, before map[guard.Key]estimate
 }
 
 // surges returns the guards that seem to weigh least, and have gained far more since the learning cut than
@@ -217,8 +215,9 @@ type gained struct {
 func (r *run) surges(least uint64) (surges []guard.Sum) {
 	if r.gained.under != r.scheme {
 		latest := r.latestUnmatched()
-		r.gained = gained{under: r.scheme, guards: estimateGuards(latest, r.Rules.MaxWeight())}
+		r.gained = gained{under: r.scheme, guards: r.estimateGuards(latest, sharedBy(crowd, latest))}
 		maps.DeleteFunc(r.gained.guards, func(_ guard.Key, e estimate) bool { return e.reporters < crowd })
+		r.gained.before = r.estimateGuards(r.early, func(key guard.Key) bool { return r.gained.guards[key].score > 0 })
 		for _, item := range latest {
 			r.gained.mass += item.Weight
 		}
@@ -226,11 +225,11 @@ func (r *run) surges(least uint64) (surges []guard.Sum) {
 	const one = 1 << 10
 	pace := one * r.gained.mass / max(r.earlyMass, 1)
 	for key, e := range r.gained.guards {
-		usual := r.early()[key].score * pace / one
+		usual := r.gained.before[key].score * pace / one
 		if e.score < usual+max(least/3, usual/2) {
 			continue
 		}
-		weight := e.score + r.early()[key].score
+		weight := e.score + r.gained.before[key].score
 		if r.divided[key] {
 			weight = e.score - usual
 		}
@@ -275,34 +274,11 @@ func (r *run) latestUnmatched() (unmatched []*learn.Evidence) {
 	for i, sample := range r.latest {
 		items := r.appendItems(nil, i, sample)
 		for n := range items {
-			if r.scheme.Guards(&items[n].Features, items[n].Site) {
+			if r.scheme == r.latestUnder || r.scheme.Guards(&items[n].Features, items[n].Site) {
 				unmatched = append(unmatched, &items[n])
 			}
 		}
 	}
 	slices.SortStableFunc(unmatched, func(a, b *learn.Evidence) int { return cmp.Compare(a.Reporter, b.Reporter) })
 	return unmatched
-}
-
-// estimate is what a sample says of a guard.
-type estimate struct {
-	score, reporters uint64
-	// last is the last reporter counted.
-	last uint64
-}
-
-// estimateGuards weighs every guard over some items, as if all coarser ones were divided.
-// A reporter's items must be together, the heaviest first.
-func estimateGuards(items []*learn.Evidence, weight uint64) map[guard.Key]estimate {
-	estimates := make(map[guard.Key]estimate, 8*len(items))
-	var keys []guard.Key
-	for _, item := range items {
-		keys = guard.All(keys[:0], &item.Features)
-		for _, key := range keys {
-			if e := estimates[key]; e.reporters == 0 || e.last != item.Reporter {
-				estimates[key] = estimate{e.score + item.Weight*weight, e.reporters + 1, item.Reporter}
-			}
-		}
-	}
-	return estimates
 }

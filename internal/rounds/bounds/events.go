@@ -19,11 +19,17 @@ type interval struct {
 func contenders(partials []*Partial, events, k int) (_ []interval, threshold uint64) {
 	totals, lowers := make([]interval, events), make([]uint64, events)
 	for _, p := range partials {
-		for i := range totals {
-			lower, upper := p.Event(i)
-			lowers[i] += lower
-			totals[i] = interval{i, lowers[i], totals[i].upper + upper}
+		for _, e := range p.events {
+			lowers[e.Index] += e.Score
 		}
+		for i, known := range p.knownEvent {
+			if !known {
+				totals[i].upper += p.eventFloor
+			}
+		}
+	}
+	for i, lower := range lowers {
+		totals[i] = interval{i, lower, lower + totals[i].upper}
 	}
 	if slices.Sort(lowers); events >= k {
 		threshold = lowers[events-k]
@@ -60,12 +66,17 @@ func ProveTop(partials []*Partial, k int, f step.Forecast) (top step.Top, pulls 
 	}
 
 	slices.SortStableFunc(totals, func(a, b interval) int { return cmp.Compare(b.lower, a.lower) })
+	places := make([]int, len(f.Scores))
 	for _, total := range totals[:min(k, len(totals))] {
-		scored := step.Scored{Index: total.index}
-		for _, p := range partials {
-			scored.AddShare(p.events[total.index].Sum, p.events[total.index].Members)
+		top.Events = append(top.Events, step.Scored{Index: total.index})
+		places[total.index] = len(top.Events)
+	}
+	for _, p := range partials {
+		for _, e := range p.events {
+			if place := places[e.Index]; place > 0 {
+				top.Events[place-1].AddShare(e.Sum, e.Members)
+			}
 		}
-		top.Events = append(top.Events, scored)
 	}
 	return top, nil
 }

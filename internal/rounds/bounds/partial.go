@@ -22,6 +22,7 @@ type Partial struct {
 	// summary is that of the latest push.
 	summary *Summary
 
+	// events holds, by rising index, the known events that have a sum.
 	events     []EventSum
 	knownEvent []bool
 	eventFloor uint64
@@ -36,7 +37,7 @@ type Partial struct {
 // NewPartial knows nothing yet of a scheme with the given number of events.
 func NewPartial(events int) *Partial {
 	return &Partial{
-		summary: &Summary{GuardFloor: MaxValue}, events: make([]EventSum, events), knownEvent: make([]bool, events), eventFloor: MaxValue,
+		summary: &Summary{GuardFloor: MaxValue}, knownEvent: make([]bool, events), eventFloor: MaxValue,
 		latest: map[Draw]*Sample{},
 	}
 }
@@ -44,9 +45,18 @@ func NewPartial(events int) *Partial {
 // Event returns the range of the cloudlet's score for an event.
 func (p *Partial) Event(index int) (lower, upper uint64) {
 	if p.knownEvent[index] {
-		return p.events[index].Score, p.events[index].Score
+		score := p.share(index).Score
+		return score, score
 	}
 	return 0, p.eventFloor
+}
+
+// share returns the sum of an event, or zero if none is known.
+func (p *Partial) share(index int) EventSum {
+	if i, found := slices.BinarySearchFunc(p.events, index, func(e EventSum, index int) int { return e.Index - index }); found {
+		return p.events[i]
+	}
+	return EventSum{}
 }
 
 // Guard returns the range of the cloudlet's sum for a guard.
@@ -87,15 +97,18 @@ func (p *Partial) Absorb(request *Request, reply *Reply) error {
 }
 
 func (p *Partial) absorbEvents(asked []int, given []EventSum) bool {
-	for _, e := range given {
-		if e.Index >= len(p.events) || e.Reporters > e.Score || e.Reporters == 0 && e.Score > 0 || e.Members.Total() < e.Reporters {
+	for i, e := range given {
+		if e.Index >= len(p.knownEvent) || i > 0 && e.Index <= given[i-1].Index || e.Reporters > e.Score || e.Reporters == 0 && e.Score > 0 || e.Members.Total() < e.Reporters {
 			return false
 		}
 		if lower, upper := p.Event(e.Index); e.Score < lower || e.Score > upper {
 			return false
 		}
-		p.events[e.Index], p.knownEvent[e.Index] = e, true
+		p.knownEvent[e.Index] = true
 	}
+	p.events = slices.Concat(given, p.events)
+	slices.SortStableFunc(p.events, func(a, b EventSum) int { return a.Index - b.Index })
+	p.events = slices.CompactFunc(p.events, func(a, b EventSum) bool { return a.Index == b.Index })
 	for _, index := range asked {
 		p.knownEvent[index] = true
 	}
