@@ -106,17 +106,18 @@ func loadScenario(s *sim.Scenario, dir string, sources rules.Sources) (err error
 }
 
 func printCosts(out io.Writer, result *sim.Result, cloudlets int) {
-	fmt.Fprintln(out, "   epoch rev missing delay_s rounds restarts  pulled evidence  sums catalog requests busiest_up unresolved hub_ms last_ms waits")
+	fmt.Fprintln(out, "   epoch rev missing delay_s rounds restarts  pulled evidence  sums catalog requests busiest_up unresolved hub_ms last_ms learnt_s untaught waits")
 	for i, p := range result.Published {
 		t := result.Traffic[p.Epoch]
 		if t == nil || len(t.Up) == 0 {
 			t = &sim.Traffic{Up: map[string]int{"": 0}}
 		}
-		fmt.Fprintf(out, "%8d %3d %7d %7.2f %6d %8d %7d %8d %5d %7d %8d %10d %10d %6d %7d %s\n",
+		fmt.Fprintf(out, "%8d %3d %7d %7.2f %6d %8d %7d %8d %5d %7d %8d %10d %10d %6d %7d %8.2f %8d %s\n",
 			p.Epoch, p.Revision, len(p.Missing), p.PublishedAt.Sub(p.EndsAt).Seconds(), p.Effort.Rounds, p.Effort.Restarts, p.Effort.Pulled,
 			t.Evidence/cloudlets, t.Sums/cloudlets, t.Catalog/cloudlets, t.Requests/cloudlets,
 			slices.Max(slices.Collect(maps.Values(t.Up))), len(p.Unresolved),
-			result.Computing[i].All.Milliseconds(), result.Computing[i].Last.Milliseconds(), p.Effort.Timeline())
+			result.Computing[i].All.Milliseconds(), result.Computing[i].Last.Milliseconds(),
+			-result.Learnt[p.Epoch].Before.Seconds(), result.Learnt[p.Epoch].Missing, p.Effort.Timeline())
 	}
 }
 

@@ -21,8 +21,11 @@ type cloudlet struct {
 	// responder is nil after a crash, until the cloudlet dials again.
 	responder *rounds.Responder
 	starts    uint64
+	// kept is what it still holds after a crash. A reboot loses that too.
+	kept rounds.Sets
 
-	link *link
+	link     *link
+	up, down meter
 	// Until these times it exchanges no packets, or only at 20 kbps.
 	silentUntil, slowUntil time.Time
 }
@@ -73,19 +76,26 @@ func (c *cloudlet) roundTrip() time.Duration {
 
 func (c *cloudlet) crash(reboot bool) {
 	c.link.close()
-	c.disk.restart(reboot)
+	if c.disk.restart(reboot); reboot {
+		c.kept = rounds.Sets{}
+	} else if c.responder != nil {
+		c.kept = c.responder.Sets()
+	}
 	c.responder = nil
 }
 
 func (c *cloudlet) dial() {
 	w := c.world
+	if c.link != nil && !c.link.closed {
+		return
+	}
 	if w.hub.coordinator == nil || w.now.Before(c.silentUntil) {
 		w.after(w.upTo(longestFault/4), c.dial)
 		return
 	}
 	if c.responder == nil {
 		c.starts++
-		c.responder = rounds.NewResponder(c.ID, w.library, w.Rules, rounds.Sets{}, nil)
+		c.responder = rounds.NewResponder(c.ID, w.library, w.Rules, c.kept, nil)
 	}
 	c.link = newLink(c)
 	c.disk.hearClock()

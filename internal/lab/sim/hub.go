@@ -65,7 +65,7 @@ func (h *hub) amend(at time.Time, change func(r *rules.Rules, from int64)) {
 
 func (h *hub) start() {
 	h.world.fail(h.ledger.Reopen())
-	h.coordinator, h.links = rounds.NewCoordinator(rounds.Config{Fleet: h.fleet, Ledger: h.ledger}, h.world.now), map[string]*link{}
+	h.coordinator, h.links = rounds.NewCoordinator(rounds.Config{Fleet: h.fleet, Ledger: h.ledger, Link: h.linkState}, h.world.now), map[string]*link{}
 	h.turnBy(h.world.now)
 }
 
@@ -98,6 +98,7 @@ func (h *hub) failOver() {
 	for _, l := range h.links {
 		l.closed = true
 	}
+	h.links = nil
 	w.after(election, func() {
 		h.start()
 		for _, p := range w.Fleet.Producers {
@@ -173,6 +174,7 @@ func (h *hub) commit(p *rounds.Proposal) {
 	h.ledger.Commit(&p.Step, p.State, &p.Ranking, p.Snapshot, p.Marks)
 	h.coordinator.Committed(p)
 	if h.world.result.Steps = append(h.world.result.Steps, p.Step); p.Step.Type == ranking.Learn {
+		h.world.result.Learnt[p.Step.Epoch] = Learnt{h.world.settings.End(p.Step.Epoch).Sub(h.world.now), len(p.Step.Missing)}
 		return
 	}
 	h.world.result.Published = append(h.world.result.Published, Published{p.Ranking, p.Effort})

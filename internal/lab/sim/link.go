@@ -30,6 +30,9 @@ type end struct {
 	peer    *end
 	deliver func(message []byte)
 	timer   alarm
+	meter   *meter
+	// heard is when a packet last came.
+	heard time.Time
 	// busyUntil is when its last packet has left.
 	busyUntil time.Time
 	// fades is nil unless losses come in those.
@@ -39,11 +42,15 @@ type end struct {
 func newLink(c *cloudlet) *link {
 	l := &link{cloudlet: c}
 	newEnd := func(deliver func(*link, []byte)) *end {
-		options := lane.Options{BytesPerSecond: c.Kbps * 1000 / 8, Overhead: packetOverhead, MaxProbeGap: longestFault / 4}
+		options := lane.Options{
+			BytesPerSecond: c.Kbps * 1000 / 8, Overhead: packetOverhead, MaxProbeGap: longestFault / 4,
+			RoundTrip: c.roundTrip(), RetryBytes: int(min(c.Budget(c.world.settings.Epoch())/8, 9000)),
+		}
 		return &end{link: l, lane: lane.New(options), deliver: func(message []byte) { deliver(l, message) }}
 	}
 	l.atHub, l.atCloudlet = newEnd(c.world.hub.receive), newEnd(c.receive)
 	l.atHub.peer, l.atCloudlet.peer = l.atCloudlet, l.atHub
+	l.atHub.meter, l.atCloudlet.meter = &c.down, &c.up
 	if w := c.world; w.Burst > 1 {
 		shape, seed := netem.Shape{Kbps: c.Kbps, Loss: c.Loss, Burst: w.Burst}, w.random.Uint64()
 		l.atHub.fades, l.atCloudlet.fades = netem.NewWire(shape, seed, netem.Down), netem.NewWire(shape, seed, netem.Up)
@@ -75,8 +82,11 @@ func (e *end) send(message []byte, urgent bool) {
 func (e *end) pump() {
 	w := e.link.cloudlet.world
 	for !e.link.closed {
-		packet, _ := e.lane.Emit(w.now, lane.MaxPacket)
+		packet, _ := e.lane.Emit(w.now, min(e.room(), lane.MaxPacket))
 		if packet == nil {
+			if e.held() {
+				e.timer.setBy(w, e.meter.charges[0].expires, e.pump)
+			}
 			e.timer.setBy(w, e.lane.Wake(w.now), e.pump)
 			return
 		}
@@ -86,6 +96,7 @@ func (e *end) pump() {
 
 func (e *end) transmit(number uint64, data []byte) {
 	c, w := e.link.cloudlet, e.link.cloudlet.world
+	e.meter.spend(w, len(data)+packetOverhead)
 	kbps := c.Kbps
 	if w.now.Before(c.slowUntil) {
 		kbps = 20
@@ -114,6 +125,7 @@ func (e *end) absorb(number uint64, data []byte) {
 	if l.closed || w.now.Before(l.stalledUntil) || w.now.Before(l.cloudlet.silentUntil) {
 		return
 	}
+	e.heard = w.now
 	packet, err := lane.Decode(number, data)
 	if w.fail(err); err != nil {
 		return

@@ -41,7 +41,7 @@ type Scenario struct {
 	HubCrashes int
 	// Burst is as in netem.Shape.
 	Burst float64
-	// Failovers are when the leader dies. They go with no other fault.
+	// Failovers are when the leader dies. They do not go with HubCrashes.
 	Failovers []time.Time
 }
 
@@ -58,6 +58,8 @@ type Result struct {
 	Answers   []Answer
 	// Steps are all that were committed.
 	Steps []ranking.Step
+	// Learnt is by epoch.
+	Learnt map[int64]Learnt
 	// Computing follows Published. It alone differs from run to run.
 	Computing []Computing
 	// Traffic is by the epoch that messages were about.
@@ -72,6 +74,12 @@ type Result struct {
 type Published struct {
 	ranking.Ranking
 	Effort rounds.Effort
+}
+
+// Learnt is a Learn: how long Before the epoch's end it was committed, and how many cloudlets it lacked.
+type Learnt struct {
+	Before  time.Duration
+	Missing int
 }
 
 // Computing is the real time that the hub's rounds and Step took for a ranking:
@@ -119,7 +127,8 @@ func Run(s Scenario) (*Result, error) {
 	settings := s.Rules.Settings
 	first, last := s.span()
 	w := &world{
-		Scenario: s, settings: settings, random: rand.New(rand.NewPCG(s.Seed, 0)), result: Result{Traffic: map[int64]*Traffic{}},
+		Scenario: s, settings: settings, random: rand.New(rand.NewPCG(s.Seed, 0)),
+		result:  Result{Traffic: map[int64]*Traffic{}, Learnt: map[int64]Learnt{}},
 		library: rounds.NewLibrary(), now: settings.End(first - 1), calmFrom: settings.End(last),
 	}
 	if err := w.addCloudlets(); err != nil {
