@@ -14,7 +14,8 @@ import (
 // Encoded features are:
 //
 //	a byte: Source in bits 0-1, Tagged in bit 2, whether Kinds holds more than
-//	    Kind in bit 3, the number of phrases in bits 4-6, and PhotoOnly in bit 7
+//	    Kind in bit 3, the number of phrases in bits 4-6, and in bit 7 Guessed if
+//	    there is a Kind, or else PhotoOnly
 //	a byte: Kind in bits 0-5, and in bits 6-7 Stance, or 3 for Danger
 //	if there are more kinds, their number and a byte for each
 //	unless Source is Nowhere, a byte: the index of PrecisionM in precisions, and Meant in bit 7
@@ -42,7 +43,7 @@ func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
 	if f.Tagged {
 		head |= taggedBit
 	}
-	if f.PhotoOnly {
+	if f.PhotoOnly || f.Guessed {
 		head |= photoOnlyBit
 	}
 	if more != 0 {
@@ -101,11 +102,14 @@ func (e *Extractor) Decode(r *wire.Reader, site *geo.Point) Features {
 // DecodeOver is Decode that reuses the memory of some earlier features' phrases.
 func (e *Extractor) DecodeOver(phrases []*Phrase, r *wire.Reader, site *geo.Point) Features {
 	head := r.Byte()
-	f := Features{Source: Source(head & sourceMask), Tagged: head&taggedBit != 0, PhotoOnly: head&photoOnlyBit != 0}
+	f := Features{Source: Source(head & sourceMask), Tagged: head&taggedBit != 0}
 	e.decodeKinds(r, &f, head&moreKindsBit != 0)
+	if head&photoOnlyBit != 0 {
+		f.PhotoOnly, f.Guessed = f.Kind == 0, f.Kind != 0
+	}
 	decodePlace(r, &f, site)
 	n := head >> phrasesShift & phrasesMask
-	if n > MaxPhrases || f.PhotoOnly && (n > 0 || f.Tagged || f.Kind != 0 || f.Stance != Happening || f.Danger) {
+	if n > MaxPhrases || f.PhotoOnly && (n > 0 || f.Tagged || f.Stance != Happening || f.Danger) {
 		r.Fail()
 	}
 	for f.Phrases = slices.Grow(phrases[:0], int(n)); n > 0 && r.Err() == nil; n-- {

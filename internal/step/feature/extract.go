@@ -108,11 +108,11 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	// The place box never says what happened.
 	all := r.tokens
 	r.tokens = all[:r.inBox]
-	r.judge(&f, text, inText)
+	told := r.judge(&f, text, inText)
 	if r.tokens = all; rep.Danger {
 		f.Danger, f.Stance = true, Happening
 	}
-	f.Phrases = r.readPhrases()
+	f.Phrases = r.readPhrases(told, inText)
 	f.setHousesApart()
 	r.locate(&f, rep, where, written)
 	f.PhotoOnly = f.PhotoOnly && len(f.Phrases) == 0

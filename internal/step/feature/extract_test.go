@@ -158,7 +158,6 @@ func TestDecodeRefusesWhatExtractCannotGive(t *testing.T) {
 		"a phrase cut short":       phrase("zork")[:4],
 		"a phrase with no name":    phrase("the"),
 		"a phrase with an escape":  phrase("zork\x1b"),
-		"only a photo, and a kind": "\x80\x01",
 		"a phrase not in UTF-8":    phrase("zork\xff"),
 	} {
 		in := wire.NewReader([]byte(data))

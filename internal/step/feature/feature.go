@@ -52,6 +52,8 @@ type Features struct {
 	// Kinds holds every kind mentioned, and Kind the best supported of them.
 	Kinds KindSet
 	Kind  Kind
+	// Guessed is true if Kind is only the model's reading, or a name's hint. Such a kind is often wrong.
+	Guessed bool
 	// Stance says whether the report is a vote for its event.
 	Stance Stance
 	// Danger is true if a life is in danger now. Stance is then Happening.

@@ -27,11 +27,13 @@ const maxEmoji = 4
 
 // judge sets f's kinds, stance and danger. The lexicon reads first, and the
 // model has the last word, except on tags and the operator's own words.
-func (r *reading) judge(f *Features, text string, inText int) {
+func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	found := r.readBoth(text, inText)
-	f.Kinds, f.Kind = found.result()
+	if f.Kinds, f.Kind = found.result(); f.Kind != 0 && found.first[f.Kind] < inText {
+		told = found.first[f.Kind]
+	}
 	if r.model == nil || inText == 0 && len(r.text.Emoji) == 0 {
-		return
+		return told
 	}
 	v := r.model.Read(&r.text)
 	own, changed := r.hideChanged(inText)
@@ -58,6 +60,7 @@ func (r *reading) judge(f *Features, text string, inText int) {
 	if !v.Foreign {
 		r.chooseKinds(f, &found, &v, own&^r.cleared(&found))
 	}
+	return told
 }
 
 // ownDoubt is how far the model may doubt a trouble in the operator's words, and still yield.
@@ -109,7 +112,7 @@ func (r *reading) chooseKinds(f *Features, found *tally, v *trained.Verdict, own
 	case best == 0 && kinds != 0:
 		best = kinds.lowest()
 	}
-	f.Kinds, f.Kind = kinds, best
+	f.Kinds, f.Kind, f.Guessed = kinds, best, best != 0 && !(own|found.atLeast(hinted)|f.Kinds&^found.by[faint]).Has(best)
 }
 
 // readBoth returns the lexicon's evidence, and fills r.text for the model.

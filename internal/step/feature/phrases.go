@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"math"
 	"slices"
 )
 
@@ -35,25 +36,31 @@ const (
 	strongPromise   = 4
 )
 
-// readPhrases returns the report's phrases, best first.
-func (r *reading) readPhrases() []*Phrase {
+// readPhrases returns the report's phrases: its subject, and then the best first. told is the token
+// that tells of the trouble. The subject is the first name in that clause, or else in the nearest.
+func (r *reading) readPhrases(told, inText int) []*Phrase {
 	var best [MaxPhrases]*Phrase
 	phrases := best[:0]
-	add := func(p *Phrase) {
+	subject, nearest := 0, math.MaxInt
+	add := func(p *Phrase, from, to int, strong bool) {
 		same := func(q *Phrase) bool { return q.Names[0] == p.Names[0] }
 		if len(p.Names) > 0 && !slices.ContainsFunc(phrases, same) {
+			if away := r.pausesBetween(told, from, to)*inText + from; strong && from < inText && away < nearest {
+				subject, nearest = len(phrases), away
+			}
 			phrases = append(phrases, p)
 		}
 	}
 	for _, a := range r.addresses[:min(len(r.addresses), maxListed)] {
 		if text := r.spellAddress(a); len(text) <= maxPhraseBytes {
-			add(r.listedAddress(r.phrases.get(text, r.newPhrase), a))
+			add(r.listedAddress(r.phrases.get(text, r.newPhrase), a), a.from, a.to, true)
 		}
 	}
 	for _, h := range r.hits {
 		// A street places its houses, but is not their name.
 		if len(phrases) < maxListed+min(len(r.addresses), 1) && !r.inAddress(h) {
-			add(r.listedPhrase(h.place))
+			p := r.listedPhrase(h.place)
+			add(p, h.from, h.to, len(p.Names) > 1) // a town is no subject
 		}
 	}
 	for _, a := range r.addresses {
@@ -66,9 +73,22 @@ func (r *reading) readPhrases() []*Phrase {
 		if len(phrases) == MaxPhrases || len(phrases) >= maxWeakPhrases && c.promise < strongPromise {
 			break
 		}
-		add(r.phrases.get(r.spell(c), r.newPhrase))
+		add(r.phrases.get(r.spell(c), r.newPhrase), c.from, c.to, c.promise >= strongPromise && !r.tokens[c.from].tag)
+	}
+	for ; subject > 0 && !phrases[0].Address; subject-- {
+		phrases[subject-1], phrases[subject] = phrases[subject], phrases[subject-1]
 	}
 	return append([]*Phrase(nil), phrases...)
+}
+
+// pausesBetween counts the commas and stops between a token and the run from..to.
+func (r *reading) pausesBetween(token, from, to int) (pauses int) {
+	for i := min(token+1, to); i <= max(token, from); i++ {
+		if r.tokens[i].gap >= comma {
+			pauses++
+		}
+	}
+	return pauses
 }
 
 // spell writes a run's words with a space between each, or a hyphen where the

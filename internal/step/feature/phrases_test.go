@@ -83,7 +83,7 @@ func TestPhrases(t *testing.T) {
 		"fire at McNeil Mall in DeSoto":                       "McNeil Mall; DeSoto",
 		"fire at broken arrow":                                "broken arrow",
 		"fire at CypressC auseway":                            "Cypress Causeway",
-		"smoke at soto mall, by marshall road|#lexingtonmall": "lexington mall; marshall road; soto mall",
+		"smoke at soto mall, by marshall road|#lexingtonmall": "soto mall; lexington mall; marshall road",
 		"INTERSECTION 6800 ZORK RD":                           "ZORK RD",
 		"flooding near Medicine Hat":                          "Medicine Hat",
 		"flooding at rusty Marlin":                            "rusty Marlin",
@@ -172,7 +172,20 @@ func TestNeighboursShareNoName(t *testing.T) {
 func TestTheBestPhrasesSurviveALongReport(t *testing.T) {
 	e := NewExtractor(gulfRules())
 	f := e.Extract(say(strings.Repeat("zork, quux, blorp, frob, ", 20)+"fire at Cypress Mall by Pelican Bridge|ev17"), nil)
-	if got, want := texts(f), "Pelican Bridge; Cypress Mall; ev 17"; got != want {
+	if got, want := texts(f), "Cypress Mall; Pelican Bridge; ev 17"; got != want {
 		t.Errorf("phrases %q, want %q", got, want)
+	}
+}
+
+func TestTheSubjectComesBeforeAPlaceThatIsOnlyMentioned(t *testing.T) {
+	e := NewExtractor(gulfRules())
+	for _, text := range []string{
+		"fire at Cypress Mall, not far from Pelican Bridge",
+		"Coming from Pelican Bridge: fire at Cypress Mall",
+		"Estoy en el Puente Pelícano. Cypress Mall está en llamas",
+	} {
+		if got := texts(e.Extract(say(text), nil)); !strings.HasPrefix(got, "Cypress Mall; ") {
+			t.Errorf("%q: phrases %q", text, got)
+		}
 	}
 }
