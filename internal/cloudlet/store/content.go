@@ -3,99 +3,20 @@ package store
 import (
 	"crypto/sha256"
 	"fmt"
-	"math"
 
-	"crest/internal/base/wire"
 	"crest/internal/model/report"
 )
 
 // Digest is a photo's SHA-256.
 type Digest [sha256.Size]byte
 
-// encodeContent gives equal bytes exactly for equal reports with equal photos. The
-// fields after the photos are a second part, which is left out if all are empty.
 func encodeContent(r *report.Report, photos []Digest) []byte {
-	w := make(wire.Writer, 0, len(r.Text)+128)
-	w.Text(r.ID)
-	w.Text(r.Reporter)
-	w.Text(r.Time)
-	w.Text(r.Text)
-	w.Len(len(r.Tags))
-	for _, tag := range r.Tags {
-		w.Text(tag)
-	}
-	writeLocation(&w, r.Location)
-	w.Len(len(photos))
-	for _, p := range photos {
-		w.Bytes(p[:])
-	}
-
-	first := len(w)
-	w.Text(r.Place)
-	if w.Bool(r.Landmark != nil); r.Landmark != nil {
-		w.Text(r.Landmark.Name)
-		writeFloats(&w, r.Landmark.Lat, r.Landmark.Lon)
-	}
-	w.Bool(r.Here)
-	writeLocation(&w, r.PhotoLocation)
-	w.Bool(r.Danger)
-	w.Text(r.Contact)
-	w.Uint(r.Corrects)
-	w.Text(r.CorrectsID)
-	w.Bool(r.Withdraws)
-	for _, b := range w[first:] {
-		if b != 0 {
-			return w
-		}
-	}
-	return w[:first]
+	return report.Append(make([]byte, 0, len(r.Text)+128), r, photos)
 }
 
-func decodeContent(content []byte) (r report.Report, photos []Digest, err error) {
-	in := wire.NewReader(content)
-	r = report.Report{ID: in.Text(), Reporter: in.Text(), Time: in.Text(), Text: in.Text()}
-	if n := in.Len(); n > 0 {
-		r.Tags = make([]string, n)
-		for i := range r.Tags {
-			r.Tags[i] = in.Text()
-		}
-	}
-	r.Location = readLocation(in)
-	photos = make([]Digest, in.Len())
-	for i := range photos {
-		copy(photos[i][:], in.Bytes())
-	}
-	if in.More() {
-		if r.Place = in.Text(); in.Bool() {
-			r.Landmark = &report.Landmark{Name: in.Text(), Lat: readFloat(in), Lon: readFloat(in)}
-		}
-		r.Here, r.PhotoLocation = in.Bool(), readLocation(in)
-		r.Danger, r.Contact = in.Bool(), in.Text()
-		r.Corrects, r.CorrectsID, r.Withdraws = in.Uint(), in.Text(), in.Bool()
-	}
-	return r, photos, in.End()
+func decodeContent(content []byte) (report.Report, []Digest, error) {
+	return report.Decode[Digest](content)
 }
-
-func writeLocation(w *wire.Writer, l *report.Location) {
-	if w.Bool(l != nil); l != nil {
-		writeFloats(w, l.Lat, l.Lon, l.AccuracyM)
-	}
-}
-
-func readLocation(in *wire.Reader) *report.Location {
-	if !in.Bool() {
-		return nil
-	}
-	return &report.Location{Lat: readFloat(in), Lon: readFloat(in), AccuracyM: readFloat(in)}
-}
-
-func writeFloats(w *wire.Writer, floats ...float64) {
-	for _, f := range floats {
-		w.Fixed64(math.Float64bits(f))
-	}
-}
-
-func readFloat(in *wire.Reader) float64 { return math.Float64frombits(in.Fixed64()) }
 
 // asSent returns content without what the cloudlet works out itself, which may
 // differ between a report and its retry.

@@ -3,6 +3,7 @@ package central
 import (
 	"encoding/csv"
 	"maps"
+	"runtime"
 	"slices"
 )
 
@@ -12,13 +13,18 @@ var CallHeader = []string{"producer", "id"}
 // WriteCalls writes a row for each report that the last step's rules read as a
 // life-safety call, ranked or not. The file must keep IDs.
 func (f *File) WriteCalls(w *csv.Writer) error {
+	if f.ahead.Wait(); len(f.readings) == 0 {
+		return nil
+	}
+	r, all := f.readings[len(f.readings)-1], map[*fileLog]int{}
+	for _, log := range f.logs {
+		all[log] = len(log.rows)
+	}
+	f.readTo(r, all, runtime.GOMAXPROCS(0))
 	for _, producer := range slices.Sorted(maps.Keys(f.logs)) {
-		log := f.logs[producer]
-		for i := range log.votes {
-			if vote := &log.votes[i]; vote.Danger {
-				if err := w.Write([]string{producer, f.idOf(producer, vote.Seq)}); err != nil {
-					return err
-				}
+		for _, seq := range r.of(f.logs[producer]).calls {
+			if err := w.Write([]string{producer, f.idOf(producer, seq)}); err != nil {
+				return err
 			}
 		}
 	}

@@ -3,26 +3,23 @@ package central
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"runtime"
 	"slices"
-	"sort"
-	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"crest/internal/model/ranking"
-	"crest/internal/step/parallel"
+	"crest/internal/model/report"
 	"crest/internal/step/tally"
 	"crest/internal/workload"
 )
 
-// File is a file of reports as a source of Reports. It keeps votes in memory, not
-// reports, and so reads the file again when the rules change.
+// File is a file of reports as a source of Reports. It keeps them packed, and makes
+// votes of those that a step needs. Meanwhile it makes those of the next step, on the cores
+// that learning leaves idle.
 type File struct {
-	// Read calls each with the file's reports, from its start.
+	// Read calls each with the file's reports.
 	Read func(each func(workload.Line) error) error
 	// Numbered means that lines carry the seq that their cloudlet gave them.
 	// Otherwise each producer's lines are numbered by the time received.
@@ -32,162 +29,137 @@ type File struct {
 	// Lacking counts, by producer, the reports up to its cuts that the file lacks.
 	Lacking map[string]uint64
 
-	// logs are as the reader sees them. kept holds those of the latest few readings,
-	// since producers may read by different vocabularies.
+	logs map[string]*fileLog
+	// reports holds the rows' reports, and ids their IDs if those are kept.
+	reports, ids pages
+	// onward means that the rules stay, and no step will go back to a vote that has faded.
+	onward bool
+	// readings are the latest few, since producers may read by different vocabularies. The last is in use.
+	readings []*reading
+	ahead    sync.WaitGroup
+}
+
+// reading is the file as rules that see reports alike see it.
+type reading struct {
+	key    string
 	reader *tally.Reader
-	logs   map[string]*fileLog
-	kept   []keptLogs
-	// ids is by line.
-	ids []string
+	logs   map[*fileLog]*readLog
 }
 
-type keptLogs struct {
-	reading string
-	logs    map[string]*fileLog
-}
-
-// fileLog is one producer's part of the file.
-type fileLog struct {
-	// rows has every report, and votes those that are not muted, by rising seq.
-	rows  []row
+// readLog is the start of a fileLog, read.
+type readLog struct {
+	// rows counts those that have been read, and cut those up to the latest step's cut.
+	rows, cut int
+	// votes lacks those that are muted. calls holds the seqs of those of a life in danger.
 	votes []tally.Vote
+	calls []uint64
 }
 
-type row struct {
-	seq        uint64
-	receivedMs int64
-	// line is its position among the file's reports.
-	line int
-}
-
-// cutAt returns the last seq received before t.
-func (l *fileLog) cutAt(t time.Time) uint64 {
-	return uint64(sort.Search(len(l.rows), func(i int) bool { return l.rows[i].receivedMs >= t.UnixMilli() }))
-}
-
-// find returns the position of the first row at or after seq.
-func (l *fileLog) find(seq uint64) int {
-	return sort.Search(len(l.rows), func(i int) bool { return l.rows[i].seq >= seq })
+func (r *reading) of(log *fileLog) *readLog {
+	if r.logs[log] == nil {
+		r.logs[log] = new(readLog)
+	}
+	return r.logs[log]
 }
 
 // Windows implements Reports.
 func (f *File) Windows(reader *tally.Reader, producers []ranking.StepProducer) ([]*tally.Window, error) {
-	if err := f.load(reader); err != nil {
+	if err := f.load(); err != nil {
 		return nil, err
 	}
-	var windows []*tally.Window
+	f.ahead.Wait()
+	r, now, next := f.readingBy(reader), map[*fileLog]int{}, map[*fileLog]int{}
 	for _, p := range producers {
-		log := cmp.Or(f.logs[p.ID], &fileLog{})
-		windows = append(windows, &tally.Window{Site: reader.Rules.Site(p.ID), Cuts: p.Cuts, Votes: log.votes})
-		if lacking := p.Cut - uint64(log.find(p.Cut+1)); lacking > f.Lacking[p.ID] {
+		log := cmp.Or(f.logs[p.ID], noLog)
+		read, cut := r.of(log), log.find(p.Cut+1)
+		now[log], next[log], read.cut = cut, min(2*cut-read.cut, len(log.rows)), cut
+		if lacking := p.Cut - uint64(cut); lacking > f.Lacking[p.ID] {
 			f.Lacking[p.ID] = lacking
 		}
 	}
+	f.readTo(r, now, runtime.GOMAXPROCS(0))
+	var windows []*tally.Window
+	for _, p := range producers {
+		read := r.of(cmp.Or(f.logs[p.ID], noLog))
+		if f.onward {
+			read.votes = tally.After(read.votes, tally.Start(p.Cuts))
+		}
+		windows = append(windows, &tally.Window{Site: reader.Rules.Site(p.ID), Cuts: p.Cuts, Votes: slices.Clip(read.votes)})
+	}
+	f.ahead.Go(func() { f.readTo(r, next, max(runtime.GOMAXPROCS(0)-1, 1)) })
 	return windows, nil
 }
 
-// load reads the file, unless it has been read under rules that see reports alike.
-func (f *File) load(reader *tally.Reader) error {
-	if f.reader == reader {
-		return nil
+var noLog = new(fileLog)
+
+func (f *File) readingBy(reader *tally.Reader) *reading {
+	if n := len(f.readings); n > 0 && f.readings[n-1].reader == reader {
+		return f.readings[n-1]
 	}
-	if f.reader == nil {
-		f.Lacking = map[string]uint64{}
+	rules := reader.Rules
+	r := &reading{fmt.Sprintf("%s %d %q %v", reader.Vocabulary, len(rules.Lexicon.Kinds), rules.Muted(), rules.Sites), reader, map[*fileLog]*readLog{}}
+	if i := slices.IndexFunc(f.readings, func(old *reading) bool { return old.key == r.key }); i >= 0 {
+		r.logs = f.readings[i].logs
+		f.readings = slices.Delete(f.readings, i, i+1)
 	}
-	r := reader.Rules
-	reading := fmt.Sprintf("%s %d %q %v", reader.Vocabulary, len(r.Lexicon.Kinds), r.Muted(), r.Sites)
-	if i := slices.IndexFunc(f.kept, func(k keptLogs) bool { return k.reading == reading }); i >= 0 {
-		f.reader, f.logs = reader, f.kept[i].logs
-		return nil
-	}
-	f.kept = slices.Clone(f.kept[max(len(f.kept)-1, 0):])
-	logs, batches, err := f.read(reader)
-	if err != nil {
-		return err
-	}
-	all := slices.Collect(maps.Values(logs))
-	parallel.Each(len(all), func(i int) { all[i].arrange(batches, f.Numbered) })
-	runtime.GC() // or the heap would grow to twice what it held with both copies of the votes
-	f.reader, f.logs, f.kept = reader, logs, append(f.kept, keptLogs{reading, logs})
-	return nil
+	f.readings = append(slices.Delete(f.readings, 0, max(len(f.readings)-1, 0)), r)
+	return r
 }
 
-// batchLines is how many lines one core reads at a time.
-const batchLines = 1024
+// batchRows is how many rows one core reads at a time.
+const batchRows = 256
 
-// read gives each producer its rows, without retries, and extracts the lines' votes on all cores.
-// Those come in batches, in the file's order. A muted line's has no Seq.
-func (f *File) read(reader *tally.Reader) (map[string]*fileLog, [][]tally.Vote, error) {
-	var batches [][]tally.Vote
+// readTo reads on in each log until it has read so many rows.
+func (f *File) readTo(r *reading, rows map[*fileLog]int, cores int) {
 	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
-	spare := sync.Pool{New: func() any { return new([batchLines]workload.Line) }}
-	pending, lines := spare.Get().(*[batchLines]workload.Line), 0
-	flush := func(n int) {
-		full, votes := pending, make([]tally.Vote, n)
-		batches, pending = append(batches, votes), spare.Get().(*[batchLines]workload.Line)
-		workers.Go(func() error {
-			defer spare.Put(full)
-			for i := range votes {
-				line := &full[i]
-				votes[i], _ = reader.Vote(line.Producer, reader.Rules.Site(line.Producer), line.Seq, &line.Report)
-			}
-			return nil
-		})
+	workers.SetLimit(cores)
+	for log, to := range rows {
+		read, site := r.of(log), r.reader.Rules.Site(log.producer)
+		if to <= read.rows {
+			continue
+		}
+		read.votes = slices.Grow(read.votes, to-read.rows)
+		room := read.votes[len(read.votes):cap(read.votes)]
+		for batch := range slices.Chunk(log.rows[read.rows:to], batchRows) {
+			votes := room
+			room = room[len(batch):]
+			workers.Go(func() error {
+				var rep report.Report
+				for i, row := range batch {
+					rep, _, _ = report.Decode[digest](f.reports.at(row.at)) // load wrote it
+					if log.corrections[row.at] != nil {
+						rep.Corrects = log.corrections[row.at].seq
+					}
+					votes[i], _ = r.reader.Vote(log.producer, site, row.seq, &rep)
+				}
+				return nil
+			})
+		}
 	}
-
-	logs, arrivals := map[string]*fileLog{}, newArrivals(f.Numbered)
-	err := f.Read(func(line workload.Line) error {
-		if first, err := arrivals.admit(&line); !first {
-			return err
+	_ = workers.Wait() // None fails.
+	for log, to := range rows {
+		if read := r.of(log); to > read.rows {
+			for i := read.rows; f.onward && i < to; i++ {
+				f.reports.release(log.rows[i].at)
+			}
+			read.take(to - read.rows)
 		}
-		log := logs[line.Producer]
-		if log == nil {
-			log = &fileLog{}
-			logs[line.Producer] = log
-		}
-		log.rows = append(log.rows, row{line.Seq, line.Received.UnixMilli(), lines})
-		if f.KeepIDs && lines == len(f.ids) {
-			f.ids = append(f.ids, strings.Clone(line.ID))
-		}
-		pending[lines%batchLines] = line
-		if lines++; lines%batchLines == 0 {
-			flush(batchLines)
-		}
-		return nil
-	})
-	flush(lines % batchLines)
-	return logs, batches, cmp.Or(err, workers.Wait())
+	}
 }
 
-// arrange sorts the rows, and gathers their votes. Rows that are not numbered
-// trade the seqs that they got in the file's order for those of their own.
-func (l *fileLog) arrange(batches [][]tally.Vote, numbered bool) {
-	slices.SortStableFunc(l.rows, func(a, b row) int {
-		if numbered {
-			return cmp.Compare(a.seq, b.seq)
-		}
-		return cmp.Compare(a.receivedMs, b.receivedMs)
-	})
-	seqs := make([]uint64, len(l.rows)+1)
-	l.votes = make([]tally.Vote, 0, len(l.rows))
-	for i := range l.rows {
-		r := &l.rows[i]
-		vote := batches[r.line/batchLines][r.line%batchLines]
-		if !numbered {
-			if seqs[r.seq], r.seq = uint64(i+1), uint64(i+1); vote.Corrects < uint64(len(seqs)) {
-				vote.Corrects = seqs[vote.Corrects]
-			}
-		}
-		if vote.Seq != 0 {
-			vote.Seq = r.seq
-			l.votes = append(l.votes, vote)
+// take adds the n votes that have been written past the end of votes. A muted one has no Seq.
+func (l *readLog) take(n int) {
+	made := slices.DeleteFunc(l.votes[len(l.votes):len(l.votes)+n], func(v tally.Vote) bool { return v.Seq == 0 })
+	for i := range made {
+		if made[i].Danger {
+			l.calls = append(l.calls, made[i].Seq)
 		}
 	}
+	l.votes, l.rows = l.votes[:len(l.votes)+len(made)], l.rows+n
 }
 
 // idOf returns the id of a producer's report. The file must keep IDs.
 func (f *File) idOf(producer string, seq uint64) string {
 	log := f.logs[producer]
-	return f.ids[log.rows[log.find(seq)].line]
+	return string(f.ids.at(log.rows[log.find(seq)].name))
 }

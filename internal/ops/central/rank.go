@@ -24,9 +24,10 @@ const maxEpochs = 500_000
 // with no producer missing. The fleet, which may be nil, gives the budgets.
 func Rank(file *File, r *rules.Rules, f *fleet.Fleet, each func(*Outcome) error) error {
 	fold := NewFold(file, Under(r))
-	if err := file.load(tally.NewReader(r)); err != nil {
+	if err := file.load(); err != nil {
 		return err
 	}
+	file.onward = true
 	first, last, err := file.epochs(r.Settings)
 	if err != nil {
 		return err
@@ -46,7 +47,7 @@ func Rank(file *File, r *rules.Rules, f *fleet.Fleet, each func(*Outcome) error)
 	for epoch := first; epoch <= last; epoch++ {
 		record := &ranking.Step{Index: uint64(epoch - first + 1), Epoch: epoch, Revision: 1}
 		for _, id := range ids {
-			cuts := tally.CutsOf(r, epoch, cmp.Or(file.logs[id], &fileLog{}).cutAt)
+			cuts := tally.CutsOf(r, epoch, cmp.Or(file.logs[id], noLog).cutAt)
 			record.Producers = append(record.Producers, ranking.StepProducer{ID: id, BudgetBytes: budgets[id], Cuts: cuts})
 		}
 		outcome, err := fold.Next(record)

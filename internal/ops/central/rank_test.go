@@ -1,8 +1,10 @@
 package central
 
 import (
+	"cmp"
 	"encoding/csv"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -126,5 +128,33 @@ func TestFollowReadsReportsAsACloudletDoes(t *testing.T) {
 	err := Follow(file, steps, func(o *Outcome) error { events = o.Ranking.Events; return nil })
 	if err != nil || len(events) != 1 || events[0].Location != nil {
 		t.Errorf("want one event with no place; got %+v, %v", events, err)
+	}
+}
+
+// The file is read ahead, forgotten behind and numbered afterwards, and none of that may show.
+func TestRankGivesTheSameInAnyOrderOfLines(t *testing.T) {
+	var lines []string
+	for i := range 900 {
+		text := line(fmt.Sprint("p", i%3), fmt.Sprint(i), fmt.Sprint("r", i%200), fmt.Sprintf("10:%02d:%02d", i*i/15000, i%60), 0)
+		if i%7 == 0 {
+			text = strings.Replace(text, "Pelican Bridge is down", "we are trapped at Pelican Bridge", 1)
+		}
+		lines = append(lines, text)
+	}
+	run := func() (rankings []string) {
+		var out strings.Builder
+		file, calls := fileOf(lines...), csv.NewWriter(&out)
+		if err := cmp.Or(Rank(file, rulesOf(t, "2"), nil, summary(&rankings)), file.WriteCalls(calls)); err != nil {
+			t.Fatal(err)
+		}
+		if calls.Flush(); strings.Count(out.String(), "\n") != 129 {
+			t.Errorf("want 129 calls, got %q", out.String())
+		}
+		return append(rankings, out.String())
+	}
+	want := run()
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+	if got := run(); !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }

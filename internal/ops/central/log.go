@@ -1,0 +1,148 @@
+package central
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"crest/internal/model/report"
+	"crest/internal/step/parallel"
+	"crest/internal/workload"
+)
+
+// fileLog is one producer's part of the file, as its cloudlet would have saved it.
+type fileLog struct {
+	producer string
+	// rows are in the file's order at first, and then by rising seq, without retries.
+	rows []row
+	// corrections holds what each correction names, in a file that is not numbered.
+	corrections map[position]*correction
+}
+
+type row struct {
+	seq        uint64
+	receivedMs int64
+	// at is where its report is, and name where its ID is.
+	at, name position
+	// id is a hash of the reporter and the report's ID, or zero if it has none.
+	id uint64
+}
+
+// digest is that of a photo, which a file's reports never have.
+type digest [sha256.Size]byte
+
+type correction struct {
+	// id is that of the original's row, or else seq is the one that the file gives it.
+	// Once the rows are numbered, seq is the original's own, or zero.
+	id, seq uint64
+}
+
+// cutAt returns the last seq received before t.
+func (l *fileLog) cutAt(t time.Time) uint64 {
+	return uint64(sort.Search(len(l.rows), func(i int) bool { return l.rows[i].receivedMs >= t.UnixMilli() }))
+}
+
+// find returns the position of the first row at or after seq.
+func (l *fileLog) find(seq uint64) int {
+	return sort.Search(len(l.rows), func(i int) bool { return l.rows[i].seq >= seq })
+}
+
+// load reads the file, once.
+func (f *File) load() error {
+	if f.logs != nil {
+		return nil
+	}
+	logs, seed := map[string]*fileLog{}, maphash.MakeSeed()
+	hashID := func(reporter, id string) uint64 {
+		if id == "" {
+			return 0
+		}
+		return maphash.Comparable(seed, [2]string{reporter, id})
+	}
+	var content []byte
+	err := f.Read(func(line workload.Line) error {
+		switch {
+		case f.Numbered && line.Seq == 0:
+			return fmt.Errorf("report %q has no seq; to follow a cluster's steps, give each report the seq of its receipt", line.ID)
+		case !f.Numbered && line.Received.IsZero():
+			return errors.New(`no "received": add the time at which the cloudlet got it, or use --steps`)
+		}
+		log, id := logs[line.Producer], hashID(line.Reporter, line.ID)
+		if log == nil {
+			log = &fileLog{producer: strings.Clone(line.Producer), corrections: map[position]*correction{}}
+			logs[log.producer] = log
+		}
+		var name position
+		if f.KeepIDs {
+			name = f.ids.add([]byte(line.ID))
+		}
+		line.ID, line.Time = "", ""
+		content = report.Append[digest](content[:0], &line.Report, nil)
+		at := f.reports.add(content)
+		log.rows = append(log.rows, row{line.Seq, line.Received.UnixMilli(), at, name, id})
+		if !f.Numbered && line.IsCorrection() {
+			log.corrections[at] = &correction{hashID(line.Reporter, line.CorrectsID), line.Corrects}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	all := slices.Collect(maps.Values(logs))
+	parallel.Each(len(all), func(i int) {
+		if log := all[i]; f.Numbered {
+			slices.SortStableFunc(log.rows, func(a, b row) int { return cmp.Compare(a.seq, b.seq) })
+			log.rows = slices.CompactFunc(log.rows, func(a, b row) bool { return a.seq == b.seq })
+		} else {
+			log.number()
+		}
+	})
+	f.logs, f.Lacking = logs, map[string]uint64{}
+	return nil
+}
+
+// number drops the retries, and gives the rest their seqs by the time received.
+// A correction follows its original to that one's.
+func (l *fileLog) number() {
+	byID, bySeq, originals := make(map[uint64]position, len(l.rows)), map[uint64]position{}, map[position][]*correction{}
+	firsts := make([]row, 0, len(l.rows))
+	for _, r := range l.rows {
+		if _, retry := byID[r.id]; retry {
+			continue
+		}
+		if c := l.corrections[r.at]; c != nil {
+			original, found := byID[c.id]
+			switch {
+			case c.id != 0:
+			case r.seq != 0:
+				original, found = bySeq[c.seq]
+			case c.seq <= uint64(len(firsts)):
+				original, found = firsts[c.seq-1].at, true
+			}
+			if c.seq = 0; found {
+				originals[original] = append(originals[original], c)
+			}
+		}
+		if firsts = append(firsts, r); r.id != 0 {
+			byID[r.id] = r.at
+		}
+		if r.seq != 0 {
+			bySeq[r.seq] = r.at
+		}
+	}
+	slices.SortStableFunc(firsts, func(a, b row) int { return cmp.Compare(a.receivedMs, b.receivedMs) })
+	for i := range firsts {
+		firsts[i].seq = uint64(i + 1)
+		for _, c := range originals[firsts[i].at] {
+			c.seq = firsts[i].seq
+		}
+	}
+	l.rows = firsts
+}
