@@ -29,6 +29,7 @@ var instance = rand.Uint64()
 // uplink does the I/O for a rounds.Responder.
 type uplink struct {
 	log    *store.Store
+	link   rounds.Member
 	health *health
 	held   heldFiles
 	recent recentCounts
@@ -53,6 +54,7 @@ type uplink struct {
 func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder, outdated <-chan struct{}) *uplink {
 	log := health.log
 	u := &uplink{log: log, health: health, outdated: outdated, held: heldFiles{cfg.Dir}, responder: responder, votes: votes.New(log, cfg.ID)}
+	u.link = rounds.Member{Kbps: cfg.Uplink.Kbps, Budget: cfg.Uplink.BudgetBytes}
 	u.recent = recentCounts{log: log, producer: cfg.ID, rules: health.rules.Load}
 	u.album = album.New(log, u.recent.members)
 	health.alarm.Store(alarm.New(alarm.Options{Producer: cfg.ID, Log: log, Uplink: cfg.Uplink, Rules: health.rules.Load, Scheme: u.recent.newestScheme}))
@@ -195,7 +197,7 @@ func (u *uplink) answer(ctx context.Context, conn *link.Conn, task *rounds.Task)
 	cuts, err := u.earlierCuts(ctx, task)
 	if err == nil && task.At() == tally.Final {
 		earlier := cuts
-		preparing.Go(func() { u.prepare(ctx, task, earlier) })
+		preparing.Go(func() { u.prepare(ctx, conn, task, earlier) })
 		cuts.Cut, err = u.log.CutAt(ctx, task.Rules.Settings.End(task.Epoch))
 	}
 	if err == nil {
@@ -238,17 +240,22 @@ func (u *uplink) window(task *rounds.Task, cuts ranking.Cuts) (*tally.Window, er
 }
 
 // prepare counts ahead while a push waits for the cut: at once, which also lets
-// the album find an event's reports, and again just before. The moment varies so
-// that cloudlets which share a machine take turns.
-func (u *uplink) prepare(ctx context.Context, task *rounds.Task, cuts ranking.Cuts) {
-	lastCall := 200*time.Millisecond + rand.N(time.Second)
-	for task.Sums != nil {
-		now, _ := u.log.Now()
-		left := task.Due(task.Rules.Settings).Sub(now)
-		if left <= 0 || !u.countSoFar(task, cuts) || left < 2*lastCall || !sleep.For(ctx, left-lastCall) {
+// the album find an event's reports, and the more often the nearer the cut is.
+func (u *uplink) prepare(ctx context.Context, conn *link.Conn, task *rounds.Task, cuts ranking.Cuts) {
+	for task.Sums != nil && u.countSoFar(conn, task, cuts) {
+		if wait, again := rounds.NextLook(u.until(task)); !again || !sleep.For(ctx, wait) {
 			return
 		}
 	}
+}
+
+// until returns the time left until a task's cut, or zero if the hub's clock is unknown.
+func (u *uplink) until(task *rounds.Task) time.Duration {
+	now, known := u.log.Now()
+	if !known {
+		return 0
+	}
+	return task.Due(task.Rules.Settings).Sub(now)
 }
 
 // keepUp reads reports as they come while a task waits for its cut, the more often the nearer
@@ -256,9 +263,8 @@ func (u *uplink) prepare(ctx context.Context, task *rounds.Task, cuts ranking.Cu
 func (u *uplink) keepUp(ctx context.Context, task *rounds.Task) {
 	const shortest, longest = 50 * time.Millisecond, 2 * time.Second
 	for more := false; ctx.Err() == nil; {
-		now, known := u.log.Now()
-		left := task.Due(task.Rules.Settings).Sub(now)
-		if !known || left <= shortest || !more && !sleep.For(ctx, min(max(left/4, shortest), longest)) {
+		left := u.until(task)
+		if left <= shortest || !more && !sleep.For(ctx, min(max(left/4, shortest), longest)) {
 			return
 		}
 		u.mu.Lock()
@@ -271,19 +277,21 @@ func (u *uplink) keepUp(ctx context.Context, task *rounds.Task) {
 }
 
 // countSoFar reports whether it could. A log that cannot be read is reported with the answer.
-func (u *uplink) countSoFar(task *rounds.Task, cuts ranking.Cuts) bool {
+func (u *uplink) countSoFar(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if !u.responder.Current(task) {
+	if cuts.Cut = u.log.Head(); !u.responder.Current(task) || u.until(task) <= 0 {
 		return false
 	}
-	cuts.Cut = u.log.Head()
 	window, err := u.window(task, cuts)
-	if err == nil {
-		u.responder.Prepare(task, window)
-		u.recent.add(task.Epoch, task.Under, window)
+	if err != nil {
+		return false
 	}
-	return err == nil
+	if draft := u.responder.Prepare(task, window, u.link, u.until(task)); draft != nil {
+		send(conn, task, draft)
+	}
+	u.recent.add(task.Epoch, task.Under, window)
+	return true
 }
 
 func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts) error {

@@ -155,6 +155,9 @@ func (p *peer) receive(data []byte, now time.Time) error {
 		return errContradiction
 	}
 	q := p.link.asked[i]
+	if message.IsDraft(data) {
+		return p.takeDraft(q, data)
+	}
 	p.link.asked = slices.DeleteFunc(p.link.asked, func(other *question) bool {
 		return other.Epoch == q.Epoch && other.At() == q.At() && other.ID <= id
 	})
@@ -164,8 +167,10 @@ func (p *peer) receive(data []byte, now time.Time) error {
 	return p.absorb(q, data)
 }
 
+func (p *peer) codec(q *question) message.Codec { return codec(q.into.reader, p.ID, q.before, q.draft) }
+
 func (p *peer) absorb(q *question, data []byte) error {
-	codec := codec(q.into.reader, p.ID, q.before)
+	codec := p.codec(q)
 	answer, err := codec.Decode(&q.Question, data)
 	if err != nil {
 		return err

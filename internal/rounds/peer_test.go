@@ -131,7 +131,7 @@ func TestImpossibleEvidenceEndsTheLink(t *testing.T) {
 			t.Fatal(err)
 		}
 		answer := &message.Answer{Cuts: ranking.Cuts{LearnCut: 2000, Earlier: make([]uint64, 6)}, Sample: &c.evidence}
-		if err := b.Receive("p", codec(tally.NewReader(b.rules), "p", nil).Encode(question, answer), benchStart); (err == nil) != c.sound {
+		if err := b.Receive("p", codec(tally.NewReader(b.rules), "p", nil, nil).Encode(question, answer), benchStart); (err == nil) != c.sound {
 			t.Errorf("%s: got %v", name, err)
 		}
 		if reason := b.missing(); !c.sound && reason != ranking.Unreachable {

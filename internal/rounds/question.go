@@ -24,6 +24,7 @@ type question struct {
 	under  *tally.Scheme
 	into   *knowledge
 	before *bounds.Summary
+	draft  *bounds.Reply
 	// replyBytes is a generous guess at the size of the answer.
 	replyBytes int
 	// replaced means that a later question has taken its place. Its answer may be on its way even so.
@@ -47,8 +48,8 @@ func (q *question) serves(other *question) bool {
 }
 
 // crossing returns how long some bytes take at the link's declared rate.
-func (p *peer) crossing(bytes int) time.Duration {
-	return time.Duration(float64(bytes) * 8 / p.Kbps * float64(time.Millisecond))
+func (m Member) crossing(bytes int) time.Duration {
+	return time.Duration(float64(bytes) * 8 / m.Kbps * float64(time.Millisecond))
 }
 
 // setDeadline allows for the question and its answer to cross the link at half

@@ -65,6 +65,8 @@ type Task struct {
 	Reader *tally.Reader
 	// Under is nil if the question does not depend on a scheme.
 	Under *tally.Scheme
+
+	drafts drafts
 }
 
 // Received is what a message from the hub leads to. Exactly one field is set.
@@ -207,7 +209,7 @@ func (r *Responder) Refuse(t *Task, reason ranking.Reason) []byte {
 
 func (r *Responder) finish(t *Task, answer *message.Answer) []byte {
 	delete(r.tasks, t.key())
-	data := codec(t.Reader, r.id, r.pushed[t.ID-t.Since]).Encode(t.Question, answer)
+	data := r.codec(t).Encode(t.Question, answer)
 	if answer.Sums != nil && answer.Sums.Summary != nil && !t.Under.Filtered() {
 		if r.pushed[t.ID] = answer.Sums.Summary; len(r.pushed) > keptCounts {
 			delete(r.pushed, slices.Min(slices.Collect(maps.Keys(r.pushed))))
@@ -216,8 +218,12 @@ func (r *Responder) finish(t *Task, answer *message.Answer) []byte {
 	return data
 }
 
-func codec(reader *tally.Reader, producer string, before *bounds.Summary) message.Codec {
-	return message.Codec{Extractor: reader.Extractor, Site: reader.Rules.Site(producer), Window: reader.Rules.Settings.Window, Before: before}
+func (r *Responder) codec(t *Task) message.Codec {
+	return codec(t.Reader, r.id, r.pushed[t.ID-t.Since], t.drafts.last)
+}
+
+func codec(reader *tally.Reader, producer string, before *bounds.Summary, draft *bounds.Reply) message.Codec {
+	return message.Codec{Extractor: reader.Extractor, Site: reader.Rules.Site(producer), Window: reader.Rules.Settings.Window, Before: before, Draft: draft}
 }
 
 func (r *Responder) sample(t *Task, window *tally.Window) *message.Evidence {
@@ -236,10 +242,6 @@ func (r *Responder) sample(t *Task, window *tally.Window) *message.Evidence {
 	r.sent.add(evidence.New)
 	return evidence
 }
-
-// Prepare counts the votes that have come so far for a current task about sums,
-// given a window that ends with them. Answer then has only the rest to add.
-func (r *Responder) Prepare(t *Task, window *tally.Window) { r.count(t, window) }
 
 func (r *Responder) count(t *Task, window *tally.Window) (sums *tally.Sums) {
 	for _, c := range slices.Backward(r.counted) {

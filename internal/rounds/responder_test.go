@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"testing"
+	"time"
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -33,7 +34,7 @@ func windowOf(reporters ...uint64) *tally.Window {
 // The cut can pass between a look at the clock and a look at the log.
 func TestVotesCountedAheadButAfterTheCutAreLeftOut(t *testing.T) {
 	r, task := newTask(t, message.Question{Sums: &bounds.Request{}})
-	r.Prepare(task, windowOf(1, 2, 3))
+	r.Prepare(task, windowOf(1, 2, 3), Member{Kbps: 64}, time.Second)
 	if got := r.count(task, windowOf(1, 2)).All.Reports; got != 2 {
 		t.Errorf("%d reports are counted, of 2 before the cut", got)
 	}

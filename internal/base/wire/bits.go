@@ -155,9 +155,10 @@ func (r *BitReader) Bits(width uint) (n uint64) {
 		r.Fail()
 		return 0
 	}
-	for i := range width {
-		n |= uint64(r.data[r.used/8]>>(r.used%8)&1) << i
-		r.used++
+	for got := uint(0); got < width; {
+		take := min(8-r.used%8, width-got)
+		n |= uint64(r.data[r.used/8]>>(r.used%8)) & (1<<take - 1) << got
+		got, r.used = got+take, r.used+take
 	}
 	return n
 }
@@ -166,10 +167,16 @@ func (r *BitReader) Bits(width uint) (n uint64) {
 func (r *BitReader) Bool() bool { return r.Bits(1) == 1 }
 
 func (r *BitReader) unary() (n uint64) {
-	for r.Bits(1) == 0 && !r.failed {
-		n++
+	for !r.failed && r.used < 8*uint(len(r.data)) {
+		left := 8 - r.used%8
+		if zeros := uint(bits.TrailingZeros8(r.data[r.used/8] >> (r.used % 8))); zeros < left {
+			r.used += zeros + 1
+			return n + uint64(zeros)
+		}
+		n, r.used = n+uint64(left), r.used+left
 	}
-	return n
+	r.Fail()
+	return 0
 }
 
 // Number reads a number, and fails if it is above limit.

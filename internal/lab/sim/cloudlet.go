@@ -139,7 +139,13 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 	if wait := c.disk.until(due); wait > 0 {
 		if task.Sums != nil && c.disk.until(w.settings.LearnAt(task.Epoch)) <= 0 {
 			c.disk.seal(w.settings.LearnAt(task.Epoch))
-			c.responder.Prepare(task, c.disk.window(task.Reader, tally.CutsOf(task.Rules, task.Epoch, c.disk.cutAt)))
+			window := c.disk.window(task.Reader, tally.CutsOf(task.Rules, task.Epoch, c.disk.cutAt))
+			if draft := c.responder.Prepare(task, window, rounds.Member{Kbps: c.Kbps, Budget: c.Budget(w.settings.Epoch())}, wait); draft != nil {
+				c.send(l, task, draft)
+			}
+			if look, again := rounds.NextLook(wait); again {
+				wait = look
+			}
 		}
 		w.after(wait+time.Microsecond, func() { c.answer(l, task) })
 		return
@@ -153,8 +159,11 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 		return
 	}
 
-	data := c.responder.Answer(task, c.disk.window(task.Reader, cuts), cuts.Cut)
-	traffic := w.traffic(task.Epoch)
+	c.send(l, task, c.responder.Answer(task, c.disk.window(task.Reader, cuts), cuts.Cut))
+}
+
+func (c *cloudlet) send(l *link, task *rounds.Task, data []byte) {
+	traffic := c.world.traffic(task.Epoch)
 	if traffic.Up[c.ID] += len(data); task.Sample != nil {
 		traffic.Evidence += len(data)
 	} else {

@@ -16,7 +16,7 @@ import (
 // Codec encodes answers for one cloudlet under one version of the rules. An
 // answer repeats nothing that its question says:
 //
-//	twice the ID, then packed:
+//	twice the ID, plus one for a draft, which has only the reply about sums; then packed:
 //	refusal: 0, or its position in refusals
 //	if wanted: the learning cut, the distance back to each earlier cut, the distance
 //	    back to the older epoch if there is one, and each closing ruling with its cut
@@ -29,6 +29,8 @@ type Codec struct {
 	Window    int
 	// Before is the summary that the question names in Since, if this end holds it.
 	Before *bounds.Summary
+	// Draft is the last draft of the answer, if there has been one.
+	Draft *bounds.Reply
 
 	devicesOut *wire.Writer
 	devicesIn  *wire.Reader
@@ -46,8 +48,9 @@ func AnswerID(data []byte) (uint64, error) {
 func (c Codec) Encode(q *Question, a *Answer) []byte {
 	var w, devices wire.Writer
 	c.devicesOut = &devices
-	w.Len(slices.Index(refusals, a.Refusal))
-	if a.Refusal == "" {
+	if a.Draft {
+		c.encodeReply(&w, q.Sums, a.Sums)
+	} else if w.Len(slices.Index(refusals, a.Refusal)); a.Refusal == "" {
 		encodeCuts(&w, q, a)
 		if q.Sample != nil {
 			c.encodeEvidence(&w, a.Sample)
@@ -56,7 +59,7 @@ func (c Codec) Encode(q *Question, a *Answer) []byte {
 		}
 	}
 	var out wire.Writer
-	out.Uint(2 * q.ID)
+	out.Uint(2*q.ID + uint64(flags(a.Draft)))
 	out.Bytes(pack(w))
 	return append(out, devices...)
 }
@@ -64,13 +67,15 @@ func (c Codec) Encode(q *Question, a *Answer) []byte {
 // Decode reads the answer to q.
 func (c Codec) Decode(q *Question, data []byte) (*Answer, error) {
 	r := wire.NewReader(data)
-	a := &Answer{ID: r.Uint() / 2}
+	a := &Answer{ID: r.Uint() / 2, Draft: IsDraft(data)}
 	body, err := unpack(r.Bytes())
-	if err != nil || r.Err() != nil {
+	if err != nil || r.Err() != nil || a.Draft && q.Sums == nil {
 		return nil, wire.ErrMalformed
 	}
 	r, c.devicesIn = wire.NewReader(body), r
-	if a.Refusal = refusals[r.UintUpTo(uint64(len(refusals)-1))]; a.Refusal == "" {
+	if a.Draft {
+		a.Sums = c.decodeReply(r, q.Sums)
+	} else if a.Refusal = refusals[r.UintUpTo(uint64(len(refusals)-1))]; a.Refusal == "" {
 		c.decodeCuts(r, q, a)
 		if q.Sample != nil {
 			a.Sample = c.decodeEvidence(r, q.Sample)

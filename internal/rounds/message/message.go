@@ -126,6 +126,8 @@ type Answer struct {
 	ID uint64
 	// Refusal, if set, is why the cloudlet cannot answer. Nothing else is set.
 	Refusal ranking.Reason
+	// Draft means that the cut is still ahead, and that the answer will follow. Only Sums is set.
+	Draft bool
 
 	// Cuts has all but Cut if they were wanted. It has Cut, and Hash
 	// is the log's hash there, if the question is about the epoch's own cut.

@@ -14,7 +14,7 @@ import (
 // is written against an earlier one that both ends hold:
 //
 //	the loads, floors and totals, and the districts' ceilings
-//	for each earlier bucket, whether it stays, and if so its change of level
+//	the earlier buckets that have gone, and the changes of level of the rest
 //	for each district with new buckets, their gaps; then their levels above its floor
 //
 // This only shortens the message. The hub gets the whole summary back, so no
@@ -23,6 +23,8 @@ import (
 var highestLevel = uint64(bounds.LevelOf(bounds.MaxValue))
 
 type bucketCeiling = bounds.Ceiling[guard.Bucket]
+
+func bucketKey(c bucketCeiling) uint64 { return uint64(c.Of) }
 
 func encodeSummary(w *wire.BitWriter, s, before *bounds.Summary) {
 	for _, n := range [...]uint64{s.All.Reports, s.All.Mass, s.Unmatched.Reports, s.Unmatched.Mass, s.EventFloor, s.GuardFloor} {
@@ -37,14 +39,12 @@ func encodeSummary(w *wire.BitWriter, s, before *bounds.Summary) {
 		earlier = before.Buckets
 	}
 	var changes []uint64
-	for _, c := range earlier {
-		if level, stays := bounds.Find(s.Buckets, c.Of); w.Bool(stays) {
-			changes = append(changes, zigzag(uint64(level), uint64(c.Level)))
-		}
-	}
-	w.Column(changes)
+	fresh := subtractRows(w, s.Buckets, earlier, bucketKey, func(was, now bucketCeiling) bool {
+		changes = append(changes, zigzag(uint64(now.Level), uint64(was.Level)))
+		return true
+	})
+	encodeSparse(w, changes)
 
-	fresh := slices.DeleteFunc(slices.Clone(s.Buckets), func(c bucketCeiling) bool { _, old := bounds.Find(earlier, c.Of); return old })
 	districts := slices.Compact(column(fresh, func(c bucketCeiling) guard.District { return c.Of.District() }))
 	w.Rising(districts, 1)
 	rest := fresh
@@ -70,14 +70,16 @@ func decodeSummary(r *wire.BitReader, before *bounds.Summary) *bounds.Summary {
 		s.Districts = append(s.Districts, bounds.Ceiling[guard.District]{Of: guard.District(districts[i]), Level: level(uint64(bounds.LevelOf(s.GuardFloor)) + above)})
 	}
 
+	var earlier []bucketCeiling
 	if r.Bool() {
 		if before == nil {
 			r.Fail()
 			return s
 		}
-		s.Buckets = slices.DeleteFunc(slices.Clone(before.Buckets), func(bucketCeiling) bool { return !r.Bool() })
+		earlier = before.Buckets
 	}
-	for i, change := range r.Column(len(s.Buckets), 2*highestLevel) {
+	s.Buckets = remainingRows(r, earlier)
+	for i, change := range decodeSparse(r, len(s.Buckets)) {
 		s.Buckets[i].Level = level(unzigzag(change, uint64(s.Buckets[i].Level)))
 	}
 

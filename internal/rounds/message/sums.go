@@ -86,12 +86,24 @@ func unzigzag(difference, from uint64) uint64 {
 	return from + difference/2
 }
 
+// base returns the events that a reply lists unnamed, and the summary that it is written against.
+func (c Codec) base(request *bounds.Request) (asked []int, before *bounds.Summary) {
+	if c.Draft != nil {
+		return nil, c.Draft.Summary
+	}
+	return request.Events, c.Before
+}
+
 func (c Codec) encodeReply(w *wire.Writer, request *bounds.Request, reply *bounds.Reply) {
 	var bits wire.BitWriter
-	if reply.Summary != nil {
-		encodeSummary(&bits, reply.Summary, c.Before)
+	asked, before := c.base(request)
+	if c.Draft != nil {
+		reply = subtract(&bits, reply, c.Draft)
 	}
-	encodeEvents(&bits, request.Events, reply.Events)
+	if reply.Summary != nil {
+		encodeSummary(&bits, reply.Summary, before)
+	}
+	encodeEvents(&bits, asked, reply.Events)
 	encodeGuards(&bits, request.Buckets, reply.Guards)
 	if w.Bytes(bits.Data); reply.Latest != nil {
 		w.Uint(reply.Latest.Floor)
@@ -101,15 +113,25 @@ func (c Codec) encodeReply(w *wire.Writer, request *bounds.Request, reply *bound
 
 func (c Codec) decodeReply(r *wire.Reader, request *bounds.Request) *bounds.Reply {
 	reply, bits := &bounds.Reply{}, wire.NewBitReader(r.Bytes())
-	if request.Push != nil {
-		reply.Summary = decodeSummary(bits, c.Before)
+	asked, before := c.base(request)
+	var kept *bounds.Reply
+	if c.Draft != nil {
+		kept = remaining(bits, c.Draft)
 	}
-	reply.Events = decodeEvents(bits, request.Events)
+	if request.Push != nil {
+		reply.Summary = decodeSummary(bits, before)
+	}
+	reply.Events = decodeEvents(bits, asked)
 	if reply.Guards = decodeGuards(bits, request.Buckets); bits.End() != nil {
 		r.Fail()
 	}
 	if request.Latest != nil {
 		reply.Latest = &bounds.Sample{Floor: readValue(r), Votes: c.decodeVotes(r, uint64(request.Latest.Limit))}
+	}
+	if kept != nil {
+		if complete(reply, kept); reply.Latest != nil && len(reply.Latest.Votes) > request.Latest.Limit {
+			r.Fail()
+		}
 	}
 	return reply
 }

@@ -57,6 +57,8 @@ var compressors = sync.Pool{New: func() any {
 	return w
 }}
 
+var decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+
 // pack compresses data if that makes it shorter.
 func pack(data []byte) []byte {
 	if len(data) >= packFrom {
@@ -78,7 +80,10 @@ func unpackUpTo(packed []byte, limit int) ([]byte, error) {
 	case len(packed) > 0 && packed[0] == plain:
 		return packed[1:], nil
 	case len(packed) > 0 && packed[0] == deflated:
-		data, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed[1:])), int64(limit)+1))
+		r := decompressors.Get().(io.Reader)
+		defer decompressors.Put(r)
+		_ = r.(flate.Resetter).Reset(bytes.NewReader(packed[1:]), nil) // never fails
+		data, err := io.ReadAll(io.LimitReader(r, int64(limit)+1))
 		if err == nil && len(data) <= limit {
 			return data, nil
 		}
