@@ -242,7 +242,7 @@ func (u *uplink) window(task *rounds.Task, cuts ranking.Cuts) (*tally.Window, er
 // prepare counts ahead while a push waits for the cut: at once, which also lets
 // the album find an event's reports, and the more often the nearer the cut is.
 func (u *uplink) prepare(ctx context.Context, conn *link.Conn, task *rounds.Task, cuts ranking.Cuts) {
-	for task.Sums != nil && u.countSoFar(conn, task, cuts) {
+	for first := true; task.Sums != nil && u.countSoFar(conn, task, cuts, first); first = false {
 		if wait, again := rounds.NextLook(u.until(task)); !again || !sleep.For(ctx, wait) {
 			return
 		}
@@ -277,7 +277,7 @@ func (u *uplink) keepUp(ctx context.Context, task *rounds.Task) {
 }
 
 // countSoFar reports whether it could. A log that cannot be read is reported with the answer.
-func (u *uplink) countSoFar(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts) bool {
+func (u *uplink) countSoFar(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts, first bool) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if cuts.Cut = u.log.Head(); !u.responder.Current(task) || u.until(task) <= 0 {
@@ -287,10 +287,13 @@ func (u *uplink) countSoFar(conn *link.Conn, task *rounds.Task, cuts ranking.Cut
 	if err != nil {
 		return false
 	}
-	if draft := u.responder.Prepare(task, window, u.link, u.until(task)); draft != nil {
+	left := u.until(task)
+	if draft := u.responder.Prepare(task, window, u.link, left); draft != nil {
 		send(conn, task, draft)
 	}
-	u.recent.add(task.Epoch, task.Under, window)
+	if first || left > time.Second { // what the album then sends must be off the link by the cut
+		u.recent.add(task.Epoch, task.Under, window)
+	}
 	return true
 }
 

@@ -292,6 +292,12 @@ func (c *Conn) LastHeard() (at time.Time) {
 	return at
 }
 
+// RoundTrip returns the link's shortest round trip, or zero if none is known.
+func (c *Conn) RoundTrip() (least time.Duration) {
+	c.locked(func() { least = c.pacer.least })
+	return least
+}
+
 func (c *Conn) currentRoute() (r route) {
 	c.locked(func() { r = c.route })
 	return r

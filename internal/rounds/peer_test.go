@@ -160,7 +160,7 @@ func (b bench) answerAll(lie func(*message.Question, *message.Answer)) (publishe
 				a.Sums = bounds.Answer(&tally.Sums{}, q.Sums)
 			}
 			lie(q, a)
-			_ = b.Receive("p", codec(tally.NewReader(b.rules), "p", nil).Encode(q, a), now) // the ranking shows what became of it
+			_ = b.Receive("p", codec(tally.NewReader(b.rules), "p", nil, nil).Encode(q, a), now) // the ranking shows what became of it
 		}
 	}
 	return published

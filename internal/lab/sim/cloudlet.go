@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"crest/internal/cloudlet/clock"
@@ -33,7 +34,7 @@ type cloudlet struct {
 func (w *world) addCloudlets() error {
 	w.cloudlets = map[string]*cloudlet{}
 	for _, p := range w.Fleet.Producers {
-		c := &cloudlet{Producer: p, world: w, disk: &disk{log: log{id: p.ID}, world: w}}
+		c := &cloudlet{Producer: p, world: w, disk: &disk{log: log{id: p.ID}, world: w, random: rand.New(rand.NewPCG(w.random.Uint64(), 0))}}
 		c.disk.restart(true)
 		w.cloudlets[p.ID] = c
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"sort"
 	"strconv"
 	"time"
@@ -48,6 +49,10 @@ type disk struct {
 	bootedAt time.Time
 	// drift is in parts per million.
 	drift time.Duration
+	// Without mishaps the clock is set once an epoch, by a source of its own, so that other traffic moves no cut.
+	random   *rand.Rand
+	heardIn  int64
+	clockOff time.Duration
 }
 
 func (d *disk) uptimeAt(t time.Time) time.Duration {
@@ -76,7 +81,12 @@ func (d *disk) restart(reboot bool) {
 
 func (d *disk) hearClock() {
 	w, uptime := d.world, d.catchUp()
-	heard := clock.StampOf(w.now.Add(w.upTo(2*clockError) - clockError))
+	if epoch := w.settings.EpochOf(w.now); epoch != d.heardIn || w.Mishap > 0 {
+		d.heardIn, d.clockOff = epoch, time.Duration(d.random.Int64N(int64(2*clockError)))-clockError
+	} else if _, known := d.timeline.Now(uptime); known {
+		return
+	}
+	heard := clock.StampOf(w.now.Add(d.clockOff))
 	d.timeline.Observe(clock.Anchor{Hub: heard, Uptime: uptime, Error: clockError}, uptime, uint64(len(d.readings)))
 	if d.saved.Anchor == nil || d.saved.Anchor.Distance(*d.timeline.Anchor) > clock.Slack {
 		d.saved = d.timeline
