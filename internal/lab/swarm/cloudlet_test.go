@@ -1,0 +1,84 @@
+package swarm
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/link"
+	"crest/internal/rounds"
+	"crest/internal/rounds/message"
+	"crest/internal/step/tally"
+)
+
+// cloudlet knows its reports in advance. So it makes each answer ahead of the cut, and leaves the cores to the hubs then.
+type cloudlet struct {
+	id       string
+	received []time.Time
+	votes    []tally.Vote
+	down     atomic.Bool
+
+	mu        sync.Mutex
+	responder *rounds.Responder
+}
+
+func (c *cloudlet) run(ctx context.Context, dialer *link.Dialer) {
+	for {
+		conn, err := dialer.Dial(ctx)
+		if err != nil {
+			return
+		}
+		c.converse(ctx, conn)
+	}
+}
+
+func (c *cloudlet) converse(ctx context.Context, conn *link.Conn) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hello := message.Hello{Log: 1, Instance: 1, Resumed: c.responder.Resumable(time.Now())}
+	err := conn.SendUrgent(c.responder.Hello(hello))
+	for err == nil {
+		var data []byte
+		if hello.Resumed != nil {
+			data, hello.Resumed = hello.Resumed.Encode(), nil
+		} else if data, err = conn.Receive(ctx); err != nil {
+			return
+		}
+		c.mu.Lock()
+		task := must(c.responder.Receive(data)).Task
+		c.mu.Unlock()
+		tasks.Go(func() { c.answer(ctx, conn, task) })
+	}
+}
+
+func (c *cloudlet) answer(ctx context.Context, conn *link.Conn, task *rounds.Task) {
+	const ahead = 2 * time.Second
+	due := task.Due(task.Rules.Settings)
+	if !sleep.Until(ctx, due.Add(-rand.N(ahead)-ahead/4)) {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.responder.Current(task) {
+		return
+	}
+	cuts := tally.CutsOf(task.Rules, task.Epoch, func(t time.Time) uint64 {
+		before, _ := slices.BinarySearchFunc(c.received, t, time.Time.Compare)
+		return uint64(before)
+	})
+	if task.At() == tally.Early {
+		cuts.Cut = 0
+	}
+	answer := c.responder.Answer(task, &tally.Window{Site: task.Reader.Rules.Site(c.id), Cuts: cuts, Votes: c.votes}, cuts.Cut)
+	if sleep.Until(ctx, due); task.Urgent {
+		_ = conn.SendUrgent(answer)
+	} else {
+		_ = conn.Send(answer)
+	}
+}

@@ -1,0 +1,211 @@
+package swarm
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"crest/internal/base/sleep"
+	"crest/internal/link"
+	"crest/internal/model/config"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/ops/client"
+	"crest/internal/ops/cluster"
+	"crest/internal/ops/cluster/clustertest"
+	"crest/internal/rounds"
+	"crest/internal/step/parallel"
+	"crest/internal/step/tally"
+	"crest/internal/workload"
+	"crest/internal/workload/generate"
+)
+
+var (
+	program = flag.String("crest", "", "the hubs' program (default: built from this checkout)")
+	size    = flag.Int("cloudlets", 10_000, "the size of the fleet")
+	epochs  = flag.Int("epochs", 8, "how many epochs to run, of which the first two are not timed")
+	killAt  = flag.Int("kill-at", 0, "kill the leading hub at the end of this epoch")
+)
+
+const (
+	epoch   = 20 * time.Second
+	warmUp  = 2
+	downFor = 10 * time.Second
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// BenchmarkSwarm runs three hubs of 8 threads under the daily load, five minutes of it in each epoch. Around each timed cut
+// a hundredth of the fleet loses its link. It reports the delay until a ranking has all the rest, and what the busiest hub used.
+func BenchmarkSwarm(b *testing.B) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	o, dir := generate.Daily(), b.TempDir()
+	o.Cloudlets, o.Duration = *size, time.Duration(*epochs)*o.Epoch
+	w := must(generate.New(o))
+	must(0, w.WriteSetting(dir))
+	if *program == "" {
+		*program = clustertest.Build(b)
+	}
+	c := must(cluster.Init(cluster.Plan{Dir: filepath.Join(dir, "cluster"), Program: *program, Hubs: 3, Sources: rules.Sources{
+		Fleet: w.Fleet, PlacesFile: filepath.Join(dir, workload.PlacesFile), Epoch: epoch, Window: "6", K: 25,
+	}}))
+	first := must(rules.Load(c.FirstRules()))
+	fleet := readFleet(w, first)
+
+	b.Setenv("GOMAXPROCS", "8")
+	hubsOnly := *c
+	hubsOnly.Cloudlets = nil
+	hubs := must(cluster.Start(&hubsOnly, cluster.Supervision{OnCrash: func(err error) { b.Error(err) }}))
+	defer hubs.Stop()
+	ctx, stop := context.WithCancel(b.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	dialers := dial(b, c, fleet)
+
+	start := first.Settings.EpochOf(time.Now().Add(epoch/4)) + 1
+	for i, cloudlet := range fleet {
+		for n, t := range cloudlet.received {
+			cloudlet.received[n] = first.Settings.End(start - 1).Add(t.Sub(o.Start) / (o.Epoch / epoch))
+		}
+		running.Go(func() { cloudlet.run(ctx, dialers[i]) })
+	}
+	var delays []time.Duration
+	var used usage
+	for n := range *epochs {
+		number := start + int64(n)
+		end, failed := first.Settings.End(number), map[string]bool{}
+		for i := 0; n >= warmUp && i < *size/100; i++ {
+			victim, at := fleet[rand.IntN(*size)], time.Until(end)-rand.N(time.Second)
+			failed[victim.id] = true
+			time.AfterFunc(at, func() { victim.down.Store(true) })
+			time.AfterFunc(at+downFor, func() { victim.down.Store(false) })
+		}
+		sleep.Until(ctx, end.Add(-time.Second))
+		used.sample(n > warmUp)
+		leader := slices.IndexFunc(c.Hubs, func(h cluster.Node) bool {
+			return h.ID == must(client.New(c.Hubs[0].URL, c.Token).Status(ctx)).Leader
+		})
+		if sleep.Until(ctx, end); n+1 == *killAt {
+			hubs.Hubs[leader].Kill()
+			time.AfterFunc(downFor, hubs.Hubs[leader].Revive)
+		}
+		delay := awaitRanking(ctx, client.New(c.Hubs[(leader+1)%3].URL, c.Token), number, end, failed)
+		if fmt.Printf("epoch %d: %.2f s\n", n+1, delay.Seconds()); n >= warmUp {
+			delays = append(delays, delay)
+		}
+	}
+	used.sample(false)
+	for _, hub := range hubs.Hubs {
+		for line := range strings.Lines(string(must(os.ReadFile(hub.Log)))) {
+			if _, after, found := strings.Cut(line, `"msg":"published",`); found && testing.Verbose() {
+				fmt.Print(after)
+			}
+		}
+	}
+	slices.Sort(delays)
+	b.ReportMetric(delays[len(delays)/2].Seconds(), "median-s")
+	b.ReportMetric(slices.Max(delays).Seconds(), "worst-s")
+	b.ReportMetric(used.cpu/float64(max(len(delays)-1, 1)), "cpu-s/epoch")
+	b.ReportMetric(float64(used.peakBytes)/1e6, "peak-MB")
+	b.ReportMetric(0, "ns/op")
+}
+
+func readFleet(w *generate.Workload, first *rules.Rules) (fleet []*cloudlet) {
+	logs := map[string][]workload.Line{}
+	for r := range w.Reports() {
+		logs[r.Producer] = append(logs[r.Producer], r.Line)
+	}
+	reader, library, frame, words := tally.NewReader(first), rounds.NewLibrary(), first.Frame(), must(rounds.Compact(first))
+	fleet = make([]*cloudlet, len(w.Fleet.Producers))
+	parallel.Each(len(fleet), func(i int) {
+		id := w.Fleet.Producers[i].ID
+		c := &cloudlet{id: id, responder: rounds.NewResponderWith(id, library, frame, rounds.Sets{}, words, nil)}
+		for n, line := range logs[id] {
+			if vote, counts := reader.Vote(id, first.Site(id), uint64(n+1), &line.Report); counts {
+				c.votes = append(c.votes, vote)
+			}
+			c.received = append(c.received, line.Received)
+		}
+		fleet[i] = c
+	})
+	return fleet
+}
+
+func dial(b *testing.B, c *cluster.Cluster, fleet []*cloudlet) []*link.Dialer {
+	var addresses []string
+	for _, hub := range c.Hubs {
+		addresses = append(addresses, hub.Link)
+	}
+	gateways := make([]*gateway, 1000)
+	for i := range gateways {
+		gateways[i] = &gateway{UDPConn: must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))}
+		b.Cleanup(func() { gateways[i].Close() })
+		go gateways[i].read()
+	}
+	dialers := make([]*link.Dialer, len(fleet))
+	var mu sync.Mutex
+	alike := map[[2]byte]int{}
+	parallel.Each(len(fleet), func(i int) {
+		cfg := must(config.LoadCloudlet(c.Cloudlets[i].Config))
+		key := must(config.ParsePublicKey(must(link.PublicKey(cfg.Key))))
+		mu.Lock()
+		g := gateways[(int(key[0]&0x7f)<<8+int(key[1])+alike[hintOf(key)])%len(gateways)]
+		alike[hintOf(key)]++
+		mu.Unlock()
+		dialers[i] = must(link.NewDialer(link.CloudletOptions{
+			Hubs: addresses, KeyFile: cfg.Key, HubKeys: cfg.HubKeys, Epoch: epoch, Uplink: cfg.Uplink, MemoFile: filepath.Join(cfg.Dir, "never", "kept"),
+			OpenSocket: func() (net.PacketConn, error) { return g.open(key, &fleet[i].down), nil },
+		}))
+	})
+	return dialers
+}
+
+// awaitRanking returns how long after its end an epoch had a ranking that lacks only failed cloudlets.
+func awaitRanking(ctx context.Context, hub *client.Client, number int64, end time.Time, failed map[string]bool) time.Duration {
+	healthy := func(m ranking.Missing) bool { return !failed[m.ID] }
+	for time.Since(end) < epoch*3/4 && sleep.For(ctx, 25*time.Millisecond) {
+		if r, err := hub.Ranking(ctx, number); err == nil && !slices.ContainsFunc(r.Missing, healthy) {
+			break
+		}
+	}
+	return time.Since(end)
+}
+
+// usage is that of the busiest child process, from one sample to the next.
+type usage struct {
+	cpu       float64
+	peakBytes uint64
+	last      map[int]float64
+}
+
+func (u *usage) sample(timed bool) {
+	now, busiest := map[int]float64{}, 0.0
+	for _, p := range must(procfs.AllProcs()) {
+		if stat, err := p.Stat(); err == nil && stat.PPID == os.Getpid() {
+			status, _ := p.NewStatus()
+			now[p.PID], u.peakBytes = stat.CPUTime(), max(u.peakBytes, status.VmHWM)
+			busiest = max(busiest, now[p.PID]-u.last[p.PID])
+		}
+	}
+	if u.last = now; timed {
+		u.cpu += busiest
+	}
+}
