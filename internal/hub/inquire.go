@@ -3,12 +3,17 @@ package hub
 import (
 	"context"
 	"errors"
+	"time"
 
 	"crest/internal/base/sleep"
 	"crest/internal/hub/inquiry"
 	"crest/internal/hub/peers"
+	"crest/internal/link"
 	"crest/internal/model/dispatch"
 )
+
+// silentAfter leaves a page of reports one more round trip of its 3 s.
+const silentAfter = 2200 * time.Millisecond
 
 var inquireLeader = peers.Method[inquiry.Query, *inquiry.Page]("/inquire")
 
@@ -20,12 +25,29 @@ type inquirer struct {
 
 func newInquirer(h *hub) inquirer {
 	in := inquirer{h, inquiry.New(h.ledger, func(ctx context.Context, cloudlet string, topic dispatch.Topic, question []byte) ([]byte, error) {
-		return h.links.Load().ask(ctx, cloudlet, topic, question)
+		return h.links.Load().inquire(ctx, cloudlet, topic, question)
 	})}
 	if network := h.asker.network; network != nil {
 		inquireLeader.Serve(network, func(q inquiry.Query) (*inquiry.Page, error) { return in.here(context.Background(), q) })
 	}
 	return in
+}
+
+// inquire gives up on a link that has not even acknowledged the question, long before the link itself would end.
+func (l *links) inquire(ctx context.Context, cloudlet string, topic dispatch.Topic, question []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if l != nil {
+		if newest, ok := l.newest.Load(cloudlet); ok {
+			conn, asked := newest.(*link.Conn), time.Now()
+			defer time.AfterFunc(silentAfter, func() {
+				if conn.LastHeard().Before(asked) {
+					cancel()
+				}
+			}).Stop()
+		}
+	}
+	return l.ask(ctx, cloudlet, topic, question)
 }
 
 func (in inquirer) here(ctx context.Context, q inquiry.Query) (*inquiry.Page, error) {

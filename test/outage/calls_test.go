@@ -223,6 +223,49 @@ func TestAnEventsReportsComeInPagesFromAnyHub(t *testing.T) {
 	}
 }
 
+func TestAPageSaysSoonThatAnEventsOnlyCloudletIsCut(t *testing.T) {
+	r := start(t, plan{})
+	r.tell(far, market, 12)
+	event := r.ranked(market)[0]
+	cut(r, far)
+	// The goal is 3 s, which leaves a busy machine too little room. Waiting for the link to end takes 8.
+	asked := time.Now()
+	if page, took := get[inquiry.Page](r, "/v1/events/"+event+"/reports"), time.Since(asked); page.Complete || page.Missing[0].ID != "p2" || took > 5*time.Second {
+		t.Errorf("after %v, the page is %+v", took, page)
+	} else {
+		t.Log("the page took", took)
+	}
+}
+
+func TestAnAddressReachesItsCallAndClosingThatHidesNoNeighbour(t *testing.T) {
+	r := start(t, plan{hubs: 3})
+	id := r.call(report.Report{Reporter: "ana", Text: attic})
+	west, east := household(1, attic), household(2, attic)
+	east.Location.Lat = west.Location.Lat + 40.0/metresPerDegree
+	want := map[string]call.State{id: call.Open, r.call(east): call.Open}
+	first := r.call(west)
+
+	// A follower is asked as soon as the leader shows the call.
+	r.hub, want[first] = r.leader(), call.Open
+	r.wantCalls(want)
+	r.hub, want[first] = (r.hub+1)%3, call.Closed
+	if status, body := r.request(http.MethodPost, "/v1/calls/"+first, `{"state": "closed", "by": "Sector 4"}`); status == http.StatusNotFound {
+		t.Errorf("a follower says %s", body)
+	}
+	r.decide(first, call.Closed)
+	r.wantCalls(want)
+
+	r.decide(id, call.Acknowledged)
+	kill(r, far)()
+	r.awaitReady(r.layout.Cloudlets[far])
+	r.call(report.Report{Reporter: "ana", Text: "a tree is down across the road at 14 Elm Street"})
+	r.call(report.Report{Reporter: "ana", Text: "18 Example Lane"})
+	r.callsUntil("the address is on the call's row", func(p callsPage) bool {
+		row := p.Calls[0]
+		return len(p.Calls) == 3 && row.ID == id && row.State == call.Open && row.Name == "18 Example Lane" && row.Text == attic && row.Version == 3 && !row.AllClear
+	})
+}
+
 func TestAHouseholdThatLosesToPowerCutsIsTheFirstCall(t *testing.T) {
 	r := start(t, plan{})
 	lines, err := os.ReadFile("testdata/attic.jsonl")

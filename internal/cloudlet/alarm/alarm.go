@@ -257,8 +257,11 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) {
 		turn = s.queue.add(&c, got.muted, notBefore, time.Now())
 		s.mu.Unlock()
 	}
-	if says == call.Danger && turn >= 0 && c.Sender() != "" {
-		a.callers.Add(c.Reporter, caller{known.kinds | got.Kinds, turn})
+	if says == call.Danger {
+		known.turn = turn
+	}
+	if turn >= 0 && c.Sender() != "" {
+		a.callers.Add(c.Reporter, known.after(got, says))
 	}
 }
 

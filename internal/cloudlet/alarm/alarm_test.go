@@ -68,12 +68,18 @@ func (b *bench) save(reports ...report.Report) {
 
 // next returns a batch, which it has not committed.
 func (b *bench) next() *call.Batch {
-	var question []byte
-	if !b.linked {
-		question, b.linked, b.codec = b.cursor.Encode(), true, call.Codec{}
-	}
 	defer time.AfterFunc(time.Minute, func() { panic("no batch came") }).Stop()
-	answer, err := b.alarm.Answer(b.link, question)
+	if !b.linked {
+		b.linked, b.codec = true, call.Codec{}
+		b.alarm.begin(b.link, must(call.DecodeCursor(b.cursor.Encode())))
+	}
+	// The order is fair only among the calls that have been read.
+	for s, read := b.alarm.session.Load(), false; !read; time.Sleep(time.Millisecond) {
+		s.mu.Lock()
+		read = s.scanned == b.Log.Head()
+		s.mu.Unlock()
+	}
+	answer, err := b.alarm.Answer(b.link, nil)
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -177,6 +183,32 @@ func TestOnlyItsSendersWordOnTheSameTroubleFollowsACall(t *testing.T) {
 	}
 	if want := []string{"6 all-clear -1", "7 taken-back 1", "8 corrected 2"}; !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestWhatACallerAddsFollowsTheCall(t *testing.T) {
+	b := newBench(t)
+	b.save(report.Report{Reporter: "ana", Text: trapped}, report.Report{Reporter: "ben", Text: trapped})
+	b.drain()
+	b.restart()
+	b.save(report.Report{Reporter: "ana", Text: "18 Example Lane"}, report.Report{Reporter: "stranger", Text: "20 Example Lane"},
+		report.Report{Reporter: "ana", Text: "the power is out at 14 Elm Street"}, report.Report{Reporter: "ben", Text: "call me on 504-555-0156"},
+		report.Report{Reporter: "ben", Text: "22 Oak Street", Corrects: 2})
+	var got []string
+	for _, c := range b.drain() {
+		got = append(got, fmt.Sprint(c.Seq, " ", c.Says, " ", c.Place))
+	}
+	if slices.Sort(got); !slices.Equal(got, []string{"3 follow-up 18 Example Lane", "6 follow-up ", "7 follow-up 22 Oak Street"}) {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestOnlyABuildingsNameCanJoinTwoCalls(t *testing.T) {
+	r := newBench(t).alarm.reader()
+	for place, want := range map[string]bool{"at Lincoln Elementary": true, "at St. Anne Nursing Home": true, "on Elm Street": false, "on Church Street": false, "by Bayou Noir": false} {
+		if c := r.call(r.read(store.Saved{Report: at("ana", "we are trapped "+place, 0)}), call.Danger); c.Place == "" || c.Name != "" != want {
+			t.Errorf("%s gives %+v", place, c.Where)
+		}
 	}
 }
 

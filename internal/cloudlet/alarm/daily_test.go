@@ -50,10 +50,11 @@ func BenchmarkDaily(b *testing.B) {
 	defer func() { stop(); must(0, cmp.Or(<-followed, register.Close(), book.Close())) }()
 
 	queues, waiting, words := map[string]*queue{}, map[uint64]call.Call{}, tally.NewReader(r)
+	alarms, said := map[string]*Alarm{}, map[call.Word]int{}
 	var entry call.Entry
 	var seq uint64
 	var epoch int64
-	var reports, danger, crowd, hauled, bytes, rows int
+	var reports, crowd, hauled, bytes, rows int
 	send := func(producer string, now time.Time) {
 		for queues[producer].ripen(now); ; {
 			it, _ := queues[producer].take(true)
@@ -72,8 +73,9 @@ func BenchmarkDaily(b *testing.B) {
 		must(book.AddCalls(&entry))
 		must(0, register.CatchUp(ctx, time.Hour))
 		counts, _ := register.Counts()
-		b.Logf("%d reports, %d calls, %d of crowds; %d travel, %d of crowds, in %d bytes, and make %d new rows", reports, danger, crowd, len(entry.Deliveries), hauled, bytes, counts.Open-rows)
-		entry, reports, danger, crowd, hauled, bytes, rows = call.Entry{}, 0, 0, 0, 0, 0, counts.Open
+		b.Logf("%d reports, %v, %d of crowds; %d travel, %d of crowds, in %d bytes, and make %d new rows", reports, said, crowd, len(entry.Deliveries), hauled, bytes, counts.Open-rows)
+		clear(said)
+		entry, reports, crowd, hauled, bytes, rows = call.Entry{}, 0, 0, 0, 0, counts.Open
 	}
 	for report := range storm.Reports() {
 		if now := r.Settings.EpochOf(report.Received); now != epoch {
@@ -87,12 +89,19 @@ func BenchmarkDaily(b *testing.B) {
 		if queues[report.Producer] == nil {
 			queues[report.Producer] = newQueue(options.Epoch)
 		}
-		if got := reader.read(store.Saved{Seq: seq, Report: report.Report, Received: report.Received}); got.Danger {
-			c := reader.call(got, call.Danger)
-			if waiting[seq], danger = c, danger+1; c.Crowd {
+		if alarms[report.Producer] == nil {
+			alarms[report.Producer] = New(Options{Rules: func() *rules.Rules { return r }})
+		}
+		a, got := alarms[report.Producer], reader.read(store.Saved{Seq: seq, Report: report.Report, Received: report.Received})
+		if says, sent := a.wordOf(reader, got); sent {
+			c := reader.call(got, says)
+			if waiting[seq] = c; c.Crowd {
 				crowd++
 			}
-			queues[report.Producer].add(&c, false, 0, report.Received)
+			said[says]++
+			if known, _ := a.callers.Get(c.Reporter); queues[report.Producer].add(&c, false, 0, report.Received) >= 0 {
+				a.callers.Add(c.Reporter, known.after(got, says))
+			}
 		}
 		send(report.Producer, report.Received)
 	}

@@ -21,8 +21,10 @@ const (
 	lastTurn = 4 * usualRun
 	// Once that line is longestLine long, which is hours of a slow link, a device that floods is treated as muted.
 	longestLine = 50_000
-	// cellUnits is the side of the map's cells that stand for scenes here: about 55 m.
-	cellUnits = 50
+	// cellUnits is the side of the map's cells that stand for scenes here: about as wide as one building.
+	cellUnits = 20
+	// siteUnits is the side of those in which one name is one scene: about 55 m.
+	siteUnits = 50
 	// remembered bounds each table of senders and scenes.
 	remembered = 1 << 15
 )
@@ -85,7 +87,9 @@ func sceneOf(c *call.Call) (scene topic, ok bool) {
 	switch {
 	case c.Crowd:
 		return topic{event: c.Event}, true
-	case c.Exact():
+	case c.House == "" && c.Name != "" && c.Exact():
+		return topic{words: c.Name, cell: geo.Point{Lat: c.At.Lat / siteUnits, Lon: c.At.Lon / siteUnits}}, true
+	case c.Sharp():
 		return topic{words: c.House, cell: geo.Point{Lat: c.At.Lat / cellUnits, Lon: c.At.Lon / cellUnits}}, true
 	case c.House != "":
 		return topic{words: c.House}, true

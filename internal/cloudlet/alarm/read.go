@@ -22,8 +22,6 @@ const (
 	maxContactBytes = 200
 	// An event that reaches further than compactM from its centre covers ground, and holds many scenes.
 	compactM = 500
-	// spotM is how far from its centre a scene is still one building.
-	spotM = 25
 	// When few report, one household makes an event. It takes about leastCrowd reporters to make a crowd.
 	leastCrowd = 10
 )
@@ -59,9 +57,9 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 	c := call.Call{
 		Seq: got.Seq, Key: keyOf(r.producer, got.Saved), Received: got.Received, Says: says, Reporter: content.Reporter, Ticked: content.Danger,
 		Text: clip(cmp.Or(content.Typed(), strings.Join(content.Tags, ", ")), maxTextBytes), Contact: clip(content.Contact, maxContactBytes),
-		Where: whereOf(&got.Features),
+		Where: r.whereOf(&got.Features),
 	}
-	if kinds := r.Rules.Lexicon.Kinds; got.Kind > 0 && int(got.Kind) <= len(kinds) {
+	if kinds := r.Rules.Lexicon.Kinds; got.Kind > 0 && int(got.Kind) <= len(kinds) && says != call.FollowUp {
 		c.Kind = kinds[got.Kind-1].Name
 	}
 	if r.scheme == nil || says != call.Danger {
@@ -80,22 +78,36 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 	return c
 }
 
-func whereOf(f *feature.Features) (w call.Where) {
+func (r reader) whereOf(f *feature.Features) (w call.Where) {
 	if f.Source != feature.Nowhere {
 		w.At, w.PrecisionM, w.AtSite = f.Place, max(f.PrecisionM, 1), f.Source == feature.Site
 	}
 	for _, p := range slices.Backward(f.Phrases) {
-		switch {
-		case p.Address:
+		if p.Address {
 			w.Place, w.House = p.Text, p.Names[0]
-		case w.House == "":
+			continue
+		}
+		if w.House == "" {
 			w.Place = p.Text
-			fallthrough
-		default:
+		}
+		if r.namesASite(p) {
 			w.Name = p.Names[0]
 		}
 	}
 	return w
+}
+
+// namesASite reports whether a phrase is of one building or the like, and not of a street or a district.
+// Where the lexicon does not know its sort, a short name may be a town's, and a long one is not.
+func (r reader) namesASite(p *feature.Phrase) bool {
+	words := strings.Fields(p.Names[0])
+	compact, wide := p.ExtentM > 0 && p.ExtentM <= 2*call.SceneM, false
+	for _, sort := range r.Rules.Lexicon.Facilities {
+		if slices.Contains(words, sort.Name) {
+			compact, wide = compact || sort.ExtentM == 0, wide || sort.ExtentM > 0
+		}
+	}
+	return (compact || !wide && len(words) > 2) && !slices.ContainsFunc(words, feature.IsStreetSort)
 }
 
 // extent returns the centre of an event, and how far it reaches from there.
@@ -125,7 +137,7 @@ func (r reader) tellsOf(e *catalog.ViewEvent, got *reading, c *call.Call, pinned
 		return pinnedThere || got.Source != feature.Pin || onlooker
 	}
 	otherHazards := got.Kinds &^ (1<<e.Kind | r.kindsOfSafety())
-	return pinnedThere && (c.At.Distance(centre) <= spotM+int64(c.PrecisionM) || onlooker && otherHazards == 0)
+	return pinnedThere && (c.At.Distance(centre) <= call.SpotM+int64(c.PrecisionM) || onlooker && otherHazards == 0)
 }
 
 // keyOf leaves out the seq of a report with an ID, since a mirror's restore may give it another.

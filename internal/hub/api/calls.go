@@ -77,10 +77,18 @@ func callsFailure(err error) error {
 	return err
 }
 
-// withCalls has a handler wait until the index has all that the ledger has.
+// withCalls has a handler wait until the index has all that the ledger has. Another
+// hub may have shown a call that this one lacks, so for an unknown ID it waits for the leader too.
 func (s *server) withCalls(next handler) handler {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		err := s.Calls.CatchUp(r.Context(), calls.Patience)
+	return func(w http.ResponseWriter, r *http.Request) (err error) {
+		if id := r.PathValue("id"); id != "" {
+			if _, unknown := s.Calls.Row(id, 0, 0); unknown != nil {
+				err = s.awaitLeader(r.Context())
+			}
+		}
+		if err == nil {
+			err = s.Calls.CatchUp(r.Context(), calls.Patience)
+		}
 		if err == nil {
 			err = next(w, r)
 		}

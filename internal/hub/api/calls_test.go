@@ -4,9 +4,11 @@ import (
 	"encoding/csv"
 	"encoding/xml"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"crest/internal/hub/access"
 	"crest/internal/hub/api"
@@ -61,6 +63,32 @@ func TestADecisionIsAttributedAndMissesNobodyNew(t *testing.T) {
 	wantRefusal(t, h.do(http.MethodPost, "/v1/calls/C-p0-9", `{"state": "closed"}`), http.StatusNotFound, "no such call")
 	for _, query := range []string{"/v1/calls?after=zz", "/v1/calls?state=new", "/v1/calls?limit=0"} {
 		wantRefusal(t, h.do(http.MethodGet, query, ""), http.StatusBadRequest, "")
+	}
+}
+
+func TestAHubThatLagsNeverDeniesACall(t *testing.T) {
+	t.Parallel()
+	h := newHub(t)
+	post := func(standing func() api.Standing) int {
+		request, reply := httptest.NewRequest(http.MethodPost, "/v1/calls/C-p0-1", strings.NewReader(`{"state": "closed", "by": "ops"}`)), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+token)
+		request.Header.Set("Content-Type", "application/json")
+		api.New(api.Options{Ledger: h.ledger, Gallery: h.shelf, Tokens: h.Tokens, Calls: h.Calls, Now: time.Now, Standing: standing}).ServeHTTP(reply, request)
+		return reply.Code
+	}
+	lagging := api.Standing{Leader: "h1", FreshAt: time.Now()}
+	if status := post(func() api.Standing { return lagging }); status != http.StatusServiceUnavailable {
+		t.Errorf("a hub that hears no leader gave %d", status)
+	}
+	looks := 0
+	if status := post(func() api.Standing {
+		if looks++; looks == 4 {
+			h.Call("p0", apitest.Attic(1))
+			lagging.FreshAt = time.Now()
+		}
+		return lagging
+	}); status != http.StatusOK {
+		t.Errorf("a hub that caught up gave %d", status)
 	}
 }
 

@@ -1,9 +1,12 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"strconv"
 	"time"
+
+	"crest/internal/base/sleep"
 )
 
 // freshFor is how long a hub counts as fresh without word from a leader. It
@@ -43,6 +46,18 @@ func (s *server) standing() Standing {
 }
 
 func (s Standing) fresh() bool { return !s.FreshAt.IsZero() && time.Since(s.FreshAt) < freshFor }
+
+// awaitLeader returns once the hub holds everything that was committed before the call.
+func (s *server) awaitLeader(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, freshFor)
+	defer cancel()
+	for asked := time.Now(); s.standing().FreshAt.Before(asked); {
+		if !sleep.For(ctx, freshFor/100) {
+			return fail(http.StatusServiceUnavailable, "this hub is behind the others, and cannot tell whether that exists; try again in a moment, or at another hub")
+		}
+	}
+	return nil
+}
 
 func (s Standing) readiness() error {
 	switch {

@@ -818,7 +818,7 @@ components:
             type: object
             properties:
               <<: *message
-              says: {type: string, enum: [danger, all-clear, taken-back, corrected]}
+              says: {type: string, enum: [danger, all-clear, taken-back, corrected, follow-up]}
               more: {type: integer, description: The calls that travelled with it only as a number.}
               decision: *callDecision
     Reports:

@@ -80,7 +80,10 @@ func (d *desk) board() string {
 }
 
 func TestCallsAreSortedIntoScenes(t *testing.T) {
-	house := func(name string) func(*call.Call) { return func(c *call.Call) { c.House = name } }
+	house := func(name string) func(*call.Call) { return func(c *call.Call) { c.House, c.Place = name, name } }
+	contact := func(number string) func(*call.Call) { return func(c *call.Call) { c.Contact = number } }
+	rough, school := func(c *call.Call) { c.PrecisionM = 120 }, func(c *call.Call) { c.Name = "lincoln school" }
+	followUp := func(c *call.Call) { c.Says = call.FollowUp }
 	nowhere, atSite := func(c *call.Call) { c.PrecisionM = 0 }, func(c *call.Call) { c.AtSite = true }
 	crowd, flood := func(c *call.Call) { c.Event, c.Crowd = 7, true }, func(c *call.Call) { c.Flood = true }
 	safe := func(c *call.Call) { c.Says = call.AllClear }
@@ -91,15 +94,33 @@ func TestCallsAreSortedIntoScenes(t *testing.T) {
 		play func(*desk)
 		want string
 	}{
-		"one scene, and the next street": {func(d *desk) { d.deliver(d.from("a", 0), d.from("b", 60), d.from("c", -30), d.from("d", 200)) }, "4 ope 1/1, 1 ope 3/3"},
+		"one scene, and the next street": {func(d *desk) {
+			d.deliver(d.from("a", 0), d.from("b", 20), d.from("c", -10), d.from("d", 40), d.from("e", 200))
+		}, "5 ope 1/1, 1 ope 4/4"},
+		"closing one household leaves the next": {func(d *desk) {
+			d.deliver(d.from("a", 0), d.from("b", 40))
+			set(d, call.Closed, false)
+		}, "2 ope 1/1, 1 clo 1/1"},
+		"two flats, each with its contact": {func(d *desk) { d.deliver(d.from("a", 0, contact("555-0100")), d.from("b", 0, contact("555-0199"))) }, "2 ope 1/1, 1 ope 1/1"},
+		"two rough pins on one mast":       {func(d *desk) { d.deliver(d.from("a", 0, rough), d.from("b", 0, rough)) }, "2 ope 1/1, 1 ope 1/1"},
+		"one school, and a house behind it": {func(d *desk) {
+			d.deliver(d.from("a", 0, school), d.from("b", 60, school), d.from("c", -100, school, rough), d.from("d", 180, school))
+		}, "4 ope 1/1, 1 ope 3/3"},
+		"an address reopens a call that was not found": {func(d *desk) {
+			d.deliver(d.from("a", 0, nowhere))
+			set(d, call.Closed, false)
+			d.deliver(d.from("a", 0, nowhere, followUp, house("#12 oak")), d.from("b", 0, nowhere, house("#12 oak")))
+		}, "1 ope 2/2"},
+		"thanks do not": {func(d *desk) {
+			d.deliver(d.from("a", 0))
+			set(d, call.Closed, false)
+			d.deliver(d.from("a", 0, followUp))
+		}, "1 clo 1/1"},
 		"two houses, one of them twice": {func(d *desk) {
 			d.deliver(d.from("a", 0, house("#12 oak")), d.from("b", 20, house("#14 oak")), d.from("c", 0, house("#12 oak"), nowhere))
 		}, "1 ope 2/2, 2 ope 1/1"},
 		"strangers at a shelter": {func(d *desk) { d.deliver(d.from("a", 0, atSite), d.from("b", 0, atSite), d.from("a", 0, nowhere)) }, "2 ope 1/1, 1 ope 1/2"},
-		"two hazards, and a crowd under one name": {func(d *desk) {
-			kind := func(name string) func(*call.Call) { return func(c *call.Call) { c.Kind = name } }
-			d.deliver(d.from("a", 0, kind("fire")), d.from("b", 60, kind("security")), d.from("c", -40, kind("rescue")), d.from("form-crowd", 0, nowhere), d.from("form-crowd", 0, nowhere))
-		}, "5 ope 1/1, 4 ope 1/1, 1 ope 2/2, 2 ope 1/1"},
+		"a crowd under one name": {func(d *desk) { d.deliver(d.from("form-crowd", 0, nowhere), d.from("form-crowd", 0, nowhere)) }, "2 ope 1/1, 1 ope 1/1"},
 		"sent again": {func(d *desk) {
 			c := d.from("a", 0)
 			d.deliver(c)
@@ -155,7 +176,7 @@ func TestEveryHubDerivesTheSameScenes(t *testing.T) {
 	want := d.rows()
 	d.stop()
 
-	// The other hub has an index of another ledger, and then a damaged one.
+	// The other hub has an index of another ledger, and then damaged ones.
 	other, restored := openDesk(t, t.TempDir(), dir), t.TempDir()
 	other.deliver(other.from("a", 0))
 	other.rows()
@@ -163,13 +184,26 @@ func TestEveryHubDerivesTheSameScenes(t *testing.T) {
 	book := check(ledger.Open(restored, rules.Default()))
 	must(book.Load(&backup))
 	must(book.Close())
-	for range 2 {
+	each := func(pattern string, harm func(path string)) func() {
+		return func() {
+			for _, path := range check(filepath.Glob(filepath.Join(dir, indexName, pattern))) {
+				harm(path)
+			}
+		}
+	}
+	hole := func(path string) {
+		data := check(os.ReadFile(path))
+		clear(data[len(data)/3 : len(data)/2])
+		must(os.WriteFile(path, data, 0o600))
+	}
+	halve := func(path string) { must(os.Truncate(path, check(os.Stat(path)).Size()/2)) }
+	for _, damage := range []func(){each("*.log", hole), each("*.log", halve), each("MANIFEST*", halve), each("*", halve), each("CURRENT", func(path string) { must(os.Remove(path)) }), func() {}} {
 		other = openDesk(t, restored, dir)
 		if got := other.rows(); !reflect.DeepEqual(got, want) {
-			t.Errorf("got %+v, want %+v", got, want)
+			t.Errorf("got %.900s, want %.900s", fmt.Sprint(got), fmt.Sprint(want))
 		}
 		other.stop()
-		must(os.Truncate(filepath.Join(dir, fileName), 20_000))
+		damage()
 	}
 }
 
@@ -207,8 +241,12 @@ func BenchmarkHours(b *testing.B) {
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
 	d.stop()
-	for i, name := range []string{"ledger.db", fileName} {
-		b.ReportMetric(float64(check(os.Stat(filepath.Join(dirs[i], name))).Size())/float64(d.seq), name+"-B/call")
+	for i, name := range []string{"ledger.db", indexName} {
+		var size int64
+		for _, path := range append(check(filepath.Glob(filepath.Join(dirs[i], name, "*"))), filepath.Join(dirs[i], name)) {
+			size += check(os.Stat(path)).Size()
+		}
+		b.ReportMetric(float64(size)/float64(d.seq), name+"-B/call")
 	}
 	began = time.Now()
 	d = openDesk(b, dirs[0], b.TempDir())

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"crest/internal/base/boltfile"
 	"crest/internal/base/sleep"
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
@@ -187,7 +186,7 @@ func (c *Collector) Meet(ctx context.Context, cloudlet string, link *dispatch.As
 				return
 			}
 			pause := retryPause // the link may be ending
-			if errors.As(err, new(dispatch.Refusal)) || errors.Is(err, wire.ErrMalformed) || errors.Is(err, boltfile.ErrDamaged) {
+			if errors.As(err, new(dispatch.Refusal)) || errors.Is(err, wire.ErrMalformed) || damaged(err) {
 				slog.Warn("cannot take a cloudlet's calls", "cloudlet", cloudlet, "error", err)
 				pause = refusalPause
 			}
@@ -210,7 +209,7 @@ func (c *Collector) collect(ctx context.Context, cloudlet string, link *dispatch
 	var codec call.Codec
 	err := c.register.CatchUp(ctx, Patience)
 	if err == nil {
-		err = c.register.view(func(x index) error { x.load(cursorsBucket, []byte(cloudlet), &cursor); return nil })
+		err = c.register.view(func(x index) error { cursor = *x.cursor(cloudlet); return nil })
 	}
 	for question := cursor.Encode(); err == nil; question = nil {
 		answer, err := link.Ask(ctx, dispatch.Calls, question)

@@ -2,166 +2,144 @@ package calls
 
 import (
 	"encoding/binary"
-	"encoding/json"
-	"fmt"
-	"time"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	bolt "go.etcd.io/bbolt"
+	"github.com/syndtr/goleveldb/leveldb"
+	dberrors "github.com/syndtr/goleveldb/leveldb/errors"
+	"github.com/syndtr/goleveldb/leveldb/filter"
+	"github.com/syndtr/goleveldb/leveldb/iterator"
+	"github.com/syndtr/goleveldb/leveldb/opt"
+	"github.com/syndtr/goleveldb/leveldb/util"
 
-	"crest/internal/model/call"
+	"crest/internal/base/wire"
 )
 
-// The index is one bbolt file. Numbers in keys are 8 bytes, big-endian, and a scene goes by its number.
-//
-//	meta     "meta"                 the head
-//	cursors  producer               its call.Cursor
-//	scenes   scene                  the scene
-//	history  scene, n               the ref of its nth message or decision
-//	lines    line, turn             a scene, in the order of the board
-//	names    hash of a name         the scene of an ID, an event, a house, a sender or a call's key
-//	voices   hash of sender, scene  that sender's last word there
-//	spots    map cell, scene        the spot of a scene that is not closed
-var (
-	metaBucket, cursorsBucket, scenesBucket, historyBucket = []byte("meta"), []byte("cursors"), []byte("scenes"), []byte("history")
-	linesBucket, namesBucket, voicesBucket, spotsBucket    = []byte("lines"), []byte("names"), []byte("voices"), []byte("spots")
-
-	buckets = [][]byte{metaBucket, cursorsBucket, scenesBucket, historyBucket, linesBucket, namesBucket, voicesBucket, spotsBucket}
-)
-
-// ref finds a call in the journal by its entry, delivery and place in that, or a decision by its entry alone.
-type ref [3]uint64
-
-// scene is what the index keeps of a row. The texts stay in the journal.
-type scene struct {
-	ID    string     `json:"id"`
-	State call.State `json:"s"`
-	// Turn is when it last came to need attention.
-	Turn uint64 `json:"t"`
-	// First is the call that it shows, Contact the newest with a contact, and Decision the last one's entry.
-	First    ref    `json:"f"`
-	Contact  ref    `json:"c,omitzero"`
-	Decision uint64 `json:"d,omitempty"`
-	// Placed is the call whose place it goes by.
-	Placed ref `json:"p"`
-	// History counts its messages and decisions, and Alarmed is that count after the last call that opened it.
-	History int `json:"h"`
-	Alarmed int `json:"a"`
-
-	Calls     int `json:"n"`
-	Reporters int `json:"r"`
-	// Cleared counts the reporters whose last word is that there is no danger.
-	Cleared int    `json:"k,omitempty"`
-	Event   uint64 `json:"e,omitempty"`
-	Crowd   bool   `json:"w,omitempty"`
-	Flood   bool   `json:"o,omitempty"`
-
-	// FirstKey is the key of First, and Sender and Producer are whose it is.
-	FirstKey uint64 `json:"y"`
-	Sender   uint64 `json:"v"`
-	Producer string `json:"z"`
-	Kind     string `json:"i,omitempty"`
-	House    string `json:"u,omitempty"`
-	Spot     spot   `json:"x"`
-
-	number uint64
-}
-
-// The lines of the board, in order. Each has its newest first.
+// The index is a LevelDB, since each call adds several keys at random, and a B-tree would rewrite a page for each.
+// A key is its table's letter and then numbers, each 8 bytes, big-endian. A scene goes by its number.
 const (
-	openLine byte = iota
-	acknowledgedLine
-	floodLine
-	closedLine
+	headTable    = 'm' // the head
+	entriesTable = 'e' // entry: nothing; a gap shows that a write was lost
+	cursorsTable = 'c' // a producer's ID: its call.Cursor
+	scenesTable  = 's' // scene: the scene
+	historyTable = 'h' // scene, n: its nth message or decision
+	linesTable   = 'l' // line, turn: a scene, in the order of the board
+	namesTable   = 'n' // hash of a name: the scene of an ID, an event, a house, a sender or a call's key
+	voicesTable  = 'v' // hash of sender, scene: that sender's last word there
+	spotsTable   = 'p' // map cell: the spots of scenes that are not closed
 )
 
-func (s *scene) line() byte {
-	switch {
-	case s.State == call.Closed:
-		return closedLine
-	case s.State == call.Acknowledged:
-		return acknowledgedLine
-	case s.Flood:
-		return floodLine
+var errDamaged = errors.New("it is damaged, or is of another ledger or release")
+
+// openStore never syncs its log: what a power cut takes is derived again. It holds about 16 MB in memory.
+func openStore(path string) (*leveldb.DB, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
 	}
-	return openLine
+	return leveldb.OpenFile(path, &opt.Options{
+		Filter: filter.NewBloomFilter(10), OpenFilesCacheCapacity: 200, DisableSeeksCompaction: true,
+	})
 }
 
-// index is the file in one transaction. A value that cannot be read or written
-// panics, as a damaged page does in bbolt, and boltfile makes both an error.
-type index struct{ *bolt.Tx }
+func damaged(err error) bool {
+	return errors.Is(err, errDamaged) || errors.Is(err, wire.ErrMalformed) || errors.Is(err, fs.ErrNotExist) || dberrors.IsCorrupted(err)
+}
 
-func key(numbers ...uint64) (k []byte) {
+// index is the store at one moment, with the changes that are yet to be written. Its methods fail by must.
+type index struct {
+	stored leveldb.Reader
+	// changes holds nil for a key that is deleted.
+	changes map[string][]byte
+}
+
+type failure struct{ error }
+
+// must ends the function that guard runs, if there is an error.
+func must(err error) {
+	if err != nil {
+		panic(failure{err})
+	}
+}
+
+func guard(run func() error) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case failure:
+			err = cause.error
+		default:
+			panic(cause)
+		}
+	}()
+	return run()
+}
+
+// update writes all of a change, or none.
+func update(db *leveldb.DB, change func(index)) error {
+	x := index{db, map[string][]byte{}}
+	if err := guard(func() error { change(x); return nil }); err != nil {
+		return err
+	}
+	var batch leveldb.Batch
+	for _, k := range slices.Sorted(maps.Keys(x.changes)) { // neighbours are quicker to insert
+		if value := x.changes[k]; value == nil {
+			batch.Delete([]byte(k))
+		} else {
+			batch.Put([]byte(k), value)
+		}
+	}
+	return db.Write(&batch, nil)
+}
+
+func key(table byte, numbers ...uint64) []byte {
+	k := append(make([]byte, 0, 1+8*len(numbers)), table)
 	for _, n := range numbers {
 		k = binary.BigEndian.AppendUint64(k, n)
 	}
 	return k
 }
 
-func lineKey(line byte, turn uint64) []byte { return append([]byte{line}, key(^turn)...) }
+func lastNumber(k []byte) uint64 { return binary.BigEndian.Uint64(k[len(k)-8:]) }
 
-func hashOf(parts ...any) uint64 { return xxhash.Sum64(fmt.Appendf(nil, "%#v", parts)) }
+func cursorKey(producer string) []byte { return append(key(cursorsTable), producer...) }
 
-func must(err error) {
-	if err != nil {
-		panic(err)
+func hashOf(parts ...string) uint64 {
+	var sum xxhash.Digest
+	sum.Reset()
+	for _, part := range parts {
+		_, _ = sum.Write(binary.AppendUvarint(make([]byte, 0, 4), uint64(len(part)))) // neither can fail
+		_, _ = sum.WriteString(part)
 	}
+	return sum.Sum64()
 }
 
-func (x index) put(bucket, k, value []byte) { must(x.Bucket(bucket).Put(k, value)) }
-
-func (x index) load(bucket, k []byte, into any) (found bool) {
-	value := x.Bucket(bucket).Get(k)
-	if value != nil {
-		must(json.Unmarshal(value, into))
+// get returns nil for a key that is absent. The value must not be changed.
+func (x index) get(k []byte) []byte {
+	if value, changed := x.changes[string(k)]; changed {
+		return value
 	}
-	return value != nil
-}
-
-func (x index) store(bucket, k []byte, v any) {
-	value, err := json.Marshal(v)
-	must(err)
-	x.put(bucket, k, value)
-}
-
-// scene returns nil for the number 0.
-func (x index) scene(number uint64) *scene {
-	s := &scene{number: number}
-	if !x.load(scenesBucket, key(number), s) {
+	value, err := x.stored.Get(k, nil)
+	if errors.Is(err, leveldb.ErrNotFound) {
 		return nil
 	}
-	return s
+	must(err)
+	return value
 }
 
-// named returns the scene that goes by a name, or nil.
-func (x index) named(name uint64) *scene {
-	number, _ := binary.Uvarint(x.Bucket(namesBucket).Get(key(name)))
-	return x.scene(number)
-}
+// put deletes the key if the value is nil.
+func (x index) put(k, value []byte) { x.changes[string(k)] = value }
 
-func (x index) name(name uint64, s *scene) {
-	x.put(namesBucket, key(name), binary.AppendUvarint(nil, s.number))
-}
-
-func idName(id string) uint64      { return hashOf("id", id) }
-func eventName(id uint64) uint64   { return hashOf("event", id) }
-func houseName(name string) uint64 { return hashOf("house", name) }
-
-// senderOf makes a report without a reporter its own.
-func senderOf(producer string, c *call.Call) uint64 {
-	if c.Sender() == "" {
-		return hashOf("anonymous", c.Key)
+// scan goes through the stored keys that have a prefix, from the first that is not before start. It sees no changes.
+func (x index) scan(prefix, start []byte) func(func(iterator.Iterator) bool) {
+	return func(yield func(iterator.Iterator) bool) {
+		keys := x.stored.NewIterator(util.BytesPrefix(prefix), nil)
+		defer keys.Release()
+		for more := keys.Seek(start); more && yield(keys); more = keys.Next() {
+		}
+		must(keys.Error())
 	}
-	return hashOf("sender", producer, c.Reporter)
-}
-
-// voice is a sender's last word at a scene.
-type voice struct {
-	At    int64  `json:"t"`
-	Seq   uint64 `json:"q"`
-	Clear bool   `json:"c,omitempty"`
-}
-
-func (v voice) before(at time.Time, seq uint64) bool {
-	return v.At < at.UnixMilli() || v.At == at.UnixMilli() && v.Seq < seq
 }

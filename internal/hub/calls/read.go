@@ -1,9 +1,7 @@
 package calls
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"math"
@@ -99,24 +97,21 @@ type Query struct {
 // Page returns some rows, and what to ask for next, or "". Open scenes come first, those of floods last, and the newest first within each.
 func (r *Register) Page(q Query) (rows []Row, next string, _ error) {
 	after, err := hex.DecodeString(q.After)
-	if err != nil || len(after) != 0 && len(after) != len(lineKey(0, 0)) {
+	if err != nil || len(after) != 0 && (len(after) != len(key(linesTable, 0, 0)) || after[0] != linesTable) {
 		return nil, "", ErrBadPage
 	}
 	rows = []Row{}
 	err = r.view(func(x index) error {
-		lines := x.Bucket(linesBucket).Cursor()
 		for line, state := range []call.State{call.Open, call.Acknowledged, call.Open, call.Closed} {
-			start := slices.MaxFunc([][]byte{{byte(line)}, after}, bytes.Compare)
-			for k, v := lines.Seek(start); slices.Contains(q.States, state) && k != nil && k[0] == byte(line); k, v = lines.Next() {
+			if !slices.Contains(q.States, state) {
+				continue
+			}
+			for lines := range x.scan(key(linesTable, uint64(line)), after) {
 				if len(rows) == q.Limit {
-					next = hex.EncodeToString(k)
+					next = hex.EncodeToString(lines.Key())
 					return nil
 				}
-				row, err := r.rowOf(x, x.scene(binary.BigEndian.Uint64(v)), math.MaxInt, q.History)
-				if err != nil {
-					return err
-				}
-				rows = append(rows, row)
+				rows = append(rows, x.rowOf(x.sceneAt(lines.Value()), math.MaxInt, q.History))
 			}
 		}
 		return nil
@@ -126,13 +121,13 @@ func (r *Register) Page(q Query) (rows []Row, next string, _ error) {
 
 // Row returns one scene, with up to limit items of its history, from the version `through` back.
 func (r *Register) Row(id string, through, limit int) (row Row, err error) {
-	err = r.view(func(x index) (err error) {
+	err = r.view(func(x index) error {
 		sc := x.named(idName(id))
 		if sc == nil {
 			return r.unknown()
 		}
-		row, err = r.rowOf(x, sc, through, limit)
-		return err
+		row = x.rowOf(sc, through, limit)
+		return nil
 	})
 	return row, err
 }
@@ -167,55 +162,40 @@ func (r *Register) Decide(ctx context.Context, d call.Decision, at time.Time) er
 	return check()
 }
 
-func (r *Register) rowOf(x index, sc *scene, through, limit int) (_ Row, err error) {
-	past := func(at ref) (p Past) {
-		if err == nil {
-			p, err = r.pastAt(at)
+func (x index) rowOf(sc *scene, through, limit int) Row {
+	first := x.past(sc, sc.First)
+	past := func(n int) Past {
+		if n == sc.First {
+			return first
 		}
-		if err != nil {
-			return Past{Message: &Message{}}
-		}
-		return p
+		return x.past(sc, n)
 	}
 	row := Row{
-		ID: sc.ID, State: sc.State, Message: *past(sc.First).Message, Crowd: sc.Crowd, Reporters: sc.Reporters, Calls: sc.Calls,
-		Updated: time.Unix(sc.Spot.Last, 0).UTC(), Cleared: sc.Cleared, AllClear: sc.Cleared >= sc.Reporters, Flood: sc.Flood, Version: sc.History, History: []Past{},
+		ID: sc.ID, State: sc.State, Message: *first.Message, Crowd: sc.Crowd, Reporters: sc.Reporters, Calls: sc.Calls,
+		Updated: time.Unix(int64(sc.Last), 0).UTC(), Cleared: sc.Cleared, AllClear: sc.Cleared >= sc.Reporters, Flood: sc.Flood, Version: sc.History, History: []Past{},
 	}
-	if sc.Placed != sc.First {
-		row.Place = past(sc.Placed).Place
-	}
-	if sc.Contact != (ref{}) {
+	row.Place = past(sc.Placed).Place
+	if row.Name = past(sc.Named).Name; sc.Contact != 0 {
 		row.Contact = past(sc.Contact).Contact
 	}
 	if sc.Decision != 0 {
-		row.Decision = past(ref{sc.Decision}).Decision
+		row.Decision = past(sc.Decision).Decision
 	}
 	if sc.Event != 0 {
 		row.Event = new(catalog.ID(sc.Event).String())
 	}
 	for n := min(through, sc.History); n > 0 && len(row.History) < limit; n-- {
-		var at ref
-		x.load(historyBucket, key(sc.number, uint64(n)), &at)
-		row.History = append(row.History, past(at))
+		row.History = append(row.History, past(n))
 	}
-	return row, err
+	return row
 }
 
-func (r *Register) pastAt(at ref) (Past, error) {
-	e, err := r.entry(at[0])
-	if err != nil {
-		return Past{}, err
-	}
-	if d := e.Decision; d != nil {
-		return Past{Decision: &Decision{d.State, access.Act{By: d.By, Note: d.Note, At: e.At}}}, nil
-	}
-	delivery := &e.Deliveries[at[1]]
-	c := &delivery.Calls[at[2]]
-	m := &Message{Producer: delivery.Producer, Seq: c.Seq, Received: c.Received, Text: c.Text, Kind: c.Kind, Reporter: c.Sender(), Contact: c.Contact}
+func pastOf(producer string, c *call.Call) Past {
+	m := &Message{Producer: producer, Seq: c.Seq, Received: c.Received, Text: c.Text, Kind: c.Kind, Reporter: c.Sender(), Contact: c.Contact}
 	if m.Name = c.Place; c.PrecisionM > 0 {
 		m.Location, m.PrecisionM, m.AtCloudlet = locationOf(c.At), int64(c.PrecisionM), c.AtSite
 	}
-	return Past{Says: c.Says.String(), Message: m, More: c.More}, nil
+	return Past{Says: c.Says.String(), Message: m, More: c.More}
 }
 
 func locationOf(p geo.Point) *ranking.Location {

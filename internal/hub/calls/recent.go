@@ -2,18 +2,16 @@ package calls
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"os"
 
-	bolt "go.etcd.io/bbolt"
 	"golang.org/x/sync/errgroup"
 
 	"crest/internal/model/call"
 )
 
-// Deriving a week's index takes a quarter of an hour, and new calls cannot wait for that. So the journal
+// Deriving a week's index takes minutes, and new calls cannot wait for that. So the journal
 // has every cursor now and then, and an index that is far behind has a second one begin at the last such entry.
 
 const (
@@ -49,8 +47,10 @@ func (r *Register) unknown() error {
 
 // recentStart returns the last entry with the cursors if two come after the entry from, and else 0.
 func (r *Register) recentStart(from uint64) (newest uint64, _ error) {
-	for n := r.journal.CallEntries(); n > from; n-- {
-		switch e, err := r.entry(n); {
+	const usualLag = 3
+	last := r.journal.CallEntries()
+	for n := last; n > from && last > from+usualLag; n-- {
+		switch e, err := r.journal.CallEntry(n); {
 		case err != nil:
 			return 0, err
 		case e.Cursors != nil && newest != 0:
@@ -64,7 +64,7 @@ func (r *Register) recentStart(from uint64) (newest uint64, _ error) {
 
 // deriveBehind is derive, while an index that begins at the entry first is shown.
 func (r *Register) deriveBehind(ctx context.Context, first uint64) (err error) {
-	e, err := r.entry(first)
+	e, err := r.journal.CallEntry(first)
 	if err != nil {
 		return err
 	}
@@ -74,14 +74,13 @@ func (r *Register) deriveBehind(ctx context.Context, first uint64) (err error) {
 	}
 	defer func() {
 		r.show(nil)
-		err = errors.Join(err, recent.Close(), os.Remove(recent.path))
+		err = errors.Join(err, recent.Close(), os.RemoveAll(recent.path))
 	}()
 	recent.head.Entries, recent.head.Counts.Partial = first-1, true
-	err = recent.db.Update(func(tx *bolt.Tx) error {
+	err = update(recent.db, func(x index) {
 		for producer, cursor := range e.Cursors {
-			index{tx}.store(cursorsBucket, []byte(producer), cursor)
+			x.put(cursorKey(producer), cursor.Encode())
 		}
-		return nil
 	})
 	if err != nil {
 		return err
@@ -107,12 +106,11 @@ func (r *Register) deriveBehind(ctx context.Context, first uint64) (err error) {
 func (r *Register) cursors(ctx context.Context) map[string]call.Cursor {
 	all := map[string]call.Cursor{}
 	if r.CatchUp(ctx, commitGap) != nil || r.view(func(x index) error {
-		return x.Bucket(cursorsBucket).ForEach(func(producer, value []byte) error {
-			var cursor call.Cursor
-			err := json.Unmarshal(value, &cursor)
-			all[string(producer)] = cursor
-			return err
-		})
+		for cursors := range x.scan(key(cursorsTable), nil) {
+			producer := string(cursors.Key()[1:])
+			all[producer] = *x.cursor(producer)
+		}
+		return nil
 	}) != nil {
 		return nil
 	}

@@ -2,7 +2,7 @@
 //
 // The ledger holds a journal of what cloudlets delivered and what commanders decided.
 // The Register follows it, and sorts the calls into scenes, a row of the board each. Its
-// file is only an index of the journal: every hub derives the same one, and derives it
+// store is only an index of the journal: every hub derives the same one, and derives it
 // again if it is lost. Nothing that grows with the calls is kept in memory.
 package calls
 
@@ -20,24 +20,18 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	lru "github.com/hashicorp/golang-lru/v2"
-	bolt "go.etcd.io/bbolt"
+	"github.com/syndtr/goleveldb/leveldb"
 
-	"crest/internal/base/boltfile"
-	"crest/internal/base/mapping"
+	"crest/internal/base/wire"
 	"crest/internal/model/call"
 )
 
 const (
-	fileName = "calls.index"
-	// format changes with the file's layout and with the rules for sorting calls. Any other is derived again.
-	format = 1
-	// One transaction takes entries until it has so many calls.
-	callsAtOnce   = 2000
-	cachedEntries = 256
-	// trimEvery is how many calls may be written before the mapped part of the file is let go. A reading counts as readWork.
-	trimEvery = 500
-	readWork  = 20
+	indexName = "calls-index"
+	// format changes with the store's layout and with the rules for sorting calls. Any other is derived again.
+	format = 2
+	// unsyncedEntries is more than the store's logs can hold.
+	unsyncedEntries = 100_000
 )
 
 // ErrBehind means that the index is still being derived.
@@ -80,10 +74,8 @@ type head struct {
 type Register struct {
 	journal Journal
 	path    string
-	db      boltfile.DB
-	entries *lru.Cache[uint64, *call.Entry]
-	touched atomic.Int64
-	// recent, if set, stands in for this one. A reader holds swapping, so that its file stays open.
+	db      *leveldb.DB
+	// recent, if set, stands in for this one. A reader holds swapping, so that its store stays open.
 	recent   atomic.Pointer[Register]
 	swapping sync.RWMutex
 
@@ -92,14 +84,14 @@ type Register struct {
 	changed chan struct{}
 }
 
-// Open opens the index in dir. It starts afresh if the file is damaged, or is of another journal.
+// Open opens the index in dir. It starts afresh if that is damaged, or is of another journal.
 func Open(dir string, journal Journal) (*Register, error) {
-	r := newRegister(filepath.Join(dir, fileName), journal)
-	_ = os.Remove(r.path + recentSuffix) // only a crash leaves one
+	r := newRegister(filepath.Join(dir, indexName), journal)
+	_ = os.RemoveAll(r.path + recentSuffix) // only a crash leaves one
 	err := r.open()
-	if errors.Is(err, boltfile.ErrDamaged) {
+	if damaged(err) {
 		slog.Info("deriving the index of calls from the ledger again", "cause", err)
-		if err = os.Remove(r.path); err == nil {
+		if err = os.RemoveAll(r.path); err == nil {
 			err = r.open()
 		}
 	}
@@ -110,43 +102,49 @@ func Open(dir string, journal Journal) (*Register, error) {
 }
 
 func newRegister(path string, journal Journal) *Register {
-	r := &Register{journal: journal, path: path, changed: make(chan struct{})}
-	r.entries, _ = lru.New[uint64, *call.Entry](cachedEntries) // fails only for a size below one
-	return r
+	return &Register{journal: journal, path: path, changed: make(chan struct{})}
 }
 
 func (r *Register) open() (err error) {
-	if r.db, err = boltfile.Create(r.path); err != nil {
+	if r.db, err = openStore(r.path); err != nil {
 		return err
 	}
-	err = r.db.Update(func(tx *bolt.Tx) error {
-		for _, name := range buckets {
-			if _, err := tx.CreateBucketIfNotExists(name); err != nil {
-				return err
-			}
-		}
-		r.head = head{Format: format}
-		index{tx}.load(metaBucket, metaBucket, &r.head)
-		if r.head.Entries == 0 {
-			return nil
-		}
-		if last, err := r.journal.CallEntry(r.head.Entries); err != nil || r.head.Format != format || digestOf(last) != r.head.Digest {
-			return fmt.Errorf("%w: it is of another ledger or release", boltfile.ErrDamaged)
-		}
+	r.head = head{Format: format}
+	if err = guard(func() error { return r.resume(index{stored: r.db}) }); err != nil {
+		_ = r.db.Close() // the first error says more
+	}
+	return err
+}
+
+// resume reads the head, and checks that the store has the journal's entries up to there, without a gap.
+func (r *Register) resume(x index) error {
+	if stored := x.get(key(headTable)); stored == nil {
 		return nil
-	})
-	if err != nil {
-		return errors.Join(err, r.db.Close())
+	} else if json.Unmarshal(stored, &r.head) != nil {
+		return errDamaged
+	}
+	owed := min(r.head.Entries, unsyncedEntries)
+	for range x.scan(key(entriesTable), key(entriesTable, r.head.Entries-owed+1)) {
+		owed--
+	}
+	if last, err := r.journal.CallEntry(r.head.Entries); err != nil || owed != 0 || r.head.Format != format || digestOf(last) != r.head.Digest {
+		return errDamaged
 	}
 	return nil
 }
 
+// digestOf tells an entry from the one that another journal has in its place.
 func digestOf(e *call.Entry) uint64 {
-	data, _ := json.Marshal(e) // it was read from JSON
-	return xxhash.Sum64(data)
+	w := wire.Writer(fmt.Appendf(nil, "%d %v", e.At.UnixNano(), e.Decision))
+	for _, d := range e.Deliveries {
+		for i := range d.Calls {
+			d.Calls[i].Write(&w)
+		}
+	}
+	return xxhash.Sum64(w)
 }
 
-// Close closes the file.
+// Close closes the store.
 func (r *Register) Close() error { return r.db.Close() }
 
 // Follow keeps up with the journal until ctx ends.
@@ -177,23 +175,14 @@ func (r *Register) derive(ctx context.Context) (err error) {
 }
 
 func (r *Register) takeIn(at head) error {
-	at.Waiting = maps.Clone(at.Waiting)
-	err := r.db.Update(func(tx *bolt.Tx) (err error) {
-		var last *call.Entry
-		taken := 0
-		for s := newSorter(index{tx}, &at); taken < callsAtOnce && at.Entries < r.journal.CallEntries(); taken++ {
-			if last, err = r.entry(at.Entries + 1); err != nil {
-				return err
-			}
-			at.Entries++
-			taken += s.take(last)
-		}
-		at.Digest = digestOf(last)
-		index{tx}.store(metaBucket, metaBucket, at)
-		r.trim(tx, taken)
-		return nil
-	})
+	e, err := r.journal.CallEntry(at.Entries + 1)
 	if err != nil {
+		return err
+	}
+	waiting := map[string]int{}
+	maps.Copy(waiting, at.Waiting)
+	at.Waiting = waiting
+	if err := update(r.db, func(x index) { sorter{x, &at}.take(e) }); err != nil {
 		return r.dropIfDamaged(err)
 	}
 	r.announce(at)
@@ -209,39 +198,24 @@ func (r *Register) announce(at head) {
 
 // dropIfDamaged has the next start derive the index again.
 func (r *Register) dropIfDamaged(err error) error {
-	if errors.Is(err, boltfile.ErrDamaged) {
-		_ = os.Remove(r.path) // it may be gone already
+	if damaged(err) {
+		_ = os.RemoveAll(r.path) // what is left of it is damaged too
 		return fmt.Errorf("%w; restart the hub, which derives it from the ledger again", err)
 	}
 	return err
 }
 
-func (r *Register) trim(tx *bolt.Tx, work int) {
-	if r.touched.Add(int64(work)) >= trimEvery {
-		r.touched.Store(0)
-		mapping.Trim(tx)
-	}
-}
-
+// view reads the index that is shown, as it stands at one moment.
 func (r *Register) view(read func(index) error) error {
 	r.swapping.RLock()
 	defer r.swapping.RUnlock()
 	r = r.shown()
-	return r.dropIfDamaged(r.db.View(func(tx *bolt.Tx) error {
-		defer r.trim(tx, readWork)
-		return read(index{tx})
-	}))
-}
-
-func (r *Register) entry(n uint64) (*call.Entry, error) {
-	if e, ok := r.entries.Get(n); ok {
-		return e, nil
+	moment, err := r.db.GetSnapshot()
+	if err != nil {
+		return err
 	}
-	e, err := r.journal.CallEntry(n)
-	if err == nil {
-		r.entries.Add(n, e)
-	}
-	return e, err
+	defer moment.Release()
+	return r.dropIfDamaged(guard(func() error { return read(index{stored: moment}) }))
 }
 
 func (r *Register) position() (head, <-chan struct{}) {

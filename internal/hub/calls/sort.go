@@ -1,12 +1,13 @@
 package calls
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
-	"slices"
+	"time"
 
+	"crest/internal/hub/access"
 	"crest/internal/model/call"
 	"crest/internal/step/feature"
 )
@@ -15,129 +16,139 @@ const (
 	// One sender's calls are of one scene up to movedM apart, and those that give one address up to houseM.
 	movedM = 150
 	houseM = 1000
-	// In a row of manyReporters, nobody would notice one more household.
-	manyReporters = 10
+	// A scene that severalSenders have called about is no single household's.
+	severalSenders = 3
 )
 
-// sorter takes entries into the index. What it does depends on nothing but the journal.
+// sorter takes an entry into the index. What it does depends on nothing but the journal.
 type sorter struct {
 	index
 	head *head
 }
 
-func newSorter(x index, at *head) sorter {
-	if at.Waiting == nil {
-		at.Waiting = map[string]int{}
+// take takes in the entry after the head's last.
+func (s sorter) take(e *call.Entry) {
+	s.head.Entries, s.head.Digest = s.head.Entries+1, digestOf(e)
+	if d := e.Decision; d != nil {
+		s.decide(d, e.At)
 	}
-	// Their keys mostly come in order, so a page needs little room for later ones.
-	x.Bucket(scenesBucket).FillPercent, x.Bucket(historyBucket).FillPercent = 0.9, 0.9
-	return sorter{x, at}
-}
-
-// take takes in the head's last entry, and counts its calls.
-func (s sorter) take(e *call.Entry) (calls int) {
 	for producer, cut := range e.Old {
 		if s.head.Entries == 1 {
-			s.store(cursorsBucket, []byte(producer), call.Cursor{OldThrough: cut, OldBefore: e.OldBefore})
+			s.put(cursorKey(producer), (&call.Cursor{OldThrough: cut, OldBefore: e.OldBefore}).Encode())
 		}
 	}
 	for i := range e.Deliveries {
 		d := &e.Deliveries[i]
 		for j := range d.Calls {
-			s.takeCall(d.Producer, &d.Calls[j], ref{s.head.Entries, uint64(i), uint64(j)})
+			s.takeCall(d.Producer, &d.Calls[j])
 		}
-		var cursor call.Cursor
-		s.load(cursorsBucket, []byte(d.Producer), &cursor)
+		cursor := s.cursor(d.Producer)
 		cursor.Advance(&d.Batch)
-		s.store(cursorsBucket, []byte(d.Producer), cursor)
-		calls += len(d.Calls)
+		s.put(cursorKey(d.Producer), cursor.Encode())
 	}
 	for producer, n := range e.Waiting {
 		if s.head.Waiting[producer] = n; n == 0 {
 			delete(s.head.Waiting, producer)
 		}
 	}
-	if e.Decision != nil {
-		s.decide(e.Decision)
-	}
-	return calls
+	s.put(key(entriesTable, s.head.Entries), []byte{})
+	at, err := json.Marshal(s.head)
+	must(err)
+	s.put(key(headTable), at)
 }
 
-func (s sorter) takeCall(producer string, c *call.Call, at ref) {
+func (s sorter) takeCall(producer string, c *call.Call) {
 	if s.named(c.Key) != nil {
 		return // sent again
 	}
 	sender := senderOf(producer, c)
 	sc := s.sceneOf(producer, sender, c)
-	if sc == nil && c.Says != call.Danger {
+	switch {
+	case sc != nil:
+		s.unlist(sc)
+	case c.Says == call.Danger:
+		sc = s.found(producer, sender, c)
+	default:
 		return
 	}
-	if sc == nil {
-		sc = s.found(producer, c, at)
-	} else {
-		s.unlist(sc)
-	}
 	s.name(c.Key, sc)
-	s.note(sc, at)
-	newcomer := s.hear(sc, sender, c)
-	if sc.Spot.Last = max(sc.Spot.Last, c.Received.Unix()); c.Contact != "" {
-		sc.Contact = at
+	s.noteCall(sc, producer, c)
+	if sc.Last = max(sc.Last, uint64(max(c.Received.Unix(), 0))); c.Contact != "" {
+		sc.Contact = sc.History
 	}
-	if c.Says == call.Danger {
-		s.addDanger(sc, c, at, newcomer)
+	switch c.Says {
+	case call.Danger:
+		s.addDanger(sc, c, s.hear(sc, sender, c))
 		s.name(sender, sc)
+	case call.FollowUp:
+		s.addFollowUp(sc, c)
+	default:
+		s.hear(sc, sender, c)
 	}
 	s.list(sc)
 }
 
+// apart reports whether a call has another address than a scene, or a pin further from it than so many metres.
+func (sc *scene) apart(c *call.Call, metres int64) bool {
+	other := sc.House != "" && c.House != "" && (&feature.Phrase{Names: []string{sc.House}}).OtherHouse(c.House)
+	return other || c.Exact() && sc.Spot.Pins > 0 && sc.Spot.at().Distance(c.At) > metres
+}
+
 // sceneOf returns the scene that a call belongs to, or nil.
 func (s sorter) sceneOf(producer string, sender uint64, c *call.Call) *scene {
-	apart := func(sc *scene, metres int64) bool {
-		other := sc.House != "" && c.House != "" && (&feature.Phrase{Names: []string{sc.House}}).OtherHouse(c.House)
-		return other || c.Exact() && sc.Spot.Pins > 0 && sc.Spot.at().Distance(c.At) > metres
-	}
-	if sc := s.named(c.Corrects); sc != nil && (c.Says != call.Danger || sc.Reporters == 1 || !apart(sc, movedM)) {
+	if sc := s.named(c.Corrects); sc != nil && (c.Says != call.Danger || sc.Reporters == 1 || !sc.apart(c, movedM)) {
 		return sc
 	}
 	if c.Says != call.Danger {
 		return s.named(sender)
 	}
-	if sc := s.named(eventName(c.Event)); c.Crowd && sc != nil {
-		return sc
-	}
-	// One who has told of a crowd's scene may call next for their own household.
-	if sc := s.named(sender); sc != nil && !c.Crowd && !sc.Crowd && !apart(sc, movedM) {
-		return sc
-	}
-	if sc := s.named(houseName(c.House)); c.House != "" && sc != nil && sc.State != call.Closed && !apart(sc, houseM) &&
-		(c.Exact() && sc.Spot.Pins > 0 || sc.Producer == producer) {
-		return sc
-	}
-	if !c.Within(namedM) {
-		return nil
-	}
-	return s.nearest(c, func(sc *scene) bool {
-		// A crowd that called before its event was known is marked as none, and would hide a neighbour all the same.
-		beside := unrelated(c.Kind, sc.Kind) && apart(sc, quietM) || sc.Reporters >= manyReporters && apart(sc, quietM+int64(c.PrecisionM))
-		if !c.Crowd && (c.Name == "" || nameOf(c) != sc.Spot.Name) && beside {
-			return false
+	if c.Crowd {
+		if sc := s.named(eventName(c.Event)); sc != nil {
+			return sc
 		}
-		// No household is put with a crowd, or with a flood, where nobody would look for it.
-		return !apart(sc, namedM) && (c.Flood || !sc.Flood) && (!sc.Crowd || c.Crowd || c.House == "" && c.Event == 0 && nameOf(c) == sc.Spot.Name)
-	})
+	} else if sc := s.named(sender); sc != nil && !sc.Crowd && !sc.apart(c, movedM) {
+		return sc // but one who has told of a crowd's scene may call next for their own household
+	}
+	if c.House != "" {
+		if sc := s.named(houseName(c.House)); sc != nil && sc.State != call.Closed && !sc.apart(c, houseM) &&
+			(c.Exact() && sc.Spot.Pins > 0 || sc.Producer == producer) {
+			return sc
+		}
+	}
+	switch {
+	case c.Name != "" && c.Within(namedM):
+		return s.nearest(c, namedM)
+	case c.Sharp():
+		return s.nearest(c, call.SceneM)
+	}
+	return nil
 }
 
-// unrelated reports whether two kinds are different hazards. People may be trapped, hurt or missing in any.
-func unrelated(a, b string) bool {
-	anywhere := []string{"", "rescue", "medical", "missing", "death"}
-	return a != b && !slices.Contains(anywhere, a) && !slices.Contains(anywhere, b)
+// holds reports whether a stranger's call is about a scene nearby. In doubt it is not: a row
+// too many costs a commander a moment, and a household in another's row is closed with it.
+func (x index) holds(sc *scene, c *call.Call) bool {
+	sameName := nameOf(c) == sc.Spot.Name
+	switch {
+	// No household is put with a crowd, or with a flood, where nobody would look for it.
+	case sc.Flood && !c.Flood, sc.Crowd && !c.Crowd && (c.House != "" || c.Event != 0 || !sameName):
+		return false
+	case sameName && c.Name != "" && c.Sharp() && sc.Spot.Sharp:
+		return !sc.apart(c, call.SceneM)
+	case sameName && c.Name != "":
+		return !sc.apart(c, namedM)
+	case !c.Sharp() || !sc.Spot.Sharp:
+		return false
+	case sc.Reporters >= severalSenders:
+		return !sc.apart(c, min(call.SpotM+int64(c.PrecisionM), call.SceneM))
+	}
+	return !sc.apart(c, call.SpotM) && (c.Contact == "" || sc.Contact == 0 || x.past(sc, sc.Contact).Contact == c.Contact)
 }
 
 // found makes a scene. Its ID is its first call's receipt, so it comes back the same after a restore.
-func (s sorter) found(producer string, c *call.Call, at ref) *scene {
+func (s sorter) found(producer string, sender uint64, c *call.Call) *scene {
 	s.head.Scenes++
-	sc := &scene{ID: fmt.Sprintf("C-%s-%d", producer, c.Seq), First: at, Placed: at, FirstKey: c.Key,
-		Sender: senderOf(producer, c), Producer: producer, Kind: c.Kind, Flood: c.Flood, number: s.head.Scenes}
+	sc := &scene{ID: fmt.Sprintf("C-%s-%d", producer, c.Seq), First: 1, Placed: 1, Named: 1, FirstKey: c.Key,
+		Sender: sender, Producer: producer, Flood: c.Flood, number: s.head.Scenes}
 	if s.named(idName(sc.ID)) != nil { // another log had this seq
 		sc.ID += fmt.Sprintf("x%04x", uint16(c.Key))
 	}
@@ -148,38 +159,35 @@ func (s sorter) found(producer string, c *call.Call, at ref) *scene {
 // hear notes a sender's word at a scene, and reports whether it is their first.
 func (s sorter) hear(sc *scene, sender uint64, c *call.Call) (first bool) {
 	var last voice
-	k, now := key(sender, sc.number), voice{c.Received.UnixMilli(), c.Seq, c.Says != call.Danger}
-	if first = !s.load(voicesBucket, k, &last); first {
+	k, now, heard := key(voicesTable, sender, sc.number), voice{uint64(max(c.Received.UnixMilli(), 0)), c.Seq, c.Says != call.Danger}, false
+	if sc.Reporters > 0 {
+		last, heard = s.voice(k)
+	}
+	if !heard {
 		sc.Reporters++
-	} else if !last.before(c.Received, c.Seq) {
+	} else if cmp.Or(cmp.Compare(last.milli, now.milli), cmp.Compare(last.seq, now.seq)) >= 0 {
 		return false
 	}
-	if last.Clear {
+	if last.clear {
 		sc.Cleared--
 	}
-	if now.Clear {
+	if now.clear {
 		sc.Cleared++
 	}
-	s.store(voicesBucket, k, now)
-	return first
+	s.setVoice(k, now)
+	return !heard
 }
 
-func (s sorter) addDanger(sc *scene, c *call.Call, at ref, newcomer bool) {
+func (s sorter) addDanger(sc *scene, c *call.Call, newcomer bool) {
 	sc.Calls, sc.Reporters, s.head.Counts.Calls = sc.Calls+1+c.More, sc.Reporters+c.Others, s.head.Counts.Calls+1+c.More
 	if c.Corrects == sc.FirstKey {
-		sc.First, sc.FirstKey = at, c.Key
+		sc.First, sc.FirstKey = sc.History, c.Key
 	}
-	moved, was := c.Corrects != 0 && sc.Reporters == 1 && c.PrecisionM > 0, sc.Spot.at()
+	moved, was := c.Corrects != 0 && sc.Reporters == 1 && (c.PrecisionM > 0 || c.House != ""), sc.Spot.at()
 	if moved || c.Crowd && !sc.Crowd && c.Exact() {
-		sc.Spot, sc.House = spot{Last: sc.Spot.Last}, ""
+		sc.Spot, sc.House, sc.Placed, sc.Named = spot{}, "", sc.History, sc.History
 	}
-	if sc.Spot.Pins == 0 && (c.Exact() || sc.House == "" && (c.House != "" || c.Within(namedM))) || moved {
-		sc.Placed = at
-	}
-	sc.Spot.add(c)
-	if sc.House = cmp.Or(sc.House, c.House); c.House != "" {
-		s.name(houseName(c.House), sc)
-	}
+	found := s.locate(sc, c)
 	if c.Crowd {
 		sc.Crowd, sc.Event = true, c.Event
 		s.name(eventName(c.Event), sc)
@@ -188,62 +196,81 @@ func (s sorter) addDanger(sc *scene, c *call.Call, at ref, newcomer bool) {
 	}
 	sc.Flood = sc.Flood && c.Flood
 	// An acknowledged scene opens again for someone new, but not for one more of a crowd.
-	alarming := newcomer && !c.Flood && (!c.Crowd || c.Ticked || c.Contact != "") || moved && c.Exact() && was.Distance(c.At) > movedM
+	alarming := newcomer && !c.Flood && (!c.Crowd || c.Ticked || c.Contact != "") ||
+		moved && c.Exact() && was.Distance(c.At) > movedM || found && !moved && !sc.Crowd
 	if sc.State == "" || sc.State == call.Closed || alarming {
-		s.head.Turns++
-		sc.State, sc.Turn, sc.Alarmed = call.Open, s.head.Turns, sc.History
+		s.alarm(sc)
 	}
 }
 
-func (s sorter) decide(d *call.Decision) {
+// addFollowUp opens a scene again for a message that helps to find it.
+func (s sorter) addFollowUp(sc *scene, c *call.Call) {
+	if found := !sc.Crowd && !sc.apart(c, movedM) && s.locate(sc, c); !c.Flood && (found || c.Contact != "" || c.House != "" && c.House != sc.House) {
+		s.alarm(sc)
+	}
+}
+
+// locate takes what the newest message says of a scene's place, and reports whether that is its first address or good pin.
+func (s sorter) locate(sc *scene, c *call.Call) (found bool) {
+	if sc.Spot.Pins == 0 && c.PrecisionM > 0 && (c.Within(namedM) || s.past(sc, sc.Placed).Location == nil) {
+		sc.Placed, found = sc.History, c.Exact()
+	}
+	if sc.House == "" && c.Place != "" && (c.House != "" || s.past(sc, sc.Named).Name == "") {
+		sc.Named, found = sc.History, found || c.House != ""
+	}
+	sc.Spot.add(c)
+	if sc.House = cmp.Or(sc.House, c.House); c.House != "" {
+		s.name(houseName(c.House), sc)
+	}
+	return found
+}
+
+// alarm opens a scene, at the top of the board.
+func (s sorter) alarm(sc *scene) {
+	s.head.Turns++
+	sc.State, sc.Turn, sc.Alarmed = call.Open, s.head.Turns, sc.History
+}
+
+func (s sorter) decide(d *call.Decision, at time.Time) {
 	sc := s.named(idName(d.ID))
 	if sc == nil || d.Seen != 0 && d.Seen < sc.Alarmed {
 		return
 	}
-	s.set(sc, d.State)
+	made := &Decision{d.State, access.Act{By: d.By, Note: d.Note, At: at}}
+	s.set(sc, made)
 	if !d.Sender || sc.Reporters != 1 {
 		return
 	}
-	var others []uint64
-	voices, prefix := s.Bucket(voicesBucket).Cursor(), key(sc.Sender)
-	for k, _ := voices.Seek(prefix); bytes.HasPrefix(k, prefix); k, _ = voices.Next() {
-		others = append(others, binary.BigEndian.Uint64(k[len(prefix):]))
-	}
-	for _, number := range others {
-		if other := s.scene(number); other.Reporters == 1 {
-			s.set(other, d.State)
+	for voices := range s.scan(key(voicesTable, sc.Sender), nil) {
+		if other := s.scene(lastNumber(voices.Key())); other.Reporters == 1 {
+			s.set(other, made)
 		}
 	}
 }
 
-func (s sorter) set(sc *scene, state call.State) {
-	if sc.State == state {
+func (s sorter) set(sc *scene, d *Decision) {
+	if sc.State == d.State {
 		return
 	}
 	s.unlist(sc)
+	s.noteDecision(sc, d)
 	s.head.Turns++
-	sc.State, sc.Turn, sc.Decision = state, s.head.Turns, s.head.Entries
-	s.note(sc, ref{s.head.Entries})
+	sc.State, sc.Turn, sc.Decision = d.State, s.head.Turns, sc.History
 	s.list(sc)
-}
-
-func (s sorter) note(sc *scene, at ref) {
-	sc.History++
-	s.store(historyBucket, key(sc.number, uint64(sc.History)), at)
 }
 
 // unlist comes before each change of a scene, and list after it.
 func (s sorter) unlist(sc *scene) {
-	must(s.Bucket(linesBucket).Delete(lineKey(sc.line(), sc.Turn)))
-	must(s.Bucket(spotsBucket).Delete(sc.spotKey()))
+	if s.put(sc.lineKey(), nil); sc.findable() {
+		s.mark(sc, false)
+	}
 	s.count(sc, -1)
 }
 
 func (s sorter) list(sc *scene) {
-	s.store(scenesBucket, key(sc.number), sc)
-	s.put(linesBucket, lineKey(sc.line(), sc.Turn), key(sc.number))
-	if sc.findable() {
-		s.put(spotsBucket, sc.spotKey(), sc.Spot.encode())
+	s.save(sc)
+	if s.put(sc.lineKey(), binary.AppendUvarint(nil, sc.number)); sc.findable() {
+		s.mark(sc, true)
 	}
 	s.count(sc, 1)
 	s.head.Counts.Version++

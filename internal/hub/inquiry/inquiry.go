@@ -38,7 +38,7 @@ const (
 
 var errBudget = errors.New("the link's share is spent")
 
-// Ask puts a question to a cloudlet.
+// Ask puts a question to a cloudlet. It fails soon if the link is silent.
 type Ask func(ctx context.Context, cloudlet string, topic dispatch.Topic, question []byte) ([]byte, error)
 
 // Desk takes inquiries at the leading hub. It is safe for concurrent use.

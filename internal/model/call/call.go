@@ -19,10 +19,12 @@ const (
 	TakenBack
 	// Corrected replaces a call with a report that tells of no danger.
 	Corrected
+	// FollowUp adds to a call without telling of danger itself, as an address does.
+	FollowUp
 )
 
 func (w Word) String() string {
-	return [...]string{"danger", "all-clear", "taken-back", "corrected"}[w]
+	return [...]string{"danger", "all-clear", "taken-back", "corrected", "follow-up"}[w]
 }
 
 // Call is one report, as its cloudlet read it.
@@ -68,14 +70,18 @@ type Where struct {
 	PrecisionM int32     `json:"precision_m,omitempty"`
 	// AtSite means that the pin is the cloudlet's own site, where the sender may only have fled to.
 	AtSite bool `json:"at_site,omitempty"`
-	// Place is an address or a name, as written. House and Name are their normalised forms.
+	// Place is an address or a name, as written. House is the address, normalised,
+	// and Name that of one building or site. A street or a district holds many scenes, and is no Name.
 	Place string `json:"place,omitempty"`
 	House string `json:"house,omitempty"`
 	Name  string `json:"name,omitempty"`
 }
 
-// SceneM is how far apart two good pins of one scene may be.
-const SceneM = 75
+// SceneM is how far apart two good pins of one scene may be, and SpotM how far they are still on one building.
+const (
+	SceneM = 75
+	SpotM  = 25
+)
 
 // Within reports whether w is the scene's own position, to so many metres.
 func (w *Where) Within(metres int32) bool {
@@ -84,6 +90,9 @@ func (w *Where) Within(metres int32) bool {
 
 // Exact reports whether w tells one scene from the next.
 func (w *Where) Exact() bool { return w.Within(2 * SceneM) }
+
+// Sharp reports whether w may tell one house from the next.
+func (w *Where) Sharp() bool { return w.Within(SceneM) }
 
 // Mark is a position in a log, with the log's hash there.
 type Mark struct {

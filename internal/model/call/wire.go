@@ -11,10 +11,10 @@ import (
 // Messages hold their fields in the order of the code below. An empty question
 // says that the last Batch is committed, and any other is a Cursor.
 
-// The bits of a call's first byte, above its Word.
+// The bits of a call's first number, above its Word.
 const (
-	wordMask = 3
-	crowdBit = 2 << iota
+	wordMask = 7
+	crowdBit = 4 << iota
 	tickedBit
 	floodBit
 	atSiteBit
@@ -51,9 +51,15 @@ func DecodeCursor(data []byte) (*Cursor, error) {
 // Bytes is about the most that a call adds to a batch.
 func (c *Call) Bytes() int {
 	var w wire.Writer
-	c.write(&w, &w, &Call{})
+	c.Write(&w)
 	return len(w)
 }
+
+// Write appends a call by itself.
+func (c *Call) Write(w *wire.Writer) { c.write(w, w, &Call{}) }
+
+// Read is the reverse of Write.
+func Read(r *wire.Reader) Call { return readCall(r, r, &Call{}) }
 
 func (c *Call) texts() []*string {
 	return []*string{&c.Reporter, &c.Text, &c.Contact, &c.Kind, &c.Place, &c.House, &c.Name}
@@ -61,16 +67,13 @@ func (c *Call) texts() []*string {
 
 // write puts the texts apart, and gives the seq, the time and the place as steps from those in last, which it moves on.
 func (c *Call) write(w, texts *wire.Writer, last *Call) {
-	flags := byte(c.Says)
-	for bit, set := range map[byte]bool{
-		crowdBit: c.Crowd, tickedBit: c.Ticked, floodBit: c.Flood, atSiteBit: c.AtSite, correctsBit: c.Corrects != 0,
-		foldedBit: c.More+c.Others > 0,
-	} {
+	flags := uint64(c.Says)
+	for i, set := range [...]bool{c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others > 0} {
 		if set {
-			flags |= bit
+			flags |= crowdBit << i
 		}
 	}
-	w.Byte(flags)
+	w.Uint(flags)
 	w.Int(int64(c.Seq - last.Seq))
 	w.Fixed64(c.Key)
 	w.Int(milliOf(c.Received) - milliOf(last.Received))
@@ -93,7 +96,10 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 }
 
 func readCall(r, texts *wire.Reader, last *Call) Call {
-	flags := r.Byte()
+	flags := r.UintUpTo(2*foldedBit - 1)
+	if Word(flags&wordMask) > FollowUp {
+		r.Fail()
+	}
 	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(r.Int()), Key: r.Fixed64(), Received: timeAt(r, milliOf(last.Received)+r.Int())}
 	c.Crowd, c.Ticked, c.Flood, c.AtSite = flags&crowdBit != 0, flags&tickedBit != 0, flags&floodBit != 0, flags&atSiteBit != 0
 	if flags&correctsBit != 0 {

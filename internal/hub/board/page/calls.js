@@ -10,7 +10,7 @@ import { clock, count, duration, messageOf, position } from "./words.js";
 const pageSize = 200;
 const mostNamed = 12;
 const labels = { open: "Open", acknowledged: "Acknowledged", closed: "Closed" };
-const words = { "all-clear": "All-clear", "taken-back": "Taken back", corrected: "Corrected" };
+const words = { "all-clear": "All-clear", "taken-back": "Taken back", corrected: "Corrected", "follow-up": "Added" };
 
 /**
  * @param {Board} board

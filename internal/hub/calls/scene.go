@@ -1,0 +1,198 @@
+package calls
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"strconv"
+
+	"crest/internal/base/wire"
+	"crest/internal/model/call"
+)
+
+// scene is what the index keeps of a row, beside its history.
+type scene struct {
+	ID    string
+	State call.State
+	// Turn is when it last came to need attention.
+	Turn uint64
+	// History counts its messages and decisions. The next fields are places in it, from 1.
+	History int
+	// First is the call that it shows, and Alarmed the last that opened it.
+	First   int
+	Alarmed int
+	// It takes its position from Placed, its address or name from Named, and its contact from Contact.
+	Placed   int
+	Named    int
+	Contact  int
+	Decision int
+
+	Calls     int
+	Reporters int
+	// Cleared counts the reporters whose last word is that there is no danger.
+	Cleared int
+	Event   uint64
+	Crowd   bool
+	Flood   bool
+	// Last is the Unix time of its newest message.
+	Last uint64
+
+	// FirstKey is the key of First, and Sender and Producer are whose it is.
+	FirstKey uint64
+	Sender   uint64
+	Producer string
+	House    string
+	Spot     spot
+
+	number uint64
+}
+
+// The lines of the board, in order. Each has its newest first.
+const (
+	openLine = iota
+	acknowledgedLine
+	floodLine
+	closedLine
+)
+
+func (s *scene) line() uint64 {
+	switch {
+	case s.State == call.Closed:
+		return closedLine
+	case s.State == call.Acknowledged:
+		return acknowledgedLine
+	case s.Flood:
+		return floodLine
+	}
+	return openLine
+}
+
+func (s *scene) lineKey() []byte { return key(linesTable, s.line(), ^s.Turn) }
+
+func (s *scene) fields() (texts []*string, counts []*int, numbers []*uint64, coordinates []*int32, flags []*bool) {
+	return []*string{&s.ID, (*string)(&s.State), &s.Producer, &s.House},
+		[]*int{&s.History, &s.First, &s.Alarmed, &s.Placed, &s.Named, &s.Contact, &s.Decision, &s.Calls, &s.Reporters, &s.Cleared},
+		[]*uint64{&s.Turn, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Spot.Name},
+		[]*int32{&s.Spot.Lat, &s.Spot.Lon, &s.Spot.Pins},
+		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp}
+}
+
+func each[T any](fields []*T, do func(*T)) {
+	for _, field := range fields {
+		do(field)
+	}
+}
+
+func (x index) save(s *scene) {
+	w := make(wire.Writer, 0, 128)
+	texts, counts, numbers, coordinates, flags := s.fields()
+	each(texts, func(f *string) { w.Text(*f) })
+	each(counts, func(f *int) { w.Int(int64(*f)) })
+	each(numbers, func(f *uint64) { w.Uint(*f) })
+	each(coordinates, func(f *int32) { w.Int(int64(*f)) })
+	each(flags, func(f *bool) { w.Bool(*f) })
+	x.put(key(scenesTable, s.number), w)
+}
+
+func (x index) scene(number uint64) *scene {
+	s, r := &scene{number: number}, wire.NewReader(x.get(key(scenesTable, number)))
+	texts, counts, numbers, coordinates, flags := s.fields()
+	each(texts, func(f *string) { *f = r.Text() })
+	each(counts, func(f *int) { *f = int(r.Int()) })
+	each(numbers, func(f *uint64) { *f = r.Uint() })
+	each(coordinates, func(f *int32) { *f = int32(r.Int()) })
+	each(flags, func(f *bool) { *f = r.Bool() })
+	must(r.End())
+	return s
+}
+
+// sceneAt returns the scene whose number a value holds, or nil for no value.
+func (x index) sceneAt(value []byte) *scene {
+	if number, _ := binary.Uvarint(value); number != 0 {
+		return x.scene(number)
+	}
+	return nil
+}
+
+// named returns the scene that goes by a name, or nil.
+func (x index) named(name uint64) *scene {
+	if name == 0 {
+		return nil
+	}
+	return x.sceneAt(x.get(key(namesTable, name)))
+}
+
+func (x index) name(name uint64, s *scene) {
+	x.put(key(namesTable, name), binary.AppendUvarint(nil, s.number))
+}
+
+// noteCall and noteDecision add to a scene's history. A decision has no producer.
+func (x index) noteCall(s *scene, producer string, c *call.Call) {
+	w := make(wire.Writer, 0, 128+len(c.Text))
+	w.Text(producer)
+	c.Write(&w)
+	s.History++
+	x.put(key(historyTable, s.number, uint64(s.History)), w)
+}
+
+func (x index) noteDecision(s *scene, d *Decision) {
+	text, err := json.Marshal(d)
+	must(err)
+	var w wire.Writer
+	w.Text("")
+	w.Bytes(text)
+	s.History++
+	x.put(key(historyTable, s.number, uint64(s.History)), w)
+}
+
+func (x index) past(s *scene, n int) (p Past) {
+	r := wire.NewReader(x.get(key(historyTable, s.number, uint64(n))))
+	if producer := r.Text(); producer != "" {
+		p = pastOf(producer, new(call.Read(r)))
+	} else if json.Unmarshal(r.Bytes(), &p.Decision) != nil {
+		r.Fail()
+	}
+	must(r.End())
+	return p
+}
+
+func (x index) cursor(producer string) *call.Cursor {
+	stored := x.get(cursorKey(producer))
+	if stored == nil {
+		return &call.Cursor{}
+	}
+	cursor, err := call.DecodeCursor(stored)
+	must(err)
+	return cursor
+}
+
+func idName(id string) uint64      { return hashOf("id", id) }
+func eventName(id uint64) uint64   { return hashOf("event", strconv.FormatUint(id, 10)) }
+func houseName(name string) uint64 { return hashOf("house", name) }
+
+// senderOf makes a report without a reporter its own.
+func senderOf(producer string, c *call.Call) uint64 {
+	if c.Sender() == "" {
+		return hashOf("anonymous", strconv.FormatUint(c.Key, 10))
+	}
+	return hashOf("sender", producer, c.Reporter)
+}
+
+// voice is a sender's last word at a scene.
+type voice struct {
+	milli, seq uint64
+	clear      bool
+}
+
+func (x index) voice(k []byte) (v voice, heard bool) {
+	stored := x.get(k)
+	r := wire.NewReader(stored)
+	return voice{r.Uint(), r.Uint(), r.Bool()}, stored != nil
+}
+
+func (x index) setVoice(k []byte, v voice) {
+	var w wire.Writer
+	w.Uint(v.milli)
+	w.Uint(v.seq)
+	w.Bool(v.clear)
+	x.put(k, w)
+}
