@@ -26,12 +26,15 @@ var (
 	quietLeak = scene{"Gas leak at Plover Garage", 30.04, -89.60}
 )
 
+func regionalFire(i int) scene {
+	return scene{fmt.Sprintf("Fire at %cur%cik School", 'B'+i%13, 'm'+i/13), 28.5 + float64(i/10)/20, -90.5 + float64(i%10)/20}
+}
+
 // busyRegion has more events than a catalog takes, and two in a district that are far lighter than any.
 func (r *rig) busyRegion() {
 	const events = 130
 	for i := range events {
-		name := fmt.Sprintf("%cur%cik", 'B'+i%13, 'm'+i/13)
-		r.tell(i%2*third, scene{"Fire at " + name + " School", 28.5 + float64(i/10)/20, -90.5 + float64(i%10)/20}, 18)
+		r.tell(i%2*third, regionalFire(i), 18)
 	}
 	r.tell(near, quietFire, 2)
 	r.tell(far, quietFire, 2)
@@ -97,7 +100,11 @@ func TestARankingOnDemandNamesACloudletThatHasJustGone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, plan{epoch: "6s"})
 			r.busyRegion()
-			r.await("a ranking is complete", func(p published) bool { return p.Complete })
+			// With light leaders the hub would hold every vote, and have no need to ask.
+			for i := range 25 {
+				r.tellAtOnce(i%2*third, regionalFire(i), 400)
+			}
+			r.settled()
 			heal := f(r, far)
 			p := r.ask("bbox=" + quietBox)
 			if p.Complete || len(p.Missing) != 1 || p.Missing[0].ID != "p2" || len(p.Producers) != 2 || p.at(quietFire).Reporters != 2 {

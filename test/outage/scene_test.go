@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"mime/multipart"
 	"net/http"
+	"slices"
 
 	"crest/internal/lab/picture"
 	"crest/internal/model/ranking"
@@ -56,19 +57,35 @@ func (r *rig) show(cloudlet int, s scene, people int) {
 	r.send(cloudlet, s, fmt.Sprint("phone-", len(r.sent)), true)
 }
 
-// showAtOnce is show within one epoch, however slow the disk: all but the last come in one batch.
-func (r *rig) showAtOnce(cloudlet int, s scene, people int) {
+// tellAtOnce is tell in one batch, and so within one epoch however slow the disk.
+func (r *rig) tellAtOnce(cloudlet int, s scene, people int) {
 	r.Helper()
 	var lines bytes.Buffer
-	for range people - 1 {
-		report, _ := r.compose(s, fmt.Sprint("phone-", len(r.sent)))
-		_ = json.NewEncoder(&lines).Encode(report)
+	reports := make([]map[string]any, people)
+	for i := range reports {
+		reports[i], _ = r.compose(s, fmt.Sprint("phone-", len(r.sent)))
+		_ = json.NewEncoder(&lines).Encode(reports[i])
 	}
 	_, answer := exchange(http.MethodPost, r.layout.Cloudlets[cloudlet].URL+"/v1/reports/batch", nil, lines.Bytes())
-	if bytes.Count(answer, []byte(`"status":201`)) != people-1 {
+	if bytes.Count(answer, []byte(`"status":201`)) != people {
 		r.Fatalf("a batch got %s", answer)
 	}
+	for i, receipt := range slices.Collect(bytes.Lines(answer)) {
+		r.keep(reports[i], receipt)
+	}
+}
+
+func (r *rig) showAtOnce(cloudlet int, s scene, people int) {
+	r.Helper()
+	r.tellAtOnce(cloudlet, s, people-1)
 	r.show(cloudlet, s, 1)
+}
+
+// keep notes a report with the producer and the seq of its receipt.
+func (r *rig) keep(report map[string]any, receipt []byte) {
+	r.must(json.Unmarshal(receipt, &report))
+	line, _ := json.Marshal(report)
+	r.receipts = append(r.receipts, append(line, '\n'))
 }
 
 // compose notes a report as sent, and returns it with the dice for its photo.
@@ -91,9 +108,7 @@ func (r *rig) send(cloudlet int, s scene, reporter string, withPhoto bool) {
 	// Writing plain values to memory cannot fail.
 	data, _ := json.Marshal(report)
 	if !withPhoto {
-		_ = json.Unmarshal(r.post(cloudlet, "application/json", data), &report) // it gains the producer and the seq
-		data, _ = json.Marshal(report)
-		r.receipts = append(r.receipts, append(data, '\n'))
+		r.keep(report, r.post(cloudlet, "application/json", data))
 		return
 	}
 	var body bytes.Buffer

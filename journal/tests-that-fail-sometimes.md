@@ -1,0 +1,17 @@
+# Tests that fail sometimes
+
+## The problem
+
+Two tests that had passed on every earlier run failed together in CI. With some 80 tests of real processes, a failure rate of one in a hundred
+each would fail more than half of all runs. So the whole suite was run in a loop on a machine with a load average over 100, and each failure was traced.
+
+| Test | Cause | Whose fault | Fix |
+|---|---|---|---|
+| The short torture | An emptied cloudlet's log had grown past its old cuts. A `Learn` step replayed from it passed, but left another catalog, and `crest verify` blamed the next ranking, which did not count that cloudlet. | The product's | The doubt lasts until the next checkpoint. |
+| A ranking on demand names a cloudlet that has just gone | With light leaders the hub holds every vote from the second epoch on, and rightly answered in full. The test passed only if its reports all fell in the cluster's first epoch. | The test's | Heavy leaders, and a settled cluster. |
+
+## A wrong guess
+
+The second failure was first put down to `SIGSTOP`, which returns before a process's threads have stopped. `Pause` now waits for that, but it was not
+the cause: the next loop failed the same test under a cut and a kill too, all in the same second. Tests that share the wall clock share the phase of
+their epochs, so failures that come together point to the phase.
