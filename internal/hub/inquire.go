@@ -40,7 +40,7 @@ func (l *links) inquire(ctx context.Context, cloudlet string, topic dispatch.Top
 	if l != nil {
 		if newest, ok := l.newest.Load(cloudlet); ok {
 			conn, asked := newest.(*link.Conn), time.Now()
-			defer time.AfterFunc(silentAfter, func() {
+			defer time.AfterFunc(max(silentAfter, 3*conn.RoundTrip()), func() {
 				if conn.LastHeard().Before(asked) {
 					cancel()
 				}

@@ -41,6 +41,10 @@ type Options struct {
 	PhotoDir   string
 	PhotoShare float64
 
+	// CallShare is the share of reports that are made life-safety calls, beside which one device floods. Ask has a commander ask for more.
+	CallShare float64
+	Ask       bool
+
 	Burst float64
 	Seed  uint64
 	// Settle is the longest wait, after an epoch, for its photos, and after the
@@ -59,6 +63,8 @@ func (o Options) validate() error {
 		return errors.New("--epochs and --warmup cannot be negative")
 	case !(o.PhotoShare >= 0 && o.PhotoShare <= 1):
 		return errors.New("--photo-share must be from 0 to 1")
+	case !(o.CallShare >= 0 && o.CallShare <= 1):
+		return errors.New("--calls must be from 0 to 1")
 	case !(o.Burst >= 1):
 		return errors.New("--burst is the mean number of packets lost in a row; give 1 or more")
 	case o.FailLeader != "" && (o.Hubs < 3 || o.FailLeader != workload.Kill && o.FailLeader != workload.Pause):
@@ -109,7 +115,7 @@ func Run(ctx context.Context, o Options, out, progress io.Writer) (err error) {
 }
 
 func (r *run) conclude(rec *record, out io.Writer) error {
-	violations := rec.violations()
+	violations := append(rec.violations(), rec.checkCalls()...)
 	for _, v := range violations[:min(len(violations), maxViolationsShown)] {
 		r.say.Printf("VIOLATION: %s", v)
 	}

@@ -57,6 +57,8 @@ func (r *record) metrics(violations int) metrics {
 	r.addPhotos(&m)
 	m.spread("ranking_delay", r.rankingDelays(), time.Second, "s")
 	r.addFailovers(&m)
+	r.addCalls(&m)
+	r.addAsked(&m)
 	r.addHubs(&m)
 	checked := map[revisionKey]bool{}
 	for _, published := range r.revisions() {

@@ -122,18 +122,28 @@ func (r *run) drive(ctx context.Context, c *cluster.Cluster, rig *rehearsal.Rig,
 
 	sending, stopSending := context.WithCancel(ctx)
 	defer stopSending()
-	sender := rehearsal.NewSender(c.Cloudlets, clerk.note)
-	sent, err := r.replay(sending, sender)
+	calls, allSent, flooded := newCallWatch(r.Options, reader), make(chan struct{}), 0
+	sender := rehearsal.NewSender(c.Cloudlets, func(d *rehearsal.Delivery) { clerk.note(d); calls.answered(d) })
+	if r.CallShare > 0 {
+		faults.Go(func() { flooded = r.flood(sending, sender) })
+		watching.Go(func() { calls.watch(ctx, allSent, r.timeline.End().Add(r.Settle)) })
+	}
+	var unanswered []string
+	if r.Ask {
+		watching.Go(func() { rec.asked, unanswered = r.askMore(ctx, reader, rec) })
+	}
+	sent, err := r.replay(sending, sender, calls)
 	if err != nil {
 		abort(err)
 	}
 	faults.Wait()
 	defer time.AfterFunc(drainTimeout, stopSending).Stop()
 	sender.Wait()
+	close(allSent)
 	watching.Wait()
 
-	rec.previews, rec.failures = w.previews, w.failures
-	return errors.Join(context.Cause(ctx), clerk.finish(rec, sent))
+	rec.previews, rec.failures, rec.calls = w.previews, append(w.failures, unanswered...), calls.calls
+	return errors.Join(context.Cause(ctx), clerk.finish(rec, sent+flooded))
 }
 
 // failLeaders takes out the leading hub for half an epoch, at each failover.
@@ -147,11 +157,11 @@ func (r *run) failLeaders(ctx context.Context, rig *rehearsal.Rig, reader *rehea
 	return nil
 }
 
-func (r *run) replay(ctx context.Context, sender *rehearsal.Sender) (sent int, err error) {
+func (r *run) replay(ctx context.Context, sender *rehearsal.Sender, calls *callWatch) (sent int, err error) {
 	err = r.timeline.Replay(ctx, rehearsal.File(r.reportsFile), func(line workload.Line, due time.Time) {
 		sent++
 		d := newDelivery(line, sent, due)
-		if r.photos != nil {
+		if calls.choose(d, sent); r.photos != nil {
 			d.Photos = r.photos.Pick(line.PhotoCount, r.PhotoShare)
 		}
 		sender.Send(ctx, d)

@@ -70,7 +70,7 @@ func (p *product) recompute(ctx context.Context, rec *record) error {
 		_, err := p.command(ctx, "verify", "--dir", p.clusterDir())
 		verified <- err
 	}()
-	for _, err := range []error{p.rank(ctx, rec), <-verified} {
+	for _, err := range []error{p.rank(ctx, rec), <-verified, p.checkAnswers(ctx, rec)} {
 		if err != nil {
 			rec.failures = append(rec.failures, err.Error())
 		}
@@ -80,7 +80,7 @@ func (p *product) recompute(ctx context.Context, rec *record) error {
 
 func (p *product) rank(ctx context.Context, rec *record) error {
 	args := append([]string{"rank", p.path(reportsFile), "--steps", p.path(stepsFile)}, p.flags...)
-	if rec.hasPhotos() {
+	if rec.hasPhotos() || len(rec.pages) > 0 {
 		args = append(args, "--labels", p.path(labelsFile))
 	}
 	out, err := p.command(ctx, args...)
@@ -94,6 +94,11 @@ func (p *product) rank(ctx context.Context, rec *record) error {
 			return fmt.Errorf("crest rank printed a line that is no ranking: %w", err)
 		}
 		rec.central[revisionKey{r.Epoch, r.Revision}] = &r
+	}
+	if len(rec.pages) > 0 {
+		if err := rec.checkPages(p.path(labelsFile)); err != nil {
+			return err
+		}
 	}
 	if !rec.hasPhotos() {
 		return nil

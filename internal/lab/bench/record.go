@@ -34,6 +34,10 @@ type record struct {
 	// served holds every revision in each hub's ledger, where crest verify cannot be run.
 	served []*ranking.Ranking
 
+	// calls are those that were timed, by their contact.
+	calls map[string]*timedCall
+	asked
+
 	// central is what crest rank gave for each step.
 	central map[revisionKey]*ranking.Ranking
 	// available is how many different photos an event's counted reports carried
