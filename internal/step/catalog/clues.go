@@ -66,18 +66,21 @@ func (m *Matcher) kindClue(event int32, f *feature.Features) clue {
 		return clue{}
 	case e.Kinds.Has(f.Kind):
 		return otherKind
-	case m.admits[event].Has(f.Kind) || e.Kind != 0 && f.Kinds.Has(e.Kind):
+	case f.Guessed || m.admits[event].Has(f.Kind) || e.Kind != 0 && f.Kinds.Has(e.Kind):
 		return relatedKind
 	}
 	return against
 }
 
-// nameClue returns what a report's phrase says of an event that bears its name. The first is likeliest to be the subject.
-func nameClue(b bearer, how clue, phrase int) clue {
+// nameClue returns what a report's phrase says of an event that bears its name. The first is likeliest to be the subject, and
+// an event that is only mentioned beside another gains no odds.
+func nameClue(b bearer, how clue, phrase int, mention bool) clue {
 	if how.odds -= bit * b.rarity; b.recurs {
 		how.grounds = min(how.grounds, recurring)
 	}
-	if phrase > 0 {
+	if mention {
+		how.odds = 0
+	} else if phrase > 0 {
 		how.odds = how.odds * 3 / 4
 	}
 	return how

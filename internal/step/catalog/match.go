@@ -144,8 +144,8 @@ func (c *choice) consider(event int32, score int64) {
 type hit struct {
 	event int32
 	clue
-	// phrase is the last that named it.
-	phrase int
+	// first and last are the phrases that named it.
+	first, last int
 }
 
 // Match returns the index in the view of the event that a report received at

@@ -79,19 +79,24 @@ func (m *Matcher) Unexplained(f *feature.Features, site *geo.Point) bool {
 
 // nameHits appends the events of a compatible kind that f names.
 func (m *Matcher) nameHits(hits []hit, f *feature.Features) []hit {
+	subject := len(f.Phrases) // the first phrase that is all of an event's name
 	add := func(bearers []bearer, phrase int, how clue) (found bool) {
 		for _, b := range bearers {
 			if m.kindClue(b.event, f) == against {
 				continue
 			}
 			found = true
-			says := nameClue(b, how, phrase)
-			switch i := slices.IndexFunc(hits, func(h hit) bool { return h.event == b.event }); {
+			if how == wholeName {
+				subject = min(subject, phrase)
+			}
+			i := slices.IndexFunc(hits, func(h hit) bool { return h.event == b.event })
+			says := nameClue(b, how, phrase, phrase > subject && (i < 0 || hits[i].first > subject))
+			switch {
 			case i < 0 && len(hits) < maxAlike:
-				hits = append(hits, hit{b.event, says, phrase})
-			case i >= 0 && hits[i].phrase != phrase:
+				hits = append(hits, hit{b.event, says, phrase, phrase})
+			case i >= 0 && hits[i].last != phrase:
 				h := &hits[i]
-				h.grounds, h.odds, h.phrase = max(h.grounds, says.grounds)+anotherName, h.odds+says.odds, phrase
+				h.grounds, h.odds, h.last = max(h.grounds, says.grounds)+anotherName, h.odds+says.odds, phrase
 			}
 		}
 		return found

@@ -207,6 +207,9 @@ func (s *sample) specific(g *group, t *tally) bool {
 	if len(n.items) == 1 {
 		return true
 	}
+	if s.mentioned(g, n) {
+		return false
+	}
 	u := s.usageOf(g, n)
 	commoner := func(outside, of int) bool { return u.inside*max(of-u.groupSize, 0) >= lift*outside*u.groupSize }
 	// An event of no kind has only its names to keep chatter out, so it needs better ones.
@@ -225,7 +228,7 @@ func (s *sample) contradicted(g *group, n *name) bool {
 	u := s.usageOf(g, n)
 	wrong := u.strays + u.shared/4
 	chatter := g.kind == 0 && u.outside >= cutPins && u.outside > 2*u.inside
-	return n.district || n.kindWord || u.common || chatter || u.foreign >= solidPins && u.describes(12) || wrong >= 2 && wrong > u.inside || u.namesakes >= solidPins && u.groupSize >= cutPins && u.borrowed(40)
+	return n.district || n.kindWord || s.mentioned(g, n) || u.common || chatter || u.foreign >= solidPins && u.describes(12) || wrong >= 2 && wrong > u.inside || u.namesakes >= solidPins && u.groupSize >= cutPins && u.borrowed(40)
 }
 
 // confusable reports whether g is about as near to an item's cloudlet as the
@@ -318,14 +321,34 @@ func (s *sample) rarity(g *group, n catalog.Name, may, fresh bool) int64 {
 	if len(users) < cutPins {
 		users = g.members()
 	}
-	// A use beside another landmark may be a mere mention.
 	own := s.byText[n.Key]
-	uses := count(users, func(it *item) bool {
-		return it.has(own) && !slices.ContainsFunc(it.uses, func(u use) bool { return u.whole && u.standing == landmark && u.name != own && !u.townLike() })
-	})
+	uses := count(users, func(it *item) bool { return it.isAbout(own) })
 	now := rarityOf(2*len(users)+1, 2*uses+1)
 	if fresh || uses >= solidPins && now < n.Rarity-1 || now > n.Rarity+1 {
 		return now
 	}
 	return n.Rarity
+}
+
+// mentioned reports whether n is the name of a neighbour of g's, which g's own reports only tell the way by.
+func (s *sample) mentioned(g *group, n *name) bool {
+	if len(g.pins) == 0 || n == g.top {
+		return false
+	}
+	about := func(g *group) int {
+		return 256 * count(thin(g.pins), func(it *item) bool { return it.isAbout(n) }) / len(thin(g.pins))
+	}
+	return slices.ContainsFunc(partition(filter(thin(n.pins), func(it *item) bool { return !it.loose() }), groupOf), func(pins []*item) bool {
+		h := pins[0].group
+		if h == g || h.top != n || len(h.pins) < 2 || !s.akin(g.kind, h.kind) || s.wide(g) {
+			return false
+		}
+		away := h.extent().centre.Distance(g.extent().centre)
+		return away > s.sceneM && away <= 2*areaScenes*s.sceneM && about(h) > 3*about(g)
+	})
+}
+
+// isAbout reports whether it uses n as more than a mention.
+func (it *item) isAbout(n *name) bool {
+	return slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && !u.mention })
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"crest/internal/model/geo"
+	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 )
 
@@ -169,6 +170,28 @@ func (d *draft) notePlaceholders(found []geo.Point) {
 	for _, e := range d.Events {
 		if !d.growOnly && len(e.Shape) == 1 && slices.Contains(d.Placeholders, e.Shape[0].Centre) {
 			d.misplaced = append(d.misplaced, e.ID)
+		}
+	}
+}
+
+// doubtShelterPins unpins the items just outside their own shelter, where more of their kind are inside it.
+// They are the worse fixes of the people there.
+func (s *sample) doubtShelterPins() {
+	near := filter(s.items, func(it *item) bool {
+		return it.Source == feature.Site || it.pinned && !it.Meant && catalog.AtShelter(&it.Features, it.Site, s.sceneM)
+	})
+	for _, shelter := range partition(near, producerOf) {
+		all := count(shelter, isPinned)
+		for _, same := range partition(shelter, kindOf) {
+			pins := filter(same, isPinned)
+			if n := len(pins); 2*n > len(same) && (n >= solidPins || 2*all >= len(shelter)) {
+				continue
+			}
+			for _, it := range pins {
+				inside := *it.Evidence
+				inside.Source, inside.Place = feature.Site, *it.Site
+				it.Evidence, it.pinned = &inside, false
+			}
 		}
 	}
 }

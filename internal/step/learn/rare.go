@@ -77,10 +77,6 @@ func (s *sample) vouched(p *prior, t *tally, eventOf map[*item]*prior, all int64
 	reporters, inside := votes(t.users)
 	gain := massOf(wanted)
 	n := catalog.Name{Key: t.name.key, Recurs: other > 0 || reporters < solidPins, Rarity: rarityOf(g.mass, inside+gain)}
-	// A lone word in lower case may be one for the trouble, which others of its kind use too.
-	if t.name.standing == plain && !t.name.several() && rival > 0 {
-		return n, false
-	}
 	return n, len(wanted) > 1 && worthOneIn*gain >= g.mass && gain <= mostPerVoucher*inside && inside >= 2*rival &&
 		lnRatio(inside+gain, g.mass) >= ln(rareLift)+lnRatio(other, max(all-g.mass, 1))
 }

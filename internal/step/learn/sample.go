@@ -92,6 +92,8 @@ type use struct {
 	phrase *feature.Phrase
 	// whole is true if the name stands for all of the phrase.
 	whole bool
+	// mention is true for a landmark that follows another, which is the subject.
+	mention bool
 	// standing is the phrase's, if whole.
 	standing catalog.Standing
 }
@@ -124,6 +126,7 @@ func newSample(in Input) *sample {
 	s.noiseM = s.sceneM / 2
 	s.facilities = catalog.NewFacilities(in.Rules)
 	s.addItems(in.Evidence)
+	s.doubtShelterPins()
 	s.trustPiles()
 	atDesks := s.dropPlaceholders()
 	s.readNames()
@@ -213,9 +216,10 @@ type wordedUse struct {
 
 func (s *sample) wordedUses(it *item) []wordedUse {
 	uses := make([]wordedUse, 0, 2*len(it.Phrases))
-	for _, p := range it.Phrases {
+	for j, p := range it.Phrases {
+		mention := j > 0 && p.Text[0] != '#' && s.facilities.In(it.Phrases[0].Names[0]) && s.facilities.In(p.Names[0])
 		for i, key := range s.facilities.Names(p) {
-			u := wordedUse{use: use{phrase: p, whole: i == 0}, key: key}
+			u := wordedUse{use: use{phrase: p, whole: i == 0, mention: mention}, key: key}
 			if u.whole {
 				// Capitals say little in a text that has nothing else.
 				if u.standing, u.says = s.facilities.Standing(p), 1; u.standing != proper || strings.ContainsFunc(p.Text, unicode.IsLower) {

@@ -63,6 +63,10 @@ var mustMerge = []scenario{
 	{name: "the gazetteer ties names to pins", places: gazette, crowds: []crowd{
 		{event: "a", n: 10, text: "the bridge collapsed", at: at(40, 0), scatterM: 30}, {event: "a", n: 10, text: "Pelican Bridge is down|bridge down at Old Span"},
 	}},
+	{name: "worse fixes just outside a shelter", crowds: []crowd{
+		bridge, {event: "bridge", n: 300, text: bridge.text + "|bridge down at Rusty Swing", at: farTown, site: farTown, scatterM: 70, accuracyM: 50},
+		{event: "bridge", n: 4, text: "bridge down at Rusty Swing", at: at(0, 0), scatterM: 30},
+	}},
 	{name: "wrong pins", crowds: []crowd{bridge, {event: "bridge", n: 5, text: "Pelican Bridge is down", at: at(0, 0), scatterM: 2500}}},
 	{name: "cloudlets far away", crowds: []crowd{bridge, {event: "bridge", n: 10, text: "Pelican Bridge is down", site: farTown}}},
 	{name: "related kinds", crowds: []crowd{bridge, {event: "bridge", n: 20, text: "road closed|Route 9 is blocked", at: at(60, 20), scatterM: 30}}},
@@ -167,7 +171,22 @@ func streets() (crowds []crowd) {
 	return crowds
 }
 
+// mentioning returns two gas leaks 800 m apart, whose reports often name the other too.
+func mentioning(heavy, light int) (crowds []crowd) {
+	const text = "gas leak at A Market|gas leak at A Market, not far from B Market|A Market smells of gas|Coming from B Market: gas leak at A Market"
+	for i, c := range []crowd{{event: "Alder", n: heavy}, {event: "Birch", n: light}} {
+		c.text = strings.NewReplacer("A ", c.event+" ", "B ", [2]string{"Birch ", "Alder "}[i]).Replace(text)
+		crowds = append(crowds, c)
+		c.at, c.scatterM = at(0, int64(i)*800), 40
+		crowds = append(crowds, c)
+	}
+	return crowds
+}
+
 var mustStayApart = []scenario{
+	{name: "neighbours that mention each other", crowds: mentioning(100, 40)},
+	{name: "a giant and a neighbour that mention each other", crowds: mentioning(400, 12)},
+	{name: "a few reports of neighbours that mention each other", crowds: mentioning(8, 4)},
 	{name: "neighbours with names", crowds: row(2, 280, 30, "fire at Cypress School", "fire at Heron Market")},
 	{name: "neighbours without names", crowds: row(2, 320, 30, "big fire, thick black smoke billowing")},
 	{name: "few reports of each neighbour", crowds: row(3, 400, 2, "fire")},

@@ -9,15 +9,15 @@ import (
 )
 
 // topic is what a group tells of: a kind, or else a word for one that the lexicon lacks.
-// The zero topic is that of reports which do not say.
+// The zero topic is that of reports which do not say, or whose kind is only a guess.
 type topic struct {
 	kind feature.Kind
 	word *name
 }
 
 func topicOfGroup(g *group) (t topic) {
-	if t.kind = g.kind; g.kind != 0 {
-		return t
+	if g.kind != 0 && 4*count(thin(g.pins), func(it *item) bool { return it.Guessed }) < 3*len(thin(g.pins)) {
+		return topic{kind: g.kind}
 	}
 	for _, told := range tallyNames(thin(g.pins)) {
 		// Several words with no tag are likelier a sentence in another language.
