@@ -42,7 +42,10 @@ func (s *adoption) pass() {
 	}
 	var all []*wording
 	once, reports := 0, 0
-	for _, g := range remaining(s.groups) {
+	groups := remaining(s.groups)
+	// A group that pins place is a home for others, however few reports it has yet.
+	sortDown(groups, func(g *group) int64 { return int64(min(len(g.pins)/solidPins, 1)) })
+	for _, g := range groups {
 		w := s.wordingOf(g)
 		if all = append(all, w); w.reports > 1 {
 			once, reports = once+w.once, reports+w.reports
@@ -196,7 +199,7 @@ func (s *adoption) namingOf(home, w *wording) odds {
 			continue // another trouble, at one house of that street
 		}
 		if both > 0 && n.standing > plain && (!person || n.standing == landmark || n.several()) && (n == w.top || often(uses, w.reports)) &&
-			(n == home.top || home.marks[n] > 0 && often(both, w.reports) || n == w.top && often(both, min(w.reports, home.reports))) {
+			(n == home.top || home.marks[n] > 0 && often(both, w.reports) || n == w.top && (often(both, min(w.reports, home.reports)) || 2*home.marks[n] > len(n.pins))) {
 			return sameName
 		}
 	}

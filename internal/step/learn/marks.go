@@ -60,7 +60,7 @@ func (s *sample) findMarks() []claim {
 	var claims []claim
 	for _, n := range s.names {
 		pins := filter(n.pins, func(it *item) bool {
-			return slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && u.whole && !u.mention })
+			return slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && u.whole })
 		})
 		if n.district || len(pins) == 0 || len(pins) == 1 && n.standing == plain {
 			continue

@@ -117,6 +117,8 @@ func (s *sample) usageOf(g *group, n *name) usage {
 		case it.group == g:
 			u.inside += step
 			continue
+		case !it.isAbout(n):
+			continue
 		case namesake && s.sharesSpot(g, it.group):
 			continue
 		case namesake:
@@ -174,7 +176,7 @@ func (s *sample) sharesSpot(a, b *group) bool {
 // foreign reports whether an item that uses n is not pinned at g,
 // and names another place in a phrase that has nothing in common with g's names.
 func (s *sample) foreign(g *group, it *item, n *name) bool {
-	if it.pinned && (it.group == g || g.extent().centre.Distance(it.Place) <= s.sceneM) {
+	if !it.isAbout(n) || it.pinned && (it.group == g || g.extent().centre.Distance(it.Place) <= s.sceneM) {
 		return false
 	}
 	other := false
@@ -186,7 +188,7 @@ func (s *sample) foreign(g *group, it *item, n *name) bool {
 			return false
 		}
 		inPhrase := func(v use) bool { return v.name == n && v.phrase == u.phrase }
-		other = other || u.whole && u.standing == landmark && !u.townLike() && !slices.ContainsFunc(it.uses, inPhrase)
+		other = other || u.whole && !u.mention && u.standing == landmark && !u.townLike() && !slices.ContainsFunc(it.uses, inPhrase)
 	}
 	return other
 }

@@ -109,7 +109,8 @@ type name struct {
 	key   string
 	index int
 	// standing is the usual one of the phrases that it stands for whole.
-	standing    catalog.Standing
+	standing catalog.Standing
+	// items use it, and pins are the pinned ones that do more than mention it.
 	items, pins []*item
 	// rarity is the odds against it on a pin of the crowd, where it is a mark.
 	rarity odds
@@ -242,7 +243,7 @@ func (s *sample) readNames() {
 				u.name = &name{key: u.key}
 				s.byText[u.key], s.names = u.name, append(s.names, u.name)
 			}
-			u.name.add(it)
+			u.name.add(it, u.mention)
 		}
 	}
 	s.foldTypos()
@@ -253,7 +254,7 @@ func (s *sample) readNames() {
 	for i, it := range s.items {
 		for _, u := range worded[i] {
 			u.name = cmp.Or(u.name.misspells, u.name)
-			if standings[u.name.index][u.standing] += u.says; u.name.add(it) {
+			if standings[u.name.index][u.standing] += u.says; u.name.add(it, u.mention) {
 				it.uses = append(it.uses, u.use)
 			}
 		}
@@ -272,12 +273,12 @@ func (s *sample) readNames() {
 func (n *name) several() bool { return strings.Contains(n.key, " ") }
 
 // add lists it as a user of n, and reports whether that is news.
-func (n *name) add(it *item) bool {
+func (n *name) add(it *item, mention bool) bool {
 	if len(n.items) > 0 && n.items[len(n.items)-1] == it {
 		return false
 	}
 	n.items = append(n.items, it)
-	if it.pinned {
+	if it.pinned && !mention {
 		n.pins = append(n.pins, it)
 	}
 	return true
