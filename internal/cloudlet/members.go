@@ -9,6 +9,7 @@ import (
 
 	"crest/internal/base/entries"
 	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/album"
 	"crest/internal/cloudlet/store"
 	"crest/internal/cloudlet/votes"
 	"crest/internal/model/rules"
@@ -33,6 +34,9 @@ type recentCounts struct {
 
 	mu     sync.Mutex
 	counts []*count // newest last
+	// newest is the count whose photos the album lists. replaced is closed when that changes.
+	newest   *count
+	replaced chan struct{}
 	// awaited is the last scheme that a question waited for.
 	awaited      entries.Digest
 	awaitedUntil time.Time
@@ -43,7 +47,7 @@ type recentCounts struct {
 
 type listed struct {
 	of      *count
-	members map[uint64][]uint64
+	members map[uint64][]uint32
 }
 
 type count struct {
@@ -53,27 +57,35 @@ type count struct {
 	window *tally.Window
 }
 
-// members gives each event's seqs, newest first.
-func (c *count) members() map[uint64][]uint64 {
-	members := map[uint64][]uint64{}
+// each yields the event and the seq of every report that counts for one.
+func (c *count) each(yield func(event, seq uint64) bool) {
 	for m := range c.window.EachMember(c.scheme) {
-		id := uint64(c.scheme.Events[m.Event].ID)
-		members[id] = append(members[id], m.Seq)
+		if !yield(uint64(c.scheme.Events[m.Event].ID), m.Seq) {
+			return
+		}
 	}
-	for _, seqs := range members {
-		slices.Sort(seqs)
-		slices.Reverse(seqs)
+}
+
+// members gives each event's reports, newest first, as distances back from the cut.
+func (c *count) members() map[uint64][]uint32 {
+	members := map[uint64][]uint32{}
+	for event, seq := range c.each {
+		members[event] = append(members[event], uint32(c.window.Cuts.Cut-seq))
+	}
+	for _, distances := range members {
+		slices.Sort(distances)
 	}
 	return members
 }
 
 // membersOf keeps the members of only two counts, and finds those of one at a time,
 // since a long window's take megabytes.
-func (r *recentCounts) membersOf(c *count) map[uint64][]uint64 {
+func (r *recentCounts) membersOf(c *count) map[uint64][]uint32 {
 	r.listing.Lock()
 	defer r.listing.Unlock()
 	if r.listed[0].of != c {
 		if r.listed[0], r.listed[1] = r.listed[1], r.listed[0]; r.listed[0].of != c {
+			r.listed[0] = listed{} // its memory can serve the next
 			r.listed[0] = listed{c, c.members()}
 		}
 	}
@@ -92,11 +104,31 @@ func (r *recentCounts) keep(epoch int64, digest entries.Digest, scheme *tally.Sc
 	defer r.mu.Unlock()
 	others := slices.DeleteFunc(r.counts, func(old *count) bool { return old.epoch == epoch && old.digest == digest })
 	r.counts = append(others[max(len(others)-keptCounts+1, 0):], c)
+	if r.newest == nil || epoch >= r.newest.epoch {
+		if r.newest = c; r.replaced != nil {
+			close(r.replaced)
+			r.replaced = nil
+		}
+	}
 	return c
 }
 
-// members returns the reports that count for an event, newest first.
-func (r *recentCounts) members(ctx context.Context, q photo.Question) (seqs []uint64, counted bool) {
+// Newest is as in album.Counts.
+func (r *recentCounts) Newest() (*album.Count, <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.replaced == nil {
+		r.replaced = make(chan struct{})
+	}
+	c := r.newest
+	if c == nil {
+		return nil, r.replaced
+	}
+	return &album.Count{Scheme: c.digest, Start: tally.Start(c.window.Cuts), Cut: c.window.Cuts.Cut, Members: c.each}, r.replaced
+}
+
+// Members returns the reports that count for an event, newest first.
+func (r *recentCounts) Members(ctx context.Context, q photo.Question) (seqs []uint64, counted bool) {
 	c := r.find(q)
 	if c == nil && q.Basis != nil {
 		var err error
@@ -110,7 +142,10 @@ func (r *recentCounts) members(ctx context.Context, q photo.Question) (seqs []ui
 	if c == nil {
 		return nil, false
 	}
-	return r.membersOf(c)[q.Event], true
+	for _, distance := range r.membersOf(c)[q.Event] {
+		seqs = append(seqs, c.window.Cuts.Cut-uint64(distance))
+	}
+	return seqs, true
 }
 
 // find returns the count of the question's window under its scheme, which may

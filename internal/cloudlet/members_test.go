@@ -36,7 +36,7 @@ func TestAnEventsReportsAreFoundOnlyUnderTheSchemeThatNamesIt(t *testing.T) {
 		t.Error("the whole's reports were given for the part")
 	}
 	time.AfterFunc(2*countPoll, func() { count(11, part, 6) }) // the question has overtaken its scheme
-	if _, counted := recent.members(t.Context(), question); !counted || recent.find(question).window.Cuts.Cut != 5 {
+	if _, counted := recent.Members(t.Context(), question); !counted || recent.find(question).window.Cuts.Cut != 5 {
 		t.Error("the epoch's own window was not counted under a scheme that came later")
 	}
 	if question.Through = 4; recent.find(question) != nil {
@@ -63,12 +63,12 @@ func TestAPastEpochIsCountedAgainFromItsBasis(t *testing.T) {
 	recent := recentCounts{log: log, producer: "p0", rules: rules.Default}
 	recent.add(300, scheme, &tally.Window{})
 	question := photo.Question{Epoch: 10, Scheme: scheme.Digest, Event: 7, Through: 4}
-	if _, counted := recent.members(t.Context(), question); counted {
+	if _, counted := recent.Members(t.Context(), question); counted {
 		t.Error("another epoch's count was used")
 	}
 	for _, basis := range []*photo.Basis{{Cuts: ranking.Cuts{Cut: 4, Earlier: []uint64{1}}, Scheme: entries.Diff(nil, scheme.Entries)}, nil} {
 		question.Basis = basis // the second time, the count is remembered
-		if seqs, _ := recent.members(t.Context(), question); !slices.Equal(seqs, []uint64{4, 2}) {
+		if seqs, _ := recent.Members(t.Context(), question); !slices.Equal(seqs, []uint64{4, 2}) {
 			t.Errorf("the event has reports %v", seqs)
 		}
 	}

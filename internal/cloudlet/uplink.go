@@ -54,9 +54,9 @@ type uplink struct {
 func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder, outdated <-chan struct{}) *uplink {
 	log := health.log
 	u := &uplink{log: log, health: health, outdated: outdated, held: heldFiles{cfg.Dir}, responder: responder, votes: votes.New(log, cfg.ID)}
-	u.link = rounds.Member{Kbps: cfg.Uplink.Kbps, Budget: cfg.Uplink.BudgetBytes}
+	u.link = rounds.Member{Kbps: cfg.Kbps, Budget: cfg.BudgetBytes}
 	u.recent = recentCounts{log: log, producer: cfg.ID, rules: health.rules.Load}
-	u.album = album.New(log, u.recent.members)
+	u.album = album.New(log, &u.recent)
 	health.alarm.Store(alarm.New(alarm.Options{Producer: cfg.ID, Log: log, Uplink: cfg.Uplink, Rules: health.rules.Load, Scheme: u.recent.newestScheme}))
 	return u
 }

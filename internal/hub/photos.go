@@ -14,8 +14,12 @@ func (r *ranker) wantPhotos(p *rounds.Proposal) {
 
 // expectPhotos has the gallery fetch ahead for the events that are likely to be ranked next.
 func (r *ranker) expectPhotos() {
-	if forecast := r.coordinator.Likely(); forecast != nil {
-		r.gallery.Expect(forecast.Epoch, forecast.Scheme, wanted(forecast.Holders))
+	var events []uint64
+	for _, event := range r.coordinator.Likely() {
+		events = append(events, uint64(event))
+	}
+	if events != nil {
+		r.gallery.Expect(events)
 	}
 }
 

@@ -33,7 +33,7 @@ var ErrVersion = errors.New("the hub asks for photos in another version of the m
 // Limits of the messages.
 const (
 	PerEvent     = 3            // previews, and sample texts, shown for an event
-	MaxShots     = 4 * PerEvent // in a question's Have, and reports in its Shown
+	MaxShown     = 4 * PerEvent // reports in a question's Shown
 	MaxQuestions = 64
 	MaxTextBytes = 500 // holds 99 in 100 real reports whole
 
@@ -41,7 +41,7 @@ const (
 	maxIndex      = 1<<16 - 1
 )
 
-// The first byte of the reply to a Watch or a Fetch.
+// The first byte of the reply to a Fetch.
 const (
 	Absent  byte = 0
 	Present byte = 1
@@ -52,16 +52,15 @@ type Request interface {
 	encode(w *wire.Writer)
 }
 
-// Watch gets the reply Present once the cloudlet has any photo at all. Until
-// then the stream is silent, so a cloudlet without photos costs nothing.
-type Watch struct{}
+// Watch gets a Stock frame whenever the cloudlet has counted its reports anew. The
+// stream is silent while it has no photo at all, so a cloudlet without photos costs nothing.
+type Watch struct {
+	// Most is how many photos may be listed, over all events.
+	Most int
+}
 
 // Ask gets one Answer frame for each question, in order, as each is ready.
-type Ask struct {
-	// Target is the size in bytes that previews should aim for.
-	Target    int
-	Questions []Question
-}
+type Ask struct{ Questions []Question }
 
 // Question asks what a cloudlet has about an event, as of an epoch.
 type Question struct {
@@ -76,11 +75,8 @@ type Question struct {
 	// Basis is sent to a cloudlet that has answered Uncounted.
 	Basis *Basis
 
-	// Photos is how many the hub would like, of reports after PhotosAfter. Have
-	// are the previews that it has, is fetching or has turned down.
-	Photos      int
-	PhotosAfter uint64
-	Have        []Shot
+	// Photos asks for a list of the event's newest photos.
+	Photos bool
 
 	// Texts is how many the hub would like, of reports received after
 	// TextsAfter. HaveTexts are the reports whose texts it shows.
@@ -98,13 +94,11 @@ type Basis struct {
 
 // Answer is the reply to a Question.
 type Answer struct {
-	Offers []Offer
+	Photos []Original
 	Texts  []Report
 	// Withdrawn are those of Shown that no longer count for the event, because
 	// a later report corrected them, took them back or forwarded them again.
 	Withdrawn []uint64
-	// More means that the cloudlet stopped looking, to answer sooner.
-	More bool
 	// Uncounted means that it does not hold a count of that epoch under that scheme.
 	Uncounted bool
 }
@@ -125,14 +119,17 @@ type Source struct {
 	Target int    `json:"target"`
 }
 
-// Offer is a preview that a cloudlet can send.
+// Offer describes a preview.
 type Offer struct {
 	Shot
 	Source
 	Size int `json:"size"`
+	// Digest is that of the Original.
+	Digest uint32 `json:"digest,omitempty"`
 }
 
-// Fetch gets the reply Absent, or Present, a Report frame and the preview's bytes from Offset on.
+// Fetch gets the reply Absent, or Present, a frame with the preview's Offer and its Report,
+// and then its bytes: from Offset on if it has that ID, and otherwise all.
 type Fetch struct {
 	ID ID
 	Source
@@ -154,11 +151,13 @@ type Sheet struct {
 	Refusal string `json:"refusal,omitempty"`
 }
 
-func (Watch) encode(w *wire.Writer) { w.Byte(kindWatch) }
+func (r Watch) encode(w *wire.Writer) {
+	w.Byte(kindWatch)
+	w.Len(r.Most)
+}
 
 func (a Ask) encode(w *wire.Writer) {
 	w.Byte(kindAsk)
-	w.Len(a.Target)
 	writeList(w, a.Questions, writeQuestion)
 }
 
@@ -194,9 +193,9 @@ func ReadRequest(from *bufio.Reader) (Request, error) {
 	var request Request
 	switch kind := r.Byte(); kind {
 	case kindWatch:
-		request = Watch{}
+		request = Watch{upTo(r, MaxStock)}
 	case kindAsk:
-		request = Ask{upTo(r, MaxBytes), readList(r, MaxQuestions, readQuestion)}
+		request = Ask{readList(r, MaxQuestions, readQuestion)}
 	case kindFetch:
 		request = Fetch{readID(r), readSource(r), upTo(r, MaxBytes)}
 	case kindSlice:
@@ -213,14 +212,9 @@ func ReadRequest(from *bufio.Reader) (Request, error) {
 // WriteAnswer sends an answer.
 func WriteAnswer(to io.Writer, a Answer) error {
 	var w wire.Writer
-	writeList(&w, a.Offers, func(w *wire.Writer, o Offer) {
-		writeShot(w, o.Shot)
-		writeSource(w, o.Source)
-		w.Len(o.Size)
-	})
+	writeList(&w, a.Photos, writeOriginal)
 	writeList(&w, a.Texts, writeReport)
 	writeList(&w, a.Withdrawn, (*wire.Writer).Uint)
-	w.Bool(a.More)
 	w.Bool(a.Uncounted)
 	return writeFrame(to, w)
 }
@@ -232,31 +226,32 @@ func ReadAnswer(from *bufio.Reader) (Answer, error) {
 		return Answer{}, err
 	}
 	a := Answer{
-		Offers: readList(r, PerEvent, func(r *wire.Reader) Offer {
-			return Offer{readShot(r), readSource(r), upTo(r, MaxBytes)}
-		}),
+		Photos:    readList(r, MaxListedPhotos, readOriginal),
 		Texts:     readList(r, PerEvent, readReport),
-		Withdrawn: readList(r, MaxShots, (*wire.Reader).Uint),
-		More:      r.Bool(),
+		Withdrawn: readList(r, MaxShown, (*wire.Reader).Uint),
 		Uncounted: r.Bool(),
 	}
 	return a, r.End()
 }
 
-// WriteReport sends the report that a fetched preview belongs to.
-func WriteReport(to io.Writer, saved Report) error {
+// WriteOffer describes a fetched preview, and gives the report that it belongs to.
+func WriteOffer(to io.Writer, o Offer, saved Report) error {
 	var w wire.Writer
+	writeShot(&w, o.Shot)
+	writeSource(&w, o.Source)
+	w.Len(o.Size)
+	w.Fixed32(o.Digest)
 	writeReport(&w, saved)
 	return writeFrame(to, w)
 }
 
-// ReadReport receives the report that a fetched preview belongs to.
-func ReadReport(from *bufio.Reader) (Report, error) {
+// ReadOffer is the reverse of WriteOffer.
+func ReadOffer(from *bufio.Reader) (Offer, Report, error) {
 	r, err := readFrame(from)
 	if err != nil {
-		return Report{}, err
+		return Offer{}, Report{}, err
 	}
-	return readReport(r), r.End()
+	return Offer{readShot(r), readSource(r), upTo(r, MaxBytes), r.Fixed32()}, readReport(r), r.End()
 }
 
 // WriteSheet starts the reply to a Slice.
@@ -291,9 +286,7 @@ func writeQuestion(w *wire.Writer, q Question) {
 		writeJSON(w, q.Basis.Cuts)
 		w.Bytes(q.Basis.Scheme)
 	}
-	w.Len(q.Photos)
-	w.Uint(q.PhotosAfter)
-	writeList(w, q.Have, writeShot)
+	w.Bool(q.Photos)
 	w.Len(q.Texts)
 	writeTime(w, q.TextsAfter)
 	writeList(w, q.HaveTexts, (*wire.Writer).Uint)
@@ -301,11 +294,11 @@ func writeQuestion(w *wire.Writer, q Question) {
 
 func readQuestion(r *wire.Reader) Question {
 	q := Question{Epoch: r.Int(), Scheme: entries.Digest(r.Fixed64()), Event: r.Uint(), Through: r.Uint()}
-	q.Shown = readList(r, MaxShots, (*wire.Reader).Uint)
+	q.Shown = readList(r, MaxShown, (*wire.Reader).Uint)
 	if r.Bool() {
 		q.Basis = &Basis{readJSON[ranking.Cuts](r), r.Bytes()}
 	}
-	q.Photos, q.PhotosAfter, q.Have = upTo(r, PerEvent), r.Uint(), readList(r, MaxShots, readShot)
+	q.Photos = r.Bool()
 	q.Texts, q.TextsAfter, q.HaveTexts = upTo(r, PerEvent), readTime(r), readList(r, PerEvent, (*wire.Reader).Uint)
 	return q
 }

@@ -31,11 +31,11 @@ func samples() ([]Request, Answer) {
 	at := time.UnixMilli(1_800_000_000_123).UTC()
 	question := Question{Epoch: math.MinInt64, Scheme: 7, Event: math.MaxUint64, Through: 90, Shown: []uint64{3, 4},
 		Basis:  &Basis{ranking.Cuts{Cut: 90, Earlier: []uint64{80, 2}}, []byte("scheme")},
-		Photos: PerEvent, PhotosAfter: 2, Have: slices.Repeat([]Shot{shot}, MaxShots), Texts: 1, TextsAfter: at, HaveTexts: []uint64{4}}
-	requests := []Request{Watch{}, Ask{usualBytes, slices.Repeat([]Question{question}, MaxQuestions)}, Fetch{shot.ID, source, 77},
+		Photos: true, Texts: 1, TextsAfter: at, HaveTexts: []uint64{4}}
+	requests := []Request{Watch{MaxStock}, Ask{slices.Repeat([]Question{question}, MaxQuestions)}, Fetch{shot.ID, source, 77},
 		Slice{shot, source, MaxFullBytes, 77, 4000}}
-	return requests, Answer{[]Offer{{shot, source, 9000}},
-		[]Report{{5, at, report.Report{Text: "Se cayó el puente", Reporter: "phone-7"}}}, []uint64{3}, true, true}
+	return requests, Answer{[]Original{{math.MaxUint64, maxIndex, 7}},
+		[]Report{{5, at, report.Report{Text: "Se cayó el puente", Reporter: "phone-7"}}}, []uint64{3}, true}
 }
 
 // FuzzRequest checks that whatever is accepted survives a round trip.
@@ -75,10 +75,42 @@ func FuzzAnswer(f *testing.F) {
 		if err != nil {
 			return
 		}
-		tooLarge := slices.ContainsFunc(a.Offers, func(o Offer) bool { return o.Size < 0 || o.Size > MaxBytes })
 		_, unstorable := json.Marshal(a.Texts)
-		if len(a.Offers) > PerEvent || len(a.Texts) > PerEvent || tooLarge || unstorable != nil {
+		if len(a.Photos) > MaxListedPhotos || len(a.Texts) > PerEvent || unstorable != nil {
 			t.Fatalf("accepted %+v", a)
+		}
+	})
+}
+
+func FuzzStock(f *testing.F) {
+	var b bytes.Buffer
+	_ = WriteStock(&b, Stock{7, 90, []Change{{1, []Original{{3, 1, 9}}, 2}}})
+	f.Add(b.Bytes())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s, err := ReadStock(reader(data))
+		for _, c := range s.Changes {
+			if list := c.Apply(make([]Original, MaxListedPhotos)); err == nil && len(list) > MaxListedPhotos {
+				t.Fatalf("accepted %+v", s)
+			}
+		}
+	})
+}
+
+func TestChangesTurnAnyListsIntoAnyOthers(t *testing.T) {
+	original := rapid.Custom(func(t *rapid.T) Original { return Original{Seq: rapid.Uint64Range(1, 3).Draw(t, "seq")} })
+	lists := rapid.MapOf(rapid.Uint64Range(1, 4), rapid.SliceOfN(original, 1, MaxListedPhotos))
+	rapid.Check(t, func(t *rapid.T) {
+		from, to := lists.Draw(t, "from"), lists.Draw(t, "to")
+		var b bytes.Buffer
+		_ = WriteStock(&b, Stock{Changes: Changes(from, to)})
+		stock, err := ReadStock(reader(b.Bytes()))
+		for _, c := range stock.Changes {
+			if from[c.Event] = c.Apply(from[c.Event]); len(from[c.Event]) == 0 {
+				delete(from, c.Event)
+			}
+		}
+		if err != nil || !cmp.Equal(from, to) || len(Changes(to, to)) > 0 {
+			t.Fatalf("got %v, %v", from, err)
 		}
 	})
 }
@@ -106,7 +138,8 @@ func TestMessagesAreAsRecordedForTheirVersion(t *testing.T) {
 	for _, request := range requests {
 		_ = WriteRequest(&b, request)
 	}
-	_ = errors.Join(WriteAnswer(&b, answer), WriteReport(&b, answer.Texts[0]), WriteSheet(&b, Sheet{Sum: ID{7}, Size: 9000}), WriteSheet(&b, Sheet{Refusal: "gone"}))
+	_ = errors.Join(WriteAnswer(&b, answer), WriteOffer(&b, Offer{Size: 9000, Digest: 7}, answer.Texts[0]), WriteStock(&b, Stock{7, 90, []Change{{1, answer.Photos, 2}}}),
+		WriteSheet(&b, Sheet{Sum: ID{7}, Size: 9000}), WriteSheet(&b, Sheet{Refusal: "gone"}))
 	if want, err := os.ReadFile(fmt.Sprint("testdata/messages-", version)); !bytes.Equal(b.Bytes(), want) {
 		t.Errorf("the encoding has changed, so the version must (%v)", err)
 	}

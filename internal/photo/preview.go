@@ -22,8 +22,10 @@ const (
 	// MaxBytes is the size above which a preview is refused. Only pure static comes near it.
 	MaxBytes = 48_000
 
-	usualBytes  = 12_000
-	frugalBytes = 6_000
+	// SmallBytes is the target on a small budget, or in a hurry. Below it a scene is hard to make out.
+	SmallBytes = 6_000
+
+	usualBytes = 12_000
 	// alikeBits is the most bits in which the looks of one scene differ.
 	alikeBits = 10
 )
@@ -92,7 +94,7 @@ type Preview struct {
 
 // TargetBytes is the size to aim for on a link with that budget for an epoch.
 func TargetBytes(budget int64) int {
-	return int(min(max(budget/4, frugalBytes), usualBytes))
+	return int(min(max(budget/4, SmallBytes), usualBytes))
 }
 
 // Make makes the preview of a photo, at the best quality that fits in target

@@ -219,7 +219,7 @@ func TestPreviewsFitTheirTarget(t *testing.T) {
 	for i := range Side * Side {
 		static.Set(i%Side, i/Side, color.Gray{uint8(255 * random.IntN(2))})
 	}
-	mustMake(t, encoded(t, png.Encode, static), frugalBytes)
+	mustMake(t, encoded(t, png.Encode, static), SmallBytes)
 }
 
 func TestRefusals(t *testing.T) {

@@ -4,21 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"crest/internal/base/entries"
-	"crest/internal/step"
 	"crest/internal/step/catalog"
-	"crest/internal/step/tally"
 )
-
-// Forecast names the events that an epoch's ranking is likely to hold.
-type Forecast struct {
-	Epoch int64
-	// Scheme is the one that gives the events their IDs, which may yet change.
-	Scheme entries.Digest
-	// Holders has the likeliest event first. It knows only the cloudlets whose
-	// reports were in the sample.
-	Holders []Holders
-}
 
 // Holders lists the cloudlets that have reports of an event, heaviest first.
 type Holders struct {
@@ -26,10 +13,10 @@ type Holders struct {
 	Cloudlets []string
 }
 
-// Likely returns a forecast once in each epoch, between learning and the cut,
-// and nil at any other time, or if the cloudlets will not hear of the catalog
-// before the ranking. Call it after Advance.
-func (c *Coordinator) Likely() *Forecast {
+// Likely returns the events that the next ranking may hold, the likeliest first: half as many again as
+// it has places. It does so once in each epoch, between learning and the cut, unless the cloudlets
+// will not hear of the catalog before the ranking. Their IDs may yet change. Call it after Advance.
+func (c *Coordinator) Likely() (events []catalog.ID) {
 	if c.regular == nil || c.regular.learns || c.regular.attempt == nil || c.regular.epoch <= c.foreseen {
 		return nil
 	}
@@ -38,26 +25,11 @@ func (c *Coordinator) Likely() *Forecast {
 		return nil
 	}
 	c.foreseen = a.in.Epoch
-	return a.forecast(a.scheme, a.expected)
-}
-
-func (a *attempt) forecast(s *tally.Scheme, f step.Forecast) *Forecast {
-	shares := make([][]uint64, len(a.peers))
-	for i, sample := range a.uniform {
-		shares[i] = make([]uint64, len(s.Events))
-		site := a.in.Rules.Site(a.peers[i].ID)
-		for _, d := range sample {
-			if event := s.Match(&d.Features, site); event >= 0 {
-				shares[i][event] += d.Weight
-			}
-		}
+	likely := heaviest(len(a.scheme.Events), func(event int) uint64 { return a.expected.Scores[event] })
+	for _, event := range likely[:min(len(likely), a.in.Rules.Settings.K*3/2)] {
+		events = append(events, a.scheme.Events[event].ID)
 	}
-	likely := heaviest(len(s.Events), func(event int) uint64 { return f.Scores[event] })
-	forecast := &Forecast{Epoch: a.in.Epoch, Scheme: s.Digest}
-	for _, event := range likely[:min(len(likely), a.in.Rules.Settings.K)] {
-		forecast.Holders = append(forecast.Holders, a.holdersOf(s.Events[event].ID, func(i int) uint64 { return shares[i][event] }))
-	}
-	return forecast
+	return events
 }
 
 func (a *attempt) holdersOf(event catalog.ID, share func(i int) uint64) Holders {

@@ -1,6 +1,6 @@
-// Package album is the cloudlet's side of the photo lane. It answers the hub's
-// questions about an event's photos and texts, and sends previews. Nothing is
-// read or decoded until the hub asks.
+// Package album is the cloudlet's side of the photo lane. It tells the hub which
+// photos it has of each event, answers its questions, and sends previews. No
+// photo is read or decoded until the hub fetches it.
 package album
 
 import (
@@ -9,47 +9,58 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"log/slog"
 	"sync"
-	"time"
 
-	"crest/internal/base/sleep"
+	"crest/internal/base/entries"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
 	"crest/internal/photo"
 )
-
-// stockPoll is how often a cloudlet without photos looks whether one has come.
-const stockPoll = 500 * time.Millisecond
-
-// errFound ends a scan early.
-var errFound = errors.New("found")
 
 // reports is what an album needs of the store.
 type reports interface {
 	Head() uint64
 	Scan(after, through uint64, fn func(store.Saved) error) error
 	Photo(seq uint64, n int) ([]byte, error)
+	Digests(seq uint64) ([]store.Digest, error)
 }
 
 // Album serves a cloudlet's photos. It is safe for concurrent use.
 type Album struct {
 	reports  reports
-	members  Members
+	counts   Counts
 	previews *renderer
 
 	mu sync.Mutex
 	// bareThrough is the seq up to which no report has a photo.
 	bareThrough uint64
+	// inWindow holds the photos of the window's reports up to indexed, oldest first.
+	inWindow []photo.Original
+	indexed  uint64
 }
 
-// Members gives the seqs of an event's reports, newest first, unless the cloudlet has
-// no count that the question names. It may wait, and is called from several goroutines.
-type Members func(context.Context, photo.Question) (seqs []uint64, counted bool)
+// Counts tells which reports count for which event. It is called from several goroutines.
+type Counts interface {
+	// Members gives the seqs of an event's reports, newest first, unless the
+	// cloudlet has no count that the question names. It may wait.
+	Members(context.Context, photo.Question) (seqs []uint64, counted bool)
+	// Newest gives the newest count, if there is one, and a channel that is closed at the next.
+	Newest() (*Count, <-chan struct{})
+}
+
+// Count is one count of the reports after Start, through Cut.
+type Count struct {
+	Scheme     entries.Digest
+	Start, Cut uint64
+	// Members yields the event and the seq of each report that counts for one, in any order.
+	Members iter.Seq2[uint64, uint64]
+}
 
 // New returns the album of a store.
-func New(s *store.Store, members Members) *Album {
-	return &Album{reports: s, members: members, previews: newRenderer(s)}
+func New(s reports, counts Counts) *Album {
+	return &Album{reports: s, counts: counts, previews: newRenderer(s)}
 }
 
 // Serve answers the hub's requests until ctx or the connection ends.
@@ -94,18 +105,23 @@ func (a *Album) reply(ctx context.Context, s io.ReadWriter) error {
 		return a.send(ctx, s, r)
 	case photo.Slice:
 		return a.sendSlice(ctx, s, r)
-	default:
-		return a.watch(ctx, s)
+	case photo.Watch:
+		return a.watch(ctx, s, r.Most)
 	}
+	return nil
 }
 
 func (a *Album) send(ctx context.Context, to io.Writer, f photo.Fetch) error {
 	reply := bytes.NewBuffer([]byte{photo.Absent})
-	p, saved := a.previews.get(ctx, f.Source), a.saved(f.Seq)
-	if p != nil && p.ID == f.ID && f.Offset <= len(p.Data) && saved.Photos > 0 {
+	p, saved, originals := a.previews.get(ctx, f.Source), a.saved(f.Seq), a.originals(f.Seq)
+	if p != nil && f.Index < len(originals) {
+		if p.ID != f.ID {
+			f.Offset = 0
+		}
 		reply = bytes.NewBuffer([]byte{photo.Present})
-		_ = photo.WriteReport(reply, forHub(saved)) // a buffer takes any write
-		reply.Write(p.Data[f.Offset:])
+		offer := photo.Offer{Shot: p.Shot, Source: f.Source, Size: len(p.Data), Digest: originals[f.Index].Digest}
+		_ = photo.WriteOffer(reply, offer, forHub(saved)) // a buffer takes any write
+		reply.Write(p.Data[min(f.Offset, len(p.Data)):])
 	}
 	if err := ctx.Err(); err != nil {
 		return err
@@ -127,27 +143,4 @@ func (a *Album) sendSlice(ctx context.Context, to io.Writer, s photo.Slice) erro
 	}
 	_, err = to.Write(full.data[min(s.Offset, full.Size):min(s.Offset+s.Length, full.Size)])
 	return err
-}
-
-func (a *Album) watch(ctx context.Context, to io.Writer) error {
-	for !a.stocked() {
-		if !sleep.For(ctx, stockPoll) {
-			return ctx.Err()
-		}
-	}
-	_, err := to.Write([]byte{photo.Present})
-	return err
-}
-
-// stocked tells whether any report has a photo, or may have.
-func (a *Album) stocked() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.reports.Scan(a.bareThrough, a.reports.Head(), func(s store.Saved) error {
-		if s.Photos > 0 {
-			return errFound
-		}
-		a.bareThrough = s.Seq
-		return nil
-	}) != nil
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"slices"
@@ -24,6 +25,9 @@ type memory struct {
 	texts  []string
 	photos [][][]byte
 	reads  int // of photos
+	// start is the last report that has faded, and counts has a value for each new count.
+	start  uint64
+	counts chan struct{}
 }
 
 func (m *memory) add(text string, photos ...[]byte) {
@@ -40,10 +44,11 @@ func (m *memory) Head() uint64 {
 
 func (m *memory) Scan(after, through uint64, fn func(store.Saved) error) error {
 	m.mu.Lock()
-	defer m.mu.Unlock()
-	for i := after; i < min(through, uint64(len(m.texts))); i++ {
+	texts, photos := m.texts, m.photos
+	m.mu.Unlock()
+	for i := after; i < min(through, uint64(len(texts))); i++ {
 		if err := fn(store.Saved{Seq: i + 1, Received: time.Unix(int64(i+1), 0),
-			Report: report.Report{Text: m.texts[i], Reporter: fmt.Sprint("phone-", i+1)}, Photos: len(m.photos[i])}); err != nil {
+			Report: report.Report{Text: texts[i], Reporter: fmt.Sprint("phone-", i+1)}, Photos: len(photos[i])}); err != nil {
 			return err
 		}
 	}
@@ -59,16 +64,37 @@ func (m *memory) Photo(seq uint64, n int) ([]byte, error) {
 	return m.photos[seq-1][n], nil
 }
 
-func (m *memory) members(_ context.Context, q photo.Question) (seqs []uint64, counted bool) {
-	for seq := m.Head(); seq > 0 && q.Event == 1; seq-- {
+func (m *memory) Digests(seq uint64) (digests []store.Digest, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if seq-1 >= uint64(len(m.photos)) {
+		return nil, store.ErrNotFound
+	}
+	for _, file := range m.photos[seq-1] {
+		sum := sha256.Sum256(file)
+		digests = append(digests, store.Digest(sum[:]))
+	}
+	return digests, nil
+}
+
+func (m *memory) Newest() (*Count, <-chan struct{}) {
+	seqs, _ := m.Members(context.Background(), photo.Question{Event: 1})
+	members := func(yield func(event, seq uint64) bool) {
+		for _, seq := range seqs {
+			yield(1, seq)
+		}
+	}
+	return &Count{Scheme: 7, Start: m.start, Cut: seqs[0], Members: members}, m.counts
+}
+
+func (m *memory) Members(_ context.Context, q photo.Question) (seqs []uint64, counted bool) {
+	for seq := m.Head(); seq > m.start && q.Event == 1; seq-- {
 		seqs = append(seqs, seq)
 	}
 	return seqs, q.Scheme == 0
 }
 
-func (m *memory) album() *Album {
-	return &Album{reports: m, members: m.members, previews: newRenderer(m)}
-}
+func (m *memory) album() *Album { return New(m, m) }
 
 func call(t *testing.T, a *Album, request photo.Request) *bufio.Reader {
 	t.Helper()
@@ -81,64 +107,49 @@ func call(t *testing.T, a *Album, request photo.Request) *bufio.Reader {
 	return bufio.NewReader(hub)
 }
 
-// ask gets an answer that no hurry has shortened, however slow the machine.
 func ask(t *testing.T, a *Album, q photo.Question) photo.Answer {
 	t.Helper()
-	if q.Photos > 0 {
-		members, _ := a.members(t.Context(), q)
-		a.offers(t.Context(), q, a.sources(members, 12_000), time.Now().Add(time.Hour))
-	}
-	answer, err := photo.ReadAnswer(call(t, a, photo.Ask{Target: 12_000, Questions: []photo.Question{q}}))
+	answer, err := photo.ReadAnswer(call(t, a, photo.Ask{Questions: []photo.Question{q}}))
 	if err != nil {
 		t.Fatal(err)
 	}
 	return answer
 }
 
-func seqs(offers []photo.Offer) (seqs []uint64) {
-	for _, o := range offers {
+func seqs(list []photo.Original) (seqs []uint64) {
+	for _, o := range list {
 		seqs = append(seqs, o.Seq)
 	}
 	return seqs
 }
 
-func scene(seed uint64) []byte { return phototest.JPEG(seed, 160, 120) }
-
-func TestOffersTheNewestThatLookDifferent(t *testing.T) {
-	var m memory
-	m.add("", scene(9))
-	m.add("", scene(1))
-	m.add("", scene(2))
-	m.add("", phototest.JPEG(3, 200, 150)) // looks like report 6
-	m.add("", scene(3))                    // is the same as report 6
-	m.add("", []byte("not a photo"), scene(3))
-	for range 5000 {
-		m.add("")
+// fetch gives a nil offer for a photo that is absent. Each reply comes from a cloudlet that has just started.
+func fetch(t *testing.T, m *memory, f photo.Fetch) (*photo.Offer, photo.Report, []byte) {
+	t.Helper()
+	reply := call(t, m.album(), f)
+	if status, _ := reply.ReadByte(); status == photo.Absent {
+		return nil, photo.Report{}, nil
 	}
-	a := m.album()
-	if m.reads > 0 {
-		t.Error("a photo was read before anyone asked")
+	o, r, err := photo.ReadOffer(reply)
+	data, readErr := io.ReadAll(reply)
+	if err != nil || readErr != nil {
+		t.Fatal(err, readErr)
 	}
-	q := photo.Question{Event: 1, Photos: 3}
-	offers := ask(t, a, q).Offers
-	if got := seqs(offers); !slices.Equal(got, []uint64{6, 3, 2}) || m.reads != 6 {
-		t.Fatalf("offered reports %v after reading %d photos", got, m.reads)
-	}
-
-	q.Have = []photo.Shot{offers[0].Shot, offers[1].Shot, offers[2].Shot}
-	answer := ask(t, a, q)
-	if got := seqs(answer.Offers); !slices.Equal(got, []uint64{1, 4}) || answer.More || m.reads != 7 {
-		t.Errorf("then offered reports %v, more %v, after reading %d photos", got, answer.More, m.reads)
-	}
+	return &o, r, data
 }
 
-func TestInAHurryOneOfferWillDo(t *testing.T) {
+func scene(seed uint64) []byte { return phototest.JPEG(seed, 160, 120) }
+
+func TestListsTheNewestFilesOnceEachWithoutReadingThem(t *testing.T) {
 	var m memory
-	m.add("", scene(1), scene(2), scene(3))
-	a := m.album()
-	offers, more := a.offers(t.Context(), photo.Question{Photos: 3}, a.sources([]uint64{1}, 12_000), time.Time{})
-	if len(offers) != 1 || !more {
-		t.Errorf("%d offers, more %v", len(offers), more)
+	for i := range 20 {
+		m.add("", []byte{byte(i)})
+	}
+	m.add("", []byte{18}, []byte{99})
+	m.add("")
+	got := seqs(ask(t, m.album(), photo.Question{Event: 1, Photos: true}).Photos)
+	if len(got) != photo.MaxListedPhotos || !slices.Equal(got[:4], []uint64{21, 21, 20, 18}) || m.reads > 0 {
+		t.Errorf("listed reports %v after reading %d photos", got, m.reads)
 	}
 }
 
@@ -166,60 +177,70 @@ func TestTextsAreDistinctAndNewestFirst(t *testing.T) {
 	m.add(strings.Repeat("A long story. ", 2000))
 	expect(photo.Question{TextsAfter: time.Unix(5, 0)}, 6)
 	expect(photo.Question{TextsAfter: time.Unix(6, 0)}, 7)
-	if answer := ask(t, a, photo.Question{Event: 2, Photos: 3, Texts: 3}); len(answer.Offers)+len(answer.Texts) > 0 {
+	if answer := ask(t, a, photo.Question{Event: 2, Photos: true, Texts: 3}); len(answer.Photos)+len(answer.Texts) > 0 {
 		t.Errorf("an event without members gives %+v", answer)
 	}
 }
 
 func TestFetchResumesAfterARestart(t *testing.T) {
 	var m memory
-	m.add("", scene(1))
-	o := ask(t, m.album(), photo.Question{Event: 1, Photos: 1}).Offers[0]
-	fetch := func(f photo.Fetch) []byte {
-		reply, err := io.ReadAll(call(t, m.album(), f))
-		if err != nil {
-			t.Fatal(err)
-		}
-		return reply
+	m.add("", scene(1), []byte("not a photo"))
+	listed, source := ask(t, m.album(), photo.Question{Event: 1, Photos: true}).Photos[0], photo.Source{Seq: 1, Target: 12_000}
+	o, r, whole := fetch(t, &m, photo.Fetch{Source: source})
+	if p, err := photo.Parse(whole); err != nil || p.Shot != o.Shot || len(whole) != o.Size || o.Digest != listed.Digest || r.Content.Reporter != "phone-1" {
+		t.Fatalf("the preview is not as described in %+v and %+v: %v", o, r, err)
 	}
-	bytesOf := func(offset int) []byte {
-		reply := bufio.NewReader(bytes.NewReader(fetch(photo.Fetch{ID: o.ID, Source: o.Source, Offset: offset})))
-		status, _ := reply.ReadByte()
-		if r, err := photo.ReadReport(reply); status != photo.Present || err != nil || r.Content.Reporter != "phone-1" {
-			t.Fatalf("status %d, report %+v, %v", status, r, err)
-		}
-		data, _ := io.ReadAll(reply)
-		return data
-	}
-	whole := bytesOf(0)
-	if p, err := photo.Parse(whole); err != nil || p.Shot != o.Shot || len(p.Data) != o.Size {
-		t.Fatalf("the preview is not what was offered: %v", err)
-	}
-	if !bytes.Equal(bytesOf(500), whole[500:]) || len(bytesOf(o.Size)) > 0 {
-		t.Error("the rest does not continue the start")
-	}
-	for _, f := range []photo.Fetch{
-		{Source: o.Source},
-		{ID: o.ID, Source: o.Source, Offset: o.Size + 1},
-		{ID: o.ID, Source: photo.Source{Seq: 77}},
+	for f, want := range map[photo.Fetch][]byte{
+		{ID: o.ID, Source: source, Offset: 500}:        whole[500:],
+		{ID: o.ID, Source: source, Offset: o.Size + 1}: nil,
+		{ID: photo.ID{1}, Source: source, Offset: 500}: whole,
 	} {
-		if reply := fetch(f); !bytes.Equal(reply, []byte{photo.Absent}) {
-			t.Errorf("%+v gives %d bytes", f, len(reply))
+		if _, _, data := fetch(t, &m, f); !bytes.Equal(data, want) {
+			t.Errorf("%+v gives %d bytes", f, len(data))
+		}
+	}
+	for _, source := range []photo.Source{{Seq: 1, Index: 1}, {Seq: 1, Index: 2}, {Seq: 77}} {
+		if o, _, _ := fetch(t, &m, photo.Fetch{Source: source}); o != nil {
+			t.Errorf("%+v gives %+v", source, o)
 		}
 	}
 }
 
-func TestWatchIsSilentUntilTheFirstPhoto(t *testing.T) {
-	var m memory
+func TestWatchIsSilentUntilTheFirstPhotoAndThenFollowsTheCounts(t *testing.T) {
+	m := memory{counts: make(chan struct{})}
 	m.add("text only")
 	a := m.album()
 	if a.stocked() {
 		t.Fatal("stocked without a photo")
 	}
-	reply := call(t, a, photo.Watch{})
-	m.add("", scene(1))
-	if status, err := reply.ReadByte(); err != nil || status != photo.Present {
-		t.Errorf("got %d, %v", status, err)
+	reply := call(t, a, photo.Watch{Most: 3})
+	var list []photo.Original
+	expect := func(fresh int, want ...uint64) {
+		t.Helper()
+		stock, err := photo.ReadStock(reply)
+		if err != nil || len(stock.Changes) != 1 || len(stock.Changes[0].Fresh) != fresh || stock.Scheme != 7 || stock.Through != m.Head() {
+			t.Fatalf("got %+v, %v", stock, err)
+		}
+		if list = stock.Changes[0].Apply(list); !slices.Equal(seqs(list), want) {
+			t.Errorf("the hub's list is %v, want %v", seqs(list), want)
+		}
+	}
+	m.add("", scene(1), scene(2))
+	expect(2, 2, 2)
+	m.add("", scene(3), scene(4))
+	m.counts <- struct{}{}
+	expect(2, 3, 3, 2)
+	m.start = 2
+	m.counts <- struct{}{}
+	expect(0, 3, 3)
+}
+
+func TestListsThatAreCutTooShortSaySo(t *testing.T) {
+	var m memory
+	m.add("", scene(1), scene(2), scene(3))
+	count, _ := m.Newest()
+	if stock, lists := m.album().list(count, 2); stock.Scheme != 0 || len(lists[1]) != 2 {
+		t.Errorf("got %+v with %v", stock, lists)
 	}
 }
 
@@ -236,7 +257,7 @@ func TestSlicesMakeUpThePhotoThatThePreviewShows(t *testing.T) {
 	var m memory
 	m.add("", phototest.JPEG(1, 640, 480))
 	m.add("", scene(2))
-	o := ask(t, m.album(), photo.Question{Event: 1, Photos: 2}).Offers[1]
+	o, _, _ := fetch(t, &m, photo.Fetch{Source: photo.Source{Seq: 1, Target: 12_000}})
 	slice := func(source photo.Source, offset int) (photo.Sheet, []byte) {
 		reply := call(t, m.album(), photo.Slice{Shot: o.Shot, Source: source, FullTarget: 1 << 20, Offset: offset, Length: 30_000})
 		sheet, err := photo.ReadSheet(reply)
@@ -269,14 +290,5 @@ func TestOnlyACountCanSayThatAReportIsWithdrawn(t *testing.T) {
 	}
 	if answer := ask(t, m.album(), photo.Question{Event: 2, Scheme: 8, Shown: []uint64{1}}); len(answer.Withdrawn) > 0 || !answer.Uncounted {
 		t.Errorf("without one: %+v", answer)
-	}
-}
-
-func TestPhotosThatAreAboutToFadeAreNotOffered(t *testing.T) {
-	var m memory
-	m.add("", scene(1))
-	m.add("", scene(2))
-	if got := seqs(ask(t, m.album(), photo.Question{Event: 1, Photos: 3, PhotosAfter: 1}).Offers); !slices.Equal(got, []uint64{2}) {
-		t.Errorf("offered reports %v", got)
 	}
 }

@@ -13,7 +13,7 @@ func (a *Album) List(ctx context.Context, question []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	members, counted := a.members(ctx, q.Question)
+	members, counted := a.counts.Members(ctx, q.Question)
 	listed := photo.Listed{Uncounted: !counted, Total: len(members)}
 	if before := q.Before.Received.UnixMilli(); !q.Before.Received.IsZero() {
 		members = members[sort.Search(len(members), func(i int) bool {

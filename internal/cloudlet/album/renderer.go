@@ -1,11 +1,9 @@
 package album
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -13,8 +11,8 @@ import (
 	"crest/internal/photo"
 )
 
-// cachedPreviews take about 3 MB.
-const cachedPreviews = 256
+// cachedPreviews take about 800 KB.
+const cachedPreviews = 64
 
 var errGone = errors.New("the cloudlet no longer has the photo")
 
@@ -45,19 +43,6 @@ func (e *enlargement) serves(s photo.Slice) bool {
 func newRenderer(r reports) *renderer {
 	cache, _ := lru.New[photo.Source, *photo.Preview](cachedPreviews) // fails only for a size below 1
 	return &renderer{reports: r, busy: make(chan struct{}, 1), cache: cache}
-}
-
-// ready tells whether get would return at once.
-func (r *renderer) ready(source photo.Source) bool { return r.cache.Contains(source) }
-
-// made gives the cached previews of the reports, which are newest first.
-func (r *renderer) made(members []uint64, target int) []photo.Source {
-	sources := slices.DeleteFunc(r.cache.Keys(), func(s photo.Source) bool {
-		_, member := slices.BinarySearchFunc(members, s.Seq, func(a, b uint64) int { return cmp.Compare(b, a) })
-		return !member || s.Target != target
-	})
-	slices.SortFunc(sources, func(a, b photo.Source) int { return cmp.Or(cmp.Compare(b.Seq, a.Seq), a.Index-b.Index) })
-	return sources
 }
 
 func (r *renderer) enter(ctx context.Context) bool {

@@ -10,20 +10,15 @@ import (
 )
 
 const (
-	// Questions about an event go out in waves, each widening times as wide as
-	// the last, when that one is mostly answered or waveWait has passed.
-	firstWave = 3
-	widening  = 4
+	// Questions about an event go out in waves, each wider than the last, when that one
+	// is mostly answered or waveWait has passed. The first about a past event's photos goes to firstWave.
+	firstWave = 12
 	waveWait  = 1500 * time.Millisecond
-	// shopAround is how many holders are asked for the sake of speed alone.
-	shopAround = 15
+	// stockWait is how long after a ranking a holder's lists may still be on their way.
+	stockWait = time.Second
 	// A holder that has maxAsks to answer is asked nothing. Only a question about
 	// photos goes to one that has any, so the others travel together in the next.
 	maxAsks = 4
-	// leastYield bounds how wide a first wave gets where photos are rare.
-	leastYield = 1.0 / 64
-	// maxRepeats limits the questions in one epoch to a holder that keeps saying "more".
-	maxRepeats = 4
 	// In an epoch, an event asks up to textHolders for new texts, and records up to maxNewTexts.
 	textHolders = 13
 	maxNewTexts = 2 * photo.PerEvent
@@ -45,14 +40,8 @@ type question struct {
 	shown  []uint64
 	// photos and texts are nil unless they were asked for.
 	photos, texts *visit
-	// early means that the holder was among the first to be asked, so its answer counts toward the yield.
-	early  bool
-	waveAt time.Time
+	waveAt        time.Time
 }
-
-// firstWidth makes the first wave as wide as it has lately had to be for
-// firstWave offers. Where few reports have photos, that saves a round trip.
-func (p *plan) firstWidth() int { return int(firstWave / max(p.yield, leastYield)) }
 
 func (p *plan) askAround(now time.Time, searches []*search) {
 	var idle []*search
@@ -102,37 +91,31 @@ func (p *plan) wave(now time.Time, s *search, forPhotos, forTexts, others []*hol
 	return true
 }
 
-// photoWave chooses whom to ask about an event's photos: the quickest of the
-// heaviest, and first those that were never asked.
-func (p *plan) photoWave(now time.Time, s *search) []*holder {
-	lacking := len(s.picks) < photo.PerEvent
-	if len(s.timely) >= photo.PerEvent || len(s.tried) >= maxTried || !lacking && len(s.photoVisits) >= shopAround {
+// photoWave chooses among the holders whose stock does not tell of the event's photos.
+func (p *plan) photoWave(now time.Time, s *search) (wave []*holder) {
+	if !s.lacking {
 		return nil
 	}
-	if slices.ContainsFunc(p.pinned[s.event], func(h *holder) bool { return h.usable(now) }) {
-		return nil // it is about to get back the photos that it had before an upgrade
-	}
-	var fresh, again []*holder
 	for _, h := range s.holders {
-		switch v := s.photoVisits[h]; {
-		case !h.stocked || !p.askable(now, h, maxAsks):
-		case v == nil:
-			fresh = append(fresh, h)
-		case lacking && s.due(v, h):
-			again = append(again, h)
+		switch {
+		case !h.stocked || !s.due(s.photoVisits[h], h):
+		case s.lists(h):
+			s.photoVisits[h] = &visit{counted: s.counted}
+		case h.through < s.cuts(h.id).Cut && h.through > 0 && now.Sub(s.since) < stockWait:
+		case p.askable(now, h, maxAsks):
+			wave = append(wave, h)
 		}
 	}
-	wave := quickest(slices.Concat(fresh, again), s.width)
-	if len(wave) > 0 {
-		s.width = min(s.width*widening, max(len(s.holders), firstWave))
+	if s.current {
+		return wave
 	}
-	return wave
+	return quickest(wave, firstWave+3*s.photosAsked)
 }
 
 // textWave chooses one holder, then three, then nine, until new texts have come.
 // Those that were asked longest ago go first, so a light holder gets its turn.
 func (p *plan) textWave(s *search, usable func(*holder) bool) []*holder {
-	if s.members == nil || s.textsGained >= photo.PerEvent || s.textsAsked >= textHolders && len(s.shown.texts) > 0 {
+	if s.textsGained >= photo.PerEvent || s.textsAsked >= textHolders && len(s.shown.texts) > 0 {
 		return nil
 	}
 	// Only an event's last ranking shows texts.
@@ -158,7 +141,7 @@ func (p *plan) textWave(s *search, usable func(*holder) bool) []*holder {
 // quickest chooses n holders from the front of the list. It counts a preview
 // for each question that a holder has, which spreads the events over holders.
 func quickest(holders []*holder, n int) []*holder {
-	holders = holders[:min(len(holders), n*widening)]
+	holders = holders[:min(len(holders), 4*n)]
 	wait := func(h *holder) time.Duration {
 		open, _ := h.questions()
 		return h.wait(h.target * (1 + open))
@@ -184,18 +167,14 @@ func (p *plan) unsent(h *holder) *ask {
 func (p *plan) question(s *search, h *holder, photos, texts bool) {
 	a, cuts := p.unsent(h), s.cuts(h.id)
 	if a == nil {
-		a = &ask{holder: h, request: photo.Ask{Target: h.target}, bases: map[int]*counted{}}
+		a = &ask{holder: h, bases: map[int]*counted{}}
 		h.asks, p.orders.asks = append(h.asks, a), append(p.orders.asks, a)
 	}
 	sent := photo.Question{Epoch: s.epoch, Scheme: s.scheme, Event: s.event, Through: cuts.Cut, Shown: s.unconfirmed(h.id)}
 	q := question{search: s, cut: cuts.Cut, shown: sent.Shown, waveAt: s.waveAt}
-	q.early = s.photoVisits[h] == nil && len(s.photoVisits) < firstWave*widening
-	if photos {
-		sent.Photos, sent.Have = min(photo.PerEvent-len(s.timely), h.portion()), slices.Concat(s.timely, s.tried)
-		if sent.Have = sent.Have[:min(len(sent.Have), photo.MaxShots)]; s.renewing() {
-			sent.PhotosAfter = fadesThrough(cuts)
-		}
+	if sent.Photos = photos; photos {
 		q.photos = s.visit(s.photoVisits, h)
+		s.photosAsked++
 	}
 	if texts {
 		sent.Texts = h.portion()
@@ -218,12 +197,8 @@ func (p *plan) question(s *search, h *holder, photos, texts bool) {
 }
 
 func (s *search) visit(visits map[*holder]*visit, h *holder) *visit {
-	v := &visit{counted: s.counted, open: true}
-	if last := visits[h]; last != nil && last.epoch == s.epoch {
-		v.repeats = last.repeats + 1
-	}
-	visits[h] = v
-	return v
+	visits[h] = &visit{counted: s.counted, open: true}
+	return visits[h]
 }
 
 func (a *ask) sendsBasis(c *counted) bool {
@@ -244,7 +219,7 @@ func (p *plan) answered(now time.Time, a *ask, answer photo.Answer) {
 	s := q.search
 	confirm := func(seq uint64) { s.confirmed[reportKey{h.id, seq}] = q.cut }
 	// One that cannot count the epoch even with its basis is not pressed.
-	again := answer.Uncounted && !s.uncounted[h] && s.members != nil
+	again := answer.Uncounted && !s.uncounted[h]
 	if again {
 		s.uncounted[h] = true
 	}
@@ -254,14 +229,7 @@ func (p *plan) answered(now time.Time, a *ask, answer photo.Answer) {
 		}
 	}
 	if q.photos != nil {
-		q.photos.again = again || answer.More
-		if q.early && !answer.Uncounted {
-			p.yield += (float64(min(len(answer.Offers), 1)) - p.yield) / 16
-		}
-		for _, o := range answer.Offers {
-			confirm(o.Seq)
-			s.addOffer(offer{o, h})
-		}
+		q.photos.again, q.photos.photos = again, answer.Photos
 	}
 	if q.texts != nil {
 		q.texts.again = again

@@ -16,6 +16,9 @@ import (
 // long before; it is this long because a spent budget holds a reply for epochs.
 const giveUpAfter = 15 * time.Minute
 
+// readBuffer is small, since every link has a stream open. Long reads go past it.
+const readBuffer = 128
+
 // connection is a cloudlet's current link.
 type connection struct {
 	open func(context.Context) (photo.Stream, error)
@@ -46,7 +49,8 @@ func (g *Gallery) connected(peer string, done <-chan struct{}, open func(context
 		c.ctx, c.hangUp = context.WithCancel(g.ctx)
 		g.connections[h] = c
 		g.plan.setOnline(h, true)
-		g.workers.Go(func() { g.watchStock(h, c) })
+		watch := photo.Watch{Most: h.mostListed()}
+		g.workers.Go(func() { g.watchStock(h, c, watch) })
 		g.workers.Go(func() { g.awaitEnd(h, c, done) })
 	})
 }
@@ -65,12 +69,22 @@ func (g *Gallery) awaitEnd(h *holder, c *connection, done <-chan struct{}) {
 	c.hangUp()
 }
 
-// watchStock waits until the cloudlet has any photo. If the watch breaks, the
-// cloudlet counts as having some: needless questions only cost a few bytes.
-func (g *Gallery) watchStock(h *holder, c *connection) {
-	_ = c.exchange(c.ctx, photo.Watch{}, readPresent)
+// watchStock follows a cloudlet's lists. If they break off, it counts as having
+// photos that it has not listed, and is asked about each event.
+func (g *Gallery) watchStock(h *holder, c *connection, watch photo.Watch) {
+	_ = c.exchange(c.ctx, watch, func(reply *bufio.Reader) error {
+		for ok := true; ok; {
+			news, err := photo.ReadStock(reply)
+			if err != nil {
+				return err
+			}
+			g.tell(func(time.Time) { ok = g.connections[h] == c && g.plan.stock.update(h, news) })
+		}
+		return nil
+	})
 	g.tell(func(time.Time) {
 		if g.connections[h] == c {
+			g.plan.stock.forget(h)
 			h.stocked = true
 		}
 	})
@@ -99,9 +113,9 @@ func (g *Gallery) ask(c *connection, a *ask) {
 	}
 }
 
-func (g *Gallery) fetch(ctx context.Context, c *connection, t *transfer) {
-	item, err := g.download(ctx, c, t.holder.id, t.Offer, func(n int) {
-		g.tell(func(now time.Time) { g.plan.received(now, t, n) })
+func (g *Gallery) fetch(ctx context.Context, c *connection, t *transfer, wanted photo.Offer) {
+	item, err := g.download(ctx, c, t.holder.id, wanted, func(o photo.Offer, n int) {
+		g.tell(func(now time.Time) { g.plan.received(now, t, o, n) })
 	})
 	g.tell(func(now time.Time) {
 		delete(g.stops, t)
@@ -114,12 +128,25 @@ func (g *Gallery) fetch(ctx context.Context, c *connection, t *transfer) {
 }
 
 // download fetches a preview's report and the bytes that the hub lacks, and checks the whole.
-func (g *Gallery) download(ctx context.Context, c *connection, cloudlet string, o photo.Offer, progress func(n int)) (*ledger.Item, error) {
-	item, have := &ledger.Item{Cloudlet: cloudlet, Photo: &o}, min(g.files.size(o.ID), o.Size)
-	err := c.exchange(ctx, photo.Fetch{ID: o.ID, Source: o.Source, Offset: have}, func(reply *bufio.Reader) (err error) {
-		if err = readPresent(reply); err == nil {
-			item.Report, err = photo.ReadReport(reply)
+// It passes on the preview's description at once, and again with each number of bytes that come.
+func (g *Gallery) download(ctx context.Context, c *connection, cloudlet string, wanted photo.Offer, progress func(photo.Offer, int)) (*ledger.Item, error) {
+	var o photo.Offer
+	item, have := &ledger.Item{Cloudlet: cloudlet, Photo: &o}, g.files.size(wanted.ID)
+	err := c.exchange(ctx, photo.Fetch{ID: wanted.ID, Source: wanted.Source, Offset: min(have, wanted.Size)}, func(reply *bufio.Reader) error {
+		status, err := reply.ReadByte()
+		if err == nil && status != photo.Present {
+			return errAbsent
 		}
+		if err == nil {
+			o, item.Report, err = photo.ReadOffer(reply)
+		}
+		if err != nil {
+			return err
+		}
+		if o.ID != wanted.ID {
+			have = 0
+		}
+		progress(o, 0)
 		for chunk := make([]byte, o.Size); err == nil && have < o.Size; {
 			var n int
 			n, err = reply.Read(chunk[have:])
@@ -131,8 +158,11 @@ func (g *Gallery) download(ctx context.Context, c *connection, cloudlet string, 
 			if have += n; have == o.Size {
 				err = nil
 			}
+			if n > 0 && have == n && have < o.Size {
+				g.files.note(o)
+			}
 			if n > 0 {
-				progress(n)
+				progress(o, n)
 			}
 		}
 		return err
@@ -140,12 +170,13 @@ func (g *Gallery) download(ctx context.Context, c *connection, cloudlet string, 
 	if err != nil {
 		return nil, err
 	}
+	g.files.dropNote(o.ID)
 	data, err := g.files.read(o.ID)
 	var preview *photo.Preview
 	if err == nil {
 		preview, err = photo.Parse(data)
 	}
-	if err != nil || item.Seq != o.Seq {
+	if err != nil || item.Seq != wanted.Seq || o.Source != wanted.Source {
 		slog.Warn("discarded a preview that does not match its offer", "cloudlet", cloudlet, "photo", o.ID)
 		return nil, photo.ErrBadPreview
 	}
@@ -168,13 +199,5 @@ func (c *connection) exchange(ctx context.Context, request photo.Request, read f
 	if err := s.Close(); err != nil {
 		return err
 	}
-	return read(bufio.NewReader(s))
-}
-
-func readPresent(reply *bufio.Reader) error {
-	status, err := reply.ReadByte()
-	if err == nil && status != photo.Present {
-		return errAbsent
-	}
-	return err
+	return read(bufio.NewReaderSize(s, readBuffer))
 }

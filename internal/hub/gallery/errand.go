@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"crest/internal/hub/ledger"
+	"crest/internal/photo"
 )
 
 const (
@@ -99,7 +100,10 @@ func (g *Gallery) runErrand(ctx context.Context, c *connection, h *holder, e err
 	if e.request != nil {
 		received, err = g.fetchSlice(ctx, c, h, e, room)
 	} else {
-		again, err = g.download(ctx, c, h.id, *e.item.Photo, func(n int) { received += n })
+		again, err = g.download(ctx, c, h.id, *e.item.Photo, func(_ photo.Offer, n int) { received += n })
+		if err == nil && again.Photo.ID != e.item.Photo.ID {
+			err = errAbsent
+		}
 	}
 	g.tell(func(now time.Time) {
 		delete(g.errands, h)

@@ -1,12 +1,14 @@
 package gallery
 
 import (
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +17,8 @@ import (
 
 // sweepGap is how long a file may stay that nothing names, such as a part of a preview.
 const sweepGap = 30 * time.Minute
+
+const noteSuffix = ".json"
 
 var errGap = errors.New("the photo's earlier bytes are gone")
 
@@ -45,6 +49,28 @@ func openFiles(dir string) (*files, error) {
 }
 
 func (f *files) path(id photo.ID) string { return filepath.Join(f.dir, id.String()) }
+
+// note keeps the description of a preview beside its first bytes, so that a restarted hub can ask for the rest.
+func (f *files) note(o photo.Offer) {
+	data, _ := json.Marshal(o)
+	_ = os.WriteFile(f.path(o.ID)+noteSuffix, data, 0o600) // without it, the preview starts again
+}
+
+func (f *files) dropNote(id photo.ID) { _ = os.Remove(f.path(id) + noteSuffix) }
+
+// notes gives the descriptions of the unfinished previews.
+func (f *files) notes() (offers []photo.Offer) {
+	entries, _ := os.ReadDir(f.dir)
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), noteSuffix) {
+			var o photo.Offer
+			if data, _ := os.ReadFile(filepath.Join(f.dir, entry.Name())); json.Unmarshal(data, &o) == nil {
+				offers = append(offers, o)
+			}
+		}
+	}
+	return offers
+}
 
 // size tells how many of a photo's bytes are here. It does no I/O.
 func (f *files) size(id photo.ID) int {
@@ -104,6 +130,7 @@ func (f *files) remove(id photo.ID) {
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	_ = os.Remove(f.path(id)) // if it stays, it is written over
+	f.dropNote(id)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	delete(f.sizes, id)

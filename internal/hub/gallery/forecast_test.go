@@ -8,19 +8,19 @@ import (
 	"crest/internal/photo"
 )
 
-func TestLikelyEntrantsShowTheirPhotosWithTheRanking(t *testing.T) {
+func TestLikelyEntrantsShowAPhotoWithTheRanking(t *testing.T) {
 	s := newSim(t, 1, uplinks(25, 64)...)
 	for _, e := range top(25) {
 		s.giveNew(int(e), e, 3)
 	}
 	s.step()
-	s.expect(1, top(25)...)
+	s.expect(top(25)...)
 	s.run(15 * time.Second)
-	if got := s.bytesSent(); got != 75*11_000 {
+	if got := s.bytesSent(); got != 25*11_000 {
 		t.Fatalf("fetching ahead took %d bytes", got)
 	}
 	s.want(1, top(25)...)
-	s.await(0, 3, top(25)...)
+	s.await(0, 1, top(25)...)
 	s.checkNothingRepeated()
 }
 
@@ -28,7 +28,7 @@ func TestWrongForecastShowsNothingWrong(t *testing.T) {
 	s := newSim(t, 1, uplink(512))
 	s.giveNew(0, 1, 1)
 	s.step()
-	s.expect(1, 1)
+	s.expect(1)
 	s.run(5 * time.Second)
 
 	// In the end the ID names another event.
@@ -112,19 +112,18 @@ func TestHiddenPhotoIsReplacedByOneThatLooksDifferent(t *testing.T) {
 	}
 }
 
-func TestForecastsThatKeepFailingCostLittle(t *testing.T) {
+func TestAContenderThatIsNeverRankedCostsOnePreview(t *testing.T) {
 	s := newSim(t, 1, uplinks(4, 512)...)
-	for _, e := range top(250) {
-		s.giveNew(int(e%4), e, 1)
+	for _, e := range top(12) {
+		s.giveNew(int(e%4), e, 3)
 	}
-	s.step()
 	for epoch := range int64(10) {
-		s.expect(epoch, top(250)[25*epoch:][:25]...)
+		s.expect(top(12)...)
 		s.run(30 * time.Second)
 		s.want(epoch)
 	}
-	if got, want := s.stored(), 25+9*minForecasts; got != want {
-		t.Errorf("%d previews were fetched in vain, want %d", got, want)
+	if got := s.stored(); got != 12 {
+		t.Errorf("%d previews were fetched in vain", got)
 	}
 }
 
@@ -134,7 +133,6 @@ func TestARankedEventsFirstPhotoIsFetchedAheadToo(t *testing.T) {
 	s.want(1, 1)
 	s.run(time.Minute)
 	s.giveNew(3, 1, 1)
-	s.expect(2, 1)
 	s.run(5 * time.Second)
 	s.want(2, 1)
 	s.await(0, 1, 1)
@@ -144,29 +142,11 @@ func TestJustBeforeTheCutOnlyTransfersThatWillEndInTimeStart(t *testing.T) {
 	for kbps, want := range map[float64]int{512: 11_000, 32: 0} {
 		s := newSim(t, 1, uplink(kbps))
 		s.giveNew(0, 1, 1)
-		s.step()
 		s.plan.pause = pause{s.now.Add(lastStart), true}
-		s.expect(1, 1)
+		s.step()
+		s.expect(1)
 		if s.run(lastStart); s.bytesSent() != want {
 			t.Errorf("at %v kbps %d bytes came", kbps, s.bytesSent())
 		}
 	}
-}
-
-func TestRarePhotosAreFoundInOneWaveWhateverElseTheHoldersAreAsked(t *testing.T) {
-	s := newSim(t, 1, uplinks(60, 512)...)
-	for c := range 60 {
-		s.giveNew(c, 99, 1)
-	}
-	s.step()
-	s.want(1, top(20)...)
-	s.run(time.Minute)
-	s.giveNew(59, 50, 1)
-	s.want(2, top(20)...)
-	s.step() // every holder now has questions to answer
-	s.want(3, 50)
-	if s.step(); len(s.plan.current[0].photoVisits) != 60 {
-		t.Errorf("the first wave went to %d holders", len(s.plan.current[0].photoVisits))
-	}
-	s.await(4*time.Second, 1, 50)
 }

@@ -7,10 +7,11 @@
 // lacks some gets them from another hub, or from the cloudlet again.
 //
 // At the leading hub a plan, which does no I/O, runs one search for each event.
-// A holder is a cloudlet with reports of an event. The hub asks holders what they
-// have (ask.go), and they answer with offers. It picks among those (pick.go), and
-// fetches each pick in a transfer (transfer.go). The Gallery carries out the plan's
-// orders, each in a goroutine of its own, so no cloudlet can hold up another.
+// A holder is a cloudlet with reports of an event. Holders list their photos after
+// each count (stock.go), and are asked for texts and about past rankings (ask.go).
+// The plan picks among the listed photos (pick.go), and fetches each pick in a transfer
+// (transfer.go). The Gallery carries out the plan's orders, each in a goroutine of
+// its own, so no cloudlet can hold up another.
 package gallery
 
 import (
@@ -59,9 +60,11 @@ type Gallery struct {
 	// These wake the loops that dispatch the plan's orders, run errands, and follow the ledger.
 	wakePlan, wakeErrands, wakeLeader chan struct{}
 
-	mu          sync.Mutex // never held during I/O
-	plan        *plan
-	published   []published
+	mu        sync.Mutex // never held during I/O
+	plan      *plan
+	published []published
+	// likely are the events of a forecast that the plan has yet to hear of.
+	likely      []uint64
 	connections map[*holder]*connection
 	stops       map[*transfer]context.CancelFunc
 	// errands ends what a holder is sending while it has no preview to send.

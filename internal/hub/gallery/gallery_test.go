@@ -26,11 +26,12 @@ import (
 	"crest/internal/photo/phototest"
 )
 
-// fake is a cloudlet that offers one preview for every event.
+// fake is a cloudlet that has one photo for every event, and lists it only when asked.
 type fake struct {
 	preview *photo.Preview
+	digest  uint32
 	// send replies to a fetch, and answer to a question.
-	send    func(to io.Writer, rest []byte)
+	send    func(to io.Writer, reply []byte)
 	answer  func(to io.Writer, a photo.Answer)
 	fetches atomic.Int64
 	offset  atomic.Int64 // of the last fetch
@@ -38,16 +39,17 @@ type fake struct {
 
 var fakeReport = photo.Report{Seq: 1, Content: report.Report{Text: "Roof gone", Reporter: "phone-7", Tags: []string{"1"}}}
 
-func fetchReply(rest []byte) []byte {
+func (f *fake) fetchReply(source photo.Source, rest []byte) []byte {
 	reply := bytes.NewBuffer([]byte{photo.Present})
-	_ = photo.WriteReport(reply, fakeReport)
+	_ = photo.WriteOffer(reply, photo.Offer{Shot: f.preview.Shot, Source: source, Size: len(f.preview.Data), Digest: f.digest}, fakeReport)
 	return append(reply.Bytes(), rest...)
 }
 
 func newFake(t *testing.T, seed uint64) *fake {
 	return &fake{
 		preview: must(photo.Make(t.Context(), phototest.JPEG(seed, 160, 120), 12_000)),
-		send:    func(to io.Writer, rest []byte) { _, _ = to.Write(fetchReply(rest)) },
+		digest:  uint32(seed),
+		send:    func(to io.Writer, reply []byte) { _, _ = to.Write(reply) },
 		answer:  func(to io.Writer, a photo.Answer) { _ = photo.WriteAnswer(to, a) },
 	}
 }
@@ -65,15 +67,14 @@ func (f *fake) open(context.Context) (photo.Stream, error) {
 func (f *fake) reply(to io.Writer, request photo.Request) {
 	switch r := request.(type) {
 	case photo.Watch:
-		_, _ = to.Write([]byte{photo.Present})
+		_ = photo.WriteStock(to, photo.Stock{})
 	case photo.Ask:
 		for range r.Questions {
-			f.answer(to, photo.Answer{Offers: []photo.Offer{{Shot: f.preview.Shot, Source: photo.Source{Seq: 1}, Size: len(f.preview.Data)}},
-				Texts: []photo.Report{fakeReport}})
+			f.answer(to, photo.Answer{Photos: []photo.Original{{Seq: 1, Digest: f.digest}}, Texts: []photo.Report{fakeReport}})
 		}
 	case photo.Fetch:
 		f.offset.Store(int64(r.Offset))
-		f.send(to, f.preview.Data[r.Offset:])
+		f.send(to, f.fetchReply(r.Source, f.preview.Data[r.Offset:]))
 		f.fetches.Add(1)
 	}
 }
@@ -143,19 +144,20 @@ func awaitPhoto(t *testing.T, g *hub, want *photo.Preview) {
 
 func TestRestartsLoseAndRepeatNothing(t *testing.T) {
 	t.Parallel()
-	g, stalling, wanted := loneHub(t), newFake(t, 1), Wanted{1, []string{"a"}}
+	g, stalling, healthy := loneHub(t), newFake(t, 1), newFake(t, 1)
 	send := stalling.send
-	stalling.send = func(to io.Writer, rest []byte) { send(to, rest[:1000]) }
+	stalling.send = func(to io.Writer, reply []byte) { send(to, reply[:len(reply)-1000]) }
 	g.connected("a", nil, stalling.open)
-	g.want(1, wanted)
-	eventually(t, "the first bytes", func() bool { return g.files.size(stalling.preview.ID) == 1000 })
+	g.want(1, Wanted{1, []string{"a"}})
+	held := len(stalling.preview.Data) - 1000
+	eventually(t, "the first bytes", func() bool { return g.files.size(stalling.preview.ID) == held && len(g.files.notes()) == 1 })
 
-	g, healthy := g.restart(t, g.dir()), newFake(t, 1)
+	g = g.restart(t, g.dir())
 	g.connected("a", nil, healthy.open)
-	g.want(2, wanted)
+	g.want(2, Wanted{1, []string{"a"}})
 	awaitPhoto(t, g, healthy.preview)
-	if got := healthy.offset.Load(); got != 1000 {
-		t.Errorf("resumed at %d, want 1000", got)
+	if got := healthy.offset.Load(); got != int64(held) {
+		t.Errorf("resumed at %d, want %d", got, held)
 	}
 	awaitPhoto(t, g.restart(t, g.dir()), healthy.preview)
 }
@@ -256,7 +258,7 @@ func TestNewConnectionTakesOverAStalledTransfer(t *testing.T) {
 	awaitPhoto(t, g, healthy.preview)
 }
 
-// ending is a stream that gives its last bytes together with io.EOF, as QUIC's may.
+// ending is a stream that gives its last bytes together with io.EOF.
 type ending struct {
 	photo.Stream
 	rest *bytes.Reader
@@ -271,14 +273,14 @@ func (e ending) Read(p []byte) (int, error) {
 }
 
 func TestBytesThatComeWithTheStreamsEndCount(t *testing.T) {
-	g, preview := loneHub(t), must(photo.Make(t.Context(), phototest.JPEG(1, 640, 480), 12_000))
+	g, f, source := loneHub(t), newFake(t, 1), photo.Source{Seq: 1}
+	f.preview = must(photo.Make(t.Context(), phototest.JPEG(1, 640, 480), 12_000))
 	c := &connection{open: func(context.Context) (photo.Stream, error) {
 		near, far := phototest.Pipe()
 		go func() { _, _ = io.Copy(io.Discard, far) }()
-		return ending{near, bytes.NewReader(fetchReply(preview.Data))}, nil
+		return ending{near, bytes.NewReader(f.fetchReply(source, f.preview.Data))}, nil
 	}}
-	o := photo.Offer{Shot: preview.Shot, Source: photo.Source{Seq: 1}, Size: len(preview.Data)}
-	if _, err := g.download(t.Context(), c, "a", o, func(int) {}); err != nil {
+	if _, err := g.download(t.Context(), c, "a", photo.Offer{Source: source}, func(photo.Offer, int) {}); err != nil {
 		t.Errorf("the download is not whole: %v", err)
 	}
 }

@@ -3,6 +3,7 @@ package gallery
 import (
 	"time"
 
+	"crest/internal/base/entries"
 	"crest/internal/model/config"
 	"crest/internal/photo"
 )
@@ -32,8 +33,12 @@ type holder struct {
 	linkRate, rate float64
 
 	online bool
-	// stocked means that the cloudlet has a photo of something.
+	// stocked means that the cloudlet has a photo of something. Its lists have
+	// listed photos in all, and come from a count under scheme, through that report.
 	stocked bool
+	listed  int
+	scheme  entries.Digest
+	through uint64
 	// asks are those that it has yet to answer, oldest first.
 	asks []*ask
 	// spent counts the preview bytes received since the newest ranking, and
@@ -90,7 +95,7 @@ func (h *holder) wait(size int) time.Duration {
 
 // affords guesses whether size more bytes fit in this epoch's budget.
 func (h *holder) affords(size int) bool {
-	return int64(h.spent+h.queued+size) <= h.uplink.BudgetBytes/2
+	return int64(h.spent+h.queued+size) < h.uplink.BudgetBytes/2
 }
 
 // hasRoom tells whether the link would fall idle unless a request for size
@@ -112,7 +117,7 @@ func (h *holder) questions() (all, aboutPhotos int) {
 	return all, aboutPhotos
 }
 
-// portion is the most offers, and texts, to ask for in one question.
+// portion is the most texts to ask for in one question.
 func (h *holder) portion() int {
 	if h.uplink.BudgetBytes < tightBudget {
 		return 1

@@ -42,9 +42,10 @@ func (g *Gallery) Want(r *ranking.Ranking, scheme entries.Digest, events []Wante
 	nudge(g.wakeLeader)
 }
 
-// Expect names the events that an epoch is likely to rank, ahead of its cut. It never blocks.
-func (g *Gallery) Expect(epoch int64, scheme entries.Digest, events []Wanted) {
-	g.tell(func(now time.Time) { g.plan.expect(now, &counted{epoch: epoch, scheme: scheme}, events) })
+// Expect names the events that the next ranking may hold, the likeliest first. It never blocks.
+func (g *Gallery) Expect(events []uint64) {
+	g.tell(func(time.Time) { g.likely = events })
+	nudge(g.wakeLeader)
 }
 
 // Pause keeps photos out of the way of the next cut, which comes after wait and
@@ -55,6 +56,7 @@ func (g *Gallery) Pause(wait, epoch time.Duration) {
 
 // Lead fetches from the cloudlets and writes to the ledger, until ctx ends. Only the leading hub calls it.
 func (g *Gallery) Lead(ctx context.Context) error {
+	g.recall()
 	var loops sync.WaitGroup
 	loops.Go(func() { repeat(ctx, tick, g.wakePlan, g.dispatch) })
 	g.importOld()
@@ -77,10 +79,24 @@ func (g *Gallery) Lead(ctx context.Context) error {
 			g.follow(batch)
 		}
 		g.takePublished()
+		g.takeLikely()
 	}
 	loops.Wait()
-	g.tell(func(time.Time) { g.plan.standDown(); g.published = nil })
+	g.tell(func(time.Time) { g.plan.standDown(); g.published, g.likely = nil, nil })
 	return nil
+}
+
+// recall tells the plan of the previews that are here, in whole or in part.
+func (g *Gallery) recall() {
+	offers, recorded := g.files.notes(), g.ledger.Photos()
+	g.tell(func(time.Time) {
+		for _, item := range recorded {
+			g.plan.seen.Add(item.Photo.Digest, *item.Photo)
+		}
+		for _, o := range offers {
+			g.plan.seen.Add(o.Digest, o)
+		}
+	})
 }
 
 // dueBatch gives the items to commit now. None goes while a ranking may be on its way to the ledger.
@@ -110,7 +126,7 @@ func (g *Gallery) follow(batch []*ledger.Item) {
 		}
 	}
 	g.mu.Lock()
-	searches := slices.Concat(g.plan.current, g.plan.past)
+	searches := g.plan.searches()
 	g.mu.Unlock()
 	shown := make([]showing, len(searches))
 	for i, s := range searches {
@@ -125,6 +141,9 @@ func (g *Gallery) follow(batch []*ledger.Item) {
 }
 
 func (g *Gallery) showing(m members, event uint64) showing {
+	if m == nil {
+		return showing{}
+	}
 	photos := slices.DeleteFunc(m.Photos(event), func(item *ledger.Item) bool { return g.ledger.Hidden(item.Photo.ID.String()) })
 	lasting := slices.DeleteFunc(slices.Clone(photos), func(item *ledger.Item) bool {
 		return item.Seq <= fadesThrough(m.Cuts(item.Cloudlet))
@@ -132,13 +151,29 @@ func (g *Gallery) showing(m members, event uint64) showing {
 	return showing{g.firstPhotos(photos), g.firstPhotos(lasting), g.newestTexts(m.Texts(event))}
 }
 
-// fadesThrough gives the last report that the next epoch's window will not hold,
-// or 0 if that is none of them, or all.
+// fadesThrough gives the last report that the next epoch's window will not hold.
 func fadesThrough(cuts ranking.Cuts) uint64 {
-	if len(cuts.Earlier) < 2 {
+	switch len(cuts.Earlier) {
+	case 0:
 		return 0
+	case 1:
+		return cuts.Cut
 	}
 	return cuts.Earlier[len(cuts.Earlier)-2]
+}
+
+func (g *Gallery) takeLikely() {
+	g.mu.Lock()
+	likely, m := g.likely, g.plan.newest.members
+	g.likely = nil
+	g.mu.Unlock()
+	var events []ranked
+	for _, event := range likely {
+		events = append(events, ranked{Wanted: Wanted{Event: event}, shown: g.showing(m, event)})
+	}
+	if events != nil {
+		g.tell(func(now time.Time) { g.plan.expect(now, events) })
+	}
 }
 
 func (g *Gallery) takePublished() {
@@ -228,9 +263,10 @@ func (g *Gallery) dispatch() {
 		c := g.connections[t.holder]
 		ctx, stop := context.WithTimeout(c.ctx, giveUpAfter)
 		g.stops[t] = stop
+		wanted := t.Offer
 		g.workers.Go(func() {
 			defer stop()
-			g.fetch(ctx, c, t)
+			g.fetch(ctx, c, t, wanted)
 		})
 	}
 	for _, t := range orders.stops {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"image"
 	"image/jpeg"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -43,6 +44,29 @@ type post struct {
 
 	mu      sync.Mutex
 	members map[uint64][]uint64
+	// counted is closed at the next report.
+	counted chan struct{}
+}
+
+func (p *post) Members(_ context.Context, q photo.Question) ([]uint64, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.members[q.Event], true
+}
+
+// Newest is under another scheme than the rankings, so a ranked event's holders are asked as well.
+func (p *post) Newest() (*album.Count, <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	members := maps.Clone(p.members)
+	each := func(yield func(event, seq uint64) bool) {
+		for event, seqs := range members {
+			for _, seq := range seqs {
+				yield(event, seq)
+			}
+		}
+	}
+	return &album.Count{Scheme: 1, Cut: p.store.Head(), Members: each}, p.counted
 }
 
 func must[T any](value T, err error) T {
@@ -58,7 +82,7 @@ func newField(t testing.TB, epoch time.Duration, shape netem.Shape, links ...con
 	f, hubDir := &field{t: t}, t.TempDir()
 	var enrolled []config.Enrolled
 	for i, u := range links {
-		p := &post{dir: t.TempDir(), members: map[uint64][]uint64{}}
+		p := &post{dir: t.TempDir(), members: map[uint64][]uint64{}, counted: make(chan struct{})}
 		p.Enrolled = config.Enrolled{ID: fmt.Sprint("p", i), PublicKey: must(link.NewKey(filepath.Join(p.dir, "key"))), Uplink: u}
 		f.posts, enrolled = append(f.posts, p), append(enrolled, p.Enrolled)
 	}
@@ -95,11 +119,7 @@ func (p *post) run(ctx context.Context, epoch time.Duration, hubKey string) {
 	dialer := must(link.NewDialer(link.CloudletOptions{Hubs: []string{p.wire.Addr()}, KeyFile: filepath.Join(p.dir, "key"),
 		Dir: p.dir, HubKeys: []string{hubKey}, Epoch: epoch, Uplink: p.Uplink, OnClock: func(_, _ time.Time, _ time.Duration) {}}))
 	defer dialer.Close()
-	a := album.New(p.store, func(_ context.Context, q photo.Question) ([]uint64, bool) {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		return p.members[q.Event], true
-	})
+	a := album.New(p.store, p)
 	for c, err := dialer.Dial(ctx); err == nil; c, err = dialer.Dial(ctx) {
 		p.near.Store(c)
 		a.Serve(ctx, c)
@@ -115,6 +135,8 @@ func (f *field) report(cloudlet int, event uint64, text string, photos ...[]byte
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.members[event] = append([]uint64{seq}, p.members[event]...)
+	close(p.counted)
+	p.counted = make(chan struct{})
 }
 
 func (f *field) want(epoch int64, events ...uint64) { f.gallery.want(epoch, f.wanted(events...)...) }
@@ -140,13 +162,6 @@ func (f *field) await(n int, events ...uint64) {
 	})
 }
 
-func (f *field) bytesSince(start time.Time) (total int64) {
-	for _, p := range f.posts {
-		total += p.wire.Offered(netem.Up, start, time.Now()) + p.wire.Offered(netem.Down, start, time.Now())
-	}
-	return total
-}
-
 func eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
@@ -161,6 +176,7 @@ func TestPhotosCrossARealLink(t *testing.T) {
 	f := newField(t, time.Minute, netem.Shape{Delay: 20 * time.Millisecond, Loss: 0.02}, uplinks(2, 512)...)
 	f.report(0, 1, "The bridge is down", phototest.JPEG(1, 400, 300))
 	f.report(1, 1, "Se cayó el puente", phototest.JPEG(1, 400, 300), phototest.JPEG(2, 400, 300), []byte("not a photo"))
+	f.report(1, 2, "", phototest.JPEG(4, 400, 300)) // of an event that is not ranked
 	f.want(1, 1)
 	f.await(2, 1)
 	f.report(0, 1, "", phototest.JPEG(3, 400, 300))
@@ -262,7 +278,7 @@ func TestPreviewFetchedAheadIsNotFetchedAgain(t *testing.T) {
 	f := newField(t, time.Minute, netem.Shape{}, uplink(512))
 	f.report(0, 1, "", phototest.JPEG(1, 400, 300))
 	early := must(photo.Make(t.Context(), phototest.JPEG(1, 400, 300), 12_000))
-	f.gallery.Expect(1, 0, f.wanted(1))
+	f.gallery.Expect([]uint64{1})
 	eventually(t, "the preview on disk", func() bool { _, _, err := f.gallery.Preview(early.ID.String()); return err == nil })
 	for seed := range uint64(5) {
 		f.report(0, 1, "", phototest.JPEG(2+seed, 400, 300))

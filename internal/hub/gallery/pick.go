@@ -2,105 +2,179 @@ package gallery
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
+	"crest/internal/hub/ledger"
 	"crest/internal/photo"
+	"crest/internal/step/tally"
 )
 
 const (
-	// A preview that is expected later than this sends the event looking for a
-	// quicker holder.
-	firstSoonEnough = 4 * time.Second
-	laterSoonEnough = 15 * time.Second
-	// choosyFor is the longest that an event holds out for previews that look different.
-	choosyFor = 20 * time.Second
+	// An event holds out for previews that look different until it has had
+	// maxDescribed described, or the newest ranking has waited choosyFor.
+	maxDescribed = 4 * photo.PerEvent
+	choosyFor    = 2 * time.Second
+	// maxFetched ends a search, for an epoch, whose photos keep turning out hidden or muted.
+	maxFetched = 4 * photo.PerEvent
 )
+
+// need is an event's want of photos: in its search's ranking, or ahead of the next one. It lasts for one pass.
+type need struct {
+	*search
+	ahead  bool
+	places int
+	// picks are the previews that the event has or will get.
+	picks []photo.Offer
+}
+
+func (p *plan) need(s *search, ahead bool, places int) *need {
+	n, shown := &need{search: s, ahead: ahead, places: places}, s.shown.photos
+	if ahead {
+		shown = s.shown.lasting
+	}
+	for _, item := range shown {
+		n.picks = append(n.picks, *item.Photo)
+	}
+	// The ledger judges what was fetched, unless the ranking ends before it.
+	for _, item := range s.fetched {
+		o := offer{*item.Photo, p.holders[item.Cloudlet]}
+		if (slices.Contains(p.batch, item) || item.Seq > s.cuts(item.Cloudlet).Cut) && n.admits(o) && n.likeness(o) != photo.Same {
+			n.picks = append(n.picks, o.Offer)
+		}
+	}
+	return n
+}
+
+// admits tells whether a photo's report lies in the window.
+func (n *need) admits(o offer) bool {
+	cuts := n.cuts(o.holder.id)
+	if n.ahead {
+		return o.Seq > fadesThrough(cuts)
+	}
+	return tally.Start(cuts) < o.Seq && o.Seq <= cuts.Cut
+}
+
+// likeness takes a photo that the hub has not seen for different, unless it is the same file.
+func (n *need) likeness(o offer) (likeness photo.Likeness) {
+	for _, pick := range n.picks {
+		if pick.Digest == o.Digest {
+			return photo.Same
+		}
+		if o.seen() && pick.Size > 0 {
+			likeness = max(likeness, o.Among([]photo.Shot{pick.Shot}))
+		}
+	}
+	return likeness
+}
+
+func (o offer) seen() bool { return o.Size > 0 }
 
 // pick gives each event its first preview, in order, then its second and its
 // third. A pick whose holder is busy only takes a place in that holder's queue,
 // and the next pass may choose otherwise.
-func (p *plan) pick(now time.Time, searches []*search) {
-	for _, s := range searches {
-		for _, o := range slices.Clone(s.offers) {
-			if o.Among(p.hidden) != photo.Different {
-				s.try(o.Shot)
-			}
-		}
-		s.picks = s.have(p.batch)
-		if s.timely = slices.Clone(s.picks); len(s.picks) >= photo.PerEvent || len(s.tried) >= maxTried {
-			s.offers = nil
+func (p *plan) pick(now time.Time, needs []*need) {
+	for _, n := range needs {
+		for _, t := range p.transfers {
+			t.needed = t.needed || t.lags(now) && t.event == n.event && len(n.picks) < n.places && n.admits(t.offer)
 		}
 	}
 	for level := range photo.PerEvent {
-		for _, s := range searches {
-			if len(s.picks) == level && len(s.offers) > 0 {
-				p.pickOne(now, s)
+		for _, n := range needs {
+			if len(n.picks) == level && level < n.places && len(n.fetched) < maxFetched {
+				p.pickOne(now, n)
 			}
 		}
 	}
+}
+
+func (p *plan) pickOne(now time.Time, n *need) {
+	var own []offer
+	for _, t := range p.transfers {
+		if t.event == n.event && !t.lags(now) {
+			own = append(own, t.offer)
+		}
+	}
+	worst := photo.Different
+	if n.described >= maxDescribed || n.current && !n.ahead && now.Sub(n.since) >= choosyFor {
+		worst = photo.Alike
+	}
+	best := p.best(now, n, slices.Values(own), worst)
+	if best == nil {
+		best = p.best(now, n, p.offers(n.search), worst)
+	}
+	if best == nil && n.searchedOut() {
+		best = p.best(now, n, p.offers(n.search), photo.Alike)
+	}
+	if best == nil {
+		return
+	}
+	n.picks = append(n.picks, best.Offer)
+	if t := best.underWay; t != nil {
+		t.needed = true
+		return
+	}
+	h, size := best.holder, p.remaining(best.offer)
+	if h.hasRoom(size) && !p.pause.holdsStart(now, best.wait) {
+		p.start(now, n.event, best.offer)
+	}
+	h.queued += size
 }
 
 // choice is an offer and what speaks for it.
 type choice struct {
 	offer
-	likeness photo.Likeness
-	stage    stage
-	wait     time.Duration
+	underWay *transfer
+	// untouched is 1 unless some of its bytes are here. The others go first, so that none are wasted.
+	untouched int
+	wait      time.Duration
 }
 
-// stage tells how far a preview has come. The further goes first, so that no
-// bytes are wasted.
-type stage int
-
-const (
-	underWay stage = iota
-	begun
-	untouched
-)
-
-func (p *plan) pickOne(now time.Time, s *search) {
-	choices := p.choices(now, s)
-	if len(choices) == 0 {
-		return
-	}
-	best := slices.MinFunc(choices, func(a, b choice) int {
-		return cmp.Or(cmp.Compare(a.likeness, b.likeness), cmp.Compare(a.stage, b.stage), cmp.Compare(a.wait, b.wait))
-	})
-	if best.wait <= firstSoonEnough || len(s.picks) > 0 && best.wait <= laterSoonEnough {
-		s.timely = append(s.timely, best.Shot)
-	}
-	s.picks = append(s.picks, best.Shot)
-	if best.stage == underWay {
-		return
-	}
-	h, size := best.holder, p.remaining(best.offer)
-	if h.hasRoom(size) && !p.pause.holdsStart(now, h.wait(size)) {
-		p.start(now, best.offer)
-	}
-	h.queued += size
-}
-
-// choices leaves out previews that look like the event's others, until there is no hope of better.
-func (p *plan) choices(now time.Time, s *search) []choice {
-	differs := func(o offer) bool { return o.Among(s.picks) == photo.Different }
-	lenient := now.Sub(s.since) >= choosyFor || !slices.ContainsFunc(s.offers, differs) && s.searchedOut()
-	var choices []choice
-	for _, o := range s.offers {
-		c := choice{o, o.Among(s.picks), untouched, o.holder.wait(p.remaining(o))}
-		switch t := p.transferOf(o.ID); {
-		case c.likeness == photo.Same || c.likeness == photo.Alike && !lenient:
+// best gives the offer that will arrive soonest, or nil.
+func (p *plan) best(now time.Time, n *need, offers iter.Seq[offer], worst photo.Likeness) (best *choice) {
+	for o := range offers {
+		if !n.admits(o) || n.likeness(o) > worst || n.spent(o) || o.seen() && o.Among(p.hidden) != photo.Different {
 			continue
-		case t != nil && !t.lags(now):
-			c.stage, c.wait = underWay, 0
-		case !o.holder.usable(now):
-			continue
-		case p.held(o.ID) > 0:
-			c.stage = begun
 		}
-		choices = append(choices, c)
+		c := choice{offer: o}
+		if t := p.transferOf(o.Digest); t != nil && !t.lags(now) {
+			return &choice{offer: t.offer, underWay: t}
+		} else if !o.holder.usable(now) {
+			continue
+		}
+		if !o.seen() || p.held(o.ID) == 0 {
+			c.untouched = 1
+		}
+		if !o.seen() || o.Target > o.holder.target && p.remaining(o) > 0 {
+			c.Shot, c.Size, c.Target = photo.Shot{}, 0, n.target(o.holder)
+		}
+		c.wait = o.holder.wait(p.remaining(c.offer))
+		if best == nil || cmp.Or(c.untouched-best.untouched, cmp.Compare(c.wait, best.wait), cmp.Compare(o.holder.id, best.holder.id)) < 0 {
+			best = new(c)
+		}
 	}
-	return choices
+	return best
 }
 
-func (p *plan) remaining(o offer) int { return max(0, o.Size-p.held(o.ID)) }
+// target is small for a preview that a published ranking waits for, if it is the event's first or must queue.
+func (n *need) target(h *holder) int {
+	if n.current && !n.ahead && (len(n.picks) == 0 || h.queued > 0) {
+		return photo.SmallBytes
+	}
+	return h.target
+}
+
+// spent tells whether the search has fetched a photo in this epoch, or its holder could not send it.
+func (s *search) spent(o offer) bool {
+	return s.absent[o.key()] || slices.ContainsFunc(s.fetched, func(item *ledger.Item) bool {
+		return item.Cloudlet == o.holder.id && item.Seq == o.Seq && item.Photo.Index == o.Index
+	})
+}
+
+func (p *plan) remaining(o offer) int {
+	if !o.seen() {
+		return o.Target
+	}
+	return max(0, o.Size-p.held(o.ID))
+}

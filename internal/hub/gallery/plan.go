@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"crest/internal/hub/ledger"
 	"crest/internal/model/config"
 	"crest/internal/photo"
@@ -14,8 +16,8 @@ import (
 const (
 	// maxPast bounds the searches that are not for the newest ranking.
 	maxPast = 100
-	// minForecasts are followed up however badly the last forecast did.
-	minForecasts = 4
+	// seenPreviews is how many the hub remembers the looks of.
+	seenPreviews = 4096
 )
 
 // plan decides what to ask and fetch, and from whom. It does no I/O and reads
@@ -23,16 +25,15 @@ const (
 type plan struct {
 	holders map[string]*holder
 	// held tells how many of a preview's bytes the hub has, whoever sent them.
-	held func(photo.ID) int
-	// current are the searches for the highest epoch, in rank order. past are
-	// those for other rankings, the late events first. forecasts are for the
-	// events that are likely to enter the next ranking.
-	epoch                    int64
-	current, past, forecasts []*search
-	maxForecasts             int
-	// yield is the share of recent first questions that brought an offer.
-	yield float64
-	pause pause
+	held  func(photo.ID) int
+	stock stock
+	// seen holds the previews that holders have described, by the digests of their originals.
+	seen *simplelru.LRU[uint32, photo.Offer]
+	// newest is the ranking of the highest epoch, and current are its searches, in rank order. past are those
+	// for other rankings, the late events first. contenders are for the events that may enter the next ranking.
+	newest                    *counted
+	current, past, contenders []*search
+	pause                     pause
 	// hidden are the photos that commanders have hidden. None like them is fetched.
 	hidden []photo.Shot
 	// pinned gives the holders that have yet to send the reports of an event's pinned photos.
@@ -65,7 +66,9 @@ type ranked struct {
 }
 
 func newPlan(cloudlets []config.Enrolled, held func(photo.ID) int) *plan {
-	p := &plan{holders: map[string]*holder{}, held: held, epoch: math.MinInt64, maxForecasts: math.MaxInt, yield: 1}
+	p := &plan{holders: map[string]*holder{}, held: held, stock: stock{}}
+	p.seen, _ = simplelru.NewLRU[uint32, photo.Offer](seenPreviews, nil) // fails only for a size below 1
+	p.standDown()
 	for _, c := range cloudlets {
 		p.holders[c.ID] = newHolder(c)
 	}
@@ -74,31 +77,56 @@ func newPlan(cloudlets []config.Enrolled, held func(photo.ID) int) *plan {
 
 // standDown ends every search.
 func (p *plan) standDown() {
-	p.epoch, p.current, p.past, p.forecasts, p.batch = math.MinInt64, nil, nil, nil, nil
+	p.newest, p.current, p.past, p.contenders, p.batch = &counted{epoch: math.MinInt64}, nil, nil, nil, nil
 }
 
 // next gives the orders that follow from all that has happened.
 func (p *plan) next(now time.Time) orders {
 	p.reviewTransfers(now)
 	if !p.pause.holdsLinks(now) {
-		var urgent, rest []*search
-		for _, s := range p.searches() {
-			if s.late || s.members == nil || s.current && !s.renewing() {
-				urgent = append(urgent, s)
-			} else {
-				rest = append(rest, s)
-			}
+		p.fetchNeeded(now)
+		p.askAround(now, slices.Concat(p.current, p.past))
+	}
+	for _, t := range slices.Clone(p.transfers) {
+		if !t.needed {
+			p.stop(t)
 		}
-		p.pick(now, urgent)
-		p.pick(now, rest)
-		p.askAround(now, slices.Concat(urgent, rest))
 	}
 	o := p.orders
 	p.orders = orders{}
 	return o
 }
 
-func (p *plan) searches() []*search { return slices.Concat(p.current, p.forecasts, p.past) }
+// fetchNeeded serves the board first, then the next ranking, and past ones last.
+// A wrong guess at the next costs only bytes, since the ledger judges what arrives.
+func (p *plan) fetchNeeded(now time.Time) {
+	var urgent, ahead, rest []*need
+	for _, s := range slices.Concat(p.current, p.past) {
+		// It may be about to get back the photos that it had before an upgrade.
+		if s.lacking = false; slices.ContainsFunc(p.pinned[s.event], func(h *holder) bool { return h.usable(now) }) {
+			continue
+		}
+		if n := p.need(s, false, photo.PerEvent); s.current || s.late {
+			urgent = append(urgent, n)
+		} else {
+			rest = append(rest, n)
+		}
+		if s.current {
+			ahead = append(ahead, p.need(s, true, photo.PerEvent))
+		}
+	}
+	for _, s := range p.contenders {
+		ahead = append(ahead, p.need(s, true, 1))
+	}
+	for _, needs := range [][]*need{urgent, ahead, rest} {
+		p.pick(now, needs)
+	}
+	for _, n := range slices.Concat(urgent, rest) {
+		n.lacking = len(n.picks) < n.places && len(n.fetched) < maxFetched
+	}
+}
+
+func (p *plan) searches() []*search { return slices.Concat(p.current, p.contenders, p.past) }
 
 func (p *plan) record(now time.Time, item *ledger.Item) {
 	if len(p.batch) == 0 {
@@ -109,8 +137,8 @@ func (p *plan) record(now time.Time, item *ledger.Item) {
 
 // want takes in a ranking. A search for an event that stays ranked goes on.
 func (p *plan) want(now time.Time, c *counted, events []ranked) {
-	newest := c.epoch >= p.epoch
-	if c.epoch > p.epoch {
+	newest := c.epoch >= p.newest.epoch
+	if c.epoch > p.newest.epoch {
 		for _, h := range p.holders {
 			h.newEpoch()
 		}
@@ -118,28 +146,27 @@ func (p *plan) want(now time.Time, c *counted, events []ranked) {
 	earlier := p.searches()
 	var searches []*search
 	for _, e := range events {
-		s := newSearch(now, e.Event, p.firstWidth())
+		s := newSearch(e.Event)
 		if i := slices.IndexFunc(earlier, func(old *search) bool {
-			return old.event == e.Event && old.members != nil && (old.epoch == c.epoch || newest && old.current)
+			return old.event == e.Event && (old.epoch == c.epoch || newest && old.epoch == p.newest.epoch)
 		}); i >= 0 {
 			s = earlier[i]
 		}
 		s.counted, s.holders, s.late = c, p.lookUp(e.Holders), !newest && (s.late || e.late)
-		s.firstWidth = p.firstWidth()
 		s.update(now, e.shown)
-		s.newEpoch(p.batch)
+		s.newEpoch(now, p.batch)
 		searches = append(searches, s)
 	}
+	p.contenders = slices.DeleteFunc(p.contenders, func(s *search) bool { return c.epoch > p.newest.epoch || slices.Contains(searches, s) })
 	if !newest {
 		p.keepPast(searches)
 		return
 	}
 	left := p.current
-	p.epoch, p.current = c.epoch, searches
+	p.newest, p.current = c, searches
 	for _, s := range slices.Concat(left, searches) {
 		s.current = slices.Contains(searches, s)
 	}
-	p.settleForecasts()
 	p.keepPast(left)
 }
 
@@ -176,49 +203,17 @@ func (p *plan) keepPast(more []*search) {
 	p.past = p.past[:min(len(p.past), maxPast)]
 }
 
-// expect fetches previews for each likely event that will lack some.
-// A wrong forecast costs only bytes, since the ledger judges what arrives.
-func (p *plan) expect(now time.Time, c *counted, likely []Wanted) {
-	if c.epoch <= p.epoch {
-		return
+// expect takes in the events that may be in the next ranking, and what they would show in the newest.
+func (p *plan) expect(now time.Time, likely []ranked) {
+	p.contenders = nil
+	for _, e := range likely {
+		if !slices.ContainsFunc(p.current, func(s *search) bool { return s.event == e.Event }) {
+			s := newSearch(e.Event)
+			s.counted = p.newest
+			s.update(now, e.shown)
+			p.contenders = append(p.contenders, s)
+		}
 	}
-	p.forecasts = nil
-	entrants := 0
-	for _, w := range likely {
-		s := newSearch(now, w.Event, p.firstWidth())
-		s.counted, s.holders = c, p.lookUp(w.Holders)
-		if i := slices.IndexFunc(p.current, func(ranked *search) bool { return ranked.event == w.Event }); i >= 0 {
-			if ranked := p.current[i]; ranked.renewing() && len(ranked.shown.lasting) > 0 {
-				continue
-			}
-			s.continueFrom(p.current[i])
-		} else if s.entrant, entrants = true, entrants+1; entrants > p.maxForecasts {
-			continue
-		}
-		p.forecasts = append(p.forecasts, s)
-	}
-}
-
-// settleForecasts ends those of an epoch that has been ranked, and hands what
-// they began to their events. Where scores are flat most forecasts fail, so the
-// number that came true limits the next epoch's.
-func (p *plan) settleForecasts() {
-	cameTrue := 0
-	p.forecasts = slices.DeleteFunc(p.forecasts, func(forecast *search) bool {
-		if forecast.epoch > p.epoch {
-			return false
-		}
-		if i := slices.IndexFunc(p.current, func(s *search) bool { return s.event == forecast.event }); i >= 0 {
-			for _, o := range forecast.offers {
-				p.current[i].addOffer(o)
-			}
-			if forecast.entrant {
-				cameTrue++
-			}
-		}
-		p.maxForecasts = minForecasts + 2*cameTrue
-		return true
-	})
 }
 
 // setOnline takes in a new or a lost connection. Either ends what the last one carried.
@@ -231,6 +226,7 @@ func (p *plan) setOnline(h *holder, online bool) {
 	for len(h.asks) > 0 {
 		h.asks[0].abandon()
 	}
+	p.stock.forget(h)
 	h.online, h.stocked = online, false
 	h.rest, h.restUntil = 0, time.Time{}
 }

@@ -87,21 +87,42 @@ func TestTextsAreAskedForInTurnAndOnlyWhereReportsHaveCome(t *testing.T) {
 }
 
 func TestFindsTheOneHolderWithAPhoto(t *testing.T) {
-	s := newSim(t, 1, uplinks(400, 64)...)
-	for c := range 400 {
-		s.giveNew(c, 99, 1)
-	}
-	s.giveNew(399, 1, 1)
-	s.want(1, 1)
-	t.Log("found in ", s.await(10*time.Second, 1, 1))
+	for _, reticent := range []bool{false, true} {
+		s := newSim(t, 1, uplinks(400, 64)...)
+		for i, c := range s.cloudlets {
+			s.giveNew(i, 99, 1)
+			c.reticent = reticent
+		}
+		s.giveNew(399, 1, 1)
+		s.step()
+		s.want(1, 1)
+		s.await(6*time.Second, 1, 1)
 
-	s.run(time.Minute)
-	if s.asks > 400+textHolders {
-		t.Errorf("%d asks in one epoch", s.asks)
+		s.run(time.Minute)
+		if s.asks > 400+textHolders || !reticent && s.asks > textHolders {
+			t.Errorf("%d asks in one epoch", s.asks)
+		}
+		s.giveNew(200, 1, 1)
+		s.want(2, 1)
+		s.await(6*time.Second, 2, 1)
 	}
-	s.giveNew(200, 1, 1)
-	s.want(2, 1)
-	s.await(10*time.Second, 2, 1)
+}
+
+func TestAPreviewIsSmallOnlyIfTheBoardWaitsForIt(t *testing.T) {
+	s := newSim(t, 1, uplinks(3, 64)...)
+	s.giveNew(0, 1, 1)
+	s.giveNew(1, 1, 1)
+	s.giveNew(2, 2, 1)
+	s.want(1, 1)
+	s.expect(2)
+	s.run(2 * simStep)
+	var targets []int
+	for _, t := range s.plan.transfers {
+		targets = append(targets, t.Target)
+	}
+	if want := []int{photo.SmallBytes, 12_000, 12_000}; !slices.Equal(targets, want) {
+		t.Errorf("the targets are %v, want %v", targets, want)
+	}
 }
 
 func TestOneLinkServesFirstPhotosInRankOrderBeforeAnyOther(t *testing.T) {
@@ -140,18 +161,30 @@ func TestAlikeShotsOnlyFillUp(t *testing.T) {
 	s := newSim(t, 1, uplinks(60, 256)...)
 	viral := s.newPhoto()
 	for c := range 60 {
-		s.give(c, 1, viral, s.photoLike(viral.Look^1))
+		s.give(c, 1, viral)
 		s.give(c, 2, viral)
 	}
+	s.give(0, 1, s.photoLike(viral.Look^1), s.photoLike(viral.Look^2))
 	different := s.newPhoto()
 	s.give(59, 1, different)
 	s.want(1, 1, 2)
-	s.await(15*time.Second, 3, 1)
+	s.await(5*time.Second, 3, 1)
 	s.run(time.Minute)
 	if !slices.Contains(s.shots(1), different.Shot) || len(s.shots(2)) != 1 {
 		t.Errorf("event 1 shows %v, and event 2 %v", s.shots(1), s.shots(2))
 	}
 	s.checkNothingRepeated()
+}
+
+func TestABurstOfAlikeShotsDoesNotHoldUpTheBoard(t *testing.T) {
+	s := newSim(t, 1, uplinks(20, 256)...)
+	look := s.random.Uint64()
+	for c := range 20 {
+		s.give(c, 1, s.photoLike(look), s.photoLike(look))
+	}
+	s.cloudlets[19].kbps, s.cloudlets[19].reticent = 0, true // so the search never ends
+	s.want(1, 1)
+	s.await(5*time.Second, 3, 1)
 }
 
 func TestStallMovesToAnotherHolderAtTheOffset(t *testing.T) {
@@ -313,11 +346,14 @@ func TestMemoryIsBoundedAsEventsComeAndGo(t *testing.T) {
 		t.Errorf("%d events are still searched for", searching)
 	}
 
-	e := s.plan.current[0]
-	for range 100 {
-		e.addOffer(offer{s.newPhoto(), s.plan.holders["p0"]})
+	h, many := s.plan.holders["p0"], photo.Stock{}
+	for e := range uint64(photo.MaxStock + 1) {
+		many.Changes = append(many.Changes, photo.Change{Event: e, Fresh: make([]photo.Original, 1)})
 	}
-	if len(e.offers) > 2*photo.PerEvent {
-		t.Errorf("%d offers of one holder are kept", len(e.offers))
+	if s.plan.stock.update(h, many) {
+		t.Error("a holder may list any number of photos")
+	}
+	if s.setOnline(s.cloudlets[0], false); len(s.plan.stock) > 0 || h.listed != 0 {
+		t.Errorf("%d photos of %d events outlast their link", h.listed, len(s.plan.stock))
 	}
 }

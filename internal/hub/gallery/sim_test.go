@@ -17,7 +17,10 @@ import (
 	"crest/internal/step/tally"
 )
 
-const simStep = 50 * time.Millisecond
+const (
+	simStep   = 50 * time.Millisecond
+	simScheme = 1
+)
 
 // sim drives a plan against modelled cloudlets, in virtual time.
 type sim struct {
@@ -34,6 +37,8 @@ type sim struct {
 	hidden  []photo.Shot
 	// cut is every cloudlet's in the next ranking, and faded the last report that it is the last to count.
 	cut, faded uint64
+	// photos are by seq. Each has one size, whatever the target.
+	photos map[uint64]photo.Offer
 	// texts gives the event of each seq that is a text.
 	texts map[uint64]uint64
 	seq   uint64
@@ -51,6 +56,9 @@ type simCloudlet struct {
 	// garbles makes every preview arrive damaged.
 	garbles bool
 	work    []simWork
+	// listed is what the hub has heard of its photos. A reticent one lists them only when asked.
+	listed             map[uint64][]photo.Original
+	reticent, upToDate bool
 }
 
 // simWork is a request that has its reply no sooner than readyAt.
@@ -63,7 +71,8 @@ type simWork struct {
 
 func newSim(t testing.TB, seed uint64, uplinks ...config.Uplink) *sim {
 	s := &sim{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(0, 0),
-		byID: map[string]*simCloudlet{}, held: map[photo.ID]int{}, damaged: map[photo.ID]bool{}, texts: map[uint64]uint64{}, sent: map[photo.ID]int{}}
+		byID: map[string]*simCloudlet{}, held: map[photo.ID]int{}, damaged: map[photo.ID]bool{}, photos: map[uint64]photo.Offer{},
+		texts: map[uint64]uint64{}, sent: map[photo.ID]int{}}
 	for i, u := range uplinks {
 		c := &simCloudlet{Enrolled: config.Enrolled{ID: fmt.Sprint("p", i), Uplink: u},
 			offers: map[uint64][]photo.Offer{}, kbps: u.Kbps, allowance: int(u.BudgetBytes)}
@@ -88,13 +97,18 @@ func (s *sim) boot() {
 		enrolled = append(enrolled, c.Enrolled)
 	}
 	s.plan = newPlan(enrolled, func(id photo.ID) int { return s.held[id] })
+	for _, o := range s.photos {
+		if s.held[o.ID] > 0 {
+			s.plan.seen.Add(o.Digest, o)
+		}
+	}
 	for _, c := range s.cloudlets {
 		s.setOnline(c, true)
 	}
 }
 
 func (s *sim) setOnline(c *simCloudlet, online bool) {
-	c.work = nil
+	c.work, c.listed, c.upToDate = nil, nil, false
 	s.plan.setOnline(s.plan.holders[c.ID], online)
 }
 
@@ -104,14 +118,15 @@ func (s *sim) newPhoto() photo.Offer { return s.photoLike(s.random.Uint64()) }
 func (s *sim) photoLike(look uint64) photo.Offer {
 	o := photo.Offer{Shot: photo.Shot{Look: look}, Size: 11_000}
 	s.seq++
-	o.Seq = s.seq
+	o.Seq, o.Digest = s.seq, uint32(s.seq)
 	binary.BigEndian.PutUint64(o.ID[:], s.random.Uint64())
+	s.photos[o.Seq] = o
 	return o
 }
 
 func (s *sim) give(cloudlet int, event uint64, offers ...photo.Offer) {
 	c := s.cloudlets[cloudlet]
-	c.offers[event] = append(c.offers[event], offers...)
+	c.offers[event], c.upToDate = append(c.offers[event], offers...), false
 }
 
 func (s *sim) giveNew(cloudlet int, event uint64, n int) {
@@ -155,14 +170,19 @@ func (s *sim) showing(m members, event uint64) showing {
 // commit does what the leader does with a batch.
 func (s *sim) commit() {
 	s.items, s.plan.batch, s.plan.hidden = append(s.items, s.plan.batch...), nil, s.hidden
-	for _, search := range slices.Concat(s.plan.current, s.plan.past) {
-		search.update(s.now, s.showing(search.members, search.event))
+	for _, search := range s.plan.searches() {
+		if search.members != nil {
+			search.update(s.now, s.showing(search.members, search.event))
+		}
 	}
 }
 
 // want ranks events, with every cloudlet a holder of each, and new reports at all of them.
 func (s *sim) want(epoch int64, events ...uint64) {
 	s.cut++
+	for _, c := range s.cloudlets { // their lists travel behind their pushes
+		s.list(c)
+	}
 	s.publish(epoch, false, events...)
 }
 
@@ -172,11 +192,17 @@ func (s *sim) publish(epoch int64, late bool, events ...uint64) {
 	for _, w := range s.wanted(events...) {
 		all = append(all, ranked{w, s.showing(m, w.Event), late})
 	}
-	s.plan.want(s.now, &counted{epoch: epoch, members: m}, all)
+	s.plan.want(s.now, &counted{epoch, simScheme, m}, all)
 }
 
-func (s *sim) expect(epoch int64, events ...uint64) {
-	s.plan.expect(s.now, &counted{epoch: epoch}, s.wanted(events...))
+func (s *sim) expect(events ...uint64) {
+	var likely []ranked
+	for _, w := range s.wanted(events...) {
+		if likely = append(likely, ranked{Wanted: w}); s.plan.newest.members != nil {
+			likely[len(likely)-1].shown = s.showing(s.plan.newest.members, w.Event)
+		}
+	}
+	s.plan.expect(s.now, likely)
 }
 
 func (s *sim) wanted(events ...uint64) []Wanted {
@@ -262,8 +288,9 @@ func (s *sim) request(h *holder, w simWork) {
 
 // serve shares one step of a link among the replies that are ready.
 func (s *sim) serve(c *simCloudlet) {
-	h := s.plan.holders[c.ID]
-	h.stocked = h.online && len(c.offers) > 0
+	if !c.upToDate {
+		s.list(c)
+	}
 	ready := 0
 	for _, w := range c.work {
 		if !w.readyAt.After(s.now) {
@@ -284,16 +311,35 @@ func (s *sim) serve(c *simCloudlet) {
 	c.work = left
 }
 
+func (c *simCloudlet) originals(event uint64) (list []photo.Original) {
+	for _, o := range c.offers[event] {
+		list = append(list, photo.Original{Seq: o.Seq, Digest: o.Digest})
+	}
+	return list
+}
+
+func (s *sim) list(c *simCloudlet) {
+	h := s.plan.holders[c.ID]
+	if !h.online || len(c.offers) == 0 {
+		return
+	}
+	if c.upToDate = true; c.reticent {
+		s.plan.stock.update(h, photo.Stock{})
+		return
+	}
+	lists := map[uint64][]photo.Original{}
+	for event := range c.offers {
+		lists[event] = c.originals(event)
+	}
+	s.plan.stock.update(h, photo.Stock{Scheme: simScheme, Through: 1<<32 + s.cut, Changes: photo.Changes(c.listed, lists)})
+	c.listed = lists
+}
+
 func (s *sim) answer(c *simCloudlet, a *ask) {
 	for _, q := range a.request.Questions {
 		var answer photo.Answer
-		for _, worst := range []photo.Likeness{photo.Different, photo.Alike} {
-			for _, o := range c.offers[q.Event] {
-				if len(answer.Offers) < q.Photos && o.Among(q.Have) == worst && o.Seq > q.PhotosAfter {
-					answer.Offers = append(answer.Offers, o)
-					answer.More = len(answer.Offers) == q.Photos
-				}
-			}
+		if q.Photos {
+			answer.Photos = c.originals(q.Event)
 		}
 		if len(simRanking{sim: s}.Texts(q.Event)) == 0 {
 			for range q.Texts {
@@ -308,11 +354,12 @@ func (s *sim) answer(c *simCloudlet, a *ask) {
 
 func (s *sim) send(c *simCloudlet, w *simWork, share int) (done bool) {
 	t := w.transfer
-	n := min(share, c.allowance, t.Size-w.offset)
+	o := s.photos[t.Seq]
+	n := min(share, c.allowance, o.Size-w.offset)
+	s.plan.received(s.now, t, o, n)
 	c.allowance, w.offset = c.allowance-n, w.offset+n
 	s.sent[t.ID] += n
 	s.held[t.ID], s.damaged[t.ID] = w.offset, s.damaged[t.ID] || c.garbles && n > 0
-	s.plan.received(s.now, t, n)
 	switch {
 	case w.offset < t.Size:
 		return false
@@ -320,7 +367,7 @@ func (s *sim) send(c *simCloudlet, w *simWork, share int) (done bool) {
 		s.held[t.ID], s.damaged[t.ID] = 0, false
 		s.plan.failed(s.now, t, photo.ErrBadPreview)
 	default:
-		s.plan.delivered(s.now, t, &ledger.Item{Cloudlet: c.ID, Report: photo.Report{Seq: t.Seq}, Photo: &t.Offer})
+		s.plan.delivered(s.now, t, &ledger.Item{Cloudlet: c.ID, Report: photo.Report{Seq: t.Seq}, Photo: &o})
 	}
 	return true
 }

@@ -16,14 +16,17 @@ const (
 	slowdown   = 3
 )
 
-// errAbsent means that a holder no longer has what it offered.
-var errAbsent = errors.New("the cloudlet no longer has the photo")
+// errAbsent means that a holder no longer has what it listed, or cannot decode it.
+var errAbsent = errors.New("the cloudlet cannot send the photo")
 
 // transfer is the fetching of one preview from one holder.
 type transfer struct {
 	offer
-	// resumed is true if some bytes had arrived before the transfer started.
-	resumed bool
+	event uint64
+	// needed is true if the last pass found a use for it.
+	needed bool
+	// offset is how many bytes had arrived before the transfer started.
+	offset int
 	// load is what the holder had to send at the start, this preview included.
 	load           int
 	started, heard time.Time
@@ -33,27 +36,24 @@ func (t *transfer) lags(now time.Time) bool {
 	return now.Sub(t.heard) > stallAfter || now.Sub(t.started) > stallAfter+slowdown*timeFor(t.load, t.holder.linkRate)
 }
 
-func (p *plan) transferOf(id photo.ID) *transfer {
+func (p *plan) transferOf(digest uint32) *transfer {
 	for _, t := range p.transfers {
-		if t.ID == id {
+		if t.Digest == digest {
 			return t
 		}
 	}
 	return nil
 }
 
-// reviewTransfers stops those that no event needs, or all at the cut, and sums up the rest by
-// holder. One that lags goes on beside its stand-in, because a link that is out
+// reviewTransfers sums them up by holder.
+// One that lags goes on beside its stand-in, because a link that is out
 // of budget delivers in a later epoch, and there may be no other holder.
 func (p *plan) reviewTransfers(now time.Time) {
 	for _, h := range p.holders {
 		h.queued, h.stalled = 0, false
 	}
-	for _, t := range slices.Clone(p.transfers) {
-		if len(p.awaiting(t.ID)) == 0 || p.pause.holdsLinks(now) {
-			p.stop(t)
-			continue
-		}
+	for _, t := range p.transfers {
+		t.needed = false
 		t.holder.queued += p.remaining(t.offer)
 		if t.lags(now) {
 			t.holder.stalled = true
@@ -62,18 +62,13 @@ func (p *plan) reviewTransfers(now time.Time) {
 	}
 }
 
-// awaiting gives the searches that were offered a preview and lack it.
-func (p *plan) awaiting(id photo.ID) []*search {
-	return slices.DeleteFunc(p.searches(), func(s *search) bool { return !s.wasOffered(id) })
-}
-
 // start fetches the rest of a preview, in place of any holder that lags with it.
-func (p *plan) start(now time.Time, o offer) {
-	if lagging := p.transferOf(o.ID); lagging != nil {
+func (p *plan) start(now time.Time, event uint64, o offer) {
+	if lagging := p.transferOf(o.Digest); lagging != nil {
 		p.stop(lagging)
 		lagging.holder.failed(now)
 	}
-	t := &transfer{o, p.held(o.ID) > 0, o.holder.queued + p.remaining(o), now, now}
+	t := &transfer{o, event, true, p.held(o.ID), o.holder.queued + p.remaining(o), now, now}
 	p.transfers = append(p.transfers, t)
 	p.orders.starts = append(p.orders.starts, t)
 }
@@ -93,9 +88,18 @@ func (p *plan) end(t *transfer) bool {
 	return i >= 0
 }
 
-// received takes in the number of a transfer's next bytes.
-func (p *plan) received(now time.Time, t *transfer, n int) {
-	t.heard = now
+// received takes in a preview's description, and the number of its next bytes. If it
+// looks like another of its event or like a hidden one, the next pass finds no use for it.
+func (p *plan) received(now time.Time, t *transfer, o photo.Offer, n int) {
+	if !t.seen() {
+		for _, s := range p.searches() {
+			if s.event == t.event {
+				s.described++
+			}
+		}
+	}
+	t.Shot, t.Size, t.heard = o.Shot, o.Size, now
+	p.seen.Add(t.Digest, t.Offer)
 	t.holder.spent += n
 }
 
@@ -105,13 +109,9 @@ func (p *plan) delivered(now time.Time, t *transfer, item *ledger.Item) {
 		t.holder.timed(t.load, now.Sub(t.started))
 		t.holder.rest = 0
 	}
-	if other := p.transferOf(t.ID); other != nil {
-		p.stop(other)
-	}
-	for _, s := range p.awaiting(t.ID) {
-		// Another event may have the same photo from another report, and must fetch that.
-		if slices.Contains(s.offers, t.offer) {
-			s.try(item.Photo.Shot)
+	for _, s := range p.searches() {
+		if s.event == t.event {
+			s.fetched = append(s.fetched, item)
 		}
 	}
 	p.record(now, item)
@@ -122,11 +122,14 @@ func (p *plan) failed(now time.Time, t *transfer, err error) {
 	if !p.end(t) {
 		return
 	}
-	t.holder.failed(now)
+	if !errors.Is(err, errAbsent) {
+		t.holder.failed(now)
+	}
 	// Damage may be an earlier holder's doing, unless this one sent every byte.
-	if errors.Is(err, errAbsent) || errors.Is(err, photo.ErrBadPreview) && !t.resumed {
-		for _, s := range p.awaiting(t.ID) {
-			s.offers = slices.DeleteFunc(s.offers, func(o offer) bool { return o.ID == t.ID && o.holder == t.holder })
+	if errors.Is(err, errAbsent) || errors.Is(err, photo.ErrBadPreview) && t.offset == 0 {
+		p.seen.Remove(t.Digest)
+		for _, s := range p.searches() {
+			s.absent[t.key()] = true
 		}
 	}
 }
