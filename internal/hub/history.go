@@ -6,12 +6,10 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"crest/internal/base/sleep"
 	"crest/internal/base/wire"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
@@ -40,7 +38,7 @@ type history struct {
 	current atomic.Pointer[memo]
 	// recalled takes the first memo that goes beyond the ledger.
 	recalled chan ledger.Reach
-	// heard holds the IDs of the cloudlets that remember nothing beyond it.
+	// heard holds, by ID, the last exchange of each cloudlet that remembers nothing beyond it.
 	heard sync.Map
 	// limited holds each cloudlet's last link.MemoLimited, which shares the exchange.
 	limited sync.Map
@@ -51,8 +49,7 @@ type history struct {
 // memo is one edition. It is empty until the history has begun.
 type memo struct {
 	head
-	signed   []byte
-	replaced chan struct{}
+	signed []byte
 }
 
 // recall is the error that ends a hub's links when a cloudlet remembers more than the ledger.
@@ -62,7 +59,7 @@ func (*recall) Error() string { return "a cloudlet remembers more than the ledge
 
 func newHistory(book *ledger.Ledger, hubKeys []string, sign func([]byte) []byte, now func() time.Time, waiting func(string, int)) *history {
 	h := &history{ledger: book, hubKeys: hubKeys, sign: sign, now: now, waiting: waiting, recalled: make(chan ledger.Reach, 1)}
-	h.current.Store(&memo{replaced: make(chan struct{})})
+	h.current.Store(&memo{})
 	h.update()
 	return h
 }
@@ -85,8 +82,10 @@ func (h *history) run(ctx context.Context) error {
 func (h *history) update() {
 	reach, was := h.ledger.Reach(), h.current.Load()
 	if text := encodeMemo(reach); reach.Born != 0 && headOf(text) != was.head {
-		h.current.Store(&memo{headOf(text), h.sign(text), make(chan struct{})})
-		close(was.replaced)
+		h.current.Store(&memo{headOf(text), h.sign(text)})
+		for _, e := range h.heard.Range {
+			e.(*exchange).supply()
+		}
 	}
 }
 
@@ -115,64 +114,81 @@ func (h *history) limitedAt(cloudlet string) int64 {
 type exchange struct {
 	*history
 	conn *link.Conn
+	// pass takes the rounds' messages, and last the cause of the link's end.
+	pass func([]byte, error)
 	// expected is the kind of message that the cloudlet owes, or 0.
 	expected byte
 	// holding keeps the rounds' messages in held, while the cloudlet may know more than the ledger.
 	holding bool
 	held    [][]byte
+	ended   bool
+
+	mu sync.Mutex
+	// kept is the head of the memo that the cloudlet has. resting is true for a while after one was sent.
+	kept    head
+	resting bool
 }
 
-func (h *history) meet(conn *link.Conn) *exchange {
+func (h *history) meet(conn *link.Conn, pass func([]byte, error)) *exchange {
 	h.limited.Delete(conn.Peer())
 	h.waiting(conn.Peer(), 0)
-	return &exchange{history: h, conn: conn, expected: link.MemoHead}
+	return &exchange{history: h, conn: conn, pass: pass, expected: link.MemoHead}
 }
 
-// receive returns the next message for the rounds.
-func (e *exchange) receive(ctx context.Context) ([]byte, error) {
-	for e.holding || len(e.held) == 0 {
-		msg, err := e.conn.Receive(ctx)
-		if err != nil {
-			return nil, err
-		}
-		switch kind, content := link.ParseMemo(msg); {
-		case kind == link.MemoLimited:
-			counts := wire.NewReader(content)
-			reports, calls := counts.Int(), counts.Int()
-			e.waiting(e.conn.Peer(), int(min(max(calls, 0), math.MaxInt32)))
-			e.limited.Store(e.conn.Peer(), max(reports, 0))
-		case kind == 0 && len(e.held) < maxHeld:
-			e.held = append(e.held, msg)
-		case kind == 0 || kind != e.expected:
-			return nil, errors.Join(errOutOfTurn, e.conn.Close())
-		case kind == link.MemoHead:
-			e.takeHead(ctx, headOf(content))
-		default:
-			e.takeMemo(ctx, content)
-		}
+// take is the link's handler.
+func (e *exchange) take(msg []byte, err error) {
+	if e.ended {
+		return
 	}
-	msg := e.held[0]
-	e.held = slices.Delete(e.held, 0, 1)
-	return msg, nil
+	if err == nil {
+		err = e.sort(msg)
+	}
+	if e.ended = err != nil; e.ended {
+		e.pass(nil, err)
+	} else if !e.holding {
+		for _, msg := range e.held {
+			e.pass(msg, nil)
+		}
+		e.held = nil
+	}
 }
 
-func (e *exchange) takeHead(ctx context.Context, theirs head) {
+func (e *exchange) sort(msg []byte) error {
+	switch kind, content := link.ParseMemo(msg); {
+	case kind == link.MemoLimited:
+		counts := wire.NewReader(content)
+		reports, calls := counts.Int(), counts.Int()
+		e.waiting(e.conn.Peer(), int(min(max(calls, 0), math.MaxInt32)))
+		e.limited.Store(e.conn.Peer(), max(reports, 0))
+	case kind == 0 && len(e.held) < maxHeld:
+		e.held = append(e.held, msg)
+	case kind == 0 || kind != e.expected:
+		return errors.Join(errOutOfTurn, e.conn.Close())
+	case kind == link.MemoHead:
+		e.takeHead(headOf(content))
+	default:
+		e.takeMemo(content)
+	}
+	return nil
+}
+
+func (e *exchange) takeHead(theirs head) {
 	ours := e.current.Load().head
 	ahead := theirs.born != ours.born || theirs.progress > ours.progress
 	if theirs.born == 0 || theirs.saysAs(ours) && !ahead {
-		e.agree(ctx, theirs)
+		e.agree(theirs)
 		return
 	}
 	e.expected, e.holding = link.MemoBody, ahead
-	_ = e.conn.SendMemo(link.MemoAsk, nil) // a link that has ended fails the next Receive
+	_ = e.conn.SendMemo(link.MemoAsk, nil) // a link that has ended says so to its handler
 }
 
 // takeMemo passes over a memo that no hub signed, so that no cloudlet can stop the hubs or revoke anybody.
-func (e *exchange) takeMemo(ctx context.Context, signed []byte) {
+func (e *exchange) takeMemo(signed []byte) {
 	text, genuine := link.OpenMemo(signed, e.hubKeys)
 	reach, err := decodeMemo(text, e.now().UTC())
 	if own := e.ledger.Reach(); !genuine || err != nil || own.Covers(reach) && headOf(text).progress <= progress(own) {
-		e.agree(ctx, head{})
+		e.agree(head{})
 		return
 	}
 	slog.Warn("a cloudlet remembers more of the cluster's history than the ledger holds", "cloudlet", e.conn.Peer())
@@ -184,28 +200,34 @@ func (e *exchange) takeMemo(ctx context.Context, signed []byte) {
 }
 
 // agree lets the rounds go ahead with a cloudlet that keeps the memo with this head.
-func (e *exchange) agree(ctx context.Context, kept head) {
-	e.expected, e.holding = 0, false
-	e.heard.Store(e.conn.Peer(), true)
-	go e.supply(ctx, kept)
+func (e *exchange) agree(kept head) {
+	e.expected, e.holding, e.kept = 0, false, kept
+	// A link that has been replaced must not take its successor's place.
+	for old, loaded := e.heard.LoadOrStore(e.conn.Peer(), e); loaded && e.conn.Err() == nil && !e.heard.CompareAndSwap(e.conn.Peer(), old, e); {
+		old, _ = e.heard.Load(e.conn.Peer())
+	}
+	e.supply()
 }
 
-// supply sends new editions, for as long as the link lasts.
-func (e *exchange) supply(ctx context.Context, kept head) {
-	member, _ := e.ledger.Member(e.conn.Peer())
-	epoch := e.ledger.FirstRules().Settings.Epoch()
-	for {
-		m := e.current.Load()
-		due := !m.saysAs(kept) || m.progress > kept.progress && rand.IntN(max(len(e.ledger.Fleet()), 1)) < progressKeepers
-		if part := float64(len(m.signed)) / float64(member.BudgetBytes); due && m.born != 0 && part*memoBurst <= 1 {
-			if kept = m.head; e.conn.SendMemo(link.MemoBody, m.signed) != nil || !sleep.For(ctx, time.Duration(part*memoShare*float64(epoch))) {
-				return
-			}
-		}
-		select {
-		case <-m.replaced:
-		case <-e.conn.Done():
-			return
-		}
+// supply sends the current edition, if the cloudlet is due it.
+func (e *exchange) supply() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	m := e.current.Load()
+	due := !m.saysAs(e.kept) || m.progress > e.kept.progress && rand.IntN(max(len(e.ledger.Fleet()), 1)) < progressKeepers
+	if !due || m.born == 0 || e.resting {
+		return
 	}
+	member, _ := e.ledger.Member(e.conn.Peer())
+	part := float64(len(m.signed)) / float64(member.BudgetBytes)
+	if part*memoBurst > 1 || e.conn.SendMemo(link.MemoBody, m.signed) != nil {
+		return
+	}
+	e.kept, e.resting = m.head, true
+	time.AfterFunc(time.Duration(part*memoShare*float64(e.ledger.FirstRules().Settings.Epoch())), func() {
+		e.mu.Lock()
+		e.resting = false
+		e.mu.Unlock()
+		e.supply()
+	})
 }

@@ -32,7 +32,7 @@ type linkEvent struct {
 }
 
 // queuedEvents holds a whole fleet's pushes while the hub is computing.
-const queuedEvents = 4096
+const queuedEvents = 1 << 14
 
 func newLinks(listener *link.Listener, history *history) *links {
 	return &links{listener: listener, history: history, events: make(chan linkEvent, queuedEvents), began: time.Now()}
@@ -40,8 +40,6 @@ func newLinks(listener *link.Listener, history *history) *links {
 
 // accept takes calls until ctx ends, and shows each to connected as well.
 func (l *links) accept(ctx context.Context, connected func(*link.Conn, *dispatch.Asker)) error {
-	var readers sync.WaitGroup
-	defer readers.Wait()
 	for {
 		conn, err := l.listener.Accept(ctx)
 		if err != nil {
@@ -55,7 +53,9 @@ func (l *links) accept(ctx context.Context, connected func(*link.Conn, *dispatch
 		l.newest.Store(conn.Peer(), conn)
 		l.askers.Store(conn.Peer(), asker)
 		l.post(ctx, linkEvent{conn: conn, opened: true})
-		readers.Go(func() { l.read(ctx, conn) })
+		conn.Handle(l.history.meet(conn, func(message []byte, err error) {
+			l.post(ctx, linkEvent{conn: conn, message: message, ended: err != nil})
+		}).take)
 	}
 }
 
@@ -67,16 +67,6 @@ func (l *links) ask(ctx context.Context, cloudlet string, topic dispatch.Topic, 
 		}
 	}
 	return nil, net.ErrClosed
-}
-
-func (l *links) read(ctx context.Context, conn *link.Conn) {
-	for exchange := l.history.meet(conn); ; {
-		message, err := exchange.receive(ctx)
-		l.post(ctx, linkEvent{conn: conn, message: message, ended: err != nil})
-		if err != nil {
-			return
-		}
-	}
 }
 
 func (l *links) post(ctx context.Context, event linkEvent) {

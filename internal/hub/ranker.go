@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"crest/internal/hub/gallery"
@@ -27,6 +29,8 @@ type ranker struct {
 	clock       *clock
 	// conns holds each cloudlet's open link.
 	conns map[string]*link.Conn
+	// arrived holds the messages that the rounds have yet to be given.
+	arrived map[string]*rounds.Arrivals
 	// fleet is what the rounds were last told.
 	fleet []ledger.Member
 	// enrolled holds what the gallery and the listener were last told of each cloudlet.
@@ -38,7 +42,7 @@ type ranker struct {
 func newRanker(book *ledger.Ledger, photos *gallery.Gallery, links *links, clock *clock) *ranker {
 	r := &ranker{
 		ledger: book, gallery: photos, links: links, clock: clock, conns: map[string]*link.Conn{},
-		fleet: book.Fleet(), enrolled: map[string]config.Enrolled{}, worked: make(chan struct{}, 1),
+		fleet: book.Fleet(), enrolled: map[string]config.Enrolled{}, arrived: map[string]*rounds.Arrivals{}, worked: make(chan struct{}, 1),
 	}
 	r.coordinator = rounds.NewCoordinator(rounds.Config{Fleet: roundsFleet(r.fleet), Ledger: book, Link: r.linkState, Background: r.background}, clock.now())
 	r.followFleet()
@@ -74,6 +78,7 @@ func (r *ranker) run(ctx context.Context, asker *asker) error {
 		for range len(r.links.events) {
 			r.handle(<-r.links.events)
 		}
+		r.receive()
 		if err := r.advance(); err != nil {
 			return err
 		}
@@ -103,6 +108,9 @@ func (r *ranker) run(ctx context.Context, asker *asker) error {
 
 func (r *ranker) handle(event linkEvent) {
 	id := event.conn.Peer()
+	if (event.opened || event.ended) && r.arrived[id] != nil {
+		r.receive()
+	}
 	switch {
 	case event.opened:
 		r.coordinator.Disconnected(id)
@@ -111,9 +119,22 @@ func (r *ranker) handle(event linkEvent) {
 	case event.ended:
 		r.hangUp(id)
 	default:
-		if err := r.coordinator.Receive(id, event.message, r.clock.now()); err != nil {
-			slog.Warn("closing a link", "error", err)
-			r.hangUp(id)
+		if r.arrived[id] == nil {
+			r.arrived[id] = &rounds.Arrivals{From: id}
+		}
+		r.arrived[id].Messages = append(r.arrived[id].Messages, event.message)
+	}
+}
+
+// receive gives the rounds the messages that have arrived.
+func (r *ranker) receive() {
+	all := slices.Collect(maps.Values(r.arrived))
+	r.arrived = map[string]*rounds.Arrivals{}
+	r.coordinator.ReceiveAll(all, r.clock.now())
+	for _, a := range all {
+		if a.Err != nil {
+			slog.Warn("closing a link", "error", a.Err)
+			r.hangUp(a.From)
 		}
 	}
 }

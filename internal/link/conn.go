@@ -24,9 +24,6 @@ const (
 
 var classOf = [laneCount]budget.Class{budget.Ranking, budget.Control, budget.Dispatch, budget.Photo}
 
-// messageCost is what a waiting message weighs beyond its bytes.
-const messageCost = 64
-
 // The acknowledgement of a plain dispatch waits so long for a reply to ride on. A hub
 // replies to a batch of calls once it is committed, and a cloudlet with its next batch.
 const (
@@ -56,7 +53,7 @@ type Conn struct {
 	lanes   [laneCount]*lane.Lane // nil until used
 	pacer   pacer
 	streams streams
-	inboxes [laneCount][][]byte
+	inboxes [laneCount]inbox
 	unread  int // the weight of all that waits to be read
 
 	proven    bool
@@ -154,50 +151,6 @@ func (c *Conn) queue(id laneID, msg []byte, urgent bool) error {
 	return err
 }
 
-// Receive returns the next message of the ranking lane. Those that arrived
-// before the Conn ended are still returned, and then the cause.
-func (c *Conn) Receive(ctx context.Context) ([]byte, error) {
-	for {
-		if msg, err := c.take(ctx, rankingLane); err != nil || c.divert == nil || !c.divert(msg) {
-			return msg, err
-		}
-	}
-}
-
-// ReceiveDispatch is Receive for dispatches.
-func (c *Conn) ReceiveDispatch(ctx context.Context) ([]byte, error) { return c.take(ctx, dispatchLane) }
-
-func (c *Conn) take(ctx context.Context, id laneID) ([]byte, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if err := c.await(ctx, func() bool { return len(c.inboxes[id]) > 0 }); err != nil {
-		return nil, err
-	}
-	inbox := c.inboxes[id]
-	msg := inbox[0]
-	inbox[0], c.inboxes[id] = nil, inbox[1:]
-	c.unread -= len(msg) + messageCost
-	return msg, nil
-}
-
-// await needs the lock. It waits until ready, and fails if the Conn or ctx ends first.
-func (c *Conn) await(ctx context.Context, ready func() bool) error {
-	if ready() {
-		return nil
-	}
-	defer context.AfterFunc(ctx, func() { c.locked(c.changed.Broadcast) })()
-	for !ready() {
-		if err := c.Err(); err != nil {
-			return err
-		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		c.changed.Wait()
-	}
-	return nil
-}
-
 // receive takes a datagram of the session from a socket's reader, and reports
 // whether the peer sealed it. One that it did, but is malformed, ends the Conn.
 func (c *Conn) receive(d datagram, from route) bool {
@@ -269,8 +222,7 @@ func (c *Conn) deliver(id laneID, msg []byte) (err error) {
 	case photoLane:
 		err = c.takeFrame(msg)
 	default:
-		c.inboxes[id] = append(c.inboxes[id], msg)
-		c.unread += len(msg) + messageCost
+		c.put(id, msg)
 	}
 	if c.changed.Broadcast(); c.unread > lane.MaxQueued {
 		return lane.ErrOverflow
@@ -321,6 +273,9 @@ func (c *Conn) ifOpen() *Conn {
 	return c
 }
 
+// Context ends with the Conn.
+func (c *Conn) Context() context.Context { return c.ctx }
+
 // Done is closed when the Conn has ended.
 func (c *Conn) Done() <-chan struct{} { return c.ctx.Done() }
 
@@ -352,4 +307,7 @@ func (c *Conn) finish(cause error) {
 		c.timer.Stop()
 	}
 	c.keys = keyring{}
+	for id := range laneCount {
+		c.startHandler(id)
+	}
 }

@@ -30,6 +30,7 @@ func (t Topic) urgent() bool { return t != Calls }
 type Lane interface {
 	SendDispatch(msg []byte, urgent bool) error
 	ReceiveDispatch(ctx context.Context) ([]byte, error)
+	HandleDispatches(f func(msg []byte, err error))
 }
 
 // Handler answers a question at a cloudlet, in a goroutine of its own. Its ctx ends with the link.
@@ -90,25 +91,25 @@ type outcome struct {
 func NewAsker(ctx context.Context, lane Lane) *Asker {
 	ended, end := context.WithCancelCause(ctx)
 	a := &Asker{lane: lane, ended: ended, open: map[uint64]chan outcome{}}
-	go func() { end(a.listen(ctx)) }()
+	lane.HandleDispatches(func(msg []byte, err error) {
+		if err != nil {
+			end(err)
+		} else {
+			a.hear(msg)
+		}
+	})
 	return a
 }
 
-func (a *Asker) listen(ctx context.Context) error {
-	for {
-		msg, err := a.lane.ReceiveDispatch(ctx)
-		if err != nil {
-			return err
-		}
-		r := wire.NewReader(msg)
-		number, refused, body := r.Uint(), r.Bool(), r.Bytes()
-		got := outcome{body, r.End()}
-		if refused {
-			got = outcome{nil, Refusal(body)}
-		}
-		if waiting := a.take(number); waiting != nil {
-			waiting <- got
-		}
+func (a *Asker) hear(msg []byte) {
+	r := wire.NewReader(msg)
+	number, refused, body := r.Uint(), r.Bool(), r.Bytes()
+	got := outcome{body, r.End()}
+	if refused {
+		got = outcome{nil, Refusal(body)}
+	}
+	if waiting := a.take(number); waiting != nil {
+		waiting <- got
 	}
 }
 

@@ -19,6 +19,14 @@ func (p pipe) ReceiveDispatch(ctx context.Context) ([]byte, error) {
 	}
 }
 
+func (p pipe) HandleDispatches(f func([]byte, error)) {
+	go func() {
+		for msg := range p.in {
+			f(msg, nil)
+		}
+	}()
+}
+
 func TestAQuestionThatWaitsHoldsUpNoOther(t *testing.T) {
 	link, end := context.WithCancel(t.Context())
 	down, up := make(chan []byte, 8), make(chan []byte, 8)
