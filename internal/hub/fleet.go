@@ -36,11 +36,14 @@ func roundsFleet(members []ledger.Member) (fleet []rounds.Member) {
 // followFleet brings the rounds, the gallery and the links up to the ledger's fleet.
 // It reports whether that was news to the rounds.
 func (r *ranker) followFleet() (changed bool) {
-	fleet := r.ledger.Fleet()
+	fleet, latest := r.ledger.Fleet(), r.ledger.Latest()
 	if changed, r.fleet = !reflect.DeepEqual(fleet, r.fleet), fleet; changed {
 		r.coordinator.SetFleet(roundsFleet(fleet))
+	} else if latest == r.followed && len(r.enrolled) > 0 {
+		return false
 	}
-	keyed, shutOut := admitted(fleet, r.ledger.Latest())
+	r.followed = latest
+	keyed, shutOut := admitted(fleet, latest)
 	for _, e := range keyed {
 		if r.enrolled[e.ID] == e {
 			continue

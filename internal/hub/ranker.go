@@ -35,6 +35,8 @@ type ranker struct {
 	fleet []ledger.Member
 	// enrolled holds what the gallery and the listener were last told of each cloudlet.
 	enrolled map[string]config.Enrolled
+	// followed is the latest ranking as of then.
+	followed *ranking.Ranking
 	// worked is signalled when work in the background is done.
 	worked chan struct{}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"crest/internal/base/wire"
@@ -60,6 +61,8 @@ type Bulk struct {
 	sentAll        bool
 	gotAll         bool
 	aborted        bool
+	// readable is what AfterReadable has yet to start.
+	readable func()
 }
 
 // OpenBulk opens a stream. The peer learns of it with the first write.
@@ -84,11 +87,31 @@ func (c *Conn) AcceptBulk(ctx context.Context) (*Bulk, error) {
 	return b, nil
 }
 
+// AfterReadable starts f in a goroutine once Read would not wait, so that a stream
+// which may be silent for hours needs none meanwhile.
+func (b *Bulk) AfterReadable(f func()) {
+	once := sync.OnceFunc(func() { go f() })
+	stop := context.AfterFunc(b.conn.ctx, once)
+	b.conn.locked(func() {
+		b.readable = func() { stop(); once() }
+		b.notify()
+	})
+}
+
+func (b *Bulk) mayRead() bool { return len(b.unread) > 0 || b.gotAll || b.aborted }
+
+func (b *Bulk) notify() {
+	if b.readable != nil && b.mayRead() {
+		b.readable()
+		b.readable = nil
+	}
+}
+
 func (b *Bulk) Read(p []byte) (int, error) {
 	c := b.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	err := c.await(context.Background(), func() bool { return len(b.unread) > 0 || b.gotAll || b.aborted })
+	err := c.await(context.Background(), b.mayRead)
 	switch {
 	case err != nil:
 		return 0, err
@@ -157,6 +180,7 @@ func (b *Bulk) discard() {
 	b.aborted, b.unsent, b.unread = true, nil, nil
 	b.unschedule()
 	delete(c.streams.byID, b.id)
+	b.notify()
 	c.changed.Broadcast()
 }
 
@@ -241,6 +265,7 @@ func (c *Conn) takeFrame(frame []byte) error {
 		return wire.ErrMalformed
 	default:
 		b.unread, b.gotAll, c.unread = append(b.unread, data...), kind == frameLast, c.unread+len(data)
+		b.notify()
 		b.forgetIfDone()
 	}
 	return nil

@@ -168,29 +168,12 @@ func (c *Collector) Meet(ctx context.Context, cloudlet string, link *dispatch.As
 	last := c.busy[cloudlet]
 	c.busy[cloudlet] = done
 	c.mu.Unlock()
+	t := &taker{Collector: c, cloudlet: cloudlet, link: link, done: done}
 	go func() {
-		defer close(done)
-		for _, first := range []chan struct{}{last, c.ready} {
-			if first != nil && !await(ctx, first) {
-				return
-			}
-		}
-		for {
-			err := c.collect(ctx, cloudlet, link)
-			select {
-			case <-link.Done():
-				return
-			default:
-			}
-			if ctx.Err() != nil {
-				return
-			}
-			pause := retryPause // the link may be ending
-			if errors.As(err, new(dispatch.Refusal)) || errors.Is(err, wire.ErrMalformed) || damaged(err) {
-				slog.Warn("cannot take a cloudlet's calls", "cloudlet", cloudlet, "error", err)
-				pause = refusalPause
-			}
-			sleep.For(ctx, pause)
+		if (last == nil || await(ctx, last)) && await(ctx, c.ready) {
+			t.begin(ctx)
+		} else {
+			close(done)
 		}
 	}()
 }
@@ -203,32 +186,67 @@ func await(ctx context.Context, done <-chan struct{}) bool {
 	return ctx.Err() == nil
 }
 
-// collect begins with the cloudlet's cursor, and returns only with an error.
-func (c *Collector) collect(ctx context.Context, cloudlet string, link *dispatch.Asker) error {
+// taker takes the calls of one link. Most links wait for a batch at any time, and none keeps a goroutine for that.
+type taker struct {
+	*Collector
+	cloudlet string
+	link     *dispatch.Asker
+	codec    call.Codec
+	done     chan struct{}
+}
+
+// begin asks with the cloudlet's cursor.
+func (t *taker) begin(ctx context.Context) {
 	var cursor call.Cursor
-	var codec call.Codec
-	err := c.register.CatchUp(ctx, Patience)
+	err := t.register.CatchUp(ctx, Patience)
 	if err == nil {
-		err = c.register.view(func(x index) error { cursor = *x.cursor(cloudlet); return nil })
+		err = t.register.view(func(x index) error { cursor = *x.cursor(t.cloudlet); return nil })
 	}
-	for question := cursor.Encode(); err == nil; question = nil {
-		answer, err := link.Ask(ctx, dispatch.Calls, question)
-		if err != nil {
-			return err
-		}
-		batch, err := codec.Decode(answer)
-		if err != nil {
-			return err
-		}
-		for i := range batch.Calls {
-			if arrived := &batch.Calls[i]; arrived.Received.IsZero() { // it was saved before the cloudlet knew the time
-				arrived.Received = c.now().UTC()
+	t.codec = call.Codec{}
+	t.goOn(ctx, cursor.Encode(), err)
+}
+
+// goOn asks the next question, or after an error begins again.
+func (t *taker) goOn(ctx context.Context, question []byte, err error) {
+	if err == nil {
+		t.link.Pose(dispatch.Calls, question, func(answer []byte, err error) {
+			if err == nil {
+				err = t.take(ctx, answer)
 			}
+			t.goOn(ctx, nil, err)
+		})
+		return
+	}
+	select {
+	case <-t.link.Done():
+	case <-ctx.Done():
+	default:
+		pause := retryPause // the link may be ending
+		if errors.As(err, new(dispatch.Refusal)) || errors.Is(err, wire.ErrMalformed) || damaged(err) {
+			slog.Warn("cannot take a cloudlet's calls", "cloudlet", t.cloudlet, "error", err)
+			pause = refusalPause
 		}
-		o := offered{call.Delivery{Producer: cloudlet, Batch: *batch}, make(chan struct{})}
-		if c.tell(func() { c.batches = append(c.batches, o) }); !await(ctx, o.committed) {
-			return ctx.Err()
+		if sleep.For(ctx, pause) {
+			go t.begin(ctx)
+			return
 		}
 	}
-	return err
+	close(t.done)
+}
+
+// take returns once a batch is committed.
+func (t *taker) take(ctx context.Context, answer []byte) error {
+	batch, err := t.codec.Decode(answer)
+	if err != nil {
+		return err
+	}
+	for i := range batch.Calls {
+		if arrived := &batch.Calls[i]; arrived.Received.IsZero() { // it was saved before the cloudlet knew the time
+			arrived.Received = t.now().UTC()
+		}
+	}
+	o := offered{call.Delivery{Producer: t.cloudlet, Batch: *batch}, make(chan struct{})}
+	t.tell(func() { t.batches = append(t.batches, o) })
+	await(ctx, o.committed)
+	return ctx.Err()
 }

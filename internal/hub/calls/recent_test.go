@@ -42,6 +42,14 @@ func (p pipe) ReceiveDispatch(ctx context.Context) ([]byte, error) {
 	}
 }
 
+func (p pipe) HandleDispatches(f func([]byte, error)) {
+	go func() {
+		for msg := range p.in {
+			f(msg, nil)
+		}
+	}()
+}
+
 // collect has a new leader take these batches from p1, and returns the cursor that it gave.
 func (d *desk) collect(batches ...*call.Batch) (cursor *call.Cursor) {
 	ctx, stop := context.WithCancel(context.Background())

@@ -38,7 +38,7 @@ func (l *Ledger) Backlog() ranking.Backlog {
 	for _, missing := range latest.Missing {
 		uncounted[missing.ID] = ranking.Uncounted{ID: missing.ID, Missing: true}
 	}
-	marks := l.Marks()
+	marks := maps.Clone(l.Marks())
 	for _, member := range l.Fleet() {
 		if !member.Serves(latest.Epoch) {
 			delete(marks, member.ID)

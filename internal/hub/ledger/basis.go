@@ -5,6 +5,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step"
 	"crest/internal/step/catalog"
@@ -13,6 +14,7 @@ import (
 
 // caches hold what was last read or worked out about steps, by their index.
 type caches struct {
+	steps     *lru.Cache[uint64, *ranking.Step]
 	snapshots *lru.Cache[uint64, *step.Snapshot]
 	bases     *lru.Cache[uint64, *step.Basis]
 	shown     *lru.Cache[*step.State, *catalog.Catalog]
@@ -20,6 +22,7 @@ type caches struct {
 
 func newCaches() (c caches) {
 	// These fail only for a size below one.
+	c.steps, _ = lru.New[uint64, *ranking.Step](2)
 	c.snapshots, _ = lru.New[uint64, *step.Snapshot](16)
 	c.bases, _ = lru.New[uint64, *step.Basis](8)
 	c.shown, _ = lru.New[*step.State, *catalog.Catalog](1)

@@ -152,6 +152,7 @@ func (l *Ledger) Load(r io.Reader) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.mem = next
+	l.steps.Purge()
 	l.announce()
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
+	fastjson "github.com/segmentio/encoding/json"
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 	"golang.org/x/sync/errgroup"
@@ -147,12 +148,13 @@ func pack(v any) ([]byte, error) {
 	return compressor.EncodeAll(data, nil), nil
 }
 
+// unpack is on a ranking's path at every hub of several. The standard decoder takes five times as long.
 func unpack(packed []byte, v any) error {
 	data, err := decompressor.DecodeAll(packed, nil)
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(data, v)
+	return fastjson.Unmarshal(data, v)
 }
 
 // write stores an effect as the nth fact. A ranking waits for this, so its

@@ -140,6 +140,7 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 	}
 	if l.mem.absorb(e); e.snapshot != nil {
 		l.snapshots.Add(e.step.Index, e.snapshot)
+		l.steps.Add(e.step.Index, e.step) // a ranking's first reader needs it
 	}
 	l.mem.applied = index
 	l.announce()

@@ -24,13 +24,8 @@ type Loss struct {
 	Step uint64 `json:"step"`
 }
 
-// Marks returns the mark with the highest cut of each cloudlet. The map is the
-// caller's own.
-func (l *Ledger) Marks() map[string]Mark {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return maps.Clone(l.mem.marks)
-}
+// Marks returns the mark with the highest cut of each cloudlet.
+func (l *Ledger) Marks() map[string]Mark { return l.view().marks }
 
 // AcceptLoss removes a cloudlet's mark, but for its gaps, so that the log which it has now is
 // counted again.
@@ -49,7 +44,11 @@ func (l *Ledger) Losses() []Loss {
 	return orEmpty(slices.Clip(l.mem.losses))
 }
 
+// marksWith returns nil if the stored marks stand.
 func (m *memory) marksWith(seen map[string]Mark) map[string]Mark {
+	if len(seen) == 0 && len(m.published) > 0 {
+		return nil
+	}
 	marks := maps.Clone(m.marks)
 	for id, mark := range seen {
 		if mark.Cut >= marks[id].Cut {

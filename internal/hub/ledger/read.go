@@ -190,6 +190,9 @@ func (l *Ledger) Step(index uint64) (*ranking.Step, error) {
 	if index < 1 || index > uint64(len(l.view().published)) {
 		return nil, fmt.Errorf("%w: there is no step %d", ErrNotFound, index)
 	}
+	if s, ok := l.steps.Get(index); ok {
+		return s, nil
+	}
 	return fetch[ranking.Step](l.disk, stepsBucket, number(index))
 }
 

@@ -148,6 +148,10 @@ func (b *Book) requestRenewal() {
 	}
 }
 
+// restPerHundred accounts spaces the renewals of a large book, in which some lease always runs low.
+// One is renewed with three quarters left, so it seldom runs out meanwhile.
+const restPerHundred = 2 * time.Millisecond
+
 func (b *Book) run(renew func()) {
 	defer close(b.stopped)
 	for {
@@ -157,6 +161,13 @@ func (b *Book) run(renew func()) {
 		case <-b.renewals:
 		}
 		renew()
+		b.mu.Lock()
+		rest := time.Duration(len(b.accounts)/100) * restPerHundred
+		b.mu.Unlock()
+		select {
+		case <-b.stop:
+		case <-time.After(rest):
+		}
 	}
 }
 
@@ -204,6 +215,18 @@ func (b *Book) all() map[string]*Account {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return maps.Clone(b.accounts)
+}
+
+func (b *Book) where(keep func(*Account) bool) map[string]*Account {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	some := map[string]*Account{}
+	for id, a := range b.accounts {
+		if keep(a) {
+			some[id] = a
+		}
+	}
+	return some
 }
 
 // save records every account, with a fresh lease or with none. A failing disk

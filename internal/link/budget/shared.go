@@ -1,9 +1,6 @@
 package budget
 
-import (
-	"maps"
-	"time"
-)
+import "time"
 
 // Shared keeps one book for hubs that take turns to send, as a log of records.
 type Shared interface {
@@ -101,12 +98,11 @@ type sharedRenewer struct {
 
 // renew grants nothing if the record cannot be saved.
 func (s *sharedRenewer) renew() {
-	accounts := s.book.all()
-	low := maps.Clone(accounts)
-	maps.DeleteFunc(low, func(_ string, a *Account) bool { return !a.needsLease() })
-	whole, spare := len(low) >= s.spare, len(accounts)
-	if !whole {
-		accounts, spare = low, s.spare-len(low)
+	accounts := s.book.where((*Account).needsLease)
+	whole, spare := len(accounts) >= s.spare, s.spare-len(accounts)
+	if whole {
+		accounts = s.book.all()
+		spare = len(accounts)
 	}
 	if len(accounts) == 0 {
 		return

@@ -8,6 +8,8 @@ package dispatch
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 
 	"crest/internal/base/wire"
@@ -79,74 +81,78 @@ type Asker struct {
 
 	mu   sync.Mutex
 	last uint64
-	open map[uint64]chan outcome
-}
-
-type outcome struct {
-	answer []byte
-	err    error
+	open map[uint64]func(answer []byte, err error)
 }
 
 // NewAsker takes the lane's answers until ctx or the link ends.
 func NewAsker(ctx context.Context, lane Lane) *Asker {
 	ended, end := context.WithCancelCause(ctx)
-	a := &Asker{lane: lane, ended: ended, open: map[uint64]chan outcome{}}
+	a := &Asker{lane: lane, ended: ended, open: map[uint64]func([]byte, error){}}
+	context.AfterFunc(ended, func() {
+		a.mu.Lock()
+		numbers := slices.Collect(maps.Keys(a.open))
+		a.mu.Unlock()
+		for _, number := range numbers {
+			a.settle(number, nil, context.Cause(ended))
+		}
+	})
 	lane.HandleDispatches(func(msg []byte, err error) {
 		if err != nil {
 			end(err)
+			return
+		}
+		r := wire.NewReader(msg)
+		if number, refused, body := r.Uint(), r.Bool(), r.Bytes(); refused {
+			a.settle(number, nil, Refusal(body))
 		} else {
-			a.hear(msg)
+			a.settle(number, body, r.End())
 		}
 	})
 	return a
 }
 
-func (a *Asker) hear(msg []byte) {
-	r := wire.NewReader(msg)
-	number, refused, body := r.Uint(), r.Bool(), r.Bytes()
-	got := outcome{body, r.End()}
-	if refused {
-		got = outcome{nil, Refusal(body)}
-	}
-	if waiting := a.take(number); waiting != nil {
-		waiting <- got
-	}
-}
-
-func (a *Asker) take(number uint64) chan outcome {
+// settle ends a question, if it is still open.
+func (a *Asker) settle(number uint64, answer []byte, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	waiting := a.open[number]
-	delete(a.open, number)
-	return waiting
+	if then := a.open[number]; then != nil {
+		delete(a.open, number)
+		go then(answer, err)
+	}
 }
 
 // Done is closed once the link has ended.
 func (a *Asker) Done() <-chan struct{} { return a.ended.Done() }
 
-// Ask returns the cloudlet's answer, a Refusal, or why ctx or the link ended first.
-func (a *Asker) Ask(ctx context.Context, topic Topic, question []byte) ([]byte, error) {
-	waiting := make(chan outcome, 1)
+// Pose is Ask for a question that may wait long. It calls then once, in a new goroutine, and until then keeps none.
+func (a *Asker) Pose(topic Topic, question []byte, then func(answer []byte, err error)) (withdraw func(cause error)) {
 	a.mu.Lock()
 	a.last++
 	number := a.last
-	a.open[number] = waiting
+	a.open[number] = then
 	a.mu.Unlock()
-	defer a.take(number)
 
 	var w wire.Writer
 	w.Uint(number)
 	w.Byte(byte(topic))
 	w.Bytes(question)
-	if err := a.lane.SendDispatch(w, topic.urgent()); err != nil {
-		return nil, err
+	withdraw = func(cause error) { a.settle(number, nil, cause) }
+	if err := context.Cause(a.ended); err != nil {
+		withdraw(err)
+	} else if err := a.lane.SendDispatch(w, topic.urgent()); err != nil {
+		withdraw(err)
 	}
-	select {
-	case got := <-waiting:
-		return got.answer, got.err
-	case <-a.ended.Done():
-		return nil, context.Cause(a.ended)
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	return withdraw
+}
+
+// Ask returns the cloudlet's answer, a Refusal, or why ctx or the link ended first.
+func (a *Asker) Ask(ctx context.Context, topic Topic, question []byte) (answer []byte, err error) {
+	done := make(chan struct{})
+	withdraw := a.Pose(topic, question, func(got []byte, failure error) {
+		answer, err = got, failure
+		close(done)
+	})
+	defer context.AfterFunc(ctx, func() { withdraw(ctx.Err()) })()
+	<-done
+	return answer, err
 }
