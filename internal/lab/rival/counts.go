@@ -94,7 +94,9 @@ func (e *epoch) newVotes(i int, from, to uint64) newVotes {
 		before, either, renewed := e.voters(i, recent), e.voters(i, recent, again), sums{}
 		for k := range returning {
 			// Those who voted both now and within this age, less those within a lesser one.
-			renewed[k] = returning[k] + before[k] - either[k] - younger[k]
+			// Where reports replace others, that is only near the truth, and mend sends the difference.
+			both := int64(returning[k]+before[k]) - int64(either[k]+younger[k])
+			renewed[k] = min(uint64(max(both, 0)), votes.first[k])
 			votes.first[k] -= renewed[k]
 		}
 		if younger.add(renewed); age > 0 {

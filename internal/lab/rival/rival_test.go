@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"crest/internal/lab/sim"
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
+	"crest/internal/step/tally"
 )
 
 // randomOptions has steep, flat or tied scores, weighted kinds and repeating reporters.
@@ -80,6 +82,29 @@ func TestNewVotesAreEnoughToFadeScores(t *testing.T) {
 	}
 	if renewals == 0 {
 		t.Error("no scenario renewed a vote")
+	}
+}
+
+// Two reporters come back with forwards, which a third then replaces.
+func TestNewVotesAreNeverNegative(t *testing.T) {
+	on, err := newTrial(randomOptions(t, 2))
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := on.epochs[len(on.epochs)-1]
+	i := slices.IndexFunc(e.Windows, func(w *tally.Window) bool { return len(w.Members(e.Scheme)) > 0 })
+	w := &tally.Window{Site: e.Windows[i].Site, Cuts: ranking.Cuts{Cut: 6, Earlier: []uint64{2, 0}}}
+	vote := tally.After(e.Windows[i].Votes, e.Windows[i].Members(e.Scheme)[0].Seq-1)[0]
+	for n, reporter := range []uint64{1, 2, 1, 2, 3, 3} {
+		vote.Seq, vote.Reporter, vote.Forward = uint64(n+1), reporter, []uint32{0, 0, 7, 8, 7, 8}[n]
+		w.Votes = append(w.Votes, vote)
+	}
+	e.Windows[i] = w
+	v := e.newVotes(i, 2, 6)
+	for _, counts := range append(v.renewed, v.first) {
+		if len(counts) == 0 || slices.Max(slices.Collect(maps.Values(counts))) > 3 {
+			t.Errorf("three reporters cast %v", counts)
+		}
 	}
 }
 
