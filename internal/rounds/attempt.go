@@ -177,8 +177,12 @@ func (a *attempt) pose(i int, ask func(i int) *question) *question {
 // laggards returns those of the awaited producers that the step should go on without.
 func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
 	var gone, lagging []*peer
-	overdue := 0
+	overdue, start := 0, time.Time{}
 	for _, i := range waiting {
+		if q := posed[i]; q != nil {
+			a.foresee(a.peers[i], q)
+			start = slices.MaxFunc([]time.Time{start, q.due, q.sent}, time.Time.Compare)
+		}
 		switch p, q := a.peers[i], posed[i]; {
 		case q == nil, a.known[i].refusal != "", !q.lags(a.c.now) && !p.available(a.in.Epoch, a.c.now):
 			gone = append(gone, p)
@@ -191,17 +195,41 @@ func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
 	switch {
 	case len(gone) > 0 || len(lagging) < len(waiting) || len(waiting) == 0:
 		return gone
-	case a.hurries(lagging), overdue == len(lagging) && !a.bearsWith(lagging):
+	case a.hurries(lagging, start), overdue == len(lagging) && !a.bearsWith(lagging):
 		return lagging
 	}
 	return nil
 }
 
-// hurries reports whether the next ranking should stop waiting for a few cloudlets
-// that lag while the rest have answered. One that answers after all is taken back.
-func (a *attempt) hurries(lagging []*peer) bool {
+// foresee has a question lag early if waiting out its bytes' time would be in vain.
+func (a *attempt) foresee(p *peer, q *question) {
+	c, early := a.c, q.At() == tally.Early
+	if q.lagsAt.IsZero() || q.lags(c.now) {
+		return
+	}
+	// The others gave their samples to Learn. This one would still owe its push.
+	if early && a.job.prepares && c.reached(c.cutOf(a.job)) {
+		q.lagsAt = c.now
+	}
+	if !c.reached(q.lagsAt.Add(-p.crossing(q.replyBytes))) {
+		return
+	}
+	// A link acknowledges a question at once. Counting may take a while, but drawing a sample does not.
+	link := c.config.Link(p.ID)
+	silent := link.SilentFor >= lagAfter && (early || link.SilentFor >= c.now.Sub(q.sent))
+	returns := early && a.job.learns && !p.missingSince.IsZero()
+	if silent || returns || link.OverBudget {
+		q.lagsAt = c.now
+	}
+}
+
+// hurries reports whether the regular job should stop waiting for a few cloudlets that lag
+// while the rest have answered. An exchange that began at start may take a third of the time
+// that was left until the epoch's end. A ranking takes back one that answers after all.
+func (a *attempt) hurries(lagging []*peer, start time.Time) bool {
 	const quiet = 250 * time.Millisecond
-	return a.job == a.c.regular && 2*len(lagging) <= len(a.peers) && a.c.racing(learnBy) && a.c.reached(a.heard.Add(quiet))
+	left := a.c.settings.End(a.in.Epoch).Sub(start)
+	return a.job == a.c.regular && 2*len(lagging) <= len(a.peers) && a.c.reached(start.Add(left/3)) && a.c.reached(a.heard.Add(quiet))
 }
 
 // bearsWith reports whether to wait on for overdue producers, up to an epoch more,

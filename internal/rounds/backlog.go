@@ -12,6 +12,8 @@ import (
 const (
 	// maxRunning is how many jobs of the backlog run at once.
 	maxRunning = 4
+	// restFor is how long before and after each epoch's end the queue leaves the links and the hub alone.
+	restFor = 3 * time.Second
 	// jobBytes is a generous guess at what one job takes of a link, each way.
 	jobBytes = 3000
 	// If budgets have let no job start for starvedEpochs, one starts all the same.
@@ -33,7 +35,7 @@ type backlog struct {
 	queue []*job
 	// asked holds the rankings on demand, in the order of their asking. They commit nothing.
 	asked []*job
-	// startedIn is the regular epoch during which a past job last started.
+	// startedIn is the regular epoch during which a past job last started with all its cloudlets.
 	startedIn int64
 	// owedTurn is true after each regular ranking, so that the queue moves even
 	// if the next one is due at once.
@@ -85,44 +87,47 @@ func (c *Coordinator) reopen(j *job, r *ranking.Ranking) {
 }
 
 func (c *Coordinator) advanceBacklog() (*Proposal, error) {
-	// Where rankings take longer than epochs, the links are never free, and the queue must move all the same.
-	if c.gathers() || c.racing(min(learnBy, c.settings.Epoch()/4)) && !c.owedTurn && !c.racing(-publishBy-c.settings.Epoch()) {
+	// The queue rests around the cut. Revisions also wait for a ranking that is late, unless rankings
+	// take longer than epochs: then the links are never free, and the queue must move all the same.
+	rest := min(restFor, c.settings.Epoch()/4)
+	yields := c.racing(rest) && !c.owedTurn && !c.racing(-publishBy-c.settings.Epoch())
+	if c.gathers() || yields && !c.racing(-rest) {
 		return nil, nil
 	}
 	if err := c.sortQueue(); err != nil {
 		return nil, err
 	}
-	c.advanceAsked()
-	running := 0
-	for _, j := range c.queue {
-		if j.attempt != nil && j.epoch < c.state.Epoch {
-			running++
-		}
+	if !yields {
+		c.advanceAsked()
 	}
-	mayStart := running < maxRunning && len(c.queue) > 0 && c.linksHaveRoom(running)
 	for _, j := range c.queue {
-		peers := c.startWith(j, mayStart || j.epoch == c.state.Epoch)
-		if peers == nil {
+		if yields && j.revision > 0 {
 			continue
 		}
-		if j.attempt == nil && j.epoch < c.state.Epoch {
-			running++
-			c.startedIn = c.regular.epoch
-			mayStart = running < maxRunning && c.linksHaveRoom(running)
-		}
-		switch done, err := c.drive(j, peers, func(peers []*peer) bool { return c.improves(j, peers) }); {
-		case err != nil:
-			return nil, err
-		case done && j.revision > 0 && !c.improves(j, j.attempt.peers): // another ranking has counted what it was for
-			j.abandon()
-		case done && j.keepsCuts():
-			return c.propose(j), nil
-		case j.attempt == nil:
-			j.notBefore = c.now.Add(retryAfter)
-			c.wakeAt(j.notBefore)
+		if proposal, err := c.advanceQueued(j); proposal != nil || err != nil {
+			return proposal, err
 		}
 	}
 	c.owedTurn = false
+	return nil, nil
+}
+
+func (c *Coordinator) advanceQueued(j *job) (*Proposal, error) {
+	peers := c.startWith(j)
+	if peers == nil {
+		return nil, nil
+	}
+	switch done, err := c.drive(j, peers, func(peers []*peer) bool { return c.improves(j, peers) }); {
+	case err != nil:
+		return nil, err
+	case done && j.revision > 0 && !c.improves(j, j.attempt.peers): // another ranking has counted what it was for
+		j.abandon()
+	case done && j.keepsCuts():
+		return c.propose(j), nil
+	case j.attempt == nil:
+		j.notBefore = c.now.Add(retryAfter)
+		c.wakeAt(j.notBefore)
+	}
 	return nil, nil
 }
 
@@ -149,28 +154,13 @@ func (c *Coordinator) sortQueue() error {
 	return nil
 }
 
-// linksHaveRoom reports whether every budget carries one more job beside those that
-// are running, and the next ranking.
-func (c *Coordinator) linksHaveRoom(running int) bool {
-	if running == 0 && c.regular.epoch >= c.startedIn+starvedEpochs {
-		return true
-	}
-	return c.queue[len(c.queue)-1].epoch < c.state.Epoch && !slices.ContainsFunc(c.peers, func(p *peer) bool {
-		if !p.available(c.regular.epoch, c.now) {
-			return false
-		}
-		link := c.config.Link(p.ID)
-		return link.OverBudget || max(link.Sent, link.Received)+int64(running+2)*jobBytes > p.Budget
-	})
-}
-
 // startWith returns the cloudlets to carry a job on with, or nil if it must wait. A
 // revision keeps those already counted even if they are down: their answers may be enough.
-func (c *Coordinator) startWith(j *job, mayStart bool) []*peer {
+func (c *Coordinator) startWith(j *job) []*peer {
 	if j.attempt != nil {
 		return append([]*peer{}, j.attempt.peers...)
 	}
-	if !mayStart || j.epoch > c.state.Epoch || !c.reached(j.notBefore) {
+	if j.epoch > c.state.Epoch || !c.reached(j.notBefore) || j.epoch < c.state.Epoch && c.running() >= maxRunning {
 		return nil
 	}
 	straggler := false
@@ -191,7 +181,45 @@ func (c *Coordinator) startWith(j *job, mayStart bool) []*peer {
 	if !straggler && len(peers) < len(j.counted)+j.lacks && !c.reached(j.pausedUntil) {
 		return nil
 	}
+	if j.epoch < c.state.Epoch {
+		return c.admit(j, peers)
+	}
 	return append([]*peer{}, peers...)
+}
+
+// running counts the jobs of past epochs that have started.
+func (c *Coordinator) running() (n int) {
+	for _, j := range c.queue {
+		if j.attempt != nil && j.epoch < c.state.Epoch {
+			n++
+		}
+	}
+	return n
+}
+
+// admit shares the links among past epochs. It returns those of a job's cloudlets whose
+// budgets carry one more job and the next ranking, or nil if the job cannot do without the others.
+func (c *Coordinator) admit(j *job, peers []*peer) []*peer {
+	running := c.running()
+	asked := slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return p.pushed(j.epoch) })
+	waits := func(j *job) bool { return j.revision == 0 && j.attempt == nil && j.epoch < c.state.Epoch }
+	if j.revision > 0 && len(asked) > 0 && !c.now.Before(j.openUntil) && slices.ContainsFunc(c.queue, waits) {
+		return nil // an epoch without any ranking goes first
+	}
+	starved := running == 0 && c.regular.epoch >= c.startedIn+starvedEpochs
+	j.full = slices.DeleteFunc(asked, func(p *peer) bool {
+		link := c.config.Link(p.ID)
+		return starved || !link.OverBudget && max(link.Sent, link.Received)+int64(running+2)*jobBytes <= p.Budget
+	})
+	if len(j.full) == 0 {
+		c.startedIn = c.regular.epoch
+		return append([]*peer{}, peers...)
+	}
+	peers = without(peers, j.full)
+	if slices.ContainsFunc(j.full, func(p *peer) bool { _, counted := j.counted[p]; return counted }) || !c.improves(j, peers) {
+		return nil
+	}
+	return peers
 }
 
 // improves reports whether a ranking of these cloudlets is worth publishing. A

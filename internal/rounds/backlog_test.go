@@ -268,3 +268,22 @@ func TestReportsFromBeforeARetirementCountAfterIt(t *testing.T) {
 		t.Errorf("epochs %v are revised, and the gaps are %v", got, f.byID["p1"].mark.Gaps)
 	}
 }
+
+func TestOneFullLinkHoldsUpNoLateEpoch(t *testing.T) {
+	f := newIdleFleet(t, 3)
+	f.runUntil(11 * time.Second)
+	used := map[string]int64{"p1": 60_000 - jobBytes}
+	f.config.Link = func(id string) LinkState { return LinkState{Received: used[id]} }
+	f.succeed(102 * time.Second)
+	for id := range f.responders {
+		f.call(id)
+	}
+	f.runUntil(105 * time.Second)
+	if last := f.published[len(f.published)-1]; len(f.ledger.Missed()) > 0 || len(last.Missing) != 1 || last.Missing[0].Reason != ranking.Budget {
+		t.Errorf("%d epochs are left, and the last lacks %+v", len(f.ledger.Missed()), last.Missing)
+	}
+	clear(used)
+	if f.runUntil(115 * time.Second); !slices.Equal(f.sizes(1), [][2]int{{2, 1}, {3, 0}}) {
+		t.Errorf("once the link has room, the revisions have %v producers and missing", f.sizes(1))
+	}
+}

@@ -91,7 +91,9 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	known := config.Ledger.RulesVersions()
 	c.outbox, c.vocabularies = newOutbox(known), newVocabularies(known, config.Background)
 	c.vocabularies.of(c.rules).prepare()
-	c.outbox.knowScheme(c.state.Scheme(c.rules))
+	if scheme := c.committedScheme(); scheme != nil {
+		c.outbox.sets.Add(scheme.Digest, scheme.Entries)
+	}
 	c.SetFleet(config.Fleet)
 	c.recall(config.Ledger.Marks(), config.Ledger.Latest())
 	c.startSchedule()

@@ -5,7 +5,7 @@ import "time"
 // A hub that has just started waits for its cloudlets, so that a restart does not
 // publish a ranking without anybody in it. It waits for gatherFor, twice that
 // while fewer than half are linked, and four times while none is. Once most are,
-// a pause of gatherPause in their calls ends the wait, and once nine in ten are, one of grace.
+// a pause in their calls ends the wait: gatherPause at first, and the shorter the fewer are left.
 const (
 	gatherFor   = 5 * time.Second
 	gatherPause = 1500 * time.Millisecond
@@ -59,8 +59,8 @@ func (c *Coordinator) gather(epoch int64) {
 		latest := c.config.Ledger.Latest()
 		mostLacked := latest != nil && len(latest.Missing) > len(latest.Producers)
 		pause := gatherPause
-		if linked >= 9*awaited && !mostLacked {
-			pause = grace
+		if !mostLacked {
+			pause = max(gatherPause*time.Duration(awaited)/time.Duration(linked), grace)
 		}
 		over = awaited == 0 && (lacked == 0 || !mostLacked) || c.reached(g.from.Add(gatherFor)) || c.reached(g.linkedAt.Add(pause))
 	}

@@ -27,6 +27,8 @@ type job struct {
 	revision int
 	counted  map[*peer]uint64
 	lacks    int
+	// full are the cloudlets that it started without, since their budgets had no room.
+	full []*peer
 	// Until openUntil any cloudlet that returns brings a revision.
 	openUntil time.Time
 	// It does not start before notBefore, nor before pausedUntil if it must ask only some of those who are missing.
@@ -69,6 +71,10 @@ func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (d
 
 func (c *Coordinator) restart(j *job, r *rules.Rules, peers []*peer) (err error) {
 	in := step.Input{Rules: r, State: c.state, Epoch: j.epoch, Prepares: j.prepares}
+	// Where unmatched reports have no guards, a ranking is sure to need the samples.
+	if plan := c.state.Plan; j == c.regular && !j.learns && !plan.Guards && plan.Unmatched.Reports > 0 {
+		in.Prepares = true
+	}
 	if j.demand != nil {
 		in.From = j.demand.snapshot
 	} else if before := j.attempt; before != nil && before.in.State == c.state {

@@ -9,7 +9,6 @@ import (
 	"crest/internal/base/entries"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/message"
-	"crest/internal/step/tally"
 )
 
 const (
@@ -64,14 +63,6 @@ func newOutbox(known []*rules.Rules) *outbox {
 		o.frameOf(r)
 	}
 	return o
-}
-
-// knowScheme takes the scheme that the ledger's last step ended with. A catalog
-// that cannot be encoded fails the next step.
-func (o *outbox) knowScheme(scheme *tally.Scheme, err error) {
-	if err == nil {
-		o.sets.Add(scheme.Digest, scheme.Entries)
-	}
 }
 
 func (o *outbox) frameOf(r *rules.Rules) *frame {

@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"slices"
 	"time"
 
 	"crest/internal/base/entries"
@@ -56,7 +57,7 @@ func (c *Coordinator) record(j *job) ranking.Step {
 	record := ranking.Step{
 		Index: c.steps + 1, Type: ranking.Rank, Epoch: j.epoch, Rules: c.config.Ledger.Version(a.in.Rules),
 		Revision:  max(j.revision+1, c.config.Ledger.LeastRevision(j.epoch)),
-		Producers: []ranking.StepProducer{}, Missing: []ranking.Missing{}, Prepares: j.prepares,
+		Producers: []ranking.StepProducer{}, Missing: []ranking.Missing{}, Prepares: a.in.Prepares,
 	}
 	if j.learns {
 		record.Type, record.Revision = ranking.Learn, 0
@@ -72,7 +73,11 @@ func (c *Coordinator) record(j *job) ranking.Step {
 		record.Producers = append(record.Producers, producer)
 	}
 	for _, id := range a.in.Absent {
-		record.Missing = append(record.Missing, c.missing(c.byID[id], j.epoch))
+		missing := c.missing(c.byID[id], j.epoch)
+		if slices.Contains(j.full, c.byID[id]) {
+			missing.Reason = ranking.Budget
+		}
+		record.Missing = append(record.Missing, missing)
 	}
 	return record
 }

@@ -13,9 +13,6 @@ const (
 	catchUpWithin = 10 * time.Second
 	// notice is how long before its cut a question should leave, to be answered on the cut.
 	notice = time.Second
-	// learnBy is how long before the epoch's end Learn stops waiting for cloudlets that
-	// lag, so that the catalog still gets down the links in time.
-	learnBy = 3 * time.Second
 	// A finished ranking waits for a cloudlet that lags for grace, and at least until
 	// resentBy after the cut, when a push that was lost on a satellite link has come again.
 	grace, resentBy = 200 * time.Millisecond, 1250 * time.Millisecond
@@ -106,6 +103,9 @@ func (c *Coordinator) members(j *job) []*peer {
 	if a == nil {
 		if 2*len(prompt) < len(available) {
 			return available
+		}
+		if j.prepares { // nobody's push should wait for the samples of those that Learn lacked
+			return slices.DeleteFunc(prompt, func(p *peer) bool { return slices.Contains(c.state.Absent, p.ID) })
 		}
 		return prompt
 	}
