@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"crest/internal/model/ranking"
 )
 
 // writeGazetteer lists places of made-up names over 200 km, a fifth of them with an alias.
@@ -96,7 +98,7 @@ func BenchmarkGazetteer(b *testing.B) {
 				time.Sleep(time.Second)
 			}
 			l.fill(100)
-			event := l.await("that is complete", complete).Events[0].ID
+			event := l.await("with an event", func(r *ranking.Ranking) bool { return len(r.Events) > 0 }).Events[0].ID
 			for b.Loop() {
 				l.measure("epoch", 10, func() { time.Sleep(10 * time.Second) })
 				l.measure("ruling", 30, func() {
