@@ -67,11 +67,16 @@ func (a *attempt) firstPush(s *tally.Scheme, f step.Forecast) func() *bounds.Req
 
 // densest estimates the highest sum of one district's windows.
 func (a *attempt) densest(s *tally.Scheme) uint64 {
-	each := make([][guard.Districts]uint64, len(a.uniform))
-	parallel.Each(len(each), func(i int) { s.WeighDistricts(&each[i], a.uniform[i], a.in.Rules.Site(a.peers[i].ID)) })
+	const parts = 16
+	var each [parts][guard.Districts]uint64
+	parallel.Each(parts, func(part int) {
+		for i := part; i < len(a.uniform); i += parts {
+			s.WeighDistricts(&each[part], a.uniform[i], a.in.Rules.Site(a.peers[i].ID))
+		}
+	})
 	var sums [guard.Districts]uint64
-	for i := range each {
-		for d, sum := range each[i] {
+	for part := range each {
+		for d, sum := range each[part] {
 			sums[d] += sum
 		}
 	}
