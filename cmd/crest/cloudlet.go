@@ -10,6 +10,7 @@ import (
 	"crest/internal/cloudlet"
 	"crest/internal/model/config"
 	"crest/internal/ops/check"
+	"crest/internal/step/feature"
 )
 
 func init() {
@@ -36,7 +37,8 @@ func init() {
 			if err != nil {
 				return err
 			}
-			go heap.Tighten(cmd.Context(), 40<<20)
+			heap.Within(96 << 20) // the program's own pages take some 35 MB more
+			feature.KeepFewWords()
 			return cloudlet.Run(cmd.Context(), cfg, hubs)
 		},
 	}

@@ -27,7 +27,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			go heap.Tighten(cmd.Context(), 256<<20)
+			heap.Within(300<<20 + 60<<10*uint64(len(cfg.Cloudlets)))
 			return hub.Run(cmd.Context(), cfg)
 		},
 	}

@@ -2,13 +2,10 @@
 package heap
 
 import (
-	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"time"
-
-	"crest/internal/base/sleep"
 )
 
 // CollectAt has the heap collected whenever it has grown by so many percent. An operator's own GOGC stands.
@@ -18,15 +15,25 @@ func CollectAt(percent int) {
 	}
 }
 
-// Tighten waits until the live heap is over a size, as with a large gazetteer, and from then
-// on has it collected whenever it has grown by a fifth.
-func Tighten(ctx context.Context, overBytes uint64) {
-	const percent, every = 20, time.Second
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for sleep.For(ctx, every) {
-		if metrics.Read(live); live[0].Value.Uint64() > overBytes {
-			CollectAt(percent)
-			return
-		}
+// Within has the process stay within a budget of memory while its live heap allows, by collecting
+// sooner. A larger heap may grow by an eighth between collections, or by more if it is full of pointers,
+// which make them costly. Unlike a fixed limit, that never has the collector run without end. An
+// operator's own GOGC or GOMEMLIMIT stands.
+func Within(budgetBytes uint64) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
 	}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+	}
+	metrics.Read(samples)
+	// The limit also covers stacks, the runtime's tables and the gaps between objects.
+	live, scanned, overhead := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	for _, s := range samples[3:] {
+		overhead -= s.Value.Uint64()
+	}
+	debug.SetMemoryLimit(int64(max(budgetBytes, overhead+live+max(live/8, scanned*3/5))))
+	// The next collection frees this, and so sets the limit again.
+	runtime.AddCleanup(new(*byte), func(struct{}) { Within(budgetBytes) }, struct{}{})
 }

@@ -1,4 +1,4 @@
-// Package votes keeps the recent part of a cloudlet's log in memory, as votes.
+// Package votes keeps the part of a cloudlet's log that is in the window at hand, as votes.
 package votes
 
 import (
@@ -83,7 +83,11 @@ func (c *Cache) pack() {
 		return
 	}
 	for ; len(c.votes) >= 2*blockVotes; c.votes = c.votes[blockVotes:] {
-		c.older = append(c.older, c.reader.Pack(c.votes[:blockVotes], c.reader.Rules.Site(c.producer)))
+		block := c.reader.Pack(c.votes[:blockVotes], c.reader.Rules.Site(c.producer))
+		if len(c.older) >= blocksInMemory {
+			block.MoveOut(func(data []byte) func([]byte) []byte { return spill(c.store.Dir(), data) })
+		}
+		c.older = append(c.older, block)
 	}
 	c.votes = append(make([]tally.Vote, 0, 2*blockVotes), c.votes...)
 }

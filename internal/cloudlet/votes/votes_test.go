@@ -3,6 +3,8 @@ package votes
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -15,6 +17,8 @@ import (
 
 func TestAnyWindowHasItsOwnVotesAndFewAreLoose(t *testing.T) {
 	const reports = 2 * looseVotes
+	defer func(usual int) { blocksInMemory = usual }(blocksInMemory)
+	blocksInMemory = 8
 	log, err := store.Open(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -50,6 +54,17 @@ func TestAnyWindowHasItsOwnVotesAndFewAreLoose(t *testing.T) {
 		if next != start {
 			t.Fatalf("the window from %d ends at %d", start, next)
 		}
+	}
+}
+
+func TestSpilledBytesComeBackAndLeaveNoFile(t *testing.T) {
+	dir := t.TempDir()
+	fetch := spill(dir, []byte("votes"))
+	if left, err := os.ReadDir(dir); err != nil || len(left) > 0 || string(fetch(make([]byte, 2))) != "votes" {
+		t.Errorf("%q came back, and %v are left: %v", fetch(nil), left, err)
+	}
+	if spill(filepath.Join(dir, "missing"), []byte("votes")) != nil {
+		t.Error("bytes that were not written are said to be on disk")
 	}
 }
 

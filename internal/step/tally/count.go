@@ -119,20 +119,35 @@ func (w *Window) CountOn(s *Scheme, sums *Sums, through uint64) {
 	sums.Latest = w.Latest(s)
 }
 
+// mostUnpacked is how many votes of a packed window Window.of holds loose.
+var mostUnpacked = 1 << 12
+
 // of returns a short window in which some reporters count as they do in w. It has
 // their votes, and any other that may replace one, without its features.
 func (w *Window) of(reporters map[uint64]bool) *Window {
 	some := &Window{Site: w.Site, Cuts: w.Cuts}
+	var votes []Vote
+	// Those that were packed stay so, since one reporter may have very many.
+	file := func() {
+		if slices.Reverse(votes); some.Votes == nil {
+			some.Votes = votes
+		} else if len(votes) > 0 {
+			some.Older = slices.Insert(some.Older, 0, pack(w.Older[0].extractor, votes, w.Site))
+		}
+		votes = nil
+	}
 	for vote := range w.newest(Final, 0, func(h head, _ uint64) bool {
 		wanted := reporters[h.Reporter]
 		if !wanted && h.Replaces() {
-			some.Votes = append(some.Votes, Vote{Seq: h.Seq, Reporter: h.Reporter, Corrects: h.Corrects, Forward: h.Forward})
+			votes = append(votes, Vote{Seq: h.Seq, Reporter: h.Reporter, Corrects: h.Corrects, Forward: h.Forward})
 		}
 		return wanted
 	}) {
-		some.Votes = append(some.Votes, *w.keep(vote))
+		if votes = append(votes, *w.keep(vote)); len(votes) >= mostUnpacked && len(w.Older) > 0 {
+			file()
+		}
 	}
-	slices.Reverse(some.Votes)
+	file()
 	return some
 }
 

@@ -3,6 +3,7 @@ package tally
 import (
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"crest/internal/base/wire"
@@ -21,6 +22,8 @@ type Block struct {
 	// data has the newest vote first: its distance from the one before, doubled and
 	// plus one if Corrects and Forward follow the reporter and the lot, and then its features.
 	data []byte
+	// fetch, unless it is nil, holds the data instead.
+	fetch func(room []byte) []byte
 	// guarded holds the votes that count under the guards of the scheme that it was last narrowed by.
 	guarded atomic.Pointer[guardedPart]
 }
@@ -58,6 +61,15 @@ func pack(extractor *feature.Extractor, votes []Vote, site *geo.Point) *Block {
 	return b
 }
 
+// MoveOut offers a new block's bytes to put, which returns what copies them back, or nil to decline.
+func (b *Block) MoveOut(put func(data []byte) (fetch func(room []byte) []byte)) {
+	if b.fetch = put(b.data); b.fetch != nil {
+		b.data = nil
+	}
+}
+
+var spareRoom = sync.Pool{New: func() any { return new([]byte) }}
+
 // head is a vote that may still lack its features.
 type head struct {
 	*Vote
@@ -76,7 +88,14 @@ func (h head) lot() uint32 {
 // heads yields the block's votes, newest first. Each is overwritten by the next.
 func (b *Block) heads() iter.Seq[head] {
 	return func(yield func(head) bool) {
-		r, h := wire.NewReader(b.data), head{Vote: &Vote{Seq: b.Last}}
+		data := b.data
+		if b.fetch != nil {
+			room := spareRoom.Get().(*[]byte)
+			defer spareRoom.Put(room)
+			*room = b.fetch(*room)
+			data = *room
+		}
+		r, h := wire.NewReader(data), head{Vote: &Vote{Seq: b.Last}}
 		for range b.votes {
 			gap := r.Uint()
 			h.Seq, h.Reporter, h.packedLot, h.Corrects, h.Forward = h.Seq-gap>>1, r.Fixed64(), r.Fixed32(), 0, 0

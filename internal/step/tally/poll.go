@@ -26,7 +26,7 @@ type poll struct {
 
 const (
 	// blocksAtOnce is about how many packed blocks' worth of ballots a poll holds at a time.
-	blocksAtOnce = 12
+	blocksAtOnce = 8
 	// runVotes is how many loose votes one core takes at a time.
 	runVotes = 1024
 )
@@ -34,10 +34,8 @@ const (
 // byReporter yields each reporter's ballots, newest first. Each slice is overwritten by the next.
 func (p poll) byReporter() iter.Seq[[]ballot] {
 	return func(yield func([]ballot) bool) {
-		judge, parts := judge{window: p.window, scheme: p.scheme, verdicts: make([]verdict, len(p.scheme.Events))}, uint64(1)
-		if p.only == nil {
-			parts += uint64(len(p.window.Older) / blocksAtOnce)
-		}
+		judge := judge{window: p.window, scheme: p.scheme, verdicts: make([]verdict, len(p.scheme.Events))}
+		parts := 1 + uint64(len(p.window.Older)/blocksAtOnce)
 		runs, replaced := p.window.runs(int(parts)), p.window.replaced()
 		boxes, groups := make([]*box, len(runs)), spareGroups.Get().(*groups)
 		defer spareGroups.Put(groups)

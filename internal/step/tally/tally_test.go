@@ -239,6 +239,8 @@ func TestAMutedReporterHasNoVote(t *testing.T) {
 }
 
 func TestAPackedWindowCountsAlike(t *testing.T) {
+	defer func(usual int) { mostUnpacked = usual }(mostUnpacked)
+	mostUnpacked = 3
 	scheme := twoEvents(t)
 	rapid.Check(t, func(t *rapid.T) {
 		w := drawWindow(t)

@@ -1,0 +1,30 @@
+package heap
+
+import (
+	"math"
+	"runtime"
+	"runtime/debug"
+	"testing"
+	"time"
+)
+
+func TestTheLimitIsTheBudgetUntilTheLiveHeapOutgrowsIt(t *testing.T) {
+	const budget = 32 << 20
+	t.Setenv("GOGC", "")
+	t.Setenv("GOMEMLIMIT", "")
+	await := func(least, most int64) {
+		t.Helper()
+		limit := int64(math.MaxInt64)
+		for end := time.Now().Add(time.Minute); limit < least || limit > most; limit = debug.SetMemoryLimit(-1) {
+			if runtime.GC(); time.Now().After(end) {
+				t.Fatalf("the limit is %d, and not from %d to %d", limit, least, most)
+			}
+		}
+	}
+	Within(budget)
+	await(budget, budget)
+	held := make([]byte, 4*budget)
+	await(9*budget/2, 5*budget)
+	runtime.KeepAlive(held)
+	await(budget, budget)
+}
