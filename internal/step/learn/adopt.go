@@ -80,7 +80,7 @@ func (s *adoption) pass() {
 		case sure:
 			s.adopt(home, w)
 			w = home
-		case s.guess && home != nil && w.at == nil && w.reports < solidPins && !s.isNeed(w.kind) && w.gives != aHouse:
+		case s.guess && home != nil && w.at == nil && w.reports < solidPins && !s.isNeed(w.kind):
 			w.dissolve() // it tells of one of two events, and not of a third
 			continue
 		case w.at != nil:
@@ -203,7 +203,8 @@ func (s *adoption) namingOf(home, w *wording) odds {
 			return sameName
 		}
 	}
-	if !s.varied(home) || person {
+	// A full name may add to the first name of someone who is sought at one place.
+	if !s.varied(home) || person && (!s.small() || len(w.pins) > 0 || len(home.pins) == 0 || s.sharedWords(home, w) == 0) {
 		return 0
 	}
 	// A household's need, or another corner, may be on the same street.
@@ -231,20 +232,21 @@ func (s *adoption) namingOf(home, w *wording) odds {
 // renames reports whether w is likelier home under a new name than a second event of its kind.
 // Households have needs, but a second fire or flood is rarer than a second name for the first.
 func (s *adoption) renames(home, w *wording) bool {
-	public, room := s.kinds.Of(w.kind).Public(), 2*home.once
+	kind, room := s.kinds.Of(w.kind), 2*home.once
 	if s.free {
 		room += 2
 	}
-	known := home.reports > solidPins || s.free && (public || home.reports > 1)
+	// A street is a place of its own, unless the trouble is rare, covers ground or has yet to be given one.
+	sameGround := s.wide(home.group) || s.free && (kind.Public() || kind.Spreads() || !kind.Household() && !home.street)
 	switch {
-	case s.isNeed(w.kind), home.taken+w.reports > room, !known:
+	case kind.Need(), home.taken+w.reports > room, home.reports <= solidPins && (!s.free || kind.Household() && home.reports == 1):
 		return false
-	case w.gives != noPlace && !s.wide(home.group) && (home.street || !public && w.reports == 1 && w.gives == aStreet):
-		return false // a street is a place of its own
-	case w.gives == noPlace && w.reports > 1 && !public && home.reports <= solidPins:
-		return false // and so is a name that as many agree on
+	case w.gives != noPlace && !sameGround:
+		return false
+	case w.gives == noPlace && w.reports > 1 && !kind.Public() && home.reports <= solidPins:
+		return false // as many agree on its name as on home's
 	}
-	return w.kind == home.kind || s.free && (public || s.akin(home.kind, w.kind)) && 4*count(thin(home.members()), func(it *item) bool { return it.Kinds.Has(w.kind) }) >= home.reports
+	return w.kind == home.kind || s.free && (kind.Public() || s.akin(home.kind, w.kind)) && 4*count(thin(home.members()), func(it *item) bool { return it.Kinds.Has(w.kind) }) >= home.reports
 }
 
 // varied reports whether home may well go by a name that has not been heard yet.

@@ -24,6 +24,10 @@ func TestOneMoreReportInASmallScene(t *testing.T) {
 		{event: "fire", text: "Mabolo public market is burning"},
 		{event: "fire", text: "fire near the mabollo terminal"},
 		{event: "home", text: "Maple Manor Nursing Center has no power"},
+		{event: "bridge", text: "the bridge on Route 57 is washed out"},
+		{event: "fire", text: "fire on Pelican Court"},
+		{event: "home", text: "Maple Senior Apartments needs diesel"},
+		{event: "flood", text: "Tarpon Street is under water"},
 		{event: "flood", text: "Marlin Street is flooded", at: at(600, -2500)},
 
 		{event: "own", text: "kitchen fire at 58 Poplar Drive"},

@@ -1,11 +1,5 @@
 package learn
 
-import (
-	"slices"
-
-	"crest/internal/step/feature"
-)
-
 // area is connected ground on which one kind is far denser than usual, such as a
 // flooded town. It may have any size and form.
 type area struct {
@@ -133,7 +127,7 @@ func (s *sample) standsOn(a *area, g *group) bool {
 		return true
 	}
 	nicknamed := count(g.pins, func(it *item) bool {
-		return it.lead != nil && g.marks[it.lead] > 1 && !slices.ContainsFunc(it.Phrases, func(p *feature.Phrase) bool { return p.Address })
+		return it.lead != nil && g.marks[it.lead] > 1 && !it.hasAddress()
 	})
 	inside := count(g.pins, func(it *item) bool { return it.spot.area == a })
 	return peaked && len(g.pins) > neighbours && (2*nicknamed > len(g.pins) || 4*len(g.pins) >= len(a.spots) || 2*inside < len(g.pins))

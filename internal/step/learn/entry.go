@@ -1,9 +1,9 @@
 package learn
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
-	"strings"
 
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
@@ -41,12 +41,9 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 		s.noteRecurring(&e)
 	}
 	if may > extend || e.Called == "" {
-		e.Called = s.chooseCalled(&e, own)
-		if area := areaName(g, own); area != "" {
-			e.Called = area
-		}
+		e.Called = cmp.Or(s.areaName(g, own), s.chooseCalled(&e, own))
 		if e.Kind == catalog.Other && e.Topic == "" {
-			e.Topic = topicOf(g)
+			e.Topic = s.topicOf(g)
 		}
 	}
 	return e
@@ -142,65 +139,6 @@ func updateReach(e *catalog.Event, g *group, may latitude) catalog.Reach {
 		return fresh
 	}
 	return old
-}
-
-// chooseCalled returns the name for e's title. The present one stays until
-// another is far commoner. No address titles a wide event.
-func (s *sample) chooseCalled(e *catalog.Event, own []*tally) string {
-	merit, houses := map[*name]int{}, map[*name]bool{}
-	for _, t := range own {
-		houses[t.name] = slices.ContainsFunc(t.users[0].uses, func(u use) bool { return u.name == t.name && u.phrase.Address })
-		merit[t.name] = t.whole * int(t.name.standing)
-	}
-	called, best := "", 0
-	for _, n := range e.Names {
-		if houses[s.byText[n.Key]] && s.wideShape(e.Shape) {
-			continue
-		}
-		score := merit[s.byText[n.Key]] * readability(n.Text)
-		if n.Text == e.Called {
-			score = 3*score + 8
-		}
-		if n.Text != "" && score > best {
-			called, best = n.Text, score
-		}
-	}
-	return called
-}
-
-// areaName returns the name of the area that g fills, if g has no common name of
-// its own. It cannot tell g's reports from others, but it serves in a title.
-func areaName(g *group, own []*tally) string {
-	if len(own) > 0 && 5*own[0].count >= g.size() {
-		return ""
-	}
-	for _, t := range tallyNames(g.members()) {
-		if t.name.standing > plain && 3*t.whole >= g.size() && 5*t.count >= len(t.name.items) && readability(t.text()) > 1 {
-			return t.text()
-		}
-	}
-	return ""
-}
-
-// topicOf returns the unknown word or phrase, other than a name, that a third of g's reports use.
-func topicOf(g *group) string {
-	for _, t := range tallyNames(thin(g.members())) {
-		if t.name.standing == plain && 3*t.whole >= len(thin(g.members())) {
-			return t.commonest(plain)
-		}
-	}
-	return ""
-}
-
-// readability favours what can be said on the radio: words, with their capitals.
-func readability(text string) int {
-	switch {
-	case strings.HasPrefix(text, "#"):
-		return 1
-	case text == strings.ToLower(text) || text == strings.ToUpper(text):
-		return 2
-	}
-	return 4
 }
 
 const (

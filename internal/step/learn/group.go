@@ -98,14 +98,14 @@ func gatherGroup(items []*item) *group {
 	return g
 }
 
-// countKinds gives g the commonest kind of its pins, unless few have any.
+// countKinds gives g the commonest kind of its pins, unless most have none and few a sure one.
 func (g *group) countKinds() {
 	var counts [rules.MaxKinds + 1]int
 	for _, it := range g.pins {
 		counts[it.Kind]++
 	}
 	g.kind, g.kinds = 0, 0
-	if 5*counts[0] <= 4*len(g.pins) {
+	if unsure := counts[0] + count(g.pins, isGuessed); 5*unsure <= 4*len(g.pins) || 2*counts[0] <= len(g.pins) {
 		g.kind = mainKind(g.pins)
 	}
 	for k, n := range counts {

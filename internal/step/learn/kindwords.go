@@ -1,10 +1,6 @@
 package learn
 
-import (
-	"slices"
-
-	"crest/internal/step/feature"
-)
+import "slices"
 
 // findKindWords marks the names that say what and not where.
 func (s *sample) findKindWords() {
@@ -38,11 +34,12 @@ func (s *sample) isKindWord(n *name) bool {
 	spreadM, kind := measure(places).spreadM, mainKind(tagged)
 	alike := count(tagged, func(it *item) bool { return n.standing < landmark || it.Kind == kind })
 	addressed := count(tagged, func(it *item) bool {
-		return slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && u.whole && !u.phrase.Listed && !u.phrase.Address }) &&
-			slices.ContainsFunc(it.Phrases, func(p *feature.Phrase) bool { return p.Address })
+		return slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && u.whole && !u.phrase.Listed && !u.phrase.Address }) && it.hasAddress()
 	})
-	return spreadM > 2*areaScenes*s.sceneM && 8*alike >= 7*len(places) || spreadM > 2*s.sceneM && 3*addressed >= 2*len(places)
+	return spreadM > 2*areaScenes*s.sceneM && 8*alike >= 7*len(places) || spreadM > 2*s.sceneM && 3*addressed >= max(int(n.standing), 1)*len(places)
 }
 
 // unread reports whether the lexicon found no kind in it.
 func (it *item) unread() bool { return it.Kinds == 0 }
+
+func isGuessed(it *item) bool { return it.Guessed }

@@ -291,7 +291,7 @@ func (s *sample) updateNames(old []catalog.Name, g *group, own []*tally, mayDrop
 	// What one person said matches reports, but is shown only for want of anything else.
 	for _, t := range own {
 		i := slices.IndexFunc(names, func(n catalog.Name) bool { return n.Key == t.name.key && n.Text == "" })
-		if i >= 0 && (t.count > 1 || g.size() < cutPins || len(names) == 1) {
+		if i >= 0 && (t.count > 1 || g.size() < cutPins || len(names) == 1) && s.isPlace(t) {
 			names[i].Text = t.text()
 		}
 	}

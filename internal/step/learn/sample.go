@@ -17,6 +17,8 @@ import (
 type sample struct {
 	// oneKind is as in Input.
 	oneKind bool
+	// form is true if the reports come with a category and often an address, as a call centre's do.
+	form bool
 
 	rules *rules.Rules
 	kinds *catalog.Kinds
@@ -82,6 +84,10 @@ func (it *item) labelled() bool {
 	})
 }
 
+func (it *item) hasAddress() bool {
+	return slices.ContainsFunc(it.Phrases, func(p *feature.Phrase) bool { return p.Address })
+}
+
 func (it *item) has(n *name) bool {
 	return slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n })
 }
@@ -140,6 +146,7 @@ func newSample(in Input) *sample {
 	for _, it := range s.items {
 		s.itemsOfKind[it.Kind]++
 	}
+	s.form = 8*count(s.items, func(it *item) bool { return it.Tagged }) >= 7*len(s.items) && 3*count(s.items, (*item).hasAddress) >= len(s.items)
 	s.doubtListedNames()
 	s.findStamps()
 	// A desk's address says no more than its pin.

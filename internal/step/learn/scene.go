@@ -16,7 +16,7 @@ type topic struct {
 }
 
 func topicOfGroup(g *group) (t topic) {
-	if g.kind != 0 && 4*count(thin(g.pins), func(it *item) bool { return it.Guessed }) < 3*len(thin(g.pins)) {
+	if g.kind != 0 && 4*count(thin(g.pins), isGuessed) < 3*len(thin(g.pins)) {
 		return topic{kind: g.kind}
 	}
 	for _, told := range tallyNames(thin(g.pins)) {

@@ -157,7 +157,8 @@ func (s *sample) sharedWords(home, w *wording) (shared int) {
 		}
 	}
 	// Pelican School is not Pelican Bridge, but it may be what others call just Pelican.
-	if w.gives == aBuilding && (!s.small() || shared < 2 && (!alone || !s.akin(home.kind, w.kind))) {
+	alike := alone && s.akin(home.kind, w.kind) || s.isNeed(w.kind) && s.isNeed(home.kind)
+	if w.gives == aBuilding && (!s.small() || shared < 2 && !alike) {
 		return 0
 	}
 	return shared

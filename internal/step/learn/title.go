@@ -1,0 +1,73 @@
+package learn
+
+import (
+	"slices"
+	"strings"
+
+	"crest/internal/step/catalog"
+)
+
+// chooseCalled returns the name for e's title. The present one stays until
+// another is far commoner. No address titles a wide event, nor a name that few of its reports use.
+func (s *sample) chooseCalled(e *catalog.Event, own []*tally) (called string) {
+	merit, houses := map[*name]int{}, map[*name]bool{}
+	for _, t := range own {
+		merit[t.name] = t.whole * int(t.name.standing)
+		houses[t.name] = t.users[0].addressFor(t.name) != nil
+	}
+	best, wide := 0, s.wideShape(e.Shape)
+	for _, n := range e.Names {
+		score := merit[s.byText[n.Key]] * readability(n.Text)
+		if n.Text == e.Called {
+			score = 3*score + 8
+		}
+		if barred := wide && (houses[s.byText[n.Key]] || n.Rarity == catalog.MaxRarity); n.Text != "" && !barred && score > best {
+			called, best = n.Text, score
+		}
+	}
+	return called
+}
+
+// isPlace reports whether a name may say where its users are. A form has a box for that, and its categories and
+// descriptions have capitals too. So there it takes an address, a listed place, or a building that no others name.
+func (s *sample) isPlace(t *tally) bool {
+	return !s.form || t.name.standing == landmark && s.isBuilding(t.name) && 4*t.count > 3*len(t.name.items) ||
+		slices.ContainsFunc(t.users[0].uses, func(u use) bool { return u.name == t.name && (u.phrase.Address || u.phrase.Listed) })
+}
+
+// areaName returns the name of the area that g fills, if g has no common name of
+// its own. It cannot tell g's reports from others, but it serves in a title.
+func (s *sample) areaName(g *group, own []*tally) string {
+	if len(own) > 0 && 5*own[0].count >= g.size() {
+		return ""
+	}
+	for _, t := range tallyNames(g.members()) {
+		if t.name.standing > plain && 3*t.whole >= g.size() && 5*t.count >= len(t.name.items) && readability(t.text()) > 1 && s.isPlace(t) {
+			return t.text()
+		}
+	}
+	return ""
+}
+
+// topicOf returns the unknown word or phrase, other than a name, that a third of g's reports use. Of
+// several, it takes the one that is most g's own.
+func (s *sample) topicOf(g *group) string {
+	members := thin(g.members())
+	told := filter(tallyNames(members), func(t *tally) bool { return t.name.standing == plain && 3*t.whole >= len(members) })
+	if len(told) == 0 {
+		return ""
+	}
+	sortDown(told, func(t *tally) int64 { return int64(16 * t.count * t.count / len(t.name.items)) })
+	return told[0].commonest(plain)
+}
+
+// readability favours what can be said on the radio: words, with their capitals.
+func readability(text string) int {
+	switch {
+	case strings.HasPrefix(text, "#"):
+		return 1
+	case text == strings.ToLower(text) || text == strings.ToUpper(text):
+		return 2
+	}
+	return 4
+}
