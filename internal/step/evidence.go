@@ -126,7 +126,7 @@ func (r *run) appendItems(items []learn.Evidence, producer int, drawn []tally.Dr
 	for _, d := range drawn {
 		if d.Stance == feature.Happening && r.scheme.Admits(&d.Features, site) {
 			items = append(items, learn.Evidence{
-				Features: d.Features, Site: site, Producer: producer,
+				Features: d.Features, Site: site, Producer: producer, Seq: d.Seq,
 				Reporter: uint64(producer)<<32 | uint64(d.Voice()), Value: d.Value, Weight: d.Weight,
 			})
 		}

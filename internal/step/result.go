@@ -41,8 +41,14 @@ func (r *run) counted(trends []ranking.Trend) *Result {
 	return result
 }
 
-func (r *run) result() *Result {
-	snapshot := r.snapshot()
+// result ends a Rank that began with a catalog.
+func (r *run) result(began *catalog.Catalog) *Result {
+	var changes []ranking.Change
+	if r.Regular() {
+		changes = r.State.Pending
+	}
+	changes = slices.Concat(changes, r.announceMoves(changes, began))
+	snapshot := r.snapshot(changes)
 	result := r.counted(r.trends(snapshot))
 	result.Snapshot = snapshot
 
@@ -55,9 +61,10 @@ func (r *run) result() *Result {
 		next.Catalog = next.Catalog.Adopt(r.catalog, result.Snapshot.ranks, next.Epoch)
 	}
 	if r.Regular() {
-		result.Changes, next.Pending = append(result.Changes, next.Pending...), nil
+		next.Pending = nil
 	}
-	result.Changes = slices.Concat(result.Changes, r.announceReturns(&next), r.announceLate(ranked))
+	next.Counted = r.nextCounted()
+	result.Changes = slices.Concat(changes, r.announceReturns(&next), r.announceLate(ranked))
 	for i := range result.Changes {
 		next.LastChange++
 		result.Changes[i].Seq, result.Changes[i].Epoch = next.LastChange, r.Epoch

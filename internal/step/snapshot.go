@@ -86,7 +86,7 @@ func schemeOf(r *rules.Rules, c *catalog.Catalog, crowdedIn map[guard.Key]int64)
 	return tally.NewScheme(r, c, divided)
 }
 
-func (r *run) snapshot() *Snapshot {
+func (r *run) snapshot(changes []ranking.Change) *Snapshot {
 	s := &Snapshot{Epoch: r.Epoch, Divided: r.crowdedIn, Rulings: len(r.Rules.Rulings), Plan: r.planned}
 	if !r.evidence.taken {
 		var own bool
@@ -111,11 +111,10 @@ func (r *run) snapshot() *Snapshot {
 	s.Catalog = r.catalog.Publish(s.ranks).Shown()
 	if r.From != nil {
 		s.Reshaped = r.From.Reshaped
-	} else if r.Regular() {
-		for _, change := range r.State.Pending {
-			if change.Type == ranking.Merge || change.Type == ranking.Split {
-				s.Reshaped = slices.Concat(s.Reshaped, change.From, change.To)
-			}
+	}
+	for _, change := range changes {
+		if change.Type == ranking.Merge || change.Type == ranking.Split {
+			s.Reshaped = slices.Concat(s.Reshaped, change.From, change.To)
 		}
 	}
 	return s

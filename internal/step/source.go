@@ -24,6 +24,8 @@ type Source interface {
 	Top(s *tally.Scheme, k int, f Forecast) (Top, error)
 	// Shares returns each producer's part of the score of an event that Top has returned.
 	Shares(s *tally.Scheme, event int) []uint64
+	// Cuts returns each producer's cut. It follows a Top.
+	Cuts() []uint64
 	// Guards returns the guards that weigh at least least, heaviest first and
 	// then by key, up to limit of them. It follows a Top of the same scheme.
 	Guards(s *tally.Scheme, least uint64, limit int) ([]guard.Sum, error)

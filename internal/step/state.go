@@ -38,6 +38,8 @@ type State struct {
 	Plan   Plan                  `json:"plan,omitzero"`
 	Ranked map[catalog.ID]uint64 `json:"ranked,omitempty"`
 
+	Counted Counted `json:"counted,omitzero"`
+
 	// Reporters gives each live event's reporters when it was last ranked.
 	Reporters map[catalog.ID]uint64 `json:"reporters,omitempty"`
 	// Closings is by the Seq of each resolve and mark-false in force.
@@ -87,7 +89,7 @@ func (r *run) learned(changes []ranking.Change) *State {
 	if next.Version != Version {
 		next.Version, next.VersionFrom = Version, r.Epoch
 	}
-	next.Closings = r.closings()
+	next.Closings, next.Counted = r.closings(), r.packCounted()
 
 	next.Rules, next.Rulings = versionWithoutRulings(r.Rules), len(r.Rules.Rulings)
 	if r.State.Rules != "" && r.State.Rules != next.Rules {

@@ -9,6 +9,7 @@
 package step
 
 import (
+	"cmp"
 	"slices"
 
 	"crest/internal/model/ranking"
@@ -17,6 +18,7 @@ import (
 	"crest/internal/step/guard"
 	"crest/internal/step/learn"
 	"crest/internal/step/tally"
+	"crest/internal/step/trail"
 )
 
 // Input is everything that a step depends on, but for the reports.
@@ -92,8 +94,14 @@ type run struct {
 	// crowdedIn becomes the next State.Divided.
 	crowdedIn map[guard.Key]int64
 	scheme    *tally.Scheme
-	// vocabulary is the version of that of the rules.
+	// words is the vocabulary of the rules, and vocabulary its version.
+	words      *rules.Vocabulary
 	vocabulary string
+
+	// trail and unnoted become the next State.Counted. untold are the announcements that no ranking has made yet.
+	trail   trail.Trail
+	unnoted []catalog.ID
+	untold  []ranking.Change
 
 	evidence evidence
 	// learnt is true once learning has seen the evidence.
@@ -105,9 +113,10 @@ type run struct {
 }
 
 func newRun(in Input, source Source) *run {
+	words := in.Rules.Vocabulary()
 	return &run{
-		Input: in, source: source, k: in.Rules.Settings.K, catalog: in.State.Catalog, vocabulary: in.Rules.Vocabulary().Version,
-		divided: guard.Divided{}, crowdedIn: map[guard.Key]int64{},
+		Input: in, source: source, k: in.Rules.Settings.K, catalog: in.State.Catalog, words: words, vocabulary: words.Version,
+		divided: guard.Divided{}, crowdedIn: map[guard.Key]int64{}, untold: in.State.Pending,
 	}
 }
 
@@ -117,8 +126,14 @@ func newRun(in Input, source Source) *run {
 // catalog that cannot be encoded.
 func Learn(in Input, source Source) (*State, error) {
 	r := newRun(in, source)
-	if err := r.takeUniformSample(); err != nil {
+	if err := cmp.Or(r.loadTrail(), r.takeUniformSample()); err != nil {
 		return nil, err
+	}
+	// After another Learn, the state's catalog is no longer the latest ranking's.
+	if r.State.Learned <= r.State.Epoch {
+		if err := r.noteLastRanking(r.State.Scheme); err != nil {
+			return nil, err
+		}
 	}
 	naming, err := r.takeNamingSample()
 	if err != nil {
@@ -128,6 +143,7 @@ func Learn(in Input, source Source) (*State, error) {
 	lesson.Naming = naming
 	var changes []ranking.Change
 	r.catalog, changes = learn.Review(r.catalog, lesson)
+	r.untold = slices.Concat(r.untold, changes)
 	if err := r.keepDivided(r.State.Divided, r.Epoch-dividedFor); err != nil {
 		return nil, err
 	}
@@ -145,7 +161,8 @@ func Rank(in Input, source Source) (*Result, error) {
 	if !in.current() && in.From != nil {
 		r.catalog, divided = in.rewind()
 	}
-	if err := r.keepDivided(divided, 0); err != nil {
+	began := r.catalog
+	if err := cmp.Or(r.loadTrail(), r.keepDivided(divided, 0)); err != nil {
 		return nil, err
 	}
 	if in.Prepares {
@@ -156,7 +173,7 @@ func Rank(in Input, source Source) (*Result, error) {
 	if err := r.settle(); err != nil {
 		return nil, err
 	}
-	return r.result(), nil
+	return r.result(began), nil
 }
 
 // recall takes the uniform sample, and learns from it unless Learn has. A step that
@@ -164,6 +181,11 @@ func Rank(in Input, source Source) (*Result, error) {
 func (r *run) recall() error {
 	if err := r.takeUniformSample(); err != nil {
 		return err
+	}
+	if last := cmp.Or(r.From, r.Before); last != nil && r.live() {
+		if err := r.noteLastRanking(last.Scheme); err != nil {
+			return err
+		}
 	}
 	if !r.current() {
 		r.catalog = r.catalog.WithHindsight(r.State.Catalog)
@@ -189,7 +211,8 @@ func (r *run) keepDivided(divided map[guard.Key]int64, since int64) error {
 func (r *run) learnInput() learn.Input {
 	in := learn.Input{
 		Rules: r.Rules, K: r.k, OneKind: r.filter != nil && r.filter.Kinds != 0, Epoch: r.Epoch, Evidence: r.evidence.items, Absent: r.Absent,
-		Ranked: r.State.Ranked, Revised: !r.Regular(), Reread: r.rereads(),
+		Ranked: r.State.Ranked, Reread: r.rereads(),
+		Trail: r.trail, Told: r.untold, Uncounted: func(item *learn.Evidence) bool { return !r.wasCounted(item) },
 	}
 	for _, p := range r.Producers {
 		in.Producers = append(in.Producers, p.ID)

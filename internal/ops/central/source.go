@@ -36,6 +36,14 @@ func (s *source) Load(at tally.Moment) (total tally.Load, _ error) {
 	return total, err
 }
 
+// Cuts implements step.Source.
+func (s *source) Cuts() (cuts []uint64) {
+	for _, w := range s.windows {
+		cuts = append(cuts, w.Cuts.Cut)
+	}
+	return cuts
+}
+
 // Evidence implements step.Source.
 func (s *source) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 	return each(len(s.windows), func(i int) ([]tally.Drawn, error) {

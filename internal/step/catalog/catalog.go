@@ -40,9 +40,6 @@ type Catalog struct {
 	LastID ID `json:"last_id"`
 	// Merged gives, for each event that was merged away, the one that took it in.
 	Merged map[ID]ID `json:"merged,omitempty"`
-	// Absorbed holds the known events that the last review merged away, with only their IDs and, as
-	// Strays, all their reports. Until the next one, those must stay with the event that was announced.
-	Absorbed []Event `json:"absorbed,omitempty"`
 	// Heard holds the Seq of every ruling that has been announced, rising.
 	Heard []uint64 `json:"heard,omitempty"`
 	// Waiting holds the Seq of each split that waits for a missing cloudlet's reports.
@@ -83,8 +80,6 @@ type Event struct {
 	Dropped []Name `json:"dropped,omitempty"`
 	// Witnesses gives the cloudlets that report it most, each with its estimated score.
 	Witnesses map[string]int64 `json:"witnesses,omitempty"`
-	// Strays holds, by cloudlet, the sorted keys of sampled reports that it has lost with no announcement.
-	Strays map[string][]uint32 `json:"strays,omitempty"`
 
 	// Called is the name that the title uses, as people write it.
 	Called string `json:"called,omitempty"`

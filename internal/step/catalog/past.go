@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -92,3 +93,16 @@ func (c *Catalog) Adopt(past *Catalog, ranked func(ID) bool, epoch int64) *Catal
 }
 
 func compareIDs(a, b Event) int { return cmp.Compare(a.ID, b.ID) }
+
+// MergeFaded returns c with a faded event merged into another. It returns nil if that
+// event is live, or if an order binds it, which the merge would change.
+func (c *Catalog) MergeFaded(from, to ID) *Catalog {
+	if e := c.Find(from); e == nil || e.FadedAt == 0 || slices.ContainsFunc(c.Orders, func(o Order) bool { return c.Binds(o, from) }) {
+		return nil
+	}
+	next := *c
+	next.Faded = slices.DeleteFunc(slices.Clone(c.Faded), func(e Event) bool { return e.ID == from })
+	next.Merged = map[ID]ID{from: to}
+	maps.Copy(next.Merged, c.Merged)
+	return &next
+}

@@ -105,9 +105,7 @@ func (f *fleet) want(said ...string) *fleet {
 
 // revise is a ranking that may only add to the catalog.
 func (f *fleet) revise() *fleet {
-	in := f.hear()
-	in.Revised = true
-	f.catalog = Grow(f.catalog, in)
+	f.catalog = Grow(f.catalog, f.hear())
 	f.rank()
 	return f
 }

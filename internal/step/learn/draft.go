@@ -28,6 +28,8 @@ type draft struct {
 	misplaced []catalog.ID
 	// counted gives the event that rankings have counted an item for.
 	counted map[*item]*prior
+	// recalled stand for the reports of the trail that the sample lacks. They are in no group.
+	recalled []*item
 	// words is the vocabulary of in.Rules.
 	words *rules.Vocabulary
 }
@@ -41,7 +43,7 @@ func newDraft(prev *catalog.Catalog, in Input) *draft {
 		d.Catalog = catalog.Catalog{
 			Events: slices.Clone(prev.Events), Faded: slices.Clone(prev.Faded), Placeholders: prev.Placeholders, LastID: prev.LastID,
 			Merged: maps.Clone(prev.Merged), Heard: slices.Clone(prev.Heard), Orders: slices.Clone(prev.Orders),
-			Waiting: slices.Clone(prev.Waiting), AbsentSince: prev.AbsentSince, Absorbed: prev.Absorbed,
+			Waiting: slices.Clone(prev.Waiting), AbsentSince: prev.AbsentSince,
 		}
 	}
 	d.wasAbsent = d.AbsentSince

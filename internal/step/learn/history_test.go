@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 )
@@ -84,21 +85,21 @@ func TestTakingCountedReportsIsASplit(t *testing.T) {
 	for _, c := range []struct {
 		name     string
 		newest   bool
-		announce []string
-	}{{"counted", false, []string{"split [E-1] [E-1 E-2]"}}, {"never counted", true, nil}} {
+		announce []ranking.Change
+	}{{"counted", false, []ranking.Change{{Type: ranking.Split, From: []string{"E-1"}, To: []string{"E-1", "E-2"}}}}, {"never counted", true, nil}} {
 		t.Run(c.name, func(t *testing.T) {
 			w := newWorld(t, 8)
 			w.tell(blaze).wantReview()
-			w.tell(blaze, namesake)
-			for i := range w.evidence {
-				if c.newest {
-					w.evidence[i].Value, w.evidence[i].Weight = 6, 6
-				}
-			}
-			if grown := Grow(w.catalog, w.input()); len(grown.Events) > 1 != c.newest {
+			in := w.tell(blaze, namesake).input()
+			in.Uncounted = func(*Evidence) bool { return c.newest }
+			if grown := Grow(w.catalog, in); len(grown.Events) > 1 != c.newest {
 				t.Errorf("Grow, which cannot announce, left %+v", grown.Events)
 			}
-			w.wantReview(c.announce...)
+			var changes []ranking.Change
+			w.catalog, changes = Review(w.catalog, in)
+			if !reflect.DeepEqual(changes, c.announce) {
+				t.Errorf("announced %v, want %v", changes, c.announce)
+			}
 			w.wantIDs(ids{"a": 1, "b": 2})
 		})
 	}

@@ -13,7 +13,7 @@
 //
 // The groups are then reconciled with the catalog, which changes only where the
 // evidence is clear (reconcile.go, entry.go) and whole (absence.go). No event gains
-// another's reports unannounced (transfers.go, strays.go). All arithmetic is in
+// another's reports unannounced (transfers.go, counted.go). All arithmetic is in
 // integers, and nothing depends on the order of a map or of goroutines.
 package learn
 
@@ -26,6 +26,7 @@ import (
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 	"crest/internal/step/guard"
+	"crest/internal/step/trail"
 )
 
 // Evidence is a sampled report.
@@ -36,6 +37,8 @@ type Evidence struct {
 	Producer int
 	// Reporter is distinct for each pair of cloudlet and reporter.
 	Reporter uint64
+	// Seq is its position in its cloudlet's log.
+	Seq uint64
 	// Value is the report's vote, and Weight the score that it stands for. They
 	// are equal if it was certain to be drawn.
 	Value, Weight uint64
@@ -57,8 +60,11 @@ type Input struct {
 	Producers, Absent []string
 	// Ranked holds the exact scores of the latest ranking.
 	Ranked map[catalog.ID]uint64
-	// Revised is true if a ranking may have counted the newest reports already.
-	Revised bool
+	// Trail holds reports that rankings have counted, and Told the announcements that it has yet to hear.
+	Trail trail.Trail
+	Told  []ranking.Change
+	// Uncounted, unless nil, tells the reports that came after every ranking.
+	Uncounted func(*Evidence) bool
 	// Reread is true if a cloudlet reads by another lexicon, settings or gazetteer than
 	// when it last taught, so that the same reports may now have other features.
 	Reread bool

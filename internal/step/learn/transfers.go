@@ -5,6 +5,7 @@ import (
 
 	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 )
 
 // One in fairPart of an event's reports is too many to change hands unannounced.
@@ -14,8 +15,6 @@ const fairPart = 4
 type transfer struct {
 	from, to *prior
 	items    []*item
-	// doubtful is true if the sample is too thin to announce it by. It only keeps the first event from fading.
-	doubtful bool
 }
 
 // commit makes the priors' next entries the live events, and the rest the faded ones.
@@ -29,24 +28,22 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 			p.next = &p.Event
 		}
 	}
-	// The rest become strays, and wait for a review that has the evidence.
-	transfers = filter(transfers, func(t transfer) bool { return d.mayLose(t.from) && !t.doubtful })
-	for _, t := range transfers {
+	// The rest wait for a review that has the evidence, or for the ranking that would show them.
+	for _, t := range filter(transfers, func(t transfer) bool { return d.mayLose(t.from) }) {
 		d.announceTransfer(t, len(taken[t.from]))
 	}
-	d.noteStrays(priors, taken, transfers)
 	d.Events, d.Faded = nil, nil
 	gazetteer := catalog.GazetteerOf(d.words)
 	for _, p := range priors {
 		switch e := p.Event; {
 		case p.merged || p.ID == 0:
 		case p.next != nil:
-			e = *p.next
+			e, taken[p] = *p.next, filter(taken[p], sampled)
 			if d.growOnly {
 				// The next review must still see what it has gained from others.
 				taken[p] = filter(taken[p], func(it *item) bool { return d.counted[it] == nil || d.Heir(d.counted[it].ID) == p.ID })
 			}
-			e.FadedAt, e.Published, e.Strays, e.Witnesses = 0, p.Published, p.Strays, d.witnesses(p.Witnesses, taken[p])
+			e.FadedAt, e.Published, e.Witnesses = 0, p.Published, d.witnesses(p.Witnesses, taken[p])
 			if d.mayLose(p) && !d.in.Reread {
 				e.Stale, e.Dropped = false, nil
 			}
@@ -66,11 +63,12 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 // audit takes back changes until every transfer that is left may be announced. It
 // returns those, and the items that each next entry takes.
 func (d *draft) audit(s *sample, priors []*prior, bar *bar) (map[*prior][]*item, []transfer) {
+	all := slices.Concat(s.items, d.recalled)
 	for {
 		next := filter(priors, func(p *prior) bool { return p.next != nil })
 		var transfers []transfer
 		taken, settled := map[*prior][]*item{}, true
-		for i, items := range s.match(d.entriesOf(next), s.items) {
+		for i, items := range s.match(d.entriesOf(next), all) {
 			taken[next[i]] = items
 		}
 		for _, p := range next {
@@ -80,7 +78,7 @@ func (d *draft) audit(s *sample, priors []*prior, bar *bar) (map[*prior][]*item,
 				continue
 			}
 			for _, t := range d.transfersTo(p, items, taken) {
-				if d.prevent(s, t, len(items), bar) {
+				if d.prevent(s, t, count(items, sampled), bar) {
 					settled = false
 					break
 				}
@@ -114,22 +112,10 @@ func (d *draft) transfersTo(p *prior, items []*item, taken map[*prior][]*item) (
 		enough := n >= solidPins || n > 1 && !p.live || p.live && n == len(from.counted) && (n > 1 || same[0].certain())
 		most := taken != nil && !from.merged && n >= solidPins && n > count(taken[from], func(it *item) bool { return countedFor(it) == from })
 		if most || enough && fairPart*n >= len(from.counted) || !p.live && fairPart*n >= len(items) {
-			transfers = append(transfers, transfer{from, p, same, false})
-		} else if reports := reportsOf(same); p.live && reports >= solidPins && (fairPart+1)*reports >= reportsOf(from.counted) {
-			transfers = append(transfers, transfer{from, p, same, true})
+			transfers = append(transfers, transfer{from, p, same})
 		}
 	}
 	return transfers
-}
-
-// reportsOf estimates how many reports items stand for. A sample holds fewer of the old ones.
-func reportsOf(items []*item) int {
-	const one = 16
-	var sum uint64
-	for _, it := range items {
-		sum += one * it.Weight / max(it.Value, 1)
-	}
-	return int(sum / one)
 }
 
 // prevent takes back one change that leads to t, unless t is to be announced. It reports
@@ -140,14 +126,11 @@ func (d *draft) prevent(s *sample, t transfer, items int, bar *bar) bool {
 		from.next, from.fixed = &from.Event, true // it stays for as long as another would take its reports
 		return true
 	}
-	if t.doubtful {
-		return false
-	}
 	if to.live && !d.in.Reread && from.next != nil && returnNames(s, t) {
 		return true
 	}
 	// A change of a live event is worth an announcement if it brings a tenth more than the reports that move.
-	matters := to.live && (to.fixed || to.grown || 10*(items-len(t.items)) > 11*len(to.items))
+	matters := to.live && (to.fixed || to.grown || 10*(items-count(t.items, sampled)) > 11*len(to.items))
 	matters = matters || from.splits || d.in.Reread || !to.live && (to.heir == nil || d.maySplit(from, to.heir, bar))
 	switch {
 	case d.mayLose(from) && matters && (to.ID == 0 || !d.ruledApart(from.ID, to.ID)):
@@ -167,7 +150,9 @@ func (d *draft) prevent(s *sample, t transfer, items int, bar *bar) bool {
 // returnNames takes back the changes of names that lead to t, and reports whether there were any.
 func returnNames(s *sample, t transfer) bool {
 	used := func(n catalog.Name) bool {
-		return slices.ContainsFunc(t.items, func(it *item) bool { return it.has(s.byText[n.Key]) })
+		return slices.ContainsFunc(t.items, func(it *item) bool {
+			return it.has(s.byText[n.Key]) || slices.ContainsFunc(it.Phrases, func(p *feature.Phrase) bool { return slices.Contains(p.Names, n.Key) })
+		})
 	}
 	from, to := *t.from.next, *t.to.next
 	lost := filter(t.from.Names, func(n catalog.Name) bool { return !hasKey(from.Names, n.Key) && used(n) })

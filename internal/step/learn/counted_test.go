@@ -4,12 +4,37 @@ import (
 	"testing"
 
 	"crest/internal/step/catalog"
+	"crest/internal/step/trail"
 )
 
-func (w *world) publish() { w.catalog = w.catalog.Publish(func(catalog.ID) bool { return true }) }
+// rankedWorld is a world whose reports a ranking has counted.
+type rankedWorld struct {
+	*world
+	trail trail.Trail
+}
+
+// ranked reviews the crowds, and ranks every event.
+func ranked(t *testing.T, seed uint64, crowds ...crowd) *rankedWorld {
+	w := &rankedWorld{world: newWorld(t, seed)}
+	w.tell(crowds...).wantReview()
+	w.catalog = w.catalog.Publish(func(catalog.ID) bool { return true })
+	for i, id := range w.labels() {
+		e := &w.evidence[i]
+		if e.Seq = uint64(i + 1); id != 0 {
+			w.trail = append(w.trail, trail.Report{Key: e.Key(""), Event: id, Features: &e.Features, Reading: trail.Reading{Site: e.Site}})
+		}
+	}
+	return w
+}
+
+func (w *rankedWorld) input() Input {
+	in := w.world.input()
+	in.Trail = w.trail
+	return in
+}
 
 // reviewInto is a review that makes of each live event whatever change says, or fades it.
-func (w *world) reviewInto(change func(catalog.Event) *catalog.Event) {
+func (w *rankedWorld) reviewInto(change func(catalog.Event) *catalog.Event) {
 	w.epoch++
 	d, s := newDraft(w.catalog, w.input()), findGroups(w.input(), fitMixture)
 	priors := d.findPriors(s)
@@ -23,34 +48,27 @@ func (w *world) reviewInto(change func(catalog.Event) *catalog.Event) {
 }
 
 // However an event comes to lose its reports to no event, a later step gives them no other ID.
-func TestStraysAreStillTheirEvents(t *testing.T) {
+func TestLostReportsAreStillTheirEvents(t *testing.T) {
 	elsewhere := func(e catalog.Event) *catalog.Event {
 		e.Names, e.Shape = nil, []catalog.Disc{{Centre: *at(5000, 0), RadiusM: 150}}
 		return &e
 	}
-	for name, later := range map[string]func(*world){
-		"Grow":   func(w *world) { w.catalog = Grow(w.catalog, w.input()) },
-		"Review": func(w *world) { w.wantReview() },
+	for name, later := range map[string]func(*rankedWorld){
+		"Grow":   func(w *rankedWorld) { w.catalog = Grow(w.catalog, w.input()) },
+		"Review": func(w *rankedWorld) { w.catalog, _ = Review(w.catalog, w.input()) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 5)
-			w.tell(fire("a", 30, "fire at Cypress School", 0)).wantReview()
-			w.publish()
+			w := ranked(t, 5, fire("a", 30, "fire at Cypress School", 0))
 			w.reviewInto(elsewhere)
 			w.reviewInto(elsewhere)
 			later(w)
 			w.wantIDs(ids{"a": 1})
-			if w.wantReview(); w.catalog.Events[0].Strays != nil {
-				t.Errorf("it has its reports back, and still remembers %v", w.catalog.Events[0].Strays)
-			}
 		})
 	}
 }
 
 func TestANeighbourTakesNoReportsOfAnEventThatHasJustFaded(t *testing.T) {
-	w := newWorld(t, 6)
-	w.tell(fire("a", 40, "fire at Cypress School", 0), fire("b", 8, "fire at Heron Market", 900)).wantReview()
-	w.publish()
+	w := ranked(t, 6, fire("a", 40, "fire at Cypress School", 0), fire("b", 8, "fire at Heron Market", 900))
 	w.reviewInto(func(e catalog.Event) *catalog.Event { return map[catalog.ID]*catalog.Event{1: &e}[e.ID] })
 
 	w.epoch++
@@ -67,9 +85,7 @@ func TestANeighbourTakesNoReportsOfAnEventThatHasJustFaded(t *testing.T) {
 
 // The ranking that announces a merge must show it, however small the part is beside the whole.
 func TestGrowLeavesMergedReportsWhereTheyWereAnnounced(t *testing.T) {
-	w := newWorld(t, 7)
-	w.tell(fire("a", 200, "fire at Cypress School", 0), fire("b", 12, "fire at Heron Market", 900), fire("c", 30, "fire at Finch Wharf", 9000)).wantReview()
-	w.publish()
+	w := ranked(t, 7, fire("a", 200, "fire at Cypress School", 0), fire("b", 12, "fire at Heron Market", 900), fire("c", 30, "fire at Finch Wharf", 9000))
 	commit := func(growOnly bool, change func(d *draft, a, b, c *prior)) {
 		d, s := newDraft(w.catalog, w.input()), findGroups(w.input(), fitMixture)
 		d.growOnly = growOnly
@@ -91,4 +107,20 @@ func TestGrowLeavesMergedReportsWhereTheyWereAnnounced(t *testing.T) {
 	if id := w.labels()[200]; id != 1 {
 		t.Errorf("the reports of E-3, which merged into E-1, are under %v", id)
 	}
+}
+
+// The trail speaks for reports that no sample holds, as when they are old or their cloudlet is cut.
+func TestANeighbourTakesNoUnsampledReports(t *testing.T) {
+	w := ranked(t, 8, fire("a", 40, "fire at Cypress School", 0), fire("b", 8, "fire at Heron Market", 900))
+	all := w.evidence
+	w.evidence = all[:40]
+	w.reviewInto(func(e catalog.Event) *catalog.Event {
+		if e.ID == 2 {
+			return nil
+		}
+		e.Shape = []catalog.Disc{{Centre: *at(450, 0), RadiusM: 900}}
+		return &e
+	})
+	w.evidence = all
+	w.wantIDs(ids{"a": 1, "b": 2})
 }

@@ -1,0 +1,86 @@
+package learn
+
+import (
+	"slices"
+
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+	"crest/internal/step/trail"
+)
+
+// Key returns the trail's key of the report, given its producer's ID.
+func (e *Evidence) Key(producer string) trail.Key {
+	return trail.KeyOf(producer, e.Seq, uint32(e.Reporter))
+}
+
+// findCounted notes the event that rankings have counted each item for, before anything changes. That is
+// in the trail, or else taken to be its match. The trail's reports that the sample lacks become d.recalled.
+func (d *draft) findCounted(s *sample, priors []*prior) {
+	reports, overlay := d.in.Trail.Told(slices.Concat(d.in.Told, d.changes)), d.Overlay()
+	index, byID := reports.Index(), map[catalog.ID]*prior{}
+	for _, p := range priors {
+		byID[p.ID] = p
+	}
+	holder := func(r *trail.Report, it *item) *prior {
+		if byID[r.Event] == nil {
+			byID[r.Event] = &prior{Event: catalog.Event{ID: r.Event}, merged: true}
+		}
+		p := byID[r.Event]
+		if p.Published = true; !p.merged && it.was != nil && it.was.live && (r.Reaches(it.was.ID) || r.Reaches(overlay.Shown(it.was.ID))) {
+			return it.was
+		}
+		return p
+	}
+	d.counted = make(map[*item]*prior, len(s.items))
+	note := func(it *item, p *prior) { d.counted[it], p.counted = p, append(p.counted, it) }
+
+	for _, it := range s.items {
+		key := it.Key(d.producer(it))
+		if i, known := index[key]; known {
+			p := holder(&reports[i], it)
+			if note(it, p); it.was == nil && !p.merged {
+				p.adopt([]*item{it}) // so that it may grow back over them
+			}
+			delete(index, key)
+		} else if p := d.presumedHolder(it); p != nil {
+			note(it, p)
+		}
+	}
+
+	var of []*trail.Report
+	for i := range reports {
+		r := &reports[i]
+		if _, unsampled := index[r.Key]; unsampled && r.Features != nil && r.From <= d.in.Epoch {
+			d.recalled, of = append(d.recalled, &item{Evidence: &Evidence{Features: *r.Features, Site: r.Site}}), append(of, r)
+		}
+	}
+	live := filter(priors, func(p *prior) bool { return p.live })
+	entries := make([]catalog.Event, len(live))
+	for i, p := range live {
+		entries[i] = d.Aliased(p.Event)
+	}
+	for i, items := range s.match(entries, d.recalled) {
+		for _, it := range items {
+			it.was = live[i]
+		}
+	}
+	for i, it := range d.recalled {
+		note(it, holder(of[i], it))
+	}
+}
+
+// presumedHolder returns the event that rankings are likely to have counted an item for, or nil.
+func (d *draft) presumedHolder(it *item) *prior {
+	window := int64(d.in.Rules.Settings.Window)
+	if window != 1 && d.in.Uncounted != nil && d.in.Uncounted(it.Evidence) {
+		return nil
+	}
+	p := it.was
+	if p == nil || !p.live && (!d.known(&p.Event) || window != rules.WindowAll && d.in.Epoch-window+int64(it.Value) >= p.FadedAt) {
+		return it.lostBy
+	}
+	return p
+}
+
+// sampled reports whether an item is of the sample, and not recalled.
+func sampled(it *item) bool { return it.Weight > 0 }

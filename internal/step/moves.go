@@ -1,0 +1,175 @@
+package step
+
+import (
+	"maps"
+	"slices"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+	"crest/internal/step/learn"
+	"crest/internal/step/parallel"
+	"crest/internal/step/tally"
+	"crest/internal/step/trail"
+)
+
+// Learning avoids moving reports between events, and announces the moves that it means. The promise
+// does not rest on that: each ranking that a live board can show compares where it counts the trail's
+// reports with where rankings last did, and announces every move that nothing has told of.
+
+// Counted is what rankings have counted.
+type Counted struct {
+	Trail trail.Packed `json:"trail,omitempty"`
+	// Cuts says how far into each producer's log they have.
+	Cuts map[string]uint64 `json:"cuts,omitempty"`
+	// Unnoted are the events that were ranked after the last sample was taken.
+	Unnoted []catalog.ID `json:"unnoted,omitempty"`
+}
+
+const (
+	// The trail holds trailReports, or trailPerRank for each rank if that is more.
+	trailReports, trailPerRank = 2400, 16
+	// trailEpochs is how long it keeps a report that is no longer ranked, if nothing fades.
+	trailEpochs = 64
+)
+
+// loadTrail unpacks the reports that are still in the window.
+func (r *run) loadTrail() (err error) {
+	span := int64(r.Rules.Settings.Window)
+	if span == rules.WindowAll {
+		span = trailEpochs
+	}
+	r.unnoted = r.State.Counted.Unnoted
+	r.trail, err = r.State.Counted.Trail.Unpack(r.words, r.Epoch-span+1)
+	return err
+}
+
+// live reports whether a live board shows the step's ranking.
+func (r *run) live() bool { return r.Epoch >= r.State.Epoch }
+
+// wasCounted reports whether a ranking before this step has had an item's report to count.
+// A state from an earlier release does not say, so it may have.
+func (r *run) wasCounted(item *learn.Evidence) bool {
+	return r.State.Counted.Cuts == nil && r.State.Epoch > 0 || item.Seq <= r.State.Counted.Cuts[r.Producers[item.Producer].ID]
+}
+
+// noteLastRanking adds to the trail what the sample shows of the latest ranking, which was counted under a scheme.
+func (r *run) noteLastRanking(scheme func(*rules.Rules) (*tally.Scheme, error)) error {
+	if len(r.unnoted) == 0 || !r.evidence.taken {
+		return nil
+	}
+	s, err := scheme(r.Rules)
+	if err != nil {
+		return err
+	}
+	r.note(s, func(item *learn.Evidence, id catalog.ID) bool {
+		return r.wasCounted(item) && slices.Contains(r.unnoted, id)
+	})
+	r.unnoted = nil
+	r.thinTrail()
+	return nil
+}
+
+// note adds to the trail the new reports of the evidence that count under a scheme, and
+// gives the others the features that they lack.
+func (r *run) note(s *tally.Scheme, counts func(*learn.Evidence, catalog.ID) bool) {
+	index, items := r.trail.Index(), r.evidence.items
+	readings := make([]trail.Reading, len(r.Producers))
+	for i, p := range r.Producers {
+		if readings[i].Vocabulary = trail.VersionOf(r.vocabulary); p.Vocabulary != "" {
+			readings[i].Vocabulary = trail.VersionOf(p.Vocabulary)
+		}
+	}
+	for i, event := range parallel.Map(items, func(item learn.Evidence) int { return s.Match(&item.Features, item.Site) }) {
+		item := &items[i]
+		key, by := item.Key(r.Producers[item.Producer].ID), readings[item.Producer]
+		by.Site = item.Site
+		if at, known := index[key]; known {
+			if old := &r.trail[at]; old.Features == nil && r.current() {
+				old.Reread(&item.Features, by)
+			}
+		} else if event >= 0 && counts(item, s.Events[event].ID) {
+			age := max(int64(r.Rules.Settings.Window)-int64(item.Value), 0)
+			r.trail = append(r.trail, trail.Report{Key: key, Event: s.Events[event].ID, From: r.Epoch - age, Features: &item.Features, Reading: by})
+		}
+	}
+}
+
+// announceMoves brings the trail up to date with the ranking, which has announced the
+// changes in told. It returns those that it owes besides.
+func (r *run) announceMoves(told []ranking.Change, began *catalog.Catalog) (owed []ranking.Change) {
+	ranked := map[catalog.ID]bool{}
+	for _, scored := range r.top.Events {
+		ranked[r.scheme.Events[scored.Index].ID] = true
+	}
+	if !r.live() {
+		// What became of a past epoch's events has been told, but for those that it has only now founded or revived.
+		r.note(r.scheme, func(_ *learn.Evidence, id catalog.ID) bool {
+			was := began.Find(id)
+			return ranked[id] && (was == nil || was.FadedAt != 0)
+		})
+		return nil
+	}
+	r.trail = r.trail.Told(told)
+	r.note(r.scheme, func(_ *learn.Evidence, id catalog.ID) bool { return ranked[id] })
+	r.thinTrail()
+	now := parallel.Map(r.trail, func(report trail.Report) catalog.ID {
+		if report.Features != nil {
+			if event := r.scheme.Match(report.Features, report.Site); event >= 0 {
+				return r.scheme.Events[event].ID
+			}
+		}
+		return 0
+	})
+	for _, move := range r.trail.Moves(now) {
+		if ranked[move.To] {
+			owed = append(owed, r.announceMove(move)...)
+		}
+	}
+	r.trail = r.trail.Told(owed)
+	for i, id := range now {
+		if report := &r.trail[i]; ranked[id] {
+			if report.Event, report.Led = id, nil; r.Rules.Settings.Window == rules.WindowAll {
+				report.From = r.Epoch
+			}
+		}
+	}
+	r.unnoted = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(r.unnoted), maps.Keys(ranked)))))
+	return owed
+}
+
+// announceMove tells of a move as a split, or as a merge if it leaves nothing of a faded event.
+func (r *run) announceMove(m trail.Move) []ranking.Change {
+	from, to := r.catalog.Overlay().Shown(m.From), m.To.String()
+	if from == m.To {
+		return nil
+	}
+	if m.Whole && from == m.From && r.Regular() {
+		if merged := r.catalog.MergeFaded(from, m.To); merged != nil {
+			r.catalog = merged
+			return []ranking.Change{{Type: ranking.Merge, From: []string{to, from.String()}, To: []string{to}}}
+		}
+	}
+	return []ranking.Change{{Type: ranking.Split, From: []string{from.String()}, To: []string{from.String(), to}}}
+}
+
+func (r *run) thinTrail() { r.trail = r.trail.Thinned(max(trailReports, trailPerRank*r.k), r.Epoch) }
+
+// packCounted returns the next State.Counted after a Learn.
+func (r *run) packCounted() Counted {
+	r.thinTrail()
+	return Counted{Trail: r.trail.Pack(r.words), Cuts: r.State.Counted.Cuts, Unnoted: r.unnoted}
+}
+
+// nextCounted returns it after a Rank.
+func (r *run) nextCounted() Counted {
+	next := r.packCounted()
+	if r.live() && len(r.Producers) > 0 {
+		next.Cuts = make(map[string]uint64, len(r.Producers))
+		maps.Copy(next.Cuts, r.State.Counted.Cuts)
+		for i, cut := range r.source.Cuts() {
+			next.Cuts[r.Producers[i].ID] = cut
+		}
+	}
+	return next
+}
