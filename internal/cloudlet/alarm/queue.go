@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -25,8 +26,8 @@ const (
 	cellUnits = 20
 	// siteUnits is the side of those in which one name is one scene: about 55 m.
 	siteUnits = 50
-	// remembered bounds each table of senders and scenes.
-	remembered = 1 << 15
+	// remembered bounds each table of senders and scenes. The busiest cloudlet of the daily case fills that in about half an hour.
+	remembered = 1 << 13
 )
 
 // topic is a sender, a scene, or a sender at a scene.
@@ -35,6 +36,16 @@ type topic struct {
 	cell            geo.Point
 	event           uint64
 }
+
+// key stands for a topic, or a sender at it, in the tables, which then hold no texts.
+func (t topic) key(sender string) uint64 {
+	return maphash.Comparable(seed, struct {
+		topic
+		sender string
+	}{t, sender})
+}
+
+var seed = maphash.MakeSeed()
 
 // run counts a topic's recent calls. It drains as time passes.
 type run struct {
@@ -54,16 +65,11 @@ type item struct {
 	due time.Time
 }
 
-type voice struct {
-	scene    topic
-	reporter string
-}
-
 // queue puts calls in a fair order: every sender's and every scene's first call
 // before anyone's second, and the oldest first among equals. It does no I/O.
 type queue struct {
-	runs   *simplelru.LRU[topic, run]
-	voices *simplelru.LRU[voice, struct{}]
+	runs   *simplelru.LRU[uint64, run]
+	voices *simplelru.LRU[uint64, struct{}]
 	// A fold waits for linger, and a crowd's for a whole epoch.
 	linger, epoch time.Duration
 
@@ -77,8 +83,8 @@ type queue struct {
 func newQueue(epoch time.Duration) *queue {
 	q := &queue{linger: min(epoch, 30*time.Second), epoch: epoch, folds: map[topic]*item{}, done: map[uint64]bool{}}
 	// These fail only for a size below one.
-	q.runs, _ = simplelru.NewLRU[topic, run](remembered, nil)
-	q.voices, _ = simplelru.NewLRU[voice, struct{}](remembered, nil)
+	q.runs, _ = simplelru.NewLRU[uint64, run](remembered, nil)
+	q.voices, _ = simplelru.NewLRU[uint64, struct{}](remembered, nil)
 	return q
 }
 
@@ -103,9 +109,9 @@ func (q *queue) count(t topic, at time.Time) int {
 	if t.event != 0 {
 		drain = crowdDrain
 	}
-	r, _ := q.runs.Get(t)
+	r, _ := q.runs.Get(t.key(""))
 	before := max(r.calls-float64(max(at.Sub(r.at), 0))/float64(drain), 0)
-	q.runs.Add(t, run{min(before+1, lastTurn), at})
+	q.runs.Add(t.key(""), run{min(before+1, lastTurn), at})
 	return int(before + 0.5)
 }
 
@@ -132,8 +138,8 @@ func (q *queue) add(c *call.Call, muted bool, notBefore int, now time.Time) (tur
 			turn = max(turn, min(q.count(scene, c.Received), usualRun-1))
 			scene.reporter, known, run = c.Reporter+"\x00", named, usualRun
 		}
-		before, heard := q.count(scene, c.Received), named && q.voices.Contains(voice{scene, c.Reporter})
-		q.voices.Add(voice{scene, c.Reporter}, struct{}{})
+		before, heard := q.count(scene, c.Received), named && q.voices.Contains(scene.key(c.Reporter))
+		q.voices.Add(scene.key(c.Reporter), struct{}{})
 		if muted || known && before >= run {
 			q.fold(scene, it, heard)
 			return -1

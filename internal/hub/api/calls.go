@@ -11,9 +11,11 @@ import (
 	"strings"
 	"time"
 
+	"crest/internal/hub/access"
 	"crest/internal/hub/calls"
 	"crest/internal/hub/redact"
 	"crest/internal/model/call"
+	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
@@ -96,8 +98,20 @@ func (s *server) withCalls(next handler) handler {
 	}
 }
 
-// callsQuery reads which states are wanted: all but closed, unless the request says otherwise.
-func callsQuery(r *http.Request) (q calls.Query, _ error) {
+// callsQuery reads which calls are wanted: all but closed, the newest first, unless the request says otherwise.
+func (s *server) callsQuery(r *http.Request) (q calls.Query, _ error) {
+	area, err := ranking.ParseQuery("", r.URL.Query().Get("bbox"), "")
+	switch order := r.URL.Query().Get("order"); {
+	case err != nil:
+		return q, fail(http.StatusBadRequest, "%v", err)
+	case area.Narrows() && redacted(r): // ever smaller boxes would reveal the positions that redaction blurs
+		return q, fail(http.StatusForbidden, "the calls of an area need the role %s; ask an admin for another token", access.Commander)
+	case !slices.Contains([]string{"", "newest", "oldest"}, order):
+		return q, fail(http.StatusBadRequest, "there is no order %q; use newest or oldest", order)
+	default:
+		rules, _ := s.Ledger.NewestRules()
+		q = calls.Query{Box: area.Box, Site: rules.Site, Oldest: order == "oldest"}
+	}
 	asked := cmp.Or(r.URL.Query().Get("state"), "open,acknowledged")
 	if asked == "all" {
 		asked = "open,acknowledged,closed"
@@ -113,7 +127,7 @@ func callsQuery(r *http.Request) (q calls.Query, _ error) {
 }
 
 func (s *server) getCalls(r *http.Request) (any, error) {
-	q, err := callsQuery(r)
+	q, err := s.callsQuery(r)
 	if err != nil {
 		return nil, err
 	}

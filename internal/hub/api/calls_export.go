@@ -30,7 +30,7 @@ var (
 
 func (s *server) exportCalls(f callsFormat) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		q, err := callsQuery(r)
+		q, err := s.callsQuery(r)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package api_test
 import (
 	"encoding/csv"
 	"encoding/xml"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -47,6 +48,39 @@ func TestExportsHoldEveryCallPastOnePage(t *testing.T) {
 	}
 }
 
+func TestCallsArePagedByAreaInEitherOrder(t *testing.T) {
+	h := serveHub(t, apitest.New(t, 2))
+	for seq := range uint64(9) {
+		h.Call("p0", apitest.Attic(seq+1))
+	}
+	h.as(apitest.CommanderToken, http.MethodPost, "/v1/calls/C-p0-4", `{"state": "acknowledged"}`)
+	rules, _ := h.Ledger.NewestRules()
+	lat, lon := rules.Site("p1").Degrees()
+	h.Call("p1", call.Call{Seq: 20, Key: 20, Ticked: true})
+	for query, want := range map[string]string{
+		"order=oldest":                                  "[1 2 3 5 6 7 8 9 20 4]",
+		"bbox=-89.816,29.23,-89.815,29.27":              "[5 3 2 4]",
+		"bbox=-89.816,29.23,-89.815,29.27&order=oldest": "[2 3 5 4]",
+		fmt.Sprintf("bbox=%f,%f,%f,%f", lon-1e-4, lat-1e-4, lon+1e-4, lat+1e-4): "[20]",
+	} {
+		var seqs []uint64
+		for first, after := true, ""; first || after != ""; first = false {
+			page := decode[struct {
+				Calls []calls.Row
+				Next  string
+			}](t, h.get("/v1/calls?limit=2&"+query+"&after="+after))
+			for _, row := range page.Calls {
+				seqs = append(seqs, row.Seq)
+			}
+			after = page.Next
+		}
+		if fmt.Sprint(seqs) != want {
+			t.Errorf("%s gave %v, want %s", query, seqs, want)
+		}
+	}
+	wantRefusal(t, h.as(apitest.ViewerToken, http.MethodGet, "/v1/calls.csv?bbox=-90,29,-89,30", ""), http.StatusForbidden, "commander")
+}
+
 func TestADecisionIsAttributedAndMissesNobodyNew(t *testing.T) {
 	h, neighbour := newHub(t), apitest.Attic(2)
 	post := func(body string) int {
@@ -61,7 +95,7 @@ func TestADecisionIsAttributedAndMissesNobodyNew(t *testing.T) {
 		t.Errorf("the row is %+v", row)
 	}
 	wantRefusal(t, h.do(http.MethodPost, "/v1/calls/C-p0-9", `{"state": "closed"}`), http.StatusNotFound, "no such call")
-	for _, query := range []string{"/v1/calls?after=zz", "/v1/calls?state=new", "/v1/calls?limit=0"} {
+	for _, query := range []string{"/v1/calls?after=zz", "/v1/calls?state=new", "/v1/calls?limit=0", "/v1/calls?bbox=1,2", "/v1/calls?order=up"} {
 		wantRefusal(t, h.do(http.MethodGet, query, ""), http.StatusBadRequest, "")
 	}
 }

@@ -427,10 +427,12 @@ paths:
   /v1/calls:
     get:
       summary: Life-safety calls, a row for each scene
-      description: Open ones come first, then acknowledged ones, then those of floods, each with the newest first.
+      description: Open ones come first, then acknowledged ones, then those of floods, each in the given order.
       x-role: viewer
       parameters:
         - &states {name: state, in: query, description: "States with commas between, or `all`. By default `open,acknowledged`.", schema: *string}
+        - &area {name: bbox, in: query, description: "For a commander, only those in west,south,east,north. One without a position lies at its cloudlet. A page may then be short, and still have a `next`.", schema: *string}
+        - &order {name: order, in: query, schema: {type: string, enum: [newest, oldest], default: newest}}
         - &after {name: after, in: query, description: The last page's `next`., schema: *string}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 200}}
       responses:
@@ -441,7 +443,7 @@ paths:
     get:
       summary: All of those calls as CSV
       x-role: feed
-      parameters: &exported [*states, {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
+      parameters: &exported [*states, *area, *order, {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
       responses:
         "200": {description: A row for each scene., content: {text/csv: {}}}
         default: *error

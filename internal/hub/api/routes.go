@@ -81,9 +81,9 @@ func (s *server) routes() []route {
 var parameters = map[string][]string{
 	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k"},
 	"GET /v1/search":              {"q"},
-	"GET /v1/calls":               {"state", "after", "limit"},
-	"GET /v1/calls.csv":           {"state", "download"},
-	"GET /v1/calls.geojson":       {"state", "download"},
+	"GET /v1/calls":               {"state", "bbox", "order", "after", "limit"},
+	"GET /v1/calls.csv":           {"state", "bbox", "order", "download"},
+	"GET /v1/calls.geojson":       {"state", "bbox", "order", "download"},
 	"GET /v1/calls/{id}":          {"through"},
 	"GET /v1/events/{id}/reports": {"after", "limit"},
 	"GET /v1/events":              {"since"},

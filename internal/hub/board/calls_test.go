@@ -18,6 +18,32 @@ func TestAFloodDoesNotCoverAHouseholdOnTheMap(t *testing.T) {
 	b.until("+$('.pin.repeated')?.style.zIndex < +$('.pin.help:not(.repeated)')?.style.zIndex")
 }
 
+func TestALongListOfCallsHoldsStillAndCanBeNarrowed(t *testing.T) {
+	t.Parallel()
+	h := storm(t, 2)
+	var many []call.Call
+	for seq := range uint64(300) {
+		many = append(many, apitest.Attic(seq+1))
+	}
+	h.Call("p0", many...)
+	b := open(t, h, apitest.CommanderToken)
+	b.click("a", "300 open calls")
+	b.sees(".call", "C-p0-300")
+	b.until("dispatchEvent(new Event('pointermove'))")
+	h.Call("p0", apitest.Attic(301))
+	b.sees("#calls-count", "301 open calls")
+	b.sees(".call", "C-p0-300")
+	b.click("#view button", "Renew it now")
+	b.sees(".call", "C-p0-301")
+
+	b.click("#view a", "Longest waiting first")
+	b.sees(".call", "C-p0-1 ")
+	b.click("#view button", "Only the map's view")
+	b.sees("#view", "Only one area is listed")
+	b.visit("#/calls/bbox=-90,29.25,-89,29.28")
+	b.until("document.querySelectorAll('.call').length === 3")
+}
+
 func TestACallShowsOnEveryPageUntilItIsClosed(t *testing.T) {
 	t.Parallel()
 	h := storm(t, 2)

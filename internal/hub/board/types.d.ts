@@ -147,6 +147,8 @@ interface Shown {
   /** The ranking that the header, the map and the panels describe, if not the latest. */
   ranking?: Ranking;
   changes?: Change[];
+  /** Whether the calls fill more than a page, so that new ones may come faster than anyone reads. */
+  long?: boolean;
   /** The event that the map goes to. */
   focus?: Description & { id: string };
   /** The calls that the map shows in place of the events. */

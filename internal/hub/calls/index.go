@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"iter"
 	"maps"
 	"os"
 	"slices"
@@ -27,7 +28,7 @@ const (
 	cursorsTable = 'c' // a producer's ID: its call.Cursor
 	scenesTable  = 's' // scene: the scene
 	historyTable = 'h' // scene, n: its nth message or decision
-	linesTable   = 'l' // line, turn: a scene, in the order of the board
+	linesTable   = 'l' // line, turn: a scene and its position, in the order of the board
 	namesTable   = 'n' // hash of a name: the scene of an ID, an event, a house, a sender or a call's key
 	voicesTable  = 'v' // hash of sender, scene: that sender's last word there
 	spotsTable   = 'p' // map cell: the spots of scenes that are not closed
@@ -133,12 +134,22 @@ func (x index) get(k []byte) []byte {
 // put deletes the key if the value is nil.
 func (x index) put(k, value []byte) { x.changes[string(k)] = value }
 
-// scan goes through the stored keys that have a prefix, from the first that is not before start. It sees no changes.
-func (x index) scan(prefix, start []byte) func(func(iterator.Iterator) bool) {
+// scan goes through the stored keys that have a prefix, rising or falling, from start on if that is set. It sees no changes.
+func (x index) scan(prefix, start []byte, falling bool) iter.Seq[iterator.Iterator] {
 	return func(yield func(iterator.Iterator) bool) {
-		keys := x.stored.NewIterator(util.BytesPrefix(prefix), nil)
+		span := util.BytesPrefix(prefix)
+		if start != nil && falling {
+			span.Limit = append(slices.Clone(start), 0)
+		} else if start != nil {
+			span.Start = start
+		}
+		keys := x.stored.NewIterator(span, nil)
 		defer keys.Release()
-		for more := keys.Seek(start); more && yield(keys); more = keys.Next() {
+		first, next := keys.First, keys.Next
+		if falling {
+			first, next = keys.Last, keys.Prev
+		}
+		for more := first(); more && yield(keys); more = next() {
 		}
 		must(keys.Error())
 	}

@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -24,6 +25,9 @@ var (
 
 // Patience is how long a request waits for the index to catch up with the ledger.
 const Patience = 3 * time.Second
+
+// mostScanned ends a page early, so that an area with few calls costs the hub no more than a tenth of a second.
+const mostScanned = 300_000
 
 // Row is one scene. Its Message is the first call, or that call's correction, with the scene's best place and newest contact.
 type Row struct {
@@ -87,6 +91,11 @@ type Decision struct {
 // Query chooses a page of rows.
 type Query struct {
 	States []call.State
+	// Box, unless zero, keeps the scenes in an area. One without a position lies at its cloudlet's Site, or failing that everywhere.
+	Box  ranking.Box
+	Site func(producer string) *geo.Point
+	// Oldest puts those first that have waited longest.
+	Oldest bool
 	// After is the last page's next.
 	After string
 	Limit int
@@ -94,29 +103,43 @@ type Query struct {
 	History int
 }
 
-// Page returns some rows, and what to ask for next, or "". Open scenes come first, those of floods last, and the newest first within each.
+// Page returns some rows, and what to ask for next, or "". Open scenes come first, those of floods last, and by default the newest first within each.
 func (r *Register) Page(q Query) (rows []Row, next string, _ error) {
 	after, err := hex.DecodeString(q.After)
 	if err != nil || len(after) != 0 && (len(after) != len(key(linesTable, 0, 0)) || after[0] != linesTable) {
 		return nil, "", ErrBadPage
 	}
-	rows = []Row{}
+	rows, seen := []Row{}, 0
 	err = r.view(func(x index) error {
 		for line, state := range []call.State{call.Open, call.Acknowledged, call.Open, call.Closed} {
-			if !slices.Contains(q.States, state) {
+			prefix, start := key(linesTable, uint64(line)), after
+			if !slices.Contains(q.States, state) || bytes.Compare(prefix, after[:min(len(after), len(prefix))]) < 0 {
 				continue
+			} else if !bytes.HasPrefix(after, prefix) {
+				start = nil
 			}
-			for lines := range x.scan(key(linesTable, uint64(line)), after) {
-				if len(rows) == q.Limit {
+			for lines := range x.scan(prefix, start, q.Oldest) {
+				if seen++; len(rows) == q.Limit || seen > mostScanned {
 					next = hex.EncodeToString(lines.Key())
 					return nil
 				}
-				rows = append(rows, x.rowOf(x.sceneAt(lines.Value()), math.MaxInt, q.History))
+				if q.Box == (ranking.Box{}) || inBox(q.Box, listedAt(lines.Value(), q.Site)) {
+					rows = append(rows, x.rowOf(x.sceneAt(lines.Value()), math.MaxInt, q.History))
+				}
 			}
 		}
 		return nil
 	})
 	return rows, next, err
+}
+
+func inBox(box ranking.Box, at *geo.Point) bool {
+	if at == nil {
+		return true
+	}
+	lat, lon := at.Degrees()
+	west, east := box[0], box[2]
+	return box[1] <= lat && lat <= box[3] && (west <= lon && lon <= east || west > east && (west <= lon || lon <= east))
 }
 
 // Row returns one scene, with up to limit items of its history, from the version `through` back.

@@ -106,7 +106,7 @@ func (r *Register) deriveBehind(ctx context.Context, first uint64) (err error) {
 func (r *Register) cursors(ctx context.Context) map[string]call.Cursor {
 	all := map[string]call.Cursor{}
 	if r.CatchUp(ctx, commitGap) != nil || r.view(func(x index) error {
-		for cursors := range x.scan(key(cursorsTable), nil) {
+		for cursors := range x.scan(key(cursorsTable), nil, false) {
 			producer := string(cursors.Key()[1:])
 			all[producer] = *x.cursor(producer)
 		}

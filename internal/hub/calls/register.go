@@ -29,7 +29,7 @@ import (
 const (
 	indexName = "calls-index"
 	// format changes with the store's layout and with the rules for sorting calls. Any other is derived again.
-	format = 2
+	format = 3
 	// unsyncedEntries is more than the store's logs can hold.
 	unsyncedEntries = 100_000
 )
@@ -124,7 +124,7 @@ func (r *Register) resume(x index) error {
 		return errDamaged
 	}
 	owed := min(r.head.Entries, unsyncedEntries)
-	for range x.scan(key(entriesTable), key(entriesTable, r.head.Entries-owed+1)) {
+	for range x.scan(key(entriesTable), key(entriesTable, r.head.Entries-owed+1), false) {
 		owed--
 	}
 	if last, err := r.journal.CallEntry(r.head.Entries); err != nil || owed != 0 || r.head.Format != format || digestOf(last) != r.head.Digest {

@@ -7,6 +7,7 @@ import (
 
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
+	"crest/internal/model/geo"
 )
 
 // scene is what the index keeps of a row, beside its history.
@@ -42,6 +43,9 @@ type scene struct {
 	Producer string
 	House    string
 	Spot     spot
+	// Shown is the position of Placed, unless that has none.
+	Shown    geo.Point
+	Unplaced bool
 
 	number uint64
 }
@@ -68,12 +72,33 @@ func (s *scene) line() uint64 {
 
 func (s *scene) lineKey() []byte { return key(linesTable, s.line(), ^s.Turn) }
 
+// listing is a scene's value in its line: its number, and then its position, or else its cloudlet.
+func (s *scene) listing() (w wire.Writer) {
+	w.Uint(s.number)
+	if w.Bool(s.Unplaced); s.Unplaced {
+		w.Text(s.Producer)
+	} else {
+		w.Int(int64(s.Shown.Lat))
+		w.Int(int64(s.Shown.Lon))
+	}
+	return w
+}
+
+// listedAt returns the position in a listing, or the cloudlet's site, or nil.
+func listedAt(listing []byte, site func(producer string) *geo.Point) *geo.Point {
+	r := wire.NewReader(listing)
+	if r.Uint(); r.Bool() {
+		return site(r.Text())
+	}
+	return &geo.Point{Lat: int32(r.Int()), Lon: int32(r.Int())}
+}
+
 func (s *scene) fields() (texts []*string, counts []*int, numbers []*uint64, coordinates []*int32, flags []*bool) {
 	return []*string{&s.ID, (*string)(&s.State), &s.Producer, &s.House},
 		[]*int{&s.History, &s.First, &s.Alarmed, &s.Placed, &s.Named, &s.Contact, &s.Decision, &s.Calls, &s.Reporters, &s.Cleared},
 		[]*uint64{&s.Turn, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Spot.Name},
-		[]*int32{&s.Spot.Lat, &s.Spot.Lon, &s.Spot.Pins},
-		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp}
+		[]*int32{&s.Spot.Lat, &s.Spot.Lon, &s.Spot.Pins, &s.Shown.Lat, &s.Shown.Lon},
+		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp, &s.Unplaced}
 }
 
 func each[T any](fields []*T, do func(*T)) {

@@ -2,7 +2,6 @@ package calls
 
 import (
 	"cmp"
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -218,6 +217,9 @@ func (s sorter) locate(sc *scene, c *call.Call) (found bool) {
 	if sc.House == "" && c.Place != "" && (c.House != "" || s.past(sc, sc.Named).Name == "") {
 		sc.Named, found = sc.History, found || c.House != ""
 	}
+	if sc.Placed == sc.History {
+		sc.Shown, sc.Unplaced = c.At, c.PrecisionM == 0
+	}
 	sc.Spot.add(c)
 	if sc.House = cmp.Or(sc.House, c.House); c.House != "" {
 		s.name(houseName(c.House), sc)
@@ -241,7 +243,7 @@ func (s sorter) decide(d *call.Decision, at time.Time) {
 	if !d.Sender || sc.Reporters != 1 {
 		return
 	}
-	for voices := range s.scan(key(voicesTable, sc.Sender), nil) {
+	for voices := range s.scan(key(voicesTable, sc.Sender), nil, false) {
 		if other := s.scene(lastNumber(voices.Key())); other.Reporters == 1 {
 			s.set(other, made)
 		}
@@ -269,7 +271,7 @@ func (s sorter) unlist(sc *scene) {
 
 func (s sorter) list(sc *scene) {
 	s.save(sc)
-	if s.put(sc.lineKey(), binary.AppendUvarint(nil, sc.number)); sc.findable() {
+	if s.put(sc.lineKey(), sc.listing()); sc.findable() {
 		s.mark(sc, true)
 	}
 	s.count(sc, 1)

@@ -24,6 +24,8 @@ const leadApart = matchMedia("screen and (min-width: 1700px), (max-width: 1000px
 const tickMs = 250;
 // How often the status page, an event's page, the late events, the cloudlets' silences and whatever could not be fetched are renewed.
 const againMs = 5000;
+// How long a long list of calls holds still after somebody has used it.
+const readingMs = 30000;
 
 /** Names the current entry of the browser's history, so that Back and Forward can be told from a link. */
 function markEntry() {
@@ -62,6 +64,7 @@ export class Board {
   #newCalls = false;
   #showingCalls = false;
   #callsShownAt = 0;
+  #usedAt = 0;
   #fetching = 0;
   #fetched = 0;
   /** The entry of the browser's history that is on show, and how far down each was left. */
@@ -80,6 +83,7 @@ export class Board {
     this.photos = new Photos(this);
     this.map = new EventMap(this.hub);
     setInterval(() => showHeader(this, this.#shown.ranking), tickMs);
+    for (const use of ["pointermove", "wheel", "touchmove", "keydown"]) addEventListener(use, () => (this.#usedAt = Date.now()), { passive: true });
     leadApart.onchange = () => this.show();
     setInterval(() => this.#again(), againMs);
     for (const button of byId("downloads").querySelectorAll("button")) button.onclick = () => this.#download(button.value);
@@ -199,9 +203,9 @@ export class Board {
     this.#showNewCalls();
   }
 
-  /** Draws them one page at a time, however fast they come, and never moves a row from under a pointer that is choosing. */
+  /** Draws them one page at a time, however fast they come, and never moves a row from under a pointer that is choosing, or a long list from under its reader. */
   async #showNewCalls() {
-    const choosing = document.querySelector(".call button:hover") && Date.now() - this.#callsShownAt < againMs;
+    const choosing = document.querySelector(".call button:hover") && Date.now() - this.#callsShownAt < againMs || this.#shown.long && Date.now() - this.#usedAt < readingMs;
     if (!this.#newCalls || this.#showingCalls || document.body.dataset.view !== "calls" || choosing || getSelection()?.type === "Range") return;
     [this.#newCalls, this.#showingCalls] = [false, true];
     await this.show();

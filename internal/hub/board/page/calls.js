@@ -1,5 +1,6 @@
 // The life-safety calls: a row for each scene.
 
+import { AreaTool } from "./area.js";
 import { author } from "./decisions.js";
 import { button, card, eventLink, isolated, joined, link, list, make, present, toast } from "./dom.js";
 import { ask, decide, ruleButton } from "./rule.js";
@@ -14,31 +15,45 @@ const words = { "all-clear": "All-clear", "taken-back": "Taken back", corrected:
 
 /**
  * @param {Board} board
- * @param {string} argument a call's ID, or a list's states and page as a query
+ * @param {string} argument a call's ID, or a list's states, area, order and page as a query
  * @returns {Promise<Shown>}
  */
 export async function callsView(board, argument) {
   if (argument.startsWith("C-")) return oneCall(board, argument);
   const asked = new URLSearchParams(argument);
-  const state = asked.get("state") ?? "open,acknowledged";
+  const [bbox, oldest] = [asked.get("bbox") ?? "", asked.get("order") === "oldest"];
+  const query = { state: asked.get("state") || "open,acknowledged", bbox, order: oldest ? "oldest" : "newest" };
+  /** @param {Record<string, string>} change */
+  const address = (change) => `#/calls/${new URLSearchParams(Object.entries({ ...Object.fromEntries(asked), after: "", ...change }).filter(([, value]) => value))}`;
+  /**
+   * @param {string} label
+   * @param {string} name
+   * @param {string} value
+   */
+  const tab = (label, name, value) => Object.assign(link(address({ [name]: value }), label), { ariaCurrent: (asked.get(name) ?? "") === value ? "true" : null });
   /** @type {CallsPage} */
-  const page = await board.hub.get(`/v1/calls?${new URLSearchParams({ state, after: asked.get("after") ?? "", limit: String(pageSize) })}`);
+  const page = await board.hub.get(`/v1/calls?${new URLSearchParams({ ...query, after: asked.get("after") ?? "", limit: String(pageSize) })}`);
   const { open, flood, acknowledged, closed } = page.counts;
   /** @type {[string, string][]} */
   const tabs = [["", "All not closed"], ["open", `${open.toLocaleString()} open`], ["acknowledged", `${acknowledged.toLocaleString()} acknowledged`], ["closed", `${closed.toLocaleString()} closed`]];
   const heading = card("Life-safety calls",
-    make("p", "tabs", ...tabs.map(([to, label]) => Object.assign(link(to ? "#/calls/state=" + to : "#/calls", label), { ariaCurrent: (asked.get("state") ?? "") === to ? "true" : null })),
-      make("span", "hint", "Save as ", ...["csv", "geojson"].map((ending) => Object.assign(button(ending === "csv" ? "CSV" : "GeoJSON", () => save(board, ending, state)), { className: "plain" })))),
+    make("p", "tabs", ...tabs.map(([to, label]) => tab(label, "state", to)),
+      make("span", "hint", "Save as ", ...["csv", "geojson"].map((ending) => Object.assign(button(ending === "csv" ? "CSV" : "GeoJSON", () => save(board, ending, query)), { className: "plain" })))),
+    make("p", "tabs", tab("Newest first", "order", ""), tab("Longest waiting first", "order", "oldest"),
+      board.mayRule && make("span", "hint", !!bbox && "Only one area is listed. The counts are of all. ", !!bbox && link(address({ bbox: "" }), "Anywhere"),
+        Object.assign(button("Only the map's view", () => (location.hash = address({ bbox: new AreaTool(board.map.leaflet).inView() }))), { className: "plain" }))),
+    !!page.next && make("p", "hint", "This long list holds still while you use it. ", Object.assign(button("Renew it now", () => board.show()), { className: "plain" })),
     !!page.counts.partial && make("p", "notice", "Only recent calls are here while this hub sorts the earlier ones. Until then, none can be acknowledged or closed."),
     flood > 0 && make("p", "hint", `${flood.toLocaleString()} of the open ones come from a device that is muted or calls far more often than one person would. They are listed last.`),
     ...unheard(board, page.waiting),
   );
   return {
     calls: page.calls,
+    long: !!page.next,
     nodes: present([
       heading,
-      page.calls.length > 0 ? make("ol", "calls", ...page.calls.map((c) => row(board, c))) : make("p", "notice", "There are no such calls."),
-      !!page.next && make("p", "", link(`#/calls/${new URLSearchParams({ ...Object.fromEntries(asked), after: page.next })}`, "Older calls ›")),
+      page.calls.length > 0 ? make("ol", "calls", ...page.calls.map((c) => row(board, c))) : make("p", "notice", page.next ? "There are none among these. Look further on." : "There are no such calls."),
+      !!page.next && make("p", "", link(address({ after: page.next }), oldest ? "Newer calls ›" : "Older calls ›")),
     ]),
   };
 }
@@ -141,12 +156,13 @@ function actions(board, c) {
     await board.hub.post("/v1/calls/" + c.id, { state, by: author(board), seen: state === "open" ? 0 : c.version, ...more }).finally(() => board.show());
     toast(`${more?.sender ? "This sender's calls are" : `${c.id} is`} ${state}. `, state !== c.state && button("Undo", () => decide(board, "Undo", () => set(c.state, { sender: more?.sender }))));
   };
+  const warning = c.reporters > 1 ? `This closes the calls of all ${count(c.reporters, "sender")}. If one is another household, help them first.` : undefined;
   /**
    * @param {string} label
    * @param {boolean} sender
    */
   const closing = (label, sender) => button(label, () =>
-    ask(board, { label, effect: "It leaves the list until somebody calls again, or it is reopened.", fields: ["note?"] }, { title: sender ? c.reporter : c.id }, ({ note }) => set("closed", { note, sender })));
+    ask(board, { label, effect: "It leaves the list until somebody calls again, or it is reopened.", fields: ["note?"] }, { title: sender ? c.reporter : c.id, warning }, ({ note }) => set("closed", { note, sender })));
   return [
     c.state === "open" && Object.assign(button("Acknowledge", () => decide(board, "Acknowledge", () => set("acknowledged"))), { className: "primary" }),
     c.state !== "closed" && closing("Close", false),
@@ -159,8 +175,8 @@ function actions(board, c) {
 /**
  * @param {Board} board
  * @param {string} ending
- * @param {string} state
+ * @param {Record<string, string>} query
  */
-function save(board, ending, state) {
-  board.save(`/v1/calls.${ending}?state=${encodeURIComponent(state)}&download`, `crest-calls.${ending}`).catch((error) => toast(messageOf(error)));
+function save(board, ending, query) {
+  board.save(`/v1/calls.${ending}?${new URLSearchParams(query)}&download`, `crest-calls.${ending}`).catch((error) => toast(messageOf(error)));
 }
