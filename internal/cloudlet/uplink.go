@@ -288,8 +288,8 @@ func (u *uplink) countSoFar(conn *link.Conn, task *rounds.Task, cuts ranking.Cut
 		return false
 	}
 	left := u.until(task)
-	if draft := u.responder.Prepare(task, window, u.link, left); draft != nil {
-		send(conn, task, draft)
+	if draft, urgent := u.responder.Prepare(task, window, u.link, left); draft != nil {
+		send(conn, draft, urgent)
 	}
 	if first || left > time.Second { // what the album then sends must be off the link by the cut
 		u.recent.add(task.Epoch, task.Under, window)
@@ -320,7 +320,7 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 		u.recent.add(task.Epoch, task.Under, window)
 	}
 	u.log.Counted(cuts.Cut)
-	send(conn, task, u.responder.Answer(task, window, hash))
+	send(conn, u.responder.Answer(task, window, hash), task.Urgent)
 	return nil
 }
 
@@ -328,15 +328,15 @@ func (u *uplink) refuse(conn *link.Conn, task *rounds.Task, reason ranking.Reaso
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.responder.Current(task) {
-		send(conn, task, u.responder.Refuse(task, reason))
+		send(conn, u.responder.Refuse(task, reason), task.Urgent)
 	}
 }
 
 // send ends the link if the answer cannot be sent, since the two ends would no
 // longer agree on what has been said.
-func send(conn *link.Conn, task *rounds.Task, answer []byte) {
+func send(conn *link.Conn, answer []byte, urgent bool) {
 	transmit := conn.Send
-	if task.Urgent {
+	if urgent {
 		transmit = conn.SendUrgent
 	}
 	if transmit(answer) != nil {

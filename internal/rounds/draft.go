@@ -10,16 +10,23 @@ import (
 )
 
 // A ranking waits for the longest push on the slowest link. So a cloudlet whose push is long
-// for its link sends a draft just before the cut, and at the cut only what has changed.
+// for its link sends a draft before the cut, and at the cut only what has changed. journal/drafts.md has the figures.
 const (
-	// A push that crosses in less than draftFrom has no draft, which would cost more packets than it saves.
-	draftFrom = 30 * time.Millisecond
-	// A draft leaves once the cut is within draftLead and draftCrossings times its own crossing. That allows for
-	// its code, for the pause until the next look, and for the cloudlet's other work.
-	draftLead, draftCrossings = 200 * time.Millisecond, 4
+	// Until plainUntil before the cut there is time to send a draft again, so it goes without spare packets.
+	plainUntil = time.Second
 	// The drafts of a push take at most one part in draftShare of the budget.
 	draftShare = 12
+	lastLook   = 200 * time.Millisecond
 )
+
+// worthDrafting reports whether to send a draft that takes so long to cross the link. It waits
+// for the last look that leaves it time, and one with spare packets must save more.
+func worthDrafting(crossing, left time.Duration) bool {
+	if left >= plainUntil {
+		return crossing >= 10*time.Millisecond && left < 2*plainUntil+4*crossing
+	}
+	return crossing >= 30*time.Millisecond && left <= lastLook+4*crossing
+}
 
 // drafts is what a task has sent ahead of its answer.
 type drafts struct {
@@ -31,28 +38,28 @@ type drafts struct {
 // until the cut, or false if the answer comes next.
 func NextLook(left time.Duration) (wait time.Duration, again bool) {
 	const first = 3 * time.Second
-	return max(left/2, left-first), left > draftLead
+	return max(left/2, left-first), left > lastLook
 }
 
 // Prepare counts the votes that have come so far for a current task about sums, given a window that
 // ends with them and the time left until the cut. Answer then has only the rest to add. If it
-// returns a draft, that must be sent as the answer would be.
-func (r *Responder) Prepare(t *Task, window *tally.Window, link Member, left time.Duration) (draft []byte) {
+// returns a draft, that must be sent.
+func (r *Responder) Prepare(t *Task, window *tally.Window, link Member, left time.Duration) (draft []byte, urgent bool) {
 	sums := r.count(t, window)
 	most := int(link.Budget/draftShare) - t.drafts.bytes
-	if t.ID == 0 || left > draftLead+draftCrossings*link.crossing(most) {
-		return nil
+	if t.ID == 0 || !worthDrafting(link.crossing(most), left) {
+		return nil, false
 	}
 	reply := bounds.Answer(sums, t.Sums)
 	draft = r.codec(t).Encode(t.Question, &message.Answer{Draft: true, Sums: reply})
-	if crossing := link.crossing(len(draft)); crossing < draftFrom || len(draft) > most || left > draftLead+draftCrossings*crossing {
-		return nil
+	if len(draft) > most || !worthDrafting(link.crossing(len(draft)), left) {
+		return nil, false
 	}
 	for i := range reply.Events {
 		reply.Events[i].Members = slices.Clone(reply.Events[i].Members) // counting on changes them in place
 	}
 	t.drafts = drafts{reply, t.drafts.bytes + len(draft)}
-	return draft
+	return draft, left < plainUntil
 }
 
 // takeDraft keeps a draft, against which the next reply to q is written.

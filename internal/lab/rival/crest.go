@@ -83,12 +83,17 @@ func (r *recorder) turn() error {
 	return nil
 }
 
-// answer is a cloudlet's reply to a question, which it can give at due.
+// answer is a cloudlet's reply to a question.
 type answer struct {
-	data     []byte
-	due      time.Time
-	urgent   bool
+	// replies are its drafts, and then itself.
+	replies  []reply
 	learning int
+}
+
+type reply struct {
+	data   []byte
+	sent   time.Time
+	urgent bool
 }
 
 // playRound adds a round about e to the script of an epoch that ends so much later.
@@ -103,14 +108,14 @@ func (r *recorder) playRound(e *epoch, s *script, questions []rounds.Message, en
 	played := make(round, len(r.logs))
 	for n, a := range answers {
 		q := questions[n]
-		played[r.index[q.To]] = exchange{
-			request: parcel{bytes: len(q.Data), urgent: q.Urgent},
-			replies: []parcel{{bytes: len(a.data), ahead: e.Ranking.EndsAt.Sub(a.due) + endsLater, urgent: a.urgent}},
-		}
-		s.learning += a.learning
-		r.now = later(r.now, a.due)
-		if err := r.hub.Receive(q.To, a.data, r.now); err != nil {
-			return err
+		x := &played[r.index[q.To]]
+		x.request, s.learning = parcel{bytes: len(q.Data), urgent: q.Urgent}, s.learning+a.learning
+		for _, m := range a.replies {
+			x.replies = append(x.replies, parcel{bytes: len(m.data), ahead: e.Ranking.EndsAt.Sub(m.sent) + endsLater, urgent: m.urgent})
+			r.now = later(r.now, m.sent)
+			if err := r.hub.Receive(q.To, m.data, r.now); err != nil {
+				return err
+			}
 		}
 	}
 	s.rounds = append(s.rounds, played)
@@ -131,12 +136,25 @@ func (r *recorder) answer(e *epoch, q rounds.Message) (answer, error) {
 	if task.At() == tally.Early {
 		window.Cuts.Cut = 0 // it has not happened yet
 	}
-	a := answer{data: r.responders[i].Answer(task, &window, window.Cuts.Cut), due: task.Due(r.settings), urgent: task.Urgent}
+	a, due, l := answer{}, task.Due(r.settings), r.logs[i]
+	for left := due.Sub(r.now); task.Sums != nil && left > 0; {
+		soFar := window
+		soFar.Cuts.Cut = l.cutAt(due.Add(-left))
+		if draft, urgent := r.responders[i].Prepare(task, &soFar, rounds.Member{Kbps: l.Kbps, Budget: l.Budget(r.settings.Epoch())}, left); draft != nil {
+			a.replies = append(a.replies, reply{draft, due.Add(-left), urgent})
+		}
+		wait, again := rounds.NextLook(left)
+		if left -= wait; !again {
+			break
+		}
+	}
+	data := r.responders[i].Answer(task, &window, window.Cuts.Cut)
+	a.replies = append(a.replies, reply{data, due, task.Urgent})
 
 	bare := *task.Question
 	bare.Frame.Update, bare.Scheme.Update = nil, nil
 	if a.learning = len(q.Data) - len(bare.Encode()); task.Sample != nil {
-		a.learning += len(a.data)
+		a.learning += len(data)
 	}
 	return a, nil
 }

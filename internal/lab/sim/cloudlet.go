@@ -141,8 +141,8 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 		if task.Sums != nil && c.disk.until(w.settings.LearnAt(task.Epoch)) <= 0 {
 			c.disk.seal(w.settings.LearnAt(task.Epoch))
 			window := c.disk.window(task.Reader, tally.CutsOf(task.Rules, task.Epoch, c.disk.cutAt))
-			if draft := c.responder.Prepare(task, window, rounds.Member{Kbps: c.Kbps, Budget: c.Budget(w.settings.Epoch())}, wait); draft != nil {
-				c.send(l, task, draft)
+			if draft, urgent := c.responder.Prepare(task, window, rounds.Member{Kbps: c.Kbps, Budget: c.Budget(w.settings.Epoch())}, wait); draft != nil {
+				c.send(l, task, draft, urgent)
 			}
 			if look, again := rounds.NextLook(wait); again {
 				wait = look
@@ -160,15 +160,15 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 		return
 	}
 
-	c.send(l, task, c.responder.Answer(task, c.disk.window(task.Reader, cuts), cuts.Cut))
+	c.send(l, task, c.responder.Answer(task, c.disk.window(task.Reader, cuts), cuts.Cut), task.Urgent)
 }
 
-func (c *cloudlet) send(l *link, task *rounds.Task, data []byte) {
+func (c *cloudlet) send(l *link, task *rounds.Task, data []byte, urgent bool) {
 	traffic := c.world.traffic(task.Epoch)
 	if traffic.Up[c.ID] += len(data); task.Sample != nil {
 		traffic.Evidence += len(data)
 	} else {
 		traffic.Sums += len(data)
 	}
-	l.atCloudlet.send(data, task.Urgent)
+	l.atCloudlet.send(data, urgent)
 }

@@ -286,6 +286,8 @@ func (s *sender) acknowledge(now time.Time, a *Ack, lastPacket uint64) (shown Fe
 		if s.hurried() || s.limit > 0 {
 			s.armProbe(s.idleAt)
 		}
+	} else {
+		s.stamps = nil // a hub has thousands of idle lanes
 	}
 	return shown, nil
 }
