@@ -32,6 +32,7 @@ type uplink struct {
 	link   rounds.Member
 	health *health
 	held   heldFiles
+	saving sync.Mutex
 	recent recentCounts
 	album  *album.Album
 	// outdated is closed before the log stops being the one that the hub was told of.
@@ -109,6 +110,9 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 			return err
 		}
 		got, err := u.receive(conn, data)
+		if task := got.Task; task != nil && (task.Frame.Update != nil || task.Scheme.Update != nil) {
+			tasks.Go(u.saveSets)
+		}
 		switch task := got.Task; {
 		case err != nil:
 			return err
@@ -147,15 +151,22 @@ func (u *uplink) receive(conn *link.Conn, data []byte) (rounds.Received, error) 
 	case task == nil:
 		return got, conn.Send(got.Receipt)
 	}
-	if task.Frame.Update != nil || task.Scheme.Update != nil {
-		u.held.saveSets(u.responder.Sets())
-	}
 	if was := u.newest; was == nil || task.Epoch >= was.Epoch {
 		if u.newest = task; was == nil || was.Rules != task.Rules || was.Words != task.Words {
 			u.health.rules.Store(task.Words.With(task.Rules))
 		}
 	}
 	return got, nil
+}
+
+// saveSets keeps the newest frames and schemes for the next start, while the answer goes ahead.
+func (u *uplink) saveSets() {
+	u.saving.Lock()
+	defer u.saving.Unlock()
+	u.mu.Lock()
+	sets := u.responder.Sets()
+	u.mu.Unlock()
+	u.held.saveSets(sets)
 }
 
 // install builds a new vocabulary while the rounds go on by the old one.
