@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/entries"
@@ -24,8 +25,12 @@ var (
 	ErrNoRanking = errors.New("no ranking can be asked about yet; ask again after the next epoch's end")
 )
 
-// refills is the longest epoch at which a ranking on demand waits for budgets to refill.
-const refills = 5 * time.Second
+const (
+	// refills is the longest epoch at which a ranking on demand waits for budgets to refill.
+	refills = 5 * time.Second
+	// A pull takes a round trip, and a sample a second of the link as well.
+	pullTime, sampleTime = time.Second, 1800 * time.Millisecond
+)
 
 // demand is the part of a job that only a ranking on demand has.
 type demand struct {
@@ -53,7 +58,7 @@ func (c *Coordinator) Ask(q ranking.Query, reply func(*ranking.Ranking, error)) 
 
 // advanceAsked runs the rankings on demand one at a time, in order.
 func (c *Coordinator) advanceAsked() {
-	for len(c.asked) > 0 {
+	for len(c.asked) > 0 && c.clearFor(pullTime) {
 		j := c.asked[0]
 		answer, err := c.answer(j)
 		if answer == nil && err == nil {
@@ -64,6 +69,12 @@ func (c *Coordinator) advanceAsked() {
 		c.asked = slices.Delete(c.asked, 0, 1)
 		j.demand.reply(answer, err)
 	}
+}
+
+// clearFor reports whether an exchange that takes so long would be over before the next ranking needs the links.
+// Where epochs are short or rankings late, they are never free, and it must go all the same.
+func (c *Coordinator) clearFor(exchange time.Duration) bool {
+	return !c.racing(min(exchange, c.settings.Epoch()/4)) || c.owedTurn || c.racing(-publishBy-c.settings.Epoch())
 }
 
 // answer returns neither a ranking nor an error while the job must wait.
@@ -156,13 +167,7 @@ func (c *Coordinator) affords(j *job, p *peer, q *question) bool {
 	if j.demand == nil {
 		return true
 	}
-	down := 0
-	if q.under != nil {
-		shelf := p.link.schemes
-		if update := c.outbox.place(&shelf, q.under.Digest, q.under.Entries, 0).Update; update != nil {
-			down = update.Size()
-		}
-	}
+	down := c.updateBytes(p, q.under)
 	link, room := c.config.Link(p.ID), p.Budget-min(max(p.Budget/10, 2*jobBytes), p.Budget/3)
 	// A message takes up to half as much again, in headers and spare copies.
 	if link.OverBudget || link.Sent+int64(down*3/2) > room || link.Received+int64(q.replyBytes*3/2) > room {
@@ -171,17 +176,60 @@ func (c *Coordinator) affords(j *job, p *peer, q *question) bool {
 	return !j.demand.starved[p]
 }
 
-// demandSource notes the schemes that a ranking on demand asks under.
+// updateBytes returns what it takes to bring a linked cloudlet a scheme, which may be nil.
+func (c *Coordinator) updateBytes(p *peer, scheme *tally.Scheme) int {
+	if shelf := p.link.schemes; scheme != nil {
+		if update := c.outbox.place(&shelf, scheme.Digest, scheme.Entries, 0).Update; update != nil {
+			return update.Size()
+		}
+	}
+	return 0
+}
+
+// demandSource notes the schemes that a ranking on demand asks under, and keeps it out of the next ranking's way.
 type demandSource struct{ *attempt }
+
+// await pauses the step until ready.
+func (s demandSource) await(ready func() bool) error {
+	for !ready() {
+		if !s.pause(struct{}{}) {
+			return errStopped
+		}
+	}
+	return nil
+}
 
 func (s demandSource) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 	if q.Unmatched != nil {
 		s.job.demand.schemes[q.Unmatched.Digest] = true
 	}
+	if err := s.await(func() bool { return s.c.clearFor(sampleTime) }); err != nil {
+		return nil, err
+	}
 	return s.attempt.Evidence(q)
+}
+
+// Aside learns off the goroutine of the rounds. If the attempt stops meanwhile, nobody reads what the work leaves.
+func (s demandSource) Aside(work func() error) error {
+	var outcome atomic.Pointer[error]
+	s.c.config.Background(func() { outcome.Store(new(work())) })
+	if err := s.await(func() bool { return outcome.Load() != nil }); err != nil {
+		return err
+	}
+	return *outcome.Load()
 }
 
 func (s demandSource) Top(scheme *tally.Scheme, k int, f step.Forecast) (step.Top, error) {
 	s.job.demand.schemes[scheme.Digest] = true
+	var slowest time.Duration
+	for _, p := range s.peers {
+		if p.linked() {
+			// The scheme goes down with its spare packets, and the answer is about half as long.
+			slowest = max(slowest, p.crossing(2*s.c.updateBytes(p, scheme)))
+		}
+	}
+	if err := s.await(func() bool { return s.c.clearFor(pullTime + slowest) }); err != nil {
+		return step.Top{}, err
+	}
 	return s.attempt.Top(scheme, k, f)
 }

@@ -10,6 +10,8 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
+	"crest/internal/step/learn"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -90,13 +92,65 @@ func (r *run) learnAsked() error {
 	if err := r.take(tally.Query{At: tally.Final, Stride: r.unmatchedStride(most), Unmatched: r.scheme}); err != nil {
 		return err
 	}
-	if err := r.grow(); err != nil {
+	if source, ok := r.source.(busySource); ok {
+		return source.Aside(r.growAsked)
+	}
+	return r.growAsked()
+}
+
+// busySource is a Source with other work, which learning must not hold up. Aside runs work that asks it nothing.
+type busySource interface {
+	Aside(work func() error) error
+}
+
+// growAsked keeps the scheme short, since it must cross the slowest link while somebody waits. A regular
+// one allows for events and guards that rise in the epochs to come, and this one is of a single moment.
+func (r *run) growAsked() error {
+	const few = 100
+	known := r.catalog.LastID
+	err := r.grow()
+	if err == nil && r.catalog.LastID-known > few {
+		err = r.keepContenders(known)
+	}
+	if err != nil {
 		return err
 	}
 	if f := r.forecast(); f.Guards {
-		r.divideCrowded(f.Least(f.Threshold, f.Unmatched))
+		r.divideCrowded(f.Least(f.Threshold, f.Unmatched) * 7 / 4)
 	}
 	return r.rebuildScheme()
+}
+
+// keepContenders takes back the events after a known one that weigh under half the threshold, and leaves their
+// reports to the guards. One stays if heavier events would take from it a tenth of the threshold.
+func (r *run) keepContenders(known catalog.ID) error {
+	all, grown, threshold := r.scheme, r.catalog, r.forecast().Threshold
+	light, taken := map[catalog.ID]bool{}, map[catalog.ID]uint64{}
+	for i, e := range all.Events {
+		light[e.ID] = e.ID > known && 2*r.evidence.scores[i] < threshold
+	}
+	drop := func() error {
+		fewer := *grown
+		fewer.Events = slices.DeleteFunc(slices.Clone(grown.Events), func(e catalog.Event) bool { return light[e.ID] && 10*taken[e.ID] < threshold })
+		r.catalog = &fewer
+		return r.rebuildScheme()
+	}
+	if err := drop(); err != nil {
+		return err
+	}
+	for i, from := range parallel.Map(r.evidence.items, func(item learn.Evidence) catalog.ID {
+		was := all.Match(&item.Features, item.Site)
+		if was < 0 || !light[all.Events[was].ID] {
+			return 0
+		}
+		if now := r.scheme.Match(&item.Features, item.Site); now < 0 || 2*r.evidence.scores[now] < threshold {
+			return 0
+		}
+		return all.Events[was].ID
+	}) {
+		taken[from] += r.evidence.items[i].Weight * r.Rules.MaxWeight()
+	}
+	return drop()
 }
 
 // Answer returns the ranking of what Ask has found, but for the time of its publication.
