@@ -29,7 +29,7 @@ type Matcher struct {
 	// named lists the events with each name, and worded those with a landmark that has each word.
 	named, worded map[string][]bearer
 	spellings     Spellings
-	lookups       lookups
+	number        uint64
 	facilities    Facilities
 	// A pin on a disc's centre was meant, and one on a placeholder was not.
 	centres, placeholders map[geo.Point]bool
@@ -58,8 +58,8 @@ func Precise(f *feature.Features, sceneM int64) bool {
 // NewMatcher indexes v, which must not change afterwards.
 func NewMatcher(v *View, r *rules.Rules) *Matcher {
 	m := &Matcher{
-		sceneM: r.Settings.SceneM,
-		bands:  map[int64][]int32{}, bandUnits: max(bandScenes*r.Settings.SceneM, 100),
+		number: matchers.Add(1), sceneM: r.Settings.SceneM,
+		bands: map[int64][]int32{}, bandUnits: max(bandScenes*r.Settings.SceneM, 100),
 		named: map[string][]bearer{}, spellings: Spellings{}, facilities: NewFacilities(r),
 		centres: map[geo.Point]bool{}, placeholders: map[geo.Point]bool{},
 	}

@@ -12,7 +12,8 @@ import (
 
 // lookup is what a matcher's indexes hold for one phrase. It depends on nothing else in a report.
 type lookup struct {
-	phrase *feature.Phrase
+	phrase  *feature.Phrase
+	matcher uint64
 	// names are those of the phrase's names that some event bears, or nearly.
 	names []borneName
 	// words lists the events whose landmarks have one of its words.
@@ -25,19 +26,22 @@ type borneName struct {
 }
 
 // lookups holds the latest lookup in each slot. Reports share their phrases, so most are found here.
-type lookups [1 << 13]atomic.Pointer[lookup]
+// All matchers share it, or each that is kept for a past epoch would hold on to its own.
+var lookups [1 << 13]atomic.Pointer[lookup]
 
 var (
+	// matchers counts them, which gives each its number.
+	matchers   atomic.Uint64
 	lookupSeed = maphash.MakeSeed()
 	nothing    lookup
 )
 
 func (m *Matcher) lookUp(p *feature.Phrase) *lookup {
-	slot := &m.lookups[maphash.Comparable(lookupSeed, p)%uint64(len(m.lookups))]
-	if l := slot.Load(); l != nil && l.phrase == p {
+	slot := &lookups[maphash.Comparable(lookupSeed, p)%uint64(len(lookups))]
+	if l := slot.Load(); l != nil && l.phrase == p && l.matcher == m.number {
 		return l
 	}
-	l := lookup{phrase: p}
+	l := lookup{phrase: p, matcher: m.number}
 	for i, name := range m.facilities.Names(p) {
 		n := borneName{whole: i == 0, exact: m.named[name]}
 		var room [4]string
