@@ -5,6 +5,7 @@ import (
 
 	"crest/internal/base/entries"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/rounds/bounds"
 	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
@@ -65,12 +66,21 @@ func (c *Coordinator) wholeQuestion(p *peer, k *knowledge) *question {
 		return nil
 	}
 	most := int(p.Budget / 3 / voteBytes)
-	likely := p.link.unsent + min(p.link.newVotes[0], p.link.newVotes[1])
+	likely := p.link.unsent + max(min(p.link.newVotes[0], p.link.newVotes[1]), k.likelyLate(c.settings))
 	if likely >= most {
 		return nil
 	}
 	sample := &message.Sample{At: tally.Final, Stride: 1, Limit: math.MaxInt32, MostNew: min(most, 2*likely+smallSample)}
 	return &question{Question: message.Question{Sample: sample}, replyBytes: (likely + fewVotes) * voteBytes}
+}
+
+// likelyLate returns how many reports will follow the learning cut, at the pace of the epoch so far.
+func (k *knowledge) likelyLate(s rules.Settings) int {
+	if len(k.cuts.Earlier) == 0 || k.cuts.LearnCut < k.cuts.Earlier[0] {
+		return 0
+	}
+	soFar, lead := min(k.cuts.LearnCut-k.cuts.Earlier[0], math.MaxInt32), s.Lead().Milliseconds()
+	return int(int64(soFar) * lead / (s.EpochMs - lead))
 }
 
 // announce sends a published scheme to the cloudlets that were never asked about
