@@ -9,4 +9,6 @@ type Stream interface {
 	Close() error
 	// Abort ends both sides, and wakes any Read or Write.
 	Abort()
+	// AfterReadable starts f in a goroutine once Read would not wait.
+	AfterReadable(f func())
 }

@@ -33,10 +33,10 @@ func (g *Gallery) Connected(c *link.Conn) {
 	if member, ok := g.ledger.Member(c.Peer()); ok {
 		g.Enrol(member.Enrolled)
 	}
-	g.connected(c.Peer(), c.Done(), func(ctx context.Context) (photo.Stream, error) { return c.OpenBulk(ctx) })
+	g.connected(c.Context(), c.Peer(), func(ctx context.Context) (photo.Stream, error) { return c.OpenBulk(ctx) })
 }
 
-func (g *Gallery) connected(peer string, done <-chan struct{}, open func(context.Context) (photo.Stream, error)) {
+func (g *Gallery) connected(linked context.Context, peer string, open func(context.Context) (photo.Stream, error)) {
 	g.tell(func(time.Time) {
 		h := g.plan.holders[peer]
 		if h == nil || g.ctx.Err() != nil {
@@ -51,15 +51,11 @@ func (g *Gallery) connected(peer string, done <-chan struct{}, open func(context
 		g.plan.setOnline(h, true)
 		watch := photo.Watch{Most: h.mostListed()}
 		g.workers.Go(func() { g.watchStock(h, c, watch) })
-		g.workers.Go(func() { g.awaitEnd(h, c, done) })
+		context.AfterFunc(linked, func() { g.disconnected(h, c) })
 	})
 }
 
-func (g *Gallery) awaitEnd(h *holder, c *connection, done <-chan struct{}) {
-	select {
-	case <-done:
-	case <-c.ctx.Done():
-	}
+func (g *Gallery) disconnected(h *holder, c *connection) {
 	g.tell(func(time.Time) {
 		if g.connections[h] == c {
 			delete(g.connections, h)
@@ -69,25 +65,37 @@ func (g *Gallery) awaitEnd(h *holder, c *connection, done <-chan struct{}) {
 	c.hangUp()
 }
 
-// watchStock follows a cloudlet's lists. If they break off, it counts as having
-// photos that it has not listed, and is asked about each event.
+// watchStock follows a cloudlet's lists, with no goroutine while it is silent. If they
+// break off, it counts as having photos that it has not listed, and is asked about each event.
 func (g *Gallery) watchStock(h *holder, c *connection, watch photo.Watch) {
-	_ = c.exchange(c.ctx, watch, func(reply *bufio.Reader) error {
-		for ok := true; ok; {
-			news, err := photo.ReadStock(reply)
-			if err != nil {
-				return err
+	s, end, err := c.send(c.ctx, watch)
+	reply := bufio.NewReaderSize(s, readBuffer)
+	var read func()
+	read = func() {
+		for following := true; following; {
+			var news photo.Stock
+			if err == nil {
+				news, err = photo.ReadStock(reply)
 			}
-			g.tell(func(time.Time) { ok = g.connections[h] == c && g.plan.stock.update(h, news) })
+			g.tell(func(time.Time) {
+				current := g.connections[h] == c
+				if following = current && err == nil && g.plan.stock.update(h, news); current && !following {
+					g.plan.stock.forget(h)
+					h.stocked = true
+				}
+			})
+			if following && reply.Buffered() == 0 {
+				s.AfterReadable(read)
+				return
+			}
 		}
-		return nil
-	})
-	g.tell(func(time.Time) {
-		if g.connections[h] == c {
-			g.plan.stock.forget(h)
-			h.stocked = true
-		}
-	})
+		end()
+	}
+	if err != nil {
+		read()
+	} else {
+		s.AfterReadable(read)
+	}
 }
 
 func (g *Gallery) ask(c *connection, a *ask) {
@@ -185,19 +193,24 @@ func (g *Gallery) download(ctx context.Context, c *connection, cloudlet string, 
 	return item, nil
 }
 
-// exchange sends a request on a stream of its own, and has read take the reply.
+// exchange sends a request, and has read take the reply.
 func (c *connection) exchange(ctx context.Context, request photo.Request, read func(*bufio.Reader) error) error {
-	s, err := c.open(ctx)
+	s, end, err := c.send(ctx, request)
+	defer end()
 	if err != nil {
 		return err
 	}
-	defer s.Abort()
-	defer context.AfterFunc(ctx, s.Abort)()
-	if err := photo.WriteRequest(s, request); err != nil {
-		return err
-	}
-	if err := s.Close(); err != nil {
-		return err
-	}
 	return read(bufio.NewReaderSize(s, readBuffer))
+}
+
+// send puts a request on a stream of its own, which lasts until ctx ends or end is called.
+func (c *connection) send(ctx context.Context, request photo.Request) (s photo.Stream, end func(), err error) {
+	if s, err = c.open(ctx); err != nil {
+		return nil, func() {}, err
+	}
+	stop := context.AfterFunc(ctx, s.Abort)
+	if err = photo.WriteRequest(s, request); err == nil {
+		err = s.Close()
+	}
+	return s, func() { stop(); s.Abort() }, err
 }

@@ -67,7 +67,7 @@ func (e *enlarger) firstOffset() int {
 
 // show has a gallery show the enlarger's preview, and gives its ID.
 func (e *enlarger) show(t *testing.T, g *hub) string {
-	g.connected("a", nil, e.open)
+	g.connected(t.Context(), "a", e.open)
 	g.want(1, Wanted{1, []string{"a"}})
 	awaitPhoto(t, g, e.preview)
 	return e.preview.ID.String()
@@ -123,7 +123,7 @@ func TestFullIsAskedOfAnyHubResumedByTheNextLeaderAndKeptByAll(t *testing.T) {
 	}
 
 	hubs[0].stop()
-	hubs[2].lead().connected("a", nil, healthy.open)
+	hubs[2].lead().connected(t.Context(), "a", healthy.open)
 	for _, g := range hubs[1:] {
 		if full := awaitFull(t, g, id, Ready, len(healthy.data)); !bytes.Equal(full.Data, healthy.data) || full.ContentType != "image/jpeg" {
 			t.Errorf("%d other bytes of %q", len(full.Data), full.ContentType)
@@ -143,7 +143,7 @@ func TestFullSurvivesARestartAndStartsOverIfItsBytesChange(t *testing.T) {
 	awaitFull(t, g, id, Fetching, 5000)
 
 	g = g.restart(t, g.dir())
-	g.connected("a", nil, after.open)
+	g.connected(t.Context(), "a", after.open)
 	if full := awaitFull(t, g, id, Ready, len(after.data)); !bytes.Equal(full.Data, after.data) || after.firstOffset() != 5000 {
 		t.Errorf("the photo is mixed, or did not resume: first offset %d", after.firstOffset())
 	}
@@ -162,7 +162,7 @@ func TestFailedFullSaysWhyAndCanBeAskedForAgain(t *testing.T) {
 		if full := awaitFull(t, g, id, Failed, received); full.Reason == "" || full.Data != nil {
 			t.Errorf("%s: the reason %q, with %d bytes", name, full.Reason, len(full.Data))
 		}
-		g.connected("a", nil, good.open)
+		g.connected(t.Context(), "a", good.open)
 		request(t, g, id)
 		awaitFull(t, g, id, Ready, len(good.data))
 	}

@@ -147,13 +147,13 @@ func TestRestartsLoseAndRepeatNothing(t *testing.T) {
 	g, stalling, healthy := loneHub(t), newFake(t, 1), newFake(t, 1)
 	send := stalling.send
 	stalling.send = func(to io.Writer, reply []byte) { send(to, reply[:len(reply)-1000]) }
-	g.connected("a", nil, stalling.open)
+	g.connected(t.Context(), "a", stalling.open)
 	g.want(1, Wanted{1, []string{"a"}})
 	held := len(stalling.preview.Data) - 1000
 	eventually(t, "the first bytes", func() bool { return g.files.size(stalling.preview.ID) == held && len(g.files.notes()) == 1 })
 
 	g = g.restart(t, g.dir())
-	g.connected("a", nil, healthy.open)
+	g.connected(t.Context(), "a", healthy.open)
 	g.want(2, Wanted{1, []string{"a"}})
 	awaitPhoto(t, g, healthy.preview)
 	if got := healthy.offset.Load(); got != int64(held) {
@@ -165,14 +165,14 @@ func TestRestartsLoseAndRepeatNothing(t *testing.T) {
 func TestLostOrDamagedBytesAreFetchedAgain(t *testing.T) {
 	t.Parallel()
 	g, cloudlet := loneHub(t), newFake(t, 1)
-	g.connected("a", nil, cloudlet.open)
+	g.connected(t.Context(), "a", cloudlet.open)
 	g.want(1, Wanted{1, []string{"a"}})
 	awaitPhoto(t, g, cloudlet.preview)
 
 	if g = g.restart(t, t.TempDir()); len(g.photos(1)) > 0 {
 		t.Error("a photo is listed without its bytes")
 	}
-	g.connected("a", nil, cloudlet.open)
+	g.connected(t.Context(), "a", cloudlet.open)
 	awaitPhoto(t, g, cloudlet.preview)
 
 	if err := os.WriteFile(g.files.path(cloudlet.preview.ID), make([]byte, len(cloudlet.preview.Data)), 0o600); err != nil {
@@ -186,7 +186,7 @@ func TestLostOrDamagedBytesAreFetchedAgain(t *testing.T) {
 
 func TestSweepDeletesOnlyOldFilesThatNothingNames(t *testing.T) {
 	g, cloudlet, stray := loneHub(t), newFake(t, 1), photo.ID{1}
-	g.connected("a", nil, cloudlet.open)
+	g.connected(t.Context(), "a", cloudlet.open)
 	g.want(1, Wanted{1, []string{"a"}})
 	awaitPhoto(t, g, cloudlet.preview)
 	if err := g.files.write(stray, 0, []byte("part")); err != nil {
@@ -206,7 +206,7 @@ func TestNothingIsCommittedWhileARankingIsDue(t *testing.T) {
 	g, cloudlet := loneHub(t), newFake(t, 1)
 	g.Pause(0, time.Second)
 	paused := time.Now()
-	g.connected("a", nil, cloudlet.open)
+	g.connected(t.Context(), "a", cloudlet.open)
 	g.want(1, Wanted{1, []string{"a"}})
 	awaitPhoto(t, g, cloudlet.preview)
 	if took, facts := time.Since(paused), g.ledger.Reach().Facts; took < pauseAfter-tick || facts != 1 {
@@ -232,11 +232,11 @@ func TestMisbehavingCloudletShowsNothingAndHoldsUpNobody(t *testing.T) {
 			var heard atomic.Bool
 			answer := bad.answer
 			bad.answer = func(to io.Writer, a photo.Answer) { answer(to, a); heard.Store(true) }
-			g.connected("a", nil, bad.open)
-			g.connected("stranger", nil, bad.open)
+			g.connected(t.Context(), "a", bad.open)
+			g.connected(t.Context(), "stranger", bad.open)
 			g.want(1, Wanted{1, []string{"stranger", "a", "b"}})
 			eventually(t, "the bad cloudlet's turn", heard.Load)
-			g.connected("b", nil, good.open)
+			g.connected(t.Context(), "b", good.open)
 			awaitPhoto(t, g, good.preview)
 			if _, _, err := g.Preview(bad.preview.ID.String()); !errors.Is(err, ErrNotFound) {
 				t.Errorf("the bad preview gives %v", err)
@@ -249,12 +249,12 @@ func TestNewConnectionTakesOverAStalledTransfer(t *testing.T) {
 	t.Parallel()
 	g, stalling, healthy := loneHub(t), newFake(t, 1), newFake(t, 1)
 	stalling.send = func(io.Writer, []byte) {}
-	done := make(chan struct{})
-	g.connected("a", done, stalling.open)
+	linked, end := context.WithCancel(t.Context())
+	g.connected(linked, "a", stalling.open)
 	g.want(1, Wanted{1, []string{"a"}})
 	eventually(t, "a fetch", func() bool { return stalling.fetches.Load() == 1 })
-	g.connected("a", nil, healthy.open)
-	close(done) // late news of the old connection must not end the new one
+	g.connected(t.Context(), "a", healthy.open)
+	end() // late news of the old connection must not end the new one
 	awaitPhoto(t, g, healthy.preview)
 }
 

@@ -18,6 +18,9 @@ func Pipe() (a, b End) {
 // Close ends the write side.
 func (e End) Close() error { return e.PipeWriter.Close() }
 
+// AfterReadable starts f at once, and leaves the waiting to its Read.
+func (End) AfterReadable(f func()) { go f() }
+
 // Abort ends both sides.
 func (e End) Abort() {
 	e.PipeReader.Close()
