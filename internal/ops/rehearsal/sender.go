@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// Reports go one to a request, until maxInFlight requests are waiting for a cloudlet. Then
-	// short ones go up to maxBatch together, as from a gateway, so that no burst is held back.
+	// A report goes in a request of its own, unless others are waiting too: for the processor, or because
+	// maxInFlight requests are open. Then short ones go up to maxBatch together, so that no burst is held back.
 	maxInFlight    = 16
 	maxBatch       = 256
 	shortBytes     = 4096
@@ -65,6 +65,8 @@ type lane struct {
 	mu      sync.Mutex
 	queue   []*Delivery
 	workers int
+	// starting is true until the newest worker has looked at the queue.
+	starting bool
 }
 
 // NewSender returns a Sender that calls done, concurrently, with each report
@@ -87,12 +89,17 @@ func (s *Sender) Send(ctx context.Context, d *Delivery) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue = append(l.queue, d)
-	if l.workers == maxInFlight {
+	s.addWorker(ctx, l)
+}
+
+// addWorker starts one for what is queued, if there is room. The caller holds l.mu.
+func (s *Sender) addWorker(ctx context.Context, l *lane) {
+	if len(l.queue) == 0 || l.starting || l.workers == maxInFlight {
 		return
 	}
-	l.workers++
+	l.workers, l.starting = l.workers+1, true
 	s.workers.Go(func() {
-		for some := l.take(); len(some) > 0; some = l.take() {
+		for some := s.take(ctx, l); len(some) > 0; some = s.take(ctx, l) {
 			l.deliver(ctx, some, s.done)
 		}
 	})
@@ -107,20 +114,21 @@ func (s *Sender) Wait() {
 }
 
 // take returns the reports of the next request, or none when the calling worker should end.
-func (l *lane) take() []*Delivery {
+func (s *Sender) take(ctx context.Context, l *lane) []*Delivery {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.queue) == 0 {
+	if l.starting = false; len(l.queue) == 0 {
 		l.workers--
 		return nil
 	}
 	n, short := 1, func(d *Delivery) bool { return len(d.Photos) == 0 && len(d.Report.Text) <= shortBytes }
-	for l.workers == maxInFlight && n < min(len(l.queue), maxBatch) && short(l.queue[0]) && short(l.queue[n]) {
+	for n < min(len(l.queue), maxBatch) && short(l.queue[0]) && short(l.queue[n]) {
 		n++
 	}
 	some := slices.Clone(l.queue[:n])
 	clear(l.queue[:n])
 	l.queue = l.queue[n:]
+	s.addWorker(ctx, l)
 	return some
 }
 
