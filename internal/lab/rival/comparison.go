@@ -12,7 +12,7 @@ import (
 type Comparison struct {
 	Condition Condition
 	Cloudlets int
-	// Epochs were ranked by every method, the last Measured of them give the
+	// The last Measured of the Epochs were ranked by every method and give the
 	// figures, and Replays were timed.
 	Epochs, Measured, Replays int
 	// Checked counts the rankings that equalled the centralized computation.

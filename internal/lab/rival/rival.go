@@ -27,7 +27,7 @@ type Options struct {
 	Fleet *fleet.Fleet
 	// Reports are in order of arrival. The comparison covers their epochs.
 	Reports []workload.Line
-	// Warmup is how many epochs are checked but not measured.
+	// Warmup is how many epochs are not measured.
 	Warmup int
 	// Replays is how many epochs are timed, by going round the measured ones.
 	Replays int
@@ -56,7 +56,7 @@ func (c Condition) String() string {
 	return loss
 }
 
-// A method returns a script for each of the trial's epochs, or an error if one
+// A method returns a script for each epoch that it ranks, up to the trial's last, or an error if one
 // of its rankings is wrong.
 type method struct {
 	name string
@@ -89,7 +89,7 @@ func Compare(o Options) ([]Comparison, error) {
 	var all []Comparison
 	for _, c.Condition = range o.Conditions {
 		c.Rows, err = each(2*len(methods), func(i int) (Row, error) {
-			return t.measure(methods[i/2].name, scripts[i/2][o.Warmup:], c.Condition, i%2 == 0)
+			return t.measure(methods[i/2].name, scripts[i/2][len(scripts[i/2])-c.Measured:], c.Condition, i%2 == 0)
 		})
 		if err != nil {
 			return nil, fmt.Errorf("at %v: %w", c.Condition, err)
@@ -99,13 +99,14 @@ func Compare(o Options) ([]Comparison, error) {
 	return all, nil
 }
 
-// byEpoch makes a method of one that needs nothing from the epoch before.
+// byEpoch makes a method of one that needs nothing from the epoch before, and so no warm-up.
 func byEpoch(play func(*epoch) (script, error)) func(*trial) ([]script, error) {
 	return func(t *trial) ([]script, error) {
-		return each(len(t.epochs), func(i int) (script, error) {
-			s, err := play(t.epochs[i])
+		measured := t.epochs[t.Warmup:]
+		return each(len(measured), func(i int) (script, error) {
+			s, err := play(measured[i])
 			if err != nil {
-				return s, fmt.Errorf("epoch %d: %w", t.epochs[i].Ranking.Epoch, err)
+				return s, fmt.Errorf("epoch %d: %w", measured[i].Ranking.Epoch, err)
 			}
 			return s, nil
 		})

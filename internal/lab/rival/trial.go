@@ -83,8 +83,8 @@ func newTrial(o Options) (*trial, error) {
 			return nil, err
 		}
 	}
-	_, err := each(len(t.epochs), func(i int) (struct{}, error) {
-		t.epochs[i].weighGuards()
+	_, err := each(len(t.epochs)-o.Warmup, func(i int) (struct{}, error) {
+		t.epochs[o.Warmup+i].weighGuards()
 		return struct{}{}, nil
 	})
 	return t, err
