@@ -110,14 +110,17 @@ func (p *plan) pickOne(now time.Time, n *need) {
 	if best == nil {
 		return
 	}
+	first := n.current && !n.ahead && len(n.picks) == 0
 	n.picks = append(n.picks, best.Offer)
 	if t := best.underWay; t != nil {
 		t.needed = true
 		return
 	}
 	h, size := best.holder, p.remaining(best.offer)
-	if h.hasRoom(size) && !p.pause.holdsStart(now, best.wait) {
-		p.start(now, n.event, best.offer)
+	// A link sends the shortest reply first, so any other must be asked for after an event's first has begun.
+	overtakes := !first && slices.ContainsFunc(p.transfers, func(t *transfer) bool { return t.holder == h && t.first && p.held(t.ID) == 0 })
+	if h.hasRoom(size) && !overtakes && !p.pause.holdsStart(now, best.wait) {
+		p.start(now, n.event, best.offer, first)
 	}
 	h.queued += size
 }

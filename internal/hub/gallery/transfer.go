@@ -23,8 +23,8 @@ var errAbsent = errors.New("the cloudlet cannot send the photo")
 type transfer struct {
 	offer
 	event uint64
-	// needed is true if the last pass found a use for it.
-	needed bool
+	// needed is true if the last pass found a use for it, and first if the board waits for it as its event's first.
+	needed, first bool
 	// offset is how many bytes had arrived before the transfer started.
 	offset int
 	// load is what the holder had to send at the start, this preview included.
@@ -63,12 +63,12 @@ func (p *plan) reviewTransfers(now time.Time) {
 }
 
 // start fetches the rest of a preview, in place of any holder that lags with it.
-func (p *plan) start(now time.Time, event uint64, o offer) {
+func (p *plan) start(now time.Time, event uint64, o offer, first bool) {
 	if lagging := p.transferOf(o.Digest); lagging != nil {
 		p.stop(lagging)
 		lagging.holder.failed(now)
 	}
-	t := &transfer{o, event, true, p.held(o.ID), o.holder.queued + p.remaining(o), now, now}
+	t := &transfer{o, event, true, first, p.held(o.ID), o.holder.queued + p.remaining(o), now, now}
 	p.transfers = append(p.transfers, t)
 	p.orders.starts = append(p.orders.starts, t)
 }

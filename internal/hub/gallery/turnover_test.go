@@ -13,6 +13,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -67,8 +68,8 @@ func TestTurnover(t *testing.T) {
 		}
 		for i, s := range [][]float64{ranked, one, three} {
 			slices.Sort(s)
-			t.Logf("%s: median %.2f, p90 %.2f, p99 %.2f, worst %.2f s", []string{"ranking", "one photo", "three"}[i],
-				s[len(s)/2], s[len(s)*9/10], s[(len(s)*99+99)/100-1], s[len(s)-1])
+			t.Logf("%s: median %.2f, p90 %.2f, p99 %.2f, worst %.2f s; %d over the goal", []string{"ranking", "one photo", "three"}[i],
+				s[len(s)/2], s[len(s)*9/10], s[(len(s)*99+99)/100-1], s[len(s)-1], len(s)-sort.SearchFloat64s(s, []float64{1.25, 3, 5}[i]))
 		}
 		epochs, previews, size := turnoverWindow+*turnoverEpochs, w.hub.ledger.Photos(), 0
 		for _, item := range previews {
