@@ -29,6 +29,8 @@ const (
 	// A name that other places have too gives at most recurring, and each further name adds anotherName.
 	recurring   = 18
 	anotherName = 4
+	// aboutAnother is taken from names that follow the landmark of some other place.
+	aboutAnother = 8
 	// listedPlace is the most that a place in the gazetteer adds to odds: it may be a namesake's, or a neighbour's.
 	listedPlace = 1 * bit
 )
@@ -38,6 +40,8 @@ var (
 
 	otherKind   = clue{0, -2 * bit}
 	relatedKind = clue{-5, -10 * bit}
+	// A kind that was only guessed gives way to a whole name, or to a pin and a part of one.
+	guessedKind = clue{-7, -10 * bit}
 	// A report of no kind is likelier chatter, unless it has no words at all or such reports are the event's.
 	noKind     = clue{-6, -4 * bit}
 	unreadKind = clue{-3, -3 * bit}
@@ -66,8 +70,10 @@ func (m *Matcher) kindClue(event int32, f *feature.Features) clue {
 		return clue{}
 	case e.Kinds.Has(f.Kind):
 		return otherKind
-	case f.Guessed || m.admits[event].Has(f.Kind) || e.Kind != 0 && f.Kinds.Has(e.Kind):
+	case m.admits[event].Has(f.Kind) || e.Kind != 0 && f.Kinds.Has(e.Kind):
 		return relatedKind
+	case f.Guessed:
+		return guessedKind
 	}
 	return against
 }

@@ -208,6 +208,9 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 	if place == pinElsewhere && AtShelter(f, site, m.sceneM) {
 		place = roughlyElsewhere
 	}
+	if !there && h.first > 0 && m.facilities.IsLandmark(f.Phrases[0]) {
+		h.grounds -= aboutAnother
+	}
 	if sum := kind.grounds + place.grounds + h.grounds; sum >= enough {
 		if from := m.siteClue(e, f, site, there); sum+from.grounds >= enough {
 			best.consider(h.event, bit*e.Heft+kind.odds+place.odds+h.odds+from.odds)

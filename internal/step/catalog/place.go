@@ -119,9 +119,10 @@ func (m *Matcher) likeliestNear(f *feature.Features) int {
 	if f.Source != feature.Pin {
 		margin = 0
 	}
-	// A rough pin gives way to a landmark that no event goes by, and a pin at a
+	// A rough pin gives way to a proper name that no event goes by, and a pin at a
 	// shelter, which says where the sender is, to any name.
-	if m.namesLandmark(f) || f.Source == feature.Site && len(f.Phrases) > 0 || int64(f.PrecisionM) > MaxCoarseScenes*m.sceneM {
+	proper := func(p *feature.Phrase) bool { return !p.Listed && p.Text[0] != '#' && m.facilities.Standing(p) > Plain }
+	if m.namesLandmark(f) || slices.ContainsFunc(f.Phrases, proper) || f.Source == feature.Site && len(f.Phrases) > 0 || int64(f.PrecisionM) > MaxCoarseScenes*m.sceneM {
 		return -1
 	}
 	best, rival := choice{-1, unsuitable}, int64(unsuitable)

@@ -3,8 +3,6 @@ package learn
 import (
 	"slices"
 
-	"crest/internal/model/rules"
-	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 )
 
@@ -157,29 +155,6 @@ func (s *sample) isDistrict(area []*item, cells []cell, counts census) bool {
 	}
 	own, ownAround := count(area, func(it *item) bool { return it.Kind == main }), counts.sum(cells, main)
 	return 6*len(strangers)*ownAround >= own*(counts.sum(cells, anyKind)-ownAround)
-}
-
-// doubtListedNames demotes the gazetteer's names whose pins lie away from the place
-// itself. Such a name tells the area, so neighbouring events may share it.
-func (s *sample) doubtListedNames() {
-	gazetteer := catalog.GazetteerOf(s.rules.Vocabulary())
-	for _, n := range s.names {
-		if n.standing != landmark || len(n.pins) < solidPins {
-			continue
-		}
-		listed, there := 0, 0
-		for _, it := range thin(n.pins) {
-			for _, u := range it.uses {
-				if u.name == n && u.whole && u.phrase.Listed {
-					listed++
-					there += count(gazetteer.Named(u.phrase.Text), func(p rules.Place) bool { return p.At.Distance(it.Place) <= 2*s.sceneM })
-				}
-			}
-		}
-		if 20*there < listed {
-			n.standing = proper
-		}
-	}
 }
 
 // findStamps treats as a district's each name that a cloudlet's form puts on most

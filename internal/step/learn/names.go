@@ -119,8 +119,6 @@ func (s *sample) usageOf(g *group, n *name) usage {
 			continue
 		case !it.isAbout(n):
 			continue
-		case namesake && s.sharesSpot(g, it.group):
-			continue
 		case namesake:
 			u.namesakes += step
 		case it.Kind == g.kind:
@@ -158,19 +156,6 @@ func (s *sample) usageOf(g *group, n *name) usage {
 // ofEventNamed reports whether it is in a would-be event that goes by n.
 func (it *item) ofEventNamed(n *name) bool {
 	return !it.loose() && (12*it.group.marks[n] >= max(len(it.group.pins), 1) || it.group.top == n)
-}
-
-// sharesSpot reports whether two groups are different things at one place, or
-// twins beside one landmark, which both go by the place's names.
-func (s *sample) sharesSpot(a, b *group) bool {
-	if len(a.pins) == 0 || len(b.pins) == 0 {
-		return false
-	}
-	distance := a.extent().centre.Distance(b.extent().centre)
-	if a.kind != b.kind {
-		return distance <= s.sceneM
-	}
-	return distance <= neighbourScenes*s.sceneM && a.top == b.top && a.named() && b.named() && a.top.standing == landmark
 }
 
 // foreign reports whether an item that uses n is not pinned at g,

@@ -147,7 +147,6 @@ func newSample(in Input) *sample {
 		s.itemsOfKind[it.Kind]++
 	}
 	s.form = 8*count(s.items, func(it *item) bool { return it.Tagged }) >= 7*len(s.items) && 3*count(s.items, (*item).hasAddress) >= len(s.items)
-	s.doubtListedNames()
 	s.findStamps()
 	// A desk's address says no more than its pin.
 	for _, t := range tallyNames(atDesks) {
@@ -225,7 +224,7 @@ type wordedUse struct {
 func (s *sample) wordedUses(it *item) []wordedUse {
 	uses := make([]wordedUse, 0, 2*len(it.Phrases))
 	for j, p := range it.Phrases {
-		mention := j > 0 && p.Text[0] != '#' && s.facilities.In(it.Phrases[0].Names[0]) && s.facilities.In(p.Names[0])
+		mention := j > 0 && s.facilities.IsLandmark(it.Phrases[0]) && s.facilities.IsLandmark(p)
 		for i, key := range s.facilities.Names(p) {
 			u := wordedUse{use: use{phrase: p, whole: i == 0, mention: mention}, key: key}
 			if u.whole {
@@ -298,12 +297,10 @@ func (s *sample) foldTypos() {
 	spellings := catalog.Spellings{}
 	var near []string
 	s.names = filter(s.names, func(n *name) bool {
-		near = spellings.Near(near[:0], n.key)
-		for _, key := range near {
-			if right := s.byText[key]; !s.placedApart(n, right) {
-				s.byText[n.key], n.misspells = right, right
-				return false
-			}
+		if near = spellings.Near(near[:0], n.key); len(near) > 0 {
+			n.misspells = s.byText[near[0]]
+			s.byText[n.key] = n.misspells
+			return false
 		}
 		if len(n.items) > 1 || s.small() {
 			spellings.Add(n.key)
@@ -316,15 +313,6 @@ func (s *sample) foldTypos() {
 const fewItems = 300
 
 func (s *sample) small() bool { return len(s.items) < fewItems }
-
-// placedApart reports whether pins show that a rare name is not a typo of a common one.
-func (s *sample) placedApart(rare, common *name) bool {
-	if len(rare.pins) == 0 || len(common.pins) == 0 || len(rare.pins) < solidPins && 8*len(rare.items) <= len(common.items) {
-		return false
-	}
-	around := catalog.Disc{Centre: measure(rare.pins).centre, RadiusM: s.sceneM * 3 / 2}
-	return held([]catalog.Disc{around}, thin(common.pins)) == 0
-}
 
 const mostThinned = 256
 

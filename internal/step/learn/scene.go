@@ -68,7 +68,7 @@ func (s *sample) kinship(large, small *group) odds {
 	a, b := topicOfGroup(large), topicOfGroup(small)
 	total, least := -strong, never
 	switch {
-	case s.related(large, small) || s.shareWord(large, small):
+	case s.related(large, small):
 		total, least = strong, strong/2
 	case (s.isNeed(a.kind) || s.isNeed(b.kind)) && !s.wide(large) && !s.wide(small) && s.atBuilding(large):
 		// Two events may share a building by chance, but hardly three or four.
@@ -83,22 +83,6 @@ func (s *sample) kinship(large, small *group) odds {
 	// Some reports are misread, and mention any kind.
 	misread := nat*int64(len(small.pins))/7 + nat*int64(len(large.pins))/50
 	return total + max(nat*(mentions(large, b)+mentions(small, a))-misread, 0)
-}
-
-// shareWord reports whether two groups often use one unknown word that is said at other places too.
-// It tells of a trouble that the lexicon lacks, and reads now as one kind and now as another.
-func (s *sample) shareWord(a, b *group) bool {
-	ours, theirs := thin(a.pins), thin(b.pins)
-	return slices.ContainsFunc(tallyNames(theirs), func(t *tally) bool {
-		if t.name.standing > plain || t.whole < 2 || 8*t.count < len(theirs) {
-			return false
-		}
-		pins := thin(t.name.pins)
-		here, scenes := count(ours, func(it *item) bool { return it.has(t.name) }), areas(pins, s.sceneCell)
-		// A manner of speaking goes with every kind.
-		return here > 1 && 8*here >= len(ours) && len(partition(pins, kindOf)) <= 2*solidPins && 4*len(scenes) <= len(pins) &&
-			count(scenes, func(scene []*item) bool { return len(scene) >= solidPins }) > 1
-	})
 }
 
 // scenesWith counts the other scenes of g's topic, own, that have about as much of
