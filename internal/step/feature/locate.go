@@ -131,14 +131,14 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 		f.mean(spot{at: *where.Site, precisionM: defaultAccuracyM})
 	case good && !named.usable() && !pin.yieldsTo(photo):
 		f.place(Pin, pin)
-		if near := landmarkSpot(rep.Landmark); pin.yieldsTo(near) && !r.namesPlace(f) {
+		if near := landmarkSpot(rep.Landmark); pin.yieldsTo(near) && !r.namesOtherPlace(f, rep.Landmark) {
 			r.placeNear(f, rep.Landmark)
 		}
 	case weak.usable() && (!named.usable() || weak.precisionM < named.precisionM && named.at.Distance(weak.at) <= int64(coarser*named.precisionM)):
 		f.place(Pin, weak)
 	case named.usable():
 		f.place(Gazetteer, named)
-	case landmarkSpot(rep.Landmark).usable() && !r.namesPlace(f):
+	case landmarkSpot(rep.Landmark).usable() && !r.namesOtherPlace(f, rep.Landmark):
 		r.placeNear(f, rep.Landmark)
 	case landmarkSpot(rep.Landmark).usable() && len(r.addresses) > 0 && len(r.hits) == 0:
 		f.place(Gazetteer, landmarkSpot(rep.Landmark)) // the address says which house, and the landmark about where
@@ -239,8 +239,8 @@ func (r *reading) placeNear(f *Features, l *report.Landmark) {
 	var name *Phrase
 	if place, listed := r.gazetteer.indexOf(l.Name); listed {
 		name, s.precisionM = r.listedPhrase(place), max(nearM, r.gazetteer.extent(place))
-	} else if plain := r.tidyName(l.Name); len(plain) > 0 {
-		name = r.phrases.get(plain, r.newPhrase)
+	} else {
+		name = r.unlistedName(l)
 	}
 	if f.Kind == 0 || name == nil || len(name.Names) == 0 {
 		s.precisionM = compactM
@@ -252,7 +252,29 @@ func (r *reading) placeNear(f *Features, l *report.Landmark) {
 	} else {
 		f.mean(s) // the hub cannot look it up, so only the report says where it is
 	}
-	f.Phrases = append([]*Phrase{name}, f.Phrases[:min(len(f.Phrases), MaxPhrases-1)]...)
+	others := slices.DeleteFunc(slices.Clone(f.Phrases), name.sameAs)
+	f.Phrases = append([]*Phrase{name}, others[:min(len(others), MaxPhrases-1)]...)
+}
+
+// unlistedName returns the phrase of a landmark that the gazetteer lacks, or nil if it has no name.
+func (r *reading) unlistedName(l *report.Landmark) *Phrase {
+	if plain := r.tidyName(l.Name); len(plain) > 0 {
+		if name := r.phrases.get(plain, r.newPhrase); name != nil && len(name.Names) > 0 {
+			return name
+		}
+	}
+	return nil
+}
+
+func (p *Phrase) sameAs(other *Phrase) bool { return p.Names[0] == other.Names[0] }
+
+// namesOtherPlace is namesPlace, unless the report only repeats the name of its unlisted landmark.
+func (r *reading) namesOtherPlace(f *Features, l *report.Landmark) bool {
+	if !r.namesPlace(f) {
+		return false
+	}
+	name := r.unlistedName(l)
+	return name == nil || len(r.hits)+len(r.addresses) > 0 || !name.sameAs(f.Phrases[0])
 }
 
 // tidyName returns the first words of a name, as a phrase is written.
