@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/rounds/bounds"
 	"crest/internal/step"
 	"crest/internal/step/tally"
 )
@@ -31,6 +32,9 @@ type attempt struct {
 	stride   uint64
 	scheme   *tally.Scheme
 	expected step.Forecast
+	// sharedIn holds the answers under shared, the last scheme whose shares were wanted.
+	shared   *tally.Scheme
+	sharedIn []*bounds.Partial
 
 	// heard is when the latest awaited answer came, or the wait began.
 	heard time.Time
@@ -103,11 +107,6 @@ func (a *attempt) outdated() bool {
 	return false
 }
 
-func (a *attempt) includes(p *peer) bool {
-	_, found := slices.BinarySearchFunc(a.peers, p, byID)
-	return found
-}
-
 func (a *attempt) pastEnd() bool { return !a.c.now.Before(a.c.settings.End(a.in.Epoch)) }
 
 // What a step waits for.
@@ -140,7 +139,8 @@ func (a *attempt) gather(what string, has func(i int) bool, ask func(i int) *que
 		}
 		if len(waiting) == 0 && !a.c.musters(a) {
 			if last != nil && a.pastEnd() {
-				a.effort.waited(Wait{what, last.ID, a.c.now.Sub(a.c.settings.End(a.in.Epoch))})
+				a.effort.Rounds++
+				a.effort.note(Wait{what, last.ID, a.c.now.Sub(a.c.settings.End(a.in.Epoch))})
 			}
 			return nil
 		}
@@ -170,18 +170,22 @@ func (a *attempt) pose(i int, ask func(i int) *question) *question {
 	if !p.available(k.epoch, a.c.now) || !p.link.holds(k.vocabulary) || !a.c.affords(a.job, p, q) {
 		return nil
 	}
-	a.c.outbox.post(p, k, q, a.c.now)
+	if a.c.outbox.post(p, k, q, a.c.now); a.job.recounts && q.Sums != nil && q.Sums.Push != nil {
+		a.job.recount = q
+	}
 	return q
 }
 
 // laggards returns those of the awaited producers that the step should go on without.
 func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
 	var gone, lagging []*peer
-	overdue, start := 0, time.Time{}
+	var latest *question
+	overdue := 0
 	for _, i := range waiting {
 		if q := posed[i]; q != nil {
-			a.foresee(a.peers[i], q)
-			start = slices.MaxFunc([]time.Time{start, q.due, q.sent}, time.Time.Compare)
+			if a.foresee(a.peers[i], q); latest == nil || q.sent.After(latest.sent) {
+				latest = q
+			}
 		}
 		switch p, q := a.peers[i], posed[i]; {
 		case q == nil, a.known[i].refusal != "", !q.lags(a.c.now) && !p.available(a.in.Epoch, a.c.now):
@@ -195,7 +199,7 @@ func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
 	switch {
 	case len(gone) > 0 || len(lagging) < len(waiting) || len(waiting) == 0:
 		return gone
-	case a.hurries(lagging, start), overdue == len(lagging) && !a.bearsWith(lagging):
+	case a.hurries(lagging, latest), overdue == len(lagging) && !a.bearsWith(lagging):
 		return lagging
 	}
 	return nil
@@ -224,12 +228,29 @@ func (a *attempt) foresee(p *peer, q *question) {
 }
 
 // hurries reports whether the regular job should stop waiting for a few cloudlets that lag
-// while the rest have answered. An exchange that began at start may take a third of the time
-// that was left until the epoch's end. A ranking takes back one that answers after all.
-func (a *attempt) hurries(lagging []*peer, start time.Time) bool {
-	const quiet = 250 * time.Millisecond
-	left := a.c.settings.End(a.in.Epoch).Sub(start)
-	return a.job == a.c.regular && 2*len(lagging) <= len(a.peers) && a.c.reached(start.Add(left/3)) && a.c.reached(a.heard.Add(quiet))
+// while the rest have answered. The exchange of q may take a third of the time that was left
+// until the epoch's end. A ranking takes back one that answers after all.
+func (a *attempt) hurries(lagging []*peer, q *question) bool {
+	c, quiet := a.c, 250*time.Millisecond
+	if a.job != c.regular || 2*len(lagging) > len(a.peers) {
+		return false
+	}
+	// Where laggards turn out to be alive, as when links fade, asking all again would only find others.
+	if a.tentative(q) && slices.ContainsFunc(c.peers, func(p *peer) bool { return p.lateAt.After(c.cutOf(a.job)) }) {
+		quiet = 2 * lagAfter
+	}
+	start := slices.MaxFunc([]time.Time{q.due, q.sent}, time.Time.Compare)
+	return c.reached(start.Add(c.settings.End(a.in.Epoch).Sub(start)/3)) && c.reached(a.heard.Add(quiet))
+}
+
+// tentative reports whether a question follows from what the attempt has learnt from its producers.
+// If one of them left, all would have to be asked again.
+func (a *attempt) tentative(q *question) bool {
+	if q.under == nil {
+		return q.At() == tally.Early && q.Sample.Stride != a.in.Stride()
+	}
+	committed := a.c.committedScheme()
+	return committed == nil || q.under.Digest != committed.Digest
 }
 
 // bearsWith reports whether to wait on for overdue producers, up to an epoch more,

@@ -9,17 +9,15 @@ import (
 
 // Effort is what a step cost after its epoch had ended.
 type Effort struct {
-	// Rounds counts the exchanges that the step waited for, the push included,
-	// and Waits describes the first few.
-	Rounds int
-	Waits  []Wait
-	// Restarts counts the times that it went on without some cloudlet.
-	Restarts int
+	// Rounds counts the exchanges that the step waited out, the push included, and
+	// Restarts the times that it went on without some cloudlet. Waits describes the first few of both.
+	Rounds, Restarts int
+	Waits            []Wait
 	// Pulled counts the partial sums and pages asked for, over all cloudlets.
 	Pulled int
 }
 
-// Wait is one exchange: for "evidence", the "push" or a "pull".
+// Wait is one exchange: for "evidence", the "push" or a "pull". One that ended in a restart is "without".
 type Wait struct {
 	For string
 	// Last was among the last cloudlets to answer, Until after the epoch's end.
@@ -27,9 +25,9 @@ type Wait struct {
 	Until time.Duration
 }
 
-func (e *Effort) waited(w Wait) {
+func (e *Effort) note(w Wait) {
 	const described = 12
-	if e.Rounds++; len(e.Waits) < described {
+	if len(e.Waits) < described {
 		e.Waits = append(e.Waits, w)
 	}
 }

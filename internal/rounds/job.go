@@ -15,8 +15,9 @@ type job struct {
 	learns bool
 	// prepares is true of a Rank whose Learn this hub has just made, so that it has the samples.
 	prepares bool
-	// recounts is true once an attempt has asked the fleet to count under a second scheme.
+	// recounts is true once an attempt has counted under a second scheme, and recount is the latest push that it asked for since.
 	recounts bool
+	recount  *question
 	attempt  *attempt
 	effort   Effort
 	// demand is nil but for a ranking on demand.
@@ -61,6 +62,7 @@ func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (d
 		}
 		if a.pastEnd() {
 			j.effort.Restarts++
+			j.effort.note(Wait{"without", a.dropped[0].ID, c.now.Sub(c.settings.End(j.epoch))})
 		}
 		if peers = without(peers, a.dropped); !willDo(peers) {
 			j.abandon()

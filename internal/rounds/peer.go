@@ -39,6 +39,8 @@ type peer struct {
 	missingSince time.Time
 	// trips are the round trips of its last two answers.
 	trips [2]time.Duration
+	// lateAt is when an answer last came although it had begun to lag.
+	lateAt time.Time
 }
 
 // session mirrors the state that a cloudlet's Responder keeps for one link.
@@ -161,6 +163,9 @@ func (p *peer) receive(data []byte, now time.Time) error {
 	p.link.asked = slices.DeleteFunc(p.link.asked, func(other *question) bool {
 		return other.Epoch == q.Epoch && other.At() == q.At() && other.ID <= id
 	})
+	if q.lags(now) && !q.overdue(now) {
+		p.lateAt = now
+	}
 	if !q.replaced && id > 0 {
 		p.timeAnswer(q, len(data), now)
 	}

@@ -72,6 +72,7 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 		return nil, err
 	}
 	c.askAhead()
+	c.askLeftOut(j)
 	if !c.reached(c.cutOf(j)) || !done || !j.learns && c.awaitsLaggard(j) {
 		return nil, nil
 	}
@@ -98,18 +99,17 @@ func (c *Coordinator) cutOf(j *job) time.Time {
 // or if most of the fleet was away.
 func (c *Coordinator) members(j *job) []*peer {
 	a := j.attempt
-	available := c.where(func(p *peer) bool { return p.available(j.epoch, c.now) })
-	prompt := slices.DeleteFunc(slices.Clone(available), func(p *peer) bool { return p.lags(c.now) })
+	behind := func(p *peer) bool { return !p.available(j.epoch, c.now) || p.lags(c.now) }
 	if a == nil {
+		available := c.where(func(p *peer) bool { return p.available(j.epoch, c.now) })
+		prompt := slices.DeleteFunc(slices.Clone(available), behind)
 		if 2*len(prompt) < len(available) {
 			return available
 		}
-		if j.prepares { // nobody's push should wait for the samples of those that Learn lacked
-			return slices.DeleteFunc(prompt, func(p *peer) bool { return slices.Contains(c.state.Absent, p.ID) })
-		}
-		return prompt
+		// Nobody's push should wait for the samples of those that Learn lacked, so they join a moment later.
+		return slices.DeleteFunc(prompt, func(p *peer) bool { return j.prepares && slices.Contains(c.state.Absent, p.ID) })
 	}
-	joiners := slices.DeleteFunc(prompt, a.includes)
+	joiners := slices.DeleteFunc(without(c.peers, a.peers), behind)
 	if !c.now.Before(c.cutOf(j)) && len(joiners) <= len(a.peers) && !c.musters(a) {
 		// One that joins a recount would change the catalog again, and with it every answer.
 		tooLate := j.learns || j.recounts || !c.now.Before(c.cutOf(j).Add(publishBy))
@@ -138,12 +138,29 @@ func (c *Coordinator) musters(a *attempt) bool {
 }
 
 // awaitsLaggard reports whether a cloudlet that the ranking has been worked out
-// without may still answer in time.
+// without may still answer in time. A recount takes back nobody.
 func (c *Coordinator) awaitsLaggard(j *job) bool {
-	return !c.reached(c.cutOf(j).Add(publishBy)) && slices.ContainsFunc(without(c.peers, j.attempt.peers), func(p *peer) bool {
+	return !j.recounts && !c.reached(c.cutOf(j).Add(publishBy)) && slices.ContainsFunc(without(c.peers, j.attempt.peers), func(p *peer) bool {
 		q := p.asking(j.epoch, tally.Final)
 		return q != nil && p.available(j.epoch, c.now) && (!c.reached(p.lagsAt().Add(grace)) || !c.reached(c.cutOf(j).Add(resentBy)))
 	})
+}
+
+// askLeftOut puts a recount to the cloudlets that lagged before it, so that the revision
+// that takes them in needs no round trip of its own.
+func (c *Coordinator) askLeftOut(j *job) {
+	q := j.recount
+	if q == nil {
+		return
+	}
+	for _, p := range without(c.peers, j.attempt.peers) {
+		if !p.pushed(j.epoch) || !p.available(j.epoch, c.now) || p.asking(j.epoch, tally.Final) != nil {
+			continue
+		}
+		if k := p.epochs[j.epoch]; k.whole == nil && k.partials[q.under.Digest] == nil && p.link.holds(k.vocabulary) {
+			c.outbox.post(p, k, sumsQuestion(q.under, q.Sums), c.now)
+		}
+	}
 }
 
 // racing reports whether the next ranking is so near, or so late, that nothing else

@@ -64,9 +64,12 @@ func (a *attempt) sample(i int, q tally.Query) *message.Sample {
 
 // Shares implements step.Source.
 func (a *attempt) Shares(s *tally.Scheme, event int) []uint64 {
+	if a.shared != s {
+		a.shared, a.sharedIn = s, a.partials(s)
+	}
 	shares := make([]uint64, len(a.known))
-	for i, k := range a.known {
-		shares[i], _ = k.partials[s.Digest].Event(event)
+	for i, partial := range a.sharedIn {
+		shares[i], _ = partial.Event(event)
 	}
 	return shares
 }

@@ -183,3 +183,17 @@ func TestANewLeaderRanksOneRoundTripAfterItsElection(t *testing.T) {
 		}
 	}
 }
+
+// Each cloudlet that a recount goes without changes the new event, and all are asked again.
+func TestFadesDoNotChainRecounts(t *testing.T) {
+	t.Parallel()
+	s := generated(t, generate.Surge, 3)
+	s.Burst = 3
+	for i := range s.Fleet.Producers {
+		s.Fleet.Producers[i].Kbps, s.Fleet.Producers[i].Loss = 64, 0.1
+	}
+	first := inEpoch(s, mustRun(t, s), 2)[0]
+	if first.Effort.Restarts > 3 || delay(first) > 6*time.Second {
+		t.Errorf("the surge was ranked after %v, lacking %d: %s", delay(first), len(first.Missing), first.Effort.Timeline())
+	}
+}
