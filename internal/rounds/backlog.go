@@ -87,18 +87,19 @@ func (c *Coordinator) reopen(j *job, r *ranking.Ranking) {
 }
 
 func (c *Coordinator) advanceBacklog() (*Proposal, error) {
+	if c.gathers() {
+		return nil, nil
+	}
+	c.advanceAsked()
 	// The queue rests around the cut. Revisions also wait for a ranking that is late, unless rankings
 	// take longer than epochs: then the links are never free, and the queue must move all the same.
 	rest := min(restFor, c.settings.Epoch()/4)
 	yields := c.racing(rest) && !c.owedTurn && !c.racing(-publishBy-c.settings.Epoch())
-	if c.gathers() || yields && !c.racing(-rest) {
+	if yields && !c.racing(-rest) {
 		return nil, nil
 	}
 	if err := c.sortQueue(); err != nil {
 		return nil, err
-	}
-	if !yields {
-		c.advanceAsked()
 	}
 	for _, j := range c.queue {
 		if yields && j.revision > 0 {
