@@ -58,8 +58,14 @@ func (r *run) weigh() (heavy []guard.Sum, err error) {
 	return r.source.Guards(r.scheme, r.least(), mostHeavy)
 }
 
-// least returns the weight from which a guard is too heavy.
-func (r *run) least() uint64 { return r.forecast().Least(r.threshold(), r.top.Unmatched) }
+// least returns the weight from which a guard is too heavy, or its forecast until a count.
+func (r *run) least() uint64 {
+	f := r.forecast()
+	if r.top.All.Reports == 0 {
+		return f.Least(f.Threshold, f.Unmatched)
+	}
+	return f.Least(r.threshold(), r.top.Unmatched)
+}
 
 // seenAll reports whether learning has seen every unmatched report.
 func (r *run) seenAll() bool {
@@ -162,7 +168,7 @@ func (r *run) weightUnder(guards []guard.Sum) (weight uint64) {
 }
 
 func (r *run) listUnresolved(heavy []guard.Sum) {
-	if r.seenAll() {
+	if r.weighLatest(); r.seenAll() {
 		heavy = r.piles()
 	}
 	for _, g := range heavy {
@@ -204,7 +210,7 @@ func (r *run) piles() (heavy []guard.Sum) {
 func (r *run) describe(g guard.Sum) ranking.Unresolved {
 	u := ranking.Unresolved{Guard: g.Key.String(), Score: g.Score}
 	var keys []guard.Key
-	for _, item := range slices.Concat(r.latestUnmatched(), r.evidence.unmatched) {
+	for _, item := range slices.Concat(r.gained.items, r.evidence.unmatched) {
 		if keys = guard.All(keys[:0], &item.Features); !slices.Contains(keys, g.Key) {
 			continue
 		}

@@ -109,8 +109,11 @@ func (r *run) prepare() (surged bool, err error) {
 	r.latestUnder, r.gained = r.scheme, gained{}
 	var surges []guard.Sum
 	if f.Guards {
-		if err = r.count(f); err != nil {
-			return false, err
+		// A surge to twice the likely threshold needs no count to show it, and that might take a pull.
+		if f.Threshold == 0 || len(r.surges(2*r.least())) == 0 {
+			if err = r.count(f); err != nil {
+				return false, err
+			}
 		}
 		// An estimate may be low by an eighth. A guard that is heavy after all costs a round more.
 		if surges = r.surges(r.least() * 7 / 8); len(surges) == 0 {
@@ -202,26 +205,32 @@ func (r *run) divideCrowded(threshold uint64) {
 	}
 }
 
-// gained is what the latest sample holds under a scheme: the mass of its
-// unmatched votes, and the guards that a crowd of them count under, with what those held before.
+// gained is what the latest sample holds under a scheme: its unmatched
+// votes, their mass, and the guards that a crowd of them count under, with what those held before.
 type gained struct {
 	under          *tally.Scheme
+	items          []*learn.Evidence
 	mass           uint64
 	guards, before map[guard.Key]estimate
 }
 
-// surges returns the guards that seem to weigh least, and have gained far more since the learning cut than
-// their share of all unmatched votes would give them. Of a divided guard, only that gain is weighed.
-func (r *run) surges(least uint64) (surges []guard.Sum) {
+// weighLatest brings r.gained up to the scheme.
+func (r *run) weighLatest() {
 	if r.gained.under != r.scheme {
 		latest := r.latestUnmatched()
-		r.gained = gained{under: r.scheme, guards: r.estimateGuards(latest, sharedBy(crowd, latest))}
+		r.gained = gained{under: r.scheme, items: latest, guards: r.estimateGuards(latest, sharedBy(crowd, latest))}
 		maps.DeleteFunc(r.gained.guards, func(_ guard.Key, e estimate) bool { return e.reporters < crowd })
 		r.gained.before = r.estimateGuards(r.early, func(key guard.Key) bool { return r.gained.guards[key].score > 0 })
 		for _, item := range latest {
 			r.gained.mass += item.Weight
 		}
 	}
+}
+
+// surges returns the guards that seem to weigh least, and have gained far more since the learning cut than
+// their share of all unmatched votes would give them. Of a divided guard, only that gain is weighed.
+func (r *run) surges(least uint64) (surges []guard.Sum) {
+	r.weighLatest()
 	const one = 1 << 10
 	pace := one * r.gained.mass / max(r.earlyMass, 1)
 	for key, e := range r.gained.guards {
@@ -251,12 +260,11 @@ func (r *run) focus(heavy []guard.Sum) []guard.Key {
 			wanted[g.Key] = true
 		}
 	}
-	var keys []guard.Key
-	for _, item := range r.latestUnmatched() {
-		if keys = guard.All(keys[:0], &item.Features); slices.ContainsFunc(keys, func(key guard.Key) bool { return wanted[key] }) {
+	for i, keys := range guardsOf(r.gained.items, func(key guard.Key) bool { return wanted[key] || unexplained[key] > 0 }) {
+		if slices.ContainsFunc(keys, func(key guard.Key) bool { return wanted[key] }) {
 			for _, key := range keys {
 				if left := unexplained[key]; left > 0 {
-					unexplained[key] = left - min(left, item.Weight*r.Rules.MaxWeight())
+					unexplained[key] = left - min(left, r.gained.items[i].Weight*r.Rules.MaxWeight())
 				}
 			}
 		}
