@@ -1,2 +1,2 @@
-// Package calls times life-safety calls on real processes, behind the daily case's links.
+// Package calls times life-safety calls, and what a commander asks for, on real processes, behind the daily case's links.
 package calls

@@ -197,12 +197,10 @@ func TestAnEventsReportsComeInPagesFromAnyHub(t *testing.T) {
 	r.send(far, scene{"The fire at Harbor Market is out, all clear", market.lat, market.lon}, "denier", false)
 	event := r.ranked(market, depot)[0]
 	r.hub = (r.leader() + 1) % 3
-	var got []string
+	var got []inquiry.Report
 	for path, pages := "/v1/events/"+event+"/reports?limit=10", 0; ; pages++ {
 		page := get[inquiry.Page](r, path)
-		for _, one := range page.Reports {
-			got = append(got, one.Reporter)
-		}
+		got = append(got, page.Reports...)
 		if !page.Complete || page.Total != len(want) || len(page.Places) != 1 || page.Places[0].Name != "Harbor Market" {
 			t.Fatalf("page %d is %+v", pages, page)
 		}
@@ -214,8 +212,17 @@ func TestAnEventsReportsComeInPagesFromAnyHub(t *testing.T) {
 			r.settled()
 		}
 	}
-	if slices.Reverse(want); !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
+	// Two cloudlets' clocks may differ by more than the time between their reports, so the order of sending binds only each one's own.
+	var reporters []string
+	last := map[string]uint64{}
+	for i, one := range got {
+		if later, ok := last[one.Producer]; ok && one.Seq >= later || i > 0 && one.Received.UnixMilli() > got[i-1].Received.UnixMilli() {
+			t.Errorf("report %d is out of order in %+v", i, got)
+		}
+		reporters, last[one.Producer] = append(reporters, one.Reporter), one.Seq
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(reporters)), slices.Sorted(slices.Values(want))) {
+		t.Errorf("got %v, want %v", reporters, want)
 	}
 	cut(r, far)
 	if page := get[inquiry.Page](r, "/v1/events/"+event+"/reports"); page.Complete || page.Missing[0].ID != "p2" || len(page.Reports) != 15 {

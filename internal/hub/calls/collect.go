@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// commitGap is the least time between two entries, which bounds their number whatever the fleet sends.
+	// commitGap follows each entry that is not full, which bounds their number.
 	commitGap = 400 * time.Millisecond
 	// gatherFor lets the batches that cloudlets send in one slot share an entry.
 	gatherFor = 100 * time.Millisecond
@@ -112,11 +112,12 @@ func (c *Collector) Run(ctx context.Context) error {
 				return nil
 			}
 		}
+		calls := 0
 		for _, o := range taken {
-			sinceCursors += len(o.Calls)
+			calls += len(o.Calls)
 			close(o.committed)
 		}
-		if !sleep.For(ctx, commitGap) {
+		if sinceCursors += calls; calls < callsPerEntry && !sleep.For(ctx, commitGap) || ctx.Err() != nil {
 			return nil
 		}
 	}
