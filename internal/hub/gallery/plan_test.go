@@ -357,3 +357,14 @@ func TestMemoryIsBoundedAsEventsComeAndGo(t *testing.T) {
 		t.Errorf("%d photos of %d events outlast their link", h.listed, len(s.plan.stock))
 	}
 }
+
+// While its commit is under way, a preview that the ledger will turn down seems to fill the event.
+func TestAPreviewThatTheRankingDoesNotCountLeavesItsPlaceToAnother(t *testing.T) {
+	s := newSim(t, 1, uplink(512), uplink(512))
+	s.giveNew(0, 1, 2)
+	s.giveNew(1, 1, 2)
+	s.uncounted, s.commitDelay = s.cloudlets[0].offers[1][0].Seq, 2*time.Second
+	s.step()
+	s.want(1, 1)
+	s.await(12*time.Second, 3, 1)
+}

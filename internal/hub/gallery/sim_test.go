@@ -39,6 +39,9 @@ type sim struct {
 	cut, faded uint64
 	// photos are by seq. Each has one size, whatever the target.
 	photos map[uint64]photo.Offer
+	// uncounted is a report that no ranking counts, whatever its cloudlet says.
+	uncounted   uint64
+	commitDelay time.Duration
 	// texts gives the event of each seq that is a text.
 	texts map[uint64]uint64
 	seq   uint64
@@ -146,7 +149,7 @@ func (simRanking) Scheme() (entries.Set, error) { return nil, nil }
 
 func (r simRanking) Photos(event uint64) []*ledger.Item {
 	return slices.DeleteFunc(slices.Clone(r.items), func(item *ledger.Item) bool {
-		return item.Photo == nil || item.Seq <= tally.Start(r.cuts) || slices.Contains(r.hidden, item.Photo.Shot) ||
+		return item.Photo == nil || item.Seq == r.uncounted || item.Seq <= tally.Start(r.cuts) || slices.Contains(r.hidden, item.Photo.Shot) ||
 			!slices.Contains(r.byID[item.Cloudlet].offers[event], *item.Photo)
 	})
 }
@@ -269,7 +272,7 @@ func (s *sim) step() {
 	for _, c := range s.cloudlets {
 		s.serve(c)
 	}
-	if len(s.plan.batch) > 0 {
+	if len(s.plan.batch) > 0 && s.now.Sub(s.plan.batchSince) >= s.commitDelay {
 		s.commit()
 	}
 }

@@ -30,8 +30,8 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/ops/netem"
+	"crest/internal/ops/rehearsal"
 	"crest/internal/photo"
-	"crest/internal/photo/phototest"
 )
 
 var (
@@ -316,7 +316,7 @@ func (s *site) Scan(after, through uint64, fn func(store.Saved) error) (err erro
 }
 
 func (s *site) Photo(seq uint64, _ int) ([]byte, error) {
-	return phototest.JPEG(s.number<<32+seq, 320, 240), nil
+	return rehearsal.SyntheticPhotos(1, s.number<<32+seq).Photos[0].Bytes(), nil
 }
 
 func (s *site) Digests(seq uint64) ([]store.Digest, error) {
