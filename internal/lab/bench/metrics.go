@@ -75,6 +75,7 @@ func (r *record) addIntake(m *metrics) {
 	m.count("reports_refused", r.refused)
 	m.add("reports_per_s", float64(r.acknowledged())/(float64(len(r.epochs))*r.epoch.Seconds()), 0)
 	m.flag("sender_behind", r.senderBehind())
+	m.count("sent_after_cut_most", r.mostSentAfterCut())
 	m.spread("send_lag", lags, time.Millisecond, "ms")
 	m.spread("ack", latencies, time.Millisecond, "ms")
 }
@@ -92,6 +93,23 @@ func (r *record) intakeTimes() (lags, latencies []time.Duration) {
 		}
 	}
 	return lags, latencies
+}
+
+// mostSentAfterCut counts the reports that were due in a timed epoch and left after its end, in the epoch with
+// the most. A burst just before a cut is too small a share of all reports for senderBehind to notice.
+func (r *record) mostSentAfterCut() (most int) {
+	timedFrom, _ := r.timedSpan()
+	late := map[int64]int{}
+	for id, receipts := range r.receipts {
+		for _, receipt := range receipts {
+			due := receipt.dueAt()
+			if epoch := r.epochOf(due); !due.Before(timedFrom) && receipt.sent >= r.end(epoch).UnixNano() && r.takingReports(id, due, receipt.ackedAt()) {
+				late[epoch]++
+				most = max(most, late[epoch])
+			}
+		}
+	}
+	return most
 }
 
 // senderBehind reports whether over 1% of the reports left more than ε late.

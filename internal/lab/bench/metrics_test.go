@@ -73,6 +73,15 @@ func TestASlowSenderIsReported(t *testing.T) {
 	expectMetrics(t, rec, "sender_behind=0")
 }
 
+func TestReportsThatMissTheirEpochAreCounted(t *testing.T) {
+	rec := soundRecord()
+	expectMetrics(t, rec, "sent_after_cut_most=0")
+	late := receiptAt(20.01, 20.02)
+	late.due = at(19.99).UnixNano()
+	rec.receipts["a"][3] = late
+	expectMetrics(t, rec, "sender_behind=0 sent_after_cut_most=1")
+}
+
 func TestPhotoDelayWaitsForEveryEventThatHasPhotos(t *testing.T) {
 	rec := soundRecord()
 	rec.photosOf = map[reportKey][]int{{"a", "x"}: {1, 2}, {"a", "y"}: {3}, {"a", "z"}: {4, 4, 4}}
