@@ -114,8 +114,10 @@ func (w *writer) pad(text string, stance Stance) string {
 		lists = [...]string{"$entrada", "$cola", "$alarma", "$ruego"}
 	}
 	for i, list := range lists {
+		if !w.chance(0.22) || i >= 2 && stance != Trouble {
+			continue
+		}
 		switch words := w.expand(Message{Text: list}).Text; {
-		case !w.chance(0.22) || i >= 2 && stance != Trouble:
 		case i%2 == 0:
 			text = words + w.oneOf(" |, |: | ") + text
 		case !strings.HasSuffix(text, "?"):
@@ -177,6 +179,8 @@ func (w *writer) join(m Message) Message {
 		}
 	case m.Stance == Trouble && draw < 0.7:
 		other = w.like(m.Text, Question)
+	case m.Stance == Trouble && draw < 0.8 && m.Kinds != 0:
+		other = w.like(m.Text, Warning)
 	case m.Stance == Trouble && m.Kinds == 0:
 		return m
 	case m.Stance != Trouble && draw < 0.3:
@@ -246,6 +250,17 @@ func rumourLike(text string) bool {
 	})
 }
 
+// blend returns the start of one word of the troubles and the end of another.
+func (w *writer) blend() string {
+	const letters = 4
+	for {
+		word := func() []rune { return []rune(pick(w, strings.Fields(pick(w, w.byStance[Trouble]).Text))) }
+		if a, b := word(), word(); len(a) > letters+1 && len(b) > letters+1 {
+			return strings.ToLower(string(a[:letters]) + string(b[len(b)-letters:]))
+		}
+	}
+}
+
 // fromAnyWords returns troubles of no known kind, in made-up words. They make
 // counting the default for words that the model has no view of.
 func (w *writer) fromAnyWords() (messages []Message) {
@@ -253,6 +268,9 @@ func (w *writer) fromAnyWords() (messages []Message) {
 		text := w.name()
 		for w.chance(0.4) {
 			text += " " + w.name()
+		}
+		if w.chance(0.5) {
+			text = w.blend()
 		}
 		messages = append(messages, Message{Text: text + " " + w.place(w.oneOf("the|el")), Stance: Trouble})
 	}

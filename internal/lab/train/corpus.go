@@ -15,7 +15,7 @@ import (
 //go:embed corpus/*.txt
 var corpusFiles embed.FS
 
-// Stance is a message's label. Question, Offer and Chatter are all asides to the reader.
+// Stance is a message's label. Question, Offer, Chatter and Warning are all asides to the reader.
 type Stance string
 
 // The stances. Unlabelled teaches kinds only.
@@ -25,10 +25,13 @@ const (
 	Question   Stance = "question"
 	Offer      Stance = "offer"
 	Chatter    Stance = "chatter"
+	Warning    Stance = "warning"
 	Unlabelled Stance = ""
 )
 
-var stanceOutputs = map[Stance]int{Trouble: sense.Trouble, Dispute: sense.Dispute, Question: sense.Question, Offer: sense.Offer, Chatter: sense.Chatter}
+var stanceOutputs = map[Stance]int{
+	Trouble: sense.Trouble, Dispute: sense.Dispute, Question: sense.Question, Offer: sense.Offer, Chatter: sense.Chatter, Warning: sense.Warning,
+}
 
 // Message is a labelled text. "~" in Text stands for any name.
 type Message struct {
@@ -42,6 +45,8 @@ type Message struct {
 	IfStated sense.Set
 	// MaybeDanger leaves Danger unlabelled.
 	Danger, MaybeDanger bool
+	// Edited is true for a public text whose names have their capitals.
+	Edited bool
 }
 
 const anyKind = sense.Set(1)<<len(sense.Kinds) - 1
@@ -100,9 +105,9 @@ func Parse(text string) (messages []Message, err error) {
 
 func parseLabel(words []string) (m Message, err error) {
 	if len(words) == 0 || stanceOutputs[Stance(words[0])] == 0 {
-		return m, fmt.Errorf("a label starts with trouble, dispute, question, offer or chatter, not %q", words)
+		return m, fmt.Errorf("a label starts with trouble, dispute, question, offer, chatter or warning, not %q", words)
 	}
-	if m.Stance = Stance(words[0]); m.Stance == Offer {
+	if m.Stance = Stance(words[0]); m.Stance == Offer || m.Stance == Warning {
 		m.Maybe = anyKind
 	}
 	for _, word := range words[1:] {

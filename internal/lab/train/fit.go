@@ -39,7 +39,7 @@ func (t *trainer) fit(seed uint64) *fit {
 				hidden[family] = pass < earlyPasses && dice.Float64() < familyDropout
 			}
 			for n, p := range e.parts {
-				f.draw(&samples[n], p, &hidden, dice)
+				f.draw(&samples[n], p, e.known&uint64(anyKind) != 0, &hidden, dice)
 			}
 			f.learn(e, samples[:len(e.parts)])
 			if (done+1)%max(len(t.examples)/roundsPerPass, 1) != 0 {
@@ -77,13 +77,19 @@ func (f *fit) shrink() {
 	}
 }
 
-func (f *fit) draw(s *sample, part []int32, hidden *[sense.Families]bool, dice *rand.Rand) {
+// draw sums the kinds only if it is asked to.
+func (f *fit) draw(s *sample, part []int32, kinds bool, hidden *[sense.Families]bool, dice *rand.Rand) {
 	s.rows, s.sums = s.rows[:0], row{}
 	for _, n := range part {
 		if feature := f.features[n]; feature == sense.Bias || !hidden[feature.Family()] && dice.Float64() >= dropout {
 			s.rows = append(s.rows, n)
-			for o, w := range &f.weights[n] {
-				s.sums[o] += w
+			from := sense.Trouble
+			if kinds && trust[feature.Family()][0] > 0 {
+				from = 0
+			}
+			sums := s.sums[from:]
+			for o, w := range f.weights[n][from:] {
+				sums[o] += w
 			}
 		}
 	}
@@ -139,7 +145,7 @@ func (f *fit) learn(e *example, parts []sample) {
 	}
 }
 
-func isStance(output int) bool { return sense.Trouble <= output && output <= sense.Chatter }
+func isStance(output int) bool { return sense.Trouble <= output && output <= sense.Warning }
 
 // pooling returns the output whose best clause is added to the clauses' sum of
 // output o, and the share of each that counts.
@@ -153,8 +159,9 @@ func (e *example) pooling(o int) (top int, share float32) {
 func (f *fit) nudge(s *sample, output int, by float32) {
 	judgement := min(output/len(sense.Kinds), 1)
 	for _, n := range s.rows {
-		f.squares[n][output] += by * by
-		step := rate / math.Sqrt(float64(f.squares[n][output])+damping)
-		f.weights[n][output] += trust[f.features[n].Family()][judgement] * float32(step) * by
+		if trust := trust[f.features[n].Family()][judgement]; trust > 0 {
+			f.squares[n][output] += by * by
+			f.weights[n][output] += trust * by * float32(rate/math.Sqrt(float64(f.squares[n][output])+damping))
+		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 
 	"crest/internal/step/sense"
@@ -43,10 +45,13 @@ func Public(dir string) (messages []Message, err error) {
 		}
 		for _, row := range rows {
 			stance := tweetStances[row["Information Type"]]
-			if row["Informativeness"] == "Not related" {
+			switch text := row["Tweet Text"]; {
+			case row["Informativeness"] == "Not related":
 				stance = Chatter
+			case row["Information Type"] == "Donations and volunteering" && !needs.MatchString(text):
+				stance = Offer
 			}
-			messages = append(messages, Message{Text: row["Tweet Text"], Stance: stance, Maybe: anyKind, MaybeDanger: stance != Chatter})
+			messages = append(messages, Message{Text: row["Tweet Text"], Stance: stance, Maybe: anyKind, MaybeDanger: stance == Trouble || stance == Unlabelled})
 		}
 	}
 	return messages, nil
@@ -57,17 +62,22 @@ var taughtDisasters = []string{
 	"2012_Colorado_wildfires", "2012_Costa_Rica_earthquake", "2013_Colorado_floods", "2013_Savar_building_collapse", "2013_West_Texas_explosion",
 }
 
+// needs tells the tweets that ask for supplies from those that raise money or offer help.
+var needs = regexp.MustCompile(`(?i)need|necesit|urgent`)
+
 var tweetStances = map[string]Stance{"Sympathy and support": Chatter, "Affected individuals": Trouble, "Infrastructure and utilities": Trouble}
 
-// munroMessage trusts the set's labels only where they fit the texts. Many
-// messages that name no road or flood are labelled with both.
+// looseLabels are on many messages from the public that say nothing of the sort.
+var looseLabels = []string{"transport", "floods", "fire", "search_and_rescue"}
+
+// munroMessage trusts the set's labels only where they fit the texts.
 func munroMessage(row map[string]string) Message {
 	m := Message{Text: row["message"], Maybe: anyKind, MaybeDanger: row["search_and_rescue"] == "1" || row["medical_help"] == "1"}
 	for label, kinds := range munroKinds {
 		switch set := setOf(kinds...); {
 		case row[label] != "1":
 			m.Maybe &^= set
-		case row["genre"] != "direct" || label != "transport" && label != "floods" && label != "fire":
+		case row["genre"] != "direct" || !slices.Contains(looseLabels, label):
 			m.Kinds |= setOf(kinds[0])
 		default:
 			m.IfStated |= set
@@ -78,7 +88,7 @@ func munroMessage(row map[string]string) Message {
 	}
 	switch {
 	case row["genre"] != "direct":
-		m.MaybeDanger = true
+		m.MaybeDanger, m.Edited = true, true
 	case row["request"] == "1" && (m.Kinds != 0 || !asksForNews(m.Text)):
 		m.Stance = Trouble
 	case row["request"] != "1" && row["direct_report"] != "1" && row["aid_related"] != "1" && asksForNews(m.Text):

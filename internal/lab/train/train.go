@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"runtime"
+	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,24 +18,24 @@ import (
 // The settings of training. journal/trained-reader.md has what each is worth.
 const (
 	// How many times each message of the corpus, and each pattern, is written anew.
-	variants, expansions = 20, 160
+	variants, expansions = 12, 100
 	// entryRepeats is how many times each entry of the lexicon is.
 	entryRepeats = 4
 	// publicRepeats keeps the real messages from being outweighed by those.
-	publicRepeats = 4
+	publicRepeats = 3
 	// strangers is the number of troubles in made-up words.
-	strangers = 1000
+	strangers = 2000
 	passes    = 4
-	rate      = 0.3
+	rate      = 0.7
 	// damping keeps a rare feature's first steps small.
 	damping = 10
 	// dropout is the share of an example's features that each pass ignores, so that none is relied on.
-	dropout = 0.15
+	dropout = 0.35
 	// familyDropout is how often the early passes ignore a whole family, so that each can read a text
 	// that the others cannot. The later passes must not, or "not out" stays a denial by its words alone.
 	familyDropout, earlyPasses = 0.3, 2
 	// fade is the share of each weight that a round takes away.
-	fade = 0.03
+	fade = 0.04
 	// minError spares the weights an update from an output that is already right.
 	minError = 0.02
 )
@@ -42,11 +44,14 @@ const (
 // judgements. Their many small weights are mostly against, so dropping more makes false calls.
 var minWeight = [2]float64{2.5, 1.5}
 
+// minFeature is the weight that a feature must reach for some output. A smaller table is quicker to read by.
+const minFeature = 3
+
 // trust scales the steps of each family's features, for the kinds and for the
 // judgements. A family with little is leaned on only where the others fall short.
 var trust = [sense.Families][2]float32{
-	sense.Spelling: {1, 1.5}, sense.Letters: {0.8, 0.2}, sense.Topic: {3, 2}, sense.Field: {3, 2}, sense.WordPair: {0.3, 1},
-	sense.MixedPair: {0.1, 0.5}, sense.Shape: {0.1, 1.2}, sense.Lexicon: {2, 2}, sense.TopicPair: {0.6, 1},
+	sense.Spelling: {1, 1.5}, sense.Letters: {0.5, 0.5}, sense.Topic: {3, 1.5}, sense.Field: {3, 1.5}, sense.WordPair: {0.3, 1},
+	sense.Shape: {0, 1.2}, sense.Lexicon: {2, 1}, sense.TopicPair: {0.6, 1},
 }
 
 // example is a message as features, with its targets.
@@ -64,8 +69,11 @@ type trainer struct {
 	reader   *feature.Extractor
 	rows     map[sense.Feature]int32
 	features []sense.Feature
-	familiar map[sense.Feature]int
-	examples []example
+	// wordRows spares listing a word's features at each use.
+	wordRows map[*sense.Word][]int32
+	// familiar counts the uses of each word, and everyday those in lower case by careful writers.
+	familiar, everyday map[sense.Feature]int
+	examples           []example
 }
 
 // Train returns a model's weights in their file form. They are the mean of a model
@@ -95,7 +103,8 @@ func trainOne(corpus, public []Message, seed uint64) (map[sense.Feature]*row, er
 	r := rules.Default()
 	t := &trainer{
 		reader: feature.NewExtractorWith(r, blank),
-		rows:   map[sense.Feature]int32{}, familiar: map[sense.Feature]int{},
+		rows:   map[sense.Feature]int32{}, wordRows: map[*sense.Word][]int32{},
+		familiar: map[sense.Feature]int{}, everyday: map[sense.Feature]int{},
 	}
 	g, err := parseGrammar(patternsFile)
 	if err != nil {
@@ -104,6 +113,7 @@ func trainOne(corpus, public []Message, seed uint64) (map[sense.Feature]*row, er
 	w := newWriter(seed, g, &r.Lexicon, corpus)
 	for _, m := range corpus {
 		t.noteWords(m.Text, familiarUses)
+		t.noteEveryday(m.Text)
 		for range variants {
 			switch draw := w.Float64(); {
 			case draw < 0.4:
@@ -133,7 +143,14 @@ func trainOne(corpus, public []Message, seed uint64) (map[sense.Feature]*row, er
 		t.add(w.vary(m), true)
 	}
 	for _, m := range public {
-		t.noteWords(m.Text, 1)
+		if m.Stance != Chatter { // which is in any language
+			t.noteWords(m.Text, 1)
+		}
+		if m.Edited {
+			t.noteEveryday(m.Text)
+		}
+	}
+	for _, m := range public {
 		t.add(m, false)
 	}
 	t.dropRare()
@@ -155,11 +172,43 @@ func (t *trainer) noteWords(text string, uses int) {
 	}
 }
 
+// everydayUses is how often a word must be written in lower case to be no name.
+const everydayUses = 2
+
+func (t *trainer) noteEveryday(text string) {
+	words := slices.DeleteFunc(strings.Fields(text), func(word string) bool { return word != strings.ToLower(word) || strings.ContainsAny(word, "#~") })
+	for _, token := range t.reader.Example(&report.Report{Text: strings.Join(words, " ")}).Tokens {
+		if features := token.Word.Features(); len(features) > 0 {
+			t.everyday[features[0]]++
+		}
+	}
+}
+
+// hideNames hides the words that are not everyday ones. In real texts they are mostly the
+// places of one disaster, and would come to mean whatever was needed there.
+func (t *trainer) hideNames(text *sense.Text) {
+	for i := range text.Tokens {
+		token := &text.Tokens[i]
+		if features := token.Word.Features(); token.Class == sense.Other && len(features) > 0 && !token.Word.Everyday && t.everyday[features[0]] < everydayUses {
+			token.Word = sense.Unspelt
+		}
+	}
+	text.Analyse()
+}
+
 // add makes an example of m. If lenient, a kind that the lexicon finds stated in
 // a trouble is not held against the model, since the label may just have left it out.
+// Otherwise an unlabelled kind is held against it, unless the lexicon has some clue to that.
 func (t *trainer) add(m Message, lenient bool) {
 	text := t.reader.Example(&report.Report{Text: m.Text, Tags: m.Tags})
 	m.Kinds |= m.IfStated & text.Stated()
+	if m.Kinds&setOf("building") != 0 {
+		m.Kinds |= text.Clued() & setOf("collapse") // which most labels leave out
+	}
+	if !lenient {
+		m.Maybe &= text.Clued()
+		t.hideNames(text)
+	}
 	if lenient && m.Stance != Chatter {
 		m.Maybe |= text.Stated() &^ m.Not
 	}
@@ -180,7 +229,10 @@ func (t *trainer) add(m Message, lenient bool) {
 	for _, c := range text.Clauses {
 		p := t.rowsOf(nil, c.Features)
 		for _, token := range text.Tokens[c.From:c.To] {
-			p = t.rowsOf(p, token.Word.Features())
+			if t.wordRows[token.Word] == nil {
+				t.wordRows[token.Word] = t.rowsOf(nil, token.Word.Features())
+			}
+			p = append(p, t.wordRows[token.Word]...)
 		}
 		e.parts = append(e.parts, p)
 	}
@@ -200,7 +252,7 @@ func (t *trainer) rowsOf(rows []int32, features []sense.Feature) []int32 {
 }
 
 // minUses keeps out the features of made-up names and of single public messages.
-const minUses = 3
+const minUses = 6
 
 // dropRare renumbers the rows without the rare features.
 func (t *trainer) dropRare() {
@@ -229,7 +281,7 @@ func (t *trainer) dropRare() {
 			}
 		}
 	}
-	t.features, t.rows = kept, nil
+	t.features, t.rows, t.wordRows = kept, nil, nil
 }
 
 // weights returns the fitted weights by feature, and marks the familiar words.
@@ -242,6 +294,9 @@ func (t *trainer) weights(f *fit) map[sense.Feature]*row {
 		if uses >= familiarUses {
 			all[feature] = cmp.Or(all[feature], new(row))
 			all[feature][sense.Familiar] = 2.0 / sense.Unit // kept only if nearly all members agree
+			if t.everyday[feature] >= everydayUses {
+				all[feature][sense.Familiar] = float32(sense.Everyday) / sense.Unit
+			}
 		}
 	}
 	return all
@@ -259,11 +314,14 @@ func quantisedMean(members []map[sense.Feature]*row) map[sense.Feature][]sense.W
 			sums[feature] = sum
 		}
 	}
-	all := map[sense.Feature][]sense.Weight{}
+	all, least := map[sense.Feature][]sense.Weight{}, minFeature*float32(len(members))/sense.Unit
 	for feature, sum := range sums {
+		if slices.Max(sum[:]) < least && slices.Min(sum[:]) > -least && sum[sense.Familiar] == 0 {
+			continue
+		}
 		for o, w := range sum {
 			if value := float64(w) * sense.Unit / float64(len(members)); math.Abs(value) >= minWeight[min(o/len(sense.Kinds), 1)] {
-				all[feature] = append(all[feature], sense.Weight{Output: uint8(o), Value: int16(math.Round(value))})
+				all[feature] = append(all[feature], sense.Weight{Output: uint8(o), Value: int8(max(min(math.Round(value), math.MaxInt8), math.MinInt8))})
 			}
 		}
 	}

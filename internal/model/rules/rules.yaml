@@ -123,7 +123,8 @@ kinds:
 
   - name: power
     label: Power out
-    words: [blackout, black out, power outage, power out, power off, power cut, power failure, power went out, lights out,
+    words: [by candlelight,
+      blackout, black out, power outage, power out, power off, power cut, power failure, power went out, lights out,
       lights went out, live wire, downed line, downed wire, arcing, transformer, powerline, power line, brownout, power loss, power down,
       lines down, wires down, electrical outage, electric outage, power went, live cable, live line, high voltage, no juice,
       load shedding, apagones, fue luz, blacked out, torre de alta tensión, sin fluido, fue corriente, fue energía, fue electricidad,
@@ -134,12 +135,14 @@ kinds:
     things: [power, electricity, grid, substation, wire, line, pole, power pole, utility pole, cable, light, generator, luz, pwr,
       electric, utility line, pylon, streetlight, transmission tower, transmission line, torre de alta tensión, torre eléctrica,
       corriente, energía, cableado, red eléctrica, línea eléctrica, electricidad, poste, subestación, tendido]
-    supplies: [power, electricity, electric, light, generator, luz, pwr, energía eléctrica, servicio eléctrico, fluido eléctrico,
+    supplies: [elec,
+      power, electricity, electric, light, generator, luz, pwr, energía eléctrica, servicio eléctrico, fluido eléctrico,
       electricidad, corriente, energía, generador, électricité, courant, kouran, limyè, elektrisite]
     hints: [outage, power, electricity, electrical, substation, sparking, spark, in the dark, utilities, utility, is dark, went dark,
       gone dark, pitch black, pitch dark, darkness, candle, oscuridad, en tinieblas, electricidad, eléctrico, chispa, a oscuras,
       électricité, kouran]
-    subjects: [power, pwr, electricity, electric, wire, cable, pole, luz, light, electricidad, energía, poste]
+    subjects: [elec,
+      power, pwr, electricity, electric, wire, cable, pole, luz, light, electricidad, energía, poste]
     signs: [out, "off", dead, died, flicker, spark, dangling, hanging, buzzing, on ground, in street, in road, across road, is off,
       is out, are out, is dead, are dead, sparking, cortado, cortar, corte, quitar, apagar, chispa, chispear, chisporrotear, colgar,
       en suelo, en piso, tirado]
@@ -216,7 +219,8 @@ kinds:
   - name: water
     label: Water needed
     related: [food]
-    words: [drinking water, potable water, clean water, bottled water, fresh water, tap water, boil water, water shortage, water outage,
+    words: [nothing else to drink, nada que tomar, nada de beber, nada de tomar,
+      drinking water, potable water, clean water, bottled water, fresh water, tap water, boil water, water shortage, water outage,
       water supply, water distribution, contaminated water, water contaminated, dirty water, water main, burst pipe, thirsty, thirst,
       nothing to drink, water to drink, taps dry, dry taps, dehydrated, dehydration, food and water, water and food, water contamination,
       water truck, water tanker, water point, water delivery, boil notice, boil advisory, undrinkable, water purification, line for water,
@@ -366,7 +370,8 @@ kinds:
       can't get signal]
     things: [phone, phone line, cell, network, internet, wifi, antenna, communication, landline, signal, cellular, cell network,
       mobile network, radio tower, communications, señal, celular, teléfono, antena, comunicación, réseau]
-    supplies: [signal, cell service, cell signal, phone service, reception, coverage, internet, wifi, network, communication, comms,
+    supplies: [dial tone,
+      signal, cell service, cell signal, phone service, reception, coverage, internet, wifi, network, communication, comms,
       señal, cobertura, comunicación, réseau, rezo, siyal]
     subjects: [internet, phone, network, cell, wifi, landline, señal, teléfono]
     signs: [out, dead, is out, are out, is dead, are dead]
@@ -457,7 +462,8 @@ kinds:
     label: Supplies needed
     related: [food, water]
     words: [supply shortage, relief supplies, supplies running low, supplies running out, supplies are low, supplies low]
-    supplies: [supplies, provisions, essentials, diaper, clothes, clothing, hygiene kit, toiletries, soap, batteries, flashlight,
+    supplies: [pampers, toallitas,
+      supplies, provisions, essentials, diaper, clothes, clothing, hygiene kit, toiletries, soap, batteries, flashlight,
       suministros, provisiones, insumos, ice, hielo, pañal, ropa, artículos de higiene, jabón, pilas, linterna]
 
   - name: tsunami
@@ -1030,6 +1036,8 @@ stop: [a, nearest, closest, about, above, after, again, against, ago, ahead, all
   lamentablemente, mostrar, muestra, observar, ofrecer, parar, presentar, provocar, recomendar, recordar, registrar, reporto, responde,
   resultar, señores, sirve, soportar, suplicar, temer, tocar, trabajar, ubicado, vigilar, visitar,
   # The words of news posts
+  january, february, september, october, november, december, enero, febrero, septiembre, octubre, noviembre, diciembre,
+  year, gmt, utc, edt, cdt, mdt, pdt, cst, mst, pst, yahoo, youtube, nbc, cbs, msnbc, npr, nytimes, efe,
   afp, bbc, cnn, reuters, usgs, http, https, htt, hashtag, headline, viral, blog, richter, powerful, destructive, historic, raging, aerial,
   hundreds, dozens, thousands, million, containment, officials, rescuers, fundraiser, declaration, praying, miracle, acres, cifra, asciende,
   sacude, sacudió, sintió, grados, sobreviviente, impactante, nuevamente, actualidad, incluye, luto, milagro, titular]
@@ -1053,7 +1061,7 @@ plain: [tel, telf, tlf, tfno, mob, wsp, wpp,
   siren, sister, size, sky, slow, small, son, source, space, spot, staff, state, status, step, story, stuff, sun, supply, support, system,
   tall, tank, team, text, thick, thing, tide, time, tired, top, trash, trouble, truck, "true", type, unit, upper, upstairs, vehicle, view,
   visible, volunteer, warm, wave, way, weather, week, weekend, wet, wide, wife, wild, wind, window, woman, women, word, worker, world,
-  wrong, yard, year, young,
+  wrong, yard, young,
   abuelo, acceso, aire, amigo, año, área, auto, bebé, bueno, cabeza, carro, caso, cielo, coche, comunidad, cosa, costa, cuadra, día, entrada,
   equipo, foto, frío, gobierno, grupo, hermano, hijo, hombre, infraestructura, suministro, lado, lleno, lluvia, lugar, madre, mamá, mano, mar, mayor, medio,
   mejor, metro, momento, mujer, mundo, nacional, nivel, nombre, número, olor, padre, país, papá, parte, paso, perro, piso, problema,

@@ -3,9 +3,10 @@ package feature
 // readContext decides what each word is from its capitals and its neighbours.
 func (r *reading) readContext() {
 	capitalsMark := r.capitalsMarkNames()
+	r.markHeadlines()
 	for i := range r.tokens {
 		t := &r.tokens[i]
-		t.proper = capitalsMark && t.shape == title && !t.initial && !t.tag
+		t.proper = capitalsMark && t.shape == title && !t.initial && !t.tag && !t.headline
 	}
 	r.resolveWords()
 	for i := range r.tokens {
@@ -32,7 +33,7 @@ func (r *reading) counts(i int) bool {
 	return t.class == modifier && isDigit(t.as.key[0]) && after.as.sense.roles&counted != 0 && !after.proper && r.after(min(i+1, len(r.tokens)-1)).class != facility
 }
 
-// capitalsMarkNames is false for a text in capitals or in headline style.
+// capitalsMarkNames is false for a text in capitals, or with a capital on every word but its particles.
 func (r *reading) capitalsMarkNames() bool {
 	const longestParticle = 3
 	for i := range r.tokens {
@@ -42,6 +43,29 @@ func (r *reading) capitalsMarkNames() bool {
 		}
 	}
 	return false
+}
+
+// markHeadlines finds the clauses in headline style: long, in lower case only for their
+// grammar, and with capitals where no name would have them.
+func (r *reading) markHeadlines() {
+	const leastTitles, leastIdle = 5, 2
+	for from, to := 0, 0; from < r.inBox; from = to {
+		titles, idle, ordinary := 0, 0, false
+		for ; to < r.inBox && (to == from || r.tokens[to].gap < comma); to++ {
+			switch t := &r.tokens[to]; {
+			case t.tag:
+			case t.shape == lower:
+				ordinary = ordinary || t.class != stop && t.class != link
+			case t.shape == title:
+				if titles++; to > from && (t.class == stop || t.class == telling || t.own.formOf != nil) {
+					idle++
+				}
+			}
+		}
+		for i := from; i < to && !ordinary && titles >= leastTitles && idle >= leastIdle; i++ {
+			r.tokens[i].headline = true
+		}
+	}
 }
 
 // resolveWords reads inflections, typos and words with two readings.
@@ -187,6 +211,9 @@ func (r *reading) inName(i int) certainty {
 		if t.class == telling && t.as.sense.roles == 0 && !looksLikeVerb(t.own.text) && before.as.sense.roles&near != 0 && r.endsName(i+1) {
 			return perhaps
 		}
+	case t.headline && before.as.sense.roles&near == 0:
+	case t.class == plain && t.as.sense.onlyHints() && (t.nickname() && before.class == link || after.proper && after.class != stop && t.initial):
+		return surely // "en la Culebra", "Gator Row"
 	case t.class == stop:
 		opens := after.proper && after.class != stop && before.class != facility
 		if t.proper && t.as.sense.roles&^filler == 0 && (opens || led) {
@@ -203,6 +230,11 @@ func (r *reading) inName(i int) certainty {
 		return perhaps // "Flooded Street", "calle Fuego", "Sarah Flood"
 	}
 	return unlikely
+}
+
+// onlyHints reports whether a word at most suggests a kind, and so is as likely to be a nickname.
+func (s *sense) onlyHints() bool {
+	return s.hints|s.subjects != 0 && s.words|s.things|s.supplies|s.signs|s.named == 0 && s.roles == 0
 }
 
 // meaningless reports whether t is a word that says nothing of kinds or grammar.

@@ -26,13 +26,12 @@ var (
 	closesForward = regexp.MustCompile(`(?i)[(\[.!\n-]\s*` + forwardMark + punctuation + `$`)
 )
 
-// forwardClues spare nearly every report the patterns: each mark has one of these words.
-var forwardClues = func() map[string]bool {
-	clues := map[string]bool{}
-	//nolint:misspell // French
+// forwardClues spare nearly every report the patterns: each mark has one of these runs of
+// plain letters. They are filed by length.
+var forwardClues = func() (clues [16][]string) {
 	for clue := range strings.FieldsSeq(`rt mt rv retweet fwd fw forwarded repost reposted reenviado reenviada enviado enviada reenviaron
-		pasaron transfere encaminhado encaminhada copied copiado paste passing shared sharing`) {
-		clues[clue] = true
+		pasaron transf transfer transfere encaminhado encaminhada copied copiado paste passing shared sharing`) {
+		clues[len(clue)] = append(clues[len(clue)], clue)
 	}
 	return clues
 }()
@@ -64,10 +63,15 @@ func Forward(text string) (id uint64, ok bool) {
 }
 
 func mayForward(text string) bool {
-	var room [32]byte
-	for p := range pieces(text) {
-		if forwardClues[string(appendFolded(room[:0], p.raw))] {
-			return true
+	for i := 0; i < len(text); i++ {
+		from := i
+		for i < len(text) && isLetter(text[i]) {
+			i++
+		}
+		for _, clue := range forwardClues[min(i-from, len(forwardClues)-1)] {
+			if text[from]|0x20 == clue[0] && strings.EqualFold(text[from:i], clue) {
+				return true
+			}
 		}
 	}
 	return false

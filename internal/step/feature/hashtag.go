@@ -25,11 +25,11 @@ func humpLength(raw string) int {
 	return len(raw)
 }
 
-// partLength is humpLength, except that the initials in "ABflood" keep their last letter.
+// partLength is humpLength, except that the initials in "ABflood" and "COtraffic" keep their last letter.
 func (r *reading) partLength(raw string) int {
 	n := humpLength(raw)
 	if n < len(raw) && caseOf(raw[:n]) == caseless && isLetter(raw[n]) {
-		if next := raw[n : n+humpLength(raw[n:])]; len(next) > minDistinctive && !r.word(next).spelt() && r.word(next[1:]).class == telling {
+		if next := raw[n : n+humpLength(raw[n:])]; len(next) > minDistinctive && !r.word(next).spelt() && r.word(next[1:]).spelt() {
 			n++
 		}
 	}

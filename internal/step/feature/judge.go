@@ -29,6 +29,7 @@ const maxEmoji = 4
 // model has the last word, except on tags and the operator's own words.
 func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	found := r.readBoth(text, inText)
+	r.explained = found.atLeast(hinted)|found.by[backdrop] != 0
 	if f.Kinds, f.Kind = found.result(); f.Kind != 0 && found.first[f.Kind] < inText {
 		told = found.first[f.Kind]
 	}
@@ -92,7 +93,7 @@ func (r *reading) cleared(found *tally) (kinds KindSet) {
 // that the lexicon found stated first, that stays the main one: it is the same in
 // more of an event's reports than the highest score is.
 func (r *reading) chooseKinds(f *Features, found *tally, v *trained.Verdict, own KindSet) {
-	lead, kinds, best := f.Kind, own|(found.by[labeled]|found.by[backdrop])&^r.cleared(found), Kind(0)
+	lead, kinds, best := f.Kind, own|(found.by[labeled]|found.by[backdrop])&^r.cleared(found)&^r.bridge.fromModel(v.Foretold), Kind(0)
 	top := -1
 	for rest := uint64(v.Kinds); rest != 0; rest &= rest - 1 {
 		output := bits.TrailingZeros64(rest)
@@ -111,6 +112,8 @@ func (r *reading) chooseKinds(f *Features, found *tally, v *trained.Verdict, own
 		best = own.lowest()
 	case best == 0 && kinds != 0:
 		best = kinds.lowest()
+	case best == r.bridge.kindOf[trained.Collapse] && kinds.Has(r.bridge.kindOf[trained.Building]):
+		best = r.bridge.kindOf[trained.Building] // which says what fell
 	}
 	f.Kinds, f.Kind, f.Guessed = kinds, best, best != 0 && !(own|found.atLeast(hinted)|f.Kinds&^found.by[faint]).Has(best)
 }
@@ -136,6 +139,9 @@ func (r *reading) addTokens(inText int) {
 	for i := range r.tokens {
 		t := &r.tokens[i]
 		token := trained.Token{Word: trained.Unspelt, Class: t.part(), Pause: t.gap >= comma, Asks: t.asks}
+		if slices.ContainsFunc(r.addresses, func(a address) bool { return a.from <= i && i < a.to && t.class == facility }) {
+			token.Class = trained.Name // The avenue in an address says nothing of roads.
+		}
 		if token.Class != trained.Name {
 			token.Word = t.spelling().learnt(r.model)
 		}

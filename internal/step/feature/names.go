@@ -93,7 +93,7 @@ func (r *reading) names(listed bool) []string {
 	add(compound(words))
 	for i, t := range words {
 		numbered := i+1 < len(words) && words[i+1].class == number
-		if t.class == unknown && !numbered && len(t.own.text) >= minLoneName {
+		if (t.class == unknown || len(words) == 1 && t.nickname()) && !numbered && len(t.own.text) >= minLoneName {
 			add(t.keyWord().key)
 		}
 	}

@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -106,6 +107,13 @@ func (b *bridge) toModel(kinds KindSet) (set trained.Set) {
 		set |= b.outputs[kinds.lowest()]
 	}
 	return set
+}
+
+func (b *bridge) fromModel(set trained.Set) (kinds KindSet) {
+	for ; set != 0; set &= set - 1 {
+		kinds |= 1 << b.kindOf[bits.TrailingZeros64(uint64(set))]
+	}
+	return kinds &^ 1
 }
 
 // hideChanged hides from the model the spelling of each entry that the operator

@@ -198,6 +198,30 @@ func (r *reading) namesStorm(from, to int) bool {
 	return to-from == 1 && r.before(from).as.sense.roles&storm != 0
 }
 
+// everyday reports whether a run is only common words or a verb, with no capital that marks a name:
+// "es mentira", "Toll Climbs Dramatically". Several such words may be a nickname, unless
+// the text shows that its writer would have given that capitals, or gives them to all words.
+// In a report of no known kind, a common word may be all that says what happened: "locusts".
+func (r *reading) everyday(c candidate) bool {
+	for i := c.from; i < c.to; i++ {
+		t := &r.tokens[i]
+		if t.proper || t.tag || t.class == number || t.class == unknown && !looksLikeVerb(t.own.text) && !r.common(t.own) {
+			return false
+		}
+	}
+	last := &r.tokens[c.to-1]
+	return c.to-c.from == 1 || last.headline || last.shape == lower && slices.ContainsFunc(r.tokens[:r.inBox], func(t token) bool { return t.proper })
+}
+
+// nickname reports whether t, a word of the lexicon, is a name by itself: "el Barril".
+func (t *token) nickname() bool {
+	return t.shape == title && !t.initial && !t.headline && !t.tag && t.class == plain && t.as.sense.onlyHints()
+}
+
+func (r *reading) common(w *word) bool {
+	return w.learnable() || r.explained && r.model != nil && w.learnt(r.model).Everyday
+}
+
 // promise scores a run, and says whether it surely names a place. It is 0 for one that has no name, or that only repeats
 // a name from the gazetteer.
 func (r *reading) promise(c candidate) (promise int, place bool) {
@@ -212,9 +236,8 @@ func (r *reading) promise(c candidate) (promise int, place bool) {
 	}
 	first, before := &r.tokens[c.from], r.before(c.from)
 	afterNear := before.as.sense.roles&near != 0 || before.class == link && r.before(c.from-1).as.sense.roles&near != 0
-	// Alone and unmarked, a verb or a word that the model knows is no name: "es mentira".
-	everyday := c.to-c.from == 1 && !afterNear && !first.proper && !first.tag && (looksLikeVerb(first.own.text) || first.own.learnable())
-	if r.namesStorm(c.from, c.to) || listed && !news || c.to-c.from == 1 && !has[unknown] && !has[number] || everyday {
+	everyday := !afterNear && !has[facility] && c.from < r.inBox && r.everyday(c)
+	if r.namesStorm(c.from, c.to) || listed && !news || c.to-c.from == 1 && !has[unknown] && !has[number] && !first.nickname() || everyday {
 		return 0, false
 	}
 	promise = 1

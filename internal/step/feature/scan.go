@@ -43,7 +43,7 @@ func pieces(text string) iter.Seq[piece] {
 			}
 			n := wordLength(text[i:])
 			if skip := addressLength(text[i:], n); skip > 0 && (n > 0 || next.gap != joined) {
-				i, next = i+skip, piece{gap: max(next.gap, edge)}
+				i, next = i+skip, piece{gap: max(next.gap, comma)}
 				continue
 			}
 			if n == 0 {

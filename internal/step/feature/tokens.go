@@ -27,6 +27,8 @@ type token struct {
 	tag, initial bool
 	// proper is true for a capital that marks a name.
 	proper bool
+	// headline is true in a clause that has a capital on nearly every word.
+	headline bool
 	// name says whether the word belongs to a name, whatever else it may mean.
 	name certainty
 	// listed is true inside a name from the gazetteer.
@@ -66,6 +68,8 @@ type reading struct {
 	doubt position.Doubt
 	// foreign is true for a text in a language that the lexicon lacks.
 	foreign bool
+	// explained is true if the lexicon knows what happened.
+	explained bool
 
 	hits       []hit
 	addresses  []address

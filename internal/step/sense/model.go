@@ -39,65 +39,59 @@ var Version = sync.OnceValue(func() string {
 // Weight is what a feature adds to one output.
 type Weight struct {
 	Output uint8
-	Value  int16
+	Value  int8
 }
 
 // Model holds the weights of each feature. It never changes, and is safe for concurrent use.
 type Model struct {
 	// slots is a hash table with linear probing, at most half full.
-	slots   []slot
-	weights []Weight
-	bias    sums
+	slots []slot
+	kinds []Weight
+	bias  sums
 }
 
-// slot holds a feature, and the start and length of its weights.
+// slot holds a feature and its weights. Most features have one for each judgement and for
+// no kind, so those take one trip to memory, and no branch.
 type slot struct {
 	feature Feature
-	span    uint32
+	// span is the start and length of its weights for the kinds. It is zero in an empty slot.
+	span       uint32
+	judgements [Outputs - Trouble]int8
 }
 
 const lengthBits = 6
 
-func (m *Model) spanOf(f Feature) uint32 {
+// slotOf returns the slot of f, or else the empty one that it would take.
+func (m *Model) slotOf(f Feature) *slot {
 	mask := uint32(len(m.slots) - 1)
 	for i := uint32(f) & mask; ; i = (i + 1) & mask {
-		if s := m.slots[i]; s.feature == f || s.span == 0 {
-			return s.span
+		if s := &m.slots[i]; s.feature == f || s.span == 0 {
+			return s
 		}
 	}
 }
 
-func (m *Model) weightsAt(span uint32) []Weight {
-	return m.weights[span>>lengthBits:][:span&(1<<lengthBits-1)]
-}
-
-func (m *Model) weightsOf(f Feature) []Weight { return m.weightsAt(m.spanOf(f)) }
-
-// add adds the weights of some features to s. The tables are larger than a processor's
-// cache, so each is first touched in a loop with no branches, whose misses overlap.
+// add adds the weights of some features to s. The table is larger than a processor's
+// cache, so it is first touched in a loop with no branches, whose misses overlap.
 func (m *Model) add(s *sums, features []Feature) {
-	var spans [128]uint32
-	for batch := range slices.Chunk(features, len(spans)) {
-		mask, touched := uint32(len(m.slots)-1), uint32(0)
-		for _, f := range batch {
-			touched += m.slots[uint32(f)&mask].span
+	mask, touched := uint32(len(m.slots)-1), uint32(0)
+	for _, f := range features {
+		touched += m.slots[uint32(f)&mask].span
+	}
+	runtime.KeepAlive(touched)
+	for _, f := range features {
+		found := m.slotOf(f)
+		for o, value := range &found.judgements {
+			s[Trouble+o] += int32(value)
 		}
-		for i, f := range batch {
-			spans[i] = m.spanOf(f)
-		}
-		for _, span := range spans[:len(batch)] {
-			touched += uint32(m.weights[span>>lengthBits].Output)
-		}
-		runtime.KeepAlive(touched)
-		for _, span := range spans[:len(batch)] {
-			s.add(m.weightsAt(span))
+		for _, w := range m.kinds[found.span>>lengthBits:][:found.span&(1<<lengthBits-1)] {
+			s[w.Output] += int32(w.Value)
 		}
 	}
 }
 
 // Encode returns the file form of a model: for each feature in order, varints of
-// its distance from the last and of its number of weights, then each weight as a
-// byte and a zigzag varint.
+// its distance from the last and of its number of weights, then each weight as two bytes.
 func Encode(weights map[Feature][]Weight) []byte {
 	var w wire.Writer
 	var last Feature
@@ -107,7 +101,7 @@ func Encode(weights map[Feature][]Weight) []byte {
 		w.Len(len(weights[f]))
 		for _, weight := range weights[f] {
 			w.Byte(weight.Output)
-			w.Int(int64(weight.Value))
+			w.Byte(byte(weight.Value))
 		}
 		last = f
 	}
@@ -118,25 +112,24 @@ func Encode(weights map[Feature][]Weight) []byte {
 func Decode(data []byte) (*Model, error) {
 	r := wire.NewReader(data)
 	n := r.UintUpTo(uint64(len(data)))
-	m := &Model{slots: make([]slot, 2<<bits.Len64(n)), weights: make([]Weight, 0, len(data)/2)}
-	mask := uint32(len(m.slots) - 1)
+	m := &Model{slots: make([]slot, 2<<bits.Len64(n)), kinds: make([]Weight, 1)} // so that no span is zero
 	var f Feature
 	for ; n > 0 && r.Err() == nil; n-- {
 		f += Feature(r.UintUpTo(math.MaxUint32))
-		start, length := len(m.weights), r.UintUpTo(uint64(Outputs))
-		for range length {
-			m.weights = append(m.weights, Weight{uint8(r.UintUpTo(uint64(Outputs - 1))), int16(r.Int())})
+		s, start := slot{feature: f}, len(m.kinds)
+		for range r.UintUpTo(uint64(Outputs)) {
+			if w := (Weight{uint8(r.UintUpTo(uint64(Outputs - 1))), int8(r.Byte())}); int(w.Output) < Trouble {
+				m.kinds = append(m.kinds, w)
+			} else {
+				s.judgements[int(w.Output)-Trouble] = w.Value
+			}
 		}
-		i := uint32(f) & mask
-		for m.slots[i].span != 0 {
-			i = (i + 1) & mask
-		}
-		m.slots[i] = slot{f, uint32(start)<<lengthBits | uint32(length)}
+		s.span = uint32(start<<lengthBits | (len(m.kinds) - start))
+		*m.slotOf(f) = s
 	}
 	if r.End() != nil {
 		return nil, errors.New("not a file of weights")
 	}
-	m.weights = append(m.weights, Weight{}) // so that an empty span starts at one too
-	m.bias.add(m.weightsOf(Bias))
+	m.add(&m.bias, []Feature{Bias})
 	return m, nil
 }

@@ -15,7 +15,7 @@ func TestAModelHasTheWeightsThatWereEncoded(t *testing.T) {
 		f := Feature(dice.Uint32() &^ 0x1f0) // many share a slot
 		weights[f] = nil
 		for _, output := range dice.Perm(Outputs)[:1+dice.IntN(Outputs)] {
-			weights[f] = append(weights[f], Weight{uint8(output), int16(dice.Uint32())})
+			weights[f] = append(weights[f], Weight{uint8(output), int8(dice.Uint32())})
 		}
 	}
 	m, err := Decode(Encode(weights))
@@ -23,11 +23,12 @@ func TestAModelHasTheWeightsThatWereEncoded(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, f := range slices.Sorted(maps.Keys(weights)) {
-		if got := m.weightsOf(f); !slices.Equal(got, weights[f]) {
-			t.Fatalf("feature %x has %v, want %v", f, got, weights[f])
+		var got, want sums
+		for _, w := range weights[f] {
+			want[w.Output] = int32(w.Value)
 		}
-		if got := m.weightsOf(f | 0x10); len(got) > 0 {
-			t.Fatalf("an unknown feature has %v", got)
+		if m.add(&got, []Feature{f, f | 0x10}); got != want {
+			t.Fatalf("feature %x and an unknown one have %v, want %v", f, got, want)
 		}
 	}
 }

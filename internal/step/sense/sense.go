@@ -21,7 +21,11 @@ var Kinds = [...]string{
 	"supplies", "tsunami", "collapse",
 }
 
-var rescue = slices.Index(Kinds[:], "rescue")
+// The kinds that the code treats specially.
+var (
+	Building, Collapse = slices.Index(Kinds[:], "building"), slices.Index(Kinds[:], "collapse")
+	rescue             = slices.Index(Kinds[:], "rescue")
+)
 
 // Set has bit n set for Kinds[n].
 type Set uint64
@@ -38,11 +42,16 @@ const (
 	Question
 	Offer
 	Chatter
+	Warning
 	Danger
-	// Familiar is set for the words of the languages that the model was taught.
+	// Familiar is set for the words of the languages that the model was taught, and is
+	// Everyday for those that were written as no name.
 	Familiar
 	Outputs = Familiar + 1
 )
+
+// Everyday is the Familiar weight of a common word.
+const Everyday = Unit
 
 // Unit is the score that multiplies the odds by e.
 const Unit = 24
@@ -53,13 +62,13 @@ const (
 	troubleBar = Unit
 	// dangerBar is low because a missed call costs more than a false one.
 	dangerBar = -2 * Unit
-	kindBar   = Unit / 2
+	kindBar   = 3 * Unit / 4
 	// rescueCredit is the most by which a danger lowers the bar for a rescue.
 	rescueCredit = 2 * Unit
 	// statedBar is enough for a kind that the lexicon is sure of.
 	statedBar = -Unit
 	// guessBar is enough for the best kind, if no kind reaches its bar.
-	guessBar = -Unit
+	guessBar = -Unit / 3
 	// cluedBar is enough for that, if the lexicon has a clue to it.
 	cluedBar = -2 * Unit
 	// clearBar is how plainly a clause must dispute for its kinds to be left out of a trouble.
@@ -77,6 +86,8 @@ type Verdict struct {
 	// or only names a place. It is then a Trouble, of no kinds.
 	Foreign bool
 	Kinds   Set
+	// Foretold holds the kinds that a trouble only warns of, beside those that it reports.
+	Foretold Set
 	// Guessed is true if Kinds is only the likeliest of unlikely kinds.
 	Guessed bool
 	// Scores holds the score of each kind and of Danger. Trouble's is its lead over
@@ -85,12 +96,6 @@ type Verdict struct {
 }
 
 type sums [Outputs]int32
-
-func (s *sums) add(weights []Weight) {
-	for _, w := range weights {
-		s[w.Output] += int32(w.Value)
-	}
-}
 
 // Read judges t, and uses it as working memory.
 func (m *Model) Read(t *Text) Verdict {
@@ -102,7 +107,9 @@ func (m *Model) Read(t *Text) Verdict {
 		t.sums = append(t.sums, sums{})
 		s := &t.sums[len(t.sums)-1]
 		for _, token := range t.Tokens[c.From:c.To] {
-			s.add(token.Word.weights)
+			for o, value := range &token.Word.weights {
+				s[o] += int32(value)
+			}
 		}
 		m.add(s, c.Features)
 	}
@@ -129,7 +136,7 @@ func (m *Model) Read(t *Text) Verdict {
 // stance returns by how much a trouble outscores every other stance, and a
 // dispute every aside.
 func stance(whole *sums, clauses []sums) (trouble, dispute int32) {
-	aside := max(judge(Question, whole, clauses), judge(Offer, whole, clauses), judge(Chatter, whole, clauses))
+	aside := max(judge(Question, whole, clauses), judge(Offer, whole, clauses), judge(Chatter, whole, clauses), judge(Warning, whole, clauses))
 	dispute = judge(Dispute, whole, clauses)
 	return judge(Trouble, whole, clauses) - max(dispute, aside), dispute - aside
 }
@@ -170,16 +177,13 @@ func (m *Model) live(t *Text, trouble bool) []sums {
 	return live
 }
 
-// guessTokens is the longest text that gets a guess. A longer one has had room to say.
+// guessTokens is the longest text that gets a guess against the odds. A longer one has had room to say.
 const guessTokens = 18
 
 // readKinds scores each kind by its best clause, with the others counting half. For
 // a text with a strange word, it guesses only what the lexicon has a clue to.
 func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums, strange bool) {
-	top, stated, clued, emphasis := 0, t.Stated(), Set(0), t.Emphasis()
-	for _, c := range t.Clues {
-		clued |= c.Kinds
-	}
+	top, stated, clued, emphasis := 0, t.Stated(), t.Clued(), t.Emphasis()
 	for k := range Kinds {
 		sum, best := int32(0), int32(math.MinInt32)
 		for i := range clauses {
@@ -199,8 +203,11 @@ func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums, strange bool) 
 			top = k
 		}
 	}
+	if foretold := t.foretold(); v.Trouble && v.Kinds&^foretold != 0 {
+		v.Kinds, v.Foretold = v.Kinds&^foretold, foretold
+	}
 	likely := v.Trouble && !strange && v.Scores[top] > guessBar || (v.Trouble || v.Dispute) && clued.has(top) && v.Scores[top] > cluedBar
-	if v.Kinds == 0 && likely && len(t.Tokens) <= guessTokens {
+	if v.Kinds == 0 && (likely && len(t.Tokens) <= guessTokens || !strange && v.Scores[top] > 0) {
 		v.Kinds, v.Guessed = 1<<top, true
 	}
 	if v.Kinds == 0 && v.Trouble && len(t.Tokens) <= shortTokens {

@@ -57,6 +57,14 @@ func (t *Text) Stated() (kinds Set) {
 	return kinds
 }
 
+// Clued returns the kinds that the lexicon has any clue to.
+func (t *Text) Clued() (kinds Set) {
+	for _, c := range t.Clues {
+		kinds |= c.Kinds
+	}
+	return kinds
+}
+
 // Text is a report as the model takes it. Reset it, fill in the first four
 // fields, and give it to Read.
 type Text struct {
@@ -102,13 +110,16 @@ var (
 	number   = named("=number")
 	not      = named("=not")
 	none     = named("=no")
+	warning  = named("=warning")
+	likely   = named("=likely")
+	links    = [...]Feature{named("=of"), named("=to")}
 	unknown  = named("=other")
 	symbolOf = [...]Feature{Other: unknown, Name: unknown, Thing: named("=thing"), Supply: named("=supply"), Damage: named("=damage"), KindWord: named("=trouble")}
 )
 
 // turns holds the symbols that can turn the mention of a trouble into something else.
 var turns = func() (symbols []Feature) {
-	for name := range strings.FieldsSeq("not no nothing nobody fine open ended saved came back over already false cancel true know offer thanks pray hello if would") {
+	for name := range strings.FieldsSeq("not no nothing nobody fine open ended saved came back over already false cancel true know offer thanks pray hello if would warning") {
 		symbols = append(symbols, named("="+name))
 	}
 	return symbols
@@ -118,7 +129,7 @@ var turns = func() (symbols []Feature) {
 var (
 	letters, edge, question, negated = named("letters:"), named("edge:"), named("question:"), named("negated:")
 	long                             = named("long:")
-	plainly                          = named("plainly:")
+	plainly, foretold, opening       = named("plainly:"), named("foretold:"), named("opening:")
 	near, together, clue, tag, emoji = named("near:"), named("together:"), named("clue:"), named("tag:"), named("emoji:")
 )
 
@@ -129,6 +140,8 @@ const (
 	negationReach = 4
 	// shortTokens is the longest text whose words count in full for its kinds.
 	shortTokens = 12
+	// openingWords is how many words make a text's opening.
+	openingWords = 3
 	// maxTopics bounds the pairs of topics in a long text.
 	maxTopics = 12
 )
@@ -167,6 +180,7 @@ func (t *Text) Analyse() {
 			t.Whole = append(t.Whole, together.with(min(a, b)).with(max(a, b)).in(TopicPair))
 		}
 	}
+	t.addOpening()
 	if len(t.Tokens) > shortTokens {
 		t.addLength()
 	}
@@ -176,6 +190,42 @@ func (t *Text) Analyse() {
 	for _, r := range t.Emoji {
 		t.Whole = append(t.Whole, emoji.with(Feature(r)).in(Spelling))
 	}
+}
+
+// addOpening adds how the text begins, which tells "did a tornado hit" and "can tow cars" from reports.
+func (t *Text) addOpening() {
+	words, shape, n := opening, opening.with(edge), 0
+	for i := 0; i < len(t.Tokens) && n < openingWords; i++ {
+		if token := &t.Tokens[i]; token.symbol() != skipped {
+			words, shape, n = words.with(token.Word.id), shape.with(token.symbol()), n+1
+			t.Whole = append(t.Whole, words.in(WordPair), shape.in(Shape))
+		}
+	}
+}
+
+// foretells reports whether the word at token i is only warned of: "flood watch", "alerta de tsunami".
+func (t *Text) foretells(i int) bool {
+	if i+1 < len(t.Tokens) && !t.Tokens[i+1].Pause && t.Tokens[i+1].Word.symbol == warning {
+		return true
+	}
+	if i < 2 || i >= len(t.Tokens) || t.Tokens[i].Pause {
+		return false
+	}
+	before, link := t.Tokens[i-2].Word.symbol, t.Tokens[i-1].Word.symbol
+	return before == warning && slices.Contains(links[:], link) || link == likely
+}
+
+// foretold returns the kinds that the lexicon found only where they are warned of.
+func (t *Text) foretold() Set {
+	var warned, told Set
+	for _, c := range t.Clues {
+		if t.foretells(c.Token) {
+			warned |= c.Kinds
+		} else if c.Token < len(t.Tokens) {
+			told |= c.Kinds
+		}
+	}
+	return warned &^ told
 }
 
 // Emphasis is how much t's clauses count for its kinds, out of FullEmphasis. In a
@@ -203,15 +253,13 @@ func (t *Text) add(family Family, f Feature) { t.features = append(t.features, f
 
 // addWords adds pairs of words, and words under a negation.
 func (t *Text) addWords(tokens []Token) {
-	last, lastSymbol, lastTopic, reach := edge, edge, Feature(0), 0
+	last, lastTopic, reach := edge, Feature(0), 0
 	for i := range tokens {
 		w, symbol := tokens[i].Word, tokens[i].symbol()
 		if symbol == skipped {
 			continue
 		}
 		t.add(WordPair, last.with(w.id))
-		t.add(MixedPair, lastSymbol.with(w.id).with(near))
-		t.add(MixedPair, last.with(symbol).with(edge))
 		if reach--; reach >= 0 {
 			t.add(WordPair, negated.with(w.id))
 			t.add(TopicPair, negated.with(w.topic))
@@ -228,7 +276,7 @@ func (t *Text) addWords(tokens []Token) {
 				t.topics = append(t.topics, w.topic)
 			}
 		}
-		last, lastSymbol = w.id, symbol
+		last = w.id
 	}
 	t.add(WordPair, last.with(edge))
 }
@@ -295,6 +343,9 @@ func (t *Text) addClues(from, to int, asks bool) {
 		}
 		seen |= 1 << c.Sort
 		t.add(Lexicon, sort)
+		if t.foretells(c.Token) {
+			t.add(Lexicon, sort.with(foretold))
+		}
 		if asks {
 			t.add(Lexicon, sort.with(question))
 		} else if plain {

@@ -20,7 +20,6 @@ const (
 	Letters
 	Topic
 	WordPair
-	MixedPair
 	Shape
 	Lexicon
 	TopicPair
@@ -55,8 +54,10 @@ type Word struct {
 	// fields is what it brings to mind. The first stands in for a missing topic.
 	fields []Feature
 	// weights is the sum over Features.
-	weights  []Weight
+	weights  [Familiar]int16
 	familiar bool
+	// Everyday is true for a common word, as opposed to a name.
+	Everyday bool
 }
 
 // Unspelt stands for a word whose spelling must not count.
@@ -114,14 +115,11 @@ func (m *Model) Word(text string) *Word {
 		w.topic = w.fields[0]
 	}
 	var s sums
-	for _, f := range w.Features() {
-		s.add(m.weightsOf(f))
-	}
+	m.add(&s, w.Features())
 	w.familiar = s[Familiar] > 0 || w.symbol != 0 || len(w.fields) > 0
-	for o, value := range s[:Familiar] {
-		if value != 0 {
-			w.weights = append(w.weights, Weight{uint8(o), int16(value)})
-		}
+	w.Everyday = s[Familiar] >= Everyday || w.symbol != 0
+	for o := range w.weights {
+		w.weights[o] = int16(s[o])
 	}
 	return w
 }
