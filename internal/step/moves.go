@@ -90,7 +90,7 @@ func (r *run) note(s *tally.Scheme, counts func(*learn.Evidence, catalog.ID) boo
 			}
 		} else if event >= 0 && counts(item, s.Events[event].ID) {
 			age := max(int64(r.Rules.Settings.Window)-int64(item.Value), 0)
-			r.trail = append(r.trail, trail.Report{Key: key, Event: s.Events[event].ID, From: r.Epoch - age, Features: &item.Features, Reading: by})
+			r.trail = append(r.trail, trail.Report{Key: key, Event: s.Events[event].ID, Shown: true, From: r.Epoch - age, Features: &item.Features, Reading: by})
 		}
 	}
 }
@@ -128,7 +128,8 @@ func (r *run) announceMoves(told []ranking.Change, began *catalog.Catalog) (owed
 	}
 	r.trail = r.trail.Told(owed)
 	for i, id := range now {
-		if report := &r.trail[i]; ranked[id] {
+		report := &r.trail[i]
+		if report.Shown = ranked[id] || report.Features == nil && report.Shown; ranked[id] {
 			if report.Event, report.Led = id, nil; r.Rules.Settings.Window == rules.WindowAll {
 				report.From = r.Epoch
 			}

@@ -80,6 +80,8 @@ type Event struct {
 	Dropped []Name `json:"dropped,omitempty"`
 	// Witnesses gives the cloudlets that report it most, each with its estimated score.
 	Witnesses map[string]int64 `json:"witnesses,omitempty"`
+	// Parting is true if the last review saw a part of it stand apart, and left the split to the next.
+	Parting bool `json:"parting,omitempty"`
 
 	// Called is the name that the title uses, as people write it.
 	Called string `json:"called,omitempty"`

@@ -26,7 +26,6 @@ type fleet struct {
 	// words is what each cloudlet reads by, if not the first words, and taught what it last taught by.
 	words, taught map[int]*feature.Extractor
 	first         *feature.Extractor
-	ranked        map[catalog.ID]uint64
 	changes       []ranking.Change
 	seed          uint64
 }
@@ -65,14 +64,6 @@ func (f *fleet) hear() Input {
 	}
 	f.evidence, f.truth = in.Evidence, truth
 	return in
-}
-
-func (f *fleet) rank() {
-	f.ranked = map[catalog.ID]uint64{}
-	for _, id := range f.labels() {
-		f.ranked[id]++
-	}
-	f.catalog = f.catalog.Publish(func(id catalog.ID) bool { return f.ranked[id] > 0 })
 }
 
 // next runs an epoch, and returns its merges and splits as text.

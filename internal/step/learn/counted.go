@@ -26,24 +26,31 @@ func (d *draft) findCounted(s *sample, priors []*prior) {
 			byID[r.Event] = &prior{Event: catalog.Event{ID: r.Event}, merged: true}
 		}
 		p := byID[r.Event]
-		if p.Published = true; !p.merged && it.was != nil && it.was.live && (r.Reaches(it.was.ID) || r.Reaches(overlay.Shown(it.was.ID))) {
-			return it.was
+		p.Published = true
+		switch now := it.was; {
+		case now == nil || !now.live:
+		case p.merged && overlay.Shown(p.ID) == overlay.Shown(now.ID):
+			// The ranking that announces a merge must show it, however small the part is beside the whole.
+		case r.Reaches(now.ID) || r.Reaches(overlay.Shown(now.ID)):
+			return now
 		}
 		return p
 	}
-	d.counted = make(map[*item]*prior, len(s.items))
-	note := func(it *item, p *prior) { d.counted[it], p.counted = p, append(p.counted, it) }
+	d.counted, d.onBoard = make(map[*item]*prior, len(s.items)), make(map[*item]bool, len(s.items))
+	note := func(it *item, p *prior, onBoard bool) {
+		d.counted[it], d.onBoard[it], p.counted = p, onBoard, append(p.counted, it)
+	}
 
 	for _, it := range s.items {
 		key := it.Key(d.producer(it))
 		if i, known := index[key]; known {
 			p := holder(&reports[i], it)
-			if note(it, p); it.was == nil && !p.merged {
+			if note(it, p, reports[i].Shown); it.was == nil && !p.merged {
 				p.adopt([]*item{it}) // so that it may grow back over them
 			}
 			delete(index, key)
 		} else if p := d.presumedHolder(it); p != nil {
-			note(it, p)
+			note(it, p, d.in.Ranked[overlay.Shown(p.ID)] > 0)
 		}
 	}
 
@@ -65,7 +72,7 @@ func (d *draft) findCounted(s *sample, priors []*prior) {
 		}
 	}
 	for i, it := range d.recalled {
-		note(it, holder(of[i], it))
+		note(it, holder(of[i], it), of[i].Shown)
 	}
 }
 

@@ -17,7 +17,6 @@ type rankedWorld struct {
 func ranked(t *testing.T, seed uint64, crowds ...crowd) *rankedWorld {
 	w := &rankedWorld{world: newWorld(t, seed)}
 	w.tell(crowds...).wantReview()
-	w.catalog = w.catalog.Publish(func(catalog.ID) bool { return true })
 	for i, id := range w.labels() {
 		e := &w.evidence[i]
 		if e.Seq = uint64(i + 1); id != 0 {

@@ -28,6 +28,8 @@ type draft struct {
 	misplaced []catalog.ID
 	// counted gives the event that rankings have counted an item for.
 	counted map[*item]*prior
+	// onBoard is true of those that the latest ranking counted.
+	onBoard map[*item]bool
 	// recalled stand for the reports of the trail that the sample lacks. They are in no group.
 	recalled []*item
 	// words is the vocabulary of in.Rules.
@@ -86,6 +88,23 @@ func (d *draft) announceMerge(before []catalog.ID, winner catalog.ID) {
 	if others := filter(before, func(id catalog.ID) bool { return id != to }); len(others) > 0 {
 		d.announce(ranking.Change{Type: ranking.Merge}, append([]catalog.ID{to}, others...), []catalog.ID{to})
 	}
+}
+
+// announceSplit announces that some reports of from are now under to. The parts that
+// the evidence takes from one event share an announcement.
+func (d *draft) announceSplit(from, to catalog.ID) {
+	for i, c := range slices.Backward(d.changes) {
+		if c.Type != ranking.Split || c.Ruling != 0 || slices.Contains(c.To[1:], from.String()) {
+			break
+		}
+		if c.From[0] == from.String() {
+			if !slices.Contains(c.To, to.String()) {
+				d.changes[i].To = append(c.To, to.String())
+			}
+			return
+		}
+	}
+	d.announce(ranking.Change{Type: ranking.Split}, []catalog.ID{from}, []catalog.ID{from, to})
 }
 
 func idTexts(ids []catalog.ID) (texts []string) {

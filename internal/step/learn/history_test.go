@@ -164,6 +164,7 @@ func TestRankedEventStaysWhileItHasEvidence(t *testing.T) {
 	w.stride = 10
 	w.tell(bridge).wantReview()
 	in := w.tell(append(scattered(30, 48), fire("bridge", 1, bridge.text, 0))...).input()
+	in.Ranked = nil
 	if next, _ := Review(w.catalog, in); next.Events[0].ID == 1 {
 		t.Error("an unranked event with one sampled report stayed")
 	}
@@ -315,5 +316,32 @@ func TestPinsAtADistantShelterMakeNoNamesake(t *testing.T) {
 		crowd{event: "a", n: 8, text: text, site: shelter, at: at(50_200, 0), scatterM: 30})
 	w.wantReview()
 	w.wantReview()
+	w.wantIDs(ids{"a": 1})
+}
+
+// leaders are crowds that outweigh any other of a test, each at a place of its own.
+func leaders() (crowds []crowd) {
+	for i, name := range []string{"Maple Depot", "Finch Wharf", "Otter Mill", "Juniper Clinic", "Walnut Library"} {
+		crowds = append(crowds, fire(name, 200, "fire at "+name, -9000*int64(i+1)))
+	}
+	return crowds
+}
+
+func TestASplitMustShowInTwoReviewsRunning(t *testing.T) {
+	blaze, namesake := fire("a", 100, "fire at Cypress School", 0), fire("b", 18, "fire at Cypress School", 3000)
+	whole, parted := append(leaders(), blaze), append(leaders(), blaze, namesake)
+	w := newWorld(t, 8)
+	w.tell(whole...).wantReview()
+	w.tell(parted...).wantReview()
+	w.tell(whole...).wantReview()
+	w.tell(parted...).wantReview()
+	w.wantReview("split [E-6] [E-6 E-7]")
+	w.wantIDs(ids{"a": 6, "b": 7})
+}
+
+func TestPartsThatNoRankingShowedJoinInSilence(t *testing.T) {
+	w := newWorld(t, 3)
+	w.tell(crowd{event: "a", n: 20, text: "bridge down at Rusty Swing"}, crowd{event: "b", n: 10, text: "Pelican Bridge is down"}).review()
+	w.tell(fire("a", 20, "bridge down at Rusty Swing", 0), fire("a", 10, "Pelican Bridge is down", 0)).wantReview()
 	w.wantIDs(ids{"a": 1})
 }

@@ -30,8 +30,8 @@ type prior struct {
 	merged, grown bool
 	// redundant is true if it is to fade, and leave its reports to another event.
 	redundant bool
-	// splits is true if a group parts from it.
-	splits bool
+	// splits is true if a group parts from it, and parting if one stands apart.
+	splits, parting bool
 }
 
 // mayLose reports whether p may merge, split, move or fade.

@@ -88,9 +88,13 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 			g.giveUp(part)
 			p.heir = part
 		case !clear || !d.mayLose(p) || !d.mayLose(winner):
-		case !d.known(&p.Event) && !bar.contends(part):
-			// Nobody has seen it in a ranking, and it is too light for one.
-			p.redundant = true
+		case !d.known(&p.Event):
+			// Nobody has seen it in a ranking, so there is nothing to announce.
+			if p.redundant = true; bar.contends(part) {
+				winner.takeIn(p)
+			}
+		case p.live && d.in.Ranked[d.shown(p.ID)] == 0 && !bar.contends(part) && 4*part.mass < main.mass:
+			// A merge would change little on the board. The part may fade first.
 		default:
 			merged = append(merged, d.shown(p.ID))
 			d.merge(winner, p)
@@ -101,14 +105,18 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 
 func (d *draft) merge(winner, loser *prior) {
 	d.redirect(loser.ID, winner.ID)
-	loser.merged, winner.grown = true, true
+	loser.merged = true
 	winner.adopt(loser.items)
 	winner.share = append(winner.share, loser.share...)
 	loser.items, loser.next = nil, nil
-	winner.Absorb(&loser.Event)
-	winner.Names = winner.Names[:min(len(winner.Names), maxNames)]
-	winner.Shape = winner.Shape[:min(len(winner.Shape), maxDiscs)]
+	winner.takeIn(loser)
 	winner.Founded, winner.Published = min(winner.Founded, loser.Founded), winner.Published || loser.Published
+}
+
+// takeIn widens p's entry by another's.
+func (p *prior) takeIn(other *prior) {
+	p.Absorb(&other.Event)
+	p.Names, p.Shape, p.grown = p.Names[:min(len(p.Names), maxNames)], p.Shape[:min(len(p.Shape), maxDiscs)], true
 }
 
 // giveUp moves the members of part out of g.
@@ -168,9 +176,15 @@ func (s *sample) threatened(g *group, place int) bool {
 	})
 }
 
-// maySplit reports whether parting g from p matters enough to the ranking to be announced.
+// maySplit reports whether parting g from p matters enough to the ranking to be announced. Most parts that
+// one sample shows are gone from the next, so it takes two reviews running, unless g would be among the leaders.
 func (d *draft) maySplit(p *prior, g *group, bar *bar) bool {
-	return d.mayLose(p) && g.size() >= fewestSampled && (bar.contends(g) || 3*g.mass >= massOf(p.items))
+	const leaders = 5
+	if !d.mayLose(p) || g.size() < fewestSampled || g.score < bar.last && 3*g.mass < massOf(p.items) {
+		return false
+	}
+	p.parting = true
+	return p.Parting || !d.known(&p.Event) || bar.place(g.score) < leaders
 }
 
 // stays reports whether p is to be live. Only a full catalog lets an unheard event fade.
@@ -194,7 +208,7 @@ func (d *draft) revised(s *sample, p *prior, bar *bar) catalog.Event {
 	}
 	may := amend
 	switch {
-	case p.live && !d.mayLose(p):
+	case p.live && !d.mayLose(p), p.parting && !p.splits && !p.grown:
 		may = extend
 	case p.live && !p.Stale && len(e.Shape) > 0 && s.hollow(p):
 		may, e.Shape = refit, []catalog.Disc{{Centre: catalog.Outline(e.Shape).Centre, RadiusM: s.sceneM}}

@@ -3,7 +3,6 @@ package learn
 import (
 	"slices"
 
-	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 )
@@ -44,6 +43,9 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 				taken[p] = filter(taken[p], func(it *item) bool { return d.counted[it] == nil || d.Heir(d.counted[it].ID) == p.ID })
 			}
 			e.FadedAt, e.Published, e.Witnesses = 0, p.Published, d.witnesses(p.Witnesses, taken[p])
+			if d.mayLose(p) {
+				e.Parting = p.parting && !p.splits
+			}
 			if d.mayLose(p) && !d.in.Reread {
 				e.Stale, e.Dropped = false, nil
 			}
@@ -100,8 +102,9 @@ func (d *draft) entriesOf(next []*prior) []catalog.Event {
 	return entries
 }
 
-// transfersTo returns the transfers among the items that p would have. A transfer is a fair part of another
-// event's reports or of a new one's, or more than the other keeps of taken. Fewer are a border that shifts.
+// transfersTo returns the transfers among the items that p would have. A transfer is most of another event's
+// reports, or more than that keeps of taken. Of those that are on the board, it is a fair part of the
+// other's or of a new event's. Fewer are a border that shifts.
 func (d *draft) transfersTo(p *prior, items []*item, taken map[*prior][]*item) (transfers []transfer) {
 	countedFor := func(it *item) *prior { return d.counted[it] }
 	for _, same := range partition(filter(items, func(it *item) bool { return countedFor(it) != nil && countedFor(it) != p }), countedFor) {
@@ -111,7 +114,8 @@ func (d *draft) transfersTo(p *prior, items []*item, taken map[*prior][]*item) (
 		}
 		enough := n >= solidPins || n > 1 && !p.live || p.live && n == len(from.counted) && (n > 1 || same[0].certain())
 		most := taken != nil && !from.merged && n >= solidPins && n > count(taken[from], func(it *item) bool { return countedFor(it) == from })
-		if most || enough && fairPart*n >= len(from.counted) || !p.live && fairPart*n >= len(items) {
+		shown := count(same, func(it *item) bool { return d.onBoard[it] })
+		if most || enough && max(2*n, fairPart*shown) >= len(from.counted) || !p.live && fairPart*shown >= len(items) {
 			transfers = append(transfers, transfer{from, p, same})
 		}
 	}
@@ -179,6 +183,6 @@ func (d *draft) announceTransfer(t transfer, kept int) {
 		if t.to.Published = t.to.Published || d.known(&t.from.Event); !t.to.live {
 			d.inheritClosing(from, to)
 		}
-		d.announce(ranking.Change{Type: ranking.Split}, []catalog.ID{from}, []catalog.ID{from, to})
+		d.announceSplit(from, to)
 	}
 }

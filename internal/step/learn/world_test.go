@@ -49,6 +49,8 @@ type world struct {
 	random    *rand.Rand
 	catalog   *catalog.Catalog
 	epoch     int64
+	// ranked holds the scores of the latest ranking.
+	ranked map[catalog.ID]uint64
 	// stride above 1 makes the reports a sample of so many times more.
 	stride   uint64
 	evidence []Evidence
@@ -118,24 +120,38 @@ func (w *world) pin(people crowd) *report.Location {
 	return &report.Location{Lat: lat, Lon: lon, AccuracyM: people.accuracyM}
 }
 
-func (w *world) input() Input { return Input{Rules: w.rules, Epoch: w.epoch, Evidence: w.evidence} }
+func (w *world) input() Input {
+	return Input{Rules: w.rules, Epoch: w.epoch, Evidence: w.evidence, Ranked: w.ranked}
+}
 
 // review moves on an epoch, and returns its announcements as text.
 func (w *world) review() (said []string) {
 	w.epoch++
 	var changes []ranking.Change
 	w.catalog, changes = Review(w.catalog, w.input())
+	w.ranked = nil
 	for _, c := range changes {
 		said = append(said, strings.TrimSpace(fmt.Sprintln(c.Type, c.From, c.To, c.Note)))
 	}
 	return said
 }
 
+// rank shows every event that has reports, all tied.
+func (w *world) rank() {
+	w.ranked = map[catalog.ID]uint64{}
+	for _, id := range w.labels() {
+		w.ranked[id] = 1
+	}
+	w.catalog = w.catalog.Publish(func(id catalog.ID) bool { return w.ranked[id] > 0 })
+}
+
+// wantReview checks what a review announces, and ranks its events.
 func (w *world) wantReview(want ...string) {
 	w.t.Helper()
 	if got := w.review(); !slices.Equal(got, want) {
 		w.t.Fatalf("epoch %d announced %q, want %q", w.epoch, got, want)
 	}
+	w.rank()
 }
 
 // labels returns the event of each piece of evidence, or zero.

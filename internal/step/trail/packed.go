@@ -13,7 +13,7 @@ import (
 // Packed is a trail as a state holds it, at about 25 bytes a report. Each report is:
 //
 //	its key, in four bytes
-//	its event, the number of those that it is led to, and each of them
+//	its event, whether it is shown, the number of those that it is led to, and each of them
 //	its first epoch, less that of the report before
 //	the index of its reading; a new one follows, as a vocabulary, a flag and a site
 //	its features as they travel on a link, with their length, which may be zero
@@ -32,6 +32,7 @@ func (t Trail) Pack(v *rules.Vocabulary) Packed {
 	for _, r := range t {
 		w.Fixed32(uint32(r.Key))
 		w.Uint(uint64(r.Event))
+		w.Bool(r.Shown)
 		w.Len(len(r.Led))
 		for _, id := range r.Led {
 			w.Uint(uint64(id))
@@ -70,7 +71,7 @@ func (p Packed) Unpack(v *rules.Vocabulary, since int64) (t Trail, _ error) {
 	var epoch int64
 	in, version := wire.NewReader(p), VersionOf(v.Version)
 	for in.More() && in.Err() == nil {
-		r := Report{Key: Key(in.Fixed32()), Event: catalog.ID(in.Uint())}
+		r := Report{Key: Key(in.Fixed32()), Event: catalog.ID(in.Uint()), Shown: in.Bool()}
 		for range in.Len() {
 			r.Led = append(r.Led, catalog.ID(in.Uint()))
 		}

@@ -23,6 +23,8 @@ type Report struct {
 	// Event is the one that it was last ranked for, and Led those that announcements since then lead to.
 	Event catalog.ID
 	Led   []catalog.ID
+	// Shown is true if the latest ranking counted it for Event.
+	Shown bool
 	// From is its first epoch in the window, or the last that ranked it if nothing fades.
 	From int64
 	// Features are nil if it was last seen under another vocabulary.
@@ -99,20 +101,29 @@ type Move struct {
 	Whole bool
 }
 
-// Moves returns the moves that readers could notice, given each report's event now. Reports that
-// count for no event do not dilute one. The shares leave room for the error of a sample.
+// Moves returns the moves that readers could notice, given each report's event now: of much of the first
+// event, or that make up most of the second. Reports that count for no event do not dilute one. The
+// shares leave room for the error of a sample.
 func (t Trail) Moves(now []catalog.ID) (moves []Move) {
 	const fewest = 3
-	had, moved := map[catalog.ID]int{}, map[Move]int{}
+	had, has := map[catalog.ID]int{}, map[catalog.ID]int{}
+	moved, shown := map[Move]int{}, map[Move]int{}
 	for i, id := range now {
-		if r := &t[i]; id != 0 {
-			if had[r.Event]++; !r.Reaches(id) {
-				moved[Move{From: r.Event, To: id}]++
+		r := &t[i]
+		if id == 0 {
+			continue
+		}
+		had[r.Event]++
+		has[id]++
+		if m := (Move{From: r.Event, To: id}); !r.Reaches(id) {
+			if moved[m]++; r.Shown {
+				shown[m]++
 			}
 		}
 	}
 	for m, n := range moved {
-		if n >= fewest && 5*n >= 2*had[m.From] {
+		much := n >= fewest && 5*n >= 2*had[m.From] || shown[m] == had[m.From]
+		if much || 2*shown[m] > has[m.To] {
 			m.Whole = 4*n >= 3*had[m.From]
 			moves = append(moves, m)
 		}
