@@ -13,6 +13,7 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/ops/central"
+	"crest/internal/step/catalog"
 	"crest/internal/workload"
 )
 
@@ -66,6 +67,8 @@ type follower struct {
 	last    map[reportKey]counted
 	changes []ranking.Change
 	ranked  []string
+	// highest is the highest ID that any ranking was counted under.
+	highest catalog.ID
 
 	// unannounced describes each move that no announcement leads to, of most of an event's
 	// reports. Those that now count for no event do not dilute it.
@@ -86,7 +89,9 @@ func (f *follower) leads(from counted, to string) bool {
 }
 
 func (f *follower) see(o *central.Outcome) error {
+	defer func() { f.highest = max(f.highest, highestID(o)) }()
 	if o.Ranking.Epoch < f.latest {
+		f.seeLate(o)
 		return nil
 	}
 	before := f.ranked
@@ -104,6 +109,25 @@ func (f *follower) see(o *central.Outcome) error {
 	}
 	f.followReports(o)
 	return nil
+}
+
+func highestID(o *central.Outcome) (id catalog.ID) {
+	for _, e := range o.Scheme.Events {
+		id = max(id, e.ID)
+	}
+	return id
+}
+
+// seeLate follows the events that a past epoch founds and ranks, which the live board shows as late.
+func (f *follower) seeLate(o *central.Outcome) {
+	for i, w := range o.Windows {
+		for _, vote := range w.Members(o.Scheme) {
+			id := o.Scheme.Events[vote.Event].ID
+			if id > f.highest && slices.ContainsFunc(o.Ranking.Events, func(e ranking.Event) bool { return e.ID == id.String() }) {
+				f.last[reportKey{o.Ranking.Producers[i].ID, vote.Seq}] = counted{id.String(), len(f.changes)}
+			}
+		}
+	}
 }
 
 func (f *follower) followReports(o *central.Outcome) {
