@@ -53,15 +53,12 @@ const (
 	dividedFor = 4
 	// mostUnguarded is the most unmatched reports that learning takes in place of guards.
 	mostUnguarded = 20_000
-	// unmatchedPerMs is how many of them Learn has time to fetch and group in a longer lead, as a long ranking has.
-	unmatchedPerMs = 2
 )
 
 // lookAhead makes the epoch's plan. It samples the unmatched reports as densely as the
 // likely threshold needs, and divides the crowded guards.
 func (r *run) lookAhead() error {
-	most := min(max(mostUnguarded, unmatchedPerMs*uint64(r.Rules.Settings.Lead().Milliseconds())), 4*r.sampleCap())
-	p := Plan{Epoch: r.Epoch, Stride: r.evidence.stride, UnmatchedStride: r.unmatchedStride(most), Scores: map[catalog.ID]uint64{}}
+	p := Plan{Epoch: r.Epoch, Stride: r.evidence.stride, UnmatchedStride: r.unmatchedStride(r.mostUnmatched()), Scores: map[catalog.ID]uint64{}}
 	if p.Denser = r.sparserThan(p.UnmatchedStride); p.Denser {
 		if err := cmp.Or(r.take(tally.Query{At: tally.Early, Stride: p.UnmatchedStride, Unmatched: r.scheme}), r.grow()); err != nil {
 			return err

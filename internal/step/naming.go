@@ -21,7 +21,7 @@ const (
 // time or no need for it, the uniform sample serves.
 func (r *run) takeNamingSample() ([]learn.Evidence, error) {
 	// A Learn that follows a gap may be late already.
-	late := r.Rules.Settings.Lead() < namingLead || r.State.Epoch != r.Epoch-1
+	late := r.Rules.Settings.Lead() < namingLead || r.hurried() || r.State.Epoch != r.Epoch-1
 	if late || r.evidence.stride == 1 || len(r.State.Catalog.Events) == 0 {
 		return nil, nil
 	}
