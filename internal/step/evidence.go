@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
@@ -104,7 +105,7 @@ func (r *run) take(q tally.Query) error {
 
 func (r *run) addEvidence(samples [][]tally.Drawn) {
 	e := &r.evidence
-	e.taken, e.matchedTo = true, nil
+	e.taken, e.added = true, true
 	if e.drawn == nil {
 		e.drawn = make([][]tally.Drawn, len(samples))
 	}
@@ -142,8 +143,12 @@ type evidence struct {
 	drawn        [][]tally.Drawn
 	items        []learn.Evidence
 
-	// matchedTo is the catalog that the fields below are up to date with.
+	// The fields below are up to date with the catalog matchedTo, and with items unless some were added.
 	matchedTo *catalog.Catalog
+	added     bool
+	// events gives the index of the event of each matched item, or -1.
+	matched []learn.Evidence
+	events  []int
 	// scores estimates each event's score under the current scheme.
 	scores []uint64
 	// unmatched holds the items that count under guards: a reporter's
@@ -151,9 +156,26 @@ type evidence struct {
 	unmatched []*learn.Evidence
 }
 
-func (e *evidence) match(s *tally.Scheme) {
+// match brings the evidence up to a catalog and its scheme. If only the items have changed, it matches the new ones.
+func (e *evidence) match(c *catalog.Catalog, s *tally.Scheme) {
+	if c != e.matchedTo {
+		e.matched = nil
+	} else if !e.added {
+		return
+	}
+	e.events = parallel.Map(e.items, func(item learn.Evidence) int {
+		at := sort.Search(len(e.matched), func(i int) bool {
+			old := &e.matched[i]
+			return old.Producer > item.Producer || old.Producer == item.Producer && old.Seq >= item.Seq
+		})
+		if at < len(e.matched) && e.matched[at].Producer == item.Producer && e.matched[at].Seq == item.Seq {
+			return e.events[at]
+		}
+		return s.Match(&item.Features, item.Site)
+	})
+	e.matchedTo, e.matched, e.added = c, e.items, false
 	e.scores, e.unmatched = make([]uint64, len(s.Events)), nil
-	for i, event := range parallel.Map(e.items, func(item learn.Evidence) int { return s.Match(&item.Features, item.Site) }) {
+	for i, event := range e.events {
 		if item := &e.items[i]; event >= 0 {
 			e.scores[event] += item.Weight * s.Events[event].Weight
 		} else if guard.Guarded(&item.Features) {

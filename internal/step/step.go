@@ -94,6 +94,7 @@ type run struct {
 	// crowdedIn becomes the next State.Divided.
 	crowdedIn map[guard.Key]int64
 	scheme    *tally.Scheme
+	schemeOf  schemeParts
 	// words is the vocabulary of the rules, and vocabulary its version.
 	words      *rules.Vocabulary
 	vocabulary string
@@ -222,11 +223,20 @@ func (r *run) learnInput() learn.Input {
 
 // rebuildScheme follows a change of the catalog or of the divided guards.
 func (r *run) rebuildScheme() (err error) {
-	if r.scheme, err = tally.NewFilteredScheme(r.Rules, r.catalog, r.divided, r.filter); err == nil && r.evidence.matchedTo != r.catalog {
-		r.evidence.match(r.scheme)
-		r.evidence.matchedTo = r.catalog
+	if now := (schemeParts{r.catalog, len(r.divided)}); now != r.schemeOf {
+		if r.scheme, err = tally.NewFilteredScheme(r.Rules, r.catalog, r.divided, r.filter); err != nil {
+			return err
+		}
+		r.schemeOf = now
 	}
-	return err
+	r.evidence.match(r.catalog, r.scheme)
+	return nil
+}
+
+// schemeParts tells one scheme of a step from another. Its divided guards only ever grow.
+type schemeParts struct {
+	catalog *catalog.Catalog
+	divided int
 }
 
 // threshold returns the last ranked score, or 0 if the ranking is not full.

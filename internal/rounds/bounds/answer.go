@@ -76,7 +76,7 @@ func Answer(sums *tally.Sums, request *Request) *Reply {
 		_, wanted := slices.BinarySearch(request.Events, i)
 		switch {
 		case sum == tally.Sum{}:
-		case sum.Score > eventFloor || wanted:
+		case sum.Score > eventFloor || wanted || eventFloor == 0:
 			reply.Events = append(reply.Events, EventSum{i, sum, sums.Members[i]})
 		case reply.Summary != nil:
 			// A floor of zero would say that nobody here disputes the event.

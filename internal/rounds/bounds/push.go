@@ -21,7 +21,7 @@ const (
 	localSlack  = 31
 	// watchFrom is the forecast score, in hundredths of the threshold, from
 	// which the push includes an event exactly.
-	watchFrom = 38
+	watchFrom = 25
 )
 
 // Push sets a cloudlet's floors in proportion to its load, so that the floors
