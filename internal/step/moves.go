@@ -70,6 +70,19 @@ func (r *run) noteLastRanking(scheme func(*rules.Rules) (*tally.Scheme, error)) 
 	return nil
 }
 
+// sampleNewcomers makes sure of a sample in a revision that ranks another event after the next Learn.
+// That Learn may have given the event's reports away, since nobody had seen it.
+func (r *run) sampleNewcomers() error {
+	newcomer := func(e Scored) bool { return !r.From.ranks(r.scheme.Events[e.Index].ID) }
+	if r.evidence.taken || r.current() || !r.live() || !slices.ContainsFunc(r.top.Events, newcomer) {
+		return nil
+	}
+	if err := r.recall(); err != nil {
+		return err
+	}
+	return r.settle()
+}
+
 // note adds to the trail the new reports of the evidence that count under a scheme, and
 // gives the others the features that they lack.
 func (r *run) note(s *tally.Scheme, counts func(*learn.Evidence, catalog.ID) bool) {

@@ -174,6 +174,9 @@ func Rank(in Input, source Source) (*Result, error) {
 	if err := r.settle(); err != nil {
 		return nil, err
 	}
+	if err := r.sampleNewcomers(); err != nil {
+		return nil, err
+	}
 	return r.result(began), nil
 }
 
