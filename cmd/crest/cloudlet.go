@@ -37,7 +37,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			heap.Within(96 << 20) // the program's own pages take some 35 MB more
+			heap.Within(96<<20, 20) // the program's own pages take some 35 MB more
 			feature.KeepFewWords()
 			return cloudlet.Run(cmd.Context(), cfg, hubs)
 		},

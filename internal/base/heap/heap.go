@@ -16,10 +16,10 @@ func CollectAt(percent int) {
 }
 
 // Within has the process stay within a budget of memory while its live heap allows, by collecting
-// sooner. A larger heap may grow by an eighth between collections, or by more if it is full of pointers,
-// which make them costly. Unlike a fixed limit, that never has the collector run without end. An
-// operator's own GOGC or GOMEMLIMIT stands.
-func Within(budgetBytes uint64) {
+// sooner. A larger heap may grow by an eighth between collections, or by so many percent of its part
+// with pointers, which makes them costly. Unlike a fixed limit, that never has the collector run without
+// end. An operator's own GOGC or GOMEMLIMIT stands.
+func Within(budgetBytes, percent uint64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -33,7 +33,7 @@ func Within(budgetBytes uint64) {
 	for _, s := range samples[3:] {
 		overhead -= s.Value.Uint64()
 	}
-	debug.SetMemoryLimit(int64(max(budgetBytes, overhead+live+max(live/8, scanned*3/5))))
+	debug.SetMemoryLimit(int64(max(budgetBytes, overhead+live+max(live/8, scanned*percent/100))))
 	// The next collection frees this, and so sets the limit again.
-	runtime.AddCleanup(new(*byte), func(struct{}) { Within(budgetBytes) }, struct{}{})
+	runtime.AddCleanup(new(*byte), func(struct{}) { Within(budgetBytes, percent) }, struct{}{})
 }

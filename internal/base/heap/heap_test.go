@@ -21,7 +21,7 @@ func TestTheLimitIsTheBudgetUntilTheLiveHeapOutgrowsIt(t *testing.T) {
 			}
 		}
 	}
-	Within(budget)
+	Within(budget, 60)
 	await(budget, budget)
 	held := make([]byte, 4*budget)
 	await(9*budget/2, 5*budget)
