@@ -93,7 +93,11 @@ func (r *run) note(s *tally.Scheme, counts func(*learn.Evidence, catalog.ID) boo
 			readings[i].Vocabulary = trail.VersionOf(p.Vocabulary)
 		}
 	}
-	for i, event := range parallel.Map(items, func(item learn.Evidence) int { return s.Match(&item.Features, item.Site) }) {
+	events := r.evidence.events
+	if s != r.scheme || r.evidence.added {
+		events = parallel.Map(items, func(item learn.Evidence) int { return s.Match(&item.Features, item.Site) })
+	}
+	for i, event := range events {
 		item := &items[i]
 		key, by := item.Key(r.Producers[item.Producer].ID), readings[item.Producer]
 		by.Site = item.Site
