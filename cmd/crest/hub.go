@@ -27,7 +27,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			heap.Within(300<<20+60<<10*uint64(len(cfg.Cloudlets)), 60)
+			heap.Within(300<<20+50<<10*uint64(len(cfg.Cloudlets)), 60)
 			return hub.Run(cmd.Context(), cfg)
 		},
 	}
