@@ -1,0 +1,38 @@
+# Drafts: the push goes ahead of the cut
+
+## The problem
+
+The daily delay had grown by 0.1 s since e62e221. A build with timestamps at each stage, on 80 real cloudlets, showed where. The cut's fsync was
+already ahead of the cut, and building a push took 3 ms at the median. Calls were not in the way: the last push arrived when its own bytes said it would.
+But the busiest cloudlet on 64 kbps pushed 1,500 to 2,000 bytes, and its push arrived at 0.59 to 0.65 s. Seven tenths of that was the sample of unmatched votes since
+the learning cut, at 19 bytes a vote. Nearly all of it, like nearly all of the sums, is known seconds before the cut.
+
+The floor is 300 ms one way, 19 ms for one small packet at 64 kbps, and 30 ms for the spare that some link of 400 always needs.
+
+## The design
+
+Before the cut a cloudlet sends its reply as it stands. The next reply to that question gives only the rows that have gone or changed.
+The hub rebuilds the whole reply, so the proof never sees a draft, and one that is wrong or outdated costs only bytes. The cloudlet looks 3 s before the cut, and then
+each time that half is left. Streaming only the sample would have needed a message of its own, and left 400 to 800 bytes of sums and ceilings at the cut.
+
+## Measured
+
+`crest-bench compare`'s replay of crest alone: 400 cloudlets, seed 9102, four measured epochs, 200 replays, one run each. Computing is free. A push has a
+draft if it takes at least so long to cross its link.
+
+| Drafts | From | Median / p99, ms | IP bytes | Median with 5% lost in fades of 30 ms |
+|---|---|---|---|---|
+| None | | 431 / 458 | 3,863 | 1,209 |
+| Coded, at the last moment (51fe0fe) | 30 ms | 360 / 381 | 3,996 | 1,118 |
+| The same | 15 ms | 346 / 376 | 4,097 | 1,210 |
+| Plain, about 1.5 s ahead | 30 ms | 361 / 393 | 3,785 | 1,093 |
+| **The same** | **10 ms** | **347 / 378** | **3,761** | 1,066 |
+
+The first guess was that a draft must buy time with bytes. But one that leaves early has time for a retry, so it needs no spare packets, and those more than double a push.
+It takes fewer bytes than none. If it is still unacknowledged at the cut, the lane backs it with copies. A cloudlet that gains 30 ms of new bytes
+after its plain draft, as in a surge or a shortened epoch, sends a coded one too. The table's last row had 10 ms for that as well.
+
+Spreading spare packets over 20 ms in place of 60 gained 14 ms in the last row, and nothing in the first, second and fourth. It was left, since
+fades of under 30 ms were not measured. Nothing changed with fades of 300 ms, where the median stays at 1.55 to 1.6 s.
+
+A summary now names the buckets that have gone and the levels that have changed, where it gave two bits for each. That is what keeps a quiet cloudlet's 400 ceilings out of its last packet.
