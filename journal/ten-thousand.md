@@ -31,3 +31,32 @@ Both goals are missed.
 - The two 16 s epochs are revisions. A healthy cloudlet that missed the first ranking came in only with those that restarted 10 s later. Why was not traced.
 
 None of this calls for a second tier. Decoding on all cores, marks as differences and no goroutine for an idle link come first.
+
+## The hub's side on one machine
+
+`go test ./internal/lab/swarm -bench Swarm -benchtime 1x -v -epochs 5 -kill-at 5` runs three real hubs of 8 threads. The 10,000 cloudlets share one process, with the real link and rounds,
+600 ms and 2% loss. It gave the same 1.2 GB and 33 s of CPU as the real fleet, so it can stand in for that. On a busy machine it collapses, and shows only memory.
+
+| Cause, from its profiles | Change | By itself |
+|---|---|---|
+| Six goroutines a link, not four: the ranking's reader, the dispatches', the memo's, the calls' and two of the gallery's. Scanning their stacks was 17 s of the collector's 45. | A link starts a goroutine only while a message waits. Open questions and silent streams hold a callback. | With the next row, the collector fell from 23 to 27 s in 40 to 4 to 5 s |
+| Above 256 MB the heap was collected at a fifth's growth, which suits a gazetteer and not a heap of pointers. | A budget that grows with the fleet | |
+| Each hub took 57 ms to decode a step's command. The first reader of a ranking then read the step back from the disk. | A faster decoder, and the last steps kept in memory. A Learn no longer rewrites the marks. | Decoding 57 to 11 ms. A Rank's commit 120 to 250 ms before, 70 to 120 after. |
+| Some lease was always low, so the budgets were renewed without pause, each time copying all accounts twice. | No copy, and a rest of 200 ms | 1.2 GB less garbage in 2 minutes, shared with the next row |
+| Each change of the ledger copied all marks, and enrolled the fleet again. | Neither, unless it has changed | |
+| Answers were decoded on one goroutine, a bit at a time, each with a new inflater. | All cores, a byte at a time, and pooled | Not timed alone |
+
+99e6ec7 and f941f6e ran alternately on an idle machine of 32 cores, three times each. The gallery's goroutines, and a cheaper look over the fleet, came after.
+
+| | Before | After |
+|---|---|---|
+| The leader's CPU an epoch | 32 to 38 s | 17 to 20 s |
+| Its peak memory | 1,205 to 1,220 MB | 983 to 1,024 MB, on a budget that is now 100 MB lower |
+| First ranking, with 1% failing | 2.2 to 4.2 s | 1.7 to 2.5 s |
+| Until it had every healthy cloudlet | 2.5 to 10.5 s | 1.9 to 8.2 s |
+| With the leader killed | 4.8 to 10.9 s | 4.5 to 6.3 s |
+
+Marks as differences were not built: every mark changes in every epoch, and encoding them takes 13 ms beside the other parts.
+
+What is left is in the rounds. In most epochs a few healthy cloudlets miss the first ranking. Their revision waits for a push that seems to be asked for only after the cut,
+and then for 0.4 s of Rank. The cloudlets' one process is also short of CPU when the catalog arrives, so this may overstate it.
