@@ -42,6 +42,9 @@ is shown beside each ranking.`,
 			if min(loss, struck) < 0 || max(loss, struck) >= 1 || len(scenario.Reports) == 0 {
 				return errors.New("give a workload with reports, and --loss and --struck from 0 to below 1")
 			}
+			if !slices.Contains([]sim.Handover{sim.Resume, sim.AskAgain, sim.Standby}, scenario.Handover) {
+				return errors.New("give --handover as resume, ask or standby")
+			}
 			for i := range scenario.Fleet.Producers {
 				scenario.Fleet.Producers[i].Loss = cmp.Or(loss, scenario.Fleet.Producers[i].Loss)
 			}
@@ -76,6 +79,7 @@ is shown beside each ranking.`,
 	f.Float64Var(&struck, "struck", 0, "the share of the fleet that is cut off, killed or slowed around every cut")
 	f.Float64Var(&scenario.Burst, "burst", 1, "above 1, losses come in fades as long as so many full packets")
 	f.DurationVar(&failAt, "fail-at", 0, "kill the leading hub this long after the end of every second epoch")
+	f.StringVar((*string)(&scenario.Handover), "handover", string(sim.Resume), "how a new leader gets the pushes: resume, or the rival designs ask and standby")
 	f.IntVar(&asks, "asks", 0, "how many rankings on demand to ask for, at random moments")
 	root.AddCommand(cmd)
 }
@@ -106,15 +110,15 @@ func loadScenario(s *sim.Scenario, dir string, sources rules.Sources) (err error
 }
 
 func printCosts(out io.Writer, result *sim.Result, cloudlets int) {
-	fmt.Fprintln(out, "   epoch rev missing delay_s rounds restarts  pulled evidence  sums catalog requests busiest_up unresolved hub_ms last_ms learnt_s untaught waits")
+	fmt.Fprintln(out, "   epoch rev missing delay_s rounds restarts  pulled evidence  sums catalog requests    ip busiest_up unresolved hub_ms last_ms learnt_s untaught waits")
 	for i, p := range result.Published {
 		t := result.Traffic[p.Epoch]
 		if t == nil || len(t.Up) == 0 {
 			t = &sim.Traffic{Up: map[string]int{"": 0}}
 		}
-		fmt.Fprintf(out, "%8d %3d %7d %7.2f %6d %8d %7d %8d %5d %7d %8d %10d %10d %6d %7d %8.2f %8d %s\n",
+		fmt.Fprintf(out, "%8d %3d %7d %7.2f %6d %8d %7d %8d %5d %7d %8d %5d %10d %10d %6d %7d %8.2f %8d %s\n",
 			p.Epoch, p.Revision, len(p.Missing), p.PublishedAt.Sub(p.EndsAt).Seconds(), p.Effort.Rounds, p.Effort.Restarts, p.Effort.Pulled,
-			t.Evidence/cloudlets, t.Sums/cloudlets, t.Catalog/cloudlets, t.Requests/cloudlets,
+			t.Evidence/cloudlets, t.Sums/cloudlets, t.Catalog/cloudlets, t.Requests/cloudlets, t.Packets/cloudlets,
 			slices.Max(slices.Collect(maps.Values(t.Up))), len(p.Unresolved),
 			result.Computing[i].All.Milliseconds(), result.Computing[i].Last.Milliseconds(),
 			-result.Learnt[p.Epoch].Before.Seconds(), result.Learnt[p.Epoch].Missing, p.Effort.Timeline())

@@ -17,6 +17,7 @@ type hub struct {
 	coordinator *rounds.Coordinator
 	links       map[string]*link
 	nextTurn    alarm
+	leadsFrom   time.Time
 	computing   Computing
 	// awaited counts the rankings on demand that the coordinator owes.
 	awaited int
@@ -98,7 +99,14 @@ func (h *hub) failOver() {
 	for _, l := range h.links {
 		l.closed = true
 	}
-	h.links = nil
+	h.links, h.leadsFrom, h.nextTurn = nil, w.now.Add(election), alarm{}
+	if w.Handover == Standby {
+		h.start()
+		for _, p := range w.Fleet.Producers {
+			w.cloudlets[p.ID].dial()
+		}
+		return
+	}
 	w.after(election, func() {
 		h.start()
 		for _, p := range w.Fleet.Producers {
@@ -144,7 +152,11 @@ func (h *hub) timed(work func()) {
 // turnSoon lets messages that arrive together share a turn, as on a busy hub.
 func (h *hub) turnSoon() { h.turnBy(h.world.now.Add(2 * time.Millisecond)) }
 
-func (h *hub) turnBy(t time.Time) { h.nextTurn.setBy(h.world, t, h.turn) }
+func (h *hub) turnBy(t time.Time) {
+	if !t.IsZero() {
+		h.nextTurn.setBy(h.world, later(t, h.leadsFrom), h.turn)
+	}
+}
 
 func (h *hub) turn() {
 	w := h.world

@@ -97,6 +97,7 @@ func (e *end) pump() {
 func (e *end) transmit(number uint64, data []byte) {
 	c, w := e.link.cloudlet, e.link.cloudlet.world
 	e.meter.spend(w, len(data)+packetOverhead)
+	w.traffic(w.settings.EpochOf(w.now.Add(-w.settings.Epoch() / 2))).Packets += len(data) + packetOverhead
 	kbps := c.Kbps
 	if w.now.Before(c.slowUntil) {
 		kbps = 20

@@ -43,7 +43,21 @@ type Scenario struct {
 	Burst float64
 	// Failovers are when the leader dies. They do not go with HubCrashes.
 	Failovers []time.Time
+	Handover  Handover
 }
+
+// Handover is how a new leader gets the pushes. journal/resumed-push.md compares the designs.
+type Handover string
+
+const (
+	// Resume is the product's, and the default: the push rides on the new leader's handshake.
+	Resume Handover = "resume"
+	// AskAgain has the new leader ask once it has heard the Hello.
+	AskAgain Handover = "ask"
+	// Standby has the follower hold a link and the push before it is elected. That saves a round
+	// trip, but would take two more pushes in every epoch, which the simulation leaves out.
+	Standby Handover = "standby"
+)
 
 // Gazetteer is a list of places that replaces the one in the rules.
 type Gazetteer struct {
@@ -94,6 +108,8 @@ type Traffic struct {
 	Evidence, Sums, Catalog, Requests int
 	// Up is by cloudlet.
 	Up map[string]int
+	// Packets counts IP bytes instead, both ways, within half an epoch of the end.
+	Packets int
 }
 
 const (
