@@ -23,7 +23,15 @@ func (a *attempt) Load(at tally.Moment) (total tally.Load, _ error) {
 	err := a.gather(forEvidence,
 		func(i int) bool { _, ok := a.known[i].loads[at]; return ok },
 		func(i int) *question {
-			return a.c.loadQuestion(a.peers[i], a.in.Rules, tally.Query{At: at, Stride: a.in.Stride()})
+			p := a.peers[i]
+			q := a.c.loadQuestion(p, a.in.Rules, tally.Query{At: at, Stride: a.in.Stride()})
+			// Once the epoch has ended, all of a small load comes as quickly, and takes the place of the push too.
+			if whole := a.c.wholeQuestion(p, a.known[i]); whole != nil && a.job == a.c.regular && a.pastEnd() && int64(q.replyBytes) < p.Budget/3 {
+				whole.Sample.MostNew = max(whole.Sample.MostNew, min(q.Sample.MostNew, q.Sample.Limit))
+				whole.replyBytes = max(whole.replyBytes, q.replyBytes)
+				return whole
+			}
+			return q
 		})
 	for _, k := range a.known {
 		total.Add(k.loads[at])

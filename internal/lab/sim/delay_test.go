@@ -212,3 +212,12 @@ func TestTheHandoversAreARoundTripApart(t *testing.T) {
 		before = took
 	}
 }
+
+func TestANewLeaderAsksASmallLoadOnce(t *testing.T) {
+	t.Parallel()
+	s := paced(t, 10*time.Second, 600)
+	s.FailOverAtCuts(0)
+	if first := inEpoch(s, mustRun(t, s), 2)[0]; !first.Complete || first.Effort.Rounds > 1 {
+		t.Errorf("it took %v, lacking %d: %s", delay(first), len(first.Missing), first.Effort.Timeline())
+	}
+}
