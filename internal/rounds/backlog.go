@@ -29,7 +29,8 @@ const (
 
 // backlog is the queue of all rankings but the next: revisions of partial ones, epochs
 // that were missed, and epochs whose reports no ranking has counted. The newest goes
-// first. They use the links only while the next ranking does not need them.
+// first, but an old revision waits for any epoch that has no ranking. They use the links
+// only while the next ranking does not need them.
 type backlog struct {
 	// queue has at most one job an epoch, by falling epoch.
 	queue []*job

@@ -17,7 +17,7 @@
 // A job (job.go) is the work toward one step. schedule.go runs the regular job, the
 // Learn and then the Rank of the next epoch, and backlog.go the queue of revisions
 // and late epochs. An attempt (attempt.go) is one run of a step, over a fixed set of
-// cloudlets, and source.go and prove.go answer that run's questions. peer.go and
-// knowledge.go hold what each cloudlet has said, and outbox.go what it is about to be
-// asked. delivery.go sends new vocabularies in the background.
+// cloudlets. source.go and prove.go answer that run's questions, and laggards.go decides
+// whom it goes on without. peer.go and knowledge.go hold what each cloudlet has said, and
+// outbox.go what it is about to be asked. delivery.go sends new vocabularies in the background.
 package rounds

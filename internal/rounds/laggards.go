@@ -1,0 +1,115 @@
+package rounds
+
+import (
+	"slices"
+	"time"
+
+	"crest/internal/step/tally"
+)
+
+// When an attempt stops waiting for a producer. journal/slowest-rankings.md says what each rule gains.
+
+// laggards returns those of the awaited producers that the step should go on without.
+func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
+	var gone, lagging []*peer
+	var latest *question
+	overdue := 0
+	for _, i := range waiting {
+		if q := posed[i]; q != nil {
+			if a.foresee(a.peers[i], q); latest == nil || q.sent.After(latest.sent) {
+				latest = q
+			}
+		}
+		switch p, q := a.peers[i], posed[i]; {
+		case q == nil, a.known[i].refusal != "", !q.lags(a.c.now) && !p.available(a.in.Epoch, a.c.now):
+			gone = append(gone, p)
+		case q.lags(a.c.now):
+			if lagging = append(lagging, p); q.overdue(a.c.now) {
+				overdue++
+			}
+		}
+	}
+	switch {
+	case len(gone) > 0 || len(lagging) < len(waiting) || len(waiting) == 0:
+		return gone
+	case a.hurries(lagging, latest), overdue == len(lagging) && !a.bearsWith(lagging):
+		return lagging
+	}
+	return nil
+}
+
+// foresee has a question lag early if waiting out its bytes' time would be in vain.
+func (a *attempt) foresee(p *peer, q *question) {
+	c, early := a.c, q.At() == tally.Early
+	if q.lagsAt.IsZero() || q.lags(c.now) {
+		return
+	}
+	// The others gave their samples to Learn. This one would still owe its push.
+	if early && a.job.prepares && c.reached(c.cutOf(a.job)) {
+		q.lagsAt = c.now
+	}
+	if !c.reached(q.lagsAt.Add(-p.crossing(q.replyBytes))) {
+		return
+	}
+	// A link acknowledges a question at once. Counting may take a while, but drawing a sample does not.
+	link := c.config.Link(p.ID)
+	silent := link.SilentFor >= lagAfter && (early || link.SilentFor >= c.now.Sub(q.sent))
+	returns := early && a.job.learns && !p.missingSince.IsZero()
+	if silent || returns || link.OverBudget {
+		q.lagsAt = c.now
+	}
+}
+
+// hurries reports whether the regular job should stop waiting for a few cloudlets that lag
+// while the rest have answered. The exchange of q may take a third of the time that was left
+// until the epoch's end. A ranking takes back one that answers after all.
+func (a *attempt) hurries(lagging []*peer, q *question) bool {
+	c, quiet := a.c, 250*time.Millisecond
+	if a.job != c.regular || 2*len(lagging) > len(a.peers) {
+		return false
+	}
+	// Where laggards turn out to be alive, as when links fade, asking all again would only find others.
+	if a.tentative(q) && slices.ContainsFunc(c.peers, func(p *peer) bool { return p.lateAt.After(c.cutOf(a.job)) }) {
+		quiet = 2 * lagAfter
+	}
+	start := slices.MaxFunc([]time.Time{q.due, q.sent}, time.Time.Compare)
+	return c.reached(start.Add(c.settings.End(a.in.Epoch).Sub(start)/3)) && c.reached(a.heard.Add(quiet))
+}
+
+// tentative reports whether a question follows from what the attempt has learnt from its producers.
+// If one of them left, all would have to be asked again.
+func (a *attempt) tentative(q *question) bool {
+	if q.under == nil {
+		return q.At() == tally.Early && q.Sample.Stride != a.in.Stride()
+	}
+	committed := a.c.committedScheme()
+	return committed == nil || q.under.Digest != committed.Digest
+}
+
+// bearsWith reports whether to wait on for overdue producers, up to an epoch more,
+// since without them the ranking would be of few.
+func (a *attempt) bearsWith(overdue []*peer) bool {
+	return (a.starving(overdue) || a.flowing(overdue)) && !a.c.reached(a.c.settings.End(a.in.Epoch).Add(a.c.settings.Epoch()+patience))
+}
+
+// flowing reports whether much of the fleet is late together and answers still come
+// in, as when the hub's own link or a machine that many share is overloaded.
+func (a *attempt) flowing(overdue []*peer) bool {
+	const few, pause = 3, 700 * time.Millisecond
+	if len(overdue) == len(a.peers) { // none has answered yet
+		return len(overdue) > few && !a.c.reached(a.c.settings.End(a.in.Epoch).Add(publishBy))
+	}
+	return len(overdue) > max(few, len(a.peers)/20) && !a.c.reached(a.heard.Add(pause))
+}
+
+// starving reports whether most of the producers are held back by their budgets,
+// which refill within an epoch.
+func (a *attempt) starving(overdue []*peer) bool {
+	starved := 0
+	for _, p := range overdue {
+		if a.c.config.Link(p.ID).OverBudget {
+			starved++
+		}
+	}
+	return 2*starved > len(a.peers)
+}
