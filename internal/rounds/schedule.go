@@ -73,6 +73,7 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 	}
 	c.askAhead()
 	c.askLeftOut(j)
+	c.askSamples(j.attempt)
 	if !c.reached(c.cutOf(j)) || !done || !j.learns && c.awaitsLaggard(j) {
 		return nil, nil
 	}
@@ -159,6 +160,19 @@ func (c *Coordinator) askLeftOut(j *job) {
 		}
 		if k := p.epochs[j.epoch]; k.whole == nil && k.partials[q.under.Digest] == nil && p.link.holds(k.vocabulary) {
 			c.outbox.post(p, k, sumsQuestion(q.under, q.Sums), c.now)
+		}
+	}
+}
+
+// askSamples sends for the samples along with the pull of a ranking that has none, as after a change
+// of leader. A pull mostly means a heavy guard, and the next Learn needs nearly the same votes anyway.
+func (c *Coordinator) askSamples(a *attempt) {
+	if a.in.Prepares || a.job.learns || a.effort.Pulled == 0 {
+		return
+	}
+	for i, p := range a.peers {
+		if k := a.known[i]; len(k.loads) == 0 && p.available(k.epoch, c.now) && p.link.holds(k.vocabulary) && p.asking(k.epoch, tally.Early) == nil {
+			c.outbox.post(p, k, c.loadQuestion(p, a.in.Rules, tally.Query{At: tally.Early, Stride: a.in.Stride()}), c.now)
 		}
 	}
 }

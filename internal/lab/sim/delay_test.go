@@ -221,3 +221,15 @@ func TestANewLeaderAsksASmallLoadOnce(t *testing.T) {
 		t.Errorf("it took %v, lacking %d: %s", delay(first), len(first.Missing), first.Effort.Timeline())
 	}
 }
+
+func TestANewLeaderAsksForSamplesWithItsPull(t *testing.T) {
+	t.Parallel()
+	s := generated(t, generate.Surge, 3)
+	s.FailOverAtCuts(0)
+	for i := range s.Fleet.Producers {
+		s.Fleet.Producers[i].Kbps = 512
+	}
+	if first := inEpoch(s, mustRun(t, s), 2)[0]; !first.Complete || delay(first) > 4100*time.Millisecond {
+		t.Errorf("it took %v, lacking %d: %s", delay(first), len(first.Missing), first.Effort.Timeline())
+	}
+}
