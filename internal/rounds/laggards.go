@@ -52,10 +52,10 @@ func (a *attempt) foresee(p *peer, q *question) {
 		return
 	}
 	// A link acknowledges a question at once. Counting may take a while, but drawing a sample does not.
-	link := c.config.Link(p.ID)
-	silent := link.SilentFor >= lagAfter && (early || link.SilentFor >= c.now.Sub(q.sent))
-	returns := early && a.job.learns && !p.missingSince.IsZero()
-	if silent || returns || link.OverBudget {
+	silence := c.config.Link(p.ID).SilentFor
+	silent := silence >= lagAfter && (early || silence >= c.now.Sub(q.sent))
+	// One that was missing owes a whole sample, and Learn does as well without it once more.
+	if silent || early && a.job.learns && !p.missingSince.IsZero() {
 		q.lagsAt = c.now
 	}
 }
