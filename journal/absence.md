@@ -66,3 +66,33 @@ Now 2 of those 104 storms have a move (7 of 13 and 4 of 6 reports, of which the 
 Old reports are sampled least, so the gate is still not certain. A judge that never forgets a small shift was tried too, and flagged the leftovers of announced merges.
 In the first new case the reports left in the epoch of an announced merge, for a third event. In the second, only a revision had ranked the event, probably
 after the review in which it shed them, and strays are kept only for known events. Neither cause is confirmed. Keeping strays for every contender is the next thing to try.
+
+## A trail of counted reports
+
+Patching cases had not converged: 4 of 160 storms still had a move, and 6 of 160 a few commits later (up to 31 of 52 reports). They shared two roots.
+Each audit saw only the sample in hand, which lacks old reports and missing cloudlets. And it ran inside learning, so nothing watched `Adopt`,
+a revision that came after the next Learn, or any other way into a ranking.
+
+| Option | Why not, or why |
+|---|---|
+| Cloudlets count under the old and the new scheme, and send the flows | Not built. It is exact for two rankings, but a move may take six, so each cloudlet would keep and match under a window of schemes, after the cut. |
+| Keep old schemes at the hub, and match a sample under each | Not built. It says nothing of a missing cloudlet, of a ranking that takes no sample, or of reports that are now read otherwise. |
+| **Keep sampled reports themselves, with the event that last counted each** | Chosen. A report is noted while it is young and likely to be drawn, and is then known until it leaves the window. |
+
+The *trail* is used twice. Learning's audit matches it beside the sample, and takes back or announces what it would move. Then each ranking of the newest epoch
+matches it under the final scheme, and announces whatever is still untold. The second check knows nothing of causes, so new ways to change a catalog need no new rule.
+It replaced strays, absorbed events, the estimate of unsampled reports and the "doubtful" transfers.
+
+Two holes that had only been suspected were reproduced by hand (`test/identity/past_test.go`), and both fail before the trail:
+
+- Learn drops a twin that nobody has seen, and a revision of the epoch before then ranks it. The trail alone missed this one too, since
+  that revision took no sample. A revision that ranks a new event after the next Learn now takes one.
+- A past epoch founds an event on ground that another has since grown over. Its reports now enter the trail, and the next review merges it.
+  The storms' judge now follows such events as well.
+
+A first version announced one lone report's move three epochs running: after a merge it went by the old event, and forgot what had been told since.
+
+The trail is 2,400 reports, shared so that light events keep all theirs. At 200 cloudlets and 400,000 reports an hour it is 60 KB, or 83 KB of a state of 182 KB as JSON.
+Keeping it took 15 ms of CPU in each Rank, part of it a second matching of the sample that has since been removed. It is still a sample: a few leftovers of a large event can move unseen.
+
+STORMS

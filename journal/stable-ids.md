@@ -84,3 +84,40 @@ change brings the event a tenth more besides, so that a growing event is not hel
 
 The goal of one an hour is missed. In storms with faults it is 6.5, from 0.7 on `tags` to 12 on `highlands` and 22 on `evacuated`, and a cold
 step shares 23.8. Much of the rest is a grouping that flips with the sample, which no rule about IDs cured without costing events.
+
+## Splits that the next sample takes back
+
+Listing each announcement beside the truth showed what the means had hidden. Most merges were right: they joined fragments of a cold start, or undid a split.
+Over half of the splits parted one true event, and were merged back within three epochs, so each cost two changes. The earlier trial had delayed both, and the cost in events came from the merges.
+
+Ten worlds, 24 cloudlets and 12,000 reports an hour, one run each. Three seeds:
+
+| | Shown once | F1 | Changes an hour |
+|---|---|---|---|
+| Before the trail | 22.94 | 0.9333 | 5.4 |
+| With it | 22.87 | 0.9325 | 5.1 |
+| And only: a split must show in two reviews running | 22.89 | 0.9333 | 3.0 |
+| And only: small moves count only among reports that the board shows | 22.82 | 0.9319 | 4.4 |
+| That, and events that no ranking has shown join in silence | 22.82 | 0.9319 | 4.0 |
+| All three | 22.81 | 0.9322 | 2.6 |
+| The last two, and learning means no split at all | 22.79 | 0.9323 | 2.2 |
+
+Four other seeds, each row with the one above unless it says otherwise:
+
+| | Shown once | F1 | Changes an hour |
+|---|---|---|---|
+| With the trail | 22.71 | 0.9355 | 5.8 |
+| All three | 22.76 | 0.9358 | 2.6 |
+| The part must be heavy enough to rank | 22.73 | 0.9355 | 2.1 |
+| No change of a live event is worth an announcement | 22.73 | 0.9355 | 2.1 |
+| An unranked part is not merged, and higher shares between live events | 22.73 | 0.9353 | 1.7 |
+| But a third of the whole may part, a top-5 part need not wait, and only a light part stays unmerged | 22.77 | 0.9358 | 2.1 |
+
+The last row was the base of the choice, since a fused event or a late leader is worse than an announcement. The rules that gained by announcing less of what really
+moves (higher shares, and no fewer than three reports) were left out. An event that waits for its second review keeps its entry: left free, it shed the part to no event,
+and the part was then founded in silence. As kept, and after a change of the grouping, those seeds give 22.85, 0.9409 and 2.6.
+
+The goal of one an hour is met on `nicknames`, `template` and `tags`, and missed on the rest, most on `evacuated` (9) and `highlands` (5). Forbidding every meant split still
+left 2.2: what remains is mostly right merges of fragments that an event's first few reports made, and the scorer counts those too.
+
+HAITI
