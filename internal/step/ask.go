@@ -51,12 +51,9 @@ func Ask(in Input, q ranking.Query, source Source) (*Result, error) {
 	if err := r.learnAsked(); err != nil {
 		return nil, err
 	}
-	// The sample was fitted to this threshold a moment ago, so a closer look would show nothing new.
-	heavy, err := r.weigh()
-	if err != nil {
+	if err := r.weighAsked(); err != nil {
 		return nil, err
 	}
-	r.listUnresolved(heavy)
 
 	result := r.counted(slices.Repeat([]ranking.Trend{ranking.Unknown}, len(r.top.Events)))
 	for i, scored := range r.top.Events {
@@ -66,6 +63,28 @@ func Ask(in Input, q ranking.Query, source Source) (*Result, error) {
 	}
 	return result, nil
 }
+
+// weighAsked counts the events. The sample was fitted to this threshold a moment ago, so a closer look at heavy guards would show nothing new.
+func (r *run) weighAsked() error {
+	if f := r.forecast(); belowGuards(f) {
+		f.Guards, r.unresolved = false, []ranking.Unresolved{asRegular}
+		return r.count(f)
+	}
+	heavy, err := r.weigh()
+	if err == nil {
+		r.listUnresolved(heavy)
+	}
+	return err
+}
+
+// belowGuards reports whether the threshold is too low for any guards to prove. They would
+// take a third of the time, and say little more than those of the regular ranking have.
+func belowGuards(f Forecast) bool {
+	return f.Guards && f.Threshold > 0 && f.Least(f.Threshold, f.Unmatched) > f.Least(f.Threshold, tally.Load{})
+}
+
+// asRegular stands for what the regular ranking has left unresolved, and all that is lighter than its last event.
+var asRegular = ranking.Unresolved{Guard: "unexamined"}
 
 func filterOf(q ranking.Query, r *rules.Rules) *tally.Filter {
 	f := &tally.Filter{SouthWest: geo.FromDegrees(q.Box[1], q.Box[0]), NorthEast: geo.FromDegrees(q.Box[3], q.Box[2])}
@@ -115,7 +134,7 @@ func (r *run) growAsked() error {
 	if err != nil {
 		return err
 	}
-	if f := r.forecast(); f.Guards {
+	if f := r.forecast(); f.Guards && !belowGuards(f) {
 		r.divideCrowded(f.Least(f.Threshold, f.Unmatched) * 7 / 4)
 	}
 	return r.rebuildScheme()
@@ -158,6 +177,12 @@ func (r *run) keepContenders(known catalog.ID) error {
 func (r *Result) Answer(q ranking.Query, of *ranking.Ranking, leftOut []ranking.Missing) *ranking.Ranking {
 	answer := *of
 	answer.Query, answer.Events, answer.Changes, answer.Totals, answer.Unresolved = &q, r.Events, r.Changes, r.Totals, r.Unresolved
+	if slices.Contains(r.Unresolved, asRegular) {
+		answer.Unresolved = slices.Clone(of.Unresolved)
+		if !slices.ContainsFunc(of.Unresolved, func(u ranking.Unresolved) bool { return u.Guard == asRegular.Guard }) && len(of.Events) > 0 {
+			answer.Unresolved = append(answer.Unresolved, ranking.Unresolved{Guard: asRegular.Guard, Score: of.Events[len(of.Events)-1].Score})
+		}
+	}
 	answer.Missing = append(append([]ranking.Missing{}, of.Missing...), leftOut...)
 	slices.SortFunc(answer.Missing, func(a, b ranking.Missing) int { return cmp.Compare(a.ID, b.ID) })
 	answer.Producers = slices.DeleteFunc(slices.Clone(of.Producers), func(p ranking.Producer) bool {

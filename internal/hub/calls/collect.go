@@ -117,7 +117,8 @@ func (c *Collector) Run(ctx context.Context) error {
 			calls += len(o.Calls)
 			close(o.committed)
 		}
-		if sinceCursors += calls; calls < callsPerEntry && !sleep.For(ctx, commitGap) || ctx.Err() != nil {
+		// After a full entry the next follows at once, or finds nothing and waits.
+		if sinceCursors += calls; calls < callsPerEntry && !sleep.For(ctx, commitGap) {
 			return nil
 		}
 	}
