@@ -317,7 +317,7 @@ func (s *sample) rarity(g *group, n catalog.Name, may, fresh bool) int64 {
 	return n.Rarity
 }
 
-// mentioned reports whether n is the name of a neighbour of g's, which g's own reports only tell the way by.
+// mentioned reports whether n is the name of another group, which g's own reports only tell the way by.
 func (s *sample) mentioned(g *group, n *name) bool {
 	if len(g.pins) == 0 || n == g.top {
 		return false
@@ -330,8 +330,7 @@ func (s *sample) mentioned(g *group, n *name) bool {
 		if h == g || h.top != n || len(h.pins) < 2 || !s.akin(g.kind, h.kind) || s.wide(g) {
 			return false
 		}
-		away := h.extent().centre.Distance(g.extent().centre)
-		return away > s.sceneM && away <= 2*areaScenes*s.sceneM && about(h) > 3*about(g)
+		return h.extent().centre.Distance(g.extent().centre) > s.sceneM && about(h) > 3*about(g)
 	})
 }
 

@@ -49,7 +49,8 @@ func (s *sample) wordingOf(g *group) *wording {
 	}
 	var commoner []*tally
 	for _, t := range tallyNames(members) {
-		if !slices.ContainsFunc(t.users, func(it *item) bool { return it.isAbout(t.name) }) && !s.small() || t.name.district || t.name.kindWord || t.townLike && t.name != g.top {
+		about := slices.ContainsFunc(t.users, func(it *item) bool { return it.isAbout(t.name) })
+		if !about || t.name.district || t.name.kindWord || t.townLike && t.name != g.top {
 			continue
 		}
 		if w.uses[t.name] = t.count; t.whole == 0 {
