@@ -42,8 +42,9 @@ var (
 	relatedKind = clue{-5, -10 * bit}
 	// A kind that was only guessed gives way to a whole name, or to a pin and a part of one.
 	guessedKind = clue{-7, -10 * bit}
-	// A report of no kind is likelier chatter, unless it has no words at all or such reports are the event's.
-	noKind     = clue{-6, -4 * bit}
+	// A report of no kind needs a name or a pin in a compact event. It is the likelier to belong
+	// if it has no words at all, or such reports are the event's.
+	noKind     = clue{-5, -4 * bit}
 	unreadKind = clue{-3, -3 * bit}
 
 	wholeName = clue{22, 12 * bit}

@@ -257,8 +257,6 @@ func (s *adoption) varied(home *wording) bool {
 // placingOf returns the odds that w's place and cloudlets give.
 func (s *sample) placingOf(home, w *wording) odds {
 	switch {
-	case s.sentFrom(home, w):
-		return samePlace
 	case w.at == nil || home.at == nil:
 		// A name that is pinned at only one place means it, from however far.
 		elsewhere := w.top == nil || home.marks[w.top] == 0 || home.marks[w.top] < len(w.top.pins)
@@ -306,18 +304,6 @@ func (s *adoption) oneGround(home, w *wording) bool {
 		return false
 	}
 	return slices.ContainsFunc(thin(home.pins), func(it *item) bool { return it.Place.Distance(*w.at) <= areaScenes*s.sceneM })
-}
-
-// sentFrom reports whether a need without a place was sent from a shelter that is home's place.
-func (s *sample) sentFrom(home, w *wording) bool {
-	if w.at != nil || w.stood == nil || w.gives != noPlace || !s.small() || !s.isNeed(w.kind) && !s.isNeed(home.kind) {
-		return false
-	}
-	if home.at != nil {
-		return !s.wide(home.group) && home.at.Distance(*w.stood) <= s.sceneM
-	}
-	there := count(home.others, func(it *item) bool { return it.Source == feature.Site && it.Place.Distance(*w.stood) <= s.sceneM })
-	return home.gives == noPlace && home.kind == w.kind && 3*there >= home.reports
 }
 
 // beside reports whether w lies on home's ground, or just outside.

@@ -24,8 +24,8 @@ type wording struct {
 	// once counts the names that only one of them uses. By Good and Turing's rule about as many more
 	// will bring a new name, so an event that all call alike takes no strangers. taken counts those it has taken.
 	once, taken int
-	// at is its place, if it has one, and site the middle of its cloudlets. stood is the shelter at which most were sent.
-	at, site, stood *geo.Point
+	// at is its place, if it has one, and site the middle of its cloudlets.
+	at, site *geo.Point
 }
 
 // ownPlace is how surely a group's words give it a place of its own.
@@ -76,9 +76,6 @@ func (s *sample) wordingOf(g *group) *wording {
 		w.at = new(g.extent().centre)
 	} else if listed := listedPlace(g); listed != nil {
 		w.at = &listed.Place
-	}
-	if there := filter(members, func(it *item) bool { return it.Source == feature.Site }); 2*len(there) > len(members) {
-		w.stood = &there[0].Place
 	}
 	return w
 }
