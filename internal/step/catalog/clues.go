@@ -46,6 +46,7 @@ var (
 	// if it has no words at all, or such reports are the event's.
 	noKind     = clue{-5, -4 * bit}
 	unreadKind = clue{-3, -3 * bit}
+	chatter    = clue{-6, -4 * bit}
 
 	wholeName = clue{22, 12 * bit}
 	partName  = clue{18, 9 * bit}
@@ -63,8 +64,10 @@ func (m *Matcher) kindClue(event int32, f *feature.Features) clue {
 		return clue{}
 	case f.Kind == 0 && (e.Kinds.Has(0) || f.PhotoOnly):
 		return unreadKind
+	case f.Kind == 0 && f.Stance == feature.Aside:
+		return chatter
 	case f.Kind == 0 && e.Kind == 0:
-		return clue{grounds: noKind.grounds}
+		return clue{grounds: chatter.grounds}
 	case f.Kind == 0:
 		return noKind
 	case f.Kind == e.Kind:

@@ -74,8 +74,13 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 	if len(own.Shape) > 0 && Outline(own.Shape).RadiusM >= acrossM {
 		label += fmt.Sprintf(", %d km across,", (Outline(own.Shape).RadiusM+250)/500)
 	}
-	d.Title = cmp.Or(ruledTitle, title(label, spoken(e.Called), bearing, d))
+	d.Title = cmp.Or(ruledTitle, title(label, spoken(e.Called), bearing, d.ExtentM > aroundM || e.atManyHouses(), d))
 	return d, true
+}
+
+// atManyHouses reports whether e is called by a house that only a few of its reports give.
+func (e *Event) atManyHouses() bool {
+	return e.Called != "" && isDigit(e.Called[0]) && slices.ContainsFunc(e.Names, func(n Name) bool { return n.Text == e.Called && n.Rarity > 1 })
 }
 
 func circles(shape []Disc) (area []ranking.Circle) {
@@ -139,12 +144,12 @@ func nearestPlace(d Disc, g *Gazetteer) (near, bearing string) {
 
 // title joins a kind's label to the best name for the place. A name that holds
 // the label's subject replaces it: "Bridge down" gives "Pelican Bridge down".
-func title(label, called, bearing string, d ranking.Description) string {
+func title(label, called, bearing string, spread bool, d ranking.Description) string {
 	subject, state, twoWords := strings.Cut(label, " ")
 	switch {
 	case twoWords && d.ExtentM < acrossM && strings.HasSuffix(strings.ToLower(called), " "+strings.ToLower(subject)):
 		return called + " " + state
-	case called != "" && d.ExtentM > aroundM:
+	case called != "" && spread:
 		return label + " around " + called
 	case called != "":
 		return label + " at " + called

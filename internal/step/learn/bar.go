@@ -92,7 +92,7 @@ func (b *bar) shareOfFresh(items []*item) int64 {
 	return 1024 * fresh / max(massOf(items), 1)
 }
 
-// shields reports whether g is worth an entry because another event would take its reports.
+// shields reports whether g is worth an entry because another event has its reports.
 func (b *bar) shields(g *group) bool {
 	return len(g.pins) >= fewestSampled && shieldBelow*g.score >= b.last
 }

@@ -26,6 +26,7 @@ func findGroups(in Input, cluster method) *sample {
 	s.admit(s.roughGroups())
 	s.adoptStrays()
 	s.groups = remaining(s.groups)
+	s.sendHome()
 	for _, g := range s.groups {
 		_, mass := votes(g.members())
 		g.score = mass * int64(s.kinds.Of(g.kind).Weight)

@@ -57,15 +57,6 @@ func (g *group) addOther(it *item) {
 	it.group, it.drawn, g.others, g.mass = g, true, append(g.others, it), g.mass+it.mass()
 }
 
-// pinOther makes one of g's pins of an item that is loose, or among its others.
-func (g *group) pinOther(it *item) {
-	if it.group == g {
-		g.others, g.mass = slices.DeleteFunc(g.others, func(other *item) bool { return other == it }), g.mass-it.mass()
-	}
-	it.drawn = false
-	g.addPin(it)
-}
-
 // take moves every member of other into g.
 func (g *group) take(other *group) {
 	for _, it := range other.pins {

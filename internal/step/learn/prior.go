@@ -137,16 +137,3 @@ func (s *sample) hollow(p *prior) bool {
 func (s *sample) calls(it *item, names []catalog.Name) bool {
 	return slices.ContainsFunc(names, func(n catalog.Name) bool { return it.has(s.byText[n.Key]) })
 }
-
-// reclaim gives the heir of a wide event the pins on its ground that use its names.
-// Earlier samples have shown those names, though this one may be too thin to.
-func (s *sample) reclaim(p *prior) {
-	if len(p.heir.pins) == 0 || !s.wideShape(p.Shape) {
-		return
-	}
-	for _, it := range p.items {
-		if it.pinned && (it.loose() || it.group == p.heir && it.drawn) && held(p.Shape, []*item{it}) > 0 && s.calls(it, p.Names) {
-			p.heir.pinOther(it)
-		}
-	}
-}

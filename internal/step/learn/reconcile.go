@@ -13,7 +13,6 @@ const fewestSampled = 4
 func (d *draft) reconcile(s *sample) {
 	d.notePlaceholders(s.placeholders)
 	d.keepRuled()
-	s.sendHome()
 	priors := d.findPriors(s)
 	bar := d.newBar(s, priors)
 	rivalsFor := map[*group][]*prior{}
@@ -147,7 +146,7 @@ func (d *draft) isNew(s *sample, g *group, bar *bar, place int) bool {
 	}
 	switch {
 	case holder == nil:
-		return heavy || bar.shields(g) && s.threatened(g, place)
+		return heavy
 	case holder.heir == nil || holder.fixed:
 		return false
 	case s.readOtherwise(holder.heir, g):
@@ -162,18 +161,6 @@ func (d *draft) isNew(s *sample, g *group, bar *bar, place int) bool {
 	parts := heavy && d.maySplit(holder, g, bar) || (heavy || bar.shields(g)) && len(d.transfersTo(&prior{}, g.members(), nil)) == 0
 	holder.splits = holder.splits || parts
 	return parts
-}
-
-// threatened reports whether one of the heavier groups, which come before place,
-// is likely to take the reports of g: it lies beside g, or has g's name.
-func (s *sample) threatened(g *group, place int) bool {
-	return slices.ContainsFunc(s.groups[:min(place, 2*s.rules.Settings.K)], func(other *group) bool {
-		if len(other.pins) == 0 || !s.related(other, g) {
-			return false
-		}
-		at := other.extent()
-		return at.centre.Distance(g.extent().centre) <= s.sceneM+3*at.spreadM || g.named() && other.marks[g.top] > 1
-	})
 }
 
 // maySplit reports whether parting g from p matters enough to the ranking to be announced. Most parts that
@@ -223,55 +210,8 @@ func (d *draft) revised(s *sample, p *prior, bar *bar) catalog.Event {
 		e.Shape, e.Reach = fresh.Shape, fresh.Reach
 	}
 	if may == refit || p.Stale || d.missed(p) || !p.live || !bar.light(p.heir) {
-		s.reclaim(p)
 		return s.update(e, p.heir, may)
 	}
 	e.Heft = updateHeft(e.Heft, p.heir, may)
 	return e
-}
-
-// sendHome joins each group that is mostly told of from afar to the event whose name it uses,
-// if its few pins are only where people have fled to.
-func (s *sample) sendHome() {
-	for _, g := range slices.Backward(s.groups) {
-		if home := s.homeOf(g); home != nil {
-			for _, it := range g.members() {
-				home.addOther(it)
-			}
-			home.score += g.score
-			*g = group{}
-		}
-	}
-	s.groups = filter(s.groups, func(g *group) bool { return g.size() > 0 })
-	sortDown(s.groups, func(g *group) int64 { return g.score })
-}
-
-// homeOf returns the group that has the most pins with a name that g's reports often use,
-// unless g has pins enough to be a namesake.
-func (s *sample) homeOf(g *group) (home *group) {
-	if 2*len(g.pins) >= g.size() {
-		return nil
-	}
-	members, most, sheltered := thin(g.members()), 0, s.sheltered(g)
-	for _, t := range tallyNames(members) {
-		if t.name.district || t.townLike || 10*t.whole < len(members) {
-			continue
-		}
-		for _, pins := range partition(t.name.pins, func(it *item) *group { return it.group }) {
-			h := pins[0].group
-			if pins[0].loose() || h == g || len(pins) <= most || len(h.pins) < 2 || 8*len(pins) < len(h.pins) || !s.akin(h.kind, g.kind) || s.sheltered(h) {
-				continue
-			}
-			if evacuated := 3*len(h.pins) < h.size(); sheltered || evacuated && len(h.pins) > 2*len(g.pins) {
-				home, most = h, len(pins)
-			}
-		}
-	}
-	return home
-}
-
-// sheltered reports whether g has pins, and most lie by their own cloudlets.
-func (s *sample) sheltered(g *group) bool {
-	pins := thin(g.pins)
-	return len(pins) > 0 && 3*count(pins, func(it *item) bool { return catalog.AtShelter(&it.Features, it.Site, s.sceneM) }) >= 2*len(pins)
 }

@@ -7,6 +7,17 @@ import (
 	"testing"
 )
 
+func TestOneOfManyHousesIsNotWhereAnEventIs(t *testing.T) {
+	w := newWorld(t, 1).tell(
+		crowd{n: 3, text: "flooding at 60 Tyne Street", at: at(0, 0), scatterM: 20},
+		crowd{n: 20, text: "flooding at %d Tyne Street", at: at(0, 0), scatterM: 40},
+	)
+	w.wantReview()
+	if d, _ := w.catalog.Describe(1, w.rules); strings.HasPrefix(d.Title, "Flooding at 60") {
+		t.Errorf("the title is %q", d.Title)
+	}
+}
+
 func TestAFormsCategoriesAndDescriptionsAreNoPlaces(t *testing.T) {
 	w := newWorld(t, 1).tell(
 		crowd{n: 9, text: "road closed at 18 Elm Street", tags: []string{"Signal Out"}, at: at(0, 0), scatterM: 20},

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"crest/internal/model/geo"
+	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 )
 
@@ -121,4 +122,48 @@ func listedPlace(g *group) *item {
 		}
 	}
 	return nil
+}
+
+// sendHome joins each group that is mostly told of from afar to the event whose name it uses,
+// if its few pins are only where people have fled to.
+func (s *sample) sendHome() {
+	for _, g := range slices.Backward(s.groups) {
+		if home := s.homeOf(g); home != nil {
+			for _, it := range g.members() {
+				home.addOther(it)
+			}
+			*g = group{}
+		}
+	}
+	s.groups = remaining(s.groups)
+}
+
+// homeOf returns the group that has the most pins with a name that g's reports often use,
+// unless g has pins enough to be a namesake.
+func (s *sample) homeOf(g *group) (home *group) {
+	if 2*len(g.pins) >= g.size() {
+		return nil
+	}
+	members, most, sheltered := thin(g.members()), 0, s.sheltered(g)
+	for _, t := range tallyNames(members) {
+		if t.name.district || t.townLike || 10*t.whole < len(members) {
+			continue
+		}
+		for _, pins := range partition(t.name.pins, func(it *item) *group { return it.group }) {
+			h := pins[0].group
+			if pins[0].loose() || h == g || len(pins) <= most || len(h.pins) < 2 || 8*len(pins) < len(h.pins) || !s.akin(h.kind, g.kind) || s.sheltered(h) {
+				continue
+			}
+			if evacuated := 3*len(h.pins) < h.size(); sheltered || evacuated && len(h.pins) > 2*len(g.pins) {
+				home, most = h, len(pins)
+			}
+		}
+	}
+	return home
+}
+
+// sheltered reports whether g has pins, and most lie by their own cloudlets.
+func (s *sample) sheltered(g *group) bool {
+	pins := thin(g.pins)
+	return len(pins) > 0 && 3*count(pins, func(it *item) bool { return catalog.AtShelter(&it.Features, it.Site, s.sceneM) }) >= 2*len(pins)
 }
