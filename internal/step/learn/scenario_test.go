@@ -67,6 +67,7 @@ var mustMerge = []scenario{
 		bridge, {event: "bridge", n: 300, text: bridge.text + "|bridge down at Rusty Swing", at: farTown, site: farTown, scatterM: 70, accuracyM: 50},
 		{event: "bridge", n: 4, text: "bridge down at Rusty Swing", at: at(0, 0), scatterM: 30},
 	}},
+	{name: "an evacuated town", crowds: evacuees()},
 	{name: "wrong pins", crowds: []crowd{bridge, {event: "bridge", n: 5, text: "Pelican Bridge is down", at: at(0, 0), scatterM: 2500}}},
 	{name: "cloudlets far away", crowds: []crowd{bridge, {event: "bridge", n: 10, text: "Pelican Bridge is down", site: farTown}}},
 	{name: "related kinds", crowds: []crowd{bridge, {event: "bridge", n: 20, text: "road closed|Route 9 is blocked", at: at(60, 20), scatterM: 30}}},
@@ -113,6 +114,21 @@ var mustMerge = []scenario{
 		distant(3, 3000, "cháy lớn quá|khói đen mù mịt|xin cứu giúp chúng tôi|lửa lan rất nhanh|có người kẹt bên trong|nhà đang cháy")...),
 		crowd{event: "?", n: 150, text: "terima kasih semuanya|kami baik baik saja|cảm ơn mọi người|semoga semua selamat", at: at(0, 0), squareM: 9000})},
 	{name: "an event at the shelter", crowds: []crowd{{event: "a", n: 20, text: "fire at Cypress School", at: shelter, scatterM: 20}}},
+}
+
+// evacuees tell of four fires from distant shelters, by nicknames that share a word. One of the fires has no pin.
+func evacuees() (crowds []crowd) {
+	for i, name := range []string{"Alder", "Birch", "Cedar"} {
+		text := strings.ReplaceAll("fire at N School|fire at Nby annex|Nville Hall is burning", "N", name)
+		crowds = append(crowds, crowd{event: name, n: 9, text: text, at: at(int64(i)*900, 0), scatterM: 30})
+		for _, site := range []*geo.Point{farTown, at(-35_000, 0), at(0, 50_000)} {
+			crowds = append(crowds, crowd{event: name, n: 36, text: text, site: site})
+			if i == 0 {
+				crowds = append(crowds, crowd{event: "other", n: 12, text: "fire at Dogby annex", site: site})
+			}
+		}
+	}
+	return crowds
 }
 
 func atNursingHome(n int, needs ...string) (crowds []crowd) {

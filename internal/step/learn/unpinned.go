@@ -31,17 +31,22 @@ func middleSite(items []*item) *geo.Point {
 	}
 }
 
-// groupByName groups the loose items that have a name but no precise pin.
+// groupByName groups the loose items that have a name but no precise pin, town by town unless people have fled.
 func (s *sample) groupByName() []*group {
 	loose := filter(s.items, func(it *item) bool { return it.loose() && !it.pinned })
 	s.findDistricts()
+	fled := s.fled()
 	var groups []*group
 	for _, named := range partition(loose, s.leadName) {
 		lead := s.leadName(named[0])
 		if lead == nil {
 			continue
 		}
-		for _, town := range areas(named, townCell) {
+		towns := [][]*item{named}
+		if !fled {
+			towns = areas(named, townCell)
+		}
+		for _, town := range towns {
 			for _, items := range partition(town, kindOf) {
 				g := &group{kind: items[0].Kind, top: lead}
 				for _, it := range items {
@@ -151,7 +156,9 @@ func (s *sample) homeOf(g *group) (home *group) {
 		}
 		for _, pins := range partition(t.name.pins, func(it *item) *group { return it.group }) {
 			h := pins[0].group
-			if pins[0].loose() || h == g || len(pins) <= most || len(h.pins) < 2 || 8*len(pins) < len(h.pins) || !s.akin(h.kind, g.kind) || s.sheltered(h) {
+			// A landmark may have namesakes, but any other word must be mostly one event's.
+			common := t.name.standing < landmark && 2*len(pins) <= len(t.name.pins)-g.marks[t.name]
+			if pins[0].loose() || h == g || common || len(pins) <= most || len(h.pins) < 2 || 8*len(pins) < len(h.pins) || !s.akin(h.kind, g.kind) || s.sheltered(h) {
 				continue
 			}
 			if evacuated := 3*len(h.pins) < h.size(); sheltered || evacuated && len(h.pins) > 2*len(g.pins) {
@@ -166,4 +173,22 @@ func (s *sample) homeOf(g *group) (home *group) {
 func (s *sample) sheltered(g *group) bool {
 	pins := thin(g.pins)
 	return len(pins) > 0 && 3*count(pins, func(it *item) bool { return catalog.AtShelter(&it.Features, it.Site, s.sceneM) }) >= 2*len(pins)
+}
+
+// fled reports whether most people tell of an event from another town, as after an evacuation.
+func (s *sample) fled() bool {
+	far, near := 0, 0
+	for _, g := range s.groups[:min(len(s.groups), s.rules.Settings.K)] {
+		if g.marks[g.top] < 2 || 2*g.marks[g.top] <= len(g.top.pins) {
+			continue
+		}
+		for _, it := range thin(g.top.items) {
+			if it.Site != nil && it.Site.Distance(g.extent().centre) > townM {
+				far++
+			} else {
+				near++
+			}
+		}
+	}
+	return far >= sureItems && far > near
 }
