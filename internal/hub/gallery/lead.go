@@ -62,6 +62,7 @@ func (g *Gallery) Lead(ctx context.Context) error {
 	g.importOld()
 	g.dispatchErrands()
 	loops.Go(func() { repeat(ctx, tick, g.wakeErrands, g.dispatchErrands) })
+	g.follow(nil)
 	g.resume()
 	var committed time.Time
 	var followed <-chan struct{}
@@ -116,6 +117,7 @@ func (g *Gallery) dueBatch(committed time.Time) []*ledger.Item {
 // follow tells each search what the ledger now shows, a batch included.
 func (g *Gallery) follow(batch []*ledger.Item) {
 	var hidden []photo.Shot
+	hiddenByID := false
 	for _, h := range g.ledger.Hidings() {
 		var id photo.ID
 		if id.UnmarshalText([]byte(h.Photo)) != nil || !g.ledger.Hidden(h.Photo) {
@@ -123,6 +125,8 @@ func (g *Gallery) follow(batch []*ledger.Item) {
 		}
 		if items := g.ledger.ItemsOf(id); len(items) > 0 {
 			hidden = append(hidden, items[0].Photo.Shot)
+		} else {
+			hiddenByID = true
 		}
 	}
 	g.mu.Lock()
@@ -133,7 +137,7 @@ func (g *Gallery) follow(batch []*ledger.Item) {
 		shown[i] = g.showing(s.members, s.event) // only this goroutine changes either
 	}
 	g.tell(func(now time.Time) {
-		g.plan.hidden, g.plan.batch = hidden, g.plan.batch[len(batch):]
+		g.plan.hidden, g.plan.hiddenByID, g.plan.batch = hidden, hiddenByID, g.plan.batch[len(batch):]
 		for i, s := range searches {
 			s.update(now, shown[i])
 		}

@@ -273,6 +273,22 @@ func TestRoundGoesAheadOfTwoMegabytesAt50Kbps(t *testing.T) {
 	}
 }
 
+func TestAPhotoThatIsHiddenOnlyByItsIDDoesNotReturnAtAnotherSize(t *testing.T) {
+	t.Parallel()
+	f, file := newField(t, time.Minute, netem.Shape{}, uplink(512)), phototest.JPEG(1, 400, 300)
+	usual, small := must(photo.Make(t.Context(), file, 12_000)), must(photo.Make(t.Context(), file, photo.SmallBytes))
+	must(0, f.gallery.ledger.HidePhoto(usual.ID.String(), "Ana", true, time.Now()))
+	eventually(t, "the hiding", func() (known bool) {
+		f.gallery.tell(func(time.Time) { known = f.gallery.plan.hiddenByID })
+		return known
+	})
+	f.report(0, 1, "", file)
+	f.want(1, 1)
+	if f.await(1, 1); f.gallery.photos(1)[0] != usual.ID.String() || small.ID == usual.ID {
+		t.Errorf("the hidden %v came as %v", usual.ID, f.gallery.photos(1))
+	}
+}
+
 func TestPreviewFetchedAheadIsNotFetchedAgain(t *testing.T) {
 	t.Parallel()
 	f := newField(t, time.Minute, netem.Shape{}, uplink(512))

@@ -150,7 +150,7 @@ func (p *plan) best(now time.Time, n *need, offers iter.Seq[offer], worst photo.
 			c.untouched = 1
 		}
 		if !o.seen() || o.Target > o.holder.target && p.remaining(o) > 0 {
-			c.Shot, c.Size, c.Target = photo.Shot{}, 0, n.target(o.holder)
+			c.Shot, c.Size, c.Target = photo.Shot{}, 0, p.target(n, o.holder)
 		}
 		c.wait = o.holder.wait(p.remaining(c.offer))
 		if best == nil || cmp.Or(c.untouched-best.untouched, cmp.Compare(c.wait, best.wait), cmp.Compare(o.holder.id, best.holder.id)) < 0 {
@@ -160,9 +160,9 @@ func (p *plan) best(now time.Time, n *need, offers iter.Seq[offer], worst photo.
 	return best
 }
 
-// target is small for a preview that a published ranking waits for, if it is the event's first or must queue.
-func (n *need) target(h *holder) int {
-	if n.current && !n.ahead && (len(n.picks) == 0 || h.queued > 0) {
+// target is small for a preview that the board waits for.
+func (p *plan) target(n *need, h *holder) int {
+	if n.current && !n.ahead && !p.hiddenByID {
 		return photo.SmallBytes
 	}
 	return h.target

@@ -36,6 +36,9 @@ type plan struct {
 	pause                     pause
 	// hidden are the photos that commanders have hidden. None like them is fetched.
 	hidden []photo.Shot
+	// hiddenByID means that one's looks are unknown, as after a restore from an earlier
+	// release's backup. Only a preview of the usual size would have its ID.
+	hiddenByID bool
 	// pinned gives the holders that have yet to send the reports of an event's pinned photos.
 	pinned map[uint64][]*holder
 

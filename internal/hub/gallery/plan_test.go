@@ -120,7 +120,7 @@ func TestAPreviewIsSmallOnlyIfTheBoardWaitsForIt(t *testing.T) {
 	for _, t := range s.plan.transfers {
 		targets = append(targets, t.Target)
 	}
-	if want := []int{photo.SmallBytes, 12_000, 12_000}; !slices.Equal(targets, want) {
+	if want := []int{photo.SmallBytes, photo.SmallBytes, 12_000}; !slices.Equal(targets, want) {
 		t.Errorf("the targets are %v, want %v", targets, want)
 	}
 }
