@@ -1,6 +1,10 @@
 package catalog
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 const (
 	// shortestMisspelt is the length of the shortest word in which a typo is
@@ -12,17 +16,12 @@ const (
 
 // Spellings finds the known name that a name misspells. One edit leaves a name's
 // first or last half whole, so names are indexed by their halves.
-type Spellings map[half][]string
+type Spellings map[uint64][]string
 
-type half struct {
-	text string
-	// length is that of the name looked up, negated for its last half.
-	length int
-}
-
-func halves(name string, length int) [2]half {
+// halves returns hashes of the first and last half of a name that is looked up with some length.
+func halves(name string, length int) [2]uint64 {
 	n := (length - 1) / 2
-	return [2]half{{name[:n], length}, {name[len(name)-n:], -length}}
+	return [2]uint64{xxhash.Sum64String(name[:n]) + uint64(length), xxhash.Sum64String(name[len(name)-n:]) - uint64(length)}
 }
 
 // Add makes name known. A name with a digit is never taken to be misspelt.
@@ -44,10 +43,9 @@ func (s Spellings) Near(found []string, name string) []string {
 	if len(name) < shortestMisspelt-1 || hasDigit(name) {
 		return found
 	}
-	both := halves(name, len(name))
-	for i, h := range both {
+	for i, h := range halves(name, len(name)) {
 		for _, known := range s[h] {
-			if (i == 0 || !strings.HasPrefix(known, both[0].text)) && OneTypo(name, known) {
+			if (i == 0 || !strings.HasPrefix(known, name[:(len(name)-1)/2])) && OneTypo(name, known) {
 				found = append(found, known)
 			}
 		}

@@ -64,14 +64,22 @@ func (f Facilities) Standing(p *feature.Phrase) Standing {
 	if p.Listed || f.In(p.Names[0]) {
 		return Landmark
 	}
-	// The first word may have its capital from the sentence, so the last one
-	// decides. A script without capitals gets the benefit of the doubt.
-	last := p.Text[strings.LastIndexByte(p.Text, ' ')+1:]
-	initial, _ := utf8.DecodeRuneInString(last)
-	if strings.HasPrefix(p.Text, "#") || unicode.In(initial, unicode.Lu, unicode.Lo, unicode.Nd) {
+	if proper(p.Text) {
 		return Proper
 	}
 	return Plain
+}
+
+// proper goes by the last word, since the first may have its capital from the
+// sentence. A script without capitals gets the benefit of the doubt.
+func proper(text string) bool {
+	initial, _ := utf8.DecodeRuneInString(text[strings.LastIndexByte(text, ' ')+1:])
+	return strings.HasPrefix(text, "#") || unicode.IsUpper(initial) || unicode.IsDigit(initial) || initial >= utf8.RuneSelf && unicode.Is(unicode.Lo, initial)
+}
+
+// named is a quicker test for a standing above Plain.
+func (f Facilities) named(p *feature.Phrase) bool {
+	return p.Listed || proper(p.Text) || f.In(p.Names[0])
 }
 
 // Names returns those of p's names that can stand for it. A proper name does not
@@ -81,7 +89,7 @@ func (f Facilities) Names(p *feature.Phrase) []string {
 	for n < len(p.Names) && strings.Contains(p.Names[n], " ") {
 		n++
 	}
-	if n < len(p.Names) && f.Standing(p) > Plain {
+	if n < len(p.Names) && f.named(p) {
 		return p.Names[:n]
 	}
 	return p.Names
@@ -89,7 +97,7 @@ func (f Facilities) Names(p *feature.Phrase) []string {
 
 // Nameless reports whether a report has no phrase that is surely a name.
 func (f Facilities) Nameless(report *feature.Features) bool {
-	return !slices.ContainsFunc(report.Phrases, func(p *feature.Phrase) bool { return f.Standing(p) > Plain })
+	return !slices.ContainsFunc(report.Phrases, f.named)
 }
 
 // Vague reports whether a report says of its place at most which town it is in.
