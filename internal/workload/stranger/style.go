@@ -108,7 +108,6 @@ var styles = map[string]style{
 		worded: 1, tagged: 0.5, hashtagged: 0.15, named: 0.92, spanish: 0.25, lowered: 0.2, typos: 0.08, nicknamed: 0.2,
 		chatter: 0.1, households: 0.1, repeats: 0.1,
 	},
-	// Nothing is tuned on this one.
 	"bulletin": {
 		kinds: bulletinKinds, syllables: true, bulletins: true, listed: 0.5,
 		perTown: 30, townRadiusM: span{2500, 5000}, reach: 60, zipf: span{0.8, 1.1},
