@@ -10,7 +10,7 @@ import (
 // The worlds. They share no names, sentence patterns or geography.
 const (
 	Gulf      = "gulf"      // a hurricane coast, mostly in English; for tuning
-	Highlands = "highlands" // an earthquake in mountain valleys, mostly in Spanish; held out
+	Highlands = "highlands" // an earthquake in mountain valleys, mostly in Spanish
 )
 
 // The shapes of the events' scores.

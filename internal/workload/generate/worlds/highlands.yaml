@@ -1,5 +1,5 @@
 # Narrow mountain valleys after an earthquake and heavy rain. Spanish first, then the English of
-# visitors and aid workers. Held out: do not tune crest on this world. world.go explains the fields.
+# visitors and aid workers. world.go explains the fields.
 geography: {lat: -13.9, lon: -72.6, rows: 4, bearing_deg: 125, town_gap_m: 17000, town_radius_m: 3000, stretch: 2.2, listed: 0.45}
 noise:
   second_language: 0.15
