@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"maps"
 	"slices"
 
 	"crest/internal/step/catalog"
@@ -158,16 +159,25 @@ func (d *draft) isNew(s *sample, g *group, bar *bar, place int) bool {
 		}
 		return false
 	}
-	parts := heavy && d.maySplit(holder, g, bar) || (heavy || bar.shields(g)) && len(d.transfersTo(&prior{}, g.members(), nil)) == 0
+	parts := heavy && d.maySplit(s, holder, g, bar) || (heavy || bar.shields(g)) && len(d.transfersTo(&prior{}, g.members(), nil)) == 0
 	holder.splits = holder.splits || parts
 	return parts
 }
 
 // maySplit reports whether parting g from p matters enough to the ranking to be announced. Most parts that
 // one sample shows are gone from the next, so it takes two reviews running, unless g would be among the leaders.
-func (d *draft) maySplit(p *prior, g *group, bar *bar) bool {
+func (d *draft) maySplit(s *sample, p *prior, g *group, bar *bar) bool {
 	const leaders = 5
-	if !d.mayLose(p) || g.size() < fewestSampled || g.score < bar.last && 3*g.mass < massOf(p.items) {
+	last, fewest := bar.last, fewestSampled
+	if len(d.in.Ranked) >= d.in.Rules.Settings.K {
+		// Events count more reports than their groups hold.
+		last = max(last, int64(slices.Min(slices.Collect(maps.Values(d.in.Ranked)))))
+	}
+	if bar.last > 0 && !s.small() {
+		fewest *= 2
+	}
+	own := filter(g.members(), func(it *item) bool { return it.was == p })
+	if !d.mayLose(p) || g.size() < fewest || g.score < last && 3*massOf(own) < massOf(p.items) {
 		return false
 	}
 	p.parting = true
