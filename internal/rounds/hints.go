@@ -31,7 +31,7 @@ const usualExcess = 15
 // Beyond it the hub would have to count a large load by itself, after the cut.
 const smallLoadStride = 8
 
-// The most buckets that a push opens: at the cut, and when a step counts again.
+// The most buckets that a push opens in case they get hot: at the cut, and when a step counts again.
 const (
 	mostWarm      = 12
 	mostWarmAgain = 400

@@ -80,7 +80,10 @@ func (r *run) unseen() bool {
 // examine learns what it can from heavy guards, and returns those that are heavy afterwards.
 func (r *run) examine(heavy []guard.Sum) ([]guard.Sum, error) {
 	early := r.estimateGuards(r.early, among(heavy))
-	if r.learnt && !slices.ContainsFunc(heavy, func(g guard.Sum) bool { return g.Key.Divisible() || !r.wellSampled(g, early[g.Key]) }) {
+	// Where more of the finest guards are heavy than can be listed, they hold a dense crowd, and an event would stand out from it.
+	inCrowd := func(g guard.Sum) bool { return len(heavy) == mostHeavy && g.Score < 2*heavy[mostHeavy-1].Score }
+	isNews := func(g guard.Sum) bool { return g.Key.Divisible() || !inCrowd(g) && !r.wellSampled(g, early[g.Key]) }
+	if r.learnt && !slices.ContainsFunc(heavy, isNews) {
 		return heavy, nil // learning has declined them already
 	}
 	least, counted := r.least(), r.scheme.Digest

@@ -215,6 +215,22 @@ func TestAGoodForecastNeedsNoPull(t *testing.T) {
 	}
 }
 
+func TestEveryBucketThatWasPulledIsOpenedInTheNextPush(t *testing.T) {
+	const hot, threshold = 30, 100
+	sums := &tally.Sums{Guards: map[guard.Key]uint64{}, All: tally.Load{Mass: 10_000}}
+	for b := range guard.Bucket(2 * hot) {
+		sums.Guards[b.First()] = threshold - 15*uint64(b/hot)
+	}
+	f, outlook := &fleet{sums: []*tally.Sums{sums}}, Outlook{Forecast: step.Forecast{Guards: true, Threshold: threshold, Mass: sums.All.Mass}}
+	f.push(t, outlook)
+	outlook.Warm = Warm(f.partials, threshold, 2)
+	f = &fleet{sums: f.sums}
+	f.push(t, outlook)
+	if heavy := f.guards(t, threshold, 2*hot); len(heavy) != hot || len(outlook.Warm) != hot || f.rounds > 0 {
+		t.Errorf("with %d buckets opened, %d pulls gave %d guards", len(outlook.Warm), f.rounds, len(heavy))
+	}
+}
+
 func TestAnEventAndAGuardShareAPull(t *testing.T) {
 	f := &fleet{events: 2}
 	for range 10 {

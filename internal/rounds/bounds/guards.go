@@ -3,6 +3,7 @@ package bounds
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"crest/internal/step/guard"
 )
@@ -23,15 +24,16 @@ func ProveGuards(partials []*Partial, least uint64, limit int) (heavy []guard.Su
 	return guard.Heaviest(heavy, limit), nil
 }
 
-// Warm returns, in rising order, the buckets whose bounds come near the threshold, or
-// the most highest of them. Opening them in the next push is cheaper than risking a pull.
+// Warm returns, in rising order, the buckets whose bounds come near the threshold: the highest
+// most, and any more that reach it. Opening them in the next push is cheaper than risking a pull.
 func Warm(partials []*Partial, threshold uint64, most int) []guard.Bucket {
-	const hundredths = 78
+	const hundredths, mostHot = 78, 2048
 	bounds := boundGuards(partials)
 	// Opened buckets are judged by their ceilings too, which a push would otherwise go by.
 	warm := bounds.reaching(threshold*hundredths/100, func(b bucketBound) uint64 { return b.ceilings })
 	slices.SortStableFunc(warm, func(a, b guard.Bucket) int { return cmp.Compare(bounds.of(b).ceilings, bounds.of(a).ceilings) })
-	warm = warm[:min(most, len(warm))]
+	hot := sort.Search(len(warm), func(i int) bool { return bounds.of(warm[i]).ceilings < threshold })
+	warm = warm[:min(max(most, min(hot, mostHot)), len(warm))]
 	slices.Sort(warm)
 	return warm
 }
