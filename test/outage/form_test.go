@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"html"
+	"io"
 	"math/rand/v2"
 	"mime/multipart"
 	"net/http"
@@ -14,6 +15,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/klauspost/compress/zstd"
 
 	"crest/internal/cloudlet/newcomer"
 	"crest/internal/lab/picture"
@@ -57,6 +60,22 @@ func (r *rig) submit(from webPage, path string, shown *scene, fields ...string) 
 
 func (s scene) typed() string { return fmt.Sprintf("%.4f, %.4f", s.lat+0.0001, s.lon+0.0001) }
 
+// galleryItems gives the values of a backup that record photos and texts. Each value is a zstd frame.
+// A call's value holds its contact, which is for commanders.
+func galleryItems(backup []byte) (items []byte) {
+	frames, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+	defer frames.Close()
+	for at := range backup {
+		if bytes.HasPrefix(backup[at:], []byte{0x28, 0xB5, 0x2F, 0xFD}) && frames.Reset(bytes.NewReader(backup[at:])) == nil {
+			value, _ := io.ReadAll(frames) // the error is about what follows the frame
+			if bytes.Contains(value, []byte(`"photos":{"items"`)) {
+				items = append(items, value...)
+			}
+		}
+	}
+	return items
+}
+
 func TestACorrectionFromTheFormReplacesItsReportOnTheBoard(t *testing.T) {
 	const contact = "Ana Quill"
 	r := start(t, plan{})
@@ -82,8 +101,9 @@ func TestACorrectionFromTheFormReplacesItsReportOnTheBoard(t *testing.T) {
 	shows(ids[1], "Fire on the top floor — "+library.typed(), 2)
 	backup := filepath.Join(t.TempDir(), "backup")
 	r.crest("backup", backup)
-	if ledger, err := os.ReadFile(backup); err != nil || !bytes.Contains(ledger, []byte("top floor")) || bytes.Contains(ledger, []byte(contact)) {
-		t.Errorf("the hub lacks the text, or has the contact: %v", err)
+	ledger, err := os.ReadFile(backup)
+	if items := galleryItems(ledger); err != nil || !bytes.Contains(items, []byte("top floor")) || bytes.Contains(items, []byte(contact)) {
+		t.Errorf("the gallery lacks the text, or has the contact: %v", err)
 	}
 
 	r.submit(receipt, "/send?do=withdraw", nil)
