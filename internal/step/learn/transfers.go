@@ -130,6 +130,11 @@ func (d *draft) prevent(s *sample, t transfer, items int, bar *bar) bool {
 		from.next, from.fixed = &from.Event, true // it stays for as long as another would take its reports
 		return true
 	}
+	// Taking back a change that the groups clearly bear out would keep a mistake for ever.
+	borneOut := count(t.items, func(it *item) bool { return it.group == to.heir })
+	if to.live && to.heir != nil && borneOut >= cutPins && fairPart*borneOut >= to.heir.size() && d.mayLose(from) && !d.ruledApart(from.ID, to.ID) {
+		return false
+	}
 	if to.live && !d.in.Reread && from.next != nil && returnNames(s, t) {
 		return true
 	}
