@@ -47,6 +47,42 @@ the same calls in other scenes. With 160,000 calls, `BenchmarkHours` showed rows
 Not built: the index in the backup, which makes a backup six times larger and does nothing for a damaged index; and
 a first pass for the cursors alone, which still reads the whole week, and would take calls without showing them.
 
+### The index, from a B-tree to a LevelDB
+
+The figures above are of bbolt. The reader takes 13% of the daily case for danger, and most of that is true: in one epoch 6,500 of 21,000 calls were of
+events with one or two reports. So the rows could not be folded away, and had to be cheap. Each call adds five keys at random (its own, its sender, its ID, its
+address and its cell), and a B-tree rewrites a page for each. Beside that, a cache of 256 journal entries, of up to 1,000 calls each, held the texts.
+
+117,600 calls of different households, in entries of 980, through the ledger and the index, on an overloaded machine, one run each:
+
+| Index | CPU a call | Written a call | Live heap | Wall |
+|---|---|---|---|---|
+| bbolt, two syncs an entry | 251 µs | 14.6 KB | 78 MB, rising to its cache's limit | 68 s |
+| goleveldb with no sync, and messages in the index in place of the cache | 179 µs | 1.9 KB | 34 MB | 21 s |
+| **And binary values, sorted batches, and each scene's reach in its cell** | 111 µs | 1.5 KB | 37 MB | 18 s |
+
+Half of what is left is five or six lookups that mostly find nothing. **The CPU rises again with size:** over 686,000 calls it was 380 µs, 321 with no
+Bloom filter and 260 with a cache of 24 MB, since the tables' filters no longer fit 8 MB. At the daily rate that is 3% of a core, so the memory was kept.
+`BenchmarkHours` with 960,000 calls gave 302 bytes of index a call, 124 MB resident at the peak, rows after 1.3 s, and 3,000 calls derived a second.
+
+- **Pebble** was built into the binary and dropped: 13 MB more, 18 more modules with a crash reporter among them, and 110 s of CPU for each cold build. goleveldb adds two, but is little maintained.
+- **A long write transaction in bbolt** was only reasoned about. It shares pages while the index is small, as in a benchmark, and not after a day.
+- **No sync** means that a power cut may leave a hole in the store's log. Each entry therefore writes its number, and a gap has the index derived again.
+- A quicker JSON library lost a field that followed an embedded struct, which the test of equal hubs caught. Hence the binary values.
+
+## One row, or two
+
+Any pin within 75 m, or the same name within 250 m, used to join a row, so closing one household closed its neighbour. The name could be a street's, a town's or a
+misread word. Telling a household from an onlooker by "we" and "my" was rejected, since "trapped in attic" has neither. Keeping kinds apart was rejected too,
+since onlookers of one collapse say both "trapped" and "bleeding". So a pin alone joins within 25 m, and a name only if it is a building's. That replaced three
+special cases, and costs 7% more rows in `BenchmarkDaily`'s sixth epoch: 9,243 for 8,607, across a change of reader. Two households within 25 m, with no address
+and not two contacts, still share a row. The board then lists both, and warns before it closes them.
+
+**Follow-ups** cannot be told by their kind: the reader took "18 Example Lane" for a blocked road. So whatever a caller sends next follows the call, unless it names a
+place and, with its names taken out, still tells of other trouble. Before that exception, follow-ups added 17% to the daily case's calls.
+
+With 30 new rows a second, a page of 200 is replaced in seven. So a long list holds still while it is used, and can be narrowed to an area or begin with the longest wait.
+
 ## Crowds
 
 The wrong guess was that most danger would be crowds about ranked events. `alarm.BenchmarkDaily` (seed 23, 400 cloudlets, virtual time)
@@ -69,7 +105,7 @@ folded to a count. The narrower rule costs 37 more calls of 18,611 in the sixth 
 
 ## Keeping out of the ranking's way
 
-`go test ./test/calls -cloudlets 40 -epochs 16 -epoch 8s -share 0.06 -hubs 3`: real processes on the daily links, with one device sending
+By a test that `crest-bench run --calls` has since replaced, `go test ./test/calls -cloudlets 40 -epochs 16 -epoch 8s -share 0.06 -hubs 3`: real processes on the daily links, with one device sending
 50 calls a second at the slowest link. Each pair ran side by side, on a machine that others loaded. With 15 epochs, the ranking's figures are rough.
 
 | Version | Control, with calls switched off | Ranking's median and worst | The control's | Calls' median and p99, of 441 |
@@ -121,3 +157,5 @@ half of that is its commits. Slots and deflating were not measured apart. The pr
 - **An event's reports** come in two round trips: times from every cloudlet, and then only the newest page. One trip would haul a page from each of 400.
   The hub reads each again under the ranking's own catalog before showing it.
 - **A feed** is a role below viewer, and not a viewer's token in the address, since addresses end up in proxies' logs and project files.
+- **A silent link** ends its part of a page after 2.2 s. It is judged by acknowledgements and not by the answer, so a cloudlet that must count an old epoch again still gets 8 s.
+- **A hub that lacks a call's ID** waits until it has all that the leader had, and says 503 if it cannot. Committing the decision unchecked would also do, but not for a reader.

@@ -48,6 +48,25 @@ Sampling the other kinds thinly beside it would be better, at more bytes and tim
 
 The regular ranking that followed those 14 queries took 0.51 s, as did the one before them. A query costs a cloudlet about 9 KB down and 2 KB up.
 
+### Where the time went
+
+A trace of each exchange, in virtual time with 400 cloudlets (seed 42, third epoch), put most of it in the scheme's crossing of a 64 kbps link. The wrong guess was that
+the scheme was its events. Taking back those under half the threshold saved only a fifth. Over half was guards, divided with the margin that a regular ranking keeps for later epochs.
+
+| Version | Top 100: scheme, time | Top 200 | Top 500 | A kind, 3 s before a cut |
+|---|---|---|---|---|
+| First | 12.4 KB, 3.8 s | 17.5 KB, 5.1 s | 28.0 KB, 6.6 s | 7.1 s |
+| Only contenders, guards divided from 70% and not 40%, and rests by price | 6.2 KB, 3.5 s, now with a pull | 10.4 KB, 4.2 s | 19.6 KB, 6.0 s | 5.6 s |
+| **And no guards below their resolution** | 3.9 KB, 2.2 s | 7.9 KB, 2.8 s | 21.2 KB, 5.2 s | 5.7 s |
+
+Learning adds 1 to 2 s of the hub's CPU, which virtual time leaves out. Keeping only contenders lost none of the true top 100 or 200 on two seeds, and 3 of 480 in the top 500.
+For a kind it saved 0.6 KB and raised false `unresolved`, so it begins past 100 new events. Dividing from 84% raised five or so false ones. Half the sample
+lost 1 of the top 100, 2 of the top 200 and 51 of the top 500, and was dropped. Without guards, the reply repeats what the regular ranking has proved, which is weaker.
+
+A flat rest of 3 s was both too long for a pull and too short for a long scheme, which could still be crossing at the cut. Each exchange now waits only if it would not end in time.
+**A query in the last seconds before a cut still misses 5 s.** Its count takes 2.3 s, and cannot begin until the ranking is out without risking that. Not built: sending
+the scheme down ahead and holding the answers at the cloudlets, and opening the guards that the sample shows warm, to spare the pull.
+
 ## The closer look, built and removed
 
 The first version examined heavy guards, as a regular ranking does. Over 24 queries it ran in 6, changed the true events shown in one
@@ -78,4 +97,3 @@ to three minutes. How much of that the queries caused was not measured.
 ## What is left
 
 - A faded event that a query finds again gets a `Q-` ID, since a snapshot keeps no faded events.
-- The hub learns on the goroutine that runs the rounds, for up to a second or two. That is why requests rest before the cut.

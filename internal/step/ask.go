@@ -41,7 +41,7 @@ func CheckQuery(q ranking.Query, r *rules.Rules) (ranking.Query, error) {
 // show. It reads no State and leaves none, so its result has no State or Snapshot either.
 func Ask(in Input, q ranking.Query, source Source) (*Result, error) {
 	from := in.From
-	in.State = &State{Version: Version, Epoch: in.Epoch, Catalog: from.Catalog, Closings: from.Closings}
+	in.State = &State{Version: Version, Epoch: in.Epoch, Catalog: from.Catalog, Closings: from.Closings, Ranked: from.Plan.Scores}
 	in.Absent = nil
 	r := newRun(in, source)
 	r.k, r.filter = q.K, filterOf(q, in.Rules)

@@ -33,6 +33,7 @@ func TestALongListOfCallsHoldsStillAndCanBeNarrowed(t *testing.T) {
 	h.Call("p0", apitest.Attic(301))
 	b.sees("#calls-count", "301 open calls")
 	b.sees(".call", "C-p0-300")
+	b.screenshot("long-calls.png")
 	b.click("#view button", "Renew it now")
 	b.sees(".call", "C-p0-301")
 
