@@ -180,8 +180,8 @@ func (s *adoption) belonging(home, w *wording) odds {
 		return never
 	case akin || home.kinds.Has(w.kind) || 2*count(members, func(it *item) bool { return it.Kinds.Has(home.kind) }) > len(members):
 		return total
-	case naming == 0 && s.wide(home.group):
-		return never // much else happens on the ground of a wide event
+	case naming == 0 && s.wide(home.group), home.onlyNear() || w.onlyNear():
+		return never // much else happens on the ground of a wide event, or near a landmark
 	case s.small() && placing == samePlace && len(w.pins)+len(home.pins) > 0 && w.few(home) && (s.isNeed(w.kind) || s.isNeed(home.kind)) && (home.gives == aBuilding || w.gives == aBuilding):
 		return total + otherKind
 	case minor && (s.isNeed(w.kind) || s.isNeed(home.kind)) && (w.few(home) || s.isBuilding(w.top)), minor && w.few(home) && s.varied(home):

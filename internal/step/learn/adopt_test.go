@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
 
@@ -84,5 +85,22 @@ func TestAnEventLeavesAPinThatProvesToBeAPlaceholder(t *testing.T) {
 	w.tell(gas, crowd{event: "fire", n: 3, text: "fire at Cypress School", at: at(0, 0)}).wantReview()
 	if got := w.catalog.Events[0].Shape; len(got) != 1 || got[0].Centre != mill.At {
 		t.Errorf("the leak is at %v, want %v", got, mill.At)
+	}
+}
+
+func TestTroublesNearOneLandmarkStayApartInAnyOrder(t *testing.T) {
+	mill := rules.Place{Name: "Mill Bridge", At: *at(0, 0)}
+	lat, lon := mill.At.Degrees()
+	texts := append(slices.Repeat([]string{"we need insulin"}, 3), slices.Repeat([]string{"a house is on fire"}, 4)...)
+	for range 2 {
+		slices.Reverse(texts)
+		w := newWorld(t, 1, mill)
+		for i, text := range texts {
+			r := report.Report{Text: text, Landmark: &report.Landmark{Name: mill.Name, Lat: lat, Lon: lon}}
+			w.evidence = append(w.evidence, Evidence{Features: w.extractor.Extract(&r, shelter), Site: shelter, Reporter: uint64(i), Value: 1, Weight: 1})
+			w.truth = append(w.truth, text)
+			w.wantReview()
+			w.wantIDs(nil)
+		}
 	}
 }

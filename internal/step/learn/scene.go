@@ -143,8 +143,16 @@ func (s *sample) namesBuilding(key string, standing catalog.Standing) bool {
 // oneBuilding reports whether a group without pins goes by a building of the heavier one's,
 // and one of them is a need.
 func (s *sample) oneBuilding(large, small *group) bool {
-	return (s.isNeed(large.kind) || s.isNeed(small.kind)) && s.isBuilding(small.top) &&
+	return (s.isNeed(large.kind) || s.isNeed(small.kind)) && s.isBuilding(small.top) && !large.onlyNear() && !small.onlyNear() &&
 		(large.top == small.top || large.goesBy(small.top))
+}
+
+// onlyNear reports whether most of g's reports only chose a landmark on the form. They are then placed less exactly than it is.
+func (g *group) onlyNear() bool {
+	members := thin(g.members())
+	return 2*count(members, func(it *item) bool {
+		return it.Source == feature.Gazetteer && slices.ContainsFunc(it.Phrases, func(p *feature.Phrase) bool { return p.At == it.Place && it.PrecisionM > p.ExtentM*3/2 })
+	}) > len(members)
 }
 
 func (s *sample) isNeed(k feature.Kind) bool { return s.kinds.Of(k).Need() }
