@@ -28,6 +28,49 @@ none of the first four of these. All figures are virtual time at 400 cloudlets.
 
 Over 18 runs of the nine shapes, with k from 1 to 1,000, the worst delay was 2.1 s, in at most three exchanges (before the fourth change). The city takes 0.9 to 1.8 s.
 
+## On real processes, computing is not free
+
+The city met its goal in virtual time, and took up to 5.1 s on real processes. The hub's log showed why: its first wait after the cut was for
+*evidence*. Learn had overrun the lead, and nothing was wrong with the proof.
+
+**The floor.** In a lead of 8 s, Learn needs one sample (0.3 s, and up to 3 s of bytes), one grouping of 20,000 votes (about 0.5 s of CPU), a commit and one way down.
+After the cut, a push is 0.35 s and a pull 0.65 s. The city did far more. With no k-th event the threshold is zero, so it took the densest second sample
+allowed, 80,000 votes, and grouped them to find nothing. It then put all thirty guards of every vote in a map, twice. Rank fetched that sample again, under the new scheme.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| The second sample holds 2 votes for each ms of lead, and at least 20,000, so the city's uniform sample serves. Only guards that several votes share are weighed | Hub's time for a step, 80 cloudlets, virtual time, one core | 4.3 to 6.2 s | 0.6 to 0.9 s |
+| | Evidence for a cloudlet and epoch | 3.6 KB | 1.2 KB |
+| | 80 real cloudlets, on a machine at a load of 100 to 190: median and worst delay | 3.6, 6.2 s | 1.3, 1.7 s |
+| | The same: all the hub's CPU for an epoch | 7.5 s | 3.6 s |
+| Late votes are expected at the epoch's own pace, before asking for all votes in place of a push | Flat scores, the first epoch of 20 s, virtual time | 6.1, 6.8 s | 2.1, 3.0 s |
+| No closer look at guards in a crowd too dense to list | The dense quarter, 400 cloudlets, seed 20 | 2.2 to 3.9 s | 1.0 to 1.2 s |
+| A push opens every bucket that was hot in the last one, and not twelve | One point, the same | 1.0 s | 0.4 s |
+
+The first two changes were timed only together. The sample's share of the hub's CPU was over half, by profile, and the map's a quarter.
+A sparser sample divides guards a little later, so the city's downlink in its second and third epochs is nearly twice what it was.
+
+Flat scores had a median of 0.8 s, from the length of the push, and drafts (sent ahead of the cut) cured that: 0.56 s on 80 real cloudlets, and at worst 1.57 s under load.
+**A cold start on flat scores in 20 s epochs still took 9 to 11 s there for its first two epochs.** The busiest cloudlet has 64 kbps, and must send 20 KB and take a catalog of 20 KB within 8 s.
+
+### A long ranking in short epochs
+
+`--k 1000` wants 30 s of lead, and epochs of 20 s give it 8. Virtual time hid how badly that ends.
+
+| Learn takes | Virtual time, settled | 80 real cloudlets, loaded machine |
+|---|---|---|
+| Three samples, the last of 80,000 | 3.1 to 3.6 s | Not run |
+| The last of 20,000 | 0.4 to 1.3 s, with runs of up to 11 s | 17 to 24 s, never catching up, and healthy cloudlets missing |
+| **One sample** | 0.5 to 1.3 s | 3.1 to 4.3 s, once 10 s, at a load of 200; all cloudlets |
+
+One sample finds only 840 to 910 events, and the ranking says `unexamined`. Most epochs count twice, and the hub's CPU between the counts is most of the real delay.
+With five-minute epochs all samples fit: 400 cloudlets take 1.2 to 1.4 s in virtual time, and the hub 10 s of CPU within the 30 s.
+
+### The search again
+
+Twenty-seven runs at 400 cloudlets (seeds 20 to 22) found the dense quarter above, and one ranking that **still takes 3.1 s**: the first of up to 2,000 tied events, in five exchanges.
+Every other took at most 1.3 s.
+
 ## Bytes: a goal missed
 
 What cloudlets send was always less than the text. With what they receive, it is more in 7 of the 18 runs. Payload for a
@@ -41,13 +84,17 @@ cloudlet and epoch, over the first three epochs:
 | Three events among households, k = 1,000 | 0.7 KB | 23.5 KB | 3.5 KB |
 | Daily, k = 1,000, third epoch | 3.2 KB | 26.8 KB | 11.8 KB |
 
-Every cloudlet gets the whole catalog, and a thousand changing events outweigh its own 400 reports. Three things were tried:
+Every cloudlet gets the whole catalog, and a thousand changing events outweigh its own 400 reports. Four things were tried:
 
 | Tried | Result |
 |---|---|
 | Guards no finer than a 250th | The city's downlink fell from 13.1 to 10.9 KB, when chance heaps of households filled most of it. Not worth a weaker proof. |
 | Reviewing an unsampled event only every eighth epoch, and admitting at half the threshold | The daily catalog at k = 1,000 fell from 22 to 9 KB an epoch, but grew to 4,000 events, and rank 1,000 scored less. Not kept. |
 | Sending the votes' devices outside the compressed part | 7% less evidence. Kept. |
+| A second sample of 30,000 votes at k = 1,000, in place of 60,000 | The catalog's changes fell from 20 to 10 KB an epoch, and rank 1,000 scored 196 in place of 215. Not kept: right events come first. With 80,000 it scored 212. |
+
+In the later search, 8 of 27 runs exceed the text over their first three or four epochs, by 1 to 82%. Most of that is the first catalog or the first divided guards,
+8 KB for the city. Daily at k = 1,000 stays over for good: it founds 600 light events in each epoch. An event takes 25 bytes, and a better code might save a quarter.
 
 ## Seeing what equality cannot
 
@@ -63,5 +110,22 @@ a part of the reporters at a time. That made everything slow: a sample took 1.5 
 A packed vote now carries its lot (a sample takes 0.04 s), sums carry on from the epoch before while the catalog stands, and a long window
 has 20 s more of lead. `BenchmarkWeekUnfaded` then ranks every epoch whole, within 1.7 s.
 
-**Memory still misses its goal of 150 MB:** it peaked at 238 MB, of which 39 were mapped files. The live heap was 112 MB: 24 of votes, 22 or more of
-the reader's caches, 16 of guard sums and 10 of the events' members. Two counts are now kept in place of six. A second run, after that and other changes, peaked at 301 MB, and was not profiled.
+Memory then peaked at 238 to 306 MB, against a goal of 150. Heap profiles of the same benchmark showed a live heap of 128 MB, and no single cause:
+
+| Live | Before | After | How |
+|---|---|---|---|
+| The reader's phrases and words | 35 MB | about 15 | A cloudlet's caches have 8,192 slots. `crest rank` keeps the large ones. |
+| Packed votes | 24 | 4 | Blocks past the 32nd go to unnamed files, with a checksum. This was the only part that grew with reports. |
+| The calls' tables | 19 to 28 | about 10 | Fewer entries, and hashed keys. |
+| Look-ups of old schemes, and the phrases that they held | up to 13 | 2 | One table for all matchers. |
+| The events' members | 7 | 4 | Four bytes each. |
+
+| Peak resident memory | |
+|---|---|
+| Before | 306 MB |
+| Smaller caches, and a limit on the runtime's memory that gives way to the live heap, in place of a percentage | 245 MB |
+| All of the table; counting on also keeps a heavy reporter's votes packed | 178 MB (highest mark, with the loading) |
+| The heap may grow by a fifth of its pointers' part, and not three fifths as a hub's | **154 MB**, and 135 to 145 most of the time |
+
+The worst delay was 0.8 s. Of the 154 MB, 34 to 43 are mapped files, mostly the program itself, and a few are the profiler's.
+A mapped file for the blocks was not built: its pages count while a pass reads them, and a fault in it is harder to explain than a failed read.

@@ -34,4 +34,9 @@ A seeded test shows that reports read alike whichever layer a place is in. Highe
 
 The second row was a surprise: the cloudlet still held the rules that it was installed with, and a cache of hashes kept a pointer into their places.
 An added place costs the hub 0.4 s of CPU in 4 s, in place of 9.7 s. `crest rule load` of such a file (17 MB) works with one hub and with three.
-It takes the hub to 589 MB and the cloudlet to 221 MB, since both files are indexed for a time. That is over the goal, and is left.
+It takes the hub to 589 MB and the cloudlet to 221 MB, since both files are indexed for a time.
+
+A limit on the runtime's memory that follows the live heap took that to 186 to 193 MB, and the hub to 464. An epoch takes a cloudlet 128 to 133 MB, and an added place 139.
+**Replacing one list of 500,000 places by another still misses the goal**, at about 165 MB afterwards, since the old one is kept for past epochs. Each takes 39 MB:
+13 of text, 10 of names, 7 for the speller, 5 of sounds and 4 more. Narrower fields would save about 4 MB of each, which is too little. Dropping the old index first would
+stop the cloudlet from reading for seconds, and so delay a ranking.
