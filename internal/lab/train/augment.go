@@ -63,8 +63,8 @@ func (w *writer) place(text string) string {
 		return w.expand(Message{Text: w.inLanguageOf(text, "{at/near/by} $named", "{en/por} $llamado")}).Text
 	}
 	return w.inLanguageOf(text,
-		"at ~|at ~ Market|at the old ~|at ~ Church|around ~ Plaza|near ~ Clinic|at ~ Mall|by ~ Warehouse|on my street|in this area|on our block|here|on ~ St|near ~ Market|at ~ School|in ~|by the ~ church|at 41 ~ Ave|at ~ Apartments|in ~ Heights|near ~ Bridge|at ~ and ~|at ~ Park|on ~ Road|at ~ Hospital",
-		"en ~|en mi barrio|aquí|en esta zona|en el parque ~|en la plaza ~|en la calle ~|cerca del Mercado ~|en la Escuela ~|en la colonia ~|frente a la iglesia ~|por el Puente ~|en el barrio ~")
+		"at ~|at ~ Market|at the old ~|at ~ Church|around ~ Plaza|near ~ Clinic|at ~ Mall|by ~ Warehouse|on my street|in this area|on our block|here|on ~ St|near ~ Market|at ~ School|in ~|by the ~ church|at 41 ~ Ave|at ~ Apartments|in ~ Heights|near ~ Bridge|at ~ and ~|at ~ Park|on ~ Road|at ~ Hospital|at 1270 ~ Drive|at 86 ~ Street",
+		"en ~|en mi barrio|aquí|en esta zona|en el parque ~|en la plaza ~|en la calle ~|cerca del Mercado ~|en la Escuela ~|en la colonia ~|frente a la iglesia ~|por el Puente ~|en el barrio ~|en calle ~ 1515|en avenida ~ 208|en ~ esquina ~")
 }
 
 // vary returns m with names filled in, and perhaps a place, a tag, a typo or other capitals.
@@ -234,13 +234,13 @@ func (w *writer) fromLexicon() (messages []Message) {
 			texts = append(texts, subject+" "+k.Signs[0], subject+" "+pick(w, k.Signs))
 		}
 		for _, text := range texts {
-			messages = append(messages, Message{Text: text, Stance: Trouble, Kinds: setOf(k.Name), MaybeDanger: mayEndanger&setOf(k.Name) != 0})
+			messages = append(messages, Message{Text: text, Stance: Trouble, Kinds: sense.SetOf(k.Name), MaybeDanger: mayEndanger&sense.SetOf(k.Name) != 0})
 		}
 	}
 	return messages
 }
 
-var mayEndanger = setOf("rescue", "medical", "security", "boat", "missing", "gas")
+var mayEndanger = sense.SetOf("rescue", "medical", "security", "boat", "missing", "gas")
 
 // rumourLike reports whether text is one short clause that would still read well after "is it true that".
 func rumourLike(text string) bool {

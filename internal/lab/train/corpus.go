@@ -6,7 +6,6 @@ import (
 	"embed"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strings"
 
 	"crest/internal/step/sense"
@@ -50,16 +49,6 @@ type Message struct {
 }
 
 const anyKind = sense.Set(1)<<len(sense.Kinds) - 1
-
-// setOf returns the named kinds. An unknown name adds nothing.
-func setOf(names ...string) (set sense.Set) {
-	for _, name := range names {
-		if i := slices.Index(sense.Kinds[:], name); i >= 0 {
-			set |= 1 << i
-		}
-	}
-	return set
-}
 
 // Corpus returns the model-written messages in corpus/.
 func Corpus() ([]Message, error) {
@@ -111,7 +100,7 @@ func parseLabel(words []string) (m Message, err error) {
 		m.Maybe = anyKind
 	}
 	for _, word := range words[1:] {
-		switch kind := setOf(strings.TrimLeft(word, "?-")); {
+		switch kind := sense.SetOf(strings.TrimLeft(word, "?-")); {
 		case word == "danger":
 			m.Danger = true
 		case word == "?danger":

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"crest/internal/step/sense"
 )
 
 //go:embed patterns.txt
@@ -49,7 +51,7 @@ func (w *writer) expand(m Message) Message {
 	}
 	for _, mark := range kindMark.FindAllStringSubmatch(m.Text, -1) {
 		if m.Stance != Chatter {
-			m.Kinds |= setOf(mark[1])
+			m.Kinds |= sense.SetOf(mark[1])
 		}
 	}
 	m.MaybeDanger = m.MaybeDanger || m.Stance == Trouble && m.Kinds&mayEndanger != 0

@@ -74,17 +74,17 @@ var looseLabels = []string{"transport", "floods", "fire", "search_and_rescue"}
 func munroMessage(row map[string]string) Message {
 	m := Message{Text: row["message"], Maybe: anyKind, MaybeDanger: row["search_and_rescue"] == "1" || row["medical_help"] == "1"}
 	for label, kinds := range munroKinds {
-		switch set := setOf(kinds...); {
+		switch set := sense.SetOf(kinds...); {
 		case row[label] != "1":
 			m.Maybe &^= set
 		case row["genre"] != "direct" || !slices.Contains(looseLabels, label):
-			m.Kinds |= setOf(kinds[0])
+			m.Kinds |= sense.SetOf(kinds[0])
 		default:
 			m.IfStated |= set
 		}
 	}
 	if row["medical_products"] == "1" {
-		m.Maybe |= setOf("medical")
+		m.Maybe |= sense.SetOf("medical")
 	}
 	switch {
 	case row["genre"] != "direct":
@@ -113,7 +113,7 @@ func Munro(dir, split string) (texts []string, labels [][]sense.Set, err error) 
 		var has []sense.Set
 		for label, kinds := range munroKinds {
 			if row[label] == "1" {
-				has = append(has, setOf(kinds...))
+				has = append(has, sense.SetOf(kinds...))
 			}
 		}
 		texts, labels = append(texts, row["message"]), append(labels, has)

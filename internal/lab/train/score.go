@@ -78,9 +78,9 @@ func (j *Judge) Score(messages []Message) *Scores {
 			s.FalseEvents.add(counts && f.Kind != 0)
 		}
 		if m.Stance == Trouble && m.Kinds != 0 {
-			right = right && setOf(kinds...)&m.Kinds != 0
+			right = right && sense.SetOf(kinds...)&m.Kinds != 0
 			s.RightKind.add(right)
-			s.RightMain.add(right && setOf(kinds[0])&(m.Kinds|m.Maybe) != 0)
+			s.RightMain.add(right && sense.SetOf(kinds[0])&(m.Kinds|m.Maybe) != 0)
 		}
 		if m.Stance == Dispute {
 			s.Disputes.add(disputes)
@@ -107,8 +107,8 @@ func (j *Judge) ScoreMunro(dir, split string) (precision, recall Share, err erro
 	for i, text := range texts {
 		_, names := j.read(text, nil)
 		for _, kinds := range munroKinds {
-			set := setOf(kinds...)
-			found, labelled := setOf(names...)&set != 0, slices.Contains(labels[i], set)
+			set := sense.SetOf(kinds...)
+			found, labelled := sense.SetOf(names...)&set != 0, slices.Contains(labels[i], set)
 			if found {
 				precision.add(labelled)
 			}

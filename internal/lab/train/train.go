@@ -202,8 +202,8 @@ func (t *trainer) hideNames(text *sense.Text) {
 func (t *trainer) add(m Message, lenient bool) {
 	text := t.reader.Example(&report.Report{Text: m.Text, Tags: m.Tags})
 	m.Kinds |= m.IfStated & text.Stated()
-	if m.Kinds&setOf("building") != 0 {
-		m.Kinds |= text.Clued() & setOf("collapse") // which most labels leave out
+	if m.Kinds&sense.SetOf("building") != 0 {
+		m.Kinds |= text.Clued() & sense.SetOf("collapse") // which most labels leave out
 	}
 	if !lenient {
 		m.Maybe &= text.Clued()

@@ -75,7 +75,7 @@ func TestParseReadsLabelsAndNamesABadLine(t *testing.T) {
 		t.Fatal(got, err)
 	}
 	if m := got[0]; m.Text != "up on the roof" || !slices.Equal(m.Tags, []string{"sos"}) || m.Stance != Trouble || !m.Danger ||
-		m.Kinds != setOf("rescue") || m.Maybe != setOf("flood") || m.Not != setOf("fire") {
+		m.Kinds != sense.SetOf("rescue") || m.Maybe != sense.SetOf("flood") || m.Not != sense.SetOf("fire") {
 		t.Errorf("got %+v", m)
 	}
 	for _, text := range []string{"\nno label", "\n=", "\n= rumour", "\n= trouble flod"} {

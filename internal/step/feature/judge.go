@@ -1,7 +1,6 @@
 package feature
 
 import (
-	"math/bits"
 	"slices"
 	"strings"
 	"unicode"
@@ -93,15 +92,11 @@ func (r *reading) cleared(found *tally) (kinds KindSet) {
 // that the lexicon found stated first, that stays the main one: it is the same in
 // more of an event's reports than the highest score is.
 func (r *reading) chooseKinds(f *Features, found *tally, v *trained.Verdict, own KindSet) {
-	lead, kinds, best := f.Kind, own|(found.by[labeled]|found.by[backdrop])&^r.cleared(found)&^r.bridge.fromModel(v.Foretold), Kind(0)
-	top := -1
-	for rest := uint64(v.Kinds); rest != 0; rest &= rest - 1 {
-		output := bits.TrailingZeros64(rest)
-		if k := r.bridge.kindOf[output]; k != 0 {
-			if kinds |= 1 << k; top < 0 || v.Scores[output] > v.Scores[top] {
-				top, best = output, k
-			}
-		}
+	known := v.Kinds & r.bridge.known
+	lead, best := f.Kind, Kind(0)
+	kinds := own | (found.by[labeled]|found.by[backdrop])&^r.cleared(found)&^r.bridge.fromModel(v.Foretold) | r.bridge.fromModel(known)
+	if known != 0 {
+		best = r.bridge.fromModel(v.Main(known)).lowest()
 	}
 	switch {
 	case lead != 0 && found.first[lead] >= len(r.text.Tokens) && (kinds == 0 || v.Guessed): // a tag's hint
@@ -112,8 +107,6 @@ func (r *reading) chooseKinds(f *Features, found *tally, v *trained.Verdict, own
 		best = own.lowest()
 	case best == 0 && kinds != 0:
 		best = kinds.lowest()
-	case best == r.bridge.kindOf[trained.Collapse] && kinds.Has(r.bridge.kindOf[trained.Building]):
-		best = r.bridge.kindOf[trained.Building] // which says what fell
 	}
 	f.Kinds, f.Kind, f.Guessed = kinds, best, best != 0 && !(own|found.atLeast(hinted)|f.Kinds&^found.by[faint]).Has(best)
 }

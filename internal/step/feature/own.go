@@ -13,7 +13,9 @@ import (
 // bridge joins the model, which was taught the built-in lexicon, to the rules in force.
 type bridge struct {
 	// kindOf gives the kind of each of the model's, or zero for one that the rules lack.
-	kindOf  [len(trained.Kinds)]Kind
+	kindOf [len(trained.Kinds)]Kind
+	// known holds those that the rules have.
+	known   trained.Set
 	outputs [rules.MaxKinds + 1]trained.Set
 	// changes holds the entries that the operator added, moved or removed, by their first word.
 	changes map[string][]change
@@ -39,7 +41,9 @@ func newBridge(l *rules.Lexicon) *bridge {
 		if output := slices.Index(trained.Kinds[:], old.Name); output >= 0 {
 			k := heir(l, old)
 			b.kindOf[output], taught[k] = k, append(taught[k], old)
-			b.outputs[k] |= 1 << output
+			if b.outputs[k] |= 1 << output; k != 0 {
+				b.known |= 1 << output
+			}
 		}
 	}
 	for i := range l.Kinds {

@@ -9,6 +9,7 @@ package sense
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -21,11 +22,23 @@ var Kinds = [...]string{
 	"supplies", "tsunami", "collapse",
 }
 
-// The kinds that the code treats specially.
-var (
-	Building, Collapse = slices.Index(Kinds[:], "building"), slices.Index(Kinds[:], "collapse")
-	rescue             = slices.Index(Kinds[:], "rescue")
-)
+var rescue = slices.Index(Kinds[:], "rescue")
+
+// causes gives, for a kind that says only what came of something, the kinds that say what that was.
+var causes = map[Set]Set{
+	SetOf("collapse"): SetOf("building"),
+	SetOf("death"):    SetOf("building", "collapse", "explosion", "fire", "crash", "landslide", "tornado"),
+}
+
+// SetOf returns the named kinds. An unknown name adds nothing.
+func SetOf(names ...string) (set Set) {
+	for _, name := range names {
+		if i := slices.Index(Kinds[:], name); i >= 0 {
+			set |= 1 << i
+		}
+	}
+	return set
+}
 
 // Set has bit n set for Kinds[n].
 type Set uint64
@@ -61,7 +74,7 @@ const (
 	// troubleBar is above zero because most training messages are troubles.
 	troubleBar = Unit
 	// dangerBar is low because a missed call costs more than a false one.
-	dangerBar = -2 * Unit
+	dangerBar = -7 * Unit / 3
 	kindBar   = 3 * Unit / 4
 	// rescueCredit is the most by which a danger lowers the bar for a rescue.
 	rescueCredit = 2 * Unit
@@ -93,6 +106,20 @@ type Verdict struct {
 	// Scores holds the score of each kind and of Danger. Trouble's is its lead over
 	// every other stance, and Dispute's its lead over the asides.
 	Scores [Outputs]int32
+}
+
+// Main returns the best of some of v's kinds, or none. A death toll yields to the collapse that it is of.
+func (v *Verdict) Main(among Set) (best Set) {
+	for rest := among; rest != 0; rest &= rest - 1 {
+		k := bits.TrailingZeros64(uint64(rest))
+		if best == 0 || v.Scores[k] > v.Scores[bits.TrailingZeros64(uint64(best))] {
+			best = 1 << k
+		}
+	}
+	if among != best && among&causes[best] != 0 {
+		return v.Main(among & causes[best])
+	}
+	return best
 }
 
 type sums [Outputs]int32
