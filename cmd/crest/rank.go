@@ -70,8 +70,8 @@ all its reports count in one epoch, as they would if it were imported.`,
 }
 
 func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
-	const growthPercent = 60 // keeps 2 million reports within 1 GB
-	heap.CollectAt(growthPercent)
+	heap.CollectAt(200)
+	heap.Within(860<<20, 80) // keeps 2 million reports within 1 GB
 	inputs := []string{path, f.fleet, f.steps, f.PlacesFile, f.RulesFile}
 	if err := cmp.Or(checkOutput("--labels", f.labels, inputs), checkOutput("--calls", f.calls, append(inputs, f.labels))); err != nil {
 		return err
