@@ -198,7 +198,7 @@ func (t *trainer) hideNames(text *sense.Text) {
 
 // add makes an example of m. If lenient, a kind that the lexicon finds stated in
 // a trouble is not held against the model, since the label may just have left it out.
-// Otherwise an unlabelled kind is held against it, unless the lexicon has some clue to that.
+// Otherwise, of a text with some kinds labelled, any other is held against it unless the lexicon has some clue to that.
 func (t *trainer) add(m Message, lenient bool) {
 	text := t.reader.Example(&report.Report{Text: m.Text, Tags: m.Tags})
 	m.Kinds |= m.IfStated & text.Stated()
@@ -206,8 +206,10 @@ func (t *trainer) add(m Message, lenient bool) {
 		m.Kinds |= text.Clued() & sense.SetOf("collapse") // which most labels leave out
 	}
 	if !lenient {
-		m.Maybe &= text.Clued()
 		t.hideNames(text)
+	}
+	if !lenient && m.Maybe != anyKind {
+		m.Maybe &= text.Clued()
 	}
 	if lenient && m.Stance != Chatter {
 		m.Maybe |= text.Stated() &^ m.Not

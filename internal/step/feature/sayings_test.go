@@ -144,6 +144,15 @@ func TestStanceKindsAndDanger(t *testing.T) {
 	})
 }
 
+func TestADangerStandsInALongText(t *testing.T) {
+	calm := strings.Repeat("we had coffee on the porch and talked about the garden. ", 12)
+	checkReadings(t, rules.Default(), map[string]string{
+		"we are trapped in the attic, " + calm:        "happening danger",
+		calm + "my son is not breathing":              "happening danger",
+		calm + "there is a tree down on the driveway": "-danger",
+	})
+}
+
 func TestADenialStandsWhateverFollowsIt(t *testing.T) {
 	cases := map[string]string{}
 	for _, denial := range []string{"There is no fire", "There is no gas leak", "Nobody is trapped", "No ambulance needed", "No hace falta ambulancia"} {

@@ -74,7 +74,7 @@ const (
 	// troubleBar is above zero because most training messages are troubles.
 	troubleBar = Unit
 	// dangerBar is low because a missed call costs more than a false one.
-	dangerBar = -7 * Unit / 3
+	dangerBar = -2 * Unit
 	kindBar   = 3 * Unit / 4
 	// rescueCredit is the most by which a danger lowers the bar for a rescue.
 	rescueCredit = 2 * Unit
@@ -151,13 +151,29 @@ func (m *Model) Read(t *Text) Verdict {
 	if t.plain {
 		trouble += plainCredit
 	}
-	v.Trouble = v.Foreign || trouble > troubleBar
+	call := m.buriedCall(t) && (trouble > troubleBar || v.Scores[Dispute] <= 0)
+	v.Trouble = v.Foreign || call || trouble > troubleBar
 	v.Dispute = !v.Trouble && v.Scores[Dispute] > 0
-	v.Danger = v.Trouble && v.Scores[Danger] > dangerBar
+	v.Danger = call || v.Trouble && v.Scores[Danger] > dangerBar
 	if !v.Foreign {
 		v.readKinds(t, &whole, m.live(t, v.Trouble), strange > 0)
 	}
 	return v
+}
+
+// longTokens is the length of text past which the sum of its words says little.
+const longTokens = 40
+
+// buriedCall reports whether t is long, and has a clause that is by itself a sure danger.
+// That stands, however many calm words are around it.
+func (m *Model) buriedCall(t *Text) bool {
+	for i := 0; i < len(t.sums) && len(t.Tokens) > longTokens; i++ {
+		alone := t.sums[i : i+1]
+		if trouble, _ := stance(&m.bias, alone); trouble > troubleBar && judge(Danger, &m.bias, alone) > Unit {
+			return true
+		}
+	}
+	return false
 }
 
 // stance returns by how much a trouble outscores every other stance, and a
