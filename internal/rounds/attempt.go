@@ -170,8 +170,8 @@ func (a *attempt) pose(i int, ask func(i int) *question) *question {
 	if !p.available(k.epoch, a.c.now) || !p.link.holds(k.vocabulary) || !a.c.affords(a.job, p, q) {
 		return nil
 	}
-	if a.c.outbox.post(p, k, q, a.c.now); a.job.recounts && q.Sums != nil && q.Sums.Push != nil {
-		a.job.recount = q
+	if a.c.outbox.post(p, k, q, a.c.now); q.Sums != nil && q.Sums.Push != nil && q.Sums.Push.Events != bounds.Silent {
+		a.job.push = q
 	}
 	return q
 }

@@ -170,7 +170,7 @@ func (c *Coordinator) startWith(j *job) []*peer {
 		if _, counted := j.counted[p]; counted || j.revision == 0 {
 			return p.available(j.epoch, c.now) || p.pushed(j.epoch)
 		}
-		joins := p.available(j.epoch, c.now) && !p.lags(c.now) || p.pushed(j.epoch) && p.link == nil
+		joins := p.available(j.epoch, c.now) && (!p.lags(c.now) || p.pushed(j.epoch)) || p.pushed(j.epoch) && p.link == nil
 		straggler = straggler || joins && p.pushed(j.epoch) && c.now.Before(c.settings.End(j.epoch).Add(publishBy))
 		return joins
 	})

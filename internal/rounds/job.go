@@ -15,11 +15,12 @@ type job struct {
 	learns bool
 	// prepares is true of a Rank whose Learn this hub has just made, so that it has the samples.
 	prepares bool
-	// recounts is true once an attempt has counted under a second scheme, and recount is the latest push that it asked for since.
+	// recounts is true once an attempt has counted under a second scheme.
 	recounts bool
-	recount  *question
-	attempt  *attempt
-	effort   Effort
+	// push is the latest question that began a count.
+	push    *question
+	attempt *attempt
+	effort  Effort
 	// demand is nil but for a ranking on demand.
 	demand *demand
 

@@ -29,6 +29,8 @@ type question struct {
 	replyBytes int
 	// replaced means that a later question has taken its place. Its answer may be on its way even so.
 	replaced bool
+	// aside means that it was put to a cloudlet outside the attempt, so no ranking waits for it.
+	aside bool
 	// due is when the answer can first be made. The others are set on sending.
 	due, sent, lagsAt, deadline time.Time
 }

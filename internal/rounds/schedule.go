@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/rounds/bounds"
 	"crest/internal/step"
 	"crest/internal/step/tally"
 )
@@ -65,6 +66,7 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 	if a := j.attempt; a != nil && j.learns && a.outdated() {
 		j.abandon()
 	}
+	c.askLeftOut(j) // before they join
 	peers := c.members(j)
 	c.gather(j.epoch)
 	done, err := c.drive(j, peers, func([]*peer) bool { return true })
@@ -72,7 +74,7 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 		return nil, err
 	}
 	c.askAhead()
-	c.askLeftOut(j)
+	c.askLeftOut(j) // the push may be new
 	c.askSamples(j.attempt)
 	if !c.reached(c.cutOf(j)) || !done || !j.learns && c.awaitsLaggard(j) {
 		return nil, nil
@@ -114,7 +116,9 @@ func (c *Coordinator) members(j *job) []*peer {
 	if !c.now.Before(c.cutOf(j)) && len(joiners) <= len(a.peers) && !c.musters(a) {
 		// One that joins a recount would change the catalog again, and with it every answer.
 		tooLate := j.learns || j.recounts || !c.now.Before(c.cutOf(j).Add(publishBy))
-		joiners = slices.DeleteFunc(joiners, func(p *peer) bool { return tooLate || !p.pushed(j.epoch) })
+		joiners = slices.DeleteFunc(joiners, func(p *peer) bool {
+			return tooLate || !p.pushed(j.epoch) || a.in.Prepares && len(p.epochs[j.epoch].loads) == 0
+		})
 	}
 	if len(joiners) == 0 {
 		return a.peers
@@ -143,23 +147,32 @@ func (c *Coordinator) musters(a *attempt) bool {
 func (c *Coordinator) awaitsLaggard(j *job) bool {
 	return !j.recounts && !c.reached(c.cutOf(j).Add(publishBy)) && slices.ContainsFunc(without(c.peers, j.attempt.peers), func(p *peer) bool {
 		q := p.asking(j.epoch, tally.Final)
-		return q != nil && p.available(j.epoch, c.now) && (!c.reached(p.lagsAt().Add(grace)) || !c.reached(c.cutOf(j).Add(resentBy)))
+		return q != nil && !q.aside && p.available(j.epoch, c.now) && (!c.reached(p.lagsAt().Add(grace)) || !c.reached(c.cutOf(j).Add(resentBy)))
 	})
 }
 
-// askLeftOut puts a recount to the cloudlets that lagged before it, so that the revision
-// that takes them in needs no round trip of its own.
+// askLeftOut puts the latest push to the cloudlets that the job is without. One that joins then
+// waits for nobody's sample before it pushes, and a revision needs no round trip of its own.
 func (c *Coordinator) askLeftOut(j *job) {
-	q := j.recount
-	if q == nil {
+	if j.learns || j.attempt == nil {
 		return
 	}
 	for _, p := range without(c.peers, j.attempt.peers) {
-		if !p.pushed(j.epoch) || !p.available(j.epoch, c.now) || p.asking(j.epoch, tally.Final) != nil {
+		if !p.available(j.epoch, c.now) || p.asking(j.epoch, tally.Final) != nil {
 			continue
 		}
-		if k := p.epochs[j.epoch]; k.whole == nil && k.partials[q.under.Digest] == nil && p.link.holds(k.vocabulary) {
-			c.outbox.post(p, k, sumsQuestion(q.under, q.Sums), c.now)
+		k := c.about(p, j.epoch, j.attempt.in.Rules)
+		q := c.wholeQuestion(p, k)
+		if q == nil && j.push != nil && k.partials[j.push.under.Digest] == nil {
+			request := *j.push.Sums
+			if request.Latest != nil {
+				request.Latest = &bounds.Draw{Stride: request.Latest.Stride, Limit: step.Producer{Budget: p.Budget}.LatestLimit(c.settings)}
+			}
+			q = sumsQuestion(j.push.under, &request)
+		}
+		if q != nil && k.whole == nil && p.link.holds(k.vocabulary) {
+			q.aside = true
+			c.outbox.post(p, k, q, c.now)
 		}
 	}
 }

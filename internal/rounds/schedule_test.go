@@ -12,6 +12,7 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/message"
+	"crest/internal/step/tally"
 )
 
 func TestAFleetThatRestartsAtTheCutIsWaitedFor(t *testing.T) {
@@ -167,7 +168,8 @@ func TestACloudletThatCallsAgainHasItsAnswerVoided(t *testing.T) {
 	f := newIdleFleet(t, 4)
 	f.runUntil(19900 * time.Millisecond)
 	f.deaf = func(id string, _ int64) bool {
-		return id == "p0" && f.clock.Before(benchStart.Add(20700*time.Millisecond))
+		since := f.clock.Sub(benchStart)
+		return id == "p0" && since < 20700*time.Millisecond || id == "p1" && since >= 20500*time.Millisecond && since < 21*time.Second
 	}
 	f.runUntil(20500 * time.Millisecond)
 	f.call("p1")
@@ -209,5 +211,19 @@ func TestAWeekOfFlappingLeavesNothingBehind(t *testing.T) {
 	}
 	if f.eachQuestion(func(*question) { kept++ }); kept > 30 || len(f.sizes(week-2)) == 0 {
 		t.Errorf("after %d rankings the hub keeps %d epochs, questions and goroutines", len(f.published), kept)
+	}
+}
+
+func TestACloudletThatStillOwesItsSampleIsAskedForItsPushAllTheSame(t *testing.T) {
+	f := newIdleFleet(t, 4)
+	f.runUntil(11 * time.Second)
+	f.hangUp("p3")
+	f.runUntil(19500 * time.Millisecond)
+	f.call("p3")
+	f.runUntil(19600 * time.Millisecond)
+	f.tasks["p3"] = slices.DeleteFunc(f.tasks["p3"], func(t *Task) bool { return t.At() == tally.Early })
+	f.runUntil(20500 * time.Millisecond)
+	if got := f.sizes(1); len(got) == 0 || got[len(got)-1] != [2]int{4, 0} {
+		t.Errorf("the revisions have %v producers and missing", got)
 	}
 }
