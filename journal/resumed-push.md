@@ -17,12 +17,31 @@ the whole sample, learning, and a second push.
 `crest-bench simulate --fail-at 0s` on the daily case (seed 6101) then gives 2.00 to 2.06 s, and about 500 more bytes of sums and requests in that epoch. The sample is sent again
 for the next Learn, 470 bytes more than usual, where nobody waits for it.
 
-## Options that were not built
+## Three designs
 
-- **The new leader asks first, before the Hello.** It is as quick. But a question names slots of the cloudlet's catalogs, which only the Hello tells,
-  so it would have to carry digests and a way to say "I lack that".
-- **Cloudlets push to all three hubs.** The floor would fall to the election alone, 1.2 s, for three times the push's bytes in every epoch and a follower that
-  takes part in sessions. The goal is 2.5 s.
+`crest-bench simulate --fail-at 0s --handover NAME`: 400 cloudlets, 150,000 reports an hour, seed 31, three failovers each. The election takes 1.2 s.
+Bytes are IP bytes of a mean cloudlet in the epoch of the failover, both ways, without handshakes, keep-alives or calls. An epoch without one takes 2.5 to 3.1 KB.
+
+| `--handover` | Design | Delay, s | Bytes |
+|---|---|---|---|
+| `ask` | The new leader asks once it has the Hello | 2.58 | 3,560 to 4,030 |
+| **`resume`** | The push rides on the handshake | 1.95 to 1.97 | 3,430 to 3,930 |
+| `standby` | A follower holds a link and the push already | 1.20 | 3,430 to 3,950 |
+
+Standby is simulated only in the epoch of the failover. It would have to pay in every epoch, and for two followers: each copy is the 0.6 to 1 KB by which
+a failover exceeds its neighbours, which takes the daily case past its 4 KB. Followers would also send, so each budget would have to be split among hubs.
+Resume meets the goal of 2.5 s for nothing. Standby is the design to build if the goal falls below 2 s, or must hold with a pull.
+[link-handshake.md](link-handshake.md#a-new-leader) compares the handshakes under these, and finds that links alone, without the pushes, gain nothing.
+
+One more was not built. **The new leader asks first, before the Hello.** It is as quick. But a question names slots of the cloudlet's catalogs, which only the Hello tells,
+so it would have to carry digests and a way to say "I lack that".
+
+## When the push is not enough
+
+A new leader has no samples, so a heavy guard costs it a pull, the whole sample and a recount: 5.5 s for a surge among 40 cloudlets, of which the sample took 2.2 s.
+Sending for the sample along with the pull gives 4.9 s. Even a single extra round trip would miss the goal.
+
+A small load has no push to resume, since cloudlets send their votes instead. A new leader asked for the sample and then for the rest, which took 3.1 s. It now asks once.
 
 ## Safety
 
@@ -31,7 +50,7 @@ A bound holds whatever floors the old leader chose. Otherwise it drops the answe
 
 ## Waiting for the fleet
 
-A new leader waited for 1.5 s without a new call before it gave up on the rest. With nine in ten linked it now waits 0.2 s, since a latecomer costs only a revision.
+A new leader waited for 1.5 s without a new call before it gave up on the rest. That now shrinks with the share that is still awaited, to 0.2 s, since a latecomer costs only a revision.
 
 ## When to publish without a cloudlet
 
