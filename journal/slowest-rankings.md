@@ -15,10 +15,6 @@ died only in calm weather, and nobody had run it with a surge and fades together
 | Fades, p99 | 2.8 | About two links of 64 kbps are in a fade at each cut, of 0.47 s on average. The longest of 200 is 2.5 s. |
 | The leader dies | 1.95 | The election, and a round trip ([resumed-push.md](resumed-push.md)). |
 
-## Where it stands
-
-LONG
-
 ## A hub that fell behind and stayed there
 
 Once an epoch was late, the next one's Learn and Rank took four or five exchanges, which with one laggard in each is an epoch of 5 s. `storm` in the simulation's tests
@@ -37,7 +33,7 @@ Cells are the p90 and the worst delay in seconds, and how many rankings took ove
 | And cloudlets outside the ranking are asked for their push too | 2.8, 7.1, 3 | |
 
 We blamed the waits for laggards first, and the largest gain was elsewhere. An overdue epoch goes without a Learn, and so counted without samples. Where unmatched reports have no guards it then
-always found that it needed them, and began again: six exchanges, where a Learn and a Rank take four. The price of all this is that a first revision lacks 1.5 to 1.65 cloudlets, not 1.48.
+always found that it needed them, and began again: five or six exchanges, where a Learn and a Rank take four. The price of all this is that a first revision lacks 1.5 to 1.65 cloudlets, not 1.48.
 
 On real processes, `torture --seed 5 --hubs 3 --for 80s --rate 120` went from a median of 4.3 s, a worst of 11.6 s and four missed deadlines to 2.7 s, 7.4 s and none. Those are single runs, at a load of about 150.
 
@@ -65,7 +61,7 @@ learns a slightly different one, and asks everybody again. Among hundreds of fad
 |---|---|
 | Never hurry an exchange that a dropout would void | Three surges took 2.4, 2.5 and 4.0 s. But a dead cloudlet then costs its whole deadline, and the storm's worst went from 8.4 to 14 s. |
 | The same, only once a laggard of this step has turned out to be alive | The same figures. The storm's slow links prove it just as well. |
-| **Then wait only for 1.6 s of silence** | The storm's worst is 9.5 s. |
+| **Then wait only for 1.6 s of silence** | The surges took 2.5, 3.4 and 2.5 s, with the changes below, and the storm's worst is 9.5 s. |
 | Let the step name the dropouts as its teachers, and keep the event | Not built. It is the only way to make a death in the recount free. But a step would have two lists of producers, and under fades the ranking waits for the slowest healthy link anyway. |
 
 Those who lagged before the recount were asked for it only after the ranking, which cost their revision 0.65 s. They now get it with everybody else.

@@ -162,7 +162,7 @@ func (c *Coordinator) askLeftOut(j *job) {
 			continue
 		}
 		k := c.about(p, j.epoch, j.attempt.in.Rules)
-		q := c.wholeQuestion(p, k)
+		q := j.attempt.wholeAtOnce(p, k)
 		if q == nil && j.push != nil && k.partials[j.push.under.Digest] == nil {
 			request := *j.push.Sums
 			if request.Latest != nil {

@@ -23,20 +23,33 @@ func (a *attempt) Load(at tally.Moment) (total tally.Load, _ error) {
 	err := a.gather(forEvidence,
 		func(i int) bool { _, ok := a.known[i].loads[at]; return ok },
 		func(i int) *question {
-			p := a.peers[i]
-			q := a.c.loadQuestion(p, a.in.Rules, tally.Query{At: at, Stride: a.in.Stride()})
-			// Once the epoch has ended, all of a small load comes as quickly, and takes the place of the push too.
-			if whole := a.c.wholeQuestion(p, a.known[i]); whole != nil && a.job == a.c.regular && a.pastEnd() && int64(q.replyBytes) < p.Budget/3 {
-				whole.Sample.MostNew = max(whole.Sample.MostNew, min(q.Sample.MostNew, q.Sample.Limit))
-				whole.replyBytes = max(whole.replyBytes, q.replyBytes)
-				return whole
+			if a.job == a.c.regular && a.pastEnd() {
+				if q := a.wholeAtOnce(a.peers[i], a.known[i]); q != nil {
+					return q
+				}
 			}
-			return q
+			return a.c.loadQuestion(a.peers[i], a.in.Rules, tally.Query{At: at, Stride: a.in.Stride()})
 		})
 	for _, k := range a.known {
 		total.Add(k.loads[at])
 	}
 	return total, err
+}
+
+// wholeAtOnce is wholeQuestion for a cloudlet that may not have given its sample. All
+// of a small load comes as quickly as that would, and takes the place of the push too.
+func (a *attempt) wholeAtOnce(p *peer, k *knowledge) *question {
+	whole := a.c.wholeQuestion(p, k)
+	if whole == nil {
+		return nil
+	}
+	q := a.c.loadQuestion(p, a.in.Rules, tally.Query{At: tally.Early, Stride: a.in.Stride()})
+	if int64(q.replyBytes) >= p.Budget/3 {
+		return nil
+	}
+	whole.Sample.MostNew = max(whole.Sample.MostNew, min(q.Sample.MostNew, q.Sample.Limit))
+	whole.replyBytes = max(whole.replyBytes, q.replyBytes)
+	return whole
 }
 
 func (c *Coordinator) loadQuestion(p *peer, r *rules.Rules, q tally.Query) *question {
