@@ -44,6 +44,9 @@ func (s *sample) together(large, small *group) odds {
 		}
 		return s.areasTogether(large, small)
 	}
+	if s.isPatchOf(large, small) {
+		return grave
+	}
 	names, rest := s.oneness(large, small)
 	switch {
 	case rest < -decisive && names+rest < -decisive || s.twoHouses(large, small):
@@ -57,6 +60,14 @@ func (s *sample) together(large, small *group) odds {
 	// Two events may share a spot and its name, so those cannot show that kinds go together.
 	kinship := s.kinship(large, small)
 	return min(rest+min(kinship-stacked, 0), kinship) - min(s.nicknamesDiffer(large, small), decisive)
+}
+
+// isPatchOf reports whether small is only those people on the ground of a wide event who name one landmark
+// there. A scene of its own would be tighter, or stand out from that ground.
+func (s *sample) isPatchOf(large, small *group) bool {
+	whole, part := large.extent(), small.extent()
+	return large.kind == small.kind && s.kinds.Of(large.kind).Spreads() && s.wide(large) && 4*small.mass <= large.mass &&
+		whole.centre.Distance(part.centre) <= 2*whole.spreadM && 2*part.spreadM > 3*s.noiseM && 2*count(small.pins, inPeak) <= len(small.pins)
 }
 
 // nicknamesDiffer returns the evidence that two groups of different kinds mix their names
