@@ -10,6 +10,8 @@ each would fail more than half of all runs. So the whole suite was run in a loop
 | The short torture | An emptied cloudlet's log had grown past its old cuts. A `Learn` step replayed from it passed, but left another catalog, and `crest verify` blamed the next ranking, which did not count that cloudlet. | The product's | The doubt lasts until the next checkpoint. |
 | A ranking on demand names a cloudlet that has just gone | With light leaders the hub holds every vote from the second epoch on, and rightly answered in full. The test passed only if its reports all fell in the cluster's first epoch. | The test's | Heavy leaders, and a settled cluster. |
 | The short torture, 4 runs in 60 | A report that repeated its unlisted landmark's name was taken to name another place, and lost its position. An event learnt from it alone had none, and a ranking for an area left that report out. | The product's | The landmark places it. |
+| Every page fits every screen | The board finished drawing a past epoch between a change of address and its event, and put the old address back. A click was lost. | The product's | A view is dropped if the address has moved on. |
+| An upgrade from a backup | A photo that was hidden only by its ID came back as a smaller preview, with another ID. | The product's | It stays hidden at any size. |
 
 ## A wrong guess
 

@@ -160,7 +160,8 @@ export class Board {
   /** Draws the view that the address names, from the newest data. */
   async show() {
     if (!this.status) return;
-    const [, wanted = "", argument = ""] = location.hash.split("/");
+    const address = location.hash;
+    const [, wanted = "", argument = ""] = address.split("/");
     const name = Object.hasOwn(views, wanted) ? wanted : "live";
     const turn = ++this.#showing;
     /** @type {Shown} */
@@ -173,7 +174,8 @@ export class Board {
       if (byId("view").dataset.hash === location.hash) return;
       shown = { nodes: [make("p", "notice", messageOf(error))] };
     }
-    if (turn !== this.#showing) return;
+    // The address changes before its event comes, and must not be put back meanwhile.
+    if (turn !== this.#showing || address !== location.hash) return;
     this.#shown = shown;
     if (shown.hash) history.replaceState(history.state, "", shown.hash);
     document.body.dataset.view = name;
