@@ -36,3 +36,19 @@ Spreading spare packets over 20 ms in place of 60 gained 14 ms in the last row, 
 fades of under 30 ms were not measured. Nothing changed with fades of 300 ms, where the median stays at 1.55 to 1.6 s.
 
 A summary now names the buckets that have gone and the levels that have changed, where it gave two bits for each. That is what keeps a quiet cloudlet's 400 ceilings out of its last packet.
+
+## With 400 real processes
+
+The daily command, alternately with e62e221 on an idle machine of 32 cores, three seeds, four timed epochs each. The median was 0.73, 0.60 and 0.59 s, against 0.64, 0.62 and 0.58.
+**That is level, not faster, and misses 0.5 s.** The run itself keeps 24 cores and one disk busy, and every stage but the link waits for them. Milliseconds, over the twelve epochs:
+
+| Stage | Now | Its floor | e62e221 |
+|---|---|---|---|
+| The latest cloudlet's cut, which queues behind its reports' commit | 72 to 113 (the median cloudlet's, 7 to 26) | 0 | |
+| Building the push, at worst | 17 to 38 | 1 | |
+| The last push has arrived | 420 to 480 | 350 | 470 to 520 |
+| Proof and Rank | 50 to 120 | 22 on an earlier commit, in the simulation | about 35 |
+| Packing; the ledger's two syncs; the witness's two | 6 to 17; 42 to 113; 19 to 48 | 3; 2; 2 | 60 to 110 with the reading |
+
+The drafts won 50 ms over e62e221, and Rank gave them back. Its time after the last push is spread evenly: weighing the latest sample, the guards' proof, and the trail of counted reports.
+The first could use the drafts, and the last needs only the scheme, so both could be done before the cut. Neither has been. Two epochs took 1.8 and 2.1 s, probably for a second push.
