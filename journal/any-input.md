@@ -47,7 +47,7 @@ allowed, 80,000 votes, and grouped them to find nothing. It then put all thirty 
 | No closer look at guards in a crowd too dense to list | The dense quarter, 400 cloudlets, seed 20 | 2.2 to 3.9 s | 1.0 to 1.2 s |
 | A push opens every bucket that was hot in the last one, and not twelve | One point, the same | 1.0 s | 0.4 s |
 
-The first two changes were timed only together. The sample's share of the hub's CPU was over half, by profile, and the map's a quarter.
+The two changes of the first row were timed only together. The sample's share of the hub's CPU was over half, by profile, and the map's a quarter.
 A sparser sample divides guards a little later, so the city's downlink in its second and third epochs is nearly twice what it was.
 
 Flat scores had a median of 0.8 s, from the length of the push, and drafts (sent ahead of the cut) cured that: 0.56 s on 80 real cloudlets, and at worst 1.57 s under load.
