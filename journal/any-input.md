@@ -69,7 +69,11 @@ With five-minute epochs all samples fit: 400 cloudlets take 1.2 to 1.4 s in virt
 ### The search again
 
 Twenty-seven runs at 400 cloudlets (seeds 20 to 22) found the dense quarter above, and one ranking that **still takes 3.1 s**: the first of up to 2,000 tied events, in five exchanges.
-Every other took at most 1.3 s.
+Every other took at most 1.3 s. Its last pull opens two buckets after the recount. Four guesses did not remove it, and none was kept: planning the recount from the
+counted threshold, a least value for the densest district, no local floors in a recount, and opening the guards that the sample puts over half of the threshold.
+
+At the end, 80 real cloudlets on a machine at a load of about 200 took a median of 0.76 s and at worst 0.89 s on another city, and 0.52 and 0.81 s on unique words.
+Their first epochs, which are not timed, took 3.7 and 1.9 s.
 
 ## Bytes: a goal missed
 
