@@ -163,3 +163,14 @@ for an epoch, so a cloudlet must start with them and be sent only differences.
 - "People died" as a stated kind hid the collapse that killed them. Deaths are hints.
 - Giving `supplies` no `words` made its tag yield to the text. That read one wide event more evenly, but identity
   then lost the event as it faded, and `TestTheRoundsPrune` failed. The tag now leads. That choice rests on one seed.
+
+## How well places are read
+
+| Input | Result |
+|---|---|
+| 40 positions, model-written after the reader and read with no site | 34 right, 3 wrong, 3 not read; 38 after fixes for those misses |
+| 20 other strings of numbers, written with them | 1 taken for a position |
+| 15 addresses, each written three ways, likewise | 8 gave one event; 10 after fixes |
+| 6,817 addresses from Houston's, Chicago's and San Diego's service requests, after fixes for some | 98% read as a house; 94% in lower case |
+| 39,345 real disaster messages and tweets, after fixes for two | 11 positions found, all real |
+| 20,000 random points, as MGRS and UTM by GeographicLib | Within 3 m, but for 17 UTM northings of under five digits, which are not read |
