@@ -44,9 +44,30 @@ Three changes move work off the ranking's path, and were sized by profile but no
 - The proof of the guards filled and scanned up to 12 MB of bounds, in 12 ms. It now holds only the buckets that a push names.
 
 In turn with the figures at the top, `crest rank` took 153 to 155 CPU-seconds at 75%, and 28 s where e62e221 took 14. At 60% it took
-168 to 174, beside 75 for e62e221. **That is still over twice e62e221's, and misses the goal of 15 s on 8 cores.** On a quiet machine, before the
+168 to 174, beside 75 for e62e221. That was still over twice e62e221's, and missed the goal of 15 s on 8 cores. On a quiet machine, before the
 last changes and with the collector at its default, it took 17.6 s and 97 CPU-seconds. Reading reports is 38% of it, counting 22%, the collector 13%, the file 11%
 and learning 5% on one core. No function but the model's sum and the collector's scan has over 4%.
+
+## Reading while learning
+
+`crest rank` read the whole file into votes, and then folded the epochs. The collector scanned 2 million votes at each turn, and seven
+cores idled while one learnt. It now keeps the file as packed bytes, makes votes of the next epoch while it learns this one, and drops
+both once they have faded. Retries are found for each producer in parallel, after the file is read.
+
+| 2 million reports, 8 cores | Before | After | e62e221 |
+|---|---|---|---|
+| CPU-seconds, on the loaded machine | 187 | 117 to 128 | 80 |
+| The collector's share | 18% | 7% | |
+| Wall time on a quiet machine, three runs in turn | 20 to 23 s, at another time | 14.4 to 15.1 s | 9.5 to 10.9 s |
+| CPU-seconds there | | 97 to 101 | 49 to 54 |
+
+The floor is CPU time over 8 cores: 12.1 s. Of the 2.5 s above it, 1.6 are before the first ranking, where one goroutine takes the lines in order.
+Reading reports is 40% of the CPU time (the model 11%), counting 24%, the file 10% and learning 8%. So 12 s needs a sixth less work as well, and no one function has that.
+
+- Folding as the lines arrive would hide that start too. But a late line changes a ranking that has been printed, and files need not be in order.
+- Growth by 60% between collections peaked anywhere from 0.88 to 1.06 GB. A budget of memory replaced it.
+- Judgements' weights inside the model's slots save a miss for each feature, and a plain scan of letters replaced the second split of each text for forwards.
+  Neither was timed alone.
 
 ## What did not help
 

@@ -10,7 +10,7 @@ because cloudlets and hubs must agree. That was wrong: a linear model with integ
 
 The model sums hashed features over each clause: words, stems, runs of letters, pairs, word groups, word fields and the
 lexicon's findings. Each judgement is the sum over the clauses plus the best clause, so one clause can carry a trouble,
-and a later one can deny it. Words that an operator changed are hidden from it. It is trained by AdaGrad on 11,766
+and a later one can deny it. Words that an operator changed are hidden from it. It is trained by AdaGrad on 16,269
 model-written messages, varied and joined at random, on sentence patterns, and on [public data](../internal/step/sense/CREDITS.md).
 
 ## How it was measured
@@ -105,7 +105,7 @@ Other rates, more passes, and more trust in runs of letters gained nothing.
 - **Real tweets** gave "Earthquake at Powerful" and "Deaths at BBC". News words are now stop words, and a lone word that the model knows is no name.
   Capitalised words in headlines still become places, warnings read as events, and a typhoon's "signal no. 3" reads as communications.
 
-## The result
+## The result of two rounds
 
 | | Right kind | Others that count, with a kind | Danger: recall, precision | Public F1 |
 |---|---|---|---|---|
@@ -114,7 +114,7 @@ Other rates, more passes, and more trust in runs of letters gained nothing.
 | Test, after 230 more messages, mostly dangers (1.4 MB) | 0.855 | 0.096 | 0.88, 0.76 | 0.704 |
 | The same on dev | 0.960 | 0.036 | 1.00, 0.88 | |
 | Test, second round, first model (2.0 MB) | 0.906 | 0.100 | 0.96, 0.69 | 0.709 |
-| Test, second round (shipped, 1.6 MB) | 0.879 | 0.089 | 0.95, 0.70 | 0.712 |
+| Test, second round (1.6 MB) | 0.879 | 0.089 | 0.95, 0.70 | 0.712 |
 | The same on dev | 0.978 | 0.013 | 1.00, 0.85 | |
 | Goal | 0.90 | 0.05 | 0.95, 0.75 | 0.76 |
 
@@ -124,3 +124,60 @@ Two trainings from the same sources gave the same file. In a profile of `Benchma
 The gap between dev and test is what studying a set's misses buys on that set and nowhere else. On folds and dev, what is left is mostly
 figurative speech, all-clears told as stories, and dangers that follow only from knowing the world. A linear model learns
 those one phrase at a time.
+
+## A third round: what misled on real data
+
+We read the top 25 of Haiti, Houston and ten sets of tweets.
+
+| What a commander saw | Cause | Remedy |
+|---|---|---|
+| "Tsunami at Chile" first in Costa Rica, and no "Earthquake at Costa Rica" | "alerta de tsunami" stated a tsunami, which hid the earthquake | Warnings are a stance, and a kind that is only warned of leaves a trouble. The earthquake now has 335 votes, and there is no tsunami. |
+| "Building damage at Vean", "People trapped at Gusto" | The word after "@name:" did not count as a sentence's first, so its capital marked a name | A handle or a link ends a clause. |
+| "Deaths at Climbs Dramatically" | Any word outside the lexicon could be a name | Words that careful writers put in lower case are everyday ones, and a clause in headline style has no proper nouns. This holds only where the kind is known, or "locusts" would no longer name its event. |
+| "Aid needed - Fontamara" as medical | The public messages taught that Haiti's places meant what was needed there | Training hides their words that are not everyday ones. |
+| "Communications down at Signal 2" | No storm bulletins in the corpus | They are warnings. |
+| A collapse split from its death toll | Our own mistake: tweets taught that a kind without a clue is absent | Only texts with labelled kinds teach that, and a toll yields to its cause as the main kind. |
+
+Still wrong, at up to 19 votes: speakers and reporters as places ("Fire at Diosdado Cabello"), and rescues that rest only on "#rescuePH".
+Of tweets about donations, 30% count where 48% did. Those of sympathy did not improve.
+
+### Settings
+
+Five new files and the test set, about 2,100 messages, were held out. Each row is one model, and two seeds differ by 0.01.
+
+| Change | Right kind | Others that count, with a kind | Danger: recall, precision | Kept |
+|---|---|---|---|---|
+| None | 0.88 | 0.15 | 0.97, 0.69 | |
+| A rate of 0.12, not 0.3 | 0.86 | 0.16 | 0.97, 0.63 | no |
+| Fading by 0.08, not 0.03 | 0.86 | 0.15 | 0.96, 0.67 | no |
+| A rate of 0.7, with a dropout of 0.25 | 0.90 | 0.13 to 0.16 | 0.95, 0.77 | yes, with 0.35 |
+| A rate of 1.5, or more trust in pairs, letters or the lexicon | no change | no change | no change | no |
+| 700 more messages, and patterns of offers and warnings | 0.89 | 0.11 | 0.94, 0.78 | yes |
+| No pairs of a word and a word's group | no change | no change | no change | yes: 24 fewer look-ups a report |
+| Guessing a kind from -1/2, not from -1, in log odds | 0.002 less | 0.005 less | | yes, from -1/3 |
+
+The two gains are the rate and the data. The messages of one writer echo each other, so the row of data flatters.
+Each new file was read at first sight by a model that lacked it: right kinds were 0.81 to 0.89, and false events 0.07 to 0.22.
+
+**There is no blind figure for the shipped model.** We studied the test's misses, after which it gave 0.92, 0.03 and 0.95, 0.78, and then
+trained on it. On 173 last messages by the corpus's writer, the second round's model gave 0.84, 0.07 and 1.00, 0.68, and ours 0.84, 0.05 and 1.00, 0.66.
+After 200 more messages like those misses, and with the bar for danger back at -2, it gives 0.90, 0.01 and 1.00, 0.72.
+
+Public F1 stays at 0.71. In the validation part, "I can't find food nor water to drink" is labelled electricity and fire, and neither food
+nor water. News lines score 0.56 there and messages 0.72.
+
+### Calls on the daily workload
+
+Of 20,000 generated reports (seed 5), matched to the generator's wordings, which we labelled by hand:
+
+| | Share of all reports | Read as danger before | Now |
+|---|---|---|---|
+| Trapped, stranded, badly hurt, out of oxygen, under fire | 9.3% | 8.6% | 9.1% |
+| Doubtful: dialysis overdue, out of insulin, needs sewing up | 1.1% | 0.5% | 0.5% |
+| All others | 89.7% | 3.5% | 1.1% |
+
+So 12.7% became 10.8%, and the rest is the workload's own: it has far more than the 2% that calls were sized for.
+
+- **A first retraining lost half of the bare "need rescue".** Patterns had left its danger open, and the new calm messages filled the gap.
+  No test saw it. This table did, and a test now does.
+- **A long text drowned its call.** Scores are sums, so 680 idle words outweighed "we are trapped in the attic". Past 40 words, a clause that is a sure danger stands.

@@ -29,6 +29,7 @@ var (
 // forwardClues spare nearly every report the patterns: each mark has one of these runs of
 // plain letters. They are filed by length.
 var forwardClues = func() (clues [16][]string) {
+	//nolint:misspell // French
 	for clue := range strings.FieldsSeq(`rt mt rv retweet fwd fw forwarded repost reposted reenviado reenviada enviado enviada reenviaron
 		pasaron transf transfer transfere encaminhado encaminhada copied copiado paste passing shared sharing`) {
 		clues[len(clue)] = append(clues[len(clue)], clue)
