@@ -156,7 +156,7 @@ func (m *Model) Read(t *Text) Verdict {
 	v.Dispute = !v.Trouble && v.Scores[Dispute] > 0
 	v.Danger = call || v.Trouble && v.Scores[Danger] > dangerBar
 	if !v.Foreign {
-		v.readKinds(t, &whole, m.live(t, v.Trouble), strange > 0)
+		v.readKinds(t, &whole, m.live(t, v.Trouble), strange)
 	}
 	return v
 }
@@ -225,7 +225,7 @@ const guessTokens = 18
 
 // readKinds scores each kind by its best clause, with the others counting half. For
 // a text with a strange word, it guesses only what the lexicon has a clue to.
-func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums, strange bool) {
+func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums, strange int32) {
 	top, stated, clued, emphasis := 0, t.Stated(), t.Clued(), t.Emphasis()
 	for k := range Kinds {
 		sum, best := int32(0), int32(math.MinInt32)
@@ -235,6 +235,9 @@ func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums, strange bool) 
 		bar := int32(kindBar)
 		if k == rescue && v.Danger {
 			bar -= min(max(v.Scores[Danger], 0), rescueCredit)
+		}
+		if !clued.has(k) && 2*int(strange) >= len(t.Tokens) {
+			bar += strange * Unit // The few words that it knows may be another language's.
 		}
 		if stated.has(k) {
 			bar = min(bar, statedBar)
@@ -249,8 +252,8 @@ func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums, strange bool) 
 	if foretold := t.foretold(); v.Trouble && v.Kinds&^foretold != 0 {
 		v.Kinds, v.Foretold = v.Kinds&^foretold, foretold
 	}
-	likely := v.Trouble && !strange && v.Scores[top] > guessBar || (v.Trouble || v.Dispute) && clued.has(top) && v.Scores[top] > cluedBar
-	if v.Kinds == 0 && (likely && len(t.Tokens) <= guessTokens || !strange && v.Scores[top] > 0) {
+	likely := v.Trouble && strange == 0 && v.Scores[top] > guessBar || (v.Trouble || v.Dispute) && clued.has(top) && v.Scores[top] > cluedBar
+	if v.Kinds == 0 && (likely && len(t.Tokens) <= guessTokens || strange == 0 && v.Scores[top] > 0) {
 		v.Kinds, v.Guessed = 1<<top, true
 	}
 	if v.Kinds == 0 && v.Trouble && len(t.Tokens) <= shortTokens {
