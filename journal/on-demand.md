@@ -59,6 +59,9 @@ the scheme was its events. Taking back those under half the threshold saved only
 | Only contenders, guards divided from 70% and not 40%, and rests by price | 6.2 KB, 3.5 s, now with a pull | 10.4 KB, 4.2 s | 19.6 KB, 6.0 s | 5.6 s |
 | **And no guards below their resolution** | 3.9 KB, 2.2 s | 7.9 KB, 2.8 s | 21.2 KB, 5.2 s | 5.7 s |
 
+On 80 real cloudlets, at a load average of 130 to 220 on 32 cores, the last version took 3.4 and 4.2 s for a kind and a box, and 7.2 and 6.1 s for the top 100 and 200.
+Asked 2 s before a cut, they took 4.5 to 8.8 s. In a trace under like load, learning alone took about 3 s of the long ones.
+
 Learning adds 1 to 2 s of the hub's CPU, which virtual time leaves out. Keeping only contenders lost none of the true top 100 or 200 on two seeds, and 3 of 480 in the top 500.
 For a kind it saved 0.6 KB and raised false `unresolved`, so it begins past 100 new events. Dividing from 84% raised five or so false ones. Half the sample
 lost 1 of the top 100, 2 of the top 200 and 51 of the top 500, and was dropped. Without guards, the reply repeats what the regular ranking has proved, which is weaker.
