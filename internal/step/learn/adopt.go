@@ -243,8 +243,8 @@ func (s *adoption) renames(home, w *wording) bool {
 		return false
 	case w.gives != noPlace && !sameGround:
 		return false
-	case w.gives == noPlace && w.reports > 1 && !kind.Public() && home.reports <= solidPins:
-		return false // as many agree on its name as on home's
+	case w.gives == noPlace && w.reports > 1 && !kind.Public() && !kind.Spreads():
+		return false // a name that several agree on may well be a second fire's
 	}
 	return w.kind == home.kind || s.free && (kind.Public() || s.akin(home.kind, w.kind)) && 4*count(thin(home.members()), func(it *item) bool { return it.Kinds.Has(w.kind) }) >= home.reports
 }
