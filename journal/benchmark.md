@@ -49,6 +49,20 @@ gives the garbage collector little to scan in the process that also carries the 
 - Against 400 real cloudlets on a shared 32-core machine: 8,333 reports/s for 100 s, sent a median of
   0.17 ms and a p99 of 13 ms late. Acknowledgement took a median of 40 ms there, with 400 logs syncing to one disk.
 
+### Bursts
+
+A surge at 400 cloudlets is 7,149 reports in the last 133 ms of a 20 s epoch. `sender_behind` cannot see it, since it is under 1% of the reports and far less than ε late, so `sent_after_cut_most` now counts those that miss their epoch.
+Batches began only once 16 requests were open, so a burst still opened thousands of connections. Now a worker takes all that is queued, and no other starts until it has.
+
+The surge was replayed against 400 servers in the sender's own process, which answer in 20 ms. Each pair ran side by side on a busy machine. It was not run against real cloudlets.
+
+| `GOMAXPROCS` | Before: median lag, worst, sent after the cut | After |
+|---|---|---|
+| 4 | 2.1 ms, 29 ms, 88 | 1.0 ms, 27 ms, 79 |
+| 2, at twice the load | 104 ms, 253 ms, 3,828 | 21 ms, 191 ms, 2,069 |
+
+A first pair of runs, one after the other, showed 1,386 against 60. That was the machine's load changing.
+
 ## Short epochs are not free
 
 With a 600 ms round trip, the first cluster kept up with fault-free 10 s and 20 s epochs, at delays of 0.4 to 1.7 s. At 1 s epochs

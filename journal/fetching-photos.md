@@ -1,8 +1,78 @@
 # Fetching photos
 
-The hub knows which cloudlets have reports of an event, but not which have photos. It needs one
-photo for each of 25 events in 10 s and three in 30 s, at a 600 ms round trip, and a steady epoch
-has 4 KB a cloudlet for everything else.
+The hub knows which cloudlets have reports of an event, but not which have photos. It needs one photo for each of 25 events
+within 3 s of the cut and three within 5 s, at a 600 ms round trip. The first design searched in waves of questions. Today cloudlets list what they have.
+
+## The floor
+
+The hard case is a photo that arrives just before the cut, or an event that nobody foresaw. Nothing may start before the ranking, or it could delay a pull.
+
+| | Seconds |
+|---|---|
+| The ranking | 0.5 |
+| A request, and the reply's first byte | 0.6 |
+| 12,000 bytes at 64 kbps. A quicker link gains little, since each burst starts at 60 kbps | 1.7 |
+| The commit | 0.05 |
+| One lost packet, which befalls one such preview in five | 0.7 |
+
+That is 2.85 s, or 3.55 s with a loss. So no search, however quick, could meet the goal: it needs no question before the fetch, **and** half the bytes (2.0 s, or 2.7 s).
+
+## What the slow ones were waiting for
+
+A trace of 28 epochs on 80 processes showed every lacking event each second. An event with rare photos put a question to each of its 55 holders in each epoch. The answers took
+1 to 3 s, not 0.6: they queued behind previews and texts on the same links, and a holder with four asks open was not asked at all. Only then did a fetch of 12 KB begin.
+
+The wait of over 15 s that an earlier run had shown did not recur, so its cause is not proven. By reading, an event whose last photo looked like another waited 20 s if any holder's answer was missing.
+A second guess, that a preview which the ledger turned down made the search forget its other offers, did not reproduce in the old simulation. Both cases now have tests, and the wait for variety is 2 s.
+
+## Lists in place of searches
+
+After each count a cloudlet sends the changes to its lists: for each event, the newest 16 photos, as a seq, an index and four bytes of the file's hash. That decodes nothing.
+The list of the cut leaves 0.1 s behind the push, so it is at the hub with the ranking. One request then brings a description, the report and the bytes.
+Waves, the yield, the limit on forecasts and the matching of the sample for holders are gone. Questions remain for texts, past rankings, and a scheme that a cloudlet has not counted under.
+
+Real processes: `crest-bench run --epoch 20s --warmup 2 --photo-share 0.05`, 80 cloudlets and 400,000 reports an hour, on a machine with three to seven times more work than cores. Cells are median / worst.
+
+| Build | Seed, epochs | Ranking | One photo | Three | Bytes a cloudlet |
+|---|---|---|---|---|---|
+| Searches | 502, 28 | 0.60 / 1.24 | 0.97 / 4.42 | 4.16 / 6.24 | 14,621 |
+| Lists; small for a first photo, or in a queue | 502, 28 | 0.53 / 1.41 | 0.54 / 1.91 | 2.20 / 4.58 | 12,832 |
+| The same, at the highest load | 531, 38 | 0.85 / 2.47 | 0.98 / 3.03 | 2.90 / 5.78 | 12,451 |
+
+Virtual time: `go test ./internal/hub/gallery -run Turnover -v -timeout 1h -epochs 300 -epoch 30s`. The gallery, ledger, albums, previews and 80 links are real. Events and counts are modelled, with five entrants an epoch,
+three in ten of the new events unforeseen, and 100 photos an epoch. Decoding takes no time. Cells are median / p99 / worst, and the epochs over the goal. The ranking's p99 was 0.50 or 0.51 s in every row.
+
+| Small previews | One photo | Over | Three | Over |
+|---|---|---|---|---|
+| Never | 2.29 / 3.53 / 3.59 | 17 | 2.94 / 5.24 / 6.32 | 6 |
+| For a first photo, or in a queue | 1.90 / 3.09 / 3.47 | 4 | 2.82 / 4.28 / 4.94 | 0 |
+| Also for the second, so that two holders race | 1.87 / 2.85 / 3.37 | 3 | 2.82 / 3.90 / 4.66 | 0 |
+| **Whenever the board waits** | 1.90 / 3.10 / 3.51 | 6 | 2.42 / 3.78 / 4.56 | 0 |
+| The same, seed 2 | 1.91 / 2.95 / 3.59 | 3 | 2.31 / 3.46 / 3.59 | 0 |
+
+The first photo's p99 lies at the goal, on either side of it. The last three rules do not differ there by more than chance. I chose the simplest, which has the most room for three photos when a ranking is late.
+
+The next rows have the second rule, and pictures whose previews took only 8.5 KB, a mistake that flattered them all alike.
+
+| Without | One photo | Over | Three | Over |
+|---|---|---|---|---|
+| Nothing | 1.90 / 2.73 / 3.80 | 1 | 2.60 / 4.04 / 4.31 | 0 |
+| Fetching ahead, which costs a fifth more bytes | 2.13 / 3.17 / 3.30 | 7 | 2.96 / 4.83 / 5.26 | 1 |
+| Holding other requests until a first photo has begun | 1.93 / 3.16 / 3.35 | | 2.60 / 3.98 / 5.21 | |
+
+The last matters because a link sends its shortest reply first, so another event's third photo overtook a first.
+
+**What it cost.** The hub no longer sees a photo's looks before it fetches. One that looks like another is broken off at its description, which wastes up to a round trip's bytes,
+and variety is sought among 12 photos, not among all. A photo that the board waited for stays at 6 KB while it is shown; about one in four is, in the model. A HEIC is still decoded on demand, which alone takes the 3 s.
+
+**A hidden photo came back.** Another size has another ID. Hidden photos are also known by their looks, but an earlier release's backup has only their IDs, and an upgrade test failed once.
+While any hidden photo's looks are unknown, previews are never small.
+
+**Not built.** Sending a preview unasked would save half a round trip, but 400 cloudlets cannot know which of them should. Spare packets for a first photo would remove most of the 0.7 s.
+
+# The first design, and what still stands of it
+
+Its goals were 10 and 30 s. The benchmarks named below are in the parent of "Have cloudlets list their photos, and fetch without asking first".
 
 ## Whom to ask
 

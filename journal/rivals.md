@@ -124,3 +124,22 @@ Bursts were first counted in packets, as in `netem` (d1c232c). At 5% loss in run
 median was 7 to 58 s and its p99 over 200 s. Such a burst ends only when packets are sent, and a lane
 that backs off sends few, so that measured the model. With fades of 300 ms instead, crest took 1.96 s (p99 4.43),
 TPUT 7.20 (9.98), counts 2.16 (4.26) and the text 1.97 (4.60). Copies 100 ms apart bought crest nothing there.
+
+## 120 GB for one number
+
+A comparison of 400 cloudlets took over 120 GB. I expected something that grows with the square of the fleet, but 400 cloudlets with few reports took 1.3 GB, and 40 at the daily load 1.2 GB.
+A heap profile of the daily case, taken every 2 s under `ulimit -v`, was flat until the counts rival, and then one slice grew in `BitWriter.unary`.
+
+That rival splits a key's new voters into first-timers and those who renew, by adding and subtracting counts of sets. Since forwards replace each other, the sets no longer nest. A count went to −1, which is 2^64 − 1,
+the cost of its code overflowed, and unary looked cheapest. It needs two returning reporters whose forwards a third replaces, so only a large workload had one. The split is now clamped, and the corrections that the rival sends anyway make it exact.
+The daily case of 40 minutes takes 3.7 GB. The rivals that keep no state also skip the warm-up now.
+
+## The second comparison
+
+[The figures](../docs/comparison.md) are from seeds 521 (daily and fades, 6 measured epochs), 511 (surges, 6), 523 (flat, 4) and 524 (ten times, 2). Ten times the load on 400 cloudlets would need about 25 GB, so it ran on 100.
+That gives each link its true load, but a shorter tail, and each of crest's cloudlets a larger share of the evidence.
+
+With crest's spare packets, TPUT took 2.34 s (p99 2.98) and 3,675 bytes daily, 3.11 (3.43) on flat scores, and 5.22 (7.12) in fades. So about half of crest's lead over the textbook is the transport's.
+
+crest's lead of 0.04 s over the streaming rivals comes from sending a draft nearer to the cut than their last early batch. They could do the same, so I count it as a tie.
+A replay cannot hold a failure, since a message's content would then depend on time. The rivals were not built into the simulator, so that case has only their best bound.
