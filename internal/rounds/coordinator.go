@@ -148,6 +148,11 @@ func (c *Coordinator) Advance(now time.Time) (*Proposal, error) {
 	if proposal, err := c.advanceRegular(); proposal != nil || err != nil {
 		return proposal, err
 	}
+	// Questions leave first, so that the backlog's computing and commits overlap their round trip.
+	if len(c.outbox.queue) > 0 {
+		c.wake = now
+		return nil, nil
+	}
 	return c.advanceBacklog()
 }
 

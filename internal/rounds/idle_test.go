@@ -94,20 +94,26 @@ func (f *idleFleet) runUntil(elapsed time.Duration) {
 		for id, tasks := range f.tasks {
 			f.tasks[id] = slices.DeleteFunc(tasks, func(t *Task) bool { return f.answer(id, t) })
 		}
-		for {
-			p, err := f.Advance(f.clock)
-			if f.must(err); p == nil {
-				break
-			}
-			f.ledger.Commit(&p.Step, p.State, &p.Ranking, p.Snapshot, p.Marks)
-			if f.Committed(p); p.Step.Type == ranking.Rank {
-				f.published, f.clock = append(f.published, p.Ranking), f.clock.Add(f.commitTakes)
-				f.steps = append(f.steps, p.Step)
-			}
+		for f.turn(); f.Wake().Equal(f.clock); {
+			f.turn()
 		}
-		for _, m := range f.Outbox(f.clock) {
-			f.deliver(m)
+	}
+}
+
+func (f *idleFleet) turn() {
+	for {
+		p, err := f.Advance(f.clock)
+		if f.must(err); p == nil {
+			break
 		}
+		f.ledger.Commit(&p.Step, p.State, &p.Ranking, p.Snapshot, p.Marks)
+		if f.Committed(p); p.Step.Type == ranking.Rank {
+			f.published, f.clock = append(f.published, p.Ranking), f.clock.Add(f.commitTakes)
+			f.steps = append(f.steps, p.Step)
+		}
+	}
+	for _, m := range f.Outbox(f.clock) {
+		f.deliver(m)
 	}
 }
 

@@ -218,7 +218,7 @@ func (c *Coordinator) askFirst(p *peer, k *knowledge) {
 	// A link keeps its order, so a long sample for a later epoch would hold up the
 	// answers that this one waits for, and the cloudlet would seem to lag.
 	if k.epoch > c.regular.epoch && len(k.loads) == 0 && p.asking(k.epoch, tally.Early) == nil {
-		if q := c.loadQuestion(p, k.reader.Rules, tally.Query{At: tally.Early, Stride: max(c.state.Stride, 1)}); p.crossing(q.replyBytes) < notice {
+		if q := c.loadQuestion(p, k.reader.Rules, tally.Query{At: tally.Early, Stride: max(c.state.Stride, 1)}); p.crossing(q.replyBytes*usualVoteBytes/voteBytes) < notice {
 			c.outbox.post(p, k, q, c.now)
 		}
 	}
