@@ -38,6 +38,7 @@ Real processes: `crest-bench run --epoch 20s --warmup 2 --photo-share 0.05`, 80 
 | Searches | 502, 28 | 0.60 / 1.24 | 0.97 / 4.42 | 4.16 / 6.24 | 14,621 |
 | Lists; small for a first photo, or in a queue | 502, 28 | 0.53 / 1.41 | 0.54 / 1.91 | 2.20 / 4.58 | 12,832 |
 | The same, at the highest load | 531, 38 | 0.85 / 2.47 | 0.98 / 3.03 | 2.90 / 5.78 | 12,451 |
+| **Small whenever the board waits** | 542, 36 | 0.70 / 1.79 | 0.74 / 3.09 | 2.33 / 4.00 | 11,347 |
 
 Virtual time: `go test ./internal/hub/gallery -run Turnover -v -timeout 1h -epochs 300 -epoch 30s`. The gallery, ledger, albums, previews and 80 links are real. Events and counts are modelled, with five entrants an epoch,
 three in ten of the new events unforeseen, and 100 photos an epoch. Decoding takes no time. Cells are median / p99 / worst, and the epochs over the goal. The ranking's p99 was 0.50 or 0.51 s in every row.
@@ -62,7 +63,7 @@ The next rows have the second rule, and pictures whose previews took only 8.5 KB
 
 The last matters because a link sends its shortest reply first, so another event's third photo overtook a first.
 
-**What it cost.** The hub no longer sees a photo's looks before it fetches. One that looks like another is broken off at its description, which wastes up to a round trip's bytes,
+**What it cost.** The package grew from 2,563 lines to 2,740: lists, and notes that let a restarted hub resume, outweigh the waves. The hub no longer sees a photo's looks before it fetches. One that looks like another is broken off at its description, which wastes up to a round trip's bytes,
 and variety is sought among 12 photos, not among all. A photo that the board waited for stays at 6 KB while it is shown; about one in four is, in the model. A HEIC is still decoded on demand, which alone takes the 3 s.
 
 **A hidden photo came back.** Another size has another ID. Hidden photos are also known by their looks, but an earlier release's backup has only their IDs, and an upgrade test failed once.
