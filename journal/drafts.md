@@ -52,3 +52,6 @@ The daily command, alternately with e62e221 on an idle machine of 32 cores, thre
 
 The drafts won 50 ms over e62e221, and Rank gave them back. Its time after the last push is spread evenly: weighing the latest sample, the guards' proof, and the trail of counted reports.
 The first could use the drafts, and the last needs only the scheme, so both could be done before the cut. Neither has been. Two epochs took 1.8 and 2.1 s, probably for a second push.
+
+With 80 cloudlets at the same load each, on 8 cores that they do not fill, the machine is out of the way. Three seeds of two timed epochs each gave 0.40 to 0.42 s, against 0.41 to 0.43 s
+for e62e221, and 0.50 to 0.58 s before drafts. The last push arrives at 0.37 s, against 0.39 to 0.42.
