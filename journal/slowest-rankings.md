@@ -15,6 +15,21 @@ died only in calm weather, and nobody had run it with a surge and fades together
 | Fades, p99 | 2.8 | About two links of 64 kbps are in a fade at each cut, of 0.47 s on average. The longest of 200 is 2.5 s. |
 | The leader dies | 1.95 | The election, and a round trip ([resumed-push.md](resumed-push.md)). |
 
+## Where it stands
+
+`crest-bench simulate` on six workloads (seeds 41 to 46) of 50 five-minute epochs each: 400 cloudlets, but only 150,000 reports an hour, for lack of memory. Computing takes no time.
+Every ranking was checked. The runs are from before "Ask cloudlets outside a ranking for their push too". Misses are in bold.
+
+| Case, 300 epochs | Median, s | p99 | Worst | Goal |
+|---|---|---|---|---|
+| Daily | 0.37 | 0.41 | 1.05 | 1.25 |
+| `--shape surge`, in every fourth epoch | 0.37 | 1.12 | 1.14 | 1.5 |
+| `--struck 0.1` | 1.25 | 1.25 | 2.54 | 1.5 |
+| `--burst 3` | 1.14 | **3.34** | 4.00 | 3 |
+| `--fail-at 0s`, in every second epoch | | 2.02 | 2.60 | 2.5 |
+
+Under fades 142 first revisions lacked a healthy cloudlet, and in the other cases one. The slowest epochs under fades, and the failing fleet's 2.54 s, were not traced.
+
 ## A hub that fell behind and stayed there
 
 Once an epoch was late, the next one's Learn and Rank took four or five exchanges, which with one laggard in each is an epoch of 5 s. `storm` in the simulation's tests
@@ -35,7 +50,18 @@ Cells are the p90 and the worst delay in seconds, and how many rankings took ove
 We blamed the waits for laggards first, and the largest gain was elsewhere. An overdue epoch goes without a Learn, and so counted without samples. Where unmatched reports have no guards it then
 always found that it needed them, and began again: five or six exchanges, where a Learn and a Rank take four. The price of all this is that a first revision lacks 1.5 to 1.65 cloudlets, not 1.48.
 
-On real processes, `torture --seed 5 --hubs 3 --for 80s --rate 120` went from a median of 4.3 s, a worst of 11.6 s and four missed deadlines to 2.7 s, 7.4 s and none. Those are single runs, at a load of about 150.
+On real processes, `torture --seed 5 --hubs 3 --for 80s --rate 120`, one run each, on 32 cores that were shared at a load of 50 to 220:
+
+| Version | Median, s | Worst | Missed deadlines |
+|---|---|---|---|
+| Before | 4.3 | 11.6 | 4 |
+| With the first four changes, and those to the queue | 2.7 | 7.4 | 0 |
+| With all, at a load over 200, when a commit took 0.5 to 1.6 s | 6.4 | 18.8 | 22 |
+| And questions leave before the backlog commits | 1.2 | 5.3 | 0 |
+| The same with `--epoch 2s` | 0.5 | 5.5 | 0 |
+
+The third run showed what virtual time cannot: a late epoch's questions waited in the outbox while revisions were computed and committed. They now go first, and a sample is asked ahead
+by its usual size, not its largest. The load was lower afterwards, so these runs do not say how much of the gain is theirs. A hub that needs a whole epoch for its two steps still cannot catch up.
 
 ### Skipped epochs
 
