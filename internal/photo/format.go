@@ -75,12 +75,16 @@ func Check(data []byte) error {
 	return err
 }
 
+func mediaTypeOf(file []byte) string {
+	if isHEIC(file) {
+		return "image/heic"
+	}
+	return http.DetectContentType(file)
+}
+
 // inspect checks that a copy with a long side of at most side can be made.
 func inspect(data []byte, side int) (f format, pixels int, err error) {
-	mediaType := http.DetectContentType(data)
-	if isHEIC(data) {
-		mediaType = "image/heic"
-	}
+	mediaType := mediaTypeOf(data)
 	f, known := formats[mediaType]
 	if !known {
 		return f, 0, ErrNotAnImage

@@ -35,6 +35,25 @@ func geotagged(t testing.TB, block []byte) [][]byte {
 		withJPEGExif(encoded(t, encodeJPEG, picture), block),
 		slices.Concat(plain[:afterHeader], pngChunk("eXIf", block), plain[afterHeader:]),
 		blackWebP(block),
+		heicWithExif([]byte{0, 0, 0, 0}, block),
+		heicWithExif([]byte{0, 0, 0, 6}, exifPrefix, block),
+		blackWebP(slices.Concat(exifPrefix, block)),
+		slices.Insert(withJPEGExif(encoded(t, encodeJPEG, picture), block), 2, 0xFF), // a fill byte before a marker
+	}
+}
+
+func heicWithExif(item ...[]byte) []byte {
+	version := make([]byte, 4)
+	items := box("iinf", version, []byte{0, 1}, box("infe", []byte("\x02\x00\x00\x00\x00\x02\x00\x00Exif\x00")))
+	return slices.Concat(box("ftyp", []byte("mif1\x00\x00\x00\x00heic")), box("meta", version, items), box("mdat", item...))
+}
+
+func TestABoxThatPointsBackwardsGivesNoPosition(t *testing.T) {
+	const longSize = "\x00\x00\x00\x01free"
+	back := binary.BigEndian.AppendUint64([]byte(longSize), math.MaxUint64-7)
+	file := append(box("ftyp", []byte("mif1\x00\x00\x00\x00heic")), box("meta", make([]byte, 4), box("free"), back)...)
+	if lat, lon, _, ok := Position(file); ok {
+		t.Errorf("it gives %v, %v", lat, lon)
 	}
 }
 
