@@ -40,7 +40,7 @@ Real processes: `crest-bench run --epoch 20s --warmup 2 --photo-share 0.05`, 80 
 | The same, at the highest load | 531, 38 | 0.85 / 2.47 | 0.98 / 3.03 | 2.90 / 5.78 | 12,451 |
 | **Small whenever the board waits** | 542, 36 | 0.70 / 1.79 | 0.74 / 3.09 | 2.33 / 4.00 | 11,347 |
 
-Virtual time: `go test ./internal/hub/gallery -run Turnover -v -timeout 1h -epochs 300 -epoch 30s`. The gallery, ledger, albums, previews and 80 links are real. Events and counts are modelled, with five entrants an epoch,
+Virtual time: `go test ./internal/hub/gallery -run Turnover -v -timeout 1h -epochs 300 -epoch 30s`. The gallery, ledger, photo servers, previews and 80 links are real. Events and counts are modelled, with five entrants an epoch,
 three in ten of the new events unforeseen, and 100 photos an epoch. Decoding takes no time. Cells are median / p99 / worst, and the epochs over the goal. The ranking's p99 was 0.50 or 0.51 s in every row.
 
 | Small previews | One photo | Over | Three | Over |

@@ -26,7 +26,7 @@ position, and two empty hubs would need no operator. It does not, since "no vote
 the promise, and is easier to check from outside.
 
 `crest init` does not write the witness. A copy of the fresh settings on a replacement machine would
-then swear that the hub had never voted.
+then claim that the hub had never voted.
 
 ## Restoring
 
@@ -46,9 +46,9 @@ empty hub, and catches up.
 
 ## Found later
 
-- Two hubs could hear the third, swear and elect before it had heard them. It then took their log for
+- Two hubs could hear the third, seed their witnesses and elect before it had heard them. It then took their log for
   its own promises, and could neither vote nor answer until it had caught up. A new cluster now waits
-  until all are sworn. This was suspected of a failing test, wrongly: there a hub had been killed
+  until all are seeded. This was suspected of a failing test, wrongly: there a hub had been killed
   before it heard of the first ranking, and answered 404.
 - Once a restarted hub revised its latest ranking, a rolled-back lone hub tried that too. The ledger
   refused, since the lost steps might hold that revision, and the hub exited.

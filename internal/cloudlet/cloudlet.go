@@ -2,7 +2,7 @@
 // phones, and answers its hub's questions about them over a slow link.
 //
 // A report passes through intake into store, and is read back by votes when
-// the rounds ask about its epoch. Its photos leave through album. With a
+// the rounds ask about its epoch. Its photos leave through photoserver. With a
 // mirror, the store's mode says when the log may be shown to a hub.
 package cloudlet
 

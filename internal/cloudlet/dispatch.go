@@ -10,7 +10,7 @@ import (
 
 // handlers answer a link's dispatches.
 func (u *uplink) handlers() map[dispatch.Topic]dispatch.Handler {
-	return map[dispatch.Topic]dispatch.Handler{dispatch.Calls: u.sendCalls, dispatch.ReportTimes: u.album.List, dispatch.Reports: u.album.Pick}
+	return map[dispatch.Topic]dispatch.Handler{dispatch.Calls: u.sendCalls, dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick}
 }
 
 // sendCalls holds back a batch that may have been made while the log was rewritten, since its cursor could pass over calls.

@@ -9,7 +9,7 @@ import (
 
 	"crest/internal/base/entries"
 	"crest/internal/base/sleep"
-	"crest/internal/cloudlet/album"
+	"crest/internal/cloudlet/photoserver"
 	"crest/internal/cloudlet/store"
 	"crest/internal/cloudlet/votes"
 	"crest/internal/model/rules"
@@ -24,7 +24,7 @@ const (
 	countPoll = 25 * time.Millisecond
 )
 
-// recentCounts tells the album which reports an event has here. It remembers
+// recentCounts tells the photo server which reports an event has here. It remembers
 // the last few windows that were summed, and counts any other again when the
 // hub sends its scheme and cuts.
 type recentCounts struct {
@@ -34,7 +34,7 @@ type recentCounts struct {
 
 	mu     sync.Mutex
 	counts []*count // newest last
-	// newest is the count whose photos the album lists. replaced is closed when that changes.
+	// newest is the count whose photos the photo server lists. replaced is closed when that changes.
 	newest   *count
 	replaced chan struct{}
 	// awaited is the last scheme that a question waited for.
@@ -113,8 +113,8 @@ func (r *recentCounts) keep(epoch int64, digest entries.Digest, scheme *tally.Sc
 	return c
 }
 
-// Newest is as in album.Counts.
-func (r *recentCounts) Newest() (*album.Count, <-chan struct{}) {
+// Newest is as in photoserver.Counts.
+func (r *recentCounts) Newest() (*photoserver.Count, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.replaced == nil {
@@ -124,7 +124,7 @@ func (r *recentCounts) Newest() (*album.Count, <-chan struct{}) {
 	if c == nil {
 		return nil, r.replaced
 	}
-	return &album.Count{Scheme: c.digest, Start: tally.Start(c.window.Cuts), Cut: c.window.Cuts.Cut, Members: c.each}, r.replaced
+	return &photoserver.Count{Scheme: c.digest, Start: tally.Start(c.window.Cuts), Cut: c.window.Cuts.Cut, Members: c.each}, r.replaced
 }
 
 // Members returns the reports that count for an event, newest first.

@@ -10,7 +10,7 @@ import (
 
 	"crest/internal/base/sleep"
 	"crest/internal/cloudlet/alarm"
-	"crest/internal/cloudlet/album"
+	"crest/internal/cloudlet/photoserver"
 	"crest/internal/cloudlet/store"
 	"crest/internal/cloudlet/votes"
 	"crest/internal/link"
@@ -34,7 +34,7 @@ type uplink struct {
 	held   heldFiles
 	saving sync.Mutex
 	recent recentCounts
-	album  *album.Album
+	photos *photoserver.Server
 	// outdated is closed before the log stops being the one that the hub was told of.
 	outdated <-chan struct{}
 
@@ -57,7 +57,7 @@ func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder
 	u := &uplink{log: log, health: health, outdated: outdated, held: heldFiles{cfg.Dir}, responder: responder, votes: votes.New(log, cfg.ID)}
 	u.link = rounds.Member{Kbps: cfg.Kbps, Budget: cfg.BudgetBytes}
 	u.recent = recentCounts{log: log, producer: cfg.ID, rules: health.rules.Load}
-	u.album = album.New(log, &u.recent)
+	u.photos = photoserver.New(log, &u.recent)
 	health.alarm.Store(alarm.New(alarm.Options{Producer: cfg.ID, Log: log, Uplink: cfg.Uplink, Rules: health.rules.Load, Scheme: u.recent.newestScheme}))
 	return u
 }
@@ -95,7 +95,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 	if err := conn.SendUrgent(u.responder.Hello(hello)); err != nil {
 		return err
 	}
-	tasks.Go(func() { u.album.Serve(ctx, conn) })
+	tasks.Go(func() { u.photos.Serve(ctx, conn) })
 	tasks.Go(func() { dispatch.Serve(ctx, conn, u.handlers()) })
 	next := func() ([]byte, error) {
 		if resumed := hello.Resumed; resumed != nil {
@@ -251,7 +251,7 @@ func (u *uplink) window(task *rounds.Task, cuts ranking.Cuts) (*tally.Window, er
 }
 
 // prepare counts ahead while a push waits for the cut: at once, which also lets
-// the album find an event's reports, and the more often the nearer the cut is.
+// the photo server find an event's reports, and the more often the nearer the cut is.
 func (u *uplink) prepare(ctx context.Context, conn *link.Conn, task *rounds.Task, cuts ranking.Cuts) {
 	for first := true; task.Sums != nil && u.countSoFar(conn, task, cuts, first); first = false {
 		if wait, again := rounds.NextLook(u.until(task)); !again || !sleep.For(ctx, wait) {
@@ -302,7 +302,7 @@ func (u *uplink) countSoFar(conn *link.Conn, task *rounds.Task, cuts ranking.Cut
 	if draft, urgent := u.responder.Prepare(task, window, u.link, left); draft != nil {
 		send(conn, draft, urgent)
 	}
-	if first || left > time.Second { // what the album then sends must be off the link by the cut
+	if first || left > time.Second { // what the photo server then sends must be off the link by the cut
 		u.recent.add(task.Epoch, task.Under, window)
 	}
 	return true

@@ -176,14 +176,14 @@ func TestDriftIsFollowedAndSuspendIsCounted(t *testing.T) {
 
 func TestACorrectionIsTakenOnlyOnAnOperatorsWord(t *testing.T) {
 	for step, takes := range map[time.Duration]time.Duration{24 * time.Hour: 0, -30 * time.Second: 30_000 * time.Second} {
-		book := lt.Open(t, t.TempDir())
+		hubLedger := lt.Open(t, t.TempDir())
 		synctest.Test(t, func(t *testing.T) {
 			began, dir, uptime := time.Now(), t.TempDir(), machineclock.Process().Uptime
 			var wrong time.Duration
 			start := func(boot string) *clockWatch {
 				c := newClock(0, lastRank, uptime)
 				c.wall = func() time.Time { return today.Add(time.Since(began) + wrong) }
-				w := newClockWatch(c, book, dir, boot)
+				w := newClockWatch(c, hubLedger, dir, boot)
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 				defer cancel()
 				must(0, w.run(ctx))

@@ -43,8 +43,8 @@ type clockWatch struct {
 }
 
 // newClockWatch resumes the clock, so that a crash does not make the hub follow a jump after all.
-func newClockWatch(c *clock, book *ledger.Ledger, dir, boot string) *clockWatch {
-	w := &clockWatch{clock: c, ledger: book, path: filepath.Join(dir, anchorFile), boot: boot}
+func newClockWatch(c *clock, hubLedger *ledger.Ledger, dir, boot string) *clockWatch {
+	w := &clockWatch{clock: c, ledger: hubLedger, path: filepath.Join(dir, anchorFile), boot: boot}
 	var last anchor
 	if data, err := os.ReadFile(w.path); err == nil && json.Unmarshal(data, &last) == nil && last.Boot == boot && last.Uptime <= c.uptime() {
 		c.resume(last.reading)

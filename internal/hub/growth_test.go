@@ -49,10 +49,10 @@ func BenchmarkGrowth(b *testing.B) {
 					b.ReportMetric(megabytes(filepath.Join(hubs[0].Dir, name)), unit)
 				}
 				before, start := liveHeap(), time.Now()
-				book := must(ledger.Open(hubs[0].Dir, rules.Default()))
+				hubLedger := must(ledger.Open(hubs[0].Dir, rules.Default()))
 				b.ReportMetric(time.Since(start).Seconds()*1e3, "open-ms")
 				b.ReportMetric((liveHeap()-before)/1e6, "heap-MB")
-				book.Close()
+				hubLedger.Close()
 			}
 		})
 	}
@@ -78,28 +78,28 @@ func commitAll(b *testing.B, hubs []*config.Hub, steps int) (commits []time.Dura
 	var running sync.WaitGroup
 	var leading sync.Mutex
 	for _, cfg := range hubs {
-		book, seen := must(ledger.Open(cfg.Dir, rules.Default())), must(witness.Open(cfg.Witness))
+		hubLedger, seen := must(ledger.Open(cfg.Dir, rules.Default())), must(witness.Open(cfg.Witness))
 		lead := func(ctx context.Context) error {
 			leading.Lock()
 			defer leading.Unlock()
-			if commits = append(commits, commitUpTo(ctx, book, steps)...); book.Latest() != nil && book.Latest().Epoch == lt.Epoch+int64(steps)-1 {
+			if commits = append(commits, commitUpTo(ctx, hubLedger, steps)...); hubLedger.Latest() != nil && hubLedger.Latest().Epoch == lt.Epoch+int64(steps)-1 {
 				stop()
 			}
 			return nil
 		}
 		running.Go(func() {
-			err := book.Witness(seen.NoteReach)
+			err := hubLedger.Witness(seen.NoteReach)
 			if len(hubs) == 1 {
 				err = errors.Join(err, lead(ctx))
 			} else {
 				network := must(peers.Listen(cfg))
 				node := consensus.New(consensus.Options{
-					Dir: cfg.Dir, Network: network, Ledger: book, Witness: seen,
+					Dir: cfg.Dir, Network: network, Ledger: hubLedger, Witness: seen,
 					OnClocks: func(string, consensus.Clocks) {}, Clocks: func() consensus.Clocks { return consensus.Clocks{} },
 				})
 				err = errors.Join(err, node.Run(ctx, lead), network.Close())
 			}
-			if err := errors.Join(err, book.Close(), seen.Close()); err != nil {
+			if err := errors.Join(err, hubLedger.Close(), seen.Close()); err != nil {
 				b.Error(err)
 			}
 		})
@@ -110,9 +110,9 @@ func commitAll(b *testing.B, hubs []*config.Hub, steps int) (commits []time.Dura
 }
 
 // commitUpTo goes on from the ledger's head until it has so many steps, or the hub stops leading.
-func commitUpTo(ctx context.Context, book *ledger.Ledger, steps int) (commits []time.Duration) {
-	done, _, _ := book.Head()
-	e, random := lt.Large(book, 1000), rand.New(rand.NewPCG(done, 0))
+func commitUpTo(ctx context.Context, hubLedger *ledger.Ledger, steps int) (commits []time.Duration) {
+	done, _, _ := hubLedger.Head()
+	e, random := lt.Large(hubLedger, 1000), rand.New(rand.NewPCG(done, 0))
 	for ; int(done) < steps && ctx.Err() == nil; done++ {
 		e.Step.Index, e.Step.Epoch, e.Step.Revision = done+1, lt.Epoch+int64(done), 1
 		e.Ranking.Epoch, e.Ranking.Revision = e.Step.Epoch, 1
@@ -123,7 +123,7 @@ func commitUpTo(ctx context.Context, book *ledger.Ledger, steps int) (commits []
 			p.LearnCut, e.Ranking.Producers[i+1].Cut = p.Cut-random.Uint64N(8), p.Cut
 		}
 		start := time.Now()
-		if book.Commit(e) != nil {
+		if hubLedger.Commit(e) != nil {
 			break
 		}
 		commits = append(commits, time.Since(start))

@@ -57,8 +57,8 @@ type recall struct{ reach ledger.Reach }
 
 func (*recall) Error() string { return "a cloudlet remembers more than the ledger holds" }
 
-func newHistory(book *ledger.Ledger, hubKeys []string, sign func([]byte) []byte, now func() time.Time, waiting func(string, int)) *history {
-	h := &history{ledger: book, hubKeys: hubKeys, sign: sign, now: now, waiting: waiting, recalled: make(chan ledger.Reach, 1)}
+func newHistory(hubLedger *ledger.Ledger, hubKeys []string, sign func([]byte) []byte, now func() time.Time, waiting func(string, int)) *history {
+	h := &history{ledger: hubLedger, hubKeys: hubKeys, sign: sign, now: now, waiting: waiting, recalled: make(chan ledger.Reach, 1)}
 	h.current.Store(&memo{})
 	h.update()
 	return h

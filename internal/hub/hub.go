@@ -126,7 +126,7 @@ func newHub(cfg *config.Hub) (*hub, error) {
 }
 
 func (h *hub) runAlone(ctx context.Context) error {
-	if h.witness.Record().Sworn {
+	if h.witness.Record().Seeded {
 		return errResized
 	}
 	if err := h.loadBackup(); err != nil {
@@ -140,7 +140,7 @@ func (h *hub) runAlone(ctx context.Context) error {
 }
 
 func (h *hub) runWithOthers(ctx context.Context) (err error) {
-	if h.ledger.Reach().Facts > 0 && !consensus.HasRun(h.cfg.Dir) && !h.witness.Record().Sworn {
+	if h.ledger.Reach().Facts > 0 && !consensus.HasRun(h.cfg.Dir) && !h.witness.Record().Seeded {
 		return errResized
 	}
 	network, err := peers.Listen(h.cfg)
@@ -161,15 +161,15 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 		Dir: h.cfg.Dir, Network: network, Ledger: h.ledger, Witness: h.witness, OnClocks: h.clock.hear, Clocks: h.clock.tell,
 	})
 	h.asker.share(network, func() string { return h.node.Status().Leader })
-	standing := func() api.Standing { return api.Standing(h.node.Status()) }
-	return h.serve(ctx, standing, func(ctx context.Context) error { return h.node.Run(ctx, h.lead) })
+	hubState := func() api.HubState { return api.HubState(h.node.Status()) }
+	return h.serve(ctx, hubState, func(ctx context.Context) error { return h.node.Run(ctx, h.lead) })
 }
 
 // serve serves the API while work runs.
-func (h *hub) serve(ctx context.Context, standing func() api.Standing, work func(context.Context) error) error {
+func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func(context.Context) error) error {
 	options := api.Options{
 		Ledger: h.ledger, Gallery: h.gallery, Tokens: access.NewKeyring(h.cfg.Token, h.ledger), Admin: h.admin(),
-		Now: h.clock.now, Unready: h.clock.unset, Standing: standing, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
+		Now: h.clock.now, Unready: h.clock.unset, HubState: hubState, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
 		Cluster: func() api.Identity { return api.Identity{ID: h.cluster, Drill: h.cfg.Drill} }, Clock: h.watch.state, AcceptClock: h.watch.accept,
 		Hub: h.cfg.ID, HubURLs: map[string]string{}, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ask: h.asker.ask,
 		Calls: h.calls, Inquire: newInquirer(h).page,

@@ -26,7 +26,7 @@ func (h *hub) lead(ctx context.Context) error {
 	}
 	err := h.takeStock()
 	for err == nil && ctx.Err() == nil {
-		if h.ledger.Standing() == ledger.Lost {
+		if h.ledger.Integrity() == ledger.Lost {
 			slog.Error(errLost.Error())
 			sleep.For(ctx, time.Minute)
 			continue
@@ -53,7 +53,7 @@ func (h *hub) takeStock() error {
 	if err := h.ledger.Claim(h.cluster); err != nil {
 		return err
 	}
-	if standing := h.ledger.Standing(); standing == ledger.Whole || standing == ledger.Unconfirmed && h.firstStart && h.ledger.Reach().Guessed == 0 {
+	if integrity := h.ledger.Integrity(); integrity == ledger.Whole || integrity == ledger.Unconfirmed && h.firstStart && h.ledger.Reach().Guessed == 0 {
 		if err := h.ledger.Confirm(h.clock.now()); err != nil {
 			return err
 		}

@@ -41,12 +41,12 @@ type ranker struct {
 	worked chan struct{}
 }
 
-func newRanker(book *ledger.Ledger, photos *gallery.Gallery, links *links, clock *clock) *ranker {
+func newRanker(hubLedger *ledger.Ledger, photos *gallery.Gallery, links *links, clock *clock) *ranker {
 	r := &ranker{
-		ledger: book, gallery: photos, links: links, clock: clock, conns: map[string]*link.Conn{},
-		fleet: book.Fleet(), enrolled: map[string]config.Enrolled{}, arrived: map[string]*rounds.Arrivals{}, worked: make(chan struct{}, 1),
+		ledger: hubLedger, gallery: photos, links: links, clock: clock, conns: map[string]*link.Conn{},
+		fleet: hubLedger.Fleet(), enrolled: map[string]config.Enrolled{}, arrived: map[string]*rounds.Arrivals{}, worked: make(chan struct{}, 1),
 	}
-	r.coordinator = rounds.NewCoordinator(rounds.Config{Fleet: roundsFleet(r.fleet), Ledger: book, Link: r.linkState, Background: r.background}, clock.now())
+	r.coordinator = rounds.NewCoordinator(rounds.Config{Fleet: roundsFleet(r.fleet), Ledger: hubLedger, Link: r.linkState, Background: r.background}, clock.now())
 	r.followFleet()
 	return r
 }

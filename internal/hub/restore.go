@@ -63,7 +63,7 @@ func Restore(hubs []*config.Hub, backup string, now time.Time) (setAside []strin
 			return setAside, err
 		}
 		aside := filepath.Join(cfg.Dir, "replaced-"+now.UTC().Format("20060102T150405.000"))
-		if err := errors.Join(moveContents(cfg.Dir, aside), witnesses[i].Unswear()); err != nil {
+		if err := errors.Join(moveContents(cfg.Dir, aside), witnesses[i].ForgetPromises()); err != nil {
 			return setAside, err
 		}
 		if setAside = append(setAside, aside); backup != "" {
@@ -94,21 +94,21 @@ func (h *hub) checkBackup(backup io.Reader, first *rules.Rules) (reach ledger.Re
 		return reach, err
 	}
 	defer os.RemoveAll(dir)
-	book, err := ledger.Open(dir, first)
+	hubLedger, err := ledger.Open(dir, first)
 	if err != nil {
 		return reach, err
 	}
-	defer book.Close()
-	if err := book.Load(backup); err != nil {
+	defer hubLedger.Close()
+	if err := hubLedger.Load(backup); err != nil {
 		return reach, err
 	}
-	if err := book.CheckCluster(h.cluster, h.cfg.Cloudlets); err != nil {
+	if err := hubLedger.CheckCluster(h.cluster, h.cfg.Cloudlets); err != nil {
 		return reach, fmt.Errorf("%w; use a backup of this cluster, or that one's settings", err)
 	}
-	if book.FirstRules().Version() != first.Version() {
+	if hubLedger.FirstRules().Version() != first.Version() {
 		return reach, errors.New("this backup is of a cluster that began with other rules or another fleet; use that cluster's settings")
 	}
-	return book.Reach(), nil
+	return hubLedger.Reach(), nil
 }
 
 // loadBackup gives a lone hub the backup that Restore left for it, if any.

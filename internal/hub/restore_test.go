@@ -14,13 +14,13 @@ import (
 )
 
 func TestABackupInsideTheHubsFolderIsRestored(t *testing.T) {
-	book := lt.Open(t, t.TempDir())
-	lt.Commit(t, book, lt.Next(book, lt.Epoch, "a"))
+	hubLedger := lt.Open(t, t.TempDir())
+	lt.Commit(t, hubLedger, lt.Next(hubLedger, lt.Epoch, "a"))
 	cfg := &config.Hub{Dir: t.TempDir(), Witness: t.TempDir(), Rules: filepath.Join(t.TempDir(), "rules.json")}
 	cfg.Key = filepath.Join(t.TempDir(), "key")
 	must(link.NewKey(cfg.Key))
 	backup := filepath.Join(cfg.Dir, "monday")
-	err := errors.Join(os.WriteFile(cfg.Rules, must(json.Marshal(book.FirstRules())), 0o600), durable.Replace(backup, must(book.Copy()).Write))
+	err := errors.Join(os.WriteFile(cfg.Rules, must(json.Marshal(hubLedger.FirstRules())), 0o600), durable.Replace(backup, must(hubLedger.Copy()).Write))
 	if err != nil {
 		t.Fatal(err)
 	}

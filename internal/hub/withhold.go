@@ -28,7 +28,7 @@ func (h *hub) withheld() error {
 		return errBehind
 	}
 	h.owed.Store(0)
-	return map[ledger.Standing]error{ledger.Unconfirmed: errUnconfirmed, ledger.Lost: errLost}[h.ledger.Standing()]
+	return map[ledger.Integrity]error{ledger.Unconfirmed: errUnconfirmed, ledger.Lost: errLost}[h.ledger.Integrity()]
 }
 
 // withhold comes before the check of the token, which may be one that was revoked.
@@ -48,7 +48,7 @@ func (h *hub) withhold(api http.Handler) http.Handler {
 // confirm gives the cloudlets time to say what they remember, if nothing else vouches
 // for the ledger. That is long enough for any that is in reach to notice the hub and call.
 func (h *hub) confirm(ctx context.Context, remembered *history) error {
-	if h.ledger.Standing() != ledger.Unconfirmed {
+	if h.ledger.Integrity() != ledger.Unconfirmed {
 		return nil
 	}
 	slog.Info(errUnconfirmed.Error())

@@ -20,15 +20,15 @@ import (
 // adminDesk returns a hub with cloudlet p0, and a function that makes a request
 // of it, such as "GET /v1/fleet", and expects a status and some words.
 func adminDesk(t *testing.T) (*ledger.Ledger, func(token, request, body string, status int, words string) string) {
-	book := lt.Open(t, t.TempDir())
-	if err := book.Adopt([]config.Enrolled{{ID: "p0", PublicKey: "founder"}}); err != nil {
+	hubLedger := lt.Open(t, t.TempDir())
+	if err := hubLedger.Adopt([]config.Enrolled{{ID: "p0", PublicKey: "founder"}}); err != nil {
 		t.Fatal(err)
 	}
 	handler := api.New(api.Options{
-		Ledger: book, Tokens: access.NewKeyring("first", book), Now: func() time.Time { return lt.During(10) },
+		Ledger: hubLedger, Tokens: access.NewKeyring("first", hubLedger), Now: func() time.Time { return lt.During(10) },
 		Admin: api.Admin{Pin: "PIN", HubKeys: []string{"hub key"}},
 	})
-	return book, func(token, request, body string, status int, words string) string {
+	return hubLedger, func(token, request, body string, status int, words string) string {
 		t.Helper()
 		method, path, _ := strings.Cut(request, " ")
 		r, w := httptest.NewRequest(method, path, strings.NewReader(body)), httptest.NewRecorder()
@@ -43,7 +43,7 @@ func adminDesk(t *testing.T) (*ledger.Ledger, func(token, request, body string, 
 }
 
 func TestTokensAreNamedHashedAndRevocable(t *testing.T) {
-	book, ask := adminDesk(t)
+	hubLedger, ask := adminDesk(t)
 	const create = "POST /v1/tokens"
 	ana := ask("first", create, `{"name": "Ana Peña", "role": "admin"}`, http.StatusCreated, ".PIN")
 	wall := ask(ana, create, `{"name": "wall", "role": "viewer", "by": "another"}`, http.StatusCreated, "")
@@ -56,7 +56,7 @@ func TestTokensAreNamedHashedAndRevocable(t *testing.T) {
 	}
 	ask(wall, "GET /v1/tokens", "", http.StatusForbidden, "admin")
 	ask(ana, "GET /v1/tokens", "", http.StatusOK, `{"name":"wall","role":"viewer","created":{"by":"Ana Peña"`)
-	if stored, _ := json.Marshal(book.Tokens()); bytes.Contains(stored, []byte(wall)) {
+	if stored, _ := json.Marshal(hubLedger.Tokens()); bytes.Contains(stored, []byte(wall)) {
 		t.Error("the ledger holds a token itself")
 	}
 
@@ -72,7 +72,7 @@ func TestTokensAreNamedHashedAndRevocable(t *testing.T) {
 	ask("first", "GET /v1/tokens", "", http.StatusUnauthorized, "")
 	ask(ana, "DELETE /v1/tokens/Ana%20Peña", "", http.StatusBadRequest, "last admin")
 
-	if holder, ok := access.NewKeyring("second", book).Identify("second"); !ok || holder.Role != access.Admin {
+	if holder, ok := access.NewKeyring("second", hubLedger).Identify("second"); !ok || holder.Role != access.Admin {
 		t.Error("a new token in the settings does not let a locked-out operator in")
 	}
 }

@@ -74,8 +74,8 @@ type Options struct {
 	Ask func(context.Context, ranking.Query) (*ranking.Ranking, error)
 	// Now is the hub's clock.
 	Now func() time.Time
-	// Standing says how the hub stands among the others. A lone hub has none.
-	Standing func() Standing
+	// HubState says how the hub stands among the others. A lone hub has none.
+	HubState func() HubState
 	// Unready, if set, gives any further reason why the hub cannot do its job.
 	Unready func() error
 	// Links gives the cloudlets' links by their IDs, and none at a hub that does not lead.
@@ -100,7 +100,7 @@ type Options struct {
 type server struct {
 	Options
 	*caches
-	turns   ration
+	turns   limiter
 	metrics http.Handler
 }
 
@@ -108,7 +108,7 @@ type server struct {
 // request's context, so a server that shuts down gracefully should cancel its
 // BaseContext first.
 func New(o Options) http.Handler {
-	s := &server{Options: o, caches: newCaches(), turns: newRation()}
+	s := &server{Options: o, caches: newCaches(), turns: newLimiter()}
 	s.metrics = s.newMetrics()
 	byPath := map[string]methods{}
 	for _, r := range s.routes() {

@@ -64,7 +64,7 @@ func (s *server) requireToken(next http.Handler) http.Handler {
 			return
 		}
 		holder, ok := s.identify(r)
-		if !ok && s.standing().CatchingUp { // it may not know the token yet
+		if !ok && s.hubState().CatchingUp { // it may not know the token yet
 			writeCatchingUp(w)
 			return
 		}

@@ -103,19 +103,19 @@ func TestADecisionIsAttributedAndMissesNobodyNew(t *testing.T) {
 func TestAHubThatLagsNeverDeniesACall(t *testing.T) {
 	t.Parallel()
 	h := newHub(t)
-	post := func(standing func() api.Standing) int {
+	post := func(hubState func() api.HubState) int {
 		request, reply := httptest.NewRequest(http.MethodPost, "/v1/calls/C-p0-1", strings.NewReader(`{"state": "closed", "by": "ops"}`)), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer "+token)
 		request.Header.Set("Content-Type", "application/json")
-		api.New(api.Options{Ledger: h.ledger, Gallery: h.shelf, Tokens: h.Tokens, Calls: h.Calls, Now: time.Now, Standing: standing}).ServeHTTP(reply, request)
+		api.New(api.Options{Ledger: h.ledger, Gallery: h.shelf, Tokens: h.Tokens, Calls: h.Calls, Now: time.Now, HubState: hubState}).ServeHTTP(reply, request)
 		return reply.Code
 	}
-	lagging := api.Standing{Leader: "h1", FreshAt: time.Now()}
-	if status := post(func() api.Standing { return lagging }); status != http.StatusServiceUnavailable {
+	lagging := api.HubState{Leader: "h1", FreshAt: time.Now()}
+	if status := post(func() api.HubState { return lagging }); status != http.StatusServiceUnavailable {
 		t.Errorf("a hub that hears no leader gave %d", status)
 	}
 	looks := 0
-	if status := post(func() api.Standing {
+	if status := post(func() api.HubState {
 		if looks++; looks == 4 {
 			h.Call("p0", apitest.Attic(1))
 			lagging.FreshAt = time.Now()

@@ -20,9 +20,9 @@ type event struct {
 	// Description is left out for an event that was never ranked and is forgotten.
 	*ranking.Description
 	// Ranked is whether the latest ranking lists the event. If not, the
-	// standing is from the last that did, and is left out if none ever did.
+	// placement is from the last that did, and is left out if none ever did.
 	Ranked bool `json:"ranked"`
-	*standing
+	*placement
 	WhyNot *absence `json:"why_not,omitempty"`
 	// Late is there while the event is one of the open late events.
 	Late *lateness `json:"late,omitempty"`
@@ -35,8 +35,8 @@ type event struct {
 	Lineage []ranking.Change `json:"lineage"`
 }
 
-// standing is an event's place in one ranking.
-type standing struct {
+// placement is an event's place in one ranking.
+type placement struct {
 	Epoch     int64         `json:"epoch"`
 	Revision  int           `json:"revision"`
 	Complete  bool          `json:"complete"`
@@ -81,7 +81,7 @@ func (s *server) getEvent(r *http.Request) (any, error) {
 	if current != id {
 		reply.MergedInto = current.String()
 	}
-	if err := s.addStanding(&reply, current.String()); err != nil {
+	if err := s.addPlacement(&reply, current.String()); err != nil {
 		return nil, err
 	}
 	if !reply.Ranked {
@@ -106,7 +106,7 @@ func (s *server) getEvent(r *http.Request) (any, error) {
 	return reply, nil
 }
 
-func (s *server) addStanding(reply *event, id string) error {
+func (s *server) addPlacement(reply *event, id string) error {
 	latest := s.Ledger.Latest()
 	last, err := s.Ledger.LastRanking(id)
 	if errors.Is(err, ledger.ErrNotFound) {
@@ -119,7 +119,7 @@ func (s *server) addStanding(reply *event, id string) error {
 		if e.ID == id {
 			reply.Description = &e.Description
 			reply.Ranked = last == latest || last == s.Ledger.Latest() // one may have come out meanwhile
-			reply.standing = &standing{last.Epoch, last.Revision, last.Complete, e.Rank, e.Score, e.Reporters, e.Disputed, e.Cloudlets, e.Trend, s.weight(e.Kind, last.Epoch)}
+			reply.placement = &placement{last.Epoch, last.Revision, last.Complete, e.Rank, e.Score, e.Reporters, e.Disputed, e.Cloudlets, e.Trend, s.weight(e.Kind, last.Epoch)}
 		}
 	}
 	return nil

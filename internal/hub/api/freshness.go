@@ -16,8 +16,8 @@ const freshFor = 3 * time.Second
 var errCatchingUp = fail(http.StatusServiceUnavailable,
 	"this hub is new, or has lost part of its disk, and answers only once it has caught up with the others; ask another hub")
 
-// Standing is how one of several hubs stands among them.
-type Standing struct {
+// HubState is how one of several hubs stands among them.
+type HubState struct {
 	// Leader is the hub that this one follows, which may be itself, or "".
 	Leader string
 	// CatchingUp means that the hub may lack something that it has shown before.
@@ -38,20 +38,20 @@ type Freshness struct {
 	BehindMs *int64 `json:"behind_ms"`
 }
 
-func (s *server) standing() Standing {
-	if s.Standing == nil {
-		return Standing{Leader: s.Hub, FreshAt: time.Now()}
+func (s *server) hubState() HubState {
+	if s.HubState == nil {
+		return HubState{Leader: s.Hub, FreshAt: time.Now()}
 	}
-	return s.Standing()
+	return s.HubState()
 }
 
-func (s Standing) fresh() bool { return !s.FreshAt.IsZero() && time.Since(s.FreshAt) < freshFor }
+func (s HubState) fresh() bool { return !s.FreshAt.IsZero() && time.Since(s.FreshAt) < freshFor }
 
 // awaitLeader returns once the hub holds everything that was committed before the call.
 func (s *server) awaitLeader(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, freshFor)
 	defer cancel()
-	for asked := time.Now(); s.standing().FreshAt.Before(asked); {
+	for asked := time.Now(); s.hubState().FreshAt.Before(asked); {
 		if !sleep.For(ctx, freshFor/100) {
 			return fail(http.StatusServiceUnavailable, "this hub is behind the others, and cannot tell whether that exists; try again in a moment, or at another hub")
 		}
@@ -59,7 +59,7 @@ func (s *server) awaitLeader(ctx context.Context) error {
 	return nil
 }
 
-func (s Standing) readiness() error {
+func (s HubState) readiness() error {
 	switch {
 	case s.CatchingUp:
 		return errCatchingUp
@@ -69,9 +69,9 @@ func (s Standing) readiness() error {
 	return nil
 }
 
-func (s *server) freshness(now Standing) Freshness {
+func (s *server) freshness(now HubState) Freshness {
 	f := Freshness{Hub: s.Hub, Role: "follower", Leader: now.Leader, Fresh: now.fresh()}
-	if s.Standing == nil {
+	if s.HubState == nil {
 		f.Role = "lone"
 	} else if now.Leader == s.Hub {
 		f.Role = "leader"
@@ -90,7 +90,7 @@ func writeCatchingUp(w http.ResponseWriter) {
 // requireCaughtUp says in every reply how fresh the hub is.
 func (s *server) requireCaughtUp(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		now := s.standing()
+		now := s.hubState()
 		f := s.freshness(now)
 		h := w.Header()
 		h.Set("Crest-Hub", f.Hub)

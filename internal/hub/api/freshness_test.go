@@ -14,17 +14,17 @@ func TestEveryReplySaysHowFreshTheHubIs(t *testing.T) {
 	h := newHub(t)
 	h.publish(0, 0, "Pelican Bridge")
 	for name, c := range map[string]struct {
-		standing    api.Standing
+		hubState    api.HubState
 		read, ready int
 		fresh       string
 	}{
-		"a follower":  {api.Standing{Leader: "h1", FreshAt: time.Now().Add(time.Hour)}, 200, 200, "true"},
-		"cut off":     {api.Standing{FreshAt: time.Now().Add(-time.Minute)}, 200, 503, "false"},
-		"restarted":   {api.Standing{}, 200, 503, "false"},
-		"catching up": {api.Standing{Leader: "h1", CatchingUp: true}, 503, 503, "false"},
+		"a follower":  {api.HubState{Leader: "h1", FreshAt: time.Now().Add(time.Hour)}, 200, 200, "true"},
+		"cut off":     {api.HubState{FreshAt: time.Now().Add(-time.Minute)}, 200, 503, "false"},
+		"restarted":   {api.HubState{}, 200, 503, "false"},
+		"catching up": {api.HubState{Leader: "h1", CatchingUp: true}, 503, 503, "false"},
 	} {
 		handler := api.New(api.Options{
-			Ledger: h.ledger, Gallery: h.shelf, Tokens: h.Tokens, Now: time.Now, Hub: "h0", Standing: func() api.Standing { return c.standing },
+			Ledger: h.ledger, Gallery: h.shelf, Tokens: h.Tokens, Now: time.Now, Hub: "h0", HubState: func() api.HubState { return c.hubState },
 		})
 		for path, want := range map[string]int{"/v1/rankings/latest.csv": c.read, "/v1/status": c.read, "/readyz": c.ready, "/healthz": 200} {
 			request, reply := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()

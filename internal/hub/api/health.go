@@ -15,7 +15,7 @@ func (s *server) getReadiness(w http.ResponseWriter, _ *http.Request) error {
 			return fail(http.StatusServiceUnavailable, "%v", err)
 		}
 	}
-	if err := s.standing().readiness(); err != nil {
+	if err := s.hubState().readiness(); err != nil {
 		return err
 	}
 	return writeJSON(w, http.StatusOK, map[string]string{"status": "ready"})

@@ -32,9 +32,9 @@ type collector struct{ *server }
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
-	g, standing, latest := gauges(out), c.standing(), c.Ledger.Latest()
-	g.set("fresh", "1 if the hub held everything committed in the last 3 s.", oneIf(standing.fresh()))
-	g.set("leader", "1 if the hub leads, or is alone.", oneIf(standing.Leader == c.Hub))
+	g, hubState, latest := gauges(out), c.hubState(), c.Ledger.Latest()
+	g.set("fresh", "1 if the hub held everything committed in the last 3 s.", oneIf(hubState.fresh()))
+	g.set("leader", "1 if the hub leads, or is alone.", oneIf(hubState.Leader == c.Hub))
 	g.set("ledger_writable", "0 if the last write to the ledger failed.", oneIf(c.Ledger.Err() == nil))
 	g.set("clock_skew_seconds", "How far the machine's clock is ahead of the fleet's.", c.clockSkew().Seconds())
 	g.set("clock_jumps", "The jumps of the machine's wall clock since the hub started.", float64(c.clockState().Jumps))

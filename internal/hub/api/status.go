@@ -46,7 +46,7 @@ func (s *server) summary(r *http.Request, latest *ranking.Ranking) summary {
 	settings := s.Ledger.FirstRules().Settings
 	now := summary{
 		Now: s.Now().UTC(), EpochMs: settings.EpochMs, Window: settings.Window,
-		Freshness: s.freshness(s.standing()), Hubs: map[string]string{}, Holder: holderOf(r),
+		Freshness: s.freshness(s.hubState()), Hubs: map[string]string{}, Holder: holderOf(r),
 	}
 	newest, _ := s.Ledger.NewestRules()
 	now.Rulings, now.Hidings, now.Waiting = len(newest.Rulings), len(s.Ledger.Hidings()), waitingRulings(newest, latest, redacted(r))
@@ -124,11 +124,11 @@ type linkStatus struct {
 }
 
 func (s *server) cloudlets(latest *ranking.Ranking) []cloudletStatus {
-	links, standings := s.links(), s.standings(latest)
+	links, states := s.links(), s.cloudletStates(latest)
 	fleet := s.Ledger.Fleet()
 	list := make([]cloudletStatus, len(fleet))
 	for i, member := range fleet {
-		c := standings[member.ID]
+		c := states[member.ID]
 		c.ID, c.State, c.BudgetBytes = member.ID, stateOf(member, c.State), member.BudgetBytes
 		if l, ok := links[member.ID]; ok {
 			c.Link = &linkStatus{l.Up, l.SilentFor.Milliseconds(), l.Limited, l.Usage}
@@ -138,20 +138,20 @@ func (s *server) cloudlets(latest *ranking.Ranking) []cloudletStatus {
 	return list
 }
 
-// standings gives the state and backlog of each cloudlet that a ranking names.
-func (s *server) standings(r *ranking.Ranking) map[string]cloudletStatus {
+// cloudletStates gives the state and backlog of each cloudlet that a ranking names.
+func (s *server) cloudletStates(r *ranking.Ranking) map[string]cloudletStatus {
 	if r == nil {
 		return nil
 	}
-	standings := make(map[string]cloudletStatus, len(r.Producers)+len(r.Missing))
+	states := make(map[string]cloudletStatus, len(r.Producers)+len(r.Missing))
 	for _, p := range r.Producers {
-		standings[p.ID] = cloudletStatus{State: counted}
+		states[p.ID] = cloudletStatus{State: counted}
 	}
 	epoch := s.Ledger.FirstRules().Settings.Epoch()
 	for _, m := range r.Missing {
-		standings[m.ID] = cloudletStatus{State: string(m.Reason), BacklogEpochs: int64(max(r.EndsAt.Sub(m.Since), 0)/epoch) + 1}
+		states[m.ID] = cloudletStatus{State: string(m.Reason), BacklogEpochs: int64(max(r.EndsAt.Sub(m.Since), 0)/epoch) + 1}
 	}
-	return standings
+	return states
 }
 
 func stateOf(member ledger.Member, inRanking string) string {

@@ -59,11 +59,11 @@ func TestABoardFindsAnotherHubOverTLS(t *testing.T) {
 	var cutOff atomic.Bool
 	for id, server := range servers {
 		options := h.Options
-		options.Hub, options.Standing = id, func() api.Standing {
+		options.Hub, options.HubState = id, func() api.HubState {
 			if id == "h1" && cutOff.Load() {
-				return api.Standing{}
+				return api.HubState{}
 			}
-			return api.Standing{Leader: "h2", FreshAt: time.Now()}
+			return api.HubState{Leader: "h2", FreshAt: time.Now()}
 		}
 		server.Config.Handler = api.New(options)
 		chain, key, err := signer.Issue("127.0.0.1")

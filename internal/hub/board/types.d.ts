@@ -15,8 +15,8 @@ interface Description {
   names?: string[];
 }
 
-interface Standing { rank: number; score: number; reporters: number; disputed: number; cloudlets: number; trend: string }
-interface RankedEvent extends Description, Standing { id: string; photos: Photo[] }
+interface Placement { rank: number; score: number; reporters: number; disputed: number; cloudlets: number; trend: string }
+interface RankedEvent extends Description, Placement { id: string; photos: Photo[] }
 interface Silence { id: string; since: string }
 interface Missing extends Silence { reason: string }
 interface Unresolved { guard: string; score: number; name?: string; location?: Position }
@@ -46,7 +46,7 @@ interface ShiftEvent extends Description { id: string; first_epoch: number; last
 interface Change { seq: number; epoch: number; type: string; from?: string[]; to?: string[]; ruling?: number; action?: string; by?: string; undoes?: number; note?: string }
 interface Sample { text: string; cloudlet?: string; reporter?: string; received?: string }
 
-interface EventDetails extends Partial<Description>, Partial<Standing> {
+interface EventDetails extends Partial<Description>, Partial<Placement> {
   id: string;
   merged_into?: string;
   ranked: boolean;

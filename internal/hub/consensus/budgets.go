@@ -6,11 +6,11 @@ import (
 	"crest/internal/link/budget"
 )
 
-// LoadBudgets implements budget.Shared. The mark that began the reign pays for the
+// LoadBudgets implements budget.Shared. The no-op that began the term pays for the
 // first call, so that a new leader can speak to the cloudlets without another commit.
 func (n *Node) LoadBudgets() (log budget.Log, leased bool) {
-	if leased = n.freshMark.Swap(false); !leased {
-		_, err := n.commit([]byte{markEntry})
+	if leased = n.noopUnused.Swap(false); !leased {
+		_, err := n.commit([]byte{noopEntry})
 		leased = err == nil
 	}
 	m := n.machine

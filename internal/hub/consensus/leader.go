@@ -87,15 +87,15 @@ func (n *Node) awaitLeadership(ctx context.Context, r *raft.Raft, lead func(cont
 			case <-r.LeaderCh():
 			case <-ctx.Done():
 			}
-		} else if err := n.reign(ctx, r, lead); err != nil {
+		} else if err := n.leadTerm(ctx, r, lead); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// reign runs lead for as long as a majority follows this hub in one term.
-func (n *Node) reign(ctx context.Context, r *raft.Raft, lead func(context.Context) error) error {
+// leadTerm runs lead for as long as a majority follows this hub in one term.
+func (n *Node) leadTerm(ctx context.Context, r *raft.Raft, lead func(context.Context) error) error {
 	term := r.CurrentTerm()
 	if err := n.takeOver(r); err != nil {
 		slog.Warn("elected, but could not take over", "error", err)
@@ -110,8 +110,8 @@ func (n *Node) reign(ctx context.Context, r *raft.Raft, lead func(context.Contex
 	if !n.confirm(r, term) {
 		return nil
 	}
-	n.reignTerm.Store(term)
-	n.freshMark.Store(true)
+	n.ledTerm.Store(term)
+	n.noopUnused.Store(true)
 	n.leading.Store(true)
 	confirming.Go(func() {
 		for sleep.For(ctx, leaderTimeout/10) && n.confirm(r, term) {
@@ -141,14 +141,14 @@ func (n *Node) followedAt(term uint64) time.Time {
 // can have been elected. The hub is one of that majority, so it must not have
 // stood down. A leader that wakes from a pause learns here first.
 func (n *Node) Leads() bool {
-	r, term := n.raft.Load(), n.reignTerm.Load()
+	r, term := n.raft.Load(), n.ledTerm.Load()
 	return r != nil && r.State() == raft.Leader && r.CurrentTerm() == term && time.Since(n.followedAt(term)) < leaderTimeout
 }
 
 // takeOver applies all that earlier leaders committed. If that leaves the ledger
 // empty, and a backup waits, every hub gets the backup.
 func (n *Node) takeOver(r *raft.Raft) error {
-	if _, err := n.apply(r, []byte{markEntry}); err != nil || n.Ledger.Reach().Facts > 0 {
+	if _, err := n.apply(r, []byte{noopEntry}); err != nil || n.Ledger.Reach().Facts > 0 {
 		return err
 	}
 	backup, err := os.Open(filepath.Join(n.Dir, BackupFile))
@@ -162,7 +162,7 @@ func (n *Node) takeOver(r *raft.Raft) error {
 	if err != nil {
 		return fmt.Errorf("loading the backup: %w", err)
 	}
-	_, err = n.apply(r, []byte{markEntry})
+	_, err = n.apply(r, []byte{noopEntry})
 	return err
 }
 

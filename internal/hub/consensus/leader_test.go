@@ -35,7 +35,7 @@ func depose(t *testing.T) (leader running, term uint64) {
 func TestADeposedLeaderWritesNothingInItsSuccessorsTerm(t *testing.T) {
 	t.Parallel()
 	leader, term := depose(t)
-	_ = leader.raft.Load().Apply([]byte{markEntry}, time.Second).Error()
+	_ = leader.raft.Load().Apply([]byte{noopEntry}, time.Second).Error()
 	if last := must(leader.gate.Load().store.last()); last.Term == term {
 		t.Errorf("it wrote entry %d", last.Index)
 	}

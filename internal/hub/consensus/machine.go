@@ -21,9 +21,9 @@ const (
 	ledgerEntry byte = iota + 1
 	// budgetEntry holds the leader's record of the link budgets, and replaces all before.
 	budgetEntry
-	// markEntry is empty. A new leader commits one, to know that it has applied all before.
+	// noopEntry is empty. A new leader commits one, to know that it has applied all before.
 	// It also stands for that leader's first lease on every link's budget.
-	markEntry
+	noopEntry
 	// budgetChangeEntry holds a record of some of the link budgets.
 	budgetChangeEntry
 )
@@ -33,7 +33,7 @@ const (
 type progress struct {
 	Applied uint64
 	// Budget is the last whole record of the link budgets. BudgetChanges are
-	// those since, with an empty one for each mark.
+	// those since, with an empty one for each no-op.
 	Budget        []byte
 	BudgetChanges [][]byte
 }
@@ -57,8 +57,8 @@ type machine struct {
 	moved     chan struct{} // closed when Applied next rises
 }
 
-func newMachine(book *ledger.Ledger) *machine {
-	m := &machine{ledger: book, budgetsAt: []time.Time{time.Now()}, moved: make(chan struct{})}
+func newMachine(hubLedger *ledger.Ledger) *machine {
+	m := &machine{ledger: hubLedger, budgetsAt: []time.Time{time.Now()}, moved: make(chan struct{})}
 	m.broken, m.halt = context.WithCancelCause(context.Background())
 	return m
 }
@@ -140,8 +140,8 @@ func (m *machine) await(ctx context.Context, index uint64) error {
 
 func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
 	p, _ := m.now()
-	book, err := m.ledger.Copy()
-	return snapshot{p, book, m.copied}, errors.Join(err, context.Cause(m.broken))
+	hubLedger, err := m.ledger.Copy()
+	return snapshot{p, hubLedger, m.copied}, errors.Join(err, context.Cause(m.broken))
 }
 
 func (m *machine) Restore(file io.ReadCloser) error {

@@ -67,12 +67,12 @@ type Node struct {
 	intact atomic.Bool
 	// leading is true from when a leader has applied every earlier entry.
 	leading atomic.Bool
-	// freshMark is true until the leases of the reign's first mark have been taken.
-	freshMark atomic.Bool
+	// noopUnused is true until the leases of the term's first no-op have been taken.
+	noopUnused atomic.Bool
 	// freshAt is the last moment at which the hub held every committed entry.
 	freshAt atomic.Pointer[time.Time]
-	// reignTerm is the last term in which this hub took over.
-	reignTerm atomic.Uint64
+	// ledTerm is the last term in which this hub took over.
+	ledTerm atomic.Uint64
 
 	mu    sync.Mutex
 	heard map[string]witness.Record
@@ -82,7 +82,7 @@ type Node struct {
 func New(o Options) *Node {
 	n := &Node{Options: o, machine: newMachine(o.Ledger), heard: map[string]witness.Record{}}
 	o.Ledger.Replicate(n)
-	standingOf.Serve(o.Network, n.standing)
+	peerStateOf.Serve(o.Network, n.peerState)
 	proposal.Serve(o.Network, n.commit)
 	return n
 }
@@ -97,7 +97,7 @@ func (n *Node) Run(ctx context.Context, lead func(context.Context) error) error 
 	}
 	group.Go(func() error { return n.machine.watch(ctx) })
 	group.Go(func() error {
-		if err := n.swear(ctx); err != nil || ctx.Err() != nil {
+		if err := n.seedWitness(ctx); err != nil || ctx.Err() != nil {
 			return err
 		}
 		return n.runRaft(ctx, lead)

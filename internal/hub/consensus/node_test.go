@@ -189,14 +189,14 @@ func TestOnlyEnrolledHubsTalk(t *testing.T) {
 	}
 }
 
-func TestANewClusterWaitsUntilEveryHubIsSworn(t *testing.T) {
+func TestANewClusterWaitsUntilEveryHubIsSeeded(t *testing.T) {
 	t.Parallel()
 	hubs := settings(t)
 	// The third hub answers the others, and dies before it has heard them.
 	network := must(peers.Listen(hubs[2]))
-	standingOf.Serve(network, func(struct{}) (standing, error) { return standing{}, nil })
+	peerStateOf.Serve(network, func(struct{}) (peerState, error) { return peerState{}, nil })
 	nodes := []running{start(t, hubs[0]), start(t, hubs[1])}
-	until(t, "two are sworn", func() bool { return nodes[0].Witness.Record().Sworn && nodes[1].Witness.Record().Sworn })
+	until(t, "two are seeded", func() bool { return nodes[0].Witness.Record().Seeded && nodes[1].Witness.Record().Seeded })
 	time.Sleep(4 * leaderTimeout)
 	must(0, network.Close())
 

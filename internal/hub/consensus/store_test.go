@@ -52,9 +52,9 @@ func (l *tape) Append(command []byte, _ bool) error {
 // strand leaves a stopped hub as a leader that was cut off would be: its log ends
 // in entries that no other hub has, each of which revokes a cloudlet.
 func strand(t *testing.T, hub *config.Hub, entries uint64) {
-	book, recorded := lt.Open(t, t.TempDir()), &tape{}
-	book.Replicate(recorded)
-	_, _ = book.Revoke(ledger.Revocation{Cloudlet: "p0", By: "ops"})
+	hubLedger, recorded := lt.Open(t, t.TempDir()), &tape{}
+	hubLedger.Replicate(recorded)
+	_, _ = hubLedger.Revoke(ledger.Revocation{Cloudlet: "p0", By: "ops"})
 	editLog(hub, func(log *raftboltdb.BoltStore, last raft.Log) error {
 		var tail []*raft.Log
 		for i := range entries {
@@ -156,7 +156,7 @@ func TestALogThatCannotBeTrustedStopsTheHub(t *testing.T) {
 	for words, harm := range map[string]func(*config.Hub){
 		"fails its checksum": func(hub *config.Hub) {
 			editLog(hub, func(log *raftboltdb.BoltStore, last raft.Log) error {
-				last.Data = []byte{markEntry ^ 1}
+				last.Data = []byte{noopEntry ^ 1}
 				return log.StoreLog(&last)
 			})
 		},

@@ -84,7 +84,7 @@ func (g *Gallery) request(id photo.ID) (r ledger.FullRequest, asked bool) {
 
 // fetchSlice keeps what arrives, even of a slice that is cut short, and
 // commits the photo's description and its end.
-func (g *Gallery) fetchSlice(ctx context.Context, c *connection, h *holder, e errand, length int) (received int, err error) {
+func (g *Gallery) fetchSlice(ctx context.Context, c *connection, h *holder, e backfill, length int) (received int, err error) {
 	r, offset := *e.request, g.files.size(e.request.Sum)
 	g.mu.Lock()
 	target := photo.FullTargetBytes(h.uplink.BudgetBytes)

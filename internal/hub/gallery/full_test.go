@@ -93,7 +93,7 @@ func request(t *testing.T, g *hub, id string) {
 func sharingGalleries(t *testing.T) (galleries []*hub) {
 	var hubs []*config.Hub
 	var all []config.Peer
-	book := ledgertest.Open(t, t.TempDir())
+	hubLedger := ledgertest.Open(t, t.TempDir())
 	for _, id := range []string{"h0", "h1", "h2"} {
 		port := must(net.Listen("tcp", "127.0.0.1:0"))
 		cfg := &config.Hub{ID: id, Peer: port.Addr().String(), Key: filepath.Join(t.TempDir(), "key")}
@@ -102,7 +102,7 @@ func sharingGalleries(t *testing.T) (galleries []*hub) {
 	}
 	for _, cfg := range hubs {
 		cfg.Hubs = all
-		network, g := must(peers.Listen(cfg)), follower(t, t.TempDir(), book, fakeFleet)
+		network, g := must(peers.Listen(cfg)), follower(t, t.TempDir(), hubLedger, fakeFleet)
 		t.Cleanup(func() { network.Close() })
 		g.Share(network)
 		galleries = append(galleries, g)
@@ -171,14 +171,14 @@ func TestFailedFullSaysWhyAndCanBeAskedForAgain(t *testing.T) {
 func TestFullWaitsForPreviewsAndLeavesThemBudget(t *testing.T) {
 	h, now := newHolder(config.Enrolled{Uplink: uplink(64)}), time.Now()
 	h.online, h.queued = true, 1
-	if room := h.errandRoom(now); room != 0 {
+	if room := h.backfillRoom(now); room != 0 {
 		t.Errorf("%d bytes beside a preview", room)
 	}
-	for h.queued = 0; h.errandRoom(now) > 0; {
-		h.spentOnErrands += h.errandRoom(now)
+	for h.queued = 0; h.backfillRoom(now) > 0; {
+		h.spentOnBackfills += h.backfillRoom(now)
 	}
-	if int64(h.spentOnErrands) != h.uplink.BudgetBytes/2 || !h.affords(h.target) {
-		t.Errorf("took %d of %d bytes", h.spentOnErrands, h.uplink.BudgetBytes)
+	if int64(h.spentOnBackfills) != h.uplink.BudgetBytes/2 || !h.affords(h.target) {
+		t.Errorf("took %d of %d bytes", h.spentOnBackfills, h.uplink.BudgetBytes)
 	}
 }
 

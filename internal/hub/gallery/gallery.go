@@ -57,8 +57,8 @@ type Gallery struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
-	// These wake the loops that dispatch the plan's orders, run errands, and follow the ledger.
-	wakePlan, wakeErrands, wakeLeader chan struct{}
+	// These wake the loops that dispatch the plan's orders, run backfills, and follow the ledger.
+	wakePlan, wakeBackfills, wakeLeader chan struct{}
 
 	mu        sync.Mutex // never held during I/O
 	plan      *plan
@@ -67,29 +67,29 @@ type Gallery struct {
 	likely      []uint64
 	connections map[*holder]*connection
 	stops       map[*transfer]context.CancelFunc
-	// errands ends what a holder is sending while it has no preview to send.
-	errands map[*holder]context.CancelFunc
+	// backfills ends what a holder is sending while it has no preview to send.
+	backfills map[*holder]context.CancelFunc
 	// gone holds the items that their cloudlets no longer have.
 	gone map[*ledger.Item]bool
 }
 
 // Open opens or creates the gallery in dir.
-func Open(dir string, cloudlets []config.Enrolled, book *ledger.Ledger) (*Gallery, error) {
+func Open(dir string, cloudlets []config.Enrolled, hubLedger *ledger.Ledger) (*Gallery, error) {
 	f, err := openFiles(dir)
 	if err != nil {
 		return nil, fmt.Errorf("opening the photo gallery: %w", err)
 	}
-	old, err := readOld(dir, f, book)
+	old, err := readOld(dir, f, hubLedger)
 	if err != nil {
 		return nil, fmt.Errorf("opening the photo gallery: %w", err)
 	}
-	membership := book.Membership()
+	membership := hubLedger.Membership()
 	g := &Gallery{
-		ledger: book, files: f, plan: newPlan(cloudlets, f.size),
+		ledger: hubLedger, files: f, plan: newPlan(cloudlets, f.size),
 		members:  func(r *ranking.Ranking) (members, error) { return membership.Of(r) },
-		wakePlan: make(chan struct{}, 1), wakeErrands: make(chan struct{}, 1), wakeLeader: make(chan struct{}, 1),
+		wakePlan: make(chan struct{}, 1), wakeBackfills: make(chan struct{}, 1), wakeLeader: make(chan struct{}, 1),
 		connections: map[*holder]*connection{}, stops: map[*transfer]context.CancelFunc{},
-		errands: map[*holder]context.CancelFunc{}, gone: map[*ledger.Item]bool{},
+		backfills: map[*holder]context.CancelFunc{}, gone: map[*ledger.Item]bool{},
 	}
 	g.old.Store(old)
 	g.ctx, g.cancel = context.WithCancel(context.Background())

@@ -88,8 +88,8 @@ type hub struct {
 }
 
 type byTag struct {
-	book  *ledger.Ledger
-	epoch int64
+	hubLedger *ledger.Ledger
+	epoch     int64
 }
 
 func (b byTag) Cuts(string) ranking.Cuts   { return ranking.Cuts{Cut: 1000 + uint64(b.epoch)} }
@@ -97,14 +97,14 @@ func (byTag) Scheme() (entries.Set, error) { return nil, nil }
 func (byTag) Texts(uint64) []*ledger.Item  { return nil }
 
 func (b byTag) Photos(event uint64) []*ledger.Item {
-	return slices.DeleteFunc(slices.Clone(b.book.Photos()), func(item *ledger.Item) bool {
+	return slices.DeleteFunc(slices.Clone(b.hubLedger.Photos()), func(item *ledger.Item) bool {
 		return !slices.Contains(item.Content.Tags, fmt.Sprint(event))
 	})
 }
 
-func follower(t testing.TB, dir string, book *ledger.Ledger, fleet []config.Enrolled) *hub {
-	h := &hub{Gallery: must(Open(dir, fleet, book))}
-	h.members = func(r *ranking.Ranking) (members, error) { return byTag{book, r.Epoch}, nil }
+func follower(t testing.TB, dir string, hubLedger *ledger.Ledger, fleet []config.Enrolled) *hub {
+	h := &hub{Gallery: must(Open(dir, fleet, hubLedger))}
+	h.members = func(r *ranking.Ranking) (members, error) { return byTag{hubLedger, r.Epoch}, nil }
 	h.stop = func() { h.Close() }
 	t.Cleanup(func() { h.stop() })
 	return h

@@ -42,8 +42,8 @@ type holder struct {
 	// asks are those that it has yet to answer, oldest first.
 	asks []*ask
 	// spent counts the preview bytes received since the newest ranking, and
-	// spentOnErrands those of errands.
-	spent, spentOnErrands int
+	// spentOnBackfills those of backfills.
+	spent, spentOnBackfills int
 	// A holder that failed rests, for twice as long each time in a row.
 	rest      time.Duration
 	restUntil time.Time
@@ -76,7 +76,7 @@ func (h *holder) declaredRate() float64 {
 // newEpoch refills the budget. It also forgets a little of the measured rate,
 // since a link that is passed over for being slow is never timed again.
 func (h *holder) newEpoch() {
-	h.spent, h.spentOnErrands = 0, 0
+	h.spent, h.spentOnBackfills = 0, 0
 	h.rate += (h.declaredRate() - h.rate) / 16
 }
 

@@ -60,8 +60,8 @@ func (g *Gallery) Lead(ctx context.Context) error {
 	var loops sync.WaitGroup
 	loops.Go(func() { repeat(ctx, tick, g.wakePlan, g.dispatch) })
 	g.importOld()
-	g.dispatchErrands()
-	loops.Go(func() { repeat(ctx, tick, g.wakeErrands, g.dispatchErrands) })
+	g.dispatchBackfills()
+	loops.Go(func() { repeat(ctx, tick, g.wakeBackfills, g.dispatchBackfills) })
 	g.follow(nil)
 	g.resume()
 	var committed time.Time

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/cloudlet/album"
+	"crest/internal/cloudlet/photoserver"
 	"crest/internal/cloudlet/store"
 	"crest/internal/hub/ledger/ledgertest"
 	"crest/internal/link"
@@ -26,7 +26,7 @@ import (
 	"crest/internal/photo/phototest"
 )
 
-// field is a gallery and albums on real stores, joined by real, emulated links.
+// field is a gallery and photo servers on real stores, joined by real, emulated links.
 type field struct {
 	t       testing.TB
 	gallery *hub
@@ -55,7 +55,7 @@ func (p *post) Members(_ context.Context, q photo.Question) ([]uint64, bool) {
 }
 
 // Newest is under another scheme than the rankings, so a ranked event's holders are asked as well.
-func (p *post) Newest() (*album.Count, <-chan struct{}) {
+func (p *post) Newest() (*photoserver.Count, <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	members := maps.Clone(p.members)
@@ -66,7 +66,7 @@ func (p *post) Newest() (*album.Count, <-chan struct{}) {
 			}
 		}
 	}
-	return &album.Count{Scheme: 1, Cut: p.store.Head(), Members: each}, p.counted
+	return &photoserver.Count{Scheme: 1, Cut: p.store.Head(), Members: each}, p.counted
 }
 
 func must[T any](value T, err error) T {
@@ -119,7 +119,7 @@ func (p *post) run(ctx context.Context, epoch time.Duration, hubKey string) {
 	dialer := must(link.NewDialer(link.CloudletOptions{Hubs: []string{p.wire.Addr()}, KeyFile: filepath.Join(p.dir, "key"),
 		Dir: p.dir, HubKeys: []string{hubKey}, Epoch: epoch, Uplink: p.Uplink, OnClock: func(_, _ time.Time, _ time.Duration) {}}))
 	defer dialer.Close()
-	a := album.New(p.store, p)
+	a := photoserver.New(p.store, p)
 	for c, err := dialer.Dial(ctx); err == nil; c, err = dialer.Dial(ctx) {
 		p.near.Store(c)
 		a.Serve(ctx, c)
@@ -257,7 +257,7 @@ func TestRoundGoesAheadOfTwoMegabytesAt50Kbps(t *testing.T) {
 	eventually(t, "the pause", func() bool {
 		f.gallery.mu.Lock()
 		defer f.gallery.mu.Unlock()
-		return len(f.gallery.errands) == 0
+		return len(f.gallery.backfills) == 0
 	})
 	before := f.full(id).Received
 	f.gallery.Pause(time.Minute, time.Minute)

@@ -137,7 +137,7 @@ type choice struct {
 // best gives the offer that will arrive soonest, or nil.
 func (p *plan) best(now time.Time, n *need, offers iter.Seq[offer], worst photo.Likeness) (best *choice) {
 	for o := range offers {
-		if !n.admits(o) || n.likeness(o) > worst || n.spent(o) || o.seen() && o.Among(p.hidden) != photo.Different {
+		if !n.admits(o) || n.likeness(o) > worst || n.tried(o) || o.seen() && o.Among(p.hidden) != photo.Different {
 			continue
 		}
 		c := choice{offer: o}
@@ -168,8 +168,8 @@ func (p *plan) target(n *need, h *holder) int {
 	return h.target
 }
 
-// spent tells whether the search has fetched a photo in this epoch, or its holder could not send it.
-func (s *search) spent(o offer) bool {
+// tried tells whether the search has fetched a photo in this epoch, or its holder could not send it.
+func (s *search) tried(o offer) bool {
 	return s.absent[o.key()] || slices.ContainsFunc(s.fetched, func(item *ledger.Item) bool {
 		return item.Cloudlet == o.holder.id && item.Seq == o.Seq && item.Photo.Index == o.Index
 	})

@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"crest/internal/base/entries"
-	"crest/internal/cloudlet/album"
+	"crest/internal/cloudlet/photoserver"
 	"crest/internal/cloudlet/store"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/ledger/ledgertest"
@@ -52,7 +52,7 @@ const (
 	turnoverWindow = 6
 )
 
-// TestTurnover times photos in virtual time, with the real gallery, ledger, albums, previews and links of 64 to 512 kbps
+// TestTurnover times photos in virtual time, with the real gallery, ledger, photo servers, previews and links of 64 to 512 kbps
 // and a 600 ms round trip. Events and counts are modelled, and a ranking is out once a push from every cloudlet has come.
 func TestTurnover(t *testing.T) {
 	if *turnoverEpochs == 0 {
@@ -101,7 +101,7 @@ type site struct {
 	number  uint64
 	events  []uint64 // by seq, from 1
 	cuts    []uint64 // of each epoch so far
-	count   *album.Count
+	count   *photoserver.Count
 	counted chan struct{}
 }
 
@@ -130,7 +130,7 @@ func newWorld(t *testing.T) *world {
 			defer dialer.Close()
 			if c, err := dialer.Dial(t.Context()); err == nil {
 				s.near.Store(c)
-				album.New(s, s).Serve(t.Context(), c)
+				photoserver.New(s, s).Serve(t.Context(), c)
 			}
 		})
 	}
@@ -274,7 +274,7 @@ func (s *site) countAt(epoch int64, final bool) {
 		s.cuts = append(s.cuts, cuts.Cut)
 	}
 	start := cuts.Earlier[turnoverWindow-1]
-	s.count = &album.Count{Scheme: entries.Digest(epoch + 1), Start: start, Cut: cuts.Cut, Members: func(yield func(event, seq uint64) bool) {
+	s.count = &photoserver.Count{Scheme: entries.Digest(epoch + 1), Start: start, Cut: cuts.Cut, Members: func(yield func(event, seq uint64) bool) {
 		for seq := cuts.Cut; seq > start && yield(events[seq-1], seq); seq-- {
 		}
 	}}
@@ -282,7 +282,7 @@ func (s *site) countAt(epoch int64, final bool) {
 	s.counted = make(chan struct{})
 }
 
-func (s *site) Newest() (*album.Count, <-chan struct{}) {
+func (s *site) Newest() (*photoserver.Count, <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.count, s.counted

@@ -29,7 +29,7 @@ const importPart = 2000
 
 // oldGallery is what an earlier release kept in gallery.db, of format 1 or 2.
 // Its bytes go into files when it is read. Its records have no reports, so they
-// go into the ledger pinned to their events, and errands then fetch the reports.
+// go into the ledger pinned to their events, and backfills then fetch the reports.
 type oldGallery struct {
 	path  string
 	items []*ledger.Item
@@ -65,15 +65,15 @@ type oldRequest struct {
 }
 
 // readOld returns nil if there is no such file.
-func readOld(dir string, f *files, book *ledger.Ledger) (*oldGallery, error) {
+func readOld(dir string, f *files, hubLedger *ledger.Ledger) (*oldGallery, error) {
 	old := &oldGallery{path: filepath.Join(dir, "gallery.db")}
 	if _, err := os.Stat(old.path); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	old.last.Steps, _ = book.StepsHeader()
+	old.last.Steps, _ = hubLedger.StepsHeader()
 	db, err := boltfile.Open(old.path, true)
 	if err == nil {
-		err = errors.Join(db.View(func(tx *bolt.Tx) error { return old.read(tx, f, book.Changes(0)) }), db.Close())
+		err = errors.Join(db.View(func(tx *bolt.Tx) error { return old.read(tx, f, hubLedger.Changes(0)) }), db.Close())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w; stop any other hub that uses it, or delete it to go without the earlier photos", old.path, err)

@@ -19,17 +19,17 @@ import (
 func TestFormat1Opens(t *testing.T) {
 	t.Parallel()
 	const id = "316e0d9d6206f157c8780a4ba8d1df35"
-	dir, book := t.TempDir(), ledgertest.Open(t, t.TempDir())
+	dir, hubLedger := t.TempDir(), ledgertest.Open(t, t.TempDir())
 	old := must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(must(os.ReadFile("testdata/format1.db.gz")))))))
 	if err := os.WriteFile(filepath.Join(dir, "gallery.db"), old, 0o600); err != nil {
 		t.Fatal(err)
 	}
 	for epoch := range int64(2) {
-		ledgertest.Commit(t, book, ledgertest.Next(book, 1+epoch, "Roof", "Flood"))
+		ledgertest.Commit(t, hubLedger, ledgertest.Next(hubLedger, 1+epoch, "Roof", "Flood"))
 	}
-	before := must(book.Ranking(1))
+	before := must(hubLedger.Ranking(1))
 	for range 2 { // the second time, without the old file
-		g := must(Open(dir, nil, book))
+		g := must(Open(dir, nil, hubLedger))
 		g.importOld()
 		g.sweep(time.Now().Add(2 * sweepGap))
 		if !slices.Equal(g.Photos(1), []string{id}) || !slices.Equal(g.PhotosIn(before, 2), []string{id}) || len(g.Photos(2)) > 0 {

@@ -53,9 +53,9 @@ type Desk struct {
 }
 
 // New returns a Desk.
-func New(book *ledger.Ledger, ask Ask) *Desk {
+func New(hubLedger *ledger.Ledger, ask Ask) *Desk {
 	bare, _ := lru.New[Query, map[string]bool](keptHolders) // fails only for a size below one
-	return &Desk{ledger: book, membership: book.Membership(), ask: ask, bare: bare}
+	return &Desk{ledger: hubLedger, membership: hubLedger.Membership(), ask: ask, bare: bare}
 }
 
 // inquiry is the work on one page.

@@ -33,13 +33,13 @@ type ClockCorrection struct {
 	To time.Time `json:"to"`
 }
 
-// Standing says whether a ledger may be shown and added to.
-type Standing int
+// Integrity says whether a ledger may be shown and added to.
+type Integrity int
 
-// The standings.
+// The degrees of integrity.
 const (
 	// Whole means that nothing is known to be missing.
-	Whole Standing = iota
+	Whole Integrity = iota
 	// Unconfirmed means that the ledger is new or restored, with no witness to
 	// vouch for it, and the cloudlets have yet to say what they remember.
 	Unconfirmed
@@ -47,8 +47,8 @@ const (
 	Lost
 )
 
-// Standing returns how the ledger stands.
-func (l *Ledger) Standing() Standing {
+// Integrity returns what is known of the ledger's losses.
+func (l *Ledger) Integrity() Integrity {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	switch c := l.mem.cluster; {

@@ -12,16 +12,16 @@ import (
 
 func TestAnAcceptedLossKeepsItsGapsThroughARestart(t *testing.T) {
 	dir, gaps := t.TempDir(), []ranking.Gap{{After: 3, Through: 9, Epoch: 7}}
-	book := lt.Open(t, dir)
-	e := lt.Next(book, 10, "a")
+	hubLedger := lt.Open(t, dir)
+	e := lt.Next(hubLedger, 10, "a")
 	e.Marks = map[string]ledger.Mark{"p1": {Log: 5, Cut: 20, Hash: 1, Forfeit: true, Gaps: gaps}}
-	lt.Commit(t, book, e)
+	lt.Commit(t, hubLedger, e)
 	for range 2 {
-		must(book.AcceptLoss(ledger.Loss{Cloudlet: "p1", By: "ops"}))
+		must(hubLedger.AcceptLoss(ledger.Loss{Cloudlet: "p1", By: "ops"}))
 	}
-	book.Close()
-	book = lt.Open(t, dir)
-	if diff := cmp.Diff(ledger.Mark{Log: 5, Gaps: gaps, Accepted: true}, book.Marks()["p1"]); diff != "" || len(book.Losses()) != 1 {
-		t.Errorf("after %d losses: %s", len(book.Losses()), diff)
+	hubLedger.Close()
+	hubLedger = lt.Open(t, dir)
+	if diff := cmp.Diff(ledger.Mark{Log: 5, Gaps: gaps, Accepted: true}, hubLedger.Marks()["p1"]); diff != "" || len(hubLedger.Losses()) != 1 {
+		t.Errorf("after %d losses: %s", len(hubLedger.Losses()), diff)
 	}
 }

@@ -42,8 +42,8 @@ func (p Position) Before(other Position) bool {
 
 // Record is all that a witness holds. Its zero value knows nothing.
 type Record struct {
-	// Sworn means that Term and Last cover every promise ever made to other hubs.
-	Sworn bool `json:"sworn"`
+	// Seeded means that Term and Last cover every promise ever made to other hubs.
+	Seeded bool `json:"sworn"`
 	// Term is the highest term in which the hub may have voted, and Last the
 	// furthest entry that it may have acknowledged.
 	Term  uint64       `json:"term"`
@@ -53,7 +53,7 @@ type Record struct {
 
 // Join returns the least Record that covers both.
 func (r Record) Join(other Record) Record {
-	r.Sworn, r.Term, r.Reach = r.Sworn || other.Sworn, max(r.Term, other.Term), r.Reach.Join(other.Reach)
+	r.Seeded, r.Term, r.Reach = r.Seeded || other.Seeded, max(r.Term, other.Term), r.Reach.Join(other.Reach)
 	if r.Last.Before(other.Last) {
 		r.Last = other.Last
 	}
@@ -113,8 +113,8 @@ func (w *Witness) Raise(r Record) error {
 // NoteReach is Raise for a ledger.
 func (w *Witness) NoteReach(r ledger.Reach) error { return w.Raise(Record{Reach: r}) }
 
-// Unswear forgets the promises made to other hubs, and keeps the ledger's reach.
-func (w *Witness) Unswear() error {
+// ForgetPromises forgets the promises made to other hubs, and keeps the ledger's reach.
+func (w *Witness) ForgetPromises() error {
 	return w.change(func(was Record) Record { return Record{Reach: was.Reach} })
 }
 

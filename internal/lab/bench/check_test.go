@@ -49,7 +49,7 @@ func soundRecord() *record {
 			epoch:   10 * time.Second,
 			outages: map[string][]rehearsal.Outage{},
 		},
-		receiptBook: receiptBook{receipts: map[string]map[uint64]receipt{
+		receiptSet: receiptSet{receipts: map[string]map[uint64]receipt{
 			"a": {1: receiptAt(1, 1.01), 2: receiptAt(12, 12.02), 3: receiptAt(19.99, 20.03), 4: receiptAt(25, 25.01)},
 			"b": {1: receiptAt(2, 2.01)},
 		}},

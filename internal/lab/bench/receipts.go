@@ -15,8 +15,8 @@ import (
 	"crest/internal/workload"
 )
 
-// receiptBook holds what the cloudlets answered.
-type receiptBook struct {
+// receiptSet holds what the cloudlets answered.
+type receiptSet struct {
 	// receipts holds each cloudlet's receipts, by seq.
 	receipts map[string]map[uint64]receipt
 	// photosOf holds the pool numbers of each report's photos.
@@ -34,20 +34,20 @@ type receipt struct {
 
 type reportKey struct{ producer, id string }
 
-func (b *receiptBook) hasPhotos() bool { return len(b.photosOf) > 0 }
+func (b *receiptSet) hasPhotos() bool { return len(b.photosOf) > 0 }
 
-func (b *receiptBook) acknowledged() (n int) {
+func (b *receiptSet) acknowledged() (n int) {
 	for _, receipts := range b.receipts {
 		n += len(receipts)
 	}
 	return n
 }
 
-// clerk keeps a receiptBook, and writes each acknowledged report once, with
+// clerk keeps a receiptSet, and writes each acknowledged report once, with
 // its seq, as crest rank reads them. It is safe for concurrent use.
 type clerk struct {
 	mu       sync.Mutex
-	book     receiptBook
+	received receiptSet
 	answered int
 	failures []string
 	out      *bufio.Writer
@@ -56,8 +56,8 @@ type clerk struct {
 
 func newClerk(out io.Writer) *clerk {
 	return &clerk{
-		book: receiptBook{receipts: map[string]map[uint64]receipt{}, photosOf: map[reportKey][]int{}},
-		out:  bufio.NewWriterSize(out, 1<<20),
+		received: receiptSet{receipts: map[string]map[uint64]receipt{}, photosOf: map[reportKey][]int{}},
+		out:      bufio.NewWriterSize(out, 1<<20),
 	}
 }
 
@@ -75,15 +75,15 @@ func (c *clerk) note(d *rehearsal.Delivery) {
 	c.answered++
 	c.err = errors.Join(c.err, err)
 	if d.Seq == 0 {
-		if c.book.refused++; c.book.refused == 1 {
-			c.book.firstRefusal = fmt.Sprintf("%q at %s: %s", d.Report.ID, d.Producer, d.Refusal)
+		if c.received.refused++; c.received.refused == 1 {
+			c.received.firstRefusal = fmt.Sprintf("%q at %s: %s", d.Report.ID, d.Producer, d.Refusal)
 		}
 		return
 	}
-	if c.book.receipts[d.Producer] == nil {
-		c.book.receipts[d.Producer] = map[uint64]receipt{}
+	if c.received.receipts[d.Producer] == nil {
+		c.received.receipts[d.Producer] = map[uint64]receipt{}
 	}
-	receipts := c.book.receipts[d.Producer]
+	receipts := c.received.receipts[d.Producer]
 	if first, repeated := receipts[d.Seq]; repeated {
 		if first.identity != r.identity {
 			c.failures = append(c.failures, fmt.Sprintf("%s gave seq %d to two reports, the second %q", d.Producer, d.Seq, d.Report.ID))
@@ -95,7 +95,7 @@ func (c *clerk) note(d *rehearsal.Delivery) {
 	receipts[d.Seq] = r
 	for _, photo := range d.Photos {
 		key := reportKey{d.Producer, d.Report.ID}
-		c.book.photosOf[key] = append(c.book.photosOf[key], photo.Number)
+		c.received.photosOf[key] = append(c.received.photosOf[key], photo.Number)
 	}
 	_, _ = c.out.Write(append(line, '\n')) // finish returns the error
 }
@@ -106,9 +106,9 @@ func (c *clerk) count() int {
 	return c.answered
 }
 
-// finish hands over the book, once no more answers can come.
+// finish hands over the receipts, once no more answers can come.
 func (c *clerk) finish(rec *record, sent int) error {
-	rec.receiptBook = c.book
+	rec.receiptSet = c.received
 	rec.failures = append(rec.failures, c.failures...)
 	if c.answered < sent {
 		rec.failures = append(rec.failures, fmt.Sprintf("%d reports had no answer when the run ended", sent-c.answered))

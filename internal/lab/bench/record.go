@@ -14,7 +14,7 @@ import (
 // record is all that a run observed. Checks and figures derive from it alone.
 type record struct {
 	schedule
-	receiptBook
+	receiptSet
 
 	// epochs holds each replayed epoch in order, the warm-up first.
 	epochs []*epochRecord

@@ -16,44 +16,44 @@ const (
 	minSlice  = 1000
 )
 
-// errand is what a holder sends while it has no preview to send: a slice of a
+// backfill is what a holder sends while it has no preview to send: a slice of a
 // full-size photo, or a recorded preview whose bytes or report the hub lacks.
 // A preview from the same holder, or a cut, ends it early.
-type errand struct {
+type backfill struct {
 	item *ledger.Item
-	// request is nil unless the errand is a slice.
+	// request is nil unless the backfill is a slice.
 	request *ledger.FullRequest
 }
 
-// dueErrands gives the requests for full-size photos, oldest first, and then the previews, newest first.
-func (g *Gallery) dueErrands() (errands []errand) {
+// dueBackfills gives the requests for full-size photos, oldest first, and then the previews, newest first.
+func (g *Gallery) dueBackfills() (backfills []backfill) {
 	for _, r := range g.ledger.FullRequests() {
 		item := g.source(r.Photo)
 		if item != nil && r.Refusal == "" && (!r.Arrived || g.files.size(r.Sum) < r.Size) && !g.ledger.Hidden(r.Photo.String()) {
-			errands = append(errands, errand{item, &r})
+			backfills = append(backfills, backfill{item, &r})
 		}
 	}
 	for _, item := range slices.Backward(g.ledger.Photos()) {
 		fetched := func(other *ledger.Item) bool { return !other.Pinned() }
 		if !g.whole(item) || item.Pinned() && !slices.ContainsFunc(g.ledger.ItemsOf(item.Photo.ID), fetched) {
-			errands = append(errands, errand{item, nil})
+			backfills = append(backfills, backfill{item, nil})
 		}
 	}
-	return errands
+	return backfills
 }
 
-func (g *Gallery) dispatchErrands() {
-	errands := g.dueErrands()
+func (g *Gallery) dispatchBackfills() {
+	backfills := g.dueBackfills()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
-	for h, stop := range g.errands {
+	for h, stop := range g.backfills {
 		if g.plan.pause.holdsLinks(now) || h.queued > 0 {
 			stop()
 		}
 	}
 	g.plan.pinned = map[uint64][]*holder{}
-	for _, e := range errands {
+	for _, e := range backfills {
 		h := g.plan.holders[e.item.Cloudlet]
 		if h == nil || e.request == nil && g.gone[e.item] {
 			continue
@@ -61,27 +61,27 @@ func (g *Gallery) dispatchErrands() {
 		if event := e.item.Pin.Event; e.item.Pinned() && e.request == nil {
 			g.plan.pinned[event] = append(g.plan.pinned[event], h)
 		}
-		if g.errands[h] != nil || g.plan.pause.holdsStart(now, lastStart) || g.ctx.Err() != nil {
+		if g.backfills[h] != nil || g.plan.pause.holdsStart(now, lastStart) || g.ctx.Err() != nil {
 			continue
 		}
 		if e.request == nil && g.plan.batch.holds(e.item.Photo.ID) {
 			continue
 		}
-		if room := h.errandRoom(now); room >= minSlice {
+		if room := h.backfillRoom(now); room >= minSlice {
 			c := g.connections[h]
 			ctx, stop := context.WithTimeout(c.ctx, giveUpAfter)
-			g.errands[h] = stop
+			g.backfills[h] = stop
 			g.workers.Go(func() {
 				defer stop()
-				g.runErrand(ctx, c, h, e, room)
+				g.runBackfill(ctx, c, h, e, room)
 			})
 		}
 	}
 }
 
-// errandRoom is how many bytes an errand may ask for now. It leaves previews
+// backfillRoom is how many bytes a backfill may ask for now. It leaves previews
 // the link whenever they need it, and a share of the budget.
-func (h *holder) errandRoom(now time.Time) int {
+func (h *holder) backfillRoom(now time.Time) int {
 	if !h.usable(now) || h.queued > 0 || len(h.asks) > 0 {
 		return 0
 	}
@@ -89,10 +89,10 @@ func (h *holder) errandRoom(now time.Time) int {
 	if h.uplink.BudgetBytes < tightBudget {
 		share = h.uplink.BudgetBytes / 8
 	}
-	return min(int(h.rate*sliceTime.Seconds()), int(share)-h.spentOnErrands)
+	return min(int(h.rate*sliceTime.Seconds()), int(share)-h.spentOnBackfills)
 }
 
-func (g *Gallery) runErrand(ctx context.Context, c *connection, h *holder, e errand, room int) {
+func (g *Gallery) runBackfill(ctx context.Context, c *connection, h *holder, e backfill, room int) {
 	started := time.Now()
 	var again *ledger.Item
 	var received int
@@ -106,8 +106,8 @@ func (g *Gallery) runErrand(ctx context.Context, c *connection, h *holder, e err
 		}
 	}
 	g.tell(func(now time.Time) {
-		delete(g.errands, h)
-		h.spentOnErrands += received
+		delete(g.backfills, h)
+		h.spentOnBackfills += received
 		switch {
 		case ctx.Err() != nil:
 		case errors.Is(err, errAbsent):
@@ -115,12 +115,12 @@ func (g *Gallery) runErrand(ctx context.Context, c *connection, h *holder, e err
 		case err != nil:
 			h.failed(now)
 		case again != nil && e.item.Pinned():
-			h.spentOnErrands += again.Bytes()
+			h.spentOnBackfills += again.Bytes()
 			g.plan.record(now, again)
 		case received == room && e.request != nil && e.request.Size > 0: // the first slice waits for the photo to be made
 			h.timed(room, now.Sub(started))
 			h.rest = 0
 		}
 	})
-	nudge(g.wakeErrands)
+	nudge(g.wakeBackfills)
 }

@@ -10,25 +10,25 @@ import (
 	"crest/internal/hub/witness"
 )
 
-// swear gives a hub without a witness one that covers whatever it may have
+// seedWitness gives a hub without a witness one that covers whatever it may have
 // promised. It promised that to some other hub, so it must hear from them all.
 //
-// A new cluster then begins only once all are sworn. One that swore later could
+// A new cluster then begins only once all are seeded. One that was seeded later could
 // not tell itself from a replacement, and would owe entries that it never had.
-func (n *Node) swear(ctx context.Context) error {
+func (n *Node) seedWitness(ctx context.Context) error {
 	for tries := 1; ; tries++ {
-		all, silent, unsworn := n.othersRecords()
-		mine, awaited := n.Witness.Record(), unsworn
+		all, silent, unseeded := n.othersRecords()
+		mine, awaited := n.Witness.Record(), unseeded
 		switch {
-		case !mine.Sworn && len(silent) == 0:
-			all.Sworn = true
+		case !mine.Seeded && len(silent) == 0:
+			all.Seeded = true
 			if err := n.Witness.Raise(all); err != nil {
 				return err
 			}
 			continue
-		case !mine.Sworn:
+		case !mine.Seeded:
 			awaited = silent
-		case mine.Term > 0 || all.Term > 0 || len(unsworn) == 0:
+		case mine.Term > 0 || all.Term > 0 || len(unseeded) == 0:
 			return nil
 		}
 		if tries%100 == 0 {
@@ -40,14 +40,14 @@ func (n *Node) swear(ctx context.Context) error {
 	}
 }
 
-// othersRecords joins the other hubs' witnesses. unsworn includes the silent.
-func (n *Node) othersRecords() (all witness.Record, silent, unsworn []string) {
+// othersRecords joins the other hubs' witnesses. unseeded includes the silent.
+func (n *Node) othersRecords() (all witness.Record, silent, unseeded []string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, record := range n.heard {
 		all = all.Join(record)
 	}
 	silent = slices.DeleteFunc(slices.Clone(n.Network.Others), func(id string) bool { _, ok := n.heard[id]; return ok })
-	unsworn = slices.DeleteFunc(slices.Clone(n.Network.Others), func(id string) bool { return n.heard[id].Sworn })
-	return all, silent, unsworn
+	unseeded = slices.DeleteFunc(slices.Clone(n.Network.Others), func(id string) bool { return n.heard[id].Seeded })
+	return all, silent, unseeded
 }

@@ -1,4 +1,4 @@
-package album
+package photoserver
 
 import (
 	"context"
@@ -8,7 +8,7 @@ import (
 )
 
 // List answers a photo.Listing.
-func (a *Album) List(ctx context.Context, question []byte) ([]byte, error) {
+func (a *Server) List(ctx context.Context, question []byte) ([]byte, error) {
 	q, err := photo.DecodeListing(question)
 	if err != nil {
 		return nil, err
@@ -28,7 +28,7 @@ func (a *Album) List(ctx context.Context, question []byte) ([]byte, error) {
 }
 
 // Pick answers a photo.Pick. A report that alone is too long comes as an excerpt.
-func (a *Album) Pick(_ context.Context, question []byte) (answer []byte, _ error) {
+func (a *Server) Pick(_ context.Context, question []byte) (answer []byte, _ error) {
 	pick, err := photo.DecodePick(question)
 	for _, seq := range pick.Seqs {
 		r := forHub(a.saved(seq))

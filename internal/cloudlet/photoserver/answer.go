@@ -1,4 +1,4 @@
-package album
+package photoserver
 
 import (
 	"context"
@@ -16,7 +16,7 @@ const (
 	longReport = 2000
 )
 
-func (a *Album) answerAll(ctx context.Context, to io.Writer, ask photo.Ask) error {
+func (a *Server) answerAll(ctx context.Context, to io.Writer, ask photo.Ask) error {
 	for _, q := range ask.Questions {
 		members, counted := a.counts.Members(ctx, q)
 		answer := photo.Answer{Uncounted: !counted, Texts: a.texts(q, members)}
@@ -39,7 +39,7 @@ func (a *Album) answerAll(ctx context.Context, to io.Writer, ask photo.Ask) erro
 }
 
 // texts gives the newest reports whose texts differ, but for those that the hub has.
-func (a *Album) texts(q photo.Question, members []uint64) []photo.Report {
+func (a *Server) texts(q photo.Question, members []uint64) []photo.Report {
 	var short, long []photo.Report
 	seen := map[string]bool{"": true}
 	for _, seq := range members[:min(len(members), maxTexts)] {
@@ -74,7 +74,7 @@ func forHub(saved store.Saved) photo.Report {
 
 // saved reads a report. One that cannot be read has no text and no photos
 // here; the ranking's own scan is what reports a damaged log.
-func (a *Album) saved(seq uint64) (saved store.Saved) {
+func (a *Server) saved(seq uint64) (saved store.Saved) {
 	_ = a.reports.Scan(seq-1, seq, func(s store.Saved) error {
 		saved = s
 		return nil

@@ -1,4 +1,4 @@
-package album
+package photoserver
 
 import (
 	"bufio"
@@ -94,9 +94,9 @@ func (m *memory) Members(_ context.Context, q photo.Question) (seqs []uint64, co
 	return seqs, q.Scheme == 0
 }
 
-func (m *memory) album() *Album { return New(m, m) }
+func (m *memory) server() *Server { return New(m, m) }
 
-func call(t *testing.T, a *Album, request photo.Request) *bufio.Reader {
+func call(t *testing.T, a *Server, request photo.Request) *bufio.Reader {
 	t.Helper()
 	hub, s := phototest.Pipe()
 	go a.handle(t.Context(), s)
@@ -107,7 +107,7 @@ func call(t *testing.T, a *Album, request photo.Request) *bufio.Reader {
 	return bufio.NewReader(hub)
 }
 
-func ask(t *testing.T, a *Album, q photo.Question) photo.Answer {
+func ask(t *testing.T, a *Server, q photo.Question) photo.Answer {
 	t.Helper()
 	answer, err := photo.ReadAnswer(call(t, a, photo.Ask{Questions: []photo.Question{q}}))
 	if err != nil {
@@ -126,7 +126,7 @@ func seqs(list []photo.Original) (seqs []uint64) {
 // fetch gives a nil offer for a photo that is absent. Each reply comes from a cloudlet that has just started.
 func fetch(t *testing.T, m *memory, f photo.Fetch) (*photo.Offer, photo.Report, []byte) {
 	t.Helper()
-	reply := call(t, m.album(), f)
+	reply := call(t, m.server(), f)
 	if status, _ := reply.ReadByte(); status == photo.Absent {
 		return nil, photo.Report{}, nil
 	}
@@ -147,7 +147,7 @@ func TestListsTheNewestFilesOnceEachWithoutReadingThem(t *testing.T) {
 	}
 	m.add("", []byte{18}, []byte{99})
 	m.add("")
-	got := seqs(ask(t, m.album(), photo.Question{Event: 1, Photos: true}).Photos)
+	got := seqs(ask(t, m.server(), photo.Question{Event: 1, Photos: true}).Photos)
 	if len(got) != photo.MaxListedPhotos || !slices.Equal(got[:4], []uint64{21, 21, 20, 18}) || m.reads > 0 {
 		t.Errorf("listed reports %v after reading %d photos", got, m.reads)
 	}
@@ -158,7 +158,7 @@ func TestTextsAreDistinctAndNewestFirst(t *testing.T) {
 	for _, text := range []string{"Oldest", "Help", "roof  GONE", "", "Roof gone", "Sin\nagua"} {
 		m.add(text, scene(1))
 	}
-	a := m.album()
+	a := m.server()
 	expect := func(q photo.Question, want ...uint64) {
 		t.Helper()
 		var got []uint64
@@ -185,7 +185,7 @@ func TestTextsAreDistinctAndNewestFirst(t *testing.T) {
 func TestFetchResumesAfterARestart(t *testing.T) {
 	var m memory
 	m.add("", scene(1), []byte("not a photo"))
-	listed, source := ask(t, m.album(), photo.Question{Event: 1, Photos: true}).Photos[0], photo.Source{Seq: 1, Target: 12_000}
+	listed, source := ask(t, m.server(), photo.Question{Event: 1, Photos: true}).Photos[0], photo.Source{Seq: 1, Target: 12_000}
 	o, r, whole := fetch(t, &m, photo.Fetch{Source: source})
 	if p, err := photo.Parse(whole); err != nil || p.Shot != o.Shot || len(whole) != o.Size || o.Digest != listed.Digest || r.Content.Reporter != "phone-1" {
 		t.Fatalf("the preview is not as described in %+v and %+v: %v", o, r, err)
@@ -209,7 +209,7 @@ func TestFetchResumesAfterARestart(t *testing.T) {
 func TestWatchIsSilentUntilTheFirstPhotoAndThenFollowsTheCounts(t *testing.T) {
 	m := memory{counts: make(chan struct{})}
 	m.add("text only")
-	a := m.album()
+	a := m.server()
 	if a.stocked() {
 		t.Fatal("stocked without a photo")
 	}
@@ -239,14 +239,14 @@ func TestListsThatAreCutTooShortSaySo(t *testing.T) {
 	var m memory
 	m.add("", scene(1), scene(2), scene(3))
 	count, _ := m.Newest()
-	if stock, lists := m.album().list(count, 2); stock.Scheme != 0 || len(lists[1]) != 2 {
+	if stock, lists := m.server().list(count, 2); stock.Scheme != 0 || len(lists[1]) != 2 {
 		t.Errorf("got %+v with %v", stock, lists)
 	}
 }
 
 func TestJunkAbortsItsStream(t *testing.T) {
 	hub, s := phototest.Pipe()
-	go new(memory).album().handle(t.Context(), s)
+	go new(memory).server().handle(t.Context(), s)
 	fmt.Fprint(hub, "\x02\x09\x09")
 	if _, err := io.ReadAll(hub); err == nil {
 		t.Error("the stream ended as if answered")
@@ -259,7 +259,7 @@ func TestSlicesMakeUpThePhotoThatThePreviewShows(t *testing.T) {
 	m.add("", scene(2))
 	o, _, _ := fetch(t, &m, photo.Fetch{Source: photo.Source{Seq: 1, Target: 12_000}})
 	slice := func(source photo.Source, offset int) (photo.Sheet, []byte) {
-		reply := call(t, m.album(), photo.Slice{Shot: o.Shot, Source: source, FullTarget: 1 << 20, Offset: offset, Length: 30_000})
+		reply := call(t, m.server(), photo.Slice{Shot: o.Shot, Source: source, FullTarget: 1 << 20, Offset: offset, Length: 30_000})
 		sheet, err := photo.ReadSheet(reply)
 		data, readErr := io.ReadAll(reply)
 		if err != nil || readErr != nil {
@@ -285,10 +285,10 @@ func TestSlicesMakeUpThePhotoThatThePreviewShows(t *testing.T) {
 func TestOnlyACountCanSayThatAReportIsWithdrawn(t *testing.T) {
 	var m memory
 	m.add("Roof gone")
-	if answer := ask(t, m.album(), photo.Question{Event: 1, Shown: []uint64{1, 2}}); !slices.Equal(answer.Withdrawn, []uint64{2}) {
+	if answer := ask(t, m.server(), photo.Question{Event: 1, Shown: []uint64{1, 2}}); !slices.Equal(answer.Withdrawn, []uint64{2}) {
 		t.Errorf("with a count: %+v", answer)
 	}
-	if answer := ask(t, m.album(), photo.Question{Event: 2, Scheme: 8, Shown: []uint64{1}}); len(answer.Withdrawn) > 0 || !answer.Uncounted {
+	if answer := ask(t, m.server(), photo.Question{Event: 2, Scheme: 8, Shown: []uint64{1}}); len(answer.Withdrawn) > 0 || !answer.Uncounted {
 		t.Errorf("without one: %+v", answer)
 	}
 }

@@ -1,7 +1,7 @@
-// Package album is the cloudlet's side of the photo lane. It tells the hub which
+// Package photoserver is the cloudlet's side of the photo lane. It tells the hub which
 // photos it has of each event, answers its questions, and sends previews. No
 // photo is read or decoded until the hub fetches it.
-package album
+package photoserver
 
 import (
 	"bufio"
@@ -19,7 +19,7 @@ import (
 	"crest/internal/photo"
 )
 
-// reports is what an album needs of the store.
+// reports is what a Server needs of the store.
 type reports interface {
 	Head() uint64
 	Scan(after, through uint64, fn func(store.Saved) error) error
@@ -27,8 +27,8 @@ type reports interface {
 	Digests(seq uint64) ([]store.Digest, error)
 }
 
-// Album serves a cloudlet's photos. It is safe for concurrent use.
-type Album struct {
+// Server serves a cloudlet's photos. It is safe for concurrent use.
+type Server struct {
 	reports  reports
 	counts   Counts
 	previews *renderer
@@ -58,13 +58,13 @@ type Count struct {
 	Members iter.Seq2[uint64, uint64]
 }
 
-// New returns the album of a store.
-func New(s reports, counts Counts) *Album {
-	return &Album{reports: s, counts: counts, previews: newRenderer(s)}
+// New returns the Server of a store.
+func New(s reports, counts Counts) *Server {
+	return &Server{reports: s, counts: counts, previews: newRenderer(s)}
 }
 
 // Serve answers the hub's requests until ctx or the connection ends.
-func (a *Album) Serve(ctx context.Context, c *link.Conn) {
+func (a *Server) Serve(ctx context.Context, c *link.Conn) {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -78,14 +78,14 @@ func (a *Album) Serve(ctx context.Context, c *link.Conn) {
 	}
 }
 
-func (a *Album) handle(ctx context.Context, s photo.Stream) {
+func (a *Server) handle(ctx context.Context, s photo.Stream) {
 	defer context.AfterFunc(ctx, s.Abort)()
 	if a.reply(ctx, s) != nil || s.Close() != nil {
 		s.Abort() // the hub asks again, here or elsewhere
 	}
 }
 
-func (a *Album) reply(ctx context.Context, s io.ReadWriter) error {
+func (a *Server) reply(ctx context.Context, s io.ReadWriter) error {
 	from := bufio.NewReader(s)
 	request, err := photo.ReadRequest(from)
 	if errors.Is(err, photo.ErrVersion) {
@@ -111,7 +111,7 @@ func (a *Album) reply(ctx context.Context, s io.ReadWriter) error {
 	return nil
 }
 
-func (a *Album) send(ctx context.Context, to io.Writer, f photo.Fetch) error {
+func (a *Server) send(ctx context.Context, to io.Writer, f photo.Fetch) error {
 	reply := bytes.NewBuffer([]byte{photo.Absent})
 	p, saved, originals := a.previews.get(ctx, f.Source), a.saved(f.Seq), a.originals(f.Seq)
 	if p != nil && f.Index < len(originals) {
@@ -130,7 +130,7 @@ func (a *Album) send(ctx context.Context, to io.Writer, f photo.Fetch) error {
 	return err
 }
 
-func (a *Album) sendSlice(ctx context.Context, to io.Writer, s photo.Slice) error {
+func (a *Server) sendSlice(ctx context.Context, to io.Writer, s photo.Slice) error {
 	full, err := a.previews.enlarge(ctx, s)
 	switch {
 	case errors.Is(err, errGone), errors.Is(err, photo.ErrNotAnImage), errors.Is(err, photo.ErrTooLarge):

@@ -1,4 +1,4 @@
-package album
+package photoserver
 
 import (
 	"context"
@@ -25,7 +25,7 @@ const (
 var errFound = errors.New("found")
 
 // watch keeps the hub's copy of the stock up to date.
-func (a *Album) watch(ctx context.Context, to io.Writer, most int) error {
+func (a *Server) watch(ctx context.Context, to io.Writer, most int) error {
 	for !a.stocked() {
 		if !sleep.For(ctx, stockPoll) {
 			return ctx.Err()
@@ -55,7 +55,7 @@ func (a *Album) watch(ctx context.Context, to io.Writer, most int) error {
 }
 
 // list gives each event's newest photos, and as many as keep the whole within most.
-func (a *Album) list(count *Count, most int) (photo.Stock, map[uint64][]photo.Original) {
+func (a *Server) list(count *Count, most int) (photo.Stock, map[uint64][]photo.Original) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	stock, lists := photo.Stock{Scheme: count.Scheme, Through: count.Cut}, map[uint64][]photo.Original{}
@@ -89,7 +89,7 @@ func (a *Album) list(count *Count, most int) (photo.Stock, map[uint64][]photo.Or
 }
 
 // index brings inWindow to a window. The ranking's own scan is what reports a damaged log.
-func (a *Album) index(start, cut uint64) {
+func (a *Server) index(start, cut uint64) {
 	a.inWindow = a.inWindow[a.after(start):]
 	_ = a.reports.Scan(max(a.indexed, start), cut, func(s store.Saved) error {
 		if a.indexed = s.Seq; s.Photos > 0 {
@@ -100,11 +100,11 @@ func (a *Album) index(start, cut uint64) {
 }
 
 // after gives the position in inWindow of the first photo that came after a report.
-func (a *Album) after(seq uint64) int {
+func (a *Server) after(seq uint64) int {
 	return sort.Search(len(a.inWindow), func(i int) bool { return a.inWindow[i].Seq > seq })
 }
 
-func (a *Album) indexedOf(seq uint64) []photo.Original {
+func (a *Server) indexedOf(seq uint64) []photo.Original {
 	return a.inWindow[a.after(seq-1):a.after(seq)]
 }
 
@@ -124,7 +124,7 @@ func newest(members []uint64, photosOf func(seq uint64) []photo.Original) (list 
 	return list
 }
 
-func (a *Album) originals(seq uint64) (originals []photo.Original) {
+func (a *Server) originals(seq uint64) (originals []photo.Original) {
 	digests, _ := a.reports.Digests(seq)
 	for i, d := range digests {
 		originals = append(originals, photo.Original{Seq: seq, Index: i, Digest: binary.BigEndian.Uint32(d[:])})
@@ -133,7 +133,7 @@ func (a *Album) originals(seq uint64) (originals []photo.Original) {
 }
 
 // stocked tells whether any report has a photo, or may have.
-func (a *Album) stocked() bool {
+func (a *Server) stocked() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.reports.Scan(a.bareThrough, a.reports.Head(), func(s store.Saved) error {

@@ -5,16 +5,16 @@ import (
 	"runtime"
 )
 
-// ration admits a few readers at a time to work that no cache spares them. Go
+// limiter admits a few readers at a time to work that no cache spares them. Go
 // schedules goroutines evenly, so a thousand busy readers would otherwise leave
 // the ranking a thousandth of the processor.
-type ration chan struct{}
+type limiter chan struct{}
 
-func newRation() ration { return make(ration, max(1, runtime.GOMAXPROCS(0)/2)) }
+func newLimiter() limiter { return make(limiter, max(1, runtime.GOMAXPROCS(0)/2)) }
 
 // prepare makes a reply in the reader's turn. Sending it is left to the caller,
 // so that a slow link holds up nobody else.
-func (turns ration) prepare(r *http.Request, work func() (*body, error)) (*body, error) {
+func (turns limiter) prepare(r *http.Request, work func() (*body, error)) (*body, error) {
 	select {
 	case turns <- struct{}{}:
 		defer func() { <-turns }()
@@ -28,8 +28,8 @@ func (turns ration) prepare(r *http.Request, work func() (*body, error)) (*body,
 	return reply, err
 }
 
-// rationed serves what answer returns as JSON.
-func (s *server) rationed(answer func(*http.Request) (any, error)) handler {
+// limited serves what answer returns as JSON.
+func (s *server) limited(answer func(*http.Request) (any, error)) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		reply, err := s.turns.prepare(r, func() (*body, error) {
 			v, err := answer(r)

@@ -22,18 +22,18 @@ type Clocks struct {
 	Settled bool `json:"settled"`
 }
 
-// standing is what hubs tell each other outside Raft.
-type standing struct {
+// peerState is what hubs tell each other outside Raft.
+type peerState struct {
 	Clocks  Clocks         `json:"clocks"`
 	Witness witness.Record `json:"witness"`
 	// Committed is set by a hub that leads: it has shown no later entry to anyone.
 	Committed uint64 `json:"committed"`
 }
 
-const standingOf peers.Method[struct{}, standing] = "/standing"
+const peerStateOf peers.Method[struct{}, peerState] = "/standing"
 
-func (n *Node) standing(struct{}) (standing, error) {
-	s := standing{Clocks: n.Clocks(), Witness: n.Witness.Record()}
+func (n *Node) peerState(struct{}) (peerState, error) {
+	s := peerState{Clocks: n.Clocks(), Witness: n.Witness.Record()}
 	if p, _ := n.machine.now(); n.leading.Load() && n.Leads() {
 		s.Committed = p.Applied
 	}
@@ -60,7 +60,7 @@ func (n *Node) poll(ctx context.Context, id string) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*leaderTimeout)
 	defer cancel()
 	asked := time.Now()
-	s, err := standingOf.Call(ctx, n.Network, id, struct{}{})
+	s, err := peerStateOf.Call(ctx, n.Network, id, struct{}{})
 	if err != nil {
 		return err
 	}
