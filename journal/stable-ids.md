@@ -117,7 +117,22 @@ The last row was the base of the choice, since a fused event or a late leader is
 moves (higher shares, and no fewer than three reports) were left out. An event that waits for its second review keeps its entry: left free, it shed the part to no event,
 and the part was then founded in silence. As kept, and after a change of the grouping, those seeds give 22.85, 0.9409 and 2.6.
 
-The goal of one an hour is met on `nicknames`, `template` and `tags`, and missed on the rest, most on `evacuated` (9) and `highlands` (5). Forbidding every meant split still
-left 2.2: what remains is mostly right merges of fragments that an event's first few reports made, and the scorer counts those too.
+Haiti, a city of scattered needs, still had 50 splits: parts of four reports kept leaving the wide events that held them. A part must now outweigh the last *ranked* score,
+hold eight sampled reports unless the scene is small, and earn its split alone, not beside another part. Three central replays went from 123 splits to 73, and
+the ten worlds from 2.4 changes to 2.2, with 22.88 and 22.86 shown once. Twelve reports did no better than eight. Last, a move between live events
+that the groups clearly bear out is announced, and no longer taken back, since that kept a mistaken name for ever.
 
-HAITI
+Three new seeds give 22.82, 0.9363 and 2.4 changes an hour, from 0.7 on `nicknames` and `template` to 7.7 on `evacuated`. The goal of one is missed. Forbidding every
+meant split still left 2.2: much of the rest is right merges of fragments that an event's first few reports made, and the scorer counts those too.
+
+### Haiti on a real cluster
+
+The Ushahidi file, imported with `--over 108s` into seven cloudlets and a hub on one heavily loaded machine, with `--epoch 3s --window all` and the GeoNames towns.
+Links were not slowed. A client polled every 10 ms. Each run had 38 rankings, and `crest verify` passed them all. The versions took turns.
+
+| | Median delay | Worst delay | Splits | Merges |
+|---|---|---|---|---|
+| e62e221 | 0.24, 0.33, 0.22 s | 0.72, 0.92, 0.40 s | 27, 26, 24 | 27, 24, 25 |
+| Now | 0.24, 0.21, 0.27 s | 0.44, 0.81, 0.44 s | 24, 23, 26 | 12, 12, 15 |
+
+One run before the trail had 56 splits and 13 merges. The delays differ by less than the machine's noise.
