@@ -95,4 +95,5 @@ A first version announced one lone report's move three epochs running: after a m
 The trail is 2,400 reports, shared so that light events keep all theirs. At 200 cloudlets and 400,000 reports an hour it is 60 KB, or 83 KB of a state of 182 KB as JSON.
 Keeping it took 15 ms of CPU in each Rank, part of it a second matching of the sample that has since been removed. It is still a sample: a few leftovers of a large event can move unseen.
 
-STORMS
+With `-storm-reports 12000`, the four failing seeds pass. So do 200 new storms (from seed 1000) before the last rules on splits, and 489 more (from seed 2000) after them.
+Those have 2.2 merges and splits an hour, against 6.0 before the trail, and a cold step shares 23.79 of the top 25, which still misses 24.
