@@ -215,3 +215,71 @@ On [14 separate machines](separate-machines.md), two earlier runs met 78 faults,
 doubled, and all 125 rankings were right. Two of 96 epochs were late, at 7.5 and 10.3 s. A build without fsync lost 148 reports, and was caught.
 
 Seeds 1 to 100,000 of the [simulation](../docs/benchmark.md#simulation) all pass at 6155a54.
+
+## On separate machines
+
+One run of each, by [the method](../journal/scale.md): three 4-core hubs and one-core cloudlets, for 2 warm-up and 36 timed epochs of 20 s.
+Each epoch replays five minutes of reports. Links carry 64 to 512 kbps under `tbf`, with a 600 ms round trip and 2% loss each way.
+With `--photo-share 0.07`, real photos arrive about as fast as they would in real time.
+
+| | 1,000 machines | 100 machines | Goal at 1,000 |
+|---|---|---|---|
+| Cloudlets, and reports an hour | 997, 2 million | 97, 1 million | |
+| Seed, and commit | 7001, 626dc8b | 7003, 8064051 | |
+| Reports acknowledged | all 6,333,333 | all 3,166,667 | |
+| Rankings checked, and violations | 55, **0** | 45, 0 | 0 |
+| Delay, median | **0.62 s** | 0.43 s | |
+| Worst, outside the failover | **3.18 s** | 2.75 s | 4 s |
+| The leading hub killed at the cut | 4.48 s | 4.43 s | 10 s |
+| One photo of each event, and three, at worst | 4.4, 5.7 s | 4.4, 5.0 s | 10, 30 s |
+| IP bytes per cloudlet and epoch, with photos: mean, busiest link | 2,936, 4,970 | 3,917, 7,980 | |
+| Acknowledgement, p99 | 9 ms | 12 ms | |
+| Hub: from the last awaited message to publishing, median and worst | 38, 77 ms | 3, 12 ms | 250 ms |
+| Hub: peak memory | 348 MB | 143 MB | 500 MB |
+| Hub: CPU an epoch, median and worst, with the benchmark's polls | 3.8, 10.0 s | 2.1, 4.9 s | |
+| Hubs: busiest second, in and out | 12.5, 11.4 Mbit/s | 3.5, 1.0 Mbit/s | |
+
+The time to publishing is from the hub's own log, for first revisions. It leaves out the one epoch of each run that
+waited out a deadline (336 and 170 ms). These are the faults at 1,000 machines, and every timed epoch over 1.5 s:
+
+| Epoch | What happened | Delay | Afterwards |
+|---|---|---|---|
+| 8 | 100 cloudlets were cut off 0.2 s before its end, for 70 s | 2.84 s | All counted again 6.8 s after their links healed |
+| 11 | The hub had to take more evidence after the cut: four rounds | 3.18 s | |
+| 16 to 20 | 50 links were slowed to 20 kbps | under 0.7 s | |
+| 25 | 10 cloudlets lost power for 13 s, and their unsynced writes | under 0.7 s | All counted again 5 s after the power returned |
+| 32 | The leading hub was killed at the cut | 4.48 s | The first ranking counted all 997 |
+
+The first warm-up epoch, which starts with no catalog, lacked one cloudlet at 2.5 s and was complete at 4.1 s.
+Thirty-six epochs give a worst case, not a p99.
+
+The machines were AMD EPYC virtual machines whose speeds vary: one job took them 18 to 54 s. Their traffic was tunnelled, on their own
+cores. An idle tunnel can take seconds to reopen, so each cloudlet's machine pinged every hub every 5 s, beside the shaped link.
+
+## Simulated
+
+`crest-bench simulate` runs the real rounds in virtual time, without faults or photos, and checks every ranking. One run of
+`generate --seed 7002` each, at 626dc8b, with twelve five-minute epochs. Computing is free in the delays. Its real time
+on 4 cores is given apart, and leaves out the transport and the ledger. Payload leaves out the first epoch, which carries the rules.
+
+| Cloudlets | Delay: median, worst | Payload bytes per cloudlet | Hub's computing an epoch, median | After the last message: median, worst |
+|---|---|---|---|---|
+| 50 | 0.40, 0.49 s | 2,548 | 0.38 s | 11, 18 ms |
+| 400 | 0.41, 0.45 s | 1,236 | 0.48 s | 18, 33 ms |
+| 1,000 | 0.42, 0.46 s | 1,125 | 0.86 s | 38, 66 ms |
+| 10,000 | 0.41, 1.08 s | 724 | 2.36 s | 137, 249 ms |
+| 1,000 at 20 million reports an hour, four epochs | 0.44, 0.49 s | 1,418 | 0.68 s | 32, 49 ms |
+
+The other rows are at 2 million reports an hour. Every ranking took one round.
+
+## Against the size of the fleet
+
+![Delay, bytes and the hub's load against the number of cloudlets](scale.svg)
+
+Compare points within a line. Simulated bytes are payload, and measured ones are at IP level. The separate machines' 97 and 997 cloudlets
+are drawn at 100 and 1,000. *One machine* is `crest-bench run --epoch 60s --warmup 6 --epochs 4 --hubs 3 --photo-share 0`
+on the simulated workloads, with every process on the same 4 cores, at 8064051.
+
+```sh
+crest-bench plot journal/scale.csv --log-x > journal/scale.svg
+```

@@ -66,7 +66,7 @@ Its ledger took 1 MB for 27 rankings, and the cloudlets 479 MB for 1.5 million r
 
 ## A thousand machines
 
-[docs/scale.md](../docs/scale.md#measured) has the figures. After rehearsals on 7 and 100 machines it was run once, and nothing broke.
+[The release's page](figures-at-e62e221.md#on-separate-machines) has the figures. After rehearsals on 7 and 100 machines it was run once, and nothing broke.
 The starved runs above had predicted the wrong things:
 
 | | 1,000 processes on 8 cores (a8fd79b, 51bf014) | 1,000 machines (626dc8b) |

@@ -60,3 +60,14 @@ Marks as differences were not built: every mark changes in every epoch, and enco
 
 What is left is in the rounds. In most epochs a few healthy cloudlets miss the first ranking. Their revision waits for a push that seems to be asked for only after the cut,
 and then for 0.4 s of Rank. The cloudlets' one process is also short of CPU when the catalog arrives, so this may overstate it.
+
+## The second real run
+
+At "Journal the trail, and the splits that the next sample takes back", as the first, but with calls. The hubs' records were lost when they were collected, so no ranking was checked,
+and these are from the hubs' logs alone.
+
+| | |
+|---|---|
+| First ranking of the nine epochs with 100 dead and no failover | 1.7 to 2.4 s, lacking only those |
+| The first two loaded epochs, with no fault | 3.1 and 3.4 s. The push was in at 0.6 to 0.8 s, and a recount then took 2.2 to 2.5 s |
+| The failover | A leader at 1.0 s. A ranking at 4.7 s that lacked 18 healthy cloudlets, and all at 8.6 s |
