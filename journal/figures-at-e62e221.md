@@ -37,11 +37,11 @@ A p99 of delay is from [virtual time](#beside-the-alternatives), and a worst cas
 | Bytes of scores, when skewed | half of TPUT's and of all counts' | Daily 0.39 and 0.51 times; surges 0.50 and 0.54 | **missed**, narrowly |
 | Bytes of scores, on any workload | ≤ 1.1 times the better of those | 1.22 times on flat scores; 1.45 at a tenth of the load | **missed** |
 | Payload at ten times the reports | ≤ 1.25 times | 1.00 times, and 1.16 with other seeds at 4991a8e | met |
-| 1,000 separate machines, and stress | p99 ≤ 4 s | [Worst 3.18 s](../docs/scale.md#measured), outside a failover; stress [only simulated](../docs/scale.md#simulated) | met, in one run |
+| 1,000 separate machines, and stress | p99 ≤ 4 s | [Worst 3.18 s](#on-separate-machines), outside a failover; stress [only simulated](#simulated) | met, in one run |
 | A cloudlet on 2 cores: text | ≥ 10,000 reports/s | 11,270 or more, from 64 senders | met |
 | The same, at 50 reports/s with photos | p99 ≤ 50 ms; ≤ 150 MB | 14 to 24 ms; 118 to 131 MB | met |
 | Its restart with a day's log | ≤ 2 s | 0.5 to 0.6 s | met |
-| A hub on 4 cores, 1,000 cloudlets | ≤ 250 ms; ≤ 500 MB | [77 ms; 348 MB](../docs/scale.md#measured) | met, but **336 ms** once, at a deadline |
+| A hub on 4 cores, 1,000 cloudlets | ≤ 250 ms; ≤ 500 MB | [77 ms; 348 MB](#on-separate-machines) | met, but **336 ms** once, at a deadline |
 | `crest rank`, 2 million reports, 8 cores | ≤ 20 s; ≤ 2 GB; linear | 8.5 to 8.9 s; 800 MB | met |
 
 ## Real processes

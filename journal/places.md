@@ -13,7 +13,7 @@ Everything that may say where is weighed in `feature/locate.go`, from the saved 
 the photo's GPS, which cannot be had again without the photo. Rewriting pins at intake was the other choice. It would have
 left `crest rank` and old stores without the fix, and made a mistake in the rule permanent.
 
-Libraries: [none for EXIF](library-assumptions.md#exif); case and normal forms are by `x/text`, and romanisation by
+Libraries: [none for EXIF](library-assumptions.md); case and normal forms are by `x/text`, and romanisation by
 `gosimple/unidecode`. No Go module for plus codes or MGRS could be had, so those follow their specifications, in 200 lines.
 Go fuses a multiply and an add on arm64, also inside `math.Sin`, so the projection rounds each product and has its own sine.
 The arm64 build has no fused instruction in the package. Under emulation it gives the same hash for 60,000 positions, and
