@@ -26,6 +26,18 @@ The worst finding could give one epoch and revision two contents. It is the firs
 | A large snapshot gets time enough | The deadline grows by the timeout for each 256 KB | Holds, and `patientConn` adds to it. |
 | A vote is stored whole | `persistVote` makes two writes | Harmless: a restarted hub gives no vote in any term that it has seen. |
 
+Two goroutines call `ReloadConfig`, each with a copy that it has just read: one for the timeouts, and one for the snapshot threshold.
+One may undo the other's change. That costs an early snapshot, or a wrong timeout for half a second, so there is no lock.
+
+### Where crest goes past the interface
+
+| Place | Why no interface serves |
+|---|---|
+| `elections.go` shortens a timeout by 1 ns | Raft looks at its leader's silence only at random moments, or when a reload shortens the timeout. `TimeoutNow` skips the pre-vote and the voters' check for a living leader, on which the lease rests. |
+| `gate.go` wraps the transport, and lowers a request's commit index | The transport is Raft's public interface, and its only place to withhold a vote. The index is the third row above. |
+| `store.go` names Raft's key for the term | A term must reach the witness before Raft acts on it, and Raft has no hook for that. |
+| The cloudlet's `store/witness.go` reads bbolt's meta pages | bbolt drops its last commit in silence if the newest meta page is damaged. `Tx.ID` could notice that, but not bring the acknowledged reports back. |
+
 ### Entries that a snapshot replaced
 
 A leader is cut off with entries that nobody else has. The others go on and compact. It returns, gets a
@@ -74,6 +86,32 @@ snapshot truncates the stranded entries in the ordinary way. The test now restar
 | libheif's memory is bounded | wazero's `Grow` refuses pages past the limit before it asks the allocator | Holds. |
 | libheif's time is bounded | wazero does not interrupt a module unless asked to | Only by the parent, which may be killed. The child now has a limit on processor time too. |
 
+### EXIF
+
+A photo's position was first read by bep/imagemeta 1.1.0, inside the intake's request and before any other check of the file.
+
+| Assumption | Where the library says | Found |
+|---|---|---|
+| It ends on any file | The loop over a HEIC's `meta` boxes seeks by a 64-bit size, and takes a negative one | **False, reproduced.** A file of 56 bytes ran until the test's timeout. It would hold a request and a core until a restart. `FuzzPosition` had not found it. |
+| `LimitNumTags` bounds its work | It counts neither skipped tags nor `iloc` extents, of which six bytes can ask for 65,535 | False by the source. |
+| It finds the block wherever the preview does | It takes a JPEG's fill byte for a marker, and does not skip `Exif\0\0` in a WebP | False by the source: such a photo had no position. Both are now in the test. |
+| A position that it gives is right | Degrees as text are split at every comma | **False** for one of its own samples, which has decimal commas: 52°50′34″ came out as 52.014°, over 90 km away. That photo now has no position. |
+
+| Option | Verdict |
+|---|---|
+| Its `Timeout` | It returns, and leaves the goroutine running. |
+| A reader that counts calls | The library reads through its own buffer, so a short loop never reaches the reader. |
+| The child process | A process for each upload, on the path to a receipt. |
+| Extend the walk that already read the orientation | Chosen: about 60 more lines, and one dependency less. Each look-up is one pass over one directory. |
+
+On 187 real files (the library's samples, the real photos and one fixture), of which 20 have a position, old and new agree on all but the one above. Two of the 20 are HEICs.
+A HEIC's block is found by its first bytes, if the file lists an EXIF item, and not through `iloc`.
+
+## segmentio/encoding 0.5.4
+
+The standard encoder writes the ledger, and this decoder reads it. A difference would set a follower or a restarted hub apart from the leader.
+`TestUnpackReadsWhatTheStandardDecoderReads` fills the commands, facts, states, snapshots, rankings, steps and rules at random and compares the two decoders. It holds.
+
 ## flynn/noise 1.1.0 and reedsolomon 1.14.2
 
 | Assumption | Found |
@@ -81,6 +119,10 @@ snapshot truncates the stranded entries in the ordinary way. The test now restar
 | A bad handshake message leaves the state as it was | **False** when an exchange fails. [The state is built afresh](link-handshake.md) for each. |
 | The ephemeral key comes from `Config.Random` alone | Holds. `EphemeralKeypair` is overwritten. |
 | A cipher takes nonces out of order | Holds for `CipherState.Cipher`. |
+| A key that is no point of the curve, or of low order, is an error | Holds: `curve25519.X25519` refuses a wrong length and a zero result, and both message calls pass that on. |
+| No key seals two packets under one nonce | `Cipher` checks nothing, so this is crest's duty. Holds: a hub opens one `Conn` for each handshake and draws a new ephemeral key for the next, and a cloudlet drops its hello once it is used. |
+| The first of the two cipher states is the initiator's, at both ends | Holds: `Split`. |
+| A piece's index and padding are in range | Not the library's concern. `decodePiece` checks both before `join` uses them. |
 | Empty, unequal or repeated pieces are an error and no panic | Holds: `checkShards`, and the count of shards present. |
 
 The erasure code's matrix is the library's default, and so is part of the link's version.

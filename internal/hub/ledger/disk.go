@@ -161,7 +161,7 @@ func unpack(packed []byte, v any) error {
 // parts are packed side by side.
 func (d *disk) write(n, applied uint64, e effect) error {
 	var (
-		parts   [8]record
+		parts   [9]record // one for each call of add
 		count   int
 		packing errgroup.Group
 	)
