@@ -20,7 +20,7 @@ var inquireLeader = peers.Method[inquiry.Query, *inquiry.Page]("/inquire")
 // inquirer gets an event's reports from whichever hub has the links.
 type inquirer struct {
 	*hub
-	desk *inquiry.Desk
+	service *inquiry.Service
 }
 
 func newInquirer(h *hub) inquirer {
@@ -54,7 +54,7 @@ func (in inquirer) here(ctx context.Context, q inquiry.Query) (*inquiry.Page, er
 	if in.links.Load() == nil {
 		return nil, errNoLeader
 	}
-	return in.desk.Page(ctx, q)
+	return in.service.Page(ctx, q)
 }
 
 // page waits for a new leader if it must.

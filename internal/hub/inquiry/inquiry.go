@@ -41,8 +41,8 @@ var errBudget = errors.New("the link's share is spent")
 // Ask puts a question to a cloudlet. It fails soon if the link is silent.
 type Ask func(ctx context.Context, cloudlet string, topic dispatch.Topic, question []byte) ([]byte, error)
 
-// Desk takes inquiries at the leading hub. It is safe for concurrent use.
-type Desk struct {
+// Service takes inquiries at the leading hub. It is safe for concurrent use.
+type Service struct {
 	ledger     *ledger.Ledger
 	membership *ledger.Membership
 	ask        Ask
@@ -52,15 +52,15 @@ type Desk struct {
 	bare *lru.Cache[Query, map[string]bool]
 }
 
-// New returns a Desk.
-func New(hubLedger *ledger.Ledger, ask Ask) *Desk {
+// New returns a Service.
+func New(hubLedger *ledger.Ledger, ask Ask) *Service {
 	bare, _ := lru.New[Query, map[string]bool](keptHolders) // fails only for a size below one
-	return &Desk{ledger: hubLedger, membership: hubLedger.Membership(), ask: ask, bare: bare}
+	return &Service{ledger: hubLedger, membership: hubLedger.Membership(), ask: ask, bare: bare}
 }
 
 // inquiry is the work on one page.
 type inquiry struct {
-	*Desk
+	*Service
 	Query
 	ranking *ranking.Ranking
 	members *ledger.Members
@@ -68,12 +68,12 @@ type inquiry struct {
 }
 
 // Page fetches a page.
-func (d *Desk) Page(ctx context.Context, q Query) (*Page, error) {
+func (d *Service) Page(ctx context.Context, q Query) (*Page, error) {
 	r, err := d.ledger.Revision(q.Epoch, q.Revision)
 	if err != nil {
 		return nil, err
 	}
-	in := &inquiry{Desk: d, Query: q, ranking: r}
+	in := &inquiry{Service: d, Query: q, ranking: r}
 	in.page = Page{Event: catalog.ID(q.Event).String(), Epoch: q.Epoch, Revision: q.Revision, Reports: []Report{}, Places: []Place{}, Missing: []Absent{}}
 	for _, m := range r.Missing {
 		in.page.Missing = append(in.page.Missing, Absent{m.ID, m.Reason})
@@ -217,7 +217,7 @@ func askAll[T any](ctx context.Context, page *Page, cloudlets []string, ask func
 	return answers
 }
 
-func (d *Desk) share(cloudlet string) *rate.Limiter {
+func (d *Service) share(cloudlet string) *rate.Limiter {
 	share, ok := d.shares.Load(cloudlet)
 	if !ok {
 		member, _ := d.ledger.Member(cloudlet)
@@ -228,7 +228,7 @@ func (d *Desk) share(cloudlet string) *rate.Limiter {
 }
 
 // exchange asks a cloudlet, within the link's share.
-func (d *Desk) exchange(ctx context.Context, cloudlet string, topic dispatch.Topic, question []byte) ([]byte, error) {
+func (d *Service) exchange(ctx context.Context, cloudlet string, topic dispatch.Topic, question []byte) ([]byte, error) {
 	share := d.share(cloudlet)
 	if len(question) > largestQuestion*share.Burst() || share.WaitN(ctx, min(len(question)+exchangeBytes, share.Burst())) != nil {
 		return nil, errBudget

@@ -127,8 +127,8 @@ func (m *memory) reachAfter(e effect) Reach {
 	return m.reach().Join(next)
 }
 
-// rebirth begins an incarnation. As a fact, it holds the Reach that results.
-type rebirth struct {
+// reincarnation begins an incarnation. As a fact, it holds the Reach that results.
+type reincarnation struct {
 	Reach
 	At time.Time `json:"at"`
 	// Lost means that no operator has accepted the loss.
@@ -139,13 +139,13 @@ type rebirth struct {
 // reached further than it now does. No later step has a revision, a new event ID
 // or an announcement number that the lost ones may have had.
 func (l *Ledger) Reincarnate(reached Reach, at time.Time) error {
-	_, err := l.submit(command{Reincarnate: &rebirth{Reach: reached, At: at.UTC()}})
+	_, err := l.submit(command{Reincarnate: &reincarnation{Reach: reached, At: at.UTC()}})
 	return err
 }
 
 // DeclareLost is Reincarnate for a ledger that is then Lost. It serves to tell every hub's witness.
 func (l *Ledger) DeclareLost(reached Reach, at time.Time) error {
-	_, err := l.submit(command{Reincarnate: &rebirth{Reach: reached, At: at.UTC(), Lost: true}})
+	_, err := l.submit(command{Reincarnate: &reincarnation{Reach: reached, At: at.UTC(), Lost: true}})
 	return err
 }
 
@@ -162,8 +162,8 @@ func (m memory) leastRevision(epoch int64) int {
 	return max(int(m.rebornAt.Sub(m.headRules().Settings.End(epoch-1)).Milliseconds()), least)
 }
 
-func (m *memory) decideRebirth(c *rebirth) effect {
-	f := &rebirth{m.reach().Join(c.Reach), c.At, c.Lost}
+func (m *memory) decideReincarnation(c *reincarnation) effect {
+	f := &reincarnation{m.reach().Join(c.Reach), c.At, c.Lost}
 	f.Facts += 2 // this one, and one at least that was lost
 	return effect{fact: fact{Reborn: f}, state: step.Reincarnate(cmp.Or(m.state, step.Start()), m.withKept(f.Incarnation))}
 }
@@ -179,7 +179,7 @@ func (m *memory) withKept(past ranking.Incarnation) ranking.Incarnation {
 	return past
 }
 
-func (m *memory) absorbRebirth(f *rebirth) {
+func (m *memory) absorbReincarnation(f *reincarnation) {
 	m.past, m.lostFacts, m.revocations, m.reborn = m.withKept(f.Incarnation), f.Facts-m.facts, f.Revocations, true
 	m.rebornAt = f.At
 	m.cluster.born, m.cluster.guessed, m.cluster.lost = f.Born, f.Guessed, m.cluster.lost || f.Lost

@@ -24,7 +24,7 @@ type command struct {
 	SetRules    *RulesChange    `json:"set_rules,omitempty"`
 	AcceptLoss  *Loss           `json:"accept_loss,omitempty"`
 	Revoke      *Revocation     `json:"revoke,omitempty"`
-	Reincarnate *rebirth        `json:"reincarnate,omitempty"`
+	Reincarnate *reincarnation  `json:"reincarnate,omitempty"`
 
 	Token   *tokenCommand      `json:"token,omitempty"`
 	Hide    *Hiding            `json:"hide,omitempty"`
@@ -44,7 +44,7 @@ type fact struct {
 	RulesSet  *rulesFact     `json:"rules_set,omitempty"`
 	Loss      *Loss          `json:"loss,omitempty"`
 	Revoked   *Revocation    `json:"revoked,omitempty"`
-	Reborn    *rebirth       `json:"reborn,omitempty"`
+	Reborn    *reincarnation `json:"reborn,omitempty"`
 
 	Token   *access.Token      `json:"token,omitempty"`
 	Hiding  *Hiding            `json:"hiding,omitempty"`
@@ -167,7 +167,7 @@ func (m *memory) decide(c command) (effect, error) {
 	case c.Revoke != nil:
 		return m.decideRevocation(*c.Revoke)
 	case c.Reincarnate != nil:
-		return m.decideRebirth(c.Reincarnate), nil
+		return m.decideReincarnation(c.Reincarnate), nil
 	case c.Token != nil:
 		return m.decideToken(*c.Token)
 	case c.Hide != nil:
@@ -209,7 +209,7 @@ func (m *memory) absorb(e effect) {
 	case f.Revoked != nil:
 		m.revocations = append(m.revocations, *f.Revoked)
 	case f.Reborn != nil:
-		m.absorbRebirth(f.Reborn)
+		m.absorbReincarnation(f.Reborn)
 	case f.Token != nil:
 		m.absorbToken(*f.Token)
 	case f.Hiding != nil:

@@ -157,7 +157,7 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 
 func TestClerkCountsRetriesOnceAndCatchesReusedSeqs(t *testing.T) {
 	var file strings.Builder
-	c := newClerk(&file)
+	c := newReceiptWriter(&file)
 	for _, answer := range []struct {
 		id  string
 		seq uint64

@@ -116,7 +116,7 @@ func (g *gathering) joinReceipts() error {
 		return err
 	}
 	defer file.Close()
-	clerk, sent, shares := newClerk(file), 0, map[string]uint64{}
+	receipts, sent, shares := newReceiptWriter(file), 0, map[string]uint64{}
 	err = g.scanShares(func(line workload.Line, index int, d *rehearsal.Delivery) {
 		sent++
 		shares[line.Producer] = chain(shares[line.Producer], d)
@@ -126,7 +126,7 @@ func (g *gathering) joinReceipts() error {
 			d.Seq, d.Sent, d.Answered = uint64(index+1), d.Due, g.timeline.End().Add(g.Settle)
 		}
 		if h == nil || h.Cloudlet.fill(index, d) {
-			clerk.note(d)
+			receipts.note(d)
 		}
 	})
 	for _, p := range g.fleet.Producers {
@@ -145,7 +145,7 @@ func (g *gathering) joinReceipts() error {
 		g.rec.outages[p.ID] = append(g.rec.outages[p.ID], h.Cloudlet.Down...)
 		g.addFailures(h)
 	}
-	return errors.Join(err, clerk.finish(g.rec, sent))
+	return errors.Join(err, receipts.finish(g.rec, sent))
 }
 
 func (g *gathering) addFailures(h *hostRecord) {

@@ -99,7 +99,7 @@ func (r *run) drive(ctx context.Context, c *cluster.Cluster, rig *rehearsal.Rig,
 		return err
 	}
 	defer file.Close()
-	clerk := newClerk(file)
+	receipts := newReceiptWriter(file)
 
 	var faults, watching sync.WaitGroup
 	for _, outages := range rec.outages {
@@ -116,14 +116,14 @@ func (r *run) drive(ctx context.Context, c *cluster.Cluster, rig *rehearsal.Rig,
 	}
 	w := &watcher{schedule: rec.schedule, reader: reader, photos: r.photos != nil, settle: r.Settle}
 	w.announce = func(e *epochRecord, seen sighting) {
-		r.say.Printf("%s; %d reports answered so far", rec.describe(e, seen), clerk.count())
+		r.say.Printf("%s; %d reports answered so far", rec.describe(e, seen), receipts.count())
 	}
 	watching.Go(func() { w.watchAll(ctx, rec.epochs) })
 
 	sending, stopSending := context.WithCancel(ctx)
 	defer stopSending()
 	calls, allSent, flooded := newCallWatch(r.Options, reader), make(chan struct{}), 0
-	sender := rehearsal.NewSender(c.Cloudlets, func(d *rehearsal.Delivery) { clerk.note(d); calls.answered(d) })
+	sender := rehearsal.NewSender(c.Cloudlets, func(d *rehearsal.Delivery) { receipts.note(d); calls.answered(d) })
 	if r.CallShare > 0 {
 		faults.Go(func() { flooded = r.flood(sending, sender) })
 		watching.Go(func() { calls.watch(ctx, allSent, r.timeline.End().Add(r.Settle)) })
@@ -143,7 +143,7 @@ func (r *run) drive(ctx context.Context, c *cluster.Cluster, rig *rehearsal.Rig,
 	watching.Wait()
 
 	rec.previews, rec.failures, rec.calls = w.previews, append(w.failures, unanswered...), calls.calls
-	return errors.Join(context.Cause(ctx), clerk.finish(rec, sent+flooded))
+	return errors.Join(context.Cause(ctx), receipts.finish(rec, sent+flooded))
 }
 
 // failLeaders takes out the leading hub for half an epoch, at each failover.

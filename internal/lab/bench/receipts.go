@@ -43,9 +43,9 @@ func (b *receiptSet) acknowledged() (n int) {
 	return n
 }
 
-// clerk keeps a receiptSet, and writes each acknowledged report once, with
+// receiptWriter keeps a receiptSet, and writes each acknowledged report once, with
 // its seq, as crest rank reads them. It is safe for concurrent use.
-type clerk struct {
+type receiptWriter struct {
 	mu       sync.Mutex
 	received receiptSet
 	answered int
@@ -54,14 +54,14 @@ type clerk struct {
 	err      error
 }
 
-func newClerk(out io.Writer) *clerk {
-	return &clerk{
+func newReceiptWriter(out io.Writer) *receiptWriter {
+	return &receiptWriter{
 		received: receiptSet{receipts: map[string]map[uint64]receipt{}, photosOf: map[reportKey][]int{}},
 		out:      bufio.NewWriterSize(out, 1<<20),
 	}
 }
 
-func (c *clerk) note(d *rehearsal.Delivery) {
+func (c *receiptWriter) note(d *rehearsal.Delivery) {
 	line, err := json.Marshal(workload.Line{
 		Report: d.Report, Producer: d.Producer, Received: d.Answered.UTC(), PhotoCount: len(d.Photos), Seq: d.Seq,
 	})
@@ -100,14 +100,14 @@ func (c *clerk) note(d *rehearsal.Delivery) {
 	_, _ = c.out.Write(append(line, '\n')) // finish returns the error
 }
 
-func (c *clerk) count() int {
+func (c *receiptWriter) count() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.answered
 }
 
 // finish hands over the receipts, once no more answers can come.
-func (c *clerk) finish(rec *record, sent int) error {
+func (c *receiptWriter) finish(rec *record, sent int) error {
 	rec.receiptSet = c.received
 	rec.failures = append(rec.failures, c.failures...)
 	if c.answered < sent {

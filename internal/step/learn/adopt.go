@@ -16,7 +16,7 @@ func (s *sample) adoptStrays() {
 	// The more small troubles there are, the likelier a few reports are to be one of them.
 	lone := count(s.pins, func(it *item) bool { return it.loose() || len(it.group.pins) == 1 })
 	a := adoption{sample: s, crowding: max(lnRatio(lone, fewLone*4/3), 0) * 3 / 2}
-	// One stray may show what another means, so where they are few the guesses wait for a second pass.
+	// An adopted stray brings its home names that may place another. So a small sample first gets a pass without guesses.
 	if s.small() {
 		a.pass()
 	}
@@ -58,7 +58,7 @@ func (s *adoption) pass() {
 		for n := range w.uses {
 			clues = append(clues, clue{name: n})
 		}
-		if s.crowding < sameWord { // or else only names can tell
+		if s.crowding < sameWord { // among many small troubles, a shared kind or word says too little
 			clues = append(clues, clue{kind: w.kind})
 			for word := range w.words {
 				clues = append(clues, clue{word: word})
@@ -81,7 +81,7 @@ func (s *adoption) pass() {
 			s.adopt(home, w)
 			w = home
 		case s.guess && home != nil && w.at == nil && w.reports < solidPins && !s.isNeed(w.kind):
-			w.dissolve() // it tells of one of two events, and not of a third
+			w.dissolve() // it fits two events about equally, so it must not found a third
 			continue
 		case w.at != nil:
 			placed.add(*w.at, w)
@@ -158,7 +158,7 @@ func (s *adoption) belonging(home, w *wording) odds {
 	}
 	naming := s.namingOf(home, w)
 	if s.free && home.at == nil && w.at != nil && home.few(w) {
-		naming = max(naming, s.namingOf(w, home)) // the heavier is the stray
+		naming = max(naming, s.namingOf(w, home)) // the heavier group has no place, so it may be the one that goes by another name
 	}
 	if naming < sameName && len(w.pins) > 0 && !w.few(home) || naming == 0 && w.kind == 0 && len(home.pins) == 0 {
 		return never
@@ -265,10 +265,10 @@ func (s *sample) placingOf(home, w *wording) odds {
 		}
 		return 0
 	case s.wide(w.group) && !s.wide(home.group) && len(home.pins) >= 3*len(w.pins) && home.at.Distance(*w.at) <= 2*w.extent().spreadM:
-		return wrongPlace // coarse fixes that state no error ring a heavy event
+		return wrongPlace // a heavy event is surrounded by coarse fixes that state no error
 	case s.beside(home, w):
 		if len(w.pins) >= solidPins {
-			return never // the bells have judged it
+			return never // it has pins enough for the mixture, which kept it apart
 		}
 		if w.top != nil && w.top.standing == landmark && home.uses[w.top] == 0 && !s.wide(home.group) && home.at.Distance(*w.at) > s.sceneM*3/2 {
 			return 0

@@ -161,7 +161,7 @@ func (s *sample) measureCrowd() {
 	s.flat = all
 	s.sparse = len(all.all) <= max(fewItems, len(partition(all.all, func(p placed[*spot]) cell { return cellOf(p.at, areaScenes*s.sceneM) }))*4/3)
 	// A kind is usually as common beside the others as it is over the whole map, unless it is far
-	// commoner than they are. One that is nearly half of all is the disaster itself, and they its wake.
+	// commoner than they are. One that is nearly half of all is the disaster itself, and the others follow from it.
 	var known int64
 	for _, mass := range totals[1:] {
 		known += mass

@@ -100,7 +100,7 @@ func (s *sample) updateShape(old, fresh []catalog.Disc, g *group, may latitude) 
 	}
 	pins := thin(g.pins)
 	before, after := held(old, pins), held(fresh, pins)
-	// One pin of a sample is chance, and one pin of a full count is a report left out.
+	// The old shape may miss a sampled pin by chance. In a full count, each pin that it misses is a lost report.
 	tolerance := after / 100
 	if !pins[0].certain() {
 		tolerance = max(after/20, after/int64(len(pins))*3/2)

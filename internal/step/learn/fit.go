@@ -36,7 +36,7 @@ func (s *sample) groupPins(cluster method) []*group {
 func fitMixture(s *sample, seeds [][]*item, claims []claim) (groups []*group) {
 	const rounds = 4
 	for _, pins := range seeds {
-		// Any part of an area would do for a seed.
+		// Inside an area only a peak is a seed, since every part of an area is dense.
 		if (len(pins) >= solidPins || len(pins) > 1 && pins[0].certain() && s.quiet(pins[0])) && (pins[0].spot.area == nil || slices.ContainsFunc(pins, inPeak)) {
 			groups = append(groups, gatherGroup(pins))
 		}

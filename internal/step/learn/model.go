@@ -153,7 +153,7 @@ func (s *sample) oneness(parts ...*group) (names, total odds) {
 		}
 		at := m.scatter
 		if at.centre.Distance(first.centre) <= s.sceneM {
-			at.centre = first.centre // a scene has sides, and each its own witnesses
+			at.centre = first.centre // witnesses stand on different sides of one scene, so a small offset counts for nothing
 		}
 		whole, named, different = whole.join(at), named+m.named, different+m.different
 		total -= m.crowd

@@ -16,7 +16,7 @@ func (s *sample) noteRecurring(e *catalog.Event) {
 	for i, known := range e.Names {
 		if n := s.byText[known.Key]; n != nil {
 			here, away, together := s.spreadOf(n, e.Shape)
-			// A sample shows a light namesake as one pin, so then only their number tells.
+			// In a sample, each light place of the same name has about one pin. So pins that lie apart count too.
 			tooMany := away >= solidPins && 3*away >= here && !n.pins[0].certain() && !s.wideShape(e.Shape)
 			switch {
 			case together > 1 && 2*together >= away || tooMany:
