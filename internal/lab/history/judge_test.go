@@ -16,6 +16,13 @@ func retry(r *Record, a Attempt) {
 	r.Reports[0].Attempts = append(r.Reports[0].Attempts, a)
 }
 
+// sendFormTwice gives a's second report the first one's seq too, by an attempt that got no answer.
+func sendFormTwice(r *Record, photo bool, seconds float64) {
+	r.Reports = r.Reports[1:]
+	form := r.Reports[0]
+	form.Form, form.Photo, form.Attempts = true, photo, append(form.Attempts, Attempt{Sent: at(seconds), Done: at(seconds + 0.1)})
+}
+
 // recut changes a's cut in one ranking and its step.
 func recut(r *Record, epoch int, cut uint64) {
 	ranked(r, epoch).Producers[0].Cut, r.Steps[epoch].Value.Producers[0].Cut = cut, cut
@@ -151,6 +158,8 @@ func TestDoctoredRecords(t *testing.T) {
 		"a good report is refused":     {Saved, func(r *Record) { retry(r, Attempt{Status: 409}) }},
 		"a seq is given twice":         {Saved, func(r *Record) { r.Reports[1].Attempts[0].Seq = 1 }},
 		"a seq belongs to nobody":      {Saved, func(r *Record) { r.Reports = r.Reports[1:] }},
+		"a plain form is saved twice":  {Saved, func(r *Record) { sendFormTwice(r, false, 2) }},
+		"a whole form is saved twice":  {Saved, func(r *Record) { sendFormTwice(r, true, 80) }},
 		"data is lost for no cause":    {Saved, func(r *Record) { ranked(r, partialAt).Missing[0].Reason = DataLost }},
 
 		"a score is one short":    {Exact, func(r *Record) { ranked(r, 2).Events[1].Score-- }},
@@ -303,9 +312,10 @@ func TestSoundRecords(t *testing.T) {
 			mergeLeaders(r)
 			announce(r, Change{Type: "merge", From: []string{"E-1", "E-2"}, To: []string{"E-1"}, Ruling: 1})
 		}},
-		"a learning step":          {0, func(r *Record) { insertStep(r, Step{Type: "learn", Edition: Edition{Epoch: firstEpoch + epochs - 1}}) }},
-		"a revision":               {-1, func(r *Record) { revise(r) }},
-		"a resolved event returns": {0, func(r *Record) { closeLeader(r, Resolve, 70.5); reopen(r) }},
+		"a form breaks off in its photo": {2, func(r *Record) { sendFormTwice(r, true, 2) }},
+		"a learning step":                {0, func(r *Record) { insertStep(r, Step{Type: "learn", Edition: Edition{Epoch: firstEpoch + epochs - 1}}) }},
+		"a revision":                     {-1, func(r *Record) { revise(r) }},
+		"a resolved event returns":       {0, func(r *Record) { closeLeader(r, Resolve, 70.5); reopen(r) }},
 		"a denial withdraws its vote": {0, func(r *Record) {
 			deny(r)
 			e := &ranked(r, epochs-1).Events[0]

@@ -62,8 +62,10 @@ func (j *judge) addLog(l *log) {
 // is saved without it, and the retry corrects that.
 func (l *log) firstVersions() (n uint64) {
 	taken := map[uint64]bool{}
-	for seq, s := range l.saved {
-		if !s.Form || !slices.ContainsFunc(s.Attempts, Attempt.Open) {
+	for _, seq := range slices.Sorted(maps.Keys(l.saved)) {
+		s := l.saved[seq]
+		brokeOff := func(a Attempt) bool { return a.Status == 0 && a.Sent.Before(s.confirmed) }
+		if !s.Form || !s.Photo || !slices.ContainsFunc(s.Attempts, brokeOff) {
 			continue
 		}
 		for earlier := seq - 1; earlier > 0; earlier-- {

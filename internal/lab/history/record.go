@@ -102,9 +102,9 @@ type Report struct {
 	Denies bool `json:",omitempty"`
 	// Call means that it ticks that a life is in danger.
 	Call bool `json:",omitempty"`
-	// Form means that it is sent through the citizens' form.
-	Form     bool `json:",omitempty"`
-	Attempts []Attempt
+	// Form means that it is sent through the citizens' form, and Photo that it has one.
+	Form, Photo bool `json:",omitempty"`
+	Attempts    []Attempt
 }
 
 // Attempt is one POST /v1/reports.

@@ -101,7 +101,8 @@ func (r *run) deliver(ctx context.Context, d *desk, report *history.Report, mann
 	if d.closed {
 		return
 	}
-	report.Log = d.log
+	_, photo := contentOf(report, r.record.Scenes, false)
+	report.Log, report.Photo = d.log, photo != nil
 	note(r, &r.record.Reports, report)
 	switch manner {
 	case twiceAtOnce:
