@@ -27,19 +27,35 @@ type Fold struct {
 	readers map[[2]string]*tally.Reader
 
 	// ranked holds the epochs that have a ranking, rising, and snapshots those of
-	// them that a later step may need.
+	// them that a later step may need. No later step revises a settled one.
 	ranked    []int64
-	complete  map[int64]bool
+	settled   map[int64]bool
 	snapshots map[int64]*step.Snapshot
+	// lastRevision is empty unless the steps are known in advance.
+	lastRevision map[int64]int
 }
 
 // NewFold starts a fold over the reports, given each version of the rules that its steps name.
 func NewFold(reports Reports, versions map[string]*rules.Rules) *Fold {
-	return &Fold{reports: reports, rules: versions, state: step.Start(), complete: map[int64]bool{}, snapshots: map[int64]*step.Snapshot{}}
+	return &Fold{reports: reports, rules: versions, state: step.Start(), settled: map[int64]bool{}, snapshots: map[int64]*step.Snapshot{}}
+}
+
+// NewFoldOf starts a fold that will be given a cluster's own steps. They may revise even
+// a complete ranking, if a clone had answered for one of its cloudlets.
+func NewFoldOf(reports Reports, steps *ranking.Steps) *Fold {
+	f := NewFold(reports, steps.Rules)
+	f.lastRevision = map[int64]int{}
+	for _, record := range steps.Steps {
+		f.lastRevision[record.Epoch] = max(f.lastRevision[record.Epoch], record.Revision)
+	}
+	return f
 }
 
 // Resume makes the next step start from a checkpoint.
 func (f *Fold) Resume(state *step.State) { f.state = state }
+
+// State returns what the next step would start from.
+func (f *Fold) State() *step.State { return f.state }
 
 // Pass notes a Rank step, whether or not the fold has run it. Its snapshot may be nil.
 func (f *Fold) Pass(record *ranking.Step, snapshot *step.Snapshot) {
@@ -47,9 +63,9 @@ func (f *Fold) Pass(record *ranking.Step, snapshot *step.Snapshot) {
 	if at, found := slices.BinarySearch(f.ranked, epoch); !found {
 		f.ranked = slices.Insert(f.ranked, at, epoch)
 	}
-	f.snapshots[epoch], f.complete[epoch] = snapshot, len(record.Missing) == 0
+	f.snapshots[epoch], f.settled[epoch] = snapshot, len(record.Missing) == 0 && record.Revision >= f.lastRevision[epoch]
 	for _, e := range []int64{epoch - 1, epoch, epoch + 1} {
-		if f.complete[e-1] && f.complete[e] && f.complete[e+1] {
+		if f.settled[e-1] && f.settled[e] && f.settled[e+1] {
 			delete(f.snapshots, e)
 		}
 	}
@@ -154,7 +170,7 @@ func Under(r *rules.Rules) map[string]*rules.Rules { return map[string]*rules.Ru
 
 // Follow runs a cluster's own steps, and passes on each ranking.
 func Follow(reports Reports, steps *ranking.Steps, each func(*Outcome) error) error {
-	fold := NewFold(reports, steps.Rules)
+	fold := NewFoldOf(reports, steps)
 	for i := range steps.Steps {
 		outcome, err := fold.Next(&steps.Steps[i])
 		if err == nil && outcome != nil {

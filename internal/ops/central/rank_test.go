@@ -158,3 +158,19 @@ func TestRankGivesTheSameInAnyOrderOfLines(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+// A clone answered for p1 in the third epoch. Its own log, whose cut is higher, brings a revision later.
+func TestFollowRevisesACompleteRankingLongAfterIt(t *testing.T) {
+	file := fileOf(line("p1", "1", "ana", "10:00:00", 1), line("p1", "2", "bo", "10:10:00", 2), line("p1", "3", "cy", "10:11:00", 3))
+	file.Numbered = true
+	steps := &ranking.Steps{Rules: map[string]*rules.Rules{"v": rulesOf(t, "all")}}
+	for _, s := range [][3]int{{0, 1, 1}, {1, 1, 1}, {2, 1, 2}, {3, 1, 3}, {2, 2, 3}} {
+		producers := []ranking.StepProducer{{ID: "p1", Cuts: ranking.Cuts{Cut: uint64(s[2])}}}
+		steps.Steps = append(steps.Steps, ranking.Step{Epoch: 5997144 + int64(s[0]), Revision: s[1], Rules: "v", Producers: producers})
+	}
+	var last ranking.Ranking
+	err := Follow(file, steps, func(o *Outcome) error { last = o.Ranking; return nil })
+	if err != nil || len(last.Events) != 1 || last.Events[0].Trend != ranking.Rising {
+		t.Errorf("the revision has %+v, %v; want one rising event", last.Events, err)
+	}
+}

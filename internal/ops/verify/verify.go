@@ -4,7 +4,9 @@
 package verify
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -48,7 +50,7 @@ func Cluster(ctx context.Context, dir string, out io.Writer) error {
 	logs := newLogs(c, book.Fleet())
 	defer logs.close()
 
-	a := &audit{book: book, steps: steps, fleet: c.Cloudlets, fold: central.NewFold(logs, steps.Rules), out: out}
+	a := &audit{book: book, steps: steps, fleet: c.Cloudlets, fold: central.NewFoldOf(logs, steps), out: out}
 	if err := a.run(ctx, a.check); err != nil {
 		return fmt.Errorf("%d of %d rankings were verified; then: %w", a.checked, rankings, err)
 	}
@@ -76,7 +78,7 @@ func (a *audit) run(ctx context.Context, check func(*ranking.Step) error) error 
 		return err
 	}
 	// A replaced log may have grown past its cuts again. A step that reads it can then pass and
-	// still leave another catalog, so the doubt lasts until the fold resumes from a checkpoint.
+	// still leave another catalog, so the doubt lasts until the fold agrees with a checkpoint, or resumes from one.
 	doubt := ""
 	for done < len(a.steps.Steps) && ctx.Err() == nil {
 		record := &a.steps.Steps[done]
@@ -85,7 +87,9 @@ func (a *audit) run(ctx context.Context, check func(*ranking.Step) error) error 
 		}
 		err := check(record)
 		if err == nil {
-			done++
+			if done++; doubt != "" && a.atCheckpoint(record.Index) {
+				doubt = ""
+			}
 			continue
 		}
 		cause := doubt
@@ -101,6 +105,17 @@ func (a *audit) run(ctx context.Context, check func(*ranking.Step) error) error 
 		fmt.Fprintf(a.out, "skipped steps %d to %d (epoch %d on): %s\n", record.Index, done, record.Epoch, cause)
 	}
 	return ctx.Err()
+}
+
+// atCheckpoint reports whether the ledger kept the state after a step, and the fold has reached the same.
+func (a *audit) atCheckpoint(index uint64) bool {
+	kept, err := a.book.Checkpoint(index)
+	if kept == nil || err != nil {
+		return false
+	}
+	stored, _ := json.Marshal(kept) // it was decoded from JSON
+	reached, err := json.Marshal(a.fold.State())
+	return err == nil && bytes.Equal(stored, reached)
 }
 
 // skipOtherVersions passes over the steps that another version of Step made, since

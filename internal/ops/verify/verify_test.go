@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"crest/internal/hub/ledger"
 	"crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/ranking"
 	"crest/internal/ops/central"
@@ -71,6 +72,41 @@ func TestALossIsNotTakenForAWrongRanking(t *testing.T) {
 		})
 		if (err == nil) != excused || strings.Contains(out.String(), id+" has lost reports") != excused {
 			t.Errorf("with %s missing as %s, verify ends with %v and says %q", id, reason, err, &out)
+		}
+	}
+}
+
+// The step before the loss passes, as it does if the lost reports were a clone's. The next differs.
+func TestALossExcusesNothingOnceTheFoldAgreesWithACheckpoint(t *testing.T) {
+	for _, agrees := range []bool{true, false} {
+		book := ledgertest.Open(t, t.TempDir())
+		first := ledgertest.Next(book, ledgertest.Epoch)
+		first.State.Version = step.Version
+		ledgertest.Commit(t, book, first)
+		if _, err := book.AcceptLoss(ledger.Loss{Cloudlet: "p0", By: "an operator"}); err != nil {
+			t.Fatal(err)
+		}
+		second := ledgertest.Next(book, ledgertest.Epoch+1)
+		second.State.Version = step.Version
+		ledgertest.Commit(t, book, second)
+		steps, err := book.Steps()
+		if err != nil {
+			t.Fatal(err)
+		}
+
+		var out strings.Builder
+		a := &audit{book: book, steps: steps, fold: central.NewFold(nil, nil), out: &out}
+		err = a.run(t.Context(), func(record *ranking.Step) error {
+			if record.Index == second.Step.Index {
+				return errors.New("the rankings differ")
+			}
+			if agrees {
+				a.fold.Resume(first.State)
+			}
+			return nil
+		})
+		if (err != nil) != agrees {
+			t.Errorf("where the fold agrees with the checkpoint: %t, verify ends with %v and says %q", agrees, err, &out)
 		}
 	}
 }
