@@ -2,6 +2,7 @@ package learn
 
 import (
 	"slices"
+	"strings"
 
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
@@ -45,6 +46,8 @@ func (s *sample) isEvent(g *group) bool {
 		return false // it is then listed as unresolved, which a full count has no guards for
 	case g.area != nil:
 		return true
+	case s.offItsStreet(g):
+		return false
 	case n < solidPins && !g.certain() && unpinned < 2*n+solidPins, g.extent().spreadM > 2*areaScenes*s.sceneM:
 		return false
 	case s.wide(g) && (g.kind == 0 || s.kinds.Of(g.kind).Person()):
@@ -79,6 +82,19 @@ func tellOfOneAddress(pins []*item) bool {
 		// A corner is often written so that it is not known for one.
 		address := func(u use) bool { return u.name == t.name && u.phrase.Address && (u.whole || isCorner(u.phrase)) }
 		return t.count >= fewestSampled && 3*t.count >= len(pins) && slices.ContainsFunc(t.users, func(it *item) bool { return slices.ContainsFunc(it.uses, address) })
+	})
+}
+
+// offItsStreet reports whether most of g's pins name one street, but lie far to both sides of any
+// line. They too are where people heard of it.
+func (s *sample) offItsStreet(g *group) bool {
+	sideM := 2 * s.sceneM
+	if s.kinds.Of(g.kind).Spreads() {
+		sideM *= 2
+	}
+	pins := thin(g.pins)
+	return s.wide(g) && s.modelOf(g).across > square(sideM) && slices.ContainsFunc(tallyNames(pins), func(t *tally) bool {
+		return t.count >= solidPins && 2*t.count > len(pins) && s.isStreet(t.name) && slices.ContainsFunc(strings.Fields(t.name.key), feature.IsStreetSort)
 	})
 }
 

@@ -134,9 +134,7 @@ func (s *sample) usageOf(g *group, n *name) usage {
 			u.strays += step
 		}
 	}
-	if pins := thin(n.pins); len(pins) >= sureItems {
-		u.common = 4*count(pins, func(it *item) bool { return it.group == g || it.ofEventNamed(n) }) < len(pins)
-	}
+	u.common = s.isCommon(g, n)
 	all := thin(n.items)
 	// People also tell of a landmark's neighbours and namesakes, so it stays the name of a scene whose pins often have it.
 	if len(g.pins) > 0 && n.standing == landmark && u.groupSize == len(g.pins) && 4*u.inside >= len(g.pins) && !s.wide(g) {
@@ -151,6 +149,18 @@ func (s *sample) usageOf(g *group, n *name) usage {
 		}
 	}
 	return u
+}
+
+// isCommon reports whether most of n's pins are of no event that goes by it. Where few report, each
+// pin is an event, but one or two pins do not show that a place goes by a single word, such as a first name.
+func (s *sample) isCommon(g *group, n *name) bool {
+	pins, word := thin(n.pins), n.standing < landmark && !n.several()
+	if len(pins) < sureItems && (!word || !s.kinds.Of(g.kind).Person()) {
+		return false
+	}
+	return 4*count(pins, func(it *item) bool {
+		return it.group == g || it.ofEventNamed(n) && (!word || len(it.group.pins) >= solidPins)
+	}) < len(pins)
 }
 
 // ofEventNamed reports whether it is in a would-be event that goes by n.

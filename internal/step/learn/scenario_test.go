@@ -35,7 +35,19 @@ func tenFragments() (crowds []crowd) {
 	return crowds
 }
 
+// needsAt returns one building's three troubles, among other scenes that have just one of them.
+func needsAt(place string) []crowd {
+	crowds := slices.Concat(distant(6, 5000, "no power at Pump N"), distant(6, -5000, "flooding at Depot N"))
+	for _, text := range []string{"no power", "flooding", "people need oxygen"} {
+		crowds = append(crowds, crowd{event: "building", n: 30, text: text + place, at: at(0, 0), scatterM: 15})
+	}
+	return crowds
+}
+
 var mustMerge = []scenario{
+	{name: "needs at a building that other scenes lack", crowds: needsAt(" at Bellweather Hospital")},
+	{name: "needs at an address", crowds: needsAt(" at 1420 Calloway Street")},
+	{name: "needs at a building that nobody names", crowds: needsAt("")},
 	{name: "one report with a name", crowds: []crowd{{event: "a", n: 1, text: "Pelican Bridge is down"}}},
 	{name: "one report with a name and a pin", crowds: []crowd{{event: "a", n: 1, text: "Pelican Bridge is down", at: at(0, 0)}}},
 	{name: "an address in lower case", crowds: []crowd{{event: "a", n: 9, text: "fire at 88 willow way|fire at 88 Willow Way"}}},
@@ -305,6 +317,16 @@ var mustStayApart = []scenario{
 	{name: "a first name all over a region", crowds: []crowd{
 		bridge, {event: "?", n: 400, text: "looking for Rafa|looking for my cousin Rafa|buscamos a Rafa", at: at(0, 0), squareM: 30_000},
 		{event: "?", n: 200, text: "looking for Rafa"},
+	}},
+	{name: "first names where each pin is an event", crowds: []crowd{
+		bridge, {event: "?", n: 60, text: "Wei is missing|Olga is missing", at: at(0, 0), squareM: 30_000}, {n: 80, text: "Wei is missing|Olga is missing"},
+	}},
+	{name: "hearsay about one street", crowds: []crowd{
+		bridge, {event: "?", n: 30, text: "walls caved in on Salcedo Street", at: at(6000, 0), scatterM: 900},
+		{event: "?", n: 900, text: troubles, at: at(6000, 0), squareM: 8000},
+	}},
+	{name: "an unknown kind at only one scene, which it shares", crowds: []crowd{
+		{event: "a", n: 60, text: "fire at Tamsin Wharf", at: at(0, 0), scatterM: 30}, {event: "b", n: 50, text: "quicksand at Tamsin Wharf", at: at(0, 0), scatterM: 30},
 	}},
 	{name: "a first name without pins", crowds: []crowd{bridge, {n: 40, text: "looking for Rafa|looking for my cousin Rafa|has anyone seen Rafa"}}},
 	{name: "a desk's address on every call", crowds: []crowd{bridge, {n: 300, text: "at 2111 W Lexington St", tags: []string{"zorblat call"}, at: at(3000, 3000)}}},

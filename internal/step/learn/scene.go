@@ -19,13 +19,31 @@ func topicOfGroup(g *group) (t topic) {
 	if g.kind != 0 && 4*count(thin(g.pins), isGuessed) < 3*len(thin(g.pins)) {
 		return topic{kind: g.kind}
 	}
-	for _, told := range tallyNames(thin(g.pins)) {
-		// Several words with no tag are likelier a sentence in another language.
-		if told.name.kindWord && 4*told.count > len(thin(g.pins)) && (!told.name.several() && 2*told.whole > told.count || told.users[0].Tagged) {
+	pins := thin(g.pins)
+	// Several words with no tag are likelier a sentence in another language.
+	words := filter(tallyNames(pins), func(told *tally) bool {
+		return 4*told.count > len(pins) && (!told.name.several() && 2*told.whole > told.count || told.users[0].Tagged)
+	})
+	for _, told := range words {
+		if told.name.kindWord {
 			return topic{word: told.name}
 		}
 	}
+	// A word that no other scene shows to be a kind is one all the same if most of many reports
+	// have it, unless most also have a word that is said of a known kind.
+	words = filter(words, func(told *tally) bool {
+		return told.name.standing == plain && told.count >= sureItems && 2*told.count > len(pins)
+	})
+	if len(words) > 0 && !slices.ContainsFunc(words, (*tally).goesWithKinds) {
+		return topic{word: words[0].name}
+	}
 	return t
+}
+
+// goesWithKinds reports whether t's name often comes with a kind that is sure.
+func (t *tally) goesWithKinds() bool {
+	users := thin(t.name.items)
+	return 4*count(users, func(it *item) bool { return !it.unread() && !it.Guessed }) > len(users)
 }
 
 // toldBy reports whether it mentions t.
@@ -70,7 +88,10 @@ func (s *sample) kinship(large, small *group) odds {
 	switch {
 	case s.related(large, small):
 		total, least = strong, strong/2
-	case (s.isNeed(a.kind) || s.isNeed(b.kind)) && !s.wide(large) && !s.wide(small) && s.atBuilding(large):
+	case s.wide(large) || s.wide(small):
+	case s.underOneRoof(large, small):
+		total, least = strong, strong/2
+	case (s.isNeed(a.kind) || s.isNeed(b.kind)) && s.atBuilding(large):
 		// Two events may share a building by chance, but hardly three or four.
 		total = strong * int64(max(s.troublesAt(large)-2, 0)) * 6 / 5
 	}
@@ -124,6 +145,29 @@ func (s *sample) troublesAt(g *group) (n int) {
 // atBuilding reports whether a report at g's scene names a building.
 func (s *sample) atBuilding(g *group) bool {
 	return slices.ContainsFunc(s.sceneAt(g.extent()).pins, func(it *item) bool { return slices.ContainsFunc(it.marks, s.isBuilding) })
+}
+
+// underOneRoof reports whether two groups are among three or more kinds, two of them needs, that are told of
+// one building. They all go by its name, or else have none and lie tightly on one point.
+func (s *sample) underOneRoof(large, small *group) bool {
+	a, b := large.extent(), small.extent()
+	var pins []*item
+	switch {
+	case len(small.pins) < fewestSampled:
+	case large.named() && (s.isBuilding(large.top) || s.placeGiven(large.top, thin(large.pins)) == aHouse) && 2*small.marks[large.top] > len(small.pins):
+		pins = filter(s.sceneAt(a).pins, func(it *item) bool { return it.isAbout(large.top) })
+	case s.nameless(large) && s.nameless(small) && !s.sheltered(large) && 4*max(a.spreadM, b.spreadM, a.centre.Distance(b.centre)) <= s.sceneM:
+		pins = thin(s.pinsNear(a.centre, s.sceneM/2))
+	}
+	sure := filter(pins, func(it *item) bool { return it.Kind != 0 && !it.Guessed })
+	kinds := filter(partition(sure, kindOf), func(same []*item) bool { return len(same) >= solidPins && 10*len(same) >= len(pins) })
+	return len(kinds) > 2 && count(kinds, func(same []*item) bool { return s.isNeed(same[0].Kind) }) > 1
+}
+
+// nameless reports whether few of g's pins name any place.
+func (s *sample) nameless(g *group) bool {
+	pins := thin(g.pins)
+	return 4*count(pins, func(it *item) bool { return s.facilities.Nameless(&it.Features) }) >= 3*len(pins)
 }
 
 // atLandmark reports whether it goes by a building's name, and not by an address.
