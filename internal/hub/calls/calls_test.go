@@ -3,6 +3,7 @@ package calls
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -197,7 +198,11 @@ func TestEveryHubDerivesTheSameScenes(t *testing.T) {
 		must(os.WriteFile(path, data, 0o600))
 	}
 	halve := func(path string) { must(os.Truncate(path, check(os.Stat(path)).Size()/2)) }
-	for _, damage := range []func(){each("*.log", hole), each("*.log", halve), each("MANIFEST*", halve), each("*", halve), each("CURRENT", func(path string) { must(os.Remove(path)) }), func() {}} {
+	remove := func(path string) { must(os.RemoveAll(path)) }
+	for _, damage := range []func(){
+		each("*.sst", hole), each("*.sst", halve), each("*.sst", remove), each("MANIFEST*", hole), each("MANIFEST*", halve), each("OPTIONS*", hole),
+		each("marker*", remove), each("*", halve), each("", remove), func() {},
+	} {
 		other = openDesk(t, restored, dir)
 		if got := other.rows(); !reflect.DeepEqual(got, want) {
 			t.Errorf("got %.900s, want %.900s", fmt.Sprint(got), fmt.Sprint(want))
@@ -205,6 +210,44 @@ func TestEveryHubDerivesTheSameScenes(t *testing.T) {
 		other.stop()
 		damage()
 	}
+}
+
+func TestACrashLosesNoCallOrDecision(t *testing.T) {
+	ledgerDir, crashed := t.TempDir(), t.TempDir()
+	d := openDesk(t, ledgerDir, t.TempDir())
+	d.deliver(d.from("a", 0))
+	d.rows()
+	must(d.db.Flush())
+	d.deliver(d.from("a", 0), d.from("b", 900))
+	must(d.Decide(t.Context(), call.Decision{ID: "C-p1-1", State: call.Closed, By: "ops"}, noon))
+	must(os.CopyFS(crashed, os.DirFS(filepath.Dir(d.path))))
+	d.stop()
+	if _, err := d.Row("C-p1-1", 9, 9); !errors.Is(err, ErrBehind) {
+		t.Error("a closed index gave", err)
+	}
+
+	book := check(ledger.Open(ledgerDir, rules.Default()))
+	left := check(Open(crashed, book))
+	if must(errors.Join(left.Close(), book.Close())); left.head.Entries != 1 {
+		t.Errorf("the index kept %d entries, and had flushed one", left.head.Entries)
+	}
+	d = openDesk(t, ledgerDir, crashed)
+	defer d.stop()
+	if got := d.board(); got != "3 ope 1/1, 1 clo 1/2" {
+		t.Error("got", got)
+	}
+}
+
+func TestAnIndexThatCannotBeWrittenFailsAndCloses(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), indexName)
+	db := check(openStore(dir))
+	write := func(x index) { x.put(key(headTable), []byte("x")) }
+	must(errors.Join(update(db, write), os.RemoveAll(dir)))
+	check(db.AsyncFlush())
+	if <-db.health.Done(); !damaged(update(db, write)) {
+		t.Error("it takes more, or fails for another cause")
+	}
+	must(db.Close())
 }
 
 // BenchmarkHours takes the goal's 40,000 calls an hour, all from different households and none ever closed.

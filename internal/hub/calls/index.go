@@ -1,30 +1,21 @@
 package calls
 
 import (
+	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
-	"io/fs"
 	"iter"
 	"maps"
-	"os"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/syndtr/goleveldb/leveldb"
-	dberrors "github.com/syndtr/goleveldb/leveldb/errors"
-	"github.com/syndtr/goleveldb/leveldb/filter"
-	"github.com/syndtr/goleveldb/leveldb/iterator"
-	"github.com/syndtr/goleveldb/leveldb/opt"
-	"github.com/syndtr/goleveldb/leveldb/util"
-
-	"crest/internal/base/wire"
+	"github.com/cockroachdb/pebble/v2"
 )
 
-// The index is a LevelDB, since each call adds several keys at random, and a B-tree would rewrite a page for each.
 // A key is its table's letter and then numbers, each 8 bytes, big-endian. A scene goes by its number.
 const (
 	headTable    = 'm' // the head
-	entriesTable = 'e' // entry: nothing; a gap shows that a write was lost
 	cursorsTable = 'c' // a producer's ID: its call.Cursor
 	scenesTable  = 's' // scene: the scene
 	historyTable = 'h' // scene, n: its nth message or decision
@@ -34,25 +25,12 @@ const (
 	spotsTable   = 'p' // map cell: the spots of scenes that are not closed
 )
 
-var errDamaged = errors.New("it is damaged, or is of another ledger or release")
-
-// openStore never syncs its log: what a power cut takes is derived again. It holds about 16 MB in memory.
-func openStore(path string) (*leveldb.DB, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return nil, err
-	}
-	return leveldb.OpenFile(path, &opt.Options{
-		Filter: filter.NewBloomFilter(10), OpenFilesCacheCapacity: 200, DisableSeeksCompaction: true,
-	})
-}
-
-func damaged(err error) bool {
-	return errors.Is(err, errDamaged) || errors.Is(err, wire.ErrMalformed) || errors.Is(err, fs.ErrNotExist) || dberrors.IsCorrupted(err)
-}
+// pastAnyKey sorts after whatever follows a prefix in a key.
+var pastAnyKey = bytes.Repeat([]byte{0xff}, 17)
 
 // index is the store at one moment, with the changes that are yet to be written. Its methods fail by must.
 type index struct {
-	stored leveldb.Reader
+	stored pebble.Reader
 	// changes holds nil for a key that is deleted.
 	changes map[string][]byte
 }
@@ -80,20 +58,24 @@ func guard(run func() error) (err error) {
 }
 
 // update writes all of a change, or none.
-func update(db *leveldb.DB, change func(index)) error {
+func update(db store, change func(index)) error {
+	if err := context.Cause(db.health); err != nil {
+		return err
+	}
 	x := index{db, map[string][]byte{}}
 	if err := guard(func() error { change(x); return nil }); err != nil {
 		return err
 	}
-	var batch leveldb.Batch
+	batch := db.NewBatch()
+	defer batch.Close()
 	for _, k := range slices.Sorted(maps.Keys(x.changes)) { // neighbours are quicker to insert
 		if value := x.changes[k]; value == nil {
-			batch.Delete([]byte(k))
+			_ = batch.Delete([]byte(k), nil) // only an indexed batch can fail
 		} else {
-			batch.Put([]byte(k), value)
+			_ = batch.Set([]byte(k), value, nil)
 		}
 	}
-	return db.Write(&batch, nil)
+	return batch.Commit(pebble.NoSync)
 }
 
 func key(table byte, numbers ...uint64) []byte {
@@ -123,28 +105,30 @@ func (x index) get(k []byte) []byte {
 	if value, changed := x.changes[string(k)]; changed {
 		return value
 	}
-	value, err := x.stored.Get(k, nil)
-	if errors.Is(err, leveldb.ErrNotFound) {
+	value, held, err := x.stored.Get(k)
+	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	}
 	must(err)
-	return value
+	defer held.Close()
+	return bytes.Clone(value)
 }
 
 // put deletes the key if the value is nil.
 func (x index) put(k, value []byte) { x.changes[string(k)] = value }
 
 // scan goes through the stored keys that have a prefix, rising or falling, from start on if that is set. It sees no changes.
-func (x index) scan(prefix, start []byte, falling bool) iter.Seq[iterator.Iterator] {
-	return func(yield func(iterator.Iterator) bool) {
-		span := util.BytesPrefix(prefix)
+func (x index) scan(prefix, start []byte, falling bool) iter.Seq[*pebble.Iterator] {
+	return func(yield func(*pebble.Iterator) bool) {
+		span := pebble.IterOptions{LowerBound: prefix, UpperBound: slices.Concat(prefix, pastAnyKey)}
 		if start != nil && falling {
-			span.Limit = append(slices.Clone(start), 0)
+			span.UpperBound = append(slices.Clone(start), 0)
 		} else if start != nil {
-			span.Start = start
+			span.LowerBound = start
 		}
-		keys := x.stored.NewIterator(span, nil)
-		defer keys.Release()
+		keys, err := x.stored.NewIter(&span)
+		must(err)
+		defer keys.Close()
 		first, next := keys.First, keys.Next
 		if falling {
 			first, next = keys.Last, keys.Prev

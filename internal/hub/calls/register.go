@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/syndtr/goleveldb/leveldb"
 
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
@@ -29,9 +28,7 @@ import (
 const (
 	indexName = "calls-index"
 	// format changes with the store's layout and with the rules for sorting calls. Any other is derived again.
-	format = 3
-	// unsyncedEntries is more than the store's logs can hold.
-	unsyncedEntries = 100_000
+	format = 4
 )
 
 // ErrBehind means that the index is still being derived.
@@ -74,22 +71,23 @@ type head struct {
 type Register struct {
 	journal Journal
 	path    string
-	db      *leveldb.DB
+	db      store
 	// recent, if set, stands in for this one. A reader holds swapping, so that its store stays open.
 	recent   atomic.Pointer[Register]
 	swapping sync.RWMutex
+	closed   bool
 
 	mu      sync.Mutex
 	head    head
 	changed chan struct{}
 }
 
-// Open opens the index in dir. It starts afresh if that is damaged, or is of another journal.
+// Open opens the index in dir. It starts afresh if that cannot be read, or is of another journal.
 func Open(dir string, journal Journal) (*Register, error) {
 	r := newRegister(filepath.Join(dir, indexName), journal)
 	_ = os.RemoveAll(r.path + recentSuffix) // only a crash leaves one
 	err := r.open()
-	if damaged(err) {
+	if err != nil {
 		slog.Info("deriving the index of calls from the ledger again", "cause", err)
 		if err = os.RemoveAll(r.path); err == nil {
 			err = r.open()
@@ -116,18 +114,14 @@ func (r *Register) open() (err error) {
 	return err
 }
 
-// resume reads the head, and checks that the store has the journal's entries up to there, without a gap.
+// resume reads the head, and checks that the store has the journal's entries up to there.
 func (r *Register) resume(x index) error {
 	if stored := x.get(key(headTable)); stored == nil {
 		return nil
 	} else if json.Unmarshal(stored, &r.head) != nil {
 		return errDamaged
 	}
-	owed := min(r.head.Entries, unsyncedEntries)
-	for range x.scan(key(entriesTable), key(entriesTable, r.head.Entries-owed+1), false) {
-		owed--
-	}
-	if last, err := r.journal.CallEntry(r.head.Entries); err != nil || owed != 0 || r.head.Format != format || digestOf(last) != r.head.Digest {
+	if last, err := r.journal.CallEntry(r.head.Entries); err != nil || r.head.Format != format || digestOf(last) != r.head.Digest {
 		return errDamaged
 	}
 	return nil
@@ -144,8 +138,13 @@ func digestOf(e *call.Entry) uint64 {
 	return xxhash.Sum64(w)
 }
 
-// Close closes the store.
-func (r *Register) Close() error { return r.db.Close() }
+// Close closes the store, once Follow has returned. Later readers get ErrBehind.
+func (r *Register) Close() error {
+	r.swapping.Lock()
+	defer r.swapping.Unlock()
+	r.closed = true
+	return r.db.Close()
+}
 
 // Follow keeps up with the journal until ctx ends.
 func (r *Register) Follow(ctx context.Context) error {
@@ -209,12 +208,12 @@ func (r *Register) dropIfDamaged(err error) error {
 func (r *Register) view(read func(index) error) error {
 	r.swapping.RLock()
 	defer r.swapping.RUnlock()
-	r = r.shown()
-	moment, err := r.db.GetSnapshot()
-	if err != nil {
-		return err
+	if r.closed {
+		return ErrBehind
 	}
-	defer moment.Release()
+	r = r.shown()
+	moment := r.db.NewSnapshot()
+	defer moment.Close()
 	return r.dropIfDamaged(guard(func() error { return read(index{stored: moment}) }))
 }
 

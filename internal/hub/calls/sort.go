@@ -50,7 +50,6 @@ func (s sorter) take(e *call.Entry) {
 			delete(s.head.Waiting, producer)
 		}
 	}
-	s.put(key(entriesTable, s.head.Entries), []byte{})
 	at, err := json.Marshal(s.head)
 	must(err)
 	s.put(key(headTable), at)

@@ -1,0 +1,65 @@
+package calls
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"crest/internal/base/wire"
+)
+
+var errDamaged = errors.New("it is damaged, or is of another ledger or release")
+
+// store holds the index. It is Pebble, since each call adds several keys at random, and a B-tree would rewrite a page for each.
+// The journal is its write-ahead log: a crash takes it back a few thousand calls, which are derived again.
+type store struct {
+	*pebble.DB
+	// health ends with the first error of a flush or a compaction, which Pebble would retry for ever.
+	health context.Context
+}
+
+// openStore returns a store that holds about 16 MB in memory.
+func openStore(path string) (store, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return store{}, err
+	}
+	health, fail := context.WithCancelCause(context.Background())
+	options := &pebble.Options{
+		DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 16 << 20, MaxOpenFiles: 200, Logger: storeLog{},
+		EventListener: &pebble.EventListener{BackgroundError: fail, DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) }},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	db, err := pebble.Open(path, options)
+	return store{db, health}, err
+}
+
+// Close writes out what is in memory, if the disk takes it.
+func (s store) Close() error {
+	flushed, err := s.AsyncFlush()
+	if err == nil {
+		await(s.health, flushed)
+	}
+	return errors.Join(err, s.DB.Close())
+}
+
+func damaged(err error) bool {
+	return errors.Is(err, errDamaged) || errors.Is(err, wire.ErrMalformed) || errors.Is(err, fs.ErrNotExist) || pebble.IsCorruptionError(err)
+}
+
+type storeLog struct{}
+
+func (storeLog) Infof(string, ...any) {}
+
+func (storeLog) Errorf(format string, args ...any) {
+	slog.Error("the index of calls: " + fmt.Sprintf(format, args...))
+}
+
+func (storeLog) Fatalf(format string, args ...any) {
+	panic("the index of calls: " + fmt.Sprintf(format, args...))
+}
