@@ -67,8 +67,10 @@ func Ask(in Input, q ranking.Query, source Source) (*Result, error) {
 // weighAsked counts the events. The sample was fitted to this threshold a moment ago, so a closer look at heavy guards would show nothing new.
 func (r *run) weighAsked() error {
 	if f := r.forecast(); belowGuards(f) {
-		f.Guards, r.unresolved = false, []ranking.Unresolved{asRegular}
-		return r.count(f)
+		f.Guards = false
+		err := r.count(f)
+		r.unresolved = []ranking.Unresolved{{Guard: unexamined, Score: r.top.Unmatched.Mass * r.Rules.MaxWeight()}}
+		return err
 	}
 	heavy, err := r.weigh()
 	if err == nil {
@@ -83,8 +85,25 @@ func belowGuards(f Forecast) bool {
 	return f.Guards && f.Threshold > 0 && f.Least(f.Threshold, f.Unmatched) > f.Least(f.Threshold, tally.Load{})
 }
 
-// asRegular stands for what the regular ranking has left unresolved, and all that is lighter than its last event.
-var asRegular = ranking.Unresolved{Guard: "unexamined"}
+const unexamined = "unexamined"
+
+// withProofOf lowers an answer's bound on what it has not examined to what the regular ranking
+// has proved, if that is less. That proof holds only with the groups that it left unresolved.
+func withProofOf(regular *ranking.Ranking, own []ranking.Unresolved) []ranking.Unresolved {
+	isBound := func(u ranking.Unresolved) bool { return u.Guard == unexamined }
+	at := slices.IndexFunc(own, isBound)
+	if at < 0 || len(regular.Events) == 0 {
+		return own
+	}
+	bound := ranking.Unresolved{Guard: unexamined, Score: regular.Events[len(regular.Events)-1].Score}
+	if i := slices.IndexFunc(regular.Unresolved, isBound); i >= 0 {
+		bound = regular.Unresolved[i]
+	}
+	if own[at].Score <= bound.Score {
+		return own
+	}
+	return append(slices.DeleteFunc(slices.Concat(own, regular.Unresolved), isBound), bound)
+}
 
 func filterOf(q ranking.Query, r *rules.Rules) *tally.Filter {
 	f := &tally.Filter{SouthWest: geo.FromDegrees(q.Box[1], q.Box[0]), NorthEast: geo.FromDegrees(q.Box[3], q.Box[2])}
@@ -176,13 +195,7 @@ func (r *run) keepContenders(known catalog.ID) error {
 // It is given the ranking that was asked about, and those of its producers that were left out.
 func (r *Result) Answer(q ranking.Query, of *ranking.Ranking, leftOut []ranking.Missing) *ranking.Ranking {
 	answer := *of
-	answer.Query, answer.Events, answer.Changes, answer.Totals, answer.Unresolved = &q, r.Events, r.Changes, r.Totals, r.Unresolved
-	if slices.Contains(r.Unresolved, asRegular) {
-		answer.Unresolved = slices.Clone(of.Unresolved)
-		if !slices.ContainsFunc(of.Unresolved, func(u ranking.Unresolved) bool { return u.Guard == asRegular.Guard }) && len(of.Events) > 0 {
-			answer.Unresolved = append(answer.Unresolved, ranking.Unresolved{Guard: asRegular.Guard, Score: of.Events[len(of.Events)-1].Score})
-		}
-	}
+	answer.Query, answer.Events, answer.Changes, answer.Totals, answer.Unresolved = &q, r.Events, r.Changes, r.Totals, withProofOf(of, r.Unresolved)
 	answer.Missing = append(append([]ranking.Missing{}, of.Missing...), leftOut...)
 	slices.SortFunc(answer.Missing, func(a, b ranking.Missing) int { return cmp.Compare(a.ID, b.ID) })
 	answer.Producers = slices.DeleteFunc(slices.Clone(of.Producers), func(p ranking.Producer) bool {

@@ -137,6 +137,11 @@ func TestEveryFormatSaysWhatTheJSONSays(t *testing.T) {
 	if a := h.alert("latest.cap"); a.MsgType == "Cancel" || h.rows()[0]["unresolved"] != "1" {
 		t.Errorf("an empty ranking with a heavy group passes for calm: %+v", a)
 	}
+	for _, ending := range []string{"csv", "cap"} {
+		if got := h.get("/v1/rankings/latest." + ending); !strings.Contains(got, "an event with a score under 900 may be missing") {
+			t.Errorf("%s does not say what was not examined: %s", ending, got)
+		}
+	}
 }
 
 type alert struct {

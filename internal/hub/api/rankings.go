@@ -177,6 +177,9 @@ func unresolvedGroups(r *ranking.Ranking) string {
 			name = fmt.Sprintf("near %.3f, %.3f", g.Location.Lat, g.Location.Lon)
 		}
 		groups[i] = fmt.Sprintf("%s (score %d)", cmp.Or(name, g.Guard), g.Score)
+		if g.Guard == "unexamined" {
+			groups[i] = fmt.Sprintf("unexamined (an event with a score under %d may be missing)", g.Score)
+		}
 	}
 	return strings.Join(groups, "; ")
 }

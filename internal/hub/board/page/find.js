@@ -63,6 +63,10 @@ function answer(board, ranking) {
     `As of ${clock(Date.parse(ranking.ends_at), board.now)}. It does not renew itself: press Rank again.`,
     fleeting && " An event whose ID starts with Q is too small for the live ranking to know, and has no page.",
   ));
+  const bound = ranking.unresolved?.find((group) => group.guard === "unexamined");
+  if (bound) {
+    heading.append(make("p", "warning", `An event with a score under ${bound.score.toLocaleString()} may be missing from this list. To look closer, rank a smaller area.`));
+  }
   return { nodes: [heading, events(board, ranking)], ranking, changes: [] };
 }
 

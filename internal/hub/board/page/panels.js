@@ -63,7 +63,7 @@ function cloudletButton(board, id) {
 /** @param {Unresolved} group */
 export function groupName({ name, location, guard }) {
   /** @type {Record<string, string>} */
-  const special = { more: "more groups", unexamined: "reports that the links could not carry" };
+  const special = { more: "more groups", unexamined: "reports that were not examined, which may hold an event" };
   return isolated(name ?? (location ? `near ${position(location)}` : (special[guard] ?? "a group without a name or a place")));
 }
 
