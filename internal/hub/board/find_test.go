@@ -1,7 +1,13 @@
 package board_test
 
 import (
+	"context"
+	"testing"
+
 	"github.com/chromedp/chromedp"
+
+	"crest/internal/hub/api/apitest"
+	"crest/internal/model/ranking"
 )
 
 // drag draws across the map, between two points given as shares of its width and height.
@@ -52,4 +58,18 @@ func finding(r *rig) {
 	viewer.until("!$('#find-ranking').checkVisibility()")
 	viewer.click("#view a", "Juniper")
 	viewer.sees("#view", "Why it is not ranked")
+}
+
+func TestALongAnswerSaysWhatItMayLack(t *testing.T) {
+	h := storm(t, 1)
+	h.Ask = func(_ context.Context, q ranking.Query) (*ranking.Ranking, error) {
+		answer := *h.Ledger.Latest()
+		answer.Query, answer.Unresolved = &q, []ranking.Unresolved{{Guard: "unexamined", Score: 900}}
+		return &answer, nil
+	}
+	b := open(t, h, apitest.CommanderToken)
+	b.click("nav a", "Find")
+	b.click("#find button", "Rank")
+	b.sees("#view", "Top 50", "An event with a score under 900 may be missing")
+	b.sees("#unresolved", "not examined")
 }
