@@ -7,7 +7,7 @@ import (
 
 // wantPhotos tells the gallery of a committed ranking, and of the next cut.
 func (r *ranker) wantPhotos(p *rounds.Proposal) {
-	r.gallery.Want(&p.Ranking, p.Scheme, wanted(p.Holders))
+	r.gallery.Want(&p.Ranking, p.Scheme, wanted(p.Holders()))
 	settings := p.Rules.Settings
 	r.gallery.Pause(settings.End(r.ledger.Latest().Epoch+1).Sub(r.clock.now()), settings.Epoch())
 }

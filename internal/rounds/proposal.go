@@ -20,9 +20,10 @@ type Proposal struct {
 	Ranking  ranking.Ranking
 	Snapshot *step.Snapshot
 	Marks    map[string]ranking.Mark
-	// Scheme is the one that the events were counted under. Holders follows Ranking.Events.
+	// Scheme is the one that the events were counted under. Holders follows Ranking.Events,
+	// and is worked out only when called, so that the commit need not wait for it.
 	Scheme  entries.Digest
-	Holders []Holders
+	Holders func() []Holders
 	Effort  Effort
 
 	job *job
@@ -34,7 +35,7 @@ func (c *Coordinator) propose(j *job) *Proposal {
 	if j.learns {
 		return p
 	}
-	p.Snapshot, p.Marks, p.Scheme, p.Holders, p.Effort = a.result.Snapshot, map[string]ranking.Mark{}, a.result.Scheme.Digest, a.holders(), j.effort
+	p.Snapshot, p.Marks, p.Scheme, p.Holders, p.Effort = a.result.Snapshot, map[string]ranking.Mark{}, a.result.Scheme.Digest, a.holders, j.effort
 	for _, peer := range c.peers {
 		// The mark of a lost log is saved only once, so as not to bring back one
 		// that an operator has just removed.

@@ -23,8 +23,13 @@ type estimate struct {
 // estimateGuards weighs the wanted guards over some items, as if all coarser ones were
 // divided. A reporter's items must be together, the heaviest first.
 func (r *run) estimateGuards(items []*learn.Evidence, wanted func(guard.Key) bool) map[guard.Key]estimate {
+	return r.weighGuards(items, guardsOf(items, wanted))
+}
+
+// weighGuards is estimateGuards, given the wanted guards of each item.
+func (r *run) weighGuards(items []*learn.Evidence, guards [][]guard.Key) map[guard.Key]estimate {
 	estimates, weight := map[guard.Key]estimate{}, r.Rules.MaxWeight()
-	for i, keys := range guardsOf(items, wanted) {
+	for i, keys := range guards {
 		for _, key := range keys {
 			if e, item := estimates[key], items[i]; e.reporters == 0 || e.last != item.Reporter {
 				estimates[key] = estimate{e.score + item.Weight*weight, e.reporters + 1, item.Reporter}

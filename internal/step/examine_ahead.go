@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"crest/internal/step/catalog"
 	"crest/internal/step/guard"
 	"crest/internal/step/learn"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -38,6 +40,8 @@ type ahead struct {
 	// early is the sample of the unmatched votes up to the learning cut, which all weighed earlyMass.
 	early     []*learn.Evidence
 	earlyMass uint64
+	// earlyGuards has all the guards of each of those votes.
+	earlyGuards func() [][]guard.Key
 	// latest is that of the votes since then that were unmatched under latestUnder, by producer.
 	latest      [][]tally.Drawn
 	latestUnder *tally.Scheme
@@ -99,6 +103,10 @@ func (r *run) prepare() (surged bool, err error) {
 	}
 	f := r.forecast()
 	r.early, r.earlyMass = r.evidence.unmatched, f.Unmatched.Mass
+	r.earlyGuards = sync.OnceValue(func() [][]guard.Key { return guardsOf(r.early, func(guard.Key) bool { return true }) })
+	if f.Guards {
+		r.earlyGuards() // while the cut is still ahead
+	}
 	counted, seen := r.scheme.Digest, len(r.evidence.items)
 	if r.latest, err = r.source.Latest(r.scheme, r.planned.UnmatchedStride, f); err != nil {
 		return false, err
@@ -217,17 +225,39 @@ func (r *run) weighLatest() {
 		latest := r.latestUnmatched()
 		r.gained = gained{under: r.scheme, items: latest, guards: r.estimateGuards(latest, sharedBy(crowd, latest))}
 		maps.DeleteFunc(r.gained.guards, func(_ guard.Key, e estimate) bool { return e.reporters < crowd })
-		r.gained.before = r.estimateGuards(r.early, func(key guard.Key) bool { return r.gained.guards[key].score > 0 })
+		r.gained.before = map[guard.Key]estimate{}
 		for _, item := range latest {
 			r.gained.mass += item.Weight
 		}
 	}
 }
 
+// weighEarly brings r.gained.before up to the guards that have gained at least so much. Most often none has.
+func (r *run) weighEarly(gain uint64) {
+	wanted := map[guard.Key]bool{}
+	for key, e := range r.gained.guards {
+		if _, known := r.gained.before[key]; !known && e.score >= gain {
+			wanted[key], r.gained.before[key] = true, estimate{}
+		}
+	}
+	if len(wanted) == 0 || len(r.early) == 0 {
+		return
+	}
+	maps.Copy(r.gained.before, r.weighGuards(r.early, parallel.Map(r.earlyGuards(), func(keys []guard.Key) (some []guard.Key) {
+		for _, key := range keys {
+			if wanted[key] {
+				some = append(some, key)
+			}
+		}
+		return some
+	})))
+}
+
 // surges returns the guards that seem to weigh least, and have gained far more since the learning cut than
 // their share of all unmatched votes would give them. Of a divided guard, only that gain is weighed.
 func (r *run) surges(least uint64) (surges []guard.Sum) {
 	r.weighLatest()
+	r.weighEarly(least / 3)
 	const one = 1 << 10
 	pace := one * r.gained.mass / max(r.earlyMass, 1)
 	for key, e := range r.gained.guards {
