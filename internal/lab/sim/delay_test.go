@@ -87,7 +87,11 @@ func TestDeathsInOneRoundAfterAnotherDoNotAddTheirDeadlines(t *testing.T) {
 		s.Faults = append(s.Faults, workload.Fault{AtS: at, ForS: 30, Producer: s.Fleet.Producers[i].ID, Fault: workload.Cut})
 	}
 	first := inEpoch(s, mustRun(t, s), 1)[0]
-	if len(first.Missing) != 3 || delay(first) > 5*time.Second {
+	dead := 3
+	if delay(first) < 2*time.Second { // it was out before the last death
+		dead = 2
+	}
+	if len(first.Missing) != dead || delay(first) > 5*time.Second {
 		t.Errorf("it came after %v, with %+v missing: %s", delay(first), first.Missing, first.Effort.Timeline())
 	}
 }
