@@ -55,3 +55,9 @@ The first could use the drafts, and the last needs only the scheme, so both coul
 
 With 80 cloudlets at the same load each, on 8 cores that they do not fill, the machine is out of the way. Three seeds of two timed epochs each gave 0.40 to 0.42 s, against 0.41 to 0.43 s
 for e62e221, and 0.50 to 0.58 s before drafts. The last push arrives at 0.37 s, against 0.39 to 0.42.
+
+## Less after the last push
+
+Timers in the simulation, at 400 cloudlets, split the hub's 40 ms after the last push: 11 to 13 for weighing the early sample under the guards that had gained since, 9 for the proofs,
+15 to 17 for the result (of which the trail is 8 to 11), and 3 to 4 for listing each event's holders. The first now lists its guards before the cut, and weighs only those that have gained enough to be a surge:
+under 1 ms. Holders are listed after the commit. A simulation with surges gave the same rounds and bytes. This has not been timed on real processes.
