@@ -125,6 +125,20 @@ that the groups clearly bear out is announced, and no longer taken back, since t
 Three new seeds give 22.82, 0.9363 and 2.4 changes an hour, from 0.7 on `nicknames` and `template` to 7.7 on `evacuated`. The goal of one is missed. Forbidding every
 meant split still left 2.2: much of the rest is right merges of fragments that an event's first few reports made, and the scorer counts those too.
 
+### No ID joins in silence
+
+Letting events that no ranking had shown join in silence was wrong. Search, calls and rankings on demand all give such IDs. On a real cluster, one that search had
+given stayed without `merged_into` while another event counted all its reports. Ten worlds, 24 cloudlets, 12,000 reports an hour, two seeds, one run each:
+
+| | Shown once | F1 | Changes an hour in the top 25 |
+|---|---|---|---|
+| In silence | 22.90 | 0.9373 | 1.65 |
+| Each such join is announced at once, and never taken back | 22.90 | 0.9373 | 5.0 |
+| **An unranked event has the rules of any other** | 22.89 | 0.9369 | 3.0 |
+
+The last was chosen: it has no special case, and a light part may still fade before it is merged. It takes the count further from the goal of one, but the
+joins that it adds were happening before, unsaid. The figures above this section were measured with silent joins.
+
 ### Haiti on a real cluster
 
 The Ushahidi file, imported with `--over 108s` into seven cloudlets and a hub on one heavily loaded machine, with `--epoch 3s --window all` and the GeoNames towns.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"testing"
 
 	"crest/internal/model/ranking"
@@ -233,5 +234,33 @@ func TestARestoreIsAnnounced(t *testing.T) {
 				t.Errorf("want one announcement of the restore, with a note, after number %d; got %+v", merge.Seq, told)
 			}
 		})
+	}
+}
+
+// Search gives the IDs of events that no ranking has shown, and a client may keep them.
+func TestAnUnrankedEventsIDLeadsToTheEventThatItJoined(t *testing.T) {
+	r := start(t, plan{window: "all", k: "2"})
+	r.tellAtOnce(near, market, 60)
+	r.tellAtOnce(near, depot, 50)
+	r.ranked(market, depot)
+	nickname := scene{text: "Fire at Rusty Barn"}
+	r.tellAtOnce(far, nickname, 30)
+	var found []ranking.Event
+	r.until("search finds the nickname", func() bool {
+		found = get[struct{ Events []ranking.Event }](r, "/v1/search?q=Rusty+Barn").Events
+		return len(found) > 0
+	})
+	old, whole := found[0].ID, r.ranked(market)[0]
+	if old == whole {
+		r.Fatalf("the nickname was %s's from the start", whole)
+	}
+
+	r.tellAtOnce(near, scene{nickname.text, market.lat, market.lon}, 40)
+	r.await("the market counts the nickname", func(p published) bool { return p.at(market).Reporters == 130 })
+	if got := get[map[string]any](r, "/v1/events/"+old)["merged_into"]; got != whole {
+		r.Errorf("%s gives merged_into %v, want %s", old, got, whole)
+	}
+	if merges := r.announced(ranking.Merge); len(merges) != 1 || !slices.Equal(merges[0].From, []string{whole, old}) {
+		r.Errorf("the merges are %+v, want that of %s into %s", merges, old, whole)
 	}
 }

@@ -63,7 +63,7 @@ func build(dir string) (string, error) {
 type plan struct {
 	hubs          int
 	epoch, window string
-	places        string
+	places, k     string
 	// slowKbps and slowBudget apply to the cloudlet far.
 	slowKbps, slowBudget int
 }
@@ -107,7 +107,7 @@ func start(t *testing.T, p plan) *rig {
 		{"id": "p1", "lat": 29.35, "lon": -89.80, "kbps": 2000},
 		{"id": "p2", "lat": 29.32, "lon": -89.90, "kbps": %d, "budget_bytes": %d},
 		{"id": "p3", "lat": 29.385, "lon": -89.85, "kbps": 2000}]}`, cmp.Or(p.slowKbps, 2000), cmp.Or(p.slowBudget, 200_000)))
-	args := []string{"init", "--fleet", fleet, "--hubs", fmt.Sprint(max(p.hubs, 1)), "--epoch", cmp.Or(p.epoch, "1s"), "--window", cmp.Or(p.window, "300")}
+	args := []string{"init", "--fleet", fleet, "--hubs", fmt.Sprint(max(p.hubs, 1)), "--epoch", cmp.Or(p.epoch, "1s"), "--window", cmp.Or(p.window, "300"), "--k", cmp.Or(p.k, "25")}
 	if p.places != "" {
 		args = append(args, "--places", p.places)
 	}

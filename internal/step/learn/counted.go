@@ -83,7 +83,7 @@ func (d *draft) presumedHolder(it *item) *prior {
 		return nil
 	}
 	p := it.was
-	if p == nil || !p.live && (!d.known(&p.Event) || window != rules.WindowAll && d.in.Epoch-window+int64(it.Value) >= p.FadedAt) {
+	if p == nil || !p.live && window != rules.WindowAll && d.in.Epoch-window+int64(it.Value) >= p.FadedAt {
 		return it.lostBy
 	}
 	return p

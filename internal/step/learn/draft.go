@@ -122,7 +122,7 @@ func (d *draft) ordersOn(id catalog.ID) []catalog.Order {
 	return filter(d.Orders, func(o catalog.Order) bool { return d.Binds(o, id) })
 }
 
-// known reports whether commanders know e, so that what becomes of its ID matters.
+// known reports whether commanders follow e. Any other ID can be found by search, so its merges are announced all the same.
 func (d *draft) known(e *catalog.Event) bool { return e.Published || len(d.ordersOn(e.ID)) > 0 }
 
 func byID(a, b catalog.Event) int { return cmp.Compare(a.ID, b.ID) }

@@ -339,9 +339,9 @@ func TestASplitMustShowInTwoReviewsRunning(t *testing.T) {
 	w.wantIDs(ids{"a": 6, "b": 7})
 }
 
-func TestPartsThatNoRankingShowedJoinInSilence(t *testing.T) {
+func TestAMergeOfPartsThatNoRankingShowedIsAnnounced(t *testing.T) {
 	w := newWorld(t, 3)
 	w.tell(crowd{event: "a", n: 20, text: "bridge down at Rusty Swing"}, crowd{event: "b", n: 10, text: "Pelican Bridge is down"}).review()
-	w.tell(fire("a", 20, "bridge down at Rusty Swing", 0), fire("a", 10, "Pelican Bridge is down", 0)).wantReview()
+	w.tell(fire("a", 20, "bridge down at Rusty Swing", 0), fire("a", 10, "Pelican Bridge is down", 0)).wantReview("merge [E-1 E-2] [E-1]")
 	w.wantIDs(ids{"a": 1})
 }

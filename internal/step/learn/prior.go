@@ -28,8 +28,6 @@ type prior struct {
 	// merged is true if it merged into another event, and grown if another
 	// merged into it or it found its reports again after a change of the rules.
 	merged, grown bool
-	// redundant is true if it is to fade, and leave its reports to another event.
-	redundant bool
 	// splits is true if a group parts from it, and parting if one stands apart.
 	splits, parting bool
 }

@@ -79,7 +79,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 		part := p.part(s.kinds)
 		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain() && (s.small() || len(p.share) >= solidPins || len(p.Shape) == 0 || 2*len(p.share) >= len(winner.share)))
 		p.heir, part.score = nil, part.mass*int64(s.kinds.Of(part.kind).Weight)
-		p.returns = !p.live && d.known(&p.Event) && (clear || len(p.share) >= solidPins)
+		p.returns = !p.live && (clear || len(p.share) >= solidPins)
 		switch {
 		case !p.live && !p.returns:
 		case d.ruledApart(winner.ID, p.ID):
@@ -88,11 +88,6 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 			g.giveUp(part)
 			p.heir = part
 		case !clear || !d.mayLose(p) || !d.mayLose(winner):
-		case !d.known(&p.Event):
-			// Nobody has seen it in a ranking, so there is nothing to announce.
-			if p.redundant = true; bar.contends(part) {
-				winner.takeIn(p)
-			}
 		case p.live && d.in.Ranked[d.shown(p.ID)] == 0 && !bar.contends(part) && 4*part.mass < main.mass:
 			// A merge would change little on the board. The part may fade first.
 		default:
@@ -105,18 +100,14 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 
 func (d *draft) merge(winner, loser *prior) {
 	d.redirect(loser.ID, winner.ID)
-	loser.merged = true
+	loser.merged, winner.grown = true, true
 	winner.adopt(loser.items)
 	winner.share = append(winner.share, loser.share...)
 	loser.items, loser.next = nil, nil
-	winner.takeIn(loser)
+	winner.Absorb(&loser.Event)
+	winner.Names = winner.Names[:min(len(winner.Names), maxNames)]
+	winner.Shape = winner.Shape[:min(len(winner.Shape), maxDiscs)]
 	winner.Founded, winner.Published = min(winner.Founded, loser.Founded), winner.Published || loser.Published
-}
-
-// takeIn widens p's entry by another's.
-func (p *prior) takeIn(other *prior) {
-	p.Absorb(&other.Event)
-	p.Names, p.Shape, p.grown = p.Names[:min(len(p.Names), maxNames)], p.Shape[:min(len(p.Shape), maxDiscs)], true
 }
 
 // giveUp moves the members of part out of g.
@@ -188,7 +179,7 @@ func (d *draft) maySplit(s *sample, p *prior, g *group, bar *bar) bool {
 func (d *draft) stays(s *sample, p *prior, bar *bar) bool {
 	_, ranked := d.in.Ranked[d.shown(p.ID)]
 	waits := p.unheard && (len(d.Events) < s.mostEvents() || d.known(&p.Event))
-	return !p.redundant && (d.growOnly || waits || p.fixed || p.splits || ranked && len(p.items) > 0 || d.pinned(p.ID) || bar.keeps(p))
+	return d.growOnly || waits || p.fixed || p.splits || ranked && len(p.items) > 0 || d.pinned(p.ID) || bar.keeps(p)
 }
 
 // revised returns p's entry as its heir shows it.

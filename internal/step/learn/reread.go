@@ -53,7 +53,7 @@ func (d *draft) followStale(s *sample, priors []*prior) {
 	}
 	robbed := func(p *prior) bool {
 		lighter := d.missed(p) && !p.unheard && fairPart*(d.had(p)-massOf(p.items)) >= d.had(p)
-		return p.live && d.known(&p.Event) && (lighter || p.Stale && isBereft(p))
+		return p.live && (lighter || p.Stale && isBereft(p))
 	}
 	follow(filter(priors, robbed), s.items, func(p *prior, items []*item) {
 		if !isBereft(p) {

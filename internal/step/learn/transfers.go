@@ -109,7 +109,7 @@ func (d *draft) transfersTo(p *prior, items []*item, taken map[*prior][]*item) (
 	countedFor := func(it *item) *prior { return d.counted[it] }
 	for _, same := range partition(filter(items, func(it *item) bool { return countedFor(it) != nil && countedFor(it) != p }), countedFor) {
 		from, n := countedFor(same[0]), len(same)
-		if p.live && !d.known(&from.Event) || from.redundant || p.ID != 0 && d.shown(p.ID) == d.shown(from.ID) {
+		if p.ID != 0 && d.shown(p.ID) == d.shown(from.ID) {
 			continue
 		}
 		enough := n >= solidPins || n > 1 && !p.live || p.live && n == len(from.counted) && (n > 1 || same[0].certain())
@@ -126,7 +126,7 @@ func (d *draft) transfersTo(p *prior, items []*item, taken map[*prior][]*item) (
 // whether it did. The event that gains would have so many items.
 func (d *draft) prevent(s *sample, t transfer, items int, bar *bar) bool {
 	from, to := t.from, t.to
-	if from.next == nil && !from.merged && from.live && d.known(&from.Event) {
+	if from.next == nil && !from.merged && from.live {
 		from.next, from.fixed = &from.Event, true // it stays for as long as another would take its reports
 		return true
 	}
