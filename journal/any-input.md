@@ -52,6 +52,7 @@ A sparser sample divides guards a little later, so the city's downlink in its se
 
 Flat scores had a median of 0.8 s, from the length of the push, and drafts (sent ahead of the cut) cured that: 0.56 s on 80 real cloudlets, and at worst 1.57 s under load.
 **A cold start on flat scores in 20 s epochs still took 9 to 11 s there for its first two epochs.** The busiest cloudlet has 64 kbps, and must send 20 KB and take a catalog of 20 KB within 8 s.
+Another seed, at a load of 140 to 230, took 9.3, 7.1 and then 1.0 s, with no cloudlet missing. With five-minute epochs it takes 0.35 s in virtual time, where Learn ends 5 s before the cut.
 
 ### A long ranking in short epochs
 
@@ -131,5 +132,5 @@ Memory then peaked at 238 to 306 MB, against a goal of 150. Heap profiles of the
 | All of the table; counting on also keeps a heavy reporter's votes packed | 178 MB (highest mark, with the loading) |
 | The heap may grow by a fifth of its pointers' part, and not three fifths as a hub's | **154 MB**, and 135 to 145 most of the time |
 
-The worst delay was 0.8 s. Of the 154 MB, 34 to 43 are mapped files, mostly the program itself, and a few are the profiler's.
+A later run peaked at 148 MB, so the goal lies within the spread of runs. The worst delay was 0.8 s. Of the 154 MB, 34 to 43 are mapped files, mostly the program itself, and a few are the profiler's.
 A mapped file for the blocks was not built: its pages count while a pass reads them, and a fault in it is harder to explain than a failed read.

@@ -37,6 +37,10 @@ An added place costs the hub 0.4 s of CPU in 4 s, in place of 9.7 s. `crest rule
 It takes the hub to 589 MB and the cloudlet to 221 MB, since both files are indexed for a time.
 
 A limit on the runtime's memory that follows the live heap took that to 186 to 193 MB, and the hub to 464. An epoch takes a cloudlet 128 to 133 MB, and an added place 139.
-**Replacing one list of 500,000 places by another still misses the goal**, at about 165 MB afterwards, since the old one is kept for past epochs. Each takes 39 MB:
+**Replacing one list of 500,000 places by another still misses the goal while both are indexed**, at 189 MB. Each takes 39 MB:
 13 of text, 10 of names, 7 for the speller, 5 of sounds and 4 more. Narrower fields would save about 4 MB of each, which is too little. Dropping the old index first would
 stop the cloudlet from reading for seconds, and so delay a ranking.
+
+The cloudlet then stayed at about 165 MB, since it keeps the old list for past epochs. It now frees that list's indexes after three epochs without a question by it,
+and falls to **131 MB** (one run). A later revision builds them again, which takes seconds, as after a restart. Dropping the list too was not built:
+a revision would then read a past epoch by places that it did not have.

@@ -86,7 +86,7 @@ func (l *loaded) measure(name string, parts float64, work func()) {
 }
 
 // BenchmarkGazetteer gives what a gazetteer costs a hub and a cloudlet at 50 reports a
-// second: in an epoch, for each of 30 rulings, for a ruling that changes it, to list the steps, and to load another.
+// second: in an epoch, for each of 30 rulings, for a ruling that changes it, to list the steps, to load another, and in an epoch after that.
 func BenchmarkGazetteer(b *testing.B) {
 	for _, places := range []int{10, 500_000} {
 		b.Run(fmt.Sprint(places), func(b *testing.B) {
@@ -115,8 +115,9 @@ func BenchmarkGazetteer(b *testing.B) {
 				l.measure("steps", 1, func() { b.ReportMetric(float64(len(l.fromHub("/v1/steps")))/1e6, "steps-MB") })
 				l.measure("load", 1, func() {
 					rule("load", "--places", writeGazetteer(b, places+1))
-					time.Sleep(15 * time.Second)
+					time.Sleep(25 * time.Second)
 				})
+				l.measure("afterwards", 5, func() { time.Sleep(5 * time.Second) })
 			}
 			l.await("that is complete", complete)
 		})

@@ -127,6 +127,20 @@ func (d *Download) Build() (*Vocabulary, error) {
 
 // Install takes what a Download of the current link has built, and returns the receipt to send.
 func (r *Responder) Install(d *Download, v *Vocabulary) []byte {
-	r.vocabularies[d.slot] = v
+	r.vocabularies[d.slot], r.askedIn[d.slot] = v, 0
 	return message.Receipt()
+}
+
+// restOther notes a question by the vocabulary in one slot, and frees the indexes of the other once no
+// question has used it for some epochs. They are two thirds of a large gazetteer's memory. A late
+// revision may need them again, and then waits for them, as it does after a restart.
+func (r *Responder) restOther(slot int, epoch int64) {
+	const idleEpochs = 3
+	r.askedIn[slot] = max(epoch, r.askedIn[0], r.askedIn[1])
+	old, last := r.vocabularies[1-slot], r.askedIn[1-slot]
+	if old == nil || last == 0 || epoch < last+idleEpochs || old.shared.Unruled() == r.vocabularies[slot].shared.Unruled() {
+		return
+	}
+	old.shared.Rest()
+	r.askedIn[1-slot], r.readers[1] = 0, keptReader{}
 }

@@ -21,6 +21,8 @@ type Responder struct {
 
 	frames, schemes slots
 	vocabularies    [2]*Vocabulary
+	// askedIn holds the newest epoch so far when each was last asked by, or zero if it has not been since it came or rested.
+	askedIn [2]int64
 	// partial holds the parcels of a vocabulary so far.
 	partial message.Parcel
 	// readers are the latest two, the newest first.
@@ -155,6 +157,7 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 		return nil, wire.ErrMalformed
 	}
 	task.Reader = r.reader(task.Rules, task.Words)
+	r.restOther(q.Vocabulary, q.Epoch)
 
 	if q.HasScheme() {
 		scheme, err := r.schemes.place(q.Scheme)

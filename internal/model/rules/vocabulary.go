@@ -68,12 +68,18 @@ func vocabularyOf(words *Rules) *Vocabulary {
 // Forget lets v be collected as soon as nothing uses it.
 func (v *Vocabulary) Forget() { latest.Remove(v.Version) }
 
+// Rest drops all that has been derived from v. It is built again if it is needed.
+func (v *Vocabulary) Rest() {
+	v.derived.Clear()
+	v.Unruled().derived.Clear()
+}
+
 // Unruled returns v without what rulings add to the gazetteer. What is derived from
 // that outlasts them, and its places have the same numbers.
 func (v *Vocabulary) Unruled() *Vocabulary { return cmp.Or(v.unruled, v) }
 
-// Derive returns a function that calls build once for each vocabulary. build is
-// given rules that hold only that vocabulary, and its result must never change.
+// Derive returns a function that calls build once for each vocabulary, until that rests.
+// build is given rules that hold only that vocabulary, and its result must never change.
 func Derive[T any](build func(*Rules) T) func(*Vocabulary) T {
 	key := new(byte)
 	return func(v *Vocabulary) T {
