@@ -45,7 +45,7 @@ func needsAt(place string) []crowd {
 }
 
 var mustMerge = []scenario{
-	{name: "needs at a building that other scenes lack", crowds: needsAt(" at Bellweather Hospital")},
+	{name: "needs at a building that other scenes lack", crowds: needsAt(" at Belmont Hospital")},
 	{name: "needs at an address", crowds: needsAt(" at 1420 Calloway Street")},
 	{name: "needs at a building that nobody names", crowds: needsAt("")},
 	{name: "one report with a name", crowds: []crowd{{event: "a", n: 1, text: "Pelican Bridge is down"}}},
