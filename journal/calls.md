@@ -47,7 +47,7 @@ the same calls in other scenes. With 160,000 calls, `BenchmarkHours` showed rows
 Not built: the index in the backup, which makes a backup six times larger and does nothing for a damaged index; and
 a first pass for the cursors alone, which still reads the whole week, and would take calls without showing them.
 
-### The index, from a B-tree to a LevelDB
+### The index, from a B-tree to Pebble
 
 The figures above are of bbolt. The reader takes 13% of the daily case for danger, and most of that is true: in one epoch 6,500 of 21,000 calls were of
 events with one or two reports. So the rows could not be folded away, and had to be cheap. Each call adds five keys at random (its own, its sender, its ID, its
@@ -65,9 +65,19 @@ Half of what is left is five or six lookups that mostly find nothing. **The CPU 
 Bloom filter and 260 with a cache of 24 MB, since the tables' filters no longer fit 8 MB. At the daily rate that is 3% of a core, so the memory was kept.
 `BenchmarkHours` with 960,000 calls gave 302 bytes of index a call, 124 MB resident at the peak, rows after 1.3 s, and 3,000 calls derived a second.
 
-- **Pebble** was built into the binary and dropped: 13 MB more, 18 more modules with a crash reporter among them, and 110 s of CPU for each cold build. goleveldb adds two, but is little maintained.
+goleveldb is little maintained, so the index is now in Pebble. `BenchmarkHours` with 480,000 calls, taken in and then derived again, on two threads of an overloaded machine, each pair side by side:
+
+| Store | CPU in all | Peak resident | Written in all | Index a call | Derived a second | 1,000 rows |
+|---|---|---|---|---|---|---|
+| goleveldb | 234 s | 116 MB | 4.1 GB | 301 B | 4,100 | 11 ms |
+| Pebble, with cgo | 194 s | 122 MB | 4.9 GB | 297 B | 5,600 | 22 ms |
+| goleveldb, under more load | 260 s | 125 MB | 4.1 GB | 301 B | 2,500 | 7 ms |
+| **Pebble without cgo, as released** | 219 s | 117 MB | 4.9 GB | 298 B | 2,700 | 20 ms |
+
+- **Pebble's price** is 12 MB of binary, and 15 more modules, among them a crash reporter's client that nothing starts. An idle process has 4 MB more of shared code resident.
+  A cold build takes 30 s more CPU, or 100 s with cgo. For that price it was at first turned down.
+- **It keeps no log of its own**, since the journal is one, so a crash takes it back to its last flush. goleveldb's unsynced log could be left with a hole, and needed a key for each entry to show that.
 - **A long write transaction in bbolt** was only reasoned about. It shares pages while the index is small, as in a benchmark, and not after a day.
-- **No sync** means that a power cut may leave a hole in the store's log. Each entry therefore writes its number, and a gap has the index derived again.
 - A quicker JSON library lost a field that followed an embedded struct, which the test of equal hubs caught. Hence the binary values.
 
 ## One row, or two
@@ -118,6 +128,9 @@ The first gap was blamed on a flood's packets ahead of the push, and on commits 
 each cut, batches there are small, and the hub holds its commit for up to a second while a ranking is due. But the first control was unfair: it
 lacked the flood's reports, which the ranking must count whether or not they are calls. Against the fair one, calls do not move the delay. What the
 quiet gains by itself was not measured apart from the machine's load.
+
+`test/calls` wants a p99 of 5 s, which of its 112 calls is the second worst. Without loss that is 1.9 to 2.2 s, and by the timers each lost packet adds 1.2 s.
+Nineteen runs gave 1.9 to 3.4 s. One gave 5.3 s, on two shared cores at a load average of 273; its packets were not traced. Spares on a resend might cut that tail for few bytes, and are not built.
 
 ## What calls cost the link
 

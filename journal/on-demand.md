@@ -70,6 +70,21 @@ A flat rest of 3 s was both too long for a pull and too short for a long scheme,
 **A query in the last seconds before a cut still misses 5 s.** Its count takes 2.3 s, and cannot begin until the ranking is out without risking that. Not built: sending
 the scheme down ahead and holding the answers at the cloudlets, and opening the guards that the sample shows warm, to spare the pull.
 
+### What a long answer lacks
+
+Seed 913, third epoch, by `crest rank --top --labels` against the generator's truth. The regular threshold was 7,594.
+
+| Query | True ones shown | Heaviest true ones missed, by rank | It says |
+|---|---|---|---|
+| Top 70 | 67 | 61, 65, 68 | Six guards |
+| Top 85 | 80 | 61, 65, 68 | Three guards, and `unexamined` 2,234 |
+| Top 100 | 94 | 61, 65, 84 | `unexamined` 7,594 |
+| Top 300 | 282 | 108, 213 | `unexamined` 7,594 |
+| A regular ranking with k = 100 | 95 | 65, 67 | `unexamined` 1,911 |
+
+So leaving out the guards costs proof, and hardly any events. Ranks 61, 65 and 68 are thin events that cover ground, of about 3,000 each. The guards prove nothing about those,
+so the top 85 lacked them above its stated bound. Keeping every new event, and not only contenders, found none of them. A box of 10 km around each found all three.
+
 ## The closer look, built and removed
 
 The first version examined heavy guards, as a regular ranking does. Over 24 queries it ran in 6, changed the true events shown in one

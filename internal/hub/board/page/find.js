@@ -61,6 +61,7 @@ function answer(board, ranking) {
   const fleeting = ranking.events.some((e) => e.id.startsWith("Q-"));
   const heading = card(title, make("p", "hint",
     `As of ${clock(Date.parse(ranking.ends_at), board.now)}. It does not renew itself: press Rank again.`,
+    !bbox && " An event that is spread thinly over a district may show only when that area is ranked.",
     fleeting && " An event whose ID starts with Q is too small for the live ranking to know, and has no page.",
   ));
   const bound = ranking.unresolved?.find((group) => group.guard === "unexamined");
