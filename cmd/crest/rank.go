@@ -70,6 +70,7 @@ all its reports count in one epoch, as they would if it were imported.`,
 }
 
 func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
+	heap.UseHugePages(768 << 20)
 	heap.CollectAt(200)
 	heap.Within(860<<20, 80) // keeps 2 million reports within 1 GB
 	inputs := []string{path, f.fleet, f.steps, f.PlacesFile, f.RulesFile}

@@ -26,6 +26,8 @@ func isJSON(data []byte) bool {
 
 // flattener is the memory that reading an object takes.
 type flattener struct {
+	// text is the object, which its values are parts of, and data a copy for the tokenizer.
+	text       string
 	data, path []byte
 	open       []level
 	// shapes names the GeoJSON objects met, each with a closing dot.
@@ -51,7 +53,7 @@ var wrappers = [][]byte{[]byte("properties."), []byte("attributes.")}
 // "location.lat". Those in lists, however deep, make one List for each name.
 func (d *decoder) flatten(object string) error {
 	f := &d.object
-	if f.data = append(f.data[:0], object...); !isText(object) {
+	if f.text, f.data = object, append(f.data[:0], object...); !isText(object) {
 		return errNotText
 	}
 	if !strings.HasPrefix(object, "{") || !isJSON(f.data) {
@@ -109,10 +111,15 @@ func (d *decoder) value(t *json.Tokenizer, in *level) {
 		return
 	}
 	var text string
-	if t.Value.String() {
+	end := len(d.object.text) - t.Remaining()
+	switch raw := d.object.text[end-len(t.Value) : end]; {
+	case t.Value.Null():
+	case !t.Value.String():
+		text = raw
+	case strings.IndexByte(raw, '\\') < 0:
+		text = raw[1 : len(raw)-1]
+	default:
 		text = string(t.String())
-	} else if !t.Value.Null() {
-		text = string(t.Value)
 	}
 	if !in.list && !in.inList {
 		d.found = append(d.found, member{Cell{Text: text}, c})

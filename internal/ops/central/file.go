@@ -125,6 +125,7 @@ func (f *File) readTo(r *reading, rows map[*fileLog]int, cores int) {
 			room = room[len(batch):]
 			workers.Go(func() error {
 				var rep report.Report
+				f.warm(batch)
 				for i, row := range batch {
 					rep, _, _ = report.Decode[digest](f.reports.at(row.at)) // load wrote it
 					if log.corrections[row.at] != nil {
@@ -145,6 +146,16 @@ func (f *File) readTo(r *reading, rows map[*fileLog]int, cores int) {
 			read.take(to - read.rows)
 		}
 	}
+}
+
+// warm brings some rows' reports into the processor's cache, in a loop so short that the misses overlap.
+func (f *File) warm(rows []row) {
+	var touched byte
+	for _, row := range rows {
+		report := f.reports.at(row.at)
+		touched += report[len(report)-1]
+	}
+	runtime.KeepAlive(touched)
 }
 
 // take adds the n votes that have been written past the end of votes. A muted one has no Seq.

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"crest/internal/model/geo"
@@ -25,28 +26,31 @@ type borneName struct {
 	exact, misspelt []bearer
 }
 
-// lookups holds the latest lookup in each slot. Reports share their phrases, so most are found here.
-// All matchers share it, or each that is kept for a past epoch would hold on to its own.
-var lookups [1 << 13]atomic.Pointer[lookup]
+// memo holds the latest lookup in each slot. Reports share their phrases, so most are found here.
+// Each core has its own: in a shared one, every rare phrase took a line out of the others' caches.
+// It serves all matchers, or each that is kept for a past epoch would hold on to some.
+type memo [1 << 13]lookup
 
 var (
+	memos = sync.Pool{New: func() any { return new(memo) }}
 	// matchers counts them, which gives each its number.
 	matchers   atomic.Uint64
 	lookupSeed = maphash.MakeSeed()
 	nothing    lookup
 )
 
-func (m *Matcher) lookUp(p *feature.Phrase) *lookup {
-	slot := &lookups[maphash.Comparable(lookupSeed, p)%uint64(len(lookups))]
-	if l := slot.Load(); l != nil && l.phrase == p && l.matcher == m.number {
-		return l
+// lookUp returns what holds until the memo is next used.
+func (m *Matcher) lookUp(p *feature.Phrase, known *memo) *lookup {
+	slot := &known[maphash.Comparable(lookupSeed, p)%uint64(len(known))]
+	if slot.phrase == p && slot.matcher == m.number {
+		return slot
 	}
 	l := lookup{phrase: p, matcher: m.number}
 	for i, name := range m.facilities.Names(p) {
 		n := borneName{whole: i == 0, exact: m.named[name]}
 		var room [4]string
-		for _, known := range m.spellings.Near(room[:0], name) {
-			n.misspelt = append(n.misspelt, m.named[known]...)
+		for _, near := range m.spellings.Near(room[:0], name) {
+			n.misspelt = append(n.misspelt, m.named[near]...)
 		}
 		if len(n.exact)+len(n.misspelt) > 0 {
 			l.names = append(l.names, n)
@@ -64,9 +68,8 @@ func (m *Matcher) lookUp(p *feature.Phrase) *lookup {
 	if p.Address && len(l.names)+len(l.words) == 0 {
 		return &nothing
 	}
-	kept := new(l)
-	slot.Store(kept)
-	return kept
+	*slot = l
+	return slot
 }
 
 // Unexplained reports whether f has a phrase that its event, if it has one, does not go by.
@@ -74,15 +77,21 @@ func (m *Matcher) Unexplained(f *feature.Features, site *geo.Point) bool {
 	if len(f.Phrases) == 0 {
 		return false
 	}
-	index := m.Match(f, site)
+	index, known := m.Match(f, site), memos.Get().(*memo)
+	defer memos.Put(known)
 	borne := func(n borneName) bool {
 		return slices.ContainsFunc(n.exact, func(b bearer) bool { return m.shown[b.event] == index })
 	}
-	return slices.ContainsFunc(f.Phrases, func(p *feature.Phrase) bool { return !slices.ContainsFunc(m.lookUp(p).names, borne) })
+	return slices.ContainsFunc(f.Phrases, func(p *feature.Phrase) bool { return !slices.ContainsFunc(m.lookUp(p, known).names, borne) })
 }
 
 // nameHits appends the events of a compatible kind that f names.
 func (m *Matcher) nameHits(hits []hit, f *feature.Features) []hit {
+	if len(f.Phrases) == 0 {
+		return hits
+	}
+	known, worded := memos.Get().(*memo), false
+	defer memos.Put(known)
 	subject := len(f.Phrases) // the first phrase that is all of an event's name
 	add := func(bearers []bearer, phrase int, how clue) (found bool) {
 		for _, b := range bearers {
@@ -106,7 +115,9 @@ func (m *Matcher) nameHits(hits []hit, f *feature.Features) []hit {
 		return found
 	}
 	for i, p := range f.Phrases {
-		for _, n := range m.lookUp(p).names {
+		l := m.lookUp(p, known)
+		worded = worded || len(l.words) > 0
+		for _, n := range l.names {
 			how := partName
 			if n.whole {
 				how = wholeName
@@ -117,9 +128,9 @@ func (m *Matcher) nameHits(hits []hit, f *feature.Features) []hit {
 		}
 	}
 	// With nothing better to go by, "old Pelican" is Pelican Bridge.
-	if len(hits) == 0 {
+	if len(hits) == 0 && worded {
 		for i, p := range f.Phrases {
-			add(m.lookUp(p).words, i, oneWord)
+			add(m.lookUp(p, known).words, i, oneWord)
 		}
 	}
 	return hits

@@ -10,6 +10,7 @@ package guard
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -34,10 +35,11 @@ func Heaviest(sums []Sum, limit int) []Sum {
 	return sums[:min(limit, len(sums))]
 }
 
-// Window sizes in geo units of about 1.1 m, coarsest first. Above them is one window
+// Window sizes run from 98,304 geo units of about 1.1 m down to 192. Above them is one window
 // for the whole earth. Each size is laid out three times, shifted diagonally by
 // thirds, so any group that spans at most a third of the size lies whole in one window.
-var sizes = [...]uint32{98304, 12288, 3072, 768, 192}
+// The table holds the logarithm of a third of each size.
+var thirds = [...]uint32{15, 12, 10, 8, 6}
 
 const (
 	shifts       = 3
@@ -48,6 +50,38 @@ const (
 // a key more than once.
 func (d Divided) Keys(keys []Key, f *feature.Features) []Key {
 	return walk(keys, f, func(key Key) (counts, finer bool) { divided := d[key]; return !divided, divided })
+}
+
+// Table is Divided for a count, which asks it some 30 times for each report.
+// It has linear probing, and is so empty that the first slot nearly always answers.
+type Table []uint64
+
+// Table returns d as a Table.
+func (d Divided) Table() Table {
+	t := make(Table, 4<<bits.Len(uint(len(d))))
+	for key, divided := range d {
+		if divided {
+			*t.slot(key) = entryOf(key)
+		}
+	}
+	return t
+}
+
+func entryOf(key Key) uint64 { return uint64(key) + 1 }
+
+// slot returns the one that holds key, or else an empty one.
+func (t Table) slot(key Key) *uint64 {
+	mask := uint64(len(t) - 1)
+	i := uint64(key) * 0x9e3779b97f4a7c15 >> 32 & mask
+	for min(t[i], t[i]^entryOf(key)) != 0 {
+		i = (i + 1) & mask
+	}
+	return &t[i]
+}
+
+// Keys is Divided.Keys.
+func (t Table) Keys(keys []Key, f *feature.Features) []Key {
+	return walk(keys, f, func(key Key) (counts, finer bool) { divided := *t.slot(key) != 0; return !divided, divided })
 }
 
 // All appends every guard that a report could count under, whichever are divided.
@@ -87,10 +121,15 @@ func Guarded(f *feature.Features) bool {
 // take appends a key if the report counts under it.
 func (r route) take(keys []Key, key Key) (_ []Key, finer bool) {
 	counts, finer := r(key)
-	if counts {
-		keys = append(keys, key)
+	return append(keys, key)[:len(keys)+oneIf(counts)], finer
+}
+
+// oneIf spares a branch that the processor could not foresee.
+func oneIf(b bool) int {
+	if b {
+		return 1
 	}
-	return keys, finer
+	return 0
 }
 
 // windows appends the windows around p, from the coarsest on, for a kind or else for any.
@@ -98,23 +137,23 @@ func (r route) windows(keys []Key, p geo.Point, kind feature.Kind) []Key {
 	const origin = 360 * geo.UnitsPerDegree // keeps coordinates positive
 	x, y := uint32(p.Lon+origin), uint32(p.Lat+origin)
 	keys, finer := r.take(keys, windowKey(uint64(kind), uint64(kind), 0))
-	for level := 0; finer && level < len(sizes); level++ {
-		finer = false
+	for level := 0; finer && level < len(thirds); level++ {
+		divided := 0
 		for shift := range uint32(shifts) {
-			size := sizes[level]
-			offset := shift * size / shifts
-			column, row := (x-offset)/size, (y-offset)/size
+			third := thirds[level]
+			size, offset := uint32(shifts)<<third, shift<<third
+			column, row := (x-offset)>>third/shifts, (y-offset)>>third/shifts
 			left, bottom := column*size+offset, row*size+offset
 			district := scatter(uint64(left/districtSize)<<32 | uint64(bottom/districtSize))
 			corner := scatter(uint64(level)<<56 | uint64(kind)<<48 | uint64(column)<<24 | uint64(row))
 			key := windowKey(district, corner, corner>>32+uint64(2*shift))
-			if kind != 0 && level == len(sizes)-1 {
+			if kind != 0 && level == len(thirds)-1 {
 				key |= 1
 			}
-			var divided bool
-			keys, divided = r.take(keys, key)
-			finer = finer || divided
+			keys, finer = r.take(keys, key)
+			divided += oneIf(finer)
 		}
+		finer = divided > 0
 	}
 	return keys
 }

@@ -3,6 +3,7 @@ package sense
 import (
 	"crypto/sha256"
 	_ "embed" // for the weights
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"maps"
@@ -56,10 +57,16 @@ type slot struct {
 	feature Feature
 	// span is the start and length of its weights for the kinds. It is zero in an empty slot.
 	span       uint32
-	judgements [Outputs - Trouble]int8
+	judgements [judgementBytes]byte
 }
 
-const lengthBits = 6
+// judgementBytes has room for the outputs from Trouble on, each an int8.
+const judgementBytes = 16
+
+const (
+	lengthBits = 6
+	lengthMask = 1<<lengthBits - 1
+)
 
 // slotOf returns the slot of f, or else the empty one that it would take.
 func (m *Model) slotOf(f Feature) *slot {
@@ -78,15 +85,46 @@ func (m *Model) add(s *sums, features []Feature) {
 	for _, f := range features {
 		touched += m.slots[uint32(f)&mask].span
 	}
+	for some := range slices.Chunk(features, laneAdds) {
+		var low, high lanes
+		var spans [laneAdds + 1]uint32
+		n := 0
+		for _, f := range some {
+			found := m.slotOf(f)
+			low, high = low.plus(found.judgements[:8]), high.plus(found.judgements[8:])
+			// It keeps the spans that are not empty, with no branch.
+			spans[n] = found.span
+			n += int(min(found.span&lengthMask, 1))
+		}
+		for _, span := range spans[:n] {
+			touched += uint32(m.kinds[span>>lengthBits].Output)
+		}
+		for _, span := range spans[:n] {
+			for _, w := range m.kinds[span>>lengthBits:][:span&lengthMask] {
+				s[w.Output] += int32(w.Value)
+			}
+		}
+		low.addTo(s[Trouble:Trouble+8], len(some))
+		high.addTo(s[Trouble+8:], len(some))
+	}
 	runtime.KeepAlive(touched)
-	for _, f := range features {
-		found := m.slotOf(f)
-		for o, value := range &found.judgements {
-			s[Trouble+o] += int32(value)
-		}
-		for _, w := range m.kinds[found.span>>lengthBits:][:found.span&(1<<lengthBits-1)] {
-			s[w.Output] += int32(w.Value)
-		}
+}
+
+// lanes adds up eight int8s at once. Each is raised by 128, and has 16 bits, which laneAdds cannot overflow.
+type lanes struct{ even, odd uint64 }
+
+const laneAdds = 64
+
+func (l lanes) plus(values []byte) lanes {
+	const signs, alternate = 0x8080808080808080, 0x00ff00ff00ff00ff
+	raised := binary.LittleEndian.Uint64(values) ^ signs
+	return lanes{l.even + raised&alternate, l.odd + raised>>8&alternate}
+}
+
+func (l lanes) addTo(s []int32, adds int) {
+	for i := range s {
+		s[i] += int32(uint16(l.even)) - int32(128*adds)
+		l = lanes{l.odd, l.even >> 16}
 	}
 }
 
@@ -121,7 +159,7 @@ func Decode(data []byte) (*Model, error) {
 			if w := (Weight{uint8(r.UintUpTo(uint64(Outputs - 1))), int8(r.Byte())}); int(w.Output) < Trouble {
 				m.kinds = append(m.kinds, w)
 			} else {
-				s.judgements[int(w.Output)-Trouble] = w.Value
+				s.judgements[int(w.Output)-Trouble] = byte(w.Value)
 			}
 		}
 		s.span = uint32(start<<lengthBits | (len(m.kinds) - start))

@@ -26,7 +26,7 @@ type Scheme struct {
 	Events []catalog.ViewEvent
 
 	matcher *catalog.Matcher
-	divided guard.Divided
+	divided guard.Table
 	// guardWeight is the most that a vote's value is multiplied by in an event.
 	guardWeight uint64
 	// filter is nil but in a ranking on demand. centres then follows Events.
@@ -64,13 +64,14 @@ func NewFilteredScheme(r *rules.Rules, c *catalog.Catalog, divided guard.Divided
 
 // ParseScheme builds a scheme from its entries.
 func ParseScheme(r *rules.Rules, set entries.Set) (_ *Scheme, err error) {
-	s := &Scheme{Entries: set, Digest: set.Digest(), divided: guard.Divided{}, guardWeight: r.MaxWeight()}
+	s := &Scheme{Entries: set, Digest: set.Digest(), guardWeight: r.MaxWeight()}
+	divided := guard.Divided{}
 	var viewEntries []string
 	for _, entry := range set {
 		if rest, ok := strings.CutPrefix(entry, catalogEntry); ok {
 			viewEntries = append(viewEntries, rest)
 		} else if rest, ok := strings.CutPrefix(entry, dividedEntry); ok && len(rest) == 4 {
-			s.divided[guard.Key(binary.BigEndian.Uint32([]byte(rest)))] = true
+			divided[guard.Key(binary.BigEndian.Uint32([]byte(rest)))] = true
 		} else if rest, ok := strings.CutPrefix(entry, filterEntry); ok {
 			if s.filter, err = parseFilter(rest); err != nil {
 				return nil, err
@@ -83,7 +84,7 @@ func ParseScheme(r *rules.Rules, set entries.Set) (_ *Scheme, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s.Events, s.matcher = view.Events, catalog.NewMatcher(view, r)
+	s.Events, s.matcher, s.divided = view.Events, catalog.NewMatcher(view, r), divided.Table()
 	for i := 0; i < len(s.Events) && s.filter != nil; i++ {
 		s.centres = append(s.centres, centreOf(&s.Events[i]))
 	}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package heap
+
+// UseHugePages does nothing outside Linux.
+func UseHugePages(int) {}
