@@ -15,6 +15,8 @@ import (
 var foreignNames = map[string][]string{
 	"Große Straße":     {"Feuer in der GROSSE STRASSE", "brand große straße"},
 	"Müllerdamm":       {"Unfall am Muellerdamm", "fire at Mullerdamm"},
+	"Weißensee Mühle":  {"fire at WEISSENSEE MUEHLE"},
+	"Köln":             {"flood in Koeln"},
 	"Łódź":             {"pożar LODZ", "flood in Lodz"},
 	"Kraków":           {"Powódź w Krakowie", "jedziemy do Krakowa"},
 	"Tromsø":           {"brann i TROMSO"},

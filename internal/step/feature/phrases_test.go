@@ -102,6 +102,32 @@ func TestPhrases(t *testing.T) {
 	}
 }
 
+func TestASpeakerIsNoPlace(t *testing.T) {
+	e := NewExtractor(rules.Default())
+	for line, want := range map[string]string{
+		"Ramiro Quiroz says the fire at Zork Mall is spreading":                     "Zork Mall",
+		"the flood is rising, said Ramiro Quiroz":                                   "",
+		"hay un incendio según Ramiro Quiroz":                                       "",
+		"three dead according to Ramiro Quiroz":                                     "",
+		"Governor Ramiro Quiroz visits the flood":                                   "",
+		"Ramiro Quiroz reports on the flood":                                        "",
+		"the smoke from the fire in #Zork is not bad for you at all: Ramiro Quiroz": "Zork",
+
+		"Flooding: Ramiro Quiroz":              "Ramiro Quiroz",
+		"Zork Quiroz reports flooding":         "Zork Quiroz",
+		"he said Zork Quiroz is flooded":       "Zork Quiroz",
+		"my aunt in Zork says it is flooded":   "Zork",
+		"Zork Hospital says it has no power":   "Zork Hospital",
+		"incendio en Presidente Quiroz":        "Presidente Quiroz",
+		"the road to Zork is flooded":          "Zork",
+		"a man who fled to Zork says it burns": "Zork",
+	} {
+		if got := texts(e.Extract(say(line), nil)); got != want {
+			t.Errorf("%q names %q, want %q", line, got, want)
+		}
+	}
+}
+
 func TestNames(t *testing.T) {
 	e := NewExtractor(rules.Default())
 	for text, want := range map[string][]string{

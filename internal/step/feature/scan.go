@@ -29,6 +29,8 @@ type piece struct {
 	asks bool
 	// and is true after a sign that may join two streets, and numbered after a number sign.
 	and, numbered bool
+	// colon is true after one.
+	colon bool
 }
 
 // pieces yields the words of text, without web addresses, handles and a
@@ -74,6 +76,7 @@ func opensWithQuestionMark(text string) bool {
 func (p *piece) after(r rune, rest string) {
 	g := edge
 	p.and = p.and || r == '&' || r == '/' || r == '@'
+	p.colon = p.colon || r == ':'
 	switch r {
 	case '_':
 		g = joined

@@ -35,8 +35,8 @@ type token struct {
 	listed bool
 	// asks is true before a question mark.
 	asks bool
-	// and and numbered are those of its piece.
-	and, numbered bool
+	// and, numbered and colon are those of its piece.
+	and, numbered, colon bool
 }
 
 type certainty uint8
@@ -119,7 +119,7 @@ func (r *reading) addText(text string) {
 // noteSigns gives token i the signs that stood before its piece.
 func (r *reading) noteSigns(i int, p piece) {
 	if i < len(r.tokens) {
-		r.tokens[i].and, r.tokens[i].numbered = p.and && i > 0, p.numbered
+		r.tokens[i].and, r.tokens[i].numbered, r.tokens[i].colon = p.and && i > 0, p.numbered, p.colon
 	}
 	// "C/ Olmo" is "calle Olmo", but "Ave C/5th" is a corner.
 	if i > 0 && i < len(r.tokens) && p.and && r.tokens[i-1].own.text == "c" && r.before(i-1).class != facility && r.tokens[i].shape == title {

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/text/unicode/norm"
 )
 
 // variants finds the gazetteer's word that a word stands for in another
@@ -112,10 +113,19 @@ func (x *placeIndex) addVariant(t *token) {
 		}
 		x.variants = append(x.variants, variant{xxhash.Sum64String(stem), w.hash, !isASCII(t.raw), !isASCII(w.text), false})
 	}
+	if spelt := digraphs.Replace(strings.ToLower(norm.NFC.String(t.raw))); isASCII(spelt) && !isASCII(t.raw) {
+		file(spelledOut + keyOf(spelt))
+	}
 	if file(sound(w.key)); omitsVowels(w.text) {
 		file(consonants(romanised(strings.TrimPrefix(w.text, article))))
 	}
 }
+
+// digraphs are the usual spellings of some letters on a keyboard that lacks them. A word that is
+// spelledOut so is filed under that mark, and is found however short it is.
+var digraphs = strings.NewReplacer("ä", "ae", "ö", "oe", "ü", "ue", "ø", "oe", "å", "aa", "ß", "ss")
+
+const spelledOut = "="
 
 // article is the Arabic "al", and prefixes the words that Arabic and Hebrew join to a name: "in", "to", "and".
 const article = "ال"
@@ -127,6 +137,9 @@ func (g *gazetteer) variationOf(w *word) variation {
 	found := func(stem string, least int) (variant, bool) {
 		v, ok := g.variant(xxhash.Sum64String(stem))
 		return v, ok && !v.shared && len(stem) >= least
+	}
+	if v, ok := found(spelledOut+w.key, 0); ok {
+		return variation{hash: v.hash}
 	}
 	roman, latin := romanised(w.text), isASCII(w.text)
 	for _, prefix := range prefixes {
@@ -164,7 +177,7 @@ func (g *gazetteer) variationOf(w *word) variation {
 // and Spanish put no endings on names, so those are believed only where something shows another language.
 func (r *reading) variantOf(t *token) uint64 {
 	w := t.own
-	if w.class != unknown || t.class != unknown && t.shape != title || r.gazetteer.Len() == 0 {
+	if w.class != unknown || t.class != unknown && t.shape == lower || r.gazetteer.Len() == 0 {
 		return 0
 	}
 	inflects := r.foreign || !isASCII(w.text) || t.shape == title && strings.ContainsFunc(t.raw, isApostrophe)
