@@ -18,6 +18,8 @@ type Matcher struct {
 	shown  []int
 	// admits holds, for each event, every kind that may be compatible with it.
 	admits []feature.KindSet
+	// public holds the kinds whose Public is true.
+	public feature.KindSet
 	// wide is true for each event that covers ground.
 	wide []bool
 	// talkedOf lists, by kind, the events that have a NearKm.
@@ -67,6 +69,11 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 		m.placeholders[p] = true
 	}
 	kinds := NewKinds(r)
+	for i := range r.Lexicon.Kinds {
+		if kinds.Of(feature.Kind(i + 1)).Public() {
+			m.public |= 1 << (i + 1)
+		}
+	}
 	m.flatten(v)
 	for i, e := range m.events {
 		m.admits, m.wide = append(m.admits, e.Kinds|kinds.Related(e.Kind)), append(m.wide, coversGround(e.Shape, m.sceneM))

@@ -129,7 +129,7 @@ func (m *Matcher) likeliestNear(f *feature.Features) int {
 	for band, last := m.bandsAround(f.Place, margin); band <= last; band++ {
 		for _, event := range m.bands[band] {
 			e := &m.events[event]
-			if event == best.event || !e.Kinds.Has(f.Kind) || !slices.ContainsFunc(e.Shape, func(d Disc) bool { return d.Holds(f.Place, margin) }) {
+			if event == best.event || !m.roughlySuits(event, f) || !slices.ContainsFunc(e.Shape, func(d Disc) bool { return d.Holds(f.Place, margin) }) {
 				continue
 			}
 			away := distanceTo(e, f.Place)
@@ -138,6 +138,9 @@ func (m *Matcher) likeliestNear(f *feature.Features) int {
 			}
 			blur := margin + e.Shape[0].RadiusM + 1
 			score := bit*e.Heft - 34*away*away/(blur*blur)
+			if !e.Kinds.Has(f.Kind) {
+				score += relatedKind.odds
+			}
 			rival = max(rival, min(score, best.score))
 			best.consider(event, score)
 		}
@@ -146,6 +149,11 @@ func (m *Matcher) likeliestNear(f *feature.Features) int {
 		return -1
 	}
 	return int(best.event)
+}
+
+// roughlySuits reports whether f's kind is the event's, or goes with it and is a public work's.
+func (m *Matcher) roughlySuits(event int32, f *feature.Features) bool {
+	return m.events[event].Kinds.Has(f.Kind) || f.Source == feature.Pin && m.admits[event].Has(f.Kind) && m.public.Has(f.Kind)
 }
 
 // talkOfTown returns the event that nearly all reports of f's kind at its cloudlet

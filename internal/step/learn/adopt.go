@@ -153,7 +153,7 @@ func (w *wording) few(home *wording) bool { return w.reports <= max(solidPins, h
 
 // belonging returns the odds that w's reports tell of home, and not of an event of their own.
 func (s *adoption) belonging(home, w *wording) odds {
-	if s.oneGround(home, w) {
+	if s.oneGround(home, w) || s.roughlyAt(home, w) && s.akin(home.kind, w.kind) && s.kinds.Of(w.kind).Public() {
 		return samePlace
 	}
 	naming := s.namingOf(home, w)
@@ -313,6 +313,12 @@ func (s *sample) beside(home, w *wording) bool {
 		reachM = max(reachM, s.sceneM+3*home.extent().spreadM)
 	}
 	return home.at.Distance(*w.at) <= reachM
+}
+
+// roughlyAt reports whether w has only a few coarse fixes, and no place of its own, that may all be of home's scene.
+func (s *adoption) roughlyAt(home, w *wording) bool {
+	return s.small() && len(w.pins) == 0 && w.at == nil && w.gives == noPlace && w.few(home) && home.at != nil && home.reports >= solidPins &&
+		!slices.ContainsFunc(w.others, func(it *item) bool { return it.Source != feature.Pin || it.Place.Distance(*home.at) > it.RoughM() })
 }
 
 func producerOf(it *item) int { return it.Producer }

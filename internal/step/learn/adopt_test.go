@@ -30,6 +30,7 @@ func TestOneMoreReportInASmallScene(t *testing.T) {
 		{event: "home", text: "Maple Senior Apartments needs diesel"},
 		{event: "flood", text: "Tarpon Street is under water"},
 		{event: "flood", text: "Marlin Street is flooded", at: at(600, -2500)},
+		{event: "flood", text: "the levee broke", at: at(250, -2500), accuracyM: 1500},
 
 		{event: "own", text: "kitchen fire at 58 Poplar Drive"},
 		{event: "own", text: "my house is on fire", at: at(3000, -1000)},
@@ -56,6 +57,19 @@ func TestOneMoreReportInASmallScene(t *testing.T) {
 				w.wantReview()
 			}
 		})
+	}
+}
+
+func TestOtherTalkOfAPlaceDoesNotHideItsOneReport(t *testing.T) {
+	for _, place := range []string{"Zork Mall", "Zork"} {
+		for n := 1; n <= 3; n++ {
+			w := newWorld(t, 1).tell(crowd{event: "fire", n: 1, text: "fire at " + place}, crowd{n: n, text: "come to " + place + " quick"})
+			for range 2 {
+				if w.wantReview(); w.labels()[0] == 0 {
+					t.Errorf("the fire at %s is in no event, beside %d reports of no kind", place, n)
+				}
+			}
+		}
 	}
 }
 

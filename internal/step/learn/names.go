@@ -207,6 +207,9 @@ func (s *sample) specific(g *group, t *tally) bool {
 	if s.mentioned(g, n) {
 		return false
 	}
+	if s.restsOn(g, n) {
+		return true
+	}
 	u := s.usageOf(g, n)
 	commoner := func(outside, of int) bool { return u.inside*max(of-u.groupSize, 0) >= lift*outside*u.groupSize }
 	// An event of no kind has only its names to keep chatter out, so it needs better ones.
@@ -219,13 +222,19 @@ func (s *sample) specific(g *group, t *tally) bool {
 	return u.inside > 0 && belongs && !u.common && !u.describes(20) && !u.borrowed(10) && u.inside >= 2*u.strays && 3*u.inside >= u.shared
 }
 
+// restsOn reports whether g, in a small scene, has only the proper name n to hold its reports. A few others
+// that speak of the place must not take the name away, and with it the event.
+func (s *sample) restsOn(g *group, n *name) bool {
+	return s.small() && len(g.pins) == 0 && g.kind != 0 && n == g.top && n.standing > plain && (n.standing == landmark || !s.kinds.Of(g.kind).Person())
+}
+
 // contradicted reports whether the evidence is clearly against n meaning g. It
 // asks more than specific does, so that a name does not come and go.
 func (s *sample) contradicted(g *group, n *name) bool {
 	u := s.usageOf(g, n)
 	wrong := u.strays + u.shared/4
 	chatter := g.kind == 0 && u.outside >= cutPins && u.outside > 2*u.inside
-	return n.district || n.kindWord || s.mentioned(g, n) || u.common || chatter || u.foreign >= solidPins && u.describes(12) || wrong >= 2 && wrong > u.inside || u.namesakes >= solidPins && u.groupSize >= cutPins && u.borrowed(40)
+	return n.district || n.kindWord || s.mentioned(g, n) || u.common || chatter || u.foreign >= solidPins && u.describes(12) || wrong >= 2 && wrong > u.inside && !s.restsOn(g, n) || u.namesakes >= solidPins && u.groupSize >= cutPins && u.borrowed(40)
 }
 
 // confusable reports whether g is about as near to an item's cloudlet as the
