@@ -69,6 +69,25 @@ Reading reports is 40% of the CPU time (the model 11%), counting 24%, the file 1
 - Judgements' weights inside the model's slots save a miss for each feature, and a plain scan of letters replaced the second split of each text for forwards.
   Neither was timed alone.
 
+## A sixth less
+
+On the loaded machine, two binaries side by side took 129 and 112, 129 and 114, and 145 and 116 CPU-seconds, with the same output.
+The aim was a fifth. The profile is flat, and nearly every line at its top is a wait for memory.
+
+| Change | Profile's seconds, of about 115, before and after |
+|---|---|
+| A memo of phrases for each core. In the shared one, each rare phrase took a line out of the other cores' caches | 10.2, 8.0 |
+| The model adds eight judgements at once, and touches the kinds' weights before it adds them | 9.8, 8.1 |
+| Divided guards in a nearly empty table, with no branch on the answer, and windows by shifts | 7.2, 6.0 |
+| JSON values without escapes are parts of their line | 7.0, 5.6 |
+| Huge pages under the heap. Go never asks for them, and this kernel gives them only on request | Not timed alone. The four above had given about 10% |
+
+Huge pages cost a small file 15 MB. Three things failed:
+
+- A table of recent words for each core, before the shared one: 5.3 s became 6.7. It only adds a miss.
+- A memo of each clause's sums, 4,096 for each core: the model's own sums fell only from 8.1 s to 6.7, and the memo took 2. Clauses recur less than they seem to.
+- Keeping each vote's lot would save 1.9 s. It was left out, since a copy can go stale when a vote is changed.
+
 ## What did not help
 
 | Tried | Result |

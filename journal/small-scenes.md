@@ -34,6 +34,19 @@ asked of the whole scene. A tidy input, in which everyone writes "Pelican Bridge
 - **No odds for a name that an event only mentions.** Of 80 reports of a light neighbour, 6 in place of 13 went to the heavy one. But five seeds of `namesakes` lost 0.17 of an event. Not kept.
 - **"Street Sweeping" as work and not a place.** San Diego's title became "around Sweeping Sign". Not kept.
 
+## An event that talk could hide, and coarse fixes
+
+"Fire at Zork Mall" alone was ranked, but with "come to Zork Mall quick" beside it the ranking was empty. The second report, of no kind, made the name
+seem unspecific, and an event without pins has nothing else to hold its report. In a small scene such a group now keeps the name that founded it.
+
+"Levee broke", with a fix good to 1,500 m, took its own row 250 m from the flood. It now counts there. The first attempt only adopted it, for any kind
+but a household's. That scored better (129.8 of 150.3 events in 22 studied scenes, from 128.4), but for the wrong reason: the matcher did not take the
+report, so it left the ranking. The matcher now takes a coarse fix of a related public kind, and the scenes score 129.4. Eight generated worlds
+(seed 1415, 60,000 an hour) scored the same before and after. Letting a lone guessed kind join by a sort of place gained 0.2, and was not kept.
+
+Two fresh scenes, now studied, went from 4.2 to 5.0 of 7.6, and stayed at 4.6 of 6.8. What is left there is lone reports by another name ("tree at the catholic church"), an ammonia
+leak fused with a fire 150 m off, and a driver trapped under a fallen overpass. That one keeps its row on purpose: a wrong guess would hide a rescue.
+
 ## Households of one kind
 
 3,000 requests for insulin over 30 km ranked first, as one emergency: with no other kinds to foretell the crowd, anything over one report a square kilometre was an area.
