@@ -46,12 +46,6 @@ const (
 	districtSize = 6144
 )
 
-// Keys appends the guards that an unmatched report counts under. It may append
-// a key more than once.
-func (d Divided) Keys(keys []Key, f *feature.Features) []Key {
-	return walk(keys, f, func(key Key) (counts, finer bool) { divided := d[key]; return !divided, divided })
-}
-
 // Table is Divided for a count, which asks it some 30 times for each report.
 // It has linear probing, and is so empty that the first slot nearly always answers.
 type Table []uint64
@@ -79,7 +73,8 @@ func (t Table) slot(key Key) *uint64 {
 	return &t[i]
 }
 
-// Keys is Divided.Keys.
+// Keys appends the guards that an unmatched report counts under. It may append
+// a key more than once.
 func (t Table) Keys(keys []Key, f *feature.Features) []Key {
 	return walk(keys, f, func(key Key) (counts, finer bool) { divided := *t.slot(key) != 0; return !divided, divided })
 }

@@ -12,9 +12,9 @@ import (
 
 // shared returns the keys that every one of the reports counts under.
 func shared(d Divided, group []feature.Features) []Key {
-	keys := d.Keys(nil, &group[0])
+	keys := d.Table().Keys(nil, &group[0])
 	for i := range group {
-		own := d.Keys(nil, &group[i])
+		own := d.Table().Keys(nil, &group[i])
 		keys = slices.DeleteFunc(keys, func(key Key) bool { return !slices.Contains(own, key) })
 	}
 	return keys
@@ -32,16 +32,16 @@ func drawGroup(t *rapid.T, span int64, kinds *rapid.Generator[uint8]) (group []f
 
 func TestAGroupLiesWholeUnderSomeGuard(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		level := rapid.IntRange(0, len(sizes)-1).Draw(t, "level")
+		level := rapid.IntRange(0, len(thirds)-1).Draw(t, "level")
 		kinds := rapid.SampledFrom([]*rapid.Generator[uint8]{rapid.Just[uint8](3), rapid.Uint8Range(0, 5)}).Draw(t, "kinds")
-		group, coarser := drawGroup(t, int64(sizes[level]/shifts), kinds), Divided{}
+		group, coarser := drawGroup(t, int64(1)<<thirds[level], kinds), Divided{}
 		for range level + 1 {
 			if len(shared(coarser, group)) == 0 {
 				t.Fatal("the group has no guard at a coarser size")
 			}
 			var keys []Key
 			for i := range group {
-				keys = coarser.Keys(keys, &group[i])
+				keys = coarser.Table().Keys(keys, &group[i])
 			}
 			for _, key := range keys {
 				coarser[key] = true
@@ -55,10 +55,10 @@ func TestAGroupLiesWholeUnderSomeGuard(t *testing.T) {
 
 func TestACompactGroupStaysGuardedHoweverMuchIsDivided(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		group, d := drawGroup(t, int64(sizes[len(sizes)-1]/shifts), rapid.Just[uint8](3)), Divided{}
+		group, d := drawGroup(t, int64(1)<<thirds[len(thirds)-1], rapid.Just[uint8](3)), Divided{}
 		for range 100 {
 			report := rapid.SampledFrom(group).Draw(t, "report")
-			if key := rapid.SampledFrom(d.Keys(nil, &report)).Draw(t, "key"); key.Divisible() {
+			if key := rapid.SampledFrom(d.Table().Keys(nil, &report)).Draw(t, "key"); key.Divisible() {
 				d[key] = true
 			}
 			if len(shared(d, group)) == 0 {
@@ -78,7 +78,7 @@ func TestANameOutlivesItsCommonWord(t *testing.T) {
 		t.Fatalf("two names with one word share the guards %v", word)
 	}
 	d := Divided{word[0]: true}
-	if len(d.Keys(nil, &bridge)) != 1 || len(shared(d, []feature.Features{bridge, school})) != 0 {
+	if len(d.Table().Keys(nil, &bridge)) != 1 || len(shared(d, []feature.Features{bridge, school})) != 0 {
 		t.Error("once the word is common, each name should have a guard of its own")
 	}
 }
