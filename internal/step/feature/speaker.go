@@ -8,7 +8,7 @@ import (
 // Words that mark a name as a person's. Those that also go with places are left out: "Houma reports flooding".
 var (
 	offices = strings.Fields("pope ceo pdg president governor gov mayor minister senator spokesman spokeswoman " +
-		"presidente presidenta vicepresidente gobernador gobernadora alcalde alcaldesa ministro ministra diputado diputada")
+		"presidente presidenta vicepresidente gobernador gobernadora alcalde alcaldesa ministro ministra diputado diputada") //nolint:misspell // Spanish
 	speechVerbs = strings.Fields("says said denies denied denounces announces announced warns warned urges urged blames tweeted " +
 		"dice dijo afirma afirmo asegura aseguro niega nego denuncia denuncio declara declaro anuncia anuncio advierte advirtio")
 )
