@@ -123,10 +123,10 @@ func (s *State) taughtBy(id, first string) string {
 	return s.ReadBy
 }
 
-// rereads reports whether the same reports may have other features than when
-// they last taught.
+// rereads reports whether the same reports may have other features than when they last taught.
+// A new vocabulary counts before any producer has it, since it may arrive for a Rank that has no Learn.
 func (r *run) rereads() bool {
-	return r.State.Version != Version || slices.ContainsFunc(r.Producers, func(p Producer) bool {
+	return r.State.Version != Version || r.State.Rules != "" && r.State.ReadBy != r.vocabulary || slices.ContainsFunc(r.Producers, func(p Producer) bool {
 		return cmp.Or(p.Vocabulary, r.vocabulary) != r.State.taughtBy(p.ID, r.vocabulary)
 	})
 }

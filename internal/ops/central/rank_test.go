@@ -10,8 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
+	"crest/internal/model/report"
 	"crest/internal/model/rules"
+	"crest/internal/step/feature"
 	"crest/internal/workload"
 )
 
@@ -172,5 +175,33 @@ func TestFollowRevisesACompleteRankingLongAfterIt(t *testing.T) {
 	err := Follow(file, steps, func(o *Outcome) error { last = o.Ranking; return nil })
 	if err != nil || len(last.Events) != 1 || last.Events[0].Trend != ranking.Rising {
 		t.Errorf("the revision has %+v, %v; want one rising event", last.Events, err)
+	}
+}
+
+// The gazetteer reaches the cloudlet only after the Learn, and the next ranking is too late to have its own.
+func TestALearnGivesEventsTheirNamesUnderRulesThatNoCloudletHasYet(t *testing.T) {
+	var lines []string
+	for i := range 12 {
+		lines = append(lines, strings.Replace(line("p1", fmt.Sprint(i), fmt.Sprint("phone ", i), "10:00:00", i+1), "Pelican Bridge is down", "Fire at Zorblat", 1))
+	}
+	file, old, loaded := fileOf(lines...), rulesOf(t, "all"), rulesOf(t, "all")
+	file.Numbered = true
+	loaded.Places = []rules.Place{{Name: "Cypress Hall", Aliases: []string{"Zorblat"}, At: geo.FromDegrees(29.3141, -89.9265)}}
+	fold := NewFold(file, map[string]*rules.Rules{"old": old, "loaded": loaded})
+	for i, version := range []string{"old", "loaded"} {
+		producers := []ranking.StepProducer{{ID: "p1", Vocabulary: "old", Cuts: ranking.Cuts{Cut: 12, LearnCut: 12}}}
+		if _, err := fold.Next(&ranking.Step{Epoch: 5997144 + int64(i), Revision: 1, Rules: version, Producers: producers}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	scheme, err := fold.State().Scheme(loaded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range []*rules.Rules{old, loaded} {
+		unpinned := feature.NewExtractor(r).Extract(&report.Report{Text: "Fire at Zorblat"}, nil)
+		if scheme.Match(&unpinned, nil) < 0 {
+			t.Errorf("a report of %q is of no event", unpinned.Phrases[0].Text)
+		}
 	}
 }
