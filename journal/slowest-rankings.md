@@ -63,6 +63,13 @@ On real processes, `torture --seed 5 --hubs 3 --for 80s --rate 120`, one run eac
 The third run showed what virtual time cannot: a late epoch's questions waited in the outbox while revisions were computed and committed. They now go first, and a sample is asked ahead
 by its usual size, not its largest. The load was lower afterwards, so these runs do not say how much of the gain is theirs. A hub that needs a whole epoch for its two steps still cannot catch up.
 
+### When most links go dark
+
+The torture (seed 77102, three hubs) had a ranking 9 s late. Six of nine links went dark just after a restart. A silent link lagged early, but a step that lacks half of the fleet waits
+until each is *overdue*, and that still allowed twice the time of a whole sample at 64 kbps. A link that has been silent for 2.5 s is now overdue once the question is that old.
+In `storm` with two such blackouts in place of its faults (seeds 20 to 25, 5 s epochs, 132 rankings), the p90 went from 4.8 to 2.7 s, the worst from 10.2 to 7.9, and those over 5 s
+from 12 to 6, with as many cloudlets missing. The plain storm did not change. One that was still late waited its 2.5 s, and then took five exchanges.
+
 ### Skipped epochs
 
 A late epoch started only when *every* link had room, came after all newer revisions, and rested whenever the next ranking was late, so each of its exchanges took an epoch.

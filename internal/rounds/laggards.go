@@ -38,14 +38,14 @@ func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
 	return nil
 }
 
-// foresee has a question lag early if waiting out its bytes' time would be in vain.
+// foresee has a question lag, or be overdue, early if waiting out its bytes' time would be in vain.
 func (a *attempt) foresee(p *peer, q *question) {
 	c, early := a.c, q.At() == tally.Early
-	if q.lagsAt.IsZero() || q.lags(c.now) {
+	if q.lagsAt.IsZero() || q.overdue(c.now) {
 		return
 	}
 	// The others gave their samples to Learn. This one would still owe its push.
-	if early && a.job.prepares && c.reached(c.cutOf(a.job)) {
+	if !q.lags(c.now) && early && a.job.prepares && c.reached(c.cutOf(a.job)) {
 		q.lagsAt = c.now
 	}
 	if !c.reached(q.lagsAt.Add(-p.crossing(q.replyBytes))) {
@@ -55,8 +55,11 @@ func (a *attempt) foresee(p *peer, q *question) {
 	silence := c.config.Link(p.ID).SilentFor
 	silent := silence >= lagAfter && (early || silence >= c.now.Sub(q.sent))
 	// One that was missing owes a whole sample, and Learn does as well without it once more.
-	if silent || early && a.job.learns && !p.missingSince.IsZero() {
+	if !q.lags(c.now) && (silent || early && a.job.learns && !p.missingSince.IsZero()) {
 		q.lagsAt = c.now
+	}
+	if silent && c.reached(q.deadline.Add(-2*p.crossing(q.replyBytes))) && c.reached(c.now.Add(patience-silence)) {
+		q.deadline = c.now
 	}
 }
 

@@ -32,6 +32,23 @@ func TestFaultsThatComeTogetherLeaveTheHubNoEpochBehind(t *testing.T) {
 	}
 }
 
+// Six of eight cloudlets restart, so that they owe long samples, and their links go dark at the learning cut.
+func TestSilentLinksGetNoTimeForTheirBytesEvenIfTheyAreMostOfTheFleet(t *testing.T) {
+	t.Parallel()
+	s, err := storm(3, 5*time.Second, 200)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Reports, s.Faults, s.Failovers = s.Reports[:len(s.Reports)/2], nil, nil
+	for _, p := range s.Fleet.Producers[1:7] {
+		s.Faults = append(s.Faults, workload.Fault{AtS: 18.8, ForS: 2, Producer: p.ID, Fault: workload.Kill},
+			workload.Fault{AtS: 22.8, ForS: 20, Producer: p.ID, Fault: workload.Cut})
+	}
+	if first := inEpoch(s, mustRun(t, s), 4)[0]; len(first.Missing) != 6 || delay(first) > 2500*time.Millisecond {
+		t.Errorf("it came after %v, with %+v missing: %s", delay(first), first.Missing, first.Effort.Timeline())
+	}
+}
+
 // storm is like a run of the torture. Two or three of eight cloudlets are faulty at a
 // time, two have the smallest budget, and the leader dies twice.
 func storm(seed uint64, epoch time.Duration, reportsPerSecond int) (s Scenario, err error) {
