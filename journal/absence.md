@@ -97,3 +97,9 @@ Keeping it took 15 ms of CPU in each Rank, part of it a second matching of the s
 
 With `-storm-reports 12000`, the four failing seeds pass. So do 200 new storms (from seed 1000) before the last rules on splits, and 489 more (from seed 2000) after them.
 Those have 2.2 merges and splits an hour, against 6.0 before the trail, and a cold step shares 23.79 of the top 25, which still misses 24.
+
+Seed 16, which was not among those, then failed: with an event's main cloudlet missing, a neighbour grew over 5 of the 6 reports that the ranking still had of it. The trail's 26 others
+made that a small share. While an event is unheard, only what can be heard of it now counts as kept, so the change is taken back.
+
+Following the reports of unranked events too, 8 storms had 21 moves before [their joins were announced](stable-ids.md#no-id-joins-in-silence), and 4 after, each from an event of 4 to 7 reports.
+The trail does not hold unranked events.

@@ -123,3 +123,17 @@ func TestANeighbourTakesNoUnsampledReports(t *testing.T) {
 	w.evidence = all
 	w.wantIDs(ids{"a": 1, "b": 2})
 }
+
+// A ranking without the cloudlet would show all of the event under its neighbour's ID.
+func TestAMissingCloudletsReportsDiluteNoMove(t *testing.T) {
+	w := ranked(t, 6, fire("a", 40, "fire at Cypress School", 0), fire("b", 32, "fire at Heron Market", 900))
+	w.catalog.Events[1].Witnesses, w.evidence = map[string]int64{"missing": 26, "": 6}, w.evidence[:46]
+	in := w.input()
+	in.Absent = []string{"missing"}
+	d, s := newDraft(w.catalog, in), findGroups(in, fitMixture)
+	priors := d.findPriors(s)
+	a, b := priors[0], priors[1]
+	if got := d.transfersTo(a, s.items, map[*prior][]*item{a: s.items, b: d.recalled}); len(got) != 1 || got[0].from != b {
+		t.Errorf("taking all of %v that can be heard makes %d transfers", b.ID, len(got))
+	}
+}

@@ -113,7 +113,9 @@ func (d *draft) transfersTo(p *prior, items []*item, taken map[*prior][]*item) (
 			continue
 		}
 		enough := n >= solidPins || n > 1 && !p.live || p.live && n == len(from.counted) && (n > 1 || same[0].certain())
-		most := taken != nil && !from.merged && n >= solidPins && n > count(taken[from], func(it *item) bool { return countedFor(it) == from })
+		// A ranking that lacks an event's main cloudlets shows only the rest of it, so their reports dilute nothing.
+		keeps := func(it *item) bool { return countedFor(it) == from && (!from.unheard || sampled(it)) }
+		most := taken != nil && !from.merged && n >= solidPins && n > count(taken[from], keeps)
 		shown := count(same, func(it *item) bool { return d.onBoard[it] })
 		if most || enough && max(2*n, fairPart*shown) >= len(from.counted) || !p.live && fairPart*shown >= len(items) {
 			transfers = append(transfers, transfer{from, p, same})
