@@ -135,7 +135,7 @@ func TestEachCallIsCommittedOnceWhateverIsLost(t *testing.T) {
 }
 
 func TestALoneCallOvertakesAFloodAndACrowd(t *testing.T) {
-	school := catalog.Event{ID: 7, Kind: "rescue", Heft: 12, Shape: []catalog.Disc{{Centre: geo.FromDegrees(29.30007, -89.90003), RadiusM: 300}}}
+	school := catalog.Event{ID: 7, Kind: "rescue", LogScore: 12, Shape: []catalog.Disc{{Centre: geo.FromDegrees(29.30007, -89.90003), RadiusM: 300}}}
 	b := newBench(t, school)
 	var reports []report.Report
 	for n := range 200 {

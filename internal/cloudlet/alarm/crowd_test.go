@@ -18,7 +18,7 @@ func TestACrowdDoesNotSwallowTheHouseNextDoor(t *testing.T) {
 		at("household", "my father is not breathing", 60),
 		withContact,
 	} {
-		b := newBench(t, catalog.Event{ID: 7, Kind: "rescue", Heft: 12, Shape: []catalog.Disc{{Centre: geo.FromDegrees(29.30007, -89.90003), RadiusM: 300}}})
+		b := newBench(t, catalog.Event{ID: 7, Kind: "rescue", LogScore: 12, Shape: []catalog.Disc{{Centre: geo.FromDegrees(29.30007, -89.90003), RadiusM: 300}}})
 		var reports []report.Report
 		for n := range 70 {
 			if reports = append(reports, at(fmt.Sprint("onlooker-", n), "people are trapped inside", float64(n))); n == 30 {

@@ -68,7 +68,7 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 	if i := r.scheme.Match(&got.Features, r.Rules.Site(r.producer)); i >= 0 {
 		event := &r.scheme.Events[i]
 		centre, reachM := extent(event)
-		heavy := event.Heft >= catalog.HeftOf(leastCrowd*int64(max(r.Rules.Settings.Window, 1)))
+		heavy := event.LogScore >= catalog.LogScoreOf(leastCrowd*int64(max(r.Rules.Settings.Window, 1)))
 		there := len(event.Shape) > 0 && c.Exact() && c.At.Distance(centre) <= call.SceneM
 		c.Event, c.Crowd = uint64(event.ID), heavy && reachM <= compactM && r.tellsOf(event, got, &c, there, centre)
 		if c.Crowd && !there && len(event.Shape) > 0 {

@@ -35,7 +35,7 @@ type found struct {
 	// By is "name" or "place".
 	By string `json:"by"`
 
-	heft int64
+	logScore int64
 }
 
 // getSearch finds the catalog's events by words of their titles, names, places, kinds or
@@ -52,7 +52,7 @@ func (s *server) getSearch(r *http.Request) (any, error) {
 		if overlay.Shown(e.ID) != e.ID {
 			continue
 		}
-		f := found{ID: e.ID.String(), Live: i < len(known.Events), heft: e.Heft}
+		f := found{ID: e.ID.String(), Live: i < len(known.Events), logScore: e.LogScore}
 		f.Description, _ = describer.Describe(e.ID)
 		// A viewer's search goes by what a viewer sees, or it would confirm what is withheld.
 		if redacted(r) {
@@ -73,7 +73,7 @@ func (s *server) getSearch(r *http.Request) (any, error) {
 // order puts names before places, then ranked events, then live ones by weight.
 func (f *found) order() []int64 {
 	const last = rules.MaxK + 1
-	order := []int64{0, int64(cmp.Or(f.Rank, last)), 0, -f.heft}
+	order := []int64{0, int64(cmp.Or(f.Rank, last)), 0, -f.logScore}
 	if f.By != "name" {
 		order[0] = 1
 	}

@@ -67,9 +67,9 @@ type Event struct {
 	Shape []Disc `json:"shape,omitempty"`
 	Names []Name `json:"names,omitempty"`
 	Reach Reach  `json:"reach,omitzero"`
-	// Heft is roughly the logarithm to base 2 of its score, from 0 to MaxHeft. Of
+	// LogScore is roughly the logarithm to base 2 of its score, from 0 to MaxLogScore. Of
 	// two events that fit a report, the heavier is the likelier.
-	Heft int64 `json:"heft,omitempty"`
+	LogScore int64 `json:"heft,omitempty"`
 
 	// Aliases are those that the gazetteer gave its names at the last review. Reports
 	// that use one are read as using the name, until the gazetteer drops it.
@@ -95,8 +95,8 @@ type Event struct {
 	Published bool `json:"published,omitempty"`
 }
 
-// HeftOf returns the heft of an event with a score.
-func HeftOf(score int64) int64 { return min((lg(max(score, 1))+bit/2)/bit, MaxHeft) }
+// LogScoreOf returns the LogScore of an event with a score.
+func LogScoreOf(score int64) int64 { return min((lg(max(score, 1))+bit/2)/bit, MaxLogScore) }
 
 // Disc is a part of an event's shape.
 type Disc struct {
@@ -152,7 +152,7 @@ func (e *Event) Absorb(other *Event) {
 		e.Also, e.Main = union(e.Also, []string{other.Kind}), union(e.Main, []string{other.Kind})
 	}
 	e.Shape, e.Names = union(e.Shape, other.Shape), withNames(e.Names, other.Names)
-	e.Heft = max(e.Heft, other.Heft)
+	e.LogScore = max(e.LogScore, other.LogScore)
 	home, otherHome := e.Home(), other.Home()
 	if e.Reach.Km == 0 || other.Reach.Km == 0 || home == nil || otherHome == nil {
 		e.Reach = Reach{}

@@ -220,7 +220,7 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 	}
 	if sum := kind.grounds + place.grounds + h.grounds; sum >= enough {
 		if from := m.siteClue(e, f, site, there); sum+from.grounds >= enough {
-			best.consider(h.event, bit*e.Heft+kind.odds+place.odds+h.odds+from.odds)
+			best.consider(h.event, bit*e.LogScore+kind.odds+place.odds+h.odds+from.odds)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (m *Matcher) lookUp(p *feature.Phrase, known *memo) *lookup {
 			l.words = append(l.words, m.worded[word]...)
 		}
 	}
-	if len(l.words) > 0 && m.facilities.Standing(p) == Landmark {
+	if len(l.words) > 0 && m.facilities.NameClass(p) == Landmark {
 		l.words = nil
 	}
 	// Few addresses come twice, and they would push out the phrases that do.

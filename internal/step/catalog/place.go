@@ -121,7 +121,9 @@ func (m *Matcher) likeliestNear(f *feature.Features) int {
 	}
 	// A rough pin gives way to a proper name that no event goes by, and a pin at a
 	// shelter, which says where the sender is, to any name.
-	proper := func(p *feature.Phrase) bool { return !p.Listed && p.Text[0] != '#' && m.facilities.Standing(p) > Plain }
+	proper := func(p *feature.Phrase) bool {
+		return !p.Listed && p.Text[0] != '#' && m.facilities.NameClass(p) > Plain
+	}
 	if m.namesLandmark(f) || slices.ContainsFunc(f.Phrases, proper) || f.Source == feature.Site && len(f.Phrases) > 0 || int64(f.PrecisionM) > MaxCoarseScenes*m.sceneM {
 		return -1
 	}
@@ -137,7 +139,7 @@ func (m *Matcher) likeliestNear(f *feature.Features) int {
 				continue
 			}
 			blur := margin + e.Shape[0].RadiusM + 1
-			score := bit*e.Heft - 34*away*away/(blur*blur)
+			score := bit*e.LogScore - 34*away*away/(blur*blur)
 			if !e.Kinds.Has(f.Kind) {
 				score += relatedKind.odds
 			}
@@ -167,7 +169,7 @@ func (m *Matcher) talkOfTown(f *feature.Features, site *geo.Point) int {
 		e := &m.events[event]
 		placed := f.Source == feature.Pin || f.Source == feature.Gazetteer
 		if distanceTo(e, *site) < 1000*e.Reach.NearKm && (!placed || distanceTo(e, f.Place) <= 3*int64(f.PrecisionM)) {
-			best.consider(event, bit*e.Heft+m.siteClue(e, f, site, false).odds)
+			best.consider(event, bit*e.LogScore+m.siteClue(e, f, site, false).odds)
 		}
 	}
 	return int(best.event)

@@ -32,10 +32,10 @@ type ViewEvent struct {
 	Kinds feature.KindSet
 	// Shape and Names are sorted, so that a view is the same after a trip
 	// through Entries. Names have no Text.
-	Shape []Disc
-	Names []Name
-	Reach Reach
-	Heft  int64
+	Shape    []Disc
+	Names    []Name
+	Reach    Reach
+	LogScore int64
 	// Parts are the events that rulings merged into it, by rising ID. Each matches
 	// reports by itself, so that a merge takes none from a third event.
 	Parts []ViewEvent
@@ -66,7 +66,7 @@ func (c *Catalog) View(r *rules.Rules) *View {
 // Viewed returns what matching needs of e.
 func (e *Event) Viewed(kinds *Kinds) ViewEvent {
 	kind := kinds.Number(e.Kind)
-	v := ViewEvent{ID: e.ID, Weight: kinds.Of(kind).Weight, Kind: kind, Kinds: kinds.Set(e), Shape: slices.Clone(e.Shape), Reach: e.Reach, Heft: e.Heft}
+	v := ViewEvent{ID: e.ID, Weight: kinds.Of(kind).Weight, Kind: kind, Kinds: kinds.Set(e), Shape: slices.Clone(e.Shape), Reach: e.Reach, LogScore: e.LogScore}
 	for _, n := range e.Names {
 		n.Text = ""
 		v.Names = append(v.Names, n)
@@ -96,7 +96,7 @@ const placeholderEntry = 0
 
 // Any other entry starts with the varint ID<<2 | sort, and goes on by its sort.
 const (
-	headerEntry = iota // heft*kindCodes + kind, weight, both reaches in km, the other kinds as a bit set, the closing ruling, and the event that it is a part of
+	headerEntry = iota // logScore*kindCodes + kind, weight, both reaches in km, the other kinds as a bit set, the closing ruling, and the event that it is a part of
 	discEntry          // latitude, longitude, radius in metres
 	nameEntry          // rarity*2 + 1 if it recurs, then the key to the end of the entry
 	fromEntry          // latitude, longitude
@@ -108,8 +108,8 @@ const kindCodes = rules.MaxKinds + 1
 const (
 	// MaxRadiusM is the radius of the largest disc.
 	MaxRadiusM = 1_000_000
-	// MaxHeft is the heft of the heaviest events.
-	MaxHeft = 40
+	// MaxLogScore is the LogScore of the heaviest events.
+	MaxLogScore = 40
 	// MaxRarity is that of the rarest names.
 	MaxRarity  = 7
 	maxReachKm = 1_000_000
@@ -142,7 +142,7 @@ func startEntry(start uint64, at *geo.Point) (w wire.Writer) {
 func (e *ViewEvent) appendEntries(entries []string, whole ID) []string {
 	start := func(sort uint64, at *geo.Point) wire.Writer { return startEntry(uint64(e.ID)<<2|sort, at) }
 	header := start(headerEntry, nil)
-	for _, n := range []uint64{uint64(e.Heft)*kindCodes + uint64(e.Kind), e.Weight, uint64(e.Reach.Km), uint64(e.Reach.NearKm), uint64(e.Kinds ^ mainBit(e.Kind)), e.ClosedBy, uint64(whole)} {
+	for _, n := range []uint64{uint64(e.LogScore)*kindCodes + uint64(e.Kind), e.Weight, uint64(e.Reach.Km), uint64(e.Reach.NearKm), uint64(e.Kinds ^ mainBit(e.Kind)), e.ClosedBy, uint64(whole)} {
 		header.Uint(n)
 	}
 	entries = append(entries, string(header))
@@ -218,8 +218,8 @@ type parsedEvent struct {
 func (e *parsedEvent) read(r *wire.Reader, start uint64, entry string) error {
 	switch start & 3 {
 	case headerEntry:
-		both := r.UintUpTo((MaxHeft+1)*kindCodes - 1)
-		e.Heft, e.Kind = int64(both/kindCodes), feature.Kind(both%kindCodes)
+		both := r.UintUpTo((MaxLogScore+1)*kindCodes - 1)
+		e.LogScore, e.Kind = int64(both/kindCodes), feature.Kind(both%kindCodes)
 		e.Weight, e.Reach.Km, e.Reach.NearKm = r.UintUpTo(maxWeight), int64(r.UintUpTo(maxReachKm)), int64(r.UintUpTo(maxReachKm))
 		e.Kinds, e.ClosedBy, e.whole = feature.KindSet(r.Uint())^mainBit(e.Kind), r.Uint(), ID(r.Uint())
 	case discEntry:

@@ -198,8 +198,8 @@ func (s *adoption) namingOf(home, w *wording) odds {
 		if both > 0 && w.gives == aHouse && !s.akin(home.kind, w.kind) && s.isStreet(n) {
 			continue // another trouble, at one house of that street
 		}
-		if both > 0 && n.standing > plain && (!person || n.standing == landmark || n.several()) && (n == w.top || often(uses, w.reports)) &&
-			(n == home.top || home.marks[n] > 0 && often(both, w.reports) || n == w.top && (often(both, min(w.reports, home.reports)) || 2*home.marks[n] > len(n.pins))) {
+		if both > 0 && n.class > plain && (!person || n.class == landmark || n.several()) && (n == w.top || often(uses, w.reports)) &&
+			(n == home.top || home.localNames[n] > 0 && often(both, w.reports) || n == w.top && (often(both, min(w.reports, home.reports)) || 2*home.localNames[n] > len(n.pins))) {
 			return sameName
 		}
 	}
@@ -259,7 +259,7 @@ func (s *sample) placingOf(home, w *wording) odds {
 	switch {
 	case w.at == nil || home.at == nil:
 		// A name that is pinned at only one place means it, from however far.
-		elsewhere := w.top == nil || home.marks[w.top] == 0 || home.marks[w.top] < len(w.top.pins)
+		elsewhere := w.top == nil || home.localNames[w.top] == 0 || home.localNames[w.top] < len(w.top.pins)
 		if elsewhere && home.site != nil && w.site != nil && home.site.Distance(*w.site) > 2*townM {
 			return never
 		}
@@ -270,7 +270,7 @@ func (s *sample) placingOf(home, w *wording) odds {
 		if len(w.pins) >= solidPins {
 			return never // it has pins enough for the mixture, which kept it apart
 		}
-		if w.top != nil && w.top.standing == landmark && home.uses[w.top] == 0 && !s.wide(home.group) && home.at.Distance(*w.at) > s.sceneM*3/2 {
+		if w.top != nil && w.top.class == landmark && home.uses[w.top] == 0 && !s.wide(home.group) && home.at.Distance(*w.at) > s.sceneM*3/2 {
 			return 0
 		}
 		if w.gives == aHouse && !s.wide(home.group) && home.at.Distance(*w.at) > s.sceneM*2/3 {
@@ -278,7 +278,7 @@ func (s *sample) placingOf(home, w *wording) odds {
 		}
 		return samePlace
 	case len(w.pins) == 0:
-		if home.marks[w.top] > 0 {
+		if home.localNames[w.top] > 0 {
 			return 0 // the gazetteer lists a namesake
 		}
 		return never

@@ -123,11 +123,11 @@ func (a *area) covers(pins []*item) bool {
 // a clear peak that has nicknames, is a good part of the whole or lies outside.
 func (s *sample) standsOn(a *area, g *group) bool {
 	peaked := 2*count(g.pins, inPeak) > len(g.pins)
-	if g.named() && !s.wide(g) && s.isBuilding(g.top) && (peaked || g.top.standing == landmark) {
+	if g.named() && !s.wide(g) && s.isBuilding(g.top) && (peaked || g.top.class == landmark) {
 		return true
 	}
 	nicknamed := count(g.pins, func(it *item) bool {
-		return it.lead != nil && g.marks[it.lead] > 1 && !it.hasAddress()
+		return it.lead != nil && g.localNames[it.lead] > 1 && !it.hasAddress()
 	})
 	inside := count(g.pins, func(it *item) bool { return it.spot.area == a })
 	return peaked && len(g.pins) > neighbours && (2*nicknamed > len(g.pins) || 4*len(g.pins) >= len(a.spots) || 2*inside < len(g.pins))

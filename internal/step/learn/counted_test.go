@@ -101,7 +101,7 @@ func TestGrowLeavesMergedReportsWhereTheyWereAnnounced(t *testing.T) {
 	commit(true, func(_ *draft, _, _, c *prior) {
 		c.next = new(c.Event)
 		c.next.Absorb(&b)
-		c.next.Heft = catalog.MaxHeft
+		c.next.LogScore = catalog.MaxLogScore
 	})
 	if id := w.labels()[200]; id != 1 {
 		t.Errorf("the reports of E-3, which merged into E-1, are under %v", id)

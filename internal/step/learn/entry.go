@@ -34,7 +34,7 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 	s.updateKinds(&e, &fresh, g, may)
 	e.Shape = s.updateShape(e.Shape, fresh.Shape, g, may)
 	e.Reach = updateReach(&e, g, may)
-	e.Heft = updateHeft(e.Heft, g, may)
+	e.LogScore = updateLogScore(e.LogScore, g, may)
 	own := s.ownNames(g)
 	e.Names = s.updateNames(e.Names, g, own, may > extend)
 	if may > extend {
@@ -49,11 +49,11 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 	return e
 }
 
-// updateHeft goes by g's score alone, so that another event's missing cloudlets cannot change it.
-func updateHeft(old int64, g *group, may latitude) int64 {
-	heft := catalog.HeftOf(g.score)
-	if may == refit || may == amend && max(heft-old, old-heft) > 1 {
-		return heft
+// updateLogScore goes by g's score alone, so that another event's missing cloudlets cannot change it.
+func updateLogScore(old int64, g *group, may latitude) int64 {
+	logScore := catalog.LogScoreOf(g.score)
+	if may == refit || may == amend && max(logScore-old, old-logScore) > 1 {
+		return logScore
 	}
 	return old
 }

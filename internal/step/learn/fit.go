@@ -15,7 +15,7 @@ type method func(s *sample, seeds [][]*item, claims []claim) []*group
 func (s *sample) groupPins(cluster method) []*group {
 	seeds := s.findSpots()
 	s.measureCrowd()
-	claims := s.findMarks()
+	claims := s.findLocalNames()
 	areas := s.findAreas()
 	groups := cluster(s, seeds, claims)
 	groups = s.fillAreas(areas, groups)
@@ -85,7 +85,7 @@ func remaining(groups []*group) []*group {
 
 func inCrowd(it *item) bool { return it.group == nil }
 
-// splits makes a group of the pins with one mark that lie to one side of their group, or at
+// splits makes a group of the pins with one local name that lie to one side of their group, or at
 // another house. It leaves them listed in that group too, until assign.
 func (s *sample) splits(claims []claim) (groups []*group) {
 	for _, c := range claims {
@@ -134,8 +134,8 @@ func (s *sample) assign(groups []*group) []*group {
 		return best
 	})
 	for _, g := range groups {
-		clear(g.marks)
-		*g = group{pins: g.pins[:0], marks: g.marks}
+		clear(g.localNames)
+		*g = group{pins: g.pins[:0], localNames: g.localNames}
 	}
 	for i, it := range s.pins {
 		it.group = nil

@@ -39,7 +39,7 @@ func findGroups(in Input, cluster method) *sample {
 // isEvent reports whether a group is more than a patch of the crowd.
 func (s *sample) isEvent(g *group) bool {
 	const chatterCost, namelessCost = 4 * nat, 5 * nat
-	n, unpinned := len(g.pins), s.unpinnedUses(g.top, g.kind, g.marks[g.top])
+	n, unpinned := len(g.pins), s.unpinnedUses(g.top, g.kind, g.localNames[g.top])
 	evidence, alone := s.evidence(g), g.certain() && s.quiet(g.pins[0])
 	switch {
 	case s.wide(g) && !g.certain() && tellOfOneAddress(g.pins):
@@ -53,7 +53,7 @@ func (s *sample) isEvent(g *group) bool {
 	case s.wide(g) && (g.kind == 0 || s.kinds.Of(g.kind).Person()):
 		// Chatter and first names are spread like that too.
 		alone = false
-		if !g.named() || g.top.standing < landmark {
+		if !g.named() || g.top.class < landmark {
 			return false
 		}
 	case g.kind == 0 && !g.labelled():
@@ -68,7 +68,7 @@ func (s *sample) isEvent(g *group) bool {
 		return evidence >= lnRatio(1, fewLone)
 	}
 	// The more pins the crowd has, the more heaps chance makes, and those share no name.
-	if !s.sparse && g.marks[g.top] < 2 {
+	if !s.sparse && g.localNames[g.top] < 2 {
 		evidence -= namelessCost
 	}
 	return evidence >= lnRatio(len(s.flat.all), fewLone)
@@ -106,12 +106,12 @@ func (s *sample) quiet(it *item) bool { return s.sparse || s.atLandmark(it) }
 
 // labelled reports whether a group of no known kind says what it is, by tags, a landmark or a code.
 func (g *group) labelled() bool {
-	return g.marks[g.top] == len(g.pins) && (g.top.standing == landmark || g.top.isCode()) || 2*count(g.pins, (*item).labelled) > len(g.pins)
+	return g.localNames[g.top] == len(g.pins) && (g.top.class == landmark || g.top.isCode()) || 2*count(g.pins, (*item).labelled) > len(g.pins)
 }
 
 // unpinnedUses counts the reports of a kind that use the name n and have no pin, if so many are most of its pins.
 func (s *sample) unpinnedUses(n *name, kind feature.Kind, pins int) int {
-	if n == nil || n.standing == plain || 2*pins < len(n.pins) {
+	if n == nil || n.class == plain || 2*pins < len(n.pins) {
 		return 0
 	}
 	return count(n.items, func(it *item) bool { return !it.pinned && s.akin(it.Kind, kind) })
@@ -122,7 +122,7 @@ func (s *sample) unpinnedUses(n *name, kind feature.Kind, pins int) int {
 func (s *sample) admit(groups []*group) {
 	groups = groups[:min(len(groups), s.mostEvents())]
 	for _, g := range groups {
-		g.standing = true
+		g.candidate = true
 	}
 	s.groups = append(s.groups, groups...)
 	if len(groups) == 0 {
@@ -173,4 +173,4 @@ func (s *sample) match(events []catalog.Event, items []*item) [][]*item {
 	return taken
 }
 
-func (it *item) loose() bool { return it.group == nil || !it.group.standing }
+func (it *item) loose() bool { return it.group == nil || !it.group.candidate }

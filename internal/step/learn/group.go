@@ -20,19 +20,19 @@ type group struct {
 	// kinds holds those that a fair share of its pins have.
 	kinds feature.KindSet
 
-	// marks counts the pins with each mark, marked those with any, and top is
+	// localNames counts the pins with each local name, withLocalName those with any, and top is
 	// the commonest.
-	marks  map[*name]int
-	marked int
-	top    *name
+	localNames    map[*name]int
+	withLocalName int
+	top           *name
 
 	// measured is cleared when pins change, and model is kept by modelOf.
 	measured *extent
 	model    *model
 	// area is its ground, if it is a wide event of that sort.
 	area *area
-	// standing is true for a would-be event.
-	standing bool
+	// candidate is true for a would-be event.
+	candidate bool
 	// score is the estimated score, once the members are settled.
 	score int64
 }
@@ -40,14 +40,14 @@ type group struct {
 func (g *group) addPin(it *item) {
 	it.group, g.pins, g.mass = g, append(g.pins, it), g.mass+it.mass()
 	g.measured = nil
-	if len(it.marks) == 0 {
+	if len(it.localNames) == 0 {
 		return
 	}
-	if g.marked++; g.marks == nil {
-		g.marks = map[*name]int{}
+	if g.withLocalName++; g.localNames == nil {
+		g.localNames = map[*name]int{}
 	}
-	for _, n := range it.marks {
-		if g.marks[n]++; g.marks[n] > g.marks[g.top] || g.marks[n] == g.marks[g.top] && n.standing > g.top.standing {
+	for _, n := range it.localNames {
+		if g.localNames[n]++; g.localNames[n] > g.localNames[g.top] || g.localNames[n] == g.localNames[g.top] && n.class > g.top.class {
 			g.top = n
 		}
 	}
@@ -110,10 +110,10 @@ func (g *group) size() int        { return len(g.pins) + len(g.others) }
 func (g *group) members() []*item { return slices.Concat(g.pins, g.others) }
 func groupMass(g *group) int64    { return g.mass }
 
-// named reports whether g's commonest mark is a proper name that many of its pins use.
+// named reports whether g's commonest local name is a proper name that many of its pins use.
 func (g *group) named() bool {
-	top := g.marks[g.top]
-	return top >= solidPins && 6*top >= len(g.pins) && g.top.standing > plain
+	top := g.localNames[g.top]
+	return top >= solidPins && 6*top >= len(g.pins) && g.top.class > plain
 }
 
 // certain reports whether g holds every report of its event, and not a sample.

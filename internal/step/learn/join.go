@@ -25,7 +25,7 @@ func (s *sample) apart(large, small *group, d doubt) bool {
 
 // outgrown reports whether a building that was taken for another name of large now has too many reports for that.
 func (s *sample) outgrown(large, small *group) bool {
-	return s.small() && small.size() >= fewestSampled && small.certain() && s.isBuilding(small.top) && small.top.standing == landmark &&
+	return s.small() && small.size() >= fewestSampled && small.certain() && s.isBuilding(small.top) && small.top.class == landmark &&
 		!slices.ContainsFunc(large.members(), func(it *item) bool { return it.has(small.top) })
 }
 
@@ -89,7 +89,7 @@ func (s *sample) nicknamesDiffer(a, b *group) (differ odds) {
 	for side, pins := range sides {
 		for _, it := range pins {
 			// Each kind has its own words, and names the road or the bridge.
-			if v := (voice{it.Producer, it.lead}); it.lead != nil && it.lead.standing > plain && !s.facilities.Broad(it.lead.key) && (reports[it.Producer] == 3 || !heard[v]) {
+			if v := (voice{it.Producer, it.lead}); it.lead != nil && it.lead.class > plain && !s.facilities.Broad(it.lead.key) && (reports[it.Producer] == 3 || !heard[v]) {
 				row := table[it.lead]
 				row[side]++
 				heard[v], table[it.lead], totals[side] = true, row, totals[side]+1
@@ -196,9 +196,9 @@ func (s *sample) allOne(parts []*group) bool {
 
 func groupOf(it *item) *group { return it.group }
 
-// sharesMark reports whether a mark of at least the given standing is prominent in both groups.
-func sharesMark(a, b *group, least catalog.Standing) bool {
+// sharesLocalName reports whether a local name of at least the given class is prominent in both groups.
+func sharesLocalName(a, b *group, least catalog.NameClass) bool {
 	return slices.ContainsFunc([]*name{a.top, b.top}, func(n *name) bool {
-		return n != nil && !n.kindWord && n.standing >= least && a.goesBy(n) && b.goesBy(n)
+		return n != nil && !n.kindWord && n.class >= least && a.goesBy(n) && b.goesBy(n)
 	})
 }

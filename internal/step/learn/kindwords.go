@@ -6,7 +6,7 @@ import "slices"
 func (s *sample) findKindWords() {
 	for _, n := range s.names {
 		if n.kindWord = s.isKindWord(n); n.kindWord {
-			n.standing = plain
+			n.class = plain
 		}
 	}
 }
@@ -32,11 +32,11 @@ func (s *sample) isKindWord(n *name) bool {
 	}
 	// A street is tagged too, but with all sorts of trouble, and is its own address.
 	spreadM, kind := measure(places).spreadM, mainKind(tagged)
-	alike := count(tagged, func(it *item) bool { return n.standing < landmark || it.Kind == kind })
+	alike := count(tagged, func(it *item) bool { return n.class < landmark || it.Kind == kind })
 	addressed := count(tagged, func(it *item) bool {
 		return slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && u.whole && !u.phrase.Listed && !u.phrase.Address }) && it.hasAddress()
 	})
-	return spreadM > 2*areaScenes*s.sceneM && 8*alike >= 7*len(places) || spreadM > 2*s.sceneM && 3*addressed >= max(int(n.standing), 1)*len(places)
+	return spreadM > 2*areaScenes*s.sceneM && 8*alike >= 7*len(places) || spreadM > 2*s.sceneM && 3*addressed >= max(int(n.class), 1)*len(places)
 }
 
 // unread reports whether the lexicon found no kind in it.

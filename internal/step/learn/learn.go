@@ -3,7 +3,7 @@
 //
 // Each call groups the evidence afresh, without regard to the catalog:
 //
-//  1. Names that are used in one area and little elsewhere become marks (marks.go).
+//  1. Names that are used in one area and little elsewhere become local names (localnames.go).
 //  2. Precise pins are explained as a mixture of events and a crowd (crowd.go). One
 //     likelihood (model.go) joins, splits and admits them (fit.go, join.go, gather.go).
 //  3. Ground where a kind is far denser than usual is one event (area.go), and kinds

@@ -21,7 +21,7 @@ type model struct {
 	// takes holds the kinds that it may take in.
 	takes feature.KindSet
 	// leads counts the pins by their lead mark. named counts those with any name, and
-	// different the names, where each that is no mark is unlike all others.
+	// different the names, where each that is no local name is unlike all others.
 	leads            map[*name]int
 	named, different int
 	// crowd is the mean, over its pins, of the crowd's pins for each square metre.
@@ -194,8 +194,8 @@ func (s *sample) fitness(g *group, it *item) odds {
 	if it.named {
 		others := 2*(m.named-self) + 1
 		names = min(lnRatio(m.different-self+1, others), 0)
-		for _, n := range it.marks {
-			if uses := g.marks[n] - self; uses > 0 {
+		for _, n := range it.localNames {
+			if uses := g.localNames[n] - self; uses > 0 {
 				names = max(names, min(lnRatio(2*uses-1, others), 0)+n.rarity)
 			}
 		}
@@ -205,7 +205,7 @@ func (s *sample) fitness(g *group, it *item) odds {
 
 // atOtherHouse reports whether g is at one house, and it gives the address of another.
 func (s *sample) atOtherHouse(g *group, it *item) bool {
-	return g.top != nil && 2*g.marks[g.top] >= len(g.pins) && !s.kinds.Of(g.kind).Spreads() && it.otherHouse(g.top)
+	return g.top != nil && 2*g.localNames[g.top] >= len(g.pins) && !s.kinds.Of(g.kind).Spreads() && it.otherHouse(g.top)
 }
 
 func (it *item) otherHouse(n *name) bool {
@@ -218,13 +218,15 @@ func (s *sample) twoHouses(a, b *group) bool {
 	return 2*count(members, func(it *item) bool { return s.atOtherHouse(a, it) }) > len(members)
 }
 
-// goesBy reports whether a fair share of g's pins have the mark n.
-func (g *group) goesBy(n *name) bool { return g.marks[n] > 0 && 4*g.marks[n] >= g.marked }
+// goesBy reports whether a fair share of g's pins have the local name n.
+func (g *group) goesBy(n *name) bool {
+	return g.localNames[n] > 0 && 4*g.localNames[n] >= g.withLocalName
+}
 
-// leadMark returns the commonest of its proper names, or failing that of its marks.
-func (it *item) leadMark() *name {
-	if len(it.marks) == 0 {
+// leadLocalName returns the commonest of its proper names, or failing that of its local names.
+func (it *item) leadLocalName() *name {
+	if len(it.localNames) == 0 {
 		return nil
 	}
-	return it.marks[max(slices.IndexFunc(it.marks, func(n *name) bool { return n.standing > plain }), 0)]
+	return it.localNames[max(slices.IndexFunc(it.localNames, func(n *name) bool { return n.class > plain }), 0)]
 }

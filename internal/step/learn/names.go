@@ -44,12 +44,12 @@ func tallyNames(items []*item) []*tally {
 // text returns the commonest way to write t's name as a proper name, if any.
 func (t *tally) text() string { return t.commonest(proper) }
 
-// commonest returns the commonest whole phrase for t's name of at least a standing.
-func (t *tally) commonest(least catalog.Standing) string {
+// commonest returns the commonest whole phrase for t's name of at least a class.
+func (t *tally) commonest(least catalog.NameClass) string {
 	var texts []string
 	for _, it := range thin(t.users) {
 		for _, u := range it.uses {
-			if u.name == t.name && u.whole && u.standing >= least {
+			if u.name == t.name && u.whole && u.class >= least {
 				texts = append(texts, u.phrase.Text)
 			}
 		}
@@ -77,7 +77,7 @@ func (s *sample) attested(g *group, t *tally) bool {
 		return true
 	case t.whole == 0 && !s.small():
 		return false
-	case t.name.standing > plain || t.name.several() || t.whole < t.count:
+	case t.name.class > plain || t.name.several() || t.whole < t.count:
 		return t.count > 1 || len(t.name.items) > 1 || s.small()
 	}
 	return t.count > 1 && 10*t.count >= g.size()
@@ -137,7 +137,7 @@ func (s *sample) usageOf(g *group, n *name) usage {
 	u.common = s.isCommon(g, n)
 	all := thin(n.items)
 	// People also tell of a landmark's neighbours and namesakes, so it stays the name of a scene whose pins often have it.
-	if len(g.pins) > 0 && n.standing == landmark && u.groupSize == len(g.pins) && 4*u.inside >= len(g.pins) && !s.wide(g) {
+	if len(g.pins) > 0 && n.class == landmark && u.groupSize == len(g.pins) && 4*u.inside >= len(g.pins) && !s.wide(g) {
 		u.shared = 0
 	} else if len(g.pins) > 0 {
 		u.uses, u.foreign = len(all), count(all, func(it *item) bool { return s.foreign(g, it, n) })
@@ -154,7 +154,7 @@ func (s *sample) usageOf(g *group, n *name) usage {
 // isCommon reports whether most of n's pins are of no event that goes by it. Where few report, each
 // pin is an event, but one or two pins do not show that a place goes by a single word, such as a first name.
 func (s *sample) isCommon(g *group, n *name) bool {
-	pins, word := thin(n.pins), n.standing < landmark && !n.several()
+	pins, word := thin(n.pins), n.class < landmark && !n.several()
 	if len(pins) < sureItems && (!word || !s.kinds.Of(g.kind).Person()) {
 		return false
 	}
@@ -165,7 +165,7 @@ func (s *sample) isCommon(g *group, n *name) bool {
 
 // ofEventNamed reports whether it is in a would-be event that goes by n.
 func (it *item) ofEventNamed(n *name) bool {
-	return !it.loose() && (12*it.group.marks[n] >= max(len(it.group.pins), 1) || it.group.top == n)
+	return !it.loose() && (12*it.group.localNames[n] >= max(len(it.group.pins), 1) || it.group.top == n)
 }
 
 // foreign reports whether an item that uses n is not pinned at g,
@@ -179,11 +179,11 @@ func (s *sample) foreign(g *group, it *item, n *name) bool {
 		if u.name == n || u.name.district {
 			continue
 		}
-		if u.whole && u.name.standing > plain && g.marks[u.name] > 0 {
+		if u.whole && u.name.class > plain && g.localNames[u.name] > 0 {
 			return false
 		}
 		inPhrase := func(v use) bool { return v.name == n && v.phrase == u.phrase }
-		other = other || u.whole && !u.mention && u.standing == landmark && !u.townLike() && !slices.ContainsFunc(it.uses, inPhrase)
+		other = other || u.whole && !u.mention && u.class == landmark && !u.townLike() && !slices.ContainsFunc(it.uses, inPhrase)
 	}
 	return other
 }
@@ -214,7 +214,7 @@ func (s *sample) specific(g *group, t *tally) bool {
 	commoner := func(outside, of int) bool { return u.inside*max(of-u.groupSize, 0) >= lift*outside*u.groupSize }
 	// An event of no kind has only its names to keep chatter out, so it needs better ones.
 	belongs := u.inside >= 2*u.outside || g.kind != 0 && commoner(u.outside, u.all) && commoner(u.outsideKin, u.kin)
-	if n.standing == plain || 3*t.whole < t.count {
+	if n.class == plain || 3*t.whole < t.count {
 		// Such a word may describe the kind, whose largest event has most of its
 		// uses, or be a part of other names.
 		belongs = u.inside >= 6*(u.outside+u.shared)
@@ -225,7 +225,7 @@ func (s *sample) specific(g *group, t *tally) bool {
 // restsOn reports whether g, in a small scene, has only the proper name n to hold its reports. A few others
 // that speak of the place must not take the name away, and with it the event.
 func (s *sample) restsOn(g *group, n *name) bool {
-	return s.small() && len(g.pins) == 0 && g.kind != 0 && n == g.top && n.standing > plain && (n.standing == landmark || !s.kinds.Of(g.kind).Person())
+	return s.small() && len(g.pins) == 0 && g.kind != 0 && n == g.top && n.class > plain && (n.class == landmark || !s.kinds.Of(g.kind).Person())
 }
 
 // contradicted reports whether the evidence is clearly against n meaning g. It
@@ -309,10 +309,10 @@ func (s *sample) worthSending(t *tally, g *group, have map[*name]bool) bool {
 	})
 	switch {
 	case len(unnamed) == 0:
-		return t.whole > 0 && t.name.standing == landmark && 4*t.count >= g.size()
+		return t.whole > 0 && t.name.class == landmark && 4*t.count >= g.size()
 	case s.small() || g.certain():
 		return true
-	case t.name.standing == plain && !t.name.several():
+	case t.name.class == plain && !t.name.several():
 		return len(unnamed) >= solidPins && 50*len(unnamed) >= g.size()
 	}
 	return len(unnamed) >= solidPins || len(have) == 0

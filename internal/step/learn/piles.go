@@ -123,7 +123,7 @@ func (s *sample) atOneBuilding(items []*item) bool {
 	named := map[string]int{}
 	for _, it := range items {
 		for _, p := range it.Phrases {
-			if key := p.Names[0]; s.namesBuilding(key, s.facilities.Standing(p)) && !strings.HasPrefix(p.Text, "#") {
+			if key := p.Names[0]; s.namesBuilding(key, s.facilities.NameClass(p)) && !strings.HasPrefix(p.Text, "#") {
 				named[key]++
 			}
 		}

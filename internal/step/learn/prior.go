@@ -72,9 +72,9 @@ func (p *prior) adopt(items []*item) {
 }
 
 func (p *prior) findHeir(small bool) {
-	standing := filter(p.items, func(it *item) bool { return !it.loose() })
+	class := filter(p.items, func(it *item) bool { return !it.loose() })
 	var most int64
-	for _, share := range partition(standing, func(it *item) *group { return it.group }) {
+	for _, share := range partition(class, func(it *item) *group { return it.group }) {
 		g, mass := share[0].group, massOf(share)
 		// A few strays of a new event next door do not carry the ID there.
 		atHome := len(g.pins) > 0 && slices.ContainsFunc(p.Shape, func(d catalog.Disc) bool { return d.Holds(g.extent().centre, 0) })
@@ -94,7 +94,7 @@ func massOf(items []*item) (mass int64) {
 
 // part returns p's share of its heir as a group of its own, without moving the items.
 func (p *prior) part(kinds *catalog.Kinds) *group {
-	g := &group{kind: kinds.Number(p.Kind), standing: true}
+	g := &group{kind: kinds.Number(p.Kind), candidate: true}
 	for _, it := range p.share {
 		home := it.group
 		if it.pinned && !it.drawn {

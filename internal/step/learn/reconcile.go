@@ -116,7 +116,7 @@ func (g *group) giveUp(part *group) {
 		it.group = part
 	}
 	rest := *g
-	*g = group{kind: rest.kind, standing: true, score: rest.score}
+	*g = group{kind: rest.kind, candidate: true, score: rest.score}
 	for _, it := range filter(rest.pins, func(it *item) bool { return it.group != part }) {
 		g.addPin(it)
 	}
@@ -145,7 +145,7 @@ func (d *draft) isNew(s *sample, g *group, bar *bar, place int) bool {
 		holder.heir.take(g)
 		return false
 	case !s.apart(holder.heir, g, grave):
-		if len(g.pins) == 0 || sharesMark(holder.heir, g, plain) || heavy && 2*held(holder.Shape, g.pins) > massOf(g.pins) {
+		if len(g.pins) == 0 || sharesLocalName(holder.heir, g, plain) || heavy && 2*held(holder.Shape, g.pins) > massOf(g.pins) {
 			holder.heir.take(g)
 		}
 		return false
@@ -213,6 +213,6 @@ func (d *draft) revised(s *sample, p *prior, bar *bar) catalog.Event {
 	if may == refit || p.Stale || d.missed(p) || !p.live || !bar.light(p.heir) {
 		return s.update(e, p.heir, may)
 	}
-	e.Heft = updateHeft(e.Heft, p.heir, may)
+	e.LogScore = updateLogScore(e.LogScore, p.heir, may)
 	return e
 }

@@ -363,11 +363,11 @@ func (d *draft) chooser(s *sample, members []*item, r rules.Ruling) func(*item) 
 // that uses it more.
 func (s *sample) divided(whole catalog.Event, g, other *group) catalog.Event {
 	e := s.outline(g)
-	e.ID, e.Founded, e.Published, e.Heft = whole.ID, whole.Founded, whole.Published, whole.Heft
+	e.ID, e.Founded, e.Published, e.LogScore = whole.ID, whole.Founded, whole.Published, whole.LogScore
 	own := filter(tallyNames(g.members()), func(t *tally) bool {
 		theirs := count(t.name.items, func(it *item) bool { return it.group == other })
 		known := slices.ContainsFunc(whole.Names, func(n catalog.Name) bool { return n.Key == t.name.key })
-		return t.count*other.size() > theirs*g.size() && (known || t.whole > 0 && t.name.standing > plain && !t.name.district)
+		return t.count*other.size() > theirs*g.size() && (known || t.whole > 0 && t.name.class > plain && !t.name.district)
 	})
 	for _, t := range own[:min(len(own), maxNames)] {
 		e.Names = append(e.Names, catalog.Name{Key: t.name.key, Text: t.text()})

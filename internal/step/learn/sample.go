@@ -57,11 +57,11 @@ type item struct {
 	*Evidence
 	pinned bool
 	uses   []use
-	// marks are those of its names that belong to the area of its pin.
-	marks []*name
-	// named is true if it has a mark, or another name that is more than a town's.
+	// localNames are those of its names that belong to the area of its pin.
+	localNames []*name
+	// named is true if it has a local name, or another name that is more than a town's.
 	named bool
-	// lead is the mark that best says what it is about, or nil.
+	// lead is the local name that best says what it is about, or nil.
 	lead  *name
 	spot  *spot
 	group *group
@@ -80,7 +80,7 @@ func (it *item) certain() bool { return it.Weight <= it.Value }
 // used all over town does not.
 func (it *item) labelled() bool {
 	return it.Tagged && slices.ContainsFunc(it.uses, func(u use) bool {
-		return slices.Contains(it.marks, u.name) || !strings.HasPrefix(u.phrase.Text, "#")
+		return slices.Contains(it.localNames, u.name) || !strings.HasPrefix(u.phrase.Text, "#")
 	})
 }
 
@@ -100,8 +100,8 @@ type use struct {
 	whole bool
 	// mention is true for a landmark that follows another, which is the subject.
 	mention bool
-	// standing is the phrase's, if whole.
-	standing catalog.Standing
+	// class is the phrase's, if whole.
+	class catalog.NameClass
 }
 
 const (
@@ -114,11 +114,11 @@ const (
 type name struct {
 	key   string
 	index int
-	// standing is the usual one of the phrases that it stands for whole.
-	standing catalog.Standing
+	// class is the usual one of the phrases that it stands for whole.
+	class catalog.NameClass
 	// items use it, and pins are the pinned ones that do more than mention it.
 	items, pins []*item
-	// rarity is the odds against it on a pin of the crowd, where it is a mark.
+	// rarity is the odds against it on a pin of the crowd, where it is a local name.
 	rarity odds
 	// district is true for the name of an area that holds unrelated events.
 	district bool
@@ -217,7 +217,7 @@ func mainKind(items []*item) (main feature.Kind) {
 type wordedUse struct {
 	use
 	key string
-	// says is how much it counts towards the name's standing.
+	// says is how much it counts towards the name's class.
 	says int
 }
 
@@ -229,7 +229,7 @@ func (s *sample) wordedUses(it *item) []wordedUse {
 			u := wordedUse{use: use{phrase: p, whole: i == 0, mention: mention}, key: key}
 			if u.whole {
 				// Capitals say little in a text that has nothing else.
-				if u.standing, u.says = s.facilities.Standing(p), 1; u.standing != proper || strings.ContainsFunc(p.Text, unicode.IsLower) {
+				if u.class, u.says = s.facilities.NameClass(p), 1; u.class != proper || strings.ContainsFunc(p.Text, unicode.IsLower) {
 					u.says = 8
 				}
 			}
@@ -253,24 +253,24 @@ func (s *sample) readNames() {
 		}
 	}
 	s.foldTypos()
-	standings := make([][landmark + 1]int, len(s.names))
+	classes := make([][landmark + 1]int, len(s.names))
 	for i, n := range s.names {
 		n.index, n.items, n.pins = i, n.items[:0], n.pins[:0]
 	}
 	for i, it := range s.items {
 		for _, u := range worded[i] {
 			u.name = cmp.Or(u.name.misspells, u.name)
-			if standings[u.name.index][u.standing] += u.says; u.name.add(it, u.mention) {
+			if classes[u.name.index][u.class] += u.says; u.name.add(it, u.mention) {
 				it.uses = append(it.uses, u.use)
 			}
 		}
 	}
 	for i, n := range s.names {
-		switch of := standings[i]; {
+		switch of := classes[i]; {
 		case 2*of[landmark] > of[proper]+of[plain]:
-			n.standing = landmark
+			n.class = landmark
 		case 3*(of[landmark]+of[proper]) > 2*of[plain]:
-			n.standing = proper
+			n.class = proper
 		}
 	}
 }

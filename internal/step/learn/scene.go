@@ -32,7 +32,7 @@ func topicOfGroup(g *group) (t topic) {
 	// A word that no other scene shows to be a kind is one all the same if most of many reports
 	// have it, unless most also have a word that is said of a known kind.
 	words = filter(words, func(told *tally) bool {
-		return told.name.standing == plain && told.count >= sureItems && 2*told.count > len(pins)
+		return told.name.class == plain && told.count >= sureItems && 2*told.count > len(pins)
 	})
 	if len(words) > 0 && !slices.ContainsFunc(words, (*tally).goesWithKinds) {
 		return topic{word: words[0].name}
@@ -144,7 +144,7 @@ func (s *sample) troublesAt(g *group) (n int) {
 
 // atBuilding reports whether a report at g's scene names a building.
 func (s *sample) atBuilding(g *group) bool {
-	return slices.ContainsFunc(s.sceneAt(g.extent()).pins, func(it *item) bool { return slices.ContainsFunc(it.marks, s.isBuilding) })
+	return slices.ContainsFunc(s.sceneAt(g.extent()).pins, func(it *item) bool { return slices.ContainsFunc(it.localNames, s.isBuilding) })
 }
 
 // underOneRoof reports whether two groups are among three or more kinds, two of them needs, that are told of
@@ -154,7 +154,7 @@ func (s *sample) underOneRoof(large, small *group) bool {
 	var pins []*item
 	switch {
 	case len(small.pins) < fewestSampled:
-	case large.named() && (s.isBuilding(large.top) || s.placeGiven(large.top, thin(large.pins)) == aHouse) && 2*small.marks[large.top] > len(small.pins):
+	case large.named() && (s.isBuilding(large.top) || s.placeGiven(large.top, thin(large.pins)) == aHouse) && 2*small.localNames[large.top] > len(small.pins):
 		pins = filter(s.sceneAt(a).pins, func(it *item) bool { return it.isAbout(large.top) })
 	case s.nameless(large) && s.nameless(small) && !s.sheltered(large) && 4*max(a.spreadM, b.spreadM, a.centre.Distance(b.centre)) <= s.sceneM:
 		pins = thin(s.pinsNear(a.centre, s.sceneM/2))
@@ -176,12 +176,12 @@ func (s *sample) atLandmark(it *item) bool {
 }
 
 func (s *sample) isBuilding(n *name) bool {
-	return n != nil && !n.district && s.namesBuilding(n.key, n.standing)
+	return n != nil && !n.district && s.namesBuilding(n.key, n.class)
 }
 
 // namesBuilding reports whether a name may be that of one building, and not a street's or a district's.
-func (s *sample) namesBuilding(key string, standing catalog.Standing) bool {
-	return (standing == landmark || standing == proper && strings.Contains(key, " ")) && !s.facilities.Broad(key)
+func (s *sample) namesBuilding(key string, class catalog.NameClass) bool {
+	return (class == landmark || class == proper && strings.Contains(key, " ")) && !s.facilities.Broad(key)
 }
 
 // oneBuilding reports whether a group without pins goes by a building of the heavier one's,

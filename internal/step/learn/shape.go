@@ -34,7 +34,7 @@ func (s *sample) otherKinds(g *group) (names []string) {
 		}
 	}
 	// Only a compact scene with many reports of no kind can take them without a name.
-	if n := count(g.pins, func(it *item) bool { return it.unread() && (g.kind == 0 || it.labelled() || len(it.marks) > 0) }); n > 0 && 10*n >= len(g.pins) && (n > 1 || g.kind == 0) && !s.wide(g) {
+	if n := count(g.pins, func(it *item) bool { return it.unread() && (g.kind == 0 || it.labelled() || len(it.localNames) > 0) }); n > 0 && 10*n >= len(g.pins) && (n > 1 || g.kind == 0) && !s.wide(g) {
 		names = append(names, catalog.Other)
 	}
 	slices.Sort(names)

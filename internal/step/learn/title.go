@@ -12,7 +12,7 @@ import (
 func (s *sample) chooseCalled(e *catalog.Event, own []*tally) (called string) {
 	merit, houses := map[*name]int{}, map[*name]bool{}
 	for _, t := range own {
-		merit[t.name] = t.whole * int(t.name.standing)
+		merit[t.name] = t.whole * int(t.name.class)
 		houses[t.name] = t.users[0].addressFor(t.name) != nil
 	}
 	best, wide := 0, s.wideShape(e.Shape)
@@ -31,7 +31,7 @@ func (s *sample) chooseCalled(e *catalog.Event, own []*tally) (called string) {
 // isPlace reports whether a name may say where its users are. A form has a box for that, and its categories and
 // descriptions have capitals too. So there it takes an address, a listed place, or a building that no others name.
 func (s *sample) isPlace(t *tally) bool {
-	return !s.form || t.name.standing == landmark && s.isBuilding(t.name) && 4*t.count > 3*len(t.name.items) ||
+	return !s.form || t.name.class == landmark && s.isBuilding(t.name) && 4*t.count > 3*len(t.name.items) ||
 		slices.ContainsFunc(t.users[0].uses, func(u use) bool { return u.name == t.name && (u.phrase.Address || u.phrase.Listed) })
 }
 
@@ -42,7 +42,7 @@ func (s *sample) areaName(g *group, own []*tally) string {
 		return ""
 	}
 	for _, t := range tallyNames(g.members()) {
-		if t.name.standing > plain && 3*t.whole >= g.size() && 5*t.count >= len(t.name.items) && readability(t.text()) > 1 && s.isPlace(t) {
+		if t.name.class > plain && 3*t.whole >= g.size() && 5*t.count >= len(t.name.items) && readability(t.text()) > 1 && s.isPlace(t) {
 			return t.text()
 		}
 	}
@@ -53,7 +53,7 @@ func (s *sample) areaName(g *group, own []*tally) string {
 // several, it takes the one that is most g's own.
 func (s *sample) topicOf(g *group) string {
 	members := thin(g.members())
-	told := filter(tallyNames(members), func(t *tally) bool { return t.name.standing == plain && 3*t.whole >= len(members) })
+	told := filter(tallyNames(members), func(t *tally) bool { return t.name.class == plain && 3*t.whole >= len(members) })
 	if len(told) == 0 {
 		return ""
 	}

@@ -76,7 +76,7 @@ func (s *sample) findDistricts() {
 }
 
 func hasOtherName(it *item) bool {
-	return count(it.uses, func(u use) bool { return u.whole && u.name.standing > plain }) > 1
+	return count(it.uses, func(u use) bool { return u.whole && u.name.class > plain }) > 1
 }
 
 // leadName returns the name that best says what an item is about, or nil.
@@ -84,13 +84,13 @@ func (s *sample) leadName(it *item) *name {
 	var lead *name
 	best := 0
 	for _, u := range it.uses {
-		if !u.whole || u.name.district || u.name.standing == plain || it.Kind == 0 && !u.name.isCode() && !it.tellsWhat() {
+		if !u.whole || u.name.district || u.name.class == plain || it.Kind == 0 && !u.name.isCode() && !it.tellsWhat() {
 			continue
 		}
-		if s.kinds.Of(it.Kind).Person() && u.name.standing < landmark && !u.name.several() {
+		if s.kinds.Of(it.Kind).Person() && u.name.class < landmark && !u.name.several() {
 			continue // many people have one first name
 		}
-		rank := 1 + int(u.name.standing)
+		rank := 1 + int(u.name.class)
 		if u.townLike() {
 			rank = 1
 		}
@@ -110,7 +110,7 @@ func (n *name) isCode() bool {
 
 // tellsWhat reports whether it has a tag, and a word that the lexicon lacks beside its names.
 func (it *item) tellsWhat() bool {
-	return it.Tagged && slices.ContainsFunc(it.uses, func(u use) bool { return u.whole && u.name.standing == plain })
+	return it.Tagged && slices.ContainsFunc(it.uses, func(u use) bool { return u.whole && u.name.class == plain })
 }
 
 // townLike reports whether u is of a listed place that is not a sort of facility.
@@ -157,7 +157,7 @@ func (s *sample) homeOf(g *group) (home *group) {
 		for _, pins := range partition(t.name.pins, func(it *item) *group { return it.group }) {
 			h := pins[0].group
 			// A landmark may have namesakes, but any other word must be mostly one event's.
-			common := t.name.standing < landmark && 2*len(pins) <= len(t.name.pins)-g.marks[t.name]
+			common := t.name.class < landmark && 2*len(pins) <= len(t.name.pins)-g.localNames[t.name]
 			if pins[0].loose() || h == g || common || len(pins) <= most || len(h.pins) < 2 || 8*len(pins) < len(h.pins) || !s.akin(h.kind, g.kind) || s.sheltered(h) {
 				continue
 			}
@@ -179,7 +179,7 @@ func (s *sample) sheltered(g *group) bool {
 func (s *sample) fled() bool {
 	far, near := 0, 0
 	for _, g := range s.groups[:min(len(s.groups), s.rules.Settings.K)] {
-		if g.marks[g.top] < 2 || 2*g.marks[g.top] <= len(g.top.pins) {
+		if g.localNames[g.top] < 2 || 2*g.localNames[g.top] <= len(g.top.pins) {
 			continue
 		}
 		for _, it := range thin(g.top.items) {

@@ -66,8 +66,8 @@ func (s *sample) wordingOf(g *group) *wording {
 		for word := range strings.SplitSeq(t.name.key, " ") {
 			if s.facilities.In(word) {
 				w.sorts[word] = w.sorts[word] || !street
-			} else if word[0] != '#' && (len(word) > 3 || len(word) == 3 && s.small() && t.name.standing > plain && !unicode.IsDigit(rune(word[0]))) {
-				w.words[word] += min(int(t.name.standing), 1)
+			} else if word[0] != '#' && (len(word) > 3 || len(word) == 3 && s.small() && t.name.class > plain && !unicode.IsDigit(rune(word[0]))) {
+				w.words[word] += min(int(t.name.class), 1)
 			}
 		}
 	}
@@ -104,7 +104,7 @@ func (s *sample) placeGiven(top *name, members []*item) ownPlace {
 		return aHouse
 	case most(func(u use) bool { return u.whole && u.phrase.Address }):
 		return aCorner
-	case s.isBuilding(top) && top.standing == landmark && !s.isStreet(top) && most(inFull):
+	case s.isBuilding(top) && top.class == landmark && !s.isStreet(top) && most(inFull):
 		return aBuilding
 	case most(func(u use) bool { return u.whole && s.isStreet(u.name) }):
 		return aStreet

@@ -19,7 +19,7 @@ const (
 	lift = 4
 )
 
-// claim is the pins of one kind, in one area, that have one mark.
+// claim is the pins of one kind, in one area, that have one local name.
 type claim struct {
 	name *name
 	pins []*item
@@ -45,9 +45,9 @@ func (c census) sum(cells []cell, kind feature.Kind) (n int) {
 	return n
 }
 
-// findMarks gives each pin the names that belong to its area, and returns the
+// findLocalNames gives each pin the names that belong to its area, and returns the
 // claims that several pins share, commonest name first.
-func (s *sample) findMarks() []claim {
+func (s *sample) findLocalNames() []claim {
 	counts := census{}
 	for _, it := range s.pins {
 		counts[censusKey{s.areaCell(it), it.Kind}]++
@@ -60,13 +60,13 @@ func (s *sample) findMarks() []claim {
 		pins := filter(n.pins, func(it *item) bool {
 			return slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && u.whole })
 		})
-		if n.district || len(pins) == 0 || len(pins) == 1 && n.standing == plain {
+		if n.district || len(pins) == 0 || len(pins) == 1 && n.class == plain {
 			continue
 		}
 		var largest claim
 		for _, c := range s.claimsOf(n, pins, counts) {
 			for _, it := range c.pins {
-				it.marks = append(it.marks, n)
+				it.localNames = append(it.localNames, n)
 			}
 			if len(c.pins) > 1 {
 				claims = append(claims, c)
@@ -80,8 +80,8 @@ func (s *sample) findMarks() []claim {
 		}
 	}
 	for _, it := range s.pins {
-		it.lead = it.leadMark()
-		it.named = len(it.marks) > 0 || slices.ContainsFunc(it.uses, func(u use) bool { return u.standing > plain && !u.name.district })
+		it.lead = it.leadLocalName()
+		it.named = len(it.localNames) > 0 || slices.ContainsFunc(it.uses, func(u use) bool { return u.class > plain && !u.name.district })
 	}
 	return claims
 }
@@ -95,13 +95,13 @@ func (s *sample) rarityOf(c claim) odds {
 	switch {
 	case n.kindWord:
 		return 0
-	case n.standing == plain || n.standing == proper && s.kinds.Of(mainKind(c.pins)).Person():
+	case n.class == plain || n.class == proper && s.kinds.Of(mainKind(c.pins)).Person():
 		return min(rarity, surest/2) // it may be any word, or a first name
 	}
 	return rarity
 }
 
-// claimsOf returns the parts of pins, which all use n, for which n is a mark.
+// claimsOf returns the parts of pins, which all use n, for which n is a local name.
 func (s *sample) claimsOf(n *name, pins []*item, counts census) []claim {
 	if len(pins) == 1 {
 		return []claim{{name: n, pins: pins}}

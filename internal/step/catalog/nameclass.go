@@ -10,14 +10,14 @@ import (
 	"crest/internal/step/feature"
 )
 
-// Standing is how surely a phrase is the name of something.
-type Standing int8
+// NameClass is how surely a phrase is the name of something.
+type NameClass int8
 
-// The standings, from the least sure.
+// The classes, from the least sure.
 const (
-	Plain    Standing = iota // words that the lexicon does not know
-	Proper                   // written as a name or a hashtag
-	Landmark                 // in the gazetteer, or built on a facility such as "bridge"
+	Plain    NameClass = iota // words that the lexicon does not know
+	Proper                    // written as a name or a hashtag
+	Landmark                  // in the gazetteer, or built on a facility such as "bridge"
 )
 
 // Facilities holds the words that landmarks' names are built on, each with how far such a place reaches.
@@ -59,8 +59,8 @@ func (f Facilities) Broad(name string) (broad bool) {
 	return broad
 }
 
-// Standing judges p.
-func (f Facilities) Standing(p *feature.Phrase) Standing {
+// NameClass judges p.
+func (f Facilities) NameClass(p *feature.Phrase) NameClass {
 	if p.Listed || f.In(p.Names[0]) {
 		return Landmark
 	}
@@ -77,7 +77,7 @@ func proper(text string) bool {
 	return strings.HasPrefix(text, "#") || unicode.IsUpper(initial) || unicode.IsDigit(initial) || initial >= utf8.RuneSelf && unicode.Is(unicode.Lo, initial)
 }
 
-// named is a quicker test for a standing above Plain.
+// named is a quicker test for a class above Plain.
 func (f Facilities) named(p *feature.Phrase) bool {
 	return p.Listed || proper(p.Text) || f.In(p.Names[0])
 }
@@ -105,6 +105,6 @@ func (f Facilities) Vague(report *feature.Features, sceneM int64) bool {
 	const townScenes = 4
 	inTown := report.Source == feature.Gazetteer && int64(report.PrecisionM) > townScenes*sceneM
 	return !Precise(report, sceneM) && !slices.ContainsFunc(report.Phrases, func(p *feature.Phrase) bool {
-		return f.Standing(p) > Plain && (!p.Listed || !inTown)
+		return f.NameClass(p) > Plain && (!p.Listed || !inTown)
 	})
 }
