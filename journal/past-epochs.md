@@ -58,6 +58,14 @@ so two wrong scores came out as one wrong cut. And it broke a tie by an ID that 
 Two later ones were too: a form that broke off in its photo takes one seq for its text and another for the retry, and a query by kind
 does not count a denial that its sender followed with a report of another kind.
 
+The first of those excuses was too wide: it covered any retried form, and now needs a photo and an attempt that got no answer. `crest verify` was also too kind. A loss that failed no step,
+as a clone's, excused the first wrong ranking after it, however late; the doubt now ends where the fold agrees with a checkpoint. And it was once too harsh: a clone brings a revision even
+of a complete ranking, whose neighbours' snapshots the fold had dropped.
+
+Two of three runs of a build that drafts every push and keeps nearly all votes on disk broke `exact`, and neither mechanism was to blame. A gazetteer had reached a cloudlet between a Learn
+and a late Rank that had no Learn of its own. Its unpinned reports then named "Quoruslut Hall", which the catalog did not know yet, and an event lost about one report in a hundred for an epoch.
+A Learn now rereads the names as soon as the rules change. Giving such a Rank a Learn would have cost a late ranking two more exchanges. An event that is founded in between, from old readers alone, still has the gap.
+
 The stranger's name was first blamed on rare names, which Rank never learns. Giving one step's reports to `Grow` alone showed the cause.
 
 A cloudlet once stayed out for 19 s after a hub's restart. The hub answers unproven packets once a second, and the old session's probes drew

@@ -38,17 +38,17 @@ var plants = []plant{
 	},
 	{
 		name: "a bound off by one", file: "rounds/bounds/events.go",
-		edits:  [][2]string{{"k.upper < threshold", "k.upper <= threshold"}},
+		edits:  [][2]string{{"t.upper < max(threshold, 1)", "t.upper <= threshold"}},
 		breaks: history.Exact,
 	},
 	{
 		name: "a tie goes to the younger event", file: "rounds/bounds/events.go",
-		edits:  [][2]string{{"cmp.Compare(a.key, b.key)", "cmp.Compare(b.key, a.key)"}},
+		edits:  [][2]string{{"cmp.Compare(b.lower, a.lower)", "cmp.Or(cmp.Compare(b.lower, a.lower), b.index-a.index)"}},
 		breaks: history.Exact,
 	},
 	{
 		name: "a false complete", file: "rounds/proposal.go",
-		edits:  [][2]string{{"if !a.includes(peer) &&", "if !a.includes(peer) && peer.link == nil &&"}},
+		edits:  [][2]string{{"range a.in.Absent {", "range a.in.Absent {\nif c.byID[id].link != nil { continue }"}},
 		faults: []string{"cut"}, breaks: history.Partial,
 	},
 	{
@@ -88,7 +88,7 @@ var plants = []plant{
 	},
 	{
 		name: "a viewer reads phone numbers", file: "hub/redact/redact.go",
-		edits:  [][2]string{{"text = phone.ReplaceAllLiteralString(text, hiddenPhone)", ""}},
+		edits:  [][2]string{{"text = width.Fold.String(text)", "if text = width.Fold.String(text); len(text) > 0 { return text }"}},
 		breaks: history.ShutOut,
 	},
 	{
@@ -123,6 +123,13 @@ func (p plant) overlay(t *testing.T) string {
 		t.Fatal(err)
 	}
 	return overlay
+}
+
+// The long test is seldom run, and the code moves on.
+func TestEachPlantedBugStillFitsTheCode(t *testing.T) {
+	for _, p := range plants {
+		t.Run(p.name, func(t *testing.T) { p.overlay(t) })
+	}
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
