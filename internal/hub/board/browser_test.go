@@ -25,7 +25,7 @@ import (
 )
 
 // patience is how long a loaded machine may take over anything.
-const patience = 30 * time.Second
+const patience = time.Minute
 
 // browser is shared, since it is slow to start. Each test has a tab with its own storage.
 var browser context.Context

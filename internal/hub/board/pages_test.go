@@ -347,3 +347,14 @@ func TestAPhoneKeepsPinsInViewAndItsPlaceInTheList(t *testing.T) {
 	b.until("history.back(), true")
 	b.until("$('.event') && leftAt > 1000 && scrollY === leftAt && !$('#viewer').open")
 }
+
+func TestAPhotoComesAfterItsFetchFailed(t *testing.T) {
+	t.Parallel()
+	h := storm(t, 2)
+	b := open(t, h, apitest.ViewerToken)
+	b.until("$('.event')")
+	b.until(`window.failures = 0, window.fetch = ((real) => (url, options) =>
+		url.includes("/v1/photos/") && failures++ < 2 ? Promise.reject(new TypeError()) : real(url, options))(window.fetch.bind(window))`)
+	h.Shelf.Add(1, "flood")
+	b.until("failures > 2 && $('.photo:not([hidden])')")
+}

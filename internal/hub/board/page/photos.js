@@ -50,11 +50,17 @@ export class Photos {
     tile.hidden = true;
     tile.onclick = () => this.#enlarge(image, url);
     image.onload = () => (tile.hidden = false);
-    this.#board.hub
+    const wanted = () => this.#tiles.get(key)?.tile === tile;
+    const fetchPhoto = () => this.#board.hub
       .fetch(url)
       .then((response) => response.blob())
-      .then((blob) => this.#tiles.get(key)?.tile === tile && (image.src = URL.createObjectURL(blob)))
-      .catch(() => this.#tiles.delete(key)); // the next ranking tries again
+      .then((blob) => wanted() && (image.src = URL.createObjectURL(blob)))
+      .catch((error) => {
+        if (!wanted()) return;
+        if (error instanceof Refusal) this.#tiles.delete(key); // the next ranking tries again
+        else setTimeout(fetchPhoto, pollMs);
+      });
+    void fetchPhoto();
     return { tile, image };
   }
 
