@@ -12,6 +12,8 @@ each would fail more than half of all runs. So the whole suite was run in a loop
 | The short torture, 4 runs in 60 | A report that repeated its unlisted landmark's name was taken to name another place, and lost its position. An event learnt from it alone had none, and a ranking for an area left that report out. | The product's | The landmark places it. |
 | Every page fits every screen | The board finished drawing a past epoch between a change of address and its event, and put the old address back. A click was lost. | The product's | A view is dropped if the address has moved on. |
 | An upgrade from a backup | A photo that was hidden only by its ID came back as a smaller preview, with another ID. | The product's | It stays hidden at any size. |
+| Every page fits every screen, again | Some of 75 photos never showed, while the board had lost its hub. A fetch that failed was tried again only at the next ranking. The cause of the break was not found. | Partly the product's | It is tried again each second. The browser tests wait a minute, and CI runs fewer packages at once. |
+| Folding ignores normal forms | The property tests drew a new seed on each run, and this one drew a Greek symbol, which no word holds. | The test's | Fixed seeds, after a wider search. |
 
 ## A wrong guess
 

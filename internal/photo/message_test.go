@@ -18,6 +18,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 	"pgregory.net/rapid"
 
+	_ "crest/internal/base/seeded"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 )

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	_ "crest/internal/base/seeded"
 )
 
 var sets = rapid.Map(rapid.SliceOf(rapid.StringMatching(`[ab]{0,4}(x{40})?`)), func(s []string) Set {

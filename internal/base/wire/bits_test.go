@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	_ "crest/internal/base/seeded"
 )
 
 const highest = 1<<40 - 1

@@ -11,6 +11,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	_ "crest/internal/base/seeded"
 	"crest/internal/model/geo"
 )
 

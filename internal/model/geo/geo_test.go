@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	_ "crest/internal/base/seeded"
 )
 
 func haversine(p, q Point) float64 {

@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"pgregory.net/rapid"
 
+	_ "crest/internal/base/seeded"
 	"crest/internal/model/report"
 	"crest/internal/model/reportfile"
 )

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	_ "crest/internal/base/seeded"
 )
 
 var origin = time.Unix(1_800_000_000, 0)

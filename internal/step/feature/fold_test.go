@@ -3,11 +3,13 @@ package feature
 import (
 	"strings"
 	"testing"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 	"pgregory.net/rapid"
 
+	_ "crest/internal/base/seeded"
 	"crest/internal/model/rules"
 )
 
@@ -79,6 +81,13 @@ func TestLookalikesAreNoListedPlace(t *testing.T) {
 func TestFoldingIgnoresNormalForms(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		text := rapid.StringMatching(`[\p{Latin}\p{Greek}\p{Cyrillic}\p{Hangul}\p{Katakana}\p{Han}]{1,6}`).Draw(t, "text")
+		// A symbol ends a word, so it is never folded.
+		text = strings.Map(func(r rune) rune {
+			if unicode.IsSymbol(r) {
+				return -1
+			}
+			return r
+		}, text)
 		want := string(appendFolded(nil, text))
 		if got := string(appendFolded(nil, norm.NFD.String(text))); got != want {
 			t.Fatalf("%+q gives %+q, and decomposed %+q", text, want, got)

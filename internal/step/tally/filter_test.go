@@ -7,6 +7,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"pgregory.net/rapid"
 
+	_ "crest/internal/base/seeded"
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
 	"crest/internal/step/catalog"
