@@ -255,7 +255,16 @@ func TestADiskSwappedUnderLoadIsRestoredUnaided(t *testing.T) {
 	l := m.startLoad()
 	l.runOn(t)
 	older := m.image(m.cloudlet)
+	// A cloudlet whose mirror had fallen behind is rightly data-lost after the swap.
+	needMirrored := func() {
+		for _, r := range l.receipts.Range {
+			if !r.(receipt).Mirrored {
+				t.Skip("the machine is too loaded for the mirror to keep up")
+			}
+		}
+	}
 	for _, image := range []string{"", older} {
+		needMirrored()
 		m.await("that is complete", complete)
 		l.runOn(t)
 		m.swapDisk(m.cloudlet, image)
@@ -263,11 +272,7 @@ func TestADiskSwappedUnderLoadIsRestoredUnaided(t *testing.T) {
 	}
 	l.runOn(t)
 	l.stop()
-	for _, r := range l.receipts.Range {
-		if !r.(receipt).Mirrored {
-			t.Skip("the machine is too loaded for the mirror to keep up")
-		}
-	}
+	needMirrored()
 	m.wantCounted(int(l.sent.Load()))
 	m.wantHeldBy(m.cloudlet, l, everyReceipt)
 }
