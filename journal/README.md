@@ -7,7 +7,7 @@ went wrong on the way. Figures here belong to the day they were taken. Current o
 | Subject | Decisions |
 |---|---|
 | The rounds | [bounds](bounds.md), [floors](floors.md), [shorter push](shorter-push.md), [step as a coroutine](step-as-a-coroutine.md), [when to learn](when-to-learn.md), [light loads](light-loads.md), [cold start](cold-start.md), [fallback](fallback.md), [catching up](catching-up.md), [shortest epoch](shortest-epoch.md), [Learn and Rank](learn-and-rank.md), [any input](any-input.md), [counting every report](counting-every-report.md), [past epochs](past-epochs.md), [rules in the background](rules-in-the-background.md), [resumed push](resumed-push.md), [on demand](on-demand.md), [drafts](drafts.md), [slowest rankings](slowest-rankings.md) |
-| Events | [reading reports](reading-reports.md), [clustering](clustering.md), [mixture](mixture.md), [stable IDs](stable-ids.md), [other habits](other-habits.md), [identity blind test](identity-blind-test.md), [second blind world](second-blind-world.md), [scripted cases](scripted-cases.md), [scoring](scoring.md), [workloads](workloads.md), [one likelihood](one-likelihood.md), [small scenes](small-scenes.md), [absence](absence.md), [rare names](rare-names.md), [trained reader](trained-reader.md), [places](places.md), [large gazetteer](large-gazetteer.md), [mentions and evacuees](mentions-and-evacuees.md) |
+| Events | [reading reports](reading-reports.md), [clustering](clustering.md), [mixture](mixture.md), [stable IDs](stable-ids.md), [other habits](other-habits.md), [identity blind test](identity-blind-test.md), [second blind world](second-blind-world.md), [scripted cases](scripted-cases.md), [scoring](scoring.md), [workloads](workloads.md), [one likelihood](one-likelihood.md), [small scenes](small-scenes.md), [absence](absence.md), [rare names](rare-names.md), [trained reader](trained-reader.md), [places](places.md), [large gazetteer](large-gazetteer.md), [mentions and evacuees](mentions-and-evacuees.md), [fresh wide inputs](fresh-wide-inputs.md) |
 | Links | [ranking lane](ranking-lane.md), [link handshake](link-handshake.md), [link budget](link-budget.md), [difficult networks](difficult-networks.md) |
 | Cloudlets | [report store](report-store.md), [store repair](store-repair.md), [cuts and clocks](cuts-and-clocks.md), [mirror](mirror.md), [cloudlet under load](cloudlet-under-load.md), [hot paths](hot-paths.md), [the form](citizens-form.md), [local network](local-network.md) |
 | Hubs | [ledger](ledger.md), [hub failover](hub-failover.md), [lost hub disks](lost-hub-disks.md), [API and board](api-and-board.md), [hub clock](hub-clock.md), [cluster identity](cluster-identity.md), [rulings once](rulings-once.md), [what a viewer sees](what-a-viewer-sees.md), [why not ranked](why-not-ranked.md) |

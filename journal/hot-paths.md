@@ -110,3 +110,8 @@ commit of its own, and wakes an idle process. The commit, with its two syncs, is
 HTTP 12%, and the benchmark itself 23%, most of it its HTTP client and scheduler. The emulated links do not show. Reading the words is under 10%.
 So the cost is the kernel's for each request, and it did not fall measurably. One sync a commit would need a log in front of bbolt. Waiting
 to gather a commit would slow every sender that waits for its receipt.
+
+## A cloudlet reads each report up to three times
+
+On an idle machine a cloudlet on 2 cores took 9,100 reports a second, against 12,400 or more at e62e221. A profile gives 35% of its time to reading: 16% for the vote, 12% for the receipt's
+warning about the pin, and 10% for the scan for calls. Reading once and sharing the result should bring it back over 10,000. That has not been built.

@@ -119,3 +119,17 @@ save the new catalog before they counted, and now do that afterwards.
 
 - **A shorter lead** would make rising events rarer in 20 s epochs, where it hides 40% of the reports. Below 8 s Learn loses its sample of rare names, and five-minute epochs would gain nothing.
 - **Lagging at 0.6 s** when a link is silent would start a recount 0.3 s sooner. A busy cloudlet took up to 0.25 s to answer, and it is the one that holds the surge.
+
+## On real processes, before this work
+
+80 cloudlets on 8 cores, 20 s epochs, three runs of four timed epochs, alternately with e62e221. Cells are each run's worst, in seconds. Today's are in [docs/performance.md](../docs/performance.md).
+
+| Case | At 15b428e | e62e221 |
+|---|---|---|
+| A sudden event | 1.98, 3.42, 1.94 | 3.24, 3.86, 2.90 |
+| Flat scores | 0.88, 1.36, 2.55 | 0.52, 1.14, 0.55 |
+| A tenth failing | 2.55, 1.29, 1.29 | 1.26, 2.69, 2.69 |
+| Loss in bursts | 1.40, 1.44, 5.70 | 1.24, 1.34, 9.04 |
+| The leader killed | 2.30, 2.76, 2.20 | 5.11, 6.15, 8.15 |
+| A dense city | 4.25, 5.14, 2.86 | 34, 21, 15 |
+| One photo of each event; three | 3.6, 3.7, 5.1; 4.2, 4.7, over 15 | 4.8, 3.8, 4.3; 4.8, 7.1, 9.0 |

@@ -14,6 +14,7 @@ each would fail more than half of all runs. So the whole suite was run in a loop
 | An upgrade from a backup | A photo that was hidden only by its ID came back as a smaller preview, with another ID. | The product's | It stays hidden at any size. |
 | Every page fits every screen, again | Some of 75 photos never showed, while the board had lost its hub. A fetch that failed was tried again only at the next ranking. The cause of the break was not found. | Partly the product's | It is tried again each second. The browser tests wait a minute, and CI runs fewer packages at once. |
 | Folding ignores normal forms | The property tests drew a new seed on each run, and this one drew a Greek symbol, which no word holds. | The test's | Fixed seeds, after a wider search. |
+| A disk swapped under load | The cloudlet came back as `data-lost`, in a run that took 39 s to reach what takes 5. That is right if its mirror had fallen behind, for which the test skipped, but only at its end. No log was kept, so this is not proved. | Probably the test's | It checks before each swap. |
 
 ## A wrong guess
 
