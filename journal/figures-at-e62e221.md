@@ -117,11 +117,11 @@ Twelve epochs may hold no rare one. So crest's daily p99 under [Goals](#goals) i
 
 On flat scores crest takes one round and pulls no partial score, where TPUT takes three and pulls 96,396. Their busiest links carry 8,053 and 9,173 IP bytes.
 
-![Delay by percentile of epochs, at three kinds of loss](../docs/delay.svg)
+![Delay by percentile of epochs, at three kinds of loss](delay.svg)
 
 The text and the counts sent ahead are not drawn, since they lie on crest's line.
 
-![Bytes against the rate of reports](../docs/load.svg)
+![Bytes against the rate of reports](load.svg)
 
 ### Where an alternative wins
 
@@ -218,7 +218,7 @@ Seeds 1 to 100,000 of the [simulation](../docs/benchmark.md#simulation) all pass
 
 ## On separate machines
 
-One run of each, by [the method](../journal/scale.md): three 4-core hubs and one-core cloudlets, for 2 warm-up and 36 timed epochs of 20 s.
+One run of each, by [the method](../docs/scale.md): three 4-core hubs and one-core cloudlets, for 2 warm-up and 36 timed epochs of 20 s.
 Each epoch replays five minutes of reports. Links carry 64 to 512 kbps under `tbf`, with a 600 ms round trip and 2% loss each way.
 With `--photo-share 0.07`, real photos arrive about as fast as they would in real time.
 
