@@ -34,7 +34,7 @@ func regionalFire(i int) scene {
 func (r *rig) busyRegion() {
 	const events = 130
 	for i := range events {
-		r.tell(i%2*third, regionalFire(i), 18)
+		r.tellAtOnce(i%2*third, regionalFire(i), 18)
 	}
 	r.tell(near, quietFire, 2)
 	r.tell(far, quietFire, 2)
