@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
@@ -41,8 +42,8 @@ import (
 // neighbours with it.
 const (
 	fileName = "ledger.db"
-	// Format 3 added Learn steps and snapshots. Formats 1 and 2 are read as they are.
-	format = "3"
+	// Each format adds facts and fields to the one before, so the earlier ones are read as they are.
+	format = "4"
 
 	metaBucket     = "meta"
 	factsBucket    = "facts"
@@ -68,7 +69,7 @@ var (
 	decompressor, _ = zstd.NewReader(nil)
 )
 
-func readable(stored string) bool { return stored == "1" || stored == "2" || stored == format }
+func readable(stored string) bool { return slices.Contains([]string{"1", "2", "3", format}, stored) }
 
 // trimEvery bounds how much of the file a backup or a snapshot leaves mapped into memory.
 const trimEvery = 8 << 20
