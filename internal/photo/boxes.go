@@ -40,7 +40,8 @@ func uint16At(data []byte, offset int) uint16 {
 }
 
 // meta is the boxes that describe a HEIC file's items. Its methods know only
-// two-byte item numbers, which is what phones write.
+// two-byte item numbers, which is what phones write. Each searches all the boxes,
+// so none may be called in a loop over an upload's own.
 type meta []byte
 
 func metaOf(file []byte) meta { return afterVersion(findBox(file, "meta")) }

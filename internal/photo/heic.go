@@ -73,8 +73,9 @@ func (m meta) pieceLimit(item uint16) int {
 
 // thumbnail finds one whose long side is at least side.
 func (m meta) thumbnail(side int) (item uint16, ok bool) {
+	primary := m.primary()
 	for item, shows := range m.references("thmb") {
-		if slices.Contains(shows, m.primary()) {
+		if slices.Contains(shows, primary) {
 			size := m.size(item)
 			return item, max(size.X, size.Y) >= side && m.fits(item)
 		}
@@ -84,8 +85,9 @@ func (m meta) thumbnail(side int) (item uint16, ok bool) {
 
 // tiles gives the primary image's tiles, row by row, if it has any.
 func (m meta) tiles() []uint16 {
+	primary := m.primary()
 	for item, parts := range m.references("dimg") {
-		if item == m.primary() {
+		if item == primary {
 			return parts
 		}
 	}
