@@ -21,7 +21,7 @@ const (
 	setsFile       = "held.cache"
 	vocabularyFile = "vocabulary.cache"
 	// heldFormat begins each file. It covers the encoding of the rules and the scheme too.
-	heldFormat = "crest-held/4"
+	heldFormat = "crest-held/5"
 )
 
 func (f heldFiles) sets() (sets rounds.Sets) {
