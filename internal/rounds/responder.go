@@ -97,6 +97,14 @@ func NewResponderWith(id string, library *Library, frame entries.Set, sets Sets,
 	}
 }
 
+// ForgetLog keeps only the rules and the schemes. It must follow any rewrite of the log.
+func (r *Responder) ForgetLog() {
+	*r = Responder{
+		id: r.id, library: r.library, frames: r.frames, schemes: r.schemes,
+		vocabularies: r.vocabularies, askedIn: r.askedIn, partial: r.partial, readers: r.readers,
+	}
+}
+
 // Sets returns the frames and the schemes that the cloudlet holds.
 func (r *Responder) Sets() (sets Sets) {
 	for i := range message.Slots {
