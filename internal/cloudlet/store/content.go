@@ -31,6 +31,8 @@ func asSent(content []byte) []byte {
 // withIDSuffix returns content whose id has a suffix, and still fits its limit.
 func withIDSuffix(content []byte, suffix uint64) []byte {
 	r, photos, _ := decodeContent(content) // It has passed its checksum.
-	r.ID = fmt.Sprintf("%.100s~%016x", r.ID, suffix)
+	r.ID = suffixed(r.ID, suffix)
 	return encodeContent(&r, photos)
 }
+
+func suffixed(id string, suffix uint64) string { return fmt.Sprintf("%.100s~%016x", id, suffix) }

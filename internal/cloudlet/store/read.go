@@ -19,6 +19,17 @@ type Saved struct {
 	Photos int
 	// Received is its stamp, by the hub's clock. It is zero until a hub has been heard.
 	Received time.Time
+	// Origin is the hash of its record, if it has no id.
+	Origin uint64
+}
+
+// Identity names the report among its reporter's for good, whatever becomes of its seq.
+// A report without an id gets this one if a merge moves it.
+func (s Saved) Identity() string {
+	if s.Report.ID != "" {
+		return s.Report.ID
+	}
+	return suffixed("", s.Origin)
 }
 
 // Scan calls fn for the reports with after < seq <= through, in order, and stops
@@ -40,6 +51,9 @@ func (s *Store) Scan(after, through uint64, fn func(Saved) error) error {
 				return corruptReport(after)
 			}
 			saved := Saved{Seq: after, Report: content, Photos: len(photos)}
+			if content.ID == "" {
+				saved.Origin = r.hash
+			}
 			if after <= timeline.Stamped {
 				saved.Received = timeline.StampOf(after, r.reading).Time()
 			}
