@@ -166,6 +166,10 @@ func (k *Keeper) follow(ctx context.Context, s *session) error {
 			return ctx.Err()
 		case photo := <-photos:
 			err = s.pullPhoto(k.log, photo)
+		case ask := <-k.log.PhotoAsks():
+			var all bool
+			all, err = s.pushPhotos(k.log, ask.Photos)
+			ask.Sent <- all
 		case <-beat.C:
 			k.repair(ctx, lease, s.fetch)
 			if err = k.ping(ctx, s, k.covered()); !k.covered() {

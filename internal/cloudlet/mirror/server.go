@@ -197,7 +197,7 @@ func answer(ctx context.Context, log *store.Store, k kind, body []byte) ([]byte,
 		if len(body) != len(store.Digest{}) {
 			return nil, wire.ErrMalformed
 		}
-		return photoOrNothing(log, store.Digest(body)), nil
+		return photoOrNothing(log, store.Digest(body))
 	}
 	seq, err := decodeNumber(body)
 	if err != nil {
@@ -224,12 +224,13 @@ func answerAt(ctx context.Context, log *store.Store, k kind, seq uint64) ([]byte
 	return nil, fmt.Errorf("a request of kind %d: %w", k, wire.ErrMalformed)
 }
 
-// photoOrNothing lets a report travel without a photo that is lost.
-func photoOrNothing(log *store.Store, d store.Digest) []byte {
+// photoOrNothing lets a report travel without a photo that is known to be lost. After
+// any other error the photo may still be there, and the report must wait for it.
+func photoOrNothing(log *store.Store, d store.Digest) ([]byte, error) {
 	data, err := log.PhotoFile(d)
-	if err != nil {
-		slog.Error("cannot read a photo; check the disk", "photo", fmt.Sprintf("%x", d), "error", err)
-		return nil
+	if store.PhotoLost(err) {
+		slog.Error("a photo is missing or damaged; check the disk", "photo", fmt.Sprintf("%x", d), "error", err)
+		return nil, nil
 	}
-	return data
+	return data, err
 }

@@ -136,16 +136,30 @@ func (s *session) push(log *store.Store) (*store.Extract, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, photo := range extract.Photos() {
-		if data := photoOrNothing(log, photo); data != nil {
-			if _, err := s.call(putPhoto, data); err != nil {
-				return nil, err
-			}
-		}
+	if _, err := s.pushPhotos(log, extract.Photos()); err != nil {
+		return nil, err
 	}
 	if _, err := s.call(write, extract.Encode()); err != nil {
 		return nil, err
 	}
 	s.held = extract.Through()
 	return extract, nil
+}
+
+// pushPhotos sends those that are not lost, and reports whether that is all.
+func (s *session) pushPhotos(log *store.Store, photos []store.Digest) (all bool, err error) {
+	all = true
+	for _, photo := range photos {
+		data, err := photoOrNothing(log, photo)
+		if err != nil {
+			return false, err
+		}
+		if data == nil {
+			all = false
+			log.TwinMissedPhoto()
+		} else if _, err := s.call(putPhoto, data); err != nil {
+			return false, err
+		}
+	}
+	return all, nil
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -183,6 +184,18 @@ func (s *Store) PhotoFile(d Digest) ([]byte, error) {
 		return nil, fmt.Errorf("it fails its checksum: %w", ErrCorrupt)
 	}
 	return data, err
+}
+
+// PhotoLost reports whether an error of PhotoFile proves that the store does not have the photo.
+func PhotoLost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) }
+
+// replaceLost takes from a retry the photos that have been lost since the report was saved.
+func (s *Store) replaceLost(uploads []*Upload) {
+	for _, u := range uploads {
+		if _, err := s.PhotoFile(u.digest); PhotoLost(err) {
+			_ = s.keepPhotos([]*Upload{u}) // The report's receipt holds without it.
+		}
+	}
 }
 
 // KeepPhoto makes durable a photo from the log's twin, ahead of its report.

@@ -19,12 +19,12 @@ type Submission struct {
 	Kept []Digest
 }
 
-func (sub Submission) encode() []byte {
+func (sub Submission) digests() []Digest {
 	digests := slices.Clone(sub.Kept)
 	for _, u := range sub.Photos {
 		digests = append(digests, u.digest)
 	}
-	return encodeContent(sub.Report, digests)
+	return digests
 }
 
 // Result is what became of a Submission.
@@ -58,12 +58,13 @@ func (s *Store) Save(ctx context.Context, r *report.Report, photos [][]byte) (se
 
 // SaveAll is Save for many reports, in order and in one commit.
 func (s *Store) SaveAll(ctx context.Context, submissions []Submission) []Result {
-	rewinds := s.rewinds.Load()
+	rewinds, missed := s.rewinds.Load(), s.twin.missedPhotos.Load()
 	results := s.saveHere(ctx, submissions)
 	// Repeats wait too, since the first answer may still be waiting.
 	if slices.ContainsFunc(results, func(r Result) bool { return r.Seq != 0 }) && s.awaitTwin() && rewinds == s.rewinds.Load() {
-		for i := range results {
-			results[i].Mirrored = results[i].Seq != 0
+		for i, r := range results {
+			photosWentAlong := !r.Repeated && missed == s.twin.missedPhotos.Load()
+			results[i].Mirrored = r.Seq != 0 && (photosWentAlong || s.awaitTwinPhotos(submissions[i].digests()))
 		}
 	}
 	return results
@@ -73,11 +74,15 @@ func (s *Store) saveHere(ctx context.Context, submissions []Submission) []Result
 	req := &request{done: make(chan struct{})}
 	results := make([]Result, len(submissions))
 	for i, sub := range submissions {
-		p := newPending(sub.Report, sub.encode(), &results[i])
+		p := newPending(sub.Report, encodeContent(sub.Report, sub.digests()), &results[i])
 		if len(sub.Photos) > 0 {
 			// Looking first keeps a retry or a conflict from writing photos.
 			if s.term.Load().mode == Numbering {
-				if results[i] = s.findOriginal(p); results[i] != (Result{}) {
+				results[i] = s.findOriginal(p)
+				if results[i].Repeated {
+					s.replaceLost(sub.Photos)
+				}
+				if results[i] != (Result{}) {
 					continue
 				}
 			}

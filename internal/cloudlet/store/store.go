@@ -115,6 +115,7 @@ func open(dir string, role role, machine clock.Machine) (*Store, error) {
 		dir: dir, role: role, machine: machine, space: newSpace(dir), damage: newDamage(),
 		saves: make(chan *request), tasks: make(chan func()),
 		closing: make(chan struct{}), stopped: make(chan struct{}),
+		twin: twin{photoAsks: make(chan PhotoAsk)},
 	}
 	s.term.Store(newTerm(Paused))
 	s.close = sync.OnceValue(func() error {

@@ -23,6 +23,40 @@ type twin struct {
 
 	// cut is a moment up to which the copy has had every cut.
 	cut atomic.Int64
+
+	// missedPhotos counts those that the copy was not sent along with their reports.
+	missedPhotos atomic.Uint64
+	photoAsks    chan PhotoAsk
+}
+
+// PhotoAsk asks for photos to be sent to the copy. Sent, which has room, takes whether it has them all.
+type PhotoAsk struct {
+	Photos []Digest
+	Sent   chan<- bool
+}
+
+// PhotoAsks gives the photos that receipts are waiting for.
+func (s *Store) PhotoAsks() <-chan PhotoAsk { return s.twin.photoAsks }
+
+// TwinMissedPhoto notes that the copy is about to get a report without one of its photos.
+func (s *Store) TwinMissedPhoto() { s.twin.missedPhotos.Add(1) }
+
+// awaitTwinPhotos has photos sent to the copy, and reports whether it has them.
+func (s *Store) awaitTwinPhotos(photos []Digest) bool {
+	if len(photos) == 0 {
+		return true
+	}
+	sent, timeout := make(chan bool, 1), time.After(TwinPatience)
+	for asks := s.twin.photoAsks; ; {
+		select {
+		case asks <- PhotoAsk{photos, sent}:
+			asks = nil
+		case all := <-sent:
+			return all
+		case <-timeout:
+			return false
+		}
+	}
 }
 
 func (t *twin) get() (commit uint64, moved <-chan struct{}) {
