@@ -43,7 +43,9 @@ func (f Facilities) In(name string) bool {
 }
 
 // IsLandmark reports whether p is built on a facility, and is no hashtag.
-func (f Facilities) IsLandmark(p *feature.Phrase) bool { return p.Text[0] != '#' && f.In(p.Names[0]) }
+func (f Facilities) IsLandmark(p *feature.Phrase) bool {
+	return !strings.HasPrefix(p.Text, "#") && f.In(p.Names[0])
+}
 
 // Broad reports whether a normalised name is of a street, a river or a district,
 // which may hold several events.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"crest/internal/model/geo"
 	"crest/internal/step/feature"
@@ -122,7 +123,7 @@ func (m *Matcher) likeliestNear(f *feature.Features) int {
 	// A rough pin gives way to a proper name that no event goes by, and a pin at a
 	// shelter, which says where the sender is, to any name.
 	proper := func(p *feature.Phrase) bool {
-		return !p.Listed && p.Text[0] != '#' && m.facilities.NameClass(p) > Plain
+		return !p.Listed && !strings.HasPrefix(p.Text, "#") && m.facilities.NameClass(p) > Plain
 	}
 	if m.namesLandmark(f) || slices.ContainsFunc(f.Phrases, proper) || f.Source == feature.Site && len(f.Phrases) > 0 || int64(f.PrecisionM) > MaxCoarseScenes*m.sceneM {
 		return -1

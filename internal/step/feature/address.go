@@ -259,9 +259,6 @@ func (r *reading) wholeAddress() (address, bool) {
 	if !slices.ContainsFunc(r.tokens, func(t token) bool { return t.and || t.own.joinsAddress && isDigit(t.raw[0]) }) {
 		return address{}, false
 	}
-	if slices.ContainsFunc(r.tokens, func(t token) bool { return t.own.key == "" }) {
-		return address{}, false
-	}
 	a, ok := r.readAddress(0, true)
 	return a, ok && a.to == len(r.tokens)
 }

@@ -87,7 +87,7 @@ func (r *reading) listedAddress(p *Phrase, a address) *Phrase {
 	for _, name := range p.Names {
 		if names := r.gazetteer.named(xxhash.Sum64String(name)); len(names) > 0 {
 			place, ambiguous := r.gazetteer.nearest(names, nil, nil)
-			if listed := r.listedPhrase(place); !ambiguous && !p.OtherHouse(listed.Names[0]) {
+			if listed := r.listedPhrase(place); !ambiguous && len(listed.Names) > 0 && !p.OtherHouse(listed.Names[0]) {
 				r.hits = slices.Insert(r.hits, 0, hit{from: a.from, to: a.to, place: place})
 				return listed
 			}

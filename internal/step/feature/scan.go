@@ -133,9 +133,15 @@ func wordLength(text string) int {
 	return n
 }
 
+// isWordRune is false at a word's start for a letter that folds to nothing, such as the apostrophe in "ʼ05".
 func isWordRune(r rune, inside bool) bool {
-	return r >= utf8.RuneSelf && (unicode.IsLetter(r) || unicode.IsDigit(r) ||
-		inside && unicode.IsMark(r) && !unicode.Is(unicode.Variation_Selector, r))
+	switch {
+	case r < utf8.RuneSelf:
+		return false
+	case unicode.IsLetter(r) || unicode.IsDigit(r):
+		return inside || !isApostrophe(r) && folded(r) != ""
+	}
+	return inside && unicode.IsMark(r) && !unicode.Is(unicode.Variation_Selector, r)
 }
 
 func continuesWord(before string, r rune, rest string) bool {

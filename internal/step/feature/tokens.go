@@ -206,7 +206,12 @@ func (t *token) abbreviated() bool {
 	return t.leads() && len(t.own.text) == maxAbbreviation+1 && !strings.ContainsAny(t.own.text[maxAbbreviation:], "aiou")
 }
 
+// add appends a token, unless its word folds to nothing. So every token has a first
+// byte in its spelling and its key, and no name has an empty word.
 func (r *reading) add(raw string, w *word, g gap, tag bool) {
+	if w.text == "" {
+		return
+	}
 	t := token{raw: raw, own: w, as: w, class: w.class, gap: g, shape: caseOf(raw), tag: tag, initial: g >= comma}
 	if n := len(r.tokens); n > 0 && g == period {
 		if last := &r.tokens[n-1]; last.own.translated() && len(last.own.text) <= maxAbbreviation || last.abbreviated() {

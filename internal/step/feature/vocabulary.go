@@ -128,7 +128,11 @@ func newWord(text string, c class) *word {
 	return w
 }
 
-func (w *word) setKey(key string) { w.key, w.hash = key, xxhash.Sum64String(key) }
+// setKey keeps w's own spelling in place of an empty key, which a lexicon's entry may fold to.
+func (w *word) setKey(key string) {
+	w.key = cmp.Or(key, w.text)
+	w.hash = xxhash.Sum64String(w.key)
+}
 
 func (w *word) translated() bool { return w.class == facility || w.class == modifier || w.noun }
 

@@ -63,7 +63,7 @@ func (s *sample) wordingOf(g *group) *wording {
 		address := t.users[0].addressFor(t.name)
 		street := address != nil || s.isStreet(t.name)
 		w.street, w.corner = w.street || street, w.corner || address != nil && isCorner(address)
-		for word := range strings.SplitSeq(t.name.key, " ") {
+		for word := range strings.FieldsSeq(t.name.key) {
 			if s.facilities.In(word) {
 				w.sorts[word] = w.sorts[word] || !street
 			} else if word[0] != '#' && (len(word) > 3 || len(word) == 3 && s.small() && t.name.class > plain && !unicode.IsDigit(rune(word[0]))) {
