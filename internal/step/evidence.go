@@ -111,10 +111,10 @@ func (r *run) addEvidence(samples [][]tally.Drawn) {
 	}
 	e.items = make([]learn.Evidence, 0, len(e.items))
 	for i, sample := range samples {
-		// Of a vote that is drawn twice, the denser sample gives the weight.
+		// Of a vote that is drawn twice, the denser sample gives the weight. A later word has none.
 		all := slices.Concat(e.drawn[i], sample)
 		slices.SortFunc(all, func(a, b tally.Drawn) int {
-			return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Weight, b.Weight))
+			return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(min(b.Weight, 1), min(a.Weight, 1)), cmp.Compare(a.Weight, b.Weight))
 		})
 		e.drawn[i] = slices.CompactFunc(all, func(a, b tally.Drawn) bool { return a.Seq == b.Seq })
 		e.items = r.appendItems(e.items, i, e.drawn[i])
@@ -123,12 +123,12 @@ func (r *run) addEvidence(samples [][]tally.Drawn) {
 
 // appendItems appends a producer's reports of trouble, as learning takes them.
 func (r *run) appendItems(items []learn.Evidence, producer int, drawn []tally.Drawn) []learn.Evidence {
-	site := r.Rules.Site(r.Producers[producer].ID)
+	site, corrected := r.Rules.Site(r.Producers[producer].ID), tally.Corrected(drawn)
 	for _, d := range drawn {
-		if d.Stance == feature.Happening && r.scheme.Admits(&d.Features, site) {
+		if d.Stance == feature.Happening && d.Weight > 0 && r.scheme.Admits(&d.Features, site) {
 			items = append(items, learn.Evidence{
 				Features: d.Features, Site: site, Producer: producer, Seq: d.Seq,
-				Reporter: uint64(producer)<<32 | uint64(d.Voice()), Value: d.Value, Weight: d.Weight,
+				Reporter: uint64(producer)<<32 | uint64(d.Voice()), Value: d.Value, Weight: d.Weight, Corrected: corrected[d.Seq],
 			})
 		}
 	}
@@ -175,10 +175,16 @@ func (e *evidence) match(c *catalog.Catalog, s *tally.Scheme) {
 	})
 	e.matchedTo, e.matched, e.added = c, e.items, false
 	e.scores, e.unmatched = make([]uint64, len(s.Events)), nil
+	var ended map[uint64]bool
 	for i, event := range e.events {
-		if item := &e.items[i]; event >= 0 {
+		item := &e.items[i]
+		if i == 0 || item.Producer != e.items[i-1].Producer {
+			ended = s.Ended(e.drawn[item.Producer], item.Site)
+		}
+		item.Ended = ended[item.Seq]
+		if event >= 0 && !item.Corrected && !item.Ended {
 			e.scores[event] += item.Weight * s.Events[event].Weight
-		} else if guard.Guarded(&item.Features) {
+		} else if event < 0 && guard.Guarded(&item.Features) {
 			e.unmatched = append(e.unmatched, item)
 		}
 	}

@@ -21,12 +21,11 @@ const (
 	lookGuards, lookVotes = 8, 128
 )
 
-// settle scores the events, and makes sure that no other is hiding. When it returns,
-// every guard is lighter than the last ranked event or is listed as unresolved. Once learning
-// has seen every unmatched report, all guards count as divided.
+// settle scores the events, and makes sure that no other is hiding. When it returns, every guard
+// and every leftover is lighter than the last ranked event, or is listed as unresolved.
 //
 // Each change of the scheme after the cut costs the fleet another count, so there is
-// at most one: for a surge since the learning cut, or else for heavy guards.
+// at most one after the first count, and none that takes a sample after a surge.
 func (r *run) settle() error {
 	surged, err := r.prepare()
 	if err != nil {
@@ -40,7 +39,16 @@ func (r *run) settle() error {
 		}
 		return r.settle()
 	}
-	if err == nil && len(heavy) > 0 && !surged {
+	switch {
+	case err != nil:
+	case r.seenAll():
+		if len(r.counts) == 1 && len(r.leftovers()) > 0 {
+			heavy, err = r.relearn()
+		}
+	case surged:
+	case r.collapsed():
+		heavy, err = r.resample()
+	case len(heavy) > 0:
 		heavy, err = r.examine(heavy)
 	}
 	if err == nil {
@@ -49,13 +57,58 @@ func (r *run) settle() error {
 	return err
 }
 
+// collapsed reports whether the count's threshold is under the bar that the evidence led learning to set.
+func (r *run) collapsed() bool {
+	return r.evidence.taken && learn.EnterBelow*r.threshold() < r.forecast().Threshold
+}
+
+// resample is relearn, with a sample of the unmatched votes that suits the counted threshold.
+func (r *run) resample() ([]guard.Sum, error) {
+	stride := max(r.strideFor(r.threshold()), r.top.Unmatched.Mass/(lookGuards*lookVotes))
+	if r.top.Unmatched.Reports <= lookGuards*lookVotes {
+		stride = 1
+	}
+	if err := r.take(tally.Query{At: tally.Final, Stride: stride, Unmatched: r.scheme}); err != nil {
+		return nil, err
+	}
+	return r.relearn()
+}
+
+// relearn founds the events that the counted scores leave room for, and weighs again.
+func (r *run) relearn() ([]guard.Sum, error) {
+	if err := r.growLate(nil); err != nil {
+		return nil, err
+	}
+	return r.weigh()
+}
+
 // weigh scores the events, and returns the guards that are too heavy.
 func (r *run) weigh() (heavy []guard.Sum, err error) {
 	f := r.forecast()
-	if err = r.count(f); err != nil || r.seenAll() || !r.evidence.taken && !f.Guards {
+	if err = r.countScheme(f); err != nil || r.seenAll() || !r.evidence.taken && !f.Guards {
 		return nil, err
 	}
 	return r.source.Guards(r.scheme, r.least(), mostHeavy)
+}
+
+// countScheme is count, and notes the scheme.
+func (r *run) countScheme(f Forecast) error {
+	if !slices.Contains(r.counts, r.scheme.Digest) {
+		r.counts = append(r.counts, r.scheme.Digest)
+	}
+	return r.count(f)
+}
+
+// countedScores returns the ranked events' scores if the scheme is the last one counted, or else nil.
+func (r *run) countedScores() map[catalog.ID]uint64 {
+	if len(r.counts) == 0 || r.counts[len(r.counts)-1] != r.scheme.Digest {
+		return nil
+	}
+	scores := map[catalog.ID]uint64{}
+	for _, e := range r.top.Events {
+		scores[r.scheme.Events[e.Index].ID] = e.Score
+	}
+	return scores
 }
 
 // least returns the weight from which a guard is too heavy, or its forecast until a count.
@@ -67,9 +120,9 @@ func (r *run) least() uint64 {
 	return f.Least(r.threshold(), r.top.Unmatched)
 }
 
-// seenAll reports whether learning has seen every unmatched report.
+// seenAll reports whether the evidence holds every unmatched report. Its own are among those of the count.
 func (r *run) seenAll() bool {
-	return r.top.Unmatched.Reports == 0 || r.learnt && r.top.Unmatched.Reports == uint64(len(r.evidence.unmatched))
+	return r.top.Unmatched.Reports == 0 || r.top.Unmatched.Reports == uint64(len(r.evidence.unmatched))
 }
 
 // unseen reports whether a group could rank, although it is too light for the guards.
@@ -140,6 +193,7 @@ func (r *run) growBy(heavy []guard.Sum, most int) error {
 	}
 	known, before := r.catalog, r.weightUnder(heavy)
 	lesson := r.learnInput()
+	lesson.Counted = r.countedScores()
 	// Learning must see everything once, and always where it stands in for the guards.
 	if len(heavy) > 0 && r.learnt && !r.evidenceIsWhole() {
 		lesson.Heavy = r.focus(heavy)
@@ -171,52 +225,58 @@ func (r *run) weightUnder(guards []guard.Sum) (weight uint64) {
 }
 
 func (r *run) listUnresolved(heavy []guard.Sum) {
-	if r.weighLatest(); r.seenAll() {
-		heavy = r.piles()
-	}
+	r.weighLatest()
 	for _, g := range heavy {
-		r.unresolved = append(r.unresolved, r.describe(g))
-	}
-	if len(heavy) == mostHeavy {
-		r.unresolved = append(r.unresolved, ranking.Unresolved{Guard: "more", Score: heavy[len(heavy)-1].Score})
+		r.unresolved = append(r.unresolved, describe(g, r.under(g.Key)))
 	}
 	if !r.seenAll() {
 		for _, g := range r.surges(r.least()) {
 			if r.divided[g.Key] {
-				r.unresolved = append(r.unresolved, r.describe(g))
+				r.unresolved = append(r.unresolved, describe(g, r.under(g.Key)))
 			}
 		}
 	}
+	guards := r.unresolved
+	for _, g := range r.leftovers() {
+		if !slices.ContainsFunc(guards, func(u ranking.Unresolved) bool { return u.Guard == g.guard.String() }) {
+			r.unresolved = append(r.unresolved, g.unresolved())
+		}
+	}
+	slices.SortStableFunc(r.unresolved, func(a, b ranking.Unresolved) int { return cmp.Compare(b.Score, a.Score) })
+	r.unresolved = shortened(r.unresolved, r.least())
 	if r.unseen() || r.putOff && r.seenAll() {
-		r.unresolved = append(r.unresolved, ranking.Unresolved{Guard: "unexamined", Score: min(r.least(), r.top.Unmatched.Mass*r.Rules.MaxWeight())})
+		r.unresolved = append(r.unresolved, ranking.Unresolved{Guard: unexamined, Score: min(r.least(), r.top.Unmatched.Mass*r.Rules.MaxWeight())})
 	}
 }
 
-// piles returns the guards that are heavy and cannot be divided, given evidence that holds every
-// unmatched report. Learning has made no event of them, as of a placeholder coordinate.
-func (r *run) piles() (heavy []guard.Sum) {
-	sums, least := tally.NewGuardSums(), r.least()
+// shortened sums up the end of a long list, which is heaviest first, as "more". That
+// is what passes mostHeavy, or all that is lighter than least if it is a crowd of small troubles.
+func shortened(list []ranking.Unresolved, least uint64) []ranking.Unresolved {
+	const mostLight = 8
+	more := func(score uint64) ranking.Unresolved { return ranking.Unresolved{Guard: "more", Score: score} }
+	light := slices.IndexFunc(list, func(u ranking.Unresolved) bool { return u.Score < least })
+	switch {
+	case light >= 0 && light < mostHeavy && len(list)-light > mostLight:
+		return append(list[:light], more(list[light].Score))
+	case len(list) >= mostHeavy:
+		return append(list[:mostHeavy], more(list[mostHeavy-1].Score))
+	}
+	return list
+}
+
+// under returns the unmatched evidence that a guard holds, the latest first.
+func (r *run) under(key guard.Key) []*learn.Evidence {
 	var keys []guard.Key
-	for _, item := range r.evidence.unmatched {
-		keys = guard.Finest(keys[:0], &item.Features)
-		sums.Add(keys, item.Reporter, item.Value*r.Rules.MaxWeight())
-	}
-	for key, score := range sums.Scores {
-		if score >= least && r.top.Unmatched.Reports > 0 {
-			heavy = append(heavy, guard.Sum{Key: key, Score: score})
-		}
-	}
-	return guard.Heaviest(heavy, mostHeavy)
+	return slices.DeleteFunc(slices.Concat(r.gained.items, r.evidence.unmatched), func(item *learn.Evidence) bool {
+		keys = guard.All(keys[:0], &item.Features)
+		return !slices.Contains(keys, key)
+	})
 }
 
-// describe gives an unresolved guard a place and a name from its newest evidence.
-func (r *run) describe(g guard.Sum) ranking.Unresolved {
+// describe gives an unresolved guard a place and a name from its evidence.
+func describe(g guard.Sum, items []*learn.Evidence) ranking.Unresolved {
 	u := ranking.Unresolved{Guard: g.Key.String(), Score: g.Score}
-	var keys []guard.Key
-	for _, item := range slices.Concat(r.gained.items, r.evidence.unmatched) {
-		if keys = guard.All(keys[:0], &item.Features); !slices.Contains(keys, g.Key) {
-			continue
-		}
+	for _, item := range items {
 		if u.Location == nil && item.Source != feature.Nowhere {
 			lat, lon := item.Place.Degrees()
 			u.Location = &ranking.Location{Lat: lat, Lon: lon}

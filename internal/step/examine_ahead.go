@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"crest/internal/base/entries"
 	"crest/internal/step/catalog"
 	"crest/internal/step/guard"
 	"crest/internal/step/learn"
@@ -48,6 +49,8 @@ type ahead struct {
 	gained      gained
 	// putOff is true if learning has found events that might rank, and left them to the next epoch.
 	putOff bool
+	// counts holds the schemes that the step has counted under, in order.
+	counts []entries.Digest
 }
 
 const (
@@ -116,7 +119,7 @@ func (r *run) prepare() (surged bool, err error) {
 	if f.Guards {
 		// A surge to twice the likely threshold needs no count to show it, and that might take a pull.
 		if f.Threshold == 0 || len(r.surges(2*r.least())) == 0 {
-			if err = r.count(f); err != nil {
+			if err = r.countScheme(f); err != nil {
 				return false, err
 			}
 		}
@@ -150,7 +153,8 @@ func (r *run) unmatchedStride(most uint64) uint64 {
 // be twice the one in hand, or would complete it.
 func (r *run) sparserThan(stride uint64) bool {
 	if stride == 1 {
-		return !r.evidenceIsWhole()
+		// A thin sample may hold no unmatched vote at all.
+		return slices.ContainsFunc(r.evidence.items, func(item learn.Evidence) bool { return item.Weight > item.Value })
 	}
 	const one = 16
 	var drawn uint64

@@ -140,6 +140,10 @@ func Learn(in Input, source Source) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Matching shows which votes have ended.
+	if err := r.rebuildScheme(); err != nil {
+		return nil, err
+	}
 	lesson := r.learnInput()
 	lesson.Naming = naming
 	var changes []ranking.Change

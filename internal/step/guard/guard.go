@@ -42,7 +42,8 @@ func Heaviest(sums []Sum, limit int) []Sum {
 var thirds = [...]uint32{15, 12, 10, 8, 6}
 
 const (
-	shifts       = 3
+	// Shifts is how many windows of each size hold a point.
+	Shifts       = 3
 	districtSize = 6144
 )
 
@@ -81,13 +82,18 @@ func (t Table) Keys(keys []Key, f *feature.Features) []Key {
 
 // All appends every guard that a report could count under, whichever are divided.
 func All(keys []Key, f *feature.Features) []Key {
-	return walk(keys, f, func(Key) (counts, finer bool) { return true, true })
+	return walk(keys, f, everyGuard)
 }
 
-// Finest appends the guards of a report that cannot be divided.
-func Finest(keys []Key, f *feature.Features) []Key {
-	return walk(keys, f, func(key Key) (counts, finer bool) { return !key.Divisible(), true })
+// Windows returns those around p, for a kind or else for any, from the coarsest to the finest. The whole earth is left out.
+func Windows(p geo.Point, kind feature.Kind) []Key {
+	return route(everyGuard).windows(nil, p, kind)[1:]
 }
+
+// OfName returns a name's own guard.
+func OfName(name string) Key { return nameKey(xxhash.Sum64String(name)) }
+
+func everyGuard(Key) (counts, finer bool) { return true, true }
 
 // route says whether a report counts under a guard, and whether it goes on to finer ones.
 type route func(Key) (counts, finer bool)
@@ -134,10 +140,10 @@ func (r route) windows(keys []Key, p geo.Point, kind feature.Kind) []Key {
 	keys, finer := r.take(keys, windowKey(uint64(kind), uint64(kind), 0))
 	for level := 0; finer && level < len(thirds); level++ {
 		divided := 0
-		for shift := range uint32(shifts) {
+		for shift := range uint32(Shifts) {
 			third := thirds[level]
-			size, offset := uint32(shifts)<<third, shift<<third
-			column, row := (x-offset)>>third/shifts, (y-offset)>>third/shifts
+			size, offset := uint32(Shifts)<<third, shift<<third
+			column, row := (x-offset)>>third/Shifts, (y-offset)>>third/Shifts
 			left, bottom := column*size+offset, row*size+offset
 			district := scatter(uint64(left/districtSize)<<32 | uint64(bottom/districtSize))
 			corner := scatter(uint64(level)<<56 | uint64(kind)<<48 | uint64(column)<<24 | uint64(row))
@@ -162,9 +168,9 @@ func (r route) name(keys []Key, name string) []Key {
 			longest = word
 		}
 	}
-	keys, finer := r.take(keys, nameKey(xxhash.Sum64String(longest)))
+	keys, finer := r.take(keys, OfName(longest))
 	if finer {
-		keys, _ = r.take(keys, nameKey(xxhash.Sum64String(name)))
+		keys, _ = r.take(keys, OfName(name))
 	}
 	return keys
 }

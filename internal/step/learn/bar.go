@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"maps"
 	"slices"
 	"sort"
 
@@ -23,9 +24,9 @@ type bar struct {
 }
 
 const (
-	// An event enters at last/enterBelow and leaves at last/leaveBelow. One that
+	// EnterBelow sets where an event enters: at last/EnterBelow. It leaves at last/leaveBelow. One that
 	// shields its reports from a heavier event enters at last/shieldBelow.
-	enterBelow  = 3
+	EnterBelow  = 3
 	shieldBelow = 8
 	leaveBelow  = 10
 	// A rising event enters at last/risingBelow.
@@ -37,19 +38,7 @@ const (
 )
 
 func (d *draft) newBar(s *sample, priors []*prior) *bar {
-	closed, overlay := map[*group]bool{}, d.Overlay()
-	for _, p := range priors {
-		_, ranked := d.in.Ranked[overlay.Shown(p.ID)]
-		if _, ruled := overlay.Closing(p.ID); ruled && !ranked {
-			closed[p.heir] = true
-		}
-	}
-	b := &bar{kinds: s.kinds, k: s.rules.Settings.K}
-	for _, g := range s.groups {
-		if !closed[g] {
-			b.scores = append(b.scores, g.score)
-		}
-	}
+	b := &bar{kinds: s.kinds, k: s.rules.Settings.K, scores: d.likelyScores(s, priors)}
 	if len(b.scores) >= b.k {
 		b.last = b.scores[b.k-1]
 	}
@@ -57,10 +46,56 @@ func (d *draft) newBar(s *sample, priors []*prior) *bar {
 		b.fresh = uint64(set.Window)
 		b.freshShare = b.shareOfFresh(s.items)
 	}
-	// Closed groups take up places too.
-	b.k += count(s.groups, func(g *group) bool { return closed[g] })
 	return b
 }
+
+// likelyScores returns the scores that the groups would be ranked with, highest first. Ended votes and closed
+// events add nothing, and groups that are shown as one event have one score.
+func (d *draft) likelyScores(s *sample, priors []*prior) (scores []int64) {
+	shownAs, closed, overlay := map[*group]catalog.ID{}, map[*group]bool{}, d.Overlay()
+	for _, p := range priors {
+		id := overlay.Shown(p.ID)
+		_, ranked := d.in.Ranked[id]
+		if _, ruled := overlay.Closing(p.ID); ruled && !ranked {
+			closed[p.heir] = true
+		}
+		if p.live && shownAs[p.heir] == 0 {
+			shownAs[p.heir] = id
+		}
+	}
+	threshold, ofEvent := d.countedThreshold(s.rules.Settings.K), map[catalog.ID]int64{}
+	for _, g := range s.groups {
+		_, mass := votes(filter(g.members(), stands))
+		score := mass * int64(s.kinds.Of(g.kind).Weight)
+		switch id := shownAs[g]; {
+		case closed[g]:
+		case id != 0:
+			ofEvent[id] += score
+		default:
+			scores = append(scores, score)
+		}
+	}
+	for id, score := range ofEvent {
+		if exact, ranked := d.in.Counted[id]; ranked {
+			score = int64(exact)
+		} else if d.in.Counted != nil {
+			score = min(score, threshold)
+		}
+		scores = append(scores, score)
+	}
+	sortDown(scores, func(score int64) int64 { return score })
+	return scores
+}
+
+// countedThreshold returns the last of k counted scores, or zero if there are fewer.
+func (d *draft) countedThreshold(k int) int64 {
+	if len(d.in.Counted) < k {
+		return 0
+	}
+	return int64(slices.Min(slices.Collect(maps.Values(d.in.Counted))))
+}
+
+func stands(it *item) bool { return !it.Ended }
 
 // place returns how many groups are heavier than score.
 func (b *bar) place(score int64) int {
@@ -71,9 +106,9 @@ func (b *bar) place(score int64) int {
 func (b *bar) admits(g *group, place int) bool {
 	reporters, _ := votes(g.members())
 	if !g.certain() {
-		return reporters >= fewestSampled && (enterBelow*g.score >= b.last || risingBelow*g.score >= b.last && b.rising(g))
+		return reporters >= fewestSampled && (EnterBelow*g.score >= b.last || risingBelow*g.score >= b.last && b.rising(g))
 	}
-	return enterBelow*g.score >= b.last && (place < enterRanks*b.k || reporters > 1 && 10*g.score >= 9*b.last)
+	return EnterBelow*g.score >= b.last && (place < enterRanks*b.k || reporters > 1 && 10*g.score >= 9*b.last)
 }
 
 // rising reports whether g has twice the usual share of this epoch's votes. It may

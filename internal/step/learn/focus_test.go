@@ -20,7 +20,8 @@ func TestGrowUnderHeavyGuards(t *testing.T) {
 
 	w.tell(append(city, crowd{event: "sudden", n: 100, text: "fire at Cypress School|fire", at: at(5000, 0), scatterM: 30})...)
 	in := w.input()
-	in.Heavy = guard.Finest(nil, &in.Evidence[len(in.Evidence)-2].Features)
+	sudden := in.Evidence[len(in.Evidence)-2]
+	in.Heavy = filter(guard.Windows(sudden.Place, sudden.Kind), func(key guard.Key) bool { return !key.Divisible() })
 	if evidence, _ := narrowed(before, in); 2*len(evidence) > len(in.Evidence) {
 		t.Errorf("it looks at %d of %d items", len(evidence), len(in.Evidence))
 	}

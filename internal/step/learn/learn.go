@@ -42,6 +42,9 @@ type Evidence struct {
 	// Value is the report's vote, and Weight the score that it stands for. They
 	// are equal if it was certain to be drawn.
 	Value, Weight uint64
+	// Corrected is true if its sender has replaced it, so that it says nothing. Ended is true if
+	// they have denied it or given the all-clear: it shows where its event is, but adds to no score.
+	Corrected, Ended bool
 }
 
 // Input is what a catalog is learnt from.
@@ -60,6 +63,8 @@ type Input struct {
 	Producers, Absent []string
 	// Ranked holds the exact scores of the latest ranking.
 	Ranked map[catalog.ID]uint64
+	// Counted, unless nil, holds those of this epoch's own count under the catalog. They take the place of estimates.
+	Counted map[catalog.ID]uint64
 	// Trail holds reports that rankings have counted, and Told the announcements that it has yet to hear.
 	Trail trail.Trail
 	Told  []ranking.Change

@@ -25,9 +25,12 @@ func (d *draft) reconcile(s *sample) {
 	}
 	var newcomers []*prior
 	room := max(s.mostEvents()-len(d.Events), s.rules.Settings.K)
-	for i, g := range s.groups {
+	tied := map[int64]int{}
+	for _, g := range s.groups {
+		place := bar.place(g.score) + tied[g.score]
+		tied[g.score]++
 		switch rivals := rivalsFor[g]; {
-		case len(newcomers) == room || rivals != nil && rivals[0].live || !d.isNew(s, g, bar, i):
+		case len(newcomers) == room || rivals != nil && rivals[0].live || !d.isNew(s, g, bar, place):
 		case rivals == nil:
 			newcomers = append(newcomers, &prior{heir: g})
 		default:

@@ -167,6 +167,9 @@ func (s *sample) addItems(evidence []Evidence) {
 	items := make([]item, 0, len(evidence))
 	for i := range evidence {
 		e := &evidence[i]
+		if e.Corrected {
+			continue
+		}
 		key := saying{reporter: e.Reporter, kind: e.Kind, where: cellOf(e.Place, s.sceneM)}
 		if len(e.Phrases) > 0 {
 			key.name = e.Phrases[0].Text

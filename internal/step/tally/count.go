@@ -155,7 +155,7 @@ func (w *Window) of(reporters map[uint64]bool) *Window {
 // count under the scheme's guards.
 func (w *Window) Latest(s *Scheme) func(stride uint64, limit int) (drawn []Drawn, floor uint64) {
 	return func(stride uint64, limit int) ([]Drawn, uint64) {
-		return w.Sample(Query{At: Final, Stride: stride, Unmatched: s, after: w.Cuts.LearnCut}, limit)
+		return w.Sample(Query{At: Final, Stride: stride, Unmatched: s, after: w.Cuts.LearnCut, alone: true}, limit)
 	}
 }
 

@@ -17,7 +17,8 @@ import (
 // Query describes a sample of votes, drawn by hash in proportion to their
 // value. A stride is the mass that one drawn vote stands for: at a stride of 1
 // every vote is drawn, and a longer stride draws a subset of a shorter one.
-// Only a stride of 1 draws the votes that are no report of trouble.
+// Only a stride of 1 draws the votes that are no report of trouble, but any
+// sample brings the corrections and disputes that may have ended its own.
 type Query struct {
 	At Moment
 	// Stride applies to every vote that the query covers, unless Guards is set.
@@ -33,12 +34,15 @@ type Query struct {
 
 	// after leaves out the votes up to it.
 	after uint64
+	// alone leaves out the senders' later words.
+	alone bool
 }
 
 // Drawn is a vote in a sample.
 type Drawn struct {
 	*Vote
 	// Value is the vote's own value, and Weight the mass that it stands for.
+	// That is zero if it came only as its sender's later word on another.
 	Value, Weight uint64
 }
 
@@ -62,7 +66,10 @@ func (w *Window) Sample(q Query, limit int) (drawn []Drawn, floor uint64) {
 			}
 		}
 		if size <= limit {
-			slices.Reverse(drawn)
+			drawn = w.withLaterWords(q, drawn)
+			size = len(drawn)
+		}
+		if size <= limit {
 			return drawn, floor
 		}
 		drawn, floor = nil, max(lightest+lightest/8+1, lightest*uint64(size)/uint64(max(limit, 1)))
@@ -73,8 +80,15 @@ func (w *Window) Sample(q Query, limit int) (drawn []Drawn, floor uint64) {
 // any part of the window's votes that holds the whole result, it gives that
 // same result, so a hub can cache votes and need not be sent one twice.
 func (w *Window) SampleFrom(q Query, floor uint64) []Drawn {
-	drawn := slices.Collect(w.draw(q, floor))
-	slices.Reverse(drawn)
+	return w.withLaterWords(q, slices.Collect(w.draw(q, floor)))
+}
+
+// withLaterWords completes what draw has yielded, and puts it in order of rising Seq.
+func (w *Window) withLaterWords(q Query, drawn []Drawn) []Drawn {
+	if !q.alone {
+		drawn = append(drawn, w.laterWords(q.At, drawn)...)
+	}
+	slices.SortFunc(drawn, bySeq)
 	return drawn
 }
 

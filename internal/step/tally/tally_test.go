@@ -142,7 +142,7 @@ func TestCountFollowsTheContract(t *testing.T) {
 				}
 			}
 		}
-		for _, d := range w.SampleFrom(Query{At: Final, Stride: 1, Unmatched: scheme}, 1) {
+		for _, d := range w.SampleFrom(Query{At: Final, Stride: 1, Unmatched: scheme, alone: true}, 1) {
 			if want.Unmatched.Add(Load{1, d.Value}); d.Seq > w.Cuts.LearnCut {
 				latest = append(latest, d)
 			}
