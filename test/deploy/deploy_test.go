@@ -50,6 +50,7 @@ func TestDeployments(t *testing.T) {
 		run(fmt.Sprint(hubs, " hubs after a theft"), func(r *rig) { deploy(r, hubs).replaceStolenHub() })
 		for _, from := range []string{"disk", "backup"} {
 			run(fmt.Sprint(hubs, " hubs of e62e221 from ", from), func(r *rig) { r.upgradeRelease(fmt.Sprint(hubs), from == "backup") })
+			run(fmt.Sprint(hubs, " hubs of 62bce8a from ", from), func(r *rig) { r.upgradeWithCalls(fmt.Sprint(hubs), from == "backup") })
 			for _, archive := range archives {
 				run(fmt.Sprint(hubs, " hubs of ", archive, " from ", from), func(r *rig) { r.upgrade(archive, fmt.Sprint(hubs), from == "backup") })
 			}

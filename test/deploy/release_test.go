@@ -44,7 +44,7 @@ func (r *rig) upgradeRelease(name string, fromBackup bool) {
 	if got, want := rows(r.await(old.hub, "[p0 p1] [p2] 16")), rows(&old.Latest); !slices.Equal(got, want) {
 		r.Errorf("the events were %q, and are %q", want, got)
 	}
-	old.checkRecord()
+	old.checkRecord("rename[E-1] false merge[E-2 E-3] false resolve[E-4] false split[E-5] false")
 	old.checkPhotos(fromBackup)
 	old.checkTokens()
 	r.checkUpgraded(c, old.hub, !fromBackup)
@@ -60,7 +60,11 @@ func (r *rig) upgradeRelease(name string, fromBackup bool) {
 		r.Errorf("new reports went to %s, %q", top.ID, top.Title)
 	}
 	stop()
-	// Only the steps of an earlier computation may be left unchecked.
+	r.verifyUpgraded(name)
+}
+
+// verifyUpgraded lets only the steps of an earlier computation go unchecked.
+func (r *rig) verifyUpgraded(name string) {
 	if out, err := r.try("verify", "--dir", name); err != nil && (!strings.Contains(out, "equal the centralized computation") || strings.Contains(out, " 0 rankings")) {
 		r.Errorf("verify gave %v: %s", err, out)
 	}
@@ -141,7 +145,7 @@ func rows(r *ranking.Ranking) (list []string) {
 	return list
 }
 
-func (r *released) checkRecord() {
+func (r *released) checkRecord(rulings string) {
 	if was := must(r.hub.Revision(r.Context(), r.Latest.Epoch, r.Latest.Revision)); !slices.Equal(rows(was), rows(&r.Latest)) {
 		r.Errorf("a published ranking became %q", rows(was))
 	}
@@ -149,7 +153,7 @@ func (r *released) checkRecord() {
 	for _, ruling := range must(r.hub.Rulings(r.Context())) {
 		actions = append(actions, fmt.Sprint(ruling.Action, ruling.Events, ruling.Undone || ruling.Lapsed))
 	}
-	if got := strings.Join(actions, " "); got != "rename[E-1] false merge[E-2 E-3] false resolve[E-4] false split[E-5] false" {
+	if got := strings.Join(actions, " "); got != rulings {
 		r.Error("the rulings are", got)
 	}
 	var now struct{ Changes []ranking.Change }
