@@ -37,6 +37,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Hub {{ $labels.instance }} cannot write its ledger. Check its disk."
+      - alert: CrestLedgerDamaged
+        expr: crest_hub_ledger_damaged == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The ledger of hub {{ $labels.instance }} is damaged, so it gives no backup. `crest status` names the remedy."
       - alert: CrestHubDiskLow
         expr: crest_hub_disk_free_bytes / crest_hub_disk_size_bytes < 0.1
         for: 5m

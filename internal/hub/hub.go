@@ -54,9 +54,10 @@ type hub struct {
 	owed atomic.Uint64
 	// certificate is nil at a hub that serves plain HTTP.
 	certificate *tls.Certificate
-	// node and port are nil at a lone hub.
-	node *consensus.Node
-	port *link.Port
+	// node, port and reach are nil at a lone hub.
+	reach *reach
+	node  *consensus.Node
+	port  *link.Port
 	// sharedTCP is set if cloudlets whose UDP is blocked call on the API's port.
 	sharedTCP *link.SharedTCP
 	// links is nil while the hub does not lead.
@@ -160,6 +161,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 	h.node = consensus.New(consensus.Options{
 		Dir: h.cfg.Dir, Network: network, Ledger: h.ledger, Witness: h.witness, OnClocks: h.clock.hear, Clocks: h.clock.tell,
 	})
+	h.reach = newReach(h.ledger, h.port, network, h.node)
 	h.asker.share(network, func() string { return h.node.Status().Leader })
 	hubState := func() api.HubState { return api.HubState(h.node.Status()) }
 	return h.serve(ctx, hubState, func(ctx context.Context) error { return h.node.Run(ctx, h.lead) })

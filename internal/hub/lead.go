@@ -107,6 +107,9 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		})
 	})
 	group.Go(func() error { return remembered.run(ctx) })
+	if h.reach != nil {
+		group.Go(func() error { return h.reach.watch(ctx, links) })
+	}
 	group.Go(func() error {
 		if err := h.confirm(ctx, remembered); err != nil || ctx.Err() != nil {
 			return err

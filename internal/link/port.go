@@ -35,11 +35,13 @@ type Port struct {
 
 // visitor is an enrolled cloudlet, as a hub that does not lead sees it.
 type visitor struct {
-	key  ed25519.PublicKey
-	work *rate.Limiter // of handshakes
+	key     ed25519.PublicKey
+	keyText string
+	work    *rate.Limiter // of handshakes
 
 	mu         sync.Mutex
 	handshakes handshakes
+	heard      hearing
 }
 
 // OpenPort opens a UDP address, for Listeners to use in turn. fleet returns the enrolled cloudlets.
@@ -81,16 +83,26 @@ func (p *Port) Close() (err error) {
 }
 
 func (p *Port) receive(d datagram, from route) {
-	if l := p.listener.Load(); l != nil {
+	l := p.listener.Load()
+	if (d.kind == kindVisit || d.kind == kindHello) && versionIn(d.body) == version {
+		p.hear(d, from, l != nil)
+	}
+	if l != nil {
 		l.receive(d, from)
-	} else if (d.kind == kindVisit || d.kind == kindHello) && versionIn(d.body) == version {
-		if v := p.visitor(d.session.hint()); v != nil {
-			v.mu.Lock()
-			defer v.mu.Unlock()
-			if v.handshakes.find(d.session) != nil || v.work.Allow() {
-				v.handshakes.answer(p.self, v.key, d, from)
-			}
-		}
+	}
+}
+
+// hear notes a hello or a visit, and does the hub's half of the handshake unless it leads.
+func (p *Port) hear(d datagram, from route, leads bool) {
+	v := p.visitor(d.session.hint())
+	if v == nil {
+		return
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.heard.note(d.kind, time.Now())
+	if !leads && (v.handshakes.find(d.session) != nil || v.work.Allow()) {
+		v.handshakes.answer(p.self, v.key, d, from)
 	}
 }
 
@@ -101,7 +113,7 @@ func (p *Port) visitor(hint keyHint) *visitor {
 	if p.visitors[hint] == nil && p.fleet != nil && time.Since(p.readAt) > time.Second {
 		for _, e := range p.fleet() {
 			if key, err := config.ParsePublicKey(e.PublicKey); err == nil && p.visitors[keyHint(key)] == nil {
-				p.visitors[keyHint(key)] = &visitor{key: key, work: rate.NewLimiter(1, maxHandshakes)}
+				p.visitors[keyHint(key)] = &visitor{key: key, keyText: e.PublicKey, work: rate.NewLimiter(1, maxHandshakes)}
 			}
 		}
 		p.readAt = time.Now()

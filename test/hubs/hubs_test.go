@@ -28,6 +28,8 @@ func TestHubs(t *testing.T) {
 	}{
 		{"a killed leader loses no ranking, ruling or photo", 3, killedLeader},
 		{"a paused leader wakes as a follower", 3, pausedLeader},
+		{"a leader that no cloudlet reaches hands over", 3, func(r *rig) { leaderWithoutCloudlets(r, 2) }},
+		{"a leader that one cloudlet does not reach hands over", 3, func(r *rig) { leaderWithoutCloudlets(r, 1) }},
 		{"a hub that is cut off publishes nothing and says so", 3, isolatedLeader},
 		{"an empty disk waits for the leader", 3, func(r *rig) { lostDisk(r, false) }},
 		{"an older disk waits for the leader", 3, func(r *rig) { lostDisk(r, true) }},

@@ -36,6 +36,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	g.set("fresh", "1 if the hub held everything committed in the last 3 s.", oneIf(hubState.fresh()))
 	g.set("leader", "1 if the hub leads, or is alone.", oneIf(hubState.Leader == c.Hub))
 	g.set("ledger_writable", "0 if the last write to the ledger failed.", oneIf(c.Ledger.Err() == nil))
+	g.set("ledger_damaged", "1 while the ledger has damage that no other hub has mended.", oneIf(c.Ledger.Damage() != nil))
 	g.set("clock_skew_seconds", "How far the machine's clock is ahead of the fleet's.", c.clockSkew().Seconds())
 	g.set("clock_jumps", "The jumps of the machine's wall clock since the hub started.", float64(c.clockState().Jumps))
 	g.set("clock_ignored", "1 while the machine's wall clock is being ignored.", oneIf(c.clockState().Warning != ""))

@@ -68,6 +68,8 @@ type status struct {
 	Disk        *disk `json:"disk"`
 	ClockSkewMs int64 `json:"clock_skew_ms"`
 	ClockState
+	// Damage is there while the ledger has damage that no other hub has mended.
+	Damage  string          `json:"damage,omitempty"`
 	Backlog ranking.Backlog `json:"backlog"`
 	// LateEvents is how many /v1/late lists.
 	LateEvents int              `json:"late_events"`
@@ -76,7 +78,14 @@ type status struct {
 
 func (s *server) getStatus(r *http.Request) (any, error) {
 	latest := s.Ledger.Latest()
-	return status{s.summary(r, latest), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.backlog(), len(s.Ledger.OpenLate()), s.cloudlets(latest)}, nil
+	return status{s.summary(r, latest), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.damage(), s.backlog(), len(s.Ledger.OpenLate()), s.cloudlets(latest)}, nil
+}
+
+func (s *server) damage() string {
+	if err := s.Ledger.Damage(); err != nil {
+		return err.Error()
+	}
+	return ""
 }
 
 func (s *server) backlog() ranking.Backlog {

@@ -12,7 +12,10 @@ import (
 	"crest/internal/hub/witness"
 )
 
-var errCatchingUp = errors.New("this hub lost part of its disk, and takes no part in elections until it has caught up")
+var (
+	errCatchingUp = errors.New("this hub lost part of its disk, and takes no part in elections until it has caught up")
+	errResigned   = errors.New("this hub has handed over the lead")
+)
 
 // gate is Raft's transport, less the votes that a hub must not ask for or give.
 // It also sees the requests that a leader's lease rests on.
@@ -28,6 +31,9 @@ type gate struct {
 	admitted chan raft.RPC
 	done     <-chan struct{}
 	lease    lease
+	// resignedIn is the last term whose lead the hub gave up. It does not stand again until abstainsTo.
+	resignedIn atomic.Uint64
+	abstainsTo atomic.Pointer[time.Time]
 }
 
 // newGate brings the disk's term up to the witness, so that the hub follows no
@@ -82,6 +88,8 @@ func (g *gate) refuses(rpc raft.RPC) bool {
 		return !g.mayVote() || request.Term <= g.owed.Term || time.Now().Before(g.mutedTo)
 	case *raft.RequestPreVoteRequest:
 		return !g.mayVote() || time.Now().Before(g.mutedTo)
+	case *raft.TimeoutNowRequest: // it makes a candidate without a pre-vote
+		return !g.mayVote() || g.stalled()
 	}
 	return false
 }
@@ -92,7 +100,11 @@ func (g *gate) filter() {
 		case <-g.done:
 			return
 		case rpc := <-g.NetworkTransport.Consumer():
-			g.admit(rpc)
+			if request, ok := rpc.Command.(*raft.InstallSnapshotRequest); ok {
+				go g.receive(rpc, request.Size)
+			} else {
+				g.admit(rpc)
+			}
 		}
 	}
 }
@@ -106,6 +118,11 @@ func (g *gate) admit(rpc raft.RPC) {
 	if request, ok := rpc.Command.(*raft.AppendEntriesRequest); ok {
 		// Raft would apply entries past the request's last, which may be a deposed leader's.
 		request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
+		// Once entries follow a snapshot, Raft looks for its end in the log alone, and would be sent
+		// the snapshot for ever. It checks nothing for a request that names no entry before.
+		if base := g.store.base.Load(); base != nil && *base == (witness.Position{Term: request.PrevLogTerm, Index: request.PrevLogEntry}) {
+			request.PrevLogEntry, request.PrevLogTerm = 0, 0
+		}
 	}
 	select {
 	case g.admitted <- rpc:
@@ -147,6 +164,9 @@ func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *
 	if g.stalled() {
 		return errStalled
 	}
+	if g.abstains() {
+		return errResigned
+	}
 	return g.NetworkTransport.RequestPreVote(id, to, request, reply)
 }
 
@@ -173,6 +193,9 @@ func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *r
 	return g.insist(raft.Leader, request.Term, func() error {
 		if g.stalled() {
 			return errStalled
+		}
+		if request.Term == g.resignedIn.Load() {
+			return errResigned
 		}
 		sent := time.Now()
 		err := g.NetworkTransport.AppendEntries(id, to, request, reply)

@@ -1,31 +1,22 @@
 package consensus
 
 import (
-	"bytes"
 	"context"
-	"encoding/gob"
 	"errors"
-	"fmt"
-	"io"
-	"io/fs"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/hashicorp/raft"
 
 	"crest/internal/base/sleep"
-	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 )
 
-// BackupFile is where, in a hub's state folder, a backup waits to be loaded
-// into an empty ledger.
-const BackupFile = "restored-backup"
-
-var errNoLeader = errors.New("no hub leads just now; try again in a few seconds, or at another hub")
+var (
+	errNoLeader = errors.New("no hub leads just now; try again in a few seconds, or at another hub")
+	errUnstored = errors.New("the other hubs answer, but have not stored it yet; one may be catching up")
+)
 
 // proposal passes an entry to the leader, and gets its index back.
 const proposal peers.Method[[]byte, uint64] = "/propose"
@@ -39,8 +30,12 @@ func (n *Node) Append(command []byte, forward bool) error {
 	for forward && leader == "" && sleep.For(ctx, leaderTimeout/10) {
 		leader = n.leader()
 	}
-	if !forward || leader == "" || leader == n.Network.Self {
+	if !forward {
 		_, err := n.commit(entry)
+		return err
+	}
+	if leader == "" || leader == n.Network.Self {
+		_, err := n.commitInTime(entry)
 		return err
 	}
 	index, err := proposal.Call(ctx, n.Network, leader, entry)
@@ -57,6 +52,26 @@ func (n *Node) commit(entry []byte) (uint64, error) {
 		return 0, errNoLeader
 	}
 	return n.apply(r, entry)
+}
+
+// commitInTime is commit for an entry that a person or another hub waits for. Raft's own
+// timeout covers only the queue, and a majority may answer heartbeats while it stores nothing.
+func (n *Node) commitInTime(entry []byte) (uint64, error) {
+	type result struct {
+		index uint64
+		err   error
+	}
+	done := make(chan result, 1)
+	go func() {
+		index, err := n.commit(entry)
+		done <- result{index, err}
+	}()
+	select {
+	case r := <-done:
+		return r.index, r.err
+	case <-time.After(commitPatience):
+		return 0, errUnstored
+	}
 }
 
 func (n *Node) apply(r *raft.Raft, entry []byte) (uint64, error) {
@@ -87,7 +102,13 @@ func (n *Node) awaitLeadership(ctx context.Context, r *raft.Raft, lead func(cont
 			case <-r.LeaderCh():
 			case <-ctx.Done():
 			}
-		} else if err := n.leadTerm(ctx, r, lead); err != nil {
+			continue
+		}
+		term := r.CurrentTerm()
+		err := n.leadTerm(ctx, r, term, lead)
+		if h, ok := errors.AsType[*Handover](err); ok {
+			n.resign(ctx, r, term, h)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -95,12 +116,14 @@ func (n *Node) awaitLeadership(ctx context.Context, r *raft.Raft, lead func(cont
 }
 
 // leadTerm runs lead for as long as a majority follows this hub in one term.
-func (n *Node) leadTerm(ctx context.Context, r *raft.Raft, lead func(context.Context) error) error {
-	term := r.CurrentTerm()
-	if err := n.takeOver(r); err != nil {
+func (n *Node) leadTerm(ctx context.Context, r *raft.Raft, term uint64, lead func(context.Context) error) error {
+	if _, err := n.apply(r, []byte{noopEntry}); err != nil { // which applies all that earlier leaders committed
 		slog.Warn("elected, but could not take over", "error", err)
 		sleep.For(ctx, leaderTimeout/10)
 		return nil
+	}
+	if err := n.loadBackup(r); err != nil {
+		return &Handover{To: n.backupHolder(), Why: err.Error()}
 	}
 	slog.Info("this hub leads", "term", term)
 	ctx, end := context.WithCancel(ctx)
@@ -143,43 +166,4 @@ func (n *Node) followedAt(term uint64) time.Time {
 func (n *Node) Leads() bool {
 	r, term := n.raft.Load(), n.ledTerm.Load()
 	return r != nil && r.State() == raft.Leader && r.CurrentTerm() == term && time.Since(n.followedAt(term)) < leaderTimeout
-}
-
-// takeOver applies all that earlier leaders committed. If that leaves the ledger
-// empty, and a backup waits, every hub gets the backup.
-func (n *Node) takeOver(r *raft.Raft) error {
-	if _, err := n.apply(r, []byte{noopEntry}); err != nil || n.Ledger.Reach().Facts > 0 {
-		return err
-	}
-	backup, err := os.Open(filepath.Join(n.Dir, BackupFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err == nil {
-		defer backup.Close()
-		err = install(r, backup)
-	}
-	if err != nil {
-		return fmt.Errorf("loading the backup: %w", err)
-	}
-	_, err = n.apply(r, []byte{noopEntry})
-	return err
-}
-
-// install makes a backup the snapshot that the log goes on from.
-func install(r *raft.Raft, backup *os.File) error {
-	info, err := backup.Stat()
-	if err != nil {
-		return err
-	}
-	index, err := ledger.CopyIndex(io.NewSectionReader(backup, 0, info.Size()))
-	if err != nil {
-		return err
-	}
-	var head bytes.Buffer
-	if err := gob.NewEncoder(&head).Encode(progress{}); err != nil {
-		return err
-	}
-	meta := &raft.SnapshotMeta{Version: raft.SnapshotVersionMax, Index: index, Size: int64(head.Len()) + info.Size()}
-	return r.Restore(meta, io.MultiReader(&head, backup), time.Minute)
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bufio"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -145,9 +144,8 @@ func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
 }
 
 func (m *machine) Restore(file io.ReadCloser) error {
-	var p progress
-	r := bufio.NewReader(file) // as an io.ByteReader, gob reads no further than it must
-	if err := gob.NewDecoder(r).Decode(&p); err != nil {
+	p, r, err := readProgress(file)
+	if err != nil {
 		return m.fail(err)
 	}
 	if err := m.ledger.Load(r); err != nil {

@@ -41,6 +41,10 @@ const (
 	copiedPerEntry = 64 << 10
 	keptEntries    = 256
 	snapshotCheck  = 10 * time.Second
+	// commitPatience is how long a decision waits for a majority that answers, but does not store it.
+	commitPatience = 20 * time.Second
+	// lastWords is how long a stopping hub keeps its connections, to save its budgets.
+	lastWords = 2 * time.Second
 )
 
 // Options are what a Node is made of.
@@ -75,21 +79,23 @@ type Node struct {
 	ledTerm atomic.Uint64
 
 	mu    sync.Mutex
-	heard map[string]witness.Record
+	heard map[string]peerState
 }
 
 // New prepares a Node, and makes it the ledger's log. Run starts it.
 func New(o Options) *Node {
-	n := &Node{Options: o, machine: newMachine(o.Ledger), heard: map[string]witness.Record{}}
+	n := &Node{Options: o, machine: newMachine(o.Ledger), heard: map[string]peerState{}}
 	o.Ledger.Replicate(n)
 	peerStateOf.Serve(o.Network, n.peerState)
-	proposal.Serve(o.Network, n.commit)
+	proposal.Serve(o.Network, n.commitInTime)
+	o.Ledger.MendFrom(n.othersValue)
+	valueAt.Serve(o.Network, n.ownValue)
 	return n
 }
 
 // Run takes part until ctx ends or the hub's disk fails. It calls lead each
 // time that the hub becomes the leader, with a context that ends when it no
-// longer is. If lead returns before that, with nil, it is called again.
+// longer is. If lead returns before that, with nil, it is called again. With a *Handover, another hub leads.
 func (n *Node) Run(ctx context.Context, lead func(context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, id := range n.Network.Others {
@@ -119,8 +125,12 @@ func (n *Node) runRaft(ctx context.Context, lead func(context.Context) error) (e
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
 	n.machine.restored, n.machine.copied = disk.dropReplaced, n.spaceSnapshots
+	// Without its connections a leader stands down, which ends every wait for a commit or a transfer.
+	connected, disconnect := context.WithCancel(context.WithoutCancel(ctx))
+	defer disconnect()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastWords, disconnect) })()
 	transport := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
-		Stream: n.Network.Streams(), Logger: config.Logger, MaxPool: 3, MaxRPCsInFlight: 1, Timeout: 2 * time.Second,
+		Stream: n.Network.Streams(connected), Logger: config.Logger, MaxPool: 3, MaxRPCsInFlight: 1, Timeout: 2 * time.Second,
 	})
 	defer transport.Close()
 	var r *raft.Raft
@@ -139,7 +149,12 @@ func (n *Node) runRaft(ctx context.Context, lead func(context.Context) error) (e
 		return cmp.Or(context.Cause(n.machine.broken), disk.unreadable(err))
 	}
 	n.raft.Store(r)
-	defer func() { err = errors.Join(err, r.Shutdown().Error()) }()
+	defer func() {
+		stopped := r.Shutdown()
+		disconnect()
+		err = errors.Join(err, stopped.Error())
+	}()
+	go disk.snapshots.replaceDamaged(ctx, r)
 	go n.timeElections(ctx, r)
 	return n.awaitLeadership(ctx, r, lead)
 }

@@ -44,10 +44,10 @@ func (n *Node) seedWitness(ctx context.Context) error {
 func (n *Node) othersRecords() (all witness.Record, silent, unseeded []string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, record := range n.heard {
-		all = all.Join(record)
+	for _, s := range n.heard {
+		all = all.Join(s.Witness)
 	}
 	silent = slices.DeleteFunc(slices.Clone(n.Network.Others), func(id string) bool { _, ok := n.heard[id]; return ok })
-	unseeded = slices.DeleteFunc(slices.Clone(n.Network.Others), func(id string) bool { return n.heard[id].Seeded })
+	unseeded = slices.DeleteFunc(slices.Clone(n.Network.Others), func(id string) bool { return n.heard[id].Witness.Seeded })
 	return all, silent, unseeded
 }

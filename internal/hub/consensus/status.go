@@ -28,12 +28,14 @@ type peerState struct {
 	Witness witness.Record `json:"witness"`
 	// Committed is set by a hub that leads: it has shown no later entry to anyone.
 	Committed uint64 `json:"committed"`
+	// Backup means that a restore has left the hub a backup.
+	Backup bool `json:"backup,omitempty"`
 }
 
 const peerStateOf peers.Method[struct{}, peerState] = "/standing"
 
 func (n *Node) peerState(struct{}) (peerState, error) {
-	s := peerState{Clocks: n.Clocks(), Witness: n.Witness.Record()}
+	s := peerState{Clocks: n.Clocks(), Witness: n.Witness.Record(), Backup: n.hasBackup()}
 	if p, _ := n.machine.now(); n.leading.Load() && n.Leads() {
 		s.Committed = p.Applied
 	}
@@ -66,7 +68,7 @@ func (n *Node) poll(ctx context.Context, id string) error {
 	}
 	n.OnClocks(id, s.Clocks)
 	n.mu.Lock()
-	n.heard[id] = s.Witness
+	n.heard[id] = s
 	n.mu.Unlock()
 	if s.Committed > 0 && n.machine.await(ctx, s.Committed) == nil && !n.leading.Load() {
 		n.freshAt.Store(&asked)

@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
@@ -39,10 +40,12 @@ var errContradicted = errors.New("this hub has dropped a log that the leader's s
 type store struct {
 	*raftboltdb.BoltStore
 	dir       string
-	snapshots raft.SnapshotStore
+	snapshots snapshotFiles
 	witness   *witness.Witness
 	fail      func(error) error
 	writing   stopwatch
+	// base is the end of the last snapshot that was loaded, which the log may lack.
+	base atomic.Pointer[witness.Position]
 }
 
 // open opens the log and the snapshots under s.dir, the hub's state folder.
@@ -73,7 +76,8 @@ func (s *store) prepare(dir string, logger hclog.Logger) (err error) {
 	if found, _ := s.Get([]byte(formatKey)); found != nil && string(found) != format {
 		return fmt.Errorf("it has format %q, and this crest reads %q; upgrade crest", found, format)
 	}
-	if s.snapshots, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, logger); err != nil {
+	s.snapshots.wanted = make(chan struct{}, 1)
+	if s.snapshots.SnapshotStore, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, logger); err != nil {
 		return err
 	}
 	// Raft never removes the part of a snapshot that a crash has left.
@@ -147,6 +151,7 @@ func (s *store) dropReplaced() error {
 	if err != nil || snapshot.Index == 0 {
 		return err
 	}
+	s.base.Store(&snapshot)
 	var entry raft.Log
 	switch err := s.GetLog(snapshot.Index, &entry); {
 	case errors.Is(err, raft.ErrLogNotFound):

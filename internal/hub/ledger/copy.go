@@ -68,12 +68,16 @@ func (l *Ledger) Copy() (*Copy, error) {
 	return c, l.Err()
 }
 
-// Write writes the copy in the form that Load reads.
+// Write writes the copy in the form that Load reads. It fails at a value that Load would refuse.
 func (c *Copy) Write(w io.Writer) error {
 	encoder, sum := gob.NewEncoder(w), newCopySum(c.header)
 	err := encoder.Encode(c.header)
 	write := func(r copyRecord) {
-		if sum.add(r); err == nil {
+		if err == nil {
+			r.Value, err = c.disk.sound(r.Bucket, r.Key, r.Value)
+		}
+		if err == nil {
+			sum.add(r)
 			err = encoder.Encode(r)
 		}
 	}
@@ -82,10 +86,8 @@ func (c *Copy) Write(w io.Writer) error {
 		if err == nil {
 			value, err = c.disk.get(bucket, key)
 		}
-		if value != nil {
+		if optional := bucket == checkpointsBucket || bucket == snapshotsBucket; value != nil || !optional {
 			write(copyRecord{bucket, key, value})
-		} else if err == nil && bucket != checkpointsBucket && bucket != snapshotsBucket {
-			err = c.disk.damaged(bucket, errors.New("a value is gone"))
 		}
 	}
 	add(metaBucket, rulesKey)
@@ -106,8 +108,28 @@ func (c *Copy) Write(w io.Writer) error {
 	for _, r := range c.changing {
 		write(r)
 	}
-	write(copyRecord{Value: sum.Sum(nil)})
-	return err
+	if err != nil {
+		return err
+	}
+	c.disk.damage.Store(nil)
+	return encoder.Encode(copyRecord{Value: sum.Sum(nil)})
+}
+
+// CheckCopy reads a copy to its end, and returns nil if it is whole and sound.
+func CheckCopy(r io.Reader) error {
+	decoder := gob.NewDecoder(r)
+	header, err := readCopyHeader(decoder)
+	if err != nil {
+		return err
+	}
+	return readRecords(decoder, header, copyRecord.check)
+}
+
+func (r copyRecord) check() error {
+	if err := checkValue(r.Value); err != nil {
+		return damagedCopy(err)
+	}
+	return nil
 }
 
 // CopyIndex returns the index in the replicated log up to which a copy reaches.
@@ -157,8 +179,9 @@ func (l *Ledger) Load(r io.Reader) error {
 	return nil
 }
 
-// readRecords gives take each record of a copy, and then checks their sum.
+// readRecords gives take each record of a copy, and checks their order and their sum.
 func readRecords(decoder *gob.Decoder, header copyHeader, take func(copyRecord) error) error {
+	order := layout{counts: map[string]uint64{}}
 	for sum := newCopySum(header); ; {
 		var r copyRecord
 		switch err := decoder.Decode(&r); {
@@ -167,11 +190,17 @@ func readRecords(decoder *gob.Decoder, header copyHeader, take func(copyRecord) 
 		case err != nil:
 			return damagedCopy(err)
 		case r.Bucket == "" && (len(r.Value) == 0 || bytes.Equal(r.Value, sum.Sum(nil))):
+			if err := order.end(header); err != nil {
+				return damagedCopy(err)
+			}
 			return nil
 		case r.Bucket == "" || len(r.Value) == 0:
 			return damagedCopy(errors.New("it fails its checksum"))
 		}
 		sum.add(r)
+		if err := order.add(r); err != nil {
+			return damagedCopy(err)
+		}
 		if err := take(r); err != nil {
 			return err
 		}
@@ -188,8 +217,8 @@ func (d *disk) load(decoder *gob.Decoder, header copyHeader) error {
 	var bulky, rest []record
 	size := 0
 	err := readRecords(decoder, header, func(r copyRecord) error {
-		if _, err := decompressor.DecodeAll(r.Value, nil); err != nil {
-			return damagedCopy(err)
+		if err := r.check(); err != nil {
+			return err
 		}
 		if !slices.Contains([]string{stepsBucket, rankingsBucket, snapshotsBucket, checkpointsBucket, callsBucket}, r.Bucket) {
 			rest = append(rest, record{r.Bucket, r.Key, r.Value})

@@ -78,6 +78,9 @@ type disk struct {
 	db boltfile.DB
 	// read counts the bytes read since the mapping was last trimmed.
 	read atomic.Int64
+	// others, if set, gives a value from another hub's ledger.
+	others func(Place) []byte
+	damage atomic.Pointer[error]
 }
 
 func openDisk(dir string, open func(path string) (boltfile.DB, error)) (*disk, error) {
@@ -227,7 +230,11 @@ func (d *disk) get(bucket, key string) (value []byte, err error) {
 		return nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("reading the ledger %s: %w", d.db.Path(), withRemedy(err))
+		err = fmt.Errorf("reading the ledger %s: %w", d.db.Path(), withRemedy(err))
+		if errors.Is(err, boltfile.ErrDamaged) {
+			d.damage.Store(&err)
+		}
+		return nil, err
 	}
 	return value, nil
 }
@@ -238,6 +245,12 @@ func fetch[T any](d *disk, bucket, key string) (*T, error) {
 		return nil, err
 	}
 	var v T
+	if unpack(packed, &v) == nil {
+		return &v, nil
+	}
+	if packed, err = d.sound(bucket, key, packed); err != nil {
+		return nil, err
+	}
 	if err := unpack(packed, &v); err != nil {
 		return nil, d.damaged(bucket, err)
 	}
@@ -250,17 +263,4 @@ func fetchIfKept[T any](d *disk, bucket string, index uint64) (*T, error) {
 		return nil, err
 	}
 	return fetch[T](d, bucket, number(index))
-}
-
-func (d *disk) damaged(bucket string, err error) error {
-	return fmt.Errorf("the ledger %s is damaged in its %s: %w; %s", d.db.Path(), bucket, err, remedy)
-}
-
-const remedy = "empty this hub's folder if there are other hubs, or else use `crest restore`"
-
-func withRemedy(err error) error {
-	if errors.Is(err, boltfile.ErrDamaged) {
-		return fmt.Errorf("%w; %s", err, remedy)
-	}
-	return err
 }

@@ -21,8 +21,8 @@ import (
 
 // The two protocols, as TLS negotiates them.
 const (
-	raftProtocol = "crest-raft/1"
-	callProtocol = "crest-calls/1"
+	raftProtocol = "crest-raft/2"
+	callProtocol = "crest-calls/2"
 )
 
 const (

@@ -57,23 +57,36 @@ func (a hubAddr) String() string { return string(a) }
 type streams struct {
 	*queue
 	network *Network
+	ctx     context.Context
 }
 
-// Streams returns the connections that Raft runs over.
-func (n *Network) Streams() raft.StreamLayer { return streams{n.raft, n} }
+// Streams returns the connections that Raft runs over. Those that it dials end with ctx.
+func (n *Network) Streams(ctx context.Context) raft.StreamLayer { return streams{n.raft, n, ctx} }
+
+func (s streams) Accept() (net.Conn, error) {
+	conn, err := s.queue.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &servedConn{Conn: conn}, nil
+}
 
 func (s streams) Dial(id raft.ServerAddress, timeout time.Duration) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
 	conn, err := s.network.dial(ctx, string(id), raftProtocol)
 	if err != nil {
 		return nil, err
 	}
-	return &patientConn{Conn: conn}, nil
+	return &patientConn{Conn: conn, release: context.AfterFunc(s.ctx, func() { conn.Close() })}, nil
 }
 
-// slowestRate, in bytes a second, is the least that a link between hubs must carry.
-const slowestRate = 100_000
+const (
+	// slowestRate, in bytes a second, is the least that a link between hubs must carry.
+	slowestRate = 100_000
+	// idleTimeout ends a request of which no more is taken, or arrives.
+	idleTimeout = 30 * time.Second
+)
 
 // patientConn moves its deadline on by the time that what is written may take.
 // Raft allows a batch of entries one fixed time, whatever its size, and would
@@ -81,6 +94,7 @@ const slowestRate = 100_000
 type patientConn struct {
 	net.Conn
 	deadline time.Time
+	release  func() bool
 }
 
 func (c *patientConn) SetDeadline(t time.Time) error {
@@ -89,10 +103,51 @@ func (c *patientConn) SetDeadline(t time.Time) error {
 }
 
 func (c *patientConn) Write(data []byte) (int, error) {
-	if !c.deadline.IsZero() {
-		if err := c.SetDeadline(c.deadline.Add(time.Duration(len(data)) * time.Second / slowestRate)); err != nil {
-			return 0, err
-		}
+	if c.deadline.IsZero() {
+		return c.Conn.Write(data)
+	}
+	takes := time.Duration(len(data)) * time.Second / slowestRate
+	if err := c.SetDeadline(c.deadline.Add(takes)); err != nil {
+		return 0, err
+	}
+	// A snapshot's deadline is for all of it, and may be hours away.
+	if err := c.SetWriteDeadline(time.Now().Add(min(time.Until(c.deadline), takes+idleTimeout))); err != nil {
+		return 0, err
 	}
 	return c.Conn.Write(data)
+}
+
+func (c *patientConn) Close() error {
+	if c.release != nil {
+		c.release()
+	}
+	return c.Conn.Close()
+}
+
+// servedConn ends if a request stops arriving. It has no deadline between requests,
+// since Raft keeps idle connections, and a vote that is asked on a closed one fails.
+type servedConn struct {
+	net.Conn
+	midRequest bool
+	failed     error
+}
+
+func (c *servedConn) Read(data []byte) (n int, _ error) {
+	var deadline time.Time
+	if c.midRequest {
+		deadline = time.Now().Add(idleTimeout)
+	}
+	if c.failed == nil {
+		c.failed = c.SetReadDeadline(deadline)
+	}
+	if c.failed == nil {
+		n, c.failed = c.Conn.Read(data)
+	}
+	c.midRequest = true
+	return n, c.failed
+}
+
+func (c *servedConn) Write(reply []byte) (int, error) {
+	c.midRequest = false
+	return c.Conn.Write(reply)
 }

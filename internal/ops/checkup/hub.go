@@ -23,6 +23,7 @@ const (
 type hub struct {
 	Hub, Role, Leader string
 	Fresh             bool
+	Damage            string
 	Now               time.Time
 	EpochMs           int64  `json:"epoch_ms"`
 	ClockSkewMs       int64  `json:"clock_skew_ms"`
@@ -54,6 +55,9 @@ type hubCloudlet struct {
 
 func (h hub) lines() []status.Line {
 	lines := []status.Line{h.roleLine(), h.rankingLine(), h.clockLine()}
+	if h.Damage != "" {
+		lines = append(lines, status.NewLine("ledger", status.Fault, "%s", h.Damage))
+	}
 	if d := h.Disk; d != nil {
 		disk := status.NewLine("disk", status.OK, "%s free", status.Bytes(d.Free))
 		if store.SpaceState(d.Free, d.Total) != "ok" {

@@ -5,10 +5,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
+	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
 )
 
@@ -44,6 +47,8 @@ type Status struct {
 	Role    string    `json:"role"`
 	Leader  string    `json:"leader"`
 	Fresh   bool      `json:"fresh"`
+	// Damage names damage in the hub's ledger, if it has found any.
+	Damage string `json:"damage"`
 }
 
 // Status returns how the hub stands.
@@ -51,14 +56,28 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	return call[Status](ctx, c, get("/v1/status"))
 }
 
-// Backup writes a copy of the hub's ledger, and returns its size.
+// Backup writes a copy of the hub's ledger, and returns its size. It fails unless the copy is whole and sound.
 func (c *Client) Backup(ctx context.Context, to io.Writer) (int64, error) {
+	size, err := c.copyLedger(ctx, to)
+	if err == nil {
+		return size, nil
+	}
+	// A hub can only break off a reply that it has begun.
+	if status, _ := c.Status(ctx); status != nil && status.Damage != "" {
+		err = errors.New(status.Damage)
+	}
+	return 0, fmt.Errorf("no backup was made from %s: %w", c.url, err)
+}
+
+func (c *Client) copyLedger(ctx context.Context, to io.Writer) (int64, error) {
 	body, err := c.open(ctx, get("/v1/backup"))
 	if err != nil {
 		return 0, err
 	}
 	defer body.Close()
-	return io.Copy(to, body)
+	unread := &io.LimitedReader{R: io.TeeReader(body, to), N: math.MaxInt64}
+	err = ledger.CheckCopy(unread)
+	return math.MaxInt64 - unread.N, err
 }
 
 // Photo returns the preview at a ranking's photo URL.

@@ -1,0 +1,45 @@
+package consensus
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"crest/internal/base/sleep"
+)
+
+// abstainFor is how long a hub that has given up the lead leaves elections to the others.
+const abstainFor = 5 * leaderTimeout
+
+// Handover is the error with which a leader makes way for a hub that may do better.
+type Handover struct {
+	// To is that hub, or "" for whichever is elected.
+	To  string
+	Why string
+}
+
+func (h *Handover) Error() string { return h.Why }
+
+// resign returns once the hub has stopped leading in the term. It must have stopped speaking
+// to the fleet before, since a transfer elects its successor without waiting for the lease to end.
+func (n *Node) resign(ctx context.Context, r *raft.Raft, term uint64, h *Handover) {
+	slog.Warn("handing over the lead", "to", h.To, "why", h.Why)
+	if h.To != "" {
+		if err := r.LeadershipTransferToServer(raft.ServerID(h.To), raft.ServerAddress(h.To)).Error(); err != nil {
+			slog.Warn("that hub did not take the lead, so an election follows", "to", h.To, "error", err)
+		}
+	}
+	// A transfer that timed out may still take effect, so the term ends either way.
+	g := n.gate.Load()
+	g.abstainsTo.Store(new(time.Now().Add(abstainFor)))
+	g.resignedIn.Store(term)
+	for r.State() == raft.Leader && r.CurrentTerm() == term && sleep.For(ctx, leaderTimeout/10) {
+	}
+}
+
+func (g *gate) abstains() bool {
+	to := g.abstainsTo.Load()
+	return to != nil && time.Now().Before(*to)
+}

@@ -1,0 +1,184 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/hub/api"
+	"crest/internal/hub/consensus"
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/peers"
+	"crest/internal/link"
+)
+
+const (
+	// strandedAfter is how long another hub must hear a cloudlet search, while the leader hears
+	// nothing of it, before the leader counts it as lost to itself alone. A search sends several hellos in that time.
+	strandedAfter = 8 * time.Second
+	reachCheck    = 2 * time.Second
+	// A leader without any link gives the next hub a turn, since no follower hears a cloudlet that
+	// is on TCP, and none knows whether its replies would arrive. Its wait doubles with each such turn.
+	shortestTurn = 30 * time.Second
+	longestTurn  = 4 * time.Minute
+)
+
+var errNotReady = errors.New("this hub could not lead")
+
+var askEarshot = peers.Method[earshotQuery, earshot]("/earshot")
+
+// earshotQuery asks a follower for its earshot. Without Whole, it may leave out those that are not searching.
+type earshotQuery struct{ Whole bool }
+
+// earshot is the cloudlets that a follower has heard lately, by ID.
+type earshot struct {
+	// Searching holds those that have looked for a leader for strandedAfter, with the time since their last hello.
+	Searching map[string]time.Duration
+	Others    []string
+}
+
+// reach moves the lead to the hub that hears the most cloudlets. Raft knows only of the links between hubs.
+type reach struct {
+	ledger  *ledger.Ledger
+	port    *link.Port
+	network *peers.Network
+	// turn is how long this hub next leads without any link.
+	turn time.Duration
+}
+
+func newReach(l *ledger.Ledger, port *link.Port, network *peers.Network, node *consensus.Node) *reach {
+	r := &reach{ledger: l, port: port, network: network, turn: shortestTurn}
+	askEarshot.Serve(network, func(q earshotQuery) (earshot, error) {
+		if s := node.Status(); s.CatchingUp || time.Since(s.FreshAt) > 2*reachCheck {
+			return earshot{}, errNotReady
+		}
+		return r.earshot(q), nil
+	})
+	return r
+}
+
+// callers returns the cloudlets that a leader would give a link.
+func (r *reach) callers() []ledger.Member {
+	fleet := r.ledger.Fleet()
+	_, shutOut := admitted(fleet, r.ledger.Latest())
+	return slices.DeleteFunc(slices.Clone(fleet), func(m ledger.Member) bool { return m.PublicKey == "" || slices.Contains(shutOut, m.ID) })
+}
+
+func (r *reach) earshot(q earshotQuery) earshot {
+	e, hearings := earshot{Searching: map[string]time.Duration{}}, r.port.Hearings()
+	visitGap := r.ledger.FirstRules().Settings.Epoch() + link.SearchGap
+	for _, m := range r.callers() {
+		switch h, heard := hearings[m.PublicKey]; {
+		case heard && h.Ago < link.SearchGap && h.Searched >= strandedAfter:
+			e.Searching[m.ID] = h.Ago
+		case heard && h.Ago < visitGap && q.Whole:
+			e.Others = append(e.Others, m.ID)
+		}
+	}
+	return e
+}
+
+// watch runs while the hub leads. It returns a Handover if another hub should.
+func (r *reach) watch(ctx context.Context, links *links) error {
+	linkedAt := time.Now()
+	// The cloudlets first need time to find this hub.
+	for wait := strandedAfter; sleep.For(ctx, wait); wait = reachCheck {
+		callers := r.callers()
+		heard, linked := r.heardHere(callers, links.states(callers))
+		if linked || len(callers) == 0 {
+			linkedAt, r.turn = time.Now(), shortestTurn
+		}
+		others := r.askOthers(ctx, earshotQuery{})
+		if slices.ContainsFunc(others, func(o answer) bool { return heard.stranded(o.earshot) > 0 }) {
+			others = r.askOthers(ctx, earshotQuery{Whole: true})
+		}
+		if to, gain := heard.best(others); gain > 0 {
+			return &consensus.Handover{To: to, Why: fmt.Sprintf("it hears %d more cloudlets than this hub; check this hub's uplink", gain)}
+		}
+		if time.Since(linkedAt) > r.turn && len(others) > 0 {
+			r.turn = min(2*r.turn, longestTurn)
+			return &consensus.Handover{To: others[0].hub, Why: "no cloudlet has a link to this hub"}
+		}
+	}
+	return nil
+}
+
+// silences holds how long the leader has not heard each cloudlet, in any way. One that it never heard is absent.
+type silences map[string]silence
+
+type silence struct {
+	length time.Duration
+	linked bool
+}
+
+func (r *reach) heardHere(callers []ledger.Member, links map[string]api.LinkState) (heard silences, anyLinked bool) {
+	heard, hearings := silences{}, r.port.Hearings()
+	for _, m := range callers {
+		l := links[m.ID]
+		if l.Up {
+			heard[m.ID], anyLinked = silence{l.SilentFor, true}, true
+		}
+		if h, ok := hearings[m.PublicKey]; ok && (!l.Up || h.Ago < l.SilentFor) {
+			heard[m.ID] = silence{h.Ago, l.Up}
+		}
+	}
+	return heard, anyLinked
+}
+
+// stranded counts the cloudlets whose search a follower has heard, and the leader has not.
+func (s silences) stranded(follower earshot) (n int) {
+	for id, ago := range follower.Searching {
+		if here, ok := s[id]; !ok || here.length > ago+strandedAfter {
+			n++
+		}
+	}
+	return n
+}
+
+// gain is how many more cloudlets a follower hears than the leader.
+func (s silences) gain(follower earshot) int {
+	gain := s.stranded(follower)
+	for id, here := range s {
+		_, searching := follower.Searching[id]
+		inReach := here.linked || here.length < link.SearchGap
+		if inReach && !searching && !slices.Contains(follower.Others, id) {
+			gain--
+		}
+	}
+	return gain
+}
+
+func (s silences) best(others []answer) (hub string, gain int) {
+	for _, o := range others {
+		if g := s.gain(o.earshot); g > gain {
+			hub, gain = o.hub, g
+		}
+	}
+	return hub, gain
+}
+
+type answer struct {
+	hub string
+	earshot
+}
+
+// askOthers returns the answers of the hubs that could lead, in the order of their turns after this one.
+func (r *reach) askOthers(ctx context.Context, q earshotQuery) []answer {
+	hubs := slices.Sorted(slices.Values(r.network.Others))
+	next, _ := slices.BinarySearch(hubs, r.network.Self)
+	answers := make([]answer, len(hubs))
+	var asking sync.WaitGroup
+	for i, hub := range slices.Concat(hubs[next:], hubs[:next]) {
+		asking.Go(func() {
+			if e, err := askEarshot.Call(ctx, r.network, hub, q); err == nil {
+				answers[i] = answer{hub, e}
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(answers, func(a answer) bool { return a.hub == "" })
+}
