@@ -1,0 +1,153 @@
+package rulings
+
+import (
+	"testing"
+
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+)
+
+func eachClosing(t *testing.T, test func(*testing.T, rules.Action)) {
+	t.Parallel()
+	for _, action := range []rules.Action{rules.Resolve, rules.MarkFalse} {
+		t.Run(string(action), func(t *testing.T) { test(t, action) })
+	}
+}
+
+func TestAClosingHidesNoOtherTrouble(t *testing.T) {
+	eachClosing(t, func(t *testing.T, action rules.Action) {
+		for _, text := range []string{"People are trapped in the building, help", "We need drinking water", "Gas leak at Otter Shipyard"} {
+			for _, hoaxGoesOn := range []bool{false, true} {
+				s, hoax := newStory(t, 12), crowd{name: "hoax", people: 30, text: "Explosion at Otter Shipyard", spreadM: 20}
+				s.tell(hoax).next().want(rows{"E-1": 30})
+				s.rule(action, "E-1")
+				s.next().want(rows{})
+				for range 3 {
+					if s.tell(crowd{name: "real", people: 12, text: text, spreadM: 20}); hoaxGoesOn {
+						s.tell(hoax)
+					}
+					s.next().want(rows{"E-2": 12})
+				}
+				s.wantNoNote()
+			}
+		}
+	})
+}
+
+func TestClosedReportsCountUnderNoOtherID(t *testing.T) {
+	eachClosing(t, func(t *testing.T, action rules.Action) {
+		s, road := newStory(t, 12), crowd{name: "road", people: 30, text: "Road is blocked", eastM: 150, spreadM: 60}
+		s.tell(crowd{name: "bridge", people: 100, text: "Pelican Bridge has collapsed", spreadM: 60}, road).next().want(rows{"E-1": 130})
+		s.rule(action, "E-1")
+		s.next().want(rows{})
+		s.tell(crowd{name: "later", people: 8, text: road.text, eastM: 190, spreadM: 30})
+		for range 4 {
+			var counted uint64
+			b := s.next()
+			for _, reporters := range b.rows() {
+				counted += reporters
+			}
+			if counted > 8 || action == rules.Resolve && counted < 8 {
+				t.Fatalf("8 people have reported since the ruling: %v", b)
+			}
+		}
+	})
+}
+
+func TestOnlyNewPeopleBringAnEventBackHoweverLate(t *testing.T) {
+	eachClosing(t, func(t *testing.T, action rules.Action) {
+		for _, people := range []int{30, 2000} {
+			for _, silence := range []int{0, 8} {
+				s, earlier := newStory(t, 3), school.named("earlier", people)
+				s.tell(earlier).next().want(rows{"E-1": uint64(people)})
+				s.rule(action, "E-1")
+				for range silence {
+					s.next().want(rows{})
+				}
+				for range 6 {
+					s.tell(earlier).next().want(rows{})
+				}
+				s.wantNoNote()
+				if b := s.tell(school.named("new", 2*people)).next(); b.rows()["E-1"] < 2*uint64(people) {
+					t.Fatalf("twice as many new people do not bring it back: %v", b)
+				}
+			}
+		}
+	})
+}
+
+func TestNewPeopleMustOutnumberThoseWhoRepeatAHoax(t *testing.T) {
+	s := newStory(t, 3)
+	s.tell(school).next()
+	s.rule(rules.MarkFalse, "E-1")
+	for range 6 {
+		s.tell(school, school.named("new", 12)).next().want(rows{})
+	}
+	for range 3 {
+		s.tell(school.named("new", 12)).next()
+	}
+	s.next().want(rows{"E-1": 12})
+}
+
+func TestACorrectionByAnEarlierReporterReopensNothing(t *testing.T) {
+	s := newStory(t, 12)
+	s.tell(school).next()
+	s.rule(rules.Resolve, "E-1")
+	s.next().want(rows{})
+	first := s.logs["p0"][0]
+	s.save("p0", report.Report{Reporter: first.Reporter, Text: "Big fire at Cypress School", Location: first.Location, Corrects: 1})
+	s.next().want(rows{})
+}
+
+func TestAMergeReopensNoClosedReport(t *testing.T) {
+	eachClosing(t, func(t *testing.T, action rules.Action) {
+		s := newStory(t, 12)
+		s.tell(school).next()
+		s.rule(action, "E-1")
+		s.tell(market).next().want(rows{"E-2": 10})
+		merge := s.rule(rules.Merge, "E-1", "E-2")
+		s.next().want(rows{"E-2": 10})
+		s.undo(merge)
+		s.rule(action, "E-2")
+		s.next().want(rows{})
+		s.rule(rules.Merge, "E-1", "E-2")
+		s.next().want(rows{})
+		s.wantNoNote()
+	})
+}
+
+func TestOneWhoReportedAClosedPartStillCountsForAnOpenOne(t *testing.T) {
+	s := newStory(t, 12)
+	s.tell(school, market.named("school", 10)).next().want(rows{"E-1": 30, "E-2": 10})
+	s.rule(rules.Resolve, "E-1")
+	s.rule(rules.Merge, "E-1", "E-2")
+	s.next().want(rows{"E-2": 10})
+}
+
+func TestARestoredClosingVoidsNoNewerOne(t *testing.T) {
+	s := newStory(t, 12)
+	s.tell(school).next()
+	undo := s.undo(s.rule(rules.Resolve, "E-1"))
+	s.tell(school.named("more", 20)).next().want(rows{"E-1": 50})
+	s.rule(rules.Resolve, "E-1")
+	s.next().want(rows{})
+	s.undo(undo)
+	s.next().want(rows{})
+}
+
+func TestUndoingASplitKeepsAPartsClosing(t *testing.T) {
+	for closed, open := range map[string]uint64{"E-1": 20, "E-2": 30} {
+		s := newStory(t, 12)
+		s.tell(school, hotel).next().want(rows{"E-1": 50})
+		split := s.splitOff("E-1", "Alder Hotel")
+		s.next().want(rows{"E-1": 30, "E-2": 20})
+		s.rule(rules.Resolve, closed)
+		parted := s.next().rows()
+		undo := s.undo(split)
+		if b := s.next(); len(b.rows()) != 1 || b.Ranking.Events[0].Reporters != open {
+			t.Fatalf("after the undo got %v, want only the open part's %d", b, open)
+		}
+		s.undo(undo)
+		s.next().want(parted)
+	}
+}

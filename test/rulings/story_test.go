@@ -1,0 +1,236 @@
+package rulings
+
+import (
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+	"time"
+
+	"crest/internal/model/geo"
+	"crest/internal/model/ranking"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+	"crest/internal/ops/central"
+	"crest/internal/step/tally"
+)
+
+// tester is what both testing.T and rapid.T offer.
+type tester interface {
+	Helper()
+	Fatalf(format string, args ...any)
+}
+
+// story is a fleet of two cloudlets whose reports and rulings come one after another.
+type story struct {
+	t     tester
+	rules rules.Rules
+	fold  *central.Fold
+	// versions holds the rules by how many rulings they have.
+	versions map[string]*rules.Rules
+	logs     map[string][]saved
+	// cut holds the cloudlets that steps go without.
+	cut   map[string]bool
+	epoch int64
+	now   time.Time
+	// said holds every announcement so far.
+	said []ranking.Change
+}
+
+type saved struct {
+	at time.Time
+	report.Report
+}
+
+var (
+	cloudlets    = []string{"p0", "p1"}
+	origin       = geo.FromDegrees(29.5, -90.5)
+	defaultRules = sync.OnceValue(rules.Default)
+)
+
+func newStory(t tester, window int) *story {
+	s := &story{t: t, rules: *defaultRules(), versions: map[string]*rules.Rules{}, logs: map[string][]saved{}, cut: map[string]bool{}, epoch: 6_000_000}
+	s.rules.Settings.Window = window
+	s.fold, s.now = central.NewFold(s, s.versions), s.rules.Settings.End(s.epoch-1)
+	return s
+}
+
+// Windows implements central.Reports.
+func (s *story) Windows(reader *tally.Reader, producers []ranking.StepProducer) (windows []*tally.Window, _ error) {
+	for _, p := range producers {
+		w := &tally.Window{Cuts: p.Cuts}
+		for seq := tally.Start(p.Cuts) + 1; seq <= p.Cut; seq++ {
+			if vote, counts := reader.Vote(p.ID, nil, seq, &s.logs[p.ID][seq-1].Report); counts {
+				w.Votes = append(w.Votes, vote)
+			}
+		}
+		windows = append(windows, w)
+	}
+	return windows, nil
+}
+
+// crowd is so many people who say the same, pinned within spreadM of a point, or unpinned if that is zero.
+type crowd struct {
+	name                   string
+	people                 int
+	text                   string
+	northM, eastM, spreadM int64
+	// at is the position of their cloudlet.
+	at int
+}
+
+func (c crowd) named(name string, people int) crowd {
+	c.name, c.people = name, people
+	return c
+}
+
+func (s *story) tick() time.Time {
+	s.now = s.now.Add(2 * time.Millisecond)
+	return s.now
+}
+
+func (s *story) save(cloudlet string, r report.Report) {
+	s.logs[cloudlet] = append(s.logs[cloudlet], saved{s.tick(), r})
+}
+
+func (s *story) tell(crowds ...crowd) *story {
+	for _, c := range crowds {
+		seed := fnv.New64()
+		seed.Write([]byte(c.name))
+		dice := rand.New(rand.NewPCG(seed.Sum64(), 1))
+		for i := range c.people {
+			r := report.Report{Reporter: fmt.Sprint(c.name, "-", i), Text: c.text}
+			if c.spreadM > 0 {
+				lat, lon := origin.Move(c.eastM-c.spreadM+dice.Int64N(2*c.spreadM), c.northM-c.spreadM+dice.Int64N(2*c.spreadM)).Degrees()
+				r.Location = &report.Location{Lat: lat, Lon: lon, AccuracyM: 10}
+			}
+			s.save(cloudlets[c.at], r)
+		}
+	}
+	return s
+}
+
+// make records a ruling that holds from the running epoch, and returns its Seq.
+func (s *story) make(r rules.Ruling) uint64 {
+	r.Seq, r.At, r.FromEpoch, r.By = uint64(len(s.rules.Rulings)+1), s.tick(), s.epoch, "duty officer"
+	s.rules.Rulings = append(slices.Clip(s.rules.Rulings), r)
+	return r.Seq
+}
+
+func (s *story) rule(action rules.Action, events ...string) uint64 {
+	return s.make(rules.Ruling{Action: action, Events: events})
+}
+
+func (s *story) undo(seq uint64) uint64 { return s.make(rules.Ruling{Action: rules.Undo, Undoes: seq}) }
+
+func (s *story) splitAt(event string, northM, eastM int64) uint64 {
+	lat, lon := origin.Move(eastM, northM).Degrees()
+	return s.make(rules.Ruling{Action: rules.Split, Events: []string{event}, Lat: &lat, Lon: &lon})
+}
+
+func (s *story) splitOff(event, name string) uint64 {
+	return s.make(rules.Ruling{Action: rules.Split, Events: []string{event}, Name: name})
+}
+
+// miss ends the running epoch without a step, and returns it.
+func (s *story) miss() int64 {
+	s.now = s.rules.Settings.End(s.epoch)
+	s.epoch++
+	return s.epoch - 1
+}
+
+// next ends the running epoch, and returns its ranking.
+func (s *story) next() board { return s.rank(s.miss()) }
+
+// rank runs the steps of an epoch that has ended.
+func (s *story) rank(epoch int64) board {
+	s.t.Helper()
+	then := s.rules
+	then.Rulings = slices.DeleteFunc(slices.Clone(then.Rulings), func(r rules.Ruling) bool { return r.FromEpoch > epoch })
+	record := &ranking.Step{Epoch: epoch, Revision: 1, Rules: fmt.Sprint(len(then.Rulings))}
+	if s.versions[record.Rules] == nil {
+		s.versions[record.Rules] = &then
+	}
+	for _, id := range cloudlets {
+		if s.cut[id] {
+			record.Missing = append(record.Missing, ranking.Missing{ID: id})
+			continue
+		}
+		log := s.logs[id]
+		cuts := tally.CutsOf(&then, epoch, func(t time.Time) uint64 {
+			return uint64(sort.Search(len(log), func(i int) bool { return !log[i].at.Before(t) }))
+		})
+		record.Producers = append(record.Producers, ranking.StepProducer{ID: id, Cuts: cuts})
+	}
+	outcome, err := s.fold.Next(record)
+	if err != nil {
+		s.t.Fatalf("epoch %d: %v", epoch, err)
+	}
+	s.said = append(s.said, outcome.Ranking.Changes...)
+	return board{s.t, outcome}
+}
+
+// board is a ranking.
+type board struct {
+	t tester
+	*central.Outcome
+}
+
+// rows gives each ranked event's reporters.
+type rows = map[string]uint64
+
+func (b board) rows() rows {
+	got := rows{}
+	for _, e := range b.Ranking.Events {
+		got[e.ID] = e.Reporters
+	}
+	return got
+}
+
+func (b board) String() string {
+	var events []string
+	for _, e := range b.Ranking.Events {
+		events = append(events, fmt.Sprintf("%s %q %d", e.ID, e.Title, e.Reporters))
+	}
+	return fmt.Sprintf("%v, unresolved %v, announcing %+v", events, b.Ranking.Unresolved, b.Ranking.Changes)
+}
+
+// want requires just these rows, and nothing unresolved.
+func (b board) want(want rows) board {
+	b.t.Helper()
+	if !maps.Equal(b.rows(), want) || len(b.Ranking.Unresolved) > 0 {
+		b.t.Fatalf("got %v; want %v", b, want)
+	}
+	return b
+}
+
+// id returns that of the one event with a word in its title.
+func (b board) id(word string) string {
+	b.t.Helper()
+	found := slices.DeleteFunc(slices.Clone(b.Ranking.Events), func(e ranking.Event) bool { return !strings.Contains(e.Title, word) })
+	if len(found) != 1 {
+		b.t.Fatalf("want one event called %q in %v", word, b)
+	}
+	return found[0].ID
+}
+
+// wantNoNote requires that no ruling has been announced as failed or lapsed.
+func (s *story) wantNoNote() {
+	s.t.Helper()
+	for _, c := range s.said {
+		if c.Type == ranking.Ruling && c.Note != "" {
+			s.t.Fatalf("announced %+v", c)
+		}
+	}
+}
+
+var (
+	school = crowd{name: "school", people: 30, text: "Fire at Cypress School", spreadM: 20}
+	// hotel is so near the school that the evidence makes them one.
+	hotel  = crowd{name: "hotel", people: 20, text: "Fire at Alder Hotel", eastM: 90, spreadM: 20}
+	market = crowd{name: "market", people: 10, text: "Fire at Heron Market", northM: 9000, spreadM: 20}
+)
