@@ -105,7 +105,7 @@ func (k *knowledge) fitsSums(reply *bounds.Reply) bool {
 // provesEmpty reports whether the cloudlet's bounds show that it has no vote
 // that the query covers.
 func (k *knowledge) provesEmpty(q tally.Query) bool {
-	if q.Unmatched == nil || q.Naming || k.partials[q.Unmatched.Digest] == nil {
+	if !q.Guarded() || k.partials[q.Unmatched.Digest] == nil {
 		return false
 	}
 	partial := k.partials[q.Unmatched.Digest]
@@ -123,7 +123,7 @@ func (k *knowledge) provesEmpty(q tally.Query) bool {
 // likelyVotes estimates the size of the cloudlet's sample.
 func (k *knowledge) likelyVotes(q tally.Query) (votes uint64) {
 	load := cmp.Or(k.loads[q.At], k.loads[tally.Early])
-	if q.Unmatched != nil && !q.Naming && k.partials[q.Unmatched.Digest] != nil {
+	if q.Guarded() && k.partials[q.Unmatched.Digest] != nil {
 		partial := k.partials[q.Unmatched.Digest]
 		load = partial.Unmatched()
 		for key, stride := range q.Guards {

@@ -9,16 +9,19 @@ import (
 	"crest/internal/step/catalog"
 )
 
-// A resolve or mark-false closes the reports that its event had, and the count
-// leaves those out. So the event is ranked again as soon as new reporters alone
-// would rank it. After mark-false they must also outnumber the earlier ones, for as
-// long as those are in the window.
+// A resolve or mark-false closes the reports that its event had, and the count leaves those out. The event
+// is ranked again as soon as new reporters alone would rank it. After mark-false they must also outnumber
+// the earlier ones, for as long as the window has a report of those, closed or repeated.
 
 // Closing is what is known of a resolve or mark-false.
 type Closing struct {
 	// Earlier is how many reporters an event that is marked false had when last ranked. It
 	// stands in for those of them whose cloudlets are missing, or whose reports have faded.
 	Earlier uint64 `json:"earlier,omitempty"`
+	// People are those whose reports it closed, since a count knows them only while those are in
+	// the window. Heard is true once every cloudlet has told its own.
+	People people `json:"people,omitempty"`
+	Heard  bool   `json:"heard,omitempty"`
 	// ReturnedIn is the epoch whose ranking announced the event as ranked again, or 0.
 	ReturnedIn int64 `json:"returned_in,omitempty"`
 }
@@ -26,39 +29,110 @@ type Closing struct {
 // lapsedBy reports whether the event had returned by an epoch. Revisions of earlier ones still obey the ruling.
 func (c Closing) lapsedBy(epoch int64) bool { return c.ReturnedIn != 0 && c.ReturnedIn <= epoch }
 
-// closings adds the closing rulings that Learn has just carried out to the state's.
-func (r *run) closings() map[uint64]Closing {
-	closings := map[uint64]Closing{}
-	for _, o := range r.catalog.Orders {
-		closing, known := r.State.Closings[o.Seq]
-		if !known && o.Action == rules.MarkFalse {
-			for id, reporters := range r.State.Reporters {
-				if now, _ := r.catalog.Closing(id); now.Seq == o.Seq {
-					closing.Earlier += reporters
-				}
+func (r *run) lapsed(seq uint64) bool { return r.State.Closings[seq].lapsedBy(r.Epoch) }
+
+// returned lists the closings whose events have been ranked again.
+func (r *run) returned() []uint64 {
+	return slices.Sorted(func(yield func(uint64) bool) {
+		for seq := range r.State.Closings {
+			if r.lapsed(seq) && !yield(seq) {
+				return
 			}
 		}
-		if o.Closes() {
-			closings[o.Seq] = closing
+	})
+}
+
+// closings adds the closing rulings that Learn has just carried out to the state's.
+func (r *run) closings() (map[uint64]Closing, error) {
+	closings, overlay := map[uint64]Closing{}, r.catalog.Overlay()
+	maps.Copy(closings, r.State.Closings)
+	for _, o := range r.catalog.Orders {
+		if _, known := closings[o.Seq]; known || !o.Closes() {
+			continue
 		}
+		var closing Closing
+		for id, reporters := range r.State.Reporters {
+			if now, _ := overlay.Closing(id); now.Seq == o.Seq && o.Action == rules.MarkFalse {
+				closing.Earlier += reporters
+			}
+		}
+		closings[o.Seq] = closing
 	}
-	return closings
+	return closings, r.rememberPeople(closings)
 }
 
 // count finds the ranked events.
 func (r *run) count(f Forecast) (err error) {
-	barred, recent := map[int]bool{}, r.Rules.ClosedAt(r.Epoch)
+	closed, overlay, falseOnes := map[int][]catalog.Order{}, r.catalog.Overlay(), 0
 	for i, e := range r.scheme.Events {
-		if _, inWindow := recent[e.ClosedBy]; inWindow && !r.State.Closings[e.ClosedBy].lapsedBy(r.Epoch) && r.ruling(e.ClosedBy).Action == rules.MarkFalse {
-			barred[i] = true
+		if orders := overlay.Standing(e.ID, r.lapsed); orders != nil {
+			if closed[i] = orders; markedFalse(orders) {
+				falseOnes++
+			}
 		}
 	}
-	r.top, err = r.source.Top(r.scheme, r.k+len(barred), f)
-	ranked := slices.DeleteFunc(slices.Clone(r.top.Events), func(e Scored) bool {
-		return barred[e.Index] && e.Reporters <= max(e.Closed, r.State.Closings[r.scheme.Events[e.Index].ClosedBy].Earlier)
-	})
-	r.top.Events = ranked[:min(r.k, len(ranked))]
+	// A resolved event that is reported again seldom stays out, so it gets a spare place only once one has.
+	for _, spare := range []int{falseOnes, len(closed)} {
+		if r.top, err = r.source.Top(r.scheme, r.k+spare, f); err != nil {
+			return err
+		}
+		all := len(r.top.Events) < r.k+spare
+		if r.top.Events, err = r.withoutClosed(r.top.Events, closed); err != nil || all || len(r.top.Events) >= r.k {
+			break
+		}
+	}
+	r.top.Events = r.top.Events[:min(r.k, len(r.top.Events))]
 	return err
+}
+
+func markedFalse(standing []catalog.Order) bool {
+	return !slices.ContainsFunc(standing, func(o catalog.Order) bool { return o.Action != rules.MarkFalse })
+}
+
+// withoutClosed drops the closed events that new reporters do not bring back.
+func (r *run) withoutClosed(top []Scored, closed map[int][]catalog.Order) (kept []Scored, _ error) {
+	for i, e := range top {
+		standing := closed[e.Index]
+		if standing == nil {
+			kept = append(kept, e)
+			continue
+		}
+		var outnumber uint64
+		if markedFalse(standing) {
+			if outnumber = max(e.Closed, r.earlier(standing)); e.Reporters <= outnumber {
+				continue
+			}
+		}
+		fresh, repeaters, err := r.newPeople(e)
+		if err != nil {
+			return nil, err
+		}
+		if markedFalse(standing) {
+			outnumber = max(outnumber, repeaters)
+		}
+		ahead := len(kept)
+		for _, other := range top[i+1:] {
+			if other.Score > fresh.Score && closed[other.Index] == nil {
+				ahead++
+			}
+		}
+		if fresh.Reporters > outnumber && ahead < r.k {
+			kept = append(kept, e)
+		}
+	}
+	return kept, nil
+}
+
+// earlier returns how many reporters some closings had, of those that were ruled within the window.
+func (r *run) earlier(orders []catalog.Order) (reporters uint64) {
+	recent := r.Rules.ClosedAt(r.Epoch)
+	for _, o := range slices.CompactFunc(slices.SortedFunc(slices.Values(orders), catalog.BySeq), func(a, b catalog.Order) bool { return a.Seq == b.Seq }) {
+		if _, inWindow := recent[o.Seq]; inWindow {
+			closing := r.State.Closings[o.Seq]
+			reporters += max(closing.Earlier, uint64(closing.People.size()))
+		}
+	}
+	return reporters
 }
 
 // ruling returns the one with a Seq, which is empty if the rules lack it.
@@ -71,20 +145,25 @@ func (r *run) ruling(seq uint64) rules.Ruling {
 
 // announceReturns announces the closed events that are ranked again for the first time.
 func (r *run) announceReturns(next *State) (changes []ranking.Change) {
+	overlay := r.catalog.Overlay()
 	for _, scored := range r.top.Events {
-		e := r.scheme.Events[scored.Index]
-		closing, inForce := next.Closings[e.ClosedBy]
-		if !inForce || closing.ReturnedIn != 0 {
+		id := r.scheme.Events[scored.Index].ID
+		if overlay.Standing(id, r.lapsed) == nil {
 			continue
 		}
-		closing.ReturnedIn = r.Epoch
-		next.Closings = maps.Clone(next.Closings)
-		next.Closings[e.ClosedBy] = closing
-		ruling := r.ruling(e.ClosedBy)
-		changes = append(changes, ranking.Change{
-			Type: ranking.Ruling, Ruling: e.ClosedBy, Action: string(ruling.Action), By: ruling.By, From: []string{e.ID.String()},
-			Note: "no longer holds: the event is reported again by new people, so it is ranked again",
-		})
+		for _, o := range overlay.Closings(id) {
+			closing, known := next.Closings[o.Seq]
+			if !known || closing.ReturnedIn != 0 {
+				continue
+			}
+			closing.ReturnedIn, closing.People = r.Epoch, nil
+			next.Closings = maps.Clone(next.Closings)
+			next.Closings[o.Seq] = closing
+			changes = append(changes, ranking.Change{
+				Type: ranking.Ruling, Ruling: o.Seq, Action: string(o.Action), By: r.ruling(o.Seq).By, From: []string{id.String()},
+				Note: "no longer holds: the event is reported again by new people, so it is ranked again",
+			})
+		}
 	}
 	return changes
 }

@@ -128,7 +128,7 @@ func (r *run) appendItems(items []learn.Evidence, producer int, drawn []tally.Dr
 		if d.Stance == feature.Happening && d.Weight > 0 && r.scheme.Admits(&d.Features, site) {
 			items = append(items, learn.Evidence{
 				Features: d.Features, Site: site, Producer: producer, Seq: d.Seq,
-				Reporter: uint64(producer)<<32 | uint64(d.Voice()), Value: d.Value, Weight: d.Weight, Corrected: corrected[d.Seq],
+				Reporter: uint64(producer)<<32 | uint64(d.Voice()), Value: d.Value, Weight: d.Weight, Corrected: corrected[d.Seq], Before: d.Before,
 			})
 		}
 	}
@@ -171,7 +171,7 @@ func (e *evidence) match(c *catalog.Catalog, s *tally.Scheme) {
 		if at < len(e.matched) && e.matched[at].Producer == item.Producer && e.matched[at].Seq == item.Seq {
 			return e.events[at]
 		}
-		return s.Match(&item.Features, item.Site)
+		return s.Place(&item.Features, item.Site, item.Before).Event
 	})
 	e.matchedTo, e.matched, e.added = c, e.items, false
 	e.scores, e.unmatched = make([]uint64, len(s.Events)), nil

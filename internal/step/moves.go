@@ -95,7 +95,7 @@ func (r *run) note(s *tally.Scheme, counts func(*learn.Evidence, catalog.ID) boo
 	}
 	events := r.evidence.events
 	if s != r.scheme || r.evidence.added {
-		events = parallel.Map(items, func(item learn.Evidence) int { return s.Match(&item.Features, item.Site) })
+		events = parallel.Map(items, func(item learn.Evidence) int { return s.Place(&item.Features, item.Site, item.Before).Event })
 	}
 	for i, event := range events {
 		item := &items[i]

@@ -115,6 +115,9 @@ func (p Producer) LimitFor(q tally.Query, s rules.Settings) int {
 	if q.Unmatched.Filtered() {
 		return min(p.Limit(s)/2, p.LatestLimit(s))
 	}
+	if q.Closed {
+		return p.LatestLimit(s)
+	}
 	return p.Limit(s)
 }
 

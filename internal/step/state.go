@@ -13,7 +13,7 @@ import (
 
 // Version rises with each release in which the same reports and rules may give
 // another step, whether by reading, matching or learning.
-const Version = 3
+const Version = 4
 
 // State is what one step hands to the next. A step never changes the State
 // that it is given, and a State survives a round trip through JSON.
@@ -42,7 +42,7 @@ type State struct {
 
 	// Reporters gives each live event's reporters when it was last ranked.
 	Reporters map[catalog.ID]uint64 `json:"reporters,omitempty"`
-	// Closings is by the Seq of each resolve and mark-false in force.
+	// Closings is by the Seq of each resolve and mark-false that was carried out.
 	Closings map[uint64]Closing `json:"closings,omitempty"`
 
 	// LastChange is the Seq of the last announcement. Pending have none yet: they
@@ -82,14 +82,14 @@ func Reincarnate(left *State, past ranking.Incarnation) *State {
 }
 
 // learned returns the state after a Learn.
-func (r *run) learned(changes []ranking.Change) *State {
+func (r *run) learned(changes []ranking.Change, closings map[uint64]Closing) *State {
 	next := *r.State
 	next.Learned, next.Catalog, next.Divided = r.Epoch, r.catalog, r.crowdedIn
 	next.Mass, next.Stride, next.Plan = r.evidence.mass, r.evidence.stride, r.planned
 	if next.Version != Version {
 		next.Version, next.VersionFrom = Version, r.Epoch
 	}
-	next.Closings, next.Counted = r.closings(), r.packCounted()
+	next.Closings, next.Counted = closings, r.packCounted()
 
 	next.Rules, next.Rulings = versionWithoutRulings(r.Rules), len(r.Rules.Rulings)
 	if r.State.Rules != "" && r.State.Rules != next.Rules {

@@ -49,20 +49,18 @@ func (in Input) Regular() bool { return in.Epoch > in.State.Epoch }
 // current reports whether the state's catalog is still that of the epoch.
 func (in Input) current() bool { return in.Epoch >= max(in.State.Epoch, in.State.Learned) }
 
-// rewind returns the catalog and the divided guards that a past epoch goes by. One that was missed takes
-// the next ranking's, unless a ruling lies between, since a split or an undo cannot be taken out of a catalog.
-// It then takes the earlier ranking's, and carries out the rulings since, if none of them needs evidence.
+// rewind returns the catalog and the divided guards that a past epoch goes by. One that was missed takes the next
+// ranking's, unless a ruling lies between: learning may have acted on that, so it then takes the earlier ranking's.
 func (in Input) rewind() (*catalog.Catalog, map[guard.Key]int64) {
-	all := in.Rules.Rulings
-	if in.From.Epoch == in.Epoch || in.From.Rulings == len(all) || in.Before == nil || in.Before.Rulings > len(all) ||
-		slices.ContainsFunc(all[in.Before.Rulings:], func(r rules.Ruling) bool { return r.Action == rules.Split }) {
-		return in.State.Catalog.Rewind(in.From.Catalog, uint64(len(all))), in.From.Divided
+	from, rulings := in.From, len(in.Rules.Rulings)
+	if from.Epoch != in.Epoch && from.Rulings != rulings && in.Before != nil {
+		from = in.Before
 	}
-	past := in.State.Catalog.Rewind(in.Before.Catalog, uint64(len(all)))
-	if in.Before.Rulings < len(all) {
-		past = learn.Obey(past, in.Before.Rulings, in.From.Catalog, learn.Input{Rules: in.Rules, Epoch: in.Epoch, Ranked: in.Before.Plan.Scores})
+	past := in.State.Catalog.Rewind(from.Catalog)
+	if from.Rulings != rulings {
+		past = learn.Obey(past, from.Rulings, in.State.Catalog, learn.Input{Rules: in.Rules, Epoch: in.Epoch})
 	}
-	return past, in.Before.Divided
+	return past, from.Divided
 }
 
 // plan returns the epoch's own plan if it has one, or else the nearest.
@@ -145,7 +143,7 @@ func Learn(in Input, source Source) (*State, error) {
 		return nil, err
 	}
 	lesson := r.learnInput()
-	lesson.Naming = naming
+	lesson.Naming, lesson.Returned = naming, r.returned()
 	var changes []ranking.Change
 	r.catalog, changes = learn.Review(r.catalog, lesson)
 	r.untold = slices.Concat(r.untold, changes)
@@ -155,7 +153,11 @@ func Learn(in Input, source Source) (*State, error) {
 	if err := r.lookAhead(); err != nil {
 		return nil, err
 	}
-	return r.learned(changes), nil
+	closings, err := r.closings()
+	if err != nil {
+		return nil, err
+	}
+	return r.learned(changes, closings), nil
 }
 
 // Rank counts an epoch's reports under that epoch's catalog. It may found, revive
@@ -220,12 +222,27 @@ func (r *run) learnInput() learn.Input {
 	in := learn.Input{
 		Rules: r.Rules, K: r.k, OneKind: r.filter != nil && r.filter.Kinds != 0, Epoch: r.Epoch, Evidence: r.evidence.items, Absent: r.Absent,
 		Ranked: r.State.Ranked, Reread: r.rereads(),
-		Trail: r.trail, Told: r.untold, Uncounted: func(item *learn.Evidence) bool { return !r.wasCounted(item) },
+		Trail: r.trailToLearnBy(), Told: r.untold, Uncounted: func(item *learn.Evidence) bool { return !r.wasCounted(item) },
 	}
 	for _, p := range r.Producers {
 		in.Producers = append(in.Producers, p.ID)
 	}
 	return in
+}
+
+// trailToLearnBy returns the trail. A past epoch has only the reports that its own catalog puts where
+// rankings last did, since a later merge of their event must not keep it from founding that.
+func (r *run) trailToLearnBy() trail.Trail {
+	if r.live() {
+		return r.trail
+	}
+	return slices.DeleteFunc(slices.Clone(r.trail), func(report trail.Report) bool {
+		if report.Features == nil {
+			return false
+		}
+		event := r.scheme.Match(report.Features, report.Site)
+		return event < 0 || r.scheme.Events[event].ID != report.Event
+	})
 }
 
 // rebuildScheme follows a change of the catalog or of the divided guards.

@@ -46,7 +46,7 @@ func (s *server) getSearch(r *http.Request) (any, error) {
 		return nil, fail(http.StatusBadRequest, "give a name or a place of at most %d bytes, as in /v1/search?q=Pelican+Bridge", maxSearchBytes)
 	}
 	known, rules := s.Ledger.Catalog()
-	wanted, describer, overlay, latest := newSought(text, rules), known.Describer(rules), known.Overlay(), s.Ledger.Latest()
+	wanted, describer, overlay, latest := newSought(text, known, rules), known.Describer(rules), known.Overlay(), s.Ledger.Latest()
 	events := []found{}
 	for i, e := range slices.Concat(known.Events, known.Faded) {
 		if overlay.Shown(e.ID) != e.ID {
@@ -54,11 +54,15 @@ func (s *server) getSearch(r *http.Request) (any, error) {
 		}
 		f := found{ID: e.ID.String(), Live: i < len(known.Events), logScore: e.LogScore}
 		f.Description, _ = describer.Describe(e.ID)
+		former := describer.Former(e.ID)
 		// A viewer's search goes by what a viewer sees, or it would confirm what is withheld.
 		if redacted(r) {
 			f.Description, e.Names = redactDescription(f.Description), nil
+			for i := range former {
+				former[i] = redactDescription(former[i])
+			}
 		}
-		if f.By = wanted.fits(&f, e.Names); f.By == "" {
+		if f.By = wanted.fits(&f, e.Names, former); f.By == "" {
 			continue
 		}
 		if latest != nil {
@@ -85,13 +89,22 @@ func (f *found) order() []int64 {
 
 // sought is a search, as typed and as a report of those words would be read.
 type sought struct {
-	text  string
+	// ids are those among its words, as they go by after every merge.
+	ids   []string
 	words []*search.Pattern
 	read  feature.Features
 }
 
-func newSought(text string, r *rules.Rules) *sought {
-	s := &sought{text: text, read: feature.ExtractorOf(r.Vocabulary()).Extract(&report.Report{Text: text}, nil)}
+func newSought(text string, known *catalog.Catalog, r *rules.Rules) *sought {
+	s := &sought{}
+	text = strings.Join(slices.DeleteFunc(strings.Fields(text), func(word string) bool {
+		id, err := catalog.ParseID(strings.ToUpper(strings.TrimFunc(word, unicode.IsPunct)))
+		if err == nil {
+			s.ids = append(s.ids, known.Overlay().Shown(id).String())
+		}
+		return err == nil
+	}), " ")
+	s.read = feature.ExtractorOf(r.Vocabulary()).Extract(&report.Report{Text: text}, nil)
 	matcher := search.New(language.Und, search.Loose)
 	for _, word := range strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }) {
 		s.words = append(s.words, matcher.CompileString(word))
@@ -99,15 +112,19 @@ func newSought(text string, r *rules.Rules) *sought {
 	return s
 }
 
-// fits returns by what an event fits, or nothing.
-func (s *sought) fits(f *found, names []catalog.Name) string {
-	if id, err := catalog.ParseID(strings.ToUpper(s.text)); err == nil {
-		if id.String() == f.ID {
-			return "name"
-		}
+// fits returns by what an event fits, or nothing. former is how it would be described without rulings.
+func (s *sought) fits(f *found, names []catalog.Name, former []ranking.Description) string {
+	switch {
+	case slices.ContainsFunc(s.ids, func(id string) bool { return id != f.ID }):
 		return ""
+	case len(s.ids) > 0 && len(s.words) == 0:
+		return "name"
 	}
-	shown := strings.Join(slices.Concat([]string{f.Title, f.Place}, f.Names, f.Kinds), " ")
+	var texts []string
+	for _, d := range append(former, f.Description) {
+		texts = slices.Concat(texts, []string{d.Title, d.Place}, d.Names, d.Kinds)
+	}
+	shown := strings.Join(texts, " ")
 	lacks := func(word *search.Pattern) bool { at, _ := word.IndexString(shown); return at < 0 }
 	named := func(p *feature.Phrase) bool {
 		return slices.ContainsFunc(names, func(n catalog.Name) bool { return len(p.Names) > 0 && n.Key == p.Names[0] })

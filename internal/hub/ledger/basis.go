@@ -61,7 +61,7 @@ func (l *Ledger) Catalog() (*catalog.Catalog, *rules.Rules) {
 	if !ok {
 		shown = m.catalog()
 		if s, _ := l.Snapshot(m.latestStep); s != nil {
-			shown = shown.Rewind(s.Catalog, uint64(len(m.headRules().Rulings)))
+			shown = shown.Rewind(s.Catalog)
 		}
 		l.shown.Add(m.state, shown)
 	}

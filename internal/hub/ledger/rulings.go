@@ -23,6 +23,9 @@ type ruleCommand struct {
 	// If is nil in the log entries of the first release, which must still be
 	// decided as they were then.
 	If *Conditions `json:"if,omitempty"`
+	// ClosesAnew is true if a later resolve or mark-false is no repeat of an earlier one, since
+	// it closes the reports between them too. Entries of format 3 lack it, and are decided without.
+	ClosesAnew bool `json:"closes_anew,omitempty"`
 }
 
 // Rule is RuleIf without conditions.
@@ -38,7 +41,7 @@ func (l *Ledger) RuleIf(r rules.Ruling, key string, at time.Time, conditions Con
 	if m := l.view(); r.Action.ClearsLate() && (r.LastChange == 0 || r.LastChange > m.lastChange()) {
 		r.LastChange = m.lastChange()
 	}
-	e, err := l.submit(command{Rule: &ruleCommand{r, key, &conditions}})
+	e, err := l.submit(command{Rule: &ruleCommand{r, key, &conditions, r.Action.Closes()}})
 	if err != nil {
 		return rules.Ruling{}, false, err
 	}
@@ -59,7 +62,7 @@ func (m *memory) decideRuling(c ruleCommand) (effect, error) {
 		return effect{fact: fact{Ruled: earlier}, repeated: true}, err
 	}
 	if c.If != nil {
-		if earlier := m.repeatedBy(*r); earlier != nil {
+		if earlier := m.repeatedBy(*r); earlier != nil && (!c.ClosesAnew || !r.At.After(earlier.At)) {
 			return effect{fact: fact{Ruled: &ruleCommand{Ruling: *earlier}}, repeated: true}, nil
 		}
 		if err := m.checkConditions(*r, *c.If); err != nil {
@@ -158,16 +161,25 @@ func checkAgainstRules(r rules.Ruling, now *rules.Rules) error {
 	return nil
 }
 
-// Lapsed returns the rulings, by Seq, that are announced as having no effect:
-// they could not be carried out, or no longer hold.
-func (l *Ledger) Lapsed() map[uint64]bool { return new(l.view()).lapsed() }
-
-func (m *memory) lapsed() map[uint64]bool {
-	lapsed := map[uint64]bool{}
-	for _, change := range m.changes {
-		if change.Type == ranking.Ruling {
-			lapsed[change.Ruling] = change.Note != ""
+// Lapsed returns the rulings, by Seq, that have no effect: they could not be carried out, or no longer hold.
+func (l *Ledger) Lapsed() map[uint64]bool {
+	m, lapsed := l.view(), map[uint64]bool{}
+	known, _ := l.Catalog()
+	for _, r := range m.headRules().InForce() {
+		if m.state != nil && m.state.Closings[r.Seq].ReturnedIn != 0 || known.Fruitless(r) {
+			lapsed[r.Seq] = true
 		}
 	}
 	return lapsed
+}
+
+// noted returns the rulings, by Seq, whose last announcement had something to say against them.
+func (m *memory) noted() map[uint64]bool {
+	noted := map[uint64]bool{}
+	for _, change := range m.changes {
+		if change.Type == ranking.Ruling {
+			noted[change.Ruling] = change.Note != ""
+		}
+	}
+	return noted
 }

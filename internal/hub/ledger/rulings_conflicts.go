@@ -47,7 +47,7 @@ func (m *memory) repeatedBy(r rules.Ruling) *rules.Ruling {
 		if !m.sameSubject(r, last) {
 			continue
 		}
-		if !sameDecision(last, r) || m.lapsed()[last.Seq] || m.cameBackSince(last) {
+		if !sameDecision(last, r) || m.noted()[last.Seq] || m.cameBackSince(last) {
 			return nil
 		}
 		return &last

@@ -7,8 +7,8 @@ import (
 	"crest/internal/step/catalog"
 )
 
-// Late is an event that was announced as late, and that no commander has
-// dismissed or closed since.
+// Late is an event that was announced as late, and that no commander has dismissed
+// or closed since. Nor is it one whose late reports a ruling had already closed.
 type Late struct {
 	// Event is the ID that it goes by now.
 	Event string
@@ -20,11 +20,15 @@ type Late struct {
 // It does not read the disk.
 func (l *Ledger) OpenLate() []Late {
 	m := l.view()
-	cleared := map[catalog.ID]uint64{}
+	// closedFrom gives the first epoch that can count a report of an event which its newest closing left open.
+	cleared, closedFrom := map[catalog.ID]uint64{}, map[catalog.ID]int64{}
 	for _, r := range m.newest().rules.InForce() {
 		for _, event := range r.Events {
 			id := m.currentID(event)
 			cleared[id] = max(cleared[id], r.LastChange)
+			if r.Action.Closes() {
+				closedFrom[id] = m.newest().rules.Settings.EpochOf(r.At)
+			}
 		}
 	}
 	var open []Late
@@ -35,7 +39,7 @@ func (l *Ledger) OpenLate() []Late {
 		}
 		for _, event := range change.To {
 			id := m.currentID(event)
-			if change.Seq <= cleared[id] {
+			if change.Seq <= cleared[id] || change.Epoch < closedFrom[id] {
 				continue
 			}
 			if _, known := places[id]; !known {

@@ -101,8 +101,8 @@ type Sample struct {
 	At        tally.Moment
 	Stride    uint64
 	Unmatched bool
-	// Naming is set only with Unmatched.
-	Naming bool
+	// Naming and Closed are set only with Unmatched.
+	Naming, Closed bool
 	// Guards gives a stride for each guard.
 	Guards map[guard.Key]uint64
 	// Limit is the producer's limit for any sample.
@@ -114,7 +114,7 @@ type Sample struct {
 
 // Query returns the query that s stands for.
 func (s *Sample) Query(current *tally.Scheme) tally.Query {
-	q := tally.Query{At: s.At, Stride: s.Stride, Naming: s.Naming, Guards: s.Guards}
+	q := tally.Query{At: s.At, Stride: s.Stride, Naming: s.Naming, Closed: s.Closed, Guards: s.Guards}
 	if s.Unmatched {
 		q.Unmatched = current
 	}

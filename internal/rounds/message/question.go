@@ -149,7 +149,7 @@ func (s Sample) Key() string {
 }
 
 func (s *Sample) encode(w *wire.Writer) {
-	w.Byte(flags(s.At == tally.Final, s.Unmatched, s.Naming))
+	w.Byte(flags(s.At == tally.Final, s.Unmatched, s.Naming, s.Closed))
 	w.Uint(s.Stride)
 	w.Len(s.Limit)
 	w.Len(s.MostNew)
@@ -163,10 +163,10 @@ func (s *Sample) encode(w *wire.Writer) {
 func decodeSample(r *wire.Reader) *Sample {
 	s := &Sample{}
 	var final bool
-	if readFlags(r, &final, &s.Unmatched, &s.Naming); final {
+	if readFlags(r, &final, &s.Unmatched, &s.Naming, &s.Closed); final {
 		s.At = tally.Final
 	}
-	if s.Naming && !s.Unmatched {
+	if (s.Naming || s.Closed) && !s.Unmatched {
 		r.Fail()
 	}
 	s.Stride, s.Limit, s.MostNew = r.Uint(), readInt(r), readInt(r)

@@ -44,8 +44,11 @@ type Catalog struct {
 	Heard []uint64 `json:"heard,omitempty"`
 	// Waiting holds the Seq of each split that waits for a missing cloudlet's reports.
 	Waiting []uint64 `json:"waiting,omitempty"`
-	// Orders are the rulings on events that are in force, in the order applied.
+	// Orders are the rulings on events that are in force, by rising Seq, and Undone those that were.
 	Orders []Order `json:"orders,omitempty"`
+	Undone []Order `json:"undone,omitempty"`
+	// Returned holds the Seq of each closing whose event has been ranked again, rising.
+	Returned []uint64 `json:"returned,omitempty"`
 	// AbsentSince gives each witness that is missing the epoch in which it was first missed.
 	AbsentSince map[string]int64 `json:"absent_since,omitempty"`
 }

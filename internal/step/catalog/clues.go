@@ -60,6 +60,8 @@ var (
 func (m *Matcher) kindClue(event int32, f *feature.Features) clue {
 	e := &m.events[event]
 	switch {
+	case m.passesOver(event, f):
+		return against
 	case f.Kind == 0 && e.Kind == 0 && (e.Kinds.Has(0) || f.PhotoOnly || f.Tagged && len(e.Names) == 0):
 		return clue{}
 	case f.Kind == 0 && (e.Kinds.Has(0) || f.PhotoOnly):

@@ -78,6 +78,21 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 	return d, true
 }
 
+// Former describes each part of the event id as it would be without rulings. It returns nil if none is in force.
+func (by Describer) Former(id ID) (parts []ranking.Description) {
+	ruled := by.overlay
+	if !slices.ContainsFunc(ruled.catalog.Orders, func(o Order) bool { return ruled.Shown(o.Events[0]) == id }) {
+		return nil
+	}
+	by.overlay = (&Catalog{Events: ruled.catalog.Events, Faded: ruled.catalog.Faded}).Overlay()
+	for _, part := range ruled.Parts(id) {
+		if d, known := by.Describe(part); known {
+			parts = append(parts, d)
+		}
+	}
+	return parts
+}
+
 // atManyHouses reports whether e is called by a house that only a few of its reports give.
 func (e *Event) atManyHouses() bool {
 	return e.Called != "" && isDigit(e.Called[0]) && slices.ContainsFunc(e.Names, func(n Name) bool { return n.Text == e.Called && n.Rarity > 1 })

@@ -35,6 +35,15 @@ type Matcher struct {
 	facilities    Facilities
 	// A pin on a disc's centre was meant, and one on a placeholder was not.
 	centres, placeholders map[geo.Point]bool
+
+	borders []border
+	// closings lists them by entry, and newestFirst by falling Among. only holds each entry's Only.
+	closings    map[int32][]Closing
+	newestFirst []Closing
+	only        []feature.KindSet
+	// asOf holds, for each Among, a matcher without only that passes over the entries after among.
+	asOf  map[ID]*Matcher
+	among ID
 }
 
 // bearer is an event that goes by a name.
@@ -96,6 +105,12 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 		}
 	}
 	m.indexWords()
+	index := map[ID]int32{}
+	for i := 0; i < len(m.events) && len(v.Borders)+len(v.Closings) > 0; i++ {
+		index[m.events[i].ID] = int32(i)
+	}
+	m.indexBorders(v.Borders, index)
+	m.indexClosings(v.Closings, index)
 	return m
 }
 
@@ -157,9 +172,12 @@ type hit struct {
 
 // Match returns the index in the view of the event that a report received at
 // site belongs to, or -1. site may be nil.
-func (m *Matcher) Match(f *feature.Features, site *geo.Point) int {
+func (m *Matcher) Match(f *feature.Features, site *geo.Point) int { return m.index(m.entry(f, site)) }
+
+// entry is Match, but tells the parts of a merged event apart.
+func (m *Matcher) entry(f *feature.Features, site *geo.Point) int {
 	var room [16]hit
-	return m.index(m.choose(f, site, m.nameHits(room[:0], f)))
+	return m.choose(f, site, m.nameHits(room[:0], f))
 }
 
 // MatchByPlace is a quicker Match for a report that is known to name no event.
@@ -201,7 +219,7 @@ func (m *Matcher) choose(f *feature.Features, site *geo.Point, named []hit) int 
 		}
 		return m.talkOfTown(f, site)
 	}
-	return int(best.event)
+	return int(m.acrossBorders(best.event, f, site, named))
 }
 
 // weigh offers an event if all the clues together are grounds enough.

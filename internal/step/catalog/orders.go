@@ -1,13 +1,14 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"crest/internal/model/rules"
 )
 
-// Order is a ruling on events, as it was carried out. Orders lie over Events and
-// do not rewrite them, so that removing one undoes it.
+// Order is a ruling on events, as it was carried out. Orders lie over Events, and
+// learning never changes one, so an undo and its undo need no evidence.
 type Order struct {
 	Seq    uint64       `json:"seq"`
 	Action rules.Action `json:"action"`
@@ -16,38 +17,79 @@ type Order struct {
 	Events []ID   `json:"events"`
 	Title  string `json:"title,omitempty"`
 	Names  []Name `json:"names,omitempty"`
-	// Epoch is the one in which it was carried out. The first releases left it out.
-	Epoch int64 `json:"epoch,omitempty"`
+	// Epoch is the one in which it was carried out, and LastID the highest ID given by then.
+	// Earlier releases left them out, as they did the fields below.
+	Epoch  int64 `json:"epoch,omitempty"`
+	LastID ID    `json:"last_id,omitempty"`
+
+	// Kinds are the main kinds of a closed event.
+	Kinds []string `json:"kinds,omitempty"`
+	// Border is that of a split or a keep-apart, and Parts are a split's entries as it made them.
+	Border *Border `json:"border,omitempty"`
+	Parts  []Event `json:"parts,omitempty"`
+	// Rejoined is true of a split that is undone, but whose parts keep their entries since
+	// a ruling closed the reports of only one. They are shown as one, as after a merge.
+	Rejoined bool `json:"rejoined,omitempty"`
 }
 
 // Closes reports whether o closes the reports that its event had.
-func (o Order) Closes() bool { return o.Action == rules.Resolve || o.Action == rules.MarkFalse }
+func (o Order) Closes() bool { return o.Action.Closes() }
+
+// Joins reports whether o shows its events as one.
+func (o Order) Joins() bool { return o.Action == rules.Merge || o.Rejoined }
+
+// BySeq compares orders by when they were ruled.
+func BySeq(a, b Order) int { return cmp.Compare(a.Seq, b.Seq) }
 
 // Overlay is what a catalog's orders make of its events, for many questions at once.
 type Overlay struct {
 	catalog *Catalog
 	// into gives each event that an order merged the one that took it in.
-	into    map[ID]ID
-	closing map[ID]Order
+	into map[ID]ID
+	// closings gives those of each entry, oldest first.
+	closings map[ID][]Order
+	// parted gives the parts that splits took from each entry.
+	parted map[ID][]ID
 }
 
 // Overlay applies the orders as they are now.
 func (c *Catalog) Overlay() Overlay {
-	v := Overlay{c, map[ID]ID{}, map[ID]Order{}}
+	v := Overlay{c, map[ID]ID{}, map[ID][]Order{}, map[ID][]ID{}}
 	for _, o := range c.Orders {
+		if o.Action == rules.Split {
+			v.parted[o.Events[0]] = append(v.parted[o.Events[0]], o.Events[1])
+		}
+		if !o.Joins() {
+			continue
+		}
 		to := v.Shown(o.Events[0])
 		for _, part := range o.Events {
-			switch part = v.Shown(part); {
-			case o.Closes():
-				v.closing[part] = o
-			case o.Action == rules.Merge && part != to:
-				if v.into[part] = to; v.closing[part].Seq < v.closing[to].Seq {
-					v.closing[to] = v.closing[part]
-				}
+			if part = v.Shown(part); part != to {
+				v.into[part] = to
+			}
+		}
+	}
+	for _, o := range c.Orders {
+		if o.Closes() {
+			for _, id := range v.withLaterParts(o, o.Events...) {
+				v.closings[id] = append(v.closings[id], o)
 			}
 		}
 	}
 	return v
+}
+
+// withLaterParts returns some events of an order, and the parts that splits have taken from them since.
+func (v Overlay) withLaterParts(o Order, ids ...ID) []ID {
+	ids = slices.Clip(ids)
+	for i := 0; i < len(ids) && o.LastID != 0; i++ {
+		for _, part := range v.parted[ids[i]] {
+			if part > o.LastID && !slices.Contains(ids, part) {
+				ids = append(ids, part)
+			}
+		}
+	}
+	return ids
 }
 
 // Shown returns the ID that id goes by, after every merge.
@@ -56,14 +98,6 @@ func (v Overlay) Shown(id ID) ID {
 		id = v.into[id]
 	}
 	return id
-}
-
-// Closing returns the resolve or mark-false in force on the event that id goes by.
-// Of several it is the newest. A later merge closes nothing that was open, so it
-// leaves the oldest of its parts' closings, or none if a part had none.
-func (v Overlay) Closing(id ID) (Order, bool) {
-	o := v.closing[v.Shown(id)]
-	return o, o.Closes()
 }
 
 // Parts returns the events that are shown as one with id, the survivor first.
@@ -106,6 +140,11 @@ func (c *Catalog) Aliased(e Event) Event {
 		if len(o.Names) > 0 && c.Binds(o, e.ID) {
 			e.Names = withNames(e.Names, o.Names)
 		}
+		if b := o.Border; b != nil && b.By == ByName && c.Heir(b.Sides[0].Event) == e.ID {
+			for _, key := range b.Sides[0].Names {
+				e.Names = withNames(e.Names, []Name{{Key: key}})
+			}
+		}
 	}
 	return e
 }
@@ -121,6 +160,19 @@ func (c *Catalog) Resolve(id ID) (ID, bool) {
 
 // Closing is Overlay.Closing.
 func (c *Catalog) Closing(id ID) (Order, bool) { return c.Overlay().Closing(id) }
+
+// Fruitless reports whether a ruling on events that is in force has been heard, and has no effect:
+// it could not be carried out, or a later ruling has joined what it held apart.
+func (c *Catalog) Fruitless(r rules.Ruling) bool {
+	if len(r.Events) == 0 || r.Action == rules.Dismiss || !slices.Contains(c.Heard, r.Seq) || slices.Contains(c.Waiting, r.Seq) {
+		return false
+	}
+	v := c.Overlay()
+	return !slices.ContainsFunc(c.Orders, func(o Order) bool {
+		holdsApart := o.Action == rules.Split || o.Action == rules.KeepApart
+		return o.Seq == r.Seq && (!holdsApart || v.Shown(o.Events[0]) != v.Shown(o.Events[1]))
+	})
+}
 
 // Heir is like Resolve, but leaves out merges that a ruling in force holds together.
 func (c *Catalog) Heir(id ID) ID {

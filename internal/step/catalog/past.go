@@ -9,10 +9,10 @@ import (
 // A past epoch is ranked under the catalog that it had, but its IDs come from the
 // one counter, and an event that later epochs know keeps its ID there.
 
-// Shown returns c without the faded events that no order binds, which no count needs.
+// Shown returns c without what no count needs: the undone orders, and the faded events that no order binds.
 func (c *Catalog) Shown() *Catalog {
 	shown := *c
-	shown.Faded = nil
+	shown.Faded, shown.Undone = nil, nil
 	for _, e := range c.Faded {
 		if slices.ContainsFunc(c.Orders, func(o Order) bool { return c.Binds(o, e.ID) }) {
 			shown.Faded = append(shown.Faded, e)
@@ -21,12 +21,10 @@ func (c *Catalog) Shown() *Catalog {
 	return &shown
 }
 
-// Rewind returns an earlier catalog of c's, with the orders of only so many
-// rulings. The events that c has and it lacks are among its faded ones.
-func (c *Catalog) Rewind(then *Catalog, rulings uint64) *Catalog {
+// Rewind returns an earlier catalog of c's. The events that c has and it lacks are among its faded ones.
+func (c *Catalog) Rewind(then *Catalog) *Catalog {
 	past := *then
 	past.LastID, past.Faded = c.LastID, slices.Clone(then.Faded)
-	past.Orders = slices.DeleteFunc(slices.Clone(then.Orders), func(o Order) bool { return o.Seq > rulings })
 	for _, e := range slices.Concat(c.Events, c.Faded) {
 		if then.Find(e.ID) == nil {
 			past.Faded = append(past.Faded, e)

@@ -16,8 +16,17 @@ func coversGround(shape []Disc, sceneM int64) bool {
 	return len(shape) > 0 && Outline(shape).RadiusM > wideScenes*sceneM
 }
 
-// CoversGround reports whether an event of the view is wider than any one scene.
-func (m *Matcher) CoversGround(event int) bool { return m.wide[event] }
+// Ground returns the shapes of e and its parts, if together they are wider than any one scene.
+func (e *ViewEvent) Ground(sceneM int64) []Disc {
+	shape := slices.Clone(e.Shape)
+	for _, part := range e.Parts {
+		shape = append(shape, part.Shape...)
+	}
+	if !coversGround(shape, sceneM) {
+		return nil
+	}
+	return shape
+}
 
 // blur is how far outside a disc a precise pin's stated error may put it.
 func (m *Matcher) blur(f *feature.Features) int64 { return min(int64(f.PrecisionM), m.sceneM) }
@@ -132,7 +141,7 @@ func (m *Matcher) likeliestNear(f *feature.Features) int {
 	for band, last := m.bandsAround(f.Place, margin); band <= last; band++ {
 		for _, event := range m.bands[band] {
 			e := &m.events[event]
-			if event == best.event || !m.roughlySuits(event, f) || !slices.ContainsFunc(e.Shape, func(d Disc) bool { return d.Holds(f.Place, margin) }) {
+			if event == best.event || m.passesOver(event, f) || !m.roughlySuits(event, f) || !slices.ContainsFunc(e.Shape, func(d Disc) bool { return d.Holds(f.Place, margin) }) {
 				continue
 			}
 			away := distanceTo(e, f.Place)
@@ -169,7 +178,7 @@ func (m *Matcher) talkOfTown(f *feature.Features, site *geo.Point) int {
 	for _, event := range m.talkedOf[f.Kind] {
 		e := &m.events[event]
 		placed := f.Source == feature.Pin || f.Source == feature.Gazetteer
-		if distanceTo(e, *site) < 1000*e.Reach.NearKm && (!placed || distanceTo(e, f.Place) <= 3*int64(f.PrecisionM)) {
+		if !m.passesOver(event, f) && distanceTo(e, *site) < 1000*e.Reach.NearKm && (!placed || distanceTo(e, f.Place) <= 3*int64(f.PrecisionM)) {
 			best.consider(event, bit*e.LogScore+m.siteClue(e, f, site, false).odds)
 		}
 	}

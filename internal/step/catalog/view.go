@@ -18,6 +18,9 @@ type View struct {
 	Events []ViewEvent
 	// Placeholders are by rising latitude, then longitude.
 	Placeholders []geo.Point
+	// Closings are by rising Event, then Ruling. Borders are in the order of their rulings.
+	Closings []Closing
+	Borders  []Border
 }
 
 // ViewEvent is a live event in a View.
@@ -57,9 +60,11 @@ func (c *Catalog) View(r *rules.Rules) *View {
 			parts = append(parts, e.Viewed(kinds))
 		}
 		viewed := parts[0]
-		viewed.ClosedBy, viewed.Parts = overlay.closing[id].Seq, append(viewed.Parts, parts[1:]...)
+		closing, _ := overlay.Closing(id)
+		viewed.ClosedBy, viewed.Parts = closing.Seq, append(viewed.Parts, parts[1:]...)
 		v.Events = append(v.Events, viewed)
 	}
+	overlay.Lay(v, kinds)
 	return v
 }
 
@@ -119,7 +124,7 @@ const (
 // Entries returns v as a sorted set of small byte strings, so that a change
 // travels as the difference of two sets.
 func (v *View) Entries() []string {
-	var entries []string
+	entries := v.appendRulings(nil)
 	for _, p := range v.Placeholders {
 		entries = append(entries, string(startEntry(placeholderEntry, &p)))
 	}
@@ -173,12 +178,17 @@ func mainBit(k feature.Kind) feature.KindSet { return 1 << k &^ 1 }
 // ParseView reads what Entries returned, and accepts nothing else.
 func ParseView(entries []string) (*View, error) {
 	v, events := &View{}, map[ID]*parsedEvent{}
+	var rulings parsedRulings
 	for i, entry := range entries {
 		r := wire.NewReader([]byte(entry))
 		start := r.Uint()
 		if start == placeholderEntry {
 			v.Placeholders = append(v.Placeholders, readPoint(r))
 			continue // a malformed one fails the last check
+		}
+		if start == closingEntry || start == borderEntry {
+			rulings.read(r, start)
+			continue
 		}
 		id := ID(start >> 2)
 		if events[id] == nil {
@@ -188,6 +198,7 @@ func ParseView(entries []string) (*View, error) {
 			return nil, fmt.Errorf("catalog entry %d: %w", i, wire.ErrMalformed)
 		}
 	}
+	rulings.into(v)
 	slices.SortFunc(v.Placeholders, comparePoints)
 	v.Placeholders = slices.Compact(v.Placeholders)
 	ids := slices.Sorted(maps.Keys(events))

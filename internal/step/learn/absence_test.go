@@ -57,7 +57,8 @@ func (f *fleet) hear() Input {
 			f.extractor = f.words[home]
 		}
 		for _, e := range f.tell(people).evidence {
-			e.Producer, e.Reporter = len(in.Producers), e.Reporter+uint64(c)<<32
+			// The reports are as old as the story, so every ruling came after them.
+			e.Producer, e.Reporter, e.Before = len(in.Producers), e.Reporter+uint64(c)<<32, 1
 			in.Evidence = append(in.Evidence, e)
 		}
 		in.Producers, truth = append(in.Producers, id), append(truth, f.truth...)

@@ -45,6 +45,7 @@ func newDraft(prev *catalog.Catalog, in Input) *draft {
 		d.Catalog = catalog.Catalog{
 			Events: slices.Clone(prev.Events), Faded: slices.Clone(prev.Faded), Placeholders: prev.Placeholders, LastID: prev.LastID,
 			Merged: maps.Clone(prev.Merged), Heard: slices.Clone(prev.Heard), Orders: slices.Clone(prev.Orders),
+			Undone: slices.Clone(prev.Undone), Returned: prev.Returned,
 			Waiting: slices.Clone(prev.Waiting), AbsentSince: prev.AbsentSince,
 		}
 	}
@@ -59,16 +60,14 @@ func (d *draft) found(e catalog.Event) catalog.Event {
 	return e
 }
 
-// redirect sends from to its heir for ever. That closes nothing that was open.
+// remove drops the entry of a live or faded event.
+func (d *draft) remove(id catalog.ID) {
+	is := func(e catalog.Event) bool { return e.ID == id }
+	d.Events, d.Faded = slices.DeleteFunc(d.Events, is), slices.DeleteFunc(d.Faded, is)
+}
+
+// redirect sends from to its heir.
 func (d *draft) redirect(from, to catalog.ID) {
-	if d.closed(from) != d.closed(to) {
-		for i, o := range d.Orders {
-			if o.Closes() {
-				d.Orders[i].Events = filter(o.Events, func(id catalog.ID) bool { return d.Heir(id) != from && d.Heir(id) != to })
-			}
-		}
-		d.Orders = filter(d.Orders, func(o catalog.Order) bool { return len(o.Events) > 0 })
-	}
 	if d.Merged == nil {
 		d.Merged = map[catalog.ID]catalog.ID{}
 	}
@@ -145,6 +144,12 @@ func (d *draft) finish() *catalog.Catalog {
 	// JSON reads an empty list back as nil.
 	if len(d.Orders) == 0 {
 		d.Orders = nil
+	}
+	if len(d.Undone) == 0 {
+		d.Undone = nil
+	}
+	if len(d.Merged) == 0 {
+		d.Merged = nil
 	}
 	return &d.Catalog
 }

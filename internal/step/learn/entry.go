@@ -168,7 +168,7 @@ func (d *draft) addNearby(s *sample, next []*prior) {
 		}
 	}
 	for _, p := range next {
-		if p.fixed || p.live && !d.mayLose(p) {
+		if p.fixed || p.live && !d.mayLose(p) || d.holdsClosed(p.ID) {
 			continue
 		}
 		e := *p.next

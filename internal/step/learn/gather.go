@@ -28,12 +28,21 @@ func findGroups(in Input, cluster method) *sample {
 	s.adoptStrays()
 	s.groups = remaining(s.groups)
 	s.sendHome()
+	s.scoreGroups()
+	return s
+}
+
+// scoreGroups estimates each group's score, and puts the heaviest first.
+func (s *sample) scoreGroups() {
 	for _, g := range s.groups {
-		_, mass := votes(g.members())
-		g.score = mass * int64(s.kinds.Of(g.kind).Weight)
+		s.score(g)
 	}
 	sortDown(s.groups, func(g *group) int64 { return g.score })
-	return s
+}
+
+func (s *sample) score(g *group) {
+	_, mass := votes(g.members())
+	g.score = mass * int64(s.kinds.Of(g.kind).Weight)
 }
 
 // isEvent reports whether a group is more than a patch of the crowd.
@@ -157,10 +166,11 @@ func (s *sample) match(events []catalog.Event, items []*item) [][]*item {
 			}
 		}
 	}
+	s.ruled.Lay(view, s.kinds)
 	m := catalog.NewMatcher(view, s.rules)
 	matches := parallel.Map(items, func(it *item) int {
-		if !it.pinned || slices.ContainsFunc(it.uses, func(u use) bool { return known[u.name.index] }) {
-			return m.Match(&it.Features, it.Site)
+		if !it.pinned || it.Before != 0 || slices.ContainsFunc(it.uses, func(u use) bool { return known[u.name.index] }) {
+			return m.Place(&it.Features, it.Site, it.Before).Event
 		}
 		return m.MatchByPlace(&it.Features)
 	})

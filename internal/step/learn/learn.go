@@ -45,6 +45,8 @@ type Evidence struct {
 	// Corrected is true if its sender has replaced it, so that it says nothing. Ended is true if
 	// they have denied it or given the all-clear: it shows where its event is, but adds to no score.
 	Corrected, Ended bool
+	// Before is the Seq of the first resolve or mark-false that was made after it was saved, or zero.
+	Before uint64
 }
 
 // Input is what a catalog is learnt from.
@@ -65,6 +67,8 @@ type Input struct {
 	Ranked map[catalog.ID]uint64
 	// Counted, unless nil, holds those of this epoch's own count under the catalog. They take the place of estimates.
 	Counted map[catalog.ID]uint64
+	// Returned holds the Seq of each closing whose event has been ranked again, rising. Only Review reads it.
+	Returned []uint64
 	// Trail holds reports that rankings have counted, and Told the announcements that it has yet to hear.
 	Trail trail.Trail
 	Told  []ranking.Change
@@ -85,6 +89,7 @@ type Input struct {
 // change any event. The caller fills in each Change's Seq and Epoch.
 func Review(prev *catalog.Catalog, in Input) (*catalog.Catalog, []ranking.Change) {
 	d := newDraft(prev, in)
+	d.Returned = in.Returned
 	d.noteAbsent()
 	d.hearRulings()
 	d.reconcile(findGroups(in, fitMixture))

@@ -7,21 +7,38 @@ import (
 	"crest/internal/step/catalog"
 )
 
-// Obey returns prev, which has heard so many rulings, with the rest carried out. It serves an
-// epoch that was missed, so it has no evidence, and a later catalog has announced them.
-func Obey(prev *catalog.Catalog, heard int, later *catalog.Catalog, in Input) *catalog.Catalog {
+// Obey returns prev, which has heard so many rulings, under those in force in an epoch that was
+// missed. It has no evidence, and needs none: latest has the orders that the rulings led to.
+func Obey(prev *catalog.Catalog, heard int, latest *catalog.Catalog, in Input) *catalog.Catalog {
 	d := newDraft(prev, in)
-	d.growOnly = true
-	d.Heard = filter(d.Heard, func(seq uint64) bool { return seq <= uint64(heard) })
-	d.Waiting = nil
-	d.hearRulings()
-	for i, o := range d.Orders {
-		// The survivor of a merge is the one that was announced.
-		same := func(told catalog.Order) bool { return told.Seq == o.Seq && told.Action == rules.Merge }
-		if at := slices.IndexFunc(later.Orders, same); at >= 0 && o.Action == rules.Merge {
-			d.Orders[i] = later.Orders[at]
+	inForce := in.Rules.InForce()
+	holds := func(o catalog.Order) bool {
+		return slices.ContainsFunc(inForce, func(r rules.Ruling) bool { return r.Seq == o.Seq })
+	}
+	known := slices.Concat(latest.Orders, latest.Undone)
+	slices.SortStableFunc(known, catalog.BySeq)
+	d.Undone = filter(known, func(o catalog.Order) bool { return !d.hasOrders(o.Seq) })
+
+	earlier := rules.Rules{Rulings: in.Rules.Rulings[:min(heard, len(in.Rules.Rulings))]}
+	for _, gone := range filter(missing(earlier.InForce(), inForce), changesGazetteer) {
+		d.unlearn(gone)
+	}
+	for _, o := range slices.Backward(known) {
+		switch {
+		case holds(o):
+		case d.hasOrders(o.Seq):
+			d.retract(o.Seq, noCause)
+		case o.Action == rules.Split && d.isFaded(o.Events[1]):
+			d.rejoin(o) // its part is known only from later epochs
 		}
+	}
+	for _, o := range filter(known, holds) {
+		d.restore(o.Seq, noCause)
 	}
 	d.keepRuled()
 	return d.finish()
+}
+
+func (d *draft) isFaded(id catalog.ID) bool {
+	return slices.ContainsFunc(d.Faded, func(e catalog.Event) bool { return e.ID == id })
 }

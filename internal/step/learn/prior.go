@@ -3,7 +3,6 @@ package learn
 import (
 	"slices"
 
-	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 )
 
@@ -40,6 +39,7 @@ func (d *draft) mayLose(p *prior) bool { return !d.growOnly && !p.unheard }
 func (d *draft) findPriors(s *sample) []*prior {
 	var priors []*prior
 	overlay := d.Overlay()
+	s.ruled = overlay
 	for round, events := range [][]catalog.Event{d.Events, d.Faded} {
 		first, entries := len(priors), slices.Clone(events)
 		for i, e := range events {
@@ -57,6 +57,7 @@ func (d *draft) findPriors(s *sample) []*prior {
 		}
 		d.followStale(s, priors[first:])
 	}
+	d.regroup(s, priors)
 	d.findCounted(s, priors)
 	for _, p := range priors {
 		p.findHeir(s.small())
@@ -112,11 +113,8 @@ func (p *prior) part(kinds *catalog.Kinds) *group {
 func (d *draft) ruledApart(a, b catalog.ID) bool {
 	v := d.Overlay()
 	a, b = v.Shown(a), v.Shown(b)
-	return a == b || d.holdsClosed(a) || d.holdsClosed(b) || slices.ContainsFunc(d.Orders, func(o catalog.Order) bool {
-		if o.Action != rules.KeepApart && o.Action != rules.Split {
-			return false
-		}
-		x, y := v.Shown(o.Events[0]), v.Shown(o.Events[1])
+	return a == b || v.Closed(a) || v.Closed(b) || d.holdsClosed(a) || d.holdsClosed(b) || slices.ContainsFunc(v.Borders(), func(border catalog.Border) bool {
+		x, y := v.Shown(border.Sides[0].Event), v.Shown(border.Sides[1].Event)
 		return x == a && y == b || x == b && y == a
 	})
 }

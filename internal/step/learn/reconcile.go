@@ -77,16 +77,17 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 	}
 	winner, g := rivals[0], rivals[0].heir
 	main := winner.part(s.kinds)
-	merged := []catalog.ID{d.shown(winner.ID)}
+	merged, apart := []catalog.ID{d.shown(winner.ID)}, []*prior{winner}
 	for _, p := range rivals[1:] {
 		part := p.part(s.kinds)
 		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain() && (s.small() || len(p.share) >= solidPins || len(p.Shape) == 0 || 2*len(p.share) >= len(winner.share)))
 		p.heir, part.score = nil, part.mass*int64(s.kinds.Of(part.kind).Weight)
-		p.returns = !p.live && (clear || len(p.share) >= solidPins)
+		// An old closing takes nothing from an open event that has spread over its ground.
+		p.returns = !p.live && (clear || len(p.share) >= solidPins) && !s.ruled.Closed(p.ID)
 		switch {
 		case !p.live && !p.returns:
 		case d.ruledApart(winner.ID, p.ID):
-			winner.fixed, p.fixed = true, true
+			apart = append(apart, p)
 		case s.apart(main, part, slight) && len(p.share) >= solidPins:
 			g.giveUp(part)
 			p.heir = part
@@ -98,7 +99,9 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 			d.merge(winner, p)
 		}
 	}
-	d.announceMerge(merged, winner.ID)
+	if d.announceMerge(merged, winner.ID); len(apart) > 1 {
+		d.shareOut(s, apart)
+	}
 }
 
 func (d *draft) merge(winner, loser *prior) {
@@ -144,7 +147,7 @@ func (d *draft) isNew(s *sample, g *group, bar *bar, place int) bool {
 		return heavy
 	case holder.heir == nil || holder.fixed:
 		return false
-	case s.readOtherwise(holder.heir, g):
+	case s.readOtherwise(holder.heir, g), s.ruled.Closed(holder.ID) && 2*held(holder.Shape, g.pins) >= massOf(g.pins):
 		holder.heir.take(g)
 		return false
 	case !s.apart(holder.heir, g, grave):
@@ -199,7 +202,7 @@ func (d *draft) revised(s *sample, p *prior, bar *bar) catalog.Event {
 	}
 	may := amend
 	switch {
-	case p.live && !d.mayLose(p), p.parting && !p.splits && !p.grown:
+	case p.live && !d.mayLose(p), d.holdsClosed(p.ID), p.parting && !p.splits && !p.grown:
 		may = extend
 	case p.live && !p.Stale && len(e.Shape) > 0 && s.hollow(p):
 		may, e.Shape = refit, []catalog.Disc{{Centre: catalog.Outline(e.Shape).Centre, RadiusM: s.sceneM}}

@@ -120,14 +120,14 @@ func TestMergeClosesNothingThatWasOpen(t *testing.T) {
 	w := newWorld(t, 4)
 	w.tell(twoFires("b")...).wantReview()
 	w.rule(on(rules.Resolve, "E-1")).rule(on(rules.Merge, "E-1", "E-2"))
-	w.wantReview("ruling [E-1] []", "ruling [E-1 E-2] []", "merge [E-2 E-1] [E-2] E-1 had been closed: as part of an open event, its reports count again")
+	w.wantReview("ruling [E-1] []", "ruling [E-1 E-2] []", "merge [E-2 E-1] [E-2]")
 	w.wantClosedBy(closedBy{2: 0})
 	w.rule(on(rules.MarkFalse, "E-1")).review()
 	w.wantClosedBy(closedBy{2: 3})
 	w.undo(3).undo(2).review()
 	w.wantClosedBy(closedBy{1: 1, 2: 0})
 	w.rule(on(rules.Resolve, "E-2")).rule(on(rules.Merge, "E-1", "E-2")).review()
-	w.wantClosedBy(closedBy{1: 1})
+	w.wantClosedBy(closedBy{1: 6})
 }
 
 func TestBothPartsOfAClosedEventStayClosed(t *testing.T) {

@@ -20,6 +20,9 @@ type sample struct {
 	// form is true if the reports come with a category and often an address, as a call centre's do.
 	form bool
 
+	// ruled lays the rulings over the entries that have IDs, in matching.
+	ruled catalog.Overlay
+
 	rules *rules.Rules
 	kinds *catalog.Kinds
 	// sceneM is the setting, and noiseM the spread of the pins of a usual event.
@@ -130,7 +133,7 @@ type name struct {
 
 func newSample(in Input) *sample {
 	s := &sample{rules: in.Rules, oneKind: in.OneKind, kinds: catalog.NewKinds(in.Rules), sceneM: in.Rules.Settings.SceneM, byText: map[string]*name{}}
-	s.noiseM = s.sceneM / 2
+	s.noiseM, s.ruled = s.sceneM/2, new(catalog.Catalog).Overlay()
 	s.facilities = catalog.NewFacilities(in.Rules)
 	s.addItems(in.Evidence)
 	s.doubtShelterPins()

@@ -187,9 +187,7 @@ func (d *draft) announceTransfer(t transfer, kept int) {
 		t.from.merged, t.to.Published = true, true
 		d.announceMerge([]catalog.ID{to, from}, t.to.ID)
 	default:
-		if t.to.Published = t.to.Published || d.known(&t.from.Event); !t.to.live {
-			d.inheritClosing(from, to)
-		}
+		t.to.Published = t.to.Published || d.known(&t.from.Event)
 		d.announceSplit(from, to)
 	}
 }

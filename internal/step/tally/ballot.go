@@ -26,6 +26,9 @@ type ballot struct {
 	replaced bool
 	// outside is true of a report of trouble that the scheme's filter leaves out.
 	outside bool
+	// closed and closing are as in catalog.Placing.
+	closed  bool
+	closing uint64
 	role    role
 }
 
@@ -50,6 +53,8 @@ type judge struct {
 	// verdicts is indexed like the events. turn counts the reporters.
 	verdicts []verdict
 	turn     int
+	// spent holds the closings that closed a report of this turn's reporter, who has no further say under them.
+	spent []uint64
 }
 
 // verdict holds the last turn in which each thing was true of an event.
@@ -70,12 +75,12 @@ func (j *judge) decide(ballots []ballot) {
 		}
 		v := &j.verdicts[b.event]
 		switch {
-		case j.closed(b):
+		case b.closed:
 			if v.ruled != j.turn && b.stance == feature.Happening {
 				b.role = closed
 			}
 			v.ruled = j.turn
-		case v.ended == j.turn:
+		case v.ended == j.turn, slices.Contains(j.spent, b.closing):
 		case b.outside:
 			v.restated = j.turn
 		case b.stance == feature.Disputing:
@@ -90,26 +95,23 @@ func (j *judge) decide(ballots []ballot) {
 	}
 }
 
-// follow finds the event of each dispute that names none, and ends the reporter's
-// say in those that a ruling closed with their vote in it.
+// follow finds the event of each dispute that names none, and the reporter's spent closings.
 func (j *judge) follow(ballots []ballot) {
 	var last *ballot
+	j.spent = j.spent[:0]
 	for i := range slices.Backward(ballots) {
-		switch b := &ballots[i]; {
+		b := &ballots[i]
+		if b.closed && b.stance == feature.Happening && !slices.Contains(j.spent, b.closing) {
+			j.spent = append(j.spent, b.closing)
+		}
+		switch {
 		case b.replaced:
 		case b.stance == feature.Happening:
-			if last = b; b.event >= 0 && j.closed(b) {
-				j.verdicts[b.event].ended = j.turn
-			}
+			last = b
 		case b.stance == feature.Disputing && b.event < 0 && last != nil && takesBack(b, last):
-			b.event = last.event
+			b.event, b.closing, b.closed = last.event, last.closing, b.seq <= j.window.Cuts.Closed[last.closing]
 		}
 	}
-}
-
-func (j *judge) closed(b *ballot) bool {
-	ruling := j.scheme.Events[b.event].ClosedBy
-	return ruling != 0 && b.seq <= j.window.Cuts.Closed[ruling]
 }
 
 // takesBack reports whether a dispute that matches no event, such as "false alarm"

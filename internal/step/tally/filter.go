@@ -89,7 +89,7 @@ func (s *Scheme) placeOf(f *feature.Features, site *geo.Point, event int) (own *
 		return own
 	}
 	holds := func(d catalog.Disc) bool { return d.Holds(*own, 0) }
-	if own != nil && s.matcher.CoversGround(event) && slices.ContainsFunc(s.Events[event].Shape, holds) {
+	if own != nil && slices.ContainsFunc(s.grounds[event], holds) {
 		return own
 	}
 	return s.centres[event]

@@ -23,7 +23,7 @@ func filtered(t interface{ Fatal(...any) }, s *Scheme, f Filter) *Scheme {
 }
 
 func TestAKindCountsAsIfTheOtherTroubleHadNotBeenSent(t *testing.T) {
-	known, kinds := twoEvents(t), catalog.NewKinds(reader.Rules)
+	known, kinds := twoEventsUnder(t), catalog.NewKinds(reader.Rules)
 	rescue := feature.KindSet(1) << kinds.Number("rescue")
 	whole, narrow := filtered(t, known, Filter{}), filtered(t, known, Filter{Kinds: rescue})
 	rapid.Check(t, func(t *rapid.T) {

@@ -118,7 +118,7 @@ func (b *Block) unpack(h head, site *geo.Point) *Vote {
 // narrowed returns a window that gives the same sample, without the packed votes that cannot be
 // in it. A sample of every unmatched vote would otherwise match the whole log again in each epoch.
 func (w *Window) narrowed(q Query) *Window {
-	if q.Unmatched == nil || q.Naming || q.Stride != 1 || q.after > 0 || q.Unmatched.Filtered() {
+	if !q.Guarded() || q.Stride != 1 || q.after > 0 || q.Unmatched.Filtered() {
 		return w
 	}
 	narrow := *w

@@ -109,7 +109,8 @@ func (p poll) cast(into *box, run *Window, wanted func(head, uint64) bool, repla
 			kind: vote.Kind, stance: vote.Stance, named: len(vote.Phrases) > 0, replaced: replaced[vote.Seq],
 		}
 		if b.stance != feature.Aside {
-			b.event = int32(p.scheme.Match(&vote.Features, run.Site))
+			placed := p.scheme.Place(&vote.Features, run.Site, run.Before(vote.Seq))
+			b.event, b.closing, b.closed = int32(placed.Event), placed.Closing, placed.Closed
 		}
 		b.outside = b.stance == feature.Happening && !p.scheme.admits(&vote.Features, run.Site, int(b.event))
 		if b.unmatched = b.event < 0 && !b.outside && guard.Guarded(&vote.Features); b.unmatched && p.keyed && !b.replaced {

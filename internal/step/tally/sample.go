@@ -31,6 +31,8 @@ type Query struct {
 	// Naming, with Unmatched, covers instead the votes with a phrase that their
 	// event there, if they have one, does not go by.
 	Naming bool
+	// Closed, with Unmatched, covers instead the votes for the events that are closed there.
+	Closed bool
 
 	// after leaves out the votes up to it.
 	after uint64
@@ -44,6 +46,8 @@ type Drawn struct {
 	// Value is the vote's own value, and Weight the mass that it stands for.
 	// That is zero if it came only as its sender's later word on another.
 	Value, Weight uint64
+	// Before is Window.Before of it.
+	Before uint64
 }
 
 // Device returns the part of Reporter that travels with evidence.
@@ -116,7 +120,7 @@ func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
 			if !wins(lot, value, stride) {
 				continue
 			}
-			if !q.covers(vote, w.Site) {
+			if !q.covers(vote, w) {
 				continue
 			}
 			if stride > 1 {
@@ -124,7 +128,7 @@ func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
 					continue
 				}
 			}
-			if !yield(Drawn{w.keep(vote), value, max(value, stride)}) {
+			if !yield(Drawn{w.keep(vote), value, max(value, stride), w.Before(vote.Seq)}) {
 				return
 			}
 		}
@@ -135,11 +139,17 @@ func wins(lot uint32, value, stride uint64) bool {
 	return stride <= value || uint64(lot) < value<<32/stride
 }
 
-func (q Query) covers(v *Vote, site *geo.Point) bool {
-	if q.Naming {
-		return v.Stance == feature.Happening && q.Unmatched.Unexplained(&v.Features, site)
+// Guarded reports whether the query covers only votes that count under guards.
+func (q Query) Guarded() bool { return q.Unmatched != nil && !q.Naming && !q.Closed }
+
+func (q Query) covers(v *Vote, w *Window) bool {
+	switch s := q.Unmatched; {
+	case q.Naming:
+		return v.Stance == feature.Happening && s.Unexplained(&v.Features, w.Site)
+	case q.Closed:
+		return v.Stance == feature.Happening && s.matcher.Closed(s.Place(&v.Features, w.Site, w.Before(v.Seq)).Event)
 	}
-	return q.Unmatched == nil || q.Unmatched.Guards(&v.Features, site)
+	return q.Unmatched == nil || q.Unmatched.Guards(&v.Features, w.Site)
 }
 
 // shortest returns the shortest stride of any of the keys, or 0 if none has one.

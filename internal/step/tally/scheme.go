@@ -29,9 +29,10 @@ type Scheme struct {
 	divided guard.Table
 	// guardWeight is the most that a vote's value is multiplied by in an event.
 	guardWeight uint64
-	// filter is nil but in a ranking on demand. centres then follows Events.
+	// filter is nil but in a ranking on demand. centres and grounds then follow Events.
 	filter  *Filter
 	centres []*geo.Point
+	grounds [][]catalog.Disc
 }
 
 // The first byte of an entry says which part of the scheme it belongs to.
@@ -86,7 +87,7 @@ func ParseScheme(r *rules.Rules, set entries.Set) (_ *Scheme, err error) {
 	}
 	s.Events, s.matcher, s.divided = view.Events, catalog.NewMatcher(view, r), divided.Table()
 	for i := 0; i < len(s.Events) && s.filter != nil; i++ {
-		s.centres = append(s.centres, centreOf(&s.Events[i]))
+		s.centres, s.grounds = append(s.centres, centreOf(&s.Events[i])), append(s.grounds, s.Events[i].Ground(r.Settings.SceneM))
 	}
 	return s, nil
 }
@@ -94,6 +95,11 @@ func ParseScheme(r *rules.Rules, set entries.Set) (_ *Scheme, err error) {
 // Match returns the index of the event that a report belongs to, or -1.
 func (s *Scheme) Match(f *feature.Features, site *geo.Point) int {
 	return s.matcher.Match(f, site)
+}
+
+// Place is Match for a saved report, given Window.Before of it.
+func (s *Scheme) Place(f *feature.Features, site *geo.Point, before uint64) catalog.Placing {
+	return s.matcher.Place(f, site, before)
 }
 
 // Guards reports whether a report counts under guards.

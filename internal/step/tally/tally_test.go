@@ -31,17 +31,21 @@ const closing = 7
 
 // twoEvents knows the fires at the first two spots.
 func twoEvents(t *testing.T) *Scheme {
+	return twoEventsUnder(t, catalog.Order{Seq: closing, Action: rules.Resolve, Events: []catalog.ID{2}, LastID: 2})
+}
+
+func twoEventsUnder(t *testing.T, orders ...catalog.Order) *Scheme {
 	in := learn.Input{Rules: reader.Rules, Epoch: 1}
 	for i := range 10 {
 		r := spot(i % 2)
 		in.Evidence = append(in.Evidence, learn.Evidence{Features: reader.Extractor.Extract(&r, nil), Reporter: uint64(i), Value: 1, Weight: 1})
 	}
 	known, _ := learn.Review(&catalog.Catalog{}, in)
+	known.Orders = orders
 	scheme, err := NewScheme(reader.Rules, known, nil)
 	if err != nil || len(scheme.Events) != 2 {
 		t.Fatalf("got %+v, %v", scheme, err)
 	}
-	scheme.Events[1].ClosedBy = closing
 	return scheme
 }
 
@@ -125,6 +129,10 @@ func TestCountFollowsTheContract(t *testing.T) {
 			closed := func(v Vote) bool {
 				return p.event == 1 && v.Seq <= w.Cuts.Closed[closing] && (v.Stance == feature.Happening || v.Seq == newest.Seq)
 			}
+			// A closed report that was replaced since still makes its sender an earlier reporter.
+			earlier := slices.ContainsFunc(After(w.Votes, Start(w.Cuts)), func(v Vote) bool {
+				return v.Reporter == p.reporter && v.Stance == feature.Happening && v.Seq <= w.Cuts.Cut && scheme.Match(&v.Features, nil) == 1 && closed(v)
+			})
 			switch {
 			case p.event < 0:
 				want.Guards[p.key] += value(w.Cuts, newest.Seq)
@@ -132,6 +140,7 @@ func TestCountFollowsTheContract(t *testing.T) {
 				if ruled := votes[:len(votes)-len(After(votes, w.Cuts.Closed[closing]))]; ruled[len(ruled)-1].Stance == feature.Happening {
 					want.Events[p.event].Closed++
 				}
+			case earlier:
 			case newest.Stance == feature.Disputing:
 				want.Events[p.event].Disputed++
 			default:

@@ -45,6 +45,16 @@ func Stop(cuts ranking.Cuts, at Moment) uint64 {
 	return cuts.Cut
 }
 
+// Before returns the Seq of the first resolve or mark-false that was made after a vote was saved, or zero.
+func (w *Window) Before(seq uint64) (first uint64) {
+	for ruling, cut := range w.Cuts.Closed {
+		if seq <= cut && (first == 0 || ruling < first) {
+			first = ruling
+		}
+	}
+	return first
+}
+
 // After returns the votes that come after seq.
 func After(votes []Vote, seq uint64) []Vote {
 	return votes[sort.Search(len(votes), func(i int) bool { return votes[i].Seq > seq }):]

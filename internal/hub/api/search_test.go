@@ -1,0 +1,36 @@
+package api_test
+
+import (
+	"net/url"
+	"testing"
+
+	"crest/internal/hub/api/apitest"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+)
+
+func TestASearchFindsAnEventByWhatItWasBeforeRulings(t *testing.T) {
+	made := apitest.New(t, 5)
+	e := made.Next(0, 0)
+	called := func(id catalog.ID, name string) catalog.Event {
+		return catalog.Event{ID: id, Kind: "fire", Called: name, Names: []catalog.Name{{Key: "key " + id.String(), Text: name}}}
+	}
+	e.State.Catalog.Events = []catalog.Event{called(1, "Cypress School"), called(2, "Alder Hotel"), called(4, "Heron Market")}
+	e.State.Catalog.Merged = map[catalog.ID]catalog.ID{3: 1}
+	e.State.Catalog.Orders = []catalog.Order{
+		{Seq: 1, Action: rules.Merge, Events: []catalog.ID{1, 2}}, {Seq: 2, Action: rules.Rename, Events: []catalog.ID{1}, Title: "Sector blaze"},
+	}
+	made.Publish(e)
+	h := serveHub(t, made)
+	for text, want := range map[string]string{
+		"cypress": "E-1", "alder": "E-1", "sector": "E-1", "E-2": "E-1", "e-3": "E-1", "E-1 fire": "E-1", "fire, E-4": "E-4", "E-4 cypress": "",
+	} {
+		got := ""
+		for _, found := range decode[struct{ Events []struct{ ID string } }](t, h.get("/v1/search?q="+url.QueryEscape(text))).Events {
+			got += found.ID
+		}
+		if got != want {
+			t.Errorf("%q finds %q, want %q", text, got, want)
+		}
+	}
+}

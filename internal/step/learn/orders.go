@@ -1,0 +1,166 @@
+package learn
+
+import (
+	"cmp"
+	"slices"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+)
+
+// noCause is for changes that a later catalog has announced.
+var noCause ranking.Change
+
+// completed returns an order with all that it must remember of its events as they are now.
+func (d *draft) completed(o catalog.Order, r rules.Ruling) catalog.Order {
+	o.Epoch, o.LastID = cmp.Or(o.Epoch, d.in.Epoch), d.LastID
+	var entries []catalog.Event
+	for _, id := range o.Events {
+		if e := d.Find(d.Heir(id)); e != nil {
+			entries = append(entries, d.Aliased(*e))
+		}
+	}
+	switch {
+	case o.Closes():
+		o.Events = d.withRejoinedParts(o.Events)
+		for _, e := range entries {
+			o.Kinds = append(append(o.Kinds, e.Kind), e.Main...)
+		}
+		o.Kinds = slices.Compact(slices.Sorted(slices.Values(o.Kinds)))
+	case (o.Action == rules.Split || o.Action == rules.KeepApart) && len(entries) == 2:
+		if o.Border = d.borderOf(r, &entries[0], &entries[1]); o.Action == rules.Split {
+			o.Events, o.Parts = []catalog.ID{entries[0].ID, entries[1].ID}, entries
+		}
+	}
+	return o
+}
+
+// withRejoinedParts returns some entries, and the parts of undone splits that are in them, which may part again.
+func (d *draft) withRejoinedParts(ids []catalog.ID) (all []catalog.ID) {
+	for _, id := range ids {
+		all = append(all, d.Heir(id))
+	}
+	for _, o := range d.Undone {
+		if o.Action == rules.Split && slices.Contains(all, d.Heir(o.Events[1])) && !slices.Contains(all, o.Events[1]) {
+			all = append(all, o.Events[1])
+		}
+	}
+	return all
+}
+
+// completeOrders brings the orders of an earlier release up to date.
+func (d *draft) completeOrders() {
+	slices.SortStableFunc(d.Orders, catalog.BySeq)
+	for i, o := range d.Orders {
+		if at := slices.IndexFunc(d.in.Rules.Rulings, func(r rules.Ruling) bool { return r.Seq == o.Seq }); o.LastID == 0 && at >= 0 {
+			d.Orders[i] = d.completed(o, d.in.Rules.Rulings[at])
+		}
+	}
+}
+
+// enact puts an order in force. Orders apply in the order of their rulings, whenever each was carried out.
+func (d *draft) enact(o catalog.Order) {
+	d.Orders = append(d.Orders, o)
+	slices.SortStableFunc(d.Orders, catalog.BySeq)
+}
+
+func (d *draft) hasOrders(seq uint64) bool {
+	return slices.ContainsFunc(d.Orders, func(o catalog.Order) bool { return o.Seq == seq })
+}
+
+// announceJoin announces a merge that is about to be enacted.
+func (d *draft) announceJoin(o catalog.Order, cause ranking.Change) {
+	if ids := d.shownAll(o.Events); len(ids) > 1 {
+		d.announce(as(ranking.Merge, cause), ids, ids[:1])
+	}
+}
+
+// retract takes a ruling's orders out of force, if it has any, and announces what that changes.
+func (d *draft) retract(seq uint64, cause ranking.Change) {
+	d.Waiting = filter(d.Waiting, func(waits uint64) bool { return waits != seq })
+	inForce := func(o catalog.Order) bool { return o.Seq == seq && !o.Rejoined }
+	for i := slices.IndexFunc(d.Orders, inForce); i >= 0; i = slices.IndexFunc(d.Orders, inForce) {
+		o, before := d.Orders[i], d.shownAll(d.Orders[i].Events)
+		if o.Action == rules.Split && len(before) > 1 && d.closedApart(o) {
+			d.Orders[i].Rejoined = true
+			d.announce(as(ranking.Merge, cause), before, before[:1])
+			continue
+		}
+		d.Orders, d.Undone = slices.Delete(d.Orders, i, i+1), append(d.Undone, o)
+		switch after := d.shownAll(o.Events); {
+		case o.Action == rules.Merge && len(after) > 1:
+			d.announce(as(ranking.Split, cause), before, d.shownAll(slices.Concat(before, after)))
+		case o.Action == rules.AddAlias:
+			// The event may have learnt the alias from the reports that it brought in.
+			if e := d.Find(d.Heir(o.Events[0])); e != nil {
+				e.Names = filter(e.Names, func(n catalog.Name) bool { return !hasKey(o.Names, n.Key) })
+			}
+		case o.Action == rules.Split && len(after) > 1:
+			d.rejoin(o)
+			d.announce(as(ranking.Merge, cause), after, d.shownAll(after[:1]))
+		}
+	}
+}
+
+// closedApart reports whether a ruling, even an undone one, has closed one part of a split and not the other.
+func (d *draft) closedApart(split catalog.Order) bool {
+	a, b := d.Heir(split.Events[0]), d.Heir(split.Events[1])
+	return slices.ContainsFunc(slices.Concat(d.Orders, d.Undone), func(o catalog.Order) bool {
+		return o.Closes() && o.LastID >= split.Events[1] && slices.Contains(o.Events, a) != slices.Contains(o.Events, b)
+	})
+}
+
+// restore puts a ruling's undone orders back in force as they were, and reports whether it had any.
+func (d *draft) restore(seq uint64, cause ranking.Change) (restored bool) {
+	ruled := func(o catalog.Order) bool { return o.Seq == seq && (o.Action != rules.Split || o.Parts != nil) }
+	rejoined := func(o catalog.Order) bool { return o.Seq == seq && o.Rejoined }
+	orders := slices.Concat(filter(d.Undone, ruled), filter(d.Orders, rejoined))
+	d.Undone = slices.DeleteFunc(d.Undone, ruled)
+	for _, o := range orders {
+		before := d.shownAll(o.Events)
+		d.Orders, o.Rejoined = slices.DeleteFunc(d.Orders, rejoined), false
+		switch o.Action {
+		case rules.Merge:
+			d.announceJoin(o, cause)
+		case rules.Split:
+			d.partAgain(o)
+			if after := d.shownAll(o.Events); len(after) > len(before) {
+				d.announce(as(ranking.Split, cause), before, d.shownAll(slices.Concat(before, after)))
+			}
+		}
+		d.enact(o)
+	}
+	return len(orders) > 0
+}
+
+// holdsClosed reports whether the window may still have reports of the event shown as id that a ruling closed.
+// One that is undone counts too, since it may be restored.
+func (d *draft) holdsClosed(id catalog.ID) bool {
+	overlay, window := d.Overlay(), int64(d.in.Rules.Settings.Window)
+	undone := filter(d.Undone, func(o catalog.Order) bool { return o.Closes() && slices.Contains(o.Events, id) })
+	return slices.ContainsFunc(slices.Concat(overlay.Closings(id), undone), func(o catalog.Order) bool {
+		return window == rules.WindowAll || d.in.Epoch < o.Epoch+window
+	})
+}
+
+// pinned reports whether a ruling needs id to stay live. Once it faded, another
+// event could take the reports that the ruling closed, joined or parted.
+func (d *draft) pinned(id catalog.ID) bool {
+	return slices.ContainsFunc(d.ordersOn(id), func(o catalog.Order) bool {
+		return o.Action == rules.Merge || o.Action == rules.Split || o.Action == rules.KeepApart || o.Closes() && d.holdsClosed(id)
+	})
+}
+
+// keepRuled revives the faded events that rulings need.
+func (d *draft) keepRuled() {
+	d.Faded = filter(d.Faded, func(e catalog.Event) bool {
+		if !d.pinned(e.ID) {
+			return true
+		}
+		e.FadedAt = 0
+		d.Events = append(d.Events, e)
+		return false
+	})
+	slices.SortFunc(d.Events, byID)
+}
