@@ -39,7 +39,9 @@ func TestClosedReportsCountUnderNoOtherID(t *testing.T) {
 		s, road := newStory(t, 12), crowd{name: "road", people: 30, text: "Road is blocked", eastM: 150, spreadM: 60}
 		s.tell(crowd{name: "bridge", people: 100, text: "Pelican Bridge has collapsed", spreadM: 60}, road).next().id("Bridge")
 		s.rule(action, "E-1")
-		s.next().want(rows{})
+		if b := s.next(); len(b.rows()) > 0 {
+			t.Fatalf("after the ruling: %v", b)
+		}
 		s.tell(crowd{name: "later", people: 8, text: road.text, eastM: 190, spreadM: 30})
 		for range 4 {
 			var counted uint64
