@@ -305,7 +305,7 @@ func (c Codec) encodeVotes(w *wire.Writer, votes []tally.Vote) {
 		c.devicesOut.Fixed32(vote.Device())
 		if replaces {
 			w.Uint(vote.Corrects)
-			w.Fixed32(vote.Forward)
+			w.Fixed64(vote.Forward)
 		}
 		c.Extractor.Encode(w, &vote.Features, c.Site)
 	}
@@ -318,7 +318,7 @@ func (c Codec) decodeVotes(r *wire.Reader, most uint64) (votes []tally.Vote) {
 		seq += gap>>1 + 1
 		vote := tally.Vote{Seq: seq, Reporter: uint64(c.devicesIn.Fixed32())}
 		if gap&1 == 1 {
-			vote.Corrects, vote.Forward = r.Uint(), r.Fixed32()
+			vote.Corrects, vote.Forward = r.Uint(), r.Fixed64()
 		}
 		vote.Features = c.Extractor.Decode(r, c.Site)
 		votes = append(votes, vote)

@@ -18,6 +18,8 @@ import (
 //	    there is a Kind, or else PhotoOnly
 //	a byte: Kind in bits 0-5, and in bits 6-7 Stance, or 3 for Danger
 //	if there are more kinds, their number and a byte for each
+//	if lives are at stake, a varint: People
+//	for Disputing, Over: a varint each for Kinds, Perils and People, and a byte for Escaped
 //	unless Source is Nowhere, a byte: the index of PrecisionM in precisions, and Meant in bit 7
 //	for Pin and Gazetteer, two zigzag varints: Place less the site
 //	for each phrase, a varint: twice the sum of its casing and three times its
@@ -61,6 +63,12 @@ func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
 	for ; more != 0; more &= more - 1 {
 		w.Byte(byte(more.lowest()))
 	}
+	if e.LivesAtStake(f) {
+		w.Uint(uint64(f.People))
+	}
+	if f.Stance == Disputing {
+		encodeEnding(w, f.Over)
+	}
 	if f.Meant {
 		w.Byte(byte(precisionCode(f.PrecisionM)) | meantBit)
 	} else if f.Source != Nowhere {
@@ -73,6 +81,24 @@ func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
 	for _, p := range f.Phrases {
 		e.encodePhrase(w, p)
 	}
+}
+
+func encodeEnding(w *wire.Writer, over *Ending) {
+	if over == nil {
+		over = new(Ending)
+	}
+	w.Uint(uint64(over.Kinds))
+	w.Uint(uint64(over.Perils))
+	w.Uint(uint64(over.People))
+	w.Bool(over.Escaped)
+}
+
+func decodeEnding(r *wire.Reader) *Ending {
+	over := Ending{KindSet(r.Uint()), KindSet(r.Uint()), People(r.UintUpTo(uint64(everyone))), r.Bool()}
+	if over == (Ending{}) {
+		return nil
+	}
+	return &over
 }
 
 func (e *Extractor) encodePhrase(w *wire.Writer, p *Phrase) {
@@ -104,6 +130,12 @@ func (e *Extractor) DecodeOver(phrases []*Phrase, r *wire.Reader, site *geo.Poin
 	head := r.Byte()
 	f := Features{Source: Source(head & sourceMask), Tagged: head&taggedBit != 0}
 	e.decodeKinds(r, &f, head&moreKindsBit != 0)
+	if e.LivesAtStake(&f) {
+		f.People = People(r.UintUpTo(uint64(everyone)))
+	}
+	if f.Stance == Disputing {
+		f.Over = decodeEnding(r)
+	}
 	if head&photoOnlyBit != 0 {
 		f.PhotoOnly, f.Guessed = f.Kind == 0, f.Kind != 0
 	}

@@ -32,6 +32,7 @@ type Extractor struct {
 	dictionary dictionary
 	model      *trained.Model
 	bridge     *bridge
+	sorts      kindSorts
 
 	words    cache[*word]
 	splits   cache[[]int]
@@ -48,6 +49,7 @@ func NewExtractor(r *rules.Rules) *Extractor { return NewExtractorWith(r, traine
 func NewExtractorWith(r *rules.Rules, model *trained.Model) *Extractor {
 	v := newVocabulary(&r.Lexicon)
 	g := newGazetteer(r, v)
+	b := newBridge(&r.Lexicon)
 	return &Extractor{
 		siteM:      r.Settings.SiteM,
 		kinds:      len(r.Lexicon.Kinds),
@@ -55,7 +57,8 @@ func NewExtractorWith(r *rules.Rules, model *trained.Model) *Extractor {
 		gazetteer:  g,
 		dictionary: newDictionary(v),
 		model:      model,
-		bridge:     newBridge(&r.Lexicon),
+		bridge:     b,
+		sorts:      newKindSorts(b),
 		words:      make(cache[*word], wordSlots),
 		splits:     make(cache[[]int], splitSlots),
 		phrases:    make(cache[Phrase], phraseSlots),
@@ -110,7 +113,10 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	r.tokens = all[:r.inBox]
 	told := r.judge(&f, text, inText)
 	if r.tokens = all; rep.Danger {
-		f.Danger, f.Stance = true, Happening
+		f.Danger, f.Stance, f.Over = true, Happening, nil
+	}
+	if r.LivesAtStake(&f) {
+		f.People = r.peopleAtStake(&f, inText)
 	}
 	f.Phrases = r.readPhrases(told, inText)
 	f.setHousesApart()

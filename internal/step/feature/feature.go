@@ -41,7 +41,7 @@ const (
 	Happening Stance = iota
 	// Disputing denies the event, or says that it is over.
 	Disputing
-	// Aside only asks, offers help or chats. It says nothing of whether an event is real.
+	// Aside only asks, offers help or chats, or leaves it in doubt whether an event is over.
 	Aside
 )
 
@@ -58,6 +58,10 @@ type Features struct {
 	Stance Stance
 	// Danger is true if a life is in danger now. Stance is then Happening.
 	Danger bool
+	// People says who is in danger, trapped, hurt or missing. It is zero in any other report.
+	People People
+	// Over is what a Disputing report says is over or untrue, and nil in any other.
+	Over *Ending
 	// Tagged is true if the sender chose a tag, known or not.
 	Tagged bool
 	// PhotoOnly is true for a report with neither text nor tags. It has no kind,

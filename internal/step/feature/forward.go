@@ -37,14 +37,10 @@ var forwardClues = func() (clues [16][]string) {
 	return clues
 }()
 
-// forwardWords is how many words identify a forwarded text. Apps cut off its end.
-const forwardWords = 12
-
-// Forward identifies the text that a report passes on under a mark such as
+// Forward identifies the whole text that a report passes on under a mark such as
 // "Fwd:" or "RT @name". It ignores the marks, case, punctuation and links. It
 // returns false for a report in the sender's own words.
 func Forward(text string) (id uint64, ok bool) {
-	text = text[:min(len(text), maxTextBytes)]
 	if !mayForward(text) {
 		return 0, false
 	}
@@ -53,14 +49,10 @@ func Forward(text string) (id uint64, ok bool) {
 		return 0, false
 	}
 	var words []byte
-	n := 0
 	for p := range pieces(html.UnescapeString(body)) {
 		words = append(appendFolded(words, p.raw), ' ')
-		if n++; n == forwardWords {
-			break
-		}
 	}
-	return xxhash.Sum64(words), n > 0
+	return xxhash.Sum64(words), len(words) > 0
 }
 
 func mayForward(text string) bool {

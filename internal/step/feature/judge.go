@@ -60,6 +60,9 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	if !v.Foreign {
 		r.chooseKinds(f, &found, &v, own&^r.cleared(&found))
 	}
+	if f.Stance == Disputing {
+		r.checkDispute(f, &v, inText)
+	}
 	return told
 }
 

@@ -108,6 +108,9 @@ type Verdict struct {
 	Scores [Outputs]int32
 }
 
+// Dire reports whether the text would be a Danger, if it were a Trouble.
+func (v *Verdict) Dire() bool { return v.Scores[Danger] > dangerBar }
+
 // Main returns the best of some of v's kinds, or none. A death toll yields to the collapse that it is of.
 func (v *Verdict) Main(among Set) (best Set) {
 	for rest := among; rest != 0; rest &= rest - 1 {
@@ -154,7 +157,7 @@ func (m *Model) Read(t *Text) Verdict {
 	call := m.buriedCall(t) && (trouble > troubleBar || v.Scores[Dispute] <= 0)
 	v.Trouble = v.Foreign || call || trouble > troubleBar
 	v.Dispute = !v.Trouble && v.Scores[Dispute] > 0
-	v.Danger = call || v.Trouble && v.Scores[Danger] > dangerBar
+	v.Danger = call || v.Trouble && v.Dire()
 	if !v.Foreign {
 		v.readKinds(t, &whole, m.live(t, v.Trouble), strange)
 	}

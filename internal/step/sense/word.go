@@ -66,14 +66,18 @@ var Unspelt = &Word{}
 //go:embed groups.txt
 var groupsFile string
 
-type group struct{ symbol, topic Feature }
+type group struct {
+	symbol, topic Feature
+	// part and about are their names.
+	part, about string
+}
 
 // groups holds groups.txt by word. The first group of a word counts.
 var groups = sync.OnceValue(func() map[string]group {
 	all := map[string]group{}
 	for head, word := range listed(groupsFile) {
 		symbol, topic, _ := strings.Cut(head, " ")
-		g := group{symbol: named("=" + symbol)}
+		g := group{symbol: named("=" + symbol), part: symbol, about: topic}
 		if topic != "" {
 			g.topic = named("~" + topic)
 		}
@@ -87,7 +91,7 @@ var groups = sync.OnceValue(func() map[string]group {
 // groupOf also finds a plural, and a Spanish feminine.
 func groupOf(text string) group {
 	if '0' <= text[0] && text[0] <= '9' {
-		return group{symbol: number}
+		return group{symbol: number, part: "number"}
 	}
 	const minStem = 3
 	all := groups()
@@ -153,3 +157,12 @@ func (w *Word) Features() []Feature {
 
 // Grouped reports whether text is in one of the model's word groups.
 func Grouped(text string) bool { return groups()[text].symbol != 0 }
+
+// Group returns the symbol and the topic that groups.txt gives a spelling. Either may be empty.
+func Group(text string) (symbol, topic string) {
+	if text == "" {
+		return "", ""
+	}
+	g := groupOf(text)
+	return g.part, g.about
+}

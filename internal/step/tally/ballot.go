@@ -12,18 +12,22 @@ import (
 // ballot is what a count needs of a vote of the window, under a scheme.
 type ballot struct {
 	seq, reporter uint64
-	kinds         feature.KindSet
+	// trouble is what it is about, and over what a dispute says is over.
+	trouble feature.Trouble
+	over    *feature.Ending
 	// keys are its guards, if it is unmatched and they were asked for.
-	keys  []guard.Key
-	value uint32
+	keys []guard.Key
+	// forward is zero unless the vote passes on a report of trouble.
+	forward forward
+	// value is the vote's own. worth is what it adds to a score, which a later forward of its text may raise.
+	value, worth uint32
 	// event is the one that the vote speaks of, or -1.
 	event  int32
-	kind   feature.Kind
 	stance feature.Stance
 	// named is true if it has a phrase, and unmatched if it counts under guards.
 	named, unmatched bool
-	// replaced is true if a correction, or a newer forward of the same text, took its place.
-	replaced bool
+	// corrected is true if a correction took its place, and repeated if another forward counts for it.
+	corrected, repeated bool
 	// outside is true of a report of trouble that the scheme's filter leaves out.
 	outside bool
 	// closed and closing are as in catalog.Placing.
@@ -32,15 +36,20 @@ type ballot struct {
 	role    role
 }
 
+// counts reports whether b is a report of trouble that belongs in the totals.
+func (b *ballot) counts() bool {
+	return b.stance == feature.Happening && !b.corrected && !b.repeated && !b.outside
+}
+
 // role is what a ballot does for its event. One that was withdrawn or replaced, or says nothing, has none.
 type role uint8
 
 const (
-	// scoring is a reporter's newest statement on the event, if it is of trouble.
+	// scoring is a reporter's newest report of trouble on the event that they have not ended.
 	scoring role = iota + 1
-	// backing is an earlier report of trouble by a reporter who scores.
+	// backing is an earlier one.
 	backing
-	// disputing is a reporter's newest statement, if it denies the event or ends it.
+	// disputing is the newest statement that denies the event or ends it, of a reporter who has no vote there.
 	disputing
 	// closed is a reporter's newest statement before a ruling closed the event, if it is of trouble.
 	closed
@@ -53,49 +62,83 @@ type judge struct {
 	// verdicts is indexed like the events. turn counts the reporters.
 	verdicts []verdict
 	turn     int
+	// disputes are those of the current reporter that are newer than the ballot in hand.
+	disputes []dispute
 	// spent holds the closings that closed a report of this turn's reporter, who has no further say under them.
 	spent []uint64
 }
 
 // verdict holds the last turn in which each thing was true of an event.
 type verdict struct {
-	// spoken: a newer statement has been seen. ended: no older one matters.
-	// ruled: a newer one from before the closing ruling has been seen.
-	// restated: so has a newer report of trouble that the filter leaves out.
-	spoken, ended, ruled, restated int
+	// scored: the reporter has a scoring ballot. stands: they have any report of trouble that they have not ended.
+	// ruled: they have a closed ballot. disputed: they have a disputing one.
+	scored, stands, ruled, disputed int
 }
 
+type dispute struct {
+	*ballot
+	// heard is true if it ends the event's own trouble, or one of its sender's there.
+	heard bool
+}
+
+// decide takes one reporter's ballots, newest first.
 func (j *judge) decide(ballots []ballot) {
 	j.turn++
 	j.follow(ballots)
+	j.disputes = j.disputes[:0]
 	for i := range ballots {
 		b := &ballots[i]
-		if b.event < 0 || b.replaced {
+		if b.event < 0 || b.corrected {
 			continue
 		}
 		v := &j.verdicts[b.event]
 		switch {
-		case b.closed:
-			if v.ruled != j.turn && b.stance == feature.Happening {
-				b.role = closed
-			}
-			v.ruled = j.turn
-		case v.ended == j.turn, slices.Contains(j.spent, b.closing):
-		case b.outside:
-			v.restated = j.turn
 		case b.stance == feature.Disputing:
-			if v.ended = j.turn; v.spoken != j.turn && v.restated != j.turn {
-				b.role = disputing
+			j.disputes = append(j.disputes, dispute{b, j.deniesEvent(b)})
+		case b.closed:
+			if v.ruled != j.turn && !b.repeated && !j.ended(b) {
+				b.role, v.ruled = closed, j.turn
 			}
-		case v.spoken == j.turn:
+		case slices.Contains(j.spent, b.closing), j.ended(b):
+		case b.outside || b.repeated:
+			v.stands = j.turn
+		case v.scored == j.turn:
 			b.role = backing
 		default:
-			b.role, v.spoken = scoring, j.turn
+			b.role, v.scored, v.stands = scoring, j.turn, j.turn
+		}
+	}
+	for _, d := range j.disputes {
+		v, hasSay := &j.verdicts[d.event], !d.closed && !slices.Contains(j.spent, d.closing)
+		if d.heard && hasSay && v.stands != j.turn && v.disputed != j.turn {
+			d.role, v.disputed = disputing, j.turn
 		}
 	}
 }
 
-// follow finds the event of each dispute that names none, and the reporter's spent closings.
+// maxDisputes is how many of a reporter's later disputes are tried on each of their reports, the nearest first.
+// It keeps the count of one device's flood of both from taking quadratic time.
+const maxDisputes = 256
+
+// ended reports whether one of the reporter's later disputes ends a report of trouble.
+// Only one from before the ruling ends a closed report.
+func (j *judge) ended(b *ballot) (ended bool) {
+	for i := max(len(j.disputes)-maxDisputes, 0); i < len(j.disputes); i++ {
+		if d := &j.disputes[i]; d.event == b.event && (d.closed || !b.closed) && d.over.Ends(b.trouble) {
+			d.heard, ended = true, true
+		}
+	}
+	return ended
+}
+
+// deniesEvent reports whether a dispute would end a report of its event's main kind.
+func (j *judge) deniesEvent(b *ballot) bool {
+	kind := j.scheme.Events[b.event].Kind
+	return b.over != nil && (b.over.Kinds | b.over.Perils&b.trouble.Kinds).Has(kind)
+}
+
+// follow gives each dispute that names nothing and matches no event, such as "false alarm", the event of its
+// sender's last report of trouble. It also finds the reporter's spent closings.
 func (j *judge) follow(ballots []ballot) {
 	var last *ballot
 	j.spent = j.spent[:0]
@@ -105,19 +148,13 @@ func (j *judge) follow(ballots []ballot) {
 			j.spent = append(j.spent, b.closing)
 		}
 		switch {
-		case b.replaced:
+		case b.corrected:
 		case b.stance == feature.Happening:
 			last = b
-		case b.stance == feature.Disputing && b.event < 0 && last != nil && takesBack(b, last):
+		case b.event < 0 && !b.named && last != nil && b.over.Ends(last.trouble):
 			b.event, b.closing, b.closed = last.event, last.closing, b.seq <= j.window.Cuts.Closed[last.closing]
 		}
 	}
-}
-
-// takesBack reports whether a dispute that matches no event, such as "false alarm"
-// or "we are safe now", is about its sender's last report of trouble.
-func takesBack(dispute, last *ballot) bool {
-	return !dispute.named && (dispute.kind == 0 || dispute.kinds&last.kinds != 0)
 }
 
 // Member is a vote that counts for an event.

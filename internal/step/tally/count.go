@@ -101,15 +101,19 @@ func (w *Window) Count(s *Scheme) *Sums {
 // CountOn turns the sums of the window's votes up to through into those of all
 // its votes. It counts again only the reporters whom the newer votes affect.
 func (w *Window) CountOn(s *Scheme, sums *Sums, through uint64) {
-	affected, corrected, forwards := map[uint64]bool{}, map[uint64]bool{}, map[uint32]bool{}
+	affected, forwarders := map[uint64]bool{}, map[uint64]bool{}
 	w.skim(Final, func(vote *Vote, _ uint64) {
 		if vote.Seq > through {
-			affected[vote.Reporter], corrected[vote.Corrects] = true, true
+			affected[vote.Reporter] = true
 		}
-		if vote.Forward != 0 && (vote.Seq > through || corrected[vote.Seq] || forwards[vote.Forward]) {
-			affected[vote.Reporter], forwards[vote.Forward] = true, true
+		if vote.Forward != 0 {
+			forwarders[vote.Reporter] = true
 		}
 	})
+	// Whatever one forwarder says may change which of the others' copies count.
+	if slices.ContainsFunc(slices.Collect(maps.Keys(forwarders)), func(reporter uint64) bool { return affected[reporter] }) {
+		maps.Copy(affected, forwarders)
+	}
 	some := w.of(affected)
 	earlier := *some
 	earlier.Cuts.Cut = through
@@ -122,8 +126,8 @@ func (w *Window) CountOn(s *Scheme, sums *Sums, through uint64) {
 // mostUnpacked is how many votes of a packed window Window.of holds loose.
 var mostUnpacked = 1 << 12
 
-// of returns a short window in which some reporters count as they do in w. It has
-// their votes, and any other that may replace one, without its features.
+// of returns a short window with the votes of some reporters. They count there as
+// they do in w, if they include either all who have forwarded something or none.
 func (w *Window) of(reporters map[uint64]bool) *Window {
 	some := &Window{Site: w.Site, Cuts: w.Cuts}
 	var votes []Vote
@@ -136,13 +140,7 @@ func (w *Window) of(reporters map[uint64]bool) *Window {
 		}
 		votes = nil
 	}
-	for vote := range w.newest(Final, 0, func(h head, _ uint64) bool {
-		wanted := reporters[h.Reporter]
-		if !wanted && h.Replaces() {
-			votes = append(votes, Vote{Seq: h.Seq, Reporter: h.Reporter, Corrects: h.Corrects, Forward: h.Forward})
-		}
-		return wanted
-	}) {
+	for vote := range w.newest(Final, 0, func(h head, _ uint64) bool { return reporters[h.Reporter] }) {
 		if votes = append(votes, *w.keep(vote)); len(votes) >= mostUnpacked && len(w.Older) > 0 {
 			file()
 		}
@@ -166,22 +164,23 @@ func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64
 		for _, b := range ballots {
 			load := Load{times, times * uint64(b.value)}
 			sums.All.Add(load)
-			if b.stance == feature.Happening && !b.replaced && !b.outside {
-				sums.Totals.add(b.kind, times)
+			worth := times * uint64(b.worth)
+			if b.counts() {
+				sums.Totals.add(b.trouble.Kind, times)
 			}
 			switch {
 			case b.role == scoring:
-				sums.Events[b.event].Add(Sum{Score: load.Mass * s.Events[b.event].Weight, Reporters: times})
+				sums.Events[b.event].Add(Sum{Score: worth * s.Events[b.event].Weight, Reporters: times})
 				fallthrough
 			case b.role == backing:
-				sums.Members[b.event].add(b.kind, times)
+				sums.Members[b.event].add(b.trouble.Kind, times)
 			case b.role == disputing:
 				sums.Events[b.event].Disputed += times
 			case b.role == closed:
 				sums.Events[b.event].Closed += times
 			case b.unmatched:
 				sums.Unmatched.Add(load)
-				guards.Add(b.keys, b.reporter, load.Mass*s.guardWeight)
+				guards.Add(b.keys, b.reporter, worth*s.guardWeight)
 			}
 		}
 	}

@@ -50,7 +50,7 @@ func pack(extractor *feature.Extractor, votes []Vote, site *geo.Point) *Block {
 		w.Fixed64(vote.Reporter)
 		if w.Fixed32(vote.lot()); vote.Replaces() {
 			w.Uint(vote.Corrects)
-			w.Fixed32(vote.Forward)
+			w.Fixed64(vote.Forward)
 		}
 		features = features[:0]
 		extractor.Encode(&features, &vote.Features, site)
@@ -100,7 +100,7 @@ func (b *Block) heads() iter.Seq[head] {
 			gap := r.Uint()
 			h.Seq, h.Reporter, h.packedLot, h.Corrects, h.Forward = h.Seq-gap>>1, r.Fixed64(), r.Fixed32(), 0, 0
 			if gap&1 == 1 {
-				h.Corrects, h.Forward = r.Uint(), r.Fixed32()
+				h.Corrects, h.Forward = r.Uint(), r.Fixed64()
 			}
 			if h.features = r.Bytes(); !yield(h) {
 				return

@@ -22,6 +22,9 @@ type poll struct {
 	only map[uint64]bool
 	// keyed asks for the guards of each unmatched ballot.
 	keyed bool
+	// corrected and copies are filled in by byReporter.
+	corrected map[uint64]bool
+	copies    map[uint64]uint32
 }
 
 const (
@@ -33,10 +36,20 @@ const (
 
 // byReporter yields each reporter's ballots, newest first. Each slice is overwritten by the next.
 func (p poll) byReporter() iter.Seq[[]ballot] {
+	corrected, forwarders := p.window.replacements()
+	p.corrected = corrected
+	if len(forwarders) > 0 {
+		p.copies = mergeForwards(poll{window: p.window, scheme: p.scheme, only: forwarders, corrected: corrected}.judged())
+	}
+	return p.judged()
+}
+
+// judged is byReporter, once it is known which votes others replace.
+func (p poll) judged() iter.Seq[[]ballot] {
 	return func(yield func([]ballot) bool) {
 		judge := judge{window: p.window, scheme: p.scheme, verdicts: make([]verdict, len(p.scheme.Events))}
 		parts := 1 + uint64(len(p.window.Older)/blocksAtOnce)
-		runs, replaced := p.window.runs(int(parts)), p.window.replaced()
+		runs := p.window.runs(int(parts))
 		boxes, groups := make([]*box, len(runs)), spareGroups.Get().(*groups)
 		defer spareGroups.Put(groups)
 		for i := range boxes {
@@ -47,7 +60,7 @@ func (p poll) byReporter() iter.Seq[[]ballot] {
 			wanted := func(h head, _ uint64) bool {
 				return (parts == 1 || h.Reporter%parts == part) && (p.only == nil || p.only[h.Reporter])
 			}
-			parallel.Each(len(runs), func(i int) { p.cast(boxes[i], &runs[i], wanted, replaced) })
+			parallel.Each(len(runs), func(i int) { p.cast(boxes[i], &runs[i], wanted) })
 			for ballots := range groups.of(boxes) {
 				if judge.decide(ballots); !yield(ballots) {
 					return
@@ -82,38 +95,29 @@ func (w *Window) runs(blocks int) (runs []Window) {
 	return runs
 }
 
-// replaced returns the seqs of the votes that were corrected, or whose text was forwarded again.
-func (w *Window) replaced() map[uint64]bool {
-	type target struct{ reporter, seq uint64 }
-	corrected, forwarded, replaced := map[target]bool{}, map[uint32]bool{}, map[uint64]bool{}
-	w.skim(Final, func(vote *Vote, _ uint64) {
-		if corrected[target{vote.Reporter, vote.Seq}] || forwarded[vote.Forward] {
-			replaced[vote.Seq] = true
-		} else if vote.Forward != 0 {
-			forwarded[vote.Forward] = true
-		}
-		if vote.Corrects != 0 {
-			corrected[target{vote.Reporter, vote.Corrects}] = true
-		}
-	})
-	return replaced
-}
-
 // cast fills a box with the ballots of a run's wanted votes.
-func (p poll) cast(into *box, run *Window, wanted func(head, uint64) bool, replaced map[uint64]bool) {
+func (p poll) cast(into *box, run *Window, wanted func(head, uint64) bool) {
 	warm(run.Votes)
 	ballots, keys := into.ballots[:0], into.keys[:0]
 	for vote, value := range run.newest(Final, 0, wanted) {
 		b := ballot{
-			seq: vote.Seq, reporter: vote.Reporter, kinds: vote.Kinds, value: uint32(value), event: -1,
-			kind: vote.Kind, stance: vote.Stance, named: len(vote.Phrases) > 0, replaced: replaced[vote.Seq],
+			seq: vote.Seq, reporter: vote.Reporter, trouble: vote.Trouble(), over: vote.Over, value: uint32(value), worth: uint32(value),
+			event: -1, stance: vote.Stance, named: len(vote.Phrases) > 0, corrected: p.corrected[vote.Seq],
 		}
 		if b.stance != feature.Aside {
 			placed := p.scheme.Place(&vote.Features, run.Site, run.Before(vote.Seq))
 			b.event, b.closing, b.closed = int32(placed.Event), placed.Closing, placed.Closed
 		}
 		b.outside = b.stance == feature.Happening && !p.scheme.admits(&vote.Features, run.Site, int(b.event))
-		if b.unmatched = b.event < 0 && !b.outside && guard.Guarded(&vote.Features); b.unmatched && p.keyed && !b.replaced {
+		b.unmatched = b.event < 0 && !b.outside && guard.Guarded(&vote.Features)
+		if vote.Forward != 0 && b.stance == feature.Happening {
+			b.forward = forwardOf(vote, b.event)
+			if p.copies != nil {
+				b.worth = p.copies[b.seq]
+				b.repeated = b.worth == 0
+			}
+		}
+		if b.unmatched && p.keyed && b.counts() {
 			from := len(keys)
 			keys = p.scheme.divided.Keys(keys, &vote.Features)
 			b.keys = keys[from:]

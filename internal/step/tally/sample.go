@@ -54,7 +54,7 @@ type Drawn struct {
 func (v *Vote) Device() uint32 { return uint32(v.Reporter) }
 
 // Voice is the same for the votes of one device, and for all forwards of one text.
-func (v *Vote) Voice() uint32 { return cmp.Or(v.Forward, v.Device()) }
+func (v *Vote) Voice() uint32 { return cmp.Or(uint32(v.Forward), v.Device()) }
 
 // maxRepeats bounds how often a thinned sample holds one sender saying one thing.
 const maxRepeats = 3

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	gocmp "cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -60,6 +61,9 @@ func drawWindow(t *rapid.T) *Window {
 		r.Corrects = seq - min(seq, rapid.SampledFrom([]uint64{0, 1, 2, 5, size, size, size}).Draw(t, "corrects"))
 		vote, _ := reader.Vote("p", nil, seq+1, &r)
 		vote.Stance = rapid.SampledFrom([]feature.Stance{0, 0, 0, feature.Disputing, feature.Aside}).Draw(t, "stance")
+		if vote.Stance == feature.Disputing {
+			vote.Over = &feature.Ending{Kinds: rapid.SampledFrom([]feature.KindSet{vote.Kinds, vote.Kinds, vote.Kinds << 1}).Draw(t, "over")}
+		}
 		w.Votes = append(w.Votes, vote)
 	}
 	cuts := rapid.SliceOfN(rapid.Uint64Range(0, size), 2, 8).Draw(t, "cuts")
@@ -86,16 +90,60 @@ func value(cuts ranking.Cuts, seq uint64) uint64 {
 	return uint64(window - age)
 }
 
-// standing returns the window's votes that nothing has replaced, oldest first.
-func standing(w *Window) []Vote {
+// standing returns the window's votes that nothing has replaced, oldest first, and what each is worth.
+// It leaves out the disputes that are of some other trouble.
+func standing(w *Window, s *Scheme) (votes []Vote, worth map[uint64]uint64) {
 	inWindow := slices.DeleteFunc(slices.Clone(w.Votes), func(v Vote) bool { return value(w.Cuts, v.Seq) == 0 })
-	without := func(votes []Vote, replaces func(newer, older Vote) bool) []Vote {
-		return slices.DeleteFunc(slices.Clone(votes), func(older Vote) bool {
-			return slices.ContainsFunc(votes, func(newer Vote) bool { return newer.Seq > older.Seq && replaces(newer, older) })
+	var original func(v Vote) uint64
+	original = func(v Vote) uint64 {
+		if i := slices.IndexFunc(inWindow, func(o Vote) bool { return o.Reporter == v.Reporter && o.Seq == v.Corrects }); i >= 0 {
+			return original(inWindow[i])
+		}
+		return gocmp.Or(v.Corrects, v.Seq)
+	}
+	originals := map[uint64]uint64{}
+	for _, v := range inWindow {
+		originals[v.Seq] = original(v)
+	}
+	uncorrected := slices.DeleteFunc(slices.Clone(inWindow), func(older Vote) bool {
+		return older.Stance == feature.Disputing && older.Over.Kinds != older.Kinds || slices.ContainsFunc(inWindow, func(newer Vote) bool {
+			return newer.Seq > older.Seq && newer.Reporter == older.Reporter && originals[newer.Seq] == originals[older.Seq]
+		})
+	})
+	ended := map[uint64]bool{}
+	for _, v := range uncorrected {
+		event := s.Match(&v.Features, nil)
+		ended[v.Seq] = event >= 0 && slices.ContainsFunc(inWindow, func(o Vote) bool {
+			if o.Reporter != v.Reporter || s.Match(&o.Features, nil) != event {
+				return false
+			}
+			closed := event == 1 && o.Seq <= w.Cuts.Closed[closing] && o.Stance == feature.Happening
+			return closed || o.Seq > v.Seq && o.Stance == feature.Disputing && slices.ContainsFunc(uncorrected, func(u Vote) bool { return u.Seq == o.Seq })
 		})
 	}
-	uncorrected := without(inWindow, func(newer, older Vote) bool { return newer.Reporter == older.Reporter && newer.Corrects == older.Seq })
-	return without(uncorrected, func(newer, older Vote) bool { return newer.Forward != 0 && newer.Forward == older.Forward })
+	worth = map[uint64]uint64{}
+	for _, v := range uncorrected {
+		copies := slices.DeleteFunc(slices.Clone(uncorrected), func(o Vote) bool {
+			return o.Seq != v.Seq && (v.Forward == 0 || o.Forward != v.Forward || o.Stance != feature.Happening || v.Stance != feature.Happening)
+		})
+		if live := slices.DeleteFunc(slices.Clone(copies), func(o Vote) bool { return ended[o.Seq] }); len(live) > 0 {
+			copies = live
+		}
+		if copies[0].Seq == v.Seq {
+			worth[v.Seq] = value(w.Cuts, copies[len(copies)-1].Seq)
+		}
+	}
+	return uncorrected, worth
+}
+
+// sinceDispute returns the votes after the last dispute.
+func sinceDispute(votes []Vote) []Vote {
+	for i, v := range slices.Backward(votes) {
+		if v.Stance == feature.Disputing {
+			return votes[i+1:]
+		}
+	}
+	return votes
 }
 
 func TestCountFollowsTheContract(t *testing.T) {
@@ -109,14 +157,16 @@ func TestCountFollowsTheContract(t *testing.T) {
 		}
 		want := &Sums{Events: make([]Sum, 2), Members: make([]ByKind, 2), Guards: map[guard.Key]uint64{}, All: w.Load(Final)}
 		statements := map[pair][]Vote{}
-		for _, vote := range standing(w) {
-			if vote.Stance == feature.Happening {
+		votes, worth := standing(w, scheme)
+		counts := func(v Vote) bool { return v.Stance == feature.Happening && worth[v.Seq] > 0 }
+		for _, vote := range votes {
+			if counts(vote) {
 				want.Totals.Add(ByKind{{vote.Kind, 1}})
 			}
 			if event := scheme.Match(&vote.Features, nil); event >= 0 && vote.Stance != feature.Aside {
 				p := pair{event: event, reporter: vote.Reporter}
 				statements[p] = append(statements[p], vote)
-			} else if vote.Stance == feature.Happening {
+			} else if counts(vote) {
 				for _, key := range scheme.divided.Keys(nil, &vote.Features) {
 					statements[pair{-1, key, vote.Reporter}] = []Vote{vote}
 				}
@@ -135,19 +185,22 @@ func TestCountFollowsTheContract(t *testing.T) {
 			})
 			switch {
 			case p.event < 0:
-				want.Guards[p.key] += value(w.Cuts, newest.Seq)
+				want.Guards[p.key] += worth[newest.Seq]
 			case slices.ContainsFunc(votes, closed):
-				if ruled := votes[:len(votes)-len(After(votes, w.Cuts.Closed[closing]))]; ruled[len(ruled)-1].Stance == feature.Happening {
+				if ruled := votes[:len(votes)-len(After(votes, w.Cuts.Closed[closing]))]; slices.ContainsFunc(sinceDispute(ruled), counts) {
 					want.Events[p.event].Closed++
 				}
 			case earlier:
 			case newest.Stance == feature.Disputing:
 				want.Events[p.event].Disputed++
 			default:
-				want.Events[p.event].Add(Sum{Score: value(w.Cuts, newest.Seq), Reporters: 1})
-				for i := len(votes) - 1; i >= 0 && votes[i].Stance == feature.Happening; i-- {
-					members = append(members, votes[i].Seq)
-					want.Members[p.event].Add(ByKind{{votes[i].Kind, 1}})
+				own := slices.DeleteFunc(sinceDispute(votes), func(v Vote) bool { return !counts(v) })
+				if len(own) > 0 {
+					want.Events[p.event].Add(Sum{Score: worth[own[len(own)-1].Seq], Reporters: 1})
+				}
+				for _, v := range own {
+					members = append(members, v.Seq)
+					want.Members[p.event].Add(ByKind{{v.Kind, 1}})
 				}
 			}
 		}
@@ -178,7 +231,6 @@ func TestAnAllClearThatNamesNothingTakesBackTheLastReport(t *testing.T) {
 		vote, _ := reader.Vote("p", nil, uint64(i+1), &r)
 		w.Votes = append(w.Votes, vote)
 	}
-	w.Votes[2].Stance = feature.Disputing
 	scheme := twoEvents(t)
 	sums := w.Count(scheme)
 	first, last := scheme.Match(&w.Votes[0].Features, nil), scheme.Match(&w.Votes[1].Features, nil)

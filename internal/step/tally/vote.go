@@ -20,9 +20,9 @@ type Vote struct {
 	Reporter uint64
 	// Corrects, unless zero, is the Seq of the reporter's earlier vote that this replaces.
 	Corrects uint64
-	// Forward, unless zero, is a hash of the text that the report passes on. Of the
-	// forwards of one text at a cloudlet, only the newest counts.
-	Forward uint32
+	// Forward, unless zero, is a hash of the text that a report of trouble passes on. The
+	// forwards of one text at a cloudlet count once for an event.
+	Forward uint64
 	feature.Features
 }
 
@@ -72,8 +72,11 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 	if vote.Kinds &= 1<<(len(r.Rules.Lexicon.Kinds)+1) - 1; !vote.Kinds.Has(vote.Kind) {
 		vote.Kind, vote.Kinds = 0, 0
 	}
-	if text, ok := feature.Forward(rep.Text); ok {
-		vote.Forward = max(uint32(text), 1)
+	if !r.Extractor.LivesAtStake(&vote.Features) {
+		vote.People = 0
+	}
+	if text, ok := feature.Forward(rep.Text); ok && vote.Stance == feature.Happening {
+		vote.Forward = max(text, 1)
 	}
 	return vote, true
 }

@@ -1,0 +1,98 @@
+package feature
+
+import (
+	"cmp"
+
+	trained "crest/internal/step/sense"
+)
+
+// cue is a set of the parts that words play in saying that something is over, or is not.
+type cue uint64
+
+const (
+	// The words of good news.
+	cueFine     cue = 1 << iota // "intact", "ok"
+	cueSafe                     // "safe"
+	cueMended                   // "fixed", "open"
+	cueWorking                  // "restored": of supplies and things alone
+	cueQuelled                  // "extinguished", "receded": never of supplies
+	cueBack                     // "back", "arrived"
+	cueHave                     // "got", "there is"
+	cueOut                      // of a fire, or of people
+	cueDown                     // of water
+	cueGone                     // "gone", "over"
+	cueSaved                    // "rescued"
+	cueFound                    // "found"
+	cueTreated                  // "treated"
+	cueRetract                  // "disregard"
+	cueUntrue                   // "rumor"
+	cueMistaken                 // "wrong", which may be of a detail
+
+	cueNot    // negates a verb
+	cueNone   // "no", "nobody"
+	cueTrue   // "true"
+	cueBad    // tells of trouble
+	cueWant   // "need", "help"
+	cueWorse  // "rising", "hurry", "cannot": no good news outweighs it
+	cueHeight // "neck", "roof"
+	cuePart   // "wall", "generator": that it is fine says nothing of the whole
+	cueStill  // "still", "yet"
+	cueNow    // "now", "again"
+	cuePast   // "was"
+	cueHedge  // "will", "they say", "almost", "the other"
+	cueAll    // "everyone", "everything"
+	cueTheirs // "his", before somebody else
+	cueBut    // starts a clause
+	cueAnd    // may start one
+	cuePlace  // "at", before a place that is no subject
+	cueVerb   // "is", which ends such a place
+	cueIdle   // says nothing of what is over
+
+	goodNews = cueMistaken<<1 - 1
+)
+
+// cueWords comes before cueGroups, which goes by the symbols and topics of the model's word groups.
+var (
+	cueWords = byWord(map[cue]string{
+		cueFine:    "better mejor",
+		cueSafe:    "safe safely safety salvo salvos salva",
+		cueMended:  "passable drivable clear transitable despejado despejada libre paso fix filled",
+		cueWorking: "restored restablecido restablecida restablecio restablecieron reconnected reconectaron resumed working works running funciona funcionando",
+		cueQuelled: "extinguished doused contained controlled control subsided stopped ended passed removed towed arrested caught shut cerraron apagado apagaron apago " +
+			"sofocado sofocaron extinguido controlado controlaron termino quitaron retiraron",
+		cueBack:     "enough plenty home suficiente come returned dropped",
+		cueOut:      "out off salio salieron",
+		cueDown:     "down receded receding drained dry dried bajo bajando bajado seco seca escurrio",
+		cueGone:     "gone over left fueron",
+		cueSaved:    "rescato rescatados sacamos saco evacuamos pulled",
+		cueFound:    "found located reunited accounted encontrado encontrada encontraron encontramos encontre hallamos aparecio aparecieron aparecido localizado localizada",
+		cueTreated:  "treated treating discharged stable estable atendieron atendido atendida atendiendo desperto",
+		cueRetract:  "mind",
+		cueMistaken: "wrong mistake mistaken error equivoque",
+		cueWorse:    "entro",
+		cueStill:    "yet",
+		cueNow:      "anymore longer more mas ya",
+		cueHedge: "correction correccion soon tomorrow manana almost nearly casi partly partially mostly little bit poco inch inches slightly other others else rest next " +
+			"otro otra otros otras demas some only solo one uno half far thought think creo maybe momento until hasta trying supposed",
+		cueAll:    "both",
+		cueTheirs: "his their su sus",
+		cueIdle: "sorry perdon disculpen disculpe god dios much alarm alarma news report message post text earlier previous last reporte mensaje anterior noticia " +
+			"info update put went made make took take given gave turned turns checked fully here aqui se lo le les nuevo today tonight morning hoy ago " +
+			"company crew guard coast team walked alive vida service servicio problem issue situation problema situacion danger peligro emergency emergencia",
+	})
+	cueGroups = byWord(map[cue]string{
+		cueFine: "fine", cueMended: "open ended", cueBack: "back came", cueHave: "got there has", cueSaved: "saved", cueRetract: "cancel", cueUntrue: "false",
+		cueNot: "not", cueNone: "no nothing nobody without", cueTrue: "true",
+		cueBad: "trouble damage smell cry", cueWant: "need help send", cueWorse: "rise spread cannot urgent low",
+		cueHeight: "~depth ~body ~perch ~furniture ~room", cuePart: "~wall ~generator",
+		cueStill: "still", cueNow: "now already again", cuePast: "was",
+		cueHedge: "will would if heard pray likely warning", cueAll: "everyone", cueBut: "but", cueAnd: "and", cuePlace: "at", cueVerb: "is been did",
+		cueIdle: "skip we our you they it of to that up please thanks hello anyone can number ~responder",
+	})
+)
+
+// cueOf returns the part that a folded spelling plays, or zero for a word of some other meaning.
+func cueOf(text string) cue {
+	symbol, topic := trained.Group(text)
+	return cmp.Or(cueWords[text], cueGroups[symbol], cueGroups["~"+topic])
+}

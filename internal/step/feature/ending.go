@@ -1,0 +1,119 @@
+package feature
+
+import (
+	"slices"
+
+	trained "crest/internal/step/sense"
+)
+
+// Trouble is what it takes to tell whether a later message ends a report of trouble.
+type Trouble struct {
+	Kinds  KindSet
+	Kind   Kind
+	People People
+}
+
+// Trouble returns what a report of trouble is about.
+func (f *Features) Trouble() Trouble { return Trouble{f.Kinds, f.Kind, f.People} }
+
+// Ending is what a message plainly says is over or untrue.
+type Ending struct {
+	// Kinds are over for all, and Perils only for People. Bit zero stands for a trouble of no known kind.
+	Kinds, Perils KindSet
+	People        People
+	// Escaped is true if People are out of harm's way, whatever put them in it.
+	Escaped bool
+}
+
+// Ends reports whether f says that a trouble is over or untrue. Votes and calls both go by it.
+// In doubt it is false. The caller checks that both are of one sender and one place.
+func (f *Features) Ends(t Trouble) bool { return f.Over.Ends(t) }
+
+// Ends is Features.Ends. A nil Ending ends nothing.
+func (e *Ending) Ends(t Trouble) bool {
+	if e == nil {
+		return false
+	}
+	over := e.Kinds
+	if theirs := t.People != 0 && t.People&^e.People == 0; theirs {
+		if e.Escaped && e.Perils.Has(t.Kind) {
+			return true
+		}
+		over |= e.Perils
+	}
+	return (t.Kinds|1<<t.Kind)&^over == 0
+}
+
+// Elsewhere reports whether f and other both name places, and share no name.
+func (f *Features) Elsewhere(other *Features) bool {
+	shared := func(p *Phrase) bool {
+		return slices.ContainsFunc(other.Phrases, func(q *Phrase) bool {
+			return !p.OtherHouse(q.Names[0]) && (slices.Contains(p.Names, q.Names[0]) || slices.Contains(q.Names, p.Names[0]))
+		})
+	}
+	return len(f.Phrases) > 0 && len(other.Phrases) > 0 && !slices.ContainsFunc(f.Phrases, shared)
+}
+
+// kindSorts groups the rules' kinds by how a trouble of each ends.
+type kindSorts struct {
+	// all has every kind and bit zero. lives are about people, and end only with word of them.
+	all, lives               KindSet
+	rescue, medical, missing KindSet
+	// fled are over for those who have got away.
+	fled KindSet
+	// passing are over when they are gone, unlike a bridge or a supply.
+	passing KindSet
+	// needs are not over when they are gone.
+	needs             KindSet
+	fire, flood, road KindSet
+	// with pairs some kinds with those that end when they do.
+	with [][2]KindSet
+}
+
+func newKindSorts(b *bridge) kindSorts {
+	of := func(names ...string) KindSet { return b.fromModel(trained.SetOf(names...)) }
+	s := kindSorts{
+		all: ^KindSet(0), rescue: of("rescue"), medical: of("medical"), missing: of("missing"),
+		fire: of("fire"), flood: of("flood"), road: of("road"), needs: of("water", "food", "shelter", "supplies", "fuel"),
+		passing: of("flood", "fire", "gas", "chemical", "security", "tree", "debris", "animal", "tornado", "sewage", "crash", "disease"),
+		with: [][2]KindSet{
+			{of("bridge", "flood", "tree", "debris", "crash", "landslide", "sinkhole"), of("road")},
+			{of("road"), of("tree", "debris", "crash", "landslide", "sinkhole")},
+			{of("bridge", "building", "levee", "landslide"), of("collapse")},
+			{of("collapse"), of("bridge", "building", "levee")},
+			{of("levee", "tsunami"), of("flood")},
+			{of("gas", "chemical"), of("gas", "chemical")},
+			{of("fire"), of("explosion")},
+		},
+	}
+	s.lives = s.rescue | s.medical | s.missing
+	s.fled = s.lives | of("flood", "boat", "evacuation") | 1
+	return s
+}
+
+// closure adds to some kinds those that end with them.
+func (s *kindSorts) closure(kinds KindSet) (all KindSet) {
+	for _, pair := range s.with {
+		if kinds&pair[0] != 0 {
+			all |= pair[1]
+		}
+	}
+	return all | kinds
+}
+
+// checkDispute has the last word on a text that the model takes for a denial or an all-clear. It stays
+// one only for what its words plainly end. One that says that a trouble goes on is a report of that.
+func (r *reading) checkDispute(f *Features, v *trained.Verdict, inText int) {
+	over, goesOn := r.readEnding(inText)
+	switch {
+	case goesOn != 0:
+		f.Stance, f.Danger, f.Kinds, f.Guessed = Happening, v.Dire(), goesOn, false
+		if !goesOn.Has(f.Kind) {
+			f.Kind = goesOn.lowest()
+		}
+	case over == Ending{}:
+		f.Stance = Aside
+	default:
+		f.Over = &over
+	}
+}

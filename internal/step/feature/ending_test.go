@@ -1,0 +1,49 @@
+package feature
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"crest/internal/model/rules"
+)
+
+// endedShares returns the shares of a file's standing troubles, and of its all-clears, that Ends takes for over.
+func endedShares(t *testing.T, path string) (standing, over float64) {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := rules.Default()
+	e, label, ended, all := NewExtractor(r), "", map[string]int{}, map[string]int{}
+	for row := range strings.Lines(string(data)) {
+		if rest, ok := strings.CutPrefix(row, "= "); ok {
+			label = strings.TrimSpace(rest)
+		}
+		first, second, ok := strings.Cut(strings.TrimSpace(row), " | ")
+		if !ok {
+			continue
+		}
+		trouble, later := e.Extract(say(first), nil), e.Extract(say(second), nil)
+		ends := later.Ends(trouble.Trouble())
+		if all[label]++; ends {
+			ended[label]++
+		}
+		if ends != (label == "ends") {
+			t.Logf("%s: %q %v, then %q %v", label, first, kindNames(r, trouble), second, later.Stance)
+		}
+	}
+	t.Logf("ended %v of %v", ended, all)
+	return float64(ended["stands"]) / float64(all["stands"]), float64(ended["ends"]) / float64(all["ends"])
+}
+
+func TestStandingTroublesStandAndAllClearsAreHeard(t *testing.T) {
+	for _, name := range []string{"conversations", "conversations-held-out"} {
+		t.Run(name, func(t *testing.T) {
+			if standing, over := endedShares(t, "testdata/"+name+".txt"); standing > 0.02 || over < 0.8 {
+				t.Errorf("%.3f of standing troubles are ended, and %.3f of all-clears are heard; want at most 0.02 and at least 0.8", standing, over)
+			}
+		})
+	}
+}

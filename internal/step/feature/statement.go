@@ -1,0 +1,136 @@
+package feature
+
+import "slices"
+
+// statement is a clause of a text that may be an all-clear.
+type statement struct {
+	cues cue
+	// about is what the lexicon knows of its subjects, which leaves out the places that only say where.
+	about sense
+	// named is true if a subject is a name, and strange if it is any other thing that the lexicon does not know.
+	named, strange bool
+	// detailed is true if it has a name or a number anywhere.
+	detailed bool
+	// subject and object are its pronouns, and nouns the people whom it names.
+	subject, object, nouns People
+}
+
+func (s *statement) has(cues cue) bool { return s.cues&cues != 0 }
+
+func (s *statement) kinds() KindSet { return s.about.kinds() | s.about.subjects }
+
+// hazards returns the kinds that s names outright, as "fire" does and "water" does not.
+func (s *statement) hazards() KindSet { return s.about.words &^ s.about.supplies }
+
+// specific reports whether s says what or whom it is about.
+func (s *statement) specific() bool { return s.kinds() != 0 || s.named || s.strange || s.nouns != 0 }
+
+// people returns whom s is about, or zero.
+func (s *statement) people() People {
+	who := s.subject
+	switch {
+	case s.object != 0:
+		who = s.object
+	case s.nouns != 0 && s.has(cueTheirs):
+		return 0
+	case s.nouns != 0:
+		who = s.nouns
+	case s.has(cueAll) && who == 0:
+		who = everyone
+	}
+	if who&somebody != 0 {
+		who |= others
+	}
+	return who
+}
+
+var (
+	objectPronouns = []string{"us", "me", "nos", "him", "her", "them"}
+	// clitics are pronouns only before a verb.
+	clitics = []string{"lo", "la", "los", "las"}
+)
+
+// statements splits the text at its pauses, at "but", and at an "and" that has a statement on each side.
+func (r *reading) statements(inText int) (all []statement) {
+	cues := r.cues(inText)
+	tells := func(c cue) bool { return c&(goodNews|cueBad|cueWant|cueWorse|cueNot|cueNone) != 0 }
+	for from, to := 0, 0; from < inText; from = to {
+		for to = from + 1; to < inText && r.tokens[to].gap < comma && cues[to] != cueBut; {
+			to++
+		}
+		for i := from + 1; i < to; i++ {
+			if cues[i] == cueAnd && slices.ContainsFunc(cues[from:i], tells) && slices.ContainsFunc(cues[i:to], tells) {
+				to = i
+			}
+		}
+		all = append(all, r.statement(from, to, cues))
+	}
+	return all
+}
+
+// isName is true of a word in a name. The lexicon's neutral phrases, such as "power back", are none.
+func (t *token) isName() bool {
+	return t.listed || t.proper && t.name != unlikely || t.shape == title && t.class == unknown && cueOf(t.own.text) == 0 && t.own.sense == sense{}
+}
+
+// cues returns the cue of each token.
+func (r *reading) cues(inText int) []cue {
+	cues := make([]cue, inText)
+	for i := range cues {
+		t, before, after := &r.tokens[i], r.before(i).own.text, r.after(i).own.text
+		switch text := t.spelling().text; {
+		case t.isName():
+		case text == "never" && after == "mind", text == "under" && after == "control", text == "bajo" && after == "control", text == "one" && before == "no",
+			text == "bad" && after == "info":
+			cues[i] = cueIdle
+		case text == "now" && before == "for", text == "ahora" && before == "por", text == "out" && after == "of" && r.after(i+1).own.text == "control":
+			cues[i] = cueHedge
+		case text == "fue" && before == "se":
+			cues[i] = cueGone
+		case text == "false" && after == "alarm", text == "falsa" && after == "alarma", text == "clear" && before == "all":
+			cues[i] = cueRetract
+		case text == "no" && r.before(i).own.text != "" && after == "":
+			cues[i] = cueNot // "a nosotros no"
+		default:
+			cues[i] = cueOf(text)
+		}
+	}
+	return cues
+}
+
+func (r *reading) statement(from, to int, cues []cue) (s statement) {
+	located := false
+	for i := from; i < to; i++ {
+		t, c := &r.tokens[i], cues[i]
+		text := t.spelling().text
+		s.cues |= c
+		s.detailed = s.detailed || t.isName() || isDigit(text[0])
+		located = c == cuePlace || located && c&(goodNews|cueVerb|cuePast|cueNot|cueNone) == 0
+		switch {
+		case text == "her" && i+1 < to && cues[i+1] == 0:
+			s.cues |= cueTheirs
+		case slices.Contains(objectPronouns, text):
+			s.object |= pronouns[text]
+		case slices.Contains(clitics, text) && i+1 < to && cues[i+1]&(cueSaved|cueFound|cueTreated) != 0:
+			s.object |= somebody
+		case pronouns[text] != 0:
+			s.subject |= pronouns[text]
+		case located:
+		case t.isName():
+			s.named = true
+		case personOf(text) != 0:
+			s.nouns |= personOf(text)
+		case c&^(cueBad|cueHeight|cuePart) != 0:
+		case t.as.sense.kinds()|t.as.sense.subjects != 0:
+			s.about.add(t.as.sense)
+		case c == 0 && t.own.class != link && t.own.class != number && t.own.class != stop:
+			s.strange = true
+		}
+	}
+	for i := range r.mentions {
+		if m := &r.mentions[i]; from <= m.from && m.to <= to && m.to-m.from > 1 && !m.located {
+			s.about.add(sense{words: m.words, things: m.things, supplies: m.supplies})
+		}
+	}
+	return s
+}
