@@ -1,31 +1,53 @@
 package feature
 
-import "slices"
+// doubt is how far a statement tells against an all-clear in the same text.
+type doubt uint8
 
-// readEnding returns what the text says is over or untrue. One statement that leaves a doubt
-// makes that nothing. goesOn holds the kinds that the text says are not over.
-func (r *reading) readEnding(inText int) (over Ending, goesOn KindSet) {
-	all, doubt := r.statements(inText), false
+const (
+	noDoubt doubt = iota
+	// unclear leaves only what other statements end by name, and frees nobody.
+	unclear
+	// worrying ends nothing.
+	worrying
+)
+
+// readEnding returns what the text says is over or untrue, and the kinds that it says are not over.
+// guess holds the kinds that the model takes it to be about, which serve for idioms: "the tree is firewood now".
+func (r *reading) readEnding(inText int, guess KindSet) (over Ending, goesOn KindSet) {
+	all, worst, k := r.statements(inText), noDoubt, &r.sorts
 	var whole statement
 	for _, s := range all {
 		whole.about.add(s.about)
-		whole.nouns |= s.nouns
-		whole.detailed = whole.detailed || s.detailed
+		whole.cues, whole.nouns, whole.detailed = whole.cues|s.cues, whole.nouns|s.nouns, whole.detailed || s.detailed
 	}
 	for i := range all {
 		s := &all[i]
-		ended, worrying := r.sorts.endingOf(s, &whole)
-		if worrying || s.has(cueBut) && ended == (Ending{}) {
-			doubt, goesOn = true, goesOn|r.sorts.goingOn(s)
+		ended, doubted := k.endingOf(s, &whole)
+		if s.has(cueBut) && ended == (Ending{}) {
+			doubted = max(doubted, unclear)
+		}
+		if doubted == worrying {
+			goesOn |= k.goingOn(s)
 		}
 		over.add(ended)
+		worst = max(worst, doubted)
 	}
-	if doubt || slices.ContainsFunc(r.tokens[:inText], func(t token) bool { return t.asks }) {
+	switch {
+	case worst == worrying, r.tokens[inText-1].asks:
 		return Ending{}, goesOn
+	case worst == unclear && k.sweeping(over.Kinds):
+		return Ending{}, 0
+	case worst == unclear:
+		over = Ending{Kinds: over.Kinds}
+	case over.Kinds == 0 && over.Perils == 0 && !whole.has(cuePart|cueHeight|cueGone|cueCrew):
+		over.Kinds = guess &^ k.lives
 	}
-	over.Kinds = r.sorts.closure(over.Kinds)
+	over.Kinds = k.closure(over.Kinds)
 	return over, 0
 }
+
+// sweeping reports whether some kinds are those of a statement with no subject: "it is fixed".
+func (k *kindSorts) sweeping(kinds KindSet) bool { return kinds|k.needs|k.lives|1 == k.all }
 
 // add joins the ending of another statement. The perils of two sets of people do not add up,
 // or "nobody is hurt, the kids got out" would free everyone.
@@ -36,7 +58,7 @@ func (e *Ending) add(other Ending) {
 		e.People |= other.People
 	case e.People == other.People:
 		e.Perils, e.Escaped = e.Perils|other.Perils, e.Escaped || other.Escaped
-	case other.Escaped || e.Perils == 0:
+	case other.Escaped && (!e.Escaped || other.People > e.People || other.People&party != 0) || e.Perils == 0:
 		e.Perils, e.People, e.Escaped = other.Perils, other.People, other.Escaped
 	}
 }
@@ -45,38 +67,43 @@ func (e *Ending) add(other Ending) {
 func (k *kindSorts) goingOn(s *statement) KindSet {
 	negated := s.has(cueNot | cueNone)
 	switch water := s.about.supplies != 0 && s.about.hints&k.flood != 0; {
-	case s.has(cuePast):
+	case s.has(cuePast) || s.strange:
 		return 0
 	case water && (negated && s.has(cueDown) || !negated && s.has(cueHeight|cueWorse) && !s.has(cueDown|cueGone|cueQuelled)):
 		return k.flood
-	case negated && s.has(cueOut|cueQuelled|cueMended), !negated && s.has(cueBack) && !s.has(cueWorking):
+	case negated && s.has(cueOut|cueQuelled|cueMended), !negated && s.has(cueBack) && !s.has(cueWorking|cueFine|cueCrew):
 		return s.hazards() &^ k.lives
 	}
 	return 0
 }
 
-// endingOf returns what a statement ends, and whether it gives cause to think that a trouble goes on.
-func (k *kindSorts) endingOf(s, whole *statement) (ended Ending, worrying bool) {
-	news := s.cues & goodNews &^ cueHave
-	if s.about.things&^k.road != 0 {
-		news &^= cueDown // "the bridge is not down"
-	}
+// endingOf returns what one statement of a text ends.
+func (k *kindSorts) endingOf(s, whole *statement) (Ending, doubt) {
 	switch {
+	case s.has(cueNot | cueNone | cueCannot):
+		return k.denied(s, whole)
 	case s.has(cueWorse):
-		return ended, true
-	case s.has(cueNot | cueNone):
-		return k.denied(s, whole, news)
+		return Ending{}, worrying
+	case s.has(cueHedge) && (s.has(goodNews) && !s.specific() || s.has(cueHeight)):
+		return Ending{}, worrying // "they say it is fixed"
 	case s.has(cueHedge):
-		return ended, news != 0 && !s.specific() || s.has(cueHeight)
-	case s.has(cueRetract | cueUntrue | cueMistaken):
-		return k.retracted(s, whole), false
-	case s.has(cueWant) && !s.has(cueBack|cueHave):
-		return ended, !s.has(cuePast)
+		return Ending{}, unclear
+	case s.has(cueRetract | cueOutright | cueUntrue | cueMistaken):
+		return k.retracted(s, whole), noDoubt
+	case s.has(cueWant) && !s.has(cueBack|cueHave|cuePast):
+		return Ending{}, worrying
 	}
-	ended = Ending{Kinds: k.mended(s, whole) &^ k.lives}
+	ended := Ending{Kinds: k.mended(s, whole) &^ k.lives}
 	ended.add(k.saved(s, whole))
-	troubled := s.has(cueBad|cueStill|cueHeight) || s.hazards() != 0
-	return ended, ended == Ending{} && troubled && !s.has(cuePast)
+	switch troubled := s.has(cueBad) || s.hazards() != 0; {
+	case ended != Ending{} || s.has(cuePast):
+		return ended, noDoubt
+	case troubled && !s.strange && !s.has(cueCrew), s.has(cueHeight) && s.kinds()&k.flood != 0:
+		return ended, worrying
+	case troubled && (s.has(cueBack|cueStill) || !s.strange), s.has(cueStill | cueHeight):
+		return ended, unclear
+	}
+	return ended, noDoubt
 }
 
 // named returns the ending of the kinds that s names, for the people whom it names or else for all.
@@ -94,35 +121,53 @@ func (k *kindSorts) named(s *statement, kinds KindSet) Ending {
 }
 
 // denied reads a statement with a negation. It ends a trouble that it negates, and no other.
-func (k *kindSorts) denied(s, whole *statement, news cue) (ended Ending, worrying bool) {
+func (k *kindSorts) denied(s, whole *statement) (Ending, doubt) {
+	// "The bridge is not out" and "we are not out of food" are good news, unlike "the fire is not out".
+	whenLost := s.about.things | s.about.supplies
+	news := s.cues & goodNews &^ cueHave
 	switch {
-	case news != 0 || s.has(cueStill):
-		return ended, true // "not fixed", "no es mentira"
-	case s.has(cueHedge):
-		return ended, false
-	case s.has(cueTrue):
-		return k.retracted(s, whole), false
-	case s.has(cueWant) && s.kinds() != 0:
-		return k.named(s, s.about.supplies|s.about.words), false
-	case s.has(cueWant):
-		// "We need no help" is not "no help".
-		if needless := s.has(cueNow) || s.subject != 0 || s.has(cueNot); needless && !s.strange && !s.has(cueHave) {
-			return k.named(s, k.rescue), false
+	case s.has(cueCannot | cueStill):
+		return Ending{}, worrying
+	case s.has(cueNeed) && !s.has(cueHave) || s.has(cueWant) && s.has(cueNow) && s.subject != 0:
+		kinds := s.about.supplies | s.about.words
+		if kinds == 0 && !s.strange {
+			kinds = k.rescue // "we need no help"
 		}
-		return ended, false
+		return k.named(s, kinds), noDoubt
+	case news != 0 && news&^(cueOut|cueDown|cueGone) == 0 && s.kinds()&k.passing == 0 && whenLost != 0 && !s.has(cueNow):
+		return k.named(s, whenLost), noDoubt
+	case s.has(cueHarm) && s.nouns|s.subject|s.object == 0 && s.about.words|s.about.supplies == 0:
+		return Ending{Kinds: k.unharmed(s, whole)}, noDoubt
+	case news&^(cueBack|cueFound) != 0, news != 0 && s.hazards() == 0 && !s.has(cueBad):
+		return Ending{}, worrying // "not fixed", "no es mentira"
+	case s.has(cueHedge):
+		return Ending{}, unclear
+	case s.has(cueTrue):
+		return k.retracted(s, whole), noDoubt
 	case s.hazards() != 0 && s.about.things == 0:
-		return k.named(s, s.hazards()), false
-	case s.has(cueBad) && s.kinds()&^s.about.supplies != 0:
-		return k.named(s, s.kinds()&^s.about.supplies), false
+		return k.named(s, s.hazards()), noDoubt
 	case s.has(cueBad):
-		return ended, false
+		return k.named(s, s.kinds()&^s.about.supplies), noDoubt
+	case s.has(cueNot) && !s.specific(), s.has(cueWorse | cueWant):
+		return Ending{}, worrying // "not us"
+	case s.kinds() != 0 || s.has(cueNot|cueNow):
+		return Ending{}, unclear // "there is no boat"
 	}
-	return ended, s.has(cueNot) || s.kinds() != 0 // "not us", "there is no boat"
+	return Ending{}, noDoubt
+}
+
+// unharmed returns the kinds that "no damage" or "nothing happened" denies.
+func (k *kindSorts) unharmed(s, whole *statement) KindSet {
+	if s.about.things != 0 || s.strange || whole.kinds() != 0 {
+		return s.about.things
+	}
+	return k.structures
 }
 
 // retracted reads "false alarm" and "the fire is a rumor".
 func (k *kindSorts) retracted(s, whole *statement) Ending {
 	switch {
+	case s.has(cueOutright):
 	case s.kinds() != 0 && (!s.named || s.hazards() != 0 || !s.has(cueRetract)):
 		return k.named(s, s.kinds())
 	case s.strange || s.nouns != 0 && s.has(cueMistaken):
@@ -139,8 +184,8 @@ func (k *kindSorts) retracted(s, whole *statement) Ending {
 // mended returns the kinds of which a statement has good news.
 func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 	supplies, things := s.about.supplies, s.about.things
-	if s.has(cueHeight) && supplies != 0 || s.has(cuePart|cueHeight) && s.has(cueFine|cueSafe) || s.has(cuePart) && supplies != 0 {
-		return 0 // "ya llegó el agua al techo"
+	if s.has(cueHeight|cuePart) && (supplies != 0 && !s.has(cueDown) || s.has(cueFine|cueSafe)) {
+		return 0 // "ya llegó el agua al techo", "the walls are standing"
 	}
 	for _, news := range [...]struct {
 		cues cue
@@ -162,11 +207,8 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 	if s.has(cueBad) && s.has(cueGone) && things == 0 {
 		kinds |= s.about.hints // "the outage is over"
 	}
-	if s.has(cueDown) && things&k.road != 0 && !s.has(cueBad) {
+	if s.has(cueDown) && (things&k.road != 0 && !s.has(cueBad) || s.has(cueDry) && s.kinds() == 0 && !s.has(cueHeight)) {
 		kinds |= k.flood // "the street is dry"
-	}
-	if s.strange && !s.named && kinds&^things == 0 && s.has(cueFine) {
-		return 0
 	}
 	// A statement with no subject, or only a place's name, is of whatever was reported.
 	place := s.named && things&k.road == 0 && s.about.words|supplies == 0
@@ -188,18 +230,20 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 func (k *kindSorts) saved(s, whole *statement) Ending {
 	who := s.people()
 	unsaid := who == 0 && !s.specific() && whole.nouns == 0
-	otherThing := s.strange || s.kinds()&^k.fled&^s.about.things != 0 || s.has(cueHeight) && !s.has(cueSaved|cueOut)
+	// Beside "we" or "they", an unknown word may be what was saved: "we found his bike".
+	surelyOfPeople := s.object != 0 || s.has(cueSafe) && s.nouns|s.subject != 0 || s.nouns != 0 && s.has(cueSaved|cueFound|cueTreated)
+	otherThing := s.strange || s.kinds()&^k.fled&^s.about.things != 0
+	exposed := s.has(cueHeight) && !s.has(cuePast)
 	switch {
-	case s.has(cueBack|cueHave) && s.about.supplies&k.medical != 0:
+	case s.has(cueBack|cueHave|cueTaken) && s.about.supplies&k.medical != 0:
 		return Ending{Perils: k.medical, People: everyone} // "the ambulance came"
-	case otherThing && s.object == 0, who == 0 && !unsaid:
+	case otherThing && !surelyOfPeople, who == 0 && !unsaid:
 		return Ending{}
 	case who != 0 && s.has(cueOut) && !s.has(cueSafe):
 		return Ending{Perils: k.fled &^ k.medical, People: who, Escaped: true}
-	case s.has(cueSaved), s.has(cueSafe) && !s.has(cueHeight), who != 0 && s.has(cueFine) && s.has(cueNow):
-		if unsaid {
-			who = everyone
-		}
+	case unsaid && s.has(cueSaved|cueSafe) && !exposed:
+		return Ending{Perils: k.fled, People: everyone, Escaped: true}
+	case s.has(cueSaved), s.has(cueSafe) && !exposed, who != 0 && s.has(cueFine|cueHaven) && s.has(cueNow|cueTaken) && !exposed:
 		return Ending{Perils: k.fled, People: who, Escaped: true}
 	case unsaid:
 		who = others

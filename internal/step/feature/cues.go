@@ -24,16 +24,24 @@ const (
 	cueSaved                    // "rescued"
 	cueFound                    // "found"
 	cueTreated                  // "treated"
+	cueOutright                 // "false alarm"
 	cueRetract                  // "disregard"
 	cueUntrue                   // "rumor"
 	cueMistaken                 // "wrong", which may be of a detail
 
 	cueNot    // negates a verb
 	cueNone   // "no", "nobody"
+	cueCannot // "cannot"
+	cueDry    // "dry", which is also cueDown
+	cueNeed   // "need", which is also cueWant
+	cueHarm   // "damage", "wrong", "happened": denied, it says that all is intact
+	cueHaven  // "shelter", as where somebody is
+	cueTaken  // "took", "made it"
+	cueCrew   // "firefighters": that they came ends nothing
 	cueTrue   // "true"
 	cueBad    // tells of trouble
 	cueWant   // "need", "help"
-	cueWorse  // "rising", "hurry", "cannot": no good news outweighs it
+	cueWorse  // "rising", "hurry": no good news outweighs it
 	cueHeight // "neck", "roof"
 	cuePart   // "wall", "generator": that it is fine says nothing of the whole
 	cueStill  // "still", "yet"
@@ -56,38 +64,47 @@ var (
 	cueWords = byWord(map[cue]string{
 		cueFine:    "better mejor",
 		cueSafe:    "safe safely safety salvo salvos salva",
-		cueMended:  "passable drivable clear transitable despejado despejada libre paso fix filled",
+		cueMended:  "passable drivable clear transitable despejado despejada libre fix fixing filled restocked rellenaron",
 		cueWorking: "restored restablecido restablecida restablecio restablecieron reconnected reconectaron resumed working works running funciona funcionando",
-		cueQuelled: "extinguished doused contained controlled control subsided stopped ended passed removed towed arrested caught shut cerraron apagado apagaron apago " +
+		cueQuelled: "extinguished extinguir doused knocked contuvieron quito contained controlled control subsided stopped ended passed removed towed arrested caught shut cerraron apagado apagaron apago " +
 			"sofocado sofocaron extinguido controlado controlaron termino quitaron retiraron",
-		cueBack:     "enough plenty home suficiente come returned dropped",
-		cueOut:      "out off salio salieron",
-		cueDown:     "down receded receding drained dry dried bajo bajando bajado seco seca escurrio",
-		cueGone:     "gone over left fueron",
-		cueSaved:    "rescato rescatados sacamos saco evacuamos pulled",
-		cueFound:    "found located reunited accounted encontrado encontrada encontraron encontramos encontre hallamos aparecio aparecieron aparecido localizado localizada",
-		cueTreated:  "treated treating discharged stable estable atendieron atendido atendida atendiendo desperto",
-		cueRetract:  "mind",
-		cueMistaken: "wrong mistake mistaken error equivoque",
-		cueWorse:    "entro",
-		cueStill:    "yet",
-		cueNow:      "anymore longer more mas ya",
+		cueBack:          "enough plenty home suficiente come returned dropped",
+		cueOut:           "out off salio salieron",
+		cueDown:          "down receded receding drained bajo bajando bajado escurrio",
+		cueDown | cueDry: "dry dried drying seco seca secos",
+		cueHarm | cueBad: "damage damaged dano danos",
+		cueHarm:          "happened paso problem problems problema issue",
+		cueTaken:         "took taken made llevo llevaron trasladaron",
+		cueGone:          "gone over left fueron",
+		cueSaved:         "rescato rescatados sacamos saco evacuamos pulled",
+		cueFound: "found located reunited accounted encontrado encontrada encontraron encontramos encontre hallamos aparecio aparecieron aparecido localizado localizada " +
+			"localizaron answered contesto comunico",
+		cueTreated:            "treated treating discharged stable estable atendieron atendido atendida atendiendo desperto",
+		cueOutright:           "mind nevermind nvm",
+		cueMistaken | cueHarm: "wrong",
+		cueMistaken:           "mistake mistaken error equivoque",
+		cueWorse:              "entro",
+		cueWant | cueNeed:     "necessary necesario necesaria",
+		cueCrew:               "crew department dept",
+		cueStill:              "yet",
+		cueNow:                "anymore longer more mas ya",
 		cueHedge: "correction correccion soon tomorrow manana almost nearly casi partly partially mostly little bit poco inch inches slightly other others else rest next " +
 			"otro otra otros otras demas some only solo one uno half far thought think creo maybe momento until hasta trying supposed",
 		cueAll:    "both",
 		cueTheirs: "his their su sus",
 		cueIdle: "sorry perdon disculpen disculpe god dios much alarm alarma news report message post text earlier previous last reporte mensaje anterior noticia " +
-			"info update put went made make took take given gave turned turns checked fully here aqui se lo le les nuevo today tonight morning hoy ago " +
-			"company crew guard coast team walked alive vida service servicio problem issue situation problema situacion danger peligro emergency emergencia",
+			"info update put went make take given gave turned turns checked fully here aqui se lo le les nuevo today tonight morning hoy ago " +
+			"company coast team walked alive vida service servicio situation situacion great well danger peligro emergency emergencia",
 	})
 	cueGroups = byWord(map[cue]string{
 		cueFine: "fine", cueMended: "open ended", cueBack: "back came", cueHave: "got there has", cueSaved: "saved", cueRetract: "cancel", cueUntrue: "false",
 		cueNot: "not", cueNone: "no nothing nobody without", cueTrue: "true",
-		cueBad: "trouble damage smell cry", cueWant: "need help send", cueWorse: "rise spread cannot urgent low",
+		cueBad: "trouble damage smell cry", cueWant: "help send", cueWant | cueNeed: "need",
+		cueWorse: "rise spread urgent low", cueCannot: "cannot", cueCrew: "~responder",
 		cueHeight: "~depth ~body ~perch ~furniture ~room", cuePart: "~wall ~generator",
 		cueStill: "still", cueNow: "now already again", cuePast: "was",
 		cueHedge: "will would if heard pray likely warning", cueAll: "everyone", cueBut: "but", cueAnd: "and", cuePlace: "at", cueVerb: "is been did",
-		cueIdle: "skip we our you they it of to that up please thanks hello anyone can number ~responder",
+		cueIdle: "skip we our you they it of to that up please thanks hello anyone can number",
 	})
 )
 

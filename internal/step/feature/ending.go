@@ -63,8 +63,8 @@ type kindSorts struct {
 	fled KindSet
 	// passing are over when they are gone, unlike a bridge or a supply.
 	passing KindSet
-	// needs are not over when they are gone.
-	needs             KindSet
+	// needs are not over when they are gone, and structures can be damaged.
+	needs, structures KindSet
 	fire, flood, road KindSet
 	// with pairs some kinds with those that end when they do.
 	with [][2]KindSet
@@ -74,7 +74,8 @@ func newKindSorts(b *bridge) kindSorts {
 	of := func(names ...string) KindSet { return b.fromModel(trained.SetOf(names...)) }
 	s := kindSorts{
 		all: ^KindSet(0), rescue: of("rescue"), medical: of("medical"), missing: of("missing"),
-		fire: of("fire"), flood: of("flood"), road: of("road"), needs: of("water", "food", "shelter", "supplies", "fuel"),
+		fire: of("fire"), flood: of("flood"), road: of("road"),
+		structures: of("bridge", "building", "levee"), needs: of("water", "food", "shelter", "supplies", "fuel"),
 		passing: of("flood", "fire", "gas", "chemical", "security", "tree", "debris", "animal", "tornado", "sewage", "crash", "disease"),
 		with: [][2]KindSet{
 			{of("bridge", "flood", "tree", "debris", "crash", "landslide", "sinkhole"), of("road")},
@@ -104,7 +105,11 @@ func (s *kindSorts) closure(kinds KindSet) (all KindSet) {
 // checkDispute has the last word on a text that the model takes for a denial or an all-clear. It stays
 // one only for what its words plainly end. One that says that a trouble goes on is a report of that.
 func (r *reading) checkDispute(f *Features, v *trained.Verdict, inText int) {
-	over, goesOn := r.readEnding(inText)
+	if inText == 0 {
+		f.Stance = Aside
+		return
+	}
+	over, goesOn := r.readEnding(inText, f.Kinds)
 	switch {
 	case goesOn != 0:
 		f.Stance, f.Danger, f.Kinds, f.Guessed = Happening, v.Dire(), goesOn, false

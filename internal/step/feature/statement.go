@@ -46,6 +46,7 @@ func (s *statement) people() People {
 
 var (
 	objectPronouns = []string{"us", "me", "nos", "him", "her", "them"}
+	havens         = []string{"shelter", "albergue", "refugio", "hospital", "shore"}
 	// clitics are pronouns only before a verb.
 	clitics = []string{"lo", "la", "los", "las"}
 )
@@ -53,7 +54,7 @@ var (
 // statements splits the text at its pauses, at "but", and at an "and" that has a statement on each side.
 func (r *reading) statements(inText int) (all []statement) {
 	cues := r.cues(inText)
-	tells := func(c cue) bool { return c&(goodNews|cueBad|cueWant|cueWorse|cueNot|cueNone) != 0 }
+	tells := func(c cue) bool { return c&(goodNews|cueBad|cueWant|cueWorse|cueNot|cueNone|cueCannot) != 0 }
 	for from, to := 0, 0; from < inText; from = to {
 		for to = from + 1; to < inText && r.tokens[to].gap < comma && cues[to] != cueBut; {
 			to++
@@ -87,8 +88,16 @@ func (r *reading) cues(inText int) []cue {
 			cues[i] = cueHedge
 		case text == "fue" && before == "se":
 			cues[i] = cueGone
-		case text == "false" && after == "alarm", text == "falsa" && after == "alarma", text == "clear" && before == "all":
+		case text == "false" && after == "alarm", text == "falsa" && after == "alarma":
+			cues[i] = cueOutright
+		case text == "clear" && before == "all":
 			cues[i] = cueRetract
+		case text == "paso" && before == "hay":
+			cues[i] = cueMended
+		case text == "up" && before == "turned", text == "heard" && after == "from":
+			cues[i] = cueFound
+		case text == "up" && before == "made":
+			cues[i] = cueUntrue
 		case text == "no" && r.before(i).own.text != "" && after == "":
 			cues[i] = cueNot // "a nosotros no"
 		default:
@@ -103,7 +112,13 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	for i := from; i < to; i++ {
 		t, c := &r.tokens[i], cues[i]
 		text := t.spelling().text
+		if located && c == cueHedge {
+			continue // "at the other shelter"
+		}
 		s.cues |= c
+		if slices.Contains(havens, text) {
+			s.cues |= cueHaven
+		}
 		s.detailed = s.detailed || t.isName() || isDigit(text[0])
 		located = c == cuePlace || located && c&(goodNews|cueVerb|cuePast|cueNot|cueNone) == 0
 		switch {
@@ -111,7 +126,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 			s.cues |= cueTheirs
 		case slices.Contains(objectPronouns, text):
 			s.object |= pronouns[text]
-		case slices.Contains(clitics, text) && i+1 < to && cues[i+1]&(cueSaved|cueFound|cueTreated) != 0:
+		case slices.Contains(clitics, text) && i+1 < to && cues[i+1]&(cueSaved|cueFound|cueTreated|cueTaken) != 0:
 			s.object |= somebody
 		case pronouns[text] != 0:
 			s.subject |= pronouns[text]
@@ -120,7 +135,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 			s.named = true
 		case personOf(text) != 0:
 			s.nouns |= personOf(text)
-		case c&^(cueBad|cueHeight|cuePart) != 0:
+		case c&^(cueBad|cueHarm|cueHeight|cuePart) != 0, c == cueHarm, slices.Contains(havens, text) && s.subject|s.nouns|s.object != 0:
 		case t.as.sense.kinds()|t.as.sense.subjects != 0:
 			s.about.add(t.as.sense)
 		case c == 0 && t.own.class != link && t.own.class != number && t.own.class != stop:

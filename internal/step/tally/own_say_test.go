@@ -9,13 +9,13 @@ import (
 	"crest/internal/model/report"
 )
 
-// said is a message about the first spot.
-type said struct {
+// sent is a message about the first spot.
+type sent struct {
 	by, text string
 	corrects uint64
 }
 
-func windowOf(messages []said) *Window {
+func windowOf(messages []sent) *Window {
 	w := &Window{Cuts: ranking.Cuts{Cut: uint64(len(messages))}}
 	for i, m := range messages {
 		vote, _ := reader.Vote("p", nil, uint64(i+1), &report.Report{Reporter: m.by, Text: m.text, Corrects: m.corrects, Location: spot(0).Location})
@@ -33,18 +33,18 @@ const (
 func TestOnlyItsSenderEndsAVote(t *testing.T) {
 	scheme := twoEvents(t)
 	for name, c := range map[string]struct {
-		messages            []said
+		messages            []sent
 		reporters, disputed uint64
 	}{
-		"an all-clear":                  {[]said{{"a", fire, 0}, {"a", fireOut, 0}}, 0, 1},
-		"other good news":               {[]said{{"a", fire, 0}, {"a", "No injuries at Pier 1", 0}, {"b", "The power is back at Pier 1", 0}}, 1, 0},
-		"other news after an all-clear": {[]said{{"a", fire, 0}, {"a", fireOut, 0}, {"a", "No injuries at Pier 1", 0}}, 0, 1},
-		"a forwarded all-clear":         {[]said{{"a", fire, 0}, {"b", fire, 0}, {"a", "Fwd: " + fireOut, 0}, {"b", "Fwd: " + fireOut, 0}}, 0, 2},
-		"a stranger's comment":          {[]said{{"a", "Fwd: " + fire, 0}, {"b", "False alarm, there is no fire. Fwd: " + fire, 0}}, 1, 0},
-		"a stranger's own retraction":   {[]said{{"a", "Fwd: " + fire, 0}, {"b", "Fwd: " + fire, 0}, {"b", "false alarm", 0}}, 1, 1},
-		"forwards with one opening":     {[]said{{"a", opening + fire, 0}, {"b", opening + "big " + fire, 0}}, 2, 0},
-		"two corrections of one":        {[]said{{"a", fire, 0}, {"a", "big " + fire, 1}, {"a", "thank you all", 1}}, 0, 0},
-		"a correction of an older one":  {[]said{{"a", fire, 0}, {"a", fire, 1}, {"a", fire, 2}, {"a", "thank you all", 1}}, 0, 0},
+		"an all-clear":                  {[]sent{{"a", fire, 0}, {"a", fireOut, 0}}, 0, 1},
+		"other good news":               {[]sent{{"a", fire, 0}, {"a", "No injuries at Pier 1", 0}, {"b", "The power is back at Pier 1", 0}}, 1, 0},
+		"other news after an all-clear": {[]sent{{"a", fire, 0}, {"a", fireOut, 0}, {"a", "No injuries at Pier 1", 0}}, 0, 1},
+		"a forwarded all-clear":         {[]sent{{"a", fire, 0}, {"b", fire, 0}, {"a", "Fwd: " + fireOut, 0}, {"b", "Fwd: " + fireOut, 0}}, 0, 2},
+		"a stranger's comment":          {[]sent{{"a", "Fwd: " + fire, 0}, {"b", "False alarm, there is no fire. Fwd: " + fire, 0}}, 1, 0},
+		"a stranger's own retraction":   {[]sent{{"a", "Fwd: " + fire, 0}, {"b", "Fwd: " + fire, 0}, {"b", "false alarm", 0}}, 1, 1},
+		"forwards with one opening":     {[]sent{{"a", opening + fire, 0}, {"b", opening + "big " + fire, 0}}, 2, 0},
+		"two corrections of one":        {[]sent{{"a", fire, 0}, {"a", "big " + fire, 1}, {"a", "thank you all", 1}}, 0, 0},
+		"a correction of an older one":  {[]sent{{"a", fire, 0}, {"a", fire, 1}, {"a", fire, 2}, {"a", "thank you all", 1}}, 0, 0},
 	} {
 		w := windowOf(c.messages)
 		if got := w.Count(scheme).Events[scheme.Match(&w.Votes[0].Features, nil)]; got.Reporters != c.reporters || got.Disputed != c.disputed {
@@ -57,9 +57,9 @@ func TestAMessageNeitherLowersNorRevivesWhatOthersSaid(t *testing.T) {
 	scheme := twoEvents(t)
 	texts := []string{fire, "Fwd: " + fire, "Fwd: big " + fire, fireOut, "Fwd: " + fireOut, "false alarm", "This is false. Fwd: " + fire, "No injuries at Pier 1"}
 	rapid.Check(t, func(t *rapid.T) {
-		var messages []said
+		var messages []sent
 		for range rapid.IntRange(1, 12).Draw(t, "messages") {
-			messages = append(messages, said{
+			messages = append(messages, sent{
 				rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "by"), rapid.SampledFrom(texts).Draw(t, "text"),
 				rapid.Uint64Range(0, uint64(len(messages))).Draw(t, "corrects"),
 			})
