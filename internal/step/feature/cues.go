@@ -60,6 +60,8 @@ const (
 )
 
 // cueWords comes before cueGroups, which goes by the symbols and topics of the model's word groups.
+//
+//nolint:misspell // Spanish
 var (
 	cueWords = byWord(map[cue]string{
 		cueFine:    "better mejor",
