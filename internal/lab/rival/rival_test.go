@@ -96,7 +96,7 @@ func TestNewVotesAreNeverNegative(t *testing.T) {
 	w := &tally.Window{Site: e.Windows[i].Site, Cuts: ranking.Cuts{Cut: 6, Earlier: []uint64{2, 0}}}
 	vote := tally.After(e.Windows[i].Votes, e.Windows[i].Members(e.Scheme)[0].Seq-1)[0]
 	for n, reporter := range []uint64{1, 2, 1, 2, 3, 3} {
-		vote.Seq, vote.Reporter, vote.Forward = uint64(n+1), reporter, []uint32{0, 0, 7, 8, 7, 8}[n]
+		vote.Seq, vote.Reporter, vote.Forward = uint64(n+1), reporter, []uint64{0, 0, 7, 8, 7, 8}[n]
 		w.Votes = append(w.Votes, vote)
 	}
 	e.Windows[i] = w
