@@ -62,7 +62,7 @@ func twoCommanders(r *rig) {
 	ana.click("#question button", "Resolve")
 	ana.sees("#toast", "Ruling 1 is recorded")
 	ben.click("#question button", "Resolve")
-	ben.sees("#toast", "ana has already done this")
+	ben.sees("#toast", "ana has just ruled on this too", "yours was not recorded")
 	cy.click("#question button", "Mark false")
 	cy.sees("#toast", "ana has just ruled on this too")
 	r.wantRulings("[{ana resolve}]")

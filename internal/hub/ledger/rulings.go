@@ -165,8 +165,9 @@ func checkAgainstRules(r rules.Ruling, now *rules.Rules) error {
 func (l *Ledger) Lapsed() map[uint64]bool {
 	m, lapsed := l.view(), map[uint64]bool{}
 	known, _ := l.Catalog()
+	noted := m.noted()
 	for _, r := range m.headRules().InForce() {
-		if m.state != nil && m.state.Closings[r.Seq].ReturnedIn != 0 || known.Fruitless(r) {
+		if r.Action.Closes() && noted[r.Seq] || known.Fruitless(r) {
 			lapsed[r.Seq] = true
 		}
 	}
