@@ -10,7 +10,7 @@ import (
 
 // handlers answer a link's dispatches.
 func (u *uplink) handlers() map[dispatch.Topic]dispatch.Handler {
-	return map[dispatch.Topic]dispatch.Handler{dispatch.Calls: u.sendCalls, dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick}
+	return map[dispatch.Topic]dispatch.Handler{dispatch.Calls: u.sendCalls, dispatch.Callers: u.hearCallers, dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick}
 }
 
 // sendCalls holds back a batch that may have been made while the log was rewritten, since its cursor could pass over calls.
@@ -22,6 +22,10 @@ func (u *uplink) sendCalls(ctx context.Context, question []byte) ([]byte, error)
 	default:
 		return batch, err
 	}
+}
+
+func (u *uplink) hearCallers(_ context.Context, question []byte) ([]byte, error) {
+	return u.health.alarm.Load().Hear(question)
 }
 
 // newestScheme returns the one that the highest epoch was last counted under, or nil.

@@ -60,7 +60,9 @@ func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder
 	u.link = rounds.Member{Kbps: cfg.Kbps, Budget: cfg.BudgetBytes}
 	u.recent = recentCounts{log: log, producer: cfg.ID, rules: health.rules.Load}
 	u.photos = photoserver.New(log, &u.recent)
-	health.alarm.Store(alarm.New(alarm.Options{Producer: cfg.ID, Log: log, Uplink: cfg.Uplink, Rules: health.rules.Load, Scheme: u.recent.newestScheme}))
+	calls := alarm.New(alarm.Options{Producer: cfg.ID, Log: log, Uplink: cfg.Uplink, Rules: health.rules.Load, Scheme: u.recent.newestScheme})
+	calls.DayLow = health.dialer.DayLow
+	health.alarm.Store(calls)
 	return u
 }
 

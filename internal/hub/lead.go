@@ -95,6 +95,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 
 	began := time.Now()
 	collector := calls.NewCollector(h.calls, h.clock.now, func() bool { return h.rankingDue(began) })
+	collector.Fleet = h.fleetForCalls
 	remembered := newHistory(h.ledger, slices.Concat(h.hubKeys, h.cfg.FormerKeys), listener.SignMemo, h.clock.now, collector.Waiting)
 	links := newLinks(listener, remembered)
 	h.links.Store(links)

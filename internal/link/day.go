@@ -25,6 +25,9 @@ func (l *line) noticeGap() time.Duration {
 	return max(budget.Day/time.Duration(max(notices-quickNotices, 1)), l.keepAlive())
 }
 
+// DayLow reports whether three quarters of the daily cap are spent.
+func (d *Dialer) DayLow() bool { return d.account.DayLow() }
+
 // watchDay closes the link while the daily cap is spent, since keep-alives are
 // billed too. A rare notice tells whichever hub leads why the cloudlet is away.
 func (d *Dialer) watchDay() {

@@ -21,7 +21,7 @@ import (
 // proves its key with its first sealed packet. journal/link-handshake.md has the reasons.
 
 // version covers everything that travels on a link, the rounds' messages included.
-const version = 3
+const version = 4
 
 const otherVersion = "the other end of the link speaks another version of its protocol; run the same release of crest on both"
 

@@ -7,15 +7,14 @@
 package alarm
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
 	"crest/internal/base/sleep"
@@ -41,6 +40,9 @@ const (
 	leastSlots  = 8
 	// Long runs get one part in longRunShare of the budget, so that a flood leaves room for the next lone call.
 	longRunShare = 12
+	// Late in a daily cap they get that part of the cap, lowDayBurst at a time, and a call of over shortCallBytes counts among them.
+	lowDayBurst    = 4000
+	shortCallBytes = 500
 	// batchOverhead is about what a batch costs beside its calls, in headers and acknowledgements.
 	batchOverhead = 150
 	// A batch names at most maxDone reports that are ahead of its cursor. The rest may be counted again on a new link.
@@ -57,6 +59,8 @@ const (
 	poll         = 250 * time.Millisecond
 )
 
+var errNoCursor = errors.New("the hub has sent no cursor")
+
 // Options describe a cloudlet.
 type Options struct {
 	Producer string
@@ -70,30 +74,38 @@ type Options struct {
 // Alarm serves one log, over one link at a time. It is safe for concurrent use.
 type Alarm struct {
 	Options
+	// DayLow, if it is set before Answer, reports whether most of a daily cap is spent.
+	DayLow func() bool
+
 	batchBytes int
 	longRuns   *rate.Limiter
 	reading    atomic.Pointer[tally.Reader]
 	session    atomic.Pointer[session]
+	visitors   visitors
+	complaints rate.Sometimes
 
 	// scanning is held by the one session that reads the log, and guards the rest.
 	scanning sync.Mutex
-	callers  *simplelru.LRU[string, caller]
-	// unread is the seq up to which callers does not know the log.
-	unread uint64
-	begun  bool
+	callers  callers
+	// recallErr is why the callers could not be recalled at recallFailed.
+	recallErr    error
+	recallFailed time.Time
 }
 
 // session is what one cursor leads to.
 type session struct {
 	cursor *call.Cursor
 	stop   context.CancelFunc
-	found  chan struct{}
+	// found wakes the sender of batches, and again the reader of the log.
+	found, again chan struct{}
 
 	mu    sync.Mutex
 	queue *queue
 	// scanned is how far the log has been read, and told the last batch's Through.
 	scanned, told uint64
 	parted        bool
+	// unsure lists, rising, the reports that are to be read again.
+	unsure []uint64
 	// sent counts the calls of the batch that is on its way, since sentAt.
 	sent   int
 	sentAt time.Time
@@ -107,7 +119,8 @@ func New(o Options) *Alarm {
 	a, share := &Alarm{Options: o}, int(o.Uplink.BudgetBytes/longRunShare)
 	a.batchBytes = min(int(o.Uplink.Kbps*1000/8*batchTime.Seconds()), int(o.Uplink.BudgetBytes/batchShare), maxBatch)
 	a.longRuns = rate.NewLimiter(rate.Limit(float64(share)/o.Rules().Settings.Epoch().Seconds()), share)
-	a.callers, _ = simplelru.NewLRU[string, caller](remembered, nil) // fails only for a size below one
+	a.callers.byKey, a.visitors.byKey, a.visitors.early = map[uint64]caller{}, map[uint64]span{}, map[uint64]time.Time{}
+	a.complaints.Interval = time.Minute
 	return a
 }
 
@@ -131,7 +144,7 @@ func (a *Alarm) Answer(ctx context.Context, question []byte) ([]byte, error) {
 	}
 	s := a.session.Load()
 	if s == nil {
-		return nil, errors.New("the hub has sent no cursor")
+		return nil, errNoCursor
 	}
 	s.mu.Lock()
 	s.sent = 0
@@ -171,7 +184,7 @@ func (a *Alarm) Waiting() int {
 // begin reads the log from the last of the cursor's marks that it has.
 func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor) {
 	has := func(m call.Mark) bool { return m == a.mark(m.Seq) }
-	s := &session{cursor: cursor, found: make(chan struct{}, 1), queue: newQueue(a.Rules().Settings.Epoch())}
+	s := &session{cursor: cursor, found: make(chan struct{}, 1), again: make(chan struct{}, 1), queue: newQueue(a.Rules().Settings.Epoch())}
 	for _, m := range cursor.Marks {
 		if m.Seq > s.scanned && has(m) {
 			s.scanned, s.told = m.Seq, m.Seq
@@ -196,75 +209,6 @@ func (a *Alarm) mark(seq uint64) call.Mark {
 	return call.Mark{Seq: seq, Hash: hash}
 }
 
-func (a *Alarm) scan(ctx context.Context, s *session, from uint64) {
-	a.scanning.Lock()
-	defer a.scanning.Unlock()
-	if !a.begun {
-		a.begun, a.unread = true, from
-	}
-	for ctx.Err() == nil {
-		position, moved := a.Log.Position()
-		if from >= position.Head {
-			select {
-			case <-moved:
-			case <-ctx.Done():
-			}
-			sleep.For(ctx, scanGap)
-			continue
-		}
-		through, r := min(position.Head, from+scanChunk), a.reader()
-		err := a.Log.Scan(from, through, func(saved store.Saved) error {
-			a.consider(s, r, saved)
-			from = saved.Seq
-			return ctx.Err()
-		})
-		if err != nil && ctx.Err() == nil {
-			slog.Error("cannot look for calls", "after", from, "error", err)
-			sleep.For(ctx, store.RepairPause/6)
-		} else if err == nil {
-			from = through
-		}
-		s.mu.Lock()
-		s.scanned = from
-		s.mu.Unlock()
-		select {
-		case s.found <- struct{}{}:
-		default:
-		}
-	}
-}
-
-// consider queues a report if it is a call that the hubs lack.
-func (a *Alarm) consider(s *session, r reader, saved store.Saved) {
-	if saved.Seq <= s.cursor.OldThrough && saved.Received.Before(s.cursor.OldBefore) {
-		return
-	}
-	got := r.read(saved)
-	says, sent := a.wordOf(r, got)
-	if !sent {
-		return
-	}
-	c := r.call(got, says)
-	known, _ := a.callers.Get(c.Reporter)
-	turn := 0
-	if _, done := slices.BinarySearch(s.cursor.Done, c.Seq); !done {
-		notBefore := 0
-		if says != call.Danger || saved.Report.Corrects != 0 {
-			notBefore = known.turn
-		}
-		c.Corrects = saved.Report.Corrects
-		s.mu.Lock()
-		turn = s.queue.add(&c, got.muted, notBefore, time.Now())
-		s.mu.Unlock()
-	}
-	if says == call.Danger {
-		known.turn = turn
-	}
-	if turn >= 0 && c.Sender() != "" {
-		a.callers.Add(c.Reporter, known.after(got, says))
-	}
-}
-
 // nextBatch returns nil if there is nothing to tell yet.
 func (a *Alarm) nextBatch(s *session, hurry bool) ([]byte, error) {
 	r, now := a.reader(), time.Now()
@@ -274,6 +218,7 @@ func (a *Alarm) nextBatch(s *session, hurry bool) ([]byte, error) {
 		return nil, nil
 	}
 	s.queue.ripen(now)
+	a.paceLongRuns(now)
 	b := &call.Batch{Parted: s.parted}
 	room, size := a.batchBytes, 0
 	quiet, slotLeft := a.timing()
@@ -285,12 +230,12 @@ func (a *Alarm) nextBatch(s *session, hurry bool) ([]byte, error) {
 		if it == nil {
 			break
 		}
-		c, err := a.callOf(r, it)
+		c, seqs, err := a.callOf(r, it)
 		if err != nil {
 			return nil, err // the hub begins again from its cursor
 		}
-		b.Calls, b.Done = append(b.Calls, c), append(append(b.Done, it.folded...), it.seq)
-		cost := c.Bytes() + min(len(it.folded), maxDone)
+		b.Calls, b.Done = append(b.Calls, c), append(b.Done, seqs...)
+		cost := c.Bytes() + min(c.More, maxDone)
 		if size += cost; longRun {
 			a.longRuns.ReserveN(now, min(cost+overhead, a.longRuns.Burst()))
 			overhead = 0
@@ -300,11 +245,15 @@ func (a *Alarm) nextBatch(s *session, hurry bool) ([]byte, error) {
 	if first := s.queue.settle(b.Done); first != 0 {
 		through = min(through, first-1)
 	}
+	if i, _ := slices.BinarySearch(s.unsure, s.told+1); i < len(s.unsure) {
+		through = min(through, s.unsure[i]-1)
+	}
 	if len(b.Calls) == 0 && through < s.told+checkpointEvery {
 		return nil, nil
 	}
 	b.Done = slices.DeleteFunc(b.Done, func(seq uint64) bool { return seq <= through })
 	slices.Sort(b.Done)
+	b.Done = slices.Compact(b.Done)
 	if b.Done = b.Done[max(len(b.Done)-maxDone, 0):]; len(b.Done) > 0 && b.Done[len(b.Done)-1] > s.cursor.Top.Seq {
 		s.cursor.Top = a.mark(b.Done[len(b.Done)-1])
 	}
@@ -330,17 +279,34 @@ func (a *Alarm) timing() (quiet bool, slotLeft time.Duration) {
 	return known && (left < before || epoch-left < after), (left+after)%slot + time.Millisecond
 }
 
-func (a *Alarm) callOf(r reader, it *item) (call.Call, error) {
+// callOf returns an item as it travels, and the seqs that it stands for.
+func (a *Alarm) callOf(r reader, it *item) (call.Call, []uint64, error) {
 	saved, err := a.Log.Get(it.seq)
 	if err != nil {
-		return call.Call{}, err
+		return call.Call{}, nil, err
 	}
-	got := r.read(saved)
-	c := r.call(got, it.says)
-	if earlier := a.corrected(r, got); earlier != nil {
-		c.Corrects = keyOf(a.Producer, earlier.Saved)
+	c := r.callWith(r.read(saved), &it.word)
+	c.Flood = it.flood
+	f := it.fold
+	if f == nil {
+		return c, []uint64{it.seq}, nil
 	}
-	// The hub counts the sender of the call that travels.
-	c.Flood, c.More, c.Others = it.flood, len(it.folded), max(it.others-1, 0)
-	return c, nil
+	// The catalog may have changed since they were folded. The hub counts the sender of the call that travels.
+	c.Crowd, c.Event = f.event != 0, cmp.Or(f.event, c.Event)
+	c.More, c.Others = len(f.seqs), len(f.authors)-1
+	c.Senders = slices.DeleteFunc(f.senders, func(sender uint64) bool { return sender == it.author })
+	return c, append(f.seqs, it.seq), nil
+}
+
+func (a *Alarm) dayIsLow() bool { return a.DayLow != nil && a.DayLow() }
+
+// paceLongRuns sets their share of the link.
+func (a *Alarm) paceLongRuns(now time.Time) {
+	share := int(a.Uplink.BudgetBytes / longRunShare)
+	perSecond := float64(share) / a.Rules().Settings.Epoch().Seconds()
+	if a.dayIsLow() {
+		share, perSecond = min(share, lowDayBurst), min(perSecond, float64(a.Uplink.DailyBytes/longRunShare)/(24*time.Hour).Seconds())
+	}
+	a.longRuns.SetLimitAt(now, rate.Limit(perSecond))
+	a.longRuns.SetBurstAt(now, share)
 }

@@ -1,129 +1,245 @@
 package alarm
 
 import (
-	"strings"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
-	"crest/internal/model/report"
 	"crest/internal/step/feature"
 )
 
 const (
-	// lookBack is how many reports from before its start a cloudlet searches for the call that
-	// a later word may be about. That is 20 hours of the mean load, and about a second's work.
-	lookBack = 100_000
-	// For followFor after a call, its sender's next usualRun reports follow it.
-	followFor = 3 * time.Hour
+	// stampSlack allows for stamps that are a little out of order, at one cloudlet or between two.
+	stampSlack = 2 * time.Second
+	// Callers are kept for keptFor, so that a new link seldom needs them recalled.
+	keptFor = 2 * call.FollowFor
+	// Callers at other cloudlets matter for longestCut, since a cloudlet that was cut off hears of them late.
+	longestCut = 24 * time.Hour
 )
 
 // caller is a device that has called.
 type caller struct {
 	kinds feature.KindSet
-	// turn is that of its last call, which its later words must not overtake.
-	turn int
-	// last is when it called, and followUps how many more of its reports may follow.
-	last      time.Time
-	followUps int
+	// first is the seq of its first call, and last the time of its last.
+	first uint64
+	last  time.Time
 }
 
-// after returns the caller once it has said one more thing.
-func (c caller) after(got *reading, says call.Word) caller {
-	switch says {
-	case call.Danger:
-		c.kinds, c.last, c.followUps = c.kinds|got.Kinds, got.Received, usualRun
-	case call.FollowUp:
-		c.followUps--
-	default:
-		c.followUps = 0
-	}
-	return c
+// callers are the devices that have called at this cloudlet, by SenderKey. Reading a report again changes nothing here.
+type callers struct {
+	byKey map[uint64]caller
+	// since, unless zero, is the time from which it has every call up to the report that is being read.
+	since time.Time
+	// pruneAt is the size at which it next forgets the oldest.
+	pruneAt int
 }
 
-// wordOf says whether a report is a call, or its sender's later word on one.
-func (a *Alarm) wordOf(r reader, got *reading) (says call.Word, sent bool) {
-	switch earlier := a.corrected(r, got); {
-	case got.Danger:
-		return call.Danger, true
-	case earlier != nil && got.Report.Withdraws:
-		return call.TakenBack, true
-	case earlier != nil && got.Stance == feature.Disputing:
-		return call.AllClear, true
-	case earlier != nil && r.whereOf(&got.Features).House != "" && r.trouble(got) == 0:
-		return call.FollowUp, true
-	case earlier != nil:
-		return call.Corrected, true
-	case got.Report.Reporter == "" || got.Report.Withdraws:
-		return 0, false
+func (c *callers) note(got *reading) {
+	sender := call.SenderKey(got.Report.Reporter)
+	if sender == 0 {
+		return
 	}
-	a.recallCallers(r)
-	known, called := a.callers.Get(got.Report.Reporter)
-	if got.Stance == feature.Disputing {
-		// "The power is back" does not say that a trapped family is safe.
-		return call.AllClear, called && (got.Kinds == 0 || got.Kinds&(known.kinds|r.kindsOfSafety()) != 0)
+	known := c.byKey[sender]
+	if known.first == 0 || got.Seq < known.first {
+		known.first = got.Seq
 	}
-	// A time is zero if the cloudlet did not know it yet.
-	recent := known.followUps > 0 && (known.last.IsZero() || got.Received.Sub(known.last) < followFor)
-	// "A tree is down at 14 Elm Street" does not say where its sender is trapped.
-	return call.FollowUp, recent && (len(got.Phrases) == 0 || r.trouble(got)&^known.kinds == 0)
+	if got.Received.After(known.last) {
+		known.last = got.Received
+	}
+	known.kinds |= got.Kinds
+	c.byKey[sender] = known
 }
 
-// trouble returns the hazards that a report tells of outside its names: "18 Example Lane" is no blocked road.
-func (r reader) trouble(got *reading) feature.KindSet {
-	rest := report.Report{Text: got.Report.Text}
-	for _, p := range got.Phrases {
-		rest.Text = strings.Replace(rest.Text, p.Text, "", 1)
+// prune forgets those who called long before a time, whenever there are twice as many.
+func (c *callers) prune(now time.Time) {
+	if len(c.byKey) < c.pruneAt {
+		return
 	}
-	return r.Extractor.Extract(&rest, nil).Kinds & got.Kinds &^ r.kindsOfSafety()
+	oldest := now.Add(-keptFor)
+	maps.DeleteFunc(c.byKey, func(_ uint64, known caller) bool { return known.last.Before(oldest) })
+	if !c.since.IsZero() && c.since.Before(oldest) {
+		c.since = oldest
+	}
+	c.pruneAt = 2*len(c.byKey) + remembered
 }
 
-// corrected returns the call that a report replaces, or nil. A report that was corrected
-// into no call and then again is followed back to the call.
-func (a *Alarm) corrected(r reader, got *reading) *reading {
-	const maxSteps = 8
-	for range maxSteps {
-		if got.Report.Corrects == 0 {
-			break
+// callerOf reports whether a report's sender has called within FollowFor before it, here or at a cloudlet nearby.
+func (a *Alarm) callerOf(r reader, got *reading) (known caller, called bool, _ error) {
+	sender := call.SenderKey(got.Report.Reporter)
+	if sender == 0 {
+		return caller{}, false, nil
+	}
+	from := got.Received.Add(-call.FollowFor)
+	if a.callers.since.IsZero() || from.Before(a.callers.since) {
+		if err := a.recall(r, from.Add(-time.Minute), got.Seq); err != nil {
+			return caller{}, false, err
 		}
-		saved, err := a.Log.Get(got.Report.Corrects)
+	}
+	known, called = a.callers.byKey[sender]
+	if called && known.first < got.Seq && known.last.After(from) {
+		return known, true, nil
+	}
+	return caller{}, a.visitors.wrote(sender, got.Received), nil
+}
+
+// recall notes the calls from a time on that come before a seq. After a failure it tries again only once in a retryPause.
+func (a *Alarm) recall(r reader, from time.Time, before uint64) error {
+	if a.recallErr != nil && time.Since(a.recallFailed) < retryPause {
+		return a.recallErr
+	}
+	a.recallErr = a.scanSince(from, before-1, func(saved store.Saved) {
+		if saved.Report.Reporter == "" {
+			return
+		}
+		if got := r.read(a.stamped(saved)); got.Danger {
+			a.callers.note(got)
+		}
+	})
+	if a.recallErr != nil {
+		a.recallFailed = time.Now()
+		return a.recallErr
+	}
+	a.callers.since = from
+	return nil
+}
+
+// scanSince goes through the reports up to a seq, the newest chunk first, until it has passed all from a time on.
+func (a *Alarm) scanSince(from time.Time, through uint64, each func(store.Saved)) error {
+	const chunk = 200
+	for passed := false; through > 0 && !passed; through -= min(through, chunk) {
+		err := a.Log.Scan(through-min(through, chunk), through, func(saved store.Saved) error {
+			if !saved.Received.IsZero() && saved.Received.Before(from) {
+				passed = true
+			} else {
+				each(saved)
+			}
+			return nil
+		})
 		if err != nil {
-			break
-		}
-		if got = r.read(saved); got.Danger {
-			return got
+			return fmt.Errorf("looking for callers: %w", err)
 		}
 	}
 	return nil
 }
 
-func (r reader) kindsOfSafety() (kinds feature.KindSet) {
-	for i, kind := range r.Rules.Lexicon.Kinds {
-		if kind.Name == "rescue" || kind.Name == "medical" || kind.Name == "missing" {
-			kinds |= 1 << (i + 1)
-		}
-	}
-	return kinds
+// visitors are the devices that have called at cloudlets nearby. It is safe for concurrent use.
+type visitors struct {
+	mu sync.Mutex
+	// through is the mark up to which a hub has told of them.
+	through uint64
+	byKey   map[uint64]span
+	// early has the time of each report that one of them wrote here before a hub told of them, by seq. No cursor covers those.
+	early  map[uint64]time.Time
+	pruned time.Time
 }
 
-// recallCallers runs once, at the first report since the start that may be a caller's later word.
-func (a *Alarm) recallCallers(r reader) {
-	through, earlier := a.unread, map[string]caller{}
-	if a.unread = 0; through == 0 {
-		return
+// span is when a device's reports follow its calls.
+type span struct{ from, until time.Time }
+
+func (v *visitors) wrote(sender uint64, at time.Time) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	s, known := v.byKey[sender]
+	return known && !at.Before(s.from) && at.Before(s.until)
+}
+
+// add returns the earliest time from which the callers' reports follow their calls.
+func (v *visitors) add(list []call.Caller, now time.Time) (from time.Time) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if now.Sub(v.pruned) > time.Hour {
+		oldest := now.Add(-longestCut)
+		maps.DeleteFunc(v.byKey, func(_ uint64, s span) bool { return s.until.Before(oldest) })
+		maps.DeleteFunc(v.early, func(_ uint64, at time.Time) bool { return at.Before(oldest) })
+		v.pruned = now
 	}
-	// The ranking's own scan is what reports a damaged log.
-	_ = a.Log.Scan(through-min(through, lookBack), through, func(saved store.Saved) error {
-		if who := saved.Report.Reporter; who != "" && who != report.Crowd {
-			if got := r.read(saved); got.Danger {
-				earlier[who] = earlier[who].after(got, call.Danger)
-			}
+	from = now
+	for _, c := range list {
+		added := span{c.At.Add(-stampSlack), c.At.Add(call.FollowFor + call.RetellAfter)}
+		from = slices.MinFunc([]time.Time{from, added.from}, time.Time.Compare)
+		if s, known := v.byKey[c.Sender]; known {
+			added.from = slices.MinFunc([]time.Time{s.from, added.from}, time.Time.Compare)
+			added.until = slices.MaxFunc([]time.Time{s.until, added.until}, time.Time.Compare)
 		}
-		return nil
+		v.byKey[c.Sender] = added
+	}
+	return from
+}
+
+// earlySeqs lists the early reports.
+func (v *visitors) earlySeqs() []uint64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Sorted(maps.Keys(v.early))
+}
+
+// Hear takes a hub's news of the callers at cloudlets nearby, and sends what they have written here since.
+func (a *Alarm) Hear(question []byte) ([]byte, error) {
+	news, err := call.DecodeCallers(question)
+	if err != nil {
+		return nil, err
+	}
+	s := a.session.Load()
+	if s == nil {
+		return nil, errNoCursor
+	}
+	early, err := a.wordsOfVisitors(news.List)
+	if err != nil {
+		return nil, err
+	}
+	v := &a.visitors
+	v.mu.Lock()
+	maps.Copy(v.early, early)
+	v.through = max(v.through, news.Through)
+	if v.through == 0 {
+		v.through = uint64(max(a.earliestCallOfNote(s.cursor.Marks[0].Seq).UnixMilli(), 1))
+	}
+	answer := call.Callers{Through: v.through}
+	v.mu.Unlock()
+	a.session.Load().readAgain(slices.Collect(maps.Keys(early))...)
+	return answer.Encode(), nil
+}
+
+// wordsOfVisitors notes some callers, and returns the time of each report that they have written here since, by seq.
+func (a *Alarm) wordsOfVisitors(list []call.Caller) (map[uint64]time.Time, error) {
+	named, early, r := map[uint64]bool{}, map[uint64]time.Time{}, a.reader()
+	for _, c := range list {
+		named[c.Sender] = true
+	}
+	from := a.visitors.add(list, a.now())
+	return early, a.scanSince(from, a.Log.Head(), func(saved store.Saved) {
+		sender, at := call.SenderKey(saved.Report.Reporter), a.stamped(saved).Received
+		if named[sender] && a.visitors.wrote(sender, at) && !r.read(saved).Danger {
+			early[saved.Seq] = at
+		}
 	})
-	for who, known := range earlier {
-		if !a.callers.Contains(who) {
-			a.callers.Add(who, known)
-		}
+}
+
+// earliestCallOfNote is the time of the first call elsewhere that a report after a seq may follow.
+func (a *Alarm) earliestCallOfNote(seq uint64) time.Time {
+	oldest := a.now().Add(-longestCut)
+	if saved, err := a.Log.Get(max(seq, 1)); err == nil && saved.Received.After(oldest) {
+		oldest = saved.Received
 	}
+	return oldest.Add(-call.FollowFor - call.RetellAfter)
+}
+
+// now is the hubs' time if it is known, and else the machine's.
+func (a *Alarm) now() time.Time {
+	if now, known := a.Log.Now(); known {
+		return now
+	}
+	return time.Now()
+}
+
+// stamped takes a report that has no time yet to be new.
+func (a *Alarm) stamped(saved store.Saved) store.Saved {
+	if saved.Received.IsZero() {
+		saved.Received = a.now()
+	}
+	return saved
 }

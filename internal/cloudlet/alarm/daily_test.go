@@ -65,7 +65,10 @@ func BenchmarkDaily(b *testing.B) {
 			if c.Crowd {
 				hauled++
 			}
-			c.More, c.Others, bytes = len(it.folded), max(it.others-1, 0), bytes+c.Bytes()
+			if it.fold != nil {
+				c.More, c.Others = len(it.fold.seqs), len(it.fold.authors)-1
+			}
+			bytes += c.Bytes()
 			entry.Deliveries = append(entry.Deliveries, call.Delivery{Producer: producer, Batch: call.Batch{Calls: []call.Call{c}}})
 		}
 	}
@@ -93,15 +96,17 @@ func BenchmarkDaily(b *testing.B) {
 			alarms[report.Producer] = New(Options{Rules: func() *rules.Rules { return r }})
 		}
 		a, got := alarms[report.Producer], reader.read(store.Saved{Seq: seq, Report: report.Report, Received: report.Received})
-		if says, sent := a.wordOf(reader, got); sent {
-			c := reader.call(got, says)
+		got.Report.Corrects, a.callers.since = 0, time.Unix(1, 0) // there is no log to look back in
+		if got.Danger {
+			a.callers.note(got)
+		}
+		if w := must(a.wordOf(reader, got)); w != nil {
+			c := reader.callWith(got, w)
 			if waiting[seq] = c; c.Crowd {
 				crowd++
 			}
-			said[says]++
-			if known, _ := a.callers.Get(c.Reporter); queues[report.Producer].add(&c, false, 0, report.Received) >= 0 {
-				a.callers.Add(c.Reporter, known.after(got, says))
-			}
+			said[w.says]++
+			queues[report.Producer].add(&c, false, 0, report.Received)
 		}
 		send(report.Producer, report.Received)
 	}

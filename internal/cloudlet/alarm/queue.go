@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"cmp"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -12,38 +13,34 @@ import (
 )
 
 const (
-	// A sender or a scene may call usualRun times in quick succession, and earns one more call every runDrain. A crowd,
-	// which the ranking shows too, has crowdRun and crowdDrain. Calls beyond that come last, and a scene's are folded.
+	// A sender or a scene may call usualRun times in quick succession, and earns one more call every runDrain. Calls beyond
+	// that come last, and repeats are folded. The same words about a crowd's scene have crowdRun and crowdDrain.
 	usualRun   = 8
 	crowdRun   = 2
 	runDrain   = time.Minute
 	crowdDrain = 30 * time.Minute
 	// lastTurn is where all long runs share one line.
 	lastTurn = 4 * usualRun
-	// Once that line is longestLine long, which is hours of a slow link, a device that floods is treated as muted.
+	// Once that line is longestLine long, which is hours of a slow link, a device that floods is folded whatever its words and pin.
 	longestLine = 50_000
-	// cellUnits is the side of the map's cells that stand for scenes here: about as wide as one building.
+	// A fold names at most mostSenders, so that it fits the least budget.
+	mostSenders = 100
+	// cellUnits is the side of the map's cells that take turns as scenes: about as wide as one building.
 	cellUnits = 20
-	// siteUnits is the side of those in which one name is one scene: about 55 m.
-	siteUnits = 50
-	// remembered bounds each table of senders and scenes. The busiest cloudlet of the daily case fills that in about half an hour.
+	// remembered bounds the table of runs. One that it forgets only starts again.
 	remembered = 1 << 13
 )
 
-// topic is a sender, a scene, or a sender at a scene.
+// topic is a sender, a scene, or something that is said again and again.
 type topic struct {
-	reporter, words string
-	cell            geo.Point
-	event           uint64
+	reporter, words, contact, place string
+	says                            call.Word
+	at                              geo.Point
+	event                           uint64
 }
 
-// key stands for a topic, or a sender at it, in the tables, which then hold no texts.
-func (t topic) key(sender string) uint64 {
-	return maphash.Comparable(seed, struct {
-		topic
-		sender string
-	}{t, sender})
-}
+// key stands for a topic in the tables, which then hold no texts.
+func (t topic) key() uint64 { return maphash.Comparable(seed, t) }
 
 var seed = maphash.MakeSeed()
 
@@ -55,52 +52,58 @@ type run struct {
 
 // item is a call that waits. It holds no text, so a long queue takes little memory.
 type item struct {
+	word
 	seq   uint64
-	says  call.Word
 	flood bool
-	// folded are the earlier calls that travel only as a count, and others their new senders.
-	folded []uint64
-	others int
+	turn  int
+	// author stands for its sender, or for the report itself if that has none.
+	author uint64
 	// due is when it could first be sent.
-	due time.Time
+	due  time.Time
+	fold *fold
 }
 
-// queue puts calls in a fair order: every sender's and every scene's first call
-// before anyone's second, and the oldest first among equals. It does no I/O.
+// fold is what an item stands for beside itself.
+type fold struct {
+	topic uint64
+	// event is that of a crowd.
+	event uint64
+	// seqs are the repeats that travel only as a count. authors has theirs, and senders those of the authors that name a device.
+	seqs, authors, senders []uint64
+}
+
+// queue puts calls in a fair order: every sender's and every scene's first call before anyone's
+// second, and the oldest first among equals. Each sender's keep their order. It does no I/O.
 type queue struct {
-	runs   *simplelru.LRU[uint64, run]
-	voices *simplelru.LRU[uint64, struct{}]
+	runs *simplelru.LRU[uint64, run]
 	// A fold waits for linger, and a crowd's for a whole epoch.
 	linger, epoch time.Duration
 
 	turns [lastTurn + 1][]*item
-	folds map[topic]*item
+	// folds are still gathering, by topic.
+	folds map[uint64]*item
+	// last has each author's newest item that waits.
+	last map[uint64]*item
 	// open lists, rising, the reports that the hubs lack, but for those in done.
 	open []uint64
 	done map[uint64]bool
 }
 
 func newQueue(epoch time.Duration) *queue {
-	q := &queue{linger: min(epoch, 30*time.Second), epoch: epoch, folds: map[topic]*item{}, done: map[uint64]bool{}}
-	// These fail only for a size below one.
-	q.runs, _ = simplelru.NewLRU[uint64, run](remembered, nil)
-	q.voices, _ = simplelru.NewLRU[uint64, struct{}](remembered, nil)
+	q := &queue{linger: min(epoch, 30*time.Second), epoch: epoch, folds: map[uint64]*item{}, last: map[uint64]*item{}, done: map[uint64]bool{}}
+	q.runs, _ = simplelru.NewLRU[uint64, run](remembered, nil) // fails only for a size below one
 	return q
 }
 
-// sceneOf returns false for a call that has no place and no sender, and so is like no other.
+// sceneOf says which calls take turns with a call. It returns false for one that has no place.
 func sceneOf(c *call.Call) (scene topic, ok bool) {
 	switch {
 	case c.Crowd:
 		return topic{event: c.Event}, true
-	case c.House == "" && c.Name != "" && c.Exact():
-		return topic{words: c.Name, cell: geo.Point{Lat: c.At.Lat / siteUnits, Lon: c.At.Lon / siteUnits}}, true
 	case c.Sharp():
-		return topic{words: c.House, cell: geo.Point{Lat: c.At.Lat / cellUnits, Lon: c.At.Lon / cellUnits}}, true
-	case c.House != "":
-		return topic{words: c.House}, true
+		return topic{place: c.House, at: geo.Point{Lat: c.At.Lat / cellUnits, Lon: c.At.Lon / cellUnits}}, true
 	}
-	return topic{reporter: c.Reporter, words: " " + c.Text[:min(len(c.Text), 200)]}, c.Sender() != ""
+	return topic{place: c.House}, c.House != ""
 }
 
 // count adds a call to a topic's run, and returns how many came before it.
@@ -109,92 +112,146 @@ func (q *queue) count(t topic, at time.Time) int {
 	if t.event != 0 {
 		drain = crowdDrain
 	}
-	r, _ := q.runs.Get(t.key(""))
+	r, _ := q.runs.Get(t.key())
 	before := max(r.calls-float64(max(at.Sub(r.at), 0))/float64(drain), 0)
-	q.runs.Add(t.key(""), run{min(before+1, lastTurn), at})
+	q.runs.Add(t.key(), run{min(before+1, lastTurn), at})
 	return int(before + 0.5)
 }
 
-// add queues a call in a turn no earlier than notBefore, and returns the turn, or -1 if it was folded.
-func (q *queue) add(c *call.Call, muted bool, notBefore int, now time.Time) (turn int) {
-	it := &item{seq: c.Seq, says: c.Says, due: now}
-	q.open = append(q.open, c.Seq)
-	if c.Reporter != "" {
-		turn = q.count(topic{reporter: c.Reporter}, c.Received)
+// foldOf returns the topic under which a call may travel as a count. Only a repeat may, or a flood.
+// A contact or an address that is new to the topic never does, since it is part of the topic.
+func (q *queue) foldOf(c *call.Call, muted bool, turn int) (t topic, folds bool) {
+	t = topic{reporter: c.Reporter, says: c.Says, contact: c.Contact, place: c.House}
+	floods := c.Sender() != "" && turn >= usualRun
+	switch {
+	case floods && len(q.turns[lastTurn-1])+len(q.turns[lastTurn]) >= longestLine:
+		return t, true
+	case c.Corrects != 0:
+		return t, false
+	case c.Crowd:
+		t = topic{event: c.Event, words: c.Text}
+		return t, q.count(t, c.Received) >= crowdRun
+	case floods && muted:
+		t.at = c.At
+		return t, true
 	}
-	it.flood = muted || turn >= usualRun
-	scene, known := sceneOf(c)
-	named := c.Sender() != ""
-	if muted = muted || it.flood && named && len(q.turns[lastTurn-1])+len(q.turns[lastTurn]) >= longestLine; muted {
-		scene, known = topic{reporter: c.Reporter}, true
-	}
-	if known && (c.Says == call.Danger || muted) {
-		run := usualRun
-		if scene.event != 0 {
-			run = crowdRun
-		}
-		// Nobody who ticks the box, leaves a contact or corrects a call is folded with strangers.
-		if !muted && (c.Ticked || c.Contact != "" || c.Corrects != 0) {
-			turn = max(turn, min(q.count(scene, c.Received), usualRun-1))
-			scene.reporter, known, run = c.Reporter+"\x00", named, usualRun
-		}
-		before, heard := q.count(scene, c.Received), named && q.voices.Contains(scene.key(c.Reporter))
-		q.voices.Add(scene.key(c.Reporter), struct{}{})
-		if muted || known && before >= run {
-			q.fold(scene, it, heard)
-			return -1
-		}
-		turn = max(turn, min(before, usualRun-1))
-	}
-	turn = max(turn, notBefore)
-	q.turns[turn] = append(q.turns[turn], it)
-	return turn
+	t.words, t.at, t.place = c.Text, c.At, c.Place
+	return t, c.Sender() != "" && q.count(t, c.Received) >= usualRun
 }
 
-// fold makes a call the one that travels for its scene, in place of the last.
-func (q *queue) fold(scene topic, it *item, heard bool) {
-	if last := q.folds[scene]; last != nil {
-		it.folded, it.others, it.due = append(last.folded, last.seq), last.others, last.due
-	} else if it.due = it.due.Add(q.linger); scene.event != 0 {
-		it.due = it.due.Add(q.epoch - q.linger)
+// add queues a call in a turn no earlier than notBefore, and returns the item that it travels as.
+func (q *queue) add(c *call.Call, muted bool, notBefore int, now time.Time) *item {
+	sender := call.SenderKey(c.Reporter)
+	it := &item{word: word{says: c.Says}, seq: c.Seq, author: cmp.Or(sender, c.Key), due: now}
+	if sender != 0 {
+		it.turn = q.count(topic{reporter: c.Reporter}, c.Received)
 	}
-	if !heard {
-		it.others++
+	it.flood = muted || it.turn >= usualRun
+	t, folds := q.foldOf(c, muted, it.turn)
+	if scene, placed := sceneOf(c); placed && c.Says == call.Danger {
+		it.turn = max(it.turn, min(q.count(scene, c.Received), usualRun-1))
 	}
-	q.folds[scene] = it
+	it.turn = max(it.turn, notBefore)
+	if earlier := q.last[cmp.Or(sender, c.Corrects)]; earlier != nil {
+		if earlier.fold != nil && !(folds && earlier.fold.topic == t.key()) {
+			q.release(earlier)
+		}
+		it.turn = max(it.turn, earlier.turn)
+	}
+	author := it.author
+	if folds {
+		it = q.gather(t, it, sender)
+	} else {
+		q.turns[it.turn] = append(q.turns[it.turn], it)
+	}
+	q.last[author] = it
+	return it
 }
 
-// ripen lets the folds that are due join the line. They come before a flood's other calls.
+// gather makes a call the one that travels for its topic, in place of the last, and returns their item.
+func (q *queue) gather(t topic, newest *item, sender uint64) *item {
+	it := q.folds[t.key()]
+	if it != nil && len(it.fold.authors) >= mostSenders {
+		q.release(it)
+		it = nil
+	}
+	if it == nil {
+		it = newest
+		it.fold, it.due = &fold{topic: t.key(), event: t.event}, it.due.Add(q.linger)
+		if t.event != 0 {
+			it.due = it.due.Add(q.epoch - q.linger)
+		}
+		q.folds[t.key()] = it
+	} else {
+		it.fold.seqs = append(it.fold.seqs, it.seq)
+		it.seq, it.author, it.flood, it.turn = newest.seq, newest.author, it.flood && newest.flood, max(it.turn, newest.turn)
+	}
+	if !slices.Contains(it.fold.authors, newest.author) {
+		it.fold.authors = append(it.fold.authors, newest.author)
+		if sender != 0 {
+			it.fold.senders = append(it.fold.senders, sender)
+		}
+	}
+	return it
+}
+
+// release puts a fold in line, unless it is there already.
+func (q *queue) release(it *item) {
+	if q.folds[it.fold.topic] == it {
+		delete(q.folds, it.fold.topic)
+		q.turns[it.turn] = append(q.turns[it.turn], it)
+	}
+}
+
+// ripen lets the folds that are due join the line.
 func (q *queue) ripen(now time.Time) {
-	if len(q.turns[usualRun]) > 0 {
-		return // they go on gathering while the link is full
-	}
 	var due []*item
-	for scene, it := range q.folds {
-		if !now.Before(it.due) {
+	for _, it := range q.folds {
+		if !now.Before(it.due) && len(q.turns[it.turn]) == 0 { // it goes on gathering while the link is full
 			due = append(due, it)
-			delete(q.folds, scene)
 		}
 	}
 	slices.SortFunc(due, func(a, b *item) int { return a.due.Compare(b.due) })
-	q.turns[usualRun] = due
+	for _, it := range due {
+		q.release(it)
+	}
 }
 
 // take removes the next call, unless that is of a long run and those must wait.
 func (q *queue) take(longRuns bool) (it *item, longRun bool) {
 	for turn, line := range q.turns {
-		if longRun = turn >= usualRun; len(line) > 0 && (longRuns || !longRun) {
-			it, line[0], q.turns[turn] = line[0], nil, line[1:]
-			return it, longRun
+		longRun = turn >= usualRun
+		if len(line) == 0 || longRun && !longRuns {
+			continue
 		}
+		it, line[0], q.turns[turn] = line[0], nil, line[1:]
+		authors := []uint64{it.author}
+		if it.fold != nil {
+			authors = it.fold.authors
+		}
+		for _, author := range authors {
+			if q.last[author] == it {
+				delete(q.last, author)
+			}
+		}
+		return it, longRun
 	}
 	return nil, false
+}
+
+// await keeps the cursor from passing a report until it has been settled.
+func (q *queue) await(seq uint64) {
+	if i, there := slices.BinarySearch(q.open, seq); !there {
+		q.open = slices.Insert(q.open, i, seq)
+	}
 }
 
 // settle notes that some reports are on their way, and returns the first that is not, or 0.
 func (q *queue) settle(seqs []uint64) uint64 {
 	for _, seq := range seqs {
-		q.done[seq] = true
+		if _, awaited := slices.BinarySearch(q.open, seq); awaited {
+			q.done[seq] = true
+		}
 	}
 	for ; len(q.open) > 0; q.open = q.open[1:] {
 		if !q.done[q.open[0]] {

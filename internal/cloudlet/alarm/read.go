@@ -47,8 +47,21 @@ func (r reader) read(saved store.Saved) *reading {
 	if !heard {
 		vote.Features = r.Extractor.ExtractAt(&saved.Report, feature.Where{Site: site, Fleet: r.Rules.Sites})
 	}
+	if r.scheme != nil && r.scheme.OnPlaceholder(&vote.Features) {
+		vote.Features = vote.Unpinned()
+	}
 	vote.Danger = vote.Danger && !saved.Report.Withdraws
 	return &reading{saved, vote.Features, !heard}
+}
+
+// callWith is call, with all of a word.
+func (r reader) callWith(got *reading, w *word) call.Call {
+	c := r.call(got, w.says)
+	c.Corrects, c.Aside = w.corrects, w.aside
+	if w.positionOnly {
+		c.Text, c.Contact = "", ""
+	}
+	return c
 }
 
 // call returns a report as it travels.
@@ -57,7 +70,7 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 	c := call.Call{
 		Seq: got.Seq, Key: keyOf(r.producer, got.Saved), Received: got.Received, Says: says, Reporter: content.Reporter, Ticked: content.Danger,
 		Text: clip(cmp.Or(content.Typed(), strings.Join(content.Tags, ", ")), maxTextBytes), Contact: clip(content.Contact, maxContactBytes),
-		Where: r.whereOf(&got.Features),
+		Where: r.whereOf(&got.Features), Indirect: got.Source == feature.Gazetteer || got.Meant,
 	}
 	if kinds := r.Rules.Lexicon.Kinds; got.Kind > 0 && int(got.Kind) <= len(kinds) && says != call.FollowUp {
 		c.Kind = kinds[got.Kind-1].Name
@@ -69,11 +82,8 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 		event := &r.scheme.Events[i]
 		centre, reachM := extent(event)
 		heavy := event.LogScore >= catalog.LogScoreOf(leastCrowd*int64(max(r.Rules.Settings.Window, 1)))
-		there := len(event.Shape) > 0 && c.Exact() && c.At.Distance(centre) <= call.SceneM
-		c.Event, c.Crowd = uint64(event.ID), heavy && reachM <= compactM && r.tellsOf(event, got, &c, there, centre)
-		if c.Crowd && !there && len(event.Shape) > 0 {
-			c.At, c.PrecisionM, c.AtSite = centre, call.SceneM, false
-		}
+		onTheSpot := len(event.Shape) > 0 && c.Sharp() && !c.Indirect && c.At.Distance(centre) <= min(call.SpotM+int64(c.PrecisionM), call.SceneM)
+		c.Event, c.Crowd = uint64(event.ID), heavy && reachM <= compactM && onTheSpot && r.looksOn(event, got, &c)
 	}
 	return c
 }
@@ -121,23 +131,11 @@ func extent(e *catalog.ViewEvent) (centre geo.Point, reachM int64) {
 	return centre, reachM
 }
 
-// tellsOf reports whether a call that matches an event is about that very scene. A household
-// nearby matches it too, but has its own address, or its own pin and its own trouble or contact.
-// Only a pin that may be on the very spot is enough by itself.
-func (r reader) tellsOf(e *catalog.ViewEvent, got *reading, c *call.Call, pinnedThere bool, centre geo.Point) bool {
-	goesBy := func(name string) bool {
-		return slices.ContainsFunc(e.Names, func(n catalog.Name) bool { return n.Key == name })
-	}
-	if c.House != "" {
-		return goesBy(c.House)
-	}
-	named := slices.ContainsFunc(got.Phrases, func(p *feature.Phrase) bool { return slices.ContainsFunc(p.Names, goesBy) })
-	onlooker := got.Kinds.Has(e.Kind) && !c.Ticked && c.Contact == ""
-	if named {
-		return pinnedThere || got.Source != feature.Pin || onlooker
-	}
+// looksOn reports whether a call tells only of an event's own trouble. A household there has its own tick, contact, address or trouble.
+func (r reader) looksOn(e *catalog.ViewEvent, got *reading, c *call.Call) bool {
+	ownAddress := c.House != "" && !slices.ContainsFunc(e.Names, func(n catalog.Name) bool { return n.Key == c.House })
 	otherHazards := got.Kinds &^ (1<<e.Kind | r.kindsOfSafety())
-	return pinnedThere && (c.At.Distance(centre) <= call.SpotM+int64(c.PrecisionM) || onlooker && otherHazards == 0)
+	return got.Kinds.Has(e.Kind) && otherHazards == 0 && !c.Ticked && c.Contact == "" && !ownAddress
 }
 
 // keyOf leaves out the seq of a report with an ID, since a mirror's restore may give it another.

@@ -17,8 +17,7 @@ import (
 )
 
 const (
-	// formPrefix starts every id and reporter that the form makes up.
-	formPrefix = "form-"
+	formPrefix = report.FormPrefix
 	crowd      = report.Crowd
 
 	cookieName    = "crest-reporter"

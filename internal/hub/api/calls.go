@@ -71,6 +71,7 @@ func (s *server) callCounts(ctx context.Context) (counts callCounts, waiting []w
 func callsFailure(err error) error {
 	for cause, status := range map[error]int{
 		calls.ErrNotFound: http.StatusNotFound, calls.ErrBadPage: http.StatusBadRequest, calls.ErrMissed: http.StatusConflict, calls.ErrBehind: http.StatusServiceUnavailable,
+		calls.ErrStalePage: http.StatusBadRequest, calls.ErrNoUndo: http.StatusBadRequest,
 	} {
 		if errors.Is(err, cause) {
 			return fail(status, "%v", err)
@@ -142,7 +143,9 @@ func (s *server) getCalls(r *http.Request) (any, error) {
 	return page, err
 }
 
-func (s *server) getCall(r *http.Request) (any, error) {
+func (s *server) getCall(r *http.Request) (any, error) { return s.oneCall(r) }
+
+func (s *server) oneCall(r *http.Request) (*calls.Row, error) {
 	through, err := queryNumber(r, "through")
 	if err != nil {
 		return nil, err
@@ -153,33 +156,39 @@ func (s *server) getCall(r *http.Request) (any, error) {
 	}
 	rows := []calls.Row{row}
 	s.presentCalls(r, rows)
-	return rows[0], nil
+	return &rows[0], nil
 }
 
 func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {
 	var asked struct {
-		State  call.State `json:"state"`
-		By     string     `json:"by"`
-		Note   string     `json:"note"`
-		Seen   int        `json:"seen"`
-		Sender bool       `json:"sender"`
+		State   call.State `json:"state"`
+		By      string     `json:"by"`
+		Note    string     `json:"note"`
+		Seen    int        `json:"seen"`
+		Sender  bool       `json:"sender"`
+		SeenAll uint64     `json:"seen_all"`
+		Undo    uint64     `json:"undo"`
 	}
 	if err := readJSON(w, r, &asked); err != nil {
 		return err
 	}
-	if asked.State == "" || len(asked.Note) > maxNoteBytes {
-		return fail(http.StatusBadRequest, `give a "state" of open, acknowledged or closed, and a "note" of at most %d bytes`, maxNoteBytes)
+	if (asked.State == "") == (asked.Undo == 0) || len(asked.Note) > maxNoteBytes {
+		return fail(http.StatusBadRequest, `give a "state" of open, acknowledged or closed, or else an "undo", and a "note" of at most %d bytes`, maxNoteBytes)
 	}
 	act := s.act(r, asked.By, asked.Note)
-	decision := call.Decision{ID: r.PathValue("id"), State: asked.State, By: act.By, Note: act.Note, Seen: asked.Seen, Sender: asked.Sender}
-	if err := s.Calls.Decide(r.Context(), decision, act.At); err != nil {
-		return err
-	}
-	row, err := s.getCall(r)
+	decision := call.Decision{ID: r.PathValue("id"), State: asked.State, By: act.By, Note: act.Note, Seen: asked.Seen, Sender: asked.Sender, SeenAll: asked.SeenAll, Undo: asked.Undo}
+	outcome, err := s.Calls.Rule(r.Context(), decision, act.At)
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, row)
+	row, err := s.oneCall(r)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, struct {
+		*calls.Row
+		Outcome calls.Outcome `json:"outcome"`
+	}{row, outcome})
 }
 
 // presentCalls gives each row the event's present ID, and redacts it for those who need that.
@@ -222,21 +231,27 @@ func (s *server) eventOfCall(row *calls.Row) *string {
 }
 
 func redactCall(row *calls.Row) {
-	row.Message, row.Decision = redactMessage(row.Message), redactDecision(row.Decision)
+	row.Message, row.Decision = redactMessage(row.Message, row.Contacts), redactDecision(row.Decision)
+	row.LatestText, row.SameSender, row.SenderCalls = redactWords(row.LatestText, row.Contacts), nil, nil
 	for i, past := range row.History {
 		if row.History[i].Decision = redactDecision(past.Decision); past.Message != nil {
-			row.History[i].Message = new(redactMessage(*past.Message))
+			row.History[i].Message = new(redactMessage(*past.Message, row.Contacts))
 		}
 	}
 }
 
-// redactMessage names each field that a viewer gets, so that a new one is withheld until it is added here.
-func redactMessage(m calls.Message) calls.Message {
-	if m.Contact != "" { // the sender may have written it in the text too
-		m.Text = strings.ReplaceAll(m.Text, m.Contact, "[contact]")
+// redactWords also takes out the row's contacts, which a sender may have written in a text too. The longest goes first, since one may hold another.
+func redactWords(text string, contacts []string) string {
+	for _, contact := range slices.SortedFunc(slices.Values(contacts), func(a, b string) int { return len(b) - len(a) }) {
+		text = strings.ReplaceAll(text, contact, "[contact]")
 	}
-	shown := calls.Message{Producer: m.Producer, Seq: m.Seq, Received: m.Received, Text: redact.Text(m.Text), Kind: m.Kind}
-	if shown.Name = redact.Text(m.Name); m.Location != nil {
+	return redact.Text(text)
+}
+
+// redactMessage names each field that a viewer gets, so that a new one is withheld until it is added here.
+func redactMessage(m calls.Message, contacts []string) calls.Message {
+	shown := calls.Message{Producer: m.Producer, Seq: m.Seq, Received: m.Received, Text: redactWords(m.Text, contacts), Kind: m.Kind}
+	if shown.Name = redactWords(m.Name, contacts); m.Location != nil {
 		shown.Location, shown.PrecisionM, shown.AtCloudlet = coarse(m.Location), redact.Radius(m.PrecisionM), m.AtCloudlet
 	}
 	return shown

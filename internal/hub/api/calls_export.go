@@ -74,16 +74,6 @@ func (s *server) exportCalls(f callsFormat) handler {
 	}
 }
 
-// latestText is the newest that anyone has said of a scene, if that is not what the row shows.
-func latestText(row *calls.Row) string {
-	for _, past := range row.History {
-		if past.Message != nil && past.Text != row.Text {
-			return past.Text
-		}
-	}
-	return ""
-}
-
 func callLine(row *calls.Row) ([]byte, error) {
 	var lat, lon, precision, event, by, at, note string
 	if row.Location != nil {
@@ -99,7 +89,7 @@ func callLine(row *calls.Row) ([]byte, error) {
 		row.ID, string(row.State), row.Received.Format(time.RFC3339), row.Updated.Format(time.RFC3339), inert(row.Text), inert(row.Kind),
 		lat, lon, precision, strconv.FormatBool(row.AtCloudlet), inert(row.Name), inert(row.Contact), inert(row.Reporter),
 		strconv.Itoa(row.Reporters), strconv.Itoa(row.Calls), strconv.FormatBool(row.AllClear), event, row.Producer, strconv.FormatUint(row.Seq, 10),
-		inert(latestText(row)), inert(by), at, inert(note),
+		inert(row.LatestText), inert(by), at, inert(note),
 	}})
 }
 
@@ -111,9 +101,9 @@ func callFeature(row *calls.Row) ([]byte, error) {
 	}
 	return json.Marshal(map[string]any{"type": "Feature", "id": row.ID, "geometry": geometry, "properties": struct {
 		*calls.Row
-		LatestText string `json:"latest_text"`
 		// A map program's table has no room for these.
-		History  any `json:"history,omitempty"`
-		Location any `json:"location,omitempty"`
-	}{Row: row, LatestText: latestText(row)}})
+		History    any `json:"history,omitempty"`
+		Location   any `json:"location,omitempty"`
+		SameSender any `json:"same_sender,omitempty"`
+	}{Row: row}})
 }

@@ -474,13 +474,15 @@ paths:
           application/json:
             schema:
               type: object
-              required: [state]
+              description: It needs a `state`, or else an `undo`.
               properties:
                 state: &callState {type: string, enum: [open, acknowledged, closed]}
                 by: *by
                 note: *string
-                seen: {type: integer, description: "The `version` that the commander saw. It is a 409 if someone new has called since."}
+                seen: {type: integer, description: "The `version` that the commander saw. It is a 409 if a message has come since, or the scene was closed or reopened."}
                 sender: {type: boolean, description: Do the same to every scene that only this device has called about.}
+                seen_all: {type: integer, description: "With `sender`, the `counts.version` that the commander saw. Scenes with later news are left. With only `seen`, so are those with later news than this one."}
+                undo: {type: integer, description: "The `undo` of an earlier decision on this scene. Each scene that it changed gets its state back, unless something has happened there since."}
       responses:
         "200": *aCall
         default: *error
@@ -785,7 +787,7 @@ components:
         waiting: {type: array, items: {type: object, required: [producer, count], properties: {producer: *string, count: *integer}}}
     Call:
       type: object
-      description: Its message is the scene's first call, with the best place and the newest contact.
+      description: Its message is the scene's first call, with the household's best place and its contact.
       required: [id, state, producer, seq, received, text, location, event, crowd, reporters, calls, updated, cleared, all_clear, flood, version, history]
       properties:
         <<: &message
@@ -811,6 +813,18 @@ components:
         cleared: {type: integer, description: The reporters whose last word is that there is no danger.}
         all_clear: {type: boolean, description: All of them have said so. It stays until it is closed.}
         flood: *boolean
+        latest_text: {type: string, description: "The newest that anyone has said, or empty if that is `text` or a withdrawal."}
+        same_sender: {type: array, items: *string, description: The other scenes that the same device has last called about. Never for a viewer.}
+        sender_calls:
+          type: object
+          description: In a scene by itself, what a decision with `sender` would cover. Never for a viewer.
+          required: [not_closed, seen_all]
+          properties: {not_closed: *integer, seen_all: *integer}
+        outcome:
+          type: object
+          description: In the reply to a decision, how many scenes got another state, how many were left because they had news, and its `undo`.
+          required: [changed, left, undo]
+          properties: {changed: *integer, left: *integer, undo: *integer}
         decision: &callDecision {type: object, required: [state, by, at], properties: {<<: *act, state: *callState}}
         version: {type: integer, description: The length of its history.}
         history:

@@ -29,6 +29,9 @@ const (
 // Collector is the leading hub's end of the calls. It asks each cloudlet for a batch, commits
 // what has come from all of them in one entry, and only then asks for the next.
 type Collector struct {
+	// Fleet, if it is set before Meet, lets a later word reach its call from another cloudlet.
+	Fleet func() *Fleet
+
 	register   *Register
 	now        func() time.Time
 	rankingDue func() bool
@@ -148,7 +151,7 @@ func (c *Collector) gather() (*call.Entry, []offered) {
 	return entry, taken
 }
 
-func (c *Collector) tell(news func()) {
+func (c *Collector) note(news func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	news()
@@ -160,7 +163,7 @@ func (c *Collector) tell(news func()) {
 
 // Waiting notes how many calls a cloudlet says are waiting for its link.
 func (c *Collector) Waiting(cloudlet string, calls int) {
-	c.tell(func() { c.waiting[cloudlet] = calls })
+	c.note(func() { c.waiting[cloudlet] = calls })
 }
 
 // Meet takes the calls of a cloudlet's new link, until that or ctx ends. It never blocks.
@@ -174,6 +177,9 @@ func (c *Collector) Meet(ctx context.Context, cloudlet string, link *dispatch.As
 	go func() {
 		if (last == nil || await(ctx, last)) && await(ctx, c.ready) {
 			t.begin(ctx)
+			if c.Fleet != nil {
+				c.tell(ctx, cloudlet, link)
+			}
 		} else {
 			close(done)
 		}
@@ -224,7 +230,7 @@ func (t *taker) goOn(ctx context.Context, question []byte, err error) {
 	case <-ctx.Done():
 	default:
 		pause := retryPause // the link may be ending
-		if errors.As(err, new(dispatch.Refusal)) || errors.Is(err, wire.ErrMalformed) || damaged(err) {
+		if errors.As(err, new(dispatch.Refusal)) || errors.Is(err, wire.ErrMalformed) {
 			slog.Warn("cannot take a cloudlet's calls", "cloudlet", t.cloudlet, "error", err)
 			pause = refusalPause
 		}
@@ -248,7 +254,7 @@ func (t *taker) take(ctx context.Context, answer []byte) error {
 		}
 	}
 	o := offered{call.Delivery{Producer: t.cloudlet, Batch: *batch}, make(chan struct{})}
-	t.tell(func() { t.batches = append(t.batches, o) })
+	t.note(func() { t.batches = append(t.batches, o) })
 	await(ctx, o.committed)
 	return ctx.Err()
 }

@@ -1,11 +1,7 @@
 package calls
 
 import (
-	"bytes"
-	"context"
-	"encoding/hex"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -18,18 +14,15 @@ import (
 
 // Errors that callers tell apart.
 var (
-	ErrNotFound = errors.New("there is no such call; take an ID from /v1/calls")
-	ErrBadPage  = errors.New(`"after" must be the "next" of an earlier page`)
-	ErrMissed   = errors.New("someone new has called about this scene, so nothing was changed; read it again")
+	ErrNotFound  = errors.New("there is no such call; take an ID from /v1/calls")
+	ErrBadPage   = errors.New(`"after" must be the "next" of an earlier page`)
+	ErrStalePage = errors.New(`this "after" is too old; ask for the first page again`)
 )
 
 // Patience is how long a request waits for the index to catch up with the ledger.
 const Patience = 3 * time.Second
 
-// mostScanned ends a page early, so that an area with few calls costs the hub no more than a tenth of a second.
-const mostScanned = 300_000
-
-// Row is one scene. Its Message is the first call, or that call's correction, with the scene's best place and newest contact.
+// Row is one scene. Its Message is the first call, or that call's correction, with the household's best place and its contact.
 type Row struct {
 	ID    string     `json:"id"`
 	State call.State `json:"state"`
@@ -45,11 +38,26 @@ type Row struct {
 	Cleared  int  `json:"cleared"`
 	AllClear bool `json:"all_clear"`
 	Flood    bool `json:"flood"`
+	// LatestText is the newest that anyone has said, unless that is Text.
+	LatestText string `json:"latest_text"`
+	// SameSender lists the other rows that the same device has last called about, which may be of the same household.
+	SameSender []string `json:"same_sender,omitempty"`
+	// SenderCalls is only in a row that is asked for by itself.
+	SenderCalls *SenderCalls `json:"sender_calls,omitempty"`
+	// Contacts has those of all the messages that the row quotes.
+	Contacts []string `json:"-"`
 	// Decision is the last that a commander made. A new call may have opened the scene since.
 	Decision *Decision `json:"decision,omitempty"`
 	// Version is the length of the scene's history, and History holds a part of that, newest first.
 	Version int    `json:"version"`
 	History []Past `json:"history"`
+}
+
+// SenderCalls says what a decision on all of a device's scenes would cover.
+type SenderCalls struct {
+	// NotClosed counts them as they stood at the Counts.Version that is SeenAll.
+	NotClosed int    `json:"not_closed"`
+	SeenAll   uint64 `json:"seen_all"`
 }
 
 // Message is one report.
@@ -88,60 +96,6 @@ type Decision struct {
 	access.Act
 }
 
-// Query chooses a page of rows.
-type Query struct {
-	States []call.State
-	// Box, unless zero, keeps the scenes in an area. One without a position lies at its cloudlet's Site, or failing that everywhere.
-	Box  ranking.Box
-	Site func(producer string) *geo.Point
-	// Oldest puts those first that have waited longest.
-	Oldest bool
-	// After is the last page's next.
-	After string
-	Limit int
-	// History is how much of each row's history to give.
-	History int
-}
-
-// Page returns some rows, and what to ask for next, or "". Open scenes come first, those of floods last, and by default the newest first within each.
-func (r *Register) Page(q Query) (rows []Row, next string, _ error) {
-	after, err := hex.DecodeString(q.After)
-	if err != nil || len(after) != 0 && (len(after) != len(key(linesTable, 0, 0)) || after[0] != linesTable) {
-		return nil, "", ErrBadPage
-	}
-	rows, seen := []Row{}, 0
-	err = r.view(func(x index) error {
-		for line, state := range []call.State{call.Open, call.Acknowledged, call.Open, call.Closed} {
-			prefix, start := key(linesTable, uint64(line)), after
-			if !slices.Contains(q.States, state) || bytes.Compare(prefix, after[:min(len(after), len(prefix))]) < 0 {
-				continue
-			} else if !bytes.HasPrefix(after, prefix) {
-				start = nil
-			}
-			for lines := range x.scan(prefix, start, q.Oldest) {
-				if seen++; len(rows) == q.Limit || seen > mostScanned {
-					next = hex.EncodeToString(lines.Key())
-					return nil
-				}
-				if q.Box == (ranking.Box{}) || inBox(q.Box, listedAt(lines.Value(), q.Site)) {
-					rows = append(rows, x.rowOf(x.sceneAt(lines.Value()), math.MaxInt, q.History))
-				}
-			}
-		}
-		return nil
-	})
-	return rows, next, err
-}
-
-func inBox(box ranking.Box, at *geo.Point) bool {
-	if at == nil {
-		return true
-	}
-	lat, lon := at.Degrees()
-	west, east := box[0], box[2]
-	return box[1] <= lat && lat <= box[3] && (west <= lon && lon <= east || west > east && (west <= lon || lon <= east))
-}
-
 // Row returns one scene, with up to limit items of its history, from the version `through` back.
 func (r *Register) Row(id string, through, limit int) (row Row, err error) {
 	err = r.view(func(x index) error {
@@ -150,49 +104,41 @@ func (r *Register) Row(id string, through, limit int) (row Row, err error) {
 			return r.unknown()
 		}
 		row = x.rowOf(sc, through, limit)
+		if limit > 0 && !sc.shared() {
+			row.SenderCalls = x.senderCalls(sc.Sender)
+		}
 		return nil
 	})
 	return row, err
 }
 
-// Decide sets a scene's state at every hub. The error may be ErrMissed.
-func (r *Register) Decide(ctx context.Context, d call.Decision, at time.Time) error {
-	check := func() error {
-		if err := r.CatchUp(ctx, Patience); err != nil {
-			return err
+func (x index) senderCalls(sender uint64) *SenderCalls {
+	var at head
+	x.getJSON(key(headTable), &at)
+	all := &SenderCalls{SeenAll: at.Counts.Version}
+	for sc := range x.scenesOf(sender) {
+		if !sc.shared() && sc.State != call.Closed {
+			all.NotClosed++
 		}
-		return r.view(func(x index) error {
-			if r.recent.Load() != nil { // the whole index may put these calls in other scenes
-				return ErrBehind
-			}
-			sc := x.named(idName(d.ID))
-			if sc == nil {
-				return ErrNotFound
-			}
-			if sc.State != d.State && d.Seen != 0 && d.Seen < sc.Alarmed {
-				return ErrMissed
-			}
-			return nil
-		})
 	}
-	// It is recorded even if it seems to change nothing, since this hub may be behind the others.
-	if err := check(); err != nil {
-		return err
-	}
-	if _, err := r.journal.AddCalls(&call.Entry{At: at.UTC(), Decision: &d}); err != nil {
-		return err
-	}
-	return check()
+	return all
 }
 
 func (x index) rowOf(sc *scene, through, limit int) Row {
-	first := x.past(sc, sc.First)
+	var contacts []string
+	read := map[int]Past{}
 	past := func(n int) Past {
-		if n == sc.First {
-			return first
+		p, known := read[n]
+		if !known {
+			p = x.past(sc, n)
+			read[n] = p
 		}
-		return x.past(sc, n)
+		if p.Message != nil && p.Contact != "" && !slices.Contains(contacts, p.Contact) {
+			contacts = append(contacts, p.Contact)
+		}
+		return p
 	}
+	first := past(sc.First)
 	row := Row{
 		ID: sc.ID, State: sc.State, Message: *first.Message, Crowd: sc.Crowd, Reporters: sc.Reporters, Calls: sc.Calls,
 		Updated: time.Unix(int64(sc.Last), 0).UTC(), Cleared: sc.Cleared, AllClear: sc.Cleared >= sc.Reporters, Flood: sc.Flood, Version: sc.History, History: []Past{},
@@ -200,6 +146,14 @@ func (x index) rowOf(sc *scene, through, limit int) Row {
 	row.Place = past(sc.Placed).Place
 	if row.Name = past(sc.Named).Name; sc.Contact != 0 {
 		row.Contact = past(sc.Contact).Contact
+	}
+	if sc.Latest != 0 && past(sc.Latest).Text != row.Text {
+		row.LatestText = past(sc.Latest).Text
+	}
+	for _, number := range x.sender(sc.Sender).scenes {
+		if number != sc.number && !sc.shared() {
+			row.SameSender = append(row.SameSender, x.scene(number).ID)
+		}
 	}
 	if sc.Decision != 0 {
 		row.Decision = past(sc.Decision).Decision
@@ -210,6 +164,7 @@ func (x index) rowOf(sc *scene, through, limit int) Row {
 	for n := min(through, sc.History); n > 0 && len(row.History) < limit; n-- {
 		row.History = append(row.History, past(n))
 	}
+	row.Contacts = contacts
 	return row
 }
 

@@ -73,11 +73,15 @@ func (r *Register) deriveBehind(ctx context.Context, first uint64) (err error) {
 		return err
 	}
 	defer func() {
+		if err == nil && ctx.Err() == nil {
+			r.blank.Store(false)
+		}
 		r.show(nil)
 		err = errors.Join(err, recent.Close(), os.RemoveAll(recent.path))
 	}()
 	recent.head.Entries, recent.head.Counts.Partial = first-1, true
 	err = update(recent.db, func(x index) {
+		x.putJSON(key(headTable), recent.head)
 		for producer, cursor := range e.Cursors {
 			x.put(cursorKey(producer), cursor.Encode())
 		}
@@ -87,14 +91,14 @@ func (r *Register) deriveBehind(ctx context.Context, first uint64) (err error) {
 	}
 	slog.Warn("showing only recent calls, until the earlier ones are sorted")
 	r.show(recent)
-	ctx, stop := context.WithCancel(ctx)
+	running, stop := context.WithCancel(ctx)
 	defer stop()
 	var both errgroup.Group
-	both.Go(func() error { defer stop(); return r.derive(ctx) })
+	both.Go(func() error { defer stop(); return r.derive(running) })
 	both.Go(func() error {
 		defer stop()
 		for changed := r.journal.Changed(); ; changed = r.journal.Changed() {
-			if err := recent.derive(ctx); err != nil || !await(ctx, changed) {
+			if err := recent.derive(running); err != nil || !await(running, changed) {
 				return err
 			}
 		}

@@ -8,7 +8,6 @@ package calls
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"crest/internal/base/sleep"
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
 )
@@ -28,7 +28,7 @@ import (
 const (
 	indexName = "calls-index"
 	// format changes with the store's layout and with the rules for sorting calls. Any other is derived again.
-	format = 4
+	format = call.Format
 )
 
 // ErrBehind means that the index is still being derived.
@@ -61,10 +61,12 @@ type Counts struct {
 type head struct {
 	Format int
 	// Entries is how many it has taken in, and Digest sums up the last.
-	Entries, Digest uint64
-	Scenes, Turns   uint64
-	Counts          Counts
-	Waiting         map[string]int
+	Entries, Digest      uint64
+	Scenes, Turns, Moves uint64
+	// Mark is that of the last caller. It keeps up with the entries' time, so that it goes on rising after a restore.
+	Mark    uint64
+	Counts  Counts
+	Waiting map[string]int
 }
 
 // Register is a hub's index of the calls. It is safe for concurrent use.
@@ -76,6 +78,9 @@ type Register struct {
 	recent   atomic.Pointer[Register]
 	swapping sync.RWMutex
 	closed   bool
+	// damage tells Follow what a reader has met, and blank is set until the index that replaces that one has caught up.
+	damage chan error
+	blank  atomic.Bool
 
 	mu      sync.Mutex
 	head    head
@@ -100,14 +105,14 @@ func Open(dir string, journal Journal) (*Register, error) {
 }
 
 func newRegister(path string, journal Journal) *Register {
-	return &Register{journal: journal, path: path, changed: make(chan struct{})}
+	return &Register{journal: journal, path: path, changed: make(chan struct{}), damage: make(chan error, 1)}
 }
 
 func (r *Register) open() (err error) {
 	if r.db, err = openStore(r.path); err != nil {
 		return err
 	}
-	r.head = head{Format: format}
+	r.announce(head{Format: format})
 	if err = guard(func() error { return r.resume(index{stored: r.db}) }); err != nil {
 		_ = r.db.Close() // the first error says more
 	}
@@ -116,14 +121,14 @@ func (r *Register) open() (err error) {
 
 // resume reads the head, and checks that the store has the journal's entries up to there.
 func (r *Register) resume(x index) error {
-	if stored := x.get(key(headTable)); stored == nil {
+	var at head
+	if !x.getJSON(key(headTable), &at) {
 		return nil
-	} else if json.Unmarshal(stored, &r.head) != nil {
+	}
+	if last, err := r.journal.CallEntry(at.Entries); err != nil || at.Format != format || digestOf(last) != at.Digest {
 		return errDamaged
 	}
-	if last, err := r.journal.CallEntry(r.head.Entries); err != nil || r.head.Format != format || digestOf(last) != r.head.Digest {
-		return errDamaged
-	}
+	r.announce(at)
 	return nil
 }
 
@@ -142,27 +147,69 @@ func digestOf(e *call.Entry) uint64 {
 func (r *Register) Close() error {
 	r.swapping.Lock()
 	defer r.swapping.Unlock()
+	if r.closed {
+		return nil
+	}
 	r.closed = true
 	return r.db.Close()
 }
 
-// Follow keeps up with the journal until ctx ends.
+// Follow keeps up with the journal until ctx ends. It derives a damaged index again.
 func (r *Register) Follow(ctx context.Context) error {
 	for ctx.Err() == nil {
-		changed := r.journal.Changed()
-		at, _ := r.position()
-		first, err := r.recentStart(at.Entries)
-		if err == nil && first != 0 {
-			err = r.deriveBehind(ctx, first)
-		} else if err == nil {
-			err = r.derive(ctx)
+		err := r.keepUp(ctx)
+		if errors.Is(err, errDamaged) {
+			slog.Warn("deriving the index of calls from the ledger again", "cause", err)
+			err = r.startAfresh()
+			sleep.For(ctx, retryPause)
 		}
 		if err != nil {
 			return fmt.Errorf("writing the index of calls %s: %w", r.path, err)
 		}
-		await(ctx, changed)
 	}
 	return nil
+}
+
+// keepUp takes in what the journal has, and waits for more.
+func (r *Register) keepUp(ctx context.Context) error {
+	changed := r.journal.Changed()
+	at, _ := r.position()
+	first, err := r.recentStart(at.Entries)
+	if err == nil && first != 0 {
+		err = r.deriveBehind(ctx, first)
+	} else if err == nil {
+		err = r.derive(ctx)
+	}
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	r.blank.Store(false)
+	select {
+	case err = <-r.damage:
+	case <-r.db.health.Done():
+		err = markDamage(context.Cause(r.db.health))
+	case <-changed:
+	case <-ctx.Done():
+	}
+	return err
+}
+
+// startAfresh replaces the store with an empty one.
+func (r *Register) startAfresh() error {
+	r.swapping.Lock()
+	defer r.swapping.Unlock()
+	r.blank.Store(true)
+	_ = r.db.Close() // it is thrown away
+	select {
+	case <-r.damage:
+	default:
+	}
+	err := os.RemoveAll(r.path)
+	if err == nil {
+		err = r.open()
+	}
+	r.closed = err != nil
+	return err
 }
 
 // derive takes in entries until it has them all, or ctx ends.
@@ -182,7 +229,7 @@ func (r *Register) takeIn(at head) error {
 	maps.Copy(waiting, at.Waiting)
 	at.Waiting = waiting
 	if err := update(r.db, func(x index) { sorter{x, &at}.take(e) }); err != nil {
-		return r.dropIfDamaged(err)
+		return markDamage(err)
 	}
 	r.announce(at)
 	return nil
@@ -195,26 +242,25 @@ func (r *Register) announce(at head) {
 	r.head, r.changed = at, make(chan struct{})
 }
 
-// dropIfDamaged has the next start derive the index again.
-func (r *Register) dropIfDamaged(err error) error {
-	if damaged(err) {
-		_ = os.RemoveAll(r.path) // what is left of it is damaged too
-		return fmt.Errorf("%w; restart the hub, which derives it from the ledger again", err)
-	}
-	return err
-}
-
-// view reads the index that is shown, as it stands at one moment.
+// view reads the index that is shown, as it stands at one moment. Damage gives ErrBehind, and has Follow mend it.
 func (r *Register) view(read func(index) error) error {
 	r.swapping.RLock()
 	defer r.swapping.RUnlock()
-	if r.closed {
+	shown := r.shown()
+	if r.closed || shown == r && r.blank.Load() {
 		return ErrBehind
 	}
-	r = r.shown()
-	moment := r.db.NewSnapshot()
+	moment := shown.db.NewSnapshot()
 	defer moment.Close()
-	return r.dropIfDamaged(guard(func() error { return read(index{stored: moment}) }))
+	err := markDamage(guard(func() error { return read(index{stored: moment}) }))
+	if !errors.Is(err, errDamaged) {
+		return err
+	}
+	select {
+	case r.damage <- err:
+	default:
+	}
+	return ErrBehind
 }
 
 func (r *Register) position() (head, <-chan struct{}) {
@@ -245,5 +291,6 @@ func (r *Register) CatchUp(ctx context.Context, patience time.Duration) error {
 // Counts returns the sums, and how many calls wait at each cloudlet that has any. The map must not be changed.
 func (r *Register) Counts() (Counts, map[string]int) {
 	at, _ := r.shown().position()
+	at.Counts.Partial = at.Counts.Partial || r.blank.Load()
 	return at.Counts, at.Waiting
 }

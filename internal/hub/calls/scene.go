@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"strconv"
@@ -14,20 +15,25 @@ import (
 type scene struct {
 	ID    string
 	State call.State
-	// Turn is when it last came to need attention.
-	Turn uint64
+	// Turn is when it last came to need attention. Raised is the Counts.Version of its last news.
+	Turn, Raised uint64
 	// History counts its messages and decisions. The next fields are places in it, from 1.
 	History int
-	// First is the call that it shows, and Alarmed the last that opened it.
-	First   int
+	// First is the call that it shows, and Latest the newest words.
+	First  int
+	Latest int
+	// Alarmed is the last news: a message or a reopening, which a decision must have seen. Ended is the last close.
 	Alarmed int
+	Ended   int
 	// It takes its position from Placed, its address or name from Named, and its contact from Contact.
 	Placed   int
 	Named    int
 	Contact  int
 	Decision int
 
-	Calls     int
+	Calls int
+	// Standing counts the calls that have not been corrected or taken back.
+	Standing  int
 	Reporters int
 	// Cleared counts the reporters whose last word is that there is no danger.
 	Cleared int
@@ -37,18 +43,23 @@ type scene struct {
 	// Last is the Unix time of its newest message.
 	Last uint64
 
-	// FirstKey is the key of First, and Sender and Producer are whose it is.
-	FirstKey uint64
+	// Sender and Producer are those of its first message.
 	Sender   uint64
 	Producer string
-	House    string
-	Spot     spot
 	// Shown is the position of Placed, unless that has none.
 	Shown    geo.Point
 	Unplaced bool
 
+	// Only the rules of format 4 use these. FirstKey is the key of First.
+	FirstKey uint64
+	House    string
+	Spot     spot
+
 	number uint64
 }
+
+// shared reports whether a scene is more than one device's, and so has no one household's place and contact.
+func (s *scene) shared() bool { return s.Crowd || s.Reporters > 1 }
 
 // The lines of the board, in order. Each has its newest first.
 const (
@@ -95,8 +106,8 @@ func listedAt(listing []byte, site func(producer string) *geo.Point) *geo.Point 
 
 func (s *scene) fields() (texts []*string, counts []*int, numbers []*uint64, coordinates []*int32, flags []*bool) {
 	return []*string{&s.ID, (*string)(&s.State), &s.Producer, &s.House},
-		[]*int{&s.History, &s.First, &s.Alarmed, &s.Placed, &s.Named, &s.Contact, &s.Decision, &s.Calls, &s.Reporters, &s.Cleared},
-		[]*uint64{&s.Turn, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Spot.Name},
+		[]*int{&s.History, &s.First, &s.Latest, &s.Alarmed, &s.Ended, &s.Standing, &s.Placed, &s.Named, &s.Contact, &s.Decision, &s.Calls, &s.Reporters, &s.Cleared},
+		[]*uint64{&s.Turn, &s.Raised, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Spot.Name},
 		[]*int32{&s.Spot.Lat, &s.Spot.Lon, &s.Spot.Pins, &s.Shown.Lat, &s.Shown.Lon},
 		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp, &s.Unplaced}
 }
@@ -147,7 +158,35 @@ func (x index) named(name uint64) *scene {
 }
 
 func (x index) name(name uint64, s *scene) {
-	x.put(key(namesTable, name), binary.AppendUvarint(nil, s.number))
+	x.put(key(namesTable, name), binary.AppendUvarint(binary.AppendUvarint(nil, s.number), uint64(s.History)))
+}
+
+// filed is a message, and where it stands.
+type filed struct {
+	call.Call
+	scene *scene
+	n     int
+}
+
+// find returns the message that has a key, or nil.
+func (x index) find(callKey uint64) *filed {
+	stored := x.get(key(namesTable, callKey))
+	if stored == nil {
+		return nil
+	}
+	r := wire.NewReader(stored)
+	f := &filed{scene: x.scene(r.Uint()), n: int(r.Uint())}
+	f.Call = x.message(f.scene, f.n)
+	return f
+}
+
+// message returns the nth item of a history, which must not be a decision.
+func (x index) message(s *scene, n int) call.Call {
+	r := wire.NewReader(x.get(key(historyTable, s.number, uint64(n))))
+	r.Text()
+	c := call.Read(r)
+	must(r.End())
+	return c
 }
 
 // noteCall and noteDecision add to a scene's history. A decision has no producer.
@@ -190,16 +229,12 @@ func (x index) cursor(producer string) *call.Cursor {
 	return cursor
 }
 
-func idName(id string) uint64      { return hashOf("id", id) }
-func eventName(id uint64) uint64   { return hashOf("event", strconv.FormatUint(id, 10)) }
-func houseName(name string) uint64 { return hashOf("house", name) }
+func idName(id string) uint64    { return hashOf("id", id) }
+func eventName(id uint64) uint64 { return hashOf("event", strconv.FormatUint(id, 10)) }
 
 // senderOf makes a report without a reporter its own.
-func senderOf(producer string, c *call.Call) uint64 {
-	if c.Sender() == "" {
-		return hashOf("anonymous", strconv.FormatUint(c.Key, 10))
-	}
-	return hashOf("sender", producer, c.Reporter)
+func senderOf(c *call.Call) uint64 {
+	return cmp.Or(call.SenderKey(c.Reporter), hashOf("anonymous", strconv.FormatUint(c.Key, 10)))
 }
 
 // voice is a sender's last word at a scene.

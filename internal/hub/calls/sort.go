@@ -4,19 +4,9 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"time"
 
 	"crest/internal/hub/access"
 	"crest/internal/model/call"
-	"crest/internal/step/feature"
-)
-
-const (
-	// One sender's calls are of one scene up to movedM apart, and those that give one address up to houseM.
-	movedM = 150
-	houseM = 1000
-	// A scene that severalSenders have called about is no single household's.
-	severalSenders = 3
 )
 
 // sorter takes an entry into the index. What it does depends on nothing but the journal.
@@ -27,9 +17,13 @@ type sorter struct {
 
 // take takes in the entry after the head's last.
 func (s sorter) take(e *call.Entry) {
-	s.head.Entries, s.head.Digest = s.head.Entries+1, digestOf(e)
+	s.head.Entries, s.head.Digest, s.head.Mark = s.head.Entries+1, digestOf(e), max(s.head.Mark, uint64(max(e.At.UnixMilli(), 0)))
+	takeCall, decide := s.takeCall, s.decide
+	if e.Format == 0 {
+		takeCall, decide = format4{s}.takeCall, format4{s}.decide
+	}
 	if d := e.Decision; d != nil {
-		s.decide(d, e.At)
+		decide(d, access.Act{By: d.By, Note: d.Note, At: e.At})
 	}
 	for producer, cut := range e.Old {
 		if s.head.Entries == 1 {
@@ -39,7 +33,7 @@ func (s sorter) take(e *call.Entry) {
 	for i := range e.Deliveries {
 		d := &e.Deliveries[i]
 		for j := range d.Calls {
-			s.takeCall(d.Producer, &d.Calls[j])
+			takeCall(d.Producer, &d.Calls[j])
 		}
 		cursor := s.cursor(d.Producer)
 		cursor.Advance(&d.Batch)
@@ -50,120 +44,169 @@ func (s sorter) take(e *call.Entry) {
 			delete(s.head.Waiting, producer)
 		}
 	}
-	at, err := json.Marshal(s.head)
-	must(err)
-	s.put(key(headTable), at)
+	s.putJSON(key(headTable), s.head)
 }
 
-func (s sorter) takeCall(producer string, c *call.Call) {
-	if s.named(c.Key) != nil {
-		return // sent again
+func (x index) putJSON(k []byte, value any) {
+	text, err := json.Marshal(value)
+	must(err)
+	x.put(k, text)
+}
+
+// getJSON reports whether the key is there.
+func (x index) getJSON(k []byte, value any) bool {
+	stored := x.get(k)
+	if stored != nil && json.Unmarshal(stored, value) != nil {
+		must(errDamaged)
 	}
-	sender := senderOf(producer, c)
-	sc := s.sceneOf(producer, sender, c)
-	switch {
-	case sc != nil:
-		s.unlist(sc)
-	case c.Says == call.Danger:
-		sc = s.found(producer, sender, c)
-	default:
+	return stored != nil
+}
+
+// takeCall files a message in one scene, and opens that.
+func (s sorter) takeCall(producer string, c *call.Call) {
+	if s.sentBefore(producer, c) {
 		return
 	}
-	s.name(c.Key, sc)
-	s.noteCall(sc, producer, c)
-	if sc.Last = max(sc.Last, uint64(max(c.Received.Unix(), 0))); c.Contact != "" {
-		sc.Contact = sc.History
+	corrected := s.find(c.Corrects)
+	if corrected != nil {
+		s.replace(corrected)
 	}
-	switch c.Says {
-	case call.Danger:
-		s.addDanger(sc, c, s.hear(sc, sender, c))
-		s.name(sender, sc)
-	case call.FollowUp:
-		s.addFollowUp(sc, c)
-	default:
-		s.hear(sc, sender, c)
-	}
-	s.list(sc)
-}
-
-// apart reports whether a call has another address than a scene, or a pin further from it than so many metres.
-func (sc *scene) apart(c *call.Call, metres int64) bool {
-	other := sc.House != "" && c.House != "" && (&feature.Phrase{Names: []string{sc.House}}).OtherHouse(c.House)
-	return other || c.Exact() && sc.Spot.Pins > 0 && sc.Spot.at().Distance(c.At) > metres
-}
-
-// sceneOf returns the scene that a call belongs to, or nil.
-func (s sorter) sceneOf(producer string, sender uint64, c *call.Call) *scene {
-	if sc := s.named(c.Corrects); sc != nil && (c.Says != call.Danger || sc.Reporters == 1 || !sc.apart(c, movedM)) {
-		return sc
-	}
-	if c.Says != call.Danger {
-		return s.named(sender)
-	}
-	if c.Crowd {
-		if sc := s.named(eventName(c.Event)); sc != nil {
-			return sc
-		}
-	} else if sc := s.named(sender); sc != nil && !sc.Crowd && !sc.apart(c, movedM) {
-		return sc // but one who has told of a crowd's scene may call next for their own household
-	}
-	if c.House != "" {
-		if sc := s.named(houseName(c.House)); sc != nil && sc.State != call.Closed && !sc.apart(c, houseM) &&
-			(c.Exact() && sc.Spot.Pins > 0 || sc.Producer == producer) {
-			return sc
-		}
-	}
+	sc, plain := s.sceneOf(producer, c, corrected)
 	switch {
-	case c.Name != "" && c.Within(namedM):
-		return s.nearest(c, namedM)
-	case c.Sharp():
-		return s.nearest(c, call.SceneM)
+	case sc == nil && (c.Says == call.AllClear || c.Says == call.TakenBack):
+		return // its sender has no call to mark
+	case sc == nil:
+		sc, plain = s.found(producer, c), true
+	case c.Says == call.AllClear && !plain:
+		c = new(*c)
+		c.Says = call.FollowUp
 	}
-	return nil
+	if corrected != nil && corrected.scene.number != sc.number {
+		corrected = nil
+	}
+	s.change(sc, func() {
+		s.file(sc, producer, c)
+		if plain && !sc.shared() && sc.History > 1 {
+			s.amend(sc, c, corrected)
+		}
+		s.hearSenders(sc, c, plain && saysOver(sc, c, corrected))
+		if c.Says == call.Danger {
+			s.addCall(sc, producer, c, corrected)
+		}
+		if s.isNews(sc, c) {
+			s.alarm(sc)
+		}
+	})
 }
 
-// holds reports whether a stranger's call is about a scene nearby. In doubt it is not: a row
-// too many costs a commander a moment, and a household in another's row is closed with it.
-func (x index) holds(sc *scene, c *call.Call) bool {
-	sameName := nameOf(c) == sc.Spot.Name
-	switch {
-	// No household is put with a crowd, or with a flood, where nobody would look for it.
-	case sc.Flood && !c.Flood, sc.Crowd && !c.Crowd && (c.House != "" || c.Event != 0 || !sameName):
-		return false
-	case sameName && c.Name != "" && c.Sharp() && sc.Spot.Sharp:
-		return !sc.apart(c, call.SceneM)
-	case sameName && c.Name != "":
-		return !sc.apart(c, namedM)
-	case !c.Sharp() || !sc.Spot.Sharp:
-		return false
-	case sc.Reporters >= severalSenders:
-		return !sc.apart(c, min(call.SpotM+int64(c.PrecisionM), call.SceneM))
+// sentBefore also compares the contact, which a key leaves out: after a lost disk, another sender may use the same ID and words.
+func (s sorter) sentBefore(producer string, c *call.Call) bool {
+	same := s.find(c.Key)
+	return same != nil && same.Contact == c.Contact || s.named(receiptName(producer, c)) != nil
+}
+
+// replace notes that a call no longer stands, however often it is corrected.
+func (s sorter) replace(f *filed) {
+	name := hashOf("replaced", fmt.Sprint(f.Key))
+	if f.Says == call.Danger && s.named(name) == nil {
+		f.scene.Standing--
+		s.name(name, f.scene)
+		s.save(f.scene)
 	}
-	return !sc.apart(c, call.SpotM) && (c.Contact == "" || sc.Contact == 0 || x.past(sc, sc.Contact).Contact == c.Contact)
+}
+
+// saysOver reports whether a message that is plainly about a scene says that its sender's danger there is over.
+func saysOver(sc *scene, c *call.Call, corrected *filed) bool {
+	takesCallBack := (c.Says == call.TakenBack || c.Says == call.Corrected) && corrected != nil && corrected.Says == call.Danger
+	return c.Says == call.AllClear || takesCallBack && (sc.shared() || sc.Standing == 0)
+}
+
+// isNews is false only for one more of a crowd who says what another has said, at a scene that is not closed.
+func (s sorter) isNews(sc *scene, c *call.Call) bool {
+	if !c.Crowd {
+		return true
+	}
+	words := hashOf("said", fmt.Sprint(sc.number), c.Text)
+	said := s.named(words) != nil
+	s.name(words, sc)
+	return !said || sc.State == call.Closed || c.Corrects != 0
 }
 
 // found makes a scene. Its ID is its first call's receipt, so it comes back the same after a restore.
-func (s sorter) found(producer string, sender uint64, c *call.Call) *scene {
+func (s sorter) found(producer string, c *call.Call) *scene {
 	s.head.Scenes++
-	sc := &scene{ID: fmt.Sprintf("C-%s-%d", producer, c.Seq), First: 1, Placed: 1, Named: 1, FirstKey: c.Key,
-		Sender: sender, Producer: producer, Flood: c.Flood, number: s.head.Scenes}
-	if s.named(idName(sc.ID)) != nil { // another log had this seq
+	sc := &scene{
+		ID: fmt.Sprintf("C-%s-%d", producer, c.Seq), First: 1, Placed: 1, Named: 1, Shown: c.At, Unplaced: c.PrecisionM == 0,
+		Sender: senderOf(c), Producer: producer, Flood: c.Flood, number: s.head.Scenes,
+	}
+	if c.Contact != "" {
+		sc.Contact = 1
+	}
+	if c.Seq == 0 || s.named(idName(sc.ID)) != nil { // it is held for a mirror, or another log had this seq
 		sc.ID += fmt.Sprintf("x%04x", uint16(c.Key))
+	}
+	for s.named(idName(sc.ID)) != nil {
+		sc.ID += "x"
 	}
 	s.name(idName(sc.ID), sc)
 	return sc
 }
 
-// hear notes a sender's word at a scene, and reports whether it is their first.
-func (s sorter) hear(sc *scene, sender uint64, c *call.Call) (first bool) {
-	var last voice
-	k, now, heard := key(voicesTable, sender, sc.number), voice{uint64(max(c.Received.UnixMilli(), 0)), c.Seq, c.Says != call.Danger}, false
-	if sc.Reporters > 0 {
-		last, heard = s.voice(k)
+// file adds a message to a scene's history.
+func (s sorter) file(sc *scene, producer string, c *call.Call) {
+	hasWords := c.Text != "" || c.Says == call.TakenBack
+	newest := hasWords && (sc.Latest == 0 || !c.Received.Before(s.message(sc, sc.Latest).Received))
+	s.noteCall(sc, producer, c)
+	s.name(c.Key, sc)
+	sc.Last = max(sc.Last, uint64(max(c.Received.Unix(), 0)))
+	if newest {
+		sc.Latest = sc.History
 	}
-	if !heard {
-		sc.Reporters++
-	} else if cmp.Or(cmp.Compare(last.milli, now.milli), cmp.Compare(last.seq, now.seq)) >= 0 {
+}
+
+func (s sorter) countCall(sc *scene, c *call.Call) {
+	sc.Calls += 1 + c.More
+	s.head.Counts.Calls += 1 + c.More
+	sc.Standing++
+}
+
+func (s sorter) addCall(sc *scene, producer string, c *call.Call, corrected *filed) {
+	s.countCall(sc, c)
+	if corrected != nil && corrected.n == sc.First || sc.Standing == 1 && !sc.shared() {
+		sc.First = sc.History
+	}
+	if c.Crowd {
+		sc.Crowd, sc.Event = true, c.Event
+		s.name(eventName(c.Event), sc)
+	} else if !sc.Crowd {
+		sc.Event = cmp.Or(c.Event, sc.Event)
+	}
+	sc.Flood = sc.Flood && c.Flood
+	s.noteCaller(sc, producer, c)
+}
+
+// hearSenders notes the last word of a message's sender, and of those whose repeats it stands for.
+func (s sorter) hearSenders(sc *scene, c *call.Call, over bool) {
+	senders := append([]uint64{senderOf(c)}, c.Senders...)
+	if !sc.shared() && !c.Crowd {
+		senders[0] = sc.Sender // one without a reporter has another with each correction
+	}
+	if c.Says == call.FollowUp && c.Text == "" && sc.Reporters > 0 {
+		return // a position alone takes no all-clear back
+	}
+	for _, sender := range senders {
+		if s.hear(sc, sender, c, over) {
+			sc.Reporters++
+		}
+	}
+	sc.Reporters += max(c.Others-len(c.Senders), 0)
+}
+
+// hear notes a sender's word at a scene, unless they have said a later one, and reports whether it is their first.
+func (s sorter) hear(sc *scene, sender uint64, c *call.Call, over bool) (first bool) {
+	k, now := key(voicesTable, sender, sc.number), voice{uint64(max(c.Received.UnixMilli(), 0)), c.Seq, over}
+	last, heard := s.voice(k)
+	if heard && cmp.Or(cmp.Compare(last.milli, now.milli), cmp.Compare(last.seq, now.seq)) > 0 {
 		return false
 	}
 	if last.clear {
@@ -176,105 +219,31 @@ func (s sorter) hear(sc *scene, sender uint64, c *call.Call) (first bool) {
 	return !heard
 }
 
-func (s sorter) addDanger(sc *scene, c *call.Call, newcomer bool) {
-	sc.Calls, sc.Reporters, s.head.Counts.Calls = sc.Calls+1+c.More, sc.Reporters+c.Others, s.head.Counts.Calls+1+c.More
-	if c.Corrects == sc.FirstKey {
-		sc.First, sc.FirstKey = sc.History, c.Key
-	}
-	moved, was := c.Corrects != 0 && sc.Reporters == 1 && (c.PrecisionM > 0 || c.House != ""), sc.Spot.at()
-	if moved || c.Crowd && !sc.Crowd && c.Exact() {
-		sc.Spot, sc.House, sc.Placed, sc.Named = spot{}, "", sc.History, sc.History
-	}
-	found := s.locate(sc, c)
-	if c.Crowd {
-		sc.Crowd, sc.Event = true, c.Event
-		s.name(eventName(c.Event), sc)
-	} else if !sc.Crowd {
-		sc.Event = cmp.Or(c.Event, sc.Event)
-	}
-	sc.Flood = sc.Flood && c.Flood
-	// An acknowledged scene opens again for someone new, but not for one more of a crowd.
-	alarming := newcomer && !c.Flood && (!c.Crowd || c.Ticked || c.Contact != "") ||
-		moved && c.Exact() && was.Distance(c.At) > movedM || found && !moved && !sc.Crowd
-	if sc.State == "" || sc.State == call.Closed || alarming {
-		s.alarm(sc)
-	}
-}
-
-// addFollowUp opens a scene again for a message that helps to find it.
-func (s sorter) addFollowUp(sc *scene, c *call.Call) {
-	if found := !sc.Crowd && !sc.apart(c, movedM) && s.locate(sc, c); !c.Flood && (found || c.Contact != "" || c.House != "" && c.House != sc.House) {
-		s.alarm(sc)
-	}
-}
-
-// locate takes what the newest message says of a scene's place, and reports whether that is its first address or good pin.
-func (s sorter) locate(sc *scene, c *call.Call) (found bool) {
-	if sc.Spot.Pins == 0 && c.PrecisionM > 0 && (c.Within(namedM) || s.past(sc, sc.Placed).Location == nil) {
-		sc.Placed, found = sc.History, c.Exact()
-	}
-	if sc.House == "" && c.Place != "" && (c.House != "" || s.past(sc, sc.Named).Name == "") {
-		sc.Named, found = sc.History, found || c.House != ""
-	}
-	if sc.Placed == sc.History {
-		sc.Shown, sc.Unplaced = c.At, c.PrecisionM == 0
-	}
-	sc.Spot.add(c)
-	if sc.House = cmp.Or(sc.House, c.House); c.House != "" {
-		s.name(houseName(c.House), sc)
-	}
-	return found
-}
-
-// alarm opens a scene, at the top of the board.
+// alarm opens a scene for its newest message. One that was open keeps its place in the wait.
 func (s sorter) alarm(sc *scene) {
-	s.head.Turns++
-	sc.State, sc.Turn, sc.Alarmed = call.Open, s.head.Turns, sc.History
+	if sc.State != call.Open {
+		s.head.Turns++
+		sc.State, sc.Turn = call.Open, s.head.Turns
+	}
+	sc.Alarmed, sc.Raised = sc.History, s.head.Counts.Version
 }
 
-func (s sorter) decide(d *call.Decision, at time.Time) {
-	sc := s.named(idName(d.ID))
-	if sc == nil || d.Seen != 0 && d.Seen < sc.Alarmed {
-		return
+// change saves what do does to a scene, and keeps its line and the counts right.
+func (s sorter) change(sc *scene, do func()) {
+	var was []byte
+	if sc.State != "" {
+		was = sc.lineKey()
+		s.put(was, nil)
+		s.count(sc, -1)
 	}
-	made := &Decision{d.State, access.Act{By: d.By, Note: d.Note, At: at}}
-	s.set(sc, made)
-	if !d.Sender || sc.Reporters != 1 {
-		return
-	}
-	for voices := range s.scan(key(voicesTable, sc.Sender), nil, false) {
-		if other := s.scene(lastNumber(voices.Key())); other.Reporters == 1 {
-			s.set(other, made)
-		}
-	}
-}
-
-func (s sorter) set(sc *scene, d *Decision) {
-	if sc.State == d.State {
-		return
-	}
-	s.unlist(sc)
-	s.noteDecision(sc, d)
-	s.head.Turns++
-	sc.State, sc.Turn, sc.Decision = d.State, s.head.Turns, sc.History
-	s.list(sc)
-}
-
-// unlist comes before each change of a scene, and list after it.
-func (s sorter) unlist(sc *scene) {
-	if s.put(sc.lineKey(), nil); sc.findable() {
-		s.mark(sc, false)
-	}
-	s.count(sc, -1)
-}
-
-func (s sorter) list(sc *scene) {
-	s.save(sc)
-	if s.put(sc.lineKey(), sc.listing()); sc.findable() {
-		s.mark(sc, true)
-	}
-	s.count(sc, 1)
 	s.head.Counts.Version++
+	do()
+	s.save(sc)
+	s.put(sc.lineKey(), sc.listing())
+	s.count(sc, 1)
+	if was != nil && string(was) != string(sc.lineKey()) {
+		s.noteMove(was, sc)
+	}
 }
 
 func (s sorter) count(sc *scene, by int) {

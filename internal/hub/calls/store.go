@@ -31,11 +31,14 @@ func openStore(path string) (store, error) {
 	}
 	health, fail := context.WithCancelCause(context.Background())
 	options := &pebble.Options{
-		DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 16 << 20, MaxOpenFiles: 200, Logger: storeLog{},
+		DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 16 << 20, MaxOpenFiles: 200, Logger: storeLog{fail},
 		EventListener: &pebble.EventListener{BackgroundError: fail, DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) }},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(path, options)
+	if cause := context.Cause(health); err == nil && cause != nil {
+		return store{}, errors.Join(cause, db.Close())
+	}
 	return store{db, health}, err
 }
 
@@ -52,7 +55,15 @@ func damaged(err error) bool {
 	return errors.Is(err, errDamaged) || errors.Is(err, wire.ErrMalformed) || errors.Is(err, fs.ErrNotExist) || pebble.IsCorruptionError(err)
 }
 
-type storeLog struct{}
+// markDamage wraps errDamaged in an error of the store that deriving it again would end.
+func markDamage(err error) error {
+	if damaged(err) && !errors.Is(err, errDamaged) {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return err
+}
+
+type storeLog struct{ fail context.CancelCauseFunc }
 
 func (storeLog) Infof(string, ...any) {}
 
@@ -60,6 +71,5 @@ func (storeLog) Errorf(format string, args ...any) {
 	slog.Error("the index of calls: " + fmt.Sprintf(format, args...))
 }
 
-func (storeLog) Fatalf(format string, args ...any) {
-	panic("the index of calls: " + fmt.Sprintf(format, args...))
-}
+// Fatalf is how Pebble reports a failed write of its manifest, as on a full disk. The store takes no more writes after it.
+func (l storeLog) Fatalf(format string, args ...any) { l.fail(fmt.Errorf(format, args...)) }

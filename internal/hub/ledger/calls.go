@@ -5,7 +5,9 @@ import "crest/internal/model/call"
 // AddCalls appends an entry to the journal of life-safety calls, and returns its number. The ledger only keeps
 // the entries, on disk. Package calls works out what they mean, and takes one that is repeated as it took the first.
 func (l *Ledger) AddCalls(entry *call.Entry) (uint64, error) {
-	e, err := l.submit(command{Calls: entry})
+	stamped := *entry
+	stamped.Format = call.Format
+	e, err := l.submit(command{Calls: &stamped})
 	return e.fact.Calls, err
 }
 

@@ -36,11 +36,18 @@ func (d *dayMeter) room(class Class) int64 {
 	case d.spent:
 		return 0
 	case class == Dispatch:
-		return left - d.limit/4
+		return ranking - d.limit/32
 	case class == Photo:
 		return left - d.limit/2
 	}
 	return ranking
+}
+
+// DayLow reports whether three quarters of the daily cap are spent.
+func (a *Account) DayLow() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.day.limit > 0 && a.day.left() < a.day.limit/4
 }
 
 // DaySpent reports whether the daily cap holds back all but Control packets.

@@ -2,6 +2,8 @@
 package call
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -41,6 +43,10 @@ type Call struct {
 	Contact  string `json:"contact,omitempty"`
 	Kind     string `json:"kind,omitempty"`
 	Where
+	// Indirect means that the position is that of a place which was named or chosen, and no device's own pin.
+	Indirect bool `json:"indirect,omitempty"`
+	// Aside means that a later word tells of other trouble than its sender's calls, so its place and contact may be someone else's.
+	Aside bool `json:"aside,omitempty"`
 
 	// Event is the one that the report matched, or 0. Crowd means that it tells
 	// of that event's own scene, and not of a household in or near it.
@@ -50,9 +56,23 @@ type Call struct {
 	Ticked bool `json:"ticked,omitempty"`
 	// Flood means that the sender is muted, or has called far more often than one person would.
 	Flood bool `json:"flood,omitempty"`
-	// More counts the earlier calls about the same scene that did not travel, and Others their senders.
+	// More counts the repeats of this message that did not travel, and Others their other senders.
 	More   int `json:"more,omitempty"`
 	Others int `json:"others,omitempty"`
+	// Senders has the SenderKey of each of those Others that names a device.
+	Senders []uint64 `json:"senders,omitempty"`
+}
+
+// FollowFor is how long after a call all that its sender writes follows it.
+const FollowFor = 3 * time.Hour
+
+// SenderKey stands for a reporter in 48 bits, at every cloudlet. It is 0 unless the reporter names one device.
+func SenderKey(reporter string) uint64 {
+	if reporter == "" || reporter == report.Crowd {
+		return 0
+	}
+	sum := sha256.Sum256([]byte(reporter))
+	return max(binary.BigEndian.Uint64(sum[:])>>16, 1)
 }
 
 // Sender returns the reporter, or "" unless that names one device.

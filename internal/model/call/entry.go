@@ -24,9 +24,14 @@ func (s *State) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// Format is that of the hubs' index, and of the rules by which they sort new calls into rows.
+const Format = 5
+
 // Entry is one addition to the ledger's journal of calls.
 type Entry struct {
 	At time.Time `json:"at"`
+	// Format names the rules that it was first sorted by, which commanders' decisions rest on. It is 0 for format 4.
+	Format int `json:"format,omitempty"`
 	// Old is only in the first entry. It gives the cut up to which earlier releases had
 	// ranked each cloudlet's reports. Those that came before OldBefore are no calls.
 	Old       map[string]uint64 `json:"old,omitempty"`
@@ -50,11 +55,15 @@ type Delivery struct {
 // Decision is a commander's word on a scene.
 type Decision struct {
 	ID    string `json:"id"`
-	State State  `json:"state"`
+	State State  `json:"state,omitempty"`
 	By    string `json:"by"`
 	Note  string `json:"note,omitempty"`
-	// Seen, unless 0, is the version that the commander saw. If someone new has called since, the decision does nothing.
+	// Seen, unless 0, is the version that the commander saw. A decision that would pass over a later message or decision does nothing.
 	Seen int `json:"seen,omitempty"`
 	// Sender extends it to every scene that only the same device has called about.
 	Sender bool `json:"sender,omitempty"`
+	// SeenAll, unless 0, is the version of all the calls that the commander saw. Sender leaves out the scenes with later news.
+	SeenAll uint64 `json:"seen_all,omitempty"`
+	// Undo, in place of a State, names the entry of an earlier decision on ID. Each scene that it changed gets its state back.
+	Undo uint64 `json:"undo,omitempty"`
 }

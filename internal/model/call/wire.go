@@ -20,6 +20,8 @@ const (
 	atSiteBit
 	correctsBit
 	foldedBit
+	indirectBit
+	asideBit
 )
 
 // lastMilli is in the year 6429. JSON takes no time after 9999.
@@ -68,7 +70,7 @@ func (c *Call) texts() []*string {
 // write puts the texts apart, and gives the seq, the time and the place as steps from those in last, which it moves on.
 func (c *Call) write(w, texts *wire.Writer, last *Call) {
 	flags := uint64(c.Says)
-	for i, set := range [...]bool{c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others > 0} {
+	for i, set := range [...]bool{c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.Indirect, c.Aside} {
 		if set {
 			flags |= crowdBit << i
 		}
@@ -91,17 +93,22 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 	if w.Uint(c.Event); flags&foldedBit != 0 {
 		w.Len(c.More)
 		w.Len(c.Others)
+		w.Len(len(c.Senders))
+		for _, sender := range c.Senders {
+			w.Uint(sender)
+		}
 	}
 	last.Seq, last.Received = c.Seq, c.Received
 }
 
 func readCall(r, texts *wire.Reader, last *Call) Call {
-	flags := r.UintUpTo(2*foldedBit - 1)
+	flags := r.UintUpTo(2*asideBit - 1)
 	if Word(flags&wordMask) > FollowUp {
 		r.Fail()
 	}
 	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(r.Int()), Key: r.Fixed64(), Received: timeAt(r, milliOf(last.Received)+r.Int())}
 	c.Crowd, c.Ticked, c.Flood, c.AtSite = flags&crowdBit != 0, flags&tickedBit != 0, flags&floodBit != 0, flags&atSiteBit != 0
+	c.Indirect, c.Aside = flags&indirectBit != 0, flags&asideBit != 0
 	if flags&correctsBit != 0 {
 		c.Corrects = r.Fixed64()
 	}
@@ -116,6 +123,9 @@ func readCall(r, texts *wire.Reader, last *Call) Call {
 	}
 	if c.Event = r.Uint(); flags&foldedBit != 0 {
 		c.More, c.Others = int(r.UintUpTo(math.MaxInt32)), int(r.UintUpTo(math.MaxInt32))
+		for range r.Len() {
+			c.Senders = append(c.Senders, r.Uint())
+		}
 	}
 	last.Seq, last.Received = c.Seq, c.Received
 	return c

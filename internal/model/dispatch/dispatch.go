@@ -23,10 +23,11 @@ const (
 	Calls Topic = iota + 1
 	ReportTimes
 	Reports
+	Callers
 )
 
 // urgent is false for calls, which never stop coming: a resend for the odd lost packet costs far less than spares for all.
-func (t Topic) urgent() bool { return t != Calls }
+func (t Topic) urgent() bool { return t != Calls && t != Callers }
 
 // Lane is the part of a link.Conn that carries dispatches.
 type Lane interface {

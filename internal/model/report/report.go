@@ -2,7 +2,10 @@
 package report
 
 // Crowd is the one reporter of all who use the form past their address's limit. Their reports are saved, and share a vote.
-const Crowd = "form-crowd"
+const Crowd = FormPrefix + "crowd"
+
+// FormPrefix starts every id and reporter that the form makes up.
+const FormPrefix = "form-"
 
 // Report is what one person sent. Every field is optional.
 type Report struct {

@@ -1,0 +1,133 @@
+package alarm
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/store"
+)
+
+// retryPause is how soon a part of the log that could not be read is tried again.
+const retryPause = store.RepairPause / 6
+
+// scan reads the log from a seq on, until ctx ends.
+func (a *Alarm) scan(ctx context.Context, s *session, from uint64) {
+	a.scanning.Lock()
+	defer a.scanning.Unlock()
+	s.readAgain(slices.DeleteFunc(a.visitors.earlySeqs(), func(seq uint64) bool { return seq > from })...)
+	for ctx.Err() == nil {
+		var retry <-chan time.Time
+		if !a.catchUp(s, from) {
+			retry = time.After(retryPause)
+		}
+		position, moved := a.Log.Position()
+		if from >= position.Head {
+			select {
+			case <-moved:
+			case <-s.again:
+			case <-retry:
+			case <-ctx.Done():
+			}
+			sleep.For(ctx, scanGap)
+			continue
+		}
+		through, r := min(position.Head, from+scanChunk), a.reader()
+		err := a.Log.Scan(from, through, func(saved store.Saved) error {
+			if a.consider(s, r, saved) != nil {
+				s.readAgain(saved.Seq) // the calls behind it do not wait
+			}
+			from = saved.Seq
+			return ctx.Err()
+		})
+		if err == nil {
+			from = through
+		}
+		s.mu.Lock()
+		s.scanned = from
+		s.mu.Unlock()
+		signal(s.found)
+		if err != nil && ctx.Err() == nil {
+			slog.Error("cannot look for calls", "after", from, "error", err)
+			sleep.For(ctx, retryPause)
+		}
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// readAgain has some reports considered once more. The cursor passes none of them meanwhile.
+func (s *session) readAgain(seqs ...uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsure = append(s.unsure, seqs...)
+	slices.Sort(s.unsure)
+	s.unsure = slices.Compact(s.unsure)
+	signal(s.again)
+}
+
+// catchUp considers the unsure reports that the scan has passed, and reports whether it could read them.
+func (a *Alarm) catchUp(s *session, scanned uint64) bool {
+	for {
+		s.mu.Lock()
+		var seq uint64
+		if len(s.unsure) > 0 {
+			seq = s.unsure[0]
+		}
+		s.mu.Unlock()
+		if seq == 0 || seq > scanned {
+			return true
+		}
+		saved, err := a.Log.Get(seq)
+		if err == nil {
+			err = a.consider(s, a.reader(), saved)
+		}
+		if err != nil && !errors.Is(err, store.ErrNotFound) {
+			a.complaints.Do(func() { slog.Error("cannot tell whether a report follows a call", "seq", seq, "error", err) })
+			return false
+		}
+		s.mu.Lock()
+		s.unsure = slices.DeleteFunc(s.unsure, func(other uint64) bool { return other == seq })
+		s.mu.Unlock()
+		signal(s.found)
+	}
+}
+
+// consider queues a report if it is a call, or a later word, that the hubs lack.
+func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
+	got := r.read(a.stamped(saved))
+	if got.Danger {
+		a.callers.prune(got.Received)
+		a.callers.note(got)
+	}
+	_, done := slices.BinarySearch(s.cursor.Done, saved.Seq)
+	if done || saved.Seq <= s.cursor.OldThrough && saved.Received.Before(s.cursor.OldBefore) {
+		return nil
+	}
+	w, err := a.wordOf(r, got)
+	if err != nil && got.Danger {
+		w, err = &word{}, nil // it gets a row of its own, and does not wait for the report that it corrects
+	}
+	if w == nil {
+		return err
+	}
+	c, notBefore := r.callWith(got, w), 0
+	if a.dayIsLow() && c.Bytes() > shortCallBytes {
+		notBefore = usualRun
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue.add(&c, got.muted, notBefore, time.Now()).word = *w
+	if c.Seq > s.told {
+		s.queue.await(c.Seq)
+	}
+	return nil
+}

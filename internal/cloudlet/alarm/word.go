@@ -1,0 +1,154 @@
+package alarm
+
+import (
+	"errors"
+	"reflect"
+	"strings"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/call"
+	"crest/internal/model/report"
+	"crest/internal/step/feature"
+)
+
+// word is what a report says to the commanders.
+type word struct {
+	says call.Word
+	// corrects is the key of the message that it replaces, or 0.
+	corrects uint64
+	aside    bool
+	// positionOnly means that it repeats the words of that message, and adds a photo's position.
+	positionOnly bool
+}
+
+// wordOf returns nil for a report that is no call, and no later word of a caller. An error means that it cannot tell.
+func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
+	replaced, err := a.replacedBy(r, got)
+	if err != nil {
+		return nil, err
+	}
+	w := &word{says: call.FollowUp}
+	if replaced.last != nil {
+		w.corrects = keyOf(a.Producer, replaced.last.Saved)
+	}
+	switch {
+	case replaced.samePlea:
+		w.positionOnly = true
+		if replaced.call != nil && replaced.unplaced && got.Source == feature.Pin {
+			return w, nil
+		}
+		return nil, nil
+	case got.Danger:
+		w.says = call.Danger
+		return w, nil
+	case replaced.call != nil:
+		return r.wordOnCall(w, got, replaced.call.Kinds, true), nil
+	}
+	known, called, err := a.callerOf(r, got)
+	if err != nil || !called {
+		return nil, err
+	}
+	takesBackOther := got.Report.Withdraws && (replaced.last == nil || replaced.last.Seq < known.first)
+	if takesBackOther {
+		return nil, nil
+	}
+	return r.wordOnCall(w, got, known.kinds, false), nil
+}
+
+// wordOnCall completes the word of a report that is no call itself, and follows or corrects calls of some kinds.
+func (r reader) wordOnCall(w *word, got *reading, kinds feature.KindSet, corrects bool) *word {
+	trouble := r.trouble(got)
+	switch {
+	case got.Report.Withdraws:
+		w.says = call.TakenBack
+	case r.endsDanger(got, kinds):
+		w.says = call.AllClear
+	case corrects && got.Stance == feature.Happening && trouble != 0 && trouble&kinds == 0:
+		w.says = call.Corrected
+	case !corrects:
+		// "A tree is down at 14 Elm Street" does not say where its sender is trapped.
+		w.aside = trouble&^kinds != 0
+	}
+	return w
+}
+
+func (r reader) endsDanger(got *reading, kinds feature.KindSet) bool {
+	return got.Stance == feature.Disputing && got.Kinds&(kinds|r.kindsOfSafety()) != 0
+}
+
+// trouble returns the hazards that a report tells of outside its names: "18 Example Lane" is no blocked road.
+func (r reader) trouble(got *reading) feature.KindSet {
+	rest := report.Report{Text: got.Report.Text, Tags: got.Report.Tags}
+	for _, p := range got.Phrases {
+		rest.Text = strings.Replace(rest.Text, p.Text, "", 1)
+	}
+	return r.Extractor.Extract(&rest, nil).Kinds & got.Kinds &^ r.kindsOfSafety()
+}
+
+func (r reader) kindsOfSafety() (kinds feature.KindSet) {
+	for i, kind := range r.Rules.Lexicon.Kinds {
+		if kind.Name == "rescue" || kind.Name == "medical" || kind.Name == "missing" {
+			kinds |= 1 << (i + 1)
+		}
+	}
+	return kinds
+}
+
+// versions are those that a correction replaces.
+type versions struct {
+	// last is the newest that did more than change photos, and call the newest that was a call. Either may be nil.
+	last, call *reading
+	// samePlea means that the correction only changes the photos of a version, and unplaced that this had no position of its own.
+	samePlea, unplaced bool
+}
+
+// replacedBy follows a report's corrections back to a call, or to its first version.
+func (a *Alarm) replacedBy(r reader, got *reading) (v versions, _ error) {
+	// A longer chain is a flood, whose sender is known as a caller.
+	const mostSteps = 64
+	for step, newer := 0, got; step < mostSteps && (v.last == nil || v.call == nil); step++ {
+		older, err := a.correctedBy(r, newer)
+		if err != nil {
+			return v, err
+		}
+		photosOnly := older != nil && onlyPhotosDiffer(&newer.Saved, &older.Saved)
+		if newer == got && photosOnly {
+			v.samePlea, v.unplaced = true, older.Source == feature.Nowhere || older.Source == feature.Site
+		}
+		if newer != got && !photosOnly && v.last == nil {
+			v.last = newer
+		}
+		if older == nil {
+			break
+		}
+		if older.Danger && v.call == nil {
+			v.call = older
+		}
+		newer = older
+	}
+	return v, nil
+}
+
+// correctedBy returns nil for a report that corrects none, or one that the log has lost.
+func (a *Alarm) correctedBy(r reader, got *reading) (*reading, error) {
+	if got.Report.Corrects == 0 {
+		return nil, nil
+	}
+	saved, err := a.Log.Get(got.Report.Corrects)
+	switch {
+	case errors.Is(err, store.ErrNotFound):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	return r.read(saved), nil
+}
+
+// onlyPhotosDiffer reports whether a correction adds or removes photos, and says nothing new.
+func onlyPhotosDiffer(newer, older *store.Saved) bool {
+	said := func(r report.Report) report.Report {
+		r.ID, r.Time, r.Corrects, r.CorrectsID, r.PhotoLocation = "", "", 0, "", nil
+		return r
+	}
+	return newer.Photos+older.Photos > 0 && reflect.DeepEqual(said(newer.Report), said(older.Report))
+}

@@ -1,0 +1,143 @@
+package calls
+
+import (
+	"slices"
+	"strings"
+
+	"crest/internal/model/call"
+	"crest/internal/model/report"
+)
+
+// One device may be many people, and one pin many households. A row too many costs a
+// commander a moment, and a household in another's row is closed with it. So a call joins
+// only a crowd, the call that it corrects, or its own sender's call about the same household.
+
+// samePinM is how far a device's own pin may drift and still be the same.
+const samePinM = 10
+
+// household is what a scene shows: its first call, with the scene's place and contact.
+type household struct {
+	call.Call
+	scene *scene
+}
+
+func (x index) household(sc *scene) *household {
+	h := &household{x.message(sc, sc.First), sc}
+	placed, named := x.message(sc, sc.Placed), x.message(sc, sc.Named)
+	h.Where, h.Indirect = placed.Where, placed.Indirect
+	h.Place, h.House, h.Name, h.Contact = named.Place, named.House, named.Name, ""
+	if sc.Contact != 0 && !sc.shared() {
+		h.Contact = x.message(sc, sc.Contact).Contact
+	}
+	return h
+}
+
+func positioned(c *call.Call) bool { return c.PrecisionM > 0 && !c.AtSite }
+
+func bothDiffer(a, b string) bool { return a != "" && b != "" && !strings.EqualFold(a, b) }
+
+// elsewhere reports whether a message gives another place. An address within a named place is none.
+func (h *household) elsewhere(c *call.Call) bool {
+	bothPositioned := positioned(&h.Call) && positioned(c)
+	switch {
+	case bothPositioned && h.At.Distance(c.At) > call.SpotM+int64(h.PrecisionM)+int64(c.PrecisionM):
+		return true
+	case c.House != "":
+		return bothDiffer(h.House, c.House)
+	case h.House != "":
+		return c.Name != "" || c.Indirect && !bothPositioned
+	}
+	return bothDiffer(h.Name, c.Name)
+}
+
+// differs reports whether a message gives another place or another contact.
+func (h *household) differs(c *call.Call) bool {
+	otherStreet := c.Says == call.Danger && c.House == "" && bothDiffer(h.Place, c.Place)
+	return h.elsewhere(c) || otherStreet || bothDiffer(h.Contact, c.Contact)
+}
+
+// matches reports whether a message of the same sender has a sure sign of this household.
+func (h *household) matches(c *call.Call) bool {
+	samePin := h.Sharp() && c.Sharp() && !h.Indirect && !c.Indirect && h.At.Distance(c.At) <= samePinM
+	return samePin || c.House != "" && c.House == h.House || c.Contact != "" && c.Contact == h.Contact
+}
+
+// repeats reports whether a call says what the household's did, at the same cloudlet.
+func (h *household) repeats(producer string, c *call.Call) bool {
+	return producer == h.scene.Producer && c.Text == h.Text && (c.Text != "" || c.Where == h.Where && c.Contact == h.Contact)
+}
+
+// sceneOf returns the scene that a message goes to, or nil. Unless it is plainly about that scene, it is only shown there.
+func (s sorter) sceneOf(producer string, c *call.Call, corrected *filed) (sc *scene, plain bool) {
+	if corrected != nil && s.follows(c, corrected) {
+		return corrected.scene, true
+	}
+	if c.Crowd {
+		return s.named(eventName(c.Event)), true
+	}
+	known := s.households(c)
+	fitting := slices.DeleteFunc(slices.Clone(known), func(h *household) bool { return h.differs(c) })
+	if c.Says == call.Danger {
+		sure := slices.DeleteFunc(fitting, func(h *household) bool { return h.scene.shared() || !h.matches(c) && !h.repeats(producer, c) })
+		if len(sure) == 1 || len(sure) > 1 && sure[0].repeats(producer, c) {
+			return sure[0].scene, true
+		}
+		return nil, false
+	}
+	sure := slices.DeleteFunc(slices.Clone(fitting), func(h *household) bool { return !h.matches(c) })
+	switch {
+	case len(sure) > 0:
+		return sure[0].scene, len(sure) == 1 && !c.Aside
+	case len(fitting) > 0:
+		return fitting[0].scene, len(known) == 1 && !c.Aside && !mayBeAStrangers(fitting[0], c)
+	case len(known) > 0:
+		return known[0].scene, false
+	case corrected != nil:
+		return corrected.scene, false
+	}
+	return nil, false
+}
+
+// mayBeAStrangers reports whether an all-clear with no sure sign of a household may come from someone else at
+// the same device: it brings a place or a contact that the call lacks, or it comes from the form, which tablets share.
+func mayBeAStrangers(h *household, c *call.Call) bool {
+	brings := c.Contact != "" || c.House != "" || c.Name != "" && c.Name != h.Name
+	return c.Says == call.AllClear && (brings || strings.HasPrefix(c.Reporter, report.FormPrefix))
+}
+
+// follows reports whether a correction belongs in the scene of the message that it corrects.
+func (s sorter) follows(c *call.Call, corrected *filed) bool {
+	sc := corrected.scene
+	shapesScene := corrected.Says == call.Danger || slices.Contains([]int{sc.Placed, sc.Named, sc.Contact}, corrected.n)
+	switch {
+	case c.Says != call.Danger:
+		return shapesScene || sc.Standing == 0
+	case sc.shared() || c.Crowd:
+		return sc.Crowd && c.Crowd && sc.Event == c.Event || !sc.shared() && sc.Standing == 0 && s.named(eventName(c.Event)) == nil && sc.Contact == 0
+	}
+	return sc.Standing == 0 || shapesScene && !s.household(sc).differs(c)
+}
+
+// amend takes from a scene's newest message what the scene lacks, and what the message corrects.
+func (s sorter) amend(sc *scene, c *call.Call, corrected *filed) {
+	if c.Says != call.Danger && c.Says != call.FollowUp {
+		return
+	}
+	h, n := s.household(sc), sc.History
+	replaces := func(source int) bool { return corrected != nil && (corrected.n == source || sc.Standing == 0) }
+	moved := h.elsewhere(c) && (replaces(sc.Placed) && replaces(sc.Named))
+	if h.elsewhere(c) && corrected != nil && !replaces(sc.Placed) && !replaces(sc.Named) {
+		return
+	}
+	better := c.PrecisionM > 0 && h.PrecisionM == 0 || positioned(c) && (!positioned(&h.Call) || c.Exact() && !h.Exact())
+	if moved || better || positioned(c) && replaces(sc.Placed) {
+		sc.Placed, sc.Shown, sc.Unplaced = n, c.At, c.PrecisionM == 0
+	}
+	keepsAddress := h.House != "" && c.House == ""
+	if moved || c.Place != "" && !keepsAddress && (h.Place == "" || h.House == "" && c.House != "" || replaces(sc.Named)) {
+		sc.Named = n
+	}
+	if c.Contact != "" && (sc.Contact == 0 || replaces(sc.Contact)) {
+		sc.Contact = n
+	}
+}

@@ -1,0 +1,91 @@
+package calls
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"crest/internal/base/wire"
+	"crest/internal/model/call"
+)
+
+// recentScenes is how many of a sender's scenes a message is compared with, beside that of its address.
+const recentScenes = 8
+
+// sender is what the index keeps of a device that has called.
+type sender struct {
+	// scenes are those that it has last called about, the newest first.
+	scenes []uint64
+	// told is the Unix time of its last call that other cloudlets hear of.
+	told int64
+}
+
+func (x index) sender(id uint64) (s sender) {
+	stored := x.get(key(sendersTable, id))
+	if stored == nil {
+		return s
+	}
+	r := wire.NewReader(stored)
+	for s.told = r.Int(); r.More(); {
+		s.scenes = append(s.scenes, r.Uint())
+	}
+	must(r.End())
+	return s
+}
+
+func addressName(c *call.Call) uint64 { return hashOf("address", c.Reporter, c.House) }
+
+// noteCaller makes a scene the newest of each device that a call stands for.
+func (s sorter) noteCaller(sc *scene, producer string, c *call.Call) {
+	if c.Sender() != "" && c.House != "" {
+		s.name(addressName(c), sc)
+	}
+	for _, id := range append([]uint64{call.SenderKey(c.Reporter)}, c.Senders...) {
+		if id == 0 {
+			continue
+		}
+		known := s.sender(id)
+		if since := c.Received.Sub(time.Unix(known.told, 0)); since < 0 || since >= call.RetellAfter {
+			known.told = c.Received.Unix()
+			s.listCaller(producer, call.Caller{Sender: id, At: c.Received})
+		}
+		var w wire.Writer
+		w.Int(known.told)
+		w.Uint(sc.number)
+		others := slices.DeleteFunc(known.scenes, func(number uint64) bool { return number == sc.number })
+		for _, number := range others[:min(len(others), recentScenes-1)] {
+			w.Uint(number)
+		}
+		s.put(key(sendersTable, id), w)
+	}
+}
+
+// households returns those that a message's sender has called about, the newest first. Those that were closed long ago are left out.
+func (x index) households(c *call.Call) (found []*household) {
+	if c.Sender() == "" {
+		return nil
+	}
+	numbers := x.sender(senderOf(c)).scenes
+	if sc := x.named(addressName(c)); sc != nil && !slices.Contains(numbers, sc.number) {
+		numbers = append(numbers, sc.number)
+	}
+	for i, number := range numbers {
+		sc := x.scene(number)
+		longOver := sc.State == call.Closed && c.Received.Sub(time.Unix(int64(sc.Last), 0)) > call.FollowFor
+		if !longOver || i == 0 && c.Says != call.Danger {
+			found = append(found, x.household(sc))
+		}
+	}
+	return found
+}
+
+// scenesOf goes through every stored scene that a sender has been heard at.
+func (x index) scenesOf(sender uint64) iter.Seq[*scene] {
+	return func(yield func(*scene) bool) {
+		for voices := range x.scan(key(voicesTable, sender), nil, false) {
+			if !yield(x.scene(lastNumber(voices.Key()))) {
+				return
+			}
+		}
+	}
+}
