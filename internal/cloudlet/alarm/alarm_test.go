@@ -181,7 +181,8 @@ func TestOnlyItsSendersWordOnTheSameTroubleFollowsACall(t *testing.T) {
 	for _, c := range b.drain() {
 		got = append(got, fmt.Sprint(c.Seq, " ", c.Says, " ", slices.IndexFunc(first, func(f call.Call) bool { return f.Key == c.Corrects })))
 	}
-	if want := []string{"6 all-clear -1", "7 taken-back 1", "8 corrected 2"}; !slices.Equal(got, want) {
+	slices.Sort(got)
+	if want := []string{"5 follow-up -1", "6 all-clear -1", "7 taken-back 1", "8 corrected 2"}; !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
 	}
 }
@@ -196,9 +197,9 @@ func TestWhatACallerAddsFollowsTheCall(t *testing.T) {
 		report.Report{Reporter: "ben", Text: "22 Oak Street", Corrects: 2})
 	var got []string
 	for _, c := range b.drain() {
-		got = append(got, fmt.Sprint(c.Seq, " ", c.Says, " ", c.Place))
+		got = append(got, fmt.Sprint(c.Seq, " ", c.Says, " ", c.Place, map[bool]string{true: ", aside"}[c.Aside]))
 	}
-	if slices.Sort(got); !slices.Equal(got, []string{"3 follow-up 18 Example Lane", "6 follow-up ", "7 follow-up 22 Oak Street"}) {
+	if slices.Sort(got); !slices.Equal(got, []string{"3 follow-up 18 Example Lane", "5 follow-up 14 Elm Street, aside", "6 follow-up ", "7 follow-up 22 Oak Street"}) {
 		t.Errorf("got %q", got)
 	}
 }

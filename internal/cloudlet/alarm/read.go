@@ -138,19 +138,16 @@ func (r reader) looksOn(e *catalog.ViewEvent, got *reading, c *call.Call) bool {
 	return got.Kinds.Has(e.Kind) && otherHazards == 0 && !c.Ticked && c.Contact == "" && !ownAddress
 }
 
-// keyOf leaves out the seq of a report with an ID, since a mirror's restore may give it another.
+// keyOf leaves out the seq, since a merge with the mirror may give a report another, and a new disk its seq to another report.
 func keyOf(producer string, saved store.Saved) uint64 {
 	var w wire.Writer
-	for _, text := range []string{producer, saved.Report.Reporter, saved.Report.ID, saved.Report.Typed()} {
+	for _, text := range []string{producer, saved.Report.Reporter, saved.Identity(), saved.Report.Typed()} {
 		w.Text(text)
 	}
 	if pin := saved.Report.Location; pin != nil {
 		at := geo.FromDegrees(pin.Lat, pin.Lon)
 		w.Int(int64(at.Lat))
 		w.Int(int64(at.Lon))
-	}
-	if saved.Report.ID == "" {
-		w.Uint(saved.Seq)
 	}
 	sum := sha256.Sum256(w)
 	return max(binary.BigEndian.Uint64(sum[:]), 1)

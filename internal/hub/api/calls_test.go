@@ -82,12 +82,12 @@ func TestCallsArePagedByAreaInEitherOrder(t *testing.T) {
 }
 
 func TestADecisionIsAttributedAndMissesNobodyNew(t *testing.T) {
-	h, neighbour := newHub(t), apitest.Attic(2)
+	h, again := newHub(t), apitest.Attic(2)
 	post := func(body string) int {
 		return h.as(apitest.CommanderToken, http.MethodPost, "/v1/calls/C-p0-1", body).Code
 	}
-	neighbour.At = apitest.Attic(1).At
-	h.Call("p0", apitest.Attic(1), neighbour)
+	again.At, again.Reporter = apitest.Attic(1).At, apitest.Attic(1).Reporter
+	h.Call("p0", apitest.Attic(1), again)
 	if stale, wrong, fresh := post(`{"state": "closed", "seen": 1}`), post(`{"state": "done"}`), post(`{"state": "closed", "seen": 2, "by": "another"}`); stale != 409 || wrong != 400 || fresh != 200 {
 		t.Errorf("got %d, %d and %d", stale, wrong, fresh)
 	}

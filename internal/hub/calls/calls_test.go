@@ -95,31 +95,31 @@ func TestCallsAreSortedIntoScenes(t *testing.T) {
 		play func(*desk)
 		want string
 	}{
-		"one scene, and the next street": {func(d *desk) {
+		"neighbours, however near": {func(d *desk) {
 			d.deliver(d.from("a", 0), d.from("b", 20), d.from("c", -10), d.from("d", 40), d.from("e", 200))
-		}, "5 ope 1/1, 1 ope 4/4"},
+		}, "5 ope 1/1, 4 ope 1/1, 3 ope 1/1, 2 ope 1/1, 1 ope 1/1"},
 		"closing one household leaves the next": {func(d *desk) {
 			d.deliver(d.from("a", 0), d.from("b", 40))
 			set(d, call.Closed, false)
 		}, "2 ope 1/1, 1 clo 1/1"},
 		"two flats, each with its contact": {func(d *desk) { d.deliver(d.from("a", 0, contact("555-0100")), d.from("b", 0, contact("555-0199"))) }, "2 ope 1/1, 1 ope 1/1"},
 		"two rough pins on one mast":       {func(d *desk) { d.deliver(d.from("a", 0, rough), d.from("b", 0, rough)) }, "2 ope 1/1, 1 ope 1/1"},
-		"one school, and a house behind it": {func(d *desk) {
+		"four households that name one school": {func(d *desk) {
 			d.deliver(d.from("a", 0, school), d.from("b", 60, school), d.from("c", -100, school, rough), d.from("d", 180, school))
-		}, "4 ope 1/1, 1 ope 3/3"},
+		}, "4 ope 1/1, 3 ope 1/1, 2 ope 1/1, 1 ope 1/1"},
 		"an address reopens a call that was not found": {func(d *desk) {
 			d.deliver(d.from("a", 0, nowhere))
 			set(d, call.Closed, false)
 			d.deliver(d.from("a", 0, nowhere, followUp, house("#12 oak")), d.from("b", 0, nowhere, house("#12 oak")))
-		}, "1 ope 2/2"},
-		"thanks do not": {func(d *desk) {
+		}, "3 ope 1/1, 1 ope 1/1"},
+		"so do any other words": {func(d *desk) {
 			d.deliver(d.from("a", 0))
 			set(d, call.Closed, false)
 			d.deliver(d.from("a", 0, followUp))
-		}, "1 clo 1/1"},
-		"two houses, one of them twice": {func(d *desk) {
+		}, "1 ope 1/1"},
+		"two houses, and a stranger at one of them": {func(d *desk) {
 			d.deliver(d.from("a", 0, house("#12 oak")), d.from("b", 20, house("#14 oak")), d.from("c", 0, house("#12 oak"), nowhere))
-		}, "1 ope 2/2, 2 ope 1/1"},
+		}, "3 ope 1/1, 2 ope 1/1, 1 ope 1/1"},
 		"strangers at a shelter": {func(d *desk) { d.deliver(d.from("a", 0, atSite), d.from("b", 0, atSite), d.from("a", 0, nowhere)) }, "2 ope 1/1, 1 ope 1/2"},
 		"a crowd under one name": {func(d *desk) { d.deliver(d.from("form-crowd", 0, nowhere), d.from("form-crowd", 0, nowhere)) }, "2 ope 1/1, 1 ope 1/1"},
 		"sent again": {func(d *desk) {
@@ -131,13 +131,15 @@ func TestCallsAreSortedIntoScenes(t *testing.T) {
 		}, "1 clo 1/1"},
 		"a new family beside a closed scene": {func(d *desk) { d.deliver(d.from("a", 0)); set(d, call.Closed, false); d.deliver(d.from("b", 40)) }, "2 ope 1/1, 1 clo 1/1"},
 		"the same family after a close":      {func(d *desk) { d.deliver(d.from("a", 0)); set(d, call.Closed, false); d.deliver(d.from("a", 0)) }, "1 ope 1/2"},
-		"someone new after acknowledging":    {func(d *desk) { d.deliver(d.from("a", 0)); set(d, call.Acknowledged, false); d.deliver(d.from("b", 9)) }, "1 ope 2/2"},
+		"someone new after acknowledging":    {func(d *desk) { d.deliver(d.from("a", 0)); set(d, call.Acknowledged, false); d.deliver(d.from("b", 9)) }, "2 ope 1/1, 1 ack 1/1"},
 		"a crowd goes on, beside a household": {func(d *desk) {
 			d.deliver(d.from("a", 0, crowd))
 			set(d, call.Acknowledged, false)
 			d.deliver(d.from("b", 0, crowd, func(c *call.Call) { c.More, c.Others = 90, 80 }), d.from("c", 30, house("#12 oak")))
 		}, "3 ope 1/1, 1 ack 82/92"},
-		"all-clear from one of two": {func(d *desk) { d.deliver(d.from("a", 0), d.from("b", 0), d.from("a", 0, safe), d.from("z", 0, safe)) }, "1 ope 2/2"},
+		"all-clear from one of two": {func(d *desk) {
+			d.deliver(d.from("a", 0, crowd), d.from("b", 0, crowd), d.from("a", 0, safe), d.from("z", 0, safe))
+		}, "1 ope 2/2"},
 		"all-clear that overtakes a repeat": {func(d *desk) {
 			first, again, over := d.from("a", 0), d.from("a", 0), d.from("a", 0, safe)
 			d.deliver(first, over, again)
@@ -146,7 +148,7 @@ func TestCallsAreSortedIntoScenes(t *testing.T) {
 		"a correction moves a call": {func(d *desk) {
 			first := d.from("a", 0)
 			d.deliver(first, d.from("a", 5000, func(c *call.Call) { c.Corrects = first.Key }), d.from("b", 5010))
-		}, "2 ope 2/3"},
+		}, "3 ope 1/1, 2 ope 1/2"},
 		"a flood comes last, and is closed at once": {func(d *desk) {
 			d.deliver(d.from("x", 0, flood), d.from("a", 10), d.from("x", 900, flood))
 			if got := d.board(); got != "2 ope 1/1, 3 ope 1/1, 1 ope 1/1" {

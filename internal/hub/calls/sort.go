@@ -117,7 +117,8 @@ func (s sorter) replace(f *filed) {
 
 // saysOver reports whether a message that is plainly about a scene says that its sender's danger there is over.
 func saysOver(sc *scene, c *call.Call, corrected *filed) bool {
-	takesCallBack := (c.Says == call.TakenBack || c.Says == call.Corrected) && corrected != nil && corrected.Says == call.Danger
+	ofACall := corrected != nil && (corrected.Says == call.Danger || corrected.Corrects != 0 && sc.Standing == 0)
+	takesCallBack := ofACall && (c.Says == call.TakenBack || c.Says == call.Corrected)
 	return c.Says == call.AllClear || takesCallBack && (sc.shared() || sc.Standing == 0)
 }
 
