@@ -134,7 +134,7 @@ func extent(e *catalog.ViewEvent) (centre geo.Point, reachM int64) {
 // looksOn reports whether a call tells only of an event's own trouble. A household there has its own tick, contact, address or trouble.
 func (r reader) looksOn(e *catalog.ViewEvent, got *reading, c *call.Call) bool {
 	ownAddress := c.House != "" && !slices.ContainsFunc(e.Names, func(n catalog.Name) bool { return n.Key == c.House })
-	otherHazards := got.Kinds &^ (1<<e.Kind | r.kindsOfSafety())
+	otherHazards := got.Kinds &^ (1<<e.Kind | e.Kinds | r.kindsOfSafety())
 	return got.Kinds.Has(e.Kind) && otherHazards == 0 && !c.Ticked && c.Contact == "" && !ownAddress
 }
 

@@ -76,13 +76,17 @@ func (r reader) endsDanger(got *reading, kinds feature.KindSet) bool {
 	return got.Stance == feature.Disputing && got.Kinds&(kinds|r.kindsOfSafety()) != 0
 }
 
-// trouble returns the hazards that a report tells of outside its names: "18 Example Lane" is no blocked road.
+// trouble returns the hazards that a report plainly tells of outside its names: "18 Example Lane" is no blocked road.
 func (r reader) trouble(got *reading) feature.KindSet {
 	rest := report.Report{Text: got.Report.Text, Tags: got.Report.Tags}
 	for _, p := range got.Phrases {
 		rest.Text = strings.Replace(rest.Text, p.Text, "", 1)
 	}
-	return r.Extractor.Extract(&rest, nil).Kinds & got.Kinds &^ r.kindsOfSafety()
+	f := r.Extractor.Extract(&rest, nil)
+	if f.Guessed {
+		return 0
+	}
+	return f.Kinds & got.Kinds &^ r.kindsOfSafety()
 }
 
 func (r reader) kindsOfSafety() (kinds feature.KindSet) {

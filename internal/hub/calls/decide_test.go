@@ -1,0 +1,101 @@
+package calls
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"crest/internal/model/call"
+)
+
+func (d *desk) rule(id int, decision call.Decision) (Outcome, error) {
+	decision.ID, decision.By = fmt.Sprint("C-p1-", id), "ops"
+	return d.Rule(d.db.health, decision, noon)
+}
+
+func TestADecisionConflictsWithWhatItsAuthorHasNotSeen(t *testing.T) {
+	const open, acknowledged, closed = call.Open, call.Acknowledged, call.Closed
+	for _, c := range []struct {
+		meanwhile []call.State
+		words     bool
+		state     call.State
+		conflicts bool
+	}{
+		{words: true, state: closed, conflicts: true},
+		{words: true, state: acknowledged, conflicts: true},
+		{meanwhile: []call.State{closed}, state: acknowledged, conflicts: true},
+		{meanwhile: []call.State{closed}, state: open, conflicts: true},
+		{meanwhile: []call.State{closed, open}, state: closed, conflicts: true},
+		{meanwhile: []call.State{acknowledged}, state: acknowledged},
+		{meanwhile: []call.State{acknowledged}, state: closed},
+		{meanwhile: []call.State{closed}, state: closed},
+	} {
+		d := openDesk(t, t.TempDir(), t.TempDir())
+		d.deliver(d.from("a", 0))
+		for _, state := range c.meanwhile {
+			check(d.rule(1, call.Decision{State: state}))
+		}
+		if c.words {
+			d.deliver(d.from("a", 0, func(c *call.Call) { c.Says = call.FollowUp }))
+		}
+		_, err := d.rule(1, call.Decision{State: c.state, Seen: 1, Note: "boat 7"})
+		made := d.rows()[0].Decision
+		if errors.Is(err, ErrMissed) != c.conflicts || (made != nil && made.Note == "boat 7") == c.conflicts {
+			t.Errorf("%+v gave %v, and the row's decision is %+v", c, err, made)
+		}
+		d.stop()
+	}
+}
+
+func TestClosingAllOfASendersCountsSparesNewsAndIsUndone(t *testing.T) {
+	d := openDesk(t, t.TempDir(), t.TempDir())
+	defer d.stop()
+	d.deliver(d.from("x", 0), d.from("x", 900), d.from("x", 1800), d.from("x", 2700), d.from("y", 0))
+	check(d.rule(2, call.Decision{State: call.Closed, Note: "rescued"}))
+	check(d.rule(3, call.Decision{State: call.Acknowledged}))
+	seen := check(d.Row("C-p1-1", 9, 9))
+	d.deliver(d.from("x", 2700), d.from("x", 3600))
+	o := check(d.rule(1, call.Decision{State: call.Closed, Seen: seen.Version, Sender: true, SeenAll: seen.SenderCalls.SeenAll}))
+	if got := d.board(); seen.SenderCalls.NotClosed != 3 || o.Changed != 2 || o.Left != 2 || got != "7 ope 1/1, 5 ope 1/1, 4 ope 1/2, 3 clo 1/1, 2 clo 1/1, 1 clo 1/1" {
+		t.Errorf("of %+v, closing did %+v and left %s", seen.SenderCalls, o, got)
+	}
+	if _, err := d.rule(5, call.Decision{Undo: o.Undo}); !errors.Is(err, ErrNoUndo) {
+		t.Error("another call's undo gave", err)
+	}
+	undone := check(d.rule(1, call.Decision{Undo: o.Undo}))
+	if got := d.board(); undone.Changed != 2 || got != "7 ope 1/1, 5 ope 1/1, 4 ope 1/2, 1 ope 1/1, 3 ack 1/1, 2 clo 1/1" {
+		t.Errorf("the undo did %+v and left %s", undone, got)
+	}
+	if _, err := d.rule(1, call.Decision{Undo: o.Undo}); !errors.Is(err, ErrMissed) {
+		t.Error("a second undo gave", err)
+	}
+
+	// One who gives only the row's version has seen nothing newer than that row.
+	if o = check(d.rule(4, call.Decision{State: call.Closed, Seen: 2, Sender: true})); o.Left != 2 {
+		t.Errorf("closing did %+v and left %s", o, d.board())
+	}
+}
+
+func TestAnOpenRowKeepsItsPlaceInTheWait(t *testing.T) {
+	d := openDesk(t, t.TempDir(), t.TempDir())
+	defer d.stop()
+	d.deliver(d.from("a", 0), d.from("b", 900), d.from("a", 0))
+	check(d.rule(1, call.Decision{Undo: check(d.rule(1, call.Decision{State: call.Acknowledged})).Undo}))
+	if got := d.board(); got != "2 ope 1/1, 1 ope 1/2" {
+		t.Error("got", got)
+	}
+}
+
+func TestLatestTextIsTheNewestMessage(t *testing.T) {
+	d := openDesk(t, t.TempDir(), t.TempDir())
+	defer d.stop()
+	d.deliver(d.from("a", 0), d.from("a", 0, func(c *call.Call) { c.Says, c.Text = call.AllClear, "rescued" }))
+	for range 9 {
+		check(d.rule(1, call.Decision{State: call.Acknowledged}))
+	}
+	was := d.rows()[0].LatestText
+	d.deliver(d.from("a", 0))
+	if now := d.rows()[0].LatestText; was != "rescued" || now != "" {
+		t.Errorf("it was %q, and is %q", was, now)
+	}
+}

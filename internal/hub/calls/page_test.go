@@ -1,0 +1,87 @@
+package calls
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"crest/internal/model/call"
+)
+
+func TestPagesHoldEachRowOnceWhileRowsMove(t *testing.T) {
+	const households = 30
+	d, dice := openDesk(t, t.TempDir(), t.TempDir()), rand.New(rand.NewPCG(10, 2))
+	defer d.stop()
+	for n := range households {
+		d.deliver(d.from(fmt.Sprint(n), 0, func(c *call.Call) { c.Flood = n%3 == 0 }))
+	}
+	for round := range 8 {
+		q := Query{States: []call.State{call.Open, call.Acknowledged, call.Closed}[:2+round/2%2], Oldest: round%2 == 1, Limit: 1 + dice.IntN(5)}
+		owed, listed := map[string]bool{}, map[string]int{}
+		for _, row := range d.rows() {
+			owed[row.ID] = slices.Contains(q.States, row.State)
+		}
+		for first := true; first || q.After != ""; first = false {
+			rows, next, err := d.Page(q)
+			must(err)
+			for _, row := range rows {
+				listed[row.ID]++
+			}
+			for range 3 {
+				n, state := dice.IntN(households), []call.State{call.Open, call.Acknowledged, call.Closed, "", ""}[dice.IntN(5)]
+				if state == "" {
+					d.deliver(d.from(fmt.Sprint(n), 0))
+					continue
+				}
+				check(d.rule(n+1, call.Decision{State: state}))
+				if !slices.Contains(q.States, state) {
+					owed[fmt.Sprint("C-p1-", n+1)] = false
+				}
+			}
+			d.rows()
+			q.After = next
+		}
+		for id, wanted := range owed {
+			if listed[id] > 1 || wanted && listed[id] == 0 {
+				t.Errorf("round %d lists %s %d times", round, id, listed[id])
+			}
+		}
+	}
+}
+
+func TestDamageThatOnlyAReaderMeetsIsMendedWithoutARestart(t *testing.T) {
+	ledgerDir, dir := t.TempDir(), t.TempDir()
+	d := openDesk(t, ledgerDir, dir)
+	var many []call.Call
+	for n := range 300 {
+		many = append(many, d.from(fmt.Sprint(n), 0))
+	}
+	d.deliver(many...)
+	want, batch := d.rows(), d.batch(1)
+	d.stop()
+	table := check(filepath.Glob(filepath.Join(dir, indexName, "*.sst")))[0]
+	data := check(os.ReadFile(table))
+	data[20] ^= 1 // the first block has the cursors, and the head is in a later one
+	must(os.WriteFile(table, data, 0o600))
+
+	d = openDesk(t, ledgerDir, dir)
+	defer d.stop()
+	defer time.AfterFunc(time.Minute, func() { panic("the hub takes no calls") }).Stop()
+	d.collect(batch)
+	if got := d.rows(); len(got) != 301 || !reflect.DeepEqual(got[1:], want) {
+		t.Errorf("there are %d rows", len(got))
+	}
+}
+
+func TestAFatalErrorOfTheStoreIsAnErrorAndNoPanic(t *testing.T) {
+	var cause error
+	storeLog{func(err error) { cause = err }}.Fatalf("MANIFEST flush failed: %v", "no space left on device")
+	if cause == nil || damaged(cause) {
+		t.Error("the store's health ends with", cause)
+	}
+}
