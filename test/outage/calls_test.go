@@ -269,7 +269,7 @@ func TestAnAddressReachesItsCallAndClosingThatHidesNoNeighbour(t *testing.T) {
 	r.call(report.Report{Reporter: "ana", Text: "18 Example Lane"})
 	r.callsUntil("the address is on the call's row", func(p callsPage) bool {
 		row := p.Calls[0]
-		return len(p.Calls) == 3 && row.ID == id && row.State == call.Open && row.Name == "18 Example Lane" && row.Text == attic && row.Version == 3 && !row.AllClear
+		return len(p.Calls) == 3 && row.ID == id && row.State == call.Open && row.Name == "18 Example Lane" && row.Text == attic && row.Version == 4 && !row.AllClear
 	})
 }
 

@@ -134,8 +134,22 @@ func extent(e *catalog.ViewEvent) (centre geo.Point, reachM int64) {
 // looksOn reports whether a call tells only of an event's own trouble. A household there has its own tick, contact, address or trouble.
 func (r reader) looksOn(e *catalog.ViewEvent, got *reading, c *call.Call) bool {
 	ownAddress := c.House != "" && !slices.ContainsFunc(e.Names, func(n catalog.Name) bool { return n.Key == c.House })
-	otherHazards := got.Kinds &^ (1<<e.Kind | e.Kinds | r.kindsOfSafety())
+	otherHazards := got.Kinds &^ (r.partOf(e.Kind) | r.kindsOfSafety())
 	return got.Kinds.Has(e.Kind) && otherHazards == 0 && !c.Ticked && c.Contact == "" && !ownAddress
+}
+
+// partOf returns a kind and, unless it is one of safety, which goes with any hazard, those that the rules relate to it.
+func (r reader) partOf(kind feature.Kind) feature.KindSet {
+	parts, kinds := feature.KindSet(1)<<kind, r.Rules.Lexicon.Kinds
+	if kind == 0 || int(kind) > len(kinds) || r.kindsOfSafety().Has(kind) {
+		return parts
+	}
+	for i, other := range kinds {
+		if slices.Contains(other.Related, kinds[kind-1].Name) {
+			parts |= 1 << (i + 1)
+		}
+	}
+	return parts
 }
 
 // keyOf leaves out the seq, since a merge with the mirror may give a report another, and a new disk its seq to another report.

@@ -14,6 +14,7 @@ import (
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
+	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
 )
@@ -62,7 +63,7 @@ func TestWhichRowAMessageReaches(t *testing.T) {
 		"a denial, and then the address": {
 			reports{ticks("a", trapped, "")}, reports{says("a", "There is no boat", ""), says("a", "it is 45 Elm Avenue", "1")}, "ope|45 Elm Avenue|1|3"},
 		"those who got out are others": {reports{ticks("a", trapped, "")}, reports{says("a", "The neighbours were rescued, we were not", "")}, "ope|||2"},
-		"the way in":                   {reports{ticks("a", trapped, "")}, reports{says("a", "Come from the north side, the road is clear that way", "")}, "ope|||2"},
+		"the way in":                   {reports{ticks("a", trapped, "")}, reports{says("a", "Come from the north side, the road is clear that way", "")}, "ope|north side||2"},
 		"an all-clear":                 {reports{ticks("a", trapped, "")}, reports{says("a", "we have been rescued", "")}, "ope|||2 clear"},
 		"words after an all-clear":     {reports{ticks("a", trapped, ""), says("a", "we have been rescued", "")}, reports{says("a", "wait, come back", "")}, "ope|||3"},
 		"an all-clear for one of two": {
@@ -126,7 +127,7 @@ func TestAnAddedPhotoIsNoNews(t *testing.T) {
 }
 
 func (b *bench) mute(reporter string) {
-	b.Rules().Muted = []string{reporter}
+	b.Rules().Rulings = []rules.Ruling{{Seq: 1, Action: rules.Mute, Reporter: reporter}}
 	b.restart()
 }
 

@@ -118,8 +118,10 @@ func (s sorter) replace(f *filed) {
 // saysOver reports whether a message that is plainly about a scene says that its sender's danger there is over.
 func saysOver(sc *scene, c *call.Call, corrected *filed) bool {
 	ofACall := corrected != nil && (corrected.Says == call.Danger || corrected.Corrects != 0 && sc.Standing == 0)
-	takesCallBack := ofACall && (c.Says == call.TakenBack || c.Says == call.Corrected)
-	return c.Says == call.AllClear || takesCallBack && (sc.shared() || sc.Standing == 0)
+	if !ofACall {
+		return c.Says == call.AllClear
+	}
+	return c.Says != call.Danger && c.Says != call.FollowUp && (sc.shared() || sc.Standing == 0)
 }
 
 // isNews is false only for one more of a crowd who says what another has said, at a scene that is not closed.
