@@ -82,7 +82,7 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 		event := &r.scheme.Events[i]
 		centre, reachM := extent(event)
 		heavy := event.LogScore >= catalog.LogScoreOf(leastCrowd*int64(max(r.Rules.Settings.Window, 1)))
-		onTheSpot := len(event.Shape) > 0 && c.Sharp() && !c.Indirect && c.At.Distance(centre) <= min(call.SpotM+int64(c.PrecisionM), call.SceneM)
+		onTheSpot := len(event.Shape) > 0 && !c.Indirect && c.OnSpot(centre)
 		c.Event, c.Crowd = uint64(event.ID), heavy && reachM <= compactM && onTheSpot && r.looksOn(event, got, &c)
 	}
 	return c

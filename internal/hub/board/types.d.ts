@@ -80,6 +80,9 @@ interface Call extends CallMessage {
   decision?: CallDecision;
   version: number;
   history: CallPast[];
+  same_sender?: string[];
+  sender_calls?: { not_closed: number; seen_all: number };
+  outcome?: { changed: number; left: number; undo: number };
 }
 
 interface ReportsPage {

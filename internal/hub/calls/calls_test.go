@@ -107,6 +107,10 @@ func TestCallsAreSortedIntoScenes(t *testing.T) {
 		"four households that name one school": {func(d *desk) {
 			d.deliver(d.from("a", 0, school), d.from("b", 60, school), d.from("c", -100, school, rough), d.from("d", 180, school))
 		}, "4 ope 1/1, 3 ope 1/1, 2 ope 1/1, 1 ope 1/1"},
+		"the same words at one school, before and after it is an event": {func(d *desk) {
+			d.deliver(d.from("a", 0, school), d.from("b", 20, school), d.from("c", 0, school, crowd), d.from("d", 0, crowd))
+			d.deliver(d.from("e", 0, school, contact("555-0100")), d.from("f", 0, school, func(c *call.Call) { c.Text = "my father" }))
+		}, "6 ope 1/1, 5 ope 1/1, 1 ope 4/4"},
 		"an address reopens a call that was not found": {func(d *desk) {
 			d.deliver(d.from("a", 0, nowhere))
 			set(d, call.Closed, false)

@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -10,7 +11,7 @@ import (
 
 // One device may be many people, and one pin many households. A row too many costs a
 // commander a moment, and a household in another's row is closed with it. So a call joins
-// only a crowd, the call that it corrects, or its own sender's call about the same household.
+// only a crowd at one spot, the call that it corrects, or its own sender's call about the same household.
 
 // samePinM is how far a device's own pin may drift and still be the same.
 const samePinM = 10
@@ -73,7 +74,7 @@ func (s sorter) sceneOf(producer string, c *call.Call, corrected *filed) (sc *sc
 		return corrected.scene, true
 	}
 	if c.Crowd {
-		return s.named(eventName(c.Event)), true
+		return cmp.Or(s.named(eventName(c.Event)), s.echoed(c)), true
 	}
 	known := s.households(c)
 	fitting := slices.DeleteFunc(slices.Clone(known), func(h *household) bool { return h.differs(c) })
@@ -82,7 +83,7 @@ func (s sorter) sceneOf(producer string, c *call.Call, corrected *filed) (sc *sc
 		if len(sure) == 1 || len(sure) > 1 && sure[0].repeats(producer, c) {
 			return sure[0].scene, true
 		}
-		return nil, false
+		return s.echoed(c), false
 	}
 	sure := slices.DeleteFunc(slices.Clone(fitting), func(h *household) bool { return !h.matches(c) })
 	switch {
@@ -96,6 +97,28 @@ func (s sorter) sceneOf(producer string, c *call.Call, corrected *filed) (sc *sc
 		return corrected.scene, false
 	}
 	return nil, false
+}
+
+// echoName is 0 unless a call may be one of a crowd that has no event yet: it names a site, has its own good pin, and has nothing of a household's.
+func echoName(c *call.Call) uint64 {
+	if c.Name == "" || !c.Sharp() || c.Indirect || c.Ticked || c.Flood || c.Contact != "" || c.House != "" {
+		return 0
+	}
+	return hashOf("echo", c.Text)
+}
+
+// echoed returns the scene whose call a stranger repeats word for word on the same spot, unless that is closed or has become a household's.
+func (x index) echoed(c *call.Call) *scene {
+	sc := x.named(echoName(c))
+	if sc == nil || sc.State == call.Closed || sc.Crowd && sc.Event != c.Event {
+		return nil
+	}
+	h := x.household(sc)
+	saidMore := !sc.shared() && (x.message(sc, sc.Latest).Text != c.Text || h.Contact != "")
+	if saidMore || h.Text != c.Text || !c.OnSpot(h.At) {
+		return nil
+	}
+	return sc
 }
 
 // mayBeAStrangers reports whether an all-clear with no sure sign of a household may come from someone else at

@@ -86,7 +86,7 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 	}
 	s.change(sc, func() {
 		s.file(sc, producer, c)
-		if plain && !sc.shared() && sc.History > 1 {
+		if plain && !sc.shared() && !c.Crowd && sc.History > 1 {
 			s.amend(sc, c, corrected)
 		}
 		s.hearSenders(sc, c, plain && saysOver(sc, c, corrected))
@@ -184,6 +184,9 @@ func (s sorter) addCall(sc *scene, producer string, c *call.Call, corrected *fil
 	} else if !sc.Crowd {
 		sc.Event = cmp.Or(c.Event, sc.Event)
 	}
+	if echo := echoName(c); echo != 0 {
+		s.name(echo, sc)
+	}
 	sc.Flood = sc.Flood && c.Flood
 	s.noteCaller(sc, producer, c)
 }
@@ -191,7 +194,8 @@ func (s sorter) addCall(sc *scene, producer string, c *call.Call, corrected *fil
 // hearSenders notes the last word of a message's sender, and of those whose repeats it stands for.
 func (s sorter) hearSenders(sc *scene, c *call.Call, over bool) {
 	senders := append([]uint64{senderOf(c)}, c.Senders...)
-	if !sc.shared() && !c.Crowd {
+	mayBeStranger := c.Says == call.Danger && (c.Corrects == 0 || c.Sender() != "")
+	if !sc.shared() && !mayBeStranger {
 		senders[0] = sc.Sender // one without a reporter has another with each correction
 	}
 	if c.Says == call.FollowUp && c.Text == "" && sc.Reporters > 0 {

@@ -114,6 +114,11 @@ func (w *Where) Exact() bool { return w.Within(2 * SceneM) }
 // Sharp reports whether w may tell one house from the next.
 func (w *Where) Sharp() bool { return w.Within(SceneM) }
 
+// OnSpot reports whether w is a good pin that may be on the building at p.
+func (w *Where) OnSpot(p geo.Point) bool {
+	return w.Sharp() && w.At.Distance(p) <= min(SpotM+int64(w.PrecisionM), SceneM)
+}
+
 // Mark is a position in a log, with the log's hash there.
 type Mark struct {
 	Seq  uint64 `json:"seq"`

@@ -113,6 +113,7 @@ function row(board, c) {
       !!c.decision && c.decision.state !== c.state && make("span", "mark", `Called again since it was ${c.decision.state}`),
       !!c.kind && make("span", "kind", c.kind), " ", ...joined(facts, " · ")),
     !!c.contact && make("p", "", make("strong", "", "Contact: "), isolated(c.contact)),
+    !!c.same_sender && make("p", "hint", "The same device also sent ", ...joined(c.same_sender.map((id) => link("#/calls/" + id, id)), ", "), ". It may be the same household, or another."),
     others.length > 0 && list(others.map((p) => past(board, p)), ""),
     board.mayRule && make("div", "actions", ...actions(board, c)),
   );
@@ -148,26 +149,44 @@ function past(board, p) {
  */
 function actions(board, c) {
   /**
+   * @param {object} decision
+   * @returns {Promise<Call>}
+   */
+  const post = (decision) => board.hub.post("/v1/calls/" + c.id, { by: author(board), ...decision }).finally(() => board.show());
+  /** @param {number} left */
+  const spared = (left) => (left > 0 ? `${count(left, "call")} had news, and stayed as before. ` : "");
+  /** @param {number} undo */
+  const takeBack = async (undo) => {
+    const { changed = 0, left = 0 } = (await post({ undo })).outcome ?? {};
+    toast(`Undone for ${count(changed, "call")}. ${spared(left)}`);
+  };
+  /**
    * @param {Call["state"]} state
-   * @param {{note?: string, sender?: boolean}} [more]
+   * @param {{note?: string, sender?: boolean, seen_all?: number}} [more]
    */
   const set = async (state, more) => {
-    // Opening a scene needs no knowledge of it.
-    await board.hub.post("/v1/calls/" + c.id, { state, by: author(board), seen: state === "open" ? 0 : c.version, ...more }).finally(() => board.show());
-    toast(`${more?.sender ? "This sender's calls are" : `${c.id} is`} ${state}. `, state !== c.state && button("Undo", () => decide(board, "Undo", () => set(c.state, { sender: more?.sender }))));
+    const { changed = 0, left = 0, undo = 0 } = (await post({ state, seen: c.version, ...more })).outcome ?? {};
+    toast(more?.sender ? `${count(changed, "call")} ${state}. ${spared(left)}` : `${c.id} is ${state}. `, changed > 0 && button("Undo", () => decide(board, "Undo", () => takeBack(undo))));
   };
-  const warning = c.reporters > 1 ? `This closes the calls of all ${count(c.reporters, "sender")}. If one is another household, help them first.` : undefined;
   /**
    * @param {string} label
-   * @param {boolean} sender
+   * @param {import("./rule.js").Subject} subject
+   * @param {{sender: boolean, seen_all?: number}} [more]
    */
-  const closing = (label, sender) => button(label, () =>
-    ask(board, { label, effect: "It leaves the list until somebody calls again, or it is reopened.", fields: ["note?"] }, { title: sender ? c.reporter : c.id, warning }, ({ note }) => set("closed", { note, sender })));
+  const askToClose = (label, subject, more) =>
+    ask(board, { label, effect: "It leaves the list until somebody calls again, or it is reopened.", fields: ["note?"] }, subject, ({ note }) => set("closed", { note, ...more }));
+  const warning = c.reporters > 1 ? `This closes the calls of all ${count(c.reporters, "sender")}. If one is another household, help them first.` : undefined;
+  const askToCloseAll = async () => {
+    /** @type {Call} */
+    const { sender_calls: all } = await board.hub.get("/v1/calls/" + c.id);
+    const covered = `This closes ${count(all?.not_closed ?? 1, "call")}. Each may be another household, for whom one person has called.`;
+    askToClose("Close all of this sender's", { title: c.reporter, warning: covered }, { sender: true, seen_all: all?.seen_all });
+  };
   return [
     c.state === "open" && Object.assign(button("Acknowledge", () => decide(board, "Acknowledge", () => set("acknowledged"))), { className: "primary" }),
-    c.state !== "closed" && closing("Close", false),
+    c.state !== "closed" && button("Close", () => askToClose("Close", { title: c.id, warning })),
     c.state !== "open" && button("Reopen", () => decide(board, "Reopen", () => set("open"))),
-    c.flood && c.state !== "closed" && c.reporters === 1 && closing("Close all of this sender's", true),
+    c.flood && c.state !== "closed" && c.reporters === 1 && button("Close all of this sender's", () => askToCloseAll().catch((error) => toast(messageOf(error)))),
     c.flood && !!c.reporter && ruleButton(board, { action: "mute", reporter: c.reporter }, { title: c.reporter }),
   ];
 }
