@@ -153,7 +153,7 @@ func (q *queue) add(c *call.Call, muted bool, notBefore int, now time.Time) *ite
 	}
 	it.turn = max(it.turn, notBefore)
 	if earlier := q.last[cmp.Or(sender, c.Corrects)]; earlier != nil {
-		if earlier.fold != nil && !(folds && earlier.fold.topic == t.key()) {
+		if earlier.fold != nil && (!folds || earlier.fold.topic != t.key()) {
 			q.release(earlier)
 		}
 		it.turn = max(it.turn, earlier.turn)

@@ -200,10 +200,7 @@ func (r *Register) startAfresh() error {
 	defer r.swapping.Unlock()
 	r.blank.Store(true)
 	_ = r.db.Close() // it is thrown away
-	select {
-	case <-r.damage:
-	default:
-	}
+	r.damage = make(chan error, 1) // what readers have met was in that one
 	err := os.RemoveAll(r.path)
 	if err == nil {
 		err = r.open()
