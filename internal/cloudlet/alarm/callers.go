@@ -21,9 +21,38 @@ const (
 	longestCut = 24 * time.Hour
 )
 
+const mostPleas = 8
+
+// plea is what it takes to tell whether a message ends a call.
+type plea struct {
+	trouble feature.Trouble
+	places  []*feature.Phrase
+}
+
+func callerOfOne(got *reading) caller {
+	return caller{kinds: got.Kinds, pleas: []plea{{got.Trouble(), got.Phrases}}, first: got.Seq, last: got.Received}
+}
+
+// endedBy reports whether a message plainly ends every one of a device's calls that it may be about.
+func (c *caller) endedBy(got *reading) bool {
+	ended := false
+	for _, p := range c.pleas {
+		if got.Elsewhere(&feature.Features{Phrases: p.places}) {
+			continue
+		}
+		if !got.Ends(p.trouble) {
+			return false
+		}
+		ended = true
+	}
+	return ended && len(c.pleas) <= mostPleas
+}
+
 // caller is a device that has called.
 type caller struct {
 	kinds feature.KindSet
+	// pleas are its different calls. Past mostPleas it is a desk or a flood, and no message ends them.
+	pleas []plea
 	// first is the seq of its first call, and last the time of its last.
 	first uint64
 	last  time.Time
@@ -49,6 +78,10 @@ func (c *callers) note(got *reading) {
 	}
 	if got.Received.After(known.last) {
 		known.last = got.Received
+	}
+	same := func(p plea) bool { return p.trouble == got.Trouble() && slices.Equal(p.places, got.Phrases) }
+	if len(known.pleas) <= mostPleas && !slices.ContainsFunc(known.pleas, same) {
+		known.pleas = append(known.pleas, plea{got.Trouble(), got.Phrases})
 	}
 	known.kinds |= got.Kinds
 	c.byKey[sender] = known

@@ -42,7 +42,7 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 		w.says = call.Danger
 		return w, nil
 	case replaced.call != nil:
-		return r.wordOnCall(w, got, replaced.call.Kinds, true), nil
+		return r.wordOnCall(w, got, callerOfOne(replaced.call), true), nil
 	}
 	known, called, err := a.callerOf(r, got)
 	if err != nil || !called {
@@ -52,28 +52,24 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	if takesBackOther {
 		return nil, nil
 	}
-	return r.wordOnCall(w, got, known.kinds, false), nil
+	return r.wordOnCall(w, got, known, false), nil
 }
 
-// wordOnCall completes the word of a report that is no call itself, and follows or corrects calls of some kinds.
-func (r reader) wordOnCall(w *word, got *reading, kinds feature.KindSet, corrects bool) *word {
+// wordOnCall completes the word of a report that is no call itself, and follows or corrects a device's calls.
+func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *word {
 	trouble := r.trouble(got)
 	switch {
 	case got.Report.Withdraws:
 		w.says = call.TakenBack
-	case r.endsDanger(got, kinds):
+	case known.endedBy(got):
 		w.says = call.AllClear
-	case corrects && got.Stance == feature.Happening && trouble != 0 && trouble&kinds == 0:
+	case corrects && got.Stance == feature.Happening && trouble != 0 && trouble&known.kinds == 0:
 		w.says = call.Corrected
 	case !corrects:
 		// "A tree is down at 14 Elm Street" does not say where its sender is trapped.
-		w.aside = trouble&^kinds != 0
+		w.aside = trouble&^known.kinds != 0
 	}
 	return w
-}
-
-func (r reader) endsDanger(got *reading, kinds feature.KindSet) bool {
-	return got.Stance == feature.Disputing && got.Kinds&(kinds|r.kindsOfSafety()) != 0
 }
 
 // trouble returns the hazards that a report plainly tells of outside its names: "18 Example Lane" is no blocked road.

@@ -199,7 +199,7 @@ func (r *Register) startAfresh() error {
 	r.swapping.Lock()
 	defer r.swapping.Unlock()
 	r.blank.Store(true)
-	_ = r.db.Close() // it is thrown away
+	_ = r.db.Close()               // it is thrown away
 	r.damage = make(chan error, 1) // what readers have met was in that one
 	err := os.RemoveAll(r.path)
 	if err == nil {
