@@ -129,7 +129,7 @@ func (r *run) earlier(orders []catalog.Order) (reporters uint64) {
 	for _, o := range slices.CompactFunc(slices.SortedFunc(slices.Values(orders), catalog.BySeq), func(a, b catalog.Order) bool { return a.Seq == b.Seq }) {
 		if _, inWindow := recent[o.Seq]; inWindow {
 			closing := r.State.Closings[o.Seq]
-			reporters += max(closing.Earlier, uint64(closing.People.size()))
+			reporters += max(closing.Earlier, closing.People.size())
 		}
 	}
 	return reporters

@@ -15,7 +15,20 @@ type people []byte
 
 const mostPeople = 256
 
-func (p people) size() int { return len(p) / 4 }
+// highest returns the hash above which nothing is known of any device, so that those below stand for them.
+func (p people) highest() uint32 {
+	if len(p) < 4*mostPeople {
+		return math.MaxUint32
+	}
+	return binary.BigEndian.Uint32(p[len(p)-4:])
+}
+
+// scaled returns how many of all devices some that are at most the highest stand for.
+func (p people) scaled(n uint64) uint64 {
+	return n * (math.MaxUint32 << 8 / max(uint64(p.highest()), 1)) >> 8
+}
+
+func (p people) size() uint64 { return p.scaled(uint64(len(p) / 4)) }
 
 func (p people) devices() (devices []uint32) {
 	for hash := range slices.Chunk(p, 4) {
@@ -92,14 +105,9 @@ func (r *run) newPeople(e Scored) (fresh tally.Sum, repeaters uint64, _ error) {
 	if len(earlier) == 0 {
 		return e.Sum, 0, nil
 	}
-	// Nothing is known of the devices above the highest that was kept, so those below stand for them.
-	highest := uint32(math.MaxUint32)
-	if len(earlier) == mostPeople {
-		highest = earlier[mostPeople-1]
-	}
 	newest := map[uint32]tally.Drawn{}
 	err := r.closedVotes(tally.Final, func(d tally.Drawn, event int, closed bool) {
-		if event == e.Index && !closed && d.Device() <= highest {
+		if event == e.Index && !closed && d.Device() <= known.highest() {
 			newest[d.Device()] = d
 		}
 	})
@@ -114,6 +122,6 @@ func (r *run) newPeople(e Scored) (fresh tally.Sum, repeaters uint64, _ error) {
 	if repeaters == 0 {
 		return e.Sum, 0, err
 	}
-	times := math.MaxUint32 << 8 / max(uint64(highest), 1)
-	return tally.Sum{Score: min(fresh.Score*times>>8, e.Score), Reporters: min(fresh.Reporters*times>>16, e.Reporters)}, repeaters * times >> 16, err
+	fresh = tally.Sum{Score: min(known.scaled(fresh.Score), e.Score), Reporters: min(known.scaled(fresh.Reporters)>>8, e.Reporters)}
+	return fresh, known.scaled(repeaters) >> 8, err
 }

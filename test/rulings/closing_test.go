@@ -153,3 +153,17 @@ func TestUndoingASplitKeepsAPartsClosing(t *testing.T) {
 		s.next().want(parted)
 	}
 }
+
+func TestAnOutageLiftsNoMarkFalse(t *testing.T) {
+	for _, people := range []int{30, 2000} {
+		s, hoax := newStory(t, 12), school
+		hoax.at = 1
+		s.tell(hoax.named("first", 3)).next()
+		s.tell(hoax.named("more", people)).rule(rules.MarkFalse, "E-1")
+		s.next().want(rows{})
+		s.cut["p1"] = true
+		s.tell(school.named("new", people/2)).next().want(rows{})
+		s.cut["p1"] = false
+		s.next().want(rows{})
+	}
+}

@@ -62,9 +62,9 @@ func newStory(t tester, window int) *story {
 // Windows implements central.Reports.
 func (s *story) Windows(reader *tally.Reader, producers []ranking.StepProducer) (windows []*tally.Window, _ error) {
 	for _, p := range producers {
-		w := &tally.Window{Cuts: p.Cuts}
+		w := &tally.Window{Site: reader.Rules.Site(p.ID), Cuts: p.Cuts}
 		for seq := tally.Start(p.Cuts) + 1; seq <= p.Cut; seq++ {
-			if vote, counts := reader.Vote(p.ID, nil, seq, &s.logs[p.ID][seq-1].Report); counts {
+			if vote, counts := reader.Vote(p.ID, w.Site, seq, &s.logs[p.ID][seq-1].Report); counts {
 				w.Votes = append(w.Votes, vote)
 			}
 		}

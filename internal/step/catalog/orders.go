@@ -123,15 +123,24 @@ func (v Overlay) ruled(id ID) (e Event, title string) {
 			e.Absorb(found)
 		}
 	}
+	// A part's title is the whole's only if it was given after the last merge.
+	var partsTitle string
 	for _, o := range v.catalog.Orders {
 		if v.Shown(o.Events[0]) != id {
 			continue
 		}
-		if e.Names = withNames(e.Names, o.Names); o.Action == rules.Rename {
-			title = o.Title
+		e.Names = withNames(e.Names, o.Names)
+		switch {
+		case o.Joins():
+			partsTitle = ""
+		case o.Action != rules.Rename:
+		case v.catalog.Heir(o.Events[0]) == id:
+			title, partsTitle = o.Title, ""
+		default:
+			partsTitle = o.Title
 		}
 	}
-	return e, title
+	return e, cmp.Or(partsTitle, title)
 }
 
 // Aliased returns e with the names that rulings gave it.

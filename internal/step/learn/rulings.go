@@ -130,7 +130,7 @@ func (d *draft) apply(r rules.Ruling, cause ranking.Change) error {
 		}
 		d.announce(as(ranking.Split, cause), ids, o.Events)
 	case rules.Rename:
-		o.Title = r.Name
+		o.Events, o.Title = named, r.Name
 	case rules.AddAlias:
 		if o.Names = d.namesIn(r.Aliases...); len(o.Names) == 0 {
 			return errors.New("the aliases hold no word that could be a name")

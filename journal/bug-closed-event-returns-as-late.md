@@ -1,0 +1,15 @@
+# An event that was closed while its cloudlet was away returned as late
+
+**Found by.** The model tester `board`.
+
+**How it showed.** The revisions of epochs before the ruling announced it as late, and the board showed it above the live ranking.
+
+**Cause.** A closing cleared only the announcements that its author had seen.
+
+**Fix.** It also clears those of epochs that ended before it, whose reports it closed.
+
+**Test.** `ledger.TestLateReportsThatARulingClosedAreNoOpenLateEvent`.
+
+**Cost.** Nothing measurable.
+
+**Tried and failed.** Nothing.
