@@ -19,6 +19,8 @@ type Fix struct {
 	// Swapped is true if the numbers had to be exchanged, or given another sign,
 	// to be on earth or within reach.
 	Swapped bool
+	// View is true for the middle of a map's view, which marks nothing.
+	View bool
 	// period, unless zero, is how often a short plus code repeats, in units of a Point.
 	period int32
 }
@@ -27,29 +29,34 @@ type Fix struct {
 // it was read from a phone or picked on a map.
 const finestM = 30
 
-// Find returns the first position in free text. near is where the text was
+// Find returns the first position in free text, or else the middle of the first map. near is where the text was
 // received, or nil. It completes a short code, and vouches for numbers that
 // could otherwise be prices or measurements.
 func Find(text string, near *geo.Point) (Fix, bool) {
 	if !mayHold(text) {
 		return Fix{}, false
 	}
+	var view Fix
 	for i := 0; i < len(text); i++ {
 		if i > 0 && isAlphanumeric(text[i-1]) || text[i] == ' ' {
 			continue
 		}
 		c := cursor{text, i}
 		if link := c.link(); link != "" {
-			if fix, ok := inLink(link, near); ok {
-				fix.From, fix.To = i, c.i
+			fix, ok := inLink(link, near)
+			fix.From, fix.To = i, c.i
+			if ok && !fix.View {
 				return fix, true
+			}
+			if ok && !view.View {
+				view = fix
 			}
 			i = c.i
 		} else if fix, ok := at(text, i, near); ok {
 			return fix, true
 		}
 	}
-	return Fix{}, false
+	return view, view.View
 }
 
 // mayHold is false for most texts: a position has four digits at least, or is a plus code.
@@ -75,10 +82,13 @@ func at(text string, i int, near *geo.Point) (Fix, bool) {
 }
 
 // Parse reads a field that is meant to hold a position, so that any two numbers
-// will do. It also takes "POINT (lon lat)" and "lat lon altitude accuracy".
+// will do. It also takes well-known text, such as "POINT (lon lat)", and "lat lon altitude accuracy".
 func Parse(field string, near *geo.Point) (Fix, bool) {
 	c := cursor{text: field}
 	c.skip(" \t\"'([{")
+	if c.opensShape() {
+		return c.shape()
+	}
 	lonFirst := c.take("srid=4326;point", "point z", "point")
 	c.skip(" (")
 	p, ok := c.pair()

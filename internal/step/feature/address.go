@@ -62,6 +62,12 @@ func (r *reading) inAddress(h hit) bool {
 	return slices.ContainsFunc(r.addresses, func(a address) bool { return a.from <= h.from && h.to <= a.to })
 }
 
+// inHouse reports whether token i is part of a house's address.
+func (r *reading) inHouse(i int) bool {
+	n, _ := slices.BinarySearchFunc(r.addresses, i, func(a address, i int) int { return a.to - 1 - i })
+	return n < len(r.addresses) && r.addresses[n].from <= i && r.addresses[n].house >= 0
+}
+
 // placedAt reports whether the words before token i say that a place follows.
 func (r *reading) placedAt(i int) bool {
 	before := r.before(i)
@@ -107,6 +113,9 @@ func (r *reading) numberFirst(i int, placed bool) (a address, ok bool) {
 	if len(t.raw) > maxHouseDigits || t.gap == joined && before != nobody || before.own.class == number && len(t.raw) == maxLooseDigits ||
 		before.class == facility && (before.streetSort() == "route" || before.leads() || r.before(i-1).class == stop && len(t.raw) < 3) {
 		return a, false
+	}
+	if s, ok := r.routeCode(i + 1); ok {
+		return address{from: i, to: r.unitEnd(s.to), house: i, street: s}, placed || len(t.raw) > 2
 	}
 	start := i + 1
 	for start < i+3 && r.next(start).class == link && r.next(start).own.text != "y" && r.next(start).own.text != "con" && r.next(start).own.text != "and" {
@@ -190,12 +199,13 @@ func (r *reading) numberLast(s street) (a address, ok bool) {
 	if t == nobody || !isDigit(t.raw[0]) || t.own.class != number && (!signed || strings.Trim(t.raw, digits+"-") != "") || len(t.raw) > maxHouseDigits {
 		return a, false
 	}
-	after := r.next(i + 1)
+	end := r.readSide(&s, i+1)
+	after := r.next(end)
 	counts := after.as.sense.roles&counted != 0 && after.class != link && !slices.Contains(unitWords, after.own.text) || after.own.class == number
 	sortFirst := s.sort != "" && r.tokens[s.from].opensStreet()
 	ok = sortFirst && (signed || !counts && (t.gap <= space && after.class != unknown || after == nobody || after.proper)) ||
 		s.sort == "" && signed && r.tokens[s.nameFrom].shape == title && r.placedAt(s.from) && r.tokens[s.nameTo-1].class != facility
-	return address{from: s.from, to: r.unitEnd(i + 1), house: i, street: s}, ok
+	return address{from: s.from, to: r.unitEnd(end), house: i, street: s}, ok
 }
 
 // unitEnd returns the end of "apt 2" or "#4B", if that starts at token i. All flats are one house.
@@ -230,6 +240,10 @@ func (r *reading) spellAddress(a address) []byte {
 				text = append(text, ' ')
 			}
 			initial, size := utf8.DecodeRuneInString(t.raw)
+			if a.street.coded && i == a.street.from {
+				text = append(text, strings.ToUpper(t.raw)...)
+				continue
+			}
 			if t.class != link {
 				initial = unicode.ToUpper(initial)
 			}
@@ -244,6 +258,9 @@ func (r *reading) spellAddress(a address) []byte {
 	case r.tokens[s.from].opensStreet():
 		add(s.from, s.to)
 		text = append(append(text, " #"...), r.tokens[a.house].raw...)
+		if s.sided {
+			add(a.house+1, a.house+2)
+		}
 	case a.house < s.from && r.tokens[a.house+1].class == link:
 		add(a.house, s.to)
 	default:

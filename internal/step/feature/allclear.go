@@ -18,7 +18,8 @@ func (r *reading) readEnding(inText int, guess KindSet) (over Ending, goesOn Kin
 	var whole statement
 	for _, s := range all {
 		whole.about.add(s.about)
-		whole.cues, whole.nouns, whole.detailed = whole.cues|s.cues, whole.nouns|s.nouns, whole.detailed || s.detailed
+		whole.cues, whole.nouns = whole.cues|s.cues, whole.nouns|s.nouns
+		whole.detailed, whole.strange = whole.detailed || s.detailed, whole.strange || s.strange
 	}
 	for i := range all {
 		s := &all[i]
@@ -33,6 +34,8 @@ func (r *reading) readEnding(inText int, guess KindSet) (over Ending, goesOn Kin
 		worst = max(worst, doubted)
 	}
 	switch {
+	case whole.has(cueMisleading) && whole.has(cueBad) && !whole.has(goodNews|cueNot|cueNone|cueCannot|cueHarm) && !whole.strange:
+		return Ending{}, guess // no word of it denies or ends anything
 	case worst == worrying, r.tokens[inText-1].asks:
 		return Ending{}, goesOn
 	case worst == unclear && k.sweeping(over.Kinds):

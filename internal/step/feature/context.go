@@ -211,6 +211,8 @@ func (r *reading) inName(i int) certainty {
 		if t.class == telling && t.as.sense.roles == 0 && !looksLikeVerb(t.own.text) && before.as.sense.roles&near != 0 && r.endsName(i+1) {
 			return perhaps
 		}
+	case r.inSiteName(i) && t.class != telling && t.as.sense.roles == 0:
+		return surely // "Fire at Safe Harbor School"
 	case t.headline && before.as.sense.roles&near == 0:
 	case t.class == plain && t.as.sense.onlyHints() && (t.nickname() && before.class == link || after.proper && after.class != stop && t.initial):
 		return surely // "en la Culebra", "Gator Row"
@@ -230,6 +232,24 @@ func (r *reading) inName(i int) certainty {
 		return perhaps // "Flooded Street", "calle Fuego", "Sarah Flood"
 	}
 	return unlikely
+}
+
+// inSiteName reports whether token i stands between a word such as "at" and a facility, in a short run of one case.
+func (r *reading) inSiteName(i int) bool {
+	const maxWords = 3
+	shape := r.tokens[i].shape
+	inRun := func(t *token) bool {
+		return t != nobody && t.shape == shape && t.class != link && t.as.sense.roles&(near|filler|negation) == 0
+	}
+	from, to := i, i+1
+	for i-from < maxWords && inRun(r.before(from)) {
+		from--
+	}
+	for to-from < maxWords && inRun(r.after(to-1)) && r.tokens[to].class != facility {
+		to++
+	}
+	closing := r.after(to - 1)
+	return inRun(&r.tokens[i]) && inRun(closing) && closing.class == facility && !closing.leads() && r.before(from).as.sense.roles&near != 0
 }
 
 // onlyHints reports whether a word at most suggests a kind, and so is as likely to be a nickname.

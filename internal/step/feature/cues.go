@@ -29,32 +29,33 @@ const (
 	cueUntrue                   // "rumor"
 	cueMistaken                 // "wrong", which may be of a detail
 
-	cueNot    // negates a verb
-	cueNone   // "no", "nobody"
-	cueCannot // "cannot"
-	cueDry    // "dry", which is also cueDown
-	cueNeed   // "need", which is also cueWant
-	cueHarm   // "damage", "wrong", "happened": denied, it says that all is intact
-	cueHaven  // "shelter", as where somebody is
-	cueTaken  // "took", "made it"
-	cueCrew   // "firefighters": that they came ends nothing
-	cueTrue   // "true"
-	cueBad    // tells of trouble
-	cueWant   // "need", "help"
-	cueWorse  // "rising", "hurry": no good news outweighs it
-	cueHeight // "neck", "roof"
-	cuePart   // "wall", "generator": that it is fine says nothing of the whole
-	cueStill  // "still", "yet"
-	cueNow    // "now", "again"
-	cuePast   // "was"
-	cueHedge  // "will", "they say", "almost", "the other"
-	cueAll    // "everyone", "everything"
-	cueTheirs // "his", before somebody else
-	cueBut    // starts a clause
-	cueAnd    // may start one
-	cuePlace  // "at", before a place that is no subject
-	cueVerb   // "is", which ends such a place
-	cueIdle   // says nothing of what is over
+	cueNot        // negates a verb
+	cueNone       // "no", "nobody"
+	cueCannot     // "cannot"
+	cueDry        // "dry", which is also cueDown
+	cueNeed       // "need", which is also cueWant
+	cueHarm       // "damage", "wrong", "happened": denied, it says that all is intact
+	cueHaven      // "shelter", as where somebody is
+	cueTaken      // "took", "made it"
+	cueCrew       // "firefighters": that they came ends nothing
+	cueTrue       // "true"
+	cueBad        // tells of trouble
+	cueWant       // "need", "help"
+	cueWorse      // "rising", "hurry": no good news outweighs it
+	cueHeight     // "neck", "roof"
+	cuePart       // "wall", "generator": that it is fine says nothing of the whole
+	cueStill      // "still", "yet"
+	cueNow        // "now", "again"
+	cuePast       // "was"
+	cueHedge      // "will", "they say", "almost", "the other"
+	cueMisleading // "heard", or good news inside a name, which the model may take for a denial
+	cueAll        // "everyone", "everything"
+	cueTheirs     // "his", before somebody else
+	cueBut        // starts a clause
+	cueAnd        // may start one
+	cuePlace      // "at", before a place that is no subject
+	cueVerb       // "is", which ends such a place
+	cueIdle       // says nothing of what is over
 
 	goodNews = cueMistaken<<1 - 1
 )
@@ -92,8 +93,9 @@ var (
 		cueNow:                "anymore longer more mas ya",
 		cueHedge: "correction correccion soon tomorrow manana almost nearly casi partly partially mostly little bit poco inch inches slightly other others else rest next " +
 			"otro otra otros otras demas some only solo one uno half far thought think creo maybe momento until hasta trying supposed",
-		cueAll:    "both",
-		cueTheirs: "his their su sus",
+		cueHedge | cueMisleading: "heard escuche oi",
+		cueAll:                   "both",
+		cueTheirs:                "his their su sus",
 		cueIdle: "sorry perdon disculpen disculpe god dios much alarm alarma news report message post text earlier previous last reporte mensaje anterior noticia " +
 			"info update put went make take given gave turned turns checked fully here aqui se lo le les nuevo today tonight morning hoy ago " +
 			"company coast team walked alive vida service servicio situation situacion great well danger peligro emergency emergencia",

@@ -100,7 +100,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	r.addBox(box)
 
 	r.readContext()
-	if written.PrecisionM > 0 && !written.Short() {
+	if written.PrecisionM > 0 && !written.Short() && !written.View {
 		r.findPlaces(spot{at: written.At, precisionM: written.PrecisionM}, where.Site)
 	} else {
 		r.findPlaces(where.spotOf(rep.Location, nil), where.Site)
@@ -118,9 +118,12 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	if r.LivesAtStake(&f) {
 		f.People = r.peopleAtStake(&f, inText)
 	}
+	if f.Stance == Happening {
+		r.putSceneFirst(told, inText)
+	}
 	f.Phrases = r.readPhrases(told, inText)
-	f.setHousesApart()
 	r.locate(&f, rep, where, written)
+	f.setHousesApart()
 	f.PhotoOnly = f.PhotoOnly && len(f.Phrases) == 0
 	return f
 }

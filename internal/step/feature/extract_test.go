@@ -197,7 +197,7 @@ func FuzzExtract(f *testing.F) {
 		r := &report.Report{Text: text, Tags: []string{tag}, Location: &report.Location{Lat: lat, Lon: lon, AccuracyM: accuracy}}
 		checkRoundTrip(t, sender, receiver, r, &shelter)
 		checkRoundTrip(t, sender, receiver, &report.Report{Text: tag, Place: text}, nil)
-		checkRoundTrip(t, sender, receiver, &report.Report{Text: "fire", Landmark: &report.Landmark{Name: text, Lat: lat, Lon: lon}}, &shelter)
+		checkRoundTrip(t, sender, receiver, &report.Report{Text: "fire", Danger: len(tag)%2 == 0, Landmark: &report.Landmark{Name: text, Lat: lat, Lon: lon}}, &shelter)
 		sender.Phrase(text)
 	})
 }

@@ -46,6 +46,9 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 			v.Trouble = v.Trouble || !v.Dispute && !strings.Contains(text, "?") && v.Scores[trained.Trouble] > -ownDoubt
 		}
 	}
+	if !v.Danger && !v.Dispute && r.direWithoutPlaces(inText) {
+		v.Trouble, v.Danger = true, true
+	}
 	switch {
 	case v.Trouble:
 		f.Danger = v.Danger

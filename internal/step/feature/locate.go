@@ -17,8 +17,9 @@ import (
 //  3. the phone's pin, if that is good and can be the scene
 //  4. a listed place that it names
 //  5. where its photo was taken, or a pin that had to be mended
-//  6. the form's landmark, unless it names some other place
-//  7. "here" in the text, unless it names some other place
+//  6. the form's landmark
+//  7. the middle of a map that it links to
+//  8. "here" in the text, unless it names some other place
 //
 // One of these that is coarse yields to a finer one that lies inside it.
 
@@ -124,24 +125,25 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 	if !weak.usable() && pin.doubt == position.Swapped {
 		weak = pin
 	}
+	near := landmarkSpot(rep.Landmark)
 	switch {
-	case typed.usable() && (!good || !typed.yieldsTo(pin)):
+	case typed.usable() && !written.View && (!good || !typed.yieldsTo(pin)):
 		f.mean(typed)
 	case rep.Here && where.Site != nil:
 		f.mean(spot{at: *where.Site, precisionM: defaultAccuracyM})
 	case good && !named.usable() && !pin.yieldsTo(photo):
 		f.place(Pin, pin)
-		if near := landmarkSpot(rep.Landmark); pin.yieldsTo(near) && !r.namesOtherPlace(f, rep.Landmark) {
-			r.placeNear(f, rep.Landmark)
+		if pin.yieldsTo(near) {
+			r.placeByLandmark(f, rep.Landmark)
 		}
 	case weak.usable() && (!named.usable() || weak.precisionM < named.precisionM && named.at.Distance(weak.at) <= int64(coarser*named.precisionM)):
 		f.place(Pin, weak)
-	case named.usable():
+	case named.usable() && !named.yieldsTo(near) && !named.yieldsTo(typed):
 		f.place(Gazetteer, named)
-	case landmarkSpot(rep.Landmark).usable() && !r.namesOtherPlace(f, rep.Landmark):
-		r.placeNear(f, rep.Landmark)
-	case landmarkSpot(rep.Landmark).usable() && len(r.addresses) > 0 && len(r.hits) == 0:
-		f.place(Gazetteer, landmarkSpot(rep.Landmark)) // the address says which house, and the landmark about where
+	case near.usable() && (!named.usable() || named.yieldsTo(near)):
+		r.placeByLandmark(f, rep.Landmark)
+	case typed.usable():
+		f.mean(typed)
 	case where.Site != nil:
 		r.placeAtSite(f, *where.Site, pin)
 	}
@@ -230,6 +232,16 @@ func landmarkSpot(l *report.Landmark) spot {
 		return spot{}
 	}
 	return spot{at: geo.FromDegrees(l.Lat, l.Lon), precisionM: nearM}
+}
+
+// placeByLandmark places a report by the form's landmark. If it names a place of its own, such as a
+// house or a street, that says which place it is, and the landmark only about where.
+func (r *reading) placeByLandmark(f *Features, l *report.Landmark) {
+	if r.namesOtherPlace(f, l) {
+		f.place(Gazetteer, landmarkSpot(l))
+	} else {
+		r.placeNear(f, l)
+	}
 }
 
 // placeNear puts a report at the form's landmark. One with no kind does not take

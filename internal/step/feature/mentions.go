@@ -44,6 +44,8 @@ func (r *reading) findMentions() {
 		}
 		// "at the mall and bridge is down" has left the place behind.
 		m.located = i == nearUntil || inPlace && t.class == facility && (r.before(i).class != link || r.after(i).inName())
+		// The avenue in an address says nothing of roads.
+		m.located = m.located || t.class == facility && r.inHouse(i)
 		if next = m.to; m.roles&near != 0 {
 			inPlace, nearUntil = true, m.to
 		}

@@ -160,6 +160,9 @@ func continuesWord(before string, r rune, rest string) bool {
 // that text starts with, or 0. Its first word has n bytes.
 func addressLength(text string, n int) int {
 	rest := text[n:]
+	if n == 0 && strings.HasPrefix(text, "///") { // three words of what3words
+		return len(text) - len(strings.TrimLeftFunc(text, func(r rune) bool { return !unicode.IsSpace(r) }))
+	}
 	if rest == "" || rest[0] == ' ' {
 		return 0
 	}

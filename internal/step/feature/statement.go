@@ -51,14 +51,15 @@ var (
 	clitics = []string{"lo", "la", "los", "las"}
 )
 
+// maxStatement is the most words of a statement.
+const maxStatement = 64
+
 // statements splits the text at its pauses, at "but", and at an "and" that has a statement on each side.
 func (r *reading) statements(inText int) (all []statement) {
 	cues := r.cues(inText)
 	tells := func(c cue) bool { return c&(goodNews|cueBad|cueWant|cueWorse|cueNot|cueNone|cueCannot) != 0 }
 	for from, to := 0, 0; from < inText; from = to {
-		for to = from + 1; to < inText && r.tokens[to].gap < comma && cues[to] != cueBut; {
-			to++
-		}
+		to = r.clauseEnd(from, min(from+maxStatement, inText))
 		for i := from + 1; i < to; i++ {
 			if cues[i] == cueAnd && slices.ContainsFunc(cues[from:i], tells) && slices.ContainsFunc(cues[i:to], tells) {
 				to = i
@@ -71,7 +72,7 @@ func (r *reading) statements(inText int) (all []statement) {
 
 // isName is true of a word in a name. The lexicon's neutral phrases, such as "power back", are none.
 func (t *token) isName() bool {
-	return t.listed || t.proper && t.name != unlikely || t.shape == title && t.class == unknown && cueOf(t.own.text) == 0 && t.own.sense == sense{}
+	return t.listed || t.shape == title && !t.initial && t.name != unlikely || t.shape == title && t.class == unknown && cueOf(t.own.text) == 0 && t.own.sense == sense{}
 }
 
 // cues returns the cue of each token.
@@ -80,7 +81,10 @@ func (r *reading) cues(inText int) []cue {
 	for i := range cues {
 		t, before, after := &r.tokens[i], r.before(i).own.text, r.after(i).own.text
 		switch text := t.spelling().text; {
-		case t.isName():
+		case t.isName(), t.class != telling && r.inSiteName(i):
+			if cueOf(text)&goodNews != 0 {
+				cues[i] = cueMisleading
+			}
 		case text == "never" && after == "mind", text == "under" && after == "control", text == "bajo" && after == "control", text == "one" && before == "no",
 			text == "bad" && after == "info":
 			cues[i] = cueIdle
@@ -112,7 +116,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	for i := from; i < to; i++ {
 		t, c := &r.tokens[i], cues[i]
 		text := t.spelling().text
-		if located && c == cueHedge {
+		if located && c&cueHedge != 0 {
 			continue // "at the other shelter"
 		}
 		s.cues |= c

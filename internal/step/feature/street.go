@@ -11,6 +11,8 @@ type street struct {
 	from, to, nameFrom, nameTo int
 	// sort is "avenue" or the like, and direction "n", "se" and so on. Either may be empty.
 	sort, direction string
+	// coded is true of a route such as "LA-23", and sided if the direction follows the house's number.
+	coded, sided bool
 }
 
 // streetSorts are the lexicon's facilities that have house numbers, and otherSorts
@@ -27,6 +29,8 @@ var (
 	leadingSorts = strings.Fields("calle cll cl jiron avenida avda camino bulevar callejon pasaje psje andador paseo sendero ruta carretera ctra carr " +
 		"autovia autopista calzada calz carrera cra cr kr diagonal transversal privada cerrada rue ri ruelle impasse chemin wout")
 	eitherSorts = strings.Fields("av ave blvd plaza")
+	// notRoutes stand between two numbers for other reasons.
+	notRoutes = strings.Fields("am pm to or of a o y de al no")
 	// roadKeepers number their roads.
 	roadKeepers = strings.Fields("county parish state farm ranch us")
 	directions  = map[string]string{
@@ -156,6 +160,30 @@ func (r *reading) readDirection(s *street) {
 		s.direction = d
 		s.to++
 	}
+}
+
+// readSide reads the direction at token i that follows the number in "Av. Juárez 120 Oriente", and returns its end.
+func (r *reading) readSide(s *street, i int) int {
+	side := street{to: i, direction: s.direction}
+	r.readDirection(&side)
+	if side.direction == "" && r.next(i).own.text == "pte" { // elsewhere it is a bridge
+		side.direction, side.to = directions["poniente"], i+1
+	}
+	s.direction, s.sided = side.direction, side.to > i
+	return side.to
+}
+
+// routeCode reads a route that goes by letters and a number at token i: "LA-23", "FM 1960".
+func (r *reading) routeCode(i int) (street, bool) {
+	code, num := r.next(i), r.next(i+1)
+	if code == nobody || len(code.raw) > maxAbbreviation || !isLetter(code.raw[0]) || num.own.class != number || len(num.raw) > maxLooseDigits {
+		return street{}, false
+	}
+	otherWord := directions[code.own.text] != "" || code.streetSort() != "" || code.as.sense.roles&(counted|near) != 0 ||
+		slices.Contains(notRoutes, code.own.text) || slices.Contains(unitWords, code.own.text)
+	after := r.next(i + 2)
+	ok := !otherWord && (code.shape == caseless || num.gap == joined) && after.as.sense.roles&counted == 0 && after.streetSort() == ""
+	return street{from: i, to: i + 2, nameFrom: i + 1, nameTo: i + 2, sort: "route", coded: true}, ok
 }
 
 // namesStreet reports whether t may be a word of a street's name.

@@ -5,14 +5,15 @@ import (
 
 	"crest/internal/model/geo"
 	"crest/internal/model/position"
+	"crest/internal/model/report"
 	trained "crest/internal/step/sense"
 )
 
-// Only so much of a report is read, so that none can take long.
+// All of a valid report's text and tags is read. A file may hold longer ones, and none may take long.
 const (
-	maxTextBytes = 4096
-	maxTagBytes  = 256
-	maxTags      = 32
+	maxTextBytes = report.MaxTextBytes
+	maxTagBytes  = report.MaxTagBytes
+	maxTags      = report.MaxTags
 )
 
 // token is a word in its context.

@@ -154,7 +154,7 @@ func (m *Model) Read(t *Text) Verdict {
 	if t.plain {
 		trouble += plainCredit
 	}
-	call := m.buriedCall(t) && (trouble > troubleBar || v.Scores[Dispute] <= 0)
+	call := m.buriedCall(t)
 	v.Trouble = v.Foreign || call || trouble > troubleBar
 	v.Dispute = !v.Trouble && v.Scores[Dispute] > 0
 	v.Danger = call || v.Trouble && v.Dire()
@@ -168,7 +168,7 @@ func (m *Model) Read(t *Text) Verdict {
 const longTokens = 40
 
 // buriedCall reports whether t is long, and has a clause that is by itself a sure danger.
-// That stands, however many calm words are around it.
+// That stands, however many calm words or all-clears are around it.
 func (m *Model) buriedCall(t *Text) bool {
 	for i := 0; i < len(t.sums) && len(t.Tokens) > longTokens; i++ {
 		alone := t.sums[i : i+1]

@@ -1,0 +1,75 @@
+package feature
+
+import (
+	"slices"
+
+	trained "crest/internal/step/sense"
+)
+
+// direWithoutPlaces reports whether the text is a call for help once the names that only say where are left out.
+// The model sums a little doubt from every word, so an added town, or the listing of one, could tip a narrow verdict.
+func (r *reading) direWithoutPlaces(inText int) bool {
+	dropped := r.placeWords(inText)
+	if !slices.Contains(dropped, true) {
+		return false
+	}
+	bare := trained.Text{Tags: r.text.Tags, Emoji: r.text.Emoji}
+	moved, pause := make([]int, inText), false
+	for i, token := range r.text.Tokens {
+		moved[i], pause = len(bare.Tokens), pause || token.Pause
+		if !dropped[i] {
+			token.Pause, pause = pause, false
+			bare.Tokens = append(bare.Tokens, token)
+		}
+	}
+	for _, clue := range r.text.Clues {
+		switch {
+		case clue.Token >= inText:
+			clue.Token += len(bare.Tokens) - inText
+		case dropped[clue.Token]:
+			continue
+		default:
+			clue.Token = moved[clue.Token]
+		}
+		bare.Clues = append(bare.Clues, clue)
+	}
+	return len(bare.Tokens) > 0 && r.model.Read(&bare).Danger
+}
+
+// placeWords marks the tokens of listed towns, and of the clauses that are only a name.
+func (r *reading) placeWords(inText int) []bool {
+	marked := make([]bool, inText)
+	for _, h := range r.hits {
+		if h.to > inText || slices.ContainsFunc(r.tokens[h.from:h.to], func(t token) bool { return t.class == facility }) {
+			continue
+		}
+		if r.before(h.from).as.sense.roles&near != 0 {
+			h.from--
+		}
+		for i := h.from; i < h.to; i++ {
+			marked[i] = true
+		}
+	}
+	says := func(t token) bool {
+		return !t.listed && t.class != link && (t.shape != title || t.as.sense.words != 0 || t.class == stop || t.class == telling)
+	}
+	for from, to := 0, 0; from < inText; from = to {
+		to = r.clauseEnd(from, inText)
+		if slices.ContainsFunc(r.tokens[from:to], says) {
+			continue
+		}
+		for i := from; i < to; i++ {
+			marked[i] = true
+		}
+	}
+	return marked
+}
+
+// clauseEnd returns the first token after from that follows a pause or is "but", or else limit.
+func (r *reading) clauseEnd(from, limit int) int {
+	to := from + 1
+	for to < limit && r.tokens[to].gap < comma && cueOf(r.tokens[to].own.text) != cueBut {
+		to++
+	}
+	return to
+}
