@@ -16,7 +16,6 @@ const (
 	idleTimeout   = 2 * time.Minute
 	// requestTimeout ends the wait for a body that never comes. It does not limit replies.
 	requestTimeout = 10 * time.Minute
-	// maxHeaderBytes keeps a crowd of slow connections from filling a small machine's memory.
 	maxHeaderBytes = 64 << 10
 	// drainTimeout is how long requests under way may take once a node is stopping.
 	drainTimeout = 2 * time.Second
@@ -47,18 +46,20 @@ func Listen(ctx context.Context, addr string) (net.Listener, error) {
 
 // On is TLS on a listener, which it closes.
 func On(ctx context.Context, listener net.Listener, cert *tls.Certificate, handler http.Handler) error {
+	waiting := &crowd{Listener: listener}
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ConnState:   waiting.follow,
 		BaseContext: func(net.Listener) context.Context { return ctx }, // ends event streams
 	}
 	failed := make(chan error, 1)
 	go func() {
 		if cert == nil {
-			failed <- server.Serve(listener)
+			failed <- server.Serve(waiting)
 			return
 		}
 		server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{*cert}}
-		failed <- server.ServeTLS(listener, "", "")
+		failed <- server.ServeTLS(waiting, "", "")
 	}()
 	select {
 	case err := <-failed:
