@@ -24,7 +24,10 @@ const lockWait = time.Second
 var ErrDamaged = errors.New("the file is damaged")
 
 // DB is a bbolt database whose transactions are guarded.
-type DB struct{ *bolt.DB }
+type DB struct {
+	*bolt.DB
+	roots *rootWatch
+}
 
 // Create opens the file at path for writing. If the file or its folder is absent,
 // it makes them and syncs their names, which bbolt does not.
@@ -50,6 +53,7 @@ func Open(path string, readOnly bool) (DB, error) {
 		return DB{}, err
 	}
 	err = db.View(func(tx *bolt.Tx) error {
+		db.roots.committed.Store(uint64(tx.ID()))
 		info, err := os.Stat(path)
 		if err == nil && info.Size() < tx.Size() {
 			err = fmt.Errorf("%w: it has %d of its %d bytes", ErrDamaged, info.Size(), tx.Size())
@@ -74,6 +78,8 @@ func open(path string, readOnly bool) (db DB, err error) {
 		return err
 	})
 	switch {
+	case err == nil:
+		db.roots = &rootWatch{file: file, pageSize: int64(db.Info().PageSize)}
 	case errors.Is(err, ErrDamaged):
 		// After a panic bbolt keeps its lock, and closing does not free it while the file is mapped.
 		_ = unix.Flock(int(file.Fd()), unix.LOCK_UN)
@@ -86,12 +92,18 @@ func open(path string, readOnly bool) (db DB, err error) {
 
 // View runs a transaction that reads.
 func (db DB) View(fn func(*bolt.Tx) error) error {
+	if err := db.roots.check(); err != nil {
+		return err
+	}
 	return Guard(func() error { return db.DB.View(fn) })
 }
 
 // Update runs a transaction that writes. If its commit fails, only opening the
 // file again can tell whether it took effect.
 func (db DB) Update(fn func(*bolt.Tx) error) error {
+	if err := db.roots.check(); err != nil {
+		return err
+	}
 	return Guard(func() error {
 		// After a panic bbolt's own Update reads the free list again. If that panics
 		// too, it keeps the write lock for ever. Rollback reads nothing.
@@ -103,7 +115,12 @@ func (db DB) Update(fn func(*bolt.Tx) error) error {
 		if err := fn(tx); err != nil {
 			return err
 		}
-		return tx.Commit()
+		id := uint64(tx.ID())
+		if err := tx.Commit(); err != nil {
+			return err
+		}
+		db.roots.committed.Store(id)
+		return nil
 	})
 }
 
