@@ -18,6 +18,7 @@ import (
 
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/config"
 	"crest/internal/model/ranking"
 	"crest/internal/ops/checkup"
 	"crest/internal/ops/cluster"
@@ -91,6 +92,14 @@ func (m *mirrored) swapDisk(p *cluster.Process, image string) {
 	if image != "" {
 		m.must(os.CopyFS(p.Dir, os.DirFS(image)))
 	}
+}
+
+// swapMachine is swapDisk for a cloudlet that loses its witness too.
+func (m *mirrored) swapMachine(image string) {
+	m.swapDisk(m.cloudlet, image)
+	settings, err := config.LoadCloudlet(m.cloudlet.Config)
+	m.must(err)
+	m.must(os.Remove(settings.Witness))
 }
 
 func (m *mirrored) image(p *cluster.Process) string {
@@ -314,7 +323,7 @@ func TestACloudletCarriesOnWithoutItsMirror(t *testing.T) {
 
 	// The disk is then lost while the mirror is down too.
 	m.halt(m.mirror)
-	m.swapDisk(m.cloudlet, "")
+	m.swapMachine("")
 	m.cloudlet.Revive()
 	if got := m.post("held-0"); got != (receipt{Status: http.StatusAccepted, Held: true}) {
 		t.Errorf("with an empty disk and no mirror: %+v", got)
@@ -350,7 +359,7 @@ func TestLogsThatWereMergedStillVerify(t *testing.T) {
 	m.post("b")
 	m.awaitCaughtUp()
 	m.halt(m.mirror)
-	m.swapDisk(m.cloudlet, older)
+	m.swapMachine(older)
 	m.cloudlet.Revive()
 	hub.Revive()
 	m.post("c")
@@ -377,4 +386,38 @@ func TestCountedReportsThatTheMirrorMissedAreReportedLost(t *testing.T) {
 	if got := m.await("that is complete", complete); got.Events[0].Score != 1 {
 		t.Errorf("the ranking is %+v", got)
 	}
+}
+
+func TestARolledBackFolderWaitsForItsMirrorAndThenLacksNothing(t *testing.T) {
+	m := startMirrored(t)
+	m.post("a")
+	older := m.image(m.cloudlet)
+	m.post("b")
+	m.awaitCaughtUp()
+	m.halt(m.mirror)
+	m.swapDisk(m.cloudlet, older)
+	m.cloudlet.Revive()
+	if got := m.post("c"); !got.Held {
+		t.Errorf("a log that is known to be short gave %+v", got)
+	}
+	m.mirror.Revive()
+	m.awaitCaughtUp()
+	m.wantCounted(3)
+}
+
+func TestALossThatOnlyTheWitnessKnowsOfIsReported(t *testing.T) {
+	m := startMirrored(t)
+	m.post("a")
+	m.await("that is complete", complete)
+	hub := m.Supervisor.Hubs[0]
+	hub.Kill()
+	m.awaitCaughtUp()
+	m.halt(m.mirror)
+	older := m.image(m.cloudlet)
+	m.post("b")
+	m.swapDisk(m.cloudlet, older)
+	for _, p := range []*cluster.Process{m.mirror, m.cloudlet, hub} {
+		p.Revive()
+	}
+	m.acceptLoss()
 }

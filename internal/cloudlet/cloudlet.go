@@ -46,7 +46,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	if cfg.Mirror != nil {
 		open = store.OpenMirrored
 	}
-	log, err := open(cfg.Dir)
+	log, err := open(cfg.Dir, store.WithWitness(cfg.Witness, config.ClusterID(cfg.Cluster, cfg.HubKeys)+"/"+cfg.ID))
 	if err != nil {
 		return err
 	}
@@ -93,7 +93,12 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	group.Go(func() error { health.tellLimited(ctx); return nil })
 	group.Go(func() error {
 		return whileNumbering(ctx, log, func(ctx context.Context, outdated <-chan struct{}) error {
-			return newUplink(cfg, health, responder, outdated).run(ctx, dialer)
+			for ctx.Err() == nil {
+				if err := newUplink(cfg, health, responder, outdated).run(ctx, dialer); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	})
 

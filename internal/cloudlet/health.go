@@ -34,6 +34,9 @@ type health struct {
 }
 
 func (h *health) ready() error {
+	if h.log.Stalled() {
+		return errors.New("the cloudlet's disk does not answer; check it")
+	}
 	switch mode, _ := h.log.Mode(); mode {
 	case store.Paused:
 		return errors.New("the cloudlet is checking its reports against its mirror; wait, or see `crest status`")
@@ -47,7 +50,7 @@ func (h *health) describe() status.Node {
 	mode, _ := h.log.Mode()
 	fates := map[store.Mode]string{store.Numbering: "saved", store.Holding: "held", store.Paused: "refused"}
 	s := status.Cloudlet{
-		ID: h.id, Reports: fates[mode], Log: status.Of(h.log),
+		ID: h.id, Reports: fates[mode], Held: h.log.Held(), Log: status.Of(h.log),
 		Link: status.LinkOf(h.dialer.State()), Backlog: h.backlog(), Budget: h.dialer.Usage(), Limited: h.limiter.Limited(),
 		Refused: h.local.Refused(),
 	}

@@ -31,6 +31,7 @@ type recentCounts struct {
 	log      *store.Store
 	producer string
 	rules    func() *rules.Rules
+	onLoss   func() // as in votes.New
 
 	mu     sync.Mutex
 	counts []*count // newest last
@@ -198,7 +199,7 @@ func (r *recentCounts) recount(q photo.Question) (*count, error) {
 	if err != nil {
 		return nil, err
 	}
-	window, err := votes.New(r.log, r.producer).Window(reader, q.Basis.Cuts, tally.Final)
+	window, err := votes.New(r.log, r.producer, r.onLoss).Window(reader, q.Basis.Cuts, tally.Final)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -26,6 +27,9 @@ import (
 // instance tells this process from a clone of it.
 var instance = rand.Uint64()
 
+// diskPause is the time between attempts at a question, while the disk fails.
+const diskPause = 500 * time.Millisecond
+
 // uplink does the I/O for a rounds.Responder.
 type uplink struct {
 	log    *store.Store
@@ -37,6 +41,8 @@ type uplink struct {
 	photos *photoserver.Server
 	// outdated is closed before the log stops being the one that the hub was told of.
 	outdated <-chan struct{}
+	// abandoned means that a cache has lost votes, so that nothing counted since can be trusted.
+	abandoned atomic.Bool
 
 	// mu is held from the making of an answer to its sending, which keeps
 	// answers in order.
@@ -56,9 +62,10 @@ type uplink struct {
 func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder, outdated <-chan struct{}) *uplink {
 	log := health.log
 	responder.ForgetLog()
-	u := &uplink{log: log, health: health, outdated: outdated, held: heldFiles{cfg.Dir}, responder: responder, votes: votes.New(log, cfg.ID)}
+	u := &uplink{log: log, health: health, outdated: outdated, held: heldFiles{cfg.Dir}, responder: responder}
+	u.votes = votes.New(log, cfg.ID, u.abandon)
 	u.link = rounds.Member{Kbps: cfg.Kbps, Budget: cfg.BudgetBytes}
-	u.recent = recentCounts{log: log, producer: cfg.ID, rules: health.rules.Load}
+	u.recent = recentCounts{log: log, producer: cfg.ID, rules: health.rules.Load, onLoss: u.abandon}
 	u.photos = photoserver.New(log, &u.recent)
 	calls := alarm.New(alarm.Options{Producer: cfg.ID, Log: log, Uplink: cfg.Uplink, Rules: health.rules.Load, Scheme: u.recent.newestScheme})
 	calls.DayLow = health.dialer.DayLow
@@ -66,9 +73,17 @@ func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder
 	return u
 }
 
-// run keeps a link open until ctx ends.
+// abandon ends the link before a wrong count can be sent.
+func (u *uplink) abandon() {
+	u.abandoned.Store(true)
+	if conn := u.health.conn.Load(); conn != nil {
+		conn.Close()
+	}
+}
+
+// run keeps a link open until ctx ends, or the uplink is abandoned.
 func (u *uplink) run(ctx context.Context, dialer *link.Dialer) error {
-	for {
+	for !u.abandoned.Load() {
 		conn, err := dialer.Dial(ctx)
 		if err == nil {
 			u.health.conn.Store(conn)
@@ -84,6 +99,7 @@ func (u *uplink) run(ctx context.Context, dialer *link.Dialer) error {
 			return err
 		}
 	}
+	return nil
 }
 
 // converse answers the hub until the link ends.
@@ -123,8 +139,10 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 		case got.Download != nil:
 			tasks.Go(func() { u.install(conn, got.Download) })
 		case task == nil:
-		case intact && u.passesThrough(task.Check):
+		case intact && u.passesThrough(ctx, task.Check):
 			tasks.Go(func() { u.answer(ctx, conn, task) })
+		case ctx.Err() != nil:
+			return ctx.Err()
 		default:
 			intact = false
 			u.refuse(conn, task, ranking.DataLost)
@@ -190,11 +208,18 @@ func (u *uplink) install(conn *link.Conn, download *rounds.Download) {
 }
 
 // passesThrough reports whether the log still holds all that the hub knows it held.
-func (u *uplink) passesThrough(check *message.Check) bool {
+// It waits for a read that can tell.
+func (u *uplink) passesThrough(ctx context.Context, check *message.Check) bool {
 	if check == nil {
 		return true
 	}
 	hash, err := u.log.Hash(check.Cut)
+	for err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorrupt) {
+		if !sleep.For(ctx, diskPause) {
+			return false
+		}
+		hash, err = u.log.Hash(check.Cut)
+	}
 	if err == nil && hash == check.Hash {
 		u.log.Counted(check.Cut)
 		return true
@@ -204,10 +229,45 @@ func (u *uplink) passesThrough(check *message.Check) bool {
 	return false
 }
 
-// answer waits for the task's cut, and answers it.
+// answer waits for the task's cut, and answers it or refuses.
 func (u *uplink) answer(ctx context.Context, conn *link.Conn, task *rounds.Task) {
+	wanted := func() bool {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		return u.responder.Current(task)
+	}
+	if reason := persevere(ctx, task.Epoch, wanted, func() error { return u.tryAnswer(ctx, conn, task) }); reason != "" {
+		u.refuse(conn, task, reason)
+	}
+}
+
+// persevere tries until there is an answer, or a reason that there can be none. A hub keeps a
+// refusal, so a disk's error, which may pass, is no reason: the cloudlet is late meanwhile.
+func persevere(ctx context.Context, epoch int64, wanted func() bool, try func() error) ranking.Reason {
+	for first := true; ; first = false {
+		switch err := try(); {
+		case err == nil || ctx.Err() != nil || errors.Is(err, store.ErrPaused): // The link is ending.
+			return ""
+		case errors.Is(err, store.ErrCorrupt): // The repair ends the link, and with it the refusal.
+			slog.Error("cannot read the log", "epoch", epoch, "error", err)
+			return ranking.DataLost
+		case errors.Is(err, store.ErrNoClock):
+			slog.Warn("cannot place a cut", "epoch", epoch, "error", err)
+			return ranking.Clock
+		case first:
+			slog.Error("cannot answer the hub until the disk works", "epoch", epoch, "error", err)
+		}
+		if !sleep.For(ctx, diskPause) || !wanted() {
+			return ""
+		}
+	}
+}
+
+func (u *uplink) tryAnswer(ctx context.Context, conn *link.Conn, task *rounds.Task) error {
 	var preparing sync.WaitGroup
 	defer preparing.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	preparing.Go(func() { u.keepUp(ctx, task) })
 	cuts, err := u.earlierCuts(ctx, task)
 	if err == nil && task.At() == tally.Final {
@@ -215,18 +275,10 @@ func (u *uplink) answer(ctx context.Context, conn *link.Conn, task *rounds.Task)
 		preparing.Go(func() { u.prepare(ctx, conn, task, earlier) })
 		cuts.Cut, err = u.log.CutAt(ctx, task.Rules.Settings.End(task.Epoch))
 	}
-	if err == nil {
-		err = u.answerAt(conn, task, cuts)
+	if err != nil {
+		return err
 	}
-	switch {
-	case err == nil || ctx.Err() != nil || errors.Is(err, store.ErrPaused): // The link is ending.
-	case errors.Is(err, store.ErrCorrupt):
-		slog.Error("cannot read the log", "epoch", task.Epoch, "error", err)
-		u.refuse(conn, task, ranking.DataLost)
-	default:
-		slog.Warn("cannot place a cut", "epoch", task.Epoch, "error", err)
-		u.refuse(conn, task, ranking.Clock)
-	}
+	return u.answerAt(conn, task, cuts)
 }
 
 // earlierCuts makes the cuts before the epoch's own durable.
@@ -249,7 +301,7 @@ func (u *uplink) window(task *rounds.Task, cuts ranking.Cuts) (*tally.Window, er
 		return u.votes.Window(task.Reader, cuts, task.At())
 	}
 	if u.pastUsedIn = u.answered; u.pastVotes == nil {
-		u.pastVotes = votes.New(u.log, u.health.id)
+		u.pastVotes = votes.New(u.log, u.health.id, u.abandon)
 	}
 	return u.pastVotes.Window(task.Reader, cuts, task.At())
 }
@@ -326,6 +378,7 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 	if err != nil {
 		return err
 	}
+	u.log.Counted(cuts.Cut) // A merge that begins after the next check knows of it.
 	select {
 	case <-u.outdated:
 		return store.ErrPaused
@@ -334,7 +387,6 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 	if task.Sums != nil {
 		u.recent.add(task.Epoch, task.Under, window)
 	}
-	u.log.Counted(cuts.Cut)
 	send(conn, u.responder.Answer(task, window, hash), task.Urgent)
 	return nil
 }

@@ -2,8 +2,13 @@ package cloudlet
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/config"
@@ -67,5 +72,35 @@ func TestNoSumsOutliveTheLogThatTheyAreOf(t *testing.T) {
 	resume(before, responder)
 	if got, want := resume(merged, responder), resume(merged, newResponder()); !bytes.Equal(got, want) {
 		t.Errorf("after the merge it answers %x, and after a restart %x", got, want)
+	}
+}
+
+func TestOnlyALastingCauseIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for cause, want := range map[error]ranking.Reason{
+			syscall.EIO: "", syscall.EMFILE: "", store.ErrDiskFull: "", store.ErrNoClock: ranking.Clock, store.ErrCorrupt: ranking.DataLost,
+		} {
+			heals, answered := time.Now().Add(time.Hour), false
+			got := persevere(t.Context(), 1, func() bool { return true }, func() error {
+				if answered = time.Now().After(heals); !answered {
+					return cause
+				}
+				return nil
+			})
+			if got != want || answered != (want == "") {
+				t.Errorf("after %v: refused for %q, answered %t", cause, got, answered)
+			}
+		}
+	})
+}
+
+func TestALogThatCannotBeReadIsNotCalledShort(t *testing.T) {
+	log := logOfFires(t, 29.3, 1)
+	hash, err := log.Hash(1)
+	must(t, errors.Join(err, log.Close()))
+	ctx, cancel := context.WithTimeout(t.Context(), diskPause/10)
+	defer cancel()
+	if uplinkOf(log, newResponder()).passesThrough(ctx, &message.Check{Cut: 1, Hash: hash}); ctx.Err() == nil {
+		t.Error("a failed read gave a verdict")
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base32"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 
 	"crest/internal/cloudlet/page"
+	"crest/internal/cloudlet/store"
 )
 
 // typable leaves out the letters that look like digits.
@@ -21,28 +23,35 @@ func photoPath(seq uint64, id string) string {
 	return fmt.Sprintf("/%d-%.6s", seq, typable.EncodeToString(sum[:]))
 }
 
-// savedAt returns the id and reporter of the form whose photoPath someone has typed.
-func (h *handler) savedAt(path string) (ask page.AddPhoto, form, reporter string) {
+// savedAt returns the id and reporter of the form whose photoPath someone has typed, or store.ErrNotFound.
+func (h *handler) savedAt(path string) (ask page.AddPhoto, form, reporter string, err error) {
 	path = strings.NewReplacer("o", "0", "i", "1", "l", "1").Replace(strings.ToLower(strings.TrimRight(path, "/. ")))
 	var seq uint64
-	_, _ = fmt.Sscanf(path, "/%d-", &seq) // No report has seq 0.
-	saved, err := h.Store.Get(seq)
-	if form, _, _ = strings.Cut(saved.Report.ID, "."); err != nil || madeUp(form) == "" || path != photoPath(seq, form) {
-		return ask, "", ""
+	if _, err := fmt.Sscanf(path, "/%d-", &seq); err != nil {
+		return ask, "", "", store.ErrNotFound
 	}
-	return page.AddPhoto{Seq: seq, Path: path}, form, saved.Report.Reporter
+	ask = page.AddPhoto{Seq: seq, Path: path}
+	saved, err := h.Store.Confirmed(seq)
+	form, _, _ = strings.Cut(saved.Report.ID, ".")
+	if err == nil && (madeUp(form) == "" || path != photoPath(seq, form)) {
+		err = store.ErrNotFound
+	}
+	return ask, form, saved.Report.Reporter, err
 }
 
 // photoPage asks for more photos of a saved report, or adds them to its newest
 // version. It gives away neither the report's words nor its sender.
 func (h *handler) photoPage(ctx context.Context, r *http.Request, in *body) (int, page.Page) {
-	ask, form, reporter := h.savedAt(r.URL.Path)
-	if form == "" {
+	ask, form, reporter, err := h.savedAt(r.URL.Path)
+	if errors.Is(err, store.ErrNotFound) {
 		return http.StatusNotFound, page.Missing{}
 	}
 	refuse := func(status int, problem page.Message) (int, page.Page) {
 		ask.Problem = problem
 		return status, ask
+	}
+	if err != nil {
+		return refuse(http.StatusServiceUnavailable, page.TryAgain)
 	}
 	var f filled
 	defer f.photos.discard()

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"errors"
 	"image/jpeg"
 	"testing"
 
@@ -23,8 +24,11 @@ func BenchmarkExamine(b *testing.B) {
 		return buffer
 	}
 	for name, examine := range map[string]func() error{
-		"header":         func() error { return photo.Check(read(96 << 10)) },
-		"header and end": func() error { return examineOne(upload).fault },
+		"header": func() error { return photo.Check(read(96 << 10)) },
+		"header and end": func() error {
+			found, err := examineOne(upload)
+			return errors.Join(err, found.fault)
+		},
 		"decode": func() error {
 			_, err := jpeg.Decode(bytes.NewReader(read(upload.Size())))
 			return err

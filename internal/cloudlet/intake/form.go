@@ -95,8 +95,11 @@ func (h *handler) saveForm(ctx context.Context, r *http.Request, words report.Re
 	turn.Lock()
 	defer turn.Unlock()
 	reporter, past, err := h.reporterOf(r, &f.Fields)
-	if err == nil && past.versions > 0 && !past.says(words) && !h.knownTo(&f.Fields, &past) {
-		err = store.ErrConflict
+	if err == nil && past.versions > 0 && !past.says(words) {
+		var known bool
+		if known, err = h.knownTo(&f.Fields, &past); err == nil && !known {
+			err = store.ErrConflict
+		}
 	}
 	if err != nil {
 		return past, store.Result{Err: err}

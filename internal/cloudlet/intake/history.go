@@ -38,23 +38,19 @@ func versionID(form string, n int) string {
 
 func (h *handler) historyOf(reporter, form string) (past history, err error) {
 	for {
-		next, err := h.Store.Find(reporter, versionID(form, past.versions+1))
+		next, photos, err := h.Store.FindWithPhotos(reporter, versionID(form, past.versions+1))
 		if errors.Is(err, store.ErrNotFound) {
-			break
+			return past, nil
 		} else if err != nil {
 			return history{}, err
 		}
-		past.versions, past.newest = past.versions+1, next
+		past = history{past.versions + 1, next, photos}
 	}
-	if past.newest.Photos > 0 {
-		past.photos, err = h.Store.Digests(past.newest.Seq)
-	}
-	return past, err
 }
 
 // wordsOf returns what a saved report says, as filled.words gives it.
 func wordsOf(r report.Report) report.Report {
-	r.ID, r.Reporter, r.PhotoLocation, r.Corrects, r.CorrectsID = "", "", nil, 0, ""
+	r.ID, r.Reporter, r.PhotoLocation, r.Corrects, r.CorrectsID, r.Replaced = "", "", nil, 0, "", false
 	return r
 }
 
@@ -62,10 +58,18 @@ func (p *history) says(words report.Report) bool {
 	return p.versions > 0 && reflect.DeepEqual(wordsOf(p.newest.Report), words)
 }
 
+// repeated is the result of saving the newest version again.
+func (p *history) repeated() store.Result {
+	return store.Result{Seq: p.newest.Seq, Repeated: p.newest.Seq != 0, Held: p.newest.Seq == 0}
+}
+
 // knownTo reports whether the sender of a form has seen the newest words, and so means to replace them.
-func (h *handler) knownTo(f *page.Fields, past *history) bool {
+func (h *handler) knownTo(f *page.Fields, past *history) (bool, error) {
 	seen, err := h.Store.Find(past.newest.Report.Reporter, versionID(f.ID, f.Version))
-	return err == nil && past.says(wordsOf(seen.Report))
+	if errors.Is(err, store.ErrNotFound) {
+		return false, nil
+	}
+	return past.says(wordsOf(seen.Report)), err
 }
 
 // over reports whether a saved report no longer counts. Saving it again for the
@@ -88,10 +92,10 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 	unchanged := past.says(words) && len(next.Kept) == len(past.photos)
 	switch {
 	case past.says(words) && slices.Equal(photos, past.photos):
-		return store.Result{Seq: past.newest.Seq, Repeated: true}
+		return past.repeated()
 	case unchanged && h.over(&past.newest):
 		f.note(page.PhotoTooLate)
-		return store.Result{Seq: past.newest.Seq, Repeated: true}
+		return past.repeated()
 	case past.versions >= maxVersions && !words.Withdraws:
 		return store.Result{Err: errTooManyVersions}
 	}
@@ -99,7 +103,7 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 		return store.Result{Err: invalid(err)}
 	}
 
-	// A log that is holding reports finds none, so the form's own count serves.
+	// The earlier versions may be on the mirror alone, and then the form's own count serves.
 	before := past.versions
 	if before == 0 {
 		before = f.Version

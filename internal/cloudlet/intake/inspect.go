@@ -26,8 +26,12 @@ func (h *handler) examine(ctx context.Context, photos uploads) ([]finding, error
 		if err := h.inspecting.Acquire(ctx, upload.Size()); err != nil {
 			return nil, err
 		}
-		findings[i] = examineOne(upload)
+		found, err := examineOne(upload)
 		h.inspecting.Release(upload.Size())
+		if err != nil {
+			return nil, fmt.Errorf("the cloudlet cannot read a photo back (%w); try again, and tell its operator", err)
+		}
+		findings[i] = found
 	}
 	return findings, nil
 }
@@ -36,19 +40,22 @@ func (h *handler) examine(ctx context.Context, photos uploads) ([]finding, error
 var photoBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // examineOne finds no fault with a photo that the disk could not hold: saving it says so.
-func examineOne(upload *store.Upload) (f finding) {
+func examineOne(upload *store.Upload) (f finding, err error) {
+	if !upload.Spooled() {
+		return f, nil
+	}
 	buffer, size := photoBuffers.Get().(*[]byte), int(upload.Size())
 	defer photoBuffers.Put(buffer)
 	*buffer = slices.Grow((*buffer)[:0], size)[:size]
 	file := *buffer
-	if upload.ReadBack(file) != nil {
-		return f
+	if err := upload.ReadBack(file); err != nil {
+		return f, err
 	}
 	if lat, lon, accuracyM, ok := photo.Position(file); ok {
 		f.at = &report.Location{Lat: lat, Lon: lon, AccuracyM: accuracyM}
 	}
 	f.fault = photo.CheckWhole(file)
-	return f
+	return f, nil
 }
 
 // inspect gives a program's report its photos' position, and returns a warning for

@@ -151,18 +151,38 @@ func (h *handler) accept(from newcomer.Sender, r *report.Report) error {
 }
 
 // checkCorrection refuses one that names another sender's report by its seq. An id
-// can name only the sender's own, and the store looks it up.
+// can name only the sender's own, and the store looks it up. So it does with a seq
+// that it cannot confirm while it holds reports.
 func (h *handler) checkCorrection(r *report.Report) error {
 	if r.Corrects == 0 || r.CorrectsID != "" {
 		return nil
 	}
+	mode, ended := h.Store.Mode()
 	earlier, err := h.Store.Get(r.Corrects)
-	if errors.Is(err, store.ErrNotFound) || err == nil && (earlier.Report.Reporter != r.Reporter || r.Reporter == crowd) {
-		return refusal{http.StatusForbidden, fmt.Sprintf(
-			"report %d at this cloudlet is not this reporter's, so nothing was saved; give the seq of your own receipt, or leave corrects out", r.Corrects)}
+	own := err == nil && earlier.Report.Reporter == r.Reporter
+	switch {
+	case r.Reporter == crowd:
+	case mode == store.Paused || closed(ended):
+		return store.ErrPaused
+	case own:
+		r.CorrectsID = earlier.Report.ID
+		return nil
+	case mode == store.Holding:
+		return nil
+	case err != nil && !errors.Is(err, store.ErrNotFound):
+		return err
 	}
-	r.CorrectsID = earlier.Report.ID
-	return err
+	return refusal{http.StatusForbidden, fmt.Sprintf(
+		"report %d at this cloudlet is not this reporter's, so nothing was saved; give the seq of your own receipt, or leave corrects out", r.Corrects)}
+}
+
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
 }
 
 // admit applies the limit on new reporters. A retry is free, so a report that

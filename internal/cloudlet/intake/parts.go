@@ -9,6 +9,7 @@ import (
 	"mime"
 	"mime/multipart"
 	"net/http"
+	"reflect"
 	"strings"
 
 	"crest/internal/cloudlet/store"
@@ -119,9 +120,21 @@ func (p *posting) readPart(in *body, part *multipart.Part, s *store.Store) error
 	case part.FileName() != "":
 		// Ignoring it would acknowledge a photo that was not saved.
 		return refusal{http.StatusBadRequest, fmt.Sprintf("a file came in a part named %.40q; name each photo's part photo", name)}
+	case isReportField(name):
+		return refusal{http.StatusBadRequest, fmt.Sprintf(
+			`%q came as a part of its own, so nothing was saved; send the report's fields as JSON in one part named report`, name)}
 	}
 	_, err := io.Copy(io.Discard, part)
 	return err
+}
+
+func isReportField(name string) bool {
+	for field := range reflect.TypeFor[report.Report]().Fields() {
+		if tag, _, _ := strings.Cut(field.Tag.Get("json"), ","); tag == name {
+			return true
+		}
+	}
+	return false
 }
 
 // uploads are the photos of one request.

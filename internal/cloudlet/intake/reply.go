@@ -47,7 +47,7 @@ func statusOf(err error) int {
 		return http.StatusConflict
 	case errors.Is(err, store.ErrNoRoomForPhotos), errors.Is(err, store.ErrDiskFull):
 		return http.StatusInsufficientStorage
-	case errors.Is(err, store.ErrClosed), errors.Is(err, store.ErrPaused):
+	case errors.Is(err, store.ErrClosed), errors.Is(err, store.ErrPaused), errors.Is(err, store.ErrStalled):
 		return http.StatusServiceUnavailable
 	}
 	return http.StatusInternalServerError

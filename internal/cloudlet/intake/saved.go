@@ -3,7 +3,6 @@ package intake
 import (
 	"errors"
 	"net/http"
-	"reflect"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
@@ -32,15 +31,18 @@ func (h *handler) find(line []byte) report.Outcome {
 	if mode, _ := h.Store.Mode(); mode != store.Numbering {
 		return report.Outcome{Status: http.StatusServiceUnavailable, Error: "the cloudlet waits for its mirror, and cannot tell yet; ask again later"}
 	}
-	saved, err := h.Store.Find(asked.Reporter, asked.ID)
-	saved.Report.PhotoLocation, asked.PhotoLocation = nil, nil
+	// A report that would be refused as another's correction is compared as it is.
+	var seq uint64
+	if err = h.checkCorrection(&asked); err == nil || statusOf(err) == http.StatusForbidden {
+		seq, err = h.Store.Compare(&asked)
+	}
 	switch {
 	case errors.Is(err, store.ErrNotFound):
 		return report.Outcome{Status: http.StatusNotFound}
+	case errors.Is(err, store.ErrConflict):
+		return report.Outcome{Status: http.StatusConflict}
 	case err != nil:
 		return report.Outcome{Status: statusOf(err), Error: err.Error()}
-	case !reflect.DeepEqual(saved.Report, asked):
-		return report.Outcome{Status: http.StatusConflict}
 	}
-	return report.Outcome{Status: http.StatusOK, Producer: h.Producer, Seq: saved.Seq}
+	return report.Outcome{Status: http.StatusOK, Producer: h.Producer, Seq: seq}
 }

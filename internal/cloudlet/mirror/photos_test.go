@@ -68,3 +68,18 @@ func TestARetryIsMirroredOnlyWithItsPhoto(t *testing.T) {
 		}
 	}
 }
+
+// A link that breaks before all the photos of one extract are across would otherwise never get further.
+func TestAPhotoThatTheMirrorHasIsNotSentAgain(t *testing.T) {
+	s, c, id := scenario(t)
+	s.stopMirror()
+	must(t, c.save("c").Err)
+	must(t, os.WriteFile(s.mirror.photoPath("c"), []byte("photo of c"), 0o600))
+	before, err := os.Stat(s.mirror.photoPath("c"))
+	must(t, err)
+	s.startMirror()
+	s.wantBoth(seqs{"a": 1, "b": 2, "c": 3}, id, true)
+	if after, err := os.Stat(s.mirror.photoPath("c")); err != nil || !os.SameFile(before, after) {
+		t.Errorf("it was written again: %v", err)
+	}
+}

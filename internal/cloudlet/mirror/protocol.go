@@ -20,7 +20,7 @@ import (
 )
 
 // protocol names the version of everything below.
-const protocol = "crest-mirror/2"
+const protocol = "crest-mirror/3"
 
 const (
 	// heartbeat is the longest that a Keeper stays silent.
@@ -54,6 +54,8 @@ const (
 	putPhoto
 	// rewind gives the seq after which the mirror drops its reports.
 	rewind
+	// hasPhoto gives a digest, and gets 1 if the mirror has that photo whole, and else 0.
+	hasPhoto
 
 	// done answers a request.
 	done

@@ -36,6 +36,14 @@ func (k *Keeper) reconcile(ctx context.Context, s *session, theirs store.Positio
 		theirs.Reach++ // Giving up one seq makes the cloudlet data-lost, whatever interrupts this.
 	}
 
+	if parted && ours.Counted <= fork {
+		// No hub is given a cut from here on, but one may have been since the position was read.
+		if err := log.Suspend(ctx, store.Paused); err != nil {
+			return err
+		}
+		now, _ := log.Position()
+		ours.Counted = now.Counted
+	}
 	switch {
 	case spoiled:
 		err = k.overrule(ctx, s, fork, 0, doubt)
@@ -89,12 +97,9 @@ func restore(ctx context.Context, log *store.Store, s *session, from uint64, the
 	return nil
 }
 
-// yield takes the mirror's reports after the fork, and moves the cloudlet's own behind them.
+// yield takes the mirror's reports after the fork, and moves the paused cloudlet's own behind them.
 func yield(ctx context.Context, log *store.Store, s *session, fork uint64, theirs store.Position) error {
 	slog.Warn("this log and the mirror's have parted; this one's later reports get new seqs", "after", fork)
-	if err := log.Suspend(ctx, store.Paused); err != nil {
-		return err
-	}
 	if err := log.Rewind(ctx, fork, theirs.Reach); err != nil {
 		return err
 	}
@@ -114,7 +119,7 @@ func (k *Keeper) overrule(ctx context.Context, s *session, fork, keep uint64, do
 			return err
 		}
 	}
-	if err := s.pull(k.log, fork, func(e *store.Extract) error { return k.log.Shelter(ctx, e) }); err != nil {
+	if err := s.pull(k.log, fork, k.log.Shelter(ctx)); err != nil {
 		return err
 	}
 	k.short = false

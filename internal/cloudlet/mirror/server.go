@@ -193,9 +193,14 @@ func answer(ctx context.Context, log *store.Store, k kind, body []byte) ([]byte,
 		return nil, log.Adopt(ctx, extract)
 	case putPhoto:
 		return nil, log.KeepPhoto(body)
-	case getPhoto:
+	case getPhoto, hasPhoto:
 		if len(body) != len(store.Digest{}) {
 			return nil, wire.ErrMalformed
+		}
+		if k == hasPhoto {
+			var has wire.Writer
+			has.Bool(log.HasPhoto(store.Digest(body)))
+			return has, nil
 		}
 		return photoOrNothing(log, store.Digest(body))
 	}

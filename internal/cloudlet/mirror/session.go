@@ -3,7 +3,9 @@ package mirror
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"time"
 
@@ -118,16 +120,22 @@ func (s *session) pull(log *store.Store, after uint64, keep func(*store.Extract)
 	}
 }
 
-// pullPhoto fetches a photo, unless log has it whole or the mirror has lost it.
+// pullPhoto fetches a photo, unless log has it whole or the mirror has lost it. One
+// that there is no room for stays on the mirror alone, and is fetched when it is next wanted.
 func (s *session) pullPhoto(log *store.Store, d store.Digest) error {
-	if _, err := log.PhotoFile(d); err == nil {
+	if log.HasPhoto(d) {
 		return nil
 	}
 	data, err := s.call(getPhoto, d[:])
 	if len(data) == 0 {
 		return err
 	}
-	return log.KeepPhoto(data)
+	err = log.KeepPhoto(data)
+	if errors.Is(err, store.ErrNoRoomForPhotos) {
+		slog.Error("there is no room for a photo, so only the mirror has it; free space", "photo", fmt.Sprintf("%x", d))
+		return nil
+	}
+	return err
 }
 
 // push sends the next part of log, with its photos first.
@@ -146,10 +154,17 @@ func (s *session) push(log *store.Store) (*store.Extract, error) {
 	return extract, nil
 }
 
-// pushPhotos sends those that are not lost, and reports whether that is all.
+// pushPhotos sends those that the mirror lacks and that are not lost, and reports whether it has all then.
 func (s *session) pushPhotos(log *store.Store, photos []store.Digest) (all bool, err error) {
 	all = true
 	for _, photo := range photos {
+		has, err := s.call(hasPhoto, photo[:])
+		if err != nil {
+			return false, err
+		}
+		if wire.NewReader(has).Bool() {
+			continue
+		}
 		data, err := photoOrNothing(log, photo)
 		if err != nil {
 			return false, err

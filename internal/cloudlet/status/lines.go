@@ -45,7 +45,7 @@ func (m Mirror) Title() string { return "mirror of " + m.Of }
 
 // Lines describes the cloudlet.
 func (c Cloudlet) Lines() []Line {
-	lines := []Line{c.reportsLine(), c.Link.line(), c.Clock.Line(), c.Disk.Line(), c.Backlog.line(), c.budgetLine(), c.Mirror.line()}
+	lines := []Line{c.reportsLine(), c.linkLine(), c.Clock.Line(), c.Disk.Line(), c.Backlog.line(), c.budgetLine(), c.Mirror.line()}
 	if l := c.Limited; l.Reports > 0 && time.Since(l.At) < newcomer.Recent {
 		lines = append(lines, NewLine("senders", Warning,
 			`%d reports met the limit on new reporters, the last from %s; if many people share that address, add it to "gateways"`,
@@ -69,14 +69,21 @@ func (m Mirror) Lines() []Line {
 
 func (c Cloudlet) reportsLine() Line {
 	if c.Reports != "saved" {
-		return NewLine("reports", Fault, "%d saved; new ones are %s until the mirror confirms the log", c.Saved, c.Reports)
+		return NewLine("reports", Fault, "%d saved and %d held; new ones are %s until the mirror confirms the log", c.Saved, c.Held, c.Reports)
 	}
 	return c.line()
 }
 
+func (c Cloudlet) linkLine() Line {
+	if c.Reports != "saved" && !c.Link.Up {
+		return NewLine("link", Warning, "not in use until the mirror confirms the log")
+	}
+	return c.Link.line()
+}
+
 func (l Log) line() Line {
 	if l.Lost > 0 {
-		return NewLine("reports", Warning, "%d saved, of which %d were given up as damaged or lost; check the disk", l.Saved, l.Lost)
+		return NewLine("reports", Warning, "%d saved; %d were given up as damaged or lost; check the disk", l.Saved, l.Lost)
 	}
 	return NewLine("reports", OK, "%d saved", l.Saved)
 }
@@ -120,6 +127,8 @@ func (d Disk) Line() Line {
 		return NewLine("disk", Warning, "%s; free space before photos are refused", free)
 	case "text-only":
 		return NewLine("disk", Fault, "%s, so photos are refused; free space", free)
+	case "hung":
+		return NewLine("disk", Fault, "it does not answer, so reports are refused; check it")
 	case "full":
 		return NewLine("disk", Fault, "%s, so reports are refused; free space", free)
 	}

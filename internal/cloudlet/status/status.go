@@ -24,6 +24,8 @@ type Cloudlet struct {
 	ID string `json:"id"`
 	// Reports is what becomes of a new report: it is saved, held or refused.
 	Reports string `json:"reports"`
+	// Held is how many reports wait for a seq.
+	Held uint64 `json:"held"`
 	Log
 	Backlog Backlog          `json:"backlog"`
 	Link    Link             `json:"link"`
@@ -46,7 +48,7 @@ type Mirror struct {
 type Log struct {
 	ID    string `json:"log"`
 	Saved uint64 `json:"saved"`
-	// Lost is how many of the saved reports have been given up.
+	// Lost is how many reports have been given up.
 	Lost uint64 `json:"lost"`
 	Disk Disk   `json:"disk"`
 }
@@ -110,6 +112,9 @@ type Copy struct {
 func Of(s *store.Store) Log {
 	position, _ := s.Position()
 	free, state := s.Space()
+	if s.Stalled() {
+		state = "hung"
+	}
 	return Log{fmt.Sprintf("%016x", position.LogID), position.Head, position.Voids, Disk{state, free}}
 }
 

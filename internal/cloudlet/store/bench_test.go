@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -48,20 +47,10 @@ func reportMemory(b *testing.B) {
 	}
 }
 
-func BenchmarkSaveText(b *testing.B) { benchmarkSaveText(b, func(*Store) {}) }
-
-// BenchmarkSyncedWitness is what syncing the witness before each receipt would cost.
-func BenchmarkSyncedWitness(b *testing.B) {
-	benchmarkSaveText(b, func(s *Store) {
-		s.persist = func(entries []entry) error { return errors.Join(s.disk.write(entries), s.disk.witness.file.Sync()) }
-	})
-}
-
-func benchmarkSaveText(b *testing.B, prepare func(*Store)) {
+func BenchmarkSaveText(b *testing.B) {
 	for _, clients := range []int{1, 16, 64, 256} {
 		b.Run(fmt.Sprintf("clients=%d", clients), func(b *testing.B) {
 			s := openStore(b, b.TempDir())
-			prepare(s)
 			var sent atomic.Int64
 			var wg sync.WaitGroup
 			b.ResetTimer()

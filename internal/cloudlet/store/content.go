@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 
 	"crest/internal/model/report"
 )
@@ -18,14 +19,18 @@ func decodeContent(content []byte) (report.Report, []Digest, error) {
 	return report.Decode[Digest](content)
 }
 
-// asSent returns content without what the cloudlet works out itself, which may
-// differ between a report and its retry.
-func asSent(content []byte) []byte {
-	r, photos, _ := decodeContent(content) // It was encoded here, or has passed its checksum.
-	if r.PhotoLocation = nil; r.CorrectsID != "" {
+// asSent returns a report without what the cloudlet works out from its log.
+func asSent(r report.Report) *report.Report {
+	r.Replaced = false
+	if r.CorrectsID != "" {
 		r.Corrects = 0
 	}
-	return encodeContent(&r, photos)
+	return &r
+}
+
+// inFormat2 returns the fields that format 2 kept of a report.
+func inFormat2(r report.Report) report.Report {
+	return report.Report{ID: r.ID, Reporter: r.Reporter, Time: r.Time, Text: r.Text, Tags: r.Tags, Location: r.Location}
 }
 
 // withIDSuffix returns content whose id has a suffix, and still fits its limit.
@@ -36,3 +41,13 @@ func withIDSuffix(content []byte, suffix uint64) []byte {
 }
 
 func suffixed(id string, suffix uint64) string { return fmt.Sprintf("%.100s~%016x", id, suffix) }
+
+var suffixedID = regexp.MustCompile(`(?s)^(.{1,99})~[0-9a-f]{16}$`)
+
+// unsuffixed returns the id that was given a suffix, unless it may have been cut short, or else "".
+func unsuffixed(id string) string {
+	if match := suffixedID.FindStringSubmatch(id); match != nil {
+		return match[1]
+	}
+	return ""
+}

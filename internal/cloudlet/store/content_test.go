@@ -11,7 +11,7 @@ import (
 var everything = report.Report{
 	ID: "b", Reporter: "ana", Time: "t", Text: "fire", Tags: []string{"x"}, Location: &report.Location{Lat: 1, Lon: 2, AccuracyM: 4},
 	Place: "Elm", Landmark: &report.Landmark{Name: "Mill", Lat: 1, Lon: 2}, Here: true, PhotoLocation: &report.Location{Lat: 2, Lon: 1},
-	Danger: true, Contact: "555", Corrects: 1, CorrectsID: "a", Withdraws: true,
+	Danger: true, Contact: "555", Corrects: 1, CorrectsID: "a", Withdraws: true, Replaced: true,
 }
 
 // These bytes are on cloudlets' disks, and never change.
@@ -29,9 +29,12 @@ func TestContentKeepsItsBytes(t *testing.T) {
 			t.Fatalf("%s is not tested, and may not be saved", field.Name)
 		}
 	}
+	standing := e
+	standing.Replaced = false
 	for content, want := range map[string]report.Report{
-		firstPart:              {ID: e.ID, Reporter: e.Reporter, Time: e.Time, Text: e.Text, Tags: e.Tags, Location: e.Location},
-		firstPart + secondPart: e,
+		firstPart:                       {ID: e.ID, Reporter: e.Reporter, Time: e.Time, Text: e.Text, Tags: e.Tags, Location: e.Location},
+		firstPart + secondPart:          standing,
+		firstPart + secondPart + "\x01": e,
 	} {
 		if got, _, err := decodeContent([]byte(content)); err != nil || !reflect.DeepEqual(got, want) || string(encodeContent(&want, nil)) != content {
 			t.Errorf("%q is read as %+v, %v, and written as %q", content, got, err, encodeContent(&want, nil))
@@ -41,7 +44,9 @@ func TestContentKeepsItsBytes(t *testing.T) {
 
 func TestAMirrorHoldsEveryField(t *testing.T) {
 	s := openStore(t, t.TempDir())
-	s.SaveAll(t.Context(), []Submission{{Report: &report.Report{ID: "a", Reporter: "ana", Text: "flood"}}, {Report: new(everything)}})
+	s.SaveAll(t.Context(), []Submission{
+		{Report: &report.Report{ID: "a", Reporter: "ana", Text: "flood", CorrectsID: everything.ID}}, {Report: new(everything)},
+	})
 	mirror, err := OpenCopy(t.TempDir())
 	must(t, err)
 	defer mirror.Close()
@@ -55,6 +60,7 @@ func TestARetryMatchesAReportSavedBeforePhotosGavePositions(t *testing.T) {
 	s, photos := openStore(t, t.TempDir()), [][]byte{[]byte("photo")}
 	_, _, err := s.Save(t.Context(), &report.Report{ID: "a"}, photos)
 	must(t, err)
+	must(t, s.change(t.Context(), func(next state) error { next.Format3 = 1; return s.commit(next) }))
 	if seq, repeated, err := s.Save(t.Context(), &report.Report{ID: "a", PhotoLocation: everything.PhotoLocation}, photos); seq != 1 || !repeated {
 		t.Errorf("got %d, %t, %v", seq, repeated, err)
 	}

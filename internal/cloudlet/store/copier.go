@@ -4,97 +4,211 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // copier fills a new file from one that may be damaged.
 type copier struct {
-	from, to *disk
-	fetch    Fetch
-	next     state
-	retries  retryIndex
-	last     record
-	lost     int
+	// from is nil if the old file's tree cannot be trusted. Its wreck is made when that first fails.
+	from  *disk
+	path  string
+	wreck *wreck
+	// old is the state of the old file, and next that of the new one.
+	old, next state
+	to        *disk
+
+	// A record that the old file lacks is left out if leavesGaps, and else fetched or given up.
+	leavesGaps bool
+	fetch      Fetch
+	fetched    *Extract
+
+	retries retryIndex
+	last    record
+	lost    int
+
+	// unwritten waits for one commit, along with the keys of the records after seq indexed.
+	unwritten []entry
+	keys      [][]retryKey
+	indexed   uint64
+	size      int
 }
 
+// run copies the records up to keep. It holds the rest if holdRest.
 func (c *copier) run(ctx context.Context, keep uint64, holdRest bool) error {
 	if err := c.to.reopen(); err != nil {
 		return err
 	}
-	head := c.next.Head
-	for c.next.Head, c.next.Hash = 0, c.next.LogID; c.next.Head < keep; {
-		if err := errors.Join(ctx.Err(), c.copyRecords(keep)); err != nil {
+	c.next.Head, c.next.Hash, c.next.Held.After = 0, c.next.LogID, c.next.Held.Through
+	if err := c.each(ctx, 0, keep, c.copyRecord); err != nil {
+		return err
+	}
+	if c.leavesGaps && keep == c.old.Head && c.old.Hash != 0 {
+		c.next.Hash = c.old.Hash
+	}
+	ids := moved{}
+	if holdRest {
+		err := c.each(ctx, keep, c.old.Head, func(seq uint64, r *record) error {
+			if r == nil {
+				c.lost++
+			}
+			if r == nil || r.void() {
+				return nil
+			}
+			return c.add(c.next.Held.add(ids.unnumber(seq, *r)))
+		})
+		if err != nil {
 			return err
 		}
 	}
-	for after := keep; holdRest && after < head; {
-		records, _ := c.from.records(after, head, extractBytes)
-		if len(records) == 0 {
-			c.lost++
-		} else if err := c.to.write(heldEntries(records)); err != nil {
-			return err
-		}
-		after += uint64(max(len(records), 1))
-	}
-	if err := c.copyHeld(); err != nil {
+	if err := c.copyHeld(ids); err != nil {
 		return err
 	}
 	c.next.lose(c.lost)
-	return c.to.write([]entry{c.next.entry()})
+	c.unwritten = append(c.unwritten, c.next.entry())
+	return c.flush()
 }
 
-// copyRecords copies the next whole records, or replaces one that is damaged.
-func (c *copier) copyRecords(keep uint64) error {
-	after := c.next.Head
-	records, err := c.from.records(after, keep, extractBytes)
-	if len(records) == 0 {
-		if !errors.Is(err, ErrCorrupt) {
+// each visits the old file's records in order, and nil for each that it has lost.
+func (c *copier) each(ctx context.Context, after, through uint64, visit func(seq uint64, r *record) error) error {
+	for after < through {
+		records, err := c.read(after, through)
+		if err == nil && len(records) == 0 {
+			after++
+			err = visit(after, nil)
+		}
+		for i := 0; err == nil && i < len(records); i++ {
+			after++
+			err = visit(after, &records[i])
+		}
+		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		r, err := c.replacement(after)
-		if err != nil {
-			return err
-		}
-		records = []record{r}
 	}
-	keys := make([]retryKey, len(records))
-	for i, r := range records {
-		keys[i], _ = r.key() // It has passed its checksum.
-	}
-	if err := c.to.write(append(c.next.grow(records), c.retries.entries(after, keys)...)); err != nil {
-		return err
-	}
-	c.retries.committed(after, keys)
-	c.last = records[len(records)-1]
 	return nil
 }
 
+// read returns the next whole records, which are none if the next is lost.
+func (c *copier) read(after, through uint64) ([]record, error) {
+	if c.from != nil {
+		if records, err := c.from.records(after, through, extractBytes); len(records) > 0 {
+			return records, nil
+		} else if !errors.Is(err, ErrCorrupt) {
+			return nil, err
+		}
+	}
+	if err := c.openWreck(); err != nil {
+		return nil, err
+	}
+	found := numbered(c.wreck.records, after+1)
+	if len(found) == 0 {
+		return nil, nil
+	}
+	r, err := c.wreck.record(found[0])
+	return []record{r}, err
+}
+
+func (c *copier) openWreck() (err error) {
+	if c.wreck != nil {
+		return nil
+	}
+	if c.wreck, err = openWreck(c.path); err != nil {
+		return err
+	}
+	return c.wreck.sift(c.old)
+}
+
+func (c *copier) copyRecord(seq uint64, r *record) (err error) {
+	if r == nil && c.leavesGaps {
+		c.next.Head, c.keys = seq, append(c.keys, nil)
+		return nil
+	}
+	if r != nil {
+		c.last = *r
+	} else if c.last, err = c.replacement(seq - 1); err != nil {
+		return err
+	}
+	c.keys = append(c.keys, c.last.keys())
+	return c.add(c.next.grow([]record{c.last}))
+}
+
 // replacement returns the twin's record after a seq if it continues this log, or else a void.
-func (c *copier) replacement(after uint64) (record, error) {
-	if c.fetch != nil {
-		e, err := c.fetch(after)
-		if err != nil {
+func (c *copier) replacement(after uint64) (r record, err error) {
+	if c.fetch != nil && !c.fetched.holds(after+1) {
+		if c.fetched, err = c.fetch(after); err != nil {
 			return record{}, fmt.Errorf("fetch report %d: %w", after+1, err)
 		}
-		if e != nil && e.after == after && len(e.records) > 0 && (e.base == c.next.Hash || after == 0) && !e.records[0].void() {
-			return e.records[0], nil
+	}
+	if e := c.fetched; e.holds(after + 1) {
+		// A log's first hash is its identity, which a loss changes.
+		continues := e.hashAt(after) == c.next.Hash || after == 0 && c.old.Voids+e.source.Voids > 0
+		if r = e.records[after-e.after]; continues && !r.void() {
+			return r, nil
 		}
 	}
 	c.lost++
 	return c.last.voidAfter(after), nil
 }
 
-func (c *copier) copyHeld() error {
-	for after := []byte(nil); ; {
-		entries, err := c.from.held(after)
+func (c *copier) copyHeld(ids moved) error {
+	keep := func(fragments []fragment) error {
+		for _, f := range fragments {
+			content, err := c.wreck.read(f)
+			if err == nil {
+				err = c.add(c.next.Held.add(ids.follow(content)))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for place := c.old.Held.After + 1; place <= c.old.Held.Through; place++ {
+		content, err := []byte(nil), ErrCorrupt
+		if c.from != nil {
+			content, err = c.from.held(place)
+		}
+		if err == nil {
+			err = c.add(c.next.Held.add(ids.follow(content)))
+		} else if errors.Is(err, ErrCorrupt) {
+			err = c.carveHeld(place, keep)
+		}
 		if err != nil {
-			c.lost++
-		}
-		if len(entries) == 0 {
-			return nil
-		}
-		if err := c.to.write(entries); err != nil {
 			return err
 		}
-		after = entries[len(entries)-1].key
 	}
+	if c.from == nil && c.old.Version < formatVersion {
+		return keep(c.wreck.hashed)
+	}
+	return nil
+}
+
+// carveHeld keeps every report that is found at a place. A repeat is dropped when it is admitted.
+func (c *copier) carveHeld(place uint64, keep func([]fragment) error) error {
+	if err := c.openWreck(); err != nil {
+		return err
+	}
+	found := numbered(c.wreck.held, place)
+	if len(found) == 0 {
+		c.lost++
+	}
+	return keep(found)
+}
+
+func (c *copier) add(entries []entry) error {
+	for _, e := range entries {
+		c.unwritten, c.size = append(c.unwritten, e), c.size+len(e.value)
+	}
+	if c.size < extractBytes {
+		return nil
+	}
+	return c.flush()
+}
+
+func (c *copier) flush() error {
+	if err := c.to.write(slices.Concat(c.unwritten, c.retries.entries(c.indexed, c.keys))); err != nil {
+		return err
+	}
+	c.retries.committed(c.indexed, c.keys)
+	c.unwritten, c.keys, c.indexed, c.size = nil, nil, c.next.Head, 0
+	return nil
 }

@@ -62,7 +62,7 @@ func (s *Store) CutAt(ctx context.Context, t time.Time) (uint64, error) {
 				return 0, err
 			}
 		}
-		if s.current.Load().Timeline.Floor < cut || s.unadmitted.Load() {
+		if s.current.Load().Timeline.Floor < cut || s.Held() > 0 {
 			err := s.changeTime(ctx, func(state) error { return s.approach(cut) })
 			if err != nil && lead == 0 {
 				return 0, err

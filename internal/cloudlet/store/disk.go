@@ -20,8 +20,6 @@ import (
 // kernel maps 64 KB around each, so this bounds them at about 8 MB.
 const readsPerTrim = 128
 
-var errFreeList = fmt.Errorf("the list of free pages cannot be read: %w", ErrCorrupt)
-
 // disk is the embedded database: sorted tables, changed by atomic durable writes.
 type disk struct {
 	path     string
@@ -29,8 +27,10 @@ type disk struct {
 
 	mu sync.RWMutex // held for writing only to replace db
 	db boltfile.DB
-	// frozen means that db can only be read, as its list of free pages is damaged.
-	frozen bool
+	// checked means that the file's pages were found to fit together, and no write has met damage since.
+	checked atomic.Bool
+	// fault, which only tests set, can fail any operation.
+	fault func() error
 
 	reads atomic.Uint64
 
@@ -60,6 +60,7 @@ func createDisk(dir string, first entry) error {
 }
 
 // reopen forgets what it knew of the file, and makes what it finds there durable.
+// If that fails, the file may still be open for reading.
 func (d *disk) reopen() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -67,6 +68,7 @@ func (d *disk) reopen() error {
 	err := corrupt(d.open())
 	if err != nil {
 		d.forget()
+		d.db, _ = boltfile.Open(d.path, true)
 	}
 	return err
 }
@@ -79,6 +81,9 @@ func (d *disk) forget() {
 }
 
 func (d *disk) open() error {
+	if err := d.injected(); err != nil {
+		return err
+	}
 	info, err := os.Stat(d.path)
 	if err != nil {
 		return err
@@ -89,14 +94,18 @@ func (d *disk) open() error {
 	if err := d.witness.mendRoot(); err != nil {
 		return err
 	}
-	if !d.readOnly {
-		d.db, err = boltfile.Create(d.path) // It syncs the name too, which a repair has just replaced.
-	}
-	// Only a writer loads the free list, and a repair needs no more than a reader.
-	if d.frozen = errors.Is(err, boltfile.ErrDamaged); d.frozen || d.readOnly {
+	if d.readOnly {
 		d.db, err = boltfile.Open(d.path, true)
+		return err
 	}
-	if err != nil || d.readOnly {
+	if !d.checked.Load() {
+		if err := boltfile.Check(d.path); err != nil {
+			return err
+		}
+		d.checked.Store(true)
+	}
+	// It syncs the name too, which a repair has just replaced.
+	if d.db, err = boltfile.Create(d.path); err != nil {
 		return err
 	}
 	return rewriteStart(d.path, 2*d.db.Info().PageSize)
@@ -133,10 +142,11 @@ func (d *disk) close() error {
 // write stores all entries or none. If it fails, only reopen can tell which.
 func (d *disk) write(entries []entry) error {
 	return d.use(func(db boltfile.DB) error {
-		if d.frozen {
-			return errFreeList
+		err := corrupt(db.Update(func(tx *bolt.Tx) error { return put(tx, entries) }))
+		if errors.Is(err, ErrCorrupt) {
+			d.checked.Store(false)
 		}
-		return db.Update(func(tx *bolt.Tx) error { return put(tx, entries) })
+		return err
 	})
 }
 
@@ -146,9 +156,12 @@ func put(tx *bolt.Tx, entries []entry) error {
 		if err != nil {
 			return err
 		}
-		if e.value == nil {
+		switch {
+		case e.value == nil:
 			err = b.Delete(e.key)
-		} else {
+		case e.table == retryTable:
+			err = putLinked(b, e.key, e.value)
+		default:
 			err = b.Put(e.key, e.value)
 		}
 		if err != nil {
@@ -172,26 +185,9 @@ func bucket(tx *bolt.Tx, t table) (b *bolt.Bucket, err error) {
 // the value before it copies, since a damaged one can claim gigabytes.
 func (d *disk) get(t table, key []byte) (payload []byte, err error) {
 	err = d.view(t, func(b *bolt.Bucket) error {
-		c := b.Cursor()
-		found, value := c.Seek(key)
-		mapped, whole := verify(found, value)
-		if whole && bytes.Equal(found, key) {
-			payload = bytes.Clone(mapped)
-			return nil
-		}
-		// A damaged key looks absent. Only whole neighbours on each side of its
-		// place prove that it is.
-		if found == nil || whole && bytes.Compare(found, key) > 0 {
-			previous := c.Prev
-			if found == nil {
-				previous = c.Last
-			}
-			found, value = previous()
-			if _, whole = verify(found, value); found == nil || whole && bytes.Compare(found, key) < 0 {
-				return nil
-			}
-		}
-		return fmt.Errorf("an entry of the %s table fails its checksum: %w", t, ErrCorrupt)
+		found, _, _, err := locate(b, t, key)
+		payload = bytes.Clone(found.payload)
+		return err
 	})
 	return payload, err
 }
@@ -226,6 +222,9 @@ func (d *disk) view(t table, read func(*bolt.Bucket) error) error {
 func (d *disk) use(fn func(boltfile.DB) error) error {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
+	if err := d.injected(); err != nil {
+		return err
+	}
 	if d.db.DB == nil {
 		return fmt.Errorf("%s could not be reopened after a failed write; check the disk", d.path)
 	}
@@ -236,9 +235,16 @@ func (d *disk) use(fn func(boltfile.DB) error) error {
 	return err
 }
 
+func (d *disk) injected() error {
+	if d.fault == nil {
+		return nil
+	}
+	return d.fault()
+}
+
 // corrupt gives damage that bbolt met the name that callers know.
 func corrupt(err error) error {
-	if errors.Is(err, boltfile.ErrDamaged) {
+	if errors.Is(err, boltfile.ErrDamaged) && !errors.Is(err, ErrCorrupt) {
 		return fmt.Errorf("%w: %w", err, ErrCorrupt)
 	}
 	return err

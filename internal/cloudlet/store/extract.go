@@ -48,7 +48,6 @@ type Extract struct {
 	// The records follow seq after, where the log's hash is base.
 	after, base uint64
 	records     []record
-	keys        []retryKey // of the records; set by decoding
 	source      state
 }
 
@@ -64,6 +63,16 @@ func (s *Store) Export(after uint64) (*Extract, error) {
 
 // Through returns the seq at which the extract ends.
 func (e *Extract) Through() uint64 { return e.after + uint64(len(e.records)) }
+
+func (e *Extract) holds(seq uint64) bool { return e != nil && seq > e.after && seq <= e.Through() }
+
+// hashAt returns the source's hash at a seq from after to Through.
+func (e *Extract) hashAt(seq uint64) uint64 {
+	if seq == e.after {
+		return e.base
+	}
+	return e.records[seq-e.after-1].hash
+}
 
 // Completes returns the commit that a copy holds once it has adopted the
 // extract, or false if it still lacks reports then.
@@ -100,12 +109,14 @@ func DecodeExtract(data []byte) (e *Extract, err error) {
 		return nil, fmt.Errorf("%w: %s", wire.ErrMalformed, err.Error()) // It is not damage to a disk here.
 	}
 	for range in.Len() {
-		r, recordErr := decodeRecord(0, in.Bytes())
-		key, keyErr := r.key()
-		if recordErr != nil || keyErr != nil {
+		r, err := decodeRecord(0, in.Bytes())
+		if err == nil && !r.void() {
+			_, _, err = decodeContent(r.content)
+		}
+		if err != nil {
 			return nil, wire.ErrMalformed
 		}
-		e.records, e.keys = append(e.records, r), append(e.keys, key)
+		e.records = append(e.records, r)
 	}
 	s := e.source
 	if s.Version == 0 || s.LogID == 0 || e.after > s.Head || uint64(len(e.records)) > s.Head-e.after || s.Timeline.Stamped > s.Reach {
@@ -128,7 +139,7 @@ func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 			return ErrDiskFull
 		}
 		next := e.source
-		next.Head, next.Hash, next.Reach = own.Head, e.base, max(next.Reach, own.Reach)
+		next.Head, next.Hash, next.Reach, next.Held = own.Head, e.base, max(next.Reach, own.Reach), own.Held
 		if s.role != copied {
 			// The cuts that this machine has given stay final.
 			next.Commit = max(next.Commit, own.Commit)
@@ -138,7 +149,7 @@ func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 			next.Timeline.Promised = max(next.Timeline.Promised, own.Timeline.Promised)
 			s.resumeTimeline(&next)
 		}
-		return s.extend(next, e.records, e.keys)
+		return s.extend(next, e.records)
 	})
 }
 
@@ -155,18 +166,26 @@ func (s *Store) Expect(ctx context.Context, head, reach uint64) error {
 	})
 }
 
-// Shelter holds the reports of an extract from a log that has parted from this
-// one. They get new seqs at Resume, or before the next cut.
-func (s *Store) Shelter(ctx context.Context, e *Extract) error {
-	var strange []record
-	for i, r := range e.records {
-		// Between voids, two logs can differ and yet share reports.
-		if own, err := s.Hash(e.after + uint64(i) + 1); err != nil || own != r.hash {
-			strange = append(strange, r)
+// Shelter returns what holds the reports of a log that has parted from this one, given
+// its extracts in order. They get new seqs at Resume, or before the next report or cut.
+func (s *Store) Shelter(ctx context.Context) func(*Extract) error {
+	ids := moved{}
+	return func(e *Extract) error {
+		var strange [][]byte
+		for i, r := range e.records {
+			seq := e.after + uint64(i) + 1
+			// Between voids, two logs can differ and yet share reports.
+			own, err := s.Hash(seq)
+			if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrCorrupt) {
+				return err
+			}
+			if own != r.hash && !r.void() {
+				strange = append(strange, ids.unnumber(seq, r))
+			}
 		}
+		return s.change(ctx, func(next state) error {
+			entries := next.Held.add(strange...)
+			return s.commit(next, entries...)
+		})
 	}
-	return s.change(ctx, func(next state) error {
-		s.unadmitted.Store(true)
-		return s.commit(next, heldEntries(strange)...)
-	})
 }

@@ -14,9 +14,9 @@ import (
 	"crest/internal/cloudlet/clock"
 )
 
-// formatVersion covers the tables below and the folder's layout. Format 2 differs
-// only in that no content has a second part, so it is read as it is.
-const formatVersion, oldestFormat = 3, 2
+// formatVersion covers the tables below and the folder's layout. In format 2 no content
+// has a second part. Before format 4 the retry keys have no links, and held reports no places.
+const formatVersion, oldestFormat = 4, 2
 
 // A table's every value ends in the CRC-32C of its key and the rest of the value.
 type table string
@@ -26,9 +26,9 @@ const (
 	stateTable table = "state"
 	// logTable maps a seq (8 bytes) to the chained hash (8), a clock reading (8) and content.
 	logTable table = "log"
-	// retryTable maps a retryKey to a seq (8 bytes).
+	// retryTable maps a retryKey to a seq (8 bytes) and a link (8).
 	retryTable table = "retry"
-	// waitingTable holds the content of reports that have no seq yet.
+	// waitingTable maps a heldKey to the content of a report that has no seq yet.
 	waitingTable table = "waiting"
 )
 
@@ -37,7 +37,7 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// entry sets a key, or deletes it if value is nil.
+// entry sets a key, or deletes it if value is nil. In retryTable the value is just the seq.
 type entry struct {
 	table      table
 	key, value []byte
@@ -68,6 +68,11 @@ type state struct {
 	Hash     uint64         `json:"hash"`
 	Timeline clock.Timeline `json:"timeline"`
 	Extent
+	// Held is this disk's own, and is not taken from a twin.
+	Held span `json:"held,omitzero"`
+	// The reports up to these seqs were saved in formats 2 and 3 at the latest.
+	Format2 uint64 `json:"format_2,omitempty"`
+	Format3 uint64 `json:"format_3,omitempty"`
 }
 
 // Extent is what two copies of a log compare, beside their reports.
@@ -79,7 +84,7 @@ type Extent struct {
 	Reach uint64 `json:"reach"`
 	// Counted is the highest cut that a hub is known to have been given.
 	Counted uint64 `json:"counted"`
-	// Voids is how many seqs stand for lost reports.
+	// Voids is how many reports were given up as lost.
 	Voids uint64 `json:"voids,omitempty"`
 	// Blank means that the log began empty, and that its twin has not yet said
 	// whether there was one before it.
@@ -120,6 +125,12 @@ func decodeState(payload []byte) (state, error) {
 		return state{}, fmt.Errorf("its state is unreadable: %w", ErrCorrupt)
 	}
 	s.Reach = max(s.Reach, s.Head)
+	switch s.Version {
+	case 2:
+		s.Format2, s.Format3 = s.Head, s.Head
+	case 3:
+		s.Format3 = s.Head
+	}
 	return s, nil
 }
 
@@ -143,13 +154,10 @@ func chain(prev uint64, reading clock.Reading, content []byte) record {
 
 func (r record) void() bool { return len(r.content) == 0 }
 
-// key returns the retry key of a record, or an error if it cannot be read.
-func (r record) key() (retryKey, error) {
-	if r.void() {
-		return retryKey{}, nil
-	}
-	content, _, err := decodeContent(r.content)
-	return retryKeyOf(&content), err
+// keys returns those under which the index has a record that has passed its checksum.
+func (r record) keys() []retryKey {
+	content, _, _ := decodeContent(r.content) // A void has none.
+	return keysOf(&content)
 }
 
 func (r record) encode() []byte {

@@ -2,127 +2,238 @@ package store
 
 import (
 	"bytes"
-	"crypto/sha256"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 )
 
-// heldEntry keeps a report that has no seq, under a key that its retries share.
-// One without an id gets one from unique, so that it enters the log once even if
-// a merge is repeated. Corrections sort last, to follow what they correct.
-func heldEntry(content []byte, unique uint64) entry {
-	p := pendingOf(content)
-	if p.key == (retryKey{}) {
-		content = withIDSuffix(content, unique)
-	}
-	sum := sha256.Sum256(content)
-	if p.corrects != (retryKey{}) {
-		sum[0], sum[1] = 0xFF, 0xFF
-	}
-	return newEntry(waitingTable, sum[:16], bytes.Clone(content))
+// span is the places of the held reports. Each gets the next on arrival, and they enter the log in that order.
+type span struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
 }
 
-// heldEntries keeps the reports of records that must give up their seqs.
-func heldEntries(records []record) (entries []entry) {
-	for _, r := range records {
-		if !r.void() {
-			entries = append(entries, heldEntry(r.content, r.hash))
-		}
+func (h span) count() uint64 { return h.Through - min(h.After, h.Through) }
+
+// add holds the content of some reports, and returns their entries.
+func (h *span) add(contents ...[]byte) []entry {
+	entries := make([]entry, len(contents))
+	for i, content := range contents {
+		h.Through++
+		entries[i] = newEntry(waitingTable, heldKey(h.Through), bytes.Clone(content))
 	}
 	return entries
 }
 
-// hold saves reports while the store is Holding.
+// The keys of held reports differ from all others in their length, by which a repair knows them.
+// Before format 4 they were hashes.
+const heldKeySize, hashedKeySize = 9, 16
+
+func heldKey(place uint64) []byte { return append([]byte{'h'}, seqKey(place)...) }
+
+func (d *disk) held(place uint64) ([]byte, error) {
+	content, err := d.get(waitingTable, heldKey(place))
+	if err == nil && content == nil {
+		err = fmt.Errorf("a held report is missing: %w", ErrCorrupt)
+	}
+	return content, err
+}
+
+// moved holds, by their old seqs, the ids that reports got when they gave up those seqs.
+type moved map[uint64]string
+
+// unnumber returns the content of a record that must give up its seq. One without an
+// id gets its Identity, so that it enters the log once even if a merge is repeated.
+func (m moved) unnumber(seq uint64, r record) []byte {
+	content := r.content
+	if rep, _, _ := decodeContent(content); rep.ID == "" {
+		content, m[seq] = withIDSuffix(content, r.hash), suffixed("", r.hash)
+	}
+	return m.follow(content)
+}
+
+// follow makes a correction name by id the report that it named by an old seq.
+func (m moved) follow(content []byte) []byte {
+	r, photos, _ := decodeContent(content) // It has passed its checksum.
+	if r.CorrectsID == "" {
+		r.CorrectsID = m[r.Corrects]
+	}
+	return encodeContent(asSent(r), photos)
+}
+
+// heldIndex finds held reports by their retry keys. It belongs to the writer.
+type heldIndex struct {
+	places map[retryKey][]uint64
+	// through is the last place that it has read.
+	through uint64
+}
+
+// heldUnder returns the content of each held report with a key, the oldest first.
+func (s *Store) heldUnder(key retryKey) (contents [][]byte, err error) {
+	x, held := &s.heldIndex, s.current.Load().Held
+	if x.through <= held.After {
+		*x = heldIndex{map[retryKey][]uint64{}, held.After}
+	}
+	for ; x.through < held.Through; x.through++ {
+		content, err := s.disk.held(x.through + 1)
+		if err != nil && !errors.Is(s.notice(err), ErrCorrupt) {
+			return nil, err
+		}
+		if err == nil {
+			its := pendingOf(content).key
+			x.places[its] = append(x.places[its], x.through+1)
+		}
+	}
+	for _, place := range x.places[key] {
+		if place > held.After {
+			content, err := s.disk.held(place)
+			if err != nil {
+				return nil, s.notice(err)
+			}
+			contents = append(contents, content)
+		}
+	}
+	return contents, nil
+}
+
+// hold saves reports without seqs.
 func (s *Store) hold(reports []pending) {
-	entries := make([]entry, len(reports))
-	for i, p := range reports {
-		entries[i], *p.result = heldEntry(p.content, rand.Uint64()), Result{Held: true}
+	if err := s.settle(); err != nil { // An attempt to admit others may just have failed.
+		fail(reports, err)
+		return
+	}
+	next, arrived := s.current.Load().state, map[retryKey][]byte{}
+	var entries []entry
+	for _, p := range reports {
+		known := s.judgeHeld(p, arrived[p.key])
+		*p.result = Result{Held: known.Err == nil, Err: known.Err}
+		switch {
+		case known != (Result{}):
+		case p.key == (retryKey{}):
+			entries = append(entries, next.Held.add(withIDSuffix(p.content, rand.Uint64()))...)
+		default:
+			entries, arrived[p.key] = append(entries, next.Held.add(p.content)...), p.content
+		}
+	}
+	if len(entries) == 0 {
+		return
 	}
 	if s.space.after(sizeOf(reports)) == cutsOnly {
 		fail(reports, ErrDiskFull)
-	} else if err := s.commit(s.current.Load().state, entries...); err != nil {
+	} else if err := s.commit(next, entries...); err != nil {
 		fail(reports, err)
 	}
 }
 
-// held returns some of the held reports with keys above after, by rising key.
-func (d *disk) held(after []byte) (entries []entry, err error) {
-	var damage error
-	err = d.walk(waitingTable, append(bytes.Clone(after), 0), func(key, value []byte) bool {
-		if _, whole := verify(key, value); whole {
-			entries = append(entries, entry{waitingTable, bytes.Clone(key), bytes.Clone(value)})
-		} else {
-			damage = fmt.Errorf("a held report fails its checksum: %w", ErrCorrupt)
+// judgeHeld is findOriginal for the held reports too, and for one that awaits the same commit.
+func (s *Store) judgeHeld(p pending, sameCommit []byte) (known Result) {
+	if p.key == (retryKey{}) {
+		return Result{}
+	}
+	earlier, err := s.heldUnder(p.key)
+	if sameCommit != nil {
+		earlier = append(earlier, sameCommit)
+	}
+	for _, content := range earlier {
+		if known = s.repeatOf(p, 0, content); known.Repeated {
+			return known
 		}
-		return len(entries) < maxGroup
-	})
-	return entries, errors.Join(err, damage)
+	}
+	inLog := s.findOriginal(p)
+	switch {
+	case errors.Is(errors.Join(err, inLog.Err), ErrCorrupt):
+		return known // The repair may wait for the mirror. A repeat is dropped when it is admitted.
+	case err != nil:
+		return Result{Err: err}
+	case inLog != (Result{}):
+		return inLog
+	}
+	return known
 }
 
-// HoldsReports reports whether any wait outside the log, where Scan does not see them.
+// Held returns how many reports wait outside the log, where Scan does not see them.
+func (s *Store) Held() uint64 { return s.current.Load().Held.count() }
+
+// HoldsReports reports whether any do, also in a folder of an earlier format that is only read.
 func (s *Store) HoldsReports() bool {
-	entries, err := s.disk.held(nil)
-	return len(entries) > 0 || err != nil
+	found := false
+	err := s.disk.walk(waitingTable, nil, func(_, _ []byte) bool { found = true; return false })
+	return found || err != nil || s.Held() > 0
+}
+
+// ScanHeld calls fn for the held reports after a place, in the order of their arrival. They have no Seq.
+func (s *Store) ScanHeld(after uint64, fn func(place uint64, saved Saved) error) error {
+	for {
+		var content []byte
+		err := s.change(context.Background(), func(now state) (err error) {
+			if after = max(after, now.Held.After) + 1; after <= now.Held.Through {
+				content, err = s.disk.held(after)
+			}
+			return s.notice(err)
+		})
+		if content == nil {
+			return err
+		}
+		if err := fn(after, heldAs(content)); err != nil {
+			return err
+		}
+	}
+}
+
+func heldAs(content []byte) Saved {
+	r, photos, _ := decodeContent(content) // It has passed its checksum.
+	return Saved{Report: r, Photos: len(photos)}
 }
 
 // admitHeld moves all held reports to the end of the log. It may use the space
 // that is kept for cuts, since none is made while it is unfinished.
 func (s *Store) admitHeld() error {
-	for s.unadmitted.Load() {
-		entries, err := s.disk.held(nil)
-		if len(entries) == 0 {
-			s.unadmitted.Store(err != nil)
-			return s.notice(err)
+	for s.Held() > 0 {
+		next := s.current.Load().state
+		var reports []pending
+		var deletions []entry
+		for size := 0; next.Held.count() > 0 && len(reports) < maxGroup && size < extractBytes; {
+			next.Held.After++
+			content, err := s.disk.held(next.Held.After)
+			if err != nil {
+				return s.notice(err)
+			}
+			p := pendingOf(content)
+			p.acknowledged = true
+			reports, size = append(reports, p), size+len(content)
+			deletions = append(deletions, entry{waitingTable, heldKey(next.Held.After), nil})
 		}
-		if err := s.admit(entries); err != nil {
+		fresh, _ := s.number(reports)
+		for _, p := range reports {
+			if p.result.Err != nil {
+				return p.result.Err
+			}
+		}
+		if err := s.append(next, fresh, deletions...); err != nil {
 			return err
 		}
+		slog.Info("held reports are in the log now", "reports", len(fresh), "saved", s.Head())
 	}
 	return nil
 }
 
-// admit numbers some held reports. One that the log has already is a retry. One
-// whose id belongs to another was acknowledged too, so it is held again under an alias.
-func (s *Store) admit(held []entry) error {
-	reports, changes := make([]pending, len(held)), make([]entry, len(held))
-	for i, e := range held {
-		content, _ := verify(e.key, e.value)
-		reports[i], changes[i] = pendingOf(content), entry{e.table, e.key, nil}
+// placeHashed gives places to the reports that an earlier format held under their hashes.
+// A damaged one gets a place that stays empty, which the repair counts as a loss.
+func (s *Store) placeHashed(next *state) (entries []entry, err error) {
+	if next.Version == formatVersion {
+		return nil, nil
 	}
-	fresh, _ := s.number(originalsFirst(reports))
-	for _, p := range reports {
-		if errors.Is(p.result.Err, ErrConflict) {
-			changes = append(changes, heldEntry(p.alias().content, 0))
-		} else if p.result.Err != nil {
-			return p.result.Err
+	var deletions []entry
+	err = s.disk.walk(waitingTable, nil, func(key, value []byte) bool {
+		deletions = append(deletions, entry{waitingTable, bytes.Clone(key), nil})
+		if content, whole := verify(key, value); whole {
+			entries = append(entries, next.Held.add(content)...)
+		} else {
+			next.Held.Through++
 		}
-	}
-	if err := s.append(fresh, changes...); err != nil {
-		return err
-	}
-	slog.Info("held reports are in the log now", "reports", len(fresh), "saved", s.Head())
-	return nil
-}
-
-// originalsFirst puts each correction after the report that it corrects.
-func originalsFirst(reports []pending) (ordered []pending) {
-	unplaced := map[retryKey][]pending{}
-	for _, p := range reports {
-		unplaced[p.key] = append(unplaced[p.key], p)
-	}
-	var place func(retryKey)
-	place = func(key retryKey) {
-		alike := unplaced[key]
-		delete(unplaced, key)
-		for _, p := range alike {
-			place(p.corrects)
-			ordered = append(ordered, p)
-		}
-	}
-	for _, p := range reports {
-		place(p.key)
-	}
-	return ordered
+		return true
+	})
+	return append(deletions, entries...), err
 }

@@ -33,6 +33,12 @@ func TestAHeldReportNeverTakesOverAnothersReceipt(t *testing.T) {
 	saveText(t, s, "a", 1)
 	reports := []*report.Report{{ID: "a", Text: "a"}, {ID: "a", Text: "other"}, {ID: "b", Text: "one"}, {ID: "b", Text: "two"}}
 	for range 2 {
+		// Each was acknowledged on a disk that knew nothing of the others.
+		for _, r := range reports {
+			elsewhere := openStore(t, t.TempDir())
+			must(t, elsewhere.SaveAll(t.Context(), []Submission{{Report: r}})[0].Err)
+			must(t, s.Shelter(t.Context())(exportAll(t, elsewhere, 0)))
+		}
 		holdAll(t, s, reports...)
 		must(t, s.Resume(t.Context()))
 	}
@@ -56,8 +62,8 @@ func TestARepeatedMergeDoublesNoReportWithoutAnID(t *testing.T) {
 		must(t, err)
 	}
 	for range 3 {
-		must(t, s.Shelter(t.Context(), exportAll(t, other, 0)))
-		must(t, s.Shelter(t.Context(), exportAll(t, s, 0)))
+		must(t, s.Shelter(t.Context())(exportAll(t, other, 0)))
+		must(t, s.Shelter(t.Context())(exportAll(t, s, 0)))
 		must(t, s.Resume(t.Context()))
 	}
 	if s.Head() != 2 {

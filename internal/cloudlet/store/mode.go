@@ -62,7 +62,6 @@ func (s *Store) Resume(ctx context.Context) error {
 			}
 			defer s.beginTerm(Numbering)
 		}
-		s.unadmitted.Store(true)
 		if err := s.admitHeld(); err != nil {
 			slog.Error("cannot number the reports that were held, so no cut is made; check the disk", "error", err)
 		}

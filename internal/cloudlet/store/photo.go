@@ -40,6 +40,8 @@ func (s *Store) Receive(r io.Reader) (*Upload, error) {
 	u := &Upload{}
 	if s.disk.readOnly {
 		out.err = ErrReadOnly
+	} else if s.Stalled() {
+		out.err = ErrStalled
 	} else if out.file, out.err = os.CreateTemp(filepath.Join(s.dir, incomingDir), ""); out.err == nil {
 		u.path = out.file.Name()
 	}
@@ -62,6 +64,9 @@ func (u *Upload) Size() int64 { return u.size }
 
 // Digest returns the photo's SHA-256.
 func (u *Upload) Digest() Digest { return u.digest }
+
+// Spooled reports whether the disk took the photo's bytes. If not, saving it says why.
+func (u *Upload) Spooled() bool { return u.err == nil }
 
 // ReadBack fills buffer with the start of a photo that has not been saved yet.
 func (u *Upload) ReadBack(buffer []byte) error {
@@ -184,6 +189,12 @@ func (s *Store) PhotoFile(d Digest) ([]byte, error) {
 		return nil, fmt.Errorf("it fails its checksum: %w", ErrCorrupt)
 	}
 	return data, err
+}
+
+// HasPhoto reports whether a photo is known to be whole and durable here.
+func (s *Store) HasPhoto(d Digest) bool {
+	_, err := s.PhotoFile(d)
+	return err == nil && durable.Sync(filepath.Join(s.dir, photoDir)) == nil
 }
 
 // PhotoLost reports whether an error of PhotoFile proves that the store does not have the photo.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"time"
 
@@ -77,17 +78,51 @@ func (s *Store) Get(seq uint64) (found Saved, err error) {
 	return found, err
 }
 
-// Find returns the report that was saved with a reporter and id, or ErrNotFound.
-// It does not see held reports.
+// Confirmed is Get for a seq from a receipt. It gives ErrPaused while the log may be short,
+// or may have that seq for another report.
+func (s *Store) Confirmed(seq uint64) (Saved, error) {
+	began := s.term.Load()
+	saved, err := s.Get(seq)
+	if began.mode != Numbering || began != s.term.Load() {
+		return Saved{}, ErrPaused
+	}
+	return saved, err
+}
+
+// Find returns the report that was saved with a reporter and id, or ErrNotFound. A held
+// one has no Seq. While the store is Holding, its twin may have one that is not found here.
 func (s *Store) Find(reporter, id string) (Saved, error) {
-	if id == "" || s.term.Load().mode != Numbering {
-		return Saved{}, ErrNotFound
+	saved, _, err := s.FindWithPhotos(reporter, id)
+	return saved, err
+}
+
+// FindWithPhotos is Find, and lists the report's photos too.
+func (s *Store) FindWithPhotos(reporter, id string) (saved Saved, photos []Digest, err error) {
+	key, began := keyOf(own, reporter, id), s.term.Load()
+	if s.role != reader && (began.mode == Paused || !s.retries.knows(s.Head())) {
+		return Saved{}, nil, ErrPaused
 	}
-	seq, err := s.retries.find(s.disk, retryKeyOf(&report.Report{ID: id, Reporter: reporter}))
-	if err != nil {
-		return Saved{}, s.notice(err)
+	if s.Held() > 0 && s.role != reader {
+		var held [][]byte
+		err := s.change(context.Background(), func(state) (err error) { held, err = s.heldUnder(key); return err })
+		if err != nil {
+			return Saved{}, nil, err
+		}
+		if len(held) > 0 {
+			return heldAs(held[len(held)-1]), record{content: held[len(held)-1]}.photos(), nil
+		}
 	}
-	return s.Get(seq)
+	seq, err := s.retries.find(s.disk, key)
+	if s.notice(err) == nil {
+		saved, err = s.Get(seq)
+	}
+	if err == nil && saved.Photos > 0 {
+		photos, err = s.Digests(seq)
+	}
+	if began != s.term.Load() {
+		return Saved{}, nil, ErrPaused
+	}
+	return saved, photos, err
 }
 
 // records returns the records that follow after, until they fill size bytes: at

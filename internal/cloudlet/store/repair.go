@@ -59,18 +59,17 @@ func (s *Store) Mend(ctx context.Context) {
 			return
 		case <-s.damage.log:
 		}
-		if s.Repair(ctx, nil) != nil {
-			sleep.For(ctx, RepairPause)
+		for s.Repair(ctx, nil) != nil && sleep.For(ctx, RepairPause) {
 		}
 	}
 }
 
 // Repair writes the log and its retry index into a new file. It fetches each
-// damaged report, and gives up those that fetch lacks, or all if it is nil.
+// lost report, and gives up those that fetch lacks, or all if it is nil.
 // Reports and cuts wait meanwhile. If it fails, nothing has changed.
 func (s *Store) Repair(ctx context.Context, fetch Fetch) error {
 	err := s.change(ctx, func(next state) error {
-		return s.rewrite(ctx, next, next.Head, fetch)
+		return s.rewrite(ctx, &copier{from: s.disk, old: next, next: next, fetch: fetch}, next.Head)
 	})
 	if err != nil {
 		slog.Error("cannot repair the report log yet", "dir", s.dir, "error", err)
@@ -88,29 +87,100 @@ func (s *Store) Rewind(ctx context.Context, keep, reach uint64) error {
 		if s.term.Load().mode == Numbering || keep > next.Head {
 			return ErrParted
 		}
+		old := next
+		if s.role != copied && old.Reach > old.Head { // A merge does not explain seqs that this log never had.
+			reach = max(reach, old.Reach)
+		}
 		next.Reach, next.Counted = max(keep, reach), min(next.Counted, keep)
+		next.Format2, next.Format3 = min(next.Format2, keep), min(next.Format3, keep)
 		next.Timeline.Trim(keep)
 		s.counted.Store(0)
 		s.rewinds.Add(1)
-		return s.rewrite(ctx, next, keep, nil)
+		return s.rewrite(ctx, &copier{from: s.disk, old: old, next: next}, keep)
 	})
 }
 
-// rewrite replaces the log's file by a new one with the reports up to keep.
-func (s *Store) rewrite(ctx context.Context, next state, keep uint64, fetch Fetch) error {
+// rebuild replaces a file whose pages do not fit together. It needs no twin, and gives
+// nothing up: a report that is not intact leaves a gap, for a Repair to fill.
+func (s *Store) rebuild() error {
+	w, err := openWreck(s.disk.path)
+	if err != nil {
+		return err
+	}
+	defer w.close()
+	old, err := s.stateOf(w)
+	if err != nil {
+		return err
+	}
+	if err := w.sift(old); err != nil {
+		return err
+	}
+	keep := old.Head
+	if starting := s.current.Load() == nil; starting && s.role == mirrored {
+		// A log that is known to be short gives no seq until it is restored.
+		keep = 0
+		if len(w.records) > 0 {
+			keep = w.records[len(w.records)-1].number
+		}
+	}
+	if err := s.rewrite(context.Background(), &copier{wreck: w, old: old, next: old, leavesGaps: true}, keep); err != nil {
+		return err
+	}
+	if gaps := keep - uint64(len(w.records)); gaps > 0 {
+		s.rebuilt = true
+		_ = s.notice(fmt.Errorf("%d reports are not intact: %w", gaps, ErrCorrupt))
+	} else {
+		slog.Info("the report log is repaired", "dir", s.dir)
+	}
+	return nil
+}
+
+// stateOf returns the last state of a damaged file. If that is lost, it makes one from an
+// older state and the records. That has no Hash, and ends in a gap for whatever came after them.
+func (s *Store) stateOf(w *wreck) (state, error) {
+	spare, spareErr := decodeState(s.disk.witness.state)
+	saved, err := readState(s.disk)
+	switch {
+	case spareErr == nil && spare.Commit >= max(saved.Commit, w.newest.Commit) && (err != nil || spare.LogID == saved.LogID):
+		return spare, nil
+	case err == nil:
+		return saved, nil
+	case w.newest.LogID == 0:
+		return state{}, fmt.Errorf("no state of the log is intact; move %s away to start a new one: %w", s.disk.path, ErrCorrupt)
+	}
+	saved = w.newest
+	saved.Head, saved.Hash = max(saved.Head, w.lastSeq()), 0
+	if len(w.held) > 0 {
+		saved.Held.Through = max(saved.Held.Through, w.held[len(w.held)-1].number)
+	}
+	if s.role != mirrored { // A mirror can tell what came after.
+		saved.Head++
+	}
+	saved.Reach = max(saved.Reach, saved.Head)
+	if saved.Timeline.Anchor != nil {
+		saved.Timeline.Stamped = saved.Head
+	}
+	return saved, nil
+}
+
+// rewrite replaces the log's file by c's copy of the reports up to keep.
+func (s *Store) rewrite(ctx context.Context, c *copier, keep uint64) error {
 	if info, err := os.Stat(s.disk.path); err == nil && keep > 0 && s.space.after(int(info.Size())) == cutsOnly {
 		return fmt.Errorf("there is no room for a second copy of %s; free %d bytes", logFile, info.Size())
 	}
+	c.next.Version = formatVersion
 	if s.role != copied { // A copy that counted its own commits would seem ahead.
-		next.Commit++
+		c.next.Commit++
 	}
 	incoming := filepath.Join(s.dir, incomingDir)
-	c := copier{from: s.disk, to: newDisk(incoming, false), fetch: fetch, next: next}
+	c.path, c.to = s.disk.path, newDisk(incoming, false)
+	c.to.fault = s.disk.fault
+	defer func() { c.wreck.close() }()
 	defer os.Remove(c.to.path)
-	if err := createDisk(incoming, next.entry()); err != nil {
+	if err := createDisk(incoming, c.next.entry()); err != nil {
 		return err
 	}
-	if err := errors.Join(c.run(ctx, keep, s.role != copied), c.to.close()); err != nil {
+	if err := errors.Join(c.run(ctx, keep, c.from != nil && s.role != copied), c.to.close()); err != nil {
 		return err
 	}
 	return s.replaceLog(c.to.path, c.next)
@@ -118,10 +188,11 @@ func (s *Store) rewrite(ctx context.Context, next state, keep uint64, fetch Fetc
 
 // replaceLog makes the file at path, which holds next, the folder's log.
 func (s *Store) replaceLog(path string, next state) error {
-	kept := filepath.Join(s.dir, damagedFile)
-	_ = os.Remove(kept)
-	_ = os.Link(s.disk.path, kept) // It is only for an expert to look into.
-	if err := s.disk.witness.forget(); err != nil {
+	if kept := filepath.Join(s.dir, damagedFile); !s.rebuilt {
+		_ = os.Remove(kept)
+		_ = os.Link(s.disk.path, kept) // It is only for an expert to look into.
+	}
+	if err := s.disk.witness.forget(next); err != nil {
 		return err
 	}
 	// Nothing of the new file may be read under the old one's identity.
@@ -130,11 +201,12 @@ func (s *Store) replaceLog(path string, next state) error {
 	if err := os.Rename(path, s.disk.path); err != nil {
 		return err
 	}
-	s.unsettled = true
+	s.unsettled, s.rebuilt = true, false
+	s.retries.clear()
 	s.publish(next)
 	select {
 	case <-s.damage.log: // That was in the old file.
 	default:
 	}
-	return s.restore(0)
+	return s.reload()
 }

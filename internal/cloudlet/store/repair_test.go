@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/base/boltfile"
 	"crest/internal/model/report"
 )
 
@@ -186,8 +186,9 @@ func spoilFreeList(t *testing.T, s *Store) {
 	f, err := os.OpenFile(s.disk.path, os.O_RDWR, 0)
 	must(t, err)
 	defer f.Close()
-	root, _ := new(witness).newestRoot(f)
-	_, err = f.WriteAt(make([]byte, root.pageSize()), int64(binary.NativeEndian.Uint64(root[48:]))*root.pageSize())
+	root, _, err := boltfile.NewestRoot(f)
+	must(t, err)
+	_, err = f.WriteAt(make([]byte, root.PageSize()), int64(root.FreeList())*root.PageSize())
 	must(t, err)
 }
 
@@ -201,10 +202,11 @@ func TestADamagedFreeListNeitherHangsNorLosesTheLog(t *testing.T) {
 			must(t, s.Close())
 			s = openStore(t, dir)
 		}
-		if _, _, err := s.Save(t.Context(), typical(), nil); !errors.Is(err, ErrCorrupt) {
-			t.Fatalf("running=%t: %v", running, err)
+		if running {
+			if _, _, err := s.Save(t.Context(), typical(), nil); !errors.Is(err, ErrCorrupt) {
+				t.Fatal(err)
+			}
 		}
-		repairIfAsked(t, s)
 		saveText(t, s, "second", 2)
 		if all, err := scanAll(s); len(all) != 2 || err != nil || s.LogID() != id {
 			t.Errorf("running=%t: log %x holds %v, %v", running, s.LogID(), all, err)

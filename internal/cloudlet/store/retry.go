@@ -20,18 +20,48 @@ const (
 	unindexedTail = shards * shardTurn
 )
 
-// retryKey identifies a report among its retries. It is zero for one without an id.
+// retryKey finds a report by a reporter and an id. It is zero for an empty id.
 type retryKey [16]byte
 
-func retryKeyOf(r *report.Report) retryKey {
-	if r.ID == "" {
+// relation is what the id in a key is to the report that the key finds.
+type relation byte
+
+const (
+	own     relation = iota
+	awaited          // that of the report which it corrects, and which was not in the log
+	aliased          // the one that it was acknowledged with, and that belongs to another
+)
+
+func keyOf(is relation, reporter, id string) retryKey {
+	if id == "" {
 		return retryKey{}
 	}
 	var w wire.Writer
-	w.Text(r.Reporter)
-	w.Text(r.ID)
+	w.Text(reporter)
+	w.Text(id)
+	if is != own {
+		w.Byte(byte(is))
+	}
 	sum := sha256.Sum256(w)
 	return retryKey(sum[:])
+}
+
+func retryKeyOf(r *report.Report) retryKey { return keyOf(own, r.Reporter, r.ID) }
+
+func keysOf(r *report.Report) []retryKey {
+	keys := []retryKey{retryKeyOf(r), keyOf(aliased, r.Reporter, unsuffixed(r.ID))}
+	if r.Corrects == 0 && r.Reporter != "" { // A report without a reporter can replace no other.
+		keys = append(keys, keyOf(awaited, r.Reporter, r.CorrectsID))
+	}
+	return slices.DeleteFunc(keys, func(key retryKey) bool { return key == retryKey{} })
+}
+
+func keysOfAll(records []record) [][]retryKey {
+	keys := make([][]retryKey, len(records))
+	for i, r := range records {
+		keys[i] = r.keys()
+	}
+	return keys
 }
 
 // retryIndex finds a saved report by its retry key.
@@ -43,10 +73,29 @@ func retryKeyOf(r *report.Report) retryKey {
 type retryIndex struct {
 	mu      sync.RWMutex
 	waiting [shards]map[retryKey]uint64
+	// through is the last report that it has learnt of.
+	through uint64
+}
+
+func (x *retryIndex) clear() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	clear(x.waiting[:])
+	x.through = 0
+}
+
+// knows reports whether a key that is not found is absent from the reports up to head.
+func (x *retryIndex) knows(head uint64) bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.through >= head
 }
 
 // find returns the seq of the report with a key, or 0.
 func (x *retryIndex) find(d *disk, key retryKey) (uint64, error) {
+	if key == (retryKey{}) {
+		return 0, nil
+	}
 	x.mu.RLock()
 	seq := x.waiting[key[0]][key]
 	x.mu.RUnlock()
@@ -71,58 +120,55 @@ func dueShards(after, through uint64) map[byte]bool {
 
 // entries returns what to write along with the reports that follow seq after
 // and have the given keys.
-func (x *retryIndex) entries(after uint64, keys []retryKey) (entries []entry) {
-	add := func(key retryKey, seq uint64) { entries = append(entries, newEntry(retryTable, key[:], seqKey(seq))) }
+func (x *retryIndex) entries(after uint64, keys [][]retryKey) (entries []entry) {
+	add := func(key retryKey, seq uint64) { entries = append(entries, entry{retryTable, key[:], seqKey(seq)}) }
 	due := dueShards(after, after+uint64(len(keys)))
 	for shard := range due {
 		for key, seq := range x.waiting[shard] {
 			add(key, seq)
 		}
 	}
-	for i, key := range keys {
-		if key != (retryKey{}) && due[key[0]] {
-			add(key, after+uint64(i)+1)
+	for i := range keys {
+		for _, key := range keys[i] {
+			if due[key[0]] {
+				add(key, after+uint64(i)+1)
+			}
 		}
 	}
 	// bbolt takes rising keys in linear time, and others in quadratic.
-	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
+	slices.SortStableFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
 	return entries
 }
 
 // committed notes that those reports and entries are durable.
-func (x *retryIndex) committed(after uint64, keys []retryKey) {
+func (x *retryIndex) committed(after uint64, keys [][]retryKey) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	for i, key := range keys {
-		if key == (retryKey{}) {
-			continue
+	for i := range keys {
+		for _, key := range keys[i] {
+			if x.waiting[key[0]] == nil {
+				x.waiting[key[0]] = map[retryKey]uint64{}
+			}
+			x.waiting[key[0]][key] = after + uint64(i) + 1
 		}
-		if x.waiting[key[0]] == nil {
-			x.waiting[key[0]] = map[retryKey]uint64{}
-		}
-		x.waiting[key[0]][key] = after + uint64(i) + 1
 	}
 	for shard := range dueShards(after, after+uint64(len(keys))) {
 		clear(x.waiting[shard])
 	}
+	x.through = after + uint64(len(keys))
 }
 
-// recover learns the keys of reports after..head, which are durable. A damaged
+// recover learns the keys of the reports up to head, which are durable. A damaged
 // report is left out, so that the cloudlet still starts, and gives ErrCorrupt.
-func (x *retryIndex) recover(d *disk, after, head uint64) (damage error) {
-	if after == 0 {
-		x.mu.Lock()
-		clear(x.waiting[:])
-		x.mu.Unlock()
+func (x *retryIndex) recover(d *disk, head uint64) (damage error) {
+	if x.through > head {
+		x.clear()
 	}
-	for after = max(after, head-min(head, unindexedTail)); after < head; {
+	for after := max(x.through, head-min(head, unindexedTail)); after < head; {
 		records, err := d.records(after, head, scanChunk)
-		keys := make([]retryKey, len(records))
-		for i, r := range records {
-			keys[i], _ = r.key()
-		}
+		keys := keysOfAll(records)
 		if errors.Is(err, ErrCorrupt) {
-			damage, keys = err, append(keys, retryKey{})
+			damage, keys = err, append(keys, nil)
 		} else if err != nil {
 			return err
 		}

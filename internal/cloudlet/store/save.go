@@ -32,7 +32,7 @@ type Result struct {
 	Seq uint64
 	// Repeated means that the same report had been saved before, as Seq.
 	Repeated bool
-	// Held means that the report is durable but has no seq, as the log is Holding.
+	// Held means that the report is durable but has no seq, as the log is Holding or cannot number those before it.
 	Held bool
 	// Mirrored means that the log's copy has the report too.
 	Mirrored bool
@@ -74,7 +74,8 @@ func (s *Store) saveHere(ctx context.Context, submissions []Submission) []Result
 	req := &request{done: make(chan struct{})}
 	results := make([]Result, len(submissions))
 	for i, sub := range submissions {
-		p := newPending(sub.Report, encodeContent(sub.Report, sub.digests()), &results[i])
+		p := pending{key: retryKeyOf(sub.Report), content: encodeContent(sub.Report, sub.digests()), result: &results[i]}
+		p.unlocated = sub.Report.PhotoLocation == nil && slices.ContainsFunc(sub.Photos, func(u *Upload) bool { return !u.Spooled() })
 		if len(sub.Photos) > 0 {
 			// Looking first keeps a retry or a conflict from writing photos.
 			if s.term.Load().mode == Numbering {
@@ -95,35 +96,38 @@ func (s *Store) saveHere(ctx context.Context, submissions []Submission) []Result
 	if len(req.reports) == 0 {
 		return results
 	}
-	if err := send(ctx, s, s.saves, req); err != nil {
+	if err := s.submit(ctx, req); errors.Is(err, ErrStalled) {
+		return slices.Repeat([]Result{{Err: err}}, len(submissions))
+	} else if err != nil {
 		fail(req.reports, err)
-		return results
 	}
-	<-req.done
 	return results
 }
 
 // pending is an encoded report on its way to the log.
 type pending struct {
-	// corrects is the key of the report that this one replaces, or zero.
-	key, corrects retryKey
-	content       []byte
-	result        *Result
-}
-
-func newPending(r *report.Report, content []byte, result *Result) pending {
-	return pending{retryKeyOf(r), retryKeyOf(&report.Report{ID: r.CorrectsID, Reporter: r.Reporter}), content, result}
+	key     retryKey
+	content []byte
+	result  *Result
+	// unlocated means that its photos could not be read, and might have given it a position.
+	unlocated bool
+	// acknowledged means that it was held, and so cannot be refused.
+	acknowledged bool
 }
 
 // pendingOf takes content that has passed its checksum.
 func pendingOf(content []byte) pending {
 	r, _, _ := decodeContent(content)
-	return newPending(&r, content, new(Result))
+	return pending{key: retryKeyOf(&r), content: content, result: new(Result)}
 }
 
 // alias returns p as it is saved if it was acknowledged before its id was found
 // to belong to another report.
-func (p pending) alias() pending { return pendingOf(withIDSuffix(p.content, xxhash.Sum64(p.content))) }
+func (p pending) alias() pending {
+	renamed := pendingOf(withIDSuffix(p.content, xxhash.Sum64(p.content)))
+	p.key, p.content = renamed.key, renamed.content
+	return p
+}
 
 func sizeOf(reports []pending) (size int) {
 	for _, p := range reports {
@@ -150,9 +154,6 @@ func (s *Store) findOriginal(p pending) Result {
 }
 
 func (s *Store) findByKey(p pending) Result {
-	if p.key == (retryKey{}) {
-		return Result{}
-	}
 	seq, err := s.retries.find(s.disk, p.key)
 	// A report past the head is not known to be durable yet.
 	if err != nil || seq == 0 || seq > s.Head() {
@@ -162,12 +163,37 @@ func (s *Store) findByKey(p pending) Result {
 	if err != nil {
 		return Result{Err: err}
 	}
-	return p.repeatOf(seq, original.content)
+	return s.repeatOf(p, seq, original.content)
 }
 
-func (p pending) repeatOf(seq uint64, content []byte) Result {
-	if !bytes.Equal(p.content, content) && !bytes.Equal(asSent(p.content), asSent(content)) {
+// repeatOf judges p against the report that has its key, and that seq or none.
+func (s *Store) repeatOf(p pending, seq uint64, content []byte) Result {
+	sent, photos, _ := decodeContent(p.content) // Each was encoded here, or has passed its checksum.
+	saved, savedPhotos, _ := decodeContent(content)
+	now := s.current.Load()
+	savedBy := func(format uint64) bool { return seq != 0 && seq <= format }
+	if savedBy(now.Format2) {
+		sent = inFormat2(sent)
+	}
+	if p.unlocated || savedBy(now.Format3) && len(photos) > 0 && saved.PhotoLocation == nil {
+		sent.PhotoLocation = saved.PhotoLocation
+	}
+	if !bytes.Equal(encodeContent(asSent(sent), photos), encodeContent(asSent(saved), savedPhotos)) {
 		return Result{Err: ErrConflict}
 	}
 	return Result{Seq: seq, Repeated: true}
+}
+
+// Compare returns the seq of r if it is in the log with whatever photos, or ErrNotFound or ErrConflict.
+func (s *Store) Compare(r *report.Report) (uint64, error) {
+	_, photos, err := s.FindWithPhotos(r.Reporter, r.ID)
+	if err != nil {
+		return 0, err
+	}
+	p := pendingOf(encodeContent(r, photos))
+	p.unlocated = r.PhotoLocation == nil && len(photos) > 0
+	if known := s.findOriginal(p); known != (Result{}) {
+		return known.Seq, known.Err
+	}
+	return 0, ErrPaused // It is held, and about to get a seq.
 }

@@ -12,7 +12,7 @@
 // A store's folder holds:
 //
 //	reports.db           the log, the index of retry keys and the state
-//	reports.witness      how far the log has reached, in case reports.db forgets
+//	reports.witness      the newest root and state, in case reports.db loses them
 //	reports.db.damaged   the log as it was before its last repair
 //	ballast              space that is given up when a full disk fails a write
 //	photos/              originals, each named by its SHA-256
@@ -28,6 +28,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"crest/internal/base/durable"
 	"crest/internal/cloudlet/clock"
@@ -72,12 +73,15 @@ type Store struct {
 	current atomic.Pointer[snapshot]
 	term    atomic.Pointer[term]
 	counted atomic.Uint64
-	twin    twin
+	// committing is when the commit in progress began, or nil.
+	committing atomic.Pointer[time.Time]
+	twin       twin
 	// rewinds counts the times that saved reports have had to give up their seqs.
 	rewinds atomic.Uint64
-	// unadmitted means that reports may be held which are due to enter the log.
-	unadmitted atomic.Bool
-	damage     damage
+	damage  damage
+	// outerPath and owner are those of WithWitness.
+	outerPath string
+	owner     uint64
 
 	saves   chan *request
 	tasks   chan func()
@@ -88,6 +92,8 @@ type Store struct {
 	// These belong to the writer.
 	persist     func([]entry) error // disk.write, unless a test makes it fail
 	savedAnchor *clock.Anchor
+	heldIndex   heldIndex
+	rebuilt     bool // the file was made from a wreck, and has gaps
 	unsettled   bool // a commit failed, so the disk may hold more than current says
 }
 
@@ -99,23 +105,30 @@ type snapshot struct {
 }
 
 // Open opens the log in dir, or starts one with a new identity.
-func Open(dir string) (*Store, error) { return open(dir, alone, clock.Local()) }
+func Open(dir string, options ...Option) (*Store, error) {
+	return open(dir, alone, clock.Local(), options...)
+}
 
 // OpenReadOnly opens the log of a stopped cloudlet, and changes nothing in dir.
 func OpenReadOnly(dir string) (*Store, error) { return open(dir, reader, clock.Local()) }
 
 // OpenMirrored is Open for a log that has a copy. It starts Paused.
-func OpenMirrored(dir string) (*Store, error) { return open(dir, mirrored, clock.Local()) }
+func OpenMirrored(dir string, options ...Option) (*Store, error) {
+	return open(dir, mirrored, clock.Local(), options...)
+}
 
 // OpenCopy opens a mirror's copy of a log, which changes only by Adopt and Rewind.
 func OpenCopy(dir string) (*Store, error) { return open(dir, copied, clock.Local()) }
 
-func open(dir string, role role, machine clock.Machine) (*Store, error) {
+func open(dir string, role role, machine clock.Machine, options ...Option) (*Store, error) {
 	s := &Store{
 		dir: dir, role: role, machine: machine, space: newSpace(dir), damage: newDamage(),
 		saves: make(chan *request), tasks: make(chan func()),
 		closing: make(chan struct{}), stopped: make(chan struct{}),
 		twin: twin{photoAsks: make(chan PhotoAsk)},
+	}
+	for _, option := range options {
+		option(s)
 	}
 	s.term.Store(newTerm(Paused))
 	s.close = sync.OnceValue(func() error {
@@ -147,11 +160,12 @@ func (s *Store) load() (err error) {
 	s.disk = newDisk(s.dir, s.role == reader)
 	s.persist = s.disk.write
 	if s.role == reader {
-		return s.restore(0)
+		return s.reload()
 	}
 	if s.disk.witness, err = openWitness(s.dir); err != nil {
 		return err
 	}
+	s.disk.witness.outer = openOuterWitness(s.outerPath, s.owner)
 	if err = s.start(); errors.Is(err, ErrCorrupt) && s.role != alone {
 		slog.Error("the report log cannot be opened, so it is set aside and will be copied from its twin", "dir", s.dir, "error", err)
 		if err = os.Rename(s.disk.path, filepath.Join(s.dir, damagedFile)); err == nil {
@@ -166,32 +180,56 @@ func (s *Store) start() error {
 		return err
 	}
 	s.space.layBallast()
-	return s.restore(0)
+	return s.restore()
 }
 
-// restore takes the state from the disk, at the start and after a failed commit.
-// The retry keys of the reports up to known are already in memory.
-func (s *Store) restore(known uint64) error {
+// restore takes the state from the disk, at the start and after a failed commit, and
+// rebuilds a file that is not safe to write.
+func (s *Store) restore() error {
+	err := s.reload()
+	if errors.Is(err, ErrCorrupt) {
+		slog.Error("the report log is damaged, and is rebuilt from what is intact; check the disk", "dir", s.dir, "error", err)
+		return s.rebuild()
+	}
+	return err
+}
+
+func (s *Store) reload() error {
 	if err := s.disk.reopen(); err != nil {
 		return err
-	}
-	if s.disk.frozen {
-		_ = s.notice(errFreeList)
 	}
 	saved, err := readState(s.disk)
 	if err != nil {
 		return err
 	}
 	if s.role != reader {
-		if err := s.notice(s.retries.recover(s.disk, known, saved.Head)); err != nil && !errors.Is(err, ErrCorrupt) {
+		if err := s.bringUpToDate(&saved); err != nil {
 			return err
 		}
-		saved.Reach = max(saved.Reach, s.disk.witness.reach)
-		s.disk.witness.note(saved.Reach)
 	}
 	s.resumeTimeline(&saved)
 	s.savedAnchor, s.unsettled = saved.Timeline.Anchor, false
 	s.publish(saved)
+	return nil
+}
+
+// bringUpToDate prepares the index and the witnesses for a state that was read from the disk.
+func (s *Store) bringUpToDate(saved *state) error {
+	if err := s.notice(s.retries.recover(s.disk, saved.Head)); err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	entries, err := s.placeHashed(saved)
+	if err != nil {
+		return err
+	}
+	if lost := s.disk.witness.correct(saved, s.role == mirrored); lost || len(entries) > 0 {
+		saved.Version = formatVersion
+		if err := s.persist(append(entries, saved.entry())); err != nil {
+			return err
+		}
+	}
+	s.heldIndex = heldIndex{}
+	s.disk.witness.record(*saved)
 	return nil
 }
 

@@ -26,7 +26,7 @@ func (s *Store) giveUpMissing(next state) error {
 			next.Timeline.Stamped = next.Reach
 		}
 		next.lose(len(voids))
-		if err := s.extend(next, voids, make([]retryKey, len(voids))); err != nil {
+		if err := s.extend(next, voids); err != nil {
 			return err
 		}
 	}
@@ -46,6 +46,6 @@ func (r record) voidAfter(seq uint64) record {
 func (s *state) lose(reports int) {
 	if reports > 0 {
 		s.LogID, s.Voids = newLogID(), s.Voids+uint64(reports)
-		slog.Error("saved reports are lost, and their seqs stay unused; check the disk, then run `crest accept-loss`", "reports", reports)
+		slog.Error("saved reports are lost; check the disk, then run `crest accept-loss`", "reports", reports)
 	}
 }

@@ -2,105 +2,110 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
-	"hash/fnv"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
-	"time"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"crest/internal/base/boltfile"
+	"crest/internal/base/wire"
 )
 
-// witnessLag is how long the witness may stay unsynced. A sync before each
-// receipt would be a third one on every report's path.
-const witnessLag = time.Second
-
-// root is the start of one of bbolt's two meta pages, which its commits write in
-// turn: a page header of 16 bytes, then fields that end in the transaction's
-// number and their FNV-1a sum.
-type root [80]byte
-
-func (r *root) transaction() uint64 { return binary.NativeEndian.Uint64(r[64:]) }
-func (r *root) pageSize() int64     { return int64(binary.NativeEndian.Uint32(r[24:])) }
-
-func (r *root) whole() bool {
-	sum := fnv.New64a()
-	sum.Write(r[16:72])
-	return sum.Sum64() == binary.NativeEndian.Uint64(r[72:])
+// note is a small file that is written over in place, and synced by that write.
+type note struct {
+	file    *os.File
+	failing bool
 }
 
-// witness is a small file that is written after each commit. bbolt takes a
+func openNote(path string) (*note, []byte, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_DSYNC, 0o600)
+	if err != nil {
+		return nil, nil, err
+	}
+	content, _ := io.ReadAll(file) // One that is short or damaged knows nothing.
+	return &note{file: file}, content, nil
+}
+
+func (n *note) write(content []byte) error {
+	_, err := n.file.WriteAt(content, 0)
+	if err != nil && !n.failing {
+		slog.Error("cannot write a witness, so a later loss may go unnoticed; check the disk", "error", err)
+	}
+	n.failing = err != nil
+	return err
+}
+
+// witness is written after each commit, and before its receipts. bbolt takes a
 // damaged root for a torn commit and falls back to the one before, which would
-// drop acknowledged reports. The witness has a spare root, and knows how far the
-// log reached. It is never ahead of what was durable, so it raises no false alarm.
+// drop acknowledged reports. The witness has a spare root and a spare state, and
+// knows how far the log reached. It is never ahead of what was durable, so it
+// raises no false alarm.
 //
-// The file holds reach (8 bytes), the newest root, and a CRC-32C.
+// The file holds reach (8 bytes), the newest root and a CRC-32C, and then the
+// state with its length and a CRC-32C of its own.
 type witness struct {
-	file    *os.File
+	*note
 	logPath string
-	syncing atomic.Bool
+	// outer is nil if the log has none.
+	outer *outerWitness
 
 	reach uint64
-	spare root
+	spare boltfile.Root
+	state []byte
 }
 
 func openWitness(dir string) (*witness, error) {
-	w := &witness{logPath: filepath.Join(dir, logFile)}
-	var err error
-	if w.file, err = os.OpenFile(filepath.Join(dir, witnessFile), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+	const firstPart = 8 + len(boltfile.Root{}) + 4
+	n, content, err := openNote(filepath.Join(dir, witnessFile))
+	if err != nil {
 		return nil, err
 	}
-	saved := w.encode()
-	n, _ := w.file.ReadAt(saved, 0) // One that is short or damaged knows nothing.
-	if payload, ok := verify(nil, saved[:n]); ok && n == len(saved) {
-		w.reach, w.spare = binary.BigEndian.Uint64(payload), root(payload[8:])
+	w := &witness{note: n, logPath: filepath.Join(dir, logFile)}
+	if len(content) < firstPart {
+		return w, nil
 	}
+	if payload, ok := verify(nil, content[:firstPart]); ok {
+		w.reach, w.spare = binary.BigEndian.Uint64(payload), boltfile.Root(payload[8:])
+	}
+	w.state, _ = verify(nil, wire.NewReader(content[firstPart:]).Bytes())
 	return w, nil
 }
 
-func (w *witness) encode() []byte {
-	return newEntry("", nil, slices.Concat(seqKey(w.reach), w.spare[:])).value
+func (w *witness) save() error {
+	content := wire.Writer(newEntry("", nil, slices.Concat(seqKey(w.reach), w.spare[:])).value)
+	content.Bytes(newEntry("", nil, slices.Clone(w.state)).value)
+	return w.write(content)
 }
 
-// note records a commit. A witness that cannot be written only falls behind.
-func (w *witness) note(reach uint64) {
-	w.reach = reach
+// correct adds to a state from the disk what the witnesses know, and reports
+// whether that gave up reports.
+func (w *witness) correct(saved *state, restorable bool) (lost bool) {
+	saved.Reach = max(saved.Reach, w.reach)
+	return w.outer.correct(saved, restorable)
+}
+
+// record notes a commit. A witness that cannot be written only falls behind.
+func (w *witness) record(now state) {
+	var outer sync.WaitGroup
+	defer outer.Wait()
+	outer.Go(func() { _ = w.outer.record(now) })
+	w.reach, w.state = now.Reach, now.encode()
 	if log, err := os.Open(w.logPath); err == nil {
-		w.spare, _ = w.newestRoot(log)
+		w.spare, _, _ = boltfile.NewestRoot(log)
 		_ = log.Close()
 	}
-	_, _ = w.file.WriteAt(w.encode(), 0)
-	if w.syncing.CompareAndSwap(false, true) {
-		time.AfterFunc(witnessLag, func() {
-			w.syncing.Store(false)
-			_ = w.file.Sync()
-		})
-	}
-}
-
-// newestRoot returns the later of the log's whole roots, and how many are whole.
-func (w *witness) newestRoot(log *os.File) (newest root, whole int) {
-	pageSize := int64(os.Getpagesize())
-	if w.spare.whole() {
-		pageSize = w.spare.pageSize()
-	}
-	for page := range int64(2) {
-		var r root
-		if _, err := log.ReadAt(r[:], page*pageSize); err == nil && r.whole() {
-			if whole++; r.transaction() >= newest.transaction() {
-				newest = r
-			}
-		}
-	}
-	return newest, whole
+	_ = w.save()
 }
 
 // mendRoot puts back the newest root if it is damaged. The pages that it points
 // to are intact, since bbolt reuses them only after the next commit, which would
 // have replaced the surviving root.
 func (w *witness) mendRoot() error {
-	if w == nil || !w.spare.whole() {
+	if w == nil || !w.spare.Whole() {
 		return nil
 	}
 	log, err := os.OpenFile(w.logPath, os.O_RDWR, 0)
@@ -108,26 +113,30 @@ func (w *witness) mendRoot() error {
 		return err
 	}
 	defer log.Close()
-	if survivor, whole := w.newestRoot(log); whole != 1 || survivor.transaction()+1 != w.spare.transaction() {
-		return nil
+	survivor, whole, err := boltfile.NewestRoot(log)
+	if whole != 1 || survivor.Transaction()+1 != w.spare.Transaction() {
+		return err
 	}
 	slog.Warn("the report log's newest root was damaged, and is restored from its spare; check the disk", "file", w.logPath)
-	_, err = log.WriteAt(w.spare[:], int64(w.spare.transaction()%2)*w.spare.pageSize())
+	_, err = log.WriteAt(w.spare[:], int64(w.spare.Transaction()%2)*w.spare.PageSize())
 	return err
 }
 
-// forget must come before the log is replaced by one that reaches less far.
-func (w *witness) forget() error {
-	w.reach, w.spare = 0, root{}
-	if _, err := w.file.WriteAt(w.encode(), 0); err != nil {
+// forget must come before the log's file is replaced by one that holds next, and may reach less far.
+func (w *witness) forget(next state) error {
+	w.reach, w.spare = min(w.reach, next.Reach), boltfile.Root{}
+	if err := w.save(); err != nil {
 		return err
 	}
-	return w.file.Sync()
+	return w.outer.lower(next)
 }
 
 func (w *witness) close() error {
 	if w == nil {
 		return nil
 	}
-	return errors.Join(w.file.Sync(), w.file.Close())
+	if w.outer != nil {
+		_ = w.outer.file.Close() // Each write was synced.
+	}
+	return w.file.Close()
 }

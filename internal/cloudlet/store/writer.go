@@ -6,33 +6,19 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 )
 
 // maxGroup stops a commit from gathering more requests, so that a cut never
 // waits behind a very long one.
 const maxGroup = 2048
 
+// settlePause is the time between attempts to open the log again, while nothing asks for a write.
+const settlePause = time.Second
+
 type request struct {
 	reports []pending
 	done    chan struct{}
-}
-
-// send hands v to the writer, which then always answers.
-func send[T any](ctx context.Context, s *Store, to chan<- T, v T) error {
-	if s.disk.readOnly {
-		return ErrReadOnly
-	}
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	select {
-	case to <- v:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-s.closing:
-		return ErrClosed
-	}
 }
 
 // change runs fn on the writer, between commits, with a copy of the state.
@@ -45,10 +31,20 @@ func (s *Store) change(ctx context.Context, fn func(next state) error) error {
 		}
 		done <- err
 	}
-	if err := send(ctx, s, s.tasks, task); err != nil {
+	if s.disk.readOnly {
+		return ErrReadOnly
+	}
+	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return <-done
+	select {
+	case s.tasks <- task:
+		return <-done
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.closing:
+		return ErrClosed
+	}
 }
 
 // changeTime is change for the clock and the cuts, which need a log that is
@@ -77,7 +73,13 @@ func (s *Store) write() {
 			continue
 		default:
 		}
+		var retry <-chan time.Time
+		if s.unsettled {
+			retry = time.After(settlePause)
+		}
 		select {
+		case <-retry:
+			_ = s.restore() // Reads may be failing until it works.
 		case task := <-s.tasks:
 			task()
 		case first := <-s.saves:
@@ -105,11 +107,12 @@ func (s *Store) saveGroup(first *request) {
 		fail(reports, err)
 		return
 	}
-	switch s.term.Load().mode {
-	case Paused:
+	mode := s.term.Load().mode
+	if mode == Paused {
 		fail(reports, ErrPaused)
 		return
-	case Holding:
+	}
+	if mode == Holding || s.admitHeld() != nil { // No report passes those that came before it.
 		s.hold(reports)
 		return
 	}
@@ -119,73 +122,34 @@ func (s *Store) saveGroup(first *request) {
 	}
 	err := ErrDiskFull
 	if s.space.after(sizeOf(fresh)) < cutsOnly {
-		err = s.append(fresh)
+		err = s.append(s.current.Load().state, fresh)
 	}
 	if err != nil {
 		fail(slices.Concat(fresh, dependent), err)
 	}
 }
 
-// number gives every report its result, as if the commit will succeed. It
-// returns the new ones, and those whose result rests on a new one.
-func (s *Store) number(reports []pending) (fresh, dependent []pending) {
-	head := s.Head()
-	originals := map[retryKey]pending{}
-	for _, p := range reports {
-		if original, ok := originals[p.key]; ok {
-			*p.result = p.repeatOf(original.result.Seq, original.content)
-			dependent = append(dependent, p)
-		} else if *p.result = s.findOriginal(p); *p.result == (Result{}) {
-			if p.result.Err = s.link(&p, originals); p.result.Err != nil {
-				continue
-			}
-			fresh = append(fresh, p)
-			p.result.Seq = head + uint64(len(fresh))
-			if p.key != (retryKey{}) {
-				originals[p.key] = p
-			}
-		}
-	}
-	return fresh, dependent
-}
-
-// link gives a correction the seq that the report it names by id has in this log,
-// or none. The report may be among originals, which await the same commit.
-func (s *Store) link(p *pending, originals map[retryKey]pending) (err error) {
-	if p.corrects == (retryKey{}) {
-		return nil
-	}
-	r, photos, _ := decodeContent(p.content) // It was encoded here, or has passed its checksum.
-	if original, ok := originals[p.corrects]; ok {
-		r.Corrects = original.result.Seq
-	} else if r.Corrects, err = s.retries.find(s.disk, p.corrects); err != nil {
-		return s.notice(err)
-	}
-	p.content = encodeContent(&r, photos)
-	return nil
-}
-
-// append commits new reports, along with any other entries.
-func (s *Store) append(fresh []pending, others ...entry) error {
-	next := s.current.Load().state
+// append commits next with new reports, along with any other entries.
+func (s *Store) append(next state, fresh []pending, others ...entry) error {
 	reading := next.Timeline.Append(s.machine.Uptime(), next.Head+uint64(len(fresh)))
-	records, keys := make([]record, len(fresh)), make([]retryKey, len(fresh))
+	records := make([]record, len(fresh))
 	hash := next.Hash
 	for i, p := range fresh {
-		records[i], keys[i] = chain(hash, reading, p.content), p.key
+		records[i] = chain(hash, reading, p.content)
 		hash = records[i].hash
 	}
-	return s.extend(next, records, keys, others...)
+	return s.extend(next, records, others...)
 }
 
-// extend commits next, with records after its head that have the given retry keys.
-func (s *Store) extend(next state, records []record, keys []retryKey, others ...entry) error {
-	after := next.Head
+// extend commits next, with records after its head.
+func (s *Store) extend(next state, records []record, others ...entry) error {
+	after, keys := next.Head, keysOfAll(records)
 	entries := slices.Concat(next.grow(records), s.retries.entries(after, keys), others)
-	if err := s.commit(next, entries...); err != nil {
+	if err := s.makeDurable(&next, entries); err != nil {
 		return err
 	}
 	s.retries.committed(after, keys)
+	s.publish(next)
 	return nil
 }
 
@@ -202,6 +166,16 @@ func (s *state) grow(records []record) []entry {
 
 // commit makes next and the entries durable, and then visible.
 func (s *Store) commit(next state, entries ...entry) error {
+	if err := s.makeDurable(&next, entries); err != nil {
+		return err
+	}
+	s.publish(next)
+	return nil
+}
+
+func (s *Store) makeDurable(next *state, entries []entry) error {
+	s.committing.Store(new(time.Now()))
+	defer s.committing.Store(nil)
 	if s.role != copied {
 		next.Version = formatVersion
 		next.Commit++
@@ -211,9 +185,8 @@ func (s *Store) commit(next state, entries ...entry) error {
 		s.unsettled = true
 		return s.writeFailure(s.notice(err))
 	}
-	s.disk.witness.note(next.Reach)
+	s.disk.witness.record(*next)
 	s.savedAnchor = next.Timeline.Anchor
-	s.publish(next)
 	return nil
 }
 
@@ -223,7 +196,7 @@ func (s *Store) settle() error {
 	if !s.unsettled {
 		return nil
 	}
-	if err := s.restore(s.Head()); err != nil {
+	if err := s.restore(); err != nil {
 		return s.writeFailure(err)
 	}
 	return nil

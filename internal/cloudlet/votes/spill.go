@@ -1,10 +1,10 @@
 package votes
 
 import (
-	"fmt"
 	"log/slog"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -13,9 +13,15 @@ import (
 // that memory does not grow with a window that never fades. They hold a day of the mean load.
 var blocksInMemory = 32
 
+// diskLostVotes keeps all votes in memory from then on.
+var diskLostVotes atomic.Bool
+
 // spill writes a block's bytes to a file with no name, which the collector closes along with the
 // block, and returns what reads them back. It returns nil if the disk does not take them.
-func spill(dir string, data []byte) (fetch func(room []byte) []byte) {
+func spill(dir string, data []byte, onLoss func()) (fetch func(room []byte) []byte) {
+	if diskLostVotes.Load() {
+		return nil
+	}
 	file, err := os.CreateTemp(dir, "votes-*.cache")
 	if err == nil {
 		err = os.Remove(file.Name())
@@ -32,8 +38,11 @@ func spill(dir string, data []byte) (fetch func(room []byte) []byte) {
 	return func(room []byte) []byte {
 		room = slices.Grow(room[:0], size)[:size]
 		if _, err := file.ReadAt(room, 0); err != nil || xxhash.Sum64(room) != sum {
-			// No count may go on without them, and a restart reads them from the log again.
-			panic(fmt.Sprintf("the disk under %s has lost cached votes (error: %v)", dir, err))
+			if !diskLostVotes.Swap(true) {
+				slog.Error("the disk has lost cached votes, which are read from the log again; check it", "dir", dir, "error", err)
+			}
+			onLoss()
+			clear(room) // Zeros decode as votes of nothing.
 		}
 		return room
 	}

@@ -15,6 +15,7 @@ import (
 type Cache struct {
 	store    *store.Store
 	producer string
+	onLoss   func()
 
 	reader *tally.Reader
 	// older and then votes cover the log after from, through to.
@@ -32,14 +33,18 @@ const (
 // readAtOnce is how many reports are taken from the store, and then read on all cores.
 const readAtOnce = 256
 
-// New returns an empty cache of a producer's store.
-func New(s *store.Store, producer string) *Cache { return &Cache{store: s, producer: producer} }
+// New returns an empty cache of a producer's store. onLoss is called, in the midst of a count, if the
+// disk does not give back votes. That count is wrong, and the cache and its windows must be dropped.
+// If it is nil, all votes stay in memory.
+func New(s *store.Store, producer string, onLoss func()) *Cache {
+	return &Cache{store: s, producer: producer, onLoss: onLoss}
+}
 
 // Window returns the votes within the cuts, up to the given moment at least.
 func (c *Cache) Window(reader *tally.Reader, cuts ranking.Cuts, at tally.Moment) (*tally.Window, error) {
 	start, stop := tally.Start(cuts), tally.Stop(cuts, at)
 	if reader != c.reader || start > c.to || stop < c.from {
-		*c = Cache{store: c.store, producer: c.producer, reader: reader, from: start, to: start}
+		*c = Cache{store: c.store, producer: c.producer, onLoss: c.onLoss, reader: reader, from: start, to: start}
 	}
 	if start < c.from {
 		if err := c.readBackTo(start); err != nil {
@@ -65,7 +70,7 @@ func (c *Cache) ReadAhead(reader *tally.Reader) (more bool) {
 
 // readBackTo serves a revision that reaches back before the votes at hand.
 func (c *Cache) readBackTo(start uint64) error {
-	earlier := Cache{store: c.store, producer: c.producer, reader: c.reader, to: start}
+	earlier := Cache{store: c.store, producer: c.producer, onLoss: c.onLoss, reader: c.reader, to: start}
 	if err := earlier.readThrough(c.from); err != nil {
 		return err
 	}
@@ -84,8 +89,8 @@ func (c *Cache) pack() {
 	}
 	for ; len(c.votes) >= 2*blockVotes; c.votes = c.votes[blockVotes:] {
 		block := c.reader.Pack(c.votes[:blockVotes], c.reader.Rules.Site(c.producer))
-		if len(c.older) >= blocksInMemory {
-			block.MoveOut(func(data []byte) func([]byte) []byte { return spill(c.store.Dir(), data) })
+		if len(c.older) >= blocksInMemory && c.onLoss != nil {
+			block.MoveOut(func(data []byte) func([]byte) []byte { return spill(c.store.Dir(), data, c.onLoss) })
 		}
 		c.older = append(c.older, block)
 	}
@@ -102,7 +107,7 @@ func (c *Cache) readThrough(stop uint64) error {
 		}
 		votes := make([]tally.Vote, len(reports))
 		parallel.Each(len(reports), func(i int) {
-			votes[i], _ = c.reader.Vote(c.producer, site, reports[i].Seq, &reports[i].Report)
+			votes[i], _ = c.reader.Vote(c.producer, site, reports[i].Seq, reports[i].Report.Standing())
 		})
 		muted := func(v tally.Vote) bool { return v.Seq == 0 }
 		c.votes, c.to = append(c.votes, slices.DeleteFunc(votes, muted)...), through

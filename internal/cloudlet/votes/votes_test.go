@@ -34,7 +34,7 @@ func TestAnyWindowHasItsOwnVotesAndFewAreLoose(t *testing.T) {
 		}
 	}
 
-	cache, reader, random := New(log, "p"), tally.NewReader(rules.Default()), rand.New(rand.NewPCG(1, 1))
+	cache, reader, random := New(log, "p", t.Fail), tally.NewReader(rules.Default()), rand.New(rand.NewPCG(1, 1))
 	for range 12 {
 		for range 8 {
 			cache.ReadAhead(reader)
@@ -59,11 +59,11 @@ func TestAnyWindowHasItsOwnVotesAndFewAreLoose(t *testing.T) {
 
 func TestSpilledBytesComeBackAndLeaveNoFile(t *testing.T) {
 	dir := t.TempDir()
-	fetch := spill(dir, []byte("votes"))
+	fetch := spill(dir, []byte("votes"), t.Fail)
 	if left, err := os.ReadDir(dir); err != nil || len(left) > 0 || string(fetch(make([]byte, 2))) != "votes" {
 		t.Errorf("%q came back, and %v are left: %v", fetch(nil), left, err)
 	}
-	if spill(filepath.Join(dir, "missing"), []byte("votes")) != nil {
+	if spill(filepath.Join(dir, "missing"), []byte("votes"), t.Fail) != nil {
 		t.Error("bytes that were not written are said to be on disk")
 	}
 }
@@ -78,7 +78,7 @@ func TestReadingAheadLeavesAWindowNothingToRead(t *testing.T) {
 	if err := log.SaveAll(t.Context(), batch)[0].Err; err != nil {
 		t.Fatal(err)
 	}
-	cache, reader := New(log, "p"), tally.NewReader(rules.Default())
+	cache, reader := New(log, "p", t.Fail), tally.NewReader(rules.Default())
 	for more := true; more; {
 		more = cache.ReadAhead(reader)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"crest/internal/base/sleep"
 	"crest/internal/lab/history"
+	"crest/internal/model/config"
 	"crest/internal/ops/cluster"
 	"crest/internal/ops/rehearsal"
 )
@@ -116,6 +117,15 @@ func (g *rig) restore(ctx context.Context, s *station, i backup) error {
 		note(g.run, &g.record.Forks, i.Fork)
 		s.desk.log, s.desk.base = i.Log, i.Shared
 		s.desk.added.Store(0)
+		if i.dir != "" { // A copy is of the whole machine, so only the hubs can notice.
+			settings, err := config.LoadCloudlet(s.process.Config)
+			if err != nil {
+				return err
+			}
+			if err := os.RemoveAll(settings.Witness); err != nil {
+				return err
+			}
+		}
 		return replaceFolder(s.process.Dir, i.dir)
 	})
 	s.desk.gate.Unlock()

@@ -1,6 +1,11 @@
 package config
 
-import "net/netip"
+import (
+	"cmp"
+	"net/netip"
+	"path/filepath"
+	"strings"
+)
 
 // Cloudlet is the settings file of a cloudlet.
 type Cloudlet struct {
@@ -21,6 +26,9 @@ type Cloudlet struct {
 	Gateways []netip.Prefix `json:"gateways,omitempty"`
 	// Dir holds the cloudlet's changing state.
 	Dir string `json:"dir"`
+	// Witness is the file that remembers how far Dir has come. It must not be lost or
+	// put back along with Dir. By default it lies beside the settings.
+	Witness string `json:"witness,omitempty"`
 	// Key is the file with the cloudlet's private key.
 	Key string `json:"key"`
 	// HubKeys are the public keys of the hubs that the cloudlet trusts.
@@ -43,7 +51,9 @@ type HTTPS struct {
 func LoadCloudlet(path string) (*Cloudlet, error) {
 	var c Cloudlet
 	err := load(path, &c, &c.Dir, &c.Key, &c.Rules)
-	if file := (&File{Path: path}); c.HTTPS != nil {
+	file := &File{Path: path}
+	c.Witness = file.Resolve(cmp.Or(c.Witness, strings.TrimSuffix(filepath.Base(path), ".json")+".witness"))
+	if c.HTTPS != nil {
 		c.HTTPS.Cert, c.HTTPS.Key = file.Resolve(c.HTTPS.Cert), file.Resolve(c.HTTPS.Key)
 	}
 	return &c, err

@@ -42,6 +42,17 @@ type Report struct {
 	CorrectsID string `json:"corrects_id,omitempty"`
 	// Withdraws means that this correction takes that report back, and says nothing itself.
 	Withdraws bool `json:"withdraws,omitempty"`
+	// Replaced is set by a cloudlet that saved this report's correction before it.
+	Replaced bool `json:"-"`
+}
+
+// Standing returns what counts of a saved report. Of one that was replaced before it
+// came, that is only its own replacing of another.
+func (r *Report) Standing() *Report {
+	if !r.Replaced {
+		return r
+	}
+	return &Report{ID: r.ID, Reporter: r.Reporter, Corrects: r.Corrects, CorrectsID: r.CorrectsID, Withdraws: true}
 }
 
 // Typed returns what the sender wrote of the event: the text, and then the place.

@@ -131,7 +131,8 @@ func (f *File) readTo(r *reading, rows map[*fileLog]int, cores int) {
 					if log.corrections[row.at] != nil {
 						rep.Corrects = log.corrections[row.at].seq
 					}
-					votes[i], _ = r.reader.Vote(log.producer, site, row.seq, &rep)
+					rep.Replaced = log.replaced[row.at]
+					votes[i], _ = r.reader.Vote(log.producer, site, row.seq, rep.Standing())
 				}
 				return nil
 			})

@@ -24,6 +24,9 @@ type fileLog struct {
 	rows []row
 	// corrections holds what each correction names, in a file that is not numbered.
 	corrections map[position]*correction
+	// correctsID holds the id that each correction names, and replaced the rows that came after their corrections.
+	correctsID map[position]uint64
+	replaced   map[position]bool
 }
 
 type row struct {
@@ -76,7 +79,7 @@ func (f *File) load() error {
 		}
 		log, id := logs[line.Producer], hashID(line.Reporter, line.ID)
 		if log == nil {
-			log = &fileLog{producer: strings.Clone(line.Producer), corrections: map[position]*correction{}}
+			log = &fileLog{producer: strings.Clone(line.Producer), corrections: map[position]*correction{}, correctsID: map[position]uint64{}}
 			logs[log.producer] = log
 		}
 		var name position
@@ -89,6 +92,9 @@ func (f *File) load() error {
 		log.rows = append(log.rows, row{line.Seq, line.Received.UnixMilli(), at, name, id})
 		if !f.Numbered && line.IsCorrection() {
 			log.corrections[at] = &correction{hashID(line.Reporter, line.CorrectsID), line.Corrects}
+		}
+		if line.CorrectsID != "" && line.Reporter != "" {
+			log.correctsID[at] = hashID(line.Reporter, line.CorrectsID)
 		}
 		return nil
 	})
@@ -103,9 +109,24 @@ func (f *File) load() error {
 		} else {
 			log.number()
 		}
+		all[i].findReplaced()
 	})
 	f.logs, f.Lacking = logs, map[string]uint64{}
 	return nil
+}
+
+// findReplaced does as a cloudlet does for a correction that overtakes its report.
+func (l *fileLog) findReplaced() {
+	l.replaced = map[position]bool{}
+	corrected := map[uint64]bool{}
+	for _, r := range l.rows {
+		if corrected[r.id] {
+			l.replaced[r.at] = true
+		}
+		if id := l.correctsID[r.at]; id != 0 {
+			corrected[id] = true
+		}
+	}
 }
 
 // number drops the retries, and gives the rest their seqs by the time received.

@@ -68,7 +68,7 @@ func (l *log) window(reader *tally.Reader, p ranking.StepProducer) (_ *tally.Win
 			}
 			return nil, err
 		}
-		l.votes = votes.New(l.store, p.ID)
+		l.votes = votes.New(l.store, p.ID, nil)
 	}
 	if head := l.store.Head(); head < p.Cut {
 		return nil, fmt.Errorf("%w: its log ends at %d", errGone, head)

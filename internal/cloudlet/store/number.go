@@ -1,0 +1,106 @@
+package store
+
+import (
+	"errors"
+
+	"crest/internal/model/report"
+)
+
+// numbering gives seqs to the reports of one commit.
+type numbering struct {
+	*Store
+	fresh []pending
+	// byKey finds the fresh ones, which the index does not have yet.
+	byKey map[retryKey]pending
+}
+
+// number gives every report its result, as if the commit will succeed. It
+// returns the new ones, and those whose result rests on a new one.
+func (s *Store) number(reports []pending) (fresh, dependent []pending) {
+	n := numbering{Store: s, byKey: map[retryKey]pending{}}
+	for _, p := range reports {
+		if _, ok := n.byKey[p.key]; ok {
+			dependent = append(dependent, p)
+		}
+		if err := n.nameTarget(&p); err != nil {
+			*p.result = Result{Err: err}
+			continue
+		}
+		known := n.judge(p)
+		if p.acknowledged && errors.Is(known.Err, ErrConflict) {
+			p = p.alias()
+			known = n.judge(p)
+		}
+		if known == (Result{}) {
+			known = n.add(p)
+		}
+		*p.result = known
+	}
+	return n.fresh, dependent
+}
+
+// nameTarget gives a correction by seq the id of that report, which could not be looked up
+// if the correction was held. If that is not its sender's, it gets an id that names nothing.
+func (n *numbering) nameTarget(p *pending) error {
+	r, photos, _ := decodeContent(p.content) // It was encoded here, or has passed its checksum.
+	if r.Corrects == 0 || r.CorrectsID != "" {
+		return nil
+	}
+	target, err := n.Get(r.Corrects)
+	switch {
+	case err == nil && target.Report.Reporter == r.Reporter:
+		r.CorrectsID = target.Report.ID
+	case err == nil || errors.Is(err, ErrNotFound):
+		r.CorrectsID = suffixed("unknown", r.Corrects)
+	default:
+		return err
+	}
+	p.content = encodeContent(&r, photos)
+	return nil
+}
+
+func (n *numbering) judge(p pending) Result {
+	if original, ok := n.byKey[p.key]; ok {
+		return n.repeatOf(p, original.result.Seq, original.content)
+	}
+	return n.findOriginal(p)
+}
+
+func (n *numbering) add(p pending) Result {
+	r, photos, _ := decodeContent(p.content) // It was encoded here, or has passed its checksum.
+	if err := n.link(&r); err != nil {
+		return Result{Err: n.notice(err)}
+	}
+	p.content = encodeContent(&r, photos)
+	n.fresh = append(n.fresh, p)
+	for _, key := range keysOf(&r) {
+		n.byKey[key] = p
+	}
+	return Result{Seq: n.Head() + uint64(len(n.fresh))}
+}
+
+// link joins a report to the one that it corrects by id, and to a correction of
+// itself that came first. If two reports were acknowledged with that id, it takes the later.
+func (n *numbering) link(r *report.Report) (err error) {
+	if r.CorrectsID != "" {
+		if r.Corrects, err = n.seqOf(keyOf(aliased, r.Reporter, r.CorrectsID), keyOf(own, r.Reporter, r.CorrectsID)); err != nil {
+			return err
+		}
+	}
+	correction, err := n.seqOf(keyOf(awaited, r.Reporter, r.ID))
+	r.Replaced = correction != 0
+	return err
+}
+
+// seqOf returns the seq under the first key that has one, or 0.
+func (n *numbering) seqOf(keys ...retryKey) (uint64, error) {
+	for _, key := range keys {
+		if p, ok := n.byKey[key]; ok {
+			return p.result.Seq, nil
+		}
+		if seq, err := n.retries.find(n.disk, key); seq != 0 || err != nil {
+			return seq, err
+		}
+	}
+	return 0, nil
+}

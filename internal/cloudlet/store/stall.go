@@ -1,0 +1,46 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// stallLimit is how long a commit may take before the disk counts as hung.
+const stallLimit = 10 * time.Second
+
+// ErrStalled means that the disk has stopped answering. A report may yet be saved when it wakes.
+var ErrStalled = errors.New("the cloudlet's disk does not answer; send the report again with the same id, and tell its operator")
+
+// Stalled reports whether a commit has been waiting for the disk for too long.
+func (s *Store) Stalled() bool {
+	since := s.committing.Load()
+	return since != nil && time.Since(*since) >= stallLimit
+}
+
+// submit has the writer answer a request. After ErrStalled the writer may still set its results.
+func (s *Store) submit(ctx context.Context, req *request) error {
+	if s.disk.readOnly {
+		return ErrReadOnly
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	look := time.NewTicker(stallLimit / 10)
+	defer look.Stop()
+	saves, gone, closing := s.saves, ctx.Done(), s.closing
+	for !s.Stalled() {
+		select {
+		case saves <- req:
+			saves, gone, closing = nil, nil, nil
+		case <-req.done:
+			return nil
+		case <-gone:
+			return ctx.Err()
+		case <-closing:
+			return ErrClosed
+		case <-look.C:
+		}
+	}
+	return ErrStalled
+}
