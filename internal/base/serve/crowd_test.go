@@ -21,7 +21,12 @@ func TestACrowdOfLongHeadersIsThinnedAndOthersAreServed(t *testing.T) {
 	go func() {
 		ended <- On(ctx, listener, nil, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }))
 	}()
-	defer func() { stop(); <-ended }()
+	defer func() {
+		stop()
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	}()
 	send := func(text string) net.Conn {
 		conn, err := net.Dial("tcp", listener.Addr().String())
 		if err != nil {

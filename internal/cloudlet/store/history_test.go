@@ -56,7 +56,7 @@ func TestAHistoryEndsAlikeThroughHoldsAndMerges(t *testing.T) {
 		identities := map[string]string{}
 		note := func(saved Saved) error {
 			if was, seen := identities[saved.Report.Text]; seen && was != saved.Identity() {
-				t.Fatalf("seed %d: %q was %s, and is %s", seed, saved.Report.Text, was, saved.Identity())
+				return fmt.Errorf("seed %d: %q was %s, and is %s", seed, saved.Report.Text, was, saved.Identity())
 			}
 			identities[saved.Report.Text] = saved.Identity()
 			return nil

@@ -140,8 +140,9 @@ func (s *Store) rebuild() error {
 func (s *Store) stateOf(w *wreck) (state, error) {
 	spare, spareErr := decodeState(s.disk.witness.state)
 	saved, err := readState(s.disk)
+	sameLog := saved.LogID == 0 || saved.LogID == spare.LogID
 	switch {
-	case spareErr == nil && spare.Commit >= max(saved.Commit, w.newest.Commit) && (err != nil || spare.LogID == saved.LogID):
+	case spareErr == nil && sameLog && spare.Commit >= max(saved.Commit, w.newest.Commit):
 		return spare, nil
 	case err == nil:
 		return saved, nil
