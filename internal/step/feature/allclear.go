@@ -12,8 +12,8 @@ const (
 )
 
 // readEnding returns what the text says is over or untrue, and the kinds that it says are not over.
-// guess holds the kinds that the model takes it to be about, which serve for idioms: "the tree is firewood now".
-func (r *reading) readEnding(inText int, guess KindSet) (over Ending, goesOn KindSet) {
+// guess holds the kinds that the model takes it to be about, and sure is false if they are only its guess.
+func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending, goesOn KindSet) {
 	all, worst, k := r.statements(inText), noDoubt, &r.sorts
 	var whole statement
 	for _, s := range all {
@@ -23,6 +23,9 @@ func (r *reading) readEnding(inText int, guess KindSet) (over Ending, goesOn Kin
 	}
 	for i := range all {
 		s := &all[i]
+		if i > 0 && !s.specific() && s.subject|s.object == 0 && s.has(goodNews) && !s.has(cueAll) {
+			s.about = all[i-1].about // "I crossed the bridge, it is fine"
+		}
 		ended, doubted := k.endingOf(s, &whole)
 		if s.has(cueBut) && ended == (Ending{}) {
 			doubted = max(doubted, unclear)
@@ -33,20 +36,40 @@ func (r *reading) readEnding(inText int, guess KindSet) (over Ending, goesOn Kin
 		over.add(ended)
 		worst = max(worst, doubted)
 	}
+	// "They put it out" is of what the model takes it for, and not of whatever was reported.
+	if k.sweeping(over.Kinds) && !over.Kinds.Has(0) && sure && guess != 0 && !whole.detailed {
+		over.Kinds = guess &^ k.lives
+	}
 	switch {
 	case whole.has(cueMisleading) && whole.has(cueBad) && !whole.has(goodNews|cueNot|cueNone|cueCannot|cueHarm) && !whole.strange:
 		return Ending{}, guess // no word of it denies or ends anything
 	case worst == worrying, r.tokens[inText-1].asks:
 		return Ending{}, goesOn
+	case whole.has(cueOutright) && !whole.has(cueBut):
 	case worst == unclear && k.sweeping(over.Kinds):
 		return Ending{}, 0
 	case worst == unclear:
 		over = Ending{Kinds: over.Kinds}
-	case over.Kinds == 0 && over.Perils == 0 && !whole.has(cuePart|cueHeight|cueGone|cueCrew):
-		over.Kinds = guess &^ k.lives
+	case over == Ending{}:
+		over.Kinds = k.idiom(&whole, guess)
 	}
 	over.Kinds = k.closure(over.Kinds)
 	return over, 0
+}
+
+// idiom returns those of the model's kinds that a text may end, when its words end nothing by themselves.
+// It is none if the good news may be of a part, of a crew's coming, of other people or of another thing.
+func (k *kindSorts) idiom(whole *statement, guess KindSet) KindSet {
+	if whole.has(cuePart|cueHeight|cueGone|cueCrew) || whole.has(cueOpen) && guess&k.structures != 0 || whole.nouns != 0 && whole.has(cueHave) {
+		return 0
+	}
+	if whole.kinds() != 0 {
+		guess &= whole.kinds()
+	}
+	if whole.cues&goodNews&^cueHave == cueBack {
+		guess &= k.needs | whole.about.supplies | k.services // sandbags that arrive mend no levee
+	}
+	return guess &^ k.lives
 }
 
 // sweeping reports whether some kinds are those of a statement with no subject: "it is fixed".
@@ -147,6 +170,8 @@ func (k *kindSorts) denied(s, whole *statement) (Ending, doubt) {
 		return Ending{}, unclear
 	case s.has(cueTrue):
 		return k.retracted(s, whole), noDoubt
+	case s.has(cueSymptom):
+		return Ending{}, unclear // "he is not bleeding"
 	case s.hazards() != 0 && s.about.things == 0:
 		return k.named(s, s.hazards()), noDoubt
 	case s.has(cueBad):
@@ -171,7 +196,7 @@ func (k *kindSorts) unharmed(s, whole *statement) KindSet {
 func (k *kindSorts) retracted(s, whole *statement) Ending {
 	switch {
 	case s.has(cueOutright):
-	case s.kinds() != 0 && (!s.named || s.hazards() != 0 || !s.has(cueRetract)):
+	case s.kinds() != 0 && (!s.named || s.about.words|s.about.supplies != 0 || !s.has(cueRetract)):
 		return k.named(s, s.kinds())
 	case s.strange || s.nouns != 0 && s.has(cueMistaken):
 		return Ending{}
@@ -189,6 +214,12 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 	supplies, things := s.about.supplies, s.about.things
 	if s.has(cueHeight|cuePart) && (supplies != 0 && !s.has(cueDown) || s.has(cueFine|cueSafe)) {
 		return 0 // "ya llegó el agua al techo", "the walls are standing"
+	}
+	if s.has(cueOpen) && !s.named && s.kinds() == things && things&s.about.hints == 0 && things&k.structures != 0 {
+		return 0 // "the shops are open"
+	}
+	if s.nouns != 0 && s.has(cueHave) && !s.has(cueOut|cueMended|cueQuelled) {
+		return 0 // "the neighbours have power"
 	}
 	for _, news := range [...]struct {
 		cues cue
@@ -210,19 +241,22 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 	if s.has(cueBad) && s.has(cueGone) && things == 0 {
 		kinds |= s.about.hints // "the outage is over"
 	}
+	if s.has(cueMended|cueQuelled|cueGone) && s.kinds() == 0 {
+		kinds |= s.about.signs // "the leak is fixed"
+	}
 	if s.has(cueDown) && (things&k.road != 0 && !s.has(cueBad) || s.has(cueDry) && s.kinds() == 0 && !s.has(cueHeight)) {
 		kinds |= k.flood // "the street is dry"
 	}
 	// A statement with no subject, or only a place's name, is of whatever was reported.
-	place := s.named && things&k.road == 0 && s.about.words|supplies == 0
-	if !s.strange && s.nouns == 0 && (place || !s.specific() && whole.kinds() == 0 && whole.nouns == 0) {
-		personal := s.subject|s.object != 0
+	place := s.named && things&s.about.hints == 0 && things&k.road == 0 && s.about.words|supplies == 0
+	if !s.strange && s.nouns == 0 && !s.has(cueBad) && (place || !s.specific() && whole.kinds() == 0 && whole.nouns == 0) {
+		personal := s.people() != 0 || s.has(cueCrew) && !s.has(cueHave|cueTaken)
 		switch {
 		case s.has(cueMended|cueWorking) && s.object == 0:
 			kinds = k.all &^ 1
 		case s.has(cueQuelled) && s.object == 0, s.has(cueFine|cueSafe|cueGone) && !personal && (place || s.has(cueNow|cueGone)):
 			kinds = k.all &^ 1 &^ k.needs
-		case s.has(cueOut) && !personal:
+		case s.has(cueOut) && s.people() == 0:
 			kinds |= k.fire
 		}
 	}
@@ -232,7 +266,7 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 // saved returns the perils that a statement says are over for some people.
 func (k *kindSorts) saved(s, whole *statement) Ending {
 	who := s.people()
-	unsaid := who == 0 && !s.specific() && whole.nouns == 0
+	unsaid := who == 0 && !s.specific() && whole.nouns == 0 && !s.has(cueCrew|cueIt)
 	// Beside "we" or "they", an unknown word may be what was saved: "we found his bike".
 	surelyOfPeople := s.object != 0 || s.has(cueSafe) && s.nouns|s.subject != 0 || s.nouns != 0 && s.has(cueSaved|cueFound|cueTreated)
 	otherThing := s.strange || s.kinds()&^k.fled&^s.about.things != 0

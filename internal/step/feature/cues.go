@@ -49,6 +49,9 @@ const (
 	cuePast       // "was"
 	cueHedge      // "will", "they say", "almost", "the other"
 	cueMisleading // "heard", or good news inside a name, which the model may take for a denial
+	cueSymptom    // "bleeding": without it, somebody may be as ill as before
+	cueIt         // "it", "everything", which are no people
+	cueOpen       // "open", which is also cueMended
 	cueAll        // "everyone", "everything"
 	cueTheirs     // "his", before somebody else
 	cueBut        // starts a clause
@@ -60,7 +63,7 @@ const (
 	goodNews = cueMistaken<<1 - 1
 )
 
-// cueWords comes before cueGroups, which goes by the symbols and topics of the model's word groups.
+// cueWords comes before cueGroups, which goes by symbol~topic, symbol or ~topic in the model's word groups.
 //
 //nolint:misspell // Spanish
 var (
@@ -83,28 +86,33 @@ var (
 		cueFound: "found located reunited accounted encontrado encontrada encontraron encontramos encontre hallamos aparecio aparecieron aparecido localizado localizada " +
 			"localizaron answered contesto comunico",
 		cueTreated:            "treated treating discharged stable estable atendieron atendido atendida atendiendo desperto",
-		cueOutright:           "mind nevermind nvm",
+		cueRetract:            "mind",
 		cueMistaken | cueHarm: "wrong",
 		cueMistaken:           "mistake mistaken error equivoque",
 		cueWorse:              "entro",
 		cueWant | cueNeed:     "necessary necesario necesaria",
-		cueCrew:               "crew department dept",
+		cueCrew:               "crew department dept 911",
 		cueStill:              "yet",
 		cueNow:                "anymore longer more mas ya",
 		cueHedge: "correction correccion soon tomorrow manana almost nearly casi partly partially mostly little bit poco inch inches slightly other others else rest next " +
-			"otro otra otros otras demas some only solo one uno half far thought think creo maybe momento until hasta trying supposed",
+			"otro otra otros otras demas some only solo one uno half far thought think creo maybe momento until hasta trying supposed around bypass detour desvio empty vacio vacia",
 		cueHedge | cueMisleading: "heard escuche oi",
+		cueBad | cueSymptom:      "bleeding blood sangra sangrando sangre",
+		cueIt:                    "it its thats",
+		cueIt | cueAll:           "everything everythings todo",
+		cuePast:                  "asked posted reported pedi reporte",
 		cueAll:                   "both",
 		cueTheirs:                "his their su sus",
-		cueIdle: "sorry perdon disculpen disculpe god dios much alarm alarma news report message post text earlier previous last reporte mensaje anterior noticia " +
+		cueIdle: "sorry perdon disculpen disculpe god dios much news report message post text earlier previous last mensaje anterior noticia " +
 			"info update put went make take given gave turned turns checked fully here aqui se lo le les nuevo today tonight morning hoy ago " +
-			"company coast team walked alive vida service servicio situation situacion great well danger peligro emergency emergencia",
+			"company coast team walked logro lograron pudo pudieron alive vida service servicio situation situacion great well danger peligro emergency emergencia",
 	})
 	cueGroups = byWord(map[cue]string{
-		cueFine: "fine", cueMended: "open ended", cueBack: "back came", cueHave: "got there has", cueSaved: "saved", cueRetract: "cancel", cueUntrue: "false",
+		cueFine: "fine", cueMended: "ended", cueMended | cueOpen: "open", cueBack: "back came", cueHave: "got there has", cueSaved: "saved", cueRetract: "cancel", cueUntrue: "false",
 		cueNot: "not", cueNone: "no nothing nobody without", cueTrue: "true",
 		cueBad: "trouble damage smell cry", cueWant: "help send", cueWant | cueNeed: "need",
-		cueWorse: "rise spread urgent low", cueCannot: "cannot", cueCrew: "~responder",
+		cueBad | cueSymptom: "trouble~vital trouble~sick",
+		cueWorse:            "rise spread urgent low", cueCannot: "cannot", cueCrew: "~responder",
 		cueHeight: "~depth ~body ~perch ~furniture ~room", cuePart: "~wall ~generator",
 		cueStill: "still", cueNow: "now already again", cuePast: "was",
 		cueHedge: "will would if heard pray likely warning", cueAll: "everyone", cueBut: "but", cueAnd: "and", cuePlace: "at", cueVerb: "is been did",
@@ -115,5 +123,5 @@ var (
 // cueOf returns the part that a folded spelling plays, or zero for a word of some other meaning.
 func cueOf(text string) cue {
 	symbol, topic := trained.Group(text)
-	return cmp.Or(cueWords[text], cueGroups[symbol], cueGroups["~"+topic])
+	return cmp.Or(cueWords[text], cueGroups[symbol+"~"+topic], cueGroups[symbol], cueGroups["~"+topic])
 }

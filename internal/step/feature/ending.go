@@ -65,6 +65,8 @@ type kindSorts struct {
 	passing KindSet
 	// needs are not over when they are gone, and structures can be damaged.
 	needs, structures KindSet
+	// services are over when they are back.
+	services          KindSet
 	fire, flood, road KindSet
 	// with pairs some kinds with those that end when they do.
 	with [][2]KindSet
@@ -75,7 +77,7 @@ func newKindSorts(b *bridge) kindSorts {
 	s := kindSorts{
 		all: ^KindSet(0), rescue: of("rescue"), medical: of("medical"), missing: of("missing"),
 		fire: of("fire"), flood: of("flood"), road: of("road"),
-		structures: of("bridge", "building", "levee"), needs: of("water", "food", "shelter", "supplies", "fuel"),
+		services: of("power", "communications"), structures: of("bridge", "building", "levee"), needs: of("water", "food", "shelter", "supplies", "fuel"),
 		passing: of("flood", "fire", "gas", "chemical", "security", "tree", "debris", "animal", "tornado", "sewage", "crash", "disease"),
 		with: [][2]KindSet{
 			{of("bridge", "flood", "tree", "debris", "crash", "landslide", "sinkhole"), of("road")},
@@ -109,7 +111,7 @@ func (r *reading) checkDispute(f *Features, v *trained.Verdict, inText int) {
 		f.Stance = Aside
 		return
 	}
-	over, goesOn := r.readEnding(inText, f.Kinds)
+	over, goesOn := r.readEnding(inText, f.Kinds, !f.Guessed)
 	switch {
 	case goesOn != 0:
 		f.Stance, f.Danger, f.Kinds, f.Guessed = Happening, v.Dire(), goesOn, false

@@ -28,11 +28,12 @@ const (
 var (
 	pronouns = byWord(map[People]string{
 		sender:         "i im ive me myself yo estoy sali",
-		sender | party: "we weve us ourselves nos nosotros nosotras estamos somos salimos fuimos hemos podemos necesitamos tenemos",
+		sender | party: "we weve us ourselves nos nosotros nosotras estamos somos salimos fuimos hemos podemos necesitamos tenemos logramos pudimos",
 		somebody:       "he she they hes shes theyre theyve him her them ella ellos ellas",
 	})
 	// vagueNouns may stand for anyone who was spoken of before.
-	vagueNouns = strings.Fields("people ppl person folk family families driver occupant passenger resident patient victim gente persona familia chofer conductor")
+	vagueNouns = strings.Fields("people ppl person folk family families driver occupant passenger resident patient victim gente persona familia chofer conductor " +
+		"elderly senior disabled wheelchair bedridden pregnant adult anciano anciana embarazada")
 	// sameNoun gives the nouns that one sender uses for one person.
 	sameNoun = byWord(map[string]string{
 		"dad": "father daddy papa padre", "mom": "mother mama momma madre", "kid": "child children nino", "baby": "babies infant newborn bebe",
@@ -49,6 +50,19 @@ func byWord[T comparable](lists map[T]string) map[string]T {
 		}
 	}
 	return table
+}
+
+// contractsWe is true of "we're", which folds to "were".
+func (t *token) contractsWe() bool {
+	return t.own.text == "were" && strings.ContainsFunc(t.raw, isApostrophe)
+}
+
+// pronoun returns whom t stands for, if it is a pronoun or a Spanish verb that needs none.
+func (t *token) pronoun() People {
+	if t.contractsWe() {
+		return pronouns["we"]
+	}
+	return pronouns[t.own.text]
 }
 
 // personOf returns whom a noun stands for, or zero if it is no person or a responder.
@@ -84,7 +98,7 @@ func (r *reading) peopleAtStake(f *Features, inText int) People {
 			if accompanied && all == 0 && personOf(t.own.text) != 0 {
 				all = sender
 			}
-			all |= pronouns[t.own.text] | personOf(t.own.text)
+			all |= t.pronoun() | personOf(t.own.text)
 			accompanied = accompanied || t.own.text == "with" || t.own.text == "con"
 		}
 	}

@@ -35,7 +35,7 @@ func (s *statement) people() People {
 		return 0
 	case s.nouns != 0:
 		who = s.nouns
-	case s.has(cueAll) && who == 0:
+	case s.has(cueAll) && who == 0 && !s.has(cueIt):
 		who = everyone
 	}
 	if who&somebody != 0 {
@@ -70,9 +70,19 @@ func (r *reading) statements(inText int) (all []statement) {
 	return all
 }
 
-// isName is true of a word in a name. The lexicon's neutral phrases, such as "power back", are none.
-func (t *token) isName() bool {
-	return t.listed || t.shape == title && !t.initial && t.name != unlikely || t.shape == title && t.class == unknown && cueOf(t.own.text) == 0 && t.own.sense == sense{}
+// isName is true of a word in a name. The lexicon's neutral phrases, such as "power back", are none,
+// nor is a lone word whose capital may only open its sentence.
+func (r *reading) isName(i int) bool {
+	t, after := &r.tokens[i], r.after(i)
+	switch {
+	case t.listed:
+		return true
+	case t.shape != title:
+		return false
+	case t.class == unknown && cueOf(t.own.text) == 0 && t.own.sense == sense{}:
+		return !t.initial || after.shape == title || after.class == facility
+	}
+	return !t.initial && t.name != unlikely
 }
 
 // cues returns the cue of each token.
@@ -81,7 +91,7 @@ func (r *reading) cues(inText int) []cue {
 	for i := range cues {
 		t, before, after := &r.tokens[i], r.before(i).own.text, r.after(i).own.text
 		switch text := t.spelling().text; {
-		case t.isName(), t.class != telling && r.inSiteName(i):
+		case r.isName(i), t.class != telling && r.inSiteName(i):
 			if cueOf(text)&goodNews != 0 {
 				cues[i] = cueMisleading
 			}
@@ -96,6 +106,17 @@ func (r *reading) cues(inText int) []cue {
 			cues[i] = cueOutright
 		case text == "clear" && before == "all":
 			cues[i] = cueRetract
+		case text == "pie" && before == "en":
+			cues[i] = cueFine
+		case text == "vez" && before == "otra", text == "otra" && after == "vez":
+			cues[i] = cueNow
+		case text == "scratch" && after != "that", text == "out" && (before == "turns" || before == "turned"), t.contractsWe(),
+			text == "alarm" && before == "false", text == "alarma" && before == "falsa":
+			cues[i] = cueIdle
+		case text == "went" && before == "and":
+			cues[i] = cueGone
+		case text == "salir" && slices.Contains([]string{"logramos", "lograron", "logro", "pudimos", "pudieron", "pudo"}, before):
+			cues[i] = cueOut
 		case text == "paso" && before == "hay":
 			cues[i] = cueMended
 		case text == "up" && before == "turned", text == "heard" && after == "from":
@@ -123,7 +144,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 		if slices.Contains(havens, text) {
 			s.cues |= cueHaven
 		}
-		s.detailed = s.detailed || t.isName() || isDigit(text[0])
+		s.detailed = s.detailed || r.isName(i) || isDigit(text[0])
 		located = c == cuePlace || located && c&(goodNews|cueVerb|cuePast|cueNot|cueNone) == 0
 		switch {
 		case text == "her" && i+1 < to && cues[i+1] == 0:
@@ -132,16 +153,18 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 			s.object |= pronouns[text]
 		case slices.Contains(clitics, text) && i+1 < to && cues[i+1]&(cueSaved|cueFound|cueTreated|cueTaken) != 0:
 			s.object |= somebody
-		case pronouns[text] != 0:
-			s.subject |= pronouns[text]
+		case t.pronoun() != 0:
+			s.subject |= t.pronoun()
 		case located:
-		case t.isName():
+		case r.isName(i):
 			s.named = true
 		case personOf(text) != 0:
 			s.nouns |= personOf(text)
-		case c&^(cueBad|cueHarm|cueHeight|cuePart) != 0, c == cueHarm, slices.Contains(havens, text) && s.subject|s.nouns|s.object != 0:
+		case c&^(cueBad|cueSymptom|cueHarm|cueHeight|cuePart) != 0, c == cueHarm, slices.Contains(havens, text) && s.subject|s.nouns|s.object != 0:
 		case t.as.sense.kinds()|t.as.sense.subjects != 0:
 			s.about.add(t.as.sense)
+		case c&cueBad != 0:
+			s.about.signs |= t.as.sense.signs
 		case c == 0 && t.own.class != link && t.own.class != number && t.own.class != stop:
 			s.strange = true
 		}
