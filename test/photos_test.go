@@ -244,12 +244,17 @@ func TestHiddenMutedAndWithdrawnPhotosGo(t *testing.T) {
 		t.Errorf("the event still has %v and %v", past.Events[0].Photos, got)
 	}
 
-	// Of the forwards of one text only the newest counts, which the hub cannot tell from the older.
+	// A forward counts until its own sender ends it, which the hub cannot tell from the report.
 	rumour := &scene{text: "Fwd: gas leak at the school", lat: 29.9}
 	r.photograph(0, rumour, 1)
 	r.send(0, rumour.report(5, "Gas leak at the school"))
 	r.await("with the forward's photo", func(got *ranking.Ranking) bool { return len(rumour.in(got).Photos) == 1 })
 	r.send(0, rumour.report(6, rumour.text))
+	r.send(0, rumour.report(7, "Gas leak at the school"))
+	r.await("with it still, and the two forwards as one", func(got *ranking.Ranking) bool {
+		return rumour.in(got).Reporters == 3 && len(rumour.in(got).Photos) == 1
+	})
+	r.send(0, rumour.report(0, "There is no gas leak at the school"))
 	r.await("without it", func(got *ranking.Ranking) bool { return rumour.in(got).ID != "" && len(rumour.in(got).Photos) == 0 })
 }
 

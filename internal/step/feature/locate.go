@@ -104,11 +104,13 @@ func (e *Extractor) Placing(rep *report.Report, where Where) Placing {
 // locate sets f's place, once its kinds and phrases are known. written is the
 // position in the report's words, if it has a precision.
 func (r *reading) locate(f *Features, rep *report.Report, where Where, written position.Fix) {
-	named := r.namedSpot(nil)
+	// Even a listed place far from every site vouches for a pin beside it, since it may be the sites that are wrong.
+	named := r.namedSpot(nil, Where{})
 	var landmark *geo.Point
 	if named.usable() && (where.Site != nil || named.precisionM < unknownExtentM) {
-		landmark = &named.at
+		landmark = new(named.at)
 	}
+	named = r.namedSpot(nil, where)
 	pin, photo := where.spotOf(rep.Location, landmark), where.spotOf(rep.PhotoLocation, landmark)
 	typed := typedSpot(written, where, named, pin)
 	r.doubt = max(pin.doubt, typed.doubt)
@@ -119,7 +121,7 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 	}
 	if good {
 		// A coarse pin still rules out a place of that name that is far from it.
-		named = r.namedSpot(&pin)
+		named = r.namedSpot(&pin, where)
 	}
 	weak := photo
 	if !weak.usable() && pin.doubt == position.Swapped {
@@ -191,11 +193,12 @@ func typedSpot(fix position.Fix, where Where, named, pin spot) spot {
 	return s
 }
 
-// namedSpot returns the best listed place that the report names. With a pin, it is one that the pin yields to.
-func (r *reading) namedSpot(pin *spot) spot {
+// namedSpot returns the best listed place that the report names, of those within reach of a cloudlet.
+// With a pin, it is one that the pin yields to.
+func (r *reading) namedSpot(pin *spot, where Where) spot {
 	for _, h := range r.hits {
 		s := spot{at: r.gazetteer.At(h.place), precisionM: r.gazetteer.extent(h.place)}
-		if !h.ambiguous && (pin == nil || pin.yieldsTo(s)) {
+		if !h.ambiguous && (where.Site == nil || where.covers(s.at, position.ReachM)) && (pin == nil || pin.yieldsTo(s)) {
 			return s
 		}
 	}

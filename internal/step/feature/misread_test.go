@@ -178,3 +178,14 @@ func TestATroubleIsNoDenialForItsPlacesNameOrItsHearsay(t *testing.T) {
 	}
 	checkReadings(t, rules.Default(), cases)
 }
+
+func TestAListedPlaceBeyondEveryCloudletPlacesNothing(t *testing.T) {
+	r := townRules()
+	r.Places[0].At, r.Places[1].At = geo.Point{}, geo.Point{Lat: school.Lat, Lon: -school.Lon}
+	e := NewExtractor(r)
+	for text, want := range map[string]geo.Point{"Fire at Heron Market": {}, "Fire at Egret School": {}, "Fire at Egret School, Belle Rive": town} {
+		if f := e.Extract(say(text), &shelter); f.Place != want || (f.Source == Nowhere) != (want == geo.Point{}) || !f.Phrases[0].Listed {
+			t.Errorf("%q gives %+v", text, f)
+		}
+	}
+}

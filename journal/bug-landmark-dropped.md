@@ -1,0 +1,15 @@
+# The form's landmark was dropped
+
+**Found by.** The model tester `form`. Another found that "Attic" got a green receipt.
+
+**How it showed.** With "Room 204" or "Oak Street" in the place box, a call had no position.
+
+**Cause.** Any name beside the landmark was taken for another place, and a capital or a number made a name.
+
+**Fix.** The landmark always gives the position, and the report keeps its own name. Rooms, flats, "apartment building" and what3words addresses are no names. A landmark that is a house loses its street's name in a call, as it does when decoded.
+
+**Test.** `feature.TestTheFormsLandmarkIsNeverDropped`, `TestARoomOrASortOfBuildingIsNoName` and `TestALandmarkThatIsAHouseCrossesALink`.
+
+**Cost.** One who picks the landmark where they stand, and names an unlisted place far off, puts the report at the landmark.
+
+**Tried and failed.** Nothing.
