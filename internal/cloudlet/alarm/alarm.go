@@ -77,6 +77,9 @@ type Alarm struct {
 	// DayLow, if it is set before Answer, reports whether most of a daily cap is spent.
 	DayLow func() bool
 
+	// reports are the log, or else held.
+	reports    source
+	held       *heldReports
 	batchBytes int
 	longRuns   *rate.Limiter
 	reading    atomic.Pointer[tally.Reader]
@@ -95,7 +98,9 @@ type Alarm struct {
 // session is what one cursor leads to.
 type session struct {
 	cursor *call.Cursor
-	stop   context.CancelFunc
+	// ofLog is the hub's cursor, while held reports are read.
+	ofLog *call.Cursor
+	stop  context.CancelFunc
 	// found wakes the sender of batches, and again the reader of the log.
 	found, again chan struct{}
 
@@ -116,7 +121,7 @@ type session struct {
 
 // New returns the alarm of a log.
 func New(o Options) *Alarm {
-	a, share := &Alarm{Options: o}, int(o.Uplink.BudgetBytes/longRunShare)
+	a, share := &Alarm{Options: o, reports: o.Log}, int(o.Uplink.BudgetBytes/longRunShare)
 	a.batchBytes = min(int(o.Uplink.Kbps*1000/8*batchTime.Seconds()), int(o.Uplink.BudgetBytes/batchShare), maxBatch)
 	a.longRuns = rate.NewLimiter(rate.Limit(float64(share)/o.Rules().Settings.Epoch().Seconds()), share)
 	a.callers.byKey, a.visitors.byKey, a.visitors.early = map[uint64]caller{}, map[uint64]span{}, map[uint64]time.Time{}
@@ -185,6 +190,10 @@ func (a *Alarm) Waiting() int {
 func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor) {
 	has := func(m call.Mark) bool { return m == a.mark(m.Seq) }
 	s := &session{cursor: cursor, found: make(chan struct{}, 1), again: make(chan struct{}, 1), queue: newQueue(a.Rules().Settings.Epoch())}
+	if a.held != nil {
+		cursor = &call.Cursor{}
+		s.cursor, s.ofLog = cursor, s.cursor
+	}
 	for _, m := range cursor.Marks {
 		if m.Seq > s.scanned && has(m) {
 			s.scanned, s.told = m.Seq, m.Seq
@@ -202,7 +211,7 @@ func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor) {
 
 // mark is zero for a seq that the log lacks.
 func (a *Alarm) mark(seq uint64) call.Mark {
-	hash, err := a.Log.Hash(seq)
+	hash, err := a.reports.Hash(seq)
 	if err != nil || seq == 0 {
 		return call.Mark{}
 	}
@@ -214,7 +223,7 @@ func (a *Alarm) nextBatch(s *session, hurry bool) ([]byte, error) {
 	r, now := a.reader(), time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !hurry && a.Log.Head() > s.scanned+scanChunk {
+	if !hurry && a.reports.Head() > s.scanned+scanChunk {
 		return nil, nil
 	}
 	s.queue.ripen(now)
@@ -264,6 +273,9 @@ func (a *Alarm) nextBatch(s *session, hurry bool) ([]byte, error) {
 	if len(b.Calls) > 0 && size < room {
 		s.restUntil = now.Add(slotLeft)
 	}
+	if s.ofLog != nil {
+		withoutSeqs(b, s.ofLog)
+	}
 	return s.codec.Encode(b), nil
 }
 
@@ -281,7 +293,7 @@ func (a *Alarm) timing() (quiet bool, slotLeft time.Duration) {
 
 // callOf returns an item as it travels, and the seqs that it stands for.
 func (a *Alarm) callOf(r reader, it *item) (call.Call, []uint64, error) {
-	saved, err := a.Log.Get(it.seq)
+	saved, err := a.reports.Get(it.seq)
 	if err != nil {
 		return call.Call{}, nil, err
 	}

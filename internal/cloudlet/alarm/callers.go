@@ -144,7 +144,7 @@ func (a *Alarm) recall(r reader, from time.Time, before uint64) error {
 func (a *Alarm) scanSince(from time.Time, through uint64, each func(store.Saved)) error {
 	const chunk = 200
 	for passed := false; through > 0 && !passed; through -= min(through, chunk) {
-		err := a.Log.Scan(through-min(through, chunk), through, func(saved store.Saved) error {
+		err := a.reports.Scan(through-min(through, chunk), through, func(saved store.Saved) error {
 			if !saved.Received.IsZero() && saved.Received.Before(from) {
 				passed = true
 			} else {
@@ -244,7 +244,7 @@ func (a *Alarm) wordsOfVisitors(list []call.Caller) (map[uint64]time.Time, error
 		named[c.Sender] = true
 	}
 	from := a.visitors.add(list, a.now())
-	return early, a.scanSince(from, a.Log.Head(), func(saved store.Saved) {
+	return early, a.scanSince(from, a.reports.Head(), func(saved store.Saved) {
 		sender, at := call.SenderKey(saved.Report.Reporter), a.stamped(saved).Received
 		if named[sender] && a.visitors.wrote(sender, at) && !r.read(saved).Danger {
 			early[saved.Seq] = at
@@ -255,7 +255,7 @@ func (a *Alarm) wordsOfVisitors(list []call.Caller) (map[uint64]time.Time, error
 // earliestCallOfNote is the time of the first call elsewhere that a report after a seq may follow.
 func (a *Alarm) earliestCallOfNote(seq uint64) time.Time {
 	oldest := a.now().Add(-longestCut)
-	if saved, err := a.Log.Get(max(seq, 1)); err == nil && saved.Received.After(oldest) {
+	if saved, err := a.reports.Get(max(seq, 1)); err == nil && saved.Received.After(oldest) {
 		oldest = saved.Received
 	}
 	return oldest.Add(-call.FollowFor - call.RetellAfter)

@@ -11,6 +11,7 @@ import (
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
+	"crest/internal/model/report"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 	"crest/internal/step/tally"
@@ -51,7 +52,8 @@ func (r reader) read(saved store.Saved) *reading {
 		vote.Features = vote.Unpinned()
 	}
 	vote.Danger = vote.Danger && !saved.Report.Withdraws
-	return &reading{saved, vote.Features, !heard}
+	return &reading{saved, vote.Features, !heard && saved.Report.Reporter != report.Crowd} // that name is many strangers'
+
 }
 
 // callWith is call, with all of a word.
@@ -74,6 +76,14 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 	}
 	if kinds := r.Rules.Lexicon.Kinds; got.Kind > 0 && int(got.Kind) <= len(kinds) && says != call.FollowUp {
 		c.Kind = kinds[got.Kind-1].Name
+	}
+	for _, p := range got.Phrases {
+		if p.Listed && got.Source == feature.Gazetteer && p.At == got.Place {
+			c.Listed = p.Text
+		}
+		if c.House != "" && !p.Address {
+			c.Area = cmp.Or(c.Area, p.Names[0])
+		}
 	}
 	if r.scheme == nil || says != call.Danger {
 		return c

@@ -24,7 +24,7 @@ func (a *Alarm) scan(ctx context.Context, s *session, from uint64) {
 		if !a.catchUp(s, from) {
 			retry = time.After(retryPause)
 		}
-		position, moved := a.Log.Position()
+		position, moved := a.reports.Position()
 		if from >= position.Head {
 			select {
 			case <-moved:
@@ -36,7 +36,7 @@ func (a *Alarm) scan(ctx context.Context, s *session, from uint64) {
 			continue
 		}
 		through, r := min(position.Head, from+scanChunk), a.reader()
-		err := a.Log.Scan(from, through, func(saved store.Saved) error {
+		err := a.reports.Scan(from, through, func(saved store.Saved) error {
 			if a.consider(s, r, saved) != nil {
 				s.readAgain(saved.Seq) // the calls behind it do not wait
 			}
@@ -86,7 +86,7 @@ func (a *Alarm) catchUp(s *session, scanned uint64) bool {
 		if seq == 0 || seq > scanned {
 			return true
 		}
-		saved, err := a.Log.Get(seq)
+		saved, err := a.reports.Get(seq)
 		if err == nil {
 			err = a.consider(s, a.reader(), saved)
 		}

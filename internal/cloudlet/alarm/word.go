@@ -134,7 +134,7 @@ func (a *Alarm) correctedBy(r reader, got *reading) (*reading, error) {
 	if got.Report.Corrects == 0 {
 		return nil, nil
 	}
-	saved, err := a.Log.Get(got.Report.Corrects)
+	saved, err := a.reports.Get(got.Report.Corrects)
 	switch {
 	case errors.Is(err, store.ErrNotFound):
 		return nil, nil

@@ -13,6 +13,7 @@ import (
 	"crest/internal/hub/calls"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
+	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
@@ -58,6 +59,8 @@ func TestWhichRowAMessageReaches(t *testing.T) {
 			reports{pinned(ticks("a", "Help", "1"), 0, 200)}, reports{pinned(ticks("a", "Help", "1"), 51_000, 200)}, "clo||1|1, ope||1|1"},
 		"one device, two buildings": {
 			reports{ticks("a", "Trapped at Egret School", "1")}, reports{ticks("a", "Trapped at Heron Market", "1")}, "clo|Egret School|1|1, ope|Heron Market|1|1"},
+		"one device, one address in two towns": {
+			reports{ticks("a", "Trapped at 100 Main St, Belle Rive", "")}, reports{ticks("a", "Trapped at 100 Main St, Port Sulphur", "")}, "clo|100 Main St||1, ope|100 Main St||1"},
 		"a new call from the same house": {reports{ticks("a", elm, "")}, reports{ticks("a", "My son is under the roof at 12 Elm Street", "1")}, "ope|12 Elm Street|1|2"},
 		"a plea after a close":           {reports{ticks("a", elm, "")}, reports{says("a", "still waiting", "")}, "ope|12 Elm Street||2"},
 		"a denial, and then the address": {
@@ -80,6 +83,8 @@ func TestWhichRowAMessageReaches(t *testing.T) {
 		"a correction that only adds": {reports{ticks("a", elm, "")}, reports{correcting(1, says("a", "we are upstairs", ""))}, "ope|12 Elm Street||2"},
 		"one of two calls taken back": {
 			reports{ticks("a", elm, ""), ticks("a", elm, "")}, reports{correcting(2, report.Report{Reporter: "a", Withdraws: true})}, "ope|12 Elm Street||3"},
+		"a correction under the form's crowd name": {
+			reports{ticks(report.Crowd, elm, "")}, reports{correcting(1, ticks(report.Crowd, oak, ""))}, "ope|40 Oak Avenue||2"},
 		"a tablet's next user takes theirs back": {
 			reports{near(ticks(tablet, "Help", "1")), near(ticks(tablet, "Hurry", "2"))}, reports{correcting(2, report.Report{Reporter: tablet, Withdraws: true})},
 			"clo||1|1, ope||2|2 clear"},
@@ -105,6 +110,24 @@ func TestWhichRowAMessageReaches(t *testing.T) {
 				t.Errorf("got %s, want %s", got, c.want)
 			}
 		})
+	}
+}
+
+func TestACallFollowsItsPlaceWhenTheGazetteerIsCorrected(t *testing.T) {
+	b, places := newBench(t), func(lat float64) []rules.Place {
+		return []rules.Place{{Name: "Heron Marina", At: geo.FromDegrees(lat, -89.3)}}
+	}
+	b.Rules().Places = places(29.9)
+	d, corrected := newBoard(b), &rules.Rules{Places: places(29.4)}
+	d.save(ticks("ana", "We are trapped at Heron Marina", ""))
+	moved, lost := d.settle()[0], d.rows()[0]
+	moved.Relocate(corrected.Gazetteer())
+	lost.Relocate(new(rules.Rules).Gazetteer())
+	inArea, _, err := d.hub.Page(calls.Query{
+		States: []call.State{call.Open}, Limit: 9, Box: ranking.Box{-90, 29.3, -89, 29.5}, Places: corrected.Gazetteer(), Site: func(string) *geo.Point { return &geo.Point{} },
+	})
+	if moved.Location.Lat != 29.4 || lost.Location != nil || len(inArea) != 1 || err != nil {
+		t.Errorf("it is at %v, or without the place at %v; the area has %d rows (%v)", moved.Location, lost.Location, len(inArea), err)
 	}
 }
 
@@ -142,6 +165,7 @@ func TestAMutedSendersCallOutlastsItsCorrection(t *testing.T) {
 
 func TestStrangersUnderTheFormsCrowdNameAreNoFlood(t *testing.T) {
 	d := newBoard(newBench(t))
+	d.mute(report.Crowd)
 	for range 20 {
 		d.save(ticks(report.Crowd, "Help", ""))
 	}

@@ -111,7 +111,7 @@ func (s *server) callsQuery(r *http.Request) (q calls.Query, _ error) {
 		return q, fail(http.StatusBadRequest, "there is no order %q; use newest or oldest", order)
 	default:
 		rules, _ := s.Ledger.NewestRules()
-		q = calls.Query{Box: area.Box, Site: rules.Site, Oldest: order == "oldest"}
+		q = calls.Query{Box: area.Box, Site: rules.Site, Places: rules.Gazetteer(), Oldest: order == "oldest"}
 	}
 	asked := cmp.Or(r.URL.Query().Get("state"), "open,acknowledged")
 	if asked == "all" {
@@ -194,8 +194,11 @@ func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {
 // presentCalls gives each row the event's present ID, and redacts it for those who need that.
 func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
 	known, _ := s.Ledger.Catalog()
+	rules, _ := s.Ledger.NewestRules()
+	places := rules.Gazetteer()
 	for i := range rows {
 		row := &rows[i]
+		row.Relocate(places)
 		if row.Event == nil {
 			row.Event = s.eventOfCall(row)
 		} else if id, err := catalog.ParseID(*row.Event); err == nil {

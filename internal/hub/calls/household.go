@@ -26,7 +26,7 @@ func (x index) household(sc *scene) *household {
 	h := &household{x.message(sc, sc.First), sc}
 	placed, named := x.message(sc, sc.Placed), x.message(sc, sc.Named)
 	h.Where, h.Indirect = placed.Where, placed.Indirect
-	h.Place, h.House, h.Name, h.Contact = named.Place, named.House, named.Name, ""
+	h.Place, h.House, h.Name, h.Area, h.Contact = named.Place, named.House, named.Name, named.Area, ""
 	if sc.Contact != 0 && !sc.shared() {
 		h.Contact = x.message(sc, sc.Contact).Contact
 	}
@@ -44,7 +44,7 @@ func (h *household) elsewhere(c *call.Call) bool {
 	case bothPositioned && h.At.Distance(c.At) > call.SpotM+int64(h.PrecisionM)+int64(c.PrecisionM):
 		return true
 	case c.House != "":
-		return bothDiffer(h.House, c.House)
+		return bothDiffer(h.House, c.House) || bothDiffer(h.Area, c.Area)
 	case h.House != "":
 		return c.Name != "" || c.Indirect && !bothPositioned
 	}
@@ -154,7 +154,7 @@ func (s sorter) amend(sc *scene, c *call.Call, corrected *filed) {
 	}
 	better := c.PrecisionM > 0 && h.PrecisionM == 0 || positioned(c) && (!positioned(&h.Call) || c.Exact() && !h.Exact())
 	if moved || better || positioned(c) && replaces(sc.Placed) {
-		sc.Placed, sc.Shown, sc.Unplaced = n, c.At, c.PrecisionM == 0
+		sc.Placed, sc.Shown, sc.Unplaced, sc.Listed = n, c.At, c.PrecisionM == 0, c.Listed
 	}
 	keepsAddress := h.House != "" && c.House == ""
 	if moved || c.Place != "" && !keepsAddress && (h.Place == "" || h.House == "" && c.House != "" || replaces(sc.Named)) {

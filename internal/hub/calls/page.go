@@ -11,6 +11,7 @@ import (
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 )
 
 // mostScanned ends a page early, so that an area with few calls costs the hub no more than a tenth of a second.
@@ -27,6 +28,8 @@ type Query struct {
 	// Box, unless zero, keeps the scenes in an area. One without a position lies at its cloudlet's Site, or failing that everywhere.
 	Box  ranking.Box
 	Site func(producer string) *geo.Point
+	// Places, unless nil, says where listed places are now.
+	Places *rules.Gazetteer
 	// Oldest puts those first that have waited longest.
 	Oldest bool
 	// After is the last page's next.
@@ -165,7 +168,7 @@ func (r *Register) Page(q Query) (rows []Row, next string, _ error) {
 				}
 				at.listing = sc.listing()
 			}
-			if q.Box == (ranking.Box{}) || inBox(q.Box, listedAt(at.listing, q.Site)) {
+			if q.Box == (ranking.Box{}) || inBox(q.Box, q.listedAt(at.listing)) {
 				rows = append(rows, x.rowOf(x.scene(at.number), math.MaxInt, q.History))
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 )
 
@@ -51,6 +52,20 @@ type Row struct {
 	// Version is the length of the scene's history, and History holds a part of that, newest first.
 	Version int    `json:"version"`
 	History []Past `json:"history"`
+
+	listed string
+}
+
+// Relocate moves a row whose position was looked up in an earlier gazetteer.
+func (row *Row) Relocate(places *rules.Gazetteer) {
+	if row.listed == "" || row.Location == nil {
+		return
+	}
+	if at := relocate(places, row.listed, geo.FromDegrees(row.Location.Lat, row.Location.Lon)); at != nil {
+		row.Location = locationOf(*at)
+	} else {
+		row.Location, row.PrecisionM = nil, 0
+	}
 }
 
 // SenderCalls says what a decision on all of a device's scenes would cover.
@@ -143,7 +158,7 @@ func (x index) rowOf(sc *scene, through, limit int) Row {
 		ID: sc.ID, State: sc.State, Message: *first.Message, Crowd: sc.Crowd, Reporters: sc.Reporters, Calls: sc.Calls,
 		Updated: time.Unix(int64(sc.Last), 0).UTC(), Cleared: sc.Cleared, AllClear: sc.Cleared >= sc.Reporters, Flood: sc.Flood, Version: sc.History, History: []Past{},
 	}
-	row.Place = past(sc.Placed).Place
+	row.Place, row.listed = past(sc.Placed).Place, sc.Listed
 	if row.Name = past(sc.Named).Name; sc.Contact != 0 {
 		row.Contact = past(sc.Contact).Contact
 	}

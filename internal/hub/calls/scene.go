@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
+	"slices"
 	"strconv"
 
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
+	"crest/internal/model/rules"
 )
 
 // scene is what the index keeps of a row, beside its history.
@@ -49,6 +51,8 @@ type scene struct {
 	// Shown is the position of Placed, unless that has none.
 	Shown    geo.Point
 	Unplaced bool
+	// Listed names the place of the gazetteer that Shown was taken from, if any.
+	Listed string
 
 	// Only the rules of format 4 use these. FirstKey is the key of First.
 	FirstKey uint64
@@ -83,12 +87,12 @@ func (s *scene) line() uint64 {
 
 func (s *scene) lineKey() []byte { return key(linesTable, s.line(), ^s.Turn) }
 
-// listing is a scene's value in its line: its number, and then its position, or else its cloudlet.
+// listing is a scene's value in its line: its number, its cloudlet, and its position if it has one.
 func (s *scene) listing() (w wire.Writer) {
 	w.Uint(s.number)
-	if w.Bool(s.Unplaced); s.Unplaced {
-		w.Text(s.Producer)
-	} else {
+	w.Text(s.Producer)
+	if !s.Unplaced {
+		w.Text(s.Listed)
 		w.Int(int64(s.Shown.Lat))
 		w.Int(int64(s.Shown.Lon))
 	}
@@ -96,16 +100,39 @@ func (s *scene) listing() (w wire.Writer) {
 }
 
 // listedAt returns the position in a listing, or the cloudlet's site, or nil.
-func listedAt(listing []byte, site func(producer string) *geo.Point) *geo.Point {
+func (q *Query) listedAt(listing []byte) (at *geo.Point) {
 	r := wire.NewReader(listing)
-	if r.Uint(); r.Bool() {
-		return site(r.Text())
+	r.Uint()
+	producer := r.Text()
+	if r.More() {
+		at = relocate(q.Places, r.Text(), geo.Point{Lat: int32(r.Int()), Lon: int32(r.Int())})
 	}
-	return &geo.Point{Lat: int32(r.Int()), Lon: int32(r.Int())}
+	if at == nil {
+		return q.Site(producer)
+	}
+	return at
+}
+
+// relocate returns where a listed place is now, which a call was put at. It is nil if the gazetteer has lost the place, or has several.
+func relocate(places *rules.Gazetteer, listed string, was geo.Point) *geo.Point {
+	if listed == "" || places == nil {
+		return &was
+	}
+	var found []geo.Point
+	for n := range places.Named(listed) {
+		found = append(found, places.At(n))
+	}
+	switch {
+	case slices.Contains(found, was):
+		return &was
+	case len(found) == 1:
+		return &found[0]
+	}
+	return nil
 }
 
 func (s *scene) fields() (texts []*string, counts []*int, numbers []*uint64, coordinates []*int32, flags []*bool) {
-	return []*string{&s.ID, (*string)(&s.State), &s.Producer, &s.House},
+	return []*string{&s.ID, (*string)(&s.State), &s.Producer, &s.House, &s.Listed},
 		[]*int{&s.History, &s.First, &s.Latest, &s.Alarmed, &s.Ended, &s.Standing, &s.Placed, &s.Named, &s.Contact, &s.Decision, &s.Calls, &s.Reporters, &s.Cleared},
 		[]*uint64{&s.Turn, &s.Raised, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Spot.Name},
 		[]*int32{&s.Spot.Lat, &s.Spot.Lon, &s.Spot.Pins, &s.Shown.Lat, &s.Shown.Lon},
@@ -191,11 +218,15 @@ func (x index) message(s *scene, n int) call.Call {
 
 // noteCall and noteDecision add to a scene's history. A decision has no producer.
 func (x index) noteCall(s *scene, producer string, c *call.Call) {
+	s.History++
+	x.putCall(s, s.History, producer, c)
+}
+
+func (x index) putCall(s *scene, n int, producer string, c *call.Call) {
 	w := make(wire.Writer, 0, 128+len(c.Text))
 	w.Text(producer)
 	c.Write(&w)
-	s.History++
-	x.put(key(historyTable, s.number, uint64(s.History)), w)
+	x.put(key(historyTable, s.number, uint64(n)), w)
 }
 
 func (x index) noteDecision(s *scene, d *Decision) {

@@ -64,7 +64,13 @@ func (x index) getJSON(k []byte, value any) bool {
 
 // takeCall files a message in one scene, and opens that.
 func (s sorter) takeCall(producer string, c *call.Call) {
-	if s.sentBefore(producer, c) {
+	same := s.find(c.Key)
+	// A key leaves out the contact: after a lost disk, another sender may use the same ID and words.
+	if same != nil && same.Contact == c.Contact {
+		s.number(same, producer, c.Seq)
+		return
+	}
+	if s.named(receiptName(producer, c)) != nil {
 		return
 	}
 	corrected := s.find(c.Corrects)
@@ -99,10 +105,12 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 	})
 }
 
-// sentBefore also compares the contact, which a key leaves out: after a lost disk, another sender may use the same ID and words.
-func (s sorter) sentBefore(producer string, c *call.Call) bool {
-	same := s.find(c.Key)
-	return same != nil && same.Contact == c.Contact || s.named(receiptName(producer, c)) != nil
+// number gives a message that came while it was held for a mirror the seq that it has got since.
+func (s sorter) number(f *filed, producer string, seq uint64) {
+	if f.Seq == 0 && seq != 0 {
+		f.Seq = seq
+		s.change(f.scene, func() { s.putCall(f.scene, f.n, producer, &f.Call) })
+	}
 }
 
 // replace notes that a call no longer stands, however often it is corrected.
@@ -139,7 +147,7 @@ func (s sorter) isNews(sc *scene, c *call.Call) bool {
 func (s sorter) found(producer string, c *call.Call) *scene {
 	s.head.Scenes++
 	sc := &scene{
-		ID: fmt.Sprintf("C-%s-%d", producer, c.Seq), First: 1, Placed: 1, Named: 1, Shown: c.At, Unplaced: c.PrecisionM == 0,
+		ID: fmt.Sprintf("C-%s-%d", producer, c.Seq), First: 1, Placed: 1, Named: 1, Shown: c.At, Unplaced: c.PrecisionM == 0, Listed: c.Listed,
 		Sender: senderOf(c), Producer: producer, Flood: c.Flood, number: s.head.Scenes,
 	}
 	if c.Contact != "" {

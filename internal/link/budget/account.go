@@ -31,6 +31,8 @@ const (
 const (
 	// leasePoll is how soon to ask again while a lease is on its way to disk.
 	leasePoll = 20 * time.Millisecond
+	// Dispatches may have one part in leastDispatchShare of whatever the ranking leaves, so that a busy one does not shut out every call.
+	leastDispatchShare = 8
 )
 
 // Window is how long sent bytes count: an epoch, plus an allowance for packets
@@ -183,7 +185,9 @@ func (a *Account) windowRoom(class Class) int64 {
 	case Ranking:
 		return room - min(a.epoch.limit/16, 2048)
 	case Dispatch:
-		return min(room-a.reserve()/2, a.epoch.limit-a.reserve()*3/4-a.epoch.photo)
+		spare := min(room-a.reserve()/2, a.epoch.limit-a.reserve()*3/4-a.epoch.photo)
+		least := min(a.windowRoom(Ranking), a.epoch.limit/leastDispatchShare-a.epoch.photo)
+		return max(spare, least)
 	case Photo:
 		return min(room-a.reserve()/2, a.epoch.limit-a.reserve()-a.epoch.photo)
 	}

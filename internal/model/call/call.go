@@ -45,6 +45,9 @@ type Call struct {
 	Where
 	// Indirect means that the position is that of a place which was named or chosen, and no device's own pin.
 	Indirect bool `json:"indirect,omitempty"`
+	// Listed names the place of the gazetteer that the position is that of, if any. Area is another name that goes with an address, such as its town.
+	Listed string `json:"listed,omitempty"`
+	Area   string `json:"area,omitempty"`
 	// Aside means that a later word tells of other trouble than its sender's calls, so its place and contact may be someone else's.
 	Aside bool `json:"aside,omitempty"`
 
