@@ -92,7 +92,8 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	group.Go(func() error { health.local.FindHubs(ctx, hubs); return nil })
 	group.Go(func() error { health.tellLimited(ctx); return nil })
 	group.Go(func() error {
-		return whileNumbering(ctx, log, func(ctx context.Context, outdated <-chan struct{}) error {
+		whileHolding := func(ctx context.Context) error { return health.sendHeldCalls(ctx, cfg) }
+		return whileNumbering(ctx, log, whileHolding, func(ctx context.Context, outdated <-chan struct{}) error {
 			for ctx.Err() == nil {
 				if err := newUplink(cfg, health, responder, outdated).run(ctx, dialer); err != nil {
 					return err
@@ -113,13 +114,17 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 
 // whileNumbering runs fn whenever the log is fit to be ranked. It starts fn
 // afresh if the log is rewritten, since what fn has read or said may be wrong then.
-func whileNumbering(ctx context.Context, log *store.Store, fn func(ctx context.Context, outdated <-chan struct{}) error) error {
+// whileHolding takes its place while reports are held.
+func whileNumbering(ctx context.Context, log *store.Store, whileHolding func(context.Context) error, fn func(ctx context.Context, outdated <-chan struct{}) error) error {
 	for ctx.Err() == nil {
 		mode, ended := log.Mode()
 		group, term := errgroup.WithContext(ctx)
 		term, cancel := context.WithCancel(term)
-		if mode == store.Numbering {
+		switch mode {
+		case store.Numbering:
 			group.Go(func() error { return fn(term, ended) })
+		case store.Holding:
+			group.Go(func() error { return whileHolding(term) })
 		}
 		select {
 		case <-ended:
