@@ -1,14 +1,9 @@
 package table
 
-import "slices"
-
-// member is a value of a row, under its column.
-type member struct {
-	Cell
-	column *column
-}
-
-func (m *member) empty() bool { return len(m.List) == 0 && Missing(m.Text) }
+import (
+	"cmp"
+	"slices"
+)
 
 // decoder turns records into rows. It reuses its memory, so each goroutine needs its own.
 type decoder struct {
@@ -16,22 +11,16 @@ type decoder struct {
 	// all keeps the values of columns that stand for no field, too.
 	all bool
 
-	found  []member
+	found  []Cell
 	cells  []Cell
-	chosen []choice
 	object flattener
 }
 
-type choice struct {
-	is     *meaning
-	member *member
-}
-
 func newDecoder(m *matcher) *decoder {
-	return &decoder{matcher: m, cells: make([]Cell, len(m.schema.Fields)), chosen: make([]choice, len(m.schema.Fields))}
+	return &decoder{matcher: m, cells: make([]Cell, len(m.schema.Fields))}
 }
 
-func (d *decoder) members(rec record) ([]member, error) {
+func (d *decoder) members(rec record) ([]Cell, error) {
 	d.found = d.found[:0]
 	switch {
 	case rec.err != nil:
@@ -43,50 +32,64 @@ func (d *decoder) members(rec record) ([]member, error) {
 		return nil, errNotText
 	}
 	for i, c := range rec.header {
-		if m := (member{column: c}); d.all || len(c.meanings) > 0 {
-			if i < len(rec.values) {
-				m.Text = rec.values[i]
-			}
-			d.found = append(d.found, m)
+		if !d.all && len(c.meanings) == 0 {
+			continue
 		}
+		cell := Cell{column: c}
+		if i < len(rec.values) {
+			cell.Text = rec.values[i]
+		}
+		d.found = append(d.found, cell)
 	}
 	return d.found, nil
 }
 
-// row gives each field the value of its best column.
+// row gives each field the value of its best column, with the other filled ones as its rivals.
 func (d *decoder) row(rec record) Row {
 	members, err := d.members(rec)
 	if err != nil {
 		return Row{At: rec.at, Err: err}
 	}
-	clear(d.chosen)
-	for i := range members {
-		for _, is := range members[i].column.meanings {
-			if c := (choice{is, &members[i]}); c.beats(d.chosen[is.field], d.matcher.schema.Fields[is.field].Spread) {
-				d.chosen[is.field] = c
-			}
-		}
-	}
 	clear(d.cells)
-	for field, c := range d.chosen {
-		if c.is != nil {
-			d.cells[field] = Cell{c.member.Text, c.member.List, c.member.column.name}
-			if !c.is.used.Load() {
-				c.is.used.Store(true)
-			}
+	for _, cell := range members {
+		for _, is := range cell.column.meanings {
+			cell.Column, cell.way, cell.rank = cell.column.name, is.way, is.rank
+			d.cells[is.field].offer(cell, d.matcher.schema.Fields[is.field].Spread)
 		}
 	}
-	return Row{At: rec.at, Cells: d.cells}
+	for field := range d.cells {
+		slices.SortStableFunc(d.cells[field].Rivals, byFit)
+		if !d.matcher.schema.CallerUses {
+			d.cells[field].Use(field)
+		}
+	}
+	return Row{At: rec.at, Cells: d.cells, Unnamed: rec.unnamed()}
 }
 
-func (c choice) beats(other choice, spread bool) bool {
-	switch {
-	case other.is == nil:
-		return true
-	case spread && c.member.empty() != other.member.empty():
-		return other.member.empty()
-	case c.is.way != other.is.way:
-		return c.is.way < other.is.way
+// offer keeps the better of two cells, and the other among its rivals.
+func (c *Cell) offer(other Cell, spread bool) {
+	better := c.column == nil || byFit(other, *c) < 0
+	if spread && c.column != nil && other.Filled() != c.Filled() {
+		better = other.Filled()
 	}
-	return c.is.rank < other.is.rank
+	rivals := c.Rivals
+	if better {
+		*c, other = other, *c
+	}
+	c.Rivals, other.Rivals = rivals, nil
+	if other.Filled() {
+		c.Rivals = append(rivals, other)
+	}
+}
+
+func byFit(a, b Cell) int { return cmp.Or(a.way-b.way, a.rank-b.rank) }
+
+func (rec record) unnamed() (values []string) {
+	for i, value := range rec.values {
+		nameless := i >= len(rec.header) || rec.header[i].name == "" && len(rec.header[i].meanings) == 0
+		if nameless && !Missing(value) {
+			values = append(values, value)
+		}
+	}
+	return values
 }

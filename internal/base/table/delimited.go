@@ -18,20 +18,18 @@ var (
 
 // delimited is CSV with any of the separators.
 type delimited struct {
-	heading
+	under
 	in        *lines
-	header    []*column
+	matcher   *matcher
 	separator string
 	// width is how many cells a row has, with the empty ones that some programs add.
 	width int
-	// end is the header's last line.
-	end int
 }
 
 // newDelimited takes for the header the first of the sampled lines that names
-// the most fields, and drops the lines up to it.
+// the most fields, unless another header stands above that. It drops the lines up to the header.
 func newDelimited(in *lines, m *matcher, layout *Layout) (*delimited, error) {
-	d, line := &delimited{in: in}, 0
+	d, line := &delimited{in: in, matcher: m}, 0
 	sample, tried := in.sample(), slices.Concat(separators, rareSeparators)
 	if len(sample) > 0 && len(sample[0]) == len("sep=;") && strings.HasPrefix(sample[0], "sep=") {
 		tried = []string{sample[0][len("sep="):]}
@@ -51,30 +49,39 @@ func newDelimited(in *lines, m *matcher, layout *Layout) (*delimited, error) {
 			below, _, _ := split(in, offset+span, separator)
 			full := len(below) == len(cells)
 			if h := m.newHeading(cells, full); h.score > d.score && (full || i < len(separators)) {
-				d.heading, d.separator, d.width, d.end, line = h, separator, len(cells), offset+span, offset
+				d.heading, d.separator, line = h, separator, offset
 			}
 		}
 	}
 	above := make([][]string, line)
 	for offset := range above {
-		above[offset], _, _ = split(in, offset, d.separator)
+		cells, _, err := split(in, offset, d.separator)
+		if above[offset] = cells; err != nil {
+			above[offset] = sample[offset : offset+1]
+		}
+	}
+	if first := m.firstHeader(above, d.heading); first >= 0 {
+		d.heading, line, above = m.newHeading(above[first], true), first, above[:first]
 	}
 	switch {
-	case !isText(strings.Join(d.names, "")), m.lacking(d.fields) != nil && !isText(strings.Join(sample, "")):
+	case !isText(strings.Join(d.names, "")), m.lacking(m.fieldsIn(d.names, byWords)) != nil && !isText(strings.Join(sample, "")):
 		return nil, errNotText
 	case d.score == 0:
 		return nil, cmp.Or(in.err(), ErrEmpty)
-	case d.belowData(above):
-		return nil, errNoHeader
+	}
+	var err error
+	if layout.Titles, err = d.titles(above); err != nil {
+		return nil, err
 	}
 	if layout.Format = "CSV"; line > 0 {
 		layout.Format = fmt.Sprintf("CSV, below the header on line %d", line+1)
 	}
-	in.drop(d.end)
-	if d.width == 1 {
+	cells, span, _ := split(in, line, d.separator)
+	in.drop(line + span)
+	if d.width = len(cells); d.width == 1 {
 		d.separator = noSeparator
 	}
-	d.header, d.width = m.header(d.names), max(d.width, d.usualWidth())
+	d.under, d.width = m.under(d.heading, line+span+1), max(d.width, d.usualWidth())
 	return d, nil
 }
 
@@ -96,8 +103,9 @@ func (d *delimited) usualWidth() int {
 }
 
 func (d *delimited) sample() (records []record) {
+	ahead := *d // which may meet another header
 	for offset, sampled := 0, len(d.in.sample()); offset < sampled; {
-		rec, span, holdsData := d.peek(offset)
+		rec, span, holdsData := ahead.peek(offset)
 		if offset += span; holdsData {
 			records = append(records, rec)
 		}
@@ -115,7 +123,7 @@ func (d *delimited) each(yield func(record) bool) error {
 	return d.in.err()
 }
 
-// peek returns the row that starts at an offset, and how many lines it takes.
+// peek returns the row that starts at an offset, and how many lines it takes. Call it for each row in turn.
 func (d *delimited) peek(offset int) (rec record, span int, holdsData bool) {
 	rec = record{at: At{"line", d.in.taken + offset + 1}, header: d.header}
 	if line, _ := d.in.peek(offset); len(line) >= maxRowBytes {
@@ -123,7 +131,10 @@ func (d *delimited) peek(offset int) (rec record, span int, holdsData bool) {
 		return rec, 1, true
 	}
 	rec.values, span, rec.err = split(d.in, offset, d.separator)
-	holdsData = rec.err != nil || d.holdsData(rec.values, rec.at.N == d.end+1)
+	holdsData = rec.err != nil || d.take(d.matcher, rec.values, rec.at.N, span)
+	if renamed := d.next == rec.at.N+span; renamed {
+		d.width = len(rec.values)
+	}
 	if n := len(rec.values); holdsData && rec.err == nil && (n < len(d.names) || n > d.width) {
 		// If the row ran over several lines, a stray quote may have joined good rows to it.
 		span, rec.err = 1, fmt.Errorf("the row has %d cells and the header %d: give each column a cell, and quote a cell that holds %q",

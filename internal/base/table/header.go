@@ -4,9 +4,13 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"unicode"
 )
 
-var errNoHeader = errors.New("the first rows hold data, and no header stands above them: add a line that names the columns")
+// maxTitles is how many filled lines may stand above a header.
+const maxTitles = 20
+
+var errNoHeader = errors.New("the first rows hold data, and no header stands above them: add a line that names the columns, or remove the rows above the header")
 
 // heading is a row that may be the header.
 type heading struct {
@@ -43,13 +47,96 @@ func countNumbers(cells []string) (n int) {
 	return n
 }
 
-// belowData reports whether the heading is likelier a row that happens to hold a word such as "message".
-func (h heading) belowData(above [][]string) bool {
-	const titles = 2
-	as := slices.DeleteFunc(above, func(cells []string) bool {
-		return len(withoutTail(cells)) != len(h.names) || slices.Contains(withoutTail(cells), "")
+// firstHeader takes the rows above the best heading. It returns the first of them that is
+// a header too, or -1: the best is then a row of answers, or the header of a second file.
+func (m *matcher) firstHeader(above [][]string, best heading) int {
+	return slices.IndexFunc(above, func(cells []string) bool {
+		names := withoutTail(cells)
+		fields := m.fieldsIn(names, byWords)
+		if len(names) == 0 || isLabel(names[0]) || slices.ContainsFunc(names, isValue) {
+			return false
+		}
+		standsAlone := m.lacking(fields) == nil && (len(names) >= len(best.names) || fields.count() > 1)
+		return standsAlone || len(names) > 1 && m.renames(heading{names: names}, best.names, false)
 	})
-	return h.fields.count() == 1 && len(as) > titles
+}
+
+// isValue knows a number, a date or a phone number, which no column is named.
+func isValue(cell string) bool {
+	digits := 0
+	for _, r := range cell {
+		if unicode.IsDigit(r) {
+			digits++
+		}
+	}
+	return 2*digits > len(cell)
+}
+
+// isLabel knows the start of a title such as "Subject:,Floods".
+func isLabel(cell string) bool { return strings.HasSuffix(cell, ":") }
+
+// titles returns the filled rows above the heading, or errNoHeader if they look like data.
+func (h heading) titles(above [][]string) (titles []string, err error) {
+	const maxRowlike = 4
+	rowlike, touches := 0, false
+	for _, cells := range above {
+		cells = withoutTail(cells)
+		isRowlike := len(cells) > 1 && !isLabel(cells[0])
+		if isRowlike {
+			rowlike++
+		}
+		touches = len(cells) >= len(h.names) && (isRowlike || len(cells) == 1 && len(titles) > 0)
+		if len(cells) > 0 {
+			titles = append(titles, strings.Join(cells, " "))
+		}
+	}
+	if touches || rowlike > maxRowlike || len(titles) > maxTitles {
+		return nil, errNoHeader
+	}
+	return titles, nil
+}
+
+// renames reports whether a row below the heading is another header, as where two files were joined.
+// It is if it repeats most of the names, or is nothing but names of fields. first is true of the row next to it.
+func (m *matcher) renames(h heading, cells []string, first bool) bool {
+	cells = withoutTail(cells)
+	if slices.ContainsFunc(cells, isValue) || len(cells) < 2 && (!first || len(h.names) > 1) {
+		return false
+	}
+	repeated := map[string]bool{}
+	for _, cell := range cells[:min(len(cells), sampleRows)] {
+		if cell != "" && slices.ContainsFunc(h.names, func(name string) bool { return strings.EqualFold(name, cell) }) {
+			repeated[cell] = true
+		}
+	}
+	if 2*len(repeated) > min(len(cells), len(h.names), sampleRows) {
+		return true
+	}
+	allNames := !slices.ContainsFunc(cells, func(cell string) bool { return m.lookUp(cell, byName) == nil })
+	return allNames && m.lacking(m.fieldsIn(cells, byName)) == nil
+}
+
+// under is the header that the next row stands under.
+type under struct {
+	heading
+	header []*column
+	// next is the line below it.
+	next int
+}
+
+func (m *matcher) under(h heading, next int) under { return under{h, m.header(h.names), next} }
+
+// take reports whether a row holds data. A row that is a header replaces u.
+func (u *under) take(m *matcher, cells []string, line, span int) bool {
+	first := line == u.next
+	if !u.holdsData(cells, first) {
+		return false
+	}
+	if m.renames(u.heading, cells, first) {
+		*u = m.under(heading{names: withoutTail(cells)}, line+span)
+		return false
+	}
+	return true
 }
 
 // holdsData is false for an empty row, a repeat of the header, a rule of dashes and a row of HXL hashtags.

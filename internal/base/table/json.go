@@ -138,7 +138,7 @@ func (f *jsonFile) sample() (records []record) {
 		return len(records) < sampleObjects
 	})
 	if err != nil {
-		records = append(records, record{at: At{"item", len(records) + 1}, err: errors.Unwrap(err)})
+		records = append(records, record{at: At{"item", len(records) + 1}, err: cmp.Or(errors.Unwrap(err), err)})
 	}
 	return records
 }
@@ -149,10 +149,16 @@ func (f *jsonFile) read(in io.Reader, yield func(record) bool) error {
 	if f.byLine {
 		return readLines(newLines(in), yield)
 	}
+	var rival error
 	w, items, taken := newWalker(in), 0, false
 	w.item = func(path string, n int, object string) bool {
 		if n == 1 && path != f.list && f.matcher.schema.Part == "" {
-			taken = f.matcher.alike(f.fieldsOf(object), f.fields)
+			fields := f.fieldsOf(object)
+			taken = f.matcher.alike(fields, f.fields)
+			if !taken && f.matcher.has(fields, f.matcher.schema.Needs[0][0]) && f.matcher.rivals(fields, f.fields) {
+				rival = f.matcher.rivalParts("list", f.list, path)
+				return false
+			}
 		} else if n == 1 {
 			taken = path == f.list
 		}
@@ -169,7 +175,7 @@ func (f *jsonFile) read(in io.Reader, yield func(record) bool) error {
 	for {
 		switch err := w.walk("", 0); {
 		case errors.Is(err, io.EOF), errors.Is(err, errStopped):
-			return nil
+			return rival
 		case err != nil:
 			return fmt.Errorf("item %d: %w", items+1, fmt.Errorf("the JSON is damaged or cut off near byte %d (%w): export it again", w.InputOffset(), err))
 		}

@@ -15,6 +15,10 @@ type Layout struct {
 	Own bool
 	// Dates1904 is true for a workbook that counts its days from 1904.
 	Dates1904 bool
+	// Names are those of the columns in the first rows.
+	Names []string
+	// Titles are the lines above the header, which are not read.
+	Titles []string
 	// Used lists the columns of each field that has some.
 	Used []Use
 	// Ignored lists the other columns, and IgnoredParts the sheets and lists that are not read.
@@ -38,13 +42,13 @@ func (r *Reader) Layout() Layout {
 	}
 	byField := make([][]string, len(m.schema.Fields))
 	for _, c := range columns {
-		used := c.replaced.Load()
-		for _, is := range c.meanings {
-			if is.used.Load() {
-				used, byField[is.field] = true, append(byField[is.field], c.name)
+		usedAs := c.usedAs.Load()
+		for field := range byField {
+			if usedAs&(1<<field) != 0 {
+				byField[field] = append(byField[field], c.name)
 			}
 		}
-		if !used && c.name != "" {
+		if usedAs == 0 && !c.replaced.Load() && c.name != "" {
 			l.Ignored = append(l.Ignored, c.name)
 		}
 	}
@@ -61,6 +65,11 @@ func (l Layout) Has(field string) bool {
 	return slices.ContainsFunc(l.Used, func(u Use) bool { return u.Field == field })
 }
 
+// Uses reports whether a column was used for some field.
+func (l Layout) Uses(column string) bool {
+	return slices.ContainsFunc(l.Used, func(u Use) bool { return slices.Contains(u.Columns, column) })
+}
+
 // Columns lists what was used and what was ignored, a line each.
 func (l Layout) Columns() string {
 	var text strings.Builder
@@ -72,6 +81,9 @@ func (l Layout) Columns() string {
 	}
 	if len(l.IgnoredParts) > 0 {
 		fmt.Fprintf(&text, "Ignored sheets or lists: %s\n", quoted(l.IgnoredParts))
+	}
+	if len(l.Titles) > 0 {
+		fmt.Fprintf(&text, "Ignored above the header: %s\n", quoted(l.Titles))
 	}
 	return text.String()
 }

@@ -31,16 +31,17 @@ var errTooManyNames = fmt.Errorf("the file has more than %d different column nam
 
 // column is a name in a file, with the fields that it stands for.
 type column struct {
-	name     string
-	meanings []*meaning
+	name, words string
+	meanings    []*meaning
 	// replaced is true of a geometry's coordinates, which are read under other names.
 	replaced atomic.Bool
+	// usedAs is the fieldSet that it has given values to.
+	usedAs atomic.Uint64
 }
 
 type meaning struct {
 	// A lower rank is a better name.
 	field, way, rank int
-	used             atomic.Bool
 }
 
 type synonym struct{ field, rank int }
@@ -88,7 +89,7 @@ func (m *matcher) column(name string, inList bool) *column {
 		return &column{}
 	}
 	if c == nil {
-		if c = (&column{name: name, meanings: m.meanings(name, inList, byWords)}); len(name) <= maxNameBytes {
+		if c = (&column{name: name, words: words(name[:min(len(name), maxNameBytes)]), meanings: m.meanings(name, inList, byWords)}); len(name) <= maxNameBytes {
 			m.named[name], m.columns = c, append(m.columns, c)
 		}
 	}
@@ -225,9 +226,18 @@ func (m *matcher) score(fields fieldSet) int {
 }
 
 // alike reports whether a further sheet or list holds rows like the best one's:
-// it has what rows need, and lacks or adds at most a quarter of the fields.
+// it has what rows need, and the two share most of their fields.
 func (m *matcher) alike(other, best fieldSet) bool {
-	return m.lacking(other) == nil && 4*(other^best).count() <= best.count()
+	return m.lacking(other&best) == nil && 2*(other&best).count() > (other|best).count()
+}
+
+// rivals reports whether a sheet or list that is not alike may hold rows all the same.
+func (m *matcher) rivals(other, best fieldSet) bool {
+	return m.has(other&best, m.schema.Needs[0][0]) || m.lacking(other) == nil && other.count() > 2
+}
+
+func (m *matcher) rivalParts(kind, best, other string) error {
+	return fmt.Errorf("both %[1]s %.80[2]q and %[1]s %.80[3]q may hold rows, and their columns differ: %[4]s", kind, best, other, m.schema.ChoosePart)
 }
 
 // guess gives a field that no name stands for the one spare column that holds

@@ -94,8 +94,12 @@ func (d *decoder) flatten(object string) error {
 // value adds the token under the current path.
 func (d *decoder) value(t *json.Tokenizer, in *level) {
 	name := d.object.path
+	// A list of that name, as Open311 has, is no wrapper.
+	wrapped := len(d.object.open) > 1 && !d.object.open[1].list
 	for _, wrapper := range wrappers {
-		name = bytes.TrimPrefix(name, wrapper)
+		if wrapped {
+			name = bytes.TrimPrefix(name, wrapper)
+		}
 	}
 	if owner, ok := bytes.CutSuffix(name, []byte("type")); ok && string(d.object.path) != "properties.type" && geoJSONType.Match(t.Value) {
 		d.object.shapes = append(d.object.shapes, string(owner))
@@ -122,11 +126,11 @@ func (d *decoder) value(t *json.Tokenizer, in *level) {
 		text = string(t.String())
 	}
 	if !in.list && !in.inList {
-		d.found = append(d.found, member{Cell{Text: text}, c})
+		d.found = append(d.found, Cell{Text: text, column: c})
 	} else if i := d.find(c.name); i >= 0 {
 		d.found[i].List = append(d.found[i].List, text)
 	} else if !t.Value.Null() {
-		d.found = append(d.found, member{Cell{List: []string{text}}, c})
+		d.found = append(d.found, Cell{List: []string{text}, column: c})
 	}
 }
 
@@ -154,16 +158,30 @@ func (d *decoder) find(name string) int {
 var geoJSONType = regexp.MustCompile(`^(?i)"(Feature|(Feature|Geometry)Collection|(Multi)?(Point|LineString|Polygon))"$`)
 
 // locate replaces a GeoJSON geometry with the "lat" and "lon" of its middle. One that
-// is more than a point gets an "accuracy" too: the metres from there to its corners.
+// is more than a point gets an "accuracy" too.
 func (d *decoder) locate(owner string) {
-	const metresPerDegree = 111_195
 	i := d.find(owner + "coordinates")
 	if i < 0 {
 		return
 	}
 	d.found[i].column.replaced.Store(true)
+	lat, lon, reachM := middle(d.found[i].List)
+	named := func(name string, n float64) Cell {
+		return Cell{Text: strconv.FormatFloat(n, 'f', -1, 64), OfShape: true, column: d.column([]byte(owner+name), false)}
+	}
+	d.found[i] = named("lat", lat)
+	d.found = append(d.found, named("lon", lon))
+	if reachM > 0 {
+		d.found = append(d.found, named("accuracy", reachM))
+	}
+}
+
+// middle takes a shape's longitudes and latitudes in turn. It returns the middle of
+// their box, and the metres from there to its corners. They are NaN if one is no number.
+func middle(coordinates []string) (lat, lon, reachM float64) {
+	const metresPerDegree = 111_195
 	low, high := [2]float64{math.Inf(1), math.Inf(1)}, [2]float64{math.Inf(-1), math.Inf(-1)}
-	for j, text := range d.found[i].List {
+	for j, text := range coordinates {
 		n, ok := Number(text)
 		if !ok {
 			n = math.NaN()
@@ -173,13 +191,6 @@ func (d *decoder) locate(owner string) {
 	if high[0]-low[0] > 180 && high[0] <= 180 { // It crosses the date line.
 		low[0], high[0] = 180, 180
 	}
-	lon, lat := (low[0]+high[0])/2, (low[1]+high[1])/2
-	named := func(name string, n float64) member {
-		return member{Cell{Text: strconv.FormatFloat(n, 'f', -1, 64)}, d.column([]byte(owner+name), false)}
-	}
-	d.found[i] = named("lat", lat)
-	d.found = append(d.found, named("lon", lon))
-	if reach := math.Hypot((high[0]-lon)*math.Cos(lat*math.Pi/180), high[1]-lat); reach > 0 {
-		d.found = append(d.found, named("accuracy", math.Ceil(reach*metresPerDegree)))
-	}
+	lon, lat = (low[0]+high[0])/2, (low[1]+high[1])/2
+	return lat, lon, math.Ceil(math.Hypot((high[0]-lon)*math.Cos(lat*math.Pi/180), high[1]-lat) * metresPerDegree)
 }

@@ -12,6 +12,8 @@ type Schema struct {
 	Chosen map[string]string
 	// WholeNames keeps a field from being found by the last step of a path.
 	WholeNames bool
+	// CallerUses leaves it to the caller to say, with Cell.Use, which columns the Layout lists as used.
+	CallerUses bool
 	// Part, unless empty, is the only sheet or JSON list to read.
 	Part string
 	// Needs lists groups of fields. The file must have one field of each group.
@@ -20,6 +22,8 @@ type Schema struct {
 	Remedy string
 	// Choose tells the user how to choose a column for the field %[1]s.
 	Choose string
+	// ChoosePart tells the user how to choose a sheet or list.
+	ChoosePart string
 	// IsOwn, unless nil, tells by its first names whether JSON is in the caller's own
 	// format. Then nothing is needed, and only the names in Own are read, as its fields.
 	IsOwn func(names []string) bool

@@ -46,6 +46,44 @@ type Cell struct {
 	List []string
 	// Column is the name that the value stood under.
 	Column string
+	// OfShape means that the value was worked out from a GeoJSON geometry.
+	OfShape bool
+	// Rivals are the row's other filled cells that could stand for the field, best first.
+	Rivals []Cell
+
+	column *column
+	// way and rank say how well the column's name fits the field.
+	way, rank int
+}
+
+// Filled reports whether the cell holds a value.
+func (c Cell) Filled() bool { return len(c.List) > 0 || !Missing(c.Text) }
+
+// All returns the filled ones among the cell and its rivals, best first.
+func (c Cell) All() []Cell {
+	rivals := c.Rivals
+	if c.Rivals = nil; !c.Filled() {
+		return rivals
+	}
+	return append([]Cell{c}, rivals...)
+}
+
+// Words returns those of the column's name, as a Field's Like sees them, with any remark.
+func (c Cell) Words() string {
+	if c.column == nil {
+		return ""
+	}
+	return c.column.words
+}
+
+// Ties reports whether two cells' names fit their field equally well.
+func (c Cell) Ties(other Cell) bool { return c.way == other.way && c.rank == other.rank }
+
+// Use has the Layout list the cell's column under a field. See Schema.CallerUses.
+func (c Cell) Use(field int) {
+	if c.column != nil && c.column.usedAs.Load()&(1<<field) == 0 {
+		c.column.usedAs.Or(1 << field)
+	}
 }
 
 // At is where a row starts: a line, an item of a list or a row of a sheet.
@@ -62,6 +100,8 @@ type Row struct {
 	At At
 	// Cells has one cell for each field of the Schema, in order.
 	Cells []Cell
+	// Unnamed holds the values that stand under no name, and are not in Cells.
+	Unnamed []string
 	// Err says why the row cannot be read. Cells is then nil.
 	Err error
 }
@@ -161,6 +201,7 @@ func (r *Reader) settle() error {
 	} else {
 		m.guess(values)
 	}
+	r.layout.Names = m.names()
 	return m.check()
 }
 

@@ -18,16 +18,18 @@ const maxWorkbookBytes = 1 << 30
 
 // workbook is an xlsx file. Its rows are those of the sheet that names the most fields, and of any like it.
 type workbook struct {
-	file   *excelize.File
-	sheets []*sheet
+	file    *excelize.File
+	matcher *matcher
+	sheets  []*sheet
+	// merges and formulas say whether some sheet has merged cells, or a formula without a value.
+	merges, formulas bool
 	// records replaces file once that has been read, since unpacking it is slow.
 	records []record
 }
 
 type sheet struct {
-	heading
-	name   string
-	header []*column
+	under
+	name string
 	// first holds its first rows, and line says which of them is the header.
 	first [][]string
 	line  int
@@ -40,7 +42,8 @@ func newWorkbook(in io.Reader, m *matcher, layout *Layout) (w *workbook, err err
 	if err != nil {
 		return nil, fmt.Errorf("the file is not an xlsx workbook of at most %d GiB unpacked (%w): %s", maxWorkbookBytes>>30, err, formats)
 	}
-	w = &workbook{file: file}
+	w = &workbook{file: file, matcher: m}
+	w.findUnstored()
 	var all []*sheet
 	for _, name := range file.GetSheetList() {
 		s, err := w.findHeader(name, m)
@@ -64,21 +67,34 @@ func newWorkbook(in io.Reader, m *matcher, layout *Layout) (w *workbook, err err
 		return nil, errors.New("the file is a zip archive, but has no xlsx sheet with rows: unzip it, or " + formats)
 	}
 	best := slices.MaxFunc(wanted, func(a, b *sheet) int { return m.score(a.fields) - m.score(b.fields) })
-	if best.belowData(slices.Clone(best.first[:best.line-1])) {
-		return nil, errNoHeader
-	}
 	var read []string
 	for _, s := range all {
-		if slices.Contains(wanted, s) && (slices.Equal(s.names, best.names) || m.alike(s.fields, best.fields)) {
-			s.header, w.sheets = m.header(s.names), append(w.sheets, s)
-			read = append(read, fmt.Sprintf("%q below row %d", s.name, s.line))
-		} else {
+		switch visible := slices.Contains(wanted, s); {
+		case visible && (slices.Equal(s.names, best.names) || m.alike(s.fields, best.fields)):
+			titles, err := s.titles(s.first[:s.line-1])
+			if err != nil {
+				return nil, fmt.Errorf("sheet %q: %w", s.name, err)
+			}
+			s.under, w.sheets = m.under(s.heading, s.line+1), append(w.sheets, s)
+			read, layout.Titles = append(read, fmt.Sprintf("%q below row %d", s.name, s.line)), append(layout.Titles, titles...)
+		case visible && s.mayHoldRows(best) && m.rivals(s.fields, best.fields):
+			return nil, m.rivalParts("sheet", best.name, s.name)
+		default:
 			layout.IgnoredParts = append(layout.IgnoredParts, s.name)
 		}
 	}
 	properties, err := file.GetWorkbookProps()
 	layout.Format, layout.Dates1904 = "xlsx, in sheet "+strings.Join(read, " and "), properties.Date1904 != nil && *properties.Date1904
 	return w, err
+}
+
+// parentName matches a column by which a survey's repeated group points to its submission.
+var parentName = regexp.MustCompile(`^_(parent|submission_)_`)
+
+// mayHoldRows is false for a bare header, a repeated group, and a page of notes.
+func (s *sheet) mayHoldRows(best *sheet) bool {
+	isTable := len(s.names) > 1 || slices.Contains(best.names, s.names[0])
+	return isTable && len(s.first) > s.line && !slices.ContainsFunc(s.names, parentName.MatchString)
 }
 
 // recoverDamage turns the library's panic at a damaged file into an error.
@@ -90,7 +106,7 @@ func recoverDamage(err *error) {
 
 func (w *workbook) findHeader(name string, m *matcher) (*sheet, error) {
 	s := &sheet{name: name}
-	err := w.rows(name, func(_ int, cells []string) bool {
+	err := w.rows(name, func(_ int, cells []string, _ error) bool {
 		s.first = append(s.first, cells)
 		return len(s.first) < sampleRows
 	})
@@ -98,6 +114,9 @@ func (w *workbook) findHeader(name string, m *matcher) (*sheet, error) {
 		if h := m.newHeading(cells, true); h.score > s.score {
 			s.heading, s.line = h, i+1
 		}
+	}
+	if first := m.firstHeader(s.first[:max(s.line-1, 0)], s.heading); first >= 0 {
+		s.heading, s.line = m.newHeading(s.first[first], true), first+1
 	}
 	s.fields = m.fieldsIn(s.names, byWords)
 	return s, err
@@ -107,7 +126,11 @@ func (w *workbook) findHeader(name string, m *matcher) (*sheet, error) {
 var exponent = regexp.MustCompile(`^\d\.\d+E\d\d?$`)
 
 // rows yields a sheet's values as they are stored, since their display may round them.
-func (w *workbook) rows(name string, yield func(line int, cells []string) bool) error {
+func (w *workbook) rows(name string, yield func(line int, cells []string, bad error) bool) error {
+	merged, err := w.mergedCells(name)
+	if err != nil {
+		return fmt.Errorf("sheet %q: %w", name, err)
+	}
 	rows, err := w.file.Rows(name)
 	if err != nil {
 		return fmt.Errorf("sheet %q: %w", name, err)
@@ -118,13 +141,14 @@ func (w *workbook) rows(name string, yield func(line int, cells []string) bool) 
 		if err != nil {
 			return fmt.Errorf("sheet %q, row %d: %w", name, line, err)
 		}
+		bad := w.calculate(name, line, cells)
 		for i, cell := range cells {
 			if cells[i] = strings.TrimFunc(strings.ReplaceAll(cell, "\r\n", "\n"), isPadding); exponent.MatchString(cell) {
 				n, _ := Number(cell)
 				cells[i] = strconv.FormatFloat(n, 'f', -1, 64)
 			}
 		}
-		if !more || !yield(line, cells) {
+		if !more || !yield(line, merged.fill(line, cells), bad) {
 			return nil
 		}
 	}
@@ -140,9 +164,10 @@ func nextRow(rows *excelize.Rows) (cells []string, more bool, err error) {
 
 func (w *workbook) sample() (records []record) {
 	for _, s := range w.sheets {
+		u := s.under
 		for i, cells := range s.first[s.line:] {
-			if s.holdsData(cells, i == 0) {
-				records = append(records, record{header: s.header, values: cells})
+			if u.take(w.matcher, cells, s.line+1+i, 1) {
+				records = append(records, record{header: u.header, values: cells})
 			}
 		}
 	}
@@ -153,9 +178,9 @@ func (w *workbook) each(yield func(record) bool) error {
 	for ; len(w.sheets) > 0; w.sheets = w.sheets[1:] {
 		s := w.sheets[0]
 		unit := fmt.Sprintf("sheet %q, row", s.name)
-		err := w.rows(s.name, func(line int, cells []string) bool {
-			if line > s.line && s.holdsData(cells, line == s.line+1) {
-				w.records = append(w.records, record{at: At{unit, line}, header: s.header, values: cells})
+		err := w.rows(s.name, func(line int, cells []string, bad error) bool {
+			if line > s.line && (bad != nil || s.take(w.matcher, cells, line, 1)) {
+				w.records = append(w.records, record{at: At{unit, line}, header: s.header, values: cells, err: bad})
 			}
 			return true
 		})
