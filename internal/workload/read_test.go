@@ -94,6 +94,7 @@ func TestRoundTrip(t *testing.T) {
 		l := bare
 		l.Report = rapid.Make[report.Report]().Draw(t, "report") // with any field that reports gain
 		l.Normalize()
+		l.Replaced = false // which a log works out, and no file holds
 		l.Seq = rapid.Uint64().Draw(t, "seq")
 		return l
 	})

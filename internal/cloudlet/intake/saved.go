@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
 
@@ -31,16 +32,43 @@ func (h *handler) find(line []byte) report.Outcome {
 	if mode, _ := h.Store.Mode(); mode != store.Numbering {
 		return report.Outcome{Status: http.StatusServiceUnavailable, Error: "the cloudlet waits for its mirror, and cannot tell yet; ask again later"}
 	}
+	var source report.Source
+	if json.Unmarshal(line, &source) == nil && asked.ID == "" && source.Producer == h.Producer {
+		return h.findExported(&asked, source)
+	}
 	// A report that would be refused as another's correction is compared as it is.
 	var seq uint64
 	if err = h.checkCorrection(&asked); err == nil || statusOf(err) == http.StatusForbidden {
 		seq, err = h.Store.Compare(&asked)
 	}
+	if !errors.Is(err, store.ErrConflict) {
+		return h.finding(seq, err)
+	}
+	saved, err := h.Store.Find(asked.Reporter, asked.ID)
+	if errors.Is(err, store.ErrNotFound) {
+		err = store.ErrPaused // It is held, and about to get a seq.
+	}
+	answer := h.finding(saved.Seq, err)
+	if err == nil {
+		answer.Status, answer.Copy = http.StatusConflict, asked.IsCopyOf(&saved.Report)
+	}
+	return answer
+}
+
+// findExported looks at the seq that an export gives for a report without an id.
+func (h *handler) findExported(asked *report.Report, source report.Source) report.Outcome {
+	saved, err := h.Store.Get(source.Seq)
+	sameRecord := source.RecordHash == "" || saved.Identity() == "~"+source.RecordHash
+	if err == nil && (saved.Report.ID != "" || !sameRecord || !asked.IsCopyOf(&saved.Report)) {
+		err = store.ErrNotFound
+	}
+	return h.finding(saved.Seq, err)
+}
+
+func (h *handler) finding(seq uint64, err error) report.Outcome {
 	switch {
 	case errors.Is(err, store.ErrNotFound):
-		return report.Outcome{Status: http.StatusNotFound}
-	case errors.Is(err, store.ErrConflict):
-		return report.Outcome{Status: http.StatusConflict}
+		return report.Outcome{Status: http.StatusNotFound, Producer: h.Producer}
 	case err != nil:
 		return report.Outcome{Status: statusOf(err), Error: err.Error()}
 	}

@@ -11,7 +11,7 @@ import (
 var everything = report.Report{
 	ID: "b", Reporter: "ana", Time: "t", Text: "fire", Tags: []string{"x"}, Location: &report.Location{Lat: 1, Lon: 2, AccuracyM: 4},
 	Place: "Elm", Landmark: &report.Landmark{Name: "Mill", Lat: 1, Lon: 2}, Here: true, PhotoLocation: &report.Location{Lat: 2, Lon: 1},
-	Danger: true, Contact: "555", Corrects: 1, CorrectsID: "a", Withdraws: true, Replaced: true,
+	Danger: true, Contact: "555", Corrects: 1, CorrectsID: "a", Withdraws: true, Replaced: true, Relayed: true,
 }
 
 // These bytes are on cloudlets' disks, and never change.
@@ -29,12 +29,14 @@ func TestContentKeepsItsBytes(t *testing.T) {
 			t.Fatalf("%s is not tested, and may not be saved", field.Name)
 		}
 	}
-	standing := e
-	standing.Replaced = false
+	standing, replaced, relayed := e, e, e
+	standing.Replaced, standing.Relayed, replaced.Relayed, relayed.Replaced = false, false, false, false
 	for content, want := range map[string]report.Report{
-		firstPart:                       {ID: e.ID, Reporter: e.Reporter, Time: e.Time, Text: e.Text, Tags: e.Tags, Location: e.Location},
-		firstPart + secondPart:          standing,
-		firstPart + secondPart + "\x01": e,
+		firstPart:                           {ID: e.ID, Reporter: e.Reporter, Time: e.Time, Text: e.Text, Tags: e.Tags, Location: e.Location},
+		firstPart + secondPart:              standing,
+		firstPart + secondPart + "\x01":     replaced,
+		firstPart + secondPart + "\x00\x01": relayed,
+		firstPart + secondPart + "\x01\x01": e,
 	} {
 		if got, _, err := decodeContent([]byte(content)); err != nil || !reflect.DeepEqual(got, want) || string(encodeContent(&want, nil)) != content {
 			t.Errorf("%q is read as %+v, %v, and written as %q", content, got, err, encodeContent(&want, nil))

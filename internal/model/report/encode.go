@@ -9,7 +9,7 @@ import (
 
 // Append appends a report and the digests of its photos, as cloudlets store them. It gives
 // equal bytes exactly for equal reports with equal photos. The fields after the photos are a
-// second part, which is left out if all are empty. Replaced is written only if it is set.
+// second part, which is left out if all are empty. Replaced and Relayed are written only as far as they are set.
 func Append[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []byte {
 	w := wire.Writer(to)
 	w.Text(r.ID)
@@ -39,7 +39,10 @@ func Append[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []
 	w.Uint(r.Corrects)
 	w.Text(r.CorrectsID)
 	w.Bool(r.Withdraws)
-	if r.Replaced {
+	if r.Replaced || r.Relayed {
+		w.Bool(r.Replaced)
+	}
+	if r.Relayed {
 		w.Bool(true)
 	}
 	for _, b := range w[first:] {
@@ -73,6 +76,7 @@ func Decode[Digest ~[sha256.Size]byte](content []byte) (r Report, photos []Diges
 		r.Danger, r.Contact = in.Bool(), in.Text()
 		r.Corrects, r.CorrectsID, r.Withdraws = in.Uint(), in.Text(), in.Bool()
 		r.Replaced = in.More() && in.Bool()
+		r.Relayed = in.More() && in.Bool()
 	}
 	return r, photos, in.End()
 }

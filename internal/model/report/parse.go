@@ -42,7 +42,7 @@ func decode(data []byte) (Report, error) {
 	}
 	var in struct {
 		ID, Reporter, Time, Text, Tags, Location, Place, Landmark, Here json.RawMessage
-		Danger, Contact, Corrects, Withdraws                            json.RawMessage
+		Danger, Contact, Corrects, Withdraws, Relayed                   json.RawMessage
 
 		PhotoLocation json.RawMessage `json:"photo_location"`
 		CorrectsID    json.RawMessage `json:"corrects_id"`
@@ -64,6 +64,7 @@ func decode(data []byte) (Report, error) {
 	f.read(in.Place, &r.Place, "place", "a string")
 	f.read(in.Landmark, &r.Landmark, "landmark", `an object like {"name": "Mill Bridge", "lat": 29.31, "lon": -89.92}`)
 	f.read(in.Here, &r.Here, "here", "true")
+	f.read(in.Relayed, &r.Relayed, "relayed", "true")
 	r.PhotoLocation = f.location(in.PhotoLocation, "photo_location")
 	f.read(in.Danger, &r.Danger, "danger", "true")
 	f.read(in.Contact, &r.Contact, "contact", "a string")

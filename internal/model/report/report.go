@@ -26,6 +26,8 @@ type Report struct {
 	Landmark *Landmark `json:"landmark,omitempty"`
 	// Here means that the event is at the cloudlet itself.
 	Here bool `json:"here,omitempty"`
+	// Relayed means that the sender was not at this cloudlet, as with an import. Its site then says nothing of the event.
+	Relayed bool `json:"relayed,omitempty"`
 	// PhotoLocation is where the first photo that says so was taken.
 	PhotoLocation *Location `json:"photo_location,omitempty"`
 
@@ -94,4 +96,6 @@ type Outcome struct {
 	Producer string `json:"producer,omitempty"`
 	Seq      uint64 `json:"seq,omitempty"`
 	Error    string `json:"error,omitempty"`
+	// Copy is set beside a 409 from /v1/reports/saved if the report is a copy of the saved one. See IsCopyOf.
+	Copy bool `json:"copy,omitempty"`
 }

@@ -115,8 +115,13 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 	typed := typedSpot(written, where, named, pin)
 	r.doubt = max(pin.doubt, typed.doubt)
 
-	good := pin.usable() && pin.doubt == position.None && !r.atSite(pin, where.Site)
-	if good && r.outside(f, pin, named, where) {
+	// The site is the sender's whereabouts only if the report was made there.
+	sendersSite := where.Site
+	if rep.Relayed {
+		sendersSite = nil
+	}
+	good := pin.usable() && pin.doubt == position.None && !r.atSite(pin, sendersSite)
+	if good && !rep.Relayed && r.outside(f, pin, named, where) {
 		good, pin.doubt, r.doubt = false, position.Far, position.Far
 	}
 	if good {
@@ -131,8 +136,8 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 	switch {
 	case typed.usable() && !written.View && (!good || !typed.yieldsTo(pin)):
 		f.mean(typed)
-	case rep.Here && where.Site != nil:
-		f.mean(spot{at: *where.Site, precisionM: defaultAccuracyM})
+	case rep.Here && sendersSite != nil:
+		f.mean(spot{at: *sendersSite, precisionM: defaultAccuracyM})
 	case good && !named.usable() && !pin.yieldsTo(photo):
 		f.place(Pin, pin)
 		if pin.yieldsTo(near) {
@@ -146,8 +151,8 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 		r.placeByLandmark(f, rep.Landmark)
 	case typed.usable():
 		f.mean(typed)
-	case where.Site != nil:
-		r.placeAtSite(f, *where.Site, pin)
+	case sendersSite != nil:
+		r.placeAtSite(f, *sendersSite, pin)
 	}
 }
 

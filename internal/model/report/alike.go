@@ -1,0 +1,66 @@
+package report
+
+import (
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Question is a line of POST /v1/reports/saved.
+type Question struct {
+	Report
+	Source
+}
+
+// Source says where an export found a report that has no id.
+type Source struct {
+	Producer string `json:"producer,omitempty"`
+	Seq      uint64 `json:"seq,omitempty"`
+	// RecordHash tells it from an equal report that a copy of the log gave the same seq. It may be empty.
+	RecordHash string `json:"record_hash,omitempty"`
+}
+
+// IsCopyOf reports whether r differs from a saved report only as a spreadsheet's copy of a row
+// does, or in what depends on the cloudlet. A relayed report is no original of one that is not.
+func (r *Report) IsCopyOf(saved *Report) bool {
+	sameWords := Plain(r.Text) == Plain(saved.Text) && Plain(r.Place) == Plain(saved.Place) && Plain(r.Contact) == Plain(saved.Contact) &&
+		slices.EqualFunc(r.Tags, saved.Tags, func(a, b string) bool { return Plain(a) == Plain(b) })
+	sameLandmark := r.Landmark == saved.Landmark || r.Landmark != nil && saved.Landmark != nil && *r.Landmark == *saved.Landmark
+	sameAnswers := r.Here == saved.Here && r.Danger == saved.Danger && r.Withdraws == saved.Withdraws && r.IsCorrection() == saved.IsCorrection()
+	return r.Reporter == saved.Reporter && sameWords && sameLandmark && sameAnswers && (r.Relayed || !saved.Relayed) &&
+		sameTime(r.Time, saved.Time) && r.Location.Matches(saved.Location)
+}
+
+// number matches a whole number in a list, with what a spreadsheet drops from it or adds to it.
+var number = regexp.MustCompile(`(^|, )'?\+?0*(\d+)(?:\.0+)?($|,)`)
+
+// Plain returns a cell's text as it is once a spreadsheet has saved it: a number has no leading zeros or plus.
+func Plain(text string) string {
+	if !strings.ContainsAny(text, "0+'") {
+		return text
+	}
+	// The numbers of a list share their commas, so one pass finds every second one.
+	return number.ReplaceAllString(number.ReplaceAllString(text, "$1$2$3"), "$1$2$3")
+}
+
+// sameTime allows for lost seconds.
+func sameTime(a, b string) bool {
+	first, errFirst := time.Parse(time.RFC3339, a)
+	second, errSecond := time.Parse(time.RFC3339, b)
+	if errFirst != nil || errSecond != nil {
+		return a == b
+	}
+	cut := func(t, from time.Time) bool { return t.Equal(from.Truncate(time.Minute)) }
+	return first.Sub(second).Abs() < time.Second || cut(first, second) || cut(second, first)
+}
+
+// Matches reports whether two pins are within about a metre, or are both nil.
+func (l *Location) Matches(other *Location) bool {
+	if l == nil || other == nil {
+		return l == other
+	}
+	const degrees = 1e-5
+	return math.Abs(l.Lat-other.Lat) < degrees && math.Abs(l.Lon-other.Lon) < degrees
+}
