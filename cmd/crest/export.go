@@ -13,6 +13,7 @@ import (
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/config"
+	"crest/internal/model/rules"
 	"crest/internal/ops/cluster"
 	"crest/internal/ops/importer"
 )
@@ -39,11 +40,14 @@ crest import and crest rank --steps. The cloudlet's folder is not changed.`,
 }
 
 func (f *exportFlags) run(cmd *cobra.Command, args []string) error {
-	id, dir, err := f.cloudlet(args)
+	id, dir, rulesFile, err := f.cloudlet(args)
 	if err != nil {
 		return err
 	}
 	export := importer.Export{Producer: id, Received: time.Now().UTC().Truncate(time.Millisecond)}
+	if export.Rules, err = rules.Load(rulesFile); err != nil {
+		cmd.PrintErrf("note: %v; the lines will not say where \"here\" is, or which have left the window\n", err)
+	}
 	if f.photos != "" {
 		if export.PhotoDir, err = filepath.Abs(f.photos); err != nil {
 			return err
@@ -62,28 +66,28 @@ func (f *exportFlags) run(cmd *cobra.Command, args []string) error {
 	return cmp.Or(err, out.Flush())
 }
 
-// cloudlet returns the ID and the folder of the cloudlet that the user named.
-func (f *exportFlags) cloudlet(args []string) (id, dir string, err error) {
+// cloudlet returns the ID, the folder and the first rules of the cloudlet that the user named.
+func (f *exportFlags) cloudlet(args []string) (id, dir, rulesFile string, err error) {
 	if f.config != "" && f.dir == "" && len(args) == 0 {
 		c, err := config.LoadCloudlet(f.config)
 		if err != nil {
-			return "", "", err
+			return "", "", "", err
 		}
-		return c.ID, c.Dir, nil
+		return c.ID, c.Dir, c.Rules, nil
 	}
 	if f.config != "" || f.dir == "" || len(args) == 0 {
-		return "", "", errors.New("name one cloudlet, with either --dir D ID or --config FILE")
+		return "", "", "", errors.New("name one cloudlet, with either --dir D ID or --config FILE")
 	}
 	c, err := cluster.Load(f.dir)
 	if err == nil {
 		err = c.RequireLocal()
 	}
 	if err != nil {
-		return "", "", err
+		return "", "", "", err
 	}
 	i := slices.IndexFunc(c.Cloudlets, func(n cluster.Node) bool { return n.ID == args[0] })
 	if i < 0 {
-		return "", "", fmt.Errorf("there is no cloudlet %q: take an id from %s", args[0], filepath.Join(f.dir, cluster.File))
+		return "", "", "", fmt.Errorf("there is no cloudlet %q: take an id from %s", args[0], filepath.Join(f.dir, cluster.File))
 	}
-	return args[0], c.Cloudlets[i].Dir, nil
+	return args[0], c.Cloudlets[i].Dir, c.FirstRules(), nil
 }

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -12,7 +14,10 @@ func TestImportKeepsAHubsTokenFromCloudlets(t *testing.T) {
 	sent := make(chan string, 2) // it is asked what it has, and then sent the report
 	cloudlet := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		sent <- r.Header.Get("Authorization")
-		fmt.Fprintln(w, `{"status": 201, "producer": "p1", "seq": 1}`)
+		lines, _ := io.ReadAll(r.Body)
+		for range bytes.Lines(lines) {
+			fmt.Fprintln(w, `{"status": 201, "producer": "p1", "seq": 1}`)
+		}
 	}))
 	defer cloudlet.Close()
 	file := writeTemp(t, "text\nbridge down\n")

@@ -83,7 +83,7 @@ func (f *readFlags) eachReport(cmd *cobra.Command, each func(sentReport) error) 
 		return err
 	}
 	defer file.Close()
-	f.Folder, f.Log = filepath.Dir(f.file), cmd.ErrOrStderr()
+	f.Folder, f.Log, f.OnlyReads = filepath.Dir(f.file), cmd.ErrOrStderr(), true
 	from, to := io.Pipe()
 	var importing errgroup.Group
 	importing.Go(func() error {

@@ -46,6 +46,10 @@ const (
 	withdrawsField
 	photoCountField
 	seqField
+	recordHashField
+	relayedField
+	hereAtField
+	lapsedField
 	truthField
 )
 
@@ -86,7 +90,7 @@ var fields = []table.Field{
 		"where direccion lugar ubicacion adresse lieu",
 		Like: regexp.MustCompile(`^(where|donde)\b|^(location|address) (of\b|\d$)`), Unlike: regexp.MustCompile(`\b(user|author|profile|truth)\b`), Spread: true},
 	positionField: {Name: "position", Synonyms: "coordinates coords latlon latlng latlong geopoint geolocation gps geometry geom thegeom wkt point coordenadas",
-		Like:   regexp.MustCompile(`\b(coords|coordinates|coordenadas|coordonnees|gps|geojson|geopoint|wkt)$|\blat\w* (and |y )?(lon|lng)|\b(lon|lng)\w* lat`),
+		Like:   regexp.MustCompile(`\b(coords|coordinates|coordenadas|coordonnees|gps|geojson|geopoint|wkt)$|\blat\w* (and |y )?(lon|lng)|\b(lon|lng)\w* ?lat`),
 		Unlike: regexp.MustCompile(`^truth|\b(has|have)\b`), Holds: holdsPositions, Unless: "lat", Spread: true},
 	latField: byValuesToo(table.Lat),
 	lonField: byValuesToo(table.Lon),
@@ -106,6 +110,10 @@ var fields = []table.Field{
 	withdrawsField:     {Name: "withdraws"},
 	photoCountField:    {Name: "photo_count"},
 	seqField:           {Name: "seq"},
+	recordHashField:    {Name: "record_hash"},
+	relayedField:       {Name: "relayed"},
+	hereAtField:        {Name: "here_at"},
+	lapsedField:        {Name: "lapsed"},
 	truthField:         {Name: "truth"},
 }
 
@@ -167,6 +175,22 @@ func FieldNames() []string {
 	return names
 }
 
+// choice returns the column that the user gave for a field, and whether they gave one, or none.
+func (o Options) choice(field int) (column string, decided bool) {
+	for _, choice := range o.Columns {
+		name, given, _ := strings.Cut(choice, "=")
+		if strings.EqualFold(strings.TrimSpace(name), fields[field].Name) {
+			column, decided = strings.TrimSpace(given), true
+		}
+	}
+	return column, decided
+}
+
+func (o Options) leavesOutPhotos() bool {
+	column, decided := o.choice(photosField)
+	return decided && column == ""
+}
+
 func (o Options) schema() (table.Schema, error) {
 	chosen := map[string]string{}
 	if !o.Truth {
@@ -185,6 +209,9 @@ func (o Options) schema() (table.Schema, error) {
 			chosen[field] = ""
 		}
 	}
+	if o.leavesOutPhotos() {
+		delete(chosen, "photos") // Their names still tell rows apart.
+	}
 	_, reporter := chosen["reporter"]
 	ruleOut("phone", reporter)
 	ruleOut("notes", chosen["text"] != "")
@@ -195,10 +222,11 @@ func (o Options) schema() (table.Schema, error) {
 		Fields: fields,
 		Qualifiers: []string{"incident", "report", "case", "service", "request", "sr", "ticket", "call", "complaint",
 			"issue", "problem", "message", "tweet", "public", "gps", "geo", "your"},
-		Chosen: chosen, Part: o.Sheet,
-		Needs:  [][]string{{"text", "title", "notes", "tags", "photos"}},
-		Remedy: "add a header line, or name the column with --column text=NAME",
-		Choose: "name the column with --column %[1]s=NAME, or take none with --column %[1]s=",
-		IsOwn:  isOwn, Own: ownNames,
+		Chosen: chosen, Part: o.Sheet, CallerUses: true,
+		ChoosePart: "name one with --sheet NAME, and import each that holds reports in turn",
+		Needs:      [][]string{{"text", "title", "notes", "tags", "photos"}},
+		Remedy:     "add a header line, or name the column with --column text=NAME",
+		Choose:     "name the column with --column %[1]s=NAME, or take none with --column %[1]s=",
+		IsOwn:      isOwn, Own: ownNames,
 	}, nil
 }

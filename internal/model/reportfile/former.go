@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,6 +16,17 @@ import (
 	"crest/internal/base/table"
 	"crest/internal/model/report"
 )
+
+// secondRow reads a row as the second release did, which took each field's best cell as it stood.
+// It returns nil for a row that was bad.
+func (m mapping) secondRow(in table.Row) *Row {
+	m.second = true
+	r := m.build(&Row{At: in.At}, slices.Clone(in.Cells))
+	if r.Err != nil || r.Validate(len(r.NamedPhotos)) != nil {
+		return nil
+	}
+	return r
+}
 
 // The first release read rows otherwise: a phone number as written, and a place as part of the text.
 // Cloudlets hold what it saved, so its reading is kept here, to know those rows again. It must not change.
@@ -45,14 +57,13 @@ func (f *File) formerSchema() table.Schema {
 	s := table.Schema{
 		Fields: make([]table.Field, len(fields)), Chosen: map[string]string{}, WholeNames: true,
 		Qualifiers: strings.Fields("incident report case service request sr ticket call complaint issue problem message tweet public gps geo"),
+		CallerUses: true,
 		Needs:      [][]string{{"text", "title", "tags", "photos"}},
 	}
 	for i, synonyms := range formerNames {
 		s.Fields[i] = table.Field{Name: fields[i].Name, Synonyms: synonyms, Spread: f.Layout.JSON}
-		for _, choice := range f.options.Columns {
-			if field, column, _ := strings.Cut(choice, "="); strings.EqualFold(strings.TrimSpace(field), fields[i].Name) {
-				s.Chosen[fields[i].Name] = strings.TrimSpace(column)
-			}
+		if column, decided := f.options.choice(i); decided {
+			s.Chosen[fields[i].Name] = column
 		}
 	}
 	return s

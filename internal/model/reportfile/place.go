@@ -15,6 +15,10 @@ import (
 // UnreadPosition is the caution for a row whose position makes no sense.
 const UnreadPosition = "the position cannot be read as degrees, and is kept as written"
 
+// widestShapeM limits the accuracy that a line or an area gets for its size. Its middle is
+// surely part of the event, but a coarser pin would start no event in a ranking.
+const widestShapeM = 2000
+
 // setPlace takes the pin from two columns, or else from one that holds a position.
 // What it cannot read goes in the place, where a cloudlet or a responder may make sense of it.
 func (m mapping) setPlace(r *Row, cells []table.Cell) {
@@ -27,7 +31,7 @@ func (m mapping) setPlace(r *Row, cells []table.Cell) {
 	}
 	if !m.own && r.Place != "" {
 		// Open data portals put the position below the address.
-		if fix, ok := position.Parse(r.Place, nil); ok {
+		if fix, ok := position.Parse(r.Place, nil); ok && (m.second || isFine(fix, r.Place)) {
 			if written = cmp.Or(written, r.Place[fix.From:fix.To]); isPosition(r.Place) {
 				r.Place = ""
 			}
@@ -74,6 +78,9 @@ func (m mapping) setWrittenPin(r *Row, lat, lon, written string) {
 		if len(strings.Fields(written)) == geopointNumbers || !strings.ContainsAny(written, ".,") {
 			r.Location.AccuracyM = float64(fix.PrecisionM)
 		}
+		if shape.MatchString(written) {
+			r.Location.AccuracyM = min(float64(fix.PrecisionM), widestShapeM)
+		}
 	case noFix || strings.Trim(written+lat+lon, "0.,; ") == "":
 	case (lat == "") != (lon == ""):
 		r.caution("only one of lat and lon is given, so there is no position")
@@ -84,6 +91,8 @@ func (m mapping) setWrittenPin(r *Row, lat, lon, written string) {
 }
 
 var (
+	// shape matches a line or an area in WKT.
+	shape        = regexp.MustCompile(`(?i)multipoint|linestring|polygon`)
 	lonFirstName = regexp.MustCompile(`(?i)(lon|lng)[a-z]*[\W_]*lat`)
 	// lonFirstPair matches two numbers, alone or as a GeoJSON point.
 	lonFirstPair = regexp.MustCompile(`^(?:\{.*coordinates["']: *)?[(\[]? *(-?\d+\.\d+)[,; ]+(-?\d+\.\d+)`)
@@ -108,6 +117,14 @@ func pair(list []string) string {
 	}
 	return strings.TrimSpace(strings.Join(list, " "))
 }
+
+// isFine tells a position in an address from a corner such as "23 y 12", or the block "50 N 100 W".
+func isFine(fix position.Fix, text string) bool {
+	const coarsestM = 5000
+	return fix.PrecisionM <= coarsestM || decimalPair.MatchString(text)
+}
+
+var decimalPair = regexp.MustCompile(`\d\.\d.*\d\.\d`)
 
 // isPosition reports whether a text is a position and nothing more.
 func isPosition(text string) bool {

@@ -6,6 +6,7 @@ package reportfile
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"math"
 	"strings"
@@ -37,11 +38,15 @@ type Row struct {
 	Err error
 	// Cautions say what was left out of a row that is good all the same.
 	Cautions []string
+	// LeftOut names the columns whose cells in this row could have stood for a field, and are not in the report.
+	LeftOut []string
 
 	Producer string
 	// Received and Claimed are zero if they are absent or cannot be read. Claimed is Time
 	// as read, and is not worked out for crest's own format.
 	Received, Claimed time.Time
+	// About orders a row whose Claimed is zero: it is Time without its zone. A bare clock lies in the year 0.
+	About time.Time
 	// BadReceived holds a received time that cannot be read.
 	BadReceived string
 	Seq         uint64
@@ -49,6 +54,21 @@ type Row struct {
 	// Photos are files in the folder of this one.
 	Photos []string
 	Truth  string
+	// RecordHash is what an export names a report without an id by.
+	RecordHash string
+	// HereAt is the position of its cloudlet, if an exported report says that the event is there.
+	HereAt string
+	// Lapsed means that an exported report has been counted, and has left the window.
+	Lapsed bool
+
+	// WallClock is the claimed time as the file shows it, whatever the options and however a spreadsheet saves it.
+	WallClock string
+	// NamedPhotos are the row's photos, even if the options leave them out.
+	NamedPhotos []string
+	// Zoneless is Time as it is read without Options.Zone.
+	Zoneless string
+	// Second is the row as the second release read it. Only File.EachWithSecond sets it, and only if that row was good.
+	Second *Row
 }
 
 func (r *Row) caution(text string) { r.Cautions = append(r.Cautions, text) }
@@ -60,7 +80,7 @@ func Stream(file io.Reader, o Options, each func(*Row) error) error {
 	if err != nil {
 		return err
 	}
-	return o.read(reader, each)
+	return o.mapping(reader.Layout()).read(reader, each)
 }
 
 func (o Options) open(file io.Reader) (*table.Reader, error) {
@@ -72,11 +92,7 @@ func (o Options) open(file io.Reader) (*table.Reader, error) {
 	return table.NewReader(file, schema)
 }
 
-func (o Options) read(reader *table.Reader, each func(*Row) error) error {
-	layout := reader.Layout()
-	m := mapping{own: layout.Own, verbatim: layout.JSON}
-	m.calendar, _ = o.calendar() // open has checked it
-	m.from1904 = layout.Dates1904
+func (m mapping) read(reader *table.Reader, each func(*Row) error) error {
 	for row := range table.Convert(reader, m.row) {
 		if err := each(row); err != nil {
 			return err
@@ -115,54 +131,54 @@ func (f *File) start() (_ *table.Reader, err error) {
 
 // Each calls each with the rows in order, bad ones included, until that fails.
 func (f *File) Each(ctx context.Context, each func(*Row) error) error {
+	return f.each(ctx, false, each)
+}
+
+// EachWithSecond is Each, and sets Row.Second.
+func (f *File) EachWithSecond(ctx context.Context, each func(*Row) error) error {
+	return f.each(ctx, true, each)
+}
+
+func (f *File) each(ctx context.Context, withSecond bool, each func(*Row) error) error {
 	reader, err := f.start()
 	if err != nil {
 		return err
 	}
-	err = f.options.read(reader, func(row *Row) error { return cmp.Or(ctx.Err(), each(row)) })
+	m := f.options.mapping(f.Layout)
+	m.withSecond = withSecond
+	err = m.read(reader, func(row *Row) error { return cmp.Or(ctx.Err(), each(row)) })
 	f.Layout = reader.Layout()
 	return err
 }
 
 // Survey is what a whole file shows.
 type Survey struct {
-	// Rows counts good and bad rows, and Unnamed those without an id.
-	Rows, Unnamed int
+	// Rows counts good and bad rows.
+	Rows int
 	// Dates is the order of days and months, if any date depends on it.
 	Dates string
 	// Unsettled, unless nil, says which date could be read both ways.
 	Unsettled error
+	// Rounded, unless nil, says where a spreadsheet has cut an id or a phone number short.
+	Rounded error
 	// Corrected holds the ids and the seqs that corrections name.
 	Corrected map[string]bool
 }
 
-// Survey reads the whole file. Later readings take dates in the order that it finds.
+// Survey reads the whole file, and refuses one that can be read in two ways. Later readings take dates in the order that it finds.
 func (f *File) Survey(ctx context.Context) (Survey, error) {
 	reader, err := f.start()
 	if err != nil {
 		return Survey{}, err
 	}
-	type seen struct {
-		at             table.At
-		time, received string
-		corrects       string
-		unnamed        bool
-	}
+	m := f.options.mapping(f.Layout)
 	s := Survey{Corrected: map[string]bool{}}
 	var dates dateSurvey
-	for row := range table.Convert(reader, func(row table.Row) seen {
-		if row.Err != nil {
-			return seen{}
+	for row := range table.Convert(reader, m.glance) {
+		if err := cmp.Or(ctx.Err(), row.ambiguous); err != nil {
+			return s, err
 		}
-		return seen{row.At, calendar{}.written(row.Cells), row.Cells[receivedField].Text,
-			cmp.Or(row.Cells[correctsIDField].Text, row.Cells[correctsField].Text), table.Missing(row.Cells[idField].Text) || rounded.MatchString(row.Cells[idField].Text)}
-	}) {
-		if ctx.Err() != nil {
-			break
-		}
-		if s.Rows++; row.unnamed {
-			s.Unnamed++
-		}
+		s.Rows, s.Rounded = s.Rows+1, cmp.Or(s.Rounded, row.rounded)
 		if row.corrects != "" {
 			s.Corrected[strings.Clone(row.corrects)] = true
 		}
@@ -174,4 +190,32 @@ func (f *File) Survey(ctx context.Context) (Survey, error) {
 	}
 	s.Dates = f.options.Dates
 	return s, cmp.Or(reader.Err(), ctx.Err())
+}
+
+// glimpse is what a Survey takes from a row.
+type glimpse struct {
+	at                       table.At
+	time, received, corrects string
+	ambiguous, rounded       error
+}
+
+func (m mapping) glance(in table.Row) glimpse {
+	if in.Err != nil {
+		return glimpse{}
+	}
+	c := m.choose(in)
+	cells := c.cells
+	g := glimpse{
+		at: in.At, time: calendar{}.written(cells), received: cells[receivedField].Text, corrects: cmp.Or(cells[correctsIDField].Text, cells[correctsField].Text),
+	}
+	if c.ambiguous != nil {
+		g.ambiguous = fmt.Errorf("%v: %w", in.At, c.ambiguous)
+	}
+	for _, field := range []int{idField, reporterField, phoneField} {
+		if cell := cells[field]; !m.own && rounded.MatchString(cell.Text) {
+			g.rounded = fmt.Errorf("%v: a spreadsheet has rounded %.80q to %s, so rows cannot be told from those imported before: "+
+				"import the file as it was before that, or leave the column out with --column %s=", in.At, cell.Column, cell.Text, fields[field].Name)
+		}
+	}
+	return g
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,6 +21,26 @@ type mapping struct {
 	// verbatim, for JSON, keeps strings as they are. own keeps the reporter too, so
 	// that a report that was exported is still the same report to its cloudlet.
 	verbatim, own bool
+	// decided holds the fields whose columns the user chose.
+	decided map[int]bool
+	// survey is true of the export of a survey app, whose user may be someone who asks the citizens.
+	survey        bool
+	withoutPhotos bool
+	// withSecond sets Row.Second, and second is true while that is being read.
+	withSecond, second bool
+}
+
+// surveyName matches the columns that Kobo and ODK add.
+var surveyName = regexp.MustCompile(`(?i)^(_uuid|_submission_time|_submitted_by|submissiondate|deviceid)$|instanceid$`)
+
+func (o Options) mapping(layout table.Layout) mapping {
+	m := mapping{own: layout.Own, verbatim: layout.JSON, decided: map[int]bool{}, withoutPhotos: o.leavesOutPhotos()}
+	m.calendar, _ = o.calendar() // open has checked it
+	m.from1904, m.survey = layout.Dates1904, slices.ContainsFunc(layout.Names, surveyName.MatchString)
+	for field := range fields {
+		_, m.decided[field] = o.choice(field)
+	}
+	return m
 }
 
 // entities are those that web forms leave in their exports.
@@ -29,16 +50,30 @@ var entities = strings.NewReplacer("&quot;", `"`, "&amp;", "&", "&lt;", "<", "&g
 var rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
 
 func (m mapping) row(in table.Row) *Row {
-	r, cells := &Row{At: in.At, Err: in.Err}, in.Cells
-	if r.Err != nil {
-		return r
+	if in.Err != nil {
+		return &Row{At: in.At, Err: in.Err}
 	}
+	var second *Row
+	if m.withSecond && !m.own {
+		second = m.secondRow(in)
+	}
+	c := m.choose(in)
+	r := m.build(&Row{At: in.At, Cautions: c.cautions, LeftOut: c.leftOut, Second: second}, c.cells)
+	r.Err = cmp.Or(c.ambiguous, c.bad, r.Err)
+	return r
+}
+
+// build makes a report of one cell for each field.
+func (m mapping) build(r *Row, cells []table.Cell) *Row {
 	if len(cells[textField].List) > 1 {
 		r.Err = errors.New("the text is a list: write an object for each report")
 		return r
 	}
 	if r.Reporter, r.Contact = cells[reporterField].Text, cells[contactField].Text; !m.own {
 		r.setReporter(cells)
+	}
+	if !m.own && !m.second {
+		r.Reporter = report.Plain(r.Reporter)
 	}
 	if !m.verbatim {
 		tidy(cells)
@@ -60,8 +95,18 @@ func (m mapping) row(in table.Row) *Row {
 		r.Tags = splitTags(cells[departmentField].Text)
 	}
 	r.CorrectsID, r.Corrects, r.Seq = cells[correctsIDField].Text, m.count(r, cells[correctsField]), m.count(r, cells[seqField])
+	if corrects := cells[correctsField]; corrects.Filled() && r.Corrects == 0 && corrects.Text != "0" && r.Err == nil && !m.second {
+		r.Err = fmt.Errorf("%q is %.40q: give the seq of the report that it corrects, or its id in a column corrects_id", corrects.Column, corrects.Text)
+	}
+	if m.own {
+		r.RecordHash, r.Relayed = cells[recordHashField].Text, isYes(cells[relayedField].Text)
+		r.HereAt, r.Lapsed = cells[hereAtField].Text, isYes(cells[lapsedField].Text)
+	}
 	r.PhotoCount = int(min(m.count(r, cells[photoCountField]), math.MaxInt32))
 	r.setPhotos(append(cells[photosField].List, splitList(cells[photosField].Text)...))
+	if r.NamedPhotos = r.Photos; m.withoutPhotos {
+		r.Photos = nil
+	}
 	m.setTimes(r, cells)
 	if m.setPlace(r, cells); r.AtZero() {
 		r.caution(report.NoFix)

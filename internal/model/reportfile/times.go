@@ -64,11 +64,38 @@ func (m mapping) setTimes(r *Row, cells []table.Cell) {
 		return
 	}
 	r.Time = m.written(cells)
-	if r.Claimed, ok = m.parse(r.Time); !m.verbatim && ok {
+	r.WallClock, r.Zoneless = r.Time, r.Time
+	if t, ok := (calendar{order: m.order, from1904: m.from1904}).parse(r.Time); ok {
+		day, month := t.Day(), int(t.Month())
+		r.WallClock = fmt.Sprint(t.Year(), min(day, month), max(day, month), t.Format(" 15:04"))
+		if !m.verbatim {
+			r.Zoneless = t.UTC().Format(time.RFC3339Nano)
+		}
+	}
+	if r.Claimed, ok = m.parse(r.Time); !ok {
+		r.About = m.about(r.Time)
+	}
+	if !m.verbatim && ok {
 		r.Time = r.Claimed.UTC().Format(time.RFC3339Nano)
 	} else if !m.verbatim && r.Time != "" {
 		r.caution("the time or its zone cannot be read for certain, so it is kept as written; --zone settles a name such as CST")
 	}
+}
+
+// about reads what it can of a time that is in doubt.
+func (c calendar) about(written string) time.Time {
+	parts := zoned.FindStringSubmatch(meridiem.Replace(written))
+	if parts == nil {
+		return time.Time{}
+	}
+	if t, ok := c.parse(parts[1] + parts[3]); ok {
+		return t
+	}
+	t, ok := c.parse("1/1/2000 " + parts[1])
+	if !ok {
+		return time.Time{}
+	}
+	return t.AddDate(-2000, 0, 0)
 }
 
 // written returns a row's time, which may be spread over several columns.

@@ -25,10 +25,19 @@ func (o originals) link(it *item) {
 	} else if it.original = o.rows[originalKey{reporter: it.Reporter, producer: it.Producer, seq: it.Corrects}]; it.original != nil {
 		it.CorrectsID = it.original.ID
 	}
+	it.fate = &fate{}
 	if o.named[it.ID] {
 		o.rows[originalKey{reporter: it.Reporter, id: it.ID}] = it.clone()
 	}
 	if it.Seq != 0 && o.named[strconv.FormatUint(it.Seq, 10)] {
 		o.rows[originalKey{reporter: it.Reporter, producer: it.Producer, seq: it.Seq}] = it.clone()
 	}
+}
+
+// first returns the report that a chain of corrections starts at. Only its cloudlet can replace it.
+func (it *item) first() *item {
+	for it.original != nil {
+		it = it.original
+	}
+	return it
 }

@@ -14,6 +14,9 @@ import (
 	"time"
 
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+	"crest/internal/step/feature"
 	"crest/internal/workload"
 )
 
@@ -25,12 +28,19 @@ type Export struct {
 	Received time.Time
 	// PhotoDir, unless it is empty, gets the photos as they were sent.
 	PhotoDir string
+	// Rules, unless nil, give the cloudlet's site and the window.
+	Rules *rules.Rules
 }
 
 // exported is a line of a workload that also names its photos' files.
 type exported struct {
 	workload.Line
 	Photos []string `json:"photos,omitempty"`
+	// RecordHash names a report that has no id.
+	RecordHash string `json:"record_hash,omitempty"`
+	// HereAt and Lapsed are what another cloudlet could not tell. See reportfile.Row.
+	HereAt string `json:"here_at,omitempty"`
+	Lapsed bool   `json:"lapsed,omitempty"`
 }
 
 // Write writes the log as JSON Lines, and returns how many photos it left out.
@@ -43,12 +53,17 @@ func (e Export) Write(ctx context.Context, log *store.Store, out io.Writer) (pho
 	if log.HoldsReports() {
 		slog.Warn("held reports are left out, as they have no seq yet; start the cloudlet with its mirror, or after `crest mirror remove`")
 	}
+	hereAt, lapsed := e.siteOfEvent(), e.lapsing(log)
 	lines := json.NewEncoder(out)
 	lines.SetEscapeHTML(false)
 	err = log.Scan(0, log.Head(), func(saved store.Saved) (err error) {
 		line := exported{Line: workload.Line{
 			Report: saved.Report, Producer: e.Producer, Received: saved.Received.UTC(), PhotoCount: saved.Photos, Seq: saved.Seq,
 		}}
+		line.HereAt, line.Lapsed = hereAt(&saved.Report), lapsed(saved)
+		if saved.Report.ID == "" {
+			line.RecordHash = strings.TrimPrefix(saved.Identity(), "~")
+		}
 		if saved.Received.IsZero() {
 			line.Received = e.Received
 		}
@@ -63,6 +78,39 @@ func (e Export) Write(ctx context.Context, log *store.Store, out io.Writer) (pho
 		return ctx.Err()
 	})
 	return photosLeft, err
+}
+
+// siteOfEvent returns a function that gives the cloudlet's position for a report that puts its event there.
+func (e Export) siteOfEvent() func(*report.Report) string {
+	if e.Rules == nil || e.Rules.Site(e.Producer) == nil {
+		return func(*report.Report) string { return "" }
+	}
+	site, reader := e.Rules.Site(e.Producer), feature.NewExtractor(e.Rules)
+	lat, lon := site.Degrees()
+	return func(r *report.Report) string {
+		if f := reader.Extract(r, site); !f.Meant || f.Place != *site {
+			return ""
+		}
+		return fmt.Sprintf("%.5f, %.5f", lat, lon)
+	}
+}
+
+// lapsing returns a function that tells whether a hub has counted a report, and it has surely left the window.
+func (e Export) lapsing(log *store.Store) func(store.Saved) bool {
+	if e.Rules == nil || e.Rules.Settings.Window == rules.WindowAll {
+		return func(store.Saved) bool { return false }
+	}
+	now, known := log.Now()
+	if !known {
+		newest, _ := log.Get(log.Head()) // Without a stamp, nothing has lapsed.
+		now = newest.Received
+	}
+	settings := e.Rules.Settings
+	start := now.Add(-time.Duration(settings.Window+1) * settings.Epoch())
+	position, _ := log.Position()
+	return func(saved store.Saved) bool {
+		return saved.Seq <= position.Counted && !saved.Received.IsZero() && saved.Received.Before(start)
+	}
 }
 
 // copyPhotos returns the copies' names as seen from a file beside PhotoDir.

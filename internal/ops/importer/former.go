@@ -2,91 +2,108 @@ package importer
 
 import (
 	"context"
-	"net/http"
+	"iter"
+	"slices"
+	"strings"
+	"sync"
 
+	"crest/internal/base/table"
+	"crest/internal/model/report"
 	"crest/internal/model/reportfile"
+	"crest/internal/model/rules"
+	"crest/internal/step/feature"
 )
 
-// The first release gave many rows another reporter, id or cloudlet than they get now. So
-// before anything is sent, the cloudlets are asked whether they have each row as it sent it.
+// Earlier releases gave many rows another text, reporter, id or cloudlet than they get. Cloudlets
+// hold what those saved, so each row is also made as they made it. None of this may change.
 
-// formerItems calls each with the rows as the first release sent them.
-func (s *source) formerItems(ctx context.Context, each func(*item)) error {
-	if s.Layout.Own {
-		return nil // those are sent as they always were
+// formerDigest is what named a row in the first release, and an export's line in the second.
+func (it *item) formerDigest() digest {
+	return digestOf(append(it.json(), it.Producer+"\n"+strings.Join(it.Photos, "\n")...))
+}
+
+func (it *item) formerlyRenamed() string { return withSuffix(it.ID, it.formerDigest()) }
+
+// second returns a row as the second release read it, and what named it there. It is nil if there is none to ask for.
+func (s *source) second(row *reportfile.Row) (*item, digest) {
+	switch {
+	case s.Layout.Own && row.Err == nil:
+		it := (&item{Row: row}).clone()
+		return it, it.formerDigest()
+	case row.Second == nil:
+		return nil, digest{}
 	}
-	names := newNamer()
-	if err := s.EachFormer(ctx, func(row *reportfile.Row) error {
-		if row.ID == "" {
-			names.expect((&item{Row: row}).digest())
+	it := &item{Row: row.Second}
+	d := it.formerDigest()
+	d[len(d)-1] ^= 1
+	return it, d
+}
+
+// firstItems yields the rows as the first release sent them, and leaves any failure in *err.
+func (s *source) firstItems(ctx context.Context, err *error) iter.Seq[*item] {
+	return func(yield func(*item) bool) {
+		if s.Layout.Own {
+			return // those were sent as in the second release
 		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	return s.EachFormer(ctx, func(row *reportfile.Row) error {
-		it := &item{Row: row}
-		if it.ID == "" {
-			it.ID = names.name(it.digest())
-		}
-		each(it)
-		return nil
-	})
-}
-
-// skipsFormer counts a row that is not to be sent, because findFormer has noted it.
-func (s *sender) skipsFormer(it *item) bool {
-	counts, noted := s.former.LoadAndDelete(it.At.N)
-	if !noted {
-		return false
-	}
-	if s.progress.add(counts.(Counts)); counts.(Counts).Repeated > 0 {
-		s.progress.caution(it.At, "an earlier release has saved the row, which stays as that release read it")
-	}
-	return true
-}
-
-// findFormer notes the rows that the first release has saved, or may have.
-func (s *sender) findFormer(ctx context.Context, from *source) error {
-	s.work = s.lookUp
-	err := from.formerItems(ctx, func(it *item) {
-		to, _ := s.router.route(it)
-		s.queue(ctx, to, it)
-	})
-	s.wait(ctx)
-	s.work = s.deliver
-	return err
-}
-
-func (s *sender) lookUp(ctx context.Context, to int, items []*item) {
-	taken := s.ask(ctx, to, items)
-	for _, it := range taken {
-		it.rename()
-	}
-	s.ask(ctx, to, taken)
-}
-
-// ask returns the items whose ids belong to other reports.
-func (s *sender) ask(ctx context.Context, to int, items []*item) (taken []*item) {
-	cloudlet := s.router.cloudlets[to]
-	for len(items) > 0 && !s.lost[to] {
-		r := batch(cloudlet, savedPath, items)
-		outcomes, err := s.post(ctx, cloudlet, r)
-		if err != nil {
-			s.giveUp(ctx, to, items[0], err)
-		}
-		for i, outcome := range outcomes {
-			switch outcome.Status {
-			case http.StatusOK:
-				s.former.Store(items[i].At.N, Counts{Repeated: 1})
-			case http.StatusConflict:
-				taken = append(taken, items[i])
+		names := newNamer()
+		*err = s.EachFormer(ctx, func(row *reportfile.Row) error {
+			if row.ID == "" {
+				names.expect((&item{Row: row}).formerDigest())
 			}
+			return nil
+		})
+		if *err != nil {
+			return
 		}
-		items = items[len(outcomes):]
+		*err = s.EachFormer(ctx, func(row *reportfile.Row) error {
+			it := &item{Row: row}
+			if it.ID == "" {
+				it.ID = names.name(it.formerDigest())
+			}
+			if !yield(it) {
+				return context.Canceled
+			}
+			return nil
+		})
 	}
-	for _, it := range items {
-		s.former.Store(it.At.N, Counts{Unsent: 1})
+}
+
+// withFirst returns a function that takes items in the file's order, and gives each its first form before it sends it.
+func (s *source) withFirst(ctx context.Context, send func(*item) error) (_ func(*item) error, stop func()) {
+	var err error
+	next, stop := iter.Pull(s.firstItems(ctx, &err))
+	first, _ := next()
+	return func(it *item) error {
+		for first != nil && first.At.N < it.At.N {
+			first, _ = next()
+		}
+		if first != nil && first.At == it.At {
+			it.formers = append(it.formers, first)
+		}
+		if err != nil {
+			return err
+		}
+		return send(it)
+	}, stop
+}
+
+// covers reports whether a report that was saved says all that a row does.
+func covers(saved, row *report.Report) bool {
+	words := func(r *report.Report) []string {
+		return strings.Fields(table.Words(strings.Join(slices.Concat(r.Tags, []string{r.Text, r.Place, r.Contact}), " ")))
 	}
-	return taken
+	known := slices.Sorted(slices.Values(append(words(saved), strings.Fields(table.Words(saved.Reporter))...)))
+	isNew := func(word string) bool {
+		_, found := slices.BinarySearch(known, word)
+		return !found
+	}
+	return !slices.ContainsFunc(words(row), isNew) && (saved.Danger || !row.Danger) && (row.Location == nil || row.Location.Matches(saved.Location))
+}
+
+var callReader = sync.OnceValue(func() *feature.Extractor { return feature.NewExtractor(rules.Default()) })
+
+// raisesCall reports whether a row is a call for help, and its former form was not.
+func raisesCall(it, former *item) bool {
+	isCall := func(it *item) bool { return callReader().Extract(&it.Report, nil).Danger }
+	return !covers(&former.Report, &it.Report) && isCall(it) && !isCall(former)
 }

@@ -41,9 +41,9 @@ func saveFormerly(t *testing.T, lines string, to ...*station) (saved int) {
 		r, err := report.Parse([]byte(line))
 		must(t, err)
 		it := &item{Row: &reportfile.Row{Report: r}}
-		i, _ := newRouter(cloudlets).route(it)
+		i := newRouter(cloudlets).formerRoute(it)
 		if _, _, err = to[i].log.Save(t.Context(), &it.Report, nil); err != nil {
-			it.rename()
+			it.ID = it.formerlyRenamed()
 			_, _, err = to[i].log.Save(t.Context(), &it.Report, nil)
 		}
 		must(t, err)

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -15,26 +16,37 @@ type digest [12]byte
 
 func (d digest) String() string { return hex.EncodeToString(d[:]) }
 
-func (it *item) digest() digest {
-	sum := sha256.Sum256(append(it.json(), it.Producer+"\n"+strings.Join(it.Photos, "\n")...))
+func digestOf(data []byte) digest {
+	sum := sha256.Sum256(data)
 	return digest(sum[:len(digest{})])
 }
 
-// digest is what names a row. It differs from every digest by the first release, which overlooked
-// some columns, so that a row saved now is never taken for one that the first release saved.
-func (s *source) digest(it *item) digest {
-	d := it.digest()
-	if !s.Layout.Own {
-		d[len(d)-1] ^= 1
+// gist sums up a row in a way that neither a spreadsheet nor an option changes. It leaves out the id.
+func (it *item) gist() digest {
+	r := it.Report
+	r.ID, r.Relayed, r.Corrects, r.PhotoLocation = "", false, 0, nil
+	r.Time, r.Text, r.Place, r.Contact = cmp.Or(it.WallClock, r.Time), report.Plain(r.Text), report.Plain(r.Place), report.Plain(r.Contact)
+	r.Tags = []string{report.Plain(strings.Join(r.Tags, ", "))}
+	if l := r.Location; l != nil {
+		r.Location = &report.Location{Lat: l.Lat, Lon: l.Lon}
 	}
-	return d
+	// An export may be made with its photos or without.
+	apart := strings.Join(it.NamedPhotos, "\n")
+	if it.Seq != 0 {
+		apart = strconv.FormatUint(it.Seq, 10)
+	}
+	return digestOf(append(encode(&r), "gist\n"+it.Producer+"\n"+apart...))
 }
 
-// rename gives the report an id that only a row with the same id and content
-// gets, for when its own id belongs to a different report.
-func (it *item) rename() {
-	suffix := "~" + it.digest().String()
-	it.ID = strings.ToValidUTF8(it.ID[:min(len(it.ID), report.MaxIDBytes-len(suffix))], "") + suffix
+// makePlain drops from the ids what a spreadsheet would.
+func (it *item) makePlain() { it.ID, it.CorrectsID = report.Plain(it.ID), report.Plain(it.CorrectsID) }
+
+// renamed is an id that only a row with the same id and content gets, for when its own id belongs to a different report.
+func (it *item) renamed() string { return withSuffix(it.ID, it.gist()) }
+
+func withSuffix(id string, d digest) string {
+	suffix := "~" + d.String()
+	return strings.ToValidUTF8(id[:min(len(id), report.MaxIDBytes-len(suffix))], "") + suffix
 }
 
 // filterBits mistakes under 1 in 10,000 of two million different rows for repeats.

@@ -1,8 +1,8 @@
 // Package importer moves reports between files and cloudlets.
 //
-// Import sends a file's rows to running cloudlets. Every report gets an id and
-// a cloudlet that depend only on what its row says, so the cloudlets' own check
-// for retries makes a second run add nothing. Export writes a stopped cloudlet's
+// Import sends a file's rows to running cloudlets, oldest first. Every report gets an id and
+// a cloudlet that depend only on what its row says, and the cloudlets are asked for
+// it before it is sent, so a second run adds nothing. Export writes a stopped cloudlet's
 // log in a form that Import reads back unchanged.
 package importer
 
@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"crest/internal/model/reportfile"
@@ -27,6 +28,8 @@ type Options struct {
 	Patience time.Duration
 	// Folder is where the photos that rows name are looked for.
 	Folder string
+	// OnlyReads has Preview pass over what keeps a row from being sent, but not from being read.
+	OnlyReads bool
 	// Log gets the columns taken, progress and the bad rows.
 	Log io.Writer
 }
@@ -34,7 +37,7 @@ type Options struct {
 // Import sends the reports of a file. It saves every row that it can, and then
 // returns an error if there was one that it could not.
 func Import(ctx context.Context, file io.ReaderAt, o Options) (Counts, error) {
-	if len(o.To) == 0 {
+	if !slices.ContainsFunc(o.To, func(c Cloudlet) bool { return !c.Retired }) {
 		return Counts{}, errors.New("the cluster has no cloudlets to send reports to")
 	}
 	s, p, err := start(ctx, file, o)
@@ -42,9 +45,7 @@ func Import(ctx context.Context, file io.ReaderAt, o Options) (Counts, error) {
 		return Counts{}, err
 	}
 	to := newSender(o, p)
-	if err = to.findFormer(ctx, s); err == nil {
-		err = sendAll(ctx, s, to, o.Over)
-	}
+	err = sendAll(ctx, s, to, o.Over)
 	to.close(ctx)
 	counts, incomplete := p.finish()
 	if ctx.Err() != nil && counts.Unsent > 0 {
@@ -54,23 +55,38 @@ func Import(ctx context.Context, file io.ReaderAt, o Options) (Counts, error) {
 }
 
 func sendAll(ctx context.Context, s *source, to *sender, over time.Duration) error {
-	if over == 0 {
-		return s.items(ctx, to.progress, func(it *item) error { to.add(ctx, it); return nil })
+	read := func(each func(*item) error) error {
+		each, stop := s.withFirst(ctx, each)
+		defer stop()
+		return s.items(ctx, to.progress, func(it *item) error {
+			if !s.Layout.Own {
+				it.makePlain()
+			}
+			return each(it)
+		})
 	}
-	items, err := inTimeOrder(ctx, s, to.progress)
-	if err != nil {
+	if over == 0 {
+		return s.inOrder(read, func(it *item) error { to.add(ctx, it); return ctx.Err() })
+	}
+	var items []*item
+	if err := read(func(it *item) error { items = append(items, it); return nil }); err != nil {
 		return err
 	}
+	s.trend.inTimeOrder(items)
 	return replay(ctx, items, over, to)
 }
 
-// Preview writes the reports that Import would send, as JSON Lines.
+// Preview writes the reports that Import would send, as JSON Lines in the file's order.
 func Preview(ctx context.Context, file io.ReaderAt, o Options, out io.Writer) error {
 	s, p, err := start(ctx, file, o)
 	if err != nil {
 		return err
 	}
 	err = s.items(ctx, p, func(it *item) error {
+		if err := it.findPhotos(o.Folder); err != nil && !o.OnlyReads {
+			p.bad(it.At, err)
+			return nil
+		}
 		p.add(Counts{Saved: 1})
 		it.locatePhotos(o.Folder)
 		_, err := out.Write(append(it.preview(), '\n'))

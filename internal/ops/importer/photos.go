@@ -2,8 +2,10 @@ package importer
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"mime/multipart"
 	"os"
 	"path/filepath"
@@ -22,11 +24,27 @@ func (it *item) multipart(folder string) (contentType string, body []byte, err e
 	}
 	for _, name := range it.Photos {
 		if err := attach(form, folder, name); err != nil {
-			return "", nil, fmt.Errorf("photo %.80q: %w: put it in or below the imported file's folder, or leave photos out with --column photos=", name, err)
+			return "", nil, photoError(name, err)
 		}
 	}
 	err = form.Close()
 	return form.FormDataContentType(), buffer.Bytes(), err
+}
+
+func photoError(name string, err error) error {
+	return fmt.Errorf("photo %.80q: %w: put it in the imported file's folder or in media/ there, or leave photos out with --column photos=", name, err)
+}
+
+// findPhotos returns the error that sending the item would meet.
+func (it *item) findPhotos(folder string) error {
+	for _, name := range it.Photos {
+		file, err := openPhoto(folder, name)
+		if err != nil {
+			return photoError(name, err)
+		}
+		_ = file.Close() // it was not even read
+	}
+	return nil
 }
 
 // locatePhotos gives a report that is not sent the position that a cloudlet would find in its photos.
@@ -47,10 +65,23 @@ func (it *item) locatePhotos(folder string) {
 	}
 }
 
+// photoFolders are where exports put the photos that they name without a folder.
+var photoFolders = []string{"media", "attachments", "photos", "images"}
+
 // openPhoto stays inside folder, so that a file from a stranger cannot have other
 // files of this machine sent.
 func openPhoto(folder, name string) (*os.File, error) {
-	return os.OpenInRoot(folder, strings.ReplaceAll(name, `\`, "/"))
+	name = strings.ReplaceAll(name, `\`, "/")
+	file, err := os.OpenInRoot(folder, name)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
+	for _, below := range photoFolders {
+		if file, err := os.OpenInRoot(folder, below+"/"+name); err == nil {
+			return file, nil
+		}
+	}
+	return nil, err
 }
 
 func attach(form *multipart.Writer, folder, name string) error {

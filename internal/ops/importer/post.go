@@ -19,6 +19,7 @@ const (
 	reportsPath = "/v1/reports"
 	batchPath   = reportsPath + "/batch"
 	savedPath   = reportsPath + "/saved"
+	batchType   = "application/x-ndjson"
 
 	firstPause, longestPause = 100 * time.Millisecond, 2 * time.Second
 	// A request may take requestTime, and a second more for each slowestBytesPerSecond.
@@ -40,9 +41,28 @@ type request struct {
 	reports                 int
 }
 
+func newBatch(to Cloudlet, path string) request {
+	return request{url: to.URL + path, token: to.Token, contentType: batchType}
+}
+
+func (r *request) add(line []byte) {
+	r.body, r.reports = append(append(r.body, line...), '\n'), r.reports+1
+}
+
+func (r request) isBatch() bool { return r.contentType == batchType }
+
+func (r request) full() bool { return r.reports == batchReports || len(r.body) >= batchBytes }
+
+// outcome is a cloudlet's answer for one report.
+type outcome struct {
+	report.Outcome
+	Held     bool     `json:"held"`
+	Warnings []string `json:"warnings"`
+}
+
 // post returns a final outcome for each report. It sends the request again
 // while the cloudlet fails, for as long as patience lasts.
-func (r request) post(ctx context.Context, client *http.Client, patience time.Duration, waiting func(error)) ([]report.Outcome, error) {
+func (r request) post(ctx context.Context, client *http.Client, patience time.Duration, waiting func(error)) ([]outcome, error) {
 	var deadline time.Time
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		outcomes, err := r.try(ctx, client)
@@ -59,7 +79,7 @@ func (r request) post(ctx context.Context, client *http.Client, patience time.Du
 	}
 }
 
-func (r request) try(ctx context.Context, client *http.Client) ([]report.Outcome, error) {
+func (r request) try(ctx context.Context, client *http.Client) ([]outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTime+time.Duration(len(r.body)/slowestBytesPerSecond)*time.Second)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, r.url, bytes.NewReader(r.body))
@@ -83,10 +103,10 @@ func (r request) try(ctx context.Context, client *http.Client) ([]report.Outcome
 }
 
 // outcomes reads the answer to a batch, or to one report, whose status is the response's.
-func (r request) outcomes(status int, answer []byte) ([]report.Outcome, error) {
-	var outcomes []report.Outcome
+func (r request) outcomes(status int, answer []byte) ([]outcome, error) {
+	var outcomes []outcome
 	for line := range bytes.Lines(answer) {
-		outcome := report.Outcome{Status: status}
+		outcome := outcome{Outcome: report.Outcome{Status: status}}
 		if json.Unmarshal(line, &outcome) != nil {
 			break
 		}
@@ -97,7 +117,9 @@ func (r request) outcomes(status int, answer []byte) ([]report.Outcome, error) {
 		if passing(outcome.Status) {
 			return nil, errors.New(cmp.Or(outcome.Error, http.StatusText(outcome.Status)))
 		}
-		if outcome.Seq > 0 || refused(outcome.Status) || status == http.StatusOK && outcome.Status == http.StatusNotFound {
+		// A batch that is answered has a line for each report, whatever became of it.
+		isLine := status == http.StatusOK && outcome.Status >= http.StatusBadRequest
+		if outcome.Seq > 0 || outcome.Held || isLine || refused(outcome.Status) && !r.isBatch() {
 			outcomes = append(outcomes, outcome)
 		}
 	}
@@ -110,11 +132,10 @@ func (r request) outcomes(status int, answer []byte) ([]report.Outcome, error) {
 	return nil, fmt.Errorf("%w (status %d, %.120q)", errNoCloudlet, status, bytes.TrimSpace(answer))
 }
 
-// passing reports whether the same request may get a receipt later. A cloudlet
-// that waits for its mirror accepts a report without numbering it.
+// passing reports whether the same request may get a receipt later.
 func passing(status int) bool {
 	switch status {
-	case http.StatusAccepted, http.StatusRequestTimeout, http.StatusTooManyRequests:
+	case http.StatusRequestTimeout, http.StatusTooManyRequests:
 		return true
 	}
 	return status >= http.StatusInternalServerError
@@ -123,7 +144,7 @@ func passing(status int) bool {
 // refused reports whether the fault lies with the report.
 func refused(status int) bool {
 	switch status {
-	case http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType:
+	case http.StatusBadRequest, http.StatusForbidden, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType:
 		return true
 	}
 	return false

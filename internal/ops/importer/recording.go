@@ -20,7 +20,7 @@ const onlyCloudlet = "file"
 // Recording is a file as the reports that cloudlets received. A workload or an
 // export is one as it stands. Any other file gives what importing it would.
 type Recording struct {
-	// Lines calls each with the reports, in the file's order. It may be called again.
+	// Lines calls each with the reports, in the order that they were saved. It may be called again.
 	Lines func(each func(workload.Line) error) error
 
 	folder string
@@ -95,11 +95,12 @@ func (r *Recording) imported(ctx context.Context, s *source, to router, each fun
 	// Without received times, all arrive in the hour that the first row claims, or at the start of 2000.
 	const earliest = 946_684_800
 	var now time.Time
-	err := s.items(ctx, p, func(it *item) error {
+	read := func(each func(*item) error) error { return s.items(ctx, p, each) }
+	err := s.inOrder(read, func(it *item) error {
 		it.locatePhotos(r.folder)
-		if i, _ := to.route(it); it.Producer == "" {
-			it.Producer = to.cloudlets[i].ID
-		}
+		producer := cmp.Or(it.Producer, to.cloudlets[to.route(it)].ID)
+		to.address(it, producer)
+		it.Producer = producer
 		if !timed {
 			if now.IsZero() {
 				now = time.Unix(max(it.Claimed.Unix(), earliest), 0).Truncate(time.Hour)
@@ -107,9 +108,9 @@ func (r *Recording) imported(ctx context.Context, s *source, to router, each fun
 			it.Received = now
 		}
 		// As at a cloudlet, an id that is taken does not make a different report a retry.
-		key, d := maphash.Comparable(seed, [3]string{it.Producer, it.Reporter, it.ID}), it.digest()
+		key, d := maphash.Comparable(seed, [3]string{it.Producer, it.Reporter, it.ID}), it.gist()
 		if saved[key] = cmp.Or(saved[key], d); saved[key] != d {
-			it.rename()
+			it.ID = it.renamed()
 		}
 		line, err := workload.LineOf(it.Row)
 		if err != nil {

@@ -2,9 +2,12 @@ package importer
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"io"
 	"math"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,6 +15,7 @@ import (
 	"crest/internal/model/fleet"
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
+	"crest/internal/ops/client"
 	"crest/internal/ops/cluster"
 )
 
@@ -22,6 +26,8 @@ type Cloudlet struct {
 	Token string
 	// Site is nil if it is unknown.
 	Site *geo.Point
+	// Retired means that what it saves will not count.
+	Retired bool
 }
 
 // At returns the cloudlet at an address, with or without the path of its API.
@@ -34,8 +40,8 @@ func At(address, token string) ([]Cloudlet, error) {
 	return []Cloudlet{{ID: u.Host, URL: strings.TrimRight(base, "/"), Token: token}}, nil
 }
 
-// InCluster returns the cloudlets of the cluster in dir.
-func InCluster(dir string) ([]Cloudlet, error) {
+// InCluster returns the cloudlets of the cluster in dir. It tells log if no hub says which are retired.
+func InCluster(ctx context.Context, dir string, log io.Writer) ([]Cloudlet, error) {
 	c, err := cluster.Load(dir)
 	if err != nil {
 		return nil, err
@@ -47,11 +53,27 @@ func InCluster(dir string) ([]Cloudlet, error) {
 	if err != nil {
 		return nil, err
 	}
+	retired, err := retiredIn(ctx, c)
+	if err != nil {
+		fmt.Fprintf(log, "note: no hub says which cloudlets are retired (%v); if any is, import the file again once a hub answers\n", err)
+	}
 	var cloudlets []Cloudlet
 	for _, node := range c.Cloudlets {
-		cloudlets = append(cloudlets, Cloudlet{node.ID, node.URL, cmp.Or(node.Token, c.Token), r.Site(node.ID)})
+		cloudlets = append(cloudlets, Cloudlet{node.ID, node.URL, cmp.Or(node.Token, c.Token), r.Site(node.ID), retired[node.ID]})
 	}
 	return cloudlets, nil
+}
+
+// retiredIn includes the cloudlets whose keys are revoked.
+func retiredIn(ctx context.Context, c *cluster.Cluster) (map[string]bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTime)
+	defer cancel()
+	members, err := client.Choose(ctx, c.HubURLs(), c.Token).Fleet(ctx)
+	retired := map[string]bool{}
+	for _, m := range members {
+		retired[m.ID] = m.Retired != nil || m.Revoked
+	}
+	return retired, err
 }
 
 // InFleet returns a fleet's cloudlets, for choosing among them. They have no addresses.
@@ -71,40 +93,77 @@ func InFleet(f *fleet.Fleet) []Cloudlet {
 type router struct {
 	cloudlets []Cloudlet
 	byID      map[string]int
+	// all and serving hold the positions of all cloudlets, and of those that are not retired.
+	all, serving []int
 }
 
 func newRouter(cloudlets []Cloudlet) router {
-	r := router{cloudlets, map[string]int{}}
+	r := router{cloudlets: cloudlets, byID: map[string]int{}}
 	for i, c := range cloudlets {
-		r.byID[c.ID] = i
+		r.byID[c.ID], r.all = i, append(r.all, i)
+		if !c.Retired {
+			r.serving = append(r.serving, i)
+		}
 	}
 	return r
 }
 
-// route returns a position in cloudlets. It reports false if the row names a
-// producer that is not among several.
-func (r router) route(it *item) (int, bool) {
-	for it.original != nil { // Only its cloudlet can replace it.
-		it = it.original
-	}
-	if i, ok := r.byID[it.Producer]; ok || len(r.cloudlets) == 1 {
-		return i, true
-	}
-	i := r.nearest(it)
-	if i < 0 {
-		// A reporter has a vote at each cloudlet, so their reports stay together.
-		i = int(xxhash.Sum64String(cmp.Or(it.Reporter, it.ID)) % uint64(len(r.cloudlets)))
-	}
-	return i, it.Producer == ""
+// takesOwn is false if the row names a producer that does not serve among several.
+func (r router) takesOwn(it *item) bool {
+	i, listed := r.byID[it.Producer]
+	return it.Producer == "" || len(r.cloudlets) == 1 || listed && !r.cloudlets[i].Retired
 }
 
-func (r router) nearest(it *item) int {
+// route returns a position in cloudlets. A reporter has a vote at each cloudlet, and only that
+// one joins their messages. So their rows go by the reporter alone, whichever file they are in.
+func (r router) route(it *item) int {
+	it = it.first()
+	i := r.choose(it, r.all, it.Reporter == "")
+	if r.cloudlets[i].Retired {
+		return r.choose(it, r.serving, it.Reporter == "")
+	}
+	return i
+}
+
+// formerRoute is where earlier releases sent a row.
+func (r router) formerRoute(it *item) int { return r.choose(it.first(), r.all, true) }
+
+func (r router) choose(it *item, among []int, byPosition bool) int {
+	if i, listed := r.byID[it.Producer]; listed && slices.Contains(among, i) {
+		return i
+	}
+	if byPosition {
+		if i := r.nearest(it, among); i >= 0 {
+			return i
+		}
+	}
+	return among[xxhash.Sum64String(cmp.Or(it.Reporter, it.ID))%uint64(len(among))]
+}
+
+// address marks a row as relayed, unless it was made at the cloudlet with that id.
+func (r router) address(it *item, cloudlet string) {
+	saysHere := it.Here && it.Producer == "" && len(r.cloudlets) == 1
+	if it.Producer != cloudlet && !saysHere {
+		it.Relayed, it.Place = true, it.placeElsewhere()
+	}
+}
+
+// placeElsewhere is the place that keeps an exported "here" where it was.
+func (it *item) placeElsewhere() string {
+	if it.HereAt == "" || it.Place == "" {
+		return it.HereAt + it.Place
+	}
+	return it.Place + ", " + it.HereAt
+}
+
+func (r router) nearest(it *item, among []int) int {
 	if it.Location == nil {
 		return -1
 	}
 	pin := geo.FromDegrees(it.Location.Lat, it.Location.Lon)
 	best, least := -1, int64(math.MaxInt64)
-	for i, c := range r.cloudlets {
+	for _, i := range among {
+		c := r.cloudlets[i]
 		if c.Site == nil {
 			continue
 		}

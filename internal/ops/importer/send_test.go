@@ -165,7 +165,7 @@ func TestAFailingCloudletCostsOnlyItsOwnRows(t *testing.T) {
 func TestAReplayIsInTimeOrderAndTakesItsTime(t *testing.T) {
 	const over = 300 * time.Millisecond
 	s, start := newStation(t, "p0"), time.Now()
-	expect(t, "text,time\nd,13/02/2010\nb,02/01/2010\nc,\na,1970-01-01\n", Options{Over: over}, Counts{Saved: 4}, s)
+	expect(t, "text,time\nb,02/01/2010\nc,\nd,13/02/2010\na,1970-01-01\n", Options{Over: over}, Counts{Saved: 4}, s)
 	if got := fmt.Sprint(s.texts(t)); got != "[a b c d]" || time.Since(start) < over {
 		t.Errorf("%s after %v", got, time.Since(start))
 	}
@@ -227,7 +227,11 @@ func TestACorrectionFollowsItsOriginal(t *testing.T) {
 	expect(t, from+`"seq": 70, "text": "fire", "location": {"lat": 29, "lon": -91}}`+"\n"+
 		from+`"seq": 71, "corrects": 70, "text": "gas", "location": {"lat": 29, "lon": -89}}`, Options{}, Counts{Saved: 2}, west, east)
 	var corrects []uint64
-	must(t, west.log.Scan(0, west.log.Head(), func(saved store.Saved) error {
+	home := west
+	if west.log.Head() == 0 {
+		home = east
+	}
+	must(t, home.log.Scan(0, home.log.Head(), func(saved store.Saved) error {
 		corrects = append(corrects, saved.Report.Corrects)
 		return nil
 	}))

@@ -5,12 +5,9 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"crest/internal/model/report"
 )
 
 const (
@@ -18,9 +15,9 @@ const (
 	batchReports = 2000
 	batchBytes   = 1 << 20
 	// roundBytes bounds the reports that wait while the round before them is sent.
-	roundBytes = 16 << 20
-	// itemBytes is about what an item takes beside its text.
-	itemBytes = 400
+	roundBytes = 64 << 20
+	// itemBytes is about what an item and its questions take beside its text.
+	itemBytes = 2000
 
 	parallelCloudlets = 64
 )
@@ -34,17 +31,14 @@ type sender struct {
 	patience time.Duration
 	progress *progress
 
-	// work is what is done with a cloudlet's items: deliver, or lookUp before that.
-	work func(ctx context.Context, to int, items []*item)
-	// former gives the Counts of the rows that are not to be sent, by their numbers.
-	former sync.Map
-
-	waiting      [][]*item
+	waiting      []*item
 	waitingBytes int
 	sending      errgroup.Group
 	// lost marks the cloudlets that were given up on. Their reports go nowhere
 	// else, where a second run would not find them.
 	lost []bool
+	// heldBack marks the reporters with a row that could not be sent. Their later rows wait, to keep their order.
+	heldBack map[string]bool
 }
 
 func newSender(o Options, p *progress) *sender {
@@ -52,26 +46,18 @@ func newSender(o Options, p *progress) *sender {
 	transport.MaxIdleConns = 0
 	s := &sender{
 		router: newRouter(o.To), client: &http.Client{Transport: transport}, folder: o.Folder, patience: o.Patience, progress: p,
-		waiting: make([][]*item, len(o.To)), lost: make([]bool, len(o.To)),
+		lost: make([]bool, len(o.To)), heldBack: map[string]bool{},
 	}
 	s.sending.SetLimit(1)
 	return s
 }
 
 func (s *sender) add(ctx context.Context, it *item) {
-	if s.skipsFormer(it) {
-		return
+	if !s.router.takesOwn(it) {
+		s.progress.caution(it.At, "the producer is not in this cluster, or is retired, so another cloudlet takes the report")
 	}
-	to, known := s.router.route(it)
-	if !known {
-		s.progress.caution(it.At, "the producer is not in this cluster, so another cloudlet takes the report")
-	}
-	s.queue(ctx, to, it)
-}
-
-func (s *sender) queue(ctx context.Context, to int, it *item) {
-	s.waiting[to] = append(s.waiting[to], it)
-	if s.waitingBytes += itemBytes + len(it.Text); s.waitingBytes >= roundBytes {
+	s.waiting = append(s.waiting, it)
+	if s.waitingBytes += itemBytes + 4*len(it.Text); s.waitingBytes >= roundBytes {
 		s.flush(ctx)
 	}
 }
@@ -79,17 +65,23 @@ func (s *sender) queue(ctx context.Context, to int, it *item) {
 // flush waits for the round being sent, and starts the next.
 func (s *sender) flush(ctx context.Context) {
 	round := s.waiting
-	s.waiting, s.waitingBytes = make([][]*item, len(round)), 0
+	s.waiting, s.waitingBytes = nil, 0
 	s.sending.Go(func() error {
-		var cloudlets errgroup.Group
-		cloudlets.SetLimit(parallelCloudlets)
-		for to, items := range round {
-			if len(items) > 0 {
-				cloudlets.Go(func() error { s.work(ctx, to, items); return nil })
-			}
-		}
-		return cloudlets.Wait()
+		atEach(s.plan(s.lookUp(ctx, round)), func(to int, items []*item) { s.send(ctx, to, items) })
+		return nil
 	})
+}
+
+// atEach does the work of many cloudlets at once.
+func atEach[T any](byCloudlet [][]T, work func(to int, all []T)) {
+	var cloudlets errgroup.Group
+	cloudlets.SetLimit(parallelCloudlets)
+	for to, all := range byCloudlet {
+		if len(all) > 0 {
+			cloudlets.Go(func() error { work(to, all); return nil })
+		}
+	}
+	_ = cloudlets.Wait() // Failures are counted by row.
 }
 
 // wait returns once every item has been dealt with.
@@ -103,20 +95,8 @@ func (s *sender) close(ctx context.Context) {
 	s.client.CloseIdleConnections()
 }
 
-// deliver sends items, and then again under new ids those whose ids were taken.
-func (s *sender) deliver(ctx context.Context, to int, items []*item) {
-	taken := s.send(ctx, to, items)
-	for _, it := range taken {
-		it.rename()
-		s.progress.caution(it.At, "the id belongs to a different report, so the row is saved beside it as ID~HASH")
-	}
-	for _, it := range s.send(ctx, to, taken) {
-		s.progress.bad(it.At, errors.New("the row was imported before with different photos: give it a new id"))
-	}
-}
-
-// send counts what becomes of the items, but returns those whose ids are taken.
-func (s *sender) send(ctx context.Context, to int, items []*item) (taken []*item) {
+// send counts what becomes of the items.
+func (s *sender) send(ctx context.Context, to int, items []*item) {
 	cloudlet := s.router.cloudlets[to]
 	for len(items) > 0 && !s.lost[to] {
 		r, err := s.nextRequest(cloudlet, items)
@@ -127,20 +107,19 @@ func (s *sender) send(ctx context.Context, to int, items []*item) (taken []*item
 		}
 		outcomes, err := s.post(ctx, cloudlet, r)
 		unsent := 0
-		if i := slices.IndexFunc(outcomes, func(o report.Outcome) bool { return o.Status == http.StatusTooManyRequests }); i >= 0 {
+		if i := slices.IndexFunc(outcomes, func(o outcome) bool { return o.Status == http.StatusTooManyRequests }); i >= 0 {
 			unsent, err = i, errLimited
 		}
 		if err != nil {
 			s.giveUp(ctx, to, items[unsent], err)
 		}
-		taken = append(taken, s.count(items, outcomes)...)
+		s.count(items, outcomes)
 		items = items[len(outcomes):]
 	}
 	s.progress.add(Counts{Unsent: len(items)})
-	return taken
 }
 
-func (s *sender) post(ctx context.Context, to Cloudlet, r request) ([]report.Outcome, error) {
+func (s *sender) post(ctx context.Context, to Cloudlet, r request) ([]outcome, error) {
 	return r.post(ctx, s.client, s.patience, func(err error) {
 		s.progress.printf("cloudlet %s: %v; trying for %v more\n", to.ID, err, s.patience)
 	})
@@ -159,32 +138,29 @@ func (s *sender) nextRequest(to Cloudlet, items []*item) (r request, err error) 
 		r.contentType, r.body, err = items[0].multipart(s.folder)
 		return r, err
 	}
-	return batch(to, batchPath, items), nil
-}
-
-// batch holds the first items, up to one whose photos must be sent.
-func batch(to Cloudlet, path string, items []*item) request {
-	r := request{url: to.URL + path, token: to.Token, contentType: "application/x-ndjson"}
-	for _, it := range items {
-		if len(it.Photos) > 0 && path == batchPath || r.reports == batchReports || len(r.body) >= batchBytes {
-			break
-		}
-		r.body = append(append(r.body, it.json()...), '\n')
-		r.reports++
+	r = newBatch(to, batchPath)
+	for i := 0; i < len(items) && len(items[i].Photos) == 0 && !r.full(); i++ {
+		r.add(items[i].json())
 	}
-	return r
+	return r, nil
 }
 
-func (s *sender) count(items []*item, outcomes []report.Outcome) (taken []*item) {
+func (s *sender) count(items []*item, outcomes []outcome) {
 	var counts Counts
 	for i, outcome := range outcomes {
+		for _, warning := range outcome.Warnings {
+			s.progress.caution(items[i].At, warning)
+		}
 		switch outcome.Status {
 		case http.StatusCreated:
 			counts.Saved++
+		case http.StatusAccepted:
+			counts.Saved++
+			s.progress.caution(items[i].At, "the report is saved, and counts once its cloudlet's mirror answers")
 		case http.StatusOK:
 			counts.Repeated++
 		case http.StatusConflict:
-			taken = append(taken, items[i])
+			s.progress.bad(items[i].At, errors.New("the row was imported before, with other photos or none: give it a new id or text to save it again"))
 		case http.StatusTooManyRequests:
 			counts.Unsent++
 		default:
@@ -192,5 +168,4 @@ func (s *sender) count(items []*item, outcomes []report.Outcome) (taken []*item)
 		}
 	}
 	s.progress.add(counts)
-	return taken
 }

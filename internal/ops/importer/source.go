@@ -18,7 +18,9 @@ import (
 type source struct {
 	*reportfile.File
 	reportfile.Survey
-	names *namer
+	// names gives ids, and secondNames those that the second release gave.
+	names, secondNames *namer
+	trend              trend
 }
 
 // start surveys the file for sending, and says how it is read.
@@ -38,6 +40,9 @@ func start(ctx context.Context, file io.ReaderAt, o Options) (*source, *progress
 	if s.Unsettled != nil && (!s.Layout.JSON || o.Over > 0) {
 		return nil, nil, s.Unsettled
 	}
+	if s.Rounded != nil && !o.OnlyReads {
+		return nil, nil, s.Rounded
+	}
 	s.describe(o.Log)
 	return s, newProgress(o.Log, s.Rows), nil
 }
@@ -56,21 +61,31 @@ func (s *source) placed() bool {
 
 // survey reads what must be known before the first report is sent.
 func survey(ctx context.Context, f *reportfile.File) (s *source, err error) {
-	s = &source{File: f, names: newNamer()}
+	s = &source{File: f, names: newNamer(), secondNames: newNamer()}
 	switch s.Survey, err = f.Survey(ctx); {
 	case err == nil && s.isServersError():
 		return nil, errors.New("this JSON is a server's error message, not its reports: download it again")
-	case err != nil || s.Unnamed == 0 && s.Rows > 0:
-		return s, err
+	case err != nil:
+		return nil, err
 	case s.Rows == 0:
 		return nil, errors.New("there are no rows below the header")
 	}
-	return s, s.Each(ctx, func(row *reportfile.Row) error {
+	return s, s.EachWithSecond(ctx, func(row *reportfile.Row) error {
 		if row.Err == nil && row.ID == "" {
-			s.names.expect(s.digest(&item{Row: row}))
+			s.names.expect(s.itemOf(row).gist())
+		}
+		if second, d := s.second(row); second != nil && second.ID == "" {
+			s.secondNames.expect(d)
+		}
+		if exported := s.Layout.Own && row.Seq != 0; !exported { // whose order is its log's
+			s.trend.see(s.itemOf(row).when)
 		}
 		return nil
 	})
+}
+
+func (s *source) itemOf(row *reportfile.Row) *item {
+	return &item{Row: row, derived: row.ID == "", when: cmp.Or(row.Received, row.Claimed, row.About)}
 }
 
 func (s *source) describe(log io.Writer) {
@@ -83,26 +98,59 @@ func (s *source) describe(log io.Writer) {
 	}
 }
 
-// items calls send for each row that a cloudlet would take, and tells p about the others.
+// items calls send, in the file's order, for each row that a cloudlet would take, and tells p about the others.
 func (s *source) items(ctx context.Context, p *progress, send func(*item) error) error {
 	s.names.restart()
+	s.secondNames.restart()
 	originals := originals{s.Corrected, map[originalKey]*item{}}
-	return s.Each(ctx, func(row *reportfile.Row) error {
-		it := &item{Row: row, when: cmp.Or(row.Received, row.Claimed)}
+	used := s.Layout
+	return s.EachWithSecond(ctx, func(row *reportfile.Row) error {
+		it := s.itemOf(row)
+		if second, d := s.second(row); second != nil {
+			if second.ID == "" {
+				second.ID = s.secondNames.name(d)
+			}
+			it.formers, row.Second = []*item{second}, nil
+		}
 		if err := cmp.Or(row.Err, row.Validate(len(row.Photos))); err != nil {
 			p.bad(row.At, err)
 			return nil
 		}
-		if it.ID == "" {
-			it.ID = s.names.name(s.digest(it))
+		switch {
+		case it.derived && it.RecordHash != "":
+			it.ID = "~" + it.RecordHash // as its own cloudlet names it
+		case it.derived:
+			it.ID = s.names.name(it.gist())
 		}
 		originals.link(it)
+		for _, former := range it.formers {
+			former.original = it.original
+		}
 		if it.Location != nil && !slices.Contains(it.Cautions, reportfile.UnreadPosition) {
 			p.pinned++
 		}
 		for _, text := range it.Cautions {
 			p.caution(row.At, text)
 		}
+		for _, column := range it.LeftOut {
+			if used.Uses(column) { // or else it is listed as ignored
+				p.caution(row.At, fmt.Sprintf("a cell of %.80q is left out, since another stands for the same thing, or it says nothing of the event", column))
+			}
+		}
 		return send(it)
 	})
+}
+
+// inOrder gives send the items that read yields, oldest first. A file that is out of order is held in memory.
+func (s *source) inOrder(read func(each func(*item) error) error, send func(*item) error) error {
+	if s.trend.falls == 0 {
+		return read(send)
+	}
+	var items []*item
+	err := read(func(it *item) error { items = append(items, it); return nil })
+	s.trend.inTimeOrder(items)
+	for i := 0; i < len(items) && err == nil; i++ {
+		err, items[i] = send(items[i]), nil
+	}
+	return err
 }

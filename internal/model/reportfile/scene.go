@@ -1,0 +1,156 @@
+package reportfile
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"crest/internal/base/table"
+	"crest/internal/model/geo"
+	"crest/internal/model/position"
+)
+
+var (
+	// formsOwnFix matches where a survey's form was opened, which need not be the scene.
+	formsOwnFix = regexp.MustCompile(`\b(start|background) geopoint\b`)
+	westOrSouth = regexp.MustCompile(`\b(w|west|oeste|ouest|s|south|sur|sud)$`)
+	// unit matches a length's unit at the end of a cell or of a column's words.
+	unit     = regexp.MustCompile(`(?i)^(.*?)(?:\b|(\d))(km|kilomet(?:re|er)s|ft|feet|mi|miles|yd|yards)$`)
+	metresIn = map[string]float64{"km": 1000, "ki": 1000, "ft": 0.3048, "fe": 0.3048, "mi": 1609.344, "yd": 0.9144, "ya": 0.9144}
+)
+
+// apartM is how far two of a row's positions must be to be different scenes.
+const apartM = 250
+
+// choosePlace fills the place, the position and its accuracy.
+func (c *choice) choosePlace() {
+	scene := map[int][]table.Cell{}
+	hasScene := false
+	for field := placeField; field <= accuracyField; field++ {
+		scene[field] = slices.DeleteFunc(c.offered[field].All(), func(cell table.Cell) bool { return c.named(field, cell, formsOwnFix) })
+		hasScene = hasScene || len(scene[field]) > 0
+		if !c.offered[field].Filled() {
+			c.offered[field].Use(field)
+		}
+	}
+	for field := placeField; field <= accuracyField; field++ {
+		cells := scene[field]
+		if !hasScene {
+			cells = c.offered[field].All()
+		}
+		if len(cells) > 0 {
+			c.take(field, cells[0])
+			c.compare(field, cells[0], cells[1:])
+		}
+	}
+	c.cells[latField].Text, c.cells[lonField].Text = Signed(c.cells[latField]), Signed(c.cells[lonField])
+	c.readList()
+	c.readUnit()
+	c.dropOutvoted()
+}
+
+// compare refuses the file if columns that are named equally well give different scenes. It keeps every address.
+func (c *choice) compare(field int, best table.Cell, rivals []table.Cell) {
+	for _, rival := range rivals {
+		a, placedA := pointOf(field, best)
+		b, placedB := pointOf(field, rival)
+		switch {
+		case placedA && placedB && a.Distance(b) <= apartM:
+			c.use(field, rival)
+		case placedA && placedB && best.Ties(rival):
+			c.rivals(field, best, rival)
+		case field == placeField && !placedA && !placedB && best.List == nil && (!c.verbatim || objectOf(best) == objectOf(rival)):
+			c.join(field, ", ", rival)
+		}
+	}
+}
+
+// pointOf reads a cell of a position, or of one coordinate, for comparing it with another of that field.
+func pointOf(field int, cell table.Cell) (geo.Point, bool) {
+	switch field {
+	case latField, lonField:
+		n, ok := Degrees(first(cell))
+		return geo.FromDegrees(0, n), ok && n != 0 && geo.OnEarth(0, n)
+	case placeField, positionField:
+		text := cell.Text + pair(cell.List)
+		fix, ok := position.Parse(text, nil)
+		return fix.At, ok && isFine(fix, text)
+	}
+	return geo.Point{}, false
+}
+
+// dropOutvoted deals with a written position that lat and lon contradict.
+func (c *choice) dropOutvoted() {
+	l := pin(c.cells[latField], c.cells[lonField])
+	if l == nil || !geo.OnEarth(l.Lat, l.Lon) || l.Lat == 0 && l.Lon == 0 {
+		return
+	}
+	for _, field := range []int{placeField, positionField} {
+		cell := c.cells[field]
+		cell.Text = latFirst(cell.Text, cell.Column)
+		at, placed := pointOf(field, cell)
+		swapped := geo.OnEarth(l.Lon, l.Lat) && at.Distance(geo.FromDegrees(l.Lon, l.Lat)) <= apartM
+		differs := placed && !swapped && at.Distance(geo.FromDegrees(l.Lat, l.Lon)) > apartM
+		if differs || field == positionField && !placed && cell.Filled() && strings.Trim(written(cell), "0.,; ") != "" {
+			c.caution("the position in %.80q is left out where %.80q gives another; --column position=NAME takes that one", cell.Column, c.cells[latField].Column)
+		}
+	}
+}
+
+// Signed returns a coordinate's text, with the minus that a column such as "Longitude (W)" stands for.
+func Signed(cell table.Cell) string {
+	n, ok := table.Number(cell.Text)
+	if ok && n > 0 && westOrSouth.MatchString(cell.Words()) && !eitherSide.MatchString(cell.Words()) {
+		return "-" + strings.TrimLeft(cell.Text, "'+")
+	}
+	return cell.Text
+}
+
+// eitherSide matches a name such as "Longitude (E/W)".
+var eitherSide = regexp.MustCompile(`\b(e|east|n|north)\b`)
+
+func numberCell(n float64) table.Cell { return table.Cell{Text: strconv.FormatFloat(n, 'f', -1, 64)} }
+
+// latFirstName matches a column that is known to list the latitude first.
+var latFirstName = regexp.MustCompile(`\blat\w* ?(and |y )?(lon|lng)|^geolocation$`)
+
+// readList settles which number of a JSON list is the latitude: programs write both orders.
+func (c *choice) readList() {
+	// No report comes from beyond the northernmost town.
+	const inhabited = 79
+	for _, field := range []int{positionField, placeField} {
+		cell := c.cells[field]
+		if len(cell.List) < 2 || c.cells[latField].Filled() || latFirstName.MatchString(cell.Words()) {
+			continue
+		}
+		l := pin(table.Cell{Text: cell.List[0]}, table.Cell{Text: cell.List[1]})
+		switch {
+		case l == nil || l.Lat == 0 && l.Lon == 0 || math.Abs(l.Lon) > inhabited:
+		case math.Abs(l.Lat) > inhabited || lonFirstName.MatchString(cell.Column):
+			c.cells[field] = table.Cell{List: []string{cell.List[1], cell.List[0]}}
+		case !c.decided[field]:
+			c.ambiguous = fmt.Errorf("%.80[1]q may list the latitude or the longitude first: if the latitude, add --column position=%.80[1]q, and otherwise rename it lonlat", cell.Column)
+		}
+	}
+}
+
+// readUnit turns an accuracy into metres.
+func (c *choice) readUnit() {
+	cell := &c.cells[accuracyField]
+	if reach, _ := table.Number(cell.Text); cell.OfShape {
+		*cell = numberCell(min(reach, widestShapeM))
+	}
+	number, name := cell.Text, ""
+	if parts := unit.FindStringSubmatch(cell.Words()); parts != nil {
+		name = parts[3]
+	}
+	if parts := unit.FindStringSubmatch(cell.Text); parts != nil {
+		number, name = parts[1]+parts[2], parts[3]
+	}
+	if n, ok := table.Number(strings.Trim(number, "± ")); ok && name != "" {
+		*cell = numberCell(math.Ceil(n * metresIn[strings.ToLower(name[:2])]))
+	}
+}

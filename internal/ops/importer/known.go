@@ -1,0 +1,213 @@
+package importer
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"crest/internal/model/report"
+)
+
+// Before a round is sent, the cloudlets are asked whether they have each row, in
+// every form that an import may have given it. So all that is sent is new, and goes in order.
+
+// question asks one cloudlet for a row in one form.
+type question struct {
+	to int
+	report.Question
+	// form is the item that the question was made from, and former is true if an earlier release sent that.
+	form   *item
+	former bool
+	// byID is true if the id is made of the row's content, so that any report with it is the row.
+	byID bool
+	// answer is zero if the cloudlet could not be asked.
+	answer outcome
+}
+
+func (q *question) found() bool {
+	return q.answer.Status == http.StatusOK || q.answer.Status == http.StatusConflict && (q.byID || q.answer.Copy)
+}
+
+// taken reports whether the id belongs to a different report.
+func (q *question) taken() bool { return q.answer.Status == http.StatusConflict && !q.found() }
+
+// inquiry is the questions about one row. The first is about the row as it would be sent.
+type inquiry struct {
+	*item
+	to        int
+	questions []*question
+}
+
+func (s *sender) inquire(it *item) *inquiry {
+	to := s.router.route(it)
+	in := &inquiry{item: it, to: to}
+	ask := func(form *item, to int, former bool) *question {
+		q := &question{to: to, Question: report.Question{Report: form.Report}, form: form, former: former, byID: form.derived && !former}
+		q.Relayed = q.Relayed || !former // which finds it however it was saved
+		in.questions = append(in.questions, q)
+		return q
+	}
+	ask(it, to, false)
+	if it.derived && it.Seq != 0 {
+		q := ask(it, to, false)
+		q.ID, q.Source = "", report.Source{Producer: it.Producer, Seq: it.Seq, RecordHash: it.RecordHash}
+	}
+	if !it.derived && it.Zoneless != "" && it.Zoneless != it.Time {
+		ask(it, to, false).Time = it.Zoneless
+	}
+	if it.HereAt != "" {
+		ask(it, to, false).Place = it.placeElsewhere()
+	}
+	for _, form := range it.formers {
+		if to := s.router.formerRoute(form); !s.router.cloudlets[to].Retired {
+			ask(form, to, true)
+		}
+	}
+	return in
+}
+
+// askRenamed adds the questions for a row whose id is taken.
+func (in *inquiry) askRenamed() (added []*question) {
+	for _, q := range in.questions {
+		if !q.taken() {
+			continue
+		}
+		renamed := &question{to: q.to, Question: q.Question, form: q.form, former: q.former, byID: !q.former}
+		if renamed.ID = q.form.renamed(); q.former {
+			renamed.ID = q.form.formerlyRenamed()
+		}
+		added = append(added, renamed)
+	}
+	in.questions = append(in.questions, added...)
+	return added
+}
+
+// lookUp has every question about the items answered, or its cloudlet given up on.
+func (s *sender) lookUp(ctx context.Context, items []*item) []*inquiry {
+	inquiries := make([]*inquiry, len(items))
+	var first, second []*question
+	for i, it := range items {
+		inquiries[i] = s.inquire(it)
+		first = append(first, inquiries[i].questions...)
+	}
+	s.askAll(ctx, first)
+	for _, in := range inquiries {
+		second = append(second, in.askRenamed()...)
+	}
+	s.askAll(ctx, second)
+	return inquiries
+}
+
+func (s *sender) askAll(ctx context.Context, questions []*question) {
+	byCloudlet := make([][]*question, len(s.router.cloudlets))
+	for _, q := range questions {
+		byCloudlet[q.to] = append(byCloudlet[q.to], q)
+	}
+	atEach(byCloudlet, func(to int, questions []*question) {
+		cloudlet := s.router.cloudlets[to]
+		for len(questions) > 0 && !s.lost[to] {
+			r := newBatch(cloudlet, savedPath)
+			for i := 0; i < len(questions) && !r.full(); i++ {
+				r.add(encode(&questions[i].Question))
+			}
+			answers, err := s.post(ctx, cloudlet, r)
+			if err != nil {
+				s.giveUp(ctx, to, questions[0].form, err)
+			}
+			for i, answer := range answers {
+				questions[i].answer = answer
+			}
+			questions = questions[len(answers):]
+		}
+	})
+}
+
+// claim is an id at a cloudlet.
+type claim struct {
+	to           int
+	reporter, id string
+}
+
+// plan counts the rows that are not to be sent, and returns the others for each cloudlet.
+func (s *sender) plan(inquiries []*inquiry) [][]*item {
+	fresh := make([][]*item, len(s.router.cloudlets))
+	claimed := map[claim]*item{}
+	for _, in := range inquiries {
+		if s.skips(in) || s.skipsLapsed(in) {
+			continue
+		}
+		now := in.questions[0]
+		other := claimed[claim{in.to, in.Reporter, in.ID}]
+		if now.taken() || other != nil && other.gist() != in.gist() {
+			in.ID = in.renamed()
+			s.progress.caution(in.At, "the id belongs to a different report, so the row is saved beside it as ID~HASH")
+		}
+		in.followOriginal()
+		in.settle(fate{true, in.to, in.ID, 0})
+		key := claim{in.to, in.Reporter, in.ID}
+		if claimed[key] != nil {
+			s.progress.add(Counts{Repeated: 1})
+			continue
+		}
+		claimed[key] = in.item
+		s.router.address(in.item, now.answer.Producer)
+		fresh[in.to] = append(fresh[in.to], in.item)
+	}
+	return fresh
+}
+
+// skips counts a row that is saved already, or may be, or must wait for an earlier row of its sender's.
+func (s *sender) skips(in *inquiry) bool {
+	i := slices.IndexFunc(in.questions, func(q *question) bool { return q.found() && !q.former })
+	if i < 0 {
+		i = slices.IndexFunc(in.questions, func(q *question) bool { return q.found() && !raisesCall(in.item, q.form) })
+	}
+	if i < 0 {
+		unknown := slices.ContainsFunc(in.questions, func(q *question) bool { return q.answer.Status == 0 })
+		if unknown || s.heldBack[in.Reporter] {
+			s.heldBack[in.Reporter] = in.Reporter != ""
+			s.progress.add(Counts{Unsent: 1})
+			return true
+		}
+		if slices.ContainsFunc(in.questions, (*question).found) {
+			s.progress.caution(in.At, "an earlier release saved the row without its call for help, so it is saved again")
+		}
+		return false
+	}
+	q := in.questions[i]
+	in.settle(fate{true, q.to, q.ID, q.answer.Seq})
+	// Only sending compares the photos, and mends any that the cloudlet has lost.
+	if i == 0 && q.answer.Status == http.StatusOK && len(in.Photos) > 0 {
+		return false
+	}
+	if q.former && !covers(&q.form.Report, &in.Report) {
+		s.progress.caution(in.At, "an earlier release saved the row without some of its cells, which stay left out; a change to its text saves it again")
+	}
+	s.progress.add(Counts{Repeated: 1})
+	return true
+}
+
+// skipsLapsed counts an exported report that would be news a second time at another cloudlet.
+func (s *sender) skipsLapsed(in *inquiry) bool {
+	if !in.Lapsed || in.Producer == in.questions[0].answer.Producer {
+		return false
+	}
+	s.progress.caution(in.At, "the report was counted at its own cloudlet and has left the window, so it is not sent; --column lapsed= has it count again")
+	s.progress.add(Counts{Repeated: 1})
+	return true
+}
+
+func (it *item) settle(f fate) {
+	if it.fate != nil {
+		*it.fate = f
+	}
+}
+
+// followOriginal takes a correction to its original's cloudlet, and names the original as that knows it.
+func (in *inquiry) followOriginal() {
+	if in.original == nil || !in.original.fate.settled {
+		return
+	}
+	known := in.original.fate
+	in.to, in.Corrects, in.CorrectsID = known.to, known.seq, known.id
+}
