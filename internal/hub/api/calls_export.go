@@ -88,7 +88,7 @@ func callLine(row *calls.Row) ([]byte, error) {
 	return csvOf([][]string{{
 		row.ID, string(row.State), row.Received.Format(time.RFC3339), row.Updated.Format(time.RFC3339), inert(row.Text), inert(row.Kind),
 		lat, lon, precision, strconv.FormatBool(row.AtCloudlet), inert(row.Name), inert(row.Contact), inert(row.Reporter),
-		strconv.Itoa(row.Reporters), strconv.Itoa(row.Calls), strconv.FormatBool(row.AllClear), event, row.Producer, strconv.FormatUint(row.Seq, 10),
+		strconv.Itoa(row.Reporters), strconv.Itoa(row.Calls), strconv.FormatBool(row.AllClear), event, inert(row.Producer), strconv.FormatUint(row.Seq, 10),
 		inert(row.LatestText), inert(by), at, inert(note),
 	}})
 }

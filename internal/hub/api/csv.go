@@ -32,7 +32,7 @@ var (
 func encodeCSV(r *ranking.Ranking) ([]byte, error) {
 	status := []string{
 		strconv.FormatInt(r.Epoch, 10), strconv.Itoa(r.Revision), r.EndsAt.UTC().Format(time.RFC3339Nano),
-		strconv.FormatBool(r.Complete), strconv.Itoa(len(r.Producers)), strconv.Itoa(len(r.Missing)), missingIDs(r),
+		strconv.FormatBool(r.Complete), strconv.Itoa(len(r.Producers)), strconv.Itoa(len(r.Missing)), inert(missingIDs(r)),
 	}
 	rows := [][]string{slices.Concat(eventColumns, statusColumns, moreColumns)}
 	beyond := []string{strconv.Itoa(len(r.Unresolved)), inert(unresolvedGroups(r)), inert(totals(r)), queryOf(r)}

@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"net/http"
-	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -61,7 +60,7 @@ func (s *server) getPlaces(w http.ResponseWriter, _ *http.Request) error {
 	rows := [][]string{{"name", "aliases", "lat", "lon"}}
 	for _, p := range newest.Places {
 		lat, lon := p.At.Degrees()
-		rows = append(rows, []string{p.Name, strings.Join(p.Aliases, "|"), degrees(lat), degrees(lon)})
+		rows = append(rows, []string{p.Name, rules.JoinAliases(p.Aliases), degrees(lat), degrees(lon)})
 	}
 	data, err := csvOf(rows)
 	if err != nil {
@@ -77,6 +76,10 @@ func (s *server) putPlaces(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	places, err := rules.ReadPlaces(bytes.NewReader(text))
+	if err == nil {
+		newest, _ := s.Ledger.NewestRules()
+		err = rules.CheckReach(places, newest.Sites)
+	}
 	if err != nil {
 		return fail(http.StatusBadRequest, "the gazetteer: %v", err)
 	}

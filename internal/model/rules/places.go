@@ -1,66 +1,156 @@
 package rules
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"regexp"
+	"slices"
 	"strings"
 
 	"crest/internal/base/table"
 	"crest/internal/model/geo"
+	"crest/internal/model/position"
 	"crest/internal/model/reportfile"
 )
 
+// The positions of a gazetteer's fields in a row.
+const (
+	nameField = iota
+	townField
+	aliasesField
+	latField
+	lonField
+)
+
+const placesRemedy = "give the file the header name,aliases,lat,lon"
+
 var placeColumns = table.Schema{
 	Fields: []table.Field{
-		{Name: "name", Synonyms: "placename place landmark nombre lugar nom lieu locality town city"},
-		{Name: "aliases", Synonyms: "alias othernames alternatenames alternativenames nicknames aka"},
-		table.Lat,
-		table.Lon,
+		nameField: {Name: "name", Synonyms: "placename place landmark nombre lugar nom lieu", Like: regexp.MustCompile(`\bname$|^(name|nombre|nom) (of|del?|du)\b`),
+			Unlike: regexp.MustCompile(`\b(contact|owner|manager|user|city|town|county|parish|state|country|street|alt|alternate|other)\b`)},
+		townField:    {Name: "town", Synonyms: "locality city cityname townname"},
+		aliasesField: {Name: "aliases", Synonyms: "alias altname othernames alternatenames alternativenames nicknames aka"},
+		latField:     table.Lat,
+		lonField:     table.Lon,
 	},
-	Needs:  [][]string{{"name"}, {"lat"}, {"lon"}},
-	Remedy: "give the file the header name,aliases,lat,lon",
+	Needs:      [][]string{{"name", "town"}, {"lat"}, {"lon"}},
+	Remedy:     placesRemedy,
+	ChoosePart: "save the one with the places as a file of its own",
 }
 
-// ReadPlaces reads a gazetteer in any form that package table takes. It has
-// the columns name, lat, lon and, if there are any, aliases, which are separated
-// by "|". A bad row refuses the file, since a gazetteer is replaced whole.
+// aboutATown matches the other columns of a list of towns.
+var aboutATown = regexp.MustCompile(`\b(country|state|province|region|county|parish|district|department|admin\d?|capital|population|density|elevation|zip|code|id|iso\d?|timezone)\b`)
+
+// ReadPlaces reads a gazetteer in any form that package table takes. It has the columns name, lat,
+// lon and, if there are any, aliases. A bad row refuses the file, since a gazetteer is replaced whole.
 func ReadPlaces(r io.Reader) ([]Place, error) {
 	file, err := table.NewReader(r, placeColumns)
 	if err != nil {
 		return nil, err
 	}
 	var places []Place
+	var aliases []string
 	for row := range file.Rows() {
-		place, err := parsePlace(row)
+		place, unsplit, err := parsePlace(row)
 		if err != nil {
 			return nil, fmt.Errorf("%v: %w", row.At, err)
 		}
-		places = append(places, place)
+		places, aliases = append(places, place), append(aliases, unsplit)
 	}
-	return places, file.Err()
-}
-
-func parsePlace(row table.Row) (Place, error) {
-	if row.Err != nil {
-		return Place{}, row.Err
+	if err := file.Err(); err != nil {
+		return nil, err
 	}
-	name, aliases, latCell, lonCell := row.Cells[0], row.Cells[1], row.Cells[2], row.Cells[3]
-	lat, latOK := reportfile.Degrees(latCell.Text)
-	lon, lonOK := reportfile.Degrees(lonCell.Text)
-	if !latOK || !lonOK {
-		return Place{}, fmt.Errorf("%.40q, %.40q is not a position: give lat and lon in degrees, such as 29.31, -89.92", latCell.Text, lonCell.Text)
+	layout := file.Layout()
+	unknown := slices.DeleteFunc(layout.Ignored, func(name string) bool { return aboutATown.MatchString(table.Words(name)) })
+	if len(places) > 0 && !layout.Has("name") && len(unknown) > 0 {
+		return nil, fmt.Errorf("either the town's column or one of %.200q may hold the places' names: %s", unknown, placesRemedy)
 	}
-	if !geo.OnEarth(lat, lon) {
-		return Place{}, offMap(lat, lon)
-	}
-	place := Place{Name: singleSpaced(name.Text), At: geo.FromDegrees(lat, lon)}
-	for _, alias := range append(aliases.List, strings.Split(aliases.Text, "|")...) {
-		if alias = singleSpaced(alias); !table.Missing(alias) {
-			place.Aliases = append(place.Aliases, alias)
+	separator := aliasSeparator(aliases)
+	for i := range places {
+		places[i].addAliases(strings.Split(aliases[i], separator))
+		if err := places[i].validate(); err != nil {
+			return nil, err
 		}
 	}
-	return place, place.validate()
+	return places, nil
+}
+
+// aliasSeparator returns the first of | ; and , that any row has, so that the others may be part of a name.
+func aliasSeparator(cells []string) string {
+	for _, separator := range []string{"|", ";", "\n"} {
+		if slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, separator) }) {
+			return separator
+		}
+	}
+	return ","
+}
+
+// JoinAliases writes a cell that ReadPlaces reads as the same aliases.
+func JoinAliases(aliases []string) string {
+	if len(aliases) == 1 && strings.ContainsAny(aliases[0], ",;") {
+		return aliases[0] + "|"
+	}
+	return strings.Join(aliases, "|")
+}
+
+// parsePlace leaves the aliases that share a cell to be split.
+func parsePlace(row table.Row) (place Place, aliases string, err error) {
+	if row.Err != nil {
+		return Place{}, "", row.Err
+	}
+	cells := row.Cells
+	if cells[nameField].Column == "" {
+		cells[nameField] = cells[townField]
+	}
+	for _, field := range []int{nameField, latField, lonField} {
+		best := cells[field]
+		if len(best.Rivals) > 0 && best.Ties(best.Rivals[0]) && best.Text != best.Rivals[0].Text {
+			return Place{}, "", fmt.Errorf("both %.80q and %.80q may hold the %s: %s", best.Column, best.Rivals[0].Column, placeColumns.Fields[field].Name, placesRemedy)
+		}
+	}
+	lat, latOK := reportfile.Degrees(reportfile.Signed(cells[latField]))
+	lon, lonOK := reportfile.Degrees(reportfile.Signed(cells[lonField]))
+	switch {
+	case !latOK || !lonOK:
+		return Place{}, "", fmt.Errorf("%.40q, %.40q is not a position: give lat and lon in degrees, such as 29.31, -89.92", cells[latField].Text, cells[lonField].Text)
+	case !geo.OnEarth(lat, lon):
+		return Place{}, "", offMap(lat, lon)
+	case lat == 0 && lon == 0:
+		return Place{}, "", errors.New("0, 0 is what a search for an address leaves when it fails: give the place's position, or remove the row")
+	}
+	place = Place{Name: singleSpaced(cells[nameField].Text), At: geo.FromDegrees(lat, lon)}
+	place.addAliases(cells[aliasesField].List)
+	return place, cells[aliasesField].Text, place.validate()
+}
+
+func (p *Place) addAliases(aliases []string) {
+	for _, alias := range aliases {
+		if alias = singleSpaced(alias); !table.Missing(alias) {
+			p.Aliases = append(p.Aliases, alias)
+		}
+	}
 }
 
 // singleSpaced also replaces the no-break spaces of names copied from the web.
 func singleSpaced(name string) string { return strings.Join(strings.Fields(name), " ") }
+
+// CheckReach refuses a gazetteer with a place that is out of every cloudlet's
+// reach, and would be in reach but for a swap or a wrong sign.
+func CheckReach(places []Place, sites map[string]geo.Point) error {
+	all := slices.Collect(maps.Values(sites))
+	for _, p := range places {
+		inReach := func(site geo.Point) bool { return site.Distance(p.At) <= position.ReachM }
+		if slices.ContainsFunc(all, inReach) {
+			continue
+		}
+		lat, lon := p.At.Degrees()
+		for _, site := range all {
+			if _, doubt := position.Mend(lat, lon, &site); doubt == position.Swapped {
+				return fmt.Errorf("place %.40q at %v, %v is far from every cloudlet, as if its lat and lon were swapped or had a wrong sign: correct the row, or remove it", p.Name, lat, lon)
+			}
+		}
+	}
+	return nil
+}

@@ -41,6 +41,9 @@ func (s Sources) Assemble() (*Rules, error) {
 	if r.Sites, err = sitesOf(s.Fleet); err != nil {
 		return nil, err
 	}
+	if err := CheckReach(r.Places, r.Sites); err != nil {
+		return nil, fmt.Errorf("%s: %w", s.PlacesFile, err)
+	}
 	if err := r.Validate(); err != nil {
 		return nil, err
 	}
