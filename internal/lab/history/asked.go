@@ -138,7 +138,7 @@ func (j *judge) compareAnswer(e entry, q Query, logs []*log, rules effects) (c c
 	c.recomputed = true
 	for i, p := range e.step.Producers {
 		closedAt := j.closingCuts(&c, e, p, logs[i], rules)
-		c.recomputed = rules.count(totals, p, j.ofKind(q.Kind, p, logs[i]), closedAt) && rules.count(ofAnyKind, p, logs[i], closedAt) && c.recomputed
+		c.recomputed = j.count(rules, totals, p, j.ofKind(q.Kind, p, logs[i]), closedAt) && j.count(rules, ofAnyKind, p, logs[i], closedAt) && c.recomputed
 	}
 	if !c.recomputed {
 		return c

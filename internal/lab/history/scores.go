@@ -108,7 +108,7 @@ func (j *judge) compare(e entry, logs []*log) (c comparison) {
 	c.recomputed = true
 	for i, p := range e.step.Producers {
 		j.compareCuts(&c, e, p, logs[i])
-		c.recomputed = rules.count(totals, p, logs[i], j.closingCuts(&c, e, p, logs[i], rules)) && c.recomputed
+		c.recomputed = j.count(rules, totals, p, logs[i], j.closingCuts(&c, e, p, logs[i], rules)) && c.recomputed
 	}
 	if c.misfits = len(c.violations); c.recomputed {
 		j.compareTotals(&c, e, logs, rules)

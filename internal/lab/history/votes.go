@@ -15,13 +15,20 @@ type total struct {
 
 // count adds one cloudlet's votes to the totals, which are by each event's first
 // scene. It returns false if a report in the window is unknown.
-func (f effects) count(totals map[int]*total, p Producer, l *log, closedAt map[int]uint64) bool {
+//
+// A denial ends its sender's earlier reports of its own kind. The kinds differ only in a merged event.
+func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, closedAt map[int]uint64) bool {
 	type voter struct {
 		scene int
 		// A report without a reporter is its own.
 		reporter, report string
 	}
-	newest, closed := map[voter]uint64{}, map[voter]bool{}
+	type denial struct {
+		voter
+		kind string
+	}
+	// newest is each voter's newest report of trouble that stands, or zero if they have none.
+	newest, closed, denied := map[voter]uint64{}, map[voter]bool{}, map[denial]bool{}
 	for seq := p.Cut; p.value(seq) > 0; seq-- {
 		s, known := l.saved[seq]
 		if !known {
@@ -31,9 +38,15 @@ func (f effects) count(totals map[int]*total, p Producer, l *log, closedAt map[i
 		if s.Reporter == "" {
 			v.report = s.ID
 		}
-		if !f.muted[s.Reporter] {
-			newest[v], closed[v] = max(newest[v], seq), closed[v] || seq <= closedAt[v.scene] && !s.Denies
+		if f.muted[s.Reporter] {
+			continue
 		}
+		stands, own := seq, denial{v, j.kindOf(s.Scene)}
+		denied[own] = denied[own] || s.Denies
+		if denied[own] {
+			stands = 0
+		}
+		newest[v], closed[v] = max(newest[v], stands), closed[v] || seq <= closedAt[v.scene] && !s.Denies
 	}
 	present := map[int]bool{}
 	for v, seq := range newest {
@@ -41,7 +54,7 @@ func (f effects) count(totals map[int]*total, p Producer, l *log, closedAt map[i
 			totals[v.scene] = &total{}
 		}
 		switch t := totals[v.scene]; {
-		case l.saved[seq].Denies:
+		case seq == 0:
 			t.disputed++
 		case closed[v]:
 			t.earlier++
@@ -55,4 +68,12 @@ func (f effects) count(totals map[int]*total, p Producer, l *log, closedAt map[i
 		totals[scene].open.cloudlets++
 	}
 	return true
+}
+
+// kindOf returns the kind of a scene's trouble. It is the same for all in a record that has no natures.
+func (j *judge) kindOf(scene int) string {
+	if scene < 0 || scene >= len(j.Natures) {
+		return ""
+	}
+	return j.Natures[scene].Kind
 }

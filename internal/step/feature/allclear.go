@@ -139,9 +139,19 @@ func (k *kindSorts) named(s *statement, kinds KindSet) Ending {
 		if ended.People = s.people(); ended.People == 0 && s.nouns == 0 {
 			ended.People = everyone
 		}
-		if kinds&k.rescue != 0 {
-			ended.Perils, ended.Escaped = k.fled, true
+		// "We are not trapped" frees its sender from the flood too, and "nobody is trapped" does not end one.
+		if ended.Escaped = kinds&k.rescue != 0; ended.Escaped && ended.People != everyone {
+			ended.Perils |= k.fled &^ k.lives
 		}
+	}
+	return ended
+}
+
+// calledOff is named, for a sender who calls help off. Those who need no rescue are safe from the flood.
+func (k *kindSorts) calledOff(s *statement, kinds KindSet) Ending {
+	ended := k.named(s, kinds)
+	if ended.Escaped {
+		ended.Perils |= k.fled &^ k.lives
 	}
 	return ended
 }
@@ -157,9 +167,9 @@ func (k *kindSorts) denied(s, whole *statement) (Ending, doubt) {
 	case s.has(cueNeed) && !s.has(cueHave) || s.has(cueWant) && s.has(cueNow) && s.subject != 0:
 		kinds := s.about.supplies | s.about.words
 		if kinds == 0 && !s.strange {
-			kinds = k.rescue // "we need no help"
+			kinds = k.rescue | k.medical // "we need no help"
 		}
-		return k.named(s, kinds), noDoubt
+		return k.calledOff(s, kinds), noDoubt
 	case news != 0 && news&^(cueOut|cueDown|cueGone) == 0 && s.kinds()&k.passing == 0 && whenLost != 0 && !s.has(cueNow):
 		return k.named(s, whenLost), noDoubt
 	case s.has(cueHarm) && s.nouns|s.subject|s.object == 0 && s.about.words|s.about.supplies == 0:
@@ -197,7 +207,7 @@ func (k *kindSorts) retracted(s, whole *statement) Ending {
 	switch {
 	case s.has(cueOutright):
 	case s.kinds() != 0 && (!s.named || s.about.words|s.about.supplies != 0 || !s.has(cueRetract)):
-		return k.named(s, s.kinds())
+		return k.calledOff(s, s.kinds())
 	case s.strange || s.nouns != 0 && s.has(cueMistaken):
 		return Ending{}
 	case s.has(cueRetract):

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"crest/internal/base/knownbug"
+	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
 
@@ -67,6 +68,23 @@ func TestAnAllClearIsOfOnePlace(t *testing.T) {
 	} {
 		if later := e.Extract(say(text), nil); later.Elsewhere(&call) != want {
 			t.Errorf("%q is of another place: %t", text, !want)
+		}
+	}
+}
+
+func TestADenialEndsItsOwnKindAndNoOther(t *testing.T) {
+	e := NewExtractor(rules.Default())
+	troubles := []string{"Fire", "Gas leak", "People trapped", "Ambulance needed", "Flooding"}
+	for i, denial := range []string{"There is no fire", "There is no gas leak", "Nobody is trapped", "No ambulance needed", "There is no flooding"} {
+		for j, text := range troubles {
+			for _, rest := range []string{"", " at Tibzanrus", " at Tibzanrus, call 555-0142"} {
+				for _, danger := range []bool{false, true} {
+					trouble, later := e.Extract(&report.Report{Text: text + rest, Danger: danger}, nil), e.Extract(say(denial+rest), nil)
+					if later.Ends(trouble.Trouble()) != (i == j) {
+						t.Errorf("%q ends %q with danger %t: %t", denial+rest, text, danger, i != j)
+					}
+				}
+			}
 		}
 	}
 }

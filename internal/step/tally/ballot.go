@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 )
@@ -131,10 +132,13 @@ func (j *judge) ended(b *ballot) (ended bool) {
 	return ended
 }
 
-// deniesEvent reports whether a dispute would end a report of its event's main kind.
+// deniesEvent reports whether a dispute would end a report of the main kind of its event, or of one that was merged into that.
 func (j *judge) deniesEvent(b *ballot) bool {
-	kind := j.scheme.Events[b.event].Kind
-	return b.over != nil && (b.over.Kinds | b.over.Perils&b.trouble.Kinds).Has(kind)
+	if b.over == nil {
+		return false
+	}
+	event, over := &j.scheme.Events[b.event], b.over.Kinds|b.over.Perils&b.trouble.Kinds
+	return over.Has(event.Kind) || slices.ContainsFunc(event.Parts, func(part catalog.ViewEvent) bool { return over.Has(part.Kind) })
 }
 
 // follow gives each dispute that names nothing and matches no event, such as "false alarm", the event of its

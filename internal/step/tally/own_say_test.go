@@ -7,6 +7,7 @@ import (
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
+	"crest/internal/step/catalog"
 )
 
 // sent is a message about the first spot.
@@ -83,4 +84,19 @@ func TestAMessageNeitherLowersNorRevivesWhatOthersSaid(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestInAMergedEventADenialIsOfItsOwnPart(t *testing.T) {
+	scheme := twoEvents(t)
+	part := scheme.Events[1]
+	part.Kind = catalog.NewKinds(reader.Rules).Number("gas")
+	scheme.Events[0].Parts = []catalog.ViewEvent{part}
+	const noLeak = "There is no gas leak at Pier 1"
+	w := windowOf([]sent{{"a", fire, 0}, {"a", noLeak, 0}, {"b", noLeak, 0}})
+	for i := range w.Votes {
+		w.Votes[i].Kind = w.Votes[0].Kind // so that all match the first event
+	}
+	if got := w.Count(scheme).Events[0]; got.Reporters != 1 || got.Disputed != 1 {
+		t.Errorf("got %+v", got)
+	}
 }
