@@ -12,4 +12,4 @@
 
 **Cost.** One who picks the landmark where they stand, and names an unlisted place far off, puts the report at the landmark.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** As a listed place's position, the landmark left the event without one. As a pin of 250 m it joined two buildings. It is a pin of 500 m, which `central.TestReportsByOneLandmarkAreRankedThereAndKeepTheirOwnPlaces` checks.

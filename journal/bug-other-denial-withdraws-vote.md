@@ -24,3 +24,6 @@ The goal of 2% was not reached at first sight. The remarks were written to misle
 **Cost.** Fewer all-clears are heard: 69% of the corpus's 2,880 disputes stay disputes, where all did. Of 2,070 with a common kind, 61% end a plain report of it, and of those about rescues 32%. The rest are asides. A vote with lives at stake takes 1 to 3 bytes more, and a dispute 4 to 24.
 
 **Tried and failed.** Words alone, without the model's kinds for idioms, kept only 49% of the corpus's disputes. Trusting only kinds that the model was sure of cost 11 points and saved one error. Training again was not tried, since it would shift every other reading.
+
+The long fault test then found that a denial of a merged event's second kind was missing from `disputed`, and that "nobody is trapped" ended a call for an ambulance.
+Both are fixed. Its judge took a sender's newest statement on a merged event, and was given the rule that a denial ends only its own kind.

@@ -245,10 +245,14 @@ func landmarkSpot(l *report.Landmark) spot {
 // placeByLandmark places a report by the form's landmark. If it names a place of its own, such as a
 // house or a street, that says which place it is, and the landmark only about where.
 func (r *reading) placeByLandmark(f *Features, l *report.Landmark) {
-	if r.namesOtherPlace(f, l) {
-		f.place(Gazetteer, landmarkSpot(l))
-	} else {
+	switch s := landmarkSpot(l); {
+	case !r.namesOtherPlace(f, l):
 		r.placeNear(f, l)
+	case f.Phrases[0].Address:
+		f.place(Gazetteer, s)
+	default:
+		s.precisionM = 2 * nearM // too rough to join two places by the landmark that they share
+		f.mean(s)
 	}
 }
 

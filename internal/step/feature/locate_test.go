@@ -68,7 +68,7 @@ func TestWhereAReportIs(t *testing.T) {
 		"a landmark and a good pin":    {rep{Text: "house on fire", Landmark: nearMill, Location: good}, Pin, street, 0},
 		"a landmark and a name":        {rep{Text: "Pelican Bridge is down", Landmark: nearMill}, Gazetteer, pelicanBridge, 0},
 		"and its own unlisted name":    {rep{Text: "Mill Bridge is down", Landmark: nearMill}, Pin, mill, 0},
-		"and an unlisted name":         {rep{Text: "Tarpon Bridge is down", Landmark: nearMill}, Gazetteer, mill, 0},
+		"and an unlisted name":         {rep{Text: "Tarpon Bridge is down", Landmark: nearMill}, Pin, mill, 0},
 		"here, chosen":                 {rep{Text: "fire", Here: true}, Pin, shelter, 0},
 		"here, in the box":             {rep{Text: "fuego", Place: "Aquí"}, Pin, shelter, 0},
 		"right here":                   {rep{Text: "A man collapsed right here, his name is Tom Orr", Location: atShelter}, Pin, shelter, 0},
