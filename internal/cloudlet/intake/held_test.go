@@ -97,3 +97,9 @@ func TestAFieldInAPartOfItsOwnIsRefusedAndNotDropped(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestHalfAPinIsLeftOutWithAWarning(t *testing.T) {
+	if got := start(t).post(t, "application/json", `{"text":"fire","location":{"lat":29.3,"lng":-90}}`); len(got.Warnings) != 1 {
+		t.Errorf("got %+v", got)
+	}
+}

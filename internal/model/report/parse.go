@@ -15,8 +15,8 @@ func Parse(data []byte) (Report, error) {
 	return r, err
 }
 
-// NoFix is the warning for a pin at 0, 0.
-const NoFix = "the position is 0, 0, as from a phone that has no fix, so it is not used; name the place, or give the position of the scene"
+// NoFix is the warning for a pin at 0, 0, or half a pin.
+const NoFix = "the position lacks lat or lon, or is 0, 0, as from a phone that has no fix, so it is not used; name the place, or give the position of the scene"
 
 // ParsePinned is Parse, and also tells whether a pin at 0, 0 was left out.
 func ParsePinned(data []byte) (r Report, noFix bool, err error) {
@@ -99,8 +99,11 @@ func (f *fields) location(raw json.RawMessage, name string) *Location {
 	f.read(in.Lat, &l.Lat, name+".lat", "a number of degrees")
 	f.read(in.Lon, &l.Lon, name+".lon", "a number of degrees")
 	f.read(in.AccuracyM, &l.AccuracyM, name+".accuracy_m", "a number of metres")
-	if empty(in.Lat) || empty(in.Lon) {
+	if empty(in.Lat) && empty(in.Lon) {
 		return nil
+	}
+	if empty(in.Lat) || empty(in.Lon) {
+		return &Location{} // It is left out with a warning, like any pin at 0, 0.
 	}
 	return &l
 }
