@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"crest/internal/base/boltfile"
 	"crest/internal/model/report"
@@ -242,5 +244,18 @@ func FuzzWreck(f *testing.F) {
 		newFolder(t, 100).lostBy(t, func(image []byte) {
 			copy(image[(int(page)*os.Getpagesize()+int(at))%len(image):], garbage)
 		})
+	})
+}
+
+func TestDamageThatNobodyReadsIsFoundWithinADay(t *testing.T) {
+	onSite(t, func(s *site) {
+		ctx, stop := context.WithCancel(s.t.Context())
+		defer stop()
+		fill(s.t, s.Store, 100)
+		go s.Scrub(ctx)
+		time.Sleep(time.Hour)
+		overwrite(s.t, s.Store, func(image []byte) { copy(image, bytes.ReplaceAll(image, []byte("Pelican"), []byte("Penguin"))) })
+		time.Sleep(24 * time.Hour)
+		repairIfAsked(s.t, s.Store)
 	})
 }
