@@ -7,6 +7,7 @@
 package cloudlet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -56,11 +57,13 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	health, maintain := &health{id: cfg.ID, log: log, limiter: newcomer.New(cfg.Gateways, token.Opens)}, log.Mend
 	health.local = lan.New(cfg.Local, cfg.Gateways)
 	held := heldFiles{cfg.Dir}
-	kept := held.vocabulary()
-	responder := rounds.NewResponderWith(cfg.ID, rounds.NewLibrary(), frame, held.sets(), own, kept)
-	if health.rules.Store(first); kept != nil {
-		health.rules.Store(kept.With(&rules.Rules{Sites: first.Sites}))
+	health.inherited.Store(held.inherited(first))
+	newResponder := func() *rounds.Responder {
+		kept := held.vocabulary()
+		health.rules.Store(cmp.Or(kept, health.inherited.Load(), own).With(&rules.Rules{Sites: first.Sites}))
+		return rounds.NewResponderWith(cfg.ID, rounds.NewLibrary(), frame, held.sets(), own, kept)
 	}
+	responder := newResponder()
 	if m := cfg.Mirror; m != nil {
 		if health.keeper, err = mirror.NewKeeper(log, cfg.Key, m.Address, m.PublicKey); err != nil {
 			return err
@@ -90,10 +93,14 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return listen(ctx, cfg, mux) })
 	group.Go(func() error { health.local.FindHubs(ctx, hubs); return nil })
+	group.Go(func() error { log.Scrub(ctx); return nil })
 	group.Go(func() error { health.tellLimited(ctx); return nil })
 	group.Go(func() error {
 		whileHolding := func(ctx context.Context) error { return health.sendHeldCalls(ctx, cfg) }
 		return whileNumbering(ctx, log, whileHolding, func(ctx context.Context, outdated <-chan struct{}) error {
+			if health.keeper.TookRules() {
+				responder = newResponder()
+			}
 			for ctx.Err() == nil {
 				if err := newUplink(cfg, health, responder, outdated).run(ctx, dialer); err != nil {
 					return err

@@ -13,6 +13,7 @@ import (
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
 	"crest/internal/model/rules"
+	"crest/internal/rounds"
 )
 
 // overdueEpochs is how long a report may wait to be counted: for its own epoch
@@ -30,7 +31,9 @@ type health struct {
 
 	conn  atomic.Pointer[link.Conn] // the latest link
 	rules atomic.Pointer[rules.Rules]
-	alarm atomic.Pointer[alarm.Alarm] // that of the log as it is now
+	// inherited, unless nil, takes the place of the hub's vocabulary in rules: see heldFiles.inherited.
+	inherited atomic.Pointer[rounds.Vocabulary]
+	alarm     atomic.Pointer[alarm.Alarm] // that of the log as it is now
 }
 
 func (h *health) ready() error {

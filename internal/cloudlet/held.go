@@ -8,6 +8,9 @@ import (
 
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
+	"crest/internal/cloudlet/mirror"
+	"crest/internal/model/geo"
+	"crest/internal/model/rules"
 	"crest/internal/rounds"
 )
 
@@ -19,9 +22,11 @@ type heldFiles struct{ dir string }
 
 const (
 	setsFile       = "held.cache"
-	vocabularyFile = "vocabulary.cache"
+	vocabularyFile = mirror.RulesFile
 	// heldFormat begins each file. It covers the encoding of the rules and the scheme too.
 	heldFormat = "crest-held/5"
+	// A vocabulary of this format is encoded alike. Until it had come again, calls would lose their places.
+	earlierVocabulary = "crest-held/4"
 )
 
 func (f heldFiles) sets() (sets rounds.Sets) {
@@ -43,6 +48,33 @@ func (f heldFiles) vocabulary() (v *rounds.Vocabulary) {
 	return v
 }
 
+// inherited returns the first vocabulary with the places in a cache of format 2, or nil. No
+// hub knows it, so it serves only for calls and the form, until the hub's has come.
+func (f heldFiles) inherited(first *rules.Rules) *rounds.Vocabulary {
+	const format, placeEntry = "crest-held/2", 5
+	data, _ := os.ReadFile(filepath.Join(f.dir, setsFile))
+	r := wire.NewReader(data)
+	if r.Text() != format {
+		return nil
+	}
+	set, _ := entries.Patch(nil, r.Bytes()) // A torn one has no entries.
+	words := &rules.Rules{Settings: first.Settings, Lexicon: first.Lexicon}
+	for _, entry := range set {
+		if in := wire.NewReader([]byte(entry)); in.Byte() == placeEntry {
+			p := rules.Place{At: geo.Point{Lat: int32(in.Int()), Lon: int32(in.Int())}, Name: in.Text()}
+			if alias := in.Text(); alias != "" {
+				p.Aliases = []string{alias}
+			}
+			words.Places = append(words.Places, p)
+		}
+	}
+	if len(words.Places) == 0 {
+		return nil
+	}
+	v, _ := rounds.Compact(words)
+	return v
+}
+
 func (f heldFiles) saveVocabulary(v *rounds.Vocabulary) {
 	f.save(vocabularyFile, v.Version, v.Entries())
 }
@@ -51,7 +83,7 @@ func (f heldFiles) saveVocabulary(v *rounds.Vocabulary) {
 func (f heldFiles) load(name string) (label string, sets []entries.Set) {
 	data, _ := os.ReadFile(filepath.Join(f.dir, name))
 	r := wire.NewReader(data)
-	if r.Text() != heldFormat {
+	if format := r.Text(); format != heldFormat && (format != earlierVocabulary || name != vocabularyFile) {
 		return "", nil
 	}
 	label = r.Text()

@@ -1,6 +1,7 @@
 package cloudlet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -175,7 +176,7 @@ func (u *uplink) receive(conn *link.Conn, data []byte) (rounds.Received, error) 
 	}
 	if was := u.newest; was == nil || task.Epoch >= was.Epoch {
 		if u.newest = task; was == nil || was.Rules != task.Rules || was.Words != task.Words {
-			u.health.rules.Store(task.Words.With(task.Rules))
+			u.health.rules.Store(cmp.Or(u.health.inherited.Load(), task.Words).With(task.Rules))
 		}
 	}
 	return got, nil
@@ -200,6 +201,7 @@ func (u *uplink) install(conn *link.Conn, download *rounds.Download) {
 		return
 	}
 	u.mu.Lock()
+	u.health.inherited.Store(nil)
 	err = conn.Send(u.responder.Install(download, v))
 	u.mu.Unlock()
 	if u.held.saveVocabulary(v); err != nil {

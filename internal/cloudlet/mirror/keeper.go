@@ -46,6 +46,8 @@ type Keeper struct {
 	// report. It can be sure only that this was said after the request before.
 	claimed atomic.Pointer[time.Time]
 
+	tookRules atomic.Bool
+
 	// alone is when the store stops waiting for a mirror that does not answer.
 	alone time.Time
 	pause time.Duration
@@ -174,6 +176,9 @@ func (k *Keeper) follow(ctx context.Context, s *session) error {
 			k.repair(ctx, lease, s.fetch)
 			if err = k.ping(ctx, s, k.covered()); !k.covered() {
 				moved = now
+			}
+			if err == nil {
+				err = s.pushRules(k.log)
 			}
 		case <-moved:
 			var more bool

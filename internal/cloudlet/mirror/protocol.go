@@ -56,6 +56,10 @@ const (
 	rewind
 	// hasPhoto gives a digest, and gets 1 if the mirror has that photo whole, and else 0.
 	hasPhoto
+	// rulesSum gets the hash of the mirror's RulesFile, getRules gets that or nothing, and putRules gives it.
+	rulesSum
+	getRules
+	putRules
 
 	// done answers a request.
 	done

@@ -50,9 +50,9 @@ func (k *Keeper) reconcile(ctx context.Context, s *session, theirs store.Positio
 	case parted && ours.Counted > fork:
 		err = k.overrule(ctx, s, fork, fork, doubt)
 	case parted:
-		err = yield(ctx, log, s, fork, theirs)
+		err = k.yield(ctx, s, fork, theirs)
 	case theirs.Head > ours.Head || outdated:
-		err = restore(ctx, log, s, fork, theirs)
+		err = k.restore(ctx, s, fork, theirs)
 	case theirs.Reach > ours.Reach:
 		// The mirror was still catching up, but knows how far the log had come.
 		err = log.Expect(ctx, ours.Head, theirs.Reach)
@@ -84,8 +84,12 @@ func lastShared(log *store.Store, s *session, limit uint64) (uint64, error) {
 
 // restore takes what the mirror has beyond the cloudlet's head, which is from. If
 // it is interrupted, the log knows itself to be short.
-func restore(ctx context.Context, log *store.Store, s *session, from uint64, theirs store.Position) error {
+func (k *Keeper) restore(ctx context.Context, s *session, from uint64, theirs store.Position) error {
+	log := k.log
 	if err := log.Expect(ctx, from, theirs.Reach); err != nil {
+		return err
+	}
+	if err := k.pullRules(s); err != nil {
 		return err
 	}
 	began := time.Now()
@@ -98,12 +102,12 @@ func restore(ctx context.Context, log *store.Store, s *session, from uint64, the
 }
 
 // yield takes the mirror's reports after the fork, and moves the paused cloudlet's own behind them.
-func yield(ctx context.Context, log *store.Store, s *session, fork uint64, theirs store.Position) error {
+func (k *Keeper) yield(ctx context.Context, s *session, fork uint64, theirs store.Position) error {
 	slog.Warn("this log and the mirror's have parted; this one's later reports get new seqs", "after", fork)
-	if err := log.Rewind(ctx, fork, theirs.Reach); err != nil {
+	if err := k.log.Rewind(ctx, fork, theirs.Reach); err != nil {
 		return err
 	}
-	return restore(ctx, log, s, fork, theirs)
+	return k.restore(ctx, s, fork, theirs)
 }
 
 // overrule moves the mirror's reports after the fork behind the cloudlet's, and

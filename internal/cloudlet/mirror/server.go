@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"crest/internal/base/sleep"
 	"crest/internal/base/wire"
 	"crest/internal/cloudlet/clock"
@@ -51,6 +53,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	defer tasks.Wait()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	tasks.Go(func() { s.log.Mend(ctx) })
+	tasks.Go(func() { s.log.Scrub(ctx) })
 	tasks.Go(func() { s.watch.run(ctx) })
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
@@ -191,6 +194,13 @@ func answer(ctx context.Context, log *store.Store, k kind, body []byte) ([]byte,
 			return nil, err
 		}
 		return nil, log.Adopt(ctx, extract)
+	case rulesSum:
+		return encodeNumber(xxhash.Sum64(readRules(log))), nil
+	case getRules:
+		return readRules(log), nil
+	case putRules:
+		writeRules(log, body)
+		return nil, nil
 	case putPhoto:
 		return nil, log.KeepPhoto(body)
 	case getPhoto, hasPhoto:

@@ -26,6 +26,8 @@ type session struct {
 	held, commit uint64
 	// asked is when the last request was sent.
 	asked time.Time
+	// rulesOf is when the rules that the mirror is known to have were written.
+	rulesOf time.Time
 }
 
 // connect returns a session that ends with ctx, and the mirror's greeting.
