@@ -2,6 +2,7 @@ package photoserver
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 
@@ -19,7 +20,11 @@ const (
 func (a *Server) answerAll(ctx context.Context, to io.Writer, ask photo.Ask) error {
 	for _, q := range ask.Questions {
 		members, counted := a.counts.Members(ctx, q)
-		answer := photo.Answer{Uncounted: !counted, Texts: a.texts(q, members)}
+		texts, err := a.texts(q, members)
+		if err != nil {
+			return err
+		}
+		answer := photo.Answer{Uncounted: !counted, Texts: texts}
 		for _, seq := range q.Shown {
 			if counted && !slices.Contains(members, seq) {
 				answer.Withdrawn = append(answer.Withdrawn, seq)
@@ -39,14 +44,18 @@ func (a *Server) answerAll(ctx context.Context, to io.Writer, ask photo.Ask) err
 }
 
 // texts gives the newest reports whose texts differ, but for those that the hub has.
-func (a *Server) texts(q photo.Question, members []uint64) []photo.Report {
+func (a *Server) texts(q photo.Question, members []uint64) ([]photo.Report, error) {
 	var short, long []photo.Report
 	seen := map[string]bool{"": true}
 	for _, seq := range members[:min(len(members), maxTexts)] {
 		if len(short) == q.Texts {
 			break
 		}
-		r := forHub(a.saved(seq))
+		saved, err := a.saved(seq)
+		if err != nil {
+			return nil, err
+		}
+		r := forHub(saved)
 		if !q.TextsAfter.IsZero() && r.Received.UnixMilli() <= q.TextsAfter.UnixMilli() {
 			break
 		}
@@ -61,9 +70,9 @@ func (a *Server) texts(q photo.Question, members []uint64) []photo.Report {
 		seen[text] = true
 	}
 	if len(short) == 0 {
-		return long[:min(len(long), 1)]
+		return long[:min(len(long), 1)], nil
 	}
-	return short
+	return short, nil
 }
 
 func forHub(saved store.Saved) photo.Report {
@@ -72,12 +81,14 @@ func forHub(saved store.Saved) photo.Report {
 	return photo.Report{Seq: saved.Seq, Received: saved.Received, Content: saved.Report}
 }
 
-// saved reads a report. One that cannot be read has no text and no photos
-// here; the ranking's own scan is what reports a damaged log.
-func (a *Server) saved(seq uint64) (saved store.Saved) {
-	_ = a.reports.Scan(seq-1, seq, func(s store.Saved) error {
+// saved reads a report. One that the log does not have is empty.
+func (a *Server) saved(seq uint64) (saved store.Saved, err error) {
+	err = a.reports.Scan(seq-1, seq, func(s store.Saved) error {
 		saved = s
 		return nil
 	})
-	return saved
+	if errors.Is(err, store.ErrNotFound) {
+		return saved, nil
+	}
+	return saved, err
 }

@@ -1,8 +1,10 @@
 package photoserver
 
 import (
+	"cmp"
 	"context"
 	"sort"
+	"time"
 
 	"crest/internal/photo"
 )
@@ -15,23 +17,32 @@ func (a *Server) List(ctx context.Context, question []byte) ([]byte, error) {
 	}
 	members, counted := a.counts.Members(ctx, q.Question)
 	listed := photo.Listed{Uncounted: !counted, Total: len(members)}
+	received := func(seq uint64) time.Time {
+		saved, readErr := a.saved(seq)
+		err = cmp.Or(err, readErr)
+		return saved.Received
+	}
 	if before := q.Before.Received.UnixMilli(); !q.Before.Received.IsZero() {
 		members = members[sort.Search(len(members), func(i int) bool {
-			at := a.saved(members[i]).Received.UnixMilli()
+			at := received(members[i]).UnixMilli()
 			return at < before || at == before && members[i] < q.Before.Seq
 		}):]
 	}
 	for _, seq := range members[:min(len(members), q.Limit)] {
-		listed.Stamps = append(listed.Stamps, photo.Stamp{Seq: seq, Received: a.saved(seq).Received})
+		listed.Stamps = append(listed.Stamps, photo.Stamp{Seq: seq, Received: received(seq)})
 	}
-	return listed.Encode(), nil
+	return listed.Encode(), err
 }
 
 // Pick answers a photo.Pick. A report that alone is too long comes as an excerpt.
 func (a *Server) Pick(_ context.Context, question []byte) (answer []byte, _ error) {
 	pick, err := photo.DecodePick(question)
 	for _, seq := range pick.Seqs {
-		r := forHub(a.saved(seq))
+		saved, err := a.saved(seq)
+		if err != nil {
+			return nil, err
+		}
+		r := forHub(saved)
 		if r.Bytes() > pick.Bytes {
 			r.Content.Text, r.Content.Place, r.Content.Tags = photo.Excerpt(r.Content.Text), photo.Excerpt(r.Content.Place), nil
 		}

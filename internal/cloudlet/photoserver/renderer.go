@@ -8,6 +8,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"crest/internal/cloudlet/store"
 	"crest/internal/photo"
 )
 
@@ -15,6 +16,9 @@ import (
 const cachedPreviews = 64
 
 var errGone = errors.New("the cloudlet no longer has the photo")
+
+// absent reports whether a read has proved that there is no such photo.
+func absent(err error) bool { return errors.Is(err, store.ErrNotFound) || store.PhotoLost(err) }
 
 // renderer makes previews one at a time, which bounds their memory and leaves
 // a core for reports and rankings.
@@ -56,20 +60,20 @@ func (r *renderer) enter(ctx context.Context) bool {
 
 func (r *renderer) leave() { <-r.busy }
 
-// get gives a photo's preview, or nil if there is none to be had.
-func (r *renderer) get(ctx context.Context, source photo.Source) *photo.Preview {
+// get gives a photo's preview, or nil if there is none to be had. An error may pass.
+func (r *renderer) get(ctx context.Context, source photo.Source) (*photo.Preview, error) {
 	if p, ok := r.cache.Get(source); ok {
-		return p
+		return p, nil
 	}
 	if interrupt := r.interrupt.Load(); interrupt != nil {
 		(*interrupt)()
 	}
 	if !r.enter(ctx) {
-		return nil
+		return nil, ctx.Err()
 	}
 	defer r.leave()
 	if p, ok := r.cache.Get(source); ok { // made during the wait
-		return p
+		return p, nil
 	}
 	p, err := r.render(ctx, source)
 	if err != nil && ctx.Err() == nil {
@@ -77,8 +81,12 @@ func (r *renderer) get(ctx context.Context, source photo.Source) *photo.Preview 
 	}
 	if err == nil || errors.Is(err, photo.ErrNotAnImage) || errors.Is(err, photo.ErrTooLarge) {
 		r.cache.Add(source, p)
+		return p, nil
 	}
-	return p
+	if absent(err) {
+		return nil, nil
+	}
+	return nil, err
 }
 
 func (r *renderer) render(ctx context.Context, source photo.Source) (*photo.Preview, error) {
@@ -95,7 +103,10 @@ func (r *renderer) enlarge(ctx context.Context, s photo.Slice) (*enlargement, er
 	if e := r.enlarged.Load(); e.serves(s) {
 		return e, nil
 	}
-	preview := r.get(ctx, s.Source)
+	preview, err := r.get(ctx, s.Source)
+	if err != nil {
+		return nil, err
+	}
 	if ctx.Err() != nil || !r.enter(ctx) {
 		return nil, ctx.Err()
 	}
@@ -107,8 +118,10 @@ func (r *renderer) enlarge(ctx context.Context, s photo.Slice) (*enlargement, er
 		return nil, errGone
 	}
 	original, err := r.reports.Photo(s.Seq, s.Index)
-	if err != nil {
+	if absent(err) {
 		return nil, errGone
+	} else if err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

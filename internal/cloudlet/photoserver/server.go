@@ -113,8 +113,16 @@ func (a *Server) reply(ctx context.Context, s io.ReadWriter) error {
 
 func (a *Server) send(ctx context.Context, to io.Writer, f photo.Fetch) error {
 	reply := bytes.NewBuffer([]byte{photo.Absent})
-	p, saved, originals := a.previews.get(ctx, f.Source), a.saved(f.Seq), a.originals(f.Seq)
-	if p != nil && f.Index < len(originals) {
+	p, err := a.previews.get(ctx, f.Source)
+	if err != nil {
+		return err
+	}
+	if p != nil {
+		saved, err := a.saved(f.Seq)
+		originals := a.originals(f.Seq)
+		if err != nil || f.Index >= len(originals) {
+			return errors.Join(errors.New("the photo's report cannot be read"), err)
+		}
 		if p.ID != f.ID {
 			f.Offset = 0
 		}
@@ -126,7 +134,7 @@ func (a *Server) send(ctx context.Context, to io.Writer, f photo.Fetch) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	_, err := reply.WriteTo(to)
+	_, err = reply.WriteTo(to)
 	return err
 }
 
