@@ -421,3 +421,18 @@ func TestALossThatOnlyTheWitnessKnowsOfIsReported(t *testing.T) {
 	}
 	m.acceptLoss()
 }
+
+// A mirror that stalls, as on a loaded machine, cannot vouch for the time before the swap. The witness can.
+func TestADiskSwappedWhileTheMirrorStallsIsRestoredUnaided(t *testing.T) {
+	m := startMirrored(t)
+	m.post("a")
+	m.awaitCaughtUp()
+	m.mirror.Pause()
+	m.awaitStatus("that shows the stall", func(s status.Cloudlet) bool { return s.Mirror.State != "in-step" })
+	time.Sleep(3 * time.Second)
+	m.swapDisk(m.cloudlet, "")
+	m.mirror.Resume()
+	m.cloudlet.Revive()
+	m.awaitCaughtUp()
+	m.wantCounted(1)
+}
