@@ -11,7 +11,7 @@ import (
 	"crest/internal/cloudlet/store"
 )
 
-// RulesFile, in a cloudlet's folder, holds the vocabulary that came over the link. The mirror
+// RulesFile holds, in a cloudlet's folder, the vocabulary that came over the link. The mirror
 // keeps a copy, so that a restored cloudlet reads reports as it did. No receipt waits for it.
 const RulesFile = "vocabulary.cache"
 
