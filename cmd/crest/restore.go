@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,7 +16,7 @@ import (
 )
 
 func init() {
-	var dir, settings, backup string
+	var dir, settings string
 	var empty bool
 	cmd := &cobra.Command{
 		Use:   "restore (FILE | --empty) (--dir D | --config FILE)",
@@ -25,27 +27,21 @@ the next ranking announces the restore. --empty accepts the loss of everything.
 
 Restore every hub of a cluster, or none. One hub that lost its disk needs no
 backup: start it, and it catches up with the others.`,
-		Example: "  crest restore marisol.backup --dir marisol\n  crest restore marisol.backup --config h0.json   # on each hub's machine",
+		Example: "  crest restore marisol.backup --dir marisol\n  sudo crest restore marisol.backup --config " + installedHub + "   # on each hub's machine",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if empty == (len(args) == 1) {
 				return errors.New("give the file that `crest backup` wrote, or --empty if there is none")
-			} else if !empty {
-				backup = args[0]
 			}
-			hubs, err := hubSettings(dir, settings)
-			if err != nil {
-				return err
+			var backup *os.File
+			if !empty {
+				var err error
+				if backup, err = os.Open(args[0]); err != nil {
+					return err
+				}
+				defer backup.Close()
 			}
-			setAside, err := hub.Restore(hubs, backup, time.Now())
-			for i, path := range setAside {
-				fmt.Fprintf(cmd.OutOrStdout(), "Restored %s. What it held is in %s.\n", hubs[i].ID, path)
-			}
-			if err == nil {
-				fmt.Fprintln(cmd.OutOrStdout(), "Start the hubs once all are restored, and make any later rulings again.\n"+
-					"Revoked tokens stay revoked. If that leaves no admin, `crest reissue` makes a new token.")
-			}
-			return err
+			return restore(cmd.OutOrStdout(), backup, dir, settings)
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "folder of a cluster on this machine, all of whose hubs are restored")
@@ -56,29 +52,63 @@ backup: start it, and it catches up with the others.`,
 	root.AddCommand(cmd)
 }
 
-// hubSettings reads one hub's settings file, or else those of the cluster in dir.
-func hubSettings(dir, path string) (hubs []*config.Hub, _ error) {
-	nodes := []cluster.Node{{Config: path}}
-	if dir != "" {
-		c, err := cluster.Load(dir)
-		if err == nil {
-			err = c.RequireLocal()
-		}
-		if err != nil {
-			return nil, err
-		}
-		nodes = c.Hubs
+func restore(out io.Writer, backup *os.File, dir, settings string) error {
+	paths, err := hubFiles(dir, settings)
+	if err != nil {
+		return err
 	}
-	for _, node := range nodes {
-		file, err := check.Start(node.Config, config.HubKind)
-		if err != nil {
-			return nil, err
-		}
-		cfg, err := file.Hub()
-		if err != nil {
-			return nil, err
-		}
-		hubs = append(hubs, cfg)
+	first, err := readHub(config.Open(paths[0]))
+	if err != nil {
+		return err
 	}
-	return hubs, nil
+	neverRan := settings != "" && isAbsent(first.Witness) && isAbsent(first.Dir)
+	if neverRan {
+		if err := requireNoOtherCopy(settings, first, installedHub); err != nil {
+			return err
+		}
+	}
+	if err := becomeOwnerOf(first.Witness, first.Dir, paths[0]); err != nil {
+		return err
+	}
+	hubs := make([]*config.Hub, len(paths))
+	for i, path := range paths {
+		if hubs[i], err = readHub(check.Start(path, config.HubKind)); err != nil {
+			return err
+		}
+	}
+	setAside, err := hub.Restore(hubs, backup, time.Now())
+	for i, path := range setAside {
+		if path == "" {
+			fmt.Fprintf(out, "Restored %s into %s, which was empty. This takes effect only if the hub is started with %s.\n", hubs[i].ID, hubs[i].Dir, paths[i])
+		} else {
+			fmt.Fprintf(out, "Restored %s. What it held is in %s.\n", hubs[i].ID, path)
+		}
+	}
+	if err == nil {
+		fmt.Fprintln(out, "Start the hubs once all are restored, and make any later rulings again.\n"+
+			"Revoked tokens stay revoked. If that leaves no admin, `crest reissue` makes a new token.")
+	}
+	return err
+}
+
+// hubFiles returns one hub's settings file, or else those of the cluster in dir.
+func hubFiles(dir, path string) (paths []string, _ error) {
+	if dir == "" {
+		return []string{path}, nil
+	}
+	c, err := cluster.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range c.Hubs {
+		paths = append(paths, node.Config)
+	}
+	return paths, c.RequireLocal()
+}
+
+func readHub(file *config.File, err error) (*config.Hub, error) {
+	if err != nil {
+		return nil, err
+	}
+	return file.Hub()
 }

@@ -48,8 +48,10 @@ type clock struct {
 	// set is false until a majority of the hubs have been heard. Until the clock is
 	// settled too, it rests on a doubtful wall clock, and steps forward to a better one.
 	set, settled bool
-	current      reading
-	walls        map[string]reading // of the other hubs
+	// doubts keeps the clock from being set by the wall clocks, until the cloudlets have been asked.
+	doubts  bool
+	current reading
+	walls   map[string]reading // of the other hubs
 	// slowUntil is when an accepted correction backward has been made up.
 	slowUntil time.Time
 	warnings  rate.Sometimes
@@ -83,14 +85,14 @@ func (c *clock) advance() reading {
 	elapsed := at - c.current.Uptime
 	c.current = reading{c.current.by(at), at}
 	walls := c.heardWalls(at)
-	if len(walls) <= c.hubs/2 {
+	if len(walls) <= c.hubs/2 || c.doubts {
 		return c.current
 	}
 	if !c.settled {
 		c.start(walls)
 		return c.current
 	}
-	gap := median(c.plausible(walls)).Sub(c.current.Time)
+	gap := c.agreed(c.plausible(walls)).Sub(c.current.Time)
 	if gap.Abs() <= maxDrift || gap < 0 && c.current.Time.Before(c.slowUntil) {
 		c.current.Time = c.current.Time.Add(min(max(gap, -elapsed/slewDivisor), elapsed/slewDivisor))
 	}
@@ -100,7 +102,7 @@ func (c *clock) advance() reading {
 // start takes the time from the wall clocks, unless a minority asks for a long step.
 func (c *clock) start(heard []time.Time) {
 	walls, allHeard := c.plausible(heard), len(heard) >= c.hubs
-	agreed := median(walls)
+	agreed := c.agreed(walls)
 	if !allHeard && len(walls) <= c.hubs/2 && agreed.Sub(c.current.Time) >= unconfirmedStep {
 		if !c.set {
 			c.warnings.Do(func() { slog.Warn(errClocksDiffer.Error(), "wall_clocks", heard) })
@@ -138,8 +140,30 @@ func (c *clock) isPlausible(t time.Time) bool {
 	return t.After(firstPlausible) && t.After(c.floor.Add(-absurd))
 }
 
-// median takes the earlier of the middle two, since a step forward cannot be taken back.
-func median(sorted []time.Time) time.Time { return sorted[(len(sorted)-1)/2] }
+// agreed returns the latest time that a majority of all hubs have reached, or else the earliest.
+// A hub that is not heard counts as behind, since a step forward cannot be taken back.
+func (c *clock) agreed(sorted []time.Time) time.Time { return sorted[max(len(sorted)-1-c.hubs/2, 0)] }
+
+func (c *clock) doubting() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.doubts
+}
+
+// proposedStep returns how far the wall clocks would move the clock on. It is known once most hubs are heard.
+func (c *clock) proposedStep() (step time.Duration, known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.advance()
+	walls := c.heardWalls(now.Uptime)
+	return max(c.agreed(c.plausible(walls)).Sub(now.Time), 0), len(walls) > c.hubs/2
+}
+
+func (c *clock) trustWalls() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.doubts = false
+}
 
 // notBefore steps the clock forward to a time that is known to have passed.
 func (c *clock) notBefore(t time.Time) {
@@ -148,11 +172,11 @@ func (c *clock) notBefore(t time.Time) {
 	c.raise(reading{t, c.uptime()})
 }
 
-// resume goes on from a reading that an earlier process took in this boot.
+// resume goes on from a reading that an earlier process took in this boot, or that the cloudlets kept.
 func (c *clock) resume(r reading) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.set, c.settled = true, true
+	c.set, c.settled, c.doubts = true, true, false
 	c.raise(r)
 }
 
@@ -175,7 +199,7 @@ func (c *clock) hear(hub string, theirs consensus.Clocks) {
 		return
 	}
 	c.raise(reading{theirs.Fleet, at})
-	c.set, c.settled = true, c.settled || theirs.Settled
+	c.set, c.settled, c.doubts = true, c.settled || theirs.Settled, false
 }
 
 // tell returns the clocks that other hubs hear.
@@ -206,7 +230,7 @@ func (c *clock) compare() comparison {
 	walls := c.heardWalls(now.Uptime)
 	return comparison{
 		reading: now, settled: c.settled, slowing: now.Time.Before(c.slowUntil),
-		own: c.wall().Sub(now.Time), agreed: median(walls).Sub(now.Time), known: c.set && len(walls) > c.hubs/2,
+		own: c.wall().Sub(now.Time), agreed: c.agreed(walls).Sub(now.Time), known: c.set && len(walls) > c.hubs/2,
 	}
 }
 
@@ -219,6 +243,8 @@ func (c *clock) unset() error {
 		return nil
 	case len(c.walls)+1 <= c.hubs/2:
 		return errors.New("the fleet's clock is not set until most hubs have been heard; start the others")
+	case c.doubts:
+		return errors.New("the fleet's clock is not set after a boot until a hub leads and a cloudlet has called it; check the other hubs and the uplink")
 	}
 	return errClocksDiffer
 }

@@ -18,7 +18,7 @@ func admitted(fleet []ledger.Member, latest *ranking.Ranking) (keyed []config.En
 			continue
 		}
 		// A retired cloudlet keeps its link until its last epoch has been published.
-		gone := m.Retired != nil && latest != nil && latest.Epoch >= m.LastTerm().Until
+		gone := latest != nil && m.RetiredBy(latest.Epoch)
 		if keyed = append(keyed, m.Enrolled); m.Revoked || gone {
 			shutOut = append(shutOut, m.ID)
 		}

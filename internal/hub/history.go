@@ -91,8 +91,9 @@ func (h *history) update() {
 
 // unheard counts the cloudlets that could call, and those of them that have not.
 func (h *history) unheard() (silent, all int) {
+	running := h.ledger.FirstRules().Settings.EpochOf(h.now())
 	for _, m := range h.ledger.Fleet() {
-		if m.PublicKey == "" || m.Revoked || m.Retired != nil {
+		if m.PublicKey == "" || m.Revoked || m.RetiredBy(running) {
 			continue
 		}
 		if _, ok := h.heard.Load(m.ID); !ok {

@@ -54,10 +54,11 @@ type hub struct {
 	owed atomic.Uint64
 	// certificate is nil at a hub that serves plain HTTP.
 	certificate *tls.Certificate
-	// node, port and reach are nil at a lone hub.
-	reach *reach
-	node  *consensus.Node
-	port  *link.Port
+	// network, node, port and reach are nil at a lone hub.
+	network *peers.Network
+	reach   *reach
+	node    *consensus.Node
+	port    *link.Port
 	// sharedTCP is set if cloudlets whose UDP is blocked call on the API's port.
 	sharedTCP *link.SharedTCP
 	// links is nil while the hub does not lead.
@@ -86,6 +87,9 @@ func Run(ctx context.Context, cfg *config.Hub) (err error) {
 	}
 	defer func() { err = errors.Join(err, h.witness.Close()) }()
 
+	if err := h.setAsideIfReplaced(); err != nil {
+		return err
+	}
 	if h.ledger, err = ledger.Open(cfg.Dir, first); err != nil {
 		return err
 	}
@@ -112,6 +116,8 @@ func Run(ctx context.Context, cfg *config.Hub) (err error) {
 	h.asker = newAsker(h.ledger)
 	machine := machineclock.Local()
 	h.clock = newClock(len(cfg.Hubs), h.passed(), machine.Uptime)
+	// One of several hubs may lack a history that the others have, so it leaves the question to the leader.
+	h.clock.doubts = h.hasHistory() || len(cfg.Hubs) > 0
 	h.watch = newClockWatch(h.clock, h.ledger, cfg.Witness, machine.Boot)
 	slog.Info("hub started", "id", cfg.ID, "cluster", h.cluster, "http", cfg.HTTP, "link", cfg.Link, "tls", cfg.TLS != nil)
 	if len(cfg.Hubs) == 0 {
@@ -134,7 +140,7 @@ func (h *hub) runAlone(ctx context.Context) error {
 		return err
 	}
 	// This comes before the API, where a ruling would make the ledger look whole.
-	if err := h.takeStock(); err != nil {
+	if err := h.takeStock(ctx); err != nil {
 		return err
 	}
 	return h.serve(ctx, nil, h.lead)
@@ -157,6 +163,8 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, h.port.Close()) }()
+	h.network = network
+	h.shareTrace(network)
 	h.gallery.Share(network)
 	h.node = consensus.New(consensus.Options{
 		Dir: h.cfg.Dir, Network: network, Ledger: h.ledger, Witness: h.witness, OnClocks: h.clock.hear, Clocks: h.clock.tell,
@@ -171,7 +179,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func(context.Context) error) error {
 	options := api.Options{
 		Ledger: h.ledger, Gallery: h.gallery, Tokens: access.NewKeyring(h.cfg.Token, h.ledger), Admin: h.admin(),
-		Now: h.clock.now, Unready: h.clock.unset, HubState: hubState, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
+		Now: h.clock.now, Withheld: h.withheld, Unready: h.unready(time.Now()), HubState: hubState, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
 		Cluster: func() api.Identity { return api.Identity{ID: h.cluster, Drill: h.cfg.Drill} }, Clock: h.watch.state, AcceptClock: h.watch.accept,
 		Hub: h.cfg.ID, HubURLs: map[string]string{}, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ask: h.asker.ask,
 		Calls: h.calls, Inquire: newInquirer(h).page,
@@ -190,8 +198,9 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return work(ctx) })
 	group.Go(func() error { return h.watch.run(ctx) })
+	group.Go(func() error { return h.keepTrace(ctx) })
 	group.Go(func() error { return h.calls.Follow(ctx) })
-	group.Go(func() error { return serve.On(ctx, listener, h.certificate, h.withhold(api.New(options))) })
+	group.Go(func() error { return serve.On(ctx, listener, h.certificate, api.New(options)) })
 	return group.Wait()
 }
 
@@ -205,6 +214,8 @@ func (h *hub) admin() api.Admin {
 	}
 	return a
 }
+
+func (h *hub) hasHistory() bool { return h.passed().After(firstPlausible) }
 
 // passed returns the latest time that the fleet's clock is known to have reached.
 func (h *hub) passed() time.Time {

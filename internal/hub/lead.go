@@ -19,12 +19,17 @@ import (
 // lead takes the cloudlets' links and publishes, until ctx ends or the other
 // hubs stop following. It starts from the ledger alone.
 func (h *hub) lead(ctx context.Context) error {
+	if h.clock.doubting() {
+		if err := h.checkWallClocks(ctx); err != nil {
+			return err
+		}
+	}
 	for h.clock.tell().Fleet.IsZero() {
 		if !sleep.For(ctx, 10*time.Millisecond) {
 			return nil
 		}
 	}
-	err := h.takeStock()
+	err := h.takeStock(ctx)
 	for err == nil && ctx.Err() == nil {
 		if h.ledger.Integrity() == ledger.Lost {
 			slog.Error(errLost.Error())
@@ -46,8 +51,8 @@ func (h *hub) lead(ctx context.Context) error {
 }
 
 // takeStock readies the ledger for this hub's steps.
-func (h *hub) takeStock() error {
-	if err := h.reincarnateIfBehind(); err != nil {
+func (h *hub) takeStock(ctx context.Context) error {
+	if err := h.reincarnateIfBehind(ctx); err != nil {
 		return err
 	}
 	if err := h.ledger.Claim(h.cluster); err != nil {
@@ -67,17 +72,19 @@ func (h *hub) takeStock() error {
 }
 
 // reincarnateIfBehind deals with a ledger that no other hub can bring up to its witness.
-func (h *hub) reincarnateIfBehind() error {
+func (h *hub) reincarnateIfBehind(ctx context.Context) error {
 	reached := h.witness.Record().Reach
 	if h.ledger.Reach().Covers(reached) {
 		return nil
 	}
-	slog.Warn("the ledger is empty or older than it was, so a new incarnation begins; make any lost rulings, tokens and enrolments again",
+	slog.Warn("the ledger is empty or older than it was, so a new incarnation begins; make any lost rulings, rules and tokens again",
 		"after_epoch", reached.Epoch, "after_event", reached.LastID)
-	return h.ledger.Reincarnate(reached, h.clock.now())
+	// Revisions are numbered from this time, which must not be too early, and the clock may not be set yet.
+	step, _ := h.clock.proposedStep()
+	return h.ledger.Resume(reached, h.newestTrace(ctx), h.clock.now().Add(step))
 }
 
-func (h *hub) rank(ctx context.Context) (err error) {
+func (h *hub) linkOptions() link.HubOptions {
 	// A lone hub keeps its budgets with the witness, so that losing its disk does not refill them.
 	options := link.HubOptions{
 		Addr: h.cfg.Link, KeyFile: h.cfg.Key, Dir: h.cfg.Witness, Epoch: h.ledger.FirstRules().Settings.Epoch(),
@@ -87,7 +94,11 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		options.Dir, options.Leadership, options.Port = h.cfg.Dir, h.node, h.port
 	}
 	options.Cloudlets, options.Revoked = admitted(h.ledger.Fleet(), h.ledger.Latest())
-	listener, err := link.Listen(options)
+	return options
+}
+
+func (h *hub) rank(ctx context.Context) (err error) {
+	listener, err := link.Listen(h.linkOptions())
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"crest/internal/hub/access"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
+	"crest/internal/photo"
 )
 
 // A memo is the part of a ledger's Reach that cloudlets keep. It holds nobody's name.
@@ -19,8 +20,14 @@ import (
 //	8 bytes  the start of the SHA-256 of the format and the lists
 //	8 bytes  progress
 //	1 byte   memoFormat
-//	lists    revoked keys, the hashes of revoked tokens, and cloudlets enrolled since init
-const memoFormat = 1
+//	lists    revoked keys, the hashes of revoked tokens, cloudlets known by ID alone,
+//	         enrolled cloudlets with their terms, and the latest hidden photos
+//
+// Format 1 lacks the last two lists.
+const memoFormat = 2
+
+// memoHidings bounds the hidden photos in a memo, which must fit the smallest budget for the sake of its revocations.
+const memoHidings = 24
 
 // recalledBy stands for the author of a revocation that only the cloudlets remembered.
 const recalledBy = "the cloudlets' memory"
@@ -37,10 +44,18 @@ func encodeMemo(r ledger.Reach) []byte {
 		hash, _ := hex.DecodeString(t.Hash) // access.Hash wrote it
 		w.Bytes(hash)
 	}
-	w.Len(len(r.Enrolled))
-	for _, id := range r.Enrolled {
+	enrolled := slices.DeleteFunc(slices.Clone(r.Members), func(m ledger.KnownMember) bool { return m.Enrolment == nil })
+	inFull := map[string]bool{}
+	for _, m := range enrolled {
+		inFull[m.ID] = true
+	}
+	byID := slices.DeleteFunc(slices.Clone(r.Enrolled), func(id string) bool { return inFull[id] })
+	w.Len(len(byID))
+	for _, id := range byID {
 		w.Text(id)
 	}
+	writeMembers(&w, enrolled)
+	writeHidings(&w, r)
 	sum := sha256.Sum256(w)
 	return slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(r.Born)), sum[:8], binary.BigEndian.AppendUint64(nil, progress(r)), w)
 }
@@ -69,7 +84,8 @@ func (h head) saysAs(other head) bool { return h.born == other.born && h.digest 
 func decodeMemo(memo []byte, now time.Time) (ledger.Reach, error) {
 	reach := ledger.Reach{Born: headOf(memo).born}
 	r := wire.NewReader(memo[min(len(memo), link.MemoHeadSize):])
-	if r.Byte() != memoFormat {
+	format := r.Byte()
+	if format < 1 || format > memoFormat {
 		return reach, wire.ErrMalformed
 	}
 	for range r.Len() {
@@ -83,5 +99,76 @@ func decodeMemo(memo []byte, now time.Time) (ledger.Reach, error) {
 	for range r.Len() {
 		reach.Enrolled = append(reach.Enrolled, r.Text())
 	}
+	if format > 1 {
+		readMembers(r, &reach, now)
+		readHidings(r, &reach)
+	}
 	return reach, r.End()
+}
+
+func writeMembers(w *wire.Writer, members []ledger.KnownMember) {
+	w.Len(len(members))
+	for _, m := range members {
+		w.Text(m.ID)
+		w.Int(m.Version)
+		w.Len(len(m.Terms))
+		for _, t := range m.Terms {
+			w.Int(t.From)
+			w.Int(t.Until)
+		}
+	}
+}
+
+func readMembers(r *wire.Reader, reach *ledger.Reach, now time.Time) {
+	for range r.Len() {
+		var m ledger.KnownMember
+		m.ID, m.Version, m.Enrolment = r.Text(), r.Int(), &access.Act{By: recalledBy, At: now}
+		for range r.Len() {
+			m.Terms = append(m.Terms, ledger.Term{From: r.Int(), Until: r.Int()})
+		}
+		if len(m.Terms) == 0 {
+			r.Fail()
+			return
+		}
+		if m.LastTerm().Until != 0 {
+			m.Retired = m.Enrolment
+		}
+		*reach = reach.Join(ledger.Reach{Members: []ledger.KnownMember{m}, Enrolled: []string{m.ID}})
+	}
+}
+
+func writeHidings(w *wire.Writer, r ledger.Reach) {
+	looks := map[string]uint64{}
+	for _, shot := range r.HiddenShots {
+		looks[shot.ID.String()] = shot.Look
+	}
+	latest := r.Hidings[max(len(r.Hidings)-memoHidings, 0):]
+	w.Len(len(latest))
+	for _, h := range latest {
+		w.Text(h.Photo)
+		w.Int(h.At.UnixNano())
+		look, known := looks[h.Photo]
+		if w.Bool(known); known {
+			w.Fixed64(look)
+		}
+	}
+}
+
+func readHidings(r *wire.Reader, reach *ledger.Reach) {
+	count := r.Len()
+	if count > memoHidings {
+		r.Fail()
+		return
+	}
+	for range count {
+		h := ledger.Hiding{Photo: r.Text(), Hidden: true, By: recalledBy, At: time.Unix(0, r.Int()).UTC()}
+		reach.Hidings = append(reach.Hidings, h)
+		if !r.Bool() {
+			continue
+		}
+		shot := photo.Shot{Look: r.Fixed64()}
+		if shot.ID.UnmarshalText([]byte(h.Photo)) == nil && shot.ID.String() == h.Photo {
+			reach.HiddenShots = append(reach.HiddenShots, shot)
+		}
+	}
 }

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"crest/internal/base/durable"
@@ -19,10 +21,10 @@ import (
 	"crest/internal/model/rules"
 )
 
-// Restore makes stopped hubs start again from a backup, or from nothing if
-// backup is "". What their folders held is moved aside, to the paths returned.
-// It changes nothing unless all are stopped and the backup is sound.
-func Restore(hubs []*config.Hub, backup string, now time.Time) (setAside []string, _ error) {
+// Restore makes stopped hubs start again from a backup, or from nothing if backup is nil. What their
+// folders held is moved aside, to the paths returned, which are "" for those that held nothing.
+// It changes nothing unless all are stopped, the backup is sound, and each has room for it.
+func Restore(hubs []*config.Hub, backup *os.File, now time.Time) (setAside []string, _ error) {
 	first, err := rules.Load(hubs[0].Rules)
 	if err != nil {
 		return nil, err
@@ -31,48 +33,93 @@ func Restore(hubs []*config.Hub, backup string, now time.Time) (setAside []strin
 	if err != nil {
 		return nil, err
 	}
-	var kept ledger.Reach
-	var source *os.File // stays open, since it may lie in a folder that is moved aside
-	if backup != "" {
-		if source, err = os.Open(backup); err != nil {
-			return nil, err
-		}
-		defer source.Close()
-		if kept, err = h.checkBackup(source, first); err != nil {
-			return nil, fmt.Errorf("%s: %w", backup, err)
-		}
-	}
 	witnesses := make([]*witness.Witness, len(hubs))
 	for i, cfg := range hubs {
 		if witnesses[i], err = witness.Open(cfg.Witness); err != nil {
 			return nil, err
 		}
 		defer witnesses[i].Close()
-		if forgot(witnesses[i].Record().Reach, kept) && now.Before(firstPlausible) {
+		staging := filepath.Join(cfg.Dir, stagingDir)
+		if err := errors.Join(os.RemoveAll(staging), os.MkdirAll(staging, 0o700)); err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(staging)
+	}
+	var kept ledger.Reach
+	if backup != nil {
+		if kept, err = h.stage(hubs, backup, first); err != nil {
+			return nil, err
+		}
+	}
+	for _, w := range witnesses {
+		if forgot(w.Record().Reach, kept) && now.Before(firstPlausible) {
 			return nil, fmt.Errorf("the wall clock reads %v, and new IDs must follow from the time; set it first", now.UTC())
 		}
 	}
 	for i, cfg := range hubs {
-		reached := witnesses[i].Record().Reach
+		reached, leastTerm := witnesses[i].Record().Reach, uint64(0)
 		if forgot(reached, kept) {
-			reached = reached.Join(reachBy(now, first.Settings))
+			// No cluster holds an election every second.
+			reached, leastTerm = reached.Join(reachBy(now, first.Settings)), uint64(now.Unix())
 		}
+		reached = reached.Join(h.reachIn(cfg.Dir))
 		// The restore counts as a fact that the backup lacks, so that it is announced even if nothing else is lost.
 		reached.Facts = max(reached.Facts, kept.Facts) + 1
-		if err := witnesses[i].NoteReach(reached); err != nil {
+		if err := witnesses[i].Restore(reached, leastTerm); err != nil {
 			return setAside, err
 		}
-		aside := filepath.Join(cfg.Dir, "replaced-"+now.UTC().Format("20060102T150405.000"))
-		if err := errors.Join(moveContents(cfg.Dir, aside), witnesses[i].ForgetPromises()); err != nil {
+		aside, err := replaceContents(cfg.Dir, now)
+		if err != nil {
 			return setAside, err
 		}
-		if setAside = append(setAside, aside); backup != "" {
-			if err := copyFile(source, filepath.Join(cfg.Dir, consensus.BackupFile)); err != nil {
-				return setAside, err
-			}
-		}
+		setAside = append(setAside, aside)
 	}
 	return setAside, nil
+}
+
+// stagingDir, in a hub's folder, holds what a restore is about to put there.
+const stagingDir = "restoring"
+
+// stage gives each hub a copy of the backup in its stagingDir, and returns how far that reaches.
+func (h *hub) stage(hubs []*config.Hub, backup *os.File, first *rules.Rules) (ledger.Reach, error) {
+	reach, err := h.checkBackup(io.NewSectionReader(backup, 0, math.MaxInt64), first)
+	if err != nil {
+		return reach, fmt.Errorf("%s: %w", backup.Name(), err)
+	}
+	for _, cfg := range hubs {
+		if err := copyFile(backup, filepath.Join(cfg.Dir, stagingDir, consensus.BackupFile)); err != nil {
+			return reach, fmt.Errorf("nothing was restored, since hub %s cannot take the backup: %w", cfg.ID, err)
+		}
+	}
+	return reach, nil
+}
+
+// reachIn returns the reach of the ledger in a folder, if it is this cluster's and can still be read.
+// It knows more than a witness that was lost, or that an earlier release wrote.
+func (h *hub) reachIn(dir string) ledger.Reach {
+	present, err := ledger.OpenReadOnly(dir)
+	if err != nil {
+		return ledger.Reach{}
+	}
+	defer present.Close()
+	if present.CheckCluster(h.cluster, h.cfg.Cloudlets) != nil {
+		return ledger.Reach{}
+	}
+	return present.Reach()
+}
+
+// setAsideIfReplaced empties a folder that was put back from before a restore, so that the hub catches up.
+func (h *hub) setAsideIfReplaced() error {
+	if len(h.cfg.Hubs) == 0 {
+		return nil
+	}
+	replaced, err := consensus.PredatesRestore(h.cfg.Dir, h.witness)
+	if err != nil || !replaced {
+		return err
+	}
+	aside, err := replaceContents(h.cfg.Dir, time.Now())
+	slog.Warn("this hub's folder is from before the cluster was restored, so it is set aside", "to", aside)
+	return err
 }
 
 // forgot reports whether a witness is new, or younger than the history in a backup.
@@ -89,10 +136,7 @@ func reachBy(now time.Time, s rules.Settings) ledger.Reach {
 
 // checkBackup loads a backup into a scratch ledger, as the hub would, and returns how far it reaches.
 func (h *hub) checkBackup(backup io.Reader, first *rules.Rules) (reach ledger.Reach, _ error) {
-	dir, err := os.MkdirTemp("", "crest-restore-")
-	if err != nil {
-		return reach, err
-	}
+	dir := filepath.Join(h.cfg.Dir, stagingDir, "trial")
 	defer os.RemoveAll(dir)
 	hubLedger, err := ledger.Open(dir, first)
 	if err != nil {
@@ -128,18 +172,40 @@ func (h *hub) loadBackup() error {
 	return os.Remove(path)
 }
 
-// moveContents leaves dir itself in place, since it may be a mount point.
-func moveContents(dir, into string) error {
-	if err := os.MkdirAll(into, 0o700); err != nil {
-		return err
-	}
+// replaceContents moves what dir holds aside, and returns where, or "" if it held nothing. A staged backup
+// takes its place. dir itself stays, since it may be a mount point. Raft's folder goes last: if this
+// is cut short, that still shows the rest to be from before the restore.
+func replaceContents(dir string, now time.Time) (aside string, _ error) {
 	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return "", err
+	}
+	var names []string
 	for _, entry := range entries {
-		if path := filepath.Join(dir, entry.Name()); path != into {
-			err = errors.Join(err, os.Rename(path, filepath.Join(into, entry.Name())))
+		switch name := entry.Name(); name {
+		case stagingDir, "lost+found":
+		case consensus.RaftDir:
+			names = append(names, name)
+		default:
+			names = slices.Insert(names, 0, name)
 		}
 	}
-	return err
+	if len(names) > 0 {
+		aside = filepath.Join(dir, "replaced-"+now.UTC().Format("20060102T150405.000"))
+		if err := os.Mkdir(aside, 0o700); err != nil {
+			return "", err
+		}
+	}
+	for _, name := range names {
+		if err := os.Rename(filepath.Join(dir, name), filepath.Join(aside, name)); err != nil {
+			return aside, err
+		}
+	}
+	err = os.Rename(filepath.Join(dir, stagingDir, consensus.BackupFile), filepath.Join(dir, consensus.BackupFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return aside, err
+	}
+	return aside, durable.Sync(dir)
 }
 
 func copyFile(from *os.File, to string) error {

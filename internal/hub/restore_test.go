@@ -24,7 +24,7 @@ func TestABackupInsideTheHubsFolderIsRestored(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	must(Restore([]*config.Hub{cfg}, backup, lt.During(lt.Epoch+1)))
+	must(Restore([]*config.Hub{cfg}, must(os.Open(backup)), lt.During(lt.Epoch+1)))
 	h := &hub{cfg: cfg, ledger: lt.Open(t, cfg.Dir)}
 	if err := h.loadBackup(); err != nil || h.ledger.Latest() == nil || h.ledger.Latest().Epoch != lt.Epoch {
 		t.Errorf("the hub starts with %+v (%v)", h.ledger.Latest(), err)

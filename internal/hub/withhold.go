@@ -4,20 +4,21 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net/http"
-	"strings"
 	"time"
 
-	"crest/internal/base/serve"
 	"crest/internal/base/sleep"
 	"crest/internal/hub/ledger"
 )
 
+// RankingPatience is how long after an epoch's end its ranking is overdue.
+const RankingPatience = 30 * time.Second
+
 var (
 	errUnconfirmed = errors.New("this hub is new or restored, and serves nothing until the cloudlets have said what they remember of the cluster; " +
-		"start them and any other hubs, and try again in a minute")
-	errBehind = errors.New("this hub is restored, or has lost part of its disk, and answers only once a leader has caught it up; ask another hub")
-	errLost   = errors.New("the cloudlets remember a history that this hub has lost, so it serves nothing; stop every hub, and run " +
+		"start them and any other hubs, and try again in a minute. To go on without any, stop every hub and run `crest restore`")
+	errBehind  = errors.New("this hub is restored, or has lost part of its disk, and answers only once a leader has caught it up; ask another hub")
+	errOverdue = errors.New("the next ranking is overdue; read the leading hub's log")
+	errLost    = errors.New("the cloudlets remember a history that this hub has lost, so it serves nothing; stop every hub, and run " +
 		"`crest restore FILE` with a backup, or `crest restore --empty` to accept the loss")
 )
 
@@ -31,30 +32,34 @@ func (h *hub) withheld() error {
 	return map[ledger.Integrity]error{ledger.Unconfirmed: errUnconfirmed, ledger.Lost: errLost}[h.ledger.Integrity()]
 }
 
-// withhold comes before the check of the token, which may be one that was revoked.
-func (h *hub) withhold(api http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		path, err := r.URL.Path, h.withheld()
-		if err == nil || r.Method == http.MethodOptions || !strings.HasPrefix(path, "/v1/") && path != "/metrics" && path != "/readyz" {
-			api.ServeHTTP(w, r)
-			return
+// unready returns a function that says why a hub which started then cannot do its job, or nil.
+func (h *hub) unready(started time.Time) func() error {
+	return func() error {
+		if err := h.clock.unset(); err != nil {
+			return err
 		}
-		w.Header().Set("Access-Control-Allow-Origin", "*")
-		w.Header().Set("Retry-After", "1")
-		serve.JSON(w, http.StatusServiceUnavailable, map[string]string{"error": err.Error()})
-	})
+		latest, patience := h.ledger.Latest(), h.ledger.FirstRules().Settings.Epoch()+RankingPatience
+		if latest != nil && min(h.clock.now().Sub(latest.EndsAt), time.Since(started)) > patience {
+			return errOverdue
+		}
+		return nil
+	}
 }
 
-// confirm gives the cloudlets time to say what they remember, if nothing else vouches
-// for the ledger. That is long enough for any that is in reach to notice the hub and call.
+// callingTime is long enough for any cloudlet that is in reach to notice the hub and call.
+func (h *hub) callingTime() time.Duration {
+	return min(h.ledger.FirstRules().Settings.Epoch()+4*time.Second, time.Minute)
+}
+
+// confirm gives the cloudlets time to say what they remember, if nothing else vouches for the ledger.
 func (h *hub) confirm(ctx context.Context, remembered *history) error {
 	if h.ledger.Integrity() != ledger.Unconfirmed {
 		return nil
 	}
 	slog.Info(errUnconfirmed.Error())
-	deadline := time.Now().Add(min(h.ledger.FirstRules().Settings.Epoch()+4*time.Second, time.Minute))
-	// Across machines, silence may mean that no cloudlet has been installed yet.
-	needsOne := h.cfg.OneMachine && h.ledger.Reach().Guessed == 0
+	deadline := time.Now().Add(h.callingTime())
+	// A new hub looks like one whose machine was replaced, and whose first token may have been revoked.
+	needsOne := h.ledger.Reach().Guessed == 0
 	for sleep.For(ctx, 20*time.Millisecond) {
 		silent, all := remembered.unheard()
 		if silent == 0 || time.Now().After(deadline) && len(remembered.recalled) == 0 && (silent < all || !needsOne) {

@@ -42,6 +42,7 @@ type cloudletEnd struct {
 
 	askAt    time.Time // when to read the clock next
 	taken    int
+	told     bool // the hub has given its time on this Conn
 	best     clockSample
 	unsealed bool // a keep-alive has gone, which the hub may ask to have proved
 	// doubted says that an answer is overdue, and unknown that the hub has lost the session.
@@ -67,7 +68,7 @@ func newCloudletEnd(d *Dialer, hubKey ed25519.PublicKey, known clockSample) *clo
 func nextRenewal() time.Time { return time.Now().Add(renewAfter + rand.N(renewAfter)) }
 
 func (e *cloudletEnd) heard(_ *Conn, now time.Time, p *lane.Packet, roundTrip time.Duration, _ route) {
-	e.unknown = false
+	e.unknown, e.told = false, e.told || !p.Clock.IsZero()
 	if !p.Clock.IsZero() && roundTrip > 0 {
 		e.consider(clockSample{p.Clock, now.Add(-roundTrip / 2), roundTrip})
 	}
@@ -140,7 +141,15 @@ func (e *cloudletEnd) renew(c *Conn, welcome []byte) error {
 	return err
 }
 
-func (e *cloudletEnd) clock() time.Time { return time.Time{} }
+// clock tells a hub that has given no time the one that the cloudlet has kept, in each packet that has no data.
+func (e *cloudletEnd) clock(p *lane.Packet, _ bool) time.Time {
+	if !e.told && p.Piece == nil && e.dialer.now != nil {
+		if kept, known := e.dialer.now(); known {
+			return kept
+		}
+	}
+	return time.Time{}
+}
 
 // frame names the whole session whenever the hub may not have it, so that the hub can say so.
 func (e *cloudletEnd) frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte) datagram {

@@ -72,8 +72,8 @@ type end interface {
 	alive(c *Conn, from route)
 	// renew takes a message of the control lane.
 	renew(c *Conn, msg []byte) error
-	// clock returns the time for a packet that answers an Ask, or zero.
-	clock() time.Time
+	// clock returns the time for a packet of the ranking lane, which may answer an Ask, or zero.
+	clock(p *lane.Packet, answers bool) time.Time
 	// frame returns the datagram for a sealed packet, which is at most extra bytes longer than one of kindSealed.
 	frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte) datagram
 	extra(c *Conn) int

@@ -43,6 +43,8 @@ type CloudletOptions struct {
 	// OnClock is told that the hub's clock read hubTime at the local instant at,
 	// give or take half of roundTrip. Calls never overlap.
 	OnClock func(hubTime, at time.Time, roundTrip time.Duration)
+	// Now, if set, gives the hub's time as the cloudlet has kept it, for a hub that has lost it. It must not block.
+	Now func() (_ time.Time, known bool)
 }
 
 // Dialer is a cloudlet's end of its link. It has one Conn at a time.
@@ -62,6 +64,7 @@ type Dialer struct {
 	stop     context.CancelCauseFunc
 	close    func() error
 
+	now     func() (time.Time, bool)
 	clockMu sync.Mutex
 	onClock func(hubTime, at time.Time, roundTrip time.Duration)
 
@@ -80,7 +83,7 @@ type Dialer struct {
 // NewDialer prepares a link, and sends nothing to a hub yet.
 func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
 	d := &Dialer{
-		line: line{uplink: o.Uplink, epoch: o.Epoch}, memo: o.MemoFile, onClock: o.OnClock,
+		line: line{uplink: o.Uplink, epoch: o.Epoch}, memo: o.MemoFile, onClock: o.OnClock, now: o.Now,
 		tryTCP: o.OpenSocket == nil && o.Uplink.BudgetBytes >= leastTCPBudget,
 		wake:   make(chan struct{}, 1), linked: make(chan struct{}, 1),
 	}

@@ -26,7 +26,13 @@ type hubEnd struct {
 	copies  int
 }
 
-func (e *hubEnd) heard(c *Conn, _ time.Time, _ *lane.Packet, _ time.Duration, from route) {
+func (e *hubEnd) heard(c *Conn, _ time.Time, p *lane.Packet, _ time.Duration, from route) {
+	if tell := e.member.hub.onClock; tell != nil {
+		tell(e.member.id, p.Clock)
+		if p.Piece != nil { // Only a packet without data has room for the time.
+			c.lanes[rankingLane].Ask()
+		}
+	}
 	e.welcome, e.copies = nil, 0
 	e.member.noticeAt.Store(nil)
 	if from != c.route {
@@ -77,7 +83,12 @@ func (e *hubEnd) renew(c *Conn, hello []byte) error {
 	return c.lane(controlLane).Queue(welcome, false)
 }
 
-func (e *hubEnd) clock() time.Time { return e.member.hub.now() }
+func (e *hubEnd) clock(_ *lane.Packet, answers bool) time.Time {
+	if !answers {
+		return time.Time{}
+	}
+	return e.member.hub.now()
+}
 
 func (e *hubEnd) frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte) datagram {
 	if e.welcome != nil && (e.copies > 0 || p.Ask || l.Retrying()) {

@@ -39,6 +39,9 @@ type HubOptions struct {
 	Cloudlets    []config.Enrolled
 	// Now is the clock that cloudlets follow. It must not block.
 	Now func() time.Time
+	// OnClock, if set, is told of each packet's reading of that clock, which is zero in most. Cloudlets
+	// that have kept the time tell it for as long as Now gives zero. It must not block.
+	OnClock func(cloudlet string, theirs time.Time)
 	// Leadership is set where several hubs take turns. It then keeps the budgets, in place of Dir.
 	Leadership Leadership
 	// Revoked lists the cloudlets that get no reply, although they are enrolled.
@@ -48,6 +51,7 @@ type HubOptions struct {
 // Listener is the hub's end of all its links.
 type Listener struct {
 	now        func() time.Time
+	onClock    func(string, time.Time)
 	epoch      time.Duration
 	leadership Leadership
 	port       *Port
@@ -69,7 +73,7 @@ type Listener struct {
 // Listen starts taking calls from the enrolled cloudlets.
 func Listen(o HubOptions) (*Listener, error) {
 	l := &Listener{
-		now: o.Now, epoch: o.Epoch, leadership: o.Leadership, port: o.Port,
+		now: o.Now, onClock: o.OnClock, epoch: o.Epoch, leadership: o.Leadership, port: o.Port,
 		fleet:  fleet{byHint: map[keyHint]*member{}, byBrief: map[briefID][]*member{}, byID: map[string]*member{}},
 		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1),
 	}

@@ -135,8 +135,8 @@ func (c *Conn) emit(now time.Time, id laneID, withData bool) bool {
 	if p == nil {
 		return false
 	}
-	if p.Held = c.held; answers && id == rankingLane {
-		p.Clock = c.end.clock()
+	if p.Held = c.held; id == rankingLane {
+		p.Clock = c.end.clock(p, answers)
 	}
 	class := budget.Control
 	if p.Piece != nil {

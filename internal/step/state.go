@@ -37,6 +37,8 @@ type State struct {
 	// Plan is that of the latest epoch, and Ranked holds the latest ranking's scores.
 	Plan   Plan                  `json:"plan,omitzero"`
 	Ranked map[catalog.ID]uint64 `json:"ranked,omitempty"`
+	// RankedUntil gives each event that lost rankings showed the highest epoch in which one did.
+	RankedUntil map[catalog.ID]int64 `json:"ranked_until,omitempty"`
 
 	Counted Counted `json:"counted,omitzero"`
 

@@ -57,6 +57,8 @@ func TestDeployments(t *testing.T) {
 		}
 	}
 	run("settings for separate machines, of format 2", (*rig).upgradeRemote)
+	run("a replaced hub waits for a cloudlet", func(r *rig) { deploy(r, 1).replaceHubOutOfReach() })
+	run("a restore goes where the hub will read it", (*rig).restoreInstalled)
 	run("an edited lexicon is kept", (*rig).upgradeOwnWords)
 	run("one machine keeps what is enrolled", (*rig).enrolLocally)
 }

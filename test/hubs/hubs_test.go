@@ -49,12 +49,23 @@ func TestHubs(t *testing.T) {
 		{"another cluster's folders and backups are refused", 1, foreignState},
 		{"a lone hub ignores a jump of its wall clock", 1, clockJumps},
 		{"three hubs ignore a jump of all their wall clocks", 3, clockJumps},
+		{"a lone hub that boots a day ahead keeps the cloudlets' time", 1, bootAhead},
+		{"three hubs that boot a day ahead keep the cloudlets' time", 3, bootAhead},
+		{"a folder from before a restore is set aside", 3, rollbackAcrossRestore},
+		{"a hub put back from an image waits for all the others", 3, imageOfOneHub},
+		{"a restore notices a cloudlet that was rolled back", 1, restoreAndRolledBackCloudlet},
+		{"a cloudlet enrolled after the backup is listed though the witness is lost", 1, enrolledAfterBackup},
+		{"verify skips the steps of a retired cloudlet's lost reports", 1, lostAndRetired},
+		{"verify fails without a hub's ledger", 3, absentLedger},
 		{"a fleet that comes back late is waited for", 1, lateFleet},
 		{"verify reads only the folder that it is given", 1, movedFolder},
 		{"verify skips and names the steps of lost reports", 1, lostReports},
 	} {
 		scenarios.Go(func() { t.Run(s.name, func(t *testing.T) { s.run(start(t, program, s.hubs)) }) })
 	}
+	scenarios.Go(func() {
+		t.Run("a restore announces nothing as late that was shown", func(t *testing.T) { fadedBeforeRestore(start(t, program, 1, "--window", "8")) })
+	})
 	scenarios.Wait()
 }
 
@@ -215,10 +226,13 @@ func restoredBackup(r *rig) {
 	r.revive(all...)
 	for _, hub := range all {
 		events := r.await(hub, func(got *ranking.Ranking) bool { return got.Complete && len(got.Events) == 2 }).Events
-		if events[0].ID != kept.ID || r.number(events[1]) <= r.number(lost) {
+		if events[0].ID != kept.ID || events[1].ID != lost.ID {
 			r.Errorf("%s and %s became %+v", kept.ID, lost.ID, events)
 		}
 		r.checkAnnounced(hub, 0)
+	}
+	if next := r.report(0, "flooding at the school"); r.number(next) <= r.number(lost) {
+		r.Errorf("%s was given after %s", next.ID, lost.ID)
 	}
 	r.verify()
 }
@@ -233,6 +247,7 @@ func loneHubLosesDisk(r *rig) {
 		last := r.await(0, complete)
 		r.kill(0)
 		r.replaceDisk(0, disk)
+		r.must(os.RemoveAll(filepath.Join(witnessOf(r.layout.Hubs[0]), "trace"))) // which would give the events their IDs back
 		r.revive(0)
 		event := r.await(0, func(got *ranking.Ranking) bool { return got.Complete && len(got.Events) == 2 }).Events[1]
 		if r.number(event) <= r.number(newest) {

@@ -39,13 +39,13 @@ type rig struct {
 	seen map[[2]int64]string // by epoch and revision
 }
 
-func start(t *testing.T, program string, hubs int) *rig {
+func start(t *testing.T, program string, hubs int, flags ...string) *rig {
 	r := &rig{T: t, program: program, relays: map[[2]int]*relay{}, seen: map[[2]int64]string{}}
 	dir := t.TempDir()
 	fleet := filepath.Join(dir, "fleet.json")
 	r.must(os.WriteFile(fleet, []byte(`{"producers": [
 		{"id": "p0", "lat": 29.1, "lon": -90.5, "kbps": 2000}, {"id": "p1", "lat": 29.2, "lon": -90.5, "kbps": 2000}]}`), 0o600))
-	out, err := exec.Command(program, "init", "--dir", dir, "--fleet", fleet, "--epoch", "1s", "--window", "all", "--hubs", fmt.Sprint(hubs)).CombinedOutput()
+	out, err := exec.Command(program, append([]string{"init", "--dir", dir, "--fleet", fleet, "--epoch", "1s", "--window", "all", "--hubs", fmt.Sprint(hubs)}, flags...)...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
@@ -183,12 +183,10 @@ func (r *rig) await(hub int, wanted func(*ranking.Ranking) bool) (latest *rankin
 	return latest
 }
 
-// report has a dozen people report an event at a latitude of its own, and
-// returns the event once the hub ranks it.
-func (r *rig) report(hub int, text string, photos ...rehearsal.Photo) ranking.Event {
-	r.Helper()
+// send has a dozen people report an event at a latitude of its own.
+func (r *rig) send(text string, photos ...rehearsal.Photo) (lat float64) {
 	r.sent++
-	lat := 29 + float64(r.sent)/3
+	lat = 29 + float64(r.sent)/3
 	sender := rehearsal.NewSender(r.layout.Cloudlets, func(*rehearsal.Delivery) {})
 	for i := range 12 {
 		id := fmt.Sprint(r.sent, "-", i)
@@ -196,6 +194,13 @@ func (r *rig) report(hub int, text string, photos ...rehearsal.Photo) ranking.Ev
 			Report: report.Report{ID: id, Reporter: id, Text: text, Location: &report.Location{Lat: lat, Lon: -89.9265}}})
 	}
 	sender.Wait()
+	return lat
+}
+
+// report sends an event, and returns it once the hub ranks it.
+func (r *rig) report(hub int, text string, photos ...rehearsal.Photo) ranking.Event {
+	r.Helper()
+	lat := r.send(text, photos...)
 	isIt := func(e ranking.Event) bool {
 		return e.Location != nil && e.Location.Lat > lat-0.1 && e.Reporters == 12 && len(e.Photos) >= len(photos)
 	}

@@ -76,6 +76,8 @@ type Options struct {
 	Now func() time.Time
 	// HubState says how the hub stands among the others. A lone hub has none.
 	HubState func() HubState
+	// Withheld, if set, gives any reason why the hub must serve nothing.
+	Withheld func() error
 	// Unready, if set, gives any further reason why the hub cannot do its job.
 	Unready func() error
 	// Links gives the cloudlets' links by their IDs, and none at a hub that does not lead.
@@ -124,12 +126,12 @@ func New(o Options) http.Handler {
 	guarded.HandleFunc("/", noSuchPath)
 
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", allowOtherOrigins(s.requireToken(s.requireCaughtUp(guarded))))
-	mux.Handle("/metrics", s.requireToken(guarded))
+	mux.Handle("/v1/", allowOtherOrigins(s.withhold(s.requireToken(s.requireCaughtUp(guarded)))))
+	mux.Handle("/metrics", s.withhold(s.requireToken(guarded)))
 	mux.Handle("/healthz", methods{http.MethodGet: {handle: getHealth}})
-	mux.Handle("/readyz", methods{http.MethodGet: {handle: s.getReadiness}})
+	mux.Handle("/readyz", s.withhold(methods{http.MethodGet: {handle: s.getReadiness}}))
 	mux.Handle("/", board.Handler(slices.Sorted(maps.Values(o.HubURLs)), http.HandlerFunc(noSuchPath)))
-	return mux
+	return s.sayFreshness(mux)
 }
 
 func noSuchPath(w http.ResponseWriter, r *http.Request) {

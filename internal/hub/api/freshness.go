@@ -87,18 +87,41 @@ func writeCatchingUp(w http.ResponseWriter) {
 	writeError(w, errCatchingUp)
 }
 
-// requireCaughtUp says in every reply how fresh the hub is.
-func (s *server) requireCaughtUp(next http.Handler) http.Handler {
+func (s *server) withheld() error {
+	if s.Withheld == nil {
+		return nil
+	}
+	return s.Withheld()
+}
+
+// sayFreshness says in every reply how fresh the hub is.
+func (s *server) sayFreshness(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		now := s.hubState()
-		f := s.freshness(now)
-		h := w.Header()
+		f, h := s.freshness(s.hubState()), w.Header()
 		h.Set("Crest-Hub", f.Hub)
-		h.Set("Crest-Fresh", strconv.FormatBool(f.Fresh))
+		h.Set("Crest-Fresh", strconv.FormatBool(f.Fresh && s.withheld() == nil))
 		if f.BehindMs != nil {
 			h.Set("Crest-Behind-Ms", strconv.FormatInt(*f.BehindMs, 10))
 		}
-		if now.CatchingUp {
+		next.ServeHTTP(w, r)
+	})
+}
+
+// withhold comes before the check of the token, which may be one that was revoked.
+func (s *server) withhold(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := s.withheld(); err != nil {
+			w.Header().Set("Retry-After", "1")
+			writeError(w, fail(http.StatusServiceUnavailable, "%v", err))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (s *server) requireCaughtUp(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.hubState().CatchingUp {
 			writeCatchingUp(w)
 			return
 		}

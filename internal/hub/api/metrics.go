@@ -72,7 +72,7 @@ func (c collector) collectCalls(g gauges) {
 		queues[w.Producer] = w.Count
 	}
 	for _, member := range c.Ledger.Fleet() {
-		if member.Retired == nil {
+		if !c.hasLeft(member) {
 			queued(float64(queues[member.ID]), member.ID)
 		}
 	}

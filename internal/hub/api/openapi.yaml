@@ -683,6 +683,7 @@ components:
                     older_epoch: *integer
                     closed_cuts: {type: object, description: "By the seq of a resolve or mark-false, the last report saved before it.", additionalProperties: *integer}
               missing: *missing
+              remembered: {type: object, description: "With an incarnation, the events of lost steps that a witness remembered."}
               incarnation: {type: object, properties: {epoch: *integer, last_id: *integer, last_change: *integer, kept_epoch: *integer, kept_change: *integer}}
     Progress:
       type: object

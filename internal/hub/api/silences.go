@@ -27,7 +27,7 @@ func (s *server) getSilences(_ *http.Request) (any, error) {
 	limit := min(max(s.Ledger.FirstRules().Settings.Epoch(), shortestSilence), longestSilence)
 	silences, limits := []silence{}, []limited{}
 	for _, member := range s.Ledger.Fleet() {
-		if silent := links[member.ID].SilentFor; silent > limit && member.Retired == nil {
+		if silent := links[member.ID].SilentFor; silent > limit && !s.hasLeft(member) {
 			silences = append(silences, silence{member.ID, now.Add(-silent).Round(time.Second)})
 		}
 		if reports := links[member.ID].Limited; reports > 0 {

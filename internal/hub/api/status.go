@@ -138,7 +138,7 @@ func (s *server) cloudlets(latest *ranking.Ranking) []cloudletStatus {
 	list := make([]cloudletStatus, len(fleet))
 	for i, member := range fleet {
 		c := states[member.ID]
-		c.ID, c.State, c.BudgetBytes = member.ID, stateOf(member, c.State), member.BudgetBytes
+		c.ID, c.State, c.BudgetBytes = member.ID, s.stateOf(member, c.State), member.BudgetBytes
 		if l, ok := links[member.ID]; ok {
 			c.Link = &linkStatus{l.Up, l.SilentFor.Milliseconds(), l.Limited, l.Usage}
 		}
@@ -163,9 +163,14 @@ func (s *server) cloudletStates(r *ranking.Ranking) map[string]cloudletStatus {
 	return states
 }
 
-func stateOf(member ledger.Member, inRanking string) string {
+// hasLeft is false for a cloudlet that is to retire later.
+func (s *server) hasLeft(member ledger.Member) bool {
+	return member.RetiredBy(s.Ledger.FirstRules().Settings.EpochOf(s.Now()))
+}
+
+func (s *server) stateOf(member ledger.Member, inRanking string) string {
 	switch {
-	case member.Retired != nil:
+	case s.hasLeft(member):
 		return retired
 	case member.Revoked:
 		return revoked

@@ -23,16 +23,25 @@ const proposal peers.Method[[]byte, uint64] = "/propose"
 
 // Append implements ledger.Log.
 func (n *Node) Append(command []byte, forward bool) error {
-	entry := append([]byte{ledgerEntry}, command...)
+	if !forward {
+		_, err := n.commit(append([]byte{ledgerEntry}, command...))
+		return err
+	}
+	for _, entry := range entriesFor(command) {
+		if err := n.propose(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// propose returns once whichever hub leads has committed an entry, and this one has applied it.
+func (n *Node) propose(entry []byte) error {
 	ctx, cancel := context.WithTimeout(context.Background(), peers.Timeout)
 	defer cancel()
 	leader := n.leader()
-	for forward && leader == "" && sleep.For(ctx, leaderTimeout/10) {
+	for leader == "" && sleep.For(ctx, leaderTimeout/10) {
 		leader = n.leader()
-	}
-	if !forward {
-		_, err := n.commit(entry)
-		return err
 	}
 	if leader == "" || leader == n.Network.Self {
 		_, err := n.commitInTime(entry)

@@ -25,6 +25,8 @@ const (
 	noopEntry
 	// budgetChangeEntry holds a record of some of the link budgets.
 	budgetChangeEntry
+	// pieceEntry holds a part of a large command of the ledger.
+	pieceEntry
 )
 
 // progress is the state beside the ledger. A snapshot is a progress, as a gob,
@@ -35,6 +37,7 @@ type progress struct {
 	// those since, with an empty one for each no-op.
 	Budget        []byte
 	BudgetChanges [][]byte
+	Uploads       []upload
 }
 
 // machine is what Raft applies the log to.
@@ -90,10 +93,17 @@ func (m *machine) Apply(entry *raft.Log) any {
 	known := 1 + len(next.BudgetChanges)
 	var err error
 	switch data := entry.Data; {
-	case len(data) == 0 || data[0] < ledgerEntry || data[0] > budgetChangeEntry:
+	case len(data) == 0 || data[0] < ledgerEntry || data[0] > pieceEntry:
 		err = fmt.Errorf("entry %d of the hubs' log is of a kind that this crest does not know; run the same version at every hub", entry.Index)
 	case data[0] == ledgerEntry:
 		err = m.ledger.Apply(entry.Index, data[1:])
+	case data[0] == pieceEntry:
+		var command []byte
+		if next.Uploads, command, err = addPiece(next.Uploads, data[1:]); command != nil {
+			err = m.ledger.Apply(entry.Index, command)
+		}
+	case data[0] == noopEntry: // The change of leader has made every upload fail.
+		next.BudgetChanges, next.Uploads = append(next.BudgetChanges, data[1:]), nil
 	case data[0] == budgetEntry:
 		next.Budget, next.BudgetChanges, known = data[1:], nil, 0
 	default:

@@ -87,6 +87,7 @@ func New(o Options) *Node {
 	n := &Node{Options: o, machine: newMachine(o.Ledger), heard: map[string]peerState{}}
 	o.Ledger.Replicate(n)
 	peerStateOf.Serve(o.Network, n.peerState)
+	wholeWitness.Serve(o.Network, func(struct{}) (witness.Record, error) { return o.Witness.Record(), nil })
 	proposal.Serve(o.Network, n.commitInTime)
 	o.Ledger.MendFrom(n.othersValue)
 	valueAt.Serve(o.Network, n.ownValue)
@@ -113,8 +114,25 @@ func (n *Node) Run(ctx context.Context, lead func(context.Context) error) error 
 
 // HasRun reports whether a Node has ever kept its log in a state folder.
 func HasRun(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, raftDir))
+	_, err := os.Stat(filepath.Join(dir, RaftDir))
 	return err == nil
+}
+
+// PredatesRestore reports whether a state folder is from before the latest restore that its witness
+// knows of. Its ledger may then hold more than the leader's, and other things under the same numbers.
+func PredatesRestore(dir string, w *witness.Witness) (_ bool, err error) {
+	restoredIn := w.Record().RestoredIn
+	if restoredIn == 0 || !HasRun(dir) {
+		return false, nil
+	}
+	disk := &store{dir: dir, witness: w, fail: func(err error) error { return err }}
+	if err := disk.open(hclog.NewNullLogger()); err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, disk.Close()) }()
+	last, err := disk.last()
+	const bootstrapTerm = 1 // every log begins with the same entry
+	return last.Term > bootstrapTerm && last.Term <= restoredIn, err
 }
 
 func (n *Node) runRaft(ctx context.Context, lead func(context.Context) error) (err error) {

@@ -7,37 +7,61 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/hub/peers"
 	"crest/internal/hub/witness"
 )
 
-// seedWitness gives a hub without a witness one that covers whatever it may have
-// promised. It promised that to some other hub, so it must hear from them all.
+// wholeWitness gives a hub's witness with the lists of its reach, which a peerState lacks.
+const wholeWitness peers.Method[struct{}, witness.Record] = "/witness"
+
+// seedWitness gives a hub without a witness, or with a copy of one, a witness that covers whatever
+// it may have promised. It promised that to some other hub, so it must hear from them all.
 //
-// A new cluster then begins only once all are seeded. One that was seeded later could
+// A new or restored cluster then begins only once all are seeded. One that was seeded later could
 // not tell itself from a replacement, and would owe entries that it never had.
 func (n *Node) seedWitness(ctx context.Context) error {
 	for tries := 1; ; tries++ {
 		all, silent, unseeded := n.othersRecords()
 		mine, awaited := n.Witness.Record(), unseeded
-		switch {
-		case !mine.Seeded && len(silent) == 0:
-			all.Seeded = true
-			if err := n.Witness.Raise(all); err != nil {
-				return err
-			}
-			continue
-		case !mine.Seeded:
-			awaited = silent
-		case mine.Term > 0 || all.Term > 0 || len(unseeded) == 0:
+		seeded, begun := mine.Seeded && !n.Witness.Copied(), mine.Last.Index > 0 || all.Last.Index > 0
+		if seeded && (begun || len(unseeded) == 0) {
 			return nil
 		}
+		if !seeded {
+			if len(silent) == 0 {
+				all, silent = n.withLists(ctx, all)
+			}
+			if awaited = silent; len(silent) == 0 {
+				if err := n.Witness.Seed(all); err != nil {
+					return err
+				}
+				continue
+			}
+		}
 		if tries%100 == 0 {
-			slog.Warn("a new or replaced hub must hear from every other hub before it takes part", "waiting_for", awaited)
+			slog.Warn("a hub that is new, restored or copied must hear from every other hub before it takes part", "waiting_for", awaited)
 		}
 		if !sleep.For(ctx, 50*time.Millisecond) {
 			return nil
 		}
 	}
+}
+
+// withLists adds the lists of every other hub's reach, but for those that do not answer.
+func (n *Node) withLists(ctx context.Context, all witness.Record) (_ witness.Record, silent []string) {
+	if all.Reach.Facts == 0 {
+		return all, nil
+	}
+	for _, id := range n.Network.Others {
+		asking, cancel := context.WithTimeout(ctx, commitPatience)
+		theirs, err := wholeWitness.Await(asking, n.Network, id, struct{}{})
+		cancel()
+		if err != nil {
+			silent = append(silent, id)
+		}
+		all.Reach = all.Reach.Join(theirs.Reach)
+	}
+	return all, silent
 }
 
 // othersRecords joins the other hubs' witnesses. unseeded includes the silent.

@@ -31,7 +31,7 @@ func (g *gate) receive(rpc raft.RPC, size int64) {
 }
 
 func (g *gate) spoolAndAdmit(rpc raft.RPC, size int64) (reply raft.RPCResponse, _ error) {
-	file, err := os.CreateTemp(filepath.Join(g.store.dir, raftDir, "snapshots"), "arriving-*.tmp")
+	file, err := os.CreateTemp(filepath.Join(g.store.dir, RaftDir, "snapshots"), "arriving-*.tmp")
 	if err != nil {
 		return reply, err
 	}

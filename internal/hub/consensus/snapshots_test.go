@@ -79,7 +79,7 @@ func TestASnapshotThatStopsArrivingHoldsUpNoElection(t *testing.T) {
 }
 
 func snapshotFile(n running) string {
-	return filepath.Join(n.Dir, raftDir, "snapshots", must(n.gate.Load().store.snapshots.List())[0].ID, "state.bin")
+	return filepath.Join(n.Dir, RaftDir, "snapshots", must(n.gate.Load().store.snapshots.List())[0].ID, "state.bin")
 }
 
 func TestADamagedSnapshotStopsNoHubThatIsSentIt(t *testing.T) {

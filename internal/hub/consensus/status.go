@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/hub/witness"
 )
@@ -36,6 +37,7 @@ const peerStateOf peers.Method[struct{}, peerState] = "/standing"
 
 func (n *Node) peerState(struct{}) (peerState, error) {
 	s := peerState{Clocks: n.Clocks(), Witness: n.Witness.Record(), Backup: n.hasBackup()}
+	s.Witness.Reach = ledger.Reach{Facts: s.Witness.Reach.Facts} // the rest would fill a slow link
 	if p, _ := n.machine.now(); n.leading.Load() && n.Leads() {
 		s.Committed = p.Applied
 	}

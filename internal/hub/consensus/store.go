@@ -23,11 +23,11 @@ import (
 )
 
 const (
-	// raftDir holds the log and the snapshot, in the state folder.
-	raftDir = "raft"
+	// RaftDir holds the log and the snapshot, in the state folder.
+	RaftDir = "raft"
 	// format covers the log's entries, and what a snapshot holds before the ledger's
-	// copy. A log that names none has format 1.
-	format    = "1"
+	// copy. Format 1, which may go unnamed, is read as it is.
+	format    = "2"
 	formatKey = "CrestFormat"
 	// termKey is where Raft keeps its current term.
 	termKey = "CurrentTerm"
@@ -50,7 +50,7 @@ type store struct {
 
 // open opens the log and the snapshots under s.dir, the hub's state folder.
 func (s *store) open(logger hclog.Logger) error {
-	dir := filepath.Join(s.dir, raftDir)
+	dir := filepath.Join(s.dir, RaftDir)
 	path := filepath.Join(dir, "log.db")
 	// Raft's store neither checks the file's length nor syncs its name.
 	checked, err := boltfile.Create(path)
@@ -73,7 +73,7 @@ func (s *store) open(logger hclog.Logger) error {
 }
 
 func (s *store) prepare(dir string, logger hclog.Logger) (err error) {
-	if found, _ := s.Get([]byte(formatKey)); found != nil && string(found) != format {
+	if found, _ := s.Get([]byte(formatKey)); found != nil && string(found) != "1" && string(found) != format {
 		return fmt.Errorf("it has format %q, and this crest reads %q; upgrade crest", found, format)
 	}
 	s.snapshots.wanted = make(chan struct{}, 1)
@@ -95,7 +95,7 @@ func (s *store) prepare(dir string, logger hclog.Logger) (err error) {
 }
 
 func (s *store) unreadable(err error) error {
-	return fmt.Errorf("reading the hubs' log in %s: %w; if it is damaged, empty %s and start this hub again", filepath.Join(s.dir, raftDir), err, s.dir)
+	return fmt.Errorf("reading the hubs' log in %s: %w; if it is damaged, empty %s and start this hub again", filepath.Join(s.dir, RaftDir), err, s.dir)
 }
 
 // checksum is stored as an entry's Extensions, since neither Raft nor bbolt keeps one.

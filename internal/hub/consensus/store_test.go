@@ -35,7 +35,7 @@ func stopped(t *testing.T) []*config.Hub {
 }
 
 func editLog(hub *config.Hub, edit func(log *raftboltdb.BoltStore, last raft.Log) error) {
-	log := must(raftboltdb.NewBoltStore(filepath.Join(hub.Dir, raftDir, "log.db")))
+	log := must(raftboltdb.NewBoltStore(filepath.Join(hub.Dir, RaftDir, "log.db")))
 	var last raft.Log
 	must(0, log.GetLog(must(log.LastIndex()), &last))
 	must(0, errors.Join(edit(log, last), log.Close()))
@@ -161,7 +161,7 @@ func TestALogThatCannotBeTrustedStopsTheHub(t *testing.T) {
 			})
 		},
 		"damaged": func(hub *config.Hub) {
-			must(0, os.Truncate(filepath.Join(hub.Dir, raftDir, "log.db"), 4*int64(os.Getpagesize())))
+			must(0, os.Truncate(filepath.Join(hub.Dir, RaftDir, "log.db"), 4*int64(os.Getpagesize())))
 		},
 		`format "99"`: func(hub *config.Hub) {
 			editLog(hub, func(log *raftboltdb.BoltStore, _ raft.Log) error { return log.Set([]byte("CrestFormat"), []byte("99")) })
@@ -181,7 +181,7 @@ func TestALogThatCannotBeTrustedStopsTheHub(t *testing.T) {
 }
 
 func TestAnEntryOfALaterReleaseIsNotPassedOver(t *testing.T) {
-	for _, data := range [][]byte{nil, {budgetChangeEntry + 1}} {
+	for _, data := range [][]byte{nil, {pieceEntry}, {pieceEntry + 1}} {
 		m := newMachine(lt.Open(t, t.TempDir()))
 		if m.Apply(&raft.Log{Index: 5, Data: data}); m.broken.Err() == nil || m.Applied != 0 {
 			t.Errorf("it went on after the entry %v", data)
@@ -206,7 +206,7 @@ func startFrom(t *testing.T, path string) {
 	for _, hub := range hubs {
 		must(0, os.CopyFS(hub.Dir, archive))
 		// This is what a crash during a snapshot leaves.
-		must(0, os.MkdirAll(filepath.Join(hub.Dir, raftDir, "snapshots", "2-9-1.tmp"), 0o700))
+		must(0, os.MkdirAll(filepath.Join(hub.Dir, RaftDir, "snapshots", "2-9-1.tmp"), 0o700))
 		nodes = append(nodes, start(t, hub))
 	}
 	for _, n := range nodes {

@@ -125,6 +125,8 @@ func (g *Gallery) follow(batch []*ledger.Item) {
 		}
 		if items := g.ledger.ItemsOf(id); len(items) > 0 {
 			hidden = append(hidden, items[0].Photo.Shot)
+		} else if shot, ok := g.ledger.HiddenShot(id); ok {
+			hidden = append(hidden, shot)
 		} else {
 			hiddenByID = true
 		}

@@ -12,8 +12,9 @@ const (
 	// A call names at most newestParts of the newest photos that a hub lacks, and
 	// as many others at random, so that those which nobody has keep none back.
 	newestParts = 128
-	// A reply ends once it holds replyBytes.
-	replyBytes = 4 << 20
+	// A reply holds at most replyBytes. On the slowest link between hubs, it then
+	// arrives well within a call's time, and holds up the ledger's entries by less than a second.
+	replyBytes = 48 << 10
 )
 
 // getParts gives what a hub has of each part, in order.
@@ -29,34 +30,42 @@ type part struct {
 // give them theirs. Call it once, before any other method.
 func (g *Gallery) Share(network *peers.Network) {
 	g.shared = true
-	getParts.Serve(network, func(parts []part) (tails [][]byte, _ error) {
-		for size := 0; len(tails) < len(parts) && size < replyBytes; {
-			p := parts[len(tails)]
-			tail := g.files.tail(p.ID, p.Offset)
-			tails, size = append(tails, tail), size+len(tail)
-		}
-		return tails, nil
-	})
+	getParts.Serve(network, func(parts []part) ([][]byte, error) { return g.tails(parts), nil })
 	for _, hub := range network.Others {
 		g.workers.Go(func() {
 			for changed := g.ledger.Changed(); wait(g.ctx, tick, changed, nil); {
 				changed = g.ledger.Changed()
-				g.copyFrom(network, hub)
+				for g.copyFrom(network, hub) {
+				}
 			}
 		})
 	}
 }
 
-// copyFrom leaves what fails to the next time. Damage shows when a file is read.
-func (g *Gallery) copyFrom(network *peers.Network, hub string) {
+// tails returns what the hub has of the first parts, as far as one reply holds it.
+func (g *Gallery) tails(parts []part) (tails [][]byte) {
+	for size := 0; len(tails) < len(parts) && size < replyBytes; {
+		p := parts[len(tails)]
+		tail := g.files.tail(p.ID, p.Offset)
+		tail = tail[:min(len(tail), replyBytes-size)]
+		tails, size = append(tails, tail), size+len(tail)
+	}
+	return tails
+}
+
+// copyFrom reports whether it got any bytes, and leaves what fails to the next time. Damage shows when a file is read.
+func (g *Gallery) copyFrom(network *peers.Network, hub string) (progressed bool) {
 	parts := g.lackingParts()
 	if len(parts) == 0 {
-		return
+		return false
 	}
 	tails, _ := getParts.Call(g.ctx, network, hub, parts)
 	for i, tail := range tails[:min(len(tails), len(parts))] {
-		_ = g.files.write(parts[i].ID, parts[i].Offset, tail)
+		if g.files.write(parts[i].ID, parts[i].Offset, tail) == nil && len(tail) > 0 {
+			progressed = true
+		}
 	}
+	return progressed
 }
 
 func (g *Gallery) lackingParts() (parts []part) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -85,11 +86,13 @@ func (m *memory) decideEnrolment(e Enrolment) (effect, error) {
 	} else {
 		f.Terms = append(f.Terms, Term{From: open})
 	}
-	if (e.Site == nil) != (was.Site == nil) || e.Site != nil && *e.Site != *was.Site {
+	if !samePoint(e.Site, was.Site) {
 		f.Moved = &move{e.Site, open}
 	}
 	return effect{fact: fact{Member: f}}, nil
 }
+
+func samePoint(a, b *geo.Point) bool { return a == b || a != nil && b != nil && *a == *b }
 
 func (m *memory) checkDistinct(e config.Enrolled) error {
 	if len(e.PublicKey) < keyHintLength || slices.ContainsFunc(m.revocations, func(r Revocation) bool { return r.PublicKey == e.PublicKey }) {
@@ -130,11 +133,26 @@ func (m *memory) decideRetirement(r Retirement) (effect, error) {
 }
 
 func (m *memory) absorbMember(f *memberFact) {
-	m.members = append(m.members, f.Member)
-	if f.Moved == nil {
-		return
+	m.members = append(m.members, m.stamped(f.Member))
+	if f.Moved != nil {
+		m.moveSite(f.ID, f.Moved)
 	}
-	next := m.newest().withSite(f.ID, f.Moved)
+}
+
+// stamped gives a change to a member its Changed: the time of the act, but above the last change's.
+func (m *memory) stamped(member Member) Member {
+	member.Changed = max(cmp.Or(member.Retired, member.Enrolment, &access.Act{}).At.UnixMilli(), 1)
+	for _, earlier := range slices.Backward(m.members) {
+		if earlier.ID == member.ID {
+			member.Changed = max(member.Changed, earlier.Changed+1)
+			break
+		}
+	}
+	return member
+}
+
+func (m *memory) moveSite(cloudlet string, moved *move) {
+	next := m.newest().withSite(cloudlet, moved)
 	// Each edition holds every site. No step has followed one that is still to
 	// come, so a batch of enrolments can share it.
 	if last := m.newest(); last.onlySites && last.from == next.from {

@@ -24,6 +24,8 @@ type Member struct {
 	Retired *access.Act `json:"retired,omitempty"`
 	// Revoked means that its key is shut out.
 	Revoked bool `json:"revoked"`
+	// Changed rises with each of its enrolments and retirements, across restores too. It is zero before any.
+	Changed int64 `json:"-"`
 }
 
 // Term is the epochs from From up to, but without, Until. An Until of 0 means no end.
@@ -48,6 +50,9 @@ func (m Member) LastServed(epoch int64) (last int64) {
 	}
 	return last
 }
+
+// RetiredBy reports whether it has left the fleet by an epoch. One that is to retire later has not.
+func (m Member) RetiredBy(epoch int64) bool { return m.Retired != nil && m.LastTerm().Until <= epoch }
 
 // LastTerm returns the term that it is serving, or served last.
 func (m Member) LastTerm() Term { return m.Terms[len(m.Terms)-1] }

@@ -134,11 +134,12 @@ func TestAnOlderLedgerRevivesNoTokenAndForgetsNoCloudlet(t *testing.T) {
 	must(l.Enrol(ledger.Enrolment{Enrolled: enrolled("p1", 1), Act: actIn(10)}))
 	must(l.Enrol(ledger.Enrolment{Enrolled: enrolled("p0", 2), Act: actIn(10), Replace: true}))
 
-	restored := lt.Open(t, t.TempDir())
-	if err := errors.Join(restored.Load(bytes.NewReader(backup)), restored.Reincarnate(l.Reach(), lt.During(11))); err != nil {
+	restored, witnessed := lt.Open(t, t.TempDir()), l.Reach()
+	witnessed.Members = nil // An earlier release's witness knows only their IDs.
+	if err := errors.Join(restored.Load(bytes.NewReader(backup)), restored.Reincarnate(witnessed, lt.During(11))); err != nil {
 		t.Fatal(err)
 	}
-	if _, ok := access.NewKeyring("s", restored).Identify("secret"); ok || !restored.Reach().Covers(l.Reach()) {
+	if _, ok := access.NewKeyring("s", restored).Identify("secret"); ok || !restored.Reach().Covers(witnessed) {
 		t.Errorf("the token works: %v; the reach is %+v", ok, restored.Reach())
 	}
 	if fleet := restored.Fleet(); len(restored.FleetIn(11)) != 2 || fleet[0].PublicKey != "" {

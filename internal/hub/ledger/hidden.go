@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"crest/internal/photo"
 )
 
 const maxPhotoIDBytes = 200
@@ -51,4 +53,27 @@ func (m *memory) decideHiding(h Hiding) (effect, error) {
 
 func (m *memory) absorbHiding(h Hiding) {
 	m.hidings, m.hidden[h.Photo] = append(m.hidings, h), h.Hidden
+	if h.Hidden {
+		m.hiddenShots = union(m.hiddenShots, m.shotOf(h.Photo), shotKey)
+	}
 }
+
+// HiddenShot returns the look of a photo that was ever hidden, if that is known. It outlasts the photo's items.
+func (l *Ledger) HiddenShot(id photo.ID) (photo.Shot, bool) {
+	shots := l.view().hiddenShots
+	if i := slices.IndexFunc(shots, func(s photo.Shot) bool { return s.ID == id }); i >= 0 {
+		return shots[i], true
+	}
+	return photo.Shot{}, false
+}
+
+// shotOf returns the shot of the preview with an ID, or none.
+func (m *memory) shotOf(text string) []photo.Shot {
+	var id photo.ID
+	if id.UnmarshalText([]byte(text)) != nil || len(m.photos.byPhoto[id]) == 0 {
+		return nil
+	}
+	return []photo.Shot{m.photos.byPhoto[id][0].Photo.Shot}
+}
+
+func shotKey(s photo.Shot) string { return string(s.ID[:]) }

@@ -9,6 +9,7 @@ import (
 	"crest/internal/model/call"
 	"crest/internal/model/config"
 	"crest/internal/model/ranking"
+	"crest/internal/photo"
 	"crest/internal/step"
 )
 
@@ -100,6 +101,7 @@ type memory struct {
 	tokens      []access.Token
 	hidings     []Hiding
 	hidden      map[string]bool
+	hiddenShots []photo.Shot
 	photos      photoMemory
 	cluster     clusterMemory
 	callEntries uint64
@@ -116,6 +118,8 @@ type memory struct {
 	lostFacts uint64
 	reborn    bool
 	rebornAt  time.Time
+	// remembered is what that step must also say.
+	remembered step.Remembered
 }
 
 // apply is the one way in which a command changes a ledger. index is its place
@@ -193,7 +197,7 @@ func (m *memory) absorb(e effect) {
 	switch f := e.fact; {
 	case f.Published != nil:
 		m.absorbPublished(f.Published)
-		m.reborn = false
+		m.reborn, m.remembered = false, step.Remembered{}
 		if m.latestStep == uint64(len(m.published)) {
 			m.latest = e.ranking
 		}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -106,6 +107,11 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 	}
 	if past := m.past; m.reborn {
 		s.Incarnation = &past
+	}
+	if len(m.remembered.Events)+len(m.remembered.RankedUntil) > 0 {
+		if s.Remembered, err = json.Marshal(m.remembered); err != nil {
+			return effect{}, err
+		}
 	}
 	e := effect{fact: fact{Published: f}, step: &s, state: c.State, marks: m.marksWith(c.Marks), snapshot: c.Snapshot}
 	if s.Type != ranking.Learn {

@@ -44,8 +44,9 @@ func (d *disk) restore(m *memory) error {
 			return err
 		}
 	}
-	if len(m.published) == 0 {
-		return nil
+	// Before any step, there are marks only if a restore has brought them back.
+	if packed, err := d.get(marksBucket, nowKey); packed == nil && len(m.published) == 0 {
+		return err
 	}
 	marks, err := fetch[map[string]Mark](d, marksBucket, nowKey)
 	if err != nil {

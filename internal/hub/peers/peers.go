@@ -28,7 +28,7 @@ const (
 const (
 	// Timeout bounds a connection's set-up, and a call.
 	Timeout = 5 * time.Second
-	// maxBody is well above the largest command, which is a gazetteer.
+	// maxBody is well above the largest reply, which is a value of the ledger.
 	maxBody = 64 << 20
 )
 

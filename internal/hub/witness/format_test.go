@@ -15,7 +15,7 @@ func TestALaterFormatIsRefused(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	advance := func(tx *bolt.Tx) error { return tx.Bucket(key).Put(formatKey, []byte("2")) }
+	advance := func(tx *bolt.Tx) error { return tx.Bucket(key).Put(formatKey, []byte("99")) }
 	if err := errors.Join(w.Raise(Record{Term: 3}), w.db.Update(advance), w.Close()); err != nil {
 		t.Fatal(err)
 	}

@@ -21,12 +21,16 @@ import (
 	"crest/internal/hub/ledger"
 )
 
-// format is the version of the file. One that names none has format 1.
-const format = "1"
+// format is the version of the file. Format 1, which may go unnamed, is read as it is.
+const format = "2"
 
 var (
-	key       = []byte("record") // of the one bucket, and of the Record in it
+	key       = []byte("record") // of a bucket, and of the Record in it
 	formatKey = []byte("format")
+	// birthKey holds what told the file from a copy of it when it was last known to be the original.
+	birthKey = []byte("birth")
+	// membersKey names a second bucket, and the Record's members in it. They are large, and seldom change.
+	membersKey = []byte("members")
 )
 
 // Position is the place of an entry in the replicated log.
@@ -49,11 +53,14 @@ type Record struct {
 	Term  uint64       `json:"term"`
 	Last  Position     `json:"last"`
 	Reach ledger.Reach `json:"reach"`
+	// RestoredIn is the last term before the latest restore. A log that ends in it, or before, is of what was replaced.
+	RestoredIn uint64 `json:"restored_in,omitempty"`
 }
 
 // Join returns the least Record that covers both.
 func (r Record) Join(other Record) Record {
 	r.Seeded, r.Term, r.Reach = r.Seeded || other.Seeded, max(r.Term, other.Term), r.Reach.Join(other.Reach)
+	r.RestoredIn = max(r.RestoredIn, other.RestoredIn)
 	if r.Last.Before(other.Last) {
 		r.Last = other.Last
 	}
@@ -66,6 +73,8 @@ type Witness struct {
 
 	mu     sync.Mutex
 	record Record
+	// birth is the file's own, and vouched the one that it holds.
+	birth, vouched string
 }
 
 // Open opens the witness in dir, or starts one there. Only one process can
@@ -78,16 +87,23 @@ func Open(dir string) (*Witness, error) {
 	if err != nil {
 		return nil, fmt.Errorf(`opening the witness in %s: %w; delete it if it is damaged, or set "witness" in the hub's settings to a writable folder`, dir, err)
 	}
-	w := &Witness{db: db}
+	w := &Witness{db: db, birth: birthOf(db.Path())}
 	err = db.View(func(tx *bolt.Tx) error {
 		b := tx.Bucket(key)
 		if b == nil {
 			return nil
 		}
-		if found := b.Get(formatKey); found != nil && string(found) != format {
+		if found := b.Get(formatKey); found != nil && string(found) != "1" && string(found) != format {
 			return fmt.Errorf("it has format %q, and this crest reads %q; upgrade crest", found, format)
 		}
-		return json.Unmarshal(b.Get(key), &w.record)
+		w.vouched = string(b.Get(birthKey))
+		if err := json.Unmarshal(b.Get(key), &w.record); err != nil {
+			return err
+		}
+		if members := tx.Bucket(membersKey); members != nil {
+			return json.Unmarshal(members.Get(membersKey), &w.record.Reach.Members)
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("reading the witness in %s: %w", dir, err), w.db.Close())
@@ -113,29 +129,66 @@ func (w *Witness) Raise(r Record) error {
 // NoteReach is Raise for a ledger.
 func (w *Witness) NoteReach(r ledger.Reach) error { return w.Raise(Record{Reach: r}) }
 
-// ForgetPromises forgets the promises made to other hubs, and keeps the ledger's reach.
-func (w *Witness) ForgetPromises() error {
-	return w.change(func(was Record) Record { return Record{Reach: was.Reach} })
+// Copied reports whether the file is a copy, as from an image of the machine. It may then lack promises.
+func (w *Witness) Copied() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.vouched != "" && w.birth != "" && w.vouched != w.birth
+}
+
+// Seed makes the witness cover the Join of every other hub's, and with that every promise that this hub made.
+func (w *Witness) Seed(others Record) error {
+	others.Seeded = true
+	return w.change(func(was Record) Record {
+		w.vouched = w.birth
+		return was.Join(others)
+	})
+}
+
+// Restore gives up the entries that the hub has acknowledged. It keeps the ledger's reach, and the
+// term, or least if that is higher, so that no log from before passes as newer than one from after.
+func (w *Witness) Restore(reach ledger.Reach, least uint64) error {
+	return w.change(func(was Record) Record {
+		term := max(was.Term, least)
+		return Record{Term: term, RestoredIn: term, Reach: was.Reach.Join(reach)}
+	})
 }
 
 func (w *Witness) change(to func(Record) Record) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	next := to(w.record)
-	value, err := json.Marshal(next)
-	if err != nil {
-		return err
-	}
-	err = w.db.Update(func(tx *bolt.Tx) error {
-		b, err := tx.CreateBucketIfNotExists(key)
-		if err != nil {
-			return err
-		}
-		return errors.Join(b.Put(formatKey, []byte(format)), b.Put(key, value))
-	})
-	if err != nil {
+	w.vouched = cmp.Or(w.vouched, w.birth)
+	if err := w.db.Update(func(tx *bolt.Tx) error { return w.write(tx, next) }); err != nil {
 		return fmt.Errorf("writing the witness %s: %w; check that disk and its free space", w.db.Path(), err)
 	}
 	w.record = next
 	return nil
+}
+
+func (w *Witness) write(tx *bolt.Tx, r Record) error {
+	if !ledger.SameMembers(r.Reach.Members, w.record.Reach.Members) {
+		if err := put(tx, membersKey, r.Reach.Members); err != nil {
+			return err
+		}
+	}
+	r.Reach.Members = nil
+	if err := put(tx, key, r); err != nil {
+		return err
+	}
+	b := tx.Bucket(key)
+	return errors.Join(b.Put(formatKey, []byte(format)), b.Put(birthKey, []byte(w.vouched)))
+}
+
+// put stores a value under a name, in the bucket of that name.
+func put(tx *bolt.Tx, name []byte, v any) error {
+	value, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	b, err := tx.CreateBucketIfNotExists(name)
+	if err != nil {
+		return err
+	}
+	return b.Put(name, value)
 }

@@ -12,7 +12,7 @@ type Hub struct {
 	Cluster string `json:"cluster,omitempty"`
 	// Drill marks all that the cluster publishes as an exercise.
 	Drill bool `json:"drill,omitempty"`
-	// OneMachine means that the cloudlets run beside the hubs, so that their silence never shows a cluster to be new.
+	// OneMachine is in the files of earlier releases, and has no effect.
 	OneMachine bool `json:"one_machine,omitempty"`
 	// HTTP is the address of the API and the board, and Link the UDP address
 	// that cloudlets dial.

@@ -1,6 +1,10 @@
 package ranking
 
-import "crest/internal/model/rules"
+import (
+	"encoding/json"
+
+	"crest/internal/model/rules"
+)
 
 // Steps is all that an outsider needs, beside the raw reports, to recompute
 // every ranking.
@@ -42,6 +46,8 @@ type Step struct {
 	Prepares bool `json:"prepares,omitempty"`
 	// Incarnation is set on the first step after the hubs lost part of their ledger.
 	Incarnation *Incarnation `json:"incarnation,omitempty"`
+	// Remembered, on that step, is a step.Remembered: the events that the lost steps had added.
+	Remembered json.RawMessage `json:"remembered,omitempty"`
 }
 
 // Incarnation holds the highest epoch, event ID and announcement that lost

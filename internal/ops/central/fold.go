@@ -2,6 +2,7 @@ package central
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -89,6 +90,13 @@ type Outcome struct {
 func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 	if record.Incarnation != nil {
 		f.state = step.Reincarnate(f.state, *record.Incarnation)
+	}
+	if record.Remembered != nil {
+		var events step.Remembered
+		if err := json.Unmarshal(record.Remembered, &events); err != nil {
+			return nil, fmt.Errorf("step %d: %w", record.Index, err)
+		}
+		f.state = step.Remember(f.state, events)
 	}
 	in, windows, err := f.input(record)
 	if err != nil {

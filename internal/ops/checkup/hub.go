@@ -7,17 +7,14 @@ import (
 
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
+	hubnode "crest/internal/hub"
 	"crest/internal/link"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
 
-const (
-	// namedCloudlets is how many a line lists.
-	namedCloudlets = 8
-	// rankingPatience is how long after an epoch's end its ranking is overdue.
-	rankingPatience = 30 * time.Second
-)
+// namedCloudlets is how many a line lists.
+const namedCloudlets = 8
 
 // hub is what is used of a hub's answer to GET /v1/status.
 type hub struct {
@@ -136,7 +133,7 @@ func (h hub) rankingLine() status.Line {
 	settings := rules.Settings{EpochMs: h.EpochMs}
 	age := h.Now.Sub(settings.End(h.Latest.Epoch))
 	line := status.NewLine("ranking", status.OK, "epoch %d ended %s ago; %s", h.Latest.Epoch, status.Span(age.Seconds()), h.Latest.Coverage)
-	if age > settings.Epoch()+rankingPatience {
+	if age > settings.Epoch()+hubnode.RankingPatience {
 		line.Level, line.Text = status.Fault, line.Text+"; the next is overdue, so read the leading hub's log"
 	} else if !h.Latest.Complete {
 		line.Level = status.Warning

@@ -20,6 +20,9 @@ import (
 // the steps of a long run are large, and a stream never ends.
 const answerTimeout = 30 * time.Second
 
+// loadTimeout takes its place for a document, which the hubs may pass on at 1 Mbit/s.
+const loadTimeout = 10 * time.Minute
+
 // chooseTimeout limits the search for a fresh hub.
 const chooseTimeout = 3 * time.Second
 
@@ -57,6 +60,13 @@ func New(address, token string) *Client {
 		transport.TLSClientConfig = authority.Trust(u.Hostname(), token)
 	}
 	return &Client{strings.TrimRight(address, "/"), token, &http.Client{Transport: transport}}
+}
+
+// patient returns a client that waits for loadTimeout.
+func (c *Client) patient() *Client {
+	transport := c.http.Transport.(*http.Transport).Clone()
+	transport.ResponseHeaderTimeout, transport.DisableKeepAlives = loadTimeout, true
+	return &Client{c.url, c.token, &http.Client{Transport: transport}}
 }
 
 // URL returns the hub's address.

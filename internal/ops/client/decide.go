@@ -83,7 +83,7 @@ func (c *Client) Document(ctx context.Context, d Document) ([]byte, error) {
 
 // Load replaces a document, from the running epoch on.
 func (c *Client) Load(ctx context.Context, d Document, text []byte, by string) (*Loaded, error) {
-	return call[Loaded](ctx, c, request{method: http.MethodPut, path: string(d) + "?by=" + url.QueryEscape(by), body: text})
+	return call[Loaded](ctx, c.patient(), request{method: http.MethodPut, path: string(d) + "?by=" + url.QueryEscape(by), body: text})
 }
 
 // Revoke shuts a cloudlet's key out for good. It returns who first did so, and when.

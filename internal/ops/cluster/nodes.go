@@ -53,7 +53,7 @@ func (w *writer) writeNodes(rules config.Packed, epoch time.Duration) (*Cluster,
 	for _, hub := range hubs {
 		s := hub.settings
 		s.ID, s.Dir, s.Key, s.Rules, s.Token = hub.ID, hub.state, hub.key, hub.rules, c.Token
-		s.Cluster, s.Drill, s.OneMachine, s.Form = c.ID, w.Drill, !c.Remote, w.Form
+		s.Cluster, s.Drill, s.Form = c.ID, w.Drill, w.Form
 		if s.Cloudlets, s.Hubs, s.Addresses = shared.Cloudlets, shared.Hubs, shared.Addresses; len(hubs) == 1 {
 			s.Peer = ""
 		}

@@ -41,6 +41,14 @@ func (c *Cluster) relocate() error {
 	return err
 }
 
+// saveIfMoved writes the paths that relocate has mended, so that each node's command in cluster.json runs this folder.
+func (c *Cluster) saveIfMoved() error {
+	if c.movedFrom == "" {
+		return nil
+	}
+	return c.save()
+}
+
 func sameFolder(a, b string) bool {
 	infoA, errA := os.Stat(a)
 	infoB, errB := os.Stat(b)

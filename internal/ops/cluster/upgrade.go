@@ -35,13 +35,16 @@ func (c *Cluster) whileStopped(change func() error) error {
 
 // upgrade writes the cluster's ID into every file, and gives each cloudlet a status token of its own.
 func (c *Cluster) upgrade() error {
-	if err := c.renewEditableRules(); err != nil || c.Format >= format {
+	if err := c.renewEditableRules(); err != nil {
 		return err
+	}
+	if c.Format >= format {
+		return c.saveIfMoved()
 	}
 	for _, hub := range c.Hubs {
 		err := edit(hub, config.HubKind, func(s *hubFile) error {
 			own, err := publicKeyOf(hub.Config, s.Key)
-			s.Format, s.Cluster, s.OneMachine = config.Format, config.ClusterID(s.Cluster, s.Keys(own)), !c.Remote
+			s.Format, s.Cluster = config.Format, config.ClusterID(s.Cluster, s.Keys(own))
 			if c.ID = s.Cluster; c.Remote {
 				s.Form = cmp.Or(s.Form, c.firstForm())
 			}

@@ -3,7 +3,6 @@ package verify
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"reflect"
 
@@ -19,8 +18,8 @@ type hubLedger struct {
 }
 
 // longestLedger returns the ledger that reaches furthest, once every other has
-// proved to be a beginning of it.
-func longestLedger(c *cluster.Cluster, out io.Writer) (_ *ledger.Ledger, err error) {
+// proved to be a beginning of it, and the hubs that have none.
+func longestLedger(c *cluster.Cluster) (_ *ledger.Ledger, absent []string, err error) {
 	var all []hubLedger
 	var longest hubLedger
 	defer func() {
@@ -33,28 +32,28 @@ func longestLedger(c *cluster.Cluster, out io.Writer) (_ *ledger.Ledger, err err
 	for _, hub := range c.Hubs {
 		book, err := ledger.OpenReadOnly(c.StateOf(config.HubKind, hub.ID))
 		if errors.Is(err, fs.ErrNotExist) && len(c.Hubs) > 1 {
-			fmt.Fprintf(out, "hub %s has no ledger\n", hub.ID)
+			absent = append(absent, hub.ID)
 			continue
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if all = append(all, hubLedger{book, hub.ID}); len(all) == 1 || book.Reach().Facts > longest.Reach().Facts {
 			longest = all[len(all)-1]
 		}
 	}
 	if len(all) == 0 {
-		return nil, errors.New("no hub has a ledger; let the cluster run for an epoch first")
+		return nil, nil, errors.New("no hub has a ledger; let the cluster run for an epoch first")
 	}
 	for _, book := range all {
 		if book == longest {
 			continue
 		}
 		if err := book.isBeginningOf(longest); err != nil {
-			return nil, fmt.Errorf("the ledgers of hubs %s and %s: %w", book.hub, longest.hub, err)
+			return nil, nil, fmt.Errorf("the ledgers of hubs %s and %s: %w", book.hub, longest.hub, err)
 		}
 	}
-	return longest.Ledger, nil
+	return longest.Ledger, absent, nil
 }
 
 func (l hubLedger) isBeginningOf(longer hubLedger) error {

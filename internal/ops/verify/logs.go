@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,15 +62,38 @@ func (all logs) Windows(reader *tally.Reader, producers []ranking.StepProducer) 
 	return windows, group.Wait()
 }
 
-func (l *log) window(reader *tally.Reader, p ranking.StepProducer) (_ *tally.Window, err error) {
-	if l.store == nil {
-		if l.store, err = store.OpenReadOnly(l.dir); err != nil {
-			if errors.Is(err, fs.ErrNotExist) {
-				err = fmt.Errorf("%w: %w", errGone, err)
-			}
-			return nil, err
+// replaced returns the cloudlets whose log does not pass through its mark. One that
+// cannot be opened shows that when a step needs it.
+func (all logs) replaced(marks map[string]ledger.Mark) (ids []string) {
+	for _, id := range slices.Sorted(maps.Keys(marks)) {
+		l, mark := all[id], marks[id]
+		if l == nil || mark.Cut == 0 || l.open(id) != nil {
+			continue
 		}
-		l.votes = votes.New(l.store, p.ID, nil)
+		if hash, err := l.store.Hash(mark.Cut); err != nil || hash != mark.Hash {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (l *log) open(id string) (err error) {
+	if l.store != nil {
+		return nil
+	}
+	l.store, err = store.OpenReadOnly(l.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", errGone, err)
+	}
+	if err == nil {
+		l.votes = votes.New(l.store, id, nil)
+	}
+	return err
+}
+
+func (l *log) window(reader *tally.Reader, p ranking.StepProducer) (*tally.Window, error) {
+	if err := l.open(p.ID); err != nil {
+		return nil, err
 	}
 	if head := l.store.Head(); head < p.Cut {
 		return nil, fmt.Errorf("%w: its log ends at %d", errGone, head)

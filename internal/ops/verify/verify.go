@@ -29,11 +29,14 @@ func Cluster(ctx context.Context, dir string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	book, err := longestLedger(c, out)
+	book, absent, err := longestLedger(c)
 	if err != nil {
 		return err
 	}
 	defer book.Close()
+	for _, hub := range absent {
+		fmt.Fprintf(out, "hub %s has no ledger\n", hub)
+	}
 	steps, err := book.Steps()
 	if err != nil {
 		return err
@@ -50,12 +53,15 @@ func Cluster(ctx context.Context, dir string, out io.Writer) error {
 	logs := newLogs(c, book.Fleet())
 	defer logs.close()
 
-	a := &audit{book: book, steps: steps, fleet: c.Cloudlets, fold: central.NewFoldOf(logs, steps), out: out}
+	a := &audit{book: book, steps: steps, fleet: c.Cloudlets, replaced: logs.replaced(book.Marks()), fold: central.NewFoldOf(logs, steps), out: out}
 	if err := a.run(ctx, a.check); err != nil {
 		return fmt.Errorf("%d of %d rankings were verified; then: %w", a.checked, rankings, err)
 	}
 	if skipped := rankings - a.checked; skipped > 0 {
 		return fmt.Errorf("%d rankings equal the centralized computation, but %d could not be checked, for the reasons given", a.checked, skipped)
+	}
+	if len(absent) > 0 {
+		return fmt.Errorf("%d rankings equal the centralized computation, but the ledger of hub %s could not be compared; copy its state here", a.checked, absent[0])
 	}
 	_, err = fmt.Fprintf(out, "verified %d rankings (%d partial): each equals the centralized computation\n", a.checked, a.partial)
 	return err
@@ -66,8 +72,10 @@ type audit struct {
 	book  *ledger.Ledger
 	steps *ranking.Steps
 	fleet []cluster.Node
-	fold  *central.Fold
-	out   io.Writer
+	// replaced are the cloudlets whose log is not the one that the hubs last counted.
+	replaced []string
+	fold     *central.Fold
+	out      io.Writer
 
 	checked, partial int
 }
@@ -175,6 +183,9 @@ func (a *audit) lossIn(record *ranking.Step) string {
 		if counts(loss.Cloudlet) && record.Index <= loss.Step {
 			return fmt.Sprintf("cloudlet %s lost reports, which %s accepted", loss.Cloudlet, loss.By)
 		}
+	}
+	if i := slices.IndexFunc(a.replaced, counts); i >= 0 {
+		return fmt.Sprintf("cloudlet %s has lost reports since: its log is not the one that was counted", a.replaced[i])
 	}
 	for _, m := range a.book.Latest().Missing {
 		if m.Reason == ranking.DataLost && counts(m.ID) {

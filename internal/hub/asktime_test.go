@@ -1,0 +1,65 @@
+package hub
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+
+	_ "crest/internal/base/seeded"
+)
+
+func TestTwoWrongClocksOfFiveDragNobodyInAnyOrderOfStarting(t *testing.T) {
+	rapid.Check(t, func(draws *rapid.T) {
+		wrong := rapid.SliceOfN(rapid.SampledFrom([]time.Time{today.Add(time.Minute), today.AddDate(0, 0, 1), in2037, today.Add(-time.Minute)}), 2, 2).Draw(draws, "wrong")
+		walls := rapid.Permutation(append(wrong, today, today, today)).Draw(draws, "order")
+		rapid.SyncTest(draws, func(t *rapid.T) {
+			clocks := clocksAt(lastRank, walls...)
+			for started, c := range clocks {
+				c.hubs = len(clocks)
+				gossip(clocks[:started+1]...)
+			}
+			for _, c := range clocks {
+				if !c.now().Equal(today) {
+					t.Fatalf("the fleet's clock reads %v", c.now())
+				}
+			}
+		})
+	})
+}
+
+func TestAClockInDoubtWaitsForTheCloudletsOrARunningHub(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clocks := clocksAt(lastRank, in2037, in2037, in2037)
+		for _, c := range clocks {
+			c.doubts = true
+		}
+		if gossip(clocks...); clocks[0].unset() == nil || !clocks[0].now().Equal(lastRank) {
+			t.Errorf("it reads %v", clocks[0].now())
+		}
+		clocks[0].resume(reading{today, clocks[0].uptime()})
+		if gossip(clocks...); clocks[2].unset() != nil || !clocks[2].now().Equal(today) {
+			t.Errorf("it reads %v", clocks[2].now())
+		}
+	})
+}
+
+func TestCloudletsSetTheClockAheadOnlyAsAMajority(t *testing.T) {
+	const minute, day = time.Minute, 24 * time.Hour
+	for name, c := range map[string]struct {
+		step  time.Duration
+		leads []time.Duration
+		want  time.Duration
+	}{
+		"all have booted too":       {day, nil, 0},
+		"the wall clock is ahead":   {day, []time.Duration{minute}, minute},
+		"one of them stood still":   {day, []time.Duration{time.Second, minute, minute}, minute},
+		"the wall clock is behind":  {0, []time.Duration{day, day, 2 * day}, day},
+		"two of five ask for a day": {minute, []time.Duration{day, day}, 0},
+	} {
+		if got, overruled := overrule(c.step, c.leads, 5); got != c.want || overruled != (c.want != 0) {
+			t.Errorf("%s: the step is %v (%t), want %v", name, got, overruled, c.want)
+		}
+	}
+}

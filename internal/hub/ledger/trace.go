@@ -1,0 +1,87 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"crest/internal/model/ranking"
+	"crest/internal/step"
+	"crest/internal/step/catalog"
+)
+
+// Trace is what the latest ranking leaves beside the witness. It is too large for a Reach, and no promise
+// rests on it alone. With it, a restored ledger keeps the IDs of later events, and notices later losses of reports.
+type Trace struct {
+	// Facts and Epoch are the ledger's reach at the time.
+	Facts uint64          `json:"facts"`
+	Epoch int64           `json:"epoch"`
+	Marks map[string]Mark `json:"marks"`
+	step.Remembered
+}
+
+// Trace returns the ledger's Trace.
+func (l *Ledger) Trace() *Trace {
+	late := map[string]bool{}
+	for _, open := range l.OpenLate() {
+		late[open.Event] = true
+	}
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	m := &l.mem
+	t := &Trace{Facts: m.facts + m.lostFacts, Epoch: countersOf(m.state).Epoch, Marks: m.marks}
+	t.RankedUntil = map[catalog.ID]int64{}
+	for _, e := range slices.Concat(m.catalog().Events, m.catalog().Faded) {
+		if !e.Published {
+			continue
+		}
+		e.FadedAt, e.Witnesses = cmp.Or(e.FadedAt, t.Epoch), nil
+		t.Events = append(t.Events, e)
+		// An announcement that no commander has dismissed must be made again.
+		if index := m.lastRanked[e.ID.String()]; index > 0 && !late[e.ID.String()] {
+			t.RankedUntil[e.ID] = m.published[index-1].Epoch
+		}
+	}
+	return t
+}
+
+// Pack returns the trace in the form that UnpackTrace reads.
+func (t *Trace) Pack() ([]byte, error) { return pack(t) }
+
+// UnpackTrace fails if the data is damaged.
+func UnpackTrace(data []byte) (*Trace, error) {
+	t := new(Trace)
+	if err := unpack(data, t); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+// lostEvents returns what a trace has of the events that came after the ledger's own.
+func (m *memory) lostEvents(t *Trace) step.Remembered {
+	lost := step.Remembered{RankedUntil: maps.Clone(t.RankedUntil)}
+	maps.DeleteFunc(lost.RankedUntil, func(_ catalog.ID, epoch int64) bool { return m.latest != nil && epoch <= m.latest.Epoch })
+	for _, e := range t.Events {
+		if m.catalog().Find(e.ID) == nil && m.catalog().Heir(e.ID) == e.ID {
+			lost.Events = append(lost.Events, e)
+		}
+	}
+	return lost
+}
+
+// marksAfter moves each mark on to the trace's. The rankings that counted the reports between are lost, so those are a gap.
+func (m *memory) marksAfter(t *Trace) map[string]Mark {
+	marks := maps.Clone(m.marks)
+	for id, later := range t.Marks {
+		kept, known := m.marks[id]
+		sameLog := !known || kept.Log == later.Log
+		if later.Accepted || !sameLog || later.Cut < kept.Cut {
+			continue // The loss must be accepted again.
+		}
+		if later.Gaps = kept.Gaps; later.Cut > kept.Cut {
+			later.Gaps = append(slices.Clip(kept.Gaps), ranking.Gap{After: kept.Cut, Through: later.Cut, Epoch: t.Epoch})
+		}
+		marks[id] = later
+	}
+	return marks
+}

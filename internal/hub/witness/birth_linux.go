@@ -1,0 +1,19 @@
+package witness
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// birthOf returns what tells a file from a copy of it, or "" if nothing does.
+func birthOf(path string) string {
+	var stat unix.Statx_t
+	switch err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_INO, &stat); {
+	case err != nil:
+		return ""
+	case stat.Mask&unix.STATX_BTIME != 0:
+		return fmt.Sprintf("born %d.%09d", stat.Btime.Sec, stat.Btime.Nsec)
+	}
+	return fmt.Sprint("inode ", stat.Ino)
+}

@@ -1,0 +1,47 @@
+package step
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"crest/internal/step/catalog"
+)
+
+// Remembered is what a witness knows of the events of steps that the hubs have lost.
+type Remembered struct {
+	// Events are those that the surviving catalog lacks, as faded ones. Each gets its ID back if its reports are still there.
+	Events []catalog.Event `json:"events,omitempty"`
+	// RankedUntil gives the highest epoch that showed each.
+	RankedUntil map[catalog.ID]int64 `json:"ranked_until,omitempty"`
+}
+
+// Join returns what either remembers.
+func (r Remembered) Join(other Remembered) Remembered {
+	return Remembered{withEvents(r.Events, other.Events), withEpochs(r.RankedUntil, other.RankedUntil)}
+}
+
+// Remember returns the state of a new incarnation, with what is remembered.
+func Remember(reborn *State, r Remembered) *State {
+	state, known := *reborn, *reborn.Catalog
+	state.Catalog, known.Faded = &known, withEvents(known.Faded, r.Events)
+	state.RankedUntil = withEpochs(state.RankedUntil, r.RankedUntil)
+	return &state
+}
+
+func withEvents(events, more []catalog.Event) []catalog.Event {
+	all := slices.Concat(events, more)
+	slices.SortStableFunc(all, func(a, b catalog.Event) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.CompactFunc(all, func(a, b catalog.Event) bool { return a.ID == b.ID })
+}
+
+func withEpochs(epochs, more map[catalog.ID]int64) map[catalog.ID]int64 {
+	if len(more) == 0 {
+		return epochs
+	}
+	all := maps.Clone(more)
+	for id, epoch := range epochs {
+		all[id] = max(all[id], epoch)
+	}
+	return all
+}
