@@ -15,6 +15,7 @@ const (
 	closedByRuling  = "closed"    // by Ruling
 	reopening       = "reopening" // Ruling has been undone, and the next ranking counts the event again
 	cloudletMissing = "missing"   // it lost its reporters when Cloudlets went missing
+	cloudletRetired = "retired"   // it lost them when Cloudlets left the fleet
 	sendersMuted    = "muted"     // it lost them to Ruling
 	withdrawn       = "withdrawn" // they took their word back, or their reports went to another event
 	outscored       = "outscored" // it has at most LastScore, the score of the last ranked event
@@ -85,7 +86,12 @@ func (s *server) suddenLoss(id string, latest *ranking.Ranking) *absence {
 	if s.Ledger.FirstRules().Settings.Window > 0 {
 		left -= min(left, age*e.Reporters*s.weight(e.Kind, last.Epoch))
 	}
-	var gone []string
+	var gone, retired []string
+	for _, p := range last.Producers {
+		if s.leftAfter(p.ID, last) {
+			retired = append(retired, p.ID)
+		}
+	}
 	for _, m := range latest.Missing {
 		if slices.ContainsFunc(last.Producers, func(p ranking.Producer) bool { return p.ID == m.ID }) && !m.Since.After(s.Ledger.FirstRules().Settings.End(last.Epoch+1)) {
 			gone = append(gone, m.ID)
@@ -104,7 +110,19 @@ func (s *server) suddenLoss(id string, latest *ranking.Ranking) *absence {
 			return byRuling(sendersMuted, r)
 		}
 	}
+	if len(retired) > 0 {
+		return &absence{Reason: cloudletRetired, Cloudlets: retired}
+	}
 	return &absence{Reason: withdrawn}
+}
+
+// leftAfter reports whether a cloudlet is retired, and last is the last ranking that counts it.
+func (s *server) leftAfter(id string, last *ranking.Ranking) bool {
+	if member, _ := s.Ledger.Member(id); member.Retired == nil {
+		return false
+	}
+	next, err := s.rankingOf(last.Epoch + 1)
+	return err != nil || !slices.ContainsFunc(next.Producers, func(p ranking.Producer) bool { return p.ID == id })
 }
 
 // outlastsAnEpoch reports whether ageing alone would have kept e in the ranking after last.

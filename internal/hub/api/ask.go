@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -34,6 +35,37 @@ func (s *server) askRanking(name string, r *http.Request) (*ranking.Ranking, err
 	if err != nil {
 		return nil, fail(http.StatusBadRequest, "%v", err)
 	}
+	if values.Has("published_at") {
+		return s.earlierAnswer(r, q)
+	}
+	answer, err := s.answer(r, q, latest)
+	if err == nil {
+		s.answers.Add(answerKey{q.String(), answer.PublishedAt.UnixNano(), redacted(r)}, answer)
+	}
+	return answer, err
+}
+
+type answerKey struct {
+	query     string
+	published int64
+	redacted  bool
+}
+
+// earlierAnswer gives a ranking on demand once more, so that a file can hold what a screen shows.
+func (s *server) earlierAnswer(r *http.Request, q ranking.Query) (*ranking.Ranking, error) {
+	published, err := time.Parse(time.RFC3339, r.URL.Query().Get("published_at"))
+	if err != nil {
+		return nil, fail(http.StatusBadRequest, "published_at must be that of a ranking on demand: %v", err)
+	}
+	answer, ok := s.answers.Get(answerKey{q.String(), published.UnixNano(), redacted(r)})
+	if !ok {
+		return nil, fail(http.StatusNotFound, "this hub does not have that ranking on demand any more; ask for a new one")
+	}
+	return answer, nil
+}
+
+func (s *server) answer(r *http.Request, q ranking.Query, latest *ranking.Ranking) (*ranking.Ranking, error) {
+	rules := s.Ledger.RulesFor(latest.Epoch)
 	if answer := withPhotos(latest, s.photoIDs(latest)).Answer(q, rules.Settings.K); answer != nil {
 		if redacted(r) {
 			answer = redactRanking(*answer)

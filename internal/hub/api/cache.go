@@ -13,6 +13,7 @@ const (
 	// keptRankings covers the history on an event's page.
 	keptRankings = 64
 	keptPages    = 16
+	keptAnswers  = 64
 )
 
 // caches hold what many readers ask for. Each entry is checked against its
@@ -21,6 +22,8 @@ type caches struct {
 	rankings *lru.Cache[int64, *ranking.Ranking]
 	placings *lru.Cache[revisionKey, []placing]
 	maps     *lru.Cache[mapKey, func() (*body, error)]
+	// answers are rankings on demand, as they were given.
+	answers *lru.Cache[answerKey, *ranking.Ranking]
 	// paging lets only one of many readers make a page.
 	paging sync.Mutex
 	pages  *lru.Cache[pageKey, *page]
@@ -31,6 +34,7 @@ func newCaches() *caches {
 		rankings: newLRU[int64, *ranking.Ranking](keptRankings),
 		placings: newLRU[revisionKey, []placing](longestShift),
 		maps:     newLRU[mapKey, func() (*body, error)](2),
+		answers:  newLRU[answerKey, *ranking.Ranking](keptAnswers),
 		pages:    newLRU[pageKey, *page](keptPages),
 	}
 }

@@ -35,6 +35,7 @@ paths:
           schema: {type: string, example: flood}
         - {name: bbox, in: query, description: "Count only reports in this area: west,south,east,north in degrees.", schema: {type: string, example: "-90.1,29.2,-89.8,29.4"}}
         - {name: k, in: query, description: "The length, up to 1000. By default that of the regular ranking.", schema: {type: integer, minimum: 1}}
+        - {name: published_at, in: query, description: "Gives again the ranking on demand that this hub gave for the same kind, bbox and k with this published_at, in any format. 404 once it has given 64 others, or restarted.", schema: {type: string, format: date-time}}
       responses:
         "200":
           description: The ranking. docs/api.md describes the formats other than JSON.
@@ -390,6 +391,7 @@ paths:
                 properties:
                   backlog: &backlog {$ref: "#/components/schemas/Backlog"}
                   silences: {type: array, items: {type: object, required: [id, since], properties: {id: *string, since: {type: string, format: date-time}}}}
+                  unlinked: {type: array, items: *string, description: The cloudlets that have no link at this moment. Only the leading hub gives it}
                   limited: {type: array, items: {type: object, required: [id, reports], properties: {id: *string, reports: *integer}}}
         "304": *unchanged
         default: *error
@@ -619,12 +621,12 @@ components:
       type: object
       description: >-
         Why the latest ranking does not list an event. merged: it went into another. closed, reopening: a ruling resolved it or
-        marked it false, or that was just undone. missing: it left when these cloudlets went missing. muted, withdrawn: it left
+        marked it false, or that was just undone. missing, retired: it left when these cloudlets did. muted, withdrawn: it left
         at a mute, or because reporters took their word back or now count for another event. outscored: the ranking is full, and it
         has at most last_score. no-reports: none of its reports is in the window.
       required: [reason]
       properties:
-        reason: {type: string, enum: [merged, closed, reopening, missing, muted, withdrawn, outscored, no-reports]}
+        reason: {type: string, enum: [merged, closed, reopening, missing, retired, muted, withdrawn, outscored, no-reports]}
         into: *string
         ruling: *integer
         action: *string
@@ -872,7 +874,7 @@ components:
         waiting:
           type: array
           description: The rulings on events that the latest ranking does not follow yet.
-          items: {type: object, required: [seq, action, by, events, from_epoch], properties: {seq: *integer, action: *string, by: *string, events: *strings, from_epoch: *integer}}
+          items: {type: object, required: [seq, action, by, events, from_epoch], properties: {seq: *integer, action: *string, by: *string, events: *strings, undoes: *integer, from_epoch: *integer}}
         calls: *callCounts
         cluster: {type: string, description: The cluster's ID.}
         drill: {type: boolean, description: Whether the cluster's events are an exercise.}

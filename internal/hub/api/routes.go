@@ -79,7 +79,7 @@ func (s *server) routes() []route {
 
 // parameters gives the query parameters of each route that takes any.
 var parameters = map[string][]string{
-	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k"},
+	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k", "published_at"},
 	"GET /v1/search":              {"q"},
 	"GET /v1/calls":               {"state", "bbox", "order", "after", "limit"},
 	"GET /v1/calls.csv":           {"state", "bbox", "order", "download"},

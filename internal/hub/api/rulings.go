@@ -60,13 +60,14 @@ func (s *server) postRuling(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, http.StatusCreated, ruling)
 }
 
-// waitingRuling is a ruling on events that the latest ranking does not follow yet.
+// waitingRuling is a ruling on events, or an undo, that the latest ranking does not follow yet.
 type waitingRuling struct {
 	Seq    uint64       `json:"seq"`
 	Action rules.Action `json:"action"`
 	By     string       `json:"by"`
 	// Events are, for an undo, those of the ruling that it undoes.
 	Events    []string `json:"events"`
+	Undoes    uint64   `json:"undoes,omitempty"`
 	FromEpoch int64    `json:"from_epoch"`
 }
 
@@ -79,13 +80,13 @@ func waitingRulings(newest *rules.Rules, latest *ranking.Ranking, redacted bool)
 	waiting := []waitingRuling{}
 	for _, r := range (&rules.Rules{Rulings: newest.Rulings[first:]}).InForce() {
 		original := newest.Original(r)
-		if len(original.Events) == 0 || original.Action == rules.Dismiss || r.Undoes > uint64(first) {
+		if len(original.Events) == 0 && r.Undoes == 0 || original.Action == rules.Dismiss || r.Undoes > uint64(first) {
 			continue
 		}
 		if redacted {
 			r.By = redact.Text(r.By)
 		}
-		waiting = append(waiting, waitingRuling{r.Seq, r.Action, r.By, original.Events, r.FromEpoch})
+		waiting = append(waiting, waitingRuling{r.Seq, r.Action, r.By, append([]string{}, original.Events...), r.Undoes, r.FromEpoch})
 	}
 	return waiting
 }

@@ -2,6 +2,8 @@ package api
 
 import (
 	"cmp"
+	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -93,6 +95,8 @@ type sought struct {
 	ids   []string
 	words []*search.Pattern
 	read  feature.Features
+	// at is the position that the words give, or nil.
+	at *geo.Point
 }
 
 func newSought(text string, known *catalog.Catalog, r *rules.Rules) *sought {
@@ -105,6 +109,14 @@ func newSought(text string, known *catalog.Catalog, r *rules.Rules) *sought {
 		return err == nil
 	}), " ")
 	s.read = feature.ExtractorOf(r.Vocabulary()).Extract(&report.Report{Text: text}, nil)
+	// A report's position needs more decimals than a viewer is shown.
+	var lat, lon float64
+	_, err := fmt.Sscan(strings.NewReplacer("about", "", ",", " ").Replace(text), &lat, &lon)
+	if err == nil && math.Abs(lat) <= 90 && math.Abs(lon) <= 180 {
+		s.at = new(geo.FromDegrees(lat, lon))
+	} else if s.read.Source != feature.Nowhere {
+		s.at = &s.read.Place
+	}
 	matcher := search.New(language.Und, search.Loose)
 	for _, word := range strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }) {
 		s.words = append(s.words, matcher.CompileString(word))
@@ -132,8 +144,8 @@ func (s *sought) fits(f *found, names []catalog.Name, former []ranking.Descripti
 	if len(s.words) > 0 && !slices.ContainsFunc(s.words, lacks) || slices.ContainsFunc(s.read.Phrases, named) {
 		return "name"
 	}
-	if s.read.Source != feature.Nowhere && f.Location != nil &&
-		geo.FromDegrees(f.Location.Lat, f.Location.Lon).Distance(s.read.Place) <= searchReachM+f.ExtentM {
+	if s.at != nil && f.Location != nil &&
+		geo.FromDegrees(f.Location.Lat, f.Location.Lon).Distance(*s.at) <= searchReachM+f.ExtentM {
 		return "place"
 	}
 	return ""

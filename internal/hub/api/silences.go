@@ -25,16 +25,23 @@ type limited struct {
 func (s *server) getSilences(_ *http.Request) (any, error) {
 	links, now := s.links(), s.Now().UTC()
 	limit := min(max(s.Ledger.FirstRules().Settings.Epoch(), shortestSilence), longestSilence)
-	silences, limits := []silence{}, []limited{}
+	silences, limits, unlinked := []silence{}, []limited{}, []string{}
 	for _, member := range s.Ledger.Fleet() {
 		if silent := links[member.ID].SilentFor; silent > limit && !s.hasLeft(member) {
 			silences = append(silences, silence{member.ID, now.Add(-silent).Round(time.Second)})
+		}
+		if !links[member.ID].Up && member.Retired == nil {
+			unlinked = append(unlinked, member.ID)
 		}
 		if reports := links[member.ID].Limited; reports > 0 {
 			limits = append(limits, limited{member.ID, reports})
 		}
 	}
-	return map[string]any{"silences": silences, "limited": limits, "backlog": s.backlog()}, nil
+	reply := map[string]any{"silences": silences, "limited": limits, "backlog": s.backlog()}
+	if links != nil {
+		reply["unlinked"] = unlinked
+	}
+	return reply, nil
 }
 
 func (s *server) links() map[string]LinkState {

@@ -25,6 +25,7 @@ interface Ranking {
   epoch: number;
   revision: number;
   ends_at: string;
+  published_at: string;
   complete: boolean;
   producers: { id: string }[];
   missing: Missing[];
@@ -107,7 +108,7 @@ interface Pulse {
   changes: number;
   rulings: number;
   hidings: number;
-  waiting: { seq: number; action: string; by: string; events: string[]; from_epoch: number }[];
+  waiting: { seq: number; action: string; by: string; events: string[]; undoes?: number; from_epoch: number }[];
   calls: CallCounts;
   drill: boolean;
   hub: string;

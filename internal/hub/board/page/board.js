@@ -6,13 +6,14 @@ import { byId, make, present, refill, toast } from "./dom.js";
 import { eventView } from "./event.js";
 import { findView } from "./find.js";
 import { showHeader } from "./header.js";
-import { Hub, Refusal } from "./hub.js";
+import { Hub, Refusal, isFinal, longDeadlineMs } from "./hub.js";
 import { EventMap } from "./map.js";
 import { showPanels } from "./panels.js";
 import { Photos } from "./photos.js";
 import { liveView, pastView } from "./ranking.js";
 import { rulingsView } from "./rulings.js";
 import { statusView } from "./status.js";
+import { Steadiness } from "./steady.js";
 import { showTimeline } from "./timeline.js";
 import { messageOf } from "./words.js";
 
@@ -22,15 +23,19 @@ const views = { live: liveView, calls: callsView, find: findView, epoch: pastVie
 // A wall and a single column, as in board.css.
 const leadApart = matchMedia("screen and (min-width: 1700px), (max-width: 1000px)");
 const tickMs = 250;
-// How often the status page, an event's page, the late events, the cloudlets' silences and whatever could not be fetched are renewed.
+// How often the late events, the cloudlets' silences, whatever could not be fetched and these views are renewed.
 const againMs = 5000;
-// How long a long list of calls holds still after somebody has used it.
-const readingMs = 30000;
+const changeBetweenRankings = ["status", "event", "calls"];
 
 /** Names the current entry of the browser's history, so that Back and Forward can be told from a link. */
 function markEntry() {
   if (!history.state) history.replaceState(Math.random(), "");
   return Number(history.state);
+}
+
+/** @param {Shown} shown */
+function wordsOf({ lead, nodes }) {
+  return [lead, ...nodes].map((node) => node?.textContent).join();
 }
 
 export class Board {
@@ -46,6 +51,8 @@ export class Board {
   changes = [];
   /** @type {Silence[]} */
   silences = [];
+  /** @type {string[] | undefined} the cloudlets without a link, if the leading hub can be asked */
+  unlinked;
   /** @type {Limited[]} */
   limited = [];
   /** @type {Backlog} */
@@ -60,11 +67,19 @@ export class Board {
   /** @type {Shown} */
   #shown = { nodes: [] };
   #showing = 0;
+  #drawn = 0;
+  /** @type {number | undefined} since when the view waits for newer data, by this device's clock */
+  #dueSince;
+  /** The first turn that has what the reader asked for, and is drawn even if the view is in use. */
+  #askedFrom = Infinity;
+  /** Whether a newer view waits for its reader to finish. */
+  #held = false;
+  #steadiness = new Steadiness();
+  /** The ruling made here that the view has yet to show. */
+  #ownRuling = 0;
   #failed = false;
   #newCalls = false;
   #showingCalls = false;
-  #callsShownAt = 0;
-  #usedAt = 0;
   #fetching = 0;
   #fetched = 0;
   /** The entry of the browser's history that is on show, and how far down each was left. */
@@ -82,8 +97,8 @@ export class Board {
     this.hub = new Hub(token);
     this.photos = new Photos(this);
     this.map = new EventMap(this.hub);
-    setInterval(() => showHeader(this, this.#shown.ranking), tickMs);
-    for (const use of ["pointermove", "wheel", "touchmove", "keydown"]) addEventListener(use, () => (this.#usedAt = Date.now()), { passive: true });
+    setInterval(() => this.#tick(), tickMs);
+    byId("renew").onclick = () => this.show();
     leadApart.onchange = () => this.show();
     setInterval(() => this.#again(), againMs);
     for (const button of byId("downloads").querySelectorAll("button")) button.onclick = () => this.#download(button.value);
@@ -93,6 +108,11 @@ export class Board {
   /** The time by the hub's clock. */
   get now() {
     return Date.now() + this.#skewMs;
+  }
+
+  /** For how long the view has waited for newer data. */
+  get behindMs() {
+    return Date.now() - (this.#dueSince ?? Infinity);
   }
 
   get mayRule() {
@@ -155,15 +175,25 @@ export class Board {
   /** @param {number} seq a ruling that is in the ledger, whether or not this board's hub has it yet */
   recorded(seq) {
     this.rulingsSeen = Math.max(this.rulingsSeen, seq);
+    this.#ownRuling = seq;
+    this.#fetchContext();
   }
 
-  /** Draws the view that the address names, from the newest data. */
-  async show() {
+  /** Draws the view that the address names, from the newest data, because its reader wants that. */
+  show() {
+    this.#askedFrom = this.#showing + 1;
+    return this.#renew();
+  }
+
+  /** Draws it unless it is in use. */
+  async #renew() {
     if (!this.status) return;
     const address = location.hash;
     const [, wanted = "", argument = ""] = address.split("/");
     const name = Object.hasOwn(views, wanted) ? wanted : "live";
     const turn = ++this.#showing;
+    const isOnShow = () => byId("view").dataset.hash === address;
+    this.#dueSince ??= Date.now();
     /** @type {Shown} */
     let shown;
     try {
@@ -171,11 +201,29 @@ export class Board {
     } catch (error) {
       this.#failed = true;
       // What is on show is all there is while the hub is away.
-      if (byId("view").dataset.hash === location.hash) return;
+      if (isOnShow() && !isFinal(error)) return;
       shown = { nodes: [make("p", "notice", messageOf(error))] };
     }
     // The address changes before its event comes, and must not be put back meanwhile.
-    if (turn !== this.#showing || address !== location.hash) return;
+    if (turn < this.#drawn || address !== location.hash) return;
+    [this.#drawn, this.#dueSince] = [turn, turn === this.#showing ? undefined : Date.now()];
+    const asked = turn >= this.#askedFrom;
+    if (asked) this.#askedFrom = Infinity;
+    const inUse = isOnShow() && !asked && this.#steadiness.holds(!!this.#shown.long);
+    this.#held = inUse;
+    byId("held").hidden = !inUse || wordsOf(shown) === wordsOf(this.#shown);
+    if (inUse) return this.#showBeside();
+    if (isOnShow()) this.#steadiness.note();
+    else this.#steadiness.forget();
+    this.#draw(name, wanted, shown);
+  }
+
+  /**
+   * @param {string} name of the view
+   * @param {string} wanted its name in the address
+   * @param {Shown} shown
+   */
+  #draw(name, wanted, shown) {
     this.#shown = shown;
     if (shown.hash) history.replaceState(history.state, "", shown.hash);
     document.body.dataset.view = name;
@@ -191,27 +239,34 @@ export class Board {
     this.#toScroll = undefined;
   }
 
+  #tick() {
+    showHeader(this, this.#shown.ranking);
+    this.#steadiness.note();
+    if (!this.#held || this.#steadiness.holds(!!this.#shown.long)) return;
+    this.#held = false;
+    this.#renew();
+  }
+
   /** @param {Pulse} status */
   #heard(status) {
-    const before = this.status;
+    const { status: before, lost: wasLost } = this;
     this.status = status;
     this.#skewMs = Date.parse(status.now) - Date.now();
     this.lost = false;
     this.rulingsSeen = status.rulings;
     byId("rulings-link").hidden = !this.mayRule;
     if (!before) this.#fetchContext().then(() => this.#showSilences());
-    else if (status.rulings !== before.rulings || status.hidings !== before.hidings || status.changes !== before.changes) this.#fetchContext();
+    else if (wasLost || status.rulings !== before.rulings || status.hidings !== before.hidings || status.changes !== before.changes) this.#fetchContext();
     if (JSON.stringify(status.calls) !== JSON.stringify(before?.calls)) this.#newCalls = true;
     this.#showNewCalls();
   }
 
-  /** Draws them one page at a time, however fast they come, and never moves a row from under a pointer that is choosing, or a long list from under its reader. */
+  /** Fetches them one page at a time, however fast they come. */
   async #showNewCalls() {
-    const choosing = document.querySelector(".call button:hover") && Date.now() - this.#callsShownAt < againMs || this.#shown.long && Date.now() - this.#usedAt < readingMs;
-    if (!this.#newCalls || this.#showingCalls || document.body.dataset.view !== "calls" || choosing || getSelection()?.type === "Range") return;
+    if (!this.#newCalls || this.#showingCalls || !location.hash.startsWith("#/calls")) return;
     [this.#newCalls, this.#showingCalls] = [false, true];
-    await this.show();
-    [this.#showingCalls, this.#callsShownAt] = [false, Date.now()];
+    await this.#renew();
+    this.#showingCalls = false;
   }
 
   /** @param {Ranking} ranking */
@@ -221,13 +276,14 @@ export class Board {
     if (ahead < 0 && !this.status?.fresh) return;
     if (ranking.epoch !== before?.epoch) this.previous = before?.epoch === ranking.epoch - 1 ? before : undefined;
     this.latest = ranking;
-    this.show();
+    this.#renew();
     if (ahead !== 0) this.#fetchContext();
   }
 
   /** Fetches what stands around the latest ranking, which never waits for it. */
   async #fetchContext() {
     const { latest, changes: known } = this;
+    const bringsOwnRuling = this.#ownRuling > 0 && this.#ownRuling <= (this.status?.rulings ?? 0);
     const turn = ++this.#fetching;
     try {
       /** @type {[Geography, Change[], {events: LateEvent[]}, Ranking | undefined]} */
@@ -245,25 +301,28 @@ export class Board {
     } catch {
       this.#failed = true;
     }
-    this.show();
+    if (!bringsOwnRuling) return this.#renew();
+    this.#ownRuling = 0;
+    return this.show();
   }
 
   #again() {
-    // Drawing again would take away what somebody is about to copy.
-    const view = getSelection()?.type === "Range" ? undefined : document.body.dataset.view;
+    const { view = "" } = document.body.dataset;
     // Texts and photos of late events come in between rankings.
     if (this.#failed || (view === "live" && this.late.length > 0)) {
       this.#failed = false;
       this.#fetchContext();
-    } else if (view === "status" || view === "event") this.show();
+    } else if (changeBetweenRankings.includes(view)) this.#renew();
     this.#showSilences();
   }
 
   async #showSilences() {
-    const summary = () => JSON.stringify([this.silences.map((s) => s.id), this.limited, this.backlog]);
+    const summary = () => JSON.stringify([this.silences.map((s) => s.id), this.unlinked, this.limited, this.backlog]);
     const before = summary();
-    Object.assign(this, await this.hub.get("/v1/silences", this.leader).catch(() => ({})));
-    if (summary() !== before) this.#showBeside();
+    const reply = await this.hub.get("/v1/silences", { hub: this.leader, deadlineMs: againMs }).catch(() => ({}));
+    Object.assign(this, { unlinked: undefined }, reply);
+    if (summary() !== before && document.body.dataset.view === "calls") this.#renew();
+    else if (summary() !== before) this.#showBeside();
     else if (this.silences.length > 0 || this.latest?.complete === false) {
       showPanels(this, this.#shown);
       this.map.drawBackdrop();
@@ -281,7 +340,7 @@ export class Board {
     if (!ranking) return toast("There is no ranking to save yet.");
     try {
       const { query } = ranking;
-      const asked = query && new URLSearchParams({ kind: query.kind ?? "", bbox: String(query.bbox ?? ""), k: String(query.k) });
+      const asked = query && new URLSearchParams({ kind: query.kind ?? "", bbox: String(query.bbox ?? ""), k: String(query.k), published_at: ranking.published_at });
       const path = `/v1/rankings/${asked ? `latest.${ending}?${asked}` : `${ranking.epoch}.${ending}?revision=${ranking.revision}`}&download`;
       const name = query ? `crest-top-${query.k}-${query.kind ?? "events"}` : `crest-${ranking.epoch}-r${ranking.revision}`;
       await this.save(path, `${name}.${ending}`);
@@ -295,7 +354,7 @@ export class Board {
    * @param {string} download the file's name
    */
   async save(path, download) {
-    const href = URL.createObjectURL(await (await this.hub.fetch(path)).blob());
+    const href = URL.createObjectURL(await (await this.hub.fetch(path, { deadlineMs: longDeadlineMs })).blob());
     Object.assign(make("a", ""), { href, download }).click();
     URL.revokeObjectURL(href);
   }

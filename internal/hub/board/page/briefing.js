@@ -36,6 +36,8 @@ export async function briefingView(board, wanted) {
     make("h2", "", `${status.drill ? "Exercise: b" : "B"}riefing as of ${clock(Date.parse(latest.ends_at))}`, make("span", "stamp", coverage(latest))),
     make("p", "hint", `Epoch ${latest.epoch}, revision ${latest.revision}. Changes are since ${since} (${coverage(then).toLowerCase()}). `,
       `Times are in ${zone}. These are unverified reports from the public.`),
+    // The header keeps this count current.
+    make("p", "warning", make("strong", "", "Life-safety calls: "), Object.assign(make("span", ""), { id: "briefing-calls" }), "."),
     ...warnings(board, latest, changes),
     ...late(board),
     board.late.some((e) => !e.shown_live) && make("h3", "", "The ranking"),

@@ -2,7 +2,8 @@
 
 import { AreaTool } from "./area.js";
 import { author } from "./decisions.js";
-import { button, card, eventLink, isolated, joined, link, list, make, present, toast } from "./dom.js";
+import { button, card, eventLink, isolated, joined, keyed, link, list, make, present, toast } from "./dom.js";
+import { Refusal } from "./hub.js";
 import { ask, decide, ruleButton } from "./rule.js";
 import { clock, count, duration, messageOf, position } from "./words.js";
 
@@ -32,7 +33,10 @@ export async function callsView(board, argument) {
    */
   const tab = (label, name, value) => Object.assign(link(address({ [name]: value }), label), { ariaCurrent: (asked.get(name) ?? "") === value ? "true" : null });
   /** @type {CallsPage} */
-  const page = await board.hub.get(`/v1/calls?${new URLSearchParams({ ...query, after: asked.get("after") ?? "", limit: String(pageSize) })}`);
+  const page = await board.hub.get(`/v1/calls?${new URLSearchParams({ ...query, after: asked.get("after") ?? "", limit: String(pageSize) })}`).catch((error) => {
+    if (error instanceof Refusal && error.status === 400 && asked.get("after")) location.replace(address({})); // that page is too old to find
+    throw error;
+  });
   const { open, flood, acknowledged, closed } = page.counts;
   /** @type {[string, string][]} */
   const tabs = [["", "All not closed"], ["open", `${open.toLocaleString()} open`], ["acknowledged", `${acknowledged.toLocaleString()} acknowledged`], ["closed", `${closed.toLocaleString()} closed`]];
@@ -85,11 +89,13 @@ async function oneCall(board, argument) {
 function unheard(board, waiting) {
   /** @param {string[]} names */
   const some = (names) => names.slice(0, mostNamed).join(", ") + (names.length > mostNamed ? `, and ${names.length - mostNamed} more` : "");
-  const away = [...new Set([...(board.latest?.missing.filter((m) => m.reason === "unreachable") ?? []), ...board.silences].map((m) => m.id))];
+  const unreachable = board.latest?.missing.filter((m) => m.reason === "unreachable").map((m) => m.id) ?? [];
+  const away = [...new Set([...(board.unlinked ?? unreachable), ...board.silences.map((s) => s.id)])];
   return [
     waiting.length > 0 && make("p", "warning", make("strong", "", `${count(waiting.reduce((sum, w) => sum + w.count, 0), "call")} waiting for a full link: `),
       some(waiting.map((w) => `${w.count.toLocaleString()} at ${w.producer}`)), ". Each sender's first call goes first."),
-    away.length > 0 && make("p", "warning", `Calls cannot arrive from ${some(away)}. They will once the link is back.`),
+    away.length > 0 && make("p", "warning", `Calls cannot arrive from ${some(away)}. They will once the link is back.`,
+      !board.unlinked && " This may be out of date: the leading hub has not said how the links stand."),
   ];
 }
 
@@ -119,7 +125,7 @@ function row(board, c) {
   );
   node.onpointerenter = () => board.map.highlight(c.id);
   node.onpointerleave = () => board.map.highlight("");
-  return node;
+  return keyed(c.id, node);
 }
 
 /** @param {CallMessage} m */

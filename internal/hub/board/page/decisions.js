@@ -1,6 +1,6 @@
 // Sending a commander's decisions, so that each is recorded once or not at all, and the commander learns which.
 
-import { Refusal } from "./hub.js";
+import { isFinal } from "./hub.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -41,10 +41,10 @@ export async function sendRuling(board, request, cancelled) {
   const headers = { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
   for (;;) {
     try {
-      const response = await board.hub.fetch("/v1/rulings", { method: "POST", body, headers, signal: AbortSignal.timeout(tryMs) });
+      const response = await board.hub.fetch("/v1/rulings", { method: "POST", body, headers, deadlineMs: tryMs });
       return await response.json();
     } catch (error) {
-      if (error instanceof Refusal && error.status < 500) throw error;
+      if (isFinal(error)) throw error;
     }
     do await new Promise((resolve) => setTimeout(resolve, pauseMs));
     while (cancelled?.aborted && board.now < expires + pauseMs);

@@ -119,15 +119,29 @@ export function setText(id, text) {
 }
 
 /**
- * Replaces a node's children, and keeps the keyboard on the control that had it.
+ * Names what a row's buttons act on, so that neither the keyboard nor a click slips to another row.
+ * @template {HTMLElement} Row
+ * @param {string} key
+ * @param {Row} row
+ */
+export function keyed(key, row) {
+  row.dataset.key = key;
+  return row;
+}
+
+/**
+ * Replaces a node's children, and keeps the keyboard on the same control of the same row, if that is still there.
  * @param {HTMLElement} parent
  * @param {Node[]} nodes
  */
 export function refill(parent, nodes) {
-  const focused = parent.contains(document.activeElement) && document.activeElement?.outerHTML;
+  /** @param {Element} control */
+  const identity = (control) => `${control.closest("[data-key]")?.getAttribute("data-key")} ${control.outerHTML}`;
+  const { activeElement } = document;
+  const focused = activeElement && parent.contains(activeElement) && identity(activeElement);
   parent.replaceChildren(...nodes);
   if (!focused) return;
-  const twin = [...parent.querySelectorAll("a, button, summary")].find((node) => node.outerHTML === focused);
+  const twin = [...parent.querySelectorAll("a, button, summary")].find((control) => identity(control) === focused);
   if (twin instanceof HTMLElement) twin.focus({ preventScroll: true });
 }
 

@@ -1,6 +1,6 @@
 // One event's page.
 
-import { button, card, eventLink, isolated, joined, link, list, make, present, table, toast } from "./dom.js";
+import { button, card, eventLink, isolated, joined, keyed, link, list, make, present, table, toast } from "./dom.js";
 import { changeLines } from "./panels.js";
 import { trendOf, waitingMarks } from "./ranking.js";
 import { reportsCard } from "./reports.js";
@@ -41,7 +41,7 @@ export async function eventView(board, id) {
       ruled.length > 0 && card("Rulings", list(rulingLines(board, ruled), "")),
       photos(board, event),
       card("What people say", list(event.samples.map((s) => sample(board, s)), "No sample texts have arrived.")),
-      board.mayRule && reportsCard(board, id),
+      board.mayRule && reportsCard(board, id, rulings.filter((r) => r.action === "mute" && !r.undone).map((r) => r.reporter ?? "")),
       card(event.ranked ? `Why it is number ${event.rank}` : "Why it is not ranked", ...explanation(board, event).map((line) => make("p", "", ...line))),
       points.length > 0 && card("History", chart(board, points), recent(board, points)),
       card("Lineage", list(changeLines(board, event.lineage), "It has never been merged, split or ruled on.")),
@@ -68,7 +68,7 @@ function heading(board, e) {
       board.mayRule && ruleButton(board, { action: "dismiss", events: [e.id], last_change: late.change }, { title: e.title })),
     make("p", "facts", ...waitingMarks(board, e.id), e.ranked && disputes(e), ...kindsOf(e), " ", ...joined(facts, " · ")),
     !!e.names?.length && make("p", "facts", "Also called: ", ...joined(e.names.map(isolated), ", ")),
-    board.mayRule && make("div", "actions", ...actions.map((action) => ruleButton(board, { action, events: [e.id] }, { title: e.title, warning: (action === "merge" && closed) || undefined }))),
+    board.mayRule && keyed(e.id, make("div", "actions", ...actions.map((action) => ruleButton(board, { action, events: [e.id] }, { title: e.title, warning: (action === "merge" && closed) || undefined })))),
   );
 }
 
@@ -77,7 +77,7 @@ function heading(board, e) {
  * @param {EventDetails} e
  */
 function photos(board, e) {
-  const hidden = e.hidden_photos.map(({ url }) => make("div", "photo withheld", "Hidden", button("Show again", () => hidePhoto(board, url, false))));
+  const hidden = e.hidden_photos.map(({ url }) => keyed(url, make("div", "photo withheld", "Hidden", button("Show again", () => hidePhoto(board, url, false)))));
   const tiles = [...e.photos.map((p) => board.photos.tile(e, p.url)), ...hidden];
   const advice = board.mayRule && make("p", "hint", "Open a photo to request it in full size, or to hide it.");
   return tiles.length > 0 && card("Photos", make("div", "gallery", ...tiles), advice);
@@ -89,10 +89,10 @@ function photos(board, e) {
  */
 function sample(board, { text, cloudlet, reporter, received }) {
   const source = present([!!received && clock(Date.parse(received), board.now), !!reporter && isolated(reporter), !!cloudlet && `at ${cloudlet}`]);
-  return make("li", "",
+  return keyed(`sender ${reporter}`, make("li", "",
     make("span", "grow", "“", isolated(text), "” ", make("span", "hint", ...joined(source, " · "))),
     !!reporter && board.mayRule && reporter !== crowd && ruleButton(board, { action: "mute", reporter }, { title: reporter }),
-  );
+  ));
 }
 
 /**

@@ -2,12 +2,13 @@
 
 import { AreaTool } from "./area.js";
 import { button, byId, card, eventLink, inputById, isolated, joined, list, make, present } from "./dom.js";
+import { Refusal, longDeadlineMs } from "./hub.js";
 import { events } from "./ranking.js";
-import { clock, count, kindsOf, messageOf, namesItsPlace, whereabouts } from "./words.js";
+import { clock, count, coverage, kindsOf, messageOf, namesItsPlace, whereabouts } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
-/** @type {{asked: string, shown?: Shown} | undefined} what was last asked, which a new epoch does not ask again */
+/** @type {{asked: string, ranking?: Ranking, error?: unknown} | undefined} what was last asked. A new epoch does not ask for a ranking again */
 let last;
 /** @type {AreaTool | undefined} */
 let area;
@@ -15,9 +16,9 @@ let area;
 /**
  * @param {Board} board
  * @param {string} asked the parameters of a search or of a ranking on demand
- * @returns {Shown}
+ * @returns {Promise<Shown>}
  */
-export function findView(board, asked) {
+export async function findView(board, asked) {
   const parameters = new URLSearchParams(asked);
   area ??= setUp(board);
   byId("find-ranking").hidden = !board.mayRule;
@@ -27,25 +28,37 @@ export function findView(board, asked) {
     inputById("find-k").value = parameters.get("k") ?? inputById("find-k").value;
     area.show(inputById("find-bbox").value);
   }
-  if (last?.asked !== asked) ask(board, asked, parameters);
-  return last?.shown ?? { nodes: [Object.assign(make("p", "notice", parameters.has("q") ? "Searching…" : "Asking the cloudlets…"), { role: "status" })] };
+  const isNew = last?.asked !== asked;
+  if (isNew) last = { asked };
+  if (!asked) return notice("status", board.mayRule ? "Search the known events, or ask for the top events of a kind or an area." : "Search the known events by name or place.");
+  if (parameters.has("q")) return found(board, await board.hub.get("/v1/search?" + parameters));
+  if (isNew && last) ask(board, last);
+  if (last?.error) return notice("alert", `The last request failed: ${messageOf(last.error)} Press Rank to try again.`);
+  return last?.ranking ? answer(board, last.ranking) : notice("status", "Asking the cloudlets…");
+}
+
+/**
+ * @param {string} role
+ * @param {string} words
+ */
+function notice(role, words) {
+  return { nodes: [Object.assign(make("p", "notice", words), { role })] };
 }
 
 /**
  * @param {Board} board
- * @param {string} asked
- * @param {URLSearchParams} parameters
+ * @param {NonNullable<typeof last>} request
  */
-async function ask(board, asked, parameters) {
-  const idle = board.mayRule ? "Search the known events, or ask for the top events of a kind or an area." : "Search the known events by name or place.";
-  /** @type {NonNullable<typeof last>} */
-  const mine = { asked, shown: asked ? undefined : { nodes: [make("p", "notice", idle)] } };
-  last = mine;
-  if (!asked) return;
+async function ask(board, request) {
   try {
-    mine.shown = parameters.has("q") ? found(await board.hub.get("/v1/search?" + parameters)) : answer(board, await board.hub.get("/v1/rankings/latest?" + parameters));
+    request.ranking = await board.hub.get("/v1/rankings/latest?" + request.asked, { deadlineMs: longDeadlineMs });
   } catch (error) {
-    mine.shown = { nodes: [Object.assign(make("p", "notice", messageOf(error)), { role: "alert" })] };
+    // Without an answer from a hub, it is asked again when the board next draws, as it does once it has a hub.
+    if (!(error instanceof Refusal) && last === request) {
+      last = undefined;
+      return;
+    }
+    request.error = error;
   }
   board.show();
 }
@@ -60,10 +73,11 @@ function answer(board, ranking) {
   const title = present([`Top ${k}`, kind && `of kind ${kind}`, bbox && "in this area"]).join(" ");
   const fleeting = ranking.events.some((e) => e.id.startsWith("Q-"));
   const heading = card(title, make("p", "hint",
-    `As of ${clock(Date.parse(ranking.ends_at), board.now)}. It does not renew itself: press Rank again.`,
+    `As of ${clock(Date.parse(ranking.ends_at), board.now)}. ${coverage(ranking)}. It does not renew itself: press Rank again.`,
     !bbox && " An event that is spread thinly over a district may show only when that area is ranked.",
     fleeting && " An event whose ID starts with Q is too small for the live ranking to know, and has no page.",
   ));
+  if (ranking.epoch < (board.latest?.epoch ?? 0)) heading.append(make("p", "warning", "This list is older than the live ranking."));
   const bound = ranking.unresolved?.find((group) => group.guard === "unexamined");
   if (bound) {
     heading.append(make("p", "warning", `An event with a score under ${bound.score.toLocaleString()} may be missing from this list. To look closer, rank a smaller area.`));
@@ -72,17 +86,19 @@ function answer(board, ranking) {
 }
 
 /**
+ * @param {Board} board
  * @param {{events: Found[], total: number}} reply
  * @returns {Shown}
  */
-function found({ events: some, total }) {
+function found(board, { events: some, total }) {
   const lines = some.map((e) => {
     const standing = e.rank ? `number ${e.rank}` : e.live ? "not ranked" : "faded";
     const details = present([e.id, standing, !namesItsPlace(e) && whereabouts(e), e.by === "place" && "nearby"]);
     return make("li", "", make("div", "grow", make("h3", "", eventLink(e.id, isolated(e.title))), make("p", "facts", ...kindsOf(e), " ", ...joined(details, " · "))));
   });
+  const asOf = board.latest && make("p", "hint", `As of ${clock(Date.parse(board.latest.ends_at), board.now)}.`);
   const title = total > some.length ? `The first ${some.length} of ${count(total, "known event")}` : count(total, "known event");
-  return { nodes: [card(title, list(lines, "The hubs know only the larger events. A ranking of the area also finds small ones."))] };
+  return { nodes: [card(title, asOf, list(lines, "The hubs know only the larger events. A ranking of the area also finds small ones."))] };
 }
 
 /**

@@ -6,6 +6,8 @@ import { clock, count, coverage, duration } from "./words.js";
 
 // The hub speaks every second, so this much silence is a missed beat and some slack.
 const quietMs = 2500;
+// A page that has waited this long for its data says so.
+const slowMs = 4000;
 // A ranking is overdue this long after the end of its epoch.
 const graceMs = 10_000;
 
@@ -15,13 +17,14 @@ const graceMs = 10_000;
  */
 export function showHeader(board, past) {
   const { status, now } = board;
-  const r = past ?? board.latest;
+  // A ranking on demand describes itself, and the header stays with the live one.
+  const r = past && !past.query ? past : board.latest;
   const alarm = alarmOf(board);
   const revision = r && r.revision > 1 ? `, revision ${r.revision}` : "";
   const source = status && status.role !== "lone" ? ` · hub ${status.hub}` : "";
   setText("epoch", r ? `Epoch ${r.epoch}${revision}${source}` : "");
   setText("age", r ? `As of ${clock(Date.parse(r.ends_at), now)}, ${duration(now - Date.parse(r.ends_at))} ago` : "");
-  setText("coverage", r ? coverage(r) : "");
+  setText("coverage", r ? coverage(past?.complete === false && r.complete ? past : r) : "");
   const as = tokenIsShared(board) && author(board) ? `, as ${author(board)}` : "";
   setText("holder", status ? `${status.holder.name} (${status.holder.role})${as}` : "");
   showCalls(status?.calls);
@@ -30,7 +33,7 @@ export function showHeader(board, past) {
   byId("alarm").hidden = !alarm;
   byId("past").hidden = !past || !!past.query;
   document.body.classList.toggle("stale", !!alarm);
-  document.body.classList.toggle("partial", !!r && !r.complete);
+  document.body.classList.toggle("partial", r?.complete === false || past?.complete === false);
   document.title = [alarm && "STALE", status?.calls.open && count(status.calls.open, "open call"), r && coverage(r), "crest"].filter(Boolean).join(" · ");
 }
 
@@ -38,17 +41,22 @@ export function showHeader(board, past) {
 function showCalls(calls) {
   byId("calls-count").hidden = !calls;
   if (!calls) return;
-  const { open, acknowledged, waiting, partial } = calls;
+  setText("calls-count", callsInWords(calls));
+  if (document.getElementById("briefing-calls")) setText("briefing-calls", callsInWords(calls));
+  byId("calls-count").classList.toggle("urgent", calls.open + calls.waiting > 0);
+}
+
+/** @param {CallCounts} calls */
+function callsInWords({ open, acknowledged, waiting, partial }) {
   const rest = [acknowledged && `${acknowledged.toLocaleString()} acknowledged`, waiting && `${waiting.toLocaleString()} waiting`, partial && "earlier ones not yet shown"];
-  setText("calls-count", [open ? count(open, "open call") : "No open calls", ...rest].filter(Boolean).join(" · "));
-  byId("calls-count").classList.toggle("urgent", open + waiting > 0);
+  return [open ? count(open, "open call") : "No open calls", ...rest].filter(Boolean).join(" · ");
 }
 
 /**
  * Says why the board is stale, if it is.
  * @param {import("./board.js").Board} board
  */
-function alarmOf({ status, latest, lost, now, hub }) {
+function alarmOf({ status, latest, lost, now, hub, behindMs }) {
   if (!status) return lost ? "Cannot reach the hub. Trying again…" : "";
   const silence = Date.now() - hub.heardAt;
   if (!status.fresh && silence < quietMs) {
@@ -59,6 +67,7 @@ function alarmOf({ status, latest, lost, now, hub }) {
     const others = Object.keys(status.hubs).length > 1;
     return `STALE: no contact with the hub for ${duration(silence)}. ${others ? "Trying the others" : "Trying again"}…`;
   }
+  if (behindMs >= slowMs) return `STALE: this page could not be renewed for ${duration(behindMs)}. Trying again…`;
   const overdue = latest ? now - Date.parse(latest.ends_at) - status.epoch_ms : 0;
   return overdue > graceMs ? `STALE: the hub has stopped publishing. The next ranking is ${duration(overdue)} overdue.` : "";
 }

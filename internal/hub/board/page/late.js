@@ -1,6 +1,6 @@
 // Events that entered a past ranking after the fact, until a commander dismisses them.
 
-import { eventLink, isolated, joined, link, make, present } from "./dom.js";
+import { eventLink, isolated, joined, keyed, link, make, present } from "./dom.js";
 import { ruleButton } from "./rule.js";
 import { clock, count, disputes, duration, kindsOf, namesItsPlace, whereabouts } from "./words.js";
 
@@ -65,5 +65,5 @@ function item(board, e) {
   );
   node.onpointerenter = () => board.map.highlight(e.id);
   node.onpointerleave = () => board.map.highlight("");
-  return node;
+  return keyed(e.id, node);
 }

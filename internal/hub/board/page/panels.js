@@ -137,7 +137,9 @@ export function changeLines(board, changes, events = []) {
     const words = make("span", "", ...announcement(c));
     const title = events.find((e) => e.id === (c.to ?? c.from)?.[0])?.title;
     if (title) words.append(" (", isolated(title), ")");
+    const undo = c.ruling && board.status?.waiting.find((r) => r.undoes === c.ruling);
     if (c.ruling && undone.has(c.ruling)) words.append(" · since undone");
+    else if (undo) words.append(` · undone from ${clock(board.endOf(undo.from_epoch), board.now)}`);
     return make("li", "", make("span", "when", clock(board.endOf(c.epoch), board.now)), words);
   });
 }

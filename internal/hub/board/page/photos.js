@@ -1,7 +1,7 @@
 // Photos need the token, so each is fetched once and shown from memory.
 
 import { button, make, openDialog, toast } from "./dom.js";
-import { Refusal } from "./hub.js";
+import { Refusal, isFinal, longDeadlineMs } from "./hub.js";
 import { hidePhoto } from "./rule.js";
 import { bytes, messageOf } from "./words.js";
 
@@ -18,20 +18,25 @@ export class Photos {
   }
 
   /**
-   * Returns the same tile from ranking to ranking, so that it does not flicker.
+   * Keeps a place for a photo. Its tile stays the same from ranking to ranking, so that it does not flicker, and moves there once the place is on the page.
    * @param {{id: string, title?: string}} event
    * @param {string} url
    */
   tile(event, url) {
-    const key = `${event.id} ${url}`;
-    const entry = this.#tiles.get(key) ?? this.#load(key, url);
-    this.#tiles.set(key, entry);
-    entry.image.alt = "Photo of " + (event.title ?? event.id);
-    return entry.tile;
+    const slot = make("span", "slot");
+    Object.assign(slot.dataset, { tile: `${event.id} ${url}`, url, alt: "Photo of " + (event.title ?? event.id) });
+    return slot;
   }
 
-  /** Frees the photos that have left the page: a wall board stays open for weeks. */
+  /** Puts the tiles in their places, and frees the photos that have left the page: a wall board stays open for weeks. */
   sweep() {
+    for (const slot of /** @type {NodeListOf<HTMLElement>} */ (document.querySelectorAll(".slot"))) {
+      const { tile: key = "", url = "", alt = "" } = slot.dataset;
+      const entry = this.#tiles.get(key) ?? this.#load(key, url);
+      this.#tiles.set(key, entry);
+      entry.image.alt = alt;
+      slot.replaceWith(entry.tile);
+    }
     for (const [key, { tile, image }] of this.#tiles) {
       if (tile.isConnected) continue;
       URL.revokeObjectURL(image.src);
@@ -57,7 +62,7 @@ export class Photos {
       .then((blob) => wanted() && (image.src = URL.createObjectURL(blob)))
       .catch((error) => {
         if (!wanted()) return;
-        if (error instanceof Refusal) this.#tiles.delete(key); // the next ranking tries again
+        if (isFinal(error)) this.#tiles.delete(key); // the next ranking tries again
         else setTimeout(fetchPhoto, pollMs);
       });
     void fetchPhoto();
@@ -89,7 +94,7 @@ export class Photos {
     const watch = setInterval(() => board.hub.fetch(url, { method: "HEAD" }).catch((error) => {
       if (!(error instanceof Refusal && error.status === 404 && image.isConnected && dialog.open)) return;
       dialog.close();
-      toast("A commander has taken this photo off the board.");
+      toast("This photo is off the board: it was hidden, or its report no longer counts.");
     }), pollMs);
     dialog.onclose = () => {
       clearInterval(watch);
@@ -109,7 +114,7 @@ export class Photos {
     const { hub } = this.#board;
     await hub.post(url + "/full", {});
     while (dialog.open && image.isConnected) {
-      const response = await hub.fetch(url + "/full");
+      const response = await hub.fetch(url + "/full", { deadlineMs: longDeadlineMs });
       if (response.status === 200) {
         const photo = await response.blob();
         Object.assign(image, { src: URL.createObjectURL(photo), className: "full" });

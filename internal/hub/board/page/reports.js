@@ -1,19 +1,21 @@
 // The reports behind an event. They cross the cloudlets' links, so they are fetched only when a commander asks.
 
 import { button, card, isolated, joined, list, make, present } from "./dom.js";
+import { longDeadlineMs } from "./hub.js";
 import { clock, count, messageOf, position, reason } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
-/** @type {{event: string, pages: ReportsPage[], busy: boolean, error: string}} what was fetched for the last event, which outlasts each drawing */
-let fetched = { event: "", pages: [], busy: false, error: "" };
+/** @type {{event: string, muted: string[], pages: ReportsPage[], busy: boolean, error: string}} what was fetched for the last event, which outlasts each drawing */
+let fetched = { event: "", muted: [], pages: [], busy: false, error: "" };
 
 /**
  * @param {Board} board
  * @param {string} event
+ * @param {string[]} muted the senders; what was fetched goes when they change
  */
-export function reportsCard(board, event) {
-  if (fetched.event !== event) fetched = { event, pages: [], busy: false, error: "" };
+export function reportsCard(board, event, muted) {
+  if (fetched.event !== event || String(fetched.muted) !== String(muted)) fetched = { event, muted, pages: [], busy: false, error: "" };
   const { pages, busy, error } = fetched;
   const [first, last, reports] = [pages[0], pages.at(-1), pages.flatMap((p) => p.reports)];
   const missing = [...new Set(pages.flatMap((p) => p.missing.map((m) => `${m.id} (${reason(m.reason)})`)))];
@@ -41,7 +43,7 @@ async function fetchPage(board, after) {
   board.show();
   try {
     /** @type {ReportsPage} */
-    const page = await board.hub.get(`/v1/events/${encodeURIComponent(into.event)}/reports${after ? "?after=" + after : ""}`);
+    const page = await board.hub.get(`/v1/events/${encodeURIComponent(into.event)}/reports${after ? "?after=" + after : ""}`, { deadlineMs: longDeadlineMs });
     into.pages = after ? [...into.pages, page] : [page];
   } catch (error) {
     into.error = messageOf(error);

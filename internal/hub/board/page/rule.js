@@ -85,6 +85,7 @@ export function hidePhoto(board, url, hidden) {
   const set = (hide) => board.hub.post(`${url}/${hide ? "hide" : "unhide"}`, { by: author(board) });
   decide(board, hidden ? "Hide the photo" : "Show the photo", async () => {
     await set(hidden);
+    board.show();
     if (!hidden) return toast("The photo is shown again.");
     toast("The photo is hidden from everyone. ", takeBack(board, "Undo", () => set(false).then(() => toast("The photo is shown again."))));
   });

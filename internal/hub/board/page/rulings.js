@@ -1,6 +1,6 @@
 // The log of rulings.
 
-import { card, eventLink, isolated, joined, list, make } from "./dom.js";
+import { card, eventLink, isolated, joined, keyed, list, make } from "./dom.js";
 import { ruleButton, undoButton } from "./rule.js";
 import { clock, deed } from "./words.js";
 
@@ -34,11 +34,11 @@ export async function fetchRulings(board) {
  */
 export function rulingLines(board, rulings) {
   return rulings.toReversed().map((r) =>
-    make("li", r.undone || r.lapsed ? "ended" : "",
+    keyed(`ruling ${r.seq}`, make("li", r.undone || r.lapsed ? "ended" : "",
       make("span", "when", clock(Date.parse(r.at), board.now)),
       make("span", "grow", make("strong", "", `${r.seq}. `), isolated(r.by), " ", ...sentence(r), make("span", "hint", ` · ${state(board, r)}`)),
       !r.undone && !r.lapsed && undoButton(board, r),
-    ),
+    )),
   );
 }
 

@@ -16,7 +16,7 @@ export async function statusView(board) {
   const here = await board.hub.get("/v1/status");
   const { leader } = board;
   /** @type {HubStatus} */
-  const { cloudlets } = leader ? await board.hub.get("/v1/status", leader).catch(() => here) : here;
+  const { cloudlets } = leader ? await board.hub.get("/v1/status", { hub: leader }).catch(() => here) : here;
   const troubled = cloudlets.filter(inTrouble);
   const rows = [...troubled, ...cloudlets.filter((c) => !inTrouble(c))].map((c) => row(c, here.backlog));
   return {

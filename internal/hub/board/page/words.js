@@ -105,6 +105,7 @@ export function whyNot({ reason, into = "", ruling, action, by = "", cloudlets =
     reopening: [`Ruling ${ruling}, which closed it, is undone. The next ranking counts it again.`],
     missing: [`It dropped out when ${named} went missing. It may well be going on.`],
     muted: ["It dropped out when ", isolated(by), ` muted a sender (ruling ${ruling}).`],
+    retired: [`It dropped out when ${named} left the fleet. It may well be going on.`],
     withdrawn: ["Its reporters took their word back, or their reports now count for another event."],
     outscored: [`Outscored: the last ranked event scores ${bar.toLocaleString()}.`],
     "no-reports": ["No report of it is in the window now."],

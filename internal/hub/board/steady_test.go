@@ -1,0 +1,125 @@
+package board_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"crest/internal/hub/api/apitest"
+	"crest/internal/model/call"
+	"crest/internal/model/rules"
+)
+
+// buttonOf is a JavaScript expression for the first button in the row that says so.
+func buttonOf(rows, says string) string {
+	return fmt.Sprintf("[...document.querySelectorAll(%q)].find((n) => n.innerText.includes(%q))?.querySelector('button')", rows, says)
+}
+
+// pointAt moves the real pointer onto an element, and returns where it is.
+func (b *tab) pointAt(element string) (x, y float64) {
+	b.t.Helper()
+	b.until("%s", element)
+	box := run(b, chromedp.Evaluate[struct{ X, Y float64 }](element+".getBoundingClientRect().toJSON()"))
+	b.do(chromedp.MouseEvent("mouseMoved", box.X+9, box.Y+9))
+	return box.X + 9, box.Y + 9
+}
+
+func wantStates(t *testing.T, h *apitest.Hub, want ...call.State) {
+	t.Helper()
+	for i, state := range want {
+		if row := must(h.Calls.Row(fmt.Sprint("C-p0-", i+1), 0, 0)); row.State != state {
+			t.Errorf("%s is %s, want %s", row.ID, row.State, state)
+		}
+	}
+}
+
+func openCalls(t *testing.T, calls uint64) (*apitest.Hub, *tab) {
+	t.Parallel()
+	h := storm(t, 2)
+	for seq := range calls {
+		h.Call("p0", apitest.Attic(seq+1))
+	}
+	b := open(t, h, apitest.CommanderToken)
+	b.do(chromedp.EmulateViewport(1366, 1200))
+	b.click("nav a", "Calls")
+	b.sees("#view", fmt.Sprint(calls, " open"))
+	return h, b
+}
+
+func TestTheKeyboardStaysWithItsCall(t *testing.T) {
+	h, b := openCalls(t, 2)
+	b.until("(%s.focus(), true)", buttonOf(".call", "C-p0-1"))
+	h.Call("p0", apitest.Attic(3))
+	b.sees(".call", "C-p0-3")
+	b.do(chromedp.KeyEvent("\r"))
+	b.sees("#view", "1 acknowledged")
+	b.until("document.activeElement.tagName !== 'BUTTON'")
+	wantStates(t, h, call.Acknowledged, call.Open, call.Open)
+}
+
+func TestTheKeyboardStaysWithItsRuling(t *testing.T) {
+	t.Parallel()
+	h := storm(t, 2)
+	rule(t, h, rules.Ruling{Action: rules.Resolve, Events: []string{"E-1"}})
+	b := open(t, h, apitest.CommanderToken)
+	b.click("nav a", "Rulings")
+	b.until("(%s.focus(), true)", buttonOf("#view li", "1. ops"))
+	rule(t, h, rules.Ruling{Action: rules.Resolve, Events: []string{"E-2"}})
+	b.sees("#view", "2. ops")
+	b.do(chromedp.KeyEvent("\r"))
+	b.sees("#toast", "Ruling 1 is undone")
+}
+
+func TestRowsStayUnderThePointerAndTheBoardSaysSo(t *testing.T) {
+	h, b := openCalls(t, 2)
+	x, y := b.pointAt(buttonOf(".call", "C-p0-2"))
+	h.Call("p0", apitest.Attic(3))
+	h.Publish(h.Next(2, 0))
+	b.sees("header", "3 open calls", "Complete")
+	b.until("$('#held')?.checkVisibility() || $('#view').innerText.includes('C-p0-3')")
+	b.do(chromedp.MouseClickXY(x, y))
+	b.sees("#view", "1 acknowledged", "C-p0-3")
+	wantStates(t, h, call.Open, call.Acknowledged, call.Open)
+
+	b.pointAt(buttonOf(".call", "C-p0-1"))
+	h.Call("p0", apitest.Attic(4))
+	b.sees("#held", "not up to date")
+	b.pointAt("document.querySelector('h1')")
+	b.sees(".call", "C-p0-4")
+	b.until("$('#held').hidden")
+}
+
+// A finger gives no warning. The tap is made in the page, so that it comes at once however loaded the machine is.
+func TestATapOnARowThatHasJustMovedDoesNothing(t *testing.T) {
+	h, b := openCalls(t, 1)
+	b.until(`((box) => (new MutationObserver((_, watch) => {
+		if (!$('#view').innerText.includes('C-p0-2')) return;
+		const at = {clientX: box.x + 9, clientY: box.y + 9};
+		document.elementFromPoint(at.clientX, at.clientY).dispatchEvent(new MouseEvent('click', {...at, detail: 1, bubbles: true}));
+		watch.disconnect();
+	}).observe($('#view'), {childList: true}), true))($('.call button').getBoundingClientRect())`)
+	h.Call("p0", apitest.Attic(2))
+	b.until("/Nothing was done|is acknowledged/.test($('#toast').innerText)")
+	wantStates(t, h, call.Open, call.Open)
+}
+
+func TestASelectionHoldsTheListOnlyWithANotice(t *testing.T) {
+	h, b := openCalls(t, 1)
+	b.until("(dispatchEvent(new Event('pointermove')), getSelection().selectAllChildren($('.call h3')), true)")
+	h.Call("p0", apitest.Attic(2))
+	b.click("#held button", "Renew")
+	b.sees(".call", "C-p0-2")
+}
+
+// hanging passes requests on, except those for which hangs is true, which get no answer.
+func hanging(next http.Handler, hangs func(*http.Request) bool) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if hangs(r) {
+			<-r.Context().Done()
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
