@@ -55,7 +55,7 @@ func TestACloudletIsSilentAfterThreeMissedKeepAlives(t *testing.T) {
 	}
 	h := serveHub(t, made)
 	h.do(http.MethodPost, "/v1/cloudlets/p3/retire", "{}")
-	want := fmt.Sprintf(`{"backlog":{"epochs":0,"cloudlets":[]},"limited":[{"id":"p1","reports":300}],"silences":[{"id":"p0","since":%q}]}`, made.Now().UTC().Add(-80*time.Second).Format(time.RFC3339))
+	want := fmt.Sprintf(`{"backlog":{"epochs":0,"cloudlets":[]},"limited":[{"id":"p1","reports":300}],"silences":[{"id":"p0","since":%q}],"unlinked":["p2"]}`, made.Now().UTC().Add(-80*time.Second).Format(time.RFC3339))
 	if got := h.getAs(apitest.ViewerToken, "/v1/silences"); strings.TrimSpace(got) != want {
 		t.Errorf("got %s, want %s", got, want)
 	}

@@ -50,7 +50,7 @@ func openCalls(t *testing.T, calls uint64) (*apitest.Hub, *tab) {
 
 func TestTheKeyboardStaysWithItsCall(t *testing.T) {
 	h, b := openCalls(t, 2)
-	b.until("(%s.focus(), true)", buttonOf(".call", "C-p0-1"))
+	b.until("((n) => (n?.focus(), n))(%s)", buttonOf(".call", "C-p0-1"))
 	h.Call("p0", apitest.Attic(3))
 	b.sees(".call", "C-p0-3")
 	b.do(chromedp.KeyEvent("\r"))
@@ -65,7 +65,7 @@ func TestTheKeyboardStaysWithItsRuling(t *testing.T) {
 	rule(t, h, rules.Ruling{Action: rules.Resolve, Events: []string{"E-1"}})
 	b := open(t, h, apitest.CommanderToken)
 	b.click("nav a", "Rulings")
-	b.until("(%s.focus(), true)", buttonOf("#view li", "1. ops"))
+	b.until("((n) => (n?.focus(), n))(%s)", buttonOf("#view li", "1. ops"))
 	rule(t, h, rules.Ruling{Action: rules.Resolve, Events: []string{"E-2"}})
 	b.sees("#view", "2. ops")
 	b.do(chromedp.KeyEvent("\r"))

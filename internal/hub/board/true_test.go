@@ -107,17 +107,17 @@ func TestFetchedReportsGoWhenASenderIsMuted(t *testing.T) {
 
 func TestAnEventThatLeftWithARetiredCloudletSaysSo(t *testing.T) {
 	t.Parallel()
-	h := apitest.New(t, 3)
+	h := apitest.New(t, 2)
 	h.Publish(h.Next(0, 0))
-	if _, err := h.Ledger.Retire(ledger.Retirement{Cloudlet: "p2", Act: access.Act{By: "ops", At: h.Now()}}); err != nil {
+	if _, err := h.Ledger.Retire(ledger.Retirement{Cloudlet: "p1", Act: access.Act{By: "ops", At: h.Now()}}); err != nil {
 		t.Fatal(err)
 	}
 	next := h.Next(1, 0)
-	next.Ranking.Producers, next.Ranking.Events = next.Ranking.Producers[:2], nil
+	next.Ranking.Producers, next.Ranking.Events = next.Ranking.Producers[:1], nil
 	h.Publish(next)
 	b := open(t, h, apitest.CommanderToken)
 	b.visit("#/event/E-1")
-	b.sees("#view", "p2 left the fleet")
+	b.sees("#view", "p1 left the fleet")
 }
 
 func (b *tab) value(expression string) string {
