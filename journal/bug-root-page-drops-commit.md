@@ -10,6 +10,6 @@
 
 **Test.** `store.TestEachWriteOfTheWitnessIsSynced` and `TestAnIndexThatHidesKeysCannotSaveAReportTwice`.
 
-**Cost.** A third sync for each commit, which [cost about a quarter of the rate](store-repair.md#the-newest-root) when it was first tried. Eight bytes an index entry, and a second write for each. An entry from an earlier release gets its link only when a key is put after it, or at a repair.
+**Cost.** A third sync for each commit, which [cost about a quarter of the rate](store-repair.md#the-newest-root) when it was first tried. With the other witness and the index, `BenchmarkSaveText` fell by 35 to 45% in three alternating runs on a busy machine. Eight bytes an index entry, and a second write for each. An entry from an earlier release gets its link only when a key is put after it, or at a repair.
 
 **Tried and failed.** A count of entries would need a walk of the index, and would miss damage under a running cloudlet.

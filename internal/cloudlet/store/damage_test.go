@@ -51,8 +51,13 @@ func newFolder(t *testing.T, reports int) folder {
 	dir := t.TempDir()
 	s := openStore(t, dir)
 	fill(t, s, reports/2)
-	failNextCommit(t, s, false)
-	_, _, _ = s.Save(t.Context(), typical(), nil)
+	// A commit that is cut off before its root leaves other reports with the next seqs in free pages.
+	roots := slices.Clip(readLog(t, dir)[:2*os.Getpagesize()])
+	witness, err := os.ReadFile(filepath.Join(dir, witnessFile))
+	fill(t, s, reports)
+	must(t, errors.Join(err, s.Close(), os.WriteFile(filepath.Join(dir, witnessFile), witness, 0o600)))
+	writeLog(t, dir, append(roots, readLog(t, dir)[2*os.Getpagesize():]...))
+	s = openStore(t, dir)
 	for range 5 {
 		fill(t, s, reports/10)
 	}
@@ -90,7 +95,8 @@ func (f folder) lostBy(t *testing.T, damage func(image []byte)) int {
 		return nil
 	}
 	all, err := scanAll(s)
-	if err != nil || retry(all) != nil {
+	_, absent := s.Find("", "next")
+	if err != nil || !errors.Is(absent, ErrNotFound) || retry(all) != nil {
 		repairIfAsked(t, s)
 		all, err = scanAll(s)
 		must(t, errors.Join(err, retry(all)))
@@ -155,7 +161,8 @@ func TestALostStateIsOwnedUpToIfNoWitnessHasIt(t *testing.T) {
 	must(t, os.Remove(filepath.Join(dir, witnessFile)))
 	s := openStore(t, dir)
 	repairIfAsked(t, s)
-	if all, err := scanAll(s); !reflect.DeepEqual(all, f.reports) || s.LogID() == f.logID {
+	// Reports that were never acknowledged may follow.
+	if all, err := scanAll(s); len(all) < len(f.reports) || !reflect.DeepEqual(all[:len(f.reports)], f.reports) || s.LogID() == f.logID {
 		t.Errorf("%d reports are left in log %x: %v", len(all), s.LogID(), err)
 	}
 }

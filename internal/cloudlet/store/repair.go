@@ -149,6 +149,9 @@ func (s *Store) stateOf(w *wreck) (state, error) {
 	case w.newest.LogID == 0:
 		return state{}, fmt.Errorf("no state of the log is intact; move %s away to start a new one: %w", s.disk.path, ErrCorrupt)
 	}
+	if err := w.follow(); err != nil {
+		return state{}, err
+	}
 	saved = w.newest
 	saved.Head, saved.Hash = max(saved.Head, w.lastSeq()), 0
 	if len(w.held) > 0 {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"log/slog"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -115,8 +116,12 @@ func numbered(fragments []fragment, number uint64) []fragment {
 
 // sift leaves at most one record for each seq of a log: the one that leads, by the
 // chain of hashes, to the record after it or to the state. Where that cannot be
-// told, it keeps a record that has no rival.
+// told, it keeps a record that has no rival. For a state without a Hash, the newest stands in.
 func (w *wreck) sift(of state) error {
+	known := of
+	if of.Hash == 0 {
+		known = w.newest
+	}
 	var kept []fragment
 	var after record // the last that was kept
 	for len(w.records) > 0 {
@@ -131,7 +136,10 @@ func (w *wreck) sift(of state) error {
 				return err
 			}
 			leadsOn := !hasAfter || r.void() || chain(r.hash, after.reading, after.content).hash == after.hash
-			if seq < of.Head && leadsOn || seq == of.Head && (of.Hash == 0 || r.hash == of.Hash) {
+			if seq == known.Head {
+				leadsOn = r.hash == known.Hash
+			}
+			if seq <= of.Head && leadsOn {
 				fitting[r.hash], chosen = r, f
 			}
 		}
@@ -145,6 +153,26 @@ func (w *wreck) sift(of state) error {
 	slices.Reverse(kept)
 	w.records = kept
 	return nil
+}
+
+// follow moves the newest state over the records that continue it beyond doubt.
+func (w *wreck) follow() error {
+	for {
+		next := map[uint64]bool{}
+		for _, f := range numbered(w.records, w.newest.Head+1) {
+			r, err := w.record(f)
+			if err != nil {
+				return err
+			}
+			if chain(w.newest.Hash, r.reading, r.content).hash == r.hash {
+				next[r.hash] = true
+			}
+		}
+		if len(next) != 1 {
+			return nil
+		}
+		w.newest.Head, w.newest.Hash = w.newest.Head+1, slices.Collect(maps.Keys(next))[0]
+	}
 }
 
 // lastSeq returns the highest seq that follows another in the file, or 0.
