@@ -6,4 +6,4 @@
 - **Fix:** It keeps every caller for three hours, and filters nothing. The hub tells each cloudlet of the callers at its eight nearest, as 48-bit hashes, and the cloudlet looks back for what they have written.
 - **Tests:** `alarm.TestABusyCloudletForgetsNoCaller`, `TestAWordFollowsItsCallFromAnotherCloudlet`, `calls.TestACloudletIsToldOfItsNeighboursCallersOnce`.
 - **Cost:** By arithmetic, about 70 bytes down for each call at a cloudlet, and up to ten questions an epoch: about 5 KB in the daily case, and at most an eighth of a budget. A word at another cloudlet may wait a tenth of an epoch.
-- **Tried or rejected:** Telling all 400 cloudlets of every caller would take about 190 KB of each link an epoch. So a word at a cloudlet that is farther off than those eight is not recognised, unless it is a call itself.
+- **Tried or rejected:** Telling all 400 cloudlets of every caller would take about 190 KB of each link an epoch. So all are told only while there are up to 40 a question. In a busier fleet, a word at a cloudlet beyond those eight is not recognised unless it is a call itself: `calls.TestAFarCloudletIsToldOfACaller` is marked as expected to fail.

@@ -52,9 +52,9 @@ func TestWhichRowAMessageReaches(t *testing.T) {
 		first, later reports
 		want         string
 	}{
-		"one landmark": {nil, reports{near(ticks("a", "Help", "1")), near(ticks("b", "Help", "2"))}, "ope||1|1, ope||2|1"},
-		"one pin":      {reports{pinned(ticks("a", "Help", "1"), 0, 5)}, reports{pinned(ticks("b", "Help", ""), 22, 5)}, "clo||1|1, ope|||1"},
-		"one address":  {reports{ticks("a", elm, "1")}, reports{ticks("b", elm, "2")}, "clo|12 Elm Street|1|1, ope|12 Elm Street|2|1"},
+		"one landmark": {nil, reports{near(ticks("a", trapped, "1")), near(ticks("b", trapped, "2"))}, "ope|Pelican School|1|1, ope|Pelican School|2|1"},
+		"one pin":      {nil, reports{pinned(ticks("a", "Help", "1"), 0, 5), pinned(ticks("b", "Help", ""), 22, 5)}, "ope||1|1, ope|||1"},
+		"one address":  {nil, reports{ticks("a", elm, "1"), ticks("b", elm, "2")}, "ope|12 Elm Street|1|1, ope|12 Elm Street|2|1"},
 		"one device, two rough pins": {
 			reports{pinned(ticks("a", "Help", "1"), 0, 200)}, reports{pinned(ticks("a", "Help", "1"), 51_000, 200)}, "clo||1|1, ope||1|1"},
 		"one device, two buildings": {

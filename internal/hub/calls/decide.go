@@ -45,11 +45,22 @@ func (r *Register) Decide(ctx context.Context, d call.Decision, at time.Time) er
 
 // Rule is Decide, and says what the decision did.
 func (r *Register) Rule(ctx context.Context, d call.Decision, at time.Time) (Outcome, error) {
-	if err := r.viewWhole(ctx, func(x index) error { return x.check(&d) }); err != nil {
+	err := r.viewWhole(ctx, func(x index) error {
+		// Its author may have read another hub that is ahead of this one. The journal's order then decides.
+		sc := x.named(idName(d.ID))
+		if sc != nil && (d.Seen > sc.History || d.Undo > r.journal.CallEntries()) {
+			return nil
+		}
+		return x.check(&d)
+	})
+	if err != nil {
 		return Outcome{}, err
 	}
 	n, err := r.journal.AddCalls(&call.Entry{At: at.UTC(), Decision: &d})
 	if err != nil {
+		return Outcome{}, err
+	}
+	if err := r.catchUpTo(ctx, n, Patience); err != nil {
 		return Outcome{}, err
 	}
 	var v verdict

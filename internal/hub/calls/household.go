@@ -101,7 +101,7 @@ func (s sorter) sceneOf(producer string, c *call.Call, corrected *filed) (sc *sc
 
 // echoName is 0 unless a call may be one of a crowd that has no event yet: it names a site, has its own good pin, and has nothing of a household's.
 func echoName(c *call.Call) uint64 {
-	if c.Name == "" || !c.Sharp() || c.Indirect || c.Ticked || c.Flood || c.Contact != "" || c.House != "" {
+	if c.Text == "" || c.Name == "" || !c.Sharp() || c.Indirect || c.Ticked || c.Flood || c.Contact != "" || c.House != "" {
 		return 0
 	}
 	return hashOf("echo", c.Text)

@@ -268,9 +268,13 @@ func (r *Register) position() (head, <-chan struct{}) {
 
 // CatchUp waits until the index that is shown has all that the ledger has now, or returns ErrBehind after so long.
 func (r *Register) CatchUp(ctx context.Context, patience time.Duration) error {
+	return r.catchUpTo(ctx, r.journal.CallEntries(), patience)
+}
+
+func (r *Register) catchUpTo(ctx context.Context, goal uint64, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for goal := r.journal.CallEntries(); ; {
+	for {
 		_, swapped := r.position()
 		at, changed := r.shown().position()
 		if at.Entries >= goal {

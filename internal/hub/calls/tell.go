@@ -15,8 +15,12 @@ import (
 )
 
 const (
-	// A cloudlet is told of the callers at so many others. All of a large fleet's would fill its link.
+	// A cloudlet is told of the callers at so many others, or of the whole fleet's while a question has up to fewCallers.
+	// All of a busy fleet's would fill its link.
 	neighbours = 8
+	fewCallers = 40
+	// anywhere is the name under which all callers are listed as well.
+	anywhere = ""
 	// That takes at most one part in tellShare of its budget, in up to tellsPerEpoch questions that are worth their packets.
 	tellShare      = 8
 	tellsPerEpoch  = 10
@@ -60,7 +64,9 @@ func (f *Fleet) pace(cloudlet string) (gap time.Duration, most int) {
 
 func (s sorter) listCaller(producer string, c call.Caller) {
 	s.head.Mark++
-	s.put(key(callersTable, hashOf(producer), s.head.Mark), (&call.Callers{List: []call.Caller{c}}).Encode())
+	for _, where := range []string{producer, anywhere} {
+		s.put(key(callersTable, hashOf(where), s.head.Mark), (&call.Callers{List: []call.Caller{c}}).Encode())
+	}
 }
 
 // callersAfter returns the first callers at some cloudlets after a mark.
@@ -84,6 +90,23 @@ func (x index) callersAfter(mark uint64, cloudlets []string, most int) *call.Cal
 	return news
 }
 
+// callersFor returns the next callers that a cloudlet is to be told of. It has no list if there are none.
+func (x index) callersFor(fleet *Fleet, cloudlet string, mark uint64, most int) *call.Callers {
+	all := x.callersAfter(mark, []string{anywhere}, fewCallers+1)
+	if len(all.List) > min(fewCallers, most) {
+		return x.callersAfter(mark, fleet.around(cloudlet), most)
+	}
+	own := x.callersAfter(mark, []string{cloudlet}, fewCallers).List
+	all.List = slices.DeleteFunc(all.List, func(c call.Caller) bool {
+		i := slices.Index(own, c)
+		if i >= 0 {
+			own = slices.Delete(own, i, i+1) // the same device may have called elsewhere in that second
+		}
+		return i >= 0
+	})
+	return all
+}
+
 // tell keeps a cloudlet told of the callers around it, until its link or ctx ends. It asks nothing while there are none.
 func (c *Collector) tell(ctx context.Context, cloudlet string, link *dispatch.Asker) {
 	var mark uint64
@@ -96,7 +119,7 @@ func (c *Collector) tell(ctx context.Context, cloudlet string, link *dispatch.As
 		c.awaitRanking(ctx)
 		news := &call.Callers{}
 		err := c.register.viewWhole(ctx, func(x index) error {
-			news = x.callersAfter(mark, fleet.around(cloudlet), most)
+			news = x.callersFor(fleet, cloudlet, mark, most)
 			return nil
 		})
 		if err != nil || len(news.List) == 0 {

@@ -2,11 +2,13 @@ package calls
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/call"
 	"crest/internal/model/dispatch"
 	"crest/internal/model/geo"
@@ -59,4 +61,35 @@ func TestACloudletIsToldOfItsNeighboursCallersOnce(t *testing.T) {
 	if !slices.Equal(got, want) {
 		t.Errorf("it was told of %d callers, and %d are its neighbours'", len(got), len(want))
 	}
+}
+
+func TestAFarCloudletIsToldOfACaller(t *testing.T) {
+	d := openDesk(t, t.TempDir(), t.TempDir())
+	defer d.stop()
+	fleet := &Fleet{Sites: map[string]*geo.Point{"p1": new(geo.FromDegrees(30, -90))}}
+	for n := range neighbours + 1 {
+		fleet.Sites[fmt.Sprint("south-", n)] = new(geo.FromDegrees(29, -90))
+	}
+	told := func() error {
+		d.rows()
+		return d.view(func(x index) error {
+			if len(x.callersFor(fleet, "p1", 0, 300).List) > 0 {
+				t.Error("a cloudlet is told of its own callers")
+			}
+			if len(x.callersFor(fleet, "south-0", 0, 300).List) == 0 {
+				return errors.New("a cloudlet is told of no caller beyond its nearest")
+			}
+			return nil
+		})
+	}
+	d.deliver(d.from("a", 0))
+	if err := told(); err != nil {
+		t.Error("in a quiet fleet,", err)
+	}
+	var many []call.Call
+	for n := range fewCallers {
+		many = append(many, d.from(fmt.Sprint(n), 0))
+	}
+	d.deliver(many...)
+	knownbug.Always(t, "later-word-at-a-far-cloudlet", told())
 }
