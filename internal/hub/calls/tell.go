@@ -94,7 +94,13 @@ func (x index) callersAfter(mark uint64, cloudlets []string, most int) *call.Cal
 func (x index) callersFor(fleet *Fleet, cloudlet string, mark uint64, most int) *call.Callers {
 	all := x.callersAfter(mark, []string{anywhere}, fewCallers+1)
 	if len(all.List) > min(fewCallers, most) {
-		return x.callersAfter(mark, fleet.around(cloudlet), most)
+		near := x.callersAfter(mark, fleet.around(cloudlet), most)
+		if len(near.List) < most {
+			var at head
+			x.getJSON(key(headTable), &at)
+			near.Through = at.Mark
+		}
+		return near
 	}
 	own := x.callersAfter(mark, []string{cloudlet}, fewCallers).List
 	all.List = slices.DeleteFunc(all.List, func(c call.Caller) bool {
@@ -123,6 +129,7 @@ func (c *Collector) tell(ctx context.Context, cloudlet string, link *dispatch.As
 			return nil
 		})
 		if err != nil || len(news.List) == 0 {
+			mark = max(mark, news.Through)
 			continue
 		}
 		if !asked { // the cloudlet says what it has from earlier links
