@@ -60,7 +60,7 @@ func (s *server) callCounts(ctx context.Context) (counts callCounts, waiting []w
 	var queues map[string]int
 	counts.Counts, queues = s.Calls.Counts()
 	for _, producer := range slices.Sorted(maps.Keys(queues)) {
-		if member, _ := s.Ledger.Member(producer); member.Retired == nil {
+		if member, _ := s.Ledger.Member(producer); !s.hasLeft(member) {
 			waiting, counts.Waiting = append(waiting, waitingCalls{producer, queues[producer]}), counts.Waiting+queues[producer]
 		}
 	}
