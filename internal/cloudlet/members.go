@@ -1,7 +1,9 @@
 package cloudlet
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -190,6 +192,12 @@ func (r *recentCounts) awaits(q photo.Question) bool {
 // recount reads the epoch's window from the log, by today's rules. Where those
 // differ from the epoch's own, the hub turns down what does not belong.
 func (r *recentCounts) recount(q photo.Question) (*count, error) {
+	if q.Basis.LogCut > 0 {
+		hash, err := r.log.Hash(q.Basis.LogCut)
+		if err != nil || hash != q.Basis.LogHash {
+			return nil, cmp.Or(err, errors.New("the ranking counted another log"))
+		}
+	}
 	reader := tally.NewReader(r.rules())
 	set, err := entries.Patch(nil, q.Basis.Scheme)
 	if err != nil {

@@ -19,7 +19,7 @@ import (
 // low half, and the fields in the order of its type. The cloudlet sends the
 // reply that the type describes, and ends the stream.
 const (
-	version = 2
+	version = 3
 
 	kindWatch = version<<4 + iota
 	kindAsk
@@ -90,6 +90,8 @@ type Basis struct {
 	Cuts ranking.Cuts
 	// Scheme is the scheme's entries, as their difference from none.
 	Scheme []byte
+	// Report LogCut has the hash LogHash in the log that the cuts are of. Another log must not be counted. Zero means unknown.
+	LogCut, LogHash uint64
 }
 
 // Answer is the reply to a Question.
@@ -285,6 +287,8 @@ func writeQuestion(w *wire.Writer, q Question) {
 	if w.Bool(q.Basis != nil); q.Basis != nil {
 		writeJSON(w, q.Basis.Cuts)
 		w.Bytes(q.Basis.Scheme)
+		w.Uint(q.Basis.LogCut)
+		w.Fixed64(q.Basis.LogHash)
 	}
 	w.Bool(q.Photos)
 	w.Len(q.Texts)
@@ -296,7 +300,7 @@ func readQuestion(r *wire.Reader) Question {
 	q := Question{Epoch: r.Int(), Scheme: entries.Digest(r.Fixed64()), Event: r.Uint(), Through: r.Uint()}
 	q.Shown = readList(r, MaxShown, (*wire.Reader).Uint)
 	if r.Bool() {
-		q.Basis = &Basis{readJSON[ranking.Cuts](r), r.Bytes()}
+		q.Basis = &Basis{readJSON[ranking.Cuts](r), r.Bytes(), r.Uint(), r.Fixed64()}
 	}
 	q.Photos = r.Bool()
 	q.Texts, q.TextsAfter, q.HaveTexts = upTo(r, PerEvent), readTime(r), readList(r, PerEvent, (*wire.Reader).Uint)

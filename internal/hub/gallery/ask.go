@@ -35,9 +35,10 @@ type ask struct {
 }
 
 type question struct {
-	search *search
-	cut    uint64
-	shown  []uint64
+	search    *search
+	cut       uint64
+	shown     []uint64
+	withBasis bool
 	// photos and texts are nil unless they were asked for.
 	photos, texts *visit
 	waveAt        time.Time
@@ -53,7 +54,7 @@ func (p *plan) askAround(now time.Time, searches []*search) {
 		if len(s.shown.texts) == 0 {
 			forTexts = p.textWave(s, func(h *holder) bool { return p.askable(now, h, 1) })
 		}
-		if !p.wave(now, s, p.photoWave(now, s), forTexts, nil) {
+		if !p.wave(now, s, p.photoWave(now, s), forTexts) {
 			idle = append(idle, s)
 		}
 	}
@@ -63,21 +64,15 @@ func (p *plan) askAround(now time.Time, searches []*search) {
 		return p.askable(now, h, 1) && h.queued == 0 && aboutPhotos == 0
 	}
 	for _, s := range idle {
-		var toConfirm []*holder
-		for _, item := range slices.Concat(s.shown.photos, s.shown.texts) {
-			if h := p.holders[item.Cloudlet]; h != nil && spare(h) && len(s.unconfirmed(h.id)) > 0 {
-				toConfirm = append(toConfirm, h)
-			}
-		}
-		if !p.wave(now, s, nil, p.textWave(s, spare), toConfirm) {
+		if !p.wave(now, s, nil, p.textWave(s, spare)) {
 			s.idleUntil = now.Add(tick / 2)
 		}
 	}
 }
 
 // wave puts one question to each of the holders, and reports whether there were any.
-func (p *plan) wave(now time.Time, s *search, forPhotos, forTexts, others []*holder) bool {
-	all := slices.Concat(forPhotos, forTexts, others)
+func (p *plan) wave(now time.Time, s *search, forPhotos, forTexts []*holder) bool {
+	all := slices.Concat(forPhotos, forTexts)
 	if len(all) == 0 {
 		return false
 	}
@@ -170,8 +165,8 @@ func (p *plan) question(s *search, h *holder, photos, texts bool) {
 		a = &ask{holder: h, bases: map[int]*counted{}}
 		h.asks, p.orders.asks = append(h.asks, a), append(p.orders.asks, a)
 	}
-	sent := photo.Question{Epoch: s.epoch, Scheme: s.scheme, Event: s.event, Through: cuts.Cut, Shown: s.unconfirmed(h.id)}
-	q := question{search: s, cut: cuts.Cut, shown: sent.Shown, waveAt: s.waveAt}
+	sent := photo.Question{Epoch: s.epoch, Scheme: s.scheme, Event: s.event, Through: cuts.Cut, Shown: s.toConfirm(h)}
+	q := question{search: s, cut: cuts.Cut, shown: sent.Shown, withBasis: s.uncounted[h], waveAt: s.waveAt}
 	if sent.Photos = photos; photos {
 		q.photos = s.visit(s.photoVisits, h)
 		s.photosAsked++
@@ -217,16 +212,15 @@ func (p *plan) answered(now time.Time, a *ask, answer photo.Answer) {
 	}
 	q, h := a.pop(), a.holder
 	s := q.search
-	confirm := func(seq uint64) { s.confirmed[reportKey{h.id, seq}] = q.cut }
 	// One that cannot count the epoch even with its basis is not pressed.
 	again := answer.Uncounted && !s.uncounted[h]
 	if again {
 		s.uncounted[h] = true
 	}
-	for _, seq := range q.shown {
-		if confirm(seq); slices.Contains(answer.Withdrawn, seq) {
-			p.record(now, &ledger.Item{Cloudlet: h.id, Report: photo.Report{Seq: seq}, WithdrawnAt: q.cut})
-		}
+	if !answer.Uncounted {
+		p.confirmed(now, h, q, answer.Withdrawn)
+	} else if !q.withBasis {
+		q.unask(h)
 	}
 	if q.photos != nil {
 		q.photos.again, q.photos.photos = again, answer.Photos
@@ -238,8 +232,7 @@ func (p *plan) answered(now time.Time, a *ask, answer photo.Answer) {
 				delete(s.textVisits, h) // it is the first to be asked in the next epoch
 				break
 			}
-			confirm(saved.Seq)
-			p.record(now, &ledger.Item{Cloudlet: h.id, Report: saved})
+			p.record(now, &ledger.Item{Cloudlet: h.id, Report: saved, CountsAt: max(q.cut, saved.Seq)})
 		}
 	}
 }
@@ -256,6 +249,7 @@ func (p *plan) unanswered(now time.Time, a *ask) {
 func (a *ask) abandon() {
 	for len(a.open) > 0 {
 		q := a.pop()
+		q.unask(a.holder)
 		if q.photos != nil {
 			delete(q.search.photoVisits, a.holder)
 		}

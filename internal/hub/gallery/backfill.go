@@ -28,7 +28,7 @@ type backfill struct {
 // dueBackfills gives the requests for full-size photos, oldest first, and then the previews, newest first.
 func (g *Gallery) dueBackfills() (backfills []backfill) {
 	for _, r := range g.ledger.FullRequests() {
-		item := g.source(r.Photo)
+		item := g.linkedFirst(g.holdersOf(r.Photo))
 		if item != nil && r.Refusal == "" && (!r.Arrived || g.files.size(r.Sum) < r.Size) && !g.ledger.Hidden(r.Photo.String()) {
 			backfills = append(backfills, backfill{item, &r})
 		}
@@ -40,6 +40,18 @@ func (g *Gallery) dueBackfills() (backfills []backfill) {
 		}
 	}
 	return backfills
+}
+
+// linkedFirst returns the first item whose cloudlet has a working link, or nil.
+func (g *Gallery) linkedFirst(items []*ledger.Item) *ledger.Item {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, item := range items {
+		if h := g.plan.holders[item.Cloudlet]; h != nil && h.online {
+			return item
+		}
+	}
+	return nil
 }
 
 func (g *Gallery) dispatchBackfills() {

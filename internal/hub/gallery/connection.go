@@ -103,7 +103,8 @@ func (g *Gallery) ask(c *connection, a *ask) {
 	defer cancel()
 	for i, counted := range a.bases {
 		if scheme, err := counted.members.Scheme(); err == nil {
-			a.request.Questions[i].Basis = &photo.Basis{Cuts: counted.cuts(a.holder.id), Scheme: entries.Diff(nil, scheme)}
+			mark := g.ledger.Marks()[a.holder.id]
+			a.request.Questions[i].Basis = &photo.Basis{Cuts: counted.cuts(a.holder.id), Scheme: entries.Diff(nil, scheme), LogCut: mark.Cut, LogHash: mark.Hash}
 		}
 	}
 	err := c.exchange(ctx, a.request, func(reply *bufio.Reader) error {

@@ -57,10 +57,13 @@ func (g *Gallery) Full(photoID string) (Full, error) {
 		return Full{State: None}, nil
 	}
 	full := Full{State: Fetching, Received: int64(g.files.size(r.Sum)), Size: int64(r.Size), Reason: r.Refusal}
+	isHere := r.Arrived && full.Received == full.Size
 	switch {
 	case r.Refusal != "":
 		full.State = Failed
-	case r.Arrived && full.Received == full.Size:
+	case !isHere && len(g.holdersOf(item.Photo.ID)) == 0:
+		full.State, full.Reason = Failed, "the cloudlet that has the original is retired or revoked; choose another photo"
+	case isHere:
 		if full.Data, err = g.files.read(r.Sum); errors.Is(err, photo.ErrBadPreview) {
 			return Full{State: Fetching, Size: full.Size}, nil
 		}

@@ -9,6 +9,7 @@
 // At the leading hub a plan, which does no I/O, runs one search for each event.
 // A holder is a cloudlet with reports of an event. Holders list their photos after
 // each count (stock.go), and are asked for texts and about past rankings (ask.go).
+// An item shows in a ranking once its holder has confirmed that it still counts (confirm.go).
 // The plan picks among the listed photos (pick.go), and fetches each pick in a transfer
 // (transfer.go). The Gallery carries out the plan's orders, each in a goroutine of
 // its own, so no cloudlet can hold up another.

@@ -72,6 +72,7 @@ func (g *Gallery) Lead(ctx context.Context) error {
 			committed = time.Now()
 			if err := g.ledger.AddItems(batch); err != nil {
 				slog.Warn("cannot record photos and texts; they are fetched again", "error", err)
+				g.tell(func(time.Time) { g.plan.askAgain(nil) })
 			}
 		}
 		// Taken before reading, so that no change is missed.
@@ -105,7 +106,7 @@ func (g *Gallery) dueBatch(committed time.Time) []*ledger.Item {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now, gap := time.Now(), textBatchGap
-	if slices.ContainsFunc(g.plan.batch, func(item *ledger.Item) bool { return item.Photo != nil }) {
+	if slices.ContainsFunc(g.plan.batch, func(item *ledger.Item) bool { return item.Photo != nil || item.Renewal }) {
 		gap = photoBatchGap
 	}
 	if now.Sub(committed) < gap || g.plan.pause.holdsCommits(now) && now.Sub(g.plan.batchSince) < pauseAfter {
@@ -116,21 +117,11 @@ func (g *Gallery) dueBatch(committed time.Time) []*ledger.Item {
 
 // follow tells each search what the ledger now shows, a batch included.
 func (g *Gallery) follow(batch []*ledger.Item) {
-	var hidden []photo.Shot
-	hiddenByID := false
-	for _, h := range g.ledger.Hidings() {
+	hidden, _ := g.hiddenShots()
+	hiddenByID := slices.ContainsFunc(g.ledger.Hidings(), func(h ledger.Hiding) bool {
 		var id photo.ID
-		if id.UnmarshalText([]byte(h.Photo)) != nil || !g.ledger.Hidden(h.Photo) {
-			continue
-		}
-		if items := g.ledger.ItemsOf(id); len(items) > 0 {
-			hidden = append(hidden, items[0].Photo.Shot)
-		} else if shot, ok := g.ledger.HiddenShot(id); ok {
-			hidden = append(hidden, shot)
-		} else {
-			hiddenByID = true
-		}
-	}
+		return id.UnmarshalText([]byte(h.Photo)) == nil && g.ledger.Hidden(h.Photo) && len(g.ledger.ItemsOf(id)) == 0
+	})
 	g.mu.Lock()
 	searches := g.plan.searches()
 	g.mu.Unlock()
@@ -154,7 +145,12 @@ func (g *Gallery) showing(m members, event uint64) showing {
 	lasting := slices.DeleteFunc(slices.Clone(photos), func(item *ledger.Item) bool {
 		return item.Seq <= fadesThrough(m.Cuts(item.Cloudlet))
 	})
-	return showing{g.firstPhotos(photos), g.firstPhotos(lasting), g.newestTexts(m.Texts(event))}
+	texts := g.newestTexts(m.Texts(event))
+	// Hidden photos are among them, since they may be shown again.
+	unconfirmed := slices.DeleteFunc(slices.Concat(g.firstPhotos(m.Photos(event)), texts), func(item *ledger.Item) bool {
+		return item.Pinned() || g.ledger.CountsAt(item) >= m.Cuts(item.Cloudlet).Cut
+	})
+	return showing{g.firstPhotos(photos), g.firstPhotos(lasting), texts, unconfirmed}
 }
 
 // fadesThrough gives the last report that the next epoch's window will not hold.
@@ -208,7 +204,7 @@ func announcesLate(changes []ranking.Change, event uint64) bool {
 }
 
 // resume takes up the events that the last leader never got to: those of the latest
-// ranking without a text, and the late ones without a text or a photo, which no next
+// ranking without a text or with an unconfirmed item, and the late ones without a text or a photo, which no next
 // ranking will ask for. Who holds them was known only to that hub, so any producer may.
 func (g *Gallery) resume() {
 	latest := g.ledger.Latest()
@@ -240,7 +236,7 @@ func (g *Gallery) resumeRanking(r *ranking.Ranking, late []ranking.Change) {
 	for _, e := range r.Events {
 		id, _ := catalog.ParseID(e.ID)
 		shown := g.showing(m, uint64(id))
-		if late == nil && len(shown.texts) == 0 || announcesLate(late, uint64(id)) && min(len(shown.texts), len(shown.photos)) == 0 {
+		if len(shown.unconfirmed) > 0 || late == nil && len(shown.texts) == 0 || announcesLate(late, uint64(id)) && min(len(shown.texts), len(shown.photos)) == 0 {
 			events = append(events, ranked{Wanted{uint64(id), producers}, shown, late != nil})
 		}
 	}

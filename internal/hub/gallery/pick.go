@@ -39,7 +39,7 @@ func (p *plan) need(s *search, ahead bool, places int) *need {
 	}
 	// The ledger judges what was fetched, unless the ranking ends before it.
 	for _, item := range s.fetched {
-		o := offer{*item.Photo, p.holders[item.Cloudlet]}
+		o := offer{Offer: *item.Photo, holder: p.holders[item.Cloudlet]}
 		if (slices.Contains(p.batch, item) || item.Seq > s.cuts(item.Cloudlet).Cut) && n.admits(o) && n.likeness(o) != photo.Same {
 			n.picks = append(n.picks, o.Offer)
 		}

@@ -87,8 +87,15 @@ func (p *plan) standDown() {
 func (p *plan) next(now time.Time) orders {
 	p.reviewTransfers(now)
 	if !p.pause.holdsLinks(now) {
+		searches := slices.Concat(p.current, p.past)
+		for _, s := range searches {
+			p.confirmListed(now, s)
+		}
 		p.fetchNeeded(now)
-		p.askAround(now, slices.Concat(p.current, p.past))
+		p.askAround(now, searches)
+		for _, s := range searches {
+			p.confirmOthers(now, s)
+		}
 	}
 	for _, t := range slices.Clone(p.transfers) {
 		if !t.needed {
@@ -187,7 +194,7 @@ func (p *plan) keepPast(more []*search) {
 	candidates := slices.Concat(more, p.past)
 	p.past = nil
 	for _, s := range candidates {
-		done := len(s.shown.photos) >= photo.PerEvent && len(s.shown.texts) >= photo.PerEvent
+		done := len(s.shown.photos) >= photo.PerEvent && len(s.shown.texts) >= photo.PerEvent && len(s.shown.unconfirmed) == 0
 		if !s.current && !done && !slices.Contains(p.past, s) {
 			p.past = append(p.past, s)
 		}
@@ -199,8 +206,10 @@ func (p *plan) keepPast(more []*search) {
 			return 0
 		case s.late && !s.searchedOut():
 			return 1
+		case len(s.shown.unconfirmed) > 0:
+			return 2
 		}
-		return 2
+		return 3
 	}
 	slices.SortStableFunc(p.past, func(a, b *search) int { return cmp.Compare(place(a), place(b)) })
 	p.past = p.past[:min(len(p.past), maxPast)]
@@ -230,6 +239,7 @@ func (p *plan) setOnline(h *holder, online bool) {
 		h.asks[0].abandon()
 	}
 	p.stock.forget(h)
+	p.askAgain(h)
 	h.online, h.stocked = online, false
 	h.rest, h.restUntil = 0, time.Time{}
 }

@@ -1,7 +1,6 @@
 package gallery
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -27,7 +26,8 @@ func (c *counted) cuts(cloudlet string) (cuts ranking.Cuts) {
 
 // showing is what an event shows in a ranking, hidden photos left out.
 // lasting are the photos that it can still show in the next.
-type showing struct{ photos, lasting, texts []*ledger.Item }
+// unconfirmed are held back until their cloudlets say that the ranking counts them.
+type showing struct{ photos, lasting, texts, unconfirmed []*ledger.Item }
 
 // search looks for the photos and texts that an event lacks.
 type search struct {
@@ -50,8 +50,8 @@ type search struct {
 	photoVisits, textVisits map[*holder]*visit
 	// In this epoch, so many holders were asked for photos and for texts, and so many texts came.
 	photosAsked, textsAsked, textsGained int
-	// confirmed gives the cut at which each report was last known to count.
-	confirmed map[reportKey]uint64
+	// asked holds the unconfirmed reports whose cloudlets have been asked about the search's ranking.
+	asked map[reportKey]bool
 	// uncounted are the holders that need the ranking's basis to answer.
 	uncounted map[*holder]bool
 	// awaited counts the answers that the last wave waits for, and waveAt is its time.
@@ -84,7 +84,7 @@ type visit struct {
 
 func newSearch(event uint64) *search {
 	return &search{event: event, absent: map[photoKey]bool{}, photoVisits: map[*holder]*visit{}, textVisits: map[*holder]*visit{},
-		confirmed: map[reportKey]uint64{}, uncounted: map[*holder]bool{}}
+		asked: map[reportKey]bool{}, uncounted: map[*holder]bool{}}
 }
 
 // update takes in what the ledger shows. If that is less, the search starts afresh.
@@ -106,7 +106,7 @@ func (s *search) newEpoch(now time.Time, batch batch) {
 	s.awaited, s.waveAt = 0, time.Time{} // a wave about the last ranking holds up none about this one
 	clear(s.absent)
 	clear(s.uncounted)
-	maps.DeleteFunc(s.confirmed, func(key reportKey, cut uint64) bool { return cut < s.cuts(key.cloudlet).Cut })
+	clear(s.asked)
 }
 
 // due tells whether asking a holder again could bring anything new.
@@ -125,15 +125,4 @@ func (s *search) searchedOut() bool {
 		v := s.photoVisits[h]
 		return h.stocked && !s.lists(h) && (s.due(v, h) || v.open)
 	})
-}
-
-// unconfirmed gives the shown reports of a cloudlet that a later one may have withdrawn.
-func (s *search) unconfirmed(cloudlet string) (seqs []uint64) {
-	for _, item := range slices.Concat(s.shown.photos, s.shown.texts) {
-		if s.current && item.Cloudlet == cloudlet && s.confirmed[reportKey{cloudlet, item.Seq}] < s.cuts(cloudlet).Cut &&
-			!item.Pinned() && !slices.Contains(seqs, item.Seq) && len(seqs) < photo.MaxShown {
-			seqs = append(seqs, item.Seq)
-		}
-	}
-	return seqs
 }

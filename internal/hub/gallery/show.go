@@ -41,27 +41,55 @@ func (g *Gallery) PhotosIn(r *ranking.Ranking, event uint64) (ids []string) {
 		return nil
 	}
 	for _, item := range g.firstPhotos(m.Photos(event)) {
-		if g.whole(item) {
+		if g.whole(item) && g.mayShow(m, item) {
 			ids = append(ids, item.Photo.ID.String())
 		}
 	}
 	return ids
 }
 
+// mayShow holds an item back until its cloudlet has said that no report up to the ranking's cut withdraws it.
+// What an earlier release fetched has no such word, and stays.
+func (g *Gallery) mayShow(m members, item *ledger.Item) bool {
+	countsAt := g.ledger.CountsAt(item)
+	return countsAt == 0 || countsAt >= m.Cuts(item.Cloudlet).Cut
+}
+
 // firstPhotos chooses the first that were recorded, so that a published ranking
-// only gains photos. One that has been hidden or muted leaves its place to another for good.
+// only gains photos. One that has been hidden or muted leaves its place to another for good,
+// and so does one that looks like it.
 func (g *Gallery) firstPhotos(items []*ledger.Item) (chosen []*ledger.Item) {
 	places := photo.PerEvent
+	hidden, everHidden := g.hiddenShots()
 	for _, item := range items {
 		same := func(other *ledger.Item) bool { return other.Photo.ID == item.Photo.ID }
 		if places == 0 || g.muted(item) || slices.ContainsFunc(chosen, same) {
 			continue
 		}
-		if chosen = append(chosen, item); !g.ledger.EverHidden(item.Photo.ID.String()) && !g.sentBy(item, g.muteList().ever) {
+		if item.Photo.Among(hidden) == photo.Alike {
+			continue
+		}
+		if chosen = append(chosen, item); item.Photo.Among(everHidden) == photo.Different && !g.sentBy(item, g.muteList().ever) {
 			places--
 		}
 	}
 	return chosen
+}
+
+// hiddenShots gives those of the photos that are hidden, and of all that have been.
+func (g *Gallery) hiddenShots() (now, ever []photo.Shot) {
+	for _, h := range g.ledger.Hidings() {
+		var id photo.ID
+		if id.UnmarshalText([]byte(h.Photo)) != nil {
+			continue
+		}
+		if items := g.ledger.ItemsOf(id); len(items) > 0 {
+			if ever = append(ever, items[0].Photo.Shot); g.ledger.Hidden(h.Photo) {
+				now = append(now, items[0].Photo.Shot)
+			}
+		}
+	}
+	return now, ever
 }
 
 // Samples is SamplesIn for the last ranking that lists an event.
@@ -79,7 +107,8 @@ func (g *Gallery) SamplesIn(r *ranking.Ranking, event uint64) (samples []Sample)
 	if err != nil {
 		return nil
 	}
-	for _, item := range g.newestTexts(m.Texts(event)) {
+	texts := slices.DeleteFunc(m.Texts(event), func(item *ledger.Item) bool { return !g.mayShow(m, item) })
+	for _, item := range g.newestTexts(texts) {
 		samples = append(samples, Sample{photo.Excerpt(item.Content.Typed()), item.Cloudlet, item.Content.Reporter, item.Received})
 	}
 	return samples
@@ -149,6 +178,17 @@ func (g *Gallery) source(id photo.ID) *ledger.Item {
 		}
 	}
 	return nil
+}
+
+// holdersOf returns the items of a preview whose cloudlets may still send its original, newest first.
+func (g *Gallery) holdersOf(id photo.ID) (items []*ledger.Item) {
+	for _, item := range slices.Backward(g.ledger.ItemsOf(id)) {
+		member, _ := g.ledger.Member(item.Cloudlet)
+		if member.Retired == nil && !member.Revoked && item.Cloudlet != "" && !g.muted(item) {
+			items = append(items, item)
+		}
+	}
+	return items
 }
 
 // find returns an item of a preview that may be served, or ErrNotFound.

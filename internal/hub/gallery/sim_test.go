@@ -167,7 +167,7 @@ func (s *sim) showing(m members, event uint64) showing {
 		return items[:min(len(items), photo.PerEvent)]
 	}
 	lasting := slices.DeleteFunc(m.Photos(event), func(item *ledger.Item) bool { return item.Seq <= fadesThrough(m.Cuts("")) })
-	return showing{first(m.Photos(event)), first(lasting), first(m.Texts(event))}
+	return showing{first(m.Photos(event)), first(lasting), first(m.Texts(event)), nil}
 }
 
 // commit does what the leader does with a batch.

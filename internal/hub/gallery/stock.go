@@ -16,6 +16,8 @@ type stock map[uint64]map[*holder][]photo.Original
 type offer struct {
 	photo.Offer
 	holder *holder
+	// countsAt is the cut of the count that it was listed from.
+	countsAt uint64
 }
 
 func (h *holder) mostListed() int {
@@ -57,22 +59,22 @@ func (s stock) forget(h *holder) {
 // cut is passed over, since a later report may have withdrawn some.
 func (p *plan) offers(s *search) iter.Seq[offer] {
 	return func(yield func(offer) bool) {
-		all := func(h *holder, list []photo.Original) bool {
+		all := func(h *holder, list []photo.Original, cut uint64) bool {
 			for _, o := range list {
 				known, _ := p.seen.Peek(o.Digest)
-				if known.Seq, known.Index, known.Digest = o.Seq, o.Index, o.Digest; !yield(offer{known, h}) {
+				if known.Seq, known.Index, known.Digest = o.Seq, o.Index, o.Digest; !yield(offer{known, h, cut}) {
 					return false
 				}
 			}
 			return true
 		}
 		for h, list := range p.stock[s.event] {
-			if h.through >= s.cuts(h.id).Cut && !all(h, list) {
+			if h.through >= s.cuts(h.id).Cut && !all(h, list, h.through) {
 				return
 			}
 		}
 		for h, v := range s.photoVisits {
-			if len(v.photos) > 0 && !s.due(v, h) && !all(h, v.photos) {
+			if len(v.photos) > 0 && !s.due(v, h) && !all(h, v.photos, v.cuts(h.id).Cut) {
 				return
 			}
 		}

@@ -114,6 +114,7 @@ func (p *plan) delivered(now time.Time, t *transfer, item *ledger.Item) {
 			s.fetched = append(s.fetched, item)
 		}
 	}
+	item.CountsAt = max(t.countsAt, item.Seq)
 	p.record(now, item)
 }
 

@@ -88,6 +88,11 @@ func (d *Service) Page(ctx context.Context, q Query) (*Page, error) {
 	newest := in.list(ctx, scheme)
 	in.fill(newest, in.fetch(ctx, newest[:min(len(newest), q.Limit)]))
 	slices.SortStableFunc(in.page.Places, func(a, b Place) int { return b.Reports - a.Reports })
+	for _, m := range d.ledger.Latest().Missing {
+		if i := slices.Index(in.page.Missing, Absent{m.ID, ranking.Unreachable}); i >= 0 && m.Reason == ranking.DataLost {
+			in.page.Missing[i].Reason = m.Reason
+		}
+	}
 	in.page.Complete = len(in.page.Missing) == 0
 	return &in.page, ctx.Err()
 }
@@ -98,7 +103,11 @@ func (in *inquiry) list(ctx context.Context, scheme entries.Set) (newest []posit
 	bare, _ := in.bare.Get(first)
 	var asked []string
 	for _, p := range in.ranking.Producers {
-		if cuts := in.members.Cuts(p.ID); !bare[p.ID] && tally.Start(cuts) < cuts.Cut {
+		switch cuts := in.members.Cuts(p.ID); {
+		case bare[p.ID] || tally.Start(cuts) >= cuts.Cut:
+		case in.members.Lost(p.ID):
+			in.page.Missing = append(in.page.Missing, Absent{p.ID, ranking.DataLost})
+		default:
 			asked = append(asked, p.ID)
 		}
 	}
@@ -114,7 +123,8 @@ func (in *inquiry) list(ctx context.Context, scheme entries.Set) (newest []posit
 			if listed, err = photo.DecodeListed(answer); err != nil || !listed.Uncounted {
 				return listed, len(listed.Stamps) > 0, err
 			}
-			q.Basis = &photo.Basis{Cuts: cuts, Scheme: basis()}
+			mark := in.ledger.Marks()[cloudlet]
+			q.Basis = &photo.Basis{Cuts: cuts, Scheme: basis(), LogCut: mark.Cut, LogHash: mark.Hash}
 		}
 		return listed, false, dispatch.Refusal("it cannot count the epoch again")
 	})

@@ -13,3 +13,9 @@ func (m *Members) Read(item *Item, event uint64) (f feature.Features, counted bo
 	vote, _ := b.Readers[m.producers[item.Cloudlet]].Vote(item.Cloudlet, b.Rules.Site(item.Cloudlet), item.Seq, &item.Content)
 	return vote.Features, true
 }
+
+// Lost reports whether a loss of a cloudlet's log has been accepted since the ranking, so that its seqs may name other reports.
+func (m *Members) Lost(cloudlet string) bool {
+	now := m.ledger.view()
+	return now.lossesBefore(cloudlet, uint64(len(now.published))+1) > now.lossesBefore(cloudlet, m.step.Index)
+}

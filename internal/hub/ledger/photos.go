@@ -34,6 +34,10 @@ type Item struct {
 	// the report counts for no event. Only its cloudlet can tell that, since the
 	// cause is another report.
 	WithdrawnAt uint64 `json:"withdrawn_at,omitempty"`
+	// CountsAt is a cut at which its cloudlet still counted the report. An earlier release noted none.
+	CountsAt uint64 `json:"counts_at,omitempty"`
+	// Renewal makes the item a notice, without content, that gives a later CountsAt for the report's items.
+	Renewal bool `json:"renewal,omitempty"`
 	// Losses counts the cloudlet's accepted losses so far, after each of which a
 	// seq may name another report. The ledger sets it.
 	Losses int `json:"losses,omitempty"`
@@ -65,6 +69,27 @@ func (i *Item) key() itemKey {
 		key.photo = i.Photo.ID
 	}
 	return key
+}
+
+// source names a report for good.
+type source struct {
+	reportKey
+	losses int
+}
+
+func (i *Item) source() source { return source{reportKey{i.Cloudlet, i.Seq}, i.Losses} }
+
+// standing is the highest CountsAt of a report, and how many of its photos and texts are in memory.
+type standing struct {
+	countsAt uint64
+	items    int
+}
+
+// CountsAt returns the last cut at which an item's report is known to have counted, or zero.
+func (l *Ledger) CountsAt(item *Item) uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.mem.photos.standings[item.source()].countsAt
 }
 
 // FullRequest is a request for the full-size photo of a preview.
@@ -104,6 +129,7 @@ type photoMemory struct {
 	photos, texts, withdrawals itemList
 	known                      map[itemKey]bool
 	byPhoto                    map[photo.ID][]*Item
+	standings                  map[source]standing
 	// requests are oldest first. A change replaces the list.
 	requests []FullRequest
 	imported Import
@@ -170,7 +196,11 @@ func (m *memory) decidePhotos(c *photoCommand) (effect, error) {
 		for _, given := range c.Items {
 			item := *given
 			item.Losses = m.lossesBefore(item.Cloudlet, uint64(len(m.published))+1)
-			if key := item.key(); !p.known[key] && !taken[key] {
+			if item.Renewal {
+				if item.CountsAt > p.standings[item.source()].countsAt {
+					f.Items = append(f.Items, &item)
+				}
+			} else if key := item.key(); !p.known[key] && !taken[key] {
 				f.Items, taken[key] = append(f.Items, &item), true
 			}
 		}
@@ -226,8 +256,13 @@ func (p *photoMemory) addRequest(r FullRequest) {
 // add takes in an item, and forgets the oldest of its sort to make room.
 func (p *photoMemory) add(item *Item) {
 	if p.known == nil {
-		p.known, p.byPhoto = map[itemKey]bool{}, map[photo.ID][]*Item{}
+		p.known, p.byPhoto, p.standings = map[itemKey]bool{}, map[photo.ID][]*Item{}, map[source]standing{}
 	}
+	if item.Renewal {
+		p.restate(item, 0)
+		return
+	}
+	p.restate(item, 1)
 	list, limit := &p.texts, maxTextBytes
 	if item.WithdrawnAt != 0 {
 		list, limit = &p.withdrawals, maxPhotoBytes+maxTextBytes // so each outlasts what it withdraws
@@ -239,6 +274,7 @@ func (p *photoMemory) add(item *Item) {
 	for list.items, list.bytes = append(list.items, item), list.bytes+item.Bytes(); list.bytes > limit; {
 		oldest := list.items[0]
 		list.items, list.dropped, list.bytes = list.items[1:], list.dropped+1, list.bytes-oldest.Bytes()
+		p.restate(oldest, -1)
 		if delete(p.known, oldest.key()); oldest.Photo == nil {
 			continue
 		}
@@ -246,5 +282,15 @@ func (p *photoMemory) add(item *Item) {
 		if p.byPhoto[id] = p.byPhoto[id][1:]; len(p.byPhoto[id]) == 0 {
 			delete(p.byPhoto, id)
 		}
+	}
+}
+
+// restate notes an item's CountsAt, and that its report has more or fewer items.
+func (p *photoMemory) restate(item *Item, more int) {
+	was := p.standings[item.source()]
+	if was.items+more > 0 {
+		p.standings[item.source()] = standing{max(was.countsAt, item.CountsAt), was.items + more}
+	} else {
+		delete(p.standings, item.source())
 	}
 }
