@@ -21,7 +21,7 @@ func backupCommand() *cobra.Command {
 		Short: "Copy a running hub's ledger to a file",
 		Long: `Write every step, ranking, announcement, ruling, token and enrolment to FILE, as they
 were at one moment. Photos, keys and settings are not in it. FILE is replaced only by
-a whole copy. If it held more, as after the loss of a hub's disk, it is kept as FILE.before-TIME.`,
+a whole, sound copy. If it held more, as after the loss of a hub's disk, it is kept as FILE.before-TIME.`,
 		Example: "  crest backup marisol.backup --dir marisol",
 		Args:    cobra.ExactArgs(1),
 		RunE: hub.run(func(cmd *cobra.Command, args []string, hub *client.Client) error {
@@ -33,9 +33,13 @@ a whole copy. If it held more, as after the loss of a hub's disk, it is kept as 
 				}
 				return keepIfLarger(cmd, path, size)
 			})
-			if err == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s. `crest restore` reads it.\n", path)
+			if err != nil {
+				return err
 			}
+			if status, err := hub.Status(cmd.Context()); err == nil && !status.Fresh {
+				cmd.PrintErrf("note: hub %s is in touch with no leader, so one that was not asked or did not answer may hold more\n", status.Hub)
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s. `crest restore` reads it.\n", path)
 			return err
 		}),
 	}

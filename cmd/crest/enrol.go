@@ -60,7 +60,12 @@ func (f *enrolFlags) run(cmd *cobra.Command, args []string, hub *client.Client) 
 	if err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(members, func(m client.Member) bool { return m.ID == f.ID }); i >= 0 {
+	earlier, mirror := f.Earlier()
+	i := slices.IndexFunc(members, func(m client.Member) bool { return m.ID == f.ID })
+	if i >= 0 {
+		if members[i].PublicKey == "" && earlier != nil { // The hubs have lost its last enrolment, link and all.
+			members[i].Uplink = earlier.Uplink
+		}
 		status, err := hub.Status(cmd.Context())
 		if err != nil {
 			return err
@@ -85,6 +90,11 @@ func (f *enrolFlags) run(cmd *cobra.Command, args []string, hub *client.Client) 
 		fmt.Fprintf(out, "`crest up` runs it from its next start. To run it now: %s\n", strings.Join(node.Command, " "))
 	} else {
 		fmt.Fprintf(out, "Copy %s to the cloudlet, and run there: crest cloudlet --config %s\n", node.Config, filepath.Base(node.Config))
+	}
+	if mirror != nil {
+		fmt.Fprintf(out, "Its mirror must learn the new key too: start that again from %s. Until then it copies and restores nothing.\n", mirror.Config)
+	} else if i >= 0 && earlier == nil {
+		fmt.Fprintln(out, "Its earlier file is not here, so the new one has no mirror, gateways or https. If it had any, enrol it again with --replace --dir before you start it.")
 	}
 	return nil
 }

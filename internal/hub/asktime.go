@@ -11,6 +11,7 @@ import (
 
 	"crest/internal/base/sleep"
 	"crest/internal/hub/consensus"
+	"crest/internal/hub/ledger"
 	"crest/internal/link"
 )
 
@@ -74,7 +75,7 @@ func (h *hub) checkWallClocks(ctx context.Context) (err error) {
 			h.clock.trustWalls()
 		case !known || time.Now().Before(deadline):
 		case called > 0 || step < absurd || fleet == 0:
-			h.settle(step, leads, fleet)
+			return h.settle(step, leads, fleet)
 		case h.node != nil:
 			return &consensus.Handover{Why: "no cloudlet has called to confirm the wall clocks"}
 		}
@@ -87,15 +88,22 @@ func confirms(ahead, step time.Duration) bool {
 	return (ahead - step).Abs() <= maxDrift+step/driftDivisor
 }
 
-func (h *hub) settle(step time.Duration, leads []time.Duration, fleet int) {
+func (h *hub) settle(step time.Duration, leads []time.Duration, fleet int) error {
 	instead, overruled := overrule(step, leads, fleet)
 	if !overruled {
 		h.clock.trustWalls()
-		return
+		return nil
 	}
 	slog.Warn("the cloudlets have kept another time than the wall clock's, and the fleet goes on with theirs",
 		"wall_clock_ahead", (step - instead).Round(time.Second), "cloudlets", len(leads))
 	h.clock.resume(reading{h.clock.now().Add(instead), h.clock.uptime()})
+	// A restore without a witness has bounded the lost epochs by the wall clock, which may be behind.
+	if guessed := h.witness.Record().Reach.Guessed; guessed > h.ledger.Reach().Guessed || guessed > 0 && h.ledger.Integrity() == ledger.Unconfirmed {
+		bound := reachBy(h.clock.now(), h.ledger.FirstRules().Settings)
+		bound.Guessed = guessed
+		return h.witness.NoteReach(bound)
+	}
+	return nil
 }
 
 // overrule returns the step to take in place of the wall clocks', which no cloudlet confirms. A shorter

@@ -1,6 +1,10 @@
 package hub
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,4 +66,33 @@ func TestCloudletsSetTheClockAheadOnlyAsAMajority(t *testing.T) {
 			t.Errorf("%s: the step is %v (%t), want %v", name, got, overruled, c.want)
 		}
 	}
+}
+
+func TestADamagedAnchorSetsNoClock(t *testing.T) {
+	dir, uptime := t.TempDir(), func() time.Duration { return time.Hour }
+	newClockWatch(newClock(3, lastRank, uptime), nil, dir, "boot").save(reading{today, time.Hour})
+	path := filepath.Join(dir, anchorFile)
+	for year, want := range map[string]time.Time{"2027-": today, "2037-": lastRank} {
+		text := regexp.MustCompile(`20.7-`).ReplaceAll(must(os.ReadFile(path)), []byte(year))
+		must(0, os.WriteFile(path, text, 0o600))
+		if got := newClockWatch(newClock(3, lastRank, uptime), nil, dir, "boot").clock.now(); !got.Equal(want) {
+			t.Errorf("from %s the clock reads %v", text, got)
+		}
+	}
+}
+
+func TestOnlyAStepOfTheClockEndsTheLinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clocks := clocksAt(lastRank, today, today, today)
+		gossip(clocks...)
+		ended := make(chan error, 1)
+		go func() { ended <- clocks[0].awaitStep(t.Context()) }()
+		if time.Sleep(time.Minute); len(ended) > 0 {
+			t.Fatal("a clock that runs on ends them")
+		}
+		clocks[0].correct(clocks[0].now(), clocks[0].now().Add(time.Minute))
+		if err := <-ended; !errors.Is(err, errClockStepped) {
+			t.Errorf("got %v", err)
+		}
+	})
 }

@@ -3,7 +3,9 @@ package hub
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -31,6 +33,16 @@ const (
 type anchor struct {
 	Boot string `json:"boot"`
 	reading
+	Sum uint32 `json:"sum"`
+}
+
+// newAnchor gives it a checksum, since every hub follows a clock that is ahead.
+func newAnchor(boot string, r reading) anchor {
+	return anchor{boot, r, crc32.ChecksumIEEE(fmt.Append(nil, r.Time.UnixNano(), int64(r.Uptime)))}
+}
+
+func (a anchor) holds(boot string, uptime time.Duration) bool {
+	return a.Boot == boot && a.Uptime <= uptime && a.Sum == newAnchor(boot, a.reading).Sum
 }
 
 // clockWatch reports jumps of the wall clock, carries out accepted corrections,
@@ -46,7 +58,7 @@ type clockWatch struct {
 func newClockWatch(c *clock, hubLedger *ledger.Ledger, dir, boot string) *clockWatch {
 	w := &clockWatch{clock: c, ledger: hubLedger, path: filepath.Join(dir, anchorFile), boot: boot}
 	var last anchor
-	if data, err := os.ReadFile(w.path); err == nil && json.Unmarshal(data, &last) == nil && last.Boot == boot && last.Uptime <= c.uptime() {
+	if data, err := os.ReadFile(w.path); err == nil && json.Unmarshal(data, &last) == nil && last.holds(boot, c.uptime()) {
 		c.resume(last.reading)
 	}
 	return w
@@ -83,7 +95,7 @@ func (w *clockWatch) followLedger() {
 
 // save does not sync, since a power cut ends the boot.
 func (w *clockWatch) save(r reading) {
-	data, _ := json.Marshal(anchor{w.boot, r}) // a torn file is passed over
+	data, _ := json.Marshal(newAnchor(w.boot, r)) // a torn file is passed over
 	err := os.WriteFile(w.path+".new", data, 0o600)
 	if err == nil {
 		err = os.Rename(w.path+".new", w.path)
@@ -135,4 +147,31 @@ func (w *clockWatch) accept(act access.Act) (time.Duration, error) {
 	w.save(w.clock.compare().reading)
 	slog.Warn("a correction of the clock was accepted", "by", act.By, "step", now.agreed.Round(time.Millisecond))
 	return now.agreed, nil
+}
+
+// errClockStepped ends the links. Cloudlets read the clock seldom, but first thing on a new link.
+var errClockStepped = errors.New("the fleet's clock has stepped forward")
+
+// relinkTime is how long cloudlets that are in reach take to link again, and read the clock.
+const relinkTime = 3 * time.Second
+
+// awaitStep returns errClockStepped, or nil when ctx ends.
+func (c *clock) awaitStep(ctx context.Context) error {
+	for was := c.compare().reading; sleep.For(ctx, watchGap); {
+		now := c.compare().reading
+		if now.Time.Sub(was.by(now.Uptime)) > maxDrift {
+			return errClockStepped
+		}
+		was = now
+	}
+	return nil
+}
+
+// acceptAndSpread is accept, and returns once the cloudlets date their reports by the new time.
+func (w *clockWatch) acceptAndSpread(act access.Act) (time.Duration, error) {
+	step, err := w.accept(act)
+	if step > 0 {
+		time.Sleep(relinkTime)
+	}
+	return step, err
 }

@@ -180,7 +180,7 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 	options := api.Options{
 		Ledger: h.ledger, Gallery: h.gallery, Tokens: access.NewKeyring(h.cfg.Token, h.ledger), Admin: h.admin(),
 		Now: h.clock.now, Withheld: h.withheld, Unready: h.unready(time.Now()), HubState: hubState, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
-		Cluster: func() api.Identity { return api.Identity{ID: h.cluster, Drill: h.cfg.Drill} }, Clock: h.watch.state, AcceptClock: h.watch.accept,
+		Cluster: func() api.Identity { return api.Identity{ID: h.cluster, Drill: h.cfg.Drill} }, Clock: h.watch.state, AcceptClock: h.watch.acceptAndSpread,
 		Hub: h.cfg.ID, HubURLs: map[string]string{}, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ask: h.asker.ask,
 		Calls: h.calls, Inquire: newInquirer(h).page,
 	}
@@ -199,6 +199,7 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 	group.Go(func() error { return work(ctx) })
 	group.Go(func() error { return h.watch.run(ctx) })
 	group.Go(func() error { return h.keepTrace(ctx) })
+	group.Go(func() error { return h.stopAfterFailedWrite(ctx) })
 	group.Go(func() error { return h.calls.Follow(ctx) })
 	group.Go(func() error { return serve.On(ctx, listener, h.certificate, api.New(options)) })
 	return group.Wait()

@@ -40,6 +40,8 @@ func (h *hub) lead(ctx context.Context) error {
 		err = h.rank(ctx)
 		if more, ok := errors.AsType[*recall](err); ok {
 			err = h.takeBack(more.reach)
+		} else if errors.Is(err, errClockStepped) {
+			err = nil
 		}
 	}
 	// A step that was in doubt may have been committed since, which makes the next one stale.
@@ -119,6 +121,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		})
 	})
 	group.Go(func() error { return remembered.run(ctx) })
+	group.Go(func() error { return h.clock.awaitStep(ctx) })
 	if h.reach != nil {
 		group.Go(func() error { return h.reach.watch(ctx, links) })
 	}

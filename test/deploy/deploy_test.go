@@ -59,6 +59,7 @@ func TestDeployments(t *testing.T) {
 	run("settings for separate machines, of format 2", (*rig).upgradeRemote)
 	run("a replaced hub waits for a cloudlet", func(r *rig) { deploy(r, 1).replaceHubOutOfReach() })
 	run("a restore goes where the hub will read it", (*rig).restoreInstalled)
+	run("a lost cloudlet is a fault, and its mirror is not forgotten", (*rig).loseCloudlet)
 	run("an edited lexicon is kept", (*rig).upgradeOwnWords)
 	run("one machine keeps what is enrolled", (*rig).enrolLocally)
 }

@@ -61,3 +61,22 @@ func (r *rig) restoreInstalled() {
 		d.Errorf("the hub is left with %q", waiting)
 	}
 }
+
+// loseCloudlet has a mirrored cloudlet die, and be given a new key.
+func (r *rig) loseCloudlet() {
+	d := deploy(r, 1)
+	d.eventually("crest status finds no fault", func() bool { _, err := d.try("status", "--dir", "d"); return err == nil })
+	d.stops["p0"]()
+	d.await(d.hub, "[] [p0] 0")
+	d.refused("do not answer the hub: p0", "status", "--dir", "d")
+
+	d.crest("mirror", "add", "p0", "--host", d.address(20), "--dir", "d")
+	away := []string{"enrol", "p0", "--replace", "--hub", d.hub.URL(), "--token", d.cluster.Token}
+	d.refused("has a mirror", append(away, "--out", "d/config/cloudlets/p0.json")...)
+	if out := d.crest(away...); !strings.Contains(out, "has no mirror") {
+		d.Errorf("without its earlier file, enrol says %q", out)
+	}
+	if out := d.crest("enrol", "p0", "--replace", "--dir", "d"); !strings.Contains(out, "config/mirrors/p0.json") {
+		d.Errorf("enrol says %q", out)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -24,8 +25,10 @@ var Service = map[string]string{serviceKey: "true"}
 func Main(root *cobra.Command) {
 	info, err := os.Stderr.Stat()
 	terminal := err == nil && info.Mode()&os.ModeCharDevice != 0
-	if !terminal {
-		slog.SetDefault(jsonLogger(os.Stderr))
+	if logs := (&impatientWriter{to: os.Stderr}); terminal {
+		log.SetOutput(logs)
+	} else {
+		slog.SetDefault(jsonLogger(logs))
 	}
 	root.SilenceUsage, root.SilenceErrors = true, true
 	began := noteBeginning(root)

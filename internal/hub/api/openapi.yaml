@@ -904,6 +904,7 @@ components:
         backlog: *backlog
         late_events: {type: integer, description: How many events /v1/late lists.}
         clock_jumps: {type: integer, description: The jumps of the machine's wall clock since the hub started.}
+        facts: {type: integer, description: "The changes to the ledger so far. Of two hubs, the one with more has come further."}
         damage: {type: string, description: There while the ledger has damage that no other hub has mended.}
         clock_warning: {type: string, description: There while the wall clock is being ignored.}
         cloudlets:

@@ -68,6 +68,8 @@ type status struct {
 	Disk        *disk `json:"disk"`
 	ClockSkewMs int64 `json:"clock_skew_ms"`
 	ClockState
+	// Facts counts the changes to the ledger, so that hubs without a leader can be compared.
+	Facts uint64 `json:"facts"`
 	// Damage is there while the ledger has damage that no other hub has mended.
 	Damage  string          `json:"damage,omitempty"`
 	Backlog ranking.Backlog `json:"backlog"`
@@ -78,7 +80,7 @@ type status struct {
 
 func (s *server) getStatus(r *http.Request) (any, error) {
 	latest := s.Ledger.Latest()
-	return status{s.summary(r, latest), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.damage(), s.backlog(), len(s.Ledger.OpenLate()), s.cloudlets(latest)}, nil
+	return status{s.summary(r, latest), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.Ledger.Facts(), s.damage(), s.backlog(), len(s.Ledger.OpenLate()), s.cloudlets(latest)}, nil
 }
 
 func (s *server) damage() string {

@@ -48,7 +48,10 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) revokeToken(w http.ResponseWriter, r *http.Request) error {
-	// A name is used again only once its token is revoked.
+	// A name is used again once its token is revoked, so a hub that lags would find the wrong one.
+	if err := s.awaitLeader(r.Context()); err != nil {
+		return err
+	}
 	var named *access.Token
 	for _, t := range s.tokens() {
 		if strings.EqualFold(t.Name, r.PathValue("name")) && (named == nil || named.Revoked != nil) {

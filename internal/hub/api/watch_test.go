@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"crest/internal/hub/access"
+	"crest/internal/hub/api"
 	"crest/internal/hub/api/apitest"
 	"crest/internal/hub/ledger"
 	lt "crest/internal/hub/ledger/ledgertest"
@@ -38,5 +40,17 @@ func TestACloudletThatIsToRetireLaterIsWatched(t *testing.T) {
 	}
 	if metrics := h.get("/metrics"); !strings.Contains(metrics, `crest_hub_cloudlet_backlog_epochs{cloudlet="m0",reason="unreachable"}`) {
 		t.Error("no alert can fire for it")
+	}
+}
+
+func TestAHubThatLagsRevokesNoTokenByItsName(t *testing.T) {
+	made := apitest.New(t, 0)
+	if err := made.Ledger.CreateToken(access.Holder{Name: "Ana", Role: access.Viewer}, "hash", access.Act{By: "ops"}); err != nil {
+		t.Fatal(err)
+	}
+	levelAt := time.Now()
+	made.HubState = func() api.HubState { return api.HubState{Leader: "h1", FreshAt: levelAt} }
+	if reply := serveHub(t, made).do(http.MethodDelete, "/v1/tokens/Ana?by=ops", ""); reply.Code != http.StatusServiceUnavailable {
+		t.Errorf("it gave %d, %s", reply.Code, reply.Body)
 	}
 }

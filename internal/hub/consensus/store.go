@@ -53,7 +53,7 @@ func (s *store) open(logger hclog.Logger) error {
 	dir := filepath.Join(s.dir, RaftDir)
 	path := filepath.Join(dir, "log.db")
 	// Raft's store neither checks the file's length nor syncs its name.
-	checked, err := boltfile.Create(path)
+	checked, err := boltfile.CreateChecked(path)
 	if err == nil {
 		err = checked.Close()
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io"
 	"maps"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"crest/internal/hub/ledger"
@@ -46,4 +48,30 @@ func TestACopyWithoutAChecksumIsRefusedOrReadRightWithAnyBitChanged(t *testing.T
 		}
 		target = lt.Open(t, t.TempDir())
 	}
+}
+
+func TestADamagedNameIsNotTakenForAnAbsentValue(t *testing.T) {
+	for _, name := range []string{"applied", "facts", "meta", "now"} {
+		dir := t.TempDir()
+		l := lt.Open(t, dir)
+		l.Replicate(&ownLog{l: l})
+		must(l.Revoke(ledger.Revocation{Cloudlet: "p0", By: "ops"}))
+		l.Close()
+		path, flipped := filepath.Join(dir, "ledger.db"), []byte(name)
+		flipped[len(name)-1] ^= 1
+		must(0, os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), []byte(name), flipped), 0o600))
+		_, err := ledger.Open(dir, rules.Default())
+		wantError(t, err, "damaged")
+	}
+}
+
+// ownLog is the replicated log of one hub.
+type ownLog struct {
+	l     *ledger.Ledger
+	index uint64
+}
+
+func (o *ownLog) Append(entry []byte, _ bool) error {
+	o.index++
+	return o.l.Apply(o.index, entry)
 }

@@ -99,7 +99,7 @@ func openDisk(dir string, open func(path string) (boltfile.DB, error)) (*disk, e
 
 // createDisk opens the file for writing, and lays it out if it is new.
 func createDisk(dir string, first *rules.Rules) (*disk, error) {
-	d, err := openDisk(dir, boltfile.Create)
+	d, err := openDisk(dir, boltfile.CreateChecked)
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +110,9 @@ func createDisk(dir string, first *rules.Rules) (*disk, error) {
 			}
 			// An older crest would pass over the new facts, and must refuse the file.
 			return meta.Put([]byte(formatKey), []byte(format))
+		}
+		if name, _ := tx.Cursor().First(); name != nil {
+			return fmt.Errorf("%w: it lacks its format", boltfile.ErrDamaged)
 		}
 		packed, err := pack(first)
 		if err != nil {

@@ -15,9 +15,10 @@ type reincarnation struct {
 	At time.Time `json:"at"`
 	// Lost means that no operator has accepted the loss.
 	Lost bool `json:"lost,omitempty"`
-	// Trace is only in the command. Of it, the fact keeps the Events that were lost.
-	Trace  *Trace          `json:"trace,omitempty"`
-	Events step.Remembered `json:"events,omitzero"`
+	// Trace is only in the command. Of it, the fact keeps the Events and Rankings that were lost.
+	Trace    *Trace          `json:"trace,omitempty"`
+	Events   step.Remembered `json:"events,omitzero"`
+	Rankings []Published     `json:"rankings,omitempty"`
 	// SitesFrom is the first epoch of the sites that the Members bring back.
 	SitesFrom int64 `json:"sites_from,omitempty"`
 }
@@ -57,7 +58,7 @@ func (m *memory) decideReincarnation(c *reincarnation) effect {
 	f.Facts += 2 // this one, and one at least that was lost
 	e := effect{fact: fact{Reborn: f}, state: step.Reincarnate(cmp.Or(m.state, step.Start()), m.withKept(f.Incarnation))}
 	if c.Trace != nil {
-		f.Events, e.marks = m.lostEvents(c.Trace), m.marksAfter(c.Trace)
+		f.Events, f.Rankings, e.marks = m.lostEvents(c.Trace), m.lostRankings(c.Trace), m.marksAfter(c.Trace)
 		e.state = step.Remember(e.state, f.Events)
 	}
 	return e
@@ -79,6 +80,9 @@ func (m *memory) absorbReincarnation(f *reincarnation) {
 	m.rebornAt, m.remembered = f.At, m.remembered.Join(f.Events)
 	m.hiddenShots = union(m.hiddenShots, f.HiddenShots, shotKey)
 	m.cluster.born, m.cluster.guessed, m.cluster.lost = f.Born, f.Guessed, m.cluster.lost || f.Lost
+	for _, p := range f.Rankings {
+		m.lostLatest = append(m.lostLatest, lostRanking{p, uint64(len(m.published))})
+	}
 	for _, t := range f.RevokedTokens {
 		if known, ok := m.token(t.Hash); ok { // the cloudlets remember no names
 			t.Holder, t.Created = known.Holder, known.Created

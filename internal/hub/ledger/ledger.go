@@ -64,6 +64,7 @@ type Ledger struct {
 	mem      memory
 	changed  chan struct{}
 	writeErr error
+	failed   chan struct{}
 }
 
 // Open opens the ledger in dir, or starts one there with the given rules. An
@@ -95,7 +96,7 @@ func OpenReadOnly(dir string) (*Ledger, error) {
 }
 
 func load(d *disk) (*Ledger, error) {
-	l := &Ledger{disk: d, caches: newCaches(), changed: make(chan struct{}), witness: func(Reach) error { return nil }}
+	l := &Ledger{disk: d, caches: newCaches(), changed: make(chan struct{}), failed: make(chan struct{}), witness: func(Reach) error { return nil }}
 	if err := d.restore(&l.mem); err != nil {
 		return nil, errors.Join(err, d.db.Close())
 	}
@@ -112,6 +113,9 @@ func (l *Ledger) Changed() <-chan struct{} {
 	defer l.mu.RUnlock()
 	return l.changed
 }
+
+// Failed returns a channel that is closed once Err is not nil.
+func (l *Ledger) Failed() <-chan struct{} { return l.failed }
 
 // Err returns why a write failed, or nil. After that the ledger takes no command
 // until it is opened again.

@@ -189,10 +189,11 @@ func TestMarksAndLosses(t *testing.T) {
 	wantError(t, err, `"by"`)
 	_, err = l.AcceptLoss(ledger.Loss{Cloudlet: "p9", By: "ops"})
 	wantError(t, err, "p9")
+	was := l.Marks()["p0"]
 	for range 2 {
 		must(l.AcceptLoss(ledger.Loss{Cloudlet: "p0", By: "ops"}))
 	}
-	if diff := cmp.Diff([]ledger.Loss{{Cloudlet: "p0", By: "ops", Cut: 50, Step: 2}}, l.Losses()); diff != "" || len(l.Marks()) > 0 {
+	if diff := cmp.Diff([]ledger.Loss{{Cloudlet: "p0", By: "ops", Cut: 50, Step: 2}}, l.Losses()); diff != "" || !cmp.Equal(l.Marks(), map[string]ledger.Mark{"p0": {Log: was.Log, Accepted: true}}) {
 		t.Errorf("marks %v, losses: %s", l.Marks(), diff)
 	}
 	commit(11, ledger.Mark{Log: 2, Cut: 3})

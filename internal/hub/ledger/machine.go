@@ -120,6 +120,7 @@ type memory struct {
 	rebornAt  time.Time
 	// remembered is what that step must also say.
 	remembered step.Remembered
+	lostLatest []lostRanking
 }
 
 // apply is the one way in which a command changes a ledger. index is its place
@@ -140,6 +141,7 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.writeErr = err; err != nil {
+		close(l.failed)
 		return effect{}, err
 	}
 	if l.mem.absorb(e); e.snapshot != nil {

@@ -25,3 +25,14 @@ func TestAnAcceptedLossKeepsItsGapsThroughARestart(t *testing.T) {
 		t.Errorf("after %d losses: %s", len(hubLedger.Losses()), diff)
 	}
 }
+
+func TestALossWithoutGapsStaysAcceptedThroughARestart(t *testing.T) {
+	dir := t.TempDir()
+	hubLedger := lt.Open(t, dir)
+	lt.Commit(t, hubLedger, lt.Next(hubLedger, 10, "a"))
+	must(hubLedger.AcceptLoss(ledger.Loss{Cloudlet: "p0", By: "ops"}))
+	hubLedger.Close()
+	if mark := lt.Open(t, dir).Marks()["p0"]; !mark.Accepted {
+		t.Errorf("the next leader finds the mark %+v", mark)
+	}
+}

@@ -121,6 +121,12 @@ func (l *Ledger) Reach() Reach {
 	return l.mem.reach()
 }
 
+// Facts returns that part of the Reach, without waiting.
+func (l *Ledger) Facts() uint64 {
+	m := l.view()
+	return m.facts + m.lostFacts
+}
+
 // Witness has note told of the Reach now, and after each change before that is
 // visible. If note fails, so does the change, as if the disk had.
 func (l *Ledger) Witness(note func(Reach) error) error {

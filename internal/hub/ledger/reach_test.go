@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"pgregory.net/rapid"
@@ -108,4 +110,24 @@ func TestARestoreFromAnyPointKeepsTheFleetAndWhatWasShut(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestARankingAfterARestoreSupersedesTheLostOnes(t *testing.T) {
+	lost, restored := lt.Open(t, t.TempDir()), lt.Open(t, t.TempDir())
+	lt.Commit(t, lost, lt.Next(lost, 10, "a"))
+	must(0, restored.Load(bytes.NewReader(copyOf(t, lost))))
+	for _, epoch := range []int64{12, 11, 13} {
+		lt.Commit(t, lost, lt.Next(lost, epoch, "a"))
+	}
+	must(0, restored.Resume(lost.Reach(), lost.Trace(), lt.During(14)))
+	lt.Commit(t, restored, lt.Next(restored, 14, "a"))
+	for epoch, want := range map[int64][]int64{10: nil, 14: {10, 12, 13}} {
+		var got []int64
+		for _, p := range restored.Superseded(must(restored.Ranking(epoch)), time.Time{}) {
+			got = append(got, p.Epoch)
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("epoch %d supersedes %v, want %v", epoch, got, want)
+		}
+	}
 }

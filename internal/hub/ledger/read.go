@@ -126,7 +126,8 @@ func (l *Ledger) FirstEpoch() (int64, bool) {
 }
 
 // Superseded returns the rankings that were once the latest, were published
-// after since, and came before r in the ledger. They are in ledger order.
+// after since, and came before r in the ledger. They are in ledger order, and then
+// come those that were lost, as far as a witness knew them.
 func (l *Ledger) Superseded(r *ranking.Ranking, since time.Time) []Published {
 	var earlier []Published
 	index, _ := l.stepOf(r.Epoch, r.Revision)
@@ -138,6 +139,11 @@ func (l *Ledger) Superseded(r *ranking.Ranking, since time.Time) []Published {
 		}
 		if highest = max(highest, p.Epoch); p.Epoch == highest && p.At.After(since) {
 			earlier = append(earlier, p.Published)
+		}
+	}
+	for _, lost := range l.view().lostLatest {
+		if lost.after < index && lost.At.After(since) {
+			earlier = append(earlier, lost.Published)
 		}
 	}
 	return earlier

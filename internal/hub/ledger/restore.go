@@ -19,6 +19,9 @@ func (d *disk) restore(m *memory) error {
 	if !readable(string(stored)) {
 		return fmt.Errorf("the ledger %s has format %q, and this crest reads %q; use the version that wrote it", d.db.Path(), stored, format)
 	}
+	if err := d.db.View(checkNames); err != nil {
+		return d.damaged("names", err)
+	}
 	first, err := fetch[rules.Rules](d, metaBucket, rulesKey)
 	if err != nil {
 		return err
@@ -57,6 +60,21 @@ func (d *disk) restore(m *memory) error {
 	}
 	m.latest, err = fetch[ranking.Ranking](d, rankingsBucket, number(m.latestStep))
 	return err
+}
+
+// checkNames covers the names that have no checksum, and whose absence would pass for a ledger that has yet to need them.
+func checkNames(tx *bolt.Tx) error {
+	return tx.ForEach(func(name []byte, b *bolt.Bucket) error {
+		switch string(name) {
+		case metaBucket, factsBucket, stepsBucket, rankingsBucket, snapshotsBucket, checkpointsBucket, callsBucket:
+			return nil
+		case stateBucket, marksBucket, appliedBucket:
+			if b != nil && b.Get([]byte(nowKey)) != nil {
+				return nil
+			}
+		}
+		return fmt.Errorf("%q is unknown, or lacks its value", name)
+	})
 }
 
 func (d *disk) replay(m *memory) error {

@@ -18,7 +18,12 @@ type Trace struct {
 	Epoch int64           `json:"epoch"`
 	Marks map[string]Mark `json:"marks"`
 	step.Remembered
+	// Latest are the last rankings that were the latest, in order.
+	Latest []Published `json:"latest,omitempty"`
 }
+
+// tracedEpochs is how far back Trace.Latest goes: further than a CAP message lives.
+const tracedEpochs = 8
 
 // Trace returns the ledger's Trace.
 func (l *Ledger) Trace() *Trace {
@@ -30,6 +35,13 @@ func (l *Ledger) Trace() *Trace {
 	defer l.mu.RUnlock()
 	m := &l.mem
 	t := &Trace{Facts: m.facts + m.lostFacts, Epoch: countersOf(m.state).Epoch, Marks: m.marks}
+	for _, epoch := range m.epochs[max(len(m.epochs)-tracedEpochs, 0):] {
+		for _, index := range m.revisions[epoch] {
+			if m.wasLatest(index) {
+				t.Latest = append(t.Latest, m.published[index-1].Published)
+			}
+		}
+	}
 	t.RankedUntil = map[catalog.ID]int64{}
 	for _, e := range slices.Concat(m.catalog().Events, m.catalog().Faded) {
 		if !e.Published {
@@ -43,6 +55,25 @@ func (l *Ledger) Trace() *Trace {
 		}
 	}
 	return t
+}
+
+// wasLatest reports whether no higher epoch had a ranking before the step's.
+func (m *memory) wasLatest(index uint64) bool {
+	at, _ := slices.BinarySearch(m.epochs, m.published[index-1].Epoch)
+	return !slices.ContainsFunc(m.epochs[at+1:], func(higher int64) bool { return m.revisions[higher][0] < index })
+}
+
+// lostRanking is one that was the latest, after the step with an index.
+type lostRanking struct {
+	Published
+	after uint64
+}
+
+// lostRankings returns those of a trace that the ledger lacks.
+func (m *memory) lostRankings(t *Trace) []Published {
+	return slices.DeleteFunc(slices.Clone(t.Latest), func(p Published) bool {
+		return slices.ContainsFunc(m.revisions[p.Epoch], func(index uint64) bool { return m.published[index-1].Revision == p.Revision })
+	})
 }
 
 // Pack returns the trace in the form that UnpackTrace reads.

@@ -8,9 +8,10 @@ package witness
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 
@@ -19,18 +20,6 @@ import (
 
 	"crest/internal/base/boltfile"
 	"crest/internal/hub/ledger"
-)
-
-// format is the version of the file. Format 1, which may go unnamed, is read as it is.
-const format = "2"
-
-var (
-	key       = []byte("record") // of a bucket, and of the Record in it
-	formatKey = []byte("format")
-	// birthKey holds what told the file from a copy of it when it was last known to be the original.
-	birthKey = []byte("birth")
-	// membersKey names a second bucket, and the Record's members in it. They are large, and seldom change.
-	membersKey = []byte("members")
 )
 
 // Position is the place of an entry in the replicated log.
@@ -78,35 +67,35 @@ type Witness struct {
 }
 
 // Open opens the witness in dir, or starts one there. Only one process can
-// have it open.
+// have it open. A damaged one is set aside, and so is as good as lost.
 func Open(dir string) (*Witness, error) {
-	db, err := boltfile.Create(filepath.Join(dir, "witness.db"))
-	if errors.Is(err, bolterrors.ErrTimeout) {
+	path := filepath.Join(dir, "witness.db")
+	w, err := open(path)
+	if errors.Is(err, boltfile.ErrDamaged) {
+		slog.Error("the witness is damaged, so a new one takes its place; check its disk", "path", path, "error", err)
+		if err = os.Rename(path, path+".damaged"); err == nil {
+			w, err = open(path)
+		}
+	}
+	switch {
+	case errors.Is(err, bolterrors.ErrTimeout):
 		return nil, fmt.Errorf("another process has the witness in %s open; stop that hub or cluster first", dir)
+	case errors.Is(err, errLaterFormat):
+		return nil, fmt.Errorf("reading the witness in %s: %w", dir, err)
+	case err != nil:
+		return nil, fmt.Errorf(`opening the witness in %s: %w; set "witness" in the hub's settings to a writable folder`, dir, err)
 	}
+	return w, nil
+}
+
+func open(path string) (*Witness, error) {
+	db, err := boltfile.CreateChecked(path)
 	if err != nil {
-		return nil, fmt.Errorf(`opening the witness in %s: %w; delete it if it is damaged, or set "witness" in the hub's settings to a writable folder`, dir, err)
+		return nil, err
 	}
-	w := &Witness{db: db, birth: birthOf(db.Path())}
-	err = db.View(func(tx *bolt.Tx) error {
-		b := tx.Bucket(key)
-		if b == nil {
-			return nil
-		}
-		if found := b.Get(formatKey); found != nil && string(found) != "1" && string(found) != format {
-			return fmt.Errorf("it has format %q, and this crest reads %q; upgrade crest", found, format)
-		}
-		w.vouched = string(b.Get(birthKey))
-		if err := json.Unmarshal(b.Get(key), &w.record); err != nil {
-			return err
-		}
-		if members := tx.Bucket(membersKey); members != nil {
-			return json.Unmarshal(members.Get(membersKey), &w.record.Reach.Members)
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("reading the witness in %s: %w", dir, err), w.db.Close())
+	w := &Witness{db: db, birth: birthOf(path)}
+	if err := db.View(w.read); err != nil {
+		return nil, errors.Join(err, db.Close())
 	}
 	return w, nil
 }
@@ -164,31 +153,4 @@ func (w *Witness) change(to func(Record) Record) error {
 	}
 	w.record = next
 	return nil
-}
-
-func (w *Witness) write(tx *bolt.Tx, r Record) error {
-	if !ledger.SameMembers(r.Reach.Members, w.record.Reach.Members) {
-		if err := put(tx, membersKey, r.Reach.Members); err != nil {
-			return err
-		}
-	}
-	r.Reach.Members = nil
-	if err := put(tx, key, r); err != nil {
-		return err
-	}
-	b := tx.Bucket(key)
-	return errors.Join(b.Put(formatKey, []byte(format)), b.Put(birthKey, []byte(w.vouched)))
-}
-
-// put stores a value under a name, in the bucket of that name.
-func put(tx *bolt.Tx, name []byte, v any) error {
-	value, err := json.Marshal(v)
-	if err != nil {
-		return err
-	}
-	b, err := tx.CreateBucketIfNotExists(name)
-	if err != nil {
-		return err
-	}
-	return b.Put(name, value)
 }

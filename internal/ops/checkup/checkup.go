@@ -66,7 +66,11 @@ func (n Node) ask(ctx context.Context) ([]status.Line, error) {
 		return m.Lines(), cmp.Or(err, n.is(m.Of))
 	}
 	h, err := Fetch[hub](ctx, n.URL, n.Token)
-	return h.lines(), cmp.Or(err, n.is(h.Hub))
+	lines := h.lines()
+	if n.SpeaksForFleet && h.Leader == h.Hub {
+		lines = append(lines, h.fleetLine())
+	}
+	return lines, cmp.Or(err, n.is(h.Hub))
 }
 
 // is keeps one node's health from passing for another's.

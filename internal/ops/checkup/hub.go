@@ -85,6 +85,22 @@ func (h hub) lines() []status.Line {
 	return lines
 }
 
+// fleetLine has a fault where asking the cloudlet itself would have found one.
+func (h hub) fleetLine() status.Line {
+	var silent []string
+	for _, c := range h.Cloudlets {
+		inService := c.State != "retired" && c.State != "revoked"
+		if inService && (c.State == string(ranking.Unreachable) || c.Link != nil && !c.Link.Up) {
+			silent = append(silent, c.ID)
+		}
+	}
+	line := listLine("fleet", "every cloudlet answers the hub", "run `crest status --config` on those that do not answer the hub", silent)
+	if len(silent) > 0 {
+		line.Level = status.Fault
+	}
+	return line
+}
+
 func (h hub) roleLine() status.Line {
 	switch {
 	case !h.Fresh:

@@ -14,6 +14,8 @@ import (
 type Node struct {
 	Kind           config.Kind
 	ID, URL, Token string
+	// SpeaksForFleet means that the cloudlets cannot be asked, so a hub's word on their links stands for theirs.
+	SpeaksForFleet bool
 }
 
 // FromSettings returns the node that a settings file runs on this machine.
@@ -28,19 +30,19 @@ func FromSettings(path string) ([]Node, error) {
 		if err != nil {
 			return nil, err
 		}
-		return []Node{{file.Kind, c.ID, "http://" + dialable(c.HTTP), c.Token}}, nil
+		return []Node{{Kind: file.Kind, ID: c.ID, URL: "http://" + dialable(c.HTTP), Token: c.Token}}, nil
 	case config.MirrorKind:
 		m, err := config.LoadMirror(path)
 		if err != nil {
 			return nil, err
 		}
-		return []Node{{file.Kind, m.ID, "http://" + dialable(m.HTTP), m.Token}}, nil
+		return []Node{{Kind: file.Kind, ID: m.ID, URL: "http://" + dialable(m.HTTP), Token: m.Token}}, nil
 	}
 	h, err := config.LoadHub(path)
 	if err != nil {
 		return nil, err
 	}
-	return []Node{{file.Kind, h.ID, hubURL(h), h.Token}}, nil
+	return []Node{{Kind: file.Kind, ID: h.ID, URL: hubURL(h), Token: h.Token}}, nil
 }
 
 // hubURL prefers the hub's public address under TLS, since its certificate may name no other.
@@ -71,7 +73,7 @@ func FromCluster(dir string, ids []string) (nodes []Node, err error) {
 	add := func(kind config.Kind, group []cluster.Node) {
 		for _, n := range group {
 			if n.URL != "" && (len(ids) == 0 || slices.Contains(ids, n.ID)) {
-				nodes = append(nodes, Node{kind, n.ID, n.URL, cmp.Or(n.Token, c.Token)})
+				nodes = append(nodes, Node{kind, n.ID, n.URL, cmp.Or(n.Token, c.Token), c.Remote && len(ids) == 0})
 			}
 		}
 	}

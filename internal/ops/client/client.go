@@ -72,27 +72,34 @@ func (c *Client) patient() *Client {
 // URL returns the hub's address.
 func (c *Client) URL() string { return c.url }
 
-// Choose returns a client of the first hub to say that it is fresh, or of the
-// first of urls if none does within a few seconds.
+// Choose returns a client of the first hub to say that it is fresh. If none does within a few
+// seconds, it is of the one that has come furthest, or of the first of urls if none answers.
 func Choose(ctx context.Context, urls []string, token string) *Client {
 	ctx, cancel := context.WithTimeout(ctx, chooseTimeout)
 	defer cancel()
-	answers := make(chan *Client, len(urls))
+	type answer struct {
+		*Client
+		status *Status
+	}
+	answers := make(chan answer, len(urls))
 	for _, url := range urls {
 		go func() {
 			c := New(url, token)
-			if status, err := c.Status(ctx); err != nil || !status.Fresh {
-				c = nil
-			}
-			answers <- c
+			status, _ := c.Status(ctx) // another may answer
+			answers <- answer{c, status}
 		}()
 	}
+	best := answer{Client: New(urls[0], token)}
 	for range urls {
-		if c := <-answers; c != nil {
-			return c
+		switch a := <-answers; {
+		case a.status == nil:
+		case a.status.Fresh:
+			return a.Client
+		case best.status == nil || a.status.Facts > best.status.Facts:
+			best = a
 		}
 	}
-	return New(urls[0], token)
+	return best.Client
 }
 
 // request is one call. A request with a key is safe to send twice.

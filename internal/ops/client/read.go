@@ -47,6 +47,8 @@ type Status struct {
 	Role    string    `json:"role"`
 	Leader  string    `json:"leader"`
 	Fresh   bool      `json:"fresh"`
+	// Facts is higher at a hub whose ledger has come further.
+	Facts uint64 `json:"facts"`
 	// Damage names damage in the hub's ledger, if it has found any.
 	Damage string `json:"damage"`
 }

@@ -61,12 +61,36 @@ func Enrol(ctx context.Context, hub *client.Client, e Enrolment) (Node, *client.
 	return d.Node, welcome, nil
 }
 
+// Earlier returns the settings that an enrolment would replace, and the mirror that the cluster's
+// folder has for the cloudlet. Either is nil if there is none.
+func (e Enrolment) Earlier() (settings *config.Cloudlet, mirror *Node) {
+	path := cmp.Or(e.Out, e.ID+".json")
+	if e.Dir != "" {
+		c, err := Load(e.Dir)
+		if err != nil {
+			return nil, nil
+		}
+		path = c.settingsPath(config.CloudletKind, e.ID)
+		if i := slices.IndexFunc(c.Mirrors, hasID(e.ID)); i >= 0 {
+			mirror = &c.Mirrors[i]
+		}
+	}
+	var file cloudletFile
+	if readSettings(path, config.CloudletKind, &file) != nil {
+		return nil, mirror
+	}
+	return &file.Cloudlet, mirror
+}
+
 // draftEnrolment does all that can fail before the hub is told.
 func (c *Cluster) draftEnrolment(e *Enrolment) (*draft, config.Cloudlet, error) {
 	e.Out = cmp.Or(e.Out, e.ID+".json")
 	var earlier cloudletFile
 	if !isAbsent(e.Out) && (readSettings(e.Out, config.CloudletKind, &earlier) != nil || earlier.ID != e.ID) {
 		return nil, config.Cloudlet{}, fmt.Errorf("%s exists, and is not the settings of cloudlet %s; move it away", e.Out, e.ID)
+	}
+	if earlier.Mirror != nil && c.Dir == "" {
+		return nil, config.Cloudlet{}, fmt.Errorf("%s has a mirror, which would refuse its new key; enrol it with --dir, which writes the mirror's file too", e.ID)
 	}
 	if err := unix.Access(filepath.Dir(e.Out), unix.W_OK); err != nil {
 		return nil, config.Cloudlet{}, fmt.Errorf("cannot write %s: %w", e.Out, err)
