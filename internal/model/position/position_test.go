@@ -177,6 +177,8 @@ func TestNoTextTakesLong(t *testing.T) {
 }
 
 func FuzzFind(f *testing.F) {
+	f.Add("POLYGON ((-89.6 29.5, 179.9 89.9, -179.9 -89.9))", site.Lat, site.Lon)
+	f.Add("https://www.bing.com/maps?cp=29.5~-89.7&lvl=999999&sp=point.29.5_-89.6", site.Lat, site.Lon)
 	for _, list := range [][]string{ofHouse, nearHouse, noPositions} {
 		for _, text := range list {
 			f.Add(text, site.Lat, site.Lon)
