@@ -133,6 +133,11 @@ func (r *run) rereads() bool {
 	})
 }
 
+// readsMixed reports whether a cloudlet, present or not, may read by other words than the rules' own.
+func (r *run) readsMixed() bool {
+	return len(r.State.Behind) > 0 || slices.ContainsFunc(r.Producers, func(p Producer) bool { return p.Vocabulary != "" })
+}
+
 // versionWithoutRulings leaves the rulings out, since they are announced one by one.
 func versionWithoutRulings(r *rules.Rules) string {
 	base := *r

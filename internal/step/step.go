@@ -221,7 +221,7 @@ func (r *run) keepDivided(divided map[guard.Key]int64, since int64) error {
 func (r *run) learnInput() learn.Input {
 	in := learn.Input{
 		Rules: r.Rules, K: r.k, OneKind: r.filter != nil && r.filter.Kinds != 0, Epoch: r.Epoch, Evidence: r.evidence.items, Absent: r.Absent,
-		Ranked: r.State.Ranked, Reread: r.rereads(),
+		Ranked: r.State.Ranked, Reread: r.rereads(), Mixed: r.readsMixed(),
 		Trail: r.trailToLearnBy(), Told: r.untold, Uncounted: func(item *learn.Evidence) bool { return !r.wasCounted(item) },
 	}
 	for _, p := range r.Producers {

@@ -2,6 +2,7 @@ package events
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -26,6 +27,10 @@ var origin = geo.FromDegrees(29.50123, -90.50321)
 
 // at is the point so many metres east and north of origin.
 func at(east, north int64) geo.Point { return origin.Move(east, north) }
+
+func listed(name string, p geo.Point, aliases ...string) rules.Place {
+	return rules.Place{Name: name, Aliases: aliases, At: p}
+}
 
 // scene is a fleet's reports, ranked epoch by epoch.
 type scene struct {
@@ -61,10 +66,10 @@ type receipt struct {
 	seq                uint64
 }
 
-func newScene(t T, cloudlets int) *scene {
+func newScene(t T, cloudlets int, places ...rules.Place) *scene {
 	r := rules.Default()
 	r.Settings.EpochMs, r.Settings.Window, r.Settings.K = 10_000, 6, 25
-	r.Sites = map[string]geo.Point{}
+	r.Places, r.Sites = places, map[string]geo.Point{}
 	s := &scene{t: t, random: rand.New(rand.NewPCG(1, 1)), versions: map[string]*rules.Rules{"0": r}, version: "0", logs: map[string][]saved{}, epoch: 1000}
 	for i := range cloudlets {
 		id := fmt.Sprint("p", i)
@@ -75,6 +80,15 @@ func newScene(t T, cloudlets int) *scene {
 }
 
 func (s *scene) rules() *rules.Rules { return s.versions[s.version] }
+
+// load puts changed rules in force.
+func (s *scene) load(change func(*rules.Rules)) {
+	next := *s.rules()
+	next.Sites = maps.Clone(next.Sites)
+	change(&next)
+	s.version = fmt.Sprint(len(s.versions))
+	s.versions[s.version] = &next
+}
 
 // Windows implements central.Reports.
 func (s *scene) Windows(reader *tally.Reader, producers []ranking.StepProducer) (windows []*tally.Window, _ error) {
@@ -101,6 +115,8 @@ func (s *scene) save(cloudlet string, r report.Report) receipt {
 
 // pins gives each report its pin, or none.
 type pins func(*rand.Rand) *geo.Point
+
+func unpinned(*rand.Rand) *geo.Point { return nil }
 
 // within spreads pins evenly over the square that reaches so far from p.
 func within(metres int64, p geo.Point) pins {
@@ -182,6 +198,30 @@ func (s *scene) rank() *ranking.Ranking {
 	return &outcome.Ranking
 }
 
+// after ends so many epochs, and returns the last ranking.
+func (s *scene) after(epochs int) (r *ranking.Ranking) {
+	s.t.Helper()
+	for range epochs {
+		r = s.rank()
+	}
+	return r
+}
+
+// ask returns a ranking on demand.
+func (s *scene) ask(q ranking.Query) *ranking.Ranking {
+	s.t.Helper()
+	answer, err := s.last.Ask(q, nil)
+	if err != nil {
+		s.t.Fatalf("%+v: %v", q, err)
+	}
+	return &answer.Ranking
+}
+
+// reshaped returns the merges and splits so far.
+func (s *scene) reshaped() []ranking.Change {
+	return slices.DeleteFunc(slices.Clone(s.changes), func(c ranking.Change) bool { return c.Type != ranking.Merge && c.Type != ranking.Split })
+}
+
 func ofKind(r *ranking.Ranking, kind string) []ranking.Event {
 	return slices.DeleteFunc(slices.Clone(r.Events), func(e ranking.Event) bool { return e.Kind != kind })
 }
@@ -202,4 +242,12 @@ func (s *scene) want(r *ranking.Ranking, kind string, reporters ...uint64) []ran
 		s.t.Fatalf("want rows of %s with %v reporters, but %s", kind, reporters, brief(r))
 	}
 	return rows
+}
+
+// wantAt checks that an event is shown within so many metres of p.
+func (s *scene) wantAt(e ranking.Event, metres int64, p geo.Point) {
+	s.t.Helper()
+	if e.Location == nil || geo.FromDegrees(e.Location.Lat, e.Location.Lon).Distance(p) > metres {
+		s.t.Fatalf("%s %q is at %+v, over %d m from %v", e.ID, e.Title, e.Location, metres, p)
+	}
 }

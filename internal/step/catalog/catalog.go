@@ -94,6 +94,8 @@ type Event struct {
 	Founded int64 `json:"founded"`
 	// FadedAt is the epoch in which a faded event left the live ones.
 	FadedAt int64 `json:"faded_at,omitempty"`
+	// LingersUntil, unless zero, is the epoch by which the reports that a faded event is known to have will have left the window.
+	LingersUntil int64 `json:"lingers_until,omitempty"`
 	// Published is true once the event has been in a ranking, or has been announced to hold the reports of one that has.
 	Published bool `json:"published,omitempty"`
 }

@@ -18,8 +18,8 @@ type Matcher struct {
 	shown  []int
 	// admits holds, for each event, every kind that may be compatible with it.
 	admits []feature.KindSet
-	// public holds the kinds whose Public is true.
-	public feature.KindSet
+	// public holds the kinds whose Public is true, and spreading those whose Spreads is.
+	public, spreading feature.KindSet
 	// wide is true for each event that covers ground.
 	wide []bool
 	// talkedOf lists, by kind, the events that have a NearKm.
@@ -81,6 +81,9 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 	for i := range r.Lexicon.Kinds {
 		if kinds.Of(feature.Kind(i + 1)).Public() {
 			m.public |= 1 << (i + 1)
+		}
+		if kinds.Of(feature.Kind(i + 1)).Spreads() {
+			m.spreading |= 1 << (i + 1)
 		}
 	}
 	m.flatten(v)
@@ -233,6 +236,9 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 	if place == pinElsewhere && AtShelter(f, site, m.sceneM) {
 		place = roughlyElsewhere
 	}
+	if h.first > 0 && m.tellsOfAnother(h, f, there) || inAnotherTown(e, f) {
+		return
+	}
 	if !there && h.first > 0 && m.facilities.IsLandmark(f.Phrases[0]) {
 		h.grounds -= aboutAnother
 	}
@@ -241,6 +247,32 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 			best.consider(h.event, bit*e.LogScore+kind.odds+place.odds+h.odds+from.odds)
 		}
 	}
+}
+
+// tellsOfAnother reports whether f begins with a house or a building, and names the event only after that, as in
+// "90 Oak Ave, Belle Rive". A pin at the event says more, and a nickname may follow a building that is the event's.
+func (m *Matcher) tellsOfAnother(h hit, f *feature.Features, there bool) bool {
+	first := f.Phrases[0]
+	if there && (f.Source == feature.Pin || first.Listed) || m.wide[h.event] || m.spreading.Has(f.Kind) && len(m.events[h.event].Shape) == 0 {
+		return false
+	}
+	isBuilding := func(key string) bool { return m.facilities.In(key) && !m.facilities.Broad(key) }
+	atAnother := func(n Name) bool { return n.Rarity == 0 && isBuilding(n.Key) }
+	return first.Address || proper(first.Text) && isBuilding(first.Names[0]) &&
+		(IsTown(f.Phrases[h.first]) || slices.ContainsFunc(m.events[h.event].Names, atAnother))
+}
+
+// IsTown reports whether p is a listed place that may be as large as a town.
+func IsTown(p *feature.Phrase) bool {
+	const smallestM = 1000
+	return p.ExtentM >= smallestM
+}
+
+// inAnotherTown reports whether f gives an address in a listed town, and e is far from that.
+func inAnotherTown(e *ViewEvent, f *feature.Features) bool {
+	const townM = 4000
+	return f.Source == feature.Gazetteer && len(f.Phrases) > 1 && f.Phrases[0].Address && IsTown(f.Phrases[1]) && len(e.Shape) > 0 &&
+		distanceTo(e, f.Place) > townM+4*int64(f.PrecisionM)
 }
 
 // otherHouse reports whether a compact event goes by houses, and f gives the address of none of them.

@@ -9,12 +9,13 @@ import (
 // A past epoch is ranked under the catalog that it had, but its IDs come from the
 // one counter, and an event that later epochs know keeps its ID there.
 
-// Shown returns c without what no count needs: the undone orders, and the faded events that no order binds.
+// Shown returns c without what no count needs: the undone orders, and the faded events that
+// no order binds. Those that still have reports stay, since a ranking on demand may show them.
 func (c *Catalog) Shown() *Catalog {
 	shown := *c
 	shown.Faded, shown.Undone = nil, nil
 	for _, e := range c.Faded {
-		if slices.ContainsFunc(c.Orders, func(o Order) bool { return c.Binds(o, e.ID) }) {
+		if e.LingersUntil != 0 || slices.ContainsFunc(c.Orders, func(o Order) bool { return c.Binds(o, e.ID) }) {
 			shown.Faded = append(shown.Faded, e)
 		}
 	}

@@ -156,6 +156,9 @@ func (s *adoption) belonging(home, w *wording) odds {
 	if s.oneGround(home, w) || s.roughlyAt(home, w) && s.akin(home.kind, w.kind) && s.kinds.Of(w.kind).Public() {
 		return samePlace
 	}
+	if s.inTwoTowns(home.group, w.group) {
+		return never
+	}
 	naming := s.namingOf(home, w)
 	if s.free && home.at == nil && w.at != nil && home.few(w) {
 		naming = max(naming, s.namingOf(w, home)) // the heavier group has no place, so it may be the one that goes by another name
@@ -174,6 +177,11 @@ func (s *adoption) belonging(home, w *wording) odds {
 	if total < 0 {
 		return never
 	}
+	// A good pin elsewhere may be wrong, and so may a kind, but hardly both. Nor is a hazard a part of a need.
+	otherTrouble := !akin && !home.kinds.Has(w.kind) && s.surelyLacks(w.group, home.kind)
+	if otherTrouble && (placing == wrongPlace || s.isNeed(home.kind) && !s.isNeed(w.kind)) {
+		return never
+	}
 	members, minor := thin(w.members()), 3*w.mass <= 2*home.mass || w.reports < solidPins && naming == sameName
 	switch {
 	case home.top != nil && !s.kinds.Of(home.kind).Spreads() && 2*count(members, func(it *item) bool { return it.otherHouse(home.top) }) > len(members):
@@ -190,11 +198,20 @@ func (s *adoption) belonging(home, w *wording) odds {
 	return never
 }
 
+// surelyLacks reports whether most of g's reports have a sure kind, and do not mention another.
+func (s *sample) surelyLacks(g *group, kind feature.Kind) bool {
+	members := thin(g.members())
+	return 2*count(members, func(it *item) bool { return it.Kind != 0 && !it.Guessed && !it.Kinds.Has(kind) }) > len(members)
+}
+
 // namingOf returns the odds that w's names give.
 func (s *adoption) namingOf(home, w *wording) odds {
 	person := s.kinds.Of(w.kind).Person()
 	for n, uses := range w.uses {
 		both := home.uses[n]
+		if both > 0 && s.isSetting(w, n) {
+			continue
+		}
 		if both > 0 && w.gives == aHouse && !s.akin(home.kind, w.kind) && s.isStreet(n) {
 			continue // another trouble, at one house of that street
 		}
@@ -267,6 +284,9 @@ func (s *sample) placingOf(home, w *wording) odds {
 	case s.wide(w.group) && !s.wide(home.group) && len(home.pins) >= 3*len(w.pins) && home.at.Distance(*w.at) <= 2*w.extent().spreadM:
 		return wrongPlace // a heavy event is surrounded by coarse fixes that state no error
 	case s.beside(home, w):
+		if s.placedByTown(w) {
+			return 0
+		}
 		if len(w.pins) >= solidPins {
 			return never // it has pins enough for the mixture, which kept it apart
 		}
@@ -289,10 +309,19 @@ func (s *sample) placingOf(home, w *wording) odds {
 	outweighed := len(home.pins) >= 8*len(w.pins) || points < solidPins && (len(piles(thin(home.pins))) >= 2*points || len(home.pins) == 0 && home.mass > 2*w.mass)
 	// A name that is pinned all over has no one home.
 	widespread := w.top != nil && len(w.top.pins) > 8*len(home.pins)+cutPins
+	// A town or a street has room for both.
+	if s.inArea(home, w) {
+		return never
+	}
 	if gathered || widespread || !outweighed || len(w.pins) >= solidPins && home.at.Distance(*w.at) > 2*townM || !s.confusable(home.group, w.pins[0]) {
 		return never
 	}
 	return wrongPlace
+}
+
+// inArea reports whether w goes by a listed town or by a street, and home is only one scene there.
+func (s *sample) inArea(home, w *wording) bool {
+	return w.top != nil && len(home.pins) > 0 && !s.wide(home.group) && s.namesArea(w.top, home.extent().centre)
 }
 
 // oneGround reports whether two groups are neighbouring streets of one flood, or the like, that is too thinly told to be an area.

@@ -83,10 +83,16 @@ func (d *draft) presumedHolder(it *item) *prior {
 		return nil
 	}
 	p := it.was
-	if p == nil || !p.live && window != rules.WindowAll && d.in.Epoch-window+int64(it.Value) >= p.FadedAt {
+	if p == nil || !p.live && d.cameAfterFading(p, it) {
 		return it.lostBy
 	}
 	return p
+}
+
+// cameAfterFading reports whether an item is known to have been saved since p faded.
+func (d *draft) cameAfterFading(p *prior, it *item) bool {
+	window := int64(d.in.Rules.Settings.Window)
+	return window != rules.WindowAll && d.in.Epoch-window+int64(it.Value) >= p.FadedAt
 }
 
 // sampled reports whether an item is of the sample, and not recalled.

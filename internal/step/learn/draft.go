@@ -10,8 +10,8 @@ import (
 	"crest/internal/step/catalog"
 )
 
-// maxFaded bounds the events that are remembered in case they return.
-const maxFaded = 512
+// Events are remembered in case they return: maxFaded in full, and ranked ones in outline up to maxRemembered.
+const maxFaded, maxRemembered = 512, 2048
 
 // draft is a catalog being made from the one before.
 type draft struct {
@@ -126,6 +126,17 @@ func (d *draft) known(e *catalog.Event) bool { return e.Published || len(d.order
 
 func byID(a, b catalog.Event) int { return cmp.Compare(a.ID, b.ID) }
 
+// inOutline returns a faded event with only enough to know it by. Every step carries it to every hub.
+func inOutline(e catalog.Event) catalog.Event {
+	const fewNames = 3
+	if len(e.Shape) > 1 {
+		e.Shape = []catalog.Disc{catalog.Outline(e.Shape)}
+		e.Shape[0].RadiusM = min(e.Shape[0].RadiusM, catalog.MaxRadiusM)
+	}
+	e.Names, e.Aliases, e.Dropped, e.LingersUntil = e.Names[:min(len(e.Names), fewNames)], nil, nil, 0
+	return e
+}
+
 // finish forgets the faded events that matter least, and returns the catalog.
 func (d *draft) finish() *catalog.Catalog {
 	if len(d.Faded) > maxFaded {
@@ -136,8 +147,15 @@ func (d *draft) finish() *catalog.Catalog {
 			}
 			return e.FadedAt
 		})
-		ruled := filter(d.Faded[maxFaded:], func(e catalog.Event) bool { return len(d.ordersOn(e.ID)) > 0 })
-		d.Faded = append(d.Faded[:maxFaded], ruled...)
+		kept := slices.Clone(d.Faded[:maxFaded])
+		for _, e := range d.Faded[maxFaded:] {
+			if len(d.ordersOn(e.ID)) > 0 {
+				kept = append(kept, e)
+			} else if e.Published && len(kept) < maxRemembered {
+				kept = append(kept, inOutline(e))
+			}
+		}
+		d.Faded = kept
 	}
 	slices.SortFunc(d.Events, byID)
 	slices.SortFunc(d.Faded, byID)

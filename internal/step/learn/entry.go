@@ -32,6 +32,9 @@ const (
 func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 	fresh := s.outline(g)
 	s.updateKinds(&e, &fresh, g, may)
+	if may > extend && s.misplaces(&e, &fresh, g) {
+		e.Shape, e.Reach = fresh.Shape, fresh.Reach
+	}
 	e.Shape = s.updateShape(e.Shape, fresh.Shape, g, may)
 	e.Reach = updateReach(&e, g, may)
 	e.LogScore = updateLogScore(e.LogScore, g, may)
@@ -49,6 +52,17 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 	return e
 }
 
+// misplaces reports whether e's shape is known to be wrong, although g has no pins to correct it: it was drawn
+// from pins that were hearsay, or it is a listed place that new rules put elsewhere.
+func (s *sample) misplaces(e, fresh *catalog.Event, g *group) bool {
+	if len(g.pins) > 0 || len(e.Shape) == 0 || slices.Equal(e.Shape, fresh.Shape) {
+		return false
+	}
+	listed := listedPlace(g) != nil
+	wasListed := len(e.Shape) == 1 && e.Shape[0].RadiusM == s.sceneM
+	return g.heardOf() && (listed || g.heardIn(e.Shape)) || e.Stale && wasListed && listed
+}
+
 // updateLogScore goes by g's score alone, so that another event's missing cloudlets cannot change it.
 func updateLogScore(old int64, g *group, may latitude) int64 {
 	logScore := catalog.LogScoreOf(g.score)
@@ -60,16 +74,20 @@ func updateLogScore(old int64, g *group, may latitude) int64 {
 
 func (s *sample) updateKinds(e, fresh *catalog.Event, g *group, may latitude) {
 	members := g.members()
+	over := !slices.ContainsFunc(members, stands)
 	told := func(kind string) int {
 		k := s.kinds.Number(kind)
-		return count(members, func(it *item) bool { return it.Kind == k })
+		return count(members, func(it *item) bool { return it.Kind == k && (stands(it) || over) })
 	}
 	also := slices.Concat(e.Also, fresh.Also)
 	if may == refit {
 		also, e.Kind = fresh.Also, fresh.Kind
 	}
 	if fresh.Kind != e.Kind && fresh.Kind != catalog.Other {
-		if also = append(also, fresh.Kind); may == amend && (e.Kind == catalog.Other || told(fresh.Kind) > 2*told(e.Kind)) {
+		also = append(also, fresh.Kind)
+		was, now := s.kinds.Number(e.Kind), s.kinds.Number(fresh.Kind)
+		hazardAmongNeeds := s.isNeed(was) && !s.isNeed(now) && !s.akin(was, now)
+		if may == amend && (e.Kind == catalog.Other || told(fresh.Kind) > 2*told(e.Kind) || hazardAmongNeeds) {
 			if e.Kind != catalog.Other {
 				also = append(also, e.Kind)
 			}

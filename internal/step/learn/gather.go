@@ -2,7 +2,6 @@ package learn
 
 import (
 	"slices"
-	"strings"
 
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
@@ -28,6 +27,7 @@ func findGroups(in Input, cluster method) *sample {
 	s.adoptStrays()
 	s.groups = remaining(s.groups)
 	s.sendHome()
+	s.admit(s.groupByDistrict())
 	s.scoreGroups()
 	return s
 }
@@ -52,7 +52,7 @@ func (s *sample) isEvent(g *group) bool {
 	evidence, alone := s.evidence(g), g.certain() && s.quiet(g.pins[0])
 	switch {
 	case s.wide(g) && !g.certain() && tellOfOneAddress(g.pins):
-		return false // it is then listed as unresolved, which a full count has no guards for
+		return false
 	case g.area != nil:
 		return true
 	case s.offItsStreet(g):
@@ -97,14 +97,18 @@ func tellOfOneAddress(pins []*item) bool {
 // offItsStreet reports whether most of g's pins name one street, but lie far to both sides of any
 // line. They too are where people heard of it.
 func (s *sample) offItsStreet(g *group) bool {
-	sideM := 2 * s.sceneM
-	if s.kinds.Of(g.kind).Spreads() {
-		sideM *= 2
-	}
 	pins := thin(g.pins)
-	return s.wide(g) && s.modelOf(g).across > square(sideM) && slices.ContainsFunc(tallyNames(pins), func(t *tally) bool {
-		return t.count >= solidPins && 2*t.count > len(pins) && s.isStreet(t.name) && slices.ContainsFunc(strings.Fields(t.name.key), feature.IsStreetSort)
+	return s.wide(g) && s.modelOf(g).across > square(s.sideM(g.kind)) && slices.ContainsFunc(tallyNames(pins), func(t *tally) bool {
+		return t.count >= solidPins && 2*t.count > len(pins) && s.isRoad(t.name)
 	})
+}
+
+// sideM returns how far to the sides of its street an event's pins may spread.
+func (s *sample) sideM(kind feature.Kind) int64 {
+	if s.kinds.Of(kind).Spreads() {
+		return 4 * s.sceneM
+	}
+	return 2 * s.sceneM
 }
 
 // fewLone is a number of unrelated pins so low that chance makes no heap of them.
@@ -141,7 +145,7 @@ func (s *sample) admit(groups []*group) {
 	for i, g := range groups {
 		events[i] = s.outline(g)
 		for _, own := range s.ownNames(g) {
-			events[i].Names = append(events[i].Names, catalog.Name{Key: own.name.key})
+			events[i].Names = append(events[i].Names, catalog.Name{Key: own.name.key, Recurs: own.name == g.district || s.holdsMore(own.name, events[i].Shape)})
 		}
 	}
 	for i, items := range s.match(events, filter(s.items, (*item).loose)) {

@@ -31,6 +31,8 @@ type group struct {
 	model    *model
 	// area is its ground, if it is a wide event of that sort.
 	area *area
+	// district is the name that it goes by, if its reports say only which district they are of.
+	district *name
 	// candidate is true for a would-be event.
 	candidate bool
 	// score is the estimated score, once the members are settled.

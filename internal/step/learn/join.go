@@ -17,6 +17,9 @@ const (
 
 // apart reports whether two groups, the first the heavier, are different events.
 func (s *sample) apart(large, small *group, d doubt) bool {
+	if s.inTwoTowns(large, small) {
+		return true
+	}
 	if len(large.pins) == 0 || len(small.pins) == 0 {
 		return d == grave && s.outgrown(large, small) || !s.akin(large.kind, small.kind) && large.kind != 0 && small.kind != 0 && !s.oneBuilding(large, small)
 	}

@@ -77,6 +77,8 @@ type Input struct {
 	// Reread is true if a cloudlet reads by another lexicon, settings or gazetteer than
 	// when it last taught, so that the same reports may now have other features.
 	Reread bool
+	// Mixed is true if some cloudlet has yet to get the rules' words.
+	Mixed bool
 	// OneKind is true if the evidence leaves out other kinds. An area is ground where a kind
 	// outweighs the others, so none can be told then.
 	OneKind bool

@@ -112,6 +112,10 @@ func (s *sample) claimsOf(n *name, pins []*item, counts census) []claim {
 	if len(pins) <= sureItems {
 		linkM *= 2
 	}
+	// A town's name does not join two fires.
+	if s.small() && !s.kinds.Of(mainKind(pins)).Spreads() && s.namesTown(n, measure(pins).centre) {
+		linkM = 2 * s.sceneM
+	}
 	for _, area := range areas(pins, func(it *item) cell { return cellOf(it.Place, linkM) }) {
 		var cells []cell
 		for _, part := range partition(area, s.areaCell) {

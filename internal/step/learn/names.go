@@ -65,7 +65,7 @@ func (t *tally) commonest(least catalog.NameClass) string {
 
 // ownNames returns the names that mean g, commonest first.
 func (s *sample) ownNames(g *group) []*tally {
-	return filter(tallyNames(g.members()), func(t *tally) bool { return s.attested(g, t) && s.specific(g, t) })
+	return filter(tallyNames(g.members()), func(t *tally) bool { return t.name == g.district || s.attested(g, t) && s.specific(g, t) })
 }
 
 // attested reports whether g's members use a name too often for it to be a stray word.
@@ -266,7 +266,7 @@ func (s *sample) updateNames(old []catalog.Name, g *group, own []*tally, mayDrop
 	have := map[*name]bool{}
 	names := filter(old, func(kept catalog.Name) bool {
 		n := s.byText[kept.Key]
-		if n != nil && mayDrop && s.contradicted(g, n) {
+		if n != nil && mayDrop && n != g.district && s.contradicted(g, n) {
 			return false
 		}
 		have[n] = n != nil
@@ -287,7 +287,7 @@ func (s *sample) updateNames(old []catalog.Name, g *group, own []*tally, mayDrop
 			}
 			names, kept = slices.Delete(names, unused, unused+1), kept-1
 		}
-		have[t.name], names = true, append(names, catalog.Name{Key: t.name.key})
+		have[t.name], names = true, append(names, catalog.Name{Key: t.name.key, Recurs: t.name == g.district})
 	}
 	for i, n := range names {
 		names[i].Rarity = s.rarity(g, n, i >= kept || mayDrop && len(g.pins) >= sureItems, i >= kept)

@@ -101,9 +101,7 @@ func (s *sample) dropPlaceholders() (atDesks []*item) {
 		if desk || belied || len(point) >= fewest && s.unrelatedKinds(point) && !s.atOneBuilding(point) {
 			s.placeholders = append(s.placeholders, point[0].Place)
 			for _, it := range point {
-				unpinned := *it.Evidence
-				unpinned.Features = unpinned.Unpinned()
-				it.Evidence, it.pinned = &unpinned, false
+				it.unpin()
 			}
 		}
 		if desk {

@@ -15,6 +15,7 @@ func (d *draft) reconcile(s *sample) {
 	d.notePlaceholders(s.placeholders)
 	d.keepRuled()
 	priors := d.findPriors(s)
+	s.partHazards(priors)
 	bar := d.newBar(s, priors)
 	rivalsFor := map[*group][]*prior{}
 	for _, rivals := range partition(filter(priors, func(p *prior) bool { return p.heir != nil }), func(p *prior) *group { return p.heir }) {
@@ -51,6 +52,11 @@ func (d *draft) reconcile(s *sample) {
 	if next := filter(priors, func(p *prior) bool { return p.next != nil }); !d.growOnly {
 		d.addRareNames(s, next, bar)
 		d.addNearby(s, next)
+	}
+	for _, p := range priors {
+		if d.in.Mixed && p.next != nil && !p.fixed {
+			p.next = new(d.inEveryReading(*p.next))
+		}
 	}
 	d.commit(s, priors, bar)
 }
@@ -173,6 +179,9 @@ func (d *draft) maySplit(s *sample, p *prior, g *group, bar *bar) bool {
 	if bar.last > 0 && !s.small() {
 		fewest *= 2
 	}
+	if p.heir != nil && s.inTwoTowns(p.heir, g) {
+		return d.mayLose(p)
+	}
 	own := filter(g.members(), func(it *item) bool { return it.was == p })
 	if !d.mayLose(p) || g.size() < fewest || g.score < last && 3*massOf(own) < massOf(p.items) {
 		return false
@@ -212,7 +221,9 @@ func (d *draft) revised(s *sample, p *prior, bar *bar) catalog.Event {
 	if p.heir == nil {
 		return e
 	}
-	if len(p.heir.pins) == 0 && slices.Contains(d.misplaced, e.ID) {
+	// The pins that gave an event its place may all be of a part that leaves it.
+	leftUnplaced := may == refit && held(e.Shape, filter(p.counted, func(it *item) bool { return it.pinned && !it.loose() && it.group != p.heir })) > 0
+	if len(p.heir.pins) == 0 && (leftUnplaced || slices.Contains(d.misplaced, e.ID)) {
 		fresh := s.outline(p.heir)
 		e.Shape, e.Reach = fresh.Shape, fresh.Reach
 	}

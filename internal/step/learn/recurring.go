@@ -19,13 +19,20 @@ func (s *sample) noteRecurring(e *catalog.Event) {
 			// In a sample, each light place of the same name has about one pin. So pins that lie apart count too.
 			tooMany := away >= solidPins && 3*away >= here && !n.pins[0].certain() && !s.wideShape(e.Shape)
 			switch {
-			case together > 1 && 2*together >= away || tooMany:
+			case n.mostlyHearsay():
+				e.Names[i].Recurs = false // a pin elsewhere is only its sender's
+			case together > 1 && 2*together >= away || tooMany, here > 0 && s.holdsMore(n, e.Shape):
 				e.Names[i].Recurs = true
 			case here >= sureItems && together == 0 && 8*away < here:
 				e.Names[i].Recurs = false
 			}
 		}
 	}
+}
+
+// holdsMore reports whether n is of a town or a road in which a shape is only one scene. A large sample shows that by its pins.
+func (s *sample) holdsMore(n *name, shape []catalog.Disc) bool {
+	return s.small() && len(shape) > 0 && !s.wideShape(shape) && s.namesArea(n, shape[0].Centre) && !n.mostlyHearsay()
 }
 
 // spreadOf counts the pins with the name n at a shape, those away from it, and

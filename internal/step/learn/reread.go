@@ -5,8 +5,10 @@ import (
 	"slices"
 	"strings"
 
+	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 )
 
 // reread gives e its names as the rules now read them. It keeps the old readings
@@ -30,6 +32,34 @@ func (d *draft) reread(e *catalog.Event) {
 	}
 }
 
+// inEveryReading returns e with its names as cloudlets read them with the rules' gazetteer and
+// without it. Its evidence may have come from only one sort, and its next reports from the other.
+func (d *draft) inEveryReading(e catalog.Event) catalog.Event {
+	gazetteer := catalog.GazetteerOf(d.words)
+	for _, known := range e.Names {
+		if known.Text == "" {
+			continue
+		}
+		readings := d.namesIn(known.Text)
+		for _, alias := range gazetteer.Aliases(known.Text) {
+			for _, p := range unlistedReader(d.words).Extract(&report.Report{Place: alias}, nil).Phrases {
+				readings = append(readings, catalog.Name{Key: p.Names[0]})
+			}
+		}
+		for _, n := range readings {
+			if !hasKey(e.Names, n.Key) && len(e.Names) < 2*maxNames {
+				e.Names = append(slices.Clip(e.Names), catalog.Name{Key: n.Key, Recurs: known.Recurs})
+			}
+		}
+	}
+	return e
+}
+
+// unlistedReader reads by a vocabulary's lexicon, as if no place were listed.
+var unlistedReader = rules.Derive(func(r *rules.Rules) *feature.Extractor {
+	return feature.NewExtractor(&rules.Rules{Settings: r.Settings, Lexicon: r.Lexicon})
+})
+
 // followStale finds the reports that events have lost because the rules now read
 // them as of another kind or have dropped their alias, or because another event
 // grew over them while their cloudlet was missing. They are the event's still.
@@ -42,7 +72,7 @@ func (d *draft) followStale(s *sample, priors []*prior) {
 			entries[i] = d.lenient(s, p, isBereft(p))
 		}
 		for i, items := range s.match(entries, items) {
-			found(events[i], items)
+			found(events[i], filter(items, func(it *item) bool { return d.mayHaveHad(events[i], it) }))
 		}
 	}
 	// Those that have lost something choose first.
@@ -61,6 +91,16 @@ func (d *draft) followStale(s *sample, priors []*prior) {
 		}
 		d.takeBack(p, items)
 	})
+}
+
+// mayHaveHad reports whether p can have lost an item. It cannot have lost one that came after the
+// last ranking, or after it faded. In a window of one epoch all are new, and stand for those that it had.
+func (d *draft) mayHaveHad(p *prior, it *item) bool {
+	window := int64(d.in.Rules.Settings.Window)
+	if window == 1 || d.in.Uncounted == nil {
+		return true
+	}
+	return !d.in.Uncounted(it.Evidence) && (p.live || !d.cameAfterFading(p, it))
 }
 
 // had returns the score that the cloudlets now present gave p when it was last reviewed.

@@ -59,7 +59,9 @@ type sample struct {
 type item struct {
 	*Evidence
 	pinned bool
-	uses   []use
+	// heardAt is its sender's pin, if that was taken for hearsay.
+	heardAt *geo.Point
+	uses    []use
 	// localNames are those of its names that belong to the area of its pin.
 	localNames []*name
 	// named is true if it has a local name, or another name that is more than a town's.
@@ -140,6 +142,7 @@ func newSample(in Input) *sample {
 	s.trustPiles()
 	atDesks := s.dropPlaceholders()
 	s.readNames()
+	s.unpinHearsay()
 	s.findKindWords()
 	s.pins = filter(s.items, isPinned)
 	s.precisionM = quantile(thin(s.pins), 50, func(it *item) int64 { return int64(it.PrecisionM) })
@@ -151,6 +154,7 @@ func newSample(in Input) *sample {
 	}
 	s.form = 8*count(s.items, func(it *item) bool { return it.Tagged }) >= 7*len(s.items) && 3*count(s.items, (*item).hasAddress) >= len(s.items)
 	s.findStamps()
+	s.findSettings()
 	// A desk's address says no more than its pin.
 	for _, t := range tallyNames(atDesks) {
 		t.name.district = t.name.district || 2*t.count > len(t.name.items) && t.count >= sureItems

@@ -322,7 +322,7 @@ var mustStayApart = []scenario{
 		bridge, {event: "?", n: 60, text: "Wei is missing|Olga is missing", at: at(0, 0), squareM: 30_000}, {n: 80, text: "Wei is missing|Olga is missing"},
 	}},
 	{name: "hearsay about one street", crowds: []crowd{
-		bridge, {event: "?", n: 30, text: "walls caved in on Salcedo Street", at: at(6000, 0), scatterM: 900},
+		bridge, {event: "walls", n: 30, text: "walls caved in on Salcedo Street", at: at(6000, 0), scatterM: 900},
 		{event: "?", n: 900, text: troubles, at: at(6000, 0), squareM: 8000},
 	}},
 	{name: "an unknown kind at only one scene, which it shares", crowds: []crowd{

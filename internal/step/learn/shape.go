@@ -15,6 +15,9 @@ const cutPins = 8
 // outline returns the kinds, shape and reach that g shows.
 func (s *sample) outline(g *group) catalog.Event {
 	e := catalog.Event{Kind: s.kinds.Of(g.kind).Name, Also: s.otherKinds(g), Shape: s.shapeOf(g)}
+	if shown := s.shownKind(g); shown != g.kind {
+		e.Kind, e.Also = s.kinds.Of(shown).Name, append(e.Also, e.Kind)
+	}
 	e.Reach = reachOf(g.members(), e.Home())
 	return e
 }

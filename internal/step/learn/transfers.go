@@ -3,6 +3,7 @@ package learn
 import (
 	"slices"
 
+	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 )
@@ -31,6 +32,7 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 	for _, t := range filter(transfers, func(t transfer) bool { return d.mayLose(t.from) }) {
 		d.announceTransfer(t, len(taken[t.from]))
 	}
+	d.announceShifts(priors, taken, transfers, bar)
 	d.Events, d.Faded = nil, nil
 	gazetteer := catalog.GazetteerOf(d.words)
 	for _, p := range priors {
@@ -42,7 +44,7 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 				// The next review must still see what it has gained from others.
 				taken[p] = filter(taken[p], func(it *item) bool { return d.counted[it] == nil || d.Heir(d.counted[it].ID) == p.ID })
 			}
-			e.FadedAt, e.Published, e.Witnesses = 0, p.Published, d.witnesses(p.Witnesses, taken[p])
+			e.FadedAt, e.LingersUntil, e.Published, e.Witnesses = 0, 0, p.Published, d.witnesses(p.Witnesses, taken[p])
 			if d.mayLose(p) {
 				e.Parting = p.parting && !p.splits
 			}
@@ -57,9 +59,27 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 			e.FadedAt, e.Witnesses = d.in.Epoch, nil
 			fallthrough
 		default:
+			e.LingersUntil = d.lingersUntil(p)
 			d.Faded = append(d.Faded, e)
 		}
 	}
+}
+
+// lingersUntil returns the LingersUntil of an event that is not to be live. Only ranked ones linger. A
+// sample may miss the last reports of a light event, so one that has just faded is taken to have some.
+func (d *draft) lingersUntil(p *prior) int64 {
+	window := int64(d.in.Rules.Settings.Window)
+	switch {
+	case d.growOnly:
+		return p.LingersUntil
+	case !p.Published:
+		return 0
+	case p.live || len(p.items) > 0:
+		return d.in.Epoch + window
+	case window != rules.WindowAll && p.LingersUntil <= d.in.Epoch:
+		return 0
+	}
+	return p.LingersUntil
 }
 
 // audit takes back changes until every transfer that is left may be announced. It
@@ -174,6 +194,27 @@ func returnNames(s *sample, t transfer) bool {
 	from.Names, to.Names = slices.Concat(from.Names, lost), kept
 	t.from.next, t.to.next = &from, &to
 	return true
+}
+
+// announceShifts announces the moves that are too small to be transfers, but that readers could notice:
+// an event that enters the catalog, and may be ranked, takes a tenth of the reports that the board shows for another.
+func (d *draft) announceShifts(priors []*prior, taken map[*prior][]*item, transfers []transfer, bar *bar) {
+	const noticeablePart = 10
+	for _, to := range priors {
+		if to.live || to.heir == nil || !bar.contends(to.heir) {
+			continue
+		}
+		shown := filter(taken[to], func(it *item) bool { return d.onBoard[it] && d.counted[it] != to })
+		for _, same := range partition(shown, func(it *item) *prior { return d.counted[it] }) {
+			from := d.counted[same[0]]
+			noticeable := (len(same) >= solidPins || same[0].certain()) && noticeablePart*len(same) >= len(from.counted)
+			told := slices.ContainsFunc(transfers, func(t transfer) bool { return t.from == from && t.to == to })
+			if noticeable && !told && !to.merged && d.mayLose(from) && d.shown(from.ID) != d.shown(to.ID) {
+				to.Published = true
+				d.announceSplit(d.shown(from.ID), d.shown(to.ID))
+			}
+		}
+	}
 }
 
 // announceTransfer announces t, whose first event keeps so many items: as a merge if

@@ -46,7 +46,11 @@ func (s *sample) groupByName() []*group {
 		if !fled {
 			towns = areas(named, townCell)
 		}
+		var places [][]*item
 		for _, town := range towns {
+			places = append(places, s.bySetting(town)...)
+		}
+		for _, town := range places {
 			for _, items := range partition(town, kindOf) {
 				g := &group{kind: items[0].Kind, top: lead}
 				for _, it := range items {
@@ -93,6 +97,9 @@ func (s *sample) leadName(it *item) *name {
 		rank := 1 + int(u.name.class)
 		if u.townLike() {
 			rank = 1
+		}
+		if subject, _ := s.settingOf(it); subject == u.name {
+			return subject
 		}
 		if rank > best || rank == best && u.name.index < lead.index {
 			lead, best = u.name, rank

@@ -1,0 +1,61 @@
+package learn
+
+import (
+	"cmp"
+	"slices"
+
+	"crest/internal/step/feature"
+)
+
+// Needs at a building may be one incident with a hazard there. The hazard is then what the
+// event is called, and it is never a part of needs that were there before it.
+
+// ofPeople reports whether a need is one that any hazard brings with it.
+func (s *sample) ofPeople(need feature.Kind) bool {
+	return slices.Contains([]string{"medical", "death", "missing", "evacuation"}, s.kinds.Of(need).Name)
+}
+
+// hazardBeside reports whether it surely tells of a hazard that is unrelated to a need.
+func (s *sample) hazardBeside(need feature.Kind, it *item) bool {
+	return it.Kind != 0 && !it.Guessed && !s.isNeed(it.Kind) && !s.akin(need, it.Kind)
+}
+
+// shownKind returns g's kind, or the hazard at its scene if that kind is a need.
+func (s *sample) shownKind(g *group) feature.Kind {
+	if !s.isNeed(g.kind) || s.wide(g) {
+		return g.kind
+	}
+	members := thin(g.members())
+	hazards := filter(members, func(it *item) bool { return stands(it) && s.hazardBeside(g.kind, it) })
+	hazard := mainKind(hazards)
+	if n := count(hazards, func(it *item) bool { return it.Kind == hazard }); n >= solidPins && 8*n >= len(members) {
+		return hazard
+	}
+	return g.kind
+}
+
+// partHazards takes a hazard out of the group of each live event of needs that has never counted it.
+func (s *sample) partHazards(priors []*prior) {
+	for _, p := range priors {
+		need := s.kinds.Number(p.Kind)
+		if !p.live || p.Stale || p.heir == nil || !s.isNeed(need) {
+			continue
+		}
+		g := p.heir
+		hazards := filter(g.members(), func(it *item) bool { return it.was != p && s.hazardBeside(need, it) && !it.Kinds.Has(need) })
+		if len(hazards) == 0 || len(hazards) < fewestSampled && !hazards[0].certain() {
+			continue
+		}
+		part := gatherGroup(hazards)
+		g.giveUp(part)
+		part.candidate, part.top, g.kind = true, cmp.Or(part.top, s.leadName(hazards[0])), mainKind(g.members())
+		s.groups = append(s.groups, part)
+		s.scoreGroups()
+		for _, other := range priors {
+			if other.heir == g {
+				other.heir, other.share = nil, nil
+				other.findHeir(s.small())
+			}
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package learn
+
+import (
+	"slices"
+
+	"crest/internal/model/geo"
+	"crest/internal/step/catalog"
+)
+
+// People who tell of a bridge or a house from home send their home's pin. Such pins lie
+// all over a town, with one name and one kind, and say nothing of where the event is.
+
+// unpinHearsay takes away the pins that only say where people heard of a trouble.
+func (s *sample) unpinHearsay() {
+	unpinned := false
+	for _, n := range s.names {
+		if len(n.pins) < solidPins {
+			continue
+		}
+		about := filter(n.pins, func(it *item) bool { return it.pinned && !it.Meant && s.isSubject(it, n) })
+		for _, town := range areas(about, func(it *item) cell { return cellOf(it.Place, townM/2) }) {
+			for _, it := range s.hearsay(n, town) {
+				it.heardAt, unpinned = new(it.Place), true
+				it.unpin()
+			}
+		}
+	}
+	for i := 0; unpinned && i < len(s.names); i++ {
+		s.names[i].pins = filter(s.names[i].pins, isPinned)
+	}
+}
+
+// isSubject reports whether n is all of the first phrase of it, and that is an address or a landmark.
+func (s *sample) isSubject(it *item, n *name) bool {
+	first := it.Phrases[0]
+	return (first.Address || s.facilities.IsLandmark(first)) &&
+		slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && u.whole && u.phrase == first })
+}
+
+// hearsay returns those of a name's pins in one town that are away from any scene, if they are most, and
+// lie too far apart for an event's ground. Lone namesakes would lie so too, but would not have one kind.
+func (s *sample) hearsay(n *name, pins []*item) []*item {
+	kind := mainKind(pins)
+	akin := filter(pins, func(it *item) bool { return it.Kind != 0 && s.akin(kind, it.Kind) })
+	if len(akin) < solidPins || 4*len(akin) < 3*len(pins) {
+		return nil
+	}
+	subject, scenes, fewest := akin[0].Phrases[0], s.heaps(akin, cutPins), fewestSampled
+	if subject.ExtentM > 0 {
+		scenes, fewest = append(scenes, subject.At), solidPins
+	} else if len(scenes) == 0 {
+		scenes = s.heaps(akin, solidPins)
+	}
+	away := filter(akin, func(it *item) bool {
+		return !slices.ContainsFunc(scenes, func(at geo.Point) bool { return at.Distance(it.Place) <= 2*s.sceneM })
+	})
+	if len(away) < fewest || 2*len(away) <= len(akin) {
+		return nil
+	}
+	spread, of := measure(away), s.kinds.Of(kind)
+	farFlung := spread.spreadM > areaScenes*s.sceneM
+	// An event may lie along a street or a levee, but not far to both sides.
+	offLine := s.bellOf(s.scatterOf(away, spread), kind).across > square(s.sideM(kind))
+	var heard bool
+	switch {
+	case spread.spreadM > townM:
+	case subject.Address:
+		heard = farFlung || spread.spreadM > s.wideM() && !away[0].certain()
+	case s.isRoad(n):
+		heard = offLine
+	case s.isStreet(n):
+		heard = offLine && farFlung && of.Public() // a district holds many households
+	default:
+		heard = farFlung && !of.Spreads()
+	}
+	if !heard {
+		return nil
+	}
+	return away
+}
+
+// mostlyHearsay reports whether most pins that came with n were hearsay.
+func (n *name) mostlyHearsay() bool { return count(n.items, wasHeard) > len(n.pins) }
+
+func wasHeard(it *item) bool { return it.heardAt != nil }
+
+// heardOf reports whether most of g's reports came with a pin that was hearsay.
+func (g *group) heardOf() bool {
+	return 2*count(g.others, wasHeard) > g.size()
+}
+
+// heardIn reports whether a shape lies where one of g's senders heard of it.
+func (g *group) heardIn(shape []catalog.Disc) bool {
+	return slices.ContainsFunc(g.others, func(it *item) bool {
+		return it.heardAt != nil && slices.ContainsFunc(shape, func(d catalog.Disc) bool { return d.Holds(*it.heardAt, 0) })
+	})
+}
+
+// heaps returns the places where at least so many pins lie within a scene, far more densely than around it.
+func (s *sample) heaps(pins []*item, fewest int) (heaps []geo.Point) {
+	const aroundScenes, denser = 4, 16
+	near := newGrid[*item](aroundScenes * s.sceneM)
+	for _, it := range pins {
+		near.add(it.Place, it)
+	}
+	radiusM := max(s.sceneM, 100)
+	for _, it := range thin(pins) {
+		inside, around := 0, 0
+		near.near(it.Place, aroundScenes*radiusM, func(_ *item, squared int64) {
+			if squared <= square(radiusM) {
+				inside++
+			} else {
+				around++
+			}
+		})
+		if inside >= fewest && inside*aroundScenes*aroundScenes >= denser*around {
+			heaps = append(heaps, it.Place)
+		}
+	}
+	return heaps
+}
+
+// unpin leaves it at the listed place that it names, or else nowhere.
+func (it *item) unpin() {
+	unpinned := *it.Evidence
+	unpinned.Features = unpinned.Unpinned()
+	it.Evidence, it.pinned = &unpinned, false
+}

@@ -1,0 +1,182 @@
+package learn
+
+import (
+	"slices"
+	"strings"
+
+	"crest/internal/model/geo"
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
+)
+
+// People write "12 Elm St, Belle Rive". The town is the report's setting: it says where the
+// house is, and does not make one event of all the houses in it.
+
+// isOwnPlace reports whether u is of a house, a corner, or a building that is named after its facility.
+func (s *sample) isOwnPlace(u use) bool {
+	return u.whole && (u.phrase.Address || s.facilities.IsLandmark(u.phrase) && !s.isStreet(u.name))
+}
+
+// settingOf returns the house or building that it begins with, and the proper name that follows. Both are nil if it lacks either.
+func (s *sample) settingOf(it *item) (subject, setting *name) {
+	if len(it.Phrases) < 2 || len(it.uses) == 0 || !s.isOwnPlace(it.uses[0]) {
+		return nil, nil
+	}
+	for _, u := range it.uses {
+		if u.whole && u.phrase != it.Phrases[0] && u.class > plain && !s.isOwnPlace(u) && !u.isHashtag() {
+			return it.uses[0].name, u.name
+		}
+	}
+	return nil, nil
+}
+
+// findSettings treats as a district's each name that mostly follows a house or a building, and follows unrelated ones.
+func (s *sample) findSettings() {
+	subjects := map[*name][]*name{}
+	for _, it := range s.items {
+		if subject, setting := s.settingOf(it); setting != nil {
+			subjects[setting] = append(subjects[setting], subject)
+		}
+	}
+	for setting, all := range subjects {
+		places := partition(all, func(n *name) *name { return n })
+		sortDown(places, func(same []*name) int64 { return int64(len(same)) })
+		others := count(all, func(n *name) bool { return !s.shareAWord(n, places[0][0]) })
+		if 2*len(all) > len(setting.items) && others > 0 && (s.small() || 4*others >= len(all)) {
+			setting.district = true
+		}
+	}
+}
+
+// shareAWord reports whether two names may be of one place. Houses must have the same number too.
+func (s *sample) shareAWord(a, b *name) bool {
+	if a == b {
+		return true
+	}
+	if a.items[0].otherHouse(b) {
+		return false
+	}
+	return slices.ContainsFunc(strings.Fields(a.key), func(word string) bool {
+		return !s.facilities.In(word) && slices.Contains(strings.Fields(b.key), word)
+	})
+}
+
+// bySetting divides the items that give one address by its town. Those that give none go with the commonest.
+func (s *sample) bySetting(items []*item) [][]*item {
+	setting := func(it *item) *name {
+		if _, n := s.settingOf(it); n != nil && it.Phrases[0].Address && !s.isRoad(n) && !s.kinds.Of(it.Kind).Person() {
+			return n
+		}
+		return nil
+	}
+	towns := partition(filter(items, func(it *item) bool { return setting(it) != nil }), setting)
+	if len(towns) < 2 {
+		return [][]*item{items}
+	}
+	sortDown(towns, func(town []*item) int64 { return int64(len(town)) })
+	towns[0] = append(towns[0], filter(items, func(it *item) bool { return setting(it) == nil })...)
+	// Listed places that lie near each other may be a town and one of its quarters.
+	var apart [][]*item
+	for _, town := range towns {
+		near := slices.IndexFunc(apart, func(other []*item) bool { return listedWithin(townM/2, town[0], other[0]) })
+		if near < 0 {
+			apart = append(apart, town)
+		} else {
+			apart[near] = append(apart[near], town...)
+		}
+	}
+	return apart
+}
+
+func listedWithin(metres int64, a, b *item) bool {
+	return a.Source == feature.Gazetteer && b.Source == feature.Gazetteer && a.Place.Distance(b.Place) <= metres
+}
+
+// inTwoTowns reports whether two groups without pins give one address in different towns.
+func (s *sample) inTwoTowns(a, b *group) bool {
+	if len(a.pins)+len(b.pins) > 0 || a.top == nil || a.top != b.top {
+		return false
+	}
+	return len(s.bySetting(a.others)) == 1 && len(s.bySetting(b.others)) == 1 && len(s.bySetting(slices.Concat(a.others, b.others))) > 1
+}
+
+// namesArea reports whether n is a road's name, or a town's for a scene at p.
+func (s *sample) namesArea(n *name, p geo.Point) bool {
+	return s.isRoad(n) && n.items[0].addressFor(n) == nil || s.namesTown(n, p)
+}
+
+// namesTown reports whether n is listed, and may be as large as a town. It may also be a landmark, but only for a scene at its listed place.
+func (s *sample) namesTown(n *name, scene geo.Point) bool {
+	return slices.ContainsFunc(n.items[0].uses, func(u use) bool {
+		return u.name == n && u.whole && catalog.IsTown(u.phrase) && u.phrase.At.Distance(scene) > 2*s.sceneM
+	})
+}
+
+// isRoad is isStreet, but for the names of districts, rivers and the like.
+func (s *sample) isRoad(n *name) bool {
+	return s.isStreet(n) && slices.ContainsFunc(strings.Fields(n.key), feature.IsStreetSort)
+}
+
+// groupByDistrict groups, kind by kind, the loose items whose only name is a district's. Where a third of that
+// kind's reports in the district are placed more exactly, the rest are likelier to be of those events.
+func (s *sample) groupByDistrict() (groups []*group) {
+	district := func(it *item) *name {
+		i := slices.IndexFunc(it.uses, func(u use) bool { return u.whole && u.name.district && u.class > plain && !u.isHashtag() })
+		if i < 0 || s.leadName(it) != nil {
+			return nil
+		}
+		return it.uses[i].name
+	}
+	loose := filter(s.items, func(it *item) bool {
+		return it.loose() && !it.pinned && it.Kind != 0 && !s.kinds.Of(it.Kind).Person() && district(it) != nil
+	})
+	for _, named := range partition(loose, district) {
+		n := district(named[0])
+		if mayBeTag(n) {
+			continue
+		}
+		for _, town := range areas(named, townCell) {
+			for _, items := range partition(town, kindOf) {
+				kind := items[0].Kind
+				placed := count(n.items, func(it *item) bool {
+					return s.akin(kind, it.Kind) && (it.pinned || !it.loose() && it.group.district == nil)
+				})
+				if 2*placed < len(items) {
+					g := gatherGroup(items)
+					g.top, g.district = n, n
+					groups = append(groups, g)
+				}
+			}
+		}
+	}
+	return remaining(groups)
+}
+
+// isSetting reports whether n only says in which town w's house or building is. A flood or the like may cover all that.
+func (s *sample) isSetting(w *wording, n *name) bool {
+	if w.gives < aBuilding || n == w.top || s.kinds.Of(w.kind).Spreads() {
+		return false
+	}
+	members := thin(w.members())
+	return 2*count(members, func(it *item) bool {
+		_, setting := s.settingOf(it)
+		return setting == n && (w.gives == aHouse || slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && catalog.IsTown(u.phrase) }))
+	}) > len(members)
+}
+
+// placedByTown reports whether w is a house or a building whose only position is the middle of its listed town.
+func (s *sample) placedByTown(w *wording) bool {
+	if w.gives < aBuilding || len(w.pins) > 0 || w.at == nil || s.kinds.Of(w.kind).Spreads() {
+		return false
+	}
+	return slices.ContainsFunc(thin(w.others), func(it *item) bool {
+		return len(it.Phrases) > 1 && slices.ContainsFunc(it.Phrases[1:], func(p *feature.Phrase) bool { return catalog.IsTown(p) && p.At == *w.at })
+	})
+}
+
+// mayBeTag reports whether n may be only a tag that a cloudlet's form adds: every report with it has a tag, and some have places of their own.
+func mayBeTag(n *name) bool {
+	return slices.ContainsFunc(n.items, isPinned) && !slices.ContainsFunc(n.items, func(it *item) bool { return !it.Tagged })
+}
+
+func (u use) isHashtag() bool { return strings.HasPrefix(u.phrase.Text, "#") }

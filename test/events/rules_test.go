@@ -1,0 +1,63 @@
+package events
+
+import (
+	"testing"
+
+	"crest/internal/model/rules"
+)
+
+func TestAnEventThatIsFoundedWhileRulesSpreadCountsAllItsReports(t *testing.T) {
+	for _, slowFirst := range []bool{true, false} {
+		s := newScene(t, 2)
+		s.rules().Settings.K = 3
+		first, second := s.ids[:1], s.ids[1:]
+		if !slowFirst {
+			first, second = second, first
+		}
+		all := s.ids
+		s.behind = map[string]string{"p0": s.version}
+		s.load(func(r *rules.Rules) {
+			r.Places = []rules.Place{listed("Northgate Academy", at(0, 900), "Cypress School")}
+		})
+		s.others(2, 400)
+		s.say(45, "Gas leak at Birch Market", within(20, at(0, 9000)))
+		s.after(2)
+		s.ids = first
+		s.say(60, "Fire at Cypress School", within(20, origin))
+		s.ids, s.late = second, true
+		s.say(8, "Fire at Cypress School", unpinned)
+		s.ids = all
+		for range 3 {
+			s.want(s.rank(), "fire", 400, 68)
+		}
+	}
+}
+
+func TestACorrectedGazetteerMovesItsEvent(t *testing.T) {
+	s := newScene(t, 2, listed("Cypress School", at(0, 12_000)))
+	s.say(30, "Fire at Cypress School", unpinned)
+	was := s.want(s.rank(), "fire", 30)[0]
+	s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed("Cypress School", origin)} })
+	for range 2 {
+		e := s.want(s.rank(), "fire", 30)[0]
+		if s.wantAt(e, 100, origin); e.ID != was.ID {
+			t.Errorf("%s has become %s", was.ID, e.ID)
+		}
+	}
+}
+
+func TestAnUndoneAliasLeavesNoEventAtItsPlace(t *testing.T) {
+	school := listed("Egret School", origin)
+	s := newScene(t, 1, school)
+	s.rules().Settings.Window = 50
+	s.say(8, "Fire at Heron Marina", unpinned)
+	s.say(4, "Fire at Egret School", within(10, origin))
+	s.want(s.rank(), "fire", 8, 4)
+	s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed(school.Name, origin, "Heron Marina")} })
+	s.want(s.after(3), "fire", 12)
+	s.load(func(r *rules.Rules) { r.Places = []rules.Place{school} })
+	rows := s.want(s.after(4), "fire", 8, 4)
+	if s.wantAt(rows[1], 50, origin); rows[0].Location != nil {
+		t.Errorf("%q is left at the school", rows[0].Title)
+	}
+}
