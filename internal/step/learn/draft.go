@@ -169,5 +169,5 @@ func (d *draft) finish() *catalog.Catalog {
 	if len(d.Merged) == 0 {
 		d.Merged = nil
 	}
-	return &d.Catalog
+	return new(d.Catalog) // a copy, which does not keep the draft and its evidence alive
 }
