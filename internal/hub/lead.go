@@ -89,11 +89,12 @@ func (h *hub) reincarnateIfBehind(ctx context.Context) error {
 func (h *hub) linkOptions() link.HubOptions {
 	// A lone hub keeps its budgets with the witness, so that losing its disk does not refill them.
 	options := link.HubOptions{
-		Addr: h.cfg.Link, KeyFile: h.cfg.Key, Dir: h.cfg.Witness, Epoch: h.ledger.FirstRules().Settings.Epoch(),
+		Addr: h.cfg.Link, KeyFile: h.cfg.Key, Dir: h.cfg.Witness, CopyDir: h.cfg.Dir, Epoch: h.ledger.FirstRules().Settings.Epoch(),
 		Now: h.clock.now, SharedTCP: h.sharedTCP,
 	}
 	if h.node != nil {
 		options.Dir, options.Leadership, options.Port = h.cfg.Dir, h.node, h.port
+		options.LedBefore = h.ledger.Latest() != nil
 	}
 	options.Cloudlets, options.Revoked = admitted(h.ledger.Fleet(), h.ledger.Latest())
 	return options

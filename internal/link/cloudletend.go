@@ -32,6 +32,11 @@ type clockSample struct {
 	roundTrip   time.Duration
 }
 
+// differsFrom returns how far apart the clocks are that two readings give.
+func (s clockSample) differsFrom(other clockSample) time.Duration {
+	return (s.hubTime.Sub(other.hubTime) - s.at.Sub(other.at)).Abs()
+}
+
 // cloudletEnd keeps the NAT's mapping open, notices a lost hub, reads the hub's clock and renews the keys.
 type cloudletEnd struct {
 	dialer  *Dialer
@@ -40,11 +45,11 @@ type cloudletEnd struct {
 	// ready is closed once the cloudlet has the hub's time.
 	ready chan struct{}
 
-	askAt    time.Time // when to read the clock next
-	taken    int
-	told     bool // the hub has given its time on this Conn
-	best     clockSample
-	unsealed bool // a keep-alive has gone, which the hub may ask to have proved
+	askAt  time.Time // when to read the clock next
+	taken  int
+	told   bool // the hub has given its time on this Conn
+	best   clockSample
+	probed bool // a link by TCP has tried UDP, which the hub may answer
 	// doubted says that an answer is overdue, and unknown that the hub has lost the session.
 	doubted, unknown bool
 
@@ -75,13 +80,14 @@ func (e *cloudletEnd) heard(_ *Conn, now time.Time, p *lane.Packet, roundTrip ti
 }
 
 // consider passes on a reading unless it was slow: time spent in a queue in one
-// direction shifts the midpoint by half as much.
+// direction shifts the midpoint by half as much. Even a slow one counts if it refutes the best.
 func (e *cloudletEnd) consider(s clockSample) {
 	bar := e.best.roundTrip + s.at.Sub(e.best.at)/driftDivisor
-	if e.taken > 0 && s.roundTrip > bar+sampleSlack {
+	refutes := s.differsFrom(e.best) > (s.roundTrip+bar)/2+sampleSlack
+	if e.taken > 0 && s.roundTrip > bar+sampleSlack && !refutes {
 		return
 	}
-	if e.taken == 0 || s.roundTrip < bar {
+	if e.taken == 0 || s.roundTrip < bar || refutes {
 		e.best = s
 	}
 	if e.taken++; e.taken == 1 {
@@ -114,17 +120,13 @@ func (e *cloudletEnd) reportClock(c *Conn) {
 	}
 }
 
-// alive answers once for each keep-alive, since anyone can ask. A link by TCP
-// moves to UDP when the question comes that way.
+// alive moves a link by TCP to UDP, when the hub answers that way. It heeds one answer to each try, since anyone can give it.
 func (e *cloudletEnd) alive(c *Conn, from route) {
-	if !e.unsealed {
+	if !e.probed || !c.route.overTCP() || from.overTCP() {
 		return
 	}
-	if c.route.overTCP() && !from.overTCP() {
-		time.AfterFunc(tcpPatience, c.route.endTCP)
-		c.route.socket = from.socket
-	}
-	e.unsealed = false
+	time.AfterFunc(tcpPatience, c.route.endTCP)
+	e.probed, c.route.socket = false, from.socket
 	c.lanes[rankingLane].Ask()
 	c.pump()
 }
@@ -210,20 +212,13 @@ func (e *cloudletEnd) watch(c *Conn, now time.Time) (overdueAt time.Time) {
 
 // keepAlive mostly asks for no answer, to save bytes. A restarted hub answers any.
 func (e *cloudletEnd) keepAlive(c *Conn, now time.Time) {
-	l, alive := c.lanes[rankingLane], datagram{kind: kindAlive, session: c.id}
+	l := c.lanes[rankingLane]
 	if c.route.overTCP() {
-		_ = c.send(budget.Control, alive, route{socket: e.dialer.ports, remote: c.route.remote}) // it only tries UDP
-		e.unsealed = true
+		_ = c.send(budget.Control, datagram{kind: kindAlive, session: c.id}, route{socket: e.dialer.ports, remote: c.route.remote}) // it only tries UDP
+		e.probed = true
 	}
-	switch {
-	case now.Sub(c.lastHeard) > QuietKeepAlives*c.keepAlive():
-		l.Poke()
+	if l.Poke(); now.Sub(c.lastHeard) > QuietKeepAlives*c.keepAlive() {
 		l.Ask()
-	case c.held:
-		l.Poke()
-	default:
-		_ = c.send(budget.Control, alive, c.route) // the search reports routes that fail
-		c.lastSent, e.unsealed = now, true
 	}
 }
 

@@ -14,16 +14,15 @@ type kind byte
 const (
 	// kindSealed is a lane's packet: a varint of its number and its lane, then its ciphertext.
 	kindSealed kind = iota + 3
-	// kindHello asks for a link: the version, and the handshake's first message.
+	// kindHello asks for a link: the version, the handshake's first message, and the cloudlet's signature.
 	kindHello
 	_
-	// kindSpent says that the cloudlet has spent its daily cap: its signature of the header.
+	// kindSpent says that the cloudlet has spent its daily cap: its signature.
 	kindSpent
 	_
 	// kindVisit is a hello from a cloudlet whose link works, for a hub that may lead later.
 	kindVisit
-	// kindAlive has no body. From a cloudlet it is a keep-alive, which counts only
-	// by the route that the hub knows. From a hub it asks for a sealed packet instead.
+	// kindAlive has no body. With it a cloudlet on TCP asks whether UDP works, and the hub says that it does.
 	kindAlive
 	// kindWelcome is the handshake's second message. A body as of kindSealed may follow.
 	kindWelcome
@@ -97,14 +96,20 @@ func (d datagram) ipSize(by route) int {
 	return by.overhead() + headerSize + len(d.body)
 }
 
-func (d datagram) signedText() []byte { return slices.Concat([]byte("crest link header"), d.header()) }
+func (d datagram) signedText() []byte { return slices.Concat([]byte("crest link header"), d.bytes()) }
 
-// signed makes the body a signature of the header.
+// signed adds to the body a signature of the whole.
 func (d datagram) signed(key ed25519.PrivateKey) datagram {
-	d.body = ed25519.Sign(key, d.signedText())
+	d.body = slices.Concat(d.body, ed25519.Sign(key, d.signedText()))
 	return d
 }
 
-func (d datagram) signedBy(key ed25519.PublicKey) bool {
-	return ed25519.Verify(key, d.signedText(), d.body)
+// signedBy returns the datagram without its signature, and reports whether that is the key's.
+func (d datagram) signedBy(key ed25519.PublicKey) (datagram, bool) {
+	end := len(d.body) - ed25519.SignatureSize
+	if end < 0 {
+		return d, false
+	}
+	bare := datagram{d.kind, d.session, d.body[:end]}
+	return bare, ed25519.Verify(key, bare.signedText(), d.body[end:])
 }

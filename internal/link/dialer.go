@@ -68,9 +68,10 @@ type Dialer struct {
 	clockMu sync.Mutex
 	onClock func(hubTime, at time.Time, roundTrip time.Duration)
 
-	dialMu  sync.Mutex
-	current atomic.Pointer[Conn] // the latest, which may have ended
-	given   *Conn                // the last that Dial returned
+	dialMu     sync.Mutex
+	current    atomic.Pointer[Conn] // the latest, which may have ended
+	dialingTCP atomic.Bool
+	given      *Conn // the last that Dial returned
 
 	mu      sync.Mutex
 	dialing bool
@@ -114,12 +115,11 @@ func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
 	return d, nil
 }
 
-// openBook keeps the budget beside the key, so that emptying or rolling back
-// the state folder does not refill it.
+// openBook keeps the budget beside the key and in the state folder, so that losing either does not refill it.
 func (d *Dialer) openBook(o CloudletOptions) (err error) {
 	const name = "this cloudlet"
 	limits := map[string]budget.Limits{name: limitsOf(o.Uplink)}
-	d.book, err = budget.Open(strings.TrimSuffix(o.KeyFile, ".key")+budgetSuffix, o.Epoch, limits)
+	d.book, err = budget.Open(strings.TrimSuffix(o.KeyFile, ".key")+budgetSuffix, o.Epoch, limits, filepath.Join(o.Dir, budgetFile))
 	if errors.As(err, new(*fs.PathError)) {
 		slog.Warn("cannot keep the link budget beside the key, so losing the state folder would refill it", "error", err)
 		d.book, err = budget.Open(filepath.Join(o.Dir, budgetFile), o.Epoch, limits)

@@ -23,6 +23,8 @@ type council struct {
 	ports  [3]*Port
 	// strangers keeps the fleet from the hubs that do not lead.
 	strangers bool
+	// ledBefore is as in HubOptions.
+	ledBefore bool
 }
 
 type seat struct {
@@ -96,7 +98,7 @@ func (r *rig) elect(c *council, hub int) {
 		}
 	}
 	listener := must(Listen(HubOptions{
-		Port: c.ports[hub], Dir: r.t.TempDir(), Epoch: r.epoch, Cloudlets: r.fleet(), Now: time.Now, Leadership: c.seat(hub),
+		Port: c.ports[hub], Dir: r.t.TempDir(), Epoch: r.epoch, Cloudlets: r.fleet(), Now: time.Now, Leadership: c.seat(hub), LedBefore: c.ledBefore,
 	}))
 	r.t.Cleanup(func() { listener.Close() })
 	r.hub = listener

@@ -17,8 +17,8 @@ import (
 //	hub:      welcome  e, ee, se, s, es
 //
 // The session's ID names the cloudlet's key. The hub sends its own, since a cloudlet
-// does not know which hub has which address. A hello proves nothing: the cloudlet
-// proves its key with its first sealed packet. journal/link-handshake.md has the reasons.
+// does not know which hub has which address. A hello is signed, so that no stranger can make one. It may be
+// a copy, so the cloudlet is believed only from its first sealed packet. journal/link-handshake.md has the reasons.
 
 // version covers everything that travels on a link, the rounds' messages included.
 const version = 4
@@ -74,7 +74,7 @@ func (h *hello) begin() (*noise.HandshakeState, []byte) {
 }
 
 func (h *hello) datagram(k kind) datagram {
-	return datagram{k, h.id, append([]byte{version}, h.message...)}
+	return datagram{k, h.id, append([]byte{version}, h.message...)}.signed(h.self.key)
 }
 
 // finish returns the session's keys, and the hub's among those that are trusted.

@@ -54,7 +54,7 @@ func (e *hubEnd) takeRoute(c *Conn, to route) {
 
 // welcomeAgain answers a copy of the Conn's own hello.
 func (e *hubEnd) welcomeAgain(c *Conn, from route) {
-	if e.welcome != nil && e.member.mayReply(from) {
+	if e.welcome != nil && e.member.mayReply(from, signed) {
 		if !from.overTCP() {
 			c.route = from
 		}
@@ -63,9 +63,7 @@ func (e *hubEnd) welcomeAgain(c *Conn, from route) {
 }
 
 func (e *hubEnd) alive(c *Conn, from route) {
-	if from == c.route && c.proven {
-		c.lastHeard, c.peerHeld = time.Now(), false
-	} else if e.member.mayReply(from) {
+	if c.route.overTCP() && e.member.mayReply(from, unproven) {
 		_ = c.send(budget.Control, datagram{kind: kindAlive, session: c.id}, from) // the next keep-alive draws another
 	}
 }

@@ -33,10 +33,10 @@ type HubOptions struct {
 	Port *Port
 	// SharedTCP, if set, has the TCP port of Addr.
 	SharedTCP *SharedTCP
-	// KeyFile holds the hub's private key, and Dir its record of the budgets.
-	KeyFile, Dir string
-	Epoch        time.Duration
-	Cloudlets    []config.Enrolled
+	// KeyFile holds the hub's private key, and Dir its record of the budgets. CopyDir, if set, holds a copy of that.
+	KeyFile, Dir, CopyDir string
+	Epoch                 time.Duration
+	Cloudlets             []config.Enrolled
 	// Now is the clock that cloudlets follow. It must not block.
 	Now func() time.Time
 	// OnClock, if set, is told of each packet's reading of that clock, which is zero in most. Cloudlets
@@ -44,6 +44,8 @@ type HubOptions struct {
 	OnClock func(cloudlet string, theirs time.Time)
 	// Leadership is set where several hubs take turns. It then keeps the budgets, in place of Dir.
 	Leadership Leadership
+	// LedBefore says that the cluster has spoken to cloudlets, so that Leadership lacks budgets only if it has lost them.
+	LedBefore bool
 	// Revoked lists the cloudlets that get no reply, although they are enrolled.
 	Revoked []string
 }
@@ -112,6 +114,7 @@ func (l *Listener) start(sessionsPath string, shared *SharedTCP) {
 	if err := l.listenTCP(shared); err != nil {
 		slog.Warn("cannot listen for links by TCP, so a cloudlet whose UDP is blocked cannot connect", "error", err)
 	}
+	l.background.Go(l.watchClock)
 	l.background.Go(func() {
 		for _, m := range l.fleet.all() {
 			m.speakFirst()
@@ -127,9 +130,13 @@ func (l *Listener) openBook(o HubOptions) (err error) {
 		limits[e.ID] = limitsOf(e.Uplink)
 	}
 	if o.Leadership == nil {
-		l.book, err = budget.Open(filepath.Join(o.Dir, budgetFile), o.Epoch, limits)
+		var copies []string
+		if o.CopyDir != "" {
+			copies = append(copies, filepath.Join(o.CopyDir, budgetFile))
+		}
+		l.book, err = budget.Open(filepath.Join(o.Dir, budgetFile), o.Epoch, limits, copies...)
 	} else {
-		l.book, err = budget.OpenShared(o.Leadership, o.Epoch, limits)
+		l.book, err = budget.OpenShared(o.Leadership, o.Epoch, limits, o.LedBefore)
 	}
 	if err != nil {
 		return err

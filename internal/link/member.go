@@ -21,8 +21,8 @@ type member struct {
 	enrolled config.Enrolled
 	key      ed25519.PublicKey
 	revoked  atomic.Bool
-	// home and away are for the host that it last spoke from, and for all others.
-	home, away replyLimit
+	// limits are by what a reply is to, and then for the host that it last spoke from and for all others.
+	limits [2]struct{ home, away replyLimit }
 	// noticeAt is when it last said that its daily cap is spent, unless it has been heard since.
 	noticeAt atomic.Pointer[time.Time]
 	// current is the latest Conn, which may have ended.
@@ -59,15 +59,20 @@ func (m *member) receive(d datagram, from route) {
 	ours := conn != nil && conn.id == d.session
 	switch d.kind {
 	case kindSpent:
-		if m.uplink.DailyBytes > 0 && d.signedBy(m.key) {
+		if _, ok := d.signedBy(m.key); ok && m.uplink.DailyBytes > 0 {
 			m.noticeAt.Store(new(time.Now()))
 		}
 	case kindHello, kindVisit:
-		switch {
+		hello, ok := d.signedBy(m.key)
+		switch theirs := versionIn(d.body); {
+		case theirs != version:
+			m.complaints.Do(func() { slog.Error(otherVersion, "cloudlet", m.id, "its_version", theirs, "our_version", version) })
+			m.sayUnknown(d.session, from)
+		case !ok:
 		case ours:
 			conn.locked(func() { conn.end.(*hubEnd).welcomeAgain(conn, from) })
 		case d.kind == kindHello || conn == nil || !conn.Proven(): // else it visits its own hub, by another address
-			m.greet(d, from)
+			m.greet(hello, from)
 		}
 	case kindSealed, kindAlive:
 		if ours && (conn.receive(d, from) || conn.Proven()) || !ours && m.finishHandshake(d, from) {
@@ -78,13 +83,8 @@ func (m *member) receive(d datagram, from route) {
 }
 
 func (m *member) greet(d datagram, from route) {
-	if theirs := versionIn(d.body); theirs != version {
-		m.complaints.Do(func() { slog.Error(otherVersion, "cloudlet", m.id, "its_version", theirs, "our_version", version) })
-		m.sayUnknown(d.session, from)
-		return
-	}
 	// With the day spent, a link would only waste the cloudlet's bytes as well.
-	if m.account.DaySpent() || !m.mayReply(from) {
+	if m.account.DaySpent() || !m.mayReply(from, signed) {
 		return
 	}
 	if h := m.handshakes.answer(m.hub.port.self, m.key, d, from); h != nil {
@@ -92,9 +92,8 @@ func (m *member) greet(d datagram, from route) {
 	}
 }
 
-// sayUnknown leaves the last replies for welcomes. Else a busy old session would draw them all, and keep a new one out.
 func (m *member) sayUnknown(id sessionID, to route) {
-	if m.limitFor(to).epoch.Tokens() >= keptForWelcomes+1 && m.mayReply(to) {
+	if m.mayReply(to, unproven) {
 		_ = m.send(budget.Control, datagram{kindUnknown, id, []byte{version}}, to) // the cloudlet asks again
 	}
 }
@@ -115,11 +114,12 @@ func (m *member) finishHandshake(d datagram, from route) bool {
 }
 
 // speakFirst opens a Conn by the last handshake that a hub held before it led. The
-// welcome then travels with the first messages. A stale or forged hello only wastes those.
+// welcome then travels with the first messages. A stale or repeated hello only wastes those.
 func (m *member) speakFirst() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	held := m.hub.port.takeHandshakes(m.key)
+	held, noticeAt := m.hub.port.takeOver(m.key)
+	m.noticeAt.CompareAndSwap(nil, noticeAt)
 	if held.remove(nil); len(held) == 0 || m.revoked.Load() || m.current.Load() != nil || m.account.DaySpent() {
 		return
 	}
@@ -145,11 +145,20 @@ const (
 	// replyCost is a welcome's size over IPv6, rounded up.
 	replyCost = 160
 	// quickReplies is enough for a hub's restart and a few losses.
-	quickReplies, keptForWelcomes = 6, 2
+	quickReplies = 6
 )
 
-// replyLimit bounds a hub's replies to datagrams that prove nothing, and so may come
-// from anyone. Over time they take at most a sixth of the budget, and an eighth of the daily cap.
+// ask is what a reply is to. Each has limits of its own, so that strangers cannot use up the welcomes.
+type ask int
+
+const (
+	// unproven is a datagram that anyone could have made.
+	unproven ask = iota
+	// signed is a hello, which anyone who has seen it can repeat.
+	signed
+)
+
+// replyLimit bounds a hub's replies to datagrams that may come from anyone. Over time they take at most a sixth of the budget, and an eighth of the daily cap.
 type replyLimit struct{ epoch, day *rate.Limiter }
 
 func (l *line) newReplyLimit() replyLimit {
@@ -161,17 +170,12 @@ func (l *line) newReplyLimit() replyLimit {
 	return r
 }
 
-// limitFor gives the host that the cloudlet last spoke from its own limit, so hellos
-// from elsewhere cannot shut the cloudlet out.
-func (m *member) limitFor(to route) replyLimit {
+// mayReply takes one reply from a limit. The host that the cloudlet last spoke from has
+// its own, so that copies of hellos from elsewhere cannot shut the cloudlet out.
+func (m *member) mayReply(to route, a ask) bool {
+	r := m.limits[a].away
 	if last := m.lastRoute.Load(); last != nil && last.remote.Addr() == to.remote.Addr() {
-		return m.home
+		r = m.limits[a].home
 	}
-	return m.away
-}
-
-// mayReply takes one reply from a limit.
-func (m *member) mayReply(to route) bool {
-	r := m.limitFor(to)
 	return r.epoch.Allow() && r.day.Allow()
 }

@@ -42,6 +42,8 @@ type visitor struct {
 	mu         sync.Mutex
 	handshakes handshakes
 	heard      hearing
+	// noticeAt is as in member, and is cleared by a hello.
+	noticeAt *time.Time
 }
 
 // OpenPort opens a UDP address, for Listeners to use in turn. fleet returns the enrolled cloudlets.
@@ -84,7 +86,7 @@ func (p *Port) Close() (err error) {
 
 func (p *Port) receive(d datagram, from route) {
 	l := p.listener.Load()
-	if (d.kind == kindVisit || d.kind == kindHello) && versionIn(d.body) == version {
+	if d.kind == kindSpent || (d.kind == kindVisit || d.kind == kindHello) && versionIn(d.body) == version {
 		p.hear(d, from, l != nil)
 	}
 	if l != nil {
@@ -92,14 +94,23 @@ func (p *Port) receive(d datagram, from route) {
 	}
 }
 
-// hear notes a hello or a visit, and does the hub's half of the handshake unless it leads.
+// hear notes a notice, a hello or a visit, and does the hub's half of the handshake unless it leads.
 func (p *Port) hear(d datagram, from route, leads bool) {
 	v := p.visitor(d.session.hint())
 	if v == nil {
 		return
 	}
+	d, ok := d.signedBy(v.key)
+	if !ok {
+		return
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if d.kind == kindSpent {
+		v.noticeAt = new(time.Now())
+		return
+	}
+	v.noticeAt = nil
 	v.heard.note(d.kind, time.Now())
 	if !leads && (v.handshakes.find(d.session) != nil || v.work.Allow()) {
 		v.handshakes.answer(p.self, v.key, d, from)
@@ -121,22 +132,22 @@ func (p *Port) visitor(hint keyHint) *visitor {
 	return p.visitors[hint]
 }
 
-// takeHandshakes returns those that wait for the cloudlet with this key. Each is given out once.
-func (p *Port) takeHandshakes(key ed25519.PublicKey) (taken handshakes) {
+// takeOver returns the handshakes that wait for the cloudlet with this key, each once, and its last notice.
+func (p *Port) takeOver(key ed25519.PublicKey) (taken handshakes, noticeAt *time.Time) {
 	p.mu.Lock()
 	v := p.visitors[keyHint(key)]
 	p.mu.Unlock()
 	if v == nil || !v.key.Equal(key) {
-		return nil
+		return nil, nil
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	taken, v.handshakes = v.handshakes, nil
-	return taken
+	return taken, v.noticeAt
 }
 
 // maxHandshakes bounds those that a hub holds for one cloudlet. It is above
-// quickReplies, so that a burst of forged hellos does not displace a true one.
+// quickReplies, so that a burst of repeated hellos does not displace a true one.
 const maxHandshakes = 8
 
 // handshake is one that a hub has answered, and the cloudlet has yet to finish.
@@ -169,7 +180,7 @@ func (hs *handshakes) remove(h *handshake) {
 // answer returns the handshake for a hello, which is the same for each copy, or nil if the hello is bad.
 func (hs *handshakes) answer(self *identity, cloudlet ed25519.PublicKey, d datagram, from route) *handshake {
 	hs.remove(nil)
-	h, hello := hs.find(d.session), d.body[1:]
+	h, hello := hs.find(d.session), d.body[min(len(d.body), 1):]
 	if h == nil {
 		welcome, keys, err := answerHello(self, cloudlet, d.session, hello)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,6 +32,8 @@ type rig struct {
 	hub       *Listener
 	hubSocket *simSocket
 	sites     []*site
+	// clockStep is added to the clock of startHub.
+	clockStep atomic.Int64
 }
 
 // site is a cloudlet.
@@ -99,7 +102,7 @@ func (r *rig) startHub() {
 	r.hubSocket = r.network.open(hubPort, nil)
 	r.hub = must(Listen(HubOptions{
 		Socket: r.hubSocket, KeyFile: r.hubKeyFile(0), Dir: filepath.Join(r.dir, "hub"),
-		Epoch: r.epoch, Cloudlets: r.fleet(), Now: func() time.Time { return time.Now().Add(hubSkew) },
+		Epoch: r.epoch, Cloudlets: r.fleet(), Now: func() time.Time { return time.Now().Add(hubSkew + time.Duration(r.clockStep.Load())) },
 	}))
 }
 

@@ -19,7 +19,7 @@ const (
 	quickGap    = 800 * time.Millisecond
 	quickRounds = 3
 	// helloCost is a hello's size over IPv6, rounded up.
-	helloCost = 100
+	helloCost = 160
 	// A search that has lasted newPortAfter goes on from another port, in case the NAT's mapping
 	// has died, and looks the hubs' names up again. After tcpAfter it tries TCP as well,
 	// or sooner if the last link began that way and has lost its connection.
@@ -50,6 +50,7 @@ type search struct {
 	gap             time.Duration
 	helloAt, portAt time.Time
 	tcpAt           time.Time
+	tcpRounds       int
 	toldUnknown     bool
 	visitAt         time.Time
 }
@@ -208,12 +209,29 @@ func (d *Dialer) widen(now time.Time) {
 		d.names.refresh()
 	}
 	if !now.Before(s.tcpAt) {
-		s.tcpAt = now.Add(max(8*d.slowestGap(), time.Duration(len(d.targets))*dialPatience+tcpAfter))
+		s.tcpAt = now.Add(d.tcpGap(now))
 		d.troubles.log("no hub answers; check the uplink, that a hub is up and has this cloudlet's key, and --hubs", "for", now.Sub(s.since).Round(time.Second))
-		if d.tryTCP {
+		if d.tryTCP && d.dialingTCP.CompareAndSwap(false, true) {
+			s.tcpRounds++
 			go d.dialTCP(slices.Clone(d.targets))
 		}
 	}
+}
+
+// tcpGap returns the time until TCP is tried again. A cloudlet that depends on it tries
+// ever more slowly, for as long as that takes little of its budgets, so that it is soon back after a restart.
+func (d *Dialer) tcpGap(now time.Time) time.Duration {
+	const fewestQuick = 4
+	slow := max(8*d.slowestGap(), time.Duration(len(d.targets))*dialPatience+tcpAfter)
+	spare := d.uplink.BudgetBytes / 4
+	if d.uplink.DailyBytes > 0 {
+		spare = min(spare, d.uplink.DailyBytes/100)
+	}
+	spent := int64(d.search.tcpRounds * len(d.targets) * (dialCost + helloCost))
+	if !d.wasOverTCP || d.search.tcpRounds >= fewestQuick && spent >= spare {
+		return slow
+	}
+	return min(max(now.Sub(d.search.since)/4, quickGap), slow)
 }
 
 // slowestGap spaces hellos so that they take a quarter of either budget, but come as often as keep-alives.
@@ -228,9 +246,10 @@ func (d *Dialer) slowestGap() time.Duration {
 
 // dialTCP tries each address in turn, and holds a connection for as long as a Conn uses it.
 func (d *Dialer) dialTCP(targets []*target) {
+	defer d.dialingTCP.Store(false)
 	dialer := net.Dialer{Timeout: dialPatience, Control: tuneTCP}
 	for _, t := range targets {
-		if !d.searching() || !d.account.Spend(budget.Dispatch, dialCost) {
+		if !d.searching() || !d.account.Spend(budget.Ranking, dialCost) {
 			return
 		}
 		c, err := dialer.DialContext(d.ctx, "tcp", t.addr.String())

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -81,5 +82,34 @@ func TestTheKernelsResendsStayWithinTheBudget(t *testing.T) {
 		lossy.loss = 0.1
 		sender.way.set(lossy)
 		(&rig{t: t}).expect(map[*Conn]*Conn{up: down, down: up}[sender.conn], junk(1, 8000), 40*time.Second)
+	}
+}
+
+func TestACloudletOnTCPSoonReturnsToARestartedHubLateInItsDay(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	blockUDP(t)
+	uplink, keys := config.Uplink{Kbps: 512, BudgetBytes: 1 << 20, DailyBytes: 1 << 20}, t.TempDir()
+	hubKey, key := filepath.Join(keys, "hub.key"), filepath.Join(keys, "p.key")
+	public := must(NewKey(key))
+	d := must(NewDialer(CloudletOptions{
+		Hubs: []string{"127.0.0.1:7000"}, HubKeys: []string{must(NewKey(hubKey))}, Epoch: daily, Uplink: uplink, Dir: t.TempDir(), KeyFile: key,
+	}))
+	defer d.Close()
+	options := HubOptions{
+		Addr: ":7000", KeyFile: hubKey, Dir: t.TempDir(), Epoch: daily, Now: time.Now,
+		Cloudlets: []config.Enrolled{{ID: "p", PublicKey: public, Uplink: uplink}},
+	}
+	first := must(Listen(options))
+	linkAndFetch(t, first, d)
+	d.account.Charge(int(uplink.DailyBytes * 29 / 32))
+	must(0, first.Close())
+	time.AfterFunc(3*time.Second, func() {
+		second := must(Listen(options))
+		t.Cleanup(func() { second.Close() })
+	})
+	if _, err := d.Dial((&rig{t: t}).within(20 * time.Second)); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -149,7 +149,11 @@ func (a *Account) margin() int64 {
 	if a.unmetered == 0 {
 		return 0
 	}
-	return min(a.epoch.limit/4, 32<<10)
+	margin := min(a.epoch.limit/4, 32<<10)
+	if a.day.limit > 0 {
+		margin = min(margin, max(a.day.limit/64, 3000))
+	}
+	return margin
 }
 
 // Charge counts bytes that the kernel has sent unasked, and reports whether two thirds of the margin are left.

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +18,9 @@ import (
 
 // Book holds the accounts of one node, and renews their leases in the background.
 type Book struct {
-	file    *os.File // nil in a shared book
+	file *os.File // nil in a shared book
+	// copies hold the same record in other places, in case file is lost.
+	copies  []*os.File
 	epoch   time.Duration
 	failing bool
 	// unknownUntil is when all that a lost record may have held has expired.
@@ -33,10 +37,10 @@ type Book struct {
 	close    func() error
 }
 
-// Open reads or creates the book at path, with an account for each entry of
-// limits. If the file is damaged or cannot be written, every budget counts as
-// just spent.
-func Open(path string, epoch time.Duration, limits map[string]Limits) (*Book, error) {
+// Open reads or creates the book at path, with an account for each entry of limits. It keeps
+// copies where it can, for the day's charges. If the file is damaged, cannot be
+// written, or is missing beside a copy, every epoch's budget counts as just spent.
+func Open(path string, epoch time.Duration, limits map[string]Limits, copies ...string) (*Book, error) {
 	b, err := newBook(epoch, limits)
 	if err != nil {
 		return nil, err
@@ -44,13 +48,26 @@ func Open(path string, epoch time.Duration, limits map[string]Limits) (*Book, er
 	if b.file, err = openDurably(path); err != nil {
 		return nil, fmt.Errorf("opening the link budget: %w", err)
 	}
+	for _, path := range copies {
+		if file, err := openDurably(path); err == nil {
+			b.copies = append(b.copies, file)
+		} else {
+			slog.Warn("cannot keep a copy of the link budget", "error", err)
+		}
+	}
 	if err := b.load(); err != nil {
 		b.assumeSpent(err)
 	}
 	if err := b.save(true); err != nil {
 		b.assumeSpent(err)
 	}
-	b.start(b.renewInFile, func() error { return errors.Join(b.save(false), b.file.Close()) })
+	b.start(b.renewInFile, func() error {
+		err := errors.Join(b.save(false), b.file.Close())
+		for _, file := range b.copies {
+			_ = file.Close() // a copy's failure costs nothing until it is needed, and shows then
+		}
+		return err
+	})
 	return b, nil
 }
 
@@ -171,20 +188,31 @@ func (b *Book) run(renew func()) {
 	}
 }
 
-func (b *Book) load() error {
-	data, err := io.ReadAll(b.file)
-	if err != nil || len(data) == 0 {
-		return err
+// load takes the first sound record.
+func (b *Book) load() (failure error) {
+	for _, file := range slices.Concat([]*os.File{b.file}, b.copies) {
+		data, err := io.ReadAll(file)
+		if err == nil && len(data) == 0 {
+			continue
+		}
+		saved, damage := decodeRecord(data)
+		if err = cmp.Or(err, damage); err != nil {
+			failure = errors.Join(failure, err)
+			continue
+		}
+		for id, e := range saved.entries {
+			b.recorded(id).restore(e, elapsedSince(saved.uptime))
+		}
+		// A copy may have been put back from an earlier time, along with its folder.
+		if file != b.file {
+			return errors.Join(failure, errLost)
+		}
+		return nil
 	}
-	saved, err := decodeRecord(data)
-	if err != nil {
-		return err
-	}
-	for id, e := range saved.entries {
-		b.recorded(id).restore(e, elapsedSince(saved.uptime))
-	}
-	return nil
+	return failure
 }
+
+var errLost = errors.New("its record is lost")
 
 // recorded returns the account that a record names, and makes one if the book has none.
 func (b *Book) recorded(id string) *Account {
@@ -235,7 +263,12 @@ func (b *Book) where(keep func(*Account) bool) map[string]*Account {
 func (b *Book) save(withLeases bool) error {
 	data, grant := draft(b.all(), withLeases)
 	defer grant()
-	return b.write(data)
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	for _, file := range b.copies {
+		copying.Go(func() { _ = write(file, data) }) // one that fails is spoiled
+	}
+	return write(b.file, data)
 }
 
 func (b *Book) renewInFile() {
@@ -247,13 +280,13 @@ func (b *Book) renewInFile() {
 }
 
 // write works in place, which needs no free space and only one sync.
-func (b *Book) write(data []byte) error {
-	_, err := b.file.WriteAt(data, 0)
+func write(file *os.File, data []byte) error {
+	_, err := file.WriteAt(data, 0)
 	if err == nil {
-		err = b.file.Sync()
+		err = file.Sync()
 	}
 	if err != nil {
-		err = errors.Join(err, b.file.Truncate(1))
+		err = errors.Join(err, file.Truncate(1))
 	}
 	return err
 }

@@ -27,7 +27,8 @@ type Saved struct {
 
 // OpenShared takes over the book from the hub that had it last, as Open does
 // after a crash. Nothing can be spent beyond what shared has recorded. It waits for no write.
-func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits) (*Book, error) {
+// If the book has been used, an empty log is one that was lost.
+func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits, used bool) (*Book, error) {
 	b, err := newBook(epoch, limits)
 	if err != nil {
 		return nil, err
@@ -38,6 +39,8 @@ func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits) (*
 	}
 	if err := b.replay(log); err != nil {
 		b.assumeSpent(err)
+	} else if used && len(log.Whole.Record) == 0 {
+		b.assumeSpent(errLost)
 	}
 	for _, a := range b.accounts {
 		if leased && a.epoch.limit > 0 {

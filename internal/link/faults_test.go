@@ -1,0 +1,154 @@
+package link
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/link/budget"
+	"crest/internal/model/config"
+)
+
+func TestLosingItsBudgetFileDoesNotRefillACloudletsBudget(t *testing.T) {
+	for name, lose := range map[string]func(string) error{"deleted": os.Remove, "damaged": func(path string) error { return os.Truncate(path, 3) }} {
+		simulateAs(t, name, daily, func(t *testing.T, r *rig) {
+			s := r.add(64, 60_000, satellite(64, 0))
+			s.DailyBytes = config.MinDailyBytes
+			s.restart(hubPort)
+			r.startHub()
+			for _, pause := range []time.Duration{time.Minute, time.Minute, time.Hour, time.Hour, time.Hour} {
+				s.chatter(false)
+				time.Sleep(pause)
+				s.kill()
+				must(0, lose(filepath.Join(r.dir, s.ID+budgetSuffix)))
+				s.start(hubPort)
+			}
+			if sent := int64(s.up.busiest(budget.Day)); sent < s.DailyBytes*3/4 || sent > s.DailyBytes {
+				t.Errorf("%d bytes were sent in a day, on a cap of %d", sent, s.DailyBytes)
+			}
+		})
+	}
+}
+
+func TestHubsThatHaveLostTheirLogDoNotRefillABudget(t *testing.T) {
+	simulate(t, time.Minute, func(t *testing.T, r *rig) {
+		s, c := r.add(64, 24_000, satellite(64, 0)), &council{}
+		for range 2 {
+			c.records = nil
+			r.elect(c, 0)
+			c.ledBefore = true
+			_, down := s.connect(2 * time.Minute)
+			must(0, down.Send(junk(1, 100_000)))
+			time.Sleep(10 * time.Second)
+			r.hub.Close()
+		}
+		if sent := s.down.since(time.Time{}); sent < 40_000 {
+			t.Errorf("only %d bytes were sent, so the budget was not put to the test", sent)
+		}
+	})
+}
+
+// Anyone can learn the start of a cloudlet's key, and send from its address.
+func TestNoStrangerKeepsACloudletFromConnecting(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s := r.add(64, 12_000, satellite(64, 0))
+		s.DailyBytes = 2 * config.MinDailyBytes
+		r.startHub()
+		must(NewKey(filepath.Join(r.dir, "stranger.key")))
+		stranger, key, from := must(loadIdentity(filepath.Join(r.dir, "stranger.key"))), s.dialer.self.public(), s.elsewhere()
+		go func() {
+			for sleep.For(t.Context(), 50*time.Millisecond) {
+				id := newSessionID(key)
+				for _, forged := range []datagram{newHello(stranger, id).datagram(kindHello), {kindSealed, id, junk(1, 30)}, {kind: kindAlive, session: id}} {
+					r.network.deliver(hubPort, parcel{forged.bytes(), from})
+					s.fromSite(forged)
+				}
+			}
+		}()
+		for range 2 {
+			time.Sleep(time.Minute)
+			s.kill()
+			s.start(hubPort)
+			up, down := s.connect(3 * time.Second)
+			r.pass(down, up, 100, time.Second)
+		}
+	})
+}
+
+func TestAForgedKeepAliveShowsNoLife(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s := r.add(64, 0, satellite(64, 0))
+		r.startHub()
+		up, down := s.connect(3 * time.Second)
+		time.Sleep(time.Minute)
+		if silent := time.Since(down.LastHeard()); silent > s.dialer.keepAlive()+time.Second {
+			t.Errorf("an idle cloudlet was last heard %v ago", silent)
+		}
+		s.kill()
+		time.Sleep(time.Second)
+		heard := down.LastHeard()
+		s.fromSite(datagram{kind: kindAlive, session: up.id})
+		time.Sleep(time.Second)
+		if down.LastHeard() != heard {
+			t.Error("a dead cloudlet was heard")
+		}
+	})
+}
+
+func TestCloudletsFollowAStepOfTheHubsClockAtOnce(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s := r.add(64, 0, satellite(64, 0))
+		r.clockStep.Store(int64(-time.Hour))
+		r.startHub()
+		go s.stayLinked(t.Context())
+		time.Sleep(time.Minute)
+		r.clockStep.Store(0)
+		time.Sleep(3 * time.Second)
+		if off := s.lastClockError(); off > time.Second {
+			t.Errorf("the cloudlet's clock is %v off", off)
+		}
+	})
+}
+
+func TestASlowReadingOfTheClockCountsIfItRefutesTheBest(t *testing.T) {
+	simulate(t, 5*time.Second, func(t *testing.T, r *rig) {
+		s := r.add(64, 0, shape{kbps: 64, delay: 20 * time.Millisecond})
+		r.clockStep.Store(int64(-3 * time.Second))
+		r.startHub()
+		s.connect(3 * time.Second)
+		time.Sleep(time.Minute)
+		s.up.set(satellite(64, 0))
+		s.down.set(satellite(64, 0))
+		// The hub's clock gains too slowly for it to be a step.
+		for range 300 {
+			r.clockStep.Add(int64(10 * time.Millisecond))
+			time.Sleep(100 * time.Millisecond)
+		}
+		if time.Sleep(30 * time.Second); s.lastClockError() > time.Second/2 {
+			t.Errorf("the cloudlet's clock is %v off", s.lastClockError())
+		}
+	})
+}
+
+func (s *site) lastClockError() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.clockErrors[len(s.clockErrors)-1]
+}
+
+func TestANewLeaderKnowsWhoseDayIsSpent(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s, c := r.add(64, 600_000, satellite(64, 0)), &council{}
+		s.DailyBytes = config.MinDailyBytes
+		s.restart(hubPort, hubPort+1, hubPort+2)
+		r.elect(c, 0)
+		s.chatter(false)
+		time.Sleep(daily)
+		r.elect(c, 1)
+		if time.Sleep(time.Second); !r.hub.OverBudget(s.ID) {
+			t.Error("the new leader does not know why the cloudlet is away")
+		}
+	})
+}
