@@ -11,6 +11,8 @@ const (
 	// A change of more than clockStep within stepPoll is a step of the hub's clock.
 	clockStep = time.Second
 	stepPoll  = 200 * time.Millisecond
+	// StepSpreads is how long a step takes to reach a cloudlet behind a satellite.
+	StepSpreads = 3 * time.Second
 )
 
 var errClockStepped = errors.New("the hub's clock was set, so the cloudlet must read it again")

@@ -147,7 +147,7 @@ func TestANewLeaderKnowsWhoseDayIsSpent(t *testing.T) {
 		s.chatter(false)
 		time.Sleep(daily)
 		r.elect(c, 1)
-		if time.Sleep(time.Second); !r.hub.OverBudget(s.ID) {
+		if time.Sleep(10 * time.Second); !r.hub.OverBudget(s.ID) {
 			t.Error("the new leader does not know why the cloudlet is away")
 		}
 	})

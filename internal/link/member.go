@@ -120,7 +120,7 @@ func (m *member) speakFirst() {
 	defer m.mu.Unlock()
 	held, noticeAt := m.hub.port.takeOver(m.key)
 	m.noticeAt.CompareAndSwap(nil, noticeAt)
-	if held.remove(nil); len(held) == 0 || m.revoked.Load() || m.current.Load() != nil || m.account.DaySpent() {
+	if held.remove(nil); len(held) == 0 || m.revoked.Load() || m.current.Load() != nil || m.daySpent() {
 		return
 	}
 	if h := held[len(held)-1]; time.Since(h.heardAt) < 2*m.epoch+m.patience() {

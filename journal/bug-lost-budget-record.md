@@ -1,0 +1,18 @@
+# A link exceeded its budget when the record of it was lost
+
+**Found by.** Admitted in the documents, and shown by the model tester `hubs`.
+
+**How it showed.** Three restarts without the budget's file sent three budgets in one epoch. Damage refilled the daily cap, and so did a restore of
+several hubs.
+
+**Cause.** A missing record was taken for a new node.
+
+**Fix.** A cloudlet and a lone hub keep a synced copy in `dir`. If only the copy is sound, the day's charges come from it, and the epoch counts as
+spent. Several hubs that have rankings but no record count the epoch as spent too.
+
+**Test.** `link.TestLosingItsBudgetFileDoesNotRefillACloudletsBudget` and `TestHubsThatHaveLostTheirLogDoNotRefillABudget`.
+
+**Cost.** A second sync for each lease. After such a loss, and after a restore of several hubs, the link is silent for an epoch and a tenth, calls
+included.
+
+**Tried and failed.** Restoring several hubs still refills their side of a daily cap. Counting that as spent would silence the fleet for a day.
