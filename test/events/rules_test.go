@@ -1,8 +1,10 @@
 package events
 
 import (
+	"fmt"
 	"testing"
 
+	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
 
@@ -59,5 +61,33 @@ func TestAnUndoneAliasLeavesNoEventAtItsPlace(t *testing.T) {
 	rows := s.want(s.after(4), "fire", 8, 4)
 	if s.wantAt(rows[1], 50, origin); rows[0].Location != nil {
 		t.Errorf("%q is left at the school", rows[0].Title)
+	}
+}
+
+func TestAMovedCloudletLeavesItsEventsWhereTheyWere(t *testing.T) {
+	s := newScene(t, 1)
+	old, now := s.rules().Sites["p0"], at(80_000, 0)
+	here := func(text string, n int) {
+		for i := range n {
+			s.save("p0", report.Report{Reporter: fmt.Sprint(text, i), Text: text, Here: true})
+		}
+	}
+	here("The shelter is on fire", 8)
+	s.say(5, "No drinking water", within(0, old))
+	s.say(4, "Gas leak at Birch Market", unpinned)
+	was := s.rank()
+	s.load(func(r *rules.Rules) {
+		r.Sites["p0"], r.FormerSites = now, []rules.FormerSite{{Cloudlet: "p0", Through: was.Producers[0].Cut, At: old}}
+	})
+	here("Fire", 3)
+	for range 3 {
+		r := s.rank()
+		fires, water, gas := s.want(r, "fire", 8, 3), s.want(r, "water", 5), s.want(r, "gas", 4)
+		s.wantAt(fires[0], 10, old)
+		s.wantAt(fires[1], 10, now)
+		s.wantAt(water[0], 10, old)
+		if fires[0].ID != was.Events[0].ID || water[0].ID != was.Events[1].ID || gas[0].ID != was.Events[2].ID {
+			t.Fatalf("%s, after %s", brief(r), brief(was))
+		}
 	}
 }

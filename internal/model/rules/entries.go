@@ -25,6 +25,7 @@ const (
 	entryClosing           // the ruling's seq, and its time in Unix milliseconds
 	entryPlace             // as placeList has it
 	entryRuledPlace        // the same, with only the aliases that rulings give
+	entryFormerSite        // point, seq, producer
 )
 
 // Entries returns what a cloudlet needs of r, as a sorted set of small byte
@@ -32,7 +33,10 @@ const (
 // through their effect on the gazetteer, on who is muted and on what is closed.
 func (r *Rules) Entries() []string {
 	g := r.Gazetteer()
-	return g.ruled.appendTo(g.file.appendTo(slices.Grow(r.placelessEntries(), g.file.len()+g.ruled.len())))
+	placeless := r.placelessEntries()
+	n := sort.SearchStrings(placeless, string(rune(entryPlace)))
+	before := append(make([]string, 0, len(placeless)+g.file.len()+g.ruled.len()), placeless[:n]...)
+	return append(g.ruled.appendTo(g.file.appendTo(before)), placeless[n:]...)
 }
 
 func (r *Rules) placelessEntries() []string {
@@ -64,6 +68,11 @@ func (r *Rules) placelessEntries() []string {
 	}
 	for producer, site := range r.Sites {
 		add(located(entrySite, site), producer)
+	}
+	for _, former := range r.FormerSites {
+		w := located(entryFormerSite, former.At)
+		w.Uint(former.Through)
+		add(w, former.Cloudlet)
 	}
 	add(wire.Writer{entryMute}, r.Muted()...)
 	for _, ruling := range r.InForce() {
@@ -154,6 +163,8 @@ func (r *Rules) addEntry(in *wire.Reader) {
 	case entrySite:
 		site := readPoint(in)
 		r.Sites[in.Text()] = site
+	case entryFormerSite:
+		r.FormerSites = append(r.FormerSites, FormerSite{At: readPoint(in), Through: in.Uint(), Cloudlet: in.Text()})
 	case entryMute:
 		r.Rulings = append(r.Rulings, Ruling{Seq: uint64(len(r.Rulings) + 1), By: "hub", Action: Mute, Reporter: in.Text()})
 	case entryClosing:

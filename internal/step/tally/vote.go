@@ -3,6 +3,7 @@
 package tally
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -66,8 +67,8 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 	if rep.Reporter == "" {
 		identity.Uint(seq)
 	}
-	hash, where := sha256.Sum256(identity), feature.Where{Site: site, Fleet: r.Rules.Sites}
-	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Features: r.Extractor.ExtractAt(rep, where)}
+	hash := sha256.Sum256(identity)
+	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Features: r.features(producer, site, seq, rep)}
 	// A newer vocabulary may know kinds that the rules do not have yet.
 	if vote.Kinds &= 1<<(len(r.Rules.Lexicon.Kinds)+1) - 1; !vote.Kinds.Has(vote.Kind) {
 		vote.Kind, vote.Kinds = 0, 0
@@ -79,4 +80,18 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 		vote.Forward = max(text, 1)
 	}
 	return vote, true
+}
+
+// features reads a report as from where its cloudlet stood when it saved it.
+func (r *Reader) features(producer string, site *geo.Point, seq uint64, rep *report.Report) feature.Features {
+	former := r.Rules.FormerSiteOf(producer, seq)
+	f := r.Extractor.ExtractAt(rep, feature.Where{Site: cmp.Or(former, site), Fleet: r.Rules.Sites})
+	switch {
+	case former == nil || f.Source != feature.Site:
+		return f
+	case len(f.Phrases) > 0:
+		return f.Unpinned()
+	}
+	// From here on, a place of the source Site is taken to be the present one.
+	return f.Exact()
 }
