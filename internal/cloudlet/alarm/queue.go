@@ -19,8 +19,11 @@ const (
 	crowdRun   = 2
 	runDrain   = time.Minute
 	crowdDrain = 30 * time.Minute
-	// lastTurn is where all long runs share one line.
-	lastTurn = 4 * usualRun
+	// Later words that help to find nobody go in chatTurn, behind every call that is not of a long run. Those begin
+	// at longRunTurn, and from lastTurn on share one line.
+	chatTurn    = usualRun
+	longRunTurn = chatTurn + 1
+	lastTurn    = 4 * usualRun
 	// Once that line is longestLine long, which is hours of a slow link, a device that floods is folded whatever its words and pin.
 	longestLine = 50_000
 	// A fold names at most mostSenders, so that it fits the least budget.
@@ -36,6 +39,7 @@ type topic struct {
 	reporter, words, contact, place string
 	says                            call.Word
 	at                              geo.Point
+	later                           bool
 	event                           uint64
 }
 
@@ -73,7 +77,7 @@ type fold struct {
 }
 
 // queue puts calls in a fair order: every sender's and every scene's first call before anyone's
-// second, and the oldest first among equals. Each sender's keep their order. It does no I/O.
+// second, and the oldest first among equals. A later word never overtakes its sender's earlier messages. It does no I/O.
 type queue struct {
 	runs *simplelru.LRU[uint64, run]
 	// A fold waits for linger, and a crowd's for a whole epoch.
@@ -82,7 +86,7 @@ type queue struct {
 	turns [lastTurn + 1][]*item
 	// folds are still gathering, by topic.
 	folds map[uint64]*item
-	// last has each author's newest item that waits.
+	// last has each author's item that will be the last to go.
 	last map[uint64]*item
 	// open lists, rising, the reports that the hubs lack, but for those in done.
 	open []uint64
@@ -120,9 +124,9 @@ func (q *queue) count(t topic, at time.Time) int {
 
 // foldOf returns the topic under which a call may travel as a count. Only a repeat may, or a flood.
 // A contact or an address that is new to the topic never does, since it is part of the topic.
-func (q *queue) foldOf(c *call.Call, muted bool, turn int) (t topic, folds bool) {
+func (q *queue) foldOf(c *call.Call, muted bool, before int) (t topic, folds bool) {
 	t = topic{reporter: c.Reporter, says: c.Says, contact: c.Contact, place: c.House}
-	floods := c.Sender() != "" && turn >= usualRun
+	floods := c.Sender() != "" && before >= usualRun
 	switch {
 	case floods && len(q.turns[lastTurn-1])+len(q.turns[lastTurn]) >= longestLine:
 		return t, true
@@ -143,19 +147,18 @@ func (q *queue) foldOf(c *call.Call, muted bool, turn int) (t topic, folds bool)
 func (q *queue) add(c *call.Call, muted bool, notBefore int, now time.Time) *item {
 	sender := call.SenderKey(c.Reporter)
 	it := &item{word: word{says: c.Says}, seq: c.Seq, author: cmp.Or(sender, c.Key), due: now}
-	if sender != 0 {
-		it.turn = q.count(topic{reporter: c.Reporter}, c.Received)
+	before := 0
+	if sender != 0 { // its calls have one run, and its later words another
+		before = q.count(topic{reporter: c.Reporter, later: c.Says != call.Danger}, c.Received)
 	}
-	it.flood = muted || it.turn >= usualRun
-	t, folds := q.foldOf(c, muted, it.turn)
-	if scene, placed := sceneOf(c); placed && c.Says == call.Danger {
-		it.turn = max(it.turn, min(q.count(scene, c.Received), usualRun-1))
+	it.flood, it.turn = muted || before >= usualRun, max(q.turnOf(c, before), notBefore)
+	t, folds := q.foldOf(c, muted, before)
+	earlier := q.last[cmp.Or(sender, c.Corrects)]
+	if earlier != nil && earlier.fold != nil && (!folds || earlier.fold.topic != t.key()) {
+		q.release(earlier)
 	}
-	it.turn = max(it.turn, notBefore)
-	if earlier := q.last[cmp.Or(sender, c.Corrects)]; earlier != nil {
-		if earlier.fold != nil && (!folds || earlier.fold.topic != t.key()) {
-			q.release(earlier)
-		}
+	mayOvertake := c.Says == call.Danger && c.Corrects == 0 && !folds
+	if earlier != nil && !mayOvertake {
 		it.turn = max(it.turn, earlier.turn)
 	}
 	author := it.author
@@ -164,8 +167,27 @@ func (q *queue) add(c *call.Call, muted bool, notBefore int, now time.Time) *ite
 	} else {
 		q.turns[it.turn] = append(q.turns[it.turn], it)
 	}
-	q.last[author] = it
+	if earlier == nil || it.turn >= earlier.turn {
+		q.last[author] = it
+	}
 	return it
+}
+
+// turnOf returns the line for a message that has so many before it in its sender's run.
+func (q *queue) turnOf(c *call.Call, before int) int {
+	turn := before
+	if scene, placed := sceneOf(c); placed && c.Says == call.Danger {
+		turn = max(turn, min(q.count(scene, c.Received), usualRun-1))
+	}
+	switch {
+	case before >= usualRun:
+		return max(before, longRunTurn)
+	case c.Says == call.Danger:
+		return turn
+	case c.House != "" || c.Contact != "" || c.Corrects != 0:
+		return turn + 1
+	}
+	return chatTurn
 }
 
 // gather makes a call the one that travels for its topic, in place of the last, and returns their item.
@@ -220,7 +242,7 @@ func (q *queue) ripen(now time.Time) {
 // take removes the next call, unless that is of a long run and those must wait.
 func (q *queue) take(longRuns bool) (it *item, longRun bool) {
 	for turn, line := range q.turns {
-		longRun = turn >= usualRun
+		longRun = turn >= longRunTurn
 		if len(line) == 0 || longRun && !longRuns {
 			continue
 		}

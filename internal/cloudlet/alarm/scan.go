@@ -121,7 +121,7 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	}
 	c, notBefore := r.callWith(got, w), 0
 	if a.dayIsLow() && c.Bytes() > shortCallBytes {
-		notBefore = usualRun
+		notBefore = longRunTurn
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -356,3 +356,29 @@ func checkRows(t *testing.T, rows []calls.Row, owners, seenBy map[string]int) {
 		}
 	}
 }
+
+func TestOnAFullLinkACallPassesOthersLaterWordsAndItsSendersOwn(t *testing.T) {
+	q, now := newQueue(time.Minute), time.Now()
+	var seq uint64
+	add := func(c call.Call) {
+		seq++
+		c.Seq, c.Key, c.Received, c.Text = seq, seq, now, fmt.Sprint(seq)
+		q.add(&c, false, 0, now)
+	}
+	for range 10 {
+		add(call.Call{Reporter: "ana", Says: call.FollowUp})
+	}
+	add(call.Call{Reporter: "ben", Says: call.FollowUp, Contact: "1"})
+	add(call.Call{Reporter: "ana"})
+	add(call.Call{Reporter: "ana", Says: call.FollowUp, Contact: "2"})
+	var order []uint64
+	for it, _ := q.take(true); it != nil; it, _ = q.take(true) {
+		order = append(order, it.seq)
+		if it.seq == 12 && it.flood {
+			t.Error("her one call counts as a flood")
+		}
+	}
+	if want := []uint64{12, 11, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 13}; !slices.Equal(order, want) || len(q.last) != 0 {
+		t.Errorf("the order is %v, and %d senders are remembered", order, len(q.last))
+	}
+}
