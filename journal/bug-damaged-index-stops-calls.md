@@ -6,3 +6,4 @@
 - **Fix:** Whoever meets damage has `Follow` derive the index again, while readers get 503 and `partial`. `Fatalf` ends the store's health, and the hub exits with the cause.
 - **Tests:** `calls.TestDamageThatOnlyAReaderMeetsIsMendedWithoutARestart`, `TestAFatalErrorOfTheStoreIsAnErrorAndNoPanic`.
 - **Cost:** None.
+- **Tried or rejected:** With only that, a disk that filled while Pebble opened made it retry a flush for ever, and the hub hung. Opening is given up 3 s after the first error.

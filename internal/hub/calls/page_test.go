@@ -1,14 +1,21 @@
 package calls
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"crest/internal/model/call"
 )
@@ -78,10 +85,30 @@ func TestDamageThatOnlyAReaderMeetsIsMendedWithoutARestart(t *testing.T) {
 	}
 }
 
+// The disk fills at each write of a store's opening in turn.
 func TestAFatalErrorOfTheStoreIsAnErrorAndNoPanic(t *testing.T) {
-	var cause error
-	storeLog{func(err error) { cause = err }}.Fatalf("MANIFEST flush failed: %v", "no space left on device")
-	if cause == nil || damaged(cause) {
-		t.Error("the store's health ends with", cause)
+	dir := t.TempDir()
+	db := check(openStore(dir))
+	must(errors.Join(update(db, func(x index) { x.put(key(headTable), []byte("{}")) }), db.Close()))
+	for room, opened := 0, false; !opened; room++ {
+		copied := filepath.Join(t.TempDir(), indexName)
+		must(os.CopyFS(copied, os.DirFS(dir)))
+		var writes atomic.Int64
+		var over atomic.Bool
+		db, err := openStoreOn(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if over.Load() {
+				select {} // a store that is stuck stays so, and must not spin beside the other tests
+			}
+			if op.Kind == errorfs.OpFileWrite && writes.Add(1) > int64(room) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), copied)
+		if opened = err == nil; opened {
+			_ = db.Close() // it may be the first to meet the full disk
+		} else if !strings.Contains(err.Error(), "no space") {
+			t.Errorf("with room for %d writes it gave %v", room, err)
+		}
+		over.Store(true)
 	}
 }

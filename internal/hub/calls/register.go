@@ -92,7 +92,7 @@ func Open(dir string, journal Journal) (*Register, error) {
 	r := newRegister(filepath.Join(dir, indexName), journal)
 	_ = os.RemoveAll(r.path + recentSuffix) // only a crash leaves one
 	err := r.open()
-	if err != nil {
+	if err != nil && !errors.Is(err, errStuck) {
 		slog.Info("deriving the index of calls from the ledger again", "cause", err)
 		if err = os.RemoveAll(r.path); err == nil {
 			err = r.open()

@@ -7,14 +7,22 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"crest/internal/base/wire"
 )
 
 var errDamaged = errors.New("it is damaged, or is of another ledger or release")
+
+// errStuck means that Pebble is still retrying a write that fails, and holds the folder until the process ends.
+var errStuck = errors.New("it cannot be written")
+
+// stuckAfter is how long Pebble may take to give up opening a store after an error.
+const stuckAfter = 3 * time.Second
 
 // store holds the index. It is Pebble, since each call adds several keys at random, and a B-tree would rewrite a page for each.
 // The journal is its write-ahead log: a crash takes it back a few thousand calls, which are derived again.
@@ -25,17 +33,32 @@ type store struct {
 }
 
 // openStore returns a store that holds about 16 MB in memory.
-func openStore(path string) (store, error) {
+func openStore(path string) (store, error) { return openStoreOn(vfs.Default, path) }
+
+func openStoreOn(disk vfs.FS, path string) (store, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return store{}, err
 	}
 	health, fail := context.WithCancelCause(context.Background())
 	options := &pebble.Options{
-		DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 16 << 20, MaxOpenFiles: 200, Logger: storeLog{fail},
+		FS: disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 16 << 20, MaxOpenFiles: 200, Logger: storeLog{fail},
 		EventListener: &pebble.EventListener{BackgroundError: fail, DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) }},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	db, err := pebble.Open(path, options)
+	var db *pebble.DB
+	var err error
+	opened := make(chan struct{})
+	go func() {
+		defer close(opened)
+		db, err = pebble.Open(path, options)
+	}()
+	if !await(health, opened) {
+		select {
+		case <-opened:
+		case <-time.After(stuckAfter):
+			return store{}, fmt.Errorf("%w: %w", errStuck, context.Cause(health))
+		}
+	}
 	if cause := context.Cause(health); err == nil && cause != nil {
 		return store{}, errors.Join(cause, db.Close())
 	}
