@@ -70,7 +70,7 @@ func newDelimited(in *lines, m *matcher, layout *Layout) (*delimited, error) {
 		return nil, cmp.Or(in.err(), ErrEmpty)
 	}
 	var err error
-	if layout.Titles, err = d.titles(above); err != nil {
+	if layout.Titles, err = m.titles(d.heading, above); err != nil {
 		return nil, err
 	}
 	if layout.Format = "CSV"; line > 0 {

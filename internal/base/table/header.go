@@ -27,8 +27,8 @@ func (m *matcher) newHeading(cells []string, full bool) heading {
 	if len(h.names) == 0 {
 		return h
 	}
-	// A title such as "Notes" names a field too, but has no cells below it.
-	if h.score = 1 + 2*h.fields.count(); len(h.names) > 1 && full {
+	// A title such as "Notes" names a field too, but has no cells below it, and a row of groups has gaps.
+	if h.score = 1 + 2*h.fields.count(); len(h.names) > 1 && full && !slices.Contains(h.names[1:], "") {
 		h.score++
 	}
 	// A row of data may hold a word such as "phone", but a header seldom holds a number.
@@ -50,15 +50,28 @@ func countNumbers(cells []string) (n int) {
 // firstHeader takes the rows above the best heading. It returns the first of them that is
 // a header too, or -1: the best is then a row of answers, or the header of a second file.
 func (m *matcher) firstHeader(above [][]string, best heading) int {
-	return slices.IndexFunc(above, func(cells []string) bool {
+	for line, cells := range above {
 		names := withoutTail(cells)
-		fields := m.fieldsIn(names, byWords)
 		if len(names) == 0 || isLabel(names[0]) || slices.ContainsFunc(names, isValue) {
-			return false
+			continue
 		}
-		standsAlone := m.lacking(fields) == nil && (len(names) >= len(best.names) || fields.count() > 1)
-		return standsAlone || len(names) > 1 && m.renames(heading{names: names}, best.names, false)
-	})
+		// The upper row of a header of two has gaps, and lies right above the lower.
+		fields, adjacent := m.fieldsIn(names, byWords), line == len(above)-1
+		outranks := countFilled(names) >= countFilled(best.names) || slices.ContainsFunc(best.names, isValue) || fields.count() > 1 && !adjacent
+		if m.lacking(fields) == nil && outranks || len(names) > 1 && !adjacent && best.isRepeatedBy(names) {
+			return line
+		}
+	}
+	return -1
+}
+
+func countFilled(cells []string) (n int) {
+	for _, cell := range cells {
+		if cell != "" {
+			n++
+		}
+	}
+	return n
 }
 
 // isValue knows a number, a date or a phone number, which no column is named.
@@ -76,7 +89,7 @@ func isValue(cell string) bool {
 func isLabel(cell string) bool { return strings.HasSuffix(cell, ":") }
 
 // titles returns the filled rows above the heading, or errNoHeader if they look like data.
-func (h heading) titles(above [][]string) (titles []string, err error) {
+func (m *matcher) titles(h heading, above [][]string) (titles []string, err error) {
 	const maxRowlike = 4
 	rowlike, touches := 0, false
 	for _, cells := range above {
@@ -85,12 +98,12 @@ func (h heading) titles(above [][]string) (titles []string, err error) {
 		if isRowlike {
 			rowlike++
 		}
-		touches = len(cells) >= len(h.names) && (isRowlike || len(cells) == 1 && len(titles) > 0)
+		touches = countFilled(cells) >= countFilled(h.names) && (isRowlike || len(cells) == 1 && len(titles) > 0)
 		if len(cells) > 0 {
 			titles = append(titles, strings.Join(cells, " "))
 		}
 	}
-	if touches || rowlike > maxRowlike || len(titles) > maxTitles {
+	if touches && !m.onlyNames(h.names) || rowlike > maxRowlike || len(titles) > maxTitles {
 		return nil, errNoHeader
 	}
 	return titles, nil
@@ -103,17 +116,24 @@ func (m *matcher) renames(h heading, cells []string, first bool) bool {
 	if slices.ContainsFunc(cells, isValue) || len(cells) < 2 && (!first || len(h.names) > 1) {
 		return false
 	}
+	return h.isRepeatedBy(cells) || m.onlyNames(cells) || first && len(h.names) == 1 && len(cells) == 1 && m.lacking(m.fieldsIn(cells, byName)) == nil
+}
+
+// isRepeatedBy reports whether a row has most of the heading's names, or is mostly made of them.
+func (h heading) isRepeatedBy(cells []string) bool {
 	repeated := map[string]bool{}
 	for _, cell := range cells[:min(len(cells), sampleRows)] {
 		if cell != "" && slices.ContainsFunc(h.names, func(name string) bool { return strings.EqualFold(name, cell) }) {
 			repeated[cell] = true
 		}
 	}
-	if 2*len(repeated) > min(len(cells), len(h.names), sampleRows) {
-		return true
-	}
-	allNames := !slices.ContainsFunc(cells, func(cell string) bool { return m.lookUp(cell, byName) == nil })
-	return allNames && m.lacking(m.fieldsIn(cells, byName)) == nil
+	return 2*len(repeated) > min(len(cells), len(h.names), sampleRows)
+}
+
+// onlyNames reports whether several cells each name a field, and have what rows need.
+func (m *matcher) onlyNames(cells []string) bool {
+	unknown := slices.ContainsFunc(cells, func(cell string) bool { return m.lookUp(cell, byName) == nil })
+	return len(cells) > 1 && !unknown && m.lacking(m.fieldsIn(cells, byName)) == nil
 }
 
 // under is the header that the next row stands under.

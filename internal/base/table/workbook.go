@@ -71,7 +71,7 @@ func newWorkbook(in io.Reader, m *matcher, layout *Layout) (w *workbook, err err
 	for _, s := range all {
 		switch visible := slices.Contains(wanted, s); {
 		case visible && (slices.Equal(s.names, best.names) || m.alike(s.fields, best.fields)):
-			titles, err := s.titles(s.first[:s.line-1])
+			titles, err := m.titles(s.heading, s.first[:s.line-1])
 			if err != nil {
 				return nil, fmt.Errorf("sheet %q: %w", s.name, err)
 			}

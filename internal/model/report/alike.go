@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // Question is a line of POST /v1/reports/saved.
@@ -25,8 +27,8 @@ type Source struct {
 // IsCopyOf reports whether r differs from a saved report only as a spreadsheet's copy of a row
 // does, or in what depends on the cloudlet. A relayed report is no original of one that is not.
 func (r *Report) IsCopyOf(saved *Report) bool {
-	sameWords := Plain(r.Text) == Plain(saved.Text) && Plain(r.Place) == Plain(saved.Place) && Plain(r.Contact) == Plain(saved.Contact) &&
-		slices.EqualFunc(r.Tags, saved.Tags, func(a, b string) bool { return Plain(a) == Plain(b) })
+	sameWords := Gist(r.Text) == Gist(saved.Text) && Gist(r.Place) == Gist(saved.Place) && Gist(r.Contact) == Gist(saved.Contact) &&
+		slices.EqualFunc(r.Tags, saved.Tags, func(a, b string) bool { return Gist(a) == Gist(b) })
 	sameLandmark := r.Landmark == saved.Landmark || r.Landmark != nil && saved.Landmark != nil && *r.Landmark == *saved.Landmark
 	sameAnswers := r.Here == saved.Here && r.Danger == saved.Danger && r.Withdraws == saved.Withdraws && r.IsCorrection() == saved.IsCorrection()
 	return r.Reporter == saved.Reporter && sameWords && sameLandmark && sameAnswers && (r.Relayed || !saved.Relayed) &&
@@ -44,6 +46,9 @@ func Plain(text string) string {
 	// The numbers of a list share their commas, so one pass finds every second one.
 	return number.ReplaceAllString(number.ReplaceAllString(text, "$1$2$3"), "$1$2$3")
 }
+
+// Gist is Plain, with white space and accents written in one way.
+func Gist(text string) string { return Plain(strings.Join(strings.Fields(norm.NFC.String(text)), " ")) }
 
 // sameTime allows for lost seconds.
 func sameTime(a, b string) bool {

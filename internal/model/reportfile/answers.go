@@ -55,6 +55,7 @@ func (c *choice) chooseAnswers() {
 			c.cells[dangerField].Text = "yes"
 		}
 		if said == unclear {
+			c.unclearDanger = cell.Column
 			c.caution("%.80q says neither yes nor no, so the row counts as a life in danger, and the cell's words are left out", cell.Column)
 		}
 		if remark != "" {

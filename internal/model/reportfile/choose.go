@@ -19,6 +19,8 @@ type choice struct {
 	taken          []string
 
 	cautions, leftOut []string
+	// unclearDanger is the column, if any, that says neither yes nor no to a danger.
+	unclearDanger string
 	// bad costs the row. ambiguous costs the file, since only the user can say which column is meant.
 	bad, ambiguous error
 }

@@ -151,6 +151,9 @@ func (f *File) each(ctx context.Context, withSecond bool, each func(*Row) error)
 	return err
 }
 
+// manyRows is how many rows show what a column is for.
+const manyRows = 10
+
 // Survey is what a whole file shows.
 type Survey struct {
 	// Rows counts good and bad rows.
@@ -174,11 +177,19 @@ func (f *File) Survey(ctx context.Context) (Survey, error) {
 	m := f.options.mapping(f.Layout)
 	s := Survey{Corrected: map[string]bool{}}
 	var dates dateSurvey
+	unclear := 0
 	for row := range table.Convert(reader, m.glance) {
 		if err := cmp.Or(ctx.Err(), row.ambiguous); err != nil {
 			return s, err
 		}
 		s.Rows, s.Rounded = s.Rows+1, cmp.Or(s.Rounded, row.rounded)
+		if row.unclearDanger != "" {
+			unclear++
+		}
+		// A column of grades, such as low and high, would make a call of every row.
+		if unclear >= manyRows && 2*unclear > s.Rows {
+			return s, fmt.Errorf("%v: most cells of %.80q say neither yes nor no: write those, or leave the column out with --column danger=", row.at, row.unclearDanger)
+		}
 		if row.corrects != "" {
 			s.Corrected[strings.Clone(row.corrects)] = true
 		}
@@ -196,6 +207,7 @@ func (f *File) Survey(ctx context.Context) (Survey, error) {
 type glimpse struct {
 	at                       table.At
 	time, received, corrects string
+	unclearDanger            string
 	ambiguous, rounded       error
 }
 
@@ -208,6 +220,7 @@ func (m mapping) glance(in table.Row) glimpse {
 	g := glimpse{
 		at: in.At, time: calendar{}.written(cells), received: cells[receivedField].Text, corrects: cmp.Or(cells[correctsIDField].Text, cells[correctsField].Text),
 	}
+	g.unclearDanger = c.unclearDanger
 	if c.ambiguous != nil {
 		g.ambiguous = fmt.Errorf("%v: %w", in.At, c.ambiguous)
 	}

@@ -62,10 +62,16 @@ func (c *choice) compare(field int, best table.Cell, rivals []table.Cell) {
 			c.use(field, rival)
 		case placedA && placedB && best.Ties(rival):
 			c.rivals(field, best, rival)
-		case field == placeField && !placedA && !placedB && best.List == nil && (!c.verbatim || objectOf(best) == objectOf(rival)):
+		case field == placeField && !placedA && !placedB && c.continues(best, rival):
 			c.join(field, ", ", rival)
 		}
 	}
+}
+
+// continues reports whether a cell is more of an address, and not a program's record or another object's.
+func (c *choice) continues(address, more table.Cell) bool {
+	isText := address.List == nil && more.List == nil && !strings.ContainsAny(more.Text, "{[")
+	return isText && (!c.verbatim || objectOf(address) == objectOf(more))
 }
 
 // pointOf reads a cell of a position, or of one coordinate, for comparing it with another of that field.

@@ -118,7 +118,8 @@ func (c *choice) choosePhone(phones []table.Cell) {
 			c.caution("%.80q may not be the sender's own number, so it is kept as the contact, and makes no two rows one reporter; --column phone=NAME says that it is", cell.Column)
 		}
 	}
-	if own := c.cells[contactField].Text; c.cells[phoneField].Text == "" && phoneKey(own) != "" && !c.offered[reporterField].Filled() {
+	own := firstNumber(c.cells[contactField].Text)
+	if c.cells[phoneField].Text == "" && phoneKey(own) != "" && !c.offered[reporterField].Filled() {
 		c.cells[phoneField].Text = own
 	}
 	c.cells[contactField].Text = joinText(contact, ", ", c.cells[contactField].Text)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"crest/internal/model/report"
 	"crest/internal/model/reportfile"
 	"crest/internal/model/rules"
+	"crest/internal/ops/cluster"
 	"crest/internal/step/feature"
 )
 
@@ -69,4 +71,34 @@ func TestAHeldReportIsSaved(t *testing.T) {
 	}))
 	defer server.Close()
 	expect(t, "text\nFire", Options{}, Counts{Saved: 1}, &station{Cloudlet: Cloudlet{ID: "p0", URL: server.URL}})
+}
+
+func TestALongFileIsSortedOnDiskAndLosesNothing(t *testing.T) {
+	const rows = heldRows + 3
+	var file strings.Builder
+	file.WriteString("ID,Time,Text,Phone,Category,Lat,Lon,Life in danger\n")
+	for n := rows; n > 0; n-- {
+		fmt.Fprintf(&file, "%d,%d,Fire,504-555-0100,Peñón,29.4,-89.8,yes\n", n, 1_800_000_000+n)
+	}
+	s := newStation(t, "p0")
+	expect(t, file.String(), Options{}, Counts{Saved: rows}, s)
+	saved := s.reports(t)
+	for i, r := range saved {
+		want := saved[rows-1] // which never left memory
+		want.ID, want.Time = fmt.Sprint(i+1), time.Unix(1_800_000_001+int64(i), 0).UTC().Format(time.RFC3339)
+		if !reflect.DeepEqual(r, want) {
+			t.Fatalf("report %d is %+v", i+1, r)
+		}
+	}
+}
+
+func TestAClustersRetiredAndRevokedCloudletsAreKnown(t *testing.T) {
+	hub := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"cloudlets": [{"id": "a"}, {"id": "b", "retired": {"by": "ann"}}, {"id": "c", "revoked": true}]}`)
+	}))
+	defer hub.Close()
+	got, err := retiredIn(t.Context(), &cluster.Cluster{Hubs: []cluster.Node{{URL: hub.URL}}})
+	if err != nil || got["a"] || !got["b"] || !got["c"] {
+		t.Errorf("%v, %v", got, err)
+	}
 }

@@ -79,6 +79,7 @@ func (s *source) withFirst(ctx context.Context, send func(*item) error) (_ func(
 		}
 		if first != nil && first.At == it.At {
 			it.formers = append(it.formers, first)
+			first, _ = next()
 		}
 		if err != nil {
 			return err

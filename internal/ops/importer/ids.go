@@ -25,8 +25,8 @@ func digestOf(data []byte) digest {
 func (it *item) gist() digest {
 	r := it.Report
 	r.ID, r.Relayed, r.Corrects, r.PhotoLocation = "", false, 0, nil
-	r.Time, r.Text, r.Place, r.Contact = cmp.Or(it.WallClock, r.Time), report.Plain(r.Text), report.Plain(r.Place), report.Plain(r.Contact)
-	r.Tags = []string{report.Plain(strings.Join(r.Tags, ", "))}
+	r.Time, r.Text, r.Place, r.Contact = cmp.Or(it.WallClock, r.Time), report.Gist(r.Text), report.Gist(r.Place), report.Gist(r.Contact)
+	r.Tags = []string{report.Gist(strings.Join(r.Tags, ", "))}
 	if l := r.Location; l != nil {
 		r.Location = &report.Location{Lat: l.Lat, Lon: l.Lon}
 	}

@@ -66,14 +66,9 @@ func sendAll(ctx context.Context, s *source, to *sender, over time.Duration) err
 		})
 	}
 	if over == 0 {
-		return s.inOrder(read, func(it *item) error { to.add(ctx, it); return ctx.Err() })
+		return s.trend.inOrder(read, func(it *item) error { to.add(ctx, it); return ctx.Err() })
 	}
-	var items []*item
-	if err := read(func(it *item) error { items = append(items, it); return nil }); err != nil {
-		return err
-	}
-	s.trend.inTimeOrder(items)
-	return replay(ctx, items, over, to)
+	return s.trend.sorted(read, replay(ctx, s.Rows, over, to))
 }
 
 // Preview writes the reports that Import would send, as JSON Lines in the file's order.

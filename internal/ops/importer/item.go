@@ -22,6 +22,8 @@ type item struct {
 	formers []*item
 	// fate is shared with the row's corrections. Only the sender uses it.
 	fate *fate
+	// spilt is set while Row is nil.
+	spilt span
 }
 
 // fate is where and how a row is known. It has no seq unless the row was saved before.

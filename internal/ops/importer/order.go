@@ -45,3 +45,30 @@ func (t trend) inTimeOrder(items []*item) {
 	}
 	slices.SortStableFunc(items, func(a, b *item) int { return a.when.Compare(b.when) })
 }
+
+// inOrder gives send the items that read yields, oldest first.
+func (t trend) inOrder(read func(each func(*item) error) error, send func(*item) error) error {
+	if t.falls == 0 {
+		return read(send)
+	}
+	return t.sorted(read, send)
+}
+
+func (t trend) sorted(read func(each func(*item) error) error, send func(*item) error) error {
+	var items []*item
+	var disk spill
+	defer disk.close()
+	err := read(func(it *item) error {
+		if items = append(items, it); len(items) <= heldRows {
+			return nil
+		}
+		return disk.put(it)
+	})
+	t.inTimeOrder(items)
+	for i := 0; i < len(items) && err == nil; i++ {
+		if err = disk.get(items[i]); err == nil {
+			err, items[i] = send(items[i]), nil
+		}
+	}
+	return err
+}

@@ -96,7 +96,7 @@ func (r *Recording) imported(ctx context.Context, s *source, to router, each fun
 	const earliest = 946_684_800
 	var now time.Time
 	read := func(each func(*item) error) error { return s.items(ctx, p, each) }
-	err := s.inOrder(read, func(it *item) error {
+	err := s.trend.inOrder(read, func(it *item) error {
 		it.locatePhotos(r.folder)
 		producer := cmp.Or(it.Producer, to.cloudlets[to.route(it)].ID)
 		to.address(it, producer)

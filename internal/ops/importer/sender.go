@@ -15,9 +15,9 @@ const (
 	batchReports = 2000
 	batchBytes   = 1 << 20
 	// roundBytes bounds the reports that wait while the round before them is sent.
-	roundBytes = 64 << 20
+	roundBytes = 32 << 20
 	// itemBytes is about what an item and its questions take beside its text.
-	itemBytes = 2000
+	itemBytes = 4000
 
 	parallelCloudlets = 64
 )

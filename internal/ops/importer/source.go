@@ -141,16 +141,3 @@ func (s *source) items(ctx context.Context, p *progress, send func(*item) error)
 	})
 }
 
-// inOrder gives send the items that read yields, oldest first. A file that is out of order is held in memory.
-func (s *source) inOrder(read func(each func(*item) error) error, send func(*item) error) error {
-	if s.trend.falls == 0 {
-		return read(send)
-	}
-	var items []*item
-	err := read(func(it *item) error { items = append(items, it); return nil })
-	s.trend.inTimeOrder(items)
-	for i := 0; i < len(items) && err == nil; i++ {
-		err, items[i] = send(items[i]), nil
-	}
-	return err
-}

@@ -72,8 +72,8 @@ func TestAnEditInAnyColumnIsSaved(t *testing.T) {
 
 func TestASpreadsheetsCopyAddsNothing(t *testing.T) {
 	const (
-		original = "0071,2027-01-15 10:00:37,Fire,+15045550100,,29.40120000001,-89.8\n0072,2027-01-15 10:01:59,Fire,0477123456,,,\n0073,2027-01-15 10:02:10,Fire,,007,,\n"
-		resaved  = "71,1/15/2027 10:00,Fire,15045550100,,29.4012,-89.8\n72,1/15/2027 10:01,Fire,477123456,,,\n73,1/15/2027 10:02,Fire,,7,,\n"
+		original = "0071,2027-01-15 10:00:37,Pen\u0303o\u0301n\u00a0burns,+15045550100,,29.40120000001,-89.8\n0072,2027-01-15 10:01:59,Fire,0477123456,,,\n0073,2027-01-15 10:02:10,Fire,,007,,\n"
+		resaved  = "71,1/15/2027 10:00,Peñón burns,15045550100,,29.4012,-89.8\n72,1/15/2027 10:01,Fire,477123456,,,\n73,1/15/2027 10:02,Fire,,7,,\n"
 	)
 	for _, first := range []string{"ID", "Colour"} {
 		header := first + ",Time,Text,Phone,User,Lat,Lon\n"
@@ -176,5 +176,19 @@ func TestPhotosAreFoundInMediaAndADryRunAgrees(t *testing.T) {
 func TestACloudletsWarningsAreShown(t *testing.T) {
 	if log := expect(t, "text,lat,lon\nFire,-95.4,29.7", Options{}, Counts{Saved: 1}, newStation(t, "p0")); !strings.Contains(log, "note: the report is saved, but") {
 		t.Errorf("no warning is in:\n%s", log)
+	}
+}
+
+// Cloudlets hold these ids. A change to one needs a further form in former.go.
+func TestDerivedIDsStayAsTheyAre(t *testing.T) {
+	reports, _, err := preview(t, secondFile, Options{})
+	must(t, err)
+	var ids []string
+	for _, r := range reports {
+		ids = append(ids, r.ID)
+	}
+	const want = "row-31c2354cb34762a9768de3ad row-080c543a9e9ba0ef5919c693 row-f8b88fc6935e2f4b3e89ac8b row-f8b88fc6935e2f4b3e89ac8b-2 row-56f90a7bfb6639b6d842507c"
+	if got := strings.Join(ids, " "); got != want {
+		t.Errorf("the ids are %s", got)
 	}
 }
