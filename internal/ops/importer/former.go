@@ -103,8 +103,9 @@ func covers(saved, row *report.Report) bool {
 
 var callReader = sync.OnceValue(func() *feature.Extractor { return feature.NewExtractor(rules.Default()) })
 
+func (it *item) isCall() bool { return callReader().Extract(&it.Report, nil).Danger }
+
 // raisesCall reports whether a row is a call for help, and its former form was not.
 func raisesCall(it, former *item) bool {
-	isCall := func(it *item) bool { return callReader().Extract(&it.Report, nil).Danger }
-	return !covers(&former.Report, &it.Report) && isCall(it) && !isCall(former)
+	return !covers(&former.Report, &it.Report) && it.isCall() && !former.isCall()
 }

@@ -44,7 +44,7 @@ func Import(ctx context.Context, file io.ReaderAt, o Options) (Counts, error) {
 	if err != nil {
 		return Counts{}, err
 	}
-	to := newSender(o, p)
+	to := newSender(o, p, s.Layout.Own)
 	err = sendAll(ctx, s, to, o.Over)
 	to.close(ctx)
 	counts, incomplete := p.finish()

@@ -133,7 +133,7 @@ func (s *sender) plan(inquiries []*inquiry) [][]*item {
 	fresh := make([][]*item, len(s.router.cloudlets))
 	claimed := map[claim]*item{}
 	for _, in := range inquiries {
-		if s.skips(in) || s.skipsLapsed(in) {
+		if !s.repeatsCall(in) && (s.skips(in) || s.skipsLapsed(in)) {
 			continue
 		}
 		now := in.questions[0]
@@ -150,10 +150,32 @@ func (s *sender) plan(inquiries []*inquiry) [][]*item {
 			continue
 		}
 		claimed[key] = in.item
+		if in.Reporter != "" && !s.own && !slices.ContainsFunc(in.questions, (*question).found) {
+			s.newest[in.Reporter] = word{in.gist(), in.isCall()}
+		}
 		s.router.address(in.item, now.answer.Producer)
 		fresh[in.to] = append(fresh[in.to], in.item)
 	}
 	return fresh
+}
+
+// word is a row that an import has added.
+type word struct {
+	gist digest
+	call bool
+}
+
+// repeatsCall gives a call that was saved before a further id, if an older row of its sender's has just
+// been added. That would pass for their last word, and could be taken for an all-clear.
+func (s *sender) repeatsCall(in *inquiry) bool {
+	added, overtaken := s.newest[in.Reporter]
+	if !overtaken || added.call || !slices.ContainsFunc(in.questions, (*question).found) || !in.isCall() {
+		return false
+	}
+	delete(s.newest, in.Reporter)
+	in.ID = withSuffix(in.ID, added.gist)
+	s.progress.caution(in.At, "an older row of the same sender's is new, so this call for help is saved again after it")
+	return true
 }
 
 // skips counts a row that is saved already, or may be, or must wait for an earlier row of its sender's.

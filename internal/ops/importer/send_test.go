@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -29,6 +30,8 @@ import (
 
 const token = "secret"
 
+var defaultRules = sync.OnceValue(rules.Default)
+
 // station is a cloudlet's real store and API.
 type station struct {
 	Cloudlet
@@ -42,7 +45,7 @@ func newStation(t *testing.T, id string) *station {
 	must(t, err)
 	s := &station{log: log}
 	api := intake.New(intake.Options{
-		Producer: id, Store: log, Limiter: newcomer.New(nil, status.Token(token).Opens), Rules: rules.Default, Metrics: prometheus.NewRegistry(),
+		Producer: id, Store: log, Limiter: newcomer.New(nil, status.Token(token).Opens), Rules: defaultRules, Metrics: prometheus.NewRegistry(),
 	})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r.RemoteAddr = "192.0.2.7:5000" // The operator is on another machine.

@@ -39,14 +39,17 @@ type sender struct {
 	lost []bool
 	// heldBack marks the reporters with a row that could not be sent. Their later rows wait, to keep their order.
 	heldBack map[string]bool
+	// newest holds each reporter's last added row. It is not kept for crest's own format, which own marks.
+	newest map[string]word
+	own    bool
 }
 
-func newSender(o Options, p *progress) *sender {
+func newSender(o Options, p *progress, own bool) *sender {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns = 0
 	s := &sender{
 		router: newRouter(o.To), client: &http.Client{Transport: transport}, folder: o.Folder, patience: o.Patience, progress: p,
-		lost: make([]bool, len(o.To)), heldBack: map[string]bool{},
+		lost: make([]bool, len(o.To)), heldBack: map[string]bool{}, newest: map[string]word{}, own: own,
 	}
 	s.sending.SetLimit(1)
 	return s

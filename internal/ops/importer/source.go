@@ -140,4 +140,3 @@ func (s *source) items(ctx context.Context, p *progress, send func(*item) error)
 		return send(it)
 	})
 }
-
