@@ -3,12 +3,23 @@ package central
 import (
 	"encoding/csv"
 	"maps"
+	"regexp"
 	"runtime"
 	"slices"
 )
 
 // CallHeader names the columns that WriteCalls writes.
 var CallHeader = []string{"producer", "id"}
+
+var formula = regexp.MustCompile(`^\s*(=|[-+@].*[(|!])`)
+
+// idCell keeps a spreadsheet from running a sender's id. Other ids stay as they are, since programs join on them.
+func idCell(id string) string {
+	if formula.MatchString(id) {
+		return "'" + id
+	}
+	return id
+}
 
 // WriteCalls writes a row for each report that the last step's rules read as a
 // life-safety call, ranked or not. The file must keep IDs.
@@ -23,7 +34,7 @@ func (f *File) WriteCalls(w *csv.Writer) error {
 	f.readTo(r, all, runtime.GOMAXPROCS(0))
 	for _, producer := range slices.Sorted(maps.Keys(f.logs)) {
 		for _, seq := range r.of(f.logs[producer]).calls {
-			if err := w.Write([]string{producer, f.idOf(producer, seq)}); err != nil {
+			if err := w.Write([]string{producer, idCell(f.idOf(producer, seq))}); err != nil {
 				return err
 			}
 		}

@@ -97,7 +97,7 @@ func (f *File) WriteLabels(w *csv.Writer, o *Outcome) error {
 		producer, window := o.Ranking.Producers[i].ID, o.Windows[i]
 		for _, vote := range window.Members(o.Scheme) {
 			if labels[vote.Event] != "" {
-				rows = append(rows, [4]string{epoch, producer, f.idOf(producer, vote.Seq), labels[vote.Event]})
+				rows = append(rows, [4]string{epoch, producer, idCell(f.idOf(producer, vote.Seq)), labels[vote.Event]})
 			}
 		}
 		return rows, nil
