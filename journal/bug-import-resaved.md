@@ -1,0 +1,8 @@
+# A file counted twice after a spreadsheet saved it, or after the import's own advice
+
+- **Found by** the model testers `connectors` and `clients`.
+- **It showed** so: Lost seconds, zeros or `+`, and the flags `--zone` and `--column photos=`, doubled every row.
+- **Cause:** A row was known by how it was read, and any difference made a new report.
+- **Fix:** A derived id is made of the row's gist, which neither changes. For a row with its own id, the cloudlet says whether a conflict is only a copy. A file with rounded ids or phones is refused.
+- **Tests:** `importer.TestASpreadsheetsCopyAddsNothing`, `importer.TestFollowingTheAdviceSavesNoRowTwice`, `importer.TestDerivedIDsStayAsTheyAre`.
+- **Cost:** Equal rows without an id in one minute count once across files. Still open: a file without ids that 62bce8a imported and a spreadsheet then changed (`TestACopyOfAFileThatTheSecondReleaseImportedAddsNothing`); those ids hash the lost seconds.
