@@ -80,7 +80,10 @@ func (h *handler) photoPage(ctx context.Context, r *http.Request, in *body) (int
 	if result.Err != nil {
 		return refuse(statusOf(result.Err), problemOf(result.Err))
 	}
+	if h.judge(&past.newest, nil).Doubtful() {
+		f.note(page.MayGoUnseen)
+	}
 	return savedStatus(result), page.Receipt{
-		Fields: page.Fields{Photos: len(past.photos)}, Cloudlet: h.Producer, Seq: past.newest.Seq, Notes: f.notes, PhotoPath: ask.Path,
+		Fields: page.Fields{Photos: len(past.photos), Turn: turnOf(r)}, Cloudlet: h.Producer, Seq: past.newest.Seq, Notes: f.notes, PhotoPath: ask.Path,
 	}
 }

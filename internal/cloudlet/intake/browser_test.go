@@ -223,8 +223,12 @@ func TestInABrowserAVolunteerGoesBackForEachPerson(t *testing.T) {
 			get(ctx, t, chromedp.Evaluate[bool](`contact.focus(), true`))
 			act(ctx, t, chromedp.KeyEvent(fmt.Sprint(n)))
 			get(ctx, t, chromedp.Evaluate[bool](`send.click(), true`))
+			if n > 0 { // It may be a fix, so the form asks.
+				settle(ctx, t, `!!document.getElementById('as-other')`, true)
+				get(ctx, t, chromedp.Evaluate[bool](`document.getElementById('as-other').click(), true`))
+			}
 			settle(ctx, t, fmt.Sprintf(`document.body.innerText.includes('receipt %d')`, n+1), true)
-			goBack(ctx, t)
+			get(ctx, t, chromedp.Evaluate[bool](fmt.Sprintf(`history.go(-%d), true`, min(n, 1)+1)))
 			settle(ctx, t, `other.checked`, true)
 		}
 		c.holds(t, 3, 3)

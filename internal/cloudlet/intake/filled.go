@@ -58,7 +58,10 @@ func (h *handler) readForm(ctx context.Context, r *http.Request, in *body, f *fi
 			return f.readPhoto(in, part, h)
 		}
 		value, err := in.readAll(io.LimitReader(part, report.MaxJSONBytes))
-		f.set(part.FormName(), string(value))
+		// Half a field is given back to its sender, but never saved.
+		if err == nil || !enough {
+			f.set(part.FormName(), string(value))
+		}
 		enough = enough || err == nil && part.FormName() == "text" && f.Text != "" && f.Version == 0
 		return err
 	})
@@ -129,6 +132,11 @@ func (f *filled) set(name, value string) {
 		f.Version = int(count)
 	case "photos":
 		f.Photos = int(count)
+	case "turn":
+		turn, _ := strconv.ParseUint(value, 10, 31)
+		f.Turn = uint32(turn)
+	case "changed":
+		f.Changed = value != ""
 	case "text":
 		f.Text = value
 	case "where":
@@ -170,5 +178,14 @@ func (f *filled) branch() {
 	if f.Text == "" && len(f.photos) > 0 {
 		says = append(says, f.photos[0].Digest())
 	}
+	if f.Photos > 0 && !f.Drop && len(f.photos) == 0 {
+		f.note(page.PhotosStayBehind)
+	}
 	f.ID, f.Version, f.Photos = nameFrom(says...), 0, 0
+}
+
+// branchForOther also gives it a reporter of its own.
+func (f *filled) branchForOther() {
+	f.branch()
+	f.Reporter, f.Cookieless = f.otherReporter(), ""
 }

@@ -129,12 +129,19 @@ func TestAVolunteerWhoGoesBackReportsForEachPerson(t *testing.T) {
 	p := start(t).phone("192.0.2.1")
 	form := p.open("/")
 	for n := range 20 {
+		typed := []string{"other", "on", "text", "need insulin", "contact", fmt.Sprint("555-01", n)}
 		for _, status := range []int{201, 200} {
-			expectPage(t, p.send(form, "other", "on", "text", "need insulin", "contact", fmt.Sprint("555-01", n)), status)
+			got := p.send(form, typed...)
+			if n > 0 { // It may be a fix, so the form asks.
+				expectPage(t, got, 409)
+				got = p.press(sendPath+"?do=other", got, typed[2:]...)
+			}
+			expectPage(t, got, status)
 		}
 	}
 	p.holds(t, 20, 20)
 
+	form = p.open("/")
 	p.send(form, "text", "no water")
 	asked := p.send(form, "text", "no power")
 	expectPage(t, p.press(sendPath+"?do=new", asked, "text", "no power"), 201)

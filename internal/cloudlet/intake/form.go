@@ -27,15 +27,40 @@ func (h *handler) citizenPage(w http.ResponseWriter, r *http.Request, in *body) 
 	case r.URL.Path != "/" && r.URL.Path != sendPath && r.URL.Path != editPath:
 		return h.photoPage(ctx, r, in)
 	case r.Method != http.MethodPost:
-		return http.StatusOK, h.form(h.blankForm(w, r))
+		blank := h.blankForm(w, r)
+		blank.Turn = h.nextTurn(w, r)
+		return http.StatusOK, h.form(blank)
 	}
 	var f filled
 	defer f.photos.discard()
 	err := h.readForm(ctx, r, in, &f)
-	if err != nil || r.URL.Path == editPath {
+	if h.isFinished(r, &f) {
+		if h.reachesBack(r, &f) {
+			return http.StatusGone, page.Closed{}
+		}
+		f.Turn = turnOf(r)
+		f.branchForOther()
+	}
+	switch {
+	case err != nil:
 		return h.again(&f, err)
+	case r.URL.Path == editPath:
+		return h.edit(&f)
 	}
 	return h.submit(ctx, r, f)
+}
+
+// edit shows a posted form with what is saved of it by now.
+func (h *handler) edit(f *filled) (int, page.Page) {
+	_, past, err := h.savedBy(f)
+	if past.versions > 0 && f.Version > 0 {
+		f.Photos = len(past.photos)
+	}
+	status, form := h.again(f, err)
+	if f.Changed && err == nil {
+		form.Problem, form.Earlier = page.Changed, past.newest.Report.Text
+	}
+	return status, form
 }
 
 func (h *handler) form(f page.Fields) page.Form {
@@ -67,9 +92,11 @@ func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, p
 		words = report.Report{Withdraws: true}
 	case words.Empty() && len(f.photos) == 0 && (f.Photos == 0 || f.Drop):
 		return h.again(&f, errEmpty)
-	case do == "other" || f.Other:
-		f.branch()
-		f.Reporter, f.Cookieless, f.Other = nameFrom("reporter", f.ID), "", false
+	case words.Empty() && len(f.photos) == 0 && (do == "other" || do == "new"):
+		f.namedPhoto = true
+		return h.again(&f, errEmpty)
+	case do == "other":
+		f.branchForOther()
 	case do == "new":
 		f.branch()
 	}
@@ -94,8 +121,14 @@ func (h *handler) saveForm(ctx context.Context, r *http.Request, words report.Re
 	turn := h.turns.of(f.ID)
 	turn.Lock()
 	defer turn.Unlock()
-	reporter, past, err := h.reporterOf(r, &f.Fields)
-	if err == nil && past.versions > 0 && !past.says(words) {
+	reporter, past, err := h.reporterOf(r, f)
+	saved := wordsOf(past.newest.Report)
+	if f.interrupted && past.versions > 0 && f.Version == 0 && isPartOf(words, saved) {
+		words = saved
+	}
+	// A form that broke off has saved a part, which its resend completes.
+	completes := past.versions == 1 && isPartOf(saved, words)
+	if err == nil && past.versions > 0 && !past.says(words) && !completes && !words.Withdraws {
 		var known bool
 		if known, err = h.knownTo(&f.Fields, &past); err == nil && !known {
 			err = store.ErrConflict
@@ -115,6 +148,7 @@ func (h *handler) askIfCorrection(f *filled, past *history) (int, page.Page) {
 		f.Version, f.Photos = past.versions, len(past.photos)
 		f.Reporter, f.Cookieless = past.newest.Report.Reporter, ""
 	}
+	f.Changed, f.Other = true, false
 	status, form := h.again(f, store.ErrConflict)
 	form.Earlier = past.newest.Report.Text
 	form.HadPhoto = slices.ContainsFunc(f.photos, func(u *store.Upload) bool { return !slices.Contains(past.photos, u.Digest()) })

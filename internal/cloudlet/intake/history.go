@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
+	"crest/internal/step/feature"
 )
 
 // maxVersions bounds the search for a form's newest version.
@@ -58,6 +60,13 @@ func (p *history) says(words report.Report) bool {
 	return p.versions > 0 && reflect.DeepEqual(wordsOf(p.newest.Report), words)
 }
 
+// isPartOf reports whether whole has the same text, and adds to part only where that is blank.
+func isPartOf(part, whole report.Report) bool {
+	part.Place, part.Contact = cmp.Or(part.Place, whole.Place), cmp.Or(part.Contact, whole.Contact)
+	part.Landmark, part.Here, part.Danger = cmp.Or(part.Landmark, whole.Landmark), part.Here || whole.Here, part.Danger || whole.Danger
+	return part.Text != "" && reflect.DeepEqual(part, whole)
+}
+
 // repeated is the result of saving the newest version again.
 func (p *history) repeated() store.Result {
 	return store.Result{Seq: p.newest.Seq, Repeated: p.newest.Seq != 0, Held: p.newest.Seq == 0}
@@ -81,6 +90,22 @@ func (h *handler) over(saved *store.Saved) bool {
 		settings.EpochOf(now)-settings.EpochOf(saved.Received) >= int64(settings.Window)
 }
 
+// calledOff reports whether a report's sender has since said that something is over. Saving the
+// report again for the sake of a photo would make it their newest word.
+func (h *handler) calledOff(saved *store.Saved) (off bool, err error) {
+	if saved.Seq == 0 || saved.Report.Reporter == crowd {
+		return false, nil
+	}
+	reader := h.currentReader()
+	err = h.Store.Scan(saved.Seq, h.Store.Head(), func(later store.Saved) error {
+		if later.Report.Reporter == saved.Report.Reporter {
+			off = off || reader.Extract(&later.Report, reader.where.Site).Stance == feature.Disputing
+		}
+		return nil
+	})
+	return off, err
+}
+
 // saveVersion saves words and f's photos after past, unless they add nothing, and
 // moves past on. Photos never cost the words: f's notes say which were left out.
 func (h *handler) saveVersion(ctx context.Context, reporter string, words report.Report, f *filled, past *history) store.Result {
@@ -90,6 +115,10 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 	}
 	photos := f.attach(&next)
 	unchanged := past.says(words) && len(next.Kept) == len(past.photos)
+	// A photo that comes later may have been taken anywhere, and moves no report that has a place.
+	if unchanged && h.isPlaced(&past.newest.Report) {
+		next.Report.PhotoLocation = past.newest.Report.PhotoLocation
+	}
 	switch {
 	case past.says(words) && slices.Equal(photos, past.photos):
 		return past.repeated()
@@ -99,6 +128,16 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 	case past.versions >= maxVersions && !words.Withdraws:
 		return store.Result{Err: errTooManyVersions}
 	}
+	if unchanged {
+		off, err := h.calledOff(&past.newest)
+		if err != nil {
+			return store.Result{Err: err}
+		}
+		if off {
+			f.note(page.PhotoAfterAllClear)
+			return past.repeated()
+		}
+	}
 	if err := next.Report.Validate(len(photos)); !words.Withdraws && err != nil {
 		return store.Result{Err: invalid(err)}
 	}
@@ -107,6 +146,11 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 	before := past.versions
 	if before == 0 {
 		before = f.Version
+	}
+	if mode, _ := h.Store.Mode(); before > past.versions && mode == store.Numbering {
+		f.note(page.EarlierIsElsewhere)
+	} else if before > past.versions && f.Photos > 0 && !f.Drop && !words.Withdraws {
+		f.note(page.PhotosStayBehind)
 	}
 	if next.Report.ID, next.Report.Reporter = versionID(f.ID, before+1), reporter; before > 0 {
 		next.Report.CorrectsID = versionID(f.ID, before)

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
@@ -44,14 +45,17 @@ type handler struct {
 	meter     meter
 	landmarks page.Landmarks
 	turns     turns
-	reader    atomic.Pointer[reader]
+	// finished holds the ids of forms whose senders have handed the browser on.
+	finished *lru.Cache[string, struct{}]
+	reader   atomic.Pointer[reader]
 }
 
 // New serves POST /v1/reports, /v1/reports/batch and /v1/reports/saved, and the form's pages at
 // every address outside /v1.
 func New(o Options) http.Handler {
+	finished, _ := lru.New[string, struct{}](finishedForms) // It fails only for a size below 1.
 	return &handler{
-		Options: o, meter: newMeter(o.Metrics),
+		Options: o, finished: finished, meter: newMeter(o.Metrics),
 		arriving: semaphore.NewWeighted(maxArrivingBytes), inspecting: semaphore.NewWeighted(report.MaxPhotoBytes),
 	}
 }

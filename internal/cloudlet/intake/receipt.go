@@ -2,8 +2,10 @@ package intake
 
 import (
 	"net/http"
+	"slices"
 
 	"crest/internal/cloudlet/page"
+	"crest/internal/cloudlet/store"
 	"crest/internal/model/position"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -41,25 +43,47 @@ func (h *handler) pinWarnings(r *report.Report, noFix bool) []string {
 	return nil
 }
 
+// isPlaced reports whether responders could find a report's place. A name that no gazetteer
+// lists may be a room or a car, and does not do.
+func (h *handler) isPlaced(r *report.Report) bool {
+	reader := h.currentReader()
+	read := reader.Extract(r, reader.where.Site)
+	findable := slices.ContainsFunc(read.Phrases, func(p *feature.Phrase) bool { return p.Address || p.Listed })
+	return reader.Placing(r, reader.where).Placed && (r.Here || read.Source == feature.Pin || read.Source == feature.Gazetteer || findable)
+}
+
 // receipt tells the sender of a form what is saved, and what would keep it from being seen.
 func (h *handler) receipt(r *http.Request, f *filled, past *history) page.Receipt {
 	saved := &past.newest.Report
-	receipt := page.Receipt{Cloudlet: h.Producer, Seq: past.newest.Seq, Withdrawn: saved.Withdraws}
+	receipt := h.judge(&past.newest, f.notes)
 	if saved.Reporter != cookieOf(r) && saved.Reporter != crowd {
 		receipt.As = saved.Reporter
 	}
 	if saved.Withdraws {
+		receipt.ID, receipt.Turn = f.ID, f.Turn
 		return receipt
 	}
-	receipt.Fields, receipt.Choices, receipt.Notes = f.Fields, h.choices(f.Landmark), f.notes
+	receipt.Fields, receipt.Choices = f.Fields, h.choices(f.Landmark)
 	receipt.Reporter, receipt.Cookieless, receipt.Version, receipt.Photos = saved.Reporter, "", past.versions, len(past.photos)
-	if receipt.Seq != 0 {
+	if receipt.Changed = false; receipt.Seq != 0 {
 		receipt.PhotoPath = photoPath(receipt.Seq, f.ID)
 	}
+	return receipt
+}
 
+// judge returns a receipt without the report's words.
+func (h *handler) judge(saved *store.Saved, notes []page.Message) page.Receipt {
+	r := &saved.Report
+	receipt := page.Receipt{Cloudlet: h.Producer, Seq: saved.Seq, Withdrawn: r.Withdraws, Notes: notes}
+	if saved.Seq == 0 {
+		receipt.Notes = append(receipt.Notes, page.Held)
+	}
+	if r.Withdraws {
+		return receipt
+	}
 	reader := h.currentReader()
-	read, placing := reader.Extract(saved, reader.where.Site), reader.Placing(saved, reader.where)
-	if placing.Doubt != position.None {
+	read := reader.Extract(r, reader.where.Site)
+	if reader.Placing(r, reader.where).Doubt != position.None {
 		receipt.Notes = append(receipt.Notes, page.DoubtfulPosition)
 	}
 	switch read.Stance {
@@ -69,6 +93,6 @@ func (h *handler) receipt(r *http.Request, f *filled, past *history) page.Receip
 	case feature.Aside:
 		receipt.Notes = append(receipt.Notes, page.ReadAsAside)
 	}
-	receipt.AskWhere, receipt.AskKind = !placing.Placed, read.Kind == 0
+	receipt.AskWhere, receipt.AskKind = !h.isPlaced(r), read.Kind == 0
 	return receipt
 }

@@ -64,14 +64,14 @@ func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Fields 
 // reporterOf returns the name to save a form under, and the versions that it has
 // saved so far. For a resend that is the first one's name, whatever has become of
 // the sender's cookie, address and allowance since.
-func (h *handler) reporterOf(r *http.Request, f *page.Fields) (string, history, error) {
-	for _, name := range []string{f.Reporter, f.Cookieless, crowd} {
-		if saved, err := h.historyOf(name, f.ID); saved.versions > 0 || err != nil {
-			return name, saved, err
-		}
+func (h *handler) reporterOf(r *http.Request, f *filled) (string, history, error) {
+	if name, saved, err := h.savedBy(f); saved.versions > 0 || err != nil {
+		return name, saved, err
 	}
 	name, from := f.Reporter, h.Limiter.Sender(r)
-	if f.Cookieless != "" && cookieOf(r) == "" && h.Limiter.Guess(from, f.Cookieless) {
+	if f.Other {
+		name = f.otherReporter()
+	} else if f.Cookieless != "" && cookieOf(r) == "" && h.Limiter.Guess(from, f.Cookieless) {
 		name = f.Cookieless
 	}
 	if h.Limiter.Admit(from, name) > 0 {
@@ -79,6 +79,24 @@ func (h *handler) reporterOf(r *http.Request, f *page.Fields) (string, history, 
 	}
 	return name, history{}, nil
 }
+
+// savedBy returns the name that a form has been saved under, if any, and its versions.
+func (h *handler) savedBy(f *filled) (string, history, error) {
+	for _, name := range f.reporters() {
+		if saved, err := h.historyOf(name, f.ID); saved.versions > 0 || err != nil {
+			return name, saved, err
+		}
+	}
+	return "", history{}, nil
+}
+
+// reporters lists the names that a form may have been saved under.
+func (f *filled) reporters() []string {
+	return []string{f.Reporter, f.Cookieless, f.otherReporter(), crowd}
+}
+
+// otherReporter is the name for a form that is for someone else.
+func (f *filled) otherReporter() string { return nameFrom("reporter", f.ID) }
 
 // turns keeps the two requests of a double tap from choosing different reporters.
 type turns [256]sync.Mutex

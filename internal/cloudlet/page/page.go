@@ -5,9 +5,12 @@ package page
 
 import (
 	"bytes"
+	"crypto/sha256"
 	_ "embed"
+	"encoding/base64"
 	"html/template"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"crest/internal/model/rules"
@@ -18,7 +21,7 @@ var source string
 
 var templates = template.Must(template.New("").Parse(source))
 
-// Page is a Form, a Receipt or an AddPhoto.
+// Page is one of this package's pages.
 type Page interface{ name() string }
 
 // Fields is what a form posts. Each is named as here, in lower case.
@@ -32,6 +35,10 @@ type Fields struct {
 	Drop            bool
 	// Other means that the report is for someone else.
 	Other bool
+	// Changed means that the form was sent before with other words, and may be another person's by now.
+	Changed bool
+	// Turn counts the people who had finished with this browser when the page was written.
+	Turn uint32
 
 	Text, Where, Contact string
 	// Landmark is the Value of a Landmark, and Kind the name of a kind.
@@ -81,6 +88,9 @@ type Receipt struct {
 // Doubtful reports whether the sender should read on.
 func (r Receipt) Doubtful() bool { return r.AskWhere || r.AskKind || len(r.Notes) > 0 }
 
+// Elsewhere reports whether the report that this one replaces is not at this cloudlet.
+func (r Receipt) Elsewhere() bool { return slices.Contains(r.Notes, EarlierIsElsewhere) }
+
 // Near is the name of the report's landmark.
 func (r Receipt) Near() string {
 	place, _ := ParseLandmark(r.Landmark)
@@ -100,10 +110,29 @@ type AddPhoto struct {
 // Missing is the page for an address that leads nowhere.
 type Missing struct{}
 
+// Closed is the page for a form whose sender has finished with it.
+type Closed struct{}
+
+func (Closed) name() string   { return "closed" }
 func (Form) name() string     { return "form" }
 func (Receipt) name() string  { return "receipt" }
 func (AddPhoto) name() string { return "photo" }
 func (Missing) name() string  { return "missing" }
+
+// TurnCookie holds a browser's Turn.
+const TurnCookie = "crest-turn"
+
+// leaveIfFinished runs whenever a page with someone's words is shown. The Back button asks no server.
+const leaveIfFinished = `if(+(/` + TurnCookie + `=(\d+)/.exec(document.cookie)||[])[1]>+document.body.dataset.turn)` +
+	`{document.body.hidden=true;location.replace('/?lang='+document.documentElement.lang)}`
+
+var policy = func() string {
+	sum := sha256.Sum256([]byte(leaveIfFinished))
+	return "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'; " +
+		"script-src 'unsafe-hashes' 'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
+}()
+
+func (view) LeaveIfFinished() template.JS { return leaveIfFinished }
 
 type view struct {
 	Language
@@ -126,7 +155,7 @@ func Write(w http.ResponseWriter, r *http.Request, status int, p Page) {
 	h := w.Header()
 	h.Set("Content-Type", "text/html; charset=utf-8")
 	h.Set("Content-Length", strconv.Itoa(html.Len()))
-	h.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'")
+	h.Set("Content-Security-Policy", policy)
 	// With no-store, the Back button would fetch a form with a new id.
 	h.Set("Cache-Control", "private, no-cache")
 	w.WriteHeader(status)

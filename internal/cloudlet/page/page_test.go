@@ -62,12 +62,12 @@ func TestLanguage(t *testing.T) {
 func TestEveryPageStandsAloneInEitherLanguage(t *testing.T) {
 	for _, p := range []Page{
 		Form{Problem: Changed, Earlier: "x", Fields: Fields{Version: 1, Photos: 1}}, Form{}, Receipt{Seq: 1, PhotoPath: "/1-a", Notes: []Message{PhotoNoRoom}},
-		Receipt{Fields: Fields{ID: "a"}, AskKind: true, AskWhere: true}, Receipt{Withdrawn: true}, AddPhoto{}, AddPhoto{Closed: true}, Missing{},
+		Receipt{Fields: Fields{ID: "a"}, AskKind: true, AskWhere: true}, Receipt{Withdrawn: true}, AddPhoto{}, AddPhoto{Closed: true}, Missing{}, Closed{},
 	} {
 		for lang, foreign := range map[string]string{"en": `\b(de|la|una)\b`, "es": `\b(the|Report|Send|photos?)\b`} {
 			w := httptest.NewRecorder()
 			Write(w, httptest.NewRequest(http.MethodGet, "/?lang="+lang, nil), 200, p)
-			_, body, _ := strings.Cut(w.Body.String(), "<body>")
+			_, body, _ := strings.Cut(w.Body.String(), "</head>")
 			words := regexp.MustCompile(`<[^>]*>`).ReplaceAllString(body, " ")
 			if found := regexp.MustCompile(foreign).FindString(words); found != "" || !strings.HasSuffix(body, "</html>\n") ||
 				regexp.MustCompile(`<script|src=|://`).MatchString(w.Body.String()) {

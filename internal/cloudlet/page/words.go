@@ -84,9 +84,28 @@ var (
 	PhotoNoRoom = Message{
 		"Photos were not saved, because this station's storage is nearly full.",
 		"No se guardaron las fotos, porque la memoria de esta estación está casi llena."}
+	PhotosStayBehind = Message{
+		"The photos that you sent before stay with the earlier report. Please add them again if they belong here.",
+		"Las fotos que envió antes quedan con el reporte anterior. Añádalas de nuevo si corresponden a este."}
+	PhotoAfterAllClear = Message{
+		"Photos cannot be added: a later report from this device says that something is over. If it is still happening, send a new report.",
+		"No se pueden añadir fotos: un reporte posterior de este dispositivo dice que algo ya terminó. Si sigue ocurriendo, envíe un reporte nuevo."}
 	PhotoTooLate = Message{
 		"Photos cannot be added: this report is too old to be counted, or was taken back. If it is still happening, send a new report.",
 		"No se pueden añadir fotos: este reporte es demasiado antiguo para contarse, o se retiró. Si sigue ocurriendo, envíe un reporte nuevo."}
+)
+
+// Why a saved report may not do what its sender expects.
+var (
+	Held = Message{
+		"This does not count yet. The station is waiting for its backup copy, and passes it on after that. Please tell the staff.",
+		"Esto aún no cuenta. La estación espera su copia de respaldo y lo enviará después. Avise al personal, por favor."}
+	EarlierIsElsewhere = Message{
+		"Your earlier report is not at this station, and may still count. To correct it or take it back, join the Wi-Fi where you sent it.",
+		"Su reporte anterior no está en esta estación, y quizá siga contando. Para corregirlo o retirarlo, conéctese a la red Wi-Fi donde lo envió."}
+	MayGoUnseen = Message{
+		"The report may be in no event, so responders may never see it or its photos. Its first receipt says why, and lets you correct it.",
+		"Quizá el reporte no esté en ningún suceso, y nadie lo vea, ni sus fotos. Su primer recibo dice por qué, y permite corregirlo."}
 )
 
 // How a saved report was read.

@@ -1,0 +1,56 @@
+package intake
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+
+	"crest/internal/cloudlet/page"
+	"crest/internal/cloudlet/store"
+)
+
+// People who share a browser take turns, which a cookie counts. Each page carries the turn that it
+// was written in. A browser without cookies names the form that it has finished with.
+const finishedForms = 1 << 14
+
+func turnOf(r *http.Request) uint32 {
+	cookie, err := r.Cookie(page.TurnCookie)
+	if err != nil {
+		return 0
+	}
+	turn, _ := strconv.ParseUint(cookie.Value, 10, 31) // Anything else is 0, or the last.
+	return uint32(turn)
+}
+
+// nextTurn ends the turn that a link names, and returns the one that is on. Following the link again ends no other.
+func (h *handler) nextTurn(w http.ResponseWriter, r *http.Request) uint32 {
+	query, turn := r.URL.Query(), turnOf(r)
+	if form := madeUp(query.Get("done")); form != "" {
+		h.finished.Add(form, struct{}{})
+	}
+	ended, err := strconv.ParseUint(query.Get("turn"), 10, 30)
+	if err != nil || uint32(ended) < turn {
+		return turn
+	}
+	turn = uint32(ended) + 1
+	http.SetCookie(w, &http.Cookie{Name: page.TurnCookie, Value: strconv.Itoa(int(turn)), Path: "/", MaxAge: cookieSeconds, SameSite: http.SameSiteLaxMode})
+	return turn
+}
+
+func (h *handler) isFinished(r *http.Request, f *filled) bool {
+	return f.Turn < turnOf(r) || h.finished.Contains(f.ID)
+}
+
+// reachesBack reports whether a posted form would show, repeat or replace a report that it has saved.
+func (h *handler) reachesBack(r *http.Request, f *filled) bool {
+	if f.Version > 0 {
+		return true
+	}
+	for _, reporter := range f.reporters() {
+		first, err := h.Store.Find(reporter, f.ID)
+		if !errors.Is(err, store.ErrNotFound) {
+			return err != nil || r.URL.Path == editPath || isPartOf(wordsOf(first.Report), f.words())
+		}
+	}
+	return false
+}
