@@ -55,7 +55,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 
 	token := status.Token(cfg.Token)
 	health, maintain := &health{id: cfg.ID, log: log, limiter: newcomer.New(cfg.Gateways, token.Opens)}, log.Mend
-	health.local = lan.New(cfg.Local, cfg.Gateways)
+	health.local = lan.New(cfg.Local, cfg.Gateways, cfg.Dir)
 	held := heldFiles{cfg.Dir}
 	health.inherited.Store(held.inherited(first))
 	newResponder := func() *rounds.Responder {

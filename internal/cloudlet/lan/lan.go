@@ -36,6 +36,7 @@ type Guard struct {
 
 	mu       sync.Mutex
 	hubs     []netip.Addr
+	known    *memory
 	verdicts *simplelru.LRU[netip.Addr, verdict]
 	refused  Refused
 }
@@ -54,9 +55,9 @@ type verdict struct {
 }
 
 // New returns a guard that admits loopback, the gateways, and the listed networks.
-// If none is listed, it goes by the machine's routes.
-func New(listed, gateways []netip.Prefix) *Guard {
-	g := &Guard{listed: listed, gateways: gateways, warn: rate.Sometimes{Interval: time.Minute}}
+// If none is listed, it goes by the machine's routes, and keeps a note of the uplink in dir.
+func New(listed, gateways []netip.Prefix, dir string) *Guard {
+	g := &Guard{listed: listed, gateways: gateways, known: recall(dir), warn: rate.Sometimes{Interval: time.Minute}}
 	g.verdicts, _ = simplelru.NewLRU[netip.Addr, verdict](maxVerdicts, nil) // It fails only for a size below 1.
 	return g
 }
@@ -72,6 +73,7 @@ func (g *Guard) FindHubs(ctx context.Context, hubs []string) {
 			g.hubs = append(g.hubs, a.Unmap())
 		}
 		g.verdicts.Purge()
+		g.known.complete(g.hubs, thisMachine())
 		return err == nil
 	}
 	for hubs = slices.Clone(hubs); len(g.listed) == 0; {
@@ -122,7 +124,7 @@ func (g *Guard) admits(sender netip.Addr) bool {
 	defer g.mu.Unlock()
 	v, ok := g.verdicts.Get(sender)
 	if !ok || time.Since(v.at) > rejudgeAfter {
-		v = verdict{isLocal(sender, g.hubs, thisMachine()), time.Now()}
+		v = verdict{isLocal(sender, g.hubs, g.known.complete(g.hubs, thisMachine())), time.Now()}
 		g.verdicts.Add(sender, v)
 	}
 	return v.local

@@ -53,7 +53,7 @@ func TestWhoIsLocal(t *testing.T) {
 }
 
 func TestListedNetworksReplaceTheGuess(t *testing.T) {
-	guard := New([]netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}, []netip.Prefix{netip.MustParsePrefix("198.51.100.5/32")})
+	guard := New([]netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}, []netip.Prefix{netip.MustParsePrefix("198.51.100.5/32")}, t.TempDir())
 	handler := guard.Only(http.NotFoundHandler(), func(r *http.Request) bool { return r.URL.RawQuery == "operator" })
 	for _, c := range []struct {
 		from, target string

@@ -45,7 +45,7 @@ func TestTheKernelsRoutesTellTheUplinkFromTheWiFi(t *testing.T) {
 	}
 	want := func(sender string, local bool) {
 		t.Helper()
-		guard := New(nil, nil)
+		guard := New(nil, nil, t.TempDir())
 		if guard.FindHubs(t.Context(), []string{"203.0.113.1:8443"}); guard.admits(netip.MustParseAddr(sender)) != local {
 			t.Errorf("%s should be local: %t", sender, local)
 		}
