@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/language"
 	"golang.org/x/text/search"
 
+	"crest/internal/hub/redact"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
@@ -48,7 +49,7 @@ func (s *server) getSearch(r *http.Request) (any, error) {
 		return nil, fail(http.StatusBadRequest, "give a name or a place of at most %d bytes, as in /v1/search?q=Pelican+Bridge", maxSearchBytes)
 	}
 	known, rules := s.Ledger.Catalog()
-	wanted, describer, overlay, latest := newSought(text, known, rules), known.Describer(rules), known.Overlay(), s.Ledger.Latest()
+	wanted, describer, overlay, latest := newSought(text, known, rules, redacted(r)), known.Describer(rules), known.Overlay(), s.Ledger.Latest()
 	events := []found{}
 	for i, e := range slices.Concat(known.Events, known.Faded) {
 		if overlay.Shown(e.ID) != e.ID {
@@ -99,7 +100,7 @@ type sought struct {
 	at *geo.Point
 }
 
-func newSought(text string, known *catalog.Catalog, r *rules.Rules) *sought {
+func newSought(text string, known *catalog.Catalog, r *rules.Rules, forViewer bool) *sought {
 	s := &sought{}
 	text = strings.Join(slices.DeleteFunc(strings.Fields(text), func(word string) bool {
 		id, err := catalog.ParseID(strings.ToUpper(strings.TrimFunc(word, unicode.IsPunct)))
@@ -112,9 +113,11 @@ func newSought(text string, known *catalog.Catalog, r *rules.Rules) *sought {
 	// A report's position needs more decimals than a viewer is shown.
 	var lat, lon float64
 	_, err := fmt.Sscan(strings.NewReplacer("about", "", ",", " ").Replace(text), &lat, &lon)
+	// Looking up a listed house would confirm its number.
+	withheld := forViewer && s.read.Source != feature.Pin && redact.Text(text) != text
 	if err == nil && math.Abs(lat) <= 90 && math.Abs(lon) <= 180 {
 		s.at = new(geo.FromDegrees(lat, lon))
-	} else if s.read.Source != feature.Nowhere {
+	} else if s.read.Source != feature.Nowhere && !withheld {
 		s.at = &s.read.Place
 	}
 	matcher := search.New(language.Und, search.Loose)

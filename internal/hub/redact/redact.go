@@ -54,6 +54,7 @@ var patterns = []struct {
 	{regexp.MustCompile(`(?i)(?:\b(?:https?:|geo:|www\.)|///|\b[\w.-]+\.\pL{2,}/)\S+`), hiddenLink},
 	{regexp.MustCompile(`(?i)[\pL\pN._%+'-]+(?:@| ?[(\[]at[)\]] ?)[\pL\pN-]+(?:\.[\pL\pN-]+)*`), hiddenEmail},
 	{regexp.MustCompile(`(?i)\S+ (?:at|arroba) \S+ (?:dot|punto) \pL+`), hiddenEmail},
+	{regexp.MustCompile(`\S+ (?i:at|arroba|@) ?[\pL\pN.-]+\.(?:[a-z]{2,}|COM|ORG|NET)\b`), hiddenEmail},
 	{regexp.MustCompile(`@[\pL\pN_]+(?:\.[\pL\pN_]+)*`), hiddenHandle},
 	{regexp.MustCompile(`(?i)\b(ig|insta|instagram|fb|facebook|twitter|tiktok|telegram|snapchat|whatsapp|signal)(: ?| )(?:\pL[\pL\pN]*[._][\pL\pN._]*[\pL\pN])`), "$1$2" + hiddenHandle},
 	{regexp.MustCompile(`(?i)\b[2-9CFGHJMPQRVWX]{4,8}\+[2-9CFGHJMPQRVWX]{2,}\b`), hiddenPosition},
@@ -75,8 +76,17 @@ var (
 
 	// counted things follow a count: "3 trapped".
 	counted = strings.Fields(`people persons families kids children adults babies elderly patients residents homes houses cars dead injured hurt
-		men women victims wounded deaths tents percent million trapped stuck of feet foot ft inches yards miles km meters metres minutes hours days weeks am pm years
+		men women victims wounded deaths tents percent million trapped stuck feet foot ft inches yards miles km meters metres minutes hours days weeks am pm years
 		personas familias niños casas metros heridos muertos atrapados horas días años personnes familles enfants moun`)
+	// partOf follows "of" in a count: "3 of us".
+	partOf = strings.Fields(`us them those these our my his her their`)
+	// ways end the name of a street, which may be any word: "17 Days Lane".
+	ways = strings.Fields(`street st road rd lane ln avenue ave av drive dr court ct way place pl boulevard blvd circle cir terrace ter
+		trail trl parkway pkwy loop alley square sq row cove crossing close crescent highway hwy`)
+	// streetAhead matches the last words of a street's name.
+	streetAhead = regexp.MustCompile(`(?i)^ ?(\pL[\pL.'’-]*) (?:(\pL[\pL.'’-]*) )?(?:` + strings.Join(ways, "|") + `)\b`)
+	// joiners stand between a count or a road and a street: "Highway 90 at Oak Street".
+	joiners = strings.Fields(`at on in and near by off to`)
 	// numbered things are not houses: "Route 9 Bridge", "E-142".
 	numbered = strings.Fields(`route highway hwy interstate i- us- e- sr fm pier ward exit gate zone sector district ruta carretera`)
 )
@@ -106,12 +116,21 @@ func isHarmless(before, n, after string) bool {
 	}
 	before = strings.ToLower(strings.TrimSuffix(before, " "))
 	lead := before[len(strings.TrimRightFunc(strings.TrimSuffix(before, "-"), unicode.IsLetter)):]
-	after, spaced := strings.CutPrefix(after, " ")
-	next := strings.ToLower(after[:len(after)-len(strings.TrimLeftFunc(after, unicode.IsLetter))])
 	_, notWhole := strconv.Atoi(n)
-	return plainNumber.MatchString(n) ||
-		spaced && len(n) <= longestCount && slices.Contains(counted, next) && lead != "at" ||
-		notWhole == nil && (slices.Contains(numbered, strings.TrimSuffix(lead, "-")) || slices.Contains(numbered, lead) || strings.HasSuffix(before, "county road"))
+	isCount := len(n) <= longestCount && lead != "at" && startsWithCounted(after)
+	isNumbered := notWhole == nil && (slices.Contains(numbered, strings.TrimSuffix(lead, "-")) || slices.Contains(numbered, lead) || strings.HasSuffix(before, "county road"))
+	return plainNumber.MatchString(n) || (isCount || isNumbered) && !startsWithStreet(after)
+}
+
+// startsWithCounted takes only lower case, since a word with a capital may be a street's name.
+func startsWithCounted(after string) bool {
+	words := append(strings.FieldsFunc(after, func(r rune) bool { return !unicode.IsLetter(r) }), "", "")
+	return strings.HasPrefix(after, " "+words[0]) && (slices.Contains(counted, words[0]) || words[0] == "of" && slices.Contains(partOf, words[1]))
+}
+
+func startsWithStreet(after string) bool {
+	name := streetAhead.FindStringSubmatch(strings.ToLower(after))
+	return name != nil && !slices.Contains(joiners, name[1]) && !slices.Contains(joiners, name[2])
 }
 
 // All returns a redacted copy of texts.
