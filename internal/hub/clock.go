@@ -159,6 +159,15 @@ func (c *clock) proposedStep() (step time.Duration, known bool) {
 	return max(c.agreed(c.plausible(walls)).Sub(now.Time), 0), len(walls) > c.hubs/2
 }
 
+// latest returns the latest that the time may be, while the clock may not be set yet. Revisions are numbered from it.
+func (c *clock) latest() time.Time {
+	if !c.doubting() {
+		return c.now()
+	}
+	step, _ := c.proposedStep()
+	return c.now().Add(step)
+}
+
 func (c *clock) trustWalls() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

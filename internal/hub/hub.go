@@ -33,7 +33,7 @@ import (
 	"crest/internal/model/rules"
 )
 
-var errResized = errors.New("this hub has run with another number of hubs; put its settings back, or use `crest backup` and `crest restore` to change the number")
+var errResized = errors.New("this hub has run with another number of hubs; put its settings back, or give every hub the new list and `crest restore` a backup on each")
 
 // hub is what lasts as long as the process.
 type hub struct {
@@ -143,7 +143,21 @@ func (h *hub) runAlone(ctx context.Context) error {
 	if err := h.takeStock(ctx); err != nil {
 		return err
 	}
+	if err := h.doubtIfCopied(); err != nil {
+		return err
+	}
 	return h.serve(ctx, nil, h.lead)
+}
+
+// doubtIfCopied keeps a lone hub that may be back from an image from serving before the cloudlets have been heard.
+func (h *hub) doubtIfCopied() error {
+	if !h.witness.Copied() {
+		return nil
+	}
+	if err := h.ledger.Doubt(h.clock.latest()); err != nil {
+		return err
+	}
+	return h.witness.Adopt(witness.Record{})
 }
 
 func (h *hub) runWithOthers(ctx context.Context) (err error) {

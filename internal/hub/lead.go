@@ -81,9 +81,7 @@ func (h *hub) reincarnateIfBehind(ctx context.Context) error {
 	}
 	slog.Warn("the ledger is empty or older than it was, so a new incarnation begins; make any lost rulings, rules and tokens again",
 		"after_epoch", reached.Epoch, "after_event", reached.LastID)
-	// Revisions are numbered from this time, which must not be too early, and the clock may not be set yet.
-	step, _ := h.clock.proposedStep()
-	return h.ledger.Resume(reached, h.newestTrace(ctx), h.clock.now().Add(step))
+	return h.ledger.Resume(reached, h.newestTrace(ctx), h.clock.latest())
 }
 
 func (h *hub) linkOptions() link.HubOptions {

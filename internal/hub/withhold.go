@@ -14,7 +14,7 @@ import (
 const RankingPatience = 30 * time.Second
 
 var (
-	errUnconfirmed = errors.New("this hub is new or restored, and serves nothing until the cloudlets have said what they remember of the cluster; " +
+	errUnconfirmed = errors.New("this hub is new, restored or copied, and serves nothing until the cloudlets have said what they remember of the cluster; " +
 		"start them and any other hubs, and try again in a minute. To go on without any, stop every hub and run `crest restore`")
 	errBehind  = errors.New("this hub is restored, or has lost part of its disk, and answers only once a leader has caught it up; ask another hub")
 	errOverdue = errors.New("the next ranking is overdue; read the leading hub's log")

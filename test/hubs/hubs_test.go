@@ -53,6 +53,7 @@ func TestHubs(t *testing.T) {
 		{"three hubs that boot a day ahead keep the cloudlets' time", 3, bootAhead},
 		{"a folder from before a restore is set aside", 3, rollbackAcrossRestore},
 		{"a hub put back from an image waits for all the others", 3, imageOfOneHub},
+		{"a lone hub put back from an image gives no revision twice", 1, imageWithNoNewEvent},
 		{"a restore notices a cloudlet that was rolled back", 1, restoreAndRolledBackCloudlet},
 		{"a cloudlet enrolled after the backup is listed though the witness is lost", 1, enrolledAfterBackup},
 		{"verify skips the steps of a retired cloudlet's lost reports", 1, lostAndRetired},

@@ -206,3 +206,27 @@ func fadedBeforeRestore(r *rig) {
 	}
 	r.verify()
 }
+
+// imageWithNoNewEvent loses only rankings, of which the cloudlets' memos say nothing.
+// The rig fails the test if one of their numbers is given to another.
+func imageWithNoNewEvent(r *rig) {
+	event := r.report(0, "Pelican Bridge is down")
+	r.kill(0)
+	witness := witnessOf(r.layout.Hubs[0])
+	diskImage, witnessImage := r.copyDisk(0), r.copyOf(witness)
+	r.revive(0)
+	shown := r.await(0, complete)
+	r.await(0, complete)
+	r.kill(0)
+	r.replaceDisk(0, diskImage)
+	r.putBack(witness, witnessImage)
+	r.revive(0)
+	r.until("the epoch is ranked again", func(ctx context.Context) bool {
+		again, err := r.clients[0].Ranking(ctx, shown.Epoch)
+		return err == nil && r.note(again) == nil
+	})
+	if got := r.await(0, complete); got.Revision != 1 || got.Events[0].ID != event.ID {
+		r.Errorf("it goes on with %+v", got)
+	}
+	r.verify()
+}

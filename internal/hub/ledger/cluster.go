@@ -18,11 +18,15 @@ type clusterCommand struct {
 	// Heard is the Reach.Guessed after which the cloudlets were asked what they remember.
 	Heard int64            `json:"heard,omitempty"`
 	Clock *ClockCorrection `json:"clock,omitempty"`
+	// Doubted is when the ledger was found to be a copy, and Cleared the Doubted after which the cloudlets were asked.
+	Doubted int64 `json:"doubted,omitempty"`
+	Cleared int64 `json:"cleared,omitempty"`
 }
 
 type clusterMemory struct {
 	id                   string
 	born, guessed, heard int64
+	doubted, cleared     int64
 	lost                 bool
 	clock                *ClockCorrection
 }
@@ -40,7 +44,7 @@ type Integrity int
 const (
 	// Whole means that nothing is known to be missing.
 	Whole Integrity = iota
-	// Unconfirmed means that the ledger is new or restored, with no witness to
+	// Unconfirmed means that the ledger is new, restored or copied, with no witness to
 	// vouch for it, and the cloudlets have yet to say what they remember.
 	Unconfirmed
 	// Lost means that they remember a history that it lacks. Only a restore ends this.
@@ -54,7 +58,7 @@ func (l *Ledger) Integrity() Integrity {
 	switch c := l.mem.cluster; {
 	case c.lost:
 		return Lost
-	case c.guessed > c.heard, c.born == 0 && countersOf(l.mem.state).Epoch == 0:
+	case c.guessed > c.heard, c.doubted > c.cleared, c.born == 0 && countersOf(l.mem.state).Epoch == 0:
 		return Unconfirmed
 	}
 	return Whole
@@ -78,7 +82,14 @@ func (l *Ledger) Claim(id string) error { return l.changeCluster(clusterCommand{
 
 // Confirm makes an Unconfirmed ledger Whole, and begins its history at now if it has none.
 func (l *Ledger) Confirm(now time.Time) error {
-	return l.changeCluster(clusterCommand{Born: max(now.UnixMilli(), 1), Heard: l.view().cluster.guessed})
+	was := l.view().cluster
+	return l.changeCluster(clusterCommand{Born: max(now.UnixMilli(), 1), Heard: was.guessed, Cleared: was.doubted})
+}
+
+// Doubt makes a ledger Unconfirmed that was copied along with its witness. The original may have gone
+// on, so no revision gets a number that it may have given by now.
+func (l *Ledger) Doubt(now time.Time) error {
+	return l.changeCluster(clusterCommand{Doubted: max(now.UnixMilli(), l.view().cluster.doubted+1)})
 }
 
 // CorrectClock records a correction, which every hub then makes.
@@ -110,5 +121,6 @@ func (m *clusterMemory) absorb(c *clusterCommand) { *m = m.with(c) }
 
 func (m clusterMemory) with(c *clusterCommand) clusterMemory {
 	m.id, m.born, m.heard, m.clock = cmp.Or(m.id, c.ID), cmp.Or(m.born, c.Born), max(m.heard, c.Heard), cmp.Or(c.Clock, m.clock)
+	m.doubted, m.cleared = max(m.doubted, c.Doubted), max(m.cleared, c.Cleared)
 	return m
 }

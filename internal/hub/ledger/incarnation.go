@@ -43,14 +43,22 @@ func (l *Ledger) DeclareLost(reached Reach, at time.Time) error {
 // LeastRevision returns the lowest number that a new revision of an epoch may have.
 func (l *Ledger) LeastRevision(epoch int64) int { return l.view().leastRevision(epoch) }
 
-// leastRevision passes over every number that an earlier incarnation may have given,
-// which is fewer than one for each millisecond since the epoch began.
+// leastRevision passes over every number that an earlier incarnation, or the original of a copy,
+// may have given, which is fewer than one for each millisecond since the epoch began.
 func (m memory) leastRevision(epoch int64) int {
-	if m.lostFacts == 0 || epoch > m.past.Epoch {
+	settings, doubtedAt := m.headRules().Settings, time.UnixMilli(m.cluster.doubted)
+	var givenBy time.Time
+	if m.lostFacts > 0 && epoch <= m.past.Epoch {
+		givenBy = m.rebornAt
+	}
+	if m.cluster.doubted > 0 && epoch < settings.EpochOf(doubtedAt) && doubtedAt.After(givenBy) {
+		givenBy = doubtedAt
+	}
+	if givenBy.IsZero() {
 		return 1
 	}
 	const least = 1000
-	return max(int(m.rebornAt.Sub(m.headRules().Settings.End(epoch-1)).Milliseconds()), least)
+	return max(int(givenBy.Sub(settings.End(epoch-1)).Milliseconds()), least)
 }
 
 func (m *memory) decideReincarnation(c *reincarnation) effect {

@@ -125,13 +125,18 @@ func (w *Witness) Copied() bool {
 	return w.vouched != "" && w.birth != "" && w.vouched != w.birth
 }
 
+// Adopt raises the witness by r, and takes the file for the original from then on.
+func (w *Witness) Adopt(r Record) error {
+	return w.change(func(was Record) Record {
+		w.vouched = w.birth
+		return was.Join(r)
+	})
+}
+
 // Seed makes the witness cover the Join of every other hub's, and with that every promise that this hub made.
 func (w *Witness) Seed(others Record) error {
 	others.Seeded = true
-	return w.change(func(was Record) Record {
-		w.vouched = w.birth
-		return was.Join(others)
-	})
+	return w.Adopt(others)
 }
 
 // Restore gives up the entries that the hub has acknowledged. It keeps the ledger's reach, and the

@@ -1,0 +1,8 @@
+# A new key cut a cloudlet off from its mirror
+
+- **Found by** the model testers `core` and `operator`.
+- **It showed** so: `crest enrol --replace` wrote a file without the mirror, or one that the mirror refused, and said nothing.
+- **Cause:** The mirror pins the cloudlet's key, and only the cluster's folder knows of mirrors.
+- **Fix:** With the folder, the command names the mirror's new file. With only the old file, it refuses. With neither, it says what the new file lacks.
+- **Tests:** `TestDeployments`, "a lost cloudlet is a fault, and its mirror is not forgotten".
+- **Cost:** The operator must still install the mirror's file. Without the folder or the old file, nothing but the message keeps a mirror from being left out.

@@ -1,0 +1,13 @@
+# A leader that had lost the cloudlets kept the lead
+
+- **Found by** the model tester `hubs`.
+- **It showed** so: Every ranking was empty and no call arrived, while the cloudlets reached both followers.
+- **Cause:** Raft knows only of the links between hubs.
+- **Fix:** Every hub's port notes whom it hears. The leader hands over to a follower that hears more cloudlets, once it has heard one search for 8 s. A leader
+  with no link at all gives the next hub a turn after 30 s, doubling to 4 minutes, which covers TCP and lost replies. It stops speaking before Raft's transfer,
+  which ignores the lease, and ends its term even if the transfer fails. The gate refuses a transfer to a hub that may not vote, since that skips the pre-vote.
+- **Tests:** `TestHubs`, "a leader that no cloudlet reaches hands over" and "... that one cloudlet does not reach ...";
+  `hub.TestTheLeadGoesOnlyToAHubThatHearsMore`; `consensus.TestALeaderHandsOverEvenIfItsChoiceIsGone`.
+- **Cost:** An election every 4 minutes at each hub while no cloudlet is up. A leader that has lost only some cloudlets on TCP keeps the lead, since no follower
+  hears them.
+- **Tried or rejected:** Counting working links alone: one cloudlet that can send but not receive would move the lead round for ever.
