@@ -37,14 +37,15 @@ var errResized = errors.New("this hub has run with another number of hubs; put i
 
 // hub is what lasts as long as the process.
 type hub struct {
-	cfg     *config.Hub
-	witness *witness.Witness
-	ledger  *ledger.Ledger
-	gallery *gallery.Gallery
-	calls   *calls.Register
-	clock   *clock
-	watch   *clockWatch
-	asker   *asker
+	cfg      *config.Hub
+	witness  *witness.Witness
+	ledger   *ledger.Ledger
+	gallery  *gallery.Gallery
+	calls    *calls.Register
+	clock    *clock
+	watch    *clockWatch
+	asker    *asker
+	failures failures
 	// cluster is the cluster's ID, and hubKeys are every hub's public key.
 	cluster string
 	hubKeys []string
@@ -196,7 +197,7 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 		Now: h.clock.now, Withheld: h.withheld, Unready: h.unready(time.Now()), HubState: hubState, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
 		Cluster: func() api.Identity { return api.Identity{ID: h.cluster, Drill: h.cfg.Drill} }, Clock: h.watch.state, AcceptClock: h.watch.acceptAndSpread,
 		Hub: h.cfg.ID, HubURLs: map[string]string{}, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ask: h.asker.ask,
-		Calls: h.calls, Inquire: newInquirer(h).page,
+		Calls: h.calls, Inquire: newInquirer(h).page, Failure: h.failures.shown,
 	}
 	for _, a := range h.cfg.Addresses {
 		options.HubURLs[a.ID] = a.URL

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/base/contain"
+	"crest/internal/base/sleep"
 	"crest/internal/hub/gallery"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
@@ -17,8 +19,12 @@ import (
 	"crest/internal/rounds"
 )
 
-// longestSleep lets the hub notice a wall clock that has stepped forward.
-const longestSleep = time.Second
+const (
+	// longestSleep lets the hub notice a wall clock that has stepped forward.
+	longestSleep = time.Second
+	// restartPause lets calls flow between two starts of the rounds.
+	restartPause = 10 * time.Second
+)
 
 // ranker does the I/O for a rounds.Coordinator.
 type ranker struct {
@@ -38,17 +44,43 @@ type ranker struct {
 	// followed is the latest ranking as of then.
 	followed *ranking.Ranking
 	// worked is signalled when work in the background is done.
-	worked chan struct{}
+	worked   chan struct{}
+	failures *failures
 }
 
-func newRanker(hubLedger *ledger.Ledger, photos *gallery.Gallery, links *links, clock *clock) *ranker {
-	r := &ranker{
+func newRanker(hubLedger *ledger.Ledger, photos *gallery.Gallery, links *links, clock *clock, failures *failures) *ranker {
+	return &ranker{
 		ledger: hubLedger, gallery: photos, links: links, clock: clock, conns: map[string]*link.Conn{},
-		fleet: hubLedger.Fleet(), enrolled: map[string]config.Enrolled{}, arrived: map[string]*rounds.Arrivals{}, worked: make(chan struct{}, 1),
+		enrolled: map[string]config.Enrolled{}, worked: make(chan struct{}, 1), failures: failures,
 	}
-	r.coordinator = rounds.NewCoordinator(rounds.Config{Fleet: roundsFleet(r.fleet), Ledger: hubLedger, Link: r.linkState, Background: r.background}, clock.now())
-	r.followFleet()
-	return r
+}
+
+// run ranks until ctx ends. The rounds contain a step's panic. After one outside a step, they
+// start again from the ledger, on new links, so that the hub goes on taking calls.
+func (r *ranker) run(ctx context.Context, asker *asker) error {
+	for {
+		err := contain.Run(func() error { return r.runRounds(ctx, asker) })
+		if _, panicked := errors.AsType[*contain.Panic](err); !panicked {
+			return err
+		}
+		r.failed(r.runningEpoch(), "the rounds failed, and start again", err)
+		if !sleep.For(ctx, restartPause) {
+			return nil
+		}
+		for _, conn := range r.conns {
+			go conn.Close()
+		}
+		clear(r.conns)
+	}
+}
+
+func (r *ranker) runningEpoch() int64 { return r.ledger.FirstRules().Settings.EpochOf(r.clock.now()) }
+
+// failed logs a failure, and has the status show it until the next try would have failed too.
+func (r *ranker) failed(epoch int64, effect string, cause error) {
+	slog.Error("a step failed; this is a bug in crest", "epoch", epoch, "effect", effect, "error", cause)
+	now := r.clock.now()
+	r.failures.note(ranking.Failure{Epoch: epoch, At: now.UTC(), Effect: effect}, now.Add(2*rounds.FailurePause(r.ledger.FirstRules().Settings)))
 }
 
 func (r *ranker) linkState(id string) rounds.LinkState {
@@ -62,7 +94,9 @@ func (r *ranker) linkState(id string) rounds.LinkState {
 
 func (r *ranker) background(work func()) {
 	go func() {
-		work()
+		if err := contain.Run(func() error { work(); return nil }); err != nil {
+			r.failed(r.runningEpoch(), "the new rules cannot be prepared, so cloudlets read by their old ones", err)
+		}
 		select {
 		case r.worked <- struct{}{}:
 		default:
@@ -70,11 +104,15 @@ func (r *ranker) background(work func()) {
 	}()
 }
 
-func (r *ranker) run(ctx context.Context, asker *asker) error {
+func (r *ranker) runRounds(ctx context.Context, asker *asker) error {
+	changed := r.ledger.Changed()
+	r.fleet, r.arrived = r.ledger.Fleet(), map[string]*rounds.Arrivals{}
+	r.coordinator = rounds.NewCoordinator(rounds.Config{
+		Fleet: roundsFleet(r.fleet), Ledger: r.ledger, Link: r.linkState, Background: r.background, Failed: r.failed,
+	}, r.clock.now())
+	defer r.coordinator.Close()
 	asks, stopAsks := asker.open()
 	defer stopAsks()
-	defer func() { r.coordinator.Close() }()
-	changed := r.ledger.Changed()
 	r.followFleet()
 	for {
 		for range len(r.links.events) {
@@ -87,16 +125,16 @@ func (r *ranker) run(ctx context.Context, asker *asker) error {
 		r.send()
 		r.expectPhotos()
 
-		sleep := longestSleep
+		idle := longestSleep
 		if wake := r.coordinator.Wake(); !wake.IsZero() {
-			sleep = min(sleep, wake.Sub(r.clock.now()))
+			idle = min(idle, wake.Sub(r.clock.now()))
 		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case event := <-r.links.events:
 			r.handle(event)
-		case <-time.After(sleep):
+		case <-time.After(idle):
 		case <-r.worked:
 		case request := <-asks:
 			r.ask(request)
@@ -170,6 +208,10 @@ func (r *ranker) advance() error {
 		err = r.ledger.Commit(ledger.Entry{Step: p.Step, Ranking: p.Ranking, Snapshot: p.Snapshot, State: p.State, Rules: p.Rules, Marks: p.Marks})
 		if errors.Is(err, ledger.ErrStale) && (r.followFleet() || r.ledger.RulesFor(p.Step.Epoch) != p.Rules) {
 			continue // a ruling or an enrolment came in at the last moment
+		}
+		if _, refused := errors.AsType[*ledger.Refusal](err); refused {
+			r.coordinator.Refused(p, err)
+			continue
 		}
 		if err != nil {
 			return fmt.Errorf("cannot publish epoch %d: %w", p.Step.Epoch, err)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"crest/internal/base/contain"
 	"crest/internal/base/entries"
 	"crest/internal/model/ranking"
 	"crest/internal/step"
@@ -23,6 +24,7 @@ const MostAsked = 8
 var (
 	ErrBusy      = errors.New("too many rankings on demand are waiting; ask again in half a minute")
 	ErrNoRanking = errors.New("no ranking can be asked about yet; ask again after the next epoch's end")
+	errFailed    = errors.New("the hub has failed to work this ranking out; its log says why, and another query may succeed")
 )
 
 const (
@@ -97,6 +99,10 @@ func (c *Coordinator) answer(j *job) (*ranking.Ranking, error) {
 	}
 	waits := c.settings.Epoch() <= refills && c.now.Sub(d.began) < refills
 	done, err := c.drive(j, peers, func([]*peer) bool { return len(d.starved) == 0 || !waits })
+	if done && j.attempt.err != nil {
+		c.config.Failed(j.epoch, unanswered, j.attempt.err)
+		return nil, errFailed
+	}
 	if err != nil || !done || !j.keepsCuts() {
 		if j.attempt == nil {
 			j.notBefore = c.now.Add(retryAfter / 4)
@@ -212,7 +218,7 @@ func (s demandSource) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 // Aside learns off the goroutine of the rounds. If the attempt stops meanwhile, nobody reads what the work leaves.
 func (s demandSource) Aside(work func() error) error {
 	var outcome atomic.Pointer[error]
-	s.c.config.Background(func() { outcome.Store(new(work())) })
+	s.c.config.Background(func() { outcome.Store(new(contain.Run(work))) })
 	if err := s.await(func() bool { return outcome.Load() != nil }); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/base/contain"
 	"crest/internal/rounds/bounds"
 	"crest/internal/step"
 	"crest/internal/step/tally"
@@ -68,19 +69,24 @@ func (c *Coordinator) newAttempt(j *job, in step.Input, peers []*peer) *attempt 
 
 func (a *attempt) run(pause func(struct{}) bool) {
 	a.pause = pause
-	var err error
+	if err := contain.Run(a.compute); !errors.Is(err, errStopped) {
+		a.done, a.err = true, err
+	}
+}
+
+func (a *attempt) compute() (err error) {
 	switch {
 	case a.job.learns:
 		a.result = &step.Result{}
-		a.result.State, err = step.Learn(a.in, a)
+		a.result.State, err = a.c.computation.learn(a.in, a)
 	case a.job.demand != nil:
 		a.result, err = step.Ask(a.in, a.job.demand.query, demandSource{a})
+	case a.job.countsOnly:
+		a.result, err = a.c.computation.count(a.in, a)
 	default:
-		a.result, err = step.Rank(a.in, a)
+		a.result, err = a.c.computation.rank(a.in, a)
 	}
-	if !errors.Is(err, errStopped) {
-		a.done, a.err = true, err
-	}
+	return err
 }
 
 // advance runs the step as far as the answers at hand allow.

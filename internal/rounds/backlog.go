@@ -122,6 +122,8 @@ func (c *Coordinator) advanceQueued(j *job) (*Proposal, error) {
 	switch done, err := c.drive(j, peers, func(peers []*peer) bool { return c.improves(j, peers) }); {
 	case err != nil:
 		return nil, err
+	case done && j.attempt.err != nil:
+		c.fail(j, j.attempt.err)
 	case done && j.revision > 0 && !c.improves(j, j.attempt.peers): // another ranking has counted what it was for
 		j.abandon()
 	case done && j.keepsCuts():

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/base/contain"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/message"
@@ -43,6 +44,8 @@ type Config struct {
 	// Background runs work that may take seconds, and then has Advance called. If it
 	// is nil, the work is done at once.
 	Background func(work func())
+	// Failed, if set, is told of each step that fails, and of what that costs.
+	Failed func(epoch int64, effect string, cause error)
 }
 
 // LinkState is what the rounds need to know of a link.
@@ -56,8 +59,9 @@ type LinkState struct {
 
 // Coordinator is the hub's side of the rounds. It is not safe for concurrent use.
 type Coordinator struct {
-	config   Config
-	settings rules.Settings
+	config      Config
+	settings    rules.Settings
+	computation computation
 	// peers are by rising ID.
 	peers        []*peer
 	byID         map[string]*peer
@@ -84,7 +88,11 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	if config.Background == nil {
 		config.Background = func(work func()) { work() }
 	}
+	if config.Failed == nil {
+		config.Failed = func(int64, string, error) {}
+	}
 	c := &Coordinator{config: config, byID: map[string]*peer{}, now: now, hints: hints{excess: usualExcess}}
+	c.computation = computation{step.Learn, step.Rank, step.Count}
 	c.steps, c.state, c.rules = config.Ledger.Head()
 	c.state, c.settings = cmp.Or(c.state, step.Start()), c.rules.Settings
 	c.dense = c.state.Stride == 1
@@ -111,13 +119,14 @@ func (c *Coordinator) Close() {
 
 // Receive takes a message from a cloudlet of the fleet. After an error the link
 // must be closed; everything that the cloudlet said has been thrown away.
-func (c *Coordinator) Receive(id string, data []byte, now time.Time) (err error) {
+func (c *Coordinator) Receive(id string, data []byte, now time.Time) error {
 	p := c.byID[id]
-	if p.link == nil {
-		err = c.greet(p, data, now)
-	} else {
-		err = p.receive(data, now)
-	}
+	err := contain.Run(func() error {
+		if p.link == nil {
+			return c.greet(p, data, now)
+		}
+		return p.receive(data, now)
+	})
 	if err != nil {
 		p.link = nil
 		clear(p.epochs)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"crest/internal/base/contain"
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
 	"crest/internal/model/rules"
@@ -109,7 +110,15 @@ func (r *Responder) receiveParcel(p *message.Parcel) (*Download, error) {
 
 // Build unpacks and indexes the vocabulary. It may take seconds, and may run beside
 // any method of the Responder. After an error the link must be closed.
-func (d *Download) Build() (*Vocabulary, error) {
+func (d *Download) Build() (v *Vocabulary, err error) {
+	err = contain.Run(func() (err error) {
+		v, err = d.build()
+		return err
+	})
+	return v, err
+}
+
+func (d *Download) build() (*Vocabulary, error) {
 	var held entries.Set
 	if d.from != nil {
 		held = d.from.Entries()

@@ -15,6 +15,9 @@ type job struct {
 	learns bool
 	// prepares is true of a Rank whose Learn this hub has just made, so that it has the samples.
 	prepares bool
+	// unlearnt holds the rules under which the epoch's Learn failed, if it did, and countsOnly is true if its Rank did.
+	unlearnt   *rules.Rules
+	countsOnly bool
 	// recounts is true once an attempt has counted under a second scheme.
 	recounts bool
 	// push is the latest question that began a count.
@@ -49,6 +52,7 @@ func (j *job) abandon() {
 // drive carries a job on with the given cloudlets, and starts again without any
 // that drops out, for as long as the rest will do. That costs no round trip, since
 // every answer is kept. If the rest will not do, the job is left without an attempt.
+// An attempt that is done may have failed. The only error is the ledger's.
 func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (done bool, err error) {
 	r := c.config.Ledger.RulesFor(j.epoch)
 	for {
@@ -59,7 +63,7 @@ func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (d
 		}
 		a := j.attempt
 		if a.advance(); len(a.dropped) == 0 {
-			return a.done, a.err
+			return a.done, nil
 		}
 		if a.pastEnd() {
 			j.effort.Restarts++
@@ -75,7 +79,7 @@ func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (d
 func (c *Coordinator) restart(j *job, r *rules.Rules, peers []*peer) (err error) {
 	in := step.Input{Rules: r, State: c.state, Epoch: j.epoch, Prepares: j.prepares}
 	// Where unmatched reports have no guards, a ranking is sure to need the samples.
-	if plan := c.state.Plan; j == c.regular && !j.learns && !plan.Guards && plan.Unmatched.Reports > 0 {
+	if plan := c.state.Plan; j == c.regular && !j.learns && !j.countsOnly && !plan.Guards && plan.Unmatched.Reports > 0 {
 		in.Prepares = true
 	}
 	if j.demand != nil {

@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ type schedule struct {
 	regular *job
 	// askedAhead is the last epoch whose first questions have been sent out.
 	askedAhead int64
+	// passedOver is the last epoch that could not even be counted.
+	passedOver int64
 }
 
 func (c *Coordinator) startSchedule() {
@@ -39,7 +42,7 @@ func (c *Coordinator) startSchedule() {
 // nextRegular skips to the newest epoch that has ended, if the hub is far behind.
 // A few seconds, such as a deadline or a failover, are made up more cheaply in order.
 func (c *Coordinator) nextRegular() *job {
-	next := max(c.state.Epoch+1, c.state.Learned)
+	next := max(c.state.Epoch+1, c.state.Learned, c.passedOver+1)
 	epoch := next
 	if c.now.Sub(c.settings.End(epoch)) > catchUpWithin {
 		epoch = max(epoch, c.settings.EpochOf(c.now)-1)
@@ -57,10 +60,10 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 		c.regular = c.nextRegular()
 	}
 	j := c.regular
-	if !j.learns && c.state.Learned < j.epoch && c.config.Ledger.RulesFor(j.epoch) != c.rules {
+	if !j.learns && c.state.Learned < j.epoch && c.config.Ledger.RulesFor(j.epoch) != cmp.Or(j.unlearnt, c.rules) {
 		// It cannot make do after all, since only Learn carries out a ruling.
 		j.abandon()
-		j.learns = true
+		j.learns, j.countsOnly = true, false
 	}
 	c.vocabularies.aimAt(c.config.Ledger.RulesFor(c.nextToLearn()))
 	if a := j.attempt; a != nil && j.learns && a.outdated() {
@@ -72,6 +75,11 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 	done, err := c.drive(j, peers, func([]*peer) bool { return true })
 	if err != nil {
 		return nil, err
+	}
+	// An epoch is set aside only once it has ended, or the hub would run through those to come.
+	if done && j.attempt.err != nil && (!j.countsOnly || c.reached(c.cutOf(j))) {
+		c.fail(j, j.attempt.err)
+		return c.advanceRegular()
 	}
 	c.askAhead()
 	c.askLeftOut(j) // the push may be new
@@ -180,7 +188,7 @@ func (c *Coordinator) askLeftOut(j *job) {
 // askSamples sends for the samples along with the pull of a ranking that has none, as after a change
 // of leader. A pull mostly means a heavy guard, and the next Learn needs nearly the same votes anyway.
 func (c *Coordinator) askSamples(a *attempt) {
-	if a.in.Prepares || a.job.learns || a.effort.Pulled == 0 {
+	if a.in.Prepares || a.job.learns || a.job.countsOnly || a.effort.Pulled == 0 {
 		return
 	}
 	for i, p := range a.peers {

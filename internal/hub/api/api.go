@@ -82,6 +82,8 @@ type Options struct {
 	Unready func() error
 	// Links gives the cloudlets' links by their IDs, and none at a hub that does not lead.
 	Links func() map[string]LinkState
+	// Failure, if set, gives the step that has failed of late, or nil.
+	Failure func(now time.Time) *ranking.Failure
 	// Cluster, if set, gives the cluster's identity.
 	Cluster func() Identity
 	// Clock, if set, says whether the machine's wall clock has jumped, and

@@ -686,6 +686,7 @@ components:
                     closed_cuts: {type: object, description: "By the seq of a resolve or mark-false, the last report saved before it.", additionalProperties: *integer}
               missing: *missing
               remembered: {type: object, description: "With an incarnation, the events of lost steps that a witness remembered."}
+              counts_only: {type: boolean, description: "True of a step that learnt nothing, since learning had failed."}
               incarnation: {type: object, properties: {epoch: *integer, last_id: *integer, last_change: *integer, kept_epoch: *integer, kept_change: *integer}}
     Progress:
       type: object
@@ -906,6 +907,10 @@ components:
         clock_jumps: {type: integer, description: The jumps of the machine's wall clock since the hub started.}
         facts: {type: integer, description: "The changes to the ledger so far. Of two hubs, the one with more has come further."}
         damage: {type: string, description: There while the ledger has damage that no other hub has mended.}
+        failure:
+          type: object
+          description: There for two epochs, or at least a minute, after a step has failed at this hub. Its log has the cause.
+          properties: {epoch: *integer, at: {type: string, format: date-time}, effect: {type: string}}
         clock_warning: {type: string, description: There while the wall clock is being ignored.}
         cloudlets:
           type: array

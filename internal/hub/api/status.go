@@ -71,8 +71,10 @@ type status struct {
 	// Facts counts the changes to the ledger, so that hubs without a leader can be compared.
 	Facts uint64 `json:"facts"`
 	// Damage is there while the ledger has damage that no other hub has mended.
-	Damage  string          `json:"damage,omitempty"`
-	Backlog ranking.Backlog `json:"backlog"`
+	Damage string `json:"damage,omitempty"`
+	// Failure is there for a while after a step has failed at this hub.
+	Failure *ranking.Failure `json:"failure,omitempty"`
+	Backlog ranking.Backlog  `json:"backlog"`
 	// LateEvents is how many /v1/late lists.
 	LateEvents int              `json:"late_events"`
 	Cloudlets  []cloudletStatus `json:"cloudlets"`
@@ -80,7 +82,7 @@ type status struct {
 
 func (s *server) getStatus(r *http.Request) (any, error) {
 	latest := s.Ledger.Latest()
-	return status{s.summary(r, latest), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.Ledger.Facts(), s.damage(), s.backlog(), len(s.Ledger.OpenLate()), s.cloudlets(latest)}, nil
+	return status{s.summary(r, latest), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.Ledger.Facts(), s.damage(), s.failure(), s.backlog(), len(s.Ledger.OpenLate()), s.cloudlets(latest)}, nil
 }
 
 func (s *server) damage() string {
@@ -88,6 +90,13 @@ func (s *server) damage() string {
 		return err.Error()
 	}
 	return ""
+}
+
+func (s *server) failure() *ranking.Failure {
+	if s.Failure == nil {
+		return nil
+	}
+	return s.Failure(s.Now())
 }
 
 func (s *server) backlog() ranking.Backlog {

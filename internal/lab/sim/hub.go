@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -66,8 +67,13 @@ func (h *hub) amend(at time.Time, change func(r *rules.Rules, from int64)) {
 
 func (h *hub) start() {
 	h.world.fail(h.ledger.Reopen())
-	h.coordinator, h.links = rounds.NewCoordinator(rounds.Config{Fleet: h.fleet, Ledger: h.ledger, Link: h.linkState}, h.world.now), map[string]*link{}
+	h.coordinator, h.links = rounds.NewCoordinator(rounds.Config{Fleet: h.fleet, Ledger: h.ledger, Link: h.linkState, Failed: h.failed}, h.world.now), map[string]*link{}
 	h.turnBy(h.world.now)
+}
+
+// failed ends the run: the fault that a hub would go on without is a bug all the same.
+func (h *hub) failed(epoch int64, effect string, cause error) {
+	h.world.fail(fmt.Errorf("epoch %d: %s: %w", epoch, effect, cause))
 }
 
 func (h *hub) stop() {

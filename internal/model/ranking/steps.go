@@ -44,6 +44,8 @@ type Step struct {
 	Missing   []Missing      `json:"missing"`
 	// Prepares is true of a Rank step that took Learn's samples before it counted.
 	Prepares bool `json:"prepares,omitempty"`
+	// CountsOnly is true of a Rank step that learnt nothing, since learning had failed.
+	CountsOnly bool `json:"counts_only,omitempty"`
 	// Incarnation is set on the first step after the hubs lost part of their ledger.
 	Incarnation *Incarnation `json:"incarnation,omitempty"`
 	// Remembered, on that step, is a step.Remembered: the events that the lost steps had added.

@@ -109,7 +109,11 @@ func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 		in.State, in.Prepares = f.state, true
 	}
 	in.Around, _ = step.Neighbours(f.ranked, record.Epoch, func(epoch int64) (*step.Snapshot, error) { return f.snapshots[epoch], nil })
-	result, err := step.Rank(in, newSource(in, windows))
+	rank := step.Rank
+	if record.CountsOnly {
+		rank = step.Count
+	}
+	result, err := rank(in, newSource(in, windows))
 	if err != nil {
 		return nil, err
 	}

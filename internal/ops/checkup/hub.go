@@ -21,6 +21,7 @@ type hub struct {
 	Hub, Role, Leader string
 	Fresh             bool
 	Damage            string
+	Failure           *ranking.Failure
 	Now               time.Time
 	EpochMs           int64  `json:"epoch_ms"`
 	ClockSkewMs       int64  `json:"clock_skew_ms"`
@@ -54,6 +55,9 @@ func (h hub) lines() []status.Line {
 	lines := []status.Line{h.roleLine(), h.rankingLine(), h.clockLine()}
 	if h.Damage != "" {
 		lines = append(lines, status.NewLine("ledger", status.Fault, "%s", h.Damage))
+	}
+	if f := h.Failure; f != nil {
+		lines = append(lines, status.NewLine("step", status.Fault, "epoch %d: %s; undo any new ruling or rules, and report the error in this hub's log", f.Epoch, f.Effect))
 	}
 	if d := h.Disk; d != nil {
 		disk := status.NewLine("disk", status.OK, "%s free", status.Bytes(d.Free))

@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"crest/internal/base/contain"
 )
 
 // batch is how many values are worth handing to another core.
@@ -23,11 +25,19 @@ func Map[T, R any](values []T, f func(T) R) []R {
 }
 
 // Each calls f(0) to f(n-1), each of which is worth handing to another core.
+// If one panics, Each does so in its caller's goroutine, once the others have returned.
 func Each(n int, f func(int)) {
 	var taken atomic.Int64
+	var panicked atomic.Pointer[error]
 	work := func() {
-		for i := int(taken.Add(1)); i <= n; i = int(taken.Add(1)) {
-			f(i - 1)
+		err := contain.Run(func() error {
+			for i := int(taken.Add(1)); i <= n; i = int(taken.Add(1)) {
+				f(i - 1)
+			}
+			return nil
+		})
+		if err != nil {
+			panicked.Store(&err)
 		}
 	}
 	var helpers sync.WaitGroup
@@ -36,4 +46,7 @@ func Each(n int, f func(int)) {
 	}
 	work()
 	helpers.Wait()
+	if err := panicked.Load(); err != nil {
+		panic(*err)
+	}
 }
