@@ -72,11 +72,9 @@ func (e *Extractor) Extract(rep *report.Report, site *geo.Point) Features {
 }
 
 // ExtractAt returns the features of a report.
-func (e *Extractor) ExtractAt(rep *report.Report, where Where) Features {
-	r := e.newReading()
-	defer e.readings.Put(r)
-	r.fleet = where.Fleet
-	return r.read(rep, where.Site)
+func (e *Extractor) ExtractAt(rep *report.Report, where Where) (f Features) {
+	e.readOrRaise(rep, where, func(_ *reading, read Features) { f = read })
+	return f
 }
 
 func (r *reading) read(rep *report.Report, site *geo.Point) Features {

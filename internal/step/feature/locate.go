@@ -93,12 +93,11 @@ type Placing struct {
 }
 
 // Placing reads a report for its receipt.
-func (e *Extractor) Placing(rep *report.Report, where Where) Placing {
-	r := e.newReading()
-	defer e.readings.Put(r)
-	r.fleet = where.Fleet
-	f := r.read(rep, where.Site)
-	return Placing{f.Source == Pin || f.Source == Gazetteer || r.namesPlace(&f) || rep.Here, r.doubt}
+func (e *Extractor) Placing(rep *report.Report, where Where) (p Placing) {
+	e.readOrRaise(rep, where, func(r *reading, f Features) {
+		p = Placing{f.Source == Pin || f.Source == Gazetteer || r.namesPlace(&f) || rep.Here, r.doubt}
+	})
+	return p
 }
 
 // locate sets f's place, once its kinds and phrases are known. written is the
