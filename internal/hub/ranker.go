@@ -86,6 +86,7 @@ func (r *ranker) failed(epoch int64, effect string, cause error) {
 func (r *ranker) linkState(id string) rounds.LinkState {
 	usage := r.links.listener.Usage(id)
 	state := rounds.LinkState{OverBudget: r.links.listener.OverBudget(id), Sent: usage.SentEpoch, Received: usage.ReceivedEpoch}
+	state.DayHalfSpent = usage.DailyBytes > 0 && 2*(usage.SentDay+usage.Queued) >= usage.DailyBytes
 	if conn := r.conns[id]; conn != nil {
 		state.SilentFor = time.Since(conn.LastHeard())
 	}

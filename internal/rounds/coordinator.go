@@ -55,6 +55,8 @@ type LinkState struct {
 	OverBudget bool
 	// Sent and Received are the bytes that count against the budget now.
 	Sent, Received int64
+	// DayHalfSpent is true while half of a daily cap is. The rest is for calls and rankings.
+	DayHalfSpent bool
 }
 
 // Coordinator is the hub's side of the rounds. It is not safe for concurrent use.
@@ -96,9 +98,9 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	c.steps, c.state, c.rules = config.Ledger.Head()
 	c.state, c.settings = cmp.Or(c.state, step.Start()), c.rules.Settings
 	c.dense = c.state.Stride == 1
-	known := config.Ledger.RulesVersions()
-	c.outbox, c.vocabularies = newOutbox(known), newVocabularies(known, config.Background)
-	c.vocabularies.of(c.rules).prepare()
+	c.outbox, c.vocabularies = newOutbox(config.Ledger.RulesVersions()), newVocabularies(config.Ledger.RulesVersions, config.Background)
+	// If this fails, it does so again in the background, where that is reported.
+	_ = contain.Run(func() error { c.vocabularies.of(c.rules).prepare(); return nil })
 	if scheme := c.committedScheme(); scheme != nil {
 		c.outbox.sets.Add(scheme.Digest, scheme.Entries)
 	}

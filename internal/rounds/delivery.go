@@ -1,7 +1,6 @@
 package rounds
 
 import (
-	"slices"
 	"time"
 
 	"crest/internal/rounds/message"
@@ -24,6 +23,7 @@ type delivery struct {
 	to *vocabulary
 	// from is the slot that the update starts from. The other one takes the result.
 	from int
+	base base
 	// sent counts the update's bytes so far, and done is true once that is all of them.
 	sent int
 	done bool
@@ -58,8 +58,11 @@ func (c *Coordinator) parcels(now time.Time) (messages []Message) {
 
 func (c *Coordinator) nextParcel(p *peer, now time.Time, racing bool) []byte {
 	link, d, target := p.link, &p.link.delivery, c.vocabularies.target
+	if len(d.inFlight) == 0 && d.takenBack(target) {
+		*d = delivery{lastAt: d.lastAt}
+	}
 	if d.to == nil {
-		if link.holds(target) {
+		if link.holds(target) || !target.ready() {
 			return nil
 		}
 		link.startDelivery(target)
@@ -77,29 +80,42 @@ func (c *Coordinator) nextParcel(p *peer, now time.Time, racing bool) []byte {
 	if d.done || flying+size > d.window {
 		return nil
 	}
-	update := c.vocabularies.update(link.vocabularies[d.from], d.to)
+	update, usage := c.vocabularies.update(d.base, d.to), c.config.Link(p.ID)
+	// A ruling's update is one parcel, which costs no more than a question.
+	if usage.DayHalfSpent && len(update) > parcelBytes {
+		return nil
+	}
 	d.sent = min(d.sent, len(update))
 	size = min(size, len(update)-d.sent)
 	// Half of the budget is left to the rankings, but the update always moves.
-	if update == nil || c.config.Link(p.ID).Sent+int64(flying+size) > p.Budget/2 && (flying > 0 || now.Sub(d.lastAt) < c.settings.Epoch()) {
+	if update == nil || usage.Sent+int64(flying+size) > p.Budget/2 && (flying > 0 || now.Sub(d.lastAt) < c.settings.Epoch()) {
 		return nil
 	}
-	next := message.Parcel{Version: d.to.version, From: d.from, Whole: link.vocabularies[d.from] == nil, Offset: d.sent, Data: update[d.sent:][:size]}
+	next := message.Parcel{Version: d.to.version, From: d.from, Whole: d.base.of == nil, Unruled: d.base.unruled, Offset: d.sent, Data: update[d.sent:][:size]}
 	d.sent, d.lastAt, d.inFlight = d.sent+size, now, append(d.inFlight, parcel{size, now})
 	if next.Last = d.sent == len(update); next.Last {
-		d.done, link.vocabularies[1-d.from] = true, nil
+		d.done, link.vocabularies[1-d.from], link.unruled[1-d.from] = true, nil, 0
 	}
 	return next.Encode()
 }
 
-// startDelivery starts from the link's newest vocabulary, and where an earlier link left off.
+// takenBack reports whether the rules have gone back to the gazetteer that the delivery would replace.
+func (d *delivery) takenBack(target *vocabulary) bool {
+	return d.base.of.ready() && d.to.ready() && target.ready() && d.base.of.unruled == target.unruled && d.to.unruled != target.unruled
+}
+
+// startDelivery starts from the link's best vocabulary, and where an earlier link left off.
 func (s *session) startDelivery(to *vocabulary) {
-	from := slices.Index(s.vocabularies[:], s.newest())
-	if s.newest() == nil {
-		from = max(slices.IndexFunc(s.vocabularies[:], func(v *vocabulary) bool { return v != nil }), 0)
+	from := s.bestSlot()
+	start := base{of: s.vocabularies[from]}
+	// One that the hubs do not know, as after a restore, may differ from the target only in rulings.
+	for slot, v := range s.vocabularies {
+		if v == nil && s.unruled[slot] == to.unruled {
+			from, start = slot, base{of: to, unruled: true}
+		}
 	}
-	s.delivery = delivery{to: to, from: from, window: 2 * parcelBytes, lastAt: s.delivery.lastAt}
-	if partial := s.partial; partial.Version == to.version && partial.From == from && partial.Whole == (s.vocabularies[from] == nil) {
+	s.delivery = delivery{to: to, from: from, base: start, window: 2 * parcelBytes, lastAt: s.delivery.lastAt}
+	if partial := s.partial; partial.Version == to.version && partial.From == from && partial.Whole == (start.of == nil) && partial.Unruled == start.unruled {
 		s.delivery.sent = partial.Offset
 	}
 	s.partial = message.Parcel{}

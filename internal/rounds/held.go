@@ -3,6 +3,7 @@ package rounds
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"crest/internal/base/contain"
 	"crest/internal/base/entries"
@@ -21,6 +22,11 @@ type Sets struct {
 type Vocabulary struct {
 	Version string
 	shared  *rules.Vocabulary
+	unruled func() entries.Digest
+}
+
+func newVocabulary(version string, shared *rules.Vocabulary) *Vocabulary {
+	return &Vocabulary{version, shared, sync.OnceValue(func() entries.Digest { return unruledDigest(shared) })}
 }
 
 // ParseVocabulary reads the entries of a vocabulary.
@@ -29,7 +35,7 @@ func ParseVocabulary(version string, set entries.Set) (*Vocabulary, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Vocabulary{version, r.Vocabulary()}, nil
+	return newVocabulary(version, r.Vocabulary()), nil
 }
 
 // Compact returns the vocabulary of r in the form in which one arrives, which takes
@@ -81,7 +87,7 @@ func (s *slots) place(p message.Placed) (heldSet, error) {
 // Download is a vocabulary whose last parcel has come.
 type Download struct {
 	version string
-	from    *Vocabulary
+	from    *rules.Vocabulary
 	slot    int
 	packed  []byte
 }
@@ -90,7 +96,7 @@ type Download struct {
 func (r *Responder) receiveParcel(p *message.Parcel) (*Download, error) {
 	have := &r.partial
 	if p.Offset == 0 {
-		*have = message.Parcel{Version: p.Version, From: p.From, Whole: p.Whole}
+		*have = message.Parcel{Version: p.Version, From: p.From, Whole: p.Whole, Unruled: p.Unruled}
 	}
 	if p.Version != have.Version || p.From != have.From || p.Offset != len(have.Data) ||
 		p.Offset+len(p.Data) > message.MaxVocabularyBytes || !p.Whole && r.vocabularies[p.From] == nil {
@@ -102,7 +108,10 @@ func (r *Responder) receiveParcel(p *message.Parcel) (*Download, error) {
 	}
 	d := &Download{version: p.Version, slot: 1 - p.From, packed: have.Data}
 	if !p.Whole {
-		d.from = r.vocabularies[p.From]
+		d.from = r.vocabularies[p.From].shared
+	}
+	if !p.Whole && p.Unruled {
+		d.from = d.from.Unruled()
 	}
 	*have, r.vocabularies[d.slot] = message.Parcel{}, nil
 	return d, nil

@@ -48,7 +48,11 @@ type session struct {
 	frames, schemes shelf
 	// vocabularies has nil for one that the hub does not know.
 	vocabularies [2]*vocabulary
-	delivery     delivery
+	// unruled is as in the Hello, until a slot is given another vocabulary.
+	unruled [2]entries.Digest
+	// readBy is the one that it reads by where it lacks an epoch's own, or nil.
+	readBy   *vocabulary
+	delivery delivery
 	// partial is how much of a vocabulary came over an earlier link.
 	partial message.Parcel
 
@@ -82,7 +86,9 @@ func (s *session) poolFor(r reading) uint64 {
 }
 
 // linked reports whether the peer has a link, and a vocabulary that the hub can read by.
-func (p *peer) linked() bool { return p.link != nil && p.link.newest() != nil }
+func (p *peer) linked() bool {
+	return p.link != nil && p.link.readBy.ready() && p.link.holds(p.link.readBy)
+}
 
 // pushed reports whether the hub has the peer's first answer about an epoch's own cut.
 func (p *peer) pushed(epoch int64) bool {
@@ -130,14 +136,11 @@ func (p *peer) greet(hello message.Hello, known *vocabularies) {
 		p.mark.Forfeit, p.markSaved = true, false
 	}
 	p.lost = p.mark.Forfeit || hello.Log != p.mark.Log
-	p.link = &session{frames: shelf{digests: hello.Frames}, schemes: shelf{digests: hello.Schemes}, partial: hello.Partial}
+	p.link = &session{frames: shelf{digests: hello.Frames}, schemes: shelf{digests: hello.Schemes}, partial: hello.Partial, unruled: hello.Unruled}
 	for i, version := range hello.Vocabularies {
 		p.link.vocabularies[i] = known.named(version)
 	}
-	if !p.linked() {
-		known.want(p.link.vocabularies[0])
-		known.want(p.link.vocabularies[1])
-	}
+	known.choose(p.link)
 	clear(p.epochs)
 }
 

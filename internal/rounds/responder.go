@@ -83,7 +83,7 @@ type Received struct {
 // whatever it has kept since. kept may be nil.
 func NewResponder(id string, library *Library, first *rules.Rules, sets Sets, kept *Vocabulary) *Responder {
 	own := first.Vocabulary()
-	return NewResponderWith(id, library, first.Frame(), sets, &Vocabulary{own.Version, own}, kept)
+	return NewResponderWith(id, library, first.Frame(), sets, newVocabulary(own.Version, own), kept)
 }
 
 // NewResponderWith is NewResponder, given the frame and the vocabulary of the first rules.
@@ -124,7 +124,7 @@ func (r *Responder) Hello(hello message.Hello) []byte {
 	}
 	for i, v := range r.vocabularies {
 		if v != nil {
-			hello.Vocabularies[i] = v.Version
+			hello.Vocabularies[i], hello.Unruled[i] = v.Version, v.unruled()
 		}
 	}
 	hello.Partial = r.partial

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"crest/internal/base/entries"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/message"
 	"crest/internal/step/feature"
@@ -15,21 +16,27 @@ import (
 // read by it only once it has indexed it, which for a large gazetteer takes seconds.
 type vocabulary struct {
 	version string
-	// rules are the ledger's name for it, and age orders the versions.
+	// rules are the ledger's name for it.
 	rules *rules.Rules
-	age   int
+	// edition is the position of the last version of the rules that reads by it, among those looked at.
+	edition int
 
 	indexed   atomic.Pointer[rules.Vocabulary]
 	preparing bool
-	// updates holds the way to it from each other version, or from none.
-	updates map[*vocabulary]*atomic.Pointer[[]byte]
+	// unruled is the digest of its entries without what rulings add. It is set before indexed.
+	unruled entries.Digest
+	// updates holds the way to it from each base.
+	updates map[base]*atomic.Pointer[[]byte]
 }
 
 func (v *vocabulary) prepare() {
 	shared := v.rules.Vocabulary()
 	feature.ExtractorOf(shared)
+	v.unruled = unruledDigest(shared)
 	v.indexed.Store(shared)
 }
+
+func unruledDigest(v *rules.Vocabulary) entries.Digest { return v.Unruled().Entries().Digest() }
 
 func (v *vocabulary) ready() bool { return v != nil && v.indexed.Load() != nil }
 
@@ -38,39 +45,52 @@ type vocabularies struct {
 	background func(func())
 	byVersion  map[string]*vocabulary
 	byRules    map[*rules.Rules]*vocabulary
-	// unread are the ledger's versions of the rules that have not been looked at, oldest first.
-	unread []*rules.Rules
+	// editions gives the ledger's versions of the rules, oldest first. Those from
+	// unread on have been looked at, if they are before seen.
+	editions     func() []*rules.Rules
+	unread, seen int
 	// target is the one that every cloudlet should have.
 	target *vocabulary
 	// packing lets one update be made at a time, since each holds two whole gazetteers.
 	packing sync.Mutex
 }
 
-func newVocabularies(known []*rules.Rules, background func(func())) *vocabularies {
-	return &vocabularies{background: background, byVersion: map[string]*vocabulary{}, byRules: map[*rules.Rules]*vocabulary{}, unread: known}
+func newVocabularies(editions func() []*rules.Rules, background func(func())) *vocabularies {
+	known := len(editions())
+	return &vocabularies{
+		background: background, editions: editions, unread: known, seen: known,
+		byVersion: map[string]*vocabulary{}, byRules: map[*rules.Rules]*vocabulary{},
+	}
 }
 
 func (all *vocabularies) of(r *rules.Rules) *vocabulary {
 	if all.byRules[r] == nil {
-		all.byRules[r] = all.add(r, -len(all.byVersion))
+		all.byRules[r] = all.add(r, -1)
 	}
 	return all.byRules[r]
 }
 
-func (all *vocabularies) add(r *rules.Rules, age int) *vocabulary {
+func (all *vocabularies) add(r *rules.Rules, edition int) *vocabulary {
 	version := r.Vocabulary().Version
-	if all.byVersion[version] == nil {
-		all.byVersion[version] = &vocabulary{version: version, rules: r, age: age}
+	v := all.byVersion[version]
+	if v == nil {
+		v = &vocabulary{version: version, rules: r, edition: edition}
+		all.byVersion[v.version] = v
 	}
-	return all.byVersion[version]
+	v.edition = max(v.edition, edition)
+	return v
 }
 
 // named returns the vocabulary of a version, or nil if the ledger has none.
 func (all *vocabularies) named(version string) *vocabulary {
-	for version != "" && all.byVersion[version] == nil && len(all.unread) > 0 {
-		last := len(all.unread) - 1
-		all.add(all.unread[last], len(all.byVersion))
-		all.unread = all.unread[:last]
+	found := func() bool {
+		return version == "" || all.byVersion[version] != nil && all.byVersion[version].edition >= 0
+	}
+	if all.unread > 0 && !found() {
+		for editions := all.editions(); all.unread > 0 && !found(); {
+			all.unread--
+			all.add(editions[all.unread], all.unread)
+		}
 	}
 	return all.byVersion[version]
 }
@@ -83,27 +103,59 @@ func (all *vocabularies) want(v *vocabulary) {
 	}
 }
 
-func (all *vocabularies) aimAt(r *rules.Rules) {
-	all.target = all.of(r)
+// aimAt sets the target, and has each link read by the best that it holds until that has come.
+func (all *vocabularies) aimAt(r *rules.Rules, peers []*peer) {
+	if all.target != all.of(r) {
+		all.target = all.of(r)
+		for editions := all.editions(); all.seen < len(editions); all.seen++ {
+			all.add(editions[all.seen], all.seen)
+		}
+	}
 	all.want(all.target)
+	for _, p := range peers {
+		if p.link != nil {
+			all.choose(p.link)
+		}
+	}
 }
 
-// update returns what turns one vocabulary, or none, into another, or nil while that is being worked out.
-func (all *vocabularies) update(from, to *vocabulary) []byte {
+// choose has a link read by the vocabulary that was last in force, of those that it holds. An undo
+// can make that the older one. Until it is indexed, the link keeps to the one that it had, if any.
+func (all *vocabularies) choose(s *session) {
+	best := s.vocabularies[s.bestSlot()]
+	if all.want(best); best.ready() {
+		s.readBy = best
+	}
+}
+
+// base is what an update starts from: a vocabulary, or that without what rulings add, or nothing.
+type base struct {
+	of      *vocabulary
+	unruled bool
+}
+
+func (b base) entries() entries.Set {
+	switch {
+	case b.of == nil:
+		return nil
+	case b.unruled:
+		return b.of.rules.Vocabulary().Unruled().Entries()
+	}
+	return b.of.rules.Vocabulary().Entries()
+}
+
+// update returns what turns a base into a vocabulary, or nil while that is being worked out.
+func (all *vocabularies) update(from base, to *vocabulary) []byte {
 	if to.updates[from] == nil {
 		if to.updates == nil {
-			to.updates = map[*vocabulary]*atomic.Pointer[[]byte]{}
+			to.updates = map[base]*atomic.Pointer[[]byte]{}
 		}
 		result := new(atomic.Pointer[[]byte])
 		to.updates[from] = result
 		all.background(func() {
 			all.packing.Lock()
 			defer all.packing.Unlock()
-			var held []string
-			if from != nil {
-				held = from.rules.Vocabulary().Entries()
-			}
-			result.Store(new(message.PackVocabulary(held, to.rules.Vocabulary().Entries())))
+			result.Store(new(message.PackVocabulary(from.entries(), to.rules.Vocabulary().Entries())))
 		})
 	}
 	if packed := to.updates[from].Load(); packed != nil {
@@ -117,7 +169,8 @@ func (all *vocabularies) release(peers []*peer) {
 	needed := map[*vocabulary]bool{all.target: true}
 	for _, p := range peers {
 		if p.link != nil {
-			needed[p.link.newest()] = true
+			needed[p.link.readBy] = true
+			needed[p.link.vocabularies[p.link.bestSlot()]] = true
 			needed[p.link.delivery.to] = true
 		}
 		for _, k := range p.epochs {
@@ -134,14 +187,12 @@ func (all *vocabularies) release(peers []*peer) {
 
 func (s *session) holds(v *vocabulary) bool { return slices.Contains(s.vocabularies[:], v) }
 
-// newest returns the link's newest vocabulary that the hub can read by, or nil.
-func (s *session) newest() (best *vocabulary) {
-	for _, v := range s.vocabularies {
-		if v.ready() && (best == nil || v.age < best.age) {
-			best = v
-		}
+// bestSlot returns the slot whose vocabulary was last in force.
+func (s *session) bestSlot() int {
+	if first, second := s.vocabularies[0], s.vocabularies[1]; second != nil && (first == nil || second.edition > first.edition) {
+		return 1
 	}
-	return best
+	return 0
 }
 
 // about returns what a cloudlet has said about an epoch, under that epoch's rules. It
@@ -150,7 +201,7 @@ func (s *session) newest() (best *vocabulary) {
 func (c *Coordinator) about(p *peer, epoch int64, r *rules.Rules) *knowledge {
 	f, v, k := c.outbox.frameOf(r), c.vocabularies.of(r), p.epochs[epoch]
 	if p.linked() && (!v.ready() || !p.link.holds(v)) {
-		v = p.link.newest()
+		v = p.link.readBy
 	}
 	if k != nil && k.frame.digest == f.digest && (k.reader != nil || !v.ready()) {
 		if k.vocabulary == v || !p.linked() ||

@@ -32,6 +32,8 @@ type Hello struct {
 	// An empty slot has a zero.
 	Frames, Schemes [Slots]entries.Digest
 	Vocabularies    [2]string
+	// Unruled has the digest of each of those without what rulings add, for hubs that have lost some rulings.
+	Unruled [2]entries.Digest
 	// Partial is the parcel that it expects next, without data.
 	Partial Parcel
 	// Resumed, if set, was asked on an earlier link. The cloudlet answers it under the ID 0.

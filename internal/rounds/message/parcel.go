@@ -15,8 +15,10 @@ type Parcel struct {
 	// goes into the other, which the Last parcel empties.
 	From        int
 	Whole, Last bool
-	Offset      int
-	Data        []byte
+	// Unruled means that it starts from that slot's vocabulary without what rulings add.
+	Unruled bool
+	Offset  int
+	Data    []byte
 }
 
 // parcelByte begins a Parcel, and no Question.
@@ -33,7 +35,7 @@ func (p Parcel) Encode() []byte {
 }
 
 func (p Parcel) encode(w *wire.Writer) {
-	w.Byte(flags(p.From == 1, p.Whole, p.Last))
+	w.Byte(flags(p.From == 1, p.Whole, p.Last, p.Unruled))
 	w.Text(p.Version)
 	w.Len(p.Offset)
 	w.Bytes(p.Data)
@@ -47,7 +49,7 @@ func DecodeParcel(data []byte) (*Parcel, error) {
 
 func decodeParcel(r *wire.Reader) (p Parcel) {
 	var second bool
-	readFlags(r, &second, &p.Whole, &p.Last)
+	readFlags(r, &second, &p.Whole, &p.Last, &p.Unruled)
 	p.From, p.Version, p.Offset = int(flags(second)), r.Text(), int(r.UintUpTo(MaxVocabularyBytes))
 	if data := r.Bytes(); len(data) > 0 {
 		p.Data = data

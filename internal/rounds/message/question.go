@@ -30,6 +30,8 @@ func (h Hello) Encode() []byte {
 	}
 	w.Text(h.Vocabularies[0])
 	w.Text(h.Vocabularies[1])
+	w.Fixed64(uint64(h.Unruled[0]))
+	w.Fixed64(uint64(h.Unruled[1]))
 	if h.Partial.encode(&w); h.Resumed == nil {
 		w.Bytes(nil)
 	} else {
@@ -52,6 +54,7 @@ func DecodeHello(data []byte) (h Hello, err error) {
 		}
 	}
 	h.Vocabularies = [2]string{r.Text(), r.Text()}
+	h.Unruled = [2]entries.Digest{entries.Digest(r.Fixed64()), entries.Digest(r.Fixed64())}
 	h.Partial = decodeParcel(r)
 	if resumed := r.Bytes(); len(resumed) > 0 {
 		h.Resumed, err = DecodeQuestion(resumed)
