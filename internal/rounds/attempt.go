@@ -94,7 +94,7 @@ func (a *attempt) advance() {
 	for i, p := range a.peers {
 		// What a cloudlet said is void once it has come back on a new link, has
 		// contradicted itself, has turned out to have lost reports, or is retired.
-		if p.epochs[a.in.Epoch] != a.known[i] || p.refusal(a.in.Epoch) != "" || !p.serves(a.in.Epoch) {
+		if p.epochs[a.in.Epoch] != a.known[i] || p.refusal(a.in.Epoch) != "" || !p.mayCount(a.in.Epoch) {
 			a.dropped = append(a.dropped, p)
 		}
 	}

@@ -23,6 +23,8 @@ const (
 	recent = 30 * time.Second
 	// retryAfter is the pause after a job that could not be done.
 	retryAfter = time.Second
+	// refusedFor is how long a cloudlet's refusal of an epoch holds.
+	refusedFor = 10 * time.Second
 	// reviseEvery spaces the revisions that cloudlets bring by returning one by one.
 	reviseEvery = 3 * time.Second
 )
@@ -115,11 +117,20 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 }
 
 func (c *Coordinator) advanceQueued(j *job) (*Proposal, error) {
+	if j.attempt == nil && !c.now.Before(j.notBefore) && j.epoch < c.state.Epoch {
+		if err := c.answerForIdle(j); err != nil {
+			return nil, err
+		}
+	}
 	peers := c.startWith(j)
 	if peers == nil {
 		return nil, nil
 	}
-	switch done, err := c.drive(j, peers, func(peers []*peer) bool { return c.improves(j, peers) }); {
+	done, err := c.drive(j, peers, func(peers []*peer) bool { return c.improves(j, peers) })
+	if done {
+		j.clearDoubts()
+	}
+	switch {
 	case err != nil:
 		return nil, err
 	case done && j.attempt.err != nil:
@@ -149,13 +160,27 @@ func (c *Coordinator) sortQueue() error {
 	})
 	if c.owedTurn {
 		for _, p := range c.peers {
-			maps.DeleteFunc(p.epochs, func(epoch int64, _ *knowledge) bool {
+			maps.DeleteFunc(p.epochs, func(epoch int64, k *knowledge) bool {
 				_, queued := c.find(epoch)
-				return epoch < c.state.Epoch && !queued && !c.asksAbout(epoch)
+				return epoch < c.state.Epoch && !queued && !c.asksAbout(epoch) && !c.keeps(k)
 			})
 		}
 	}
 	return nil
+}
+
+// forgetRefusals has the cloudlets asked again that refused a job's epoch a while ago.
+func (c *Coordinator) forgetRefusals(j *job) {
+	for _, p := range c.peers {
+		k := p.epochs[j.epoch]
+		if k == nil || k.refusal == "" || k.otherCut {
+			continue
+		}
+		k.retryAt = cmp.Or(k.retryAt, c.now.Add(refusedFor))
+		if c.reached(k.retryAt) {
+			delete(p.epochs, j.epoch)
+		}
+	}
 }
 
 // startWith returns the cloudlets to carry a job on with, or nil if it must wait. A
@@ -167,8 +192,12 @@ func (c *Coordinator) startWith(j *job) []*peer {
 	if j.epoch > c.state.Epoch || !c.reached(j.notBefore) || j.epoch < c.state.Epoch && c.running() >= maxRunning {
 		return nil
 	}
+	c.forgetRefusals(j)
 	straggler := false
 	peers := c.where(func(p *peer) bool {
+		if !j.takes(p) {
+			return false
+		}
 		if _, counted := j.counted[p]; counted || j.revision == 0 {
 			return p.available(j.epoch, c.now) || p.pushed(j.epoch)
 		}
@@ -227,8 +256,8 @@ func (c *Coordinator) admit(j *job, peers []*peer) []*peer {
 }
 
 // improves reports whether a ranking of these cloudlets is worth publishing. A
-// revision keeps every producer and adds one. It does without a producer that has
-// gone only if reports would otherwise never count.
+// revision keeps every producer and adds one, so it waits for any that is away. It does without
+// one that an operator has given up, if reports would otherwise never count.
 func (c *Coordinator) improves(j *job, peers []*peer) bool {
 	if j.revision == 0 {
 		return c.mostOfFleet(j.epoch, peers)
@@ -244,14 +273,14 @@ func (c *Coordinator) improves(j *job, peers []*peer) bool {
 	if kept == len(j.counted) {
 		return len(peers) > kept
 	}
-	if !fillsGap || j.epoch == c.state.Epoch || !c.mostOfFleet(j.epoch, peers) {
-		return false
-	}
-	j.blockedAt = cmp.Or(j.blockedAt, c.now)
-	return c.now.Sub(j.blockedAt) >= recent || !slices.ContainsFunc(without(c.peers, peers), func(p *peer) bool {
-		_, counted := j.counted[p]
-		return counted && c.expects(p, j.epoch)
-	})
+	awaited := func(p *peer) bool { _, counted := j.counted[p]; return counted && !c.givenUp(p, j.epoch) }
+	return fillsGap && j.epoch != c.state.Epoch && c.mostOfFleet(j.epoch, peers) && !slices.ContainsFunc(without(c.peers, peers), awaited)
+}
+
+// givenUp reports whether a cloudlet is retired, or the loss of the log that it had in an epoch has been accepted.
+func (c *Coordinator) givenUp(p *peer, epoch int64) bool {
+	k := p.epochs[epoch]
+	return !p.mayCount(c.state.Epoch) || k != nil && k.otherCut
 }
 
 // mostOfFleet lets a past epoch, which is in no hurry, sit out a blackout.
@@ -270,7 +299,7 @@ func (j *job) keepsCuts() bool {
 	a, kept := j.attempt, true
 	for i, p := range a.peers {
 		if cut, counted := j.counted[p]; counted && cut != a.known[i].cuts.Cut {
-			a.known[i].refusal, kept = ranking.DataLost, false
+			a.known[i].refusal, a.known[i].otherCut, kept = ranking.DataLost, true, false
 		}
 	}
 	if !kept {

@@ -28,6 +28,8 @@ type Ledger interface {
 	// Latest returns the latest ranking, and Revisable an epoch's newest revision. Either may be nil.
 	Latest() *ranking.Ranking
 	Revisable(epoch int64) (*ranking.Ranking, error)
+	// LastStep returns the step of an epoch's newest revision, which must exist.
+	LastStep(epoch int64) (*ranking.Step, error)
 	Around(epoch int64) (step.Around, error)
 	// Missed lists the recent epochs that were passed over.
 	Missed() []int64
@@ -78,6 +80,7 @@ type Coordinator struct {
 
 	schedule
 	backlog
+	keptVotes
 	hints
 	now, wake time.Time
 }

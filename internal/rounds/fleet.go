@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"crest/internal/model/ranking"
@@ -20,6 +21,12 @@ type Member struct {
 }
 
 func (m Member) serves(epoch int64) bool { return m.Serves == nil || m.Serves(epoch) }
+
+// mayCount reports whether an epoch's ranking may count the cloudlet. A revision does so
+// for the reports that it saved while it was out of the fleet, once it is back.
+func (m Member) mayCount(epoch int64) bool {
+	return m.serves(epoch) || m.LastServed != nil && m.LastServed(math.MaxInt64) > epoch
+}
 
 // SetFleet adds the members that are new, and updates the others. A cloudlet that
 // has been retired stays a member, since earlier epochs still account for it.

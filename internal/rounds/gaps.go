@@ -37,20 +37,11 @@ func fill(gaps []ranking.Gap, epoch int64, cuts ranking.Cuts) (left []ranking.Ga
 }
 
 func (p *peer) hasGapIn(epoch int64) bool {
-	return p.mark != nil && slices.ContainsFunc(p.mark.Gaps, func(gap ranking.Gap) bool { return p.epochFor(gap) == epoch })
+	return p.mark != nil && slices.ContainsFunc(p.mark.Gaps, func(gap ranking.Gap) bool { return gap.Epoch == epoch })
 }
 
-// epochFor returns the epoch to revise for a gap. One that ends while the
-// cloudlet was retired may begin before that.
-func (p *peer) epochFor(gap ranking.Gap) int64 {
-	if p.LastServed == nil {
-		return gap.Epoch
-	}
-	return p.LastServed(gap.Epoch)
-}
-
-// queueGaps returns the past epochs in which cloudlets that can be reached have gaps,
-// and makes sure that each has a job.
+// queueGaps returns the past epochs in which cloudlets that can be reached have gaps, and makes sure
+// that each has a job. A gap goes only when its reports have counted, so the status shows any other.
 func (c *Coordinator) queueGaps() (wanted map[int64]bool, err error) {
 	wanted = map[int64]bool{}
 	for _, p := range c.peers {
@@ -58,46 +49,74 @@ func (c *Coordinator) queueGaps() (wanted map[int64]bool, err error) {
 			continue
 		}
 		for _, gap := range p.mark.Gaps {
-			if gap.Epoch >= c.state.Epoch {
+			if gap.Epoch == 0 || gap.Epoch >= c.state.Epoch || !p.mayCount(gap.Epoch) {
 				continue
 			}
-			fillable, err := c.queueGap(p, gap)
+			j, err := c.jobFor(gap.Epoch)
 			if err != nil {
 				return nil, err
 			}
-			if fillable {
-				wanted[p.epochFor(gap)] = true
-			} else {
-				p.mark.Gaps = slices.DeleteFunc(slices.Clone(p.mark.Gaps), func(other ranking.Gap) bool { return other == gap })
+			wanted[gap.Epoch] = true
+			if err := c.settleCounted(j, p, gap); err != nil {
+				return nil, err
 			}
 		}
 	}
 	return wanted, nil
 }
 
-// queueGap reports false if no ranking of the epoch can count more of the cloudlet: it was not
-// yet enrolled, or it was counted there under an earlier mark.
-func (c *Coordinator) queueGap(p *peer, gap ranking.Gap) (fillable bool, _ error) {
-	epoch := p.epochFor(gap)
-	if epoch == 0 || !p.serves(epoch) {
-		return false, nil
+func (c *Coordinator) jobFor(epoch int64) (*job, error) {
+	if at, found := c.find(epoch); found {
+		return c.queue[at], nil
 	}
-	at, found := c.find(epoch)
-	if !found {
-		j := &job{epoch: epoch}
-		published, err := c.config.Ledger.Revisable(epoch)
-		if err != nil {
-			return false, err
+	j := &job{epoch: epoch}
+	published, err := c.config.Ledger.Revisable(epoch)
+	if err != nil {
+		return nil, err
+	}
+	if published != nil {
+		c.follow(j, published)
+	}
+	c.enqueue(j)
+	return j, nil
+}
+
+// settleCounted deals with a gap in an epoch whose ranking has counted the cloudlet already, before a loss was
+// accepted. That was either this log or a clone's, and then the job takes the cloudlet in anew.
+func (c *Coordinator) settleCounted(j *job, p *peer, gap ranking.Gap) error {
+	cut, counted := j.counted[p]
+	if !counted {
+		return nil
+	}
+	if cut >= gap.Through && p.link.damaged { // it is what is left of the log that was counted
+		p.strikeOff(gap.Epoch)
+		return nil
+	}
+	was, err := c.formerly(j, p)
+	if err != nil {
+		return err
+	}
+	j.doubted[p] = was
+	delete(j.counted, p)
+	j.abandon()
+	return nil
+}
+
+// clearDoubts strikes off the gaps of the cloudlets whose answers show the very log that a job's ranking has counted.
+func (j *job) clearDoubts() {
+	for i, p := range j.attempt.peers {
+		was, doubted := j.doubted[p]
+		// A step of an earlier release has no hash.
+		if k := j.attempt.known[i]; doubted && was.Cut == k.cuts.Cut && (was.Hash == k.hash || was.Hash == 0) {
+			j.counted[p] = was.Cut
+			delete(j.doubted, p)
+			p.strikeOff(j.epoch)
 		}
-		if published != nil {
-			c.follow(j, published)
-		}
-		c.enqueue(j)
 	}
-	cut, counted := c.queue[at].counted[p]
-	if counted && epoch == gap.Epoch && cut < gap.Through { // a clone answered for the epoch, with a log that has been given up
-		delete(c.queue[at].counted, p)
-		return true, nil
-	}
-	return !counted, nil
+}
+
+// strikeOff removes the gaps that end in an epoch for which this log has been counted under an earlier
+// mark. What was owed from before that epoch is in the gaps that the earlier mark left.
+func (p *peer) strikeOff(epoch int64) {
+	p.mark.Gaps = slices.DeleteFunc(slices.Clone(p.mark.Gaps), func(gap ranking.Gap) bool { return gap.Epoch == epoch })
 }

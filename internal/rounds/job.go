@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,14 +33,16 @@ type job struct {
 	revision int
 	counted  map[*peer]uint64
 	lacks    int
+	// doubted are the producers of that revision for which a clone may have answered. They are not in counted.
+	doubted map[*peer]ranking.StepProducer
+	// former holds the producers of its step, once they have been needed.
+	former []ranking.StepProducer
 	// full are the cloudlets that it started without, since their budgets had no room.
 	full []*peer
 	// Until openUntil any cloudlet that returns brings a revision.
 	openUntil time.Time
 	// It does not start before notBefore, nor before pausedUntil if it must ask only some of those who are missing.
 	notBefore, pausedUntil time.Time
-	// blockedAt is when it first could not start for lack of a former producer.
-	blockedAt time.Time
 }
 
 func (j *job) abandon() {
@@ -104,11 +107,31 @@ func (c *Coordinator) restart(j *job, r *rules.Rules, peers []*peer) (err error)
 // follow makes a job's next step the revision after r.
 func (c *Coordinator) follow(j *job, r *ranking.Ranking) {
 	j.revision, j.lacks, j.counted = r.Revision, len(r.Missing), map[*peer]uint64{}
+	j.doubted = map[*peer]ranking.StepProducer{}
 	for _, p := range r.Producers {
 		if peer := c.byID[p.ID]; peer != nil {
 			j.counted[peer] = p.Cut
 		}
 	}
+}
+
+// formerly returns a producer as the step of the revision that a job follows has it.
+func (c *Coordinator) formerly(j *job, p *peer) (ranking.StepProducer, error) {
+	if j.former == nil {
+		record, err := c.config.Ledger.LastStep(j.epoch)
+		if err != nil {
+			return ranking.StepProducer{}, err
+		}
+		j.former = record.Producers
+	}
+	at, _ := slices.BinarySearchFunc(j.former, p.ID, func(was ranking.StepProducer, id string) int { return cmp.Compare(was.ID, id) })
+	return j.former[at], nil
+}
+
+// takes reports whether a job has any use for a cloudlet.
+func (j *job) takes(p *peer) bool {
+	_, counted := j.counted[p]
+	return counted || p.serves(j.epoch) || p.hasGapIn(j.epoch)
 }
 
 // where returns the cloudlets of which keep is true, by rising ID.

@@ -3,6 +3,7 @@ package rounds
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"crest/internal/base/entries"
 	"crest/internal/model/ranking"
@@ -19,10 +20,16 @@ type knowledge struct {
 	vocabulary *vocabulary
 	reader     *tally.Reader
 
+	// refusal holds until retryAt, if that is set, since its cause may pass.
 	refusal ranking.Reason
+	retryAt time.Time
+	// otherCut means that the log which an earlier revision counted has been given up.
+	otherCut bool
 
 	cuts               ranking.Cuts
 	hasEarlier, hasCut bool
+	// hash is the log's at the cut.
+	hash uint64
 
 	loads    map[tally.Moment]tally.Load
 	samples  map[sampleKey][]tally.Drawn
@@ -63,7 +70,7 @@ func (k *knowledge) absorbCuts(q *question, answer *message.Answer, window int) 
 	if k.hasCut && k.cuts.Cut != answer.Cuts.Cut {
 		return errContradiction
 	}
-	k.cuts.Cut, k.hasCut = answer.Cuts.Cut, true
+	k.cuts.Cut, k.hash, k.hasCut = answer.Cuts.Cut, answer.Hash, true
 	return tally.CheckCuts(k.cuts, window)
 }
 

@@ -45,6 +45,9 @@ type peer struct {
 
 // session mirrors the state that a cloudlet's Responder keeps for one link.
 type session struct {
+	// damaged is as in the Hello, and answered is true once an answer has been no refusal.
+	damaged, answered bool
+
 	frames, schemes shelf
 	// vocabularies has nil for one that the hub does not know.
 	vocabularies [2]*vocabulary
@@ -93,13 +96,13 @@ func (p *peer) linked() bool {
 // pushed reports whether the hub has the peer's first answer about an epoch's own cut.
 func (p *peer) pushed(epoch int64) bool {
 	k := p.epochs[epoch]
-	return k != nil && k.hasCut && p.refusal(epoch) == "" && p.serves(epoch)
+	return k != nil && k.hasCut && p.refusal(epoch) == "" && p.mayCount(epoch)
 }
 
 // available reports whether the peer is worth asking about an epoch. One that
 // is known to be down, or is still behind with any answer, costs no wait.
 func (p *peer) available(epoch int64, now time.Time) bool {
-	if !p.linked() || !p.serves(epoch) || p.refusal(epoch) != "" {
+	if !p.linked() || !p.mayCount(epoch) || p.refusal(epoch) != "" {
 		return false
 	}
 	for _, q := range p.link.asked {
@@ -136,7 +139,9 @@ func (p *peer) greet(hello message.Hello, known *vocabularies) {
 		p.mark.Forfeit, p.markSaved = true, false
 	}
 	p.lost = p.mark.Forfeit || hello.Log != p.mark.Log
-	p.link = &session{frames: shelf{digests: hello.Frames}, schemes: shelf{digests: hello.Schemes}, partial: hello.Partial, unruled: hello.Unruled}
+	p.link = &session{
+		damaged: hello.Damaged, frames: shelf{digests: hello.Frames}, schemes: shelf{digests: hello.Schemes}, partial: hello.Partial, unruled: hello.Unruled,
+	}
 	for i, version := range hello.Vocabularies {
 		p.link.vocabularies[i] = known.named(version)
 	}
@@ -185,9 +190,11 @@ func (p *peer) absorb(q *question, data []byte) error {
 	}
 	k := q.into
 	if answer.Refusal != "" {
-		k.refusal, p.lost = answer.Refusal, p.lost || answer.Refusal == ranking.DataLost
+		// A log that has passed the link's check lacks nothing, but one read of it may fail.
+		k.refusal, p.lost = answer.Refusal, p.lost || answer.Refusal == ranking.DataLost && !p.link.answered
 		return nil
 	}
+	p.link.answered = true
 	if err := k.absorbCuts(q, answer, codec.Window); err != nil {
 		return err
 	}

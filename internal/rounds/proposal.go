@@ -64,9 +64,9 @@ func (c *Coordinator) record(j *job) ranking.Step {
 		record.Type, record.Revision = ranking.Learn, 0
 	}
 	for i, peer := range a.peers {
-		producer := ranking.StepProducer{ID: peer.ID, BudgetBytes: peer.Budget, Cuts: a.known[i].cuts}
+		producer := ranking.StepProducer{ID: peer.ID, BudgetBytes: peer.Budget, Cuts: a.known[i].cuts, Hash: a.known[i].hash}
 		if j.learns {
-			producer.Cut = producer.LearnCut
+			producer.Cut, producer.Hash = producer.LearnCut, 0
 		}
 		if a.in.Producers[i].Vocabulary != "" {
 			producer.Vocabulary = c.config.Ledger.Version(a.known[i].vocabulary.rules)
@@ -142,5 +142,6 @@ func (c *Coordinator) Committed(p *Proposal) {
 		c.regular, c.owedTurn = nil, true
 		c.vocabularies.release(c.peers)
 	}
+	c.keepVotes(j.epoch, !p.Ranking.Complete)
 	c.reopen(j, &p.Ranking)
 }

@@ -110,9 +110,9 @@ func (c *Coordinator) cutOf(j *job) time.Time {
 // or if most of the fleet was away.
 func (c *Coordinator) members(j *job) []*peer {
 	a := j.attempt
-	behind := func(p *peer) bool { return !p.available(j.epoch, c.now) || p.lags(c.now) }
+	behind := func(p *peer) bool { return !j.takes(p) || !p.available(j.epoch, c.now) || p.lags(c.now) }
 	if a == nil {
-		available := c.where(func(p *peer) bool { return p.available(j.epoch, c.now) })
+		available := c.where(func(p *peer) bool { return j.takes(p) && p.available(j.epoch, c.now) })
 		prompt := slices.DeleteFunc(slices.Clone(available), behind)
 		if 2*len(prompt) < len(available) {
 			return available
@@ -166,7 +166,7 @@ func (c *Coordinator) askLeftOut(j *job) {
 		return
 	}
 	for _, p := range without(c.peers, j.attempt.peers) {
-		if !p.available(j.epoch, c.now) || p.asking(j.epoch, tally.Final) != nil {
+		if !j.takes(p) || !p.available(j.epoch, c.now) || p.asking(j.epoch, tally.Final) != nil {
 			continue
 		}
 		k := c.about(p, j.epoch, j.attempt.in.Rules)
@@ -215,7 +215,7 @@ func (c *Coordinator) askAhead() {
 		c.askedAhead++
 		r := c.config.Ledger.RulesFor(c.askedAhead)
 		for _, p := range j.attempt.peers {
-			if p.available(c.askedAhead, c.now) {
+			if p.serves(c.askedAhead) && p.available(c.askedAhead, c.now) {
 				c.askFirst(p, c.about(p, c.askedAhead, r))
 			}
 		}

@@ -683,6 +683,7 @@ components:
                     learn_cut: *integer
                     earlier_cuts: *integers
                     older_epoch: *integer
+                    hash: {type: string, description: That of the cloudlet's log at the cut.}
                     closed_cuts: {type: object, description: "By the seq of a resolve or mark-false, the last report saved before it.", additionalProperties: *integer}
               missing: *missing
               remembered: {type: object, description: "With an incarnation, the events of lost steps that a witness remembered."}

@@ -174,7 +174,8 @@ func (m *memory) checkFleet(s *ranking.Step) error {
 		named[missing.ID] = true
 	}
 	for _, member := range m.fleet() {
-		if named[member.ID] != member.Serves(s.Epoch) {
+		countsLate := member.ReturnedAfter(s.Epoch) && slices.ContainsFunc(s.Producers, func(p ranking.StepProducer) bool { return p.ID == member.ID })
+		if named[member.ID] != member.Serves(s.Epoch) && !countsLate {
 			return fmt.Errorf("%w: cloudlet %s has joined or left the fleet of epoch %d", ErrStale, member.ID, s.Epoch)
 		}
 	}

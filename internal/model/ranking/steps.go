@@ -71,6 +71,8 @@ type StepProducer struct {
 	// Vocabulary is the version of the rules whose lexicon and gazetteer it read
 	// its reports by, if those of the step's own had not reached it.
 	Vocabulary string `json:"vocabulary,omitempty"`
+	// Hash is that of its log at the cut, in a Rank step. It tells the log from a clone's.
+	Hash uint64 `json:"hash,omitempty,string"`
 	Cuts
 }
 

@@ -150,7 +150,7 @@ func (a *audit) check(record *ranking.Step) error {
 	}
 	got, err := a.book.Revision(record.Epoch, record.Revision)
 	if err == nil {
-		err = compare(got, &outcome.Ranking, a.fleetIn(record.Epoch))
+		err = compare(got, &outcome.Ranking, a.fleetIn(record.Epoch), a.returnedAfter(record.Epoch))
 	}
 	if err != nil {
 		return err
@@ -171,6 +171,16 @@ func (a *audit) fleetIn(epoch int64) (ids []string) {
 		ids = append(ids, node.ID)
 	}
 	slices.Sort(ids)
+	return ids
+}
+
+// returnedAfter returns the cloudlets that an epoch need not list, but may count.
+func (a *audit) returnedAfter(epoch int64) (ids []string) {
+	for _, member := range a.book.Fleet() {
+		if member.ReturnedAfter(epoch) {
+			ids = append(ids, member.ID)
+		}
+	}
 	return ids
 }
 
@@ -215,14 +225,16 @@ func (a *audit) skip(done, least int) (int, error) {
 	return done, nil
 }
 
-func compare(published, recomputed *ranking.Ranking, enrolled []string) error {
+func compare(published, recomputed *ranking.Ranking, enrolled, returned []string) error {
 	diff := cmp.Diff(recomputed, published, cmpopts.EquateEmpty(), cmpopts.IgnoreFields(ranking.Ranking{}, "PublishedAt"))
 	if diff != "" {
 		return fmt.Errorf("the rankings differ (-recomputed +published):\n%s", diff)
 	}
 	var named []string
 	for _, p := range published.Producers {
-		named = append(named, p.ID)
+		if !slices.Contains(returned, p.ID) {
+			named = append(named, p.ID)
+		}
 	}
 	for _, m := range published.Missing {
 		named = append(named, m.ID)

@@ -26,6 +26,7 @@ type Ledger struct {
 	epochs    []int64
 	rankings  map[int64]*ranking.Ranking
 	snapshots map[int64]*step.Snapshot
+	records   map[int64]*ranking.Step
 }
 
 type edition struct {
@@ -38,7 +39,7 @@ type edition struct {
 func New(first *rules.Rules) *Ledger {
 	l := &Ledger{
 		Rules: map[string]*rules.Rules{}, learntBy: first, marks: map[string]ranking.Mark{},
-		rankings: map[int64]*ranking.Ranking{}, snapshots: map[int64]*step.Snapshot{},
+		rankings: map[int64]*ranking.Ranking{}, snapshots: map[int64]*step.Snapshot{}, records: map[int64]*ranking.Step{},
 	}
 	l.SetRules(first, 0)
 	return l
@@ -74,7 +75,7 @@ func (l *Ledger) Commit(record *ranking.Step, state *step.State, r *ranking.Rank
 	if at, found := slices.BinarySearch(l.epochs, r.Epoch); !found {
 		l.epochs = slices.Insert(l.epochs, at, r.Epoch)
 	}
-	l.rankings[r.Epoch], l.snapshots[r.Epoch] = r, snapshot
+	l.rankings[r.Epoch], l.snapshots[r.Epoch], l.records[r.Epoch] = r, snapshot, new(*record)
 }
 
 // Reopen passes the state and the snapshots through JSON, as a restart does.
@@ -130,6 +131,9 @@ func (l *Ledger) Latest() *ranking.Ranking {
 
 // Revisable implements rounds.Ledger.
 func (l *Ledger) Revisable(epoch int64) (*ranking.Ranking, error) { return l.rankings[epoch], nil }
+
+// LastStep implements rounds.Ledger.
+func (l *Ledger) LastStep(epoch int64) (*ranking.Step, error) { return l.records[epoch], nil }
 
 // Around implements rounds.Ledger.
 func (l *Ledger) Around(epoch int64) (step.Around, error) {
