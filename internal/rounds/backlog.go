@@ -262,6 +262,11 @@ func (c *Coordinator) improves(j *job, peers []*peer) bool {
 	if j.revision == 0 {
 		return c.mostOfFleet(j.epoch, peers)
 	}
+	for p := range j.doubted {
+		if !slices.Contains(peers, p) && !c.givenUp(p, j.epoch) {
+			return false
+		}
+	}
 	kept, fillsGap := 0, false
 	for _, p := range peers {
 		if _, counted := j.counted[p]; counted {

@@ -55,8 +55,14 @@ func (j *judge) fleetOf(e entry) []string {
 	}
 	return slices.DeleteFunc(slices.Sorted(slices.Values(j.Cloudlets)), func(id string) bool {
 		surely, maybe := j.banned(Retired, id, e.EndsAt.Add(-lead-j.epsilon()), e.EndsAt.Add(j.epsilon()))
-		return surely || maybe && !e.Counts(id) && e.Reason(id) == ""
+		return surely && !j.countsOnReturn(e, id) || maybe && !e.Counts(id) && e.Reason(id) == ""
 	})
+}
+
+// countsOnReturn reports whether a past ranking counts a cloudlet that has been enrolled since.
+func (j *judge) countsOnReturn(e entry, id string) bool {
+	stillOut, _ := j.banned(Retired, id, e.EndsAt, e.PublishedAt)
+	return e.past && !stillOut && e.Counts(id)
 }
 
 // checkBans checks that what is shut out stays out, and that a good token works.

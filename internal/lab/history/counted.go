@@ -39,7 +39,7 @@ func (j *judge) uncounted() map[*log][]uint64 {
 			}
 			counted := j.countedIn(l)
 			for seq, s := range l.saved {
-				_, retired := j.banned(Retired, id, s.sent.Add(-j.epsilon()), s.confirmed.Add(j.Settings.Epoch()+j.epsilon()))
+				retired, _ := j.banned(Retired, id, s.confirmed.Add(j.Settings.Epoch()+j.epsilon()), j.Calm)
 				if !counted[seq] && seq > l.Shared && s.confirmed.Before(j.Calm) && !retired {
 					missed[l] = append(missed[l], seq)
 				}

@@ -72,12 +72,12 @@ func (j *judge) checkEdition(e entry) {
 		next = before.Revision + 1
 		dropped := slices.ContainsFunc(before.Producers, func(p Producer) bool { return !e.Counts(p.ID) })
 		added := slices.ContainsFunc(e.Producers, func(p Producer) bool {
-			i := slices.IndexFunc(before.Producers, func(was Producer) bool { return was.ID == p.ID })
-			return i < 0 || p.Cut > before.Producers[i].Cut && j.mayBeAnother(p.ID, p.Cut, entry{Ranking: before}, e)
+			return !before.Counts(p.ID) || j.mayBeAnother(p.ID, p.Cut, entry{Ranking: before}, e)
 		})
 		brings := func(p Producer) bool { return j.bringsUncounted(e, p) }
-		// Reports that no ranking has counted need not wait for every other cloudlet.
-		if !added || dropped && (!e.past || !slices.ContainsFunc(e.step.Producers, brings)) {
+		lost := slices.ContainsFunc(before.Producers, func(p Producer) bool { return !e.Counts(p.ID) && !j.givenUp(p.ID, e) })
+		// Reports that no ranking has counted need not wait for a cloudlet that an operator has given up.
+		if !added || lost || dropped && (!e.past || !slices.ContainsFunc(e.step.Producers, brings)) {
 			j.fail(Fixed, "%v does not count all the cloudlets of the revision before, and more", e.Edition)
 		}
 	} else if !e.regular {
@@ -92,6 +92,12 @@ func (j *judge) checkEdition(e entry) {
 	if !slices.EqualFunc(e.Producers, e.step.Producers, func(a, b Producer) bool { return a.ID == b.ID && a.Cut == b.Cut }) {
 		j.fail(Fixed, "%v and its step name different producers or cuts", e.Edition)
 	}
+}
+
+// givenUp reports whether a cloudlet may have been retired, or had its loss accepted, when a ranking was published.
+func (j *judge) givenUp(id string, e entry) bool {
+	_, retired := j.banned(Retired, id, e.PublishedAt.Add(-j.Rejoin()), e.PublishedAt)
+	return retired || !j.lastAccepted(id, e.seen).IsZero()
 }
 
 // checkAnnouncements checks that /v1/changes is the rankings' changes, in order, and

@@ -28,10 +28,11 @@ func (h Hello) Encode() []byte {
 			}
 		}
 	}
-	w.Text(h.Vocabularies[0])
-	w.Text(h.Vocabularies[1])
-	w.Fixed64(uint64(h.Unruled[0]))
-	w.Fixed64(uint64(h.Unruled[1]))
+	for i, version := range h.Vocabularies {
+		if w.Text(version); version != "" {
+			w.Fixed64(uint64(h.Unruled[i]))
+		}
+	}
 	if h.Partial.encode(&w); h.Resumed == nil {
 		w.Bytes(nil)
 	} else {
@@ -53,8 +54,12 @@ func DecodeHello(data []byte) (h Hello, err error) {
 			}
 		}
 	}
-	h.Vocabularies = [2]string{r.Text(), r.Text()}
-	h.Unruled = [2]entries.Digest{entries.Digest(r.Fixed64()), entries.Digest(r.Fixed64())}
+	for i := range h.Vocabularies {
+		h.Vocabularies[i] = r.Text()
+		if h.Vocabularies[i] != "" {
+			h.Unruled[i] = entries.Digest(r.Fixed64())
+		}
+	}
 	h.Partial = decodeParcel(r)
 	if resumed := r.Bytes(); len(resumed) > 0 {
 		h.Resumed, err = DecodeQuestion(resumed)
