@@ -139,9 +139,8 @@ func TestTheLogThatIsKeptCountsWhateverACloneAnswered(t *testing.T) {
 		f.reportAt("p0", early, late)
 		hash = 2
 		f.SetMarks(map[string]ranking.Mark{"p1": *f.byID["p1"].mark})
-		f.must(f.Receive("p0", f.responders["p0"].Hello(message.Hello{Log: 1, Damaged: c.damaged}), f.clock))
 		f.responders["p0"].ForgetLog()
-		f.responders["p0"].Hello(message.Hello{})
+		f.must(f.Receive("p0", f.responders["p0"].Hello(message.Hello{Log: 1, Damaged: c.damaged}), f.clock))
 		f.runUntil(251 * time.Second)
 		if got := f.revised(); !slices.Equal(got, c.revised) || len(f.ledger.Marks()["p0"].Gaps) > 0 {
 			t.Errorf("%s: epochs %v are revised, and %v is owed", name, got, f.ledger.Marks()["p0"].Gaps)

@@ -34,8 +34,9 @@ func addPlace(name string) func(*rules.Rules) {
 	return rule(rules.Ruling{Action: rules.AddPlace, Name: name, Lat: new(29.5), Lon: new(-89.5)})
 }
 
-// callAgain is call, by a cloudlet that keeps its vocabularies.
-func (f *idleFleet) callAgain(id string) {
+// callAgain is call, by the first cloudlet with the vocabularies that it has.
+func (f *idleFleet) callAgain() {
+	const id = "p0"
 	f.hangUp(id)
 	f.must(f.Receive(id, f.responders[id].Hello(message.Hello{Log: 1}), f.clock))
 }
@@ -80,7 +81,7 @@ func TestAnUndonePlaceStaysUndoneWhileAGazetteerSpreads(t *testing.T) {
 		f.amend(gazetteer)
 		if f.runUntil(62 * time.Second); c.newLeader {
 			f.succeed(62 * time.Second)
-			f.callAgain("p0")
+			f.callAgain()
 		}
 		if f.runUntil(91 * time.Second); f.readsBy() != undone {
 			t.Errorf("%+v: the cloudlet reads by %s, and not by %s", c, f.readsBy(), undone)
@@ -115,7 +116,7 @@ func TestACloudletThatMissedARulingIsSentOnlyThat(t *testing.T) {
 	// Indexing takes until the next turn.
 	var waiting []func()
 	f.vocabularies.background = func(work func()) { waiting = append(waiting, work) }
-	f.callAgain("p0")
+	f.callAgain()
 	for second := 122; second < 142; second++ {
 		f.runUntil(time.Duration(second) * time.Second)
 		for len(waiting) > 0 {
@@ -141,7 +142,7 @@ func TestHubsThatLostRulingsDoNotSendTheGazetteerAgain(t *testing.T) {
 	f.config.Ledger = f.ledger
 	f.slowDown()
 	f.succeed(72 * time.Second)
-	f.callAgain("p0")
+	f.callAgain()
 	f.runUntil(101 * time.Second)
 	f.wantNewestRules()
 }
@@ -155,7 +156,7 @@ func TestACloudletThatLostItsGazetteerIsNotCountedWithoutIt(t *testing.T) {
 	f.slowDown()
 	f.hangUp("p0")
 	f.responders["p0"] = NewResponder("p0", f.library, f.ledger.RulesVersions()[0], Sets{}, nil)
-	f.callAgain("p0")
+	f.callAgain()
 	f.runUntil(51 * time.Second)
 	var wrong error
 	if f.readsBy() == first {
