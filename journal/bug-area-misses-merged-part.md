@@ -6,10 +6,10 @@
 
 **Cause.** The filter looked only at the survivor's own shape.
 
-**Fix.** It uses the ground of all the parts.
+**Fix.** A report lies where its own part does.
 
-**Test.** `rulings.TestAnAreaHasItsPartOfAMergedFlood`.
+**Test.** `rulings.TestAnAreaHasItsPartOfAMergedFlood` and `TestAnAreaHasAllOfAMergedPartThatLiesInIt`. The judge now requires each pinned part of a merged event in its box.
 
 **Cost.** Nothing measurable.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Sharing the whole out by pins left a compact part's unpinned reports at the survivor.

@@ -169,3 +169,14 @@ func TestAMergeOfUnrankedEventsKeepsTheHeavierID(t *testing.T) {
 	s.rule(rules.Merge, "E-2", "E-3")
 	s.next().want(rows{"E-3": 52})
 }
+
+func TestAnAreaHasAllOfAMergedPartThatLiesInIt(t *testing.T) {
+	s := newStory(t, 8)
+	s.tell(school, market, crowd{name: "unpinned", people: 5, text: market.text}).next()
+	s.rule(rules.Merge, "E-1", "E-2")
+	answer, err := s.next().want(rows{"E-1": 45}).Ask(ranking.Query{Box: ranking.Box{-90.6, 29.55, -90.4, 29.6}}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	board{t, answer}.want(rows{"E-1": 15})
+}

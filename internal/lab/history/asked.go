@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -76,8 +77,10 @@ func (j *judge) judgeAnswer(a Answer, of entry) []Violation {
 
 	var best comparison
 	for i, logs := range sub.choices(e) {
-		if c := sub.compareAnswer(e, a.Asked, logs, rules); i == 0 || len(c.violations) < len(best.violations) {
-			best = c
+		for n, outside := range j.partsOutside(a.Asked, rules) {
+			if c := sub.compareAnswer(e, a.Asked, outside, logs, rules); i+n == 0 || len(c.violations) < len(best.violations) {
+				best = c
+			}
 		}
 	}
 	if best.recomputed {
@@ -133,12 +136,32 @@ func (j *judge) highestLookup() (highest int) {
 	return highest
 }
 
-func (j *judge) compareAnswer(e entry, q Query, logs []*log, rules effects) (c comparison) {
+// partsOutside returns each way that the scenes of merged events may lie outside a query's box.
+// One with pins lies where they are. One without may lie with another of its event, or nowhere.
+func (j *judge) partsOutside(q Query, rules effects) [][]int {
+	ways := [][]int{nil}
+	for _, scene := range slices.Sorted(maps.Keys(rules.merged)) {
+		pinned := j.Natures[scene].Pinned
+		if !q.hasBox() || pinned && q.holds(j.Scenes[scene]) {
+			continue
+		}
+		inside := slices.Clone(ways)
+		for i, way := range ways {
+			ways[i] = append(slices.Clip(way), scene)
+		}
+		if !pinned {
+			ways = append(ways, inside...)
+		}
+	}
+	return ways
+}
+
+func (j *judge) compareAnswer(e entry, q Query, outside []int, logs []*log, rules effects) (c comparison) {
 	totals, ofAnyKind := map[int]*total{}, map[int]*total{}
 	c.recomputed = true
 	for i, p := range e.step.Producers {
 		closedAt := j.closingCuts(&c, e, p, logs[i], rules)
-		c.recomputed = j.count(rules, totals, p, j.ofKind(q.Kind, p, logs[i]), closedAt) && j.count(rules, ofAnyKind, p, logs[i], closedAt) && c.recomputed
+		c.recomputed = j.count(rules, totals, p, j.ofKind(q.Kind, outside, p, logs[i]), closedAt) && j.count(rules, ofAnyKind, p, logs[i], closedAt) && c.recomputed
 	}
 	if !c.recomputed {
 		return c
@@ -148,9 +171,8 @@ func (j *judge) compareAnswer(e entry, q Query, logs []*log, rules effects) (c c
 		t.disputed = ofAnyKind[scene].disputed // a newer report of another kind also ends a denial
 		group := rules.group(scene)
 		listed := slices.ContainsFunc(e.Events, func(event Event) bool { return slices.Equal(j.scenesOf(event, rules), group) })
-		// A merged event lies somewhere among its scenes, and one without pins has a place only if a gazetteer gives it.
-		surely := !slices.ContainsFunc(group, func(s int) bool { return !q.holds(j.Scenes[s]) || q.hasBox() && !j.Natures[s].Pinned })
-		if perhaps := len(group) > 1 || q.holds(j.Scenes[scene]); !surely && (!perhaps || !listed) {
+		// A scene without pins has a place only if a gazetteer gives it.
+		if inBox := q.holds(j.Scenes[scene]) && (!q.hasBox() || j.Natures[scene].Pinned || listed); len(group) == 1 && !inBox {
 			delete(totals, scene)
 		}
 	}
@@ -195,15 +217,15 @@ func (q Query) holds(s Scene) bool {
 
 const noScene = -1
 
-// ofKind returns a producer's window, in which reports of trouble of other kinds are of noScene.
-func (j *judge) ofKind(kind string, p Producer, l *log) *log {
+// ofKind returns a producer's window, in which reports of trouble of other kinds, and of some scenes, are of noScene.
+func (j *judge) ofKind(kind string, outside []int, p Producer, l *log) *log {
 	window := &log{saved: map[uint64]saved{}}
 	for seq := p.Cut; p.value(seq) > 0; seq-- {
 		s, known := l.saved[seq]
 		if !known {
 			break
 		}
-		if own := j.Natures[s.Scene].Kind; cmp.Or(kind, own) != own && !s.Denies {
+		if own := j.Natures[s.Scene].Kind; (cmp.Or(kind, own) != own || slices.Contains(outside, s.Scene)) && !s.Denies {
 			report := *s.Report
 			report.Scene, s.Report = noScene, &report
 		}

@@ -16,16 +16,13 @@ func coversGround(shape []Disc, sceneM int64) bool {
 	return len(shape) > 0 && Outline(shape).RadiusM > wideScenes*sceneM
 }
 
-// Ground returns the shapes of e and its parts, if together they are wider than any one scene.
-func (e *ViewEvent) Ground(sceneM int64) []Disc {
-	shape := slices.Clone(e.Shape)
-	for _, part := range e.Parts {
-		shape = append(shape, part.Shape...)
+// Part returns the part of a merged event that a report belongs to, or nil, and whether that is wider than any one scene.
+func (m *Matcher) Part(f *feature.Features, site *geo.Point) (_ *ViewEvent, coversGround bool) {
+	entry := m.entry(f, site)
+	if entry < 0 {
+		return nil, false
 	}
-	if !coversGround(shape, sceneM) {
-		return nil
-	}
-	return shape
+	return &m.events[entry], m.wide[entry]
 }
 
 // blur is how far outside a disc a precise pin's stated error may put it.

@@ -75,8 +75,8 @@ func (s *Scheme) admits(f *feature.Features, site *geo.Point, event int) bool {
 	return at != nil && s.filter.holds(*at)
 }
 
-// placeOf returns where a report counts as being, or nil. That is where its event is, even if it
-// has no pin or came from a distant shelter. Only an event that covers ground is shared out by its pins.
+// placeOf returns where a report counts as being, or nil. That is where its event is, or its part of a merged
+// one, even if it has no pin or came from a distant shelter. Only one that covers ground is shared out by its pins.
 func (s *Scheme) placeOf(f *feature.Features, site *geo.Point, event int) (own *geo.Point) {
 	switch f.Source {
 	case feature.Pin, feature.Gazetteer:
@@ -88,9 +88,13 @@ func (s *Scheme) placeOf(f *feature.Features, site *geo.Point, event int) (own *
 	if event < 0 || s.centres[event] == nil {
 		return own
 	}
+	part, coversGround := s.matcher.Part(f, site)
 	holds := func(d catalog.Disc) bool { return d.Holds(*own, 0) }
-	if own != nil && slices.ContainsFunc(s.grounds[event], holds) {
+	switch {
+	case part == nil || len(part.Shape) == 0:
+		return s.centres[event]
+	case own != nil && coversGround && slices.ContainsFunc(part.Shape, holds):
 		return own
 	}
-	return s.centres[event]
+	return centreOf(part)
 }

@@ -29,10 +29,9 @@ type Scheme struct {
 	divided guard.Table
 	// guardWeight is the most that a vote's value is multiplied by in an event.
 	guardWeight uint64
-	// filter is nil but in a ranking on demand. centres and grounds then follow Events.
+	// filter is nil but in a ranking on demand. centres then follows Events.
 	filter  *Filter
 	centres []*geo.Point
-	grounds [][]catalog.Disc
 }
 
 // The first byte of an entry says which part of the scheme it belongs to.
@@ -87,7 +86,7 @@ func ParseScheme(r *rules.Rules, set entries.Set) (_ *Scheme, err error) {
 	}
 	s.Events, s.matcher, s.divided = view.Events, catalog.NewMatcher(view, r), divided.Table()
 	for i := 0; i < len(s.Events) && s.filter != nil; i++ {
-		s.centres, s.grounds = append(s.centres, centreOf(&s.Events[i])), append(s.grounds, s.Events[i].Ground(r.Settings.SceneM))
+		s.centres = append(s.centres, centreOf(&s.Events[i]))
 	}
 	return s, nil
 }
