@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"golang.org/x/sys/unix"
 
@@ -64,4 +65,40 @@ func TestEachWriteOfTheWitnessIsSynced(t *testing.T) {
 	if err != nil || flags&unix.O_DSYNC == 0 {
 		t.Errorf("its flags are %#x: %v", flags, err)
 	}
+}
+
+// A disk that is lost between a commit and the mirror's answer has lost nothing that was promised.
+func TestTheWitnessOfAMirroredLogKnowsJustWhatWasAcknowledged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		wantReach := func(want uint64) {
+			t.Helper()
+			emptied, err := OpenMirrored(t.TempDir(), WithWitness(filepath.Join(copyOf(t, dir), "witness"), "p0"))
+			must(t, err)
+			defer emptied.Close()
+			if position, _ := emptied.Position(); position.Reach != want || position.Voids != 0 {
+				t.Errorf("an empty disk would be at %+v; want it to expect %d reports", position, want)
+			}
+		}
+		s, err := OpenMirrored(t.TempDir(), WithWitness(filepath.Join(dir, "witness"), "p0"))
+		must(t, err)
+		defer s.Close()
+		holdAll(t, s, typical())
+		must(t, s.Resume(t.Context()))
+		wantReach(1)
+		for seq, mirrorAnswers := range []bool{true, false} {
+			s.TwinHolds(0)
+			receipt := make(chan Result)
+			go func() { receipt <- s.SaveAll(t.Context(), []Submission{{Report: typical()}})[0] }()
+			synctest.Wait()
+			wantReach(uint64(seq + 1))
+			if mirrorAnswers {
+				s.TwinHolds(s.current.Load().Commit)
+			}
+			if got := <-receipt; got.Mirrored != mirrorAnswers {
+				t.Errorf("got %+v", got)
+			}
+			wantReach(uint64(seq + 2))
+		}
+	})
 }

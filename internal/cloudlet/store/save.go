@@ -61,7 +61,11 @@ func (s *Store) SaveAll(ctx context.Context, submissions []Submission) []Result 
 	rewinds, missed := s.rewinds.Load(), s.twin.missedPhotos.Load()
 	results := s.saveHere(ctx, submissions)
 	// Repeats wait too, since the first answer may still be waiting.
-	if slices.ContainsFunc(results, func(r Result) bool { return r.Seq != 0 }) && s.awaitTwin() && rewinds == s.rewinds.Load() {
+	if s.role != mirrored || !slices.ContainsFunc(results, func(r Result) bool { return r.Seq != 0 }) {
+		return results
+	}
+	defer s.disk.witness.outer.acknowledge(s.Head())
+	if s.awaitTwin() && rewinds == s.rewinds.Load() {
 		for i, r := range results {
 			photosWentAlong := !r.Repeated && missed == s.twin.missedPhotos.Load()
 			results[i].Mirrored = r.Seq != 0 && (photosWentAlong || s.awaitTwinPhotos(submissions[i].digests()))

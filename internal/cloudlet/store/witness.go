@@ -83,16 +83,16 @@ func (w *witness) save() error {
 
 // correct adds to a state from the disk what the witnesses know, and reports
 // whether that gave up reports.
-func (w *witness) correct(saved *state, restorable bool) (lost bool) {
+func (w *witness) correct(saved *state) (lost bool) {
 	saved.Reach = max(saved.Reach, w.reach)
-	return w.outer.correct(saved, restorable)
+	return w.outer.correct(saved)
 }
 
 // record notes a commit. A witness that cannot be written only falls behind.
 func (w *witness) record(now state) {
 	var outer sync.WaitGroup
 	defer outer.Wait()
-	outer.Go(func() { _ = w.outer.record(now) })
+	outer.Go(func() { w.outer.record(now) })
 	w.reach, w.state = now.Reach, now.encode()
 	if log, err := os.Open(w.logPath); err == nil {
 		w.spare, _, _ = boltfile.NewestRoot(log)
