@@ -10,7 +10,6 @@ import (
 	"crest/internal/base/entries"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
-	"crest/internal/photo"
 	"crest/internal/step/catalog"
 )
 
@@ -119,8 +118,8 @@ func (g *Gallery) dueBatch(committed time.Time) []*ledger.Item {
 func (g *Gallery) follow(batch []*ledger.Item) {
 	hidden, _ := g.hiddenShots()
 	hiddenByID := slices.ContainsFunc(g.ledger.Hidings(), func(h ledger.Hiding) bool {
-		var id photo.ID
-		return id.UnmarshalText([]byte(h.Photo)) == nil && g.ledger.Hidden(h.Photo) && len(g.ledger.ItemsOf(id)) == 0
+		_, known := g.shotOf(h.Photo)
+		return !known && g.ledger.Hidden(h.Photo)
 	})
 	g.mu.Lock()
 	searches := g.plan.searches()

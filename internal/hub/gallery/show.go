@@ -79,17 +79,27 @@ func (g *Gallery) firstPhotos(items []*ledger.Item) (chosen []*ledger.Item) {
 // hiddenShots gives those of the photos that are hidden, and of all that have been.
 func (g *Gallery) hiddenShots() (now, ever []photo.Shot) {
 	for _, h := range g.ledger.Hidings() {
-		var id photo.ID
-		if id.UnmarshalText([]byte(h.Photo)) != nil {
-			continue
+		shot, known := g.shotOf(h.Photo)
+		if known {
+			ever = append(ever, shot)
 		}
-		if items := g.ledger.ItemsOf(id); len(items) > 0 {
-			if ever = append(ever, items[0].Photo.Shot); g.ledger.Hidden(h.Photo) {
-				now = append(now, items[0].Photo.Shot)
-			}
+		if known && g.ledger.Hidden(h.Photo) {
+			now = append(now, shot)
 		}
 	}
 	return now, ever
+}
+
+// shotOf gives a hidden photo's looks, which outlast its items, as after a restore.
+func (g *Gallery) shotOf(photoID string) (_ photo.Shot, known bool) {
+	var id photo.ID
+	if id.UnmarshalText([]byte(photoID)) != nil {
+		return photo.Shot{}, false
+	}
+	if items := g.ledger.ItemsOf(id); len(items) > 0 {
+		return items[0].Photo.Shot, true
+	}
+	return g.ledger.HiddenShot(id)
 }
 
 // Samples is SamplesIn for the last ranking that lists an event.
