@@ -25,7 +25,7 @@ const leadApart = matchMedia("screen and (min-width: 1700px), (max-width: 1000px
 const tickMs = 250;
 // How often the late events, the cloudlets' silences, whatever could not be fetched and these views are renewed.
 const againMs = 5000;
-const changeBetweenRankings = ["status", "event", "calls"];
+const changeBetweenRankings = ["status", "event", "calls", "find"];
 
 /** Names the current entry of the browser's history, so that Back and Forward can be told from a link. */
 function markEntry() {

@@ -1,0 +1,8 @@
+# Back gave the next person the last one's report
+
+- **Found by** the model tester `form`.
+- **It showed** so: On a shared tablet it could be read, replaced and taken back, even after "Report for a different person".
+- **Cause:** Nothing ended a form. Its id was all that a correction needed, and the browser kept the pages.
+- **Fix:** A cookie counts turns, and each page carries its own. The cloudlet refuses an earlier turn's saved form, and one line of script blanks its pages. A changed form has no default correction.
+- **Tests:** `intake.TestFinishingClosesAReportToTheNextPerson`, `TestInABrowserBackShowsNothingOfWhoeverHasFinished`, `TestAChangedFormDefaultsToNoCorrectionInEitherLanguage`.
+- **Cost:** A finished report cannot be corrected. Without scripts or cookies, Back still shows what the browser kept: the headers that would stop that also lose unsent text.
