@@ -247,3 +247,13 @@ func TestAHouseIsNotOneWithReportsOfItsWholeTown(t *testing.T) {
 		}
 	}
 }
+
+func TestALeakBesideAFireIsAnotherEvent(t *testing.T) {
+	eachSeed(t, "", 2, nil, func(s *scene) {
+		s.say(40, "Fire at Heron Market", around(25, origin))
+		s.say(25, "Ammonia leak at Tamsin Cannery", around(25, at(150, 0)))
+		r := s.after(2)
+		s.want(r, "fire", 40)
+		s.want(r, "chemical", 25)
+	})
+}

@@ -91,3 +91,19 @@ func TestEveryRankedEventGetsItsIDBack(t *testing.T) {
 		t.Errorf("%s has returned as %s", was.ID, e.ID)
 	}
 }
+
+func TestNeedsThatOutlastAnIncidentGetAnotherID(t *testing.T) {
+	for _, n := range []int{1, 3, 12} {
+		s := newScene(t, 2)
+		s.say(30, "Explosion at Otter Shipyard", around(15, origin))
+		was := s.want(s.rank(), "explosion", 30)[0]
+		var r *ranking.Ranking
+		for range 9 {
+			s.say(n, "We need drinking water at Otter Shipyard", around(15, origin))
+			r = s.rank()
+		}
+		if e := s.want(r, "water", uint64(6*n))[0]; e.ID == was.ID {
+			t.Errorf("%d an epoch: %s %q has become %q", n, was.ID, was.Title, e.Title)
+		}
+	}
+}

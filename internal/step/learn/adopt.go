@@ -179,7 +179,7 @@ func (s *adoption) belonging(home, w *wording) odds {
 	}
 	// A good pin elsewhere may be wrong, and so may a kind, but hardly both. Nor is a hazard a part of a need.
 	otherTrouble := !akin && !home.kinds.Has(w.kind) && s.surelyLacks(w.group, home.kind)
-	if otherTrouble && (placing == wrongPlace || s.isNeed(home.kind) && !s.isNeed(w.kind)) {
+	if otherTrouble && (placing == wrongPlace || s.isNeed(home.kind) && !s.isNeed(w.kind) || s.isLoneLack(home, w)) {
 		return never
 	}
 	members, minor := thin(w.members()), 3*w.mass <= 2*home.mass || w.reports < solidPins && naming == sameName

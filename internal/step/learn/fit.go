@@ -159,12 +159,12 @@ func (s *sample) indexReach(groups []*group) map[cell][]*group {
 	for _, g := range groups {
 		b := s.modelOf(g).bell
 		reachM := min(max(reachSigmas*geo.Sqrt(b.along), 2*s.sceneM), 2*widestScenes*s.sceneM)
-		first, last := cellsAround(b.centre, reachM, areaScenes*s.sceneM)
-		// Near a pole a disc spans all longitudes.
-		last.column = min(last.column, first.column+4*widestScenes)
-		for row := first.row; row <= last.row; row++ {
-			for column := first.column; column <= last.column; column++ {
-				reaching[cell{row, column}] = append(reaching[cell{row, column}], g)
+		first, rows, columns := cellsAround(b.centre, reachM, areaScenes*s.sceneM)
+		for row := range rows + 1 {
+			// Near a pole a disc spans all longitudes.
+			for column := range min(columns, 4*widestScenes) + 1 {
+				c := first.step(row, column)
+				reaching[c] = append(reaching[c], g)
 			}
 		}
 	}

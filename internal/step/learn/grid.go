@@ -8,21 +8,39 @@ import (
 )
 
 // cell is a square of the map, counted in steps of latitude and longitude.
-type cell struct{ row, column int32 }
+type cell struct{ row, column, size int32 }
 
 // cellOf returns the cell of p among cells about sizeM high.
 func cellOf(p geo.Point, sizeM int64) cell {
 	// The shift keeps coordinates positive, so that division rounds one way.
 	const shift = 360 * geo.UnitsPerDegree
 	size := max(sizeM, 1)
-	return cell{int32((int64(p.Lat) + shift) / size), int32((int64(p.Lon) + shift) / size)}
+	return cell{int32((int64(p.Lat) + shift) / size), int32((int64(p.Lon) + shift) / size), int32(size)}
 }
 
-// cellsAround returns the corners of a block of cells that holds a disc.
-func cellsAround(p geo.Point, radiusM, sizeM int64) (first, last cell) {
+// meridian is the longitude at which the map's edges meet.
+const meridian = 180 * geo.UnitsPerDegree
+
+// step returns the cell so many rows and columns on, across the 180th meridian if need be.
+func (c cell) step(rows, columns int32) cell {
+	if c.size == 0 {
+		return c // it stands for no place
+	}
+	west, east := meridian/c.size, 3*meridian/c.size
+	around := east - west + 1
+	return cell{c.row + rows, west + ((c.column+columns-west)%around+around)%around, c.size}
+}
+
+// cellsAround returns the south-west corner of a block of cells that holds a disc, and how many rows and columns follow it.
+func cellsAround(p geo.Point, radiusM, sizeM int64) (first cell, rows, columns int32) {
 	height := int32(min(radiusM, geo.UnitsPerDegree*90))
 	width := geo.Point{Lat: p.Lat}.Move(radiusM, 0).Lon + 1
-	return cellOf(geo.Point{Lat: p.Lat - height, Lon: p.Lon - width}, sizeM), cellOf(geo.Point{Lat: p.Lat + height, Lon: p.Lon + width}, sizeM)
+	first, last := cellOf(geo.Point{Lat: p.Lat - height, Lon: p.Lon - width}, sizeM), cellOf(geo.Point{Lat: p.Lat + height, Lon: p.Lon + width}, sizeM)
+	if p.Lon-width < -meridian || p.Lon+width > meridian {
+		// The cells at the edges are narrower than the rest.
+		first.column, last.column = first.column-2, last.column+2
+	}
+	return first, last.row - first.row, last.column - first.column
 }
 
 // grid finds the values placed near a point.
@@ -60,14 +78,14 @@ func (g *grid[T]) near(p geo.Point, radiusM int64, visit func(value T, squared i
 
 // around scans lists that hold each value within radiusM of p, and some others.
 func (g *grid[T]) around(p geo.Point, radiusM int64, scan func([]placed[T])) {
-	first, last := cellsAround(p, radiusM, g.sizeM)
-	if last.column < first.column || int64(last.row-first.row+1)*int64(last.column-first.column+1) > int64(len(g.all)) {
+	first, rows, columns := cellsAround(p, radiusM, g.sizeM)
+	if columns < 0 || int64(rows+1)*int64(columns+1) > int64(len(g.all)) || int64(columns)*g.sizeM > meridian {
 		scan(g.all)
 		return
 	}
-	for row := first.row; row <= last.row; row++ {
-		for column := first.column; column <= last.column; column++ {
-			scan(g.cells[cell{row, column}])
+	for row := range rows + 1 {
+		for column := range columns + 1 {
+			scan(g.cells[first.step(row, column)])
 		}
 	}
 }
@@ -92,7 +110,7 @@ func areas[T any](values []T, where func(T) cell) [][]T {
 				c := stack[len(stack)-1]
 				stack = stack[:len(stack)-1]
 				for i := range int32(9) {
-					if next := (cell{c.row + i/3 - 1, c.column + i%3 - 1}); area[next] == unvisited {
+					if next := c.step(i/3-1, i%3-1); area[next] == unvisited {
 						area[next], stack = len(sets), append(stack, next)
 					}
 				}

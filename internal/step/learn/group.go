@@ -161,11 +161,17 @@ func measure(pins []*item) extent {
 		return extent{centre: pins[0].Place}
 	}
 	pins = thin(pins)
-	centre := geo.Point{
-		Lat: int32(quantile(pins, 50, func(it *item) int64 { return int64(it.Place.Lat) })),
-		Lon: int32(quantile(pins, 50, func(it *item) int64 { return int64(it.Place.Lon) })),
-	}
+	centre := median(pins, func(it *item) geo.Point { return it.Place })
 	return extent{centre, quantile(pins, 50, func(it *item) int64 { return centre.Distance(it.Place) })}
+}
+
+// median returns the median latitude and longitude of one or more items' points.
+func median(items []*item, at func(*item) geo.Point) geo.Point {
+	// Longitudes are counted from the first, so that the 180th meridian parts none.
+	first := at(items[0]).Lon
+	wrapped := func(lon int64) int64 { return (lon+3*meridian)%(2*meridian) - meridian }
+	east := quantile(items, 50, func(it *item) int64 { return wrapped(int64(at(it).Lon - first)) })
+	return geo.Point{Lat: int32(quantile(items, 50, func(it *item) int64 { return int64(at(it).Lat) })), Lon: int32(wrapped(int64(first) + east))}
 }
 
 // quantile returns the least value that percent of the items' mass does not exceed.

@@ -38,7 +38,7 @@ func (s *sample) shownKind(g *group) feature.Kind {
 func (s *sample) partHazards(priors []*prior) {
 	for _, p := range priors {
 		need := s.kinds.Number(p.Kind)
-		if !p.live || p.Stale || p.heir == nil || !s.isNeed(need) {
+		if !p.live || p.Stale || p.heir == nil || !s.isNeed(need) || s.wide(p.heir) {
 			continue
 		}
 		g := p.heir
@@ -58,4 +58,10 @@ func (s *sample) partHazards(priors []*prior) {
 			}
 		}
 	}
+}
+
+// isLoneLack reports whether w tells of a lack, of water or the like, at a hazard where nobody tells of another need.
+func (s *sample) isLoneLack(home, w *wording) bool {
+	otherNeed := func(it *item) bool { return s.isNeed(it.Kind) && !s.akin(it.Kind, w.kind) }
+	return s.isNeed(w.kind) && !s.ofPeople(w.kind) && home.kind != 0 && !s.isNeed(home.kind) && !slices.ContainsFunc(thin(home.members()), otherNeed)
 }

@@ -25,10 +25,7 @@ func middleSite(items []*item) *geo.Point {
 	if len(items) == 0 {
 		return nil
 	}
-	return &geo.Point{
-		Lat: int32(quantile(items, 50, func(it *item) int64 { return int64(it.Site.Lat) })),
-		Lon: int32(quantile(items, 50, func(it *item) int64 { return int64(it.Site.Lon) })),
-	}
+	return new(median(items, func(it *item) geo.Point { return *it.Site }))
 }
 
 // groupByName groups the loose items that have a name but no precise pin, town by town unless people have fled.
