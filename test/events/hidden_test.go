@@ -11,6 +11,7 @@ import (
 	_ "crest/internal/base/seeded"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
+	"crest/internal/model/rules"
 	"crest/internal/step/guard"
 	"crest/internal/step/tally"
 )
@@ -138,6 +139,34 @@ func TestACorrectionChangesTheKind(t *testing.T) {
 			if e := s.want(s.rank(), "gas", uint64(people))[0]; e.Title != "Gas leak at Cypress School" || len(e.Kinds) != 1 {
 				t.Errorf("%d people: it is %q, of the kinds %v", people, e.Title, e.Kinds)
 			}
+		}
+	}
+}
+
+func TestRulingsOnTheRankedEventsHideNoNewOne(t *testing.T) {
+	for _, action := range []rules.Action{rules.Resolve, rules.MarkFalse, rules.Merge} {
+		for _, people := range []int{100, 600} {
+			t.Run(fmt.Sprint(action, people), func(t *testing.T) {
+				t.Parallel()
+				s := newScene(t, 2)
+				s.others(25, people)
+				ranked := s.rank().Events
+				s.load(func(r *rules.Rules) {
+					for i, e := range ranked[1:] {
+						ruling := rules.Ruling{Seq: uint64(i + 1), By: "ana", Action: action, Events: []string{e.ID}, At: r.Settings.End(s.epoch - 1), FromEpoch: s.epoch}
+						if action == rules.Merge {
+							ruling.Events = []string{ranked[0].ID, e.ID}
+						}
+						r.Rulings = append(r.Rulings, ruling)
+					}
+				})
+				for i := range 5 {
+					s.say(15, fmt.Sprintf("People trapped at %s Hotel", landmark(500+i)), within(20, at(int64(i)*5000, -20_000)))
+				}
+				for range 3 {
+					s.want(s.rank(), "rescue", 15, 15, 15, 15, 15)
+				}
+			})
 		}
 	}
 }

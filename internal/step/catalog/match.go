@@ -253,13 +253,15 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 // "90 Oak Ave, Belle Rive". A pin at the event says more, and a nickname may follow a building that is the event's.
 func (m *Matcher) tellsOfAnother(h hit, f *feature.Features, there bool) bool {
 	first := f.Phrases[0]
-	if there && (f.Source == feature.Pin || first.Listed) || m.wide[h.event] || m.spreading.Has(f.Kind) && len(m.events[h.event].Shape) == 0 {
+	isBuilding := func(key string) bool { return m.facilities.In(key) && !m.facilities.Broad(key) }
+	if there && (f.Source == feature.Pin || first.Listed) || m.wide[h.event] || !first.Address && (!proper(first.Text) || !isBuilding(first.Names[0])) {
 		return false
 	}
-	isBuilding := func(key string) bool { return m.facilities.In(key) && !m.facilities.Broad(key) }
-	atAnother := func(n Name) bool { return n.Rarity == 0 && isBuilding(n.Key) }
-	return first.Address || proper(first.Text) && isBuilding(first.Names[0]) &&
-		(IsTown(f.Phrases[h.first]) || slices.ContainsFunc(m.events[h.event].Names, atAnother))
+	if slices.ContainsFunc(m.events[h.event].Names, func(n Name) bool { return n.Rarity == 0 && (isBuilding(n.Key) || feature.IsHouse(n.Key)) }) {
+		return true
+	}
+	// The event may be all of a town's, and a flood or the like takes in its houses.
+	return !m.spreading.Has(f.Kind) && (first.Address || IsTown(f.Phrases[h.first]))
 }
 
 // IsTown reports whether p is a listed place that may be as large as a town.

@@ -35,14 +35,17 @@ func (s *sample) shownKind(g *group) feature.Kind {
 }
 
 // partHazards takes a hazard out of the group of each live event of needs that has never counted it.
-func (s *sample) partHazards(priors []*prior) {
+func (d *draft) partHazards(s *sample, priors []*prior) {
 	for _, p := range priors {
 		need := s.kinds.Number(p.Kind)
-		if !p.live || p.Stale || p.heir == nil || !s.isNeed(need) || s.wide(p.heir) {
+		if !p.live || p.heir == nil || !s.isNeed(need) || s.wide(p.heir) {
 			continue
 		}
 		g := p.heir
-		hazards := filter(g.members(), func(it *item) bool { return it.was != p && s.hazardBeside(need, it) && !it.Kinds.Has(need) })
+		hazards := filter(g.members(), func(it *item) bool {
+			readOtherwise := p.Stale && d.mayHaveHad(p, it)
+			return it.was != p && !readOtherwise && s.hazardBeside(need, it) && !it.Kinds.Has(need)
+		})
 		if len(hazards) == 0 || len(hazards) < fewestSampled && !hazards[0].certain() {
 			continue
 		}

@@ -15,7 +15,7 @@ func (d *draft) reconcile(s *sample) {
 	d.notePlaceholders(s.placeholders)
 	d.keepRuled()
 	priors := d.findPriors(s)
-	s.partHazards(priors)
+	d.partHazards(s, priors)
 	bar := d.newBar(s, priors)
 	rivalsFor := map[*group][]*prior{}
 	for _, rivals := range partition(filter(priors, func(p *prior) bool { return p.heir != nil }), func(p *prior) *group { return p.heir }) {

@@ -154,7 +154,7 @@ func (s *sample) groupByDistrict() (groups []*group) {
 
 // isSetting reports whether n only says in which town w's house or building is. A flood or the like may cover all that.
 func (s *sample) isSetting(w *wording, n *name) bool {
-	if w.gives < aBuilding || n == w.top || s.kinds.Of(w.kind).Spreads() {
+	if w.gives < aBuilding || n == w.top || s.floods(w.kind) {
 		return false
 	}
 	members := thin(w.members())
@@ -166,7 +166,7 @@ func (s *sample) isSetting(w *wording, n *name) bool {
 
 // placedByTown reports whether w is a house or a building whose only position is the middle of its listed town.
 func (s *sample) placedByTown(w *wording) bool {
-	if w.gives < aBuilding || len(w.pins) > 0 || w.at == nil || s.kinds.Of(w.kind).Spreads() {
+	if w.gives < aBuilding || len(w.pins) > 0 || w.at == nil || s.floods(w.kind) {
 		return false
 	}
 	return slices.ContainsFunc(thin(w.others), func(it *item) bool {
@@ -180,3 +180,6 @@ func mayBeTag(n *name) bool {
 }
 
 func (u use) isHashtag() bool { return strings.HasPrefix(u.phrase.Text, "#") }
+
+// floods reports whether k is a hazard that covers ground, so that houses in one town may share it.
+func (s *sample) floods(k feature.Kind) bool { return s.kinds.Of(k).Spreads() && !s.isNeed(k) }
