@@ -170,3 +170,31 @@ func TestRulingsOnTheRankedEventsHideNoNewOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewWhoStandAreRankedAmongManyWithdrawals(t *testing.T) {
+	for _, window := range []int{6, rules.WindowAll} {
+		for _, inTurn := range []bool{false, true} {
+			s := newScene(t, 1)
+			s.rules().Settings.Window, s.budget = window, 12_000
+			sent := s.say(2010, "Fire at Cypress School", within(20, origin))
+			if inTurn {
+				s.rank()
+			}
+			s.again(sent[10:], withdraw)
+			for range 3 {
+				s.want(s.rank(), "fire", 10)
+			}
+		}
+	}
+}
+
+func TestACorrectionChangesTheKindAmongManyReports(t *testing.T) {
+	for _, people := range []int{1, 200} {
+		s := newScene(t, 2)
+		s.others(10, 200)
+		sent := s.say(people, "Fire at Cypress School", within(20, origin))
+		s.after(3)
+		s.again(sent, func(r *report.Report, seq uint64) { r.Text, r.Corrects = "Explosion at Cypress School", seq })
+		s.want(s.after(2), "explosion", uint64(people))
+	}
+}

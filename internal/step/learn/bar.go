@@ -95,7 +95,7 @@ func (d *draft) countedThreshold(k int) int64 {
 	return int64(slices.Min(slices.Collect(maps.Values(d.in.Counted))))
 }
 
-func stands(it *item) bool { return !it.Ended }
+func stands(it *item) bool { return !it.Ended && !it.Corrected }
 
 // place returns how many groups are heavier than score.
 func (b *bar) place(score int64) int {

@@ -42,8 +42,8 @@ type Evidence struct {
 	// Value is the report's vote, and Weight the score that it stands for. They
 	// are equal if it was certain to be drawn.
 	Value, Weight uint64
-	// Corrected is true if its sender has replaced it, so that it says nothing. Ended is true if
-	// they have denied it or given the all-clear: it shows where its event is, but adds to no score.
+	// Corrected is true if its sender has replaced it, and Ended if they have denied it or given
+	// the all-clear. It may then show where its event is, but sets no score, bar or kind.
 	Corrected, Ended bool
 	// Before is the Seq of the first resolve or mark-false that was made after it was saved, or zero.
 	Before uint64

@@ -172,9 +172,11 @@ func (s *sample) addItems(evidence []Evidence) {
 	}
 	said := make(map[saying]*item, len(evidence))
 	items := make([]item, 0, len(evidence))
+	// A thin sample may hold only corrected reports of an event that others still stand by.
+	whole := !slices.ContainsFunc(evidence, func(e Evidence) bool { return e.Weight > e.Value })
 	for i := range evidence {
 		e := &evidence[i]
-		if e.Corrected {
+		if e.Corrected && whole {
 			continue
 		}
 		key := saying{reporter: e.Reporter, kind: e.Kind, where: cellOf(e.Place, s.sceneM)}
