@@ -97,6 +97,7 @@ func TestEveryGroupAboveTheThresholdIsRankedOrUnresolved(t *testing.T) {
 		standing []receipt
 		epoch    int64
 	}
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		s := newScene(t, rapid.IntRange(1, 3).Draw(t, "cloudlets"))
 		s.budget = rapid.SampledFrom([]int64{0, 4000, 12_000, 40_000}).Draw(t, "budget")

@@ -41,6 +41,7 @@ func drawTrouble(t *rapid.T, i int) *trouble {
 }
 
 func TestEachPlainTroubleKeepsOneRowAndOneID(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		var places []rules.Place
 		if rapid.Bool().Draw(t, "listed") {
