@@ -29,7 +29,7 @@ var plants = []plant{
 		// Killing a process does not lose unsynced writes, so this stands for a skipped fsync.
 		name: "acknowledging before saving", file: "cloudlet/store/writer.go",
 		edits: [][2]string{
-			{`"log/slog"`, `"log/slog"; "sync"; "time"`},
+			{`"log/slog"`, `"log/slog"; "sync"`},
 			{"var reports []pending\n", "var reports []pending; var early []func()\n"},
 			{"defer close(req.done)", "done := req.done; reply := sync.OnceFunc(func() { close(done) }); defer reply(); early = append(early, reply)"},
 			{"err = s.append(", "for _, reply := range early { reply() }; time.Sleep(30 * time.Millisecond)\nerr = s.append("},
