@@ -283,9 +283,10 @@ func (c *Coordinator) improves(j *job, peers []*peer) bool {
 }
 
 // givenUp reports whether a cloudlet is retired, or the loss of the log that it had in an epoch has been accepted.
+// The log that it has instead shows another cut there, or cannot place one.
 func (c *Coordinator) givenUp(p *peer, epoch int64) bool {
 	k := p.epochs[epoch]
-	return !p.mayCount(c.state.Epoch) || k != nil && k.otherCut
+	return !p.mayCount(c.state.Epoch) || k != nil && (k.otherCut || k.refusal == ranking.Clock)
 }
 
 // mostOfFleet lets a past epoch, which is in no hurry, sit out a blackout.

@@ -1,10 +1,12 @@
 package rounds
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
@@ -157,4 +159,20 @@ func TestADebtThatCannotBePlacedIsKept(t *testing.T) {
 	if f.runUntil(151 * time.Second); !slices.Equal(f.ledger.Marks()["p1"].Gaps, owed) {
 		t.Errorf("%v is owed", f.ledger.Marks()["p1"].Gaps)
 	}
+}
+
+// The original has reports that no hub has heard of, and is silent. All that the hub sees is a restart.
+func TestACloneOfASilentCloudletIsNotCounted(t *testing.T) {
+	f := newIdleFleet(t, 1)
+	f.reportAt("p0", 5*time.Second)
+	f.runUntil(11 * time.Second)
+	f.hangUp("p0")
+	f.responders["p0"] = NewResponder("p0", f.library, f.rules, Sets{}, nil)
+	f.must(f.Receive("p0", f.responders["p0"].Hello(message.Hello{Log: 1, Instance: 2}), f.clock))
+	f.runUntil(31 * time.Second)
+	var wrong error
+	if f.newest(2).Complete {
+		wrong = errors.New("the ranking is complete")
+	}
+	knownbug.Always(t, "clone-of-a-silent-cloudlet", wrong)
 }

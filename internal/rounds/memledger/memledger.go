@@ -75,7 +75,7 @@ func (l *Ledger) Commit(record *ranking.Step, state *step.State, r *ranking.Rank
 	if at, found := slices.BinarySearch(l.epochs, r.Epoch); !found {
 		l.epochs = slices.Insert(l.epochs, at, r.Epoch)
 	}
-	l.rankings[r.Epoch], l.snapshots[r.Epoch], l.records[r.Epoch] = r, snapshot, new(*record)
+	l.rankings[r.Epoch], l.snapshots[r.Epoch], l.records[r.Epoch] = new(*r), snapshot, new(*record)
 }
 
 // Reopen passes the state and the snapshots through JSON, as a restart does.

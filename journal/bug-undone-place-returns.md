@@ -1,0 +1,9 @@
+# An undone place came back while a gazetteer spread
+
+- **Found by** the model tester `operator`.
+- **It showed** so: For as long as the new file travelled, calls lay at a position that had been undone, 75 km off.
+- **Cause:** Vocabularies were ordered by when the hub first saw them, so going back to an earlier one left the undone one the newest.
+- **Fix:** They are ordered by when they were last in force. A transfer also stops if its gazetteer is taken back.
+- **Tests:** `rounds.TestAnUndonePlaceStaysUndoneWhileAGazetteerSpreads`.
+- **Cost:** None.
+- **Not covered:** a cloudlet caches the last vocabulary that it was sent. If it restarts before the next has come, it reads calls by that until the hub's first question.
