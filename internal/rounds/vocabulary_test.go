@@ -164,3 +164,14 @@ func TestACloudletThatLostItsGazetteerIsNotCountedWithoutIt(t *testing.T) {
 	}
 	knownbug.Always(t, "counted-by-first-rules", wrong)
 }
+
+func TestARulingDoesNotWaitForAGazetteerThatWasTakenBack(t *testing.T) {
+	f := newIdleFleet(t, 1)
+	f.slowDown()
+	f.amend(gazetteer)
+	f.runUntil(31 * time.Second)
+	f.amend(func(r *rules.Rules) { r.Places = nil })
+	f.amend(addPlace("Blue Barn"))
+	f.runUntil(71 * time.Second)
+	f.wantNewestRules()
+}
