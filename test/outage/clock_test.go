@@ -1,6 +1,7 @@
 package outage
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -9,12 +10,16 @@ import (
 
 func TestARunningHubIgnoresAJumpOfItsClock(t *testing.T) {
 	t.Parallel()
-	if !wallclock.Settable(program) {
-		t.Skip("it needs CREST_BINARY to name a build from `crest-bench build`")
+	hub := program
+	if !testing.Short() && !wallclock.Settable(program) {
+		hub = filepath.Join(t.TempDir(), "crest")
+		if err := wallclock.Build(t.Context(), "crest/cmd/crest", hub); err != nil {
+			t.Fatal(err)
+		}
 	}
 	for _, jump := range []time.Duration{24 * time.Hour, 10 * time.Minute, -24 * time.Hour} {
 		t.Run(jump.String(), func(t *testing.T) {
-			r := start(t, plan{})
+			r := start(t, plan{hubProgram: hub})
 			r.tell(far, market, 30)
 			before := r.settled()
 			r.must(r.clock.Set(jump))

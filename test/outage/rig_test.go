@@ -66,6 +66,8 @@ type plan struct {
 	places, k     string
 	// slowKbps and slowBudget apply to the cloudlet far.
 	slowKbps, slowBudget int
+	// hubProgram, if set, runs the first hub.
+	hubProgram string
 }
 
 // The cloudlets. Faults strike far, unless a test says otherwise.
@@ -115,6 +117,7 @@ func start(t *testing.T, p plan) *rig {
 	var err error
 	r.layout, err = cluster.Load(r.layout.Dir)
 	r.must(err)
+	r.layout.Hubs[0].Command[0] = cmp.Or(p.hubProgram, r.layout.Hubs[0].Command[0])
 	r.layout.Hubs[0].Command = r.clock.Wrap(r.layout.Hubs[0].Command)
 	r.links, r.shapes = make([]rehearsal.Links, 3), []netem.Shape{{}, far: {Kbps: float64(p.slowKbps)}, {}}
 	for i := range r.links {
