@@ -1,24 +1,25 @@
 package ledger_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/ledger"
 	lt "crest/internal/hub/ledger/ledgertest"
 )
 
 // A hub that freezes after reading its clock submits its copy after another has refused the retry.
 func TestARulingThatWasRefusedAsExpiredIsNeverRecorded(t *testing.T) {
-	l, at := lt.Open(t, t.TempDir()), lt.During(11)
+	dir, at := t.TempDir(), lt.During(11)
+	l := lt.Open(t, dir)
 	lt.Commit(t, l, lt.Next(l, 10, "a"))
-	_, _, err := l.RuleIf(rename("held up"), "k", at.Add(time.Second), ledger.Conditions{Expires: at})
-	wantError(t, err, "was not recorded")
-	var wrong error
-	if _, _, err := l.RuleIf(rename("held up"), "k", at, ledger.Conditions{Expires: at}); err == nil {
-		wrong = errors.New("it was recorded after all")
+	for _, received := range []time.Time{at.Add(time.Second), at, at} {
+		_, _, err := l.RuleIf(rename("held up"), "k", received, ledger.Conditions{Expires: at})
+		wantError(t, err, "was not recorded")
+		l.Close()
+		l = lt.Open(t, dir)
 	}
-	knownbug.Always(t, "expired-ruling-recorded", wrong)
+	if newest, _ := l.NewestRules(); len(newest.Rulings) > 0 {
+		t.Errorf("the rulings are %+v", newest.Rulings)
+	}
 }

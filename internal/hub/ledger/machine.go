@@ -53,6 +53,8 @@ type fact struct {
 	Member  *memberFact        `json:"member,omitempty"`
 	Photos  *photoCommand      `json:"photos,omitempty"`
 	Cluster *clusterCommand    `json:"cluster,omitempty"`
+	// Expired is the idempotency key of a ruling that came too late, and is refused for good.
+	Expired string `json:"expired,omitempty"`
 	// Calls is the number of an entry in the journal of calls.
 	Calls uint64 `json:"calls,omitempty"`
 }
@@ -95,6 +97,7 @@ type memory struct {
 
 	editions    []*edition
 	keys        map[string]*ruleCommand // rulings by their idempotency keys
+	expired     map[string]bool         // the keys of those that came too late
 	marks       map[string]Mark
 	losses      []Loss
 	revocations []Revocation
@@ -208,6 +211,8 @@ func (m *memory) absorb(e effect) {
 		if f.Ruled.Key != "" {
 			m.keys[f.Ruled.Key] = f.Ruled
 		}
+	case f.Expired != "":
+		m.expired[f.Expired] = true
 	case f.RulesSet != nil:
 		m.editions = append(m.editions, m.newest().withChange(f.RulesSet))
 	case f.Loss != nil:

@@ -29,7 +29,7 @@ func (d *disk) restore(m *memory) error {
 	*m = memory{
 		revisions: map[int64][]uint64{}, lastRanked: map[string]uint64{},
 		editions: []*edition{newEdition(first, 0, nil)},
-		keys:     map[string]*ruleCommand{}, marks: map[string]Mark{},
+		keys:     map[string]*ruleCommand{}, expired: map[string]bool{}, marks: map[string]Mark{},
 		hidden: map[string]bool{}, fleet: func() []Member { return nil },
 	}
 	if err := d.replay(m); err != nil {

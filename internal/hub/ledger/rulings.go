@@ -26,6 +26,9 @@ type ruleCommand struct {
 	// ClosesAnew is true if a later resolve or mark-false is no repeat of an earlier one, since
 	// it closes the reports between them too. Entries of format 3 lack it, and are decided without.
 	ClosesAnew bool `json:"closes_anew,omitempty"`
+	// ExpiresForGood is true if a refusal for lateness is recorded. A frozen hub may yet submit
+	// a copy that it received in time. Entries of format 3 lack it too.
+	ExpiresForGood bool `json:"expires_for_good,omitempty"`
 }
 
 // Rule is RuleIf without conditions.
@@ -41,7 +44,10 @@ func (l *Ledger) RuleIf(r rules.Ruling, key string, at time.Time, conditions Con
 	if m := l.view(); r.Action.ClearsLate() && (r.LastChange == 0 || r.LastChange > m.lastChange()) {
 		r.LastChange = m.lastChange()
 	}
-	e, err := l.submit(command{Rule: &ruleCommand{r, key, &conditions, r.Action.Closes()}})
+	e, err := l.submit(command{Rule: &ruleCommand{r, key, &conditions, r.Action.Closes(), key != ""}})
+	if err == nil && e.fact.Expired != "" {
+		err = errExpired
+	}
 	if err != nil {
 		return rules.Ruling{}, false, err
 	}
@@ -61,9 +67,15 @@ func (m *memory) decideRuling(c ruleCommand) (effect, error) {
 	if earlier, err := m.retried(c); earlier != nil || err != nil {
 		return effect{fact: fact{Ruled: earlier}, repeated: true}, err
 	}
+	if m.expired[c.Key] {
+		return effect{}, errExpired
+	}
 	if c.If != nil {
 		if earlier := m.repeatedBy(*r); earlier != nil && (!c.ClosesAnew || !r.At.After(earlier.At)) {
 			return effect{fact: fact{Ruled: &ruleCommand{Ruling: *earlier}}, repeated: true}, nil
+		}
+		if c.ExpiresForGood && c.If.expiredAt(r.At) {
+			return effect{fact: fact{Expired: c.Key}}, nil
 		}
 		if err := m.checkConditions(*r, *c.If); err != nil {
 			return effect{}, err

@@ -22,9 +22,13 @@ type Conflict struct{ Reason string }
 
 func (c *Conflict) Error() string { return c.Reason }
 
+var errExpired = &Conflict{"the ruling did not reach the hubs in time, and was not recorded; make it again"}
+
+func (c Conditions) expiredAt(at time.Time) bool { return !c.Expires.IsZero() && at.After(c.Expires) }
+
 func (m *memory) checkConditions(r rules.Ruling, c Conditions) error {
-	if !c.Expires.IsZero() && r.At.After(c.Expires) {
-		return &Conflict{"the ruling did not reach the hubs in time, and was not recorded; make it again"}
+	if c.expiredAt(r.At) {
+		return errExpired
 	}
 	if c.Seen == nil {
 		return nil
