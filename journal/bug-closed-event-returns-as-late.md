@@ -12,4 +12,5 @@
 
 **Cost.** Nothing measurable.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** Going by the ID after merges hid the late reports of a live event that was merged in later, as a model tester found
+(`TestAClosingClearsNoLateReportsOfAnEventMergedInLater`).

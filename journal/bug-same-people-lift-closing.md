@@ -18,3 +18,7 @@ closing. Past 256 people the share of new ones is an estimate.
 
 **Tried and failed.** Remembering at the cloudlet was rejected on paper: every step would have to record a cut for every closing ever made, at every
 cloudlet.
+
+A model tester broke the first fix in two ways. A sample that a budget had thinned was taken for all the people, so it now draws by the device's hash, and
+says up to which it is whole. On a full board one newcomer was enough, since only the top k were there to outrank it. The tests are
+`TestTheSamePeopleLiftNoClosingWhenSamplesAreThinned` and `TestOneNewcomerLiftsNoResolveOnAFullBoard`. Still open: a few new people can be missed among thousands who repeat.

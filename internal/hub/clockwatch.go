@@ -18,7 +18,6 @@ import (
 	"crest/internal/hub/access"
 	"crest/internal/hub/api"
 	"crest/internal/hub/ledger"
-	"crest/internal/link"
 )
 
 const (
@@ -147,9 +146,6 @@ func (w *clockWatch) accept(act access.Act) (time.Duration, error) {
 	w.followLedger()
 	w.save(w.clock.compare().reading)
 	slog.Warn("a correction of the clock was accepted", "by", act.By, "step", now.agreed.Round(time.Millisecond))
-	if now.agreed > 0 {
-		time.Sleep(link.StepSpreads) // so that a report which is sent after the reply has the new time
-	}
 	return now.agreed, nil
 }
 

@@ -114,7 +114,6 @@ func (l *Listener) start(sessionsPath string, shared *SharedTCP) {
 	if err := l.listenTCP(shared); err != nil {
 		slog.Warn("cannot listen for links by TCP, so a cloudlet whose UDP is blocked cannot connect", "error", err)
 	}
-	l.background.Go(l.watchClock)
 	l.background.Go(func() {
 		for _, m := range l.fleet.all() {
 			m.speakFirst()

@@ -179,9 +179,9 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 	d.widen(now)
 	for _, t := range d.targets {
 		switch {
-		case t.addr != v.route.remote || v.route.overTCP() || v.unknown && !v.proven:
+		case t.addr != v.route.remote || v.route.overTCP() || v.unknown && (!v.proven || s.rounds >= quickRounds):
 			d.sendTo(budget.Ranking, d.helloFor(t, kindHello), t)
-		case v.unknown: // The notice proves nothing, and a hub that has the link ignores a visit.
+		case v.unknown: // The notice proves nothing until probes go unanswered, and a hub that has a link ignores a visit.
 			d.sendTo(budget.Ranking, d.helloFor(t, kindVisit), t)
 		} // Else the Conn's own probes try this address.
 	}

@@ -20,7 +20,7 @@ type Closing struct {
 	Earlier uint64 `json:"earlier,omitempty"`
 	// People are those whose reports it closed, since a count knows them only while those are in
 	// the window. Heard is true once every cloudlet has told its own.
-	People people `json:"people,omitempty"`
+	People people `json:"people,omitzero"`
 	Heard  bool   `json:"heard,omitempty"`
 	// ReturnedIn is the epoch whose ranking announced the event as ranked again, or 0.
 	ReturnedIn int64 `json:"returned_in,omitempty"`
@@ -77,7 +77,7 @@ func (r *run) count(f Forecast) (err error) {
 			return err
 		}
 		all := len(r.top.Events) < r.k+spare
-		if r.top.Events, err = r.withoutClosed(r.top.Events, closed); err != nil || all || len(r.top.Events) >= r.k {
+		if r.top.Events, err = r.withoutClosed(r.top.Events, all, closed); err != nil || all || len(r.top.Events) >= r.k {
 			break
 		}
 	}
@@ -89,8 +89,8 @@ func markedFalse(standing []catalog.Order) bool {
 	return !slices.ContainsFunc(standing, func(o catalog.Order) bool { return o.Action != rules.MarkFalse })
 }
 
-// withoutClosed drops the closed events that new reporters do not bring back.
-func (r *run) withoutClosed(top []Scored, closed map[int][]catalog.Order) (kept []Scored, _ error) {
+// withoutClosed drops the closed events that new reporters do not bring back. all says that no other event has a score.
+func (r *run) withoutClosed(top []Scored, all bool, closed map[int][]catalog.Order) (kept []Scored, _ error) {
 	for i, e := range top {
 		standing := closed[e.Index]
 		if standing == nil {
@@ -116,7 +116,8 @@ func (r *run) withoutClosed(top []Scored, closed map[int][]catalog.Order) (kept 
 				ahead++
 			}
 		}
-		if fresh.Reporters > outnumber && ahead < r.k {
+		unseenMayLead := !all && fresh.Score < top[len(top)-1].Score
+		if fresh.Reporters > outnumber && ahead < r.k && !unseenMayLead {
 			kept = append(kept, e)
 		}
 	}
@@ -156,7 +157,7 @@ func (r *run) announceReturns(next *State) (changes []ranking.Change) {
 			if !known || closing.ReturnedIn != 0 {
 				continue
 			}
-			closing.ReturnedIn, closing.People = r.Epoch, nil
+			closing.ReturnedIn, closing.People = r.Epoch, people{}
 			next.Closings = maps.Clone(next.Closings)
 			next.Closings[o.Seq] = closing
 			changes = append(changes, ranking.Change{

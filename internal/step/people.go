@@ -1,6 +1,7 @@
 package step
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -9,57 +10,72 @@ import (
 	"crest/internal/step/tally"
 )
 
-// people is a set of devices, as their rising hashes in four bytes each. It holds only the
-// mostPeople lowest, which are a uniform sample of any more.
-type people []byte
+// people is a set of devices, known by their hashes. Of a large one only the lowest are
+// known, which are a uniform sample of the rest.
+type people struct {
+	// Hashes rise, and take four bytes each.
+	Hashes []byte `json:"hashes,omitempty"`
+	// Last, unless it is zero, is the hash above which nothing is known.
+	Last uint32 `json:"last,omitempty"`
+}
 
 const mostPeople = 256
 
-// highest returns the hash above which nothing is known of any device, so that those below stand for them.
-func (p people) highest() uint32 {
-	if len(p) < 4*mostPeople {
-		return math.MaxUint32
-	}
-	return binary.BigEndian.Uint32(p[len(p)-4:])
-}
-
-// scaled returns how many of all devices some that are at most the highest stand for.
-func (p people) scaled(n uint64) uint64 {
-	return n * (math.MaxUint32 << 8 / max(uint64(p.highest()), 1)) >> 8
-}
-
-func (p people) size() uint64 { return p.scaled(uint64(len(p) / 4)) }
+func (p people) last() uint32 { return cmp.Or(p.Last, math.MaxUint32) }
 
 func (p people) devices() (devices []uint32) {
-	for hash := range slices.Chunk(p, 4) {
+	for hash := range slices.Chunk(p.Hashes, 4) {
 		devices = append(devices, binary.BigEndian.Uint32(hash))
 	}
 	return devices
 }
 
-func (p people) with(more []uint32) (all people) {
-	devices := slices.Compact(slices.Sorted(slices.Values(append(p.devices(), more...))))
-	for _, device := range devices[:min(len(devices), mostPeople)] {
-		all = binary.BigEndian.AppendUint32(all, device)
+// with adds the devices of a set that is known up to last.
+func (p people) with(more []uint32, last uint32) (all people) {
+	last = min(last, p.last())
+	devices := slices.DeleteFunc(append(p.devices(), more...), func(device uint32) bool { return device > last })
+	if devices = slices.Compact(slices.Sorted(slices.Values(devices))); len(devices) > mostPeople {
+		devices, last = devices[:mostPeople], devices[mostPeople-1]
+	}
+	for _, device := range devices {
+		all.Hashes = binary.BigEndian.AppendUint32(all.Hashes, device)
+	}
+	if last < math.MaxUint32 {
+		all.Last = max(last, 1)
 	}
 	return all
 }
 
-// closedVotes calls each with the votes for the scheme's closed events, and where they belong.
-func (r *run) closedVotes(at tally.Moment, each func(d tally.Drawn, event int, closed bool)) error {
+func (p people) size() uint64 { return scaled(uint64(len(p.Hashes)/4), p.last()) }
+
+// scaled returns what a sum over the devices up to last stands for among all.
+func scaled(sum uint64, last uint32) uint64 {
+	return sum * (math.MaxUint32 << 8 / max(uint64(last), 1)) >> 8
+}
+
+// closedVote is a person's word on a closed event, from before or after its closing.
+type closedVote struct {
+	tally.Drawn
+	event  int
+	closed bool
+}
+
+// closedVotes samples the people who report the scheme's closed events. It has all whose device is at most last.
+func (r *run) closedVotes(at tally.Moment) (votes []closedVote, last uint32, _ error) {
 	samples, err := r.source.Evidence(tally.Query{At: at, Stride: 1, Unmatched: r.scheme, Closed: true})
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
+	last = math.MaxUint32
 	for i, sample := range samples {
 		site := r.Rules.Site(r.Producers[i].ID)
 		for _, d := range sample {
-			if placed := r.scheme.Place(&d.Features, site, d.Before); placed.Event >= 0 && d.Weight > 0 {
-				each(d, placed.Event, placed.Closed)
+			if placed := r.scheme.Place(&d.Features, site, d.Before); placed.Event >= 0 {
+				votes, last = append(votes, closedVote{d, placed.Event, placed.Closed}), min(last, tally.LastDevice(d.Weight))
 			}
 		}
 	}
-	return nil
+	return votes, last, nil
 }
 
 // rememberPeople asks whose reports the closings of the window closed, until every cloudlet has said.
@@ -76,20 +92,24 @@ func (r *run) rememberPeople(closings map[uint64]Closing) error {
 	if len(devices) == 0 {
 		return nil
 	}
+	votes, last, err := r.closedVotes(tally.Early)
+	if err != nil {
+		return err
+	}
 	overlay := r.catalog.Overlay()
-	err := r.closedVotes(tally.Early, func(d tally.Drawn, event int, closed bool) {
-		for _, o := range overlay.Closings(r.scheme.Events[event].ID) {
-			if _, wanted := devices[o.Seq]; wanted && closed && d.Before <= o.Seq {
-				devices[o.Seq] = append(devices[o.Seq], d.Device())
+	for _, v := range votes {
+		for _, o := range overlay.Closings(r.scheme.Events[v.event].ID) {
+			if _, wanted := devices[o.Seq]; wanted && v.closed && v.Before <= o.Seq {
+				devices[o.Seq] = append(devices[o.Seq], v.Device())
 			}
 		}
-	})
+	}
 	for seq, more := range devices {
 		closing := closings[seq]
-		closing.People, closing.Heard = closing.People.with(more), len(r.Absent) == 0
+		closing.People, closing.Heard = closing.People.with(more, last), len(r.Absent) == 0
 		closings[seq] = closing
 	}
-	return err
+	return nil
 }
 
 // newPeople returns the part of a closed event's sum that is from people who had not reported
@@ -97,31 +117,29 @@ func (r *run) rememberPeople(closings map[uint64]Closing) error {
 func (r *run) newPeople(e Scored) (fresh tally.Sum, repeaters uint64, _ error) {
 	var known people
 	for _, o := range r.catalog.Overlay().Closings(r.scheme.Events[e.Index].ID) {
-		if !r.lapsed(o.Seq) {
-			known = known.with(r.State.Closings[o.Seq].People.devices())
+		if theirs := r.State.Closings[o.Seq].People; !r.lapsed(o.Seq) {
+			known = known.with(theirs.devices(), theirs.last())
 		}
 	}
 	earlier := known.devices()
 	if len(earlier) == 0 {
 		return e.Sum, 0, nil
 	}
-	newest := map[uint32]tally.Drawn{}
-	err := r.closedVotes(tally.Final, func(d tally.Drawn, event int, closed bool) {
-		if event == e.Index && !closed && d.Device() <= known.highest() {
-			newest[d.Device()] = d
-		}
-	})
-	// A vote of a thinned sample stands for several people. They are counted in 256ths.
-	for device, d := range newest {
-		if _, repeats := slices.BinarySearch(earlier, device); repeats {
-			repeaters += d.Weight << 8 / d.Value
-		} else {
-			fresh.Add(tally.Sum{Score: d.Weight * r.scheme.Events[e.Index].Weight, Reporters: d.Weight << 8 / d.Value})
+	votes, last, err := r.closedVotes(tally.Final)
+	last = min(last, known.last())
+	for _, v := range votes {
+		_, repeats := slices.BinarySearch(earlier, v.Device())
+		switch {
+		case v.event != e.Index || v.closed || v.Device() > last:
+		case repeats:
+			repeaters++
+		default:
+			fresh.Add(tally.Sum{Score: v.Value * r.scheme.Events[e.Index].Weight, Reporters: 1})
 		}
 	}
 	if repeaters == 0 {
 		return e.Sum, 0, err
 	}
-	fresh = tally.Sum{Score: min(known.scaled(fresh.Score), e.Score), Reporters: min(known.scaled(fresh.Reporters)>>8, e.Reporters)}
-	return fresh, known.scaled(repeaters) >> 8, err
+	fresh = tally.Sum{Score: min(scaled(fresh.Score, last), e.Score), Reporters: min(scaled(fresh.Reporters, last), e.Reporters)}
+	return fresh, scaled(repeaters, last), nil
 }

@@ -1,8 +1,11 @@
 package rulings
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
@@ -166,4 +169,49 @@ func TestAnOutageLiftsNoMarkFalse(t *testing.T) {
 		s.cut["p1"] = false
 		s.next().want(rows{})
 	}
+}
+
+func TestOneNewcomerLiftsNoResolveOnAFullBoard(t *testing.T) {
+	s := newStory(t, 3)
+	s.rules.Settings.K = 1
+	s.tell(school, market).next().want(rows{"E-1": 30})
+	s.rule(rules.Resolve, "E-1")
+	for range 5 {
+		s.tell(school, market).next()
+	}
+	s.tell(school, market, school.named("new", 1)).next().want(rows{"E-2": 10})
+	s.tell(school, market, school.named("new", 11)).next().want(rows{"E-1": 41})
+}
+
+func TestTheSamePeopleLiftNoClosingWhenSamplesAreThinned(t *testing.T) {
+	eachClosing(t, func(t *testing.T, action rules.Action) {
+		s, pinned := newStory(t, 3), school.named("earlier", 3000)
+		unpinned := crowd{name: pinned.name, people: pinned.people, text: pinned.text}
+		s.budget = 12_000
+		s.tell(pinned).next().want(rows{"E-1": 3000})
+		s.rule(action, "E-1")
+		for _, c := range []crowd{pinned, unpinned, pinned, unpinned, unpinned, pinned} {
+			if b := s.tell(c).next(); len(b.rows()) > 0 {
+				t.Fatalf("nobody is new: %v", b)
+			}
+		}
+		if b := s.tell(school.named("new", 6000)).next(); b.rows()["E-1"] < 6000 {
+			t.Fatalf("twice as many new people do not bring it back: %v", b)
+		}
+	})
+}
+
+func TestAFewNewPeopleInACrowdThatRepeatsItselfBringItsEventBack(t *testing.T) {
+	var missed []error
+	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
+		s, earlier := newStory(t, 2), school.named("earlier", 2000)
+		s.tell(earlier).next()
+		s.rule(rules.Resolve, "E-1")
+		s.tell(earlier).next()
+		s.tell(earlier).next()
+		if b := s.tell(earlier, school.named(name, 3)).next(); len(b.rows()) == 0 {
+			missed = append(missed, fmt.Errorf("three new people from %s have no row", name))
+		}
+	}
+	knownbug.Always(t, "newcomers-unseen-in-crowd", errors.Join(missed...))
 }

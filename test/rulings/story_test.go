@@ -34,9 +34,11 @@ type story struct {
 	versions map[string]*rules.Rules
 	logs     map[string][]saved
 	// cut holds the cloudlets that steps go without.
-	cut   map[string]bool
-	epoch int64
-	now   time.Time
+	cut map[string]bool
+	// budget is each link's, or zero for none.
+	budget int64
+	epoch  int64
+	now    time.Time
 	// said holds every announcement so far.
 	said []ranking.Change
 }
@@ -164,7 +166,7 @@ func (s *story) rank(epoch int64) board {
 		cuts := tally.CutsOf(&then, epoch, func(t time.Time) uint64 {
 			return uint64(sort.Search(len(log), func(i int) bool { return !log[i].at.Before(t) }))
 		})
-		record.Producers = append(record.Producers, ranking.StepProducer{ID: id, Cuts: cuts})
+		record.Producers = append(record.Producers, ranking.StepProducer{ID: id, BudgetBytes: s.budget, Cuts: cuts})
 	}
 	outcome, err := s.fold.Next(record)
 	if err != nil {

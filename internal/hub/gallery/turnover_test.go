@@ -125,7 +125,7 @@ func newWorld(t *testing.T) *world {
 		s, socket := w.sites[c.ID], newSocket(2+i, &w.bytes)
 		socket.join(hubSocket, netem.Shape{Kbps: c.Kbps, Delay: 300 * time.Millisecond, Loss: *turnoverLoss}, *turnoverSeed<<32+uint64(i))
 		dialer := must(link.NewDialer(link.CloudletOptions{Hubs: []string{hubSocket.addr.String()}, OpenSocket: func() (net.PacketConn, error) { return socket, nil },
-			KeyFile: filepath.Join(dir, c.ID+".key"), Dir: dir, HubKeys: []string{hubKey}, Epoch: *turnoverEpoch, Uplink: c.Uplink, OnClock: func(_, _ time.Time, _ time.Duration) {}}))
+			KeyFile: filepath.Join(dir, c.ID+".key"), Dir: filepath.Join(dir, c.ID), HubKeys: []string{hubKey}, Epoch: *turnoverEpoch, Uplink: c.Uplink, OnClock: func(_, _ time.Time, _ time.Duration) {}}))
 		running.Go(func() {
 			defer dialer.Close()
 			if c, err := dialer.Dial(t.Context()); err == nil {

@@ -68,3 +68,19 @@ func TestASplitThatWaitsIsNotLapsed(t *testing.T) {
 		}
 	}
 }
+
+func TestAClosingClearsNoLateReportsOfAnEventMergedInLater(t *testing.T) {
+	l := lt.Open(t, t.TempDir())
+	lt.Commit(t, l, lt.Next(l, 20, "a", "b"))
+	rule(t, l, resolve, "", lt.During(21))
+	lt.Commit(t, l, lt.Next(l, 24, "a", "b"))
+	e := lt.Next(l, 19, "a", "b")
+	e.State.Catalog.Orders = []catalog.Order{
+		{Seq: 1, Action: rules.Resolve, Events: []catalog.ID{1}}, {Seq: 2, Action: rules.Merge, Events: []catalog.ID{2, 1}},
+	}
+	e.Ranking.Changes = []ranking.Change{{Seq: 1, Epoch: 19, Type: ranking.Belated, To: []string{"E-1", "E-2"}}}
+	lt.Commit(t, l, e)
+	if open := l.OpenLate(); len(open) != 1 || len(open[0].Changes) != 1 || open[0].Changes[0].To[0] != "E-2" {
+		t.Errorf("want only the open part's late reports, got %+v", open)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 )
 
@@ -20,15 +21,15 @@ type Late struct {
 // It does not read the disk.
 func (l *Ledger) OpenLate() []Late {
 	m := l.view()
-	// closedFrom gives the first epoch that can count a report of an event which its newest closing left open.
-	cleared, closedFrom := map[catalog.ID]uint64{}, map[catalog.ID]int64{}
+	cleared := map[catalog.ID]uint64{}
+	var closings []rules.Ruling
 	for _, r := range m.newest().rules.InForce() {
 		for _, event := range r.Events {
 			id := m.currentID(event)
 			cleared[id] = max(cleared[id], r.LastChange)
-			if r.Action.Closes() {
-				closedFrom[id] = m.newest().rules.Settings.EpochOf(r.At)
-			}
+		}
+		if r.Action.Closes() {
+			closings = append(closings, r)
 		}
 	}
 	var open []Late
@@ -39,7 +40,8 @@ func (l *Ledger) OpenLate() []Late {
 		}
 		for _, event := range change.To {
 			id := m.currentID(event)
-			if change.Seq <= cleared[id] || change.Epoch < closedFrom[id] {
+			closed := func(r rules.Ruling) bool { return m.closedAllOf(r, event, change.Epoch) }
+			if change.Seq <= cleared[id] || slices.ContainsFunc(closings, closed) {
 				continue
 			}
 			if _, known := places[id]; !known {
@@ -51,6 +53,19 @@ func (l *Ledger) OpenLate() []Late {
 		}
 	}
 	return open
+}
+
+// closedAllOf reports whether a closing came after an epoch, and was of the event or of one that it was a part of.
+func (m *memory) closedAllOf(closing rules.Ruling, event string, epoch int64) bool {
+	if epoch >= m.newest().rules.Settings.EpochOf(closing.At) {
+		return false
+	}
+	known := m.catalog()
+	id, _ := catalog.ParseID(event) // the ledger records only what parses
+	named, _ := catalog.ParseID(closing.Events[0])
+	return known.Heir(id) == known.Heir(named) || slices.ContainsFunc(known.Orders, func(o catalog.Order) bool {
+		return o.Seq == closing.Seq && known.Binds(o, known.Heir(id))
+	})
 }
 
 // announcedLate reports whether an announcement with a Seq above after calls the event late.

@@ -99,3 +99,32 @@ func TestAnEventKnownByNameLiesWhereItsMergedPartDoes(t *testing.T) {
 		t.Error("a report that names the survivor is not counted in the area of the merged event")
 	}
 }
+
+func TestAFilterChangesNothingOfWhatARulingClosed(t *testing.T) {
+	known := twoEvents(t)
+	rescue := feature.KindSet(1) << catalog.NewKinds(reader.Rules).Number("rescue")
+	whole, narrow := filtered(t, known, Filter{}), filtered(t, known, Filter{Kinds: rescue})
+	rapid.Check(t, func(t *rapid.T) {
+		w := drawWindow(t)
+		for i := range w.Votes {
+			w.Votes[i].Forward = 0 // which copy stands for a forward depends on the filter
+		}
+		others := *w
+		others.Votes = slices.Clone(w.Votes)
+		for i, v := range w.Votes {
+			if rapid.Bool().Draw(t, "rescue") {
+				w.Votes[i].Kinds |= rescue
+				others.Votes[i].Kinds |= rescue
+			} else if v.Stance == feature.Happening && !whole.Place(&v.Features, nil, w.Before(v.Seq)).Closed {
+				others.Votes[i].Stance = feature.Aside
+			}
+		}
+		want, got, all := others.Count(whole), w.Count(narrow), w.Count(whole)
+		for i := range want.Events {
+			want.Events[i].Disputed = all.Events[i].Disputed
+		}
+		if diff := cmp.Diff(want.Events, got.Events) + cmp.Diff(want.Members, got.Members); diff != "" {
+			t.Fatal(diff)
+		}
+	})
+}

@@ -31,7 +31,8 @@ type Query struct {
 	// Naming, with Unmatched, covers instead the votes with a phrase that their
 	// event there, if they have one, does not go by.
 	Naming bool
-	// Closed, with Unmatched, covers instead the votes for the events that are closed there.
+	// Closed, with Unmatched, covers instead the votes for the events that are closed there. It draws people
+	// and not votes: those whose Device is at most LastDevice of the stride, which is also each one's Weight.
 	Closed bool
 
 	// after leaves out the votes up to it.
@@ -89,7 +90,7 @@ func (w *Window) SampleFrom(q Query, floor uint64) []Drawn {
 
 // withLaterWords completes what draw has yielded, and puts it in order of rising Seq.
 func (w *Window) withLaterWords(q Query, drawn []Drawn) []Drawn {
-	if !q.alone {
+	if !q.alone && !q.Closed {
 		drawn = append(drawn, w.laterWords(q.At, drawn)...)
 	}
 	slices.SortFunc(drawn, bySeq)
@@ -98,6 +99,9 @@ func (w *Window) withLaterWords(q Query, drawn []Drawn) []Drawn {
 
 // draw yields a sample, newest first.
 func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
+	if q.Closed {
+		return w.drawPeople(q, max(q.Stride, floor))
+	}
 	return func(yield func(Drawn) bool) {
 		var keys []guard.Key
 		repeats := map[uint32]int{}
@@ -146,8 +150,6 @@ func (q Query) covers(v *Vote, w *Window) bool {
 	switch s := q.Unmatched; {
 	case q.Naming:
 		return v.Stance == feature.Happening && s.Unexplained(&v.Features, w.Site)
-	case q.Closed:
-		return v.Stance == feature.Happening && s.matcher.Closed(s.Place(&v.Features, w.Site, w.Before(v.Seq)).Event)
 	}
 	return q.Unmatched == nil || q.Unmatched.Guards(&v.Features, w.Site)
 }
