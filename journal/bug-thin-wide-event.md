@@ -1,0 +1,9 @@
+# A thin, wide outage was in no row
+
+- **Found by** the model tester `ranking`.
+- **It showed** so: Sixty reports of a power cut over 6 by 6 km were absent beside lighter events, regularly and on demand, with nothing `unresolved`.
+- **Cause:** They were too sparse for an area, and a divided guard proves nothing.
+- **Fix:** Scattered pins of a kind that covers ground are one event if they have that ground nearly to themselves (`learn/thin.go`). Any other kind that fills a window is a leftover, and is listed.
+- **Tests**, in `test/events`: `TestAThinWideEventIsRanked`.
+- **Cost:** None measured.
+- **Not fixed:** A thin event among many other troubles cannot be told from households. A long ranking on demand still says `unexamined` in place of a proof.
