@@ -128,7 +128,7 @@ func (m *memory) regain(known KnownMember, f *reincarnation) {
 	if member.PublicKey == "" { // It is missing until it is enrolled again or retired.
 		member.Uplink = kept.Uplink
 	} else if !samePoint(known.Location, kept.Site) {
-		m.moveSite(member.ID, &move{known.Location, f.SitesFrom})
+		m.moveSite(member.ID, &move{To: known.Location, FromEpoch: f.SitesFrom})
 	}
 	m.members = append(m.members, member)
 }
