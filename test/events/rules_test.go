@@ -49,15 +49,7 @@ func TestACorrectedGazetteerMovesItsEvent(t *testing.T) {
 }
 
 func TestAnUndoneAliasLeavesNoEventAtItsPlace(t *testing.T) {
-	school := listed("Egret School", origin)
-	s := newScene(t, 1, school)
-	s.rules().Settings.Window = 50
-	s.say(8, "Fire at Heron Marina", unpinned)
-	s.say(4, "Fire at Egret School", within(10, origin))
-	s.want(s.rank(), "fire", 8, 4)
-	s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed(school.Name, origin, "Heron Marina")} })
-	s.want(s.after(3), "fire", 12)
-	s.load(func(r *rules.Rules) { r.Places = []rules.Place{school} })
+	s, _ := undoAlias(t)
 	rows := s.want(s.after(4), "fire", 8, 4)
 	if s.wantAt(rows[1], 50, origin); rows[0].Location != nil {
 		t.Errorf("%q is left at the school", rows[0].Title)

@@ -1,0 +1,59 @@
+package events
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+)
+
+func wrongIf(wrong bool, r *ranking.Ranking) error {
+	if wrong {
+		return errors.New(brief(r))
+	}
+	return nil
+}
+
+func TestEvenAFewReportsThatChangeIDAreAnnounced(t *testing.T) {
+	s := newScene(t, 3)
+	s.say(100, "Pelican Bridge has collapsed", within(60, origin))
+	s.say(6, "Road is blocked", within(20, at(130, 0)))
+	s.want(s.rank(), "bridge", 106)
+	s.say(120, "Road is blocked", within(30, at(230, 0)))
+	r := s.after(3)
+	moved := ofKind(r, "bridge")[0].Reporters < 106
+	knownbug.Always(t, "small-moves-unannounced", wrongIf(moved && len(s.reshaped()) == 0, r))
+}
+
+func TestAThinWideEventAmongHouseholdsIsRankedOrUnresolved(t *testing.T) {
+	s := newScene(t, 3)
+	s.others(26, 40)
+	s.say(60, "Power is out, no electricity", within(4000, origin))
+	s.say(60, "Roof is gone|Need insulin|Tree on the car|Need food", within(4000, origin))
+	r := s.after(2)
+	listed := slices.ContainsFunc(r.Unresolved, func(u ranking.Unresolved) bool { return u.Score > r.Events[24].Score })
+	knownbug.Always(t, "thin-event-among-households", wrongIf(len(ofKind(r, "power")) == 0 && !listed, r))
+}
+
+func TestAnUndoneAliasGivesTheOldIDBack(t *testing.T) {
+	s, before := undoAlias(t)
+	r := s.after(4)
+	knownbug.Always(t, "undone-alias-new-id", wrongIf(s.want(r, "fire", 8, 4)[1].ID != before[1].ID, r))
+}
+
+// undoAlias joins two fires by a listed place's alias, and takes that away again. It returns their first rows.
+func undoAlias(t *testing.T) (*scene, []ranking.Event) {
+	school := listed("Egret School", origin)
+	s := newScene(t, 1, school)
+	s.rules().Settings.Window = 50
+	s.say(8, "Fire at Heron Marina", unpinned)
+	s.say(4, "Fire at Egret School", within(10, origin))
+	before := s.want(s.rank(), "fire", 8, 4)
+	s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed(school.Name, origin, "Heron Marina")} })
+	s.want(s.after(3), "fire", 12)
+	s.load(func(r *rules.Rules) { r.Places = []rules.Place{school} })
+	return s, before
+}
