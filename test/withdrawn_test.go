@@ -73,7 +73,9 @@ func TestAnEventsReportsNameACloudletThatHasLostThem(t *testing.T) {
 	r.Supervisor.Cloudlets[1].Kill()
 	r.must(os.RemoveAll(r.Cluster.Cloudlets[1].Dir))
 	r.Supervisor.Cloudlets[1].Revive()
-	r.await("without its log", func(got *ranking.Ranking) bool { return len(got.Missing) == 1 && got.Missing[0].Reason == ranking.DataLost })
+	r.await("without its log", func(got *ranking.Ranking) bool {
+		return len(got.Missing) == 1 && got.Missing[0].Reason == ranking.DataLost
+	})
 	for i := range 4 {
 		r.send(1, s.report(10+i, s.text))
 	}

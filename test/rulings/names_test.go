@@ -7,8 +7,8 @@ import (
 	"crest/internal/model/rules"
 )
 
-func (s *story) rename(event, title string) uint64 {
-	return s.make(rules.Ruling{Action: rules.Rename, Events: []string{event}, Name: title})
+func (s *story) rename(event, title string) {
+	s.make(rules.Ruling{Action: rules.Rename, Events: []string{event}, Name: title})
 }
 
 func TestATitleStaysWithTheEventThatWasRenamed(t *testing.T) {
