@@ -3,13 +3,17 @@ package hubs
 import (
 	"bytes"
 	"context"
+	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"crest/internal/model/ranking"
+	"crest/internal/ops/rehearsal"
+	"crest/internal/photo/phototest"
 )
 
 func (r *rig) backup() string {
@@ -227,6 +231,72 @@ func imageWithNoNewEvent(r *rig) {
 	})
 	if got := r.await(0, complete); got.Revision != 1 || got.Events[0].ID != event.ID {
 		r.Errorf("it goes on with %+v", got)
+	}
+	r.verify()
+}
+
+// hiddenAfterBackup hides a small preview, which is fetched again at the full size, and so under another ID.
+func hiddenAfterBackup(r *rig) {
+	r.await(0, complete)
+	backup := r.backup()
+	picture := func(seed uint64) rehearsal.Photo {
+		return rehearsal.Photo{Bytes: func() []byte { return phototest.JPEG(seed, 640, 480) }}
+	}
+	event := r.report(0, "Pelican Bridge is down", picture(1))
+	r.hide(event.Photos[0])
+	r.restore(backup)
+	r.report(0, "fire at the refinery", picture(2))
+	for range 3 {
+		if got := r.await(0, complete).Events[0]; got.ID != event.ID || len(got.Photos) > 0 {
+			r.Fatalf("%s had the hidden photo %s, and is now %+v", event.ID, event.Photos[0].URL, got)
+		}
+	}
+}
+
+func (r *rig) hide(photo ranking.Photo) {
+	request, err := http.NewRequestWithContext(r.Context(), http.MethodPost, r.layout.Hubs[0].URL+photo.URL+"/hide", strings.NewReader(`{"by": "ops"}`))
+	r.must(err)
+	request.Header.Set("Authorization", "Bearer "+r.layout.Token)
+	reply, err := http.DefaultClient.Do(request)
+	r.must(err)
+	if r.must(reply.Body.Close()); reply.StatusCode != http.StatusOK {
+		r.Fatal("hiding a photo gave", reply.Status)
+	}
+}
+
+// restoreWithClockBehind leaves only the cloudlets with the fleet's time.
+func restoreWithClockBehind(r *rig) {
+	r.report(0, "Pelican Bridge is down")
+	backup := r.backup()
+	r.await(0, complete)
+	last := r.await(0, complete)
+	r.loseEverything()
+	r.must(r.wallClock().Set(-10 * time.Minute))
+	if out, err := exec.CommandContext(r.Context(), "/usr/bin/env", r.wallClock().Wrap([]string{r.program, "restore", backup, "--dir", r.layout.Dir})...).CombinedOutput(); err != nil {
+		r.Fatalf("%v: %s", err, out)
+	}
+	r.revive(0)
+	r.await(0, complete)
+	r.await(0, complete) // by now late epochs would be out
+	if again, err := r.clients[0].Revision(r.Context(), last.Epoch, last.Revision); err == nil {
+		r.Errorf("a lost revision was published again: %+v", again)
+	}
+}
+
+// twoRestores goes back to one backup twice, with a merge that is lost and an event that is not.
+func twoRestores(r *rig) {
+	first, backup := r.report(0, "Pelican Bridge is down"), r.backup()
+	second, third := r.report(0, "fire at the refinery"), r.report(0, "flooding at the school")
+	r.mustCrest("rule", "merge", second.ID, third.ID)
+	r.await(0, func(got *ranking.Ranking) bool { return len(got.Events) == 2 })
+	three := func(got *ranking.Ranking) bool { return got.Complete && len(got.Events) == 3 }
+	r.restore(backup)
+	was := r.await(0, three).Events
+	r.await(0, three)
+	r.restore(backup)
+	sameID := func(a, b ranking.Event) bool { return a.ID == b.ID }
+	if now := r.await(0, three).Events; was[0].ID != first.ID || !slices.EqualFunc(was, now, sameID) {
+		r.Errorf("%+v became %+v", was, now)
 	}
 	r.verify()
 }
