@@ -17,10 +17,9 @@ import (
 )
 
 const (
-	// strandedAfter is how long another hub must hear a cloudlet search, while the leader hears
-	// nothing of it, before the leader counts it as lost to itself alone. A search sends several hellos in that time.
-	strandedAfter = 8 * time.Second
-	reachCheck    = 2 * time.Second
+	// findingTime lets the cloudlets find a new leader, before it compares itself with the others.
+	findingTime = 8 * time.Second
+	reachCheck  = 2 * time.Second
 	// A leader without any link gives the next hub a turn, since no follower hears a cloudlet that
 	// is on TCP, and none knows whether its replies would arrive. Its wait doubles with each such turn.
 	shortestTurn = 30 * time.Second
@@ -36,7 +35,7 @@ type earshotQuery struct{ Whole bool }
 
 // earshot is the cloudlets that a follower has heard lately, by ID.
 type earshot struct {
-	// Searching holds those that have looked for a leader for strandedAfter, with the time since their last hello.
+	// Searching holds those that look for a leader, each with its link.Hearing.Searching.
 	Searching map[string]time.Duration
 	Others    []string
 }
@@ -73,8 +72,8 @@ func (r *reach) earshot(q earshotQuery) earshot {
 	visitGap := r.ledger.FirstRules().Settings.Epoch() + link.SearchGap
 	for _, m := range r.callers() {
 		switch h, heard := hearings[m.PublicKey]; {
-		case heard && h.Ago < link.SearchGap && h.Searched >= strandedAfter:
-			e.Searching[m.ID] = h.Ago
+		case heard && h.Ago < link.SearchGap && h.Searching > 0:
+			e.Searching[m.ID] = h.Searching
 		case heard && h.Ago < visitGap && q.Whole:
 			e.Others = append(e.Others, m.ID)
 		}
@@ -85,8 +84,7 @@ func (r *reach) earshot(q earshotQuery) earshot {
 // watch runs while the hub leads. It returns a Handover if another hub should.
 func (r *reach) watch(ctx context.Context, links *links) error {
 	linkedAt := time.Now()
-	// The cloudlets first need time to find this hub.
-	for wait := strandedAfter; sleep.For(ctx, wait); wait = reachCheck {
+	for wait := findingTime; sleep.For(ctx, wait); wait = reachCheck {
 		callers := r.callers()
 		heard, linked := r.heardHere(callers, links.states(callers))
 		if linked || len(callers) == 0 {
@@ -107,7 +105,7 @@ func (r *reach) watch(ctx context.Context, links *links) error {
 	return nil
 }
 
-// silences holds how long the leader has not heard each cloudlet, in any way. One that it never heard is absent.
+// silences holds how long the leader has not heard each cloudlet, in any way. One that has had no link counts from when it began to lead.
 type silences map[string]silence
 
 type silence struct {
@@ -118,25 +116,38 @@ type silence struct {
 func (r *reach) heardHere(callers []ledger.Member, links map[string]api.LinkState) (heard silences, anyLinked bool) {
 	heard, hearings := silences{}, r.port.Hearings()
 	for _, m := range callers {
-		l := links[m.ID]
-		if l.Up {
-			heard[m.ID], anyLinked = silence{l.SilentFor, true}, true
+		here := silence{links[m.ID].SilentFor, links[m.ID].Up}
+		if h, ok := hearings[m.PublicKey]; ok {
+			here.length = min(here.length, h.Ago)
 		}
-		if h, ok := hearings[m.PublicKey]; ok && (!l.Up || h.Ago < l.SilentFor) {
-			heard[m.ID] = silence{h.Ago, l.Up}
-		}
+		heard[m.ID], anyLinked = here, anyLinked || here.linked
 	}
 	return heard, anyLinked
 }
 
-// stranded counts the cloudlets whose search a follower has heard, and the leader has not.
-func (s silences) stranded(follower earshot) (n int) {
-	for id, ago := range follower.Searching {
-		if here, ok := s[id]; !ok || here.length > ago+strandedAfter {
-			n++
+// stranded counts the cloudlets of which a follower has heard a whole search, and the leader nothing meanwhile.
+// One whose link has yet to end sends the leader no hellos, but only a few probes, which a lossy link may
+// drop. So those count only if they are most of the cloudlets that have links.
+func (s silences) stranded(follower earshot) int {
+	var linked, strandedLinked, strandedUnlinked int
+	for _, here := range s {
+		if here.linked {
+			linked++
 		}
 	}
-	return n
+	for id, searching := range follower.Searching {
+		switch here, heard := s[id]; {
+		case heard && here.length <= searching:
+		case here.linked:
+			strandedLinked++
+		default:
+			strandedUnlinked++
+		}
+	}
+	if strandedLinked > linked/2 {
+		return strandedLinked + strandedUnlinked
+	}
+	return strandedUnlinked
 }
 
 // gain is how many more cloudlets a follower hears than the leader.

@@ -2,26 +2,34 @@ package link
 
 import "time"
 
-// SearchGap is more than the time between two hellos of one search.
-const SearchGap = 30 * time.Second
+const (
+	// SearchGap is more than the time between two hellos of one search.
+	SearchGap = 30 * time.Second
+	// SearchHellos take 10 to 20 s. A hub that misses so many in a row, which another hears, has no mere loss on its way.
+	SearchHellos = 8
+)
 
 // Hearing is how a hub's port has heard a cloudlet's hellos and visits.
 type Hearing struct {
 	// Ago is the time since the last one.
-	Ago time.Duration `json:"ago"`
-	// Searched is for how long the cloudlet had been looking for a leader by then. It is zero after a visit.
-	Searched time.Duration `json:"searched,omitempty"`
+	Ago time.Duration
+	// Searching is the time in which its last SearchHellos came. It is zero if fewer have since its last visit.
+	Searching time.Duration
 }
 
 // hearing is what a Hearing is made from.
-type hearing struct{ last, searchingSince time.Time }
+type hearing struct {
+	last   time.Time
+	hellos []time.Time
+}
 
 func (h *hearing) note(k kind, now time.Time) {
-	switch {
-	case k == kindVisit:
-		h.searchingSince = time.Time{}
-	case h.searchingSince.IsZero() || now.Sub(h.last) > SearchGap:
-		h.searchingSince = now
+	// A hub with several addresses gets each hello at all of them.
+	repeated := now.Sub(h.last) < quickGap/2
+	if k == kindVisit {
+		h.hellos = nil
+	} else if !repeated {
+		h.hellos = append(h.hellos[max(len(h.hellos)+1-SearchHellos, 0):], now)
 	}
 	h.last = now
 }
@@ -36,8 +44,8 @@ func (p *Port) Hearings() map[string]Hearing {
 		heard := v.heard
 		v.mu.Unlock()
 		switch {
-		case !heard.searchingSince.IsZero():
-			all[v.keyText] = Hearing{time.Since(heard.last), heard.last.Sub(heard.searchingSince)}
+		case len(heard.hellos) == SearchHellos:
+			all[v.keyText] = Hearing{time.Since(heard.last), time.Since(heard.hellos[0])}
 		case !heard.last.IsZero():
 			all[v.keyText] = Hearing{Ago: time.Since(heard.last)}
 		}
