@@ -2,33 +2,122 @@ package feature
 
 import (
 	"slices"
+	"strings"
 
 	trained "crest/internal/step/sense"
 )
 
-// putSceneFirst orders the listed places of a report of trouble by what its clauses say of them. told is
-// the token that tells of the trouble. A place that is said to be fine, or not to be the scene, is dropped.
-// One in the trouble's own clause comes before a place as large that is far from it.
+// bearing is what the words of its own clause say of a listed place.
+type bearing uint8
+
+const (
+	unmarked bearing = iota
+	// whereabouts is where somebody or the trouble is: "we are at X".
+	whereabouts
+	// passed is named on the way to something else: "too deep to swim to X".
+	passed
+	// errand is where somebody must go, or whence something must come: "an ambulance to X".
+	errand
+	// spared may not be the scene: "X is ok", "we left X".
+	spared
+	// disowned is not the scene: "we are not at X".
+	disowned
+)
+
+//nolint:misspell // Spanish
+var (
+	// ways lead to a place or from it, and nearWays are the words before one that make it say where: "next to".
+	ways     = strings.Fields("to toward towards into for from reach a al para pa hacia hasta desde")
+	nearWays = strings.Fields("next close adjacent across up junto frente cerca pegado")
+	// journeys are of somebody who goes, and summons of help that is to come.
+	journeys = strings.Fields("ambulance ride transport transfer go going get take taken taking reach drive driving walk walking head heading headed way evacuate " +
+		"ambulancia ir vamos llevar llevarlo llevarla llevarnos llegar trasladar traslado camino rumbo")
+	summons = strings.Fields("come coming dispatch vengan venga")
+
+	articles      = strings.Fields("the el la los las")
+	subordinators = strings.Fields("who which that since because like before after where que porque como donde")
+)
+
+// putSceneFirst orders the listed places of a report of trouble by what its clauses say of them. told is the token
+// that tells of the trouble. A place yields only to another that the text offers, unless it is disowned outright.
 func (r *reading) putSceneFirst(told, inText int) {
 	if len(r.hits) == 0 || told >= inText {
 		return
 	}
-	clauses := r.clauses(inText)
+	clauses, bearings := r.clauses(inText), map[hit]bearing{}
+	for _, h := range r.hits {
+		if h.to <= inText {
+			bearings[h] = r.bearingOf(h, clauses[h.from])
+		}
+	}
 	own := func(h hit) bool { return h.to <= inText && clauses[h.from] == clauses[told] }
-	r.hits = slices.DeleteFunc(r.hits, func(h hit) bool { return h.to <= inText && !own(h) && r.ruledOut(h, inText) })
-	i := slices.IndexFunc(r.hits, own)
+	offered := slices.DeleteFunc(slices.Clone(r.hits), func(h hit) bool { return bearings[h] >= spared })
+	elsewhere := len(offered) > 0 || r.namesUnlisted(clauses[told], inText)
+	stays := slices.DeleteFunc(offered, func(h hit) bool { return bearings[h] != whereabouts })
+	stays = stays[:min(len(stays), MaxPhrases)]
+	r.hits = slices.DeleteFunc(r.hits, func(h hit) bool {
+		switch bearings[h] {
+		case errand:
+			return slices.ContainsFunc(stays, func(stay hit) bool { return r.rivals(stay, h) })
+		case spared:
+			return elsewhere && !own(h)
+		}
+		return bearings[h] == disowned && (elsewhere || !own(h))
+	})
+	i := slices.IndexFunc(r.hits, func(h hit) bool {
+		return own(h) && bearings[h] <= whereabouts && r.tiedToTrouble(h, clauses[told], told)
+	})
 	if i <= 0 || r.hits[0].to > inText {
 		return
 	}
 	scene, first := r.hits[i], r.hits[0]
-	extentM, firstM := r.gazetteer.extent(scene.place), r.gazetteer.extent(first.place)
-	apart := r.gazetteer.At(scene.place).Distance(r.gazetteer.At(first.place)) > coarser*int64(extentM)
-	if extentM == firstM || apart && extentM < unknownExtentM {
+	// "We need water at X. Y is flooded", and "We are at X. He was hurt at Y".
+	troubled := !own(first) && r.anyCue(clauses[first.from], first.from, cueBad|cueWant)
+	earlier := bearings[first] == whereabouts && r.anyCue(clauses[told], scene.from, cuePast) && r.anyPerson(clauses[told], scene.from)
+	if !troubled && !earlier && r.rivals(scene, first) && r.gazetteer.extent(scene.place) < max(unknownExtentM, r.gazetteer.extent(first.place)+1) {
 		r.hits = slices.Insert(slices.Delete(r.hits, i, i+1), 0, scene)
 	}
 }
 
-// clauses numbers the clause of each token.
+// tiedToTrouble reports whether a place in the trouble's clause is plainly where that is: "fire at X", "X is on fire".
+// It is not in "a nurse from X is hurt", "my wife who works at X fell" and "he is bleeding and X is far".
+func (r *reading) tiedToTrouble(h hit, clause, told int) bool {
+	lead := r.leadOf(h, clause)
+	if lead < clause || lead == clause && cueOf(r.tokens[lead].own.text)&(cueBut|cueAnd) != 0 {
+		return true
+	}
+	word := r.tokens[lead].own.text
+	locative := cueOf(word) == cuePlace || r.tokens[lead].own.sense.roles&near != 0 && !slices.Contains(ways, word)
+	switch {
+	case r.anyWord(clause, h.from, subordinators):
+		return false
+	case told >= h.from:
+		return locative || cueOf(word) == cueAnd
+	case r.anyCue(clause, h.from, cueNeed) && r.anyWord(h.from, h.to, havens):
+		return false // "he needs a doctor at X Hospital"
+	}
+	newSubject := slices.ContainsFunc(r.lastWords(told+1, h.from), func(t token) bool { return t.pronoun() != 0 && !slices.Contains(objectPronouns, t.own.text) })
+	return !newSubject && (locative || slices.Contains(ways, word) && !r.anyCue(clause, h.from, cueNeed))
+}
+
+// rivals reports whether a is another place than b, and not just the town around it.
+func (r *reading) rivals(a, b hit) bool {
+	extentM := r.gazetteer.extent(a.place)
+	return extentM <= r.gazetteer.extent(b.place) || r.gazetteer.At(a.place).Distance(r.gazetteer.At(b.place)) > coarser*int64(extentM)
+}
+
+// namesUnlisted reports whether the report has an address or an unlisted place, or its trouble's clause a home.
+func (r *reading) namesUnlisted(clause, inText int) bool {
+	r.findCandidates()
+	home := func(t token) bool {
+		_, topic := trained.Group(t.own.text)
+		return topic == "home" && !t.listed && t.class != facility
+	}
+	return len(r.addresses) > 0 || slices.ContainsFunc(r.candidates, func(c candidate) bool { return c.place }) ||
+		slices.ContainsFunc(r.tokens[clause:r.clauseEnd(clause, inText)], home)
+}
+
+// clauses numbers the clause of each token, by its first token.
 func (r *reading) clauses(inText int) []int {
 	clauses := make([]int, inText)
 	for from, to := 0, 0; from < inText; from = to {
@@ -40,42 +129,95 @@ func (r *reading) clauses(inText int) []int {
 	return clauses
 }
 
-// ruledOut reports whether the words beside a place say that it is not the scene: "not at X", "X is ok", "we left X".
-func (r *reading) ruledOut(h hit, inText int) bool {
-	before := h.from
-	for r.before(before) != nobody && (r.before(before).class == link || r.before(before).as.sense.roles&near != 0) {
-		before--
+// lastWords returns the tokens from..to, or the last of them if they are more than a statement has.
+func (r *reading) lastWords(from, to int) []token { return r.tokens[max(from, to-maxStatement):to] }
+
+func (r *reading) anyCue(from, to int, cues cue) bool {
+	return slices.ContainsFunc(r.lastWords(from, to), func(t token) bool { return !t.listed && cueOf(t.own.text)&cues != 0 })
+}
+
+func (r *reading) anyPerson(from, to int) bool {
+	return slices.ContainsFunc(r.lastWords(from, to), func(t token) bool { return t.pronoun()|personOf(t.own.text) != 0 || t.own.text == "son" })
+}
+
+func (r *reading) anyWord(from, to int, words []string) bool {
+	return slices.ContainsFunc(r.lastWords(from, to), func(t token) bool { return slices.Contains(words, t.own.text) })
+}
+
+// bearingOf reads the clause of a place, which starts at a token.
+func (r *reading) bearingOf(h hit, clause int) bearing {
+	lead, word := r.leadOf(h, clause), ""
+	if lead >= clause {
+		word = r.tokens[lead].own.text
 	}
-	if word := r.before(before).own.text; cueOf(word) == cueNot || word == "no" || word == "left" && before == h.from {
-		return true
+	negated := r.anyCue(clause, h.from, cueNot|cueNone|cueCannot)
+	switch {
+	case r.disowns(clause, lead):
+		return disowned
+	case word == "left" && !negated && r.onlyWhoOrWhat(clause, lead), !negated && r.calledFine(h):
+		return spared
+	case slices.Contains(ways, word):
+		return r.bearingOfWay(clause, lead)
+	case !negated && cueOf(word) == cuePlace && r.onlyWhoOrWhat(clause, lead):
+		return whereabouts
 	}
+	return unmarked
+}
+
+// leadOf returns the token that governs a place, which is before its clause if the place opens that.
+func (r *reading) leadOf(h hit, clause int) int {
+	lead := h.from - 1
+	for lead >= clause && slices.Contains(articles, r.tokens[lead].own.text) {
+		lead--
+	}
+	return lead
+}
+
+// bearingOfWay reads a place that follows one of the ways, at token way.
+func (r *reading) bearingOfWay(clause, way int) bearing {
+	before, from := r.before(way), slices.Contains([]string{"from", "desde", "for"}, r.tokens[way].own.text)
+	sent := r.anyWord(clause, way, summons) || slices.ContainsFunc(r.lastWords(clause, way), func(t token) bool {
+		symbol, _ := trained.Group(t.own.text)
+		return symbol == "send"
+	})
+	switch {
+	case slices.Contains(nearWays, before.own.text), sent, before.own.class == facility:
+		return unmarked
+	case r.anyWord(clause, way+1, journeys), from && r.anyCue(clause, way, cueNeed):
+		return errand
+	case from, before.as.sense.words != 0, cueOf(before.own.text)&(cueBad|cueWorse) != 0:
+		return unmarked // "smoke from X", "it has spread to X"
+	}
+	return passed
+}
+
+// disowns reports whether a clause, up to the word that governs a place, denies that its sender or the trouble is there.
+// "Police not at X yet" is of somebody else, and says that X is the scene.
+func (r *reading) disowns(clause, lead int) bool {
+	not := lead
+	for not >= clause && (cueOf(r.tokens[not].own.text)&(cuePlace|cueVerb) != 0 || r.tokens[not].own.text == "estamos" || r.tokens[not].own.text == "estoy") {
+		not--
+	}
+	if not < clause || cueOf(r.tokens[not].own.text) != cueNot && r.tokens[not].own.text != "no" {
+		return false
+	}
+	return r.before(not).listed || r.onlyWhoOrWhat(clause, not) && !r.anyCue(clause, not, cueStill)
+}
+
+// onlyWhoOrWhat reports whether some tokens have no subject but people who are no responders, or a trouble.
+func (r *reading) onlyWhoOrWhat(from, to int) bool {
+	return !slices.ContainsFunc(r.lastWords(from, to), func(t token) bool {
+		c := cueOf(t.own.text)
+		plain := c&(cueIdle|cueIt|cueVerb|cueNow|cueStill|cueBut|cueAnd|cueTheirs|cueAll|cueBad|cueHave) != 0
+		return !plain && t.pronoun()|personOf(t.own.text) == 0
+	})
+}
+
+// calledFine reports whether a place is followed by "is ok" or the like.
+func (r *reading) calledFine(h hit) bool {
 	after := h.to - 1
-	for after+1 < inText && cueOf(r.after(after).own.text)&(cueVerb|cueStill) != 0 {
+	for cueOf(r.after(after).own.text)&(cueVerb|cueStill) != 0 {
 		after++
 	}
 	return after >= h.to && cueOf(r.after(after).own.text)&(cueFine|cueSafe) != 0
-}
-
-// indoorTopics are the model's topics of words that say where in a house somebody is, or whose house it is.
-var indoorTopics = []string{"room", "perch", "furniture", "person", "child", "frail"}
-
-// commonplace reports whether a run only says in what part or sort of building something is:
-// "Attic", "Apt 3", "Mom's house", "Apartment building". Strangers share such words.
-func (r *reading) commonplace(c candidate) bool {
-	indoor, home := false, false
-	for i := c.from; i < c.to; i++ {
-		t := &r.tokens[i]
-		switch _, topic := trained.Group(t.own.text); {
-		case slices.Contains(indoorTopics, topic), slices.Contains(unitWords, t.own.text):
-			indoor = true
-		case topic == "home":
-			home = !t.proper && t.shape != caseless
-		case isDigit(t.keyWord().key[0]), t.class == link, i > c.from && len(t.raw) == 1:
-		case i == c.from && (t.initial || t.shape == lower) && (t.class == facility || t.class == plain) && c.to == i+2 && r.tokens[i+1].own.text == "building":
-			return r.tokens[i+1].shape == lower
-		default:
-			return false
-		}
-	}
-	return indoor || home && r.tokens[c.to-1].class != number
 }
