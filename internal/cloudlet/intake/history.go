@@ -114,10 +114,15 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 		next.Kept, next.Report.PhotoLocation = past.photos, past.newest.Report.PhotoLocation
 	}
 	photos := f.attach(&next)
-	unchanged := past.says(words) && len(next.Kept) == len(past.photos)
+	// unchanged is true if the version would only add photos, beside the earlier ones or in their place.
+	keepsPhotos := len(next.Kept) == len(past.photos)
+	unchanged := past.says(words) && (keepsPhotos || len(next.Photos) > 0)
 	// A photo that comes later may have been taken anywhere, and moves no report that has a place.
-	if unchanged && h.isPlaced(&past.newest.Report) {
+	switch {
+	case unchanged && keepsPhotos && h.isPlaced(&past.newest.Report):
 		next.Report.PhotoLocation = past.newest.Report.PhotoLocation
+	case unchanged && h.isPlaced(&words):
+		next.Report.PhotoLocation = nil
 	}
 	switch {
 	case past.says(words) && slices.Equal(photos, past.photos):
