@@ -18,6 +18,8 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	var whole statement
 	for _, s := range all {
 		whole.about.add(s.about)
+		whole.varieties |= s.varieties
+		whole.ofAnother, whole.ofWeather, whole.partial = whole.ofAnother || s.ofAnother, whole.ofWeather || s.ofWeather, whole.partial || s.partial
 		whole.cues, whole.nouns = whole.cues|s.cues, whole.nouns|s.nouns
 		whole.detailed, whole.strange = whole.detailed || s.detailed, whole.strange || s.strange
 	}
@@ -25,13 +27,19 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 		s := &all[i]
 		if i > 0 && !s.specific() && s.subject|s.object == 0 && s.has(goodNews) && !s.has(cueAll) {
 			s.about = all[i-1].about // "I crossed the bridge, it is fine"
+			if last := &all[i-1]; s.has(cueSafe|cueSaved|cueOut) && !s.has(cueIt) && (last.partial || last.ofThing || last.people()&sender == 0 && last.has(goodNews)) {
+				s.subject, s.object, s.scope = last.subject, last.object, last.scope // "he is out and safe"
+			}
 		}
 		ended, doubted := k.endingOf(s, &whole)
-		if s.has(cueBut) && ended == (Ending{}) {
+		if crimes := ended.Kinds & k.varied; crimes != 0 && s.varieties != 0 && ended.Perils == 0 {
+			ended = Ending{Kinds: ended.Kinds &^ crimes, Perils: crimes, People: s.varieties}
+		}
+		if (s.has(cueBut) || s.partial || s.perched) && ended == (Ending{}) {
 			doubted = max(doubted, unclear)
 		}
 		if doubted == worrying {
-			goesOn |= k.goingOn(s)
+			goesOn |= k.goingOn(s) | reportedBeside(s, all)
 		}
 		over.add(ended)
 		worst = max(worst, doubted)
@@ -48,8 +56,9 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	case whole.has(cueOutright) && !whole.has(cueBut):
 	case worst == unclear && k.sweeping(over.Kinds):
 		return Ending{}, 0
-	case worst == unclear:
+	case worst == unclear && over.Perils&^k.varied != 0:
 		over = Ending{Kinds: over.Kinds}
+	case worst == unclear:
 	case over == Ending{}:
 		over.Kinds = k.idiom(&whole, guess)
 	}
@@ -60,7 +69,7 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 // idiom returns those of the model's kinds that a text may end, when its words end nothing by themselves.
 // It is none if the good news may be of a part, of a crew's coming, of other people or of another thing.
 func (k *kindSorts) idiom(whole *statement, guess KindSet) KindSet {
-	if whole.has(cuePart|cueHeight|cueGone|cueCrew) || whole.has(cueOpen) && guess&k.structures != 0 || whole.nouns != 0 && whole.has(cueHave) {
+	if whole.ofAnother || whole.ofWeather || whole.partial || whole.has(cuePart|cueHeight|cueGone|cueCrew) || whole.has(cueOpen) && guess&k.structures != 0 || whole.nouns != 0 && whole.has(cueHave) {
 		return 0
 	}
 	if whole.kinds() != 0 {
@@ -68,6 +77,9 @@ func (k *kindSorts) idiom(whole *statement, guess KindSet) KindSet {
 	}
 	if whole.cues&goodNews&^cueHave == cueBack {
 		guess &= k.needs | whole.about.supplies | k.services // sandbags that arrive mend no levee
+	}
+	if whole.varieties != 0 {
+		guess &^= k.varied
 	}
 	return guess &^ k.lives
 }
@@ -103,6 +115,22 @@ func (k *kindSorts) goingOn(s *statement) KindSet {
 	return 0
 }
 
+// reportedBeside returns the hazards that s plainly reports at a named place, if the text's good news is all of other things:
+// "X Market is fine. Fire at Y School".
+func reportedBeside(s *statement, all []statement) KindSet {
+	if !s.detailed || s.has(goodNews&^cueHave|cueNot|cueNone|cueHedge|cuePast) || len(all) > maxStatement {
+		return 0
+	}
+	for i := range all {
+		other := &all[i]
+		ofAnother := (other.named || other.about.things != 0) && other.kinds()&s.hazards() == 0 && !other.has(cueIt|cueRetract|cueOutright|cueUntrue|cueMistaken)
+		if other != s && other.has(goodNews|cueNot|cueNone) && !ofAnother {
+			return 0
+		}
+	}
+	return s.hazards()
+}
+
 // endingOf returns what one statement of a text ends.
 func (k *kindSorts) endingOf(s, whole *statement) (Ending, doubt) {
 	switch {
@@ -136,7 +164,7 @@ func (k *kindSorts) endingOf(s, whole *statement) (Ending, doubt) {
 func (k *kindSorts) named(s *statement, kinds KindSet) Ending {
 	ended := Ending{Kinds: kinds &^ k.lives, Perils: kinds & k.lives}
 	if ended.Perils != 0 {
-		if ended.People = s.people(); ended.People == 0 && s.nouns == 0 {
+		if ended.People = s.people(); ended.People == 0 && s.nouns == 0 && !s.partial {
 			ended.People = everyone
 		}
 		// "We are not trapped" frees its sender from the flood too, and "nobody is trapped" does not end one.
@@ -222,14 +250,17 @@ func (k *kindSorts) retracted(s, whole *statement) Ending {
 // mended returns the kinds of which a statement has good news.
 func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 	supplies, things := s.about.supplies, s.about.things
-	if s.has(cueHeight|cuePart) && (supplies != 0 && !s.has(cueDown) || s.has(cueFine|cueSafe)) {
+	if s.has(cueHeight|cuePart) && (supplies != 0 && !s.has(cueDown) || s.has(cueFine|cueSafe) || s.has(cueWorking) && !s.has(cueNow)) {
 		return 0 // "ya llegó el agua al techo", "the walls are standing"
 	}
 	if s.has(cueOpen) && !s.named && s.kinds() == things && things&s.about.hints == 0 && things&k.structures != 0 {
 		return 0 // "the shops are open"
 	}
-	if s.nouns != 0 && s.has(cueHave) && !s.has(cueOut|cueMended|cueQuelled) {
+	if (s.nouns != 0 || s.ofAnother) && s.has(cueHave) && !s.has(cueOut|cueMended|cueQuelled) {
 		return 0 // "the neighbours have power"
+	}
+	if s.ofWeather {
+		return 0 // "the storm has passed"
 	}
 	for _, news := range [...]struct {
 		cues cue
@@ -260,13 +291,13 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 	// A statement with no subject, or only a place's name, is of whatever was reported.
 	place := s.named && things&s.about.hints == 0 && things&k.road == 0 && s.about.words|supplies == 0
 	if !s.strange && s.nouns == 0 && !s.has(cueBad) && (place || !s.specific() && whole.kinds() == 0 && whole.nouns == 0) {
-		personal := s.people() != 0 || s.has(cueCrew) && !s.has(cueHave|cueTaken)
+		personal := s.people() != 0 || s.partial || s.has(cueCrew) && !s.has(cueHave|cueTaken)
 		switch {
 		case s.has(cueMended|cueWorking) && s.object == 0:
 			kinds = k.all &^ 1
 		case s.has(cueQuelled) && s.object == 0, s.has(cueFine|cueSafe|cueGone) && !personal && (place || s.has(cueNow|cueGone)):
 			kinds = k.all &^ 1 &^ k.needs
-		case s.has(cueOut) && s.people() == 0:
+		case s.has(cueOut) && s.people() == 0 && !s.partial:
 			kinds |= k.fire
 		}
 	}
@@ -275,6 +306,9 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 
 // saved returns the perils that a statement says are over for some people.
 func (k *kindSorts) saved(s, whole *statement) Ending {
+	if s.partial || s.ofThing || s.perched {
+		return Ending{}
+	}
 	who := s.people()
 	unsaid := who == 0 && !s.specific() && whole.nouns == 0 && !s.has(cueCrew|cueIt)
 	// Beside "we" or "they", an unknown word may be what was saved: "we found his bike".

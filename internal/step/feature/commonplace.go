@@ -2,6 +2,7 @@ package feature
 
 import (
 	"slices"
+	"strings"
 
 	trained "crest/internal/step/sense"
 )
@@ -28,4 +29,21 @@ func (r *reading) commonplace(c candidate) bool {
 		}
 	}
 	return indoor || home && r.tokens[c.to-1].class != number
+}
+
+// makes are those of common cars and trucks.
+var makes = strings.Fields("toyota honda ford chevy chevrolet nissan dodge jeep gmc hyundai kia mazda subaru volkswagen vw bmw mercedes audi " +
+	"lexus buick cadillac chrysler mitsubishi suzuki tesla volvo fiat renault peugeot")
+
+// namesVehicle reports whether a run is the car that somebody is in: "in a white Toyota Camry". Strangers drive the same.
+func (r *reading) namesVehicle(c candidate) bool {
+	site := func(t token) bool {
+		_, topic := trained.Group(t.own.text)
+		return t.own.class == facility || topic == "public" || topic == "plant" || topic == "home" || slices.Contains([]string{"city", "county", "dealership"}, t.own.text)
+	}
+	if !r.anyWord(c.from, c.to, makes) || slices.ContainsFunc(r.tokens[c.from:c.to], site) {
+		return false
+	}
+	const reach = 3
+	return r.anyWord(max(c.from-reach, 0), c.from, []string{"in", "inside", "under", "en", "my", "our", "mi"})
 }

@@ -90,11 +90,12 @@ var (
 		cueMistaken | cueHarm: "wrong",
 		cueMistaken:           "mistake mistaken error equivoque",
 		cueWorse:              "entro",
+		cuePart:               "pump pumps floodgate floodgates",
 		cueWant | cueNeed:     "necessary necesario necesaria",
 		cueCrew:               "crew department dept 911",
 		cueStill:              "yet",
 		cueNow:                "anymore longer more mas ya",
-		cueHedge: "correction correccion soon tomorrow manana almost nearly casi partly partially mostly little bit poco inch inches slightly other others else rest next " +
+		cueHedge: "correction correccion soon tomorrow manana almost nearly percent pct ciento casi partly partially mostly little bit poco inch inches slightly other others else rest next " +
 			"otro otra otros otras demas some only solo one uno half far thought think creo maybe momento until hasta trying supposed around bypass detour desvio empty vacio vacia",
 		cueHedge | cueMisleading: "heard escuche oi",
 		cueBad | cueSymptom:      "bleeding blood sangra sangrando sangre",

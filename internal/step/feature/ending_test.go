@@ -1,13 +1,10 @@
 package feature
 
 import (
-	"errors"
-	"fmt"
 	"os"
 	"strings"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
@@ -50,14 +47,14 @@ func TestStandingTroublesStandAndAllClearsAreHeard(t *testing.T) {
 
 func TestGoodNewsOfAnotherThingOfOneKindEndsNothing(t *testing.T) {
 	e := NewExtractor(rules.Default())
-	var errs []error
-	for first, second := range map[string]string{"people looting the supermarket": "no shots fired", "The levee is breached": "The pump station is fine"} {
+	for first, second := range map[string]string{
+		"people looting the supermarket": "no shots fired", "The levee is breached": "The pump station is fine", "Shots fired at the mall": "The looters are gone",
+	} {
 		trouble, later := e.Extract(say(first), nil), e.Extract(say(second), nil)
 		if later.Ends(trouble.Trouble()) {
-			errs = append(errs, fmt.Errorf("%q ends %q", second, first))
+			t.Errorf("%q ends %q", second, first)
 		}
 	}
-	knownbug.Always(t, "other-thing-of-one-kind", errors.Join(errs...))
 }
 
 func TestAnAllClearIsOfOnePlace(t *testing.T) {

@@ -51,7 +51,7 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	}
 	switch {
 	case v.Trouble:
-		f.Danger = v.Danger
+		f.Danger = v.Danger || r.lacksLifeline(inText)
 	case v.Dispute:
 		f.Stance, own = Disputing, own|denied
 	default:

@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 
 // People is a set of those whom a message speaks of. Beside the sender and their party,
 // each noun for a person has a bit by its hash, so that a son is seldom taken for a daughter.
+// For a crime in which nobody is hurt, those bits hold its sorts: theft, or violence.
 type People uint32
 
 const (
@@ -18,22 +20,29 @@ const (
 	party
 	// somebody is a third person who is given no noun, or a vague one.
 	somebody
+	// several is set beside third persons who are more than one, so that news of one does not speak for them.
+	several
 	firstNoun
 
-	nounBits = 18
+	nounBits = 17
 	everyone = firstNoun<<nounBits - 1
 	others   = everyone &^ (sender | party)
 )
 
 var (
 	pronouns = byWord(map[People]string{
-		sender:         "i im ive me myself yo estoy sali",
-		sender | party: "we weve us ourselves nos nosotros nosotras estamos somos salimos fuimos hemos podemos necesitamos tenemos logramos pudimos",
-		somebody:       "he she they hes shes theyre theyve him her them ella ellos ellas",
+		sender:             "i im ive me myself yo estoy sali",
+		sender | party:     "we weve us ourselves nos nosotros nosotras estamos somos salimos fuimos hemos podemos necesitamos tenemos logramos pudimos",
+		somebody:           "he she hes shes him her ella",
+		somebody | several: "they theyre theyve them ellos ellas",
 	})
 	// vagueNouns may stand for anyone who was spoken of before.
 	vagueNouns = strings.Fields("people ppl person folk family families driver occupant passenger resident patient victim gente persona familia chofer conductor " +
 		"elderly senior disabled wheelchair bedridden pregnant adult anciano anciana embarazada")
+	// groupNouns stand for several people, though they end like one.
+	groupNouns = strings.Fields("people ppl family children men women gente familia")
+	// witnessing are the verbs of a sender who only tells of a trouble.
+	witnessing = strings.Fields("see saw hear heard think know veo vemos vi oigo oimos escucho escuchamos creo")
 	// sameNoun gives the nouns that one sender uses for one person.
 	sameNoun = byWord(map[string]string{
 		"dad": "father daddy papa padre", "mom": "mother mama momma madre", "kid": "child children nino", "baby": "babies infant newborn bebe",
@@ -65,54 +74,118 @@ func (t *token) pronoun() People {
 	return pronouns[t.own.text]
 }
 
+// person returns whom token i stands for, if it is a noun for a person. "Son" is otherwise a Spanish verb.
+func (r *reading) person(i int) People {
+	text := r.tokens[i].own.text
+	if text == "son" && !r.spanishVerb(i) {
+		return nounBit(text)
+	}
+	return personOf(text)
+}
+
+func (r *reading) spanishVerb(i int) bool {
+	return !slices.Contains([]string{"my", "our", "his", "her", "their", "the", "a", "old", "and", "little"}, r.before(i).own.text)
+}
+
 // personOf returns whom a noun stands for, or zero if it is no person or a responder.
-func personOf(text string) People {
+func personOf(text string) (who People) {
 	if symbol, topic := trained.Group(text); symbol != "person" || topic == "responder" {
 		return 0
 	}
 	noun := strings.TrimSuffix(text, "s")
+	if noun != text || slices.Contains(groupNouns, text) {
+		who = several
+	}
 	if slices.Contains(vagueNouns, noun) || slices.Contains(vagueNouns, text) {
-		return somebody
+		return who | somebody
 	}
 	for _, form := range []string{text, noun} {
 		if same, ok := sameNoun[form]; ok {
 			noun = same
 		}
 	}
-	return firstNoun << (xxhash.Sum64String(noun) % nounBits)
+	return who | nounBit(noun)
+}
+
+func nounBit(noun string) People { return firstNoun << (xxhash.Sum64String(noun) % nounBits) }
+
+// varietyOf returns the bit of the sort of crime that a word tells of, or zero.
+func varietyOf(text string) People {
+	switch _, topic := trained.Group(text); topic {
+	case "violent":
+		return firstNoun
+	case "theft":
+		return firstNoun << 1
+	}
+	return 0
 }
 
 // LivesAtStake reports whether f is of a trouble that has People.
 func (e *Extractor) LivesAtStake(f *Features) bool {
-	return f.Stance == Happening && (f.Danger || f.Kinds&e.sorts.lives != 0)
+	return f.Stance == Happening && (f.Danger || f.Kinds&(e.sorts.lives|e.sorts.varied) != 0)
 }
 
 // peopleAtStake returns whom a report is about. A sender who speaks of somebody hurt or
 // missing is no victim, but one who is trapped with others is, and speaks for them all.
 func (r *reading) peopleAtStake(f *Features, inText int) People {
-	var all People
+	if f.Kinds&r.sorts.lives == 0 && f.Kinds&r.sorts.varied != 0 {
+		return r.varieties(0, inText)
+	}
+	var spoken, nouns People
 	accompanied := false
 	for i := range inText {
-		if t := &r.tokens[i]; !t.listed {
-			// "stuck on the roof with three kids"
-			if accompanied && all == 0 && personOf(t.own.text) != 0 {
-				all = sender
-			}
-			all |= t.pronoun() | personOf(t.own.text)
-			accompanied = accompanied || t.own.text == "with" || t.own.text == "con"
+		t := &r.tokens[i]
+		if t.listed {
+			continue
 		}
+		who := r.person(i)
+		switch symbol, _ := trained.Group(t.own.text); {
+		case accompanied && spoken|nouns == 0 && who != 0:
+			spoken = sender // "stuck on the roof with three kids"
+		case symbol == "number" && spoken|nouns == 0 && t.own.text != "1" && t.own.text != "one" && cueOf(r.after(i).own.text)&cueBad != 0:
+			spoken = sender | party // "3 trapped"
+		case who == somebody:
+			spoken, who = spoken|who, 0 // "a person" may be the man who is named later
+		}
+		spoken, nouns = spoken|t.pronoun(), nouns|who
+		accompanied = accompanied || t.own.text == "with" || t.own.text == "con"
 	}
-	own, third := all&^others, all&others
+	own, third := spoken&^others, cmp.Or(nouns, spoken&others)
 	caught := f.Kinds&r.sorts.rescue != 0 || f.Kinds&r.sorts.lives == 0
 	switch {
+	case own != 0 && third != 0 && caught && r.onlyWitness(inText):
+		return sender | party | third
 	case own != 0 && third != 0 && caught:
 		return sender | party
-	case third&^somebody != 0:
-		return third &^ somebody
-	case all != 0:
-		return max(own, third)
+	case own|third != 0:
+		return cmp.Or(third, own)
 	case caught:
 		return sender
 	}
 	return somebody
+}
+
+// varieties returns the sorts of crime that some tokens tell of.
+func (r *reading) varieties(from, to int) (all People) {
+	for i := from; i < to; i++ {
+		if !r.isName(i) {
+			all |= varietyOf(r.tokens[i].spelling().text)
+		}
+	}
+	return all
+}
+
+// onlyWitness reports whether a sender who speaks of themselves and of others may be out of the trouble: "I can hear them".
+// Their own safety then frees nobody.
+func (r *reading) onlyWitness(inText int) bool {
+	for from, to := 0, 0; from < inText; from = to {
+		to = r.clauseEnd(from, min(from+maxStatement, inText))
+		own := r.anyOwn(from, to) || r.anyWord(from, to, []string{"with", "con"})
+		involved := r.anyCue(from, to, cueBad|cueHeight|cueWorse) || r.anyWord(from, to, []string{"us", "nos", "somos"}) ||
+			r.anyCue(from, to, cueCannot|cueNot|cueNone) && !r.anyWord(from, to, []string{"him", "her", "them"})
+		if own && involved && !r.anyWord(from, to, witnessing) {
+			return false
+		}
+	}
+	return true
 }

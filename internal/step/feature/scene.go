@@ -137,7 +137,12 @@ func (r *reading) anyCue(from, to int, cues cue) bool {
 }
 
 func (r *reading) anyPerson(from, to int) bool {
-	return slices.ContainsFunc(r.lastWords(from, to), func(t token) bool { return t.pronoun()|personOf(t.own.text) != 0 || t.own.text == "son" })
+	for i := max(from, to-maxStatement); i < to; i++ {
+		if r.tokens[i].pronoun()|r.person(i) != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *reading) anyWord(from, to int, words []string) bool {

@@ -1,10 +1,14 @@
 package feature
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // statement is a clause of a text that may be an all-clear.
 type statement struct {
 	cues cue
+	scope
 	// about is what the lexicon knows of its subjects, which leaves out the places that only say where.
 	about sense
 	// named is true if a subject is a name, and strange if it is any other thing that the lexicon does not know.
@@ -13,6 +17,8 @@ type statement struct {
 	detailed bool
 	// subject and object are its pronouns, and nouns the people whom it names.
 	subject, object, nouns People
+	// varieties are the sorts of crime that it names.
+	varieties People
 }
 
 func (s *statement) has(cues cue) bool { return s.cues&cues != 0 }
@@ -29,6 +35,8 @@ func (s *statement) specific() bool { return s.kinds() != 0 || s.named || s.stra
 func (s *statement) people() People {
 	who := s.subject
 	switch {
+	case s.partial || s.ofThing:
+		return 0
 	case s.object != 0:
 		who = s.object
 	case s.nouns != 0 && s.has(cueTheirs):
@@ -39,7 +47,10 @@ func (s *statement) people() People {
 		who = everyone
 	}
 	if who&somebody != 0 {
-		who |= others
+		who |= others &^ several
+	}
+	if who&others != 0 && s.has(cueAll) {
+		who |= several
 	}
 	return who
 }
@@ -133,12 +144,19 @@ func (r *reading) cues(inText int) []cue {
 }
 
 func (r *reading) statement(from, to int, cues []cue) (s statement) {
+	if s.scope = r.scopeOf(from, to, cues); s.unasserted {
+		s.cues = cueHedge
+	}
+	s.varieties = r.varieties(from, to)
 	located := false
 	for i := from; i < to; i++ {
 		t, c := &r.tokens[i], cues[i]
 		text := t.spelling().text
 		if located && c&cueHedge != 0 {
 			continue // "at the other shelter"
+		}
+		if text == "son" && r.person(i) != 0 {
+			c = 0
 		}
 		s.cues |= c
 		if slices.Contains(havens, text) {
@@ -149,17 +167,20 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 		switch {
 		case text == "her" && i+1 < to && cues[i+1] == 0:
 			s.cues |= cueTheirs
+		case t.pronoun() != 0 && r.governed(i) && (slices.Contains(objectPronouns, text) || text == "nosotros"):
 		case slices.Contains(objectPronouns, text):
 			s.object |= pronouns[text]
 		case slices.Contains(clitics, text) && i+1 < to && cues[i+1]&(cueSaved|cueFound|cueTreated|cueTaken) != 0:
-			s.object |= somebody
+			if s.object |= somebody; strings.HasSuffix(text, "s") {
+				s.object |= several
+			}
 		case t.pronoun() != 0:
 			s.subject |= t.pronoun()
 		case located:
 		case r.isName(i):
 			s.named = true
-		case personOf(text) != 0:
-			s.nouns |= personOf(text)
+		case r.person(i) != 0:
+			s.nouns |= r.person(i)
 		case c&^(cueBad|cueSymptom|cueHarm|cueHeight|cuePart) != 0, c == cueHarm, slices.Contains(havens, text) && s.subject|s.nouns|s.object != 0:
 		case t.as.sense.kinds()|t.as.sense.subjects != 0:
 			s.about.add(t.as.sense)

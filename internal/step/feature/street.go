@@ -169,8 +169,25 @@ func (r *reading) readSide(s *street, i int) int {
 	if side.direction == "" && r.next(i).own.text == "pte" { // elsewhere it is a bridge
 		side.direction, side.to = directions["poniente"], i+1
 	}
+	if side.direction == "" && r.standsAlone(i) {
+		if side.direction = loneSides[r.tokens[i].own.text]; side.direction != "" {
+			side.to = i + 1
+		}
+	}
 	s.direction, s.sided = side.direction, side.to > i
 	return side.to
+}
+
+// loneSides are the directions that may follow a house's number after a comma.
+var loneSides = map[string]string{"norte": "n", "nte": "n", "sur": "s", "este": "e", "oriente": "e", "ote": "e", "oeste": "w", "poniente": "w", "pte": "w"}
+
+// standsAlone reports whether token i follows a comma, and no word goes on from it: "45, Norte", but not "45, este edificio".
+func (r *reading) standsAlone(i int) bool {
+	if i >= len(r.tokens) || i == r.inBox || r.tokens[i].gap != comma {
+		return false
+	}
+	opensName := r.tokens[i].own.text == "pte" && i+1 < len(r.tokens) && r.tokens[i+1].shape == title && r.tokens[i+1].class != facility
+	return (r.after(i) == nobody || slices.Contains(unitWords, r.after(i).own.text)) && !opensName
 }
 
 // routeCode reads a route that goes by letters and a number at token i: "LA-23", "FM 1960".

@@ -1,0 +1,19 @@
+package feature
+
+import "testing"
+
+func TestGoodNewsOfAPartOrOfLaterEndsNothing(t *testing.T) {
+	if standing, over := endedShares(t, "testdata/partial-news.txt"); standing > 0 || over < 0.8 {
+		t.Errorf("%.3f of standing troubles are ended, and %.3f of all-clears are heard; want none and at least 0.8", standing, over)
+	}
+}
+
+func TestATroubleBesideGoodNewsOfAnotherPlaceCounts(t *testing.T) {
+	checkReadings(t, townRules(), map[string]string{
+		"Heron Market is fine. Fire at Egret School":  "happening fire",
+		"Fire at Egret School. Heron Market is fine":  "happening fire",
+		"The bridge is fine. Flooding at Tern Church": "happening flood",
+		"Fire at Egret School. It is out now":         "-happening",
+		"Fire at Egret School. False alarm":           "-happening",
+	})
+}
