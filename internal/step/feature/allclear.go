@@ -32,9 +32,7 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 			}
 		}
 		ended, doubted := k.endingOf(s, &whole)
-		if crimes := ended.Kinds & k.varied; crimes != 0 && s.varieties != 0 && ended.Perils == 0 {
-			ended = Ending{Kinds: ended.Kinds &^ crimes, Perils: crimes, People: s.varieties}
-		}
+		ended = k.ofVarieties(ended, s.varieties)
 		if (s.has(cueBut) || s.partial || s.perched) && ended == (Ending{}) {
 			doubted = max(doubted, unclear)
 		}
@@ -56,14 +54,24 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	case whole.has(cueOutright) && !whole.has(cueBut):
 	case worst == unclear && k.sweeping(over.Kinds):
 		return Ending{}, 0
-	case worst == unclear && over.Perils&^k.varied != 0:
-		over = Ending{Kinds: over.Kinds}
 	case worst == unclear:
+		if over.Perils&^k.varied != 0 {
+			over = Ending{Kinds: over.Kinds}
+		}
 	case over == Ending{}:
-		over.Kinds = k.idiom(&whole, guess)
+		over = k.ofVarieties(Ending{Kinds: k.idiom(&whole, guess)}, whole.varieties)
 	}
 	over.Kinds = k.closure(over.Kinds)
 	return over, 0
+}
+
+// ofVarieties narrows the end of a crime to the sorts that were named, if any were.
+func (k *kindSorts) ofVarieties(ended Ending, named People) Ending {
+	crimes := ended.Kinds & k.varied
+	if crimes == 0 || named == 0 || ended.Perils != 0 {
+		return ended
+	}
+	return Ending{Kinds: ended.Kinds &^ crimes, Perils: crimes, People: named}
 }
 
 // idiom returns those of the model's kinds that a text may end, when its words end nothing by themselves.
@@ -77,9 +85,6 @@ func (k *kindSorts) idiom(whole *statement, guess KindSet) KindSet {
 	}
 	if whole.cues&goodNews&^cueHave == cueBack {
 		guess &= k.needs | whole.about.supplies | k.services // sandbags that arrive mend no levee
-	}
-	if whole.varieties != 0 {
-		guess &^= k.varied
 	}
 	return guess &^ k.lives
 }
@@ -117,18 +122,22 @@ func (k *kindSorts) goingOn(s *statement) KindSet {
 
 // reportedBeside returns the hazards that s plainly reports at a named place, if the text's good news is all of other things:
 // "X Market is fine. Fire at Y School".
-func reportedBeside(s *statement, all []statement) KindSet {
+func reportedBeside(s *statement, all []statement) (kinds KindSet) {
 	if !s.detailed || s.has(goodNews&^cueHave|cueNot|cueNone|cueHedge|cuePast) || len(all) > maxStatement {
 		return 0
 	}
 	for i := range all {
 		other := &all[i]
-		ofAnother := (other.named || other.about.things != 0) && other.kinds()&s.hazards() == 0 && !other.has(cueIt|cueRetract|cueOutright|cueUntrue|cueMistaken)
-		if other != s && other.has(goodNews|cueNot|cueNone) && !ofAnother {
+		if other == s || !other.has(goodNews|cueNot|cueNone) {
+			continue
+		}
+		ofAnother := (other.named || other.about.things != 0) && other.kinds()&s.hazards() == 0
+		if !ofAnother || !other.has(cueFine|cueSafe|cueOpen) || other.has(cueIt|cueRetract|cueOutright|cueUntrue|cueMistaken) {
 			return 0
 		}
+		kinds = s.hazards()
 	}
-	return s.hazards()
+	return kinds
 }
 
 // endingOf returns what one statement of a text ends.
@@ -259,9 +268,6 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 	if (s.nouns != 0 || s.ofAnother) && s.has(cueHave) && !s.has(cueOut|cueMended|cueQuelled) {
 		return 0 // "the neighbours have power"
 	}
-	if s.ofWeather {
-		return 0 // "the storm has passed"
-	}
 	for _, news := range [...]struct {
 		cues cue
 		ends KindSet
@@ -301,12 +307,15 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 			kinds |= k.fire
 		}
 	}
+	if s.ofWeather {
+		kinds &^= k.flood // "the storm has passed"
+	}
 	return kinds
 }
 
 // saved returns the perils that a statement says are over for some people.
 func (k *kindSorts) saved(s, whole *statement) Ending {
-	if s.partial || s.ofThing || s.perched {
+	if s.partial || s.perched {
 		return Ending{}
 	}
 	who := s.people()
@@ -318,7 +327,7 @@ func (k *kindSorts) saved(s, whole *statement) Ending {
 	switch {
 	case s.has(cueBack|cueHave|cueTaken) && s.about.supplies&k.medical != 0:
 		return Ending{Perils: k.medical, People: everyone} // "the ambulance came"
-	case otherThing && !surelyOfPeople, who == 0 && !unsaid:
+	case s.ofThing, otherThing && !surelyOfPeople, who == 0 && !unsaid:
 		return Ending{}
 	case who != 0 && s.has(cueOut) && !s.has(cueSafe):
 		return Ending{Perils: k.fled &^ k.medical, People: who, Escaped: true}

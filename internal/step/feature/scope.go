@@ -64,12 +64,12 @@ func (r *reading) scopeOf(from, to int, cues []cue) (s scope) {
 		}
 		located = cues[i] == cuePlace || located && i != news && cues[i]&(cueVerb|cuePast) == 0
 		switch {
-		case slices.Contains(unasserting, text) && (i < news || text != "after" && newsFrom(i)),
+		case slices.Contains(unasserting, text) && !r.opensSpan(i) && (i < news || text != "after" && newsFrom(i)),
 			before == "to" && slices.Contains(infinitives, text) && newsFrom(i) && !slices.Contains(achieved, r.before(i-1).own.text):
 			s.unasserted = true
 		case i < news && topic == "weather" && !located:
 			s.ofWeather = true
-		case !located && !all && r.picksSome(i, cues), i < news && slices.Contains(restricting, text), text == "ones":
+		case !located && !all && r.picksSome(i, cues), i < news && slices.Contains(restricting, text) && !r.anyOwn(i, to), text == "ones":
 			s.partial = true
 		case i < news && thirdParty && (located || slices.Contains(prepositions, text)) && !r.leadsToName(i, to):
 			s.partial = true
@@ -87,6 +87,19 @@ func (r *reading) scopeOf(from, to int, cues []cue) (s scope) {
 	has := slices.IndexFunc(r.tokens[from:to], func(t token) bool { return slices.Contains(possessing, t.own.text) }) + from
 	s.ofAnother = has > from && cues[has-1] == 0 && r.tokens[has-1].as.sense.kinds() == 0 && !r.isName(has-1) && has+1 < to && r.tokens[has+1].as.sense.supplies != 0
 	return s
+}
+
+// opensSpan reports whether token i is the "after" of a length of time: "after four days".
+func (r *reading) opensSpan(i int) bool {
+	if r.tokens[i].own.text != "after" && r.tokens[i].own.text != "despues" {
+		return false
+	}
+	next := r.after(i)
+	if next.own.text == "de" {
+		next = r.after(i + 1)
+	}
+	symbol, _ := trained.Group(next.own.text)
+	return symbol == "number" || next.own.text == "a" || next.own.text == "una"
 }
 
 // picksSome reports whether token i counts people out of more: "two were", "most of us", but not "the five" or "two hours ago".
