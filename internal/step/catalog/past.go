@@ -35,7 +35,7 @@ func (c *Catalog) Rewind(then *Catalog) *Catalog {
 	return &past
 }
 
-// WithHindsight returns a rewound catalog whose events also go by the names and kinds that they have
+// WithHindsight returns a rewound catalog whose events, live or faded, also go by the names and kinds that they have
 // in a later one. Else reports that use those, or are read by later words, would found the events anew.
 // A name that another event had then stays that event's.
 func (c *Catalog) WithHindsight(later *Catalog) *Catalog {
@@ -46,23 +46,28 @@ func (c *Catalog) WithHindsight(later *Catalog) *Catalog {
 		}
 	}
 	past := *c
-	past.Events = slices.Clone(c.Events)
-	for i, e := range c.Events {
-		now := later.Find(e.ID)
-		if now == nil {
-			continue
-		}
-		for _, n := range now.Names {
-			if !taken[n.Key] {
-				e.Names = withNames(e.Names, []Name{{Key: n.Key, Recurs: n.Recurs}})
+	past.Events, past.Faded = slices.Clone(c.Events), slices.Clone(c.Faded)
+	for _, events := range [][]Event{past.Events, past.Faded} {
+		for i, e := range events {
+			if now := later.Find(e.ID); now != nil {
+				events[i] = e.alsoAs(now, taken)
 			}
 		}
-		if now.Kind != e.Kind && now.Kind != Other {
-			e.Also = union(e.Also, []string{now.Kind})
-		}
-		past.Events[i] = e
 	}
 	return &past
+}
+
+// alsoAs returns e with the kind of a later entry, and those of its names that are not taken.
+func (e Event) alsoAs(now *Event, taken map[string]bool) Event {
+	for _, n := range now.Names {
+		if !taken[n.Key] {
+			e.Names = withNames(e.Names, []Name{{Key: n.Key, Recurs: n.Recurs}})
+		}
+	}
+	if now.Kind != e.Kind && now.Kind != Other {
+		e.Also = union(e.Also, []string{now.Kind})
+	}
+	return e
 }
 
 // Adopt returns c with what the ranking of a past epoch has added to a rewound
