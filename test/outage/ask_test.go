@@ -27,7 +27,7 @@ var (
 )
 
 func regionalFire(i int) scene {
-	return scene{fmt.Sprintf("Fire at %cur%cik School", 'B'+i%13, 'm'+i/13), 28.5 + float64(i/10)/20, -90.5 + float64(i%10)/20}
+	return scene{fmt.Sprintf("Fire at %cal%can School", 'B'+i%13, 'm'+i/13), 28.5 + float64(i/10)/20, -90.5 + float64(i%10)/20}
 }
 
 // busyRegion has more events than a catalog takes, and two in a district that are far lighter than any.

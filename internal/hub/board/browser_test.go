@@ -25,7 +25,7 @@ import (
 )
 
 // patience is how long a loaded machine may take over anything.
-const patience = time.Minute
+const patience = 30 * time.Second
 
 // browser is shared, since it is slow to start. Each test has a tab with its own storage.
 var browser context.Context

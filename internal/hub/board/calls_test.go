@@ -30,14 +30,12 @@ func TestALongListOfCallsHoldsStillAndCanBeNarrowed(t *testing.T) {
 	b := open(t, h, apitest.CommanderToken)
 	b.click("a", "300 open calls")
 	b.sees(".call", "C-p0-300")
-	// The page's first loads may still draw it again, so it need hold still only once.
 	for seq := uint64(301); seq <= 306; seq++ {
 		b.until("dispatchEvent(new Event('pointermove'))")
 		h.Call("p0", apitest.Attic(seq))
 		b.sees("#calls-count", fmt.Sprint(seq, " open calls"))
-		b.until("(window.held ||= !$('#view').innerText.includes('C-p0-%d'), true)", max(seq-2, 300))
+		b.until("!$('#held').hidden && !$('#view').innerText.includes('C-p0-301')")
 	}
-	b.until("window.held")
 	b.screenshot("long-calls.png")
 	b.click("#view button", "Renew it now")
 	b.sees(".call", "C-p0-306")

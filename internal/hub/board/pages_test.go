@@ -337,15 +337,13 @@ func TestAPhoneKeepsPinsInViewAndItsPlaceInTheList(t *testing.T) {
 	}).length === 26`)
 	b.screenshot("pins.png")
 	b.until("scrollTo(0, 1500), scrollY === 1500")
-	// What loads above the list may move it before the click.
-	b.until("addEventListener('click', () => { window.leftAt = scrollY }, {capture: true, once: true}), true")
 	b.click(".event:nth-child(12) a", "")
 	b.sees("#view", "Why it is number 12")
 	b.click(".gallery .photo", "")
 	b.until("((d) => d.open && d.scrollWidth <= d.clientWidth && d.scrollHeight <= d.clientHeight)($('#viewer'))")
 	b.screenshot("photo.png")
 	b.until("history.back(), true")
-	b.until("$('.event') && leftAt > 1000 && scrollY === leftAt && !$('#viewer').open")
+	b.until("$('.event') && scrollY === 1500 && !$('#viewer').open")
 }
 
 func TestAPhotoComesAfterItsFetchFailed(t *testing.T) {

@@ -1,11 +1,13 @@
 package gallery
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/config"
 	"crest/internal/model/ranking"
 	"crest/internal/photo"
@@ -174,6 +176,29 @@ func TestAlikeShotsOnlyFillUp(t *testing.T) {
 		t.Errorf("event 1 shows %v, and event 2 %v", s.shots(1), s.shots(2))
 	}
 	s.checkNothingRepeated()
+}
+
+func TestADifferentShotIsFoundAmongSixtyAlike(t *testing.T) {
+	s := newSim(t, 1, uplinks(60, 256)...)
+	viral := s.newPhoto()
+	for c := range 60 {
+		s.give(c, 1, viral, s.photoLike(viral.Look^1))
+		s.give(c, 2, viral)
+	}
+	different := s.newPhoto()
+	s.give(59, 1, different)
+	s.want(1, 1, 2)
+	s.await(15*time.Second, 3, 1)
+	s.run(time.Minute)
+	if len(s.shots(2)) != 1 {
+		t.Errorf("event 2 shows %v", s.shots(2))
+	}
+	s.checkNothingRepeated()
+	var wrong error
+	if !slices.Contains(s.shots(1), different.Shot) {
+		wrong = fmt.Errorf("event 1 shows only alike shots: %v", s.shots(1))
+	}
+	knownbug.Always(t, "different-photo-among-many-alike", wrong)
 }
 
 func TestABurstOfAlikeShotsDoesNotHoldUpTheBoard(t *testing.T) {

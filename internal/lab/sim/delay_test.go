@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/rules"
 	"crest/internal/workload"
 	"crest/internal/workload/generate"
@@ -83,17 +84,24 @@ func TestDeathsInOneRoundAfterAnotherDoNotAddTheirDeadlines(t *testing.T) {
 		r.Text, r.Tags, r.Location = "Gas leak at Zorblat Depot", nil, nil
 		s.Reports = slices.Insert(s.Reports, at, r)
 	}
-	for i, at := range []float64{599.9, 600.8, 602} {
+	for i, at := range []float64{599.9, 600.8, 601.4} {
 		s.Faults = append(s.Faults, workload.Fault{AtS: at, ForS: 30, Producer: s.Fleet.Producers[i].ID, Fault: workload.Cut})
 	}
 	first := inEpoch(s, mustRun(t, s), 1)[0]
-	dead := 3
-	if delay(first) < 2*time.Second { // it was out before the last death
-		dead = 2
-	}
-	if len(first.Missing) != dead || delay(first) > 5*time.Second {
+	if len(first.Missing) != 3 || delay(first) > 5*time.Second {
 		t.Errorf("it came after %v, with %+v missing: %s", delay(first), first.Missing, first.Effort.Timeline())
 	}
+}
+
+func TestAFallbackLeavesNoSlowCloudletOut(t *testing.T) {
+	t.Parallel()
+	s := generated(t, generate.Ordinary, 2)
+	s.Faults = []workload.Fault{{AtS: 599.9, ForS: 1.4, Producer: s.Fleet.Producers[0].ID, Fault: workload.Pause}}
+	var wrong error
+	if first := inEpoch(s, mustRun(t, s), 1)[0]; !first.Complete {
+		wrong = fmt.Errorf("%+v are missing: %s", first.Missing, first.Effort.Timeline())
+	}
+	knownbug.Always(t, "brief-pause-misses-first-ranking", wrong)
 }
 
 func TestACloudletThatLagsIsTakenBackOrRevisedInAtOnce(t *testing.T) {
@@ -199,6 +207,21 @@ func TestFadesDoNotChainRecounts(t *testing.T) {
 	first := inEpoch(s, mustRun(t, s), 2)[0]
 	if first.Effort.Restarts > 3 || delay(first) > 6*time.Second {
 		t.Errorf("the surge was ranked after %v, lacking %d: %s", delay(first), len(first.Missing), first.Effort.Timeline())
+	}
+}
+
+func TestTheHandoversAreARoundTripApart(t *testing.T) {
+	t.Parallel()
+	var before time.Duration
+	for _, handover := range []Handover{Standby, Resume, AskAgain} {
+		s := generated(t, generate.Ordinary, 3)
+		s.Handover = handover
+		s.FailOverAtCuts(0)
+		took := delay(inEpoch(s, mustRun(t, s), 2)[0])
+		if took < before+500*time.Millisecond {
+			t.Errorf("by %s it took %v, and by the design before %v", handover, took, before)
+		}
+		before = took
 	}
 }
 

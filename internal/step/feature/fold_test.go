@@ -84,6 +84,9 @@ func TestFoldingIgnoresNormalForms(t *testing.T) {
 		// A symbol ends a word, so it is never folded.
 		text = strings.Map(func(r rune) rune {
 			if unicode.IsSymbol(r) {
+				if wordLength("a"+string(r)+"a") != 1 || wordLength("漢"+string(r)+"漢") != len("漢") {
+					t.Fatalf("%+q does not end a word", r)
+				}
 				return -1
 			}
 			return r
