@@ -49,6 +49,8 @@ Whoever injects its faults must stop within --for.`,
 	f.Uint64Var(&t.load.Seed, "seed", 1, "the seed of the workload and the faults")
 	f.DurationVar(&t.load.For, "for", 2*time.Minute, "how long faults last")
 	f.Float64Var(&t.load.Rate, "rate", 200, "reports a second")
+	f.BoolVar(&t.load.Splits, "splits", true, "add an event that a commander splits and joins by turns")
+	f.BoolVar(&t.cluster.Once, "once", false, "inflict each kind of fault once, however long that takes")
 	f.Float64Var(&t.load.Denials, "denials", 0.04, "the share of reports that deny their event")
 	f.DurationVar(&t.load.Slack, "slack", 0, "added to every deadline, for an overloaded machine or very short epochs")
 	f.DurationVar(&t.load.Skew, "skew", 0, "how far this machine's clock may be from the hubs'")

@@ -165,12 +165,15 @@ type Ruling struct {
 	Note      string    `json:"note,omitempty"`
 	Events    []string  `json:"events,omitempty"`
 	Reporter  string    `json:"reporter,omitempty"`
+	Lat       float64   `json:"lat,omitempty"`
+	Lon       float64   `json:"lon,omitempty"`
 	Undoes    uint64    `json:"undoes,omitempty"`
 }
 
 // The actions that the judge understands.
 const (
 	Merge     = "merge"
+	Split     = "split"
 	Mute      = "mute"
 	Resolve   = "resolve"
 	MarkFalse = "mark-false"

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Query asks for the top K of one kind, or any, in a box of west, south, east and north, or anywhere.
@@ -171,36 +172,29 @@ func (j *judge) compareAnswer(e entry, q Query, outside []int, logs []*log, rule
 		t.disputed = ofAnyKind[scene].disputed // a newer report of another kind also ends a denial
 		group := rules.group(scene)
 		listed := slices.ContainsFunc(e.Events, func(event Event) bool { return slices.Equal(j.scenesOf(event, rules), group) })
-		// A scene without pins has a place only if a gazetteer gives it.
-		if inBox := q.holds(j.Scenes[scene]) && (!q.hasBox() || j.Natures[scene].Pinned || listed); len(group) == 1 && !inBox {
+		inBox := q.holds(j.Scenes[scene]) && (!q.hasBox() || j.hasPlace(scene, e, listed))
+		if len(group) == 1 && !inBox {
 			delete(totals, scene)
 		}
 	}
-	j.compareRanked(&c, j.withoutHandfuls(&c, e, totals, rules), totals, rules)
+	j.compareRanked(&c, e, totals, rules)
 	j.compareUnranked(&c, e, totals, rules)
 	return c
 }
 
-// withoutHandfuls checks the order, and returns the answer without the events that only it has found in
-// a handful of reports. Those may lack some of them, and are checked only to count no more than there are.
-func (j *judge) withoutHandfuls(c *comparison, e entry, totals map[int]*total, rules effects) entry {
-	rest := *e.Ranking
-	rest.Events = nil
-	for i, event := range e.Events {
-		if event.Rank != i+1 || i >= j.Settings.K || i > 0 && ahead(event, e.Events[i-1]) {
-			c.fail(Exact, "%v has %s out of order, at rank %d", e.Edition, event.ID, event.Rank)
-		}
-		if scenes := j.scenesOf(event, rules); len(scenes) == 1 && strings.HasPrefix(event.ID, "Q-") {
-			if t := totals[scenes[0]]; t != nil && t.open.reporters < fewestReporters && event.Score <= t.open.score && event.Reporters <= t.open.reporters {
-				t.open.score, t.open.reporters = t.open.score-event.Score, t.open.reporters-event.Reporters
-				continue
-			}
-		}
-		event.Rank = len(rest.Events) + 1
-		rest.Events = append(rest.Events, event)
-	}
-	e.Ranking = &rest
-	return e
+// hasPlace reports whether a scene lies anywhere in an answer. One without pins does if the answer's ranking
+// places it, and does not unless a gazetteer has named it. Between those, listed gives the answer's word.
+func (j *judge) hasPlace(scene int, answer entry, listed bool) bool {
+	placed := func(event Event) bool { return event.Location != nil && j.SceneOf(event) == scene }
+	ranked := slices.ContainsFunc(j.ledger, func(e entry) bool { return e.Edition == answer.Edition && slices.ContainsFunc(e.Events, placed) })
+	named := slices.ContainsFunc(j.Gazetteers, func(g Gazetteer) bool { return g.Sent.Before(answer.PublishedAt) && slices.Contains(g.Scenes, scene) })
+	return j.Natures[scene].Pinned || named && (ranked || listed)
+}
+
+// Gazetteer is a list of places that was sent to the hubs, with the scenes that it names.
+type Gazetteer struct {
+	Sent   time.Time
+	Scenes []int
 }
 
 // Nature is what a scene's reports say of it.

@@ -40,7 +40,7 @@ func (j *judge) uncounted() map[*log][]uint64 {
 			counted := j.countedIn(l)
 			for seq, s := range l.saved {
 				retired, _ := j.banned(Retired, id, s.confirmed.Add(j.Settings.Epoch()+j.epsilon()), j.Calm)
-				if !counted[seq] && seq > l.Shared && s.confirmed.Before(j.Calm) && !retired {
+				if !counted[seq] && s.replacedBy == 0 && seq > l.Shared && s.confirmed.Before(j.Calm) && !retired {
 					missed[l] = append(missed[l], seq)
 				}
 			}
@@ -94,28 +94,58 @@ func (j *judge) mayBeAnother(id string, seq uint64, before, after entry) bool {
 
 // checkBelated checks that a past ranking announces the events that it brings in,
 // and no others. A late epoch's events are new if no ranking has had them.
+// What a ranking showed before a restore took it back is not late.
 func (j *judge) checkBelated() {
-	ranked := map[string]bool{}
+	ranked, lost := map[string]bool{}, j.lostRankings()
 	for _, e := range j.ledger {
-		var announced []string
-		for _, c := range e.Changes {
-			if c.Type == "late" {
-				announced = append(announced, c.To...)
-			}
-		}
+		announced := e.announcedLate()
 		j.verdict.Belated += len(announced)
 		for _, id := range announced {
 			if e.regular || !e.lists(id) || e.before != nil && e.before.lists(id) {
 				j.fail(Counted, "%v announces %s as late, and does not bring it in", e.Edition, id)
 			}
+			if j.surelyShown(id, e, lost) {
+				j.fail(Counted, "%v announces %s as late, which was shown before the restore", e.Edition, id)
+			}
 		}
 		for _, event := range e.Events {
 			brought := e.before != nil && !e.before.lists(event.ID) || !ranked[event.ID]
-			if ranked[event.ID] = true; e.past && brought && !slices.Contains(announced, event.ID) {
+			ranked[event.ID] = true
+			if e.past && brought && !slices.Contains(announced, event.ID) && !shownIn(lost, event.ID, e) {
 				j.fail(Counted, "%v brings %s into a past ranking, and does not announce it as late", e.Edition, event.ID)
 			}
 		}
 	}
+}
+
+// shownIn reports whether a lost ranking of e's epoch, or of a later one, showed the event, and not as a late one.
+func shownIn(lost []Reading[Ranking], id string, e entry) bool {
+	return slices.ContainsFunc(lost, func(r Reading[Ranking]) bool {
+		shown := r.Value
+		return shown.PublishedAt.Before(e.PublishedAt) && shown.Epoch >= e.Epoch && shown.lists(id) && !slices.Contains(shown.announcedLate(), id)
+	})
+}
+
+// surelyShown reports whether the restored hubs must know that the event was shown. They may not
+// remember their last moments, and they announce again what was already late.
+func (j *judge) surelyShown(id string, e entry, lost []Reading[Ranking]) bool {
+	remembered := slices.DeleteFunc(slices.Clone(lost), func(r Reading[Ranking]) bool {
+		restore, _ := j.takenBack(r.Value.PublishedAt)
+		return restore.At.Sub(r.At) < j.Rejoin()
+	})
+	wasLate := func(r Reading[Ranking]) bool {
+		return r.Value.PublishedAt.Before(e.PublishedAt) && slices.Contains(r.Value.announcedLate(), id)
+	}
+	return shownIn(remembered, id, e) && !slices.ContainsFunc(j.whole.Rankings, wasLate) && !slices.ContainsFunc(lost, wasLate)
+}
+
+func (r *Ranking) announcedLate() (ids []string) {
+	for _, c := range r.Changes {
+		if c.Type == "late" {
+			ids = append(ids, c.To...)
+		}
+	}
+	return ids
 }
 
 func (r *Ranking) lists(id string) bool {

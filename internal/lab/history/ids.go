@@ -38,6 +38,9 @@ func (j *judge) checkIDs() {
 		for _, event := range e.Events {
 			// A revision or a late epoch may go by an ID as it was before a merge or a split.
 			scenes := j.scenesOf(event, rules)
+			if !e.regular && rules.isHalf(scenes) {
+				continue // see checkHalves
+			}
 			if e.regular || !slices.ContainsFunc(scenes, func(scene int) bool { return n.ever[pairing{event.ID, scene}] }) {
 				j.bind(n, e, event.ID, scenes)
 			}
@@ -60,7 +63,7 @@ func follow(mergedInto map[string]string, change Change) {
 func (j *judge) reshape(n naming, change Change) {
 	var scenes []int
 	for _, id := range change.From {
-		scenes = append(scenes, n.scenes[id]...)
+		scenes = append(scenes, j.withHalves(n.scenes[id]...)...)
 	}
 	if change.Ruling == 0 {
 		j.fail(IDs, "announcement %d is a %s of %v into %v, which no ruling and no evidence calls for", change.Seq, change.Type, change.From, change.To)

@@ -58,6 +58,8 @@ type Verdict struct {
 	// Texts counts the sample texts that were traced, Returns the closed events that
 	// came back, and Belated the events that were announced as late.
 	Texts, Returns, Belated int
+	// Splits counts the rulings that parted an event.
+	Splits int
 	// Streamed counts the rankings that came by stream, and Originals the full-size photos that were served.
 	Streamed, Originals int
 	// Calls counts the life-safety calls that every hub had to show.
@@ -93,6 +95,7 @@ func Judge(r *Record) Verdict {
 	j.checkFormats()
 	j.checkStreams()
 	j.checkRulings()
+	j.checkSplits()
 	j.checkIDs()
 	j.checkScores()
 	j.checkReportsCount()

@@ -312,7 +312,7 @@ func TestSoundRecords(t *testing.T) {
 			mergeLeaders(r)
 			announce(r, Change{Type: "merge", From: []string{"E-1", "E-2"}, To: []string{"E-1"}, Ruling: 1})
 		}},
-		"a form breaks off in its photo": {2, func(r *Record) { sendFormTwice(r, true, 2) }},
+		"a form breaks off in its photo": {0, func(r *Record) { sendFormTwice(r, true, 2) }},
 		"a learning step":                {0, func(r *Record) { insertStep(r, Step{Type: "learn", Edition: Edition{Epoch: firstEpoch + epochs - 1}}) }},
 		"a revision":                     {-1, func(r *Record) { revise(r) }},
 		"a resolved event returns":       {0, func(r *Record) { closeLeader(r, Resolve, 70.5); reopen(r) }},

@@ -63,6 +63,9 @@ func (j *judge) rebuildLedger() {
 	j.checkLatest()
 }
 
+// OnlyLoses ends the violation by a revision whose one change is a shorter copy of a log.
+const OnlyLoses = "adds nothing to the revision before, and lacks reports that a rolled-back cloudlet lost"
+
 // checkEdition checks an entry's place among the others.
 func (j *judge) checkEdition(e entry) {
 	j.verdict.Rankings++
@@ -76,8 +79,13 @@ func (j *judge) checkEdition(e entry) {
 		})
 		brings := func(p Producer) bool { return j.bringsUncounted(e, p) }
 		lost := slices.ContainsFunc(before.Producers, func(p Producer) bool { return !e.Counts(p.ID) && !j.givenUp(p.ID, e) })
+		cutBack := slices.ContainsFunc(before.Producers, func(was Producer) bool {
+			return !j.lastAccepted(was.ID, e.seen).IsZero() && slices.ContainsFunc(e.Producers, func(p Producer) bool { return p.ID == was.ID && p.Cut < was.Cut })
+		})
 		// Reports that no ranking has counted need not wait for a cloudlet that an operator has given up.
-		if !added || lost || dropped && (!e.past || !slices.ContainsFunc(e.step.Producers, brings)) {
+		if !added && !dropped && cutBack {
+			j.fail(Fixed, "%v %s", e.Edition, OnlyLoses)
+		} else if !added || lost || dropped && (!e.past || !slices.ContainsFunc(e.step.Producers, brings)) {
 			j.fail(Fixed, "%v does not count all the cloudlets of the revision before, and more", e.Edition)
 		}
 	} else if !e.regular {

@@ -23,6 +23,8 @@ type log struct {
 type saved struct {
 	*Report
 	sent, confirmed time.Time
+	// replacedBy is the seq of the whole report, if this is only its first version.
+	replacedBy uint64
 }
 
 func (j *judge) rebuildLogs() {
@@ -53,31 +55,37 @@ func (j *judge) addLog(l *log) {
 			j.enter(l, r)
 		}
 	}
-	if strangers := l.head - uint64(len(l.saved)) - l.firstVersions(); strangers > uint64(l.doubtful) {
+	firsts := l.firstVersions()
+	strangers := l.head - uint64(len(l.saved)+len(firsts))
+	if l.doubtful == 0 {
+		maps.Copy(l.saved, firsts) // so the rankings must count each as just that
+	}
+	if strangers > uint64(l.doubtful) {
 		j.fail(Saved, "%s gave receipts up to seq %d, and %d of those numbers belong to no report", l.Cloudlet, l.head, strangers)
 	}
 }
 
-// firstVersions counts the unknown seqs that a form may have taken. One that breaks off in its photo
+// firstVersions returns the unknown seqs that a form may have taken. One that breaks off in its photo
 // is saved without it, and the retry corrects that.
-func (l *log) firstVersions() (n uint64) {
-	taken := map[uint64]bool{}
+func (l *log) firstVersions() map[uint64]saved {
+	firsts := map[uint64]saved{}
 	for _, seq := range slices.Sorted(maps.Keys(l.saved)) {
 		s := l.saved[seq]
 		brokeOff := func(a Attempt) bool { return a.Status == 0 && a.Sent.Before(s.confirmed) }
-		if !s.Form || !s.Photo || !slices.ContainsFunc(s.Attempts, brokeOff) {
+		if !s.Form || !s.Photo || seq <= l.Shared || !slices.ContainsFunc(s.Attempts, brokeOff) {
 			continue
 		}
 		for earlier := seq - 1; earlier > 0; earlier-- {
 			if other, known := l.saved[earlier]; known && other.confirmed.Before(s.sent) {
 				break
-			} else if !known && !taken[earlier] {
-				taken[earlier], n = true, n+1
+			} else if !known && firsts[earlier].Report == nil {
+				s.replacedBy = seq
+				firsts[earlier] = s
 				break
 			}
 		}
 	}
-	return n
+	return firsts
 }
 
 func (j *judge) enter(l *log, r *Report) {
@@ -104,7 +112,7 @@ func (j *judge) enter(l *log, r *Report) {
 			r.Cloudlet, first.Seq, other.ID, clock(other.confirmed), r.ID, clock(first.Done))
 	}
 	sent := slices.MinFunc(r.Attempts, func(a, b Attempt) int { return a.Sent.Compare(b.Sent) }).Sent
-	l.saved[first.Seq], l.head = saved{r, sent, first.Done}, max(l.head, first.Seq)
+	l.saved[first.Seq], l.head = saved{Report: r, sent: sent, confirmed: first.Done}, max(l.head, first.Seq)
 }
 
 // receipts returns a report's acknowledged attempts, oldest first, and checks the others.

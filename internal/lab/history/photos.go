@@ -36,7 +36,7 @@ func (j *judge) checkPhotos() {
 		switch {
 		case from == nil:
 			j.fail(Pictured, "%s shows %s for %s in %v, which is no report's photo", r.Hub, s.URL, s.Event, s.Edition)
-		case !slices.Contains(scenes[Showing{Edition: s.Edition, Event: s.Event}], from.Scene):
+		case !slices.Contains(scenes[Showing{Edition: s.Edition, Event: s.Event}], rules[s.Edition].partOf(from)):
 			j.fail(Pictured, "%s shows a photo of %s (%s) for %s in %v, at %s", r.Hub, j.Scenes[from.Scene].Name, from.ID, s.Event, s.Edition, clock(r.At))
 		case from.Denies || rules[s.Edition].muted[from.Reporter]:
 			j.fail(Pictured, "%s shows the photo of %s for %s in %v, where that report is a denial or muted", r.Hub, from.ID, s.Event, s.Edition)
@@ -56,10 +56,7 @@ func (j *judge) reportsByID() map[string]*Report {
 
 // holds reports whether a report is in the step's window, and came after the ruling that closed its event, if any did.
 func (s Step) holds(r *Report, closedBy uint64) bool {
-	var seq uint64
-	for _, a := range r.Attempts {
-		seq = max(seq, a.Seq)
-	}
+	seq := r.seq()
 	return slices.ContainsFunc(s.Producers, func(p Producer) bool {
 		return p.ID == r.Cloudlet && (seq == 0 || seq <= p.Cut && p.value(seq) > 0 && seq > p.Closed[closedBy])
 	})
@@ -90,7 +87,8 @@ func (j *judge) checkQuotes() {
 	for _, r := range j.Quotes {
 		q := r.Value
 		own := slices.Concat(scenes[Showing{Edition: q.Edition, Event: q.Event}], scenes[Showing{Edition: Edition{q.Epoch + 1, 1}, Event: q.Event}])
-		if j.verdict.Texts++; !slices.Contains(own, sceneIn(j.Scenes, q.Text)) {
+		j.verdict.Texts++
+		if !slices.ContainsFunc(j.withHalves(sceneIn(j.Scenes, q.Text)), func(scene int) bool { return slices.Contains(own, scene) }) {
 			j.fail(Pictured, "%s shows the text %q for %s as of %v, at %s", r.Hub, q.Text, q.Event, q.Edition, clock(r.At))
 		}
 	}
@@ -113,13 +111,17 @@ func (j *judge) checkPhotosStay() {
 	}
 }
 
-// withdrawn reports whether a report's sender was ever muted, or denied its scene.
+// withdrawn reports whether a report's sender is muted at the end, or denied its scene later at the same cloudlet.
 func (j *judge) withdrawn(from *Report) bool {
 	if from == nil || from.Reporter == "" {
 		return false
 	}
-	return slices.ContainsFunc(j.Rulings, func(r Ruling) bool { return r.Action == Mute && r.Reporter == from.Reporter }) ||
-		slices.ContainsFunc(j.Reports, func(r *Report) bool { return r.Denies && r.Reporter == from.Reporter && r.Scene == from.Scene })
+	mutes := func(r Ruling) bool { return r.Action == Mute && r.Reporter == from.Reporter && !j.undone(r) }
+	denies := func(r *Report) bool {
+		later := r.seq() == 0 || r.seq() > from.seq()
+		return r.Denies && r.Reporter == from.Reporter && r.Scene == from.Scene && r.Cloudlet == from.Cloudlet && later
+	}
+	return slices.ContainsFunc(j.Rulings, mutes) || slices.ContainsFunc(j.Reports, denies)
 }
 
 // checkOriginals checks that a full-size photo is its preview's. It may take any time, but

@@ -30,6 +30,8 @@ type Record struct {
 	Watched         time.Time
 	Hubs, Cloudlets []string
 	Scenes          []Scene
+	// Halves gives, for each scene that a ruling may split, the one that then stands for its eastern reports.
+	Halves map[int]int `json:",omitempty"`
 
 	Reports []*Report
 	Rulings []Ruling
@@ -66,6 +68,8 @@ type Record struct {
 	Queries int
 	Answers []Reading[Answer]
 	Natures []Nature
+	// Gazetteers give places to the scenes that have no pins.
+	Gazetteers []Gazetteer
 
 	// Attached means that someone else ran the cluster, so that the rest is unknown.
 	Attached bool
@@ -98,6 +102,8 @@ type Report struct {
 	ID, Reporter string
 	// Scene is an index in Record.Scenes.
 	Scene int
+	// East means that its pin is in the eastern half of a scene that has Halves.
+	East bool `json:",omitempty"`
 	// Denies means that it says the scene's trouble is not real, or is over.
 	Denies bool `json:",omitempty"`
 	// Call means that it ticks that a life is in danger.
@@ -105,6 +111,14 @@ type Report struct {
 	// Form means that it is sent through the citizens' form, and Photo that it has one.
 	Form, Photo bool `json:",omitempty"`
 	Attempts    []Attempt
+}
+
+// seq is 0 if no receipt came.
+func (r *Report) seq() (seq uint64) {
+	for _, a := range r.Attempts {
+		seq = max(seq, a.Seq)
+	}
+	return seq
 }
 
 // Attempt is one POST /v1/reports.
@@ -210,6 +224,11 @@ func parse(data []byte) (*Record, error) {
 	}
 	if len(r.Answers) > 0 && len(r.Natures) != len(r.Scenes) {
 		return nil, fmt.Errorf("it has %d natures for %d scenes", len(r.Natures), len(r.Scenes))
+	}
+	for scene, half := range r.Halves {
+		if min(scene, half) < 0 || max(scene, half) >= len(r.Scenes) {
+			return nil, fmt.Errorf("scene %d or its half %d is no scene", scene, half)
+		}
 	}
 	for i, report := range r.Reports {
 		if report == nil || report.Scene < 0 || report.Scene >= len(r.Scenes) {

@@ -80,6 +80,14 @@ func ofEditions[T interface{ edition() Edition }](r *Record, readings []Reading[
 	})
 }
 
+// lostRankings returns the readings of the rankings that a restore took back.
+func (j *judge) lostRankings() []Reading[Ranking] {
+	return slices.DeleteFunc(slices.Concat(j.whole.Rankings, j.whole.Streamed), func(r Reading[Ranking]) bool {
+		_, doubtful := j.takenBack(r.Value.PublishedAt)
+		return !doubtful || slices.ContainsFunc(j.ledger, func(e entry) bool { return e.Edition == r.Value.Edition })
+	})
+}
+
 // checkRestores checks that readers are told of each restore that took a ranking
 // back, and that no ID from before it comes to stand for another scene.
 func (j *judge) checkRestores() {

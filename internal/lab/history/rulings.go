@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -30,8 +31,11 @@ func (j *judge) checkRulings() {
 }
 
 // checkNote checks the nth announcement with a note about a ruling. Rulings name only events
-// that were just ranked, so the one good reason is that a closed event is back.
+// that were just ranked, so the good reasons are that a closed event is back, and that a split waits.
 func (j *judge) checkNote(e entry, c Change, ruling Ruling, n int) {
+	if ruling.Action == Split && strings.HasPrefix(c.Note, "not carried out yet") && n == 1 && !j.heardAll(e) {
+		return
+	}
 	back := slices.ContainsFunc(e.Events, func(event Event) bool { return slices.Contains(ruling.Events, event.ID) })
 	if ruling.closes() && back && n == 1 {
 		j.verdict.Returns++
@@ -47,6 +51,8 @@ type effects struct {
 	muted map[string]bool
 	// merged gives, for each scene that a merge names, all the scenes of its event.
 	merged map[int][]int
+	// halved gives each scene that is split its eastern half.
+	halved map[int]int
 	// closed is by the first scene of the event.
 	closed map[int]closing
 }
@@ -67,7 +73,7 @@ func (f effects) group(scene int) []int {
 
 // rulesOf applies the rulings that hold in a ranking's epoch, whichever its step lists.
 func (j *judge) rulesOf(e entry) effects {
-	f, undone := effects{map[string]bool{}, map[int][]int{}, map[int]closing{}}, map[uint64]bool{}
+	f, undone := effects{map[string]bool{}, map[int][]int{}, map[int]int{}, map[int]closing{}}, map[uint64]bool{}
 	for _, r := range slices.SortedFunc(slices.Values(e.step.Rulings), func(a, b Ruling) int { return cmp.Compare(b.Seq, a.Seq) }) {
 		if undone[r.Seq] || r.FromEpoch > e.Epoch {
 			continue
@@ -86,6 +92,9 @@ func (j *judge) rulesOf(e entry) effects {
 			for _, scene := range scenes {
 				f.merged[scene] = scenes
 			}
+		case r.Action == Split && j.carriedOut(r, e):
+			scene := sceneAt(j.Scenes, &Location{r.Lat, r.Lon})
+			f.halved[scene] = j.Halves[scene]
 		case r.closes() && len(scenes) > 0:
 			f.closed[scenes[0]] = closing{r, j.returnedBy(r, e.step.Index)}
 		}
@@ -106,10 +115,12 @@ func (j *judge) scenesOf(event Event, rules effects) []int {
 	if scene, ok := j.named[event.ID]; ok && rules.merged[scene] != nil {
 		return rules.merged[scene]
 	}
-	if scene := j.SceneOf(event); scene >= 0 {
-		return rules.group(scene)
+	scene := j.SceneOf(event)
+	if scene < 0 {
+		return nil
 	}
-	return nil
+	east := event.Location != nil && event.Location.Lon > j.Scenes[scene].Lon
+	return rules.group(rules.partOf(&Report{Scene: scene, East: east}))
 }
 
 // closingCuts returns, by closed scene, the last report that a cloudlet saved before

@@ -202,16 +202,9 @@ func (j *judge) compareUnranked(c *comparison, e entry, totals map[int]*total, r
 }
 
 // olderThan reports whether the scene is known to have had an ID before id was given.
-// An ID that no ranking has shown may give way to a later one.
 func (j *judge) olderThan(scene int, id string) bool {
-	var ids []string
-	for _, r := range j.Lookups {
-		if l := r.Value; sceneOf(j.Scenes, l.Location, l.Title) == scene && !j.reshaped(l.ID) {
-			ids = append(ids, l.ID)
-		}
-	}
-	return slices.ContainsFunc(ids, func(own string) bool {
-		_, ranked := j.named[own]
-		return serial(own) < serial(id) && (ranked || !slices.ContainsFunc(ids, func(later string) bool { return serial(later) > serial(id) }))
+	return slices.ContainsFunc(j.Lookups, func(r Reading[Lookup]) bool {
+		l := r.Value
+		return serial(l.ID) < serial(id) && sceneOf(j.Scenes, l.Location, l.Title) == scene && !j.reshaped(l.ID)
 	})
 }

@@ -114,9 +114,9 @@ func (j *judge) checkCounted(first, last entry) {
 		return
 	}
 	for _, m := range last.Missing {
-		// Whether a later revision may drop it is for checkEdition to say.
-		once := slices.ContainsFunc(j.ledger, func(e entry) bool { return e.Epoch == last.Epoch && e.Counts(m.ID) })
-		if !once && j.faulty([]string{m.ID}, from, to) == 0 {
+		counted := slices.ContainsFunc(j.ledger, func(e entry) bool { return e.Epoch == last.Epoch && e.Counts(m.ID) })
+		givenUpSince := counted && j.givenUp(m.ID, last)
+		if !givenUpSince && j.faulty([]string{m.ID}, from, to) == 0 {
 			j.fail(Rejoins, "%v, which ended at %s, lacks %s (%s), which had had no fault for %v", last.Edition, clock(last.EndsAt), m.ID, m.Reason, j.Rejoin())
 		}
 	}

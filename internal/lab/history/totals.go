@@ -25,10 +25,12 @@ func (j *judge) compareTotals(c *comparison, e entry, logs []*log, rules effects
 	want := map[string]Total{}
 	for i, p := range e.step.Producers {
 		for seq := p.Cut; p.value(seq) > 0; seq-- {
-			if s := logs[i].saved[seq]; !s.Denies && !rules.muted[s.Reporter] {
+			s := logs[i].saved[seq]
+			replaced := 0 < s.replacedBy && s.replacedBy <= p.Cut
+			if !replaced && !s.Denies && !rules.muted[s.Reporter] {
 				kind := kinds[s.Scene%len(kinds)]
 				t := want[kind]
-				if t.Reports++; ranked[s.Scene] {
+				if t.Reports++; ranked[rules.partOf(s.Report)] {
 					t.Ranked++
 				}
 				want[kind] = t

@@ -34,7 +34,7 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 		if !known {
 			return false
 		}
-		v := voter{scene: f.group(s.Scene)[0], reporter: s.Reporter}
+		v := voter{scene: f.group(f.partOf(s.Report))[0], reporter: s.Reporter}
 		if s.Reporter == "" {
 			v.report = s.ID
 		}

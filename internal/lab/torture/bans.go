@@ -24,7 +24,7 @@ type probe struct {
 // and later revokes the one and shows the other.
 func (r *run) administer(ctx context.Context) {
 	dice := r.dice(forBans)
-	pause := func() { sleep.For(ctx, time.Duration((1+2*dice.Float64())*float64(r.epoch()))) }
+	pause := func() { r.pause(ctx, dice) }
 	for n := 0; ctx.Err() == nil; n++ {
 		pause()
 		r.decisions.RLock()

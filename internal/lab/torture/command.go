@@ -19,30 +19,36 @@ const author = "torture"
 // command plays a commander, who makes a ruling or two, and later takes them back.
 func (r *run) command(ctx context.Context) {
 	dice := r.dice(forRulings)
-	pause := func() bool { return sleep.For(ctx, time.Duration((1+2*dice.Float64())*float64(r.epoch()))) }
-	// A ruling is chosen under the lock, so that it names no event that a restore has taken back.
-	decide := func(choose func() history.Ruling) (history.Ruling, bool) {
-		r.decisions.RLock()
-		defer r.decisions.RUnlock()
-		return r.rule(ctx, choose())
-	}
+	pause := func() bool { return r.pause(ctx, dice) }
 	for pause() {
-		first, ok := decide(func() history.Ruling { return r.choose(dice) })
+		first, ok := r.order(ctx, func() history.Ruling { return r.choose(dice) })
 		if !ok {
 			continue
 		}
 		made := []history.Ruling{first}
 		if first.Action == history.Merge && pause() {
-			if outer, ok := decide(func() history.Ruling { return r.nest(first) }); ok {
+			if outer, ok := r.order(ctx, func() history.Ruling { return r.nest(first) }); ok {
 				made = append(made, outer)
 			}
 		}
 		for _, i := range dice.Perm(len(made)) {
 			if pause() {
-				decide(func() history.Ruling { return undo(made[i]) })
+				r.order(ctx, func() history.Ruling { return undo(made[i]) })
 			}
 		}
 	}
+}
+
+// pause waits for one to three epochs.
+func (r *run) pause(ctx context.Context, dice *rand.Rand) bool {
+	return sleep.For(ctx, time.Duration((1+2*dice.Float64())*float64(r.epoch())))
+}
+
+// order chooses a ruling under the lock, so that it names no event that a restore has taken back.
+func (r *run) order(ctx context.Context, choose func() history.Ruling) (history.Ruling, bool) {
+	r.decisions.RLock()
+	defer r.decisions.RUnlock()
+	return r.rule(ctx, choose())
 }
 
 // pick returns up to n leading events that suit. No ruling has named them, and no
@@ -53,7 +59,7 @@ func (r *run) pick(n int, suits func(scene int) bool) (ids []string, scenes []in
 	defer r.mu.Unlock()
 	for i := 0; latest != nil && i < len(latest.Events) && len(ids) < n; i++ {
 		event := latest.Events[i]
-		if scene := r.record.SceneOf(event); scene >= 0 && !r.ruled[event.ID] && suits(scene) {
+		if scene := r.record.SceneOf(event); scene >= 0 && scene != wideScene && !r.ruled[event.ID] && suits(scene) {
 			ids, scenes, r.ruled[event.ID] = append(ids, event.ID), append(scenes, scene), true
 		}
 	}

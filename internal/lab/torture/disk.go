@@ -88,7 +88,7 @@ func (s *station) takeBackup(ctx context.Context) (i backup, err error) {
 	defer s.desk.gate.Unlock()
 	err = whileDown(ctx, s.process, func() error {
 		dir, err := copyFolder(s.process.Dir)
-		i = s.newBackup(dir, s.desk.base+s.desk.added.Load())
+		i = s.newBackup(dir, s.desk.head)
 		return err
 	})
 	return i, err
@@ -115,8 +115,7 @@ func (g *rig) restore(ctx context.Context, s *station, i backup) error {
 	err := whileDown(ctx, s.process, func() error {
 		i.At = time.Now()
 		note(g.run, &g.record.Forks, i.Fork)
-		s.desk.log, s.desk.base = i.Log, i.Shared
-		s.desk.added.Store(0)
+		s.desk.log, s.desk.head = i.Log, i.Shared
 		if i.dir != "" { // A copy is of the whole machine, so only the hubs can notice.
 			settings, err := config.LoadCloudlet(s.process.Config)
 			if err != nil {

@@ -22,8 +22,10 @@ func (g *rig) cutLong(ctx context.Context, b blow) error {
 // name a place or takes that away, at random, and changes no report's scene.
 func (g *rig) cutAndLoad(ctx context.Context, b blow) error {
 	places := []byte("name,aliases,lat,lon\n")
-	for _, scene := range g.record.Scenes {
+	var named []int
+	for i, scene := range g.record.Scenes[:gridSide*gridSide] {
 		if b.dice.IntN(2) == 0 {
+			named = append(named, i)
 			places = fmt.Appendf(places, "%s Hall,%[1]s,%f,%f\n", scene.Name, scene.Lat, scene.Lon)
 		}
 	}
@@ -33,6 +35,7 @@ func (g *rig) cutAndLoad(ctx context.Context, b blow) error {
 	s.links.Set(shape)
 	defer s.links.Set(s.shape)
 	sleep.For(ctx, g.epoch())
+	note(g.run, &g.record.Gazetteers, history.Gazetteer{Sent: time.Now(), Scenes: named})
 	g.request(ctx, http.MethodPut, "/v1/rules/places?by="+author, "", places, &struct{}{})
 	sleep.For(ctx, max(b.length, g.epoch()))
 	return nil

@@ -87,29 +87,59 @@ type lane struct {
 	busy   sync.Mutex
 }
 
-// disturb deals the kinds like cards, so that each comes up once before any
-// comes again, and returns when all are over.
-func (g *rig) disturb(ctx context.Context, kinds []kind) {
+// lanes holds each part's lanes, by node.
+type lanes [hub + 1][]lane
+
+// A dealer plans the faults, and gives each to launch with its start.
+type dealer func(kinds []kind, lanes lanes, launch func(kind, blow, time.Time))
+
+// disturb inflicts the faults that deal plans, and returns when all are over.
+func (g *rig) disturb(ctx context.Context, kinds []kind, deal dealer) {
 	var faults sync.WaitGroup
 	defer faults.Wait()
 	faults.Go(func() { sleep.For(ctx, g.For) })
 	faults.Go(func() { g.welcome(ctx) })
+	all := lanes{uplink: make([]lane, len(g.stations)), cloudlet: make([]lane, len(g.stations)), hub: make([]lane, len(g.readers))}
+	deal(kinds, all, func(k kind, b blow, start time.Time) {
+		faults.Go(func() { g.strike(ctx, k, b, all[k.part], start) })
+	})
+}
+
+func (g *rig) span(epochs float64) time.Duration { return time.Duration(epochs * float64(g.epoch())) }
+
+func (g *rig) lengthOf(k kind, dice *rand.Rand) time.Duration {
+	return g.span(k.epochs * (0.2 + 0.8*dice.Float64()))
+}
+
+// dealOnce spreads the kinds evenly, in a random order. One whose lane is taken waits for it.
+func (g *rig) dealOnce(kinds []kind, _ lanes, launch func(kind, blow, time.Time)) {
 	dice := g.dice(forFaults)
-	lanes := [...][]lane{uplink: make([]lane, len(g.stations)), cloudlet: make([]lane, len(g.stations)), hub: make([]lane, len(g.readers))}
-	span := func(epochs float64) time.Duration { return time.Duration(epochs * float64(g.epoch())) }
+	for turn, i := range dice.Perm(len(kinds)) {
+		k, at := kinds[i], g.epoch()+g.For*time.Duration(turn)/time.Duration(len(kinds))
+		length := g.lengthOf(k, dice)
+		for _, node := range g.victims(k, dice) {
+			launch(k, blow{node, length, rand.New(rand.NewPCG(dice.Uint64(), 0))}, g.startOf(at, k.aim == leaderAtCut))
+		}
+	}
+}
+
+// dealRounds deals the kinds like cards, so that each comes up once before any
+// comes again. One whose lane is taken is passed over.
+func (g *rig) dealRounds(kinds []kind, lanes lanes, launch func(kind, blow, time.Time)) {
+	dice := g.dice(forFaults)
 	var deck []kind
-	for at := g.epoch(); at < g.For && len(kinds) > 0; at += span(2 * dice.Float64()) {
+	for at := g.epoch(); at < g.For && len(kinds) > 0; at += g.span(2 * dice.Float64()) {
 		if len(deck) == 0 {
 			deck = slices.Clone(kinds)
 			dice.Shuffle(len(deck), func(a, b int) { deck[a], deck[b] = deck[b], deck[a] })
 		}
-		k, length := deck[0], min(span(deck[0].epochs*(0.2+0.8*dice.Float64())), g.For-at)
+		k, length := deck[0], min(g.lengthOf(deck[0], dice), g.For-at)
 		deck = deck[1:]
 		for _, node := range g.victims(k, dice) {
 			b := blow{node, length, rand.New(rand.NewPCG(dice.Uint64(), 0))}
 			if begins, ok := g.book(k, b, lanes[k.part], at); ok {
 				start := g.startOf(begins, k.aim == leaderAtCut || k.aim != everyOne && dice.IntN(3) == 0)
-				faults.Go(func() { g.strike(ctx, k, b, lanes[k.part], start) })
+				launch(k, b, start)
 			}
 		}
 	}

@@ -32,6 +32,8 @@ type Cluster struct {
 	// Faults are the kinds to draw from, as FaultKinds lists them. Those that need
 	// more hubs or mirrors than there are, or a settable clock, never come up.
 	Faults []string
+	// Once brings each of them up exactly once, however long that takes.
+	Once bool
 }
 
 // rig is a running cluster whose cloudlets reach the hubs through emulated links.
@@ -89,7 +91,11 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 	for i, s := range g.stations {
 		s.desk = g.desks[i]
 	}
-	record, err := g.play(ctx, func(ctx context.Context) { g.disturb(ctx, kinds) })
+	deal := g.dealRounds
+	if spec.Once {
+		deal = g.dealOnce
+	}
+	record, err := g.play(ctx, func(ctx context.Context) { g.disturb(ctx, kinds, deal) })
 	g.stop()
 	record.Crashes = g.crashes
 	for _, s := range stations {

@@ -40,9 +40,8 @@ type desk struct {
 	gate   sync.RWMutex
 	log    int
 	closed bool
-	// base is how many reports the log began with, and added how many it has taken.
-	base  uint64
-	added atomic.Uint64
+	// head is the log's highest seq. Senders raise it under the run's mu.
+	head uint64
 }
 
 // load sends new reports until ctx ends, and retries them until finish does.
@@ -50,13 +49,16 @@ func (r *run) load(ctx, finish context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	c := crowd{dice: r.dice(forReports), epoch: r.epoch()}
-	c.order = c.dice.Perm(len(r.record.Scenes))
-	for n := 0; ; {
+	c.order = c.dice.Perm(gridSide * gridSide)
+	for n, turn := 0, 0; ; turn++ {
 		next := r.record.Began.Add(time.Duration(float64(n) / r.Rate * float64(time.Second)))
 		if !sleep.Until(ctx, next) {
 			return
 		}
-		scenes := c.next(next)
+		scenes, east := c.next(next), false
+		if r.Splits && turn%wideEvery == 0 {
+			scenes, east = []int{wideScene}, turn/wideEvery%2 == 1
+		}
 		r.mu.Lock()
 		r.record.Stall = max(r.record.Stall, time.Since(next))
 		reporter, desks, quiet := c.reporter(), r.desks, maps.Clone(r.quiet)
@@ -71,7 +73,7 @@ func (r *run) load(ctx, finish context.Context) {
 			if clone := d.clone.Load(); clone != nil && heads {
 				d = clone
 			}
-			report := &history.Report{Cloudlet: d.cloudlet, ID: fmt.Sprintf(reportID, n), Reporter: reporter, Scene: scene, Denies: denies}
+			report := &history.Report{Cloudlet: d.cloudlet, ID: fmt.Sprintf(reportID, n), Reporter: reporter, Scene: scene, East: east, Denies: denies}
 			if report.Form = n%byForm == 0 && isPinned(scene); report.Form {
 				report.Reporter = formName(cmp.Or(reporter, report.ID))
 			}
@@ -117,7 +119,6 @@ func (r *run) deliver(ctx context.Context, d *desk, report *history.Report, mann
 	if !r.insist(ctx, d, report) {
 		return
 	}
-	d.added.Add(1)
 	if manner == thenAltered {
 		r.attempt(ctx, d, report, true)
 	}
@@ -160,7 +161,9 @@ func (r *run) attempt(ctx context.Context, d *desk, report *history.Report, alte
 		a.Producer = string(said[1])
 		a.Seq, _ = strconv.ParseUint(string(said[2]), 10, 64)
 	}
-	note(r, &report.Attempts, a)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	report.Attempts, d.head = append(report.Attempts, a), max(d.head, a.Seq)
 	return a
 }
 

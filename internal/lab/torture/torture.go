@@ -40,6 +40,8 @@ type Load struct {
 	Rate float64
 	// Denials is the share of reports that deny their scene's trouble.
 	Denials float64
+	// Splits adds a scene with two halves, which a commander splits and joins by turns.
+	Splits bool
 	// Skew and Slack are as in history.Record.
 	Skew, Slack time.Duration
 	// Progress is told of each fault and phase.
@@ -91,6 +93,9 @@ func newRun(ctx context.Context, c *cluster.Cluster, load Load) (*run, error) {
 		ruled: map[string]bool{}, quiet: map[int]bool{},
 		client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
 		record: &history.Record{Seed: load.Seed, Skew: load.Skew, Slack: load.Slack, Scenes: scenes(), Natures: natures()},
+	}
+	if load.Splits {
+		addWideScene(r.record)
 	}
 	for _, node := range c.Cloudlets {
 		if node.URL == "" {
@@ -149,9 +154,12 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	disturbing, stop := context.WithTimeout(whole, r.For+patience)
 	// Rulings stop with the faults, so that no ID changes while the hubs are read at the end.
 	clients.Go(func() { r.command(disturbing) })
+	if r.Splits {
+		clients.Go(func() { r.splitAndJoin(disturbing) })
+	}
 	clients.Go(func() { r.administer(disturbing) })
 	clients.Go(func() { r.answerCalls(disturbing) })
-	clients.Go(func() { r.askAtRandom(disturbing) })
+	clients.Go(func() { r.askAtRandom(loading) })
 	disturb(disturbing)
 	stop()
 	r.mu.Lock()
@@ -215,6 +223,7 @@ const (
 	forCalls
 	forQueries
 	forLastQueries
+	forSplits
 )
 
 // note appends to one of the record's lists.

@@ -142,6 +142,9 @@ func contentOf(r *history.Report, all []history.Scene, altered bool) (c content,
 	if at := all[index].Location; isPinned(r.Scene) {
 		c.Location = &history.Location{Lat: at.Lat + (dice.Float64()-0.5)*pinDegrees, Lon: at.Lon + (dice.Float64()-0.5)*pinDegrees}
 	}
+	if r.Scene == wideScene {
+		c.Location.Lon += halfOffset(r.East)
+	}
 	if r.Call {
 		c.Danger, c.Contact = true, r.ID
 	}
