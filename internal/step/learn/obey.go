@@ -33,10 +33,19 @@ func Obey(prev *catalog.Catalog, heard int, latest *catalog.Catalog, in Input) *
 		}
 	}
 	for _, o := range filter(known, holds) {
-		d.restore(o.Seq, noCause)
+		if d.restore(o.Seq, noCause) && o.Action == rules.Split && !slices.Contains(d.Heard, o.Seq) {
+			d.shrinkToPart(o)
+		}
 	}
 	d.keepRuled()
 	return d.finish()
+}
+
+// shrinkToPart gives the event that a split left its own ground, in a catalog that knew only the whole.
+func (d *draft) shrinkToPart(split catalog.Order) {
+	if kept := d.Find(split.Events[0]); kept != nil && len(split.Parts[0].Shape) > 0 {
+		kept.Shape = split.Parts[0].Shape
+	}
 }
 
 func (d *draft) isFaded(id catalog.ID) bool {
