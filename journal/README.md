@@ -4,6 +4,8 @@ One file for each design decision: the problem, the options with their numbers, 
 went wrong on the way. Figures here belong to the day they were taken. Current ones are in
 [docs/performance.md](../docs/performance.md). Start with [why-this-design.md](why-this-design.md).
 
+Each `bug-NAME.md` records one bug: who found it, how it showed, its cause, its fix, its test and its cost. All testers were models.
+
 | Subject | Decisions |
 |---|---|
 | The rounds | [bounds](bounds.md), [floors](floors.md), [shorter push](shorter-push.md), [step as a coroutine](step-as-a-coroutine.md), [when to learn](when-to-learn.md), [light loads](light-loads.md), [cold start](cold-start.md), [fallback](fallback.md), [catching up](catching-up.md), [shortest epoch](shortest-epoch.md), [Learn and Rank](learn-and-rank.md), [any input](any-input.md), [counting every report](counting-every-report.md), [past epochs](past-epochs.md), [rules in the background](rules-in-the-background.md), [resumed push](resumed-push.md), [on demand](on-demand.md), [drafts](drafts.md), [slowest rankings](slowest-rankings.md) |
