@@ -16,3 +16,6 @@ welcomes.
 
 **Tried and failed.** Someone who sees the link can still repeat a hello, or outrun a packet with its copy. A cloudlet has no clock to date a hello
 with.
+
+A model tester then shut a cloudlet out with copies of one old hello. The first three copies of each hello now have a limit of their own
+(`TestCopiesOfAnOldHelloKeepNoCloudletFromConnecting`).

@@ -16,3 +16,6 @@ spent. Several hubs that have rankings but no record count the epoch as spent to
 included.
 
 **Tried and failed.** Restoring several hubs still refills their side of a daily cap. Counting that as spent would silence the fleet for a day.
+
+A model tester then put back an older file beside a newer copy. The epoch's charges are now the most that either holds
+(`TestAnOlderBudgetFileDoesNotRefillACloudletsBudget`).

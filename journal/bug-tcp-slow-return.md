@@ -15,3 +15,6 @@ ranking traffic, and the margin is at most a 64th of a cap.
 **Cost.** More dials while a hub is down. TCP is slower under a small daily cap, since the kernel may hold less.
 
 **Tried and failed.** Nothing.
+
+A model tester then found that hellos into the blocked UDP used up the least budget during a failover. They now wait for 15 s, and each round of dials begins with another hub.
+That was not enough where the failover falls in the same window as the first search, which is still open (`TestACloudletOnTCPWithTheLeastBudgetFollowsAFailover`).

@@ -1,11 +1,13 @@
 package link
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/base/sleep"
 	"crest/internal/link/budget"
 	"crest/internal/model/config"
@@ -152,5 +154,55 @@ func TestACloudletWhoseLinkACloneHasTakenSoonCallsAgain(t *testing.T) {
 		if time.Sleep(8 * time.Second); up.Err() == nil {
 			t.Error("the original has not called again, so the hub cannot know that there are two")
 		}
+	})
+}
+
+func TestCopiesOfAnOldHelloKeepNoCloudletFromConnecting(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s := r.add(64, 12_000, satellite(64, 0))
+		r.startHub()
+		s.keepCallingFrom(s.elsewhere())
+		time.Sleep(time.Minute)
+		s.connect(3 * time.Second)
+	})
+}
+
+func TestAnOlderBudgetFileDoesNotRefillACloudletsBudget(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s := r.add(64, 12_000, satellite(64, 0))
+		r.startHub()
+		path := filepath.Join(r.dir, s.ID+budgetSuffix)
+		older := must(os.ReadFile(path))
+		for range 3 {
+			s.chatter(false)
+			time.Sleep(time.Minute)
+			s.kill()
+			must(0, os.WriteFile(path, older, 0o600))
+			s.start(hubPort)
+		}
+		if sent := s.up.busiest(daily); sent < 10_000 {
+			t.Errorf("only %d bytes were sent, so the budget was not put to the test", sent)
+		}
+	})
+}
+
+func TestHubsThatHaveLostTheirLogDoNotRefillADailyCap(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s, c := r.add(64, 60_000, satellite(64, 0)), &council{}
+		s.DailyBytes = config.MinDailyBytes
+		for range 2 {
+			c.records = nil
+			r.elect(c, 0)
+			c.ledBefore = true
+			s.restart(hubPort)
+			s.chatter(true)
+			time.Sleep(time.Hour)
+			r.hub.Close()
+		}
+		var wrong error
+		if sent := int64(s.down.busiest(budget.Day)); sent > s.DailyBytes {
+			wrong = fmt.Errorf("%d bytes were sent in a day, on a cap of %d", sent, s.DailyBytes)
+		}
+		knownbug.Always(t, "restore-refills-daily-cap", wrong)
 	})
 }

@@ -54,7 +54,7 @@ func (e *hubEnd) takeRoute(c *Conn, to route) {
 
 // welcomeAgain answers a copy of the Conn's own hello.
 func (e *hubEnd) welcomeAgain(c *Conn, from route) {
-	if e.welcome != nil && e.member.mayReply(from, signed) {
+	if e.welcome != nil && e.member.mayReply(from, e.member.copyOf(c.id)) {
 		if !from.overTCP() {
 			c.route = from
 		}

@@ -3,6 +3,7 @@ package link
 import (
 	"crypto/ed25519"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,7 +23,7 @@ type member struct {
 	key      ed25519.PublicKey
 	revoked  atomic.Bool
 	// limits are by what a reply is to, and then for the host that it last spoke from and for all others.
-	limits [2]struct{ home, away replyLimit }
+	limits [asks]struct{ home, away replyLimit }
 	// noticeAt is when it last said that its daily cap is spent, unless it has been heard since.
 	noticeAt atomic.Pointer[time.Time]
 	// current is the latest Conn, which may have ended.
@@ -32,6 +33,7 @@ type member struct {
 
 	mu         sync.Mutex
 	handshakes handshakes
+	hellos     []seenHello
 }
 
 // conn returns the open Conn, or nil.
@@ -84,7 +86,7 @@ func (m *member) receive(d datagram, from route) {
 
 func (m *member) greet(d datagram, from route) {
 	// With the day spent, a link would only waste the cloudlet's bytes as well.
-	if m.account.DaySpent() || !m.mayReply(from, signed) {
+	if m.account.DaySpent() || !m.mayReply(from, m.copyOf(d.session)) {
 		return
 	}
 	if h := m.handshakes.answer(m.hub.port.self, m.key, d, from); h != nil {
@@ -154,9 +156,37 @@ type ask int
 const (
 	// unproven is a datagram that anyone could have made.
 	unproven ask = iota
-	// signed is a hello, which anyone who has seen it can repeat.
-	signed
+	// fresh is one of the first few copies of a hello, and repeated a later one, as anyone who has seen it can send.
+	fresh
+	repeated
+	asks
 )
+
+const (
+	// freshCopies is enough for a few losses, and knownHellos for those of some days.
+	freshCopies = 3
+	knownHellos = 256
+)
+
+// seenHello counts the copies of one.
+type seenHello struct {
+	id     sessionID
+	copies int
+}
+
+// copyOf counts a copy of a signed hello. It needs the lock.
+func (m *member) copyOf(id sessionID) ask {
+	at := slices.IndexFunc(m.hellos, func(h seenHello) bool { return h.id == id })
+	if at < 0 {
+		m.hellos = append(m.hellos[max(len(m.hellos)+1-knownHellos, 0):], seenHello{id: id})
+		at = len(m.hellos) - 1
+	}
+	if m.hellos[at].copies == freshCopies {
+		return repeated
+	}
+	m.hellos[at].copies++
+	return fresh
+}
 
 // replyLimit bounds a hub's replies to datagrams that may come from anyone. Over time they take at most a sixth of the budget, and an eighth of the daily cap.
 type replyLimit struct{ epoch, day *rate.Limiter }

@@ -25,6 +25,8 @@ const (
 	// or sooner if the last link began that way and has lost its connection.
 	newPortAfter = 4 * time.Second
 	tcpAfter     = 8 * time.Second
+	// For tcpFirst, a cloudlet whose last link was by TCP leaves its budget to that.
+	tcpFirst = 15 * time.Second
 	// visitGap is the least time between two visits, which matters in short epochs.
 	visitGap = 2 * time.Second
 )
@@ -179,6 +181,7 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 	d.widen(now)
 	for _, t := range d.targets {
 		switch {
+		case d.wasOverTCP && s.rounds > 0 && now.Sub(s.since) < tcpFirst: // UDP is likely to be blocked still
 		case t.addr != v.route.remote || v.route.overTCP() || v.unknown && (!v.proven || s.rounds >= quickRounds):
 			d.sendTo(budget.Ranking, d.helloFor(t, kindHello), t)
 		case v.unknown: // The notice proves nothing until probes go unanswered, and a hub that has a link ignores a visit.
@@ -212,10 +215,21 @@ func (d *Dialer) widen(now time.Time) {
 		s.tcpAt = now.Add(d.tcpGap(now))
 		d.troubles.log("no hub answers; check the uplink, that a hub is up and has this cloudlet's key, and --hubs", "for", now.Sub(s.since).Round(time.Second))
 		if d.tryTCP && d.dialingTCP.CompareAndSwap(false, true) {
+			go d.dialTCP(d.tcpOrder())
 			s.tcpRounds++
-			go d.dialTCP(slices.Clone(d.targets))
 		}
 	}
+}
+
+// tcpOrder begins each round with another address, and the first with the one after the last link's.
+// A small budget may not last to the end of a round.
+func (d *Dialer) tcpOrder() []*target {
+	first := d.search.tcpRounds
+	if last := d.current.Load(); last != nil {
+		first += 1 + slices.IndexFunc(d.targets, func(t *target) bool { return t.name == last.peer })
+	}
+	first %= max(len(d.targets), 1)
+	return slices.Concat(d.targets[first:], d.targets[:first])
 }
 
 // tcpGap returns the time until TCP is tried again. A cloudlet that depends on it tries

@@ -2,7 +2,9 @@ package link
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/config"
 )
 
@@ -112,4 +115,33 @@ func TestACloudletOnTCPSoonReturnsToARestartedHubLateInItsDay(t *testing.T) {
 	if _, err := d.Dial((&rig{t: t}).within(20 * time.Second)); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestACloudletOnTCPWithTheLeastBudgetFollowsAFailover(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	blockUDP(t)
+	uplink, keys := config.Uplink{Kbps: 512, BudgetBytes: leastTCPBudget}, t.TempDir()
+	hubKey, key := filepath.Join(keys, "hub.key"), filepath.Join(keys, "p.key")
+	fleet := []config.Enrolled{{ID: "p", PublicKey: must(NewKey(key)), Uplink: uplink}}
+	d := must(NewDialer(CloudletOptions{
+		Hubs: []string{"127.0.0.1:7000", "127.0.0.1:7001", "127.0.0.1:7002"}, HubKeys: []string{must(NewKey(hubKey))},
+		Epoch: daily, Uplink: uplink, Dir: t.TempDir(), KeyFile: key,
+	}))
+	defer d.Close()
+	lead := func(addr string) *Listener {
+		return must(Listen(HubOptions{Addr: addr, KeyFile: hubKey, Dir: t.TempDir(), Epoch: daily, Now: time.Now, Cloudlets: fleet}))
+	}
+	// A relay in front of a hub takes calls, whether or not the hub is there.
+	relay := func(addr string) net.Listener { return must(net.Listen("tcp", addr)) }
+	first, follower, next := lead(":7000"), relay(":7001"), relay(":7002")
+	defer follower.Close()
+	must(d.Dial((&rig{t: t}).within(30 * time.Second)))
+	d.account.Charge(int(7500 - min(d.account.Usage().SentEpoch, 7500)))
+	must(0, errors.Join(first.Close(), next.Close()))
+	defer relay(":7000").Close()
+	defer lead(":7002").Close()
+	_, err := d.Dial((&rig{t: t}).within(15 * time.Second))
+	knownbug.Sometimes(t, "tcp-failover-on-least-budget", err)
 }

@@ -188,8 +188,10 @@ func (b *Book) run(renew func()) {
 	}
 }
 
-// load takes the first sound record.
+// load takes the first sound record. Any may have been put back from an earlier
+// time, so the epoch's charges are the most that one of them holds.
 func (b *Book) load() (failure error) {
+	loaded := false
 	for _, file := range slices.Concat([]*os.File{b.file}, b.copies) {
 		data, err := io.ReadAll(file)
 		if err == nil && len(data) == 0 {
@@ -197,17 +199,22 @@ func (b *Book) load() (failure error) {
 		}
 		saved, damage := decodeRecord(data)
 		if err = cmp.Or(err, damage); err != nil {
-			failure = errors.Join(failure, err)
+			if !loaded {
+				failure = errors.Join(failure, err)
+			}
 			continue
 		}
 		for id, e := range saved.entries {
-			b.recorded(id).restore(e, elapsedSince(saved.uptime))
+			if loaded {
+				b.recorded(id).raiseTo(e, elapsedSince(saved.uptime))
+			} else {
+				b.recorded(id).restore(e, elapsedSince(saved.uptime))
+			}
 		}
-		// A copy may have been put back from an earlier time, along with its folder.
-		if file != b.file {
-			return errors.Join(failure, errLost)
+		if !loaded && file != b.file {
+			failure = errors.Join(failure, errLost)
 		}
-		return nil
+		loaded = true
 	}
 	return failure
 }

@@ -93,6 +93,15 @@ func (a *Account) restore(e entry, elapsed time.Duration) {
 	}
 }
 
+// raiseTo charges an account with whatever more another entry holds against its epoch.
+func (a *Account) raiseTo(e entry, elapsed time.Duration) {
+	other := meter{limit: a.epoch.limit, window: a.epoch.window}
+	other.restore(e.epoch, elapsed)
+	if more := a.epoch.left() - other.left() + e.lease; more > 0 {
+		a.epoch.count(more, 0)
+	}
+}
+
 // forfeit charges a lease that an earlier leader gave up at least elapsed ago.
 func (a *Account) forfeit(lease int64, elapsed time.Duration) {
 	a.epoch.restore([]savedCharge{{left: a.epoch.window, total: lease}}, elapsed)
