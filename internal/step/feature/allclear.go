@@ -19,7 +19,8 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	for _, s := range all {
 		whole.about.add(s.about)
 		whole.varieties |= s.varieties
-		whole.ofAnother, whole.ofWeather, whole.partial = whole.ofAnother || s.ofAnother, whole.ofWeather || s.ofWeather, whole.partial || s.partial
+		whole.ofAnother, whole.ofWeather = whole.ofAnother || s.ofAnother, whole.ofWeather || s.ofWeather
+		whole.partial, whole.ofThing = whole.partial || s.partial, whole.ofThing || s.ofThing
 		whole.cues, whole.nouns = whole.cues|s.cues, whole.nouns|s.nouns
 		whole.detailed, whole.strange = whole.detailed || s.detailed, whole.strange || s.strange
 	}
@@ -27,7 +28,7 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 		s := &all[i]
 		if i > 0 && !s.specific() && s.subject|s.object == 0 && s.has(goodNews) && !s.has(cueAll) {
 			s.about = all[i-1].about // "I crossed the bridge, it is fine"
-			if last := &all[i-1]; s.has(cueSafe|cueSaved|cueOut) && !s.has(cueIt) && (last.partial || last.ofThing || last.people()&sender == 0 && last.has(goodNews)) {
+			if last := &all[i-1]; s.has(cueSafe|cueSaved|cueOut) && !s.has(cueIt) && (last.partial || last.ofThing || last.people() != 0 && (last.has(goodNews) || last.people()&sender != 0)) {
 				s.subject, s.object, s.scope = last.subject, last.object, last.scope // "he is out and safe"
 			}
 		}
@@ -77,7 +78,8 @@ func (k *kindSorts) ofVarieties(ended Ending, named People) Ending {
 // idiom returns those of the model's kinds that a text may end, when its words end nothing by themselves.
 // It is none if the good news may be of a part, of a crew's coming, of other people or of another thing.
 func (k *kindSorts) idiom(whole *statement, guess KindSet) KindSet {
-	if whole.ofAnother || whole.ofWeather || whole.partial || whole.has(cuePart|cueHeight|cueGone|cueCrew) || whole.has(cueOpen) && guess&k.structures != 0 || whole.nouns != 0 && whole.has(cueHave) {
+	ofOther := whole.ofAnother || whole.ofWeather || whole.partial || whole.ofThing && whole.kinds() == 0
+	if ofOther || whole.has(cuePart|cueHeight|cueGone|cueCrew) || whole.has(cueOpen) && guess&k.structures != 0 || whole.nouns != 0 && whole.has(cueHave) {
 		return 0
 	}
 	if whole.kinds() != 0 {
@@ -308,7 +310,7 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 		}
 	}
 	if s.ofWeather {
-		kinds &^= k.flood // "the storm has passed"
+		kinds &= s.hazards() &^ k.flood // "the storm has passed"
 	}
 	return kinds
 }
@@ -319,13 +321,13 @@ func (k *kindSorts) saved(s, whole *statement) Ending {
 		return Ending{}
 	}
 	who := s.people()
-	unsaid := who == 0 && !s.specific() && whole.nouns == 0 && !s.has(cueCrew|cueIt)
+	unsaid := who == 0 && s.bare && !s.specific() && whole.nouns == 0 && !s.has(cueCrew|cueIt)
 	// Beside "we" or "they", an unknown word may be what was saved: "we found his bike".
 	surelyOfPeople := s.object != 0 || s.has(cueSafe) && s.nouns|s.subject != 0 || s.nouns != 0 && s.has(cueSaved|cueFound|cueTreated)
 	otherThing := s.strange || s.kinds()&^k.fled&^s.about.things != 0
 	exposed := s.has(cueHeight) && !s.has(cuePast)
 	switch {
-	case s.has(cueBack|cueHave|cueTaken) && s.about.supplies&k.medical != 0:
+	case s.about.supplies&k.medical != 0 && (s.has(cueBack|cueTaken) || s.has(cueHave) && !s.has(cueVerb)):
 		return Ending{Perils: k.medical, People: everyone} // "the ambulance came"
 	case s.ofThing, otherThing && !surelyOfPeople, who == 0 && !unsaid:
 		return Ending{}

@@ -90,6 +90,7 @@ var (
 		cueMistaken | cueHarm: "wrong",
 		cueMistaken:           "mistake mistaken error equivoque",
 		cueWorse:              "entro",
+		cueBut:                "menos excepto",
 		cuePart:               "pump pumps floodgate floodgates",
 		cueWant | cueNeed:     "necessary necesario necesaria",
 		cueCrew:               "crew department dept 911",

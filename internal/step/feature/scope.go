@@ -18,6 +18,8 @@ var (
 	// infinitives follow "to" in a purpose, and achieved are the words before it that say it was done.
 	infinitives = strings.Fields("be get put come have make")
 	achieved    = strings.Fields("managed able")
+	// moments make a time to come, "the minute it is out", or one that has passed, "back for a minute".
+	moments = strings.Fields("second minute moment while sec rato ratito minuto")
 	// quantifiers and numbers pick some of a group.
 	quantifiers = strings.Fields("most many few first second another part mayoria algunos algunas alguno alguna muchos pocos primero primera primeros parte")
 	determiners = strings.Fields("the a an my our your his her their el la los las un una mi mis nuestro nuestra nuestros su sus al")
@@ -38,6 +40,8 @@ type scope struct {
 	ofThing bool
 	// ofAnother is true if something unknown has what was lacking: "downtown has power". ofWeather is true of "the storm is over".
 	ofAnother, ofWeather bool
+	// bare is true if no word of any meaning comes before the news: "rescued!"
+	bare bool
 	// perched is true if its people have only climbed higher: "we got out onto the roof".
 	perched bool
 }
@@ -51,6 +55,7 @@ func (r *reading) scopeOf(from, to int, cues []cue) (s scope) {
 	if news < 0 {
 		return s
 	}
+	s.bare = !slices.Contains(cues[from:from+news], 0)
 	news += from
 	all := slices.ContainsFunc(cues[from:to], func(c cue) bool { return c&cueAll != 0 })
 	newsFrom := func(i int) bool { return slices.ContainsFunc(cues[i:to], func(c cue) bool { return c&goodNews != 0 }) }
@@ -65,6 +70,7 @@ func (r *reading) scopeOf(from, to int, cues []cue) (s scope) {
 		located = cues[i] == cuePlace || located && i != news && cues[i]&(cueVerb|cuePast) == 0
 		switch {
 		case slices.Contains(unasserting, text) && !r.opensSpan(i) && (i < news || text != "after" && newsFrom(i)),
+			slices.Contains(moments, text) && (before == "the" && newsFrom(i) || before == "a" && r.before(i-1).own.text == "for" || before == "un"),
 			before == "to" && slices.Contains(infinitives, text) && newsFrom(i) && !slices.Contains(achieved, r.before(i-1).own.text):
 			s.unasserted = true
 		case i < news && topic == "weather" && !located:
@@ -79,13 +85,16 @@ func (r *reading) scopeOf(from, to int, cues []cue) (s scope) {
 			thirdParty, saved = true, saved || i > news
 		case r.isObject(i):
 			saved = true
-		case i < news && !located && cues[i] == 0 && slices.Contains(determiners, before) && !slices.Contains(prepositions, r.governor(i, from)):
+		case i < news && !located && cues[i]&^(cueHeight|cuePart) == 0 && slices.Contains(determiners, before) && !slices.Contains(prepositions, r.governor(i, from)):
 			s.ofThing = true
 		}
 	}
 	s.ofThing = s.ofThing && !saved
 	has := slices.IndexFunc(r.tokens[from:to], func(t token) bool { return slices.Contains(possessing, t.own.text) }) + from
-	s.ofAnother = has > from && cues[has-1] == 0 && r.tokens[has-1].as.sense.kinds() == 0 && !r.isName(has-1) && has+1 < to && r.tokens[has+1].as.sense.supplies != 0
+	if has > from {
+		owner, owned := &r.tokens[has-1], r.after(has).as.sense.supplies
+		s.ofAnother = cues[has-1] == 0 && !r.isName(has-1) && owned != 0 && owner.as.sense.kinds()&owned == 0
+	}
 	return s
 }
 

@@ -1,0 +1,61 @@
+package feature
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/model/geo"
+	"crest/internal/model/rules"
+)
+
+func TestGoodNewsOfAnotherPartOfOneTroubleEndsNothing(t *testing.T) {
+	e := NewExtractor(rules.Default())
+	var errs []error
+	for first, second := range map[string]string{
+		"Downed power line sparking on Birch": "My lights are working", "Fire at the tire plant": "Smoke has cleared over our street",
+	} {
+		trouble, later := e.Extract(say(first), nil), e.Extract(say(second), nil)
+		if later.Ends(trouble.Trouble()) {
+			errs = append(errs, fmt.Errorf("%q ends %q", second, first))
+		}
+	}
+	knownbug.Always(t, "other-thing-of-one-kind", errors.Join(errs...))
+}
+
+func TestAPleaInIndirectWordsIsACall(t *testing.T) {
+	var wrong error
+	if f := NewExtractor(rules.Default()).Extract(say("the water is at the crib"), nil); !f.Danger {
+		wrong = fmt.Errorf("it is no call, but %v", f.Stance)
+	}
+	knownbug.Always(t, "indirect-plea-is-no-call", wrong)
+}
+
+func TestAWrongSiteLosesNoPin(t *testing.T) {
+	var wrong error
+	mistyped := geo.FromDegrees(39.30, -89.99)
+	if f := NewExtractor(rules.Default()).Extract(pinned(say("Fire at the mill"), pelicanBridge, 10), &mistyped); f.Place != pelicanBridge {
+		wrong = fmt.Errorf("the report is at %v", f.Place)
+	}
+	knownbug.Always(t, "wrong-site-loses-pins", wrong)
+}
+
+func TestAPersonIsNoPlace(t *testing.T) {
+	var wrong error
+	if f := NewExtractor(rules.Default()).Extract(say("Maria Lopez is trapped"), nil); len(f.Phrases) > 0 {
+		wrong = fmt.Errorf("%q is the name of a place", f.Phrases[0].Text)
+	}
+	knownbug.Always(t, "person-taken-for-place", wrong)
+}
+
+func TestSympathyIsNoVote(t *testing.T) {
+	e := NewExtractor(rules.Default())
+	var errs []error
+	for _, text := range []string{"Stay strong Korvel, the floods have taken so much", "Korvel is burning and my heart is broken", "Those poor people trapped in Korvel"} {
+		if e.Extract(say(text), nil).Stance == Happening {
+			errs = append(errs, fmt.Errorf("%q counts", text))
+		}
+	}
+	knownbug.Always(t, "sympathy-counts", errors.Join(errs...))
+}
