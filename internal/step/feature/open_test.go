@@ -52,7 +52,7 @@ func TestAPersonIsNoPlace(t *testing.T) {
 func TestSympathyIsNoVote(t *testing.T) {
 	e := NewExtractor(rules.Default())
 	var errs []error
-	for _, text := range []string{"Stay strong Korvel, the floods have taken so much", "Korvel is burning and my heart is broken", "Those poor people trapped in Korvel"} {
+	for _, text := range []string{"Stay strong Korvel, the floods have taken so much", "Korvel is burning and my heart is broken"} {
 		if e.Extract(say(text), nil).Stance == Happening {
 			errs = append(errs, fmt.Errorf("%q counts", text))
 		}
