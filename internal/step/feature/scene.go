@@ -35,7 +35,8 @@ var (
 	summons = strings.Fields("come coming dispatch vengan venga")
 
 	articles      = strings.Fields("the el la los las")
-	subordinators = strings.Fields("who which that since because like before after where que porque como donde")
+	tying         = strings.Fields("a an un una out up right reported coming needed")
+	subordinators = strings.Fields("who which that since because like than before after where que porque como donde")
 )
 
 // putSceneFirst orders the listed places of a report of trouble by what its clauses say of them. told is the token
@@ -51,9 +52,14 @@ func (r *reading) putSceneFirst(told, inText int) {
 		}
 	}
 	own := func(h hit) bool { return h.to <= inText && clauses[h.from] == clauses[told] }
-	offered := slices.DeleteFunc(slices.Clone(r.hits), func(h hit) bool { return bearings[h] >= spared })
-	elsewhere := len(offered) > 0 || r.namesUnlisted(clauses[told], inText)
-	stays := slices.DeleteFunc(offered, func(h hit) bool { return bearings[h] != whereabouts })
+	tied := func(h hit) bool {
+		return own(h) && bearings[h] <= whereabouts && r.tiedToTrouble(h, clauses[told], told)
+	}
+	offered := func(h hit) bool {
+		return h.to > inText || bearings[h] == whereabouts && !own(h) || bearings[h] == unmarked && r.standsFree(h) || tied(h)
+	}
+	elsewhere := slices.ContainsFunc(r.hits, offered) || r.namesUnlisted(clauses[told], inText)
+	stays := slices.DeleteFunc(slices.Clone(r.hits), func(h hit) bool { return bearings[h] != whereabouts })
 	stays = stays[:min(len(stays), MaxPhrases)]
 	r.hits = slices.DeleteFunc(r.hits, func(h hit) bool {
 		switch bearings[h] {
@@ -64,9 +70,7 @@ func (r *reading) putSceneFirst(told, inText int) {
 		}
 		return bearings[h] == disowned && (elsewhere || !own(h))
 	})
-	i := slices.IndexFunc(r.hits, func(h hit) bool {
-		return own(h) && bearings[h] <= whereabouts && r.tiedToTrouble(h, clauses[told], told)
-	})
+	i := slices.IndexFunc(r.hits, tied)
 	if i <= 0 || r.hits[0].to > inText {
 		return
 	}
@@ -96,8 +100,27 @@ func (r *reading) tiedToTrouble(h hit, clause, told int) bool {
 	case r.anyCue(clause, h.from, cueNeed) && r.anyWord(h.from, h.to, havens):
 		return false // "he needs a doctor at X Hospital"
 	}
-	newSubject := slices.ContainsFunc(r.lastWords(told+1, h.from), func(t token) bool { return t.pronoun() != 0 && !slices.Contains(objectPronouns, t.own.text) })
-	return !newSubject && (locative || slices.Contains(ways, word) && !r.anyCue(clause, h.from, cueNeed))
+	if !locative && (!slices.Contains(ways, word) || r.anyCue(clause, h.from, cueNeed)) {
+		return false
+	}
+	if word == "from" && r.tokens[told].as.sense.kinds()&r.sorts.passing == 0 {
+		return false // smoke comes from its scene, but the injured have left theirs
+	}
+	// Only more words for the trouble may stand between it and its place.
+	for i := max(told+1, lead-maxStatement); i < lead; i++ {
+		t := &r.tokens[i]
+		c := cueOf(t.own.text)
+		ofTrouble := t.as.sense.kinds() != 0 || c&(cueBad|cueWorse|cueVerb|cueHave|cueStill|cueNow|cuePlace) != 0 || locative && r.person(i) != 0
+		if !ofTrouble && t.class != link && !slices.Contains(tying, t.own.text) && !slices.Contains(nearWays, t.own.text) || c == cueAnd {
+			return false
+		}
+	}
+	return true
+}
+
+// standsFree reports whether a place is a clause by itself.
+func (r *reading) standsFree(h hit) bool {
+	return r.before(h.from) == nobody && r.after(h.to-1) == nobody
 }
 
 // rivals reports whether a is another place than b, and not just the town around it.
@@ -159,7 +182,7 @@ func (r *reading) bearingOf(h hit, clause int) bearing {
 	switch {
 	case r.disowns(clause, lead):
 		return disowned
-	case word == "left" && !negated && r.onlyWhoOrWhat(clause, lead), !negated && r.calledFine(h):
+	case word == "left" && !negated && r.onlyWhoOrWhat(clause, lead) && r.anyOwn(clause, lead), !negated && r.calledFine(h):
 		return spared
 	case slices.Contains(ways, word):
 		return r.bearingOfWay(clause, lead)
