@@ -132,11 +132,14 @@ func (r *reading) rivals(a, b hit) bool {
 // namesUnlisted reports whether the report has an address or an unlisted place, or its trouble's clause a home.
 func (r *reading) namesUnlisted(clause, inText int) bool {
 	r.findCandidates()
+	unlisted := func(c candidate) bool {
+		return c.place && !slices.ContainsFunc(r.tokens[c.from:c.to], func(t token) bool { return t.listed })
+	}
 	home := func(t token) bool {
 		_, topic := trained.Group(t.own.text)
 		return topic == "home" && !t.listed && t.class != facility
 	}
-	return len(r.addresses) > 0 || slices.ContainsFunc(r.candidates, func(c candidate) bool { return c.place }) ||
+	return len(r.addresses) > 0 || slices.ContainsFunc(r.candidates, unlisted) ||
 		slices.ContainsFunc(r.tokens[clause:r.clauseEnd(clause, inText)], home)
 }
 
