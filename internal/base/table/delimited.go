@@ -53,15 +53,9 @@ func newDelimited(in *lines, m *matcher, layout *Layout) (*delimited, error) {
 			}
 		}
 	}
-	above := make([][]string, line)
-	for offset := range above {
-		cells, _, err := split(in, offset, d.separator)
-		if above[offset] = cells; err != nil {
-			above[offset] = sample[offset : offset+1]
-		}
-	}
-	if first := m.firstHeader(above, d.heading); first >= 0 {
-		d.heading, line, above = m.newHeading(above[first], true), first, above[:first]
+	rows := d.firstRows(line)
+	if at := m.headerAt(rows, line, d.heading); at != line {
+		d.heading, line = m.newHeading(rows[at], true), at
 	}
 	switch {
 	case !isText(strings.Join(d.names, "")), m.lacking(m.fieldsIn(d.names, byWords)) != nil && !isText(strings.Join(sample, "")):
@@ -70,7 +64,7 @@ func newDelimited(in *lines, m *matcher, layout *Layout) (*delimited, error) {
 		return nil, cmp.Or(in.err(), ErrEmpty)
 	}
 	var err error
-	if layout.Titles, err = m.titles(d.heading, above); err != nil {
+	if layout.Titles, err = m.titles(d.heading, rows[:line]); err != nil {
 		return nil, err
 	}
 	if layout.Format = "CSV"; line > 0 {
@@ -83,6 +77,21 @@ func newDelimited(in *lines, m *matcher, layout *Layout) (*delimited, error) {
 	}
 	d.under, d.width = m.under(d.heading, line+span+1), max(d.width, d.usualWidth())
 	return d, nil
+}
+
+// firstRows splits the lines up to the given one, and some below it while each is a row of its own.
+func (d *delimited) firstRows(line int) (rows [][]string) {
+	sample := d.in.sample()
+	for offset := 0; d.score > 0 && offset < min(len(sample), line+maxTitles); offset++ {
+		cells, span, err := split(d.in, offset, d.separator)
+		if err != nil {
+			cells = sample[offset : offset+1]
+		}
+		if rows = append(rows, cells); offset >= line && span > 1 {
+			break
+		}
+	}
+	return rows
 }
 
 // usualWidth returns the median width of the first rows, or 0 if they have

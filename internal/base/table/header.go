@@ -47,6 +47,44 @@ func countNumbers(cells []string) (n int) {
 	return n
 }
 
+// headerAt returns which of a file's first rows is the header, given the one that names the most fields.
+func (m *matcher) headerAt(rows [][]string, line int, best heading) int {
+	if first := m.firstHeader(rows[:line], best); first >= 0 {
+		line = first
+	}
+	for lower := line + 1; lower < min(len(rows), line+maxTitles); lower++ {
+		switch cells := withoutTail(rows[lower]); {
+		case m.isTitle(rows[line:lower], cells, rows[lower+1:]):
+			line = lower
+		case len(cells) > 0 && !m.isCaption(cells):
+			return line
+		}
+	}
+	return line
+}
+
+// isCaption knows a line of a title such as "Date,2026-09-14".
+func (m *matcher) isCaption(cells []string) bool {
+	return len(cells) == 2 && (isLabel(cells[0]) || m.lookUp(cells[0], byName) != nil)
+}
+
+// isTitle reports whether the first of the rows above is a title or a row of groups, since
+// the given row is the header. A first row of answers such as "Text" and "Mobile" is none.
+func (m *matcher) isTitle(above [][]string, row []string, below [][]string) bool {
+	upper := withoutTail(above[0])
+	fields, fieldsAbove := m.fieldsIn(row, byWords), m.fieldsIn(upper, byWords)
+	if len(row) < 2 || slices.ContainsFunc(row, isValue) || m.lacking(fields) != nil || fields.count() <= fieldsAbove.count() {
+		return false
+	}
+	if m.onlyNames(row) || fields.count() > fieldsAbove.count()+1 {
+		return true
+	}
+	standsApart := len(above) > 1
+	hasGroups := len(slices.Compact(slices.Clone(upper))) < len(upper)
+	headsValues := len(below) > 0 && slices.ContainsFunc(below[0], isValue)
+	return (standsApart || headsValues) && m.fieldsIn(row, byLastStep).count() > 1 || hasGroups && headsValues
+}
+
 // firstHeader takes the rows above the best heading. It returns the first of them that is
 // a header too, or -1: the best is then a row of answers, or the header of a second file.
 func (m *matcher) firstHeader(above [][]string, best heading) int {
@@ -95,7 +133,7 @@ func (m *matcher) titles(h heading, above [][]string) (titles []string, err erro
 	for _, cells := range above {
 		cells = withoutTail(cells)
 		isRowlike := len(cells) > 1 && !isLabel(cells[0])
-		if isRowlike {
+		if isPair := len(cells) == 2 && len(h.names) > 2; isRowlike && !isPair {
 			rowlike++
 		}
 		touches = countFilled(cells) >= countFilled(h.names) && (isRowlike || len(cells) == 1 && len(titles) > 0)
@@ -103,7 +141,7 @@ func (m *matcher) titles(h heading, above [][]string) (titles []string, err erro
 			titles = append(titles, strings.Join(cells, " "))
 		}
 	}
-	if touches && !m.onlyNames(h.names) || rowlike > maxRowlike || len(titles) > maxTitles {
+	if touches && !m.isSurelyHeader(h.names) || rowlike > maxRowlike || len(titles) > maxTitles {
 		return nil, errNoHeader
 	}
 	return titles, nil
@@ -128,6 +166,12 @@ func (h heading) isRepeatedBy(cells []string) bool {
 		}
 	}
 	return 2*len(repeated) > min(len(cells), len(h.names), sampleRows)
+}
+
+// isSurelyHeader reports whether a row names more fields than any row of answers does.
+func (m *matcher) isSurelyHeader(cells []string) bool {
+	fields := m.fieldsIn(cells, byWords)
+	return m.onlyNames(cells) || fields.count() > 2 && m.lacking(fields) == nil && !slices.ContainsFunc(cells, isValue)
 }
 
 // onlyNames reports whether several cells each name a field, and have what rows need.

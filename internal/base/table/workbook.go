@@ -115,8 +115,9 @@ func (w *workbook) findHeader(name string, m *matcher) (*sheet, error) {
 			s.heading, s.line = h, i+1
 		}
 	}
-	if first := m.firstHeader(s.first[:max(s.line-1, 0)], s.heading); first >= 0 {
-		s.heading, s.line = m.newHeading(s.first[first], true), first+1
+	best := max(s.line-1, 0)
+	if at := m.headerAt(s.first, best, s.heading); at != best {
+		s.heading, s.line = m.newHeading(s.first[at], true), at+1
 	}
 	s.fields = m.fieldsIn(s.names, byWords)
 	return s, err

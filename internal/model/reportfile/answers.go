@@ -3,6 +3,7 @@ package reportfile
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -43,6 +44,44 @@ func answerOf(cell string) (said answer, remark string) {
 	return unclear, ""
 }
 
+var (
+	// denial matches the words of a whole answer that denies a danger. "No idea" and "No way out" are none.
+	denial = regexp.MustCompile(`^(no|not|none|nobody|no one|noone|sin|nadie|ninguno|aucun|pas de|personne)` +
+		`( (is|are|in|at|en|a|any|immediate|current|currently|life|lives|to|danger|risk|threat|threatening|peligro|riesgo|now|right|present|this|the|time|moment))*$`)
+	// noThenRemark splits a no from what follows it after a stop.
+	noThenRemark = regexp.MustCompile(`^(\pL+) *(?:[,;:.(/|–—]| -|- )(.*)$`)
+	// reservation matches a remark that takes back some of a no.
+	reservation = regexp.MustCompile(`\b(but|except|unless|though|although|however|yet|yes|si|oui|maybe|may|might|could|possibly|probably|think|hope|sure|unsure|know|unknown|unclear|unconfirmed|pero|mais|quizas?|se)\b`)
+	// peril matches a remark that speaks of harm to people, and negated one that begins by denying it.
+	peril   = regexp.MustCompile(`\b(trap|stuck|strand|injur|hurt|bleed|missing|unconscious|drown|rescue|help|inside|atrapad|herid|ayuda|piege|blesse)`)
+	negated = regexp.MustCompile(`^(no|not|none|nobody|nadie|sin|aucun|pas)( \w+){1,3}$`)
+)
+
+// answerToDanger is answerOf for a question that people answer in their own words.
+func answerToDanger(cell string) (said answer, remark string) {
+	if said, remark = answerOf(cell); said != unclear {
+		return said, remark
+	}
+	if strings.Contains(cell, "?") {
+		return unclear, ""
+	}
+	if denial.MatchString(table.Words(cell)) {
+		return no, ""
+	}
+	parts := noThenRemark.FindStringSubmatch(strings.TrimSpace(cell))
+	if parts == nil || !slices.Contains(noes, table.Words(parts[1])) {
+		return unclear, ""
+	}
+	remark = strings.Trim(parts[2], " ()")
+	switch words := table.Words(remark); {
+	case slices.Contains(noes, words), denial.MatchString(words):
+		return no, ""
+	case reservation.MatchString(words), peril.MatchString(words) && !negated.MatchString(words):
+		return unclear, ""
+	}
+	return no, remark
+}
+
 // chooseAnswers leaves "yes" or nothing in the cells that answer a question.
 func (c *choice) chooseAnswers() {
 	danger := c.offered[dangerField]
@@ -50,17 +89,20 @@ func (c *choice) chooseAnswers() {
 	danger.Use(dangerField)
 	for _, cell := range danger.All() {
 		c.use(dangerField, cell)
-		said, remark := answerOf(written(cell))
+		said, remark := answerToDanger(written(cell))
 		if said != no {
 			c.cells[dangerField].Text = "yes"
 		}
+		hasWords := remark != "" || said == unclear && strings.Contains(table.Words(written(cell)), " ")
 		if said == unclear {
 			c.unclearDanger = cell.Column
-			c.caution("%.80q says neither yes nor no, so the row counts as a life in danger, and the cell's words are left out", cell.Column)
+			c.caution("%.80q says neither yes nor no, so the row counts as a life in danger; a cell of one word is left out", cell.Column)
 		}
-		if remark != "" {
-			c.cells[textField].Text = joinText(c.cells[textField].Text, ". ", cell.Column+": "+written(cell))
+		// After a no, the column's name would be read as a call.
+		if said != no && hasWords {
+			remark = cell.Column + ": " + written(cell)
 		}
+		c.cells[textField].Text = joinText(c.cells[textField].Text, ". ", remark)
 	}
 	for _, field := range []int{hereField, withdrawsField} {
 		cell := c.cells[field]

@@ -47,6 +47,8 @@ type Row struct {
 	Received, Claimed time.Time
 	// About orders a row whose Claimed is zero: it is Time without its zone. A bare clock lies in the year 0.
 	About time.Time
+	// DayOnly means that Claimed is the start of a day, since the row has no clock.
+	DayOnly bool
 	// BadReceived holds a received time that cannot be read.
 	BadReceived string
 	Seq         uint64
@@ -65,8 +67,8 @@ type Row struct {
 	WallClock string
 	// NamedPhotos are the row's photos, even if the options leave them out.
 	NamedPhotos []string
-	// Zoneless is Time as it is read without Options.Zone.
-	Zoneless string
+	// OtherTimes is Time as it is read without Options.Zone, or with the other order of dates.
+	OtherTimes []string
 	// Second is the row as the second release read it. Only File.EachWithSecond sets it, and only if that row was good.
 	Second *Row
 }

@@ -24,7 +24,9 @@ type mapping struct {
 	// decided holds the fields whose columns the user chose.
 	decided map[int]bool
 	// survey is true of the export of a survey app, whose user may be someone who asks the citizens.
-	survey        bool
+	survey bool
+	// names are those of the file's columns, in order.
+	names         []string
 	withoutPhotos bool
 	// withSecond sets Row.Second, and second is true while that is being read.
 	withSecond, second bool
@@ -34,7 +36,7 @@ type mapping struct {
 var surveyName = regexp.MustCompile(`(?i)^(_uuid|_submission_time|_submitted_by|submissiondate|deviceid)$|instanceid$`)
 
 func (o Options) mapping(layout table.Layout) mapping {
-	m := mapping{own: layout.Own, verbatim: layout.JSON, decided: map[int]bool{}, withoutPhotos: o.leavesOutPhotos()}
+	m := mapping{own: layout.Own, verbatim: layout.JSON, names: layout.Names, decided: map[int]bool{}, withoutPhotos: o.leavesOutPhotos()}
 	m.calendar, _ = o.calendar() // open has checked it
 	m.from1904, m.survey = layout.Dates1904, slices.ContainsFunc(layout.Names, surveyName.MatchString)
 	for field := range fields {

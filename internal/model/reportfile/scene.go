@@ -22,6 +22,12 @@ var (
 	metresIn = map[string]float64{"km": 1000, "ki": 1000, "ft": 0.3048, "fe": 0.3048, "mi": 1609.344, "yd": 0.9144, "ya": 0.9144}
 )
 
+// ofTheScene matches the name of a column for the event's place, and not for where the caller is or lives.
+var ofTheScene = regexp.MustCompile(`^((where|donde|is|was|are|did|does|do|it|this|that|the|of|at|exactly|exact|happen(ed|ing)?|occur(red)?|take|took|needed|help|` +
+	`address|streetaddress|street|full|location|locationname|description|name|place|placename|landmark|line|\d+|` +
+	`incident|emergency|event|scene|problem|damage|hazard|report|case|service|request|sr|ticket|call|complaint|issue|` +
+	`direccion|lugar|ubicacion|esta|es|fue|paso|ocurrio|el|la|de|del|incidente|emergencia|adresse|lieu)( |$))+$`)
+
 // apartM is how far two of a row's positions must be to be different scenes.
 const apartM = 250
 
@@ -31,6 +37,9 @@ func (c *choice) choosePlace() {
 	hasScene := false
 	for field := placeField; field <= accuracyField; field++ {
 		scene[field] = slices.DeleteFunc(c.offered[field].All(), func(cell table.Cell) bool { return c.named(field, cell, formsOwnFix) })
+		if field == placeField {
+			scene[field] = sceneFirst(scene[field])
+		}
 		hasScene = hasScene || len(scene[field]) > 0
 		if !c.offered[field].Filled() {
 			c.offered[field].Use(field)
@@ -52,7 +61,27 @@ func (c *choice) choosePlace() {
 	c.dropOutvoted()
 }
 
-// compare refuses the file if columns that are named equally well give different scenes. It keeps every address.
+// isScene reports whether a column's name says that it holds the event's place.
+func isScene(cell table.Cell) bool {
+	return ofTheScene.MatchString(cell.Words()) || ofTheScene.MatchString(question(cell)) && !somebody.MatchString(table.Words(groupOf(cell)))
+}
+
+// sceneFirst moves the best column that is surely the scene's ahead of the others.
+func sceneFirst(cells []table.Cell) []table.Cell {
+	i := slices.IndexFunc(cells, isScene)
+	if i <= 0 {
+		return cells
+	}
+	return slices.Concat(cells[i:i+1], cells[:i], cells[i+1:])
+}
+
+// groupOf returns the path of the survey's group or the JSON object that holds a cell.
+func groupOf(cell table.Cell) string { return cell.Column[:strings.LastIndexAny(cell.Column, "/.")+1] }
+
+// question returns the words of a column's name without its group.
+func question(cell table.Cell) string { return table.Words(cell.Column[len(groupOf(cell)):]) }
+
+// compare refuses the file if columns that are named equally well give different scenes. It keeps every part of an address.
 func (c *choice) compare(field int, best table.Cell, rivals []table.Cell) {
 	for _, rival := range rivals {
 		a, placedA := pointOf(field, best)
@@ -68,10 +97,10 @@ func (c *choice) compare(field int, best table.Cell, rivals []table.Cell) {
 	}
 }
 
-// continues reports whether a cell is more of an address, and not a program's record or another object's.
+// continues reports whether a cell is more of an address, and not a program's record or another place.
 func (c *choice) continues(address, more table.Cell) bool {
 	isText := address.List == nil && more.List == nil && !strings.ContainsAny(more.Text, "{[")
-	return isText && (!c.verbatim || objectOf(address) == objectOf(more))
+	return isText && isScene(more) && (!c.verbatim || objectOf(address) == objectOf(more))
 }
 
 // pointOf reads a cell of a position, or of one coordinate, for comparing it with another of that field.

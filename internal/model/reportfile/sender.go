@@ -18,6 +18,12 @@ var (
 	bareNumber = regexp.MustCompile(`^(number|no|num|numero)$`)
 	// callersPhone matches a column whose name gives the phone no owner but the sender.
 	callersPhone = regexp.MustCompile(`^((` + phoneWords + `|` + senderWords + `)( |$))+$`)
+	// phoneClause matches the rest of a name that says how to write the number, or what it is for.
+	phoneClause = regexp.MustCompile(`\b(where|which|that|so|we|on|at|with|without|incl(ude|uding)?|in case|digits|numbers only|format|e g|example|area code|country code|for (follow|updates|us|contact|call)\w*|donde|con|avec)\b.*`)
+	// somebody matches a word for a person or a body.
+	somebody = regexp.MustCompile(`\b(` + senderWords + `|` + othersWords + `)s?\b`)
+	// somebodyElse matches one who is not the sender.
+	somebodyElse = regexp.MustCompile(`\b(` + othersWords + `)s?\b`)
 	// takerColumn matches who took the report down, or on what.
 	takerColumn = regexp.MustCompile(`\b(device ?id|device|imei|submitt(ed ?by|er ?(id|name)))$`)
 	// surveyorColumn matches what a survey app notes of the person who fills it in.
@@ -36,7 +42,9 @@ var (
 const (
 	phoneWords = `phone|phonenumber|telephone|telefono|tel|mobile|cell|cellphone|celular|whatsapp|msisdn|number|no|num|numero|id|callback|call|back|` +
 		`contact|contacto|contactnumber|callbacknumber|callerid|callernumber|home|primary|main|best|alternate|alternative|secondary|other|` +
-		`what|is|the|a|s|of|to|or|de|del|su|votre|you|your|reach|enter|please|optional|required|if|any|info|details|data|group|incident|report|case|request|\d+`
+		`what|is|the|a|s|of|to|or|de|del|su|votre|you|your|reach|enter|please|optional|required|if|any|info|details|data|group|incident|report|case|request|\d+|` +
+		`day|daytime|evening|night|preferred|personal|current|good|provide|give|us`
+	othersWords = `crew|team|unit|responder|officer|dispatch(er)?|volunteer|assigned|station|shelter|hospital|utility|neighbou?r|relative|friend|kin|someone|somebody|else|owner|landlord|they|them|their`
 	senderWords = `caller|sender|from|reporter|requester|requestor|respondent|submitter|complainant|resident|citizen|customer|client|user|author|household|family|victim|remitente`
 )
 
@@ -80,7 +88,7 @@ func (c *choice) phoneAmongIDs() *table.Cell {
 			continue
 		}
 		switch {
-		case phoneKey(cell.Text) == "":
+		case phoneKey(cell.Text) == "", writtenAsTicket.MatchString(cell.Text), c.contactHasPhone(cell):
 		case writtenAsPhone.MatchString(cell.Text):
 			return &cell
 		default:
@@ -89,6 +97,19 @@ func (c *choice) phoneAmongIDs() *table.Cell {
 	}
 	return nil
 }
+
+// contactHasPhone reports whether the sender's number is in the contact's column, and so not in the given cell.
+func (c *choice) contactHasPhone(number table.Cell) bool {
+	const shortestWithArea = 9
+	contact := c.offered[contactField]
+	if contact.Column == "" || strings.ContainsAny(number.Text, "+(") {
+		return false
+	}
+	return phoneKey(firstNumber(contact.Text)) != "" || !contact.Filled() && len(phoneKey(number.Text)) < shortestWithArea
+}
+
+// writtenAsTicket matches a number that starts with a year.
+var writtenAsTicket = regexp.MustCompile(`^20\d\d[ ./-]\d+([ ./-]\d+)*$|^\d\d-(0\d|1[012])-\d{3,}$`)
 
 // writtenAsPhone matches a number with a country's code, or in groups as no ticket's number has them.
 var writtenAsPhone = regexp.MustCompile(`\+|\(|^\d{2,4}([ .-]\d{2,4}){2,}$`)
@@ -126,12 +147,29 @@ func (c *choice) choosePhone(phones []table.Cell) {
 }
 
 func (c *choice) isSendersPhone(cell table.Cell) bool {
-	if c.survey && c.named(phoneField, cell, surveyorColumn) {
+	if c.survey && c.named(phoneField, cell, surveyorColumn) && !c.isQuestion(cell.Column) {
 		return false
 	}
 	// A survey's group says nothing of whose phone it is.
-	question := cell.Column[strings.LastIndexByte(cell.Column, '/')+1:]
-	return c.decided[phoneField] || callersPhone.MatchString(cell.Words()) || callersPhone.MatchString(table.Words(question))
+	withoutGroup := cell.Column[strings.LastIndexByte(cell.Column, '/')+1:]
+	return c.decided[phoneField] || namesCallersPhone(cell.Words()) || namesCallersPhone(table.Words(withoutGroup))
+}
+
+func namesCallersPhone(words string) bool {
+	return callersPhone.MatchString(phoneClause.ReplaceAllString(words, "")) && !somebodyElse.MatchString(words)
+}
+
+// appsNote matches what a survey app records by itself.
+var appsNote = regexp.MustCompile(`(?i)^(_.*|meta\W.*|start|end|today|deviceid|simserial|subscriberid|username|audit|submissiondate)$`)
+
+// isQuestion reports whether a survey's column follows one that people answer. The app's own columns stand together.
+func (c *choice) isQuestion(column string) bool {
+	i := slices.Index(c.names, column)
+	if c.verbatim || i < 1 || appsNote.MatchString(column) {
+		return false
+	}
+	next := append(slices.Clip(c.names), "")[i+1]
+	return !appsNote.MatchString(c.names[i-1]) && (strings.HasPrefix(next, "_") || !appsNote.MatchString(next))
 }
 
 // firstNumber returns the first phone number in a cell that has more, or else the cell.

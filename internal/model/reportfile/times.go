@@ -64,13 +64,12 @@ func (m mapping) setTimes(r *Row, cells []table.Cell) {
 		return
 	}
 	r.Time = m.written(cells)
-	r.WallClock, r.Zoneless = r.Time, r.Time
+	written := r.Time
+	r.WallClock = written
 	if t, ok := (calendar{order: m.order, from1904: m.from1904}).parse(r.Time); ok {
 		day, month := t.Day(), int(t.Month())
 		r.WallClock = fmt.Sprint(t.Year(), min(day, month), max(day, month), t.Format(" 15:04"))
-		if !m.verbatim {
-			r.Zoneless = t.UTC().Format(time.RFC3339Nano)
-		}
+		r.DayOnly = !strings.Contains(r.Time, ":") && t.Format(time.TimeOnly) == "00:00:00"
 	}
 	if r.Claimed, ok = m.parse(r.Time); !ok {
 		r.About = m.about(r.Time)
@@ -80,6 +79,29 @@ func (m mapping) setTimes(r *Row, cells []table.Cell) {
 	} else if !m.verbatim && r.Time != "" {
 		r.caution("the time or its zone cannot be read for certain, so it is kept as written; --zone settles a name such as CST")
 	}
+	if !m.verbatim && r.ID != "" {
+		r.OtherTimes = slices.DeleteFunc(m.readings(written), func(other string) bool { return other == r.Time })
+	}
+}
+
+// readings lists what a time is sent as with the zone and without, and in either order of dates.
+func (c calendar) readings(written string) (all []string) {
+	orders := []string{c.order}
+	if numericDate.MatchString(written) {
+		orders = []string{DayFirst, MonthFirst}
+	}
+	for _, zone := range slices.Compact([]*time.Location{nil, c.zone}) {
+		for _, order := range orders {
+			reading := written
+			if t, ok := (calendar{order: order, zone: zone, from1904: c.from1904}).parse(written); ok {
+				reading = t.UTC().Format(time.RFC3339Nano)
+			}
+			if !slices.Contains(all, reading) {
+				all = append(all, reading)
+			}
+		}
+	}
+	return all
 }
 
 // about reads what it can of a time that is in doubt.

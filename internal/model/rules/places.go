@@ -24,6 +24,9 @@ const (
 	lonField
 )
 
+// regionName matches the name of a column for the region that a place lies in.
+var regionName = regexp.MustCompile(`^((name|nombre|nom) (of|del?|du) (the |la )?)?(sub ?)?(provinc\w+|region|district|distrito|depart\w+|municip\w+|commune|capital|adm(in)? ?\d?)( name)?$`)
+
 const placesRemedy = "give the file the header name,aliases,lat,lon"
 
 var placeColumns = table.Schema{
@@ -41,7 +44,7 @@ var placeColumns = table.Schema{
 }
 
 // aboutATown matches the other columns of a list of towns.
-var aboutATown = regexp.MustCompile(`\b(country|state|province|region|county|parish|district|department|admin\d?|capital|population|density|elevation|zip|code|id|iso\d?|timezone)\b`)
+var aboutATown = regexp.MustCompile(`\b(country|state|province|region|county|parish|district|department|municipality|adm(in)?\d?|capital|population|density|elevation|zip|code|id|iso\d?|timezone)\b`)
 
 // ReadPlaces reads a gazetteer in any form that package table takes. It has the columns name, lat,
 // lon and, if there are any, aliases. A bad row refuses the file, since a gazetteer is replaced whole.
@@ -52,7 +55,9 @@ func ReadPlaces(r io.Reader) ([]Place, error) {
 	}
 	var places []Place
 	var aliases []string
+	byTown := false
 	for row := range file.Rows() {
+		byTown = row.Err == nil && takeTownsName(row.Cells)
 		place, unsplit, err := parsePlace(row)
 		if err != nil {
 			return nil, fmt.Errorf("%v: %w", row.At, err)
@@ -64,7 +69,7 @@ func ReadPlaces(r io.Reader) ([]Place, error) {
 	}
 	layout := file.Layout()
 	unknown := slices.DeleteFunc(layout.Ignored, func(name string) bool { return aboutATown.MatchString(table.Words(name)) })
-	if len(places) > 0 && !layout.Has("name") && len(unknown) > 0 {
+	if byTown && len(unknown) > 0 {
 		return nil, fmt.Errorf("either the town's column or one of %.200q may hold the places' names: %s", unknown, placesRemedy)
 	}
 	separator := aliasSeparator(aliases)
@@ -95,15 +100,28 @@ func JoinAliases(aliases []string) string {
 	return strings.Join(aliases, "|")
 }
 
+// takeTownsName names a place for its town if no other column names it, or only one for its region.
+func takeTownsName(cells []table.Cell) bool {
+	if cells[townField].Column == "" {
+		return false
+	}
+	offered := append([]table.Cell{cells[nameField]}, cells[nameField].Rivals...)
+	names := slices.DeleteFunc(offered, func(c table.Cell) bool { return c.Column == "" || regionName.MatchString(c.Words()) })
+	if len(names) == 0 {
+		cells[nameField] = cells[townField]
+		return true
+	}
+	cells[nameField] = names[0]
+	cells[nameField].Rivals = names[1:]
+	return false
+}
+
 // parsePlace leaves the aliases that share a cell to be split.
 func parsePlace(row table.Row) (place Place, aliases string, err error) {
 	if row.Err != nil {
 		return Place{}, "", row.Err
 	}
 	cells := row.Cells
-	if cells[nameField].Column == "" {
-		cells[nameField] = cells[townField]
-	}
 	for _, field := range []int{nameField, latField, lonField} {
 		best := cells[field]
 		if len(best.Rivals) > 0 && best.Ties(best.Rivals[0]) && best.Text != best.Rivals[0].Text {

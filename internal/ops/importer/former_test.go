@@ -41,7 +41,7 @@ func saveFormerly(t *testing.T, lines string, to ...*station) (saved int) {
 		r, err := report.Parse([]byte(line))
 		must(t, err)
 		it := &item{Row: &reportfile.Row{Report: r}}
-		i := newRouter(cloudlets).formerRoute(it)
+		i := newRouter(cloudlets).formerRoutes(it)[0]
 		if _, _, err = to[i].log.Save(t.Context(), &it.Report, nil); err != nil {
 			it.ID = it.formerlyRenamed()
 			_, _, err = to[i].log.Save(t.Context(), &it.Report, nil)

@@ -1,8 +1,6 @@
 package importer
 
 import (
-	"time"
-
 	"github.com/segmentio/encoding/json"
 
 	"crest/internal/model/report"
@@ -12,8 +10,10 @@ import (
 // item is a row as a report to send.
 type item struct {
 	*reportfile.Row
-	// when orders the rows.
-	when time.Time
+	// moment, sender and goesFirst order the rows, even while Row is nil.
+	moment
+	sender    string
+	goesFirst bool
 	// derived means that the row has no id of its own, and was given one.
 	derived bool
 	// original, unless nil, is the earlier row that this one corrects.

@@ -31,44 +31,85 @@ func (q *question) found() bool {
 // taken reports whether the id belongs to a different report.
 func (q *question) taken() bool { return q.answer.Status == http.StatusConflict && !q.found() }
 
-// inquiry is the questions about one row. The first is about the row as it would be sent.
+// inquiry is the questions about one row, and the cloudlet that it would be sent to.
 type inquiry struct {
 	*item
 	to        int
 	questions []*question
+	// put and checked count the questions that have been asked, and those that askRenamed has seen.
+	put, checked int
+}
+
+func (in *inquiry) ask(form *item, to int, former bool) *question {
+	q := &question{to: to, Question: report.Question{Report: form.Report}, form: form, former: former, byID: form.derived && !former}
+	q.Relayed = q.Relayed || !former // which finds it however it was saved
+	in.questions = append(in.questions, q)
+	return q
+}
+
+// askAt adds the questions for a row as this release sends it, unless that cloudlet has been asked.
+func (in *inquiry) askAt(to int) {
+	if in.asked(to) != nil {
+		return
+	}
+	it := in.item
+	in.ask(it, to, false)
+	if it.derived && it.Seq != 0 {
+		q := in.ask(it, to, false)
+		q.ID, q.Source = "", report.Source{Producer: it.Producer, Seq: it.Seq, RecordHash: it.RecordHash}
+	}
+	for _, other := range it.OtherTimes {
+		in.ask(it, to, false).Time = other
+	}
+	if it.HereAt != "" {
+		in.ask(it, to, false).Place = it.placeElsewhere()
+	}
+}
+
+// asked returns the question about the row as it would be sent to a cloudlet, or nil.
+func (in *inquiry) asked(to int) *question {
+	for _, q := range in.questions {
+		if q.to == to && !q.former {
+			return q
+		}
+	}
+	return nil
 }
 
 func (s *sender) inquire(it *item) *inquiry {
-	to := s.router.route(it)
-	in := &inquiry{item: it, to: to}
-	ask := func(form *item, to int, former bool) *question {
-		q := &question{to: to, Question: report.Question{Report: form.Report}, form: form, former: former, byID: form.derived && !former}
-		q.Relayed = q.Relayed || !former // which finds it however it was saved
-		in.questions = append(in.questions, q)
-		return q
-	}
-	ask(it, to, false)
-	if it.derived && it.Seq != 0 {
-		q := ask(it, to, false)
-		q.ID, q.Source = "", report.Source{Producer: it.Producer, Seq: it.Seq, RecordHash: it.RecordHash}
-	}
-	if !it.derived && it.Zoneless != "" && it.Zoneless != it.Time {
-		ask(it, to, false).Time = it.Zoneless
-	}
-	if it.HereAt != "" {
-		ask(it, to, false).Place = it.placeElsewhere()
-	}
+	in := &inquiry{item: it, to: s.router.route(it)}
+	in.askAt(in.to)
 	for _, form := range it.formers {
-		if to := s.router.formerRoute(form); !s.router.cloudlets[to].Retired {
-			ask(form, to, true)
+		for _, to := range s.router.formerRoutes(form) {
+			in.ask(form, to, true)
+			if s.router.goesByReporter(it) {
+				in.askAt(to) // The row may have followed its sender there.
+			}
 		}
 	}
 	return in
 }
 
+// followSender takes the rows in order. It sends a new one after its sender's last, wherever an earlier release sent that.
+func (s *sender) followSender(in *inquiry) {
+	if !s.router.goesByReporter(in.item) {
+		return
+	}
+	i := slices.IndexFunc(in.questions, (*question).found)
+	if i >= 0 && (in.questions[i].to != in.to || len(s.homes[in.Reporter]) > 0) {
+		home := in.questions[i].to
+		others := slices.DeleteFunc(s.homes[in.Reporter], func(to int) bool { return to == home })
+		s.homes[in.Reporter] = append(others, home)
+	}
+	for _, home := range s.homes[in.Reporter] {
+		in.to = home
+		in.askAt(home)
+	}
+}
+
 // askRenamed adds the questions for a row whose id is taken.
-func (in *inquiry) askRenamed() (added []*question) {
-	for _, q := range in.questions {
+func (in *inquiry) askRenamed() {
+	for _, q := range in.questions[in.checked:] {
 		if !q.taken() {
 			continue
 		}
@@ -76,25 +117,25 @@ func (in *inquiry) askRenamed() (added []*question) {
 		if renamed.ID = q.form.renamed(); q.former {
 			renamed.ID = q.form.formerlyRenamed()
 		}
-		added = append(added, renamed)
+		in.questions = append(in.questions, renamed)
 	}
-	in.questions = append(in.questions, added...)
-	return added
+	in.checked = len(in.questions)
 }
 
 // lookUp has every question about the items answered, or its cloudlet given up on.
 func (s *sender) lookUp(ctx context.Context, items []*item) []*inquiry {
 	inquiries := make([]*inquiry, len(items))
-	var first, second []*question
 	for i, it := range items {
 		inquiries[i] = s.inquire(it)
-		first = append(first, inquiries[i].questions...)
 	}
-	s.askAll(ctx, first)
-	for _, in := range inquiries {
-		second = append(second, in.askRenamed()...)
+	for _, add := range []func(*inquiry){func(*inquiry) {}, (*inquiry).askRenamed, s.followSender, (*inquiry).askRenamed} {
+		var questions []*question
+		for _, in := range inquiries {
+			add(in)
+			questions, in.put = append(questions, in.questions[in.put:]...), len(in.questions)
+		}
+		s.askAll(ctx, questions)
 	}
-	s.askAll(ctx, second)
 	return inquiries
 }
 
@@ -136,7 +177,7 @@ func (s *sender) plan(inquiries []*inquiry) [][]*item {
 		if !s.repeatsCall(in) && (s.skips(in) || s.skipsLapsed(in)) {
 			continue
 		}
-		now := in.questions[0]
+		now := in.asked(in.to)
 		other := claimed[claim{in.to, in.Reporter, in.ID}]
 		if now.taken() || other != nil && other.gist() != in.gist() {
 			in.ID = in.renamed()
@@ -199,7 +240,8 @@ func (s *sender) skips(in *inquiry) bool {
 	q := in.questions[i]
 	in.settle(fate{true, q.to, q.ID, q.answer.Seq})
 	// Only sending compares the photos, and mends any that the cloudlet has lost.
-	if i == 0 && q.answer.Status == http.StatusOK && len(in.Photos) > 0 {
+	if q == in.asked(q.to) && q.answer.Status == http.StatusOK && len(in.Photos) > 0 {
+		in.to = q.to
 		return false
 	}
 	if q.former && !covers(&q.form.Report, &in.Report) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"crest/internal/model/config"
 	"crest/internal/model/fleet"
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
@@ -28,6 +29,8 @@ type Cloudlet struct {
 	Site *geo.Point
 	// Retired means that what it saves will not count.
 	Retired bool
+	// Enrolled means that it joined after the cluster was made. Such cloudlets come last.
+	Enrolled bool
 }
 
 // At returns the cloudlet at an address, with or without the path of its API.
@@ -53,15 +56,32 @@ func InCluster(ctx context.Context, dir string, log io.Writer) ([]Cloudlet, erro
 	if err != nil {
 		return nil, err
 	}
+	founders, err := countFounders(c)
+	if err != nil {
+		return nil, err
+	}
 	retired, err := retiredIn(ctx, c)
 	if err != nil {
 		fmt.Fprintf(log, "note: no hub says which cloudlets are retired (%v); if any is, import the file again once a hub answers\n", err)
 	}
 	var cloudlets []Cloudlet
-	for _, node := range c.Cloudlets {
-		cloudlets = append(cloudlets, Cloudlet{node.ID, node.URL, cmp.Or(node.Token, c.Token), r.Site(node.ID), retired[node.ID]})
+	for i, node := range c.Cloudlets {
+		cloudlets = append(cloudlets, Cloudlet{
+			ID: node.ID, URL: node.URL, Token: cmp.Or(node.Token, c.Token), Site: r.Site(node.ID), Retired: retired[node.ID], Enrolled: i >= founders,
+		})
 	}
 	return cloudlets, nil
+}
+
+// countFounders returns how many cloudlets the cluster began with.
+func countFounders(c *cluster.Cluster) (_ int, err error) {
+	for _, node := range c.Hubs {
+		var settings *config.Hub
+		if settings, err = config.LoadHub(node.Config); err == nil {
+			return len(settings.Cloudlets), nil
+		}
+	}
+	return 0, err
 }
 
 // retiredIn includes the cloudlets whose keys are revoked.
@@ -95,6 +115,8 @@ type router struct {
 	byID      map[string]int
 	// all and serving hold the positions of all cloudlets, and of those that are not retired.
 	all, serving []int
+	// founders is the start of all: the cloudlets that the cluster began with.
+	founders []int
 }
 
 func newRouter(cloudlets []Cloudlet) router {
@@ -103,6 +125,9 @@ func newRouter(cloudlets []Cloudlet) router {
 		r.byID[c.ID], r.all = i, append(r.all, i)
 		if !c.Retired {
 			r.serving = append(r.serving, i)
+		}
+		if !c.Enrolled || i == 0 {
+			r.founders = r.all
 		}
 	}
 	return r
@@ -116,20 +141,44 @@ func (r router) takesOwn(it *item) bool {
 
 // route returns a position in cloudlets. A reporter has a vote at each cloudlet, and only that
 // one joins their messages. So their rows go by the reporter alone, whichever file they are in.
+// Neither an enrolment nor another cloudlet's retirement changes the choice.
 func (r router) route(it *item) int {
 	it = it.first()
-	i := r.choose(it, r.all, it.Reporter == "")
+	i := r.choose(it, r.founders, it.Reporter == "")
 	if r.cloudlets[i].Retired {
-		return r.choose(it, r.serving, it.Reporter == "")
+		return r.standIn(it)
 	}
 	return i
 }
 
-// formerRoute is where earlier releases sent a row.
-func (r router) formerRoute(it *item) int { return r.choose(it.first(), r.all, true) }
+// standIn takes a row whose cloudlet is retired.
+func (r router) standIn(it *item) int {
+	if i := r.nearest(it, r.serving); i >= 0 && it.Reporter == "" {
+		return i
+	}
+	best, highest := r.serving[0], uint64(0)
+	for _, i := range r.serving {
+		weight := xxhash.Sum64String(r.cloudlets[i].ID + "\n" + cmp.Or(it.Reporter, it.ID))
+		if i < len(r.founders) && weight > highest {
+			best, highest = i, weight
+		}
+	}
+	return best
+}
+
+// formerRoutes lists where earlier releases sent a row, at each size that the fleet has had. It leaves out retired cloudlets.
+func (r router) formerRoutes(it *item) (routes []int) {
+	for size := len(r.founders); size <= len(r.all); size++ {
+		i := r.choose(it.first(), r.all[:size], true)
+		if !r.cloudlets[i].Retired && !slices.Contains(routes, i) {
+			routes = append(routes, i)
+		}
+	}
+	return routes
+}
 
 func (r router) choose(it *item, among []int, byPosition bool) int {
-	if i, listed := r.byID[it.Producer]; listed && slices.Contains(among, i) {
+	if i, listed := r.byID[it.Producer]; listed {
 		return i
 	}
 	if byPosition {
@@ -138,6 +187,12 @@ func (r router) choose(it *item, among []int, byPosition bool) int {
 		}
 	}
 	return among[xxhash.Sum64String(cmp.Or(it.Reporter, it.ID))%uint64(len(among))]
+}
+
+// goesByReporter is false of a row whose producer decides, or that has no reporter.
+func (r router) goesByReporter(it *item) bool {
+	_, listed := r.byID[it.first().Producer]
+	return !listed && it.Reporter != ""
 }
 
 // address marks a row as relayed, unless it was made at the cloudlet with that id.

@@ -42,6 +42,8 @@ type sender struct {
 	// newest holds each reporter's last added row. It is not kept for crest's own format, which own marks.
 	newest map[string]word
 	own    bool
+	// homes lists, the latest last, the cloudlets that have rows of a reporter whom an earlier release sent elsewhere.
+	homes map[string][]int
 }
 
 func newSender(o Options, p *progress, own bool) *sender {
@@ -49,7 +51,7 @@ func newSender(o Options, p *progress, own bool) *sender {
 	transport.MaxIdleConns = 0
 	s := &sender{
 		router: newRouter(o.To), client: &http.Client{Transport: transport}, folder: o.Folder, patience: o.Patience, progress: p,
-		lost: make([]bool, len(o.To)), heldBack: map[string]bool{}, newest: map[string]word{}, own: own,
+		lost: make([]bool, len(o.To)), heldBack: map[string]bool{}, newest: map[string]word{}, own: own, homes: map[string][]int{},
 	}
 	s.sending.SetLimit(1)
 	return s

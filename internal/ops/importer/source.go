@@ -78,20 +78,24 @@ func survey(ctx context.Context, f *reportfile.File) (s *source, err error) {
 			s.secondNames.expect(d)
 		}
 		if exported := s.Layout.Own && row.Seq != 0; !exported { // whose order is its log's
-			s.trend.see(s.itemOf(row).when)
+			s.trend.see(s.itemOf(row))
 		}
 		return nil
 	})
 }
 
 func (s *source) itemOf(row *reportfile.Row) *item {
-	return &item{Row: row, derived: row.ID == "", when: cmp.Or(row.Received, row.Claimed, row.About)}
+	at := moment{when: cmp.Or(row.Received, row.Claimed, row.About), dayOnly: row.DayOnly && row.Received.IsZero()}
+	return &item{Row: row, derived: row.ID == "", moment: at}
 }
 
 func (s *source) describe(log io.Writer) {
 	fmt.Fprintf(log, "Reading %d rows of %s, from these columns (--column FIELD=NAME takes another):\n%s", s.Rows, s.Layout.Format, s.Layout.Columns())
 	if s.Dates != "" {
 		fmt.Fprintf(log, "Dates are %s.\n", s.Dates)
+	}
+	if s.trend.inDoubt() {
+		fmt.Fprintln(log, "The times do not show clearly which way the file runs, so an all-clear counts as older than a row with its time.")
 	}
 	if !s.placed() {
 		fmt.Fprintln(log, "No column gives a position or a place, so only the text or a photo can.")
