@@ -5,4 +5,4 @@
 - **Cause:** The importer took the cloudlets from cluster.json, which knows nothing of retirement.
 - **Fix:** `--dir` asks a hub for the fleet, and routes around retired and revoked cloudlets. Rows of the others keep their cloudlets.
 - **Tests:** `importer.TestARetiredCloudletGetsNoRow`, `importer.TestAClustersRetiredAndRevokedCloudletsAreKnown`.
-- **Cost:** One request. With no hub in reach, or with `--to`, the import cannot know: to itself a retired cloudlet looks like one that is cut off. With `--dir` it says so.
+- **Cost:** One request. With no hub in reach, or with `--to`, the import cannot know: to itself a retired cloudlet looks like one that is cut off. With `--dir` it says so. `outage.TestAnImportIntoARetiredCloudletFails` shows both, marked.

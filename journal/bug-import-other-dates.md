@@ -1,0 +1,8 @@
+# Another `--dates` saved rows with ids twice
+
+- **Found by** the model that fixed the importer, in its own review.
+- **It showed** so: Read in the code: the row had its id and another time, so it passed for an edit.
+- **Cause:** Only the reading without a zone was looked for.
+- **Fix:** Both orders of the date are looked for.
+- **Tests:** `importer.TestAnotherOrderOfDatesSavesNoRowTwice`.
+- **Cost:** One more look-up for such rows; the first time stays. Open: a change from one zone to another (`TestAnotherZoneSavesNoRowTwice`), which a cloudlet cannot tell from an edit of the hour.
