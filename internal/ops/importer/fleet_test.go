@@ -78,3 +78,18 @@ func TestASendersNewRowsJoinThoseThatAnEarlierReleaseSent(t *testing.T) {
 	expect(t, logHeader+logRows(21, "Gas"), Options{}, Counts{Repeated: 20}, all...)
 	must(t, splitSenders(t, all...))
 }
+
+func TestACorrectionFollowsItsOriginalFromAnotherRoute(t *testing.T) {
+	const header = "id,reporter,producer,text,corrects_id\n"
+	for home, other := range []string{"south", "north"} {
+		for _, producer := range []string{other, ""} {
+			all := northAndSouth(t)
+			file := header + "1,ann," + all[home].ID + ",Fire,\n2,ann," + producer + ",Gas,1\n"
+			expect(t, file, Options{}, Counts{Saved: 2}, all...)
+			expect(t, file, Options{}, Counts{Repeated: 2}, all...)
+			if got := all[home].reports(t); len(got) != 2 || got[1].Corrects != 1 {
+				t.Errorf("with the producer %q, %s holds %+v", producer, all[home].ID, got)
+			}
+		}
+	}
+}

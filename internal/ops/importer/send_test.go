@@ -168,7 +168,7 @@ func TestAFailingCloudletCostsOnlyItsOwnRows(t *testing.T) {
 func TestAReplayIsInTimeOrderAndTakesItsTime(t *testing.T) {
 	const over = 300 * time.Millisecond
 	s, start := newStation(t, "p0"), time.Now()
-	expect(t, "text,time\nb,02/01/2010\nc,\nd,13/02/2010\na,1970-01-01\n", Options{Over: over}, Counts{Saved: 4}, s)
+	expect(t, "text,time\nd,13/02/2010\nb,02/01/2010\nc,\na,1970-01-01\n", Options{Over: over}, Counts{Saved: 4}, s)
 	if got := fmt.Sprint(s.texts(t)); got != "[a b c d]" || time.Since(start) < over {
 		t.Errorf("%s after %v", got, time.Since(start))
 	}
