@@ -119,7 +119,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	if f.Stance == Happening {
 		r.putSceneFirst(told, inText)
 	}
-	f.Phrases = r.readPhrases(told, inText)
+	f.Phrases = r.readPhrases(told, inText, f.Stance)
 	r.locate(&f, rep, where, written)
 	f.setHousesApart()
 	f.PhotoOnly = f.PhotoOnly && len(f.Phrases) == 0

@@ -17,3 +17,17 @@ func TestATroubleBesideGoodNewsOfAnotherPlaceCounts(t *testing.T) {
 		"Fire at Egret School. False alarm":           "-happening",
 	})
 }
+
+func TestTheWordsOfAnAllClearAreNoPlace(t *testing.T) {
+	e := NewExtractor(townRules())
+	for _, text := range []string{"false alarm", "False Alarm", "FALSE ALARM", "Falsa alarma", "It was a false alarm", "Sorry, false alarm!", "Fue una falsa alarma, gracias", "All Clear"} {
+		if f := e.Extract(say(text), nil); f.Stance != Disputing || len(f.Phrases) > 0 {
+			t.Errorf("%q is %v, with %d names", text, f.Stance, len(f.Phrases))
+		}
+	}
+	for _, text := range []string{"False alarm at Tern Church", "Clear Creek is fine", "false alarm, Egret School"} {
+		if f := e.Extract(say(text), nil); len(f.Phrases) != 1 {
+			t.Errorf("%q has %d names", text, len(f.Phrases))
+		}
+	}
+}

@@ -38,7 +38,7 @@ const (
 
 // readPhrases returns the report's phrases: its subject, and then the best first. told is the token
 // that tells of the trouble. The subject is the first name in that clause, or else in the nearest.
-func (r *reading) readPhrases(told, inText int) []*Phrase {
+func (r *reading) readPhrases(told, inText int, stance Stance) []*Phrase {
 	var best [MaxPhrases]*Phrase
 	phrases := best[:0]
 	subject, nearest := 0, math.MaxInt
@@ -69,6 +69,9 @@ func (r *reading) readPhrases(told, inText int) []*Phrase {
 		}
 	}
 	r.findCandidates()
+	if stance == Disputing {
+		r.candidates = slices.DeleteFunc(r.candidates, r.onlyNews)
+	}
 	for _, c := range r.candidates {
 		if len(phrases) == MaxPhrases || len(phrases) >= maxWeakPhrases && c.promise < strongPromise {
 			break
@@ -79,6 +82,14 @@ func (r *reading) readPhrases(told, inText int) []*Phrase {
 		phrases[subject-1], phrases[subject] = phrases[subject], phrases[subject-1]
 	}
 	return append([]*Phrase(nil), phrases...)
+}
+
+// onlyNews reports whether a run has only the words of an all-clear, such as "false alarm".
+// With a name, an all-clear is of that place, and not of its sender's last report.
+func (r *reading) onlyNews(c candidate) bool {
+	return c.to <= r.inBox && !slices.ContainsFunc(r.tokens[c.from:c.to], func(t token) bool {
+		return t.class == facility || cueOf(t.own.text)&(goodNews|cueIdle|cueAll|cueNow) == 0 && t.own.text != "alarm" && t.own.text != "alarma" || isDigit(t.raw[0])
+	})
 }
 
 // pausesBetween counts the commas and stops between a token and the run from..to.
