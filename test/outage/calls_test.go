@@ -268,8 +268,12 @@ func TestAnAddressReachesItsCallAndClosingThatHidesNoNeighbour(t *testing.T) {
 	r.call(report.Report{Reporter: "ana", Text: "a tree is down across the road at 14 Elm Street"})
 	r.call(report.Report{Reporter: "ana", Text: "18 Example Lane"})
 	r.callsUntil("the address is on the call's row", func(p callsPage) bool {
-		row := p.Calls[0]
-		return len(p.Calls) == 3 && row.ID == id && row.State == call.Open && row.Name == "18 Example Lane" && row.Text == attic && row.Version == 4 && !row.AllClear
+		if len(p.Calls) != 4 {
+			return false
+		}
+		tree, row := p.Calls[0], p.Calls[2] // it has kept its place in the wait
+		return tree.Name == "14 Elm Street" && tree.Calls == 0 &&
+			row.ID == id && row.State == call.Open && row.Name == "18 Example Lane" && row.Text == attic && row.Version == 4 && !row.AllClear
 	})
 }
 

@@ -245,6 +245,13 @@ func (a *Alarm) nextBatch(s *session, hurry bool) ([]byte, error) {
 		}
 		b.Calls, b.Done = append(b.Calls, c), append(b.Done, seqs...)
 		cost := c.Bytes() + min(c.More, maxDone)
+		if it.overtaker != 0 {
+			correction, err := a.lateCorrection(r, it, &c)
+			if err != nil {
+				return nil, err
+			}
+			b.Calls, cost = append(b.Calls, correction), cost+correction.Bytes()
+		}
 		if size += cost; longRun {
 			a.longRuns.ReserveN(now, min(cost+overhead, a.longRuns.Burst()))
 			overhead = 0

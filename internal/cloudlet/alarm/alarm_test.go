@@ -181,8 +181,8 @@ func TestOnlyItsSendersWordOnTheSameTroubleFollowsACall(t *testing.T) {
 	for _, c := range b.drain() {
 		got = append(got, fmt.Sprint(c.Seq, " ", c.Says, " ", slices.IndexFunc(first, func(f call.Call) bool { return f.Key == c.Corrects })))
 	}
-	slices.Sort(got)
-	if want := []string{"5 follow-up -1", "6 all-clear -1", "7 taken-back 1", "8 corrected 2"}; !slices.Equal(got, want) {
+	// Corrections pass words that help to find nobody.
+	if want := []string{"7 taken-back 1", "8 corrected 2", "5 follow-up -1", "6 all-clear -1"}; !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
 	}
 }

@@ -59,7 +59,7 @@ func (r reader) read(saved store.Saved) *reading {
 // callWith is call, with all of a word.
 func (r reader) callWith(got *reading, w *word) call.Call {
 	c := r.call(got, w.says)
-	c.Corrects, c.Aside = w.corrects, w.aside
+	c.Corrects, c.Formerly, c.Aside = w.corrects, w.formerly, w.aside
 	if w.positionOnly {
 		c.Text, c.Contact = "", ""
 	}
@@ -164,15 +164,31 @@ func (r reader) partOf(kind feature.Kind) feature.KindSet {
 
 // keyOf leaves out the seq, since a merge with the mirror may give a report another, and a new disk its seq to another report.
 func keyOf(producer string, saved store.Saved) uint64 {
-	var w wire.Writer
-	for _, text := range []string{producer, saved.Report.Reporter, saved.Identity(), saved.Report.Typed()} {
+	return digest(keyFields(producer, saved.Identity(), &saved.Report))
+}
+
+// format4KeyOf is the key by which the hubs know a call that was sent in that format. It differs only for a report without an ID.
+func format4KeyOf(producer string, saved store.Saved) uint64 {
+	w := keyFields(producer, saved.Report.ID, &saved.Report)
+	if saved.Report.ID == "" {
+		w.Uint(saved.Seq)
+	}
+	return digest(w)
+}
+
+func keyFields(producer, id string, r *report.Report) (w wire.Writer) {
+	for _, text := range []string{producer, r.Reporter, id, r.Typed()} {
 		w.Text(text)
 	}
-	if pin := saved.Report.Location; pin != nil {
+	if pin := r.Location; pin != nil {
 		at := geo.FromDegrees(pin.Lat, pin.Lon)
 		w.Int(int64(at.Lat))
 		w.Int(int64(at.Lon))
 	}
+	return w
+}
+
+func digest(w wire.Writer) uint64 {
 	sum := sha256.Sum256(w)
 	return max(binary.BigEndian.Uint64(sum[:]), 1)
 }

@@ -14,9 +14,11 @@ import (
 // word is what a report says to the commanders.
 type word struct {
 	says call.Word
-	// corrects is the key of the message that it replaces, or 0.
-	corrects uint64
-	aside    bool
+	// corrects is the key of the message that it replaces, or 0, and formerly its key in format 4, if that is another.
+	corrects, formerly uint64
+	// overtaker is the seq of a correction of this call that came before it, or 0.
+	overtaker uint64
+	aside     bool
 	// positionOnly means that it repeats the words of that message, and adds a photo's position.
 	positionOnly bool
 }
@@ -30,6 +32,9 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	w := &word{says: call.FollowUp}
 	if replaced.last != nil {
 		w.corrects = keyOf(a.Producer, replaced.last.Saved)
+		if replaced.last.Report.ID == "" {
+			w.formerly = format4KeyOf(a.Producer, replaced.last.Saved)
+		}
 	}
 	switch {
 	case replaced.samePlea:
@@ -40,9 +45,12 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 		return nil, nil
 	case got.Danger:
 		w.says = call.Danger
-		return w, nil
+		if got.Report.Replaced {
+			w.overtaker, err = a.overtakerOf(got)
+		}
+		return w, err
 	case replaced.call != nil:
-		return r.wordOnCall(w, got, callerOfOne(replaced.call), true), nil
+		return r.wordOnCorrected(w, got, replaced.call), nil
 	}
 	known, called, err := a.callerOf(r, got)
 	if err != nil || !called {
@@ -53,6 +61,26 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 		return nil, nil
 	}
 	return r.wordOnCall(w, got, known, false), nil
+}
+
+// wordOnCorrected completes the word of a report that is no call itself, and corrects one.
+func (r reader) wordOnCorrected(w *word, got, plea *reading) *word {
+	r.wordOnCall(w, got, callerOfOne(plea), true)
+	if w.says != call.FollowUp {
+		return w
+	}
+	unticked := plea.Report
+	unticked.Danger = false
+	// In place of the call itself, "we" takes in whoever the call was about.
+	ours := plea.Trouble()
+	ours.People = r.Extractor.Extract(&report.Report{Text: "we are trapped"}, nil).People
+	switch {
+	case got.Ends(ours) && !got.Elsewhere(&plea.Features):
+		w.says = call.AllClear
+	case plea.Report.Danger && saySame(got.Report, unticked):
+		w.says = call.Corrected
+	}
+	return w
 }
 
 // wordOnCall completes the word of a report that is no call itself, and follows or corrects a device's calls.
@@ -67,7 +95,7 @@ func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *
 		w.says = call.Corrected
 	case !corrects:
 		// "A tree is down at 14 Elm Street" does not say where its sender is trapped.
-		w.aside = trouble&^known.kinds != 0
+		w.aside = trouble&^known.kinds != 0 && len(got.Phrases) > 0
 	}
 	return w
 }
@@ -146,9 +174,13 @@ func (a *Alarm) correctedBy(r reader, got *reading) (*reading, error) {
 
 // onlyPhotosDiffer reports whether a correction adds or removes photos, and says nothing new.
 func onlyPhotosDiffer(newer, older *store.Saved) bool {
+	return newer.Photos+older.Photos > 0 && saySame(newer.Report, older.Report)
+}
+
+func saySame(a, b report.Report) bool {
 	said := func(r report.Report) report.Report {
-		r.ID, r.Time, r.Corrects, r.CorrectsID, r.PhotoLocation = "", "", 0, "", nil
+		r.ID, r.Time, r.Corrects, r.CorrectsID, r.PhotoLocation, r.Replaced = "", "", 0, "", nil, false
 		return r
 	}
-	return newer.Photos+older.Photos > 0 && reflect.DeepEqual(said(newer.Report), said(older.Report))
+	return reflect.DeepEqual(said(a), said(b))
 }

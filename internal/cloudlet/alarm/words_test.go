@@ -74,7 +74,7 @@ func TestWhichRowAMessageReaches(t *testing.T) {
 			"ope|12 Elm Street||2 clear, clo|40 Oak Avenue||1"},
 		"an all-clear for either of two": {
 			reports{ticks("a", elm, ""), ticks("a", oak, "")}, reports{says("a", "we have been rescued", "")}, "clo|12 Elm Street||1, ope|40 Oak Avenue||2"},
-		"a second contact": {reports{ticks("a", elm, "1")}, reports{says("a", "My battery is low", "2")}, "ope|12 Elm Street|1|2"},
+		"a second contact": {reports{ticks("a", elm, "1")}, reports{says("a", "My battery is low", "2")}, "ope|12 Elm Street|1|2, ope||2|1"},
 		"a corrected address": {
 			reports{ticks("a", elm, "1"), ticks("b", elm, "2")}, reports{correcting(2, ticks("b", "We are trapped at 21 Elm Street", "2"))},
 			"clo|12 Elm Street|1|1, ope|21 Elm Street|2|2"},
@@ -91,7 +91,7 @@ func TestWhichRowAMessageReaches(t *testing.T) {
 		"a tablet's next user is safe": {reports{ticks(tablet, trapped, "")}, reports{says(tablet, "we have been rescued", "2")}, "ope|||2"},
 		"and gives no contact":         {reports{ticks(tablet, trapped, "")}, reports{says(tablet, "we have been rescued", "")}, "ope|||2"},
 		"a tablet's next user needs diapers": {
-			reports{ticks(tablet, elm, "")}, reports{near(says(tablet, "We need diapers", "2"))}, "ope|12 Elm Street||2"},
+			reports{ticks(tablet, elm, "")}, reports{near(says(tablet, "We need diapers", "2"))}, "ope|12 Elm Street||2, ope|Pelican School|2|1"},
 		"a tablet's next call has an address": {reports{ticks(tablet, "Child trapped in a car", "")}, reports{ticks(tablet, elm, "")}, "clo|||1, ope|12 Elm Street||1"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -189,7 +189,7 @@ func TestACrowdLosesNoWordsAndItsFoldedCallersAreFollowed(t *testing.T) {
 	must(0, d.decide(rows[0], call.Acknowledged))
 	d.restart()
 	d.save(says("onlooker-9", "north wing", "1"))
-	if rows = d.settle(); len(rows) != 2 || rows[0].State != call.Open || rows[0].LatestText != "north wing" || rows[0].Contact != "" {
+	if rows = d.settle(); len(rows) != 3 || rows[0].State != call.Open || rows[0].LatestText != "north wing" || rows[0].Contact != "" || rows[2].Contact != "1" {
 		t.Errorf("after a folded caller's next message the rows are %+v", rows)
 	}
 }
@@ -273,7 +273,7 @@ func TestNoWordIsLostMixedOrClosedUnseen(t *testing.T) {
 			var read []calls.Row
 			for range 25 {
 				for range 1 + dice.IntN(6) {
-					house := dice.IntN(12)
+					house := dice.IntN(18)
 					r := householdWrites(dice, house, len(owners), lastCall[house])
 					d.save(r)
 					owners[r.Text] = house
@@ -301,14 +301,19 @@ func TestNoWordIsLostMixedOrClosedUnseen(t *testing.T) {
 					read = d.rows()
 				}
 			}
-			checkRows(t, d.settle(), owners, seenBy)
+			rows := d.settle()
+			checkRows(t, rows, owners, seenBy)
+			checkFound(t, rows)
 		})
 	}
 }
 
-// householdWrites gives a household's nth message of all. Three households share a device, and four a pin.
+// householdWrites gives a household's nth message of all. Below 12, three households share a device. The rest have their own.
 func householdWrites(dice *rand.Rand, house, n int, lastCall uint64) report.Report {
-	r := report.Report{Reporter: fmt.Sprint("device-", house/3), Text: []string{"still waiting", "There is no boat", "we have been rescued", "the power is back"}[dice.IntN(4)]}
+	r := report.Report{Reporter: fmt.Sprint("device-", house/3), Text: []string{"still waiting", "There is no boat", "we have been rescued", "the power is back", "the water is still rising"}[dice.IntN(5)]}
+	if house >= 12 {
+		r.Reporter = fmt.Sprint("phone-", house)
+	}
 	if lastCall == 0 || dice.IntN(3) == 0 {
 		r.Text, r.Danger = trapped, true
 		if dice.IntN(4) == 0 {
@@ -336,7 +341,9 @@ func checkRows(t *testing.T, rows []calls.Row, owners, seenBy map[string]int) {
 			if p.Message == nil {
 				continue
 			}
-			shown[p.Text]++
+			if row.Calls > 0 { // a row without a call quotes a word from another's history
+				shown[p.Text]++
+			}
 			if row.State == call.Closed && row.Version-i > seenBy[row.ID] {
 				t.Errorf("%s is closed over %q", row.ID, p.Text)
 			}
@@ -353,6 +360,26 @@ func checkRows(t *testing.T, rows []calls.Row, owners, seenBy map[string]int) {
 	for text := range owners {
 		if shown[text] != 1 {
 			t.Errorf("%q is shown %d times", text, shown[text])
+		}
+	}
+}
+
+// checkFound wants each contact, address and pin of a message that does not say "all clear" in the fields of a row of its device.
+func checkFound(t *testing.T, rows []calls.Row) {
+	for _, row := range rows {
+		for _, p := range row.History {
+			if p.Message == nil || strings.Contains(p.Text, "rescued") {
+				continue
+			}
+			shown := func(has func(calls.Row) bool) bool {
+				return slices.ContainsFunc(rows, func(other calls.Row) bool { return other.Reporter == p.Reporter && has(other) })
+			}
+			contact := p.Contact == "" || shown(func(r calls.Row) bool { return r.Contact == p.Contact })
+			address := p.Name == "" || shown(func(r calls.Row) bool { return r.Name == p.Name })
+			pin := p.Location == nil || shown(func(r calls.Row) bool { return r.Location != nil && *r.Location == *p.Location })
+			if !contact || !address || !pin {
+				t.Errorf("of %q the rows show: contact %v, address %v, pin %v", p.Text, contact, address, pin)
+			}
 		}
 	}
 }

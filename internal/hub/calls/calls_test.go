@@ -115,6 +115,9 @@ func TestCallsAreSortedIntoScenes(t *testing.T) {
 			d.deliver(d.from("a", 0, nowhere))
 			set(d, call.Closed, false)
 			d.deliver(d.from("a", 0, nowhere, followUp, house("#12 oak")), d.from("b", 0, nowhere, house("#12 oak")))
+			if row := d.rows()[1]; row.ID != "C-p1-1" || row.Name != "#12 oak" || row.Location != nil {
+				t.Errorf("the reopened row is %+v", row)
+			}
 		}, "3 ope 1/1, 1 ope 1/1"},
 		"so do any other words": {func(d *desk) {
 			d.deliver(d.from("a", 0))
@@ -151,7 +154,11 @@ func TestCallsAreSortedIntoScenes(t *testing.T) {
 		"in danger again": {func(d *desk) { d.deliver(d.from("a", 0), d.from("a", 0, safe), d.from("a", 0)) }, "1 ope 1/2"},
 		"a correction moves a call": {func(d *desk) {
 			first := d.from("a", 0)
-			d.deliver(first, d.from("a", 5000, func(c *call.Call) { c.Corrects = first.Key }), d.from("b", 5010))
+			moved := d.from("a", 5000, house("#9 fir"), func(c *call.Call) { c.Corrects = first.Key })
+			d.deliver(first, moved, d.from("b", 5010))
+			if row := d.rows()[1]; row.ID != "C-p1-1" || row.Name != "#9 fir" || !reflect.DeepEqual(row.Location, locationOf(moved.At)) {
+				t.Errorf("the moved row is %+v", row)
+			}
 		}, "3 ope 1/1, 2 ope 1/2"},
 		"a flood comes last, and is closed at once": {func(d *desk) {
 			d.deliver(d.from("x", 0, flood), d.from("a", 10), d.from("x", 900, flood))

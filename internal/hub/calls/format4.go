@@ -29,6 +29,16 @@ func receiptName(producer string, c *call.Call) uint64 {
 	return hashOf("receipt", producer, fmt.Sprint(c.Seq, c.Received.UnixMilli()), c.Reporter, c.Text, c.Contact)
 }
 
+// decidedSince reports whether a later word was written before a decision of format 4, which sent few such words, and does not help to find its sender.
+// It is then no news: an upgrade sends it, and must not undo that decision.
+func (s sorter) decidedSince(sc *scene, c *call.Call) bool {
+	if c.Says == call.Danger || sc.OldDecision == 0 || sc.OldDecision != sc.Decision || sc.State == call.Open || c.Received.IsZero() {
+		return false
+	}
+	helps := c.Says == call.FollowUp && !c.Aside && s.household(sc).lacks(c)
+	return !helps && c.Received.Before(s.past(sc, sc.OldDecision).Decision.At)
+}
+
 // change is sorter.change, and keeps the scene's cell.
 func (s format4) change(sc *scene, do func()) {
 	if sc.findable() {
@@ -43,6 +53,9 @@ func (s format4) change(sc *scene, do func()) {
 func (s format4) takeCall(producer string, c *call.Call) {
 	if s.named(c.Key) != nil {
 		return // sent again
+	}
+	if corrected := s.find(c.Corrects); corrected != nil {
+		s.replace(corrected)
 	}
 	// A reporter is another sender at each cloudlet.
 	sender := hashOf("sender", producer, strconv.FormatUint(senderOf(c), 10))
@@ -192,7 +205,10 @@ func (s format4) decide(d *call.Decision, act access.Act) {
 	}
 	set := func(sc *scene) {
 		if sc.State != d.State {
-			s.change(sc, func() { s.set(sc, &Decision{d.State, act}) })
+			s.change(sc, func() {
+				s.set(sc, &Decision{d.State, act})
+				sc.OldDecision = sc.Decision
+			})
 		}
 	}
 	set(sc)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"crest/internal/model/call"
 	"crest/internal/model/report"
@@ -15,6 +16,9 @@ import (
 
 // samePinM is how far a device's own pin may drift and still be the same.
 const samePinM = 10
+
+// roughFixSlack is how many times its stated error a fix by mast or network may be off.
+const roughFixSlack = 3
 
 // household is what a scene shows: its first call, with the scene's place and contact.
 type household struct {
@@ -37,16 +41,38 @@ func positioned(c *call.Call) bool { return c.PrecisionM > 0 && !c.AtSite }
 
 func bothDiffer(a, b string) bool { return a != "" && b != "" && !strings.EqualFold(a, b) }
 
+// sameContact goes by letters and digits alone, and takes a number with its country's or area's code for the one without.
+func sameContact(a, b string) bool {
+	const localDigits = 7
+	bare := func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}
+	short, long := strings.TrimLeft(strings.Map(bare, a), "0"), strings.TrimLeft(strings.Map(bare, b), "0")
+	if len(short) > len(long) {
+		short, long = long, short
+	}
+	numbers := len(short) >= localDigits && !strings.ContainsFunc(long, unicode.IsLetter)
+	return a != "" && a == b || short != "" && short == long || numbers && strings.HasSuffix(long, short)
+}
+
 // elsewhere reports whether a message gives another place. An address within a named place is none.
 func (h *household) elsewhere(c *call.Call) bool {
 	bothPositioned := positioned(&h.Call) && positioned(c)
+	adds, errorM := c.Says == call.FollowUp && c.Corrects == 0, int64(h.PrecisionM)
+	if adds && !h.Exact() && !h.Indirect {
+		errorM *= roughFixSlack
+	}
 	switch {
-	case bothPositioned && h.At.Distance(c.At) > call.SpotM+int64(h.PrecisionM)+int64(c.PrecisionM):
+	case bothPositioned && h.At.Distance(c.At) > call.SpotM+errorM+int64(c.PrecisionM):
 		return true
 	case c.House != "":
 		return bothDiffer(h.House, c.House) || bothDiffer(h.Area, c.Area)
 	case h.House != "":
-		return c.Name != "" || c.Indirect && !bothPositioned
+		landmark := adds && positioned(c) && !c.Indirect // "the blue house behind the church", with its own pin
+		return c.Name != "" && !landmark || c.Indirect && !bothPositioned
 	}
 	return bothDiffer(h.Name, c.Name)
 }
@@ -54,13 +80,15 @@ func (h *household) elsewhere(c *call.Call) bool {
 // differs reports whether a message gives another place or another contact.
 func (h *household) differs(c *call.Call) bool {
 	otherStreet := c.Says == call.Danger && c.House == "" && bothDiffer(h.Place, c.Place)
-	return h.elsewhere(c) || otherStreet || bothDiffer(h.Contact, c.Contact)
+	otherContact := h.Contact != "" && c.Contact != "" && !sameContact(h.Contact, c.Contact)
+	return h.elsewhere(c) || otherStreet || otherContact
 }
 
 // matches reports whether a message of the same sender has a sure sign of this household.
-func (h *household) matches(c *call.Call) bool {
+func (h *household) matches(producer string, c *call.Call) bool {
 	samePin := h.Sharp() && c.Sharp() && !h.Indirect && !c.Indirect && h.At.Distance(c.At) <= samePinM
-	return samePin || c.House != "" && c.House == h.House || c.Contact != "" && c.Contact == h.Contact
+	sameTown := producer == h.scene.Producer || positioned(&h.Call) && positioned(c) // elsewhere compares the positions
+	return samePin || c.House != "" && c.House == h.House && sameTown || sameContact(h.Contact, c.Contact)
 }
 
 // repeats reports whether a call says what the household's did, at the same cloudlet.
@@ -79,20 +107,20 @@ func (s sorter) sceneOf(producer string, c *call.Call, corrected *filed) (sc *sc
 	known := s.households(c)
 	fitting := slices.DeleteFunc(slices.Clone(known), func(h *household) bool { return h.differs(c) })
 	if c.Says == call.Danger {
-		sure := slices.DeleteFunc(fitting, func(h *household) bool { return h.scene.shared() || !h.matches(c) && !h.repeats(producer, c) })
+		sure := slices.DeleteFunc(fitting, func(h *household) bool { return h.scene.shared() || !h.matches(producer, c) && !h.repeats(producer, c) })
 		if len(sure) == 1 || len(sure) > 1 && sure[0].repeats(producer, c) {
 			return sure[0].scene, true
 		}
 		return s.echoed(c), false
 	}
-	sure := slices.DeleteFunc(slices.Clone(fitting), func(h *household) bool { return !h.matches(c) })
+	sure := slices.DeleteFunc(slices.Clone(fitting), func(h *household) bool { return !h.matches(producer, c) })
 	switch {
 	case len(sure) > 0:
 		return sure[0].scene, len(sure) == 1 && !c.Aside
 	case len(fitting) > 0:
 		return fitting[0].scene, len(known) == 1 && !c.Aside && !mayBeAStrangers(fitting[0], c)
 	case len(known) > 0:
-		return known[0].scene, false
+		return known[0].scene, len(known) == 1 && hasLeft(known[0], c)
 	case corrected != nil:
 		return corrected.scene, false
 	}
@@ -128,6 +156,11 @@ func mayBeAStrangers(h *household, c *call.Call) bool {
 	return c.Says == call.AllClear && (brings || strings.HasPrefix(c.Reporter, report.FormPrefix))
 }
 
+// hasLeft reports whether an all-clear differs from a household only by its pin, as that of someone who was rescued does.
+func hasLeft(h *household, c *call.Call) bool {
+	return c.Says == call.AllClear && !c.Indirect && c.Place == "" && !mayBeAStrangers(h, c)
+}
+
 // follows reports whether a correction belongs in the scene of the message that it corrects.
 func (s sorter) follows(c *call.Call, corrected *filed) bool {
 	sc := corrected.scene
@@ -142,7 +175,7 @@ func (s sorter) follows(c *call.Call, corrected *filed) bool {
 }
 
 // amend takes from a scene's newest message what the scene lacks, and what the message corrects.
-func (s sorter) amend(sc *scene, c *call.Call, corrected *filed) {
+func (s sorter) amend(sc *scene, producer string, c *call.Call, corrected *filed) {
 	if c.Says != call.Danger && c.Says != call.FollowUp {
 		return
 	}
@@ -152,7 +185,9 @@ func (s sorter) amend(sc *scene, c *call.Call, corrected *filed) {
 	if h.elsewhere(c) && corrected != nil && !replaces(sc.Placed) && !replaces(sc.Named) {
 		return
 	}
-	better := c.PrecisionM > 0 && h.PrecisionM == 0 || positioned(c) && (!positioned(&h.Call) || c.Exact() && !h.Exact())
+	atOtherSite := c.AtSite && producer != sc.Producer
+	sharper := !h.Exact() && c.PrecisionM < h.PrecisionM
+	better := c.PrecisionM > 0 && h.PrecisionM == 0 && !atOtherSite || positioned(c) && (!positioned(&h.Call) || sharper)
 	if moved || better || positioned(c) && replaces(sc.Placed) {
 		sc.Placed, sc.Shown, sc.Unplaced, sc.Listed = n, c.At, c.PrecisionM == 0, c.Listed
 	}

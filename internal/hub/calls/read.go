@@ -170,6 +170,9 @@ func (x index) rowOf(sc *scene, through, limit int) Row {
 			row.SameSender = append(row.SameSender, x.scene(number).ID)
 		}
 	}
+	if doubt := x.named(doubtName(first.Reporter)); doubt != nil && doubt.number != sc.number && !sc.shared() && !slices.Contains(row.SameSender, doubt.ID) {
+		row.SameSender = append(row.SameSender, doubt.ID)
+	}
 	if sc.Decision != 0 {
 		row.Decision = past(sc.Decision).Decision
 	}

@@ -32,6 +32,8 @@ type scene struct {
 	Named    int
 	Contact  int
 	Decision int
+	// OldDecision is the last one that was made in format 4.
+	OldDecision int
 
 	Calls int
 	// Standing counts the calls that have not been corrected or taken back.
@@ -133,7 +135,7 @@ func relocate(places *rules.Gazetteer, listed string, was geo.Point) *geo.Point 
 
 func (s *scene) fields() (texts []*string, counts []*int, numbers []*uint64, coordinates []*int32, flags []*bool) {
 	return []*string{&s.ID, (*string)(&s.State), &s.Producer, &s.House, &s.Listed},
-		[]*int{&s.History, &s.First, &s.Latest, &s.Alarmed, &s.Ended, &s.Standing, &s.Placed, &s.Named, &s.Contact, &s.Decision, &s.Calls, &s.Reporters, &s.Cleared},
+		[]*int{&s.History, &s.First, &s.Latest, &s.Alarmed, &s.Ended, &s.Standing, &s.Placed, &s.Named, &s.Contact, &s.Decision, &s.OldDecision, &s.Calls, &s.Reporters, &s.Cleared},
 		[]*uint64{&s.Turn, &s.Raised, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Spot.Name},
 		[]*int32{&s.Spot.Lat, &s.Spot.Lon, &s.Spot.Pins, &s.Shown.Lat, &s.Shown.Lon},
 		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp, &s.Unplaced}

@@ -73,16 +73,20 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 	if s.named(receiptName(producer, c)) != nil {
 		return
 	}
-	corrected := s.find(c.Corrects)
+	corrected := cmp.Or(s.find(c.Corrects), s.find(c.Formerly))
 	if corrected != nil {
 		s.replace(corrected)
 	}
 	sc, plain := s.sceneOf(producer, c, corrected)
+	adds := c.Says == call.FollowUp
 	switch {
 	case sc == nil && (c.Says == call.AllClear || c.Says == call.TakenBack):
 		return // its sender has no call to mark
 	case sc == nil:
 		sc, plain = s.found(producer, c), true
+	case s.decidedSince(sc, c):
+		s.change(sc, func() { s.file(sc, producer, c) })
+		return
 	case c.Says == call.AllClear && !plain:
 		c = new(*c)
 		c.Says = call.FollowUp
@@ -93,7 +97,7 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 	s.change(sc, func() {
 		s.file(sc, producer, c)
 		if plain && !sc.shared() && !c.Crowd && sc.History > 1 {
-			s.amend(sc, c, corrected)
+			s.amend(sc, producer, c, corrected)
 		}
 		s.hearSenders(sc, c, plain && saysOver(sc, c, corrected))
 		if c.Says == call.Danger {
@@ -103,6 +107,12 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 			s.alarm(sc)
 		}
 	})
+	if adds {
+		s.showInDoubt(sc, producer, c)
+	}
+	if adds && plain && !sc.shared() {
+		s.name(c.Key, sc) // its correction belongs with the call, and not with a row that quotes it
+	}
 }
 
 // number gives a message that came while it was held for a mirror the seq that it has got since.
@@ -125,7 +135,7 @@ func (s sorter) replace(f *filed) {
 
 // saysOver reports whether a message that is plainly about a scene says that its sender's danger there is over.
 func saysOver(sc *scene, c *call.Call, corrected *filed) bool {
-	ofACall := corrected != nil && (corrected.Says == call.Danger || corrected.Corrects != 0 && sc.Standing == 0)
+	ofACall := corrected != nil && (corrected.Says == call.Danger || corrected.Corrects != 0 && sc.Standing == 0 || sc.Calls == 0)
 	if !ofACall {
 		return c.Says == call.AllClear
 	}
@@ -234,13 +244,13 @@ func (s sorter) hear(sc *scene, sender uint64, c *call.Call, over bool) (first b
 	return !heard
 }
 
-// alarm opens a scene for its newest message. One that was open keeps its place in the wait.
+// alarm opens a scene for its newest message. One that was not closed keeps its place in the wait.
 func (s sorter) alarm(sc *scene) {
-	if sc.State != call.Open {
+	if sc.State == "" || sc.State == call.Closed {
 		s.head.Turns++
-		sc.State, sc.Turn = call.Open, s.head.Turns
+		sc.Turn = s.head.Turns
 	}
-	sc.Alarmed, sc.Raised = sc.History, s.head.Counts.Version
+	sc.State, sc.Alarmed, sc.Raised = call.Open, sc.History, s.head.Counts.Version
 }
 
 // change saves what do does to a scene, and keeps its line and the counts right.

@@ -38,6 +38,8 @@ type Call struct {
 	Says     Word      `json:"says,omitempty"`
 	// Corrects is the Key of the call that this replaces, or 0.
 	Corrects uint64 `json:"corrects,omitempty"`
+	// Formerly is the key that the corrected call has if it was sent in format 4, where that is another.
+	Formerly uint64 `json:"formerly,omitempty"`
 	Reporter string `json:"reporter,omitempty"`
 	Text     string `json:"text,omitempty"`
 	Contact  string `json:"contact,omitempty"`
@@ -48,7 +50,7 @@ type Call struct {
 	// Listed names the place of the gazetteer that the position is that of, if any. Area is another name that goes with an address, such as its town.
 	Listed string `json:"listed,omitempty"`
 	Area   string `json:"area,omitempty"`
-	// Aside means that a later word tells of other trouble than its sender's calls, so its place and contact may be someone else's.
+	// Aside means that a later word names a place of other trouble than its sender's calls, so its place and contact may be someone else's.
 	Aside bool `json:"aside,omitempty"`
 
 	// Event is the one that the report matched, or 0. Crowd means that it tells

@@ -22,6 +22,7 @@ const (
 	foldedBit
 	indirectBit
 	asideBit
+	formerlyBit
 )
 
 // lastMilli is in the year 6429. JSON takes no time after 9999.
@@ -70,7 +71,7 @@ func (c *Call) texts() []*string {
 // write puts the texts apart, and gives the seq, the time and the place as steps from those in last, which it moves on.
 func (c *Call) write(w, texts *wire.Writer, last *Call) {
 	flags := uint64(c.Says)
-	for i, set := range [...]bool{c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.Indirect, c.Aside} {
+	for i, set := range [...]bool{c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.Indirect, c.Aside, c.Formerly != 0} {
 		if set {
 			flags |= crowdBit << i
 		}
@@ -81,6 +82,9 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 	w.Int(milliOf(c.Received) - milliOf(last.Received))
 	if c.Corrects != 0 {
 		w.Fixed64(c.Corrects)
+	}
+	if c.Formerly != 0 {
+		w.Fixed64(c.Formerly)
 	}
 	for _, text := range c.texts() {
 		texts.Text(*text)
@@ -102,7 +106,7 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 }
 
 func readCall(r, texts *wire.Reader, last *Call) Call {
-	flags := r.UintUpTo(2*asideBit - 1)
+	flags := r.UintUpTo(2*formerlyBit - 1)
 	if Word(flags&wordMask) > FollowUp {
 		r.Fail()
 	}
@@ -111,6 +115,9 @@ func readCall(r, texts *wire.Reader, last *Call) Call {
 	c.Indirect, c.Aside = flags&indirectBit != 0, flags&asideBit != 0
 	if flags&correctsBit != 0 {
 		c.Corrects = r.Fixed64()
+	}
+	if flags&formerlyBit != 0 {
+		c.Formerly = r.Fixed64()
 	}
 	for _, text := range c.texts() {
 		*text = texts.Text()

@@ -1,0 +1,169 @@
+package alarm
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/hub/calls"
+	"crest/internal/model/call"
+	"crest/internal/model/report"
+)
+
+func withID(id, corrects string, r report.Report) report.Report {
+	r.ID, r.CorrectsID = id, corrects
+	return r
+}
+
+// whereabouts gives each row's place, the precision of its position, and its contact.
+func whereabouts(rows []calls.Row) string {
+	var lines []string
+	for _, row := range rows {
+		lines = append(lines, fmt.Sprintf("%s|%d|%s%s", row.Name, row.PrecisionM, row.Contact, map[bool]string{true: " clear"}[row.AllClear]))
+	}
+	return strings.Join(lines, ", ")
+}
+
+func TestWhatFindsACallerIsOnARow(t *testing.T) {
+	const elm, again, child = "We are trapped at 12 Elm Street", "Still trapped, please hurry", "Child trapped in a car at 44 Pecan Street"
+	type reports = []report.Report
+	for name, c := range map[string]struct {
+		sent reports
+		want string
+	}{
+		"the water, with a pin":     {reports{ticks("a", trapped, ""), pinned(says("a", "The water is still rising", "1"), 0, 10)}, "|10|1"},
+		"the road, with a pin":      {reports{ticks("a", "My father is not breathing", ""), pinned(says("a", "The road is flooded so bring a boat", "1"), 0, 10)}, "|10|1"},
+		"trouble at an address":     {reports{ticks("a", trapped, ""), says("a", "a tree is down across the road at 14 Elm Street", "1")}, "|0|, 14 Elm Street|0|1"},
+		"a second plea":             {reports{ticks("a", trapped, ""), ticks("a", again, ""), pinned(says("a", "18 Cypress Lane", "1"), 0, 10)}, "|0|, |0|, 18 Cypress Lane|10|1"},
+		"a second plea that drifts": {reports{pinned(ticks("a", trapped, ""), 0, 10), pinned(ticks("a", again, ""), 17, 10), says("a", "18 Cypress Lane", "1")}, "|10|, |10|, 18 Cypress Lane|35|1"},
+		"a landmark":                {reports{ticks("a", elm, ""), pinned(says("a", "It is the blue house behind Grace Baptist Church", "1"), 0, 10)}, "12 Elm Street|10|1"},
+		"one number, typed twice":   {reports{ticks("a", trapped, "504-555-0121"), pinned(says("a", "77 Magnolia Street", "+1 5045550121"), 0, 10)}, "77 Magnolia Street|10|504-555-0121"},
+		"a fix after a tower's":     {reports{pinned(ticks("a", trapped, ""), 0, 1500), pinned(says("a", "here is my location", ""), 1700, 10)}, "|10|"},
+		"a fix far from a tower's":  {reports{pinned(ticks("a", trapped, ""), 0, 1500), pinned(says("a", "here is my location", ""), 20_000, 10)}, "|1500|, |10|"},
+		"another number, twice":     {reports{ticks("a", trapped, "1"), says("a", "use this number", "2"), says("a", "hello?", "2")}, "|0|1, |0|2"},
+		"an address in doubt, corrected": {
+			reports{ticks("a", elm, ""), says("a", "18 Cypress Lane", ""), correcting(2, says("a", "81 Cypress Lane", ""))}, "12 Elm Street|0|, 81 Cypress Lane|0|"},
+		"an address in doubt, taken back": {
+			reports{ticks("a", elm, ""), says("a", "18 Cypress Lane", ""), correcting(2, report.Report{Reporter: "a", Withdraws: true})}, "12 Elm Street|0|, 18 Cypress Lane|0| clear"},
+
+		"the tick is taken off":       {reports{ticks("a", "Water in the yard", ""), correcting(1, says("a", "Water in the yard", ""))}, "|0| clear"},
+		"corrected to a rescue":       {reports{says("a", child, ""), correcting(1, says("a", "We have been rescued", ""))}, "44 Pecan Street|0| clear"},
+		"corrected to another's":      {reports{says("a", elm, ""), correcting(1, says("a", "My husband was rescued", ""))}, "12 Elm Street|0|"},
+		"rescued, and at the shelter": {reports{pinned(ticks("a", trapped, ""), 0, 10), pinned(says("a", "We have been rescued", ""), 2000, 10)}, "|10| clear"},
+
+		"a withdrawal comes first": {reports{withID("2", "1", report.Report{Reporter: "a", Withdraws: true}), withID("1", "", ticks("a", elm, ""))}, "12 Elm Street|0| clear"},
+		"a correction comes first": {
+			reports{withID("2", "1", ticks("a", "We are trapped at 21 Elm Street", "")), withID("1", "", ticks("a", elm, ""))}, "21 Elm Street|0|, 12 Elm Street|0| clear"},
+		"an addition comes first": {reports{withID("2", "1", says("a", "18 Cypress Lane", "1")), withID("1", "", ticks("a", trapped, ""))}, "18 Cypress Lane|0|1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newBoard(newBench(t))
+			for _, r := range c.sent {
+				d.save(r)
+			}
+			if got := whereabouts(d.settle()); got != c.want {
+				t.Errorf("got %s, want %s", got, c.want)
+			}
+		})
+	}
+}
+
+// byFormat4 adds an entry as a hub of that format did.
+func (d *board) byFormat4(e *call.Entry) {
+	d.journal.mu.Lock()
+	defer d.journal.mu.Unlock()
+	close(d.journal.changed)
+	d.journal.entries, d.journal.changed = append(d.journal.entries, e), make(chan struct{})
+}
+
+// sentByFormat4 delivers a whole log, which must hold only calls, under the keys of that format.
+func (d *board) sentByFormat4() {
+	batch, r := call.Batch{Through: d.alarm.mark(d.Log.Head())}, d.alarm.reader()
+	for seq := range d.Log.Head() {
+		saved := must(d.Log.Get(seq + 1))
+		c := r.call(r.read(saved), call.Danger)
+		if c.Key = format4KeyOf(d.Producer, saved); saved.Report.Corrects != 0 {
+			c.Corrects = batch.Calls[saved.Report.Corrects-1].Key
+		}
+		batch.Calls = append(batch.Calls, c)
+	}
+	d.cursor.Advance(&batch)
+	d.byFormat4(&call.Entry{Deliveries: []call.Delivery{{Producer: d.Producer, Batch: batch}}})
+}
+
+func TestAnUpgradeOpensARowOnlyForWhatFindsItsCaller(t *testing.T) {
+	d := newBoard(newBench(t))
+	d.save(ticks("a", trapped, ""), ticks("b", trapped, ""), ticks("c", trapped, ""), ticks("d", trapped, ""))
+	d.sentByFormat4()
+	closedAt := time.Now()
+	for _, row := range d.rows() {
+		d.byFormat4(&call.Entry{At: closedAt, Decision: &call.Decision{ID: row.ID, State: call.Closed}})
+	}
+	d.save(says("a", "Thank you so much", ""), says("b", "A tree is down across the road at 14 Elm Street", ""), says("c", "18 Cypress Lane", ""), says("d", "nobody came", ""))
+	for d.cursor.Marks[0].Seq < d.Log.Head() {
+		batch := d.next()
+		for i, c := range batch.Calls {
+			if batch.Calls[i].Received = closedAt.Add(-time.Minute); c.Reporter == "d" {
+				batch.Calls[i].Received = closedAt.Add(time.Minute)
+			}
+		}
+		d.commit(batch)
+	}
+	if got := summary(d.settle()); got != "clo|||2, clo|||2, ope|18 Cypress Lane||2, ope|||2" {
+		t.Error("the rows are", got)
+	}
+}
+
+func TestCorrectionsReachTheCallsOfFormat4(t *testing.T) {
+	const elm, fir = "We are trapped at 12 Elm Street", "We are trapped at 99 Fir Street"
+	d := newBoard(newBench(t))
+	d.save(withID("1", "", ticks("a", elm, "")))
+	d.save(withID("2", "", correcting(1, ticks("a", elm+", 3 kids", ""))), ticks("b", trapped, ""), ticks("c", "We are trapped at 5 Oak Street", ""))
+	d.sentByFormat4()
+	d.save(correcting(2, report.Report{Reporter: "a", Withdraws: true}), correcting(3, report.Report{Reporter: "b", Withdraws: true}), correcting(4, ticks("c", fir, "")))
+	if got := whereabouts(d.settle()); got != "12 Elm Street|0| clear, |0| clear, 99 Fir Street|0|" {
+		t.Error("the rows are", got)
+	}
+}
+
+func TestOneNameAtTwoCloudletsJoinsNoTwoTowns(t *testing.T) {
+	d := newBoard(newBench(t))
+	d.save(ticks("desk", "Trapped at 12 Main Street", ""), ticks("tablet", trapped, ""))
+	d.settle()
+	r := d.alarm.reader()
+	far := r.call(r.read(must(d.Log.Get(1))), call.Danger)
+	far.Seq, far.Key, far.Text = 8, 8, "Elderly man stuck in bed, 12 Main Street"
+	asks := call.Call{Seq: 9, Key: 9, Received: far.Received, Says: call.FollowUp, Reporter: "tablet", Text: "Where can I charge my phone?", Where: call.Where{PrecisionM: 500, AtSite: true}}
+	must(d.journal.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "far", Batch: call.Batch{Calls: []call.Call{far, asks}}}}}))
+	if got := whereabouts(d.rows()); got != "12 Main Street|0|, |0|, 12 Main Street|0|" {
+		t.Error("the rows are", got)
+	}
+}
+
+func TestAnAcknowledgedRowThatPleadsAgainKeepsItsPlaceInTheWait(t *testing.T) {
+	d := newBoard(newBench(t))
+	d.save(ticks("a", trapped, ""), ticks("b", trapped, ""))
+	must(0, d.decide(d.settle()[0], call.Acknowledged))
+	d.save(says("a", "nobody has come", ""))
+	d.settle()
+	rows, _, err := d.hub.Page(calls.Query{States: []call.State{call.Open}, Limit: 9, Oldest: true})
+	if slices.IndexFunc(rows, func(row calls.Row) bool { return row.Reporter == "a" }) != 0 || err != nil {
+		t.Errorf("the rows are %+v (%v)", rows, err)
+	}
+}
+
+func TestACallThatIsCorrectedToAMistakeIsMarked(t *testing.T) {
+	d := newBoard(newBench(t))
+	d.save(says("a", "Child trapped in a car", ""), correcting(1, says("a", "The car was empty, nobody is trapped", "")))
+	var wrong error
+	if row := d.settle()[0]; row.LatestText == "" {
+		t.Errorf("the row does not show the correction: %+v", row)
+	} else if !row.AllClear {
+		wrong = fmt.Errorf("the row is not marked after %q", row.LatestText)
+	}
+	knownbug.Always(t, "correction-in-other-words", wrong)
+}
