@@ -10,6 +10,7 @@ import (
 	"crest/internal/base/knownbug"
 	"crest/internal/hub/calls"
 	"crest/internal/model/call"
+	"crest/internal/model/geo"
 	"crest/internal/model/report"
 )
 
@@ -166,4 +167,24 @@ func TestACallThatIsCorrectedToAMistakeIsMarked(t *testing.T) {
 		wrong = fmt.Errorf("the row is not marked after %q", row.LatestText)
 	}
 	knownbug.Always(t, "correction-in-other-words", wrong)
+}
+
+func TestHereAtAnotherCloudletDoesNotPlaceACall(t *testing.T) {
+	b := newBench(t)
+	b.Rules().Sites = map[string]geo.Point{b.Producer: geo.FromDegrees(29.3, -89.9)}
+	b.restart()
+	d, called := newBoard(b), time.Now().Add(-time.Minute)
+	must(d.journal.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "p2", Batch: call.Batch{Calls: []call.Call{{Seq: 1, Key: 1, Received: called, Reporter: "tablet", Text: trapped}}}}}}))
+	d.settle()
+	must(d.alarm.Hear((&call.Callers{Through: 1, List: []call.Caller{{Sender: call.SenderKey("tablet"), At: called}}}).Encode()))
+	d.save(report.Report{Reporter: "tablet", Text: "Where can I charge my phone?", Here: true, Contact: "2"})
+	rows := d.settle()
+	if said := rows[0].History[0]; rows[0].Location != nil || said.Location == nil {
+		t.Errorf("the call is at %v, and the question at %v", rows[0].Location, said.Location)
+	}
+	var wrong error
+	if rows[0].Contact != "" {
+		wrong = fmt.Errorf("the call has the contact of %q", rows[0].LatestText)
+	}
+	knownbug.Always(t, "stranger-fills-a-sole-row", wrong)
 }

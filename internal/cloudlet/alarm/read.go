@@ -60,6 +60,9 @@ func (r reader) read(saved store.Saved) *reading {
 func (r reader) callWith(got *reading, w *word) call.Call {
 	c := r.call(got, w.says)
 	c.Corrects, c.Formerly, c.Aside = w.corrects, w.formerly, w.aside
+	if site := r.Rules.Site(r.producer); w.visiting && got.Report.Here && site != nil && c.At == *site {
+		c.AtSite = true
+	}
 	if w.positionOnly {
 		c.Text, c.Contact = "", ""
 	}

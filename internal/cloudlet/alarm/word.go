@@ -19,6 +19,8 @@ type word struct {
 	// overtaker is the seq of a correction of this call that came before it, or 0.
 	overtaker uint64
 	aside     bool
+	// visiting means that its sender called at another cloudlet, so "here" is only where they are now.
+	visiting bool
 	// positionOnly means that it repeats the words of that message, and adds a photo's position.
 	positionOnly bool
 }
@@ -60,6 +62,7 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	if takesBackOther {
 		return nil, nil
 	}
+	w.visiting = known.first == 0
 	return r.wordOnCall(w, got, known, false), nil
 }
 

@@ -813,7 +813,7 @@ components:
         event: {type: string, nullable: true, description: The event that it matches.}
         crowd: {type: boolean, description: "These calls are about that event's own scene, and not a household in or near it."}
         reporters: *integer
-        calls: *integer
+        calls: {type: integer, description: It is 0 in a row that shows a later place or contact which may be of another household.}
         updated: *time
         cleared: {type: integer, description: The reporters whose last word is that there is no danger.}
         all_clear: {type: boolean, description: All of them have said so. It stays until it is closed.}
