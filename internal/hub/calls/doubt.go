@@ -34,6 +34,7 @@ func (s sorter) showInDoubt(filedIn *scene, producer string, c *call.Call) {
 		c.At, c.PrecisionM, c.AtSite, c.Indirect, c.Listed = known[0].At, known[0].PrecisionM+call.SpotM, false, false, ""
 	}
 	sc := s.found(producer, c)
+	sc.Quotes = filedIn.number
 	s.change(sc, func() {
 		s.file(sc, producer, c)
 		s.hearSenders(sc, c, false)

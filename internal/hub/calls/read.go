@@ -45,7 +45,7 @@ type Row struct {
 	SameSender []string `json:"same_sender,omitempty"`
 	// SenderCalls is only in a row that is asked for by itself.
 	SenderCalls *SenderCalls `json:"sender_calls,omitempty"`
-	// Contacts has those of all the messages that the row quotes.
+	// Contacts has those of all the messages that the row quotes, and of the call that they follow.
 	Contacts []string `json:"-"`
 	// Decision is the last that a commander made. A new call may have opened the scene since.
 	Decision *Decision `json:"decision,omitempty"`
@@ -181,6 +181,9 @@ func (x index) rowOf(sc *scene, through, limit int) Row {
 	}
 	for n := min(through, sc.History); n > 0 && len(row.History) < limit; n-- {
 		row.History = append(row.History, past(n))
+	}
+	if sc.Quotes != 0 { // its words may repeat the contact of that scene's call
+		contacts = append(contacts, x.rowOf(x.scene(sc.Quotes), 0, 0).Contacts...)
 	}
 	row.Contacts = contacts
 	return row

@@ -47,6 +47,9 @@ type scene struct {
 	// Last is the Unix time of its newest message.
 	Last uint64
 
+	// Quotes is the scene whose later word it shows, if it began without a call.
+	Quotes uint64
+
 	// Sender and Producer are those of its first message.
 	Sender   uint64
 	Producer string
@@ -136,7 +139,7 @@ func relocate(places *rules.Gazetteer, listed string, was geo.Point) *geo.Point 
 func (s *scene) fields() (texts []*string, counts []*int, numbers []*uint64, coordinates []*int32, flags []*bool) {
 	return []*string{&s.ID, (*string)(&s.State), &s.Producer, &s.House, &s.Listed},
 		[]*int{&s.History, &s.First, &s.Latest, &s.Alarmed, &s.Ended, &s.Standing, &s.Placed, &s.Named, &s.Contact, &s.Decision, &s.OldDecision, &s.Calls, &s.Reporters, &s.Cleared},
-		[]*uint64{&s.Turn, &s.Raised, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Spot.Name},
+		[]*uint64{&s.Turn, &s.Raised, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Quotes, &s.Spot.Name},
 		[]*int32{&s.Spot.Lat, &s.Spot.Lon, &s.Spot.Pins, &s.Shown.Lat, &s.Shown.Lon},
 		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp, &s.Unplaced}
 }
