@@ -51,6 +51,15 @@ func TestWhatALostRankingShowedIsNotLate(t *testing.T) {
 	}
 }
 
+func TestAnEpochBelowALostOneIsPast(t *testing.T) {
+	r := sound()
+	restore(r)
+	ranked(r, epochs-2).Epoch += 2
+	if ledger := rebuild(r).ledger; !ledger[len(ledger)-1].past {
+		t.Error("it is taken for a live ranking")
+	}
+}
+
 func TestNearlyRightIsWrong(t *testing.T) {
 	vanish := func(r *Record) {
 		show(r, "a21")

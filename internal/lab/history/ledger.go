@@ -18,7 +18,7 @@ type entry struct {
 	// before is the epoch's previous revision, if it has one.
 	before *Ranking
 	// regular is true of the first ranking of a new highest epoch, and past of one
-	// that follows a higher epoch's.
+	// that follows a higher epoch's, even if a restore took that back.
 	regular, past bool
 }
 
@@ -41,6 +41,7 @@ func (j *judge) rebuildLedger() {
 	rankings := agreed(j, "the ranking of", j.Rankings, func(r Ranking) Edition { return r.Edition })
 	steps := agreed(j, "step", j.Steps, func(s Step) int { return s.Index })
 	previous, highest := map[int64]*Ranking{}, int64(0)
+	lost := j.lostRankings()
 	for i, index := range slices.Sorted(maps.Keys(steps)) {
 		step := steps[index].Value
 		if !step.Ranks() && index == i+1 {
@@ -52,6 +53,11 @@ func (j *judge) rebuildLedger() {
 			continue
 		}
 		delete(rankings, step.Edition)
+		for _, shown := range lost {
+			if shown.Value.PublishedAt.Before(r.Value.PublishedAt) {
+				highest = max(highest, shown.Value.Epoch)
+			}
+		}
 		e := entry{Ranking: &r.Value, step: step, seen: r.At, before: previous[step.Epoch], regular: step.Epoch > highest, past: step.Epoch < highest}
 		j.checkEdition(e)
 		j.ledger, previous[e.Epoch], highest = append(j.ledger, e), e.Ranking, max(highest, e.Epoch)

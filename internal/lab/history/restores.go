@@ -82,9 +82,12 @@ func ofEditions[T interface{ edition() Edition }](r *Record, readings []Reading[
 
 // lostRankings returns the readings of the rankings that a restore took back.
 func (j *judge) lostRankings() []Reading[Ranking] {
+	if len(j.Restores) == 0 {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Concat(j.whole.Rankings, j.whole.Streamed), func(r Reading[Ranking]) bool {
 		_, doubtful := j.takenBack(r.Value.PublishedAt)
-		return !doubtful || slices.ContainsFunc(j.ledger, func(e entry) bool { return e.Edition == r.Value.Edition })
+		return !doubtful || slices.ContainsFunc(j.Rankings, func(kept Reading[Ranking]) bool { return kept.Value.Edition == r.Value.Edition })
 	})
 }
 
