@@ -79,7 +79,7 @@ func (j *judge) judgeAnswer(a Answer, of entry) []Violation {
 	var best comparison
 	for i, logs := range sub.choices(e) {
 		for n, outside := range j.partsOutside(a.Asked, rules) {
-			if c := sub.compareAnswer(e, a.Asked, outside, logs, rules); i+n == 0 || len(c.violations) < len(best.violations) {
+			if c := sub.compareAnswer(e, a.Asked, outside, logs, rules); i+n == 0 || c.fitsBetter(best) {
 				best = c
 			}
 		}
@@ -161,9 +161,11 @@ func (j *judge) compareAnswer(e entry, q Query, outside []int, logs []*log, rule
 	totals, ofAnyKind := map[int]*total{}, map[int]*total{}
 	c.recomputed = true
 	for i, p := range e.step.Producers {
+		j.compareCuts(&c, e, p, logs[i])
 		closedAt := j.closingCuts(&c, e, p, logs[i], rules)
 		c.recomputed = j.count(rules, totals, p, j.ofKind(q.Kind, outside, p, logs[i]), closedAt) && j.count(rules, ofAnyKind, p, logs[i], closedAt) && c.recomputed
 	}
+	c.misfits = len(c.violations)
 	if !c.recomputed {
 		return c
 	}

@@ -28,7 +28,7 @@ func (j *judge) checkScores() {
 		// if it is right for any that it may count.
 		var best comparison
 		for i, logs := range choices {
-			if c := j.compare(e, logs); i == 0 || cmp.Or(c.misfits-best.misfits, len(c.violations)-len(best.violations)) < 0 {
+			if c := j.compare(e, logs); i == 0 || c.fitsBetter(best) {
 				best = c
 			}
 		}
@@ -84,6 +84,10 @@ type comparison struct {
 	// misfits counts the violations that are about cuts, which show a log to be the wrong one.
 	misfits         int
 	recomputed, tie bool
+}
+
+func (c *comparison) fitsBetter(other comparison) bool {
+	return cmp.Or(c.misfits-other.misfits, len(c.violations)-len(other.violations)) < 0
 }
 
 func (c *comparison) fail(p Promise, format string, args ...any) {
