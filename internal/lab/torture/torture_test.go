@@ -1,10 +1,15 @@
 package torture
 
 import (
+	"errors"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
+	"crest/internal/lab/bench/wallclock"
 	"crest/internal/lab/history"
 	"crest/internal/ops/cluster/clustertest"
 )
@@ -23,6 +28,38 @@ func TestShortRun(t *testing.T) {
 	verdict := judgeSaved(t, record)
 	if len(verdict.Violations) > 0 || verdict.Recomputed < 8 || verdict.Partial == 0 || verdict.Calls == 0 || verdict.Answers == 0 || len(record.Faults) < 3 {
 		t.Error("want no violation, in a run with faults and partial rankings")
+	}
+}
+
+// TestEveryKindOfFault has the same slack, three hubs, mirrors and splits.
+func TestEveryKindOfFault(t *testing.T) {
+	spec := Cluster{
+		Crest: filepath.Join(t.TempDir(), "crest"), Dir: t.TempDir(), Hubs: 3, Cloudlets: 5, Mirrors: 2, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
+		Faults: FaultKinds(), Once: true,
+	}
+	if err := wallclock.Build(t.Context(), "crest/cmd/crest", spec.Crest); err != nil {
+		t.Fatal(err)
+	}
+	load := Load{Seed: 1, For: 30 * time.Second, Rate: 40, Denials: 0.04, Splits: true, Skew: 2 * time.Second, Slack: 5 * time.Minute, Progress: t.Output()}
+	record, err := Run(t.Context(), spec, load)
+	if err != nil {
+		t.Fatal(err)
+	}
+	verdict := judgeSaved(t, record)
+	for _, v := range verdict.Violations {
+		if strings.HasSuffix(v.Detail, history.OnlyLoses) {
+			knownbug.Sometimes(t, "rollback-revises-downwards", errors.New(v.Detail))
+		} else {
+			t.Errorf("%s: %s", v.Promise, v.Detail)
+		}
+	}
+	for _, kind := range FaultKinds() {
+		if !slices.ContainsFunc(record.Faults, func(f history.Fault) bool { return f.Kind == kind }) {
+			t.Errorf("the fault %s did not come up", kind)
+		}
+	}
+	if verdict.Recomputed < 30 || verdict.Revisions == 0 || verdict.Splits == 0 || verdict.Answers == 0 || len(record.Restores) == 0 {
+		t.Error("want a run with revisions, splits, rankings on demand and a restore")
 	}
 }
 
