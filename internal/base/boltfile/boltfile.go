@@ -116,6 +116,9 @@ func (db DB) Update(fn func(*bolt.Tx) error) error {
 			return err
 		}
 		id := uint64(tx.ID())
+		if err := db.roots.checkFreeList(id - 1); err != nil {
+			return err
+		}
 		if err := tx.Commit(); err != nil {
 			return err
 		}

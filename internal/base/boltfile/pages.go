@@ -51,6 +51,10 @@ func (p page) branch(i int64) element {
 	return element{key: key, value: end, end: end, child: native.Uint64(p[at+8:])}
 }
 
+// ErrInnerLeaves comes with Check's ErrDamaged if only the contents of leaves are wrong, and
+// none of them is a bucket's last. Keys can then be appended without harm.
+var ErrInnerLeaves = errors.New("the other pages are sound")
+
 // Check returns ErrDamaged unless the pages of a file that nobody is writing fit together.
 // bbolt trusts them: a wrong count can use up the memory, a wrong child the stack, and a
 // wrong list of free pages lets it write over data. Check reads every page in use.
@@ -64,14 +68,20 @@ func Check(path string) error {
 	if err != nil {
 		return err
 	}
+	return check(file, info.Size())
+}
+
+func check(file io.ReaderAt, size int64) error {
+	file = &patientReader{file: file}
 	root, whole, err := NewestRoot(file)
 	if err != nil {
 		return err
 	}
-	if whole == 0 || root.pages() > uint64(info.Size()/root.PageSize()) {
+	if whole == 0 || root.pages() > uint64(size/root.PageSize()) {
 		return fmt.Errorf("%w: it has no root, or is cut short", ErrDamaged)
 	}
 	c := checker{file: file, pageSize: root.PageSize(), claimed: make([]bool, root.pages()), due: []uint64{root.top()}}
+	c.rightmost = map[uint64]bool{root.top(): true}
 	for len(c.due) > 0 {
 		last := len(c.due) - 1
 		number := c.due[last]
@@ -80,15 +90,22 @@ func Check(path string) error {
 			return fmt.Errorf("page %d: %w", number, err)
 		}
 	}
-	return c.freeList(root.FreeList())
+	if err := c.freeList(root.FreeList()); err != nil {
+		return err
+	}
+	return c.innerLeaf
 }
 
 type checker struct {
-	file     *os.File
+	file     io.ReaderAt
 	pageSize int64
 	claimed  []bool
 	due      []uint64
 	buffer   []byte
+	// rightmost has the pages on the way to each bucket's last key.
+	rightmost map[uint64]bool
+	// innerLeaf is the fault of a leaf that is not among them, or nil.
+	innerLeaf error
 }
 
 // claim reports whether some pages lie in the file, and had no other use.
@@ -131,7 +148,17 @@ func (c *checker) tree(number uint64) error {
 	if err != nil {
 		return err
 	}
-	return c.elements(header, int64(number)*c.pageSize, size, false)
+	kind := header.kind() // The next read replaces the header.
+	children := len(c.due)
+	err = c.elements(header, int64(number)*c.pageSize, size, false)
+	switch {
+	case err != nil && kind == leafPage && !c.rightmost[number]:
+		c.innerLeaf = fmt.Errorf("page %d: %w: %w", number, err, ErrInnerLeaves)
+		return nil
+	case err == nil && kind == branchPage && c.rightmost[number]:
+		c.rightmost[c.due[children]] = true
+	}
+	return err
 }
 
 // elements checks those of the page with the given header, place and size.
@@ -178,6 +205,7 @@ func (c *checker) bucket(at, size int64) error {
 		return err
 	case size == bucketSize:
 		c.due = append(c.due, native.Uint64(value))
+		c.rightmost[native.Uint64(value)] = true
 		return nil
 	case size < bucketSize+headerSize || native.Uint64(value) != 0:
 		return ErrDamaged
@@ -225,6 +253,7 @@ type Entry struct {
 // own checksums can tell. It leaves out those of over limit bytes. An entry is
 // valid only during the visit. The error is that of any part that it could not read.
 func Carve(file io.ReaderAt, size, limit int64, visit func(Entry)) (unreadable error) {
+	file = &patientReader{file: file}
 	pageSize := int64(os.Getpagesize())
 	if root, whole, _ := NewestRoot(file); whole > 0 {
 		pageSize = root.PageSize()

@@ -89,3 +89,21 @@ func (w *rootWatch) check() error {
 	}
 	return fmt.Errorf("%w: its newest root is gone", ErrDamaged)
 }
+
+// checkFreeList must come before the commit after the given one, which frees as many pages
+// as the header of the free list claims, and takes memory for each.
+func (w *rootWatch) checkFreeList(transaction uint64) error {
+	r, err := readRoot(w.file, int64(transaction%2)*w.pageSize)
+	number := r.FreeList()
+	if err != nil || !r.Whole() || number >= r.pages() { // The last means that no list is saved.
+		return err
+	}
+	header := make(page, headerSize)
+	if _, err := w.file.ReadAt(header, int64(number)*w.pageSize); err != nil {
+		return err
+	}
+	if header.number() != number || header.pages() > r.pages()-number {
+		return fmt.Errorf("the list of free pages: %w", ErrDamaged)
+	}
+	return nil
+}

@@ -63,6 +63,9 @@ func (c *copier) run(ctx context.Context, keep uint64, holdRest bool) error {
 	if err := c.copyHeld(ids); err != nil {
 		return err
 	}
+	if keep < c.old.Head || c.lost > 0 { // Format 2's reports may not be the first that are held.
+		c.next.HeldFormat2 = 0
+	}
 	c.next.lose(c.lost)
 	c.unwritten = append(c.unwritten, c.next.entry())
 	return c.flush()
@@ -154,7 +157,7 @@ func (c *copier) copyHeld(ids moved) error {
 		for _, f := range fragments {
 			content, err := c.wreck.read(f)
 			if err == nil {
-				err = c.add(c.next.Held.add(ids.follow(content)))
+				err = c.add(c.next.Held.add(ids.followHeld(content)))
 			}
 			if err != nil {
 				return err
@@ -168,7 +171,7 @@ func (c *copier) copyHeld(ids moved) error {
 			content, err = c.from.held(place)
 		}
 		if err == nil {
-			err = c.add(c.next.Held.add(ids.follow(content)))
+			err = c.add(c.next.Held.add(ids.followHeld(content)))
 		} else if errors.Is(err, ErrCorrupt) {
 			err = c.carveHeld(place, keep)
 		}

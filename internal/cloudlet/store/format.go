@@ -73,6 +73,10 @@ type state struct {
 	// The reports up to these seqs were saved in formats 2 and 3 at the latest.
 	Format2 uint64 `json:"format_2,omitempty"`
 	Format3 uint64 `json:"format_3,omitempty"`
+	// HeldFormat2 is how many of the oldest held reports were held in format 2.
+	HeldFormat2 uint64 `json:"held_format_2,omitempty"`
+	// NewVoids is how many of Voids have arisen since the log last gave out seqs or took its twin's state.
+	NewVoids uint64 `json:"new_voids,omitempty"`
 }
 
 // Extent is what two copies of a log compare, beside their reports.

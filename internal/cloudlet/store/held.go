@@ -2,11 +2,13 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 )
 
 // span is the places of the held reports. Each gets the next on arrival, and they enter the log in that order.
@@ -41,13 +43,14 @@ func (d *disk) held(place uint64) ([]byte, error) {
 	return content, err
 }
 
-// moved holds, by their old seqs, the ids that reports got when they gave up those seqs.
+// moved holds, by their old seqs, the reports that gave up those seqs, each with any id that it got then.
 type moved map[uint64]string
 
 // unnumber returns the content of a record that must give up its seq. One without an
 // id gets its Identity, so that it enters the log once even if a merge is repeated.
 func (m moved) unnumber(seq uint64, r record) []byte {
 	content := r.content
+	m[seq] = ""
 	if rep, _, _ := decodeContent(content); rep.ID == "" {
 		content, m[seq] = withIDSuffix(content, r.hash), suffixed("", r.hash)
 	}
@@ -61,6 +64,15 @@ func (m moved) follow(content []byte) []byte {
 		r.CorrectsID = m[r.Corrects]
 	}
 	return encodeContent(asSent(r), photos)
+}
+
+// followHeld is follow for a held report, which keeps a seq that is still its target's.
+func (m moved) followHeld(content []byte) []byte {
+	r, _, _ := decodeContent(content) // It has passed its checksum.
+	if _, gaveUp := m[r.Corrects]; !gaveUp {
+		return content
+	}
+	return m.follow(content)
 }
 
 // heldIndex finds held reports by their retry keys. It belongs to the writer.
@@ -133,12 +145,19 @@ func (s *Store) judgeHeld(p pending, sameCommit []byte) (known Result) {
 		return Result{}
 	}
 	earlier, err := s.heldUnder(p.key)
+	wasFormat2 := len(earlier) > 0 && s.heldByFormat2(p.key)
 	if sameCommit != nil {
 		earlier = append(earlier, sameCommit)
 	}
 	for _, content := range earlier {
 		if known = s.repeatOf(p, 0, content); known.Repeated {
 			return known
+		}
+	}
+	if wasFormat2 {
+		sent, photos, _ := decodeContent(p.content) // It was encoded here.
+		if old := s.repeatOf(pendingOf(encodeContent(new(inFormat2(sent)), photos)), 0, earlier[0]); old.Repeated {
+			return old
 		}
 	}
 	inLog := s.findOriginal(p)
@@ -151,6 +170,14 @@ func (s *Store) judgeHeld(p pending, sameCommit []byte) (known Result) {
 		return inLog
 	}
 	return known
+}
+
+// heldByFormat2 reports whether format 2 held the oldest report that heldUnder has found for a key.
+func (s *Store) heldByFormat2(key retryKey) bool {
+	now := s.current.Load()
+	return slices.ContainsFunc(s.heldIndex.places[key], func(place uint64) bool {
+		return place > now.Held.After && place <= now.Held.After+now.HeldFormat2
+	})
 }
 
 // Held returns how many reports wait outside the log, where Scan does not see them.
@@ -194,7 +221,8 @@ func (s *Store) admitHeld() error {
 		next := s.current.Load().state
 		var reports []pending
 		var deletions []entry
-		for size := 0; next.Held.count() > 0 && len(reports) < maxGroup && size < extractBytes; {
+		most := int(min(cmp.Or(next.HeldFormat2, maxGroup), maxGroup))
+		for size := 0; next.Held.count() > 0 && len(reports) < most && size < extractBytes; {
 			next.Held.After++
 			content, err := s.disk.held(next.Held.After)
 			if err != nil {
@@ -210,6 +238,10 @@ func (s *Store) admitHeld() error {
 			if p.result.Err != nil {
 				return p.result.Err
 			}
+		}
+		if next.HeldFormat2 > 0 {
+			next.HeldFormat2 -= uint64(len(reports))
+			next.Format2 = next.Head + uint64(len(fresh))
 		}
 		if err := s.append(next, fresh, deletions...); err != nil {
 			return err
@@ -235,5 +267,8 @@ func (s *Store) placeHashed(next *state) (entries []entry, err error) {
 		}
 		return true
 	})
+	if next.Version == 2 {
+		next.HeldFormat2 = next.Held.count()
+	}
 	return append(deletions, entries...), err
 }

@@ -80,9 +80,14 @@ func (n *numbering) add(p pending) Result {
 }
 
 // link joins a report to the one that it corrects by id, and to a correction of
-// itself that came first. If two reports were acknowledged with that id, it takes the later.
+// itself that came first. If two reports were acknowledged with that id, it takes the
+// one whose seq it has, or else the later.
 func (n *numbering) link(r *report.Report) (err error) {
-	if r.CorrectsID != "" {
+	confirmed, err := n.seqNamesTarget(r)
+	if err != nil {
+		return err
+	}
+	if r.CorrectsID != "" && !confirmed {
 		if r.Corrects, err = n.seqOf(keyOf(aliased, r.Reporter, r.CorrectsID), keyOf(own, r.Reporter, r.CorrectsID)); err != nil {
 			return err
 		}
@@ -90,6 +95,18 @@ func (n *numbering) link(r *report.Report) (err error) {
 	correction, err := n.seqOf(keyOf(awaited, r.Reporter, r.ID))
 	r.Replaced = correction != 0
 	return err
+}
+
+// seqNamesTarget reports whether a correction's seq and id are those of one report of its sender's.
+func (n *numbering) seqNamesTarget(r *report.Report) (bool, error) {
+	if r.Corrects == 0 || r.CorrectsID == "" {
+		return false, nil
+	}
+	target, err := n.Get(r.Corrects)
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return target.Report.Reporter == r.Reporter && target.Report.ID == r.CorrectsID, err
 }
 
 // seqOf returns the seq under the first key that has one, or 0.

@@ -15,6 +15,8 @@ import (
 // RepairPause is the time between attempts at a repair that fails.
 const RepairPause = 30 * time.Second
 
+var errNoRoomForCopy = errors.New("there is no room for a second copy of " + logFile)
+
 // damage is what reads have found wrong, and nobody has taken on to repair.
 type damage struct {
 	log    chan struct{}
@@ -170,7 +172,7 @@ func (s *Store) stateOf(w *wreck) (state, error) {
 // rewrite replaces the log's file by c's copy of the reports up to keep.
 func (s *Store) rewrite(ctx context.Context, c *copier, keep uint64) error {
 	if info, err := os.Stat(s.disk.path); err == nil && keep > 0 && s.space.after(int(info.Size())) == cutsOnly {
-		return fmt.Errorf("there is no room for a second copy of %s; free %d bytes", logFile, info.Size())
+		return fmt.Errorf("%w; free %d bytes", errNoRoomForCopy, info.Size())
 	}
 	c.next.Version = formatVersion
 	if s.role != copied { // A copy that counted its own commits would seem ahead.

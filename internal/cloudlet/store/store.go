@@ -30,6 +30,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"crest/internal/base/boltfile"
 	"crest/internal/base/durable"
 	"crest/internal/cloudlet/clock"
 )
@@ -187,11 +188,21 @@ func (s *Store) start() error {
 // rebuilds a file that is not safe to write.
 func (s *Store) restore() error {
 	err := s.reload()
-	if errors.Is(err, ErrCorrupt) {
-		slog.Error("the report log is damaged, and is rebuilt from what is intact; check the disk", "dir", s.dir, "error", err)
-		return s.rebuild()
+	if !errors.Is(err, ErrCorrupt) {
+		return err
 	}
-	return err
+	slog.Error("the report log is damaged, and is rebuilt from what is intact; check the disk", "dir", s.dir, "error", err)
+	failure := s.rebuild()
+	if !errors.Is(failure, errNoRoomForCopy) || !errors.Is(err, boltfile.ErrInnerLeaves) {
+		return failure
+	}
+	// New reports touch no damaged page of the log, so the repair can wait for room.
+	s.disk.checked.Store(true)
+	if s.reload() != nil {
+		return failure
+	}
+	_ = s.notice(err)
+	return nil
 }
 
 func (s *Store) reload() error {

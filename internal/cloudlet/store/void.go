@@ -46,6 +46,7 @@ func (r record) voidAfter(seq uint64) record {
 func (s *state) lose(reports int) {
 	if reports > 0 {
 		s.LogID, s.Voids = newLogID(), s.Voids+uint64(reports)
+		s.NewVoids += uint64(reports)
 		slog.Error("saved reports are lost; check the disk, then run `crest accept-loss`", "reports", reports)
 	}
 }

@@ -8,17 +8,12 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"time"
 
 	"crest/internal/base/boltfile"
 )
 
-const (
-	// maxEntryBytes is above the largest report, and any state.
-	maxEntryBytes = 1 << 20
-	// A part of the file is given up once it has been unreadable at each of carveTries, carvePause apart.
-	carveTries, carvePause = 5, time.Second
-)
+// maxEntryBytes is above the largest report, and any state.
+const maxEntryBytes = 1 << 20
 
 // wreck is what a log's file still holds, found without the tree that should lead to it.
 // That includes old copies from free pages, and what a failed commit left there.
@@ -46,18 +41,14 @@ func openWreck(path string) (*wreck, error) {
 		_ = file.Close()
 		return nil, err
 	}
-	for try := 1; ; try++ {
-		w := &wreck{file: file}
-		err := boltfile.Carve(file, info.Size(), maxEntryBytes, w.take)
-		if err == nil || try == carveTries {
-			byNumber := func(a, b fragment) int { return cmp.Compare(a.number, b.number) }
-			slices.SortFunc(w.records, byNumber)
-			slices.SortFunc(w.held, byNumber)
-			return w, nil
-		}
+	w := &wreck{file: file}
+	if err := boltfile.Carve(file, info.Size(), maxEntryBytes, w.take); err != nil {
 		slog.Error("cannot read part of the report log; check the disk", "error", err)
-		time.Sleep(carvePause)
 	}
+	byNumber := func(a, b fragment) int { return cmp.Compare(a.number, b.number) }
+	slices.SortFunc(w.records, byNumber)
+	slices.SortFunc(w.held, byNumber)
+	return w, nil
 }
 
 func (w *wreck) close() {

@@ -179,6 +179,9 @@ func (s *Store) makeDurable(next *state, entries []entry) error {
 	if s.role != copied {
 		next.Version = formatVersion
 		next.Commit++
+		if s.term.Load().mode == Numbering {
+			next.NewVoids = 0
+		}
 		next.Counted = max(next.Counted, s.counted.Load())
 	}
 	if err := s.persist(append(entries, next.entry())); err != nil {

@@ -1,0 +1,124 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/cloudlet/store/storetest"
+	"crest/internal/model/report"
+)
+
+func TestACorrectionBySeqKeepsItsTargetWhenAnIDIsUsedTwice(t *testing.T) {
+	for _, held := range []bool{false, true} {
+		s, elsewhere := openStore(t, t.TempDir()), openStore(t, t.TempDir())
+		saveText(t, s, "1", 1)
+		_, _, err := elsewhere.Save(t.Context(), &report.Report{ID: "1", Text: "gas"}, nil)
+		must(t, errors.Join(err, s.Shelter(t.Context())(exportAll(t, elsewhere, 0))))
+		withdrawal := &report.Report{ID: "w", Corrects: 1, CorrectsID: "1", Withdraws: true}
+		if held {
+			holdAll(t, s, withdrawal)
+			must(t, errors.Join(s.Repair(t.Context(), nil), s.Resume(t.Context())))
+		}
+		seq, _, err := s.Save(t.Context(), withdrawal, nil)
+		must(t, err)
+		if got, err := s.Get(seq); got.Report.Corrects != 1 {
+			t.Errorf("held=%t: it withdraws report %d, %v", held, got.Report.Corrects, err)
+		}
+	}
+}
+
+func TestAnEarlierLossHidesNoLaterOne(t *testing.T) {
+	twin := openStore(t, t.TempDir())
+	fill(t, twin, 2)
+	must(t, errors.Join(twin.Expect(t.Context(), 2, 7), twin.Resume(t.Context())))
+	witness := WithWitness(filepath.Join(t.TempDir(), "witness"), "p0")
+	s, err := OpenMirrored(t.TempDir(), witness)
+	must(t, err)
+	holdAll(t, s, typical())
+	must(t, s.Close())
+	s, err = OpenMirrored(t.TempDir(), witness)
+	must(t, err)
+	defer s.Close()
+	for range 2 {
+		must(t, s.Adopt(t.Context(), exportAll(t, twin, s.Head())))
+		if position, _ := s.Position(); position.LogID == twin.LogID() || position.Voids != 6 {
+			t.Errorf("5 reports were lost and then 1, and the log is at %+v", position)
+		}
+	}
+}
+
+// crowded returns a damaged folder on a volume without room for a second copy of its log.
+func crowded(t *testing.T, volume string, damage func(image []byte)) (dir, filler string) {
+	dir, filler = filepath.Join(volume, "store"), filepath.Join(volume, "filler")
+	s := openStore(t, dir)
+	for i := range 200 {
+		_, _, err := s.Save(t.Context(), &report.Report{ID: fmt.Sprint(i), Text: fmt.Sprintf("<%d>%s", i, strings.Repeat("x", 900))}, nil)
+		must(t, err)
+	}
+	must(t, s.Close())
+	image := readLog(t, dir)
+	damage(image)
+	writeLog(t, dir, image)
+	free, total := s.space.measure()
+	must(t, os.WriteFile(filler, make([]byte, free-total/50-int64(len(image))/2), 0o600))
+	return dir, filler
+}
+
+func TestADamagedOldPageStopsNoStartThatLacksRoomForARepair(t *testing.T) {
+	volume, ok := storetest.SmallVolume(t)
+	if !ok {
+		return
+	}
+	dir, filler := crowded(t, volume, func(image []byte) {
+		firstChild := binary.NativeEndian.Uint64(topOf(t, image, logTable)[24:])
+		pageAt(image, firstChild)[10] ^= 1
+	})
+	s := openStore(t, dir)
+	saveText(t, s, "new", 201)
+	must(t, os.Remove(filler))
+	repairIfAsked(t, s)
+	if all, err := scanAll(s); len(all) != 201 || err != nil {
+		t.Errorf("the repair leaves %d reports: %v", len(all), err)
+	}
+}
+
+func TestADamagedFreeListStopsNoStartThatLacksRoomForARepair(t *testing.T) {
+	volume, ok := storetest.SmallVolume(t)
+	if !ok {
+		return
+	}
+	dir, filler := crowded(t, volume, func(image []byte) { clear(pageAt(image, rootOf(t, image).FreeList())) })
+	s, err := Open(dir)
+	if err == nil {
+		must(t, s.Close())
+	}
+	knownbug.Always(t, "damage-without-room", err)
+	must(t, os.Remove(filler))
+	saveText(t, openStore(t, dir), "new", 201)
+}
+
+func TestAReportThatFormat2HeldIsKnownToItsRetry(t *testing.T) {
+	s, err := OpenMirrored(released(t, "held-e62e221"))
+	must(t, err)
+	defer s.Close()
+	retry := func(id, text, contact string) error {
+		return s.SaveAll(t.Context(), []Submission{{Report: &report.Report{ID: id, Reporter: "ana", Text: text, Contact: contact}}})[0].Err
+	}
+	holdAll(t, s, &report.Report{ID: "new", Reporter: "ana", Text: "fire"})
+	must(t, s.Repair(t.Context(), nil))
+	for _, when := range []string{"held", "admitted"} {
+		if err := retry("h3", "flood 3", "555"); err != nil {
+			t.Errorf("%s: a retry with a field that was not kept gets %v", when, err)
+		}
+		if !errors.Is(retry("h3", "other", ""), ErrConflict) || !errors.Is(retry("new", "fire", "555"), ErrConflict) {
+			t.Errorf("%s: a different report passes as a retry", when)
+		}
+		must(t, s.Resume(t.Context()))
+	}
+}
