@@ -8,7 +8,7 @@
 
 **Fix.** None. The same records arise if the 8 people wrote after the ruling, and closing them would hide a new need. In doubt a vote stands, and a second `resolve` closes them.
 
-**Test.** None, since no outcome is right for both histories.
+**Test.** `store.TestARulingsCutCoversTheReportsOfABootThatHeardNoHub`, marked as a known bug. No outcome is right for both histories.
 
 **Cost.** Nothing.
 

@@ -111,8 +111,8 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 	defer cancel()
 	defer conn.Close()
 
-	position, _ := u.log.Position()
-	hello := message.Hello{Log: position.LogID, Damaged: position.Voids > 0, Instance: instance, Resumed: u.resumable()}
+	identity, lacking := u.log.Identity()
+	hello := message.Hello{Log: identity, Damaged: lacking, Instance: instance, Resumed: u.resumable()}
 	if err := conn.SendUrgent(u.responder.Hello(hello)); err != nil {
 		return err
 	}

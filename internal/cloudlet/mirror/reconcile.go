@@ -29,8 +29,9 @@ func (k *Keeper) reconcile(ctx context.Context, s *session, theirs store.Positio
 	outdated := theirs.Head == ours.Head && !theirs.Blank && (ours.Blank || theirs.Commit > ours.Commit)
 
 	// If this is not the disk that the mirror last knew, that one may have held more.
-	k.short = theirs.Reach > ours.Reach || !spoiled && (parted || outdated && ours.Head == ours.Reach)
-	doubt := k.short && !k.accounted
+	otherDisk := !spoiled && (parted || outdated && ours.Head == ours.Reach)
+	k.short = otherDisk || theirs.Reach > ours.Reach
+	doubt := !k.accounted && (otherDisk || !log.AccountsFor(theirs.Reach))
 	if doubt {
 		slog.Error("reports may have been acknowledged while the mirror was out of touch, and lost with the old disk")
 		theirs.Reach++ // Giving up one seq makes the cloudlet data-lost, whatever interrupts this.

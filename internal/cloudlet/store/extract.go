@@ -142,6 +142,9 @@ func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 		next.Head, next.Hash, next.Reach, next.Held = own.Head, e.base, max(next.Reach, own.Reach), own.Held
 		next.HeldFormat2, next.NewVoids = own.HeldFormat2, 0
 		if s.role != copied {
+			if own.Astray.open() {
+				next.Astray = own.Astray
+			}
 			// The cuts that this machine has given stay final.
 			next.Commit = max(next.Commit, own.Commit)
 			if own.NewVoids > 0 && own.LogID != next.LogID { // They come on top of any that only the source knows.

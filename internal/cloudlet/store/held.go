@@ -117,24 +117,28 @@ func (s *Store) hold(reports []pending) {
 		return
 	}
 	next, arrived := s.current.Load().state, map[retryKey][]byte{}
-	var entries []entry
+	var contents [][]byte
 	for _, p := range reports {
 		known := s.judgeHeld(p, arrived[p.key])
 		*p.result = Result{Held: known.Err == nil, Err: known.Err}
 		switch {
 		case known != (Result{}):
 		case p.key == (retryKey{}):
-			entries = append(entries, next.Held.add(withIDSuffix(p.content, rand.Uint64()))...)
+			contents = append(contents, withIDSuffix(p.content, rand.Uint64()))
 		default:
-			entries, arrived[p.key] = append(entries, next.Held.add(p.content)...), p.content
+			contents, arrived[p.key] = append(contents, p.content), p.content
 		}
 	}
-	if len(entries) == 0 {
+	if len(contents) == 0 {
 		return
 	}
 	if s.space.after(sizeOf(reports)) == cutsOnly {
 		fail(reports, ErrDiskFull)
-	} else if err := s.commit(next, entries...); err != nil {
+		return
+	}
+	s.disk.witness.outer.expect(ends{pendingOf(contents[0]).key, pendingOf(contents[len(contents)-1]).key}, s.Held() == 0)
+	entries := next.Held.add(contents...)
+	if err := s.commit(next, entries...); err != nil {
 		fail(reports, err)
 	}
 }
@@ -183,11 +187,27 @@ func (s *Store) heldByFormat2(key retryKey) bool {
 // Held returns how many reports wait outside the log, where Scan does not see them.
 func (s *Store) Held() uint64 { return s.current.Load().Held.count() }
 
-// HoldsReports reports whether any do, also in a folder of an earlier format that is only read.
-func (s *Store) HoldsReports() bool {
-	found := false
-	err := s.disk.walk(waitingTable, nil, func(_, _ []byte) bool { found = true; return false })
-	return found || err != nil || s.Held() > 0
+// EachHeld is ScanHeld for a stopped cloudlet's folder of any format, and gives the photos too.
+func (s *Store) EachHeld(fn func(Saved, []Digest) error) error {
+	var intact [][]byte
+	damaged := false
+	err := s.disk.walk(waitingTable, nil, func(key, value []byte) bool {
+		if content, whole := verify(key, value); whole {
+			intact = append(intact, bytes.Clone(content))
+		} else {
+			damaged = true
+		}
+		return true
+	})
+	for _, content := range intact {
+		if err := fn(heldAs(content), record{content: content}.photos()); err != nil {
+			return err
+		}
+	}
+	if err == nil && (damaged || uint64(len(intact)) < s.Held()) {
+		err = fmt.Errorf("a held report is missing or fails its checksum: %w", ErrCorrupt)
+	}
+	return err
 }
 
 // ScanHeld calls fn for the held reports after a place, in the order of their arrival. They have no Seq.

@@ -20,6 +20,12 @@ func holdAll(t testing.TB, s *Store, reports ...*report.Report) {
 	}
 }
 
+func (s *Store) holdsReports() bool {
+	found := false
+	err := s.EachHeld(func(Saved, []Digest) error { found = true; return nil })
+	return found || err != nil || s.Held() > 0
+}
+
 func exportAll(t *testing.T, s *Store, after uint64) *Extract {
 	e, err := s.Export(after)
 	must(t, err)
@@ -78,10 +84,10 @@ func TestNoCutPassesOverHeldReports(t *testing.T) {
 		s.persist = func([]entry) error { return syscall.EIO }
 		must(s.t, s.Resume(s.t.Context()))
 		s.wantCut(hubNow().Add(time.Minute), 0, syscall.EIO)
-		held := s.HoldsReports()
+		held := s.holdsReports()
 		s.persist = s.disk.write
-		if s.wantCut(hubNow().Add(time.Minute), 1, nil); !held || s.HoldsReports() {
-			s.t.Errorf("it held reports: %t, and still does: %t", held, s.HoldsReports())
+		if s.wantCut(hubNow().Add(time.Minute), 1, nil); !held || s.holdsReports() {
+			s.t.Errorf("it held reports: %t, and still does: %t", held, s.holdsReports())
 		}
 	})
 }

@@ -65,6 +65,7 @@ func (s *Store) Resume(ctx context.Context) error {
 		if err := s.admitHeld(); err != nil {
 			slog.Error("cannot number the reports that were held, so no cut is made; check the disk", "error", err)
 		}
+		s.welcomeAstray()
 		return nil
 	})
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 
@@ -21,12 +22,16 @@ func WithWitness(path, owner string) Option {
 }
 
 // keptLogs is how many logs the outer witness remembers, so that an earlier folder can be put back.
-const keptLogs = 8
+const keptLogs = 6
 
 // progress is how far one log has come.
 type progress struct {
 	logID, reach uint64
 	held         span
+	// offered is the highest seq that the twin can have, which may not have been acknowledged.
+	offered uint64
+	// taken are the reports that came under this identity, or since it began to hold them.
+	taken ends
 }
 
 // outerWitness holds its owner, a progress for each log with the newest last, and a
@@ -43,22 +48,35 @@ type outerWitness struct {
 	// durable is how far the log has come.
 	durable      progress
 	acknowledged uint64
+	// offered is that of the log as the witness knew it at the start.
+	offered uint64
+	// arriving are the reports of the commit in progress, and firstHeld means that none is held before them.
+	arriving  ends
+	firstHeld bool
+	// readOnly means that the file may have fallen behind in an earlier run too.
+	readOnly bool
 }
 
-func openOuterWitness(path string, owner uint64, mirrored bool) *outerWitness {
+func openOuterWitness(path string, owner uint64, mirrored bool, open func(string) (*note, []byte, error)) *outerWitness {
 	if path == "" {
 		return nil
 	}
-	n, content, err := openNote(path)
-	if err != nil {
-		slog.Error(`cannot open the witness, so an emptied or rolled-back folder may go unnoticed; set "witness" to a file that can be written`, "error", err)
-		return nil
+	n, content, err := open(path)
+	readOnly := err != nil
+	if readOnly {
+		slog.Error(`cannot write the witness, so an emptied or rolled-back folder may go unnoticed; set "witness" to a file that can be written`, "error", err)
+		if n, content, err = openNoteWith(path, os.O_RDONLY); err != nil {
+			return nil
+		}
 	}
-	w := &outerWitness{note: n, owner: owner, mirrored: mirrored}
+	w := &outerWitness{note: n, owner: owner, mirrored: mirrored, readOnly: readOnly}
 	payload, _ := verify(nil, content)
 	if in := wire.NewReader(payload); in.Fixed64() == owner {
 		for i := range w.logs {
-			w.logs[i] = progress{in.Fixed64(), in.Fixed64(), span{in.Fixed64(), in.Fixed64()}}
+			p := progress{logID: in.Fixed64(), reach: in.Fixed64(), held: span{in.Fixed64(), in.Fixed64()}, offered: in.Fixed64()}
+			copy(p.taken[0][:], in.Bytes())
+			copy(p.taken[1][:], in.Bytes())
+			w.logs[i] = p
 		}
 	}
 	return w
@@ -68,9 +86,11 @@ func (w *outerWitness) save() error {
 	var out wire.Writer
 	out.Fixed64(w.owner)
 	for _, p := range w.logs {
-		for _, n := range []uint64{p.logID, p.reach, p.held.After, p.held.Through} {
+		for _, n := range []uint64{p.logID, p.reach, p.held.After, p.held.Through, p.offered} {
 			out.Fixed64(n)
 		}
+		out.Bytes(p.taken[0][:])
+		out.Bytes(p.taken[1][:])
 	}
 	return w.write(newEntry("", nil, out).value)
 }
@@ -81,14 +101,17 @@ func (w *outerWitness) find(logID uint64) int {
 
 // correct compares a state from the disk with how far its log had come, or for an empty
 // one, the log before it. What it lacks is given up, unless a twin may restore it, and it
-// then goes on as another log. correct reports whether it does.
-func (w *outerWitness) correct(saved *state) (lost bool) {
+// then goes on as another log. What came to another folder while this one was away is
+// astray. correct reports whether it found either.
+func (w *outerWitness) correct(saved *state) (missing bool) {
 	if w == nil {
 		return false
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.arriving = ends{}
 	i := w.find(saved.LogID)
+	itsOwn := i >= 0
 	if empty := saved.Head == 0 && saved.Held.Through == 0; i < 0 && empty {
 		i = keptLogs - 1
 	} else if i < 0 {
@@ -96,15 +119,53 @@ func (w *outerWitness) correct(saved *state) (lost bool) {
 		return false
 	}
 	known := w.logs[i]
-	w.acknowledged = known.reach
+	w.acknowledged, w.offered = known.reach, known.offered
 	gone := span{max(known.held.After, saved.Held.Through), known.held.Through}.count()
+	// An older copy of a mirrored log holds its reports under the same identity.
+	if heldByACopy := gone > 0 && itsOwn && saved.Head >= known.reach; heldByACopy && saved.Astray.add(known.taken) {
+		gone, missing = 0, true
+	}
+	for _, later := range w.logs[i+1:] {
+		missing = saved.Astray.add(later.taken) || missing
+	}
+	if missing {
+		slog.Error("reports were confirmed on another folder while this one was away; `crest export` that folder and import it here, or run `crest accept-loss`")
+	}
 	if w.mirrored {
 		saved.Reach = max(saved.Reach, known.reach)
 	} else {
 		gone += known.reach - min(saved.Reach, known.reach)
 	}
 	saved.lose(int(gone))
-	return gone > 0
+	return missing || gone > 0
+}
+
+// AccountsFor reports whether this disk or its witness knew of every seq up to reach. If the twin
+// has one that neither did, then this is an old copy of both, and more may have been lost.
+func (s *Store) AccountsFor(reach uint64) bool {
+	return s.disk.witness.outer.accountsFor(reach, s.current.Load().state)
+}
+
+func (w *outerWitness) accountsFor(reach uint64, now state) bool {
+	if w == nil {
+		return reach <= now.Reach
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.readOnly {
+		return reach <= now.Head
+	}
+	return reach <= max(now.Reach, w.offered)
+}
+
+// expect must come before the commit of new reports.
+func (w *outerWitness) expect(reports ends, firstHeld bool) {
+	if w == nil {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.arriving, w.firstHeld = reports, firstHeld
 }
 
 func (w *outerWitness) record(now state) {
@@ -114,7 +175,20 @@ func (w *outerWitness) record(now state) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	admittedHeld := now.Held.After > w.logs[keptLogs-1].held.After
-	w.durable = progress{now.LogID, now.Reach, now.Held}
+	w.durable = progress{logID: now.LogID, reach: now.Reach, held: now.Held, offered: now.Reach}
+	if now.Blank || now.Head < now.Reach { // The restore is still to come.
+		w.durable.offered = max(now.Reach, w.offered)
+	}
+	taken := &w.durable.taken
+	if i := w.find(now.LogID); i >= 0 {
+		*taken = w.logs[i].taken
+	}
+	if w.arriving != (ends{}) {
+		if *taken == (ends{}) || w.firstHeld {
+			*taken = w.arriving
+		}
+		taken[1], w.arriving = w.arriving[1], ends{}
+	}
 	if !w.mirrored || admittedHeld {
 		w.acknowledged = now.Reach
 	}

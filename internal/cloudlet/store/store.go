@@ -166,7 +166,7 @@ func (s *Store) load() (err error) {
 	if s.disk.witness, err = openWitness(s.dir); err != nil {
 		return err
 	}
-	s.disk.witness.outer = openOuterWitness(s.outerPath, s.owner, s.role == mirrored)
+	s.disk.witness.outer = openOuterWitness(s.outerPath, s.owner, s.role == mirrored, openNote)
 	if err = s.start(); errors.Is(err, ErrCorrupt) && s.role != alone {
 		slog.Error("the report log cannot be opened, so it is set aside and will be copied from its twin", "dir", s.dir, "error", err)
 		if err = os.Rename(s.disk.path, filepath.Join(s.dir, damagedFile)); err == nil {
@@ -233,7 +233,7 @@ func (s *Store) bringUpToDate(saved *state) error {
 	if err != nil {
 		return err
 	}
-	if lost := s.disk.witness.correct(saved); lost || len(entries) > 0 {
+	if changed := s.disk.witness.correct(saved); changed || len(entries) > 0 {
 		saved.Version = formatVersion
 		if err := s.persist(append(entries, saved.entry())); err != nil {
 			return err

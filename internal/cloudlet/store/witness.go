@@ -22,7 +22,11 @@ type note struct {
 }
 
 func openNote(path string) (*note, []byte, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_DSYNC, 0o600)
+	return openNoteWith(path, os.O_RDWR|os.O_CREATE|unix.O_DSYNC)
+}
+
+func openNoteWith(path string, flags int) (*note, []byte, error) {
+	file, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -82,8 +86,8 @@ func (w *witness) save() error {
 }
 
 // correct adds to a state from the disk what the witnesses know, and reports
-// whether that gave up reports.
-func (w *witness) correct(saved *state) (lost bool) {
+// whether that found reports to be missing.
+func (w *witness) correct(saved *state) (missing bool) {
 	saved.Reach = max(saved.Reach, w.reach)
 	return w.outer.correct(saved)
 }

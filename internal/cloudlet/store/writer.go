@@ -127,6 +127,7 @@ func (s *Store) saveGroup(first *request) {
 	if err != nil {
 		fail(slices.Concat(fresh, dependent), err)
 	}
+	s.welcomeAstray()
 }
 
 // append commits next with new reports, along with any other entries.
@@ -137,6 +138,9 @@ func (s *Store) append(next state, fresh []pending, others ...entry) error {
 	for i, p := range fresh {
 		records[i] = chain(hash, reading, p.content)
 		hash = records[i].hash
+	}
+	if len(records) > 0 {
+		s.disk.witness.outer.expect(ends{records[0].identityKey(), records[len(records)-1].identityKey()}, false)
 	}
 	return s.extend(next, records, others...)
 }
@@ -183,6 +187,9 @@ func (s *Store) makeDurable(next *state, entries []entry) error {
 			next.NewVoids = 0
 		}
 		next.Counted = max(next.Counted, s.counted.Load())
+		if s.acceptedAstray() {
+			next.Astray = astray{Mask: next.Astray.Mask}
+		}
 	}
 	if err := s.persist(append(entries, next.entry())); err != nil {
 		s.unsettled = true

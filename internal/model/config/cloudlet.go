@@ -53,8 +53,16 @@ func LoadCloudlet(path string) (*Cloudlet, error) {
 	err := load(path, &c, &c.Dir, &c.Key, &c.Rules)
 	file := &File{Path: path}
 	c.Witness = file.Resolve(cmp.Or(c.Witness, strings.TrimSuffix(filepath.Base(path), ".json")+".witness"))
+	if err == nil && within(c.Dir, c.Witness) {
+		err = file.Problem("witness", `"witness" lies inside "dir", so it would be lost with it; name a file elsewhere`)
+	}
 	if c.HTTPS != nil {
 		c.HTTPS.Cert, c.HTTPS.Key = file.Resolve(c.HTTPS.Cert), file.Resolve(c.HTTPS.Key)
 	}
 	return &c, err
+}
+
+func within(dir, path string) bool {
+	inside, err := filepath.Rel(dir, path)
+	return err == nil && filepath.IsLocal(inside)
 }

@@ -118,7 +118,7 @@ func (f *File) Hub() (*Hub, error) {
 }
 
 func (c *Hub) check(f *File) error {
-	if inside, err := filepath.Rel(c.Dir, c.Witness); err == nil && filepath.IsLocal(inside) {
+	if within(c.Dir, c.Witness) {
 		return f.Problem("witness", `"witness" lies inside "dir", so it would be lost with it; name a folder elsewhere`)
 	}
 	ids, keys := map[string]bool{}, map[string]bool{}

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -43,20 +44,17 @@ type exported struct {
 	Lapsed bool   `json:"lapsed,omitempty"`
 }
 
-// Write writes the log as JSON Lines, and returns how many photos it left out.
+// Write writes the log and then the held reports as JSON Lines, and returns how many photos it left out.
 func (e Export) Write(ctx context.Context, log *store.Store, out io.Writer) (photosLeft int, err error) {
 	if e.PhotoDir != "" {
 		if err := os.MkdirAll(e.PhotoDir, 0o700); err != nil {
 			return 0, err
 		}
 	}
-	if log.HoldsReports() {
-		slog.Warn("held reports are left out, as they have no seq yet; start the cloudlet with its mirror, or after `crest mirror remove`")
-	}
 	hereAt, lapsed := e.siteOfEvent(), e.lapsing(log)
 	lines := json.NewEncoder(out)
 	lines.SetEscapeHTML(false)
-	err = log.Scan(0, log.Head(), func(saved store.Saved) (err error) {
+	write := func(saved store.Saved, photo func(n int) ([]byte, error)) (err error) {
 		line := exported{Line: workload.Line{
 			Report: saved.Report, Producer: e.Producer, Received: saved.Received.UTC(), PhotoCount: saved.Photos, Seq: saved.Seq,
 		}}
@@ -69,14 +67,22 @@ func (e Export) Write(ctx context.Context, log *store.Store, out io.Writer) (pho
 		}
 		if e.PhotoDir == "" {
 			photosLeft += saved.Photos
-		} else if line.Photos, err = e.copyPhotos(log, saved); err != nil {
+		} else if line.Photos, err = e.copyPhotos(saved, photo); err != nil {
 			return err
 		}
 		if err := lines.Encode(line); err != nil {
 			return err
 		}
 		return ctx.Err()
+	}
+	err = log.Scan(0, log.Head(), func(saved store.Saved) error {
+		return write(saved, func(n int) ([]byte, error) { return log.Photo(saved.Seq, n) })
 	})
+	if err == nil {
+		err = log.EachHeld(func(held store.Saved, photos []store.Digest) error {
+			return write(held, func(n int) ([]byte, error) { return log.PhotoFile(photos[n]) })
+		})
+	}
 	return photosLeft, err
 }
 
@@ -114,15 +120,18 @@ func (e Export) lapsing(log *store.Store) func(store.Saved) bool {
 }
 
 // copyPhotos returns the copies' names as seen from a file beside PhotoDir.
-func (e Export) copyPhotos(log *store.Store, saved store.Saved) ([]string, error) {
+func (e Export) copyPhotos(saved store.Saved, photo func(n int) ([]byte, error)) ([]string, error) {
 	var names []string
 	for n := range saved.Photos {
-		data, err := log.Photo(saved.Seq, n)
+		data, err := photo(n)
 		if err != nil {
 			slog.Warn("a photo is left out", "error", err) // The other reports may need rescuing from this disk.
 			continue
 		}
 		name := fmt.Sprintf("%s-%d-%d.%s", url.PathEscape(e.Producer), saved.Seq, n+1, extension(data))
+		if saved.Seq == 0 {
+			name = fmt.Sprintf("%s-held-%x.%s", url.PathEscape(e.Producer), sha256.Sum256(data), extension(data))
+		}
 		if err := os.WriteFile(filepath.Join(e.PhotoDir, name), data, 0o600); err != nil {
 			return nil, err
 		}
