@@ -6,7 +6,7 @@
 
 **Cause.** Any fault in the page check led to a rebuild, and its failure was fatal.
 
-**Fix.** The check tells when only leaves other than a table's last are wrong. The cloudlet then starts, and the repair waits for room. Damage to a branch, a last leaf, a page's number or length, or the free list still stops the start: writing could destroy intact reports.
+**Fix.** The check tells when only leaves are wrong or pages are gone, and none is on the way to a table's last key. The cloudlet then starts, and the repair waits for room. Damage on that way, or to a branch's contents, a page's length or the free list still stops the start: writing could destroy intact reports.
 
 **Test.** `store.TestADamagedOldPageStopsNoStartThatLacksRoomForARepair`. `TestADamagedFreeListStopsNoStartThatLacksRoomForARepair` is marked as a known bug.
 

@@ -51,9 +51,12 @@ func (p page) branch(i int64) element {
 	return element{key: key, value: end, end: end, child: native.Uint64(p[at+8:])}
 }
 
-// ErrInnerLeaves comes with Check's ErrDamaged if only the contents of leaves are wrong, and
-// none of them is a bucket's last. Keys can then be appended without harm.
-var ErrInnerLeaves = errors.New("the other pages are sound")
+// ErrInnerPages comes with Check's ErrDamaged if each damaged page is a leaf or is gone, and
+// none is on the way to a bucket's last key. Keys can then be appended without harm.
+var ErrInnerPages = errors.New("the other pages are sound")
+
+// errNoPage is damage that bbolt refuses to follow.
+var errNoPage = errors.New("the page is gone")
 
 // Check returns ErrDamaged unless the pages of a file that nobody is writing fit together.
 // bbolt trusts them: a wrong count can use up the memory, a wrong child the stack, and a
@@ -93,7 +96,7 @@ func check(file io.ReaderAt, size int64) error {
 	if err := c.freeList(root.FreeList()); err != nil {
 		return err
 	}
-	return c.innerLeaf
+	return c.innerPage
 }
 
 type checker struct {
@@ -104,8 +107,8 @@ type checker struct {
 	buffer   []byte
 	// rightmost has the pages on the way to each bucket's last key.
 	rightmost map[uint64]bool
-	// innerLeaf is the fault of a leaf that is not among them, or nil.
-	innerLeaf error
+	// innerPage is the fault of a page that is not among them, or nil.
+	innerPage error
 }
 
 // claim reports whether some pages lie in the file, and had no other use.
@@ -135,25 +138,29 @@ func (c *checker) open(number uint64) (header page, size int64, err error) {
 		return nil, 0, ErrDamaged
 	}
 	if header, err = c.read(int64(number)*c.pageSize, headerSize); err != nil {
-		return nil, 0, err
+		return nil, 0, fmt.Errorf("%w: %w", err, errNoPage)
 	}
-	if header.number() != number || header.pages() > 1 && !c.claim(number+1, header.pages()-1) {
+	if header.number() != number {
+		return nil, 0, fmt.Errorf("%w: %w", ErrDamaged, errNoPage)
+	}
+	if header.pages() > 1 && !c.claim(number+1, header.pages()-1) {
 		return nil, 0, ErrDamaged
 	}
 	return header, int64(header.pages()) * c.pageSize, nil
 }
 
 func (c *checker) tree(number uint64) error {
-	header, size, err := c.open(number)
-	if err != nil {
-		return err
-	}
-	kind := header.kind() // The next read replaces the header.
+	var kind uint16
 	children := len(c.due)
-	err = c.elements(header, int64(number)*c.pageSize, size, false)
+	header, size, err := c.open(number)
+	if err == nil {
+		kind = header.kind() // The next read replaces the header.
+		err = c.elements(header, int64(number)*c.pageSize, size, false)
+	}
+	leadsNowhere := kind == leafPage || errors.Is(err, errNoPage)
 	switch {
-	case err != nil && kind == leafPage && !c.rightmost[number]:
-		c.innerLeaf = fmt.Errorf("page %d: %w: %w", number, err, ErrInnerLeaves)
+	case err != nil && leadsNowhere && !c.rightmost[number]:
+		c.innerPage = fmt.Errorf("page %d: %w: %w", number, err, ErrInnerPages)
 		return nil
 	case err == nil && kind == branchPage && c.rightmost[number]:
 		c.rightmost[c.due[children]] = true

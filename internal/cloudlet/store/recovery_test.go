@@ -70,6 +70,17 @@ func crowded(t *testing.T, volume string, damage func(image []byte)) (dir, fille
 	return dir, filler
 }
 
+func TestAnErasedOldPageStopsNoStartThatLacksRoomForARepair(t *testing.T) {
+	volume, ok := storetest.SmallVolume(t)
+	if !ok {
+		return
+	}
+	dir, _ := crowded(t, volume, func(image []byte) {
+		clear(pageAt(image, binary.NativeEndian.Uint64(topOf(t, image, logTable)[24:])))
+	})
+	saveText(t, openStore(t, dir), "new", 201)
+}
+
 func TestADamagedOldPageStopsNoStartThatLacksRoomForARepair(t *testing.T) {
 	volume, ok := storetest.SmallVolume(t)
 	if !ok {

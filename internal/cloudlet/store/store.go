@@ -193,7 +193,7 @@ func (s *Store) restore() error {
 	}
 	slog.Error("the report log is damaged, and is rebuilt from what is intact; check the disk", "dir", s.dir, "error", err)
 	failure := s.rebuild()
-	if !errors.Is(failure, errNoRoomForCopy) || !errors.Is(err, boltfile.ErrInnerLeaves) {
+	if !errors.Is(failure, errNoRoomForCopy) || !errors.Is(err, boltfile.ErrInnerPages) {
 		return failure
 	}
 	// New reports touch no damaged page of the log, so the repair can wait for room.
