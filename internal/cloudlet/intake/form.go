@@ -126,8 +126,11 @@ func (h *handler) saveForm(ctx context.Context, r *http.Request, words report.Re
 	if f.interrupted && past.versions > 0 && f.Version == 0 && isPartOf(words, saved) {
 		words = saved
 	}
-	// A form that broke off has saved a part, which its resend completes.
-	completes := past.versions == 1 && isPartOf(saved, words)
+	// A form that broke off has saved a part, which its resend completes. Any other may be the next person's, so it asks.
+	completes := past.versions == 1 && h.brokenOff.Contains(f.ID) && isPartOf(saved, words)
+	if f.interrupted && past.versions == 0 {
+		h.brokenOff.Add(f.ID, struct{}{})
+	}
 	if err == nil && past.versions > 0 && !past.says(words) && !completes && !words.Withdraws {
 		var known bool
 		if known, err = h.knownTo(&f.Fields, &past); err == nil && !known {

@@ -47,15 +47,18 @@ type handler struct {
 	turns     turns
 	// finished holds the ids of forms whose senders have handed the browser on.
 	finished *lru.Cache[string, struct{}]
-	reader   atomic.Pointer[reader]
+	// brokenOff holds those of forms that were saved from a post that broke off.
+	brokenOff *lru.Cache[string, struct{}]
+	reader    atomic.Pointer[reader]
 }
 
 // New serves POST /v1/reports, /v1/reports/batch and /v1/reports/saved, and the form's pages at
 // every address outside /v1.
 func New(o Options) http.Handler {
 	finished, _ := lru.New[string, struct{}](finishedForms) // It fails only for a size below 1.
+	brokenOff, _ := lru.New[string, struct{}](finishedForms)
 	return &handler{
-		Options: o, finished: finished, meter: newMeter(o.Metrics),
+		Options: o, finished: finished, brokenOff: brokenOff, meter: newMeter(o.Metrics),
 		arriving: semaphore.NewWeighted(maxArrivingBytes), inspecting: semaphore.NewWeighted(report.MaxPhotoBytes),
 	}
 }

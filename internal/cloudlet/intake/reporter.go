@@ -52,10 +52,14 @@ func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Fields 
 		return page.Fields{ID: newName(), Reporter: cmp.Or(madeUp(as), newName()), Other: madeUp(as) == ""}
 	}
 	f := page.Fields{ID: newName(), Reporter: cmp.Or(cookieOf(r), newName())}
+	handedOn := r.URL.Query().Has("done")
+	if handedOn {
+		f.Reporter = newName()
+	}
 	http.SetCookie(w, &http.Cookie{
 		Name: cookieName, Value: f.Reporter, Path: "/", MaxAge: cookieSeconds, HttpOnly: true, SameSite: http.SameSiteLaxMode,
 	})
-	if from := h.Limiter.Sender(r); !from.Exempt {
+	if from := h.Limiter.Sender(r); !from.Exempt && !handedOn {
 		f.Cookieless = nameFrom(h.Store.LogID(), from.Address, r.UserAgent())
 	}
 	return f

@@ -70,7 +70,7 @@ func TestEveryPageStandsAloneInEitherLanguage(t *testing.T) {
 			_, body, _ := strings.Cut(w.Body.String(), "</head>")
 			words := regexp.MustCompile(`<[^>]*>`).ReplaceAllString(body, " ")
 			if found := regexp.MustCompile(foreign).FindString(words); found != "" || !strings.HasSuffix(body, "</html>\n") ||
-				regexp.MustCompile(`<script|src=|://`).MatchString(w.Body.String()) {
+				regexp.MustCompile(`<script|src=|://|\son[a-z]+=`).MatchString(strings.Replace(w.Body.String(), " onpageshow=", " ", 1)) {
 				t.Errorf("%T in %s: %q in %s", p, lang, found, body)
 			}
 		}
