@@ -123,3 +123,10 @@ func hanging(next http.Handler, hangs func(*http.Request) bool) http.Handler {
 		next.ServeHTTP(w, r)
 	})
 }
+
+func TestAPointerThatRestsDoesNotStopTheList(t *testing.T) {
+	h, b := openCalls(t, 2)
+	b.pointAt(buttonOf(".call", "C-p0-1"))
+	h.Call("p0", apitest.Attic(3))
+	b.sees(".call", "C-p0-3")
+}

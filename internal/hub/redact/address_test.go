@@ -30,3 +30,14 @@ func TestLessUsualAddressesAreHidden(t *testing.T) {
 		}
 	}
 }
+
+func TestAPleaKeepsItsWordsAndCounts(t *testing.T) {
+	for _, text := range []string{
+		"Trapped in attic.please hurry", "My mother is trapped at home.she cannot walk", "stuck at work.send a boat",
+		"5 PEOPLE TRAPPED ON THE ROOF", "3 Kids trapped in a car", "4 Families need water",
+	} {
+		if got := Text(text); got != text {
+			t.Errorf("%q became %q", text, got)
+		}
+	}
+}

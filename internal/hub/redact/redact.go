@@ -11,6 +11,7 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/net/publicsuffix"
 	"golang.org/x/text/width"
 )
 
@@ -54,7 +55,7 @@ var patterns = []struct {
 	{regexp.MustCompile(`(?i)(?:\b(?:https?:|geo:|www\.)|///|\b[\w.-]+\.\pL{2,}/)\S+`), hiddenLink},
 	{regexp.MustCompile(`(?i)[\pL\pN._%+'-]+(?:@| ?[(\[]at[)\]] ?)[\pL\pN-]+(?:\.[\pL\pN-]+)*`), hiddenEmail},
 	{regexp.MustCompile(`(?i)\S+ (?:at|arroba) \S+ (?:dot|punto) \pL+`), hiddenEmail},
-	{regexp.MustCompile(`\S+ (?i:at|arroba|@) ?[\pL\pN.-]+\.(?:[a-z]{2,}|COM|ORG|NET)\b`), hiddenEmail},
+	{regexp.MustCompile(`\S+ (?i:arroba|@) ?[\pL\pN.-]+\.(?:[a-z]{2,}|COM|ORG|NET)\b`), hiddenEmail},
 	{regexp.MustCompile(`@[\pL\pN_]+(?:\.[\pL\pN_]+)*`), hiddenHandle},
 	{regexp.MustCompile(`(?i)\b(ig|insta|instagram|fb|facebook|twitter|tiktok|telegram|snapchat|whatsapp|signal)(: ?| )(?:\pL[\pL\pN]*[._][\pL\pN._]*[\pL\pN])`), "$1$2" + hiddenHandle},
 	{regexp.MustCompile(`(?i)\b[2-9CFGHJMPQRVWX]{4,8}\+[2-9CFGHJMPQRVWX]{2,}\b`), hiddenPosition},
@@ -69,15 +70,19 @@ var patterns = []struct {
 }
 
 var (
+	// spelledEmail also matches a sentence that runs into the next: "trapped at home.she cannot walk".
+	spelledEmail = regexp.MustCompile(`\S+ (?i:at) [\pL\pN.-]+\.(?:[a-z]{2,}|COM|ORG|NET)\b`)
 	// number is 12, 12B, 12-14, 12/3 or 1,200, in any script's digits.
 	number = regexp.MustCompile(`\pN+(?:[-/.,:]\pN+)*(?:(?i:st|nd|rd|th|am|pm|ft|[a-z])\b)?`)
 	// plainNumber matches ordinals, which name streets, times of day and depths.
 	plainNumber = regexp.MustCompile(`(?i)^(?:\d{1,3}(?:st|nd|rd|th|ft)|\d\d?(?::\d\d)?[ap]m|\d\d?:\d\d)$`)
 
-	// counted things follow a count: "3 trapped".
-	counted = strings.Fields(`people persons families kids children adults babies elderly patients residents homes houses cars dead injured hurt
-		men women victims wounded deaths tents percent million trapped stuck feet foot ft inches yards miles km meters metres minutes hours days weeks am pm years
-		personas familias niños casas metros heridos muertos atrapados horas días años personnes familles enfants moun`)
+	// countedPeople follow a count in any case of letters: "3 Kids".
+	countedPeople = strings.Fields(`people persons families kids children adults babies elderly patients residents dead injured hurt
+		men women victims wounded trapped stuck personas familias niños heridos muertos atrapados personnes familles enfants moun`)
+	// counted things follow a count: "4 feet".
+	counted = slices.Concat(countedPeople, strings.Fields(`homes houses cars deaths tents percent million feet foot ft inches yards miles km meters metres
+		minutes hours days weeks am pm years casas metros horas días años`))
 	// partOf follows "of" in a count: "3 of us".
 	partOf = strings.Fields(`us them those these our my his her their`)
 	// ways end the name of a street, which may be any word: "17 Days Lane".
@@ -98,6 +103,12 @@ func Text(text string) string {
 	for _, p := range patterns {
 		text = p.ReplaceAllString(text, p.with)
 	}
+	text = spelledEmail.ReplaceAllStringFunc(text, func(words string) string {
+		if _, isDomain := publicsuffix.PublicSuffix(strings.ToLower(words[strings.LastIndex(words, " ")+1:])); isDomain {
+			return hiddenEmail
+		}
+		return words
+	})
 	var out strings.Builder
 	done := 0
 	for _, at := range number.FindAllStringIndex(text, -1) {
@@ -122,10 +133,11 @@ func isHarmless(before, n, after string) bool {
 	return plainNumber.MatchString(n) || (isCount || isNumbered) && !startsWithStreet(after)
 }
 
-// startsWithCounted takes only lower case, since a word with a capital may be a street's name.
+// startsWithCounted takes things only in lower case, since a word with a capital may be a street's name.
 func startsWithCounted(after string) bool {
 	words := append(strings.FieldsFunc(after, func(r rune) bool { return !unicode.IsLetter(r) }), "", "")
-	return strings.HasPrefix(after, " "+words[0]) && (slices.Contains(counted, words[0]) || words[0] == "of" && slices.Contains(partOf, words[1]))
+	isCounted := slices.Contains(counted, words[0]) || slices.Contains(countedPeople, strings.ToLower(words[0]))
+	return strings.HasPrefix(after, " "+words[0]) && (isCounted || words[0] == "of" && slices.Contains(partOf, words[1]))
 }
 
 func startsWithStreet(after string) bool {

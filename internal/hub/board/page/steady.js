@@ -8,6 +8,8 @@ const reactionMs = 1000;
 const secondTryMs = 5000;
 // How long a selection or a long list holds still after somebody has used the page.
 const readingMs = 30_000;
+// How long rows hold still under a pointer that has stopped on a button.
+const pointingMs = 10_000;
 
 export class Steadiness {
   /** @type {{at: number, rows: {key?: string, box: DOMRect}[]}[]} where the rows lately were, from the top of the page */
@@ -31,7 +33,7 @@ export class Steadiness {
   holds(long) {
     const selection = getSelection();
     const selected = selection?.type === "Range" && byId("view").contains(selection.anchorNode);
-    const pointing = !this.#touched && !!document.querySelector("[data-key] button:not(.photo):hover");
+    const pointing = !this.#touched && !!document.querySelector("[data-key] button:not(.photo):hover") && performance.now() - this.#usedAt < pointingMs;
     const reading = (selected || long) && performance.now() - this.#usedAt < readingMs;
     return pointing || reading || performance.now() - this.#refusedAt < secondTryMs;
   }
