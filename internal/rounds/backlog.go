@@ -27,6 +27,8 @@ const (
 	refusedFor = 10 * time.Second
 	// reviseEvery spaces the revisions that cloudlets bring by returning one by one.
 	reviseEvery = 3 * time.Second
+	// Held-up reports wait for an earlier producer until it has been missing for awaitedEpochs, and for at least awaitedAtLeast.
+	awaitedEpochs, awaitedAtLeast = 24, time.Minute
 )
 
 // backlog is the queue of all rankings but the next: revisions of partial ones, epochs
@@ -257,7 +259,7 @@ func (c *Coordinator) admit(j *job, peers []*peer) []*peer {
 
 // improves reports whether a ranking of these cloudlets is worth publishing. A
 // revision keeps every producer and adds one, so it waits for any that is away. It does without
-// one that an operator has given up, if reports would otherwise never count.
+// one that an operator has given up, or that is long gone, if reports would otherwise never count.
 func (c *Coordinator) improves(j *job, peers []*peer) bool {
 	if j.revision == 0 {
 		return c.mostOfFleet(j.epoch, peers)
@@ -278,7 +280,10 @@ func (c *Coordinator) improves(j *job, peers []*peer) bool {
 	if kept == len(j.counted) {
 		return len(peers) > kept
 	}
-	awaited := func(p *peer) bool { _, counted := j.counted[p]; return counted && !c.givenUp(p, j.epoch) }
+	awaited := func(p *peer) bool {
+		_, counted := j.counted[p]
+		return counted && !c.givenUp(p, j.epoch) && !c.longGone(p)
+	}
 	return fillsGap && j.epoch != c.state.Epoch && c.mostOfFleet(j.epoch, peers) && !slices.ContainsFunc(without(c.peers, peers), awaited)
 }
 
@@ -287,6 +292,10 @@ func (c *Coordinator) improves(j *job, peers []*peer) bool {
 func (c *Coordinator) givenUp(p *peer, epoch int64) bool {
 	k := p.epochs[epoch]
 	return !p.mayCount(c.state.Epoch) || k != nil && (k.otherCut || k.refusal == ranking.Clock)
+}
+
+func (c *Coordinator) longGone(p *peer) bool {
+	return !p.linked() && !p.missingSince.IsZero() && c.now.Sub(p.missingSince) > max(awaitedEpochs*c.settings.Epoch(), awaitedAtLeast)
 }
 
 // mostOfFleet lets a past epoch, which is in no hurry, sit out a blackout.

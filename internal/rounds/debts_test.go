@@ -176,3 +176,17 @@ func TestACloneOfASilentCloudletIsNotCounted(t *testing.T) {
 	}
 	knownbug.Always(t, "clone-of-a-silent-cloudlet", wrong)
 }
+
+func TestHeldUpReportsCountAlthoughAnEarlierProducerNeverReturns(t *testing.T) {
+	f := cutOneThenAnother(t, true)
+	f.runUntil(481 * time.Second)
+	r := f.newest(2)
+	if !counts(r, "p1") || len(f.ledger.Marks()["p1"].Gaps) > 0 {
+		t.Fatalf("the revisions have %v producers and missing", f.sizes(2))
+	}
+	var dropped error
+	if !counts(r, "p2") {
+		dropped = errors.New("the revision lacks a producer that the first had")
+	}
+	knownbug.Always(t, "revision-lacks-dead-producer", dropped)
+}

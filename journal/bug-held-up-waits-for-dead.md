@@ -1,0 +1,16 @@
+# Held-up reports never counted while another cloudlet was dead
+
+**Found by.** the model tester `hubs2`
+
+**How it showed.** After a change of leader, a returning cloudlet's event was in no ranking.
+
+**Cause.** A revision waited without limit for every earlier producer, and the votes that spare it the wait are only in the leader's memory.
+
+**Fix.** It goes on without one that has been missing for 24 epochs.
+
+**Test.** `TestHeldUpReportsCountAlthoughAnEarlierProducerNeverReturns`.
+
+**Cost.** That revision lacks the dead cloudlet, and names it: the known issue `revision-lacks-dead-producer`. Keeping the votes in the ledger would
+end both.
+
+**Tried and failed.** Nothing.
