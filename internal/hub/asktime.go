@@ -66,6 +66,9 @@ func (h *hub) checkWallClocks(ctx context.Context) (err error) {
 	fleet, deadline := len(options.Cloudlets)-len(options.Revoked), time.Now().Add(h.callingTime())
 	for h.clock.doubting() && sleep.For(ctx, watchGap) {
 		leads, called := told.sorted()
+		if called == 0 && listener.Silenced() {
+			deadline = time.Now().Add(h.callingTime())
+		}
 		if called > fleet/2 || fleet == 0 { // Calls for help wait meanwhile, so the rest are not waited for.
 			deadline = time.Now().Add(min(time.Until(deadline), tellingTime))
 		}

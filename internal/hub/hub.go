@@ -60,6 +60,8 @@ type hub struct {
 	reach   *reach
 	node    *consensus.Node
 	port    *link.Port
+	// unwitnessed means that the hub started with rankings of which its witness knew nothing.
+	unwitnessed bool
 	// sharedTCP is set if cloudlets whose UDP is blocked call on the API's port.
 	sharedTCP *link.SharedTCP
 	// links is nil while the hub does not lead.
@@ -99,6 +101,7 @@ func Run(ctx context.Context, cfg *config.Hub) (err error) {
 		return fmt.Errorf("%s: %w; move that folder away, or use its own settings", cfg.Dir, err)
 	}
 	h.owed.Store(h.witness.Record().Reach.Facts)
+	h.unwitnessed = h.witness.Record().Reach.Facts == 0 && h.ledger.Latest() != nil
 	h.firstStart = os.Remove(filepath.Join(cfg.Dir, config.FirstStartFile)) == nil
 	if err := h.ledger.Witness(h.witness.NoteReach); err != nil {
 		return err
@@ -152,7 +155,7 @@ func (h *hub) runAlone(ctx context.Context) error {
 
 // doubtIfCopied keeps a lone hub that may be back from an image from serving before the cloudlets have been heard.
 func (h *hub) doubtIfCopied() error {
-	if !h.witness.Copied() {
+	if !h.witness.Copied() && !h.unwitnessed {
 		return nil
 	}
 	if err := h.ledger.Doubt(h.clock.latest()); err != nil {

@@ -122,10 +122,10 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	group.Go(func() error { return remembered.run(ctx) })
 	group.Go(func() error { return h.clock.awaitStep(ctx) })
 	if h.reach != nil {
-		group.Go(func() error { return h.reach.watch(ctx, links) })
+		group.Go(func() error { return h.reach.watch(ctx, links, listener.Silenced) })
 	}
 	group.Go(func() error {
-		if err := h.confirm(ctx, remembered); err != nil || ctx.Err() != nil {
+		if err := h.confirm(ctx, remembered, listener.Silenced); err != nil || ctx.Err() != nil {
 			return err
 		}
 		if err := collector.Begin(h.ledger.Marks(), h.ledger.Latest()); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -24,6 +25,8 @@ const (
 	// is on TCP, and none knows whether its replies would arrive. Its wait doubles with each such turn.
 	shortestTurn = 30 * time.Second
 	longestTurn  = 4 * time.Minute
+	// muteFor is how long a hub that heard cloudlets as the leader, and could link none, makes no claim to hear them.
+	muteFor = time.Hour
 )
 
 var errNotReady = errors.New("this hub could not lead")
@@ -47,6 +50,8 @@ type reach struct {
 	network *peers.Network
 	// turn is how long this hub next leads without any link.
 	turn time.Duration
+	// provedMute is when its last turn ended in which it could answer none of the cloudlets that it heard, or nil.
+	provedMute atomic.Pointer[time.Time]
 }
 
 func newReach(l *ledger.Ledger, port *link.Port, network *peers.Network, node *consensus.Node) *reach {
@@ -69,6 +74,9 @@ func (r *reach) callers() []ledger.Member {
 
 func (r *reach) earshot(q earshotQuery) earshot {
 	e, hearings := earshot{Searching: map[string]time.Duration{}}, r.port.Hearings()
+	if at := r.provedMute.Load(); at != nil && time.Since(*at) < muteFor {
+		return e
+	}
 	visitGap := r.ledger.FirstRules().Settings.Epoch() + link.SearchGap
 	for _, m := range r.callers() {
 		switch h, heard := hearings[m.PublicKey]; {
@@ -82,13 +90,16 @@ func (r *reach) earshot(q earshotQuery) earshot {
 }
 
 // watch runs while the hub leads. It returns a Handover if another hub should.
-func (r *reach) watch(ctx context.Context, links *links) error {
+func (r *reach) watch(ctx context.Context, links *links, silenced func() bool) error {
 	linkedAt := time.Now()
 	for wait := findingTime; sleep.For(ctx, wait); wait = reachCheck {
 		callers := r.callers()
 		heard, linked := r.heardHere(callers, links.states(callers))
-		if linked || len(callers) == 0 {
+		if linked || len(callers) == 0 || silenced() {
 			linkedAt, r.turn = time.Now(), shortestTurn
+		}
+		if linked {
+			r.provedMute.Store(nil)
 		}
 		others := r.askOthers(ctx, earshotQuery{})
 		if slices.ContainsFunc(others, func(o answer) bool { return heard.stranded(o.earshot) > 0 }) {
@@ -98,7 +109,11 @@ func (r *reach) watch(ctx context.Context, links *links) error {
 			return &consensus.Handover{To: to, Why: fmt.Sprintf("it hears %d more cloudlets than this hub; check this hub's uplink", gain)}
 		}
 		if time.Since(linkedAt) > r.turn && len(others) > 0 {
-			r.turn = min(2*r.turn, longestTurn)
+			if len(r.earshot(earshotQuery{}).Searching) > 0 {
+				r.provedMute.Store(new(time.Now()))
+			} else {
+				r.turn = min(2*r.turn, longestTurn)
+			}
 			return &consensus.Handover{To: others[0].hub, Why: "no cloudlet has a link to this hub"}
 		}
 	}

@@ -52,7 +52,7 @@ func (h *hub) callingTime() time.Duration {
 }
 
 // confirm gives the cloudlets time to say what they remember, if nothing else vouches for the ledger.
-func (h *hub) confirm(ctx context.Context, remembered *history) error {
+func (h *hub) confirm(ctx context.Context, remembered *history, silenced func() bool) error {
 	if h.ledger.Integrity() != ledger.Unconfirmed {
 		return nil
 	}
@@ -61,6 +61,9 @@ func (h *hub) confirm(ctx context.Context, remembered *history) error {
 	// A new hub looks like one whose machine was replaced, and whose first token may have been revoked.
 	needsOne := h.ledger.Reach().Guessed == 0
 	for sleep.For(ctx, 20*time.Millisecond) {
+		if silenced() {
+			deadline = time.Now().Add(h.callingTime())
+		}
 		silent, all := remembered.unheard()
 		if silent == 0 || time.Now().After(deadline) && len(remembered.recalled) == 0 && (silent < all || !needsOne) {
 			return h.ledger.Confirm(h.clock.now())

@@ -205,6 +205,9 @@ func (l *Listener) receive(d datagram, from route) {
 	}
 }
 
+// Silenced reports whether the budgets let the hub answer no cloudlet. None can link meanwhile, however well it is heard.
+func (l *Listener) Silenced() bool { return l.book.Silenced() }
+
 // Addr returns the address that the Listener is bound to.
 func (l *Listener) Addr() net.Addr { return l.port.addr }
 

@@ -46,6 +46,7 @@ func TestHubs(t *testing.T) {
 		{"a lone hub put back from an image reuses nothing", 1, wholeImage},
 		{"a lone hub announces a restore that loses nothing", 1, restoreLosingNothing},
 		{"a cloudlet that was away brings back a revocation", 1, lateMemory},
+		{"a lone hub put back without its witness waits for the cloudlets", 1, imageWithoutWitness},
 		{"another cluster's folders and backups are refused", 1, foreignState},
 		{"a lone hub ignores a jump of its wall clock", 1, clockJumps},
 		{"three hubs ignore a jump of all their wall clocks", 3, clockJumps},

@@ -238,3 +238,23 @@ func foreignState(r *rig) {
 		r.must(os.RemoveAll(c.to))
 	}
 }
+
+func imageWithoutWitness(r *rig) {
+	r.report(0, "Pelican Bridge is down")
+	stolen := r.token("Stolen", access.Viewer)
+	r.kill(0)
+	image := r.copyDisk(0)
+	r.revive(0)
+	r.await(0, complete)
+	r.revokeToken("Stolen", stolen, 0)
+	r.kill(0)
+	r.replaceDisk(0, image)
+	r.must(os.RemoveAll(witnessOf(r.layout.Hubs[0])))
+	r.revive(0)
+	r.until("the hub serves", func(context.Context) bool {
+		if r.opens(0, stolen) {
+			r.Fatal("a revoked token works")
+		}
+		return r.opens(0, r.layout.Token)
+	})
+}

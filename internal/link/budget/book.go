@@ -136,7 +136,10 @@ func (b *Book) Add(id string, limits Limits) (*Account, error) {
 	return a, nil
 }
 
-// Close stops the renewals. A book in a file hands back its unused leases.
+// Silenced reports whether every account's budget for the epoch is gone, as after their record was lost.
+func (b *Book) Silenced() bool { return len(b.all()) > 0 && len(b.where((*Account).maySpeak)) == 0 }
+
+// Close stops the renewals, and hands back unused leases.
 func (b *Book) Close() error { return b.close() }
 
 func openDurably(path string) (*os.File, error) {

@@ -61,6 +61,18 @@ func (a *Account) needsLease() bool {
 	return a.epoch.limit > 0 && a.leaseIsLow()
 }
 
+func (a *Account) hasDailyCap() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.epoch.limit > 0 && a.day.limit > 0
+}
+
+func (a *Account) maySpeak() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.epoch.limit > 0 && a.epoch.left() > 0
+}
+
 func (m *meter) saved() (charges []savedCharge) {
 	now, slot := time.Now(), m.window/savedSlots
 	for _, c := range m.charges {

@@ -50,7 +50,7 @@ func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits, us
 	// The first record is whole, so that takeovers do not pile up in the log.
 	renewer := sharedRenewer{book: b, shared: shared}
 	b.requestRenewal()
-	b.start(renewer.renew, func() error { return nil })
+	b.start(renewer.renew, renewer.handBack)
 	return b, nil
 }
 
@@ -97,6 +97,15 @@ type sharedRenewer struct {
 	shared Shared
 	// spare is how many more entries the changes may take.
 	spare int
+}
+
+// handBack returns the unused leases, which a daily cap would lack for a day. If that fails they are forfeit, as after a crash.
+func (s *sharedRenewer) handBack() error {
+	if len(s.book.where((*Account).hasDailyCap)) > 0 {
+		data, _ := draft(s.book.all(), false)
+		_ = s.shared.SaveBudgets(data, true)
+	}
+	return nil
 }
 
 // renew grants nothing if the record cannot be saved.
