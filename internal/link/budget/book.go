@@ -137,7 +137,9 @@ func (b *Book) Add(id string, limits Limits) (*Account, error) {
 }
 
 // Silenced reports whether every account's budget for the epoch is gone, as after their record was lost.
-func (b *Book) Silenced() bool { return len(b.all()) > 0 && len(b.where((*Account).maySpeak)) == 0 }
+func (b *Book) Silenced() bool {
+	return len(b.where((*Account).isSpent)) > 0 && len(b.where((*Account).maySpeak)) == 0
+}
 
 // Close stops the renewals, and hands back unused leases.
 func (b *Book) Close() error { return b.close() }

@@ -67,6 +67,13 @@ func (a *Account) hasDailyCap() bool {
 	return a.epoch.limit > 0 && a.day.limit > 0
 }
 
+// isSpent and maySpeak are both false for an account that only the record knew.
+func (a *Account) isSpent() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.epoch.limit > 0 && a.epoch.left() <= 0
+}
+
 func (a *Account) maySpeak() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
