@@ -283,6 +283,8 @@ func (s *sample) placingOf(home, w *wording) odds {
 		return 0
 	case s.wide(w.group) && !s.wide(home.group) && len(home.pins) >= 3*len(w.pins) && home.at.Distance(*w.at) <= 2*w.extent().spreadM:
 		return wrongPlace // a heavy event is surrounded by coarse fixes that state no error
+	case s.small() && s.wide(w.group) && len(home.pins) >= 3*len(w.pins) && s.sharesArea(home, w) && s.oneInArea(w.top, w.kind) && s.confusable(home.group, w.pins[0]):
+		return wrongPlace // some homes lie near each other
 	case s.beside(home, w):
 		if s.placedByTown(w) {
 			return 0
@@ -310,7 +312,7 @@ func (s *sample) placingOf(home, w *wording) odds {
 	// A name that is pinned all over has no one home.
 	widespread := w.top != nil && len(w.top.pins) > 8*len(home.pins)+cutPins
 	// A town or a street has room for both.
-	if s.inArea(home, w) {
+	if s.inArea(home, w) && (!s.akin(home.kind, w.kind) || !s.oneInArea(w.top, w.kind)) {
 		return never
 	}
 	if gathered || widespread || !outweighed || len(w.pins) >= solidPins && home.at.Distance(*w.at) > 2*townM || !s.confusable(home.group, w.pins[0]) {
@@ -322,6 +324,11 @@ func (s *sample) placingOf(home, w *wording) odds {
 // inArea reports whether w goes by a listed town or by a street, and home is only one scene there.
 func (s *sample) inArea(home, w *wording) bool {
 	return w.top != nil && len(home.pins) > 0 && !s.wide(home.group) && s.namesArea(w.top, home.extent().centre)
+}
+
+// sharesArea reports whether home is a scene of w's kind that goes by w's town or street too.
+func (s *sample) sharesArea(home, w *wording) bool {
+	return home.top == w.top && home.kind == w.kind && s.inArea(home, w)
 }
 
 // oneGround reports whether two groups are neighbouring streets of one flood, or the like, that is too thinly told to be an area.

@@ -28,6 +28,7 @@ func findGroups(in Input, cluster method) *sample {
 	s.groups = remaining(s.groups)
 	s.sendHome()
 	s.admit(s.groupByDistrict())
+	s.keepTowns()
 	s.scoreGroups()
 	return s
 }
@@ -145,7 +146,7 @@ func (s *sample) admit(groups []*group) {
 	for i, g := range groups {
 		events[i] = s.outline(g)
 		for _, own := range s.ownNames(g) {
-			events[i].Names = append(events[i].Names, catalog.Name{Key: own.name.key, Recurs: own.name == g.district || s.holdsMore(own.name, events[i].Shape)})
+			events[i].Names = append(events[i].Names, catalog.Name{Key: own.name.key, Recurs: own.name == g.district || s.holdsMore(own.name, &events[i])})
 		}
 	}
 	for i, items := range s.match(events, filter(s.items, (*item).loose)) {

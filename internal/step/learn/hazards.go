@@ -8,11 +8,11 @@ import (
 )
 
 // Needs at a building may be one incident with a hazard there. The hazard is then what the
-// event is called, and it is never a part of needs that were there before it.
+// event is called, and it is no part of needs that were there before it, unless it is their cause.
 
 // ofPeople reports whether a need is one that any hazard brings with it.
 func (s *sample) ofPeople(need feature.Kind) bool {
-	return slices.Contains([]string{"medical", "death", "missing", "evacuation"}, s.kinds.Of(need).Name)
+	return slices.Contains([]string{"medical", "death", "missing", "evacuation", "rescue"}, s.kinds.Of(need).Name)
 }
 
 // hazardBeside reports whether it surely tells of a hazard that is unrelated to a need.
@@ -20,13 +20,20 @@ func (s *sample) hazardBeside(need feature.Kind, it *item) bool {
 	return it.Kind != 0 && !it.Guessed && !s.isNeed(it.Kind) && !s.akin(need, it.Kind)
 }
 
-// shownKind returns g's kind, or the hazard at its scene if that kind is a need.
+// outranks reports whether an event of a need is called by a hazard that fewer tell of. What
+// only lies in the way says less than the need does, and no event may lose weight by its name.
+func (s *sample) outranks(hazard, need feature.Kind) bool {
+	nuisance := slices.Contains([]string{"road", "tree", "debris", "sewage", "animal"}, s.kinds.Of(hazard).Name)
+	return s.isNeed(need) && !s.isNeed(hazard) && !s.akin(need, hazard) && !nuisance && s.kinds.Of(hazard).Weight >= s.kinds.Of(need).Weight
+}
+
+// shownKind returns g's kind, or the hazard at its scene that outranks it.
 func (s *sample) shownKind(g *group) feature.Kind {
 	if !s.isNeed(g.kind) || s.wide(g) {
 		return g.kind
 	}
 	members := thin(g.members())
-	hazards := filter(members, func(it *item) bool { return stands(it) && s.hazardBeside(g.kind, it) })
+	hazards := filter(members, func(it *item) bool { return stands(it) && s.hazardBeside(g.kind, it) && s.outranks(it.Kind, g.kind) })
 	hazard := mainKind(hazards)
 	if n := count(hazards, func(it *item) bool { return it.Kind == hazard }); n >= solidPins && 8*n >= len(members) {
 		return hazard
@@ -34,11 +41,18 @@ func (s *sample) shownKind(g *group) feature.Kind {
 	return g.kind
 }
 
+// learnsItsCause reports whether p, with no ruling on it, is to be called by the hazard that brought it about.
+// Medical needs and missing people are not taken so, since any shelter has those without a hazard.
+func (d *draft) learnsItsCause(s *sample, p *prior) bool {
+	hasCause := slices.Contains([]string{"death", "rescue", "evacuation"}, p.Kind)
+	return hasCause && s.outranks(s.shownKind(p.heir), s.kinds.Number(p.Kind)) && len(d.ordersOn(p.ID)) == 0 && d.mayLose(p)
+}
+
 // partHazards takes a hazard out of the group of each live event of needs that has never counted it.
 func (d *draft) partHazards(s *sample, priors []*prior) {
 	for _, p := range priors {
 		need := s.kinds.Number(p.Kind)
-		if !p.live || p.heir == nil || !s.isNeed(need) || s.wide(p.heir) {
+		if !p.live || p.heir == nil || !s.isNeed(need) || s.wide(p.heir) || d.learnsItsCause(s, p) {
 			continue
 		}
 		g := p.heir

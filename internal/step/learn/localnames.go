@@ -113,7 +113,7 @@ func (s *sample) claimsOf(n *name, pins []*item, counts census) []claim {
 		linkM *= 2
 	}
 	// A town's name does not join two fires.
-	if s.small() && !s.kinds.Of(mainKind(pins)).Spreads() && s.namesTown(n, measure(pins).centre) {
+	if kind := mainKind(pins); s.small() && !s.kinds.Of(kind).Spreads() && s.namesTown(n, measure(pins).centre) && !s.oneInArea(n, kind) {
 		linkM = 2 * s.sceneM
 	}
 	for _, area := range areas(pins, func(it *item) cell { return cellOf(it.Place, linkM) }) {

@@ -21,7 +21,7 @@ func (s *sample) noteRecurring(e *catalog.Event) {
 			switch {
 			case n.mostlyHearsay():
 				e.Names[i].Recurs = false // a pin elsewhere is only its sender's
-			case together > 1 && 2*together >= away || tooMany, here > 0 && s.holdsMore(n, e.Shape):
+			case together > 1 && 2*together >= away || tooMany, here > 0 && s.holdsMore(n, e):
 				e.Names[i].Recurs = true
 			case here >= sureItems && together == 0 && 8*away < here:
 				e.Names[i].Recurs = false
@@ -30,9 +30,10 @@ func (s *sample) noteRecurring(e *catalog.Event) {
 	}
 }
 
-// holdsMore reports whether n is of a town or a road in which a shape is only one scene. A large sample shows that by its pins.
-func (s *sample) holdsMore(n *name, shape []catalog.Disc) bool {
-	return s.small() && len(shape) > 0 && !s.wideShape(shape) && s.namesArea(n, shape[0].Centre) && !n.mostlyHearsay()
+// holdsMore reports whether n is of a town or a road in which e is only one scene. A large sample shows that by its pins.
+func (s *sample) holdsMore(n *name, e *catalog.Event) bool {
+	return s.small() && len(e.Shape) > 0 && !s.wideShape(e.Shape) && s.namesArea(n, e.Shape[0].Centre) && !n.mostlyHearsay() &&
+		!s.oneInArea(n, s.kinds.Number(e.Kind))
 }
 
 // spreadOf counts the pins with the name n at a shape, those away from it, and

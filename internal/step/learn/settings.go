@@ -105,6 +105,22 @@ func (s *sample) namesArea(n *name, p geo.Point) bool {
 	return s.isRoad(n) && n.items[0].addressFor(n) == nil || s.namesTown(n, p)
 }
 
+// oneInArea reports whether a town or a road likely has one trouble of a kind, wherever its pins lie. Either the kind is
+// rare, or several people who give no other place each pin it somewhere else: two fires would each have witnesses.
+func (s *sample) oneInArea(n *name, kind feature.Kind) bool {
+	of := s.kinds.Of(kind)
+	if of.Public() {
+		return true
+	}
+	if kind == 0 || of.Household() || of.Person() || s.ofPeople(kind) {
+		return false
+	}
+	vague := filter(thin(n.pins), func(it *item) bool { return it.Kind == kind && !hasOtherName(it) })
+	places := areas(vague, s.sceneCell)
+	lone := count(places, func(pins []*item) bool { return len(pins) == 1 })
+	return lone >= solidPins && lone > len(places)-lone
+}
+
 // namesTown reports whether n is listed, and may be as large as a town. It may also be a landmark, but only for a scene at its listed place.
 func (s *sample) namesTown(n *name, scene geo.Point) bool {
 	return slices.ContainsFunc(n.items[0].uses, func(u use) bool {
@@ -141,7 +157,13 @@ func (s *sample) groupByDistrict() (groups []*group) {
 				placed := count(n.items, func(it *item) bool {
 					return s.akin(kind, it.Kind) && (it.pinned || !it.loose() && it.group.district == nil)
 				})
-				if 2*placed < len(items) {
+				home := s.soleEventIn(n, kind)
+				if home != nil && (2*placed >= len(items) || s.kinds.Of(kind).Public() || s.floods(kind)) && s.confusable(home, items[0]) {
+					home.district = n
+					for _, it := range items {
+						home.addOther(it)
+					}
+				} else if 2*placed < len(items) {
 					g := gatherGroup(items)
 					g.top, g.district = n, n
 					groups = append(groups, g)
@@ -152,6 +174,40 @@ func (s *sample) groupByDistrict() (groups []*group) {
 	return remaining(groups)
 }
 
+// keepTowns lets each event go by a listed town that is all that several of its reports give. Addresses
+// in the town would otherwise show the name to be no event's, and those reports would match nothing.
+func (s *sample) keepTowns() {
+	for _, g := range s.groups {
+		vague := filter(thin(g.others), func(it *item) bool { return !it.pinned && it.Kind == g.kind && !hasOtherName(it) })
+		for _, named := range partition(vague, s.leadName) {
+			n := s.leadName(named[0])
+			if n == nil || g.district != nil || len(named) < solidPins {
+				continue
+			}
+			if slices.ContainsFunc(thin(n.items), func(it *item) bool { return s.isTownOf(it, n) }) {
+				g.district = n
+			}
+		}
+	}
+}
+
+// isTownOf reports whether it gives a house or a building in the listed town n.
+func (s *sample) isTownOf(it *item, n *name) bool {
+	_, setting := s.settingOf(it)
+	return setting == n && slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && catalog.IsTown(u.phrase) })
+}
+
+// soleEventIn returns the group that holds three quarters of the placed reports of a kind that name the district n, or nil.
+func (s *sample) soleEventIn(n *name, kind feature.Kind) *group {
+	placed := filter(n.items, func(it *item) bool { return it.Kind == kind && (it.pinned || !it.loose()) })
+	for _, same := range partition(placed, func(it *item) *group { return it.group }) {
+		if g := same[0].group; !same[0].loose() && g.kind == kind && len(same) >= solidPins && 4*len(same) >= 3*len(placed) {
+			return g
+		}
+	}
+	return nil
+}
+
 // isSetting reports whether n only says in which town w's house or building is. A flood or the like may cover all that.
 func (s *sample) isSetting(w *wording, n *name) bool {
 	if w.gives < aBuilding || n == w.top || s.floods(w.kind) {
@@ -160,7 +216,7 @@ func (s *sample) isSetting(w *wording, n *name) bool {
 	members := thin(w.members())
 	return 2*count(members, func(it *item) bool {
 		_, setting := s.settingOf(it)
-		return setting == n && (w.gives == aHouse || slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && catalog.IsTown(u.phrase) }))
+		return setting == n && w.gives == aHouse || s.isTownOf(it, n)
 	}) > len(members)
 }
 
