@@ -60,7 +60,7 @@ func (s *sample) misplaces(e, fresh *catalog.Event, g *group) bool {
 	}
 	listed := listedPlace(g) != nil
 	wasListed := len(e.Shape) == 1 && e.Shape[0].RadiusM == s.sceneM
-	return g.heardOf() && (listed || g.heardIn(e.Shape)) || e.Stale && wasListed && listed
+	return g.heardOf() && (listed || g.heardIn(e.Shape) && !s.witnessed(g, e.Shape)) || e.Stale && wasListed && listed
 }
 
 // updateLogScore goes by g's score alone, so that another event's missing cloudlets cannot change it.

@@ -16,7 +16,7 @@ func (s *sample) mostEvents() int { return max(maxLive, 2*s.rules.Settings.K) }
 // findGroups divides the evidence into would-be events.
 func findGroups(in Input, cluster method) *sample {
 	s := newSample(in)
-	groups := s.groupPins(cluster)
+	groups := s.partFarFlung(s.groupPins(cluster))
 	s.admit(filter(groups, func(g *group) bool { return len(g.pins) >= solidPins && s.isEvent(g) }))
 	// Small groups wait for the others to take their strays.
 	s.admit(filter(groups, func(g *group) bool {
@@ -31,6 +31,28 @@ func findGroups(in Input, cluster method) *sample {
 	s.keepTowns()
 	s.scoreGroups()
 	return s
+}
+
+// partFarFlung divides into its scenes each wide group that only a phrase holds together, such as "the nursing
+// home", where each scene may be an event. Such a group is no event itself, or has its pins in knots.
+func (s *sample) partFarFlung(groups []*group) []*group {
+	var scenes []*group
+	for _, g := range groups {
+		placed := g.kind != 0 && !s.kinds.Of(g.kind).Person()
+		if !s.wide(g) || !placed || !g.certain() || !s.quiet(g.pins[0]) || s.offItsStreet(g) {
+			continue
+		}
+		smallScenes := g.area == nil && !s.kinds.Of(g.kind).Spreads() && mostlyIn(s.knots(g.pins), g.pins)
+		if !smallScenes && s.isEvent(g) {
+			continue
+		}
+		pins := g.pins
+		g.dissolve()
+		for _, scene := range areas(pins, s.sceneCell) {
+			scenes = append(scenes, gatherGroup(scene))
+		}
+	}
+	return remaining(append(groups, scenes...))
 }
 
 // scoreGroups estimates each group's score, and puts the heaviest first.

@@ -45,19 +45,27 @@ func (s *sample) hearsay(n *name, pins []*item) []*item {
 	if len(akin) < solidPins || 4*len(akin) < 3*len(pins) {
 		return nil
 	}
-	subject, scenes, fewest := akin[0].Phrases[0], s.heaps(akin, cutPins), fewestSampled
+	subject, scenes, fewest := akin[0].Phrases[0], s.heaps(akin), fewestSampled
 	if subject.ExtentM > 0 {
 		scenes, fewest = append(scenes, subject.At), solidPins
-	} else if len(scenes) == 0 {
-		scenes = s.heaps(akin, solidPins)
+	}
+	of := s.kinds.Of(kind)
+	// Two who tell of one address or one bridge from one spot are a household, unless nobody else places it.
+	pairsAreScenes := len(scenes) == 0 || !subject.Address && !of.Public()
+	knots := filter(s.knots(akin), func(k knot) bool { return k.senders >= solidPins || pairsAreScenes })
+	whole := measure(akin)
+	for _, k := range knots {
+		if k.beyondChance(len(akin), whole.spreadM) {
+			scenes = append(scenes, k.at)
+		}
 	}
 	away := filter(akin, func(it *item) bool {
 		return !slices.ContainsFunc(scenes, func(at geo.Point) bool { return at.Distance(it.Place) <= 2*s.sceneM })
 	})
-	if len(away) < fewest || 2*len(away) <= len(akin) {
+	if len(away) < fewest || 2*len(away) <= len(akin) || mostlyIn(knots, akin) {
 		return nil
 	}
-	spread, of := measure(away), s.kinds.Of(kind)
+	spread := measure(away)
 	farFlung := spread.spreadM > areaScenes*s.sceneM
 	// An event may lie along a street or a levee, but not far to both sides.
 	offLine := s.bellOf(s.scatterOf(away, spread), kind).across > square(s.sideM(kind))
@@ -96,8 +104,74 @@ func (g *group) heardIn(shape []catalog.Disc) bool {
 	})
 }
 
-// heaps returns the places where at least so many pins lie within a scene, far more densely than around it.
-func (s *sample) heaps(pins []*item, fewest int) (heaps []geo.Point) {
+// witnessed reports whether a shape is of one scene, at whose middle several of g's senders set their pins.
+func (s *sample) witnessed(g *group, shape []catalog.Disc) bool {
+	if len(shape) != 1 || s.wideShape(shape) {
+		return false
+	}
+	senders, _ := votes(filter(g.others, func(it *item) bool {
+		return wasHeard(it) && shape[0].Centre.Distance(*it.heardAt) <= s.knotM()
+	}))
+	return senders > 1
+}
+
+// knot is a pin at which several senders stand together, and few others near.
+type knot struct {
+	at      geo.Point
+	senders int
+	radiusM int64
+}
+
+// knotM is how close the pins of people who stand together lie.
+func (s *sample) knotM() int64 { return max(s.sceneM/2, 50) }
+
+// knots returns one for each of the thinned pins that is in a knot: of two close together, or of three in a scene.
+func (s *sample) knots(pins []*item) (knots []knot) {
+	near := newGrid[*item](8 * s.knotM())
+	for _, it := range pins {
+		near.add(it.Place, it)
+	}
+	knotAt := func(at geo.Point, radiusM int64, fewest int) (knot, bool) {
+		var inside []*item
+		around, farthest := 0, square(s.knotM()/3)
+		near.near(at, 4*radiusM, func(other *item, squared int64) {
+			if squared <= square(radiusM) {
+				inside, farthest = append(inside, other), max(farthest, squared)
+			} else {
+				around++
+			}
+		})
+		senders, _ := votes(inside)
+		return knot{at, senders, geo.Sqrt(farthest)}, senders >= max(fewest, around)
+	}
+	for _, it := range thin(pins) {
+		k, found := knotAt(it.Place, 2*s.knotM(), solidPins)
+		if !found {
+			k, found = knotAt(it.Place, s.knotM(), 2)
+		}
+		if found {
+			knots = append(knots, k)
+		}
+	}
+	return knots
+}
+
+// mostlyIn reports whether knots, which are of pins, hold at least half of them. They are then small scenes.
+func mostlyIn(knots []knot, pins []*item) bool { return 2*len(knots) >= len(thin(pins)) }
+
+// beyondChance reports whether so many homes, with that spread, would seldom make such a knot.
+func (k knot) beyondChance(homes int, spreadM int64) bool {
+	const seldom = 50
+	neighbour := ln(int64(homes)) + lnRatio(2*square(k.radiusM), 3*square(max(spreadM, 1))) // where homes are densest
+	expected := ln(int64(homes))
+	for n := 2; n <= k.senders; n++ {
+		expected += neighbour - ln(int64(n))
+	}
+	return expected < -ln(seldom)
+}
+
+// heaps returns the places where many pins lie within a scene, far more densely than around it.
+func (s *sample) heaps(pins []*item) (heaps []geo.Point) {
 	const aroundScenes, denser = 4, 16
 	near := newGrid[*item](aroundScenes * s.sceneM)
 	for _, it := range pins {
@@ -113,7 +187,7 @@ func (s *sample) heaps(pins []*item, fewest int) (heaps []geo.Point) {
 				around++
 			}
 		})
-		if inside >= fewest && inside*aroundScenes*aroundScenes >= denser*around {
+		if inside >= cutPins && inside*aroundScenes*aroundScenes >= denser*around {
 			heaps = append(heaps, it.Place)
 		}
 	}

@@ -58,6 +58,7 @@ func (d *draft) findPriors(s *sample) []*prior {
 		d.followStale(s, priors[first:])
 	}
 	d.regroup(s, priors)
+	d.followCorrections(s, priors)
 	d.findCounted(s, priors)
 	for _, p := range priors {
 		p.findHeir(s.small())

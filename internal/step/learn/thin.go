@@ -8,7 +8,17 @@ func (s *sample) thinAreas(groups []*group) []*group {
 	if s.oneKind && !s.sparse {
 		return groups
 	}
-	scattered := filter(s.pins, func(it *item) bool { return it.Kind != 0 && s.isScattered(it) })
+	own := map[*group]bool{}
+	for _, g := range groups {
+		own[g] = s.standsAlone(g)
+	}
+	// While the ranking has a row for every place, each house keeps its own.
+	room := len(s.pins) < fewItems && s.places(s.pins) <= s.rules.Settings.K
+	scattered := filter(s.pins, func(it *item) bool {
+		house := room && it.certain() && it.hasAddress()
+		building := it.group != nil && !s.wide(it.group) && s.atLandmark(it)
+		return it.Kind != 0 && !own[it.group] && !house && !building
+	})
 	where := func(it *item) cell { return cellOf(it.Place, 2*areaScenes*s.sceneM) }
 	inCell := map[cell]int{}
 	for _, it := range scattered {
@@ -26,6 +36,9 @@ func (s *sample) thinAreas(groups []*group) []*group {
 			if s.places(pins) < sureItems || 4*len(pins) < 3*all || measure(pins).spreadM > 2*widestScenes*s.sceneM || s.besideArea(pins, groups) {
 				continue
 			}
+			if mostlyIn(s.knots(pins), pins) {
+				continue
+			}
 			whole := &group{kind: pins[0].Kind, area: &area{}}
 			for _, it := range pins {
 				if it.group == nil {
@@ -40,16 +53,22 @@ func (s *sample) thinAreas(groups []*group) []*group {
 	return remaining(groups)
 }
 
-// isScattered reports whether a pin is in no scene, and on no ground that many pins show.
-func (s *sample) isScattered(it *item) bool {
-	switch g := it.group; {
-	case g == nil:
-		return true
-	case s.wide(g):
-		return len(g.pins) < 4*sureItems
-	default:
-		return len(g.pins) < cutPins && !s.atLandmark(it)
+// standsAlone reports whether g is a scene, or ground that its pins show, and not a patch of scattered pins.
+func (s *sample) standsAlone(g *group) bool {
+	if s.wide(g) {
+		return len(g.pins) >= 4*sureItems || len(g.pins) >= cutPins && s.isIsland(g) && s.isEvent(g)
 	}
+	tight := len(g.pins) >= solidPins && 2*g.extent().spreadM <= s.knotM()
+	return len(g.pins) >= cutPins || tight
+}
+
+// isIsland reports whether the ground around g is nearly empty of its kind. Around a patch of an area it has several times g's pins.
+func (s *sample) isIsland(g *group) bool {
+	at := g.extent()
+	around := count(s.pins, func(it *item) bool {
+		return it.group != g && it.Kind == g.kind && at.centre.Distance(it.Place) <= 4*at.spreadM
+	})
+	return 3*around < len(g.pins)
 }
 
 // besideArea reports whether pins are the fringe of an area that many pins show.
