@@ -40,7 +40,7 @@ func TestWellPinnedScenesThatShareANameAreNotHearsay(t *testing.T) {
 	places := []rules.Place{listed("Breaux Bridge", origin), listed("Church Point", origin), listed("Methodist Church", spiral(3, 2500)[0])}
 	for text, witnesses := range map[string][]int{
 		"House on fire in Breaux Bridge":   {5, 5, 5, 5},
-		"House on fire in Church Point":    {3, 3, 1, 4, 3},
+		"House on fire in Church Point":    {5, 6, 7, 4, 5},
 		"Fire at the Baptist Church":       {10, 5, 5, 5},
 		"Fire at the Methodist Church":     {6, 6, 6},
 		"Fire at the Dollar General store": {2, 2, 2, 2, 2, 2},
@@ -48,7 +48,7 @@ func TestWellPinnedScenesThatShareANameAreNotHearsay(t *testing.T) {
 	} {
 		for _, inTurn := range []bool{false, true} {
 			if inTurn && witnesses[0] == 2 {
-				continue // see TestTwoWitnessesAtANamesakeHaveTheirOwnRow
+				continue // see TestAFewWitnessesAtANamesakeHaveTheirOwnRow
 			}
 			eachSeed(t, fmt.Sprint(text, inTurn), 1, places, func(s *scene) {
 				s.rules().Settings.Window = 20
@@ -64,14 +64,19 @@ func TestWellPinnedScenesThatShareANameAreNotHearsay(t *testing.T) {
 	}
 }
 
-func TestTwoWitnessesAtANamesakeHaveTheirOwnRow(t *testing.T) {
-	s := newScene(t, 1)
-	for _, p := range spiral(6, 2500)[:2] {
-		s.say(2, "Fire at the Dollar General store", around(15, p))
-		s.rank()
+func TestAFewWitnessesAtANamesakeHaveTheirOwnRow(t *testing.T) {
+	for _, witnesses := range [][]int{{2, 2, 2, 2, 2, 2}, {3, 2, 1, 4, 2}, {3, 3, 1, 4, 3}} {
+		t.Run(fmt.Sprint(witnesses), func(t *testing.T) {
+			s := newScene(t, 1)
+			s.rules().Settings.Window = 20
+			for i, p := range spiral(len(witnesses), 2500) {
+				s.say(witnesses[i], "Fire at the Dollar General store", around(15, p))
+				s.rank()
+			}
+			r := s.after(2)
+			knownbug.Always(t, "few-at-namesake", wrongIf(len(r.Events) != len(witnesses), r))
+		})
 	}
-	r := s.after(2)
-	knownbug.Always(t, "pair-at-namesake", wrongIf(len(r.Events) != 2, r))
 }
 
 func TestHearsayLeavesAnEventWhereTwoWitnessesPinnedIt(t *testing.T) {
