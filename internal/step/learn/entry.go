@@ -86,8 +86,7 @@ func (s *sample) updateKinds(e, fresh *catalog.Event, g *group, may latitude) {
 	if fresh.Kind != e.Kind && fresh.Kind != catalog.Other {
 		also = append(also, fresh.Kind)
 		was, now := s.kinds.Number(e.Kind), s.kinds.Number(fresh.Kind)
-		hazardAmongNeeds := s.isNeed(was) && !s.isNeed(now) && !s.akin(was, now)
-		if may == amend && (e.Kind == catalog.Other || told(fresh.Kind) > 2*told(e.Kind) || hazardAmongNeeds) {
+		if may == amend && (e.Kind == catalog.Other || told(fresh.Kind) > 2*told(e.Kind) || s.outranks(now, was)) {
 			if e.Kind != catalog.Other {
 				also = append(also, e.Kind)
 			}
