@@ -169,3 +169,12 @@ func TestLonePinsThatShareAPlainPhraseHaveARowEach(t *testing.T) {
 		}
 	}
 }
+
+func TestLoneFiresInATownWithAFacilitysWordHaveARowEach(t *testing.T) {
+	s := newScene(t, 1, listed("Breaux Bridge", origin))
+	for _, p := range spiral(4, 2500) {
+		s.say(1, "House on fire in Breaux Bridge", within(0, p))
+	}
+	r := s.after(2)
+	knownbug.Always(t, "lone-namesakes-are-hearsay", wrongIf(len(r.Events) != 4, r))
+}
