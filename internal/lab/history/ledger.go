@@ -80,13 +80,11 @@ func (j *judge) checkEdition(e entry) {
 		j.verdict.Revisions++
 		next = before.Revision + 1
 		dropped := slices.ContainsFunc(before.Producers, func(p Producer) bool { return !e.Counts(p.ID) })
-		added := slices.ContainsFunc(e.Producers, func(p Producer) bool {
-			return !before.Counts(p.ID) || j.mayBeAnother(p.ID, p.Cut, entry{Ranking: before}, e)
-		})
+		added := slices.ContainsFunc(e.Producers, func(p Producer) bool { return j.adds(e, p) })
 		brings := func(p Producer) bool { return j.bringsUncounted(e, p) }
 		lost := slices.ContainsFunc(before.Producers, func(p Producer) bool { return !e.Counts(p.ID) && !j.givenUp(p.ID, e) })
 		cutBack := slices.ContainsFunc(before.Producers, func(was Producer) bool {
-			return !j.lastAccepted(was.ID, e.seen).IsZero() && slices.ContainsFunc(e.Producers, func(p Producer) bool { return p.ID == was.ID && p.Cut < was.Cut })
+			return j.acceptedSinceEnd(was.ID, e) && slices.ContainsFunc(e.Producers, func(p Producer) bool { return p.ID == was.ID && p.Cut < was.Cut })
 		})
 		// Reports that no ranking has counted need not wait for a cloudlet that an operator has given up.
 		if !added && !dropped && cutBack {
@@ -108,10 +106,27 @@ func (j *judge) checkEdition(e entry) {
 	}
 }
 
-// givenUp reports whether a cloudlet may have been retired, or had its loss accepted, when a ranking was published.
+// adds reports whether a revision's producer may bring reports that the revision before lacks. It must be new
+// to the epoch, or have another log: one with a higher cut, or one whose loss was accepted between the two.
+func (j *judge) adds(e entry, p Producer) bool {
+	i := slices.IndexFunc(e.before.Producers, func(was Producer) bool { return was.ID == p.ID })
+	if i < 0 {
+		return true
+	}
+	acceptedBetween := j.lastAccepted(p.ID, e.seen).After(e.before.PublishedAt)
+	return (p.Cut > e.before.Producers[i].Cut || acceptedBetween) && j.mayBeAnother(p.ID, p.Cut, entry{Ranking: e.before}, e)
+}
+
+// acceptedSinceEnd reports whether a cloudlet's loss was accepted between the end of a ranking's epoch and
+// its reading. An earlier acceptance says nothing of the log that the epoch counted.
+func (j *judge) acceptedSinceEnd(id string, e entry) bool {
+	return j.lastAccepted(id, e.seen).After(e.EndsAt.Add(-j.epsilon()))
+}
+
+// givenUp reports whether a cloudlet may have been retired when a ranking was published, or has lost the epoch's log.
 func (j *judge) givenUp(id string, e entry) bool {
 	_, retired := j.banned(Retired, id, e.PublishedAt.Add(-j.Rejoin()), e.PublishedAt)
-	return retired || !j.lastAccepted(id, e.seen).IsZero()
+	return retired || j.acceptedSinceEnd(id, e)
 }
 
 // checkAnnouncements checks that /v1/changes is the rankings' changes, in order, and
