@@ -39,6 +39,7 @@ func TestHubs(t *testing.T) {
 		{"three hubs start again from a backup", 3, restoredBackup},
 		{"a lone hub starts again from a backup", 1, restoredBackup},
 		{"a lone hub reuses nothing after losing its disk", 1, loneHubLosesDisk},
+		{"a lone hub that keeps its witness keeps its IDs after losing its disk", 1, loneHubKeepsWitness},
 		{"a lone hub that lost everything waits to be told so", 1, func(r *rig) { wholeLoss(r, false) }},
 		{"a lone hub that lost everything takes a backup", 1, func(r *rig) { wholeLoss(r, true) }},
 		{"three hubs that lost everything wait to be told so", 3, func(r *rig) { wholeLoss(r, false) }},
@@ -261,6 +262,38 @@ func loneHubLosesDisk(r *rig) {
 		newest = event
 		r.checkAnnounced(0, 0)
 		r.await(0, complete) // by now late epochs would be out
+		if again, err := r.clients[0].Ranking(r.Context(), last.Epoch); err == nil {
+			r.Errorf("a lost epoch was published again: %+v", again)
+		}
+	}
+	r.verify()
+}
+
+func loneHubKeepsWitness(r *rig) {
+	given := []string{r.report(0, "Pelican Bridge is down").ID}
+	r.kill(0)
+	older := r.copyDisk(0)
+	r.revive(0)
+	newest := r.report(0, "fire at the refinery")
+	given = append(given, newest.ID)
+	for _, loss := range []struct{ disk, next string }{{older, "flooding at the school"}, {r.TempDir(), "gas leak at the depot"}} {
+		last := r.await(0, complete)
+		r.kill(0)
+		r.replaceDisk(0, loss.disk)
+		r.revive(0)
+		var ids []string
+		for _, event := range r.await(0, func(got *ranking.Ranking) bool { return got.Complete && len(got.Events) == len(given) }).Events {
+			ids = append(ids, event.ID)
+		}
+		if !slices.Equal(slices.Sorted(slices.Values(ids)), slices.Sorted(slices.Values(given))) {
+			r.Errorf("%v became %v", given, ids)
+		}
+		r.checkAnnounced(0, 0)
+		next := r.report(0, loss.next) // by now late epochs would be out
+		if r.number(next) <= r.number(newest) {
+			r.Errorf("%s was given after %s", next.ID, newest.ID)
+		}
+		newest, given = next, append(given, next.ID)
 		if again, err := r.clients[0].Ranking(r.Context(), last.Epoch); err == nil {
 			r.Errorf("a lost epoch was published again: %+v", again)
 		}
