@@ -1,14 +1,18 @@
 package tally
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 	"pgregory.net/rapid"
 
+	"crest/internal/base/knownbug"
 	_ "crest/internal/base/seeded"
 	"crest/internal/model/geo"
+	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
@@ -106,8 +110,10 @@ func TestAFilterChangesNothingOfWhatARulingClosed(t *testing.T) {
 	whole, narrow := filtered(t, known, Filter{}), filtered(t, known, Filter{Kinds: rescue})
 	rapid.Check(t, func(t *rapid.T) {
 		w := drawWindow(t)
-		for i := range w.Votes {
-			w.Votes[i].Forward = 0 // which copy stands for a forward depends on the filter
+		for i, v := range w.Votes {
+			if whole.Place(&v.Features, nil, w.Before(v.Seq)).Closed {
+				w.Votes[i].Forward = 0 // see TestAFilterKeepsAClosedForward
+			}
 		}
 		others := *w
 		others.Votes = slices.Clone(w.Votes)
@@ -123,8 +129,24 @@ func TestAFilterChangesNothingOfWhatARulingClosed(t *testing.T) {
 		for i := range want.Events {
 			want.Events[i].Disputed = all.Events[i].Disputed
 		}
-		if diff := cmp.Diff(want.Events, got.Events) + cmp.Diff(want.Members, got.Members); diff != "" {
+		if diff := cmp.Diff(want, got, butLatest, cmpopts.IgnoreFields(Sums{}, "Totals")); diff != "" {
 			t.Fatal(diff)
 		}
 	})
+}
+
+func TestAFilterKeepsAClosedForward(t *testing.T) {
+	known, forward := twoEvents(t), spot(1)
+	rescue := feature.KindSet(1) << catalog.NewKinds(reader.Rules).Number("rescue")
+	forward.Text = "Fwd: " + forward.Text
+	vote, _ := reader.Vote("p", nil, 1, &forward)
+	w := &Window{Votes: []Vote{vote}, Cuts: ranking.Cuts{Cut: 1, LearnCut: 1, Closed: map[uint64]uint64{closing: 1}}}
+	if whole := w.Count(known).Events[1]; whole.Closed != 1 {
+		t.Fatalf("with no filter the sum is %+v", whole)
+	}
+	var wrong error
+	if narrow := w.Count(filtered(t, known, Filter{Kinds: rescue})).Events[1]; narrow.Closed != 1 {
+		wrong = fmt.Errorf("with a filter the sum is %+v", narrow)
+	}
+	knownbug.Always(t, "filter-drops-closed-forward", wrong)
 }
