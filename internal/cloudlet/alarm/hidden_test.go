@@ -1,0 +1,44 @@
+package alarm
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/hub/calls"
+	"crest/internal/model/report"
+)
+
+func TestASecondNumberIsOnARow(t *testing.T) {
+	const first, second = "504-555-0108", "985-555-0177"
+	shows := func(contact string) error {
+		d := newBoard(newBench(t))
+		d.save(ticks("a", trapped, first), says("a", "Try my son first", contact))
+		rows := d.settle()
+		if !slices.ContainsFunc(rows, func(row calls.Row) bool { return strings.Contains(row.Contact, second) }) {
+			return fmt.Errorf("after %q the rows are %s", contact, whereabouts(rows))
+		}
+		return nil
+	}
+	if err := shows(first + " / " + second); err != nil {
+		t.Error(err)
+	}
+	knownbug.Always(t, "second-number-hidden", shows(second+" / "+first))
+}
+
+func TestACallsRowDropsALaterWordThatWasReplaced(t *testing.T) {
+	const moved = "We moved to 16 Cedar Street"
+	for _, replacement := range []report.Report{says("a", "We moved to 18 Cedar Street", ""), {Reporter: "a", Withdraws: true}} {
+		d := newBoard(newBench(t))
+		d.save(ticks("a", "Trapped at 12 Cedar Street", ""), says("a", moved, ""))
+		d.settle()
+		d.save(correcting(2, replacement))
+		var wrong error
+		if slices.ContainsFunc(d.settle(), func(row calls.Row) bool { return row.Calls > 0 && row.LatestText == moved }) {
+			wrong = fmt.Errorf("the call's last word is still %q", moved)
+		}
+		knownbug.Always(t, "corrected-word-stays", wrong)
+	}
+}
