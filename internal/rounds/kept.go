@@ -61,7 +61,7 @@ func (c *Coordinator) answerForIdle(j *job) error {
 		r := c.config.Ledger.RulesFor(j.epoch)
 		k := c.about(p, j.epoch, r)
 		if c.vocabularies.want(k.vocabulary); k.reader != nil {
-			k.cuts, k.hash, k.hasEarlier, k.hasCut = was.Cuts, was.Hash, true, true
+			k.cuts, k.hash, k.doubts, k.hasEarlier, k.hasCut = was.Cuts, was.Hash, was.Doubts, true, true
 			k.whole = &whole{&tally.Window{Site: r.Site(p.ID), Cuts: was.Cuts}, map[entries.Digest]*tally.Sums{}}
 		}
 	}

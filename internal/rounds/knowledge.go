@@ -28,8 +28,9 @@ type knowledge struct {
 
 	cuts               ranking.Cuts
 	hasEarlier, hasCut bool
-	// hash is the log's at the cut.
-	hash uint64
+	// hash and doubts are the log's at the cut.
+	hash   uint64
+	doubts ranking.Doubts
 
 	loads    map[tally.Moment]tally.Load
 	samples  map[sampleKey][]tally.Drawn
@@ -70,7 +71,7 @@ func (k *knowledge) absorbCuts(q *question, answer *message.Answer, window int) 
 	if k.hasCut && k.cuts.Cut != answer.Cuts.Cut {
 		return errContradiction
 	}
-	k.cuts.Cut, k.hash, k.hasCut = answer.Cuts.Cut, answer.Hash, true
+	k.cuts.Cut, k.hash, k.doubts, k.hasCut = answer.Cuts.Cut, answer.Hash, answer.Doubts, true
 	return tally.CheckCuts(k.cuts, window)
 }
 

@@ -64,9 +64,9 @@ func (c *Coordinator) record(j *job) ranking.Step {
 		record.Type, record.Revision = ranking.Learn, 0
 	}
 	for i, peer := range a.peers {
-		producer := ranking.StepProducer{ID: peer.ID, BudgetBytes: peer.Budget, Cuts: a.known[i].cuts, Hash: a.known[i].hash}
+		producer := ranking.StepProducer{ID: peer.ID, BudgetBytes: peer.Budget, Cuts: a.known[i].cuts, Hash: a.known[i].hash, Doubts: a.known[i].doubts}
 		if j.learns {
-			producer.Cut, producer.Hash = producer.LearnCut, 0
+			producer.Cut, producer.Hash, producer.Doubts = producer.LearnCut, 0, ranking.Doubts{}
 		}
 		if a.in.Producers[i].Vocabulary != "" {
 			producer.Vocabulary = c.config.Ledger.Version(a.known[i].vocabulary.rules)

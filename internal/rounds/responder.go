@@ -204,6 +204,7 @@ func (r *Responder) Answer(t *Task, window *tally.Window, hash uint64) []byte {
 	answer := &message.Answer{Cuts: window.Cuts, Hash: hash}
 	if t.At() == tally.Final {
 		r.last.reach(&message.Check{Cut: window.Cuts.Cut, Hash: hash})
+		answer.Doubts = window.Doubts()
 	}
 	if t.Sample != nil {
 		answer.Sample = r.sample(t, window)

@@ -684,6 +684,12 @@ components:
                     earlier_cuts: *integers
                     older_epoch: *integer
                     hash: {type: string, description: That of the cloudlet's log at the cut.}
+                    doubts:
+                      type: object
+                      description: The reports that later ones may have withdrawn. It bears on photos and texts, and on no score.
+                      properties:
+                        seqs: *integers
+                        through: {type: integer, description: The last report that may have withdrawn one that seqs leaves out.}
                     closed_cuts: {type: object, description: "By the seq of a resolve or mark-false, the last report saved before it.", additionalProperties: *integer}
               missing: *missing
               remembered: {type: object, description: "With an incarnation, the events of lost steps that a witness remembered."}

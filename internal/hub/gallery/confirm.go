@@ -10,7 +10,7 @@ import (
 )
 
 // Only its cloudlet knows whether a later report has withdrawn an item's. So whenever a
-// cloudlet's cut moves, its items wait until its list names them, or it answers a question.
+// cloudlet's cut moves, its items are confirmed again, by its list or by an answer. Those that the ranking's doubts spare show meanwhile.
 
 // confirmListed renews the items that their holders have listed at or after the ranking's cut.
 func (p *plan) confirmListed(now time.Time, s *search) {

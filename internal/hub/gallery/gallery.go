@@ -39,6 +39,7 @@ var ErrNotFound = fmt.Errorf("no such photo: %w", fs.ErrNotExist)
 // members is what the gallery needs of a ledger.Members.
 type members interface {
 	Cuts(producer string) ranking.Cuts
+	Doubts(producer string) ranking.Doubts
 	Scheme() (entries.Set, error)
 	Photos(event uint64) []*ledger.Item
 	Texts(event uint64) []*ledger.Item

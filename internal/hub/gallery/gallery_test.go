@@ -96,6 +96,8 @@ func (b byTag) Cuts(string) ranking.Cuts   { return ranking.Cuts{Cut: 1000 + uin
 func (byTag) Scheme() (entries.Set, error) { return nil, nil }
 func (byTag) Texts(uint64) []*ledger.Item  { return nil }
 
+func (b byTag) Doubts(id string) ranking.Doubts { return ranking.Doubts{Through: b.Cuts(id).Cut} }
+
 func (b byTag) Photos(event uint64) []*ledger.Item {
 	return slices.DeleteFunc(slices.Clone(b.hubLedger.Photos()), func(item *ledger.Item) bool {
 		return !slices.Contains(item.Content.Tags, fmt.Sprint(event))

@@ -48,11 +48,12 @@ func (g *Gallery) PhotosIn(r *ranking.Ranking, event uint64) (ids []string) {
 	return ids
 }
 
-// mayShow holds an item back until its cloudlet has said that no report up to the ranking's cut withdraws it.
+// mayShow holds an item back until its cloudlet has said that no report up to the ranking's cut withdraws it:
+// in the ranking's own round, or else on the photo stream.
 // What an earlier release fetched has no such word, and stays.
 func (g *Gallery) mayShow(m members, item *ledger.Item) bool {
 	countsAt := g.ledger.CountsAt(item)
-	return countsAt == 0 || countsAt >= m.Cuts(item.Cloudlet).Cut
+	return countsAt == 0 || countsAt >= m.Cuts(item.Cloudlet).Cut || m.Doubts(item.Cloudlet).Spare(item.Seq, countsAt)
 }
 
 // firstPhotos chooses the first that were recorded, so that a published ranking

@@ -147,6 +147,8 @@ type simRanking struct {
 func (r simRanking) Cuts(string) ranking.Cuts   { return r.cuts }
 func (simRanking) Scheme() (entries.Set, error) { return nil, nil }
 
+func (r simRanking) Doubts(string) ranking.Doubts { return ranking.Doubts{Through: r.cuts.Cut} }
+
 func (r simRanking) Photos(event uint64) []*ledger.Item {
 	return slices.DeleteFunc(slices.Clone(r.items), func(item *ledger.Item) bool {
 		return item.Photo == nil || item.Seq == r.uncounted || item.Seq <= tally.Start(r.cuts) || slices.Contains(r.hidden, item.Photo.Shot) ||

@@ -239,6 +239,10 @@ func (r worldRanking) Cuts(id string) ranking.Cuts {
 	return s.cutsOf(r.epoch)
 }
 
+func (r worldRanking) Doubts(id string) ranking.Doubts {
+	return ranking.Doubts{Through: r.Cuts(id).Cut}
+}
+
 func (worldRanking) Scheme() (entries.Set, error) { return nil, nil }
 func (worldRanking) Texts(uint64) []*ledger.Item  { return nil }
 

@@ -98,6 +98,14 @@ func (m *Members) Cuts(producer string) ranking.Cuts {
 	return ranking.Cuts{}
 }
 
+// Doubts returns a producer's doubts at its cut. An earlier release recorded neither those nor a hash, so every report is in doubt.
+func (m *Members) Doubts(producer string) ranking.Doubts {
+	if i, listed := m.producers[producer]; listed && m.step.Producers[i].Hash != 0 {
+		return m.step.Producers[i].Doubts
+	}
+	return ranking.Doubts{Through: m.Cuts(producer).Cut}
+}
+
 // Scheme returns the entries of the scheme that the ranking was counted under.
 func (m *Members) Scheme() (entries.Set, error) {
 	b, err := m.basis()

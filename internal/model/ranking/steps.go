@@ -73,6 +73,8 @@ type StepProducer struct {
 	Vocabulary string `json:"vocabulary,omitempty"`
 	// Hash is that of its log at the cut, in a Rank step. It tells the log from a clone's.
 	Hash uint64 `json:"hash,omitempty,string"`
+	// Doubts are those at the cut, in a Rank step.
+	Doubts Doubts `json:"doubts,omitzero"`
 	Cuts
 }
 

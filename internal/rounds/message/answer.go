@@ -17,10 +17,11 @@ import (
 // answer repeats nothing that its question says:
 //
 //	twice the ID, plus one for a draft, which has only the reply about sums; then packed:
-//	refusal: 0, or its position in refusals
+//	outcome: 0, a refusal's position in refusals, or withDoubts
 //	if wanted: the learning cut, the distance back to each earlier cut, the distance
 //	    back to the older epoch if there is one, and each closing ruling with its cut
 //	if about the epoch's own cut: that cut, and the log's hash
+//	if withDoubts: the doubts, each seq as its distance back from the cut
 //	the evidence, or the reply about sums
 //	after the packed part, the votes' devices, which are random and would spoil its compression
 type Codec struct {
@@ -38,6 +39,16 @@ type Codec struct {
 
 var refusals = []ranking.Reason{"", ranking.Clock, ranking.DataLost}
 
+// withDoubts is the outcome of an answer that has some. Most have none, and spend no byte on them.
+var withDoubts = len(refusals)
+
+func outcomeOf(a *Answer) int {
+	if a.Doubts.Through > 0 || len(a.Doubts.Seqs) > 0 {
+		return withDoubts
+	}
+	return slices.Index(refusals, a.Refusal)
+}
+
 // AnswerID returns the ID of the question that an encoded answer is for.
 func AnswerID(data []byte) (uint64, error) {
 	r := wire.NewReader(data)
@@ -50,8 +61,11 @@ func (c Codec) Encode(q *Question, a *Answer) []byte {
 	c.devicesOut = &devices
 	if a.Draft {
 		c.encodeReply(&w, q.Sums, a.Sums)
-	} else if w.Len(slices.Index(refusals, a.Refusal)); a.Refusal == "" {
+	} else if w.Len(outcomeOf(a)); a.Refusal == "" {
 		encodeCuts(&w, q, a)
+		if outcomeOf(a) == withDoubts {
+			encodeDoubts(&w, a.Doubts, a.Cuts.Cut)
+		}
 		if q.Sample != nil {
 			c.encodeEvidence(&w, a.Sample)
 		} else {
@@ -75,8 +89,13 @@ func (c Codec) Decode(q *Question, data []byte) (*Answer, error) {
 	r, c.devicesIn = wire.NewReader(body), r
 	if a.Draft {
 		a.Sums = c.decodeReply(r, q.Sums)
-	} else if a.Refusal = refusals[r.UintUpTo(uint64(len(refusals)-1))]; a.Refusal == "" {
+	} else if outcome := int(r.UintUpTo(uint64(withDoubts))); outcome != 0 && outcome != withDoubts {
+		a.Refusal = refusals[outcome]
+	} else {
 		c.decodeCuts(r, q, a)
+		if outcome == withDoubts {
+			a.Doubts = decodeDoubts(r, a.Cuts.Cut)
+		}
 		if q.Sample != nil {
 			a.Sample = c.decodeEvidence(r, q.Sample)
 		} else {
@@ -131,6 +150,22 @@ func (c Codec) decodeCuts(r *wire.Reader, q *Question, a *Answer) {
 	if q.At() == tally.Final {
 		a.Cuts.Cut, a.Hash = readValue(r), r.Fixed64()
 	}
+}
+
+func encodeDoubts(w *wire.Writer, d ranking.Doubts, cut uint64) {
+	w.Uint(d.Through)
+	w.Len(len(d.Seqs))
+	for _, seq := range d.Seqs {
+		w.Uint(cut - seq)
+	}
+}
+
+func decodeDoubts(r *wire.Reader, cut uint64) ranking.Doubts {
+	d := ranking.Doubts{Through: r.UintUpTo(cut)}
+	for range r.UintUpTo(ranking.MaxDoubts) {
+		d.Seqs = append(d.Seqs, cut-r.UintUpTo(cut))
+	}
+	return d
 }
 
 func (c Codec) encodeEvidence(w *wire.Writer, e *Evidence) {

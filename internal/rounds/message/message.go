@@ -131,10 +131,11 @@ type Answer struct {
 	// Draft means that the cut is still ahead, and that the answer will follow. Only Sums is set.
 	Draft bool
 
-	// Cuts has all but Cut if they were wanted. It has Cut, and Hash
-	// is the log's hash there, if the question is about the epoch's own cut.
-	Cuts ranking.Cuts
-	Hash uint64
+	// Cuts has all but Cut if they were wanted. It has Cut, and Hash and Doubts
+	// are the log's there, if the question is about the epoch's own cut.
+	Cuts   ranking.Cuts
+	Hash   uint64
+	Doubts ranking.Doubts
 
 	Sample *Evidence
 	Sums   *bounds.Reply

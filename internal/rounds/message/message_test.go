@@ -63,6 +63,10 @@ func exchanges() []exchange {
 			&Question{ID: 3, Sample: &Sample{At: tally.Final, Unmatched: true, Guards: map[guard.Key]uint64{5: 2}}},
 			&Answer{ID: 3, Refusal: ranking.DataLost},
 		},
+		{
+			&Question{ID: 4, Sample: &Sample{At: tally.Final, Stride: 1, Limit: 9}},
+			&Answer{ID: 4, Cuts: ranking.Cuts{Cut: 31}, Hash: 7, Doubts: ranking.Doubts{Seqs: []uint64{4, 29}, Through: 12}, Sample: &Evidence{Floor: 1}},
+		},
 	}
 }
 

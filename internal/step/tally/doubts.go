@@ -1,0 +1,69 @@
+package tally
+
+import (
+	"cmp"
+	"slices"
+
+	"crest/internal/model/ranking"
+	"crest/internal/step/feature"
+)
+
+// doubtsDepth is how many of the newest reports Doubts reads in full, so that a long window stays packed.
+const doubtsDepth = 1 << 12
+
+// retractions are what one sender has said after the vote in hand that can end a vote.
+type retractions struct {
+	newest  uint64
+	dispute bool
+	targets map[uint64]bool
+}
+
+// mayEnd reports whether they may end an earlier vote of that sender. Of two corrections of one report, the older falls.
+func (r *retractions) mayEnd(vote *Vote) bool {
+	return r.dispute || vote.Corrects != 0 || r.targets[vote.Seq]
+}
+
+// mayRevive reports whether they may bring back an earlier forward, which then counts in place of another sender's copy.
+func (r *retractions) mayRevive(vote *Vote) bool {
+	return vote.Forward != 0 && r.dispute && len(r.targets) > 0
+}
+
+// Doubts returns the votes that later ones may have ended, under any scheme. It names those that were put in doubt last.
+func (w *Window) Doubts() (doubts ranking.Doubts) {
+	unread := w.Cuts.Cut - min(w.Cuts.Cut, doubtsDepth)
+	if unread > Start(w.Cuts) {
+		doubts.Through = unread
+	}
+	type doubt struct{ seq, by uint64 }
+	var named []doubt
+	senders := map[uint64]*retractions{}
+	weigh := func(h head, _ uint64) (read bool) {
+		if later := senders[h.Reporter]; later != nil {
+			if later.mayRevive(h.Vote) {
+				doubts.Through = max(doubts.Through, later.newest)
+			}
+			if later.mayEnd(h.Vote) {
+				named = append(named, doubt{h.Seq, later.newest})
+				slices.SortStableFunc(named, func(a, b doubt) int { return cmp.Compare(b.by, a.by) })
+			}
+			if len(named) > ranking.MaxDoubts {
+				doubts.Through, named = max(doubts.Through, named[ranking.MaxDoubts].by), named[:ranking.MaxDoubts]
+			}
+		}
+		return h.Seq > unread
+	}
+	for vote := range w.newest(Final, 0, weigh) {
+		if vote.Stance != feature.Disputing && vote.Corrects == 0 {
+			continue
+		}
+		later := cmp.Or(senders[vote.Reporter], &retractions{newest: vote.Seq, targets: map[uint64]bool{}})
+		senders[vote.Reporter], later.dispute = later, later.dispute || vote.Stance == feature.Disputing
+		if vote.Corrects != 0 {
+			later.targets[vote.Corrects] = true
+		}
+	}
+	for _, d := range named {
+		doubts.Seqs = append(doubts.Seqs, d.seq)
+	}
+	return doubts
+}
