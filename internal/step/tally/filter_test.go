@@ -1,7 +1,6 @@
 package tally
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 	"pgregory.net/rapid"
 
-	"crest/internal/base/knownbug"
 	_ "crest/internal/base/seeded"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
@@ -110,11 +108,6 @@ func TestAFilterChangesNothingOfWhatARulingClosed(t *testing.T) {
 	whole, narrow := filtered(t, known, Filter{}), filtered(t, known, Filter{Kinds: rescue})
 	rapid.Check(t, func(t *rapid.T) {
 		w := drawWindow(t)
-		for i, v := range w.Votes {
-			if whole.Place(&v.Features, nil, w.Before(v.Seq)).Closed {
-				w.Votes[i].Forward = 0 // see TestAFilterKeepsAClosedForward
-			}
-		}
 		others := *w
 		others.Votes = slices.Clone(w.Votes)
 		for i, v := range w.Votes {
@@ -144,9 +137,7 @@ func TestAFilterKeepsAClosedForward(t *testing.T) {
 	if whole := w.Count(known).Events[1]; whole.Closed != 1 {
 		t.Fatalf("with no filter the sum is %+v", whole)
 	}
-	var wrong error
 	if narrow := w.Count(filtered(t, known, Filter{Kinds: rescue})).Events[1]; narrow.Closed != 1 {
-		wrong = fmt.Errorf("with a filter the sum is %+v", narrow)
+		t.Errorf("with a filter the sum is %+v", narrow)
 	}
-	knownbug.Always(t, "filter-drops-closed-forward", wrong)
 }

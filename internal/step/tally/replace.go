@@ -73,7 +73,8 @@ func mergeForwards(reporters iter.Seq[[]ballot]) map[uint64]uint32 {
 	for ballots := range reporters {
 		for i := range ballots {
 			b := &ballots[i]
-			if b.forward.text == 0 || !b.counts() {
+			// No filter changes what a ruling closed.
+			if b.forward.text == 0 || b.corrected || b.outside && !b.closed {
 				continue
 			}
 			stands := b.event < 0 || b.role == scoring || b.role == backing
