@@ -6,10 +6,11 @@
 
 **Cause.** Any letters passed for a domain, and a counted word had to be in lower case.
 
-**Fix.** An address spelled with `at` must end in a public suffix. Words for people count in any case.
+**Fix.** An address spelled with `at` must look like one, end the text or follow a word about mail. Words for people count in any case, unless a name goes on.
 
 **Test.** `TestAPleaKeepsItsWordsAndCounts`.
 
 **Cost.** `at home.help` still looks like an address.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** A test for a public suffix, since `help`, `no` and `my` are all among them. Any word for people as a count, which showed
+`214 Niños Héroes`. The model tester `wave3` found both: `TestAPleaThatRunsOnIsNoAddress`, `TestAStreetNamedAfterPeopleKeepsItsHousesHidden`.

@@ -25,7 +25,9 @@ func TestASecondNumberIsOnARow(t *testing.T) {
 	if err := shows(first + " / " + second); err != nil {
 		t.Error(err)
 	}
-	knownbug.Always(t, "second-number-hidden", shows(second+" / "+first))
+	if err := shows(second + " / " + first); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestACallsRowDropsALaterWordThatWasReplaced(t *testing.T) {

@@ -43,7 +43,7 @@ func bothDiffer(a, b string) bool { return a != "" && b != "" && !strings.EqualF
 
 // sameContact goes by letters and digits alone, and takes a number with its country's or area's code for the one without.
 func sameContact(a, b string) bool {
-	const localDigits = 7
+	const localDigits, longestCodes = 7, 6
 	bare := func(r rune) rune {
 		if unicode.IsLetter(r) || unicode.IsDigit(r) {
 			return unicode.ToLower(r)
@@ -54,7 +54,7 @@ func sameContact(a, b string) bool {
 	if len(short) > len(long) {
 		short, long = long, short
 	}
-	numbers := len(short) >= localDigits && !strings.ContainsFunc(long, unicode.IsLetter)
+	numbers := len(short) >= localDigits && len(long)-len(short) <= longestCodes && !strings.ContainsFunc(long, unicode.IsLetter)
 	return a != "" && a == b || short != "" && short == long || numbers && strings.HasSuffix(long, short)
 }
 

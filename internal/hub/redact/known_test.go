@@ -3,8 +3,6 @@ package redact
 import (
 	"fmt"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 func redactsTo(text, want string) error {
@@ -16,7 +14,9 @@ func redactsTo(text, want string) error {
 
 func TestAPleaThatRunsOnIsNoAddress(t *testing.T) {
 	for _, plea := range []string{"Trapped at home.help us", "Mother is trapped at home.no insulin", "Trapped at work.my leg is broken"} {
-		knownbug.Always(t, "run-on-plea-hidden", redactsTo(plea, plea))
+		if err := redactsTo(plea, plea); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
@@ -25,6 +25,8 @@ func TestAStreetNamedAfterPeopleKeepsItsHousesHidden(t *testing.T) {
 		"en 214 Niños Héroes":        "en [no.] Niños Héroes",
 		"1200 Dead Horse Creek Road": "[no.] Dead Horse Creek Road",
 	} {
-		knownbug.Always(t, "house-number-as-count", redactsTo(text, want))
+		if err := redactsTo(text, want); err != nil {
+			t.Error(err)
+		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"unicode"
 
-	"golang.org/x/net/publicsuffix"
 	"golang.org/x/text/width"
 )
 
@@ -72,6 +71,9 @@ var patterns = []struct {
 var (
 	// spelledEmail also matches a sentence that runs into the next: "trapped at home.she cannot walk".
 	spelledEmail = regexp.MustCompile(`\S+ (?i:at) [\pL\pN.-]+\.(?:[a-z]{2,}|COM|ORG|NET)\b`)
+	// likeEmail tells the two apart by a mailbox that is no word, a longer domain, or an ending that is no word.
+	likeEmail = regexp.MustCompile(`(?i)^\S*[\d._+]\S+ | \S+\.\S+\.\pL+$|\.(?:com|org|net|edu|gov|mil|info|biz)$`)
+	mailWords = regexp.MustCompile(`(?i)mail|correo|courriel|write|escrib|contact`)
 	// number is 12, 12B, 12-14, 12/3 or 1,200, in any script's digits.
 	number = regexp.MustCompile(`\pN+(?:[-/.,:]\pN+)*(?:(?i:st|nd|rd|th|am|pm|ft|[a-z])\b)?`)
 	// plainNumber matches ordinals, which name streets, times of day and depths.
@@ -103,8 +105,9 @@ func Text(text string) string {
 	for _, p := range patterns {
 		text = p.ReplaceAllString(text, p.with)
 	}
+	spokeOfMail := mailWords.MatchString(text)
 	text = spelledEmail.ReplaceAllStringFunc(text, func(words string) string {
-		if _, isDomain := publicsuffix.PublicSuffix(strings.ToLower(words[strings.LastIndex(words, " ")+1:])); isDomain {
+		if spokeOfMail || likeEmail.MatchString(words) || strings.HasSuffix(text, words) {
 			return hiddenEmail
 		}
 		return words
@@ -136,7 +139,9 @@ func isHarmless(before, n, after string) bool {
 // startsWithCounted takes things only in lower case, since a word with a capital may be a street's name.
 func startsWithCounted(after string) bool {
 	words := append(strings.FieldsFunc(after, func(r rune) bool { return !unicode.IsLetter(r) }), "", "")
-	isCounted := slices.Contains(counted, words[0]) || slices.Contains(countedPeople, strings.ToLower(words[0]))
+	next := strings.ToLower(words[1])
+	endsName := next == words[1] && next != "" || slices.Contains(countedPeople, next) || slices.Contains(joiners, next)
+	isCounted := slices.Contains(counted, words[0]) || slices.Contains(countedPeople, strings.ToLower(words[0])) && endsName
 	return strings.HasPrefix(after, " "+words[0]) && (isCounted || words[0] == "of" && slices.Contains(partOf, words[1]))
 }
 
