@@ -20,5 +20,17 @@ func TestAListedBridgeThatFamiliesTellOfFromHomeIsOneRow(t *testing.T) {
 	if err := tell(1); err != nil {
 		t.Error(err)
 	}
-	knownbug.Always(t, "families-fill-ranking", tell(3))
+	if err := tell(3); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnUnlistedBridgeThatFamiliesTellOfFromHomeIsOneRow(t *testing.T) {
+	s := newScene(t, 1)
+	for _, home := range spiral(30, 3500) {
+		s.say(3, "Pelican Bridge has collapsed", around(8, home))
+	}
+	s.say(2, "Fire at Egret School", around(15, at(0, 9000)))
+	r := s.after(2)
+	knownbug.Always(t, "families-fill-ranking", wrongIf(len(r.Events) != 2 || len(ofKind(r, "fire")) != 1, r))
 }

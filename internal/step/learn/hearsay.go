@@ -53,6 +53,12 @@ func (s *sample) hearsay(n *name, pins []*item) []*item {
 	// Two who tell of one address or one bridge from one spot are a household, unless nobody else places it.
 	pairsAreScenes := len(scenes) == 0 || !subject.Address && !of.Public()
 	knots := filter(s.knots(akin), func(k knot) bool { return k.senders >= solidPins || pairsAreScenes })
+	// A listed bridge has at most a few namesakes in its town, so more knots than that are families at home.
+	const mostNamesakes = 7
+	listedPublicPlace := of.Public() && subject.ExtentM > 0 && int64(subject.ExtentM) <= s.wideM()
+	if listedPublicPlace && spots(knots) > mostNamesakes {
+		knots = nil
+	}
 	whole := measure(akin)
 	for _, k := range knots {
 		if k.beyondChance(len(akin), whole.spreadM) {
@@ -158,6 +164,16 @@ func (s *sample) knots(pins []*item) (knots []knot) {
 
 // mostlyIn reports whether knots, which are of pins, hold at least half of them. They are then small scenes.
 func mostlyIn(knots []knot, pins []*item) bool { return 2*len(knots) >= len(thin(pins)) }
+
+// spots counts the knots that lie apart.
+func spots(knots []knot) (n int) {
+	for i, k := range knots {
+		if !slices.ContainsFunc(knots[:i], func(other knot) bool { return k.at.Distance(other.at) <= k.radiusM+other.radiusM }) {
+			n++
+		}
+	}
+	return n
+}
 
 // beyondChance reports whether so many homes, with that spread, would seldom make such a knot.
 func (k knot) beyondChance(homes int, spreadM int64) bool {
