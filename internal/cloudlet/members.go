@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"crest/internal/base/contain"
 	"crest/internal/base/entries"
 	"crest/internal/base/sleep"
 	"crest/internal/cloudlet/photoserver"
@@ -60,20 +61,34 @@ type count struct {
 	window *tally.Window
 }
 
-// each yields the event and the seq of every report that counts for one.
-func (c *count) each(yield func(event, seq uint64) bool) {
-	for m := range c.window.EachMember(c.scheme) {
-		if !yield(uint64(c.scheme.Events[m.Event].ID), m.Seq) {
-			return
+// walk yields the event and the seq of every report that counts for one. It is not whole if matching panics.
+func (c *count) walk(yield func(event, seq uint64) bool) (whole bool) {
+	err := contain.Run(func() error {
+		for m := range c.window.EachMember(c.scheme) {
+			if !yield(uint64(c.scheme.Events[m.Event].ID), m.Seq) {
+				break
+			}
 		}
+		return nil
+	})
+	if err != nil {
+		slog.Error("cannot find all of the events' reports; this is a bug in crest", "epoch", c.epoch, "error", err)
 	}
+	return err == nil
 }
 
-// members gives each event's reports, newest first, as distances back from the cut.
+// each is walk for the list of photos, where some are better than none.
+func (c *count) each(yield func(event, seq uint64) bool) { c.walk(yield) }
+
+// members gives each event's reports, newest first, as distances back from the cut. It is nil if they cannot all be found.
 func (c *count) members() map[uint64][]uint32 {
 	members := map[uint64][]uint32{}
-	for event, seq := range c.each {
+	whole := c.walk(func(event, seq uint64) bool {
 		members[event] = append(members[event], uint32(c.window.Cuts.Cut-seq))
+		return true
+	})
+	if !whole {
+		return nil
 	}
 	for _, distances := range members {
 		slices.Sort(distances)
@@ -145,10 +160,11 @@ func (r *recentCounts) Members(ctx context.Context, q photo.Question) (seqs []ui
 	if c == nil {
 		return nil, false
 	}
-	for _, distance := range r.membersOf(c)[q.Event] {
+	members := r.membersOf(c)
+	for _, distance := range members[q.Event] {
 		seqs = append(seqs, c.window.Cuts.Cut-uint64(distance))
 	}
-	return seqs, true
+	return seqs, members != nil
 }
 
 // find returns the count of the question's window under its scheme, which may

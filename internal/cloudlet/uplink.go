@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"crest/internal/base/contain"
 	"crest/internal/base/sleep"
 	"crest/internal/cloudlet/alarm"
 	"crest/internal/cloudlet/photoserver"
@@ -357,8 +358,13 @@ func (u *uplink) countSoFar(conn *link.Conn, task *rounds.Task, cuts ranking.Cut
 		return false
 	}
 	left := u.until(task)
-	if draft, urgent := u.responder.Prepare(task, window, u.link, left); draft != nil {
-		send(conn, draft, urgent)
+	counted := u.countSafely(task, func() {
+		if draft, urgent := u.responder.Prepare(task, window, u.link, left); draft != nil {
+			send(conn, draft, urgent)
+		}
+	})
+	if !counted {
+		return false
 	}
 	if first || left > time.Second { // what the photo server then sends must be off the link by the cut
 		u.recent.add(task.Epoch, task.Under, window)
@@ -389,8 +395,19 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 	if task.Sums != nil {
 		u.recent.add(task.Epoch, task.Under, window)
 	}
-	send(conn, u.responder.Answer(task, window, hash), task.Urgent)
+	u.countSafely(task, func() { send(conn, u.responder.Answer(task, window, hash), task.Urgent) })
 	return nil
+}
+
+// countSafely reports whether count ended without a panic. After one the task has no answer,
+// so the hub lists the cloudlet as missing, while reports and calls go on. The caller holds u.mu.
+func (u *uplink) countSafely(task *rounds.Task, count func()) bool {
+	err := contain.Run(func() error { count(); return nil })
+	if err != nil {
+		u.responder.ForgetSums()
+		slog.Error("cannot count the reports for the hub; this is a bug in crest", "epoch", task.Epoch, "error", err)
+	}
+	return err == nil
 }
 
 func (u *uplink) refuse(conn *link.Conn, task *rounds.Task, reason ranking.Reason) {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"log/slog"
 	"slices"
 	"strings"
 
+	"crest/internal/base/contain"
 	"crest/internal/base/wire"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
@@ -91,7 +93,7 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 	if r.scheme == nil || says != call.Danger {
 		return c
 	}
-	if i := r.scheme.Match(&got.Features, r.Rules.Site(r.producer)); i >= 0 {
+	if i := r.match(got); i >= 0 {
 		event := &r.scheme.Events[i]
 		centre, reachM := extent(event)
 		heavy := event.LogScore >= catalog.LogScoreOf(leastCrowd*int64(max(r.Rules.Settings.Window, 1)))
@@ -99,6 +101,19 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 		c.Event, c.Crowd = uint64(event.ID), heavy && reachM <= compactM && onTheSpot && r.looksOn(event, got, &c)
 	}
 	return c
+}
+
+// match returns the index of a report's event, or -1. A call that matching panics on has none, and so its own row.
+func (r reader) match(got *reading) int {
+	event := -1
+	err := contain.Run(func() error {
+		event = r.scheme.Match(&got.Features, r.Rules.Site(r.producer))
+		return nil
+	})
+	if err != nil {
+		slog.Error("a call cannot be matched, so it goes without an event; this is a bug in crest", "seq", got.Seq, "error", err)
+	}
+	return event
 }
 
 func (r reader) whereOf(f *feature.Features) (w call.Where) {
