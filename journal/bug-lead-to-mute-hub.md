@@ -8,7 +8,7 @@
 
 **Fix.** A hub that heard cloudlets in its turn and linked none claims to hear none for an hour.
 
-**Test.** The tester's script, on real processes. It has no test in Go.
+**Test.** `TestAHubThatHeardCloudletsAndLinkedNoneClaimsNoneForAnHour`, written after the fix.
 
 **Cost.** Such a hub still gets one turn of 30 s an hour.
 
