@@ -28,7 +28,7 @@ type geoCollection struct {
 	geoStatus
 	Missing    []ranking.Missing        `json:"missing"`
 	Unresolved []ranking.Unresolved     `json:"unresolved"`
-	Totals     map[string]ranking.Total `json:"totals,omitempty"`
+	Totals     map[string]ranking.Total `json:"totals,omitzero"`
 	Features   []geoFeature             `json:"features"`
 }
 

@@ -34,7 +34,7 @@ paths:
             commander's token. It is a 503 while eight others are waiting. This one counts only reports that mention the kind.
           schema: {type: string, example: flood}
         - {name: bbox, in: query, description: "Count only reports in this area: west,south,east,north in degrees.", schema: {type: string, example: "-90.1,29.2,-89.8,29.4"}}
-        - {name: k, in: query, description: "The length, up to 1000. By default that of the regular ranking.", schema: {type: integer, minimum: 1}}
+        - {name: k, in: query, description: "The length. By default that of the regular ranking, and at most that or 1000, whichever is more.", schema: {type: integer, minimum: 1}}
         - {name: published_at, in: query, description: "Gives again the ranking on demand that this hub gave for the same kind, bbox and k with this published_at, in any format. 404 once it has given 64 others, or restarted.", schema: {type: string, format: date-time}}
       responses:
         "200":
@@ -237,7 +237,8 @@ paths:
         "200": {description: The file., content: {application/yaml: {}}}
         default: *error
     put:
-      summary: Replace the rules file, from the running epoch on
+      summary: Replace the rules file
+      description: &spreading The hubs go by it from the receipt's `from_epoch`. Each cloudlet reads its reports by its old words until the new ones have reached it.
       x-role: admin
       parameters: [&byQuery {name: by, in: query, schema: *by}]
       requestBody: {required: true, content: {application/yaml: {}}}
@@ -252,7 +253,8 @@ paths:
         "200": {description: "The columns are name, aliases, lat and lon.", content: {text/csv: {}}}
         default: *error
     put:
-      summary: Replace the gazetteer, from the running epoch on
+      summary: Replace the gazetteer
+      description: *spreading
       x-role: admin
       parameters: [*byQuery]
       requestBody: {required: true, content: {text/csv: {}}}
@@ -417,7 +419,7 @@ paths:
         "200": {description: It is., content: {application/json: {schema: {type: object, required: [status], properties: {status: *string}}}}}
         default: *error
   /readyz:
-    get: {<<: *probe, summary: "200 while the hub is fresh and can write its ledger, and else 503"}
+    get: {<<: *probe, summary: "200 while the hub is fresh, can write its ledger and has no ranking overdue, and else 503"}
   /v1/alerts.atom:
     get:
       summary: An Atom index of the live CAP message, for CAP readers
@@ -525,7 +527,9 @@ components:
         changes: *changes
         totals:
           type: object
-          description: By kind, the reports of trouble in the window, and how many of them ranked events count.
+          description: >-
+            By kind, the reports of trouble in the window, and how many of them ranked events count. Every ranking that this release
+            publishes has it, but for one that `k` alone cuts short.
           additionalProperties: {type: object, required: [reports, ranked], properties: {reports: *integer, ranked: *integer}}
         unresolved:
           type: array
@@ -547,7 +551,7 @@ components:
       properties: {lat: &number {type: number}, lon: *number}
     Event:
       type: object
-      required: [rank, id, score, reporters, cloudlets, trend, kind, title, location, extent_m, first_seen, photos]
+      required: [rank, id, score, reporters, disputed, cloudlets, trend, kind, title, location, extent_m, first_seen, photos]
       properties: &event
         rank: *integer
         id: {type: string, example: E-142}
@@ -558,7 +562,7 @@ components:
         trend: {type: string, enum: [new, rising, steady, falling, unknown]}
         <<: &description
           kind: *string
-          kinds: {type: array, description: "All its main kinds, kind first.", items: *string}
+          kinds: {type: array, description: "All its main kinds, kind first. Only events in rankings of the first release lack it.", items: *string}
           title: *string
           location: *location
           place: {type: string, description: The nearest place in the gazetteer.}
@@ -693,6 +697,7 @@ components:
                     closed_cuts: {type: object, description: "By the seq of a resolve or mark-false, the last report saved before it.", additionalProperties: *integer}
               missing: *missing
               remembered: {type: object, description: "With an incarnation, the events of lost steps that a witness remembered."}
+              prepares: {type: boolean, description: True of a rank step that took the learn step's samples before it counted.}
               counts_only: {type: boolean, description: "True of a step that learnt nothing, since learning had failed."}
               incarnation: {type: object, properties: {epoch: *integer, last_id: *integer, last_change: *integer, kept_epoch: *integer, kept_change: *integer}}
     Progress:

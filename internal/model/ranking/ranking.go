@@ -15,7 +15,7 @@ type Ranking struct {
 	Events      []Event    `json:"events"`
 	Changes     []Change   `json:"changes"`
 	// Totals weighs every report of trouble in the window, by the name of its kind.
-	Totals map[string]Total `json:"totals,omitempty"`
+	Totals map[string]Total `json:"totals,omitzero"`
 	// Unresolved lists groups of reports that are as heavy as a ranked event,
 	// but that the step could neither make an event of nor tell apart.
 	Unresolved []Unresolved `json:"unresolved,omitempty"`
