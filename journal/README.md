@@ -15,5 +15,5 @@ Each `bug-NAME.md` records one bug: who found it, how it showed, its cause, its 
 | Hubs | [ledger](ledger.md), [hub failover](hub-failover.md), [lost hub disks](lost-hub-disks.md), [API and board](api-and-board.md), [hub clock](hub-clock.md), [cluster identity](cluster-identity.md), [rulings once](rulings-once.md), [what a viewer sees](what-a-viewer-sees.md), [why not ranked](why-not-ranked.md) |
 | Calls | [calls](calls.md) |
 | Photos | [previews](previews.md), [fetching photos](fetching-photos.md) |
-| Running it | [local cluster](local-cluster.md), [deployment](deployment.md), [import](import.md), [safe defaults](safe-defaults.md), [library assumptions](library-assumptions.md) |
+| Running it | [local cluster](local-cluster.md), [deployment](deployment.md), [import](import.md), [safe defaults](safe-defaults.md), [admitted limits](admitted-limits.md), [library assumptions](library-assumptions.md) |
 | Measuring and testing | [figures at e62e221](figures-at-e62e221.md), [baseline](baseline.md), [benchmark](benchmark.md), [link emulator](link-emulator.md), [rivals](rivals.md), [history checker](history-checker.md), [what the torture missed](what-the-torture-missed.md), [separate machines](separate-machines.md), [many machines](many-machines.md), [ten thousand](ten-thousand.md), [tests that fail sometimes](tests-that-fail-sometimes.md) |

@@ -21,4 +21,4 @@ cloudlet.
 
 A model tester broke the first fix in two ways. A sample that a budget had thinned was taken for all the people, so it now draws by the device's hash, and
 says up to which it is whole. On a full board one newcomer was enough, since only the top k were there to outrank it. The tests are
-`TestTheSamePeopleLiftNoClosingWhenSamplesAreThinned` and `TestOneNewcomerLiftsNoResolveOnAFullBoard`. Still open: a few new people can be missed among thousands who repeat.
+`TestTheSamePeopleLiftNoClosingWhenSamplesAreThinned` and `TestOneNewcomerLiftsNoResolveOnAFullBoard`. The bound of 256 has since [changed](bug-closings-fill-the-state.md).

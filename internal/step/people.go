@@ -3,6 +3,7 @@ package step
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
@@ -19,7 +20,9 @@ type people struct {
 	Last uint32 `json:"last,omitempty"`
 }
 
-const mostPeople = 256
+// Every step stores the state and sends it to the other hubs, so all closings together keep at
+// most mostPeople, and at most mostRemembering closings keep any.
+const mostPeople, mostRemembering = 8192, 256
 
 func (p people) last() uint32 { return cmp.Or(p.Last, math.MaxUint32) }
 
@@ -34,10 +37,7 @@ func (p people) devices() (devices []uint32) {
 func (p people) with(more []uint32, last uint32) (all people) {
 	last = min(last, p.last())
 	devices := slices.DeleteFunc(append(p.devices(), more...), func(device uint32) bool { return device > last })
-	if devices = slices.Compact(slices.Sorted(slices.Values(devices))); len(devices) > mostPeople {
-		devices, last = devices[:mostPeople], devices[mostPeople-1]
-	}
-	for _, device := range devices {
+	for _, device := range slices.Compact(slices.Sorted(slices.Values(devices))) {
 		all.Hashes = binary.BigEndian.AppendUint32(all.Hashes, device)
 	}
 	if last < math.MaxUint32 {
@@ -46,7 +46,48 @@ func (p people) with(more []uint32, last uint32) (all people) {
 	return all
 }
 
-func (p people) size() uint64 { return scaled(uint64(len(p.Hashes)/4), p.last()) }
+func (p people) known() int { return len(p.Hashes) / 4 }
+
+func (p people) size() uint64 { return scaled(uint64(p.known()), p.last()) }
+
+// thinned returns a sample of at most so many, which is at least one.
+func (p people) thinned(most int) people {
+	if p.known() <= most {
+		return p
+	}
+	return p.with(nil, p.devices()[most-1])
+}
+
+// fitPeople gives each closing an equal share of mostPeople, and what a small one leaves to the others.
+// Past mostRemembering, the oldest whose events have faded forget theirs first, so anyone is new there.
+func fitPeople(closings map[uint64]Closing, live map[uint64]bool) {
+	var current, faded []uint64
+	for _, seq := range slices.Backward(slices.Sorted(maps.Keys(closings))) {
+		switch {
+		case closings[seq].People.known() == 0:
+		case live[seq]:
+			current = append(current, seq)
+		default:
+			faded = append(faded, seq)
+		}
+	}
+	keep := func(seq uint64, kept people) {
+		closing := closings[seq]
+		closing.People = kept
+		closings[seq] = closing
+	}
+	all := slices.Concat(current, faded)
+	kept := all[:min(len(all), mostRemembering)]
+	for _, seq := range all[len(kept):] {
+		keep(seq, people{})
+	}
+	slices.SortStableFunc(kept, func(a, b uint64) int { return cmp.Compare(closings[a].People.known(), closings[b].People.known()) })
+	room := mostPeople
+	for i, seq := range kept {
+		keep(seq, closings[seq].People.thinned(room/(len(kept)-i)))
+		room -= closings[seq].People.known()
+	}
+}
 
 // scaled returns what a sum over the devices up to last stands for among all.
 func scaled(sum uint64, last uint32) uint64 {
@@ -109,6 +150,13 @@ func (r *run) rememberPeople(closings map[uint64]Closing) error {
 		closing.People, closing.Heard = closing.People.with(more, last), len(r.Absent) == 0
 		closings[seq] = closing
 	}
+	live := map[uint64]bool{}
+	for _, e := range r.scheme.Events {
+		for _, o := range overlay.Closings(e.ID) {
+			live[o.Seq] = true
+		}
+	}
+	fitPeople(closings, live)
 	return nil
 }
 

@@ -3,6 +3,8 @@ package rulings
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"crest/internal/base/knownbug"
@@ -201,17 +203,53 @@ func TestTheSamePeopleLiftNoClosingWhenSamplesAreThinned(t *testing.T) {
 	})
 }
 
-func TestAFewNewPeopleInACrowdThatRepeatsItselfBringItsEventBack(t *testing.T) {
-	var missed []error
+// newcomersMissed has a crowd repeat a resolved event for a window, and then three new people report it.
+func newcomersMissed(t *testing.T, budget int64) (missed error) {
 	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
 		s, earlier := newStory(t, 2), school.named("earlier", 2000)
+		s.budget = budget
 		s.tell(earlier).next()
 		s.rule(rules.Resolve, "E-1")
-		s.tell(earlier).next()
-		s.tell(earlier).next()
+		s.tell(earlier).next().want(rows{})
+		s.tell(earlier).next().want(rows{})
 		if b := s.tell(earlier, school.named(name, 3)).next(); len(b.rows()) == 0 {
-			missed = append(missed, fmt.Errorf("three new people from %s have no row", name))
+			missed = errors.Join(missed, fmt.Errorf("three new people from %s have no row", name))
 		}
 	}
-	knownbug.Always(t, "newcomers-unseen-in-crowd", errors.Join(missed...))
+	return missed
+}
+
+func TestAFewNewPeopleInACrowdThatRepeatsItselfBringItsEventBack(t *testing.T) {
+	if err := newcomersMissed(t, 0); err != nil {
+		t.Error(err)
+	}
+	knownbug.Always(t, "newcomers-unseen-in-crowd", newcomersMissed(t, 12_000))
+}
+
+// Each step sends the whole state to the other hubs.
+func TestTheStateLevelsOffHoweverManyEventsAreClosed(t *testing.T) {
+	t.Parallel()
+	s, hoax := newStory(t, 2), school.named("hoax", 20)
+	s.tell(hoax).next()
+	s.rule(rules.MarkFalse, "E-1")
+	for round := range int64(14) {
+		for i := range int64(20) {
+			s.tell(crowd{name: fmt.Sprint(round, "-", i), people: 100, text: "Fire", northM: 3000 * (round + 1), eastM: 3000 * i, spreadM: 20})
+		}
+		ranked := s.tell(hoax).next().rows()
+		if len(ranked) != 20 || ranked["E-1"] > 0 {
+			t.Fatalf("round %d has %v, want its 20 fires and not the hoax", round, ranked)
+		}
+		for _, id := range slices.Sorted(maps.Keys(ranked)) {
+			s.rule(rules.Resolve, id)
+		}
+	}
+	s.tell(hoax).next().want(rows{})
+	size := 0
+	for _, closing := range s.fold.State().Closings {
+		size += len(closing.People.Hashes)
+	}
+	if size > 32<<10 {
+		t.Errorf("the state has %d bytes of people", size)
+	}
 }

@@ -1,0 +1,18 @@
+# A few new people were missed in a crowd that repeated a closed event
+
+**Found by.** The model tester `rulings2`.
+
+**How it showed.** 2,000 people went on reporting a resolved event for a window. Three new people then brought it back in 2 tries of 6.
+
+**Cause.** The hub knew only a sample of 256 of the earlier people, so it saw one newcomer in eight.
+
+**Fix.** Partly fixed. [The closings share room for 8,192 people](bug-closings-fill-the-state.md), so a few large ones are known whole. It is still a
+sample where a link cannot name them all in a second.
+
+**Test.** `rulings.TestAFewNewPeopleInACrowdThatRepeatsItselfBringItsEventBack`. Its case on a budget of 12,000 bytes is marked as a known bug.
+
+**Cost.** Up to 32 KB in the state and in each epoch's snapshot.
+
+**Tried and failed.** A whole set on every link: 2,000 hashes are 8 KB in each epoch in which the crowd repeats itself, which a budget of 12,000 bytes
+cannot carry beside the ranking. Showing the event whenever a sample leaves doubt: the same people then lift every large closing, which is the worse
+bug. Only a cloudlet that kept each closing's people beyond the window could be exact; that was not built.
