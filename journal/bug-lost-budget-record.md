@@ -15,7 +15,7 @@ spent. Several hubs that have rankings but no record count the epoch as spent to
 **Cost.** A second sync for each lease. After such a loss, and after a restore of several hubs, the link is silent for an epoch and a tenth, calls
 included.
 
-**Tried and failed.** Restoring several hubs still refills their side of a daily cap. Counting that as spent would silence the fleet for a day.
+**Tried and failed.** Counting a daily cap as spent after a restore would silence the fleet for a day. [The hubs' spare copies](bug-restore-silences-links.md) ended that refill, and most of the silence.
 
 A model tester then put back an older file beside a newer copy. The epoch's charges are now the most that either holds
 (`TestAnOlderBudgetFileDoesNotRefillACloudletsBudget`).

@@ -11,6 +11,6 @@ beside an old ledger raised no doubt.
 
 **Test.** `imageWithoutWitness` in test/hubs, and `TestABookWhoseRecordIsLostSaysThatItIsSilenced`.
 
-**Cost.** Such a hub serves nothing for an epoch. That silence is the known issue `restore-silences-links`.
+**Cost.** Such a hub serves nothing for an epoch. That silence is the known issue `lost-witness-silences-links`.
 
 **Tried and failed.** Nothing.

@@ -29,6 +29,7 @@ import (
 	"crest/internal/hub/peers"
 	"crest/internal/hub/witness"
 	"crest/internal/link"
+	"crest/internal/link/budget"
 	"crest/internal/model/config"
 	"crest/internal/model/rules"
 )
@@ -55,11 +56,12 @@ type hub struct {
 	owed atomic.Uint64
 	// certificate is nil at a hub that serves plain HTTP.
 	certificate *tls.Certificate
-	// network, node, port and reach are nil at a lone hub.
+	// network, node, port, spare and reach are nil at a lone hub.
 	network *peers.Network
 	reach   *reach
 	node    *consensus.Node
 	port    *link.Port
+	spare   *budget.Spare
 	// unwitnessed means that the hub started with rankings of which its witness knew nothing.
 	unwitnessed bool
 	// sharedTCP is set if cloudlets whose UDP is blocked call on the API's port.
@@ -182,6 +184,10 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, h.port.Close()) }()
 	h.network = network
+	if err := h.openSpare(ctx); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, h.spare.Close()) }()
 	h.shareTrace(network)
 	h.gallery.Share(network)
 	h.node = consensus.New(consensus.Options{

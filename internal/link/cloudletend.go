@@ -72,7 +72,10 @@ func newCloudletEnd(d *Dialer, hubKey ed25519.PublicKey, known clockSample) *clo
 
 func nextRenewal() time.Time { return time.Now().Add(renewAfter + rand.N(renewAfter)) }
 
-func (e *cloudletEnd) heard(_ *Conn, now time.Time, p *lane.Packet, roundTrip time.Duration, _ route) {
+func (e *cloudletEnd) heard(_ *Conn, now time.Time, p *lane.Packet, roundTrip time.Duration, _ route, ipSize int) {
+	if e.dialer.received != nil {
+		e.dialer.received.Charge(ipSize)
+	}
 	e.unknown, e.told = false, e.told || !p.Clock.IsZero()
 	if !p.Clock.IsZero() && roundTrip > 0 {
 		e.consider(clockSample{p.Clock, now.Add(-roundTrip / 2), roundTrip})
@@ -131,7 +134,8 @@ func (e *cloudletEnd) alive(c *Conn, from route) {
 	c.pump()
 }
 
-func (e *cloudletEnd) renew(c *Conn, welcome []byte) error {
+// control takes the hub's answer to a renewal.
+func (e *cloudletEnd) control(c *Conn, welcome []byte) error {
 	if e.renewal == nil {
 		return wire.ErrMalformed
 	}
@@ -172,7 +176,7 @@ func (e *cloudletEnd) tick(c *Conn, now time.Time) (next, giveUp time.Time) {
 	}
 	if e.renewal == nil && !now.Before(e.renewAt) {
 		e.renewal = newHello(e.dialer.self, c.id)
-		_ = c.lane(controlLane).Queue(e.renewal.message, false) // the lane is empty
+		_ = c.lane(controlLane).Queue(append([]byte{controlRenewal}, e.renewal.message...), false) // the lane has room
 	}
 	if next = c.lastSent.Add(c.keepAlive()); !now.Before(next) {
 		e.keepAlive(c, now)

@@ -16,10 +16,16 @@ type laneID int
 
 const (
 	rankingLane laneID = iota
-	controlLane        // renews the keys
+	controlLane        // renews the keys, and carries a budget.Account's Tally
 	dispatchLane
 	photoLane
 	laneCount
+)
+
+// A cloudlet's message on the control lane begins with one of these.
+const (
+	controlRenewal = iota
+	controlTally
 )
 
 var classOf = [laneCount]budget.Class{budget.Ranking, budget.Control, budget.Dispatch, budget.Photo}
@@ -67,11 +73,11 @@ type Conn struct {
 // end is what differs between a hub and a cloudlet. Its methods run under the Conn's lock.
 type end interface {
 	// heard sees each packet that is newer than all before it on its lane.
-	heard(c *Conn, now time.Time, p *lane.Packet, roundTrip time.Duration, from route)
+	heard(c *Conn, now time.Time, p *lane.Packet, roundTrip time.Duration, from route, ipSize int)
 	// alive takes a datagram of kindAlive.
 	alive(c *Conn, from route)
-	// renew takes a message of the control lane.
-	renew(c *Conn, msg []byte) error
+	// control takes a message of the control lane.
+	control(c *Conn, msg []byte) error
 	// clock returns the time for a packet of the ranking lane, which may answer an Ask, or zero.
 	clock(p *lane.Packet, answers bool) time.Time
 	// frame returns the datagram for a sealed packet, which is at most extra bytes longer than one of kindSealed.
@@ -171,7 +177,7 @@ func (c *Conn) receive(d datagram, from route) bool {
 	}
 	p, err := lane.Decode(nonce/uint64(laneCount), plain)
 	if err == nil {
-		err = c.absorb(time.Now(), laneID(nonce%uint64(laneCount)), p, from)
+		err = c.absorb(time.Now(), laneID(nonce%uint64(laneCount)), p, from, d.ipSize(from))
 	}
 	if err != nil {
 		c.abort(err)
@@ -180,7 +186,7 @@ func (c *Conn) receive(d datagram, from route) bool {
 	return true
 }
 
-func (c *Conn) absorb(now time.Time, id laneID, p *lane.Packet, from route) error {
+func (c *Conn) absorb(now time.Time, id laneID, p *lane.Packet, from route, ipSize int) error {
 	if p.Close {
 		c.finish(errPeerClosed)
 		return nil
@@ -196,7 +202,7 @@ func (c *Conn) absorb(now time.Time, id laneID, p *lane.Packet, from route) erro
 	}
 	c.pacer.measure(now, a.Feedback, id >= dispatchLane)
 	if a.Newest {
-		c.end.heard(c, now, p, a.RoundTrip, from)
+		c.end.heard(c, now, p, a.RoundTrip, from, ipSize)
 		c.proven, c.lastHeard, c.peerHeld = true, now, p.Held
 		if p.Held {
 			c.excuse(now)
@@ -218,7 +224,7 @@ func (c *Conn) absorb(now time.Time, id laneID, p *lane.Packet, from route) erro
 func (c *Conn) deliver(id laneID, msg []byte) (err error) {
 	switch id {
 	case controlLane:
-		err = c.end.renew(c, msg)
+		err = c.end.control(c, msg)
 	case photoLane:
 		err = c.takeFrame(msg)
 	default:

@@ -28,6 +28,14 @@ func (l *line) noticeGap() time.Duration {
 // DayLow reports whether three quarters of the daily cap are spent.
 func (d *Dialer) DayLow() bool { return d.account.DayLow() }
 
+// tellReceived begins a Conn that nothing else has yet with what the hubs have sent in a day.
+func (d *Dialer) tellReceived(c *Conn) {
+	if d.received != nil {
+		d.received.Charge(c.route.overhead() + headerSize + welcomeSize)
+		_ = c.lane(controlLane).Queue(append([]byte{controlTally}, d.received.Tally()...), false) // the lane is empty
+	}
+}
+
 // watchDay closes the link while the daily cap is spent, since keep-alives are
 // billed too. A rare notice tells whichever hub leads why the cloudlet is away.
 func (d *Dialer) watchDay() {

@@ -64,6 +64,9 @@ type Dialer struct {
 	stop     context.CancelCauseFunc
 	close    func() error
 
+	// received counts what the hubs have sent, under a daily cap, in case they lose their record of it. Else it is nil.
+	received *budget.Account
+
 	now     func() (time.Time, bool)
 	clockMu sync.Mutex
 	onClock func(hubTime, at time.Time, roundTrip time.Duration)
@@ -117,15 +120,18 @@ func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
 
 // openBook keeps the budget beside the key and in the state folder, so that losing either does not refill it.
 func (d *Dialer) openBook(o CloudletOptions) (err error) {
-	const name = "this cloudlet"
+	const name, hubsName = "this cloudlet", "its hubs"
 	limits := map[string]budget.Limits{name: limitsOf(o.Uplink)}
+	if o.Uplink.DailyBytes > 0 {
+		limits[hubsName] = limitsOf(o.Uplink)
+	}
 	d.book, err = budget.Open(strings.TrimSuffix(o.KeyFile, ".key")+budgetSuffix, o.Epoch, limits, filepath.Join(o.Dir, budgetFile))
 	if errors.As(err, new(*fs.PathError)) {
 		slog.Warn("cannot keep the link budget beside the key, so losing the state folder would refill it", "error", err)
 		d.book, err = budget.Open(filepath.Join(o.Dir, budgetFile), o.Epoch, limits)
 	}
 	if err == nil {
-		d.account = d.book.Account(name)
+		d.account, d.received = d.book.Account(name), d.book.Account(hubsName)
 	}
 	return err
 }
@@ -205,6 +211,7 @@ func (d *Dialer) link(t *target, k *keys, hubKey ed25519.PublicKey, welcome data
 	e := newCloudletEnd(d, hubKey, known)
 	conn := newConn(&d.line, t.hello.id, t.name, e, k, to, known.roundTrip)
 	t.hello = nil
+	d.tellReceived(conn)
 	if old := d.current.Swap(conn); old != nil {
 		old.drop(errMoved)
 	}

@@ -1,13 +1,11 @@
 package link
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/base/sleep"
 	"crest/internal/link/budget"
 	"crest/internal/model/config"
@@ -199,10 +197,8 @@ func TestHubsThatHaveLostTheirLogDoNotRefillADailyCap(t *testing.T) {
 			time.Sleep(time.Hour)
 			r.hub.Close()
 		}
-		var wrong error
 		if sent := int64(s.down.busiest(budget.Day)); sent > s.DailyBytes {
-			wrong = fmt.Errorf("%d bytes were sent in a day, on a cap of %d", sent, s.DailyBytes)
+			t.Errorf("%d bytes were sent in a day, on a cap of %d", sent, s.DailyBytes)
 		}
-		knownbug.Always(t, "restore-refills-daily-cap", wrong)
 	})
 }

@@ -24,9 +24,11 @@ type hubEnd struct {
 	// welcome is set until the cloudlet is heard, if the hub spoke first. copies are still to be sent.
 	welcome []byte
 	copies  int
+	// spentBefore is what the account had Spent when the Conn began.
+	spentBefore int64
 }
 
-func (e *hubEnd) heard(c *Conn, _ time.Time, p *lane.Packet, _ time.Duration, from route) {
+func (e *hubEnd) heard(c *Conn, _ time.Time, p *lane.Packet, _ time.Duration, from route, _ int) {
 	if tell := e.member.hub.onClock; tell != nil {
 		tell(e.member.id, p.Clock)
 		if p.Piece != nil { // Only a packet without data has room for the time.
@@ -66,6 +68,17 @@ func (e *hubEnd) alive(c *Conn, from route) {
 	if c.route.overTCP() && e.member.mayReply(from, unproven) {
 		_ = c.send(budget.Control, datagram{kind: kindAlive, session: c.id}, from) // the next keep-alive draws another
 	}
+}
+
+func (e *hubEnd) control(c *Conn, msg []byte) error {
+	switch {
+	case len(msg) == 0:
+	case msg[0] == controlRenewal:
+		return e.renew(c, msg[1:])
+	case msg[0] == controlTally:
+		return c.account.Heed(msg[1:], e.spentBefore)
+	}
+	return wire.ErrMalformed
 }
 
 // renew takes no more handshakes than an honest cloudlet makes.

@@ -46,6 +46,8 @@ type HubOptions struct {
 	Leadership Leadership
 	// LedBefore says that the cluster has spoken to cloudlets, so that Leadership lacks budgets only if it has lost them.
 	LedBefore bool
+	// Spare, if set, keeps a copy of them that outlasts a restore.
+	Spare *budget.Spare
 	// Revoked lists the cloudlets that get no reply, although they are enrolled.
 	Revoked []string
 }
@@ -135,7 +137,7 @@ func (l *Listener) openBook(o HubOptions) (err error) {
 		}
 		l.book, err = budget.Open(filepath.Join(o.Dir, budgetFile), o.Epoch, limits, copies...)
 	} else {
-		l.book, err = budget.OpenShared(o.Leadership, o.Epoch, limits, o.LedBefore)
+		l.book, err = budget.OpenShared(o.Leadership, o.Epoch, limits, o.LedBefore, o.Spare)
 	}
 	if err != nil {
 		return err

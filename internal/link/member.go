@@ -135,6 +135,7 @@ func (m *member) speakFirst() {
 // open replaces the cloudlet's Conn. A handshake opens only one, so no key seals a number twice.
 func (m *member) open(h *handshake, to route, e *hubEnd) *Conn {
 	m.handshakes.remove(h)
+	e.spentBefore = m.account.Spent()
 	conn := newConn(&m.line, h.id, m.id, e, h.keys, to, 0)
 	if old := m.current.Swap(conn); old != nil {
 		old.drop(errReplaced)

@@ -56,10 +56,10 @@ func Open(path string, epoch time.Duration, limits map[string]Limits, copies ...
 		}
 	}
 	if err := b.load(); err != nil {
-		b.assumeSpent(err)
+		b.assumeSpent(Window(epoch), err)
 	}
 	if err := b.save(true); err != nil {
-		b.assumeSpent(err)
+		b.assumeSpent(Window(epoch), err)
 	}
 	b.start(b.renewInFile, func() error {
 		err := errors.Join(b.save(false), b.file.Close())
@@ -99,12 +99,19 @@ func (b *Book) start(renew func(), finish func() error) {
 }
 
 // assumeSpent spares the daily caps: a day's silence would cost more than its bytes.
-func (b *Book) assumeSpent(cause error) {
-	slog.Warn("cannot tell how much of the link budget is left; the link stays silent for an epoch", "error", cause)
-	b.unknownUntil = time.Now().Add(Window(b.epoch))
+func (b *Book) assumeSpent(silence time.Duration, cause error) {
+	slog.Warn("cannot tell how much of the link budget is left; the link stays silent for up to an epoch", "for", silence.Round(time.Second), "error", cause)
+	b.unknownUntil = time.Now().Add(silence)
 	for _, a := range b.accounts {
-		a.epoch.count(a.epoch.limit, 0)
+		b.chargeUnknown(a)
 	}
+}
+
+// chargeUnknown counts an account's budget as spent, for as long as a lost record may have said so.
+func (b *Book) chargeUnknown(a *Account) {
+	unknown := meter{window: a.epoch.window}
+	unknown.restore([]savedCharge{{left: time.Until(b.unknownUntil), total: a.epoch.limit}}, 0)
+	a.epoch.cover(unknown)
 }
 
 // Account returns the account that Open was given under id.
@@ -130,9 +137,7 @@ func (b *Book) Add(id string, limits Limits) (*Account, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.epoch.limit, a.day.limit = limits.Epoch, limits.Day
-	if time.Now().Before(b.unknownUntil) {
-		a.epoch.count(limits.Epoch, 0)
-	}
+	b.chargeUnknown(a)
 	return a, nil
 }
 
@@ -211,7 +216,7 @@ func (b *Book) load() (failure error) {
 		}
 		for id, e := range saved.entries {
 			if loaded {
-				b.recorded(id).raiseTo(e, elapsedSince(saved.uptime))
+				b.recorded(id).raiseTo(entry{lease: e.lease, epoch: e.epoch}, elapsedSince(saved.uptime))
 			} else {
 				b.recorded(id).restore(e, elapsedSince(saved.uptime))
 			}

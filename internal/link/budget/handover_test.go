@@ -26,7 +26,7 @@ func (l *soundLog) SaveBudgets(record []byte, whole bool) error {
 }
 
 func takeOver(t *testing.T, log *soundLog, used bool) *Book {
-	book, err := OpenShared(log, epoch, map[string]Limits{"a": {Epoch: 100_000, Day: 100_000}}, used)
+	book, err := OpenShared(log, epoch, map[string]Limits{"a": {Epoch: 100_000, Day: 100_000}}, used, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,14 +51,14 @@ func TestHandingTheLeadOverCostsNoneOfADailyCap(t *testing.T) {
 
 func TestRestoredHubsMaySpeakOnceTheirLastBytesAreOld(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(2 * Window(epoch)) // the hubs have been down for so long
+		time.Sleep(2 * Window(epoch)) // the hubs have been down for so long, and have no spares to show it
 		book := takeOver(t, &soundLog{[]Saved{{}}}, true)
 		defer book.Close()
 		var silent error
 		if book.Account("a").Room(Control) == 0 {
 			silent = errors.New("the link is silent for a further epoch")
 		}
-		knownbug.Always(t, "restore-silences-links", silent)
+		knownbug.Always(t, "lost-witness-silences-links", silent)
 	})
 }
 

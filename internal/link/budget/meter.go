@@ -1,6 +1,9 @@
 package budget
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // slots is how finely a window is divided.
 const slots = 64
@@ -37,6 +40,33 @@ func (m *meter) add(c charge, slot time.Duration) {
 	}
 	c.expires = c.expires.Add(slot)
 	m.charges = append(m.charges, c)
+}
+
+// cover raises the meter so that, at each moment to come, it holds the more of what it and other would.
+func (m *meter) cover(other meter) {
+	both := slices.Concat(m.charges, other.charges)
+	slices.SortFunc(both, func(a, b charge) int { return b.expires.Compare(a.expires) })
+	var covering []charge
+	var total, photo int64
+	for _, c := range both {
+		mine, theirs := m.lasting(c.expires), other.lasting(c.expires)
+		more := charge{c.expires, max(mine.total, theirs.total) - total, max(mine.photo, theirs.photo) - photo}
+		if more.total > 0 || more.photo > 0 {
+			covering, total, photo = append(covering, more), total+more.total, photo+more.photo
+		}
+	}
+	slices.Reverse(covering)
+	m.charges, m.total, m.photo = covering, total, photo
+}
+
+// lasting sums the charges that last until a moment, or longer.
+func (m *meter) lasting(until time.Time) (sum charge) {
+	for _, c := range m.charges {
+		if !c.expires.Before(until) {
+			sum.total, sum.photo = sum.total+c.total, sum.photo+c.photo
+		}
+	}
+	return sum
 }
 
 // left returns how much of the limit is unspent.

@@ -112,13 +112,12 @@ func (a *Account) restore(e entry, elapsed time.Duration) {
 	}
 }
 
-// raiseTo charges an account with whatever more another entry holds against its epoch.
+// raiseTo charges an account with whatever more another entry holds against it.
 func (a *Account) raiseTo(e entry, elapsed time.Duration) {
-	other := meter{limit: a.epoch.limit, window: a.epoch.window}
-	other.restore(e.epoch, elapsed)
-	if more := a.epoch.left() - other.left() + e.lease; more > 0 {
-		a.epoch.count(more, 0)
-	}
+	other := Account{epoch: meter{window: a.epoch.window}, day: dayMeter{meter: meter{limit: a.day.limit, window: a.day.window}}}
+	other.restore(e, elapsed)
+	a.epoch.cover(other.epoch)
+	a.day.cover(other.day.meter)
 }
 
 // forfeit charges a lease that an earlier leader gave up at least elapsed ago.
@@ -145,14 +144,8 @@ func (r record) encode() []byte {
 	for id, e := range r.entries {
 		body.Text(id)
 		body.Uint(uint64(e.lease))
-		for _, charges := range [][]savedCharge{e.epoch, e.day} {
-			body.Len(len(charges))
-			for _, c := range charges {
-				body.Uint(uint64(c.left.Milliseconds()) + 1)
-				body.Uint(uint64(c.total))
-				body.Uint(uint64(c.photo))
-			}
-		}
+		writeCharges(&body, e.epoch)
+		writeCharges(&body, e.day)
 	}
 	w.Bytes(body)
 	w.Fixed32(crc32.ChecksumIEEE(body))
@@ -166,23 +159,34 @@ func decodeRecord(data []byte) (record, error) {
 		return record{}, wire.ErrMalformed
 	}
 	r := wire.NewReader(body)
-	number := func() int64 { return int64(r.UintUpTo(math.MaxInt64 >> 20)) }
-	saved := record{uptime: time.Duration(number()) * time.Millisecond, entries: map[string]entry{}}
+	saved := record{uptime: time.Duration(readNumber(r)) * time.Millisecond, entries: map[string]entry{}}
 	if saved.uptime == 0 {
 		return record{}, fmt.Errorf("the record has format %d, and this crest reads 1; upgrade crest", r.Uint())
 	}
 	for range r.Len() {
 		id := r.Text()
-		e := entry{lease: number()}
-		for _, charges := range []*[]savedCharge{&e.epoch, &e.day} {
-			for range r.Len() {
-				*charges = append(*charges, savedCharge{time.Duration(number()) * time.Millisecond, number(), number()})
-			}
-		}
-		saved.entries[id] = e
+		saved.entries[id] = entry{lease: readNumber(r), epoch: readCharges(r), day: readCharges(r)}
 	}
 	return saved, r.End()
 }
+
+func writeCharges(w *wire.Writer, charges []savedCharge) {
+	w.Len(len(charges))
+	for _, c := range charges {
+		w.Uint(uint64(c.left.Milliseconds()) + 1)
+		w.Uint(uint64(c.total))
+		w.Uint(uint64(c.photo))
+	}
+}
+
+func readCharges(r *wire.Reader) (charges []savedCharge) {
+	for range r.Len() {
+		charges = append(charges, savedCharge{time.Duration(readNumber(r)) * time.Millisecond, readNumber(r), readNumber(r)})
+	}
+	return charges
+}
+
+func readNumber(r *wire.Reader) int64 { return int64(r.UintUpTo(math.MaxInt64 >> 20)) }
 
 // uptime reads the machine's monotonic clock, which outlives a process and
 // which nobody can set. Zero, on failure, makes records look new, which is safe.

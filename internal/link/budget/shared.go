@@ -1,6 +1,9 @@
 package budget
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 // Shared keeps one book for hubs that take turns to send, as a log of records.
 type Shared interface {
@@ -26,9 +29,9 @@ type Saved struct {
 }
 
 // OpenShared takes over the book from the hub that had it last, as Open does
-// after a crash. Nothing can be spent beyond what shared has recorded. It waits for no write.
-// If the book has been used, an empty log is one that was lost.
-func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits, used bool) (*Book, error) {
+// after a crash. Nothing can be spent beyond what shared and spare, which may be nil, have recorded.
+// If the book has been used, an empty log is one that was lost, and the hubs' spares take its place.
+func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits, used bool, spare *Spare) (*Book, error) {
 	b, err := newBook(epoch, limits)
 	if err != nil {
 		return nil, err
@@ -38,17 +41,24 @@ func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits, us
 		log.Changes = append(log.Changes, Saved{}) // ends the last leader's leases, and grants none
 	}
 	if err := b.replay(log); err != nil {
-		b.assumeSpent(err)
-	} else if used && len(log.Whole.Record) == 0 {
-		b.assumeSpent(errLost)
+		spare.recall(b)
+		b.assumeSpent(Window(epoch), err)
+	} else if len(log.Whole.Record) == 0 {
+		unknownFor := spare.recall(b)
+		if used && unknownFor > 0 {
+			b.assumeSpent(unknownFor, errLost)
+		}
 	}
-	for _, a := range b.accounts {
-		if leased && a.epoch.limit > 0 {
-			a.grant(a.lease())
+	if leased {
+		spare.keep(b, true)
+		for _, a := range b.accounts {
+			if a.epoch.limit > 0 {
+				a.grant(a.lease())
+			}
 		}
 	}
 	// The first record is whole, so that takeovers do not pile up in the log.
-	renewer := sharedRenewer{book: b, shared: shared}
+	renewer := sharedRenewer{book: b, shared: shared, own: spare}
 	b.requestRenewal()
 	b.start(renewer.renew, renewer.handBack)
 	return b, nil
@@ -95,12 +105,14 @@ func (b *Book) replay(log Log) error {
 type sharedRenewer struct {
 	book   *Book
 	shared Shared
+	own    *Spare
 	// spare is how many more entries the changes may take.
 	spare int
 }
 
 // handBack returns the unused leases, which a daily cap would lack for a day. If that fails they are forfeit, as after a crash.
 func (s *sharedRenewer) handBack() error {
+	s.own.keep(s.book, false)
 	if len(s.book.where((*Account).hasDailyCap)) > 0 {
 		data, _ := draft(s.book.all(), false)
 		_ = s.shared.SaveBudgets(data, true)
@@ -119,7 +131,12 @@ func (s *sharedRenewer) renew() {
 	if len(accounts) == 0 {
 		return
 	}
-	if data, grant := draft(accounts, true); s.shared.SaveBudgets(data, whole) == nil {
+	data, grant := draft(accounts, true)
+	var keeping sync.WaitGroup
+	keeping.Go(func() { s.own.keep(s.book, true) })
+	err := s.shared.SaveBudgets(data, whole)
+	keeping.Wait()
+	if err == nil {
 		grant()
 		s.spare = spare
 	}

@@ -47,7 +47,7 @@ func TestNoWindowExceedsTheLimitThroughTakeovers(t *testing.T) {
 			limits[id] = Limits{Epoch: limit}
 		}
 		for range 2000 {
-			book, err := OpenShared(log, epoch, limits, false)
+			book, err := OpenShared(log, epoch, limits, false, nil)
 			if err != nil {
 				t.Fatal(err)
 			}
