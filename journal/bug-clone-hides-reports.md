@@ -6,4 +6,4 @@
 - **Fix:** A step records each log's hash at its cut. If the kept log shows another, the epoch is revised. A log that says it is what is left of a damaged one is believed, so a repair revises nothing.
 - **Tests:** `rounds.TestTheLogThatIsKeptCountsWhateverACloneAnswered`.
 - **Cost:** About 30 bytes for each producer of a step. That revision has the kept log's cut, which may be lower. So has one after a rollback within an epoch that the cloudlet did not notice.
-- **Still open:** a full copy of a cloudlet, witness and all, that runs while the original is silent sends the same bytes as a restart would, so no hub can tell (`TestACloneOfASilentCloudletIsNotCounted`). The files' birth times would show a copy, but folders may be moved and copied. The original's reports count once it is heard.
+- A clone that runs while the original is silent has [its own entry](bug-clone-of-a-silent-cloudlet.md).

@@ -6,10 +6,13 @@
 
 **Cause.** Two logs gave out the same seqs, and a log's times only rise. So one side's reports must follow the other's, with new seqs and times.
 
-**Fix.** In part. The witness makes a rolled-back cloudlet hold its reports, so the logs do not part. If the witness was put back too, they do. A sender's older report can then follow a newer one, and an old receipt's seq names another report.
+**Fix.** The logs do not part wherever the cloudlet can know that it may be short. It holds its reports until the mirror answers if its witness is ahead of the folder, is new, or is a copy of the file.
 
-**Test.** `test.TestARolledBackFolderWaitsForItsMirrorAndThenLacksNothing`. `mirror.TestAMergeKeepsTheOrderAndTheSeqsOfReceipts` is marked as a known bug.
+**Test.** `test.TestARolledBackFolderWaitsForItsMirrorAndThenLacksNothing`, `TestAMachinePutBackFromItsFilesKeepsTheSeqsAndTheOrderOfReceipts`.
 
-**Cost.** Nothing more.
+**Cost.** A mirrored cloudlet that is moved or upgraded is not ranked until its mirror has answered once.
+
+**What no fix can remove** (`mirror.TestAMergeKeepsTheOrderAndTheSeqsOfReceipts`). After an image of the disk's blocks is put back, the cloudlet reads the same bytes as after a power cut that its mirror did not survive. There it must go on, give the next seq and be ranked: a mirror that fails must not take a sound cloudlet out of the rankings. So it gives that seq here too, and two receipts have one seq. The mirror is the first that can tell, and the merge then keeps every report.
+The order is not covered by this argument: the mirror's older reports follow the newer ones that a hub has counted, since a sender's last word is the last in the log.
 
 **Tried and failed.** Neither of two ways was built. Always yielding to the mirror would move cuts that hubs have published. Saving a sender's newer reports again after the older would add reports that nobody sent.

@@ -10,6 +10,6 @@
 
 **Test.** `store.TestALogIsLackingUntilTheReportsOfItsStandInAreImported`.
 
-**Cost.** The witness remembers 6 logs in place of 8, to fit one sector. The reports between the two keys are not checked, so an export with its middle cut out passes.
+**Cost.** The reports between the two keys were not checked, [which a later fix does](bug-retries-hide-stand-in.md).
 
 **Tried and failed.** Giving the log a new identity for good was rejected: the way back would end in `accept-loss` with nothing lost. The last key alone would be met by one phone's retry.

@@ -352,6 +352,10 @@ func TestLogsThatWereMergedStillVerify(t *testing.T) {
 	m := startMirrored(t)
 	m.post("a")
 	m.awaitCaughtUp()
+	settings, err := config.LoadCloudlet(m.cloudlet.Config)
+	m.must(err)
+	witnessed, err := os.ReadFile(settings.Witness)
+	m.must(err)
 	older := m.image(m.cloudlet)
 	m.await("that is complete", complete)
 	hub := m.Supervisor.Hubs[0]
@@ -359,7 +363,8 @@ func TestLogsThatWereMergedStillVerify(t *testing.T) {
 	m.post("b")
 	m.awaitCaughtUp()
 	m.halt(m.mirror)
-	m.swapMachine(older)
+	m.swapDisk(m.cloudlet, older)
+	m.must(os.WriteFile(settings.Witness, witnessed, 0o600)) // as an image of the disk's blocks does
 	m.cloudlet.Revive()
 	hub.Revive()
 	m.post("c")

@@ -1,42 +1,38 @@
 package store
 
-import (
-	"log/slog"
-	"slices"
-)
+import "log/slog"
 
 // astray stands for the reports that the cloudlet confirmed on another folder, while this one was away.
 type astray struct {
-	// Keys are those of the first and the last of them on each such folder. An import
-	// goes in order, so a log that has both has those between.
-	Keys []retryKey `json:"keys,omitempty"`
+	// Owed are their places in the roll.
+	Owed span `json:"owed,omitzero"`
+	// Unknown means that nothing lists them: this folder and its witness are copies, and the originals may have gone on.
+	Unknown bool `json:"unknown,omitempty"`
 	// Mask changes the identity that the hubs see, so that they list the cloudlet as data-lost.
 	// It goes back to Before once the reports are here, and stays if the loss is accepted.
 	Mask   uint64 `json:"mask,omitempty"`
 	Before uint64 `json:"before,omitempty"`
 }
 
-func (a astray) open() bool { return len(a.Keys) > 0 }
+func (a astray) open() bool { return a.Owed.count() > 0 || a.Unknown }
 
-// add reports whether the other folder had confirmed any reports.
-func (a *astray) add(other ends) bool {
-	if other == (ends{}) {
-		return false
-	}
+func (a *astray) mask() {
 	if !a.open() {
 		a.Before, a.Mask = a.Mask, newLogID()
 	}
-	a.Keys = slices.Concat(a.Keys, other[:])
-	return true
 }
 
-// ends are the keys of the first and the last of some reports, or zero for none.
-type ends [2]retryKey
-
-// identityKey is the key under which a record's report is imported from an export.
-func (r record) identityKey() retryKey {
-	content, _, _ := decodeContent(r.content) // It was encoded here.
-	return keyOf(own, content.Reporter, Saved{Report: content, Origin: r.hash}.Identity())
+// add reports whether there are any such places.
+func (a *astray) add(places span) bool {
+	if places.count() == 0 {
+		return false
+	}
+	a.mask()
+	if a.Owed.count() > 0 {
+		places = span{min(places.After, a.Owed.After), max(places.Through, a.Owed.Through)}
+	}
+	a.Owed = places
+	return true
 }
 
 // Identity returns the log's identity for the hubs, and whether it is known to lack confirmed reports.
@@ -51,11 +47,15 @@ func (s *Store) acceptedAstray() bool { return s.counted.Load() > 0 }
 // welcomeAstray gives the log its identity back if those reports have come. The next report tries again if it fails.
 func (s *Store) welcomeAstray() {
 	next := s.current.Load().state
-	if !next.Astray.open() || s.acceptedAstray() || s.unsettled {
+	if !next.Astray.open() || next.Astray.Unknown || s.acceptedAstray() || s.unsettled {
 		return
 	}
-	for _, key := range next.Astray.Keys {
-		if seq, err := s.retries.find(s.disk, key); s.notice(err) != nil || seq == 0 {
+	owed := next.Astray.Owed
+	if s.arrived.After != owed.After {
+		s.arrived = span{owed.After, owed.After}
+	}
+	for ; s.arrived.Through < owed.Through; s.arrived.Through++ {
+		if !s.hasArrived(s.arrived.Through) {
 			return
 		}
 	}
@@ -64,4 +64,18 @@ func (s *Store) welcomeAstray() {
 		slog.Info("the reports of the other folder are in this log")
 		s.beginTerm(s.term.Load().mode) // The hub hears the identity when a link begins.
 	}
+}
+
+// hasArrived reports whether the log is known to have the report that follows a place in the roll.
+func (s *Store) hasArrived(after uint64) bool {
+	wanted, err := rollOf(s.outerPath).read(after)
+	if err != nil {
+		return false
+	}
+	seq, err := s.retries.find(s.disk, wanted.key())
+	if s.notice(err) != nil || seq == 0 {
+		return false
+	}
+	saved, err := s.Get(seq)
+	return err == nil && tokenOf(saved) == wanted
 }

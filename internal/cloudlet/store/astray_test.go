@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -100,8 +101,11 @@ func TestTheWitnessAccountsForAReportThatWasOnItsWayToTheMirror(t *testing.T) {
 		receipt := make(chan []Result)
 		go func() { receipt <- s.SaveAll(t.Context(), []Submission{{Report: typical()}}) }()
 		synctest.Wait()
-		witness, emptied := WithWitness(filepath.Join(copyOf(t, dir), "witness"), "p0"), t.TempDir()
+		path, emptied := filepath.Join(dir, "witness"), t.TempDir()
+		atTheCrash, err := os.ReadFile(path)
 		<-receipt
+		must(t, errors.Join(err, s.Close(), os.WriteFile(path, atTheCrash, 0o600)))
+		witness := WithWitness(path, "p0")
 		for range 2 {
 			after, err := OpenMirrored(emptied, witness)
 			must(t, err)

@@ -22,15 +22,17 @@ var ErrParted = errors.New("the reports do not follow from those of this log")
 type Position struct {
 	LogID, Head uint64
 	Extent
+	// Unvouched means that the witness is new or a copy, so only the twin can tell whether the log is short.
+	Unvouched bool
 }
 
 // Whole reports whether the log holds every report that it has reason to expect.
-func (p Position) Whole() bool { return !p.Blank && p.Head == p.Reach }
+func (p Position) Whole() bool { return !p.Blank && !p.Unvouched && p.Head == p.Reach }
 
 // Position returns the log's position, and a channel that is closed when it may have moved.
 func (s *Store) Position() (Position, <-chan struct{}) {
 	now := s.current.Load()
-	p := Position{now.LogID, now.Head, now.Extent}
+	p := Position{now.LogID, now.Head, now.Extent, s.disk.witness.unvouched()}
 	p.Counted = max(p.Counted, s.counted.Load())
 	return p, now.replaced
 }

@@ -11,7 +11,7 @@ import (
 	"slices"
 )
 
-// span is the places of the held reports. Each gets the next on arrival, and they enter the log in that order.
+// span is some places in a row. A held report gets the next on arrival, and they enter the log in that order.
 type span struct {
 	After   uint64 `json:"after"`
 	Through uint64 `json:"through"`
@@ -136,7 +136,7 @@ func (s *Store) hold(reports []pending) {
 		fail(reports, ErrDiskFull)
 		return
 	}
-	s.disk.witness.outer.expect(ends{pendingOf(contents[0]).key, pendingOf(contents[len(contents)-1]).key}, s.Held() == 0)
+	s.disk.witness.outer.expect(len(contents), true, func(i int) token { return tokenOf(heldAs(contents[i])) })
 	entries := next.Held.add(contents...)
 	if err := s.commit(next, entries...); err != nil {
 		fail(reports, err)

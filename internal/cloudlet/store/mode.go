@@ -60,6 +60,7 @@ func (s *Store) Resume(ctx context.Context) error {
 			if err := s.giveUpMissing(next); err != nil {
 				return err
 			}
+			s.disk.witness.outer.vouch()
 			defer s.beginTerm(Numbering)
 		}
 		if err := s.admitHeld(); err != nil {

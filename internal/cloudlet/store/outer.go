@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"crest/internal/base/durable"
 	"crest/internal/base/wire"
 )
 
@@ -22,7 +23,7 @@ func WithWitness(path, owner string) Option {
 }
 
 // keptLogs is how many logs the outer witness remembers, so that an earlier folder can be put back.
-const keptLogs = 6
+const keptLogs = 8
 
 // progress is how far one log has come.
 type progress struct {
@@ -30,15 +31,18 @@ type progress struct {
 	held         span
 	// offered is the highest seq that the twin can have, which may not have been acknowledged.
 	offered uint64
-	// taken are the reports that came under this identity, or since it began to hold them.
-	taken ends
+	// taken is the roll's last place when this log last ran, and unheld that when it last held no report.
+	taken, unheld uint64
 }
 
-// outerWitness holds its owner, a progress for each log with the newest last, and a
+// outerWitness holds its owner, its own birth, a progress for each log with the newest last, and a
 // CRC-32C, all within one sector. A nil one knows nothing.
 type outerWitness struct {
 	*note
 	owner uint64
+	roll  roll
+	// birth is the file's own, and vouched the one that it holds, which is 0 in a new file.
+	birth, vouched uint64
 	// mirrored means that receipts come only after a wait for the twin. A report that is lost
 	// in that wait was promised to nobody, so the witness goes no further than acknowledged.
 	mirrored bool
@@ -50,9 +54,8 @@ type outerWitness struct {
 	acknowledged uint64
 	// offered is that of the log as the witness knew it at the start.
 	offered uint64
-	// arriving are the reports of the commit in progress, and firstHeld means that none is held before them.
-	arriving  ends
-	firstHeld bool
+	// taken is the roll's last place, and arriving counts the reports of the commit in progress.
+	taken, arriving uint64
 	// readOnly means that the file may have fallen behind in an earlier run too.
 	readOnly bool
 }
@@ -69,15 +72,19 @@ func openOuterWitness(path string, owner uint64, mirrored bool, open func(string
 			return nil
 		}
 	}
-	w := &outerWitness{note: n, owner: owner, mirrored: mirrored, readOnly: readOnly}
+	w := &outerWitness{note: n, owner: owner, mirrored: mirrored, readOnly: readOnly, roll: rollOf(path)}
+	w.birth = xxhash.Sum64String(durable.Birth(path))
 	payload, _ := verify(nil, content)
-	if in := wire.NewReader(payload); in.Fixed64() == owner {
-		for i := range w.logs {
-			p := progress{logID: in.Fixed64(), reach: in.Fixed64(), held: span{in.Fixed64(), in.Fixed64()}, offered: in.Fixed64()}
-			copy(p.taken[0][:], in.Bytes())
-			copy(p.taken[1][:], in.Bytes())
-			w.logs[i] = p
-		}
+	in := wire.NewReader(payload)
+	itsOwner, vouched, logs := in.Fixed64(), in.Fixed64(), w.logs
+	for i := range logs {
+		logs[i] = progress{in.Fixed64(), in.Fixed64(), span{in.Fixed64(), in.Fixed64()}, in.Fixed64(), in.Fixed64(), in.Fixed64()}
+	}
+	if in.End() == nil && itsOwner == owner {
+		w.vouched, w.logs, w.taken = vouched, logs, logs[keptLogs-1].taken
+	}
+	if readOnly { // Nothing could end the doubt.
+		w.vouched = w.birth
 	}
 	return w
 }
@@ -85,18 +92,40 @@ func openOuterWitness(path string, owner uint64, mirrored bool, open func(string
 func (w *outerWitness) save() error {
 	var out wire.Writer
 	out.Fixed64(w.owner)
+	out.Fixed64(w.vouched)
 	for _, p := range w.logs {
-		for _, n := range []uint64{p.logID, p.reach, p.held.After, p.held.Through, p.offered} {
+		for _, n := range []uint64{p.logID, p.reach, p.held.After, p.held.Through, p.offered, p.taken, p.unheld} {
 			out.Fixed64(n)
 		}
-		out.Bytes(p.taken[0][:])
-		out.Bytes(p.taken[1][:])
 	}
 	return w.write(newEntry("", nil, out).value)
 }
 
 func (w *outerWitness) find(logID uint64) int {
 	return slices.IndexFunc(w.logs[:], func(p progress) bool { return p.logID == logID })
+}
+
+// copied reports whether the file is a copy, which may know less than its original.
+func (w *outerWitness) copied() bool { return w.vouched != 0 && w.vouched != w.birth }
+
+func (w *outerWitness) unvouched() bool {
+	if w == nil {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.vouched != w.birth
+}
+
+// vouch takes the file for the original. Whatever it may lack must have been restored, or noted in the log.
+func (w *outerWitness) vouch() {
+	if !w.unvouched() {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.vouched = w.birth
+	_ = w.save() // The next start doubts it again.
 }
 
 // correct compares a state from the disk with how far its log had come, or for an empty
@@ -109,28 +138,45 @@ func (w *outerWitness) correct(saved *state) (missing bool) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.arriving = ends{}
+	if w.copied() && !w.mirrored {
+		slog.Error("the witness is a copy, so its original may have confirmed more; stop this cloudlet if it is a clone, or else run `crest accept-loss`")
+		saved.Astray.mask()
+		saved.Astray.Unknown = true
+		missing = true
+	}
+	return w.compare(saved) || missing
+}
+
+func (w *outerWitness) compare(saved *state) (missing bool) {
 	i := w.find(saved.LogID)
 	itsOwn := i >= 0
-	if empty := saved.Head == 0 && saved.Held.Through == 0; i < 0 && empty {
-		i = keptLogs - 1
-	} else if i < 0 {
-		w.acknowledged = saved.Reach
-		return false
+	var known progress
+	if itsOwn {
+		known = w.logs[i]
+	} else if empty := saved.Head == 0 && saved.Held.Through == 0; empty {
+		known = w.logs[keptLogs-1]
+	} else {
+		known.reach = saved.Reach
+		if renamedByALoss := saved.NewVoids > 0; renamedByALoss {
+			known.taken = w.taken
+		}
 	}
-	known := w.logs[i]
 	w.acknowledged, w.offered = known.reach, known.offered
 	gone := span{max(known.held.After, saved.Held.Through), known.held.Through}.count()
 	// An older copy of a mirrored log holds its reports under the same identity.
-	if heldByACopy := gone > 0 && itsOwn && saved.Head >= known.reach; heldByACopy && saved.Astray.add(known.taken) {
+	if heldByACopy := gone > 0 && itsOwn && saved.Head >= known.reach; heldByACopy && saved.Astray.add(span{known.unheld, known.taken}) {
 		gone, missing = 0, true
 	}
-	for _, later := range w.logs[i+1:] {
-		missing = saved.Astray.add(later.taken) || missing
-	}
-	if missing {
+	if saved.Astray.add(span{known.taken, w.taken}) || missing {
+		missing = true
 		slog.Error("reports were confirmed on another folder while this one was away; `crest export` that folder and import it here, or run `crest accept-loss`")
 	}
+	// A retry confirms the reports of a commit that a crash kept from the witness.
+	if unrecorded := saved.Head > known.offered || saved.Held.Through > known.held.Through; unrecorded && i == keptLogs-1 {
+		w.taken = max(w.taken, w.roll.last())
+	}
+	w.roll.trim(w.taken)
+	w.taken, w.arriving = max(w.taken, saved.Astray.Owed.Through), 0 // A new witness must not fill places that are owed.
 	if w.mirrored {
 		saved.Reach = max(saved.Reach, known.reach)
 	} else {
@@ -155,17 +201,26 @@ func (w *outerWitness) accountsFor(reach uint64, now state) bool {
 	if w.readOnly {
 		return reach <= now.Head
 	}
-	return reach <= max(now.Reach, w.offered)
+	return !w.copied() && reach <= max(now.Reach, w.offered)
 }
 
-// expect must come before the commit of new reports.
-func (w *outerWitness) expect(reports ends, firstHeld bool) {
-	if w == nil {
+// expect must come before the commit of new reports. It enters them in the roll if another
+// folder can come to ask for them, which takes a second log, or held reports.
+func (w *outerWitness) expect(count int, holding bool, tokenAt func(int) token) {
+	if w == nil || count == 0 {
 		return
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.arriving, w.firstHeld = reports, firstHeld
+	w.arriving = uint64(count)
+	if onlyLog := w.logs[keptLogs-2].logID == 0; onlyLog && !holding {
+		return
+	}
+	tokens := make([]token, count)
+	for i := range tokens {
+		tokens[i] = tokenAt(i)
+	}
+	_ = w.roll.write(w.taken, tokens) // Their places then stay owed.
 }
 
 func (w *outerWitness) record(now state) {
@@ -179,16 +234,12 @@ func (w *outerWitness) record(now state) {
 	if now.Blank || now.Head < now.Reach { // The restore is still to come.
 		w.durable.offered = max(now.Reach, w.offered)
 	}
-	taken := &w.durable.taken
-	if i := w.find(now.LogID); i >= 0 {
-		*taken = w.logs[i].taken
+	w.durable.unheld = w.taken
+	if i := w.find(now.LogID); i >= 0 && w.logs[i].held.count() > 0 {
+		w.durable.unheld = w.logs[i].unheld
 	}
-	if w.arriving != (ends{}) {
-		if *taken == (ends{}) || w.firstHeld {
-			*taken = w.arriving
-		}
-		taken[1], w.arriving = w.arriving[1], ends{}
-	}
+	w.taken, w.arriving = w.taken+w.arriving, 0
+	w.durable.taken = w.taken
 	if !w.mirrored || admittedHeld {
 		w.acknowledged = now.Reach
 	}

@@ -94,6 +94,7 @@ type Store struct {
 	persist     func([]entry) error // disk.write, unless a test makes it fail
 	savedAnchor *clock.Anchor
 	heldIndex   heldIndex
+	arrived     span // the places in the roll whose reports were found in this file
 	rebuilt     bool // the file was made from a wreck, and has gaps
 	unsettled   bool // a commit failed, so the disk may hold more than current says
 }
@@ -239,7 +240,7 @@ func (s *Store) bringUpToDate(saved *state) error {
 			return err
 		}
 	}
-	s.heldIndex = heldIndex{}
+	s.heldIndex, s.arrived = heldIndex{}, span{}
 	s.disk.witness.record(*saved)
 	return nil
 }

@@ -135,6 +135,8 @@ func (w *witness) forget(next state) error {
 	return w.outer.lower(next)
 }
 
+func (w *witness) unvouched() bool { return w != nil && w.outer.unvouched() }
+
 func (w *witness) close() error {
 	if w == nil {
 		return nil

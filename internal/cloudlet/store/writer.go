@@ -139,9 +139,11 @@ func (s *Store) append(next state, fresh []pending, others ...entry) error {
 		records[i] = chain(hash, reading, p.content)
 		hash = records[i].hash
 	}
-	if len(records) > 0 {
-		s.disk.witness.outer.expect(ends{records[0].identityKey(), records[len(records)-1].identityKey()}, false)
-	}
+	s.disk.witness.outer.expect(len(records), s.Held() > 0, func(i int) token {
+		saved := heldAs(records[i].content)
+		saved.Origin = records[i].hash
+		return tokenOf(saved)
+	})
 	return s.extend(next, records, others...)
 }
 

@@ -19,6 +19,7 @@ import (
 	bolterrors "go.etcd.io/bbolt/errors"
 
 	"crest/internal/base/boltfile"
+	"crest/internal/base/durable"
 	"crest/internal/hub/ledger"
 )
 
@@ -93,7 +94,7 @@ func open(path string) (*Witness, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Witness{db: db, birth: birthOf(path)}
+	w := &Witness{db: db, birth: durable.Birth(path)}
 	if err := db.View(w.read); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}

@@ -1,4 +1,4 @@
-package witness
+package durable
 
 import (
 	"fmt"
@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// birthOf returns what tells a file from a copy of it, or "" if nothing does.
-func birthOf(path string) string {
+// Birth returns what tells a file from a copy of it, or "" if nothing does.
+func Birth(path string) string {
 	var stat unix.Statx_t
 	switch err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_INO, &stat); {
 	case err != nil:
