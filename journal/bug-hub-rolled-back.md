@@ -9,6 +9,4 @@
 - **Tests:** `TestHubs`, "a folder from before a restore is set aside", "a hub put back from an image waits ...", "... gives no revision twice";
   `witness.TestACopyIsKnownAsOneUntilItIsSeededAgain`.
 - **Cost:** A folder that is moved to another disk needs every hub up once. A lone one numbers the epochs that it missed from 1000 up.
-- **Tried or rejected:** An image of the disk's blocks stays open (`consensus.TestAHubPutBackFromAnImageOfItsBlocksGivesNoVote`). With the leader down, each of
-  the other two is then bit for bit what it would be had it been off since the image, when they must elect a leader. Only waiting for every hub after each boot
-  would tell the two apart, and three hubs would then not outlast the loss of one in a power cut.
+- An image of the disk's blocks has [its own entry](bug-hub-from-block-image.md).

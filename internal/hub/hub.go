@@ -71,7 +71,21 @@ type hub struct {
 }
 
 // Run runs a hub until ctx ends.
-func Run(ctx context.Context, cfg *config.Hub) (err error) {
+func Run(ctx context.Context, cfg *config.Hub) error {
+	for {
+		err := run(ctx, cfg)
+		if !errors.Is(err, consensus.ErrParted) {
+			return err
+		}
+		aside, failure := replaceContents(cfg.Dir, time.Now())
+		if failure != nil {
+			return errors.Join(err, failure)
+		}
+		slog.Error("this hub's folder is set aside, and it catches up; make any lost rulings, rules and tokens again", "why", err, "to", aside)
+	}
+}
+
+func run(ctx context.Context, cfg *config.Hub) (err error) {
 	first, err := rules.Load(cfg.Rules)
 	if err != nil {
 		return err

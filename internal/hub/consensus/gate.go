@@ -87,7 +87,7 @@ func (g *gate) refuses(rpc raft.RPC) bool {
 	case *raft.RequestVoteRequest:
 		return !g.mayVote() || request.Term <= g.owed.Term || time.Now().Before(g.mutedTo)
 	case *raft.RequestPreVoteRequest:
-		return !g.mayVote() || time.Now().Before(g.mutedTo)
+		return !g.mayVote() || time.Now().Before(g.mutedTo) || g.node.defers(endOfLog(request))
 	case *raft.TimeoutNowRequest: // it makes a candidate without a pre-vote
 		return !g.mayVote() || g.stalled()
 	}
@@ -158,7 +158,7 @@ func (g *gate) expects(heartbeat *raft.AppendEntriesRequest) bool {
 
 // RequestPreVote comes before any candidacy, so a hub that fails here never stands.
 func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
-	if !g.mayVote() {
+	if !g.mayVote() || g.node.defers(endOfLog(request)) {
 		return errCatchingUp
 	}
 	if g.stalled() {

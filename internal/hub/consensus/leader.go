@@ -142,11 +142,12 @@ func (n *Node) leadTerm(ctx context.Context, r *raft.Raft, term uint64, lead fun
 	if !n.confirm(r, term) {
 		return nil
 	}
+	recalls := n.recalls.Load()
 	n.ledTerm.Store(term)
 	n.noopUnused.Store(true)
 	n.leading.Store(true)
 	confirming.Go(func() {
-		for sleep.For(ctx, leaderTimeout/10) && n.confirm(r, term) {
+		for sleep.For(ctx, leaderTimeout/10) && n.confirm(r, term) && n.recalls.Load() == recalls {
 		}
 		n.leading.Store(false)
 		end()

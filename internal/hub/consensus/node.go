@@ -78,23 +78,30 @@ type Node struct {
 	// ledTerm is the last term in which this hub took over.
 	ledTerm atomic.Uint64
 
-	mu    sync.Mutex
-	heard map[string]peerState
+	// recalls counts the times that the witness was raised by a ledger that had parted.
+	recalls atomic.Uint64
+
+	mu sync.Mutex
+	// heard has each hub's last answer, and answers the outcome of the last poll, which is zero if it failed.
+	heard, answers map[string]peerState
+	// deferredAt is when the hub first held back its support for a candidate.
+	deferredAt time.Time
 }
 
 // New prepares a Node, and makes it the ledger's log. Run starts it.
 func New(o Options) *Node {
-	n := &Node{Options: o, machine: newMachine(o.Ledger), heard: map[string]peerState{}}
+	n := &Node{Options: o, machine: newMachine(o.Ledger), heard: map[string]peerState{}, answers: map[string]peerState{}}
 	o.Ledger.Replicate(n)
 	peerStateOf.Serve(o.Network, n.peerState)
 	wholeWitness.Serve(o.Network, func(struct{}) (witness.Record, error) { return o.Witness.Record(), nil })
+	recallReach.Serve(o.Network, n.recall)
 	proposal.Serve(o.Network, n.commitInTime)
 	o.Ledger.MendFrom(n.othersValue)
 	valueAt.Serve(o.Network, n.ownValue)
 	return n
 }
 
-// Run takes part until ctx ends or the hub's disk fails. It calls lead each
+// Run takes part until ctx ends, the hub's disk fails, or it has parted. It calls lead each
 // time that the hub becomes the leader, with a context that ends when it no
 // longer is. If lead returns before that, with nil, it is called again. With a *Handover, another hub leads.
 func (n *Node) Run(ctx context.Context, lead func(context.Context) error) error {
@@ -103,6 +110,7 @@ func (n *Node) Run(ctx context.Context, lead func(context.Context) error) error 
 		group.Go(func() error { return n.follow(ctx, id) })
 	}
 	group.Go(func() error { return n.machine.watch(ctx) })
+	group.Go(func() error { return n.giveWay(ctx) })
 	group.Go(func() error {
 		if err := n.seedWitness(ctx); err != nil || ctx.Err() != nil {
 			return err

@@ -194,7 +194,7 @@ func TestANewClusterWaitsUntilEveryHubIsSeeded(t *testing.T) {
 	hubs := settings(t)
 	// The third hub answers the others, and dies before it has heard them.
 	network := must(peers.Listen(hubs[2]))
-	peerStateOf.Serve(network, func(struct{}) (peerState, error) { return peerState{}, nil })
+	peerStateOf.Serve(network, func(uint64) (peerState, error) { return peerState{}, nil })
 	nodes := []running{start(t, hubs[0]), start(t, hubs[1])}
 	until(t, "two are seeded", func() bool { return nodes[0].Witness.Record().Seeded && nodes[1].Witness.Record().Seeded })
 	time.Sleep(4 * leaderTimeout)

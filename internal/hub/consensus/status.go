@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"log/slog"
+	"math"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -31,12 +32,16 @@ type peerState struct {
 	Committed uint64 `json:"committed"`
 	// Backup means that a restore has left the hub a backup.
 	Backup bool `json:"backup,omitempty"`
+	// Offer is the end of the log with which it would stand.
+	Offer witness.Position `json:"offer"`
+	// Lineage is that of as many facts as the asker has, or of all its own if those are fewer.
+	Lineage ledger.Lineage `json:"lineage"`
 }
 
-const peerStateOf peers.Method[struct{}, peerState] = "/standing"
+const peerStateOf peers.Method[uint64, peerState] = "/standing"
 
-func (n *Node) peerState(struct{}) (peerState, error) {
-	s := peerState{Clocks: n.Clocks(), Witness: n.Witness.Record(), Backup: n.hasBackup()}
+func (n *Node) peerState(facts uint64) (peerState, error) {
+	s := peerState{Clocks: n.Clocks(), Witness: n.Witness.Record(), Backup: n.hasBackup(), Offer: n.offer(), Lineage: n.Ledger.Lineage(facts)}
 	s.Witness.Reach = ledger.Reach{Facts: s.Witness.Reach.Facts} // the rest would fill a slow link
 	if p, _ := n.machine.now(); n.leading.Load() && n.Leads() {
 		s.Committed = p.Applied
@@ -64,7 +69,10 @@ func (n *Node) poll(ctx context.Context, id string) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*leaderTimeout)
 	defer cancel()
 	asked := time.Now()
-	s, err := peerStateOf.Call(ctx, n.Network, id, struct{}{})
+	s, err := peerStateOf.Call(ctx, n.Network, id, n.Ledger.Lineage(math.MaxUint64).Facts)
+	n.mu.Lock()
+	n.answers[id] = s
+	n.mu.Unlock()
 	if err != nil {
 		return err
 	}
@@ -72,7 +80,7 @@ func (n *Node) poll(ctx context.Context, id string) error {
 	n.mu.Lock()
 	n.heard[id] = s
 	n.mu.Unlock()
-	if s.Committed > 0 && n.machine.await(ctx, s.Committed) == nil && !n.leading.Load() {
+	if s.Committed > 0 && !n.contradicts(s.Lineage) && n.machine.await(ctx, s.Committed) == nil && !n.leading.Load() {
 		n.freshAt.Store(&asked)
 	}
 	return nil

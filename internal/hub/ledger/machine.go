@@ -15,10 +15,12 @@ import (
 
 var errUnknownCommand = errors.New("the ledger was given a command that this crest does not know; run the same version at every hub")
 
-// command is one change to the ledger. Beside the ticket, exactly one field is set.
+// command is one change to the ledger. Beside the ticket and the nonce, exactly one field is set.
 type command struct {
 	// Ticket lets the hub that proposed a replicated command find its outcome.
 	Ticket string `json:"ticket,omitempty"`
+	// Nonce tells a replicated command from every other, and goes into the Lineage. Earlier releases gave none.
+	Nonce uint64 `json:"nonce,omitempty"`
 
 	Publish     *publishCommand `json:"publish,omitempty"`
 	Rule        *ruleCommand    `json:"rule,omitempty"`
@@ -37,9 +39,11 @@ type command struct {
 	Calls   *call.Entry        `json:"calls,omitempty"`
 }
 
-// fact is the small, permanent trace of an accepted command. Exactly one field
-// is set.
+// fact is the small, permanent trace of an accepted command. Beside the command's nonce,
+// exactly one field is set.
 type fact struct {
+	Nonce uint64 `json:"nonce,omitempty"`
+
 	Published *publishedFact `json:"published,omitempty"`
 	Ruled     *ruleCommand   `json:"ruled,omitempty"`
 	RulesSet  *rulesFact     `json:"rules_set,omitempty"`
@@ -78,6 +82,8 @@ type effect struct {
 // memory is all of the ledger but its steps and older rankings.
 type memory struct {
 	facts uint64
+	// digests has that of the Lineage after each fact.
+	digests []uint64
 	// applied is the index in the replicated log of the last fact's command.
 	applied uint64
 
@@ -137,6 +143,7 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 	if err != nil || e.repeated {
 		return e, err
 	}
+	e.fact.Nonce = c.Nonce
 	if err = l.disk.write(l.mem.facts+1, index, e); err == nil {
 		err = l.witness(l.mem.reachAfter(e))
 	}
@@ -198,6 +205,7 @@ func (m *memory) decide(c command) (effect, error) {
 }
 
 func (m *memory) absorb(e effect) {
+	m.digests = append(m.digests, m.lineage(m.facts).followedBy(e.fact.Nonce))
 	m.facts++
 	switch f := e.fact; {
 	case f.Published != nil:

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Log puts the commands of several hubs' ledgers in one order.
@@ -30,6 +32,7 @@ func (l *Ledger) submit(c command) (effect, error) {
 		return l.apply(c, 0)
 	}
 	c.Ticket = rand.Text()
+	c.Nonce = xxhash.Sum64String(c.Ticket)
 	entry, err := pack(c)
 	if err != nil {
 		return effect{}, err

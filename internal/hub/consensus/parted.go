@@ -1,0 +1,117 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"crest/internal/base/sleep"
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/peers"
+	"crest/internal/hub/witness"
+)
+
+// A hub that is put back from an image of its disk's blocks cannot tell by itself that it has
+// forgotten anything. Only a hub that still has it can, so each listens to the others.
+
+// ErrParted ends the Run of a hub whose ledger holds what the cluster went on without.
+// The others have been told how far it reached. Its folder must be set aside.
+var ErrParted = errors.New("the other hubs went on without decisions that this one holds")
+
+// deferFor bounds the wait for a hub that has the longest log and cannot get itself elected.
+const deferFor = 20 * leaderTimeout
+
+// recallReach tells a hub how far a ledger had come that has parted from its own.
+const recallReach peers.Method[ledger.Reach, struct{}] = "/recall"
+
+// offer returns the end of the log with which this hub would stand, or zero if it would not.
+func (n *Node) offer() witness.Position {
+	g, record := n.gate.Load(), n.Witness.Record()
+	if g == nil && record.Seeded && !n.Witness.Copied() { // It is still opening its log.
+		return record.Last
+	}
+	if g == nil || !g.mayVote() || g.stalled() || g.abstains() {
+		return witness.Position{}
+	}
+	last, _ := g.store.last() // A hub that cannot read it stops.
+	return last
+}
+
+// defers reports whether the hub must not yet support a candidate whose log ends at last: it has not
+// been level with a leader since it started, and another hub has a longer log, or has yet to be asked.
+func (n *Node) defers(last witness.Position) bool {
+	if n.freshAt.Load() != nil {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	outranked := false
+	for _, s := range n.answers {
+		outranked = outranked || last.Before(s.Offer)
+	}
+	if outranked && n.deferredAt.IsZero() {
+		n.deferredAt = time.Now()
+	}
+	return len(n.answers) < len(n.Network.Others) || outranked && time.Since(n.deferredAt) < deferFor
+}
+
+func endOfLog(request *raft.RequestPreVoteRequest) witness.Position {
+	return witness.Position{Term: request.LastLogTerm, Index: request.LastLogIndex}
+}
+
+// partedFrom returns the hubs that this one must give way to: a leader with another lineage, or a majority that share one.
+func (n *Node) partedFrom() []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	sharing := map[ledger.Lineage][]string{}
+	for id, s := range n.answers {
+		if !n.contradicts(s.Lineage) {
+			continue
+		}
+		sharing[s.Lineage] = append(sharing[s.Lineage], id)
+		if majority := len(sharing[s.Lineage]) > (len(n.Network.Others)+1)/2; majority || s.Committed > 0 {
+			return sharing[s.Lineage]
+		}
+	}
+	return nil
+}
+
+func (n *Node) contradicts(theirs ledger.Lineage) bool {
+	return n.Ledger.Lineage(theirs.Facts) != theirs
+}
+
+// giveWay returns ErrParted once the hubs that went on without this one have taken its reach.
+func (n *Node) giveWay(ctx context.Context) error {
+	for sleep.For(ctx, pollGap/4) {
+		others := n.partedFrom()
+		if others == nil {
+			continue
+		}
+		reach := n.Witness.Record().Reach
+		// With the facts of both, no ledger covers it before a new incarnation has begun.
+		theirs, _, _ := n.othersRecords()
+		reach.Facts += theirs.Reach.Facts
+		var err error
+		for _, id := range others {
+			_, failure := recallReach.Await(ctx, n.Network, id, reach)
+			err = errors.Join(err, failure)
+		}
+		if err == nil {
+			return ErrParted
+		}
+		slog.Warn("cannot tell the other hubs what they went on without", "error", err)
+		sleep.For(ctx, leaderTimeout)
+	}
+	return nil
+}
+
+// recall makes the witness cover a parted ledger, and a leader start again from it.
+func (n *Node) recall(reach ledger.Reach) (struct{}, error) {
+	slog.Error("another hub held decisions that the cluster went on without, as after a hub is put back from an image")
+	err := n.Witness.NoteReach(reach)
+	n.recalls.Add(1)
+	return struct{}{}, err
+}

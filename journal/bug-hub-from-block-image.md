@@ -1,0 +1,9 @@
+# A hub from an image of its disk's blocks voted, and nobody noticed what was lost
+
+- **Found by** the model tester `hubs`.
+- **It showed** so: Such a hub helped elect one that lacked a confirmed decision, even while the hub that had it was up. That one then kept a ledger unlike the others', since it skips the entries that it has applied, and Raft takes two entries with one term and index for the same.
+- **Cause:** The image brings back the witness as the very file that it was. Nothing compared running ledgers.
+- **Fix:** Until a hub has been level with a leader, it asks every other hub, and supports no candidate whose log is shorter than one that could stand. Each replicated command has a nonce, and hubs compare a digest of those five times a second. One that differs from the leader, or from a majority that agree, hands them its witness's reach, sets its folder aside and catches up. A new incarnation then announces the loss, and brings back revocations, enrolments and hidings.
+- **Tests:** `consensus.TestAHubFromAnImageElectsNobodyWhoIsBehindAHubThatItHears`, `TestAHubThatTheOthersWentOnWithoutHandsOverItsReachAndGivesWay`; `hubs.TestWhatAHubFromAnImageForgotIsAnnouncedWhenItsLeaderReturns`.
+- **Cost:** A hub that has just started supports nobody for up to 3 s if another's packets vanish, and for up to 20 s if the hub with the longest log cannot get elected. About 30 bytes a fact on disk, and 8 in memory.
+- **What no fix can remove** (`consensus.TestAHubPutBackFromAnImageOfItsBlocksGivesNoVote`): Let A and B confirm a decision while C is off. Then A dies, and B is put back. B and C are now bit for bit what they would be had all three lost power at the time of the image, and A not come back. There they must elect a leader, so they do here. Only waiting for every hub after each boot would be safe, and three hubs would then not outlast the loss of one in a power cut. The two histories can give one revision's number twice. Lost rulings stay in the folder that is set aside, and must be made again.
