@@ -11,9 +11,13 @@ import (
 )
 
 func TestImportKeepsAHubsTokenFromCloudlets(t *testing.T) {
-	sent := make(chan string, 2) // it is asked what it has, and then sent the report
+	sent := make(chan string, 100)
 	cloudlet := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		sent <- r.Header.Get("Authorization")
+		if strings.HasSuffix(r.URL.Path, "/traces") {
+			fmt.Fprintln(w, `{"end": {"senders": true, "link": "up"}}`)
+			return
+		}
 		lines, _ := io.ReadAll(r.Body)
 		for range bytes.Lines(lines) {
 			fmt.Fprintln(w, `{"status": 201, "producer": "p1", "seq": 1}`)
@@ -27,8 +31,10 @@ func TestImportKeepsAHubsTokenFromCloudlets(t *testing.T) {
 		if out := execute(t, importCommand(), file, "--to", cloudlet.URL); !strings.Contains(out, "1 saved") {
 			t.Fatal(out)
 		}
-		if first, second := <-sent, <-sent; first != want || second != want {
-			t.Errorf("the cloudlet got %q and %q, want %q", first, second, want)
+		for range max(len(sent), 2) { // it is asked what it has, and then sent the report
+			if got := <-sent; got != want {
+				t.Errorf("the cloudlet got %q, want %q", got, want)
+			}
 		}
 	}
 }

@@ -20,6 +20,7 @@ func addFileFlags(cmd *cobra.Command, o *reportfile.Options) {
 		strings.Join(reportfile.FieldNames(), ", "))
 	f.StringVar(&o.Sheet, "sheet", "", "read only this sheet of a workbook, or this list of a JSON file")
 	f.StringVar(&o.Dates, "dates", "", reportfile.DayFirst+" or "+reportfile.MonthFirst+", if the file's dates do not settle it")
+	f.StringVar(&o.Order, "order", "", reportfile.OldestFirst+" or "+reportfile.NewestFirst+", if the file's times and ids do not settle it")
 	f.StringVar(&o.Zone, "zone", "", "the zone of the file's times, such as America/Chicago (default UTC)")
 }
 

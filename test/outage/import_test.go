@@ -1,12 +1,12 @@
 package outage
 
 import (
-	"fmt"
+	"io"
+	"net/http"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 func TestAnImportIsSteadyAcrossAnEnrolment(t *testing.T) {
@@ -28,18 +28,32 @@ func TestAnImportIntoARetiredCloudletFails(t *testing.T) {
 	r.settled()
 	r.crest("retire", retired.ID)
 	r.await("it has left the fleet", func(p published) bool { return p.Complete && len(p.Producers) == 2 })
-	// succeeds returns an error if an import of a row for that cloudlet exits 0.
-	succeeds := func(text string, to ...string) error {
+	fails := func(text string, to ...string) {
+		t.Helper()
 		file := r.write("log.csv", "text,producer\n"+text+","+retired.ID)
-		out, err := exec.Command(program, append([]string{"import", file}, to...)...).CombinedOutput()
-		if err != nil {
-			return nil //nolint:nilerr // a failure is the right outcome
+		out, err := exec.Command(program, slices.Concat([]string{"import", file, "--retry-for", "1s"}, to)...).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), "no hub answers cloudlet") {
+			t.Errorf("the row will never count, and the import gives %v: %s", err, out)
 		}
-		return fmt.Errorf("the row will never count, and the import exits 0: %s", out)
 	}
-	knownbug.Always(t, "import-to-retired", succeeds("Fire", "--to", retired.URL))
+	r.await("its link has ended", func(published) bool { return !linked(t, retired.URL) })
+	fails("Fire", "--to", retired.URL)
 	revive := killHub(r)
-	knownbug.Always(t, "import-without-hub", succeeds("Gas", "--dir", r.layout.Dir))
+	fails("Gas", "--dir", r.layout.Dir)
 	revive()
 	r.settled()
+	out, err := exec.Command(program, "import", r.write("log.csv", "text,producer\nGas,"+retired.ID), "--dir", r.layout.Dir).CombinedOutput()
+	if err != nil || !strings.Contains(string(out), "1 saved,") {
+		t.Errorf("once a hub answers, the import gives %v: %s", err, out)
+	}
+}
+
+func linked(t *testing.T, cloudlet string) bool {
+	response, err := http.Post(cloudlet+"/v1/reports/traces", "application/json", strings.NewReader("{}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	answer, _ := io.ReadAll(response.Body)
+	return strings.Contains(string(answer), `"link":"up"`)
 }

@@ -26,7 +26,7 @@ import (
 	"crest/internal/model/rules"
 )
 
-// Options are the parts of a cloudlet that intake works with. All are required.
+// Options are the parts of a cloudlet that intake works with. All but Linked are required.
 type Options struct {
 	Producer string
 	Store    *store.Store
@@ -34,6 +34,8 @@ type Options struct {
 	// Rules returns the current rules, whose places the form offers.
 	Rules   func() *rules.Rules
 	Metrics prometheus.Registerer
+	// Linked reports whether a hub answers the cloudlet. It is nil if there is no link.
+	Linked func() bool
 }
 
 type handler struct {
@@ -41,6 +43,7 @@ type handler struct {
 	// arriving bounds the bytes held for requests in progress, and inspecting
 	// those of photos read back to learn their type.
 	arriving, inspecting *semaphore.Weighted
+	searching            *semaphore.Weighted
 
 	meter     meter
 	landmarks page.Landmarks
@@ -52,7 +55,7 @@ type handler struct {
 	reader    atomic.Pointer[reader]
 }
 
-// New serves POST /v1/reports, /v1/reports/batch and /v1/reports/saved, and the form's pages at
+// New serves POST /v1/reports with its batch, saved and traces, and the form's pages at
 // every address outside /v1.
 func New(o Options) http.Handler {
 	finished, _ := lru.New[string, struct{}](finishedForms) // It fails only for a size below 1.
@@ -60,6 +63,7 @@ func New(o Options) http.Handler {
 	return &handler{
 		Options: o, finished: finished, brokenOff: brokenOff, meter: newMeter(o.Metrics),
 		arriving: semaphore.NewWeighted(maxArrivingBytes), inspecting: semaphore.NewWeighted(report.MaxPhotoBytes),
+		searching: semaphore.NewWeighted(1),
 	}
 }
 
@@ -83,6 +87,8 @@ func (h *handler) route(w http.ResponseWriter, r *http.Request, in *body) error 
 		serve = h.saveBatch
 	case "/v1/reports/saved":
 		serve = h.findBatch
+	case "/v1/reports/traces":
+		serve = h.traces
 	default:
 		return refusal{http.StatusNotFound, "there is nothing at this address; POST reports to /v1/reports"}
 	}

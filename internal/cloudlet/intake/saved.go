@@ -9,6 +9,8 @@ import (
 	"crest/internal/model/report"
 )
 
+const waitsForMirror = "the cloudlet waits for its mirror, and cannot tell yet; ask again later"
+
 // findBatch says of each line whether that report is saved, and saves nothing.
 func (h *handler) findBatch(w http.ResponseWriter, _ *http.Request, in *body) error {
 	lines, err := readBatch(in)
@@ -30,7 +32,7 @@ func (h *handler) find(line []byte) report.Outcome {
 		return report.Outcome{Status: statusOf(invalid(err)), Error: err.Error()}
 	}
 	if mode, _ := h.Store.Mode(); mode != store.Numbering {
-		return report.Outcome{Status: http.StatusServiceUnavailable, Error: "the cloudlet waits for its mirror, and cannot tell yet; ask again later"}
+		return report.Outcome{Status: http.StatusServiceUnavailable, Error: waitsForMirror}
 	}
 	var source report.Source
 	if json.Unmarshal(line, &source) == nil && asked.ID == "" && source.Producer == h.Producer {

@@ -32,7 +32,7 @@ func (r *Report) IsCopyOf(saved *Report) bool {
 	sameLandmark := r.Landmark == saved.Landmark || r.Landmark != nil && saved.Landmark != nil && *r.Landmark == *saved.Landmark
 	sameAnswers := r.Here == saved.Here && r.Danger == saved.Danger && r.Withdraws == saved.Withdraws && r.IsCorrection() == saved.IsCorrection()
 	return r.Reporter == saved.Reporter && sameWords && sameLandmark && sameAnswers && (r.Relayed || !saved.Relayed) &&
-		sameTime(r.Time, saved.Time) && r.Location.Matches(saved.Location)
+		SameTime(r.Time, saved.Time) && r.Location.Matches(saved.Location)
 }
 
 // number matches a whole number in a list, with what a spreadsheet drops from it or adds to it.
@@ -50,15 +50,23 @@ func Plain(text string) string {
 // Gist is Plain, with white space and accents written in one way.
 func Gist(text string) string { return Plain(strings.Join(strings.Fields(norm.NFC.String(text)), " ")) }
 
-// sameTime allows for lost seconds.
-func sameTime(a, b string) bool {
+// SameTime allows for lost seconds, and for one clock read in two zones.
+func SameTime(a, b string) bool {
 	first, errFirst := time.Parse(time.RFC3339, a)
 	second, errSecond := time.Parse(time.RFC3339, b)
 	if errFirst != nil || errSecond != nil {
 		return a == b
 	}
-	cut := func(t, from time.Time) bool { return t.Equal(from.Truncate(time.Minute)) }
-	return first.Sub(second).Abs() < time.Second || cut(first, second) || cut(second, first)
+	return sameInstant(first, second) || sameInstant(wallClock(first), wallClock(second))
+}
+
+func sameInstant(a, b time.Time) bool {
+	return a.Sub(b).Abs() < time.Second || a.Equal(b.Truncate(time.Minute)) || b.Equal(a.Truncate(time.Minute))
+}
+
+func wallClock(t time.Time) time.Time {
+	_, offset := t.Zone()
+	return t.Add(time.Duration(offset) * time.Second)
 }
 
 // Matches reports whether two pins are within about a metre, or are both nil.

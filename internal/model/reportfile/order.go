@@ -15,6 +15,12 @@ const (
 	MonthFirst = "month-first"
 )
 
+// The directions in which a file may run.
+const (
+	OldestFirst = "oldest-first"
+	NewestFirst = "newest-first"
+)
+
 var numericDate = regexp.MustCompile(`^(\d{1,2})[/.-](\d{1,2})[/.-](\d{4}|\d{2})\b,?`)
 
 // dateSurvey learns from a whole file whether its days or its months come first.

@@ -24,6 +24,8 @@ type Options struct {
 	Sheet string
 	// Dates is DayFirst or MonthFirst, or empty to learn that from the file.
 	Dates string
+	// Order is OldestFirst or NewestFirst, or empty to learn that from the file.
+	Order string
 	// Zone is that of the times that name none, such as America/Chicago. It is UTC if empty.
 	Zone string
 	// Truth reads a workload's "truth", which only scoring code may.

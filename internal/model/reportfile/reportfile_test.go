@@ -180,7 +180,8 @@ func TestTimesAreConvertedOrKeptAsWritten(t *testing.T) {
 			t.Errorf("%q is %q", written, got)
 		}
 	}
-	for written, want := range map[string]string{"2010-07-05 13:00 CDT": want, "2010-07-05 12:00 CST": want, "2010-07-05 13:00": want, "1278352800": want,
+	const local = "2010-07-05T13:00:00-05:00"
+	for written, want := range map[string]string{"2010-07-05 13:00 CDT": local, "2010-07-05 12:00 CST": local, "2010-07-05 13:00": local, "1278352800": local,
 		"2010-07-05 18:00Z": want, "2010-07-05 14:00 EDT": "2010-07-05 14:00 EDT"} {
 		if got := read(written, "America/Chicago"); got != want {
 			t.Errorf("in Chicago, %q is %q", written, got)

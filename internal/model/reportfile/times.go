@@ -16,6 +16,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"crest/internal/base/table"
+	"crest/internal/model/report"
 )
 
 const secondsPerDay = 24 * 60 * 60
@@ -46,6 +47,9 @@ func (o Options) calendar() (c calendar, err error) {
 	if c.order = o.Dates; o.Dates != "" && o.Dates != DayFirst && o.Dates != MonthFirst {
 		return c, fmt.Errorf("--dates %s: write %s or %s", o.Dates, DayFirst, MonthFirst)
 	}
+	if o.Order != "" && o.Order != OldestFirst && o.Order != NewestFirst {
+		return c, fmt.Errorf("--order %s: write %s or %s", o.Order, OldestFirst, NewestFirst)
+	}
 	if o.Zone != "" {
 		if c.zone = namedZone(o.Zone); c.zone == nil {
 			return c, fmt.Errorf("--zone %s: write a zone such as America/Chicago, or an offset such as -06:00", o.Zone)
@@ -74,14 +78,35 @@ func (m mapping) setTimes(r *Row, cells []table.Cell) {
 	if r.Claimed, ok = m.parse(r.Time); !ok {
 		r.About = m.about(r.Time)
 	}
-	if !m.verbatim && ok {
+	switch {
+	case m.verbatim:
+	case ok && m.second:
 		r.Time = r.Claimed.UTC().Format(time.RFC3339Nano)
-	} else if !m.verbatim && r.Time != "" {
+	case ok:
+		r.Time = m.format(r.Claimed)
+	case r.Time != "":
 		r.caution("the time or its zone cannot be read for certain, so it is kept as written; --zone settles a name such as CST")
 	}
 	if !m.verbatim && r.ID != "" {
-		r.OtherTimes = slices.DeleteFunc(m.readings(written), func(other string) bool { return other == r.Time })
+		r.OtherTimes = slices.DeleteFunc(m.readings(written), func(other string) bool { return report.SameTime(other, r.Time) })
 	}
+}
+
+// format keeps the offset of the user's zone, so that the file's own clock is known under another zone too.
+func (c calendar) format(t time.Time) string {
+	if t.Location() != c.zone {
+		t = t.UTC()
+	}
+	return t.Format(time.RFC3339Nano)
+}
+
+// When reads a report's time as the file's own are read. It is zero if that cannot be done, and a bare clock lies in the year 0.
+func (f *File) When(written string) time.Time {
+	c, _ := f.options.calendar() // Open has checked it
+	if t, ok := c.parse(written); ok {
+		return t
+	}
+	return c.about(written)
 }
 
 // readings lists what a time is sent as with the zone and without, and in either order of dates.
@@ -94,7 +119,7 @@ func (c calendar) readings(written string) (all []string) {
 		for _, order := range orders {
 			reading := written
 			if t, ok := (calendar{order: order, zone: zone, from1904: c.from1904}).parse(written); ok {
-				reading = t.UTC().Format(time.RFC3339Nano)
+				reading = c.format(t)
 			}
 			if !slices.Contains(all, reading) {
 				all = append(all, reading)

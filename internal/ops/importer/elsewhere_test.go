@@ -63,9 +63,12 @@ func TestMovedReportsKeepTheirPlaceAndOldOnesAreNoNews(t *testing.T) {
 
 func TestAHeldReportIsSaved(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == savedPath {
+		switch r.URL.Path {
+		case tracesPath:
+			fmt.Fprintln(w, `{"end": {"senders": true, "link": "up"}}`)
+		case savedPath:
 			fmt.Fprint(w, strings.Repeat(`{"status": 404}`+"\n", 3))
-		} else {
+		default:
 			fmt.Fprintln(w, `{"status": 202, "producer": "p0", "held": true}`)
 		}
 	}))

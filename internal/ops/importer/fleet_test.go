@@ -93,3 +93,23 @@ func TestACorrectionFollowsItsOriginalFromAnotherRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsAtAnotherCloudletThanTheirOwnWaitWhileItIsDown(t *testing.T) {
+	all := append(northAndSouth(t), newStation(t, "far"))
+	o, file := Options{Strays: StraysIn(t.TempDir())}, logHeader+"1,,Fire,29.9,-90\n2,,Gas,29.1,-90\n"
+	all[0].Retired = true
+	expect(t, file, o, Counts{Saved: 2}, all...)
+	all[0].Retired = false
+	expect(t, file, Options{}, Counts{Repeated: 2}, all...)
+	all[1].URL = newStation(t, "gone").URL + "/gone"
+	expect(t, file+"3,,Flood,29.9,-90\n", o, Counts{Unsent: 2, Saved: 1}, all...)
+}
+
+func TestASenderIsFoundWhereverTheirNewRowIsPinned(t *testing.T) {
+	all := append(northAndSouth(t), newStation(t, "far"))
+	saveLogFormerly(t, all...)
+	moved := logHeader + strings.ReplaceAll(logRows(21, "Gas"), "29.9,", "29.1,") + strings.ReplaceAll(logRows(41, "Flood"), "29.9,-90", ",")
+	expect(t, moved, Options{}, Counts{Saved: 40}, all...)
+	expect(t, moved, Options{}, Counts{Repeated: 40}, all...)
+	must(t, splitSenders(t, all...))
+}

@@ -39,26 +39,37 @@ func (s *source) second(row *reportfile.Row) (*item, digest) {
 	return it, d
 }
 
+// surveyFirst prepares for firstItems.
+func (s *source) surveyFirst(ctx context.Context) error {
+	if s.firstNames = newNamer(); s.Layout.Own {
+		return nil
+	}
+	return s.EachFormer(ctx, func(row *reportfile.Row) error {
+		if it := (&item{Row: row}); row.ID == "" {
+			s.expectFormer(s.firstNames, it, it.formerDigest())
+		}
+		return nil
+	})
+}
+
+// expectFormer notes a row to which an earlier release gave an id.
+func (s *source) expectFormer(names *namer, form *item, d digest) {
+	names.expect(d)
+	if s.searches && !s.Layout.Own {
+		s.keys[form.CopyKey(len(form.Photos))], s.derivedIDs[report.SenderKey("", d.id())] = true, true
+	}
+}
+
 // firstItems yields the rows as the first release sent them, and leaves any failure in *err.
 func (s *source) firstItems(ctx context.Context, err *error) iter.Seq[*item] {
 	return func(yield func(*item) bool) {
 		if s.Layout.Own {
 			return // those were sent as in the second release
 		}
-		names := newNamer()
-		*err = s.EachFormer(ctx, func(row *reportfile.Row) error {
-			if row.ID == "" {
-				names.expect((&item{Row: row}).formerDigest())
-			}
-			return nil
-		})
-		if *err != nil {
-			return
-		}
 		*err = s.EachFormer(ctx, func(row *reportfile.Row) error {
 			it := &item{Row: row}
 			if it.ID == "" {
-				it.ID = names.name(it.formerDigest())
+				it.ID = s.firstNames.name(it.formerDigest())
 			}
 			if !yield(it) {
 				return context.Canceled
@@ -102,6 +113,8 @@ func covers(saved, row *report.Report) bool {
 }
 
 var callReader = sync.OnceValue(func() *feature.Extractor { return feature.NewExtractor(rules.Default()) })
+
+func (it *item) stance() feature.Stance { return callReader().Extract(&it.Report, nil).Stance }
 
 func (it *item) isCall() bool { return callReader().Extract(&it.Report, nil).Danger }
 

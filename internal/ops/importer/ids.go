@@ -16,6 +16,9 @@ type digest [12]byte
 
 func (d digest) String() string { return hex.EncodeToString(d[:]) }
 
+// id names the first row with the digest.
+func (d digest) id() string { return report.RowPrefix + d.String() }
+
 func digestOf(data []byte) digest {
 	sum := sha256.Sum256(data)
 	return digest(sum[:len(digest{})])
@@ -36,6 +39,14 @@ func (it *item) gist() digest {
 		apart = strconv.FormatUint(it.Seq, 10)
 	}
 	return digestOf(append(encode(&r), "gist\n"+it.Producer+"\n"+apart...))
+}
+
+// recordID names an exported report without an id as its own cloudlet does, and returns derived for any other row.
+func (it *item) recordID(derived string) string {
+	if it.RecordHash == "" {
+		return derived
+	}
+	return "~" + it.RecordHash
 }
 
 // makePlain drops from the ids what a spreadsheet would.
@@ -90,9 +101,9 @@ func (n *namer) name(d digest) string {
 		n.counts[d]++
 	}
 	if before == 0 {
-		return "row-" + d.String()
+		return d.id()
 	}
-	return "row-" + d.String() + "-" + strconv.Itoa(before+1)
+	return d.id() + "-" + strconv.Itoa(before+1)
 }
 
 // restart prepares for a reading that names the rows.

@@ -22,6 +22,8 @@ type Options struct {
 	reportfile.Options
 	// To holds the cloudlets to spread the reports over.
 	To []Cloudlet
+	// Strays, unless empty, is the file that StraysIn names.
+	Strays string
 	// Over, if it is not zero, sends the reports in time order over that long.
 	Over time.Duration
 	// Patience is how long a failing cloudlet is tried for.
@@ -35,23 +37,32 @@ type Options struct {
 }
 
 // Import sends the reports of a file. It saves every row that it can, and then
-// returns an error if there was one that it could not.
+// returns an error if there was one that it could not, or one that may never count.
 func Import(ctx context.Context, file io.ReaderAt, o Options) (Counts, error) {
 	if !slices.ContainsFunc(o.To, func(c Cloudlet) bool { return !c.Retired }) {
 		return Counts{}, errors.New("the cluster has no cloudlets to send reports to")
 	}
-	s, p, err := start(ctx, file, o)
+	s, p, err := start(ctx, file, o, true)
 	if err != nil {
 		return Counts{}, err
 	}
-	to := newSender(o, p, s.Layout.Own)
+	if err := s.surveyFirst(ctx); err != nil {
+		return Counts{}, err
+	}
+	to, err := newSender(o, p, s)
+	if err != nil {
+		return Counts{}, err
+	}
+	defer to.client.CloseIdleConnections()
+	to.searchAll(ctx)
 	err = sendAll(ctx, s, to, o.Over)
-	to.close(ctx)
+	to.wait(ctx)
+	uncounted := to.checkCounted(ctx)
 	counts, incomplete := p.finish()
 	if ctx.Err() != nil && counts.Unsent > 0 {
 		err = errors.New("interrupted: import the file again to send the rest; no row is saved twice")
 	}
-	return counts, cmp.Or(err, incomplete)
+	return counts, errors.Join(cmp.Or(err, incomplete), uncounted)
 }
 
 func sendAll(ctx context.Context, s *source, to *sender, over time.Duration) error {
@@ -73,7 +84,7 @@ func sendAll(ctx context.Context, s *source, to *sender, over time.Duration) err
 
 // Preview writes the reports that Import would send, as JSON Lines in the file's order.
 func Preview(ctx context.Context, file io.ReaderAt, o Options, out io.Writer) error {
-	s, p, err := start(ctx, file, o)
+	s, p, err := start(ctx, file, o, false)
 	if err != nil {
 		return err
 	}

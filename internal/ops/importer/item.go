@@ -1,6 +1,9 @@
 package importer
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/segmentio/encoding/json"
 
 	"crest/internal/model/report"
@@ -10,10 +13,9 @@ import (
 // item is a row as a report to send.
 type item struct {
 	*reportfile.Row
-	// moment, sender and goesFirst order the rows, even while Row is nil.
+	// moment and sender order the rows, even while Row is nil.
 	moment
-	sender    string
-	goesFirst bool
+	sender string
 	// derived means that the row has no id of its own, and was given one.
 	derived bool
 	// original, unless nil, is the earlier row that this one corrects.
@@ -39,6 +41,21 @@ func (it *item) clone() *item {
 	row, other := *it.Row, *it
 	other.Row = &row
 	return &other
+}
+
+func (it *item) senderKey() report.Key { return report.SenderKey(it.Reporter, it.ID) }
+
+// said is the time by which a row is compared with saved reports. A workload's rows have none, and count as said when they are sent.
+func (it *item) said() moment {
+	return moment{when: cmp.Or(it.Claimed, it.About, it.exportedAt()), dayOnly: it.DayOnly}
+}
+
+// exportedAt is when its own cloudlet received an exported report.
+func (it *item) exportedAt() time.Time {
+	if it.Seq == 0 {
+		return time.Time{}
+	}
+	return it.Received
 }
 
 func (it *item) json() []byte { return encode(&it.Report) }

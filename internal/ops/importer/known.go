@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"crest/internal/model/report"
+	"crest/internal/step/feature"
 )
 
 // Before a round is sent, the cloudlets are asked whether they have each row, in
@@ -38,6 +39,8 @@ type inquiry struct {
 	questions []*question
 	// put and checked count the questions that have been asked, and those that askRenamed has seen.
 	put, checked int
+	// apart, unless nil, is the form in which an outdated row is sent.
+	apart *item
 }
 
 func (in *inquiry) ask(form *item, to int, former bool) *question {
@@ -79,6 +82,9 @@ func (in *inquiry) asked(to int) *question {
 func (s *sender) inquire(it *item) *inquiry {
 	in := &inquiry{item: it, to: s.router.route(it)}
 	in.askAt(in.to)
+	for _, home := range s.traces.homes[it.senderKey()] {
+		in.askAt(home)
+	}
 	for _, form := range it.formers {
 		for _, to := range s.router.formerRoutes(form) {
 			in.ask(form, to, true)
@@ -90,22 +96,60 @@ func (s *sender) inquire(it *item) *inquiry {
 	return in
 }
 
-// followSender takes the rows in order. It sends a new one after its sender's last, wherever an earlier release sent that.
+// findCopy adds an answer for a row that an earlier release saved before a spreadsheet changed it, and with it its id.
+func (s *sender) findCopy(in *inquiry) {
+	if slices.ContainsFunc(in.questions, (*question).found) {
+		return
+	}
+	producer, listed := s.router.byID[in.Producer]
+	for _, form := range in.formers {
+		if saved, found := s.traces.takeCopy(form, func(to int) bool { return !listed || to == producer }); found {
+			q := in.ask(form, saved.to, true)
+			q.ID, q.answer.Status, q.answer.Seq = saved.ID, http.StatusOK, saved.Seq
+			return
+		}
+	}
+}
+
+// followSender takes the rows in order. It sends a new one after its sender's last, wherever that is.
 func (s *sender) followSender(in *inquiry) {
 	if !s.router.goesByReporter(in.item) {
 		return
 	}
-	i := slices.IndexFunc(in.questions, (*question).found)
-	if i >= 0 && (in.questions[i].to != in.to || len(s.homes[in.Reporter]) > 0) {
-		home := in.questions[i].to
-		others := slices.DeleteFunc(s.homes[in.Reporter], func(to int) bool { return to == home })
-		s.homes[in.Reporter] = append(others, home)
+	if i := slices.IndexFunc(in.questions, (*question).found); i >= 0 {
+		s.lastAt[in.Reporter] = in.questions[i].to
 	}
-	for _, home := range s.homes[in.Reporter] {
-		in.to = home
-		in.askAt(home)
+	homes := s.traces.homes[in.senderKey()]
+	if last, found := s.lastAt[in.Reporter]; found {
+		in.to = last
+	} else if len(homes) > 0 && !slices.Equal(homes, []int{in.to}) {
+		likeliest := slices.Concat(s.router.formerRoutes(in.item), []int{in.to}, homes)
+		in.to = likeliest[slices.IndexFunc(likeliest, func(to int) bool { return slices.Contains(homes, to) })]
+		s.lastAt[in.Reporter] = in.to
+	}
+	in.askAt(in.to)
+}
+
+// setApart takes the rows in order. One that is outdated goes without its reporter, and so ends nothing.
+func (s *sender) setApart(in *inquiry) {
+	found := false
+	for _, q := range in.questions {
+		if q.found() && in.Reporter != "" {
+			found, s.traces.passed[receipt{q.to, q.answer.Seq}] = true, true
+		}
+	}
+	if found || !in.hasOrder() || !s.traces.outdated(in.item) {
+		return
+	}
+	in.apart = in.clone()
+	in.apart.ID, in.apart.Reporter, in.apart.derived = in.renamed(), "", true
+	for _, to := range append([]int{in.to}, s.traces.homes[in.senderKey()]...) {
+		in.ask(in.apart, to, false)
 	}
 }
+
+// hasOrder reports whether a row can be older than another report of its sender's.
+func (it *item) hasOrder() bool { return it.Reporter != "" && !it.IsCorrection() && it.said().dated() }
 
 // askRenamed adds the questions for a row whose id is taken.
 func (in *inquiry) askRenamed() {
@@ -128,7 +172,8 @@ func (s *sender) lookUp(ctx context.Context, items []*item) []*inquiry {
 	for i, it := range items {
 		inquiries[i] = s.inquire(it)
 	}
-	for _, add := range []func(*inquiry){func(*inquiry) {}, (*inquiry).askRenamed, s.followSender, (*inquiry).askRenamed} {
+	steps := []func(*inquiry){func(*inquiry) {}, (*inquiry).askRenamed, s.findCopy, s.followSender, (*inquiry).askRenamed, s.setApart}
+	for _, add := range steps {
 		var questions []*question
 		for _, in := range inquiries {
 			add(in)
@@ -142,10 +187,17 @@ func (s *sender) lookUp(ctx context.Context, items []*item) []*inquiry {
 func (s *sender) askAll(ctx context.Context, questions []*question) {
 	byCloudlet := make([][]*question, len(s.router.cloudlets))
 	for _, q := range questions {
-		byCloudlet[q.to] = append(byCloudlet[q.to], q)
+		if q.answer.Status == 0 {
+			byCloudlet[q.to] = append(byCloudlet[q.to], q)
+		}
 	}
 	atEach(byCloudlet, func(to int, questions []*question) {
 		cloudlet := s.router.cloudlets[to]
+		if !s.lost[to] {
+			if err := s.search(ctx, to, s.patience); err != nil {
+				s.giveUp(ctx, to, questions[0].form, err)
+			}
+		}
 		for len(questions) > 0 && !s.lost[to] {
 			r := newBatch(cloudlet, savedPath)
 			for i := 0; i < len(questions) && !r.full(); i++ {
@@ -170,16 +222,19 @@ type claim struct {
 }
 
 // plan counts the rows that are not to be sent, and returns the others for each cloudlet.
-func (s *sender) plan(inquiries []*inquiry) [][]*item {
-	fresh := make([][]*item, len(s.router.cloudlets))
+func (s *sender) plan(inquiries []*inquiry) (fresh [][]*item, strays map[stray]bool) {
+	fresh, strays = make([][]*item, len(s.router.cloudlets)), map[stray]bool{}
 	claimed := map[claim]*item{}
 	for _, in := range inquiries {
-		if !s.repeatsCall(in) && (s.skips(in) || s.skipsLapsed(in)) {
+		if s.skips(in) || s.skipsLapsed(in) {
 			continue
 		}
 		now := in.asked(in.to)
 		other := claimed[claim{in.to, in.Reporter, in.ID}]
-		if now.taken() || other != nil && other.gist() != in.gist() {
+		if in.apart != nil {
+			in.item = in.apart
+			s.progress.caution(in.At, "the row may be older than a trouble that its sender has reported, so it is saved without its reporter, and ends nothing")
+		} else if now.taken() || other != nil && other.gist() != in.gist() {
 			in.ID = in.renamed()
 			s.progress.caution(in.At, "the id belongs to a different report, so the row is saved beside it as ID~HASH")
 		}
@@ -191,32 +246,13 @@ func (s *sender) plan(inquiries []*inquiry) [][]*item {
 			continue
 		}
 		claimed[key] = in.item
-		if in.Reporter != "" && !s.own && !slices.ContainsFunc(in.questions, (*question).found) {
-			s.newest[in.Reporter] = word{in.gist(), in.isCall()}
+		if s.used[in.to] = true; in.to != s.router.own(in.item) && in.apart == nil {
+			strays[stray{in.senderKey(), s.router.cloudlets[in.to].ID}] = true
 		}
 		s.router.address(in.item, now.answer.Producer)
 		fresh[in.to] = append(fresh[in.to], in.item)
 	}
-	return fresh
-}
-
-// word is a row that an import has added.
-type word struct {
-	gist digest
-	call bool
-}
-
-// repeatsCall gives a call that was saved before a further id, if an older row of its sender's has just
-// been added. That would pass for their last word, and could be taken for an all-clear.
-func (s *sender) repeatsCall(in *inquiry) bool {
-	added, overtaken := s.newest[in.Reporter]
-	if !overtaken || added.call || !slices.ContainsFunc(in.questions, (*question).found) || !in.isCall() {
-		return false
-	}
-	delete(s.newest, in.Reporter)
-	in.ID = withSuffix(in.ID, added.gist)
-	s.progress.caution(in.At, "an older row of the same sender's is new, so this call for help is saved again after it")
-	return true
+	return fresh, strays
 }
 
 // skips counts a row that is saved already, or may be, or must wait for an earlier row of its sender's.
@@ -227,7 +263,7 @@ func (s *sender) skips(in *inquiry) bool {
 	}
 	if i < 0 {
 		unknown := slices.ContainsFunc(in.questions, func(q *question) bool { return q.answer.Status == 0 })
-		if unknown || s.heldBack[in.Reporter] {
+		if unknown || s.needsToken(in) || s.heldBack[in.Reporter] {
 			s.heldBack[in.Reporter] = in.Reporter != ""
 			s.progress.add(Counts{Unsent: 1})
 			return true
@@ -239,6 +275,7 @@ func (s *sender) skips(in *inquiry) bool {
 	}
 	q := in.questions[i]
 	in.settle(fate{true, q.to, q.ID, q.answer.Seq})
+	s.used[q.to] = true
 	// Only sending compares the photos, and mends any that the cloudlet has lost.
 	if q == in.asked(q.to) && q.answer.Status == http.StatusOK && len(in.Photos) > 0 {
 		in.to = q.to
@@ -248,6 +285,15 @@ func (s *sender) skips(in *inquiry) bool {
 		s.progress.caution(in.At, "an earlier release saved the row without some of its cells, which stay left out; a change to its text saves it again")
 	}
 	s.progress.add(Counts{Repeated: 1})
+	return true
+}
+
+// needsToken reports whether a row is an all-clear whose cloudlet has not said what else its sender has sent.
+func (s *sender) needsToken(in *inquiry) bool {
+	if s.traces.ends[in.to].Senders || !in.hasOrder() || in.stance() != feature.Disputing {
+		return false
+	}
+	s.progress.caution(in.At, `an all-clear is sent only with --token, which lets the import see whether its sender has called since; give the "token" in the cloudlet's settings file`)
 	return true
 }
 

@@ -1,12 +1,8 @@
 package importer
 
 import (
-	"cmp"
 	"slices"
-	"strconv"
 	"time"
-
-	"crest/internal/step/feature"
 )
 
 // A cloudlet takes a sender's latest report for their last word, so rows are sent in the order of their times.
@@ -22,49 +18,25 @@ func (m moment) covers(t time.Time) bool {
 	return t.Equal(m.when) || m.dayOnly && t.After(m.when) && t.Before(m.when.Add(24*time.Hour))
 }
 
-// trend counts how often the rows' times rise and fall.
-type trend struct {
-	last         moment
-	lastID       int
-	rises, falls int
-	// tied is true if two neighbours may have one time, and no falling ids to show that the upper is newer.
-	tied bool
-}
+// dated is false of no time, and of a bare clock.
+func (m moment) dated() bool { return m.when.Year() > 1 }
 
-func (t *trend) see(it *item) {
-	id, _ := strconv.Atoi(it.ID)
-	idFalls := id < t.lastID
-	t.lastID = id
+// endOfTime is after any row's time.
+var endOfTime = time.Date(1_000_000, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// end is just after the latest time that the moment may stand for.
+func (m moment) end() time.Time {
 	switch {
-	case it.when.IsZero(), it.covers(t.last.when):
-		t.tied = t.tied || !idFalls
-		return
-	case t.last.when.IsZero():
-	case t.last.covers(it.when):
-		t.tied = t.tied || !idFalls
-	case it.when.After(t.last.when):
-		t.rises++
-	default:
-		t.falls++
+	case !m.dated():
+		return endOfTime
+	case m.dayOnly:
+		return m.when.Add(24 * time.Hour)
 	}
-	t.last = it.moment
+	return m.when.Add(time.Nanosecond)
 }
 
-// clearLead is by how many steps one direction must outnumber the other, since rows that were entered late make falls too.
-const clearLead = 3
-
-func (t trend) inDoubt() bool {
-	return t.falls > 0 && max(t.rises-t.falls, t.falls-t.rises) < clearLead
-}
-
-func (t trend) newestFirst() bool { return t.falls > t.rises && (!t.inDoubt() || !t.tied) }
-
-// goesFirst reports whether a row is an all-clear in a file whose direction is in doubt. It then
-// precedes the rows that may have its time, so that it cancels no call that may be newer.
-func (t trend) goesFirst(it *item) bool {
-	clockOnly := it.when.Year() == 0
-	return t.inDoubt() && !clockOnly && it.original == nil && callReader().Extract(&it.Report, nil).Stance == feature.Disputing
-}
+// mayFollow is false only if the times show that m is before other.
+func (m moment) mayFollow(other moment) bool { return !other.dated() || m.end().After(other.when) }
 
 // inTimeOrder sorts items that are in the file's order. Rows of one time, as of one day, keep the file's
 // direction. One without a date or a clock stays behind the rows before it, and a correction behind its original.
@@ -75,12 +47,12 @@ func (t trend) inTimeOrder(items []*item) {
 	var last time.Time
 	due, latest := map[*fate]time.Time{}, map[string]time.Time{}
 	for _, it := range items {
-		day, undated := it.moment, it.when.Year() <= 1
+		day, undated := it.moment, !it.dated()
 		if undated {
 			it.when = last
 		}
 		for _, before := range []time.Time{last, latest[it.sender]} {
-			if before.After(it.when) && (undated || day.covers(before) && !it.goesFirst) {
+			if before.After(it.when) && (undated || day.covers(before)) {
 				it.when = before
 			}
 		}
@@ -92,13 +64,12 @@ func (t trend) inTimeOrder(items []*item) {
 		}
 		last, due[it.fate] = it.when, it.when
 	}
-	rank := map[bool]int{true: 0, false: 1}
-	slices.SortStableFunc(items, func(a, b *item) int { return cmp.Or(a.when.Compare(b.when), rank[a.goesFirst]-rank[b.goesFirst]) })
+	slices.SortStableFunc(items, func(a, b *item) int { return a.when.Compare(b.when) })
 }
 
 // inOrder gives send the items that read yields, oldest first.
 func (t trend) inOrder(read func(each func(*item) error) error, send func(*item) error) error {
-	if t.falls == 0 {
+	if t.times.falls == 0 && !t.newestFirst() {
 		return read(send)
 	}
 	return t.sorted(read, send)
@@ -109,7 +80,7 @@ func (t trend) sorted(read func(each func(*item) error) error, send func(*item) 
 	var disk spill
 	defer disk.close()
 	err := read(func(it *item) error {
-		it.sender, it.goesFirst = it.Reporter, t.goesFirst(it)
+		it.sender = it.Reporter
 		if items = append(items, it); len(items) <= heldRows {
 			return nil
 		}

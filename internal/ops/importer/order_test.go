@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"crest/internal/model/reportfile"
 )
 
 const (
@@ -15,9 +17,9 @@ const (
 )
 
 // sentLast returns the last text that the log's rows give the phone 504-555-0100. A row is its phone's last digit, date, time and text.
-func sentLast(t *testing.T, rows ...string) (text string) {
+func sentLast(t *testing.T, order string, rows ...string) (text string) {
 	s := newStation(t, "p0")
-	expect(t, "Phone,Date,Time,Text\n504-555-010"+strings.Join(rows, "\n504-555-010"), Options{}, Counts{Saved: len(rows)}, s)
+	expect(t, logOf(rows...), withFlags(reportfile.Options{Order: order}), Counts{Saved: len(rows)}, s)
 	for _, r := range s.reports(t) {
 		if r.Reporter == "5045550100" {
 			text = r.Text
@@ -27,6 +29,10 @@ func sentLast(t *testing.T, rows ...string) (text string) {
 }
 
 func TestASendersLastWordSurvivesLateRowsAndMissingClocks(t *testing.T) {
+	// These files can be read in two ways, of which one ends the call.
+	untold := map[string]string{
+		"two days, backwards": reportfile.NewestFirst, "four days, backwards": reportfile.NewestFirst, "an end with no clock": reportfile.OldestFirst,
+	}
 	for name, c := range map[string]struct {
 		want string
 		rows []string
@@ -40,7 +46,11 @@ func TestASendersLastWordSurvivesLateRowsAndMissingClocks(t *testing.T) {
 		"no date behind a late": {plea, []string{"0,2026-09-14,10:00," + safe, "1,2026-09-13,09:00,Tree", "0,,," + plea}},
 		"four days, backwards":  {safe, []string{"0,2026-09-14,," + safe, "0,2026-09-14,," + plea, "1,2026-09-13,,Tree", "2,2026-09-12,,Tree", "3,2026-09-11,,Tree"}},
 	} {
-		if got := sentLast(t, c.rows...); got != c.want {
+		order := untold[name]
+		if order != "" {
+			refusedForOrder(t, logOf(c.rows...))
+		}
+		if got := sentLast(t, order, c.rows...); got != c.want {
 			t.Errorf("%s: the last word is %q", name, got)
 		}
 	}
@@ -67,4 +77,8 @@ func TestTwoLateRowsNeverPutAPleaBeforeAnOlderAllClear(t *testing.T) {
 			rt.Fatalf("%q were saved as %q, %v", rows, texts, err)
 		}
 	})
+}
+
+func logOf(rows ...string) string {
+	return "Phone,Date,Time,Text\n504-555-010" + strings.Join(rows, "\n504-555-010")
 }

@@ -26,6 +26,7 @@ const (
 	requestTime           = 30 * time.Second
 	slowestBytesPerSecond = 2000
 	maxAnswerBytes        = 4 << 20
+	maxTracesBytes        = 1 << 30
 )
 
 // errNoCloudlet is an answer that sending again will not change.
@@ -60,31 +61,43 @@ type outcome struct {
 	Warnings []string `json:"warnings"`
 }
 
-// post returns a final outcome for each report. It sends the request again
-// while the cloudlet fails, for as long as patience lasts.
-func (r request) post(ctx context.Context, client *http.Client, patience time.Duration, waiting func(error)) ([]outcome, error) {
+// post returns a final outcome for each report.
+func (r request) post(ctx context.Context, client *http.Client, patience time.Duration, waiting func(error)) (outcomes []outcome, err error) {
+	err = persist(ctx, patience, waiting, func() error {
+		status, answer, err := r.exchange(ctx, client, maxAnswerBytes)
+		if err == nil {
+			outcomes, err = r.outcomes(status, answer)
+		}
+		return err
+	})
+	return outcomes, err
+}
+
+// persist tries again while a cloudlet fails, for as long as patience lasts.
+func persist(ctx context.Context, patience time.Duration, waiting func(error), try func() error) error {
 	var deadline time.Time
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		outcomes, err := r.try(ctx, client)
-		if err == nil || errors.Is(err, errNoCloudlet) || ctx.Err() != nil {
-			return outcomes, err
+		err := try()
+		if err == nil || errors.Is(err, errNoCloudlet) || ctx.Err() != nil || patience <= 0 {
+			return err
 		}
 		if deadline.IsZero() {
 			deadline = time.Now().Add(patience)
 			waiting(err)
 		}
 		if time.Now().After(deadline) || !sleep.For(ctx, pause) {
-			return nil, err
+			return err
 		}
 	}
 }
 
-func (r request) try(ctx context.Context, client *http.Client) ([]outcome, error) {
+// exchange sends the request once, and reads up to limit bytes of the answer.
+func (r request) exchange(ctx context.Context, client *http.Client, limit int64) (status int, answer []byte, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTime+time.Duration(len(r.body)/slowestBytesPerSecond)*time.Second)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, r.url, bytes.NewReader(r.body))
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	req.Header.Set("Content-Type", r.contentType)
 	if r.token != "" {
@@ -92,14 +105,11 @@ func (r request) try(ctx context.Context, client *http.Client) ([]outcome, error
 	}
 	response, err := client.Do(req)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	defer response.Body.Close()
-	answer, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
-	if err != nil {
-		return nil, err
-	}
-	return r.outcomes(response.StatusCode, answer)
+	answer, err = io.ReadAll(io.LimitReader(response.Body, limit))
+	return response.StatusCode, answer, err
 }
 
 // outcomes reads the answer to a batch, or to one report, whose status is the response's.
@@ -123,13 +133,20 @@ func (r request) outcomes(status int, answer []byte) ([]outcome, error) {
 			outcomes = append(outcomes, outcome)
 		}
 	}
-	switch {
-	case len(outcomes) == r.reports:
+	if len(outcomes) == r.reports {
 		return outcomes, nil
-	case passing(status):
-		return nil, errors.New(http.StatusText(status))
 	}
-	return nil, fmt.Errorf("%w (status %d, %.120q)", errNoCloudlet, status, bytes.TrimSpace(answer))
+	return nil, failure(status, answer)
+}
+
+// failure explains an answer that is not the one asked for.
+func failure(status int, answer []byte) error {
+	if passing(status) {
+		var refusal report.Outcome
+		_ = json.Unmarshal(answer, &refusal) // The status will do.
+		return errors.New(cmp.Or(refusal.Error, http.StatusText(status)))
+	}
+	return fmt.Errorf("%w (status %d, %.120q)", errNoCloudlet, status, bytes.TrimSpace(answer))
 }
 
 // passing reports whether the same request may get a receipt later.

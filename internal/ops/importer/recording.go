@@ -40,12 +40,15 @@ func Record(ctx context.Context, file io.ReaderAt, o Options) (*Recording, error
 	case f.Layout.Own:
 		r.Lines = func(each func(workload.Line) error) error { return r.recorded(ctx, f, each) }
 	default:
-		s, err := survey(ctx, f)
+		s, err := survey(ctx, f, o, false)
 		if err != nil {
 			return nil, err
 		}
 		if s.Unsettled != nil && s.Layout.Has("received") {
 			return nil, s.Unsettled
+		}
+		if s.directionMatters, err = s.checkDirection(ctx); err != nil {
+			return nil, err
 		}
 		if s.describe(o.Log); !s.Layout.Has("received") {
 			fmt.Fprintln(o.Log, "All rows count in one epoch; --column received=NAME ranks them over time.")

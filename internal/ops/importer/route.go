@@ -27,6 +27,8 @@ type Cloudlet struct {
 	Token string
 	// Site is nil if it is unknown.
 	Site *geo.Point
+	// Listed means that a hub has said whether it is retired.
+	Listed bool
 	// Retired means that what it saves will not count.
 	Retired bool
 	// Enrolled means that it joined after the cluster was made. Such cloudlets come last.
@@ -61,13 +63,15 @@ func InCluster(ctx context.Context, dir string, log io.Writer) ([]Cloudlet, erro
 		return nil, err
 	}
 	retired, err := retiredIn(ctx, c)
-	if err != nil {
-		fmt.Fprintf(log, "note: no hub says which cloudlets are retired (%v); if any is, import the file again once a hub answers\n", err)
+	listed := err == nil
+	if !listed {
+		fmt.Fprintf(log, "note: no hub says which cloudlets are retired (%v)\n", err)
 	}
 	var cloudlets []Cloudlet
 	for i, node := range c.Cloudlets {
 		cloudlets = append(cloudlets, Cloudlet{
-			ID: node.ID, URL: node.URL, Token: cmp.Or(node.Token, c.Token), Site: r.Site(node.ID), Retired: retired[node.ID], Enrolled: i >= founders,
+			ID: node.ID, URL: node.URL, Token: cmp.Or(node.Token, c.Token), Site: r.Site(node.ID),
+			Listed: listed, Retired: retired[node.ID], Enrolled: i >= founders,
 		})
 	}
 	return cloudlets, nil
@@ -143,12 +147,17 @@ func (r router) takesOwn(it *item) bool {
 // one joins their messages. So their rows go by the reporter alone, whichever file they are in.
 // Neither an enrolment nor another cloudlet's retirement changes the choice.
 func (r router) route(it *item) int {
-	it = it.first()
-	i := r.choose(it, r.founders, it.Reporter == "")
+	i := r.own(it)
 	if r.cloudlets[i].Retired {
-		return r.standIn(it)
+		return r.standIn(it.first())
 	}
 	return i
+}
+
+// own is a row's cloudlet while that is not retired.
+func (r router) own(it *item) int {
+	it = it.first()
+	return r.choose(it, r.founders, it.Reporter == "")
 }
 
 // standIn takes a row whose cloudlet is retired.

@@ -49,7 +49,7 @@ func newStation(t *testing.T, id string) *station {
 	})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r.RemoteAddr = "192.0.2.7:5000" // The operator is on another machine.
-		if r.URL.Path != savedPath && s.lose.Add(-1) >= 0 {
+		if r.URL.Path != savedPath && r.URL.Path != tracesPath && s.lose.Add(-1) >= 0 {
 			api.ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
 		}

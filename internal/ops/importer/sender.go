@@ -39,22 +39,32 @@ type sender struct {
 	lost []bool
 	// heldBack marks the reporters with a row that could not be sent. Their later rows wait, to keep their order.
 	heldBack map[string]bool
-	// newest holds each reporter's last added row. It is not kept for crest's own format, which own marks.
-	newest map[string]word
-	own    bool
-	// homes lists, the latest last, the cloudlets that have rows of a reporter whom an earlier release sent elsewhere.
-	homes map[string][]int
+	// used marks the cloudlets that have rows of the file.
+	used []bool
+	// searches are the bodies that ask a cloudlet for its traces.
+	searches [][]byte
+	traces   *traces
+	strays   strays
+	// lastAt holds the cloudlet of each reporter's latest row so far.
+	lastAt map[string]int
 }
 
-func newSender(o Options, p *progress, own bool) *sender {
+func newSender(o Options, p *progress, from *source) (_ *sender, err error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns = 0
 	s := &sender{
 		router: newRouter(o.To), client: &http.Client{Transport: transport}, folder: o.Folder, patience: o.Patience, progress: p,
-		lost: make([]bool, len(o.To)), heldBack: map[string]bool{}, newest: map[string]word{}, own: own, homes: map[string][]int{},
+		lost: make([]bool, len(o.To)), used: make([]bool, len(o.To)), heldBack: map[string]bool{}, lastAt: map[string]int{},
+		searches: searchBodies(from.keys), traces: newTraces(from, len(o.To)),
 	}
 	s.sending.SetLimit(1)
-	return s
+	s.strays, err = loadStrays(o.Strays)
+	for one := range s.strays.noted {
+		if to, listed := s.router.byID[one.cloudlet]; listed && !o.To[to].Retired {
+			s.traces.addHome(one.sender, to)
+		}
+	}
+	return s, err
 }
 
 func (s *sender) add(ctx context.Context, it *item) {
@@ -72,7 +82,16 @@ func (s *sender) flush(ctx context.Context) {
 	round := s.waiting
 	s.waiting, s.waitingBytes = nil, 0
 	s.sending.Go(func() error {
-		atEach(s.plan(s.lookUp(ctx, round)), func(to int, items []*item) { s.send(ctx, to, items) })
+		fresh, strays := s.plan(s.lookUp(ctx, round))
+		if err := s.strays.note(strays); err != nil {
+			for one := range strays {
+				to := s.router.byID[one.cloudlet]
+				if !s.lost[to] {
+					s.giveUp(ctx, to, fresh[to][0], err)
+				}
+			}
+		}
+		atEach(fresh, func(to int, items []*item) { s.send(ctx, to, items) })
 		return nil
 	})
 }
@@ -93,11 +112,6 @@ func atEach[T any](byCloudlet [][]T, work func(to int, all []T)) {
 func (s *sender) wait(ctx context.Context) {
 	s.flush(ctx)
 	_ = s.sending.Wait() // Failures are counted by row.
-}
-
-func (s *sender) close(ctx context.Context) {
-	s.wait(ctx)
-	s.client.CloseIdleConnections()
 }
 
 // send counts what becomes of the items.
@@ -125,9 +139,11 @@ func (s *sender) send(ctx context.Context, to int, items []*item) {
 }
 
 func (s *sender) post(ctx context.Context, to Cloudlet, r request) ([]outcome, error) {
-	return r.post(ctx, s.client, s.patience, func(err error) {
-		s.progress.printf("cloudlet %s: %v; trying for %v more\n", to.ID, err, s.patience)
-	})
+	return r.post(ctx, s.client, s.patience, s.waitingFor(to, s.patience))
+}
+
+func (s *sender) waitingFor(to Cloudlet, patience time.Duration) func(error) {
+	return func(err error) { s.progress.printf("cloudlet %s: %v; trying for %v more\n", to.ID, err, patience) }
 }
 
 func (s *sender) giveUp(ctx context.Context, to int, first *item, err error) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"crest/internal/model/report"
 	"crest/internal/model/reportfile"
 )
 
@@ -18,13 +19,21 @@ import (
 type source struct {
 	*reportfile.File
 	reportfile.Survey
-	// names gives ids, and secondNames those that the second release gave.
-	names, secondNames *namer
-	trend              trend
+	// names gives ids, and the others those that the earlier releases gave.
+	names, firstNames, secondNames *namer
+	trend                          trend
+	// rowsOf counts each reporter's rows, and sendersRepeat is true if any has several.
+	rowsOf        map[string]int
+	sendersRepeat bool
+	// searches has the survey gather the keys to ask the cloudlets for, and the keys of the ids that rows are or were given.
+	searches         bool
+	keys, derivedIDs map[report.Key]bool
+	// directionMatters is true if the other direction would end a trouble.
+	directionMatters bool
 }
 
 // start surveys the file for sending, and says how it is read.
-func start(ctx context.Context, file io.ReaderAt, o Options) (*source, *progress, error) {
+func start(ctx context.Context, file io.ReaderAt, o Options, searches bool) (*source, *progress, error) {
 	if o.Over < 0 {
 		return nil, nil, fmt.Errorf("--over %v is negative: give a length of time, such as 10m", o.Over)
 	}
@@ -32,7 +41,7 @@ func start(ctx context.Context, file io.ReaderAt, o Options) (*source, *progress
 	if err != nil {
 		return nil, nil, err
 	}
-	s, err := survey(ctx, f)
+	s, err := survey(ctx, f, o, searches)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -42,6 +51,11 @@ func start(ctx context.Context, file io.ReaderAt, o Options) (*source, *progress
 	}
 	if s.Rounded != nil && !o.OnlyReads {
 		return nil, nil, s.Rounded
+	}
+	if !o.OnlyReads {
+		if s.directionMatters, err = s.checkDirection(ctx); err != nil {
+			return nil, nil, err
+		}
 	}
 	s.describe(o.Log)
 	return s, newProgress(o.Log, s.Rows), nil
@@ -60,8 +74,11 @@ func (s *source) placed() bool {
 }
 
 // survey reads what must be known before the first report is sent.
-func survey(ctx context.Context, f *reportfile.File) (s *source, err error) {
-	s = &source{File: f, names: newNamer(), secondNames: newNamer()}
+func survey(ctx context.Context, f *reportfile.File, o Options, searches bool) (s *source, err error) {
+	s = &source{
+		File: f, names: newNamer(), secondNames: newNamer(), trend: trend{told: o.Order}, rowsOf: map[string]int{},
+		searches: searches, keys: map[report.Key]bool{}, derivedIDs: map[report.Key]bool{},
+	}
 	switch s.Survey, err = f.Survey(ctx); {
 	case err == nil && s.isServersError():
 		return nil, errors.New("this JSON is a server's error message, not its reports: download it again")
@@ -71,17 +88,40 @@ func survey(ctx context.Context, f *reportfile.File) (s *source, err error) {
 		return nil, errors.New("there are no rows below the header")
 	}
 	return s, s.EachWithSecond(ctx, func(row *reportfile.Row) error {
-		if row.Err == nil && row.ID == "" {
-			s.names.expect(s.itemOf(row).gist())
+		if row.Err == nil {
+			s.expect(s.itemOf(row))
 		}
 		if second, d := s.second(row); second != nil && second.ID == "" {
-			s.secondNames.expect(d)
+			s.expectFormer(s.secondNames, second, d)
 		}
 		if exported := s.Layout.Own && row.Seq != 0; !exported { // whose order is its log's
 			s.trend.see(s.itemOf(row))
 		}
 		return nil
 	})
+}
+
+// expect notes a good row.
+func (s *source) expect(it *item) {
+	id := it.ID
+	if !s.Layout.Own {
+		id = report.Plain(id)
+	}
+	if it.derived {
+		d := it.gist()
+		s.names.expect(d)
+		id = it.recordID(d.id())
+	}
+	if it.Reporter != "" && !s.Layout.Own {
+		s.rowsOf[it.Reporter]++
+		s.sendersRepeat = s.sendersRepeat || s.rowsOf[it.Reporter] > 1
+	}
+	if !s.searches {
+		return
+	}
+	if s.keys[report.SenderKey(it.Reporter, id)] = true; it.derived {
+		s.derivedIDs[report.SenderKey("", id)] = true
+	}
 }
 
 func (s *source) itemOf(row *reportfile.Row) *item {
@@ -94,8 +134,8 @@ func (s *source) describe(log io.Writer) {
 	if s.Dates != "" {
 		fmt.Fprintf(log, "Dates are %s.\n", s.Dates)
 	}
-	if s.trend.inDoubt() {
-		fmt.Fprintln(log, "The times do not show clearly which way the file runs, so an all-clear counts as older than a row with its time.")
+	if s.directionMatters {
+		fmt.Fprintf(log, "The file does not show for certain which way it runs. It is taken as %v, so a trouble outlasts an all-clear of the same time; --order settles it.\n", s.trend)
 	}
 	if !s.placed() {
 		fmt.Fprintln(log, "No column gives a position or a place, so only the text or a photo can.")
@@ -120,11 +160,8 @@ func (s *source) items(ctx context.Context, p *progress, send func(*item) error)
 			p.bad(row.At, err)
 			return nil
 		}
-		switch {
-		case it.derived && it.RecordHash != "":
-			it.ID = "~" + it.RecordHash // as its own cloudlet names it
-		case it.derived:
-			it.ID = s.names.name(it.gist())
+		if it.derived {
+			it.ID = it.recordID(s.names.name(it.gist()))
 		}
 		originals.link(it)
 		for _, former := range it.formers {

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/reportfile"
 )
 
@@ -34,14 +33,14 @@ func TestAnotherOrderOfDatesSavesNoRowTwice(t *testing.T) {
 func TestAnotherZoneSavesNoRowTwice(t *testing.T) {
 	s := newStation(t, "p0")
 	expect(t, slashedDate, withFlags(reportfile.Options{Dates: reportfile.DayFirst, Zone: "America/Chicago"}), Counts{Saved: 1}, s)
-	knownbug.Always(t, "import-with-another-zone", addsNothing(t, slashedDate, withFlags(reportfile.Options{Dates: reportfile.DayFirst, Zone: "America/New_York"}), s))
+	must(t, addsNothing(t, slashedDate, withFlags(reportfile.Options{Dates: reportfile.DayFirst, Zone: "America/New_York"}), s))
 }
 
 func TestANewFileJoinsTheSendersThatAnEarlierReleaseSent(t *testing.T) {
 	all := northAndSouth(t)
 	saveLogFormerly(t, all...)
 	expect(t, logHeader+logRows(21, "Gas"), Options{}, Counts{Saved: 20}, all...)
-	knownbug.Always(t, "new-file-after-upgrade-splits-sender", splitSenders(t, all...))
+	must(t, splitSenders(t, all...))
 }
 
 func TestARetiredCloudletThatIsEnrolledAgainGetsNoRowTwice(t *testing.T) {
@@ -49,5 +48,5 @@ func TestARetiredCloudletThatIsEnrolledAgainGetsNoRowTwice(t *testing.T) {
 	all[0].Retired = true
 	expect(t, file, Options{}, Counts{Saved: 20}, all...)
 	all[0].Retired = false
-	knownbug.Always(t, "import-after-return-to-fleet", addsNothing(t, file, Options{}, all...))
+	must(t, addsNothing(t, file, Options{}, all...))
 }

@@ -1,0 +1,101 @@
+package intake
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/report"
+	"crest/internal/step/feature"
+)
+
+// traces answers a report.Search by one reading of the log. Only an operator learns who has reported.
+func (h *handler) traces(w http.ResponseWriter, r *http.Request, in *body) error {
+	keys, err := readKeys(in)
+	if err != nil {
+		return err
+	}
+	// Anyone may ask, so searches take turns.
+	if err := h.searching.Acquire(r.Context(), 1); err != nil {
+		return err
+	}
+	defer h.searching.Release(1)
+	mode, ended := h.Store.Mode()
+	if mode != store.Numbering {
+		return refusal{http.StatusServiceUnavailable, waitsForMirror}
+	}
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	out := bufio.NewWriter(w)
+	encoder := json.NewEncoder(out)
+	write := func(trace report.Trace) error {
+		_ = in.control.SetWriteDeadline(time.Now().Add(stallTimeout))
+		return encoder.Encode(trace)
+	}
+	end := report.SearchEnd{Senders: h.Limiter.Sender(r).Exempt}
+	if len(keys) > 0 {
+		err = h.search(keys, end.Senders, write)
+	}
+	// The client asks again for an answer without its end.
+	if end.Link = h.link(); err == nil && !closed(ended) && write(report.Trace{End: &end}) == nil {
+		_ = out.Flush()
+	}
+	return nil
+}
+
+func readKeys(in *body) (map[report.Key]bool, error) {
+	in.limit(MaxBatchBytes, "ask for fewer keys")
+	data, err := in.readAll(in)
+	if err != nil {
+		return nil, err
+	}
+	var search report.Search
+	if json.Unmarshal(data, &search) != nil || len(search.Keys) > report.MaxKeys {
+		return nil, refusal{http.StatusBadRequest, fmt.Sprintf(`send {"keys": [...]} with up to %d whole numbers`, report.MaxKeys)}
+	}
+	keys := make(map[report.Key]bool, len(search.Keys))
+	for _, key := range search.Keys {
+		keys[key] = true
+	}
+	return keys, nil
+}
+
+func (h *handler) search(keys map[report.Key]bool, withSenders bool, write func(report.Trace) error) error {
+	reader := h.currentReader()
+	return h.Store.Scan(0, h.Store.Head(), func(saved store.Saved) error {
+		r := &saved.Report
+		// Earlier releases marked no row as relayed.
+		if !r.Relayed && strings.HasPrefix(r.ID, report.RowPrefix) {
+			if key := r.CopyKey(saved.Photos); keys[key] {
+				if err := write(report.Trace{Key: key, Seq: saved.Seq, ID: r.ID, Time: r.Time}); err != nil {
+					return err
+				}
+			}
+		}
+		if !withSenders || r.Reporter == "" && !r.Relayed {
+			return nil
+		}
+		key := report.SenderKey(r.Reporter, r.ID)
+		if !keys[key] {
+			return nil
+		}
+		trouble := r.Reporter != "" && !r.Withdraws && !r.Replaced && reader.Extract(r, reader.where.Site).Stance == feature.Happening
+		return write(report.Trace{Key: key, Seq: saved.Seq, Time: r.Time, Received: saved.Received, Trouble: trouble})
+	})
+}
+
+func (h *handler) link() string {
+	position, _ := h.Store.Position()
+	_, heardHub := h.Store.Now()
+	switch {
+	case h.Linked == nil:
+	case h.Linked():
+		return report.Linked
+	case heardHub || position.Counted > 0:
+		return report.CutOff
+	}
+	return report.NeverLinked
+}

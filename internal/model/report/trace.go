@@ -1,0 +1,82 @@
+package report
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+)
+
+// MaxKeys is how many keys one Search may have.
+const MaxKeys = 300_000
+
+// Search is the body of POST /v1/reports/traces, by which an import learns what a cloudlet has of its file.
+type Search struct {
+	Keys []Key `json:"keys"`
+}
+
+// Key stands for a sender, or for what a row says.
+type Key uint64
+
+func keyOf(parts ...string) Key {
+	sum := sha256.Sum256([]byte(strings.Join(parts, "\x00")))
+	return Key(binary.BigEndian.Uint64(sum[:]))
+}
+
+// RowPrefix starts the id that an import gives a row without one.
+const RowPrefix = "row-"
+
+// idStem matches the ids to which an import adds a count or a hash.
+var idStem = regexp.MustCompile(`(?s)^(` + RowPrefix + `[0-9a-f]{24}).*$|^(.+)~[0-9a-f]{24}$`)
+
+// SenderKey is the key of a reporter, or else of an id, since a report without a reporter is its own.
+func SenderKey(reporter, id string) Key {
+	if reporter != "" {
+		return keyOf("reporter", reporter)
+	}
+	return keyOf("id", idStem.ReplaceAllString(id, "$1$2"))
+}
+
+// CopyKey is the same for a row and for a spreadsheet's copy of it, whatever their ids. SameTime tells their seconds apart.
+func (r *Report) CopyKey(photos int) Key {
+	minute, pin := r.Time, ""
+	if t, err := time.Parse(time.RFC3339, r.Time); err == nil {
+		minute = t.UTC().Truncate(time.Minute).Format(time.RFC3339)
+	}
+	if r.Location != nil {
+		pin = fmt.Sprintf("%.5f %.5f", r.Location.Lat, r.Location.Lon)
+	}
+	return keyOf("copy", Plain(r.Reporter), minute, pin, Gist(r.Text), Gist(r.Place), Gist(r.Contact), Gist(strings.Join(r.Tags, ", ")),
+		fmt.Sprint(r.Danger, r.Here, r.Withdraws, r.IsCorrection(), photos))
+}
+
+// Trace is a line of the answer to a Search: a saved report that has one of the keys, or the answer's end.
+type Trace struct {
+	Key Key    `json:"key,omitempty"`
+	Seq uint64 `json:"seq,omitempty"`
+	// ID is set if Key is the report's CopyKey.
+	ID       string    `json:"id,omitempty"`
+	Time     string    `json:"time,omitempty"`
+	Received time.Time `json:"received,omitzero"`
+	// Trouble marks a report that an all-clear of its sender's could end.
+	Trouble bool `json:"trouble,omitempty"`
+
+	End *SearchEnd `json:"end,omitempty"`
+}
+
+// SearchEnd shows that an answer is whole.
+type SearchEnd struct {
+	// Senders is false if senders were left out, since the client is no operator.
+	Senders bool `json:"senders"`
+	// Link is Linked, CutOff or NeverLinked.
+	Link string `json:"link"`
+}
+
+// The states of a cloudlet's link. One that is retired gets no answer from the hubs, and so takes itself for cut off.
+const (
+	Linked      = "up"
+	CutOff      = "down"
+	NeverLinked = "never"
+)

@@ -1,0 +1,168 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"crest/internal/base/table"
+	"crest/internal/model/reportfile"
+	"crest/internal/step/feature"
+)
+
+// Rows of one time or day, and rows without one, are ordered by the direction in which their file runs.
+// Times alone cannot prove that it runs backwards: rows that were entered late make them fall too.
+
+// steps counts how often a column rises and falls from row to row.
+type steps struct{ rises, falls int }
+
+func (s *steps) add(rises bool) {
+	if rises {
+		s.rises++
+	} else {
+		s.falls++
+	}
+}
+
+func (s steps) onlyRise() bool { return s.rises > 0 && s.falls == 0 }
+func (s steps) onlyFall() bool { return s.falls > 0 && s.rises == 0 }
+
+// trend is what is known of a file's direction.
+type trend struct {
+	// told is the user's word, or empty.
+	told       string
+	times, ids steps
+	// tied is true if two neighbours may have one time.
+	tied bool
+
+	last       moment
+	lastPrefix string
+	lastNumber uint64
+}
+
+// serial splits an id such as SR-103.
+var serial = regexp.MustCompile(`^(.*?)(\d{1,18})$`)
+
+func (t *trend) see(it *item) {
+	if parts := serial.FindStringSubmatch(it.ID); parts != nil {
+		number, _ := strconv.ParseUint(parts[2], 10, 64)
+		if parts[1] == t.lastPrefix && t.lastNumber != 0 && number != t.lastNumber {
+			t.ids.add(number > t.lastNumber)
+		}
+		t.lastPrefix, t.lastNumber = parts[1], number
+	}
+	switch {
+	case it.when.IsZero(), it.covers(t.last.when):
+		t.tied = true
+		return
+	case t.last.when.IsZero():
+	case t.last.covers(it.when):
+		t.tied = true
+	default:
+		t.times.add(it.when.After(t.last.when))
+	}
+	t.last = it.moment
+}
+
+// certain reports whether an all-clear may rest on the direction.
+func (t trend) certain() bool {
+	forwards := t.times.falls == 0 && !t.ids.onlyFall() && (t.times.onlyRise() || t.ids.onlyRise())
+	backwards := t.times.rises == 0 && t.ids.onlyFall()
+	return t.told != "" || forwards || backwards
+}
+
+// likelyLead is by how many steps falling times must outnumber rising ones to outweigh late rows.
+const likelyLead = 3
+
+// newestFirst gives the likelier direction, if it is not certain.
+func (t trend) newestFirst() bool {
+	if t.told != "" {
+		return t.told == reportfile.NewestFirst
+	}
+	lead := t.times.falls - t.times.rises
+	return lead >= likelyLead || lead > 0 && !t.tied || lead >= 0 && t.ids.onlyFall()
+}
+
+func (t trend) String() string {
+	if t.newestFirst() {
+		return reportfile.NewestFirst
+	}
+	return reportfile.OldestFirst
+}
+
+// statement is a row's place in its file, its time and what it says.
+type statement struct {
+	at table.At
+	moment
+	stance  feature.Stance
+	danger  bool
+	trouble feature.Trouble
+	over    *feature.Ending
+}
+
+func statementOf(it *item) statement {
+	f := callReader().Extract(&it.Report, nil)
+	return statement{it.At, it.moment, f.Stance, f.Danger, f.Trouble(), f.Over}
+}
+
+func (s statement) mayEnd(other statement) bool {
+	return s.stance == feature.Disputing && other.stance == feature.Happening && (other.danger || s.over.Ends(other.trouble))
+}
+
+// keep adds a row to those of its sender's that may be the newest to say what they say.
+func keep(newest []statement, now statement) []statement {
+	i := slices.IndexFunc(newest, func(s statement) bool {
+		return s.stance == now.stance && s.danger == now.danger && s.trouble == now.trouble && reflect.DeepEqual(s.over, now.over)
+	})
+	if i < 0 {
+		return append(newest, now)
+	}
+	if now.end().After(newest[i].end()) {
+		newest[i] = now
+	}
+	return newest
+}
+
+// checkDirection refuses a file in which an uncertain direction would put an all-clear after its
+// sender's trouble. It reports whether the other direction would.
+func (s *source) checkDirection(ctx context.Context) (matters bool, err error) {
+	if s.trend.certain() || s.Layout.Own || !s.sendersRepeat {
+		return false, nil
+	}
+	var rows []*item
+	said := map[*item]statement{}
+	err = s.Each(ctx, func(row *reportfile.Row) error {
+		if row.Err != nil {
+			return nil
+		}
+		it := s.itemOf(row)
+		light := &item{moment: it.moment, sender: row.Reporter}
+		if rows = append(rows, light); s.rowsOf[row.Reporter] > 1 && !row.IsCorrection() {
+			said[light] = statementOf(it)
+		}
+		return nil
+	})
+	s.trend.inTimeOrder(rows)
+	earlier := map[string][]statement{}
+	for _, row := range rows {
+		now, repeats := said[row]
+		if !repeats {
+			continue
+		}
+		for _, before := range earlier[row.sender] {
+			if !before.mayFollow(now.moment) {
+				continue
+			}
+			if now.mayEnd(before) {
+				return true, fmt.Errorf("%v may call off its sender's %v, and the file does not show which is newer: add --order %s or --order %s",
+					now.at, before.at, reportfile.OldestFirst, reportfile.NewestFirst)
+			}
+			matters = matters || before.mayEnd(now)
+		}
+		earlier[row.sender] = keep(earlier[row.sender], now)
+	}
+	return matters, err
+}
