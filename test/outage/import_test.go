@@ -1,12 +1,16 @@
 package outage
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os/exec"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"crest/internal/base/knownbug"
 )
 
 func TestAnImportIsSteadyAcrossAnEnrolment(t *testing.T) {
@@ -56,4 +60,19 @@ func linked(t *testing.T, cloudlet string) bool {
 	defer response.Body.Close()
 	answer, _ := io.ReadAll(response.Body)
 	return strings.Contains(string(answer), `"link":"up"`)
+}
+
+func TestAnImportJustAfterARetirementFails(t *testing.T) {
+	r := start(t, plan{epoch: "1h"})
+	retired := r.layout.Cloudlets[far]
+	for deadline := time.Now().Add(time.Minute); !linked(t, retired.URL) && time.Now().Before(deadline); {
+		time.Sleep(50 * time.Millisecond)
+	}
+	r.crest("retire", retired.ID)
+	var wrong error
+	out, err := exec.Command(program, "import", r.write("log.csv", "text\nFire"), "--to", retired.URL, "--retry-for", "1s").CombinedOutput()
+	if err == nil {
+		wrong = fmt.Errorf("the row will never count, and the import exits 0: %s", out)
+	}
+	knownbug.Always(t, "import-just-after-retirement", wrong)
 }

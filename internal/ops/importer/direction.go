@@ -136,7 +136,7 @@ func (s *source) checkDirection(ctx context.Context) (matters bool, err error) {
 	said := map[*item]statement{}
 	err = s.Each(ctx, func(row *reportfile.Row) error {
 		if row.Err != nil {
-			return nil
+			return nil //nolint:nilerr // a bad row is named when the rows are sent
 		}
 		it := s.itemOf(row)
 		light := &item{moment: it.moment, sender: row.Reporter}
