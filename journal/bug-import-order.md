@@ -3,6 +3,6 @@
 - **Found by** the model testers `connectors` and `clients`.
 - **It showed** so: In a log sorted newest first, and in one that repeated a ticket's number, trapped callers were marked all clear.
 - **Cause:** Rows went in the file's order, and those with a taken id after all others.
-- **Fix:** Rows are sorted by time. Ids are settled by asking before a round is sent. If an older row joins a file, its sender's newer call is saved again after it.
+- **Fix:** Rows are sorted by time. Ids are settled by asking before a round is sent.
 - **Tests:** `importer.TestASendersRowsReachOneCloudletOldestFirst`, `importer.TestAnOlderRowThatIsAddedToAFileCancelsNoNewerCall`, `importer.TestALongFileIsSortedOnDiskAndLosesNothing`.
-- **Cost:** A file that is out of order is sorted in a temporary file past 10,000 rows; in memory it took 7 KB a row. Still open: an older file imported after a newer one (`TestAnOlderFileCancelsNoNewerCall`), since a cloudlet keeps no index of a sender's claimed times.
+- **Cost:** A file that is out of order is sorted in a temporary file past 10,000 rows; in memory it took 7 KB a row. For an older file, or an older row that joins a file, see [that bug](bug-import-older-file.md).

@@ -5,4 +5,4 @@
 - **Cause:** Only the reading without a zone was looked for.
 - **Fix:** Both orders of the date are looked for.
 - **Tests:** `importer.TestAnotherOrderOfDatesSavesNoRowTwice`.
-- **Cost:** One more look-up for such rows; the first time stays. Open: a change from one zone to another (`TestAnotherZoneSavesNoRowTwice`), which a cloudlet cannot tell from an edit of the hour.
+- **Cost:** One more look-up for such rows; the first time stays. Another `--zone` looked like an edit of the hour, so times are sent with that zone's offset and the cloudlet compares the clocks too (`TestAnotherZoneSavesNoRowTwice`). A row that 62bce8a saved under one zone has lost its clock, and cannot be told from such an edit.

@@ -5,4 +5,5 @@
 - **Cause:** New rows went by the hash, although the sender's earlier rows had just been found at the nearest cloudlet.
 - **Fix:** A new row follows the last row of its sender's in the file that is found, and is looked for there and at its former cloudlet.
 - **Tests:** `importer.TestASendersNewRowsJoinThoseThatAnEarlierReleaseSent`.
-- **Cost:** One more look-up for most rows with a reporter. Open: a file that has none of the sender's earlier rows (`TestANewFileJoinsTheSendersThatAnEarlierReleaseSent`). A cloudlet cannot be asked for a reporter, and an open question would tell anyone who has reported.
+- **Cost:** One more look-up for most rows with a reporter. That left out a file with none of the sender's earlier rows.
+- **Second fix:** Each cloudlet is asked, by an operator only, which of the file's senders it knows, and their rows follow them. The cluster's folder notes who was followed, so that their rows wait while that cloudlet is down; holding up every sender for any dead cloudlet would stop imports in every outage. A sender who is not noted yet can still be split then. Tests: `TestANewFileJoinsTheSendersThatAnEarlierReleaseSent`, `TestASenderIsFoundWhereverTheirNewRowIsPinned`.

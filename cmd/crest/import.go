@@ -59,7 +59,7 @@ func (f *importFlags) run(cmd *cobra.Command, path string) (err error) {
 		f.To, err = importer.At(f.to, cmp.Or(f.token, os.Getenv(cloudletTokenVariable)))
 	case f.dir != "":
 		f.Strays = importer.StraysIn(f.dir)
-		f.To, err = importer.InCluster(cmd.Context(), f.dir, cmd.ErrOrStderr())
+		f.To, err = importer.InCluster(cmd.Context(), f.dir, os.Getenv(tokenVariable), cmd.ErrOrStderr())
 	case !f.dryRun:
 		err = errors.New("say where the reports go: --to URL for one cloudlet, --dir D for a cluster, or --dry-run to see them")
 	}

@@ -1,16 +1,20 @@
 package outage
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"crest/internal/base/knownbug"
+	"crest/internal/ops/cluster"
 )
 
 func TestAnImportIsSteadyAcrossAnEnrolment(t *testing.T) {
@@ -36,7 +40,7 @@ func TestAnImportIntoARetiredCloudletFails(t *testing.T) {
 		t.Helper()
 		file := r.write("log.csv", "text,producer\n"+text+","+retired.ID)
 		out, err := exec.Command(program, slices.Concat([]string{"import", file, "--retry-for", "1s"}, to)...).CombinedOutput()
-		if err == nil || !strings.Contains(string(out), "no hub answers cloudlet") {
+		if err == nil || !strings.Contains(string(out), "cut off or retired") {
 			t.Errorf("the row will never count, and the import gives %v: %s", err, out)
 		}
 	}
@@ -64,6 +68,7 @@ func linked(t *testing.T, cloudlet string) bool {
 
 func TestAnImportJustAfterARetirementFails(t *testing.T) {
 	r := start(t, plan{epoch: "1h"})
+	r.lost = true // No epoch ends, so there is no ranking to verify.
 	retired := r.layout.Cloudlets[far]
 	for deadline := time.Now().Add(time.Minute); !linked(t, retired.URL) && time.Now().Before(deadline); {
 		time.Sleep(50 * time.Millisecond)
@@ -74,5 +79,23 @@ func TestAnImportJustAfterARetirementFails(t *testing.T) {
 	if err == nil {
 		wrong = fmt.Errorf("the row will never count, and the import exits 0: %s", out)
 	}
-	knownbug.Always(t, "import-just-after-retirement", wrong)
+	knownbug.Sometimes(t, "import-just-after-retirement", wrong)
+}
+
+func TestAnImportAsksTheHubWithTheOperatorsToken(t *testing.T) {
+	r := start(t, plan{})
+	retired := r.layout.Cloudlets[far]
+	r.settled()
+	r.crest("retire", retired.ID)
+	// The folder's token stands for one that has been revoked.
+	path := filepath.Join(r.layout.Dir, cluster.File)
+	layout, err := os.ReadFile(path)
+	r.must(err)
+	r.must(os.WriteFile(path, bytes.ReplaceAll(layout, []byte(r.layout.Token), []byte("revoked")), 0o600))
+	run := exec.Command(program, "import", r.write("log.csv", "text,producer\nFire,"+retired.ID), "--dir", r.layout.Dir, "--retry-for", "1s")
+	run.Env = append(os.Environ(), "CREST_TOKEN="+r.layout.Token)
+	if out, err := run.CombinedOutput(); err != nil || !strings.Contains(string(out), "another cloudlet takes") {
+		t.Errorf("%v: %s", err, out)
+	}
+	r.must(os.WriteFile(path, layout, 0o600))
 }

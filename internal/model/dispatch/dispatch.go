@@ -24,6 +24,8 @@ const (
 	ReportTimes
 	Reports
 	Callers
+	// Retired tells a cloudlet, as a varint, the first epoch in which its reports do not count.
+	Retired
 )
 
 // urgent is false for calls, which never stop coming: a resend for the odd lost packet costs far less than spares for all.

@@ -41,7 +41,7 @@ func (s *sender) checkCounted(ctx context.Context) error {
 	if cutOff = slices.DeleteFunc(cutOff, func(id string) bool { return id == "" }); len(cutOff) == 0 {
 		return nil
 	}
-	return fmt.Errorf("the rows are saved, but no hub answers cloudlet %.200s. If it is only cut off, they count once its link is back. "+
+	return fmt.Errorf("the rows are saved, but cloudlet %.200s is cut off or retired. If it is only cut off, they count once its link is back. "+
 		"If `crest fleet` shows it as retired or revoked, they never do: import the file again, with --dir once a hub answers or --to another cloudlet",
 		strings.Join(cutOff, ", "))
 }

@@ -46,7 +46,8 @@ func At(address, token string) ([]Cloudlet, error) {
 }
 
 // InCluster returns the cloudlets of the cluster in dir. It tells log if no hub says which are retired.
-func InCluster(ctx context.Context, dir string, log io.Writer) ([]Cloudlet, error) {
+// The hubs get hubToken, or the folder's own if that is empty.
+func InCluster(ctx context.Context, dir, hubToken string, log io.Writer) ([]Cloudlet, error) {
 	c, err := cluster.Load(dir)
 	if err != nil {
 		return nil, err
@@ -62,7 +63,9 @@ func InCluster(ctx context.Context, dir string, log io.Writer) ([]Cloudlet, erro
 	if err != nil {
 		return nil, err
 	}
-	retired, err := retiredIn(ctx, c)
+	asOperator := *c
+	asOperator.Token = cmp.Or(hubToken, c.Token)
+	retired, err := retiredIn(ctx, &asOperator)
 	listed := err == nil
 	if !listed {
 		fmt.Fprintf(log, "note: no hub says which cloudlets are retired (%v)\n", err)
