@@ -14,26 +14,30 @@ const (
 // readEnding returns what the text says is over or untrue, and the kinds that it says are not over.
 // guess holds the kinds that the model takes it to be about, and sure is false if they are only its guess.
 func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending, goesOn KindSet) {
-	all, worst, k := r.statements(inText), noDoubt, &r.sorts
+	cues := r.cues(inText)
+	all, worst, k := r.statements(cues), noDoubt, &r.sorts
 	var whole statement
+	var plain KindSet
+	var terms Terms
 	for _, s := range all {
 		whole.about.add(s.about)
-		whole.varieties |= s.varieties
-		whole.ofAnother, whole.ofWeather = whole.ofAnother || s.ofAnother, whole.ofWeather || s.ofWeather
-		whole.partial, whole.ofThing = whole.partial || s.partial, whole.ofThing || s.ofThing
 		whole.cues, whole.nouns = whole.cues|s.cues, whole.nouns|s.nouns
 		whole.detailed, whole.strange = whole.detailed || s.detailed, whole.strange || s.strange
 	}
 	for i := range all {
 		s := &all[i]
 		if i > 0 && !s.specific() && s.subject|s.object == 0 && s.has(goodNews) && !s.has(cueAll) {
-			s.about = all[i-1].about // "I crossed the bridge, it is fine"
+			s.about, s.antecedent = all[i-1].about, &all[i-1] // "I crossed the bridge, it is fine"
 			if last := &all[i-1]; s.has(cueSafe|cueSaved|cueOut) && !s.has(cueIt) && (last.partial || last.ofThing || last.people() != 0 && (last.has(goodNews) || last.people()&sender != 0)) {
 				s.subject, s.object, s.scope = last.subject, last.object, last.scope // "he is out and safe"
 			}
 		}
 		ended, doubted := k.endingOf(s, &whole)
-		ended = k.ofVarieties(ended, s.varieties)
+		if own := r.termsOfEnding(s, ended, cues); own != 0 {
+			terms = terms.and(own)
+		} else {
+			plain |= ended.Kinds | ended.Perils
+		}
 		if (s.has(cueBut) || s.partial || s.perched) && ended == (Ending{}) {
 			doubted = max(doubted, unclear)
 		}
@@ -56,39 +60,13 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	case worst == unclear && k.sweeping(over.Kinds):
 		return Ending{}, 0
 	case worst == unclear:
-		if over.Perils&^k.varied != 0 {
-			over = Ending{Kinds: over.Kinds}
-		}
-	case over == Ending{}:
-		over = k.ofVarieties(Ending{Kinds: k.idiom(&whole, guess)}, whole.varieties)
+		over = Ending{Kinds: over.Kinds}
 	}
 	over.Kinds = k.closure(over.Kinds)
+	if narrow := (over.Kinds | over.Perils) &^ k.closure(plain); narrow != 0 && terms != 0 {
+		over.Narrow, over.Terms = narrow, terms
+	}
 	return over, 0
-}
-
-// ofVarieties narrows the end of a crime to the sorts that were named, if any were.
-func (k *kindSorts) ofVarieties(ended Ending, named People) Ending {
-	crimes := ended.Kinds & k.varied
-	if crimes == 0 || named == 0 || ended.Perils != 0 {
-		return ended
-	}
-	return Ending{Kinds: ended.Kinds &^ crimes, Perils: crimes, People: named}
-}
-
-// idiom returns those of the model's kinds that a text may end, when its words end nothing by themselves.
-// It is none if the good news may be of a part, of a crew's coming, of other people or of another thing.
-func (k *kindSorts) idiom(whole *statement, guess KindSet) KindSet {
-	ofOther := whole.ofAnother || whole.ofWeather || whole.partial || whole.ofThing && whole.kinds() == 0
-	if ofOther || whole.has(cuePart|cueHeight|cueGone|cueCrew) || whole.has(cueOpen) && guess&k.structures != 0 || whole.nouns != 0 && whole.has(cueHave) {
-		return 0
-	}
-	if whole.kinds() != 0 {
-		guess &= whole.kinds()
-	}
-	if whole.cues&goodNews&^cueHave == cueBack {
-		guess &= k.needs | whole.about.supplies | k.services // sandbags that arrive mend no levee
-	}
-	return guess &^ k.lives
 }
 
 // sweeping reports whether some kinds are those of a statement with no subject: "it is fixed".
@@ -299,9 +277,9 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 	// A statement with no subject, or only a place's name, is of whatever was reported.
 	place := s.named && things&s.about.hints == 0 && things&k.road == 0 && s.about.words|supplies == 0
 	if !s.strange && s.nouns == 0 && !s.has(cueBad) && (place || !s.specific() && whole.kinds() == 0 && whole.nouns == 0) {
-		personal := s.people() != 0 || s.partial || s.has(cueCrew) && !s.has(cueHave|cueTaken)
+		personal := s.people() != 0 || s.partial || s.has(cueCrew) && (s.has(cueGone) || !s.has(cueHave|cueTaken))
 		switch {
-		case s.has(cueMended|cueWorking) && s.object == 0:
+		case s.has(cueMended|cueWorking) && s.object == 0 && !s.partial && !s.has(cueFound|cueSaved):
 			kinds = k.all &^ 1
 		case s.has(cueQuelled) && s.object == 0, s.has(cueFine|cueSafe|cueGone) && !personal && (place || s.has(cueNow|cueGone)):
 			kinds = k.all &^ 1 &^ k.needs

@@ -19,7 +19,8 @@ import (
 //	a byte: Kind in bits 0-5, and in bits 6-7 Stance, or 3 for Danger
 //	if there are more kinds, their number and a byte for each
 //	if lives are at stake, a varint: People
-//	for Disputing, Over: a varint each for Kinds, Perils and People, and a byte for Escaped
+//	a varint: Terms
+//	for Disputing, Over: a varint each for Kinds, Perils and People, a byte for Escaped, and varints for the rest
 //	unless Source is Nowhere, a byte: the index of PrecisionM in precisions, and Meant in bit 7
 //	for Pin and Gazetteer, two zigzag varints: Place less the site
 //	for each phrase, a varint: twice the sum of its casing and three times its
@@ -66,6 +67,7 @@ func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
 	if e.LivesAtStake(f) {
 		w.Uint(uint64(f.People))
 	}
+	w.Uint(uint64(f.Terms))
 	if f.Stance == Disputing {
 		encodeEnding(w, f.Over)
 	}
@@ -91,10 +93,17 @@ func encodeEnding(w *wire.Writer, over *Ending) {
 	w.Uint(uint64(over.Perils))
 	w.Uint(uint64(over.People))
 	w.Bool(over.Escaped)
+	w.Uint(uint64(over.Narrow))
+	w.Uint(uint64(over.Terms))
+	w.Uint(over.Place.First)
+	w.Uint(over.Place.All)
 }
 
 func decodeEnding(r *wire.Reader) *Ending {
-	over := Ending{KindSet(r.Uint()), KindSet(r.Uint()), People(r.UintUpTo(uint64(everyone))), r.Bool()}
+	over := Ending{
+		Kinds: KindSet(r.Uint()), Perils: KindSet(r.Uint()), People: People(r.UintUpTo(uint64(everyone))), Escaped: r.Bool(),
+		Narrow: KindSet(r.Uint()), Terms: Terms(r.Uint()), Place: Naming{r.Uint(), r.Uint()},
+	}
 	if over == (Ending{}) {
 		return nil
 	}
@@ -133,6 +142,7 @@ func (e *Extractor) DecodeOver(phrases []*Phrase, r *wire.Reader, site *geo.Poin
 	if e.LivesAtStake(&f) {
 		f.People = People(r.UintUpTo(uint64(everyone)))
 	}
+	f.Terms = Terms(r.Uint())
 	if f.Stance == Disputing {
 		f.Over = decodeEnding(r)
 	}

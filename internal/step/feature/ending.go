@@ -11,10 +11,14 @@ type Trouble struct {
 	Kinds  KindSet
 	Kind   Kind
 	People People
+	Terms  Terms
+	Place  Naming
 }
 
 // Trouble returns what a report of trouble is about.
-func (f *Features) Trouble() Trouble { return Trouble{f.Kinds, f.Kind, f.People} }
+func (f *Features) Trouble() Trouble {
+	return Trouble{f.Kinds, f.Kind, f.People, f.Terms, namingOf(f.Phrases)}
+}
 
 // Ending is what a message plainly says is over or untrue.
 type Ending struct {
@@ -23,10 +27,15 @@ type Ending struct {
 	People        People
 	// Escaped is true if People are out of harm's way, whatever put them in it.
 	Escaped bool
+	// Narrow are the kinds that it ends only for a report that its Terms answer.
+	Narrow KindSet
+	Terms  Terms
+	// Place is the first that it names. It says nothing of Kinds at another.
+	Place Naming
 }
 
 // Ends reports whether f says that a trouble is over or untrue. Votes and calls both go by it.
-// In doubt it is false. The caller checks that both are of one sender and one place.
+// In doubt it is false. The caller checks that both are of one sender and one scene.
 func (f *Features) Ends(t Trouble) bool { return f.Over.Ends(t) }
 
 // Ends is Features.Ends. A nil Ending ends nothing.
@@ -34,12 +43,18 @@ func (e *Ending) Ends(t Trouble) bool {
 	if e == nil {
 		return false
 	}
-	over := e.Kinds
+	over, perils := e.Kinds, e.Perils
+	if !e.Terms.answer(t.Terms) {
+		over, perils = over&^e.Narrow, perils&^e.Narrow
+	}
+	if e.Place.differs(t.Place) {
+		over = 0
+	}
 	if theirs := t.People != 0 && t.People&^e.People == 0; theirs {
-		if e.Escaped && e.Perils.Has(t.Kind) {
+		if e.Escaped && perils.Has(t.Kind) {
 			return true
 		}
-		over |= e.Perils
+		over |= perils
 	}
 	return (t.Kinds|1<<t.Kind)&^over == 0
 }
@@ -65,20 +80,20 @@ type kindSorts struct {
 	passing KindSet
 	// needs are not over when they are gone, and structures can be damaged.
 	needs, structures KindSet
-	// varied hold unlike troubles, and the end of one says nothing of another: "no shots", after looting.
-	varied KindSet
 	// services are over when they are back.
 	services          KindSet
 	fire, flood, road KindSet
 	// with pairs some kinds with those that end when they do.
 	with [][2]KindSet
+	// plain gives the kinds whose troubles the words of a topic only name.
+	plain map[string]KindSet
 }
 
 func newKindSorts(b *bridge) kindSorts {
 	of := func(names ...string) KindSet { return b.fromModel(trained.SetOf(names...)) }
 	s := kindSorts{
 		all: ^KindSet(0), rescue: of("rescue"), medical: of("medical"), missing: of("missing"),
-		fire: of("fire"), flood: of("flood"), road: of("road"), varied: of("security"),
+		fire: of("fire"), flood: of("flood"), road: of("road"),
 		services: of("power", "communications"), structures: of("bridge", "building", "levee"), needs: of("water", "food", "shelter", "supplies", "fuel"),
 		passing: of("flood", "fire", "gas", "chemical", "security", "tree", "debris", "animal", "tornado", "sewage", "crash", "disease"),
 		with: [][2]KindSet{
@@ -91,6 +106,7 @@ func newKindSorts(b *bridge) kindSorts {
 			{of("fire"), of("explosion")},
 		},
 	}
+	s.plain = map[string]KindSet{"water": s.flood, "bridge": of("bridge"), "tree": of("tree"), "gas": of("gas"), "rubble": of("debris"), "chemical": of("chemical")}
 	s.lives = s.rescue | s.medical | s.missing
 	s.fled = s.lives | of("flood", "boat", "evacuation") | 1
 	return s

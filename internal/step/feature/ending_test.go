@@ -40,8 +40,10 @@ func endedShares(t *testing.T, path string) (standing, over float64) {
 }
 
 func TestStandingTroublesStandAndAllClearsAreHeard(t *testing.T) {
-	if standing, over := endedShares(t, "testdata/conversations.txt"); standing > 0.02 || over < 0.8 {
-		t.Errorf("%.3f of standing troubles are ended, and %.3f of all-clears are heard; want at most 0.02 and at least 0.8", standing, over)
+	for _, path := range []string{"testdata/conversations.txt", "testdata/parts.txt"} {
+		if standing, over := endedShares(t, path); standing > 0.02 || over < 0.8 {
+			t.Errorf("%s: %.3f of standing troubles are ended, and %.3f of all-clears are heard; want at most 0.02 and at least 0.8", path, standing, over)
+		}
 	}
 }
 

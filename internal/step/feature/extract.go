@@ -117,11 +117,13 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 		f.People = r.peopleAtStake(&f, inText)
 	}
 	if f.Stance == Happening {
+		f.Terms = r.termsOfReport(f.Kinds)
 		r.putSceneFirst(told, inText)
 	}
 	f.Phrases = r.readPhrases(told, inText, f.Stance)
 	r.locate(&f, rep, where, written)
 	f.setHousesApart()
+	f.placeEnding()
 	f.PhotoOnly = f.PhotoOnly && len(f.Phrases) == 0
 	return f
 }

@@ -136,7 +136,7 @@ func TestPhotoOnly(t *testing.T) {
 func TestDecodeRefusesWhatExtractCannotGive(t *testing.T) {
 	e := NewExtractor(gulfRules())
 	phrase := func(text string) string {
-		w := wire.Writer("\x10\x00")
+		w := wire.Writer("\x10\x00\x00")
 		e.encodePhrase(&w, &Phrase{Text: text})
 		return string(w)
 	}
@@ -145,17 +145,17 @@ func TestDecodeRefusesWhatExtractCannotGive(t *testing.T) {
 	}
 	for name, data := range map[string]string{
 		"a phrase too long":        phrase(strings.Repeat("zork ", 14)),
-		"an unknown symbol":        "\x10\x00\x06\xff",
+		"an unknown symbol":        "\x10\x00\x00\x06\xff",
 		"nothing":                  "",
-		"an unknown kind":          "\x00\x3f",
-		"more kinds, but no first": "\x08\x00\x01\x01",
-		"an unknown precision":     "\x01\x00\x7f\x00\x00",
-		"a place off the earth":    "\x01\x00\x00\x80\x80\x80\x10\x00",
-		"a site that is unknown":   "\x03\x00\x00",
-		"too many phrases":         "\x50\x00\x01\x01\x01\x01\x01",
-		"an unlisted place":        "\x10\x00\x7f",
-		"an endless phrase":        "\x10\x00\xfe\xff\xff\xff\x0f",
-		"a phrase cut short":       phrase("zork")[:4],
+		"an unknown kind":          "\x00\x3f\x00",
+		"more kinds, but no first": "\x08\x00\x01\x01\x00",
+		"an unknown precision":     "\x01\x00\x00\x7f\x00\x00",
+		"a place off the earth":    "\x01\x00\x00\x00\x80\x80\x80\x10\x00",
+		"a site that is unknown":   "\x03\x00\x00\x00",
+		"too many phrases":         "\x50\x00\x00\x01\x01\x01\x01\x01",
+		"an unlisted place":        "\x10\x00\x00\x7f",
+		"an endless phrase":        "\x10\x00\x00\xfe\xff\xff\xff\x0f",
+		"a phrase cut short":       phrase("zork")[:5],
 		"a phrase with no name":    phrase("the"),
 		"a phrase with an escape":  phrase("zork\x1b"),
 		"a phrase not in UTF-8":    phrase("zork\xff"),

@@ -60,6 +60,8 @@ type Features struct {
 	Danger bool
 	// People says who is in danger, trapped, hurt or missing. It is zero in any other report.
 	People People
+	// Terms are what a report of trouble speaks of. They are zero in any other.
+	Terms Terms
 	// Over is what a Disputing report says is over or untrue, and nil in any other.
 	Over *Ending
 	// Tagged is true if the sender chose a tag, known or not.

@@ -10,20 +10,6 @@ import (
 	"crest/internal/model/rules"
 )
 
-func TestGoodNewsOfAnotherPartOfOneTroubleEndsNothing(t *testing.T) {
-	e := NewExtractor(rules.Default())
-	var errs []error
-	for first, second := range map[string]string{
-		"Downed power line sparking on Birch": "My lights are working", "Fire at the tire plant": "Smoke has cleared over our street",
-	} {
-		trouble, later := e.Extract(say(first), nil), e.Extract(say(second), nil)
-		if later.Ends(trouble.Trouble()) {
-			errs = append(errs, fmt.Errorf("%q ends %q", second, first))
-		}
-	}
-	knownbug.Always(t, "other-thing-of-one-kind", errors.Join(errs...))
-}
-
 func TestAPleaInIndirectWordsIsACall(t *testing.T) {
 	var wrong error
 	if f := NewExtractor(rules.Default()).Extract(say("the water is at the crib"), nil); !f.Danger {

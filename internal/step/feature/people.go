@@ -12,7 +12,6 @@ import (
 
 // People is a set of those whom a message speaks of. Beside the sender and their party,
 // each noun for a person has a bit by its hash, so that a son is seldom taken for a daughter.
-// For a crime in which nobody is hurt, those bits hold its sorts: theft, or violence.
 type People uint32
 
 const (
@@ -37,8 +36,8 @@ var (
 		somebody | several: "they theyre theyve them ellos ellas",
 	})
 	// vagueNouns may stand for anyone who was spoken of before.
-	vagueNouns = strings.Fields("people ppl person folk family families driver occupant passenger resident patient victim gente persona familia chofer conductor " +
-		"elderly senior disabled wheelchair bedridden pregnant adult anciano anciana embarazada")
+	vagueNouns = strings.Fields("people ppl person folk family families occupant resident patient victim gente persona familia " +
+		"elderly senior disabled wheelchair bedridden dementia pregnant adult anciano anciana embarazada")
 	// groupNouns stand for several people, though they end like one.
 	groupNouns = strings.Fields("people ppl family children men women gente familia")
 	// witnessing are the verbs of a sender who only tells of a trouble.
@@ -109,28 +108,14 @@ func personOf(text string) (who People) {
 
 func nounBit(noun string) People { return firstNoun << (xxhash.Sum64String(noun) % nounBits) }
 
-// varietyOf returns the bit of the sort of crime that a word tells of, or zero.
-func varietyOf(text string) People {
-	switch _, topic := trained.Group(text); topic {
-	case "violent":
-		return firstNoun
-	case "theft":
-		return firstNoun << 1
-	}
-	return 0
-}
-
 // LivesAtStake reports whether f is of a trouble that has People.
 func (e *Extractor) LivesAtStake(f *Features) bool {
-	return f.Stance == Happening && (f.Danger || f.Kinds&(e.sorts.lives|e.sorts.varied) != 0)
+	return f.Stance == Happening && (f.Danger || f.Kinds&e.sorts.lives != 0)
 }
 
 // peopleAtStake returns whom a report is about. A sender who speaks of somebody hurt or
 // missing is no victim, but one who is trapped with others is, and speaks for them all.
 func (r *reading) peopleAtStake(f *Features, inText int) People {
-	if f.Kinds&r.sorts.lives == 0 && f.Kinds&r.sorts.varied != 0 {
-		return r.varieties(0, inText)
-	}
 	var spoken, nouns People
 	accompanied := false
 	for i := range inText {
@@ -144,6 +129,8 @@ func (r *reading) peopleAtStake(f *Features, inText int) People {
 			spoken = sender // "stuck on the roof with three kids"
 		case symbol == "number" && spoken|nouns == 0 && t.own.text != "1" && t.own.text != "one" && cueOf(r.after(i).own.text)&cueBad != 0:
 			spoken = sender | party // "3 trapped"
+		case t.own.text == "couple" || t.own.text == "pareja":
+			spoken |= somebody | several
 		case who == somebody:
 			spoken, who = spoken|who, 0 // "a person" may be the man who is named later
 		}
@@ -163,16 +150,6 @@ func (r *reading) peopleAtStake(f *Features, inText int) People {
 		return sender
 	}
 	return somebody
-}
-
-// varieties returns the sorts of crime that some tokens tell of.
-func (r *reading) varieties(from, to int) (all People) {
-	for i := from; i < to; i++ {
-		if !r.isName(i) {
-			all |= varietyOf(r.tokens[i].spelling().text)
-		}
-	}
-	return all
 }
 
 // onlyWitness reports whether a sender who speaks of themselves and of others may be out of the trouble: "I can hear them".

@@ -18,7 +18,8 @@ var (
 	// infinitives follow "to" in a purpose, and achieved are the words before it that say it was done.
 	infinitives = strings.Fields("be get put come have make")
 	achieved    = strings.Fields("managed able")
-	// moments make a time to come, "the minute it is out", or one that has passed, "back for a minute".
+	// moments make a time to come, "the minute it is out", and spans one that has passed, "back for a minute".
+	spans   = strings.Fields("second seconds sec minute minutes min mins moment while hour hours")
 	moments = strings.Fields("second minute moment while sec rato ratito minuto")
 	// quantifiers and numbers pick some of a group.
 	quantifiers = strings.Fields("most many few first second another part mayoria algunos algunas alguno alguna muchos pocos primero primera primeros parte")
@@ -70,7 +71,8 @@ func (r *reading) scopeOf(from, to int, cues []cue) (s scope) {
 		located = cues[i] == cuePlace || located && i != news && cues[i]&(cueVerb|cuePast) == 0
 		switch {
 		case slices.Contains(unasserting, text) && !r.opensSpan(i) && (i < news || text != "after" && newsFrom(i)),
-			slices.Contains(moments, text) && (before == "the" && newsFrom(i) || before == "a" && r.before(i-1).own.text == "for" || before == "un"),
+			slices.Contains(moments, text) && (before == "the" && newsFrom(i) || before == "un"),
+			slices.Contains(spans, text) && (before == "for" || r.before(max(i-1, 0)).own.text == "for"),
 			before == "to" && slices.Contains(infinitives, text) && newsFrom(i) && !slices.Contains(achieved, r.before(i-1).own.text):
 			s.unasserted = true
 		case i < news && topic == "weather" && !located:

@@ -7,7 +7,9 @@ import (
 
 // statement is a clause of a text that may be an all-clear.
 type statement struct {
-	cues cue
+	// from and to are its tokens.
+	from, to int
+	cues     cue
 	scope
 	// about is what the lexicon knows of its subjects, which leaves out the places that only say where.
 	about sense
@@ -17,8 +19,8 @@ type statement struct {
 	detailed bool
 	// subject and object are its pronouns, and nouns the people whom it names.
 	subject, object, nouns People
-	// varieties are the sorts of crime that it names.
-	varieties People
+	// antecedent is the statement before, if that says what this one is about.
+	antecedent *statement
 }
 
 func (s *statement) has(cues cue) bool { return s.cues&cues != 0 }
@@ -66,8 +68,8 @@ var (
 const maxStatement = 64
 
 // statements splits the text at its pauses, at "but", and at an "and" that has a statement on each side.
-func (r *reading) statements(inText int) (all []statement) {
-	cues := r.cues(inText)
+func (r *reading) statements(cues []cue) (all []statement) {
+	inText := len(cues)
 	tells := func(c cue) bool { return c&(goodNews|cueBad|cueWant|cueWorse|cueNot|cueNone|cueCannot) != 0 }
 	for from, to := 0, 0; from < inText; from = to {
 		to = r.clauseEnd(from, min(from+maxStatement, inText))
@@ -111,6 +113,8 @@ func (r *reading) cues(inText int) []cue {
 			cues[i] = cueIdle
 		case text == "now" && before == "for", text == "ahora" && before == "por", text == "out" && after == "of" && r.after(i+1).own.text == "control":
 			cues[i] = cueHedge
+		case text == "again" && (before == "out" || before == "off" || before == "down" || before == "gone"):
+			cues[i] = cueWorse
 		case text == "fue" && before == "se":
 			cues[i] = cueGone
 		case text == "false" && after == "alarm", text == "falsa" && after == "alarma":
@@ -147,7 +151,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	if s.scope = r.scopeOf(from, to, cues); s.unasserted {
 		s.cues = cueHedge
 	}
-	s.varieties = r.varieties(from, to)
+	s.from, s.to = from, to
 	located := false
 	for i := from; i < to; i++ {
 		t, c := &r.tokens[i], cues[i]
