@@ -27,6 +27,9 @@ const (
 // regionName matches the name of a column for the region that a place lies in.
 var regionName = regexp.MustCompile(`^((name|nombre|nom) (of|del?|du) (the |la )?)?(sub ?)?(provinc\w+|region|district|distrito|depart\w+|municip\w+|commune|capital|adm(in)? ?\d?)( name)?$`)
 
+// geoNamesAliases is the column in which GeoNames parts names with commas.
+const geoNamesAliases = "alternatenames"
+
 const placesRemedy = "give the file the header name,aliases,lat,lon"
 
 var placeColumns = table.Schema{
@@ -56,6 +59,7 @@ func ReadPlaces(r io.Reader) ([]Place, error) {
 	var places []Place
 	var aliases []string
 	byTown := false
+	var commaInDoubt error
 	for row := range file.Rows() {
 		byTown = row.Err == nil && takeTownsName(row.Cells)
 		place, unsplit, err := parsePlace(row)
@@ -63,6 +67,10 @@ func ReadPlaces(r io.Reader) ([]Place, error) {
 			return nil, fmt.Errorf("%v: %w", row.At, err)
 		}
 		places, aliases = append(places, place), append(aliases, unsplit)
+		if commaInDoubt == nil && strings.Contains(unsplit, ",") && row.Cells[aliasesField].Words() != geoNamesAliases {
+			commaInDoubt = fmt.Errorf("%v: %.80q may be one alias or several: part aliases with |, or end the cell with | if commas belong to the names; "+
+				"in a column named %s, commas part them", row.At, unsplit, geoNamesAliases)
+		}
 	}
 	if err := file.Err(); err != nil {
 		return nil, err
@@ -73,6 +81,9 @@ func ReadPlaces(r io.Reader) ([]Place, error) {
 		return nil, fmt.Errorf("either the town's column or one of %.200q may hold the places' names: %s", unknown, placesRemedy)
 	}
 	separator := aliasSeparator(aliases)
+	if separator == "," && commaInDoubt != nil {
+		return nil, commaInDoubt
+	}
 	for i := range places {
 		places[i].addAliases(strings.Split(aliases[i], separator))
 		if err := places[i].validate(); err != nil {
