@@ -37,6 +37,9 @@ type trend struct {
 	times, ids steps
 	// tied is true if two neighbours may have one time.
 	tied bool
+	// log is the producer of the last exported row, and joinsLogs is true if there have been others.
+	log       string
+	joinsLogs bool
 
 	last       moment
 	lastPrefix string
@@ -47,6 +50,10 @@ type trend struct {
 var serial = regexp.MustCompile(`^(.*?)(\d{1,18})$`)
 
 func (t *trend) see(it *item) {
+	if it.exported {
+		t.log, t.joinsLogs = it.Producer, t.joinsLogs || t.log != "" && t.log != it.Producer
+		return
+	}
 	if parts := serial.FindStringSubmatch(it.ID); parts != nil {
 		number, _ := strconv.ParseUint(parts[2], 10, 64)
 		if parts[1] == t.lastPrefix && t.lastNumber != 0 && number != t.lastNumber {
@@ -70,7 +77,7 @@ func (t *trend) see(it *item) {
 // certain reports whether an all-clear may rest on the direction.
 func (t trend) certain() bool {
 	forwards := t.times.falls == 0 && !t.ids.onlyFall() && (t.times.onlyRise() || t.ids.onlyRise())
-	backwards := t.times.rises == 0 && t.ids.onlyFall()
+	backwards := t.times.rises == 0 && t.ids.onlyFall() && t.ids.falls+t.times.falls > 1
 	return t.told != "" || forwards || backwards
 }
 

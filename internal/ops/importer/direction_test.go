@@ -83,3 +83,20 @@ func TestALogOfEitherDirectionNeverPutsAnOlderAllClearLast(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoIDsAloneDoNotReverseALog(t *testing.T) {
+	refusedForOrder(t, "Ticket ID,Phone,Text\n12,504-555-0100,"+safe+"\n7,504-555-0100,"+plea)
+}
+
+func TestJoinedExportsGoByTheHubsClockAndEachInItsLogsOrder(t *testing.T) {
+	line := func(producer string, seq int, clock, text string) string {
+		return fmt.Sprintf(`{"producer": %q, "seq": %d, "received": "2027-01-05T%s:00Z", "reporter": "ann", "text": %q}`+"\n", producer, seq, clock, text)
+	}
+	s := newStation(t, "p0")
+	file := line("p1", 1, "11:00", "c") + line("p1", 2, "10:30", "d") + line("p2", 1, "09:00", "b") + line("p3", 1, "08:00", "a")
+	expect(t, file, Options{}, Counts{Saved: 4}, s)
+	expect(t, file, Options{}, Counts{Repeated: 4}, s)
+	if got := fmt.Sprint(s.texts(t)); got != "[a b c d]" {
+		t.Errorf("the cloudlet holds %s", got)
+	}
+}

@@ -13,9 +13,10 @@ import (
 // item is a row as a report to send.
 type item struct {
 	*reportfile.Row
-	// moment and sender order the rows, even while Row is nil.
+	// moment, sender and exported order the rows, even while Row is nil. An exported row's sender is its cloudlet.
 	moment
-	sender string
+	sender   string
+	exported bool
 	// derived means that the row has no id of its own, and was given one.
 	derived bool
 	// original, unless nil, is the earlier row that this one corrects.
@@ -52,7 +53,7 @@ func (it *item) said() moment {
 
 // exportedAt is when its own cloudlet received an exported report.
 func (it *item) exportedAt() time.Time {
-	if it.Seq == 0 {
+	if !it.exported {
 		return time.Time{}
 	}
 	return it.Received

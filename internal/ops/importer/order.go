@@ -39,7 +39,8 @@ func (m moment) end() time.Time {
 func (m moment) mayFollow(other moment) bool { return !other.dated() || m.end().After(other.when) }
 
 // inTimeOrder sorts items that are in the file's order. Rows of one time, as of one day, keep the file's
-// direction. One without a date or a clock stays behind the rows before it, and a correction behind its original.
+// direction. One without a date or a clock stays behind the rows before it, a correction behind its original,
+// and an exported one behind those before it in its log.
 func (t trend) inTimeOrder(items []*item) {
 	if t.newestFirst() {
 		slices.Reverse(items)
@@ -50,6 +51,9 @@ func (t trend) inTimeOrder(items []*item) {
 		day, undated := it.moment, !it.dated()
 		if undated {
 			it.when = last
+		}
+		if it.exported && latest[it.sender].After(it.when) {
+			it.when = latest[it.sender]
 		}
 		for _, before := range []time.Time{last, latest[it.sender]} {
 			if before.After(it.when) && (undated || day.covers(before)) {
@@ -69,7 +73,7 @@ func (t trend) inTimeOrder(items []*item) {
 
 // inOrder gives send the items that read yields, oldest first.
 func (t trend) inOrder(read func(each func(*item) error) error, send func(*item) error) error {
-	if t.times.falls == 0 && !t.newestFirst() {
+	if t.times.falls == 0 && !t.joinsLogs && !t.newestFirst() {
 		return read(send)
 	}
 	return t.sorted(read, send)
@@ -81,6 +85,9 @@ func (t trend) sorted(read func(each func(*item) error) error, send func(*item) 
 	defer disk.close()
 	err := read(func(it *item) error {
 		it.sender = it.Reporter
+		if it.exported {
+			it.sender = it.Producer
+		}
 		if items = append(items, it); len(items) <= heldRows {
 			return nil
 		}

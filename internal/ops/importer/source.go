@@ -94,9 +94,7 @@ func survey(ctx context.Context, f *reportfile.File, o Options, searches bool) (
 		if second, d := s.second(row); second != nil && second.ID == "" {
 			s.expectFormer(s.secondNames, second, d)
 		}
-		if exported := s.Layout.Own && row.Seq != 0; !exported { // whose order is its log's
-			s.trend.see(s.itemOf(row))
-		}
+		s.trend.see(s.itemOf(row))
 		return nil
 	})
 }
@@ -126,7 +124,7 @@ func (s *source) expect(it *item) {
 
 func (s *source) itemOf(row *reportfile.Row) *item {
 	at := moment{when: cmp.Or(row.Received, row.Claimed, row.About), dayOnly: row.DayOnly && row.Received.IsZero()}
-	return &item{Row: row, derived: row.ID == "", moment: at}
+	return &item{Row: row, derived: row.ID == "", moment: at, exported: s.Layout.Own && row.Seq != 0}
 }
 
 func (s *source) describe(log io.Writer) {
