@@ -130,7 +130,8 @@ func (s *sender) followSender(in *inquiry) {
 	in.askAt(in.to)
 }
 
-// setApart takes the rows in order. One that is outdated goes without its reporter, and so ends nothing.
+// setApart takes the rows in order. One that is outdated gets a reporter of its own, so that it ends nothing,
+// and is a withdrawal, so that it is no stranger's dispute either.
 func (s *sender) setApart(in *inquiry) {
 	found := false
 	for _, q := range in.questions {
@@ -142,7 +143,8 @@ func (s *sender) setApart(in *inquiry) {
 		return
 	}
 	in.apart = in.clone()
-	in.apart.ID, in.apart.Reporter, in.apart.derived = in.renamed(), "", true
+	in.apart.ID, in.apart.Reporter, in.apart.derived = in.renamed(), withSuffix(in.Reporter, in.gist()), true
+	in.apart.CorrectsID, in.apart.Withdraws = in.ID, true
 	for _, to := range append([]int{in.to}, s.traces.homes[in.senderKey()]...) {
 		in.ask(in.apart, to, false)
 	}
@@ -233,7 +235,7 @@ func (s *sender) plan(inquiries []*inquiry) (fresh [][]*item, strays map[stray]b
 		other := claimed[claim{in.to, in.Reporter, in.ID}]
 		if in.apart != nil {
 			in.item = in.apart
-			s.progress.caution(in.At, "the row may be older than a trouble that its sender has reported, so it is saved without its reporter, and ends nothing")
+			s.progress.caution(in.At, "the row may be older than a trouble that its sender has reported, so it is saved as taken back, and ends nothing")
 		} else if now.taken() || other != nil && other.gist() != in.gist() {
 			in.ID = in.renamed()
 			s.progress.caution(in.At, "the id belongs to a different report, so the row is saved beside it as ID~HASH")

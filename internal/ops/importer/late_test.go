@@ -47,6 +47,11 @@ func TestAnOlderFileCancelsNoNewerCall(t *testing.T) {
 		expect(t, smsHeader+old, Options{}, Counts{Saved: 1}, s)
 		expect(t, smsHeader+old, Options{}, Counts{Repeated: 1}, s)
 		must(t, lastWord(t, s))
+		if saved := s.reports(t)[1]; !strings.Contains(old, saved.Text) || saved.Text == "" || !saved.Withdraws {
+			t.Errorf("the old row loses its words, or counts as a stranger's dispute: %+v", saved)
+		}
+		expect(t, exportOf(t, s), Options{}, Counts{Repeated: 2}, s)
+		expect(t, exportOf(t, s), Options{}, Counts{Saved: 2}, newStation(t, "p1"))
 	}
 }
 
