@@ -28,8 +28,8 @@ type mapping struct {
 	// names are those of the file's columns, in order.
 	names         []string
 	withoutPhotos bool
-	// withSecond sets Row.Second, and second is true while that is being read.
-	withSecond, second bool
+	// withSecond sets Row.Second.
+	withSecond bool
 }
 
 // surveyName matches the columns that Kobo and ODK add.

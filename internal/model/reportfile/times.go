@@ -23,6 +23,8 @@ const secondsPerDay = 24 * 60 * 60
 
 var (
 	clockOnly = regexp.MustCompile(`^\d{1,2}:\d\d`)
+	// bareClock is what the parser would take for a date: 10:15:20 for October 15, or 1305 for a year.
+	bareClock = regexp.MustCompile(`^(\d{1,2}:\d\d[\d:.,]*( ?(?i:[ap]m))?|\d{1,6})$`)
 	// serialDate is a spreadsheet's count of days, from 1982 to 2064, and serialClock a part of a day.
 	serialDate  = regexp.MustCompile(`^[345]\d{4}([.,]\d+)?$`)
 	serialClock = regexp.MustCompile(`^0([.,]\d+)?$`)
@@ -41,6 +43,8 @@ type calendar struct {
 	// zone is nil if the user gave none.
 	zone     *time.Location
 	from1904 bool
+	// second is true while a row is read as the second release did.
+	second bool
 }
 
 func (o Options) calendar() (c calendar, err error) {
@@ -203,6 +207,9 @@ func (c calendar) parse(written string) (time.Time, bool) {
 	written, name := c.spelt(meridiem.Replace(written)), ""
 	if parts := zoned.FindStringSubmatch(written); parts != nil {
 		written, name = strings.TrimSpace(parts[1]+" "+strings.TrimSpace(parts[3])), parts[2]
+	}
+	if bareClock.MatchString(written) && !c.second {
+		return time.Time{}, false
 	}
 	if parts := numericDate.FindStringSubmatch(written); parts != nil {
 		month, day := parts[1], parts[2]

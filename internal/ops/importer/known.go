@@ -150,8 +150,10 @@ func (s *sender) setApart(in *inquiry) {
 	}
 }
 
-// hasOrder reports whether a row can be older than another report of its sender's.
-func (it *item) hasOrder() bool { return it.Reporter != "" && !it.IsCorrection() && it.said().dated() }
+// hasOrder reports whether a row can be older than another report of its sender's. One without any time counts as said now.
+func (it *item) hasOrder() bool {
+	return it.Reporter != "" && !it.IsCorrection() && (it.said().dated() || it.WallClock != "")
+}
 
 // askRenamed adds the questions for a row whose id is taken.
 func (in *inquiry) askRenamed() {
