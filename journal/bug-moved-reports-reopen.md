@@ -1,0 +1,7 @@
+# Moving a retired cloudlet's reports reopens closed calls and resolved events
+
+- **Found by** the model tester `operator4`.
+- **It shows** so: After an export and an import at another cloudlet, closed calls are open again, and a resolved event is "reported again by new people".
+- **Cause:** The import makes new reports of the other cloudlet. Calls and closings know a report and its sender by their cloudlet.
+- **Open.** The importer cannot leave such reports out: it may reach no hub, and an `undo` would need them. A fix needs each report to keep its first cloudlet and seq in the store, in a call's key and in a closing's people. That was not tried. The error is on the safe side, and closing again holds.
+- **Tests:** `outage.TestMovingARetiredCloudletsReportsReopensNoCall`, marked.

@@ -1,0 +1,41 @@
+package outage
+
+import (
+	"fmt"
+	"os/exec"
+	"testing"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/model/call"
+)
+
+func TestMovingARetiredCloudletsReportsReopensNoCall(t *testing.T) {
+	r := start(t, plan{})
+	r.settled()
+	id := r.call(household(1, attic))
+	r.wantCalls(map[string]call.State{id: call.Open})
+	r.decide(id, call.Closed)
+	retired := r.layout.Cloudlets[far].ID
+	r.crest("retire", retired)
+	kill(r, far)
+	export, err := exec.Command(program, "export", "--dir", r.layout.Dir, retired).Output()
+	r.must(err)
+	// Calls come in order, so the moved one has been dealt with once the next shows.
+	next := fmt.Sprintf(`{"producer": %q, "seq": 2, "id": "next", "reporter": "next", "text": "We are trapped at 12 Elm Street"}`, retired)
+	r.must(exec.Command(program, "import", r.write("moved.jsonl", string(export)+next), "--to", r.layout.Cloudlets[near].URL).Run())
+	open := 0
+	r.callsUntil("the next call has come", func(p callsPage) (came bool) {
+		open = 0
+		for _, row := range p.Calls {
+			if came = came || row.ID == "C-"+r.layout.Cloudlets[near].ID+"-2"; row.State == call.Open {
+				open++
+			}
+		}
+		return came
+	})
+	var wrong error
+	if open != 1 {
+		wrong = fmt.Errorf("%d calls are open, of which one is new", open)
+	}
+	knownbug.Always(t, "moved-reports-reopen", wrong)
+}
