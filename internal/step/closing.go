@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 )
@@ -22,7 +21,9 @@ type Closing struct {
 	// the window. Heard is true once every cloudlet has told its own.
 	People people `json:"people,omitzero"`
 	Heard  bool   `json:"heard,omitempty"`
-	// ReturnedIn is the epoch whose ranking announced the event as ranked again, or 0.
+	// ShownIn is the epoch since which partial rankings have had the event, or 0. Each judges its return anew.
+	ShownIn int64 `json:"shown_in,omitempty"`
+	// ReturnedIn is the epoch from which the event is back for good, or 0.
 	ReturnedIn int64 `json:"returned_in,omitempty"`
 }
 
@@ -134,39 +135,6 @@ func (r *run) earlier(orders []catalog.Order) (reporters uint64) {
 		}
 	}
 	return reporters
-}
-
-// ruling returns the one with a Seq, which is empty if the rules lack it.
-func (r *run) ruling(seq uint64) rules.Ruling {
-	if i := slices.IndexFunc(r.Rules.Rulings, func(ruling rules.Ruling) bool { return ruling.Seq == seq }); i >= 0 {
-		return r.Rules.Rulings[i]
-	}
-	return rules.Ruling{}
-}
-
-// announceReturns announces the closed events that are ranked again for the first time.
-func (r *run) announceReturns(next *State) (changes []ranking.Change) {
-	overlay := r.catalog.Overlay()
-	for _, scored := range r.top.Events {
-		id := r.scheme.Events[scored.Index].ID
-		if overlay.Standing(id, r.lapsed) == nil {
-			continue
-		}
-		for _, o := range overlay.Closings(id) {
-			closing, known := next.Closings[o.Seq]
-			if !known || closing.ReturnedIn != 0 {
-				continue
-			}
-			closing.ReturnedIn, closing.People = r.Epoch, people{}
-			next.Closings = maps.Clone(next.Closings)
-			next.Closings[o.Seq] = closing
-			changes = append(changes, ranking.Change{
-				Type: ranking.Ruling, Ruling: o.Seq, Action: string(o.Action), By: r.ruling(o.Seq).By, From: []string{id.String()},
-				Note: "no longer holds: the event is reported again by new people, so it is ranked again",
-			})
-		}
-	}
-	return changes
 }
 
 // reporters returns the next State.Reporters. A partial ranking lowers none.

@@ -655,7 +655,7 @@ components:
         action: *string
         by: *string
         undoes: {type: integer, description: "In /v1/changes, the ruling that an undo takes back."}
-        note: {type: string, description: "Why a ruling was not carried out, or no longer holds; or what a restore lost."}
+        note: {type: string, description: "Why a ruling was not carried out, no longer holds or holds again; or what a restore lost."}
     Steps:
       type: object
       required: [rules, steps]

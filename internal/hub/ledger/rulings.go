@@ -191,7 +191,7 @@ func (m *memory) noted() map[uint64]bool {
 	noted := map[uint64]bool{}
 	for _, change := range m.changes {
 		if change.Type == ranking.Ruling {
-			noted[change.Ruling] = change.Note != ""
+			noted[change.Ruling] = change.Note != "" && change.Note != ranking.HoldsAgain
 		}
 	}
 	return noted

@@ -238,7 +238,12 @@ func TestDoctoredRecords(t *testing.T) {
 		"a closed event returns unannounced":     {Ruled, func(r *Record) { closeLeader(r, Resolve, 70.5) }},
 		"a closed event returns with nobody new": {Ruled, func(r *Record) { closeLeader(r, Resolve, 79); reopen(r) }},
 		"a false event returns with too few":     {Ruled, func(r *Record) { closeLeader(r, MarkFalse, 70.5); reopen(r) }},
-		"a merge lapses":                         {Ruled, func(r *Record) { mergeLeaders(r); reopen(r) }},
+		"a ruling holds again, its event ranked": {Ruled, func(r *Record) {
+			closeLeader(r, Resolve, 70.5)
+			reopen(r)
+			announce(r, Change{Type: "ruling", Ruling: 1, Note: "holds again"})
+		}},
+		"a merge lapses": {Ruled, func(r *Record) { mergeLeaders(r); reopen(r) }},
 		"a resolved event stays hidden": {Ruled, func(r *Record) {
 			closeLeader(r, Resolve, 70.5)
 			ranked(r, epochs-1).Events = ranked(r, epochs-1).Events[:2]

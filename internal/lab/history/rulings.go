@@ -12,13 +12,14 @@ import (
 // every later epoch exactly once, and never lapses. A ruling's Note is unique.
 func (j *judge) checkRulings() {
 	for _, ruling := range j.Rulings {
-		announced, returns := false, 0
+		announced := false
+		var noted []entry
 		for _, e := range j.ledger {
 			for _, c := range e.Changes {
 				announced = announced || c.Ruling == ruling.Seq
 				if c.Ruling == ruling.Seq && c.Note != "" {
-					returns++
-					j.checkNote(e, c, ruling, returns)
+					j.checkNote(e, c, ruling, noted)
+					noted = append(noted, e)
 				}
 			}
 			held := slices.DeleteFunc(slices.Clone(e.step.Rulings), func(r Ruling) bool { return r.Note != ruling.Note })
@@ -30,19 +31,29 @@ func (j *judge) checkRulings() {
 	}
 }
 
-// checkNote checks the nth announcement with a note about a ruling. Rulings name only events
-// that were just ranked, so the good reasons are that a closed event is back, and that a split waits.
-func (j *judge) checkNote(e entry, c Change, ruling Ruling, n int) {
-	if ruling.Action == Split && strings.HasPrefix(c.Note, "not carried out yet") && n == 1 && !j.heardAll(e) {
+// checkNote checks an announcement with a note about a ruling, given the rankings with the earlier ones. Rulings name only events that were
+// just ranked, so the good reasons are that a split waits, that a closed event is back, and that one is gone which only partial rankings had.
+func (j *judge) checkNote(e entry, c Change, ruling Ruling, noted []entry) {
+	if ruling.Action == Split && strings.HasPrefix(c.Note, "not carried out yet") && len(noted) == 0 && !j.heardAll(e) {
 		return
 	}
-	back := slices.ContainsFunc(e.Events, func(event Event) bool { return slices.Contains(ruling.Events, event.ID) })
-	if ruling.closes() && back && n == 1 {
+	ranks := func(e entry) bool {
+		return slices.ContainsFunc(e.Events, func(event Event) bool { return slices.Contains(ruling.Events, event.ID) })
+	}
+	backBefore := len(noted)%2 == 1
+	if ruling.closes() && !backBefore && !holdsAgain(c) && ranks(e) {
 		j.verdict.Returns++
+		return
+	}
+	if ruling.closes() && backBefore && holdsAgain(c) && !ranks(e) && !slices.ContainsFunc(j.ledger, func(between entry) bool {
+		return between.step.Index >= noted[len(noted)-1].step.Index && between.step.Index < e.step.Index && between.Complete && between.Epoch >= ruling.FromEpoch && ranks(between)
+	}) {
 		return
 	}
 	j.fail(Ruled, "%v says of ruling %d (%s %v): %s", e.Edition, ruling.Seq, ruling.Action, ruling.Events, c.Note)
 }
+
+func holdsAgain(c Change) bool { return strings.HasPrefix(c.Note, "holds again") }
 
 func (r Ruling) closes() bool { return r.Action == Resolve || r.Action == MarkFalse }
 
@@ -102,11 +113,16 @@ func (j *judge) rulesOf(e entry) effects {
 	return f
 }
 
-// returnedBy reports whether a step up to the given one has announced that a closed event is back.
-func (j *judge) returnedBy(r Ruling, index int) bool {
-	return slices.ContainsFunc(j.ledger, func(earlier entry) bool {
-		return earlier.step.Index <= index && slices.ContainsFunc(earlier.Changes, func(c Change) bool { return c.Ruling == r.Seq && c.Note != "" })
-	})
+// returnedBy reports whether the last word of the steps up to the given one is that a closed event is back.
+func (j *judge) returnedBy(r Ruling, index int) (returned bool) {
+	for _, earlier := range j.ledger {
+		for _, c := range earlier.Changes {
+			if earlier.step.Index <= index && c.Ruling == r.Seq && c.Note != "" {
+				returned = !holdsAgain(c)
+			}
+		}
+	}
+	return returned
 }
 
 // scenesOf returns the scenes that a ranked event stands for: those of a merge

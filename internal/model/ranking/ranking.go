@@ -146,9 +146,12 @@ type Change struct {
 	Ruling uint64 `json:"ruling,omitempty"`
 	Action string `json:"action,omitempty"`
 	By     string `json:"by,omitempty"`
-	// Note says why a ruling could not be carried out, or no longer holds.
+	// Note says why a ruling could not be carried out or no longer holds, or is HoldsAgain.
 	Note string `json:"note,omitempty"`
 }
+
+// HoldsAgain is the Note on a closing whose event only partial rankings had brought back.
+const HoldsAgain = "holds again: only partial rankings had brought the event back"
 
 // Unresolved is a guard that was not proved lighter than the last ranked event.
 type Unresolved struct {

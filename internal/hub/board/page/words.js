@@ -145,6 +145,7 @@ export function announcement({ type, from = [], to = [], ruling, action, by, und
   if (type === "rules") return ["The rules or the gazetteer changed"];
   if (type === "late") return [...links(to), " reported late"];
   if (type === "restore") return ["The hubs went back to an older record: ", isolated(note ?? "")];
+  if (note?.startsWith("holds again")) return [`Ruling ${ruling} holds again: only partial rankings had brought `, ...links(from), " back"];
   if (note && !note.startsWith("not carried out") && (action === "resolve" || action === "mark-false")) {
     return [`Ruling ${ruling} has lapsed: `, ...links(from), `, once ${deed(action)}, is live again (`, isolated(note.replace("no longer holds: ", "")), ")"];
   }

@@ -1,0 +1,75 @@
+package rulings
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+)
+
+// notes gives the first words of what was announced against each ruling.
+func (s *story) notes() (notes []string) {
+	for _, c := range s.said {
+		if c.Type == ranking.Ruling && c.Note != "" {
+			notes = append(notes, c.Note[:len("holds again")])
+		}
+	}
+	return notes
+}
+
+func TestAnOutageLiftsNoClosingForGood(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		action := rapid.SampledFrom([]rules.Action{rules.Resolve, rules.MarkFalse}).Draw(t, "action")
+		s, few := newStory(t, 2), school.named("few", 2)
+		s.rules.Settings.K, few.at = 1, 1
+		s.tell(school, market).next().want(rows{"E-1": 30})
+		s.rule(action, "E-1")
+		var want []string
+		wasCut := false
+		for epoch, cut := range rapid.SliceOfN(rapid.Bool(), 3, 10).Draw(t, "cuts") {
+			// The crowd and the real event are at p0. Until a window has passed, the ruling's own count stands in for the crowd.
+			s.cut["p0"] = cut && epoch >= 3
+			b := s.tell(school, market, few).next()
+			switch {
+			case s.cut["p0"]:
+				b.want(rows{"E-1": 2})
+				if !wasCut {
+					want = append(want, "no longer h")
+				}
+			case wasCut:
+				want = append(want, "holds again")
+				fallthrough
+			default:
+				b.want(rows{"E-2": 10})
+			}
+			wasCut = s.cut["p0"]
+		}
+		if !slices.Equal(s.notes(), want) {
+			t.Fatalf("announced %q, want %q", s.notes(), want)
+		}
+	})
+}
+
+func TestAReturnIsForGoodOnceACompleteRankingOrALongRunOfPartialOnesHasIt(t *testing.T) {
+	t.Parallel()
+	for _, partial := range []int{1, 30} {
+		s, others := newStory(t, 2), school.named("others", 40)
+		s.tell(school).next()
+		s.rule(rules.MarkFalse, "E-1")
+		s.cut["p1"] = true
+		for range partial {
+			s.tell(others).next().want(rows{"E-1": 40})
+		}
+		s.cut["p1"] = partial > 1
+		s.tell(others).next().want(rows{"E-1": 40})
+		s.tell(school).next()
+		s.tell(school).next().want(rows{"E-1": 30})
+		if got := s.notes(); len(got) != 1 {
+			t.Errorf("after %d partial rankings it announced %q", partial, got)
+		}
+	}
+}
