@@ -14,8 +14,9 @@ func init() {
 		Use:   "upgrade --dir D",
 		Short: "Bring a folder that an earlier release wrote up to this one",
 		Long: `Write the cluster's ID into its files, give each cloudlet a status token of its own,
-and renew rules.yaml if it was never edited. No node's state is touched. A cluster
-on one machine must be stopped, and ` + "`crest up`" + ` does this by itself.`,
+have its nodes run this program, and renew rules.yaml if it was never edited.
+No node's state is touched. A cluster on one machine must be stopped, and
+` + "`crest up`" + ` does this by itself.`,
 		Example: "  crest upgrade --dir marisol",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -13,6 +13,7 @@ import (
 	"crest/internal/base/wire"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
+	"crest/internal/model/config"
 )
 
 const (
@@ -125,8 +126,9 @@ type exchange struct {
 	ended   bool
 
 	mu sync.Mutex
-	// kept is the head of the memo that the cloudlet has. resting is true for a while after one was sent.
+	// kept is the head of the memo that the cloudlet has, or will once unsent has followed. resting is true for a while after a piece was sent.
 	kept    head
+	unsent  []byte
 	resting bool
 }
 
@@ -210,21 +212,32 @@ func (e *exchange) agree(kept head) {
 	e.supply()
 }
 
-// supply sends the current edition, if the cloudlet is due it.
+// supply sends the next piece of the edition that is under way, or else of the current one if the cloudlet is due it.
 func (e *exchange) supply() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	m := e.current.Load()
-	due := !m.saysAs(e.kept) || m.progress > e.kept.progress && rand.IntN(max(len(e.ledger.Fleet()), 1)) < progressKeepers
-	if !due || m.born == 0 || e.resting {
+	if e.resting {
 		return
+	}
+	if len(e.unsent) == 0 {
+		m := e.current.Load()
+		due := !m.saysAs(e.kept) || m.progress > e.kept.progress && rand.IntN(max(len(e.ledger.Fleet()), 1)) < progressKeepers
+		if !due || m.born == 0 {
+			return
+		}
+		e.kept, e.unsent = m.head, m.signed
 	}
 	member, _ := e.ledger.Member(e.conn.Peer())
-	part := float64(len(m.signed)) / float64(member.BudgetBytes)
-	if part*memoBurst > 1 || e.conn.SendMemo(link.MemoBody, m.signed) != nil {
+	budget := max(member.BudgetBytes, config.MinBytes)
+	kind, size := byte(link.MemoBody), len(e.unsent)
+	if most := int(budget / memoBurst); size > most {
+		kind, size = link.MemoPiece, most
+	}
+	if e.conn.SendMemo(kind, e.unsent[:size]) != nil {
 		return
 	}
-	e.kept, e.resting = m.head, true
+	part := float64(size) / float64(budget)
+	e.unsent, e.resting = e.unsent[size:], true
 	time.AfterFunc(time.Duration(part*memoShare*float64(e.ledger.FirstRules().Settings.Epoch())), func() {
 		e.mu.Lock()
 		e.resting = false

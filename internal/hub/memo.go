@@ -26,7 +26,7 @@ import (
 // Format 1 lacks the last two lists.
 const memoFormat = 2
 
-// memoHidings bounds the hidden photos in a memo, which must fit the smallest budget for the sake of its revocations.
+// memoHidings bounds the hidden photos in a memo, so that its revocations cross the smallest budget soon.
 const memoHidings = 24
 
 // recalledBy stands for the author of a revocation that only the cloudlets remembered.

@@ -17,7 +17,8 @@ import (
 //	cloudlet: MemoHead  the first MemoHeadSize bytes of its memo, first thing on a link
 //	hub:      MemoAsk   if it wants to see that memo
 //	cloudlet: MemoBody  the memo
-//	hub:      MemoBody  a new memo to keep, at any time
+//	hub:      MemoBody  a new memo to keep, at any time, or the end of one
+//	hub:      MemoPiece the start of a new memo, or its next part
 //
 // MemoLimited shares the prefix. A cloudlet sends it at any time, with a varint: how
 // many reports have lately met its limit on new reporters. A second says how many
@@ -26,6 +27,8 @@ const (
 	MemoHead = 'h'
 	MemoAsk  = 'a'
 	MemoBody = 'b'
+	// MemoPiece lets a long memo cross a small budget over several epochs.
+	MemoPiece = 'p'
 
 	MemoLimited = 'l'
 
@@ -70,15 +73,19 @@ func (c *Conn) keepMemo(path string) {
 	memo, _ := os.ReadFile(path) // the hub replaces one that is lost
 	// A send fails only if the Conn has ended, which Receive reports.
 	_ = c.SendMemo(MemoHead, memo[:min(len(memo), MemoHeadSize)])
+	var pieces []byte
 	c.divert = func(msg []byte) bool {
 		kind, content := ParseMemo(msg)
 		switch kind {
 		case MemoAsk:
 			_ = c.SendMemo(MemoBody, memo)
+		case MemoPiece:
+			pieces = append(pieces, content...)
 		case MemoBody:
-			if err := durable.WriteFile(path, content); err != nil {
+			if err := durable.WriteFile(path, append(pieces, content...)); err != nil {
 				slog.Warn("cannot keep the cluster's history for the hubs", "error", err)
 			}
+			pieces = nil
 		}
 		return kind != 0
 	}

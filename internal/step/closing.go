@@ -18,7 +18,7 @@ type Closing struct {
 	// stands in for those of them whose cloudlets are missing, or whose reports have faded.
 	Earlier uint64 `json:"earlier,omitempty"`
 	// People are those whose reports it closed, since a count knows them only while those are in
-	// the window. Heard is true once every cloudlet has told its own.
+	// the window. Revisions need them after a return too. Heard is true once every cloudlet has told its own.
 	People people `json:"people,omitzero"`
 	Heard  bool   `json:"heard,omitempty"`
 	// ShownIn is the epoch since which partial rankings have had the event, or 0. Each judges its return anew.

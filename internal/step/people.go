@@ -59,7 +59,7 @@ func (p people) thinned(most int) people {
 }
 
 // fitPeople gives each closing an equal share of mostPeople, and what a small one leaves to the others.
-// Past mostRemembering, the oldest whose events have faded forget theirs first, so anyone is new there.
+// Past mostRemembering, the oldest whose events have faded or returned forget theirs first, so anyone is new there.
 func fitPeople(closings map[uint64]Closing, live map[uint64]bool) {
 	var current, faded []uint64
 	for _, seq := range slices.Backward(slices.Sorted(maps.Keys(closings))) {
@@ -153,7 +153,7 @@ func (r *run) rememberPeople(closings map[uint64]Closing) error {
 	live := map[uint64]bool{}
 	for _, e := range r.scheme.Events {
 		for _, o := range overlay.Closings(e.ID) {
-			live[o.Seq] = true
+			live[o.Seq] = closings[o.Seq].ReturnedIn == 0
 		}
 	}
 	fitPeople(closings, live)

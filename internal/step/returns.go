@@ -40,7 +40,7 @@ func (r *run) announceReturns(next *State) (changes []ranking.Change) {
 			}
 			closing.ShownIn = min(cmp.Or(closing.ShownIn, r.Epoch), r.Epoch)
 			if len(r.Absent) == 0 || r.Epoch >= closing.ShownIn+provingEpochs {
-				closing.ReturnedIn, closing.ShownIn, closing.People = closing.ShownIn, 0, people{}
+				closing.ReturnedIn, closing.ShownIn = closing.ShownIn, 0
 			}
 			next.Closings[o.Seq], shown[o.Seq] = closing, true
 		}

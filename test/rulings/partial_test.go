@@ -1,11 +1,13 @@
 package rulings
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
@@ -72,4 +74,36 @@ func TestAReturnIsForGoodOnceACompleteRankingOrALongRunOfPartialOnesHasIt(t *tes
 			t.Errorf("after %d partial rankings it announced %q", partial, got)
 		}
 	}
+}
+
+func TestAnEpochBeforeAReturnStillObeysItsClosing(t *testing.T) {
+	eachClosing(t, func(t *testing.T, action rules.Action) {
+		s := newStory(t, 2)
+		s.tell(school).next()
+		s.rule(action, "E-1")
+		for range 3 {
+			s.tell(school).next().want(rows{})
+		}
+		missed := s.tell(school).miss()
+		s.tell(school, school.named("new", 40)).next().want(rows{"E-1": 70})
+		s.rank(missed).want(rows{})
+		s.rank(missed - 1).want(rows{})
+	})
+}
+
+func TestPeopleWhoseReportsAgeOutDuringAnOutageAreNotNew(t *testing.T) {
+	s := newStory(t, 4)
+	s.tell(school).next()
+	s.next()
+	s.rule(rules.Resolve, "E-1")
+	s.cut["p0"] = true
+	s.next()
+	s.next()
+	s.cut["p0"] = false
+	s.next()
+	var wrong error
+	if b := s.tell(school).next(); len(b.rows()) > 0 {
+		wrong = fmt.Errorf("nobody is new: %v", b)
+	}
+	knownbug.Always(t, "earlier-reporters-forgotten", wrong)
 }

@@ -1,11 +1,14 @@
 package check
 
 import (
+	"encoding/hex"
 	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"crest/internal/base/durable"
 )
@@ -19,7 +22,9 @@ func (c *checker) belongs(field, dir, cluster string) {
 	text, _ := os.ReadFile(path)
 	switch owner := strings.TrimSpace(string(text)); {
 	case dir == "" || cluster == "" || owner == cluster:
-	case owner != "":
+	case owner != "" && !isDamagedCopy(text, cluster) && (!utf8.ValidString(owner) || strings.ContainsFunc(owner, unicode.IsControl)):
+		c.fault(field, "%s is damaged; if that folder is this cluster's, delete the file", path)
+	case owner != "" && !isDamagedCopy(text, cluster):
 		c.fault(field, `%s belongs to cluster %s, and these settings to cluster %s; move that folder away, or use its own settings. `+
 			`If you only changed the hubs' keys, add "cluster": %[2]q here`, filepath.Dir(path), owner, cluster)
 	case c.starting && len(c.problems) == 0:
@@ -27,4 +32,19 @@ func (c *checker) belongs(field, dir, cluster string) {
 			slog.Warn("cannot mark a folder as this cluster's", "error", err) // a full disk must not keep the node down
 		}
 	}
+}
+
+// isDamagedCopy reports whether a file differs from a random ID's in one byte. Two random IDs never do.
+func isDamagedCopy(text []byte, cluster string) bool {
+	sound := cluster + "\n"
+	if random, err := hex.DecodeString(cluster); err != nil || len(random) < 8 || len(text) != len(sound) {
+		return false
+	}
+	differing := 0
+	for i := range text {
+		if text[i] != sound[i] {
+			differing++
+		}
+	}
+	return differing == 1
 }

@@ -55,6 +55,8 @@ const HubsFlag = "--hubs"
 // Cluster is the content of cluster.json.
 type Cluster struct {
 	Format int `json:"format,omitempty"`
+	// Computation is the step.Version of the release whose program the commands run. Releases before version 4 left it out.
+	Computation int `json:"computation,omitempty"`
 	// ID is random. It marks the nodes' folders, backups and CAP messages as this cluster's.
 	ID string `json:"id,omitempty"`
 	// Remote means that the nodes run on machines of their own. They then have

@@ -13,6 +13,7 @@ import (
 
 	"crest/internal/base/authority"
 	"crest/internal/model/config"
+	"crest/internal/step"
 )
 
 const (
@@ -32,7 +33,7 @@ type hubDraft struct {
 
 // writeNodes writes every node's settings. rules is the first version, as JSON.
 func (w *writer) writeNodes(rules config.Packed, epoch time.Duration) (*Cluster, error) {
-	c := &Cluster{Format: format, Token: authority.NewToken(""), Remote: len(w.HubHosts) > 0, Dir: w.Dir, program: w.Program}
+	c := &Cluster{Format: format, Computation: step.Version, Token: authority.NewToken(""), Remote: len(w.HubHosts) > 0, Dir: w.Dir, program: w.Program}
 	hubs, err := w.draftHubs(c, rules)
 	if err != nil {
 		return nil, err

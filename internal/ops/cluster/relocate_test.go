@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -54,6 +55,25 @@ func TestAnUpgradeLeavesNoNodeToTheEarlierRelease(t *testing.T) {
 	}
 	c.Format = format - 1
 	must(0, errors.Join(c.save(), Upgrade(c.Dir)))
+	for _, n := range must(Load(c.Dir)).nodes() {
+		if n.Command[0] != must(os.Executable()) {
+			t.Errorf("%s runs %q", n.ID, n.Command)
+		}
+	}
+}
+
+func TestAnUpgradeFromAReleaseWithTheSameFilesLeavesItNoNode(t *testing.T) {
+	c := must(Init(testPlan(t.TempDir(), "p1")))
+	for _, n := range c.nodes() {
+		n.Command[0] = "/bin/sh"
+	}
+	must(0, errors.Join(c.save(), Upgrade(c.Dir)))
+	if got := must(Load(c.Dir)).Hubs[0].Command[0]; got != "/bin/sh" {
+		t.Errorf("a program that the operator chose for this release became %q", got)
+	}
+	path := filepath.Join(c.Dir, File)
+	asReleased := regexp.MustCompile(`"computation": *\d+,`).ReplaceAll(must(os.ReadFile(path)), nil)
+	must(0, errors.Join(os.WriteFile(path, asReleased, secretMode), Upgrade(c.Dir)))
 	for _, n := range must(Load(c.Dir)).nodes() {
 		if n.Command[0] != must(os.Executable()) {
 			t.Errorf("%s runs %q", n.ID, n.Command)

@@ -9,6 +9,7 @@ import (
 
 	"crest/internal/model/config"
 	"crest/internal/model/rules"
+	"crest/internal/step"
 )
 
 // Upgrade brings the folder of a stopped cluster that an earlier release wrote up
@@ -33,14 +34,28 @@ func (c *Cluster) whileStopped(change func() error) error {
 	return change()
 }
 
-// upgrade writes the cluster's ID into every file, and gives each cloudlet a status token of its own.
+// upgrade leaves no node to an earlier release's program, which may still be where it was.
 func (c *Cluster) upgrade() error {
 	if err := c.renewEditableRules(); err != nil {
 		return err
 	}
-	if c.Format >= format {
+	if c.Format >= format && c.Computation >= step.Version {
 		return c.saveIfMoved()
 	}
+	if c.Format < format {
+		if err := c.upgradeSettings(); err != nil {
+			return err
+		}
+	}
+	if err := c.replacePrograms(func(string) bool { return true }); err != nil {
+		return err
+	}
+	c.Format, c.Computation = format, step.Version
+	return c.save()
+}
+
+// upgradeSettings writes the cluster's ID into every file, and gives each cloudlet a status token of its own.
+func (c *Cluster) upgradeSettings() error {
 	for _, hub := range c.Hubs {
 		err := edit(hub, config.HubKind, func(s *hubFile) error {
 			own, err := publicKeyOf(hub.Config, s.Key)
@@ -59,12 +74,7 @@ func (c *Cluster) upgrade() error {
 			return err
 		}
 	}
-	// The earlier release may still be where it was, and cannot read the files now.
-	if err := c.replacePrograms(func(string) bool { return true }); err != nil {
-		return err
-	}
-	c.Format = format
-	return c.save()
+	return nil
 }
 
 func (c *Cluster) upgradeCloudlet(n *Node) error {
