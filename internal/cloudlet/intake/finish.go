@@ -10,7 +10,7 @@ import (
 )
 
 // People who share a browser take turns, which a cookie counts. Each page carries the turn that it
-// was written in. A browser without cookies names the form that it has finished with.
+// was written in. A browser without cookies names the form, and the sender, that it has finished with.
 const finishedForms = 1 << 14
 
 func turnOf(r *http.Request) uint32 {
@@ -25,8 +25,10 @@ func turnOf(r *http.Request) uint32 {
 // nextTurn ends the turn that a link names, and returns the one that is on. Following the link again ends no other.
 func (h *handler) nextTurn(w http.ResponseWriter, r *http.Request) uint32 {
 	query, turn := r.URL.Query(), turnOf(r)
-	if form := madeUp(query.Get("done")); form != "" {
-		h.finished.Add(form, struct{}{})
+	for _, name := range query["done"] {
+		if madeUp(name) != "" {
+			h.finished.Add(name, struct{}{})
+		}
 	}
 	ended, err := strconv.ParseUint(query.Get("turn"), 10, 30)
 	if err != nil || uint32(ended) < turn {

@@ -127,7 +127,7 @@ func (h *handler) saveForm(ctx context.Context, r *http.Request, words report.Re
 		words = saved
 	}
 	// A form that broke off has saved a part, which its resend completes. Any other may be the next person's, so it asks.
-	completes := past.versions == 1 && h.brokenOff.Contains(f.ID) && isPartOf(saved, words)
+	completes := past.versions > 0 && h.brokenOff.Contains(f.ID) && isPartOf(saved, words)
 	if f.interrupted && past.versions == 0 {
 		h.brokenOff.Add(f.ID, struct{}{})
 	}
@@ -141,6 +141,9 @@ func (h *handler) saveForm(ctx context.Context, r *http.Request, words report.Re
 		return past, store.Result{Err: err}
 	}
 	result := h.saveVersion(ctx, reporter, words, f, &past)
+	if result.Err == nil && !f.interrupted {
+		h.brokenOff.Remove(f.ID)
+	}
 	return past, result
 }
 

@@ -60,8 +60,10 @@ func (p *phone) do(method, target, kind, body string) shown {
 	}
 	s := shown{httptest.NewRecorder(), map[string]string{}}
 	p.Config.Handler.ServeHTTP(s.ResponseRecorder, req)
-	if cookie, err := http.ParseSetCookie(s.Header().Get("Set-Cookie")); err == nil && p.cookies != nil {
-		p.cookies[cookie.Name] = cookie
+	for _, line := range s.Header().Values("Set-Cookie") {
+		if cookie, err := http.ParseSetCookie(line); err == nil && p.cookies != nil {
+			p.cookies[cookie.Name] = cookie
+		}
 	}
 	for _, field := range hiddenField.FindAllStringSubmatch(s.Body.String(), -1) {
 		s.fields[field[1]] = html.UnescapeString(field[2])

@@ -90,20 +90,28 @@ func (h *handler) over(saved *store.Saved) bool {
 		settings.EpochOf(now)-settings.EpochOf(saved.Received) >= int64(settings.Window)
 }
 
-// calledOff reports whether a report's sender has since said that something is over. Saving the
-// report again for the sake of a photo would make it their newest word.
-func (h *handler) calledOff(saved *store.Saved) (off bool, err error) {
+// gainsaid reports whether a report's sender may since have said the opposite: that its trouble is over, or that what
+// it called over goes on. Saving the report again for the sake of its photos would make it their newest word.
+func (h *handler) gainsaid(saved *store.Saved) (gainsaid bool, err error) {
 	if saved.Seq == 0 || saved.Report.Reporter == crowd {
 		return false, nil
 	}
 	reader := h.currentReader()
+	said := reader.Extract(&saved.Report, reader.where.Site)
 	err = h.Store.Scan(saved.Seq, h.Store.Head(), func(later store.Saved) error {
 		if later.Report.Reporter == saved.Report.Reporter {
-			off = off || reader.Extract(&later.Report, reader.where.Site).Stance == feature.Disputing
+			since := reader.Extract(&later.Report, reader.where.Site)
+			gainsaid = gainsaid || mayEnd(&since, &said) || mayEnd(&said, &since)
 		}
 		return nil
 	})
-	return off, err
+	return gainsaid, err
+}
+
+// mayEnd is true of any all-clear that names no place, since that goes by the order of its sender's reports.
+func mayEnd(allClear, trouble *feature.Features) bool {
+	return allClear.Stance == feature.Disputing && trouble.Stance != feature.Disputing &&
+		(len(allClear.Phrases) == 0 || allClear.Ends(trouble.Trouble()))
 }
 
 // saveVersion saves words and f's photos after past, unless they add nothing, and
@@ -114,9 +122,8 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 		next.Kept, next.Report.PhotoLocation = past.photos, past.newest.Report.PhotoLocation
 	}
 	photos := f.attach(&next)
-	// unchanged is true if the version would only add photos, beside the earlier ones or in their place.
-	keepsPhotos := len(next.Kept) == len(past.photos)
-	unchanged := past.says(words) && (keepsPhotos || len(next.Photos) > 0)
+	// unchanged is true if the version would only add or remove photos.
+	keepsPhotos, unchanged := len(next.Kept) == len(past.photos), past.says(words)
 	// A photo that comes later may have been taken anywhere, and moves no report that has a place.
 	switch {
 	case unchanged && keepsPhotos && h.isPlaced(&past.newest.Report):
@@ -125,7 +132,7 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 		next.Report.PhotoLocation = nil
 	}
 	switch {
-	case past.says(words) && slices.Equal(photos, past.photos):
+	case unchanged && slices.Equal(photos, past.photos):
 		return past.repeated()
 	case unchanged && h.over(&past.newest):
 		f.note(page.PhotoTooLate)
@@ -134,7 +141,7 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 		return store.Result{Err: errTooManyVersions}
 	}
 	if unchanged {
-		off, err := h.calledOff(&past.newest)
+		off, err := h.gainsaid(&past.newest)
 		if err != nil {
 			return store.Result{Err: err}
 		}

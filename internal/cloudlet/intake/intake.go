@@ -48,9 +48,11 @@ type handler struct {
 	meter     meter
 	landmarks page.Landmarks
 	turns     turns
-	// finished holds the ids of forms whose senders have handed the browser on.
+	// finished holds the names of forms, and of their senders, who have handed the browser on.
 	finished *lru.Cache[string, struct{}]
-	// brokenOff holds those of forms that were saved from a post that broke off.
+	// successors names the present sender at each browser without cookies that has been handed on.
+	successors *lru.Cache[string, string]
+	// brokenOff holds the ids of forms that have been saved only from posts that broke off.
 	brokenOff *lru.Cache[string, struct{}]
 	reader    atomic.Pointer[reader]
 }
@@ -60,8 +62,9 @@ type handler struct {
 func New(o Options) http.Handler {
 	finished, _ := lru.New[string, struct{}](finishedForms) // It fails only for a size below 1.
 	brokenOff, _ := lru.New[string, struct{}](finishedForms)
+	successors, _ := lru.New[string, string](finishedForms)
 	return &handler{
-		Options: o, finished: finished, brokenOff: brokenOff, meter: newMeter(o.Metrics),
+		Options: o, finished: finished, successors: successors, brokenOff: brokenOff, meter: newMeter(o.Metrics),
 		arriving: semaphore.NewWeighted(maxArrivingBytes), inspecting: semaphore.NewWeighted(report.MaxPhotoBytes),
 		searching: semaphore.NewWeighted(1),
 	}

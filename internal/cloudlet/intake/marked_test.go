@@ -58,14 +58,3 @@ func TestAnAddedPhotoDoesNotRenewItsReport(t *testing.T) {
 	p.send(p.press(editPath, receipt), "text", "fire", "here", "on", "photo@", picture())
 	knownbug.Always(t, "photo-renews-report", votesAgain(t, c, first))
 }
-
-func TestRemovingPhotosDoesNotUndoAnAllClear(t *testing.T) {
-	c := start(t)
-	p := c.phone("192.0.2.1")
-	landmark := p.open("/").landmark("Peñón")
-	edit := p.press(editPath, p.send(p.open("/"), "text", "fire", "landmark", landmark, "photo@", picture()))
-	p.send(p.open("/"), "text", "The fire at Peñón is out")
-	allClear := c.store.Head()
-	p.send(edit, "text", "fire", "landmark", landmark, "drop", "1")
-	knownbug.Always(t, "removing-photos-repeats-report", votesAgain(t, c, allClear))
-}

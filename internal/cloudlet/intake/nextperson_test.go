@@ -26,3 +26,35 @@ func TestWhoeverComesAfterFinishIsAnotherSender(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterADeviceIsHandedOnItsStartPageHasAnotherSender(t *testing.T) {
+	for _, leave := range []string{"Report for a different person", "Finish, and hide"} {
+		for _, cookies := range []bool{true, false} {
+			p := start(t).phone("192.0.2.1")
+			if !cookies {
+				p.cookies = nil
+			}
+			for i, text := range []string{"We are trapped on the roof", "We have been rescued", "No water"} {
+				expectPage(t, p.send(p.open("/"), "text", "Tree down"), 201)
+				receipt := p.send(p.open("/"), "text", text)
+				p.holds(t, 2*i+2, i+1)
+				p.open(receipt.link(leave))
+			}
+		}
+	}
+}
+
+func TestALinkToSendAnotherReportEndsWithItsSendersTurn(t *testing.T) {
+	for _, cookies := range []bool{true, false} {
+		p := start(t).phone("192.0.2.1")
+		if !cookies {
+			p.cookies = nil
+		}
+		another := p.send(p.open("/"), "other", "on", "text", "We are trapped on the roof").link("Send another report")
+		receipt := p.send(p.open(another), "text", "Tree down")
+		p.holds(t, 2, 1)
+		p.open(receipt.link("Finish, and hide"))
+		p.send(p.open(another), "text", "We have been rescued")
+		p.holds(t, 3, 2)
+	}
+}

@@ -48,19 +48,29 @@ func cookieOf(r *http.Request) string {
 // cookie, or else by their address and browser. A gateway's address says nothing
 // of who is behind it.
 func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Fields {
-	if as := r.URL.Query().Get("as"); as != "" {
+	query, from := r.URL.Query(), h.Limiter.Sender(r)
+	as, handedOn := query.Get("as"), query.Has("done")
+	if as != "" && !handedOn {
+		if h.finished.Contains(as) {
+			as = "new"
+		}
 		return page.Fields{ID: newName(), Reporter: cmp.Or(madeUp(as), newName()), Other: madeUp(as) == ""}
 	}
-	f := page.Fields{ID: newName(), Reporter: cmp.Or(cookieOf(r), newName())}
-	handedOn := r.URL.Query().Has("done")
+	f := page.Fields{ID: newName(), Reporter: cmp.Or(cookieOf(r), newName()), Other: as != ""}
+	device := nameFrom(h.Store.LogID(), from.Address, r.UserAgent())
 	if handedOn {
 		f.Reporter = newName()
 	}
 	http.SetCookie(w, &http.Cookie{
 		Name: cookieName, Value: f.Reporter, Path: "/", MaxAge: cookieSeconds, HttpOnly: true, SameSite: http.SameSiteLaxMode,
 	})
-	if from := h.Limiter.Sender(r); !from.Exempt && !handedOn {
-		f.Cookieless = nameFrom(h.Store.LogID(), from.Address, r.UserAgent())
+	switch {
+	case from.Exempt:
+	case !handedOn:
+		successor, _ := h.successors.Get(device)
+		f.Cookieless = cmp.Or(successor, device)
+	case cookieOf(r) == "":
+		h.successors.Add(device, f.Reporter)
 	}
 	return f
 }

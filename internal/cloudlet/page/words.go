@@ -88,11 +88,11 @@ var (
 		"The photos that you sent before stay with the earlier report. Please add them again if they belong here.",
 		"Las fotos que envió antes quedan con el reporte anterior. Añádalas de nuevo si corresponden a este."}
 	PhotoAfterAllClear = Message{
-		"Photos cannot be added: a later report from this device says that something is over. If it is still happening, send a new report.",
-		"No se pueden añadir fotos: un reporte posterior de este dispositivo dice que algo ya terminó. Si sigue ocurriendo, envíe un reporte nuevo."}
+		"Photos cannot be added or removed: a later report from this device may say the opposite. If this one is true now, send a new report. To remove its photos, take the report back.",
+		"No se pueden añadir ni quitar fotos: un reporte posterior de este dispositivo puede decir lo contrario. Si este es cierto ahora, envíe un reporte nuevo. Para quitar sus fotos, retire el reporte."}
 	PhotoTooLate = Message{
-		"Photos cannot be added: this report is too old to be counted, or was taken back. If it is still happening, send a new report.",
-		"No se pueden añadir fotos: este reporte es demasiado antiguo para contarse, o se retiró. Si sigue ocurriendo, envíe un reporte nuevo."}
+		"Photos cannot be added or removed: this report is too old to be counted, or was taken back. If it is still happening, send a new report.",
+		"No se pueden añadir ni quitar fotos: este reporte es demasiado antiguo para contarse, o se retiró. Si sigue ocurriendo, envíe un reporte nuevo."}
 )
 
 // Why a saved report may not do what its sender expects.
