@@ -56,7 +56,7 @@ export async function callsView(board, argument) {
     long: !!page.next,
     nodes: present([
       heading,
-      page.calls.length > 0 ? make("ol", "calls", ...page.calls.map((c) => row(board, c))) : make("p", "notice", page.next ? "There are none among these. Look further on." : "There are no such calls."),
+      page.calls.length > 0 ? make("ol", "calls", ...page.calls.map((c) => row(board, c, leftOut(c)))) : make("p", "notice", page.next ? "There are none among these. Look further on." : "There are no such calls."),
       !!page.next && make("p", "", link(address({ after: page.next }), oldest ? "Newer calls ›" : "Older calls ›")),
     ]),
   };
@@ -75,7 +75,7 @@ async function oneCall(board, argument) {
   return {
     calls: [c],
     nodes: [
-      make("ol", "calls", row(board, { ...c, history: [] })),
+      make("ol", "calls", row(board, { ...c, history: [] }, 0)),
       card("Messages and decisions", list(c.history.map((p) => past(board, p)), ""), older > 0 && make("p", "", link(`#/calls/${id}=${older}`, "Older ›"))),
     ],
   };
@@ -100,10 +100,17 @@ function unheard(board, waiting) {
 }
 
 /**
- * @param {Board} board
+ * Counts the messages and decisions that a list leaves out. The oldest is the call itself, which heads the row.
  * @param {Call} c
  */
-function row(board, c) {
+const leftOut = (c) => Math.max(c.version - c.history.length - 1, 0);
+
+/**
+ * @param {Board} board
+ * @param {Call} c
+ * @param {number} earlier how much of its history the page does not show
+ */
+function row(board, c, earlier) {
   const others = c.history.filter((p) => p.says && (p.seq !== c.seq || p.producer !== c.producer));
   const facts = present([
     link("#/calls/" + c.id, c.id), whereOf(c), `${clock(Date.parse(c.received), board.now)}, ${duration(board.now - Date.parse(c.received))} ago`,
@@ -121,7 +128,8 @@ function row(board, c) {
     !!c.contact && make("p", "", make("strong", "", "Contact: "), isolated(c.contact)),
     !!c.same_sender && make("p", "hint", "The same device also sent ", ...joined(c.same_sender.map((id) => link("#/calls/" + id, id)), ", "), ". It may be the same household, or another."),
     others.length > 0 && list(others.map((p) => past(board, p)), ""),
-    board.mayRule && make("div", "actions", ...actions(board, c)),
+    earlier > 0 && make("p", "", link("#/calls/" + c.id, `${count(earlier, "earlier message")} or ${earlier === 1 ? "decision" : "decisions"} ›`)),
+    board.mayRule && make("div", "actions", ...actions(board, c, earlier)),
   );
   node.onpointerenter = () => board.map.highlight(c.id);
   node.onpointerleave = () => board.map.highlight("");
@@ -152,8 +160,9 @@ function past(board, p) {
 /**
  * @param {Board} board
  * @param {Call} c
+ * @param {number} earlier
  */
-function actions(board, c) {
+function actions(board, c, earlier) {
   /**
    * @param {object} decision
    * @returns {Promise<Call>}
@@ -182,6 +191,16 @@ function actions(board, c) {
   const askToClose = (label, subject, more) =>
     ask(board, { label, effect: "It leaves the list until somebody calls again, or it is reopened.", fields: ["note?"] }, subject, ({ note }) => set("closed", { note, ...more }));
   const warning = c.reporters > 1 ? `This closes the calls of all ${count(c.reporters, "sender")}. If one is another household, help them first.` : undefined;
+  // A decision says that its author has seen the whole history, so the question shows what the row does not.
+  const askToCloseOne = async () => {
+    if (earlier === 0) return askToClose("Close", { title: c.id, warning });
+    /** @type {Call} */
+    const { history } = await board.hub.get(`/v1/calls/${c.id}?through=${earlier + 1}`);
+    const older = earlier + 1 - history.length;
+    const details = make("div", "", make("p", "", make("strong", "", "Earlier in this call:")), list(history.map((p) => past(board, p)), ""),
+      older > 0 && make("p", "warning", `${count(older, "older message")} can be read on the call's own page.`));
+    askToClose("Close", { title: c.id, warning, details });
+  };
   const askToCloseAll = async () => {
     /** @type {Call} */
     const { sender_calls: all } = await board.hub.get("/v1/calls/" + c.id);
@@ -190,7 +209,7 @@ function actions(board, c) {
   };
   return [
     c.state === "open" && Object.assign(button("Acknowledge", () => decide(board, "Acknowledge", () => set("acknowledged"))), { className: "primary" }),
-    c.state !== "closed" && button("Close", () => askToClose("Close", { title: c.id, warning })),
+    c.state !== "closed" && button("Close", () => askToCloseOne().catch((error) => toast(messageOf(error)))),
     c.state !== "open" && button("Reopen", () => decide(board, "Reopen", () => set("open"))),
     c.flood && c.state !== "closed" && c.reporters === 1 && button("Close all of this sender's", () => askToCloseAll().catch((error) => toast(messageOf(error)))),
     c.flood && !!c.reporter && ruleButton(board, { action: "mute", reporter: c.reporter }, { title: c.reporter }),

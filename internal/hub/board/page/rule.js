@@ -6,7 +6,7 @@ import { clock, deed, messageOf } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 /** @typedef {{label: string, effect: string, fields?: string[]}} Form */
-/** @typedef {{title?: string, event?: string, warning?: string}} Subject */
+/** @typedef {{title?: string, event?: string, warning?: string, details?: HTMLElement}} Subject */
 /** @typedef {(answers: Record<string, string>, cancelled?: AbortSignal) => Promise<void>} Act */
 
 /** @satisfies {Record<string, Form>} */
@@ -124,13 +124,14 @@ export function decide(board, label, act) {
  * @param {Subject} subject
  * @param {Act} act gets the fields that were filled in
  */
-export function ask(board, { label, effect, fields = [] }, { title, event, warning }, act) {
+export function ask(board, { label, effect, fields = [] }, { title, event, warning, details }, act) {
   const problem = Object.assign(make("p", "error"), { role: "alert" });
   const confirm = make("button", "primary", label);
   const form = make("form", "",
     Object.assign(make("h2", "", label, !!title && ": ", !!title && isolated(title)), { id: "question-title" }),
     make("p", "hint", effect),
     !!warning && make("p", "warning", warning),
+    !!details && details,
     ...[...fields, ...(tokenIsShared(board) ? ["by"] : [])].map((name) => field(board, name, event)),
     problem,
     make("div", "actions", confirm, button("Cancel", () => dialog.close())),

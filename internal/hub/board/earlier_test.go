@@ -1,0 +1,24 @@
+package board_test
+
+import (
+	"testing"
+
+	"crest/internal/hub/api/apitest"
+	"crest/internal/model/call"
+)
+
+func TestARowCountsItsEarlierWordsAndCloseShowsThem(t *testing.T) {
+	t.Parallel()
+	h, first := storm(t, 2), apitest.Attic(1)
+	h.Call("p0", first)
+	for i, text := range []string{"The key is in the shed", "hello?", "anyone?", "ok", "waiting"} {
+		h.Call("p0", call.Call{Seq: uint64(i + 2), Key: uint64(i + 2), Received: first.Received, Reporter: first.Reporter, Says: call.FollowUp, Text: text})
+	}
+	b := open(t, h, apitest.CommanderToken)
+	b.click("a", "1 open call")
+	b.sees(".call", "1 earlier message")
+	b.click(".call button", "Close")
+	b.sees("#question", "The key is in the shed")
+	b.click("#question button", "Close")
+	b.sees("#toast", "is closed")
+}
