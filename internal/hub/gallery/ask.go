@@ -38,6 +38,7 @@ type question struct {
 	search    *search
 	cut       uint64
 	shown     []uint64
+	rulings   uint64
 	withBasis bool
 	// photos and texts are nil unless they were asked for.
 	photos, texts *visit
@@ -165,8 +166,9 @@ func (p *plan) question(s *search, h *holder, photos, texts bool) {
 		a = &ask{holder: h, bases: map[int]*counted{}}
 		h.asks, p.orders.asks = append(h.asks, a), append(p.orders.asks, a)
 	}
-	sent := photo.Question{Epoch: s.epoch, Scheme: s.scheme, Event: s.event, Through: cuts.Cut, Shown: s.toConfirm(h)}
-	q := question{search: s, cut: cuts.Cut, shown: sent.Shown, withBasis: s.uncounted[h], waveAt: s.waveAt}
+	shown, rulings := s.toConfirm(h)
+	sent := photo.Question{Epoch: s.epoch, Scheme: s.scheme, Event: s.event, Through: cuts.Cut, Shown: shown}
+	q := question{search: s, cut: cuts.Cut, shown: shown, rulings: rulings, withBasis: s.uncounted[h], waveAt: s.waveAt}
 	if sent.Photos = photos; photos {
 		q.photos = s.visit(s.photoVisits, h)
 		s.photosAsked++

@@ -40,6 +40,7 @@ var ErrNotFound = fmt.Errorf("no such photo: %w", fs.ErrNotExist)
 type members interface {
 	Cuts(producer string) ranking.Cuts
 	Doubts(producer string) ranking.Doubts
+	Setting(producer string, event uint64) ledger.Setting
 	Scheme() (entries.Set, error)
 	Photos(event uint64) []*ledger.Item
 	Texts(event uint64) []*ledger.Item

@@ -87,6 +87,9 @@ type hub struct {
 	stop func()
 }
 
+// lastEpochs holds that of the last ranking of each ledger, which hubs share.
+var lastEpochs sync.Map
+
 type byTag struct {
 	hubLedger *ledger.Ledger
 	epoch     int64
@@ -95,6 +98,8 @@ type byTag struct {
 func (b byTag) Cuts(string) ranking.Cuts   { return ranking.Cuts{Cut: 1000 + uint64(b.epoch)} }
 func (byTag) Scheme() (entries.Set, error) { return nil, nil }
 func (byTag) Texts(uint64) []*ledger.Item  { return nil }
+
+func (byTag) Setting(string, uint64) ledger.Setting { return ledger.Setting{} }
 
 func (b byTag) Doubts(id string) ranking.Doubts { return ranking.Doubts{Through: b.Cuts(id).Cut} }
 
@@ -130,9 +135,16 @@ func (h *hub) restart(t testing.TB, dir string) *hub {
 
 func (h *hub) dir() string { return filepath.Dir(h.files.dir) }
 
-func (h *hub) want(epoch int64, events ...Wanted) { h.Want(&ranking.Ranking{Epoch: epoch}, 0, events) }
+func (h *hub) want(epoch int64, events ...Wanted) {
+	lastEpochs.Store(h.ledger, epoch)
+	h.Want(&ranking.Ranking{Epoch: epoch}, 0, events)
+}
 
-func (h *hub) photos(event uint64) []string { return h.PhotosIn(&ranking.Ranking{}, event) }
+func (h *hub) photos(event uint64) []string {
+	last, _ := lastEpochs.Load(h.ledger)
+	epoch, _ := last.(int64)
+	return h.PhotosIn(&ranking.Ranking{Epoch: epoch}, event)
+}
 
 func awaitPhoto(t *testing.T, g *hub, want *photo.Preview) {
 	t.Helper()

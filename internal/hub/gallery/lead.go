@@ -146,9 +146,7 @@ func (g *Gallery) showing(m members, event uint64) showing {
 	})
 	texts := g.newestTexts(m.Texts(event))
 	// Hidden photos are among them, since they may be shown again.
-	unconfirmed := slices.DeleteFunc(slices.Concat(g.firstPhotos(m.Photos(event)), texts), func(item *ledger.Item) bool {
-		return item.Pinned() || g.ledger.CountsAt(item) >= m.Cuts(item.Cloudlet).Cut
-	})
+	unconfirmed := g.unconfirmed(m, event, slices.Concat(g.firstPhotos(m.Photos(event)), texts))
 	return showing{g.firstPhotos(photos), g.firstPhotos(lasting), texts, unconfirmed}
 }
 

@@ -27,7 +27,16 @@ func (c *counted) cuts(cloudlet string) (cuts ranking.Cuts) {
 // showing is what an event shows in a ranking, hidden photos left out.
 // lasting are the photos that it can still show in the next.
 // unconfirmed are held back until their cloudlets say that the ranking counts them.
-type showing struct{ photos, lasting, texts, unconfirmed []*ledger.Item }
+type showing struct {
+	photos, lasting, texts []*ledger.Item
+	unconfirmed            []unconfirmed
+}
+
+// unconfirmed is an item, and the ledger.Setting.Rulings that its cloudlet's answer will hold under.
+type unconfirmed struct {
+	*ledger.Item
+	rulings uint64
+}
 
 // search looks for the photos and texts that an event lacks.
 type search struct {

@@ -11,6 +11,7 @@ import (
 	"crest/internal/model/rules"
 	"crest/internal/photo"
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 )
 
 // catchUpWait is how long a hub waits for a preview that another may just have listed.
@@ -41,19 +42,43 @@ func (g *Gallery) PhotosIn(r *ranking.Ranking, event uint64) (ids []string) {
 		return nil
 	}
 	for _, item := range g.firstPhotos(m.Photos(event)) {
-		if g.whole(item) && g.mayShow(m, item) {
+		if g.whole(item) && g.mayShow(m, event, item) {
 			ids = append(ids, item.Photo.ID.String())
 		}
 	}
 	return ids
 }
 
-// mayShow holds an item back until its cloudlet has said that no report up to the ranking's cut withdraws it:
+// mayShow holds an item back until its cloudlet has said that the ranking counts its report:
 // in the ranking's own round, or else on the photo stream.
 // What an earlier release fetched has no such word, and stays.
-func (g *Gallery) mayShow(m members, item *ledger.Item) bool {
-	countsAt := g.ledger.CountsAt(item)
-	return countsAt == 0 || countsAt >= m.Cuts(item.Cloudlet).Cut || m.Doubts(item.Cloudlet).Spare(item.Seq, countsAt)
+func (g *Gallery) mayShow(m members, event uint64, item *ledger.Item) bool {
+	if item.Pinned() {
+		return true
+	}
+	cut, doubts, setting := m.Cuts(item.Cloudlet).Cut, m.Doubts(item.Cloudlet), m.Setting(item.Cloudlet, event)
+	said := g.ledger.Said(item, cut, setting.Rulings)
+	if said.Cut != 0 {
+		return !said.Withdrawn && (said.Cut == cut || doubts.Spare(item.Seq, said.Cut))
+	}
+	_, isForward := feature.Forward(item.Content.Text)
+	countedWhenSaved := !isForward && !setting.Closed
+	return item.CountsAt == 0 && !said.Before || countedWhenSaved && doubts.Spare(item.Seq, item.Seq)
+}
+
+// unconfirmed gives those of an event's items that their cloudlets are to be asked about.
+func (g *Gallery) unconfirmed(m members, event uint64, items []*ledger.Item) (open []unconfirmed) {
+	for _, item := range items {
+		if item.Pinned() {
+			continue
+		}
+		cut, rulings := m.Cuts(item.Cloudlet).Cut, m.Setting(item.Cloudlet, event).Rulings
+		said := g.ledger.Said(item, cut, rulings)
+		if settled := said.Cut == cut || said.After && g.mayShow(m, event, item); !settled {
+			open = append(open, unconfirmed{item, rulings})
+		}
+	}
+	return open
 }
 
 // firstPhotos chooses the first that were recorded, so that a published ranking
@@ -118,7 +143,7 @@ func (g *Gallery) SamplesIn(r *ranking.Ranking, event uint64) (samples []Sample)
 	if err != nil {
 		return nil
 	}
-	texts := slices.DeleteFunc(m.Texts(event), func(item *ledger.Item) bool { return !g.mayShow(m, item) })
+	texts := slices.DeleteFunc(m.Texts(event), func(item *ledger.Item) bool { return !g.mayShow(m, event, item) })
 	for _, item := range g.newestTexts(texts) {
 		samples = append(samples, Sample{photo.Excerpt(item.Content.Typed()), item.Cloudlet, item.Content.Reporter, item.Received})
 	}

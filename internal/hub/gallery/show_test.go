@@ -76,9 +76,79 @@ func TestAPhotoStaysWhileItsCloudletCannotBeAsked(t *testing.T) {
 }
 
 func TestAPhotoStaysAfterItsSendersAllClearOfAnotherEvent(t *testing.T) {
-	var gone error
 	if !showsAfter(t, report.Report{Reporter: fakeReport.Content.Reporter, Text: "The fire at Pier 1 is out now"}) {
+		t.Error("the photo is not shown until its cloudlet confirms it")
+	}
+	if showsAfter(t, report.Report{Reporter: fakeReport.Content.Reporter, Text: "False alarm"}) {
+		t.Error("the photo shows after its own retraction")
+	}
+}
+
+func TestAPhotoStaysAfterManyWithdrawalsOfOtherReports(t *testing.T) {
+	var later []report.Report
+	for i := range uint64(ranking.MaxDoubts + 1) {
+		later = append(later, report.Report{Reporter: "phone-8", Text: "Roof gone"}, report.Report{Reporter: "phone-8", Corrects: 2*i + 2, Withdraws: true})
+	}
+	var gone error
+	if !showsAfter(t, later...) {
 		gone = errors.New("the photo is not shown until its cloudlet confirms it")
 	}
 	knownbug.Always(t, "photos-wait-for-their-cloudlet", gone)
+}
+
+func TestALaterConfirmationShowsNoPhotoInARankingThatHadEndedItsReport(t *testing.T) {
+	g := follower(t, t.TempDir(), ledgertest.Open(t, t.TempDir()), fakeFleet)
+	var votes []tally.Vote
+	for i, r := range []report.Report{fakeReport.Content, {Text: "False alarm"}, {Corrects: 2, Withdraws: true}} {
+		r.Reporter = fakeReport.Content.Reporter
+		vote, _ := tally.NewReader(rules.Default()).Vote("a", nil, uint64(i+1), &r)
+		votes = append(votes, vote)
+	}
+	g.members = func(r *ranking.Ranking) (members, error) { return ofLog{byTag{g.ledger, r.Epoch}, votes}, nil }
+	must(0, g.ledger.AddItems([]*ledger.Item{{Cloudlet: "a", Report: fakeReport, Photo: &photo.Offer{Shot: photo.Shot{ID: photo.ID{1}}}, CountsAt: 3}}))
+	for epoch, want := range []int{1, 0, 1} {
+		if got := g.PhotosIn(&ranking.Ranking{Epoch: int64(epoch)}, 1); len(got) != want {
+			t.Errorf("the ranking through report %d shows %v", epoch+1, got)
+		}
+	}
+	if shown := g.showing(must(g.members(&ranking.Ranking{Epoch: 1})), 1); len(shown.unconfirmed) != 1 {
+		t.Error("its cloudlet is not asked about the ranking in between")
+	}
+}
+
+// ruled is a ranking in which no report is in doubt.
+type ruled struct {
+	ofLog
+	setting ledger.Setting
+}
+
+func (r ruled) Setting(string, uint64) ledger.Setting { return r.setting }
+
+func TestAMergeOrAClosingHoldsBackWhatItMayUncountUntilItsCloudletAnswers(t *testing.T) {
+	merged, closed := ledger.Setting{Rulings: 7}, ledger.Setting{Rulings: 8, Closed: true}
+	for _, c := range []struct {
+		text    string
+		setting ledger.Setting
+		stays   bool
+	}{{"Roof gone", merged, true}, {"Fwd: Roof gone at the mill", merged, false}, {"Roof gone", closed, false}} {
+		g := follower(t, t.TempDir(), ledgertest.Open(t, t.TempDir()), fakeFleet)
+		m := ruled{ofLog{byTag: byTag{hubLedger: g.ledger}}, c.setting}
+		item := &ledger.Item{Cloudlet: "a", Report: fakeReport, Photo: &photo.Offer{Shot: photo.Shot{ID: photo.ID{1}}}, CountsAt: 1}
+		item.Content.Text = c.text
+		must(0, g.ledger.AddItems([]*ledger.Item{item}))
+		if g.mayShow(m, 1, item) != c.stays || len(g.showing(m, 1).unconfirmed) != 1 {
+			t.Errorf("%+v: it shows wrongly, or its cloudlet is not asked", c)
+		}
+		notice := ledger.Item{Cloudlet: "a", Report: photo.Report{Seq: 1}, Rulings: c.setting.Rulings}
+		counts, withdrawn := notice, notice
+		counts.CountsAt, counts.Renewal, withdrawn.WithdrawnAt = 1, true, 1
+		must(0, g.ledger.AddItems([]*ledger.Item{&counts}))
+		if !g.mayShow(m, 1, item) || len(g.showing(m, 1).unconfirmed) != 0 {
+			t.Errorf("%+v: it is not confirmed", c)
+		}
+		must(0, g.ledger.AddItems([]*ledger.Item{&withdrawn, &counts}))
+		if g.mayShow(m, 1, item) || !g.mayShow(m.ofLog, 1, item) {
+			t.Errorf("%+v: its withdrawal is lost, or reaches the ranking before the ruling", c)
+		}
+	}
 }

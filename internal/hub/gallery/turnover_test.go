@@ -239,6 +239,8 @@ func (r worldRanking) Cuts(id string) ranking.Cuts {
 	return s.cutsOf(r.epoch)
 }
 
+func (worldRanking) Setting(string, uint64) ledger.Setting { return ledger.Setting{} }
+
 func (r worldRanking) Doubts(id string) ranking.Doubts {
 	return ranking.Doubts{Through: r.Cuts(id).Cut}
 }

@@ -43,9 +43,6 @@ type Members struct {
 
 	mu            sync.Mutex
 	photos, texts sorted
-	// withdrawn holds what the first withdrawals say of this ranking.
-	withdrawn   map[reportKey]bool
-	withdrawals int
 }
 
 type reportKey struct {
@@ -73,7 +70,7 @@ func (s *Membership) Of(r *ranking.Ranking) (*Members, error) {
 		return nil, err
 	}
 	m := &Members{ledger: s.ledger, step: record, producers: map[string]int{}, catalogEpoch: s.ledger.CatalogEpoch(r),
-		photos: sorted{byEvent: map[uint64][]*Item{}}, texts: sorted{byEvent: map[uint64][]*Item{}}, withdrawn: map[reportKey]bool{}}
+		photos: sorted{byEvent: map[uint64][]*Item{}}, texts: sorted{byEvent: map[uint64][]*Item{}}}
 	for i, p := range record.Producers {
 		m.producers[p.ID] = i
 	}
@@ -135,12 +132,16 @@ func (m *Members) of(event uint64, s *sorted, list itemList, now *memory) []*Ite
 			s.byEvent[id] = append(s.byEvent[id], item)
 		}
 	}
-	for _, notice := range now.photos.withdrawals.after(&m.withdrawals) {
-		if m.inWindow(notice, now) && notice.WithdrawnAt <= m.Cuts(notice.Cloudlet).Cut {
-			m.withdrawn[reportKey{notice.Cloudlet, notice.Seq}] = true
+	rulings := map[string]uint64{}
+	return slices.DeleteFunc(slices.Clone(s.byEvent[event]), func(item *Item) bool {
+		if item.Pinned() {
+			return false
 		}
-	}
-	return slices.DeleteFunc(slices.Clone(s.byEvent[event]), func(item *Item) bool { return m.withdrawn[reportKey{item.Cloudlet, item.Seq}] })
+		if _, known := rulings[item.Cloudlet]; !known {
+			rulings[item.Cloudlet] = m.Setting(item.Cloudlet, event).Rulings
+		}
+		return m.ledger.Said(item, m.Cuts(item.Cloudlet).Cut, rulings[item.Cloudlet]).Withdrawn
+	})
 }
 
 // after returns the items that follow the first count, and counts them too.

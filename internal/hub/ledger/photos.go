@@ -30,14 +30,16 @@ type Item struct {
 	photo.Report
 	// Photo is nil for a text.
 	Photo *photo.Offer `json:"photo,omitempty"`
-	// WithdrawnAt makes the item a notice, without content, that from this cut on
+	// WithdrawnAt makes the item a notice, without content, that at this cut
 	// the report counts for no event. Only its cloudlet can tell that, since the
 	// cause is another report.
 	WithdrawnAt uint64 `json:"withdrawn_at,omitempty"`
 	// CountsAt is a cut at which its cloudlet still counted the report. An earlier release noted none.
 	CountsAt uint64 `json:"counts_at,omitempty"`
-	// Renewal makes the item a notice, without content, that gives a later CountsAt for the report's items.
+	// Renewal makes the item a notice, without content, that gives another CountsAt for the report's items.
 	Renewal bool `json:"renewal,omitempty"`
+	// Rulings is the Setting.Rulings of the ranking that a notice speaks of.
+	Rulings uint64 `json:"rulings,omitempty"`
 	// Losses counts the cloudlet's accepted losses so far, after each of which a
 	// seq may name another report. The ledger sets it.
 	Losses int `json:"losses,omitempty"`
@@ -58,13 +60,14 @@ func (i *Item) Pinned() bool { return i.Pin != Pin{} }
 type itemKey struct {
 	cloudlet, text   string
 	seq, withdrawnAt uint64
+	rulings          uint64
 	losses           int
 	photo            photo.ID
 	pin              Pin
 }
 
 func (i *Item) key() itemKey {
-	key := itemKey{cloudlet: i.Cloudlet, text: i.Content.Text, seq: i.Seq, withdrawnAt: i.WithdrawnAt, losses: i.Losses, pin: i.Pin}
+	key := itemKey{cloudlet: i.Cloudlet, text: i.Content.Text, seq: i.Seq, withdrawnAt: i.WithdrawnAt, rulings: i.Rulings, losses: i.Losses, pin: i.Pin}
 	if i.Photo != nil {
 		key.photo = i.Photo.ID
 	}
@@ -78,19 +81,6 @@ type source struct {
 }
 
 func (i *Item) source() source { return source{reportKey{i.Cloudlet, i.Seq}, i.Losses} }
-
-// standing is the highest CountsAt of a report, and how many of its photos and texts are in memory.
-type standing struct {
-	countsAt uint64
-	items    int
-}
-
-// CountsAt returns the last cut at which an item's report is known to have counted, or zero.
-func (l *Ledger) CountsAt(item *Item) uint64 {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.mem.photos.standings[item.source()].countsAt
-}
 
 // FullRequest is a request for the full-size photo of a preview.
 type FullRequest struct {
@@ -196,12 +186,12 @@ func (m *memory) decidePhotos(c *photoCommand) (effect, error) {
 		for _, given := range c.Items {
 			item := *given
 			item.Losses = m.lossesBefore(item.Cloudlet, uint64(len(m.published))+1)
-			if item.Renewal {
-				if item.CountsAt > p.standings[item.source()].countsAt {
-					f.Items = append(f.Items, &item)
-				}
-			} else if key := item.key(); !p.known[key] && !taken[key] {
+			key := item.key()
+			if !item.Renewal && !p.known[key] && !taken[key] {
 				f.Items, taken[key] = append(f.Items, &item), true
+			} else if item.CountsAt != 0 && p.standings[item.source()].isNews(item.word()) {
+				// An item that is fetched again may count again.
+				f.Items = append(f.Items, item.renewal())
 			}
 		}
 		if e.repeated = len(f.Items) == 0; c.Import != nil {
@@ -282,15 +272,5 @@ func (p *photoMemory) add(item *Item) {
 		if p.byPhoto[id] = p.byPhoto[id][1:]; len(p.byPhoto[id]) == 0 {
 			delete(p.byPhoto, id)
 		}
-	}
-}
-
-// restate notes an item's CountsAt, and that its report has more or fewer items.
-func (p *photoMemory) restate(item *Item, more int) {
-	was := p.standings[item.source()]
-	if was.items+more > 0 {
-		p.standings[item.source()] = standing{max(was.countsAt, item.CountsAt), was.items + more}
-	} else {
-		delete(p.standings, item.source())
 	}
 }

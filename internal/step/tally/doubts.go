@@ -13,19 +13,23 @@ const doubtsDepth = 1 << 12
 
 // retractions are what one sender has said after the vote in hand that can end a vote.
 type retractions struct {
-	newest  uint64
-	dispute bool
-	targets map[uint64]bool
+	newest   uint64
+	disputes []*feature.Ending
+	targets  map[uint64]bool
 }
 
 // mayEnd reports whether they may end an earlier vote of that sender. Of two corrections of one report, the older falls.
 func (r *retractions) mayEnd(vote *Vote) bool {
-	return r.dispute || vote.Corrects != 0 || r.targets[vote.Seq]
+	if r.targets[vote.Seq] || vote.Corrects != 0 && len(r.targets) > 0 || len(r.disputes) > maxDisputes {
+		return true
+	}
+	trouble := vote.Trouble()
+	return slices.ContainsFunc(r.disputes, func(over *feature.Ending) bool { return over.Ends(trouble) })
 }
 
 // mayRevive reports whether they may bring back an earlier forward, which then counts in place of another sender's copy.
 func (r *retractions) mayRevive(vote *Vote) bool {
-	return vote.Forward != 0 && r.dispute && len(r.targets) > 0
+	return vote.Forward != 0 && len(r.disputes) > 0 && len(r.targets) > 0
 }
 
 // Doubts returns the votes that later ones may have ended, under any scheme. It names those that were put in doubt last.
@@ -37,27 +41,28 @@ func (w *Window) Doubts() (doubts ranking.Doubts) {
 	type doubt struct{ seq, by uint64 }
 	var named []doubt
 	senders := map[uint64]*retractions{}
-	weigh := func(h head, _ uint64) (read bool) {
-		if later := senders[h.Reporter]; later != nil {
-			if later.mayRevive(h.Vote) {
+	worthReading := func(h head, _ uint64) bool { return h.Seq > unread || senders[h.Reporter] != nil }
+	for vote := range w.newest(Final, 0, worthReading) {
+		if later := senders[vote.Reporter]; later != nil {
+			if later.mayRevive(vote) {
 				doubts.Through = max(doubts.Through, later.newest)
 			}
-			if later.mayEnd(h.Vote) {
-				named = append(named, doubt{h.Seq, later.newest})
+			if later.mayEnd(vote) {
+				named = append(named, doubt{vote.Seq, later.newest})
 				slices.SortStableFunc(named, func(a, b doubt) int { return cmp.Compare(b.by, a.by) })
 			}
 			if len(named) > ranking.MaxDoubts {
 				doubts.Through, named = max(doubts.Through, named[ranking.MaxDoubts].by), named[:ranking.MaxDoubts]
 			}
 		}
-		return h.Seq > unread
-	}
-	for vote := range w.newest(Final, 0, weigh) {
 		if vote.Stance != feature.Disputing && vote.Corrects == 0 {
 			continue
 		}
 		later := cmp.Or(senders[vote.Reporter], &retractions{newest: vote.Seq, targets: map[uint64]bool{}})
-		senders[vote.Reporter], later.dispute = later, later.dispute || vote.Stance == feature.Disputing
+		senders[vote.Reporter] = later
+		if vote.Stance == feature.Disputing {
+			later.disputes = append(later.disputes, vote.Over)
+		}
 		if vote.Corrects != 0 {
 			later.targets[vote.Corrects] = true
 		}
