@@ -18,7 +18,7 @@
 | 8ee358e | `TestAFallbackLeavesNoSlowCloudletOut` | Back, and fails: known bug `brief-pause-misses-first-ranking`. Its count of fallbacks went with the fallbacks |
 | 32f73a2 | `TestTheRoundsPrune` | Was as strict. Unchanged |
 | 93e51e2 | `TestTheHandoversAreARoundTripApart` | Back as it was, and passes |
-| e9d2c7f | `TestAlikeShotsOnlyFillUp` | The first case is back as `TestADifferentShotIsFoundAmongSixtyAlike`, and fails: known bug `different-photo-among-many-alike` |
+| e9d2c7f | `TestAlikeShotsOnlyFillUp` | The first case is back as `TestADifferentShotIsFoundAmongSixtyAlike`, and passes: see bug-different-photo-among-many-alike.md |
 | 1b22a37 | `TestAPhoneKeepsPinsInView…` | `scrollY === 1500` again |
 | 1b22a37, 9bdc825 | `TestARulingKeepsTheFilesIndex`, `testFaults` | Were as strict. Unchanged |
 | daba002 | `TestALongListOfCallsHoldsStill…` | Must hold still, and say so, in all six tries |

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// An event holds out for previews that look different until it has had
-	// maxDescribed described, or the newest ranking has waited choosyFor.
-	maxDescribed = 4 * photo.PerEvent
-	choosyFor    = 2 * time.Second
+	// An event holds out for previews that look different until it has seen all that are listed,
+	// and every holder has had its say or the newest ranking has waited choosyFor.
+	choosyFor = 2 * time.Second
+	maxProbes = 64
 	// maxFetched ends a search, for an epoch, whose photos keep turning out hidden or muted.
 	maxFetched = 4 * photo.PerEvent
 )
@@ -71,6 +71,8 @@ func (n *need) likeness(o offer) (likeness photo.Likeness) {
 
 func (o offer) seen() bool { return o.Size > 0 }
 
+func unseen(o photo.Offer) bool { return o.Size == 0 }
+
 // pick gives each event its first preview, in order, then its second and its
 // third. A pick whose holder is busy only takes a place in that holder's queue,
 // and the next pass may choose otherwise.
@@ -87,6 +89,18 @@ func (p *plan) pick(now time.Time, needs []*need) {
 			}
 		}
 	}
+	// An event whose previews keep looking alike looks at up to maxProbes more at once.
+	for _, n := range needs {
+		if n.described-len(n.fetched) <= photo.PerEvent || !slices.ContainsFunc(n.picks, unseen) {
+			continue
+		}
+		for range maxProbes {
+			had := len(n.picks)
+			if p.pickOne(now, n); len(n.picks) == had {
+				break
+			}
+		}
+	}
 }
 
 func (p *plan) pickOne(now time.Time, n *need) {
@@ -96,16 +110,16 @@ func (p *plan) pickOne(now time.Time, n *need) {
 			own = append(own, t.offer)
 		}
 	}
-	worst := photo.Different
-	if n.described >= maxDescribed || n.current && !n.ahead && now.Sub(n.since) >= choosyFor {
-		worst = photo.Alike
+	bestUpTo := func(worst photo.Likeness) *choice {
+		if best := p.best(now, n, slices.Values(own), worst); best != nil {
+			return best
+		}
+		return p.best(now, n, p.offers(n.search), worst)
 	}
-	best := p.best(now, n, slices.Values(own), worst)
-	if best == nil {
-		best = p.best(now, n, p.offers(n.search), worst)
-	}
-	if best == nil && n.searchedOut() {
-		best = p.best(now, n, p.offers(n.search), photo.Alike)
+	best := bestUpTo(photo.Different)
+	waited := n.current && !n.ahead && now.Sub(n.since) >= choosyFor
+	if best == nil && len(n.picks) < n.places && (waited || n.searchedOut()) && !slices.ContainsFunc(n.picks, unseen) {
+		best = bestUpTo(photo.Alike)
 	}
 	if best == nil {
 		return

@@ -1,13 +1,11 @@
 package gallery
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/config"
 	"crest/internal/model/ranking"
 	"crest/internal/photo"
@@ -194,11 +192,9 @@ func TestADifferentShotIsFoundAmongSixtyAlike(t *testing.T) {
 		t.Errorf("event 2 shows %v", s.shots(2))
 	}
 	s.checkNothingRepeated()
-	var wrong error
 	if !slices.Contains(s.shots(1), different.Shot) {
-		wrong = fmt.Errorf("event 1 shows only alike shots: %v", s.shots(1))
+		t.Errorf("event 1 shows only alike shots: %v", s.shots(1))
 	}
-	knownbug.Always(t, "different-photo-among-many-alike", wrong)
 }
 
 func TestABurstOfAlikeShotsDoesNotHoldUpTheBoard(t *testing.T) {
