@@ -24,7 +24,8 @@ const secondsPerDay = 24 * 60 * 60
 var (
 	clockOnly = regexp.MustCompile(`^\d{1,2}:\d\d`)
 	// bareClock is what the parser would take for a date: 10:15:20 for October 15, or 1305 for a year.
-	bareClock = regexp.MustCompile(`^(\d{1,2}:\d\d[\d:.,]*( ?(?i:[ap]m))?|\d{1,6})$`)
+	bareClock  = regexp.MustCompile(`^(\d{1,2}:\d\d[\d:.,]*|\d{1,6})$`)
+	twelveHour = regexp.MustCompile(`(?i)(^|[ T])(\d\d?)(?:[:.](\d\d)(:\d\d(?:[.,]\d+)?)?)? ?([ap])\.? ?m\b\.?`)
 	// serialDate is a spreadsheet's count of days, from 1982 to 2064, and serialClock a part of a day.
 	serialDate  = regexp.MustCompile(`^[345]\d{4}([.,]\d+)?$`)
 	serialClock = regexp.MustCompile(`^0([.,]\d+)?$`)
@@ -205,6 +206,9 @@ func (c calendar) parse(written string) (time.Time, bool) {
 		return t, true
 	}
 	written, name := c.spelt(meridiem.Replace(written)), ""
+	if !c.second {
+		written = in24Hours(written)
+	}
 	if parts := zoned.FindStringSubmatch(written); parts != nil {
 		written, name = strings.TrimSpace(parts[1]+" "+strings.TrimSpace(parts[3])), parts[2]
 	}
@@ -234,6 +238,22 @@ func (c calendar) parse(written string) (time.Time, bool) {
 		return time.Time{}, false
 	}
 	return t, true
+}
+
+// in24Hours spares the parser AM and PM, which it misreads in small letters and after a bare hour.
+func in24Hours(written string) string {
+	parts := twelveHour.FindStringSubmatch(written)
+	if parts == nil {
+		return written
+	}
+	hour, _ := strconv.Atoi(parts[2])
+	if hour == 12 {
+		hour = 0
+	}
+	if hour < 12 && strings.EqualFold(parts[5], "p") {
+		hour += 12
+	}
+	return strings.Replace(written, parts[0], fmt.Sprintf("%s%02d:%s%s", parts[1], hour, cmp.Or(parts[3], "00"), parts[4]), 1)
 }
 
 var dateWords = strings.Fields("jan feb mar apr may jun jul aug sep oct nov dec mon tue wed thu fri sat sun st nd rd th t am pm at")

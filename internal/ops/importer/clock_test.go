@@ -1,6 +1,10 @@
 package importer
 
-import "testing"
+import (
+	"strings"
+	"testing"
+	"time"
+)
 
 func TestAClockWithoutADateIsNoDate(t *testing.T) {
 	for _, clocks := range [][2]string{{"10:15:20", "11:02:05"}, {"9:15:20 AM", "1:02:05 PM"}, {"2005", "0105"}, {"101520", "110205"}} {
@@ -26,5 +30,26 @@ func TestTimesThatGiveNoOrderCancelNoCall(t *testing.T) {
 		expect(t, smsHeader+newer, Options{}, Counts{Saved: 1}, s)
 		expect(t, smsHeader+older, Options{}, Counts{Saved: 1}, s)
 		must(t, lastWord(t, s))
+	}
+}
+
+func TestEveryTwelveHourClockIsReadAsItsHour(t *testing.T) {
+	for hour := range 24 {
+		when := time.Date(2027, 1, 15, hour, 5, 20, 0, time.UTC)
+		file, want := "Time,Text\n", []string(nil)
+		for clock, precision := range map[string]time.Duration{
+			"3 PM": time.Hour, "3pm": time.Hour, "3:04pm": time.Minute, "3.04 PM": time.Minute, "03:04:05 pm": time.Second, "3:04:05 PM UTC": time.Second,
+		} {
+			for _, date := range []string{"2006-01-02 ", "1/2/2006 ", "Jan 2 2006 "} {
+				file, want = file+when.Format(date+clock)+",Fire\n", append(want, when.Truncate(precision).Format(time.RFC3339))
+			}
+		}
+		reports, _, err := preview(t, file, Options{})
+		must(t, err)
+		for i, r := range reports {
+			if r.Time != want[i] {
+				t.Fatalf("%q is read as %q", strings.Split(file, "\n")[i+1], r.Time)
+			}
+		}
 	}
 }
