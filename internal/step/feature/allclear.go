@@ -1,5 +1,7 @@
 package feature
 
+import "cmp"
+
 // doubt is how far a statement tells against an all-clear in the same text.
 type doubt uint8
 
@@ -47,6 +49,9 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 		over.add(ended)
 		worst = max(worst, doubted)
 	}
+	if over.Kinds == k.all && whole.kinds() != 0 { // "false alarm, the boat was not for us"
+		over = Ending{Kinds: whole.kinds() &^ k.lives, Perils: whole.kinds() & k.lives, People: everyone}
+	}
 	// "They put it out" is of what the model takes it for, and not of whatever was reported.
 	if k.sweeping(over.Kinds) && !over.Kinds.Has(0) && sure && guess != 0 && !whole.detailed {
 		over.Kinds = guess &^ k.lives
@@ -62,7 +67,8 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	case worst == unclear:
 		over = Ending{Kinds: over.Kinds}
 	}
-	over.Kinds = k.closure(over.Kinds)
+	over.Implied = k.closure(over.Kinds) &^ over.Kinds
+	over.Kinds |= over.Implied
 	if narrow := (over.Kinds | over.Perils) &^ k.closure(plain); narrow != 0 && terms != 0 {
 		over.Narrow, over.Terms = narrow, terms
 	}
@@ -197,8 +203,8 @@ func (k *kindSorts) denied(s, whole *statement) (Ending, doubt) {
 		return Ending{}, unclear
 	case s.has(cueTrue):
 		return k.retracted(s, whole), noDoubt
-	case s.has(cueSymptom):
-		return Ending{}, unclear // "he is not bleeding"
+	case s.has(cueSymptom | cueCrew):
+		return Ending{}, unclear // "he is not bleeding", "no fire crew"
 	case s.hazards() != 0 && s.about.things == 0:
 		return k.named(s, s.hazards()), noDoubt
 	case s.has(cueBad):
@@ -222,9 +228,9 @@ func (k *kindSorts) unharmed(s, whole *statement) KindSet {
 // retracted reads "false alarm" and "the fire is a rumor".
 func (k *kindSorts) retracted(s, whole *statement) Ending {
 	switch {
-	case s.has(cueOutright):
 	case s.kinds() != 0 && (!s.named || s.about.words|s.about.supplies != 0 || !s.has(cueRetract)):
 		return k.calledOff(s, s.kinds())
+	case s.has(cueOutright) && !s.strange:
 	case s.strange || s.nouns != 0 && s.has(cueMistaken):
 		return Ending{}
 	case s.has(cueRetract):
@@ -306,7 +312,10 @@ func (k *kindSorts) saved(s, whole *statement) Ending {
 	exposed := s.has(cueHeight) && !s.has(cuePast)
 	switch {
 	case s.about.supplies&k.medical != 0 && (s.has(cueBack|cueTaken) || s.has(cueHave) && !s.has(cueVerb)):
-		return Ending{Perils: k.medical, People: everyone} // "the ambulance came"
+		if s.has(cueMistaken) || s.strange || s.turnedBack {
+			return Ending{}
+		}
+		return Ending{Perils: k.medical, People: cmp.Or(s.nouns, everyone)} // "the ambulance came"
 	case s.ofThing, otherThing && !surelyOfPeople, who == 0 && !unsaid:
 		return Ending{}
 	case who != 0 && s.has(cueOut) && !s.has(cueSafe):

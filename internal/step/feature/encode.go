@@ -93,6 +93,7 @@ func encodeEnding(w *wire.Writer, over *Ending) {
 	w.Uint(uint64(over.Perils))
 	w.Uint(uint64(over.People))
 	w.Bool(over.Escaped)
+	w.Uint(uint64(over.Implied))
 	w.Uint(uint64(over.Narrow))
 	w.Uint(uint64(over.Terms))
 	w.Uint(over.Place.First)
@@ -102,7 +103,7 @@ func encodeEnding(w *wire.Writer, over *Ending) {
 func decodeEnding(r *wire.Reader) *Ending {
 	over := Ending{
 		Kinds: KindSet(r.Uint()), Perils: KindSet(r.Uint()), People: People(r.UintUpTo(uint64(everyone))), Escaped: r.Bool(),
-		Narrow: KindSet(r.Uint()), Terms: Terms(r.Uint()), Place: Naming{r.Uint(), r.Uint()},
+		Implied: KindSet(r.Uint()), Narrow: KindSet(r.Uint()), Terms: Terms(r.Uint()), Place: Naming{r.Uint(), r.Uint()},
 	}
 	if over == (Ending{}) {
 		return nil

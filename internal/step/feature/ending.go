@@ -13,11 +13,12 @@ type Trouble struct {
 	People People
 	Terms  Terms
 	Place  Naming
+	Danger bool
 }
 
 // Trouble returns what a report of trouble is about.
 func (f *Features) Trouble() Trouble {
-	return Trouble{f.Kinds, f.Kind, f.People, f.Terms, namingOf(f.Phrases)}
+	return Trouble{f.Kinds, f.Kind, f.People, f.Terms, namingOf(f.Phrases), f.Danger}
 }
 
 // Ending is what a message plainly says is over or untrue.
@@ -27,6 +28,8 @@ type Ending struct {
 	People        People
 	// Escaped is true if People are out of harm's way, whatever put them in it.
 	Escaped bool
+	// Implied are those of Kinds that only go with another, as a fallen tree does with a blocked road.
+	Implied KindSet
 	// Narrow are the kinds that it ends only for a report that its Terms answer.
 	Narrow KindSet
 	Terms  Terms
@@ -47,7 +50,9 @@ func (e *Ending) Ends(t Trouble) bool {
 	if !e.Terms.answer(t.Terms) {
 		over, perils = over&^e.Narrow, perils&^e.Narrow
 	}
-	if e.Place.differs(t.Place) {
+	// A life in danger takes word of that very trouble, and of anyone else whom the report spoke of.
+	unheardOf := t.Danger && (e.Implied.Has(t.Kind) || t.People&others&^somebody != 0)
+	if e.Place.differs(t.Place) || unheardOf && t.People&^e.People != 0 {
 		over = 0
 	}
 	if theirs := t.People != 0 && t.People&^e.People == 0; theirs {
@@ -57,6 +62,22 @@ func (e *Ending) Ends(t Trouble) bool {
 		over |= perils
 	}
 	return (t.Kinds|1<<t.Kind)&^over == 0
+}
+
+// Retracts reports whether e takes a message back without saying of what: "false alarm", "my mistake".
+func (e *Ending) Retracts() bool { return e != nil && e.Kinds == ^KindSet(0) }
+
+// After returns what e ends if it follows a message of its sender's. A retraction ends only that one's trouble.
+func (e *Ending) After(last Stance, t Trouble) *Ending {
+	switch {
+	case !e.Retracts():
+		return e
+	case last != Happening:
+		return nil
+	}
+	narrow, kinds := *e, t.Kinds|1<<t.Kind
+	narrow.Kinds, narrow.Perils = kinds, kinds
+	return &narrow
 }
 
 // Elsewhere reports whether f and other both name places, and share no name.

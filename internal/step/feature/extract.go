@@ -79,7 +79,7 @@ func (e *Extractor) ExtractAt(rep *report.Report, where Where) (f Features) {
 
 func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	where := Where{site, r.fleet}
-	r.tokens, r.doubt = r.tokens[:0], position.None
+	r.tokens, r.doubt, r.unit = r.tokens[:0], position.None, ""
 	if rep.Withdraws {
 		return Features{Stance: Aside}
 	}
@@ -108,6 +108,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 
 	// The place box never says what happened.
 	all := r.tokens
+	r.unit = r.findUnit()
 	r.tokens = all[:r.inBox]
 	told := r.judge(&f, text, inText)
 	if r.tokens = all; rep.Danger {

@@ -46,7 +46,7 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 			v.Trouble = v.Trouble || !v.Dispute && !strings.Contains(text, "?") && v.Scores[trained.Trouble] > -ownDoubt
 		}
 	}
-	if !v.Danger && !v.Dispute && r.direWithoutPlaces(inText) {
+	if !v.Danger && (r.saysTrapped(inText) || !v.Dispute && r.direWithoutPlaces(inText)) {
 		v.Trouble, v.Danger = true, true
 	}
 	switch {

@@ -51,7 +51,7 @@ func (r *reading) readPhrases(told, inText int, stance Stance) []*Phrase {
 			phrases = append(phrases, p)
 		}
 	}
-	for _, a := range r.addresses[:min(len(r.addresses), maxListed)] {
+	for _, a := range r.bestAddresses(told, inText) {
 		if text := r.spellAddress(a); len(text) <= maxPhraseBytes {
 			add(r.listedAddress(r.phrases.get(text, r.newPhrase), a), a.from, a.to, true)
 		}

@@ -2,6 +2,7 @@ package feature
 
 import (
 	"slices"
+	"strings"
 
 	trained "crest/internal/step/sense"
 )
@@ -50,6 +51,28 @@ func (r *reading) lacksLifeline(inText int) bool {
 		}
 		lacks := r.anyCue(from, to, cueNone|cueNot|cueWorse) || r.anyWord(from, to, []string{"out"})
 		if lacks && !r.anyCue(from, to, cueNeed) && (!r.anyCue(from, i, cueNot) || !r.anyWord(from, to, []string{"out"})) {
+			return true
+		}
+	}
+	return false
+}
+
+// saysTrapped reports whether a sender states that they are trapped now. No other clause outweighs that.
+func (r *reading) saysTrapped(inText int) bool {
+	for i := range inText {
+		if t := &r.tokens[i]; t.own.text != "trapped" && !strings.HasPrefix(t.own.text, "atrapad") || t.asks {
+			continue
+		}
+		from := i
+		for slices.Contains([]string{"are", "am", "r", "still", "all"}, r.before(from).own.text) {
+			from--
+		}
+		if r.before(from).pronoun()&sender == 0 || r.before(from).own.text == "i" && from == i {
+			continue
+		}
+		lead := r.before(from - 1).own.text
+		supposed := cueOf(lead)&(cueHedge|cueNot|cueNone) != 0 || slices.Contains(unasserting, lead) || slices.Contains(subordinators, lead) && lead != "because" && lead != "porque"
+		if !supposed && !r.anyWord(i, r.clauseEnd(i, inText), []string{"traffic", "trafico"}) {
 			return true
 		}
 	}

@@ -61,7 +61,11 @@ func (r *reading) putSceneFirst(told, inText int) {
 	elsewhere := slices.ContainsFunc(r.hits, offered) || r.namesUnlisted(clauses[told], inText)
 	stays := slices.DeleteFunc(slices.Clone(r.hits), func(h hit) bool { return bearings[h] != whereabouts })
 	stays = stays[:min(len(stays), MaxPhrases)]
+	housed := slices.ContainsFunc(r.addresses, func(a address) bool { return a.from >= r.inBox || a.to <= inText && clauses[a.from] == clauses[told] })
 	r.hits = slices.DeleteFunc(r.hits, func(h hit) bool {
+		if housed && h.to <= inText && !own(h) && !r.saysWhereHouseIs(h, clauses[h.from]) {
+			return true
+		}
 		switch bearings[h] {
 		case errand:
 			return slices.ContainsFunc(stays, func(stay hit) bool { return r.rivals(stay, h) })
@@ -81,6 +85,45 @@ func (r *reading) putSceneFirst(told, inText int) {
 	if !troubled && !earlier && r.rivals(scene, first) && r.gazetteer.extent(scene.place) < max(unknownExtentM, r.gazetteer.extent(first.place)+1) {
 		r.hits = slices.Insert(slices.Delete(r.hits, i, i+1), 0, scene)
 	}
+}
+
+// saysWhereHouseIs reports whether a place in another clause than the trouble's address may be that of the address:
+// its town, its street, or a landmark beside it. The shelter that the sender writes from is none.
+func (r *reading) saysWhereHouseIs(h hit, clause int) bool {
+	lead := r.leadOf(h, clause)
+	if lead < clause || r.inAddress(h) || r.gazetteer.extent(h.place) > compactM {
+		return true
+	}
+	word := r.tokens[lead].own
+	beside := word.sense.roles&near != 0 && !slices.Contains(ways, word.text) || slices.Contains(nearWays, r.before(lead).own.text) || word.text == "of" || word.text == "de"
+	within := slices.Contains([]string{"at", "in", "en", "on"}, word.text)
+	return beside && (!within || !r.anyPerson(clause, lead))
+}
+
+// bestAddresses returns the first few addresses, with that of the trouble's clause before the others.
+// One that was left or is denied yields to any other.
+func (r *reading) bestAddresses(told, inText int) []address {
+	if len(r.addresses) < 2 || told >= inText {
+		return r.addresses[:min(len(r.addresses), maxListed)]
+	}
+	var own, rest, denied []address
+	clauses := r.clauses(inText)
+	for _, a := range r.addresses {
+		switch {
+		case a.to > inText:
+			rest = append(rest, a)
+		case r.bearingOf(hit{from: a.from, to: a.to}, clauses[a.from]) >= spared:
+			denied = append(denied, a)
+		case clauses[a.from] == clauses[told]:
+			own = append(own, a)
+		default:
+			rest = append(rest, a)
+		}
+	}
+	if own = append(own, rest...); len(own) == 0 {
+		own = denied
+	}
+	return own[:min(len(own), maxListed)]
 }
 
 // tiedToTrouble reports whether a place in the trouble's clause is plainly where that is: "fire at X", "X is on fire".

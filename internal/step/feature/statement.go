@@ -15,6 +15,8 @@ type statement struct {
 	about sense
 	// named is true if a subject is a name, and strange if it is any other thing that the lexicon does not know.
 	named, strange bool
+	// turnedBack is true if it has the word "back", which is no good news of an ambulance.
+	turnedBack bool
 	// detailed is true if it has a name or a number anywhere.
 	detailed bool
 	// subject and object are its pronouns, and nouns the people whom it names.
@@ -151,7 +153,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	if s.scope = r.scopeOf(from, to, cues); s.unasserted {
 		s.cues = cueHedge
 	}
-	s.from, s.to = from, to
+	s.from, s.to, s.turnedBack = from, to, r.anyWord(from, to, []string{"back", "regreso", "devolvio"})
 	located := false
 	for i := from; i < to; i++ {
 		t, c := &r.tokens[i], cues[i]

@@ -121,6 +121,8 @@ func (r *reading) termOf(i int, kinds KindSet) termHash {
 		return hashed(strconv.Itoa(int(r.person(i)&^several)), false)
 	case topic == "rescuer" || topic == "ambulance" || c&(cueCrew|goodNews) != 0:
 		return 0
+	case topic == "hurt":
+		same = topic
 	case slices.Contains(roadParts, text):
 	case topic == "road", t.class == facility && IsStreetSort(t.keyWord().key):
 		if same = "road"; kinds&r.sorts.road != 0 && kinds&r.sorts.flood == 0 {
@@ -175,7 +177,7 @@ func stemOf(key string) string {
 // termsOfReport returns what a report of trouble speaks of: what it lacks, its other words, and then its names.
 func (r *reading) termsOfReport(kinds KindSet) (ts Terms) {
 	const lacked, other, named = 0, 1, 2
-	var turns [named + 1]Terms
+	turns := [named + 1]Terms{lacked: r.unitTerm()}
 	for i := range min(len(r.tokens), maxStatement) {
 		t, turn := r.termOf(i, kinds), other
 		switch placed := cueOf(r.before(i).own.text) == cuePlace || cueOf(r.before(max(i-1, 0)).own.text) == cuePlace && r.before(i).class == link; {
@@ -217,7 +219,7 @@ func (r *reading) termsOfNews(s *statement, kinds KindSet, cues []cue) (ts Terms
 		known := t.as.sense.things|t.as.sense.supplies != 0 || t.class == facility || t.class == modifier
 		inNoun = slices.Contains(determiners, text) || cues[i]&(cuePlace|cueHave) != 0 || inNoun && t.as.class != stop && cues[i]&goodNews == 0
 		switch {
-		case r.partOfName(i):
+		case r.partOfName(i), kinds&r.sorts.lives != 0 && (r.person(i) != 0 || slices.Contains(possessives, text)):
 		case isDigit(text[0]) && i > news && r.before(i).class != facility:
 		case i > news && slices.Contains(possessives, text) && (i+1 == s.to || r.termOf(i+1, 0) == 0):
 		case slices.Contains(possessives, text) && i+1 < s.to && r.termOf(i+1, kinds).isSupply():
@@ -250,15 +252,17 @@ func (r *reading) actsOnObject(i int, s *statement, cues []cue) bool {
 // by who they are, and not by where they are now.
 func (r *reading) termsOfEnding(s *statement, ended Ending, cues []cue) Terms {
 	ofPeople := ended.Perils != 0 && (ended.Kinds == 0 || ended.Escaped && s.people() != 0)
-	outright := ended.Kinds == r.sorts.all
-	if ended == (Ending{}) || outright || ofPeople && s.people() != 0 || ofPeople && !s.has(cueNot|cueNone) && s.about.supplies == 0 {
+	switch {
+	case ended == Ending{}:
 		return 0
+	case ended.Retracts(), ofPeople && !s.has(cueNot|cueNone) && (s.people() != 0 || s.about.supplies == 0):
+		return r.unitTerm()
 	}
 	kinds := ended.Kinds | ended.Perils
 	if r.sorts.sweeping(kinds) {
 		kinds = s.kinds()
 	}
-	terms := r.termsOfNews(s, kinds, cues)
+	terms := r.unitTerm().and(r.termsOfNews(s, kinds, cues))
 	if s.antecedent != nil && !s.antecedent.has(goodNews&^cueHave|cueCrew) {
 		terms = terms.and(r.termsOfNews(s.antecedent, kinds, cues))
 	}

@@ -67,6 +67,8 @@ type reading struct {
 	inBox int
 	fleet map[string]geo.Point
 	doubt position.Doubt
+	// unit is the flat, room or lot that the report gives.
+	unit string
 	// foreign is true for a text in a language that the lexicon lacks.
 	foreign bool
 	// explained is true if the lexicon knows what happened.
@@ -215,9 +217,13 @@ func (r *reading) add(raw string, w *word, g gap, tag bool) {
 	}
 	t := token{raw: raw, own: w, as: w, class: w.class, gap: g, shape: caseOf(raw), tag: tag, initial: g >= comma}
 	if n := len(r.tokens); n > 0 && g == period {
-		if last := &r.tokens[n-1]; last.own.translated() && len(last.own.text) <= maxAbbreviation || last.abbreviated() {
+		last := &r.tokens[n-1]
+		if short := last.own.translated() && len(last.own.text) <= maxAbbreviation || last.abbreviated(); short && !r.endsSentence(&t) {
 			t.gap = space
 		}
+	}
+	if len(r.tokens) > 0 && g == space && !tag && r.runsOn(&t) {
+		t.gap = comma
 	}
 	r.tokens = append(r.tokens, t)
 }

@@ -142,14 +142,21 @@ func (j *judge) deniesEvent(b *ballot) bool {
 }
 
 // follow gives each dispute that names nothing and matches no event, such as "false alarm", the event of its
-// sender's last report of trouble. It also finds the reporter's spent closings.
+// sender's last report of trouble. It narrows a retraction to what its sender said last,
+// and finds the reporter's spent closings.
 func (j *judge) follow(ballots []ballot) {
-	var last *ballot
+	var last, said *ballot
 	j.spent = j.spent[:0]
 	for i := range slices.Backward(ballots) {
 		b := &ballots[i]
 		if b.closed && b.stance == feature.Happening && !slices.Contains(j.spent, b.closing) {
 			j.spent = append(j.spent, b.closing)
+		}
+		if said != nil {
+			b.over = b.over.After(said.stance, said.trouble)
+		}
+		if !b.corrected && b.stance != feature.Disputing {
+			said = b
 		}
 		switch {
 		case b.corrected:

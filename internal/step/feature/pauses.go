@@ -1,0 +1,51 @@
+package feature
+
+import (
+	"slices"
+	"strings"
+
+	trained "crest/internal/step/sense"
+)
+
+// A "no" or a question mark governs its whole clause, so a pause that goes unseen can turn a plea into its opposite.
+
+// openers are the parts of speech that go on with no name.
+var openers = strings.Fields("we our you they it there no not nobody nothing cannot can anyone please urgent help send need thanks what how where when why who if")
+
+// endsSentence reports whether the full stop between the abbreviation that is the last token and next is a pause:
+// "Elm St. Can you come?", but not "St. Mary", "Bay St. Louis" or "Elm St. Bridge".
+func (r *reading) endsSentence(next *token) bool {
+	last := len(r.tokens) - 1
+	short, name := &r.tokens[last], r.before(last)
+	if name == nobody || name.class == stop || name.class == link || name.class == telling || !IsStreetSort(short.own.key) {
+		return false
+	}
+	symbol, _ := trained.Group(next.own.text)
+	switch {
+	case slices.Contains(openers, symbol):
+		return true
+	case next.shape != title || next.class == facility || slices.Contains(unitWords, next.own.text) || len(next.raw) <= maxAbbreviation && next.class == modifier:
+		return false
+	}
+	return next.class == stop || next.class == telling || short.own.text != "st" && name.shape == title && !name.initial
+}
+
+// runsOn reports whether next begins a statement after a denied trouble, with no comma: "not hurt just trapped", "no injuries we are trapped".
+func (r *reading) runsOn(next *token) bool {
+	const reach = 4
+	last := len(r.tokens) - 1
+	text, c := r.tokens[last].own.text, cueOf(next.own.text)
+	subject := next.pronoun() != 0 && !slices.Contains(objectPronouns, next.own.text)
+	if text == "no" && r.before(last) == nobody {
+		return subject && (next.own.text == "we" || next.own.text == "i" || next.own.text == "im" || next.contractsWe())
+	}
+	_, topic := trained.Group(next.own.text)
+	if !subject && c != cueStill && topic != "trapped" && !slices.Contains([]string{"just", "only", "solo"}, next.own.text) || cueOf(text)&cueBad == 0 {
+		return false
+	}
+	from := last
+	for last-from < reach && r.before(from) != nobody {
+		from--
+	}
+	return r.anyCue(from, last, cueNot|cueNone)
+}

@@ -1,0 +1,34 @@
+package feature
+
+import (
+	"slices"
+
+	"crest/internal/model/report"
+)
+
+// The flats of one house are one event, and as many households.
+
+// UnitOf returns the number of the first flat, room or lot that a report gives, in lower case, or "".
+func (e *Extractor) UnitOf(rep *report.Report) (unit string) {
+	e.readOrRaise(rep, Where{}, func(r *reading, _ Features) { unit = r.unit })
+	return unit
+}
+
+func (r *reading) findUnit() string {
+	for i := range r.tokens {
+		t := &r.tokens[i]
+		afterWord := i > 0 && slices.Contains(unitWords, r.tokens[i-1].own.text) && t.gap != comma && (isDigit(t.raw[0]) || len(t.raw) == 1 && t.own.text != "i" && t.shape != lower)
+		endsAddress := t.numbered && slices.ContainsFunc(r.addresses, func(a address) bool { return a.to == i+1 && a.house != i })
+		if afterWord || endsAddress {
+			return t.own.text
+		}
+	}
+	return ""
+}
+
+func (r *reading) unitTerm() Terms {
+	if r.unit == "" {
+		return 0
+	}
+	return Terms(hashed("#"+r.unit, false))
+}
