@@ -6,10 +6,10 @@
 
 **Cause.** Any fault in the page check led to a rebuild, and its failure was fatal.
 
-**Fix.** The check tells when only leaves are wrong or pages are gone, and none is on the way to a table's last key. The cloudlet then starts, and the repair waits for room. Damage on that way, or to a branch's contents, a page's length or the free list still stops the start: writing could destroy intact reports.
+**Fix.** The check tells when only leaves are wrong or pages are gone, and none is on the way to a table's last key. The cloudlet then starts, and the repair waits for room. With any other damage, writing could destroy intact reports. The start then parks the file, and holds new reports in a small one, as it would for a mirror that is down. Once there is room, it rebuilds the log from the parked file and admits them.
 
-**Test.** `store.TestADamagedOldPageStopsNoStartThatLacksRoomForARepair`. `TestADamagedFreeListStopsNoStartThatLacksRoomForARepair` is marked as a known bug.
+**Test.** `store.TestADamagedOldPageStopsNoStartThatLacksRoomForARepair`, `TestReportsAreHeldUntilThereIsRoomToRepairAnyPage`, `TestAParkedFileThatIsDeletedIsALoss`.
 
-**Cost.** Nothing.
+**Cost.** While parked, the cloudlet is missing from rankings, and `crest export` refuses its folder. Parking takes a hard link, so on FAT the start still fails. A running cloudlet that meets such damage refuses reports until there is room, or it is restarted.
 
-**Tried and failed.** Nothing. The open part needs a second file for held reports, which was not built.
+**Tried and failed.** Writing a new free list in place was rejected: it mends one kind of page, and edits bbolt's roots by hand.

@@ -44,7 +44,7 @@ func (h *health) ready() error {
 	case store.Paused:
 		return errors.New("the cloudlet is checking its reports against its mirror; wait, or see `crest status`")
 	case store.Holding:
-		return errors.New("the cloudlet holds reports without ranking them, until its mirror confirms its log; see `crest status`")
+		return errors.New("the cloudlet holds reports without ranking them, until its mirror confirms its log or there is room to repair it; see its log and `crest status`")
 	}
 	return nil
 }

@@ -53,14 +53,14 @@ func statusOf(err error) int {
 	return http.StatusInternalServerError
 }
 
-// safety is what a cloudlet with a mirror adds to a receipt.
+// safety is what a mirror, or the holding of a report, adds to a receipt.
 type safety struct {
 	Mirrored *bool `json:"mirrored,omitempty"`
 	Held     bool  `json:"held,omitempty"`
 }
 
 func (h *handler) safetyOf(result store.Result) safety {
-	if !h.Store.Mirrored() || result.Err != nil {
+	if !h.Store.Mirrored() && !result.Held || result.Err != nil {
 		return safety{}
 	}
 	return safety{&result.Mirrored, result.Held}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ type copier struct {
 	from  *disk
 	path  string
 	wreck *wreck
+	// heldIn, if set, has the held reports in place of from.
+	heldIn *disk
 	// old is the state of the old file, and next that of the new one.
 	old, next state
 	to        *disk
@@ -167,8 +170,8 @@ func (c *copier) copyHeld(ids moved) error {
 	}
 	for place := c.old.Held.After + 1; place <= c.old.Held.Through; place++ {
 		content, err := []byte(nil), ErrCorrupt
-		if c.from != nil {
-			content, err = c.from.held(place)
+		if file := cmp.Or(c.heldIn, c.from); file != nil {
+			content, err = file.held(place)
 		}
 		if err == nil {
 			err = c.add(c.next.Held.add(ids.followHeld(content)))

@@ -131,6 +131,9 @@ func DecodeExtract(data []byte) (e *Extract, err error) {
 // replaces no report. Until the rest has followed, the log knows that it is short.
 func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 	return s.change(ctx, func(own state) error {
+		if own.Parked != nil {
+			return errParked
+		}
 		if s.term.Load().mode == Numbering || e.after != own.Head || e.after > 0 && e.base != own.Hash {
 			return ErrParted
 		}
@@ -166,6 +169,9 @@ func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 // were given out, so that none is given again.
 func (s *Store) Expect(ctx context.Context, head, reach uint64) error {
 	return s.change(ctx, func(next state) error {
+		if next.Parked != nil { // A restore would fill the disk, and then no report could be held.
+			return errParked
+		}
 		if next.Head != head {
 			return ErrParted
 		}

@@ -13,6 +13,7 @@ import (
 const (
 	logFile     = "reports.db"
 	damagedFile = "reports.db.damaged"
+	parkedFile  = "reports.db.parked"
 	witnessFile = "reports.witness"
 	ballastFile = "ballast"
 	photoDir    = "photos"

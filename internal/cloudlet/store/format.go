@@ -75,6 +75,8 @@ type state struct {
 	Format3 uint64 `json:"format_3,omitempty"`
 	// HeldFormat2 is how many of the oldest held reports were held in format 2.
 	HeldFormat2 uint64 `json:"held_format_2,omitempty"`
+	// Parked is set while the log's records are in a damaged file that waits for room.
+	Parked *parked `json:"parked,omitempty"`
 	// Astray is about reports that were confirmed on another folder.
 	Astray astray `json:"astray,omitzero"`
 	// NewVoids is how many of Voids have arisen since the log last gave out seqs or took its twin's state.

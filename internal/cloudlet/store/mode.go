@@ -51,22 +51,28 @@ func (s *Store) Suspend(ctx context.Context, mode Mode) error {
 // Resume takes the log as it stands, and makes the store Numbering. Reports that
 // it knows to be missing are given up, and those that were held get seqs.
 func (s *Store) Resume(ctx context.Context) error {
-	return s.change(ctx, func(next state) error {
-		if s.term.Load().mode != Numbering {
-			if t := next.Timeline; t.Anchor == nil && t.Promised != 0 {
-				// The last boot's promise must have come due before anything new is stamped.
-				time.Sleep(clock.MaxLead - s.machine.Uptime())
-			}
-			if err := s.giveUpMissing(next); err != nil {
-				return err
-			}
-			s.disk.witness.outer.vouch()
-			defer s.beginTerm(Numbering)
+	return s.change(ctx, func(state) error { return s.resume() })
+}
+
+func (s *Store) resume() error {
+	if s.term.Load().mode != Numbering {
+		next := s.current.Load().state
+		if next.Parked != nil {
+			return errParked
 		}
-		if err := s.admitHeld(); err != nil {
-			slog.Error("cannot number the reports that were held, so no cut is made; check the disk", "error", err)
+		if t := next.Timeline; t.Anchor == nil && t.Promised != 0 {
+			// The last boot's promise must have come due before anything new is stamped.
+			time.Sleep(clock.MaxLead - s.machine.Uptime())
 		}
-		s.welcomeAstray()
-		return nil
-	})
+		if err := s.giveUpMissing(next); err != nil {
+			return err
+		}
+		s.disk.witness.outer.vouch()
+		defer s.beginTerm(Numbering)
+	}
+	if err := s.admitHeld(); err != nil {
+		slog.Error("cannot number the reports that were held, so no cut is made; check the disk", "error", err)
+	}
+	s.welcomeAstray()
+	return nil
 }

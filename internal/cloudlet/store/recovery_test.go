@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/cloudlet/store/storetest"
 	"crest/internal/model/report"
 )
@@ -106,11 +105,8 @@ func TestADamagedFreeListStopsNoStartThatLacksRoomForARepair(t *testing.T) {
 	}
 	dir, filler := crowded(t, volume, func(image []byte) { clear(pageAt(image, rootOf(t, image).FreeList())) })
 	s, err := Open(dir)
-	if err == nil {
-		must(t, s.Close())
-	}
-	knownbug.Always(t, "damage-without-room", err)
-	must(t, os.Remove(filler))
+	must(t, err)
+	must(t, errors.Join(s.Close(), os.Remove(filler)))
 	saveText(t, openStore(t, dir), "new", 201)
 }
 

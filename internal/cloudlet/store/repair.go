@@ -103,8 +103,8 @@ func (s *Store) Rewind(ctx context.Context, keep, reach uint64) error {
 }
 
 // rebuild replaces a file whose pages do not fit together. It needs no twin, and gives
-// nothing up: a report that is not intact leaves a gap, for a Repair to fill.
-func (s *Store) rebuild() error {
+// nothing up: a report that is not intact leaves a gap, for a Repair to fill. If parks, it only sets the file aside.
+func (s *Store) rebuild(parks bool) error {
 	w, err := openWreck(s.disk.path)
 	if err != nil {
 		return err
@@ -114,18 +114,28 @@ func (s *Store) rebuild() error {
 	if err != nil {
 		return err
 	}
-	if err := w.sift(old); err != nil {
+	if parks && old.Parked == nil {
+		return s.park(w, old)
+	}
+	starting := s.current.Load() == nil
+	return s.rebuildFrom(&copier{wreck: w, old: old, next: old, leavesGaps: true}, starting && s.role == mirrored)
+}
+
+// rebuildFrom copies what is intact of c's wreck. If awaitsTwin, the log ends at the last such report.
+func (s *Store) rebuildFrom(c *copier, awaitsTwin bool) error {
+	w := c.wreck
+	if err := w.sift(c.old); err != nil {
 		return err
 	}
-	keep := old.Head
-	if starting := s.current.Load() == nil; starting && s.role == mirrored {
+	keep := c.old.Head
+	if awaitsTwin {
 		// A log that is known to be short gives no seq until it is restored.
 		keep = 0
 		if len(w.records) > 0 {
 			keep = w.records[len(w.records)-1].number
 		}
 	}
-	if err := s.rewrite(context.Background(), &copier{wreck: w, old: old, next: old, leavesGaps: true}, keep); err != nil {
+	if err := s.rewrite(context.Background(), c, keep); err != nil {
 		return err
 	}
 	if gaps := keep - uint64(len(w.records)); gaps > 0 {
@@ -169,10 +179,18 @@ func (s *Store) stateOf(w *wreck) (state, error) {
 	return saved, nil
 }
 
+func (s *Store) roomToCopy(path string) error {
+	info, err := os.Stat(path)
+	if err == nil && s.space.after(int(info.Size())) == cutsOnly {
+		return fmt.Errorf("%w; free %d bytes", errNoRoomForCopy, info.Size())
+	}
+	return err
+}
+
 // rewrite replaces the log's file by c's copy of the reports up to keep.
 func (s *Store) rewrite(ctx context.Context, c *copier, keep uint64) error {
-	if info, err := os.Stat(s.disk.path); err == nil && keep > 0 && s.space.after(int(info.Size())) == cutsOnly {
-		return fmt.Errorf("%w; free %d bytes", errNoRoomForCopy, info.Size())
+	if err := s.roomToCopy(s.disk.path); keep > 0 && errors.Is(err, errNoRoomForCopy) {
+		return err
 	}
 	c.next.Version = formatVersion
 	if s.role != copied { // A copy that counted its own commits would seem ahead.

@@ -14,6 +14,7 @@
 //	reports.db           the log, the index of retry keys and the state
 //	reports.witness      the newest root and state, in case reports.db loses them
 //	reports.db.damaged   the log as it was before its last repair
+//	reports.db.parked    a damaged log that waits for room for its repair
 //	ballast              space that is given up when a full disk fails a write
 //	photos/              originals, each named by its SHA-256
 //	incoming/            uploads in progress, emptied at each start
@@ -91,12 +92,14 @@ type Store struct {
 	close   func() error
 
 	// These belong to the writer.
-	persist     func([]entry) error // disk.write, unless a test makes it fail
-	savedAnchor *clock.Anchor
-	heldIndex   heldIndex
-	arrived     span // the places in the roll whose reports were found in this file
-	rebuilt     bool // the file was made from a wreck, and has gaps
-	unsettled   bool // a commit failed, so the disk may hold more than current says
+	persist      func([]entry) error // disk.write, unless a test makes it fail
+	savedAnchor  *clock.Anchor
+	heldIndex    heldIndex
+	arrived      span // the places in the roll whose reports were found in this file
+	rebuilt      bool // the file was made from a wreck, and has gaps
+	wasParked    bool // at the start
+	unparkFailed time.Time
+	unsettled    bool // a commit failed, so the disk may hold more than current says
 }
 
 // snapshot is the state as readers may know it. It is never modified.
@@ -141,7 +144,9 @@ func open(dir string, role role, machine clock.Machine, options ...Option) (*Sto
 	err := s.load()
 	go s.write()
 	if err == nil && role == alone {
-		err = s.Resume(context.Background())
+		if err = s.Resume(context.Background()); errors.Is(err, errParked) {
+			err = s.Suspend(context.Background(), Holding)
+		}
 	}
 	if err != nil {
 		_ = s.Close()
@@ -162,7 +167,10 @@ func (s *Store) load() (err error) {
 	s.disk = newDisk(s.dir, s.role == reader)
 	s.persist = s.disk.write
 	if s.role == reader {
-		return s.reload()
+		if err = s.reload(); err == nil && s.isParked() {
+			return errParked
+		}
+		return err
 	}
 	if s.disk.witness, err = openWitness(s.dir); err != nil {
 		return err
@@ -173,6 +181,10 @@ func (s *Store) load() (err error) {
 		if err = os.Rename(s.disk.path, filepath.Join(s.dir, damagedFile)); err == nil {
 			err = s.start()
 		}
+	}
+	s.wasParked = err == nil && s.isParked()
+	if s.wasParked && s.unpark() != nil {
+		slog.Error(errParked.Error(), "dir", s.dir)
 	}
 	return err
 }
@@ -193,17 +205,22 @@ func (s *Store) restore() error {
 		return err
 	}
 	slog.Error("the report log is damaged, and is rebuilt from what is intact; check the disk", "dir", s.dir, "error", err)
-	failure := s.rebuild()
-	if !errors.Is(failure, errNoRoomForCopy) || !errors.Is(err, boltfile.ErrInnerPages) {
+	failure := s.rebuild(false)
+	if !errors.Is(failure, errNoRoomForCopy) {
 		return failure
 	}
-	// New reports touch no damaged page of the log, so the repair can wait for room.
-	s.disk.checked.Store(true)
-	if s.reload() != nil {
-		return failure
+	// If new reports touch no damaged page of the log, the repair can wait for room.
+	if errors.Is(err, boltfile.ErrInnerPages) {
+		s.disk.checked.Store(true)
+		if s.reload() == nil {
+			_ = s.notice(err)
+			return nil
+		}
 	}
-	_ = s.notice(err)
-	return nil
+	if starting := s.current.Load() == nil; starting && s.role != copied {
+		return s.rebuild(true)
+	}
+	return failure
 }
 
 func (s *Store) reload() error {

@@ -66,6 +66,7 @@ func (s *Store) changeTime(ctx context.Context, fn func(next state) error) error
 // since a ranking waits for them.
 func (s *Store) write() {
 	defer close(s.stopped)
+	var look <-chan time.Time
 	for {
 		select {
 		case task := <-s.tasks:
@@ -77,7 +78,13 @@ func (s *Store) write() {
 		if s.unsettled {
 			retry = time.After(settlePause)
 		}
+		if look == nil && s.waitsForRoom() {
+			look = time.After(parkedPause)
+		}
 		select {
+		case <-look:
+			look = nil
+			s.lookForRoom()
 		case <-retry:
 			_ = s.restore() // Reads may be failing until it works.
 		case task := <-s.tasks:
