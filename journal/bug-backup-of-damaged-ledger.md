@@ -9,5 +9,5 @@
   status, with a metric and an alert.
 - **Tests:** `ledger.TestNoCopyIsMadeOfADamagedValue`; `consensus.TestADamagedValueIsMendedFromAnotherHub`, `TestADamagedSnapshotStopsNoHubThatIsSentIt`,
   `TestADamagedSnapshotFileIsTakenAgain`.
-- **Cost:** A copy decompresses every value. A lone hub with damage gives no backup until it is restored from the last sound one.
+- **Cost:** A copy decompresses every value. A lone hub with damage [gave no backup](bug-damaged-lone-hub-no-backup.md).
 - **Tried or rejected:** Stopping a leader that finds damage: with one follower emptied, the other two could not elect anybody.

@@ -73,4 +73,4 @@ ranking is on hubs A and B, B forgets it, and A is down: B and C would elect a l
 
 **Snapshots.** After 1,024 entries a hub copies its ledger and drops all but the last 256 of the
 log. A hub that is further behind gets the copy, and drops its own log. If that log
-reached past the copy with entries that were never committed, the hub then exits, to be started again.
+reached past the copy with entries that were never committed, the hub then starts itself again.

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"crest/internal/base/durable"
+	"crest/internal/hub/ledger"
 	"crest/internal/ops/client"
 )
 
@@ -21,17 +22,20 @@ func backupCommand() *cobra.Command {
 		Short: "Copy a running hub's ledger to a file",
 		Long: `Write every step, ranking, announcement, ruling, token and enrolment to FILE, as they
 were at one moment. Photos, keys and settings are not in it. FILE is replaced only by
-a whole, sound copy. If it held more, as after the loss of a hub's disk, it is kept as FILE.before-TIME.`,
+a copy that can be restored. If it held more, as after the loss of a hub's disk, it is kept as FILE.before-TIME.`,
 		Example: "  crest backup marisol.backup --dir marisol",
 		Args:    cobra.ExactArgs(1),
 		RunE: hub.run(func(cmd *cobra.Command, args []string, hub *client.Client) error {
 			path := args[0]
 			err := durable.Replace(path, func(w io.Writer) error {
-				size, err := hub.Backup(cmd.Context(), w)
+				copied, err := hub.Backup(cmd.Context(), w)
 				if err != nil {
 					return err
 				}
-				return keepIfLarger(cmd, path, size)
+				if copied.Lost > 0 {
+					cmd.PrintErrf("note: the copy lacks %d values of past epochs, which were damaged on the hub's disk\n", copied.Lost)
+				}
+				return keepIfFuller(cmd, path, copied)
 			})
 			if err != nil {
 				return err
@@ -47,15 +51,35 @@ a whole, sound copy. If it held more, as after the loss of a hub's disk, it is k
 	return cmd
 }
 
-// keepIfLarger moves an earlier backup out of the way of a smaller one. A ledger is
+// keepIfFuller moves an earlier backup out of the way of one that holds less. A ledger is
 // never pruned, so the earlier one may be the only copy of what the hubs have lost.
-func keepIfLarger(cmd *cobra.Command, path string, size int64) error {
-	if earlier, err := os.Stat(path); err == nil && earlier.Mode().IsRegular() && earlier.Size() > size {
-		kept := path + ".before-" + time.Now().UTC().Format("20060102T150405.000")
-		if err := os.Rename(path, kept); err != nil {
-			return err
-		}
-		cmd.PrintErrf("note: %s was larger than the new copy, so it is kept as %s\n", path, kept)
+func keepIfFuller(cmd *cobra.Command, path string, copied client.Copied) error {
+	earlier, err := os.Stat(path)
+	if err != nil || !earlier.Mode().IsRegular() {
+		return nil //nolint:nilerr // There is nothing to keep.
 	}
+	why := "was larger than the new copy"
+	if earlier.Size() <= copied.Size {
+		if copied.Lost == 0 || lostIn(path) >= copied.Lost {
+			return nil
+		}
+		why = "may hold what the new copy lacks"
+	}
+	kept := path + ".before-" + time.Now().UTC().Format("20060102T150405.000")
+	if err := os.Rename(path, kept); err != nil {
+		return err
+	}
+	cmd.PrintErrf("note: %s %s, so it is kept as %s\n", path, why, kept)
 	return nil
+}
+
+// lostIn counts the values that a backup is known to lack.
+func lostIn(path string) int {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	lost, _ := ledger.CountLost(file)
+	return lost
 }

@@ -34,7 +34,7 @@ import (
 	"crest/internal/model/rules"
 )
 
-var errResized = errors.New("this hub has run with another number of hubs; put its settings back, or give every hub the new list and `crest restore` a backup on each")
+var errResized = errors.New("this hub has run with another number of hubs; put its settings back, since no command changes that number")
 
 // hub is what lasts as long as the process.
 type hub struct {
@@ -72,16 +72,24 @@ type hub struct {
 
 // Run runs a hub until ctx ends.
 func Run(ctx context.Context, cfg *config.Hub) error {
+	return restarting(cfg.Dir, func() error { return run(ctx, cfg) })
+}
+
+// restarting runs a hub again each time that it has had to give way to the others' history.
+func restarting(dir string, run func() error) error {
 	for {
-		err := run(ctx, cfg)
-		if !errors.Is(err, consensus.ErrParted) {
+		switch err := run(); {
+		case errors.Is(err, consensus.ErrParted):
+			aside, failure := replaceContents(dir, time.Now())
+			if failure != nil {
+				return errors.Join(err, failure)
+			}
+			slog.Error("this hub's folder is set aside, and it catches up; make any lost rulings, rules and tokens again", "why", err, "to", aside)
+		case errors.Is(err, consensus.ErrContradicted):
+			slog.Warn("this hub has dropped a log that the leader's snapshot contradicts, and starts again")
+		default:
 			return err
 		}
-		aside, failure := replaceContents(cfg.Dir, time.Now())
-		if failure != nil {
-			return errors.Join(err, failure)
-		}
-		slog.Error("this hub's folder is set aside, and it catches up; make any lost rulings, rules and tokens again", "why", err, "to", aside)
 	}
 }
 

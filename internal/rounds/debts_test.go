@@ -142,7 +142,7 @@ func TestTheLogThatIsKeptCountsWhateverACloneAnswered(t *testing.T) {
 		hash = 2
 		f.SetMarks(map[string]ranking.Mark{"p1": *f.byID["p1"].mark})
 		f.responders["p0"].ForgetLog()
-		f.must(f.Receive("p0", f.responders["p0"].Hello(message.Hello{Log: 1, Damaged: c.damaged}), f.clock))
+		f.must(f.Receive("p0", f.responders["p0"].Hello(message.Hello{Log: 1, Damaged: c.damaged, Inherited: map[bool]uint64{true: 2}[c.damaged]}), f.clock))
 		f.runUntil(251 * time.Second)
 		if got := f.revised(); !slices.Equal(got, c.revised) || len(f.ledger.Marks()["p0"].Gaps) > 0 {
 			t.Errorf("%s: epochs %v are revised, and %v is owed", name, got, f.ledger.Marks()["p0"].Gaps)

@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"errors"
 	"slices"
 
 	"crest/internal/model/ranking"
@@ -53,11 +54,11 @@ func (c *Coordinator) queueGaps() (wanted map[int64]bool, err error) {
 				continue
 			}
 			j, err := c.jobFor(gap.Epoch)
-			if err != nil {
-				return nil, err
+			if err == nil {
+				wanted[gap.Epoch] = true
+				err = c.settleCounted(j, p, gap)
 			}
-			wanted[gap.Epoch] = true
-			if err := c.settleCounted(j, p, gap); err != nil {
+			if err != nil && !errors.Is(err, ranking.ErrUnreadable) { // That epoch cannot be revised, so its gap stays.
 				return nil, err
 			}
 		}
@@ -88,7 +89,7 @@ func (c *Coordinator) settleCounted(j *job, p *peer, gap ranking.Gap) error {
 	if !counted {
 		return nil
 	}
-	if cut >= gap.Through && p.link.damaged { // it is what is left of the log that was counted
+	if gap.Through <= min(cut, p.link.inherited) { // it is what is left of the log that was counted
 		p.strikeOff(gap.Epoch)
 		return nil
 	}

@@ -45,8 +45,12 @@ type peer struct {
 
 // session mirrors the state that a cloudlet's Responder keeps for one link.
 type session struct {
-	// damaged is as in the Hello, and answered is true once an answer has been no refusal.
-	damaged, answered bool
+	// inherited is as in the Hello.
+	inherited uint64
+	// answered is true once an answer has been no refusal.
+	answered bool
+	// forgot means that the cloudlet has come with only its first vocabulary, and once had a later one.
+	forgot bool
 
 	frames, schemes shelf
 	// vocabularies has nil for one that the hub does not know.
@@ -128,6 +132,7 @@ func (p *peer) refusal(epoch int64) ranking.Reason {
 func (p *peer) greet(hello message.Hello, known *vocabularies) {
 	if p.mark == nil {
 		p.mark = &ranking.Mark{Log: hello.Log, Forfeit: hello.Damaged && p.accepted == nil}
+		p.mark.Taught = p.accepted != nil && p.accepted.Taught
 		if p.accepted != nil && p.accepted.Log == hello.Log { // what is left of its backlog is still owed
 			p.mark.Gaps = p.accepted.Gaps
 		}
@@ -140,8 +145,9 @@ func (p *peer) greet(hello message.Hello, known *vocabularies) {
 	}
 	p.lost = p.mark.Forfeit || hello.Log != p.mark.Log
 	p.link = &session{
-		damaged: hello.Damaged, frames: shelf{digests: hello.Frames}, schemes: shelf{digests: hello.Schemes}, partial: hello.Partial, unruled: hello.Unruled,
+		inherited: hello.Inherited, frames: shelf{digests: hello.Frames}, schemes: shelf{digests: hello.Schemes}, partial: hello.Partial, unruled: hello.Unruled,
 	}
+	p.mark.Mirrored, p.link.forgot = hello.Mirrored, p.mark.Taught && hello.Vocabularies[1] == ""
 	for i, version := range hello.Vocabularies {
 		p.link.vocabularies[i] = known.named(version)
 	}
@@ -195,6 +201,7 @@ func (p *peer) absorb(q *question, data []byte) error {
 		return nil
 	}
 	p.link.answered = true
+	p.mark.Taught = p.mark.Taught || p.link.vocabularies[1] != nil
 	if err := k.absorbCuts(q, answer, codec.Window); err != nil {
 		return err
 	}

@@ -121,8 +121,12 @@ func (all *vocabularies) aimAt(r *rules.Rules, peers []*peer) {
 
 // choose has a link read by the vocabulary that was last in force, of those that it holds. An undo
 // can make that the older one. Until it is indexed, the link keeps to the one that it had, if any.
+// A cloudlet that has forgotten its vocabulary reads by none until it has caught up.
 func (all *vocabularies) choose(s *session) {
 	best := s.vocabularies[s.bestSlot()]
+	if s.forgot && s.readBy == nil && s.vocabularies[1] == nil && best != all.target {
+		return
+	}
 	if all.want(best); best.ready() {
 		s.readBy = best
 	}

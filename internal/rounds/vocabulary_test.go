@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/memledger"
@@ -158,11 +157,11 @@ func TestACloudletThatLostItsGazetteerIsNotCountedWithoutIt(t *testing.T) {
 	f.responders["p0"] = NewResponder("p0", f.library, f.ledger.RulesVersions()[0], Sets{}, nil)
 	f.callAgain()
 	f.runUntil(51 * time.Second)
-	var wrong error
-	if f.readsBy() == first {
-		wrong = fmt.Errorf("a ranking counts it by the first rules, %s", first)
+	if r := f.ledger.Latest(); r.Complete || f.readsBy() == first {
+		t.Errorf("a ranking counts it by the first rules, %s", first)
 	}
-	knownbug.Always(t, "counted-by-first-rules", wrong)
+	f.runUntil(2001 * time.Second)
+	f.wantNewestRules()
 }
 
 func TestARulingDoesNotWaitForAGazetteerThatWasTakenBack(t *testing.T) {

@@ -77,6 +77,8 @@ type state struct {
 	HeldFormat2 uint64 `json:"held_format_2,omitempty"`
 	// Parked is set while the log's records are in a damaged file that waits for room.
 	Parked *parked `json:"parked,omitempty"`
+	// Inherited is as Store.Inherited returns it.
+	Inherited uint64 `json:"inherited,omitempty"`
 	// Astray is about reports that were confirmed on another folder.
 	Astray astray `json:"astray,omitzero"`
 	// NewVoids is how many of Voids have arisen since the log last gave out seqs or took its twin's state.
@@ -133,6 +135,9 @@ func decodeState(payload []byte) (state, error) {
 		return state{}, fmt.Errorf("its state is unreadable: %w", ErrCorrupt)
 	}
 	s.Reach = max(s.Reach, s.Head)
+	if s.Version < formatVersion && s.Voids > 0 {
+		s.Inherited = s.Head
+	}
 	switch s.Version {
 	case 2:
 		s.Format2, s.Format3 = s.Head, s.Head

@@ -138,6 +138,9 @@ func (w *outerWitness) correct(saved *state) (missing bool) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.vouched != w.birth && !w.mirrored && saved.Version == formatVersion { // No earlier format had a witness.
+		saved.Inherited = saved.Head
+	}
 	if w.copied() && !w.mirrored {
 		slog.Error("the witness is a copy, so its original may have confirmed more; stop this cloudlet if it is a clone, or else run `crest accept-loss`")
 		saved.Astray.mask()

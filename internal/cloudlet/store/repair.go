@@ -95,6 +95,7 @@ func (s *Store) Rewind(ctx context.Context, keep, reach uint64) error {
 		}
 		next.Reach, next.Counted = max(keep, reach), min(next.Counted, keep)
 		next.Format2, next.Format3 = min(next.Format2, keep), min(next.Format3, keep)
+		next.Inherited = min(next.Inherited, keep)
 		next.Timeline.Trim(keep)
 		s.counted.Store(0)
 		s.rewinds.Add(1)

@@ -46,7 +46,11 @@ func (r record) voidAfter(seq uint64) record {
 func (s *state) lose(reports int) {
 	if reports > 0 {
 		s.LogID, s.Voids = newLogID(), s.Voids+uint64(reports)
-		s.NewVoids += uint64(reports)
+		s.NewVoids, s.Inherited = s.NewVoids+uint64(reports), s.Reach
 		slog.Error("saved reports are lost; check the disk, then run `crest accept-loss`", "reports", reports)
 	}
 }
+
+// Inherited returns how far the log reached when it last lost reports, or started with a witness that could
+// not vouch for it. Up to there it is what is left of an earlier log, which a hub may have counted.
+func (s *Store) Inherited() uint64 { return s.current.Load().Inherited }

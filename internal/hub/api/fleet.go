@@ -16,6 +16,8 @@ import (
 type listedMember struct {
 	ledger.Member
 	Location *ranking.Location `json:"location"`
+	// Mirrored means that it had a mirror when it was last counted.
+	Mirrored bool `json:"mirrored,omitempty"`
 }
 
 func listMember(m ledger.Member) listedMember {
@@ -23,13 +25,15 @@ func listMember(m ledger.Member) listedMember {
 		return listedMember{Member: m}
 	}
 	lat, lon := m.Site.Degrees()
-	return listedMember{m, &ranking.Location{Lat: lat, Lon: lon}}
+	return listedMember{Member: m, Location: &ranking.Location{Lat: lat, Lon: lon}}
 }
 
 func (s *server) getFleet(w http.ResponseWriter, _ *http.Request) error {
-	list := []listedMember{}
+	list, marks := []listedMember{}, s.Ledger.Marks()
 	for _, m := range s.Ledger.Fleet() {
-		list = append(list, listMember(m))
+		listed := listMember(m)
+		listed.Mirrored = marks[m.ID].Mirrored
+		list = append(list, listed)
 	}
 	return writeJSON(w, http.StatusOK, map[string][]listedMember{"cloudlets": list})
 }

@@ -54,7 +54,7 @@ func (s *server) getSteps(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) getBackup(w http.ResponseWriter, _ *http.Request) error {
-	backup, err := s.Ledger.Copy()
+	backup, err := s.Ledger.Backup()
 	if err != nil {
 		return err
 	}

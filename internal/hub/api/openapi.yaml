@@ -778,6 +778,7 @@ components:
         enrolled: *anAct
         retired: *anAct
         revoked: *boolean
+        mirrored: {type: boolean, description: There if it had a mirror when it was last counted.}
     Enrolled:
       type: object
       required: [cloudlet, hub_keys, dial, rules]

@@ -33,7 +33,8 @@ const (
 	termKey = "CurrentTerm"
 )
 
-var errContradicted = errors.New("this hub has dropped a log that the leader's snapshot contradicts, and lost nothing that was committed; start it again")
+// ErrContradicted ends the Run of a hub whose Raft remembers a log that is gone. A new Node goes on.
+var ErrContradicted = errors.New("this hub has dropped a log that the leader's snapshot contradicts, and lost nothing that was committed; start it again")
 
 // store is Raft's disk, with each promise copied to the witness before Raft
 // can act on it. A failed write or a damaged entry stops the hub.
@@ -88,7 +89,7 @@ func (s *store) prepare(dir string, logger hclog.Logger) (err error) {
 	if err := errors.Join(err, durable.Sync(dir), s.Set([]byte(formatKey), []byte(format))); err != nil {
 		return err
 	}
-	if err := s.dropReplaced(); !errors.Is(err, errContradicted) {
+	if err := s.dropReplaced(); !errors.Is(err, ErrContradicted) {
 		return err
 	}
 	return nil
@@ -145,7 +146,7 @@ func (s *store) SetUint64(key []byte, value uint64) error {
 // and would pass them on as committed if it led.
 //
 // If the log has another entry in the snapshot's place, all of it goes. Raft still
-// remembers its end, and so the result is errContradicted.
+// remembers its end, and so the result is ErrContradicted.
 func (s *store) dropReplaced() error {
 	snapshot, err := s.snapshotEnd()
 	if err != nil || snapshot.Index == 0 {
@@ -159,7 +160,7 @@ func (s *store) dropReplaced() error {
 	case err != nil || entry.Term == snapshot.Term:
 		return err
 	}
-	return cmp.Or(s.DeleteRange(0, math.MaxUint64), errContradicted)
+	return cmp.Or(s.DeleteRange(0, math.MaxUint64), ErrContradicted)
 }
 
 // snapshotEnd returns the last entry that the snapshot covers, or zero if there is none.

@@ -49,13 +49,15 @@ type Copy struct {
 	steps    []*publishedFact
 	calls    uint64
 	changing []copyRecord
+	// latestStep is that of the latest ranking. A damaged part of a step before salvageBefore gives a tombstone.
+	latestStep, salvageBefore uint64
 }
 
 // Copy returns the ledger as it is now.
 func (l *Ledger) Copy() (*Copy, error) {
 	l.applying.Lock()
 	defer l.applying.Unlock()
-	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied}, steps: l.mem.published, calls: l.mem.callEntries}
+	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied}, steps: l.mem.published, calls: l.mem.callEntries, latestStep: l.mem.latestStep}
 	for _, bucket := range []string{stateBucket, marksBucket, appliedBucket} {
 		value, err := l.disk.get(bucket, nowKey)
 		if err != nil {
@@ -72,10 +74,13 @@ func (l *Ledger) Copy() (*Copy, error) {
 func (c *Copy) Write(w io.Writer) error {
 	encoder, sum := gob.NewEncoder(w), newCopySum(c.header)
 	err := encoder.Encode(c.header)
+	whole := true
 	write := func(r copyRecord) {
+		var lost bool
 		if err == nil {
-			r.Value, err = c.disk.sound(r.Bucket, r.Key, r.Value)
+			r.Value, lost, err = c.soundOrLost(r)
 		}
+		whole = whole && !lost
 		if err == nil {
 			sum.add(r)
 			err = encoder.Encode(r)
@@ -111,18 +116,32 @@ func (c *Copy) Write(w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	c.disk.damage.Store(nil)
+	if whole {
+		c.disk.damage.Store(nil)
+	}
 	return encoder.Encode(copyRecord{Value: sum.Sum(nil)})
 }
 
 // CheckCopy reads a copy to its end, and returns nil if it is whole and sound.
 func CheckCopy(r io.Reader) error {
+	_, err := CountLost(r)
+	return err
+}
+
+// CountLost is CheckCopy, and counts the values that the copy lacks because they were damaged.
+func CountLost(r io.Reader) (lost int, _ error) {
 	decoder := gob.NewDecoder(r)
 	header, err := readCopyHeader(decoder)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return readRecords(decoder, header, copyRecord.check)
+	err = readRecords(decoder, header, func(r copyRecord) error {
+		if isTombstone(r.Value) {
+			lost++
+		}
+		return r.check()
+	})
+	return lost, err
 }
 
 func (r copyRecord) check() error {

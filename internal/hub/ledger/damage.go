@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"crest/internal/base/boltfile"
+	"crest/internal/model/ranking"
 )
 
 const remedy = "empty this hub's folder if there are other hubs, or else use `crest restore`"
@@ -66,7 +67,7 @@ func (d *disk) sound(bucket, key string, packed []byte) ([]byte, error) {
 }
 
 func (d *disk) damaged(bucket string, cause error) error {
-	err := fmt.Errorf("the ledger %s is damaged in its %s: %w; %s", d.db.Path(), bucket, cause, remedy)
+	err := fmt.Errorf("the ledger %s is damaged in its %s, so %w: %w; %s", d.db.Path(), bucket, ranking.ErrUnreadable, cause, remedy)
 	d.damage.Store(&err)
 	return err
 }

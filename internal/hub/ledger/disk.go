@@ -251,6 +251,9 @@ func fetch[T any](d *disk, bucket, key string) (*T, error) {
 	if unpack(packed, &v) == nil {
 		return &v, nil
 	}
+	if isTombstone(packed) {
+		return nil, fmt.Errorf("a value of the ledger's %s: %w", bucket, errTombstone)
+	}
 	if packed, err = d.sound(bucket, key, packed); err != nil {
 		return nil, err
 	}

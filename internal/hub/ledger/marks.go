@@ -27,7 +27,7 @@ type Loss struct {
 // Marks returns the mark with the highest cut of each cloudlet.
 func (l *Ledger) Marks() map[string]Mark { return l.view().marks }
 
-// AcceptLoss leaves of a cloudlet's mark only its log and its gaps, so that the log which it has now is
+// AcceptLoss takes the cut out of a cloudlet's mark, so that the log which it has now is
 // counted again.
 func (l *Ledger) AcceptLoss(loss Loss) (Loss, error) {
 	e, err := l.submit(command{AcceptLoss: &loss})
@@ -73,7 +73,7 @@ func (m *memory) decideLoss(loss Loss) (effect, error) {
 	}
 	loss.Cut, loss.Step, loss.At = mark.Cut, uint64(len(m.published)), loss.At.UTC()
 	marks := maps.Clone(m.marks)
-	marks[loss.Cloudlet] = Mark{Log: mark.Log, Gaps: mark.Gaps, Accepted: true}
+	marks[loss.Cloudlet] = Mark{Log: mark.Log, Gaps: mark.Gaps, Accepted: true, Mirrored: mark.Mirrored, Taught: mark.Taught}
 	e := effect{fact: fact{Loss: &loss}, marks: marks}
 	if !m.reborn { // the state is still the last step's own
 		e.state, e.checkpoint = m.state, loss.Step

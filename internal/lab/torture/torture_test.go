@@ -1,14 +1,11 @@
 package torture
 
 import (
-	"errors"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/lab/bench/wallclock"
 	"crest/internal/lab/history"
 	"crest/internal/ops/cluster/clustertest"
@@ -47,11 +44,7 @@ func TestEveryKindOfFault(t *testing.T) {
 	}
 	verdict := judgeSaved(t, record)
 	for _, v := range verdict.Violations {
-		if strings.HasSuffix(v.Detail, history.OnlyLoses) {
-			knownbug.Sometimes(t, "rollback-revises-downwards", errors.New(v.Detail))
-		} else {
-			t.Errorf("%s: %s", v.Promise, v.Detail)
-		}
+		t.Errorf("%s: %s", v.Promise, v.Detail)
 	}
 	for _, kind := range FaultKinds() {
 		if !slices.ContainsFunc(record.Faults, func(f history.Fault) bool { return f.Kind == kind }) {

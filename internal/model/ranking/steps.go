@@ -120,9 +120,13 @@ type Mark struct {
 	// Forfeit means that reports are gone whatever log the cloudlet now shows:
 	// it gave some up before it had a mark, or a clone of it took some.
 	Forfeit bool `json:"forfeit,omitempty"`
-	// Accepted means that an operator has accepted its loss. Only Log and Gaps are
-	// left then, and the gaps are still owed if the cloudlet shows that log.
+	// Accepted means that an operator has accepted its loss. Cut and Hash are
+	// gone then, and the gaps are still owed if the cloudlet shows that log.
 	Accepted bool `json:"accepted,omitempty"`
+	// Mirrored means that the cloudlet had a mirror when it last called.
+	Mirrored bool `json:"mirrored,omitempty"`
+	// Taught means that it has held a vocabulary beside the one that it was set up with.
+	Taught bool `json:"taught,omitempty"`
 	// Gaps lie before the cut, in order. The list is replaced, never changed.
 	Gaps []Gap `json:"gaps,omitempty"`
 }

@@ -45,6 +45,7 @@ func (c *Client) RevokeToken(ctx context.Context, name, by, note string) (*acces
 type Member struct {
 	ledger.Member
 	Location *ranking.Location `json:"location"`
+	Mirrored bool              `json:"mirrored,omitempty"`
 }
 
 // Fleet lists every cloudlet, retired ones too.

@@ -26,6 +26,8 @@ type Enrolment struct {
 	// hubs. Both have defaults.
 	Form string
 	Dial []string
+	// Mirrored is the hubs' word that it has a mirror. Its earlier file, if at hand, knows better.
+	Mirrored bool
 }
 
 // Enrol makes a key, tells a hub its public half, and writes the one file that
@@ -89,7 +91,8 @@ func (c *Cluster) draftEnrolment(e *Enrolment) (*draft, config.Cloudlet, error) 
 	if !isAbsent(e.Out) && (readSettings(e.Out, config.CloudletKind, &earlier) != nil || earlier.ID != e.ID) {
 		return nil, config.Cloudlet{}, fmt.Errorf("%s exists, and is not the settings of cloudlet %s; move it away", e.Out, e.ID)
 	}
-	if earlier.Mirror != nil && c.Dir == "" {
+	mirrored := earlier.Mirror != nil || earlier.ID == "" && e.Mirrored
+	if mirrored && c.Dir == "" {
 		return nil, config.Cloudlet{}, fmt.Errorf("%s has a mirror, which would refuse its new key; enrol it with --dir, which writes the mirror's file too", e.ID)
 	}
 	if err := unix.Access(filepath.Dir(e.Out), unix.W_OK); err != nil {

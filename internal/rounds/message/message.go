@@ -27,6 +27,10 @@ type Hello struct {
 	Log uint64
 	// Damaged means that the log has had to give up reports.
 	Damaged bool
+	// Inherited is the seq up to which the log is what is left of an earlier one, after a loss or as a copy.
+	Inherited uint64
+	// Mirrored means that the cloudlet has a mirror.
+	Mirrored bool
 	// Instance is drawn anew by each process, so that two with one key show.
 	Instance uint64
 	// An empty slot has a zero.

@@ -17,7 +17,8 @@ import (
 // that is there, and then those.
 func (h Hello) Encode() []byte {
 	var w wire.Writer
-	w.Bool(h.Damaged)
+	w.Byte(flags(h.Damaged, h.Mirrored))
+	w.Uint(h.Inherited)
 	w.Fixed64(h.Log)
 	w.Fixed64(h.Instance)
 	for _, digests := range [][Slots]entries.Digest{h.Frames, h.Schemes} {
@@ -44,7 +45,8 @@ func (h Hello) Encode() []byte {
 // DecodeHello reads a Hello.
 func DecodeHello(data []byte) (h Hello, err error) {
 	r := wire.NewReader(data)
-	h = Hello{Damaged: r.Bool(), Log: r.Fixed64(), Instance: r.Fixed64()}
+	readFlags(r, &h.Damaged, &h.Mirrored)
+	h.Inherited, h.Log, h.Instance = r.Uint(), r.Fixed64(), r.Fixed64()
 	for _, digests := range []*[Slots]entries.Digest{&h.Frames, &h.Schemes} {
 		var held [Slots]bool
 		readFlags(r, &held[0], &held[1], &held[2], &held[3])
