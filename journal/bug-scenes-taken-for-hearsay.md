@@ -6,4 +6,4 @@
 - **Fix.** Pins at which several senders stand together are knots. A name with half of its pins in knots is not hearsay, and a knot that homes would seldom make by chance keeps its pins. A wide group of knots is divided into its scenes.
 - **Test.** `TestWellPinnedScenesThatShareANameAreNotHearsay` in test/events.
 - **Cost.** Households that each tell twice of one fire at a landmark get a row each.
-- **What failed.** With the homes' mean density, a chance knot among 100 homes moved an event, so the density at their middle is used. A pair of witnesses can still be adopted as strays of a namesake: marking names as recurring earlier, and preferring the heir at home, did not help.
+- **What failed.** With the homes' mean density, a chance knot among 100 homes moved an event, so the density at their middle is used. A pair of witnesses at a namesake took [a further fix](bug-few-at-namesake.md).

@@ -47,9 +47,6 @@ func TestWellPinnedScenesThatShareANameAreNotHearsay(t *testing.T) {
 		"Fire at the mobile home park":     {2, 2, 2, 2, 2, 2},
 	} {
 		for _, inTurn := range []bool{false, true} {
-			if inTurn && witnesses[0] == 2 {
-				continue // see TestAFewWitnessesAtANamesakeHaveTheirOwnRow
-			}
 			eachSeed(t, fmt.Sprint(text, inTurn), 1, places, func(s *scene) {
 				s.rules().Settings.Window = 20
 				scenes := spiral(len(witnesses), 2500)
@@ -65,17 +62,27 @@ func TestWellPinnedScenesThatShareANameAreNotHearsay(t *testing.T) {
 }
 
 func TestAFewWitnessesAtANamesakeHaveTheirOwnRow(t *testing.T) {
-	for _, witnesses := range [][]int{{2, 2, 2, 2, 2, 2}, {3, 2, 1, 4, 2}, {3, 3, 1, 4, 3}} {
-		t.Run(fmt.Sprint(witnesses), func(t *testing.T) {
-			s := newScene(t, 1)
-			s.rules().Settings.Window = 20
-			for i, p := range spiral(len(witnesses), 2500) {
-				s.say(witnesses[i], "Fire at the Dollar General store", around(15, p))
-				s.rank()
-			}
-			r := s.after(2)
-			knownbug.Always(t, "few-at-namesake", wrongIf(len(r.Events) != len(witnesses), r))
-		})
+	for _, witnesses := range [][]int{{2, 2, 2, 2, 2, 2}, {3, 2, 1, 4, 2}, {3, 3, 1, 4, 3}, {2, 2}, {2, 3}, {2, 12}, {30, 2}, {3, 40, 2}} {
+		for _, late := range []bool{false, true} {
+			eachSeed(t, fmt.Sprint(witnesses, late), 1, nil, func(s *scene) {
+				s.rules().Settings.Window = 20
+				scenes := spiral(len(witnesses), 2500)
+				var first string
+				for i, p := range scenes {
+					s.late = late
+					s.say(witnesses[i], "Fire at the Dollar General store", around(15, p))
+					if r := s.rank(); i == 0 {
+						first = r.Events[0].ID
+					}
+				}
+				r := s.after(2)
+				s.wantOneAtEach(r, 100, scenes)
+				// In an announced split, the larger part keeps the ID.
+				if len(s.reshaped()) == 0 {
+					s.wantAt(r.Events[slices.IndexFunc(r.Events, func(e ranking.Event) bool { return e.ID == first })], 100, scenes[0])
+				}
+			})
+		}
 	}
 }
 

@@ -308,6 +308,7 @@ func (s *sample) placingOf(home, w *wording) odds {
 	// Wrong pins scatter, fall on one point, or lie at the shelter of one cloudlet.
 	points := len(piles(thin(w.pins)))
 	gathered := points >= fewestSampled && !s.wide(w.group) && len(partition(w.pins, producerOf)) > 1
+	namesake := s.mayBeNamesake(w.group) || w.top != nil && w.top.namesakes && w.certain() && !s.sheltered(w.group)
 	outweighed := len(home.pins) >= 8*len(w.pins) || points < solidPins && (len(piles(thin(home.pins))) >= 2*points || len(home.pins) == 0 && home.mass > 2*w.mass)
 	// A name that is pinned all over has no one home.
 	widespread := w.top != nil && len(w.top.pins) > 8*len(home.pins)+cutPins
@@ -315,7 +316,7 @@ func (s *sample) placingOf(home, w *wording) odds {
 	if s.inArea(home, w) && (!s.akin(home.kind, w.kind) || !s.oneInArea(w.top, w.kind)) {
 		return never
 	}
-	if gathered || widespread || !outweighed || len(w.pins) >= solidPins && home.at.Distance(*w.at) > 2*townM || !s.confusable(home.group, w.pins[0]) {
+	if gathered || namesake || widespread || !outweighed || len(w.pins) >= solidPins && home.at.Distance(*w.at) > 2*townM || !s.confusable(home.group, w.pins[0]) {
 		return never
 	}
 	return wrongPlace

@@ -17,10 +17,11 @@ func (s *sample) mostEvents() int { return max(maxLive, 2*s.rules.Settings.K) }
 func findGroups(in Input, cluster method) *sample {
 	s := newSample(in)
 	groups := s.partFarFlung(s.groupPins(cluster))
-	s.admit(filter(groups, func(g *group) bool { return len(g.pins) >= solidPins && s.isEvent(g) }))
+	s.findNamesakes(groups)
+	s.admit(filter(groups, func(g *group) bool { return (len(g.pins) >= solidPins || s.mayBeNamesake(g)) && s.isEvent(g) }))
 	// Small groups wait for the others to take their strays.
 	s.admit(filter(groups, func(g *group) bool {
-		return len(g.pins) < solidPins && !slices.ContainsFunc(g.pins, func(it *item) bool { return it.group != g }) && s.isEvent(g)
+		return len(g.pins) < solidPins && !g.candidate && !slices.ContainsFunc(g.pins, func(it *item) bool { return it.group != g }) && s.isEvent(g)
 	}))
 	s.admit(s.groupByName())
 	s.admit(s.roughGroups())
@@ -80,7 +81,7 @@ func (s *sample) isEvent(g *group) bool {
 		return true
 	case s.offItsStreet(g):
 		return false
-	case n < solidPins && !g.certain() && unpinned < 2*n+solidPins, g.extent().spreadM > 2*areaScenes*s.sceneM:
+	case n < solidPins && !g.certain() && unpinned < 2*n+solidPins, g.extent().spreadM > widestGroupScenes*s.sceneM:
 		return false
 	case s.wide(g) && (g.kind == 0 || s.kinds.Of(g.kind).Person()):
 		// Chatter and first names are spread like that too.
@@ -168,7 +169,8 @@ func (s *sample) admit(groups []*group) {
 	for i, g := range groups {
 		events[i] = s.outline(g)
 		for _, own := range s.ownNames(g) {
-			events[i].Names = append(events[i].Names, catalog.Name{Key: own.name.key, Recurs: own.name == g.district || s.holdsMore(own.name, &events[i])})
+			recurs := own.name == g.district || own.name.namesakes || s.holdsMore(own.name, &events[i])
+			events[i].Names = append(events[i].Names, catalog.Name{Key: own.name.key, Recurs: recurs})
 		}
 	}
 	for i, items := range s.match(events, filter(s.items, (*item).loose)) {

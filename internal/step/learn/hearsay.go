@@ -2,6 +2,7 @@ package learn
 
 import (
 	"slices"
+	"strings"
 
 	"crest/internal/model/geo"
 	"crest/internal/step/catalog"
@@ -30,10 +31,12 @@ func (s *sample) unpinHearsay() {
 	}
 }
 
-// isSubject reports whether n is all of the first phrase of it, and that is an address or a landmark.
+// isSubject reports whether n is all of the first phrase of it, and that is an address, a landmark, or the
+// town of a public trouble. Who is in danger pins their own scene, whatever landmark they name.
 func (s *sample) isSubject(it *item, n *name) bool {
 	first := it.Phrases[0]
-	return (first.Address || s.facilities.IsLandmark(first)) &&
+	publicInTown := it.certain() && !it.Guessed && s.kinds.Of(it.Kind).Public() && n.class > plain
+	return (first.Address || (s.facilities.IsLandmark(first) || publicInTown) && !it.SenderAtStake()) &&
 		slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && u.whole && u.phrase == first })
 }
 
@@ -53,10 +56,8 @@ func (s *sample) hearsay(n *name, pins []*item) []*item {
 	// Two who tell of one address or one bridge from one spot are a household, unless nobody else places it.
 	pairsAreScenes := len(scenes) == 0 || !subject.Address && !of.Public()
 	knots := filter(s.knots(akin), func(k knot) bool { return k.senders >= solidPins || pairsAreScenes })
-	// A listed bridge has at most a few namesakes in its town, so more knots than that are families at home.
-	const mostNamesakes = 7
-	listedPublicPlace := of.Public() && subject.ExtentM > 0 && int64(subject.ExtentM) <= s.wideM()
-	if listedPublicPlace && spots(knots) > mostNamesakes {
+	families := s.areHomes(knots, n, akin)
+	if families {
 		knots = nil
 	}
 	whole := measure(akin)
@@ -68,7 +69,7 @@ func (s *sample) hearsay(n *name, pins []*item) []*item {
 	away := filter(akin, func(it *item) bool {
 		return !slices.ContainsFunc(scenes, func(at geo.Point) bool { return at.Distance(it.Place) <= 2*s.sceneM })
 	})
-	if len(away) < fewest || 2*len(away) <= len(akin) || mostlyIn(knots, akin) {
+	if len(away) < fewest || 2*len(away) <= len(akin) && !families || mostlyIn(knots, akin) {
 		return nil
 	}
 	spread := measure(away)
@@ -82,8 +83,10 @@ func (s *sample) hearsay(n *name, pins []*item) []*item {
 		heard = farFlung || spread.spreadM > s.wideM() && !away[0].certain()
 	case s.isRoad(n):
 		heard = offLine
-	case s.isStreet(n):
-		heard = offLine && farFlung && of.Public() // a district holds many households
+	case s.isStreet(n): // a district holds many households
+		heard = offLine && farFlung && (of.Public() || s.isSite(n) && !of.Spreads() && !s.befallsHomes(kind))
+	case !s.facilities.IsLandmark(subject): // a town's event lies around its pins, where they make one group
+		heard = offLine && !of.Spreads() && (families && farFlung || spread.spreadM > widestGroupScenes*s.sceneM)
 	default:
 		heard = farFlung && !of.Spreads()
 	}
@@ -93,8 +96,33 @@ func (s *sample) hearsay(n *name, pins []*item) []*item {
 	return away
 }
 
-// mostlyHearsay reports whether most pins that came with n were hearsay.
-func (n *name) mostlyHearsay() bool { return count(n.items, wasHeard) > len(n.pins) }
+// areHomes reports whether the knots among some pins that name n are too many for so many scenes. They are then
+// families at home. A town has few places of one name, and fewer with one address or one public trouble.
+func (s *sample) areHomes(knots []knot, n *name, pins []*item) bool {
+	const mostNamesakes, mostOfOneSort = 7, 3
+	subject, kind, places := pins[0].Phrases[0], mainKind(pins), spots(knots)
+	onePlace := s.facilities.IsLandmark(subject) && !s.isStreet(n)
+	switch {
+	case subject.Address, onePlace && s.kinds.Of(kind).Public():
+		return places > mostOfOneSort
+	case s.isRoad(n): // it may wind past many scenes, but does not fill a town
+		lie := s.bellOf(s.scatterOf(pins, measure(pins)), kind)
+		return places > mostNamesakes && 3*lie.across >= lie.along && !s.befallsHomes(kind)
+	}
+	return places > mostNamesakes
+}
+
+// isSite reports whether n is of grounds that are larger than a building and smaller than a district, such as a refinery's.
+func (s *sample) isSite(n *name) bool {
+	const widestM = 500
+	return !slices.ContainsFunc(strings.Fields(n.key), func(word string) bool { return s.facilities[word] > widestM })
+}
+
+// toldFromHome reports whether pins that came with n were hearsay, and no others lie far from its scene.
+func (s *sample) toldFromHome(n *name) bool {
+	heard := count(n.items, wasHeard)
+	return heard > len(n.pins) || heard > 0 && len(areas(n.pins, s.areaCell)) == 1
+}
 
 func wasHeard(it *item) bool { return it.heardAt != nil }
 

@@ -17,7 +17,7 @@ const (
 
 // apart reports whether two groups, the first the heavier, are different events.
 func (s *sample) apart(large, small *group, d doubt) bool {
-	if s.inTwoTowns(large, small) {
+	if s.inTwoTowns(large, small) || s.areNamesakes(large, small) {
 		return true
 	}
 	if len(large.pins) == 0 || len(small.pins) == 0 {

@@ -12,6 +12,8 @@ const (
 	areaScenes = 6
 	// widestScenes is the greatest spread of one event.
 	widestScenes = 20
+	// widestGroupScenes is that of one that is no area.
+	widestGroupScenes = 2 * areaScenes
 	// neighbourScenes is how far apart two compact events are still neighbours.
 	neighbourScenes = 4
 	// lift is how many times commoner a name must be in a place than elsewhere

@@ -76,13 +76,16 @@ func (p *prior) adopt(items []*item) {
 func (p *prior) findHeir(small bool) {
 	class := filter(p.items, func(it *item) bool { return !it.loose() })
 	var most int64
+	stays := false
 	for _, share := range partition(class, func(it *item) *group { return it.group }) {
 		g, mass := share[0].group, massOf(share)
 		// A few strays of a new event next door do not carry the ID there.
 		atHome := len(g.pins) > 0 && slices.ContainsFunc(p.Shape, func(d catalog.Disc) bool { return d.Holds(g.extent().centre, 0) })
 		enough := !p.unheard && (len(share) >= solidPins || (small || len(p.Shape) == 0) && share[0].certain())
-		if mass > most && (atHome || 5*mass >= g.mass || 2*len(share) > len(p.items) && enough) {
-			p.heir, p.share, most = g, share, mass
+		// Nor does a namesake, while the reports that it was ranked with are still at its place.
+		keeps := atHome && share[0].certain() && 2*count(p.counted, func(it *item) bool { return it.group == g }) > len(p.counted)
+		if keeps || !stays && mass > most && (atHome || 5*mass >= g.mass || 2*len(share) > len(p.items) && enough) {
+			p.heir, p.share, most, stays = g, share, mass, keeps
 		}
 	}
 }

@@ -179,7 +179,7 @@ func (d *draft) maySplit(s *sample, p *prior, g *group, bar *bar) bool {
 	if bar.last > 0 && !s.small() {
 		fewest *= 2
 	}
-	if p.heir != nil && s.inTwoTowns(p.heir, g) {
+	if p.heir != nil && (s.inTwoTowns(p.heir, g) || s.areNamesakes(p.heir, g)) {
 		return d.mayLose(p)
 	}
 	own := filter(g.members(), func(it *item) bool { return it.was == p })

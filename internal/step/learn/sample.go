@@ -127,6 +127,8 @@ type name struct {
 	rarity odds
 	// district is true for the name of an area that holds unrelated events.
 	district bool
+	// namesakes is true if several places have it, so that a pin elsewhere is not likely to be wrong.
+	namesakes bool
 	// kindWord is true for a kind of trouble that the lexicon lacks.
 	kindWord bool
 	// misspells is the name that it was folded into, if any.

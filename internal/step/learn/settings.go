@@ -108,17 +108,21 @@ func (s *sample) namesArea(n *name, p geo.Point) bool {
 // oneInArea reports whether a town or a road likely has one trouble of a kind, wherever its pins lie. Either the kind is
 // rare, or several people who give no other place each pin it somewhere else: two fires would each have witnesses.
 func (s *sample) oneInArea(n *name, kind feature.Kind) bool {
-	of := s.kinds.Of(kind)
-	if of.Public() {
+	if s.kinds.Of(kind).Public() {
 		return true
 	}
-	if kind == 0 || of.Household() || of.Person() || s.ofPeople(kind) {
+	if kind == 0 || s.befallsHomes(kind) {
 		return false
 	}
 	vague := filter(thin(n.pins), func(it *item) bool { return it.Kind == kind && !hasOtherName(it) })
 	places := areas(vague, s.sceneCell)
 	lone := count(places, func(pins []*item) bool { return len(pins) == 1 })
 	return lone >= solidPins && lone > len(places)-lone
+}
+
+// befallsHomes reports whether a kind of trouble comes to one household at a time.
+func (s *sample) befallsHomes(kind feature.Kind) bool {
+	return s.kinds.Of(kind).Household() || s.kinds.Of(kind).Person() || s.ofPeople(kind)
 }
 
 // namesTown reports whether n is listed, and may be as large as a town. It may also be a landmark, but only for a scene at its listed place.
