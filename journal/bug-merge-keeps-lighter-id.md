@@ -7,7 +7,7 @@ nor a merged ID at all.
 
 **Cause.** Only ranked scores were compared. The last rename of any part won. Search went by the description under rulings.
 
-**Fix.** The sample weighs unranked events. A title stays with the event that was named, and covers the whole only if it came after the merge. Search
+**Fix.** The sample weighs unranked events. A title stays with the event that was named, and covers the whole only if it came after the merge, or [the whole has none](bug-merge-drops-title.md). Search
 also goes by each part's own description, and follows IDs.
 
 **Test.** `rulings.TestAMergeOfUnrankedEventsKeepsTheHeavierID`, `TestATitleStaysWithTheEventThatWasRenamed` and

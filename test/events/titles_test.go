@@ -74,3 +74,24 @@ func TestTheInjuredJoinAnIncidentThatIsToldOfAfterThem(t *testing.T) {
 	r := s.after(3)
 	knownbug.Always(t, "injured-first-two-rows", wrongIf(len(r.Events) != 1, r))
 }
+
+func TestAMergeKeepsTheOnlyTitleThatWasGiven(t *testing.T) {
+	for renamed := range 2 {
+		s := newScene(t, 1)
+		s.plain(0, 20)
+		s.plain(2, 3)
+		was := s.rank().Events
+		rule := func(action rules.Action, name string, events ...string) {
+			s.load(func(r *rules.Rules) {
+				ruling := rules.Ruling{Seq: uint64(len(r.Rulings) + 1), By: "ana", Action: action, Events: events, Name: name, At: r.Settings.End(s.epoch - 1), FromEpoch: s.epoch}
+				r.Rulings = append(slices.Clip(r.Rulings), ruling)
+			})
+			s.rank()
+		}
+		rule(rules.Rename, "Crew 4 has it", was[renamed].ID)
+		rule(rules.Merge, "", was[0].ID, was[1].ID)
+		if r := s.rank(); s.want(r, "fire", 23)[0].Title != "Crew 4 has it" {
+			t.Errorf("%s was renamed, and %s", was[renamed].ID, brief(r))
+		}
+	}
+}

@@ -236,7 +236,7 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 	if place == pinElsewhere && AtShelter(f, site, m.sceneM) {
 		place = roughlyElsewhere
 	}
-	if h.first > 0 && m.tellsOfAnother(h, f, there) || inAnotherTown(e, f) {
+	if h.first > 0 && m.tellsOfAnother(h, f, there) || m.inAnotherTown(e, f) {
 		return
 	}
 	if !there && h.first > 0 && m.facilities.IsLandmark(f.Phrases[0]) {
@@ -270,10 +270,14 @@ func IsTown(p *feature.Phrase) bool {
 	return p.ExtentM >= smallestM
 }
 
-// inAnotherTown reports whether f gives an address in a listed town, and e is far from that.
-func inAnotherTown(e *ViewEvent, f *feature.Features) bool {
+// inAnotherTown reports whether f gives an address or a building in a listed town, and e is far from that.
+func (m *Matcher) inAnotherTown(e *ViewEvent, f *feature.Features) bool {
 	const townM = 4000
-	return f.Source == feature.Gazetteer && len(f.Phrases) > 1 && f.Phrases[0].Address && IsTown(f.Phrases[1]) && len(e.Shape) > 0 &&
+	if f.Source != feature.Gazetteer || len(f.Phrases) < 2 || !IsTown(f.Phrases[1]) || len(e.Shape) == 0 {
+		return false
+	}
+	first := f.Phrases[0]
+	return (first.Address || !first.Listed && m.facilities.IsLandmark(first)) &&
 		distanceTo(e, f.Place) > townM+4*int64(f.PrecisionM)
 }
 

@@ -123,8 +123,8 @@ func (v Overlay) ruled(id ID) (e Event, title string) {
 			e.Absorb(found)
 		}
 	}
-	// A part's title is the whole's only if it was given after the last merge.
-	var partsTitle string
+	// A part's title is the whole's if it was given after the last merge, or if the whole has none.
+	var partsTitle, earlierTitle string
 	for _, o := range v.catalog.Orders {
 		if v.Shown(o.Events[0]) != id {
 			continue
@@ -132,7 +132,7 @@ func (v Overlay) ruled(id ID) (e Event, title string) {
 		e.Names = withNames(e.Names, o.Names)
 		switch {
 		case o.Joins():
-			partsTitle = ""
+			partsTitle, earlierTitle = "", cmp.Or(partsTitle, earlierTitle)
 		case o.Action != rules.Rename:
 		case v.catalog.Heir(o.Events[0]) == id:
 			title, partsTitle = o.Title, ""
@@ -140,7 +140,7 @@ func (v Overlay) ruled(id ID) (e Event, title string) {
 			partsTitle = o.Title
 		}
 	}
-	return e, cmp.Or(partsTitle, title)
+	return e, cmp.Or(partsTitle, title, earlierTitle)
 }
 
 // Aliased returns e with the names that rulings gave it.

@@ -35,16 +35,16 @@ func findGroups(in Input, cluster method) *sample {
 }
 
 // partFarFlung divides into its scenes each wide group that only a phrase holds together, such as "the nursing
-// home", where each scene may be an event. Such a group is no event itself, or has its pins in knots.
+// home", where each scene may be an event. Such a group is no event itself, has its pins in knots, or is of households.
 func (s *sample) partFarFlung(groups []*group) []*group {
 	var scenes []*group
 	for _, g := range groups {
 		placed := g.kind != 0 && !s.kinds.Of(g.kind).Person()
-		if !s.wide(g) || !placed || !g.certain() || !s.quiet(g.pins[0]) || s.offItsStreet(g) {
+		if !s.wide(g) || !placed || !g.certain() || !s.quiet(g.pins[0]) {
 			continue
 		}
 		smallScenes := g.area == nil && !s.kinds.Of(g.kind).Spreads() && mostlyIn(s.knots(g.pins), g.pins)
-		if !smallScenes && s.isEvent(g) {
+		if !smallScenes && !s.areHouseholds(g) && s.isEvent(g) {
 			continue
 		}
 		pins := g.pins
@@ -54,6 +54,18 @@ func (s *sample) partFarFlung(groups []*group) []*group {
 		}
 	}
 	return remaining(append(groups, scenes...))
+}
+
+// areHouseholds reports whether g's pins lie apart, and each tells of a trouble of its own: they give different
+// addresses, their senders are in danger themselves, or all that they share is a road.
+func (s *sample) areHouseholds(g *group) bool {
+	atStake := 2*count(g.pins, func(it *item) bool { return it.SenderAtStake() }) > len(g.pins)
+	onRoad := g.top != nil && s.isRoad(g.top) && g.top.items[0].addressFor(g.top) == nil
+	ownAddresses := 2*count(g.pins, (*item).hasAddress) > len(g.pins) && !tellOfOneAddress(g.pins)
+	if g.area != nil || s.kinds.Of(g.kind).Spreads() || !ownAddresses && !(s.befallsHomes(g.kind) && (atStake || onRoad)) {
+		return false
+	}
+	return 2*s.places(g.pins) > len(g.pins)
 }
 
 // scoreGroups estimates each group's score, and puts the heaviest first.

@@ -82,7 +82,7 @@ func (s *sample) hearsay(n *name, pins []*item) []*item {
 	case subject.Address:
 		heard = farFlung || spread.spreadM > s.wideM() && !away[0].certain()
 	case s.isRoad(n):
-		heard = offLine
+		heard = offLine && (!s.befallsHomes(kind) || s.fillsTown(away))
 	case s.isStreet(n): // a district holds many households
 		heard = offLine && farFlung && (of.Public() || s.isSite(n) && !of.Spreads() && !s.befallsHomes(kind))
 	case !s.facilities.IsLandmark(subject): // a town's event lies around its pins, where they make one group
@@ -105,11 +105,16 @@ func (s *sample) areHomes(knots []knot, n *name, pins []*item) bool {
 	switch {
 	case subject.Address, onePlace && s.kinds.Of(kind).Public():
 		return places > mostOfOneSort
-	case s.isRoad(n): // it may wind past many scenes, but does not fill a town
-		lie := s.bellOf(s.scatterOf(pins, measure(pins)), kind)
-		return places > mostNamesakes && 3*lie.across >= lie.along && !s.befallsHomes(kind)
+	case s.isRoad(n):
+		return places > mostNamesakes && s.fillsTown(pins) && !s.befallsHomes(kind)
 	}
 	return places > mostNamesakes
+}
+
+// fillsTown reports whether pins are many, and spread about as far each way. A road may wind, but not like that.
+func (s *sample) fillsTown(pins []*item) bool {
+	lie := s.bellOf(s.scatterOf(pins, measure(pins)), pins[0].Kind)
+	return len(pins) >= cutPins && 3*lie.across >= lie.along
 }
 
 // isSite reports whether n is of grounds that are larger than a building and smaller than a district, such as a refinery's.

@@ -129,6 +129,8 @@ type name struct {
 	district bool
 	// namesakes is true if several places have it, so that a pin elsewhere is not likely to be wrong.
 	namesakes bool
+	// amongHouses is true for a building that several houses tell the way by.
+	amongHouses bool
 	// kindWord is true for a kind of trouble that the lexicon lacks.
 	kindWord bool
 	// misspells is the name that it was folded into, if any.
@@ -157,6 +159,7 @@ func newSample(in Input) *sample {
 	s.form = 8*count(s.items, func(it *item) bool { return it.Tagged }) >= 7*len(s.items) && 3*count(s.items, (*item).hasAddress) >= len(s.items)
 	s.findStamps()
 	s.findSettings()
+	s.findLandmarksAmongHouses()
 	// A desk's address says no more than its pin.
 	for _, t := range tallyNames(atDesks) {
 		t.name.district = t.name.district || 2*t.count > len(t.name.items) && t.count >= sureItems

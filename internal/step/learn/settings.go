@@ -23,7 +23,7 @@ func (s *sample) settingOf(it *item) (subject, setting *name) {
 		return nil, nil
 	}
 	for _, u := range it.uses {
-		if u.whole && u.phrase != it.Phrases[0] && u.class > plain && !s.isOwnPlace(u) && !u.isHashtag() {
+		if u.whole && u.phrase != it.Phrases[0] && u.class > plain && (!s.isOwnPlace(u) || u.name.amongHouses && it.Phrases[0].Address) && !u.isHashtag() {
 			return it.uses[0].name, u.name
 		}
 	}
@@ -48,6 +48,18 @@ func (s *sample) findSettings() {
 	}
 }
 
+// findLandmarksAmongHouses marks each building that follows the addresses of different houses, as in "17 Oak St, near
+// Ibis Church". One address may be the building's own.
+func (s *sample) findLandmarksAmongHouses() {
+	for _, n := range s.names {
+		after := filter(thin(n.items), func(it *item) bool {
+			return it.Phrases[0].Address && !isCorner(it.Phrases[0]) && it.Kind != 0 && !s.floods(it.Kind) &&
+				slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && !u.phrase.Address && s.isOwnPlace(u) })
+		})
+		n.amongHouses = slices.ContainsFunc(after, func(it *item) bool { return !s.shareAWord(it.uses[0].name, after[0].uses[0].name) })
+	}
+}
+
 // shareAWord reports whether two names may be of one place. Houses must have the same number too.
 func (s *sample) shareAWord(a, b *name) bool {
 	if a == b {
@@ -61,10 +73,15 @@ func (s *sample) shareAWord(a, b *name) bool {
 	})
 }
 
-// bySetting divides the items that give one address by its town. Those that give none go with the commonest.
+// bySetting divides the items that give one address or building by its town. Those that give none go with the commonest.
 func (s *sample) bySetting(items []*item) [][]*item {
 	setting := func(it *item) *name {
-		if _, n := s.settingOf(it); n != nil && it.Phrases[0].Address && !s.isRoad(n) && !s.kinds.Of(it.Kind).Person() {
+		subject, n := s.settingOf(it)
+		if n == nil || n.amongHouses || s.isRoad(n) || s.kinds.Of(it.Kind).Person() {
+			return nil
+		}
+		// What follows a building with a name of its own may be a nickname, unless it is a listed town.
+		if it.Phrases[0].Address || s.everyTownHas(subject) || s.isTownOf(it, n) {
 			return n
 		}
 		return nil
@@ -88,11 +105,16 @@ func (s *sample) bySetting(items []*item) [][]*item {
 	return apart
 }
 
+// everyTownHas reports whether n says only what sort of building it is, as "City Hall" does.
+func (s *sample) everyTownHas(n *name) bool {
+	return !slices.ContainsFunc(strings.Fields(n.key), func(word string) bool { return !s.facilities.In(word) })
+}
+
 func listedWithin(metres int64, a, b *item) bool {
 	return a.Source == feature.Gazetteer && b.Source == feature.Gazetteer && a.Place.Distance(b.Place) <= metres
 }
 
-// inTwoTowns reports whether two groups without pins give one address in different towns.
+// inTwoTowns reports whether two groups without pins give one address or building in different towns.
 func (s *sample) inTwoTowns(a, b *group) bool {
 	if len(a.pins)+len(b.pins) > 0 || a.top == nil || a.top != b.top {
 		return false
@@ -224,13 +246,15 @@ func (s *sample) isSetting(w *wording, n *name) bool {
 	}) > len(members)
 }
 
-// placedByTown reports whether w is a house or a building whose only position is the middle of its listed town.
+// placedByTown reports whether w is a house or a building whose only position is the middle of its listed town, or a landmark near it.
 func (s *sample) placedByTown(w *wording) bool {
 	if w.gives < aBuilding || len(w.pins) > 0 || w.at == nil || s.floods(w.kind) {
 		return false
 	}
 	return slices.ContainsFunc(thin(w.others), func(it *item) bool {
-		return len(it.Phrases) > 1 && slices.ContainsFunc(it.Phrases[1:], func(p *feature.Phrase) bool { return catalog.IsTown(p) && p.At == *w.at })
+		_, setting := s.settingOf(it)
+		byLandmark := setting != nil && setting.amongHouses
+		return len(it.Phrases) > 1 && slices.ContainsFunc(it.Phrases[1:], func(p *feature.Phrase) bool { return (catalog.IsTown(p) || byLandmark) && p.At == *w.at })
 	})
 }
 
