@@ -17,4 +17,4 @@ ranking traffic, and the margin is at most a 64th of a cap.
 **Tried and failed.** Nothing.
 
 A model tester then found that hellos into the blocked UDP used up the least budget during a failover. They now wait for 15 s, and each round of dials begins with another hub.
-That was not enough where the failover falls in the same window as the first search, which is still open (`TestACloudletOnTCPWithTheLeastBudgetFollowsAFailover`).
+That was not enough where the failover fell in the same window as the first search: see [the search's spending](bug-search-spends-budget.md).

@@ -241,6 +241,9 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 		h.sharedTCP = link.ShareTCP(listener)
 		listener = h.sharedTCP
 	}
+	if h.port != nil {
+		h.port.ListenTCP(h.sharedTCP)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return work(ctx) })
 	group.Go(func() error { return h.watch.run(ctx) })

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"crest/internal/base/sleep"
 	"crest/internal/hub/api"
 	"crest/internal/hub/consensus"
@@ -21,8 +23,10 @@ const (
 	// findingTime lets the cloudlets find a new leader, before it compares itself with the others.
 	findingTime = 8 * time.Second
 	reachCheck  = 2 * time.Second
-	// A leader without any link gives the next hub a turn, since no follower hears a cloudlet that
-	// is on TCP, and none knows whether its replies would arrive. Its wait doubles with each such turn.
+	// visitsGap spaces the visits that a leader asks of its cloudlets on TCP, while it lacks one that a follower hears.
+	visitsGap = 2 * time.Minute
+	// A leader without any link gives the next hub a turn, since no follower knows whether
+	// its replies would arrive. Its wait doubles with each such turn.
 	shortestTurn = 30 * time.Second
 	longestTurn  = 4 * time.Minute
 	// muteFor is how long a hub that heard cloudlets as the leader, and could link none, makes no claim to hear them.
@@ -91,7 +95,7 @@ func (r *reach) earshot(q earshotQuery) earshot {
 
 // watch runs while the hub leads. It returns a Handover if another hub should.
 func (r *reach) watch(ctx context.Context, links *links, silenced func() bool) error {
-	linkedAt := time.Now()
+	linkedAt, visits := time.Now(), rate.Sometimes{Interval: visitsGap}
 	for wait := findingTime; sleep.For(ctx, wait); wait = reachCheck {
 		callers := r.callers()
 		heard, linked := r.heardHere(callers, links.states(callers))
@@ -103,6 +107,7 @@ func (r *reach) watch(ctx context.Context, links *links, silenced func() bool) e
 		}
 		others := r.askOthers(ctx, earshotQuery{})
 		if slices.ContainsFunc(others, func(o answer) bool { return heard.stranded(o.earshot) > 0 }) {
+			visits.Do(links.listener.AskForVisits)
 			others = r.askOthers(ctx, earshotQuery{Whole: true})
 		}
 		if to, gain := heard.best(others); gain > 0 {

@@ -134,8 +134,19 @@ func (e *cloudletEnd) alive(c *Conn, from route) {
 	c.pump()
 }
 
-// control takes the hub's answer to a renewal.
-func (e *cloudletEnd) control(c *Conn, welcome []byte) error {
+func (e *cloudletEnd) control(c *Conn, msg []byte) error {
+	switch {
+	case len(msg) == 0:
+	case msg[0] == controlRenewal:
+		return e.renew(c, msg[1:])
+	case msg[0] == controlVisit:
+		go e.dialer.visitByTCP(c.peer)
+		return nil
+	}
+	return wire.ErrMalformed
+}
+
+func (e *cloudletEnd) renew(c *Conn, welcome []byte) error {
 	if e.renewal == nil {
 		return wire.ErrMalformed
 	}

@@ -16,16 +16,17 @@ type laneID int
 
 const (
 	rankingLane laneID = iota
-	controlLane        // renews the keys, and carries a budget.Account's Tally
+	controlLane        // renews the keys, and carries what else the two ends tell each other
 	dispatchLane
 	photoLane
 	laneCount
 )
 
-// A cloudlet's message on the control lane begins with one of these.
+// A message on the control lane begins with one of these.
 const (
 	controlRenewal = iota
 	controlTally
+	controlVisit
 )
 
 var classOf = [laneCount]budget.Class{budget.Ranking, budget.Control, budget.Dispatch, budget.Photo}

@@ -48,7 +48,7 @@ func (e *hubEnd) takeRoute(c *Conn, to route) {
 	e.member.lastRoute.Store(&to)
 	signal(e.member.hub.moved)
 	if s, ok := to.socket.(*tcpSocket); ok {
-		s.meter(c.account)
+		s.meter(c.account, 0)
 		// The pause lets a farewell out.
 		context.AfterFunc(c.ctx, func() { time.AfterFunc(meterGap, s.end) })
 	}
@@ -91,7 +91,7 @@ func (e *hubEnd) renew(c *Conn, hello []byte) error {
 		return err
 	}
 	c.keys.next = next
-	return c.lane(controlLane).Queue(welcome, false)
+	return c.lane(controlLane).Queue(append([]byte{controlRenewal}, welcome...), false)
 }
 
 func (e *hubEnd) clock(_ *lane.Packet, answers bool) time.Time {

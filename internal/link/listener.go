@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"crest/internal/link/budget"
@@ -67,7 +65,6 @@ type Listener struct {
 	ctx        context.Context
 	stop       context.CancelCauseFunc
 	close      func() error
-	strangers  atomic.Int32 // TCP connections that have proved nothing
 
 	mu         sync.Mutex
 	unaccepted []*Conn
@@ -113,9 +110,7 @@ func (l *Listener) start(sessionsPath string, shared *SharedTCP) {
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
 	l.close = sync.OnceValue(l.shutDown)
 	l.port.listener.Store(l)
-	if err := l.listenTCP(shared); err != nil {
-		slog.Warn("cannot listen for links by TCP, so a cloudlet whose UDP is blocked cannot connect", "error", err)
-	}
+	l.port.ListenTCP(shared)
 	l.background.Go(func() {
 		for _, m := range l.fleet.all() {
 			m.speakFirst()

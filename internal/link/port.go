@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"io"
@@ -16,7 +17,7 @@ import (
 	"crest/internal/model/config"
 )
 
-// Port is a hub's UDP port. At one of several hubs it stays open while the hub does
+// Port is a hub's port for links. At one of several hubs it stays open while the hub does
 // not lead. It then sends nothing, but does its half of each cloudlet's handshake and
 // keeps the welcome, so that the hub can speak to the whole fleet as soon as it is elected.
 type Port struct {
@@ -25,10 +26,14 @@ type Port struct {
 	replyBy socket // for a cloudlet that has yet to speak
 	sockets []io.Closer
 	fleet   func() []config.Enrolled
+	ctx     context.Context
+	stop    context.CancelFunc
 
-	listener atomic.Pointer[Listener]
+	listener  atomic.Pointer[Listener]
+	strangers atomic.Int32 // TCP connections that have proved nothing
 
 	mu       sync.Mutex
+	tcp      net.Listener // nil unless the port has opened its own
 	visitors map[keyHint]*visitor
 	readAt   time.Time // when fleet was last called
 }
@@ -58,6 +63,7 @@ func openPort(addr string, simulated net.PacketConn, keyFile string, fleet func(
 		return nil, err
 	}
 	p := &Port{self: self, fleet: fleet, visitors: map[keyHint]*visitor{}}
+	p.ctx, p.stop = context.WithCancel(context.Background())
 	if simulated != nil {
 		s := packetSocket{simulated}
 		p.replyBy, p.sockets = s, []io.Closer{s}
@@ -78,6 +84,12 @@ func openPort(addr string, simulated net.PacketConn, keyFile string, fleet func(
 
 // Close releases the port.
 func (p *Port) Close() (err error) {
+	p.stop()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.tcp != nil {
+		err = p.tcp.Close()
+	}
 	for _, s := range p.sockets {
 		err = errors.Join(err, s.Close())
 	}
@@ -112,7 +124,7 @@ func (p *Port) hear(d datagram, from route, leads bool) {
 	}
 	v.noticeAt = nil
 	v.heard.note(d.kind, time.Now())
-	if !leads && (v.handshakes.find(d.session) != nil || v.work.Allow()) {
+	if !leads && !from.overTCP() && (v.handshakes.find(d.session) != nil || v.work.Allow()) {
 		v.handshakes.answer(p.self, v.key, d, from)
 	}
 }

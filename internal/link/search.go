@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"crest/internal/base/sleep"
 	"crest/internal/link/budget"
 	"crest/internal/link/lane"
 )
@@ -27,6 +26,8 @@ const (
 	tcpAfter     = 8 * time.Second
 	// For tcpFirst, a cloudlet whose last link was by TCP leaves its budget to that.
 	tcpFirst = 15 * time.Second
+	// shortBelow is a link by TCP, its first answer and a call, and what a sparing search sends in an epoch.
+	shortBelow = 8000
 	// visitGap is the least time between two visits, which matters in short epochs.
 	visitGap = 2 * time.Second
 )
@@ -55,6 +56,9 @@ type search struct {
 	tcpRounds       int
 	toldUnknown     bool
 	visitAt         time.Time
+	// sparingAt is when a search that is short of budget may send its next hello, of which it has sent so many.
+	sparingAt     time.Time
+	sparingHellos int
 }
 
 func (d *Dialer) setTargets() {
@@ -179,7 +183,7 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 		return s.helloAt
 	}
 	d.widen(now)
-	for _, t := range d.targets {
+	for _, t := range d.targetsOfRound(now) {
 		switch {
 		case d.wasOverTCP && s.rounds > 0 && now.Sub(s.since) < tcpFirst: // UDP is likely to be blocked still
 		case t.addr != v.route.remote || v.route.overTCP() || v.unknown && (!v.proven || s.rounds >= quickRounds):
@@ -196,6 +200,34 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 		s.helloAt = lane.Earlier(s.helloAt, first) // the first new port does not wait for a round
 	}
 	return s.helloAt
+}
+
+// isShort reports whether the budget has little more left than it takes to use a link.
+func (d *Dialer) isShort() bool { return d.account.Left() < min(shortBelow, d.uplink.BudgetBytes*2/3) }
+
+// targetsOfRound returns all addresses. After its quick rounds, a search that is short of budget takes them one at
+// a time, on about a sixth of the budget, so that it does not spend what the link would need.
+func (d *Dialer) targetsOfRound(now time.Time) []*target {
+	s := &d.search
+	if s.rounds <= quickRounds || !d.isShort() || len(d.targets) == 0 {
+		return d.targets
+	}
+	if now.Before(s.sparingAt) {
+		return nil
+	}
+	gap := time.Duration(float64(d.epoch) * 6 * helloCost / float64(d.uplink.BudgetBytes))
+	s.sparingAt = now.Add(min(gap, d.keepAlive()*3/4))
+	s.sparingHellos++
+	return d.targetsFromLast(s.sparingHellos - 1)[:1]
+}
+
+// targetsFromLast returns the addresses in turn, beginning so many after that of the last link.
+func (d *Dialer) targetsFromLast(skip int) []*target {
+	if last := d.current.Load(); last != nil {
+		skip += max(slices.IndexFunc(d.targets, func(t *target) bool { return t.name == last.peer }), 0)
+	}
+	skip %= max(len(d.targets), 1)
+	return slices.Concat(d.targets[skip:], d.targets[:skip])
 }
 
 // widen tries other ways as a search goes on.
@@ -221,15 +253,13 @@ func (d *Dialer) widen(now time.Time) {
 	}
 }
 
-// tcpOrder begins each round with another address, and the first with the one after the last link's.
-// A small budget may not last to the end of a round.
+// tcpOrder begins each round with another address, since a small budget may not last to its end.
+// The first is that of the last link, unless that hub was lost by TCP already.
 func (d *Dialer) tcpOrder() []*target {
-	first := d.search.tcpRounds
-	if last := d.current.Load(); last != nil {
-		first += 1 + slices.IndexFunc(d.targets, func(t *target) bool { return t.name == last.peer })
+	if d.wasOverTCP {
+		return d.targetsFromLast(d.search.tcpRounds + 1)
 	}
-	first %= max(len(d.targets), 1)
-	return slices.Concat(d.targets[first:], d.targets[:first])
+	return d.targetsFromLast(d.search.tcpRounds)
 }
 
 // tcpGap returns the time until TCP is tried again. A cloudlet that depends on it tries
@@ -245,6 +275,9 @@ func (d *Dialer) tcpGap(now time.Time) time.Duration {
 	if !d.wasOverTCP || d.search.tcpRounds >= fewestQuick && spent >= spare {
 		return slow
 	}
+	if d.isShort() { // few rounds can be paid for, and they must outlast an election
+		return min(max(now.Sub(d.search.since)*2, quickRounds*quickGap), slow)
+	}
 	return min(max(now.Sub(d.search.since)/4, quickGap), slow)
 }
 
@@ -256,47 +289,6 @@ func (d *Dialer) slowestGap() time.Duration {
 		gap = max(gap, time.Duration(float64(budget.Day)*spend/float64(d.uplink.DailyBytes)))
 	}
 	return min(max(gap, 2*time.Second), d.keepAlive())
-}
-
-// dialTCP tries each address in turn, and holds a connection for as long as a Conn uses it.
-func (d *Dialer) dialTCP(targets []*target) {
-	defer d.dialingTCP.Store(false)
-	dialer := net.Dialer{Timeout: dialPatience, Control: tuneTCP}
-	for _, t := range targets {
-		if !d.searching() || !d.account.Spend(budget.Ranking, dialCost) {
-			return
-		}
-		c, err := dialer.DialContext(d.ctx, "tcp", t.addr.String())
-		if err != nil {
-			continue
-		}
-		s := newTCPSocket(d.ctx, c, d.receive)
-		s.meter(d.account)
-		d.mu.Lock()
-		_ = d.send(budget.Ranking, d.helloFor(t, kindHello), s.route) // it does not wait
-		d.mu.Unlock()
-		go d.holdTCP(s, t.name)
-	}
-}
-
-func (d *Dialer) holdTCP(s *tcpSocket, hub string) {
-	defer s.end()
-	sleep.For(s.ctx, tcpPatience/2)
-	conn := d.conn()
-	if conn == nil || conn.currentRoute() != s.route {
-		return
-	}
-	d.troubles.report("UDP does not reach the hub, so the link runs over TCP, which is slower; open the hub's UDP port", "hub", hub)
-	select {
-	case <-conn.Done():
-		sleep.For(s.ctx, meterGap) // lets a farewell out
-	case <-s.ctx.Done():
-		conn.locked(func() { // UDP may work by now, and else the search goes on to TCP
-			conn.route.socket = d.ports
-			conn.lanes[rankingLane].Ask()
-			conn.pump()
-		})
-	}
 }
 
 func (d *Dialer) searching() bool {

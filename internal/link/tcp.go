@@ -30,14 +30,16 @@ const (
 	segmentSize = 512
 	// tcpPatience is how long the kernel may go on resending, and a caller go without proving its key.
 	tcpPatience = 10 * time.Second
-	// A dial sends at most three SYNs in dialPatience, which cost dialCost over IPv6.
+	// A dial sends at most three SYNs in dialPatience, at least synGap apart. Each costs synCost over IPv6.
 	dialPatience = 2800 * time.Millisecond
-	dialCost     = 3 * 80
+	synGap       = 950 * time.Millisecond
+	synCost      = 80
+	dialCost     = 3 * synCost
 	// The kernel's count is read after each frame, meterGap apart, and busyGap apart while it may resend.
 	meterGap = 200 * time.Millisecond
 	busyGap  = 20 * time.Millisecond
-	// leastTCPBudget has a margin of leastMargin, which is the least that holds a full packet.
-	leastTCPBudget, leastMargin = 12_000, 3000
+	// leastTCPBudget has the least margin that holds a full packet.
+	leastTCPBudget = 12_000
 )
 
 // tcpSocket is one TCP connection.
@@ -66,7 +68,7 @@ func tuneTCP(_, _ string, raw syscall.RawConn) error {
 
 // newTCPSocket serves a connection until it or ctx ends.
 func newTCPSocket(ctx context.Context, conn net.Conn, handle handler) *tcpSocket {
-	s := &tcpSocket{conn: conn.(*net.TCPConn), metered: make(chan struct{}), margin: leastMargin}
+	s := &tcpSocket{conn: conn.(*net.TCPConn), metered: make(chan struct{}), margin: budget.LeastMargin}
 	s.route = route{socket: s, remote: addrPortOf(conn.RemoteAddr())}
 	s.ctx, s.end = context.WithCancel(ctx)
 	if raw, err := s.conn.SyscallConn(); err == nil {
@@ -153,6 +155,7 @@ func (s *tcpSocket) settle() {
 	if s.account == nil {
 		return
 	}
+	s.margin = s.account.Margin()
 	info, held := s.info()
 	// The two more segments are the handshake's, and the reset at the end.
 	sent := max(int(info.Bytes_sent)+int(info.Segs_out+2)*s.header(), s.settled)
@@ -179,15 +182,15 @@ func (s *tcpSocket) meterIn(wait time.Duration) {
 	}
 }
 
-// meter charges an account with what the kernel sends unasked, from now until the socket ends.
-func (s *tcpSocket) meter(account *budget.Account) {
+// meter charges an account with what the kernel sends unasked beyond what has been paid, until the socket ends.
+func (s *tcpSocket) meter(account *budget.Account, paid int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.account != nil {
 		return
 	}
-	margin, release := account.KeepMargin()
-	s.account, s.margin, s.timer = account, margin, time.AfterFunc(0, s.look)
+	release := account.KeepMargin()
+	s.account, s.margin, s.settled, s.timer = account, account.Margin(), paid, time.AfterFunc(0, s.look)
 	close(s.metered)
 	context.AfterFunc(s.ctx, func() { time.AfterFunc(meterGap, release) })
 }

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/config"
 )
 
@@ -143,5 +142,7 @@ func TestACloudletOnTCPWithTheLeastBudgetFollowsAFailover(t *testing.T) {
 	defer relay(":7000").Close()
 	defer lead(":7002").Close()
 	_, err := d.Dial((&rig{t: t}).within(15 * time.Second))
-	knownbug.Sometimes(t, "tcp-failover-on-least-budget", err)
+	if err != nil {
+		t.Error(err)
+	}
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"log/slog"
 	"net"
 	"sync/atomic"
 	"time"
@@ -18,45 +19,64 @@ const (
 	firstBytePatience = 30 * time.Second
 )
 
-// listenTCP takes links by TCP until the Listener closes.
-func (l *Listener) listenTCP(shared *SharedTCP) error {
+// ListenTCP has the port take calls by TCP as well, from shared if that is not nil. A hub that does not lead only hears them out.
+func (p *Port) ListenTCP(shared *SharedTCP) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if shared != nil {
-		shared.leader.Store(l)
-		return nil
+		shared.port.Store(p)
+		return
 	}
-	if l.port.addr == nil {
-		return nil
+	if p.addr == nil || p.tcp != nil {
+		return
 	}
-	listener, err := new(net.ListenConfig).Listen(l.ctx, "tcp", l.port.addr.String())
+	listener, err := new(net.ListenConfig).Listen(p.ctx, "tcp", p.addr.String())
 	if err != nil {
-		return err
+		slog.Warn("cannot listen for links by TCP, so a cloudlet whose UDP is blocked cannot connect", "error", err)
+		return
 	}
-	l.owned = append(l.owned, listener)
+	p.tcp = listener
 	go func() {
-		for l.ctx.Err() == nil {
+		for p.ctx.Err() == nil {
 			if conn, err := listener.Accept(); err == nil {
-				go l.serveTCP(conn)
+				go p.serveTCP(conn)
 			} else {
-				sleep.For(l.ctx, meterGap)
+				sleep.For(p.ctx, meterGap)
 			}
 		}
 	}()
-	return nil
 }
 
 // serveTCP returns once the caller has proved its key, or has been sent away.
-func (l *Listener) serveTCP(conn net.Conn) {
-	defer l.strangers.Add(-1)
-	if l.strangers.Add(1) > maxStrangers {
+func (p *Port) serveTCP(conn net.Conn) {
+	defer p.strangers.Add(-1)
+	if p.strangers.Add(1) > maxStrangers {
 		conn.Close()
 		return
 	}
-	s := newTCPSocket(l.ctx, conn, l.receive)
+	ctx := p.ctx
+	if l := p.listener.Load(); l != nil {
+		ctx = l.ctx
+	}
+	s := newTCPSocket(ctx, conn, func(d datagram, from route) {
+		if p.receive(d, from); p.listener.Load() == nil {
+			from.endTCP()
+		}
+	})
 	select {
 	case <-s.metered:
 	case <-s.ctx.Done():
 	case <-time.After(tcpPatience):
 		s.end()
+	}
+}
+
+// AskForVisits has the cloudlets whose links run over TCP call on the other hubs, as those on UDP do in each epoch.
+func (l *Listener) AskForVisits() {
+	for _, m := range l.fleet.all() {
+		if conn := m.conn(); conn != nil && conn.currentRoute().overTCP() {
+			_ = conn.queue(controlLane, []byte{controlVisit}, false) // one whose link has ended searches anyway
+		}
 	}
 }
 
@@ -71,7 +91,7 @@ func SamePort(a, b string) bool {
 // passes on as a net.Listener. A link begins with a zero, and neither HTTP nor TLS does.
 type SharedTCP struct {
 	net.Listener
-	leader atomic.Pointer[Listener] // the latest, which may have closed
+	port   atomic.Pointer[Port] // the latest, which may have closed
 	others chan net.Conn
 	closed chan struct{}
 }
@@ -97,15 +117,15 @@ func ShareTCP(listener net.Listener) *SharedTCP {
 
 func (s *SharedTCP) sort(conn *net.TCPConn) {
 	first, err := peek(conn)
-	switch leader := s.leader.Load(); {
+	switch port := s.port.Load(); {
 	case err == nil && first != 0:
 		select {
 		case s.others <- conn:
 		case <-s.closed:
 			conn.Close()
 		}
-	case err == nil && leader != nil:
-		leader.serveTCP(conn)
+	case err == nil && port != nil:
+		port.serveTCP(conn)
 	default:
 		conn.Close()
 	}

@@ -65,6 +65,8 @@ type Account struct {
 	leased int64 // what spent may reach, by the record on disk
 	// unmetered counts the open sockets whose kernel sends packets of its own.
 	unmetered int
+	// margin is left to those sockets. It does not shrink while one is open, since its kernel may hold half as much.
+	margin int64
 
 	epochIn, dayIn meter // what the other end has sent
 }
@@ -134,26 +136,46 @@ func (a *Account) count(class Class, n int64) {
 
 func (a *Account) leaseIsLow() bool { return a.leased-a.spent < a.lease()*3/4 }
 
-// KeepMargin leaves so many bytes of the budget to Charge, until release is called.
-func (a *Account) KeepMargin() (margin int, release func()) {
-	add := func(n int) int {
+// LeastMargin is the least margin that holds a packet with data.
+const LeastMargin = 1500
+
+// KeepMargin leaves a Margin of the budget to Charge, until release is called.
+func (a *Account) KeepMargin() (release func()) {
+	add := func(n int) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.unmetered += n
-		return int(a.margin())
+		a.fitMargin()
 	}
-	return add(1), sync.OnceFunc(func() { add(-1) })
+	add(1)
+	return sync.OnceFunc(func() { add(-1) })
 }
 
-func (a *Account) margin() int64 {
+// Margin returns the margin that is kept. It begins small in a budget that is nearly spent, and grows as that refills.
+func (a *Account) Margin() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.fitMargin()
+	return int(a.margin)
+}
+
+func (a *Account) fitMargin() {
 	if a.unmetered == 0 {
-		return 0
+		a.margin = 0
+		return
 	}
-	margin := min(a.epoch.limit/4, 32<<10)
+	full := min(a.epoch.limit/4, 32<<10)
 	if a.day.limit > 0 {
-		margin = min(margin, max(a.day.limit/64, 3000))
+		full = min(full, max(a.day.limit/64, 3000))
 	}
-	return margin
+	a.margin = max(a.margin, min(full, max(a.epoch.left()/3, LeastMargin)))
+}
+
+// Left returns how much of the epoch's budget is unspent.
+func (a *Account) Left() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.epoch.left()
 }
 
 // Charge counts bytes that the kernel has sent unasked, and reports whether two thirds of the margin are left.
@@ -161,10 +183,10 @@ func (a *Account) Charge(size int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.count(Control, int64(size))
-	return min(a.dayRoom(Control), a.windowRoom(Control)) >= -a.margin()/3
+	return min(a.dayRoom(Control), a.windowRoom(Control)) >= -a.margin/3
 }
 
-func (a *Account) dayRoom(class Class) int64 { return a.day.room(class) - a.margin() }
+func (a *Account) dayRoom(class Class) int64 { return a.day.room(class) - a.margin }
 
 // Wait returns zero if size bytes may be sent now, or else how long to wait
 // before asking again. capped says that the budget is the cause, not the disk.
@@ -184,7 +206,7 @@ func (a *Account) Wait(class Class, size int) (wait time.Duration, capped bool) 
 }
 
 func (a *Account) windowRoom(class Class) int64 {
-	room := a.epoch.left() - a.margin()
+	room := a.epoch.left() - a.margin
 	switch class {
 	case Ranking:
 		return room - min(a.epoch.limit/16, 2048)

@@ -1,0 +1,59 @@
+package hubs
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"crest/internal/model/ranking"
+)
+
+// onTCP puts both cloudlets behind relays, which carry no UDP. It returns them by cloudlet and hub.
+func (r *rig) onTCP() (relays [2][3]*relay) {
+	for i, node := range r.nodes.Cloudlets {
+		var addresses []string
+		for hub, settings := range r.layout.Hubs {
+			relays[i][hub] = newRelay(r.T, settings.Link)
+			addresses = append(addresses, relays[i][hub].address)
+		}
+		node.Kill()
+		node.Command[slices.Index(node.Command, "--hubs")+1] = strings.Join(addresses, ",")
+		node.Revive()
+	}
+	r.await(0, complete)
+	return relays
+}
+
+func TestTheLeadGoesToTheHubThatAllCloudletsOnTCPReach(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 3)
+	relays := r.onTCP()
+	leader, followers := r.roles()
+	relays[0][leader].cut.Store(true)
+	relays[1][followers[0]].cut.Store(true)
+	r.await(leader, func(got *ranking.Ranking) bool { return !got.Complete })
+	time.Sleep(30 * time.Second) // the link must time out first
+	r.await(followers[1], complete)
+	if now, _ := r.roles(); now != followers[1] {
+		t.Errorf("hub %d leads, and only %d is in reach of both", now, followers[1])
+	}
+}
+
+func TestRestoredHubsDoNotSilenceTheirLinks(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 3)
+	for range 2 { // a new hub knows what it has sent once it has run for a window
+		r.await(0, complete)
+	}
+	backup := r.backup()
+	r.kill(r.all()...)
+	r.restore(backup)
+	r.await(0, complete)
+	for _, hub := range r.nodes.Hubs {
+		if log, err := os.ReadFile(hub.Log); err != nil || strings.Contains(string(log), "stays silent") {
+			t.Errorf("hub %s silenced its links, or its log gives %v", hub.ID, err)
+		}
+	}
+}
