@@ -10,7 +10,7 @@
 
 **Test.** `TestHeldUpReportsCountAlthoughAnEarlierProducerNeverReturns`.
 
-**Cost.** That revision lacks the dead cloudlet, and names it: the known issue `revision-lacks-dead-producer`. Keeping the votes in the ledger would
-end both.
+**Cost.** That revision lacks the dead cloudlet, and names it: the known issue `revision-lacks-dead-producer`.
+[Stored votes](bug-revision-lacks-dead-producer.md) end that at small loads.
 
 **Tried and failed.** Nothing.

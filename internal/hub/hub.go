@@ -46,6 +46,7 @@ type hub struct {
 	clock    *clock
 	watch    *clockWatch
 	asker    *asker
+	votes    *voteStore
 	failures failures
 	// cluster is the cluster's ID, and hubKeys are every hub's public key.
 	cluster string
@@ -244,7 +245,9 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 	if h.port != nil {
 		h.port.ListenTCP(h.sharedTCP)
 	}
+	h.votes = newVoteStore(h.cfg.Dir, h.network)
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return h.votes.run(ctx) })
 	group.Go(func() error { return work(ctx) })
 	group.Go(func() error { return h.watch.run(ctx) })
 	group.Go(func() error { return h.keepTrace(ctx) })

@@ -133,7 +133,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		}
 		group.Go(func() error { return collector.Run(ctx) })
 		group.Go(func() error { return h.gallery.Lead(ctx) })
-		return newRanker(h.ledger, h.gallery, links, h.clock, &h.failures).run(ctx, h.asker)
+		return newRanker(h.ledger, h.votes, h.gallery, links, h.clock, &h.failures).run(ctx, h.asker)
 	})
 	return group.Wait()
 }

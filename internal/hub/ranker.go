@@ -30,6 +30,7 @@ const (
 type ranker struct {
 	coordinator *rounds.Coordinator
 	ledger      *ledger.Ledger
+	votes       *voteStore
 	gallery     *gallery.Gallery
 	links       *links
 	clock       *clock
@@ -48,9 +49,9 @@ type ranker struct {
 	failures *failures
 }
 
-func newRanker(hubLedger *ledger.Ledger, photos *gallery.Gallery, links *links, clock *clock, failures *failures) *ranker {
+func newRanker(hubLedger *ledger.Ledger, votes *voteStore, photos *gallery.Gallery, links *links, clock *clock, failures *failures) *ranker {
 	return &ranker{
-		ledger: hubLedger, gallery: photos, links: links, clock: clock, conns: map[string]*link.Conn{},
+		ledger: hubLedger, votes: votes, gallery: photos, links: links, clock: clock, conns: map[string]*link.Conn{},
 		enrolled: map[string]config.Enrolled{}, worked: make(chan struct{}, 1), failures: failures,
 	}
 }
@@ -109,7 +110,7 @@ func (r *ranker) runRounds(ctx context.Context, asker *asker) error {
 	changed := r.ledger.Changed()
 	r.fleet, r.arrived = r.ledger.Fleet(), map[string]*rounds.Arrivals{}
 	r.coordinator = rounds.NewCoordinator(rounds.Config{
-		Fleet: roundsFleet(r.fleet), Ledger: r.ledger, Link: r.linkState, Background: r.background, Failed: r.failed,
+		Fleet: roundsFleet(r.fleet), Ledger: r.ledger, Votes: r.votes, Link: r.linkState, Background: r.background, Failed: r.failed,
 	}, r.clock.now())
 	defer r.coordinator.Close()
 	asks, stopAsks := asker.open()

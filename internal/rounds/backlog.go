@@ -120,7 +120,7 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 
 func (c *Coordinator) advanceQueued(j *job) (*Proposal, error) {
 	if j.attempt == nil && !c.now.Before(j.notBefore) && j.epoch < c.state.Epoch {
-		if err := c.answerForIdle(j); err != nil {
+		if ready, err := c.answerForAway(j); !ready {
 			return nil, err
 		}
 	}

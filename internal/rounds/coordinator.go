@@ -41,6 +41,8 @@ type Ledger interface {
 type Config struct {
 	Fleet  []Member
 	Ledger Ledger
+	// Votes may be nil.
+	Votes VoteStore
 	// Link describes a cloudlet's link. If it is nil, all are idle.
 	Link func(id string) LinkState
 	// Background runs work that may take seconds, and then has Advance called. If it

@@ -37,6 +37,8 @@ type job struct {
 	doubted map[*peer]ranking.StepProducer
 	// former holds the producers of its step, once they have been needed.
 	former []ranking.StepProducer
+	// stored holds their votes likewise, as far as those were kept.
+	stored map[string]storedVotes
 	// full are the cloudlets that it started without, since their budgets had no room.
 	full []*peer
 	// Until openUntil any cloudlet that returns brings a revision.

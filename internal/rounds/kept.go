@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"crest/internal/base/entries"
+	"crest/internal/model/ranking"
 	"crest/internal/step/tally"
 )
 
 // A revision needs every earlier producer, and one may be gone by the time that a missing cloudlet returns.
-// The hub need not wait for one whose votes it has kept, or whose window the ledger shows to be empty.
+// The hub need not wait for one whose votes it has kept or stored, or whose window the ledger shows to be empty.
 
 // mostKept bounds the votes that are kept, over all epochs. Each producer weighs keptOverhead more.
 const mostKept, keptOverhead = 100_000, 25
@@ -45,27 +46,64 @@ func (c *Coordinator) keepVotes(epoch int64, partial bool) {
 
 func (k *knowledge) hasVotes() bool { return k.whole != nil && len(k.whole.window.Votes) > 0 }
 
-// answerForIdle answers from the ledger for the producers of a job's epoch that are away, and had no report in its window.
-func (c *Coordinator) answerForIdle(j *job) error {
+// answerForAway answers for the producers of a job's epoch that are away, where the hub has what they would say.
+// It reports false while it waits for a vocabulary to read that by.
+func (c *Coordinator) answerForAway(j *job) (ready bool, _ error) {
+	ready, r := true, c.config.Ledger.RulesFor(j.epoch)
 	for p := range j.counted {
 		if p.linked() || p.mark == nil || p.pushed(j.epoch) {
 			continue
 		}
 		was, err := c.formerly(j, p)
 		if err != nil {
-			return err
+			return false, err
 		}
+		k, answer := newKnowledge(j.epoch, c.outbox.frameOf(r), c.vocabularies.of(r)), []byte(nil)
 		if was.Cut > tally.Start(was.Cuts) {
+			if j.stored == nil {
+				j.stored = c.stored(j.epoch)
+			}
+			s, found := j.stored[p.ID]
+			if !found || s.frame != k.frame.digest || !p.stillHas(s.log, was.Cuts) {
+				continue
+			}
+			k.vocabulary, answer = c.vocabularies.named(s.vocabulary), s.answer
+		}
+		if k.vocabulary == nil {
 			continue
 		}
-		r := c.config.Ledger.RulesFor(j.epoch)
-		k := c.about(p, j.epoch, r)
-		if c.vocabularies.want(k.vocabulary); k.reader != nil {
-			k.cuts, k.hash, k.doubts, k.hasEarlier, k.hasCut = was.Cuts, was.Hash, was.Doubts, true, true
-			k.whole = &whole{&tally.Window{Site: r.Site(p.ID), Cuts: was.Cuts}, map[entries.Digest]*tally.Sums{}}
+		if c.vocabularies.want(k.vocabulary); !k.vocabulary.ready() {
+			ready = false
+			continue
+		}
+		k.reader = tally.ReaderBy(r, k.vocabulary.indexed.Load())
+		if k.recall(was, answer) {
+			p.epochs[j.epoch] = k
 		}
 	}
-	return nil
+	return ready, nil
+}
+
+// stillHas reports whether the peer's mark is of the log that a ranking counted by these cuts. One that took its place is owed that stretch.
+func (p *peer) stillHas(log uint64, counted ranking.Cuts) bool {
+	owed := slices.ContainsFunc(p.mark.Gaps, func(gap ranking.Gap) bool { return gap.After < counted.Cut && gap.Through > counted.Weak() })
+	return !p.lost && !p.mark.Forfeit && p.mark.Log == log && p.mark.Cut >= counted.Cut && !owed
+}
+
+// recall takes in a producer as a step had it, with its storedVotes' answer, or nil if its window was empty.
+// It reports whether that answer is of the same log and cut.
+func (k *knowledge) recall(was ranking.StepProducer, answer []byte) bool {
+	window := &tally.Window{Site: k.reader.Rules.Site(was.ID), Cuts: was.Cuts}
+	if answer != nil {
+		a, err := codec(k.reader, was.ID, nil, nil).Decode(allVotes, answer)
+		if err != nil || a.Sample == nil || a.Cuts.Cut != was.Cut || a.Hash != was.Hash {
+			return false
+		}
+		window.Votes = a.Sample.New
+	}
+	k.cuts, k.hash, k.doubts, k.hasEarlier, k.hasCut = was.Cuts, was.Hash, was.Doubts, true, true
+	k.whole = &whole{window, map[entries.Digest]*tally.Sums{}}
+	return true
 }
 
 // keeps reports whether to keep what a cloudlet has said of an epoch that has no job. If so, it frees all that follows from the votes.

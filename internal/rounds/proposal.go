@@ -143,5 +143,6 @@ func (c *Coordinator) Committed(p *Proposal) {
 		c.vocabularies.release(c.peers)
 	}
 	c.keepVotes(j.epoch, !p.Ranking.Complete)
+	c.storeVotes(j, !p.Ranking.Complete)
 	c.reopen(j, &p.Ranking)
 }

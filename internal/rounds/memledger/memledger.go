@@ -27,6 +27,7 @@ type Ledger struct {
 	rankings  map[int64]*ranking.Ranking
 	snapshots map[int64]*step.Snapshot
 	records   map[int64]*ranking.Step
+	votes     map[int64][]byte
 }
 
 type edition struct {
@@ -40,6 +41,7 @@ func New(first *rules.Rules) *Ledger {
 	l := &Ledger{
 		Rules: map[string]*rules.Rules{}, learntBy: first, marks: map[string]ranking.Mark{},
 		rankings: map[int64]*ranking.Ranking{}, snapshots: map[int64]*step.Snapshot{}, records: map[int64]*ranking.Step{},
+		votes: map[int64][]byte{},
 	}
 	l.SetRules(first, 0)
 	return l
@@ -147,3 +149,9 @@ func (l *Ledger) Missed() []int64 {
 
 // LeastRevision implements rounds.Ledger.
 func (l *Ledger) LeastRevision(int64) int { return 1 }
+
+// KeepVotes implements rounds.VoteStore.
+func (l *Ledger) KeepVotes(epoch int64, record []byte) { l.votes[epoch] = record }
+
+// KeptVotes implements rounds.VoteStore.
+func (l *Ledger) KeptVotes(epoch int64) []byte { return l.votes[epoch] }

@@ -1,0 +1,192 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"crest/internal/base/durable"
+	"crest/internal/base/sleep"
+	"crest/internal/hub/peers"
+)
+
+const (
+	// votesDir, in a hub's folder, has a file for each epoch of a voteStore. The oldest go first.
+	votesDir                       = "votes"
+	mostVoteBytes, mostVotesEpochs = 256 << 20, 20_000
+	// A record crosses to another hub in pieces, on a fifth of the slowest link between hubs.
+	votesPieceSize = 8 << 10
+	votesPieceGap  = 500 * time.Millisecond
+	// queuedVotes is how many records may wait for the disk, or for one hub. Any more are dropped.
+	queuedVotes = 256
+)
+
+var sendVotes = peers.Method[votesPiece, struct{}]("/votes")
+
+// votesPiece is the part of an epoch's record that begins at Offset.
+type votesPiece struct {
+	Epoch  int64
+	Offset int
+	Data   []byte
+	Last   bool
+}
+
+// voteStore is a rounds.VoteStore on every hub's disk. It is apart from the ledger, so no ranking waits for it.
+type voteStore struct {
+	dir string
+	// unsaved and unsent, by hub, hold whole records.
+	unsaved chan votesPiece
+	unsent  map[string]chan votesPiece
+	network *peers.Network
+
+	mu       sync.Mutex
+	arriving votesPiece
+}
+
+// newVoteStore takes a nil network at a lone hub.
+func newVoteStore(hubDir string, network *peers.Network) *voteStore {
+	s := &voteStore{dir: filepath.Join(hubDir, votesDir), unsaved: make(chan votesPiece, queuedVotes), unsent: map[string]chan votesPiece{}, network: network}
+	if network != nil {
+		for _, other := range network.Others {
+			s.unsent[other] = make(chan votesPiece, queuedVotes)
+		}
+		sendVotes.Serve(network, s.receive)
+	}
+	return s
+}
+
+func (s *voteStore) path(epoch int64) string {
+	return filepath.Join(s.dir, strconv.FormatInt(epoch, 10))
+}
+
+// KeptVotes implements rounds.VoteStore.
+func (s *voteStore) KeptVotes(epoch int64) []byte {
+	record, _ := os.ReadFile(s.path(epoch)) // the rounds check what they get
+	return record
+}
+
+// KeepVotes implements rounds.VoteStore.
+func (s *voteStore) KeepVotes(epoch int64, record []byte) {
+	offer(s.unsaved, votesPiece{Epoch: epoch, Data: record})
+	for _, queue := range s.unsent {
+		offer(queue, votesPiece{Epoch: epoch, Data: record})
+	}
+}
+
+func offer(queue chan<- votesPiece, record votesPiece) {
+	select {
+	case queue <- record:
+	default:
+	}
+}
+
+func (s *voteStore) receive(piece votesPiece) (struct{}, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if piece.Offset == 0 {
+		s.arriving = votesPiece{Epoch: piece.Epoch}
+	}
+	if piece.Epoch != s.arriving.Epoch || piece.Offset != len(s.arriving.Data) {
+		return struct{}{}, errors.New("the piece is out of turn")
+	}
+	s.arriving.Data = append(s.arriving.Data, piece.Data...)
+	if piece.Last {
+		offer(s.unsaved, s.arriving)
+		s.arriving = votesPiece{}
+	}
+	return struct{}{}, nil
+}
+
+// run saves and sends records until ctx ends.
+func (s *voteStore) run(ctx context.Context) error {
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	for hub, queue := range s.unsent {
+		sending.Go(func() { each(ctx, queue, func(record votesPiece) { s.send(ctx, hub, record) }) })
+	}
+	sizes, failing := s.sizes(), false
+	each(ctx, s.unsaved, func(record votesPiece) {
+		err := s.save(record, sizes)
+		if err != nil && !failing {
+			slog.Warn("cannot keep the votes of a partial ranking, so its revision may lack a cloudlet that has gone", "error", err)
+		}
+		failing = err != nil
+	})
+	return nil
+}
+
+func each(ctx context.Context, queue <-chan votesPiece, take func(votesPiece)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case record := <-queue:
+			take(record)
+		}
+	}
+}
+
+// send tries again until the hub has the record, unless so many wait that newer ones would be dropped.
+func (s *voteStore) send(ctx context.Context, hub string, record votesPiece) {
+	for offset, done := 0, false; !done && ctx.Err() == nil; {
+		end := min(offset+votesPieceSize, len(record.Data))
+		piece := votesPiece{record.Epoch, offset, record.Data[offset:end], end == len(record.Data)}
+		_, err := sendVotes.Call(ctx, s.network, hub, piece)
+		pause := votesPieceGap * time.Duration(len(piece.Data)) / votesPieceSize
+		offset, done = end, piece.Last
+		if err != nil {
+			offset, done, pause = 0, len(s.unsent[hub]) > queuedVotes/2, votesPieceGap
+		}
+		sleep.For(ctx, pause)
+	}
+}
+
+// sizes returns those of the records on disk, by epoch.
+func (s *voteStore) sizes() map[int64]int64 {
+	sizes := map[int64]int64{}
+	files, _ := os.ReadDir(s.dir) // a folder that is absent has none
+	for _, file := range files {
+		epoch, errName := strconv.ParseInt(file.Name(), 10, 64)
+		if info, err := file.Info(); err == nil && errName == nil {
+			sizes[epoch] = info.Size()
+		}
+	}
+	return sizes
+}
+
+// save writes a record or removes an empty one, and keeps sizes current and within bounds.
+func (s *voteStore) save(record votesPiece, sizes map[int64]int64) error {
+	if len(record.Data) == 0 {
+		return s.remove(record.Epoch, sizes)
+	}
+	sizes[record.Epoch] = int64(len(record.Data))
+	err := errors.Join(os.MkdirAll(s.dir, 0o700), durable.WriteFile(s.path(record.Epoch), record.Data))
+	var total int64
+	for _, size := range sizes {
+		total += size
+	}
+	for _, epoch := range slices.Sorted(maps.Keys(sizes)) {
+		if total <= mostVoteBytes && len(sizes) <= mostVotesEpochs {
+			break
+		}
+		total -= sizes[epoch]
+		err = errors.Join(err, s.remove(epoch, sizes))
+	}
+	return err
+}
+
+func (s *voteStore) remove(epoch int64, sizes map[int64]int64) error {
+	delete(sizes, epoch)
+	if err := os.Remove(s.path(epoch)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
