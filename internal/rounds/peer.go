@@ -242,7 +242,10 @@ func (s *session) absorbEvidence(q *question, e *message.Evidence, site *geo.Poi
 		}
 	}
 	s.received.add(e.New)
-	k.loads[q.Sample.At], s.unsent = e.Load, max(int(e.Load.Reports)-len(s.received.votes), 0)
+	k.loads[q.Sample.At] = e.Load
+	if q.Epoch >= s.received.epoch { // the pool follows the newest epoch's window
+		s.unsent = max(int(e.Load.Reports)-len(tally.After(s.received.votes, start))+len(tally.After(s.received.votes, stop)), 0)
+	}
 	if e.Withheld {
 		if q.Sample.MostNew == 0 {
 			return errContradiction

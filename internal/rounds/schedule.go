@@ -213,11 +213,19 @@ func (c *Coordinator) askAhead() {
 	c.askedAhead = max(c.askedAhead, j.epoch-1)
 	for !c.gathers() && c.askedAhead < j.epoch+most && c.reached(c.settings.LearnAt(c.askedAhead+1).Add(-notice)) {
 		c.askedAhead++
-		r := c.config.Ledger.RulesFor(c.askedAhead)
-		for _, p := range j.attempt.peers {
-			if p.serves(c.askedAhead) && p.available(c.askedAhead, c.now) {
-				c.askFirst(p, c.about(p, c.askedAhead, r))
-			}
+		c.askFirstOf(j.attempt.peers, c.askedAhead)
+	}
+	// A hub that is behind asks those too that were lagging then, or each epoch would begin with an exchange for them alone.
+	for epoch := j.epoch + 1; epoch <= c.askedAhead; epoch++ {
+		c.askFirstOf(c.where(func(p *peer) bool { return p.linked() && !p.lags(c.now) }), epoch)
+	}
+}
+
+func (c *Coordinator) askFirstOf(peers []*peer, epoch int64) {
+	r := c.config.Ledger.RulesFor(epoch)
+	for _, p := range peers {
+		if p.serves(epoch) && p.available(epoch, c.now) {
+			c.askFirst(p, c.about(p, epoch, r))
 		}
 	}
 }

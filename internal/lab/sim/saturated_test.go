@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/workload"
 )
 
@@ -21,11 +19,9 @@ func TestFullLinksAndShortEpochsHoldNoRankingForFiveSeconds(t *testing.T) {
 	for i := 0; i < len(s.Reports); i += 3 {
 		s.Reports[i].Producer = s.Fleet.Producers[[]int{0, 3, 7}[i/3%3]].ID
 	}
-	var wrong error
 	for _, p := range mustRun(t, s).Published {
 		if p.Revision == 1 && delay(p) > 5*time.Second {
-			wrong = fmt.Errorf("a ranking came after %v: %s", delay(p), p.Effort.Timeline())
+			t.Errorf("a ranking came after %v: %s", delay(p), p.Effort.Timeline())
 		}
 	}
-	knownbug.Sometimes(t, "late-on-full-links", wrong)
 }
