@@ -39,6 +39,9 @@ func (r *ranker) followFleet() (changed bool) {
 	fleet, latest := r.ledger.Fleet(), r.ledger.Latest()
 	if changed, r.fleet = !reflect.DeepEqual(fleet, r.fleet), fleet; changed {
 		r.coordinator.SetFleet(roundsFleet(fleet))
+		for _, m := range fleet {
+			r.links.tellRetired(m)
+		}
 	} else if latest == r.followed && len(r.enrolled) > 0 {
 		return false
 	}

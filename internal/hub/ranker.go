@@ -157,6 +157,9 @@ func (r *ranker) handle(event linkEvent) {
 	case event.opened:
 		r.coordinator.Disconnected(id)
 		r.conns[id] = event.conn
+		if i := slices.IndexFunc(r.fleet, func(m ledger.Member) bool { return m.ID == id }); i >= 0 {
+			r.links.tellRetired(r.fleet[i])
+		}
 	case event.conn != r.conns[id]: // left over from a link that has been replaced
 	case event.ended:
 		r.hangUp(id)
