@@ -45,10 +45,12 @@ type backlog struct {
 	// owedTurn is true after each regular ranking, so that the queue moves even
 	// if the next one is due at once.
 	owedTurn bool
+	// calledAt is when each cloudlet last said Hello.
+	calledAt map[*peer]time.Time
 }
 
 func (c *Coordinator) startBacklog() {
-	c.startedIn = c.settings.EpochOf(c.now)
+	c.startedIn, c.calledAt = c.settings.EpochOf(c.now), map[*peer]time.Time{}
 	for _, epoch := range c.config.Ledger.Missed() {
 		c.enqueue(&job{epoch: epoch})
 	}
@@ -294,8 +296,11 @@ func (c *Coordinator) givenUp(p *peer, epoch int64) bool {
 	return !p.mayCount(c.state.Epoch) || k != nil && (k.otherCut || k.refusal == ranking.Clock)
 }
 
+// longGone reports whether a cloudlet has been missing for too long to wait for. One that has only just called may count again.
 func (c *Coordinator) longGone(p *peer) bool {
-	return !p.linked() && !p.missingSince.IsZero() && c.now.Sub(p.missingSince) > max(awaitedEpochs*c.settings.Epoch(), awaitedAtLeast)
+	longAgo := c.now.Add(-max(awaitedEpochs*c.settings.Epoch(), awaitedAtLeast))
+	justCalled := p.link != nil && !p.lost && c.calledAt[p].After(longAgo)
+	return !p.missingSince.IsZero() && p.missingSince.Before(longAgo) && !justCalled
 }
 
 // mostOfFleet lets a past epoch, which is in no hurry, sit out a blackout.

@@ -147,6 +147,7 @@ func (c *Coordinator) greet(p *peer, data []byte, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	c.calledAt[p] = now
 	if p.greet(hello, c.vocabularies); hello.Resumed != nil {
 		c.resume(p, hello.Resumed, now)
 	}
