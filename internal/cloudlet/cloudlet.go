@@ -89,8 +89,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	slog.Info("cloudlet started", "id", cfg.ID, "http", cfg.HTTP, "saved", log.Head())
 	mux := http.NewServeMux()
 	metrics := status.Routes(mux, token, health.ready, health.describe)
-	linked := func() bool { return status.LinkOf(dialer.State()).Up }
-	reports := intake.New(intake.Options{Producer: cfg.ID, Store: log, Limiter: health.limiter, Rules: health.rules.Load, Metrics: metrics, Linked: linked})
+	reports := intake.New(intake.Options{Producer: cfg.ID, Store: log, Limiter: health.limiter, Rules: health.rules.Load, Metrics: metrics, Linked: health.serves})
 	mux.Handle("/", health.local.Only(reports, token.Opens))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return listen(ctx, cfg, mux) })

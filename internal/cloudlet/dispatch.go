@@ -10,7 +10,10 @@ import (
 
 // handlers answer a link's dispatches.
 func (u *uplink) handlers() map[dispatch.Topic]dispatch.Handler {
-	return map[dispatch.Topic]dispatch.Handler{dispatch.Calls: u.sendCalls, dispatch.Callers: u.hearCallers, dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick}
+	return map[dispatch.Topic]dispatch.Handler{
+		dispatch.Calls: u.sendCalls, dispatch.Callers: u.hearCallers, dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick,
+		dispatch.Retired: u.health.hearRetired,
+	}
 }
 
 // sendCalls holds back a batch that may have been made while the log was rewritten, since its cursor could pass over calls.

@@ -33,7 +33,9 @@ type health struct {
 	rules atomic.Pointer[rules.Rules]
 	// inherited, unless nil, takes the place of the hub's vocabulary in rules: see heldFiles.inherited.
 	inherited atomic.Pointer[rounds.Vocabulary]
-	alarm     atomic.Pointer[alarm.Alarm] // that of the log as it is now
+	// retired is the hub's word that the cloudlet is retired, or nil.
+	retired atomic.Pointer[retirement]
+	alarm   atomic.Pointer[alarm.Alarm] // that of the log as it is now
 }
 
 func (h *health) ready() error {

@@ -395,7 +395,9 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 	if task.Sums != nil {
 		u.recent.add(task.Epoch, task.Under, window)
 	}
-	u.countSafely(task, func() { send(conn, u.responder.Answer(task, window, hash), task.Urgent) })
+	if u.countSafely(task, func() { send(conn, u.responder.Answer(task, window, hash), task.Urgent) }) {
+		u.noteRanked(task, cuts.Cut)
+	}
 	return nil
 }
 
