@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"crest/internal/cloudlet/ranked"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/config"
 	"crest/internal/model/rules"
@@ -58,6 +59,7 @@ func (f *exportFlags) run(cmd *cobra.Command, args []string) error {
 		return fmt.Errorf("cloudlet %s: %w", id, err)
 	}
 	defer log.Close()
+	export.Ranked = ranked.Load(dir, log)
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	photosLeft, err := export.Write(cmd.Context(), log, out)
 	if photosLeft > 0 {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/cloudlet/ranked"
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
 	"crest/internal/model/reportfile"
@@ -45,11 +46,15 @@ func TestMovedReportsKeepTheirPlaceAndOldOnesAreNoNews(t *testing.T) {
 	r.Sites = map[string]geo.Point{"p1": site}
 	must(t, from.log.SetClock(time.Now().Add(-24*time.Hour), time.Now(), 0))
 	from.save(t, nil, report.Report{Text: "counted"}, report.Report{Text: "never counted"})
-	from.log.Counted(1)
+	folder := t.TempDir()
+	must(t, ranked.Note(folder, from.log, r.Settings, 1))
 	must(t, from.log.SetClock(time.Now(), time.Now(), 0))
 	from.save(t, nil, report.Report{ID: "a", Text: "Fire", Here: true})
+	// The hub's mark passes over the second report, which is owed to a revision.
+	from.log.Counted(3)
+	must(t, ranked.Note(folder, from.log, r.Settings, 3))
 	var file strings.Builder
-	_, err := Export{Producer: "p1", Rules: r}.Write(t.Context(), from.log, &file)
+	_, err := Export{Producer: "p1", Rules: r, Ranked: ranked.Load(folder, from.log)}.Write(t.Context(), from.log, &file)
 	must(t, err)
 
 	expect(t, file.String(), Options{}, Counts{Saved: 2, Repeated: 1}, to)

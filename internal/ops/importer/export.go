@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"crest/internal/cloudlet/ranked"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -31,6 +32,8 @@ type Export struct {
 	PhotoDir string
 	// Rules, unless nil, give the cloudlet's site and the window.
 	Rules *rules.Rules
+	// Ranked holds the reports that are known to have counted.
+	Ranked ranked.Runs
 }
 
 // exported is a line of a workload that also names its photos' files.
@@ -101,7 +104,7 @@ func (e Export) siteOfEvent() func(*report.Report) string {
 	}
 }
 
-// lapsing returns a function that tells whether a hub has counted a report, and it has surely left the window.
+// lapsing returns a function that tells whether a ranking has counted a report, and it has surely left the window.
 func (e Export) lapsing(log *store.Store) func(store.Saved) bool {
 	if e.Rules == nil || e.Rules.Settings.Window == rules.WindowAll {
 		return func(store.Saved) bool { return false }
@@ -113,9 +116,8 @@ func (e Export) lapsing(log *store.Store) func(store.Saved) bool {
 	}
 	settings := e.Rules.Settings
 	start := now.Add(-time.Duration(settings.Window+1) * settings.Epoch())
-	position, _ := log.Position()
 	return func(saved store.Saved) bool {
-		return saved.Seq <= position.Counted && !saved.Received.IsZero() && saved.Received.Before(start)
+		return e.Ranked.Has(saved.Seq) && !saved.Received.IsZero() && saved.Received.Before(start)
 	}
 }
 
