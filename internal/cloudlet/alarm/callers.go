@@ -35,6 +35,9 @@ func callerOfOne(got *reading) caller {
 
 // endedBy reports whether a message plainly ends every one of a device's calls that it may be about.
 func (c *caller) endedBy(got *reading) bool {
+	if got.Over.Retracts() && (len(c.pleas) > 1 || c.wroteSince) {
+		return false // "Sorry, my mistake" may be of the last message alone.
+	}
 	ended := false
 	for _, p := range c.pleas {
 		if got.Elsewhere(&feature.Features{Phrases: p.places}) {
@@ -56,6 +59,8 @@ type caller struct {
 	// first is the seq of its first call, and last the time of its last.
 	first uint64
 	last  time.Time
+	// wroteSince is true if its last message is no call, or may be none. It is known only where a retraction needs it.
+	wroteSince bool
 }
 
 // callers are the devices that have called at this cloudlet, by SenderKey. Reading a report again changes nothing here.
@@ -114,9 +119,33 @@ func (a *Alarm) callerOf(r reader, got *reading) (known caller, called bool, _ e
 	}
 	known, called = a.callers.byKey[sender]
 	if called && known.first < got.Seq && known.last.After(from) {
-		return known, true, nil
+		var err error
+		if got.Over.Retracts() {
+			known.wroteSince, err = a.wroteSinceCalling(r, got, known.first)
+		}
+		return known, true, err
 	}
 	return caller{}, a.visitors.wrote(sender, got.Received), nil
+}
+
+// wroteSinceCalling reports whether a sender's last message before got, but for other all-clears, is no call. first is the seq of a call of theirs.
+func (a *Alarm) wroteSinceCalling(r reader, got *reading, first uint64) (wrote bool, _ error) {
+	const chunk = 200
+	for through, found := got.Seq-1, false; through >= first && !found; through -= min(through, chunk) {
+		err := a.reports.Scan(through-min(through, chunk), through, func(saved store.Saved) error {
+			if saved.Report.Reporter != got.Report.Reporter {
+				return nil
+			}
+			if earlier := r.read(a.stamped(saved)); earlier.Stance != feature.Disputing {
+				wrote, found = !earlier.Danger, true
+			}
+			return nil
+		})
+		if err != nil {
+			return true, err
+		}
+	}
+	return wrote, nil
 }
 
 // recall notes the calls from a time on that come before a seq. After a failure it tries again only once in a retryPause.

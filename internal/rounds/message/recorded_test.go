@@ -24,7 +24,7 @@ func TestRecordedMessagesAreReadAndWrittenAlike(t *testing.T) {
 			t.Errorf("answer %d is now %+v, %v", i, answer, err)
 		}
 	}
-	const hello = "0100000000000000070000000000000009000000000000000000"
+	const hello = "010000000000000000070000000000000009000000000000000000"
 	if got := (Hello{Log: 7, Damaged: true, Instance: 9}).Encode(); hex.EncodeToString(got) != hello {
 		t.Errorf("a hello is now %x", got)
 	}

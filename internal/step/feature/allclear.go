@@ -20,6 +20,7 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	all, worst, k := r.statements(cues), noDoubt, &r.sorts
 	var whole statement
 	var plain KindSet
+	var stated Ending
 	var terms Terms
 	for _, s := range all {
 		whole.about.add(s.about)
@@ -46,11 +47,17 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 		if doubted == worrying {
 			goesOn |= k.goingOn(s) | reportedBeside(s, all)
 		}
-		over.add(ended)
+		if over.add(ended); !ended.Retracts() {
+			stated.add(ended)
+		}
 		worst = max(worst, doubted)
 	}
 	if over.Kinds == k.all && whole.kinds() != 0 { // "false alarm, the boat was not for us"
-		over = Ending{Kinds: whole.kinds() &^ k.lives, Perils: whole.kinds() & k.lives, People: everyone}
+		over = stated
+		over.Kinds |= whole.kinds() &^ k.lives
+	}
+	if len(all) == 1 && over == (Ending{}) && worst == noDoubt && all[0].deniesHarmToAName() {
+		over.Kinds = guess &^ k.lives
 	}
 	// "They put it out" is of what the model takes it for, and not of whatever was reported.
 	if k.sweeping(over.Kinds) && !over.Kinds.Has(0) && sure && guess != 0 && !whole.detailed {

@@ -33,6 +33,8 @@ type Ending struct {
 	// Narrow are the kinds that it ends only for a report that its Terms answer.
 	Narrow KindSet
 	Terms  Terms
+	// Retracted is set only by After. No other call for help than that one is ended.
+	Retracted *Trouble
 	// Place is the first that it names. It says nothing of Kinds at another.
 	Place Naming
 }
@@ -43,7 +45,7 @@ func (f *Features) Ends(t Trouble) bool { return f.Over.Ends(t) }
 
 // Ends is Features.Ends. A nil Ending ends nothing.
 func (e *Ending) Ends(t Trouble) bool {
-	if e == nil {
+	if e == nil || e.Retracted != nil && t.Danger && t != *e.Retracted {
 		return false
 	}
 	over, perils := e.Kinds, e.Perils
@@ -76,7 +78,7 @@ func (e *Ending) After(last Stance, t Trouble) *Ending {
 		return nil
 	}
 	narrow, kinds := *e, t.Kinds|1<<t.Kind
-	narrow.Kinds, narrow.Perils = kinds, kinds
+	narrow.Kinds, narrow.Perils, narrow.Retracted = kinds, kinds, &t
 	return &narrow
 }
 

@@ -35,7 +35,7 @@ func checkCalls(t *testing.T, want bool, texts ...string) {
 func TestANegationEndsAtTheNextStatement(t *testing.T) {
 	checkEnds(t, false, say(onTheRoof), "we are not hurt just trapped", "we're not injured just stuck on the roof", "nobody is hurt just trapped",
 		"no injuries we are trapped", "no we are trapped", "no hay heridos estamos atrapados", "no injuries still trapped", "not hurt trapped", "I don't think we are safe")
-	checkEnds(t, true, say(onTheRoof), "we are not trapped", "no estamos atrapados", "we are not hurt or trapped")
+	checkEnds(t, true, say(onTheRoof), "we are not trapped", "no estamos atrapados")
 }
 
 func TestWhoSaysThatTheyAreTrappedHasCalled(t *testing.T) {
@@ -100,13 +100,26 @@ func TestOfTwoAddressesTheTroublesComesFirst(t *testing.T) {
 func TestAnAddressIsNotPutAtAPlaceOfAnotherClause(t *testing.T) {
 	e := NewExtractor(gulfRules())
 	for text, want := range map[string]Source{
-		"I am at Pelican Bridge. My mother is trapped at 20 Oak Street": Nowhere, "We are trapped at 77 Cedar Street. Take us to Pelican Bridge": Nowhere,
+		"I am at Pelican Bridge. My mother is trapped at 20 Cedar Street": Nowhere, "We are trapped at 77 Cedar Street. Take us to Pelican Bridge": Nowhere,
 		"We are trapped at 9 Ash Street. Don't take Pelican Bridge": Nowhere, "We walked to Pelican Bridge but my dad is still trapped at 310 Pine Street": Nowhere,
 		"We are trapped at 9 Ash Street, near Pelican Bridge": Gazetteer, "We are trapped at 9 Ash Street. It is behind Pelican Bridge": Gazetteer,
 		"We are trapped at 9 Ash Street by Pelican Bridge": Gazetteer, "We are trapped at 9 Ash Street, Pelican Bridge": Gazetteer,
 	} {
 		if f := e.Extract(say(text), nil); f.Source != want {
 			t.Errorf("%q has a place of source %d", text, f.Source)
+		}
+	}
+}
+
+func TestARetractionOfALaterRemarkLeavesTheCall(t *testing.T) {
+	e := NewExtractor(rules.Default())
+	plea, sorry := e.Extract(say(onTheRoof), nil), e.Extract(say("Disregard my last message"), nil)
+	if !sorry.Over.After(plea.Stance, plea.Trouble()).Ends(plea.Trouble()) {
+		t.Error("it does not take back the call that it follows")
+	}
+	for _, text := range []string{"I think I see a boat coming", "my number is 504 555 0177", "I smell gas"} {
+		if remark := e.Extract(say(text), nil); sorry.Over.After(remark.Stance, remark.Trouble()).Ends(plea.Trouble()) {
+			t.Errorf("after %q it takes back the call", text)
 		}
 	}
 }

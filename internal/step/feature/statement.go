@@ -203,3 +203,8 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	}
 	return s
 }
+
+// deniesHarmToAName is true of "Bayou Noir Levee has not broken", where the words of a listed name give no kind.
+func (s *statement) deniesHarmToAName() bool {
+	return s.named && !s.strange && !s.partial && s.kinds() == 0 && s.has(cueNot) && s.has(cueBad)
+}

@@ -175,14 +175,18 @@ func stemOf(key string) string {
 }
 
 // termsOfReport returns what a report of trouble speaks of: what it lacks, its other words, and then its names.
+// Names take bytes of every sampled vote, and Naming has them too, so they are kept only beside a word such as "Bridge".
 func (r *reading) termsOfReport(kinds KindSet) (ts Terms) {
 	const lacked, other, named = 0, 1, 2
-	turns := [named + 1]Terms{lacked: r.unitTerm()}
+	turns, kept := [named + 1]Terms{lacked: r.unitTerm()}, named
 	for i := range min(len(r.tokens), maxStatement) {
 		t, turn := r.termOf(i, kinds), other
 		switch placed := cueOf(r.before(i).own.text) == cuePlace || cueOf(r.before(max(i-1, 0)).own.text) == cuePlace && r.before(i).class == link; {
 		case r.isName(i) || i >= r.inBox:
 			t, turn = r.termOf(i, kinds&^r.suppliesOf(i)), named
+			if r.tokens[i].class == facility || r.after(i).class == facility || i >= r.inBox {
+				kept = named + 1
+			}
 		case t.isSupply() && (placed || r.after(i).own.text == "has"):
 			t = r.termOf(i, 0) // "the shelter has no water"
 		case t.isSupply():
@@ -192,7 +196,7 @@ func (r *reading) termsOfReport(kinds KindSet) (ts Terms) {
 			turns[turn] = turns[turn].with(t)
 		}
 	}
-	for _, turn := range turns {
+	for _, turn := range turns[:kept] {
 		for _, t := range slices.Backward(slices.Collect(turn.all())) {
 			if !ts.full() {
 				ts = ts.with(t)

@@ -62,7 +62,7 @@ func (s *sample) areHouseholds(g *group) bool {
 	atStake := 2*count(g.pins, func(it *item) bool { return it.SenderAtStake() }) > len(g.pins)
 	onRoad := g.top != nil && s.isRoad(g.top) && g.top.items[0].addressFor(g.top) == nil
 	ownAddresses := 2*count(g.pins, (*item).hasAddress) > len(g.pins) && !tellOfOneAddress(g.pins)
-	if g.area != nil || s.kinds.Of(g.kind).Spreads() || !ownAddresses && !(s.befallsHomes(g.kind) && (atStake || onRoad)) {
+	if g.area != nil || s.kinds.Of(g.kind).Spreads() || !ownAddresses && (!s.befallsHomes(g.kind) || !atStake && !onRoad) {
 		return false
 	}
 	return 2*s.places(g.pins) > len(g.pins)
