@@ -179,11 +179,12 @@ func (d *draft) maySplit(s *sample, p *prior, g *group, bar *bar) bool {
 	if bar.last > 0 && !s.small() {
 		fewest *= 2
 	}
-	if p.heir != nil && (s.inTwoTowns(p.heir, g) || s.areNamesakes(p.heir, g)) {
+	if p.heir != nil && s.inTwoTowns(p.heir, g) {
 		return d.mayLose(p)
 	}
 	own := filter(g.members(), func(it *item) bool { return it.was == p })
-	if !d.mayLose(p) || g.size() < fewest || g.score < last && 3*massOf(own) < massOf(p.items) {
+	tooFew := g.size() < fewest && (p.heir == nil || !s.areNamesakes(p.heir, g))
+	if !d.mayLose(p) || tooFew || g.score < last && 3*massOf(own) < massOf(p.items) {
 		return false
 	}
 	p.parting = true
