@@ -2,6 +2,7 @@ package cloudlet
 
 import (
 	"errors"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -72,8 +73,14 @@ func (h *health) backlog() status.Backlog {
 	position, _ := h.log.Position()
 	b := status.Backlog{Reports: position.Head - min(position.Counted, position.Head)}
 	now, hasClock := h.log.Now()
-	if oldest, err := h.log.Get(position.Counted + 1); err == nil && hasClock && !oldest.Received.IsZero() {
-		age := max(now.Sub(oldest.Received), 0)
+	// A scan passes over the seqs of lost reports.
+	var oldest time.Time
+	_ = h.log.Scan(min(position.Counted, position.Head), position.Head, func(saved store.Saved) error {
+		oldest = saved.Received
+		return io.EOF
+	})
+	if hasClock && !oldest.IsZero() {
+		age := max(now.Sub(oldest), 0)
 		b.OldestS, b.Overdue = status.Seconds(age), age > overdueEpochs*h.rules.Load().Settings.Epoch()
 	}
 	return b

@@ -11,6 +11,7 @@ import (
 	"crest/internal/hub/access"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
+	"crest/internal/model/geo"
 	"crest/internal/photo"
 )
 
@@ -21,7 +22,7 @@ import (
 //	8 bytes  progress
 //	1 byte   memoFormat
 //	lists    revoked keys, the hashes of revoked tokens, cloudlets known by ID alone,
-//	         enrolled cloudlets with their terms, and the latest hidden photos
+//	         enrolled cloudlets with their sites and terms, and the latest hidden photos
 //
 // Format 1 lacks the last two lists.
 const memoFormat = 2
@@ -111,6 +112,10 @@ func writeMembers(w *wire.Writer, members []ledger.KnownMember) {
 	for _, m := range members {
 		w.Text(m.ID)
 		w.Int(m.Version)
+		if w.Bool(m.Location != nil); m.Location != nil {
+			w.Int(int64(m.Location.Lat))
+			w.Int(int64(m.Location.Lon))
+		}
 		w.Len(len(m.Terms))
 		for _, t := range m.Terms {
 			w.Int(t.From)
@@ -123,6 +128,9 @@ func readMembers(r *wire.Reader, reach *ledger.Reach, now time.Time) {
 	for range r.Len() {
 		var m ledger.KnownMember
 		m.ID, m.Version, m.Enrolment = r.Text(), r.Int(), &access.Act{By: recalledBy, At: now}
+		if r.Bool() {
+			m.Location = &geo.Point{Lat: int32(r.Int()), Lon: int32(r.Int())}
+		}
 		for range r.Len() {
 			m.Terms = append(m.Terms, ledger.Term{From: r.Int(), Until: r.Int()})
 		}

@@ -11,6 +11,7 @@ import (
 	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/link"
 	"crest/internal/model/config"
+	"crest/internal/model/geo"
 	"crest/internal/photo"
 )
 
@@ -46,5 +47,14 @@ func TestAMemoOfTheFirstFormatIsRead(t *testing.T) {
 	w.Text("p401")
 	if got := must(decodeMemo(w, today)); !slices.Equal(got.Enrolled, []string{"p401"}) {
 		t.Errorf("it reads as %+v", got)
+	}
+}
+
+func TestAMemoAloneKeepsACloudletsSite(t *testing.T) {
+	lost, restored, site := lt.Open(t, t.TempDir()), lt.Open(t, t.TempDir()), geo.FromDegrees(29.31, -89.92)
+	must(lost.Enrol(ledger.Enrolment{Enrolled: config.Enrolled{ID: "p9", PublicKey: "first key"}, Site: &site, Act: access.Act{By: "ops", At: lt.During(10)}}))
+	must(0, restored.Reincarnate(must(decodeMemo(encodeMemo(lost.Reach()), today)), lt.During(20)))
+	if m, _ := restored.Member("p9"); m.Site == nil || *m.Site != site {
+		t.Errorf("its site is %v", m.Site)
 	}
 }

@@ -82,7 +82,10 @@ func (r *run) announceLate(ranked map[catalog.ID]uint64) []ranking.Change {
 	missed := r.From == nil || r.From.Epoch != r.Epoch
 	late := ranking.Change{Type: ranking.Belated}
 	for _, id := range slices.Sorted(maps.Keys(ranked)) {
-		known := r.From.ranks(id) || missed && r.Before.ranks(id) || r.From == nil && r.State.Ranked[id] > 0
+		// What was ranked before a closing says nothing of the reports that came after it.
+		closing, _ := r.catalog.Closing(id)
+		shownBefore := r.Before.ranks(id) && closing.Seq <= uint64(r.Before.Rulings)
+		known := r.From.ranks(id) || missed && shownBefore || r.From == nil && r.State.Ranked[id] > 0
 		if shownBeforeARestore := r.Epoch <= r.State.RankedUntil[id]; !known && !shownBeforeARestore {
 			late.To = append(late.To, id.String())
 		}

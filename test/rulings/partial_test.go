@@ -107,3 +107,16 @@ func TestPeopleWhoseReportsAgeOutDuringAnOutageAreNotNew(t *testing.T) {
 	}
 	knownbug.Always(t, "earlier-reporters-forgotten", wrong)
 }
+
+func TestAClosedEventThatIsReportedAnewInAHubOutageIsLate(t *testing.T) {
+	s := newStory(t, 2)
+	s.tell(school).next().want(rows{"E-1": 30})
+	s.rule(rules.Resolve, "E-1")
+	missed := s.tell(school.named("new", 20)).miss()
+	s.miss()
+	s.next().want(rows{})
+	changes := s.rank(missed).want(rows{"E-1": 20}).Ranking.Changes
+	if !slices.ContainsFunc(changes, func(c ranking.Change) bool { return c.Type == ranking.Belated }) {
+		t.Errorf("it announces %+v", changes)
+	}
+}

@@ -21,6 +21,9 @@ func TestACrowdDoesNotSwallowTheHouseNextDoor(t *testing.T) {
 		withContact, ticked,
 		at("household", "we are trapped upstairs", 60),
 		at("household", "my father is not breathing", 0),
+		at("household", "I am trapped in the basement", 0),
+		at("household", "people are trapped in apartment 4B", 0),
+		at("household", "people are trapped inside, call 504 555 0101", 0),
 	} {
 		b := newBench(t, catalog.Event{ID: 7, Kind: "rescue", LogScore: 12, Shape: []catalog.Disc{{Centre: geo.FromDegrees(29.30007, -89.90003), RadiusM: 300}}})
 		var reports []report.Report

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"log/slog"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -79,6 +80,7 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 		Text: clip(cmp.Or(content.Typed(), strings.Join(content.Tags, ", ")), maxTextBytes), Contact: clip(content.Contact, maxContactBytes),
 		Where: r.whereOf(&got.Features), Indirect: got.Source == feature.Gazetteer || got.Meant,
 	}
+	c.Unit = clip(r.Extractor.UnitOf(content), maxContactBytes)
 	if kinds := r.Rules.Lexicon.Kinds; got.Kind > 0 && int(got.Kind) <= len(kinds) && says != call.FollowUp {
 		c.Kind = kinds[got.Kind-1].Name
 	}
@@ -159,12 +161,14 @@ func extent(e *catalog.ViewEvent) (centre geo.Point, reachM int64) {
 	return centre, reachM
 }
 
-// looksOn reports whether a call tells only of an event's own trouble. A household there has its own tick, contact, address or trouble.
+// looksOn reports whether a call tells only of an event's own trouble. A household there has its own tick, contact, address, flat or trouble, or is itself at stake.
 func (r reader) looksOn(e *catalog.ViewEvent, got *reading, c *call.Call) bool {
 	ownAddress := c.House != "" && !slices.ContainsFunc(e.Names, func(n catalog.Name) bool { return n.Key == c.House })
 	otherHazards := got.Kinds &^ (r.partOf(e.Kind) | r.kindsOfSafety())
-	return got.Kinds.Has(e.Kind) && otherHazards == 0 && !c.Ticked && c.Contact == "" && !ownAddress
+	return got.Kinds.Has(e.Kind) && otherHazards == 0 && !c.Ticked && c.Contact == "" && !ownAddress && c.Unit == "" && !got.People.HasSender() && !phoneNumber.MatchString(got.Report.Text)
 }
+
+var phoneNumber = regexp.MustCompile(`(\d[ ().-]{0,2}){7}`)
 
 // partOf returns a kind and, unless it is one of safety, which goes with any hazard, those that the rules relate to it.
 func (r reader) partOf(kind feature.Kind) feature.KindSet {

@@ -181,7 +181,7 @@ func TestACrowdLosesNoWordsAndItsFoldedCallersAreFollowed(t *testing.T) {
 	for n := range 30 {
 		d.save(at(fmt.Sprint("onlooker-", n), "people are trapped inside", 0))
 	}
-	d.save(at("teacher", "I am trapped inside", 0), at("household", "my father is trapped behind the school", 133), at("last", "people are trapped inside", 0))
+	d.save(at("teacher", "children are trapped inside", 0), at("household", "my father is trapped behind the school", 133), at("last", "people are trapped inside", 0))
 	rows := d.settle()
 	if len(rows) != 2 || rows[0].Reporters != 32 || rows[0].Version > 8 || rows[1].Reporter != "household" || !slices.ContainsFunc(rows[0].History, func(p calls.Past) bool { return p.Reporter == "teacher" }) {
 		t.Fatalf("the rows are %+v", rows)

@@ -28,6 +28,9 @@ func (k *Keeper) reconcile(ctx context.Context, s *session, theirs store.Positio
 	spoiled := theirs.Voids > ours.Voids && theirs.Head > 0 && theirs.Head <= ours.Head
 	outdated := theirs.Head == ours.Head && !theirs.Blank && (ours.Blank || theirs.Commit > ours.Commit)
 
+	// The mirror followed a stand-in, which gave up reports that this disk has. Unless a hub has counted that log, this is the original.
+	gaveUpOurs := parted && theirs.Voids > ours.Voids && theirs.Counted <= fork
+
 	// If this is not the disk that the mirror last knew, that one may have held more.
 	otherDisk := !spoiled && (parted || outdated && ours.Head == ours.Reach)
 	k.short = otherDisk || theirs.Reach > ours.Reach
@@ -48,7 +51,7 @@ func (k *Keeper) reconcile(ctx context.Context, s *session, theirs store.Positio
 	switch {
 	case spoiled:
 		err = k.overrule(ctx, s, fork, 0, doubt)
-	case parted && ours.Counted > fork:
+	case parted && ours.Counted > fork, gaveUpOurs:
 		err = k.overrule(ctx, s, fork, fork, doubt)
 	case parted:
 		err = k.yield(ctx, s, fork, theirs)

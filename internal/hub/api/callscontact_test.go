@@ -18,3 +18,23 @@ func TestAViewerGetsNoContactOfAnyMessage(t *testing.T) {
 		}
 	}
 }
+
+func TestAContactThatIsNoneTakesNoWordOutOfAText(t *testing.T) {
+	for _, contact := range []string{"no", "No", "none", "no tengo", "n/a"} {
+		h, c := newHub(t), apitest.Attic(1)
+		c.Text, c.Contact = "No respira, no tengo agua, none can walk", contact
+		h.Call("p0", c)
+		if seen := h.getAs(apitest.ViewerToken, "/v1/calls.csv"); !strings.Contains(seen, c.Text) {
+			t.Errorf("with the contact %q a viewer gets %s", contact, seen)
+		}
+	}
+}
+
+func TestAViewerGetsNoPartOfAContactAsAPlace(t *testing.T) {
+	h, c := newHub(t), apitest.Attic(1)
+	c.Text, c.Contact, c.Place = "Trapped. Telegram duvalrios", "Telegram duvalrios", "duvalrios"
+	h.Call("p0", c)
+	if seen := h.getAs(apitest.ViewerToken, "/v1/calls.geojson"); strings.Contains(seen, "duvalrios") {
+		t.Errorf("a viewer gets %s", seen)
+	}
+}

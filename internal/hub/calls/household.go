@@ -29,8 +29,9 @@ type household struct {
 func (x index) household(sc *scene) *household {
 	h := &household{x.message(sc, sc.First), sc}
 	placed, named := x.message(sc, sc.Placed), x.message(sc, sc.Named)
+	unit := cmp.Or(named.Unit, h.Unit)
 	h.Where, h.Indirect = placed.Where, placed.Indirect
-	h.Place, h.House, h.Name, h.Area, h.Contact = named.Place, named.House, named.Name, named.Area, ""
+	h.Place, h.House, h.Name, h.Area, h.Unit, h.Contact = named.Place, named.House, named.Name, named.Area, unit, ""
 	if sc.Contact != 0 && !sc.shared() {
 		h.Contact = x.message(sc, sc.Contact).Contact
 	}
@@ -66,7 +67,7 @@ func (h *household) elsewhere(c *call.Call) bool {
 		errorM *= roughFixSlack
 	}
 	switch {
-	case bothPositioned && h.At.Distance(c.At) > call.SpotM+errorM+int64(c.PrecisionM):
+	case bothPositioned && h.At.Distance(c.At) > call.SpotM+errorM+int64(c.PrecisionM), bothDiffer(h.Unit, c.Unit):
 		return true
 	case c.House != "":
 		return bothDiffer(h.House, c.House) || bothDiffer(h.Area, c.Area)
@@ -81,14 +82,17 @@ func (h *household) elsewhere(c *call.Call) bool {
 func (h *household) differs(c *call.Call) bool {
 	otherStreet := c.Says == call.Danger && c.House == "" && bothDiffer(h.Place, c.Place)
 	otherContact := h.Contact != "" && c.Contact != "" && !sameContact(h.Contact, c.Contact)
-	return h.elsewhere(c) || otherStreet || otherContact
+	firstFlat := c.Says == call.Danger && c.Corrects == 0 && h.Unit == "" && c.Unit != ""
+	return h.elsewhere(c) || otherStreet || otherContact || firstFlat
 }
 
 // matches reports whether a message of the same sender has a sure sign of this household.
 func (h *household) matches(producer string, c *call.Call) bool {
 	samePin := h.Sharp() && c.Sharp() && !h.Indirect && !c.Indirect && h.At.Distance(c.At) <= samePinM
 	sameTown := producer == h.scene.Producer || positioned(&h.Call) && positioned(c) // elsewhere compares the positions
-	return samePin || c.House != "" && c.House == h.House && sameTown || sameContact(h.Contact, c.Contact)
+	// Words alone, such as "no phone" or "at the desk", can be any household's.
+	ownContact := strings.ContainsAny(c.Contact, "0123456789@") && sameContact(h.Contact, c.Contact)
+	return samePin || c.House != "" && c.House == h.House && sameTown || ownContact
 }
 
 // repeats reports whether a call says what the household's did, at the same cloudlet.
@@ -129,7 +133,7 @@ func (s sorter) sceneOf(producer string, c *call.Call, corrected *filed) (sc *sc
 
 // echoName is 0 unless a call may be one of a crowd that has no event yet: it names a site, has its own good pin, and has nothing of a household's.
 func echoName(c *call.Call) uint64 {
-	if c.Text == "" || c.Name == "" || !c.Sharp() || c.Indirect || c.Ticked || c.Flood || c.Contact != "" || c.House != "" {
+	if c.Text == "" || c.Name == "" || !c.Sharp() || c.Indirect || c.Ticked || c.Flood || c.Contact != "" || c.House != "" || c.Unit != "" {
 		return 0
 	}
 	return hashOf("echo", c.Text)
@@ -188,7 +192,9 @@ func (s sorter) amend(sc *scene, producer string, c *call.Call, corrected *filed
 	atOtherSite := c.AtSite && producer != sc.Producer
 	sharper := !h.Exact() && c.PrecisionM < h.PrecisionM
 	better := c.PrecisionM > 0 && h.PrecisionM == 0 && !atOtherSite || positioned(c) && (!positioned(&h.Call) || sharper)
-	if moved || better || positioned(c) && replaces(sc.Placed) {
+	// A position that the sender chose goes with the words that gave it. The device's own stays.
+	takenBack := h.Indirect && c.Text != ""
+	if moved || better || (positioned(c) || takenBack) && replaces(sc.Placed) {
 		sc.Placed, sc.Shown, sc.Unplaced, sc.Listed = n, c.At, c.PrecisionM == 0, c.Listed
 	}
 	keepsAddress := h.House != "" && c.House == ""

@@ -127,7 +127,8 @@ func (m *memory) regain(known KnownMember, f *reincarnation) {
 	member.Changed = known.Version
 	if member.PublicKey == "" { // It is missing until it is enrolled again or retired.
 		member.Uplink = kept.Uplink
-	} else if !samePoint(known.Location, kept.Site) {
+	}
+	if !samePoint(known.Location, kept.Site) {
 		m.moveSite(member.ID, &move{To: known.Location, FromEpoch: f.SitesFrom})
 	}
 	m.members = append(m.members, member)

@@ -35,7 +35,7 @@ type Reach struct {
 	HiddenShots []photo.Shot `json:"hidden_shots,omitempty"`
 }
 
-// KnownMember is a Member as it is remembered. The cloudlets remember only its ID and its terms.
+// KnownMember is a Member as it is remembered. The cloudlets remember only its ID, its site and its terms.
 type KnownMember struct {
 	Member
 	Location *geo.Point `json:"site,omitempty"`

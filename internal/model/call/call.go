@@ -100,6 +100,8 @@ type Where struct {
 	Place string `json:"place,omitempty"`
 	House string `json:"house,omitempty"`
 	Name  string `json:"name,omitempty"`
+	// Unit is the number of a flat, room or lot.
+	Unit string `json:"unit,omitempty"`
 }
 
 // SceneM is how far apart two good pins of one scene may be, and SpotM how far they are still on one building.

@@ -65,7 +65,7 @@ func (c *Call) Write(w *wire.Writer) { c.write(w, w, &Call{}) }
 func Read(r *wire.Reader) Call { return readCall(r, r, &Call{}) }
 
 func (c *Call) texts() []*string {
-	return []*string{&c.Reporter, &c.Text, &c.Contact, &c.Kind, &c.Place, &c.House, &c.Name, &c.Listed, &c.Area}
+	return []*string{&c.Reporter, &c.Text, &c.Contact, &c.Kind, &c.Place, &c.House, &c.Name, &c.Listed, &c.Area, &c.Unit}
 }
 
 // write puts the texts apart, and gives the seq, the time and the place as steps from those in last, which it moves on.

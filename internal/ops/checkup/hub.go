@@ -94,11 +94,11 @@ func (h hub) fleetLine() status.Line {
 	var silent []string
 	for _, c := range h.Cloudlets {
 		inService := c.State != "retired" && c.State != "revoked"
-		if inService && (c.State == string(ranking.Unreachable) || c.Link != nil && !c.Link.Up) {
+		if inService && (c.State == string(ranking.Unreachable) || c.State == string(ranking.DataLost) || c.Link != nil && !c.Link.Up) {
 			silent = append(silent, c.ID)
 		}
 	}
-	line := listLine("fleet", "every cloudlet answers the hub", "run `crest status --config` on those that do not answer the hub", silent)
+	line := listLine("fleet", "every cloudlet answers the hub", "run `crest status --config` on those that do not answer the hub, or are data-lost", silent)
 	if len(silent) > 0 {
 		line.Level = status.Fault
 	}

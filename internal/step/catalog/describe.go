@@ -62,7 +62,7 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 		lat, lon := whole.Centre.Degrees()
 		d.Location, d.ExtentM = &ranking.Location{Lat: lat, Lon: lon}, whole.RadiusM
 		d.Place, bearing = nearestPlace(whole, by.gazetteer)
-		if coversGround(e.Shape, by.settings.SceneM) {
+		if CoversGround(e.Shape, by.settings.SceneM) {
 			d.Area = circles(e.Shape)
 		}
 	}

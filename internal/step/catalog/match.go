@@ -88,7 +88,7 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 	}
 	m.flatten(v)
 	for i, e := range m.events {
-		m.admits, m.wide = append(m.admits, e.Kinds|kinds.Related(e.Kind)), append(m.wide, coversGround(e.Shape, m.sceneM))
+		m.admits, m.wide = append(m.admits, e.Kinds|kinds.Related(e.Kind)), append(m.wide, CoversGround(e.Shape, m.sceneM))
 		if e.Reach.NearKm > 0 {
 			m.talkedOf[e.Kind] = append(m.talkedOf[e.Kind], int32(i))
 		}

@@ -10,8 +10,8 @@ import (
 	"crest/internal/step/feature"
 )
 
-// coversGround reports whether a shape is wider than any one scene.
-func coversGround(shape []Disc, sceneM int64) bool {
+// CoversGround reports whether a shape is wider than any one scene.
+func CoversGround(shape []Disc, sceneM int64) bool {
 	const wideScenes = 4
 	return len(shape) > 0 && Outline(shape).RadiusM > wideScenes*sceneM
 }

@@ -28,6 +28,9 @@ const (
 	others   = everyone &^ (sender | party)
 )
 
+// HasSender reports whether the message speaks of its own sender.
+func (p People) HasSender() bool { return p&sender != 0 }
+
 var (
 	pronouns = byWord(map[People]string{
 		sender:             "i im ive me myself yo estoy sali",

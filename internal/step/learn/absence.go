@@ -45,9 +45,14 @@ func (d *draft) testimony(id string, score int64) int64 {
 // evidence cannot show e whole. An earlier release's event has no witnesses.
 func (d *draft) unheard(e *catalog.Event) bool {
 	var missing, all int64
+	// Ground that only a missing cloudlet hears looks dry, however long that has been away.
+	wide := catalog.CoversGround(e.Shape, d.in.Rules.Settings.SceneM)
 	for id, score := range e.Witnesses {
-		if all += d.testimony(id, score); d.absent[id] {
-			missing += d.testimony(id, score)
+		if !wide {
+			score = d.testimony(id, score)
+		}
+		if all += score; d.absent[id] {
+			missing += score
 		}
 	}
 	return len(d.absent) > 0 && 4*missing >= all
