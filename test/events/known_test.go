@@ -2,11 +2,13 @@ package events
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
 	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
+	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
 
@@ -56,4 +58,18 @@ func undoAlias(t *testing.T) (*scene, []ranking.Event) {
 	s.want(s.after(3), "fire", 12)
 	s.load(func(r *rules.Rules) { r.Places = []rules.Place{school} })
 	return s, before
+}
+
+func TestOneNameIsOneRowWhereverItsRelayedReportsAreSaved(t *testing.T) {
+	s := newScene(t, 6)
+	s.load(func(r *rules.Rules) {
+		for i, id := range s.ids {
+			r.Sites[id] = at(int64(i)*15_000, 0)
+		}
+	})
+	for i := range 24 {
+		s.save(s.ids[[]int{0, 1, 1, 5}[i%4]], report.Report{Reporter: fmt.Sprint("phone-", i), Text: "Gas leak at Egret School", Relayed: true})
+	}
+	r := s.after(2)
+	knownbug.Always(t, "relayed-name-splits", wrongIf(len(r.Events) != 1, r))
 }

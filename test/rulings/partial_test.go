@@ -10,6 +10,7 @@ import (
 	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
 )
 
 // notes gives the first words of what was announced against each ruling.
@@ -119,4 +120,21 @@ func TestAClosedEventThatIsReportedAnewInAHubOutageIsLate(t *testing.T) {
 	if !slices.ContainsFunc(changes, func(c ranking.Change) bool { return c.Type == ranking.Belated }) {
 		t.Errorf("it announces %+v", changes)
 	}
+}
+
+// The hubs lost the ranking of the first epoch, which showed the event, and were then down for the next.
+func TestAnEventThatTheLastLostRankingShowedIsNotLate(t *testing.T) {
+	s := newStory(t, 2)
+	s.next()
+	lost := s.tell(school).miss()
+	s.miss()
+	s.next().want(rows{})
+	restored := *s.fold.State()
+	restored.RankedUntil = map[catalog.ID]int64{1: lost}
+	s.fold.Resume(&restored)
+	var wrong error
+	if changes := s.rank(lost + 1).want(rows{"E-1": 30}).Ranking.Changes; len(changes) > 0 {
+		wrong = fmt.Errorf("it announces %+v", changes)
+	}
+	knownbug.Always(t, "shown-event-late-after-restore", wrong)
 }

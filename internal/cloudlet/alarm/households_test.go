@@ -48,8 +48,8 @@ func TestACorrectionTakesBackThePositionThatItsSenderHadGiven(t *testing.T) {
 		first report.Report
 		stays bool
 	}{
-		"a landmark":         {near(ticks("a", plea, "")), false},
-		"typed degrees":      {report.Report{Reporter: "a", Text: plea, Place: "29.3512, -89.9534", Danger: true}, false},
+		"a landmark":       {near(ticks("a", plea, "")), false},
+		"typed degrees":    {report.Report{Reporter: "a", Text: plea, Place: "29.3512, -89.9534", Danger: true}, false},
 		"the device's pin": {pinned(ticks("a", plea, ""), 0, 5), true},
 	} {
 		t.Run(name, func(t *testing.T) {

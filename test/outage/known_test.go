@@ -1,0 +1,58 @@
+package outage
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/hub/calls"
+	"crest/internal/model/ranking"
+	"crest/internal/model/report"
+)
+
+func TestACallersAddressArrivesAfterTheirCloudletHasLostItsDisk(t *testing.T) {
+	r, plea := start(t, plan{}), household(0, attic)
+	r.lost = true
+	id := r.call(plea)
+	r.callsUntil("the call has come", func(p callsPage) bool { return len(p.Calls) == 1 })
+	r.settled()
+	heal := kill(r, far)
+	r.must(os.RemoveAll(r.layout.Cloudlets[far].Dir))
+	heal()
+	r.await("the loss is noticed", func(p published) bool { return len(p.Missing) == 1 && p.Missing[0].Reason == ranking.DataLost })
+	r.crest("accept-loss", r.layout.Cloudlets[far].ID)
+	r.settled()
+	r.call(report.Report{ID: "later", Reporter: plea.Reporter, Text: "It is 45 Elm Avenue", Contact: "555 0101"})
+	// A cloudlet sends its calls in order, so the address would have come before this one.
+	r.call(household(1, attic))
+	r.callsUntil("a later call has come", func(p callsPage) bool { return len(p.Calls) >= 2 })
+	var wrong error
+	if row := get[calls.Row](r, "/v1/calls/"+id); row.Contact == "" {
+		wrong = fmt.Errorf("the row has %q and no contact", row.Name)
+	}
+	knownbug.Always(t, "address-lost-after-disk-loss", wrong)
+}
+
+func TestAViewerReadsNoContactInASampleText(t *testing.T) {
+	r, plea := start(t, plan{}), household(0, attic+". Telegram duvalrios")
+	plea.Contact = "Telegram duvalrios"
+	r.call(plea)
+	event := r.await("it is ranked", func(p published) bool { return len(p.Events) == 1 }).Events[0].ID
+	var viewer struct{ Token string }
+	_, created := r.request(http.MethodPost, "/v1/tokens", `{"name": "desk", "role": "viewer", "by": "ops"}`)
+	r.must(json.Unmarshal(created, &viewer))
+	var seen []byte
+	r.until("its text is shown", func() bool {
+		_, seen = exchange(http.MethodGet, r.layout.Hubs[0].URL+"/v1/events/"+event, http.Header{"Authorization": {"Bearer " + viewer.Token}}, nil)
+		return bytes.Contains(seen, []byte(`"samples":[{`))
+	})
+	var wrong error
+	if bytes.Contains(seen, []byte("duvalrios")) {
+		wrong = fmt.Errorf("a viewer reads %s", seen)
+	}
+	knownbug.Always(t, "viewer-reads-contact-in-sample", wrong)
+}
