@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"slices"
@@ -73,21 +75,52 @@ func openOuterWitness(path string, owner uint64, mirrored bool, open func(string
 		}
 	}
 	w := &outerWitness{note: n, owner: owner, mirrored: mirrored, readOnly: readOnly, roll: rollOf(path)}
-	w.birth = xxhash.Sum64String(durable.Birth(path))
-	payload, _ := verify(nil, content)
-	in := wire.NewReader(payload)
-	itsOwner, vouched, logs := in.Fixed64(), in.Fixed64(), w.logs
-	for i := range logs {
-		logs[i] = progress{in.Fixed64(), in.Fixed64(), span{in.Fixed64(), in.Fixed64()}, in.Fixed64(), in.Fixed64(), in.Fixed64()}
-	}
-	if in.End() == nil && itsOwner == owner {
-		w.vouched, w.logs, w.taken = vouched, logs, logs[keptLogs-1].taken
+	w.birth = birthOf(path)
+	if saved, ok := decodeOuterWitness(content); ok && saved.owner == owner {
+		w.vouched, w.logs, w.taken = saved.vouched, saved.logs, saved.logs[keptLogs-1].taken
 	}
 	if readOnly { // Nothing could end the doubt.
 		w.vouched = w.birth
 	}
 	return w
 }
+
+func decodeOuterWitness(content []byte) (*outerWitness, bool) {
+	payload, _ := verify(nil, content)
+	in := wire.NewReader(payload)
+	w := &outerWitness{owner: in.Fixed64(), vouched: in.Fixed64()}
+	for i := range w.logs {
+		w.logs[i] = progress{in.Fixed64(), in.Fixed64(), span{in.Fixed64(), in.Fixed64()}, in.Fixed64(), in.Fixed64(), in.Fixed64()}
+	}
+	return w, in.End() == nil
+}
+
+// AdoptWitness has the copy of a stopped cloudlet's witness take the place of its original, which must not
+// run again. It does not if the original is still there, and cannot be read or has taken more reports.
+func AdoptWitness(path, original string) error {
+	n, content, err := openNote(path)
+	if err != nil {
+		return err
+	}
+	defer n.file.Close()
+	w, ok := decodeOuterWitness(content)
+	if !ok || w.vouched == 0 { // It knows nothing, or was not yet trusted.
+		return nil
+	}
+	content, err = os.ReadFile(original)
+	was, readable := decodeOuterWitness(content)
+	if level := readable && was.logs[keptLogs-1].sameReports(w.logs[keptLogs-1]); !level && !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	w.note, w.vouched = n, birthOf(path)
+	return w.save()
+}
+
+func (p progress) sameReports(q progress) bool {
+	return p.logID == q.logID && p.offered == q.offered && p.taken == q.taken
+}
+
+func birthOf(path string) uint64 { return xxhash.Sum64String(durable.Birth(path)) }
 
 func (w *outerWitness) save() error {
 	var out wire.Writer

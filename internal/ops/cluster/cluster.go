@@ -6,6 +6,7 @@
 //	cluster.json                  every node's address and command, and the API token
 //	rules.yaml                    an editable copy of the rules file
 //	config/rules.json             the first version of the rules
+//	config/home                   what tells the folder from a copy of it
 //	config/{hubs,cloudlets}/ID.*  a node's settings and private key
 //	config/hubs/ID.witness/       how far a hub's state has come, once it has run
 //	state/{hubs,cloudlets}/ID/    a node's changing state

@@ -106,6 +106,11 @@ func (w *writer) write(first *rules.Rules, editable []byte) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !c.Remote {
+		if err := c.noteHome(); err != nil {
+			return nil, err
+		}
+	}
 	if err := syncTree(filepath.Join(w.Dir, configDir)); err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // Upgrade brings the folder of a stopped cluster that an earlier release wrote up
-// to this one, and touches no node's state. It may be run again at any time.
+// to this one, or makes a copy of a folder fit to run. It touches no node's dir. It may be run again at any time.
 func Upgrade(dir string) error {
 	c, err := loadToEdit(dir)
 	if err != nil {
@@ -37,6 +37,9 @@ func (c *Cluster) whileStopped(change func() error) error {
 // upgrade leaves no node to an earlier release's program, which may still be where it was.
 func (c *Cluster) upgrade() error {
 	if err := c.renewEditableRules(); err != nil {
+		return err
+	}
+	if err := c.adoptIfCopied(); err != nil {
 		return err
 	}
 	if c.Format >= format && c.Computation >= step.Version {
