@@ -1,15 +1,16 @@
-# A viewer reads a contact in an event's sample text
+# A viewer read a contact in an event's sample text and names
 
-**Found by.** The model tester `clients4`.
+**Found by.** The model tester `clients4`. The names were found while fixing it.
 
-**How it showed.** A contact of "Telegram" and a handle, repeated in the text, was taken out of the call but not out of the event's page.
+**How it showed.** A contact of "Telegram" and a handle, repeated in the text, was taken out of the call but not out of the event's page. The handle also became the event's name, in every feed.
 
-**Cause.** A sample text comes to the hub without its report's contact, so redaction has nothing to look for.
+**Cause.** A sample came to the hub without its report's contact. The reader took any unknown word for a name. Calls were cleaned only of a contact that was repeated letter for letter.
 
-**Fix.** Open.
+**Fix.** The contact travels with the sample. One function, `redact.Message`, takes its words out of calls and samples, in any order, case or accents.
+The reader drops a name that the contact repeats, unless it is surely a place, or stands beside the trouble in a report with no other place.
 
-**Test.** `outage.TestAViewerReadsNoContactInASampleText`, marked as a known bug.
+**Tests.** `outage.TestAViewerReadsNoContactOrHouseNumberByAnyRoute`, `redact.TestAContactGoesHoweverItIsRepeated`, `feature.TestAContactNamesNoEvent`.
 
-**Cost.** Nothing.
+**Cost.** The contact's bytes with each sample, on the link and in the ledger. A viewer loses a word of a text that the contact happens to share.
 
-**Tried and failed.** Nothing was built.
+**Left.** Samples that an earlier release fetched have no contact to go by. "Fire at Maria Lopez house" names its event so, since dropping the name would lose the report's place.

@@ -31,5 +31,5 @@ func Wording(text string) string { return strings.ToLower(Excerpt(text)) }
 // Bytes is about how much room a report takes.
 func (r *Report) Bytes() int {
 	const rest = 200
-	return rest + len(r.Content.Text) + len(r.Content.Place) + len(r.Content.Reporter) + len(strings.Join(r.Content.Tags, ""))
+	return rest + len(r.Content.Text) + len(r.Content.Place) + len(r.Content.Reporter) + len(r.Content.Contact) + len(strings.Join(r.Content.Tags, ""))
 }

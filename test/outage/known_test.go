@@ -1,10 +1,7 @@
 package outage
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
-	"net/http"
 	"os"
 	"testing"
 
@@ -35,24 +32,4 @@ func TestACallersAddressArrivesAfterTheirCloudletHasLostItsDisk(t *testing.T) {
 		wrong = fmt.Errorf("the row has %q and no contact", row.Name)
 	}
 	knownbug.Always(t, "address-lost-after-disk-loss", wrong)
-}
-
-func TestAViewerReadsNoContactInASampleText(t *testing.T) {
-	r, plea := start(t, plan{}), household(0, attic+". Telegram duvalrios")
-	plea.Contact = "Telegram duvalrios"
-	r.call(plea)
-	event := r.await("it is ranked", func(p published) bool { return len(p.Events) == 1 }).Events[0].ID
-	var viewer struct{ Token string }
-	_, created := r.request(http.MethodPost, "/v1/tokens", `{"name": "desk", "role": "viewer", "by": "ops"}`)
-	r.must(json.Unmarshal(created, &viewer))
-	var seen []byte
-	r.until("its text is shown", func() bool {
-		_, seen = exchange(http.MethodGet, r.layout.Hubs[0].URL+"/v1/events/"+event, http.Header{"Authorization": {"Bearer " + viewer.Token}}, nil)
-		return bytes.Contains(seen, []byte(`"samples":[{`))
-	})
-	var wrong error
-	if bytes.Contains(seen, []byte("duvalrios")) {
-		wrong = fmt.Errorf("a viewer reads %s", seen)
-	}
-	knownbug.Always(t, "viewer-reads-contact-in-sample", wrong)
 }

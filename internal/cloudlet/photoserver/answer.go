@@ -75,9 +75,9 @@ func (a *Server) texts(q photo.Question, members []uint64) ([]photo.Report, erro
 	return short, nil
 }
 
+// forHub keeps the contact, which the hub needs in order to take it out of what a viewer reads.
 func forHub(saved store.Saved) photo.Report {
-	saved.Report.ID = ""                                   // it serves only the sender's retries
-	saved.Report.CorrectsID, saved.Report.Contact = "", "" // samples are shown to viewers
+	saved.Report.ID, saved.Report.CorrectsID = "", "" // they serve only the sender's retries
 	return photo.Report{Seq: saved.Seq, Received: saved.Received, Content: saved.Report}
 }
 

@@ -45,6 +45,7 @@ func (a *Server) Pick(_ context.Context, question []byte) (answer []byte, _ erro
 		r := forHub(saved)
 		if r.Bytes() > pick.Bytes {
 			r.Content.Text, r.Content.Place, r.Content.Tags = photo.Excerpt(r.Content.Text), photo.Excerpt(r.Content.Place), nil
+			r.Content.Contact = photo.Excerpt(r.Content.Contact)
 		}
 		more := photo.AppendReport(answer, r)
 		if len(answer) > 0 && len(more) > pick.Bytes {

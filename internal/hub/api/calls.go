@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -236,7 +235,7 @@ func (s *server) eventOfCall(row *calls.Row) *string {
 
 func redactCall(row *calls.Row) {
 	row.Message, row.Decision = redactMessage(row.Message, row.Contacts), redactDecision(row.Decision)
-	row.LatestText, row.SameSender, row.SenderCalls = redactWords(row.LatestText, row.Contacts), nil, nil
+	row.LatestText, row.SameSender, row.SenderCalls = redact.Message(row.LatestText, row.Contacts...), nil, nil
 	for i, past := range row.History {
 		if row.History[i].Decision = redactDecision(past.Decision); past.Message != nil {
 			row.History[i].Message = new(redactMessage(*past.Message, row.Contacts))
@@ -244,26 +243,10 @@ func redactCall(row *calls.Row) {
 	}
 }
 
-// redactWords also takes out the row's contacts, which a sender may have written in a text too. The longest goes first, since one may hold another.
-func redactWords(text string, contacts []string) string {
-	for _, contact := range slices.SortedFunc(slices.Values(contacts), func(a, b string) int { return len(b) - len(a) }) {
-		if !noContact.MatchString(contact) {
-			text = strings.ReplaceAll(text, contact, "[contact]")
-		}
-	}
-	return redact.Text(text)
-}
-
-// noContact matches an answer that gives none. Taking a "no" out of a text would reverse it.
-var noContact = regexp.MustCompile(`(?i)^([^\d@]{0,3}|(no|not|none|sin|nada|ningun[oa]?)( \pL+){0,3}\W*)$`)
-
 // redactMessage names each field that a viewer gets, so that a new one is withheld until it is added here.
 func redactMessage(m calls.Message, contacts []string) calls.Message {
-	shown := calls.Message{Producer: m.Producer, Seq: m.Seq, Received: m.Received, Text: redactWords(m.Text, contacts), Kind: m.Kind}
-	partOfAContact := func(contact string) bool { return strings.Contains(strings.ToLower(contact), strings.ToLower(m.Name)) }
-	if !slices.ContainsFunc(contacts, partOfAContact) {
-		shown.Name = redactWords(m.Name, contacts)
-	}
+	shown := calls.Message{Producer: m.Producer, Seq: m.Seq, Received: m.Received, Text: redact.Message(m.Text, contacts...), Kind: m.Kind}
+	shown.Name = redact.Message(m.Name, contacts...)
 	if m.Location != nil {
 		shown.Location, shown.PrecisionM, shown.AtCloudlet = coarse(m.Location), redact.Radius(m.PrecisionM), m.AtCloudlet
 	}

@@ -7,15 +7,14 @@ import (
 	"math"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
-	"unicode"
 
 	"golang.org/x/text/width"
 )
 
 // What stands in place of the hidden text.
 const (
+	hiddenContact  = "[contact]"
 	hiddenEmail    = "[e-mail]"
 	hiddenHandle   = "[handle]"
 	hiddenLink     = "[link]"
@@ -74,28 +73,6 @@ var (
 	// likeEmail tells the two apart by a mailbox that is no word, a longer domain, or an ending that is no word.
 	likeEmail = regexp.MustCompile(`(?i)^\S*[\d._+]\S+ | \S+\.\S+\.\pL+$|\.(?:com|org|net|edu|gov|mil|info|biz)$`)
 	mailWords = regexp.MustCompile(`(?i)mail|correo|courriel|write|escrib|contact`)
-	// number is 12, 12B, 12-14, 12/3 or 1,200, in any script's digits.
-	number = regexp.MustCompile(`\pN+(?:[-/.,:]\pN+)*(?:(?i:st|nd|rd|th|am|pm|ft|[a-z])\b)?`)
-	// plainNumber matches ordinals, which name streets, times of day and depths.
-	plainNumber = regexp.MustCompile(`(?i)^(?:\d{1,3}(?:st|nd|rd|th|ft)|\d\d?(?::\d\d)?[ap]m|\d\d?:\d\d)$`)
-
-	// countedPeople follow a count in any case of letters: "3 Kids".
-	countedPeople = strings.Fields(`people persons families kids children adults babies elderly patients residents dead injured hurt
-		men women victims wounded trapped stuck personas familias niños heridos muertos atrapados personnes familles enfants moun`)
-	// counted things follow a count: "4 feet".
-	counted = slices.Concat(countedPeople, strings.Fields(`homes houses cars deaths tents percent million feet foot ft inches yards miles km meters metres
-		minutes hours days weeks am pm years casas metros horas días años`))
-	// partOf follows "of" in a count: "3 of us".
-	partOf = strings.Fields(`us them those these our my his her their`)
-	// ways end the name of a street, which may be any word: "17 Days Lane".
-	ways = strings.Fields(`street st road rd lane ln avenue ave av drive dr court ct way place pl boulevard blvd circle cir terrace ter
-		trail trl parkway pkwy loop alley square sq row cove crossing close crescent highway hwy`)
-	// streetAhead matches the last words of a street's name.
-	streetAhead = regexp.MustCompile(`(?i)^ ?(\pL[\pL.'’-]*) (?:(\pL[\pL.'’-]*) )?(?:` + strings.Join(ways, "|") + `)\b`)
-	// joiners stand between a count or a road and a street: "Highway 90 at Oak Street".
-	joiners = strings.Fields(`at on in and near by off to`)
-	// numbered things are not houses: "Route 9 Bridge", "E-142".
-	numbered = strings.Fields(`route highway hwy interstate i- us- e- sr fm pier ward exit gate zone sector district ruta carretera`)
 )
 
 // Text returns text without its phone numbers, house numbers, positions, links,
@@ -112,42 +89,7 @@ func Text(text string) string {
 		}
 		return words
 	})
-	var out strings.Builder
-	done := 0
-	for _, at := range number.FindAllStringIndex(text, -1) {
-		if !isHarmless(text[:at[0]], text[at[0]:at[1]], text[at[1]:]) {
-			out.WriteString(text[done:at[0]] + hiddenNumber)
-			done = at[1]
-		}
-	}
-	return out.String() + text[done:]
-}
-
-func isHarmless(before, n, after string) bool {
-	const longestCount = 5
-	if len(n) > len("12:30pm") {
-		return false
-	}
-	before = strings.ToLower(strings.TrimSuffix(before, " "))
-	lead := before[len(strings.TrimRightFunc(strings.TrimSuffix(before, "-"), unicode.IsLetter)):]
-	_, notWhole := strconv.Atoi(n)
-	isCount := len(n) <= longestCount && lead != "at" && startsWithCounted(after)
-	isNumbered := notWhole == nil && (slices.Contains(numbered, strings.TrimSuffix(lead, "-")) || slices.Contains(numbered, lead) || strings.HasSuffix(before, "county road"))
-	return plainNumber.MatchString(n) || (isCount || isNumbered) && !startsWithStreet(after)
-}
-
-// startsWithCounted takes things only in lower case, since a word with a capital may be a street's name.
-func startsWithCounted(after string) bool {
-	words := append(strings.FieldsFunc(after, func(r rune) bool { return !unicode.IsLetter(r) }), "", "")
-	next := strings.ToLower(words[1])
-	endsName := next == words[1] && next != "" || slices.Contains(countedPeople, next) || slices.Contains(joiners, next)
-	isCounted := slices.Contains(counted, words[0]) || slices.Contains(countedPeople, strings.ToLower(words[0])) && endsName
-	return strings.HasPrefix(after, " "+words[0]) && (isCounted || words[0] == "of" && slices.Contains(partOf, words[1]))
-}
-
-func startsWithStreet(after string) bool {
-	name := streetAhead.FindStringSubmatch(strings.ToLower(after))
-	return name != nil && !slices.Contains(joiners, name[1]) && !slices.Contains(joiners, name[2])
+	return hideNumbers(text)
 }
 
 // All returns a redacted copy of texts.

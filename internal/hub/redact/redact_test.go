@@ -21,6 +21,7 @@ var examples = map[string]string{
 	"3 people at 12-14 n oak st":              "3 people at [no.] n oak st",
 	"Flooding at 1200 Broadway":               "Flooding at [no.] Broadway",
 	"12 5th Street, apt 4B":                   "[no.] 5th Street, apt [no.]",
+	"Oak Street 3 people hurt":                "Oak Street [no.] people hurt",
 	"#12ExampleLane":                          "#[no.]ExampleLane",
 	"atrapados en calle de la paz 45":         "atrapados en calle de la paz [no.]",
 	"Carrera 7 #12-34":                        "Carrera [no.] #[no.]",
@@ -53,7 +54,7 @@ var examples = map[string]string{
 var harmless = []string{
 	"الجسر مغلق Route 9?", "Highway 90 Bridge down", "E-142 is back", "since 10:30", "3 people trapped on Oak Street",
 	"Fire at 5th Street", "water is 4 feet deep", "I-10 East closed", "calle inundada con 3 personas",
-	"200 families need water", "highway 190 bridge", "Oak Street 3 people hurt", "County Road 12 is out",
+	"200 families need water", "highway 190 bridge", "County Road 12 is out",
 }
 
 func TestExamples(t *testing.T) {

@@ -121,7 +121,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 		f.Terms = r.termsOfReport(f.Kinds)
 		r.putSceneFirst(told, inText)
 	}
-	f.Phrases = r.readPhrases(told, inText, f.Stance)
+	f.Phrases = r.readPhrases(rep, told, inText, f.Stance)
 	r.locate(&f, rep, where, written)
 	f.setHousesApart()
 	f.placeEnding()

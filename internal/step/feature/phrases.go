@@ -3,6 +3,8 @@ package feature
 import (
 	"math"
 	"slices"
+
+	"crest/internal/model/report"
 )
 
 // Every phrase of a sampled report crosses a slow link, so there are few, and
@@ -38,7 +40,7 @@ const (
 
 // readPhrases returns the report's phrases: its subject, and then the best first. told is the token
 // that tells of the trouble. The subject is the first name in that clause, or else in the nearest.
-func (r *reading) readPhrases(told, inText int, stance Stance) []*Phrase {
+func (r *reading) readPhrases(rep *report.Report, told, inText int, stance Stance) []*Phrase {
 	var best [MaxPhrases]*Phrase
 	phrases := best[:0]
 	subject, nearest := 0, math.MaxInt
@@ -69,6 +71,7 @@ func (r *reading) readPhrases(told, inText int, stance Stance) []*Phrase {
 		}
 	}
 	r.findCandidates()
+	r.dropContact(rep, told, len(phrases) > 0)
 	if stance == Disputing {
 		r.candidates = slices.DeleteFunc(r.candidates, r.onlyNews)
 	}
