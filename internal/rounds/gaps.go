@@ -117,7 +117,16 @@ func (j *job) clearDoubts() {
 }
 
 // strikeOff removes the gaps that end in an epoch for which this log has been counted under an earlier
-// mark. What was owed from before that epoch is in the gaps that the earlier mark left.
+// mark. What is owed from before that epoch is then just what the earlier mark left.
 func (p *peer) strikeOff(epoch int64) {
-	p.mark.Gaps = slices.DeleteFunc(slices.Clone(p.mark.Gaps), func(gap ranking.Gap) bool { return gap.Epoch == epoch })
+	var owed, former []ranking.Gap
+	for _, gap := range p.mark.Former {
+		if gap.Epoch < epoch {
+			owed = append(owed, gap)
+		} else {
+			former = append(former, gap)
+		}
+	}
+	others := slices.DeleteFunc(slices.Clone(p.mark.Gaps), func(gap ranking.Gap) bool { return gap.Epoch == epoch })
+	p.mark.Gaps, p.mark.Former = append(owed, others...), former
 }

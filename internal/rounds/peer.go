@@ -132,9 +132,8 @@ func (p *peer) refusal(epoch int64) ranking.Reason {
 func (p *peer) greet(hello message.Hello, known *vocabularies) {
 	if p.mark == nil {
 		p.mark = &ranking.Mark{Log: hello.Log, Forfeit: hello.Damaged && p.accepted == nil}
-		p.mark.Taught = p.accepted != nil && p.accepted.Taught
-		if p.accepted != nil && p.accepted.Log == hello.Log { // what is left of its backlog is still owed
-			p.mark.Gaps = p.accepted.Gaps
+		if p.accepted != nil {
+			p.mark.Taught, p.mark.Former = p.accepted.Taught, slices.Concat(p.accepted.Former, p.accepted.Gaps)
 		}
 	}
 	const keptInstances = 8

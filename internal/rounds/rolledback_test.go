@@ -68,3 +68,51 @@ func TestADebtInAnUnreadableEpochStopsNoRanking(t *testing.T) {
 		t.Errorf("%v is owed after epoch %d", f.ledger.Marks()["p1"].Gaps, f.ledger.Latest().Epoch)
 	}
 }
+
+// p1 is back from a long cut for one ranking, and has lost reports or its witness when it next calls.
+func TestHeldUpReportsThatSurviveALossCountOnceItIsAccepted(t *testing.T) {
+	const heldUp, counted, lost = 25 * time.Second, 205 * time.Second, 206 * time.Second
+	for name, c := range map[string]struct {
+		hello message.Hello
+		kept  []time.Duration
+	}{
+		"rolled back":         {message.Hello{Log: 2, Damaged: true, Inherited: 3}, []time.Duration{heldUp, counted}},
+		"whole, but doubted":  {message.Hello{Log: 2, Damaged: true}, []time.Duration{heldUp, counted, lost}},
+		"rolled back, unseen": {message.Hello{Log: 1}, []time.Duration{heldUp, counted}},
+	} {
+		for _, newLeader := range []bool{false, true} {
+			f := newIdleFleet(t, 2)
+			f.reportAt("p1", heldUp, counted, lost)
+			f.runUntil(15 * time.Second)
+			f.hangUp("p1")
+			f.runUntil(209 * time.Second)
+			f.deaf = func(id string, epoch int64) bool { return id == "p1" && epoch < f.epoch(20) }
+			f.call("p1")
+			f.runUntil(211 * time.Second)
+			f.hangUp("p1")
+			f.runUntil(301 * time.Second)
+			if counts(f.newest(2), "p1") || !counts(f.newest(20), "p1") {
+				t.Fatalf("before the loss, epochs %v are revised", f.revised())
+			}
+			f.reportAt("p1", c.kept...)
+			f.SetMarks(map[string]ranking.Mark{"p0": *f.byID["p0"].mark})
+			greet := func() {
+				f.responders["p1"] = NewResponder("p1", f.library, f.ledger.RulesFor(0), Sets{}, nil)
+				f.must(f.Receive("p1", f.responders["p1"].Hello(c.hello), f.clock))
+			}
+			greet()
+			if f.deaf = func(id string, epoch int64) bool { return id == "p1" && epoch < f.epoch(30) }; newLeader {
+				f.runUntil(315 * time.Second)
+				f.succeed(316 * time.Second)
+				f.call("p0")
+				f.hangUp("p1")
+				greet()
+			}
+			f.deaf = func(string, int64) bool { return false }
+			f.runUntil(451 * time.Second)
+			if !counts(f.newest(2), "p1") || len(f.ledger.Marks()["p1"].Gaps) > 0 {
+				t.Errorf("%s, new leader %t: epochs %v are revised, and %v is owed", name, newLeader, f.revised(), f.ledger.Marks()["p1"].Gaps)
+			}
+		}
+	}
+}

@@ -120,8 +120,7 @@ type Mark struct {
 	// Forfeit means that reports are gone whatever log the cloudlet now shows:
 	// it gave some up before it had a mark, or a clone of it took some.
 	Forfeit bool `json:"forfeit,omitempty"`
-	// Accepted means that an operator has accepted its loss. Cut and Hash are
-	// gone then, and the gaps are still owed if the cloudlet shows that log.
+	// Accepted means that an operator has accepted its loss. Cut and Hash are gone then.
 	Accepted bool `json:"accepted,omitempty"`
 	// Mirrored means that the cloudlet had a mirror when it last called.
 	Mirrored bool `json:"mirrored,omitempty"`
@@ -129,6 +128,8 @@ type Mark struct {
 	Taught bool `json:"taught,omitempty"`
 	// Gaps lie before the cut, in order. The list is replaced, never changed.
 	Gaps []Gap `json:"gaps,omitempty"`
+	// Former are the gaps of the marks whose loss was accepted. They are owed again if this log proves to be what is left of theirs.
+	Former []Gap `json:"former,omitempty"`
 }
 
 // Backlog is what the hubs still owe about past epochs.
