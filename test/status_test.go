@@ -1,10 +1,12 @@
 package test
 
 import (
+	"os"
 	"regexp"
 	"testing"
 
 	"crest/internal/cloudlet/status"
+	"crest/internal/model/ranking"
 )
 
 func (r *running) expectStatus(healthy bool, pattern string, args ...string) {
@@ -32,4 +34,23 @@ func TestStatusFollowsALinkAndItsBacklog(t *testing.T) {
 
 	m.Supervisor.Hubs[0].Revive()
 	m.awaitStatus("without a backlog", func(s status.Cloudlet) bool { return s.Link.Up && s.Backlog.Reports == 0 && s.Budget.SentDay > 0 })
+}
+
+func TestStatusFailsForALostCloudletAndNotForARetiredOne(t *testing.T) {
+	t.Parallel()
+	r := start(t, 2)
+	r.send(1, bridge("a"))
+	r.await("that is complete", complete)
+	r.Supervisor.Cloudlets[1].Kill()
+	r.must(os.RemoveAll(r.Cluster.Cloudlets[1].Dir))
+	r.Supervisor.Cloudlets[1].Revive()
+	r.await("that names p1", missing("p1", ranking.DataLost))
+	r.expectStatus(false, "fault +lost .*accept-loss`: p1", "--dir", r.Dir)
+
+	_, err := r.hub.Retire(t.Context(), "p1", 0, "test", "")
+	r.must(err)
+	r.Supervisor.Cloudlets[1].Kill()
+	r.await("without p1", complete)
+	r.expectStatus(true, `cloudlet p1\s+ok +node +retired`, "--dir", r.Dir)
+	r.expectStatus(false, `cloudlet p1\s+fault`, "--dir", r.Dir, "p1")
 }

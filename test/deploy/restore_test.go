@@ -68,7 +68,7 @@ func (r *rig) loseCloudlet() {
 	d.eventually("crest status finds no fault", func() bool { _, err := d.try("status", "--dir", "d"); return err == nil })
 	d.stops["p0"]()
 	d.await(d.hub, "[] [p0] 0")
-	d.refused("do not answer the hub, or are data-lost: p0", "status", "--dir", "d")
+	d.refused("do not answer the hub: p0", "status", "--dir", "d")
 
 	d.crest("mirror", "add", "p0", "--host", d.address(20), "--dir", "d")
 	away := []string{"enrol", "p0", "--replace", "--hub", d.hub.URL(), "--token", d.cluster.Token}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,8 @@ const (
 type Result struct {
 	Title string
 	Lines []status.Line
+	// retired are the cloudlets that a hub lists as such.
+	retired []string
 }
 
 // Level returns the worst of the lines' levels.
@@ -44,33 +47,43 @@ func Ask(ctx context.Context, nodes []Node) []Result {
 		asking.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
-			lines, err := node.ask(ctx)
+			result, err := node.ask(ctx)
 			if err != nil {
-				lines = []status.Line{{Name: "node", Level: status.Fault, Text: err.Error()}}
+				result = Result{Lines: []status.Line{{Name: "node", Level: status.Fault, Text: err.Error()}}}
 			}
-			results[i] = Result{fmt.Sprint(node.Kind, " ", node.ID), lines}
+			result.Title = fmt.Sprint(node.Kind, " ", node.ID)
+			results[i] = result
 			return nil
 		})
 	}
 	_ = asking.Wait() // Each failure is in its result.
+	var retired []string
+	for _, result := range results {
+		retired = append(retired, result.retired...)
+	}
+	for i, node := range nodes {
+		if node.Kind != config.HubKind && slices.Contains(retired, node.ID) {
+			results[i].Lines = []status.Line{status.NewLine("node", status.OK, "retired; ask for it by its ID to see more")}
+		}
+	}
 	return results
 }
 
-func (n Node) ask(ctx context.Context) ([]status.Line, error) {
+func (n Node) ask(ctx context.Context) (Result, error) {
 	switch n.Kind {
 	case config.CloudletKind:
 		c, err := Fetch[status.Cloudlet](ctx, n.URL, n.Token)
-		return c.Lines(), cmp.Or(err, n.is(c.ID))
+		return Result{Lines: c.Lines()}, cmp.Or(err, n.is(c.ID))
 	case config.MirrorKind:
 		m, err := Fetch[status.Mirror](ctx, n.URL, n.Token)
-		return m.Lines(), cmp.Or(err, n.is(m.Of))
+		return Result{Lines: m.Lines()}, cmp.Or(err, n.is(m.Of))
 	}
 	h, err := Fetch[hub](ctx, n.URL, n.Token)
 	lines := h.lines()
 	if n.SpeaksForFleet && h.Leader == h.Hub {
 		lines = append(lines, h.fleetLine())
 	}
-	return lines, cmp.Or(err, n.is(h.Hub))
+	return Result{Lines: lines, retired: h.retired()}, cmp.Or(err, n.is(h.Hub))
 }
 
 // is keeps one node's health from passing for another's.

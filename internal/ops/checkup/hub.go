@@ -66,8 +66,11 @@ func (h hub) lines() []status.Line {
 		}
 		lines = append(lines, disk)
 	}
-	var behind, down, spent, limited []string
+	var behind, down, spent, limited, lost []string
 	for _, c := range h.Cloudlets {
+		if c.State == string(ranking.DataLost) {
+			lost = append(lost, c.ID)
+		}
 		if c.BacklogEpochs > 0 {
 			behind = append(behind, fmt.Sprintf("%s (%s for %s)", c.ID, c.State, epochs(c.BacklogEpochs)))
 		}
@@ -82,6 +85,11 @@ func (h hub) lines() []status.Line {
 		}
 	}
 	lines = append(lines, listLine("backlog", "no cloudlet is behind", "behind", behind), h.uncountedLine())
+	if len(lost) > 0 {
+		line := listLine("lost", "", "put back the folders of these data-lost cloudlets, or run `crest accept-loss`", lost)
+		line.Level = status.Fault
+		lines = append(lines, line)
+	}
 	if h.Leader == h.Hub {
 		lines = append(lines, listLine("link", "all are up", "down", down), listLine("budget", "all have room", "nearly spent", spent),
 			listLine("senders", "no limit bites", "at the limit on new reporters", limited))
@@ -89,16 +97,25 @@ func (h hub) lines() []status.Line {
 	return lines
 }
 
+func (h hub) retired() (ids []string) {
+	for _, c := range h.Cloudlets {
+		if h.Fresh && c.State == "retired" {
+			ids = append(ids, c.ID)
+		}
+	}
+	return ids
+}
+
 // fleetLine has a fault where asking the cloudlet itself would have found one.
 func (h hub) fleetLine() status.Line {
 	var silent []string
 	for _, c := range h.Cloudlets {
 		inService := c.State != "retired" && c.State != "revoked"
-		if inService && (c.State == string(ranking.Unreachable) || c.State == string(ranking.DataLost) || c.Link != nil && !c.Link.Up) {
+		if inService && (c.State == string(ranking.Unreachable) || c.Link != nil && !c.Link.Up) {
 			silent = append(silent, c.ID)
 		}
 	}
-	line := listLine("fleet", "every cloudlet answers the hub", "run `crest status --config` on those that do not answer the hub, or are data-lost", silent)
+	line := listLine("fleet", "every cloudlet answers the hub", "run `crest status --config` on those that do not answer the hub", silent)
 	if len(silent) > 0 {
 		line.Level = status.Fault
 	}
