@@ -5,9 +5,11 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/photo"
+	"crest/internal/step/feature"
 )
 
 const (
@@ -75,9 +77,10 @@ func (a *Server) texts(q photo.Question, members []uint64) ([]photo.Report, erro
 	return short, nil
 }
 
-// forHub keeps the contact, which the hub needs in order to take it out of what a viewer reads.
+// forHub keeps of the contact only the words that the report repeats, which the hub takes out of what a viewer reads.
 func forHub(saved store.Saved) photo.Report {
 	saved.Report.ID, saved.Report.CorrectsID = "", "" // they serve only the sender's retries
+	saved.Report.Contact = strings.Join(feature.RepeatedContact(&saved.Report), " ")
 	return photo.Report{Seq: saved.Seq, Received: saved.Received, Content: saved.Report}
 }
 

@@ -62,7 +62,7 @@ func redactChanges(changes []ranking.Change) []ranking.Change {
 // redactSamples also drops the senders, whose IDs are often phone numbers.
 func redactSamples(samples []gallery.Sample) {
 	for i, sample := range samples {
-		samples[i] = gallery.Sample{Text: redact.Message(sample.Text, sample.Contacts), Received: sample.Received}
+		samples[i] = gallery.Sample{Text: redact.Message(sample.Text, sample.Contact), Received: sample.Received}
 	}
 }
 

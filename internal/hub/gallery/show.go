@@ -3,7 +3,6 @@ package gallery
 import (
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -24,8 +23,8 @@ type Sample struct {
 	Cloudlet string    `json:"cloudlet,omitempty"`
 	Reporter string    `json:"reporter,omitempty"`
 	Received time.Time `json:"received,omitzero"`
-	// Contacts has those that its sender gave with any text of the event, a line each. They serve only to redact Text.
-	Contacts string `json:"-"`
+	// Contact has the words of the report's contact that it repeats. They serve only to redact Text.
+	Contact string `json:"-"`
 }
 
 // Photos is PhotosIn for the last ranking that lists an event.
@@ -146,23 +145,11 @@ func (g *Gallery) SamplesIn(r *ranking.Ranking, event uint64) (samples []Sample)
 	if err != nil {
 		return nil
 	}
-	all := m.Texts(event)
-	texts := slices.DeleteFunc(slices.Clone(all), func(item *ledger.Item) bool { return !g.mayShow(m, event, item) })
+	texts := slices.DeleteFunc(m.Texts(event), func(item *ledger.Item) bool { return !g.mayShow(m, event, item) })
 	for _, item := range g.newestTexts(texts) {
-		samples = append(samples, Sample{photo.Excerpt(item.Content.Typed()), item.Cloudlet, item.Content.Reporter, item.Received, contactsOf(item, all)})
+		samples = append(samples, Sample{photo.Excerpt(item.Content.Typed()), item.Cloudlet, item.Content.Reporter, item.Received, item.Content.Contact})
 	}
 	return samples
-}
-
-func contactsOf(item *ledger.Item, among []*ledger.Item) string {
-	var contacts []string
-	for _, other := range among {
-		sameSender := other == item || item.Content.Reporter != "" && other.Content.Reporter == item.Content.Reporter
-		if sameSender && other.Content.Contact != "" {
-			contacts = append(contacts, other.Content.Contact)
-		}
-	}
-	return strings.Join(contacts, "\n")
 }
 
 func (g *Gallery) newestTexts(items []*ledger.Item) (chosen []*ledger.Item) {
