@@ -5,4 +5,4 @@
 - **Cause:** Nothing ended a form. Its id was all that a correction needed, and the browser kept the pages.
 - **Fix:** A cookie counts turns, and each page carries its own. The cloudlet refuses an earlier turn's saved form, and one line of script blanks its pages. A changed form has no default correction.
 - **Tests:** `intake.TestFinishingClosesAReportToTheNextPerson`, `TestInABrowserBackShowsNothingOfWhoeverHasFinished`, `TestAChangedFormDefaultsToNoCorrectionInEitherLanguage`.
-- **Cost:** A finished report cannot be corrected. Without scripts or cookies, Back still shows what the browser kept: the headers that would stop that also lose unsent text.
+- **Cost:** A finished report cannot be corrected. For browsers without scripts or cookies, see bug-back-without-scripts.md.

@@ -22,16 +22,23 @@ import (
 
 var screenshots = flag.String("screenshots", "", "a folder for pictures of the pages")
 
-// browse opens a narrow phone which, if bare, has no scripts or cookies. It
-// finds the cloudlet by a name, since a browser treats localhost as secure.
+// browser says what a phone has. One that is short of memory keeps no page in it for the Back button.
+type browser struct{ scripts, cookies, memory bool }
+
+// browse opens a phone that has all of that or, if bare, none.
 func browse(t *testing.T, language string, bare bool) context.Context {
+	return browser{!bare, !bare, !bare}.open(t, language)
+}
+
+// open opens a narrow phone. It finds the cloudlet by a name, since a browser treats localhost as secure.
+func (b browser) open(t *testing.T, language string) context.Context {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not installed")
 	}
 	profile := t.TempDir()
 	preferences := `{}`
-	if bare {
+	if !b.cookies {
 		preferences = `{"profile": {"default_content_setting_values": {"cookies": 2}}}`
 	}
 	if err := os.Mkdir(filepath.Join(profile, "Default"), 0o700); err != nil {
@@ -45,13 +52,13 @@ func browse(t *testing.T, language string, bare bool) context.Context {
 	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(path), chromedp.NoSandbox, chromedp.UserDataDir(profile), chromedp.WSURLReadTimeout(time.Minute),
 		chromedp.Flag("accept-lang", language), chromedp.Flag("no-proxy-server", true),
-		chromedp.Flag("disable-back-forward-cache", bare), // as on a phone that is short of memory
+		chromedp.Flag("disable-back-forward-cache", !b.memory),
 		chromedp.Flag("host-resolver-rules", "MAP shelter.test 127.0.0.1, MAP * ~NOTFOUND"))...)
 	t.Cleanup(cancel)
 	ctx, _ = chromedp.NewContext(ctx)
 	t.Cleanup(func() { _ = chromedp.Cancel(ctx) })
 	act(ctx, t, chromedp.EmulateViewport(320, 640, chromedp.EmulateMobile, chromedp.EmulateScale(2)))
-	if _, err := chromedp.Call(ctx, emulation.SetScriptExecutionDisabled, emulation.SetScriptExecutionDisabledParams{Value: bare}); err != nil {
+	if _, err := chromedp.Call(ctx, emulation.SetScriptExecutionDisabled, emulation.SetScriptExecutionDisabledParams{Value: !b.scripts}); err != nil {
 		t.Fatal(err)
 	}
 	return ctx

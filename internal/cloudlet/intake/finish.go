@@ -3,6 +3,7 @@ package intake
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"crest/internal/cloudlet/page"
@@ -26,8 +27,8 @@ func turnOf(r *http.Request) uint32 {
 func (h *handler) nextTurn(w http.ResponseWriter, r *http.Request) uint32 {
 	query, turn := r.URL.Query(), turnOf(r)
 	for _, name := range query["done"] {
-		if madeUp(name) != "" {
-			h.finished.Add(name, struct{}{})
+		if madeUp(name) != "" && name != crowd {
+			h.finished.ContainsOrAdd(name, h.Store.Head())
 		}
 	}
 	ended, err := strconv.ParseUint(query.Get("turn"), 10, 30)
@@ -40,7 +41,26 @@ func (h *handler) nextTurn(w http.ResponseWriter, r *http.Request) uint32 {
 }
 
 func (h *handler) isFinished(r *http.Request, f *filled) bool {
-	return f.Turn < turnOf(r) || h.finished.Contains(f.ID)
+	if f.Turn < turnOf(r) || h.finished.Contains(f.ID) {
+		return true
+	}
+	return slices.ContainsFunc(f.reporters(), func(reporter string) bool {
+		through, finished := h.finished.Get(reporter)
+		if !finished {
+			return false
+		}
+		first, err := h.Store.Find(reporter, f.ID)
+		return err == nil && first.Seq != 0 && first.Seq <= through
+	})
+}
+
+// cover tells a page that a browser has kept whether its sender has finished.
+func (h *handler) cover(w http.ResponseWriter, r *http.Request) {
+	var f filled
+	for name, values := range r.URL.Query() {
+		f.set(name, values[0])
+	}
+	page.WriteCover(w, h.isFinished(r, &f))
 }
 
 // reachesBack reports whether a posted form would show, repeat or replace a report that it has saved.

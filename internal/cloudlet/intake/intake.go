@@ -48,8 +48,8 @@ type handler struct {
 	meter     meter
 	landmarks page.Landmarks
 	turns     turns
-	// finished holds the names of forms, and of their senders, who have handed the browser on.
-	finished *lru.Cache[string, struct{}]
+	// finished holds the names of forms, and of their senders, who have handed the browser on, with the log's last seq at that time.
+	finished *lru.Cache[string, uint64]
 	// successors names the present sender at each browser without cookies that has been handed on.
 	successors *lru.Cache[string, string]
 	// brokenOff holds the ids of forms that have been saved only from posts that broke off.
@@ -60,7 +60,7 @@ type handler struct {
 // New serves POST /v1/reports with its batch, saved and traces, and the form's pages at
 // every address outside /v1.
 func New(o Options) http.Handler {
-	finished, _ := lru.New[string, struct{}](finishedForms) // It fails only for a size below 1.
+	finished, _ := lru.New[string, uint64](finishedForms) // It fails only for a size below 1.
 	brokenOff, _ := lru.New[string, struct{}](finishedForms)
 	successors, _ := lru.New[string, string](finishedForms)
 	return &handler{
@@ -73,7 +73,9 @@ func New(o Options) http.Handler {
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	in := newBody(w, r, h.arriving)
 	defer in.release()
-	if forCitizens(r) {
+	if r.URL.Path == page.CoverPath && r.Method == http.MethodGet {
+		h.cover(w, r)
+	} else if forCitizens(r) {
 		status, p := h.citizenPage(w, r, in)
 		answerEarly(w, in, func() { page.Write(w, r, status, p) })
 	} else if err := h.route(w, r, in); err != nil {

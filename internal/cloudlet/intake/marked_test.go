@@ -2,7 +2,6 @@ package intake
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -14,20 +13,45 @@ import (
 	"crest/internal/step/tally"
 )
 
-func TestInABrowserWithoutScriptsBackShowsNoFinishedReport(t *testing.T) {
-	c, ctx := start(t), browse(t, "en", true)
-	act(ctx, t, chromedp.Navigate(strings.Replace(c.URL, "127.0.0.1", "shelter.test", 1)))
-	act(ctx, t, enter("text", "the kitchen is on fire"), enter("contact", "Ana 555"), click("here"), click("send"))
-	see(ctx, t, "kept-receipt", ".saved", "Saved here")
-	get(ctx, t, chromedp.Evaluate[bool](`document.querySelector('a[href*="done="]:not([href*="as=new"])').click(), true`))
-	settle(ctx, t, `location.search.includes('done=') && document.readyState === 'complete'`, true)
-	get(ctx, t, chromedp.Evaluate[bool](`history.go(-2), true`))
-	settle(ctx, t, `!location.search.includes('done=') && document.readyState === 'complete'`, true)
-	var wrong error
-	if soon(ctx, `contact.value === 'Ana 555'`) {
-		wrong = errors.New("the next person sees the last one's form, with their contact")
+// seenAfterFinish sends two reports, finishes, and goes back through their pages. It returns an error if one still shows its words.
+func seenAfterFinish(ctx context.Context, t *testing.T) error {
+	act(ctx, t, chromedp.Navigate(strings.Replace(start(t).URL, "127.0.0.1", "shelter.test", 1)))
+	for _, leave := range []string{`a.button:not([href*="done="])`, `a[href*="done="]:not([href*="as=new"])`} {
+		act(ctx, t, enter("text", "the kitchen is on fire"), enter("contact", "Ana 555"), click("here"), click("send"))
+		see(ctx, t, "kept-receipt", ".saved", "Saved here")
+		act(ctx, t, chromedp.Click(css(leave)), chromedp.WaitVisible(css("textarea")))
 	}
-	knownbug.Always(t, "back-without-scripts", wrong)
+	for page := range 4 {
+		follow(ctx, t, `window.left = `+fmt.Sprint(page)+`, history.back()`, `window.left !== `+fmt.Sprint(page)+` && document.readyState === 'complete'`)
+		if !soon(ctx, `cover.checkVisibility() && !document.querySelector('main').checkVisibility()`) {
+			return fmt.Errorf("%d pages back, the next person sees the last one's report", page+1)
+		}
+	}
+	return nil
+}
+
+func TestInABrowserWithoutScriptsOrCookiesBackShowsNoFinishedReport(t *testing.T) {
+	for _, b := range []browser{{}, {cookies: true}, {scripts: true}, {scripts: true, memory: true}} {
+		t.Run(fmt.Sprintf("%+v", b), func(t *testing.T) {
+			if err := seenAfterFinish(b.open(t, "en"), t); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestInABrowserWithoutScriptsAPageInMemoryShowsNoFinishedReport(t *testing.T) {
+	knownbug.Always(t, "back-without-scripts", seenAfterFinish(browser{memory: true}.open(t, "en"), t))
+}
+
+func TestInABrowserUnsentTextOutlastsBackWhileTheCloudletIsDown(t *testing.T) {
+	inBothBrowsers(t, "en", func(ctx context.Context, t *testing.T, c cloudlet) {
+		act(ctx, t, enter("text", "the kitchen is on fire"))
+		c.Close()
+		follow(ctx, t, `send.click()`, `location.protocol === 'chrome-error:'`)
+		goBack(ctx, t)
+		settle(ctx, t, `text.checkVisibility() && text.value`, "the kitchen is on fire")
+	})
 }
 
 // soon reports whether an expression comes true. A browser fills a form in again after it has loaded.

@@ -58,3 +58,18 @@ func TestALinkToSendAnotherReportEndsWithItsSendersTurn(t *testing.T) {
 		p.holds(t, 3, 2)
 	}
 }
+
+func TestWithoutCookiesFinishClosesEachOfTheSendersReports(t *testing.T) {
+	for _, leave := range []string{"Finish, and hide", "Blank form for someone else"} {
+		p := start(t).phone("192.0.2.1")
+		p.cookies = nil
+		first := p.send(p.open("/"), "text", "fire at Pelican Bridge")
+		last := p.open("/")
+		if leave == "Finish, and hide" {
+			last = p.send(last, "text", "No water")
+		}
+		p.open(last.link(leave))
+		expectPage(t, p.press(sendPath+"?do=withdraw", first), 410)
+		expectPage(t, p.press(sendPath+"?do=withdraw", p.send(p.open("/"), "text", "Tree down")), 201, "Taken back")
+	}
+}

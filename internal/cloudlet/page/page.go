@@ -9,7 +9,9 @@ import (
 	_ "embed"
 	"encoding/base64"
 	"html/template"
+	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 
@@ -122,13 +124,35 @@ func (Missing) name() string  { return "missing" }
 // TurnCookie holds a browser's Turn.
 const TurnCookie = "crest-turn"
 
-// leaveIfFinished runs whenever a page with someone's words is shown. The Back button asks no server.
+// CoverPath serves a style sheet that covers a page whose sender has finished. The Back button shows a page without asking
+// the server, but fetches this again. If that fails the page stays as it is, and so does text that is still unsent.
+const CoverPath = "/cover.css"
+
+// leaveIfFinished runs whenever a page with someone's words is shown. A browser may keep no cookie, so after Back it asks too.
 const leaveIfFinished = `if(+(/` + TurnCookie + `=(\d+)/.exec(document.cookie)||[])[1]>+document.body.dataset.turn)` +
-	`{document.body.hidden=true;location.replace('/?lang='+document.documentElement.lang)}`
+	`{document.body.hidden=true;location.replace('/?lang='+document.documentElement.lang)}` +
+	`else if(event.persisted||performance.navigation.type==2){var l=document.createElement('link');l.rel='stylesheet';` +
+	`l.href=document.body.dataset.cover+'&at='+Date.now();document.head.appendChild(l)}`
+
+// Cover is the address of the style sheet for the page of these fields.
+func (f Fields) Cover() string {
+	return CoverPath + "?" + url.Values{
+		"id": {f.ID}, "reporter": {f.Reporter}, "cookieless": {f.Cookieless}, "turn": {strconv.Itoa(int(f.Turn))},
+	}.Encode()
+}
+
+// WriteCover answers a request for CoverPath.
+func WriteCover(w http.ResponseWriter, finished bool) {
+	w.Header().Set("Content-Type", "text/css")
+	w.Header().Set("Cache-Control", "no-store")
+	if finished {
+		_, _ = io.WriteString(w, "main{display:none}#cover{display:block}") // A browser that has gone needs none.
+	}
+}
 
 var policy = func() string {
 	sum := sha256.Sum256([]byte(leaveIfFinished))
-	return "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'; " +
+	return "default-src 'none'; style-src 'self' 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'; " +
 		"script-src 'unsafe-hashes' 'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
 }()
 
