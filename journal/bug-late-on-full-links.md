@@ -1,9 +1,9 @@
-# Rankings are late where epochs are short and links are full
+# Rankings stay late where epochs are short and links are full
 
 - **Found by** the torture, on seed 77501.
-- **It showed** so: With 2 s epochs, first rankings came up to 7.7 s after the end, minutes after the last fault.
-- **Cause:** Each wait in the hub's log was for a link with a budget of about 12,000 bytes, which rankings alone filled by half or more. A second count takes three or four exchanges of 0.6 to 2 s on it, so the next epoch has ended before its questions leave. That one then takes two exchanges in a row, which is about one epoch, so the delay is not made up until it reaches the 10 s at which epochs are skipped. The same budgets let the backlog start one job in three epochs: it took 8 minutes, and drained.
-- **Fix:** Partly. When the hub is behind, it asks lagging cloudlets ahead too, so a late epoch no longer begins with an exchange for them alone. The torture on seed 77501 was started again and gave no verdict, since it was still draining its backlog after 19 minutes.
-- **Tests:** `sim.TestFullLinksAndShortEpochsHoldNoRankingForFiveSeconds`, which passes. No test shows the slow backlog.
+- **It showed** so: With 2 s epochs, first rankings came up to 12.6 s after the end, also after the last fault. Epochs that were skipped followed minutes later.
+- **Cause:** An epoch that is on time learns before its end, and then needs one exchange. One that has ended already needs up to four in a row: a sample, a denser one, a count, and a recount for a new event. Each depends on the one before, and takes at least 0.65 s on a satellite link, so with 2 s epochs the hub falls further behind until it skips some at 10 s. Links with budgets of about 12,000 bytes, which calls and rankings fill, let the backlog start only one job in three epochs.
+- **Fix:** Partly. When the hub is behind, it asks lagging cloudlets ahead too, so a late epoch no longer begins with an exchange for them alone. The rest is open, as `short-epochs-fall-behind`.
+- **Tests:** `sim.TestFullLinksAndShortEpochsHoldNoRankingForFiveSeconds` passes. `TestShortEpochsThatEachBringAnEventHoldNoRankingForFiveSeconds` is marked as expected to fail.
 - **Cost:** None.
-- **Tried**, on eight simulated seeds whose worst delays were 1.4 to 5.9 s: resting the backlog while a ranking is late gave 1.4 to 5.0 s, and no backlog at all 1.4 to 4.7 s. So the backlog is not the cause.
+- **Tried:** resting the backlog while a ranking is late, and no backlog at all: the worst delay of eight simulated seeds went from 5.9 s to 5.0 and 4.7 s, so the backlog is not the cause. Asking for the next epoch's count along with this one's: on ten simulated seeds, 17% of rankings were over 5 s late in place of 21% at 300 reports a second, and 34% either way at 600, so it was taken out. Leaving out the samples or the recount would end the delay, but would hide new events.

@@ -1,9 +1,13 @@
 package sim
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
+	"crest/internal/model/report"
 	"crest/internal/workload"
 )
 
@@ -24,4 +28,36 @@ func TestFullLinksAndShortEpochsHoldNoRankingForFiveSeconds(t *testing.T) {
 			t.Errorf("a ranking came after %v: %s", delay(p), p.Effort.Timeline())
 		}
 	}
+}
+
+// Each epoch brings a top event of its own, so one that is late after the failover takes more round trips than it is long.
+func TestShortEpochsThatEachBringAnEventHoldNoRankingForFiveSeconds(t *testing.T) {
+	t.Parallel()
+	const epoch = 2 * time.Second
+	s, err := storm(25, epoch, 600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Failovers, s.Faults = s.Failovers[:1], nil
+	d, scenes := dice{rand.New(rand.NewPCG(25, 5))}, map[time.Time]report.Report{}
+	for i := 0; i < len(s.Reports); i += 4 {
+		r := &s.Reports[i]
+		at := r.Received.Truncate(epoch)
+		if _, ok := scenes[at]; !ok {
+			scenes[at] = report.Report{Text: "fire at " + d.name(), Location: new(d.spot())}
+		}
+		r.Text, r.Location = scenes[at].Text, scenes[at].Location
+	}
+	s.Fleet.Producers[0].Kbps = 64
+	for i := 0; i < len(s.Reports); i += 3 {
+		s.Reports[i].Producer = s.Fleet.Producers[[]int{0, 3, 7}[i/3%3]].ID
+	}
+	settled := s.Failovers[0].Add(epoch + 10*time.Second)
+	var wrong error
+	for _, p := range mustRun(t, s).Published {
+		if p.Revision == 1 && p.EndsAt.After(settled) && delay(p) > 5*time.Second {
+			wrong = fmt.Errorf("a ranking came after %v: %s", delay(p), p.Effort.Timeline())
+		}
+	}
+	knownbug.Always(t, "short-epochs-fall-behind", wrong)
 }
