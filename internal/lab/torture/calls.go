@@ -3,6 +3,7 @@ package torture
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -33,6 +34,7 @@ type callsPage struct {
 	Next   string    `json:"next"`
 	Counts struct {
 		Version int `json:"version"`
+		Waiting int `json:"waiting"`
 	} `json:"counts"`
 }
 
@@ -55,8 +57,19 @@ func (r *run) answerCalls(ctx context.Context) {
 	}
 }
 
+// awaitCallLines returns once no call waits for a full link. It is patient for as long as the lines keep shrinking.
+func (r *run) awaitCallLines(ctx context.Context) {
+	for least, shrank := math.MaxInt, time.Now(); least > 0 && time.Since(shrank) < patience && sleep.For(ctx, sweepEvery/2); {
+		var page callsPage
+		if r.readers[0].get(ctx, "/v1/calls?limit=1", &page) == nil && page.Counts.Waiting < least {
+			least, shrank = page.Counts.Waiting, time.Now()
+		}
+	}
+}
+
 // readCalls records each hub's calls, once no more are coming.
 func (r *run) readCalls(ctx context.Context) {
+	r.awaitCallLines(ctx)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for _, reader := range r.readers {
