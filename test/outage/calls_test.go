@@ -267,13 +267,15 @@ func TestAnAddressReachesItsCallAndClosingThatHidesNoNeighbour(t *testing.T) {
 	r.awaitReady(r.layout.Cloudlets[far])
 	r.call(report.Report{Reporter: "ana", Text: "a tree is down across the road at 14 Elm Street"})
 	r.call(report.Report{Reporter: "ana", Text: "18 Example Lane"})
-	r.callsUntil("the address is on the call's row", func(p callsPage) bool {
-		if len(p.Calls) != 4 {
+	// The tree may be a stranger's report, and then the address is theirs.
+	r.callsUntil("the address is in the call's history, and heads a row that is tied to it", func(p callsPage) bool {
+		if len(p.Calls) != 5 {
 			return false
 		}
-		tree, row := p.Calls[0], p.Calls[2] // it has kept its place in the wait
+		address, tree, row := p.Calls[0], p.Calls[1], p.Calls[3] // it has kept its place in the wait
 		return tree.Name == "14 Elm Street" && tree.Calls == 0 &&
-			row.ID == id && row.State == call.Open && row.Name == "18 Example Lane" && row.Text == attic && row.Version == 4 && !row.AllClear
+			address.Name == "18 Example Lane" && address.State == call.Open && address.Follows == id && slices.Contains(row.SameSender, address.ID) &&
+			row.ID == id && row.State == call.Open && row.Name == "" && row.LatestText == "18 Example Lane" && row.Text == attic && row.Version == 4 && !row.AllClear
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/calls"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
@@ -35,12 +34,12 @@ func TestWhatFindsACallerIsOnARow(t *testing.T) {
 		sent reports
 		want string
 	}{
-		"the water, with a pin":     {reports{ticks("a", trapped, ""), pinned(says("a", "The water is still rising", "1"), 0, 10)}, "|10|1"},
-		"the road, with a pin":      {reports{ticks("a", "My father is not breathing", ""), pinned(says("a", "The road is flooded so bring a boat", "1"), 0, 10)}, "|10|1"},
+		"the water, with a pin":     {reports{ticks("a", trapped, ""), pinned(says("a", "The water is still rising", "1"), 0, 10)}, "|0|, |10|1"},
+		"the road, with a pin":      {reports{ticks("a", "My father is not breathing", ""), pinned(says("a", "The road is flooded so bring a boat", "1"), 0, 10)}, "|0|, |10|1"},
 		"trouble at an address":     {reports{ticks("a", trapped, ""), says("a", "a tree is down across the road at 14 Elm Street", "1")}, "|0|, 14 Elm Street|0|1"},
 		"a second plea":             {reports{ticks("a", trapped, ""), ticks("a", again, ""), pinned(says("a", "18 Cypress Lane", "1"), 0, 10)}, "|0|, |0|, 18 Cypress Lane|10|1"},
 		"a second plea that drifts": {reports{pinned(ticks("a", trapped, ""), 0, 10), pinned(ticks("a", again, ""), 17, 10), says("a", "18 Cypress Lane", "1")}, "|10|, |10|, 18 Cypress Lane|35|1"},
-		"a landmark":                {reports{ticks("a", elm, ""), pinned(says("a", "It is the blue house behind Grace Baptist Church", "1"), 0, 10)}, "12 Elm Street|10|1"},
+		"a landmark":                {reports{ticks("a", elm, ""), pinned(says("a", "It is the blue house behind Grace Baptist Church", "1"), 0, 10)}, "12 Elm Street|0|, Grace Baptist Church|10|1"},
 		"one number, typed twice":   {reports{ticks("a", trapped, "504-555-0121"), pinned(says("a", "77 Magnolia Street", "+1 5045550121"), 0, 10)}, "77 Magnolia Street|10|504-555-0121"},
 		"a fix after a tower's":     {reports{pinned(ticks("a", trapped, ""), 0, 1500), pinned(says("a", "here is my location", ""), 1700, 10)}, "|10|"},
 		"a fix far from a tower's":  {reports{pinned(ticks("a", trapped, ""), 0, 1500), pinned(says("a", "here is my location", ""), 20_000, 10)}, "|1500|, |10|"},
@@ -158,15 +157,25 @@ func TestAnAcknowledgedRowThatPleadsAgainKeepsItsPlaceInTheWait(t *testing.T) {
 }
 
 func TestACallThatIsCorrectedToAMistakeIsMarked(t *testing.T) {
-	d := newBoard(newBench(t))
-	d.save(says("a", "Child trapped in a car", ""), correcting(1, says("a", "The car was empty, nobody is trapped", "")))
-	var wrong error
-	if row := d.settle()[0]; row.LatestText == "" {
-		t.Errorf("the row does not show the correction: %+v", row)
-	} else if !row.AllClear {
-		wrong = fmt.Errorf("the row is not marked after %q", row.LatestText)
+	for text, over := range map[string]bool{
+		"The car was empty, nobody is trapped":                true,
+		"The car was empty. False alarm!":                     true,
+		"El carro estaba vacío, no hay nadie atrapado":        true,
+		"Nobody is trapped, the driver said":                  false,
+		"We were rescued, but not the child":                  false,
+		"The child was not, we were rescued":                  false,
+		"The car was empty, nobody is trapped?":               false,
+		"The car was towed, nobody is trapped in the trailer": false,
+		"The car is blue":                                     false,
+	} {
+		d := newBoard(newBench(t))
+		d.save(says("a", "Child trapped in a car", ""))
+		d.save(correcting(1, says("a", text, "")))
+		row := d.settle()[0]
+		if said := row.History[0]; row.AllClear != over || said.Text != text || said.Says == "follow-up" && !said.Corrects {
+			t.Errorf("after %q the row is %+v", text, row)
+		}
 	}
-	knownbug.Always(t, "correction-in-other-words", wrong)
 }
 
 func TestHereAtAnotherCloudletDoesNotPlaceACall(t *testing.T) {
@@ -182,9 +191,7 @@ func TestHereAtAnotherCloudletDoesNotPlaceACall(t *testing.T) {
 	if said := rows[0].History[0]; rows[0].Location != nil || said.Location == nil {
 		t.Errorf("the call is at %v, and the question at %v", rows[0].Location, said.Location)
 	}
-	var wrong error
-	if rows[0].Contact != "" {
-		wrong = fmt.Errorf("the call has the contact of %q", rows[0].LatestText)
+	if rows[0].Contact != "" || rows[1].Contact != "2" || rows[1].Follows != rows[0].ID {
+		t.Errorf("the rows are %+v", rows)
 	}
-	knownbug.Always(t, "stranger-fills-a-sole-row", wrong)
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/calls"
 	"crest/internal/model/report"
 )
@@ -32,15 +31,14 @@ func TestASecondNumberIsOnARow(t *testing.T) {
 
 func TestACallsRowDropsALaterWordThatWasReplaced(t *testing.T) {
 	const moved = "We moved to 16 Cedar Street"
-	for _, replacement := range []report.Report{says("a", "We moved to 18 Cedar Street", ""), {Reporter: "a", Withdraws: true}} {
+	for _, replacement := range []report.Report{says("a", "We moved to 18 Cedar Street", ""), {Reporter: "a", Withdraws: true}, ticks("a", "Trapped at 18 Cedar Street", "")} {
 		d := newBoard(newBench(t))
 		d.save(ticks("a", "Trapped at 12 Cedar Street", ""), says("a", moved, ""))
 		d.settle()
 		d.save(correcting(2, replacement))
-		var wrong error
-		if slices.ContainsFunc(d.settle(), func(row calls.Row) bool { return row.Calls > 0 && row.LatestText == moved }) {
-			wrong = fmt.Errorf("the call's last word is still %q", moved)
+		rows := d.settle()
+		if called := rows[0]; called.LatestText != replacement.Text || called.Name != "12 Cedar Street" || called.AllClear || called.Calls != 1 {
+			t.Errorf("after %+v the call's row is %+v", replacement, called)
 		}
-		knownbug.Always(t, "corrected-word-stays", wrong)
 	}
 }

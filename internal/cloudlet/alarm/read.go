@@ -62,7 +62,7 @@ func (r reader) read(saved store.Saved) *reading {
 // callWith is call, with all of a word.
 func (r reader) callWith(got *reading, w *word) call.Call {
 	c := r.call(got, w.says)
-	c.Corrects, c.Formerly, c.Aside = w.corrects, w.formerly, w.aside
+	c.Corrects, c.Formerly, c.Aside, c.Bare, c.Reports = w.corrects, w.formerly, w.aside, w.bare, w.reports
 	if site := r.Rules.Site(r.producer); w.visiting && got.Report.Here && site != nil && c.At == *site {
 		c.AtSite = true
 	}

@@ -3,6 +3,7 @@ package alarm
 import (
 	"errors"
 	"reflect"
+	"slices"
 	"strings"
 
 	"crest/internal/cloudlet/store"
@@ -18,7 +19,8 @@ type word struct {
 	corrects, formerly uint64
 	// overtaker is the seq of a correction of this call that came before it, or 0.
 	overtaker uint64
-	aside     bool
+	// aside, bare and reports are those of a call.Call.
+	aside, bare, reports bool
 	// visiting means that its sender called at another cloudlet, so "here" is only where they are now.
 	visiting bool
 	// positionOnly means that it repeats the words of that message, and adds a photo's position.
@@ -46,7 +48,7 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 		}
 		return nil, nil
 	case got.Danger:
-		w.says = call.Danger
+		w.says, w.bare = call.Danger, got.People&^r.we() == 0
 		if got.Report.Replaced {
 			w.overtaker, err = a.overtakerOf(got)
 		}
@@ -76,14 +78,37 @@ func (r reader) wordOnCorrected(w *word, got, plea *reading) *word {
 	unticked.Danger = false
 	// In place of the call itself, "we" takes in whoever the call was about.
 	ours := plea.Trouble()
-	ours.People = r.Extractor.Extract(&report.Report{Text: "we are trapped"}, nil).People
+	ours.People = r.we()
 	switch {
-	case got.Ends(ours) && !got.Elsewhere(&plea.Features):
+	case (got.Ends(ours) || r.concludesOver(got, plea)) && !got.Elsewhere(&plea.Features):
 		w.says = call.AllClear
 	case plea.Report.Danger && saySame(got.Report, unticked):
 		w.says = call.Corrected
 	}
 	return w
+}
+
+// we returns a sender and their party.
+func (r reader) we() feature.People {
+	return r.Extractor.Extract(&report.Report{Text: "we are trapped"}, nil).People
+}
+
+// concludesOver reports whether a correction's last clause denies a call's trouble for everyone, and what leads up
+// to that tells of none: "The car was empty, nobody is trapped". Good news of some people only is never enough.
+func (r reader) concludesOver(got, plea *reading) bool {
+	const mostClauses = 8
+	clauses := strings.FieldsFunc(strings.TrimSpace(got.Report.Text), func(c rune) bool { return strings.ContainsRune(".,;:!\n", c) })
+	if len(clauses) < 2 || len(clauses) > mostClauses || got.Stance == feature.Happening {
+		return false
+	}
+	read := func(text string) *feature.Features { return new(r.Extractor.Extract(&report.Report{Text: text}, nil)) }
+	anyones := plea.Trouble()
+	if denial := read("nobody is trapped").Over; denial != nil {
+		anyones.People = denial.People
+	}
+	last := len(clauses) - 1
+	tellsOfTrouble := func(clause string) bool { return read(clause).Stance == feature.Happening }
+	return read(clauses[last]).Ends(anyones) && !slices.ContainsFunc(clauses[:last], tellsOfTrouble)
 }
 
 // wordOnCall completes the word of a report that is no call itself, and follows or corrects a device's calls.
@@ -99,17 +124,14 @@ func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *
 	case !corrects:
 		// "A tree is down at 14 Elm Street" does not say where its sender is trapped.
 		w.aside = trouble&^known.kinds != 0 && len(got.Phrases) > 0
+		w.bare, w.reports = isBare(got), trouble != 0
 	}
 	return w
 }
 
 // trouble returns the hazards that a report plainly tells of outside its names: "18 Example Lane" is no blocked road.
 func (r reader) trouble(got *reading) feature.KindSet {
-	rest := report.Report{Text: got.Report.Text, Tags: got.Report.Tags}
-	for _, p := range got.Phrases {
-		rest.Text = strings.Replace(rest.Text, p.Text, "", 1)
-	}
-	f := r.Extractor.Extract(&rest, nil)
+	f := r.Extractor.Extract(&report.Report{Text: textBesideNames(got), Tags: got.Report.Tags}, nil)
 	if f.Guessed {
 		return 0
 	}

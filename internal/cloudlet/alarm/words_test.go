@@ -66,7 +66,7 @@ func TestWhichRowAMessageReaches(t *testing.T) {
 		"a denial, and then the address": {
 			reports{ticks("a", trapped, "")}, reports{says("a", "There is no boat", ""), says("a", "it is 45 Elm Avenue", "1")}, "ope|45 Elm Avenue|1|3"},
 		"those who got out are others": {reports{ticks("a", trapped, "")}, reports{says("a", "The neighbours were rescued, we were not", "")}, "ope|||2"},
-		"the way in":                   {reports{ticks("a", trapped, "")}, reports{says("a", "Come from the north side, the road is clear that way", "")}, "ope|north side||2"},
+		"the way in":                   {reports{ticks("a", trapped, "")}, reports{says("a", "Come from the north side, the road is clear that way", "")}, "ope|||2"},
 		"an all-clear":                 {reports{ticks("a", trapped, "")}, reports{says("a", "we have been rescued", "")}, "ope|||2 clear"},
 		"words after an all-clear":     {reports{ticks("a", trapped, ""), says("a", "we have been rescued", "")}, reports{says("a", "wait, come back", "")}, "ope|||3"},
 		"an all-clear for one of two": {

@@ -20,7 +20,7 @@ type callsFormat struct {
 var (
 	callsCSV = callsFormat{
 		ending: "csv", contentType: csvType, row: callLine,
-		head: "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note\n",
+		head: "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note,follows\n",
 	}
 	callsGeoJSON = callsFormat{
 		ending: "geojson", contentType: "application/geo+json", row: callFeature,
@@ -89,7 +89,7 @@ func callLine(row *calls.Row) ([]byte, error) {
 		row.ID, string(row.State), row.Received.Format(time.RFC3339), row.Updated.Format(time.RFC3339), inert(row.Text), inert(row.Kind),
 		lat, lon, precision, strconv.FormatBool(row.AtCloudlet), inert(row.Name), inert(row.Contact), inert(row.Reporter),
 		strconv.Itoa(row.Reporters), strconv.Itoa(row.Calls), strconv.FormatBool(row.AllClear), event, inert(row.Producer), strconv.FormatUint(row.Seq, 10),
-		inert(row.LatestText), inert(by), at, inert(note),
+		inert(row.LatestText), inert(by), at, inert(note), row.Follows,
 	}})
 }
 

@@ -832,6 +832,7 @@ components:
         flood: *boolean
         latest_text: {type: string, description: "The newest that anyone has said, or empty if that is `text` or a withdrawal."}
         same_sender: {type: array, items: *string, description: The other scenes that the same device has last called about. Never for a viewer.}
+        follows: {type: string, description: "In a row that began without a call, the row of the call that the same device had made."}
         sender_calls:
           type: object
           description: In a scene by itself, what a decision with `sender` would cover. Never for a viewer.
@@ -852,6 +853,7 @@ components:
             properties:
               <<: *message
               says: {type: string, enum: [danger, all-clear, taken-back, corrected, follow-up]}
+              corrects: {type: boolean, description: This follow-up replaces an earlier message.}
               more: {type: integer, description: The calls that travelled with it only as a number.}
               decision: *callDecision
     Reports:

@@ -84,7 +84,7 @@ func TestCallsAreSortedIntoScenes(t *testing.T) {
 	house := func(name string) func(*call.Call) { return func(c *call.Call) { c.House, c.Place = name, name } }
 	contact := func(number string) func(*call.Call) { return func(c *call.Call) { c.Contact = number } }
 	rough, school := func(c *call.Call) { c.PrecisionM = 120 }, func(c *call.Call) { c.Name = "lincoln school" }
-	followUp := func(c *call.Call) { c.Says = call.FollowUp }
+	followUp, bare := func(c *call.Call) { c.Says = call.FollowUp }, func(c *call.Call) { c.Bare = true }
 	nowhere, atSite := func(c *call.Call) { c.PrecisionM = 0 }, func(c *call.Call) { c.AtSite = true }
 	crowd, flood := func(c *call.Call) { c.Event, c.Crowd = 7, true }, func(c *call.Call) { c.Flood = true }
 	safe := func(c *call.Call) { c.Says = call.AllClear }
@@ -114,7 +114,7 @@ func TestCallsAreSortedIntoScenes(t *testing.T) {
 		"an address reopens a call that was not found": {func(d *desk) {
 			d.deliver(d.from("a", 0, nowhere))
 			set(d, call.Closed, false)
-			d.deliver(d.from("a", 0, nowhere, followUp, house("#12 oak")), d.from("b", 0, nowhere, house("#12 oak")))
+			d.deliver(d.from("a", 0, nowhere, followUp, bare, house("#12 oak")), d.from("b", 0, nowhere, house("#12 oak")))
 			if row := d.rows()[1]; row.ID != "C-p1-1" || row.Name != "#12 oak" || row.Location != nil {
 				t.Errorf("the reopened row is %+v", row)
 			}

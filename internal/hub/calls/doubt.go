@@ -51,3 +51,21 @@ func onOneSpot(known []*household, c *call.Call) bool {
 		return h.elsewhere(c) || h.Indirect || h.scene.shared() || !h.Sharp() || h.At.Distance(known[0].At) > call.SpotM
 	})
 }
+
+// showReplacement adds a message to each row that has the later word which it replaces, but for the one that it is to be filed in. It fills and marks none of them.
+func (s sorter) showReplacement(word *filed, filedIn *scene, producer string, c *call.Call) {
+	quoted := *c
+	if c.Says != call.TakenBack {
+		quoted.Says, quoted.More = call.FollowUp, 0
+	}
+	for _, number := range []uint64{word.scene.number, word.scene.Quotes} {
+		if number == 0 || number == filedIn.number {
+			continue
+		}
+		sc := s.scene(number)
+		s.change(sc, func() {
+			s.file(sc, producer, &quoted)
+			s.alarm(sc)
+		})
+	}
+}

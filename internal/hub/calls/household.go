@@ -86,18 +86,27 @@ func (h *household) differs(c *call.Call) bool {
 	return h.elsewhere(c) || otherStreet || otherContact || firstFlat
 }
 
-// matches reports whether a message of the same sender has a sure sign of this household.
+// matches reports whether a message of the same sender has a sure sign of this household. A pin is none: all who use a shelter's tablet have the same.
 func (h *household) matches(producer string, c *call.Call) bool {
-	samePin := h.Sharp() && c.Sharp() && !h.Indirect && !c.Indirect && h.At.Distance(c.At) <= samePinM
 	sameTown := producer == h.scene.Producer || positioned(&h.Call) && positioned(c) // elsewhere compares the positions
 	// Words alone, such as "no phone" or "at the desk", can be any household's.
 	ownContact := strings.ContainsAny(c.Contact, "0123456789@") && sameContact(h.Contact, c.Contact)
-	return samePin || c.House != "" && c.House == h.House && sameTown || ownContact
+	return c.House != "" && c.House == h.House && sameTown || ownContact
+}
+
+func (h *household) samePin(c *call.Call) bool {
+	return h.Sharp() && c.Sharp() && !h.Indirect && !c.Indirect && h.At.Distance(c.At) <= samePinM
 }
 
 // repeats reports whether a call says what the household's did, at the same cloudlet.
 func (h *household) repeats(producer string, c *call.Call) bool {
 	return producer == h.scene.Producer && c.Text == h.Text && (c.Text != "" || c.Where == h.Where && c.Contact == h.Contact)
+}
+
+// pleadsAgain reports whether a call tells of the household's trouble from its pin, and brings no person, place or contact.
+func (h *household) pleadsAgain(c *call.Call) bool {
+	sameTrouble := c.Kind == "" || c.Kind == h.Kind
+	return h.samePin(c) && c.Bare && sameTrouble && c.Place == "" && c.Contact == "" && !fromForm(c) && !h.scene.Passed
 }
 
 // sceneOf returns the scene that a message goes to, or nil. Unless it is plainly about that scene, it is only shown there.
@@ -111,18 +120,23 @@ func (s sorter) sceneOf(producer string, c *call.Call, corrected *filed) (sc *sc
 	known := s.households(c)
 	fitting := slices.DeleteFunc(slices.Clone(known), func(h *household) bool { return h.differs(c) })
 	if c.Says == call.Danger {
-		sure := slices.DeleteFunc(fitting, func(h *household) bool { return h.scene.shared() || !h.matches(producer, c) && !h.repeats(producer, c) })
+		sure := slices.DeleteFunc(fitting, func(h *household) bool {
+			return h.scene.shared() || !h.matches(producer, c) && !h.repeats(producer, c) && !h.pleadsAgain(c)
+		})
 		if len(sure) == 1 || len(sure) > 1 && sure[0].repeats(producer, c) {
 			return sure[0].scene, true
 		}
 		return s.echoed(c), false
 	}
 	sure := slices.DeleteFunc(slices.Clone(fitting), func(h *household) bool { return !h.matches(producer, c) })
+	pinned := slices.DeleteFunc(slices.Clone(fitting), func(h *household) bool { return !h.samePin(c) })
 	switch {
 	case len(sure) > 0:
 		return sure[0].scene, len(sure) == 1 && !c.Aside
+	case len(pinned) > 0:
+		return pinned[0].scene, len(pinned) == 1 && (len(known) == 1 || c.Says != call.FollowUp) && !mayBeAStrangers(pinned[0], c)
 	case len(fitting) > 0:
-		return fitting[0].scene, len(known) == 1 && !c.Aside && !mayBeAStrangers(fitting[0], c)
+		return fitting[0].scene, len(known) == 1 && !mayBeAStrangers(fitting[0], c)
 	case len(known) > 0:
 		return known[0].scene, len(known) == 1 && hasLeft(known[0], c)
 	case corrected != nil:
@@ -153,11 +167,25 @@ func (x index) echoed(c *call.Call) *scene {
 	return sc
 }
 
-// mayBeAStrangers reports whether an all-clear with no sure sign of a household may come from someone else at
-// the same device: it brings a place or a contact that the call lacks, or it comes from the form, which tablets share.
+// mayBeAStrangers reports whether a later word with no sure sign of a household may come from someone else at the same device.
+// An all-clear may if it brings a place or a contact that the call lacks, or comes from the form, which tablets share.
+// Any other word may unless it is a bare place or contact that goes on from the household's own messages.
 func mayBeAStrangers(h *household, c *call.Call) bool {
-	brings := c.Contact != "" || c.House != "" || c.Name != "" && c.Name != h.Name
-	return c.Says == call.AllClear && (brings || strings.HasPrefix(c.Reporter, report.FormPrefix))
+	switch c.Says {
+	case call.AllClear:
+		brings := c.Contact != "" && !sameContact(h.Contact, c.Contact) || c.House != "" && c.House != h.House || c.Name != "" && c.Name != h.Name
+		return brings || fromForm(c)
+	case call.FollowUp:
+		return !c.Bare || c.Aside || h.scene.Passed
+	}
+	return false
+}
+
+func fromForm(c *call.Call) bool { return strings.HasPrefix(c.Reporter, report.FormPrefix) }
+
+// mayBeginAnother reports whether a later word that is not plainly a household's looks like the start of someone else's report.
+func (h *household) mayBeginAnother(c *call.Call) bool {
+	return fromForm(c) || c.Reports || h.lacks(c) || h.differs(c) || c.Place != "" && c.Place != h.Place
 }
 
 // hasLeft reports whether an all-clear differs from a household only by its pin, as that of someone who was rescued does.
@@ -178,8 +206,28 @@ func (s sorter) follows(c *call.Call, corrected *filed) bool {
 	return sc.Standing == 0 || shapesScene && !s.household(sc).differs(c)
 }
 
+// forget gives a scene its call's place and contact back, where it shows those of a later word.
+func (s sorter) forget(sc *scene, n int) {
+	first := s.message(sc, sc.First)
+	if sc.Placed == n {
+		sc.Placed, sc.Shown, sc.Unplaced, sc.Listed = sc.First, first.At, first.PrecisionM == 0, first.Listed
+	}
+	if sc.Named == n {
+		sc.Named = sc.First
+	}
+	if sc.Contact == n {
+		sc.Contact = sc.First
+	}
+	if sc.Contact == sc.First && first.Contact == "" {
+		sc.Contact = 0
+	}
+}
+
 // amend takes from a scene's newest message what the scene lacks, and what the message corrects.
 func (s sorter) amend(sc *scene, producer string, c *call.Call, corrected *filed) {
+	if c.Says == call.TakenBack && corrected != nil && corrected.Says == call.FollowUp {
+		s.forget(sc, corrected.n)
+	}
 	if c.Says != call.Danger && c.Says != call.FollowUp {
 		return
 	}

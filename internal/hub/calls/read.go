@@ -43,6 +43,8 @@ type Row struct {
 	LatestText string `json:"latest_text"`
 	// SameSender lists the other rows that the same device has last called about, which may be of the same household.
 	SameSender []string `json:"same_sender,omitempty"`
+	// Follows, in a row that began without a call, is the row of the call that its device had made.
+	Follows string `json:"follows,omitempty"`
 	// SenderCalls is only in a row that is asked for by itself.
 	SenderCalls *SenderCalls `json:"sender_calls,omitempty"`
 	// Contacts has those of all the messages that the row quotes, and of the call that they follow.
@@ -100,6 +102,8 @@ type Place struct {
 type Past struct {
 	Says string `json:"says,omitempty"`
 	*Message
+	// Corrects means that a follow-up replaces an earlier message.
+	Corrects bool `json:"corrects,omitempty"`
 	// More counts the calls that travelled with the message only as a number.
 	More     int       `json:"more,omitempty"`
 	Decision *Decision `json:"decision,omitempty"`
@@ -183,7 +187,8 @@ func (x index) rowOf(sc *scene, through, limit int) Row {
 		row.History = append(row.History, past(n))
 	}
 	if sc.Quotes != 0 { // its words may repeat the contact of that scene's call
-		contacts = append(contacts, x.rowOf(x.scene(sc.Quotes), 0, 0).Contacts...)
+		followed := x.rowOf(x.scene(sc.Quotes), 0, 0)
+		row.Follows, contacts = followed.ID, append(contacts, followed.Contacts...)
 	}
 	row.Contacts = contacts
 	return row
@@ -194,7 +199,7 @@ func pastOf(producer string, c *call.Call) Past {
 	if m.Name = c.Place; c.PrecisionM > 0 {
 		m.Location, m.PrecisionM, m.AtCloudlet = locationOf(c.At), int64(c.PrecisionM), c.AtSite
 	}
-	return Past{Says: c.Says.String(), Message: m, More: c.More}
+	return Past{Says: c.Says.String(), Message: m, Corrects: c.Says == call.FollowUp && c.Corrects != 0, More: c.More}
 }
 
 func locationOf(p geo.Point) *ranking.Location {

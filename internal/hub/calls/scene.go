@@ -49,6 +49,8 @@ type scene struct {
 
 	// Quotes is the scene whose later word it shows, if it began without a call.
 	Quotes uint64
+	// Passed means that its device may have passed to someone else since the last message that was surely this household's.
+	Passed bool
 
 	// Sender and Producer are those of its first message.
 	Sender   uint64
@@ -141,7 +143,7 @@ func (s *scene) fields() (texts []*string, counts []*int, numbers []*uint64, coo
 		[]*int{&s.History, &s.First, &s.Latest, &s.Alarmed, &s.Ended, &s.Standing, &s.Placed, &s.Named, &s.Contact, &s.Decision, &s.OldDecision, &s.Calls, &s.Reporters, &s.Cleared},
 		[]*uint64{&s.Turn, &s.Raised, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Quotes, &s.Spot.Name},
 		[]*int32{&s.Spot.Lat, &s.Spot.Lon, &s.Spot.Pins, &s.Shown.Lat, &s.Shown.Lon},
-		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp, &s.Unplaced}
+		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp, &s.Unplaced, &s.Passed}
 }
 
 func each[T any](fields []*T, do func(*T)) {

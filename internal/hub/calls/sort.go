@@ -91,11 +91,15 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 		c = new(*c)
 		c.Says = call.FollowUp
 	}
+	if corrected != nil && corrected.Says != call.Danger {
+		s.showReplacement(corrected, sc, producer, c)
+	}
 	if corrected != nil && corrected.scene.number != sc.number {
 		corrected = nil
 	}
 	s.change(sc, func() {
 		s.file(sc, producer, c)
+		sc.Passed = !plain && c.Says != call.Danger && (sc.Passed || s.household(sc).mayBeginAnother(c))
 		if plain && !sc.shared() && !c.Crowd && sc.History > 1 {
 			s.amend(sc, producer, c, corrected)
 		}

@@ -52,6 +52,10 @@ type Call struct {
 	Area   string `json:"area,omitempty"`
 	// Aside means that a later word names a place of other trouble than its sender's calls, so its place and contact may be someone else's.
 	Aside bool `json:"aside,omitempty"`
+	// Bare means that a later word gives nothing but a place or a contact, or that a call speaks of no third person.
+	// Reports means that a later word tells of a hazard.
+	Bare    bool `json:"bare,omitempty"`
+	Reports bool `json:"reports,omitempty"`
 
 	// Event is the one that the report matched, or 0. Crowd means that it tells
 	// of that event's own scene, and not of a household in or near it.

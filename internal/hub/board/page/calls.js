@@ -126,6 +126,7 @@ function row(board, c, earlier) {
       !!c.decision && c.decision.state !== c.state && make("span", "mark", `Called again since it was ${c.decision.state}`),
       !!c.kind && make("span", "kind", c.kind), " ", ...joined(facts, " · ")),
     !!c.contact && make("p", "", make("strong", "", "Contact: "), isolated(c.contact)),
+    !!c.follows && make("p", "", make("strong", "", "Sent after the call "), link("#/calls/" + c.follows, c.follows), ", from the same device. This may be where that caller is, or how to reach them."),
     !!c.same_sender && make("p", "hint", "The same device also sent ", ...joined(c.same_sender.map((id) => link("#/calls/" + id, id)), ", "), ". It may be the same household, or another."),
     others.length > 0 && list(others.map((p) => past(board, p)), ""),
     earlier > 0 && make("p", "", link("#/calls/" + c.id, `${count(earlier, "earlier message")} or ${earlier === 1 ? "decision" : "decisions"} ›`)),
@@ -153,7 +154,7 @@ function past(board, p) {
   }
   const source = present([whereOf(p), !!p.contact && isolated(p.contact), !!p.reporter && isolated(p.reporter), !!p.more && `and ${count(p.more, "similar call")}`]);
   return make("li", "",
-    make("span", "grow", p.says && p.says !== "danger" && make("span", "mark", words[p.says]), !!p.text && make("q", "", isolated(p.text)), " ", make("span", "hint", ...joined(source, " · "))),
+    make("span", "grow", p.says && p.says !== "danger" && make("span", "mark", p.corrects ? "Replaces an earlier message" : words[p.says]), !!p.text && make("q", "", isolated(p.text)), " ", make("span", "hint", ...joined(source, " · "))),
     make("span", "when", clock(Date.parse(p.received), board.now)));
 }
 

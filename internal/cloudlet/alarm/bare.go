@@ -1,0 +1,38 @@
+package alarm
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// A message that says only where someone is, or how to reach them, means nothing by itself. So it goes on from
+// its device's last one, unlike a message with a subject of its own, with which another person may begin.
+
+// pointingWords lead up to a place or a contact, and say nothing else. Any other word counts as a subject.
+var pointingWords = strings.Fields(`
+	a address am an and apartment apt are at behind by call cell corner flat floor here i im in is it its location lot m me my near next number of on our
+	phone please re room s text the this to unit us we
+	al apartamento aquí casa celular cerca de del departamento detrás dirección el en es esquina estamos estoy favor junto la llamen mi nuestra nuestro número piso por
+	teléfono ubicación y`)
+
+// isBare reports whether a message has nothing but a place or a contact.
+func isBare(got *reading) bool {
+	if got.Tagged || got.PhotoOnly {
+		return false
+	}
+	rest := textBesideNames(got)
+	words := strings.FieldsFunc(strings.ToLower(rest), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	hasSubject := slices.ContainsFunc(words, func(word string) bool {
+		return !strings.ContainsFunc(word, unicode.IsDigit) && !slices.Contains(pointingWords, word)
+	})
+	return !hasSubject && !strings.ContainsAny(rest, "?¿")
+}
+
+func textBesideNames(got *reading) string {
+	rest := got.Report.Text
+	for _, p := range got.Phrases {
+		rest = strings.Replace(rest, p.Text, "", 1)
+	}
+	return rest
+}
