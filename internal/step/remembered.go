@@ -16,6 +16,26 @@ type Remembered struct {
 	RankedUntil map[catalog.ID]int64 `json:"ranked_until,omitempty"`
 }
 
+// Ranked returns the events of a state that have been ranked. The state may be nil.
+func Ranked(s *State) (r Remembered) {
+	if s == nil {
+		return r
+	}
+	for _, e := range slices.Concat(s.Catalog.Events, s.Catalog.Faded) {
+		if e.Published {
+			e.FadedAt, e.Witnesses = cmp.Or(e.FadedAt, s.Epoch), nil
+			r.Events = append(r.Events, e)
+		}
+	}
+	return r
+}
+
+// Beyond returns r without the events that a catalog knows.
+func (r Remembered) Beyond(kept *catalog.Catalog) Remembered {
+	r.Events = slices.DeleteFunc(slices.Clone(r.Events), func(e catalog.Event) bool { return kept.Find(e.ID) != nil || kept.Heir(e.ID) != e.ID })
+	return r
+}
+
 // Join returns what either remembers.
 func (r Remembered) Join(other Remembered) Remembered {
 	return Remembered{withEvents(r.Events, other.Events), withEpochs(r.RankedUntil, other.RankedUntil)}

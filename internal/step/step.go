@@ -225,7 +225,7 @@ func (r *run) learnInput() learn.Input {
 		Trail: r.trailToLearnBy(), Told: r.untold, Uncounted: func(item *learn.Evidence) bool { return !r.wasCounted(item) },
 	}
 	for _, p := range r.Producers {
-		in.Producers = append(in.Producers, p.ID)
+		in.Producers, in.ReadBy = append(in.Producers, p.ID), append(in.ReadBy, p.Vocabulary)
 	}
 	return in
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -42,13 +41,8 @@ func (l *Ledger) Trace() *Trace {
 			}
 		}
 	}
-	t.RankedUntil = map[catalog.ID]int64{}
-	for _, e := range slices.Concat(m.catalog().Events, m.catalog().Faded) {
-		if !e.Published {
-			continue
-		}
-		e.FadedAt, e.Witnesses = cmp.Or(e.FadedAt, t.Epoch), nil
-		t.Events = append(t.Events, e)
+	t.Events, t.RankedUntil = step.Ranked(m.state).Events, map[catalog.ID]int64{}
+	for _, e := range t.Events {
 		// An announcement that no commander has dismissed must be made again.
 		if index := m.lastRanked[e.ID.String()]; index > 0 && !late[e.ID.String()] {
 			t.RankedUntil[e.ID] = m.published[index-1].Epoch
@@ -90,13 +84,9 @@ func UnpackTrace(data []byte) (*Trace, error) {
 
 // lostEvents returns what a trace has of the events that came after the ledger's own.
 func (m *memory) lostEvents(t *Trace) step.Remembered {
-	lost := step.Remembered{RankedUntil: maps.Clone(t.RankedUntil)}
+	lost := t.Beyond(m.catalog())
+	lost.RankedUntil = maps.Clone(t.RankedUntil)
 	maps.DeleteFunc(lost.RankedUntil, func(_ catalog.ID, epoch int64) bool { return m.latest != nil && epoch <= m.latest.Epoch })
-	for _, e := range t.Events {
-		if m.catalog().Find(e.ID) == nil && m.catalog().Heir(e.ID) == e.ID {
-			lost.Events = append(lost.Events, e)
-		}
-	}
 	return lost
 }
 

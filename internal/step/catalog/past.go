@@ -64,7 +64,7 @@ func (e Event) alsoAs(now *Event, taken map[string]bool) Event {
 			e.Names = withNames(e.Names, []Name{{Key: n.Key, Recurs: n.Recurs}})
 		}
 	}
-	if now.Kind != e.Kind && now.Kind != Other {
+	if e.Aliases = union(e.Aliases, now.Aliases); now.Kind != e.Kind && now.Kind != Other {
 		e.Also = union(e.Also, []string{now.Kind})
 	}
 	return e

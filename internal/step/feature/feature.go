@@ -103,8 +103,9 @@ type Phrase struct {
 	// Names are the normalised names in Text, the most specific first, such as
 	// "bridge pelican" and "pelican". A phrase in Features has at least one.
 	Names []string
-	// Listed is true for a place in the gazetteer.
-	Listed bool
+	// Listed is true for a place in the gazetteer, and Aliases are then its other names there.
+	Listed  bool
+	Aliases []string
 	// Address is true for a house or a corner.
 	Address bool
 

@@ -30,8 +30,12 @@ func (e *Extractor) newListedPhrase(text string) *Phrase {
 	if a, ok := r.wholeAddress(); ok {
 		p.Names, p.Address = r.addressNames(a), true
 	}
+	places := slices.Collect(e.gazetteer.Named(text))
+	for _, place := range places {
+		p.Aliases = append(p.Aliases, e.gazetteer.Place(place).Aliases...)
+	}
 	// A link carries only a listed name, which does not tell namesakes apart.
-	if places := slices.Collect(e.gazetteer.Named(text)); len(places) == 1 {
+	if len(places) == 1 {
 		p.At, p.ExtentM = e.gazetteer.At(places[0]), e.gazetteer.extent(places[0])
 	}
 	return p

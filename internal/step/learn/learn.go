@@ -79,6 +79,8 @@ type Input struct {
 	// Reread is true if a cloudlet reads by another lexicon, settings or gazetteer than
 	// when it last taught, so that the same reports may now have other features.
 	Reread bool
+	// ReadBy follows Producers. It gives the version of the vocabulary that each reads by, or nothing for the rules' own.
+	ReadBy []string
 	// Mixed is true if some cloudlet has yet to get the rules' words.
 	Mixed bool
 	// OneKind is true if the evidence leaves out other kinds. An area is ground where a kind

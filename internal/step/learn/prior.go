@@ -46,7 +46,7 @@ func (d *draft) findPriors(s *sample) []*prior {
 			// The last review's ranking came after its catalog was made.
 			_, ranked := d.in.Ranked[overlay.Shown(e.ID)]
 			e.Published = e.Published || ranked
-			if d.in.Reread {
+			if e = s.readings.inEveryReading(e); d.in.Reread {
 				d.reread(&e)
 			}
 			priors = append(priors, &prior{Event: e, live: round == 0, unheard: round == 0 && d.unheard(&e)})

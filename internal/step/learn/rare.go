@@ -18,7 +18,7 @@ const (
 func (d *draft) addRareNames(s *sample, next []*prior, bar *bar) {
 	dense, all := s, massOf(s.items)
 	if len(d.in.Naming) > 0 {
-		dense = newSample(Input{Rules: d.in.Rules, Evidence: d.in.Naming})
+		dense = newSample(Input{Rules: d.in.Rules, Evidence: d.in.Naming, ReadBy: d.in.ReadBy})
 	}
 	entries := d.entriesOf(next)
 	taken := dense.match(entries, dense.items)

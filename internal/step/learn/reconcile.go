@@ -55,7 +55,7 @@ func (d *draft) reconcile(s *sample) {
 	}
 	for _, p := range priors {
 		if d.in.Mixed && p.next != nil && !p.fixed {
-			p.next = new(d.inEveryReading(*p.next))
+			p.next = new(d.readyForAnyReader(s, s.readings.inEveryReading(*p.next)))
 		}
 	}
 	d.commit(s, priors, bar)

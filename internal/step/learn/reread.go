@@ -5,10 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
-	"crest/internal/step/feature"
 )
 
 // reread gives e its names as the rules now read them. It keeps the old readings
@@ -32,19 +30,17 @@ func (d *draft) reread(e *catalog.Event) {
 	}
 }
 
-// inEveryReading returns e with its names as cloudlets read them with the rules' gazetteer and
+// readyForAnyReader returns e with its names as cloudlets read them with the rules' gazetteer and
 // without it. Its evidence may have come from only one sort, and its next reports from the other.
-func (d *draft) inEveryReading(e catalog.Event) catalog.Event {
+func (d *draft) readyForAnyReader(s *sample, e catalog.Event) catalog.Event {
 	gazetteer := catalog.GazetteerOf(d.words)
 	for _, known := range e.Names {
 		if known.Text == "" {
 			continue
 		}
 		readings := d.namesIn(known.Text)
-		for _, alias := range gazetteer.Aliases(known.Text) {
-			for _, p := range unlistedReader(d.words).Extract(&report.Report{Place: alias}, nil).Phrases {
-				readings = append(readings, catalog.Name{Key: p.Names[0]})
-			}
+		for _, key := range s.readings.asWritten(gazetteer.Aliases(known.Text)) {
+			readings = append(readings, catalog.Name{Key: key})
 		}
 		for _, n := range readings {
 			if !hasKey(e.Names, n.Key) && len(e.Names) < 2*maxNames {
@@ -54,11 +50,6 @@ func (d *draft) inEveryReading(e catalog.Event) catalog.Event {
 	}
 	return e
 }
-
-// unlistedReader reads by a vocabulary's lexicon, as if no place were listed.
-var unlistedReader = rules.Derive(func(r *rules.Rules) *feature.Extractor {
-	return feature.NewExtractor(&rules.Rules{Settings: r.Settings, Lexicon: r.Lexicon})
-})
 
 // followStale finds the reports that events have lost because the rules now read
 // them as of another kind or have dropped their alias, or because another event
@@ -177,14 +168,6 @@ func (d *draft) takeBack(p *prior, items []*item) {
 			other.items = filter(other.items, func(it *item) bool { return it.was == other })
 		}
 	}
-}
-
-// aliasesOf returns the gazetteer's aliases of e's names.
-func aliasesOf(e *catalog.Event, g *catalog.Gazetteer) (aliases []string) {
-	for _, n := range e.Names {
-		aliases = append(aliases, g.Aliases(n.Text)...)
-	}
-	return aliases
 }
 
 // unlearn takes an undone ruling's aliases from the events that go by its place, and

@@ -47,6 +47,9 @@ type sample struct {
 
 	names  []*name
 	byText map[string]*name
+	// standIn gives the phrase that a name is taken for, where cloudlets read the same words differently.
+	readings *readings
+	standIn  map[string]*feature.Phrase
 
 	// scenes holds those of the heaviest groups of each topic.
 	scenes map[topic][]scene
@@ -145,6 +148,8 @@ func newSample(in Input) *sample {
 	s.doubtShelterPins()
 	s.trustPiles()
 	atDesks := s.dropPlaceholders()
+	s.readings = newReadings(in, s.items)
+	s.standIn = s.readings.standIns()
 	s.readNames()
 	s.unpinHearsay()
 	s.findKindWords()
@@ -241,6 +246,7 @@ type wordedUse struct {
 func (s *sample) wordedUses(it *item) []wordedUse {
 	uses := make([]wordedUse, 0, 2*len(it.Phrases))
 	for j, p := range it.Phrases {
+		p = cmp.Or(s.standIn[p.Names[0]], p)
 		mention := j > 0 && s.facilities.IsLandmark(it.Phrases[0]) && s.facilities.IsLandmark(p)
 		for i, key := range s.facilities.Names(p) {
 			u := wordedUse{use: use{phrase: p, whole: i == 0, mention: mention}, key: key}

@@ -34,7 +34,6 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 	}
 	d.announceShifts(priors, taken, transfers, bar)
 	d.Events, d.Faded = nil, nil
-	gazetteer := catalog.GazetteerOf(d.words)
 	for _, p := range priors {
 		switch e := p.Event; {
 		case p.merged || p.ID == 0:
@@ -52,7 +51,7 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 				e.Stale, e.Dropped = false, nil
 			}
 			if !d.growOnly || !p.live {
-				e.Aliases = aliasesOf(&e, gazetteer)
+				e.Aliases = s.readings.aliasesOf(&e)
 			}
 			d.Events = append(d.Events, e)
 		case p.live:
