@@ -5,4 +5,4 @@
 - **Cause:** A later photo is saved as a correction, which took the photo's position.
 - **Fix:** A later photo gives a position only to a report that has no place. It is refused once its sender has said that something is over.
 - **Tests:** `intake.TestAnAddedPhotoClaimsAndChangesNothingElse`.
-- **Cost:** A scan of the log since the report. The new version still renews the report's age.
+- **Cost:** A scan of the log since the report.

@@ -6,4 +6,3 @@
 - **Fix:** one check for every version that only changes photos. It is refused, with a note, if the report has left the window or its sender may since have said the opposite. An all-clear of another trouble at a named place does not stop it.
 - **Tests:** `intake.TestRemovingPhotosDoesNotUndoAnAllClear`, `TestAPhotoOfAnAllClearDoesNotEndALaterReport`, `TestPhotosAreRemovedAfterAnAllClearOfSomethingElse`.
 - **Cost:** the photos of such a report can be removed only by taking it back.
-- **Still open:** `photo-renews-report`. A vote's age is that of its `seq`, and photos are listed by the `seq` that counts. A fix needs a version that carries photos without a vote, in the tally, the exports and the central check. It was not tried.

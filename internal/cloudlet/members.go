@@ -64,8 +64,9 @@ type count struct {
 // walk yields the event and the seq of every report that counts for one. It is not whole if matching panics.
 func (c *count) walk(yield func(event, seq uint64) bool) (whole bool) {
 	err := contain.Run(func() error {
+		shown := c.window.Shown(nil)
 		for m := range c.window.EachMember(c.scheme) {
-			if !yield(uint64(c.scheme.Events[m.Event].ID), m.Seq) {
+			if !yield(uint64(c.scheme.Events[m.Event].ID), shown.For(m.Seq)) {
 				break
 			}
 		}

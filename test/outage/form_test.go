@@ -160,3 +160,38 @@ func TestAShelterBehindOneRouterCountsAndAFloodShowsOnTheBoard(t *testing.T) {
 		t.Errorf("the status is %s", out)
 	}
 }
+
+func TestChangingItsPhotosLeavesAReportsScore(t *testing.T) {
+	r := start(t, plan{})
+	words := []string{"text", market.text, "where", market.typed()}
+	receipt := r.submit(r.openForm(), "/send", nil, words...)
+	first := r.settled()
+	id := first.at(market).ID
+	fades := func(photos int) {
+		t.Helper()
+		r.settled()
+		r.until(fmt.Sprintf("it shows %d photos", photos), func() bool { return len(get[eventPage](r, "/v1/events/"+id).Photos) == photos })
+		now := r.settled()
+		if got, want := now.at(market).Score, first.at(market).Score-uint64(now.Epoch-first.Epoch); got != want {
+			t.Errorf("with %d photos it scores %d, want %d", photos, got, want)
+		}
+	}
+	receipt = r.submit(receipt, "/send", &market, words...)
+	fades(1)
+	receipt = r.submit(receipt, "/send", nil, append(words, "drop", "on")...)
+	fades(0)
+	receipt = r.submit(receipt, "/send", &market, words...)
+	fades(1)
+	last, heal := r.settled(), kill(r, near)
+	export, err := exec.Command(program, "export", "--dir", r.layout.Dir, r.layout.Cloudlets[near].ID).Output()
+	r.must(err)
+	r.receipts = [][]byte{export}
+	last.Events[0].Photos = last.Events[0].Photos[:0] // which crest rank does not show
+	r.wantCentral(last)
+	heal()
+	r.settled()
+	r.submit(receipt, "/send?do=withdraw", nil)
+	if p := r.settled(); len(p.Events) != 0 {
+		t.Errorf("after its withdrawal: %v", p)
+	}
+}

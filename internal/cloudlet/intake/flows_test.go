@@ -116,7 +116,7 @@ func TestEachVersionReplacesTheOneBefore(t *testing.T) {
 
 	p.holds(t, 5, 1)
 	for i, saved := range p.saved(t) {
-		if saved.Report.Corrects != uint64(i) || saved.Photos != []int{1, 2, 2, 0, 0}[i] || saved.Report.Withdraws != (i == 4) {
+		if saved.Report.Corrects != []uint64{0, 1, 1, 3, 4}[i] || saved.Report.PhotosOnly != (i == 1) || saved.Photos != []int{1, 2, 2, 0, 0}[i] || saved.Report.Withdraws != (i == 4) {
 			t.Errorf("version %d is %+v", i+1, saved)
 		}
 	}

@@ -52,7 +52,7 @@ func (h *handler) historyOf(reporter, form string) (past history, err error) {
 
 // wordsOf returns what a saved report says, as filled.words gives it.
 func wordsOf(r report.Report) report.Report {
-	r.ID, r.Reporter, r.PhotoLocation, r.Corrects, r.CorrectsID, r.Replaced = "", "", nil, 0, "", false
+	r.ID, r.Reporter, r.PhotoLocation, r.Corrects, r.CorrectsID, r.Replaced, r.PhotosOnly = "", "", nil, 0, "", false, false
 	return r
 }
 
@@ -84,6 +84,11 @@ func (h *handler) knownTo(f *page.Fields, past *history) (bool, error) {
 // over reports whether a saved report no longer counts. Saving it again for the
 // sake of a photo would bring its event back.
 func (h *handler) over(saved *store.Saved) bool {
+	if of := saved.Report.PhotosOf(); of != 0 {
+		if vote, err := h.Store.Get(of); err == nil {
+			saved = &vote
+		}
+	}
 	settings := h.Rules().Settings
 	now, hasClock := h.Store.Now()
 	return saved.Report.Withdraws || hasClock && !saved.Received.IsZero() && settings.Window != rules.WindowAll &&
@@ -126,7 +131,7 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 	keepsPhotos, unchanged := len(next.Kept) == len(past.photos), past.says(words)
 	// A photo that comes later may have been taken anywhere, and moves no report that has a place.
 	switch {
-	case unchanged && keepsPhotos && h.isPlaced(&past.newest.Report):
+	case unchanged && (keepsPhotos || h.placesAlike(&words, &past.newest.Report)) && h.isPlaced(&past.newest.Report):
 		next.Report.PhotoLocation = past.newest.Report.PhotoLocation
 	case unchanged && h.isPlaced(&words):
 		next.Report.PhotoLocation = nil

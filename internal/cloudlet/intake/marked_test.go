@@ -3,6 +3,7 @@ package intake
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -80,5 +81,25 @@ func TestAnAddedPhotoDoesNotRenewItsReport(t *testing.T) {
 	receipt := p.send(p.open("/"), "text", "fire", "here", "on")
 	first := c.store.Head()
 	p.send(p.press(editPath, receipt), "text", "fire", "here", "on", "photo@", picture())
-	knownbug.Always(t, "photo-renews-report", votesAgain(t, c, first))
+	if err := votesAgain(t, c, first); err != nil || c.store.Head() == first {
+		t.Errorf("the photo is not saved, or %v", err)
+	}
+}
+
+func TestOnlyAVersionThatSaysSomethingNewVotes(t *testing.T) {
+	c := start(t)
+	p := c.phone("192.0.2.1")
+	words := []string{"text", "fire", "where", "29.3141, -89.9265"}
+	receipt := p.send(p.open("/"), append(words, "photo@", takenFarAway())...)
+	for _, change := range [][]string{{"photo@", picture()}, {"drop", "1"}, {"contact", "Ana"}, {"contact", "Ana", "photo@", picture()}} {
+		receipt = p.send(p.press(editPath, receipt), slices.Concat(words, change)...)
+	}
+	p.press(sendPath+"?do=withdraw", receipt)
+	var got []string
+	for _, saved := range c.saved(t) {
+		got = append(got, fmt.Sprint(saved.Report.Corrects, saved.Report.PhotosOnly))
+	}
+	if want := []string{"0 false", "1 true", "1 true", "1 false", "4 true", "4 false"}; !slices.Equal(got, want) {
+		t.Errorf("the versions correct, and only change photos: %q, want %q", got, want)
+	}
 }

@@ -52,6 +52,13 @@ func (h *handler) isPlaced(r *report.Report) bool {
 	return reader.Placing(r, reader.where).Placed && (r.Here || read.Source == feature.Pin || read.Source == feature.Gazetteer || findable)
 }
 
+// placesAlike reports whether two reports are put at the same place.
+func (h *handler) placesAlike(a, b *report.Report) bool {
+	reader := h.currentReader()
+	first, second := reader.Extract(a, reader.where.Site), reader.Extract(b, reader.where.Site)
+	return first.Source == second.Source && first.Place == second.Place
+}
+
 // receipt tells the sender of a form what is saved, and what would keep it from being seen.
 func (h *handler) receipt(r *http.Request, f *filled, past *history) page.Receipt {
 	saved := &past.newest.Report

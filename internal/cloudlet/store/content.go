@@ -21,7 +21,7 @@ func decodeContent(content []byte) (report.Report, []Digest, error) {
 
 // asSent returns a report without what the cloudlet works out from its log.
 func asSent(r report.Report) *report.Report {
-	r.Replaced = false
+	r.Replaced, r.PhotosOnly = false, false
 	if r.CorrectsID != "" {
 		r.Corrects = 0
 	}

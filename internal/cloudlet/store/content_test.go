@@ -11,7 +11,7 @@ import (
 var everything = report.Report{
 	ID: "b", Reporter: "ana", Time: "t", Text: "fire", Tags: []string{"x"}, Location: &report.Location{Lat: 1, Lon: 2, AccuracyM: 4},
 	Place: "Elm", Landmark: &report.Landmark{Name: "Mill", Lat: 1, Lon: 2}, Here: true, PhotoLocation: &report.Location{Lat: 2, Lon: 1},
-	Danger: true, Contact: "555", Corrects: 1, CorrectsID: "a", Withdraws: true, Replaced: true, Relayed: true,
+	Danger: true, Contact: "555", Corrects: 1, CorrectsID: "a", Withdraws: true, Replaced: true, Relayed: true, PhotosOnly: true,
 }
 
 // These bytes are on cloudlets' disks, and never change.
@@ -29,14 +29,17 @@ func TestContentKeepsItsBytes(t *testing.T) {
 			t.Fatalf("%s is not tested, and may not be saved", field.Name)
 		}
 	}
+	photosOnly := e
+	e.PhotosOnly, photosOnly.Replaced, photosOnly.Relayed = false, false, false
 	standing, replaced, relayed := e, e, e
 	standing.Replaced, standing.Relayed, replaced.Relayed, relayed.Replaced = false, false, false, false
 	for content, want := range map[string]report.Report{
-		firstPart:                           {ID: e.ID, Reporter: e.Reporter, Time: e.Time, Text: e.Text, Tags: e.Tags, Location: e.Location},
-		firstPart + secondPart:              standing,
-		firstPart + secondPart + "\x01":     replaced,
-		firstPart + secondPart + "\x00\x01": relayed,
-		firstPart + secondPart + "\x01\x01": e,
+		firstPart + secondPart + "\x00\x00\x01": photosOnly,
+		firstPart:                               {ID: e.ID, Reporter: e.Reporter, Time: e.Time, Text: e.Text, Tags: e.Tags, Location: e.Location},
+		firstPart + secondPart:                  standing,
+		firstPart + secondPart + "\x01":         replaced,
+		firstPart + secondPart + "\x00\x01":     relayed,
+		firstPart + secondPart + "\x01\x01":     e,
 	} {
 		if got, _, err := decodeContent([]byte(content)); err != nil || !reflect.DeepEqual(got, want) || string(encodeContent(&want, nil)) != content {
 			t.Errorf("%q is read as %+v, %v, and written as %q", content, got, err, encodeContent(&want, nil))
@@ -48,12 +51,18 @@ func TestAMirrorHoldsEveryField(t *testing.T) {
 	s := openStore(t, t.TempDir())
 	s.SaveAll(t.Context(), []Submission{
 		{Report: &report.Report{ID: "a", Reporter: "ana", Text: "flood", CorrectsID: everything.ID}}, {Report: new(everything)},
+		{Report: &report.Report{ID: "form-a", Reporter: "ana", Text: "fire"}}, {Report: &report.Report{ID: "form-a.2", Reporter: "ana", Text: "fire", CorrectsID: "form-a"}},
 	})
 	mirror, err := OpenCopy(t.TempDir())
 	must(t, err)
 	defer mirror.Close()
 	must(t, mirror.Adopt(t.Context(), exportAll(t, s, 0)))
-	if got, err := mirror.Get(2); err != nil || !reflect.DeepEqual(got.Report, everything) {
+	want := everything
+	want.PhotosOnly = false // The log decides that, and never of a withdrawal.
+	if got, err := mirror.Get(2); err != nil || !reflect.DeepEqual(got.Report, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if got, err := mirror.Get(4); err != nil || got.Report.PhotosOf() != 3 {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

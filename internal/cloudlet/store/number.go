@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 
 	"crest/internal/model/report"
@@ -93,8 +94,27 @@ func (n *numbering) link(r *report.Report) (err error) {
 		}
 	}
 	correction, err := n.seqOf(keyOf(awaited, r.Reporter, r.ID))
-	r.Replaced = correction != 0
+	if r.Replaced, r.PhotosOnly = correction != 0, false; err != nil || r.Corrects == 0 {
+		return err
+	}
+	target, err := n.reportAt(r.Corrects)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	if target.Reporter == r.Reporter {
+		r.Corrects, r.PhotosOnly = cmp.Or(target.PhotosOf(), r.Corrects), r.Restates(&target)
+	}
 	return err
+}
+
+// reportAt is Get, for the reports of this commit too.
+func (n *numbering) reportAt(seq uint64) (report.Report, error) {
+	if head := n.Head(); seq > head && seq-head <= uint64(len(n.fresh)) {
+		r, _, err := decodeContent(n.fresh[seq-head-1].content)
+		return r, err
+	}
+	saved, err := n.Get(seq)
+	return saved.Report, err
 }
 
 // seqNamesTarget reports whether a correction's seq and id are those of one report of its sender's.

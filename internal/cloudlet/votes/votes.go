@@ -22,6 +22,8 @@ type Cache struct {
 	older    []*tally.Block
 	votes    []tally.Vote
 	from, to uint64
+	// photoVersions are the reports in that stretch that only change photos.
+	photoVersions []tally.PhotoVersion
 }
 
 // A window of more than looseVotes is packed, blockVotes at a time.
@@ -55,7 +57,7 @@ func (c *Cache) Window(reader *tally.Reader, cuts ranking.Cuts, at tally.Moment)
 		return nil, err
 	}
 	c.dropFaded(start)
-	return &tally.Window{Site: reader.Rules.Site(c.producer), Cuts: cuts, Votes: c.votes, Older: c.older}, nil
+	return &tally.Window{Site: reader.Rules.Site(c.producer), Cuts: cuts, Votes: c.votes, Older: c.older, PhotoVersions: c.photoVersions}, nil
 }
 
 // ReadAhead reads a few of the log's new reports before a window needs them, and reports whether
@@ -78,6 +80,7 @@ func (c *Cache) readBackTo(start uint64) error {
 		earlier.older, earlier.votes = append(earlier.older, c.reader.Pack(earlier.votes, c.reader.Rules.Site(c.producer))), nil
 	}
 	c.older, c.votes, c.from = slices.Concat(earlier.older, c.older), slices.Concat(earlier.votes, c.votes), start
+	c.photoVersions = slices.Concat(earlier.photoVersions, c.photoVersions)
 	c.pack()
 	return nil
 }
@@ -109,6 +112,11 @@ func (c *Cache) readThrough(stop uint64) error {
 		parallel.Each(len(reports), func(i int) {
 			votes[i], _ = c.reader.Vote(c.producer, site, reports[i].Seq, reports[i].Report.Standing())
 		})
+		for i := range reports {
+			if of := reports[i].Report.PhotosOf(); of != 0 {
+				c.photoVersions = append(c.photoVersions, tally.PhotoVersion{Seq: reports[i].Seq, Of: of})
+			}
+		}
 		muted := func(v tally.Vote) bool { return v.Seq == 0 }
 		c.votes, c.to = append(c.votes, slices.DeleteFunc(votes, muted)...), through
 		c.pack()
@@ -128,5 +136,6 @@ func (c *Cache) dropFaded(start uint64) {
 			c.from = c.older[faded-1].Last
 		}
 		c.older, c.votes = slices.Clone(c.older[faded:]), slices.Clone(live)
+		c.photoVersions = slices.DeleteFunc(slices.Clone(c.photoVersions), func(v tally.PhotoVersion) bool { return v.Seq <= c.from })
 	}
 }

@@ -10,7 +10,7 @@ func (m *Members) Read(item *Item, event uint64) (f feature.Features, counted bo
 		return f, false
 	}
 	b, _ := m.basis() // eventOf has had it
-	vote, _ := b.Readers[m.producers[item.Cloudlet]].Vote(item.Cloudlet, b.Rules.Site(item.Cloudlet), item.Seq, &item.Content)
+	vote, _ := m.voteOf(b, item)
 	return vote.Features, true
 }
 

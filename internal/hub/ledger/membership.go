@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"sync"
@@ -154,7 +155,16 @@ func (l itemList) after(count *int) []*Item {
 // inWindow reports whether an item's report is of a listed producer, and within its cuts.
 func (m *Members) inWindow(item *Item, now *memory) bool {
 	cuts := m.Cuts(item.Cloudlet)
-	return tally.Start(cuts) < item.Seq && item.Seq <= cuts.Cut && item.Losses == now.lossesBefore(item.Cloudlet, m.step.Index)
+	return tally.Start(cuts) < cmp.Or(item.Content.PhotosOf(), item.Seq) && item.Seq <= cuts.Cut && item.Losses == now.lossesBefore(item.Cloudlet, m.step.Index)
+}
+
+// voteOf reads an item's report. A version that only changes photos has the words of its vote, and takes that one's seq.
+func (m *Members) voteOf(b *step.Basis, item *Item) (tally.Vote, bool) {
+	seq, content := item.Seq, item.Content
+	if of := content.PhotosOf(); of != 0 {
+		seq, content.Corrects, content.PhotosOnly = of, 0, false
+	}
+	return b.Readers[m.producers[item.Cloudlet]].Vote(item.Cloudlet, b.Rules.Site(item.Cloudlet), seq, &content)
 }
 
 // eventOf returns the event that the ranking counts an item's report for.
@@ -170,7 +180,7 @@ func (m *Members) eventOf(item *Item, now *memory) (event uint64, counted bool) 
 		return 0, false
 	}
 	site := b.Rules.Site(item.Cloudlet)
-	vote, heard := b.Readers[m.producers[item.Cloudlet]].Vote(item.Cloudlet, site, item.Seq, &item.Content)
+	vote, heard := m.voteOf(b, item)
 	if !heard {
 		return 0, false
 	}

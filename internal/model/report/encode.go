@@ -3,13 +3,14 @@ package report
 import (
 	"crypto/sha256"
 	"math"
+	"slices"
 
 	"crest/internal/base/wire"
 )
 
 // Append appends a report and the digests of its photos, as cloudlets store them. It gives
 // equal bytes exactly for equal reports with equal photos. The fields after the photos are a
-// second part, which is left out if all are empty. Replaced and Relayed are written only as far as they are set.
+// second part, which is left out if all are empty. Replaced, Relayed and PhotosOnly are written only as far as they are set.
 func Append[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []byte {
 	w := wire.Writer(to)
 	w.Text(r.ID)
@@ -39,11 +40,8 @@ func Append[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []
 	w.Uint(r.Corrects)
 	w.Text(r.CorrectsID)
 	w.Bool(r.Withdraws)
-	if r.Replaced || r.Relayed {
-		w.Bool(r.Replaced)
-	}
-	if r.Relayed {
-		w.Bool(true)
+	for flags := []bool{r.Replaced, r.Relayed, r.PhotosOnly}; slices.Contains(flags, true); flags = flags[1:] {
+		w.Bool(flags[0])
 	}
 	for _, b := range w[first:] {
 		if b != 0 {
@@ -77,6 +75,7 @@ func Decode[Digest ~[sha256.Size]byte](content []byte) (r Report, photos []Diges
 		r.Corrects, r.CorrectsID, r.Withdraws = in.Uint(), in.Text(), in.Bool()
 		r.Replaced = in.More() && in.Bool()
 		r.Relayed = in.More() && in.Bool()
+		r.PhotosOnly = in.More() && in.Bool()
 	}
 	return r, photos, in.End()
 }

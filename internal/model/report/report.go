@@ -1,6 +1,11 @@
 // Package report defines a citizen's report as phones send it.
 package report
 
+import (
+	"reflect"
+	"strings"
+)
+
 // Crowd is the one reporter of all who use the form past their address's limit. Their reports are saved, and share a vote.
 const Crowd = FormPrefix + "crowd"
 
@@ -46,6 +51,26 @@ type Report struct {
 	Withdraws bool `json:"withdraws,omitempty"`
 	// Replaced is set by a cloudlet that saved this report's correction before it.
 	Replaced bool `json:"-"`
+	// PhotosOnly is set by a cloudlet on a form's version that only changes its photos. That is no vote: the report that
+	// it corrects goes on counting, with its own age, and has these photos. Corrects never names such a version.
+	PhotosOnly bool `json:"photos_only,omitempty"`
+}
+
+// PhotosOf returns the seq of the report that r only gives other photos, or zero.
+func (r *Report) PhotosOf() uint64 {
+	if !r.PhotosOnly {
+		return 0
+	}
+	return r.Corrects
+}
+
+// Restates reports whether r is a form's version that says just what an earlier one does. A program's correction always counts anew.
+func (r *Report) Restates(earlier *Report) bool {
+	said := func(r Report) Report {
+		r.ID, r.Corrects, r.CorrectsID, r.PhotosOnly = "", 0, "", false
+		return r
+	}
+	return strings.HasPrefix(r.ID, FormPrefix) && !r.Withdraws && !r.Replaced && reflect.DeepEqual(said(*r), said(*earlier))
 }
 
 // Standing returns what counts of a saved report. Of one that was replaced before it

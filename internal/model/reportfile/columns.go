@@ -48,6 +48,7 @@ const (
 	seqField
 	recordHashField
 	relayedField
+	photosOnlyField
 	hereAtField
 	lapsedField
 	truthField
@@ -112,6 +113,7 @@ var fields = []table.Field{
 	seqField:           {Name: "seq"},
 	recordHashField:    {Name: "record_hash"},
 	relayedField:       {Name: "relayed"},
+	photosOnlyField:    {Name: "photos_only"},
 	hereAtField:        {Name: "here_at"},
 	lapsedField:        {Name: "lapsed"},
 	truthField:         {Name: "truth"},

@@ -103,6 +103,7 @@ func (m mapping) build(r *Row, cells []table.Cell) *Row {
 	if m.own {
 		r.RecordHash, r.Relayed = cells[recordHashField].Text, isYes(cells[relayedField].Text)
 		r.HereAt, r.Lapsed = cells[hereAtField].Text, isYes(cells[lapsedField].Text)
+		r.PhotosOnly = isYes(cells[photosOnlyField].Text)
 	}
 	r.PhotoCount = int(min(m.count(r, cells[photoCountField]), math.MaxInt32))
 	r.setPhotos(append(cells[photosField].List, splitList(cells[photosField].Text)...))

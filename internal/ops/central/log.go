@@ -45,6 +45,8 @@ type correction struct {
 	// id is that of the original's row, or else seq is the one that the file gives it.
 	// Once the rows are numbered, seq is the original's own, or zero.
 	id, seq uint64
+	// photosOnly means that a correction of it is one of its original.
+	photosOnly bool
 }
 
 // cutAt returns the last seq received before t.
@@ -91,7 +93,7 @@ func (f *File) load() error {
 		at := f.reports.add(content)
 		log.rows = append(log.rows, row{line.Seq, line.Received.UnixMilli(), at, name, id})
 		if !f.Numbered && line.IsCorrection() {
-			log.corrections[at] = &correction{hashID(line.Reporter, line.CorrectsID), line.Corrects}
+			log.corrections[at] = &correction{hashID(line.Reporter, line.CorrectsID), line.Corrects, line.PhotosOnly}
 		}
 		if line.CorrectsID != "" && line.Reporter != "" {
 			log.correctsID[at] = hashID(line.Reporter, line.CorrectsID)
@@ -133,7 +135,7 @@ func (l *fileLog) findReplaced() {
 // A correction follows its original to that one's.
 func (l *fileLog) number() {
 	byID, bySeq, originals := make(map[uint64]position, len(l.rows)), map[uint64]position{}, map[position][]*correction{}
-	firsts := make([]row, 0, len(l.rows))
+	firsts, roots := make([]row, 0, len(l.rows)), map[position]position{}
 	for _, r := range l.rows {
 		if _, retry := byID[r.id]; retry {
 			continue
@@ -148,6 +150,12 @@ func (l *fileLog) number() {
 				original, found = firsts[c.seq-1].at, true
 			}
 			if c.seq = 0; found {
+				if root, restates := roots[original]; restates {
+					original = root
+				}
+				if c.photosOnly {
+					roots[r.at] = original
+				}
 				originals[original] = append(originals[original], c)
 			}
 		}

@@ -40,6 +40,14 @@ func (w *Window) Doubts() (doubts ranking.Doubts) {
 	}
 	type doubt struct{ seq, by uint64 }
 	var named []doubt
+	name := func(seq, by uint64) {
+		named = append(named, doubt{seq, by})
+		slices.SortStableFunc(named, func(a, b doubt) int { return cmp.Compare(b.by, a.by) })
+		if len(named) > ranking.MaxDoubts {
+			doubts.Through, named = max(doubts.Through, named[ranking.MaxDoubts].by), named[:ranking.MaxDoubts]
+		}
+	}
+	shown := w.Shown(name)
 	senders := map[uint64]*retractions{}
 	worthReading := func(h head, _ uint64) bool { return h.Seq > unread || senders[h.Reporter] != nil }
 	for vote := range w.newest(Final, 0, worthReading) {
@@ -48,11 +56,8 @@ func (w *Window) Doubts() (doubts ranking.Doubts) {
 				doubts.Through = max(doubts.Through, later.newest)
 			}
 			if later.mayEnd(vote) {
-				named = append(named, doubt{vote.Seq, later.newest})
-				slices.SortStableFunc(named, func(a, b doubt) int { return cmp.Compare(b.by, a.by) })
-			}
-			if len(named) > ranking.MaxDoubts {
-				doubts.Through, named = max(doubts.Through, named[ranking.MaxDoubts].by), named[:ranking.MaxDoubts]
+				// A version that came after its vote had ended never counted.
+				name(shown.For(vote.Seq), max(later.newest, shown.For(vote.Seq)))
 			}
 		}
 		if vote.Stance != feature.Disputing && vote.Corrects == 0 {

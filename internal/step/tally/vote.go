@@ -54,9 +54,9 @@ func ReaderBy(r *rules.Rules, v *rules.Vocabulary) *Reader {
 }
 
 // Vote reads a report that the producer at site saved. It returns false if the
-// reporter is muted.
+// reporter is muted, or the report only changes another's photos.
 func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.Report) (Vote, bool) {
-	if r.muted[rep.Reporter] {
+	if r.muted[rep.Reporter] || rep.PhotosOf() != 0 {
 		return Vote{}, false
 	}
 	// A hash that resists collisions, so that no sender can choose an id that

@@ -27,6 +27,8 @@ type Window struct {
 	Votes []Vote
 	// Older holds the votes before those, the oldest block first.
 	Older []*Block
+	// PhotoVersions are by rising Seq, and bear on no count.
+	PhotoVersions []PhotoVersion
 }
 
 // Start returns the last position in the log that has faded out of the window.
