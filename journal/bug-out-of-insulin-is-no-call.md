@@ -5,4 +5,4 @@
 - **Cause:** The model's verdict on such texts is narrow.
 - **Fix:** A report of trouble that tells of a lack of insulin, oxygen, dialysis or the like is a call.
 - **Test:** `feature.TestALackOfWhatKeepsSomebodyAliveIsACall`.
-- **Cost:** 4 more calls among the corpus's 16,269 messages, such as "insulin for two days". Pleas in indirect words can still be missed: `TestAPleaInIndirectWordsIsACall`.
+- **Cost:** 4 more calls among the corpus's 16,269 messages, such as "insulin for two days". [Pleas in indirect words](bug-indirect-plea-is-no-call.md) can still be missed.

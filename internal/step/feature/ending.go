@@ -99,6 +99,8 @@ type kindSorts struct {
 	rescue, medical, missing KindSet
 	// fled are over for those who have got away.
 	fled KindSet
+	// deadly are those in which a life may be in danger without a word that says so.
+	deadly KindSet
 	// passing are over when they are gone, unlike a bridge or a supply.
 	passing KindSet
 	// needs are not over when they are gone, and structures can be damaged.
@@ -132,6 +134,7 @@ func newKindSorts(b *bridge) kindSorts {
 	s.plain = map[string]KindSet{"water": s.flood, "bridge": of("bridge"), "tree": of("tree"), "gas": of("gas"), "rubble": of("debris"), "chemical": of("chemical")}
 	s.lives = s.rescue | s.medical | s.missing
 	s.fled = s.lives | of("flood", "boat", "evacuation") | 1
+	s.deadly = s.fled | s.fire
 	return s
 }
 

@@ -66,6 +66,9 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	if f.Stance == Disputing {
 		r.checkDispute(f, &v, inText)
 	}
+	if !f.Danger {
+		r.hearPlea(f, &v, inText)
+	}
 	return told
 }
 

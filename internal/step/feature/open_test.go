@@ -10,9 +10,9 @@ import (
 	"crest/internal/model/rules"
 )
 
-func TestAPleaInIndirectWordsIsACall(t *testing.T) {
+func TestAPleaWithNoWordOfDangerIsACall(t *testing.T) {
 	var wrong error
-	if f := NewExtractor(rules.Default()).Extract(say("the water is at the crib"), nil); !f.Danger {
+	if f := NewExtractor(rules.Default()).Extract(say("this is probably my last message"), nil); !f.Danger {
 		wrong = fmt.Errorf("it is no call, but %v", f.Stance)
 	}
 	knownbug.Always(t, "indirect-plea-is-no-call", wrong)

@@ -80,6 +80,8 @@ type reading struct {
 	candidates []candidate
 	buffer     []byte
 	text       trained.Text
+	// part is some of text, to be read by itself.
+	part trained.Text
 }
 
 // nobody stands beyond the ends of a run of words.

@@ -1,0 +1,22 @@
+# A plea in indirect words, or after chatter, was no call
+
+- **Found by** the reader's own measurements, and a model tester.
+- **It showed** so: "the water is at the crib" was an aside. So was "my son is under the shed", after four questions.
+- **Cause:** The model knows a danger by the words of other dangers, and every calm word of a text counts against it.
+- **Fix, in part:** Doubt makes a call (`feature/indirect.go`). The bar is lower for a short text about a person that names no harmless kind. Water or fire
+  that has reached a thing in a home, or one that the reader does not know, is a call. Each sentence about somebody is also read alone.
+- **Tests:** `feature.TestAPleaInIndirectWordsIsACall` and `TestNoChatterHidesAPlea`. `TestAPleaWithNoWordOfDangerIsACall` is marked as a known bug.
+- **Cost:** More false calls, and each is also a vote. The first two sets are model-written and model-labelled, and their misses were not read.
+
+| | Before | After |
+|---|---|---|
+| 50 indirect pleas, and 50 harmless messages about their senders: calls | 41, 0 | 44, 3 |
+| 500 plain messages: recall, precision | 0.97, 0.97 | 1.00, 0.96 |
+| The set that it was tuned on, 87 pleas and 58 others: calls | 66, 4 | 76, 9 |
+| The training messages: precision | 0.997 | 0.977 |
+| 20,000 reports of the daily workload (seed 5): calls | 10.0% | 12.0% |
+| 10,862 real tweets: calls. Some of the new ones are pleas, and most are not | 238 | 361 |
+| 7,417 of San Diego's everyday reports: calls | 56 | 122 |
+
+- **Still open:** "This is probably my last message" and "goodbye everyone" score as "goodnight everyone" and "I can't find my charger" do.
+  A bar low enough for them makes a call of most small talk, which would bury the true calls. Training on more such messages was not tried.
