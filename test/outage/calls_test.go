@@ -292,3 +292,23 @@ func TestAHouseholdThatLosesToPowerCutsIsTheFirstCall(t *testing.T) {
 		t.Errorf("the calls are %+v", p.Calls)
 	}
 }
+
+func TestAnAddressFromAnotherCloudletArrivesAmongManyCallers(t *testing.T) {
+	r := start(t, plan{})
+	id := r.call(report.Report{Reporter: "ana", Text: attic})
+	r.callsUntil("the call has come", func(p callsPage) bool { return len(p.Calls) == 1 })
+	var many []byte
+	for n := range 200 {
+		line, err := json.Marshal(household(n, "We are trapped"))
+		r.must(err)
+		many = append(append(many, line...), '\n')
+	}
+	if status, body := exchange(http.MethodPost, r.layout.Cloudlets[third].URL+"/v1/reports/batch", nil, many); status != http.StatusOK {
+		t.Fatalf("the batch gets %d: %s", status, body)
+	}
+	r.callsUntil("all have come", func(p callsPage) bool { return p.Counts.Calls == 201 })
+	kill(r, near)() // it forgets whom it was told of, and they are too many to tell again
+	r.awaitReady(r.layout.Cloudlets[near])
+	r.post(near, "application/json", []byte(`{"reporter": "ana", "text": "18 Example Lane"}`))
+	r.until("the address is on the call's row", func() bool { return get[calls.Row](r, "/v1/calls/"+id).Name == "18 Example Lane" })
+}

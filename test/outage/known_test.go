@@ -1,11 +1,9 @@
 package outage
 
 import (
-	"fmt"
 	"os"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/calls"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
@@ -24,12 +22,10 @@ func TestACallersAddressArrivesAfterTheirCloudletHasLostItsDisk(t *testing.T) {
 	r.crest("accept-loss", r.layout.Cloudlets[far].ID)
 	r.settled()
 	r.call(report.Report{ID: "later", Reporter: plea.Reporter, Text: "It is 45 Elm Avenue", Contact: "555 0101"})
-	// A cloudlet sends its calls in order, so the address would have come before this one.
 	r.call(household(1, attic))
 	r.callsUntil("a later call has come", func(p callsPage) bool { return len(p.Calls) >= 2 })
-	var wrong error
-	if row := get[calls.Row](r, "/v1/calls/"+id); row.Contact == "" {
-		wrong = fmt.Errorf("the row has %q and no contact", row.Name)
-	}
-	knownbug.Always(t, "address-lost-after-disk-loss", wrong)
+	r.until("the row has the address and the contact", func() bool {
+		row := get[calls.Row](r, "/v1/calls/"+id)
+		return row.Contact == "555 0101" && row.Name == "45 Elm Avenue"
+	})
 }

@@ -85,6 +85,7 @@ type Alarm struct {
 	reading    atomic.Pointer[tally.Reader]
 	session    atomic.Pointer[session]
 	visitors   visitors
+	naming     naming
 	complaints rate.Sometimes
 
 	// scanning is held by the one session that reads the log, and guards the rest.
@@ -111,6 +112,8 @@ type session struct {
 	parted        bool
 	// unsure lists, rising, the reports that are to be read again.
 	unsure []uint64
+	// queued has a bit for each report that has been put in the queue.
+	queued map[uint64]uint64
 	// sent counts the calls of the batch that is on its way, since sentAt.
 	sent   int
 	sentAt time.Time
@@ -189,7 +192,7 @@ func (a *Alarm) Waiting() int {
 // begin reads the log from the last of the cursor's marks that it has.
 func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor) {
 	has := func(m call.Mark) bool { return m == a.mark(m.Seq) }
-	s := &session{cursor: cursor, found: make(chan struct{}, 1), again: make(chan struct{}, 1), queue: newQueue(a.Rules().Settings.Epoch())}
+	s := &session{cursor: cursor, found: make(chan struct{}, 1), again: make(chan struct{}, 1), queued: map[uint64]uint64{}, queue: newQueue(a.Rules().Settings.Epoch())}
 	if a.held != nil {
 		cursor = &call.Cursor{}
 		s.cursor, s.ofLog = cursor, s.cursor

@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,8 +18,6 @@ const (
 	stampSlack = 2 * time.Second
 	// Callers are kept for keptFor, so that a new link seldom needs them recalled.
 	keptFor = 2 * call.FollowFor
-	// Callers at other cloudlets matter for longestCut, since a cloudlet that was cut off hears of them late.
-	longestCut = 24 * time.Hour
 )
 
 const mostPleas = 8
@@ -56,15 +55,17 @@ type caller struct {
 	kinds feature.KindSet
 	// pleas are its different calls. Past mostPleas it is a desk or a flood, and no message ends them.
 	pleas []plea
-	// first is the seq of its first call, and last the time of its last.
-	first uint64
-	last  time.Time
+	// first is the seq of its first call and firstAt its time, and last is the time of its last.
+	first         uint64
+	firstAt, last time.Time
 	// wroteSince is true if its last message is no call, or may be none. It is known only where a retraction needs it.
 	wroteSince bool
 }
 
 // callers are the devices that have called at this cloudlet, by SenderKey. Reading a report again changes nothing here.
 type callers struct {
+	// mu lets cover run beside the one reader of the log, which holds it to change byKey.
+	mu    sync.Mutex
 	byKey map[uint64]caller
 	// since, unless zero, is the time from which it has every call up to the report that is being read.
 	since time.Time
@@ -79,7 +80,7 @@ func (c *callers) note(got *reading) {
 	}
 	known := c.byKey[sender]
 	if known.first == 0 || got.Seq < known.first {
-		known.first = got.Seq
+		known.first, known.firstAt = got.Seq, got.Received
 	}
 	if got.Received.After(known.last) {
 		known.last = got.Received
@@ -89,7 +90,21 @@ func (c *callers) note(got *reading) {
 		known.pleas = append(known.pleas, plea{got.Trouble(), got.Phrases})
 	}
 	known.kinds |= got.Kinds
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.byKey[sender] = known
+}
+
+// cover reports whether a report surely is a call of its sender's here, or follows one.
+func (c *callers) cover(sender, seq uint64, at time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	known, called := c.byKey[sender]
+	return called && known.first <= seq && (follows(at, known.firstAt) || follows(at, known.last))
+}
+
+func follows(word, called time.Time) bool {
+	return !word.Before(called) && word.Sub(called) < call.FollowFor
 }
 
 // prune forgets those who called long before a time, whenever there are twice as many.
@@ -97,6 +112,8 @@ func (c *callers) prune(now time.Time) {
 	if len(c.byKey) < c.pruneAt {
 		return
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	oldest := now.Add(-keptFor)
 	maps.DeleteFunc(c.byKey, func(_ uint64, known caller) bool { return known.last.Before(oldest) })
 	if !c.since.IsZero() && c.since.Before(oldest) {
@@ -105,7 +122,7 @@ func (c *callers) prune(now time.Time) {
 	c.pruneAt = 2*len(c.byKey) + remembered
 }
 
-// callerOf reports whether a report's sender has called within FollowFor before it, here or at a cloudlet nearby.
+// callerOf reports whether a report's sender has called within FollowFor before it, here or elsewhere.
 func (a *Alarm) callerOf(r reader, got *reading) (known caller, called bool, _ error) {
 	sender := call.SenderKey(got.Report.Reporter)
 	if sender == 0 {
@@ -188,7 +205,7 @@ func (a *Alarm) scanSince(from time.Time, through uint64, each func(store.Saved)
 	return nil
 }
 
-// visitors are the devices that have called at cloudlets nearby. It is safe for concurrent use.
+// visitors are the callers that a hub has told of. It is safe for concurrent use.
 type visitors struct {
 	mu sync.Mutex
 	// through is the mark up to which a hub has told of them.
@@ -202,6 +219,18 @@ type visitors struct {
 // span is when a device's reports follow its calls.
 type span struct{ from, until time.Time }
 
+func spanOf(called time.Time) span {
+	return span{called.Add(-stampSlack), called.Add(call.FollowFor + call.RetellAfter)}
+}
+
+// with returns the span that has both. s may be zero.
+func (s span) with(other span) span {
+	if s == (span{}) {
+		return other
+	}
+	return span{slices.MinFunc([]time.Time{s.from, other.from}, time.Time.Compare), slices.MaxFunc([]time.Time{s.until, other.until}, time.Time.Compare)}
+}
+
 func (v *visitors) wrote(sender uint64, at time.Time) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -214,20 +243,16 @@ func (v *visitors) add(list []call.Caller, now time.Time) (from time.Time) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if now.Sub(v.pruned) > time.Hour {
-		oldest := now.Add(-longestCut)
+		oldest := now.Add(-call.LongestCut)
 		maps.DeleteFunc(v.byKey, func(_ uint64, s span) bool { return s.until.Before(oldest) })
 		maps.DeleteFunc(v.early, func(_ uint64, at time.Time) bool { return at.Before(oldest) })
 		v.pruned = now
 	}
 	from = now
 	for _, c := range list {
-		added := span{c.At.Add(-stampSlack), c.At.Add(call.FollowFor + call.RetellAfter)}
+		added := spanOf(c.At)
 		from = slices.MinFunc([]time.Time{from, added.from}, time.Time.Compare)
-		if s, known := v.byKey[c.Sender]; known {
-			added.from = slices.MinFunc([]time.Time{s.from, added.from}, time.Time.Compare)
-			added.until = slices.MaxFunc([]time.Time{s.until, added.until}, time.Time.Compare)
-		}
-		v.byKey[c.Sender] = added
+		v.byKey[c.Sender] = v.byKey[c.Sender].with(added)
 	}
 	return from
 }
@@ -239,7 +264,7 @@ func (v *visitors) earlySeqs() []uint64 {
 	return slices.Sorted(maps.Keys(v.early))
 }
 
-// Hear takes a hub's news of the callers at cloudlets nearby, and sends what they have written here since.
+// Hear takes a hub's news of callers, and sends what they have written here since.
 func (a *Alarm) Hear(question []byte) ([]byte, error) {
 	news, err := call.DecodeCallers(question)
 	if err != nil {
@@ -253,37 +278,61 @@ func (a *Alarm) Hear(question []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.mu.Lock()
+	scanned := s.scanned
+	s.mu.Unlock()
+	var answer call.Callers
+	err = a.nameWriters(news, &answer, scanned)
 	v := &a.visitors
 	v.mu.Lock()
 	maps.Copy(v.early, early)
-	v.through = max(v.through, news.Through)
+	if err == nil {
+		v.through = max(v.through, news.Through)
+	}
 	if v.through == 0 {
 		v.through = uint64(max(a.earliestCallOfNote(s.cursor.Marks[0].Seq).UnixMilli(), 1))
 	}
-	answer := call.Callers{Through: v.through}
+	answer.Through = v.through
 	v.mu.Unlock()
 	a.session.Load().readAgain(slices.Collect(maps.Keys(early))...)
-	return answer.Encode(), nil
+	return answer.Encode(), err
 }
 
 // wordsOfVisitors notes some callers, and returns the time of each report that they have written here since, by seq.
+// It leaves out those that follow a call in this log, which are sent in any case.
 func (a *Alarm) wordsOfVisitors(list []call.Caller) (map[uint64]time.Time, error) {
-	named, early, r := map[uint64]bool{}, map[uint64]time.Time{}, a.reader()
-	for _, c := range list {
-		named[c.Sender] = true
+	type message struct {
+		seq    uint64
+		at     time.Time
+		isCall bool
 	}
-	from := a.visitors.add(list, a.now())
-	return early, a.scanSince(from, a.reports.Head(), func(saved store.Saved) {
-		sender, at := call.SenderKey(saved.Report.Reporter), a.stamped(saved).Received
-		if named[sender] && a.visitors.wrote(sender, at) && !r.read(saved).Danger {
-			early[saved.Seq] = at
+	written, early, r := map[uint64][]message{}, map[uint64]time.Time{}, a.reader()
+	for _, c := range list {
+		written[c.Sender] = nil
+	}
+	err := a.scanSince(a.visitors.add(list, a.now()), a.reports.Head(), func(saved store.Saved) {
+		sender := call.SenderKey(saved.Report.Reporter)
+		if _, named := written[sender]; named {
+			written[sender] = append(written[sender], message{saved.Seq, a.stamped(saved).Received, r.read(saved).Danger})
 		}
 	})
+	for sender, reports := range written {
+		slices.SortFunc(reports, func(a, b message) int { return cmp.Compare(a.seq, b.seq) })
+		var called time.Time
+		for _, m := range reports {
+			if m.isCall {
+				called = m.at
+			} else if m.at.Sub(called) >= call.FollowFor && a.visitors.wrote(sender, m.at) {
+				early[m.seq] = m.at
+			}
+		}
+	}
+	return early, err
 }
 
 // earliestCallOfNote is the time of the first call elsewhere that a report after a seq may follow.
 func (a *Alarm) earliestCallOfNote(seq uint64) time.Time {
-	oldest := a.now().Add(-longestCut)
+	oldest := a.now().Add(-call.LongestCut)
 	if saved, err := a.reports.Get(max(seq, 1)); err == nil && saved.Received.After(oldest) {
 		oldest = saved.Received
 	}

@@ -125,6 +125,11 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	bit := uint64(1) << (c.Seq % 64)
+	if s.queued[c.Seq/64]&bit != 0 {
+		return nil
+	}
+	s.queued[c.Seq/64] |= bit
 	s.queue.add(&c, got.muted, notBefore, time.Now()).word = *w
 	if c.Seq > s.told {
 		s.queue.await(c.Seq)

@@ -24,7 +24,7 @@ const (
 	namesTable    = 'n' // hash of a name: a scene, and how long its history was when it got that name
 	voicesTable   = 'v' // sender, scene: that sender's last word there
 	sendersTable  = 'd' // sender: their newest scenes
-	callersTable  = 'r' // hash of producer, mark: a sender who has called there
+	callersTable  = 'r' // hash of list, mark: a sender who has called
 	outcomesTable = 'e' // entry: what its decision did
 	changesTable  = 'u' // entry, scene: the state that its decision replaced
 	spotsTable    = 'p' // map cell: the spots of format 4's scenes that are not closed

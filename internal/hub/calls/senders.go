@@ -18,19 +18,36 @@ type sender struct {
 	scenes []uint64
 	// told is the Unix time of its last call that other cloudlets hear of.
 	told int64
+	// first and last are the Unix times of its calls since it last made none for a call.LongestCut.
+	first, last int64
 }
 
-func (x index) sender(id uint64) (s sender) {
-	stored := x.get(key(sendersTable, id))
+func (x index) sender(id uint64) sender { return readSender(x.get(key(sendersTable, id))) }
+
+func readSender(stored []byte) (s sender) {
 	if stored == nil {
 		return s
 	}
 	r := wire.NewReader(stored)
-	for s.told = r.Int(); r.More(); {
+	for s.told, s.first, s.last = r.Int(), r.Int(), r.Int(); r.More(); {
 		s.scenes = append(s.scenes, r.Uint())
 	}
 	must(r.End())
 	return s
+}
+
+// callsOf gives the first and the last call since a time of each sender that a writer may be.
+func (x index) callsOf(writer call.Writer, oldest time.Time) (found []call.Caller) {
+	for senders := range x.scan(key(sendersTable), key(sendersTable, writer.FirstSender()), false) {
+		id := lastNumber(senders.Key())
+		if call.WriterOf(id) != writer {
+			break
+		}
+		if known := readSender(senders.Value()); known.last >= oldest.Unix() {
+			found = append(found, call.Caller{Sender: id, At: time.Unix(max(known.first, oldest.Unix()), 0)}, call.Caller{Sender: id, At: time.Unix(known.last, 0)})
+		}
+	}
+	return found
 }
 
 func addressName(c *call.Call) uint64 { return hashOf("address", c.Reporter, c.House) }
@@ -49,8 +66,14 @@ func (s sorter) noteCaller(sc *scene, producer string, c *call.Call) {
 			known.told = c.Received.Unix()
 			s.listCaller(producer, call.Caller{Sender: id, At: c.Received})
 		}
+		at := c.Received.Unix()
+		if len(known.scenes) == 0 || c.Received.Sub(time.Unix(known.last, 0)) > call.LongestCut {
+			known.first, known.last = at, at
+		}
 		var w wire.Writer
 		w.Int(known.told)
+		w.Int(min(known.first, at))
+		w.Int(max(known.last, at))
 		w.Uint(sc.number)
 		others := slices.DeleteFunc(known.scenes, func(number uint64) bool { return number == sc.number })
 		for _, number := range others[:min(len(others), recentScenes-1)] {
