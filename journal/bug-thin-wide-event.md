@@ -6,4 +6,4 @@
 - **Fix:** Scattered pins of a kind that covers ground are one event if they have that ground nearly to themselves (`learn/thin.go`). Any other kind that fills a window is a leftover, and is listed.
 - **Tests**, in `test/events`: `TestAThinWideEventIsRanked`.
 - **Cost:** None measured.
-- **Not fixed:** A thin event among many other troubles cannot be told from households. A long ranking on demand still says `unexamined` in place of a proof.
+- **The rest:** [A thin event among other troubles](bug-thin-event-among-households.md), and [long rankings on demand](bug-long-ranking-unexamined.md).

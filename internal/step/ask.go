@@ -10,6 +10,7 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
+	"crest/internal/step/guard"
 	"crest/internal/step/learn"
 	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
@@ -66,23 +67,56 @@ func Ask(in Input, q ranking.Query, source Source) (*Result, error) {
 
 // weighAsked counts the events. The sample was fitted to this threshold a moment ago, so a closer look at heavy guards would show nothing new.
 func (r *run) weighAsked() error {
-	if f := r.forecast(); belowGuards(f) {
-		f.Guards = false
-		err := r.count(f)
-		r.unresolved = []ranking.Unresolved{{Guard: unexamined, Score: r.top.Unmatched.Mass * r.Rules.MaxWeight()}}
+	heavy, err := r.weigh()
+	if err == nil && r.unseen() && r.mayTakeAll() {
+		heavy, err = r.weighAll()
+	}
+	if err != nil {
 		return err
 	}
-	heavy, err := r.weigh()
-	if err == nil {
+	return r.aside(func() error {
 		r.listUnresolved(heavy)
-	}
-	return err
+		return nil
+	})
 }
 
-// belowGuards reports whether the threshold is too low for any guards to prove. They would
-// take a third of the time, and say little more than those of the regular ranking have.
-func belowGuards(f Forecast) bool {
-	return f.Guards && f.Threshold > 0 && f.Least(f.Threshold, f.Unmatched) > f.Least(f.Threshold, tally.Load{})
+// mayTakeAll reports whether the links have room for every unmatched report, and a hub has the memory.
+func (r *run) mayTakeAll() bool {
+	const mostHeld = 100_000
+	var room uint64
+	for _, p := range r.Producers {
+		room += uint64(p.LimitFor(tally.Query{Unmatched: r.scheme}, r.Rules.Settings))
+	}
+	return r.top.Unmatched.Reports <= min(room, mostHeld)
+}
+
+// weighAll is for a threshold that is too low for guards to prove. It takes every unmatched
+// report, founds the events among them that would rank, and weighs again.
+func (r *run) weighAll() ([]guard.Sum, error) {
+	if err := r.take(tally.Query{At: tally.Final, Stride: 1, Unmatched: r.scheme}); err != nil {
+		return nil, err
+	}
+	if err := r.aside(r.growLeftovers); err != nil {
+		return nil, err
+	}
+	return r.weigh()
+}
+
+func (r *run) growLeftovers() error {
+	if err := r.rebuildScheme(); err != nil {
+		return err
+	}
+	lesson := r.learnInput()
+	heavy, _ := r.leftovers()
+	for _, g := range heavy[:min(len(heavy), 2*r.k)] {
+		lesson.Heavy = append(lesson.Heavy, g.guard)
+	}
+	if len(lesson.Heavy) == 0 {
+		return nil
+	}
+	lesson.Counted = r.countedScores()
+	r.catalog = learn.Grow(r.catalog, lesson)
+	return r.rebuildScheme()
 }
 
 const unexamined = "unexamined"
@@ -130,10 +164,15 @@ func (r *run) learnAsked() error {
 	if err := r.take(tally.Query{At: tally.Final, Stride: r.unmatchedStride(most), Unmatched: r.scheme}); err != nil {
 		return err
 	}
+	return r.aside(r.growAsked)
+}
+
+// aside does work that asks the source nothing.
+func (r *run) aside(work func() error) error {
 	if source, ok := r.source.(busySource); ok {
-		return source.Aside(r.growAsked)
+		return source.Aside(work)
 	}
-	return r.growAsked()
+	return work()
 }
 
 // busySource is a Source with other work, which learning must not hold up. Aside runs work that asks it nothing.
@@ -153,7 +192,7 @@ func (r *run) growAsked() error {
 	if err != nil {
 		return err
 	}
-	if f := r.forecast(); f.Guards && !belowGuards(f) {
+	if f := r.forecast(); f.Guards {
 		r.divideCrowded(f.Least(f.Threshold, f.Unmatched) * 7 / 4)
 	}
 	return r.rebuildScheme()

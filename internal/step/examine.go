@@ -42,7 +42,7 @@ func (r *run) settle() error {
 	switch {
 	case err != nil:
 	case r.seenAll():
-		if len(r.counts) == 1 && len(r.leftovers()) > 0 {
+		if len(r.counts) == 1 && r.hasLeftovers() {
 			heavy, err = r.relearn()
 		}
 	case surged:
@@ -55,6 +55,11 @@ func (r *run) settle() error {
 		r.listUnresolved(heavy)
 	}
 	return err
+}
+
+func (r *run) hasLeftovers() bool {
+	heavy, _ := r.leftovers()
+	return len(heavy) > 0
 }
 
 // collapsed reports whether the count's threshold is under the bar that the evidence led learning to set.
@@ -237,7 +242,8 @@ func (r *run) listUnresolved(heavy []guard.Sum) {
 		}
 	}
 	guards := r.unresolved
-	for _, g := range r.leftovers() {
+	leftovers, doubted := r.leftovers()
+	for _, g := range leftovers {
 		if !slices.ContainsFunc(guards, func(u ranking.Unresolved) bool { return u.Guard == g.guard.String() }) {
 			r.unresolved = append(r.unresolved, g.unresolved())
 		}
@@ -247,19 +253,33 @@ func (r *run) listUnresolved(heavy []guard.Sum) {
 	if r.unseen() || r.putOff && r.seenAll() {
 		r.unresolved = append(r.unresolved, ranking.Unresolved{Guard: unexamined, Score: min(r.least(), r.top.Unmatched.Mass*r.Rules.MaxWeight())})
 	}
+	r.unresolved = covering(r.unresolved, doubted)
+}
+
+const more = "more"
+
+// covering returns a list that ends with a bound on the groups that it leaves out, if any of those has a score.
+func covering(list []ranking.Unresolved, score uint64) []ranking.Unresolved {
+	switch last := len(list) - 1; {
+	case score == 0:
+	case last >= 0 && (list[last].Guard == more || list[last].Guard == unexamined):
+		list[last].Score = max(list[last].Score, score)
+	default:
+		list = append(list, ranking.Unresolved{Guard: more, Score: score})
+	}
+	return list
 }
 
 // shortened sums up the end of a long list, which is heaviest first, as "more". That
 // is what passes mostHeavy, or all that is lighter than least if it is a crowd of small troubles.
 func shortened(list []ranking.Unresolved, least uint64) []ranking.Unresolved {
 	const mostLight = 8
-	more := func(score uint64) ranking.Unresolved { return ranking.Unresolved{Guard: "more", Score: score} }
 	light := slices.IndexFunc(list, func(u ranking.Unresolved) bool { return u.Score < least })
 	switch {
 	case light >= 0 && light < mostHeavy && len(list)-light > mostLight:
-		return append(list[:light], more(list[light].Score))
+		return covering(list[:light], list[light].Score)
 	case len(list) >= mostHeavy:
-		return append(list[:mostHeavy], more(list[mostHeavy-1].Score))
+		return covering(list[:mostHeavy], list[mostHeavy-1].Score)
 	}
 	return list
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 	"crest/internal/step/guard"
@@ -30,22 +32,32 @@ type leftoverKey struct {
 	kind  feature.Kind
 }
 
-// leftovers returns the groups of unmatched reports that would be ranked if they were events, heaviest first. A
-// group shares a name or a scene, or else a wider window in which its kind has two thirds of the unmatched weight.
-func (r *run) leftovers() (heavy []*leftover) {
-	groups, ofAnyKind := r.gatherLeftovers()
-	groups = slices.DeleteFunc(groups, func(g *leftover) bool {
-		g.score = r.weightOf(g.items)
-		inCrowd := g.around != 0 && (3*g.score < 2*ofAnyKind[g.around] || len(g.items) < crowd)
-		return inCrowd || !r.wouldRank(g, g.items)
-	})
+// leftovers returns the groups of unmatched reports that would be ranked if they were events, heaviest first. A group shares
+// a name or a scene, or else a wider window in which it stands out. It also returns the highest score of any that is in doubt.
+func (r *run) leftovers() (heavy []*leftover, doubted uint64) {
+	weights := r.weighUnmatched()
+	var groups, doubts []*leftover
+	for _, g := range r.gatherLeftovers(weights) {
+		if g.score = r.weightOf(g.items); !r.wouldRank(g, g.items) {
+			continue
+		}
+		switch r.standingOf(g, weights) {
+		case standsOut:
+			groups = append(groups, g)
+		case inDoubt:
+			doubts = append(doubts, g)
+		}
+	}
 	// Windows overlap, so a group is listed only for reports that no other stands for.
 	slices.SortStableFunc(groups, func(a, b *leftover) int {
 		return cmp.Or(cmp.Compare(a.precedence(), b.precedence()), cmp.Compare(b.score, a.score))
 	})
 	listed := map[*learn.Evidence]bool{}
+	isNews := func(g *leftover) bool {
+		return r.wouldRank(g, slices.DeleteFunc(slices.Clone(g.items), func(item *learn.Evidence) bool { return listed[item] }))
+	}
 	for _, g := range groups {
-		if !r.wouldRank(g, slices.DeleteFunc(slices.Clone(g.items), func(item *learn.Evidence) bool { return listed[item] })) {
+		if !isNews(g) {
 			continue
 		}
 		heavy = append(heavy, g)
@@ -53,26 +65,144 @@ func (r *run) leftovers() (heavy []*leftover) {
 			listed[item] = true
 		}
 	}
+	for _, g := range doubts {
+		if g.score > doubted && isNews(g) {
+			doubted = g.score
+		}
+	}
 	slices.SortStableFunc(heavy, func(a, b *leftover) int { return cmp.Compare(b.score, a.score) })
-	return heavy
+	return heavy, doubted
 }
 
-// gatherLeftovers returns every group, names and finer windows first, and the weight in each window for any kind.
-func (r *run) gatherLeftovers() (groups []*leftover, ofAnyKind map[guard.Key]uint64) {
-	facilities, index := catalog.NewFacilities(r.Rules), map[leftoverKey]*leftover{}
-	ofAnyKind = map[guard.Key]uint64{}
-	add := func(item *learn.Evidence, key guard.Key, name string, around guard.Key) {
+// standing is how a group compares with the households on its ground.
+type standing int
+
+const (
+	standsOut standing = iota
+	// inDoubt is a kind that covers ground, in a town with many other troubles and none to compare it with.
+	// It may be one event, or so many households.
+	inDoubt
+	households
+)
+
+func (r *run) standingOf(g *leftover, w unmatchedWeights) standing {
+	ofAnyKind := w.under[leftoverKey{guard: g.around}]
+	switch {
+	case g.around == 0:
+		return standsOut
+	case len(g.items) < crowd:
+		return households
+	case 3*g.score >= 2*ofAnyKind:
+		return standsOut
+	case !r.Rules.Lexicon.Kinds[g.kind-1].Spreads():
+		return households
+	}
+	usual, known := w.usualShare(g)
+	switch {
+	case known && r.outnumbers(g, usual, w):
+		return standsOut
+	case (3*g.score >= ofAnyKind || r.top.Unmatched.Reports <= smallLoad) && 4*r.localShare(g, w) >= whole:
+		return standsOut
+	case !known && 4*r.localShare(g, w) >= 3*whole:
+		return inDoubt
+	}
+	return households
+}
+
+// whole is a share of one.
+const whole = 1 << 10
+
+// usualShare returns the share that g's kind has outside its window, unless too few reports lie there.
+func (w unmatchedWeights) usualShare(g *leftover) (share uint64, known bool) {
+	inside := w.under[leftoverKey{guard: g.around}]
+	outside := w.all - inside
+	if 4*outside <= inside {
+		return 0, false
+	}
+	return whole * (w.ofKind[g.kind] - w.under[g.leftoverKey]) / outside, true
+}
+
+// outnumbers reports whether g has clearly more than the usual share of its window, and would rank by the excess alone.
+func (r *run) outnumbers(g *leftover, usual uint64, w unmatchedWeights) bool {
+	share := whole * w.under[g.leftoverKey] / w.under[leftoverKey{guard: g.around}]
+	if 2*share <= 3*usual {
+		return false
+	}
+	excess := g.score * (share - usual) / share * whole / (whole - usual)
+	// The square root of a count varies by a half, and chance has many windows to try.
+	const deviations = 5
+	seen := uint64(g.reporters()) * whole * whole
+	return excess > r.threshold() && 2*(geo.Sqrt(int64(seen))-geo.Sqrt(int64(seen*usual/share))) >= deviations*whole
+}
+
+// localShare returns the largest share of its kind in the region that g has in one town.
+func (r *run) localShare(g *leftover, w unmatchedWeights) uint64 {
+	var inRegion, inTown uint64
+	towns := map[guard.Key]uint64{}
+	for _, item := range g.items {
+		windows := guard.Windows(item.Place, g.kind)
+		for shift := range guard.Shifts {
+			region, town := windows[shift], windows[guard.Shifts+shift]
+			towns[town] += item.Weight * r.Rules.MaxWeight()
+			inRegion, inTown = max(inRegion, w.under[leftoverKey{region, g.kind}]), max(inTown, towns[town])
+		}
+	}
+	return whole * inTown / inRegion
+}
+
+func (g *leftover) reporters() int {
+	return len(slices.CompactFunc(slices.Clone(g.items), func(a, b *learn.Evidence) bool { return a.Reporter == b.Reporter }))
+}
+
+// unmatchedWeights sums the unmatched reports under each guard, and all those on the map. A wide window's kind 0 stands for any.
+type unmatchedWeights struct {
+	under  map[leftoverKey]uint64
+	ofKind [rules.MaxKinds + 1]uint64
+	all    uint64
+}
+
+func (r *run) weighUnmatched() unmatchedWeights {
+	w := unmatchedWeights{under: map[leftoverKey]uint64{}}
+	r.eachLeftover(func(item *learn.Evidence, g leftover) {
+		w.under[g.leftoverKey] += item.Weight * r.Rules.MaxWeight()
+		if g.around != 0 && g.kind != 0 {
+			w.under[leftoverKey{guard: g.around}] += item.Weight * r.Rules.MaxWeight()
+		}
+	})
+	for _, item := range r.evidence.unmatched {
+		if !item.Corrected && onMap(item) {
+			w.ofKind[item.Kind] += item.Weight * r.Rules.MaxWeight()
+			w.all += item.Weight * r.Rules.MaxWeight()
+		}
+	}
+	return w
+}
+
+func onMap(item *learn.Evidence) bool {
+	return item.Source == feature.Pin || item.Source == feature.Gazetteer
+}
+
+// gatherLeftovers returns the groups that may outweigh the last ranked event, names and finer windows first.
+func (r *run) gatherLeftovers(w unmatchedWeights) (groups []*leftover) {
+	index := map[leftoverKey]*leftover{}
+	r.eachLeftover(func(item *learn.Evidence, g leftover) {
 		// A guard that is not divided has been weighed exactly.
-		if !r.seenAll() && !r.divided[key] {
+		weighed, chatter := !r.seenAll() && !r.divided[g.guard], g.around != 0 && g.kind == 0
+		if weighed || chatter || w.under[g.leftoverKey] <= r.threshold() {
 			return
 		}
-		at := leftoverKey{key, item.Kind}
-		if index[at] == nil {
-			index[at] = &leftover{leftoverKey: at, name: name, around: around}
-			groups = append(groups, index[at])
+		if index[g.leftoverKey] == nil {
+			index[g.leftoverKey] = new(g)
+			groups = append(groups, index[g.leftoverKey])
 		}
-		index[at].items = append(index[at].items, item)
-	}
+		index[g.leftoverKey].items = append(index[g.leftoverKey].items, item)
+	})
+	return groups
+}
+
+// eachLeftover gives each unmatched report with each group that it is of, as yet empty.
+func (r *run) eachLeftover(add func(*learn.Evidence, leftover)) {
+	facilities := catalog.NewFacilities(r.Rules)
 	for _, item := range r.evidence.unmatched {
 		if item.Corrected {
 			continue
@@ -81,23 +211,21 @@ func (r *run) gatherLeftovers() (groups []*leftover, ofAnyKind map[guard.Key]uin
 			// A pin says more than a town's name, a road's or a nickname, which many troubles share.
 			building := p.Address || facilities.IsLandmark(p) && !facilities.Broad(p.Names[0])
 			if building || item.Source != feature.Pin && facilities.NameClass(p) > catalog.Plain {
-				add(item, guard.OfName(p.Names[0]), p.Text, 0)
+				add(item, leftover{leftoverKey: leftoverKey{guard.OfName(p.Names[0]), item.Kind}, name: p.Text})
 			}
 		}
-		if item.Source != feature.Pin && item.Source != feature.Gazetteer {
+		if !onMap(item) {
 			continue
 		}
 		around := guard.Windows(item.Place, 0)
 		for i, key := range slices.Backward(guard.Windows(item.Place, item.Kind)) {
-			ofAnyKind[around[i]] += item.Weight * r.Rules.MaxWeight()
-			if i >= len(around)-guard.Shifts {
-				add(item, key, "", 0)
-			} else if item.Kind != 0 {
-				add(item, key, "", around[i])
+			g := leftover{leftoverKey: leftoverKey{key, item.Kind}}
+			if i < len(around)-guard.Shifts {
+				g.around = around[i]
 			}
+			add(item, g)
 		}
 	}
-	return groups, ofAnyKind
 }
 
 // wouldRank reports whether some items of a group outweigh the last ranked event. A sample must

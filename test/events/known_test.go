@@ -3,7 +3,6 @@ package events
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 
 	"crest/internal/base/knownbug"
@@ -28,16 +27,6 @@ func TestEvenAFewReportsThatChangeIDAreAnnounced(t *testing.T) {
 	r := s.after(3)
 	moved := ofKind(r, "bridge")[0].Reporters < 106
 	knownbug.Always(t, "small-moves-unannounced", wrongIf(moved && len(s.reshaped()) == 0, r))
-}
-
-func TestAThinWideEventAmongHouseholdsIsRankedOrUnresolved(t *testing.T) {
-	s := newScene(t, 3)
-	s.others(26, 40)
-	s.say(60, "Power is out, no electricity", within(4000, origin))
-	s.say(60, "Roof is gone|Need insulin|Tree on the car|Need food", within(4000, origin))
-	r := s.after(2)
-	listed := slices.ContainsFunc(r.Unresolved, func(u ranking.Unresolved) bool { return u.Score > r.Events[24].Score })
-	knownbug.Always(t, "thin-event-among-households", wrongIf(len(ofKind(r, "power")) == 0 && !listed, r))
 }
 
 func TestAnUndoneAliasGivesTheOldIDBack(t *testing.T) {

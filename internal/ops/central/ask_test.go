@@ -8,8 +8,8 @@ import (
 )
 
 // Among many households, the last of 30 events is far too light for the guards.
-func TestALongAnswerIsUnexaminedOnlyIfItsSampleLeftReportsOut(t *testing.T) {
-	for households, want := range map[int]bool{3000: false, 30_000: true} {
+func TestALongAnswerLeavesNothingUnexamined(t *testing.T) {
+	for _, households := range []int{3000, 30_000} {
 		var lines []string
 		tell := func(text string, place int) {
 			lines = append(lines, fmt.Sprintf(`{"producer": "p1", "id": "%[1]d", "reporter": "%[1]d", "received": "2027-01-05T10:01:00Z", "text": %q, "location": {"lat": %f, "lon": %f}}`+"\n",
@@ -30,7 +30,10 @@ func TestALongAnswerIsUnexaminedOnlyIfItsSampleLeftReportsOut(t *testing.T) {
 		}); err != nil {
 			t.Fatal(err)
 		}
-		if got := answer.Ranking.Unresolved; len(got) > 0 != want || want && got[len(got)-1].Guard != "unexamined" {
+		// An event of four reporters has a score of 24. It is ranked, or else weighed and listed.
+		got := answer.Ranking.Unresolved
+		allRanked, listed := len(answer.Ranking.Events) == 30 && len(got) == 0, len(got) == 1 && got[0].Guard == "more" && got[0].Score >= 24
+		if !allRanked && (households == 3000 || !listed) {
 			t.Errorf("among %d households, %d events leave %v", households, len(answer.Ranking.Events), got)
 		}
 	}

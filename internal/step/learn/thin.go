@@ -3,7 +3,7 @@ package learn
 import "slices"
 
 // thinAreas makes a group of the scattered pins of a kind that covers ground, where they are too few for
-// their density to show an area. They must have that ground nearly to themselves, which households of one kind never do.
+// their density to show an area. They must have much of that ground to themselves.
 func (s *sample) thinAreas(groups []*group) []*group {
 	if s.oneKind && !s.sparse {
 		return groups
@@ -33,7 +33,7 @@ func (s *sample) thinAreas(groups []*group) []*group {
 			for _, part := range partition(pins, where) {
 				all += inCell[where(part[0])]
 			}
-			if s.places(pins) < sureItems || 4*len(pins) < 3*all || measure(pins).spreadM > 2*widestScenes*s.sceneM || s.besideArea(pins, groups) {
+			if s.places(pins) < sureItems || !s.ownsGround(pins, all) || measure(pins).spreadM > 2*widestScenes*s.sceneM || s.besideArea(pins, groups) {
 				continue
 			}
 			if mostlyIn(s.knots(pins), pins) {
@@ -51,6 +51,19 @@ func (s *sample) thinAreas(groups []*group) []*group {
 		}
 	}
 	return remaining(groups)
+}
+
+// ownsGround reports whether pins of one kind are too many of all the lone pins on their ground to be households.
+// Where all reports are known, those that name no place need be only two fifths, or mostly in patches that would be events.
+func (s *sample) ownsGround(pins []*item, all int) bool {
+	unplaced := func(it *item) bool { return it.certain() && s.facilities.Nameless(&it.Features) }
+	patches := 0
+	for _, same := range partition(pins, groupOf) {
+		if g := same[0].group; g != nil && s.wide(g) && s.isEvent(g) {
+			patches += count(same, unplaced)
+		}
+	}
+	return 4*len(pins) >= 3*all || 5*count(pins, unplaced) >= 2*all || 2*patches > len(pins)
 }
 
 // standsAlone reports whether g is a scene, or ground that its pins show, and not a patch of scattered pins.

@@ -1,0 +1,10 @@
+# A long ranking on demand dropped its proof
+
+- **Found by** the model tester `ranking`.
+- **It showed** so: Past about the top 90 of the daily case, an answer gave the regular ranking's last score as `unexamined`, and lighter events could be missing.
+- **Cause:** To save a third of the time, no guards were weighed once the threshold was under a 500th of the unmatched weight.
+- **Fix:** They are always weighed. If they cannot reach the threshold, the hub fetches every unmatched report, founds the events among them and counts again.
+- **Tests:** `events.TestALongRankingOnDemandIsProved`, `central.TestALongAnswerLeavesNothingUnexamined`.
+- **Cost:** One to three more round trips, and up to a second of each link. Three rankings of the daily case with `crest rank --top 100` took 56 s of CPU, against 34 s.
+- **Still open:** The daily case has more unmatched reports than its links carry in a second, which is what a question may take from the regular rankings. There the bound fell from 7,425 to 2,269
+  for a top 100 that ends at 1,699, and to 1,430 for a top 1,000 that ends at 165. `TestALongRankingSaysWhatItsLinksCouldNotCarry` is marked as a known bug.
