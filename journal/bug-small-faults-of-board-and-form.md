@@ -5,4 +5,5 @@
 - **Cause:** Each page trusted what it had been drawn with, and only a 401 counted as a refused token.
 - **Fix:** Each is read anew or said.
 - **Tests:** `board.TestFetchedReportsGoWhenASenderIsMuted`, `TestTheBriefingMarksAnUndoThatHasYetToTakeEffect`, `TestAFeedsTokenIsRefusedAsSuch`, `api.TestAViewersSearchGoesByWhatAViewerSees`, `intake.TestAnOlderPageTakesBackAtOnceAndSaysWhenPhotosStayBehind`.
+- **Also:** After a restart, status gave fewer bytes for the last day than for the last epoch, whose count is kept. It now gives at least those: `status.TestEachTroubleShowsOnThePageAndInTheMetrics`.
 - **Cost:** None.

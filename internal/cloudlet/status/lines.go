@@ -148,7 +148,8 @@ func (b Backlog) line() Line {
 
 func (c Cloudlet) budgetLine() Line {
 	b := c.Budget
-	text := fmt.Sprintf("%s of %s sent in the last epoch, %s received; %s", Bytes(b.SentEpoch), Bytes(b.BudgetBytes), Bytes(b.ReceivedEpoch), Bytes(b.SentDay))
+	sentDay := max(b.SentDay, b.SentEpoch) // The epoch's count outlasts a restart, and the day's may not.
+	text := fmt.Sprintf("%s of %s sent in the last epoch, %s received; %s", Bytes(b.SentEpoch), Bytes(b.BudgetBytes), Bytes(b.ReceivedEpoch), Bytes(sentDay))
 	if b.DailyBytes > 0 {
 		text += " of " + Bytes(b.DailyBytes)
 	}

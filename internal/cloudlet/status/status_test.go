@@ -74,6 +74,8 @@ func TestEachTroubleShowsOnThePageAndInTheMetrics(t *testing.T) {
 		{func(c *Cloudlet) { c.Disk = Disk{"text-only", 1e8} }, Fault, "photos are refused", "disk_refusing 1"},
 		{func(c *Cloudlet) { c.Backlog = Backlog{90, new(9000.0), true} }, Fault, "oldest for 2.5 h", "backlog_reports 90"},
 		{func(c *Cloudlet) { c.Budget.SentEpoch = 11_900 }, Warning, "11.9 kB of 12.0 kB", "epoch_sent_bytes 11900"},
+		{func(c *Cloudlet) { c.Budget.SentEpoch, c.Budget.SentDay = 11_900, 40 }, Warning, "11.9 kB sent in the last day", "epoch_sent_bytes 11900"},
+		{func(c *Cloudlet) { c.Reports, c.Held = "held", 3 }, Fault, "saved and 3 held", "ready 0"},
 		{func(c *Cloudlet) { c.Reports = "held" }, Fault, "new ones are held", "ready 0"},
 		{func(c *Cloudlet) { c.Mirror = &Copy{"down", 3, "<refused>"} }, Fault, "&lt;refused&gt;", "unmirrored_reports 3"},
 		{func(c *Cloudlet) { c.Limited = newcomer.Limited{Reports: 4, Address: "192.0.2.1", At: time.Now()} }, Warning, "192.0.2.1", "limited_reports 4"},

@@ -22,3 +22,14 @@ func TestARowCountsItsEarlierWordsAndCloseShowsThem(t *testing.T) {
 	b.click("#question button", "Close")
 	b.sees("#toast", "is closed")
 }
+
+func TestARowShowsEachMessageThatIsHeldWithoutASeq(t *testing.T) {
+	t.Parallel()
+	h, first := storm(t, 2), apitest.Attic(1)
+	first.Seq = 0
+	h.Call("p0", first, call.Call{Key: 2, Received: first.Received, Reporter: first.Reporter, Says: call.FollowUp, Text: "The back door is the only way in"})
+	b := open(t, h, apitest.CommanderToken)
+	b.click("a", "1 open call")
+	b.sees(".call", "The back door is the only way in")
+	b.until("$('.call').innerText.split('trapped in the attic').length === 2")
+}

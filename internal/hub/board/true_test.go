@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
 	"crest/internal/hub/access"
@@ -32,6 +33,9 @@ func TestTheBriefingCountsTheCalls(t *testing.T) {
 	b.click("nav a", "Briefing")
 	b.sees(".briefing", "Life-safety calls: 2 open calls")
 	h.Call("p0", apitest.Attic(3))
+	b.sees(".briefing", "Life-safety calls: 3 open calls")
+	must(chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Media: "print"}))
+	b.until("matchMedia('print').matches")
 	b.sees(".briefing", "Life-safety calls: 3 open calls")
 }
 

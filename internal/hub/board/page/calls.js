@@ -111,7 +111,8 @@ const leftOut = (c) => Math.max(c.version - c.history.length - 1, 0);
  * @param {number} earlier how much of its history the page does not show
  */
 function row(board, c, earlier) {
-  const others = c.history.filter((p) => p.says && (p.seq !== c.seq || p.producer !== c.producer));
+  const head = c.history.findLast((p) => headsRow(p, c));
+  const others = c.history.filter((p) => p.says && p !== head);
   const facts = present([
     link("#/calls/" + c.id, c.id), whereOf(c), `${clock(Date.parse(c.received), board.now)}, ${duration(board.now - Date.parse(c.received))} ago`,
     c.calls > 1 && link("#/calls/" + c.id, `${count(c.calls, "call")} from ${count(c.reporters, "sender")}`),
@@ -136,6 +137,13 @@ function row(board, c, earlier) {
   node.onpointerleave = () => board.map.highlight("");
   return keyed(c.id, node);
 }
+
+/**
+ * Reports whether a row's heading says all that a message does. A seq cannot tell alone: held messages have none, and a lost log's are used again.
+ * @param {CallPast} p
+ * @param {Call} c
+ */
+const headsRow = (p, c) => !!p.says && p.producer === c.producer && p.seq === c.seq && p.text === c.text && (!p.contact || p.contact === c.contact) && (!p.place || p.place === c.place);
 
 /** @param {CallMessage} m */
 function whereOf(m) {
