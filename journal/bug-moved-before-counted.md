@@ -1,17 +1,8 @@
-# A moved cloudlet takes its last reports' event along
+# A moved cloudlet took earlier reports along, and put calls at its first site
 
-**Found by.** The model tester `operator4`.
-
-**How it showed.** A cloudlet was switched off within an epoch, moved and enrolled with its new site. The event of that epoch's reports went 18 km
-with it. So did all its events after a restore from before a move.
-
-**Cause.** The former site ends at the cut that the hub knew at the enrolment, and a restore kept no former site.
-
-**Fix.** A restore keeps the former site for the reports that the backup had counted. The rest is open: the true cut is known only when the cloudlet
-returns, and rules cannot yet wait for it.
-
-**Test.** `ledger.TestARestoreKeepsAMovedCloudletsFormerSite`; `TestReportsThatNoRankingHadCountedAtAMoveKeepTheirSite`, marked as a known bug.
-
-**Cost.** Nothing measurable.
-
-**Tried and failed.** Nothing.
+- **Found by** the model testers `operator4` and `operator5`, in five ways.
+- **It showed** so: After `crest enrol --replace --lat --lon`, reports of "right here" moved 80 km if no ranking had counted them, after a restore, and after `accept-loss`. After a restart, a new call could be put at the first site. An export put "here" there too, and nowhere for a cloudlet that was enrolled later.
+- **Cause:** The hubs kept each former site with the last seq that they had counted, which is not where the move fell, and which a restore or a loss made void. The cloudlet knew only the first fleet file until a hub asked it something.
+- **Fix:** The cloudlet's settings have its `site`, and its log notes the seq at which that changed. Earlier reports carry `former_site` when they are read or exported. The hubs' list of former sites is gone. A cloudlet with older settings keeps the site that a hub first gives it.
+- **Tests:** `outage.TestAMovedCloudletsReportsStayWhereTheyWereSaved`, `TestACallAtAMovedCloudletHasItsSiteBeforeAnyHubIsHeard`; `store.TestEachReportKeepsTheSiteAtWhichItWasSaved`, `TestASiteThatAHubGaveIsKeptForALaterMove`. They replace three tests of the hubs' list.
+- **Cost:** About 50 bytes in the state that each commit writes. Correcting a mistyped site does not move the reports that were saved before.

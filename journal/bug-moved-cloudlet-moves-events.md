@@ -3,6 +3,7 @@
 - **Found by** the model tester `operator`.
 - **It showed** so: Reports of a fire "here" followed the truck.
 - **Cause:** The whole window was read by the newest site.
-- **Fix:** The rules keep each former site with the last seq that the hubs had counted there, and those reports are read from it. An accepted loss drops them, since seqs may then repeat.
-- **Tests**, in `test/events`: `TestAMovedCloudletLeavesItsEventsWhereTheyWere`, `ledger.TestAMovedCloudletsReportsKeepTheirSiteUntilItsLogIsGivenUp`.
-- **Cost:** The rules gain `former_sites`. Correcting a mistyped site does not move the reports that were counted before. Reports from the old site that no hub had counted take the new one.
+- **Fix:** Each report is read from the site at which it was saved, which [the log keeps](bug-moved-before-counted.md).
+- **Tests:** `events.TestAMovedCloudletLeavesItsEventsWhereTheyWere`.
+- **Cost:** As in that entry.
+- **Tried:** keeping former sites in the hubs' rules, which know too little of when the move fell.

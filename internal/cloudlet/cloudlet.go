@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -26,6 +27,7 @@ import (
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
 	"crest/internal/model/config"
+	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 	"crest/internal/rounds"
 )
@@ -47,7 +49,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	if cfg.Mirror != nil {
 		open = store.OpenMirrored
 	}
-	log, err := open(cfg.Dir, store.WithWitness(cfg.Witness, config.ClusterID(cfg.Cluster, cfg.HubKeys)+"/"+cfg.ID))
+	log, err := open(cfg.Dir, store.WithWitness(cfg.Witness, config.ClusterID(cfg.Cluster, cfg.HubKeys)+"/"+cfg.ID), store.WithSite(cfg.Site))
 	if err != nil {
 		return err
 	}
@@ -60,7 +62,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	health.inherited.Store(held.inherited(first))
 	newResponder := func() *rounds.Responder {
 		kept := held.vocabulary()
-		health.rules.Store(cmp.Or(kept, health.inherited.Load(), own).With(&rules.Rules{Sites: first.Sites}))
+		health.rules.Store(cmp.Or(kept, health.inherited.Load(), own).With(&rules.Rules{Sites: withOwnSite(first.Sites, cfg.ID, log)}))
 		return rounds.NewResponderWith(cfg.ID, rounds.NewLibrary(), frame, held.sets(), own, kept)
 	}
 	responder := newResponder()
@@ -118,6 +120,18 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	defer maintaining.Wait()
 	defer stop()
 	return group.Wait()
+}
+
+// withOwnSite returns the first sites, with the cloudlet where its log knows it to be. They serve until a hub has sent its own.
+func withOwnSite(first map[string]geo.Point, id string, log *store.Store) map[string]geo.Point {
+	site := log.Site()
+	if site == nil {
+		return first
+	}
+	sites := map[string]geo.Point{}
+	maps.Copy(sites, first)
+	sites[id] = geo.Point(*site)
+	return sites
 }
 
 // whileNumbering runs fn whenever the log is fit to be ranked. It starts fn

@@ -20,6 +20,7 @@ import (
 	"crest/internal/model/config"
 	"crest/internal/model/dispatch"
 	"crest/internal/model/ranking"
+	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/rounds"
 	"crest/internal/rounds/message"
@@ -135,6 +136,9 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 		if task := got.Task; task != nil && (task.Frame.Update != nil || task.Scheme.Update != nil) {
 			tasks.Go(u.saveSets)
 		}
+		if got.Task != nil && u.log.Site() == nil {
+			u.learnSite(ctx, got.Task)
+		}
 		switch task := got.Task; {
 		case err != nil:
 			return err
@@ -181,6 +185,14 @@ func (u *uplink) receive(conn *link.Conn, data []byte) (rounds.Received, error) 
 		}
 	}
 	return got, nil
+}
+
+// learnSite has the log keep the site that a hub gives for the running epoch. One that fails is tried again with the next task.
+func (u *uplink) learnSite(ctx context.Context, task *rounds.Task) {
+	now, known := u.log.Now()
+	if site := task.Rules.Site(u.health.id); site != nil && known && task.Epoch >= task.Rules.Settings.EpochOf(now)-1 {
+		_ = u.log.LearnSite(ctx, report.Site(*site))
+	}
 }
 
 // saveSets keeps the newest frames and schemes for the next start, while the answer goes ahead.

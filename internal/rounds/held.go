@@ -52,7 +52,7 @@ func (v *Vocabulary) Entries() entries.Set { return v.shared.Entries() }
 // With returns rules that have this vocabulary, and the sites and mutes of a frame.
 func (v *Vocabulary) With(frame *rules.Rules) *rules.Rules {
 	r := *v.shared.Rules()
-	r.Sites, r.FormerSites, r.Rulings = frame.Sites, frame.FormerSites, slices.Concat(r.Rulings, frame.Rulings)
+	r.Sites, r.Rulings = frame.Sites, slices.Concat(r.Rulings, frame.Rulings)
 	return &r
 }
 

@@ -28,8 +28,5 @@ func sendersOf(r *rules.Rules) senders {
 	for id, site := range r.Sites {
 		s.sites += guard.Mix(xxhash.Sum64String(id), uint64(site.Lat), uint64(site.Lon))
 	}
-	for _, former := range r.FormerSites {
-		s.sites += guard.Mix(xxhash.Sum64String(former.Cloudlet)+former.Through, uint64(former.At.Lat), uint64(former.At.Lon))
-	}
 	return s
 }

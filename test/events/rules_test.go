@@ -68,9 +68,10 @@ func TestAMovedCloudletLeavesItsEventsWhereTheyWere(t *testing.T) {
 	s.say(5, "No drinking water", within(0, old))
 	s.say(4, "Gas leak at Birch Market", unpinned)
 	was := s.rank()
-	s.load(func(r *rules.Rules) {
-		r.Sites["p0"], r.FormerSites = now, []rules.FormerSite{{Cloudlet: "p0", Through: was.Producers[0].Cut, At: old}}
-	})
+	s.load(func(r *rules.Rules) { r.Sites["p0"] = now })
+	for i := range s.logs["p0"] {
+		s.logs["p0"][i].FormerSite = (*report.Site)(&old)
+	}
 	here("Fire", 3)
 	for range 3 {
 		r := s.rank()

@@ -49,7 +49,7 @@ func (r reader) read(saved store.Saved) *reading {
 	site := r.Rules.Site(r.producer)
 	vote, heard := r.Vote(r.producer, site, saved.Seq, &saved.Report)
 	if !heard {
-		vote.Features = r.Extractor.ExtractAt(&saved.Report, feature.Where{Site: site, Fleet: r.Rules.Sites})
+		vote.Features = r.Read(site, &saved.Report)
 	}
 	if r.scheme != nil && r.scheme.OnPlaceholder(&vote.Features) {
 		vote.Features = vote.Unpinned()

@@ -12,7 +12,9 @@ import (
 type Digest [sha256.Size]byte
 
 func encodeContent(r *report.Report, photos []Digest) []byte {
-	return report.Append(make([]byte, 0, len(r.Text)+128), r, photos)
+	kept := *r
+	kept.FormerSite = nil // The log's state has it.
+	return report.Append(make([]byte, 0, len(r.Text)+128), &kept, photos)
 }
 
 func decodeContent(content []byte) (report.Report, []Digest, error) {

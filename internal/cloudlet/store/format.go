@@ -79,6 +79,8 @@ type state struct {
 	Parked *parked `json:"parked,omitempty"`
 	// Inherited is as Store.Inherited returns it.
 	Inherited uint64 `json:"inherited,omitempty"`
+	// Sites go with the log, to its twin and back.
+	Sites sites `json:"sites,omitzero"`
 	// Astray is about reports that were confirmed on another folder.
 	Astray astray `json:"astray,omitzero"`
 	// NewVoids is how many of Voids have arisen since the log last gave out seqs or took its twin's state.

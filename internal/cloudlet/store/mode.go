@@ -67,6 +67,9 @@ func (s *Store) resume() error {
 		if err := s.giveUpMissing(next); err != nil {
 			return err
 		}
+		if err := s.standAt(s.current.Load().state, s.site); err != nil {
+			return err
+		}
 		s.disk.witness.outer.vouch()
 		defer s.beginTerm(Numbering)
 	}

@@ -40,7 +40,8 @@ func (s *Store) Scan(after, through uint64, fn func(Saved) error) error {
 	if err := s.checkHeld(through); err != nil {
 		return err
 	}
-	timeline := &s.current.Load().Timeline
+	now, site := s.current.Load(), s.Site()
+	timeline := &now.Timeline
 	for after < through {
 		records, readErr := s.disk.records(after, through, scanChunk)
 		for _, r := range records {
@@ -51,6 +52,7 @@ func (s *Store) Scan(after, through uint64, fn func(Saved) error) error {
 			if err != nil {
 				return corruptReport(after)
 			}
+			content.FormerSite = now.Sites.formerOf(after, site)
 			saved := Saved{Seq: after, Report: content, Photos: len(photos)}
 			if content.ID == "" {
 				saved.Origin = r.hash

@@ -97,6 +97,7 @@ func (s *Store) Rewind(ctx context.Context, keep, reach uint64) error {
 		next.Format2, next.Format3 = min(next.Format2, keep), min(next.Format3, keep)
 		next.Inherited = min(next.Inherited, keep)
 		next.Timeline.Trim(keep)
+		next.Sites = next.Sites.trimmed(keep)
 		s.counted.Store(0)
 		s.rewinds.Add(1)
 		return s.rewrite(ctx, &copier{from: s.disk, old: old, next: next}, keep)

@@ -34,6 +34,7 @@ import (
 	"crest/internal/base/boltfile"
 	"crest/internal/base/durable"
 	"crest/internal/cloudlet/clock"
+	"crest/internal/model/report"
 )
 
 // Errors that callers tell apart with errors.Is.
@@ -81,6 +82,8 @@ type Store struct {
 	// rewinds counts the times that saved reports have had to give up their seqs.
 	rewinds atomic.Uint64
 	damage  damage
+	// site is that of WithSite.
+	site *report.Site
 	// outerPath and owner are those of WithWitness.
 	outerPath string
 	owner     uint64

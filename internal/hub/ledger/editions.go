@@ -46,7 +46,6 @@ func (e *edition) withChange(f *rulesFact) *edition {
 
 func (e *edition) withSite(cloudlet string, moved *move) *edition {
 	r := *e.rules
-	r.FormerSites = e.formerSites(cloudlet, moved)
 	r.Sites = make(map[string]geo.Point, len(e.rules.Sites)+1)
 	maps.Copy(r.Sites, e.rules.Sites)
 	if delete(r.Sites, cloudlet); moved.To != nil {

@@ -47,8 +47,6 @@ type memberFact struct {
 type move struct {
 	To        *geo.Point `json:"to"`
 	FromEpoch int64      `json:"from_epoch"`
-	// Through is the last seq that the cloudlet is known to have saved at its old site.
-	Through uint64 `json:"through,omitempty"`
 }
 
 // Enrol records an enrolment, from the running epoch on. Sending the same key again changes nothing.
@@ -89,7 +87,7 @@ func (m *memory) decideEnrolment(e Enrolment) (effect, error) {
 		f.Terms = append(f.Terms, Term{From: open})
 	}
 	if !samePoint(e.Site, was.Site) {
-		f.Moved = &move{e.Site, open, m.marks[e.ID].Cut}
+		f.Moved = &move{e.Site, open}
 	}
 	return effect{fact: fact{Member: f}}, nil
 }

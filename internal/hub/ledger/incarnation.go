@@ -21,8 +21,6 @@ type reincarnation struct {
 	Rankings []Published     `json:"rankings,omitempty"`
 	// SitesFrom is the first epoch of the sites that the Members bring back.
 	SitesFrom int64 `json:"sites_from,omitempty"`
-	// Counted gives the cut that the surviving ledger has of each of them. Those reports stay at its site there.
-	Counted map[string]uint64 `json:"counted,omitempty"`
 }
 
 // Reincarnate begins a new incarnation of a ledger that is known to have
@@ -65,10 +63,6 @@ func (m memory) leastRevision(epoch int64) int {
 
 func (m *memory) decideReincarnation(c *reincarnation) effect {
 	f := &reincarnation{Reach: m.reach().Join(c.Reach), At: c.At, Lost: c.Lost, SitesFrom: max(m.newest().from, m.firstOpenEpoch())}
-	f.Counted = map[string]uint64{}
-	for _, known := range f.Members {
-		f.Counted[known.ID] = m.marks[known.ID].Cut
-	}
 	f.Facts += 2 // this one, and one at least that was lost
 	e := effect{fact: fact{Reborn: f}, state: step.Reincarnate(cmp.Or(m.state, step.Start()), m.withKept(f.Incarnation))}
 	if c.Trace != nil {
@@ -135,7 +129,7 @@ func (m *memory) regain(known KnownMember, f *reincarnation) {
 		member.Uplink = kept.Uplink
 	}
 	if !samePoint(known.Location, kept.Site) {
-		m.moveSite(member.ID, &move{known.Location, f.SitesFrom, f.Counted[member.ID]})
+		m.moveSite(member.ID, &move{known.Location, f.SitesFrom})
 	}
 	m.members = append(m.members, member)
 }

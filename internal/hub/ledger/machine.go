@@ -225,7 +225,6 @@ func (m *memory) absorb(e effect) {
 		m.editions = append(m.editions, m.newest().withChange(f.RulesSet))
 	case f.Loss != nil:
 		m.losses = append(m.losses, *f.Loss)
-		m.forgetFormerSites(f.Loss)
 	case f.Revoked != nil:
 		m.revocations = append(m.revocations, *f.Revoked)
 	case f.Reborn != nil:

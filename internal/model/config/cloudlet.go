@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"path/filepath"
 	"strings"
+
+	"crest/internal/model/report"
 )
 
 // Cloudlet is the settings file of a cloudlet.
@@ -12,6 +14,8 @@ type Cloudlet struct {
 	ID string `json:"id"`
 	// Cluster is the cluster's ID, which ClusterID gives if this is empty.
 	Cluster string `json:"cluster,omitempty"`
+	// Site is where the cloudlet stands, as it was enrolled. Without one it goes by the hubs' word.
+	Site *report.Site `json:"site,omitempty"`
 	// HTTP is the address that takes reports.
 	HTTP string `json:"http"`
 	// HTTPS, unless nil, takes them over TLS as well.

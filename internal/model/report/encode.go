@@ -10,7 +10,7 @@ import (
 
 // Append appends a report and the digests of its photos, as cloudlets store them. It gives
 // equal bytes exactly for equal reports with equal photos. The fields after the photos are a
-// second part, which is left out if all are empty. Replaced, Relayed and PhotosOnly are written only as far as they are set.
+// second part, which is left out if all are empty. Those from Replaced on are written only as far as they are set.
 func Append[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []byte {
 	w := wire.Writer(to)
 	w.Text(r.ID)
@@ -40,8 +40,12 @@ func Append[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []
 	w.Uint(r.Corrects)
 	w.Text(r.CorrectsID)
 	w.Bool(r.Withdraws)
-	for flags := []bool{r.Replaced, r.Relayed, r.PhotosOnly}; slices.Contains(flags, true); flags = flags[1:] {
+	for flags := []bool{r.Replaced, r.Relayed, r.PhotosOnly, r.FormerSite != nil}; slices.Contains(flags, true); flags = flags[1:] {
 		w.Bool(flags[0])
+	}
+	if site := r.FormerSite; site != nil {
+		w.Int(int64(site.Lat))
+		w.Int(int64(site.Lon))
 	}
 	for _, b := range w[first:] {
 		if b != 0 {
@@ -76,6 +80,9 @@ func Decode[Digest ~[sha256.Size]byte](content []byte) (r Report, photos []Diges
 		r.Replaced = in.More() && in.Bool()
 		r.Relayed = in.More() && in.Bool()
 		r.PhotosOnly = in.More() && in.Bool()
+		if in.More() && in.Bool() {
+			r.FormerSite = &Site{Lat: int32(in.Int()), Lon: int32(in.Int())}
+		}
 	}
 	return r, photos, in.End()
 }

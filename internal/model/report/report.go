@@ -54,6 +54,8 @@ type Report struct {
 	// PhotosOnly is set by a cloudlet on a form's version that only changes its photos. That is no vote: the report that
 	// it corrects goes on counting, with its own age, and has these photos. Corrects never names such a version.
 	PhotosOnly bool `json:"photos_only,omitempty"`
+	// FormerSite is set by a cloudlet that has been moved since it saved this report.
+	FormerSite *Site `json:"former_site,omitempty"`
 }
 
 // PhotosOf returns the seq of the report that r only gives other photos, or zero.
@@ -67,7 +69,7 @@ func (r *Report) PhotosOf() uint64 {
 // Restates reports whether r is a form's version that says just what an earlier one does. A program's correction always counts anew.
 func (r *Report) Restates(earlier *Report) bool {
 	said := func(r Report) Report {
-		r.ID, r.Corrects, r.CorrectsID, r.PhotosOnly = "", 0, "", false
+		r.ID, r.Corrects, r.CorrectsID, r.PhotosOnly, r.FormerSite = "", 0, "", false, nil
 		return r
 	}
 	return strings.HasPrefix(r.ID, FormPrefix) && !r.Withdraws && !r.Replaced && reflect.DeepEqual(said(*r), said(*earlier))

@@ -49,6 +49,7 @@ const (
 	recordHashField
 	relayedField
 	photosOnlyField
+	formerSiteField
 	hereAtField
 	lapsedField
 	truthField
@@ -114,6 +115,7 @@ var fields = []table.Field{
 	recordHashField:    {Name: "record_hash"},
 	relayedField:       {Name: "relayed"},
 	photosOnlyField:    {Name: "photos_only"},
+	formerSiteField:    {Name: "former_site"},
 	hereAtField:        {Name: "here_at"},
 	lapsedField:        {Name: "lapsed"},
 	truthField:         {Name: "truth"},

@@ -104,6 +104,10 @@ func (m mapping) build(r *Row, cells []table.Cell) *Row {
 		r.RecordHash, r.Relayed = cells[recordHashField].Text, isYes(cells[relayedField].Text)
 		r.HereAt, r.Lapsed = cells[hereAtField].Text, isYes(cells[lapsedField].Text)
 		r.PhotosOnly = isYes(cells[photosOnlyField].Text)
+		if site := cells[formerSiteField]; site.Filled() {
+			r.FormerSite = new(report.Site)
+			r.Err = cmp.Or(r.Err, r.FormerSite.UnmarshalText([]byte(site.Text)))
+		}
 	}
 	r.PhotoCount = int(min(m.count(r, cells[photoCountField]), math.MaxInt32))
 	r.setPhotos(append(cells[photosField].List, splitList(cells[photosField].Text)...))

@@ -25,7 +25,6 @@ const (
 	entryClosing           // the ruling's seq, and its time in Unix milliseconds
 	entryPlace             // as placeList has it
 	entryRuledPlace        // the same, with only the aliases that rulings give
-	entryFormerSite        // point, seq, producer
 )
 
 // Entries returns what a cloudlet needs of r, as a sorted set of small byte
@@ -68,11 +67,6 @@ func (r *Rules) placelessEntries() []string {
 	}
 	for producer, site := range r.Sites {
 		add(located(entrySite, site), producer)
-	}
-	for _, former := range r.FormerSites {
-		w := located(entryFormerSite, former.At)
-		w.Uint(former.Through)
-		add(w, former.Cloudlet)
 	}
 	add(wire.Writer{entryMute}, r.Muted()...)
 	for _, ruling := range r.InForce() {
@@ -163,8 +157,6 @@ func (r *Rules) addEntry(in *wire.Reader) {
 	case entrySite:
 		site := readPoint(in)
 		r.Sites[in.Text()] = site
-	case entryFormerSite:
-		r.FormerSites = append(r.FormerSites, FormerSite{At: readPoint(in), Through: in.Uint(), Cloudlet: in.Text()})
 	case entryMute:
 		r.Rulings = append(r.Rulings, Ruling{Seq: uint64(len(r.Rulings) + 1), By: "hub", Action: Mute, Reporter: in.Text()})
 	case entryClosing:

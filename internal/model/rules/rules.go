@@ -21,8 +21,6 @@ type Rules struct {
 	Received *Gazetteer `json:"-"`
 	// Sites is where each cloudlet stands, by its ID. A cloudlet may have none.
 	Sites map[string]geo.Point `json:"sites,omitempty"`
-	// FormerSites keep the reports of a cloudlet that has moved where they were made.
-	FormerSites []FormerSite `json:"former_sites,omitempty"`
 	// Rulings holds every ruling that has taken effect, in order, undos included.
 	Rulings []Ruling `json:"rulings,omitempty"`
 }
@@ -49,7 +47,7 @@ func Load(path string) (*Rules, error) {
 func decode(from io.Reader) (*Rules, error) {
 	r, in := new(Rules), json.NewDecoder(from)
 	in.DisallowUnknownFields()
-	fields := map[json.Token]any{"settings": &r.Settings, "lexicon": &r.Lexicon, "sites": &r.Sites, "former_sites": &r.FormerSites, "rulings": &r.Rulings}
+	fields := map[json.Token]any{"settings": &r.Settings, "lexicon": &r.Lexicon, "sites": &r.Sites, "rulings": &r.Rulings}
 	err := within(in, '{', func() error {
 		key, err := in.Token()
 		switch {

@@ -97,7 +97,7 @@ func (f *File) readingBy(reader *tally.Reader) *reading {
 		return f.readings[n-1]
 	}
 	rules := reader.Rules
-	r := &reading{fmt.Sprintf("%s %d %q %v %v", reader.Vocabulary, len(rules.Lexicon.Kinds), rules.Muted(), rules.Sites, rules.FormerSites), reader, map[*fileLog]*readLog{}}
+	r := &reading{fmt.Sprintf("%s %d %q %v", reader.Vocabulary, len(rules.Lexicon.Kinds), rules.Muted(), rules.Sites), reader, map[*fileLog]*readLog{}}
 	if i := slices.IndexFunc(f.readings, func(old *reading) bool { return old.key == r.key }); i >= 0 {
 		r.logs = f.readings[i].logs
 		f.readings = slices.Delete(f.readings, i, i+1)

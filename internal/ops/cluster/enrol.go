@@ -12,6 +12,8 @@ import (
 
 	"crest/internal/model/config"
 	"crest/internal/model/fleet"
+	"crest/internal/model/geo"
+	"crest/internal/model/report"
 	"crest/internal/ops/client"
 )
 
@@ -131,7 +133,10 @@ func (c *Cluster) saveEnrolment(d *draft, s config.Cloudlet, dial []string, welc
 	}
 	d.encloseRules(config.Pack(welcome.Rules))
 	c.ID, s.HTTP = cmp.Or(welcome.Cluster, c.ID), cmp.Or(s.HTTP, welcome.Form, c.firstForm(), DefaultForm)
-	s.HubKeys, s.Uplink = welcome.HubKeys, welcome.Cloudlet.Uplink
+	s.HubKeys, s.Uplink, s.Site = welcome.HubKeys, welcome.Cloudlet.Uplink, nil
+	if at := welcome.Cloudlet.Location; at != nil {
+		s.Site = new(report.Site(geo.FromDegrees(at.Lat, at.Lon)))
+	}
 	if err := replaceJSON(d.Config, c.finishCloudlet(d, s, dial)); err != nil || c.Dir == "" {
 		return err
 	}

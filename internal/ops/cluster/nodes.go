@@ -13,6 +13,8 @@ import (
 
 	"crest/internal/base/authority"
 	"crest/internal/model/config"
+	"crest/internal/model/geo"
+	"crest/internal/model/report"
 	"crest/internal/step"
 )
 
@@ -185,6 +187,9 @@ func (w *writer) writeCloudlets(c *Cluster, rules config.Packed, epoch time.Dura
 		s := config.Cloudlet{HTTP: cmp.Or(w.Form, DefaultForm), Token: statusToken(), HubKeys: hubKeys, Uplink: p.Uplink(epoch)}
 		if !c.Remote {
 			s.HTTP = free[i]
+		}
+		if p.Lat != 0 || p.Lon != 0 {
+			s.Site = new(report.Site(geo.FromDegrees(p.Lat, p.Lon)))
 		}
 		if err := writeJSON(d.Config, c.finishCloudlet(d, s, c.hubLinks())); err != nil {
 			return nil, err

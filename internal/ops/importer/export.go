@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -16,6 +17,7 @@ import (
 
 	"crest/internal/cloudlet/ranked"
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/geo"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/feature"
@@ -30,7 +32,7 @@ type Export struct {
 	Received time.Time
 	// PhotoDir, unless it is empty, gets the photos as they were sent.
 	PhotoDir string
-	// Rules, unless nil, give the cloudlet's site and the window.
+	// Rules, unless nil, give the window, and the cloudlet's site if its log lacks that.
 	Rules *rules.Rules
 	// Ranked holds the reports that are known to have counted.
 	Ranked ranked.Runs
@@ -54,7 +56,7 @@ func (e Export) Write(ctx context.Context, log *store.Store, out io.Writer) (pho
 			return 0, err
 		}
 	}
-	hereAt, lapsed := e.siteOfEvent(), e.lapsing(log)
+	hereAt, lapsed := e.siteOfEvent(log), e.lapsing(log)
 	lines := json.NewEncoder(out)
 	lines.SetEscapeHTML(false)
 	write := func(saved store.Saved, photo func(n int) ([]byte, error)) (err error) {
@@ -90,17 +92,17 @@ func (e Export) Write(ctx context.Context, log *store.Store, out io.Writer) (pho
 }
 
 // siteOfEvent returns a function that gives the cloudlet's position for a report that puts its event there.
-func (e Export) siteOfEvent() func(*report.Report) string {
-	if e.Rules == nil || e.Rules.Site(e.Producer) == nil {
+func (e Export) siteOfEvent(log *store.Store) func(*report.Report) string {
+	if e.Rules == nil {
 		return func(*report.Report) string { return "" }
 	}
-	site, reader := e.Rules.Site(e.Producer), feature.NewExtractor(e.Rules)
-	lat, lon := site.Degrees()
+	present, reader := cmp.Or(log.Site(), (*report.Site)(e.Rules.Site(e.Producer))), feature.NewExtractor(e.Rules)
 	return func(r *report.Report) string {
-		if f := reader.Extract(r, site); !f.Meant || f.Place != *site {
+		site := (*geo.Point)(cmp.Or(r.FormerSite, present))
+		if f := reader.Extract(r, site); site == nil || !f.Meant || f.Place != *site {
 			return ""
 		}
-		return fmt.Sprintf("%.5f, %.5f", lat, lon)
+		return report.Site(*site).String()
 	}
 }
 

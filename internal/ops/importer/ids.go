@@ -27,7 +27,7 @@ func digestOf(data []byte) digest {
 // gist sums up a row in a way that neither a spreadsheet nor an option changes. It leaves out the id.
 func (it *item) gist() digest {
 	r := it.Report
-	r.ID, r.Relayed, r.Corrects, r.PhotoLocation = "", false, 0, nil
+	r.ID, r.Relayed, r.Corrects, r.PhotoLocation, r.FormerSite = "", false, 0, nil, nil
 	r.Time, r.Text, r.Place, r.Contact = cmp.Or(it.WallClock, r.Time), report.Gist(r.Text), report.Gist(r.Place), report.Gist(r.Contact)
 	r.Tags = []string{report.Gist(strings.Join(r.Tags, ", "))}
 	if l := r.Location; l != nil {

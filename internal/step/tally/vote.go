@@ -68,7 +68,7 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 		identity.Uint(seq)
 	}
 	hash := sha256.Sum256(identity)
-	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Features: r.features(producer, site, seq, rep)}
+	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Features: r.Read(site, rep)}
 	// A newer vocabulary may know kinds that the rules do not have yet.
 	if vote.Kinds &= 1<<(len(r.Rules.Lexicon.Kinds)+1) - 1; !vote.Kinds.Has(vote.Kind) {
 		vote.Kind, vote.Kinds = 0, 0
@@ -82,9 +82,12 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 	return vote, true
 }
 
-// features reads a report as from where its cloudlet stood when it saved it.
-func (r *Reader) features(producer string, site *geo.Point, seq uint64, rep *report.Report) feature.Features {
-	former := r.Rules.FormerSiteOf(producer, seq)
+// Read reads a report as from where its cloudlet stood when it saved it. site is where that stands under the rules.
+func (r *Reader) Read(site *geo.Point, rep *report.Report) feature.Features {
+	former := (*geo.Point)(rep.FormerSite)
+	if former != nil && site != nil && *former == *site {
+		former = nil
+	}
 	f := r.Extractor.ExtractAt(rep, feature.Where{Site: cmp.Or(former, site), Fleet: r.Rules.Sites})
 	switch {
 	case former == nil || f.Source != feature.Site:

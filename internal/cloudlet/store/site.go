@@ -1,0 +1,75 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"crest/internal/model/report"
+)
+
+// sites are where the cloudlet has stood while it kept this log.
+type sites struct {
+	// Now is nil until it is known.
+	Now *report.Site `json:"now,omitempty"`
+	// Former are by rising seq.
+	Former []formerSite `json:"former,omitempty"`
+}
+
+// formerSite is where the reports up to a seq were saved, but for those of an earlier one.
+type formerSite struct {
+	Through uint64      `json:"through"`
+	At      report.Site `json:"at"`
+}
+
+// WithSite says where the cloudlet stands. If it stood elsewhere, the reports so far keep that place. A nil site changes nothing.
+func WithSite(site *report.Site) Option { return func(s *Store) { s.site = site } }
+
+// Site returns where the cloudlet stands, or nil.
+func (s *Store) Site() *report.Site {
+	if s.site != nil {
+		return s.site
+	}
+	return s.current.Load().Sites.Now
+}
+
+// LearnSite keeps a hub's word on where the cloudlet stands, unless that is known.
+func (s *Store) LearnSite(ctx context.Context, site report.Site) error {
+	if s.Site() != nil {
+		return nil
+	}
+	return s.change(ctx, func(next state) error { return s.standAt(next, &site) })
+}
+
+// standAt must come before the first report that is numbered at a site.
+func (s *Store) standAt(next state, site *report.Site) error {
+	was := next.Sites.Now
+	if site == nil || was != nil && *was == *site {
+		return nil
+	}
+	if was != nil {
+		next.Sites.Former = append(slices.Clip(next.Sites.Former), formerSite{next.Head, *was})
+	}
+	next.Sites.Now = site
+	return s.commit(next)
+}
+
+// trimmed leaves the seqs after keep to the present site.
+func (s sites) trimmed(keep uint64) sites {
+	s.Former = slices.Clone(s.Former)
+	for i := range s.Former {
+		s.Former[i].Through = min(s.Former[i].Through, keep)
+	}
+	return s
+}
+
+// formerOf returns where a report was saved, or nil if that is the present site.
+func (s sites) formerOf(seq uint64, present *report.Site) *report.Site {
+	at := s.Now
+	if i := slices.IndexFunc(s.Former, func(f formerSite) bool { return seq <= f.Through }); i >= 0 {
+		at = &s.Former[i].At
+	}
+	if at == nil || present == nil || *at == *present {
+		return nil
+	}
+	return new(*at)
+}

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"crest/internal/model/report"
+)
+
+func TestEachReportKeepsTheSiteAtWhichItWasSaved(t *testing.T) {
+	dice, dir := rand.New(rand.NewPCG(1, 1)), t.TempDir()
+	var savedAt []report.Site
+	for range 20 {
+		site := report.Site{Lat: 2_900_000 + dice.Int32N(3), Lon: -9_000_000}
+		s, err := Open(dir, WithSite(&site))
+		must(t, err)
+		for range dice.IntN(3) {
+			savedAt = append(savedAt, site)
+			saveText(t, s, fmt.Sprint(len(savedAt)), uint64(len(savedAt)))
+		}
+		all, err := scanAll(s)
+		must(t, err)
+		for i, saved := range all {
+			former := saved.Report.FormerSite
+			if moved := savedAt[i] != site; moved != (former != nil) || moved && *former != savedAt[i] {
+				t.Fatalf("at %v, report %d from %v has the former site %v", site, saved.Seq, savedAt[i], former)
+			}
+			if _, repeated, err := s.Save(t.Context(), &saved.Report, nil); !repeated || err != nil {
+				t.Fatalf("the retry of report %d is no repeat: %v", saved.Seq, err)
+			}
+		}
+		must(t, s.Close())
+	}
+}
+
+func TestASiteThatAHubGaveIsKeptForALaterMove(t *testing.T) {
+	dir, old, now := t.TempDir(), report.Site{Lat: 1}, report.Site{Lat: 2}
+	s, err := Open(dir)
+	must(t, err)
+	saveText(t, s, "a", 1)
+	must(t, s.LearnSite(t.Context(), old))
+	must(t, s.Close())
+	s, err = Open(dir, WithSite(&now))
+	must(t, err)
+	defer s.Close()
+	if saved, _ := s.Get(1); saved.Report.FormerSite == nil || *saved.Report.FormerSite != old || *s.Site() != now {
+		t.Errorf("it is at %v, and the report from %v", s.Site(), saved.Report.FormerSite)
+	}
+}
