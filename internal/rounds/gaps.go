@@ -37,6 +37,13 @@ func fill(gaps []ranking.Gap, epoch int64, cuts ranking.Cuts) (left []ranking.Ga
 	return left
 }
 
+// dropForeignGaps removes the gaps that end in an epoch by whose cut this log had none of their reports. They were an earlier log's.
+func (p *peer) dropForeignGaps(epoch int64, cut uint64) {
+	if p.hasGapIn(epoch) {
+		p.mark.Gaps = slices.DeleteFunc(slices.Clone(p.mark.Gaps), func(gap ranking.Gap) bool { return gap.Epoch == epoch && gap.After >= cut })
+	}
+}
+
 func (p *peer) hasGapIn(epoch int64) bool {
 	return p.mark != nil && slices.ContainsFunc(p.mark.Gaps, func(gap ranking.Gap) bool { return gap.Epoch == epoch })
 }

@@ -207,6 +207,9 @@ func (p *peer) absorb(q *question, data []byte) error {
 	if q.At() == tally.Final && !p.link.inOrder(q.Epoch, answer.Cuts.Cut) {
 		return errContradiction
 	}
+	if q.At() == tally.Final {
+		p.dropForeignGaps(q.Epoch, answer.Cuts.Cut)
+	}
 	if q.At() == tally.Final && answer.Cuts.Cut > p.mark.Cut {
 		reach(p.mark, q.Epoch, k.cuts, answer.Hash)
 	}

@@ -116,3 +116,22 @@ func TestHeldUpReportsThatSurviveALossCountOnceItIsAccepted(t *testing.T) {
 		}
 	}
 }
+
+// The debt is that of an earlier log. p0 is retired, so a revision would go without it.
+func TestADebtThatTheLogDoesNotHaveBringsNoRevision(t *testing.T) {
+	f := newIdleFleet(t, 3)
+	f.reportAt("p0", 25*time.Second)
+	f.runUntil(15 * time.Second)
+	f.hangUp("p1")
+	f.runUntil(101 * time.Second)
+	f.hangUp("p0")
+	f.succeed(102 * time.Second)
+	f.retireForGood("p0", 10)
+	f.call("p2")
+	f.call("p1")
+	f.runUntil(151 * time.Second)
+	f.byID["p1"].mark.Gaps = []ranking.Gap{{After: 0, Through: 3, Epoch: f.epoch(2)}}
+	if f.runUntil(201 * time.Second); len(f.sizes(2)) != 1 || len(f.ledger.Marks()["p1"].Gaps) > 0 {
+		t.Errorf("the revisions have %v producers and missing, and %v is owed", f.sizes(2), f.ledger.Marks()["p1"].Gaps)
+	}
+}

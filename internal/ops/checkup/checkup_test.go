@@ -26,7 +26,7 @@ func TestWhatEachAnswerMeans(t *testing.T) {
 		{config.HubKind, 200, leader + `"cloudlets": [{"id": "p1", "state": "late", "backlog_epochs": 3}]}`, status.Warning, "p1 (late for 3 epochs)"},
 		{config.HubKind, 200, leader + `"cloudlets": [` + strings.Repeat(`{"id": "p", "link": {}},`, 20) + `{}]}`, status.Warning, "p, p and 12 more"},
 		{config.HubKind, 200, leader + `"disk": {"free_bytes": 1000000, "total_bytes": 9000000000}}`, status.Warning, "1.0 MB free; free space"},
-		{config.HubKind, 200, leader + `"cloudlets": [{"id": "p1", "state": "data-lost"}]}`, status.Fault, "or are data-lost"},
+		{config.HubKind, 200, leader + `"cloudlets": [{"id": "p1", "state": "data-lost"}]}`, status.Fault, "accept-loss`: p1"},
 		{config.HubKind, 200, `{"hub": "n"}`, status.Fault, "no leader"},
 		{config.HubKind, 503, `{"error": "catching up"}`, status.Fault, "catching up"},
 		{config.MirrorKind, 200, `{"mirror_of": "n", "linked": true}`, status.OK, "is connected"},
@@ -37,7 +37,7 @@ func TestWhatEachAnswerMeans(t *testing.T) {
 			w.WriteHeader(c.code)
 			_, _ = io.WriteString(w, c.answer)
 		}))
-		got := Ask(t.Context(), []Node{{Kind: c.kind, ID: "n", URL: server.URL, SpeaksForFleet: strings.Contains(c.answer, "data-lost")}})[0]
+		got := Ask(t.Context(), []Node{{Kind: c.kind, ID: "n", URL: server.URL}})[0]
 		if server.Close(); got.Level() != c.level || !strings.Contains(fmt.Sprint(got.Lines), c.says) {
 			t.Errorf("%s gave %v", c.answer, got)
 		}
