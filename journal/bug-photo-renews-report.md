@@ -9,7 +9,7 @@
 **Fix.** The log marks a form's version that says just what the last one does as `photos_only`, and links later corrections past it. Such a version is no vote, so counts and samples never see it.
 It stands for its vote only in a cloudlet's lists of reports and photos, and in the doubts. A hub places it by its vote's `seq`.
 
-**Tests.** `outage.TestChangingItsPhotosLeavesAReportsScore`, `intake.TestOnlyAVersionThatSaysSomethingNewVotes`, `tally.TestAVersionThatIsSparedIsStillShown`.
+**Tests.** `outage.TestChangingItsPhotosLeavesAReportsScore`, `TestChangingItsPhotosOpensNoClosedCall`, `intake.TestOnlyAVersionThatSaysSomethingNewVotes`, `tally.TestAVersionThatIsSparedIsStillShown`.
 
 **Cost.** Three bytes in such a record, and one read of the log for each correction. A program's correction counts anew as before, and so does a photo that gives or takes away the position that a report counts at.
 

@@ -20,6 +20,7 @@ import (
 
 	"crest/internal/cloudlet/newcomer"
 	"crest/internal/lab/picture"
+	"crest/internal/model/call"
 )
 
 // webPage is one of a cloudlet's pages, as a phone has it.
@@ -194,4 +195,15 @@ func TestChangingItsPhotosLeavesAReportsScore(t *testing.T) {
 	if p := r.settled(); len(p.Events) != 0 {
 		t.Errorf("after its withdrawal: %v", p)
 	}
+}
+
+func TestChangingItsPhotosOpensNoClosedCall(t *testing.T) {
+	r, words := start(t, plan{}), []string{"text", "We are trapped in the attic", "danger", "on", "where", market.typed()}
+	receipt := r.submit(r.openForm(), "/send", nil, words...)
+	r.callsUntil("the call has come", func(p callsPage) bool { return len(p.Calls) == 1 })
+	r.decide("C-p1-1", call.Closed)
+	r.submit(r.submit(receipt, "/send", &market, words...), "/send", nil, append(words, "drop", "on")...)
+	// A cloudlet sends its calls in order, so those versions would have come before this one.
+	r.submit(r.openForm(), "/send", nil, "other", "on", "text", "We are trapped at 12 Elm Street")
+	r.wantCalls(map[string]call.State{"C-p1-1": call.Closed, "C-p1-4": call.Open})
 }
