@@ -1,9 +1,11 @@
 # Lone fires that name one landmark are one row
 
 - **Found by** a model, while it tested the fix for [scenes taken for hearsay](bug-scenes-taken-for-hearsay.md).
-- **It shows** so: Four people, 2 km apart, each pin "House on fire in Breaux Bridge". They are one row of four reporters.
-- **No fix is possible.** In one history four houses burn, each with one witness. In another one house burns, and four people tell of it from home. Texts, pins, times and
-  cloudlets are the same, and the first needs four rows and the second one. One row is kept, since the brief's own case is one event that is told of from all over,
-  and four rows of one reporter each would hide that event from any full ranking. No report is left out of the row.
-- **What could be told apart is fixed:** Senders who are themselves in danger ("We are trapped in Breaux Bridge") keep their pins and their rows, and so does any fire with two witnesses.
-- **Tests:** `TestLoneFiresInATownWithAFacilitysWordHaveARowEach` is marked as a known bug. `TestScenesAreNotTakenForFamiliesAtHome` has the rest.
+- **It showed** so: Four people, 2 km apart, each pinned "House on fire in Breaux Bridge". They were one row of four reporters. So were four in any listed town.
+- **Cause:** A name with a landmark's word was taken for that landmark, and the pins for the homes of people who had heard of it. Without such a word, the pins made one wide group.
+- **Fix:** The reader notes a name that is worded as a town: a house is in it, or anything is in what would be a bridge or a levee. Such pins are no hearsay, and stay apart unless their trouble is public or covers ground.
+- **Tests**, in `test/events`: `TestLoneFiresInATownWithAFacilitysWordHaveARowEach`, `TestALandmarkThatATroubleIsInIsNoTown`.
+- **Cost:** A byte for each such vote on a link. One house fire that many tell of from home, giving only its town, gets a row for each of them.
+- **No fix is possible for the rest.** Four people each pin "Fire at the Dollar General store". In one history four stores burn, each with one witness. In another one burns, and four people tell of it from home.
+  Texts, pins, times and cloudlets are the same, and the first needs four rows and the second one. One row is kept, since the brief's own case is one event that is told of from all over,
+  and four rows of one reporter each would hide that event from any full ranking. No report is left out of the row. `TestLoneFiresAtNamesakesHaveARowEach` is marked as a known bug.

@@ -8,10 +8,10 @@ ID.
 **Cause.** A missing witness's testimony halves every two windows, so that a lost cloudlet does not stop the others from teaching. Its ground then
 looked dry.
 
-**Fix.** It does not halve for an event that covers ground. The split can still come if the rest grows until the missing cloudlet's last share is
-under a quarter.
+**Fix.** It does not halve for an event that covers ground. The split still came if the rest grew until the missing cloudlet's last share was
+under a quarter (`cut-splits-growing-flood`). So the other witnesses of such an event are now scaled down, and the missing keep their share.
 
-**Test.** `rulings.TestALongCutSplitsNoFlood`, whose growing case is marked as a known bug.
+**Test.** `rulings.TestALongCutSplitsNoFlood`, in which the rest grows up to ninefold.
 
 **Cost.** Such an event only grows until that cloudlet returns or is retired, or a commander rules.
 

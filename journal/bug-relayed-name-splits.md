@@ -6,10 +6,9 @@
 
 **Cause.** A name's reach goes by the sites of its cloudlets, although a relayed report's cloudlet says nothing of its place.
 
-**Fix.** Open.
+**Fix.** A relayed report with no place says so in its features. Matching and learning then take it to have no site, and it goes with the town where
+its name is commonest.
 
-**Test.** `events.TestOneNameIsOneRowWhereverItsRelayedReportsAreSaved`, marked as a known bug.
+**Test.** `events.TestOneNameIsOneRowWhereverItsRelayedReportsAreSaved`, with and without witnesses at the scene.
 
-**Cost.** Nothing.
-
-**Tried and failed.** Nothing was built.
+**Cost.** A byte for each such vote on a link. Relayed reports of namesakes in two towns all count for one of them, unless they give the town.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
@@ -108,6 +109,9 @@ func (r *run) addEvidence(samples [][]tally.Drawn) {
 	e.taken, e.added = true, true
 	if e.drawn == nil {
 		e.drawn = make([][]tally.Drawn, len(samples))
+		for _, p := range r.Producers {
+			e.sites = append(e.sites, r.Rules.Site(p.ID))
+		}
 	}
 	e.items = make([]learn.Evidence, 0, len(e.items))
 	for i, sample := range samples {
@@ -127,7 +131,7 @@ func (r *run) appendItems(items []learn.Evidence, producer int, drawn []tally.Dr
 	for _, d := range drawn {
 		if d.Stance == feature.Happening && d.Weight > 0 && r.scheme.Admits(&d.Features, site) {
 			items = append(items, learn.Evidence{
-				Features: d.Features, Site: site, Producer: producer, Seq: d.Seq,
+				Features: d.Features, Site: d.SentFrom(site), Producer: producer, Seq: d.Seq,
 				Reporter: uint64(producer)<<32 | uint64(d.Voice()), Value: d.Value, Weight: d.Weight, Corrects: d.Corrects, Corrected: corrected[d.Seq], Before: d.Before,
 			})
 		}
@@ -140,8 +144,10 @@ type evidence struct {
 	taken bool
 	// mass is the value of all the votes that the uniform sample was drawn from, at stride.
 	mass, stride uint64
-	drawn        [][]tally.Drawn
-	items        []learn.Evidence
+	// drawn and sites are by producer.
+	drawn [][]tally.Drawn
+	sites []*geo.Point
+	items []learn.Evidence
 
 	// The fields below are up to date with the catalog matchedTo, and with items unless some were added.
 	matchedTo *catalog.Catalog
@@ -179,7 +185,7 @@ func (e *evidence) match(c *catalog.Catalog, s *tally.Scheme) {
 	for i, event := range e.events {
 		item := &e.items[i]
 		if i == 0 || item.Producer != e.items[i-1].Producer {
-			ended = s.Ended(e.drawn[item.Producer], item.Site)
+			ended = s.Ended(e.drawn[item.Producer], e.sites[item.Producer])
 		}
 		item.Ended = ended[item.Seq]
 		if event >= 0 && !item.Corrected && !item.Ended {

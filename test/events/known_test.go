@@ -50,15 +50,39 @@ func undoAlias(t *testing.T) (*scene, []ranking.Event) {
 }
 
 func TestOneNameIsOneRowWhereverItsRelayedReportsAreSaved(t *testing.T) {
-	s := newScene(t, 6)
-	s.load(func(r *rules.Rules) {
-		for i, id := range s.ids {
-			r.Sites[id] = at(int64(i)*15_000, 0)
+	for name, where := range map[string]pins{"no": nil, "unpinned": unpinned, "pinned": around(15, at(74_000, 500))} {
+		for _, order := range []string{"together", "witnesses first", "witnesses last"} {
+			eachSeed(t, name+" "+order, 6, nil, func(s *scene) {
+				s.load(func(r *rules.Rules) {
+					for i, id := range s.ids {
+						r.Sites[id] = at(int64(i)*15_000, 0)
+					}
+				})
+				want := uint64(24)
+				witness := func() {
+					for i := 0; where != nil && i < 5; i++ {
+						s.people += (10 - s.people%6) % 6 // the next is at the last cloudlet
+						s.say(1, "Gas leak at Egret School", where)
+						want++
+					}
+				}
+				if order != "witnesses last" {
+					witness()
+				}
+				if order == "witnesses first" {
+					s.rank()
+				}
+				for i := range 24 {
+					s.save(s.ids[[]int{0, 1, 1, 5, s.random.IntN(6)}[i%5]], report.Report{Reporter: fmt.Sprint("phone-", i), Text: "Gas leak at Egret School", Relayed: true})
+				}
+				if order == "witnesses last" {
+					s.rank()
+					witness()
+				}
+				for range 2 {
+					s.want(s.rank(), "gas", want)
+				}
+			})
 		}
-	})
-	for i := range 24 {
-		s.save(s.ids[[]int{0, 1, 1, 5}[i%4]], report.Report{Reporter: fmt.Sprint("phone-", i), Text: "Gas leak at Egret School", Relayed: true})
 	}
-	r := s.after(2)
-	knownbug.Always(t, "relayed-name-splits", wrongIf(len(r.Events) != 1, r))
 }

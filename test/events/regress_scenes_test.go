@@ -178,9 +178,45 @@ func TestLonePinsThatShareAPlainPhraseHaveARowEach(t *testing.T) {
 }
 
 func TestLoneFiresInATownWithAFacilitysWordHaveARowEach(t *testing.T) {
-	s := newScene(t, 1, listed("Breaux Bridge", origin))
+	for text, town := range map[string]string{
+		"House on fire in %s": "Breaux Bridge", "Fire in %s": "Great Bridge", "A house is burning in %s": "Falls Church",
+		"home on fire in %s, lots of smoke": "College Station", "Se quema una casa en %s": "Puente Alto", "Gas leak at a house in %s": "Oak Park",
+		"House on fire in %s.": "Belle Rive",
+	} {
+		for _, places := range [][]rules.Place{{listed(town, origin)}, nil} {
+			for _, homes := range []int{2, 4, 9} {
+				for _, inTurn := range []bool{false, true} {
+					t.Run(fmt.Sprint(town, len(places), homes, inTurn), func(t *testing.T) {
+						s := newScene(t, 1, places...)
+						s.rules().Settings.Window = 20
+						for _, p := range spiral(homes, 2500) {
+							if s.say(1, fmt.Sprintf(text, town), within(0, p)); inTurn {
+								s.rank()
+							}
+						}
+						s.wantOneAtEach(s.after(2), 100, spiral(homes, 2500))
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestALandmarkThatATroubleIsInIsNoTown(t *testing.T) {
+	for _, text := range []string{"Fire in Heron Market", "Big hole in Pelican Bridge, it has collapsed", "Incendio en Puente Pelícano", "Breach in North Levee"} {
+		eachSeed(t, text, 1, nil, func(s *scene) {
+			s.say(12, text, within(2500, origin))
+			if r := s.after(2); len(r.Events) != 1 || r.Events[0].Reporters != 12 {
+				s.t.Fatalf("%s", brief(r))
+			}
+		})
+	}
+}
+
+func TestLoneFiresAtNamesakesHaveARowEach(t *testing.T) {
+	s := newScene(t, 1)
 	for _, p := range spiral(4, 2500) {
-		s.say(1, "House on fire in Breaux Bridge", within(0, p))
+		s.say(1, "Fire at the Dollar General store", within(0, p))
 	}
 	r := s.after(2)
 	knownbug.Always(t, "lone-namesakes-are-hearsay", wrongIf(len(r.Events) != 4, r))

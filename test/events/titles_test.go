@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/rules"
 )
 
@@ -67,12 +66,21 @@ func TestAnIncidentIsOneRowWhicheverOfItsPartsIsToldFirst(t *testing.T) {
 }
 
 func TestTheInjuredJoinAnIncidentThatIsToldOfAfterThem(t *testing.T) {
-	s := newScene(t, 1)
-	s.say(6, "People injured at Cypress School", around(15, origin))
-	s.rank()
-	s.say(24, "Explosion at Cypress School", around(15, origin))
-	r := s.after(3)
-	knownbug.Always(t, "injured-first-two-rows", wrongIf(len(r.Events) != 1, r))
+	for _, people := range []string{"People injured", "Several wounded", "Many casualties", "Kids are hurt and bleeding", "Hay heridos", "Children missing"} {
+		for kind, hazard := range map[string]string{"explosion": "Explosion", "fire": "Fire", "building": "Building collapsed"} {
+			for name, where := range map[string]pins{"pinned": around(15, origin), "unpinned": unpinned} {
+				t.Run(people+hazard+name, func(t *testing.T) {
+					s := newScene(t, 1)
+					s.say(6, people+" at Cypress School", where)
+					id := s.rank().Events[0].ID
+					s.say(24, hazard+" at Cypress School", where)
+					if r := s.after(3); s.want(r, kind, 30)[0].ID != id && len(s.reshaped()) == 0 {
+						t.Errorf("%s is gone unannounced: %s", id, brief(r))
+					}
+				})
+			}
+		}
+	}
 }
 
 func TestAMergeKeepsTheOnlyTitleThatWasGiven(t *testing.T) {

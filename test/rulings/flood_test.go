@@ -3,8 +3,6 @@ package rulings
 import (
 	"fmt"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 // floodThroughACut cuts off the cloudlet that hears the middle of a flood, while each side has so many people.
@@ -31,8 +29,9 @@ func floodThroughACut(t *testing.T, atEachSide int) error {
 
 func TestALongCutSplitsNoFlood(t *testing.T) {
 	t.Parallel()
-	if err := floodThroughACut(t, 14); err != nil {
-		t.Error(err)
+	for _, atEachSide := range []int{14, 25, 42, 120} {
+		if err := floodThroughACut(t, atEachSide); err != nil {
+			t.Errorf("with %d at each side: %v", atEachSide, err)
+		}
 	}
-	knownbug.Always(t, "cut-splits-growing-flood", floodThroughACut(t, 42))
 }

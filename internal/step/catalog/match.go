@@ -195,6 +195,7 @@ func (m *Matcher) index(event int) int {
 
 // choose picks between the events that f names and those at its place.
 func (m *Matcher) choose(f *feature.Features, site *geo.Point, named []hit) int {
+	site = f.SentFrom(site)
 	switch {
 	case f.Source == feature.Pin && !f.Meant && m.placeholders[f.Place]:
 		f = new(f.Unpinned())
@@ -236,7 +237,8 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 	if place == pinElsewhere && AtShelter(f, site, m.sceneM) {
 		place = roughlyElsewhere
 	}
-	if h.first > 0 && m.tellsOfAnother(h, f, there) || m.inAnotherTown(e, f) {
+	elsewhereInTown := f.InTown && place == pinElsewhere && !(m.public | m.spreading).Has(f.Kind)
+	if h.first > 0 && m.tellsOfAnother(h, f, there) || m.inAnotherTown(e, f) || elsewhereInTown {
 		return
 	}
 	if !there && h.first > 0 && m.facilities.IsLandmark(f.Phrases[0]) {

@@ -16,6 +16,7 @@ import (
 //	a byte: Source in bits 0-1, Tagged in bit 2, whether Kinds holds more than
 //	    Kind in bit 3, the number of phrases in bits 4-6, and in bit 7 Guessed if
 //	    there is a Kind, or else PhotoOnly
+//	if that number is 7, a byte: the true one in bits 0-2, Relayed in bit 3 and InTown in bit 4
 //	a byte: Kind in bits 0-5, and in bits 6-7 Stance, or 3 for Danger
 //	if there are more kinds, their number and a byte for each
 //	if lives are at stake, a varint: People
@@ -32,6 +33,8 @@ const (
 	moreKindsBit  = 1 << 3
 	phrasesShift  = 4
 	phrasesMask   = 7
+	relayedBit    = 1 << 3
+	inTownBit     = 1 << 4
 	photoOnlyBit  = 1 << 7
 	meantBit      = 1 << 7
 	kindMask      = 1<<stanceShift - 1
@@ -52,7 +55,12 @@ func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
 	if more != 0 {
 		head |= moreKindsBit
 	}
-	w.Byte(head)
+	if rare := f.rareBits(); rare != 0 {
+		w.Byte(head | phrasesMask<<phrasesShift)
+		w.Byte(rare | byte(len(f.Phrases)))
+	} else {
+		w.Byte(head)
+	}
 	stance := f.Stance
 	if f.Danger {
 		stance = inDanger
@@ -83,6 +91,26 @@ func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
 	for _, p := range f.Phrases {
 		e.encodePhrase(w, p)
 	}
+}
+
+func (f *Features) rareBits() (rare byte) {
+	if f.Relayed {
+		rare |= relayedBit
+	}
+	if f.InTown {
+		rare |= inTownBit
+	}
+	return rare
+}
+
+// decodeRareBits returns the number of phrases that comes with them.
+func decodeRareBits(r *wire.Reader, f *Features) byte {
+	rare := r.Byte()
+	f.Relayed, f.InTown = rare&relayedBit != 0, rare&inTownBit != 0
+	if !f.Relayed && !f.InTown || f.Relayed && f.Source != Nowhere || f.InTown && f.Source != Pin {
+		r.Fail()
+	}
+	return rare &^ (relayedBit | inTownBit)
 }
 
 func encodeEnding(w *wire.Writer, over *Ending) {
@@ -139,6 +167,10 @@ func (e *Extractor) Decode(r *wire.Reader, site *geo.Point) Features {
 func (e *Extractor) DecodeOver(phrases []*Phrase, r *wire.Reader, site *geo.Point) Features {
 	head := r.Byte()
 	f := Features{Source: Source(head & sourceMask), Tagged: head&taggedBit != 0}
+	n := head >> phrasesShift & phrasesMask
+	if n == phrasesMask {
+		n = decodeRareBits(r, &f)
+	}
 	e.decodeKinds(r, &f, head&moreKindsBit != 0)
 	if e.LivesAtStake(&f) {
 		f.People = People(r.UintUpTo(uint64(everyone)))
@@ -151,7 +183,6 @@ func (e *Extractor) DecodeOver(phrases []*Phrase, r *wire.Reader, site *geo.Poin
 		f.PhotoOnly, f.Guessed = f.Kind == 0, f.Kind != 0
 	}
 	decodePlace(r, &f, site)
-	n := head >> phrasesShift & phrasesMask
 	if n > MaxPhrases || f.PhotoOnly && (n > 0 || f.Tagged || f.Stance != Happening || f.Danger) {
 		r.Fail()
 	}

@@ -105,6 +105,8 @@ type kindSorts struct {
 	passing KindSet
 	// needs are not over when they are gone, and structures can be damaged.
 	needs, structures KindSet
+	// solid are of structures that nothing is in.
+	solid KindSet
 	// services are over when they are back.
 	services          KindSet
 	fire, flood, road KindSet
@@ -118,7 +120,7 @@ func newKindSorts(b *bridge) kindSorts {
 	of := func(names ...string) KindSet { return b.fromModel(trained.SetOf(names...)) }
 	s := kindSorts{
 		all: ^KindSet(0), rescue: of("rescue"), medical: of("medical"), missing: of("missing"),
-		fire: of("fire"), flood: of("flood"), road: of("road"),
+		fire: of("fire"), flood: of("flood"), road: of("road"), solid: of("bridge", "levee"),
 		services: of("power", "communications"), structures: of("bridge", "building", "levee"), needs: of("water", "food", "shelter", "supplies", "fuel"),
 		passing: of("flood", "fire", "gas", "chemical", "security", "tree", "debris", "animal", "tornado", "sewage", "crash", "disease"),
 		with: [][2]KindSet{

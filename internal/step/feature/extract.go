@@ -123,6 +123,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	}
 	f.Phrases = r.readPhrases(rep, told, inText, f.Stance)
 	r.locate(&f, rep, where, written)
+	f.Relayed, f.InTown = rep.Relayed && f.Source == Nowhere, f.Source == Pin && r.wordsAsTown(&f, inText)
 	f.setHousesApart()
 	f.placeEnding()
 	f.PhotoOnly = f.PhotoOnly && len(f.Phrases) == 0

@@ -77,8 +77,20 @@ type Features struct {
 	// Meant is true for a Pin that the sender wrote or chose as the scene. Many may
 	// give the very same one, and it is still no device's default.
 	Meant bool
+	// Relayed is true for a report with no place that was not made at its cloudlet, whose site then says nothing of it.
+	Relayed bool
+	// InTown is true for a Pin whose first phrase is worded as a town, whatever its name: "house on fire in Falls Church".
+	InTown bool
 
 	Phrases []*Phrase
+}
+
+// SentFrom returns the site of the cloudlet that saved the report, unless its sender was not there.
+func (f *Features) SentFrom(site *geo.Point) *geo.Point {
+	if f.Relayed {
+		return nil
+	}
+	return site
 }
 
 // KindNames returns the names of f's kinds, the main one first.

@@ -32,25 +32,26 @@ func (d *draft) noteAbsent() {
 // testimony returns what a witness that once gave an event a score counts for now.
 // A missing one's halves every two windows, so that a cloudlet that is gone for
 // good does not stop the others from teaching. It never reaches zero.
-func (d *draft) testimony(id string, score int64) int64 {
+func (d *draft) testimony(e *catalog.Event, id string, score int64) int64 {
 	since, missed := d.AbsentSince[id]
 	window := int64(d.in.Rules.Settings.Window)
-	if !missed || !d.absent[id] || window == rules.WindowAll {
+	// Ground that only a missing cloudlet hears looks dry, however long that has been away.
+	if !missed || !d.absent[id] || window == rules.WindowAll || d.coversGround(e) {
 		return score
 	}
 	return max(score>>(max(d.in.Epoch-since, 0)/(2*window)), 1)
+}
+
+func (d *draft) coversGround(e *catalog.Event) bool {
+	return catalog.CoversGround(e.Shape, d.in.Rules.Settings.SceneM)
 }
 
 // unheard reports whether a quarter of e's testimony is missing, so that the
 // evidence cannot show e whole. An earlier release's event has no witnesses.
 func (d *draft) unheard(e *catalog.Event) bool {
 	var missing, all int64
-	// Ground that only a missing cloudlet hears looks dry, however long that has been away.
-	wide := catalog.CoversGround(e.Shape, d.in.Rules.Settings.SceneM)
 	for id, score := range e.Witnesses {
-		if !wide {
-			score = d.testimony(id, score)
-		}
+		score = d.testimony(e, id, score)
 		if all += score; d.absent[id] {
 			missing += score
 		}
@@ -87,8 +88,8 @@ func (d *draft) heard(items []*item) map[string]int64 {
 
 // witnesses returns those of an event that now has items. Only a review forgets
 // one, and only one that is there to say nothing.
-func (d *draft) witnesses(old map[string]int64, items []*item) map[string]int64 {
-	scores := d.heard(items)
+func (d *draft) witnesses(p *prior, items []*item) map[string]int64 {
+	old, scores := p.Witnesses, d.heard(items)
 	for id, score := range old {
 		if d.growOnly || d.absent[id] {
 			scores[id] = score
@@ -97,10 +98,31 @@ func (d *draft) witnesses(old map[string]int64, items []*item) map[string]int64 
 	if len(scores) == 0 {
 		return old
 	}
+	if p.unheard && d.coversGround(&p.Event) {
+		d.keepMissingShare(scores)
+	}
 	ids := slices.Sorted(maps.Keys(scores))
-	sortDown(ids, func(id string) int64 { return d.testimony(id, scores[id]) })
+	sortDown(ids, func(id string) int64 { return d.testimony(&p.Event, id, scores[id]) })
 	for _, id := range ids[min(len(ids), maxWitnesses):] {
 		delete(scores, id)
 	}
 	return scores
+}
+
+// keepMissingShare scales down the scores of the witnesses that are heard, until the missing ones have
+// over a quarter. What grows elsewhere says nothing of the ground that only those hear.
+func (d *draft) keepMissingShare(scores map[string]int64) {
+	var missing, heard int64
+	for id, score := range scores {
+		if d.absent[id] {
+			missing += score
+		} else {
+			heard += score
+		}
+	}
+	for id, score := range scores {
+		if !d.absent[id] && missing > 0 && heard > 2*missing {
+			scores[id] = max(score*2*missing/heard, 1)
+		}
+	}
 }

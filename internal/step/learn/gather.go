@@ -57,12 +57,13 @@ func (s *sample) partFarFlung(groups []*group) []*group {
 }
 
 // areHouseholds reports whether g's pins lie apart, and each tells of a trouble of its own: they give different
-// addresses, their senders are in danger themselves, or all that they share is a road.
+// addresses, their senders are in danger themselves, or all that they share is a road or a town.
 func (s *sample) areHouseholds(g *group) bool {
 	atStake := 2*count(g.pins, func(it *item) bool { return it.SenderAtStake() }) > len(g.pins)
 	onRoad := g.top != nil && s.isRoad(g.top) && g.top.items[0].addressFor(g.top) == nil
 	ownAddresses := 2*count(g.pins, (*item).hasAddress) > len(g.pins) && !tellOfOneAddress(g.pins)
-	if g.area != nil || s.kinds.Of(g.kind).Spreads() || !ownAddresses && (!s.befallsHomes(g.kind) || !atStake && !onRoad) {
+	inTown := 2*count(g.pins, func(it *item) bool { return it.InTown }) > len(g.pins) && !s.kinds.Of(g.kind).Public()
+	if g.area != nil || s.kinds.Of(g.kind).Spreads() || !ownAddresses && !inTown && (!s.befallsHomes(g.kind) || !atStake && !onRoad) {
 		return false
 	}
 	return 2*s.places(g.pins) > len(g.pins)

@@ -42,10 +42,12 @@ func (s *sample) shownKind(g *group) feature.Kind {
 }
 
 // learnsItsCause reports whether p, with no ruling on it, is to be called by the hazard that brought it about.
-// Medical needs and missing people are not taken so, since any shelter has those without a hazard.
+// Medical needs are taken so only if they are injuries, since any shelter has the others without a hazard.
 func (d *draft) learnsItsCause(s *sample, p *prior) bool {
-	hasCause := slices.Contains([]string{"death", "rescue", "evacuation"}, p.Kind)
-	return hasCause && s.outranks(s.shownKind(p.heir), s.kinds.Number(p.Kind)) && len(d.ordersOn(p.ID)) == 0 && d.mayLose(p)
+	need := s.kinds.Number(p.Kind)
+	own := filter(p.share, func(it *item) bool { return it.Kind == need })
+	hasCause := s.ofPeople(need) && (p.Kind != "medical" || 2*count(own, (*item).TellsOfInjury) > len(own))
+	return hasCause && s.outranks(s.shownKind(p.heir), need) && len(d.ordersOn(p.ID)) == 0 && d.mayLose(p)
 }
 
 // partHazards takes a hazard out of the group of each live event of needs that has never counted it.

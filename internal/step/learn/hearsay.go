@@ -36,7 +36,7 @@ func (s *sample) unpinHearsay() {
 func (s *sample) isSubject(it *item, n *name) bool {
 	first := it.Phrases[0]
 	publicInTown := it.certain() && !it.Guessed && s.kinds.Of(it.Kind).Public() && n.class > plain
-	return (first.Address || (s.facilities.IsLandmark(first) || publicInTown) && !it.SenderAtStake()) &&
+	return (first.Address || (s.facilities.IsLandmark(first) && !it.InTown || publicInTown) && !it.SenderAtStake()) &&
 		slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && u.whole && u.phrase == first })
 }
 

@@ -32,7 +32,7 @@ import (
 // Evidence is a sampled report.
 type Evidence struct {
 	feature.Features
-	// Site is where its cloudlet stands, or nil.
+	// Site is where its cloudlet stands, or nil if that is unknown or says nothing of it.
 	Site     *geo.Point
 	Producer int
 	// Reporter is distinct for each pair of cloudlet and reporter.

@@ -43,7 +43,7 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 				// The next review must still see what it has gained from others.
 				taken[p] = filter(taken[p], func(it *item) bool { return d.counted[it] == nil || d.Heir(d.counted[it].ID) == p.ID })
 			}
-			e.FadedAt, e.LingersUntil, e.Published, e.Witnesses = 0, 0, p.Published, d.witnesses(p.Witnesses, taken[p])
+			e.FadedAt, e.LingersUntil, e.Published, e.Witnesses = 0, 0, p.Published, d.witnesses(p, taken[p])
 			if d.mayLose(p) {
 				e.Parting = p.parting && !p.splits
 			}

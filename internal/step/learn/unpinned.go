@@ -41,7 +41,7 @@ func (s *sample) groupByName() []*group {
 		}
 		towns := [][]*item{named}
 		if !fled {
-			towns = areas(named, townCell)
+			towns = byTown(named)
 		}
 		var places [][]*item
 		for _, town := range towns {
@@ -62,6 +62,23 @@ func (s *sample) groupByName() []*group {
 		pins := filter(thin(g.top.pins), func(it *item) bool { return s.akin(it.Kind, g.kind) && it.loose() })
 		return len(pins) < 2 || 4*len(pins) < g.size()
 	}))
+}
+
+// byTown divides items by their cloudlets' towns. Those without a site go with the commonest.
+func byTown(items []*item) [][]*item {
+	unsited := filter(items, func(it *item) bool { return it.Site == nil })
+	if len(unsited) == len(items) {
+		return [][]*item{items}
+	}
+	towns := areas(filter(items, func(it *item) bool { return it.Site != nil }), townCell)
+	commonest := 0
+	for i, town := range towns {
+		if len(town) > len(towns[commonest]) {
+			commonest = i
+		}
+	}
+	towns[commonest] = slices.Concat(towns[commonest], unsited)
+	return towns
 }
 
 // findDistricts marks the names without pins that one town uses of many kinds of event.
