@@ -8,11 +8,10 @@ it back. So did the same devices at the next cloudlet.
 **Cause.** The hub asks who was closed only in the window of each later `Learn`. A reporter is a pair of cloudlet and device, as the contract says, so
 the second case is by design, and the docs say so.
 
-**Fix.** Open. It errs to the safe side: the event is shown, announced, and can be closed again.
+**Fix.** Any ranking of the ruling's first epoch asks too, until one has had every cloudlet. So the revision after the outage learns them. If they write again
+before it, the return is on trial, and the ruling then holds again.
 
-**Test.** `rulings.TestPeopleWhoseReportsAgeOutDuringAnOutageAreNotNew`, marked as a known bug.
+**Test.** `rulings.TestPeopleWhoseReportsAgeOutDuringAnOutageAreNotNew`. The marked test ran no revision, which a hub always does; this one runs it before and after
+the people write, for six lengths of outage and both closings.
 
-**Cost.** Nothing.
-
-**Tried and failed.** Nothing was built. A step has the cuts of one window only, so asking about an earlier one needs a new kind of step; a revision
-has that window, but may come after the return.
+**Cost.** One more question in such a revision. The event may be shown, announced, until the revision is done.

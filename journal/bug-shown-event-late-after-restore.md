@@ -6,10 +6,8 @@
 
 **Cause.** A missed epoch after the last lost ranking has no earlier neighbour that shows the event.
 
-**Fix.** Open. It costs a commander one dismissal.
+**Fix.** The state keeps the epoch of the last lost ranking, which stands in as that neighbour.
 
-**Test.** `rulings.TestAnEventThatTheLastLostRankingShowedIsNotLate`, marked as a known bug.
+**Test.** `rulings.TestAnEventIsLateAfterARestoreUnlessTheLastLostRankingShowedIt`. Real processes never showed the bug.
 
 **Cost.** Nothing.
-
-**Tried and failed.** A test on real processes did not show it.

@@ -197,6 +197,9 @@ func (r *run) growBy(heavy []guard.Sum, most int) error {
 		return err
 	}
 	known, before := r.catalog, r.weightUnder(heavy)
+	if err := r.lendLaterGround(); err != nil {
+		return err
+	}
 	lesson := r.learnInput()
 	lesson.Counted = r.countedScores()
 	// Learning must see everything once, and always where it stands in for the guards.

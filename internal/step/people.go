@@ -119,21 +119,18 @@ func (r *run) closedVotes(at tally.Moment) (votes []closedVote, last uint32, _ e
 	return votes, last, nil
 }
 
-// rememberPeople asks whose reports the closings of the window closed, until every cloudlet has said.
-func (r *run) rememberPeople(closings map[uint64]Closing) error {
-	if r.Rules.Settings.Window == rules.WindowAll {
-		return nil
-	}
+// rememberPeople asks whose reports some closings of the window closed, unless every cloudlet has said.
+func (r *run) rememberPeople(closings map[uint64]Closing, at tally.Moment, asks func(seq uint64) bool) error {
 	devices := map[uint64][]uint32{}
 	for seq := range r.Rules.ClosedAt(r.Epoch) {
-		if closing, known := closings[seq]; known && !closing.Heard && closing.ReturnedIn == 0 {
+		if closing, known := closings[seq]; known && r.awaitsPeople(closing) && asks(seq) {
 			devices[seq] = nil
 		}
 	}
 	if len(devices) == 0 {
 		return nil
 	}
-	votes, last, err := r.closedVotes(tally.Early)
+	votes, last, err := r.closedVotes(at)
 	if err != nil {
 		return err
 	}
@@ -147,17 +144,41 @@ func (r *run) rememberPeople(closings map[uint64]Closing) error {
 	}
 	for seq, more := range devices {
 		closing := closings[seq]
-		closing.People, closing.Heard = closing.People.with(more, last), len(r.Absent) == 0
+		closing.People, closing.Heard = closing.People.with(more, last), len(r.Absent) == 0 && r.isFirstUnder(seq)
 		closings[seq] = closing
 	}
 	live := map[uint64]bool{}
-	for _, e := range r.scheme.Events {
+	now := r.catalog
+	if !r.current() {
+		now = r.State.Catalog
+	}
+	overlay = now.Overlay()
+	for _, e := range now.Events {
 		for _, o := range overlay.Closings(e.ID) {
 			live[o.Seq] = closings[o.Seq].ReturnedIn == 0
 		}
 	}
 	fitPeople(closings, live)
 	return nil
+}
+
+// awaitsPeople reports whether a closing that still holds may lack some of its people.
+func (r *run) awaitsPeople(c Closing) bool {
+	return !c.Heard && c.ReturnedIn == 0 && r.Rules.Settings.Window != rules.WindowAll
+}
+
+// isFirstUnder reports whether the step's epoch is the first under a ruling. Later windows lack its oldest reports.
+func (r *run) isFirstUnder(seq uint64) bool { return r.ruling(seq).FromEpoch >= r.Epoch }
+
+// recallPeople is rememberPeople for a ranking of a closing's first epoch that may have a cloudlet which Learn lacked.
+// By the time that such a cloudlet is back, only that epoch's window may have its closed reports.
+func (r *run) recallPeople() error {
+	if r.State.Learned == r.Epoch && !r.hasOneThatLearnLacked() {
+		return nil
+	}
+	state := *r.State
+	state.Closings, r.State = maps.Clone(state.Closings), &state
+	return r.rememberPeople(state.Closings, tally.Final, r.isFirstUnder)
 }
 
 // newPeople returns the part of a closed event's sum that is from people who had not reported

@@ -14,6 +14,8 @@ type Remembered struct {
 	Events []catalog.Event `json:"events,omitempty"`
 	// RankedUntil gives the highest epoch that showed each.
 	RankedUntil map[catalog.ID]int64 `json:"ranked_until,omitempty"`
+	// LastLost is the highest epoch that they ranked.
+	LastLost int64 `json:"last_lost,omitempty"`
 }
 
 // Ranked returns the events of a state that have been ranked. The state may be nil.
@@ -38,14 +40,14 @@ func (r Remembered) Beyond(kept *catalog.Catalog) Remembered {
 
 // Join returns what either remembers.
 func (r Remembered) Join(other Remembered) Remembered {
-	return Remembered{withEvents(r.Events, other.Events), withEpochs(r.RankedUntil, other.RankedUntil)}
+	return Remembered{withEvents(r.Events, other.Events), withEpochs(r.RankedUntil, other.RankedUntil), max(r.LastLost, other.LastLost)}
 }
 
 // Remember returns the state of a new incarnation, with what is remembered.
 func Remember(reborn *State, r Remembered) *State {
 	state, known := *reborn, *reborn.Catalog
 	state.Catalog, known.Faded = &known, withEvents(known.Faded, r.Events)
-	state.RankedUntil = withEpochs(state.RankedUntil, r.RankedUntil)
+	state.RankedUntil, state.LastLost = withEpochs(state.RankedUntil, r.RankedUntil), max(state.LastLost, r.LastLost)
 	return &state
 }
 

@@ -84,7 +84,7 @@ func (r *run) announceLate(ranked map[catalog.ID]uint64) []ranking.Change {
 	for _, id := range slices.Sorted(maps.Keys(ranked)) {
 		// What was ranked before a closing says nothing of the reports that came after it.
 		closing, _ := r.catalog.Closing(id)
-		shownBefore := r.Before.ranks(id) && closing.Seq <= uint64(r.Before.Rulings)
+		shownBefore := r.Before.ranks(id) && closing.Seq <= uint64(r.Before.Rulings) || r.lostNeighbourRanks(id) && closing.Epoch <= r.State.LastLost
 		known := r.From.ranks(id) || missed && shownBefore || r.From == nil && r.State.Ranked[id] > 0
 		if shownBeforeARestore := r.Epoch <= r.State.RankedUntil[id]; !known && !shownBeforeARestore {
 			late.To = append(late.To, id.String())
@@ -94,6 +94,12 @@ func (r *run) announceLate(ranked map[catalog.ID]uint64) []ranking.Change {
 		return nil
 	}
 	return []ranking.Change{late}
+}
+
+// lostNeighbourRanks reports whether the ranking before the step's epoch is the last that the hubs lost, and showed an event.
+func (r *run) lostNeighbourRanks(id catalog.ID) bool {
+	lost := r.State.LastLost
+	return lost != 0 && r.State.RankedUntil[id] == lost && (r.Before == nil || r.Before.Epoch <= lost)
 }
 
 // Publish returns the ranking of a step, but for the time of its publication.

@@ -37,8 +37,9 @@ type State struct {
 	// Plan is that of the latest epoch, and Ranked holds the latest ranking's scores.
 	Plan   Plan                  `json:"plan,omitzero"`
 	Ranked map[catalog.ID]uint64 `json:"ranked,omitempty"`
-	// RankedUntil gives each event that lost rankings showed the highest epoch in which one did.
+	// RankedUntil gives each event that lost rankings showed the highest epoch in which one did. LastLost is the highest of them all.
 	RankedUntil map[catalog.ID]int64 `json:"ranked_until,omitempty"`
+	LastLost    int64                `json:"last_lost,omitempty"`
 
 	Counted Counted `json:"counted,omitzero"`
 

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"slices"
 
+	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
@@ -102,6 +103,8 @@ type run struct {
 	unnoted []catalog.ID
 	untold  []ranking.Change
 
+	// lent is as in learn.Input.
+	lent     []catalog.Disc
 	evidence evidence
 	// learnt is true once learning has seen the evidence.
 	learnt bool
@@ -172,6 +175,9 @@ func Rank(in Input, source Source) (*Result, error) {
 	if err := cmp.Or(r.loadTrail(), r.keepDivided(divided, 0)); err != nil {
 		return nil, err
 	}
+	if err := r.recallPeople(); err != nil {
+		return nil, err
+	}
 	if in.Prepares {
 		if err := r.recall(); err != nil {
 			return nil, err
@@ -200,11 +206,30 @@ func (r *run) recall() error {
 	if !r.current() {
 		r.catalog = r.catalog.WithHindsight(r.State.Catalog)
 	}
-	isAbsent := func(p Producer) bool { return slices.Contains(r.State.Absent, p.ID) }
-	if r.learnt = r.State.Learned == r.Epoch && !slices.ContainsFunc(r.Producers, isAbsent) && !r.rereads(); r.learnt || r.Prepares {
+	if r.learnt = r.State.Learned == r.Epoch && !r.hasOneThatLearnLacked() && !r.rereads(); r.learnt || r.Prepares {
 		return r.rebuildScheme()
 	}
 	return r.grow()
+}
+
+func (r *run) hasOneThatLearnLacked() bool {
+	return slices.ContainsFunc(r.Producers, func(p Producer) bool { return slices.Contains(r.State.Absent, p.ID) })
+}
+
+// lendLaterGround gives a past epoch's events the ground that they have gained since, where its unmatched pins lie.
+func (r *run) lendLaterGround() error {
+	if r.current() {
+		return nil
+	}
+	var pins []geo.Point
+	for _, item := range r.evidence.unmatched {
+		if catalog.Precise(&item.Features, r.Rules.Settings.SceneM) {
+			pins = append(pins, item.Place)
+		}
+	}
+	past, lent := r.catalog.WithLaterGround(r.State.Catalog, pins)
+	r.catalog, r.lent = past, append(r.lent, lent...)
+	return r.rebuildScheme()
 }
 
 // keepDivided carries over the divided guards that were crowded in the given
@@ -221,7 +246,7 @@ func (r *run) keepDivided(divided map[guard.Key]int64, since int64) error {
 func (r *run) learnInput() learn.Input {
 	in := learn.Input{
 		Rules: r.Rules, K: r.k, OneKind: r.filter != nil && r.filter.Kinds != 0, Epoch: r.Epoch, Evidence: r.evidence.items, Absent: r.Absent,
-		Ranked: r.State.Ranked, Reread: r.rereads(), Mixed: r.readsMixed(),
+		Ranked: r.State.Ranked, Reread: r.rereads(), Mixed: r.readsMixed(), Lent: r.lent,
 		Trail: r.trailToLearnBy(), Told: r.untold, Uncounted: func(item *learn.Evidence) bool { return !r.wasCounted(item) },
 	}
 	for _, p := range r.Producers {

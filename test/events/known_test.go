@@ -32,7 +32,9 @@ func TestEvenAFewReportsThatChangeIDAreAnnounced(t *testing.T) {
 func TestAnUndoneAliasGivesTheOldIDBack(t *testing.T) {
 	s, before := undoAlias(t)
 	r := s.after(4)
-	knownbug.Always(t, "undone-alias-new-id", wrongIf(s.want(r, "fire", 8, 4)[1].ID != before[1].ID, r))
+	if rows := s.want(r, "fire", 8, 4); rows[0].ID != before[0].ID || rows[1].ID != before[1].ID {
+		t.Error(brief(r))
+	}
 }
 
 // undoAlias joins two fires by a listed place's alias, and takes that away again. It returns their first rows.

@@ -1,15 +1,14 @@
 package rulings
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
+	"crest/internal/step"
 	"crest/internal/step/catalog"
 )
 
@@ -92,21 +91,36 @@ func TestAnEpochBeforeAReturnStillObeysItsClosing(t *testing.T) {
 	})
 }
 
+// The hub revises the epochs of an outage once the cloudlet is back, before or after its people write again.
 func TestPeopleWhoseReportsAgeOutDuringAnOutageAreNotNew(t *testing.T) {
-	s := newStory(t, 4)
-	s.tell(school).next()
-	s.next()
-	s.rule(rules.Resolve, "E-1")
-	s.cut["p0"] = true
-	s.next()
-	s.next()
-	s.cut["p0"] = false
-	s.next()
-	var wrong error
-	if b := s.tell(school).next(); len(b.rows()) > 0 {
-		wrong = fmt.Errorf("nobody is new: %v", b)
-	}
-	knownbug.Always(t, "earlier-reporters-forgotten", wrong)
+	eachClosing(t, func(t *testing.T, action rules.Action) {
+		for outage := 1; outage < 7; outage++ {
+			for _, revisesFirst := range []bool{true, false} {
+				s := newStory(t, 4)
+				s.tell(school).next()
+				s.next()
+				s.rule(action, "E-1")
+				ruled := s.epoch
+				s.cut["p0"] = true
+				for range outage {
+					s.next()
+				}
+				s.cut["p0"] = false
+				s.next().want(rows{})
+				if !revisesFirst {
+					s.tell(school).next() // on trial, if it is shown
+				}
+				s.rank(ruled).want(rows{})
+				for range 6 {
+					s.tell(school).next().want(rows{})
+				}
+				if revisesFirst {
+					s.wantNoNote()
+				}
+				s.tell(school.named("new", 40)).next().want(rows{"E-1": 70})
+			}
+		}
+	})
 }
 
 func TestAClosedEventThatIsReportedAnewInAHubOutageIsLate(t *testing.T) {
@@ -122,19 +136,19 @@ func TestAClosedEventThatIsReportedAnewInAHubOutageIsLate(t *testing.T) {
 	}
 }
 
-// The hubs lost the ranking of the first epoch, which showed the event, and were then down for the next.
-func TestAnEventThatTheLastLostRankingShowedIsNotLate(t *testing.T) {
-	s := newStory(t, 2)
-	s.next()
-	lost := s.tell(school).miss()
-	s.miss()
-	s.next().want(rows{})
-	restored := *s.fold.State()
-	restored.RankedUntil = map[catalog.ID]int64{1: lost}
-	s.fold.Resume(&restored)
-	var wrong error
-	if changes := s.rank(lost + 1).want(rows{"E-1": 30}).Ranking.Changes; len(changes) > 0 {
-		wrong = fmt.Errorf("it announces %+v", changes)
+// The hubs lost the rankings of some epochs, the first of which showed the event, and were then down for the next.
+func TestAnEventIsLateAfterARestoreUnlessTheLastLostRankingShowedIt(t *testing.T) {
+	for lostAfter := range int64(2) {
+		s := newStory(t, 3)
+		s.next()
+		shown := s.tell(school).miss()
+		s.miss()
+		s.miss()
+		s.next().want(rows{})
+		lost := step.Remembered{RankedUntil: map[catalog.ID]int64{1: shown}, LastLost: shown + lostAfter}
+		s.fold.Resume(step.Remember(s.fold.State(), lost))
+		if changes := s.rank(lost.LastLost + 1).want(rows{"E-1": 30}).Ranking.Changes; len(changes) != int(lostAfter) {
+			t.Errorf("%d lost rankings lacked it, and it announces %+v", lostAfter, changes)
+		}
 	}
-	knownbug.Always(t, "shown-event-late-after-restore", wrong)
 }

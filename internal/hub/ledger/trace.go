@@ -85,7 +85,7 @@ func UnpackTrace(data []byte) (*Trace, error) {
 // lostEvents returns what a trace has of the events that came after the ledger's own.
 func (m *memory) lostEvents(t *Trace) step.Remembered {
 	lost := t.Beyond(m.catalog())
-	lost.RankedUntil = maps.Clone(t.RankedUntil)
+	lost.RankedUntil, lost.LastLost = maps.Clone(t.RankedUntil), t.Epoch
 	maps.DeleteFunc(lost.RankedUntil, func(_ catalog.ID, epoch int64) bool { return m.latest != nil && epoch <= m.latest.Epoch })
 	return lost
 }

@@ -81,6 +81,8 @@ type Event struct {
 	// Dropped then holds how its aliases are read that no longer mean its names.
 	Stale   bool   `json:"stale,omitempty"`
 	Dropped []Name `json:"dropped,omitempty"`
+	// Took holds the latest ranked events that new words merged into it. Each gets its ID back if it parts again.
+	Took []Former `json:"took,omitempty"`
 	// Witnesses gives the cloudlets that report it most, each with its estimated score.
 	Witnesses map[string]int64 `json:"witnesses,omitempty"`
 	// Parting is true if the last review saw a part of it stand apart, and left the split to the next.
@@ -98,6 +100,12 @@ type Event struct {
 	LingersUntil int64 `json:"lingers_until,omitempty"`
 	// Published is true once the event has been in a ranking, or has been announced to hold the reports of one that has.
 	Published bool `json:"published,omitempty"`
+}
+
+// Former is an event that was merged away, with the key of the name in its title.
+type Former struct {
+	ID   ID     `json:"id"`
+	Name string `json:"name"`
 }
 
 // LogScoreOf returns the LogScore of an event with a score.

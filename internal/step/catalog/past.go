@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"crest/internal/model/geo"
 )
 
 // A past epoch is ranked under the catalog that it had, but its IDs come from the
@@ -68,6 +70,42 @@ func (e Event) alsoAs(now *Event, taken map[string]bool) Event {
 		e.Also = union(e.Also, []string{now.Kind})
 	}
 	return e
+}
+
+// WithLaterGround returns a rewound catalog whose events also have those of their discs in a later one that hold
+// any of some pins. Else reports that have only a pin there would found the events anew. It returns those discs too.
+func (c *Catalog) WithLaterGround(later *Catalog, pins []geo.Point) (_ *Catalog, lent []Disc) {
+	past := *c
+	past.Events, past.Faded = slices.Clone(c.Events), slices.Clone(c.Faded)
+	for _, events := range [][]Event{past.Events, past.Faded} {
+		for i := range events {
+			e, now := &events[i], later.Find(events[i].ID)
+			if now == nil {
+				continue
+			}
+			gained := slices.DeleteFunc(slices.Clone(now.Shape), func(d Disc) bool {
+				return slices.Contains(e.Shape, d) || c.hasAnotherOn(d, e) || !slices.ContainsFunc(pins, func(p geo.Point) bool { return d.Holds(p, 0) })
+			})
+			if len(gained) == 0 {
+				continue
+			}
+			if len(e.Shape) == 0 && e.Reach.From != nil && e.Reach.Km > 0 {
+				e.Reach = Reach{Km: e.Reach.Km + 1 + e.Reach.From.Distance(gained[0].Centre)/1000} // it is now measured from there
+			}
+			e.Shape, lent = slices.Concat(e.Shape, gained), append(lent, gained...)
+		}
+	}
+	if lent == nil {
+		return c, nil
+	}
+	return &past, lent
+}
+
+// hasAnotherOn reports whether a live event of e's kind, other than e, lies on a disc.
+func (c *Catalog) hasAnotherOn(d Disc, e *Event) bool {
+	return slices.ContainsFunc(c.Events, func(other Event) bool {
+		return other.ID != e.ID && other.Kind == e.Kind && slices.ContainsFunc(other.Shape, func(its Disc) bool { return d.Holds(its.Centre, 0) })
+	})
 }
 
 // Adopt returns c with what the ranking of a past epoch has added to a rewound

@@ -60,6 +60,35 @@ func (d *draft) found(e catalog.Event) catalog.Event {
 	return e
 }
 
+// noteTaken has winner remember a ranked event that it takes in because the rules' words have changed.
+func noteTaken(winner, loser *catalog.Event) {
+	const mostTaken = 8
+	title := slices.IndexFunc(loser.Names, func(n catalog.Name) bool { return n.Text != "" && n.Text == loser.Called })
+	if title >= 0 && loser.Published && (winner.Stale || loser.Stale) {
+		took := slices.Concat(winner.Took, []catalog.Former{{ID: loser.ID, Name: loser.Names[title].Key}})
+		winner.Took = took[max(len(took)-mostTaken, 0):]
+	}
+}
+
+// foundAgain is found for an entry that takes the reports of some transfers. One that parts from the event
+// which once took it in gets its ID back, unless a ruling is about that event: rulings tell earlier IDs from later ones.
+func (d *draft) foundAgain(e catalog.Event, transfers []transfer) catalog.Event {
+	for _, t := range transfers {
+		whole := t.from
+		if whole.next == nil || !d.mayLose(whole) || slices.ContainsFunc(slices.Concat(d.Orders, d.Undone), func(o catalog.Order) bool { return o.Action != rules.Rename && d.Binds(o, whole.ID) }) {
+			continue
+		}
+		for _, former := range whole.Took {
+			if d.Merged[former.ID] == whole.ID && hasKey(e.Names, former.Name) {
+				delete(d.Merged, former.ID)
+				e.ID, e.Founded, e.FadedAt, e.Published = former.ID, whole.Founded, 0, true
+				return e
+			}
+		}
+	}
+	return d.found(e)
+}
+
 // remove drops the entry of a live or faded event.
 func (d *draft) remove(id catalog.ID) {
 	is := func(e catalog.Event) bool { return e.ID == id }

@@ -86,6 +86,8 @@ type Input struct {
 	// OneKind is true if the evidence leaves out other kinds. An area is ground where a kind
 	// outweighs the others, so none can be told then.
 	OneKind bool
+	// Lent is the ground that a past epoch's events have only in later ones. What they gather there is theirs, however far off.
+	Lent []catalog.Disc
 	// Heavy, unless empty, holds the only guards under which Grow need look.
 	Heavy []guard.Key
 }

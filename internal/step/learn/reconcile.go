@@ -112,6 +112,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 
 func (d *draft) merge(winner, loser *prior) {
 	d.redirect(loser.ID, winner.ID)
+	noteTaken(&winner.Event, &loser.Event)
 	loser.merged, winner.grown = true, true
 	winner.adopt(loser.items)
 	winner.share = append(winner.share, loser.share...)
@@ -151,7 +152,7 @@ func (d *draft) isNew(s *sample, g *group, bar *bar, place int) bool {
 	switch {
 	case holder == nil:
 		return heavy
-	case holder.heir == nil || holder.fixed:
+	case holder.heir == nil || holder.fixed || 2*held(d.in.Lent, g.pins) > massOf(g.pins):
 		return false
 	case s.readOtherwise(holder.heir, g), s.ruled.Closed(holder.ID) && 2*held(holder.Shape, g.pins) >= massOf(g.pins):
 		holder.heir.take(g)

@@ -24,7 +24,7 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 	taken, transfers := d.audit(s, priors, bar)
 	for _, p := range priors {
 		if p.next != nil && p.ID == 0 {
-			p.Event = d.found(*p.next)
+			p.Event = d.foundAgain(*p.next, filter(transfers, func(t transfer) bool { return t.to == p }))
 			p.next = &p.Event
 		}
 	}
@@ -224,6 +224,7 @@ func (d *draft) announceTransfer(t transfer, kept int) {
 	case from == to:
 	case t.to.live && !t.to.merged && !t.from.merged && 3*kept < len(t.items) && 3*len(t.items) >= 2*len(t.from.counted) && !d.ruledApart(from, to):
 		d.redirect(t.from.ID, t.to.ID)
+		noteTaken(t.to.next, &t.from.Event)
 		t.from.merged, t.to.Published = true, true
 		d.announceMerge([]catalog.ID{to, from}, t.to.ID)
 	default:
