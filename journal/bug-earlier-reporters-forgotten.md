@@ -8,10 +8,12 @@ it back. So did the same devices at the next cloudlet.
 **Cause.** The hub asks who was closed only in the window of each later `Learn`. A reporter is a pair of cloudlet and device, as the contract says, so
 the second case is by design, and the docs say so.
 
-**Fix.** Any ranking of the ruling's first epoch asks too, until one has had every cloudlet. So the revision after the outage learns them. If they write again
-before it, the return is on trial, and the ruling then holds again.
+**Fix.** Partly fixed. Any ranking of the ruling's first epoch asks too, until one has had every cloudlet, so the revision after the outage learns them.
+People who write again before that revision still bring the event back, announced.
 
-**Test.** `rulings.TestPeopleWhoseReportsAgeOutDuringAnOutageAreNotNew`. The marked test ran no revision, which a hub always does; this one runs it before and after
-the people write, for six lengths of outage and both closings.
+**Test.** `rulings.TestPeopleWhoseReportsAgeOutDuringAnOutageAreNotNew`. `TestNorAreTheyNewBeforeTheOutageIsRevised` is marked as a known bug.
 
-**Cost.** One more question in such a revision. The event may be shown, announced, until the revision is done.
+**Cost.** One more question in such a revision.
+
+**Tried and failed.** Keeping a return on trial until the revision. It passed the test, but a complete ranking then no longer made a true return final,
+which is promised. Keeping the event out until then would hide new people.

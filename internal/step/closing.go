@@ -22,8 +22,6 @@ type Closing struct {
 	// the window. Revisions need them after a return too. Heard is true once every cloudlet has told its own, as of the first epoch under the ruling.
 	People people `json:"people,omitzero"`
 	Heard  bool   `json:"heard,omitempty"`
-	// Doubted is true if it was carried out without a cloudlet that reports the event, or after its first epoch.
-	Doubted bool `json:"doubted,omitempty"`
 	// ShownIn is the epoch since which partial rankings have had the event, or 0. Each judges its return anew.
 	ShownIn int64 `json:"shown_in,omitempty"`
 	// ReturnedIn is the epoch from which the event is back for good, or 0.
@@ -54,7 +52,7 @@ func (r *run) closings() (map[uint64]Closing, error) {
 		if _, known := closings[o.Seq]; known || !o.Closes() {
 			continue
 		}
-		closing := Closing{Doubted: !r.isFirstUnder(o.Seq) || slices.ContainsFunc(o.Events, r.lacksWitnessOf)}
+		var closing Closing
 		for id, reporters := range r.State.Reporters {
 			if now, _ := overlay.Closing(id); now.Seq == o.Seq && o.Action == rules.MarkFalse {
 				closing.Earlier += reporters
@@ -63,11 +61,6 @@ func (r *run) closings() (map[uint64]Closing, error) {
 		closings[o.Seq] = closing
 	}
 	return closings, r.rememberPeople(closings, tally.Early, func(uint64) bool { return true })
-}
-
-func (r *run) lacksWitnessOf(id catalog.ID) bool {
-	e := r.catalog.Find(id)
-	return e != nil && slices.ContainsFunc(r.Absent, func(cloudlet string) bool { return e.Witnesses[cloudlet] > 0 })
 }
 
 // count finds the ranked events.

@@ -121,9 +121,12 @@ func (r *run) closedVotes(at tally.Moment) (votes []closedVote, last uint32, _ e
 
 // rememberPeople asks whose reports some closings of the window closed, unless every cloudlet has said.
 func (r *run) rememberPeople(closings map[uint64]Closing, at tally.Moment, asks func(seq uint64) bool) error {
+	if r.Rules.Settings.Window == rules.WindowAll {
+		return nil
+	}
 	devices := map[uint64][]uint32{}
 	for seq := range r.Rules.ClosedAt(r.Epoch) {
-		if closing, known := closings[seq]; known && r.awaitsPeople(closing) && asks(seq) {
+		if closing, known := closings[seq]; known && !closing.Heard && closing.ReturnedIn == 0 && asks(seq) {
 			devices[seq] = nil
 		}
 	}
@@ -160,11 +163,6 @@ func (r *run) rememberPeople(closings map[uint64]Closing, at tally.Moment, asks 
 	}
 	fitPeople(closings, live)
 	return nil
-}
-
-// awaitsPeople reports whether a closing that still holds may lack some of its people.
-func (r *run) awaitsPeople(c Closing) bool {
-	return !c.Heard && c.ReturnedIn == 0 && r.Rules.Settings.Window != rules.WindowAll
 }
 
 // isFirstUnder reports whether the step's epoch is the first under a ruling. Later windows lack its oldest reports.

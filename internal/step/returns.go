@@ -11,8 +11,7 @@ import (
 )
 
 // A partial ranking may have a closed event only because the earlier reporters or the heavier events are at
-// missing cloudlets, and so may any ranking while a closing's people are unheard. So its return is for good only
-// once a complete ranking has it that knows them all, or provingEpochs of others.
+// missing cloudlets. So its return is for good only once a complete ranking has it, or provingEpochs of partial ones.
 const provingEpochs = 24
 
 const returnedNote = "no longer holds: the event is reported again by new people, so it is ranked again"
@@ -40,12 +39,14 @@ func (r *run) announceReturns(next *State) (changes []ranking.Change) {
 				announce(o, id, returnedNote)
 			}
 			closing.ShownIn = min(cmp.Or(closing.ShownIn, r.Epoch), r.Epoch)
-			mayLackPeople := closing.Doubted && r.awaitsPeople(closing)
-			if len(r.Absent) == 0 && !mayLackPeople || r.Epoch >= closing.ShownIn+provingEpochs {
+			if len(r.Absent) == 0 || r.Epoch >= closing.ShownIn+provingEpochs {
 				closing.ReturnedIn, closing.ShownIn = closing.ShownIn, 0
 			}
 			next.Closings[o.Seq], shown[o.Seq] = closing, true
 		}
+	}
+	if !r.current() {
+		return changes // Later rankings have judged the trials since, and the rulings may have been undone.
 	}
 	for _, o := range r.catalog.Orders {
 		closing := next.Closings[o.Seq]

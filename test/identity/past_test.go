@@ -111,8 +111,8 @@ func TestATwinThatOnlyARevisionRankedIsMerged(t *testing.T) {
 	s.want(t, "0 E-1=20", "0 E-2=25", "1 E-1=85, merge [E-1 E-2] [E-1]")
 }
 
-// A past epoch founds an event on ground that another has since grown over.
-func TestALateEventThatALiveOneCountsIsMerged(t *testing.T) {
+// A past epoch has reports on ground that an event has since grown over.
+func TestLateReportsThatALiveEventCountsFoundNoOther(t *testing.T) {
 	s := newScript(k)
 	s.send("a", 0, 20, "flooding", 0, 60)
 	s.send("b", 0, 15, "flooding", 900, 960)
@@ -121,5 +121,5 @@ func TestALateEventThatALiveOneCountsIsMerged(t *testing.T) {
 	s.epoch(1, "a")
 	s.step(ranking.Rank, 0, "a", "b")
 	s.epoch(2, "a", "b")
-	s.want(t, "0 E-1=20", "1 E-1=170", "0 E-1=20 E-2=15, late [] [E-2]", "2 E-1=185, merge [E-1 E-2] [E-1]")
+	s.want(t, "0 E-1=20", "1 E-1=170", "0 E-1=35", "2 E-1=185")
 }

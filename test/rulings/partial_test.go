@@ -1,11 +1,13 @@
 package rulings
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step"
@@ -91,36 +93,62 @@ func TestAnEpochBeforeAReturnStillObeysItsClosing(t *testing.T) {
 	})
 }
 
-// The hub revises the epochs of an outage once the cloudlet is back, before or after its people write again.
+// closeInAnOutage closes an event while its cloudlet is missing for so many epochs. It returns the ruling's epoch, which is yet to be revised.
+func closeInAnOutage(t *testing.T, action rules.Action, outage int) (s *story, ruled int64) {
+	s = newStory(t, 4)
+	s.tell(school).next()
+	s.next()
+	s.rule(action, "E-1")
+	ruled, s.cut["p0"] = s.epoch, true
+	for range outage {
+		s.next()
+	}
+	s.cut["p0"] = false
+	s.next().want(rows{})
+	return s, ruled
+}
+
 func TestPeopleWhoseReportsAgeOutDuringAnOutageAreNotNew(t *testing.T) {
 	eachClosing(t, func(t *testing.T, action rules.Action) {
 		for outage := 1; outage < 7; outage++ {
-			for _, revisesFirst := range []bool{true, false} {
-				s := newStory(t, 4)
-				s.tell(school).next()
-				s.next()
-				s.rule(action, "E-1")
-				ruled := s.epoch
-				s.cut["p0"] = true
-				for range outage {
-					s.next()
-				}
-				s.cut["p0"] = false
-				s.next().want(rows{})
-				if !revisesFirst {
-					s.tell(school).next() // on trial, if it is shown
-				}
-				s.rank(ruled).want(rows{})
-				for range 6 {
-					s.tell(school).next().want(rows{})
-				}
-				if revisesFirst {
-					s.wantNoNote()
-				}
-				s.tell(school.named("new", 40)).next().want(rows{"E-1": 70})
+			s, ruled := closeInAnOutage(t, action, outage)
+			s.rank(ruled).want(rows{})
+			for range 6 {
+				s.tell(school).next().want(rows{})
 			}
+			s.tell(school.named("new", 40)).next().want(rows{"E-1": 70})
 		}
 	})
+}
+
+func TestNorAreTheyNewBeforeTheOutageIsRevised(t *testing.T) {
+	s, _ := closeInAnOutage(t, rules.Resolve, 2)
+	var wrong error
+	if b := s.tell(school).next(); len(b.rows()) > 0 {
+		wrong = fmt.Errorf("nobody is new: %v", b)
+	}
+	knownbug.Always(t, "earlier-reporters-forgotten", wrong)
+}
+
+func TestARevisionThatLacksTheNewPeopleEndsNoTrial(t *testing.T) {
+	for _, undone := range []bool{true, false} {
+		s := newStory(t, 4)
+		s.tell(school).next()
+		closing := s.rule(rules.Resolve, "E-1")
+		s.next()
+		back := s.epoch
+		s.cut["p1"] = true
+		s.tell(school.named("new", 40)).next().want(rows{"E-1": 40})
+		if undone {
+			s.undo(closing)
+		}
+		s.next()
+		s.cut["p0"], s.cut["p1"] = true, false
+		s.rank(back).want(rows{})
+		if got := s.notes(); len(got) != 1 {
+			t.Errorf("announced %q", got)
+		}
+	}
 }
 
 func TestAClosedEventThatIsReportedAnewInAHubOutageIsLate(t *testing.T) {

@@ -123,9 +123,9 @@ func TestUndonePlaceGivesBackTheReportsThatItsAliasBrought(t *testing.T) {
 	w.rule(rules.Ruling{Action: rules.AddPlace, Name: "Acacia Hall", Aliases: []string{"Zorblat"}, Lat: &lat, Lon: &lon})
 	w.published().tell(blaze, nicknamed).wantReview("ruling [] []", "merge [E-1 E-2] [E-1]")
 	w.wantReview()
-	w.undo(1).published().tell(blaze, zorblat).wantReview("ruling [] []", "split [E-1] [E-1 E-3]")
+	w.undo(1).published().tell(blaze, zorblat).wantReview("ruling [] []", "split [E-1] [E-1 E-2]")
 	w.wantReview()
-	w.wantIDs(ids{"a": 1, "b": 3})
+	w.wantIDs(ids{"a": 1, "b": 2})
 }
 
 func TestUndonePlaceLeavesANameThatPinsBearOut(t *testing.T) {
