@@ -3,5 +3,7 @@
 - **Found by** the model tester `operator4`.
 - **It shows** so: After an export and an import at another cloudlet, closed calls are open again, and a resolved event is "reported again by new people".
 - **Cause:** The import makes new reports of the other cloudlet. Calls and closings know a report and its sender by their cloudlet.
-- **Open.** The importer cannot leave such reports out: it may reach no hub, and an `undo` would need them. A fix needs each report to keep its first cloudlet and seq in the store, in a call's key and in a closing's people. That was not tried. The error is on the safe side, and closing again holds.
-- **Tests:** `outage.TestMovingARetiredCloudletsReportsReopensNoCall`, marked.
+- **Fix, for calls:** A call carries a digest of its report that leaves out the cloudlet. The hubs take a relayed one with a known digest, at the same position, for the same message. It costs 7 bytes a call and a key in the index.
+  A call that an earlier release sent has no digest, nor has a repeat that travelled as a count, so those still come again.
+- **Open, for events.** The importer cannot leave such reports out: it may reach no hub, and an `undo` would need them. A fix needs each report to keep its first cloudlet in the store and in a closing's people. That was not tried. The error is on the safe side, and closing again holds.
+- **Tests:** `outage.TestMovingARetiredCloudletsReportsReopensNoCall`; `TestMovingARetiredCloudletsReportsReopensNoEvent`, marked.

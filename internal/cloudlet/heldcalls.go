@@ -12,8 +12,9 @@ import (
 	"crest/internal/step/tally"
 )
 
-// sendHeldCalls keeps a link open for calls alone, from the first that the log holds for its mirror until ctx ends.
+// sendHeldCalls keeps a link open for calls alone, while the log holds reports for its mirror.
 // It says no hello, so the hub asks for no ranking and never hears of a log that is about to be replaced.
+// While none of those may be a word for the commanders, it stays only for the log's own calls: this may be a copy, whose original needs the link.
 func (h *health) sendHeldCalls(ctx context.Context, cfg *config.Cloudlet) error {
 	calls := alarm.NewHeld(ctx, alarm.Options{Producer: cfg.ID, Log: h.log, Uplink: cfg.Uplink, Rules: h.rules.Load, Scheme: func() *tally.Scheme { return nil }})
 	if calls == nil {
@@ -27,13 +28,29 @@ func (h *health) sendHeldCalls(ctx context.Context, cfg *config.Cloudlet) error 
 	defer stop()
 	watching.Go(func() { calls.WatchHeld(ctx) })
 	held := func(context.Context, []byte) ([]byte, error) { return nil, store.ErrPaused }
+	hear := func(_ context.Context, question []byte) ([]byte, error) { return calls.Hear(question) }
 	for {
 		conn, err := h.dialer.Dial(ctx)
 		if err == nil {
 			h.conn.Store(conn)
 			slog.Info("linked for calls, while reports are held", "hub", conn.Peer())
-			dispatch.Serve(ctx, conn, map[dispatch.Topic]dispatch.Handler{dispatch.Calls: calls.Answer, dispatch.Callers: held, dispatch.ReportTimes: held, dispatch.Reports: held})
+			linked, unlink := context.WithCancel(ctx)
+			idle := make(chan bool, 1)
+			go func() {
+				isIdle := calls.AwaitIdle(linked)
+				if idle <- isIdle; isIdle {
+					unlink()
+				}
+			}()
+			dispatch.Serve(linked, conn, map[dispatch.Topic]dispatch.Handler{dispatch.Calls: calls.Answer, dispatch.Callers: hear, dispatch.ReportTimes: held, dispatch.Reports: held})
+			unlink()
 			conn.Close()
+			if <-idle {
+				select {
+				case <-calls.HeldWords():
+				case <-ctx.Done():
+				}
+			}
 		}
 		select {
 		case <-ctx.Done():

@@ -33,9 +33,25 @@ func TestMovingARetiredCloudletsReportsReopensNoCall(t *testing.T) {
 		}
 		return came
 	})
-	var wrong error
 	if open != 1 {
-		wrong = fmt.Errorf("%d calls are open, of which one is new", open)
+		t.Errorf("%d calls are open, of which one is new", open)
+	}
+}
+
+func TestMovingARetiredCloudletsReportsReopensNoEvent(t *testing.T) {
+	r := start(t, plan{})
+	id, _ := r.closeChapel("resolve")
+	retired := r.layout.Cloudlets[far].ID
+	r.crest("retire", retired)
+	kill(r, far)
+	export, err := exec.Command(program, "export", "--dir", r.layout.Dir, retired).Output()
+	r.must(err)
+	r.must(exec.Command(program, "import", r.write("moved.jsonl", string(export)), "--to", r.layout.Cloudlets[near].URL).Run())
+	var wrong error
+	for range 4 {
+		if event := r.settled().at(chapel); event.ID != "" {
+			wrong = fmt.Errorf("%s was resolved, and its own reports are ranked as %s", id, event.ID)
+		}
 	}
 	knownbug.Always(t, "moved-reports-reopen", wrong)
 }

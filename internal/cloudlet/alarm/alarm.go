@@ -194,8 +194,8 @@ func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor) {
 	has := func(m call.Mark) bool { return m == a.mark(m.Seq) }
 	s := &session{cursor: cursor, found: make(chan struct{}, 1), again: make(chan struct{}, 1), queued: map[uint64]uint64{}, queue: newQueue(a.Rules().Settings.Epoch())}
 	if a.held != nil {
-		cursor = &call.Cursor{}
-		s.cursor, s.ofLog = cursor, s.cursor
+		s.ofLog, s.queue.inOrder = new(*cursor), true
+		cursor.OldThrough = min(cursor.OldThrough, a.held.logged)
 	}
 	for _, m := range cursor.Marks {
 		if m.Seq > s.scanned && has(m) {
@@ -284,7 +284,7 @@ func (a *Alarm) nextBatch(s *session, hurry bool) ([]byte, error) {
 		s.restUntil = now.Add(slotLeft)
 	}
 	if s.ofLog != nil {
-		withoutSeqs(b, s.ofLog)
+		a.held.withoutSeqs(b, s.ofLog)
 	}
 	return s.codec.Encode(b), nil
 }

@@ -3,7 +3,6 @@ package alarm
 import (
 	"slices"
 	"strings"
-	"unicode"
 )
 
 // A message that says only where someone is, or how to reach them, means nothing by itself. So it goes on from
@@ -22,10 +21,7 @@ func isBare(got *reading) bool {
 		return false
 	}
 	rest := textBesideNames(got)
-	words := strings.FieldsFunc(strings.ToLower(rest), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
-	hasSubject := slices.ContainsFunc(words, func(word string) bool {
-		return !strings.ContainsFunc(word, unicode.IsDigit) && !slices.Contains(pointingWords, word)
-	})
+	hasSubject := slices.ContainsFunc(wordsOf(strings.ToLower(rest)), func(word string) bool { return !isNumber(word) && !slices.Contains(pointingWords, word) })
 	return !hasSubject && !strings.ContainsAny(rest, "?¿")
 }
 

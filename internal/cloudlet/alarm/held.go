@@ -21,48 +21,85 @@ type source interface {
 	Get(seq uint64) (store.Saved, error)
 }
 
-// heldReports are those that a store holds for its mirror, with their places in place of seqs.
+// heldReports are a store's log and then what it holds for its mirror, numbered on from the log by their places.
 type heldReports struct {
 	log *store.Store
+	// logged is the log's head, which stays while reports are held.
+	logged uint64
+	// worded is closed once a held report is a call, or may follow one.
+	worded chan struct{}
+	word   sync.Once
 
 	mu    sync.Mutex
 	head  uint64
 	moved chan struct{}
-	// places has each one's, by its reporter and ID.
+	// places has each held one's number, by its reporter and ID.
 	places map[[2]string]uint64
 }
 
-// NewHeld returns the alarm of the reports that a log holds for its mirror, once one of them is a call, or nil if ctx ends first.
-// They travel without seqs and move no cursor. So they come again on each link, and from the log, and the hubs know them by their keys.
+// NewHeld returns the alarm of a log that holds reports for its mirror, once it may have something to send, or nil if ctx ends first.
+// Held reports travel without seqs, and no call moves the cursor, since the log may be replaced. So they come again on each link,
+// and from the log, and the hubs know them by their keys.
 func NewHeld(ctx context.Context, o Options) *Alarm {
-	a := New(o)
-	a.held = &heldReports{log: o.Log, moved: make(chan struct{}), places: map[[2]string]uint64{}}
+	a, logged := New(o), o.Log.Head()
+	a.held = &heldReports{log: o.Log, logged: logged, head: logged, worded: make(chan struct{}), moved: make(chan struct{}), places: map[[2]string]uint64{}}
 	a.reports = a.held
-	for called := false; !called; {
-		if !sleep.For(ctx, poll) {
-			return nil
+	for sleep.For(ctx, poll) {
+		if a.lookAtHeld(); logged > 0 || a.holdsWords() {
+			return a
 		}
-		r := a.reader()
-		a.held.look(func(saved store.Saved) { called = called || r.read(saved).Danger })
 	}
-	return a
+	return nil
 }
 
 // WatchHeld looks for more held reports until ctx ends.
 func (a *Alarm) WatchHeld(ctx context.Context) {
 	for sleep.For(ctx, poll) {
-		a.held.look(func(store.Saved) {})
+		a.lookAtHeld()
 	}
 }
 
-// look takes note of the reports that have come since the last look.
-func (h *heldReports) look(each func(store.Saved)) {
-	err := h.log.ScanHeld(h.Head(), func(place uint64, saved store.Saved) error {
-		each(saved)
+// HeldWords is closed once a held report is a call, or may follow one.
+func (a *Alarm) HeldWords() <-chan struct{} { return a.held.worded }
+
+func (a *Alarm) holdsWords() bool {
+	select {
+	case <-a.held.worded:
+		return true
+	default:
+		return false
+	}
+}
+
+// AwaitIdle reports whether the hubs come to have all of the log's calls while no word is held, before ctx ends.
+func (a *Alarm) AwaitIdle(ctx context.Context) bool {
+	for sleep.For(ctx, poll) && !a.holdsWords() {
+		s := a.session.Load()
+		if s == nil {
+			continue
+		}
+		s.mu.Lock()
+		idle := s.scanned >= a.held.logged && len(s.queue.open)+len(s.unsure)+s.sent == 0
+		s.mu.Unlock()
+		if idle {
+			return true
+		}
+	}
+	return false
+}
+
+// lookAtHeld takes note of the reports that have come since the last look.
+func (a *Alarm) lookAtHeld() {
+	h, r := a.held, a.reader()
+	err := h.log.ScanHeld(h.Head()-h.logged, func(place uint64, saved store.Saved) error {
+		if call.SenderKey(saved.Report.Reporter) != 0 || r.read(saved).Danger {
+			h.word.Do(func() { close(h.worded) })
+		}
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		close(h.moved)
-		h.head, h.moved, h.places[[2]string{saved.Report.Reporter, saved.Identity()}] = place, make(chan struct{}), place
+		h.head, h.moved = h.logged+place, make(chan struct{})
+		h.places[[2]string{saved.Report.Reporter, saved.Identity()}] = h.head
 		return nil
 	})
 	if err != nil {
@@ -81,28 +118,50 @@ func (h *heldReports) Head() uint64 {
 	return position.Head
 }
 
-func (h *heldReports) Hash(uint64) (uint64, error) { return 0, store.ErrNotFound }
+func (h *heldReports) Hash(seq uint64) (uint64, error) {
+	if seq > h.logged {
+		return 0, store.ErrNotFound
+	}
+	return h.log.Hash(seq)
+}
 
 var errPassed = errors.New("the scan has passed its end")
 
+// Scan passes over what it cannot read of the log, which may be what is being repaired. No cursor moves, so that is read again afterwards.
 func (h *heldReports) Scan(after, through uint64, fn func(store.Saved) error) error {
-	err := h.log.ScanHeld(after, func(place uint64, saved store.Saved) error {
-		if place > through {
+	var stopped error
+	if after < h.logged {
+		_ = h.log.Scan(after, min(through, h.logged), func(saved store.Saved) error { stopped = fn(saved); return stopped })
+	}
+	if stopped != nil || through <= h.logged {
+		return stopped
+	}
+	err := h.log.ScanHeld(max(after, h.logged)-h.logged, func(place uint64, saved store.Saved) error {
+		if saved.Seq = h.logged + place; saved.Seq > through {
 			return errPassed
 		}
-		h.mu.Lock()
-		corrected := h.places[[2]string{saved.Report.Reporter, saved.Report.CorrectsID}]
-		h.mu.Unlock()
-		saved.Seq, saved.Report.Corrects, saved.Received = place, 0, time.Time{}
-		if corrected < place {
-			saved.Report.Corrects = corrected
-		}
+		saved.Report.Corrects, saved.Received = h.correctedBy(&saved), time.Time{}
 		return fn(saved)
 	})
 	if errors.Is(err, errPassed) {
 		return nil
 	}
 	return err
+}
+
+// correctedBy returns the number of the earlier report that a held one corrects, or 0.
+func (h *heldReports) correctedBy(saved *store.Saved) uint64 {
+	if saved.Report.CorrectsID == "" {
+		return 0
+	}
+	h.mu.Lock()
+	corrected := h.places[[2]string{saved.Report.Reporter, saved.Report.CorrectsID}]
+	h.mu.Unlock()
+	if corrected != 0 && corrected < saved.Seq {
+		return corrected
+	}
+	logged, _ := h.log.Find(saved.Report.Reporter, saved.Report.CorrectsID) // without it, this is a later word
+	return logged.Seq
 }
 
 func (h *heldReports) Get(place uint64) (found store.Saved, err error) {
@@ -113,10 +172,12 @@ func (h *heldReports) Get(place uint64) (found store.Saved, err error) {
 	return found, err
 }
 
-// withoutSeqs makes a batch of held reports leave the hub's cursor as it is.
-func withoutSeqs(b *call.Batch, cursor *call.Cursor) {
+// withoutSeqs takes the numbers off a batch's held reports, and makes it leave the hub's cursor as it is.
+func (h *heldReports) withoutSeqs(b *call.Batch, cursor *call.Cursor) {
 	b.Through, b.Top, b.Done, b.Parted = cursor.Marks[0], cursor.Top, nil, false
 	for i := range b.Calls {
-		b.Calls[i].Seq = 0
+		if b.Calls[i].Seq > h.logged {
+			b.Calls[i].Seq = 0
+		}
 	}
 }

@@ -44,7 +44,7 @@ func (a *Alarm) lateCorrection(r reader, it *item, overtaken *call.Call) (call.C
 		c.Contact, c.Where = "", call.Where{}
 	}
 	// The hubs may have it already, as a word on nothing. Here it is its sender's last.
-	c.Key, c.Flood = max(c.Key^overtaken.Key, 1), overtaken.Flood
+	c.Key, c.Origin, c.Flood = max(c.Key^overtaken.Key, 1), max(c.Origin^overtaken.Origin, 1), overtaken.Flood
 	c.Received = time.UnixMilli(max(overtaken.Received.UnixMilli(), 0) + 1).UTC()
 	return c, nil
 }

@@ -83,6 +83,9 @@ type queue struct {
 	// A fold waits for linger, and a crowd's for a whole epoch.
 	linger, epoch time.Duration
 
+	// inOrder keeps each sender's messages in their order, where the hub has only that to go by.
+	inOrder bool
+
 	turns [lastTurn + 1][]*item
 	// folds are still gathering, by topic.
 	folds map[uint64]*item
@@ -157,7 +160,7 @@ func (q *queue) add(c *call.Call, muted bool, notBefore int, now time.Time) *ite
 	if earlier != nil && earlier.fold != nil && (!folds || earlier.fold.topic != t.key()) {
 		q.release(earlier)
 	}
-	mayOvertake := c.Says == call.Danger && c.Corrects == 0 && !folds
+	mayOvertake := c.Says == call.Danger && c.Corrects == 0 && !folds && !q.inOrder
 	if earlier != nil && !mayOvertake {
 		it.turn = max(it.turn, earlier.turn)
 	}

@@ -66,6 +66,9 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 	if site := r.Rules.Site(r.producer); w.visiting && got.Report.Here && site != nil && c.At == *site {
 		c.AtSite = true
 	}
+	if w.corrects != 0 && w.says == call.Danger && c.Place == "" && !got.Meant { // "the blue house" replaces a wrong address too
+		c.Place = clip(got.Report.Place, maxContactBytes)
+	}
 	if w.positionOnly {
 		c.Text, c.Contact = "", ""
 	}
@@ -80,7 +83,11 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 		Text: clip(cmp.Or(content.Typed(), strings.Join(content.Tags, ", ")), maxTextBytes), Contact: clip(content.Contact, maxContactBytes),
 		Where: r.whereOf(&got.Features), Indirect: got.Source == feature.Gazetteer || got.Meant,
 	}
+	c.Origin, c.Relayed = originOf(got.Saved), content.Relayed
 	c.Unit = clip(r.Extractor.UnitOf(content), maxContactBytes)
+	if c.House != "" {
+		c.Detail = detailOf(got, c.House)
+	}
 	if kinds := r.Rules.Lexicon.Kinds; got.Kind > 0 && int(got.Kind) <= len(kinds) && says != call.FollowUp {
 		c.Kind = kinds[got.Kind-1].Name
 	}
@@ -187,6 +194,19 @@ func (r reader) partOf(kind feature.Kind) feature.KindSet {
 // keyOf leaves out the seq, since a merge with the mirror may give a report another, and a new disk its seq to another report.
 func keyOf(producer string, saved store.Saved) uint64 {
 	return digest(keyFields(producer, saved.Identity(), &saved.Report))
+}
+
+// addedSite ends the place of a report whose "here" an export has spelt out.
+var addedSite = regexp.MustCompile(`(^|, )-?\d+\.\d{5}, -?\d+\.\d{5}$`)
+
+// originOf is keyOf without what an export and an import at another cloudlet change, in 49 bits.
+func originOf(saved store.Saved) uint64 {
+	content := saved.Report
+	content.Place = addedSite.ReplaceAllString(content.Place, "")
+	w := keyFields("", saved.Identity(), &content)
+	w.Text(content.Contact)
+	w.Bool(content.Danger)
+	return max(digest(w)>>15, 1)
 }
 
 // format4KeyOf is the key by which the hubs know a call that was sent in that format. It differs only for a report without an ID.

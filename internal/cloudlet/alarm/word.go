@@ -60,7 +60,7 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	if err != nil || !called {
 		return nil, err
 	}
-	takesBackOther := got.Report.Withdraws && (replaced.last == nil || replaced.last.Seq < known.first)
+	takesBackOther := got.Report.Withdraws && replaced.last != nil && replaced.last.Seq < known.first
 	if takesBackOther {
 		return nil, nil
 	}

@@ -58,8 +58,8 @@ func (s sorter) showReplacement(word *filed, filedIn *scene, producer string, c 
 	if c.Says != call.TakenBack {
 		quoted.Says, quoted.More = call.FollowUp, 0
 	}
-	for _, number := range []uint64{word.scene.number, word.scene.Quotes} {
-		if number == 0 || number == filedIn.number {
+	for _, number := range word.scene.holders() {
+		if number == filedIn.number {
 			continue
 		}
 		sc := s.scene(number)

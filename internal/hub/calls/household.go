@@ -32,6 +32,7 @@ func (x index) household(sc *scene) *household {
 	unit := cmp.Or(named.Unit, h.Unit)
 	h.Where, h.Indirect = placed.Where, placed.Indirect
 	h.Place, h.House, h.Name, h.Area, h.Unit, h.Contact = named.Place, named.House, named.Name, named.Area, unit, ""
+	h.Detail = named.Detail
 	if sc.Contact != 0 && !sc.shared() {
 		h.Contact = x.message(sc, sc.Contact).Contact
 	}
@@ -83,7 +84,8 @@ func (h *household) differs(c *call.Call) bool {
 	otherStreet := c.Says == call.Danger && c.House == "" && bothDiffer(h.Place, c.Place)
 	otherContact := h.Contact != "" && c.Contact != "" && !sameContact(h.Contact, c.Contact)
 	firstFlat := c.Says == call.Danger && c.Corrects == 0 && h.Unit == "" && c.Unit != ""
-	return h.elsewhere(c) || otherStreet || otherContact || firstFlat
+	otherDetail := c.Says != call.FollowUp && c.Corrects == 0 && c.House != "" && h.House != "" && c.Detail != h.Detail
+	return h.elsewhere(c) || otherStreet || otherContact || firstFlat || otherDetail
 }
 
 // matches reports whether a message of the same sender has a sure sign of this household. A pin is none: all who use a shelter's tablet have the same.
@@ -105,7 +107,7 @@ func (h *household) repeats(producer string, c *call.Call) bool {
 
 // pleadsAgain reports whether a call tells of the household's trouble from its pin, and brings no person, place or contact.
 func (h *household) pleadsAgain(c *call.Call) bool {
-	sameTrouble := c.Kind == "" || c.Kind == h.Kind
+	sameTrouble := c.Kind == "" || c.Kind == h.Kind || h.Bare // or any, of those who called for themselves
 	return h.samePin(c) && c.Bare && sameTrouble && c.Place == "" && c.Contact == "" && !fromForm(c) && !h.scene.Passed
 }
 
@@ -245,11 +247,15 @@ func (s sorter) amend(sc *scene, producer string, c *call.Call, corrected *filed
 	if moved || better || (positioned(c) || takenBack) && replaces(sc.Placed) {
 		sc.Placed, sc.Shown, sc.Unplaced, sc.Listed = n, c.At, c.PrecisionM == 0, c.Listed
 	}
-	keepsAddress := h.House != "" && c.House == ""
+	// A call that corrects another puts any place in that of its address, and deletes a contact if that is all it changes. What it only leaves out stays.
+	supplants := func(source int) bool { return c.Says == call.Danger && corrected != nil && corrected.n == source }
+	keepsAddress := h.House != "" && c.House == "" && !supplants(sc.Named)
 	if moved || c.Place != "" && !keepsAddress && (h.Place == "" || h.House == "" && c.House != "" || replaces(sc.Named)) {
 		sc.Named = n
 	}
 	if c.Contact != "" && (sc.Contact == 0 || replaces(sc.Contact)) {
 		sc.Contact = n
+	} else if supplants(sc.Contact) && c.Text == corrected.Text && c.Where == corrected.Where {
+		sc.Contact = 0
 	}
 }

@@ -15,19 +15,20 @@ import (
 
 // A key is its table's letter and then numbers, each 8 bytes, big-endian. A scene goes by its number.
 const (
-	headTable     = 'm' // the head
-	cursorsTable  = 'c' // a producer's ID: its call.Cursor
-	scenesTable   = 's' // scene: the scene
-	historyTable  = 'h' // scene, n: its nth message or decision
-	linesTable    = 'l' // line, turn: a scene and its position, in the order of the board
-	movesTable    = 'o' // n: the key that the nth scene to move had in its line, and the scene
-	namesTable    = 'n' // hash of a name: a scene, and how long its history was when it got that name
-	voicesTable   = 'v' // sender, scene: that sender's last word there
-	sendersTable  = 'd' // sender: their newest scenes
-	callersTable  = 'r' // hash of list, mark: a sender who has called
-	outcomesTable = 'e' // entry: what its decision did
-	changesTable  = 'u' // entry, scene: the state that its decision replaced
-	spotsTable    = 'p' // map cell: the spots of format 4's scenes that are not closed
+	headTable       = 'm' // the head
+	cursorsTable    = 'c' // a producer's ID: its call.Cursor
+	scenesTable     = 's' // scene: the scene
+	historyTable    = 'h' // scene, n: its nth message or decision
+	linesTable      = 'l' // line, turn: a scene and its position, in the order of the board
+	movesTable      = 'o' // n: the key that the nth scene to move had in its line, and the scene
+	namesTable      = 'n' // hash of a name: a scene, and how long its history was when it got that name
+	successorsTable = 'x' // a message's key: that of the one which replaced it
+	voicesTable     = 'v' // sender, scene: that sender's last word there
+	sendersTable    = 'd' // sender: their newest scenes
+	callersTable    = 'r' // hash of list, mark: a sender who has called
+	outcomesTable   = 'e' // entry: what its decision did
+	changesTable    = 'u' // entry, scene: the state that its decision replaced
+	spotsTable      = 'p' // map cell: the spots of format 4's scenes that are not closed
 )
 
 // pastAnyKey sorts after whatever follows a prefix in a key.

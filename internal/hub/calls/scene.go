@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
+	"iter"
 	"slices"
 	"strconv"
 
@@ -24,6 +25,8 @@ type scene struct {
 	// First is the call that it shows, and Latest the newest words.
 	First  int
 	Latest int
+	// LatestAt is the moment of Latest.
+	LatestAt moment
 	// Alarmed is the last news: a message or a reopening, which a decision must have seen. Ended is the last close.
 	Alarmed int
 	Ended   int
@@ -51,6 +54,8 @@ type scene struct {
 	Quotes uint64
 	// Passed means that its device may have passed to someone else since the last message that was surely this household's.
 	Passed bool
+	// Roamed means that its one device has written at several cloudlets.
+	Roamed bool
 
 	// Sender and Producer are those of its first message.
 	Sender   uint64
@@ -71,6 +76,14 @@ type scene struct {
 
 // shared reports whether a scene is more than one device's, and so has no one household's place and contact.
 func (s *scene) shared() bool { return s.Crowd || s.Reporters > 1 }
+
+// holders returns the scenes that may have a message of this one's: itself, and any that it quotes.
+func (s *scene) holders() []uint64 {
+	if s.Quotes == 0 {
+		return []uint64{s.number}
+	}
+	return []uint64{s.number, s.Quotes}
+}
 
 // The lines of the board, in order. Each has its newest first.
 const (
@@ -141,9 +154,9 @@ func relocate(places *rules.Gazetteer, listed string, was geo.Point) *geo.Point 
 func (s *scene) fields() (texts []*string, counts []*int, numbers []*uint64, coordinates []*int32, flags []*bool) {
 	return []*string{&s.ID, (*string)(&s.State), &s.Producer, &s.House, &s.Listed},
 		[]*int{&s.History, &s.First, &s.Latest, &s.Alarmed, &s.Ended, &s.Standing, &s.Placed, &s.Named, &s.Contact, &s.Decision, &s.OldDecision, &s.Calls, &s.Reporters, &s.Cleared},
-		[]*uint64{&s.Turn, &s.Raised, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Quotes, &s.Spot.Name},
+		[]*uint64{&s.Turn, &s.Raised, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Quotes, &s.Spot.Name, &s.LatestAt.milli, &s.LatestAt.seq},
 		[]*int32{&s.Spot.Lat, &s.Spot.Lon, &s.Spot.Pins, &s.Shown.Lat, &s.Shown.Lon},
-		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp, &s.Unplaced, &s.Passed}
+		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp, &s.Unplaced, &s.Passed, &s.Roamed}
 }
 
 func each[T any](fields []*T, do func(*T)) {
@@ -191,8 +204,10 @@ func (x index) named(name uint64) *scene {
 	return x.sceneAt(x.get(key(namesTable, name)))
 }
 
-func (x index) name(name uint64, s *scene) {
-	x.put(key(namesTable, name), binary.AppendUvarint(binary.AppendUvarint(nil, s.number), uint64(s.History)))
+func (x index) name(name uint64, s *scene) { x.nameAt(name, s, s.History) }
+
+func (x index) nameAt(name uint64, s *scene, n int) {
+	x.put(key(namesTable, name), binary.AppendUvarint(binary.AppendUvarint(nil, s.number), uint64(n)))
 }
 
 // filed is a message, and where it stands.
@@ -221,6 +236,22 @@ func (x index) message(s *scene, n int) call.Call {
 	c := call.Read(r)
 	must(r.End())
 	return c
+}
+
+// messagesBack goes through the last messages of a history, with their places in it.
+func (x index) messagesBack(s *scene) iter.Seq2[int, *call.Call] {
+	return func(yield func(int, *call.Call) bool) {
+		for n := s.History; n > max(s.History-mostLookedBack, 0); n-- {
+			r := wire.NewReader(x.get(key(historyTable, s.number, uint64(n))))
+			if isDecision := r.Text() == ""; isDecision {
+				continue
+			}
+			c := call.Read(r)
+			if must(r.End()); !yield(n, &c) {
+				return
+			}
+		}
+	}
 }
 
 // noteCall and noteDecision add to a scene's history. A decision has no producer.
@@ -277,14 +308,14 @@ func senderOf(c *call.Call) uint64 {
 
 // voice is a sender's last word at a scene.
 type voice struct {
-	milli, seq uint64
-	clear      bool
+	moment
+	clear bool
 }
 
 func (x index) voice(k []byte) (v voice, heard bool) {
 	stored := x.get(k)
 	r := wire.NewReader(stored)
-	return voice{r.Uint(), r.Uint(), r.Bool()}, stored != nil
+	return voice{moment{r.Uint(), r.Uint()}, r.Bool()}, stored != nil
 }
 
 func (x index) setVoice(k []byte, v voice) {

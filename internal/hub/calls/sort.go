@@ -67,15 +67,21 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 	same := s.find(c.Key)
 	// A key leaves out the contact: after a lost disk, another sender may use the same ID and words.
 	if same != nil && same.Contact == c.Contact {
-		s.number(same, producer, c.Seq)
+		s.number(same, producer, c)
 		return
 	}
 	if s.named(receiptName(producer, c)) != nil {
 		return
 	}
-	corrected := cmp.Or(s.find(c.Corrects), s.find(c.Formerly))
+	if first := s.movedFrom(c); first != nil {
+		s.nameAt(c.Key, first.scene, first.n) // so that a correction at its new cloudlet finds it
+		return
+	}
+	named := cmp.Or(s.find(c.Corrects), s.find(c.Formerly))
+	corrected := s.newestVersion(named)
 	if corrected != nil {
 		s.replace(corrected)
+		defer s.supersede(named, corrected, c.Key)
 	}
 	sc, plain := s.sceneOf(producer, c, corrected)
 	adds := c.Says == call.FollowUp
@@ -83,12 +89,13 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 	case sc == nil && (c.Says == call.AllClear || c.Says == call.TakenBack):
 		return // its sender has no call to mark
 	case sc == nil:
+		s.unmark(c)
 		sc, plain = s.found(producer, c), true
 	case s.decidedSince(sc, c):
 		s.change(sc, func() { s.file(sc, producer, c) })
 		return
-	case c.Says == call.AllClear && !plain:
-		c = new(*c)
+	case c.Says == call.AllClear && (!plain || judgedInPart(sc, producer, c)):
+		c, plain = new(*c), false
 		c.Says = call.FollowUp
 	}
 	if corrected != nil && corrected.Says != call.Danger {
@@ -99,11 +106,16 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 	}
 	s.change(sc, func() {
 		s.file(sc, producer, c)
+		sc.Roamed = sc.Roamed || producer != sc.Producer && !sc.shared() && !c.Crowd && senderOf(c) == sc.Sender
 		sc.Passed = !plain && c.Says != call.Danger && (sc.Passed || s.household(sc).mayBeginAnother(c))
 		if plain && !sc.shared() && !c.Crowd && sc.History > 1 {
 			s.amend(sc, producer, c, corrected)
 		}
-		s.hearSenders(sc, c, plain && saysOver(sc, c, corrected))
+		over := plain && saysOver(sc, c, corrected)
+		if over && c.Seq == 0 {
+			s.name(overName(sc, c), sc)
+		}
+		s.hearSenders(sc, c, over)
 		if c.Says == call.Danger {
 			s.addCall(sc, producer, c, corrected)
 		}
@@ -119,22 +131,23 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 	}
 }
 
-// number gives a message that came while it was held for a mirror the seq that it has got since.
-func (s sorter) number(f *filed, producer string, seq uint64) {
-	if f.Seq == 0 && seq != 0 {
-		f.Seq = seq
-		s.change(f.scene, func() { s.putCall(f.scene, f.n, producer, &f.Call) })
+func originName(c *call.Call) uint64 { return hashOf("origin", fmt.Sprint(c.Origin)) }
+
+// movedFrom returns the message that a relayed one is a copy of, as after an export and an import at another cloudlet, or nil.
+func (x index) movedFrom(c *call.Call) *filed {
+	if !c.Relayed || c.Origin == 0 {
+		return nil
 	}
+	first := x.find(originName(c))
+	if first == nil || positioned(c) && (first.PrecisionM == 0 || first.At.Distance(c.At) > samePinM) {
+		return nil
+	}
+	return first
 }
 
-// replace notes that a call no longer stands, however often it is corrected.
-func (s sorter) replace(f *filed) {
-	name := hashOf("replaced", fmt.Sprint(f.Key))
-	if f.Says == call.Danger && s.named(name) == nil {
-		f.scene.Standing--
-		s.name(name, f.scene)
-		s.save(f.scene)
-	}
+// judgedInPart reports whether the cloudlet that took a message for an all-clear lacks some of what its device has said at a scene.
+func judgedInPart(sc *scene, producer string, c *call.Call) bool {
+	return c.Corrects == 0 && !sc.shared() && (sc.Roamed || producer != sc.Producer)
 }
 
 // saysOver reports whether a message that is plainly about a scene says that its sender's danger there is over.
@@ -179,14 +192,13 @@ func (s sorter) found(producer string, c *call.Call) *scene {
 
 // file adds a message to a scene's history.
 func (s sorter) file(sc *scene, producer string, c *call.Call) {
-	hasWords := c.Text != "" || c.Says == call.TakenBack
-	newest := hasWords && (sc.Latest == 0 || !c.Received.Before(s.message(sc, sc.Latest).Received))
 	s.noteCall(sc, producer, c)
 	s.name(c.Key, sc)
-	sc.Last = max(sc.Last, uint64(max(c.Received.Unix(), 0)))
-	if newest {
-		sc.Latest = sc.History
+	if c.Origin != 0 {
+		s.name(originName(c), sc)
 	}
+	sc.Last = max(sc.Last, uint64(max(c.Received.Unix(), 0)))
+	noteNewest(sc, sc.History, c)
 }
 
 func (s sorter) countCall(sc *scene, c *call.Call) {
@@ -233,9 +245,10 @@ func (s sorter) hearSenders(sc *scene, c *call.Call, over bool) {
 
 // hear notes a sender's word at a scene, unless they have said a later one, and reports whether it is their first.
 func (s sorter) hear(sc *scene, sender uint64, c *call.Call, over bool) (first bool) {
-	k, now := key(voicesTable, sender, sc.number), voice{uint64(max(c.Received.UnixMilli(), 0)), c.Seq, over}
+	k, now := key(voicesTable, sender, sc.number), voice{momentOf(c), over}
 	last, heard := s.voice(k)
-	if heard && cmp.Or(cmp.Compare(last.milli, now.milli), cmp.Compare(last.seq, now.seq)) > 0 {
+	// Two cloudlets' times may not tell which of two words is the later, and then the danger stands.
+	if heard && now.before(last.moment) && (over || !sc.Roamed || sc.Standing == 0) {
 		return false
 	}
 	if last.clear {

@@ -40,6 +40,9 @@ type Call struct {
 	Corrects uint64 `json:"corrects,omitempty"`
 	// Formerly is the key that the corrected call has if it was sent in format 4, where that is another.
 	Formerly uint64 `json:"formerly,omitempty"`
+	// Origin stays the same if the report is imported at another cloudlet, where it is Relayed.
+	Origin   uint64 `json:"origin,omitempty"`
+	Relayed  bool   `json:"relayed,omitempty"`
 	Reporter string `json:"reporter,omitempty"`
 	Text     string `json:"text,omitempty"`
 	Contact  string `json:"contact,omitempty"`
@@ -106,6 +109,8 @@ type Where struct {
 	Name  string `json:"name,omitempty"`
 	// Unit is the number of a flat, room or lot.
 	Unit string `json:"unit,omitempty"`
+	// Detail has whatever else may tell two households at one House apart.
+	Detail string `json:"detail,omitempty"`
 }
 
 // SceneM is how far apart two good pins of one scene may be, and SpotM how far they are still on one building.

@@ -25,6 +25,7 @@ const (
 	formerlyBit
 	bareBit
 	reportsBit
+	relayedBit
 )
 
 // lastMilli is in the year 6429. JSON takes no time after 9999.
@@ -67,13 +68,13 @@ func (c *Call) Write(w *wire.Writer) { c.write(w, w, &Call{}) }
 func Read(r *wire.Reader) Call { return readCall(r, r, &Call{}) }
 
 func (c *Call) texts() []*string {
-	return []*string{&c.Reporter, &c.Text, &c.Contact, &c.Kind, &c.Place, &c.House, &c.Name, &c.Listed, &c.Area, &c.Unit}
+	return []*string{&c.Reporter, &c.Text, &c.Contact, &c.Kind, &c.Place, &c.House, &c.Name, &c.Listed, &c.Area, &c.Unit, &c.Detail}
 }
 
 // write puts the texts apart, and gives the seq, the time and the place as steps from those in last, which it moves on.
 func (c *Call) write(w, texts *wire.Writer, last *Call) {
 	flags := uint64(c.Says)
-	for i, set := range [...]bool{c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.Indirect, c.Aside, c.Formerly != 0, c.Bare, c.Reports} {
+	for i, set := range [...]bool{c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.Indirect, c.Aside, c.Formerly != 0, c.Bare, c.Reports, c.Relayed} {
 		if set {
 			flags |= crowdBit << i
 		}
@@ -82,6 +83,7 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 	w.Int(int64(c.Seq - last.Seq))
 	w.Fixed64(c.Key)
 	w.Int(milliOf(c.Received) - milliOf(last.Received))
+	w.Uint(c.Origin)
 	if c.Corrects != 0 {
 		w.Fixed64(c.Corrects)
 	}
@@ -108,13 +110,14 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 }
 
 func readCall(r, texts *wire.Reader, last *Call) Call {
-	flags := r.UintUpTo(2*reportsBit - 1)
+	flags := r.UintUpTo(2*relayedBit - 1)
 	if Word(flags&wordMask) > FollowUp {
 		r.Fail()
 	}
 	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(r.Int()), Key: r.Fixed64(), Received: timeAt(r, milliOf(last.Received)+r.Int())}
 	c.Crowd, c.Ticked, c.Flood, c.AtSite = flags&crowdBit != 0, flags&tickedBit != 0, flags&floodBit != 0, flags&atSiteBit != 0
 	c.Indirect, c.Aside, c.Bare, c.Reports = flags&indirectBit != 0, flags&asideBit != 0, flags&bareBit != 0, flags&reportsBit != 0
+	c.Origin, c.Relayed = r.Uint(), flags&relayedBit != 0
 	if flags&correctsBit != 0 {
 		c.Corrects = r.Fixed64()
 	}

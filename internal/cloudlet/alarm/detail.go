@@ -1,0 +1,46 @@
+package alarm
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"crest/internal/step/feature"
+)
+
+// ordinals tell floors and doors apart as numbers do.
+var ordinals = strings.Fields(`
+	ground first second third fourth fifth sixth seventh eighth ninth tenth top basement front rear
+	baja primer primero primera segundo segunda tercer tercero tercera cuarto cuarta quinto quinta sexto sexta sótano`)
+
+func wordsOf(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+}
+
+// detailOf returns all that may tell a report's household from another at the same house: the other words of its
+// place, and the numbers and lone capitals of its text. Most of them tell nothing, which costs only a row.
+func detailOf(got *reading, house string) string {
+	ofHouse := wordsOf(house)
+	for _, p := range got.Phrases {
+		if p.Address {
+			ofHouse = append(ofHouse, slices.DeleteFunc(wordsOf(strings.ToLower(p.Text)), isNumber)...)
+		}
+	}
+	var detail []string
+	for _, word := range wordsOf(got.Report.Place) {
+		if lower := strings.ToLower(word); len(word) == 1 || !slices.Contains(pointingWords, lower) && !feature.IsStreetSort(lower) {
+			detail = append(detail, lower)
+		}
+	}
+	for i, word := range wordsOf(phoneNumber.ReplaceAllString(got.Report.Text, " ")) {
+		lower := strings.ToLower(word)
+		if loneCapital := i > 0 && len(word) == 1 && word != lower && word != "I"; loneCapital || isNumber(word) || slices.Contains(ordinals, lower) {
+			detail = append(detail, lower)
+		}
+	}
+	slices.Sort(detail)
+	detail = slices.DeleteFunc(slices.Compact(detail), func(word string) bool { return slices.Contains(ofHouse, word) })
+	return clip(strings.Join(detail, " "), maxContactBytes)
+}
+
+func isNumber(word string) bool { return strings.ContainsFunc(word, unicode.IsDigit) }

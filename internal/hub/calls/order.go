@@ -1,0 +1,136 @@
+package calls
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"crest/internal/model/call"
+)
+
+// mostLookedBack bounds the search of a history, which a crowd's or a flood's makes long.
+const mostLookedBack = 500
+
+// moment orders one sender's messages. Those of one commit, or of an earlier boot, share their time.
+type moment struct{ milli, seq uint64 }
+
+func momentOf(c *call.Call) moment { return moment{uint64(max(c.Received.UnixMilli(), 0)), c.Seq} }
+
+func (m moment) before(other moment) bool {
+	return cmp.Or(cmp.Compare(m.milli, other.milli), cmp.Compare(m.seq, other.seq)) < 0
+}
+
+// noteNewest makes the nth message of a scene its newest words, unless it has later ones.
+func noteNewest(sc *scene, n int, c *call.Call) {
+	hasWords := c.Text != "" || c.Says == call.TakenBack && c.Corrects != 0
+	if hasWords && !momentOf(c).before(sc.LatestAt) {
+		sc.Latest, sc.LatestAt = n, momentOf(c)
+	}
+}
+
+// overName stands for a message that came while it was held, and said that the danger is over.
+func overName(sc *scene, c *call.Call) uint64 { return hashOf("over", fmt.Sprint(sc.number, c.Key)) }
+
+// number gives a message that came while it was held for a mirror the seq that it has got since.
+// It was ordered by its arrival, and now takes its place among the words that come only from the log.
+func (s sorter) number(f *filed, producer string, logged *call.Call) {
+	if f.Seq != 0 || logged.Seq == 0 {
+		return
+	}
+	for _, number := range f.scene.holders() {
+		sc := s.scene(number)
+		for n, c := range s.messagesBack(sc) {
+			if c.Key != f.Key {
+				continue
+			}
+			s.change(sc, func() {
+				c.Seq = logged.Seq
+				s.putCall(sc, n, producer, c)
+				c.Received = logged.Received
+				if s.named(replacedName(c)) == nil {
+					noteNewest(sc, n, c)
+				}
+				s.hearSenders(sc, &call.Call{Seq: c.Seq, Key: c.Key, Received: c.Received, Says: c.Says, Corrects: c.Corrects, Reporter: c.Reporter, Text: c.Text},
+					s.named(overName(sc, c)) != nil)
+			})
+			break
+		}
+	}
+}
+
+func replacedName(c *call.Call) uint64 { return hashOf("replaced", fmt.Sprint(c.Key)) }
+
+// replace notes that a message no longer stands, however often it is corrected.
+func (s sorter) replace(f *filed) {
+	if s.named(replacedName(&f.Call)) != nil {
+		return
+	}
+	s.name(replacedName(&f.Call), f.scene)
+	if f.Says == call.Danger {
+		f.scene.Standing--
+		s.save(f.scene)
+	}
+}
+
+// successorKey leads from a message's key to that of the last which has replaced it.
+func successorKey(callKey uint64) []byte { return key(successorsTable, callKey) }
+
+// newestVersion returns what a correction replaces, which may have replaced the message that it names, or nil.
+func (x index) newestVersion(named *filed) *filed {
+	const mostSteps = 64
+	for step := 0; named != nil && step < mostSteps; step++ {
+		next := x.get(successorKey(named.Key))
+		if next == nil {
+			break
+		}
+		named = cmp.Or(x.find(binary.BigEndian.Uint64(next)), named)
+	}
+	return named
+}
+
+// supersede follows the filing of a correction, which has replaced one message and may name an earlier version.
+func (s sorter) supersede(named, replaced *filed, by uint64) {
+	for _, f := range []*filed{named, replaced} {
+		s.put(successorKey(f.Key), binary.BigEndian.AppendUint64(nil, by))
+	}
+	for _, number := range replaced.scene.holders() {
+		s.showStanding(s.scene(number))
+	}
+}
+
+// unmark takes the all-clear off each row that a call which has got its own may be about too.
+func (s sorter) unmark(c *call.Call) {
+	for _, h := range s.households(c) {
+		if sc := h.scene; sc.Cleared > 0 && sc.Standing > 0 && !sc.shared() && !h.differs(c) {
+			s.change(sc, func() { s.hear(sc, sc.Sender, c, false) })
+		}
+	}
+}
+
+// showStanding heads a scene with its oldest call that still stands, if any does, and gives it its newest words that do.
+func (s sorter) showStanding(sc *scene) {
+	if sc.Standing == 0 {
+		return
+	}
+	stands := func(c *call.Call) bool { return c.Says != call.TakenBack && s.named(replacedName(c)) == nil }
+	newFirst, newLatest := !stands(new(s.message(sc, sc.First))), sc.Latest != 0 && !stands(new(s.message(sc, sc.Latest)))
+	if !newFirst && !newLatest {
+		return
+	}
+	s.change(sc, func() {
+		if newLatest {
+			sc.Latest, sc.LatestAt = 0, moment{}
+		}
+		for n, c := range s.messagesBack(sc) {
+			if !stands(c) {
+				continue
+			}
+			if newFirst && c.Says == call.Danger {
+				sc.First = n
+			}
+			if newLatest && (sc.Latest == 0 || sc.LatestAt.before(momentOf(c))) {
+				noteNewest(sc, n, c)
+			}
+		}
+	})
+}
