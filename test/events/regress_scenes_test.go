@@ -202,8 +202,30 @@ func TestLoneFiresInATownWithAFacilitysWordHaveARowEach(t *testing.T) {
 	}
 }
 
+func TestAFireWithManyWitnessesTakesNoOtherHouseInItsTown(t *testing.T) {
+	for _, places := range [][]rules.Place{{listed("Oak Park", origin)}, nil} {
+		for _, inTurn := range []bool{false, true} {
+			eachSeed(t, fmt.Sprint(len(places), inTurn), 1, places, func(s *scene) {
+				scenes := spiral(5, 2500)
+				if s.say(20, "House on fire in Oak Park", around(15, scenes[0])); inTurn {
+					s.rank()
+				}
+				for _, p := range scenes[1:] {
+					s.say(1, "House on fire in Oak Park", within(0, p))
+				}
+				for range 2 {
+					s.want(s.rank(), "fire", 20, 1, 1, 1, 1)
+				}
+			})
+		}
+	}
+}
+
 func TestALandmarkThatATroubleIsInIsNoTown(t *testing.T) {
-	for _, text := range []string{"Fire in Heron Market", "Big hole in Pelican Bridge, it has collapsed", "Incendio en Puente Pelícano", "Breach in North Levee"} {
+	for _, text := range []string{
+		"Fire in Heron Market", "Big hole in Pelican Bridge, it has collapsed", "Incendio en Puente Pelícano", "Breach in North Levee", "A house exploded in Oak Park",
+		"I am at home. Fire in Heron Market", "From my house I see a fire in Heron Market", "Veo desde casa el incendio en Mercado Heron", "Stay at home there is a fire in Heron Market",
+	} {
 		eachSeed(t, text, 1, nil, func(s *scene) {
 			s.say(12, text, within(2500, origin))
 			if r := s.after(2); len(r.Events) != 1 || r.Events[0].Reporters != 12 {

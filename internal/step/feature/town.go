@@ -17,11 +17,23 @@ func (r *reading) wordsAsTown(f *Features, inText int) bool {
 		if in != "in" && in != "en" || !slices.EqualFunc(name, words, func(t token, word string) bool { return strings.EqualFold(t.raw, word) }) {
 			continue
 		}
-		isHouse := func(t token) bool { return sameThingAs(t.own.text) == "house" || t.own.text == "home" }
 		// The Spanish word also means "at", and a trouble of the bridge itself may be in it.
 		hasNoInside := func(t token) bool { return in == "in" && t.as.sense.things&r.sorts.solid&^f.Kinds != 0 }
 		isPlace := f.Phrases[0].Listed || slices.ContainsFunc(name, func(t token) bool { return t.class == facility })
-		return isPlace && (slices.ContainsFunc(r.tokens[:from], isHouse) || slices.ContainsFunc(name, hasNoInside))
+		return isPlace && (r.tellsOfHouse(from) || slices.ContainsFunc(name, hasNoInside))
 	}
 	return false
+}
+
+// tellsOfHouse reports whether the clause that runs up to token end is about a house. One that has
+// a witness, or a place that something is seen or heard from, may only say where its sender is.
+func (r *reading) tellsOfHouse(end int) (house bool) {
+	for i := end - 1; i >= 0 && r.tokens[i+1].gap < comma; i-- {
+		text := r.tokens[i].own.text
+		if text == "from" || text == "desde" || pronouns[text]&sender != 0 || slices.Contains(witnessing, text) {
+			return false
+		}
+		house = house || sameThingAs(text) == "house" || text == "home" && r.before(i).own.text != "at"
+	}
+	return house
 }

@@ -313,7 +313,7 @@ func (s *sample) placingOf(home, w *wording) odds {
 	// A name that is pinned all over has no one home.
 	widespread := w.top != nil && len(w.top.pins) > 8*len(home.pins)+cutPins
 	// A town or a street has room for both.
-	if s.inArea(home, w) && (!s.akin(home.kind, w.kind) || !s.oneInArea(w.top, w.kind)) {
+	if s.onlyInTown(w.group) || s.inArea(home, w) && (!s.akin(home.kind, w.kind) || !s.oneInArea(w.top, w.kind)) {
 		return never
 	}
 	if gathered || namesake || widespread || !outweighed || len(w.pins) >= solidPins && home.at.Distance(*w.at) > 2*townM || !s.confusable(home.group, w.pins[0]) {

@@ -62,11 +62,16 @@ func (s *sample) areHouseholds(g *group) bool {
 	atStake := 2*count(g.pins, func(it *item) bool { return it.SenderAtStake() }) > len(g.pins)
 	onRoad := g.top != nil && s.isRoad(g.top) && g.top.items[0].addressFor(g.top) == nil
 	ownAddresses := 2*count(g.pins, (*item).hasAddress) > len(g.pins) && !tellOfOneAddress(g.pins)
-	inTown := 2*count(g.pins, func(it *item) bool { return it.InTown }) > len(g.pins) && !s.kinds.Of(g.kind).Public()
-	if g.area != nil || s.kinds.Of(g.kind).Spreads() || !ownAddresses && !inTown && (!s.befallsHomes(g.kind) || !atStake && !onRoad) {
+	if g.area != nil || s.kinds.Of(g.kind).Spreads() || !ownAddresses && !s.onlyInTown(g) && (!s.befallsHomes(g.kind) || !atStake && !onRoad) {
 		return false
 	}
 	return 2*s.places(g.pins) > len(g.pins)
+}
+
+// onlyInTown reports whether g's pins tell of a house's trouble, and name only its town. The matcher takes them to no other house.
+func (s *sample) onlyInTown(g *group) bool {
+	kind := s.kinds.Of(g.kind)
+	return 2*count(g.pins, func(it *item) bool { return it.InTown }) > len(g.pins) && !kind.Public() && !kind.Spreads()
 }
 
 // scoreGroups estimates each group's score, and puts the heaviest first.
