@@ -6,9 +6,11 @@ import "time"
 // publish a ranking without anybody in it. It waits for gatherFor, twice that
 // while fewer than half are linked, and four times while none is. Once most are,
 // a pause in their calls ends the wait: gatherPause at first, and the shorter the fewer are left.
+// The longer waits end gatherBy after an epoch's end, unless the hub started too late to keep that.
 const (
 	gatherFor   = 5 * time.Second
 	gatherPause = 1500 * time.Millisecond
+	gatherBy    = 8 * time.Second
 )
 
 type gathering struct {
@@ -64,7 +66,8 @@ func (c *Coordinator) gather(epoch int64) {
 		}
 		over = awaited == 0 && (lacked == 0 || !mostLacked) || c.reached(g.from.Add(gatherFor)) || c.reached(g.linkedAt.Add(pause))
 	}
-	if over {
+	due := c.settings.End(epoch).Add(gatherBy)
+	if inTime := !g.from.Add(gatherFor).After(due); over || inTime && c.reached(due) {
 		g.from = time.Time{}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -137,13 +138,17 @@ func TestRankingsOnDemandLeaveASmallBudgetToTheRegularOnes(t *testing.T) {
 	r.busyRegion()
 	before := r.settled()
 	var asking sync.WaitGroup
-	stop, lacked := make(chan struct{}), make([]bool, 4)
-	for reader := range lacked {
+	const readers = 4
+	var lacked atomic.Bool
+	stop := make(chan struct{})
+	for reader := range readers {
 		asking.Go(func() {
-			for k := 200 + reader; ; k += len(lacked) {
+			for k := 200 + reader; ; k += readers {
 				// Each box is another, so that no answer serves twice.
 				_, body := r.request(http.MethodGet, fmt.Sprintf("/v1/rankings/latest?bbox=-91,28,%g,31", -90.4+float64(k%97)/200), "")
-				lacked[reader] = lacked[reader] || bytes.Contains(body, []byte(`"reason":"budget"`))
+				if bytes.Contains(body, []byte(`"reason":"budget"`)) {
+					lacked.Store(true)
+				}
 				select {
 				case <-stop:
 					return
@@ -152,8 +157,10 @@ func TestRankingsOnDemandLeaveASmallBudgetToTheRegularOnes(t *testing.T) {
 			}
 		})
 	}
-	r.settled()
-	r.settled()
+	// A busy machine answers slowly, and so may take more epochs to spend the budget.
+	for epochs := 0; epochs < 2 || epochs < 20 && !lacked.Load(); epochs++ {
+		r.settled()
+	}
 	close(stop)
 	asking.Wait()
 	for _, p := range r.history(before.Epoch + 1) {
@@ -161,7 +168,7 @@ func TestRankingsOnDemandLeaveASmallBudgetToTheRegularOnes(t *testing.T) {
 			t.Errorf("%v lacks %v", p, p.Missing)
 		}
 	}
-	if !slices.Contains(lacked, true) {
+	if !lacked.Load() {
 		t.Error("the budget never ran short, so this tests nothing")
 	}
 }

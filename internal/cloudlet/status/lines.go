@@ -46,6 +46,9 @@ func (m Mirror) Title() string { return "mirror of " + m.Of }
 // Lines describes the cloudlet.
 func (c Cloudlet) Lines() []Line {
 	lines := []Line{c.reportsLine(), c.linkLine(), c.Clock.Line(), c.Disk.Line(), c.Backlog.line(), c.budgetLine(), c.Mirror.line()}
+	if c.Unwitnessed {
+		lines = append(lines, NewLine("witness", Fault, `it cannot be written, so a lost or rolled-back folder may go unnoticed; set "witness" to a file that can be`))
+	}
 	if l := c.Limited; l.Reports > 0 && time.Since(l.At) < newcomer.Recent {
 		lines = append(lines, NewLine("senders", Warning,
 			`%d reports met the limit on new reporters, the last from %s; if many people share that address, add it to "gateways"`,

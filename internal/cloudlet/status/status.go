@@ -51,6 +51,8 @@ type Log struct {
 	// Lost is how many reports have been given up.
 	Lost uint64 `json:"lost"`
 	Disk Disk   `json:"disk"`
+	// Unwitnessed means that the witness cannot be written.
+	Unwitnessed bool `json:"unwitnessed,omitempty"`
 }
 
 // Disk describes the volume that holds a store.
@@ -115,7 +117,7 @@ func Of(s *store.Store) Log {
 	if s.Stalled() {
 		state = "hung"
 	}
-	return Log{fmt.Sprintf("%016x", position.LogID), position.Head, position.Voids, Disk{state, free}}
+	return Log{fmt.Sprintf("%016x", position.LogID), position.Head, position.Voids, Disk{state, free}, s.Unwitnessed()}
 }
 
 // Seconds gives a duration as the status does.

@@ -61,3 +61,19 @@ func TestAMirroredLogIsNotWholeUntilItsNewOrCopiedWitnessIsVouchedFor(t *testing
 		}
 	}
 }
+
+func TestAWitnessGetsItsFolderOrIsKnownToBeMissing(t *testing.T) {
+	dir, witness := t.TempDir(), filepath.Join(t.TempDir(), "absent", "p0")
+	runOn(t, dir, witness, named("a")...)
+	if _, lacking := runOn(t, t.TempDir(), witness); !lacking {
+		t.Error("an emptied folder is not noticed")
+	}
+	for path, want := range map[string]bool{witness: false, filepath.Join(witness, "under a file"): true} {
+		s, err := Open(t.TempDir(), WithWitness(path, "p1"))
+		must(t, err)
+		if s.Unwitnessed() != want {
+			t.Errorf("with %s, unwitnessed is %t", path, !want)
+		}
+		must(t, s.Close())
+	}
+}

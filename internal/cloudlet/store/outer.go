@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -66,6 +67,7 @@ func openOuterWitness(path string, owner uint64, mirrored bool, open func(string
 	if path == "" {
 		return nil
 	}
+	_ = durable.MakeDir(filepath.Dir(path)) // If it fails, so does the opening.
 	n, content, err := open(path)
 	readOnly := err != nil
 	if readOnly {
@@ -148,6 +150,12 @@ func (w *outerWitness) unvouched() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.vouched != w.birth
+}
+
+// Unwitnessed reports whether the witness cannot be written, so that a loss may go unnoticed.
+func (s *Store) Unwitnessed() bool {
+	w := s.disk.witness.outer
+	return s.outerPath != "" && (w == nil || w.readOnly || w.failing.Load())
 }
 
 // vouch takes the file for the original. Whatever it may lack must have been restored, or noted in the log.
@@ -296,7 +304,7 @@ func (w *outerWitness) acknowledge(seq uint64) {
 func (w *outerWitness) advance() {
 	p := w.durable
 	p.reach = min(p.reach, w.acknowledged)
-	if w.logs[keptLogs-1] == p && !w.failing {
+	if w.logs[keptLogs-1] == p && !w.failing.Load() {
 		return
 	}
 	i := max(w.find(p.logID), 0)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -18,7 +19,7 @@ import (
 // note is a small file that is written over in place, and synced by that write.
 type note struct {
 	file    *os.File
-	failing bool
+	failing atomic.Bool
 }
 
 func openNote(path string) (*note, []byte, error) {
@@ -36,10 +37,9 @@ func openNoteWith(path string, flags int) (*note, []byte, error) {
 
 func (n *note) write(content []byte) error {
 	_, err := n.file.WriteAt(content, 0)
-	if err != nil && !n.failing {
+	if failed := n.failing.Swap(err != nil); err != nil && !failed {
 		slog.Error("cannot write a witness, so a later loss may go unnoticed; check the disk", "error", err)
 	}
-	n.failing = err != nil
 	return err
 }
 
