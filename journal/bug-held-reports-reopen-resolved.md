@@ -6,10 +6,12 @@
 
 **Cause.** A held report keeps no time of arrival, and is stamped when it enters the log.
 
-**Fix.** Open. It errs to the safe side, and no report is lost.
+**Fix.** Partly fixed. The store notes when each came, and stamps it so, but before no earlier report and no final cut. It keeps those times in memory, so
+after a restart or a repair the reports count from then.
 
-**Test.** `store.TestARulingsCutCoversTheReportsThatWereHeldBeforeIt`, marked as a known bug.
+**Test.** `store.TestARulingsCutCoversTheReportsThatWereHeldBeforeIt` and `TestAHeldReportPassesNoFinalCut`. On real processes the event came back before the fix, and not
+after. `TestARulingsCutCoversTheReportsThatWereHeldBeforeARestart` is marked as a known bug.
 
-**Cost.** Nothing.
+**Cost.** Reports that were held for longer than the window count only in revisions, and their events are announced as late.
 
-**Tried and failed.** Nothing was built.
+**Not built.** A time in each held record. It would help only where the process restarts and the machine does not, since a holding cloudlet has only its uptime.

@@ -100,6 +100,16 @@ func (t *Timeline) Append(uptime time.Duration, head uint64) Reading {
 	return Reading(t.advance(now))
 }
 
+// AppendHeld is Append for reports that have waited outside the log since an earlier uptime.
+// They are stamped with that, but pass no report and no final cut.
+func (t *Timeline) AppendHeld(arrived, uptime time.Duration, head uint64) Reading {
+	if t.Anchor == nil {
+		return Reading(arrived)
+	}
+	t.Stamped = head
+	return Reading(t.advance(max(t.Anchor.At(arrived), min(t.Floor, t.Anchor.At(uptime)))))
+}
+
 // Observe takes a sample of the hub's clock. The first of a boot stamps the
 // reports up to head that were waiting for it; uptime is the present one.
 func (t *Timeline) Observe(sample Anchor, uptime time.Duration, head uint64) {

@@ -161,6 +161,9 @@ func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 			}
 			next.Timeline.Promised = max(next.Timeline.Promised, own.Timeline.Promised)
 			s.resumeTimeline(&next)
+			if t := &next.Timeline; own.Held.count() > 0 && t.Stamped >= t.Inherited {
+				t.Opened = min(t.Opened, own.Timeline.Opened) // No report is stamped before that, and the held ones came since.
+			}
 		}
 		return s.extend(next, e.records)
 	})

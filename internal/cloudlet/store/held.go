@@ -140,7 +140,9 @@ func (s *Store) hold(reports []pending) {
 	entries := next.Held.add(contents...)
 	if err := s.commit(next, entries...); err != nil {
 		fail(reports, err)
+		return
 	}
+	s.noteArrival(next.Held)
 }
 
 // judgeHeld is findOriginal for the held reports too, and for one that awaits the same commit.
@@ -249,7 +251,7 @@ func (s *Store) admitHeld() error {
 				return s.notice(err)
 			}
 			p := pendingOf(content)
-			p.acknowledged = true
+			p.acknowledged, p.arrived = true, s.arrivals.by(next.Held.After, s.machine.Uptime())
 			reports, size = append(reports, p), size+len(content)
 			deletions = append(deletions, entry{waitingTable, heldKey(next.Held.After), nil})
 		}
@@ -268,6 +270,7 @@ func (s *Store) admitHeld() error {
 		}
 		slog.Info("held reports are in the log now", "reports", len(fresh), "saved", s.Head())
 	}
+	s.arrivals = nil
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -115,8 +116,9 @@ type pending struct {
 	result  *Result
 	// unlocated means that its photos could not be read, and might have given it a position.
 	unlocated bool
-	// acknowledged means that it was held, and so cannot be refused.
+	// acknowledged means that it was held, since the uptime arrived, and so cannot be refused.
 	acknowledged bool
+	arrived      time.Duration
 }
 
 // pendingOf takes content that has passed its checksum.

@@ -98,6 +98,7 @@ type Store struct {
 	persist      func([]entry) error // disk.write, unless a test makes it fail
 	savedAnchor  *clock.Anchor
 	heldIndex    heldIndex
+	arrivals     arrivals
 	arrived      span // the places in the roll whose reports were found in this file
 	rebuilt      bool // the file was made from a wreck, and has gaps
 	wasParked    bool // at the start
@@ -261,6 +262,7 @@ func (s *Store) bringUpToDate(saved *state) error {
 		}
 	}
 	s.heldIndex, s.arrived = heldIndex{}, span{}
+	s.noteArrival(saved.Held)
 	s.disk.witness.record(*saved)
 	return nil
 }

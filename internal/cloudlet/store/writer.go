@@ -139,11 +139,15 @@ func (s *Store) saveGroup(first *request) {
 
 // append commits next with new reports, along with any other entries.
 func (s *Store) append(next state, fresh []pending, others ...entry) error {
-	reading := next.Timeline.Append(s.machine.Uptime(), next.Head+uint64(len(fresh)))
+	uptime := s.machine.Uptime()
 	records := make([]record, len(fresh))
 	hash := next.Hash
 	for i, p := range fresh {
-		records[i] = chain(hash, reading, p.content)
+		if seq := next.Head + uint64(i+1); p.acknowledged {
+			records[i] = chain(hash, next.Timeline.AppendHeld(p.arrived, uptime, seq), p.content)
+		} else {
+			records[i] = chain(hash, next.Timeline.Append(uptime, seq), p.content)
+		}
 		hash = records[i].hash
 	}
 	s.disk.witness.outer.expect(len(records), s.Held() > 0, func(i int) token {
