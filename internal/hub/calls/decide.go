@@ -48,6 +48,9 @@ func (r *Register) Rule(ctx context.Context, d call.Decision, at time.Time) (Out
 	err := r.viewWhole(ctx, func(x index) error {
 		// Its author may have read another hub that is ahead of this one. The journal's order then decides.
 		sc := x.named(idName(d.ID))
+		if sc != nil && r.mayBeOfLostHistory(sc, &d) {
+			return ErrMissed
+		}
 		if sc != nil && (d.Seen > sc.History || d.Undo > r.journal.CallEntries()) {
 			return nil
 		}
@@ -74,6 +77,20 @@ func (r *Register) Rule(ctx context.Context, d call.Decision, at time.Time) (Out
 		err = ErrMissed
 	}
 	return v.Outcome, err
+}
+
+// mayBeOfLostHistory is true of each author's first decision on a scene that has had news since a restore. The version that they
+// saw may be of the history that was lost, with other words in it. No number can tell, so they are asked once to read it again.
+func (r *Register) mayBeOfLostHistory(sc *scene, d *call.Decision) bool {
+	if sc.Retold == 0 || d.Seen == 0 || d.Undo != 0 || d.State == call.Open {
+		return false
+	}
+	type view struct {
+		scene, by string
+		restore   uint64
+	}
+	_, cautioned := r.cautioned.LoadOrStore(view{sc.ID, d.By, sc.Retold}, true)
+	return !cautioned
 }
 
 // viewWhole reads an index that has the whole journal. A partial one may put the same calls in other scenes.

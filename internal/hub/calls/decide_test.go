@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
+	"crest/internal/hub/ledger"
 	"crest/internal/model/call"
 )
 
@@ -97,5 +99,27 @@ func TestLatestTextIsTheNewestMessage(t *testing.T) {
 	d.deliver(d.from("a", 0))
 	if now := d.rows()[0].LatestText; was != "rescued" || now != "" {
 		t.Errorf("it was %q, and is %q", was, now)
+	}
+}
+
+func TestAVersionFromBeforeARestoreClosesNoNewWords(t *testing.T) {
+	d := openDesk(t, t.TempDir(), t.TempDir())
+	defer d.stop()
+	later := func(c *call.Call) { c.Says, c.Text = call.FollowUp, "my mother is still upstairs" }
+	since := func(c *call.Call) { c.Received = noon.Add(2 * time.Hour) }
+	d.deliver(d.from("a", 0), d.from("b", 500))
+	// The lost history had an acknowledgement of the first as its version 2.
+	must(d.book.Reincarnate(ledger.Reach{}, noon.Add(time.Hour)))
+	d.deliver(d.from("a", 0, later), d.from("c", 900, since), d.from("c", 900, since, later))
+	closes := func(id, by string, seen int) error {
+		return d.Decide(t.Context(), call.Decision{ID: id, State: call.Closed, By: by, Seen: seen}, noon)
+	}
+	for _, by := range []string{"ana", "ben"} {
+		if err := closes("C-p1-1", by, 2); !errors.Is(err, ErrMissed) {
+			t.Errorf("%s closes it unread: %v", by, err)
+		}
+	}
+	if err := errors.Join(closes("C-p1-1", "ana", 2), closes("C-p1-2", "ana", 1), closes("C-p1-4", "ana", 2)); err != nil {
+		t.Errorf("a row that was read again, has no news or is new stays open: %v", err)
 	}
 }

@@ -64,9 +64,11 @@ type head struct {
 	Entries, Digest      uint64
 	Scenes, Turns, Moves uint64
 	// Mark is that of the last caller. It keeps up with the entries' time, so that it goes on rising after a restore.
-	Mark    uint64
-	Counts  Counts
-	Waiting map[string]int
+	Mark uint64
+	// Restored is that of the last entry.
+	Restored time.Time
+	Counts   Counts
+	Waiting  map[string]int
 }
 
 // Register is a hub's index of the calls. It is safe for concurrent use.
@@ -81,6 +83,9 @@ type Register struct {
 	// damage tells Follow what a reader has met, and blank is set until the index that replaces that one has caught up.
 	damage chan error
 	blank  atomic.Bool
+
+	// cautioned has each stale view that has been refused once.
+	cautioned sync.Map
 
 	mu      sync.Mutex
 	head    head

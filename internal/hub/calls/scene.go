@@ -50,6 +50,9 @@ type scene struct {
 	// Last is the Unix time of its newest message.
 	Last uint64
 
+	// Retold, unless 0, is the Unix millisecond of a restore that it began before, and has had news since.
+	Retold uint64
+
 	// Quotes is the scene whose later word it shows, if it began without a call.
 	Quotes uint64
 	// Passed means that its device may have passed to someone else since the last message that was surely this household's.
@@ -154,7 +157,7 @@ func relocate(places *rules.Gazetteer, listed string, was geo.Point) *geo.Point 
 func (s *scene) fields() (texts []*string, counts []*int, numbers []*uint64, coordinates []*int32, flags []*bool) {
 	return []*string{&s.ID, (*string)(&s.State), &s.Producer, &s.House, &s.Listed},
 		[]*int{&s.History, &s.First, &s.Latest, &s.Alarmed, &s.Ended, &s.Standing, &s.Placed, &s.Named, &s.Contact, &s.Decision, &s.OldDecision, &s.Calls, &s.Reporters, &s.Cleared},
-		[]*uint64{&s.Turn, &s.Raised, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Quotes, &s.Spot.Name, &s.LatestAt.milli, &s.LatestAt.seq},
+		[]*uint64{&s.Turn, &s.Raised, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Quotes, &s.Spot.Name, &s.LatestAt.milli, &s.LatestAt.seq, &s.Retold},
 		[]*int32{&s.Spot.Lat, &s.Spot.Lon, &s.Spot.Pins, &s.Shown.Lat, &s.Shown.Lon},
 		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp, &s.Unplaced, &s.Passed, &s.Roamed}
 }

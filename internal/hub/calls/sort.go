@@ -18,6 +18,7 @@ type sorter struct {
 // take takes in the entry after the head's last.
 func (s sorter) take(e *call.Entry) {
 	s.head.Entries, s.head.Digest, s.head.Mark = s.head.Entries+1, digestOf(e), max(s.head.Mark, uint64(max(e.At.UnixMilli(), 0)))
+	s.head.Restored = e.Restored
 	takeCall, decide := s.takeCall, s.decide
 	if e.Format == 0 {
 		takeCall, decide = format4{s}.takeCall, format4{s}.decide
@@ -268,6 +269,9 @@ func (s sorter) alarm(sc *scene) {
 		sc.Turn = s.head.Turns
 	}
 	sc.State, sc.Alarmed, sc.Raised = call.Open, sc.History, s.head.Counts.Version
+	if sc.History > 1 && !s.head.Restored.IsZero() && s.message(sc, 1).Received.Before(s.head.Restored) {
+		sc.Retold = uint64(s.head.Restored.UnixMilli())
+	}
 }
 
 // change saves what do does to a scene, and keeps its line and the counts right.

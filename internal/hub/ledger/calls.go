@@ -6,7 +6,7 @@ import "crest/internal/model/call"
 // the entries, on disk. Package calls works out what they mean, and takes one that is repeated as it took the first.
 func (l *Ledger) AddCalls(entry *call.Entry) (uint64, error) {
 	stamped := *entry
-	stamped.Format = call.Format
+	stamped.Format, stamped.Restored = call.Format, l.view().rebornAt
 	e, err := l.submit(command{Calls: &stamped})
 	return e.fact.Calls, err
 }

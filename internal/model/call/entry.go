@@ -32,6 +32,8 @@ type Entry struct {
 	At time.Time `json:"at"`
 	// Format names the rules that it was first sorted by, which commanders' decisions rest on. It is 0 for format 4.
 	Format int `json:"format,omitempty"`
+	// Restored is when the ledger last went on from an earlier state, or zero.
+	Restored time.Time `json:"restored,omitzero"`
 	// Old is only in the first entry. It gives the cut up to which earlier releases had
 	// ranked each cloudlet's reports. Those that came before OldBefore are no calls.
 	Old       map[string]uint64 `json:"old,omitempty"`
