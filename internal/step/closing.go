@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
@@ -93,6 +94,7 @@ func markedFalse(standing []catalog.Order) bool {
 
 // withoutClosed drops the closed events that new reporters do not bring back. all says that no other event has a score.
 func (r *run) withoutClosed(top []Scored, all bool, closed map[int][]catalog.Order) (kept []Scored, _ error) {
+	r.mayBeBack = nil
 	for i, e := range top {
 		standing := closed[e.Index]
 		if standing == nil {
@@ -105,14 +107,14 @@ func (r *run) withoutClosed(top []Scored, all bool, closed map[int][]catalog.Ord
 				continue
 			}
 		}
-		fresh, repeaters, err := r.newPeople(e)
+		people, err := r.turnoutOf(e)
 		if err != nil {
 			return nil, err
 		}
 		if markedFalse(standing) {
-			outnumber = max(outnumber, repeaters)
+			outnumber = max(outnumber, people.repeaters)
 		}
-		ahead := len(kept)
+		fresh, ahead := people.fresh, len(kept)
 		for _, other := range top[i+1:] {
 			if other.Score > fresh.Score && closed[other.Index] == nil {
 				ahead++
@@ -121,9 +123,22 @@ func (r *run) withoutClosed(top []Scored, all bool, closed map[int][]catalog.Ord
 		unseenMayLead := !all && fresh.Score < top[len(top)-1].Score
 		if fresh.Reporters > outnumber && ahead < r.k && !unseenMayLead {
 			kept = append(kept, e)
+		} else if people.most != fresh && people.most.Reporters > outnumber {
+			r.mayBeBack = append(r.mayBeBack, Scored{Index: e.Index, Sum: people.most})
 		}
 	}
 	return kept, nil
+}
+
+// closedInDoubt lists the closed events that stay out by a sample of their people, although the new ones that it missed might rank them.
+func (r *run) closedInDoubt() (list []ranking.Unresolved) {
+	for _, e := range r.mayBeBack {
+		if e.Score >= r.threshold() {
+			description, _ := r.catalog.Describer(r.Rules).Describe(r.scheme.Events[e.Index].ID)
+			list = append(list, ranking.Unresolved{Guard: "closed", Score: e.Score, Name: description.Title, Location: description.Location})
+		}
+	}
+	return list
 }
 
 // earlier returns how many reporters some closings had, of those that were ruled within the window.

@@ -179,9 +179,21 @@ func (r *run) recallPeople() error {
 	return r.rememberPeople(state.Closings, tally.Final, r.isFirstUnder)
 }
 
-// newPeople returns the part of a closed event's sum that is from people who had not reported
-// it before its closings, and how many who had are reporting it again.
-func (r *run) newPeople(e Scored) (fresh tally.Sum, repeaters uint64, _ error) {
+// turnout tells the people of a closed event's sum apart.
+type turnout struct {
+	// fresh is the part of the sum from people who had not reported it before its closings. If that
+	// is estimated from a sample, it may well be as much as most, which is otherwise the same.
+	fresh, most tally.Sum
+	// repeaters had, and are reporting it again.
+	repeaters uint64
+}
+
+// unseenInSample is how many people a sample may be expected to hold, and hold none, about once in a thousand times.
+const unseenInSample = 7
+
+func (r *run) turnoutOf(e Scored) (turnout, error) {
+	var fresh tally.Sum
+	var repeaters uint64
 	var known people
 	for _, o := range r.catalog.Overlay().Closings(r.scheme.Events[e.Index].ID) {
 		if theirs := r.State.Closings[o.Seq].People; !r.lapsed(o.Seq) {
@@ -190,7 +202,7 @@ func (r *run) newPeople(e Scored) (fresh tally.Sum, repeaters uint64, _ error) {
 	}
 	earlier := known.devices()
 	if len(earlier) == 0 {
-		return e.Sum, 0, nil
+		return turnout{fresh: e.Sum, most: e.Sum}, nil
 	}
 	votes, last, err := r.closedVotes(tally.Final)
 	last = min(last, known.last())
@@ -205,8 +217,15 @@ func (r *run) newPeople(e Scored) (fresh tally.Sum, repeaters uint64, _ error) {
 		}
 	}
 	if repeaters == 0 {
-		return e.Sum, 0, err
+		return turnout{fresh: e.Sum, most: e.Sum}, err
 	}
-	fresh = tally.Sum{Score: min(scaled(fresh.Score, last), e.Score), Reporters: min(scaled(fresh.Reporters, last), e.Reporters)}
-	return fresh, scaled(repeaters, last), nil
+	among := func(sampled tally.Sum) tally.Sum {
+		return tally.Sum{Score: min(scaled(sampled.Score, last), e.Score), Reporters: min(scaled(sampled.Reporters, last), e.Reporters)}
+	}
+	most := fresh
+	if last < math.MaxUint32 {
+		newest := uint64(max(r.Rules.Settings.Window, 1)) * r.scheme.Events[e.Index].Weight
+		most.Add(tally.Sum{Score: fresh.Score + unseenInSample*newest, Reporters: fresh.Reporters + unseenInSample})
+	}
+	return turnout{among(fresh), among(most), scaled(repeaters, last)}, nil
 }

@@ -110,7 +110,9 @@ type run struct {
 	learnt bool
 	ahead
 
-	top        Top
+	top Top
+	// mayBeBack holds the closed events that the last count left out in doubt, with what new people may give each.
+	mayBeBack  []Scored
 	unresolved []ranking.Unresolved
 }
 

@@ -210,9 +210,15 @@ func newcomersMissed(t *testing.T, budget int64) (missed error) {
 		s.budget = budget
 		s.tell(earlier).next()
 		s.rule(rules.Resolve, "E-1")
-		s.tell(earlier).next().want(rows{})
-		s.tell(earlier).next().want(rows{})
+		for range 2 {
+			if b := s.tell(earlier).next(); len(b.rows()) > 0 || budget == 0 && len(b.Ranking.Unresolved) > 0 {
+				t.Fatalf("nobody is new: %v", b)
+			}
+		}
 		if b := s.tell(earlier, school.named(name, 3)).next(); len(b.rows()) == 0 {
+			if doubts := b.Ranking.Unresolved; len(doubts) != 1 || doubts[0].Guard != "closed" || doubts[0].Name != school.text {
+				t.Errorf("three new people from %s are missed in silence: %v", name, b)
+			}
 			missed = errors.Join(missed, fmt.Errorf("three new people from %s have no row", name))
 		}
 	}
@@ -224,6 +230,16 @@ func TestAFewNewPeopleInACrowdThatRepeatsItselfBringItsEventBack(t *testing.T) {
 		t.Error(err)
 	}
 	knownbug.Always(t, "newcomers-unseen-in-crowd", newcomersMissed(t, 12_000))
+}
+
+func TestACrowdThatRepeatsItselfIsInDoubtOnlyWhereUnseenPeopleCouldRank(t *testing.T) {
+	s, earlier, heavy := newStory(t, 2), school.named("earlier", 2000), market.named("market", 1000)
+	s.budget, s.rules.Settings.K, heavy.at = 12_000, 1, 1
+	s.tell(earlier).next()
+	s.rule(rules.Resolve, "E-1")
+	for range 4 {
+		s.tell(earlier, heavy).next().want(rows{"E-2": 1000})
+	}
 }
 
 // Each step sends the whole state to the other hubs.

@@ -155,7 +155,7 @@ const HoldsAgain = "holds again: only partial rankings had brought the event bac
 
 // Unresolved is a guard that was not proved lighter than the last ranked event.
 type Unresolved struct {
-	// Guard is the guard's key, "more" when there are too many to list, or
+	// Guard is the guard's key, "more" when there are too many to list, "closed" for a closed event that new people may have reported, or
 	// "unexamined" for all the unmatched reports that the links could not carry.
 	Guard    string    `json:"guard"`
 	Score    uint64    `json:"score"`
