@@ -35,6 +35,11 @@ func (r *run) announceReturns(next *State) (changes []ranking.Change) {
 			if !known || closing.ReturnedIn != 0 {
 				continue
 			}
+			// A partial revision that shows what its epoch had shown reopens no trial that a later epoch has ended.
+			repeats := !r.live() && len(r.Absent) > 0 && r.From.ranks(id) && r.From.Epoch == r.Epoch
+			if closing.ShownIn == 0 && repeats {
+				continue
+			}
 			if closing.ShownIn == 0 {
 				announce(o, id, returnedNote)
 			}

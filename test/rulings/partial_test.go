@@ -151,6 +151,21 @@ func TestARevisionThatLacksTheNewPeopleEndsNoTrial(t *testing.T) {
 	}
 }
 
+func TestARevisionReopensNoTrialThatHasEnded(t *testing.T) {
+	s := newStory(t, 1)
+	s.tell(school).next()
+	s.rule(rules.Resolve, "E-1")
+	back := s.epoch
+	s.cut["p1"] = true
+	s.tell(school.named("new", 40)).next().want(rows{"E-1": 40})
+	s.next().want(rows{})
+	s.rank(back).want(rows{"E-1": 40})
+	s.next().want(rows{})
+	if got := s.notes(); len(got) != 2 {
+		t.Errorf("announced %q", got)
+	}
+}
+
 func TestAClosedEventThatIsReportedAnewInAHubOutageIsLate(t *testing.T) {
 	s := newStory(t, 2)
 	s.tell(school).next().want(rows{"E-1": 30})

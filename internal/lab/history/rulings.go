@@ -167,12 +167,25 @@ func (l *log) cutAt(t time.Time) (cut uint64) {
 // everBefore counts the reports of the scenes that a ruling may have taken for the
 // earlier ones. New reporters who outnumber these outnumber them by any count.
 func (j *judge) everBefore(ruling closing, scenes []int) (n int) {
-	window := time.Duration(j.Settings.Window+1) * j.Settings.Epoch()
 	for _, r := range j.Reports {
-		if slices.Contains(scenes, r.Scene) && len(r.Attempts) > 0 && r.Attempts[0].Sent.Before(ruling.At.Add(j.epsilon())) &&
-			(j.Settings.Window == 0 || r.Attempts[0].Done.After(ruling.At.Add(-window)) || r.Attempts[0].Open()) {
+		if slices.Contains(scenes, r.Scene) && j.mayHaveClosed(ruling, r) {
 			n++
 		}
 	}
 	return n
+}
+
+// mayHaveClosed reports whether a report may have been in the window at a ruling.
+func (j *judge) mayHaveClosed(ruling closing, r *Report) bool {
+	window := time.Duration(j.Settings.Window+1) * j.Settings.Epoch()
+	return len(r.Attempts) > 0 && r.Attempts[0].Sent.Before(ruling.At.Add(j.epsilon())) &&
+		(j.Settings.Window == 0 || r.Attempts[0].Done.After(ruling.At.Add(-window)) || r.Attempts[0].Open())
+}
+
+// backForGood reports whether an earlier step's complete ranking, of e's epoch or one before, has had an event under its closing.
+func (j *judge) backForGood(ruling closing, e entry) bool {
+	return ruling.returned && slices.ContainsFunc(j.ledger, func(other entry) bool {
+		return other.Complete && other.step.Index < e.step.Index && ruling.FromEpoch <= other.Epoch && other.Epoch <= e.Epoch &&
+			slices.ContainsFunc(other.Events, func(event Event) bool { return slices.Contains(ruling.Events, event.ID) })
+	})
 }

@@ -190,6 +190,9 @@ func (j *judge) compareUnranked(c *comparison, e entry, totals map[int]*total, r
 	}
 	for _, scene := range slices.Sorted(maps.Keys(totals)) {
 		t, promise := totals[scene].open, Exact
+		if closing, closed := rules.closed[scene]; closed && !j.backForGood(closing, e) {
+			t = totals[scene].fresh // Only new people bring an event back.
+		}
 		if t.score < last.Score || t.score <= excused || t.reporters < fewestReporters {
 			continue
 		}

@@ -11,6 +11,8 @@ type total struct {
 	// open leaves out the earlier reporters, whose reports a ruling has closed.
 	open              sum
 	earlier, disputed int
+	// fresh also leaves out those whose closed reports have since left the window.
+	fresh sum
 }
 
 // count adds one cloudlet's votes to the totals, which are by each event's first
@@ -48,7 +50,14 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 		}
 		newest[v], closed[v] = max(newest[v], stands), closed[v] || seq <= closedAt[v.scene] && !s.Denies
 	}
-	present := map[int]bool{}
+	present, earlier := map[int]bool{}, map[voter]bool{}
+	for scene, ruling := range f.closed {
+		for _, s := range l.saved {
+			if s.Reporter != "" && !s.Denies && f.group(f.partOf(s.Report))[0] == scene && j.mayHaveClosed(ruling, s.Report) {
+				earlier[voter{scene: scene, reporter: s.Reporter}] = true
+			}
+		}
+	}
 	for v, seq := range newest {
 		if totals[v.scene] == nil {
 			totals[v.scene] = &total{}
@@ -61,7 +70,10 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 		default:
 			t.open.score += p.value(seq)
 			t.open.reporters++
-			present[v.scene] = true
+			if present[v.scene] = true; !earlier[v] {
+				t.fresh.score += p.value(seq)
+				t.fresh.reporters++
+			}
 		}
 	}
 	for scene := range present {
