@@ -6,11 +6,13 @@
 
 **Cause.** A correction's original is found only through the corrections in the window.
 
-**Fix.** Open. The form always corrects the newest version, so it takes a program that mixes the two ways.
+**Fix.** Each vote names the first report of its family (`tally.Families`), which a cloudlet finds by reading back through its log.
+Counts, samples, doubts and learning go by that, and none of them follows a chain any more.
 
-**Test.** `rulings.TestAWithdrawalOfAnOriginalEndsItsNewestCorrection`, marked as a known bug.
+**Tests.** `TestAWithdrawalOfAnOriginalEndsItsNewestCorrection` in `rulings` and `central`, and `votes.TestOnlyAFamilysNewestStandsInAnyWindow`.
 
-**Cost.** Nothing.
+**Cost.** A correction of a report from before the window reads one saved report for each version back to the first.
+A file for `crest rank --steps` needs those versions too.
 
-**Tried and failed.** Nothing was built. Each vote could name its family's first report, but samples and doubts follow a correction to its direct
-target, and would have to change with it.
+**Still open,** as `overtaking-correction-stays`, with a marked test in `central`. A correction that arrives before the correction that it names starts a family
+of its own. Joining two families later would change votes that are already packed or sent, and was not tried.

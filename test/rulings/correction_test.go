@@ -1,10 +1,8 @@
 package rulings
 
 import (
-	"fmt"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/report"
 )
 
@@ -22,9 +20,7 @@ func TestAWithdrawalOfAnOriginalEndsItsNewestCorrection(t *testing.T) {
 	}
 	s.save("p0", correct(2))
 	s.save("p0", report.Report{Reporter: "ann-0", Corrects: 1, Withdraws: true})
-	var wrong error
 	if b := s.next(); len(b.rows()) > 0 {
-		wrong = fmt.Errorf("it was taken back: %v", b)
+		t.Errorf("it was taken back: %v", b)
 	}
-	knownbug.Always(t, "correction-branches-both-count", wrong)
 }

@@ -65,8 +65,14 @@ func newStory(t tester, window int) *story {
 func (s *story) Windows(reader *tally.Reader, producers []ranking.StepProducer) (windows []*tally.Window, _ error) {
 	for _, p := range producers {
 		w := &tally.Window{Site: reader.Rules.Site(p.ID), Cuts: p.Cuts}
-		for seq := tally.Start(p.Cuts) + 1; seq <= p.Cut; seq++ {
-			if vote, counts := reader.Vote(p.ID, w.Site, seq, &s.logs[p.ID][seq-1].Report); counts {
+		families := tally.Families{}
+		for seq := uint64(1); seq <= p.Cut; seq++ {
+			r := &s.logs[p.ID][seq-1].Report
+			if seq <= tally.Start(p.Cuts) && r.Corrects == 0 {
+				continue
+			}
+			if vote, counts := reader.Vote(p.ID, w.Site, seq, r); counts {
+				families.Join(&vote)
 				w.Votes = append(w.Votes, vote)
 			}
 		}

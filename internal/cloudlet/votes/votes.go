@@ -22,6 +22,8 @@ type Cache struct {
 	older    []*tally.Block
 	votes    []tally.Vote
 	from, to uint64
+	// families has every correction in that stretch.
+	families tally.Families
 	// photoVersions are the reports in that stretch that only change photos.
 	photoVersions []tally.PhotoVersion
 }
@@ -39,14 +41,14 @@ const readAtOnce = 256
 // disk does not give back votes. That count is wrong, and the cache and its windows must be dropped.
 // If it is nil, all votes stay in memory.
 func New(s *store.Store, producer string, onLoss func()) *Cache {
-	return &Cache{store: s, producer: producer, onLoss: onLoss}
+	return &Cache{store: s, producer: producer, onLoss: onLoss, families: tally.Families{}}
 }
 
 // Window returns the votes within the cuts, up to the given moment at least.
 func (c *Cache) Window(reader *tally.Reader, cuts ranking.Cuts, at tally.Moment) (*tally.Window, error) {
 	start, stop := tally.Start(cuts), tally.Stop(cuts, at)
 	if reader != c.reader || start > c.to || stop < c.from {
-		*c = Cache{store: c.store, producer: c.producer, onLoss: c.onLoss, reader: reader, from: start, to: start}
+		*c = Cache{store: c.store, producer: c.producer, onLoss: c.onLoss, reader: reader, from: start, to: start, families: tally.Families{}}
 	}
 	if start < c.from {
 		if err := c.readBackTo(start); err != nil {
@@ -72,7 +74,7 @@ func (c *Cache) ReadAhead(reader *tally.Reader) (more bool) {
 
 // readBackTo serves a revision that reaches back before the votes at hand.
 func (c *Cache) readBackTo(start uint64) error {
-	earlier := Cache{store: c.store, producer: c.producer, onLoss: c.onLoss, reader: c.reader, to: start}
+	earlier := Cache{store: c.store, producer: c.producer, onLoss: c.onLoss, reader: c.reader, from: start, to: start, families: c.families}
 	if err := earlier.readThrough(c.from); err != nil {
 		return err
 	}
@@ -117,6 +119,11 @@ func (c *Cache) readThrough(stop uint64) error {
 				c.photoVersions = append(c.photoVersions, tally.PhotoVersion{Seq: reports[i].Seq, Of: of})
 			}
 		}
+		for i := range votes {
+			if err := c.join(&votes[i], reports[i].Report.Reporter); err != nil {
+				return err
+			}
+		}
 		muted := func(v tally.Vote) bool { return v.Seq == 0 }
 		c.votes, c.to = append(c.votes, slices.DeleteFunc(votes, muted)...), through
 		c.pack()
@@ -136,6 +143,7 @@ func (c *Cache) dropFaded(start uint64) {
 			c.from = c.older[faded-1].Last
 		}
 		c.older, c.votes = slices.Clone(c.older[faded:]), slices.Clone(live)
+		c.families.Forget(c.from)
 		c.photoVersions = slices.DeleteFunc(slices.Clone(c.photoVersions), func(v tally.PhotoVersion) bool { return v.Seq <= c.from })
 	}
 }

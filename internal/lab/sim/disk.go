@@ -27,8 +27,10 @@ func (l *log) window(reader *tally.Reader, cuts ranking.Cuts) *tally.Window {
 	site := reader.Rules.Site(l.id)
 	if reader != l.reader {
 		l.reader, l.votes = reader, nil
+		families := tally.Families{}
 		for i, line := range l.reports {
 			if vote, counts := reader.Vote(l.id, site, uint64(i+1), &line.Report); counts {
+				families.Join(&vote)
 				l.votes = append(l.votes, vote)
 			}
 		}

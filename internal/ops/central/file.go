@@ -51,13 +51,14 @@ type readLog struct {
 	// rows counts those that have been read, and cut those up to the latest step's cut.
 	rows, cut int
 	// votes lacks those that are muted. calls holds the seqs of those of a life in danger.
-	votes []tally.Vote
-	calls []uint64
+	votes    []tally.Vote
+	calls    []uint64
+	families tally.Families
 }
 
 func (r *reading) of(log *fileLog) *readLog {
 	if r.logs[log] == nil {
-		r.logs[log] = new(readLog)
+		r.logs[log] = &readLog{families: tally.Families{}}
 	}
 	return r.logs[log]
 }
@@ -163,6 +164,7 @@ func (f *File) warm(rows []row) {
 func (l *readLog) take(n int) {
 	made := slices.DeleteFunc(l.votes[len(l.votes):len(l.votes)+n], func(v tally.Vote) bool { return v.Seq == 0 })
 	for i := range made {
+		l.families.Join(&made[i])
 		if made[i].Danger {
 			l.calls = append(l.calls, made[i].Seq)
 		}

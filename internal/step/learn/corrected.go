@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"cmp"
 	"slices"
 
 	"crest/internal/step/catalog"
@@ -16,20 +17,20 @@ func (d *draft) followCorrections(s *sample, priors []*prior) {
 	if len(emptied) == 0 || len(corrections) == 0 {
 		return
 	}
-	type saved struct {
-		reporter, seq uint64
+	type family struct {
+		reporter, first uint64
 	}
-	replaced := map[saved]*Evidence{}
+	replaced := map[family][]*Evidence{}
 	for i := range d.in.Evidence {
 		if e := &d.in.Evidence[i]; e.Corrected {
-			replaced[saved{e.Reporter, e.Seq}] = e
+			own := family{e.Reporter, cmp.Or(e.Corrects, e.Seq)}
+			replaced[own] = append(replaced[own], e)
 		}
 	}
 	var earlier []*item
 	correctedBy := map[*item]*item{}
 	for _, it := range corrections {
-		for e := it.Evidence; e.Corrects < e.Seq && replaced[saved{e.Reporter, e.Corrects}] != nil; {
-			e = replaced[saved{e.Reporter, e.Corrects}]
+		for _, e := range slices.Backward(replaced[family{it.Reporter, it.Corrects}]) {
 			old := &item{Evidence: e}
 			earlier, correctedBy[old] = append(earlier, old), it
 		}

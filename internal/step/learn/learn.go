@@ -42,7 +42,7 @@ type Evidence struct {
 	// Value is the report's vote, and Weight the score that it stands for. They
 	// are equal if it was certain to be drawn.
 	Value, Weight uint64
-	// Corrects is the Seq of the report that it replaces, or zero.
+	// Corrects is the Seq of the first of the reports that it replaces, or zero.
 	Corrects uint64
 	// Corrected is true if its sender has replaced it, and Ended if they have denied it or given
 	// the all-clear. It may then show where its event is, but sets no score, bar or kind.

@@ -20,7 +20,7 @@ type retractions struct {
 
 // mayEnd reports whether they may end an earlier vote of that sender. Of two corrections of one report, the older falls.
 func (r *retractions) mayEnd(vote *Vote) bool {
-	if r.targets[vote.Seq] || vote.Corrects != 0 && len(r.targets) > 0 || len(r.disputes) > maxDisputes {
+	if r.targets[cmp.Or(vote.Corrects, vote.Seq)] || len(r.disputes) > maxDisputes {
 		return true
 	}
 	trouble := vote.Trouble()

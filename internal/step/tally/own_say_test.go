@@ -18,8 +18,10 @@ type sent struct {
 
 func windowOf(messages []sent) *Window {
 	w := &Window{Cuts: ranking.Cuts{Cut: uint64(len(messages))}}
+	families := Families{}
 	for i, m := range messages {
 		vote, _ := reader.Vote("p", nil, uint64(i+1), &report.Report{Reporter: m.by, Text: m.text, Corrects: m.corrects, Location: spot(0).Location})
+		families.Join(&vote)
 		w.Votes = append(w.Votes, vote)
 	}
 	return w

@@ -1,45 +1,27 @@
 package tally
 
 import (
+	"cmp"
 	"iter"
-	"slices"
 )
 
 // replacements returns the seqs of the votes that were corrected, and the reporters who have forwarded something.
 // Of an original, its corrections and the corrections of those, only the newest stands.
 func (w *Window) replacements() (corrected, forwarders map[uint64]bool) {
-	type report struct{ reporter, seq uint64 }
-	type correction struct {
-		report
-		of uint64
-	}
-	var corrections []correction
-	targets := map[report]bool{}
+	replaced := map[member]bool{}
 	corrected, forwarders = map[uint64]bool{}, map[uint64]bool{}
 	w.skim(Final, func(vote *Vote, _ uint64) {
-		own := report{vote.Reporter, vote.Seq}
-		if targets[own] {
+		first := member{vote.Reporter, cmp.Or(vote.Corrects, vote.Seq)}
+		if replaced[first] {
 			corrected[vote.Seq] = true
 		}
 		if vote.Corrects != 0 {
-			corrections = append(corrections, correction{own, vote.Corrects})
-			targets[report{vote.Reporter, vote.Corrects}] = true
+			replaced[first] = true
 		}
 		if vote.Forward != 0 {
 			forwarders[vote.Reporter] = true
 		}
 	})
-	originalOf, newest := map[report]report{}, map[report]uint64{}
-	for _, c := range slices.Backward(corrections) {
-		original := report{c.reporter, c.of}
-		if first, known := originalOf[original]; known {
-			original = first
-		}
-		if earlier := newest[original]; earlier != 0 {
-			corrected[earlier] = true
-		}
-		originalOf[c.report], newest[original] = original, c.seq
-	}
 	return corrected, forwarders
 }
 

@@ -22,7 +22,7 @@ func (w *Window) laterWords(at Moment, sample []Drawn) (words []Drawn) {
 	}
 	oldest, drawn, uncorrected := map[uint32]uint64{}, map[uint64]bool{}, map[said]bool{}
 	for _, d := range sample {
-		oldest[d.Device()], drawn[d.Seq], uncorrected[said{d.Device(), d.Seq}] = d.Seq, true, true
+		oldest[d.Device()], drawn[d.Seq], uncorrected[d.family()] = d.Seq, true, true
 	}
 	later := func(h head, _ uint64) bool {
 		first, sampled := oldest[h.Device()]
@@ -30,9 +30,8 @@ func (w *Window) laterWords(at Moment, sample []Drawn) (words []Drawn) {
 	}
 	disputes := map[uint32]int{}
 	for vote, value := range w.newest(at, sample[len(sample)-1].Seq, later) {
-		target := said{vote.Device(), vote.Corrects}
-		wanted := uncorrected[target]
-		delete(uncorrected, target)
+		wanted := uncorrected[vote.family()]
+		delete(uncorrected, vote.family())
 		if vote.Stance == feature.Disputing {
 			disputes[vote.Device()]++
 			wanted = wanted || disputes[vote.Device()] <= maxRepeats
@@ -50,15 +49,18 @@ type said struct {
 	seq    uint64
 }
 
+// family returns the first vote of v's family.
+func (v *Vote) family() said { return said{v.Device(), cmp.Or(v.Corrects, v.Seq)} }
+
 // Corrected returns the seqs of the votes in a sample that their senders have corrected or withdrawn.
 func Corrected(sample []Drawn) map[uint64]bool {
 	targets, corrected := map[said]bool{}, map[uint64]bool{}
 	for _, d := range slices.Backward(sample) {
-		if targets[said{d.Device(), d.Seq}] {
+		if targets[d.family()] {
 			corrected[d.Seq] = true
 		}
 		if d.Corrects != 0 {
-			targets[said{d.Device(), d.Corrects}] = true
+			targets[d.family()] = true
 		}
 	}
 	return corrected

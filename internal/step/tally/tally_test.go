@@ -52,7 +52,7 @@ func twoEventsUnder(t *testing.T, orders ...catalog.Order) *Scheme {
 
 // drawWindow has reports from a few phones about four spots, some outside the cuts.
 func drawWindow(t *rapid.T) *Window {
-	w := &Window{}
+	w, families := &Window{}, Families{}
 	size := rapid.Uint64Range(0, 200).Draw(t, "reports")
 	for seq := range size {
 		r := spot(rapid.IntRange(0, 3).Draw(t, "spot"))
@@ -60,6 +60,7 @@ func drawWindow(t *rapid.T) *Window {
 		r.Text = rapid.SampledFrom([]string{"", "", "", "Fwd: ", "Fwd: big "}).Draw(t, "mark") + r.Text
 		r.Corrects = seq - min(seq, rapid.SampledFrom([]uint64{0, 1, 2, 5, size, size, size}).Draw(t, "corrects"))
 		vote, _ := reader.Vote("p", nil, seq+1, &r)
+		families.Join(&vote)
 		vote.Stance = rapid.SampledFrom([]feature.Stance{0, 0, 0, feature.Disputing, feature.Aside}).Draw(t, "stance")
 		if vote.Stance == feature.Disputing {
 			vote.Over = &feature.Ending{Kinds: rapid.SampledFrom([]feature.KindSet{vote.Kinds, vote.Kinds, vote.Kinds << 1}).Draw(t, "over")}

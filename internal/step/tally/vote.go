@@ -19,7 +19,8 @@ type Vote struct {
 	Seq uint64
 	// Reporter is a hash of the cloudlet and the sending device.
 	Reporter uint64
-	// Corrects, unless zero, is the Seq of the reporter's earlier vote that this replaces.
+	// Corrects, unless zero, is the Seq of the reporter's earlier vote that this replaces, with all earlier
+	// corrections of that. Reader.Vote gives the one that the report names, and Families the first.
 	Corrects uint64
 	// Forward, unless zero, is a hash of the text that a report of trouble passes on. The
 	// forwards of one text at a cloudlet count once for an event.
