@@ -27,9 +27,9 @@ func TestAWrongSiteLosesNoPin(t *testing.T) {
 	knownbug.Always(t, "wrong-site-loses-pins", wrong)
 }
 
-func TestAPersonIsNoPlace(t *testing.T) {
+func TestAMissingPersonIsNoPlace(t *testing.T) {
 	var wrong error
-	if f := NewExtractor(rules.Default()).Extract(say("Maria Lopez is trapped"), nil); len(f.Phrases) > 0 {
+	if f := NewExtractor(rules.Default()).Extract(say("Maria Lopez is missing"), nil); len(f.Phrases) > 0 {
 		wrong = fmt.Errorf("%q is the name of a place", f.Phrases[0].Text)
 	}
 	knownbug.Always(t, "person-taken-for-place", wrong)

@@ -250,7 +250,7 @@ func (r *reading) promise(c candidate) (promise int, place bool) {
 	}
 	first, before := &r.tokens[c.from], r.before(c.from)
 	afterNear := before.as.sense.roles&near != 0 || before.class == link && r.before(c.from-1).as.sense.roles&near != 0
-	noPlace := !has[facility] && c.from < r.inBox && (!afterNear && r.everyday(c) || r.namesSpeaker(c, afterNear))
+	noPlace := !has[facility] && c.from < r.inBox && (!afterNear && r.everyday(c) || r.namesSpeaker(c, afterNear) || !afterNear && r.namesPerson(c))
 	if r.namesStorm(c.from, c.to) || r.commonplace(c) || r.namesVehicle(c) || listed && !news || c.to-c.from == 1 && !has[unknown] && !has[number] && !first.nickname() || noPlace {
 		return 0, false
 	}

@@ -103,7 +103,7 @@ func (r *reading) saysWhereHouseIs(h hit, clause int) bool {
 // bestAddresses returns the first few addresses, with that of the trouble's clause before the others.
 // One that was left or is denied yields to any other.
 func (r *reading) bestAddresses(told, inText int) []address {
-	if len(r.addresses) < 2 || told >= inText {
+	if len(r.addresses) == 0 || told >= inText {
 		return r.addresses[:min(len(r.addresses), maxListed)]
 	}
 	var own, rest, denied []address
@@ -112,6 +112,7 @@ func (r *reading) bestAddresses(told, inText int) []address {
 		switch {
 		case a.to > inText:
 			rest = append(rest, a)
+		case r.yieldsToBox(a, told, clauses):
 		case r.bearingOf(hit{from: a.from, to: a.to}, clauses[a.from]) >= spared:
 			denied = append(denied, a)
 		case clauses[a.from] == clauses[told]:
@@ -124,6 +125,25 @@ func (r *reading) bestAddresses(told, inText int) []address {
 		own = denied
 	}
 	return own[:min(len(own), maxListed)]
+}
+
+// yieldsToBox reports whether an address in the text is not the scene, since the place box says where that is. Only one that the
+// trouble is plainly at stands beside a house in the box. Beside another spot, one falls if it is only where the sender is from.
+func (r *reading) yieldsToBox(a address, told int, clauses []int) bool {
+	h, clause := hit{from: a.from, to: a.to}, clauses[a.from]
+	lead := r.leadOf(h, clause)
+	// A text that has no word for its trouble is told of at its start.
+	troubled := told > 0 || r.tokens[0].as.sense.kinds() != 0 || r.anyCue(0, 1, cueBad)
+	if troubled && clause == clauses[told] && (a.from > told || lead < clause) && r.tiedToTrouble(h, clause, told) {
+		return false
+	}
+	boxed := func(b address) bool { return b.from >= r.inBox }
+	if slices.ContainsFunc(r.addresses, func(b address) bool { return boxed(b) && b.house >= 0 }) {
+		return true
+	}
+	spot := slices.ContainsFunc(r.addresses, boxed) || slices.ContainsFunc(r.tokens[r.inBox:], func(t token) bool { return t.class == facility })
+	isFrom := lead >= clause && slices.Contains([]string{"from", "de", "desde"}, r.tokens[lead].own.text) && clause != clauses[told]
+	return spot && isFrom && !r.isOwn(clauses[told], r.clauseEnd(clauses[told], len(clauses)))
 }
 
 // tiedToTrouble reports whether a place in the trouble's clause is plainly where that is: "fire at X", "X is on fire".

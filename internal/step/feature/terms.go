@@ -178,7 +178,7 @@ func stemOf(key string) string {
 // Names take bytes of every sampled vote, and Naming has them too, so they are kept only beside a word such as "Bridge".
 func (r *reading) termsOfReport(kinds KindSet) (ts Terms) {
 	const lacked, other, named = 0, 1, 2
-	turns, kept := [named + 1]Terms{lacked: r.unitTerm()}, named
+	turns, kept := [named + 1]Terms{lacked: r.unitTerm().and(r.nameTerm(0, r.inBox))}, named
 	for i := range min(len(r.tokens), maxStatement) {
 		t, turn := r.termOf(i, kinds), other
 		switch placed := cueOf(r.before(i).own.text) == cuePlace || cueOf(r.before(max(i-1, 0)).own.text) == cuePlace && r.before(i).class == link; {
@@ -260,13 +260,13 @@ func (r *reading) termsOfEnding(s *statement, ended Ending, cues []cue) Terms {
 	case ended == Ending{}:
 		return 0
 	case ended.Retracts(), ofPeople && !s.has(cueNot|cueNone) && (s.people() != 0 || s.about.supplies == 0):
-		return r.unitTerm()
+		return r.unitTerm().and(r.nameTerm(s.from, s.to))
 	}
 	kinds := ended.Kinds | ended.Perils
 	if r.sorts.sweeping(kinds) {
 		kinds = s.kinds()
 	}
-	terms := r.unitTerm().and(r.termsOfNews(s, kinds, cues))
+	terms := r.unitTerm().and(r.nameTerm(s.from, s.to)).and(r.termsOfNews(s, kinds, cues))
 	if s.antecedent != nil && !s.antecedent.has(goodNews&^cueHave|cueCrew) {
 		terms = terms.and(r.termsOfNews(s.antecedent, kinds, cues))
 	}
