@@ -214,6 +214,8 @@ func (k *kindSorts) denied(s, whole *statement) (Ending, doubt) {
 		return Ending{}, unclear // "he is not bleeding", "no fire crew"
 	case s.hazards() != 0 && s.about.things == 0:
 		return k.named(s, s.hazards()), noDoubt
+	case s.leak && s.kinds() == 0 && !s.strange && !s.named:
+		return Ending{Kinds: s.about.signs &^ k.lives}, noDoubt // "there is no leak"
 	case s.has(cueBad):
 		return k.named(s, s.kinds()&^s.about.supplies), noDoubt
 	case s.has(cueNot) && !s.specific(), s.has(cueWorse | cueWant):
@@ -267,7 +269,7 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 	}{
 		{cueFine | cueSafe, things | supplies&^s.about.hints},
 		{cueMended, s.kinds()},
-		{cueWorking, things | supplies},
+		{cueWorking, things | supplies | s.kinds()&k.sewage},
 		{cueQuelled, s.kinds() &^ supplies},
 		{cueBack | cueHave, supplies &^ k.fire},
 		{cueOut, s.kinds() & k.fire},
@@ -290,7 +292,8 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 	// A statement with no subject, or only a place's name, is of whatever was reported.
 	place := s.named && things&s.about.hints == 0 && things&k.road == 0 && s.about.words|supplies == 0
 	if !s.strange && s.nouns == 0 && !s.has(cueBad) && (place || !s.specific() && whole.kinds() == 0 && whole.nouns == 0) {
-		personal := s.people() != 0 || s.partial || s.has(cueCrew) && (s.has(cueGone) || !s.has(cueHave|cueTaken))
+		ofSender := s.antecedent != nil && s.antecedent.subject&sender != 0 && s.has(cueFine) && !s.has(cueIt) // "we drove off, ok now"
+		personal := ofSender || s.people() != 0 || s.partial || s.has(cueCrew) && (s.has(cueGone) || !s.has(cueHave|cueTaken))
 		switch {
 		case s.has(cueMended|cueWorking) && s.object == 0 && !s.partial && !s.has(cueFound|cueSaved):
 			kinds = k.all &^ 1
@@ -298,6 +301,8 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 			kinds = k.all &^ 1 &^ k.needs
 		case s.has(cueOut) && s.people() == 0 && !s.partial:
 			kinds |= k.fire
+		case s.has(cueBack) && s.turnedBack && !personal:
+			kinds |= k.services // "it is back"
 		}
 	}
 	if s.ofWeather {
@@ -325,7 +330,7 @@ func (k *kindSorts) saved(s, whole *statement) Ending {
 		return Ending{Perils: k.medical, People: cmp.Or(s.nouns, everyone)} // "the ambulance came"
 	case s.ofThing, otherThing && !surelyOfPeople, who == 0 && !unsaid:
 		return Ending{}
-	case who != 0 && s.has(cueOut) && !s.has(cueSafe):
+	case who != 0 && (s.has(cueOut) || s.onlyFreed) && !s.has(cueSafe):
 		return Ending{Perils: k.fled &^ k.medical, People: who, Escaped: true}
 	case unsaid && s.has(cueSaved|cueSafe) && !exposed:
 		return Ending{Perils: k.fled, People: everyone, Escaped: true}

@@ -70,11 +70,11 @@ var (
 	cueWords = byWord(map[cue]string{
 		cueFine:    "better mejor",
 		cueSafe:    "safe safely safety salvo salvos salva",
-		cueMended:  "passable drivable clear transitable despejado despejada libre fix fixing filled restocked rellenaron",
+		cueMended:  "passable drivable clear transitable despejado despejada libre libero arreglo fix fixing filled restocked rellenaron",
 		cueWorking: "restored restablecido restablecida restablecio restablecieron reconnected reconectaron resumed working works running funciona funcionando",
 		cueQuelled: "extinguished extinguir doused knocked contuvieron quito contained controlled control subsided stopped ended passed removed towed arrested caught shut cerraron apagado apagaron apago " +
 			"sofocado sofocaron extinguido controlado controlaron termino quitaron retiraron",
-		cueBack:          "enough plenty home suficiente come returned dropped",
+		cueBack:          "enough plenty home suficiente come returned dropped consegui conseguimos vino",
 		cueOut:           "out off salio salieron",
 		cueDown:          "down receded receding drained bajo bajando bajado escurrio",
 		cueDown | cueDry: "dry dried drying seco seca secos",
@@ -84,8 +84,8 @@ var (
 		cueGone:          "gone over left fueron",
 		cueSaved:         "rescato rescatados sacamos saco evacuamos pulled",
 		cueFound: "found located reunited accounted encontrado encontrada encontraron encontramos encontre hallamos aparecio aparecieron aparecido localizado localizada " +
-			"localizaron answered contesto comunico",
-		cueTreated:            "treated treating discharged stable estable atendieron atendido atendida atendiendo desperto",
+			"localizaron localizamos answered contesto comunico",
+		cueTreated:            "treated treating discharged stable estable atendieron atendido atendida atendiendo",
 		cueRetract:            "mind",
 		cueMistaken | cueHarm: "wrong",
 		cueMistaken:           "mistake mistaken error equivoque",
@@ -105,7 +105,7 @@ var (
 		cuePast:                  "asked posted reported pedi reporte",
 		cueAll:                   "both",
 		cueTheirs:                "his their su sus",
-		cueIdle: "sorry perdon disculpen disculpe god dios much news report message post text earlier previous last mensaje anterior noticia " +
+		cueIdle: "lying sorry perdon disculpen disculpe god dios much news report message post text earlier previous last mensaje anterior noticia " +
 			"info update put went make take given gave turned turns checked fully here aqui se lo le les nuevo today tonight morning hoy ago " +
 			"company coast team walked logro lograron pudo pudieron alive vida service servicio situation situacion great well danger peligro emergency emergencia",
 	})

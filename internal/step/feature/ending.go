@@ -108,8 +108,8 @@ type kindSorts struct {
 	// solid are of structures that nothing is in.
 	solid KindSet
 	// services are over when they are back.
-	services          KindSet
-	fire, flood, road KindSet
+	services                  KindSet
+	fire, flood, road, sewage KindSet
 	// with pairs some kinds with those that end when they do.
 	with [][2]KindSet
 	// plain gives the kinds whose troubles the words of a topic only name.
@@ -120,7 +120,7 @@ func newKindSorts(b *bridge) kindSorts {
 	of := func(names ...string) KindSet { return b.fromModel(trained.SetOf(names...)) }
 	s := kindSorts{
 		all: ^KindSet(0), rescue: of("rescue"), medical: of("medical"), missing: of("missing"),
-		fire: of("fire"), flood: of("flood"), road: of("road"), solid: of("bridge", "levee"),
+		fire: of("fire"), flood: of("flood"), road: of("road"), solid: of("bridge", "levee"), sewage: of("sewage"),
 		services: of("power", "communications"), structures: of("bridge", "building", "levee"), needs: of("water", "food", "shelter", "supplies", "fuel"),
 		passing: of("flood", "fire", "gas", "chemical", "security", "tree", "debris", "animal", "tornado", "sewage", "crash", "disease"),
 		with: [][2]KindSet{

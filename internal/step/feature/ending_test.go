@@ -40,7 +40,7 @@ func endedShares(t *testing.T, path string) (standing, over float64) {
 }
 
 func TestStandingTroublesStandAndAllClearsAreHeard(t *testing.T) {
-	for _, path := range []string{"testdata/conversations.txt", "testdata/parts.txt"} {
+	for _, path := range []string{"testdata/conversations.txt", "testdata/parts.txt", "testdata/texting.txt"} {
 		if standing, over := endedShares(t, path); standing > 0.02 || over < 0.8 {
 			t.Errorf("%s: %.3f of standing troubles are ended, and %.3f of all-clears are heard; want at most 0.02 and at least 0.8", path, standing, over)
 		}
@@ -86,4 +86,15 @@ func TestADenialEndsItsOwnKindAndNoOther(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestATroubleThatOnlyPausesOrMovesStands(t *testing.T) {
+	checkEnds(t, false, say("landslide on Hill rd"), "it stopped moving", "se puede pasar a pie")
+	checkEnds(t, false, say("mi hijo esta herido"), "ya lo sacamos del carro")
+	checkEnds(t, false, say("my husband is badly hurt"), "we pulled him out")
+	checkEnds(t, false, say("power line down and sparking on Oak St"), "it's back on", "it is back", "ya volvio")
+	checkEnds(t, false, say("we are trapped"), "we ate, better now", "we got it out")
+	checkEnds(t, false, say("gas leak on Elm"), "no smell")
+	checkEnds(t, false, say("Fire at the mill"), "it is back", "ya volvio")
+	checkEnds(t, true, say("the power is out"), "its back on now", "ya volvio")
 }

@@ -138,7 +138,7 @@ func (r *reading) peopleAtStake(f *Features, inText int) People {
 			spoken, who = spoken|who, 0 // "a person" may be the man who is named later
 		}
 		spoken, nouns = spoken|t.pronoun(), nouns|who
-		accompanied = accompanied || t.own.text == "with" || t.own.text == "con"
+		accompanied = accompanied || t.own.text == "with" || t.own.text == "w" || t.own.text == "con"
 	}
 	own, third := spoken&^others, cmp.Or(nouns, spoken&others)
 	caught := f.Kinds&r.sorts.rescue != 0 || f.Kinds&r.sorts.lives == 0

@@ -17,6 +17,10 @@ type statement struct {
 	named, strange bool
 	// turnedBack is true if it has the word "back", which is no good news of an ambulance.
 	turnedBack bool
+	// onlyFreed is true if somebody was pulled out, which treats no injury.
+	onlyFreed bool
+	// leak is true if it speaks of one.
+	leak bool
 	// detailed is true if it has a name or a number anywhere.
 	detailed bool
 	// subject and object are its pronouns, and nouns the people whom it names.
@@ -76,13 +80,20 @@ func (r *reading) statements(cues []cue) (all []statement) {
 	for from, to := 0, 0; from < inText; from = to {
 		to = r.clauseEnd(from, min(from+maxStatement, inText))
 		for i := from + 1; i < to; i++ {
-			if cues[i] == cueAnd && slices.ContainsFunc(cues[from:i], tells) && slices.ContainsFunc(cues[i:to], tells) {
+			if r.explainsRetraction(i, cues[from:i]) || cues[i] == cueAnd && slices.ContainsFunc(cues[from:i], tells) && slices.ContainsFunc(cues[i:to], tells) {
 				to = i
 			}
 		}
 		all = append(all, r.statement(from, to, cues))
 	}
 	return all
+}
+
+// explainsRetraction is true of the "it was" in "false alarm it was steam".
+func (r *reading) explainsRetraction(i int, earlier []cue) bool {
+	text := r.tokens[i].own.text
+	explains := text == "it" && r.after(i).own.text == "was" || text == "era"
+	return explains && slices.ContainsFunc(earlier, func(c cue) bool { return c&(cueOutright|cueRetract) != 0 })
 }
 
 // isName is true of a word in a name. The lexicon's neutral phrases, such as "power back", are none,
@@ -134,7 +145,11 @@ func (r *reading) cues(inText int) []cue {
 			cues[i] = cueGone
 		case text == "salir" && slices.Contains([]string{"logramos", "lograron", "logro", "pudimos", "pudieron", "pudo"}, before):
 			cues[i] = cueOut
-		case text == "paso" && before == "hay":
+		case text == "stopped" && strings.HasSuffix(after, "ing") && r.after(i).as.sense.words&r.sorts.passing == 0 && after != "leaking":
+			cues[i] = cueHedge // what stops moving or sparking is still there
+		case text == "passed" && (cueOf(before)&cueIt != 0 || cueOf(r.before(max(i-1, 0)).own.text)&cueIt != 0):
+			cues[i] = cueHedge // what it did is still there
+		case text == "paso" && before == "hay", text == "pasar" && before == "puede" && after == "": // not "se puede pasar a pie"
 			cues[i] = cueMended
 		case text == "up" && before == "turned", text == "heard" && after == "from":
 			cues[i] = cueFound
@@ -153,7 +168,9 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	if s.scope = r.scopeOf(from, to, cues); s.unasserted {
 		s.cues = cueHedge
 	}
-	s.from, s.to, s.turnedBack = from, to, r.anyWord(from, to, []string{"back", "regreso", "devolvio"})
+	s.from, s.to, s.turnedBack = from, to, r.anyWord(from, to, []string{"back", "regreso", "volvio", "devolvio"})
+	s.onlyFreed = r.anyWord(from, to, []string{"pulled", "saco", "sacamos", "sacaron"})
+	s.leak = r.anyWord(from, to, []string{"leak", "fuga"})
 	located := false
 	for i := from; i < to; i++ {
 		t, c := &r.tokens[i], cues[i]
@@ -196,12 +213,31 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 			s.strange = true
 		}
 	}
+	if r.putsItOut(from, to) {
+		s.subject, s.strange = 0, false
+	}
+	if r.callsNobody(from, to) {
+		s.cues = cueIdle
+	}
+	if to-from > 2 && cues[to-2] == cueMended && r.tokens[to-1].own.text == "it" {
+		s.strange = false // in "the city fixed it", that is only who did
+	}
 	for i := range r.mentions {
 		if m := &r.mentions[i]; from <= m.from && m.to <= to && m.to-m.from > 1 && !m.located {
 			s.about.add(sense{words: m.words, things: m.things, supplies: m.supplies})
 		}
 	}
 	return s
+}
+
+// putsItOut reports whether a statement ends with "it out". Its subject is then only who did that.
+func (r *reading) putsItOut(from, to int) bool {
+	return to-from > 2 && r.tokens[to-2].own.text == "it" && r.tokens[to-1].own.text == "out" && r.anyWord(to-3, to-2, []string{"put", "got"})
+}
+
+// callsNobody is true of "don't send anyone", which is no bad news.
+func (r *reading) callsNobody(from, to int) bool {
+	return to-from == 3 && r.tokens[from].own.text == "dont" && r.tokens[from+1].own.text == "send" && r.anyWord(from+2, to, []string{"anyone", "anybody", "help"})
 }
 
 // deniesHarmToAName is true of "Bayou Noir Levee has not broken", where the words of a listed name give no kind.

@@ -224,6 +224,7 @@ func (r *reading) termsOfNews(s *statement, kinds KindSet, cues []cue) (ts Terms
 		inNoun = slices.Contains(determiners, text) || cues[i]&(cuePlace|cueHave) != 0 || inNoun && t.as.class != stop && cues[i]&goodNews == 0
 		switch {
 		case r.partOfName(i), kinds&r.sorts.lives != 0 && (r.person(i) != 0 || slices.Contains(possessives, text)):
+		case slices.Contains(possessives, text) && cueOf(r.after(i).own.text)&cueMistaken != 0:
 		case isDigit(text[0]) && i > news && r.before(i).class != facility:
 		case i > news && slices.Contains(possessives, text) && (i+1 == s.to || r.termOf(i+1, 0) == 0):
 		case slices.Contains(possessives, text) && i+1 < s.to && r.termOf(i+1, kinds).isSupply():
@@ -259,6 +260,8 @@ func (r *reading) termsOfEnding(s *statement, ended Ending, cues []cue) Terms {
 	switch {
 	case ended == Ending{}:
 		return 0
+	case ended.Kinds == r.sorts.services && !s.specific() && s.turnedBack:
+		return Terms(hashed("power", true)).with(hashed("signal", true)) // "it is back on" is no good news of a fallen line
 	case ended.Retracts(), ofPeople && !s.has(cueNot|cueNone) && (s.people() != 0 || s.about.supplies == 0):
 		return r.unitTerm().and(r.nameTerm(s.from, s.to))
 	}
