@@ -18,6 +18,17 @@ func TestAPleaWithNoWordOfDangerIsACall(t *testing.T) {
 	knownbug.Always(t, "indirect-plea-is-no-call", wrong)
 }
 
+func TestGoodNewsOfALikeTroubleEndsNothing(t *testing.T) {
+	e := NewExtractor(rules.Default())
+	var errs []error
+	for first, second := range map[string]string{"the bridge is cracked": "it hasnt collapsed", "faltan medicinas en el albergue": "ya llego el doctor"} {
+		if trouble, later := e.Extract(say(first), nil), e.Extract(say(second), nil); later.Ends(trouble.Trouble()) {
+			errs = append(errs, fmt.Errorf("%q ends %q", second, first))
+		}
+	}
+	knownbug.Always(t, "like-news-ends-vote", errors.Join(errs...))
+}
+
 func TestAWrongSiteLosesNoPin(t *testing.T) {
 	var wrong error
 	mistyped := geo.FromDegrees(39.30, -89.99)
@@ -25,6 +36,14 @@ func TestAWrongSiteLosesNoPin(t *testing.T) {
 		wrong = fmt.Errorf("the report is at %v", f.Place)
 	}
 	knownbug.Always(t, "wrong-site-loses-pins", wrong)
+}
+
+func TestCorrectedSitesBringPinsBack(t *testing.T) {
+	mistyped := geo.FromDegrees(39.30, -89.99)
+	where := Where{Site: &mistyped, Fleet: map[string]geo.Point{"p": shelter}}
+	if f := NewExtractor(rules.Default()).ExtractAt(pinned(say("Fire at the mill"), pelicanBridge, 10), where); f.Place != pelicanBridge {
+		t.Errorf("a report that was saved at the wrong site is at %v", f.Place)
+	}
 }
 
 func TestAMissingPersonIsNoPlace(t *testing.T) {
