@@ -68,10 +68,13 @@ func (r *reading) isSomeone(i int) bool {
 	return !quoted && !r.isName(i) && (t.pronoun()|r.person(i) != 0 || slices.Contains(possessives, t.own.text))
 }
 
-// onlyWhoOrWhere reports whether token i could be in a message that only says where somebody is.
+//nolint:misspell // Spanish
+var contacting = strings.Fields("call text ring reach contact phone cell number address name live llame llamen llamenos llamenme marquen telefono numero direccion vivo vivimos")
+
+// onlyWhoOrWhere reports whether token i could be in a message that only says where somebody is, or how to reach them.
 func (r *reading) onlyWhoOrWhere(i int) bool {
 	t := &r.tokens[i]
-	return r.isSomeone(i) || r.partOfName(i) || t.class == facility || t.class == number || cueOf(t.own.text)&(cuePlace|cueVerb|cueIdle|cueAnd|cueNow) != 0
+	return r.isSomeone(i) || slices.Contains(contacting, t.own.text) || r.partOfName(i) || t.class == facility || t.class == number || cueOf(t.own.text)&(cuePlace|cueVerb|cueIdle|cueAnd|cueNow) != 0
 }
 
 // reaching are the words by which a hazard has got as far as something.

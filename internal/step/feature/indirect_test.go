@@ -12,7 +12,8 @@ func TestAPleaInIndirectWordsIsACall(t *testing.T) {
 	checkCalls(t, true, "the water is at the crib", "water just came over the stove", "el agua ya llega a la cuna", "the water has reached the playpen",
 		"the fire is at our back door", "my phone is at 2% please find us", "she's so small and so cold", "este es mi ultimo mensaje", "ya no me dan los brazos")
 	checkCalls(t, false, "the water is up to the sidewalk", "water is over the road at the bridge", "the water is at the church, bring jugs", "el agua ya llego a la colonia",
-		"our yard is flooded", "we are at the church", "estamos en la iglesia", "I'm at work and the lights are flickering", "We need food. Please help us",
+		"our yard is flooded", "Please call us", "text me at 555 0142", "we live at 12 Elm St",
+		"we are at the church", "estamos en la iglesia", "I'm at work and the lights are flickering", "We need food. Please help us",
 		"We were stuck on the roof all night. The boat came at six and we are all safe now")
 }
 
