@@ -88,3 +88,20 @@ func TestOneNameIsOneRowWhereverItsRelayedReportsAreSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestReportsThatAreRelayedToAFarCloudletKeepTheirEvent(t *testing.T) {
+	s := newScene(t, 2)
+	s.load(func(r *rules.Rules) { r.Sites["p0"] = at(40_000, 0) })
+	tell := func(cloudlet string, relayed bool) {
+		for i := range 6 {
+			s.save(cloudlet, report.Report{Reporter: fmt.Sprint("phone-", i), Text: "Fire at 12 Elm St", Relayed: relayed})
+		}
+	}
+	tell("p1", false)
+	was := s.want(s.after(2), "fire", 6)[0]
+	s.ids = s.ids[:1]
+	tell("p0", true)
+	if r := s.after(2); s.want(r, "fire", 6)[0].ID != was.ID {
+		t.Errorf("it was %s, but %s", was.ID, brief(r))
+	}
+}
