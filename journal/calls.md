@@ -172,3 +172,15 @@ half of that is its commits. Slots and deflating were not measured apart. The pr
 - **A feed** is a role below viewer, and not a viewer's token in the address, since addresses end up in proxies' logs and project files.
 - **A silent link** ends its part of a page after 2.2 s. It is judged by acknowledgements and not by the answer, so a cloudlet that must count an old epoch again still gets 8 s.
 - **A hub that lacks a call's ID** waits until it has all that the leader had, and says 503 if it cannot. Committing the decision unchecked would also do, but not for a reader.
+
+## The load case, after the fixes to rows and later words
+
+`crest-bench generate w --cloudlets 40 --reports-per-hour 200000 --duration 40m`, then `run w --epoch 20s --calls 0.02 --photo-share 0`, which has one device flood.
+Once each, side by side, at a load average of 60 to 300, so the delays are rough. Neither broke a budget or a check. Bytes are for a cloudlet and epoch.
+
+| Commit | Mean up, down | Busiest up | Fullest budget | Ranking's median, worst | Calls' median, p99 | Hub's CPU an epoch |
+|---|---|---|---|---|---|---|
+| 3babf29 | 10,383, 8,834 | 46,628 | 21% | 1.4 s, 2.1 s | 2.9 s, 6.6 s | 4.5 s |
+| 60f6fa8 | 12,801, 6,163 | 64,783 | 23% | 1.3 s, 2.6 s | 3.0 s, 7.4 s | 5.2 s |
+
+Cloudlets now name their writers, and are told of fewer callers. The later commit also reads more reports as calls. The run is too short for a writer's last look, after 11 minutes.

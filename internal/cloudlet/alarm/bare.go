@@ -12,7 +12,7 @@ import (
 var pointingWords = strings.Fields(`
 	a address am an and apartment apt are at behind by call cell corner flat floor here i im in is it its location lot m me my near next number of on our
 	phone please re room s text the this to unit us we
-	al apartamento aquí casa celular cerca de del departamento detrás dirección el en es esquina estamos estoy favor junto la llamen mi nuestra nuestro número piso por
+	al apartamento aquí avenida calle casa celular cerca de del departamento detrás dirección el en es esquina estamos estoy favor junto la llamen mi nuestra nuestro número piso por
 	teléfono ubicación y`)
 
 // isBare reports whether a message has nothing but a place or a contact.
@@ -20,9 +20,12 @@ func isBare(got *reading) bool {
 	if got.Tagged || got.PhotoOnly {
 		return false
 	}
-	rest := textBesideNames(got)
-	hasSubject := slices.ContainsFunc(wordsOf(strings.ToLower(rest)), func(word string) bool { return !isNumber(word) && !slices.Contains(pointingWords, word) })
-	return !hasSubject && !strings.ContainsAny(rest, "?¿")
+	allowed := slices.Clone(pointingWords)
+	for _, p := range got.Phrases { // a phrase's text may be spelt otherwise than it was written
+		allowed = append(allowed, wordsOf(strings.ToLower(p.Text))...)
+	}
+	isSubject := func(word string) bool { return !isNumber(word) && !slices.Contains(allowed, word) }
+	return !slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text)), isSubject) && !strings.ContainsAny(got.Report.Text, "?¿")
 }
 
 func textBesideNames(got *reading) string {

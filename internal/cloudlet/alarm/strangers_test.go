@@ -67,13 +67,20 @@ func TestABareAddressGoesOnFromTheLastMessage(t *testing.T) {
 	}
 	const filled, apart = "5 Oak Street|0|", "|0|, 5 Oak Street|0|"
 	for want, cases := range map[string][][]string{
-		filled: {{"5 Oak Street"}, {"We're at 5 Oak Street."}, {"Estamos en 5 Oak Street"}, {"There is no boat", "5 Oak Street"}},
+		filled: {{"5 Oak Street"}, {"We're at 5 Oak Street."}, {"Estamos en 5 Oak Street"}, {"Please call us at 5 Oak Street"}, {"There is no boat", "5 Oak Street"}},
 		apart:  {{"Is anyone at 5 Oak Street?"}, {"We are not at 5 Oak Street"}, {"We need diapers", "5 Oak Street"}, {"Our street is flooded", "hello", "5 Oak Street"}},
 	} {
 		for _, texts := range cases {
 			if got := rowsAfter(texts...); got != want {
 				t.Errorf("after %q the rows are %s", texts, got)
 			}
+		}
+	}
+	for _, text := range []string{"Please call us", "Estamos en Calle Hidalgo 12"} {
+		d := newBoard(newBench(t))
+		d.save(ticks("ana", trapped, ""), says("ana", text, "555 0101"))
+		if rows := d.settle(); len(rows) != 1 || rows[0].Contact != "555 0101" {
+			t.Errorf("after %q the rows are %s", text, whereabouts(rows))
 		}
 	}
 	var wrong error

@@ -40,6 +40,12 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 			w.formerly = format4KeyOf(a.Producer, replaced.last.Saved)
 		}
 	}
+	if got.Danger && !got.Report.Danger && !got.Report.IsCorrection() && isBare(got) { // "please call us" adds to a call, if there is one
+		if known, called, err := a.callerOf(r, got); err == nil && called {
+			w.visiting = known.first == 0
+			return r.wordOnCall(w, got, known, false), nil
+		}
+	}
 	switch {
 	case replaced.samePlea:
 		w.positionOnly = true

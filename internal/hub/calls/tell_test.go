@@ -93,7 +93,9 @@ func (e *exchange) drain() {
 			b.Calls[i].Received = e.now
 		}
 		e.commit("p0", *b)
-		through = b.Through.Seq
+		if through = b.Through.Seq; through < last { // a report that was being read again held the cursor, which only the next call moves
+			e.write("", "sentinel", true)
+		}
 	}
 }
 
