@@ -6,4 +6,4 @@
 - **Fix:** `--dir` asks a hub for the fleet, and routes around retired and revoked cloudlets. Rows of the others keep their cloudlets.
 - **Tests:** `importer.TestARetiredCloudletGetsNoRow`, `importer.TestAClustersRetiredAndRevokedCloudletsAreKnown`.
 - **Cost:** One request.
-- **Second fix:** With `--to`, or with no hub in reach, the import asks each cloudlet that has its rows whether a hub answers it, and fails if none does (`outage.TestAnImportIntoARetiredCloudletFails`). A cloudlet that is cut off hears the same whether it is retired or not, so the import saves the rows and exits with 1 for both. One that has never reached a hub gets a note.
+- **Second fix:** With `--to`, or with no hub in reach, the import asks each cloudlet that has its rows whether a hub answers it, and fails if none does (`outage.TestAnImportIntoARetiredCloudletFails`). A cloudlet that is cut off hears the same whether it is retired or not, so the import saves the rows and exits with 1 for both.

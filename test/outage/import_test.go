@@ -2,7 +2,6 @@ package outage
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -13,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/ops/cluster"
 )
 
@@ -74,12 +72,10 @@ func TestAnImportJustAfterARetirementFails(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 	}
 	r.crest("retire", retired.ID)
-	var wrong error
 	out, err := exec.Command(program, "import", r.write("log.csv", "text\nFire"), "--to", retired.URL, "--retry-for", "1s").CombinedOutput()
 	if err == nil {
-		wrong = fmt.Errorf("the row will never count, and the import exits 0: %s", out)
+		t.Errorf("the row will never count, and the import exits 0: %s", out)
 	}
-	knownbug.Sometimes(t, "import-just-after-retirement", wrong)
 }
 
 func TestAnImportAsksTheHubWithTheOperatorsToken(t *testing.T) {

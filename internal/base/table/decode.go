@@ -32,7 +32,7 @@ func (d *decoder) members(rec record) ([]Cell, error) {
 		return nil, errNotText
 	}
 	for i, c := range rec.header {
-		if !d.all && len(c.meanings) == 0 {
+		if !d.all && len(c.meanings) == 0 && c.spare == 0 {
 			continue
 		}
 		cell := Cell{column: c}
@@ -51,9 +51,13 @@ func (d *decoder) row(rec record) Row {
 		return Row{At: rec.at, Err: err}
 	}
 	clear(d.cells)
+	var spare []Cell
 	for _, cell := range members {
+		if cell.Column = cell.column.name; len(cell.column.meanings) == 0 && cell.column.spare != 0 && cell.Filled() {
+			spare = append(spare, cell)
+		}
 		for _, is := range cell.column.meanings {
-			cell.Column, cell.way, cell.rank = cell.column.name, is.way, is.rank
+			cell.way, cell.rank = is.way, is.rank
 			d.cells[is.field].offer(cell, d.matcher.schema.Fields[is.field].Spread)
 		}
 	}
@@ -63,7 +67,7 @@ func (d *decoder) row(rec record) Row {
 			d.cells[field].Use(field)
 		}
 	}
-	return Row{At: rec.at, Cells: d.cells, Unnamed: rec.unnamed()}
+	return Row{At: rec.at, Cells: d.cells, Spare: spare, Unnamed: rec.unnamed()}
 }
 
 // offer keeps the better of two cells, and the other among its rivals.

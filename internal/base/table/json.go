@@ -171,6 +171,12 @@ func (f *jsonFile) read(in io.Reader, yield func(record) bool) error {
 		items++
 		return yield(record{at: At{"item", items}, object: object})
 	}
+	w.other = func(path string) {
+		const geoJSONsOwn = "type"
+		if beside := &f.layout.Beside; f.list != "" && path != "" && path != geoJSONsOwn && len(*beside) < sampleRows && !slices.Contains(*beside, path) {
+			*beside = append(*beside, path)
+		}
+	}
 	w.whole = f.list == ""
 	for {
 		switch err := w.walk("", 0); {

@@ -23,6 +23,8 @@ type Layout struct {
 	Used []Use
 	// Ignored lists the other columns, and IgnoredParts the sheets and lists that are not read.
 	Ignored, IgnoredParts []string
+	// Attached names a workbook's comments and links, and Beside the values of a JSON envelope. Neither is read.
+	Attached, Beside []string
 }
 
 // Use is the columns that a field was taken from.
@@ -81,6 +83,12 @@ func (l Layout) Columns() string {
 	}
 	if len(l.IgnoredParts) > 0 {
 		fmt.Fprintf(&text, "Ignored sheets or lists: %s\n", quoted(l.IgnoredParts))
+	}
+	if len(l.Attached) > 0 {
+		fmt.Fprintf(&text, "Ignored, unless copied into a column: %s\n", strings.Join(l.Attached, "; "))
+	}
+	if len(l.Beside) > 0 {
+		fmt.Fprintf(&text, "Ignored beside the list: %s\n", quoted(l.Beside))
 	}
 	if len(l.Titles) > 0 {
 		fmt.Fprintf(&text, "Ignored above the header: %s\n", quoted(l.Titles))

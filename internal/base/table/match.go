@@ -33,6 +33,8 @@ var errTooManyNames = fmt.Errorf("the file has more than %d different column nam
 type column struct {
 	name, words string
 	meanings    []*meaning
+	// spare is its sort, by Schema.Spare.
+	spare int
 	// replaced is true of a geometry's coordinates, which are read under other names.
 	replaced atomic.Bool
 	// usedAs is the fieldSet that it has given values to.
@@ -91,6 +93,9 @@ func (m *matcher) column(name string, inList bool) *column {
 	if c == nil {
 		if c = (&column{name: name, words: words(name[:min(len(name), maxNameBytes)]), meanings: m.meanings(name, inList, byWords)}); len(name) <= maxNameBytes {
 			m.named[name], m.columns = c, append(m.columns, c)
+			if m.schema.Spare != nil {
+				c.spare = m.schema.Spare(name, inList)
+			}
 		}
 	}
 	return c
@@ -294,6 +299,9 @@ func withoutRemark(name string) string {
 }
 
 func words(name string) string { return Words(camelHump.ReplaceAllString(name, "$1 $2")) }
+
+// NameWords returns the words of a column's name, as a Field's Like sees them.
+func NameWords(name string) string { return words(withoutRemark(name)) }
 
 // Words returns a text's words in lower case, without accents, with a space between them.
 func Words(text string) string {

@@ -111,7 +111,8 @@ func (d *decoder) value(t *json.Tokenizer, in *level) {
 		return
 	}
 	c := d.column(name, in.inList)
-	if len(c.meanings) == 0 && (!d.all || in.list || in.inList) && !coordinate {
+	wanted := len(c.meanings) > 0 || coordinate || !in.list && (c.spare != 0 || d.all && !in.inList)
+	if !wanted {
 		return
 	}
 	var text string

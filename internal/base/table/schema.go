@@ -14,6 +14,9 @@ type Schema struct {
 	WholeNames bool
 	// CallerUses leaves it to the caller to say, with Cell.Use, which columns the Layout lists as used.
 	CallerUses bool
+	// Spare, unless nil, gives a sort other than 0 to the name of a column that the caller wants to see if it stands for no field.
+	// inList is true for a member of a JSON list of objects.
+	Spare func(name string, inList bool) int
 	// Part, unless empty, is the only sheet or JSON list to read.
 	Part string
 	// Needs lists groups of fields. The file must have one field of each group.

@@ -76,6 +76,14 @@ func (c Cell) Words() string {
 	return c.column.words
 }
 
+// Spare returns the sort that Schema.Spare gives the cell's column.
+func (c Cell) Spare() int {
+	if c.column == nil {
+		return 0
+	}
+	return c.column.spare
+}
+
 // Ties reports whether two cells' names fit their field equally well.
 func (c Cell) Ties(other Cell) bool { return c.way == other.way && c.rank == other.rank }
 
@@ -100,6 +108,8 @@ type Row struct {
 	At At
 	// Cells has one cell for each field of the Schema, in order.
 	Cells []Cell
+	// Spare holds the filled cells that stand for no field, and that Schema.Spare gives a sort.
+	Spare []Cell
 	// Unnamed holds the values that stand under no name, and are not in Cells.
 	Unnamed []string
 	// Err says why the row cannot be read. Cells is then nil.

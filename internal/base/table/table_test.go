@@ -73,7 +73,7 @@ func TestTheLayoutNamesWhatIsUsedAndIgnored(t *testing.T) {
 	for file, want := range map[string]string{
 		"id,number,text,colour\n1,2,a,red":                                               `id "id" text "text" Ignored columns: "number", "colour"`,
 		strings.Repeat(`{"text": "a"}`+"\n", 5000) + `{"text": "b", "late": {"x1": 1}}`:  `text "text" Ignored columns: "late.x1"`,
-		`{"id": 9, "text": "export", "calls": [{"notes": "a"}, {"notes": "b"}]}`:         `text "notes"`,
+		`{"id": 9, "text": "export", "calls": [{"notes": "a"}, {"notes": "b"}]}`:         `text "notes" Ignored beside the list: "id", "text"`,
 		`{"rows": [{"id": 1, "text": "a"}], "users": [{"id": 1}]}`:                       `id "id" text "text" Ignored sheets or lists: "users"`,
 		book(map[string][][]any{"A": {{"id", "text"}, {1, "a"}}, "B": {{"total"}, {1}}}): `id "id" text "text" Ignored sheets or lists: "B"`,
 	} {

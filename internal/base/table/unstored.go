@@ -20,6 +20,8 @@ func (w *workbook) findUnstored() {
 	w.file.Pkg.Range(func(name, content any) bool {
 		if xml, ok := content.([]byte); ok && strings.Contains(fmt.Sprint(name), "worksheets/") {
 			w.merges = w.merges || bytes.Contains(xml, []byte("mergeCell "))
+			w.links = w.links || bytes.Contains(xml, []byte("hyperlink "))
+			w.linkFormulas = w.linkFormulas || bytes.Contains(xml, []byte("HYPERLINK("))
 			w.formulas = w.formulas || formulaWithoutValue.Match(xml)
 		}
 		return true

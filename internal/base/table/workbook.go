@@ -21,8 +21,10 @@ type workbook struct {
 	file    *excelize.File
 	matcher *matcher
 	sheets  []*sheet
-	// merges and formulas say whether some sheet has merged cells, or a formula without a value.
-	merges, formulas bool
+	// merges, formulas and links say whether some sheet has merged cells, a formula without a value, or a hyperlink.
+	merges, formulas, links bool
+	// linkFormulas is true if a formula makes a hyperlink.
+	linkFormulas bool
 	// records replaces file once that has been read, since unpacking it is slow.
 	records []record
 }
@@ -75,6 +77,11 @@ func newWorkbook(in io.Reader, m *matcher, layout *Layout) (w *workbook, err err
 			if err != nil {
 				return nil, fmt.Errorf("sheet %q: %w", s.name, err)
 			}
+			attached, err := w.attached(s.name)
+			if err != nil {
+				return nil, fmt.Errorf("sheet %q: %w", s.name, err)
+			}
+			layout.Attached = append(layout.Attached, attached...)
 			s.under, w.sheets = m.under(s.heading, s.line+1), append(w.sheets, s)
 			read, layout.Titles = append(read, fmt.Sprintf("%q below row %d", s.name, s.line)), append(layout.Titles, titles...)
 		case visible && s.mayHoldRows(best) && m.rivals(s.fields, best.fields):

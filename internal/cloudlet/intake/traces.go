@@ -91,8 +91,7 @@ func (h *handler) link() string {
 	position, _ := h.Store.Position()
 	_, heardHub := h.Store.Now()
 	switch {
-	case h.Linked == nil:
-	case h.Linked():
+	case h.Linked == nil || h.Linked():
 		return report.Linked
 	case heardHub || position.Counted > 0:
 		return report.CutOff

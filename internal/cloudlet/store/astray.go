@@ -1,11 +1,17 @@
 package store
 
-import "log/slog"
+import (
+	"log/slog"
+
+	"crest/internal/model/report"
+)
 
 // astray stands for the reports that the cloudlet confirmed on another folder, while this one was away.
 type astray struct {
 	// Owed are their places in the roll.
 	Owed span `json:"owed,omitzero"`
+	// Since is where the log ended when it was found to lack them.
+	Since uint64 `json:"since,omitempty"`
 	// Unknown means that nothing lists them: this folder and its witness are copies, and the originals may have gone on.
 	Unknown bool `json:"unknown,omitempty"`
 	// Mask changes the identity that the hubs see, so that they list the cloudlet as data-lost.
@@ -16,18 +22,18 @@ type astray struct {
 
 func (a astray) open() bool { return a.Owed.count() > 0 || a.Unknown }
 
-func (a *astray) mask() {
+func (a *astray) mask(head uint64) {
 	if !a.open() {
-		a.Before, a.Mask = a.Mask, newLogID()
+		a.Before, a.Mask, a.Since = a.Mask, newLogID(), head
 	}
 }
 
 // add reports whether there are any such places.
-func (a *astray) add(places span) bool {
+func (a *astray) add(places span, head uint64) bool {
 	if places.count() == 0 {
 		return false
 	}
-	a.mask()
+	a.mask(head)
 	if a.Owed.count() > 0 {
 		places = span{min(places.After, a.Owed.After), max(places.Through, a.Owed.Through)}
 	}
@@ -72,10 +78,41 @@ func (s *Store) hasArrived(after uint64) bool {
 	if err != nil {
 		return false
 	}
+	return s.hasAsItWas(wanted) || s.hasRenamed(wanted)
+}
+
+func (s *Store) hasAsItWas(wanted token) bool {
 	seq, err := s.retries.find(s.disk, wanted.key())
 	if s.notice(err) != nil || seq == 0 {
 		return false
 	}
 	saved, err := s.Get(seq)
 	return err == nil && tokenOf(saved) == wanted
+}
+
+// renamed holds the tokens that the reports up to a seq had before an import added its hash to their ids.
+type renamed struct {
+	through uint64
+	tokens  map[token]bool
+}
+
+// hasRenamed looks for a report whose id was taken, or that was outdated, when it was imported.
+func (s *Store) hasRenamed(wanted token) bool {
+	now, known := s.current.Load(), &s.renamed
+	if known.tokens == nil {
+		known.tokens = map[token]bool{}
+	}
+	// What cannot be read stays owed, and is tried again.
+	_ = s.Scan(min(max(known.through, now.Astray.Since), now.Head), now.Head, func(saved Saved) error {
+		r := &saved.Report
+		if id := report.BeforeImport(r.ID); id != r.ID && id != "" {
+			r.ID = id
+			known.tokens[tokenOf(saved)] = true
+			r.Reporter = report.BeforeImport(r.Reporter)
+			known.tokens[tokenOf(saved)] = true
+		}
+		known.through = saved.Seq
+		return nil
+	})
+	return known.tokens[wanted]
 }

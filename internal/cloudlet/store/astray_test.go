@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -15,7 +16,7 @@ import (
 )
 
 func TestALogIsLackingUntilTheReportsOfItsStandInAreImported(t *testing.T) {
-	for _, name := range []string{"empty", "older", "holding", "accepted"} {
+	for _, name := range []string{"empty", "older", "holding", "accepted", "renamed"} {
 		witness := WithWitness(filepath.Join(t.TempDir(), "witness"), "p0")
 		start := func(dir string) *Store {
 			s, err := map[bool]func(string, ...Option) (*Store, error){false: Open, true: OpenMirrored}[name == "holding"](dir, witness)
@@ -38,7 +39,7 @@ func TestALogIsLackingUntilTheReportsOfItsStandInAreImported(t *testing.T) {
 		if name == "holding" {
 			must(t, standIn.Suspend(t.Context(), Holding))
 		}
-		for _, r := range []*report.Report{{Text: "no id"}, {ID: "b", Text: "b"}, {ID: "c", Text: "c"}} {
+		for _, r := range []*report.Report{{Text: "no id"}, {ID: "b", Text: "b"}, {ID: "c", Reporter: "ann", Text: "c"}} {
 			_, _, err := standIn.Save(t.Context(), r, nil)
 			must(t, err)
 		}
@@ -61,6 +62,13 @@ func TestALogIsLackingUntilTheReportsOfItsStandInAreImported(t *testing.T) {
 			}
 			saved := all[len(all)-3+i]
 			saved.Report.ID = saved.Identity()
+			if hash := "~" + strings.Repeat("0a", 12); name == "renamed" && i > 0 {
+				if saved.Report.ID += hash; saved.Report.Reporter != "" {
+					saved.Report.Reporter += hash
+				}
+				must(t, s.Close())
+				s = start(s.dir)
+			}
 			_, _, err := s.Save(t.Context(), &saved.Report, nil)
 			must(t, err)
 		}

@@ -184,7 +184,7 @@ func (w *outerWitness) correct(saved *state) (missing bool) {
 	}
 	if w.copied() && !w.mirrored {
 		slog.Error("the witness is a copy, so its original may have confirmed more; stop this cloudlet if it is a clone, or else run `crest accept-loss`")
-		saved.Astray.mask()
+		saved.Astray.mask(saved.Head)
 		saved.Astray.Unknown = true
 		missing = true
 	}
@@ -208,10 +208,10 @@ func (w *outerWitness) compare(saved *state) (missing bool) {
 	w.acknowledged, w.offered = known.reach, known.offered
 	gone := span{max(known.held.After, saved.Held.Through), known.held.Through}.count()
 	// An older copy of a mirrored log holds its reports under the same identity.
-	if heldByACopy := gone > 0 && itsOwn && saved.Head >= known.reach; heldByACopy && saved.Astray.add(span{known.unheld, known.taken}) {
+	if heldByACopy := gone > 0 && itsOwn && saved.Head >= known.reach; heldByACopy && saved.Astray.add(span{known.unheld, known.taken}, saved.Head) {
 		gone, missing = 0, true
 	}
-	if saved.Astray.add(span{known.taken, w.taken}) || missing {
+	if saved.Astray.add(span{known.taken, w.taken}, saved.Head) || missing {
 		missing = true
 		slog.Error("reports were confirmed on another folder while this one was away; `crest export` that folder and import it here, or run `crest accept-loss`")
 	}

@@ -99,6 +99,7 @@ type Store struct {
 	savedAnchor  *clock.Anchor
 	heldIndex    heldIndex
 	arrivals     arrivals
+	renamed      renamed
 	arrived      span // the places in the roll whose reports were found in this file
 	rebuilt      bool // the file was made from a wreck, and has gaps
 	wasParked    bool // at the start
@@ -261,7 +262,7 @@ func (s *Store) bringUpToDate(saved *state) error {
 			return err
 		}
 	}
-	s.heldIndex, s.arrived = heldIndex{}, span{}
+	s.heldIndex, s.arrived, s.renamed = heldIndex{}, span{}, renamed{}
 	s.noteArrival(saved.Held)
 	s.disk.witness.record(*saved)
 	return nil

@@ -72,6 +72,8 @@ type Options struct {
 	Inquire func(context.Context, inquiry.Query) (*inquiry.Page, error)
 	// Ask gives the ranking on demand for a checked query. Its errors are for the reader.
 	Ask func(context.Context, ranking.Query) (*ranking.Ranking, error)
+	// TellRetired, if set, returns once a cloudlet knows of its retirement, or cannot be reached.
+	TellRetired func(context.Context, ledger.Member)
 	// Now is the hub's clock.
 	Now func() time.Time
 	// HubState says how the hub stands among the others. A lone hub has none.

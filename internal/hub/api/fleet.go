@@ -93,6 +93,9 @@ func (s *server) retire(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if s.TellRetired != nil {
+		s.TellRetired(r.Context(), member)
+	}
 	return writeJSON(w, http.StatusOK, listMember(member))
 }
 

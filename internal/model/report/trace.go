@@ -31,6 +31,12 @@ const RowPrefix = "row-"
 // idStem matches the ids to which an import adds a count or a hash.
 var idStem = regexp.MustCompile(`(?s)^(` + RowPrefix + `[0-9a-f]{24}).*$|^(.+)~[0-9a-f]{24}$`)
 
+// importSuffix is what an import adds to an id that is taken, and to the reporter of an outdated row.
+var importSuffix = regexp.MustCompile(`~[0-9a-f]{24}$`)
+
+// BeforeImport returns an id or a reporter without an import's hash.
+func BeforeImport(name string) string { return importSuffix.ReplaceAllString(name, "") }
+
 // SenderKey is the key of a reporter, or else of an id, since a report without a reporter is its own.
 func SenderKey(reporter, id string) Key {
 	if reporter != "" {

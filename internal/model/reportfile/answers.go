@@ -87,7 +87,7 @@ func (c *choice) chooseAnswers() {
 	danger := c.offered[dangerField]
 	c.cells[dangerField] = table.Cell{}
 	danger.Use(dangerField)
-	for _, cell := range danger.All() {
+	for _, cell := range slices.Concat(danger.All(), c.otherDangers()) {
 		c.use(dangerField, cell)
 		said, remark := answerToDanger(written(cell))
 		if said != no {

@@ -17,6 +17,13 @@ type choice struct {
 	// offered holds the cells as the file has them, and cells those that the report is made of.
 	offered, cells []table.Cell
 	taken          []string
+	spare          []table.Cell
+	// apart holds cells that are not saved, and still tell the row from another.
+	apart []string
+	// unreadClock is true if the row has a clock, and only its day is known.
+	unreadClock bool
+	// eitherHalf is true of a clock such as 1:15, and twentyFourHours of one such as 01:15 or 13:15.
+	eitherHalf, twentyFourHours bool
 
 	cautions, leftOut []string
 	// unclearDanger is the column, if any, that says neither yes nor no to a danger.
@@ -31,22 +38,23 @@ func (m mapping) choose(in table.Row) *choice {
 		for field, cell := range in.Cells {
 			cell.Use(field)
 		}
+		c.checkOwn(in.Spare)
 		c.chooseAnswers()
 		return c
 	}
-	c.cells = make([]table.Cell, len(in.Cells))
+	c.cells, c.spare = make([]table.Cell, len(in.Cells)), in.Spare
 	c.chooseSender()
 	c.chooseWords()
 	c.chooseRemarks(in.Unnamed)
 	c.chooseTags()
+	c.checkDirection()
 	c.choosePlace()
+	c.chooseAddressParts()
 	c.choosePhotos()
-	for _, field := range []int{producerField, receivedField, timeField, zoneField} {
+	for _, field := range []int{producerField, receivedField, zoneField} {
 		c.take(field, c.offered[field])
 	}
-	if clock := c.cells[timeField]; !clock.Filled() || clockOnly.MatchString(clock.Text) || serialClock.MatchString(clock.Text) {
-		c.take(dateField, c.offered[dateField])
-	}
+	c.chooseTime()
 	for field := hereField; field < len(fields); field++ {
 		c.take(field, c.offered[field])
 	}
@@ -54,6 +62,7 @@ func (m mapping) choose(in table.Row) *choice {
 	if !slices.ContainsFunc([]int{titleField, textField, tagsField, dangerField}, func(field int) bool { return c.cells[field].Filled() }) {
 		c.take(departmentField, c.offered[departmentField])
 	}
+	c.tellApart()
 	c.account()
 	return c
 }
@@ -82,11 +91,15 @@ func (c *choice) join(field int, joint string, cell table.Cell) {
 	c.use(field, cell)
 }
 
+func (c *choice) isTaken(cell table.Cell) bool {
+	return slices.Contains(c.taken, cell.Column+"\n"+written(cell))
+}
+
 // account lists the filled cells that were not taken.
 func (c *choice) account() {
-	for _, best := range c.offered {
+	for _, best := range slices.Concat(c.offered, c.spareOf(houseNumber, street, flat, town, halfOfDay)) {
 		for _, cell := range best.All() {
-			if !slices.Contains(c.taken, cell.Column+"\n"+written(cell)) && !slices.Contains(c.leftOut, cell.Column) {
+			if !c.isTaken(cell) && !slices.Contains(c.leftOut, cell.Column) {
 				c.leftOut = append(c.leftOut, cell.Column)
 			}
 		}
@@ -95,6 +108,9 @@ func (c *choice) account() {
 
 // rivals refuses the file.
 func (c *choice) rivals(field int, a, b table.Cell) {
+	if a.Column == b.Column {
+		c.ambiguous = cmp.Or(c.ambiguous, fmt.Errorf("two columns are named %.80q, and they differ: rename one, and name the other with --column %s=NAME", a.Column, fields[field].Name))
+	}
 	c.ambiguous = cmp.Or(c.ambiguous, fmt.Errorf("both %.80q and %.80q may hold the %[3]s, and they differ: name one with --column %[3]s=NAME",
 		a.Column, b.Column, fields[field].Name))
 }

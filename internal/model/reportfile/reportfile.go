@@ -51,6 +51,10 @@ type Row struct {
 	About time.Time
 	// DayOnly means that Claimed is the start of a day, since the row has no clock.
 	DayOnly bool
+	// UnreadClock means that the row has a clock, and only its day is known.
+	UnreadClock bool
+	// EitherHalf means that its clock may be before noon or after, unless the Survey finds TwentyFourHours.
+	EitherHalf bool
 	// BadReceived holds a received time that cannot be read.
 	BadReceived string
 	Seq         uint64
@@ -69,6 +73,8 @@ type Row struct {
 	WallClock string
 	// NamedPhotos are the row's photos, even if the options leave them out.
 	NamedPhotos []string
+	// Apart holds cells that are not saved, and still tell the row from another, such as a name.
+	Apart []string
 	// OtherTimes is Time as it is read without Options.Zone, or with the other order of dates.
 	OtherTimes []string
 	// Second is the row as the second release read it. Only File.EachWithSecond sets it, and only if that row was good.
@@ -164,6 +170,8 @@ type Survey struct {
 	Rows int
 	// Dates is the order of days and months, if any date depends on it.
 	Dates string
+	// TwentyFourHours is true if a clock shows that the file counts them.
+	TwentyFourHours bool
 	// Unsettled, unless nil, says which date could be read both ways.
 	Unsettled error
 	// Rounded, unless nil, says where a spreadsheet has cut an id or a phone number short.
@@ -197,6 +205,7 @@ func (f *File) Survey(ctx context.Context) (Survey, error) {
 		if row.corrects != "" {
 			s.Corrected[strings.Clone(row.corrects)] = true
 		}
+		s.TwentyFourHours = s.TwentyFourHours || row.twentyFourHours
 		dates.see(row.time, row.at)
 		dates.see(row.received, row.at)
 	}
@@ -213,6 +222,7 @@ type glimpse struct {
 	time, received, corrects string
 	unclearDanger            string
 	ambiguous, rounded       error
+	twentyFourHours          bool
 }
 
 func (m mapping) glance(in table.Row) glimpse {
@@ -224,7 +234,7 @@ func (m mapping) glance(in table.Row) glimpse {
 	g := glimpse{
 		at: in.At, time: calendar{}.written(cells), received: cells[receivedField].Text, corrects: cmp.Or(cells[correctsIDField].Text, cells[correctsField].Text),
 	}
-	g.unclearDanger = c.unclearDanger
+	g.unclearDanger, g.twentyFourHours = c.unclearDanger, c.twentyFourHours
 	if c.ambiguous != nil {
 		g.ambiguous = fmt.Errorf("%v: %w", in.At, c.ambiguous)
 	}

@@ -60,7 +60,8 @@ func (m mapping) row(in table.Row) *Row {
 		second = m.secondRow(in)
 	}
 	c := m.choose(in)
-	r := m.build(&Row{At: in.At, Cautions: c.cautions, LeftOut: c.leftOut, Second: second}, c.cells)
+	r := m.build(&Row{At: in.At, Cautions: c.cautions, LeftOut: c.leftOut, Apart: c.apart, Second: second}, c.cells)
+	r.UnreadClock, r.EitherHalf = c.unreadClock, c.eitherHalf
 	r.Err = cmp.Or(c.ambiguous, c.bad, r.Err)
 	return r
 }

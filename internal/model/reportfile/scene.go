@@ -39,6 +39,8 @@ func (c *choice) choosePlace() {
 		scene[field] = slices.DeleteFunc(c.offered[field].All(), func(cell table.Cell) bool { return c.named(field, cell, formsOwnFix) })
 		if field == placeField {
 			scene[field] = sceneFirst(scene[field])
+		} else if len(scene[placeField]) > 0 && isScene(scene[placeField][0]) {
+			scene[field] = slices.DeleteFunc(scene[field], func(cell table.Cell) bool { return c.named(field, cell, callersOwn) })
 		}
 		hasScene = hasScene || len(scene[field]) > 0
 		if !c.offered[field].Filled() {
@@ -91,10 +93,41 @@ func (c *choice) compare(field int, best table.Cell, rivals []table.Cell) {
 			c.use(field, rival)
 		case placedA && placedB && best.Ties(rival):
 			c.rivals(field, best, rival)
+		case field == placeField && !placedA && !placedB && c.continues(best, rival) && c.areTwoPlaces(best, rival):
+			c.rivals(field, best, rival)
 		case field == placeField && !placedA && !placedB && c.continues(best, rival):
 			c.join(field, ", ", rival)
 		}
 	}
+}
+
+var (
+	// callersOwn matches a position's column that says whose it is, and so need not be the scene's.
+	callersOwn  = regexp.MustCompile(`\b(caller|reporter|sender|submitter|informant|home|llamante|remitente)\b`)
+	ofIncident  = regexp.MustCompile(`\b(incident|emergency|event|scene|problem|damage|hazard|incidente|emergencia|happen\w*|occur\w*|paso|ocurrio)\b`)
+	postal      = regexp.MustCompile(`\b(address|direccion|adresse)$`)
+	furtherLine = regexp.MustCompile(`\b(line )?[2-9]$`)
+)
+
+func isOfIncident(cell table.Cell) bool { return ofIncident.MatchString(cell.Words()) }
+
+// areTwoPlaces reports whether one of two cells may be where the caller lives. It may if both are houses, or if the row
+// says who called, and has an address beside the incident's own column or beside another of the same name.
+func (c *choice) areTwoPlaces(a, b table.Cell) bool {
+	house := func(cell table.Cell) bool {
+		return houseAddress.MatchString(cell.Text) && !furtherLine.MatchString(cell.Words())
+	}
+	home := func(cell table.Cell) bool {
+		return !isOfIncident(cell) && (house(cell) || postal.MatchString(cell.Words()))
+	}
+	one, other := table.Words(a.Text), table.Words(b.Text)
+	if strings.Contains(one, other) || strings.Contains(other, one) {
+		return false
+	}
+	if house(a) && house(b) {
+		return !slices.Equal(strings.Fields(one)[:2], strings.Fields(other)[:2]) // "12 Elm St" is "12 Elm Street"
+	}
+	return c.hasPerson() && (home(a) && isOfIncident(b) || home(b) && isOfIncident(a) || a.Column == b.Column)
 }
 
 // continues reports whether a cell is more of an address, and not a program's record or another place.

@@ -27,10 +27,8 @@ func (s *sender) checkCounted(ctx context.Context) error {
 			switch {
 			case err != nil:
 				return err
-			case end.Link == report.CutOff:
-				return errors.New("it is cut off")
-			case end.Link == report.NeverLinked:
-				s.progress.printf("note: cloudlet %s has not reached a hub yet; its rows count once it does\n", cloudlet.ID)
+			case end.Link == report.CutOff || end.Link == report.NeverLinked:
+				return errors.New("no hub answers it")
 			}
 			return nil
 		})

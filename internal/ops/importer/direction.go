@@ -37,6 +37,8 @@ type trend struct {
 	times, ids steps
 	// tied is true if two neighbours may have one time.
 	tied bool
+	// unreadClocks is true if a row has a clock that cannot be read, and eitherHalf if one may be before noon or after.
+	unreadClocks, eitherHalf bool
 	// log is the producer of the last exported row, and joinsLogs is true if there have been others.
 	log       string
 	joinsLogs bool
@@ -54,6 +56,7 @@ func (t *trend) see(it *item) {
 		t.log, t.joinsLogs = it.Producer, t.joinsLogs || t.log != "" && t.log != it.Producer
 		return
 	}
+	t.unreadClocks, t.eitherHalf = t.unreadClocks || it.UnreadClock, t.eitherHalf || it.EitherHalf
 	if parts := serial.FindStringSubmatch(it.ID); parts != nil {
 		number, _ := strconv.ParseUint(parts[2], 10, 64)
 		if parts[1] == t.lastPrefix && t.lastNumber != 0 && number != t.lastNumber {
@@ -75,10 +78,16 @@ func (t *trend) see(it *item) {
 }
 
 // certain reports whether an all-clear may rest on the direction.
-func (t trend) certain() bool {
+func (t trend) certain() bool { return t.told != "" || t.shown() && !t.unreadClocks }
+
+// doubtsClocks reports whether clocks that may count only to twelve go against the file's direction, and so order no rows.
+func (t trend) doubtsClocks() bool { return t.eitherHalf && !t.shown() }
+
+// shown reports whether the times and the ids show one direction.
+func (t trend) shown() bool {
 	forwards := t.times.falls == 0 && !t.ids.onlyFall() && (t.times.onlyRise() || t.ids.onlyRise())
 	backwards := t.times.rises == 0 && t.ids.onlyFall() && t.ids.falls+t.times.falls > 1
-	return t.told != "" || forwards || backwards
+	return forwards || backwards
 }
 
 // likelyLead is by how many steps falling times must outnumber rising ones to outweigh late rows.
@@ -98,6 +107,13 @@ func (t trend) String() string {
 		return reportfile.NewestFirst
 	}
 	return reportfile.OldestFirst
+}
+
+func (t trend) clockAdvice() string {
+	if t.unreadClocks || t.doubtsClocks() {
+		return "write its clocks as 09:30 and 13:15, or with AM and PM, or if its rows are in order, "
+	}
+	return ""
 }
 
 // statement is a row's place in its file, its time and what it says.
@@ -164,8 +180,8 @@ func (s *source) checkDirection(ctx context.Context) (matters bool, err error) {
 				continue
 			}
 			if now.mayEnd(before) {
-				return true, fmt.Errorf("%v may call off its sender's %v, and the file does not show which is newer: add --order %s or --order %s",
-					now.at, before.at, reportfile.OldestFirst, reportfile.NewestFirst)
+				return true, fmt.Errorf("%v may call off its sender's %v, and the file does not show which is newer: %sadd --order %s or --order %s",
+					now.at, before.at, s.trend.clockAdvice(), reportfile.OldestFirst, reportfile.NewestFirst)
 			}
 			matters = matters || before.mayEnd(now)
 		}

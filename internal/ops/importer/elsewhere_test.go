@@ -59,6 +59,7 @@ func TestMovedReportsKeepTheirPlaceAndOldOnesAreNoNews(t *testing.T) {
 
 	expect(t, file.String(), Options{}, Counts{Saved: 2, Repeated: 1}, to)
 	expect(t, file.String(), Options{}, Counts{Repeated: 3}, to)
+	expect(t, file.String(), Options{}, Counts{Saved: 2, Repeated: 1}, newStation(t, "p1")) // its own, on a new disk
 	moved := to.reports(t)
 	if f := feature.NewExtractor(r).Extract(&moved[1], new(geo.FromDegrees(29.35, -89.95))); moved[0].Text != "never counted" || f.Place != site {
 		t.Errorf("%+v were moved, and the fire is at %v", moved, f.Place)

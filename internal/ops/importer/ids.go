@@ -35,6 +35,9 @@ func (it *item) gist() digest {
 	}
 	// An export may be made with its photos or without.
 	apart := strings.Join(it.NamedPhotos, "\n")
+	for _, cell := range it.Apart {
+		apart += "\n" + report.Gist(cell)
+	}
 	if it.Seq != 0 {
 		apart = strconv.FormatUint(it.Seq, 10)
 	}

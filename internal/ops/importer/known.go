@@ -301,12 +301,12 @@ func (s *sender) needsToken(in *inquiry) bool {
 	return true
 }
 
-// skipsLapsed counts an exported report that would be news a second time at another cloudlet.
+// skipsLapsed counts an exported report that would be news a second time.
 func (s *sender) skipsLapsed(in *inquiry) bool {
-	if !in.Lapsed || in.Producer == in.questions[0].answer.Producer {
+	if !in.Lapsed {
 		return false
 	}
-	s.progress.caution(in.At, "the report was counted at its own cloudlet and has left the window, so it is not sent; --column lapsed= has it count again")
+	s.progress.caution(in.At, "the report was counted at its own cloudlet and has left the window, so it is not sent; --column lapsed= has it count again, and `crest accept-loss` ends a data-lost that waits only for such reports")
 	s.progress.add(Counts{Repeated: 1})
 	return true
 }

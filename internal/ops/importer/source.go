@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"crest/internal/model/report"
 	"crest/internal/model/reportfile"
@@ -30,6 +31,8 @@ type source struct {
 	keys, derivedIDs map[report.Key]bool
 	// directionMatters is true if the other direction would end a trouble.
 	directionMatters bool
+	// daysOnly has the rows whose clocks may be in either half of the day ordered as if they had none.
+	daysOnly bool
 }
 
 // start surveys the file for sending, and says how it is read.
@@ -87,7 +90,7 @@ func survey(ctx context.Context, f *reportfile.File, o Options, searches bool) (
 	case s.Rows == 0:
 		return nil, errors.New("there are no rows below the header")
 	}
-	return s, s.EachWithSecond(ctx, func(row *reportfile.Row) error {
+	err = s.EachWithSecond(ctx, func(row *reportfile.Row) error {
 		if row.Err == nil {
 			s.expect(s.itemOf(row))
 		}
@@ -97,6 +100,9 @@ func survey(ctx context.Context, f *reportfile.File, o Options, searches bool) (
 		s.trend.see(s.itemOf(row))
 		return nil
 	})
+	s.trend.eitherHalf = s.trend.eitherHalf && !s.TwentyFourHours
+	s.daysOnly = s.trend.doubtsClocks()
+	return s, err
 }
 
 // expect notes a good row.
@@ -124,6 +130,10 @@ func (s *source) expect(it *item) {
 
 func (s *source) itemOf(row *reportfile.Row) *item {
 	at := moment{when: cmp.Or(row.Received, row.Claimed, row.About), dayOnly: row.DayOnly && row.Received.IsZero()}
+	if s.daysOnly && row.EitherHalf && row.Received.IsZero() && at.dated() {
+		year, month, day := at.when.Date()
+		at = moment{time.Date(year, month, day, 0, 0, 0, 0, at.when.Location()), true}
+	}
 	return &item{Row: row, derived: row.ID == "", moment: at, exported: s.Layout.Own && row.Seq != 0}
 }
 
@@ -131,6 +141,9 @@ func (s *source) describe(log io.Writer) {
 	fmt.Fprintf(log, "Reading %d rows of %s, from these columns (--column FIELD=NAME takes another):\n%s", s.Rows, s.Layout.Format, s.Layout.Columns())
 	if s.Dates != "" {
 		fmt.Fprintf(log, "Dates are %s.\n", s.Dates)
+	}
+	if s.daysOnly {
+		fmt.Fprintf(log, "The clocks may count only to twelve, so each day's rows keep the file's order, taken as %v.\n", s.trend)
 	}
 	if s.directionMatters {
 		fmt.Fprintf(log, "The file does not show for certain which way it runs. It is taken as %v, so a trouble outlasts an all-clear of the same time; --order settles it.\n", s.trend)
