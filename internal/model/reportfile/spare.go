@@ -97,7 +97,7 @@ func (c *choice) tellApart() {
 		cells = append(cells, slices.DeleteFunc(c.spareOf(other), func(cell table.Cell) bool { return !isLasting(cell.Text) })...)
 	}
 	for _, cell := range slices.Concat(cells, c.offered[reporterField].All()) {
-		if !c.isTaken(cell) && !isNobody(cell.Text) {
+		if !c.isTaken(cell) && !isNobody(cell.Text) && !role.MatchString(table.Words(cell.Text)) {
 			c.apart = append(c.apart, cell.Text)
 		}
 	}
