@@ -202,3 +202,27 @@ func TestHubsThatHaveLostTheirLogDoNotRefillADailyCap(t *testing.T) {
 		}
 	})
 }
+
+func TestALongOutageLeavesTheEndOfADailyCapToCalls(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s := r.add(512, 400_000, satellite(512, 0))
+		s.DailyBytes = 1_000_000
+		s.restart(hubPort)
+		r.startHub()
+		up, down := s.connect(time.Minute)
+		for !s.dialer.DayLow() {
+			r.pass(up, down, 10_000, 10*time.Minute)
+		}
+		r.hub.Close()
+		began := time.Now()
+		<-up.Done()
+		if _, err := s.dialer.Dial(r.within(12 * time.Hour)); err == nil {
+			t.Fatal("it has found a hub")
+		}
+		if sent := int64(s.up.since(began)); sent > s.DailyBytes/16 {
+			t.Errorf("the search took %d bytes", sent)
+		}
+		r.startHub()
+		s.connect(daily + 10*time.Second)
+	})
+}

@@ -193,7 +193,7 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 		} // Else the Conn's own probes try this address.
 	}
 	if s.rounds++; s.rounds > quickRounds {
-		s.gap = min(s.gap*3/2, d.slowestGap())
+		s.gap = d.nextGap(s.gap)
 	}
 	s.helloAt = now.Add(s.gap*7/8 + rand.N(s.gap/8))
 	if first := s.since.Add(newPortAfter); now.Before(first) {
@@ -279,6 +279,14 @@ func (d *Dialer) tcpGap(now time.Time) time.Duration {
 		return min(max(now.Sub(d.search.since)*2, quickRounds*quickGap), slow)
 	}
 	return min(max(now.Sub(d.search.since)/4, quickGap), slow)
+}
+
+// nextGap lengthens the time between rounds of hellos. Near the end of a daily cap, which is kept for calls, it soon reaches an epoch.
+func (d *Dialer) nextGap(gap time.Duration) time.Duration {
+	if d.account.DayLow() {
+		return min(gap*2, max(d.epoch, d.slowestGap()))
+	}
+	return min(gap*3/2, d.slowestGap())
 }
 
 // slowestGap spaces hellos so that they take a quarter of either budget, but come as often as keep-alives.

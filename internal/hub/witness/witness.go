@@ -7,9 +7,11 @@
 package witness
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -67,10 +69,12 @@ type Witness struct {
 	birth, vouched string
 }
 
+const fileName = "witness.db"
+
 // Open opens the witness in dir, or starts one there. Only one process can
 // have it open. A damaged one is set aside, and so is as good as lost.
 func Open(dir string) (*Witness, error) {
-	path := filepath.Join(dir, "witness.db")
+	path := filepath.Join(dir, fileName)
 	w, err := open(path)
 	if errors.Is(err, boltfile.ErrDamaged) {
 		slog.Error("the witness is damaged, so a new one takes its place; check its disk", "path", path, "error", err)
@@ -132,6 +136,26 @@ func (w *Witness) Adopt(r Record) error {
 		w.vouched = w.birth
 		return was.Join(r)
 	})
+}
+
+// AdoptCopy has the copy of a stopped hub's witness take the place of its original, which
+// must not run again. It does not if the original is still there, and differs or cannot be read.
+func AdoptCopy(dir, original string) error {
+	copied, err := os.ReadFile(filepath.Join(dir, fileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	was, err := os.ReadFile(filepath.Join(original, fileName))
+	if level := err == nil && bytes.Equal(was, copied); !level && !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	w, err := Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(w.Adopt(Record{}), w.Close())
 }
 
 // Seed makes the witness cover the Join of every other hub's, and with that every promise that this hub made.

@@ -10,6 +10,7 @@ import (
 
 	"crest/internal/base/durable"
 	"crest/internal/cloudlet/store"
+	"crest/internal/hub/witness"
 	"crest/internal/model/config"
 )
 
@@ -25,8 +26,8 @@ func (c *Cluster) noteHome() error {
 	return durable.WriteFile(filepath.Join(dir, configDir, homeFile), []byte(durable.Birth(dir)+"\n"+dir))
 }
 
-// adoptIfCopied keeps the cloudlets of a stopped folder that was copied whole from doubting their witnesses.
-// One whose original can be seen to have gone on keeps the doubt, and so is named as having lost reports.
+// adoptIfCopied keeps the nodes of a stopped folder that was copied whole from doubting their witnesses.
+// One whose original can be seen to have gone on keeps the doubt, so such a cloudlet is named as having lost reports.
 func (c *Cluster) adoptIfCopied() error {
 	if c.Remote {
 		return nil
@@ -41,27 +42,49 @@ func (c *Cluster) adoptIfCopied() error {
 		return nil
 	}
 	if copied := origin != "" && birth != durable.Birth(c.Dir); copied {
-		for _, n := range c.Cloudlets {
-			if err := c.adoptWitness(n, origin); err != nil {
-				return err
-			}
+		if err := c.adoptWitnesses(origin); err != nil {
+			return err
 		}
 	}
 	return c.noteHome()
 }
 
-func (c *Cluster) adoptWitness(n Node, origin string) error {
-	settings, err := config.LoadCloudlet(n.Config)
-	if err != nil {
-		return err
+// adoptWitnesses leaves a lone hub its doubt, which costs it only a wait for one cloudlet. Several
+// that doubt would each owe the longest log among them, and then no majority might be fit to vote.
+func (c *Cluster) adoptWitnesses(origin string) error {
+	for _, n := range c.Cloudlets {
+		settings, err := config.LoadCloudlet(n.Config)
+		if err == nil {
+			err = c.adopt(settings.Witness, origin, store.AdoptWitness)
+		}
+		if err != nil {
+			return err
+		}
 	}
+	if len(c.Hubs) == 1 {
+		return nil
+	}
+	for _, n := range c.Hubs {
+		settings, err := config.LoadHub(n.Config)
+		if err == nil {
+			err = c.adopt(settings.Witness, origin, witness.AdoptCopy)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// adopt passes over a witness that lies outside the folder, or has not been made.
+func (c *Cluster) adopt(path, origin string, replace func(copied, original string) error) error {
 	here, err := filepath.Abs(c.Dir)
 	if err != nil {
 		return err
 	}
-	name, inside := strings.CutPrefix(settings.Witness, here+"/")
-	if !inside || isAbsent(settings.Witness) {
+	name, inside := strings.CutPrefix(path, here+"/")
+	if !inside || isAbsent(path) {
 		return nil
 	}
-	return store.AdoptWitness(settings.Witness, filepath.Join(origin, name))
+	return replace(path, filepath.Join(origin, name))
 }
