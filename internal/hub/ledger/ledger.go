@@ -47,6 +47,9 @@ func refuse(format string, args ...any) error { return &Refusal{fmt.Sprintf(form
 
 // Ledger is an open ledger.
 type Ledger struct {
+	// toldOfRestore gives, by author, the time of the last restore for which checkRenumbered has refused them.
+	toldOfRestore sync.Map
+
 	disk *disk
 	// witness and log are set before the first command. A lone hub has no log.
 	witness func(Reach) error

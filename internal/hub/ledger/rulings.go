@@ -44,6 +44,9 @@ func (l *Ledger) RuleIf(r rules.Ruling, key string, at time.Time, conditions Con
 	if m := l.view(); r.Action.ClearsLate() && (r.LastChange == 0 || r.LastChange > m.lastChange()) {
 		r.LastChange = m.lastChange()
 	}
+	if err := l.checkRenumbered(r, key, conditions); err != nil {
+		return rules.Ruling{}, false, err
+	}
 	e, err := l.submit(command{Rule: &ruleCommand{r, key, &conditions, r.Action.Closes(), key != ""}})
 	if err == nil && e.fact.Expired != "" {
 		err = errExpired

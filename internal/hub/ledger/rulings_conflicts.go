@@ -43,6 +43,29 @@ func (m *memory) checkConditions(r rules.Ruling, c Conditions) error {
 	return nil
 }
 
+// checkRenumbered refuses an author once after a restore, if Seen covers another's later ruling on the same subject.
+// A restore gives the numbers of lost rulings out again, so the author may have seen a lost one.
+func (l *Ledger) checkRenumbered(r rules.Ruling, key string, c Conditions) error {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	m := &l.mem
+	undoesNothing := r.Action == rules.Undo && r.Undoes == 0
+	if c.Seen == nil || m.rebornAt.IsZero() || m.keys[key] != nil || undoesNothing {
+		return nil
+	}
+	for _, other := range m.newest().rules.Rulings {
+		if other.Seq > *c.Seen || other.At.Before(m.rebornAt) || other.By == r.By || !m.sameSubject(r, other) {
+			continue
+		}
+		if told, _ := l.toldOfRestore.Swap(r.By, m.rebornAt.UnixNano()); told == m.rebornAt.UnixNano() {
+			return nil
+		}
+		return &Conflict{fmt.Sprintf("the hubs were restored, and ruling %d is now a %s by %s, so yours was not recorded; look again, and repeat it if it is still right",
+			other.Seq, other.Action, other.By)}
+	}
+	return nil
+}
+
 // repeatedBy returns the ruling in force to which r would add nothing, or nil.
 // Only the newest on its subject can be: after any other, the same words may
 // mean something new.
