@@ -16,34 +16,45 @@ var (
 	// otherClock matches 0930, 9h30, 9h and 9am.
 	otherClock = regexp.MustCompile(`(?i)^(?:(\d\d?)[.h]?([0-5]\d)(?: ?(?:h|hrs?|hours)\.?)?|(\d\d?) ?(?:h|hrs?)|(\d\d?)(?:[.:]?([0-5]\d))? ?([ap])\.? ?m?\.?)$`)
 	// numberClock is a clock that a spreadsheet has as a number: a part of a day, perhaps with an exponent, or 9.3 for 9.30.
-	numberClock = regexp.MustCompile(`(?i)^(\d\d?[.,]\d+|\d([.,]\d+)?E-\d\d?)$`)
+	numberClock = regexp.MustCompile(`(?i)^([1-9]?\d[.,]\d+|\d([.,]\d+)?E-\d\d?)$`)
 	// pastMidnight is what a spreadsheet leaves of 0030. A lower number may be an hour.
 	pastMidnight = regexp.MustCompile(`^(2[5-9]|[3-5]\d)$`)
 	// noDay is the date that spreadsheets and databases write before a bare clock.
-	noDay   = regexp.MustCompile(`^(1899-12-3[01]|1900-01-0[01]|12/3[01]/1899|3[01]/12/1899|0?1/0?[01]/1900)[ T]`)
-	hasDate = regexp.MustCompile(`\d[/.-]\d\d?[/.-]\d|\d/\d|\d{5}|\d \pL{3,}.*\b(19|20)\d\d\b|(?i:\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec))`)
-	half    = regexp.MustCompile(`^[ap] ?m$`)
+	noDay     = regexp.MustCompile(`^(1899-12-3[01]|1900-01-0[01]|12/3[01]/1899|3[01]/12/1899|0?1/0?[01]/1900)[ T]`)
+	hasDate   = regexp.MustCompile(`\d[/.-]\d\d?[/.-]\d|\d/\d|\pL{3,}\.? \d\d?, \d|\d \pL{3,}.*\b(19|20)\d\d\b`)
+	half      = regexp.MustCompile(`^[ap] ?m$`)
+	twoClocks = regexp.MustCompile(`^(\d\d?):(\d\d) ?- ?(\d\d?):(\d\d)$`)
+	// midnight is the clock that a program writes after a bare date.
+	midnight = regexp.MustCompile(`[ T](0?0:00(:00(\.0+)?)?Z?|12:00(:00)? AM)$`)
+	// dateAndClock splits a cell whose clock has no colon.
+	dateAndClock = regexp.MustCompile(`^(\d{1,4}[/.-]\d\d?[/.-]\d{1,4},? +)(\d[^:]{2,9})$`)
 	// plainClock ends a time that shows neither its half of the day nor a zone.
 	plainClock = regexp.MustCompile(`(?:^| )(\d\d?):\d\d(?::\d\d)?$`)
 	isoDate    = regexp.MustCompile(`^\d{4}-\d\d-\d\d`)
 )
 
-// chooseTime takes the date's column too, unless the time has a date of its own. It writes the clock beside that as h:mm.
+// chooseTime takes the date's column too, unless the time has a date of its own. It writes the clock as h:mm.
 func (c *choice) chooseTime() {
 	c.take(timeField, c.offered[timeField])
 	clock, date := &c.cells[timeField], c.offered[dateField]
 	if date.Filled() || !c.verbatim && isPartOfDay(clock.Text) {
 		clock.Text = spellClock(noDay.ReplaceAllString(clock.Text, ""))
 	}
-	if !clock.Filled() || clockOnly.MatchString(clock.Text) || serialClock.MatchString(clock.Text) {
+	switch _, dated := c.parse(clock.Text); {
+	case !clock.Filled():
 		c.take(dateField, date)
-	} else if _, dated := c.parse(clock.Text); date.Filled() && !dated && !hasDate.MatchString(clock.Text) {
+		clock = &c.cells[dateField]
+	case clockOnly.MatchString(clock.Text) && !mayBeSpan(clock.Text) || serialClock.MatchString(clock.Text):
+		c.take(dateField, date)
+		c.cells[dateField].Text = midnight.ReplaceAllString(date.Text, "")
+	case date.Filled() && !dated && !hasDate.MatchString(clock.Text):
 		c.caution("the clock in %.80q cannot be read, so it is left out and the row has only its day; write it as 09:30", clock.Column)
 		c.apart, c.unreadClock, clock.Text = append(c.apart, clock.Text), true, ""
 		c.take(dateField, date)
-	}
-	if !clock.Filled() {
 		clock = &c.cells[dateField]
+	}
+	if parts := dateAndClock.FindStringSubmatch(clock.Text); parts != nil && !c.verbatim {
+		clock.Text = parts[1] + spellClock(parts[2])
 	}
 	parts := plainClock.FindStringSubmatch(clock.Text)
 	if parts == nil {
@@ -61,33 +72,43 @@ func (c *choice) chooseTime() {
 	c.eitherHalf = !c.twentyFourHours
 }
 
+// mayBeSpan reports whether a clock such as 9:30-10:00 may end in a later clock, which would pass for an offset.
+func mayBeSpan(clock string) bool {
+	parts := twoClocks.FindStringSubmatch(clock)
+	if parts == nil {
+		return false
+	}
+	from, _ := strconv.Atoi(parts[1] + parts[2])
+	to, _ := strconv.Atoi(parts[3] + parts[4])
+	return to > from || len(parts[3]) == 1
+}
+
 func isPartOfDay(clock string) bool {
 	n, ok := table.Number(clock)
 	return ok && n < 1 && numberClock.MatchString(clock)
 }
 
 // spellClock writes a clock as h:mm if it can. It adds no 0 before the hour, which would pass for proof of 24 hours.
-func spellClock(clock string) string {
+func spellClock(written string) string {
+	clock := written
 	if n, _ := strconv.ParseFloat(strings.Replace(clock, ",", ".", 1), 64); numberClock.MatchString(clock) {
 		if n < 1 {
 			seconds := min(int64(math.Round(n*secondsPerDay)), secondsPerDay-1)
 			return strings.TrimPrefix(strings.TrimSuffix(time.Unix(seconds, 0).UTC().Format(time.TimeOnly), ":00"), "0")
 		}
-		if clock[0] != '0' {
-			clock = strconv.FormatFloat(n, 'f', 2, 64)
-		}
+		clock = strconv.FormatFloat(n, 'f', 2, 64)
 	}
 	if pastMidnight.MatchString(clock) {
 		return "0:" + clock
 	}
 	parts := otherClock.FindStringSubmatch(clock)
 	if parts == nil {
-		return clock
+		return written
 	}
 	hour, minute := parts[1]+parts[3]+parts[4], cmp.Or(parts[2]+parts[5], "00")
 	switch n, _ := strconv.Atoi(hour); {
 	case n > 23:
-		return clock
+		return written
 	case parts[6] != "":
 		return fmt.Sprintf("%s:%s %sM", hour, minute, strings.ToUpper(parts[6]))
 	}

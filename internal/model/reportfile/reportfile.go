@@ -51,7 +51,7 @@ type Row struct {
 	About time.Time
 	// DayOnly means that Claimed is the start of a day, since the row has no clock.
 	DayOnly bool
-	// UnreadClock means that the row has a clock, and only its day is known.
+	// UnreadClock means that the row has a clock, and at most its day is known.
 	UnreadClock bool
 	// EitherHalf means that its clock may be before noon or after, unless the Survey finds TwentyFourHours.
 	EitherHalf bool

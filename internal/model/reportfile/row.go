@@ -61,7 +61,7 @@ func (m mapping) row(in table.Row) *Row {
 	}
 	c := m.choose(in)
 	r := m.build(&Row{At: in.At, Cautions: c.cautions, LeftOut: c.leftOut, Apart: c.apart, Second: second}, c.cells)
-	r.UnreadClock, r.EitherHalf = c.unreadClock, c.eitherHalf
+	r.UnreadClock, r.EitherHalf = c.unreadClock || r.Time != "" && !m.own && r.Claimed.IsZero() && r.About.IsZero(), c.eitherHalf
 	r.Err = cmp.Or(c.ambiguous, c.bad, r.Err)
 	return r
 }

@@ -192,7 +192,10 @@ func (c *choice) partsOfScene(sort int) []table.Cell {
 	twoPlaces := slices.ContainsFunc(c.offered[placeField].All(), func(cell table.Cell) bool { return !c.isTaken(cell) && !isScene(cell) }) ||
 		slices.ContainsFunc(c.spareOf(other), isSomebodysAddress) ||
 		c.hasPerson() && len(c.spareOf(street)) > 0 && c.cells[placeField].Filled() && isOfIncident(c.cells[placeField])
-	return slices.DeleteFunc(c.spareOf(sort), func(cell table.Cell) bool { return twoPlaces && !isOfIncident(cell) })
+	return slices.DeleteFunc(c.spareOf(sort), func(cell table.Cell) bool {
+		said, _ := answerOf(cell.Text)
+		return twoPlaces && !isOfIncident(cell) || said != unclear && sort != houseNumber && sort != flat
+	})
 }
 
 func isSomebodysAddress(cell table.Cell) bool {
