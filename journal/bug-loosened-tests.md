@@ -69,3 +69,8 @@ not late, and a torture broke `counted` six times. The rule changed, so the chec
 one showed the event, and not as late; and announcing one that the hubs had time to remember is wrong. See `history.TestWhatALostRankingShowedIsNotLate`.
 
 Restored hubs may publish a lost epoch before their first live one. The judge took that for a live ranking, and now takes it for a past one.
+
+## The wait for calls
+
+On seed 77501 the judge missed 314 calls that were still in line: nearly every report of that load is a call or follows one, which is more than its links carry. The promise lets a call wait
+for a full link, so the test was wrong. It now waits first for as long as those links are busy and their lines shrink, and then as before. A model that did not write it asked for both conditions.

@@ -63,7 +63,7 @@ func (f *enrolFlags) run(cmd *cobra.Command, args []string, hub *client.Client) 
 	earlier, mirror := f.Earlier()
 	i := slices.IndexFunc(members, func(m client.Member) bool { return m.ID == f.ID })
 	if i >= 0 {
-		f.Mirrored = members[i].Mirrored
+		f.Mirrored, f.Was = members[i].Mirrored, members[i].Location
 		if members[i].PublicKey == "" && earlier != nil { // The hubs have lost its last enrolment, link and all.
 			members[i].Uplink = earlier.Uplink
 		}

@@ -37,6 +37,18 @@ func fill(gaps []ranking.Gap, epoch int64, cuts ranking.Cuts) (left []ranking.Ga
 	return left
 }
 
+// fillFormer is fill for the gaps that end in the epochs which the ranking counts. The seqs of any other may be another log's.
+func fillFormer(former []ranking.Gap, epoch int64, cuts ranking.Cuts) (left []ranking.Gap) {
+	for _, gap := range former {
+		if cuts.Older < gap.Epoch && gap.Epoch <= epoch && gap.Through <= cuts.Cut {
+			left = append(left, fill([]ranking.Gap{gap}, epoch, cuts)...)
+		} else {
+			left = append(left, gap)
+		}
+	}
+	return left
+}
+
 // dropForeignGaps removes the gaps that end in an epoch by whose cut this log had none of their reports. They were an earlier log's.
 func (p *peer) dropForeignGaps(epoch int64, cut uint64) {
 	if p.hasGapIn(epoch) {

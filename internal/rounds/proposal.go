@@ -45,7 +45,7 @@ func (c *Coordinator) propose(j *job) *Proposal {
 	}
 	for _, producer := range p.Step.Producers {
 		mark := p.Marks[producer.ID]
-		mark.Gaps = fill(mark.Gaps, j.epoch, producer.Cuts)
+		mark.Gaps, mark.Former = fill(mark.Gaps, j.epoch, producer.Cuts), fillFormer(mark.Former, j.epoch, producer.Cuts)
 		p.Marks[producer.ID] = mark
 	}
 	p.Ranking = a.result.Publish(&p.Step, a.in)

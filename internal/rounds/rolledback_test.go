@@ -135,3 +135,11 @@ func TestADebtThatTheLogDoesNotHaveBringsNoRevision(t *testing.T) {
 		t.Errorf("the revisions have %v producers and missing, and %v is owed", f.sizes(2), f.ledger.Marks()["p1"].Gaps)
 	}
 }
+
+func TestARankingFillsOnlyTheFormerGapsOfItsOwnEpochs(t *testing.T) {
+	counted, older, foreign := ranking.Gap{After: 30, Through: 50, Epoch: 26}, ranking.Gap{After: 32, Through: 40, Epoch: 9}, ranking.Gap{After: 30, Through: 99, Epoch: 26}
+	cuts := ranking.Cuts{Cut: 57, Earlier: []uint64{50, 30, 19, 6}, Older: 25}
+	if left := fillFormer([]ranking.Gap{older, counted, foreign}, 27, cuts); !slices.Equal(left, []ranking.Gap{older, foreign}) {
+		t.Errorf("%v are left", left)
+	}
+}

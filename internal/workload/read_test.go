@@ -94,7 +94,7 @@ func TestRoundTrip(t *testing.T) {
 		l := bare
 		l.Report = rapid.Make[report.Report]().Draw(t, "report") // with any field that reports gain
 		l.Normalize()
-		l.Replaced = false // which a log works out, and no file holds
+		l.Replaced = false                     // which a log works out, and no file holds
 		if site := l.FormerSite; site != nil { // which is on earth
 			site.Lat, site.Lon = site.Lat%9_000_000, site.Lon%18_000_000
 		}

@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -65,8 +66,17 @@ func TestWhatFindsACallerIsOnARow(t *testing.T) {
 			for _, r := range c.sent {
 				d.save(r)
 			}
-			if got := whereabouts(d.settle()); got != c.want {
+			rows := d.settle()
+			if got := whereabouts(rows); got != c.want {
 				t.Errorf("got %s, want %s", got, c.want)
+			}
+			for _, row := range rows {
+				isItsCall := func(other calls.Row) bool {
+					return other.ID == row.Follows && slices.Contains(other.SameSender, row.ID)
+				}
+				if row.Calls == 0 && !slices.ContainsFunc(rows, isItsCall) {
+					t.Errorf("%s follows %q, and is not tied to a call", row.ID, row.Follows)
+				}
 			}
 		})
 	}
@@ -172,7 +182,7 @@ func TestACallThatIsCorrectedToAMistakeIsMarked(t *testing.T) {
 		d.save(says("a", "Child trapped in a car", ""))
 		d.save(correcting(1, says("a", text, "")))
 		row := d.settle()[0]
-		if said := row.History[0]; row.AllClear != over || said.Text != text || said.Says == "follow-up" && !said.Corrects {
+		if said := row.History[0]; row.AllClear != over || cmp.Or(row.LatestText, row.Text) != text || said.Text != text || said.Says == "follow-up" && !said.Corrects {
 			t.Errorf("after %q the row is %+v", text, row)
 		}
 	}

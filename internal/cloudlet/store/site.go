@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -21,8 +22,11 @@ type formerSite struct {
 	At      report.Site `json:"at"`
 }
 
-// WithSite says where the cloudlet stands. If it stood elsewhere, the reports so far keep that place. A nil site changes nothing.
-func WithSite(site *report.Site) Option { return func(s *Store) { s.site = site } }
+// WithSite says where the cloudlet stands. If it stood elsewhere, the reports so far keep that place, which
+// is before if the log does not know. A nil site changes nothing.
+func WithSite(site, before *report.Site) Option {
+	return func(s *Store) { s.site, s.siteBefore = site, before }
+}
 
 // Site returns where the cloudlet stands, or nil.
 func (s *Store) Site() *report.Site {
@@ -42,11 +46,10 @@ func (s *Store) LearnSite(ctx context.Context, site report.Site) error {
 
 // standAt must come before the first report that is numbered at a site.
 func (s *Store) standAt(next state, site *report.Site) error {
-	was := next.Sites.Now
-	if site == nil || was != nil && *was == *site {
+	if known := next.Sites.Now; site == nil || known != nil && *known == *site {
 		return nil
 	}
-	if was != nil {
+	if was := cmp.Or(next.Sites.Now, s.siteBefore); was != nil {
 		next.Sites.Former = append(slices.Clip(next.Sites.Former), formerSite{next.Head, *was})
 	}
 	next.Sites.Now = site

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/report"
 )
 
@@ -13,7 +15,7 @@ func TestEachReportKeepsTheSiteAtWhichItWasSaved(t *testing.T) {
 	var savedAt []report.Site
 	for range 20 {
 		site := report.Site{Lat: 2_900_000 + dice.Int32N(3), Lon: -9_000_000}
-		s, err := Open(dir, WithSite(&site))
+		s, err := Open(dir, WithSite(&site, nil))
 		must(t, err)
 		for range dice.IntN(3) {
 			savedAt = append(savedAt, site)
@@ -34,17 +36,41 @@ func TestEachReportKeepsTheSiteAtWhichItWasSaved(t *testing.T) {
 	}
 }
 
-func TestASiteThatAHubGaveIsKeptForALaterMove(t *testing.T) {
+func TestALogWithoutASiteTakesAHubsOrTheEnrolments(t *testing.T) {
+	old, now := report.Site{Lat: 1}, report.Site{Lat: 2}
+	for _, before := range []*report.Site{nil, &old} {
+		dir := t.TempDir()
+		s, err := Open(dir)
+		must(t, err)
+		if saveText(t, s, "a", 1); before == nil {
+			must(t, s.LearnSite(t.Context(), old))
+		}
+		must(t, s.Close())
+		s, err = Open(dir, WithSite(&now, before))
+		must(t, err)
+		if saved, _ := s.Get(1); saved.Report.FormerSite == nil || *saved.Report.FormerSite != old || *s.Site() != now {
+			t.Errorf("it is at %v, and the report from %v", s.Site(), saved.Report.FormerSite)
+		}
+		must(t, s.Close())
+	}
+}
+
+func TestAReportThatIsHeldAtAMoveKeepsItsSite(t *testing.T) {
 	dir, old, now := t.TempDir(), report.Site{Lat: 1}, report.Site{Lat: 2}
-	s, err := Open(dir)
+	s, err := OpenMirrored(dir, WithSite(&old, nil))
 	must(t, err)
-	saveText(t, s, "a", 1)
-	must(t, s.LearnSite(t.Context(), old))
+	must(t, s.Suspend(t.Context(), Holding))
+	holdAll(t, s, &report.Report{ID: "a", Text: "fire", Here: true})
 	must(t, s.Close())
-	s, err = Open(dir, WithSite(&now))
+	s, err = OpenMirrored(dir, WithSite(&now, &old))
 	must(t, err)
 	defer s.Close()
-	if saved, _ := s.Get(1); saved.Report.FormerSite == nil || *saved.Report.FormerSite != old || *s.Site() != now {
-		t.Errorf("it is at %v, and the report from %v", s.Site(), saved.Report.FormerSite)
+	must(t, s.Resume(t.Context()))
+	saved, err := s.Get(1)
+	must(t, err)
+	var wrong error
+	if saved.Report.FormerSite == nil {
+		wrong = errors.New("it is at the new site")
 	}
+	knownbug.Always(t, "unnumbered-reports-move", wrong)
 }

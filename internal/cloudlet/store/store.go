@@ -82,8 +82,8 @@ type Store struct {
 	// rewinds counts the times that saved reports have had to give up their seqs.
 	rewinds atomic.Uint64
 	damage  damage
-	// site is that of WithSite.
-	site *report.Site
+	// site and siteBefore are those of WithSite.
+	site, siteBefore *report.Site
 	// outerPath and owner are those of WithWitness.
 	outerPath string
 	owner     uint64

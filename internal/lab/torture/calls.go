@@ -29,10 +29,15 @@ type callRow struct {
 	} `json:"history"`
 }
 
+type callLine struct {
+	Producer string `json:"producer"`
+}
+
 type callsPage struct {
-	Calls  []callRow `json:"calls"`
-	Next   string    `json:"next"`
-	Counts struct {
+	Waiting []callLine `json:"waiting"`
+	Calls   []callRow  `json:"calls"`
+	Next    string     `json:"next"`
+	Counts  struct {
 		Version int `json:"version"`
 		Waiting int `json:"waiting"`
 	} `json:"counts"`
@@ -57,14 +62,36 @@ func (r *run) answerCalls(ctx context.Context) {
 	}
 }
 
-// awaitCallLines returns once no call waits for a full link. It is patient for as long as the lines keep shrinking.
+// awaitCallLines waits for as long as calls wait for links that are busy, and their lines keep shrinking.
 func (r *run) awaitCallLines(ctx context.Context) {
-	for least, shrank := math.MaxInt, time.Now(); least > 0 && time.Since(shrank) < patience && sleep.For(ctx, sweepEvery/2); {
+	stalled := 2*r.epoch() + 10*time.Second
+	for least, shrank := math.MaxInt, time.Now(); least > 0 && time.Since(shrank) < stalled && sleep.For(ctx, sweepEvery/2); {
 		var page callsPage
-		if r.readers[0].get(ctx, "/v1/calls?limit=1", &page) == nil && page.Counts.Waiting < least {
+		if r.readers[0].get(ctx, "/v1/calls?limit=1", &page) == nil && page.Counts.Waiting < least && r.linksAreBusy(ctx, page) {
 			least, shrank = page.Counts.Waiting, time.Now()
 		}
 	}
+}
+
+// linksAreBusy reports whether each cloudlet at which calls wait has just sent at least about the share of its budget that a flood gets.
+func (r *run) linksAreBusy(ctx context.Context, page callsPage) bool {
+	busy := map[string]bool{}
+	for _, reader := range r.readers {
+		var fleet struct {
+			Cloudlets []struct {
+				ID   string `json:"id"`
+				Link struct {
+					Received int64 `json:"received_epoch"`
+					Budget   int64 `json:"budget_bytes"`
+				} `json:"link"`
+			} `json:"cloudlets"`
+		}
+		_ = reader.get(ctx, "/v1/status", &fleet) // only the leader knows the links
+		for _, c := range fleet.Cloudlets {
+			busy[c.ID] = busy[c.ID] || 16*c.Link.Received > c.Link.Budget
+		}
+	}
+	return !slices.ContainsFunc(page.Waiting, func(line callLine) bool { return !busy[line.Producer] })
 }
 
 // readCalls records each hub's calls, once no more are coming.

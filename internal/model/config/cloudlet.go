@@ -16,6 +16,8 @@ type Cloudlet struct {
 	Cluster string `json:"cluster,omitempty"`
 	// Site is where the cloudlet stands, as it was enrolled. Without one it goes by the hubs' word.
 	Site *report.Site `json:"site,omitempty"`
+	// MovedFrom is the site before the last enrolment, if that was another. It serves for a log that knows of none.
+	MovedFrom *report.Site `json:"moved_from,omitempty"`
 	// HTTP is the address that takes reports.
 	HTTP string `json:"http"`
 	// HTTPS, unless nil, takes them over TLS as well.

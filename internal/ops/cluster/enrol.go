@@ -13,6 +13,7 @@ import (
 	"crest/internal/model/config"
 	"crest/internal/model/fleet"
 	"crest/internal/model/geo"
+	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/ops/client"
 )
@@ -30,6 +31,8 @@ type Enrolment struct {
 	Dial []string
 	// Mirrored is the hubs' word that it has a mirror. Its earlier file, if at hand, knows better.
 	Mirrored bool
+	// Was is where the hubs had it before, or nil.
+	Was *ranking.Location
 }
 
 // Enrol makes a key, tells a hub its public half, and writes the one file that
@@ -59,10 +62,21 @@ func Enrol(ctx context.Context, hub *client.Client, e Enrolment) (Node, *client.
 	if err != nil {
 		return Node{}, nil, err
 	}
+	settings.Site = siteAt(welcome.Cloudlet.Location)
+	if was := siteAt(e.Was); was != nil && settings.Site != nil && *was != *settings.Site {
+		settings.MovedFrom = was
+	}
 	if err := c.saveEnrolment(d, settings, e.Dial, welcome); err != nil {
 		return Node{}, nil, fmt.Errorf("%s is enrolled, but has no file: %w; put that right, and enrol it again with --replace", e.ID, err)
 	}
 	return d.Node, welcome, nil
+}
+
+func siteAt(at *ranking.Location) *report.Site {
+	if at == nil {
+		return nil
+	}
+	return new(report.Site(geo.FromDegrees(at.Lat, at.Lon)))
 }
 
 // Earlier returns the settings that an enrolment would replace, and the mirror that the cluster's
@@ -133,10 +147,7 @@ func (c *Cluster) saveEnrolment(d *draft, s config.Cloudlet, dial []string, welc
 	}
 	d.encloseRules(config.Pack(welcome.Rules))
 	c.ID, s.HTTP = cmp.Or(welcome.Cluster, c.ID), cmp.Or(s.HTTP, welcome.Form, c.firstForm(), DefaultForm)
-	s.HubKeys, s.Uplink, s.Site = welcome.HubKeys, welcome.Cloudlet.Uplink, nil
-	if at := welcome.Cloudlet.Location; at != nil {
-		s.Site = new(report.Site(geo.FromDegrees(at.Lat, at.Lon)))
-	}
+	s.HubKeys, s.Uplink = welcome.HubKeys, welcome.Cloudlet.Uplink
 	if err := replaceJSON(d.Config, c.finishCloudlet(d, s, dial)); err != nil || c.Dir == "" {
 		return err
 	}
