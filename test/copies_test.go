@@ -70,7 +70,7 @@ func TestAClustersFolderThatIsCopiedWholeGoesOnCounting(t *testing.T) {
 				r.send(0, bridge("a"))
 				r.send(1, bridge("b"))
 				r.Stop()
-				original := r.Cluster.Dir
+				original := r.Dir
 				dir := copyFolder(t, original)
 				if way != "copied" {
 					r.must(os.RemoveAll(original))
@@ -94,7 +94,7 @@ func TestACopyOfAClusterNamesTheCloudletWhoseOriginalHasConfirmedMore(t *testing
 	r.send(0, bridge("a"))
 	r.send(1, bridge("b"))
 	r.Stop()
-	older := copyFolder(t, r.Cluster.Dir)
+	older := copyFolder(t, r.Dir)
 	r.up()
 	r.send(1, bridge("c"))
 	r.Stop()
