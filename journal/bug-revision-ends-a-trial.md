@@ -7,4 +7,5 @@
 - **Test:** `rulings.TestARevisionThatLacksTheNewPeopleEndsNoTrial` and `TestARevisionReopensNoTrialThatHasEnded`.
 - **The judge** was wrong on seed 81006. It wanted a resolved event ranked by the vote of a device that had reported it 70 ms before the ruling, because that report had left the window.
   It now leaves such people out until the event is back for good: `history.TestOnlyTheSamePeopleExcuseAClosedEventsAbsence`.
+  It also follows each trial, and wants "holds again" just when the newest ranking ends one: `history.TestARulingHoldsAgainJustWhenATrialFails`.
 - **Cost:** None.

@@ -13,14 +13,17 @@ import (
 func (j *judge) checkRulings() {
 	for _, ruling := range j.Rulings {
 		announced := false
-		var noted []entry
+		notes, back := 0, comeback{Ruling: ruling}
 		for _, e := range j.ledger {
 			for _, c := range e.Changes {
 				announced = announced || c.Ruling == ruling.Seq
 				if c.Ruling == ruling.Seq && c.Note != "" {
-					j.checkNote(e, c, ruling, noted)
-					noted = append(noted, e)
+					j.checkNote(e, c, &back, notes)
+					notes++
 				}
+			}
+			if back.follow(e) && j.isNewest(e) {
+				j.fail(Ruled, "%v lacks the event of ruling %d, which is on trial, and does not say that it holds again", e.Edition, ruling.Seq)
 			}
 			held := slices.DeleteFunc(slices.Clone(e.step.Rulings), func(r Ruling) bool { return r.Note != ruling.Note })
 			if e.Epoch >= ruling.FromEpoch && (!announced || !reflect.DeepEqual(held, []Ruling{ruling})) {
@@ -31,26 +34,19 @@ func (j *judge) checkRulings() {
 	}
 }
 
-// checkNote checks an announcement with a note about a ruling, given the rankings with the earlier ones. Rulings name only events that were
-// just ranked, so the good reasons are that a split waits, that a closed event is back, and that one is gone which only partial rankings had.
-func (j *judge) checkNote(e entry, c Change, ruling Ruling, noted []entry) {
-	if ruling.Action == Split && strings.HasPrefix(c.Note, "not carried out yet") && len(noted) == 0 && !j.heardAll(e) {
-		return
-	}
-	ranks := func(e entry) bool {
-		return slices.ContainsFunc(e.Events, func(event Event) bool { return slices.Contains(ruling.Events, event.ID) })
-	}
-	backBefore := len(noted)%2 == 1
-	if ruling.closes() && !backBefore && !holdsAgain(c) && ranks(e) {
+// checkNote checks an announcement with a note about a ruling, given the number of earlier ones. Rulings name only events that were
+// just ranked, so the good reasons are that a split waits, that a closed event is back, and that one is gone which was on trial.
+func (j *judge) checkNote(e entry, c Change, back *comeback, earlier int) {
+	switch ruling := back.Ruling; {
+	case ruling.Action == Split && strings.HasPrefix(c.Note, "not carried out yet") && earlier == 0 && !j.heardAll(e):
+	case ruling.closes() && back.since == 0 && !holdsAgain(c) && back.rankedBy(e):
 		j.verdict.Returns++
-		return
+		back.since = e.Epoch
+	case holdsAgain(c) && back.onTrial() && back.holdsIn(e) && !e.past && !back.rankedBy(e):
+		back.since = 0
+	default:
+		j.fail(Ruled, "%v says of ruling %d (%s %v): %s", e.Edition, ruling.Seq, ruling.Action, ruling.Events, c.Note)
 	}
-	if ruling.closes() && backBefore && holdsAgain(c) && !ranks(e) && !slices.ContainsFunc(j.ledger, func(between entry) bool {
-		return between.step.Index >= noted[len(noted)-1].step.Index && between.step.Index < e.step.Index && between.Complete && between.Epoch >= ruling.FromEpoch && ranks(between)
-	}) {
-		return
-	}
-	j.fail(Ruled, "%v says of ruling %d (%s %v): %s", e.Edition, ruling.Seq, ruling.Action, ruling.Events, c.Note)
 }
 
 func holdsAgain(c Change) bool { return strings.HasPrefix(c.Note, "holds again") }
