@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
+	"crest/internal/hub/calls"
 	"crest/internal/model/report"
 )
 
@@ -30,7 +32,9 @@ func TestAMovedCloudletsReportsStayWhereTheyWereSaved(t *testing.T) {
 	r.settled()
 	restore := r.backUp()
 	r.sayHere("The shelter is on fire", 6)
-	r.settled()
+	unplaced := r.call(report.Report{Reporter: "son", Text: "Please come", Danger: true, Relayed: true})
+	fire := r.settled().Events[0].ID
+	r.until("the fire has a text", func() bool { return len(get[eventPage](r, "/v1/events/"+fire).Texts) > 0 })
 	heal := cut(r, far)
 	r.sayHere("No drinking water", 4) // No hub hears of these before the move.
 	begin := r.move()
@@ -52,6 +56,12 @@ func TestAMovedCloudletsReportsStayWhereTheyWereSaved(t *testing.T) {
 		}
 	}
 	check("after the move")
+	if page := get[eventPage](r, "/v1/events/"+fire); len(page.Texts) == 0 {
+		t.Errorf("after the move, %s has no text", fire)
+	}
+	if page := get[callsPage](r, "/v1/calls?bbox=-90,29.3,-89.8,29.4"); !slices.ContainsFunc(page.Calls, func(row calls.Row) bool { return row.ID == unplaced }) {
+		t.Errorf("the old area's calls lack %s: %+v", unplaced, page.Calls)
+	}
 	restore()
 	r.awaitReady(r.layout.Hubs[0])
 	check("after a restore")

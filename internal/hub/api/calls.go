@@ -111,7 +111,7 @@ func (s *server) callsQuery(r *http.Request) (q calls.Query, _ error) {
 		return q, fail(http.StatusBadRequest, "there is no order %q; use newest or oldest", order)
 	default:
 		rules, _ := s.Ledger.NewestRules()
-		q = calls.Query{Box: area.Box, Site: rules.Site, Places: rules.Gazetteer(), Oldest: order == "oldest"}
+		q = calls.Query{Box: area.Box, Site: s.Ledger.FixedSites(), Places: rules.Gazetteer(), Oldest: order == "oldest"}
 	}
 	asked := cmp.Or(r.URL.Query().Get("state"), "open,acknowledged")
 	if asked == "all" {

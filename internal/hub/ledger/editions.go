@@ -89,6 +89,20 @@ func (l *Ledger) RulesFor(epoch int64) *rules.Rules {
 	return m.editions[m.editionFor(epoch)].rules
 }
 
+// FixedSites returns a function that gives a cloudlet's site, or nil if it has none or has been moved.
+func (l *Ledger) FixedSites() func(cloudlet string) *geo.Point {
+	editions := l.view().editions
+	return func(cloudlet string) *geo.Point {
+		now := editions[len(editions)-1].rules.Site(cloudlet)
+		for i, e := range editions[1:] {
+			if was := editions[i].rules; e.onlySites && was.Site(cloudlet) != nil && !samePoint(was.Site(cloudlet), now) {
+				return nil
+			}
+		}
+		return now
+	}
+}
+
 // FirstRules returns the rules that the ledger was started with.
 func (l *Ledger) FirstRules() *rules.Rules { return l.view().editions[0].rules }
 

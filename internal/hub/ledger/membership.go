@@ -161,6 +161,7 @@ func (m *Members) inWindow(item *Item, now *memory) bool {
 // voteOf reads an item's report. A version that only changes photos has the words of its vote, and takes that one's seq.
 func (m *Members) voteOf(b *step.Basis, item *Item) (tally.Vote, bool) {
 	seq, content := item.Seq, item.Content
+	content.FormerSite = cmp.Or(content.FormerSite, item.Site)
 	if of := content.PhotosOf(); of != 0 {
 		seq, content.Corrects, content.PhotosOnly = of, 0, false
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/model/report"
 	"crest/internal/photo"
 )
 
@@ -43,7 +44,9 @@ type Item struct {
 	// Losses counts the cloudlet's accepted losses so far, after each of which a
 	// seq may name another report. The ledger sets it.
 	Losses int `json:"losses,omitempty"`
-	Pin    Pin `json:"pin,omitzero"`
+	// Site is where its cloudlet stood when it was fetched. The ledger sets it.
+	Site *report.Site `json:"site,omitempty"`
+	Pin  Pin          `json:"pin,omitzero"`
 }
 
 // Pin ties an item of an earlier release, which kept no reports, to the event
@@ -186,6 +189,9 @@ func (m *memory) decidePhotos(c *photoCommand) (effect, error) {
 		for _, given := range c.Items {
 			item := *given
 			item.Losses = m.lossesBefore(item.Cloudlet, uint64(len(m.published))+1)
+			if hasReport := item.WithdrawnAt == 0 && !item.Renewal && !item.Pinned(); hasReport {
+				item.Site = (*report.Site)(m.newest().rules.Site(item.Cloudlet))
+			}
 			key := item.key()
 			if !item.Renewal && !p.known[key] && !taken[key] {
 				f.Items, taken[key] = append(f.Items, &item), true
