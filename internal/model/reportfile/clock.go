@@ -60,8 +60,8 @@ func (c *choice) chooseTime() {
 	if parts == nil {
 		return
 	}
-	for _, cell := range c.spare {
-		if half.MatchString(table.Words(cell.Text)) && (cell.Spare() == halfOfDay || cell.Spare() == other) {
+	for _, cell := range c.spareOf(halfOfDay) {
+		if half.MatchString(table.Words(cell.Text)) {
 			clock.Text += " " + strings.ToUpper(table.Words(cell.Text)[:1]) + "M"
 			c.use(timeField, cell)
 			return

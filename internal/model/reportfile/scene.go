@@ -111,11 +111,14 @@ var (
 
 func isOfIncident(cell table.Cell) bool { return ofIncident.MatchString(cell.Words()) }
 
+// describes matches the name of a column that tells of a place in words, which may begin with a number.
+var describes = regexp.MustCompile(`\b(landmark|description|details|name|directions|reference|referencia)\b`)
+
 // areTwoPlaces reports whether one of two cells may be where the caller lives. It may if both are houses, or if the row
 // says who called, and has an address beside the incident's own column or beside another of the same name.
 func (c *choice) areTwoPlaces(a, b table.Cell) bool {
 	house := func(cell table.Cell) bool {
-		return houseAddress.MatchString(cell.Text) && !furtherLine.MatchString(cell.Words())
+		return houseAddress.MatchString(cell.Text) && !furtherLine.MatchString(cell.Words()) && !describes.MatchString(cell.Words())
 	}
 	home := func(cell table.Cell) bool {
 		return !isOfIncident(cell) && (house(cell) || postal.MatchString(cell.Words()))

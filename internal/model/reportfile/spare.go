@@ -20,6 +20,8 @@ const (
 	asksSafety
 	houseNumber
 	street
+	streetSide
+	streetType
 	flat
 	town
 	personsName
@@ -31,11 +33,11 @@ const (
 )
 
 var (
-	dangerWords = regexp.MustCompile(`\b(danger|endangered|dangerous|peligro|perigo|danje|peril|life or death|vida o muerte|life (threat\w*|safety)|(life|lives|vidas?|vies?) (\w+ ){0,2}(risk|stake|threatened|riesgo|jeu)|` +
+	dangerWords = regexp.MustCompile(`\b(danger|endangered|peligro|perigo|danje|peril|life or death|vida o muerte|life (threat\w*|safety)|(life|lives|vidas?|vies?) (\w+ ){0,2}(risk|stake|threatened|riesgo|jeu)|` +
 		`(risk|threat) (to|of) (life|lives|death)|riesgo (de|para la) (vida|muerte)|(riesgo|urgence) vitale?|trapped|atrapad[oa]s?|piegee?s?|sos|` +
 		`(needs?|requires?|necesitan?|requieren?) (\w+ )?(rescue|rescate)|rescue (needed|required|requested))\b`)
 	// noQuestion matches a name under which a yes cannot stand, and reversed one under which a yes may mean no danger.
-	noQuestion = regexp.MustCompile(`\b(type|kind|level|zone|tipo|nivel|zona|niveau)\b`)
+	noQuestion = regexp.MustCompile(`\b(type|kind|level|zone|notes?|comments?|remarks?|description|details|tipo|nivel|zona|niveau)\b`)
 	reversed   = regexp.MustCompile(`\b(out of|no|not|non|never|free|safe|past|fuera de|sin|libre|hors)( \w+)? (danger|peligro|peril|life|trapped|atrapad\w+|risk|riesgo)\b`)
 
 	spareNames = []struct {
@@ -44,10 +46,12 @@ var (
 	}{
 		{houseNumber, ofScene(`(house|street|building) (number|no|num)|numero (exterior|de casa)|num ext`)},
 		{street, ofScene(`street( name| and number)?|road( name)?|calle( y numero)?|rue|domicilio|address line 1`)},
+		{streetSide, ofScene(`street (pre ?)?dir(ection)?`)},
+		{streetType, ofScene(`street (type|suffix)`)},
 		{flat, ofScene(`(apt|apartment|flat|unit|suite|lot|room|apto|apartamento|depto)( (unit|suite|number|no|num))*|numero interior`)},
 		{town, ofScene(`city|town|village|ciudad|pueblo|localidad|ville`)},
 		{personsName, regexp.MustCompile(`^((first|last|full|family|caller|resident|household|victim|patient|your) (s )?)?name$|^(surname|nombre( completo)?|apellidos?|nom|prenom)$`)},
-		{halfOfDay, regexp.MustCompile(`^(a ?m (or )?p ?m|meridiem)$`)},
+		{halfOfDay, regexp.MustCompile(`^(a ?m (or )?p ?m|meridiem|half( of (the )?day)?)$`)},
 		{direction, regexp.MustCompile(`^((message|sms) )?(direction|folder|box|in out)$`)},
 		{response, regexp.MustCompile(`\b(status|state|estado|statut|resol\w+|closed?|action|response|assigned|crew|team|priority|updated?|modified|verified|approved|index|row)\b`)},
 	}
@@ -59,8 +63,8 @@ func ofScene(words string) *regexp.Regexp {
 
 // sortOfSpare is the table.Schema's Spare.
 func sortOfSpare(column string, inList bool) int {
-	if words := table.NameWords(column); dangerWords.MatchString(words) && !noQuestion.MatchString(words) {
-		if reversed.MatchString(words) {
+	if asksAboutDanger(column) {
+		if reversed.MatchString(table.NameWords(column)) {
 			return asksSafety
 		}
 		return asksDanger
@@ -78,6 +82,19 @@ func sortOfSpare(column string, inList bool) int {
 	return other
 }
 
+// surveyGroup matches what a survey writes before a question: a path, or ODK's prefix.
+var surveyGroup = regexp.MustCompile(`^([^ (]*[/.])[^ ]+$|^([^ ]*_[^ ]*-|[^ ]*-)[^ -]*_[^ -]*$|^([^(]*/)[^/(]+ [^/]+$`)
+
+// asksAboutDanger reports whether a column's own question does, and not only its group's name.
+func asksAboutDanger(column string) bool {
+	words, group := table.NameWords(column), ""
+	if parts := surveyGroup.FindStringSubmatch(column); parts != nil {
+		group = table.NameWords(strings.Join(parts[1:], ""))
+	}
+	endsInQuestion := func(match []int) bool { return match[1] > len(group) }
+	return slices.ContainsFunc(dangerWords.FindAllStringIndex(words, -1), endsInQuestion) && !noQuestion.MatchString(words)
+}
+
 // spareOf returns the row's filled cells of some sorts.
 func (c *choice) spareOf(sorts ...int) (cells []table.Cell) {
 	for _, cell := range c.spare {
@@ -91,7 +108,7 @@ func (c *choice) spareOf(sorts ...int) (cells []table.Cell) {
 // tellApart lists the cells that are not saved, and may be all that tells one household's row from another's: a name or
 // a part of an address, and in a row with no sender that is ticked as a danger or has no text, any that a spreadsheet leaves alone.
 func (c *choice) tellApart() {
-	cells := c.spareOf(personsName, houseNumber, street, flat, town)
+	cells := c.spareOf(personsName, houseNumber, street, streetSide, streetType, flat, town)
 	hasSender := c.cells[idField].Filled() || c.cells[phoneField].Filled() || c.cells[reporterField].Filled()
 	if !hasSender && (c.cells[dangerField].Filled() || !c.cells[textField].Filled()) {
 		cells = append(cells, slices.DeleteFunc(c.spareOf(other), func(cell table.Cell) bool { return !isLasting(cell.Text) })...)
@@ -158,11 +175,21 @@ func (c *choice) chooseAddressParts() {
 	if streets := c.spareOf(street); len(streets) > 0 && place.Filled() && !isScene(*place) {
 		c.rivals(placeField, *place, streets[0])
 	}
-	if streets := c.partsOfScene(street); len(streets) > 0 && !houseAddress.MatchString(place.Text) {
+	if streets := c.partsOfScene(street); len(streets) > 0 && !houseAddress.MatchString(place.Text) && !hasWords(place.Text, streets[0].Text) {
 		address := streets[0].Text
-		if numbers := c.partsOfScene(houseNumber); len(numbers) > 0 && !houseAddress.MatchString(address) {
-			address = numbers[0].Text + " " + address
-			c.use(placeField, numbers[0])
+		for _, sort := range []int{streetType, streetSide, houseNumber} {
+			parts := c.partsOfScene(sort)
+			if len(parts) == 0 {
+				continue
+			}
+			switch part := parts[0].Text; {
+			case hasWords(address, part):
+			case sort == streetType:
+				address += " " + part
+			default:
+				address = part + " " + address
+			}
+			c.use(placeField, parts[0])
 		}
 		if !place.Filled() {
 			place.Text = ""
@@ -174,16 +201,22 @@ func (c *choice) chooseAddressParts() {
 		return
 	}
 	for _, cell := range c.partsOfScene(flat) {
-		if flatNumber.MatchString(cell.Text) {
+		said, _ := answerOf(cell.Text)
+		switch mayBeCrew := strings.Contains(cell.Words(), "unit"); {
+		case flatNumber.MatchString(cell.Text) || !mayBeCrew && flatLetter.MatchString(cell.Text):
 			place.Text += ", apt " + report.Plain(strings.TrimPrefix(cell.Text, "#"))
 			c.use(placeField, cell)
-		} else if !strings.Contains(cell.Words(), "unit") { // that may be a crew's
+		case !mayBeCrew && said == unclear:
 			c.join(placeField, ", ", cell)
 		}
 	}
 	if towns := c.partsOfScene(town); len(towns) > 0 && !c.cells[latField].Filled() && !c.cells[positionField].Filled() {
 		c.join(placeField, ", ", towns[0])
 	}
+}
+
+func hasWords(text, part string) bool {
+	return strings.Contains(" "+table.Words(text)+" ", " "+table.Words(part)+" ")
 }
 
 // partsOfScene leaves out the parts that may be of the caller's address: those that do not say whose they are, in a row
@@ -194,7 +227,7 @@ func (c *choice) partsOfScene(sort int) []table.Cell {
 		c.hasPerson() && len(c.spareOf(street)) > 0 && c.cells[placeField].Filled() && isOfIncident(c.cells[placeField])
 	return slices.DeleteFunc(c.spareOf(sort), func(cell table.Cell) bool {
 		said, _ := answerOf(cell.Text)
-		return twoPlaces && !isOfIncident(cell) || said != unclear && sort != houseNumber && sort != flat
+		return twoPlaces && !isOfIncident(cell) || said != unclear && sort != houseNumber && sort != flat && sort != streetSide
 	})
 }
 
@@ -209,7 +242,8 @@ func (c *choice) hasPerson() bool {
 
 var (
 	houseAddress = regexp.MustCompile(`^\d+[A-Za-z]?,? +\d*\pL{2}`)
-	flatNumber   = regexp.MustCompile(`^#?[\pL\d-]{1,5}$`)
+	flatNumber   = regexp.MustCompile(`^#?\d{1,4}(-?\pL|-\d{1,3})?$`)
+	flatLetter   = regexp.MustCompile(`^#?\pL(-?\d{1,4})?$`)
 	outgoing     = regexp.MustCompile(`^((sms|mms|text|message) )?(out(bound|going|box)?|sent|saliente|enviado|envoye)( (sms|mms|text|message|api|reply))?$`)
 )
 

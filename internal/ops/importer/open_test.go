@@ -43,3 +43,15 @@ func TestAClockThatASpreadsheetMadeANumberIsNotSavedAgain(t *testing.T) {
 	}
 	knownbug.Always(t, "shortened-clock-saved-again", wrong)
 }
+
+func TestAnotherHouseholdsRowIsNotTakenForAnOldOne(t *testing.T) {
+	s := newStation(t, "p0")
+	saveFormerly(t, `{"id":"row-a1e1e82d3f7df36e07511026","time":"2027-01-13T00:00:00Z","text":"We are trapped"}`, s) // Ana's, of 12 Elm St
+	other := "Date,Name,Street,City,Message\n1/13/2027,Luis,40 Oak St,Dulac,We are trapped"
+	_, err := Import(t.Context(), strings.NewReader(other), Options{To: []Cloudlet{s.Cloudlet}, Log: t.Output()})
+	var wrong error
+	if saved := s.reports(t); err == nil && len(saved) != 2 {
+		wrong = fmt.Errorf("the cloudlet has only %+v", saved)
+	}
+	knownbug.Always(t, "import-twin-of-an-old-row", wrong)
+}
