@@ -33,7 +33,13 @@ func (r *reading) tellsOfHouse(end int) (house bool) {
 		if text == "from" || text == "desde" || pronouns[text]&sender != 0 || slices.Contains(witnessing, text) {
 			return false
 		}
-		house = house || sameThingAs(text) == "house" || text == "home" && r.before(i).own.text != "at"
+		house = house || (sameThingAs(text) == "house" || text == "home") && r.beginsItsPhrase(i)
 	}
 	return house
+}
+
+// beginsItsPhrase reports whether no word but a determiner qualifies a token. A nursing home is no home.
+func (r *reading) beginsItsPhrase(i int) bool {
+	before := r.before(i)
+	return before == nobody || slices.Contains(articles, before.own.text) || slices.Contains(determiners, before.own.text)
 }

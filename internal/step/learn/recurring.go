@@ -67,9 +67,15 @@ func (s *sample) areNamesakes(a, b *group) bool {
 	return s.mayBeNamesake(a) && s.mayBeNamesake(b) && a.extent().centre.Distance(b.extent().centre) > areaScenes*s.sceneM
 }
 
-// findNamesakes marks each name that two such groups go by.
+// findNamesakes marks each name that two such groups go by. It does not if more of the name's pins lie
+// outside them than in all but the largest: people then tell of it from home, and a pair is a couple.
 func (s *sample) findNamesakes(groups []*group) {
 	for _, same := range partition(filter(groups, s.mayBeNamesake), func(g *group) *name { return g.pins[0].lead }) {
-		same[0].pins[0].lead.namesakes = slices.ContainsFunc(same, func(g *group) bool { return s.areNamesakes(same[0], g) })
+		lead, inGroups, largest := same[0].pins[0].lead, 0, 0
+		for _, g := range same {
+			inGroups, largest = inGroups+len(g.pins), max(largest, len(g.pins))
+		}
+		fewTellers := len(lead.pins)-inGroups <= inGroups-largest
+		lead.namesakes = fewTellers && slices.ContainsFunc(same, func(g *group) bool { return s.areNamesakes(same[0], g) })
 	}
 }
