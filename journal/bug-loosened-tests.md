@@ -74,3 +74,8 @@ Restored hubs may publish a lost epoch before their first live one. The judge to
 
 On seed 77501 the judge missed 314 calls that were still in line: nearly every report of that load is a call or follows one, which is more than its links carry. The promise lets a call wait
 for a full link, so the test was wrong. It now waits first for as long as those links are busy and their lines shrink, and then as before. A model that did not write it asked for both conditions.
+
+## A denial in a merged event
+
+On seed 83003 the judge found twelve wrong scores, after two fires with different names were merged. It took "There is no fire at A" to end its sender's report of B.
+[The rule](../docs/reading.md#when-a-trouble-is-over) is that good news of another place ends nothing, so the judge was wrong. It now requires exactly that.

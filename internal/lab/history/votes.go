@@ -18,7 +18,7 @@ type total struct {
 // count adds one cloudlet's votes to the totals, which are by each event's first
 // scene. It returns false if a report in the window is unknown.
 //
-// A denial ends its sender's earlier reports of its own kind. The kinds differ only in a merged event.
+// A denial ends its sender's earlier reports of the scene that it names, and not of another that is merged with that.
 func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, closedAt map[int]uint64) bool {
 	type voter struct {
 		scene int
@@ -27,7 +27,7 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 	}
 	type denial struct {
 		voter
-		kind string
+		named int
 	}
 	// newest is each voter's newest report of trouble that stands, or zero if they have none.
 	newest, closed, denied := map[voter]uint64{}, map[voter]bool{}, map[denial]bool{}
@@ -43,7 +43,7 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 		if f.muted[s.Reporter] {
 			continue
 		}
-		stands, own := seq, denial{v, j.kindOf(s.Scene)}
+		stands, own := seq, denial{v, s.Scene}
 		denied[own] = denied[own] || s.Denies
 		if denied[own] {
 			stands = 0
@@ -80,12 +80,4 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 		totals[scene].open.cloudlets++
 	}
 	return true
-}
-
-// kindOf returns the kind of a scene's trouble. It is the same for all in a record that has no natures.
-func (j *judge) kindOf(scene int) string {
-	if scene < 0 || scene >= len(j.Natures) {
-		return ""
-	}
-	return j.Natures[scene].Kind
 }
