@@ -79,3 +79,4 @@ for a full link, so the test was wrong. It now waits first for as long as those 
 
 On seed 83003 the judge found twelve wrong scores, after two fires with different names were merged. It took "There is no fire at A" to end its sender's report of B.
 [The rule](../docs/reading.md#when-a-trouble-is-over) is that good news of another place ends nothing, so the judge was wrong. It now requires exactly that.
+A model that did not write it checked that change.

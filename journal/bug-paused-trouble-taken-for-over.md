@@ -26,3 +26,5 @@ The 500 messages and 123 conversations that they were of had not been kept apart
 before these changes gives them 99%, 2% and 0.97, 0.97. Precision fell by 0.01 because [doubt now makes a call](bug-indirect-plea-is-no-call.md).
 The training messages' all-clears were given as 60% heard, and 30% for rescues, by a method that was not recorded. Counting those that end their labelled kind
 gives 50% for both, and 49% and 50% before these changes. The F1 of real messages and the share of sympathy that counts did not move.
+
+What is left is the known issue `like-news-ends-vote`, with a marked test in `feature/open_test.go`.

@@ -205,7 +205,8 @@ func (a *Alarm) correctedBy(r reader, got *reading) (*reading, error) {
 
 // onlyPhotosDiffer reports whether a correction adds or removes photos, and says nothing new.
 func onlyPhotosDiffer(newer, older *store.Saved) bool {
-	return newer.Report.PhotosOnly || newer.Photos+older.Photos > 0 && saySame(newer.Report, older.Report)
+	losesPosition := older.Report.PhotoLocation != nil && !older.Report.PhotoLocation.Matches(newer.Report.PhotoLocation)
+	return newer.Report.PhotosOnly || newer.Photos+older.Photos > 0 && !losesPosition && saySame(newer.Report, older.Report)
 }
 
 func saySame(a, b report.Report) bool {

@@ -124,7 +124,7 @@ func mayEnd(allClear, trouble *feature.Features) bool {
 // moves past on. Photos never cost the words: f's notes say which were left out.
 func (h *handler) saveVersion(ctx context.Context, reporter string, words report.Report, f *filled, past *history) store.Result {
 	next := store.Submission{Report: new(words)}
-	if !f.Drop && !words.Withdraws {
+	if !f.Drop && !words.Withdraws && len(past.photos) > 0 {
 		next.Kept, next.Report.PhotoLocation = past.photos, past.newest.Report.PhotoLocation
 	}
 	photos := f.attach(&next)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
 	"crest/internal/cloudlet/store"
@@ -62,8 +63,13 @@ func examineOne(upload *store.Upload) (f finding, err error) {
 // each photo that crest cannot show. It refuses a report that has nothing else to say.
 func (h *handler) inspect(ctx context.Context, p *posting) (warnings []string, err error) {
 	findings, err := h.examine(ctx, p.photos)
+	// A form's later version comes only from an export, whose cloudlet has decided whether its photos place it.
+	decided := strings.HasPrefix(p.report.ID, report.FormPrefix) && p.report.IsCorrection()
 	for i, f := range findings {
-		if p.report.PhotoLocation = cmp.Or(p.report.PhotoLocation, f.at); f.fault != nil {
+		if !decided {
+			p.report.PhotoLocation = cmp.Or(p.report.PhotoLocation, f.at)
+		}
+		if f.fault != nil {
 			warnings = append(warnings, fmt.Sprintf("the report is saved, but photo %d cannot be shown: %v", i+1, f.fault))
 		}
 	}

@@ -3,9 +3,11 @@ package calls
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/call"
 )
@@ -122,4 +124,19 @@ func TestAVersionFromBeforeARestoreClosesNoNewWords(t *testing.T) {
 	if err := errors.Join(closes("C-p1-1", "ana", 2), closes("C-p1-2", "ana", 1), closes("C-p1-4", "ana", 2)); err != nil {
 		t.Errorf("a row that was read again, has no news or is new stays open: %v", err)
 	}
+}
+
+func TestAVersionFromBeforeARestoreClosesNoNewRowOfItsSender(t *testing.T) {
+	d := openDesk(t, t.TempDir(), t.TempDir())
+	defer d.stop()
+	d.deliver(d.from("a", 0))
+	// The lost history had two decisions on other rows, so the commander saw version 3 of the list.
+	must(d.book.Reincarnate(ledger.Reach{}, noon.Add(time.Hour)))
+	d.deliver(d.from("a", 900, func(c *call.Call) { c.Received, c.Text = noon.Add(2*time.Hour), "a man is under a tree" }))
+	_ = d.Decide(t.Context(), call.Decision{ID: "C-p1-1", State: call.Closed, By: "ana", Sender: true, Seen: 1, SeenAll: 3}, noon) // A conflict would do.
+	var wrong error
+	if !slices.ContainsFunc(d.rows(), func(row Row) bool { return row.ID == "C-p1-2" && row.State == call.Open }) {
+		wrong = errors.New(d.board())
+	}
+	knownbug.Always(t, "close-all-after-restore", wrong)
 }

@@ -60,16 +60,20 @@ func (s sorter) number(f *filed, producer string, logged *call.Call) {
 
 func replacedName(c *call.Call) uint64 { return hashOf("replaced", fmt.Sprint(c.Key)) }
 
-// replace notes that a message no longer stands, however often it is corrected.
-func (s sorter) replace(f *filed) {
+// carrierName is that of a later word which has replaced a call without ending it, and so stands for that call.
+func carrierName(c *call.Call) uint64 { return hashOf("carrier", fmt.Sprint(c.Key)) }
+
+// replace notes that a message no longer stands, however often it is corrected. It reports whether that stood for a call.
+func (s sorter) replace(f *filed) (wasCall bool) {
 	if s.named(replacedName(&f.Call)) != nil {
-		return
+		return false
 	}
 	s.name(replacedName(&f.Call), f.scene)
-	if f.Says == call.Danger {
+	if wasCall = f.Says == call.Danger || s.named(carrierName(&f.Call)) != nil; wasCall {
 		f.scene.Standing--
 		s.save(f.scene)
 	}
+	return wasCall
 }
 
 // successorKey leads from a message's key to that of the last which has replaced it.

@@ -80,8 +80,8 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 	}
 	named := cmp.Or(s.find(c.Corrects), s.find(c.Formerly))
 	corrected := s.newestVersion(named)
+	replacesCall := corrected != nil && s.replace(corrected)
 	if corrected != nil {
-		s.replace(corrected)
 		defer s.supersede(named, corrected, c.Key)
 	}
 	sc, plain := s.sceneOf(producer, c, corrected)
@@ -119,6 +119,10 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 		s.hearSenders(sc, c, over)
 		if c.Says == call.Danger {
 			s.addCall(sc, producer, c, corrected)
+		}
+		if carries := replacesCall && corrected != nil && adds && !over; carries {
+			sc.Standing++
+			s.name(carrierName(c), sc)
 		}
 		if s.isNews(sc, c) {
 			s.alarm(sc)

@@ -1,0 +1,8 @@
+# A row can stay all clear after its sender has written again
+
+- **Found by** the model tester `calls6`.
+- **It showed** so: An address was taken back and given again, or an all-clear was corrected to a plea with another pin. The row with the address stayed marked, beside an unmarked one.
+- **Cause:** A repeated address is not shown again although its word was taken back, and a replaced all-clear still counts. A third way ended with [the fix for corrected calls](bug-corrected-remark-takes-over-call.md), by reading.
+- **Fix:** None yet, for lack of time.
+- **Tests:** `alarm.TestAnAddressThatIsGivenAgainIsNoLongerTakenBack`, marked as expected to fail.
+- **Cost:** None.

@@ -1,0 +1,8 @@
+# A second household's "please call us" from a shared form fills the first one's row
+
+- **Found by** the model tester `calls6`.
+- **It showed** so: "We are at 90 Oak Street please call us" gave its address and phone to a call without a place from the same browser.
+- **Cause:** A plea that tells of no trouble is taken for an addition to its device's call. It mostly is one.
+- **Fix:** None yet, for lack of time.
+- **Tests:** `alarm.TestASecondHouseholdsBarePleaFromTheFormHasItsOwnRow`, marked as expected to fail.
+- **Cost:** None.
