@@ -3,6 +3,6 @@
 - **Found by** the model tester `pages6`.
 - **It showed** so: The next person could read the first report, and take it back.
 - **Cause:** Finish names only the last form and its one-off reporter.
-- **Fix:** None yet, for lack of time.
-- **Tests:** `intake.TestWithoutCookiesFinishAfterAReportForSomeoneElseClosesTheSendersOwn`, marked as expected to fail.
-- **Cost:** None.
+- **Fix:** Finish also closes the name that the device had until then.
+- **Tests:** `intake.TestWithoutCookiesFinishAfterAReportForSomeoneElseClosesTheSendersOwn`.
+- **Cost:** Two phones without cookies that share an address and a browser's name close each other's reports to corrections.

@@ -20,11 +20,9 @@ func TestWithoutCookiesFinishAfterAReportForSomeoneElseClosesTheSendersOwn(t *te
 	first := p.send(p.open("/"), "text", "fire at Pelican Bridge")
 	p.open(p.send(p.open("/"), "other", "on", "text", "No water").link("Finish, and hide"))
 	p.press(sendPath+"?do=withdraw", first)
-	var wrong error
 	if c.newest(t).Report.Withdraws {
-		wrong = errors.New("the next person has taken the first report back")
+		t.Error("the next person has taken the first report back")
 	}
-	knownbug.Always(t, "finish-leaves-first-report-open", wrong)
 }
 
 func TestAnImportedVersionIsNotPlacedByThePhotoThatItAdded(t *testing.T) {

@@ -70,6 +70,9 @@ func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Fields 
 		successor, _ := h.successors.Get(device)
 		f.Cookieless = cmp.Or(successor, device)
 	case cookieOf(r) == "":
+		// The link may name only someone whom the device's own sender reported for.
+		was, _ := h.successors.Get(device)
+		h.finished.ContainsOrAdd(cmp.Or(was, device), h.Store.Head())
 		h.successors.Add(device, f.Reporter)
 	}
 	return f
