@@ -2,6 +2,7 @@ package board_test
 
 import (
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -138,16 +139,16 @@ func failover(r *rig) {
 
 func viewer(r *rig) {
 	const text = "Trapped in the attic at 45 elm, call 504,555,0156 or @maria_l"
+	// The phone's last digits are no secret inside another number, such as the epoch's.
+	secrets := regexp.MustCompile(`45 [Ee]lm|(^|\D|555)0156|[Mm]aria|29\.412`)
 	r.tell(north, 1, text, 29.41237, -90.02468, apitest.Picture("attic", 640))
 	wall, b := r.open(0, "wall", "viewer"), r.open(0, "ana", "commander")
 	wall.click(".event a", "")
 	wall.sees("#view", "[no.] elm", "about 29.41, -90.02")
 	for _, page := range []string{"Briefing", "Live"} {
 		seen := wall.text("main")
-		for _, secret := range []string{"45 elm", "45 Elm", "0156", "maria", "Maria", "29.412"} {
-			if strings.Contains(seen, secret) {
-				r.Errorf("a viewer sees %q in %s", secret, seen)
-			}
+		if secret := secrets.FindString(seen); secret != "" {
+			r.Errorf("a viewer sees %q in %s", secret, seen)
 		}
 		wall.click("nav a", page)
 		wall.until("document.body.dataset.view === %q", strings.ToLower(page))
