@@ -145,7 +145,7 @@ func (a *Alarm) callerOf(r reader, got *reading) (known caller, called bool, _ e
 	return caller{}, a.visitors.wrote(sender, got.Received), nil
 }
 
-// wroteSinceCalling reports whether a sender's last message before got, but for other all-clears, is no call. first is the seq of a call of theirs.
+// wroteSinceCalling reports whether a sender's last message before got, but for other all-clears of a call, is no call. first is the seq of a call of theirs.
 func (a *Alarm) wroteSinceCalling(r reader, got *reading, first uint64) (wrote bool, _ error) {
 	const chunk = 200
 	for through, found := got.Seq-1, false; through >= first && !found; through -= min(through, chunk) {
@@ -153,10 +153,12 @@ func (a *Alarm) wroteSinceCalling(r reader, got *reading, first uint64) (wrote b
 			if saved.Report.Reporter != got.Report.Reporter {
 				return nil
 			}
-			if earlier := r.read(a.stamped(saved)); earlier.Stance != feature.Disputing {
+			earlier := r.read(a.stamped(saved))
+			replaced, err := a.replacedBy(r, earlier)
+			if aboutAnotherReport := saved.Report.IsCorrection() && replaced.call == nil; aboutAnotherReport || earlier.Stance != feature.Disputing {
 				wrote, found = !earlier.Danger, true
 			}
-			return nil
+			return err
 		})
 		if err != nil {
 			return true, err

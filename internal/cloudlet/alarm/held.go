@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -125,6 +126,9 @@ func (h *heldReports) Hash(seq uint64) (uint64, error) {
 	return h.log.Hash(seq)
 }
 
+// unknownID keeps a held report a correction if it names a seq, which may be another report's once the log is back.
+const unknownID = "\x00unknown"
+
 var errPassed = errors.New("the scan has passed its end")
 
 // Scan passes over what it cannot read of the log, which may be what is being repaired. No cursor moves, so that is read again afterwards.
@@ -139,6 +143,9 @@ func (h *heldReports) Scan(after, through uint64, fn func(store.Saved) error) er
 	err := h.log.ScanHeld(max(after, h.logged)-h.logged, func(place uint64, saved store.Saved) error {
 		if saved.Seq = h.logged + place; saved.Seq > through {
 			return errPassed
+		}
+		if saved.Report.IsCorrection() {
+			saved.Report.CorrectsID = cmp.Or(saved.Report.CorrectsID, unknownID)
 		}
 		saved.Report.Corrects, saved.Received = h.correctedBy(&saved), time.Time{}
 		return fn(saved)

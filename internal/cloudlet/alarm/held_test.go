@@ -6,8 +6,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/call"
 	"crest/internal/model/report"
 )
 
@@ -70,5 +72,21 @@ func TestAReadErrorLosesNoLaterWord(t *testing.T) {
 	log.through.Store(0)
 	if got := summary(d.settle()); got != "ope|18 Example Lane||2, ope||2|1" {
 		t.Error("after it the rows are", got)
+	}
+}
+
+// hold saves some later words while the log holds them for its mirror, and commits them as they then travel.
+func (d *board) hold(reports ...report.Report) {
+	d.restart()
+	must(0, d.Log.Suspend(d.Context(), store.Holding))
+	d.save(reports...)
+	ctx, stop := context.WithTimeout(d.Context(), time.Minute)
+	defer stop()
+	held := NewHeld(ctx, d.Options)
+	var codec call.Codec
+	for question, messages := d.cursor.Encode(), 0; messages < len(reports); question = nil {
+		batch := must(codec.Decode(must(held.Answer(ctx, question))))
+		d.commit(batch)
+		messages += len(batch.Calls)
 	}
 }

@@ -53,3 +53,30 @@ func TestACallThatWasAddedToCanStillBeTakenBack(t *testing.T) {
 		t.Errorf("the rows are %s", summary(rows))
 	}
 }
+
+func TestGoodNewsThatCorrectsAnotherReportMarksNoCall(t *testing.T) {
+	plea, leak := ticks("a", "We are trapped", ""), says("a", "There is a gas leak", "")
+	for _, text := range []string{"False alarm", "Sorry, my mistake", "All clear now", "We are safe now", "Falsa alarma"} {
+		news := says("a", text, "")
+		for name, sent := range map[string][]report.Report{
+			"a later report":           {plea, leak, correcting(2, news)},
+			"an earlier report":        {leak, plea, correcting(1, news)},
+			"and then an apology":      {leak, plea, correcting(1, news), says("a", "Sorry, my mistake", "")},
+			"one that is not yet here": {plea, withID("3", "2", news)},
+		} {
+			rows := newBoard(newBench(t)).saveEach(sent...)
+			if len(rows) != 1 || rows[0].AllClear || !slices.ContainsFunc(rows[0].History, func(p calls.Past) bool { return p.Text == text }) {
+				t.Errorf("%q corrects %s, and the rows are %s", text, name, summary(rows))
+			}
+		}
+	}
+}
+
+func TestAHeldRetractionOfAnUnknownSeqMarksNoCall(t *testing.T) {
+	d := newBoard(newBench(t))
+	d.saveEach(says("a", "It smells of gas", ""), ticks("a", trapped, ""))
+	d.hold(correcting(1, says("a", "False alarm", "")))
+	if rows := d.rows(); len(rows) != 1 || rows[0].AllClear {
+		t.Error("the rows are", summary(rows))
+	}
+}

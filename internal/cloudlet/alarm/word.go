@@ -120,10 +120,11 @@ func (r reader) concludesOver(got, plea *reading) bool {
 // wordOnCall completes the word of a report that is no call itself, and follows or corrects a device's calls.
 func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *word {
 	trouble := r.trouble(got)
+	aboutAnotherReport := got.Report.IsCorrection() && !corrects
 	switch {
 	case got.Report.Withdraws:
 		w.says = call.TakenBack
-	case known.endedBy(got):
+	case !aboutAnotherReport && known.endedBy(got):
 		w.says = call.AllClear
 	case corrects && got.Stance == feature.Happening && trouble != 0 && trouble&known.kinds == 0:
 		w.says = call.Corrected
