@@ -27,6 +27,8 @@ type Timeline struct {
 	// Boot is the machine's boot, in which the log was first opened at uptime Opened.
 	Boot   string        `json:"boot"`
 	Opened time.Duration `json:"opened_ns"`
+	// Seen is the uptime at which the timeline was last saved, or 0 if that is not known.
+	Seen time.Duration `json:"seen_ns,omitempty"`
 	// Anchor is nil until the hub has been heard in this boot.
 	Anchor *Anchor `json:"anchor,omitempty"`
 
@@ -39,6 +41,9 @@ type Timeline struct {
 	Stamped uint64 `json:"stamped"`
 	// Inherited is the last report of earlier boots.
 	Inherited uint64 `json:"inherited"`
+	// Last is the reading of the newest report of this boot that waits for an anchor.
+	Last    Reading   `json:"last_ns,omitempty"`
+	Unheard []Unheard `json:"unheard,omitempty"`
 
 	Spans []Span `json:"spans,omitempty"`
 	Gaps  []Gap  `json:"gaps,omitempty"`
@@ -58,6 +63,8 @@ type Span struct {
 	Anchor  Anchor `json:"anchor"`
 	Min     Stamp  `json:"min_ns"`
 	Max     Stamp  `json:"max_ns"`
+	// CountsFrom is the stamp of them all if their times are only upper bounds: the end of their gap.
+	CountsFrom Stamp `json:"counts_from_ns,omitempty"`
 }
 
 // Gap holds the cuts after After up to Through, which may lack reports that
@@ -69,17 +76,21 @@ type Gap struct {
 
 // Resume continues a saved timeline whose log ends at head. It raises Floor
 // over every cut that can have been given out since the timeline was saved.
-func (t *Timeline) Resume(boot string, uptime time.Duration, head uint64) {
+// It returns by how much a reboot has set the uptime back.
+func (t *Timeline) Resume(boot string, uptime time.Duration, head uint64) (setBack time.Duration) {
 	// A machine restored from a snapshot keeps its boot, but its uptime goes back.
-	rewound := uptime < t.Opened || t.Anchor != nil && uptime < t.Anchor.Uptime
+	rewound := uptime < max(t.Opened, t.Seen) || t.Anchor != nil && uptime < t.Anchor.Uptime
 	if boot != t.Boot || rewound {
-		t.Boot, t.Opened, t.Anchor, t.Inherited = boot, uptime, nil, head
+		t.endBoot(head)
+		setBack = t.Seen - uptime
+		t.Boot, t.Opened, t.Seen, t.Anchor, t.Inherited = boot, uptime, uptime, nil, head
 	}
 	reached := t.Promised
 	if now, ok := t.Now(uptime); ok {
 		reached = min(reached, now+Stamp(Slack))
 	}
 	t.Floor = max(t.Floor, reached)
+	return setBack
 }
 
 // Now returns the hub's time at an uptime, if the timeline is anchored.
@@ -94,7 +105,8 @@ func (t *Timeline) Now(uptime time.Duration) (Stamp, bool) {
 func (t *Timeline) Append(uptime time.Duration, head uint64) Reading {
 	now, ok := t.Now(uptime)
 	if !ok {
-		return Reading(uptime)
+		t.Last = Reading(uptime)
+		return t.Last
 	}
 	t.Stamped = head
 	return Reading(t.advance(now))
@@ -104,7 +116,10 @@ func (t *Timeline) Append(uptime time.Duration, head uint64) Reading {
 // They are stamped with that, but pass no report and no final cut.
 func (t *Timeline) AppendHeld(arrived, uptime time.Duration, head uint64) Reading {
 	if t.Anchor == nil {
-		return Reading(arrived)
+		if followsOne := head-1 > max(t.Stamped, t.Inherited); !followsOne || t.Last < Reading(arrived) {
+			t.Last = Reading(arrived)
+		}
+		return t.Last
 	}
 	t.Stamped = head
 	return Reading(t.advance(max(t.Anchor.At(arrived), min(t.Floor, t.Anchor.At(uptime)))))
@@ -119,32 +134,41 @@ func (t *Timeline) Observe(sample Anchor, uptime time.Duration, head uint64) {
 	t.Anchor = &sample
 	opened := sample.At(t.Opened)
 	if t.Stamped < t.Inherited {
-		// All that is known of a boot that never heard the hub is that it came
-		// after the floor and before this boot.
+		// A boot that never heard the hub can have come at any time after the floor and before this boot.
 		t.addGap(t.Floor, opened)
-		t.addSpan(t.Inherited, t.advance(opened))
+		t.stampUnheard(opened)
 	}
 	if t.Stamped < head {
-		t.addSpan(head, t.advance(opened))
-		t.Floor = max(t.Floor, sample.At(uptime))
-		t.Spans[len(t.Spans)-1].Max = t.Floor
+		t.noteSetBack(opened)
+		t.stampBy(head, sample, sample.At(uptime))
 	}
 }
 
 // StampOf returns the stamp of report seq, which must be at most Stamped.
 func (t *Timeline) StampOf(seq uint64, r Reading) Stamp {
-	stamp := Stamp(r)
+	stamp, countsFrom := t.times(seq, r)
+	return max(stamp, countsFrom)
+}
+
+// SavedBy is StampOf, but for a report of a boot that never heard the hub it is when that was saved at the latest.
+func (t *Timeline) SavedBy(seq uint64, r Reading) Stamp {
+	stamp, _ := t.times(seq, r)
+	return stamp
+}
+
+func (t *Timeline) times(seq uint64, r Reading) (stamp, countsFrom Stamp) {
+	stamp = Stamp(r)
 	for _, s := range t.Spans {
 		if s.After < seq && seq <= s.Through {
-			stamp = min(max(s.Anchor.At(time.Duration(r)), s.Min), s.Max)
+			stamp, countsFrom = min(max(s.Anchor.At(time.Duration(r)), s.Min), s.Max), s.CountsFrom
 		}
 	}
 	for _, c := range t.Caps {
 		if seq <= c.Through {
-			stamp = min(stamp, c.At)
+			stamp, countsFrom = min(stamp, c.At), min(countsFrom, c.At)
 		}
 	}
-	return stamp
+	return stamp, countsFrom
 }
 
 // Stranded reports whether Floor is too far ahead of the hub's time to wait for.
@@ -170,7 +194,10 @@ func (t *Timeline) Recall(now Stamp, sound uint64, stamp Stamp) {
 // Trim forgets the reports after head, whose seqs will go to others.
 func (t *Timeline) Trim(head uint64) {
 	t.Stamped, t.Inherited = min(t.Stamped, head), min(t.Inherited, head)
-	t.Spans, t.Caps = slices.Clone(t.Spans), slices.Clone(t.Caps)
+	t.Spans, t.Caps, t.Unheard = slices.Clone(t.Spans), slices.Clone(t.Caps), slices.Clone(t.Unheard)
+	for i, boot := range t.Unheard {
+		t.Unheard[i].After, t.Unheard[i].Through = min(boot.After, head), min(boot.Through, head)
+	}
 	for i := range t.Spans {
 		t.Spans[i].Through = min(t.Spans[i].Through, head)
 	}
@@ -198,19 +225,19 @@ func (t *Timeline) LastPlaced(cut Stamp, epoch time.Duration) Stamp {
 	return cut
 }
 
-// advance returns the stamp for a report saved now. After the hub's clock was
-// corrected backwards that is later than now, and the cuts between lack it.
+// advance returns the stamp for a report saved now.
 func (t *Timeline) advance(now Stamp) Stamp {
-	if t.Floor > now+tolerance {
-		t.addGap(now, t.Floor)
-	}
+	t.noteSetBack(now)
 	t.Floor = max(t.Floor, now)
 	return t.Floor
 }
 
-func (t *Timeline) addSpan(through uint64, at Stamp) {
-	t.Spans = append(slices.Clip(t.Spans), Span{t.Stamped, through, *t.Anchor, at, at})
-	t.Stamped = through
+// noteSetBack must come before a report of now is stamped. After the hub's clock was
+// corrected backwards its stamp is later than now, and the cuts between lack it.
+func (t *Timeline) noteSetBack(now Stamp) {
+	if t.Floor > now+tolerance {
+		t.addGap(now, t.Floor)
+	}
 }
 
 func (t *Timeline) addGap(after, through Stamp) {

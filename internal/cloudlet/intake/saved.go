@@ -70,7 +70,7 @@ func (h *handler) findExported(asked *report.Report, source report.Source) repor
 func (h *handler) finding(seq uint64, err error) report.Outcome {
 	switch {
 	case errors.Is(err, store.ErrNotFound):
-		return report.Outcome{Status: http.StatusNotFound, Producer: h.Producer}
+		return report.Outcome{Status: http.StatusNotFound, Producer: h.Producer, Site: h.Store.Site()}
 	case err != nil:
 		return report.Outcome{Status: statusOf(err), Error: err.Error()}
 	}

@@ -1,30 +1,85 @@
 package store
 
 import (
-	"sort"
+	"bytes"
 	"time"
+
+	"crest/internal/base/wire"
+	"crest/internal/model/report"
 )
 
-// arrivals tells when the held reports came, so that they enter the log with that time and not with
-// the time of their admission. It errs to later ones: it knows only what this process has seen.
-type arrivals []arrival
+// uptimePause is the time between notes of the uptime, while reports wait for a stamp.
+const uptimePause = 5 * time.Second
 
-// arrival says that the places up to through were held by an uptime.
+// arrival is a held report, with what it keeps when it enters the log.
 type arrival struct {
-	through uint64
-	uptime  time.Duration
+	content []byte
+	// at is when it came, as state.lived counts, unless it is not timed.
+	at    time.Duration
+	timed bool
+	// site is where the cloudlet stood, or nil if that is not known.
+	site *report.Site
 }
 
-// by returns the earliest uptime by which a place is known to have been held.
-func (a arrivals) by(place uint64, now time.Duration) time.Duration {
-	if i := sort.Search(len(a), func(i int) bool { return a[i].through >= place }); i < len(a) {
-		return a[i].uptime
+// arrivalMark begins an arrival that has more than content. No id is so long that content could begin with it.
+var arrivalMark = []byte{0xff, 0xff, 0x7f}
+
+func (a arrival) encode() []byte {
+	w := wire.Writer(bytes.Clone(arrivalMark))
+	w.Bool(a.timed)
+	w.Int(int64(a.at))
+	if w.Bool(a.site != nil); a.site != nil {
+		w.Int(int64(a.site.Lat))
+		w.Int(int64(a.site.Lon))
 	}
-	return now
+	w.Bytes(a.content)
+	return w
 }
 
-func (s *Store) noteArrival(held span) {
-	if n := len(s.arrivals); held.count() > 0 && (n == 0 || s.arrivals[n-1].through < held.Through) {
-		s.arrivals = append(s.arrivals, arrival{held.Through, s.machine.Uptime()})
+// decodeArrival takes a payload that has passed its checksum.
+func decodeArrival(payload []byte) arrival {
+	rest, marked := bytes.CutPrefix(payload, arrivalMark)
+	if !marked {
+		return arrival{content: payload}
+	}
+	in := wire.NewReader(rest)
+	a := arrival{timed: in.Bool(), at: time.Duration(in.Int())}
+	if in.Bool() {
+		a.site = &report.Site{Lat: int32(in.Int()), Lon: int32(in.Int())}
+	}
+	a.content = in.Bytes()
+	return a
+}
+
+// lived turns an uptime into a time that runs on through reboots, and stands still while the machine is off.
+func (s *state) lived(uptime time.Duration) time.Duration { return s.EarlierUptime + uptime }
+
+// uptimeAt returns the latest uptime at which a held report can have come. It is negative for one of long before this boot.
+func (s *state) uptimeAt(a arrival, now time.Duration) time.Duration {
+	if !a.timed {
+		return now
+	}
+	return min(a.at-s.EarlierUptime, now)
+}
+
+// arriving returns content as it comes now.
+func (s *Store) arriving(next *state, content []byte) arrival {
+	return arrival{content, next.lived(s.machine.Uptime()), true, s.Site()}
+}
+
+// awaitsStamps reports whether the next boot would need to know how long this one lasted.
+func (s *Store) awaitsStamps() bool {
+	now := s.current.Load()
+	return now != nil && s.role != copied && s.role != reader && (now.Held.count() > 0 || now.Timeline.Waiting(now.Head))
+}
+
+// noteUptime saves the uptime. That is no commit: it must not make the log look newer than its twin.
+func (s *Store) noteUptime() {
+	if s.unsettled || !s.awaitsStamps() || s.space.after(0) == cutsOnly {
+		return
+	}
+	next := s.current.Load().state
+	if s.save(&next, nil) == nil { // Otherwise the reports are only stamped later.
+		s.publish(next)
 	}
 }

@@ -125,23 +125,43 @@ func TestTheWitnessAccountsForAReportThatWasOnItsWayToTheMirror(t *testing.T) {
 	})
 }
 
+// rulingAfterAnUnheardBoot returns the cut of a ruling that follows two reports, at a machine that is up or off then.
+func rulingAfterAnUnheardBoot(s *site, off bool) uint64 {
+	s.hear(0)
+	s.saveAfter(time.Second)
+	time.Sleep(time.Minute)
+	s.reboot()
+	s.saveAfter(time.Minute)
+	if off {
+		must(s.t, s.Close())
+	}
+	time.Sleep(time.Minute)
+	ruling := hubNow()
+	time.Sleep(time.Minute)
+	s.reboot()
+	rebooted := hubNow()
+	time.Sleep(time.Minute)
+	s.hear(0)
+	if saved, _ := s.Get(2); !saved.Received.Equal(rebooted) {
+		s.t.Errorf("the report counts from %v, and the last boot began at %v", saved.Received, rebooted)
+	}
+	cut, err := s.AgeCutAt(s.t.Context(), ruling, time.Minute)
+	must(s.t, err)
+	return cut
+}
+
 func TestARulingsCutCoversTheReportsOfABootThatHeardNoHub(t *testing.T) {
 	onSite(t, func(s *site) {
-		s.hear(0)
-		s.saveAfter(time.Second)
-		time.Sleep(time.Minute)
-		s.reboot()
-		s.saveAfter(time.Minute)
-		time.Sleep(time.Minute)
-		ruling := hubNow()
-		time.Sleep(time.Minute)
-		s.reboot()
-		time.Sleep(time.Minute)
-		s.hear(0)
-		cut, err := s.AgeCutAt(s.t.Context(), ruling, time.Minute)
-		must(s.t, err)
+		if cut := rulingAfterAnUnheardBoot(s, false); cut != 2 {
+			s.t.Errorf("2 reports came before the ruling, and its cut is %d", cut)
+		}
+	})
+}
+
+func TestARulingsCutCoversTheReportsOfAMachineThatWasThenOff(t *testing.T) {
+	onSite(t, func(s *site) {
 		var wrong error
-		if cut != 2 {
+		if cut := rulingAfterAnUnheardBoot(s, true); cut != 2 {
 			wrong = fmt.Errorf("2 reports came before the ruling, and its cut is %d", cut)
 		}
 		knownbug.Always(s.t, "reboots-reopen-resolved", wrong)

@@ -57,7 +57,7 @@ func (c *copier) run(ctx context.Context, keep uint64, holdRest bool) error {
 			if r == nil || r.void() {
 				return nil
 			}
-			return c.add(c.next.Held.add(ids.unnumber(seq, *r)))
+			return c.add(c.next.Held.add(arrival{content: ids.unnumber(seq, *r), site: c.old.Sites.at(seq)}))
 		})
 		if err != nil {
 			return err
@@ -158,9 +158,9 @@ func (c *copier) replacement(after uint64) (r record, err error) {
 func (c *copier) copyHeld(ids moved) error {
 	keep := func(fragments []fragment) error {
 		for _, f := range fragments {
-			content, err := c.wreck.read(f)
+			payload, err := c.wreck.read(f)
 			if err == nil {
-				err = c.add(c.next.Held.add(ids.followHeld(content)))
+				err = c.add(c.next.Held.add(ids.followHeld(decodeArrival(payload))))
 			}
 			if err != nil {
 				return err
@@ -169,12 +169,12 @@ func (c *copier) copyHeld(ids moved) error {
 		return nil
 	}
 	for place := c.old.Held.After + 1; place <= c.old.Held.Through; place++ {
-		content, err := []byte(nil), ErrCorrupt
+		held, err := arrival{}, ErrCorrupt
 		if file := cmp.Or(c.heldIn, c.from); file != nil {
-			content, err = file.held(place)
+			held, err = file.held(place)
 		}
 		if err == nil {
-			err = c.add(c.next.Held.add(ids.followHeld(content)))
+			err = c.add(c.next.Held.add(ids.followHeld(held)))
 		} else if errors.Is(err, ErrCorrupt) {
 			err = c.carveHeld(place, keep)
 		}

@@ -49,7 +49,13 @@ func (s *Store) Now() (time.Time, bool) {
 // the cloudlet cannot vouch for an epoch that ends at t. The position is
 // returned with it, and still tells which reports belong to later epochs.
 func (s *Store) CutAt(ctx context.Context, t time.Time) (uint64, error) {
-	cut := clock.StampOf(t)
+	return s.cutAt(ctx, clock.StampOf(t), (*clock.Timeline).StampOf)
+}
+
+// dating gives a report one of its times, which never decrease along the log.
+type dating func(*clock.Timeline, uint64, clock.Reading) clock.Stamp
+
+func (s *Store) cutAt(ctx context.Context, cut clock.Stamp, date dating) (uint64, error) {
 	// Promising the cut ahead of time takes the fsync off the ranking's path. The
 	// lead varies so that cloudlets which share a disk do not all sync at once.
 	lead := clock.MaxLead - rand.N(clock.MaxLead*3/4)
@@ -70,7 +76,7 @@ func (s *Store) CutAt(ctx context.Context, t time.Time) (uint64, error) {
 		}
 		if now := s.current.Load(); lead == 0 && now.Timeline.Floor >= cut {
 			s.awaitTwinCut(cut)
-			seq, err := s.position(&now.Timeline, cut)
+			seq, err := s.position(&now.Timeline, cut, date)
 			if term.mode != Numbering || term != s.term.Load() {
 				return 0, ErrPaused
 			}
@@ -84,7 +90,7 @@ func (s *Store) CutAt(ctx context.Context, t time.Time) (uint64, error) {
 func (s *Store) AgeCutAt(ctx context.Context, t time.Time, epoch time.Duration) (uint64, error) {
 	cut, err := s.CutAt(ctx, t)
 	if errors.Is(err, ErrNoClock) {
-		cut, err = s.CutAt(ctx, s.current.Load().Timeline.LastPlaced(clock.StampOf(t), epoch).Time())
+		cut, err = s.cutAt(ctx, s.current.Load().Timeline.LastPlaced(clock.StampOf(t), epoch), (*clock.Timeline).SavedBy)
 	}
 	if errors.Is(err, ErrNoClock) {
 		return cut, nil
@@ -101,11 +107,11 @@ func (s *Store) recall(next state) error {
 		return nil
 	}
 	now, _ := t.Now(uptime)
-	sound, err := s.position(t, now)
+	sound, err := s.position(t, now, (*clock.Timeline).StampOf)
 	if err != nil && !errors.Is(err, ErrNoClock) {
 		return err
 	}
-	stamp, err := s.stampOf(t, sound)
+	stamp, err := s.stampOf(t, sound, (*clock.Timeline).StampOf)
 	if err != nil {
 		return err
 	}
@@ -116,11 +122,11 @@ func (s *Store) recall(next state) error {
 }
 
 // stampOf returns the stamp of a report, or for a void that of the report before.
-func (s *Store) stampOf(t *clock.Timeline, seq uint64) (clock.Stamp, error) {
+func (s *Store) stampOf(t *clock.Timeline, seq uint64, date dating) (clock.Stamp, error) {
 	for seq > 0 {
 		r, err := s.record(seq)
 		if err != nil || !r.void() {
-			return t.StampOf(seq, r.reading), err
+			return date(t, seq, r.reading), err
 		}
 		seq = min(uint64(r.reading), seq-1)
 	}
@@ -168,10 +174,10 @@ func (s *Store) waitFor(ctx context.Context, cut clock.Stamp, lead time.Duration
 
 // position finds the last report stamped before a final cut. It tries the
 // newest first, which is the usual answer.
-func (s *Store) position(t *clock.Timeline, cut clock.Stamp) (uint64, error) {
+func (s *Store) position(t *clock.Timeline, cut clock.Stamp, date dating) (uint64, error) {
 	low, high := uint64(0), t.Stamped
 	for seq := high; low < high; seq = high - (high-low)/2 {
-		stamp, err := s.stampOf(t, seq)
+		stamp, err := s.stampOf(t, seq, date)
 		if err != nil {
 			return 0, err
 		}

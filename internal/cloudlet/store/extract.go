@@ -161,6 +161,7 @@ func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 			}
 			next.Timeline.Promised = max(next.Timeline.Promised, own.Timeline.Promised)
 			s.resumeTimeline(&next)
+			next.EarlierUptime = own.EarlierUptime
 			if t := &next.Timeline; own.Held.count() > 0 && t.Stamped >= t.Inherited {
 				t.Opened = min(t.Opened, own.Timeline.Opened) // No report is stamped before that, and the held ones came since.
 			}
@@ -190,7 +191,7 @@ func (s *Store) Expect(ctx context.Context, head, reach uint64) error {
 func (s *Store) Shelter(ctx context.Context) func(*Extract) error {
 	ids := moved{}
 	return func(e *Extract) error {
-		var strange [][]byte
+		var strange []arrival
 		for i, r := range e.records {
 			seq := e.after + uint64(i) + 1
 			// Between voids, two logs can differ and yet share reports.
@@ -199,7 +200,7 @@ func (s *Store) Shelter(ctx context.Context) func(*Extract) error {
 				return err
 			}
 			if own != r.hash && !r.void() {
-				strange = append(strange, ids.unnumber(seq, r))
+				strange = append(strange, arrival{content: ids.unnumber(seq, r), site: e.source.Sites.at(seq)})
 			}
 		}
 		return s.change(ctx, func(next state) error {

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -28,7 +29,7 @@ const (
 	logTable table = "log"
 	// retryTable maps a retryKey to a seq (8 bytes) and a link (8).
 	retryTable table = "retry"
-	// waitingTable maps a heldKey to the content of a report that has no seq yet.
+	// waitingTable maps a heldKey to the arrival of a report that has no seq yet.
 	waitingTable table = "waiting"
 )
 
@@ -70,6 +71,8 @@ type state struct {
 	Extent
 	// Held is this disk's own, and is not taken from a twin.
 	Held span `json:"held,omitzero"`
+	// EarlierUptime is this disk's own too: see lived.
+	EarlierUptime time.Duration `json:"earlier_uptime_ns,omitempty"`
 	// The reports up to these seqs were saved in formats 2 and 3 at the latest.
 	Format2 uint64 `json:"format_2,omitempty"`
 	Format3 uint64 `json:"format_3,omitempty"`

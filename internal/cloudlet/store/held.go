@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 // span is some places in a row. A held report gets the next on arrival, and they enter the log in that order.
@@ -19,12 +20,12 @@ type span struct {
 
 func (h span) count() uint64 { return h.Through - min(h.After, h.Through) }
 
-// add holds the content of some reports, and returns their entries.
-func (h *span) add(contents ...[]byte) []entry {
-	entries := make([]entry, len(contents))
-	for i, content := range contents {
+// add holds some reports, and returns their entries.
+func (h *span) add(reports ...arrival) []entry {
+	entries := make([]entry, len(reports))
+	for i, a := range reports {
 		h.Through++
-		entries[i] = newEntry(waitingTable, heldKey(h.Through), bytes.Clone(content))
+		entries[i] = newEntry(waitingTable, heldKey(h.Through), a.encode())
 	}
 	return entries
 }
@@ -35,12 +36,12 @@ const heldKeySize, hashedKeySize = 9, 16
 
 func heldKey(place uint64) []byte { return append([]byte{'h'}, seqKey(place)...) }
 
-func (d *disk) held(place uint64) ([]byte, error) {
-	content, err := d.get(waitingTable, heldKey(place))
-	if err == nil && content == nil {
+func (d *disk) held(place uint64) (arrival, error) {
+	payload, err := d.get(waitingTable, heldKey(place))
+	if err == nil && payload == nil {
 		err = fmt.Errorf("a held report is missing: %w", ErrCorrupt)
 	}
-	return content, err
+	return decodeArrival(payload), err
 }
 
 // moved holds, by their old seqs, the reports that gave up those seqs, each with any id that it got then.
@@ -67,12 +68,12 @@ func (m moved) follow(content []byte) []byte {
 }
 
 // followHeld is follow for a held report, which keeps a seq that is still its target's.
-func (m moved) followHeld(content []byte) []byte {
-	r, _, _ := decodeContent(content) // It has passed its checksum.
-	if _, gaveUp := m[r.Corrects]; !gaveUp {
-		return content
+func (m moved) followHeld(a arrival) arrival {
+	r, _, _ := decodeContent(a.content) // It has passed its checksum.
+	if _, gaveUp := m[r.Corrects]; gaveUp {
+		a.content = m.follow(a.content)
 	}
-	return m.follow(content)
+	return a
 }
 
 // heldIndex finds held reports by their retry keys. It belongs to the writer.
@@ -89,22 +90,22 @@ func (s *Store) heldUnder(key retryKey) (contents [][]byte, err error) {
 		*x = heldIndex{map[retryKey][]uint64{}, held.After}
 	}
 	for ; x.through < held.Through; x.through++ {
-		content, err := s.disk.held(x.through + 1)
+		a, err := s.disk.held(x.through + 1)
 		if err != nil && !errors.Is(s.notice(err), ErrCorrupt) {
 			return nil, err
 		}
 		if err == nil {
-			its := pendingOf(content).key
+			its := pendingOf(a.content).key
 			x.places[its] = append(x.places[its], x.through+1)
 		}
 	}
 	for _, place := range x.places[key] {
 		if place > held.After {
-			content, err := s.disk.held(place)
+			a, err := s.disk.held(place)
 			if err != nil {
 				return nil, s.notice(err)
 			}
-			contents = append(contents, content)
+			contents = append(contents, a.content)
 		}
 	}
 	return contents, nil
@@ -117,32 +118,30 @@ func (s *Store) hold(reports []pending) {
 		return
 	}
 	next, arrived := s.current.Load().state, map[retryKey][]byte{}
-	var contents [][]byte
+	var fresh []arrival
 	for _, p := range reports {
 		known := s.judgeHeld(p, arrived[p.key])
 		*p.result = Result{Held: known.Err == nil, Err: known.Err}
 		switch {
 		case known != (Result{}):
 		case p.key == (retryKey{}):
-			contents = append(contents, withIDSuffix(p.content, rand.Uint64()))
+			fresh = append(fresh, s.arriving(&next, withIDSuffix(p.content, rand.Uint64())))
 		default:
-			contents, arrived[p.key] = append(contents, p.content), p.content
+			fresh, arrived[p.key] = append(fresh, s.arriving(&next, p.content)), p.content
 		}
 	}
-	if len(contents) == 0 {
+	if len(fresh) == 0 {
 		return
 	}
 	if s.space.after(sizeOf(reports)) == cutsOnly {
 		fail(reports, ErrDiskFull)
 		return
 	}
-	s.disk.witness.outer.expect(len(contents), true, func(i int) token { return tokenOf(heldAs(contents[i])) })
-	entries := next.Held.add(contents...)
+	s.disk.witness.outer.expect(len(fresh), true, func(i int) token { return tokenOf(heldAs(fresh[i].content)) })
+	entries := next.Held.add(fresh...)
 	if err := s.commit(next, entries...); err != nil {
 		fail(reports, err)
-		return
 	}
-	s.noteArrival(next.Held)
 }
 
 // judgeHeld is findOriginal for the held reports too, and for one that awaits the same commit.
@@ -191,18 +190,20 @@ func (s *Store) Held() uint64 { return s.current.Load().Held.count() }
 
 // EachHeld is ScanHeld for a stopped cloudlet's folder of any format, and gives the photos too.
 func (s *Store) EachHeld(fn func(Saved, []Digest) error) error {
-	var intact [][]byte
-	damaged := false
+	var intact []arrival
+	now, damaged := s.current.Load(), false
 	err := s.disk.walk(waitingTable, nil, func(key, value []byte) bool {
-		if content, whole := verify(key, value); whole {
-			intact = append(intact, bytes.Clone(content))
+		if payload, whole := verify(key, value); whole {
+			intact = append(intact, decodeArrival(bytes.Clone(payload)))
 		} else {
 			damaged = true
 		}
 		return true
 	})
-	for _, content := range intact {
-		if err := fn(heldAs(content), record{content: content}.photos()); err != nil {
+	for _, a := range intact {
+		saved := heldAs(a.content)
+		saved.Report.FormerSite = elsewhere(cmp.Or(a.site, now.Sites.at(now.Head)), s.Site())
+		if err := fn(saved, record{content: a.content}.photos()); err != nil {
 			return err
 		}
 	}
@@ -215,17 +216,22 @@ func (s *Store) EachHeld(fn func(Saved, []Digest) error) error {
 // ScanHeld calls fn for the held reports after a place, in the order of their arrival. They have no Seq.
 func (s *Store) ScanHeld(after uint64, fn func(place uint64, saved Saved) error) error {
 	for {
-		var content []byte
+		var a arrival
+		var waited time.Duration
 		err := s.change(context.Background(), func(now state) (err error) {
 			if after = max(after, now.Held.After) + 1; after <= now.Held.Through {
-				content, err = s.disk.held(after)
+				a, err = s.disk.held(after)
+				uptime := s.machine.Uptime()
+				waited = uptime - now.uptimeAt(a, uptime)
 			}
 			return s.notice(err)
 		})
-		if content == nil {
+		if a.content == nil {
 			return err
 		}
-		if err := fn(after, heldAs(content)); err != nil {
+		saved := heldAs(a.content)
+		saved.Report.FormerSite, saved.Waited = elsewhere(a.site, s.Site()), waited
+		if err := fn(after, saved); err != nil {
 			return err
 		}
 	}
@@ -246,13 +252,13 @@ func (s *Store) admitHeld() error {
 		most := int(min(cmp.Or(next.HeldFormat2, maxGroup), maxGroup))
 		for size := 0; next.Held.count() > 0 && len(reports) < most && size < extractBytes; {
 			next.Held.After++
-			content, err := s.disk.held(next.Held.After)
+			a, err := s.disk.held(next.Held.After)
 			if err != nil {
 				return s.notice(err)
 			}
-			p := pendingOf(content)
-			p.acknowledged, p.arrived = true, s.arrivals.by(next.Held.After, s.machine.Uptime())
-			reports, size = append(reports, p), size+len(content)
+			p := pendingOf(a.content)
+			p.held = &a
+			reports, size = append(reports, p), size+len(a.content)
 			deletions = append(deletions, entry{waitingTable, heldKey(next.Held.After), nil})
 		}
 		fresh, _ := s.number(reports)
@@ -270,7 +276,6 @@ func (s *Store) admitHeld() error {
 		}
 		slog.Info("held reports are in the log now", "reports", len(fresh), "saved", s.Head())
 	}
-	s.arrivals = nil
 	return nil
 }
 
@@ -284,7 +289,7 @@ func (s *Store) placeHashed(next *state) (entries []entry, err error) {
 	err = s.disk.walk(waitingTable, nil, func(key, value []byte) bool {
 		deletions = append(deletions, entry{waitingTable, bytes.Clone(key), nil})
 		if content, whole := verify(key, value); whole {
-			entries = append(entries, next.Held.add(content)...)
+			entries = append(entries, next.Held.add(arrival{content: content})...)
 		} else {
 			next.Held.Through++
 		}

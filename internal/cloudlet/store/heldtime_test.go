@@ -2,11 +2,11 @@ package store
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/cloudlet/clock"
 	"crest/internal/model/report"
 )
@@ -62,18 +62,69 @@ func TestAHeldReportPassesNoFinalCut(t *testing.T) {
 }
 
 func TestARulingsCutCoversTheReportsThatWereHeldBeforeARestart(t *testing.T) {
-	onSite(t, func(s *site) {
-		s.hear(0)
-		must(s.t, s.Suspend(s.t.Context(), Holding))
-		ruling := s.holdAfter(time.Minute).Add(time.Minute)
-		time.Sleep(2 * time.Minute)
-		s.restart()
-		cut, err := s.AgeCutAt(s.t.Context(), ruling, time.Minute)
-		must(s.t, err)
-		var wrong error
-		if cut != 1 {
-			wrong = fmt.Errorf("a report was confirmed before the ruling, and its cut is %d of %d", cut, s.Head())
-		}
-		knownbug.Always(s.t, "held-reports-reopen-resolved", wrong)
-	})
+	for name, interrupt := range map[string]func(*site){
+		"restart": (*site).restart,
+		"reboot":  func(s *site) { s.reboot(); s.hear(0) },
+		"repair":  func(s *site) { must(s.t, s.Repair(s.t.Context(), nil)); must(s.t, s.Resume(s.t.Context())) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSite(t, func(s *site) {
+				s.hear(0)
+				must(s.t, s.Suspend(s.t.Context(), Holding))
+				ruling := s.holdAfter(time.Minute).Add(time.Minute)
+				s.holdAfter(2 * time.Minute)
+				time.Sleep(time.Minute)
+				interrupt(s)
+				s.wantCut(ruling, 1, nil)
+			})
+		})
+	}
+}
+
+// A report is stamped no earlier than it came, and no later than by the time that the machine has been off since.
+func TestAStampIsLateOnlyByTheTimeThatTheMachineWasOff(t *testing.T) {
+	const unending = time.Duration(math.MaxInt64)
+	for seed := range uint64(30) {
+		onSite(t, func(s *site) {
+			dice := rand.New(rand.NewPCG(seed, 2))
+			s.hear(0)
+			var came []time.Time
+			var off time.Duration
+			reopen := func(machine clock.Machine) {
+				var err error
+				s.booted = machine
+				s.Store, err = open(s.dir, mirrored, machine)
+				must(s.t, err)
+				must(s.t, s.Suspend(s.t.Context(), Holding))
+			}
+			must(s.t, s.Close())
+			reopen(s.booted)
+			for holding := seed%2 == 0; len(came) < 8; {
+				if !holding {
+					must(s.t, s.Resume(s.t.Context()))
+				}
+				time.Sleep(time.Duration(1+dice.IntN(30)) * time.Second)
+				must(s.t, s.SaveAll(s.t.Context(), []Submission{{Report: &report.Report{Text: "fire"}}})[0].Err)
+				came = append(came, hubNow())
+				time.Sleep(time.Duration(dice.IntN(30)) * time.Second)
+				must(s.t, s.Close())
+				if pause := time.Duration(dice.IntN(3)) * time.Second; pause > 0 {
+					time.Sleep(pause)
+					off += pause + uptimePause
+					s.booted = clock.Process()
+				}
+				reopen(s.booted)
+			}
+			must(s.t, s.Resume(s.t.Context()))
+			s.hear(0)
+			time.Sleep(time.Hour)
+			for i, at := range came {
+				before, _ := s.AgeCutAt(s.t.Context(), at, unending)
+				after, _ := s.AgeCutAt(s.t.Context(), at.Add(off+time.Millisecond), unending)
+				if seq := uint64(i + 1); before >= seq || after < seq {
+					s.t.Errorf("seed %d: the cut was %d when report %d came, and %d after %v", seed, before, seq, after, off)
+				}
+			}
+		})
+	}
 }

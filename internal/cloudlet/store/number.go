@@ -28,7 +28,7 @@ func (s *Store) number(reports []pending) (fresh, dependent []pending) {
 			continue
 		}
 		known := n.judge(p)
-		if p.acknowledged && errors.Is(known.Err, ErrConflict) {
+		if p.held != nil && errors.Is(known.Err, ErrConflict) {
 			p = p.alias()
 			known = n.judge(p)
 		}

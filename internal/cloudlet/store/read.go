@@ -20,6 +20,8 @@ type Saved struct {
 	Photos int
 	// Received is its stamp, by the hub's clock. It is zero until a hub has been heard.
 	Received time.Time
+	// Waited is how long a report from ScanHeld has been held, at least.
+	Waited time.Duration
 	// Origin is the hash of its record, if it has no id.
 	Origin uint64
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -116,9 +115,8 @@ type pending struct {
 	result  *Result
 	// unlocated means that its photos could not be read, and might have given it a position.
 	unlocated bool
-	// acknowledged means that it was held, since the uptime arrived, and so cannot be refused.
-	acknowledged bool
-	arrived      time.Duration
+	// held is set if it was acknowledged without a seq, and so cannot be refused.
+	held *arrival
 }
 
 // pendingOf takes content that has passed its checksum.

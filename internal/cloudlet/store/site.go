@@ -56,6 +56,29 @@ func (s *Store) standAt(next state, site *report.Site) error {
 	return s.commit(next)
 }
 
+// at returns where a report was saved, or nil.
+func (s sites) at(seq uint64) *report.Site {
+	if i := slices.IndexFunc(s.Former, func(f formerSite) bool { return seq <= f.Through }); i >= 0 {
+		return &s.Former[i].At
+	}
+	return s.Now
+}
+
+// with notes that the newest report was held at a site, or if that is nil, where the one before it was saved.
+func (s sites) with(seq uint64, site *report.Site) sites {
+	before := s.at(seq - 1)
+	if site = cmp.Or(site, before); site == nil || s.Now == nil || *site == *s.Now {
+		return s
+	}
+	// The ranges are closed up to the report before, so that this one's covers no other.
+	s.Former = slices.DeleteFunc(slices.Clone(s.Former), func(f formerSite) bool { return f.Through >= seq-1 })
+	if *before != *site {
+		s.Former = append(s.Former, formerSite{seq - 1, *before})
+	}
+	s.Former = append(s.Former, formerSite{seq, *site})
+	return s
+}
+
 // trimmed leaves the seqs after keep to the present site.
 func (s sites) trimmed(keep uint64) sites {
 	s.Former = slices.Clone(s.Former)
@@ -67,10 +90,11 @@ func (s sites) trimmed(keep uint64) sites {
 
 // formerOf returns where a report was saved, or nil if that is the present site.
 func (s sites) formerOf(seq uint64, present *report.Site) *report.Site {
-	at := s.Now
-	if i := slices.IndexFunc(s.Former, func(f formerSite) bool { return seq <= f.Through }); i >= 0 {
-		at = &s.Former[i].At
-	}
+	return elsewhere(s.at(seq), present)
+}
+
+// elsewhere returns at, unless it is the present site or either is not known.
+func elsewhere(at, present *report.Site) *report.Site {
 	if at == nil || present == nil || *at == *present {
 		return nil
 	}

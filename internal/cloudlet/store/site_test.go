@@ -1,12 +1,11 @@
 package store
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/report"
 )
 
@@ -68,9 +67,41 @@ func TestAReportThatIsHeldAtAMoveKeepsItsSite(t *testing.T) {
 	must(t, s.Resume(t.Context()))
 	saved, err := s.Get(1)
 	must(t, err)
-	var wrong error
 	if saved.Report.FormerSite == nil {
-		wrong = errors.New("it is at the new site")
+		t.Error("it is at the new site")
 	}
-	knownbug.Always(t, "unnumbered-reports-move", wrong)
+}
+
+func TestEachReportKeepsItsSiteThroughHoldsAndMerges(t *testing.T) {
+	for seed := range uint64(5) {
+		dice, dir, savedAt := rand.New(rand.NewPCG(seed, 1)), t.TempDir(), map[string]report.Site{}
+		for range 12 {
+			site := report.Site{Lat: 1 + dice.Int32N(3)}
+			s, err := OpenMirrored(dir, WithSite(&site, nil))
+			must(t, err)
+			if s.Head() > 1 && dice.IntN(3) == 0 {
+				must(t, s.Rewind(t.Context(), s.Head()/2, 0))
+			}
+			must(t, s.Suspend(t.Context(), Holding))
+			for range 2 {
+				for range dice.IntN(3) {
+					r := &report.Report{ID: fmt.Sprint(len(savedAt)), Text: "fire"}
+					must(t, s.SaveAll(t.Context(), []Submission{{Report: r}})[0].Err)
+					savedAt[r.ID] = site
+				}
+				if dice.IntN(3) == 0 {
+					must(t, s.Resume(t.Context()))
+				}
+			}
+			all, err := scanAll(s)
+			must(t, err)
+			must(t, s.EachHeld(func(held Saved, _ []Digest) error { all = append(all, held); return nil }))
+			for _, saved := range all {
+				if at := *cmp.Or(saved.Report.FormerSite, &site); at != savedAt[saved.Report.ID] || len(all) != len(savedAt) {
+					t.Fatalf("seed %d: report %d of %d is at %v, and was saved at %v", seed, saved.Seq, len(all), at, savedAt[saved.Report.ID])
+				}
+			}
+			must(t, s.Close())
+		}
+	}
 }

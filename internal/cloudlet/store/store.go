@@ -98,7 +98,6 @@ type Store struct {
 	persist      func([]entry) error // disk.write, unless a test makes it fail
 	savedAnchor  *clock.Anchor
 	heldIndex    heldIndex
-	arrivals     arrivals
 	renamed      renamed
 	arrived      span // the places in the roll whose reports were found in this file
 	rebuilt      bool // the file was made from a wreck, and has gaps
@@ -263,7 +262,6 @@ func (s *Store) bringUpToDate(saved *state) error {
 		}
 	}
 	s.heldIndex, s.arrived, s.renamed = heldIndex{}, span{}, renamed{}
-	s.noteArrival(saved.Held)
 	s.disk.witness.record(*saved)
 	return nil
 }
@@ -271,7 +269,7 @@ func (s *Store) bringUpToDate(saved *state) error {
 // resumeTimeline makes a saved timeline this machine's. A copy keeps the cloudlet's as it is.
 func (s *Store) resumeTimeline(saved *state) {
 	if s.role != copied {
-		saved.Timeline.Resume(s.machine.Boot, s.machine.Uptime(), saved.Reach)
+		saved.EarlierUptime += saved.Timeline.Resume(s.machine.Boot, s.machine.Uptime(), saved.Reach)
 	}
 }
 

@@ -66,7 +66,7 @@ func (s *Store) changeTime(ctx context.Context, fn func(next state) error) error
 // since a ranking waits for them.
 func (s *Store) write() {
 	defer close(s.stopped)
-	var look <-chan time.Time
+	var look, note <-chan time.Time
 	for {
 		select {
 		case task := <-s.tasks:
@@ -81,7 +81,13 @@ func (s *Store) write() {
 		if look == nil && s.waitsForRoom() {
 			look = time.After(parkedPause)
 		}
+		if note == nil && s.awaitsStamps() {
+			note = time.After(uptimePause)
+		}
 		select {
+		case <-note:
+			note = nil
+			s.noteUptime()
 		case <-look:
 			look = nil
 			s.lookForRoom()
@@ -143,8 +149,9 @@ func (s *Store) append(next state, fresh []pending, others ...entry) error {
 	records := make([]record, len(fresh))
 	hash := next.Hash
 	for i, p := range fresh {
-		if seq := next.Head + uint64(i+1); p.acknowledged {
-			records[i] = chain(hash, next.Timeline.AppendHeld(p.arrived, uptime, seq), p.content)
+		if seq := next.Head + uint64(i+1); p.held != nil {
+			records[i] = chain(hash, next.Timeline.AppendHeld(next.uptimeAt(*p.held, uptime), uptime, seq), p.content)
+			next.Sites = next.Sites.with(seq, p.held.site)
 		} else {
 			records[i] = chain(hash, next.Timeline.Append(uptime, seq), p.content)
 		}
@@ -191,8 +198,6 @@ func (s *Store) commit(next state, entries ...entry) error {
 }
 
 func (s *Store) makeDurable(next *state, entries []entry) error {
-	s.committing.Store(new(time.Now()))
-	defer s.committing.Store(nil)
 	if s.role != copied {
 		next.Version = formatVersion
 		next.Commit++
@@ -203,6 +208,15 @@ func (s *Store) makeDurable(next *state, entries []entry) error {
 		if s.acceptedAstray() {
 			next.Astray = astray{Mask: next.Astray.Mask}
 		}
+	}
+	return s.save(next, entries)
+}
+
+func (s *Store) save(next *state, entries []entry) error {
+	s.committing.Store(new(time.Now()))
+	defer s.committing.Store(nil)
+	if s.role != copied {
+		next.Timeline.Seen = s.machine.Uptime()
 	}
 	if err := s.persist(append(entries, next.entry())); err != nil {
 		s.unsettled = true

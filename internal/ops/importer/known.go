@@ -253,7 +253,7 @@ func (s *sender) plan(inquiries []*inquiry) (fresh [][]*item, strays map[stray]b
 		if s.used[in.to] = true; in.to != s.router.own(in.item) && in.apart == nil {
 			strays[stray{in.senderKey(), s.router.cloudlets[in.to].ID}] = true
 		}
-		s.router.address(in.item, now.answer.Producer)
+		s.router.addressAt(in.item, now.answer.Producer, now.answer.Site)
 		fresh[in.to] = append(fresh[in.to], in.item)
 	}
 	return fresh, strays
