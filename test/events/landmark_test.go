@@ -1,23 +1,100 @@
 package events
 
 import (
+	"fmt"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
 )
 
-func TestAnEventFollowsItsOnlyReportsCorrectedLandmark(t *testing.T) {
-	s, right := newScene(t, 1), at(7000, 0)
-	near := func(name string, p geo.Point, corrects uint64) report.Report {
+// placing gives a report its position, in one of the ways that a sender can.
+type placing func(*report.Report, string, geo.Point)
+
+var placings = map[string]placing{
+	"landmark": func(r *report.Report, name string, p geo.Point) {
 		lat, lon := p.Degrees()
-		return report.Report{Reporter: "a", Text: "Building collapsed", Place: "31 Birch Street", Landmark: &report.Landmark{Name: name, Lat: lat, Lon: lon}, Corrects: corrects}
+		r.Landmark = &report.Landmark{Name: name, Lat: lat, Lon: lon}
+	},
+	"pin":        func(r *report.Report, _ string, p geo.Point) { r.Location = fix(p, 10) },
+	"coarse pin": func(r *report.Report, _ string, p geo.Point) { r.Location = fix(p, 600) },
+	"photo":      func(r *report.Report, _ string, p geo.Point) { r.PhotoLocation = fix(p, 10) },
+}
+
+func fix(p geo.Point, accuracyM float64) *report.Location {
+	lat, lon := p.Degrees()
+	return &report.Location{Lat: lat, Lon: lon, AccuracyM: accuracyM}
+}
+
+func collapse(reporter string, corrects uint64) report.Report {
+	return report.Report{Reporter: reporter, Text: "Building collapsed", Place: "31 Birch Street", Corrects: corrects}
+}
+
+func (p placing) at(name string, where geo.Point, r report.Report) report.Report {
+	p(&r, name, where)
+	return r
+}
+
+func TestAnEventFollowsItsOnlyReportsCorrectedPosition(t *testing.T) {
+	right := at(7000, 0)
+	for first, wrongly := range placings {
+		// The longer wait takes the first report out of the window.
+		for _, wait := range []int{1, 8} {
+			start := func(t *testing.T) *scene {
+				s := newScene(t, 1)
+				s.save("p0", wrongly.at("Heron Market", origin, collapse("a", 0)))
+				s.wantAt(s.want(s.rank(), "building", 1)[0], 200, origin)
+				s.after(wait - 1)
+				return s
+			}
+			for second, rightly := range placings {
+				t.Run(fmt.Sprint(first, " to ", second, " after ", wait), func(t *testing.T) {
+					s := start(t)
+					s.save("p0", rightly.at("Pelican School", right, collapse("a", 1)))
+					for range 3 {
+						s.wantAt(s.want(s.rank(), "building", 1)[0], 200, right)
+					}
+				})
+			}
+			t.Run(fmt.Sprint(first, " to none after ", wait), func(t *testing.T) {
+				s := start(t)
+				s.save("p0", collapse("a", 1))
+				for range 3 {
+					if e := s.want(s.rank(), "building", 1)[0]; e.Location != nil {
+						t.Fatalf("it is still at %+v", e.Location)
+					}
+				}
+			})
+		}
 	}
-	s.save("p0", near("Heron Market", origin, 0))
-	s.rank()
-	s.save("p0", near("Pelican School", right, 1))
-	r := s.after(3)
-	shown := r.Events[0].Location
-	knownbug.Always(t, "event-keeps-wrong-landmark", wrongIf(geo.FromDegrees(shown.Lat, shown.Lon).Distance(right) > 1000, r))
+}
+
+func TestAnEventLeavesThePinOfAWithdrawnReport(t *testing.T) {
+	s := newScene(t, 1)
+	wrong := s.save("p0", placings["pin"].at("", origin, collapse("a", 0)))
+	s.save("p0", collapse("b", 0))
+	s.wantAt(s.want(s.rank(), "building", 2)[0], 200, origin)
+	s.again([]receipt{wrong}, withdraw)
+	if e := s.want(s.rank(), "building", 1)[0]; e.Location != nil {
+		t.Errorf("it is still at %+v", e.Location)
+	}
+}
+
+func TestAnEventKeepsAPositionThatNobodyTookBack(t *testing.T) {
+	for name, place := range placings {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, 1)
+			s.save("p0", place.at("Heron Market", origin, collapse("a", 0)))
+			s.rank()
+			s.save("p0", place.at("Heron Market", origin, collapse("a", 1)))
+			s.after(4)
+			other := s.save("p0", collapse("b", 0))
+			s.after(2)
+			s.save("p0", collapse("b", other.seq))
+			// The last of these have only the reports that give no position.
+			for range 6 {
+				s.wantAt(ofKind(s.rank(), "building")[0], 200, origin)
+			}
+		})
+	}
 }

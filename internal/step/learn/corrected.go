@@ -5,7 +5,41 @@ import (
 	"slices"
 
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 )
+
+// family is a report with its corrections.
+type family struct {
+	reporter, first uint64
+}
+
+func (e *Evidence) family() family { return family{e.Reporter, cmp.Or(e.Corrects, e.Seq)} }
+
+// liesIn reports whether a shape holds the position that the report gives.
+func (e *Evidence) liesIn(shape []catalog.Disc) bool {
+	return e.Source != feature.Nowhere && slices.ContainsFunc(shape, func(d catalog.Disc) bool { return d.Holds(e.Place, 0) })
+}
+
+// placeTakenBack reports whether e's shape came from reports that their senders have since corrected or withdrawn.
+// If all of g has just corrected reports that have left the window, those are taken to have given it.
+func (s *sample) placeTakenBack(e *catalog.Event, g *group) bool {
+	for own, versions := range s.replaced {
+		for _, old := range versions {
+			if old.liesIn(e.Shape) && (old.goesBy(e.Names) || slices.ContainsFunc(g.others, func(it *item) bool { return it.family() == own })) {
+				return true
+			}
+		}
+	}
+	correctsUnseen := func(it *item) bool {
+		// One that came after the last learning cut is an epoch old.
+		return it.Corrects != 0 && len(s.replaced[it.family()]) == 0 && it.Value+1 >= uint64(s.rules.Settings.Window)
+	}
+	return count(g.others, correctsUnseen) == g.size()
+}
+
+func (e *Evidence) goesBy(names []catalog.Name) bool {
+	return slices.ContainsFunc(e.Phrases, func(p *feature.Phrase) bool { return hasKey(names, p.Names[0]) })
+}
 
 // followCorrections gives an event whose senders have all corrected their reports to another kind
 // those corrections, so that it keeps its ID and its rulings. A closed event takes none: they are news.
@@ -17,20 +51,10 @@ func (d *draft) followCorrections(s *sample, priors []*prior) {
 	if len(emptied) == 0 || len(corrections) == 0 {
 		return
 	}
-	type family struct {
-		reporter, first uint64
-	}
-	replaced := map[family][]*Evidence{}
-	for i := range d.in.Evidence {
-		if e := &d.in.Evidence[i]; e.Corrected {
-			own := family{e.Reporter, cmp.Or(e.Corrects, e.Seq)}
-			replaced[own] = append(replaced[own], e)
-		}
-	}
 	var earlier []*item
 	correctedBy := map[*item]*item{}
 	for _, it := range corrections {
-		for _, e := range slices.Backward(replaced[family{it.Reporter, it.Corrects}]) {
+		for _, e := range slices.Backward(s.replaced[it.family()]) {
 			old := &item{Evidence: e}
 			earlier, correctedBy[old] = append(earlier, old), it
 		}

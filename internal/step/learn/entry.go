@@ -52,15 +52,19 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 	return e
 }
 
-// misplaces reports whether e's shape is known to be wrong, although g has no pins to correct it: it was drawn
-// from pins that were hearsay, or it is a listed place that new rules put elsewhere.
+// misplaces reports whether e's shape is known to be wrong, although g has no pins to correct it: it was drawn from pins
+// that were hearsay or have been taken back, or it is a listed place that new rules or g's reports put elsewhere.
 func (s *sample) misplaces(e, fresh *catalog.Event, g *group) bool {
 	if len(g.pins) > 0 || len(e.Shape) == 0 || slices.Equal(e.Shape, fresh.Shape) {
 		return false
 	}
-	listed := listedPlace(g) != nil
+	listed := listedPlace(g)
 	wasListed := len(e.Shape) == 1 && e.Shape[0].RadiusM == s.sceneM
-	return g.heardOf() && (listed || g.heardIn(e.Shape) && !s.witnessed(g, e.Shape)) || e.Stale && wasListed && listed
+	hearsay := g.heardOf() && (listed != nil || g.heardIn(e.Shape) && !s.witnessed(g, e.Shape))
+	deserted := g.certain() && !g.heardIn(e.Shape) && !slices.ContainsFunc(g.others, func(it *item) bool { return it.liesIn(e.Shape) })
+	// Reports that give only the town around a listed building do not move its event.
+	relisted := wasListed && listed != nil && (e.Stale || deserted && !e.Shape[0].Holds(listed.Place, 3*int64(listed.PrecisionM)))
+	return hearsay || relisted || deserted && s.placeTakenBack(e, g)
 }
 
 // updateLogScore goes by g's score alone, so that another event's missing cloudlets cannot change it.

@@ -32,6 +32,8 @@ type sample struct {
 	facilities catalog.Facilities
 
 	items []*item
+	// replaced holds the reports that their senders have corrected or withdrawn, in order of arrival.
+	replaced map[family][]*Evidence
 	// pins are the items with a precise pin that is not a placeholder.
 	pins                    []*item
 	pinsOfKind, itemsOfKind [rules.MaxKinds + 1]int
@@ -184,8 +186,12 @@ func (s *sample) addItems(evidence []Evidence) {
 	items := make([]item, 0, len(evidence))
 	// A thin sample may hold only corrected reports of an event that others still stand by.
 	whole := !slices.ContainsFunc(evidence, func(e Evidence) bool { return e.Weight > e.Value })
+	s.replaced = map[family][]*Evidence{}
 	for i := range evidence {
 		e := &evidence[i]
+		if e.Corrected {
+			s.replaced[e.family()] = append(s.replaced[e.family()], e)
+		}
 		if e.Corrected && whole {
 			continue
 		}
