@@ -6,5 +6,4 @@
 - **Cause:** The date was dropped unless the clock had a colon, and every h:mm was taken for a count of 24 hours.
 - **Fix:** `reportfile/clock.go` spells each clock as h:mm, and the date is always kept. A clock in doubt gives the row only its day and leaves the direction uncertain, so the existing check refuses a file in which that matters. A clock is in doubt if it cannot be read, or if the file never shows 24 hours and its clocks go against its direction. A first attempt doubted only files with hours both under and over 7, and missed 11:30 followed by 7:15.
 - **Tests:** `importer.TestNoFormOfClockHasAnOlderAllClearEndAPlea` (seeded), `TestAClockInAnyFormKeepsItsDate`, `TestAClockInDoubtOrdersNoRows`.
-- **Cost:** A log of mornings only, written 9:30, with late rows or no ids, needs `--order` if a sender's all-clear shares a day with their trouble. Not covered: a bare 1:15 that means PM is saved as 01:15, and is compared so with other files' rows. A spreadsheet turns 0010 and 10.00 into 10, which cannot be read, so that copy of the row is saved again.
-- **Open,** as `bare-clock-is-morning` and `shortened-clock-saved-again`, with marked tests in `importer/open_test.go`.
+- **Cost:** A log of mornings only, written 9:30, with late rows or no ids, needs `--order` if a sender's all-clear shares a day with their trouble.

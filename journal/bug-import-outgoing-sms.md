@@ -5,5 +5,4 @@
 - **Cause:** The direction was only kept from being a tag.
 - **Fix:** A row whose type or direction says that it went out is bad, and is named.
 - **Tests:** `importer.TestAHotlinesOwnMessagesAreNotItsCallers`.
-- **Cost:** The import of such a file exits with 1, with the received rows saved. A direction that is written as a number is not known.
-- **Open,** as `numbered-direction-is-incoming`, with a marked test in `importer/open_test.go`.
+- **Cost:** The import of such a file exits with 1, with the received rows saved.

@@ -6,4 +6,3 @@
 - **Fix:** Every column whose name asks about danger counts, in a JSON list of objects too. One that is turned round refuses the file, as does a danger or `location.latitude` in crest's own form, which ignored them. Comments, links and the values beside a JSON envelope's list are named.
 - **Tests:** `importer.TestAYesToADangerInAnyWordsIsACall`, `TestWhatIsAttachedToACellOrBesideAListIsNamed`.
 - **Cost:** Names are matched by words, so a question with none of them is still only listed as ignored. A plain JSON row's `location.latitude` was already read.
-- **Open,** as `harm-column-is-no-call`: `importer.TestAYesUnderAnyQuestionOfHarmIsACallOrRefused`.

@@ -46,6 +46,7 @@ are saved. Importing a file again adds nothing.`,
 	f.StringVar(&flags.dir, "dir", "", "the folder of a cluster to spread the reports over")
 	f.BoolVar(&flags.dryRun, "dry-run", false, "print the reports as JSON Lines, and send nothing")
 	addFileFlags(cmd, &flags.Options.Options)
+	f.StringVar(&flags.Twins, "twins", "", importer.TwinsSaved+" or "+importer.TwinsNew+": what a row is that cannot be told from one which an earlier release imported")
 	f.DurationVar(&flags.Over, "over", 0, "replay the reports in time order over this long")
 	f.DurationVar(&flags.Patience, "retry-for", 30*time.Second, "how long to keep trying a cloudlet that fails")
 	cmd.MarkFlagsMutuallyExclusive("to", "dir")

@@ -21,6 +21,7 @@ func addFileFlags(cmd *cobra.Command, o *reportfile.Options) {
 	f.StringVar(&o.Sheet, "sheet", "", "read only this sheet of a workbook, or this list of a JSON file")
 	f.StringVar(&o.Dates, "dates", "", reportfile.DayFirst+" or "+reportfile.MonthFirst+", if the file's dates do not settle it")
 	f.StringVar(&o.Order, "order", "", reportfile.OldestFirst+" or "+reportfile.NewestFirst+", if the file's times and ids do not settle it")
+	f.StringVar(&o.Incoming, "incoming", "", "the `CODE` that marks a citizen's message, if the file gives the direction as one, or "+reportfile.AnyIncoming)
 	f.StringVar(&o.Zone, "zone", "", "the zone of the file's times, such as America/Chicago (default UTC)")
 }
 

@@ -52,12 +52,31 @@ func Gist(text string) string { return Plain(strings.Join(strings.Fields(norm.NF
 
 // SameTime allows for lost seconds, and for one clock read in two zones.
 func SameTime(a, b string) bool {
-	first, errFirst := time.Parse(time.RFC3339, a)
-	second, errSecond := time.Parse(time.RFC3339, b)
-	if errFirst != nil || errSecond != nil {
+	first, firstOK := parseTime(a)
+	second, secondOK := parseTime(b)
+	if !firstOK || !secondOK {
 		return a == b
 	}
 	return sameInstant(first, second) || sameInstant(wallClock(first), wallClock(second))
+}
+
+const halfOpenLayout, halfOpenMark = "Jan 2 2006 3:04:05 Z07:00", " (AM or PM)"
+
+// HalfOpenTime writes a time whose clock may be before noon or after.
+func HalfOpenTime(t time.Time) string { return t.Format(halfOpenLayout) + halfOpenMark }
+
+// ParseHalfOpenTime reads what HalfOpenTime writes, as if its clock counted 24 hours.
+func ParseHalfOpenTime(written string) (time.Time, bool) {
+	written, marked := strings.CutSuffix(written, halfOpenMark)
+	t, err := time.Parse(halfOpenLayout, written)
+	return t, marked && err == nil
+}
+
+func parseTime(written string) (time.Time, bool) {
+	if t, err := time.Parse(time.RFC3339, written); err == nil {
+		return t, true
+	}
+	return ParseHalfOpenTime(written)
 }
 
 func sameInstant(a, b time.Time) bool {

@@ -104,6 +104,7 @@ func (c *choice) chooseAnswers() {
 		}
 		c.cells[textField].Text = joinText(c.cells[textField].Text, ". ", remark)
 	}
+	c.chooseHarms()
 	for _, field := range []int{hereField, withdrawsField} {
 		cell := c.cells[field]
 		c.cells[field] = table.Cell{}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -67,9 +68,14 @@ func (c *choice) chooseTime() {
 			return
 		}
 	}
-	hour, _ := strconv.Atoi(parts[1])
-	c.twentyFourHours = hour > 12 || parts[1][0] == '0' || isoDate.MatchString(clock.Text)
+	c.twentyFourHours = countsTwentyFour(clock.Text, parts[1])
 	c.eitherHalf = !c.twentyFourHours
+}
+
+// countsTwentyFour reports whether a time that ends in a plain clock with that hour shows a count of 24 hours.
+func countsTwentyFour(written, hour string) bool {
+	n, _ := strconv.Atoi(hour)
+	return n > 12 || hour[0] == '0' || isoDate.MatchString(written)
 }
 
 // mayBeSpan reports whether a clock such as 9:30-10:00 may end in a later clock, which would pass for an offset.
@@ -113,4 +119,27 @@ func spellClock(written string) string {
 		return fmt.Sprintf("%s:%s %sM", hour, minute, strings.ToUpper(parts[6]))
 	}
 	return hour + ":" + minute
+}
+
+// cutClock matches a clock that a spreadsheet saves as a number under 25, and that number.
+var cutClock = regexp.MustCompile(`^(?:00([01]\d|2[0-4])|(\d\d?)[.,]00|([1-9]|1\d|2[0-4]))$`)
+
+// withOtherClocks reads a row with each clock that a spreadsheet makes the same number of as of its own.
+func (m mapping) withOtherClocks(in table.Row) (rows []*Row) {
+	parts := cutClock.FindStringSubmatch(in.Cells[timeField].Text)
+	if parts == nil || m.verbatim {
+		return nil
+	}
+	n, _ := strconv.Atoi(parts[1] + parts[2] + parts[3])
+	clocks := []string{strconv.Itoa(n)}
+	if parts[3] != "" {
+		clocks = []string{fmt.Sprintf("%04d", n), fmt.Sprintf("%d.00", n)}
+	}
+	m.withSecond = false
+	for _, clock := range clocks {
+		in.Cells = slices.Clone(in.Cells)
+		in.Cells[timeField].Text = clock
+		rows = append(rows, m.row(in))
+	}
+	return rows
 }

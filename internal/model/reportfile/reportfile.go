@@ -26,6 +26,8 @@ type Options struct {
 	Dates string
 	// Order is OldestFirst or NewestFirst, or empty to learn that from the file.
 	Order string
+	// Incoming is the code that marks a citizen's message where the direction is given as one, or AnyIncoming.
+	Incoming string
 	// Zone is that of the times that name none, such as America/Chicago. It is UTC if empty.
 	Zone string
 	// Truth reads a workload's "truth", which only scoring code may.
@@ -79,6 +81,8 @@ type Row struct {
 	OtherTimes []string
 	// Second is the row as the second release read it. Only File.EachWithSecond sets it, and only if that row was good.
 	Second *Row
+	// OtherClocks is the row as it is read before or after a spreadsheet cuts its clock to an hour, as 0010 to 10. Only File.EachWithSecond sets it.
+	OtherClocks []*Row
 }
 
 func (r *Row) caution(text string) { r.Cautions = append(r.Cautions, text) }

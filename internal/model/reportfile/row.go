@@ -28,7 +28,8 @@ type mapping struct {
 	// names are those of the file's columns, in order.
 	names         []string
 	withoutPhotos bool
-	// withSecond sets Row.Second.
+	incoming      string
+	// withSecond sets Row.Second and Row.OtherClocks.
 	withSecond bool
 }
 
@@ -36,7 +37,7 @@ type mapping struct {
 var surveyName = regexp.MustCompile(`(?i)^(_uuid|_submission_time|_submitted_by|submissiondate|deviceid)$|instanceid$`)
 
 func (o Options) mapping(layout table.Layout) mapping {
-	m := mapping{own: layout.Own, verbatim: layout.JSON, names: layout.Names, decided: map[int]bool{}, withoutPhotos: o.leavesOutPhotos()}
+	m := mapping{own: layout.Own, verbatim: layout.JSON, names: layout.Names, decided: map[int]bool{}, withoutPhotos: o.leavesOutPhotos(), incoming: o.Incoming}
 	m.calendar, _ = o.calendar() // open has checked it
 	m.from1904, m.survey = layout.Dates1904, slices.ContainsFunc(layout.Names, surveyName.MatchString)
 	for field := range fields {
@@ -63,6 +64,9 @@ func (m mapping) row(in table.Row) *Row {
 	r := m.build(&Row{At: in.At, Cautions: c.cautions, LeftOut: c.leftOut, Apart: c.apart, Second: second}, c.cells)
 	r.UnreadClock, r.EitherHalf = c.unreadClock || r.Time != "" && !m.own && r.Claimed.IsZero() && r.About.IsZero(), c.eitherHalf
 	r.Err = cmp.Or(c.ambiguous, c.bad, r.Err)
+	if m.withSecond && !m.own && r.Err == nil {
+		r.OtherClocks = m.withOtherClocks(in)
+	}
 	return r
 }
 

@@ -18,6 +18,9 @@ import (
 const (
 	asksDanger = iota + 1
 	asksSafety
+	asksHarm
+	asksUrgency
+	asksWellbeing
 	houseNumber
 	street
 	streetSide
@@ -27,6 +30,7 @@ const (
 	personsName
 	halfOfDay
 	direction
+	codedDirection
 	// response is for what responders note, which changes while the report stays the same.
 	response
 	other
@@ -53,6 +57,7 @@ var (
 		{personsName, regexp.MustCompile(`^((first|last|full|family|caller|resident|household|victim|patient|your) (s )?)?name$|^(surname|nombre( completo)?|apellidos?|nom|prenom)$`)},
 		{halfOfDay, regexp.MustCompile(`^(a ?m (or )?p ?m|meridiem|half( of (the )?day)?)$`)},
 		{direction, regexp.MustCompile(`^((message|sms) )?(direction|folder|box|in out)$`)},
+		{codedDirection, regexp.MustCompile(`^((is )?(from me|out(going|bound)|in(coming|bound))|msg box)$`)},
 		{response, regexp.MustCompile(`\b(status|state|estado|statut|resol\w+|closed?|action|response|assigned|crew|team|priority|updated?|modified|verified|approved|index|row)\b`)},
 	}
 )
@@ -70,7 +75,7 @@ func sortOfSpare(column string, inList bool) int {
 		return asksDanger
 	}
 	if inList {
-		return 0
+		return sortOfHarm(column)
 	}
 	group := strings.LastIndexAny(column, "/.") + 1
 	for _, name := range spareNames {
@@ -79,7 +84,7 @@ func sortOfSpare(column string, inList bool) int {
 			return name.sort
 		}
 	}
-	return other
+	return cmp.Or(sortOfHarm(column), other)
 }
 
 // surveyGroup matches what a survey writes before a question: a path, or ODK's prefix.
@@ -111,7 +116,7 @@ func (c *choice) tellApart() {
 	cells := c.spareOf(personsName, houseNumber, street, streetSide, streetType, flat, town)
 	hasSender := c.cells[idField].Filled() || c.cells[phoneField].Filled() || c.cells[reporterField].Filled()
 	if !hasSender && (c.cells[dangerField].Filled() || !c.cells[textField].Filled()) {
-		cells = append(cells, slices.DeleteFunc(c.spareOf(other), func(cell table.Cell) bool { return !isLasting(cell.Text) })...)
+		cells = append(cells, slices.DeleteFunc(c.spareOf(other, asksHarm, asksUrgency, asksWellbeing, codedDirection), func(cell table.Cell) bool { return !isLasting(cell.Text) })...)
 	}
 	for _, cell := range slices.Concat(cells, c.offered[reporterField].All()) {
 		if !c.isTaken(cell) && !isNobody(cell.Text) && !role.MatchString(table.Words(cell.Text)) {
@@ -153,8 +158,12 @@ func (c *choice) otherDangers() []table.Cell {
 		c.ambiguous = cmp.Or(c.ambiguous, fmt.Errorf("a yes under %.80[1]q may mean a life in danger, or none: if a danger, add --column danger=%.80[1]q; "+
 			"otherwise turn its answers round under the name Danger, or leave it out with --column danger=", unsure[0].Column))
 	}
-	var answers []table.Cell
-	for _, cell := range c.spareOf(asksDanger) {
+	return answersIn(c.spareOf(asksDanger))
+}
+
+// answersIn gives each item of a list a cell of its own.
+func answersIn(cells []table.Cell) (answers []table.Cell) {
+	for _, cell := range cells {
 		if cell.List == nil {
 			answers = append(answers, cell)
 		}
@@ -244,14 +253,4 @@ var (
 	houseAddress = regexp.MustCompile(`^\d+[A-Za-z]?,? +\d*\pL{2}`)
 	flatNumber   = regexp.MustCompile(`^#?\d{1,4}(-?\pL|-\d{1,3})?$`)
 	flatLetter   = regexp.MustCompile(`^#?\pL(-?\d{1,4})?$`)
-	outgoing     = regexp.MustCompile(`^((sms|mms|text|message) )?(out(bound|going|box)?|sent|saliente|enviado|envoye)( (sms|mms|text|message|api|reply))?$`)
 )
-
-// checkDirection keeps what a hotline wrote to a phone from passing for a citizen's words.
-func (c *choice) checkDirection() {
-	for _, cell := range slices.Concat(c.offered[tagsField].All(), c.spareOf(direction)) {
-		if outgoing.MatchString(table.Words(cell.Text)) {
-			c.bad = cmp.Or(c.bad, fmt.Errorf("%.80q is %.40q, so these may be words to the citizen, and not theirs: delete the row, or else that cell", cell.Column, cell.Text))
-		}
-	}
-}

@@ -106,12 +106,18 @@ func (c calendar) format(t time.Time) string {
 }
 
 // When reads a report's time as the file's own are read. It is zero if that cannot be done, and a bare clock lies in the year 0.
-func (f *File) When(written string) time.Time {
+// eitherHalf is true if the clock may be before noon or after.
+func (f *File) When(written string) (_ time.Time, eitherHalf bool) {
 	c, _ := f.options.calendar() // Open has checked it
-	if t, ok := c.parse(written); ok {
-		return t
+	if t, ok := report.ParseHalfOpenTime(written); ok {
+		return t, true
 	}
-	return c.about(written)
+	clock := plainClock.FindStringSubmatch(written)
+	eitherHalf = clock != nil && !countsTwentyFour(written, clock[1])
+	if t, ok := c.parse(written); ok {
+		return t, eitherHalf
+	}
+	return c.about(written), eitherHalf
 }
 
 // readings lists what a time is sent as with the zone and without, and in either order of dates.

@@ -112,6 +112,23 @@ func covers(saved, row *report.Report) bool {
 	return !slices.ContainsFunc(words(row), isNew) && (saved.Danger || !row.Danger) && (row.Location == nil || row.Location.Matches(saved.Location))
 }
 
+// What the user says of the rows that mayBeTwin.
+const (
+	TwinsSaved = "saved"
+	TwinsNew   = "new"
+)
+
+// mayBeTwin reports whether another household's row could have been saved in the same former form: that has no id, sender,
+// pin or clock of its own, and lacks what tells this row's household.
+func mayBeTwin(it, former *item) bool {
+	hasClock := it.WallClock != "" && !it.DayOnly
+	if !it.derived || hasClock || former.Reporter != "" || former.Contact != "" || former.Location != nil || len(former.Photos) > 0 {
+		return false
+	}
+	household := report.Report{Place: it.Place, Contact: it.Contact, Location: it.Location}
+	return !covers(&former.Report, &household) || it.Place == "" && len(it.Apart) > 0
+}
+
 var callReader = sync.OnceValue(func() *feature.Extractor { return feature.NewExtractor(rules.Default()) })
 
 func (it *item) stance() feature.Stance { return callReader().Extract(&it.Report, nil).Stance }

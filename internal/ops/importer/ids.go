@@ -52,6 +52,19 @@ func (it *item) recordID(derived string) string {
 	return "~" + it.RecordHash
 }
 
+// withOtherClocks returns the row as it is sent from a copy of its file in which a spreadsheet has cut its clock short, or has not.
+func (it *item) withOtherClocks() (forms []*item) {
+	for _, row := range it.OtherClocks {
+		form := &item{Row: row, derived: it.derived}
+		if form.ID, form.CorrectsID = it.ID, it.CorrectsID; it.derived {
+			ordinal := strings.TrimPrefix(it.ID, it.gist().id())
+			form.ID = form.gist().id() + ordinal
+		}
+		forms = append(forms, form)
+	}
+	return forms
+}
+
 // makePlain drops from the ids what a spreadsheet would.
 func (it *item) makePlain() { it.ID, it.CorrectsID = report.Plain(it.ID), report.Plain(it.CorrectsID) }
 

@@ -28,6 +28,8 @@ type Options struct {
 	Over time.Duration
 	// Patience is how long a failing cloudlet is tried for.
 	Patience time.Duration
+	// Twins is TwinsSaved or TwinsNew, or empty to send no row that may be either.
+	Twins string
 	// Folder is where the photos that rows name are looked for.
 	Folder string
 	// OnlyReads has Preview pass over what keeps a row from being sent, but not from being read.

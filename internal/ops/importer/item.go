@@ -19,6 +19,8 @@ type item struct {
 	exported bool
 	// derived means that the row has no id of its own, and was given one.
 	derived bool
+	// halfOpen means that its clock may be before noon or after.
+	halfOpen bool
 	// original, unless nil, is the earlier row that this one corrects.
 	original *item
 	// formers are the row as earlier releases sent it.
@@ -48,7 +50,11 @@ func (it *item) senderKey() report.Key { return report.SenderKey(it.Reporter, it
 
 // said is the time by which a row is compared with saved reports. A workload's rows have none, and count as said when they are sent.
 func (it *item) said() moment {
-	return moment{when: cmp.Or(it.Claimed, it.About, it.exportedAt()), dayOnly: it.DayOnly}
+	at := moment{when: cmp.Or(it.Claimed, it.About, it.exportedAt()), dayOnly: it.DayOnly}
+	if it.halfOpen {
+		return at.day()
+	}
+	return at
 }
 
 // exportedAt is when its own cloudlet received an exported report.

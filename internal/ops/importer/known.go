@@ -85,6 +85,12 @@ func (s *sender) inquire(it *item) *inquiry {
 	for _, home := range s.traces.homes[it.senderKey()] {
 		in.askAt(home)
 	}
+	for _, form := range it.withOtherClocks() {
+		for _, to := range append([]int{s.router.route(form)}, s.traces.homes[it.senderKey()]...) {
+			q := in.ask(form, to, true)
+			q.Relayed, q.byID = true, form.derived
+		}
+	}
 	for _, form := range it.formers {
 		for _, to := range s.router.formerRoutes(form) {
 			in.ask(form, to, true)
@@ -265,6 +271,16 @@ func (s *sender) skips(in *inquiry) bool {
 	if i < 0 {
 		i = slices.IndexFunc(in.questions, func(q *question) bool { return q.found() && !raisesCall(in.item, q.form) })
 	}
+	twin := i >= 0 && slices.Contains(in.formers, in.questions[i].form) && s.twins != TwinsSaved && mayBeTwin(in.item, in.questions[i].form)
+	if twin && s.twins != TwinsNew {
+		s.progress.caution(in.At, "an earlier release saved a row with the same day and words, but without its name or address, so that may be another household's: "+
+			"add --twins "+TwinsSaved+" if it imported these very rows, or else --twins "+TwinsNew)
+		s.progress.add(Counts{Unsent: 1})
+		return true
+	}
+	if twin {
+		i = -1
+	}
 	if i < 0 {
 		unknown := slices.ContainsFunc(in.questions, func(q *question) bool { return q.answer.Status == 0 })
 		if unknown || s.needsToken(in) || s.heldBack[in.Reporter] {
@@ -272,7 +288,7 @@ func (s *sender) skips(in *inquiry) bool {
 			s.progress.add(Counts{Unsent: 1})
 			return true
 		}
-		if slices.ContainsFunc(in.questions, (*question).found) {
+		if !twin && slices.ContainsFunc(in.questions, (*question).found) {
 			s.progress.caution(in.At, "an earlier release saved the row without its call for help, so it is saved again")
 		}
 		return false

@@ -18,6 +18,15 @@ func (m moment) covers(t time.Time) bool {
 	return t.Equal(m.when) || m.dayOnly && t.After(m.when) && t.Before(m.when.Add(24*time.Hour))
 }
 
+// day is the whole day of a moment that has one.
+func (m moment) day() moment {
+	if !m.dated() {
+		return m
+	}
+	year, month, day := m.when.Date()
+	return moment{time.Date(year, month, day, 0, 0, 0, 0, m.when.Location()), true}
+}
+
 // dated is false of no time, and of a bare clock.
 func (m moment) dated() bool { return m.when.Year() > 1 }
 

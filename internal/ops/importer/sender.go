@@ -29,6 +29,7 @@ type sender struct {
 	client   *http.Client
 	folder   string
 	patience time.Duration
+	twins    string
 	progress *progress
 
 	waiting      []*item
@@ -53,7 +54,7 @@ func newSender(o Options, p *progress, from *source) (_ *sender, err error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns = 0
 	s := &sender{
-		router: newRouter(o.To), client: &http.Client{Transport: transport}, folder: o.Folder, patience: o.Patience, progress: p,
+		router: newRouter(o.To), client: &http.Client{Transport: transport}, folder: o.Folder, patience: o.Patience, progress: p, twins: o.Twins,
 		lost: make([]bool, len(o.To)), used: make([]bool, len(o.To)), heldBack: map[string]bool{}, lastAt: map[string]int{},
 		searches: searchBodies(from.keys), traces: newTraces(from, len(o.To)),
 	}

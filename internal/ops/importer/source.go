@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"crest/internal/model/report"
 	"crest/internal/model/reportfile"
@@ -39,6 +38,9 @@ type source struct {
 func start(ctx context.Context, file io.ReaderAt, o Options, searches bool) (*source, *progress, error) {
 	if o.Over < 0 {
 		return nil, nil, fmt.Errorf("--over %v is negative: give a length of time, such as 10m", o.Over)
+	}
+	if o.Twins != "" && o.Twins != TwinsSaved && o.Twins != TwinsNew {
+		return nil, nil, fmt.Errorf("--twins %s: write %s or %s", o.Twins, TwinsSaved, TwinsNew)
 	}
 	f, err := reportfile.Open(file, o.Options)
 	if err != nil {
@@ -130,11 +132,18 @@ func (s *source) expect(it *item) {
 
 func (s *source) itemOf(row *reportfile.Row) *item {
 	at := moment{when: cmp.Or(row.Received, row.Claimed, row.About), dayOnly: row.DayOnly && row.Received.IsZero()}
-	if s.daysOnly && row.EitherHalf && row.Received.IsZero() && at.dated() {
-		year, month, day := at.when.Date()
-		at = moment{time.Date(year, month, day, 0, 0, 0, 0, at.when.Location()), true}
+	if s.daysOnly && row.EitherHalf && row.Received.IsZero() {
+		at = at.day()
 	}
 	return &item{Row: row, derived: row.ID == "", moment: at, exported: s.Layout.Own && row.Seq != 0}
+}
+
+// leaveHalfOpen keeps a clock such as 1:15 from being saved as the morning's, unless its file counts 24 hours. JSON's times are saved as written.
+func (s *source) leaveHalfOpen(it *item) {
+	if it.halfOpen = it.EitherHalf && !s.TwentyFourHours && !it.Claimed.IsZero(); it.halfOpen && !s.Layout.JSON {
+		it.Time = report.HalfOpenTime(it.Claimed)
+		it.Cautions = append(it.Cautions, "no clock shows a count of 24 hours, as 09:30 and 13:15 do, so the time is saved as AM or PM, and only its day orders it among other files' rows")
+	}
 }
 
 func (s *source) describe(log io.Writer) {
@@ -171,6 +180,7 @@ func (s *source) items(ctx context.Context, p *progress, send func(*item) error)
 			p.bad(row.At, err)
 			return nil
 		}
+		s.leaveHalfOpen(it)
 		if it.derived {
 			it.ID = it.recordID(s.names.name(it.gist()))
 		}

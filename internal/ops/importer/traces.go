@@ -90,7 +90,11 @@ func (t *traces) addHome(sender report.Key, to int) {
 
 // troubleOf goes by the hub's clock for a report without a date, and for any that is compared with an export.
 func (t *traces) troubleOf(to int, f report.Trace) trouble {
-	claimed := moment{when: t.source.When(f.Time)}
+	when, eitherHalf := t.source.When(f.Time)
+	claimed := moment{when: when}
+	if eitherHalf {
+		claimed = claimed.day()
+	}
 	if !claimed.dated() || t.source.Layout.Own {
 		return trouble{receipt{to, f.Seq}, moment{when: f.Received}, true}
 	}
