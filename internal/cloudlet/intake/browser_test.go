@@ -128,10 +128,18 @@ func enter(id, text string) chromedp.Action[chromedp.Void] {
 	return chromedp.SendKeys(css("#"+id), text)
 }
 
+// leave runs a script that leads to another page, which may come before the script's answer does.
+func leave(ctx context.Context, t *testing.T, script string) {
+	t.Helper()
+	if _, err := chromedp.Run(ctx, chromedp.Evaluate[bool](script+", true")); err != nil && !strings.Contains(err.Error(), "target navigated") {
+		t.Fatal(err)
+	}
+}
+
 // goBack does not wait for a load, which a page from the browser's memory never has.
 func goBack(ctx context.Context, t *testing.T) {
 	t.Helper()
-	get(ctx, t, chromedp.Evaluate[bool](`history.back(), true`))
+	leave(ctx, t, `history.back()`)
 	settle(ctx, t, `!!document.querySelector('textarea')`, true)
 }
 
@@ -229,17 +237,17 @@ func TestInABrowserAVolunteerGoesBackForEachPerson(t *testing.T) {
 			// chromedp loses track of the elements of a page that comes back from the browser's memory.
 			get(ctx, t, chromedp.Evaluate[bool](`contact.focus(), true`))
 			act(ctx, t, chromedp.KeyEvent(fmt.Sprint(n)))
-			get(ctx, t, chromedp.Evaluate[bool](`send.click(), true`))
+			leave(ctx, t, `send.click()`)
 			if n > 0 { // It may be a fix, so the form asks.
 				settle(ctx, t, `!!document.getElementById('as-other')`, true)
-				get(ctx, t, chromedp.Evaluate[bool](`document.getElementById('as-other').click(), true`))
+				leave(ctx, t, `document.getElementById('as-other').click()`)
 			}
 			settle(ctx, t, fmt.Sprintf(`document.body.innerText.includes('receipt %d')`, n+1), true)
-			get(ctx, t, chromedp.Evaluate[bool](fmt.Sprintf(`history.go(-%d), true`, min(n, 1)+1)))
+			leave(ctx, t, fmt.Sprintf(`history.go(-%d)`, min(n, 1)+1))
 			settle(ctx, t, `other.checked`, true)
 		}
 		c.holds(t, 3, 3)
-		get(ctx, t, chromedp.Evaluate[bool](`document.querySelector('a.button').click(), true`))
+		leave(ctx, t, `document.querySelector('a.button').click()`)
 		settle(ctx, t, `location.search.includes('as=new') && text.value + contact.value === ''`, true)
 	})
 }

@@ -40,6 +40,12 @@ func (h *handler) nextTurn(w http.ResponseWriter, r *http.Request) uint32 {
 	return turn
 }
 
+// seatOf gives a blank form its page.Form.Seat. Without cookies, only a device's successor shows that it was handed on.
+func (h *handler) seatOf(r *http.Request, turn uint32) string {
+	successor, _ := h.successors.Get(h.deviceOf(r))
+	return nameFrom("seat", strconv.Itoa(int(turn)), successor)
+}
+
 func (h *handler) isFinished(r *http.Request, f *filled) bool {
 	if f.Turn < turnOf(r) || h.finished.Contains(f.ID) {
 		return true

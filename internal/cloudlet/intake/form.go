@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 
 	"crest/internal/cloudlet/page"
 	"crest/internal/cloudlet/store"
@@ -23,13 +24,15 @@ const (
 func (h *handler) citizenPage(w http.ResponseWriter, r *http.Request, in *body) (int, page.Page) {
 	// What has arrived is saved even if its sender has gone.
 	ctx := context.WithoutCancel(r.Context())
-	switch {
-	case r.URL.Path != "/" && r.URL.Path != sendPath && r.URL.Path != editPath:
+	switch sends := r.URL.Path == sendPath || strings.HasPrefix(r.URL.Path, sendPath+"/"); {
+	case r.URL.Path != "/" && !sends && r.URL.Path != editPath:
 		return h.photoPage(ctx, r, in)
 	case r.Method != http.MethodPost:
 		blank := h.blankForm(w, r)
 		blank.Turn = h.nextTurn(w, r)
-		return http.StatusOK, h.form(blank)
+		form := h.form(blank)
+		form.Seat = h.seatOf(r, blank.Turn)
+		return http.StatusOK, form
 	}
 	var f filled
 	defer f.photos.discard()

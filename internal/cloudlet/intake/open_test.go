@@ -2,15 +2,15 @@ package intake
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"mime/multipart"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
-
-	"crest/internal/base/knownbug"
 )
 
 func TestWithoutCookiesFinishAfterAReportForSomeoneElseClosesTheSendersOwn(t *testing.T) {
@@ -44,17 +44,29 @@ func TestAnImportedVersionIsNotPlacedByThePhotoThatItAdded(t *testing.T) {
 }
 
 func TestInABrowserBackRefillsNoFreshFormWithAFinishedReport(t *testing.T) {
-	ctx := browser{scripts: true, cookies: true}.open(t, "en")
-	act(ctx, t, chromedp.Navigate(strings.Replace(start(t).URL, "127.0.0.1", "shelter.test", 1)+"/?lang=en"))
-	act(ctx, t, enter("text", "the kitchen is on fire"), click("here"), click("send"))
-	see(ctx, t, "kept-receipt", ".saved", "Saved here")
-	act(ctx, t, chromedp.Click(css(`a[href*="done="]:not([href*="as=new"])`)), chromedp.WaitVisible(css("textarea")))
-	for page := range 2 {
-		follow(ctx, t, `window.left = `+fmt.Sprint(page)+`, history.back()`, `window.left !== `+fmt.Sprint(page)+` && document.readyState === 'complete'`)
+	for _, b := range []browser{{scripts: true, cookies: true}, {cookies: true}, {scripts: true}} {
+		t.Run(fmt.Sprintf("%+v", b), func(t *testing.T) {
+			ctx, address := b.open(t, "en"), strings.Replace(start(t).URL, "127.0.0.1", "shelter.test", 1)+"/?lang=en"
+			act(ctx, t, chromedp.Navigate(address))
+			act(ctx, t, enter("text", "the kitchen is on fire"), click("here"), click("send"))
+			see(ctx, t, "kept-receipt", ".saved", "Saved here")
+			act(ctx, t, chromedp.Click(css(`a[href*="done="]:not([href*="as=new"])`)), chromedp.WaitVisible(css("textarea")))
+			act(ctx, t, chromedp.Navigate(address)) // The next person's form takes the first one's place in the cache.
+			follow(ctx, t, `window.left = true, history.go(-3)`, `!window.left && document.readyState === 'complete'`)
+			time.Sleep(300 * time.Millisecond) // A browser fills a form in after it has loaded, and gives no sign of leaving it blank.
+			if get(ctx, t, chromedp.Evaluate[bool](`text.checkVisibility() && text.value.includes('kitchen')`)) {
+				t.Error("the next person sees the last one's words")
+			}
+		})
 	}
-	var wrong error
-	if soon(ctx, `text.checkVisibility() && text.value.includes('kitchen')`) {
-		wrong = errors.New("the next person sees the last one's words")
-	}
-	knownbug.Sometimes(t, "back-refills-finished-form", wrong)
+}
+
+func TestInABrowserASendersOwnWordsOutlastANewerBlankForm(t *testing.T) {
+	inBothBrowsers(t, "en", func(ctx context.Context, t *testing.T, _ cloudlet) {
+		act(ctx, t, enter("text", "the kitchen is on fire"), click("here"), click("send"))
+		see(ctx, t, "kept-receipt", ".saved", "Saved here")
+		follow(ctx, t, `window.left = true, location.href = '/'`, `!window.left && document.readyState === 'complete'`)
+		follow(ctx, t, `window.left = true, history.go(-2)`, `!window.left && document.readyState === 'complete'`)
+		settle(ctx, t, `text.value`, "the kitchen is on fire")
+	})
 }

@@ -44,6 +44,10 @@ func cookieOf(r *http.Request) string {
 	return madeUp(cookie.Value)
 }
 
+func (h *handler) deviceOf(r *http.Request) string {
+	return nameFrom(h.Store.LogID(), h.Limiter.Sender(r).Address, r.UserAgent())
+}
+
 // blankForm names its sender by the link that they followed, or else by a
 // cookie, or else by their address and browser. A gateway's address says nothing
 // of who is behind it.
@@ -57,7 +61,7 @@ func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Fields 
 		return page.Fields{ID: newName(), Reporter: cmp.Or(madeUp(as), newName()), Other: madeUp(as) == ""}
 	}
 	f := page.Fields{ID: newName(), Reporter: cmp.Or(cookieOf(r), newName()), Other: as != ""}
-	device := nameFrom(h.Store.LogID(), from.Address, r.UserAgent())
+	device := h.deviceOf(r)
 	if handedOn {
 		f.Reporter = newName()
 	}
@@ -66,6 +70,9 @@ func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Fields 
 	})
 	switch {
 	case from.Exempt:
+		if handedOn && cookieOf(r) == "" {
+			h.successors.Add(device, f.Reporter) // which names no sender here, and only changes the seat
+		}
 	case !handedOn:
 		successor, _ := h.successors.Get(device)
 		f.Cookieless = cmp.Or(successor, device)

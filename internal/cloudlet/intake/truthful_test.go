@@ -53,7 +53,7 @@ func TestInABrowserBackShowsNothingOfWhoeverHasFinished(t *testing.T) {
 // follow runs a script that leaves the page, and waits for a condition on the next.
 func follow(ctx context.Context, t *testing.T, script, condition string) {
 	t.Helper()
-	get(ctx, t, chromedp.Evaluate[bool](script+", true"))
+	leave(ctx, t, script)
 	settle(ctx, t, condition, true)
 }
 

@@ -65,6 +65,9 @@ type Form struct {
 	HadPhoto bool
 	// Earlier is the saved text that this form would correct.
 	Earlier string
+	// Seat names a blank form, and changes when its device is handed on. Blank forms share an address, so Back may load
+	// a newer one, and a browser fills that with what was typed before if it has the same name and action.
+	Seat string
 }
 
 // Receipt says that a report is saved.
@@ -152,7 +155,7 @@ func WriteCover(w http.ResponseWriter, finished bool) {
 
 var policy = func() string {
 	sum := sha256.Sum256([]byte(leaveIfFinished))
-	return "default-src 'none'; style-src 'self' 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'; " +
+	return "default-src 'none'; style-src 'self' 'unsafe-inline'; img-src data:; object-src 'self'; form-action 'self'; frame-ancestors 'none'; " +
 		"script-src 'unsafe-hashes' 'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
 }()
 
