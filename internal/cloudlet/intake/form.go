@@ -111,7 +111,11 @@ func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, p
 	}
 	switch {
 	case result.Err == nil:
-		return savedStatus(result), h.receipt(r, &f, &past)
+		receipt := h.receipt(r, &f, &past)
+		if asPosted.Reporter != past.newest.Report.Reporter && cookieOf(r) == "" {
+			receipt.OpenedBy = asPosted.Reporter
+		}
+		return savedStatus(result), receipt
 	case errors.Is(result.Err, store.ErrConflict):
 		return h.askIfCorrection(&f, &past)
 	}

@@ -25,6 +25,14 @@ func TestWithoutCookiesFinishAfterAReportForSomeoneElseClosesTheSendersOwn(t *te
 	}
 }
 
+func TestBehindAGatewayFinishAfterAReportForSomeoneElseClosesTheSendersOwn(t *testing.T) {
+	p := start(t).phone("127.0.0.1")
+	p.cookies = nil
+	first := p.send(p.open("/"), "text", "fire at Pelican Bridge")
+	p.open(p.send(p.open(first.link("Send another report")), "other", "on", "text", "No water").link("Finish, and hide"))
+	expectPage(t, p.press(sendPath+"?do=withdraw", first), 410)
+}
+
 func TestAnImportedVersionIsNotPlacedByThePhotoThatItAdded(t *testing.T) {
 	c := start(t)
 	var body bytes.Buffer

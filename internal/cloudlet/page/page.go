@@ -88,6 +88,8 @@ type Receipt struct {
 	PhotoPath string
 	// As is the reporter for a further report, if the cookie would name another.
 	As string
+	// OpenedBy is the sender who opened the form, if it was saved under another. Finishing closes their reports too.
+	OpenedBy string
 }
 
 // Doubtful reports whether the sender should read on.
