@@ -40,7 +40,9 @@ func TestAnAddressThatIsGivenAgainIsNoLongerTakenBack(t *testing.T) {
 	moved := says("a", "We moved to 16 Cedar Street", "")
 	rows := newBoard(newBench(t)).saveEach(ticks("a", atElm, ""), moved, correcting(2, report.Report{Reporter: "a", Withdraws: true}), moved)
 	stands := slices.ContainsFunc(rows, func(row calls.Row) bool { return row.Name == "16 Cedar Street" && !row.AllClear })
-	knownbug.Always(t, "all-clear-outlives-new-word", wrongIf(!stands, rows))
+	if !stands {
+		t.Error("the rows are", summary(rows))
+	}
 }
 
 func TestAWordThatComesBeforeItsCallIsTiedToIt(t *testing.T) {
@@ -48,7 +50,9 @@ func TestAWordThatComesBeforeItsCallIsTiedToIt(t *testing.T) {
 	d.deliver("far", from(2, call.FollowUp, "the blue house"))
 	d.deliver("near", from(1, call.Danger, trapped))
 	rows := d.rows()
-	knownbug.Always(t, "word-before-its-call", wrongIf(len(rows) > 1 && !slices.ContainsFunc(rows, func(row calls.Row) bool { return row.Follows != "" }), rows))
+	if len(rows) > 1 && !slices.ContainsFunc(rows, func(row calls.Row) bool { return row.Follows != "" }) {
+		t.Error("the rows are", summary(rows))
+	}
 }
 
 func TestAHeldCallTakesItsOwnTimeOnceItHasOne(t *testing.T) {
@@ -58,7 +62,9 @@ func TestAHeldCallTakesItsOwnTimeOnceItHasOne(t *testing.T) {
 	d.deliver("near", held)
 	d.deliver("near", numbered)
 	rows := d.rows()
-	knownbug.Always(t, "held-call-stamped-late", wrongIf(!rows[0].Received.Equal(numbered.Received), rows))
+	if !rows[0].Received.Equal(numbered.Received) {
+		t.Error("the rows are", summary(rows))
+	}
 }
 
 func TestAHeldWithdrawalMarksItsCallOnceTheLogIsBack(t *testing.T) {
@@ -70,13 +76,17 @@ func TestAHeldWithdrawalMarksItsCallOnceTheLogIsBack(t *testing.T) {
 		d.deliver("near", c)
 	}
 	rows := d.rows()
-	knownbug.Always(t, "held-version-leaves-old-plea", wrongIf(!slices.ContainsFunc(rows, isMarked), rows))
+	if !slices.ContainsFunc(rows, isMarked) {
+		t.Error("the rows are", summary(rows))
+	}
 }
 
 func TestASecondHouseholdsBarePleaFromTheFormHasItsOwnRow(t *testing.T) {
 	const tablet = report.FormPrefix + "tablet"
 	rows := newBoard(newBench(t)).saveEach(ticks(tablet, "My father is not breathing", ""), says(tablet, "We are at 90 Oak Street please call us", "2"))
-	knownbug.Always(t, "bare-plea-fills-a-row", wrongIf(len(rows) == 1, rows))
+	if len(rows) == 1 {
+		t.Error("the rows are", summary(rows))
+	}
 }
 
 func TestAWordThatAnEarlierReleaseDroppedTakesAnAllClearOff(t *testing.T) {

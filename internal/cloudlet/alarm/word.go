@@ -40,7 +40,8 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 			w.formerly = format4KeyOf(a.Producer, replaced.last.Saved)
 		}
 	}
-	if got.Danger && !got.Report.Danger && !got.Report.IsCorrection() && isBare(got) { // "please call us" adds to a call, if there is one
+	// "Please call us" adds to a call, if there is one. On a form, which tablets share, it may be the next household's.
+	if got.Danger && !got.Report.Danger && !got.Report.IsCorrection() && !strings.HasPrefix(got.Report.Reporter, report.FormPrefix) && isBare(got) {
 		if known, called, err := a.callerOf(r, got); err == nil && called {
 			w.visiting = known.first == 0
 			return r.wordOnCall(w, got, known, false), nil

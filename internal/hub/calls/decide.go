@@ -146,6 +146,8 @@ func (s sorter) decideAll(d *call.Decision, act access.Act, o *Outcome) {
 	if seenAll == 0 && d.Seen != 0 {
 		seenAll = sc.Raised
 	}
+	// After a restore this scene may have come again behind others, which then have the later times.
+	isNewer := func(other *scene) bool { return other.Raised > seenAll || d.SeenAll == 0 && other.Last > sc.Last }
 	s.apply(sc, made, o)
 	if !d.Sender || sc.shared() {
 		return
@@ -153,7 +155,7 @@ func (s sorter) decideAll(d *call.Decision, act access.Act, o *Outcome) {
 	for other := range s.scenesOf(sc.Sender) {
 		switch {
 		case other.shared() || other.State == d.State || other.State == call.Closed && d.State == call.Acknowledged:
-		case d.State != call.Open && seenAll != 0 && other.Raised > seenAll:
+		case d.State != call.Open && seenAll != 0 && isNewer(other):
 			o.Left++
 		default:
 			s.apply(other, made, o)

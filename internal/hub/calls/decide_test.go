@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/call"
 )
@@ -134,9 +133,23 @@ func TestAVersionFromBeforeARestoreClosesNoNewRowOfItsSender(t *testing.T) {
 	must(d.book.Reincarnate(ledger.Reach{}, noon.Add(time.Hour)))
 	d.deliver(d.from("a", 900, func(c *call.Call) { c.Received, c.Text = noon.Add(2*time.Hour), "a man is under a tree" }))
 	_ = d.Decide(t.Context(), call.Decision{ID: "C-p1-1", State: call.Closed, By: "ana", Sender: true, Seen: 1, SeenAll: 3}, noon) // A conflict would do.
-	var wrong error
 	if !slices.ContainsFunc(d.rows(), func(row Row) bool { return row.ID == "C-p1-2" && row.State == call.Open }) {
-		wrong = errors.New(d.board())
+		t.Error("the board is", d.board())
 	}
-	knownbug.Always(t, "close-all-after-restore", wrong)
+	seenAll := check(d.Row("C-p1-1", 1, 1)).SenderCalls.SeenAll
+	must(d.Decide(t.Context(), call.Decision{ID: "C-p1-1", State: call.Closed, By: "ana", Sender: true, Seen: 2, SeenAll: seenAll}, noon))
+	if counts, _ := d.Counts(); counts.Open != 0 || seenAll >= 1<<53 {
+		t.Errorf("after a fresh look at version %d the board is %s", seenAll, d.board())
+	}
+}
+
+func TestARowThatComesAgainAfterARestoreClosesNoNewerOneOfItsSender(t *testing.T) {
+	d := openDesk(t, t.TempDir(), t.TempDir())
+	defer d.stop()
+	lost := d.from("a", 0)
+	must(d.book.Reincarnate(ledger.Reach{}, noon.Add(time.Hour)))
+	d.deliver(d.from("a", 900, func(c *call.Call) { c.Received, c.Text = noon.Add(2*time.Hour), "a man is under a tree" }), lost)
+	if outcome := check(d.Rule(t.Context(), call.Decision{ID: "C-p1-1", State: call.Closed, By: "ana", Sender: true, Seen: 1}, noon)); outcome.Left != 1 {
+		t.Error("the board is", d.board())
+	}
 }

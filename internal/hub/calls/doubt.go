@@ -3,6 +3,7 @@ package calls
 import (
 	"slices"
 
+	"crest/internal/base/wire"
 	"crest/internal/model/call"
 )
 
@@ -27,6 +28,7 @@ func (s sorter) showInDoubt(filedIn *scene, producer string, c *call.Call) {
 		return
 	}
 	if last := s.named(doubtName(c.Reporter)); last != nil && last.State != call.Closed && !s.household(last).lacks(c) {
+		s.restate(last, filedIn, producer, c)
 		return
 	}
 	if known := s.households(c); !positioned(c) && !c.Aside && onOneSpot(known, c) {
@@ -34,15 +36,63 @@ func (s sorter) showInDoubt(filedIn *scene, producer string, c *call.Call) {
 		c.At, c.PrecisionM, c.AtSite, c.Indirect, c.Listed = known[0].At, known[0].PrecisionM+call.SpotM, false, false, ""
 	}
 	sc := s.found(producer, c)
-	sc.Quotes = filedIn.number
+	s.follow(sc, filedIn.number)
+	s.quote(sc, producer, c)
+	if c.Sender() != "" {
+		s.name(doubtName(c.Reporter), sc)
+	}
+}
+
+// restate has a row without a call stand for one more word that gives the same. If it had been taken back, it is news again.
+func (s sorter) restate(sc, filedIn *scene, producer string, c *call.Call) {
+	if sc.number == filedIn.number {
+		return
+	}
+	s.noteFollower(filedIn.number, sc)
+	if sc.Cleared > 0 {
+		s.quote(sc, producer, c)
+		return
+	}
+	sc.Restated = true
+	s.save(sc)
+}
+
+// quote shows a later word in a row without a call.
+func (s sorter) quote(sc *scene, producer string, c *call.Call) {
 	s.change(sc, func() {
 		s.file(sc, producer, c)
 		s.hearSenders(sc, c, false)
 		s.alarm(sc)
 	})
-	if c.Sender() != "" {
-		s.name(doubtName(c.Reporter), sc)
+}
+
+// follow ties a row without a call to that of the call.
+func (s sorter) follow(sc *scene, called uint64) {
+	sc.Quotes = called
+	s.noteFollower(called, sc)
+}
+
+func (s sorter) noteFollower(called uint64, sc *scene) {
+	const mostFollowers = 100 // a flood may have thousands, which one decision closes
+	known := s.followers(called)
+	if slices.Contains(known, sc.number) {
+		return
 	}
+	var w wire.Writer
+	for _, number := range append(known[max(len(known)+1-mostFollowers, 0):], sc.number) {
+		w.Uint(number)
+	}
+	s.put(key(followersTable, called), w)
+}
+
+// followers returns the scenes that show later words of a scene's, the oldest first.
+func (x index) followers(called uint64) (numbers []uint64) {
+	r := wire.NewReader(x.get(key(followersTable, called)))
+	for r.More() {
+		numbers = append(numbers, r.Uint())
+	}
+	must(r.End())
+	return numbers
 }
 
 // onOneSpot reports whether a message has the same position whichever of its sender's households it is about.
@@ -52,7 +102,7 @@ func onOneSpot(known []*household, c *call.Call) bool {
 	})
 }
 
-// showReplacement adds a message to each row that has the later word which it replaces, but for the one that it is to be filed in. It fills and marks none of them.
+// showReplacement adds a message to each row that has the later word which it replaces, but for the one that it is to be filed in. It fills none of them, and leaves none marked.
 func (s sorter) showReplacement(word *filed, filedIn *scene, producer string, c *call.Call) {
 	quoted := *c
 	if c.Says != call.TakenBack {
@@ -65,6 +115,9 @@ func (s sorter) showReplacement(word *filed, filedIn *scene, producer string, c 
 		sc := s.scene(number)
 		s.change(sc, func() {
 			s.file(sc, producer, &quoted)
+			if sc.Cleared > 0 {
+				s.hear(sc, sc.voiceOf(c), c, false)
+			}
 			s.alarm(sc)
 		})
 	}

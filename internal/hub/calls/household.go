@@ -198,7 +198,7 @@ func hasLeft(h *household, c *call.Call) bool {
 // follows reports whether a correction belongs in the scene of the message that it corrects.
 func (s sorter) follows(c *call.Call, corrected *filed) bool {
 	sc := corrected.scene
-	shapesScene := corrected.Says == call.Danger || slices.Contains([]int{sc.Placed, sc.Named, sc.Contact}, corrected.n)
+	shapesScene := s.standsForCall(corrected) || slices.Contains([]int{sc.Placed, sc.Named, sc.Contact}, corrected.n)
 	switch {
 	case c.Says != call.Danger:
 		return shapesScene || sc.Standing == 0
@@ -225,15 +225,15 @@ func (s sorter) forget(sc *scene, n int) {
 	}
 }
 
-// amend takes from a scene's newest message what the scene lacks, and what the message corrects.
-func (s sorter) amend(sc *scene, producer string, c *call.Call, corrected *filed) {
+// amend takes from a scene's nth message what the scene lacks, and what the message corrects.
+func (s sorter) amend(sc *scene, n int, producer string, c *call.Call, corrected *filed) {
 	if c.Says == call.TakenBack && corrected != nil && corrected.Says == call.FollowUp {
 		s.forget(sc, corrected.n)
 	}
 	if c.Says != call.Danger && c.Says != call.FollowUp {
 		return
 	}
-	h, n := s.household(sc), sc.History
+	h := s.household(sc)
 	replaces := func(source int) bool { return corrected != nil && (corrected.n == source || sc.Standing == 0) }
 	moved := h.elsewhere(c) && (replaces(sc.Placed) && replaces(sc.Named))
 	if h.elsewhere(c) && corrected != nil && !replaces(sc.Placed) && !replaces(sc.Named) {

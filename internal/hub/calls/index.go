@@ -25,6 +25,8 @@ const (
 	successorsTable = 'x' // a message's key: that of the one which replaced it
 	voicesTable     = 'v' // sender, scene: that sender's last word there
 	sendersTable    = 'd' // sender: their newest scenes
+	followersTable  = 'f' // scene: the newest scenes that follow it
+	parkedTable     = 'w' // sender, n: a later word that has come before any call; sender: how many
 	callersTable    = 'r' // hash of list, mark: a sender who has called
 	outcomesTable   = 'e' // entry: what its decision did
 	changesTable    = 'u' // entry, scene: the state that its decision replaced

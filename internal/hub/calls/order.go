@@ -39,23 +39,40 @@ func (s sorter) number(f *filed, producer string, logged *call.Call) {
 	}
 	for _, number := range f.scene.holders() {
 		sc := s.scene(number)
-		for n, c := range s.messagesBack(sc) {
-			if c.Key != f.Key {
-				continue
+		n := s.placeOf(sc, f.Key)
+		if n == 0 {
+			continue
+		}
+		c := new(s.message(sc, n))
+		c.Seq, c.Received = logged.Seq, logged.Received
+		s.change(sc, func() {
+			s.putCall(sc, n, producer, c)
+			if sc.Latest == n {
+				s.findNewest(sc, momentOf(c))
+			} else if s.named(replacedName(c)) == nil {
+				noteNewest(sc, n, c)
 			}
-			s.change(sc, func() {
-				c.Seq = logged.Seq
-				s.putCall(sc, n, producer, c)
-				c.Received = logged.Received
-				if s.named(replacedName(c)) == nil {
-					noteNewest(sc, n, c)
-				}
-				s.hearSenders(sc, &call.Call{Seq: c.Seq, Key: c.Key, Received: c.Received, Says: c.Says, Corrects: c.Corrects, Reporter: c.Reporter, Text: c.Text},
-					s.named(overName(sc, c)) != nil)
-			})
-			break
+			s.hearSenders(sc, &call.Call{Seq: c.Seq, Key: c.Key, Received: c.Received, Says: c.Says, Corrects: c.Corrects, Reporter: c.Reporter, Text: c.Text},
+				s.named(overName(sc, c)) != nil)
+		})
+		if c.Says == call.Danger { // other cloudlets send what its sender has written since the call's own time
+			s.noteCallTimes(producer, c)
 		}
 	}
+}
+
+// findNewest gives a scene's newest words another moment, and then takes any that are newer.
+func (s sorter) findNewest(sc *scene, latestAt moment) {
+	sc.LatestAt = latestAt
+	for n, c := range s.messagesBack(sc) {
+		if (sc.Latest == 0 || sc.LatestAt.before(momentOf(c))) && s.stands(c) {
+			noteNewest(sc, n, c)
+		}
+	}
+}
+
+func (x index) stands(c *call.Call) bool {
+	return c.Says != call.TakenBack && x.named(replacedName(c)) == nil
 }
 
 func replacedName(c *call.Call) uint64 { return hashOf("replaced", fmt.Sprint(c.Key)) }
@@ -63,13 +80,21 @@ func replacedName(c *call.Call) uint64 { return hashOf("replaced", fmt.Sprint(c.
 // carrierName is that of a later word which has replaced a call without ending it, and so stands for that call.
 func carrierName(c *call.Call) uint64 { return hashOf("carrier", fmt.Sprint(c.Key)) }
 
+func (x index) standsForCall(f *filed) bool {
+	if f.Says == call.Danger {
+		return true
+	}
+	carried := x.named(carrierName(&f.Call))
+	return carried != nil && carried.number == f.scene.number
+}
+
 // replace notes that a message no longer stands, however often it is corrected. It reports whether that stood for a call.
 func (s sorter) replace(f *filed) (wasCall bool) {
 	if s.named(replacedName(&f.Call)) != nil {
 		return false
 	}
 	s.name(replacedName(&f.Call), f.scene)
-	if wasCall = f.Says == call.Danger || s.named(carrierName(&f.Call)) != nil; wasCall {
+	if wasCall = s.standsForCall(f); wasCall {
 		f.scene.Standing--
 		s.save(f.scene)
 	}
@@ -78,6 +103,11 @@ func (s sorter) replace(f *filed) (wasCall bool) {
 
 // successorKey leads from a message's key to that of the last which has replaced it.
 func successorKey(callKey uint64) []byte { return key(successorsTable, callKey) }
+
+// correctedBy returns the version that a correction names, or nil.
+func (x index) correctedBy(c *call.Call) *filed {
+	return cmp.Or(x.find(c.Corrects), x.find(c.Formerly))
+}
 
 // newestVersion returns what a correction replaces, which may have replaced the message that it names, or nil.
 func (x index) newestVersion(named *filed) *filed {
@@ -102,10 +132,10 @@ func (s sorter) supersede(named, replaced *filed, by uint64) {
 	}
 }
 
-// unmark takes the all-clear off each row that a call which has got its own may be about too.
-func (s sorter) unmark(c *call.Call) {
+// unmark takes the all-clear off each row that a message may be about, beside the one that it is filed in.
+func (s sorter) unmark(c *call.Call, filedIn uint64) {
 	for _, h := range s.households(c) {
-		if sc := h.scene; sc.Cleared > 0 && sc.Standing > 0 && !sc.shared() && !h.differs(c) {
+		if sc := h.scene; sc.number != filedIn && sc.Cleared > 0 && sc.Standing > 0 && !sc.shared() && !h.differs(c) {
 			s.change(sc, func() { s.hear(sc, sc.Sender, c, false) })
 		}
 	}
@@ -116,24 +146,18 @@ func (s sorter) showStanding(sc *scene) {
 	if sc.Standing == 0 {
 		return
 	}
-	stands := func(c *call.Call) bool { return c.Says != call.TakenBack && s.named(replacedName(c)) == nil }
-	newFirst, newLatest := !stands(new(s.message(sc, sc.First))), sc.Latest != 0 && !stands(new(s.message(sc, sc.Latest)))
+	newFirst, newLatest := !s.stands(new(s.message(sc, sc.First))), sc.Latest != 0 && !s.stands(new(s.message(sc, sc.Latest)))
 	if !newFirst && !newLatest {
 		return
 	}
 	s.change(sc, func() {
 		if newLatest {
-			sc.Latest, sc.LatestAt = 0, moment{}
+			sc.Latest = 0
+			s.findNewest(sc, moment{})
 		}
 		for n, c := range s.messagesBack(sc) {
-			if !stands(c) {
-				continue
-			}
-			if newFirst && c.Says == call.Danger {
+			if newFirst && c.Says == call.Danger && s.stands(c) {
 				sc.First = n
-			}
-			if newLatest && (sc.Latest == 0 || sc.LatestAt.before(momentOf(c))) {
-				noteNewest(sc, n, c)
 			}
 		}
 	})

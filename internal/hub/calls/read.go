@@ -169,13 +169,8 @@ func (x index) rowOf(sc *scene, through, limit int) Row {
 	if sc.Latest != 0 && past(sc.Latest).Text != row.Text {
 		row.LatestText = past(sc.Latest).Text
 	}
-	for _, number := range x.sender(sc.Sender).scenes {
-		if number != sc.number && !sc.shared() {
-			row.SameSender = append(row.SameSender, x.scene(number).ID)
-		}
-	}
-	if doubt := x.named(doubtName(first.Reporter)); doubt != nil && doubt.number != sc.number && !sc.shared() && !slices.Contains(row.SameSender, doubt.ID) {
-		row.SameSender = append(row.SameSender, doubt.ID)
+	if !sc.shared() {
+		row.SameSender = x.sameSender(sc, first.Reporter)
 	}
 	if sc.Decision != 0 {
 		row.Decision = past(sc.Decision).Decision
@@ -192,6 +187,20 @@ func (x index) rowOf(sc *scene, through, limit int) Row {
 	}
 	row.Contacts = contacts
 	return row
+}
+
+// sameSender returns the IDs of a device's other newest rows, and of those that follow this one.
+func (x index) sameSender(sc *scene, reporter string) (ids []string) {
+	numbers := slices.Concat(x.sender(sc.Sender).scenes, x.followers(sc.number))
+	if doubt := x.named(doubtName(reporter)); doubt != nil {
+		numbers = append(numbers, doubt.number)
+	}
+	for i, number := range numbers {
+		if number != sc.number && !slices.Contains(numbers[:i], number) {
+			ids = append(ids, x.scene(number).ID)
+		}
+	}
+	return ids
 }
 
 func pastOf(producer string, c *call.Call) Past {

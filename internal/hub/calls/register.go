@@ -51,7 +51,7 @@ type Counts struct {
 	Closed       int `json:"closed"`
 	// Calls counts the reports behind all of them.
 	Calls int `json:"calls"`
-	// Version rises whenever any scene changes.
+	// Version rises whenever any scene changes. After a restore it goes on from the microsecond of that, above any of the history that was lost.
 	Version uint64 `json:"version"`
 	// Partial means that the hub shows only recent calls, while it sorts the earlier ones.
 	Partial bool `json:"partial,omitempty"`

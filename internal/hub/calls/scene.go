@@ -55,6 +55,8 @@ type scene struct {
 
 	// Quotes is the scene whose later word it shows, if it began without a call.
 	Quotes uint64
+	// Restated means that it also stands for a word that it does not have, so it outlasts the withdrawal of its own.
+	Restated bool
 	// Passed means that its device may have passed to someone else since the last message that was surely this household's.
 	Passed bool
 	// Roamed means that its one device has written at several cloudlets.
@@ -79,6 +81,14 @@ type scene struct {
 
 // shared reports whether a scene is more than one device's, and so has no one household's place and contact.
 func (s *scene) shared() bool { return s.Crowd || s.Reporters > 1 }
+
+// voiceOf returns the sender whose last word at a scene a later word is. One without a reporter has another with each correction.
+func (s *scene) voiceOf(c *call.Call) uint64 {
+	if s.shared() {
+		return senderOf(c)
+	}
+	return s.Sender
+}
 
 // holders returns the scenes that may have a message of this one's: itself, and any that it quotes.
 func (s *scene) holders() []uint64 {
@@ -159,7 +169,7 @@ func (s *scene) fields() (texts []*string, counts []*int, numbers []*uint64, coo
 		[]*int{&s.History, &s.First, &s.Latest, &s.Alarmed, &s.Ended, &s.Standing, &s.Placed, &s.Named, &s.Contact, &s.Decision, &s.OldDecision, &s.Calls, &s.Reporters, &s.Cleared},
 		[]*uint64{&s.Turn, &s.Raised, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Quotes, &s.Spot.Name, &s.LatestAt.milli, &s.LatestAt.seq, &s.Retold},
 		[]*int32{&s.Spot.Lat, &s.Spot.Lon, &s.Spot.Pins, &s.Shown.Lat, &s.Shown.Lon},
-		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp, &s.Unplaced, &s.Passed, &s.Roamed}
+		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp, &s.Unplaced, &s.Passed, &s.Roamed, &s.Restated}
 }
 
 func each[T any](fields []*T, do func(*T)) {
@@ -257,6 +267,16 @@ func (x index) messagesBack(s *scene) iter.Seq2[int, *call.Call] {
 	}
 }
 
+// placeOf returns where a message is among the last of a history, or 0.
+func (x index) placeOf(s *scene, callKey uint64) int {
+	for n, c := range x.messagesBack(s) {
+		if c.Key == callKey {
+			return n
+		}
+	}
+	return 0
+}
+
 // noteCall and noteDecision add to a scene's history. A decision has no producer.
 func (x index) noteCall(s *scene, producer string, c *call.Call) {
 	s.History++
@@ -313,12 +333,14 @@ func senderOf(c *call.Call) uint64 {
 type voice struct {
 	moment
 	clear bool
+	// held is its key, while it has only the time of its arrival.
+	held uint64
 }
 
 func (x index) voice(k []byte) (v voice, heard bool) {
 	stored := x.get(k)
 	r := wire.NewReader(stored)
-	return voice{moment{r.Uint(), r.Uint()}, r.Bool()}, stored != nil
+	return voice{moment{r.Uint(), r.Uint()}, r.Bool(), r.Uint()}, stored != nil
 }
 
 func (x index) setVoice(k []byte, v voice) {
@@ -326,5 +348,6 @@ func (x index) setVoice(k []byte, v voice) {
 	w.Uint(v.milli)
 	w.Uint(v.seq)
 	w.Bool(v.clear)
+	w.Uint(v.held)
 	x.put(k, w)
 }

@@ -57,26 +57,43 @@ func (s sorter) noteCaller(sc *scene, producer string, c *call.Call) {
 	if c.Sender() != "" && c.House != "" {
 		s.name(addressName(c), sc)
 	}
+	s.changeSenders(c, func(id uint64, known *sender) {
+		s.noteCallTime(id, known, producer, c.Received)
+		others := slices.DeleteFunc(known.scenes, func(number uint64) bool { return number == sc.number })
+		known.scenes = append([]uint64{sc.number}, others[:min(len(others), recentScenes-1)]...)
+	})
+}
+
+// noteCallTimes takes the time that a call has turned out to have.
+func (s sorter) noteCallTimes(producer string, c *call.Call) {
+	s.changeSenders(c, func(id uint64, known *sender) { s.noteCallTime(id, known, producer, c.Received) })
+}
+
+func (s sorter) noteCallTime(id uint64, known *sender, producer string, called time.Time) {
+	at := called.Unix()
+	if since := called.Sub(time.Unix(known.told, 0)); since < 0 || since >= call.RetellAfter {
+		known.told = at
+		s.listCaller(producer, call.Caller{Sender: id, At: called})
+	}
+	if len(known.scenes) == 0 || called.Sub(time.Unix(known.last, 0)) > call.LongestCut {
+		known.first, known.last = at, at
+	}
+	known.first, known.last = min(known.first, at), max(known.last, at)
+}
+
+// changeSenders saves what do does to each device that a call stands for.
+func (s sorter) changeSenders(c *call.Call, do func(id uint64, known *sender)) {
 	for _, id := range append([]uint64{call.SenderKey(c.Reporter)}, c.Senders...) {
 		if id == 0 {
 			continue
 		}
 		known := s.sender(id)
-		if since := c.Received.Sub(time.Unix(known.told, 0)); since < 0 || since >= call.RetellAfter {
-			known.told = c.Received.Unix()
-			s.listCaller(producer, call.Caller{Sender: id, At: c.Received})
-		}
-		at := c.Received.Unix()
-		if len(known.scenes) == 0 || c.Received.Sub(time.Unix(known.last, 0)) > call.LongestCut {
-			known.first, known.last = at, at
-		}
+		do(id, &known)
 		var w wire.Writer
 		w.Int(known.told)
-		w.Int(min(known.first, at))
-		w.Int(max(known.last, at))
-		w.Uint(sc.number)
-		others := slices.DeleteFunc(known.scenes, func(number uint64) bool { return number == sc.number })
-		for _, number := range others[:min(len(others), recentScenes-1)] {
+		w.Int(known.first)
+		w.Int(known.last)
+		for _, number := range known.scenes {
 			w.Uint(number)
 		}
 		s.put(key(sendersTable, id), w)

@@ -18,6 +18,9 @@ type sorter struct {
 // take takes in the entry after the head's last.
 func (s sorter) take(e *call.Entry) {
 	s.head.Entries, s.head.Digest, s.head.Mark = s.head.Entries+1, digestOf(e), max(s.head.Mark, uint64(max(e.At.UnixMilli(), 0)))
+	if !e.Restored.Equal(s.head.Restored) {
+		s.head.Counts.Version = max(s.head.Counts.Version, uint64(max(e.Restored.UnixMicro(), 0)))
+	}
 	s.head.Restored = e.Restored
 	takeCall, decide := s.takeCall, s.decide
 	if e.Format == 0 {
@@ -35,6 +38,11 @@ func (s sorter) take(e *call.Entry) {
 		d := &e.Deliveries[i]
 		for j := range d.Calls {
 			takeCall(d.Producer, &d.Calls[j])
+		}
+		for j := range d.Calls { // only now, since a word fills no row of a device that has several
+			if c := &d.Calls[j]; c.Says == call.Danger {
+				s.unpark(c)
+			}
 		}
 		cursor := s.cursor(d.Producer)
 		cursor.Advance(&d.Batch)
@@ -68,7 +76,7 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 	same := s.find(c.Key)
 	// A key leaves out the contact: after a lost disk, another sender may use the same ID and words.
 	if same != nil && same.Contact == c.Contact {
-		s.number(same, producer, c)
+		s.takeLogged(same, producer, c)
 		return
 	}
 	if s.named(receiptName(producer, c)) != nil {
@@ -78,7 +86,13 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 		s.nameAt(c.Key, first.scene, first.n) // so that a correction at its new cloudlet finds it
 		return
 	}
-	named := cmp.Or(s.find(c.Corrects), s.find(c.Formerly))
+	s.sortMessage(producer, c, 0)
+	s.correctTwin(producer, c)
+}
+
+// sortMessage files a message that is new, or the twin of the one with the key original.
+func (s sorter) sortMessage(producer string, c *call.Call, original uint64) {
+	named := s.correctedBy(c)
 	corrected := s.newestVersion(named)
 	replacesCall := corrected != nil && s.replace(corrected)
 	if corrected != nil {
@@ -86,11 +100,17 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 	}
 	sc, plain := s.sceneOf(producer, c, corrected)
 	adds := c.Says == call.FollowUp
+	if hasNoCall := sc == nil || sc.Calls == 0 && sc.Quotes == 0; hasNoCall && c.Says != call.Danger && original == 0 {
+		s.park(producer, c)
+	}
+	if adds && !plain && sc != nil && c.Text != "" {
+		s.unmark(c, sc.number)
+	}
 	switch {
 	case sc == nil && (c.Says == call.AllClear || c.Says == call.TakenBack):
 		return // its sender has no call to mark
 	case sc == nil:
-		s.unmark(c)
+		s.unmark(c, 0)
 		sc, plain = s.found(producer, c), true
 	case s.decidedSince(sc, c):
 		s.change(sc, func() { s.file(sc, producer, c) })
@@ -99,18 +119,19 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 		c, plain = new(*c), false
 		c.Says = call.FollowUp
 	}
-	if corrected != nil && corrected.Says != call.Danger {
+	if corrected != nil && corrected.Says != call.Danger && original == 0 {
 		s.showReplacement(corrected, sc, producer, c)
 	}
 	if corrected != nil && corrected.scene.number != sc.number {
 		corrected = nil
 	}
 	s.change(sc, func() {
-		s.file(sc, producer, c)
+		n, fresh := s.fileTwin(sc, producer, c, original)
 		sc.Roamed = sc.Roamed || producer != sc.Producer && !sc.shared() && !c.Crowd && senderOf(c) == sc.Sender
-		sc.Passed = !plain && c.Says != call.Danger && (sc.Passed || s.household(sc).mayBeginAnother(c))
-		if plain && !sc.shared() && !c.Crowd && sc.History > 1 {
-			s.amend(sc, producer, c, corrected)
+		surelyItsOwn := c.Says == call.Danger || plain && c.Says != call.TakenBack
+		sc.Passed = !surelyItsOwn && (sc.Passed || !plain && s.household(sc).mayBeginAnother(c))
+		if plain && !sc.shared() && !c.Crowd && n > 1 {
+			s.amend(sc, n, producer, c, corrected)
 		}
 		over := plain && saysOver(sc, c, corrected)
 		if over && c.Seq == 0 {
@@ -118,20 +139,21 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 		}
 		s.hearSenders(sc, c, over)
 		if c.Says == call.Danger {
-			s.addCall(sc, producer, c, corrected)
+			s.addCall(sc, n, producer, c, corrected)
 		}
 		if carries := replacesCall && corrected != nil && adds && !over; carries {
 			sc.Standing++
 			s.name(carrierName(c), sc)
 		}
-		if s.isNews(sc, c) {
+		if fresh && s.isNews(sc, c) {
 			s.alarm(sc)
 		}
 	})
-	if adds {
-		s.showInDoubt(sc, producer, c)
+	if !adds || original != 0 {
+		return
 	}
-	if adds && plain && !sc.shared() {
+	s.showInDoubt(sc, producer, c)
+	if plain && !sc.shared() {
 		s.name(c.Key, sc) // its correction belongs with the call, and not with a row that quotes it
 	}
 }
@@ -160,6 +182,9 @@ func saysOver(sc *scene, c *call.Call, corrected *filed) bool {
 	ofACall := corrected != nil && (corrected.Says == call.Danger || corrected.Corrects != 0 && sc.Standing == 0 || sc.Calls == 0)
 	if !ofACall {
 		return c.Says == call.AllClear
+	}
+	if sc.Calls == 0 && sc.Restated {
+		return false
 	}
 	return c.Says != call.Danger && c.Says != call.FollowUp && (sc.shared() || sc.Standing == 0)
 }
@@ -212,10 +237,10 @@ func (s sorter) countCall(sc *scene, c *call.Call) {
 	sc.Standing++
 }
 
-func (s sorter) addCall(sc *scene, producer string, c *call.Call, corrected *filed) {
+func (s sorter) addCall(sc *scene, n int, producer string, c *call.Call, corrected *filed) {
 	s.countCall(sc, c)
 	if corrected != nil && corrected.n == sc.First || sc.Standing == 1 && !sc.shared() {
-		sc.First = sc.History
+		sc.First = n
 	}
 	if c.Crowd {
 		sc.Crowd, sc.Event = true, c.Event
@@ -234,8 +259,8 @@ func (s sorter) addCall(sc *scene, producer string, c *call.Call, corrected *fil
 func (s sorter) hearSenders(sc *scene, c *call.Call, over bool) {
 	senders := append([]uint64{senderOf(c)}, c.Senders...)
 	mayBeStranger := c.Says == call.Danger && (c.Corrects == 0 || c.Sender() != "")
-	if !sc.shared() && !mayBeStranger {
-		senders[0] = sc.Sender // one without a reporter has another with each correction
+	if !mayBeStranger {
+		senders[0] = sc.voiceOf(c)
 	}
 	if c.Says == call.FollowUp && c.Text == "" && sc.Reporters > 0 {
 		return // a position alone takes no all-clear back
@@ -250,10 +275,19 @@ func (s sorter) hearSenders(sc *scene, c *call.Call, over bool) {
 
 // hear notes a sender's word at a scene, unless they have said a later one, and reports whether it is their first.
 func (s sorter) hear(sc *scene, sender uint64, c *call.Call, over bool) (first bool) {
-	k, now := key(voicesTable, sender, sc.number), voice{momentOf(c), over}
+	k, now := key(voicesTable, sender, sc.number), voice{moment: momentOf(c), clear: over}
+	if c.Seq == 0 {
+		now.held = c.Key
+	}
 	last, heard := s.voice(k)
-	// Two cloudlets' times may not tell which of two words is the later, and then the danger stands.
-	if heard && now.before(last.moment) && (over || !sc.Roamed || sc.Standing == 0) {
+	// Two cloudlets' times may not tell which of two words is the later, nor does a held word's arrival. Then the danger stands.
+	switch older := heard && now.before(last.moment); {
+	case last.held != 0 && last.held == c.Key: // it has got its own time
+	case last.held != 0 && c.Seq != 0:
+		if over || older && !last.clear {
+			return false
+		}
+	case older && (over || !sc.Roamed || sc.Standing == 0):
 		return false
 	}
 	if last.clear {
