@@ -104,6 +104,8 @@ type session struct {
 	stop  context.CancelFunc
 	// found wakes the sender of batches, and again the reader of the log.
 	found, again chan struct{}
+	// ended has the senders whose all-clear has been read again. Only the reader of the log uses it.
+	ended map[uint64]bool
 
 	mu    sync.Mutex
 	queue *queue
@@ -201,6 +203,12 @@ func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor) {
 		if m.Seq > s.scanned && has(m) {
 			s.scanned, s.told = m.Seq, m.Seq
 		}
+	}
+	if reread := cursor.Reread; reread.Seq != 0 && has(reread) && a.held == nil {
+		s.scanned, s.ended = min(s.scanned, a.rereadFrom(reread.Seq)), map[uint64]bool{}
+		s.told = s.scanned
+	} else {
+		cursor.Reread = call.Mark{}
 	}
 	if s.parted = !has(cursor.Top); s.parted {
 		cursor.Done, cursor.Top = nil, call.Mark{}

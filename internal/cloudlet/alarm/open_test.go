@@ -1,25 +1,16 @@
 package alarm
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/calls"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
 )
 
 const atElm = "We are trapped at 12 Elm Street"
-
-func wrongIf(wrong bool, rows []calls.Row) error {
-	if wrong {
-		return errors.New(summary(rows))
-	}
-	return nil
-}
 
 func isMarked(row calls.Row) bool { return row.AllClear }
 
@@ -87,22 +78,4 @@ func TestASecondHouseholdsBarePleaFromTheFormHasItsOwnRow(t *testing.T) {
 	if len(rows) == 1 {
 		t.Error("the rows are", summary(rows))
 	}
-}
-
-func TestAWordThatAnEarlierReleaseDroppedTakesAnAllClearOff(t *testing.T) {
-	d := newBoard(newBench(t))
-	for _, r := range []report.Report{ticks("a", trapped, ""), says("a", "We have been rescued", ""), says("a", "The boat never came back", "")} {
-		d.save(r)
-	}
-	batch, r := call.Batch{Through: d.alarm.mark(3)}, d.alarm.reader()
-	for i, says := range []call.Word{call.Danger, call.AllClear} {
-		saved := must(d.Log.Get(uint64(i + 1)))
-		c := r.call(r.read(saved), says)
-		c.Key = format4KeyOf(d.Producer, saved)
-		batch.Calls = append(batch.Calls, c)
-	}
-	d.cursor.Advance(&batch)
-	d.byFormat4(&call.Entry{Deliveries: []call.Delivery{{Producer: d.Producer, Batch: batch}}})
-	rows := d.settle()
-	knownbug.Always(t, "upgrade-keeps-stale-all-clear", wrongIf(slices.ContainsFunc(rows, isMarked), rows))
 }

@@ -39,6 +39,19 @@ func (s sorter) decidedSince(sc *scene, c *call.Call) bool {
 	return !helps && c.Received.Before(s.past(sc, sc.OldDecision).Decision.At)
 }
 
+// judgeAgain marks a row, or takes its mark off, by what a later word of format 4 is now read to say.
+func (s sorter) judgeAgain(sc *scene, producer string, c *call.Call) {
+	if c.Says == call.Danger || sc.shared() {
+		return
+	}
+	over := c.Says != call.FollowUp && sc.Standing == 0
+	if c.Says == call.AllClear && c.Corrects == 0 {
+		h := s.household(sc)
+		over = !judgedInPart(sc, producer, c) && !mayBeAStrangers(h, c) && (!h.differs(c) || hasLeft(h, c))
+	}
+	s.change(sc, func() { s.hear(sc, sc.Sender, c, over) })
+}
+
 // change is sorter.change, and keeps the scene's cell.
 func (s format4) change(sc *scene, do func()) {
 	if sc.findable() {
@@ -54,9 +67,9 @@ func (s format4) takeCall(producer string, c *call.Call) {
 	if s.named(c.Key) != nil {
 		return // sent again
 	}
-	if corrected := s.find(c.Corrects); corrected != nil {
-		s.replace(corrected)
-	}
+	named := s.find(c.Corrects)
+	corrected := s.newestVersion(named)
+	replacesCall := corrected != nil && s.replace(corrected)
 	// A reporter is another sender at each cloudlet.
 	sender := hashOf("sender", producer, strconv.FormatUint(senderOf(c), 10))
 	sc := s.sceneOf(producer, sender, c)
@@ -70,14 +83,20 @@ func (s format4) takeCall(producer string, c *call.Call) {
 	s.change(sc, func() {
 		s.file(sc, producer, c)
 		s.name(receiptName(producer, c), sc)
+		if corrected != nil {
+			s.noteSuccessor(named, corrected, c.Key)
+		}
 		if c.Contact != "" {
 			sc.Contact = sc.History
 		}
 		if c.Says == call.FollowUp {
+			if replacesCall && corrected.scene.number == sc.number {
+				s.carry(sc, c)
+			}
 			s.addFollowUp(sc, c)
 			return
 		}
-		s.hear(sc, senderOf(c), c, c.Says != call.Danger)
+		s.hear(sc, senderOf(c), c, c.Says == call.TakenBack) // its all-clears were guesses, and wait for judgeAgain
 		voice := hashOf("voice", fmt.Sprint(sender, sc.number))
 		newcomer := s.named(voice) == nil
 		if newcomer {

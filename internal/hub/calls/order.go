@@ -80,6 +80,12 @@ func replacedName(c *call.Call) uint64 { return hashOf("replaced", fmt.Sprint(c.
 // carrierName is that of a later word which has replaced a call without ending it, and so stands for that call.
 func carrierName(c *call.Call) uint64 { return hashOf("carrier", fmt.Sprint(c.Key)) }
 
+// carry has a later word stand for the call that it has replaced.
+func (s sorter) carry(sc *scene, c *call.Call) {
+	sc.Standing++
+	s.name(carrierName(c), sc)
+}
+
 func (x index) standsForCall(f *filed) bool {
 	if f.Says == call.Danger {
 		return true
@@ -124,11 +130,15 @@ func (x index) newestVersion(named *filed) *filed {
 
 // supersede follows the filing of a correction, which has replaced one message and may name an earlier version.
 func (s sorter) supersede(named, replaced *filed, by uint64) {
-	for _, f := range []*filed{named, replaced} {
-		s.put(successorKey(f.Key), binary.BigEndian.AppendUint64(nil, by))
-	}
+	s.noteSuccessor(named, replaced, by)
 	for _, number := range replaced.scene.holders() {
 		s.showStanding(s.scene(number))
+	}
+}
+
+func (s sorter) noteSuccessor(named, replaced *filed, by uint64) {
+	for _, f := range []*filed{named, replaced} {
+		s.put(successorKey(f.Key), binary.BigEndian.AppendUint64(nil, by))
 	}
 }
 

@@ -45,7 +45,9 @@ func (s sorter) take(e *call.Entry) {
 			}
 		}
 		cursor := s.cursor(d.Producer)
-		cursor.Advance(&d.Batch)
+		if cursor.Advance(&d.Batch); e.Format == 0 {
+			cursor.Reread = cursor.Marks[0]
+		}
 		s.put(cursorKey(d.Producer), cursor.Encode())
 	}
 	for producer, n := range e.Waiting {
@@ -73,13 +75,14 @@ func (x index) getJSON(k []byte, value any) bool {
 
 // takeCall files a message in one scene, and opens that.
 func (s sorter) takeCall(producer string, c *call.Call) {
+	if old := s.named(receiptName(producer, c)); old != nil {
+		s.judgeAgain(old, producer, c)
+		return
+	}
 	same := s.find(c.Key)
 	// A key leaves out the contact: after a lost disk, another sender may use the same ID and words.
 	if same != nil && same.Contact == c.Contact {
 		s.takeLogged(same, producer, c)
-		return
-	}
-	if s.named(receiptName(producer, c)) != nil {
 		return
 	}
 	if first := s.movedFrom(c); first != nil {
@@ -142,8 +145,7 @@ func (s sorter) sortMessage(producer string, c *call.Call, original uint64) {
 			s.addCall(sc, n, producer, c, corrected)
 		}
 		if carries := replacesCall && corrected != nil && adds && !over; carries {
-			sc.Standing++
-			s.name(carrierName(c), sc)
+			s.carry(sc, c)
 		}
 		if fresh && s.isNews(sc, c) {
 			s.alarm(sc)

@@ -162,6 +162,8 @@ type Cursor struct {
 	// Reports up to OldThrough that came before OldBefore predate calls, and are none.
 	OldThrough uint64    `json:"old_through,omitempty"`
 	OldBefore  time.Time `json:"old_before,omitzero"`
+	// Reread, unless zero, is how far format 4 had read the log. It stays until the later words before it have come again.
+	Reread Mark `json:"reread,omitzero"`
 }
 
 const (
@@ -176,6 +178,9 @@ func (c *Cursor) Advance(b *Batch) {
 		if was := c.Marks[0]; was.Seq>>(3*level) != b.Through.Seq>>(3*level) {
 			c.Marks[level] = was
 		}
+	}
+	if b.Through.Seq > c.Reread.Seq {
+		c.Reread = Mark{}
 	}
 	if b.Parted {
 		c.Done = nil

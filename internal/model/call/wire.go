@@ -41,6 +41,7 @@ func (c *Cursor) Encode() []byte {
 	writeMark(&w, c.Top)
 	w.Uint(c.OldThrough)
 	w.Int(milliOf(c.OldBefore))
+	writeMark(&w, c.Reread)
 	return w
 }
 
@@ -51,6 +52,7 @@ func DecodeCursor(data []byte) (*Cursor, error) {
 		c.Marks[i] = readMark(r)
 	}
 	c.Done, c.Top, c.OldThrough, c.OldBefore = readRising(r), readMark(r), r.Uint(), timeAt(r, r.Int())
+	c.Reread = readMark(r)
 	return c, r.End()
 }
 

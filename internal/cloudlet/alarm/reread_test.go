@@ -1,0 +1,88 @@
+package alarm
+
+import (
+	"testing"
+	"time"
+
+	"crest/internal/model/call"
+	"crest/internal/model/report"
+)
+
+// dropped stands for a report that format 4 did not send.
+const dropped = call.FollowUp + 1
+
+// readByFormat4 delivers a whole log as that format read each report.
+func (d *board) readByFormat4(read ...call.Word) {
+	batch, r := call.Batch{Through: d.alarm.mark(d.Log.Head())}, d.alarm.reader()
+	for i, says := range read {
+		saved := must(d.Log.Get(uint64(i + 1)))
+		c := r.call(r.read(saved), says)
+		if c.Key = format4KeyOf(d.Producer, saved); saved.Report.Corrects != 0 {
+			c.Corrects = format4KeyOf(d.Producer, must(d.Log.Get(saved.Report.Corrects)))
+		}
+		if says != dropped {
+			batch.Calls = append(batch.Calls, c)
+		}
+	}
+	d.cursor.Advance(&batch)
+	d.cursor.Reread = batch.Through
+	d.byFormat4(&call.Entry{Deliveries: []call.Delivery{{Producer: d.Producer, Batch: batch}}})
+}
+
+func TestAnUpgradeReadsTheLastHoursWordsAgain(t *testing.T) {
+	const plea, clear = call.Danger, call.AllClear
+	help, safe, takeBack := ticks("a", trapped, ""), says("a", "We have been rescued", ""), report.Report{Reporter: "a", Withdraws: true}
+	type reports = []report.Report
+	type read = []call.Word
+	for name, c := range map[string]struct {
+		sent reports
+		read read
+		want string
+	}{
+		"a true all-clear":          {reports{help, safe}, read{plea, clear}, "ope|||2 clear"},
+		"a word after it":           {reports{help, safe, says("a", "The boat never came back", "")}, read{plea, clear, dropped}, "ope|||3"},
+		"a plea after it":           {reports{help, safe, says("a", onTheRoof, "")}, read{plea, clear, dropped}, "ope|||3"},
+		"a false one":               {reports{help, says("a", "There is no boat", "")}, read{plea, clear}, "ope|||2"},
+		"and an address":            {reports{help, says("a", "There is no boat", ""), says("a", "18 Cypress Lane", "1")}, read{plea, clear, dropped}, "ope|18 Cypress Lane|1|3"},
+		"a correction that adds":    {reports{help, correcting(1, says("a", "we are upstairs", ""))}, read{plea, call.Corrected}, "ope|||2"},
+		"a withdrawal":              {reports{help, correcting(1, takeBack)}, read{plea, call.TakenBack}, "ope|||2 clear"},
+		"a word after a withdrawal": {reports{help, correcting(1, takeBack), says("a", "wait, come back", "")}, read{plea, call.TakenBack, dropped}, "ope|||3"},
+		"a repeat that was folded":  {reports{help, help}, read{plea, dropped}, "ope|||1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newBoard(newBench(t))
+			for _, r := range c.sent {
+				d.save(r)
+			}
+			d.readByFormat4(c.read...)
+			if before := d.rows()[0]; before.AllClear && c.read[1] != call.TakenBack {
+				t.Error("it is marked before its cloudlet has been heard")
+			}
+			if got := summary(d.settle()); got != c.want || d.cursor.Reread.Seq != 0 {
+				t.Errorf("got %s, want %s; the cursor is %+v", got, c.want, d.cursor)
+			}
+		})
+	}
+}
+
+func TestACallOfFormat4IsCorrectedTwice(t *testing.T) {
+	d := newBoard(newBench(t))
+	d.save(ticks("a", atElm, ""))
+	d.save(correcting(1, ticks("a", "We are trapped at 14 Elm Street", "")))
+	d.readByFormat4(call.Danger, call.Danger)
+	if rows := d.saveEach(correcting(1, ticks("a", "We are trapped at 16 Elm Street", ""))); summary(rows) != "ope|16 Elm Street||3" {
+		t.Error("the rows are", summary(rows))
+	}
+}
+
+func TestWordsThatAreReadAgainLeaveAClosedRowClosed(t *testing.T) {
+	d := newBoard(newBench(t))
+	must(0, d.Log.SetClock(time.Now(), time.Now(), time.Millisecond))
+	d.save(ticks("a", trapped, ""), says("a", "We have been rescued", ""), says("a", "Thank you so much", ""))
+	d.readByFormat4(call.Danger, call.AllClear, dropped)
+	d.byFormat4(&call.Entry{At: time.Now().Add(time.Hour), Decision: &call.Decision{ID: d.rows()[0].ID, State: call.Closed}})
+	if rows := d.settle(); len(rows) != 1 || rows[0].State != call.Closed {
+		t.Error("the rows are", summary(rows))
+	}
+}
