@@ -36,6 +36,10 @@ type heldReports struct {
 	moved chan struct{}
 	// places has each held one's number, by its reporter and ID.
 	places map[[2]string]uint64
+	// seen has when each was first seen, by its number.
+	seen map[uint64]time.Time
+	// firstSent has the number of each reporter's first that has travelled.
+	firstSent map[string]uint64
 }
 
 // NewHeld returns the alarm of a log that holds reports for its mirror, once it may have something to send, or nil if ctx ends first.
@@ -43,7 +47,10 @@ type heldReports struct {
 // and from the log, and the hubs know them by their keys.
 func NewHeld(ctx context.Context, o Options) *Alarm {
 	a, logged := New(o), o.Log.Head()
-	a.held = &heldReports{log: o.Log, logged: logged, head: logged, worded: make(chan struct{}), moved: make(chan struct{}), places: map[[2]string]uint64{}}
+	a.held = &heldReports{
+		log: o.Log, logged: logged, head: logged, worded: make(chan struct{}), moved: make(chan struct{}),
+		places: map[[2]string]uint64{}, seen: map[uint64]time.Time{}, firstSent: map[string]uint64{},
+	}
 	a.reports = a.held
 	for sleep.For(ctx, poll) {
 		if a.lookAtHeld(); logged > 0 || a.holdsWords() {
@@ -101,6 +108,7 @@ func (a *Alarm) lookAtHeld() {
 		close(h.moved)
 		h.head, h.moved = h.logged+place, make(chan struct{})
 		h.places[[2]string{saved.Report.Reporter, saved.Identity()}] = h.head
+		h.seen[h.head] = time.Now()
 		return nil
 	})
 	if err != nil {
@@ -179,12 +187,21 @@ func (h *heldReports) Get(place uint64) (found store.Saved, err error) {
 	return found, err
 }
 
-// withoutSeqs takes the numbers off a batch's held reports, and makes it leave the hub's cursor as it is.
+// withoutSeqs takes the numbers off a batch's held reports, says how long each sender's first has waited, and makes it leave the hub's cursor as it is.
 func (h *heldReports) withoutSeqs(b *call.Batch, cursor *call.Cursor) {
 	b.Through, b.Top, b.Done, b.Parted = cursor.Marks[0], cursor.Top, nil, false
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := time.Now()
 	for i := range b.Calls {
-		if b.Calls[i].Seq > h.logged {
-			b.Calls[i].Seq = 0
+		c := &b.Calls[i]
+		if c.Seq <= h.logged {
+			continue
 		}
+		// A wait leaves out the time on the link, which varies. So it would not keep one sender's messages in order.
+		if h.firstSent[c.Reporter] = cmp.Or(h.firstSent[c.Reporter], c.Seq); h.firstSent[c.Reporter] == c.Seq || c.Sender() == "" {
+			c.Waited = now.Sub(cmp.Or(h.seen[c.Seq], now))
+		}
+		c.Seq = 0
 	}
 }

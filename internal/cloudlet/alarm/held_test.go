@@ -90,3 +90,17 @@ func (d *board) hold(reports ...report.Report) {
 		messages += len(batch.Calls)
 	}
 }
+
+func TestAHeldCallSaysHowLongItHasWaited(t *testing.T) {
+	const cut = 50 * time.Millisecond
+	d := newBoard(newBench(t))
+	must(0, d.Log.Suspend(t.Context(), store.Holding))
+	began := time.Now()
+	d.save(ticks("ana", trapped, ""))
+	held := NewHeld(t.Context(), d.Options)
+	time.Sleep(cut)
+	sent := must(d.codec.Decode(must(held.Answer(t.Context(), d.cursor.Encode())))).Calls[0]
+	if sent.Waited < cut || sent.Waited > time.Since(began) {
+		t.Error("it has waited for", sent.Waited)
+	}
+}

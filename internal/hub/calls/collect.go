@@ -248,10 +248,13 @@ func (t *taker) take(ctx context.Context, answer []byte) error {
 	if err != nil {
 		return err
 	}
+	now := t.now().UTC()
 	for i := range batch.Calls {
-		if arrived := &batch.Calls[i]; arrived.Received.IsZero() { // it was saved before the cloudlet knew the time
-			arrived.Received = t.now().UTC()
+		arrived := &batch.Calls[i]
+		if arrived.Received.IsZero() { // it was saved before the cloudlet knew the time
+			arrived.Received = now.Add(-arrived.Waited)
 		}
+		arrived.Waited = 0
 	}
 	o := offered{call.Delivery{Producer: t.cloudlet, Batch: *batch}, make(chan struct{})}
 	t.note(func() { t.batches = append(t.batches, o) })

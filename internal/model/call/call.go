@@ -35,7 +35,9 @@ type Call struct {
 	// Key stays the same if the report gets another seq, or is sent again.
 	Key      uint64    `json:"key"`
 	Received time.Time `json:"received"`
-	Says     Word      `json:"says,omitempty"`
+	// Waited is how long a report without a time has been held. The hub turns it into one.
+	Waited time.Duration `json:"-"`
+	Says   Word          `json:"says,omitempty"`
 	// Corrects is the Key of the call that this replaces, or 0.
 	Corrects uint64 `json:"corrects,omitempty"`
 	// Formerly is the key that the corrected call has if it was sent in format 4, where that is another.

@@ -26,10 +26,14 @@ const (
 	bareBit
 	reportsBit
 	relayedBit
+	waitedBit
 )
 
 // lastMilli is in the year 6429. JSON takes no time after 9999.
 const lastMilli = 1 << 47
+
+// longestWait is the most that a call says it has waited.
+const longestWait = 365 * 24 * time.Hour
 
 // Encode returns the question that starts a link's calls.
 func (c *Cursor) Encode() []byte {
@@ -76,7 +80,7 @@ func (c *Call) texts() []*string {
 // write puts the texts apart, and gives the seq, the time and the place as steps from those in last, which it moves on.
 func (c *Call) write(w, texts *wire.Writer, last *Call) {
 	flags := uint64(c.Says)
-	for i, set := range [...]bool{c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.Indirect, c.Aside, c.Formerly != 0, c.Bare, c.Reports, c.Relayed} {
+	for i, set := range [...]bool{c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.Indirect, c.Aside, c.Formerly != 0, c.Bare, c.Reports, c.Relayed, c.Waited > 0} {
 		if set {
 			flags |= crowdBit << i
 		}
@@ -86,6 +90,9 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 	w.Fixed64(c.Key)
 	w.Int(milliOf(c.Received) - milliOf(last.Received))
 	w.Uint(c.Origin)
+	if c.Waited > 0 {
+		w.Uint(uint64(min(c.Waited, longestWait) / time.Millisecond))
+	}
 	if c.Corrects != 0 {
 		w.Fixed64(c.Corrects)
 	}
@@ -112,7 +119,7 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 }
 
 func readCall(r, texts *wire.Reader, last *Call) Call {
-	flags := r.UintUpTo(2*relayedBit - 1)
+	flags := r.UintUpTo(2*waitedBit - 1)
 	if Word(flags&wordMask) > FollowUp {
 		r.Fail()
 	}
@@ -120,6 +127,9 @@ func readCall(r, texts *wire.Reader, last *Call) Call {
 	c.Crowd, c.Ticked, c.Flood, c.AtSite = flags&crowdBit != 0, flags&tickedBit != 0, flags&floodBit != 0, flags&atSiteBit != 0
 	c.Indirect, c.Aside, c.Bare, c.Reports = flags&indirectBit != 0, flags&asideBit != 0, flags&bareBit != 0, flags&reportsBit != 0
 	c.Origin, c.Relayed = r.Uint(), flags&relayedBit != 0
+	if flags&waitedBit != 0 {
+		c.Waited = time.Duration(r.UintUpTo(uint64(longestWait/time.Millisecond))) * time.Millisecond
+	}
 	if flags&correctsBit != 0 {
 		c.Corrects = r.Fixed64()
 	}
