@@ -17,9 +17,8 @@ window. For hubs that have lost everything, a cloudlet under a daily cap counts 
 **Cost.** One sync before a new leader speaks, and one beside each commit of a lease. Under a daily cap, about 100 bytes each way for each new link.
 A hub that has booted since it led cannot tell how old its spare is, so after a restore an earlier day's bytes can count again.
 
-**What stays.** With a witness lost, the hubs are silent for one window (`lost-witness-silences-links`). Take two histories. In one, the lost hub stopped an hour ago. In the other,
+**What stays.** With a witness lost, [only a standby](bug-lost-witness-silences-links.md) lets the hubs speak within a window. Take two histories. In one, the lost hub stopped an hour ago. In the other,
 it sent a whole budget a moment ago, and the link dropped every packet. The disks that are left and the cloudlet are the same in both, and one byte more breaks the budget in the second.
-For the same reason, hubs that have lost every spare can only guess at the bytes of a daily cap that never arrived, and add an eighth. Only a part of every budget that is never used otherwise could pay for speaking sooner.
-At 12,000 bytes there is none to spare.
+For the same reason, hubs that have lost every spare can only guess at the bytes of a daily cap that never arrived, and add an eighth.
 
 **Tried and failed.** Counting the silence from when the hubs stopped, on paper: it leaves a quick restore silent, and does nothing for the day.

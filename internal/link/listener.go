@@ -123,7 +123,7 @@ func (l *Listener) start(sessionsPath string, shared *SharedTCP) {
 func (l *Listener) openBook(o HubOptions) (err error) {
 	limits := make(map[string]budget.Limits, len(o.Cloudlets))
 	for _, e := range o.Cloudlets {
-		limits[e.ID] = limitsOf(e.Uplink)
+		limits[e.ID] = limitsOf(e.Uplink).WithStandby()
 	}
 	if o.Leadership == nil {
 		var copies []string
@@ -164,7 +164,7 @@ func (l *Listener) Enrol(e config.Enrolled) error {
 	if err != nil {
 		return err
 	}
-	if m.account, err = l.book.Add(e.ID, limitsOf(e.Uplink)); err != nil {
+	if m.account, err = l.book.Add(e.ID, limitsOf(e.Uplink).WithStandby()); err != nil {
 		return err
 	}
 	if old != nil {

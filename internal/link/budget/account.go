@@ -42,7 +42,10 @@ func Window(epoch time.Duration) time.Duration {
 }
 
 // Limits are the most that may be sent in an epoch and in any 24 hours. Day may be zero, for no cap.
-type Limits struct{ Epoch, Day int64 }
+type Limits struct {
+	Epoch, Day int64
+	standby    int64
+}
 
 func (l Limits) check(id string) error {
 	if l.Epoch < config.MinBytes {
@@ -58,9 +61,13 @@ func (l Limits) check(id string) error {
 type Account struct {
 	renew func()
 
-	mu     sync.Mutex
-	epoch  meter
-	day    dayMeter
+	mu    sync.Mutex
+	epoch meter
+	day   dayMeter
+	// standby is the part of the budget that epoch's limit leaves out. Until lossEnds nothing else may be spent.
+	standby  int64
+	lossEnds time.Time
+
 	spent  int64 // since the book was opened
 	leased int64 // what spent may reach, by the record on disk
 	// unmetered counts the open sockets whose kernel sends packets of its own.
@@ -73,9 +80,10 @@ type Account struct {
 
 func newAccount(limits Limits, epoch time.Duration, renew func()) *Account {
 	return &Account{
-		renew: renew,
-		epoch: meter{limit: limits.Epoch, window: Window(epoch)},
-		day:   dayMeter{meter: meter{limit: limits.Day, window: Window(Day)}},
+		renew:   renew,
+		standby: limits.standby,
+		epoch:   meter{limit: limits.Epoch - limits.standby, window: Window(epoch)},
+		day:     dayMeter{meter: meter{limit: limits.Day, window: Window(Day)}},
 
 		epochIn: meter{window: Window(epoch)}, dayIn: meter{window: Window(Day)},
 	}
@@ -168,14 +176,14 @@ func (a *Account) fitMargin() {
 	if a.day.limit > 0 {
 		full = min(full, max(a.day.limit/64, 3000))
 	}
-	a.margin = max(a.margin, min(full, max(a.epoch.left()/3, LeastMargin)))
+	a.margin = max(a.margin, min(full, max(a.left()/3, LeastMargin)))
 }
 
 // Left returns how much of the epoch's budget is unspent.
 func (a *Account) Left() int64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.epoch.left()
+	return a.left()
 }
 
 // Charge counts bytes that the kernel has sent unasked, and reports whether two thirds of the margin are left.
@@ -197,7 +205,7 @@ func (a *Account) Wait(class Class, size int) (wait time.Duration, capped bool) 
 	case int64(size) > a.dayRoom(class):
 		return a.day.untilMore(), true
 	case int64(size) > a.windowRoom(class):
-		return a.epoch.untilMore(), true
+		return a.untilMore(), true
 	case int64(size) > a.leaseRoom(class):
 		a.renew()
 		return leasePoll, false
@@ -206,7 +214,7 @@ func (a *Account) Wait(class Class, size int) (wait time.Duration, capped bool) 
 }
 
 func (a *Account) windowRoom(class Class) int64 {
-	room := a.epoch.left() - a.margin
+	room := a.left() - a.margin
 	switch class {
 	case Ranking:
 		return room - min(a.epoch.limit/16, 2048)

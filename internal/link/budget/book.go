@@ -25,6 +25,8 @@ type Book struct {
 	failing bool
 	// unknownUntil is when all that a lost record may have held has expired.
 	unknownUntil time.Time
+	// lossEnds is the same for the accounts that have a standby.
+	lossEnds time.Time
 
 	mu sync.Mutex
 	// accounts includes those that only the record knew. They have no limit and no
@@ -61,6 +63,7 @@ func Open(path string, epoch time.Duration, limits map[string]Limits, copies ...
 	if err := b.save(true); err != nil {
 		b.assumeSpent(Window(epoch), err)
 	}
+	b.followLoss()
 	b.start(b.renewInFile, func() error {
 		err := errors.Join(b.save(false), b.file.Close())
 		for _, file := range b.copies {
@@ -100,15 +103,19 @@ func (b *Book) start(renew func(), finish func() error) {
 
 // assumeSpent spares the daily caps: a day's silence would cost more than its bytes.
 func (b *Book) assumeSpent(silence time.Duration, cause error) {
-	slog.Warn("cannot tell how much of the link budget is left; the link stays silent for up to an epoch", "for", silence.Round(time.Second), "error", cause)
+	slog.Warn("cannot tell how much of the link budget is left; the link is slow or silent for up to an epoch", "for", silence.Round(time.Second), "error", cause)
 	b.unknownUntil = time.Now().Add(silence)
 	for _, a := range b.accounts {
 		b.chargeUnknown(a)
 	}
+	b.noteLoss()
 }
 
 // chargeUnknown counts an account's budget as spent, for as long as a lost record may have said so.
 func (b *Book) chargeUnknown(a *Account) {
+	if a.standby > 0 {
+		return
+	}
 	unknown := meter{window: a.epoch.window}
 	unknown.restore([]savedCharge{{left: time.Until(b.unknownUntil), total: a.epoch.limit}}, 0)
 	a.epoch.cover(unknown)
@@ -136,7 +143,8 @@ func (b *Book) Add(id string, limits Limits) (*Account, error) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.epoch.limit, a.day.limit = limits.Epoch, limits.Day
+	a.epoch.limit, a.day.limit = limits.Epoch-limits.standby, limits.Day
+	a.standby, a.lossEnds = limits.standby, b.lossEnds
 	b.chargeUnknown(a)
 	return a, nil
 }

@@ -43,7 +43,7 @@ func (n *node) check(err error) {
 
 func (n *node) open() {
 	var err error
-	n.book, err = Open(n.path, epoch, map[string]Limits{"a": {limit, n.daily}, "b": {Epoch: limit}})
+	n.book, err = Open(n.path, epoch, map[string]Limits{"a": {Epoch: limit, Day: n.daily}, "b": {Epoch: limit}})
 	n.check(err)
 	n.Account = n.book.Account("a")
 }
@@ -168,7 +168,7 @@ func TestADamagedOrFailingRecordCostsOneEpoch(t *testing.T) {
 }
 
 func TestATinyBudgetIsRefused(t *testing.T) {
-	for _, tiny := range []Limits{{Epoch: config.MinBytes - 1}, {limit, config.MinDailyBytes - 1}, {limit, -1}} {
+	for _, tiny := range []Limits{{Epoch: config.MinBytes - 1}, {Epoch: limit, Day: config.MinDailyBytes - 1}, {Epoch: limit, Day: -1}} {
 		if _, err := Open(filepath.Join(t.TempDir(), "budget"), epoch, map[string]Limits{"a": tiny}); err == nil {
 			t.Errorf("%+v was accepted", tiny)
 		}
@@ -210,7 +210,7 @@ func FuzzRecord(f *testing.F) {
 		if err != nil {
 			return
 		}
-		a := newAccount(Limits{limit, config.MinDailyBytes}, epoch, nil)
+		a := newAccount(Limits{Epoch: limit, Day: config.MinDailyBytes}, epoch, nil)
 		a.grant(2 * limit)
 		a.restore(r.entries["a"], 0)
 		if room := a.Room(Control); room > limit {

@@ -49,6 +49,7 @@ func TestHandingTheLeadOverCostsNoneOfADailyCap(t *testing.T) {
 	})
 }
 
+// The budget has no standby, like any that is too small for one.
 func TestRestoredHubsMaySpeakOnceTheirLastBytesAreOld(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(2 * Window(epoch)) // the hubs have been down for so long, and have no spares to show it

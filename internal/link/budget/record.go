@@ -71,13 +71,13 @@ func (a *Account) hasDailyCap() bool {
 func (a *Account) isSpent() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.epoch.limit > 0 && a.epoch.left() <= 0
+	return a.epoch.limit > 0 && a.windowRoom(Ranking) <= 0
 }
 
 func (a *Account) maySpeak() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.epoch.limit > 0 && a.epoch.left() > 0
+	return a.epoch.limit > 0 && a.windowRoom(Ranking) > 0
 }
 
 func (m *meter) saved() (charges []savedCharge) {

@@ -49,6 +49,7 @@ func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits, us
 			b.assumeSpent(unknownFor, errLost)
 		}
 	}
+	b.followLoss()
 	if leased {
 		spare.keep(b, true)
 		for _, a := range b.accounts {
@@ -110,10 +111,10 @@ type sharedRenewer struct {
 	spare int
 }
 
-// handBack returns the unused leases, which a daily cap would lack for a day. If that fails they are forfeit, as after a crash.
+// handBack returns the unused leases, which a daily cap would lack for a day, and a standby for long. If that fails they are forfeit, as after a crash.
 func (s *sharedRenewer) handBack() error {
 	s.own.keep(s.book, false)
-	if len(s.book.where((*Account).hasDailyCap)) > 0 {
+	if len(s.book.where((*Account).hasDailyCap)) > 0 || time.Now().Before(s.book.lossEnds) {
 		data, _ := draft(s.book.all(), false)
 		_ = s.shared.SaveBudgets(data, true)
 	}

@@ -30,8 +30,8 @@ func (a *Account) Usage() Usage {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return Usage{
-		SentEpoch: a.epoch.used(), ReceivedEpoch: a.epochIn.used(),
+		SentEpoch: a.epoch.limit - a.left(), ReceivedEpoch: a.epochIn.used(),
 		SentDay: a.day.used(), ReceivedDay: a.dayIn.used(),
-		BudgetBytes: a.epoch.limit, DailyBytes: a.day.limit,
+		BudgetBytes: a.epoch.limit + a.standby, DailyBytes: a.day.limit,
 	}
 }

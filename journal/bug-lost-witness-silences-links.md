@@ -1,0 +1,20 @@
+# A lost witness silenced the links for an epoch
+
+**Found by.** Admitted with [the fix for restores](bug-restore-silences-links.md).
+
+**How it showed.** A lone hub without its witness, or several that were restored without one of theirs, heard no call for an epoch and a tenth. 62bce8a heard them at once, and could exceed the budget.
+
+**Cause.** The lost record may have said that the budget was spent a moment ago.
+
+**Fix.** A hub leaves an eighth of each budget unused, the standby. After a loss it earns that evenly over one window. Any window then holds at most seven eighths from the hub that ran at its start, and one eighth from all that followed it.
+On real processes, with 64 kbps links and epochs of five minutes, a lone hub showed the first call 4 s after its start.
+
+**Test.** `link.TestHubsThatHaveLostEveryRecordOfTheBudgetsSpeakWithinSeconds`, `budget.TestNoWindowExceedsTheLimitThroughLossesOfEveryRecord`.
+
+**Cost.** Hubs send at most seven eighths of a budget of 64,000 or more. For one window after a loss they send an eighth, so a large catalog or new rules come late, and photos wait.
+62bce8a kept no standby, so the bound holds from one window after an upgrade.
+
+**What no fix can remove** (`budget.TestRestoredHubsMaySpeakOnceTheirLastBytesAreOld`). Only bytes that are never used otherwise can pay for speaking early, and a handshake with a question takes some 4,000.
+A budget of 12,000 needs all that it has for its rankings. Under 64,000, an eighth would be earned too late to help, and the hubs stay silent for the window.
+
+**Tried and failed.** Giving the whole standby at once, on paper: two losses in a window would spend it twice. Earning it byte by byte: on real processes it all went on telling the cloudlet that the budget had come back, and gone again.
