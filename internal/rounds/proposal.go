@@ -139,7 +139,7 @@ func (c *Coordinator) Committed(p *Proposal) {
 		j.attempt.announce()
 	}
 	if j == c.regular {
-		c.regular, c.owedTurn = nil, true
+		c.regular, c.owedTurn, c.eventful = nil, true, c.eventful || j.recounts && !j.prepares
 		c.vocabularies.release(c.peers)
 	}
 	c.keepVotes(j.epoch, !p.Ranking.Complete)

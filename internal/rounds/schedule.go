@@ -30,6 +30,8 @@ type schedule struct {
 	askedAhead int64
 	// passedOver is the last epoch that could not even be counted.
 	passedOver int64
+	// eventful is true from a ranking that went without its Learn and had to count again, until the hub is on time.
+	eventful bool
 }
 
 func (c *Coordinator) startSchedule() {
@@ -49,8 +51,10 @@ func (c *Coordinator) nextRegular() *job {
 	}
 	c.miss(next, epoch)
 	// An epoch that has ended already makes do with the catalog of the one before.
-	// Its guards still find whatever is new.
-	makesDo := !c.now.Before(c.settings.End(epoch)) && c.state.Learned == epoch-1 &&
+	// Its guards still find whatever is new, but in more exchanges than Learn would.
+	ended := !c.now.Before(c.settings.End(epoch))
+	c.eventful = c.eventful && ended
+	makesDo := ended && !c.eventful && c.state.Learned == epoch-1 &&
 		c.config.Ledger.RulesFor(epoch) == c.rules && c.state.Version == step.Version
 	return &job{epoch: epoch, learns: c.state.Learned < epoch && !makesDo}
 }

@@ -30,16 +30,28 @@ func TestFullLinksAndShortEpochsHoldNoRankingForFiveSeconds(t *testing.T) {
 	}
 }
 
-// Each epoch brings a top event of its own, so one that is late after the failover takes more round trips than it is long.
 func TestShortEpochsThatEachBringAnEventHoldNoRankingForFiveSeconds(t *testing.T) {
 	t.Parallel()
+	if err := lateAmongNewEvents(t, 25); err != nil {
+		t.Error(err)
+	}
+}
+
+// Here several exchanges in a row each take longer than an epoch.
+func TestShortEpochsThatOutgrowTheirLinksHoldNoRankingForFiveSeconds(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, "short-epochs-fall-behind", lateAmongNewEvents(t, 28))
+}
+
+// Each epoch brings a top event of its own, so one that is late after the failover can take more round trips than it is long.
+func lateAmongNewEvents(t *testing.T, seed uint64) (wrong error) {
 	const epoch = 2 * time.Second
-	s, err := storm(25, epoch, 600)
+	s, err := storm(seed, epoch, 600)
 	if err != nil {
 		t.Fatal(err)
 	}
 	s.Failovers, s.Faults = s.Failovers[:1], nil
-	d, scenes := dice{rand.New(rand.NewPCG(25, 5))}, map[time.Time]report.Report{}
+	d, scenes := dice{rand.New(rand.NewPCG(seed, 5))}, map[time.Time]report.Report{}
 	for i := 0; i < len(s.Reports); i += 4 {
 		r := &s.Reports[i]
 		at := r.Received.Truncate(epoch)
@@ -53,11 +65,10 @@ func TestShortEpochsThatEachBringAnEventHoldNoRankingForFiveSeconds(t *testing.T
 		s.Reports[i].Producer = s.Fleet.Producers[[]int{0, 3, 7}[i/3%3]].ID
 	}
 	settled := s.Failovers[0].Add(epoch + 10*time.Second)
-	var wrong error
 	for _, p := range mustRun(t, s).Published {
 		if p.Revision == 1 && p.EndsAt.After(settled) && delay(p) > 5*time.Second {
 			wrong = fmt.Errorf("a ranking came after %v: %s", delay(p), p.Effort.Timeline())
 		}
 	}
-	knownbug.Always(t, "short-epochs-fall-behind", wrong)
+	return wrong
 }
