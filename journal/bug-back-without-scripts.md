@@ -13,5 +13,8 @@ Finishing closes every form that its sender had saved by then.
 
 **Cost.** A second request for each page without scripts, and after each Back with them. Without scripts the page waits for it. The words are covered, and still in the page's source.
 
-**Still open.** A browser without scripts that restores a page whole from memory fetches nothing: `TestInABrowserWithoutScriptsAPageInMemoryShowsNoFinishedReport`, marked as a known bug.
-The one header that keeps a page out of that memory, `no-store`, also makes Back lose unsent text while the cloudlet cannot be reached, which is worse. `Clear-Site-Data` needs TLS, which the form lacks.
+**Pages in memory.** A browser without scripts that restores a page whole from memory fetches nothing. Chromium keeps no page with a plug-in there, so without scripts a page has an empty `object`.
+Other browsers, and Chromium on a phone, were not tried.
+
+**Tried and failed.** Chromium 156 still kept a page with a refresh, a video, or a frame that is `no-store`, missing, refused or refreshing. Status 203 works, but would reach every browser and program.
+`no-store` on the page makes Back lose unsent text while the cloudlet cannot be reached, which is worse. `Clear-Site-Data` needs TLS, which the form lacks.

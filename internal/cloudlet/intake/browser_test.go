@@ -143,12 +143,13 @@ func goBack(ctx context.Context, t *testing.T) {
 	settle(ctx, t, `!!document.querySelector('textarea')`, true)
 }
 
-// settle waits until an expression has a value.
+// settle waits until an expression has a value in a page that has loaded. A script that leaves a page sooner takes its place in the history.
 func settle[T comparable](ctx context.Context, t *testing.T, expression string, want T) {
 	t.Helper()
 	var got T
 	for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		if got, _ = chromedp.Run(ctx, chromedp.Evaluate[T](expression)); got == want {
+		var err error
+		if got, err = chromedp.Run(ctx, chromedp.Evaluate[T](`if (document.readyState !== 'complete') throw 'loading'; `+expression)); err == nil && got == want {
 			return
 		}
 	}

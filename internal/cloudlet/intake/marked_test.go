@@ -10,7 +10,6 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/step/tally"
 )
 
@@ -32,17 +31,13 @@ func seenAfterFinish(ctx context.Context, t *testing.T) error {
 }
 
 func TestInABrowserWithoutScriptsOrCookiesBackShowsNoFinishedReport(t *testing.T) {
-	for _, b := range []browser{{}, {cookies: true}, {scripts: true}, {scripts: true, memory: true}} {
+	for _, b := range []browser{{}, {cookies: true}, {scripts: true}, {scripts: true, memory: true}, {memory: true}, {cookies: true, memory: true}} {
 		t.Run(fmt.Sprintf("%+v", b), func(t *testing.T) {
 			if err := seenAfterFinish(b.open(t, "en"), t); err != nil {
 				t.Error(err)
 			}
 		})
 	}
-}
-
-func TestInABrowserWithoutScriptsAPageInMemoryShowsNoFinishedReport(t *testing.T) {
-	knownbug.Always(t, "back-without-scripts", seenAfterFinish(browser{memory: true}.open(t, "en"), t))
 }
 
 func TestInABrowserUnsentTextOutlastsBackWhileTheCloudletIsDown(t *testing.T) {
@@ -53,6 +48,15 @@ func TestInABrowserUnsentTextOutlastsBackWhileTheCloudletIsDown(t *testing.T) {
 		goBack(ctx, t)
 		settle(ctx, t, `text.checkVisibility() && text.value`, "the kitchen is on fire")
 	})
+}
+
+func TestInABrowserWithoutScriptsUnsentTextOutlastsBackThoughNoPageIsInMemory(t *testing.T) {
+	c, ctx := start(t), browser{memory: true}.open(t, "en")
+	act(ctx, t, chromedp.Navigate(strings.Replace(c.URL, "127.0.0.1", "shelter.test", 1)), enter("text", "the kitchen is on fire"))
+	c.Close()
+	follow(ctx, t, `send.click()`, `location.protocol === 'chrome-error:'`)
+	goBack(ctx, t)
+	settle(ctx, t, `text.checkVisibility() && text.value`, "the kitchen is on fire")
 }
 
 // soon reports whether an expression comes true. A browser fills a form in again after it has loaded.

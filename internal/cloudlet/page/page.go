@@ -157,7 +157,7 @@ func WriteCover(w http.ResponseWriter, finished bool) {
 
 var policy = func() string {
 	sum := sha256.Sum256([]byte(leaveIfFinished))
-	return "default-src 'none'; style-src 'self' 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'; " +
+	return "default-src 'none'; style-src 'self' 'unsafe-inline'; img-src data:; object-src 'self'; form-action 'self'; frame-ancestors 'none'; " +
 		"script-src 'unsafe-hashes' 'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
 }()
 
