@@ -5,5 +5,7 @@
 - **Cause:** The import makes new reports of the other cloudlet. Calls and closings know a report and its sender by their cloudlet.
 - **Fix, for calls:** A call carries a digest of its report that leaves out the cloudlet. The hubs take a relayed one with a known digest, at the same position, for the same message. It costs 7 bytes a call and a key in the index.
   A call that an earlier release sent has no digest, nor has a repeat that travelled as a count, so those still come again.
-- **Open, for events.** The importer cannot leave such reports out: it may reach no hub, and an `undo` would need them. A fix needs each report to keep its first cloudlet in the store and in a closing's people. That was not tried. The error is on the safe side, and closing again holds.
+- **Open, for events.** No importer can fix it. A ruling closes each log up to a seq, so whatever is sent later is new. And to leave the reports out is the worse error: after an `undo`, the event would lack them.
+  A fix in the count was traced and not built. Each report, vote and packed block would keep the time at which it was first received, every use of `Cuts.Closed` would compare that too, and a ruling would have to close reports after it has left the window.
+  The error is on the safe side, and closing again holds.
 - **Tests:** `outage.TestMovingARetiredCloudletsReportsReopensNoCall`; `TestMovingARetiredCloudletsReportsReopensNoEvent`, marked.

@@ -6,10 +6,12 @@
 
 **Cause.** Only the cloudlet knows which reports were withdrawn, and its answer at the cut names at most eight. The hub hides what it cannot vouch for, so it never shows a withdrawn photo.
 
-**Fix.** Open. Nothing below was built.
+**Fix.** Open.
 
 **Test.** `gallery.TestAPhotoStaysAfterManyWithdrawalsOfOtherReports`, marked as a known bug.
 
-**Considered.** Any number of reports can be withdrawn in an epoch, so no list of a fixed size is exact, and one without a bound lets photos delay the ranking on just the links that are short of bytes.
-A longer list, or a range of seqs for the rest, only moves the limit. Counting a ranking that spares an item as its confirmation would make the limit one for each epoch, and not end it.
-An exact fix needs the hub to name the items that it shows in the ranking's own round, and a bit for each in the answer.
+**Tried and failed.** A list without either limit. The tests of the count and the rounds pass, but with every twentieth report corrected it took 196 bytes for 100 doubts, 2.2 KB for 1,000 and 14 KB for 5,000,
+in each answer at the cut, against 2.5 to 4 KB for a cloudlet's whole epoch. Citizens' corrections would then delay rankings on just the links that are too spent to confirm photos.
+No shorter answer is exact: a cloudlet that is not told which items the hub shows must tell apart every set of withdrawn reports.
+
+**Not built.** The hub could name its items in the ranking's own round, with a bit for each in the answer. That costs bytes in every epoch, and still leaves the all-clears whose reach depends on the scheme, which comes after that answer.
