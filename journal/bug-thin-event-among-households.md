@@ -7,8 +7,11 @@
   Where no other town reports, `more` covers its weight. Where all reports are known, two fifths of the pins make it an event, or else light patches would each hold a part.
 - **Tests**, in `test/events`: `TestAThinWideEventAmongHouseholdsIsRankedOrUnresolved`, `TestAThinWideEventIsNotHiddenWhereReportsAreSampled`, `TestTownsWithTheSameTroublesLeaveNothingUnresolved`.
 - **Cost:** Generated storms of 1,500 reports an hour list up to four groups in most rankings, where they seldom listed any. Four of seven storms at 40 cloudlets list one or two more in some rankings. Their scores for identity did not move.
-- **Still open:** Of 300 random towns with an outage that should rank, about 50 hid it after the first attempt, and about 20 do now. Half have as many homes without power as the outage has reporters, like every other town.
-  Their reports are those of a town with somewhat more households. The rest have under 20 reporters, or are 12 km wide among four times as many other troubles.
-  `TestAnOutageIsNotHiddenAmongAsManyHomesWithoutPower` is marked as a known bug.
+- **The second fix.** A town's excess over the usual share had to be proved before anything was said. Now `more` covers the group whenever that excess would rank. And the pairs and patches
+  that learning cuts from a thin outage are weighed with the rest of it. Of 400 random towns, 3 to 16 km wide, with an outage of twice the last score, 31 hid it before and 7 do now.
+  `TestNoOutageOfATownIsHidden` draws such towns. Six storms of 5 cloudlets list 139 groups in 72 rankings, against 103. Seven of 40 cloudlets have `more` in 27 of 84, against 20. No row changed.
+- **Still open:** Those seven are 12 to 16 km wide, so no town's window holds them, and among as many other troubles or more. `TestAnOutageThatIsWiderThanATownIsNotHidden` is marked as a known bug.
+  Households that each lose power and an outage among them send the same reports, so only other ground can tell them apart, and a region has none.
 - **Tried and failed:** Listing every such kind that outweighs the last row put two to six groups of households in every ranking of every large storm, and failed `proof.TestNoShapeHidesAHeavyGroup`.
   One `more` for them all stood in every ranking too, above most events, and so said nothing.
+  So it did in five of seven storms when half of a region's reports in one town were enough for doubt. Doubting a region's excess too failed `central.TestALongAnswerLeavesNothingUnexamined`.

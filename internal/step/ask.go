@@ -107,7 +107,7 @@ func (r *run) growLeftovers() error {
 		return err
 	}
 	lesson := r.learnInput()
-	heavy, _ := r.leftovers()
+	heavy, _ := r.leftovers(r.evidence.unmatched)
 	for _, g := range heavy[:min(len(heavy), 2*r.k)] {
 		lesson.Heavy = append(lesson.Heavy, g.guard)
 	}

@@ -194,7 +194,9 @@ func (e *evidence) match(c *catalog.Catalog, s *tally.Scheme) {
 			e.unmatched = append(e.unmatched, item)
 		}
 	}
-	slices.SortFunc(e.unmatched, func(a, b *learn.Evidence) int {
-		return cmp.Or(cmp.Compare(a.Reporter, b.Reporter), cmp.Compare(b.Weight, a.Weight))
-	})
+	slices.SortFunc(e.unmatched, byReporter)
+}
+
+func byReporter(a, b *learn.Evidence) int {
+	return cmp.Or(cmp.Compare(a.Reporter, b.Reporter), cmp.Compare(b.Weight, a.Weight))
 }

@@ -58,7 +58,7 @@ func (r *run) settle() error {
 }
 
 func (r *run) hasLeftovers() bool {
-	heavy, _ := r.leftovers()
+	heavy, _ := r.leftovers(r.evidence.unmatched)
 	return len(heavy) > 0
 }
 
@@ -245,7 +245,7 @@ func (r *run) listUnresolved(heavy []guard.Sum) {
 		}
 	}
 	guards := r.unresolved
-	leftovers, doubted := r.leftovers()
+	leftovers, doubted := r.leftovers(r.withPatches())
 	for _, g := range leftovers {
 		if !slices.ContainsFunc(guards, func(u ranking.Unresolved) bool { return u.Guard == g.guard.String() }) {
 			r.unresolved = append(r.unresolved, g.unresolved())

@@ -25,6 +25,8 @@ type leftover struct {
 	name string
 	// around is the window for any kind, if the guard is a window that is wider than a scene.
 	around guard.Key
+	// regional is true if that is wider than a town.
+	regional bool
 }
 
 type leftoverKey struct {
@@ -32,12 +34,42 @@ type leftoverKey struct {
 	kind  feature.Kind
 }
 
-// leftovers returns the groups of unmatched reports that would be ranked if they were events, heaviest first. A group shares
-// a name or a scene, or else a wider window in which it stands out. It also returns the highest score of any that is in doubt.
-func (r *run) leftovers() (heavy []*leftover, doubted uint64) {
-	weights := r.weighUnmatched()
+// withPatches returns the unmatched reports, and those of the patches that learning may have cut from a thin flood or the like:
+// open events that are not ranked, and that cover ground or are a few pins with no name. They are in the order of evidence.unmatched.
+func (r *run) withPatches() []*learn.Evidence {
+	standing := make([][]*learn.Evidence, len(r.scheme.Events))
+	for i, event := range r.evidence.events {
+		if item := &r.evidence.matched[i]; event >= 0 && !item.Corrected && !item.Ended {
+			standing[event] = append(standing[event], item)
+		}
+	}
+	for _, ranked := range r.top.Events {
+		standing[ranked.Index] = nil
+	}
+	facilities, overlay := catalog.NewFacilities(r.Rules), r.catalog.Overlay()
+	named := func(item *learn.Evidence) bool { return !facilities.Nameless(&item.Features) }
+	// An estimate could put an event over the threshold that the count has under it.
+	sampled := func(item *learn.Evidence) bool { return item.Weight > item.Value }
+	all := slices.Clone(r.evidence.unmatched)
+	for i, items := range standing {
+		e := &r.scheme.Events[i]
+		if len(items) == 0 || e.Kind == 0 || !r.Rules.Lexicon.Kinds[e.Kind-1].Spreads() || slices.ContainsFunc(items, sampled) || overlay.Closings(e.ID) != nil {
+			continue
+		}
+		if catalog.CoversGround(e.Shape, r.Rules.Settings.SceneM) || len(items) < crowd && !slices.ContainsFunc(items, named) {
+			all = append(all, items...)
+		}
+	}
+	slices.SortStableFunc(all, byReporter)
+	return all
+}
+
+// leftovers returns the groups of strays that would be ranked if they were events, heaviest first. A group shares a name
+// or a scene, or else a wider window in which it stands out. It also returns the highest score of any that is in doubt.
+func (r *run) leftovers(strays []*learn.Evidence) (heavy []*leftover, doubted uint64) {
+	weights := r.weighUnmatched(strays)
 	var groups, doubts []*leftover
-	for _, g := range r.gatherLeftovers(weights) {
+	for _, g := range r.gatherLeftovers(strays, weights) {
 		if g.score = r.weightOf(g.items); !r.wouldRank(g, g.items) {
 			continue
 		}
@@ -79,8 +111,8 @@ type standing int
 
 const (
 	standsOut standing = iota
-	// inDoubt is a kind that covers ground, in a town with many other troubles and none to compare it with.
-	// It may be one event, or so many households.
+	// inDoubt is a kind that covers ground, among many other troubles. It has more than its usual share, or
+	// there is no town to compare it with. It may be one event, or so many households.
 	inDoubt
 	households
 )
@@ -103,7 +135,7 @@ func (r *run) standingOf(g *leftover, w unmatchedWeights) standing {
 		return standsOut
 	case (3*g.score >= ofAnyKind || r.top.Unmatched.Reports <= smallLoad) && 4*r.localShare(g, w) >= whole:
 		return standsOut
-	case !known && 4*r.localShare(g, w) >= 3*whole:
+	case known && !g.regional && w.excess(g, usual) > r.threshold(), !known && 4*r.localShare(g, w) >= 3*whole:
 		return inDoubt
 	}
 	return households
@@ -122,17 +154,29 @@ func (w unmatchedWeights) usualShare(g *leftover) (share uint64, known bool) {
 	return whole * (w.ofKind[g.kind] - w.under[g.leftoverKey]) / outside, true
 }
 
+// share returns g's share of its window.
+func (w unmatchedWeights) share(g *leftover) uint64 {
+	return whole * w.under[g.leftoverKey] / w.under[leftoverKey{guard: g.around}]
+}
+
+// excess returns the part of g's score that the households on its ground do not explain, given their usual share.
+func (w unmatchedWeights) excess(g *leftover, usual uint64) uint64 {
+	if share := w.share(g); share > usual {
+		return g.score * (share - usual) / share * whole / (whole - usual)
+	}
+	return 0
+}
+
 // outnumbers reports whether g has clearly more than the usual share of its window, and would rank by the excess alone.
 func (r *run) outnumbers(g *leftover, usual uint64, w unmatchedWeights) bool {
-	share := whole * w.under[g.leftoverKey] / w.under[leftoverKey{guard: g.around}]
+	share := w.share(g)
 	if 2*share <= 3*usual {
 		return false
 	}
-	excess := g.score * (share - usual) / share * whole / (whole - usual)
 	// The square root of a count varies by a half, and chance has many windows to try.
 	const deviations = 5
 	seen := uint64(g.reporters()) * whole * whole
-	return excess > r.threshold() && 2*(geo.Sqrt(int64(seen))-geo.Sqrt(int64(seen*usual/share))) >= deviations*whole
+	return w.excess(g, usual) > r.threshold() && 2*(geo.Sqrt(int64(seen))-geo.Sqrt(int64(seen*usual/share))) >= deviations*whole
 }
 
 // localShare returns the largest share of its kind in the region that g has in one town.
@@ -161,15 +205,15 @@ type unmatchedWeights struct {
 	all    uint64
 }
 
-func (r *run) weighUnmatched() unmatchedWeights {
+func (r *run) weighUnmatched(strays []*learn.Evidence) unmatchedWeights {
 	w := unmatchedWeights{under: map[leftoverKey]uint64{}}
-	r.eachLeftover(func(item *learn.Evidence, g leftover) {
+	r.eachLeftover(strays, func(item *learn.Evidence, g leftover) {
 		w.under[g.leftoverKey] += item.Weight * r.Rules.MaxWeight()
 		if g.around != 0 && g.kind != 0 {
 			w.under[leftoverKey{guard: g.around}] += item.Weight * r.Rules.MaxWeight()
 		}
 	})
-	for _, item := range r.evidence.unmatched {
+	for _, item := range strays {
 		if !item.Corrected && onMap(item) {
 			w.ofKind[item.Kind] += item.Weight * r.Rules.MaxWeight()
 			w.all += item.Weight * r.Rules.MaxWeight()
@@ -183,9 +227,9 @@ func onMap(item *learn.Evidence) bool {
 }
 
 // gatherLeftovers returns the groups that may outweigh the last ranked event, names and finer windows first.
-func (r *run) gatherLeftovers(w unmatchedWeights) (groups []*leftover) {
+func (r *run) gatherLeftovers(strays []*learn.Evidence, w unmatchedWeights) (groups []*leftover) {
 	index := map[leftoverKey]*leftover{}
-	r.eachLeftover(func(item *learn.Evidence, g leftover) {
+	r.eachLeftover(strays, func(item *learn.Evidence, g leftover) {
 		// A guard that is not divided has been weighed exactly.
 		weighed, chatter := !r.seenAll() && !r.divided[g.guard], g.around != 0 && g.kind == 0
 		if weighed || chatter || w.under[g.leftoverKey] <= r.threshold() {
@@ -200,10 +244,10 @@ func (r *run) gatherLeftovers(w unmatchedWeights) (groups []*leftover) {
 	return groups
 }
 
-// eachLeftover gives each unmatched report with each group that it is of, as yet empty.
-func (r *run) eachLeftover(add func(*learn.Evidence, leftover)) {
+// eachLeftover gives each stray with each group that it is of, as yet empty.
+func (r *run) eachLeftover(strays []*learn.Evidence, add func(*learn.Evidence, leftover)) {
 	facilities := catalog.NewFacilities(r.Rules)
-	for _, item := range r.evidence.unmatched {
+	for _, item := range strays {
 		if item.Corrected {
 			continue
 		}
@@ -219,7 +263,7 @@ func (r *run) eachLeftover(add func(*learn.Evidence, leftover)) {
 		}
 		around := guard.Windows(item.Place, 0)
 		for i, key := range slices.Backward(guard.Windows(item.Place, item.Kind)) {
-			g := leftover{leftoverKey: leftoverKey{key, item.Kind}}
+			g := leftover{leftoverKey: leftoverKey{key, item.Kind}, regional: i < guard.Shifts}
 			if i < len(around)-guard.Shifts {
 				g.around = around[i]
 			}

@@ -2,6 +2,7 @@ package events
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -34,11 +35,15 @@ const homeTroubles = "Roof is gone|Need insulin|Tree on the car|Need food"
 // hidesOutage ranks a town in which n people tell of a power cut among others' troubles, and some
 // more towns with as many households. It fails if the cut is in no row, and no group is listed at most of its weight.
 func hidesOutage(s *scene, n, households, towns int, troubles string) error {
+	return hidesOutageWithin(4000, s, n, households, towns, troubles)
+}
+
+func hidesOutageWithin(metres int64, s *scene, n, households, towns int, troubles string) error {
 	s.others(26, n/2)
 	centre := at(s.random.Int64N(9000), -20_000-s.random.Int64N(9000))
-	s.say(n, "Power is out, no electricity", within(4000, centre))
+	s.say(n, "Power is out, no electricity", within(metres, centre))
 	for i := range int64(towns + 1) {
-		s.say(households, troubles, within(4000, centre.Move(i%3*20_000, -i/3*20_000)))
+		s.say(households, troubles, within(metres, centre.Move(i%3*20_000, -i/3*20_000)))
 	}
 	r := s.after(2)
 	listed := slices.ContainsFunc(r.Unresolved, func(u ranking.Unresolved) bool { return 3*u.Score >= 2*5*uint64(n) })
@@ -75,7 +80,29 @@ func TestTownsWithTheSameTroublesLeaveNothingUnresolved(t *testing.T) {
 
 func TestAnOutageIsNotHiddenAmongAsManyHomesWithoutPower(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, "thin-event-among-households", hidesOutage(newScene(t, 2), 60, 600, 8, homeTroubles+"|The power is out"))
+	if err := hidesOutage(newScene(t, 2), 60, 600, 8, homeTroubles+"|The power is out"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNoOutageOfATownIsHidden(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newScene(t, 2)
+			s.random = rand.New(rand.NewPCG(seed, 7))
+			pick := func(from ...int) int { return from[s.random.IntN(len(from))] }
+			n, troubles := pick(8, 12, 20, 40), []string{homeTroubles, homeTroubles + "|The power is out"}[pick(0, 1)]
+			if err := hidesOutageWithin(int64(pick(1500, 4000)), s, n, n*pick(0, 1, 2, 4, 10), pick(0, 1, 3, 8), troubles); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAnOutageThatIsWiderThanATownIsNotHidden(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, "thin-event-among-households", hidesOutageWithin(15_000, newScene(t, 2), 60, 1200, 0, homeTroubles))
 }
 
 // amongHouseholds has 40 events, of which the last 15 are far too light for the guards.
