@@ -854,6 +854,7 @@ components:
               <<: *message
               says: {type: string, enum: [danger, all-clear, taken-back, corrected, follow-up]}
               corrects: {type: boolean, description: This follow-up replaces an earlier message.}
+              replaced: {type: boolean, description: "Its sender has since corrected it, or taken it back."}
               more: {type: integer, description: The calls that travelled with it only as a number.}
               decision: *callDecision
     Reports:

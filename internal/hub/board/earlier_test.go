@@ -33,3 +33,16 @@ func TestARowShowsEachMessageThatIsHeldWithoutASeq(t *testing.T) {
 	b.sees(".call", "The back door is the only way in")
 	b.until("$('.call').innerText.split('trapped in the attic').length === 2")
 }
+
+func TestACallsHistoryMarksTheVersionThatWasReplaced(t *testing.T) {
+	t.Parallel()
+	h, first := storm(t, 2), apitest.Attic(1)
+	second := first
+	second.Seq, second.Key, second.Corrects, second.Text = 2, first.Key+1, first.Key, "We are trapped in the cellar"
+	h.Call("p0", first, second)
+	b := open(t, h, apitest.CommanderToken)
+	b.click("a", "1 open call")
+	b.sees(".call h3", "cellar")
+	b.sees(".call li", "Since corrected or taken back")
+	b.until("$('.call').innerText.split('Since corrected').length === 2")
+}

@@ -60,7 +60,7 @@ func TestTheRowsAndDecisionsOfFormat4Stand(t *testing.T) {
 		// A reporter at two cloudlets is one sender, with one last word.
 		got.LatestText, got.SameSender, got.SenderCalls, got.Cleared, got.AllClear = "", nil, nil, want.Cleared, want.AllClear
 		for i := range got.History {
-			got.History[i].Corrects = false // that release did not show it
+			got.History[i].Corrects, got.History[i].Replaced = false, false // that release did not show them
 		}
 		if a, b := check(json.Marshal(got)), check(json.Marshal(want)); string(a) != string(b) {
 			t.Errorf("got %s\nwant %s", a, b)

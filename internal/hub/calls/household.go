@@ -242,8 +242,10 @@ func (s sorter) amend(sc *scene, n int, producer string, c *call.Call, corrected
 	atOtherSite := c.AtSite && producer != sc.Producer
 	sharper := !h.Exact() && c.PrecisionM < h.PrecisionM
 	better := c.PrecisionM > 0 && h.PrecisionM == 0 && !atOtherSite || positioned(c) && (!positioned(&h.Call) || sharper)
-	// A position that the sender chose goes with the words that gave it. The device's own stays.
-	takenBack := h.Indirect && c.Text != ""
+	// A position that the sender chose goes with the words that gave it. The device's own stays,
+	// but a form knows none: its version without a position has lost the photo that gave one.
+	lostPhoto := fromForm(c) && corrected != nil && corrected.n == sc.Placed && positioned(&h.Call)
+	takenBack := (h.Indirect || lostPhoto) && c.Text != ""
 	if moved || better || (positioned(c) || takenBack) && replaces(sc.Placed) {
 		sc.Placed, sc.Shown, sc.Unplaced, sc.Listed = n, c.At, c.PrecisionM == 0, c.Listed
 	}

@@ -104,6 +104,8 @@ type Past struct {
 	*Message
 	// Corrects means that a follow-up replaces an earlier message.
 	Corrects bool `json:"corrects,omitempty"`
+	// Replaced means that its sender has since corrected the message, or taken it back.
+	Replaced bool `json:"replaced,omitempty"`
 	// More counts the calls that travelled with the message only as a number.
 	More     int       `json:"more,omitempty"`
 	Decision *Decision `json:"decision,omitempty"`

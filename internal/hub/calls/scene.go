@@ -303,7 +303,9 @@ func (x index) noteDecision(s *scene, d *Decision) {
 func (x index) past(s *scene, n int) (p Past) {
 	r := wire.NewReader(x.get(key(historyTable, s.number, uint64(n))))
 	if producer := r.Text(); producer != "" {
-		p = pastOf(producer, new(call.Read(r)))
+		c := call.Read(r)
+		p = pastOf(producer, &c)
+		p.Replaced = x.get(key(namesTable, replacedName(&c))) != nil
 	} else if json.Unmarshal(r.Bytes(), &p.Decision) != nil {
 		r.Fail()
 	}
