@@ -87,7 +87,7 @@ func tellsOfHarm(cell table.Cell) bool {
 		return false
 	case cell.Spare() == asksWellbeing:
 		first, _, _ := strings.Cut(table.Words(cell.Text), " ")
-		return said == no || first == "no" && noThenRemark.MatchString(cell.Text)
+		return said == no || first == "no" || first == "not"
 	case cell.Spare() == asksUrgency:
 		return said == yes
 	case isCount:

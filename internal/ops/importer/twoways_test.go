@@ -27,6 +27,7 @@ func TestAYesUnderAnyQuestionOfHarmIsACall(t *testing.T) {
 	for cell, text := range map[string]string{"3": "Crash. Injured: 3", "not breathing": "Crash. Injured: not breathing"} {
 		readsAs(t, "Text,Injured\nCrash,"+cell, report.Report{Text: text, Danger: true})
 	}
+	readsAs(t, "Text,Are you safe?\nWater,Not really", report.Report{Text: "Water. Not really", Danger: true})
 	for _, cell := range []string{"0", "unknown", "None reported", "no injuries", "don't know"} {
 		readsAs(t, "Text,Injured\nCrash,"+cell, report.Report{Text: "Crash"})
 	}
