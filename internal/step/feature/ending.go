@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"math/bits"
 	"slices"
 
 	trained "crest/internal/step/sense"
@@ -33,7 +34,7 @@ type Ending struct {
 	// Narrow are the kinds that it ends only for a report that its Terms answer.
 	Narrow KindSet
 	Terms  Terms
-	// Retracted is set only by After. No other call for help than that one is ended.
+	// Retracted is set only by OnlyOf. No other call for help than that one is ended.
 	Retracted *Trouble
 	// Place is the first that it names. It says nothing of Kinds at another.
 	Place Naming
@@ -77,8 +78,16 @@ func (e *Ending) After(last Stance, t Trouble) *Ending {
 	case last != Happening:
 		return nil
 	}
+	return e.OnlyOf(t)
+}
+
+// Sweeps reports whether e does not say what it is about, as in a retraction or "it is fixed". No text names so many kinds.
+func (e *Ending) Sweeps() bool { return e != nil && bits.OnesCount64(uint64(e.Kinds)) > 32 }
+
+// OnlyOf returns e as said of one report.
+func (e *Ending) OnlyOf(t Trouble) *Ending {
 	narrow, kinds := *e, t.Kinds|1<<t.Kind
-	narrow.Kinds, narrow.Perils, narrow.Retracted = kinds, kinds, &t
+	narrow.Kinds, narrow.Perils, narrow.Retracted = e.Kinds&kinds, (e.Kinds|e.Perils)&kinds, &t
 	return &narrow
 }
 
@@ -108,8 +117,8 @@ type kindSorts struct {
 	// solid are of structures that nothing is in.
 	solid KindSet
 	// services are over when they are back.
-	services                  KindSet
-	fire, flood, road, sewage KindSet
+	services                                        KindSet
+	fire, flood, road, sewage, collapse, evacuation KindSet
 	// with pairs some kinds with those that end when they do.
 	with [][2]KindSet
 	// plain gives the kinds whose troubles the words of a topic only name.
@@ -121,6 +130,7 @@ func newKindSorts(b *bridge) kindSorts {
 	s := kindSorts{
 		all: ^KindSet(0), rescue: of("rescue"), medical: of("medical"), missing: of("missing"),
 		fire: of("fire"), flood: of("flood"), road: of("road"), solid: of("bridge", "levee"), sewage: of("sewage"),
+		collapse: of("collapse"), evacuation: of("evacuation"),
 		services: of("power", "communications"), structures: of("bridge", "building", "levee"), needs: of("water", "food", "shelter", "supplies", "fuel"),
 		passing: of("flood", "fire", "gas", "chemical", "security", "tree", "debris", "animal", "tornado", "sewage", "crash", "disease"),
 		with: [][2]KindSet{

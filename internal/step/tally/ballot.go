@@ -13,6 +13,8 @@ import (
 // ballot is what a count needs of a vote of the window, under a scheme.
 type ballot struct {
 	seq, reporter uint64
+	// corrects is as in Vote.
+	corrects uint64
 	// trouble is what it is about, and over what a dispute says is over.
 	trouble feature.Trouble
 	over    *feature.Ending
@@ -142,29 +144,63 @@ func (j *judge) deniesEvent(b *ballot) bool {
 }
 
 // follow gives each dispute that names nothing and matches no event, such as "false alarm", the event of its
-// sender's last report of trouble. It narrows a retraction to what its sender said last,
-// and finds the reporter's spent closings.
+// sender's last report of trouble. It narrows a retraction to what its sender said last, and finds the reporter's
+// spent closings. A dispute that corrects a report follows that one, whatever was said since.
 func (j *judge) follow(ballots []ballot) {
-	var last, said *ballot
+	// last is the last report of trouble, and standing the last that was not corrected.
+	var last, standing, said *ballot
+	var versions map[uint64]*ballot
+	if slices.ContainsFunc(ballots, func(b ballot) bool { return b.corrects != 0 && b.over != nil }) {
+		versions = map[uint64]*ballot{}
+	}
 	j.spent = j.spent[:0]
 	for i := range slices.Backward(ballots) {
 		b := &ballots[i]
 		if b.closed && b.stance == feature.Happening && !slices.Contains(j.spent, b.closing) {
 			j.spent = append(j.spent, b.closing)
 		}
-		if said != nil {
-			b.over = b.over.After(said.stance, said.trouble)
-		}
-		if !b.corrected && b.stance != feature.Disputing {
-			said = b
-		}
 		switch {
-		case b.corrected:
+		case b.stance == feature.Aside:
+			said = b
 		case b.stance == feature.Happening:
-			last = b
-		case b.event < 0 && !b.named && last != nil && b.over.Ends(last.trouble):
-			b.event, b.closing, b.closed = last.event, last.closing, b.seq <= j.window.Cuts.Closed[last.closing]
+			if said, last = b, b; !b.corrected {
+				standing = b
+			}
+			if versions != nil {
+				versions[cmp.Or(b.corrects, b.seq)] = b
+			}
+		case b.corrected:
+		case b.corrects != 0:
+			j.followCorrected(b, versions[b.corrects])
+		default:
+			subject := standing
+			if b.over.Sweeps() {
+				subject = last
+			}
+			if said != nil {
+				b.over = b.over.After(said.stance, said.trouble)
+			}
+			j.followReport(b, subject)
 		}
+	}
+}
+
+// followCorrected ties a dispute to the report that it corrects, which is nil if that has left the window.
+func (j *judge) followCorrected(b, target *ballot) {
+	switch {
+	case !b.over.Sweeps():
+	case target == nil:
+		b.over = nil
+	default:
+		b.over = b.over.OnlyOf(target.trouble)
+	}
+	j.followReport(b, target)
+}
+
+// followReport gives a dispute that names nothing and matches no event the event of a report that it ends.
+func (j *judge) followReport(b, report *ballot) {
+	if b.event < 0 && !b.named && report != nil && b.over.Ends(report.trouble) {
+		b.event, b.closing, b.closed = report.event, report.closing, b.seq <= j.window.Cuts.Closed[report.closing]
 	}
 }
 

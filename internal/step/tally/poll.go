@@ -101,7 +101,7 @@ func (p poll) cast(into *box, run *Window, wanted func(head, uint64) bool) {
 	ballots, keys := into.ballots[:0], into.keys[:0]
 	for vote, value := range run.newest(Final, 0, wanted) {
 		b := ballot{
-			seq: vote.Seq, reporter: vote.Reporter, trouble: vote.Trouble(), over: vote.Over, value: uint32(value), worth: uint32(value),
+			seq: vote.Seq, reporter: vote.Reporter, corrects: vote.Corrects, trouble: vote.Trouble(), over: vote.Over, value: uint32(value), worth: uint32(value),
 			event: -1, stance: vote.Stance, named: len(vote.Phrases) > 0, corrected: p.corrected[vote.Seq],
 		}
 		if b.stance != feature.Aside {

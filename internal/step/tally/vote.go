@@ -70,6 +70,9 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 	}
 	hash := sha256.Sum256(identity)
 	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Features: r.Read(site, rep)}
+	if rep.CorrectsID != "" && rep.Corrects == 0 && vote.Over.Sweeps() {
+		vote.Stance, vote.Over = feature.Aside, nil // It is of a report that has not come.
+	}
 	// A newer vocabulary may know kinds that the rules do not have yet.
 	if vote.Kinds &= 1<<(len(r.Rules.Lexicon.Kinds)+1) - 1; !vote.Kinds.Has(vote.Kind) {
 		vote.Kind, vote.Kinds = 0, 0
