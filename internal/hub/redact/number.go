@@ -45,6 +45,8 @@ var (
 		trail trl parkway pkwy loop alley square sq row cove crossing close crescent highway hwy`)
 	// streetAhead matches the last words of a street's name.
 	streetAhead = regexp.MustCompile(`(?i)^ ?(\pL[\pL.'’-]*) (?:(\pL[\pL.'’-]*) )?(?:` + strings.Join(ways, "|") + `)\b`)
+	// streetBehind matches a text that ends within the name of a street whose number follows it.
+	streetBehind = regexp.MustCompile(`(?:^|\PL)(?:calle|c/|avenida|av|avda|paseo|pasaje|callej[oó]n|calzada|camino|carrera|privada|cerrada|andador|jir[oó]n|bulevar|plaza|colonia|col|rue|rua|via)\.? (?:[\pL\pN]+\.? ){0,4}$`)
 	// joiners stand between a count or a road and a street: "Highway 90 at Oak Street".
 	joiners = strings.Fields(`at on in and near by off to`)
 	// numbered things are not houses: "Route 9 Bridge", "E-142".
@@ -129,7 +131,7 @@ func opens(text string, more []string) bool {
 	case rest == "" && last == "", strings.ContainsAny(gap, "!?¡¿"):
 		return true
 	case strings.HasPrefix(gap, ".") && utf8.RuneCountInString(last) > longestShortForm && !slices.Contains(labels, last):
-		return true
+		return !streetBehind.MatchString(rest)
 	}
 	return slices.Contains(openers, last) || slices.Contains(more, last)
 }
