@@ -30,5 +30,18 @@ func TestThePlaceBoxBeatsTheSendersAddress(t *testing.T) {
 	check("This is Ana from 5 Ash Lane. A man is trapped", "Egret School", "Egret School")
 	check("Calling from 5 Ash Lane. We are trapped", "near Egret School", "5 Ash Lane")
 	check("A man is trapped. 5 Ash Lane", "Oak St and Pine St", "5 Ash Lane")
+	for _, beside := range []string{"next to", "near", "behind", "across from"} {
+		check("A man is trapped "+beside+" 5 Ash Lane", "7 Ash Lane", "7 Ash Lane")
+	}
+	for _, home := range []string{"I live at 5 Ash Lane", "My address is 5 Ash Lane", "Vivo en 5 Ash Lane"} {
+		for _, trouble := range []string{"A man is trapped", "my son is trapped", "I can see a car sinking"} {
+			check(home+". "+trouble, "Egret School", "Egret School")
+			check(trouble+". "+home, "Oak St and Pine St", "Oak St & Pine St")
+			check(home+" and "+trouble, "Egret School", "Egret School")
+		}
+		check(home+". We are trapped", "Oak St and Pine St", "5 Ash Lane")
+		check(home+" and my house is on fire", "Egret School", "5 Ash Lane")
+		check(home+". My son is trapped", "near Egret School", "5 Ash Lane")
+	}
 	check("A man is trapped at 5 Ash Lane", "12 Elm Street", "5 Ash Lane")
 }

@@ -34,7 +34,8 @@ func (r *reading) dropContact(rep *report.Report, told int, named bool) {
 	}
 	placed := named || rep.Location != nil || rep.Landmark != nil || rep.Here || rep.Place != ""
 	r.candidates = slices.DeleteFunc(r.candidates, func(c candidate) bool {
-		mayBeScene := c.place || !placed && r.pausesBetween(told, c.from, c.to) == 0
+		surely := c.place && (r.afterNear(c) || !r.mayBePerson(c))
+		mayBeScene := surely || !placed && r.pausesBetween(told, c.from, c.to) == 0
 		return !mayBeScene && slices.ContainsFunc(r.tokens[c.from:c.to], inContact)
 	})
 }

@@ -114,6 +114,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	if r.tokens = all; rep.Danger {
 		f.Danger, f.Stance, f.Over = true, Happening, nil
 	}
+	r.hearNamedPatient(&f, text, inText)
 	if r.LivesAtStake(&f) {
 		f.People = r.peopleAtStake(&f, inText)
 	}

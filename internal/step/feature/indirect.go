@@ -80,6 +80,9 @@ func (r *reading) onlyWhoOrWhere(i int) bool {
 // reaching are the words by which a hazard has got as far as something.
 var reaching = strings.Fields("at to over above past reached reaches reaching touching touches covers covered covering a al hasta en sobre tapa tapo cubre cubrio alcanza alcanzo")
 
+// advancing are the other words that may stand between a hazard and what it has reached.
+var advancing = strings.Fields("all right nearly already level levels line comes gets goes went made keeps rises seeped crept rushed poured moved jumped llega va viene pasa paso")
+
 // hazardIndoors returns the flood or fire that has reached something that may be where people live. The things in
 // a home are too many to list, so that is whatever the reader does not know as something else.
 func (r *reading) hazardIndoors(inText int) KindSet {
@@ -92,7 +95,7 @@ func (r *reading) hazardIndoors(inText int) KindSet {
 		case "fire":
 			hazard = r.sorts.fire
 		}
-		if hazard == 0 || !r.isSubject(i) {
+		if hazard == 0 || !r.isSubject(i) || r.onlyModifies(i) {
 			continue
 		}
 		to := r.clauseEnd(i, min(i+2*reach, inText))
@@ -115,6 +118,15 @@ func (r *reading) isSubject(i int) bool {
 		i--
 	}
 	return !r.isName(i) && (r.before(i) == nobody || cueOf(r.before(i).own.text)&(cueAnd|cueBut|cueNow) != 0)
+}
+
+// onlyModifies reports whether token i may only say what sort of thing the next word is: "water pickup", "fire crews".
+func (r *reading) onlyModifies(i int) bool {
+	next := r.after(i)
+	text := next.own.text
+	verb := cueOf(text)&(cueVerb|cueNow|cueStill|cueWorse|cueHave|cueBack|cueBad|cueHeight) != 0 || slices.Contains(reaching, text) || slices.Contains(advancing, text)
+	_, topic := trained.Group(text)
+	return !verb && (!strings.HasSuffix(text, "ing") || topic == "offer") && cueOf(text)&(cueIdle|cuePlace) == 0 && topic != "water" && topic != "flood"
 }
 
 // isHousehold reports whether the words from..to start with "the" or "my" and a thing that may be in a home.

@@ -11,18 +11,55 @@ import (
 var (
 	// introductions come before a person's name, alone or with "is": "Mrs Lopez", "my name is Ana".
 	introductions = strings.Fields("mr mrs ms miss sr sra srta dona name named nombre llamo llama soy")
+	// referrals come before somebody who is to be reached: "ask for Ana".
+	referrals = strings.Fields("call contact text phone ask llame llamen llamar contacto contactar contacten pregunte pregunten preguntar")
+	// surnames are the sorts of place that are also common last names.
+	surnames = strings.Fields("hill park lane hall ward church bridges mills lake beach shore groves gates street temple towers pond " +
+		"torre torres rio rios plaza villa arroyo arenas lago laguna iglesias calle calles puente puentes calzada colina barrios molino posada cabo")
 	// victimTopics are the troubles that a person has and a place does not.
 	victimTopics = strings.Fields("trapped drown dying vital hurt breath wake")
 )
 
-// namesPerson reports whether a run with no facility in it, and no word of place before it, is somebody's name.
-// That of a missing person is kept, since it is all that the reports of them share.
+func (t *token) surname() bool { return slices.Contains(surnames, t.own.text) }
+
+// mayBePerson reports whether a run has no sort of place in it, but for a last name: "Luis Torres".
+func (r *reading) mayBePerson(c candidate) bool {
+	for i := c.from; i < c.to; i++ {
+		if t := &r.tokens[i]; t.class == facility && (i == c.from || !t.surname()) || t.class == number {
+			return false
+		}
+	}
+	return true
+}
+
+// namesPerson reports whether a run that may be somebody's name, with no word of place before it, is
+// one. That of a missing person is kept, since it is all that the reports of them share.
 func (r *reading) namesPerson(c candidate) bool {
 	before := r.before(c.from)
-	if c.to > r.inBox || r.tokens[c.from].tag || before.class == link || cueOf(before.own.text) == cuePlace || r.tellsOfMissing() {
+	owns := func(t token) bool { return strings.HasSuffix(t.raw, "'s") || strings.HasSuffix(t.raw, "’s") }
+	switch {
+	case c.to > r.inBox, r.tokens[c.from].tag, slices.ContainsFunc(r.tokens[c.from:c.to-1], owns): // "my uncle Joe's Diner"
+		return false
+	case r.isReferredTo(c):
+		return true
+	case before.class == link, cueOf(before.own.text) == cuePlace, r.tellsOfMissing():
 		return false
 	}
 	return r.isIntroduced(c) || r.isVictim(c)
+}
+
+// isReferredTo is true of "call Ana Ruiz" and "ask for Ana", but not of "a call from Korvel".
+func (r *reading) isReferredTo(c candidate) bool {
+	first := r.tokens[c.from].own.text
+	before := r.before(c.from).own.text
+	if c.from > 0 && r.tokens[c.from].colon {
+		before = r.tokens[c.from-1].own.text
+	}
+	if slices.Contains([]string{"for", "a", "por"}, before) {
+		before = r.before(c.from - 1).own.text
+		return before != "call" && slices.Contains(referrals, before)
+	}
+	return slices.Contains(referrals, before) || c.to-c.from > 1 && r.tokens[c.from].initial && slices.Contains(referrals, first)
 }
 
 func (r *reading) tellsOfMissing() bool {

@@ -236,6 +236,11 @@ func (r *reading) common(w *word) bool {
 	return w.learnable() || r.explained && r.model != nil && w.learnt(r.model).Everyday
 }
 
+func (r *reading) afterNear(c candidate) bool {
+	before := r.before(c.from)
+	return before.as.sense.roles&near != 0 || before.class == link && r.before(c.from-1).as.sense.roles&near != 0
+}
+
 // promise scores a run, and says whether it surely names a place. It is 0 for one that has no name, or that only repeats
 // a name from the gazetteer.
 func (r *reading) promise(c candidate) (promise int, place bool) {
@@ -249,8 +254,9 @@ func (r *reading) promise(c candidate) (promise int, place bool) {
 		listed = listed || t.listed
 	}
 	first, before := &r.tokens[c.from], r.before(c.from)
-	afterNear := before.as.sense.roles&near != 0 || before.class == link && r.before(c.from-1).as.sense.roles&near != 0
-	noPlace := !has[facility] && c.from < r.inBox && (!afterNear && r.everyday(c) || r.namesSpeaker(c, afterNear) || !afterNear && r.namesPerson(c))
+	afterNear := r.afterNear(c)
+	noPlace := !has[facility] && c.from < r.inBox && (!afterNear && r.everyday(c) || r.namesSpeaker(c, afterNear)) ||
+		c.from < r.inBox && (!afterNear || r.isReferredTo(c)) && r.mayBePerson(c) && r.namesPerson(c)
 	if r.namesStorm(c.from, c.to) || r.commonplace(c) || r.namesVehicle(c) || listed && !news || c.to-c.from == 1 && !has[unknown] && !has[number] && !first.nickname() || noPlace {
 		return 0, false
 	}

@@ -50,6 +50,9 @@ func (r *reading) lacksLifeline(inText int) bool {
 			from--
 		}
 		lacks := r.anyCue(from, to, cueNone|cueNot|cueWorse) || r.anyWord(from, to, []string{"out"})
+		if r.anyCue(from, i, cueNeed) && !r.anyCue(max(from-1, 0), to, cueNone|cueNot|cuePast|cueHedge) {
+			return true
+		}
 		if lacks && !r.anyCue(from, to, cueNeed) && (!r.anyCue(from, i, cueNot) || !r.anyWord(from, to, []string{"out"})) {
 			return true
 		}

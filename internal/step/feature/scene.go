@@ -34,6 +34,10 @@ var (
 		"ambulancia ir vamos llevar llevarlo llevarla llevarnos llegar trasladar traslado camino rumbo")
 	summons = strings.Fields("come coming dispatch vengan venga")
 
+	// within put something at a place, and not beside it. residing say that a place is somebody's home.
+	within   = strings.Fields("at in en on inside")
+	residing = strings.Fields("live lives living address vivo vivimos direccion domicilio")
+
 	articles      = strings.Fields("the el la los las")
 	tying         = strings.Fields("a an un una out up right reported coming needed")
 	subordinators = strings.Fields("who which that since because like than before after where que porque como donde")
@@ -96,8 +100,7 @@ func (r *reading) saysWhereHouseIs(h hit, clause int) bool {
 	}
 	word := r.tokens[lead].own
 	beside := word.sense.roles&near != 0 && !slices.Contains(ways, word.text) || slices.Contains(nearWays, r.before(lead).own.text) || word.text == "of" || word.text == "de"
-	within := slices.Contains([]string{"at", "in", "en", "on"}, word.text)
-	return beside && (!within || !r.anyPerson(clause, lead))
+	return beside && (!slices.Contains(within, word.text) || !r.anyPerson(clause, lead))
 }
 
 // bestAddresses returns the first few addresses, with that of the trouble's clause before the others.
@@ -128,22 +131,49 @@ func (r *reading) bestAddresses(told, inText int) []address {
 }
 
 // yieldsToBox reports whether an address in the text is not the scene, since the place box says where that is. Only one that the
-// trouble is plainly at stands beside a house in the box. Beside another spot, one falls if it is only where the sender is from.
+// trouble is plainly at stands beside a house in the box. Beside another spot, one falls if it is only where the sender lives or is from.
 func (r *reading) yieldsToBox(a address, told int, clauses []int) bool {
 	h, clause := hit{from: a.from, to: a.to}, clauses[a.from]
 	lead := r.leadOf(h, clause)
 	// A text that has no word for its trouble is told of at its start.
 	troubled := told > 0 || r.tokens[0].as.sense.kinds() != 0 || r.anyCue(0, 1, cueBad)
-	if troubled && clause == clauses[told] && (a.from > told || lead < clause) && r.tiedToTrouble(h, clause, told) {
-		return false
-	}
+	tied := troubled && clause == clauses[told] && (a.from > told || lead < clause) && r.tiedToTrouble(h, clause, told)
 	boxed := func(b address) bool { return b.from >= r.inBox }
 	if slices.ContainsFunc(r.addresses, func(b address) bool { return boxed(b) && b.house >= 0 }) {
-		return true
+		return !tied || lead >= clause && !slices.Contains(within, r.tokens[lead].own.text)
 	}
-	spot := slices.ContainsFunc(r.addresses, boxed) || slices.ContainsFunc(r.tokens[r.inBox:], func(t token) bool { return t.class == facility })
+	spot := slices.ContainsFunc(r.addresses, boxed) || slices.ContainsFunc(r.tokens[r.inBox:], func(t token) bool { return t.class == facility }) ||
+		slices.ContainsFunc(r.hits, func(h hit) bool { return h.from >= r.inBox && r.gazetteer.extent(h.place) <= compactM })
 	isFrom := lead >= clause && slices.Contains([]string{"from", "de", "desde"}, r.tokens[lead].own.text) && clause != clauses[told]
-	return spot && isFrom && !r.isOwn(clauses[told], r.clauseEnd(clauses[told], len(clauses)))
+	if tied || !spot || !isFrom && !r.isHome(clause, lead) {
+		return false
+	}
+	return !r.mayBeAtHome(a, clause, len(clauses))
+}
+
+// isHome reports whether the address after token lead is given as where its sender lives.
+func (r *reading) isHome(clause, lead int) bool {
+	from := max(clause, lead-2)
+	return lead >= clause && r.anyWord(from, lead+1, residing) && (r.isOwn(clause, lead+1) || r.anyWord(from, lead+1, []string{"vivo", "vivimos"}))
+}
+
+// mayBeAtHome reports whether a trouble may be at its sender's own address a: the rest of the text tells of
+// the sender or of a home, or the place box only says what that is near.
+func (r *reading) mayBeAtHome(a address, clause, inText int) bool {
+	start := a.from
+	for start > clause && cueOf(r.tokens[start-1].own.text) != cueAnd {
+		start--
+	}
+	for i := range inText {
+		t := &r.tokens[i]
+		_, topic := trained.Group(t.own.text)
+		own := t.pronoun()&sender != 0 && !r.anyWord(i, min(i+3, inText), witnessing) || topic == "home" || topic == "room" || topic == "perch"
+		if (i < start || i >= a.to) && own {
+			return true
+		}
+	}
+	first := r.after(r.inBox).own
+	return (first.sense.roles&near != 0 || slices.Contains(nearWays, first.text)) && !slices.Contains(within, first.text) && r.anyWord(0, inText, possessives)
 }
 
 // tiedToTrouble reports whether a place in the trouble's clause is plainly where that is: "fire at X", "X is on fire".

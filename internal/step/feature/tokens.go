@@ -73,6 +73,8 @@ type reading struct {
 	foreign bool
 	// explained is true if the lexicon knows what happened.
 	explained bool
+	// reworded is true while a text is read with a relative in place of a name.
+	reworded bool
 
 	hits       []hit
 	addresses  []address

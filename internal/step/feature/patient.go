@@ -1,0 +1,87 @@
+package feature
+
+import (
+	"slices"
+	"strings"
+
+	"crest/internal/model/report"
+	trained "crest/internal/step/sense"
+)
+
+// The model was taught that a name is a place, so it misses what can only befall a person: "Billy fell in the canal".
+
+// hearNamedPatient makes a call of a text that would be one if its first named subject were a relative.
+// A text that tells of a place's trouble is left alone: "Korvel is flooded".
+func (r *reading) hearNamedPatient(f *Features, text string, inText int) {
+	ofPeople := r.sorts.lives | r.sorts.collapse
+	if f.Danger || f.Stance == Disputing || r.model == nil || r.reworded || inText > 2*runOn || !f.Guessed && f.Kinds&^ofPeople != 0 {
+		return
+	}
+	from, to := r.namedSubject(inText)
+	reworded, ok := r.replace(text, from, to, "my mom")
+	if !ok {
+		return
+	}
+	again := r.newReading()
+	defer r.readings.Put(again)
+	again.reworded = true
+	as := again.read(&report.Report{Text: reworded}, nil)
+	again.reworded = false
+	if as.Danger && as.Kinds&r.sorts.lives != 0 && again.model.Read(&again.text).Danger {
+		f.Stance, f.Danger, f.Kinds, f.Kind, f.Guessed = Happening, true, as.Kinds, as.Kind, as.Guessed
+	}
+}
+
+// namedSubject returns the first name that opens a clause, may be a person's, and is followed by a verb. With none, from is to.
+func (r *reading) namedSubject(inText int) (from, to int) {
+	for ; from < inText; from = r.clauseEnd(from, inText) {
+		to = from
+		for to < inText && (to == from || r.before(to) != nobody) && r.inPersonsName(to, to == from) {
+			to++
+		}
+		if next := r.after(max(to-1, 0)); to > from && to < inText && next.shape != title && opensPredicate(next) && r.befalls(to, r.clauseEnd(to, inText)) {
+			return from, to
+		}
+	}
+	return 0, 0
+}
+
+func (r *reading) inPersonsName(i int, first bool) bool {
+	t := &r.tokens[i]
+	switch {
+	case t.listed, t.tag:
+		return false
+	case first && t.shape == title && slices.Contains(introductions, t.own.text):
+		return true
+	case first:
+		return t.class == unknown && !t.own.learnable() && !looksLikeVerb(t.own.text) && !t.own.learnt(r.model).Everyday
+	}
+	return t.shape == title && (t.class != facility || t.surname())
+}
+
+func opensPredicate(t *token) bool {
+	symbol, _ := trained.Group(t.own.text)
+	const verbs = cueVerb | cuePast | cueHave | cueNeed | cueBad | cueNot | cueNone | cueCannot | cueStill | cueIdle
+	return cueOf(t.own.text)&verbs != 0 && symbol != "of" && symbol != "to" || t.class == telling || t.class != facility && looksLikeVerb(t.own.text)
+}
+
+// befalls reports whether the tokens from..to have a word of some harm or need.
+func (r *reading) befalls(from, to int) bool {
+	return r.anyCue(from, to, cueBad|cueNeed|cueCannot|cueHeight|cueWorse) || r.anyWord(from, to, []string{"under", "underneath", "debajo"})
+}
+
+// replace returns the text with other words in place of the tokens from..to, if there are any.
+func (r *reading) replace(text string, from, to int, words string) (string, bool) {
+	start, end := 0, 0
+	for i := range to {
+		at := strings.Index(text[end:], r.tokens[i].raw)
+		if at < 0 {
+			return "", false
+		}
+		if i == from {
+			start = end + at
+		}
+		end += at + len(r.tokens[i].raw)
+	}
+	return text[:start] + words + text[end:], to > from
+}
