@@ -36,6 +36,9 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 			}
 		}
 		ended, doubted := k.endingOf(s, &whole)
+		if len(all) <= maxStatement && outweighed(all, i) {
+			ended, doubted = Ending{}, unclear
+		}
 		if own := r.termsOfEnding(s, ended, cues); own != 0 {
 			terms = terms.and(own)
 		} else {
@@ -94,6 +97,7 @@ func (e *Ending) add(other Ending) {
 		e.People |= other.People
 	case e.People == other.People:
 		e.Perils, e.Escaped = e.Perils|other.Perils, e.Escaped || other.Escaped
+	case e.Escaped && e.People == everyone:
 	case other.Escaped && (!e.Escaped || other.People > e.People || other.People&party != 0) || e.Perils == 0:
 		e.Perils, e.People, e.Escaped = other.Perils, other.People, other.Escaped
 	}
@@ -136,6 +140,10 @@ func reportedBeside(s *statement, all []statement) (kinds KindSet) {
 // endingOf returns what one statement of a text ends.
 func (k *kindSorts) endingOf(s, whole *statement) (Ending, doubt) {
 	switch {
+	case s.closes:
+		return k.closed(s), noDoubt
+	case s.supplied:
+		return Ending{Kinds: k.needs}, noDoubt
 	case s.has(cueNot | cueNone | cueCannot):
 		return k.denied(s, whole)
 	case s.has(cueWorse):
@@ -194,10 +202,14 @@ func (k *kindSorts) denied(s, whole *statement) (Ending, doubt) {
 	switch {
 	case s.has(cueCannot | cueStill):
 		return Ending{}, worrying
+	case s.hearsay && s.has(cueNeed):
+		return Ending{}, unclear // "they say we need no help"
 	case s.has(cueNeed) && !s.has(cueHave) || s.has(cueWant) && s.has(cueNow) && s.subject != 0:
 		kinds := s.about.supplies | s.about.words
 		if kinds == 0 && !s.strange {
-			kinds = k.rescue | k.medical // "we need no help"
+			ended := k.calledOff(s, k.rescue|k.medical) // "we need no help"
+			ended.Kinds |= k.evacuation | 1
+			return ended, noDoubt
 		}
 		return k.calledOff(s, kinds), noDoubt
 	case news != 0 && news&^(cueOut|cueDown|cueGone) == 0 && s.kinds()&k.passing == 0 && whenLost != 0 && !s.has(cueNow):
@@ -286,7 +298,7 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 	if s.has(cueMended|cueQuelled|cueGone) && s.kinds() == 0 {
 		kinds |= s.about.signs // "the leak is fixed"
 	}
-	if s.has(cueDown) && (things&k.road != 0 && !s.has(cueBad) || s.has(cueDry) && s.kinds() == 0 && !s.has(cueHeight)) {
+	if s.has(cueDown) && (things&k.road != 0 && !s.has(cueBad) || s.has(cueDry) && s.kinds() == 0 && s.people() == 0 && !s.has(cueHeight)) {
 		kinds |= k.flood // "the street is dry"
 	}
 	// A statement with no subject, or only a place's name, is of whatever was reported.
@@ -299,9 +311,9 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 			kinds = k.all &^ 1
 		case s.has(cueQuelled) && s.object == 0, s.has(cueFine|cueSafe|cueGone) && !personal && (place || s.has(cueNow|cueGone)):
 			kinds = k.all &^ 1 &^ k.needs
-		case s.has(cueOut) && s.people() == 0 && !s.partial:
+		case s.has(cueOut) && s.people() == 0 && !s.partial && (s.has(cueIt) || !s.has(cueHave)):
 			kinds |= k.fire
-		case s.has(cueBack) && s.turnedBack && !personal:
+		case s.has(cueBack) && s.turnedBack && !personal && (!s.placed || s.detailed):
 			kinds |= k.services // "it is back"
 		}
 	}
@@ -332,9 +344,11 @@ func (k *kindSorts) saved(s, whole *statement) Ending {
 		return Ending{}
 	case who != 0 && (s.has(cueOut) || s.onlyFreed) && !s.has(cueSafe):
 		return Ending{Perils: k.fled &^ k.medical, People: who, Escaped: true}
+	case unsaid && s.has(cueOut) && !s.has(cueAll|cuePast) && s.has(cueNow|cueHave|cueTaken) && !exposed: // "got out", "out now"
+		return Ending{Perils: k.fled &^ k.medical, People: sender | party, Escaped: true}
 	case unsaid && s.has(cueSaved|cueSafe) && !exposed:
 		return Ending{Perils: k.fled, People: everyone, Escaped: true}
-	case s.has(cueSaved), s.has(cueSafe) && !exposed, who != 0 && s.has(cueFine|cueHaven) && s.has(cueNow|cueTaken) && !exposed:
+	case s.has(cueSaved), s.has(cueCrew) && s.has(cueTaken) && s.object != 0, s.has(cueSafe) && !exposed, who != 0 && s.has(cueFine|cueHaven) && s.has(cueNow|cueTaken) && !exposed:
 		return Ending{Perils: k.fled, People: who, Escaped: true}
 	case unsaid:
 		who = others

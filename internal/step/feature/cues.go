@@ -70,13 +70,13 @@ var (
 	cueWords = byWord(map[cue]string{
 		cueFine:    "better mejor",
 		cueSafe:    "safe safely safety salvo salvos salva",
-		cueMended:  "passable drivable clear transitable despejado despejada libre libero arreglo fix fixing filled restocked rellenaron",
+		cueMended:  "passable drivable clear transitable despejado despejada libre libero arreglo soluciono fix fixing filled restocked rellenaron",
 		cueWorking: "restored restablecido restablecida restablecio restablecieron reconnected reconectaron resumed working works running funciona funcionando",
 		cueQuelled: "extinguished extinguir doused knocked contuvieron quito contained controlled control subsided stopped ended passed removed towed arrested caught shut cerraron apagado apagaron apago " +
 			"sofocado sofocaron extinguido controlado controlaron termino quitaron retiraron",
-		cueBack:          "enough plenty home suficiente come returned dropped consegui conseguimos vino",
-		cueOut:           "out off salio salieron",
-		cueDown:          "down receded receding drained bajo bajando bajado escurrio",
+		cueBack:          "dieron enough plenty home suficiente come returned dropped consegui conseguimos vino",
+		cueOut:           "out off afuera sali salio salieron",
+		cueDown:          "down pumped receded receding drained bajo bajando bajado escurrio",
 		cueDown | cueDry: "dry dried drying seco seca secos",
 		cueHarm | cueBad: "damage damaged dano danos",
 		cueHarm:          "happened paso problem problems problema issue",
@@ -105,9 +105,9 @@ var (
 		cuePast:                  "asked posted reported pedi reporte",
 		cueAll:                   "both",
 		cueTheirs:                "his their su sus",
-		cueIdle: "lying sorry perdon disculpen disculpe god dios much news report message post text earlier previous last mensaje anterior noticia " +
+		cueIdle: "oops whoops yes yeah yep finally lying sorry perdon disculpen disculpe god dios much news report message post text earlier previous last mensaje anterior noticia " +
 			"info update put went make take given gave turned turns checked fully here aqui se lo le les nuevo today tonight morning hoy ago " +
-			"company coast team walked logro lograron pudo pudieron alive vida service servicio situation situacion great well danger peligro emergency emergencia",
+			"company co coast team walked logro lograron pudo pudieron alive vida service servicio situation situacion great well danger peligro emergency emergencia",
 	})
 	cueGroups = byWord(map[cue]string{
 		cueFine: "fine", cueMended: "ended", cueMended | cueOpen: "open", cueBack: "back came", cueHave: "got there has", cueSaved: "saved", cueRetract: "cancel", cueUntrue: "false",

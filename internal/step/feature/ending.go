@@ -3,6 +3,7 @@ package feature
 import (
 	"math/bits"
 	"slices"
+	"strings"
 
 	trained "crest/internal/step/sense"
 )
@@ -53,6 +54,9 @@ func (e *Ending) Ends(t Trouble) bool {
 	if !e.Terms.answer(t.Terms) {
 		over, perils = over&^e.Narrow, perils&^e.Narrow
 	}
+	if e.Terms.has(denialOfRuin) && t.Terms.has(lesser) {
+		return false // "it has not collapsed" of a cracked bridge
+	}
 	// A life in danger takes word of that very trouble, and of anyone else whom the report spoke of.
 	unheardOf := t.Danger && (e.Implied.Has(t.Kind) || t.People&others&^somebody != 0)
 	if e.Place.differs(t.Place) || unheardOf && t.People&^e.People != 0 {
@@ -62,7 +66,9 @@ func (e *Ending) Ends(t Trouble) bool {
 		if e.Escaped && perils.Has(t.Kind) {
 			return true
 		}
-		over |= perils
+		if e.Escaped || e.People != everyone || !t.Terms.supplies() || e.Terms.supplies() { // a doctor who came is no medicine
+			over |= perils
+		}
 	}
 	return (t.Kinds|1<<t.Kind)&^over == 0
 }
@@ -75,8 +81,10 @@ func (e *Ending) After(last Stance, t Trouble) *Ending {
 	switch {
 	case !e.Retracts():
 		return e
-	case last != Happening:
+	case last != Happening && e.Perils == e.Kinds:
 		return nil
+	case last != Happening:
+		return &Ending{Kinds: e.Kinds &^ e.Perils, Narrow: e.Narrow, Terms: e.Terms, Place: e.Place} // "resolved" takes back no remark
 	}
 	return e.OnlyOf(t)
 }
@@ -158,6 +166,43 @@ func (s *kindSorts) closure(kinds KindSet) (all KindSet) {
 		}
 	}
 	return all | kinds
+}
+
+// plainlyEnds reports whether a short text that the model does not take for good news is that, by its words.
+// The model must be near to thinking so, or else the text is a set phrase, or one statement of a rescue or a repair.
+func (r *reading) plainlyEnds(v *trained.Verdict, inText int) bool {
+	const short = 9
+	if inText == 0 || inText > runOn {
+		return false
+	}
+	likely := !v.Trouble && v.Scores[trained.Dispute] > -2*trained.Unit
+	if v.Foreign { // The model lacks some words that the rule has.
+		likely = !slices.ContainsFunc(r.tokens[:inText], func(t token) bool { return cueOf(t.own.text) == 0 }) && r.anyCue(0, inText, cueNow)
+	}
+	if (inText > short || !likely && !r.tellsOfDeed(inText)) && (v.Danger || !r.hasClosing(inText)) {
+		return false
+	}
+	over, _ := r.readEnding(inText, 0, false)
+	return over != Ending{}
+}
+
+// tellsOfDeed reports whether the text is one statement that somebody was saved or supplied, or that a fire is out.
+func (r *reading) tellsOfDeed(inText int) bool {
+	all := r.statements(r.cues(inText))
+	all = slices.DeleteFunc(all, func(s statement) bool { return !s.specific() && s.cues&^cueIdle == 0 })
+	if len(all) != 1 || all[0].has(cueNot|cueNone|cueWant|cueHeight|cueAnd|cueBut|cueStill|cuePast) {
+		return false
+	}
+	s, last := &all[0], r.tokens[all[0].to-1].own.text
+	return s.object != 0 && r.anyWord(s.from, s.to, deeds) && (!s.has(cueTaken) || s.has(cueCrew) || s.about.supplies&r.sorts.medical != 0) ||
+		s.hazards() == r.sorts.fire && r.isSubjectOf(r.sorts.fire, s) && last == "out" && cueOf(r.before(s.to-1).own.text)&cueVerb != 0
+}
+
+var deeds = strings.Fields("rescued rescato rescataron took brought trajeron dieron")
+
+// isSubjectOf reports whether a word of some kinds opens a statement, but for an article.
+func (r *reading) isSubjectOf(kinds KindSet, s *statement) bool {
+	return r.tokens[s.from].as.sense.words&kinds != 0 || slices.Contains(articles, r.tokens[s.from].own.text) && r.after(s.from).as.sense.words&kinds != 0
 }
 
 // checkDispute has the last word on a text that the model takes for a denial or an all-clear. It stays

@@ -81,7 +81,7 @@ func (r *reading) onlyWhoOrWhere(i int) bool {
 var reaching = strings.Fields("at to over above past reached reaches reaching touching touches covers covered covering a al hasta en sobre tapa tapo cubre cubrio alcanza alcanzo")
 
 // advancing are the other words that may stand between a hazard and what it has reached.
-var advancing = strings.Fields("all right nearly already level levels line comes gets goes went made keeps rises seeped crept rushed poured moved jumped llega va viene pasa paso")
+var advancing = strings.Fields("took all right nearly already level levels line comes gets goes went made keeps rises seeped crept rushed poured moved jumped llega va viene pasa paso")
 
 // hazardIndoors returns the flood or fire that has reached something that may be where people live. The things in
 // a home are too many to list, so that is whatever the reader does not know as something else.
@@ -102,6 +102,9 @@ func (r *reading) hazardIndoors(inText int) KindSet {
 		const otherNews = cueNot | cueNone | cueHedge | cuePast | cueDown | cueQuelled | cueOut | cueFine | cueSafe | cueMended | cueWorking
 		if r.tokens[to-1].asks || r.anyCue(i, to, otherNews) || r.anyWord(i+1, min(i+3, to), []string{"back", "gone", "volvio", "regreso"}) {
 			continue
+		}
+		if r.after(i).own.text == "took" && (r.anyPerson(i+2, min(i+4, to))) {
+			return hazard
 		}
 		for at := i + 2; at < min(i+reach+1, to); at++ {
 			if slices.Contains(reaching, r.tokens[at].own.text) && r.isHousehold(at+1, to) {

@@ -46,8 +46,12 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 			v.Trouble = v.Trouble || !v.Dispute && !strings.Contains(text, "?") && v.Scores[trained.Trouble] > -ownDoubt
 		}
 	}
-	if !v.Danger && (r.saysTrapped(inText) || !v.Dispute && r.direWithoutPlaces(inText)) {
+	trapped := r.saysTrapped(inText)
+	if !v.Danger && (trapped || !v.Dispute && r.direWithoutPlaces(inText)) {
 		v.Trouble, v.Danger = true, true
+	}
+	if !v.Dispute && !trapped && r.plainlyEnds(&v, inText) {
+		v.Trouble, v.Dispute, v.Foreign, v.Danger = false, true, false, false
 	}
 	switch {
 	case v.Trouble:

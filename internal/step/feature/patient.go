@@ -34,7 +34,7 @@ func (r *reading) hearNamedPatient(f *Features, text string, inText int) {
 
 // namedSubject returns the first name that opens a clause, may be a person's, and is followed by a verb. With none, from is to.
 func (r *reading) namedSubject(inText int) (from, to int) {
-	for ; from < inText; from = r.clauseEnd(from, inText) {
+	for ; from < inText && r.model != nil; from = r.clauseEnd(from, inText) {
 		to = from
 		for to < inText && (to == from || r.before(to) != nobody) && r.inPersonsName(to, to == from) {
 			to++
@@ -84,4 +84,10 @@ func (r *reading) replace(text string, from, to int, words string) (string, bool
 		end += at + len(r.tokens[i].raw)
 	}
 	return text[:start] + words + text[end:], to > from
+}
+
+// namesVictim reports whether the text's trouble is that of somebody with a name.
+func (r *reading) namesVictim(inText int) bool {
+	from, to := r.namedSubject(inText)
+	return r.nameTerm(0, inText) != 0 || to > from && !slices.ContainsFunc(r.mentions, func(m mention) bool { return m.words&^(r.sorts.lives|r.sorts.collapse) != 0 })
 }

@@ -63,9 +63,9 @@ func byWord[T comparable](lists map[T]string) map[string]T {
 	return table
 }
 
-// contractsWe is true of "we're", which folds to "were".
+// contractsWe is true of "we're", which folds to "were", and of a "were" that has no other subject.
 func (t *token) contractsWe() bool {
-	return t.own.text == "were" && strings.ContainsFunc(t.raw, isApostrophe)
+	return t.own.text == "were" && (t.opens || strings.ContainsFunc(t.raw, isApostrophe))
 }
 
 // pronoun returns whom t stands for, if it is a pronoun or a Spanish verb that needs none.
@@ -149,7 +149,7 @@ func (r *reading) peopleAtStake(f *Features, inText int) People {
 		return sender | party
 	case own|third != 0:
 		return cmp.Or(third, own)
-	case caught:
+	case caught && !r.namesVictim(inText):
 		return sender
 	}
 	return somebody

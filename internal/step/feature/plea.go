@@ -66,6 +66,10 @@ func (r *reading) saysTrapped(inText int) bool {
 		if t := &r.tokens[i]; t.own.text != "trapped" && !strings.HasPrefix(t.own.text, "atrapad") || t.asks {
 			continue
 		}
+		if next := r.after(i); i == 0 && (cueOf(next.own.text) == cuePlace || next.own.text == "inside") && !r.anyCue(0, inText, goodNews&^cueHave|cuePast) &&
+			!r.tokens[r.clauseEnd(0, inText)-1].asks && slices.ContainsFunc(r.mentions, func(m mention) bool { return m.words&(r.sorts.flood|r.sorts.fire) != 0 }) {
+			return true // "trapped at work by the flood"
+		}
 		from := i
 		for slices.Contains([]string{"are", "am", "r", "still", "all"}, r.before(from).own.text) {
 			from--
@@ -75,7 +79,9 @@ func (r *reading) saysTrapped(inText int) bool {
 		}
 		lead := r.before(from - 1).own.text
 		supposed := cueOf(lead)&(cueHedge|cueNot|cueNone) != 0 || slices.Contains(unasserting, lead) || slices.Contains(subordinators, lead) && lead != "because" && lead != "porque"
-		if !supposed && !r.anyWord(i, r.clauseEnd(i, inText), []string{"traffic", "trafico"}) {
+		retold := slices.Contains([]string{"texted", "wrote", "reported", "posted", "messaged"}, lead) &&
+			r.anyCue(i, inText, cueSaved|cueSafe) && !r.anyCue(i, inText, cueNot|cueNone|cueCannot|cueStill|cueWant|cueHedge)
+		if !supposed && !retold && !r.anyWord(i, r.clauseEnd(i, inText), []string{"traffic", "trafico"}) {
 			return true
 		}
 	}

@@ -3,6 +3,8 @@ package feature
 import (
 	"slices"
 	"strings"
+
+	trained "crest/internal/step/sense"
 )
 
 // statement is a clause of a text that may be an all-clear.
@@ -21,6 +23,12 @@ type statement struct {
 	onlyFreed bool
 	// leak is true if it speaks of one.
 	leak bool
+	// closes is true of a set phrase such as "resolved", and supplied of one such as "got some".
+	closes, supplied bool
+	// hearsay is true if it passes on what somebody says.
+	hearsay bool
+	// placed is true if it says where, and mistakes if it says what was wrong: "wrong street".
+	placed, mistakes bool
 	// detailed is true if it has a name or a number anywhere.
 	detailed bool
 	// subject and object are its pronouns, and nouns the people whom it names.
@@ -84,7 +92,7 @@ func (r *reading) statements(cues []cue) (all []statement) {
 				to = i
 			}
 		}
-		all = append(all, r.statement(from, to, cues))
+		all = append(all, r.statement(from, r.tailOf(from, to), cues))
 	}
 	return all
 }
@@ -123,6 +131,33 @@ func (r *reading) cues(inText int) []cue {
 			}
 		case text == "never" && after == "mind", text == "under" && after == "control", text == "bajo" && after == "control", text == "one" && before == "no",
 			text == "bad" && after == "info":
+			cues[i] = cueIdle
+		case r.doubtsNews(i, inText), text == "working" && after == "on", text == "much" && before == "so" && after == "for",
+			(text == "quiet" || text == "calm") && r.anyPerson(max(i-3, 0), i):
+			cues[i] = cueHedge
+		case text == "on" && (after == "" || cueOf(after)&cueNow != 0) && r.onlyPower(i):
+			cues[i] = cueBack
+		case text == "got" && slices.Contains(objectPronouns, after) && r.tailOf(i, r.clauseEnd(i, min(i+runOn, inText))) == i+2 && r.byRescuer(i):
+			cues[i] = cueSaved
+		case text == "peligro" && before == "de" && r.before(i-1).own.text == "fuera", text == "land" && before == "dry":
+			cues[i] = cueSafe
+		case text == "up" && before == "showed":
+			cues[i] = cueFound
+		case text == "casa" && before == "en" && r.anyWord(max(i-2, 0), i, []string{"esta", "estan"}), text == "with" && r.after(i).pronoun()&sender != 0 && cueOf(r.after(i+1).own.text) == cueNow:
+			cues[i] = cueBack
+		case text == "vinieron" && after == "por" && r.after(i+1).pronoun() != 0:
+			cues[i] = cueSaved
+		case text == "gave" && slices.Contains(objectPronouns, after):
+			cues[i] = cueBack
+		case text == "free" && (after == "" || after == "now") && (before == "" || r.before(i).pronoun() != 0 || cueOf(before) == cueVerb && r.before(i-1).pronoun() != 0):
+			cues[i] = cueSaved
+		case text == "ourselves" || text == "myself" || text == "self":
+			cues[i] = cueIdle
+		case text == "moved" && before == "been", text == "away" && r.anyWord(max(i-2, 0), i, []string{"took", "taken", "hauled"}), text == "up" && before == "it" && r.before(i-1).own.text == "cut":
+			cues[i] = cueQuelled
+		case text == "nothing" && before == "was", text == "nada" && (before == "era" || before == "fue"):
+			cues[i] = cueOutright
+		case text == "no" && (after == "era" || after == "fue") && r.after(i+1).own.text == "nada":
 			cues[i] = cueIdle
 		case text == "now" && before == "for", text == "ahora" && before == "por", text == "out" && after == "of" && r.after(i+1).own.text == "control":
 			cues[i] = cueHedge
@@ -170,12 +205,20 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	}
 	s.from, s.to, s.turnedBack = from, to, r.anyWord(from, to, []string{"back", "regreso", "volvio", "devolvio"})
 	s.onlyFreed = r.anyWord(from, to, []string{"pulled", "saco", "sacamos", "sacaron"})
+	if closes, supplied := r.isOneOf(closings, from, to), r.isOneOf(supplied, from, to); closes || supplied {
+		s = statement{from: from, to: to, cues: cueMended, closes: closes, supplied: supplied}
+		for i := from; i < to && !r.anyWord(from+1, to, []string{"it"}); i++ {
+			s.subject |= r.tokens[i].pronoun()
+		}
+		return s
+	}
 	s.leak = r.anyWord(from, to, []string{"leak", "fuga"})
 	located := false
 	for i := from; i < to; i++ {
 		t, c := &r.tokens[i], cues[i]
 		text := t.spelling().text
-		if located && c&cueHedge != 0 {
+		_, topic := trained.Group(text)
+		if s.hearsay = s.hearsay || topic == "hearsay"; located && c&cueHedge != 0 && topic != "hearsay" {
 			continue // "at the other shelter"
 		}
 		if text == "son" && r.person(i) != 0 {
@@ -185,6 +228,10 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 		if slices.Contains(havens, text) {
 			s.cues |= cueHaven
 		}
+		s.turnedBack = s.turnedBack || text == "on" && c == cueBack
+		s.placed = s.placed || c == cuePlace && i+1 < to
+		s.mistakes = s.mistakes || text == "wrong" && i+1 < to && cues[i+1]&^cueHeight == 0 && r.tokens[i+1].own.text != "about"
+		s.strange = s.strange || text == "to" && cueOf(r.before(i).own.text)&cueNeed != 0 && !r.anyWord(i+1, to, []string{"come", "send", "be", "evacuate"})
 		s.detailed = s.detailed || r.isName(i) || isDigit(text[0])
 		located = c == cuePlace || located && c&(goodNews|cueVerb|cuePast|cueNot|cueNone) == 0
 		switch {
@@ -213,14 +260,17 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 			s.strange = true
 		}
 	}
+	if r.tokens[to-1].asks && s.has(goodNews&^cueHave) {
+		s.cues |= cueHedge
+	}
 	if r.putsItOut(from, to) {
 		s.subject, s.strange = 0, false
 	}
 	if r.callsNobody(from, to) {
 		s.cues = cueIdle
 	}
-	if to-from > 2 && cues[to-2] == cueMended && r.tokens[to-1].own.text == "it" {
-		s.strange = false // in "the city fixed it", that is only who did
+	if to-from > 2 && (cues[to-2] == cueMended && r.tokens[to-1].own.text == "it" || cues[to-1] == cueQuelled && r.tokens[to-2].own.text == "it") {
+		s.strange, s.nouns = false, 0 // in "the city fixed it", that is only who did
 	}
 	for i := range r.mentions {
 		if m := &r.mentions[i]; from <= m.from && m.to <= to && m.to-m.from > 1 && !m.located {
@@ -230,8 +280,31 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	return s
 }
 
+// onlyPower reports whether the words before token i in its clause are just "the power is" or "it is".
+func (r *reading) onlyPower(i int) bool {
+	from := i
+	for i-from < runOn && r.before(from) != nobody {
+		from--
+	}
+	power := func(t token) bool { return sameThingAs(t.own.text) == "power" || cueOf(t.own.text)&cueIt != 0 }
+	other := func(t token) bool {
+		return !power(t) && !slices.Contains(determiners, t.own.text) && cueOf(t.own.text)&(cueVerb|cueNow|cueBack) == 0
+	}
+	return slices.ContainsFunc(r.tokens[from:i], power) && !slices.ContainsFunc(r.tokens[from:i], other)
+}
+
+// byRescuer reports whether the subject of the verb at token i is somebody, and no thing: "they got her", but not "the water got us".
+func (r *reading) byRescuer(i int) bool {
+	before := r.before(i)
+	_, topic := trained.Group(before.own.text)
+	return before.own.text == "they" || before.own.text == "and" && r.before(i-1).own.text == "came" || topic == "responder" || topic == "boat" || topic == "rescuer" || topic == "ambulance"
+}
+
 // putsItOut reports whether a statement ends with "it out". Its subject is then only who did that.
 func (r *reading) putsItOut(from, to int) bool {
+	if r.anyWord(to-1, to, []string{"ourselves", "myself", "now", "already"}) {
+		to--
+	}
 	return to-from > 2 && r.tokens[to-2].own.text == "it" && r.tokens[to-1].own.text == "out" && r.anyWord(to-3, to-2, []string{"put", "got"})
 }
 

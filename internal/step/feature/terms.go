@@ -27,6 +27,8 @@ const (
 	mostTerms  = 7
 	// unmatched is in no report. It ends the Terms of good news that speaks of too many things.
 	unmatched termHash = 255
+	// denialOfRuin is in no report either. It marks good news that only says that a thing has not fallen or broken.
+	denialOfRuin termHash = 254
 )
 
 func (t termHash) isSupply() bool { return t != 0 && t <= lastSupply }
@@ -41,6 +43,15 @@ func (ts Terms) all() iter.Seq[termHash] {
 func (ts Terms) has(t termHash) bool {
 	for own := range ts.all() {
 		if own == t {
+			return true
+		}
+	}
+	return false
+}
+
+func (ts Terms) supplies() bool {
+	for t := range ts.all() {
+		if t.isSupply() {
 			return true
 		}
 	}
@@ -71,7 +82,7 @@ func (ts Terms) and(more Terms) Terms {
 func (ts Terms) answer(report Terms) bool {
 	supplies, lacks := false, false
 	for t := range ts.all() {
-		if !t.isSupply() && !report.has(t) {
+		if !t.isSupply() && t != denialOfRuin && !report.has(t) {
 			return false
 		}
 		supplies = supplies || t.isSupply()
@@ -88,7 +99,10 @@ func (ts Terms) answer(report Terms) bool {
 //nolint:misspell // Spanish
 var (
 	possessives = strings.Fields("my our mine ours mi mis nuestro nuestra nuestros nuestras")
-	roadParts   = strings.Fields("lane carril ramp underpass")
+	// lesserDamage is that of a thing that still stands, and lesser is its term.
+	lesserDamage = strings.Fields("crack leak lean sag sway buckl bulg seep agrietado agrietada grieta rajado inclinado")
+	lesser       = hashed("cracked", false)
+	roadParts    = strings.Fields("lane carril ramp underpass")
 	// sameThing gives the words that one sender uses for one thing. Other words go by their stems.
 	sameThing = byWord(map[string]string{
 		"power":  "power electricity electric electrical elec light pwr juice luz luces electricidad energia corriente blackout outage apagon dark oscuras",
@@ -121,6 +135,8 @@ func (r *reading) termOf(i int, kinds KindSet) termHash {
 		return hashed(strconv.Itoa(int(r.person(i)&^several)), false)
 	case topic == "rescuer" || topic == "ambulance" || c&(cueCrew|goodNews) != 0:
 		return 0
+	case kinds&(r.sorts.structures|r.sorts.collapse) != 0 && slices.Contains(lesserDamage, stemOf(text)):
+		return lesser
 	case topic == "hurt":
 		same = topic
 	case slices.Contains(roadParts, text):
@@ -160,7 +176,7 @@ func hashed(word string, supply bool) termHash {
 	if supply {
 		return termHash(1 + sum%lastSupply)
 	}
-	return termHash(lastSupply + 1 + sum%(uint64(unmatched)-lastSupply-1))
+	return min(termHash(lastSupply+1+sum%(uint64(unmatched)-lastSupply-1)), denialOfRuin-1)
 }
 
 // stemOf is crude, and makes one of "looting" and "looters".
@@ -225,6 +241,7 @@ func (r *reading) termsOfNews(s *statement, kinds KindSet, cues []cue) (ts Terms
 		switch {
 		case r.partOfName(i), kinds&r.sorts.lives != 0 && (r.person(i) != 0 || slices.Contains(possessives, text)):
 		case slices.Contains(possessives, text) && cueOf(r.after(i).own.text)&cueMistaken != 0:
+		case (text == "service" || text == "servicio") && (s.about.supplies&^t.as.sense.supplies != 0 || cues[news]&cueWorking != 0 && i > news):
 		case isDigit(text[0]) && i > news && r.before(i).class != facility:
 		case i > news && slices.Contains(possessives, text) && (i+1 == s.to || r.termOf(i+1, 0) == 0):
 		case slices.Contains(possessives, text) && i+1 < s.to && r.termOf(i+1, kinds).isSupply():
@@ -270,8 +287,16 @@ func (r *reading) termsOfEnding(s *statement, ended Ending, cues []cue) Terms {
 		kinds = s.kinds()
 	}
 	terms := r.unitTerm().and(r.nameTerm(s.from, s.to)).and(r.termsOfNews(s, kinds, cues))
+	if s.has(cueNot|cueNone) && !terms.has(lesser) && slices.ContainsFunc(r.tokens[s.from:s.to], isRuin) {
+		terms = terms.with(denialOfRuin)
+	}
 	if s.antecedent != nil && !s.antecedent.has(goodNews&^cueHave|cueCrew) {
 		terms = terms.and(r.termsOfNews(s.antecedent, kinds, cues))
 	}
 	return terms
+}
+
+func isRuin(t token) bool {
+	_, topic := trained.Group(t.own.text)
+	return topic == "fall" || topic == "broken" && !strings.HasPrefix(t.own.text, "dam") && !strings.HasPrefix(t.own.text, "dan")
 }

@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"slices"
 	"strings"
 
 	"crest/internal/model/geo"
@@ -36,6 +37,8 @@ type token struct {
 	listed bool
 	// asks is true before a question mark.
 	asks bool
+	// opens is true for the first word of a clause, or the first after "ok" or "thanks".
+	opens bool
 	// and, numbered and colon are those of its piece.
 	and, numbered, colon bool
 }
@@ -213,6 +216,8 @@ func (t *token) abbreviated() bool {
 	return t.leads() && len(t.own.text) == maxAbbreviation+1 && !strings.ContainsAny(t.own.text[maxAbbreviation:], "aiou")
 }
 
+var interjections = strings.Fields("ok okay yes yeah yep thanks thx ty update nvm help please pls")
+
 // add appends a token, unless its word folds to nothing. So every token has a first
 // byte in its spelling and its key, and no name has an empty word.
 func (r *reading) add(raw string, w *word, g gap, tag bool) {
@@ -228,6 +233,10 @@ func (r *reading) add(raw string, w *word, g gap, tag bool) {
 	}
 	if len(r.tokens) > 0 && g == space && !tag && r.runsOn(&t) {
 		t.gap = comma
+	}
+	if t.opens = t.gap >= comma; !t.opens && len(r.tokens) > 0 {
+		last := &r.tokens[len(r.tokens)-1]
+		t.opens = last.opens && slices.Contains(interjections, last.own.text)
 	}
 	r.tokens = append(r.tokens, t)
 }
