@@ -14,5 +14,4 @@ Counts, samples, doubts and learning go by that, and none of them follows a chai
 **Cost.** A correction of a report from before the window reads one saved report for each version back to the first.
 A file for `crest rank --steps` needs those versions too.
 
-**Still open,** as `overtaking-correction-stays`, with a marked test in `central`. A correction that arrives before the correction that it names starts a family
-of its own. Joining two families later would change votes that are already packed or sent, and was not tried.
+A correction that arrives out of turn is [another bug](bug-correction-overtakes-original.md).

@@ -10,6 +10,6 @@
 
 **Tests.** `redact.TestAHouseNumberAfterItsStreetIsHiddenWhateverFollows`, `TestANumberInWordsIsANumber`.
 
-**Cost.** Viewers lose more counts: "Oak Street 3 people hurt" and "two dogs". "Highway 45" still reads as a road, "Calle Esperanza. 45 atrapados" as a new sentence with a count, and numbers spelled in other languages pass.
+**Cost.** Viewers lose more counts: "Oak Street 3 people hurt" and "two dogs". "Highway 45" still reads as a road, and numbers spelled in other languages pass.
 
-**Open,** as `viewer-reads-odd-address`: `redact.TestAViewerReadsNoAddressInAnOddForm`.
+A full stop after a street whose number follows it, as in "Calle Esperanza. 45 atrapados", begins no count either: `redact.TestAViewerReadsNoAddressInAnOddForm`.

@@ -110,15 +110,40 @@ func TestAHistoryEndsAlikeThroughHoldsAndMerges(t *testing.T) {
 	}
 }
 
+// Only where a sender corrects one report twice does the order matter: a branch may then fall to a later one.
 func TestTheSameReportsCountInWhateverOrderTheyArrive(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 6))
 		reports := conversation(random, 30)
-		want := straight(t, reports)
+		want, targets := straight(t, reports), map[string]string{}
+		for _, r := range reports {
+			targets[r.ID] = r.CorrectsID
+		}
+		lineage := func(id string) (ids []string) {
+			for ; id != ""; id = targets[id] {
+				ids = slices.Insert(ids, 0, id)
+			}
+			return ids
+		}
 		random.Shuffle(len(reports), func(i, j int) { reports[i], reports[j] = reports[j], reports[i] })
-		got := straight(t, reports)
-		if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
-			t.Fatalf("seed %d:\n%q\nwant\n%q", seed, got, want)
+		got, fallen, stands := straight(t, reports), map[string]bool{}, map[string]bool{}
+		for i, r := range reports {
+			own, counts := lineage(r.ID), got[i] == r.Text+" counts: true"
+			stands[own[0]] = stands[own[0]] || counts || r.Withdraws
+			if slices.Contains(want, got[i]) {
+				continue
+			}
+			rival := func(later report.Report) bool {
+				return lineage(later.ID)[0] == own[0] && !slices.Contains(own, later.ID)
+			}
+			if fallen[own[0]] = true; counts || !slices.ContainsFunc(reports[i+1:], rival) {
+				t.Fatalf("seed %d: %s in\n%q\nwant\n%q", seed, got[i], got, want)
+			}
+		}
+		for first := range fallen {
+			if !stands[first] {
+				t.Fatalf("seed %d: no version of %s counts, and none was withdrawn", seed, first)
+			}
 		}
 	}
 }

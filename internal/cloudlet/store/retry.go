@@ -28,7 +28,7 @@ type relation byte
 
 const (
 	own     relation = iota
-	awaited          // that of the report which it corrects, and which was not in the log
+	awaited          // that of the report which it corrects, if that was not in the log, or its own correction already was
 	aliased          // the one that it was acknowledged with, and that belongs to another
 )
 
@@ -50,7 +50,7 @@ func retryKeyOf(r *report.Report) retryKey { return keyOf(own, r.Reporter, r.ID)
 
 func keysOf(r *report.Report) []retryKey {
 	keys := []retryKey{retryKeyOf(r), keyOf(aliased, r.Reporter, unsuffixed(r.ID))}
-	if r.Corrects == 0 && r.Reporter != "" { // A report without a reporter can replace no other.
+	if (r.Corrects == 0 || r.Replaced) && r.Reporter != "" { // A report without a reporter can replace no other.
 		keys = append(keys, keyOf(awaited, r.Reporter, r.CorrectsID))
 	}
 	return slices.DeleteFunc(keys, func(key retryKey) bool { return key == retryKey{} })

@@ -25,14 +25,30 @@ func TestAWithdrawalOfAnOriginalEndsItsNewestCorrection(t *testing.T) {
 }
 
 func TestAWithdrawalOfAnOriginalEndsACorrectionThatOvertookAnother(t *testing.T) {
-	file := fileOf(line("p1", "a", "ana", "10:15:00", 0), version("c", "10:15:30", `"corrects_id": "b"`), version("b", "10:16:00", `"corrects_id": "a"`), withdrawalOfA)
-	var got []string
-	if err := Rank(file, rulesOf(t, "2"), nil, summary(&got)); err != nil {
+	for _, order := range []string{"a cb ba", "ba a", "ba", "cb ba a", "cb a ba", "a dc cb ba"} {
+		if err := standsAfterWithdrawal(t, order); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAWithdrawalOfAnOriginalEndsALateVersionThatOvertookAnother(t *testing.T) {
+	knownbug.Always(t, "overtaking-correction-stays", standsAfterWithdrawal(t, "a ba ec cb"))
+}
+
+// standsAfterWithdrawal sends some versions, each as its id and the id that it corrects, and then withdraws a.
+func standsAfterWithdrawal(t *testing.T, order string) error {
+	t.Helper()
+	var lines, got []string
+	for i, ids := range strings.Fields(order) {
+		lines = append(lines, version(ids[:1], fmt.Sprintf("10:15:%02d", i+1), fmt.Sprintf(`"corrects_id": %q`, ids[1:])))
+	}
+	withdrawal := strings.Replace(withdrawalOfA, `"d"`, `"x"`, 1)
+	if err := Rank(fileOf(append(lines, withdrawal)...), rulesOf(t, "2"), nil, summary(&got)); err != nil {
 		t.Fatal(err)
 	}
-	var wrong error
 	if !slices.Equal(got, []string{"20:"}) {
-		wrong = fmt.Errorf("it was taken back: %q", got)
+		return fmt.Errorf("%s was taken back: %q", order, got)
 	}
-	knownbug.Always(t, "overtaking-correction-stays", wrong)
+	return nil
 }

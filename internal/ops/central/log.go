@@ -136,6 +136,8 @@ func (l *fileLog) findReplaced() {
 func (l *fileLog) number() {
 	byID, bySeq, originals := make(map[uint64]position, len(l.rows)), map[uint64]position{}, map[position][]*correction{}
 	firsts, roots := make([]row, 0, len(l.rows)), map[position]position{}
+	// early holds, by the id that they correct, the versions that came before that report or after their own correction.
+	early, overtaken := map[uint64]row{}, map[position]bool{}
 	for _, r := range l.rows {
 		if _, retry := byID[r.id]; retry {
 			continue
@@ -148,6 +150,18 @@ func (l *fileLog) number() {
 				original, found = bySeq[c.seq]
 			case c.seq <= uint64(len(firsts)):
 				original, found = firsts[c.seq-1].at, true
+			}
+			for id, hops := c.id, 0; id != 0 && hops <= len(early); hops++ { // as a cloudlet does
+				version, ok := early[id]
+				if id = 0; ok {
+					original, found = version.at, true
+				}
+				if ok && overtaken[version.at] {
+					id = version.id
+				}
+			}
+			if _, overtaken[r.at] = early[r.id]; c.id != 0 && (!found || overtaken[r.at]) {
+				early[c.id] = r
 			}
 			if c.seq = 0; found {
 				if root, restates := roots[original]; restates {

@@ -1,0 +1,9 @@
+# A retraction that corrected one report ended another
+
+- **Found by** the model tester `words6`.
+- **It showed** so: a sender reported "We are trapped" and a gas leak, then corrected the leak to "false alarm". The first lost its vote, and its call was marked all clear.
+- **Cause:** A bare retraction was of its sender's last report that was not corrected. Its own target was corrected, so it fell on the one before. The alarm judged any all-clear against the device's calls.
+- **Fix:** News that corrects a report follows that report, and one that names no trouble is narrowed to it (`tally/ballot.go`). If that report has not come, or has left the window, it ends nothing.
+  A corrected report still counts as what its sender said last. A correction marks a call only if it leads back to that call.
+- **Tests:** `tally.TestNewsThatCorrectsAReportEndsNoOther`, `alarm.TestGoodNewsThatCorrectsAnotherReportMarksNoCall`, `TestAHeldRetractionOfAnUnknownSeqMarksNoCall`.
+- **Cost:** A caller who edits a later word into "we were rescued" gets no mark. A retraction of a report from before the window is not in `disputed`.

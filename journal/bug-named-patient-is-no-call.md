@@ -1,0 +1,11 @@
+# A patient with a name made no call
+
+- **Found by** the model tester `words6`.
+- **It showed** so: "Ana Ruiz needs insulin" and "Billy fell in the canal" were no calls. With "my mom" they were.
+- **Cause:** The model was taught that a name is a place. The rule for insulin and oxygen knew a lack, but not a need.
+- **Fix:** A short text whose subject may be a person's name, and which tells of harm but of no place's trouble, is read again with a relative in its place (`feature/patient.go`).
+  A need of a lifeline is a call. A named victim is not the sender, so "I am safe" ends nothing.
+- **Test:** `feature.TestAPatientWithANameIsACall`.
+- **Cost:** One more call in 10,862 real tweets, which is a plea, and none in 7,417 everyday reports. Three more in the training messages, two of them about animals.
+- **Tried and failed:** Taking the second reading's doubt for a call too. That made 126 calls of the everyday reports, such as "Illegal dumping".
+- **Left,** under `indirect-plea-is-no-call`: a name that is also a word, as in "Bill fell in the canal".
