@@ -73,7 +73,7 @@ func (d *draft) partHazards(s *sample, priors []*prior) {
 		for _, other := range priors {
 			if other.heir == g {
 				other.heir, other.share = nil, nil
-				other.findHeir(s.small())
+				other.findHeir(s)
 			}
 		}
 	}

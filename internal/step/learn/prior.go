@@ -61,7 +61,7 @@ func (d *draft) findPriors(s *sample) []*prior {
 	d.followCorrections(s, priors)
 	d.findCounted(s, priors)
 	for _, p := range priors {
-		p.findHeir(s.small())
+		p.findHeir(s)
 	}
 	return priors
 }
@@ -73,21 +73,42 @@ func (p *prior) adopt(items []*item) {
 	p.items = append(p.items, items...)
 }
 
-func (p *prior) findHeir(small bool) {
+func (p *prior) findHeir(s *sample) {
 	class := filter(p.items, func(it *item) bool { return !it.loose() })
 	var most int64
 	stays := false
-	for _, share := range partition(class, func(it *item) *group { return it.group }) {
+	for _, share := range s.ownShares(p, partition(class, groupOf)) {
 		g, mass := share[0].group, massOf(share)
 		// A few strays of a new event next door do not carry the ID there.
 		atHome := len(g.pins) > 0 && slices.ContainsFunc(p.Shape, func(d catalog.Disc) bool { return d.Holds(g.extent().centre, 0) })
-		enough := !p.unheard && (len(share) >= solidPins || (small || len(p.Shape) == 0) && share[0].certain())
+		enough := !p.unheard && (len(share) >= solidPins || (s.small() || len(p.Shape) == 0) && share[0].certain())
 		// Nor does a namesake, while the reports that it was ranked with are still at its place.
 		keeps := atHome && share[0].certain() && 2*count(p.counted, func(it *item) bool { return it.group == g }) > len(p.counted)
 		if keeps || !stays && mass > most && (atHome || 5*mass >= g.mass || 2*len(share) > len(p.items) && enough) {
 			p.heir, p.share, most, stays = g, share, mass, keeps
 		}
 	}
+}
+
+// ownShares returns the shares of p's items that may keep its ID. When a dropped alias parts it from an event that
+// the alias merged into it, the share that goes by that event's name is not p's own, however large.
+func (s *sample) ownShares(p *prior, shares [][]*item) [][]*item {
+	isOwnName := func(alias string) bool { return s.readings.byKey[alias] != nil }
+	if !p.Stale || len(p.Took) == 0 || !slices.ContainsFunc(s.readings.asWritten(p.Aliases), isOwnName) {
+		return shares
+	}
+	var taken []catalog.Name
+	for _, former := range p.Took {
+		taken = append(taken, catalog.Name{Key: former.Name})
+	}
+	own := filter(shares, func(share []*item) bool {
+		return 2*count(share, func(it *item) bool { return s.calls(it, taken) }) <= len(share)
+	})
+	// A few strays in a neighbour's group are no part of the event.
+	if !slices.ContainsFunc(own, func(share []*item) bool { return 2*massOf(share) > share[0].group.mass }) {
+		return shares
+	}
+	return own
 }
 
 func massOf(items []*item) (mass int64) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 )
 
 // fewestSampled is the fewest sampled items that found, merge or split an event.
@@ -66,6 +67,10 @@ func (d *draft) reconcile(s *sample) {
 func (p *prior) claim() int64 {
 	const liveFirst, publishedTimes = 1 << 50, 3
 	merit := massOf(p.share)
+	if p.Stale {
+		// Under new words the same reports may match each rival, so their shares say little.
+		merit = massOf(filter(p.counted, func(it *item) bool { return it.group == p.heir }))
+	}
 	if p.Published {
 		merit *= publishedTimes
 	}
@@ -223,8 +228,9 @@ func (d *draft) revised(s *sample, p *prior, bar *bar) catalog.Event {
 	if p.heir == nil {
 		return e
 	}
-	// The pins that gave an event its place may all be of a part that leaves it.
-	leftUnplaced := may == refit && held(e.Shape, filter(p.counted, func(it *item) bool { return it.pinned && !it.loose() && it.group != p.heir })) > 0
+	// The pins or the listed name that gave an event its place may all be of a part that leaves it.
+	placed := func(it *item) bool { return it.pinned || p.Stale && it.Source == feature.Gazetteer }
+	leftUnplaced := may == refit && held(e.Shape, filter(p.counted, func(it *item) bool { return placed(it) && !it.loose() && it.group != p.heir })) > 0
 	if len(p.heir.pins) == 0 && (leftUnplaced || slices.Contains(d.misplaced, e.ID)) {
 		fresh := s.outline(p.heir)
 		e.Shape, e.Reach = fresh.Shape, fresh.Reach
