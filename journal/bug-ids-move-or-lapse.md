@@ -8,4 +8,4 @@
 - **Cost:** Larger snapshots, and up to 1,536 more short entries in the state that each step sends to every hub.
 - **Tried:** Announcing smaller moves, and those between live events, raised the splits in generated storms from 1.8 to between 3 and 7 an hour, over the limit of `identity.TestEventsAreRight`. So a border that shifts by less than a quarter is still not announced.
 
-What is left of this is the known issue `small-moves-unannounced`.
+The rest is in [small moves](bug-small-moves-unannounced.md).

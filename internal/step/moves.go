@@ -138,7 +138,7 @@ func (r *run) announceMoves(told []ranking.Change, began *catalog.Catalog) (owed
 		}
 		return 0
 	})
-	for _, move := range r.trail.Moves(now) {
+	for _, move := range r.trail.Moves(now, r.top.All.Reports <= smallLoad) {
 		if ranked[move.To] {
 			owed = append(owed, r.announceMove(move)...)
 		}

@@ -25,8 +25,30 @@ func TestEvenAFewReportsThatChangeIDAreAnnounced(t *testing.T) {
 	s.want(s.rank(), "bridge", 106)
 	s.say(120, "Road is blocked", within(30, at(230, 0)))
 	r := s.after(3)
-	moved := ofKind(r, "bridge")[0].Reporters < 106
-	knownbug.Always(t, "small-moves-unannounced", wrongIf(moved && len(s.reshaped()) == 0, r))
+	if ofKind(r, "bridge")[0].Reporters == 106 || len(s.reshaped()) != 1 {
+		t.Errorf("%s, and announces %+v", brief(r), s.reshaped())
+	}
+}
+
+// shiftBorder has a blocked road spread toward a bridge, until it has some of the bridge's reports.
+func shiftBorder(s *scene, bridge, between int) (silent error) {
+	s.say(bridge, "Pelican Bridge has collapsed", within(60, origin))
+	s.say(between, "Road is blocked", within(20, at(130, 0)))
+	s.say(bridge/5, "Road is blocked", within(30, at(400, 0)))
+	s.want(s.rank(), "bridge", uint64(bridge+between))
+	s.say(2*bridge, "Road is blocked", within(60, at(290, 0)))
+	r := s.after(3)
+	if ofKind(r, "bridge")[0].Reporters == uint64(bridge+between) {
+		s.t.Fatalf("nothing moved: %s", brief(r))
+	}
+	return wrongIf(len(s.reshaped()) == 0, r)
+}
+
+func TestAFewReportsThatANeighbourTakesAreAnnounced(t *testing.T) {
+	if err := shiftBorder(newScene(t, 3), 100, 6); err != nil {
+		t.Error(err)
+	}
+	knownbug.Always(t, "small-moves-unannounced", shiftBorder(newScene(t, 3), 500, 12))
 }
 
 func TestAnUndoneAliasGivesTheOldIDBack(t *testing.T) {

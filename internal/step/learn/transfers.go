@@ -196,7 +196,8 @@ func returnNames(s *sample, t transfer) bool {
 }
 
 // announceShifts announces the moves that are too small to be transfers, but that readers could notice:
-// an event that enters the catalog, and may be ranked, takes a tenth of the reports that the board shows for another.
+// an event that enters the catalog, and may be ranked, takes reports that the board shows for another.
+// In a sample, they must be a tenth of those.
 func (d *draft) announceShifts(priors []*prior, taken map[*prior][]*item, transfers []transfer, bar *bar) {
 	const noticeablePart = 10
 	for _, to := range priors {
@@ -206,7 +207,7 @@ func (d *draft) announceShifts(priors []*prior, taken map[*prior][]*item, transf
 		shown := filter(taken[to], func(it *item) bool { return d.onBoard[it] && d.counted[it] != to })
 		for _, same := range partition(shown, func(it *item) *prior { return d.counted[it] }) {
 			from := d.counted[same[0]]
-			noticeable := (len(same) >= solidPins || same[0].certain()) && noticeablePart*len(same) >= len(from.counted)
+			noticeable := same[0].certain() || len(same) >= solidPins && noticeablePart*len(same) >= len(from.counted)
 			told := slices.ContainsFunc(transfers, func(t transfer) bool { return t.from == from && t.to == to })
 			if noticeable && !told && !to.merged && d.mayLose(from) && d.shown(from.ID) != d.shown(to.ID) {
 				to.Published = true

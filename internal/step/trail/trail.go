@@ -103,8 +103,8 @@ type Move struct {
 
 // Moves returns the moves that readers could notice, given each report's event now: of much of the first
 // event, or that make up most of the second. Reports that count for no event do not dilute one. The
-// shares leave room for the error of a sample.
-func (t Trail) Moves(now []catalog.ID) (moves []Move) {
+// shares leave room for the error of a sample. If the trail is whole, a few shown reports are a move at any share.
+func (t Trail) Moves(now []catalog.ID, whole bool) (moves []Move) {
 	const fewest = 3
 	had, has := map[catalog.ID]int{}, map[catalog.ID]int{}
 	moved, shown := map[Move]int{}, map[Move]int{}
@@ -123,7 +123,7 @@ func (t Trail) Moves(now []catalog.ID) (moves []Move) {
 	}
 	for m, n := range moved {
 		much := n >= fewest && 5*n >= 2*had[m.From] || shown[m] == had[m.From]
-		if much || 2*shown[m] > has[m.To] {
+		if much || 2*shown[m] > has[m.To] || whole && shown[m] >= fewest {
 			m.Whole = 4*n >= 3*had[m.From]
 			moves = append(moves, m)
 		}

@@ -44,7 +44,7 @@ func TestMoves(t *testing.T) {
 			trail = append(trail, slices.Repeat(Trail{{Event: r.event, Shown: r.shown}}, r.n)...)
 			now = append(now, slices.Repeat([]catalog.ID{r.to}, r.n)...)
 		}
-		if got := trail.Told(c.told).Moves(now); !slices.Equal(got, c.want) {
+		if got := trail.Told(c.told).Moves(now, false); !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
 	}
