@@ -1,25 +1,50 @@
 package events
 
 import (
+	"fmt"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
 
-func TestAMoveMakesNoEventOfThePinsAtTheOldShelter(t *testing.T) {
-	s := newScene(t, 1)
+// move takes the first cloudlet 80 km away.
+func (s *scene) move() {
 	old := s.rules().Sites["p0"]
-	for i, text := range []string{"Mill Bridge has collapsed", "My house is flooded", "We need water", "Fire"} {
-		s.say(6-i, text, within(4, old))
-	}
-	before := s.rank()
 	s.load(func(r *rules.Rules) { r.Sites["p0"] = at(80_000, 0) })
 	for i := range s.logs["p0"] {
 		s.logs["p0"][i].FormerSite = (*report.Site)(&old)
 	}
-	s.rank()
-	r := s.rank()
-	knownbug.Always(t, "move-believes-shelter-pins", wrongIf(len(r.Events) > len(before.Events), r))
+}
+
+func TestAMoveMakesNoEventOfThePinsAtTheOldShelter(t *testing.T) {
+	for _, texts := range [][]string{
+		{"Mill Bridge has collapsed", "My house is flooded", "We need water", "Fire"},
+		{"Mill Bridge has collapsed", "Fire"},
+	} {
+		// Some of the wider pins lie just outside the shelter.
+		for _, metres := range []int64{4, 45} {
+			t.Run(fmt.Sprint(len(texts), " ", metres), func(t *testing.T) {
+				s := newScene(t, 1)
+				for i, text := range texts {
+					s.say(9-i, text, within(metres, s.rules().Sites["p0"]))
+				}
+				before := s.rank()
+				s.move()
+				if r := s.after(2); fmt.Sprint(rowsOf(r)) != fmt.Sprint(rowsOf(before)) {
+					t.Errorf("%s, after %s", brief(r), brief(before))
+				}
+			})
+		}
+	}
+}
+
+func TestPeopleWhoMoveWithTheirCloudletTellOfOneEvent(t *testing.T) {
+	s := newScene(t, 1)
+	s.say(3, "Fire at Heron Market", unpinned)
+	s.say(3, "Fire at Heron Market", within(4, s.rules().Sites["p0"]))
+	s.after(2)
+	s.move()
+	s.say(3, "Fire at Heron Market", unpinned)
+	s.want(s.after(2), "fire", 9)
 }

@@ -226,12 +226,15 @@ func ofKind(r *ranking.Ranking, kind string) []ranking.Event {
 	return slices.DeleteFunc(slices.Clone(r.Events), func(e ranking.Event) bool { return e.Kind != kind })
 }
 
-func brief(r *ranking.Ranking) string {
-	var rows []string
+func rowsOf(r *ranking.Ranking) (rows []string) {
 	for _, e := range r.Events {
 		rows = append(rows, fmt.Sprintf("%s %q %d", e.ID, e.Title, e.Reporters))
 	}
-	return fmt.Sprintf("epoch %d ranks %v, and leaves unresolved %+v", r.Epoch, rows, r.Unresolved)
+	return rows
+}
+
+func brief(r *ranking.Ranking) string {
+	return fmt.Sprintf("epoch %d ranks %v, and leaves unresolved %+v", r.Epoch, rowsOf(r), r.Unresolved)
 }
 
 // want checks the reporters of the rows of a kind, and returns those rows.

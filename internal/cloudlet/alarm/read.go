@@ -51,6 +51,7 @@ func (r reader) read(saved store.Saved) *reading {
 	if !heard {
 		vote.Features = r.Read(site, &saved.Report)
 	}
+	vote.Features = vote.ForPresentSite()
 	if r.scheme != nil && r.scheme.OnPlaceholder(&vote.Features) {
 		vote.Features = vote.Unpinned()
 	}

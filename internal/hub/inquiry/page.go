@@ -115,7 +115,7 @@ func (p *Page) add(item *ledger.Item, f *feature.Features) {
 		Producer: item.Cloudlet, Seq: item.Seq, Received: item.Received, Reporter: item.Content.Reporter,
 		Text: item.Content.Typed(), Tags: item.Content.Tags, Danger: f.Danger,
 	}
-	if f.Source != feature.Nowhere {
+	if f := f.ForPresentSite(); f.Source != feature.Nowhere {
 		lat, lon := f.Place.Degrees()
 		r.Location, r.PrecisionM, r.AtCloudlet = &ranking.Location{Lat: lat, Lon: lon}, f.PrecisionM, f.Source == feature.Site
 	}

@@ -184,5 +184,6 @@ func (m *Matcher) talkOfTown(f *feature.Features, site *geo.Point) int {
 
 // AtShelter reports whether f's pin may be no more than where its sender stood, near the cloudlet at site.
 func AtShelter(f *feature.Features, site *geo.Point, sceneM int64) bool {
+	site = f.Shelter(site)
 	return site != nil && site.Distance(f.Place) <= sceneM+3*int64(f.PrecisionM)
 }

@@ -16,7 +16,8 @@ import (
 //	a byte: Source in bits 0-1, Tagged in bit 2, whether Kinds holds more than
 //	    Kind in bit 3, the number of phrases in bits 4-6, and in bit 7 Guessed if
 //	    there is a Kind, or else PhotoOnly
-//	if that number is 7, a byte: the true one in bits 0-2, Relayed in bit 3 and InTown in bit 4
+//	if that number is 7, a byte: the true one in bits 0-2, Relayed in bit 3, InTown in bit 4 and in bit 5 whether there is a FormerSite
+//	if there is, two zigzag varints: it less the site, whose place it takes below
 //	a byte: Kind in bits 0-5, and in bits 6-7 Stance, or 3 for Danger
 //	if there are more kinds, their number and a byte for each
 //	if lives are at stake, a varint: People
@@ -35,6 +36,7 @@ const (
 	phrasesMask   = 7
 	relayedBit    = 1 << 3
 	inTownBit     = 1 << 4
+	movedBit      = 1 << 5
 	photoOnlyBit  = 1 << 7
 	meantBit      = 1 << 7
 	kindMask      = 1<<stanceShift - 1
@@ -61,6 +63,10 @@ func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
 	} else {
 		w.Byte(head)
 	}
+	if f.FormerSite != nil {
+		encodePoint(w, *f.FormerSite, site)
+		site = f.FormerSite
+	}
 	stance := f.Stance
 	if f.Danger {
 		stance = inDanger
@@ -85,12 +91,26 @@ func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
 		w.Byte(byte(precisionCode(f.PrecisionM)))
 	}
 	if f.Source == Pin || f.Source == Gazetteer {
-		w.Int(int64(f.Place.Lat) - int64(origin(site).Lat))
-		w.Int(int64(f.Place.Lon) - int64(origin(site).Lon))
+		encodePoint(w, f.Place, site)
 	}
 	for _, p := range f.Phrases {
 		e.encodePhrase(w, p)
 	}
+}
+
+func encodePoint(w *wire.Writer, p geo.Point, site *geo.Point) {
+	w.Int(int64(p.Lat) - int64(origin(site).Lat))
+	w.Int(int64(p.Lon) - int64(origin(site).Lon))
+}
+
+func decodePoint(r *wire.Reader, site *geo.Point) geo.Point {
+	lat, lon, p := r.Int(), r.Int(), origin(site)
+	p.Lat += int32(lat)
+	p.Lon += int32(lon)
+	if min(lat, lon) < -maxCoordinate || max(lat, lon) > maxCoordinate || !geo.OnEarth(p.Degrees()) {
+		r.Fail()
+	}
+	return p
 }
 
 func (f *Features) rareBits() (rare byte) {
@@ -100,17 +120,23 @@ func (f *Features) rareBits() (rare byte) {
 	if f.InTown {
 		rare |= inTownBit
 	}
+	if f.FormerSite != nil {
+		rare |= movedBit
+	}
 	return rare
 }
 
 // decodeRareBits returns the number of phrases that comes with them.
-func decodeRareBits(r *wire.Reader, f *Features) byte {
+func decodeRareBits(r *wire.Reader, f *Features, site *geo.Point) byte {
 	rare := r.Byte()
 	f.Relayed, f.InTown = rare&relayedBit != 0, rare&inTownBit != 0
-	if !f.Relayed && !f.InTown || f.Relayed && f.Source != Nowhere || f.InTown && f.Source != Pin {
+	if rare&movedBit != 0 {
+		f.FormerSite = new(decodePoint(r, site))
+	}
+	if f.rareBits() == 0 || f.Relayed && f.Source != Nowhere || f.InTown && f.Source != Pin {
 		r.Fail()
 	}
-	return rare &^ (relayedBit | inTownBit)
+	return rare &^ f.rareBits()
 }
 
 func encodeEnding(w *wire.Writer, over *Ending) {
@@ -169,7 +195,7 @@ func (e *Extractor) DecodeOver(phrases []*Phrase, r *wire.Reader, site *geo.Poin
 	f := Features{Source: Source(head & sourceMask), Tagged: head&taggedBit != 0}
 	n := head >> phrasesShift & phrasesMask
 	if n == phrasesMask {
-		n = decodeRareBits(r, &f)
+		n = decodeRareBits(r, &f, site)
 	}
 	e.decodeKinds(r, &f, head&moreKindsBit != 0)
 	if e.LivesAtStake(&f) {
@@ -182,7 +208,7 @@ func (e *Extractor) DecodeOver(phrases []*Phrase, r *wire.Reader, site *geo.Poin
 	if head&photoOnlyBit != 0 {
 		f.PhotoOnly, f.Guessed = f.Kind == 0, f.Kind != 0
 	}
-	decodePlace(r, &f, site)
+	decodePlace(r, &f, f.Shelter(site))
 	if n > MaxPhrases || f.PhotoOnly && (n > 0 || f.Tagged || f.Stance != Happening || f.Danger) {
 		r.Fail()
 	}
@@ -234,12 +260,7 @@ func decodePlace(r *wire.Reader, f *Features, site *geo.Point) {
 		}
 		return
 	}
-	lat, lon := r.Int(), r.Int()
-	f.Place.Lat += int32(lat)
-	f.Place.Lon += int32(lon)
-	if min(lat, lon) < -maxCoordinate || max(lat, lon) > maxCoordinate || !geo.OnEarth(f.Place.Degrees()) {
-		r.Fail()
-	}
+	f.Place = decodePoint(r, site)
 }
 
 func (e *Extractor) decodePhrase(r *wire.Reader) *Phrase {

@@ -81,16 +81,22 @@ type Features struct {
 	Relayed bool
 	// InTown is true for a Pin whose first phrase is worded as a town, whatever its name: "house on fire in Falls Church".
 	InTown bool
+	// FormerSite, unless nil, is where its cloudlet stood when it saved it, and no longer does.
+	FormerSite *geo.Point
 
 	Phrases []*Phrase
 }
 
-// SentFrom returns the site of the cloudlet that saved the report, unless its sender was not there.
+// SentFrom returns the site of the cloudlet that saved the report, unless its sender was not there. A name moves
+// with its cloudlet, so that it stays one event with what the same people say at the new site.
 func (f *Features) SentFrom(site *geo.Point) *geo.Point {
-	if f.Relayed {
+	switch {
+	case f.Relayed:
 		return nil
+	case len(f.Phrases) > 0:
+		return site
 	}
-	return site
+	return f.Shelter(site)
 }
 
 // KindNames returns the names of f's kinds, the main one first.

@@ -60,7 +60,7 @@ func (s *sample) meantRound() (meant []*item) {
 		cells.near(first.Place, first.RoughM(), func(heavier []*item, _ int64) {
 			spills = spills || namedAlike(named, heavier) && s.akin(heavier[0].Kind, first.Kind)
 		})
-		away := slices.ContainsFunc(pile, func(it *item) bool { return it.Site == nil || it.Site.Distance(it.Place) > cornerM })
+		away := slices.ContainsFunc(pile, func(it *item) bool { return it.Site == nil || it.Shelter(it.Site).Distance(it.Place) > cornerM })
 		if better <= len(pile) && !spills && (away || len(named) == 0) {
 			meant = append(meant, pile...)
 			cells.add(first.Place, named)
@@ -187,7 +187,7 @@ func (s *sample) doubtShelterPins() {
 			}
 			for _, it := range pins {
 				inside := *it.Evidence
-				inside.Source, inside.Place = feature.Site, *it.Site
+				inside.Source, inside.Place = feature.Site, *it.Shelter(it.Site)
 				it.Evidence, it.pinned = &inside, false
 			}
 		}

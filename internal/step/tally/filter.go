@@ -79,10 +79,8 @@ func (s *Scheme) admits(f *feature.Features, site *geo.Point, event int) bool {
 // one, even if it has no pin or came from a distant shelter. Only one that covers ground is shared out by its pins.
 func (s *Scheme) placeOf(f *feature.Features, site *geo.Point, event int) (own *geo.Point) {
 	switch f.Source {
-	case feature.Pin, feature.Gazetteer:
+	case feature.Pin, feature.Gazetteer, feature.Site:
 		own = &f.Place
-	case feature.Site:
-		own = site
 	case feature.Nowhere:
 	}
 	if event < 0 || s.centres[event] == nil {

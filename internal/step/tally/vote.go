@@ -93,12 +93,6 @@ func (r *Reader) Read(site *geo.Point, rep *report.Report) feature.Features {
 		former = nil
 	}
 	f := r.Extractor.ExtractAt(rep, feature.Where{Site: cmp.Or(former, site), Fleet: r.Rules.Sites})
-	switch {
-	case former == nil || f.Source != feature.Site:
-		return f
-	case len(f.Phrases) > 0:
-		return f.Unpinned()
-	}
-	// From here on, a place of the source Site is taken to be the present one.
-	return f.Exact()
+	f.FormerSite = former
+	return f
 }
