@@ -6,4 +6,4 @@
 - **Fix:** A sender's first held message says how long it has waited, and the hub dates it back by that. Each takes the log's time once it has one, and other cloudlets are told of that time.
   While a row's last word has only the time of its arrival, one from the log can take a mark off but not put one on.
 - **Tests:** `alarm.TestAHeldCallSaysHowLongItHasWaited`, `TestAHeldCallTakesItsOwnTimeOnceItHasOne`, `TestAHeldAllClearOutlastsNoPleaThatComesOnlyFromTheLog`.
-- **Cost:** A few bytes for such a message. The wait counts from the cloudlet's last start.
+- **Cost:** A few bytes for such a message. The wait leaves out any time that the machine was off.

@@ -6,4 +6,4 @@
 - **Fix:** Messages are ordered by time and then seq. Held ones travel in their order, and take the log's time once they have one. An all-clear marks no row that has words from another cloudlet, and a call that gets its own row takes the mark off those that it may be about.
 - **Tests:** `alarm.TestAnOlderAllClearNeverOutlastsAPlea`.
 - **Cost:** A phone that has roamed gets no mark.
-- **Open, as `rebooted-word-passes-for-newest`:** Between two cloudlets the newest word goes by the stamps, and one of an earlier boot is only an upper bound. Nothing then tells which came first. Always showing the plea would hide a true rescue.
+- **See also** [bug-rebooted-word-passes-for-newest.md](bug-rebooted-word-passes-for-newest.md).

@@ -36,7 +36,7 @@ type heldReports struct {
 	moved chan struct{}
 	// places has each held one's number, by its reporter and ID.
 	places map[[2]string]uint64
-	// seen has when each was first seen, by its number.
+	// seen has the latest time at which each can have been saved, by its number.
 	seen map[uint64]time.Time
 	// firstSent has the number of each reporter's first that has travelled.
 	firstSent map[string]uint64
@@ -108,7 +108,7 @@ func (a *Alarm) lookAtHeld() {
 		close(h.moved)
 		h.head, h.moved = h.logged+place, make(chan struct{})
 		h.places[[2]string{saved.Report.Reporter, saved.Identity()}] = h.head
-		h.seen[h.head] = time.Now()
+		h.seen[h.head] = time.Now().Add(-saved.Waited)
 		return nil
 	})
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/cloudlet/store"
 	"crest/internal/hub/calls"
 	"crest/internal/model/call"
@@ -53,7 +52,9 @@ func TestAnOlderAllClearNeverOutlastsAPlea(t *testing.T) {
 	for _, pleaFirst := range []bool{true, false} { // a cloudlet that has rebooted stamps too late
 		d := newBoard(newBench(t))
 		d.deliver("p1", said(1, 1, 0))
-		sent := []func(){func() { d.deliver("p1", said(2, 2, 9)) }, func() { d.deliver("p2", said(3, 1, 5)) }}
+		stale := said(2, 2, 9)
+		stale.MayBeStale = true
+		sent := []func(){func() { d.deliver("p1", stale) }, func() { d.deliver("p2", said(3, 1, 5)) }}
 		if pleaFirst {
 			sent[0], sent[1] = sent[1], sent[0]
 		}
@@ -61,11 +62,9 @@ func TestAnOlderAllClearNeverOutlastsAPlea(t *testing.T) {
 		if sent[1](); d.rows()[0].AllClear {
 			t.Error("a cloudlet that lacks a plea has marked its row:", words(d.rows()))
 		}
-		var wrong error
 		if newest := d.rows()[0].LatestText; newest != onTheRoof {
-			wrong = fmt.Errorf("the newest word is %q", newest)
+			t.Errorf("the newest word is %q", newest)
 		}
-		knownbug.Always(t, "rebooted-word-passes-for-newest", wrong)
 	}
 	d := newBoard(newBench(t))
 	d.save(ticks("ana", trapped, ""), says("ana", rescued, ""))
@@ -158,5 +157,17 @@ func TestALogsCallsAndItsCallersWordsGoWhileReportsAreHeld(t *testing.T) {
 	d.commit(must(codec.Decode(<-next)))
 	if got := whereabouts(d.rows()); got != "45 Elm Avenue|0|1, |0|2" || d.cursor.Marks[0] != before {
 		t.Errorf("the rows are %s, and the cursor %+v", got, d.cursor)
+	}
+}
+
+func TestOnlyGoodNewsOfAnUnheardBootMayBeStale(t *testing.T) {
+	r, booted := newBench(t).alarm.reader(), time.Unix(1e9, 0)
+	for text, stale := range map[string]bool{rescued: true, "nobody has come": false, "18 Cypress Lane": false} {
+		saved := store.Saved{Seq: 1, Report: says("a", text, ""), Received: booted}
+		heard := r.call(r.read(saved), call.FollowUp)
+		saved.SavedBy = booted.Add(-time.Hour)
+		if c := r.call(r.read(saved), call.FollowUp); heard.MayBeStale || c.MayBeStale != stale || !c.Received.Equal(saved.SavedBy) {
+			t.Errorf("%q travels as %+v", text, c)
+		}
 	}
 }

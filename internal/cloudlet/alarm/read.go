@@ -80,11 +80,12 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 func (r reader) call(got *reading, says call.Word) call.Call {
 	content := &got.Report
 	c := call.Call{
-		Seq: got.Seq, Key: keyOf(r.producer, got.Saved), Received: got.Received, Says: says, Reporter: content.Reporter, Ticked: content.Danger,
+		Seq: got.Seq, Key: keyOf(r.producer, got.Saved), Received: cmp.Or(got.SavedBy, got.Received), Says: says, Reporter: content.Reporter, Ticked: content.Danger,
 		Text: clip(cmp.Or(content.Typed(), strings.Join(content.Tags, ", ")), maxTextBytes), Contact: clip(content.Contact, maxContactBytes),
 		Where: r.whereOf(&got.Features), Indirect: got.Source == feature.Gazetteer || got.Meant,
 	}
 	c.Origin, c.Relayed = originOf(got.Saved), content.Relayed
+	c.MayBeStale = !got.SavedBy.IsZero() && says != call.Danger && (says != call.FollowUp || got.Stance == feature.Disputing)
 	c.Unit = clip(r.Extractor.UnitOf(content), maxContactBytes)
 	if c.House != "" {
 		c.Detail = detailOf(got, c.House)

@@ -20,6 +20,8 @@ type Saved struct {
 	Photos int
 	// Received is its stamp, by the hub's clock. It is zero until a hub has been heard.
 	Received time.Time
+	// SavedBy is set if its boot never heard a hub. It was saved at some time up to that, which may be well before Received.
+	SavedBy time.Time
 	// Waited is how long a report from ScanHeld has been held, at least.
 	Waited time.Duration
 	// Origin is the hash of its record, if it has no id.
@@ -61,6 +63,9 @@ func (s *Store) Scan(after, through uint64, fn func(Saved) error) error {
 			}
 			if after <= timeline.Stamped {
 				saved.Received = timeline.StampOf(after, r.reading).Time()
+			}
+			if after <= timeline.Stamped && timeline.OnlyBounds(after) {
+				saved.SavedBy = timeline.SavedBy(after, r.reading).Time()
 			}
 			if err := fn(saved); err != nil {
 				return err

@@ -21,10 +21,17 @@ func (m moment) before(other moment) bool {
 }
 
 // noteNewest makes the nth message of a scene its newest words, unless it has later ones.
-func noteNewest(sc *scene, n int, c *call.Call) {
-	hasWords := c.Text != "" || c.Says == call.TakenBack && c.Corrects != 0
-	if hasWords && !momentOf(c).before(sc.LatestAt) {
-		sc.Latest, sc.LatestAt = n, momentOf(c)
+func (x index) noteNewest(sc *scene, n int, c *call.Call) {
+	if hasWords := c.Text != "" || c.Says == call.TakenBack && c.Corrects != 0; !hasWords {
+		return
+	}
+	newer := !momentOf(c).before(sc.LatestAt)
+	// No time tells whether such good news came before or after a later word at another cloudlet, which then stands.
+	if c.MayBeStale != sc.LatestMayBeStale && min(n, sc.Latest) > 1 && x.producerOf(sc, n) != x.producerOf(sc, sc.Latest) {
+		newer = sc.LatestMayBeStale
+	}
+	if newer {
+		sc.Latest, sc.LatestAt, sc.LatestMayBeStale = n, momentOf(c), c.MayBeStale
 	}
 }
 
@@ -50,7 +57,7 @@ func (s sorter) number(f *filed, producer string, logged *call.Call) {
 			if sc.Latest == n {
 				s.findNewest(sc, momentOf(c))
 			} else if s.named(replacedName(c)) == nil {
-				noteNewest(sc, n, c)
+				s.noteNewest(sc, n, c)
 			}
 			s.hearSenders(sc, &call.Call{Seq: c.Seq, Key: c.Key, Received: c.Received, Says: c.Says, Corrects: c.Corrects, Reporter: c.Reporter, Text: c.Text},
 				s.named(overName(sc, c)) != nil)
@@ -66,7 +73,7 @@ func (s sorter) findNewest(sc *scene, latestAt moment) {
 	sc.LatestAt = latestAt
 	for n, c := range s.messagesBack(sc) {
 		if (sc.Latest == 0 || sc.LatestAt.before(momentOf(c))) && s.stands(c) {
-			noteNewest(sc, n, c)
+			s.noteNewest(sc, n, c)
 		}
 	}
 }

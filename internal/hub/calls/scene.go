@@ -27,6 +27,8 @@ type scene struct {
 	Latest int
 	// LatestAt is the moment of Latest.
 	LatestAt moment
+	// LatestMayBeStale is its MayBeStale.
+	LatestMayBeStale bool
 	// Alarmed is the last news: a message or a reopening, which a decision must have seen. Ended is the last close.
 	Alarmed int
 	Ended   int
@@ -169,7 +171,7 @@ func (s *scene) fields() (texts []*string, counts []*int, numbers []*uint64, coo
 		[]*int{&s.History, &s.First, &s.Latest, &s.Alarmed, &s.Ended, &s.Standing, &s.Placed, &s.Named, &s.Contact, &s.Decision, &s.OldDecision, &s.Calls, &s.Reporters, &s.Cleared},
 		[]*uint64{&s.Turn, &s.Raised, &s.Event, &s.Last, &s.FirstKey, &s.Sender, &s.Quotes, &s.Spot.Name, &s.LatestAt.milli, &s.LatestAt.seq, &s.Retold},
 		[]*int32{&s.Spot.Lat, &s.Spot.Lon, &s.Spot.Pins, &s.Shown.Lat, &s.Shown.Lon},
-		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp, &s.Unplaced, &s.Passed, &s.Roamed, &s.Restated}
+		[]*bool{&s.Crowd, &s.Flood, &s.Spot.Sharp, &s.Unplaced, &s.Passed, &s.Roamed, &s.Restated, &s.LatestMayBeStale}
 }
 
 func each[T any](fields []*T, do func(*T)) {
@@ -265,6 +267,10 @@ func (x index) messagesBack(s *scene) iter.Seq2[int, *call.Call] {
 			}
 		}
 	}
+}
+
+func (x index) producerOf(s *scene, n int) string {
+	return wire.NewReader(x.get(key(historyTable, s.number, uint64(n)))).Text()
 }
 
 // placeOf returns where a message is among the last of a history, or 0.

@@ -230,7 +230,7 @@ func (s sorter) file(sc *scene, producer string, c *call.Call) {
 		s.name(originName(c), sc)
 	}
 	sc.Last = max(sc.Last, uint64(max(c.Received.Unix(), 0)))
-	noteNewest(sc, sc.History, c)
+	s.noteNewest(sc, sc.History, c)
 }
 
 func (s sorter) countCall(sc *scene, c *call.Call) {

@@ -78,7 +78,7 @@ func (s sorter) fileTwin(sc *scene, producer string, c *call.Call, original uint
 	}
 	s.putCall(sc, n, producer, c)
 	s.nameAt(c.Key, sc, n)
-	noteNewest(sc, n, c)
+	s.noteNewest(sc, n, c)
 	return n, false
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 func FuzzMessages(f *testing.F) {
-	batch := &Batch{Through: Mark{4, 99}, Done: []uint64{6, 900}, Top: Mark{900, 7}, Parted: true, Calls: []Call{{Seq: 1, Key: 1, Waited: time.Second}, {
+	batch := &Batch{Through: Mark{4, 99}, Done: []uint64{6, 900}, Top: Mark{900, 7}, Parted: true, Calls: []Call{{Seq: 1, Key: 1, Waited: time.Second, MayBeStale: true}, {
 		Seq: 6, Key: 5, Received: time.UnixMilli(1e12).UTC(), Says: Corrected, Corrects: 3, Reporter: "r", Text: "t", Contact: "c", Kind: "k",
 		Where: Where{geo.Point{Lat: -1, Lon: 2}, 20, true, "p", "h", "n", "3b", "2nd"}, Event: 8, Crowd: true, Ticked: true, Flood: true, More: 2, Others: 1,
 	}}}

@@ -27,6 +27,7 @@ const (
 	reportsBit
 	relayedBit
 	waitedBit
+	staleBit
 )
 
 // lastMilli is in the year 6429. JSON takes no time after 9999.
@@ -80,7 +81,7 @@ func (c *Call) texts() []*string {
 // write puts the texts apart, and gives the seq, the time and the place as steps from those in last, which it moves on.
 func (c *Call) write(w, texts *wire.Writer, last *Call) {
 	flags := uint64(c.Says)
-	for i, set := range [...]bool{c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.Indirect, c.Aside, c.Formerly != 0, c.Bare, c.Reports, c.Relayed, c.Waited > 0} {
+	for i, set := range [...]bool{c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.Indirect, c.Aside, c.Formerly != 0, c.Bare, c.Reports, c.Relayed, c.Waited > 0, c.MayBeStale} {
 		if set {
 			flags |= crowdBit << i
 		}
@@ -119,14 +120,14 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 }
 
 func readCall(r, texts *wire.Reader, last *Call) Call {
-	flags := r.UintUpTo(2*waitedBit - 1)
+	flags := r.UintUpTo(2*staleBit - 1)
 	if Word(flags&wordMask) > FollowUp {
 		r.Fail()
 	}
 	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(r.Int()), Key: r.Fixed64(), Received: timeAt(r, milliOf(last.Received)+r.Int())}
 	c.Crowd, c.Ticked, c.Flood, c.AtSite = flags&crowdBit != 0, flags&tickedBit != 0, flags&floodBit != 0, flags&atSiteBit != 0
 	c.Indirect, c.Aside, c.Bare, c.Reports = flags&indirectBit != 0, flags&asideBit != 0, flags&bareBit != 0, flags&reportsBit != 0
-	c.Origin, c.Relayed = r.Uint(), flags&relayedBit != 0
+	c.Origin, c.Relayed, c.MayBeStale = r.Uint(), flags&relayedBit != 0, flags&staleBit != 0
 	if flags&waitedBit != 0 {
 		c.Waited = time.Duration(r.UintUpTo(uint64(longestWait/time.Millisecond))) * time.Millisecond
 	}
