@@ -197,30 +197,50 @@ func (t *teller) hear(answer *call.Callers, now time.Time) bool {
 	return len(t.offers) > 0 && len(answer.Writers) > 0
 }
 
-// tell keeps a cloudlet told of the callers who matter to it, until its link or ctx ends. It asks nothing while there are none.
-func (c *Collector) tell(ctx context.Context, cloudlet string, link *dispatch.Asker) {
-	t := &teller{cloudlet: cloudlet}
-	for atOnce, justBegun := false, false; ; {
-		fleet := c.Fleet()
-		gap, _, _ := fleet.pace(cloudlet)
-		if !atOnce && !justBegun && !sleep.For(ctx, gap) || ended(link) {
-			return
-		}
-		c.awaitRanking(ctx)
+// channel is what a teller needs of its hub and its link.
+type channel struct {
+	fleet *Fleet
+	now   func() time.Time
+	view  func(func(index) error) error
+	ask   func(*call.Callers) (*call.Callers, error)
+}
+
+// turn asks the next question, if there is one, and those that its answer calls for.
+func (t *teller) turn(l channel) error {
+	for atOnce, justBegun := false, true; atOnce || justBegun; {
 		var question *call.Callers
-		now := time.Now() // before the index is read, which then has all that was committed by now
-		err := c.register.viewWhole(ctx, func(x index) error {
-			question = t.question(x, fleet, now, atOnce)
+		now := l.now() // before the index is read, which then has all that was committed by now
+		err := l.view(func(x index) error {
+			question = t.question(x, l.fleet, now, atOnce)
 			return nil
 		})
-		if atOnce, justBegun = false, false; err == nil && question != nil {
-			var answer *call.Callers
-			if answer, err = askCallers(ctx, link, question); err == nil {
-				justBegun = !t.begun
-				atOnce = t.hear(answer, time.Now())
-			}
+		if err != nil || question == nil {
+			return err
 		}
-		if err != nil { // it begins again from what the cloudlet has
+		answer, err := l.ask(question)
+		if err != nil {
+			return err
+		}
+		justBegun = !t.begun
+		atOnce = t.hear(answer, l.now())
+	}
+	return nil
+}
+
+// tell keeps a cloudlet told of the callers who matter to it, until its link or ctx ends. It asks nothing while there are none.
+func (c *Collector) tell(ctx context.Context, cloudlet string, link *dispatch.Asker) {
+	t, l := &teller{cloudlet: cloudlet}, channel{now: time.Now}
+	l.view = func(read func(index) error) error {
+		c.awaitRanking(ctx)
+		return c.register.viewWhole(ctx, read)
+	}
+	l.ask = func(question *call.Callers) (*call.Callers, error) { return askCallers(ctx, link, question) }
+	for {
+		l.fleet = c.Fleet()
+		if gap, _, _ := l.fleet.pace(cloudlet); !sleep.For(ctx, gap) || ended(link) {
+			return
+		}
+		if t.turn(l) != nil { // it begins again from what the cloudlet has
 			t = &teller{cloudlet: cloudlet, linked: t.linked}
 		}
 	}

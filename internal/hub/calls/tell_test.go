@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	cloudletstore "crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/config"
+	"crest/internal/model/dispatch"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/tally"
@@ -102,15 +104,14 @@ func (e *exchange) drain() {
 // turn is one round of Collector.tell, some time after the last.
 func (e *exchange) turn(after time.Duration) {
 	e.now = e.now.Add(after)
-	for atOnce, more := false, true; more; atOnce = true {
-		var question *call.Callers
-		must(e.viewWhole(e.t.Context(), func(x index) error { question = e.teller.question(x, leastFleet, e.now, atOnce); return nil }))
-		if question == nil {
-			return
-		}
-		answer := check(e.alarm.Hear(question.Encode()))
-		e.bytes, more = max(e.bytes, len(question.Encode())+len(answer)), e.teller.hear(check(call.DecodeCallers(answer)), e.now)
-	}
+	must(e.teller.turn(channel{
+		fleet: leastFleet, now: func() time.Time { return e.now }, view: func(read func(index) error) error { return e.viewWhole(e.t.Context(), read) },
+		ask: func(question *call.Callers) (*call.Callers, error) {
+			answer := check(e.alarm.Hear(question.Encode()))
+			e.bytes = max(e.bytes, len(question.Encode())+len(answer))
+			return call.DecodeCallers(answer)
+		},
+	}))
 }
 
 func (e *exchange) callOf(reporter string, at time.Time) call.Call {
@@ -195,5 +196,55 @@ func TestACallerWhoIsToldOfAgainHasNoWordSentAgain(t *testing.T) {
 		if text := fmt.Sprint("hello ", n); e.sent[text] != 1 {
 			t.Errorf("%q was sent %d times", text, e.sent[text])
 		}
+	}
+}
+
+// Collector.tell runs over real links, each of which ends after two lists. The callers come a few at a time, so the fleet is quiet.
+func TestACloudletIsToldOfEachCallerOnceAcrossLinks(t *testing.T) {
+	d := openDesk(t, t.TempDir(), t.TempDir())
+	defer d.stop()
+	c := NewCollector(d.Register, time.Now, func() bool { return false })
+	c.Fleet = func() *Fleet { return &Fleet{Epoch: 10 * time.Millisecond, Budgets: leastFleet.Budgets} }
+	const rounds = 8
+	var want, got []uint64
+	var through uint64
+	someCall := func() {
+		var batch call.Batch
+		for range fewCallers {
+			reporter := fmt.Sprint("house-", len(want))
+			batch.Calls, want = append(batch.Calls, d.from(reporter, 0), d.from(reporter, 900)), append(want, call.SenderKey(reporter))
+		}
+		check(d.book.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "far", Batch: batch}}}))
+	}
+	someCall()
+	for lists := 0; lists < rounds; {
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		up, down, told, before := make(chan []byte, 9), make(chan []byte, 9), make(chan struct{}), lists
+		go func() { c.tell(ctx, "p0", dispatch.NewAsker(ctx, pipe{down, up})); close(told) }()
+		dispatch.Serve(ctx, pipe{up, down}, map[dispatch.Topic]dispatch.Handler{dispatch.Callers: func(_ context.Context, question []byte) ([]byte, error) {
+			news := check(call.DecodeCallers(question))
+			if len(question) > 12_000/tellShare {
+				t.Errorf("a question has %d bytes", len(question))
+			}
+			for _, caller := range news.List {
+				got = append(got, caller.Sender)
+			}
+			if through = max(through, news.Through); len(news.List) > 0 {
+				if lists++; lists < rounds {
+					someCall()
+				}
+				if lists == before+2 {
+					stop()
+				}
+			}
+			return (&call.Callers{Through: through}).Encode(), nil
+		}})
+		stop()
+		if <-told; lists == before {
+			break
+		}
+	}
+	if !slices.Equal(got, want) || len(want) != rounds*fewCallers {
+		t.Errorf("it was told of %d callers, and %d have called", len(got), len(want))
 	}
 }
