@@ -9,11 +9,12 @@ it back. So did the same devices at the next cloudlet.
 the second case is by design, and the docs say so.
 
 **Fix.** Partly fixed. Any ranking of the ruling's first epoch asks too, until one has had every cloudlet, so the revision after the outage learns them.
-People who write again before that revision still bring the event back, announced.
+An outage in which the cloudlet saved nothing gets no revision, though. So the trail keeps the senders of the reports that were sure to be sampled, and a ruling
+that lacks a cloudlet takes its people from there. In a window of over 2,400 ranked reports, or a sampled one, some are still forgotten, and bring the event back, announced.
 
-**Test.** `rulings.TestPeopleWhoseReportsAgeOutDuringAnOutageAreNotNew`. `TestNorAreTheyNewBeforeTheOutageIsRevised` is marked as a known bug.
+**Test.** `rulings.TestPeopleWhoseReportsAgeOutDuringAnOutageAreNotNew` and `TestNorAreTheyNewBeforeTheOutageIsRevised`. `TestNorAreTheyNewInACrowdThatIsLargerThanTheTrail` is marked as a known bug.
 
-**Cost.** One more question in such a revision.
+**Cost.** One more question in such a revision, and up to four bytes in the state for each report of the trail.
 
 **Tried and failed.** Keeping a return on trial until the revision. It passed the test, but a complete ranking then no longer made a true return final,
 which is promised. Keeping the event out until then would hide new people.

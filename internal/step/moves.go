@@ -20,6 +20,8 @@ import (
 // Counted is what rankings have counted.
 type Counted struct {
 	Trail trail.Packed `json:"trail,omitempty"`
+	// Senders are those of the trail's reports, where the sample held every one.
+	Senders []byte `json:"senders,omitempty"`
 	// Cuts says how far into each producer's log they have.
 	Cuts map[string]uint64 `json:"cuts,omitempty"`
 	// Unnoted are the events that were ranked after the last sample was taken.
@@ -40,7 +42,7 @@ func (r *run) loadTrail() (err error) {
 		span = trailEpochs
 	}
 	r.unnoted = r.State.Counted.Unnoted
-	r.trail, err = r.State.Counted.Trail.Unpack(r.words, r.Epoch-span+1)
+	r.trail, err = r.State.Counted.Trail.Unpack(r.words, r.Epoch-span+1, r.State.Counted.Senders)
 	return err
 }
 
@@ -107,7 +109,11 @@ func (r *run) note(s *tally.Scheme, counts func(*learn.Evidence, catalog.ID) boo
 			}
 		} else if event >= 0 && counts(item, s.Events[event].ID) {
 			age := max(int64(r.Rules.Settings.Window)-int64(item.Value), 0)
-			r.trail = append(r.trail, trail.Report{Key: key, Event: s.Events[event].ID, Shown: true, From: r.Epoch - age, Features: &item.Features, Reading: by})
+			report := trail.Report{Key: key, Event: s.Events[event].ID, Shown: true, From: r.Epoch - age, Features: &item.Features, Reading: by}
+			if item.Weight <= item.Value {
+				report.Sender = uint32(item.Reporter)
+			}
+			r.trail = append(r.trail, report)
 		}
 	}
 }
@@ -176,7 +182,7 @@ func (r *run) thinTrail() { r.trail = r.trail.Thinned(max(trailReports, trailPer
 // packCounted returns the next State.Counted after a Learn.
 func (r *run) packCounted() Counted {
 	r.thinTrail()
-	return Counted{Trail: r.trail.Pack(r.words), Cuts: r.State.Counted.Cuts, Unnoted: r.unnoted}
+	return Counted{Trail: r.trail.Pack(r.words), Senders: r.trail.Senders(), Cuts: r.State.Counted.Cuts, Unnoted: r.unnoted}
 }
 
 // nextCounted returns it after a Rank.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
 )
 
@@ -147,6 +148,9 @@ func (r *run) rememberPeople(closings map[uint64]Closing, at tally.Moment, asks 
 	}
 	for seq, more := range devices {
 		closing := closings[seq]
+		if len(r.Absent) > 0 && r.isFirstUnder(seq) {
+			more = append(more, r.rankedBefore(seq)...)
+		}
 		closing.People, closing.Heard = closing.People.with(more, last), len(r.Absent) == 0 && r.isFirstUnder(seq)
 		closings[seq] = closing
 	}
@@ -163,6 +167,22 @@ func (r *run) rememberPeople(closings map[uint64]Closing, at tally.Moment, asks 
 	}
 	fitPeople(closings, live)
 	return nil
+}
+
+// rankedBefore returns the senders of the trail's reports that a ruling has surely closed. By the time
+// that a missing cloudlet can say who its own were, they may have left the window.
+func (r *run) rankedBefore(seq uint64) (devices []uint32) {
+	overlay, made := r.catalog.Overlay(), r.ruling(seq).At
+	for _, report := range r.trail {
+		if report.Sender == 0 || report.Features == nil || r.Rules.Settings.End(report.From).After(made) {
+			continue
+		}
+		event := r.scheme.Match(report.Features, report.Site)
+		if event >= 0 && slices.ContainsFunc(overlay.Closings(r.scheme.Events[event].ID), func(o catalog.Order) bool { return o.Seq == seq }) {
+			devices = append(devices, report.Sender)
+		}
+	}
+	return devices
 }
 
 // isFirstUnder reports whether the step's epoch is the first under a ruling. Later windows lack its oldest reports.

@@ -122,9 +122,29 @@ func TestPeopleWhoseReportsAgeOutDuringAnOutageAreNotNew(t *testing.T) {
 }
 
 func TestNorAreTheyNewBeforeTheOutageIsRevised(t *testing.T) {
-	s, _ := closeInAnOutage(t, rules.Resolve, 2)
+	eachClosing(t, func(t *testing.T, action rules.Action) {
+		for outage := 1; outage < 7; outage++ {
+			s, _ := closeInAnOutage(t, action, outage)
+			for range 6 {
+				s.tell(school).next().want(rows{})
+			}
+			s.tell(school.named("new", 40)).next().want(rows{"E-1": 70})
+		}
+	})
+}
+
+func TestNorAreTheyNewInACrowdThatIsLargerThanTheTrail(t *testing.T) {
+	s, many := newStory(t, 4), school.named("earlier", 3000)
+	s.tell(many).next()
+	s.next()
+	s.rule(rules.Resolve, "E-1")
+	s.cut["p0"] = true
+	s.next()
+	s.next()
+	s.cut["p0"] = false
+	s.next().want(rows{})
 	var wrong error
-	if b := s.tell(school).next(); len(b.rows()) > 0 {
+	if b := s.tell(many).next(); len(b.rows()) > 0 {
 		wrong = fmt.Errorf("nobody is new: %v", b)
 	}
 	knownbug.Always(t, "earlier-reporters-forgotten", wrong)
