@@ -5,4 +5,5 @@
 - **Open.** No state of bounded size can know any number of events again, and one that grows stalls the hubs, [as the closings did](bug-closings-fill-the-state.md).
   The old ID keeps its meaning, and an event that a ruling binds is never forgotten.
 - **Test:** `events.TestARankedEventGetsItsIDBackAfterThousandsOfOthers`, marked.
-- **Tried:** Entries in outline raised the bound from 512 to 2,048. An archive beside the state, which steps could ask, was not built.
+- **Tried:** Entries in outline raised the bound from 512 to 2,048. Lifting it passed the test, but each event that was ever ranked then added 260 bytes to every later state: 5.3 MB after 20,000,
+  with no end, for each hub to store and receive twice an epoch. An archive beside the state, which steps could ask, was not built.

@@ -8,3 +8,6 @@
 - **Cost:** One to three more round trips, and up to a second of each link. Three rankings of the daily case with `crest rank --top 100` took 56 s of CPU, against 34 s.
 - **Still open:** The daily case has more unmatched reports than its links carry in a second, which is what a question may take from the regular rankings. There the bound fell from 7,425 to 2,269
   for a top 100 that ends at 1,699, and to 1,430 for a top 1,000 that ends at 165. `TestALongRankingSaysWhatItsLinksCouldNotCarry` is marked as a known bug.
+- **No fix is possible at every load.** Where the last score is a few reports, an event may be one unmatched report at each of a few cloudlets. To rule that out is to show that their sets of places are disjoint,
+  which takes bytes in proportion to the sets, however they are summed. The budgets are fixed and the reports are not, so past some load only a bound can be given.
+  More time for a question would raise that load, at the regular rankings' expense; the daily case would then pass the 100,000 reports that a hub holds for one.
