@@ -58,6 +58,9 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	if over.Kinds == k.all && whole.kinds() != 0 { // "false alarm, the boat was not for us"
 		over = stated
 		over.Kinds |= whole.kinds() &^ k.lives
+		if len(all) == 2 && all[0].has(cueOutright|cueRetract) && all[1].explains && !all[1].has(cueBad|cueNot|cueNone|cueWorse) {
+			over.Kinds |= k.passing &^ k.flood // "false alarm, it was the drain"
+		}
 	}
 	if len(all) == 1 && over == (Ending{}) && worst == noDoubt && all[0].deniesHarmToAName() {
 		over.Kinds = guess &^ k.lives
@@ -348,7 +351,7 @@ func (k *kindSorts) saved(s, whole *statement) Ending {
 		return Ending{Perils: k.fled &^ k.medical, People: sender | party, Escaped: true}
 	case unsaid && s.has(cueSaved|cueSafe) && !exposed:
 		return Ending{Perils: k.fled, People: everyone, Escaped: true}
-	case s.has(cueSaved), s.has(cueCrew) && s.has(cueTaken) && s.object != 0, s.has(cueSafe) && !exposed, who != 0 && s.has(cueFine|cueHaven) && s.has(cueNow|cueTaken) && !exposed:
+	case s.has(cueSaved), s.medics && s.has(cueTaken) && s.object != 0, s.has(cueSafe) && !exposed, who != 0 && s.has(cueFine|cueHaven) && s.has(cueNow|cueTaken) && !exposed:
 		return Ending{Perils: k.fled, People: who, Escaped: true}
 	case unsaid:
 		who = others

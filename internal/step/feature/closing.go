@@ -13,15 +13,15 @@ import (
 //nolint:misspell // Spanish
 var (
 	// closings are the set phrases, without their padding.
-	closings = strings.Split("problem fixed|issue fixed|resolved|solved|sorted|sorted out|handled|taken care of|took care of|dealt with|all set|good now|"+
+	closings = strings.Split("they resolved|they sorted|they handled|they took care of|problem fixed|issue fixed|resolved|solved|sorted|sorted out|handled|taken care of|took care of|dealt with|all set|good now|"+
 		"no longer needed|not needed anymore|no need anymore|no need|no need to come|no longer need|dont need anymore|close report|close request|close ticket|you can close|"+
 		"delete report|remove report|withdraw report|withdraw request|please delete|can delete|emergency over|crisis over|crisis averted|no longer emergency|"+
 		"resuelto|resolvio|resolvimos|solucionado|soluciono|solucionamos|solucionaron|resolvieron|no hace falta|no necesario|ya no vengan|borren", "|")
 	// supplied are the set phrases for a need that was met.
-	supplied = strings.Split("got some|got one|brought some|found some|delivered|have enough|conseguimos|consegui|nos trajeron", "|")
+	supplied = strings.Split("got some|got one|someone brought some|they brought some|they delivered|found some|delivered|have enough|conseguimos|consegui|nos trajeron", "|")
 	// padding are the words that a closing may have anywhere.
 	padding = strings.Fields("it its this that thats one is was has have been got be the my our us we were im i you u r are am all everything everythings now already just " +
-		"ok okay please pls plz thanks thank thx ty tysm so much again update issue problem situation matter case report request ticket a an someone they " +
+		"ok okay please pls plz thanks thank thx ty tysm so much again update issue problem situation matter case report request ticket a an " +
 		"ya esta es fue quedo se lo todo el la mi gracias muchas por favor problema asunto caso reporte situacion")
 	// gratitude begins thanks, and afterThanks may go on with them or close a span of someTime.
 	gratitude   = strings.Fields("tysm tyvm thanx thnx thks tks phew")
@@ -59,7 +59,7 @@ func (r *reading) hasClosing(inText int) bool {
 // closed is what a closing ends. It is a retraction, except that after a remark it still ends a trouble with no life at stake.
 // One that is of its sender, as "we are all set" is, ends only their own needs and perils.
 func (k *kindSorts) closed(s *statement) Ending {
-	if s.subject != 0 {
+	if s.subject&sender != 0 {
 		return Ending{Kinds: k.needs | k.evacuation, Perils: k.fled, People: s.people(), Escaped: true}
 	}
 	return Ending{Kinds: k.all, Perils: k.lives | 1, People: everyone, Escaped: true}

@@ -53,3 +53,13 @@ func TestTheWordsOfAnAllClearNameNoPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestWordsThatOnlyLookLikeGoodNewsEndNothing(t *testing.T) {
+	checkEnds(t, false, say(onTheRoof), "we were safe an hour ago", "were safe an hour ago", "running out now", "resolved. yeah right", "it was nothing like this yesterday",
+		"they took us off the list", "estamos afuera", "false alarm, it was a boat")
+	checkEnds(t, false, say("my son is missing"), "they showed up", "the police took him")
+	checkEnds(t, false, say("we need water"), "they have enough", "someone got some")
+	checkEnds(t, false, say("my mother is unconscious"), "we got the insulin")
+	checkEnds(t, true, say("We need insulin for my mother"), "we got the insulin")
+	checkEnds(t, true, say("Huele mucho a gas"), "Falsa alarma, era el drenaje")
+}

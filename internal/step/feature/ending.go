@@ -194,7 +194,7 @@ func (r *reading) tellsOfDeed(inText int) bool {
 		return false
 	}
 	s, last := &all[0], r.tokens[all[0].to-1].own.text
-	return s.object != 0 && r.anyWord(s.from, s.to, deeds) && (!s.has(cueTaken) || s.has(cueCrew) || s.about.supplies&r.sorts.medical != 0) ||
+	return s.object != 0 && r.anyWord(s.from, s.to, deeds) && (!s.has(cueTaken) || s.medics || s.about.supplies&r.sorts.medical != 0) ||
 		s.hazards() == r.sorts.fire && r.isSubjectOf(r.sorts.fire, s) && last == "out" && cueOf(r.before(s.to-1).own.text)&cueVerb != 0
 }
 

@@ -160,7 +160,7 @@ func (r *reading) peopleAtStake(f *Features, inText int) People {
 func (r *reading) onlyWitness(inText int) bool {
 	for from, to := 0, 0; from < inText; from = to {
 		to = r.clauseEnd(from, min(from+maxStatement, inText))
-		own := r.anyOwn(from, to) || r.anyWord(from, to, []string{"with", "con"})
+		own := r.anyOwn(from, to) || r.anyWord(from, to, []string{"with", "w", "con"})
 		involved := r.anyCue(from, to, cueBad|cueHeight|cueWorse) || r.anyWord(from, to, []string{"us", "nos", "somos"}) ||
 			r.anyCue(from, to, cueCannot|cueNot|cueNone) && !r.anyWord(from, to, []string{"him", "her", "them"})
 		if own && involved && !r.anyWord(from, to, witnessing) {

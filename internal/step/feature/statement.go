@@ -25,6 +25,8 @@ type statement struct {
 	leak bool
 	// closes is true of a set phrase such as "resolved", and supplied of one such as "got some".
 	closes, supplied bool
+	// medics is true if it speaks of some, and explains if it says what a thing turned out to be: "it was steam".
+	medics, explains bool
 	// hearsay is true if it passes on what somebody says.
 	hearsay bool
 	// placed is true if it says where, and mistakes if it says what was wrong: "wrong street".
@@ -92,7 +94,11 @@ func (r *reading) statements(cues []cue) (all []statement) {
 				to = i
 			}
 		}
-		all = append(all, r.statement(from, r.tailOf(from, to), cues))
+		s := r.statement(from, r.tailOf(from, to), cues)
+		if r.anyWord(s.to, to, []string{"ago"}) && r.anyCue(from, to, cuePast) && !s.has(cueSaved|cueFound|cueTreated|cueMended|cueQuelled) {
+			s.cues |= cueHedge // "we were safe an hour ago"
+		}
+		all = append(all, s)
 	}
 	return all
 }
@@ -132,7 +138,8 @@ func (r *reading) cues(inText int) []cue {
 		case text == "never" && after == "mind", text == "under" && after == "control", text == "bajo" && after == "control", text == "one" && before == "no",
 			text == "bad" && after == "info":
 			cues[i] = cueIdle
-		case r.doubtsNews(i, inText), text == "working" && after == "on", text == "much" && before == "so" && after == "for",
+		case r.doubtsNews(i, inText), text == "working" && after == "on", text == "much" && before == "so" && after == "for", text == "list",
+			text == "out" && (strings.HasSuffix(before, "ing") && before != "everything" || after == "back" || after == "front"), text == "afuera" && !r.anyWord(0, i, []string{"ya"}),
 			(text == "quiet" || text == "calm") && r.anyPerson(max(i-3, 0), i):
 			cues[i] = cueHedge
 		case text == "on" && (after == "" || cueOf(after)&cueNow != 0) && r.onlyPower(i):
@@ -141,7 +148,9 @@ func (r *reading) cues(inText int) []cue {
 			cues[i] = cueSaved
 		case text == "peligro" && before == "de" && r.before(i-1).own.text == "fuera", text == "land" && before == "dry":
 			cues[i] = cueSafe
-		case text == "up" && before == "showed":
+		case before == "they" && (text == "showed" || (text == "came" || text == "arrived") && after == ""):
+			cues[i] = cueCrew // not who was missing
+		case text == "up" && before == "showed" && r.before(i-1).own.text != "they":
 			cues[i] = cueFound
 		case text == "casa" && before == "en" && r.anyWord(max(i-2, 0), i, []string{"esta", "estan"}), text == "with" && r.after(i).pronoun()&sender != 0 && cueOf(r.after(i+1).own.text) == cueNow:
 			cues[i] = cueBack
@@ -153,9 +162,11 @@ func (r *reading) cues(inText int) []cue {
 			cues[i] = cueSaved
 		case text == "ourselves" || text == "myself" || text == "self":
 			cues[i] = cueIdle
-		case text == "moved" && before == "been", text == "away" && r.anyWord(max(i-2, 0), i, []string{"took", "taken", "hauled"}), text == "up" && before == "it" && r.before(i-1).own.text == "cut":
+		case text == "moved" && (before == "been" || after == "it" && r.anyPerson(max(i-1, 0), i)), text == "away" && r.anyWord(max(i-2, 0), i, []string{"took", "taken", "hauled"}), text == "up" && before == "it" && r.before(i-1).own.text == "cut":
 			cues[i] = cueQuelled
-		case text == "nothing" && before == "was", text == "nada" && (before == "era" || before == "fue"):
+		case text == "right" && before == "yeah":
+			cues[i] = cueWorse
+		case text == "nothing" && before == "was" && after == "", text == "nada" && (before == "era" || before == "fue") && after == "":
 			cues[i] = cueOutright
 		case text == "no" && (after == "era" || after == "fue") && r.after(i+1).own.text == "nada":
 			cues[i] = cueIdle
@@ -212,6 +223,8 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 		}
 		return s
 	}
+	s.medics = r.anyWord(from, to, []string{"medics", "paramedics", "paramedicos", "emts"}) //nolint:misspell // Spanish
+	s.explains = r.anyWord(from, from+1, []string{"era"}) || r.anyWord(from, from+1, []string{"it"}) && r.after(from).own.text == "was"
 	s.leak = r.anyWord(from, to, []string{"leak", "fuga"})
 	located := false
 	for i := from; i < to; i++ {

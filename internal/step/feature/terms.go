@@ -279,7 +279,7 @@ func (r *reading) termsOfEnding(s *statement, ended Ending, cues []cue) Terms {
 		return 0
 	case ended.Kinds == r.sorts.services && !s.specific() && s.turnedBack:
 		return Terms(hashed("power", true)).with(hashed("signal", true)) // "it is back on" is no good news of a fallen line
-	case ended.Retracts(), ofPeople && !s.has(cueNot|cueNone) && (s.people() != 0 || s.about.supplies == 0):
+	case ended.Retracts(), ofPeople && !s.has(cueNot|cueNone) && (s.people() != 0 && (ended.Escaped || s.about.supplies&r.sorts.medical == 0) || s.about.supplies == 0):
 		return r.unitTerm().and(r.nameTerm(s.from, s.to))
 	}
 	kinds := ended.Kinds | ended.Perils
