@@ -78,9 +78,16 @@ func (s *sample) attested(g *group, t *tally) bool {
 	case t.whole == 0 && !s.small():
 		return false
 	case t.name.class > plain || t.name.several() || t.whole < t.count:
-		return t.count > 1 || len(t.name.items) > 1 || s.small()
+		// Denials are no evidence, so nothing else may teach a lone report's event the name that they use.
+		return t.count > 1 || len(t.name.items) > 1 || s.small() || t.name.class > plain && s.ranksAlone(g)
 	}
 	return t.count > 1 && 10*t.count >= g.size()
+}
+
+// ranksAlone reports whether g is a single report that is likely to be ranked.
+func (s *sample) ranksAlone(g *group) bool {
+	k := s.rules.Settings.K
+	return g.size() == 1 && g.certain() && (len(s.groups) <= k || g.score >= s.groups[k-1].score)
 }
 
 // usage counts the uses of a name that say where it belongs: its pins, unless g
