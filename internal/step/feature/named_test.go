@@ -15,7 +15,7 @@ func TestAPatientWithANameIsACall(t *testing.T) {
 			checkCalls(t, true, name+" "+trouble)
 		}
 	}
-	checkCalls(t, true, "Luis Torres needs insulin", "billy fell in the canal")
+	checkCalls(t, true, "Luis Torres needs insulin", "billy fell in the canal", "Bill fell in the canal", "Dawn fell in the canal", "Help Billy fell in the canal", "Billy and Sue fell in the canal")
 	checkCalls(t, false, "Illegal dumping", "Recycling was not picked up", "Korvel is flooded", "Cedar Heights needs water", "Korvel has no power", "Billy is fine", "Ana does not need insulin", "Pelican Bridge collapsed",
 		"Billy fell asleep", "Ana is at the shelter", "we no longer need oxygen")
 }

@@ -35,6 +35,9 @@ func (r *reading) hearNamedPatient(f *Features, text string, inText int) {
 // namedSubject returns the first name that opens a clause, may be a person's, and is followed by a verb. With none, from is to.
 func (r *reading) namedSubject(inText int) (from, to int) {
 	for ; from < inText && r.model != nil; from = r.clauseEnd(from, inText) {
+		for from+1 < inText && slices.Contains(interjections, r.tokens[from].own.text) {
+			from++
+		}
 		to = from
 		for to < inText && (to == from || r.before(to) != nobody) && r.inPersonsName(to, to == from) {
 			to++
@@ -53,10 +56,15 @@ func (r *reading) inPersonsName(i int, first bool) bool {
 		return false
 	case first && t.shape == title && slices.Contains(introductions, t.own.text):
 		return true
+	case first && t.shape == title: // "Bill", "Dawn"
+		symbol, topic := trained.Group(t.own.text)
+		known := symbol != "" && symbol != "will" && topic != "paper" || t.as.sense != sense{} || t.class == facility || t.class == link || t.class == stop && symbol != "will"
+		return !known && !looksLikeVerb(t.own.text) && t.pronoun() == 0
 	case first:
 		return t.class == unknown && !t.own.learnable() && !looksLikeVerb(t.own.text) && !t.own.learnt(r.model).Everyday
 	}
-	return t.shape == title && (t.class != facility || t.surname())
+	joins := t.own.text == "and" && r.after(i).shape == title
+	return joins || t.shape == title && (t.class != facility || t.surname())
 }
 
 func opensPredicate(t *token) bool {
