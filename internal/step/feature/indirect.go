@@ -30,6 +30,7 @@ func (r *reading) hearPlea(f *Features, v *trained.Verdict, inText int) {
 		if f.Kinds&hazard == 0 {
 			f.Kinds, f.Kind, f.Guessed = hazard, hazard.lowest(), false
 		}
+	case !v.Dispute && r.vehicleSinks(inText):
 	case !v.Dispute && unexplained && inText <= 2*runOn && r.doubtsALife(v, inText):
 	case r.partIsPlea(r.afterGoodNews(v.Dispute, inText), inText, unexplained && !v.Dispute):
 	default:

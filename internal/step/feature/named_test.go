@@ -50,3 +50,12 @@ func TestAContactWithThePlaceWordForASurnameNamesNoEvent(t *testing.T) {
 		}
 	}
 }
+
+func TestASinkingVehicleIsACall(t *testing.T) {
+	for _, vehicle := range []string{"Our car", "our boat", "a van", "my kayak"} {
+		checkCalls(t, true, vehicle+" is sinking", vehicle+" is sinking in the canal", vehicle+" sinking", vehicle+" is floating away")
+		checkCalls(t, false, vehicle+" is not sinking", "is "+vehicle+" sinking?")
+	}
+	checkCalls(t, true, "nuestra lancha se hunde", "se hunde el carro")
+	checkCalls(t, false, "the road is sinking", "my heart is sinking", "our boat sank at the dock last night", "an empty boat is sinking")
+}

@@ -60,6 +60,27 @@ func (r *reading) lacksLifeline(inText int) bool {
 	return false
 }
 
+// vehicleSinks reports whether a clause tells of a car or a boat that is going under or adrift now. Somebody may be in it.
+func (r *reading) vehicleSinks(inText int) bool {
+	const reach = 3
+	for from, to := 0, 0; from < inText; from = to {
+		to = r.clauseEnd(from, inText)
+		if r.tokens[to-1].asks || r.anyCue(from, to, cueNot|cueNone|cuePast) || r.anyWord(from, to, []string{"if", "si", "empty", "vacio", "vacia", "parked", "abandoned"}) {
+			continue
+		}
+		for i := from; i < to; i++ {
+			_, topic := trained.Group(r.tokens[i].own.text)
+			first, last := max(from, i-reach), min(to, i+1+reach)
+			adrift := r.anyWord(i, last, []string{"floating"}) && r.anyWord(i, min(to, last+1), []string{"away"})
+			van := r.tokens[i].own.text == "van" && slices.Contains(determiners, r.before(i).own.text) // else a Spanish verb
+			if (topic == "car" || topic == "boat" || van) && (adrift || r.anyWord(first, last, []string{"sinking", "sinks", "hunde", "hundiendo"})) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // saysTrapped reports whether a sender states that they are trapped now. No other clause outweighs that.
 func (r *reading) saysTrapped(inText int) bool {
 	for i := range inText {
