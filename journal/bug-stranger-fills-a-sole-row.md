@@ -7,5 +7,4 @@
   A bare message that reads as a plea, such as "please call us", is a later word too if its sender has called. All else is in the call's history and heads a row whose `follows` names the call. A pin joins only a second plea of the same kind that brings no person, place or contact. Joining none gave a household that wrote "still trapped" a second row.
 - **Tests:** `alarm.TestAStrangerFillsNoRowAndIsTiedToTheCall`, seeded; `TestABareAddressGoesOnFromTheLastMessage`.
 - **Cost:** A caller who gives an address among other words has two rows.
-- **Open, as `bare-address-after-a-stranger`:** Under one API `reporter`, "When does the bus leave" and then "5 Oak Street" fills the call. The reader finds no more in that remark than in a caller's "My husband got out. I did not",
-  and the case in [bug-false-all-clear-on-a-call.md](bug-false-all-clear-on-a-call.md) wants the address after that one on the call's own row. No rule gives both. If `mayBeginAnother` were always true, this would end and that caller would have two rows.
+- **Open:** [bug-bare-address-after-a-stranger.md](bug-bare-address-after-a-stranger.md).

@@ -3,6 +3,8 @@ package alarm
 import (
 	"slices"
 	"strings"
+
+	"crest/internal/step/feature"
 )
 
 // A message that says only where someone is, or how to reach them, means nothing by itself. So it goes on from
@@ -26,6 +28,12 @@ func isBare(got *reading) bool {
 	}
 	isSubject := func(word string) bool { return !isNumber(word) && !slices.Contains(allowed, word) }
 	return !slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text)), isSubject) && !strings.ContainsAny(got.Report.Text, "?¿")
+}
+
+// changesSubject reports whether a message neither tells of trouble nor denies anything, as "there is no boat" does. A stranger may begin so.
+func (r reader) changesSubject(got *reading) bool {
+	denies := func(word string) bool { return slices.Contains(r.Rules.Lexicon.Negations, word) }
+	return got.Stance == feature.Aside && !slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text)), denies)
 }
 
 func textBesideNames(got *reading) string {

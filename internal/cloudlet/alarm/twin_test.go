@@ -139,3 +139,56 @@ func TestNoRowStaysMarkedOnceItsSenderWritesOn(t *testing.T) {
 		}
 	}
 }
+
+// Each phone calls, reports other things, gives good news, and corrects or takes back any of that. Some of it is held for a mirror.
+func TestOnlyASendersLastWordOnTheirCallMarksItsRow(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			const phones, rounds = 40, 6
+			d, dice := newBoard(newBench(t)), rand.New(rand.NewPCG(seed, 6))
+			// ofCall says of each phone's messages whether they are versions of a call.
+			ofCall, mayMark, sent := map[string][]bool{}, map[string]bool{}, map[string][]string{}
+			for round := range rounds {
+				var reports []report.Report
+				for n := range phones {
+					phone := fmt.Sprint("phone-", n)
+					r, good := says(phone, "", ""), false
+					switch kind := dice.IntN(7); {
+					case round == 0 || kind == 0:
+						r = ticks(phone, trapped, "")
+					case kind < 4:
+						r.Text = []string{"There is a gas leak", "wait, come back", "There is no boat"}[kind-1]
+					case kind < 6:
+						r.Text, good = []string{"We have been rescued", "False alarm"}[kind-4], true
+					default:
+						r.Withdraws, good = true, true
+					}
+					r.ID = fmt.Sprint(round)
+					isVersion := r.Danger
+					if round > 0 && (r.Withdraws || dice.IntN(2) == 0) {
+						target := dice.IntN(round)
+						r.CorrectsID, isVersion = fmt.Sprint(target), isVersion || ofCall[phone][target]
+						ofCall[phone][target] = isVersion // a later correction of it replaces this one
+						good = (good || r.Text == "There is a gas leak") && isVersion // other trouble in its place ends a call
+					}
+					ofCall[phone], mayMark[phone], reports = append(ofCall[phone], isVersion), good, append(reports, r)
+					sent[phone] = append(sent[phone], r.Text+"/"+r.CorrectsID)
+				}
+				if round > 0 && dice.IntN(3) == 0 {
+					d.hold(reports...)
+					must(0, d.Log.Resume(t.Context()))
+				} else {
+					d.save(reports...)
+				}
+				rows := d.settle()
+				for phone, good := range mayMark {
+					stands := func(row calls.Row) bool { return row.Reporter == phone && !row.AllClear }
+					if !good && !slices.ContainsFunc(rows, stands) {
+						t.Errorf("after %q no row stands", sent[phone])
+					}
+				}
+			}
+		})
+	}
+}

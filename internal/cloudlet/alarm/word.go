@@ -132,7 +132,8 @@ func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *
 	case !corrects:
 		// "A tree is down at 14 Elm Street" does not say where its sender is trapped.
 		w.aside = trouble&^known.kinds != 0 && len(got.Phrases) > 0
-		w.bare, w.reports = isBare(got), trouble != 0
+		w.bare = isBare(got)
+		w.reports = trouble != 0 || !w.bare && r.changesSubject(got)
 	}
 	return w
 }

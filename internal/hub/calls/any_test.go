@@ -35,21 +35,66 @@ func TestAnyEntriesSortIntoRowsThatAddUp(t *testing.T) {
 				t.Fatalf("%+v is in no open row", c)
 			}
 		}
-		var counts Counts
-		for number := range s.head.Scenes {
-			sc := s.scene(number + 1)
-			row := s.rowOf(sc, math.MaxInt, math.MaxInt)
-			if s.get(sc.lineKey()) == nil || row.Cleared < 0 || sc.Standing < 0 || row.Reporters < 1 {
-				t.Fatalf("the scene is %+v", sc)
-			}
-			*map[call.State]*int{call.Open: &counts.Open, call.Acknowledged: &counts.Acknowledged, call.Closed: &counts.Closed}[row.State]++
-			counts.Calls += row.Calls
-		}
-		counts.Flood, counts.Version = s.head.Counts.Flood, s.head.Counts.Version
-		if counts != s.head.Counts {
-			t.Fatalf("the rows add up to %+v, and the counts are %+v", counts, s.head.Counts)
-		}
+		checkSums(t, s)
 	})
+}
+
+// Some messages are held, and come again with what they correct. Others come before their calls, or twice.
+func TestMessagesThatAreSortedAgainAddUpToo(t *testing.T) {
+	db := check(openStore(t.TempDir()))
+	defer db.Close()
+	rapid.Check(t, func(t *rapid.T) {
+		s := sorter{index{db, map[string][]byte{}}, &head{}}
+		deliver := func(c call.Call) {
+			s.take(&call.Entry{Format: call.Format, Deliveries: []call.Delivery{{Producer: []string{"p1", "p2"}[c.Key%3/2], Batch: call.Batch{Calls: []call.Call{c}}}}})
+		}
+		var logged, again []call.Call
+		for n := range rapid.IntRange(1, 30).Draw(t, "messages") {
+			c := anyCall(t, uint64(n+1))
+			if n > 0 && rapid.Bool().Draw(t, "a correction") {
+				target := rapid.SampledFrom(logged).Draw(t, "target")
+				c.Corrects, c.Reporter = target.Key, target.Reporter
+			}
+			logged, again = append(logged, c), append(again, c)
+			switch rapid.IntRange(0, 4).Draw(t, "fate") {
+			case 0:
+				c.Seq, c.Corrects = 0, 0
+			case 1:
+				c.Seq = 0
+			case 2:
+				continue
+			}
+			if deliver(c); rapid.IntRange(0, 5).Draw(t, "the log is back") == 0 {
+				for ; len(again) > 0; again = again[1:] {
+					deliver(again[0])
+				}
+			}
+		}
+		for _, c := range logged {
+			deliver(c)
+			if isNews := c.Says == call.Danger || c.Says == call.FollowUp; isNews && s.find(c.Key) == nil {
+				t.Fatalf("%+v is in no row", c)
+			}
+		}
+		checkSums(t, s)
+	})
+}
+
+func checkSums(t *rapid.T, s sorter) {
+	var counts Counts
+	for number := range s.head.Scenes {
+		sc := s.scene(number + 1)
+		row := s.rowOf(sc, math.MaxInt, math.MaxInt)
+		if s.get(sc.lineKey()) == nil || row.Cleared < 0 || sc.Standing < 0 || row.Reporters < 1 {
+			t.Fatalf("the scene is %+v", sc)
+		}
+		*map[call.State]*int{call.Open: &counts.Open, call.Acknowledged: &counts.Acknowledged, call.Closed: &counts.Closed}[row.State]++
+		counts.Calls += row.Calls
+	}
+	counts.Flood, counts.Version = s.head.Counts.Flood, s.head.Counts.Version
+	if counts != s.head.Counts {
+		t.Fatalf("the rows add up to %+v, and the counts are %+v", counts, s.head.Counts)
+	}
 }
 
 func anyCall(t *rapid.T, seq uint64) call.Call {
@@ -69,4 +114,20 @@ func anyCall(t *rapid.T, seq uint64) call.Call {
 		c.More, c.Others, c.Senders = 3, 2, []uint64{call.SenderKey("b")}
 	}
 	return c
+}
+
+func TestAStrangerEchoesARowWhoseOnlyWordsWereTakenBack(t *testing.T) {
+	s := sorter{index{check(openStore(t.TempDir())), map[string][]byte{}}, &head{}}
+	defer s.stored.Close()
+	d, school := &desk{}, func(c *call.Call) { c.Name = "lincoln school" }
+	first := d.from("a", 0, school)
+	for _, c := range []call.Call{
+		first, d.from("a", 0, func(c *call.Call) { c.Text, c.Bare = "", true }),
+		d.from("a", 0, func(c *call.Call) { c.Says, c.Text, c.Corrects = call.TakenBack, "", first.Key }), d.from("b", 0, school),
+	} {
+		s.takeCall("p1", &c)
+	}
+	if s.head.Scenes != 2 {
+		t.Errorf("there are %d rows", s.head.Scenes)
+	}
 }

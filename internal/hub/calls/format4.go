@@ -44,7 +44,8 @@ func (s sorter) judgeAgain(sc *scene, producer string, c *call.Call) {
 	if c.Says == call.Danger || sc.shared() {
 		return
 	}
-	over := c.Says != call.FollowUp && sc.Standing == 0
+	corrected := s.correctedBy(c)
+	over := c.Says != call.FollowUp && corrected != nil && s.isVersionOfCall(corrected) && sc.Standing == 0
 	if c.Says == call.AllClear && c.Corrects == 0 {
 		h := s.household(sc)
 		over = !judgedInPart(sc, producer, c) && !mayBeAStrangers(h, c) && (!h.differs(c) || hasLeft(h, c))

@@ -162,7 +162,7 @@ func (x index) echoed(c *call.Call) *scene {
 		return nil
 	}
 	h := x.household(sc)
-	saidMore := !sc.shared() && (x.message(sc, sc.Latest).Text != c.Text || h.Contact != "")
+	saidMore := !sc.shared() && (sc.Latest == 0 || x.message(sc, sc.Latest).Text != c.Text || h.Contact != "")
 	if saidMore || h.Text != c.Text || !c.OnSpot(h.At) {
 		return nil
 	}

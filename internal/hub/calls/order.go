@@ -147,6 +147,16 @@ func (s sorter) noteSuccessor(named, replaced *filed, by uint64) {
 	for _, f := range []*filed{named, replaced} {
 		s.put(successorKey(f.Key), binary.BigEndian.AppendUint64(nil, by))
 	}
+	if s.isVersionOfCall(replaced) {
+		s.name(versionName(by), replaced.scene)
+	}
+}
+
+func versionName(callKey uint64) uint64 { return hashOf("version", fmt.Sprint(callKey)) }
+
+// isVersionOfCall reports whether a message is a call, or has replaced one in any number of steps.
+func (x index) isVersionOfCall(f *filed) bool {
+	return f.Says == call.Danger || x.named(versionName(f.Key)) != nil
 }
 
 // unmark takes the all-clear off each row that a message may be about, beside the one that it is filed in.

@@ -136,7 +136,7 @@ func (s sorter) sortMessage(producer string, c *call.Call, original uint64) {
 		if plain && !sc.shared() && !c.Crowd && n > 1 {
 			s.amend(sc, n, producer, c, corrected)
 		}
-		over := plain && saysOver(sc, c, corrected)
+		over := plain && s.saysOver(sc, c, corrected)
 		if over && c.Seq == 0 {
 			s.name(overName(sc, c), sc)
 		}
@@ -180,8 +180,8 @@ func judgedInPart(sc *scene, producer string, c *call.Call) bool {
 }
 
 // saysOver reports whether a message that is plainly about a scene says that its sender's danger there is over.
-func saysOver(sc *scene, c *call.Call, corrected *filed) bool {
-	ofACall := corrected != nil && (corrected.Says == call.Danger || corrected.Corrects != 0 && sc.Standing == 0 || sc.Calls == 0)
+func (x index) saysOver(sc *scene, c *call.Call, corrected *filed) bool {
+	ofACall := corrected != nil && (x.isVersionOfCall(corrected) || sc.Calls == 0)
 	if !ofACall {
 		return c.Says == call.AllClear
 	}

@@ -23,8 +23,12 @@ func (x index) twinOf(callKey uint64) *filed {
 	return x.find(twinKey(callKey))
 }
 
-// sortAgain files a message's twin.
+// sortAgain files a message's twin. One that is in no row gets none.
 func (s sorter) sortAgain(producer string, c *call.Call) {
+	original := s.find(c.Key)
+	if original == nil {
+		return
+	}
 	twin := *c
 	twin.Key, twin.Origin = twinKey(c.Key), 0
 	if corrected := s.twinOf(c.Corrects); corrected != nil {
@@ -35,7 +39,7 @@ func (s sorter) sortAgain(producer string, c *call.Call) {
 		return
 	}
 	// The twins take over from their originals in the row that they correct, and the last of those may be yet to come again.
-	if last, corrected := s.newestVersion(s.find(c.Key)), s.correctedBy(&twin); corrected != nil && last.scene.number == corrected.scene.number {
+	if last, corrected := s.newestVersion(original), s.correctedBy(&twin); corrected != nil && last.scene.number == corrected.scene.number {
 		s.replace(last)
 	}
 	s.sortMessage(producer, &twin, c.Key)

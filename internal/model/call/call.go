@@ -58,7 +58,7 @@ type Call struct {
 	// Aside means that a later word names a place of other trouble than its sender's calls, so its place and contact may be someone else's.
 	Aside bool `json:"aside,omitempty"`
 	// Bare means that a later word gives nothing but a place or a contact, or that a call speaks of no third person.
-	// Reports means that a later word tells of a hazard.
+	// Reports means that a later word tells of a hazard, or changes the subject.
 	Bare    bool `json:"bare,omitempty"`
 	Reports bool `json:"reports,omitempty"`
 
