@@ -85,7 +85,7 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 		Where: r.whereOf(&got.Features), Indirect: got.Source == feature.Gazetteer || got.Meant,
 	}
 	c.Origin, c.Relayed = originOf(got.Saved), content.Relayed
-	c.MayBeStale = !got.SavedBy.IsZero() && says != call.Danger && (says != call.FollowUp || got.Stance == feature.Disputing)
+	c.MayBeStale = !got.SavedBy.IsZero() && (says != call.FollowUp || got.Stance == feature.Disputing)
 	c.Unit = clip(r.Extractor.UnitOf(content), maxContactBytes)
 	if c.House != "" {
 		c.Detail = detailOf(got, c.House)

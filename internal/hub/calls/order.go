@@ -25,13 +25,13 @@ func (x index) noteNewest(sc *scene, n int, c *call.Call) {
 	if hasWords := c.Text != "" || c.Says == call.TakenBack && c.Corrects != 0; !hasWords {
 		return
 	}
-	newer := !momentOf(c).before(sc.LatestAt)
+	newer, staleNews := !momentOf(c).before(sc.LatestAt), c.MayBeStale && c.Says != call.Danger
 	// No time tells whether such good news came before or after a later word at another cloudlet, which then stands.
-	if c.MayBeStale != sc.LatestMayBeStale && min(n, sc.Latest) > 1 && x.producerOf(sc, n) != x.producerOf(sc, sc.Latest) {
+	if staleNews != sc.LatestMayBeStale && min(n, sc.Latest) > 1 && x.producerOf(sc, n) != x.producerOf(sc, sc.Latest) {
 		newer = sc.LatestMayBeStale
 	}
 	if newer {
-		sc.Latest, sc.LatestAt, sc.LatestMayBeStale = n, momentOf(c), c.MayBeStale
+		sc.Latest, sc.LatestAt, sc.LatestMayBeStale = n, momentOf(c), staleNews
 	}
 }
 
@@ -51,7 +51,7 @@ func (s sorter) number(f *filed, producer string, logged *call.Call) {
 			continue
 		}
 		c := new(s.message(sc, n))
-		c.Seq, c.Received = logged.Seq, logged.Received
+		c.Seq, c.Received, c.MayBeStale = logged.Seq, logged.Received, logged.MayBeStale
 		s.change(sc, func() {
 			s.putCall(sc, n, producer, c)
 			if sc.Latest == n {

@@ -27,7 +27,7 @@ type scene struct {
 	Latest int
 	// LatestAt is the moment of Latest.
 	LatestAt moment
-	// LatestMayBeStale is its MayBeStale.
+	// LatestMayBeStale means that it is good news without a sure time.
 	LatestMayBeStale bool
 	// Alarmed is the last news: a message or a reopening, which a decision must have seen. Ended is the last close.
 	Alarmed int

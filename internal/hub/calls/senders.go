@@ -58,7 +58,7 @@ func (s sorter) noteCaller(sc *scene, producer string, c *call.Call) {
 		s.name(addressName(c), sc)
 	}
 	s.changeSenders(c, func(id uint64, known *sender) {
-		s.noteCallTime(id, known, producer, c.Received)
+		s.noteCallTime(id, known, producer, c)
 		others := slices.DeleteFunc(known.scenes, func(number uint64) bool { return number == sc.number })
 		known.scenes = append([]uint64{sc.number}, others[:min(len(others), recentScenes-1)]...)
 	})
@@ -66,19 +66,24 @@ func (s sorter) noteCaller(sc *scene, producer string, c *call.Call) {
 
 // noteCallTimes takes the time that a call has turned out to have.
 func (s sorter) noteCallTimes(producer string, c *call.Call) {
-	s.changeSenders(c, func(id uint64, known *sender) { s.noteCallTime(id, known, producer, c.Received) })
+	s.changeSenders(c, func(id uint64, known *sender) { s.noteCallTime(id, known, producer, c) })
 }
 
-func (s sorter) noteCallTime(id uint64, known *sender, producer string, called time.Time) {
-	at := called.Unix()
-	if since := called.Sub(time.Unix(known.told, 0)); since < 0 || since >= call.RetellAfter {
-		known.told = at
-		s.listCaller(producer, call.Caller{Sender: id, At: called})
+func (s sorter) noteCallTime(id uint64, known *sender, producer string, c *call.Call) {
+	at, earliest := c.Received.Unix(), c.Received
+	if c.MayBeStale { // what its sender wrote before its stamp may follow it too
+		earliest = earliest.Add(-call.FollowFor)
 	}
-	if len(known.scenes) == 0 || called.Sub(time.Unix(known.last, 0)) > call.LongestCut {
+	if since := c.Received.Sub(time.Unix(known.told, 0)); since < 0 || since >= call.RetellAfter {
+		known.told = at
+		if s.listCaller(producer, call.Caller{Sender: id, At: c.Received}); c.MayBeStale {
+			s.listCaller(producer, call.Caller{Sender: id, At: earliest})
+		}
+	}
+	if len(known.scenes) == 0 || c.Received.Sub(time.Unix(known.last, 0)) > call.LongestCut {
 		known.first, known.last = at, at
 	}
-	known.first, known.last = min(known.first, at), max(known.last, at)
+	known.first, known.last = min(known.first, earliest.Unix()), max(known.last, at)
 }
 
 // changeSenders saves what do does to each device that a call stands for.

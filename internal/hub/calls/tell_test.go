@@ -248,3 +248,17 @@ func TestACloudletIsToldOfEachCallerOnceAcrossLinks(t *testing.T) {
 		t.Errorf("it was told of %d callers, and %d have called", len(got), len(want))
 	}
 }
+
+func TestAWordReachesACallWhoseTimeIsOnlyABound(t *testing.T) {
+	e := newExchange(t)
+	e.write("ana", "hello", false)
+	e.drain()
+	called := e.callOf("ana", time.Now().Add(time.Hour)) // its cloudlet was off for that long
+	called.MayBeStale = true
+	e.commit("far", call.Batch{Calls: []call.Call{called}})
+	e.turn(time.Second)
+	e.drain()
+	if e.drain(); e.sent["hello"] != 1 {
+		t.Errorf("the cloudlet has sent %v", e.sent)
+	}
+}
