@@ -49,11 +49,12 @@ func TestAnOlderAllClearNeverOutlastsAPlea(t *testing.T) {
 			t.Errorf("%s: the rows are %s", name, words(d.rows()))
 		}
 	}
-	for _, pleaFirst := range []bool{true, false} { // a cloudlet that has rebooted stamps too late
+	for way := range 4 { // a cloudlet that has rebooted stamps too late, and may know that
+		pleaFirst := way%2 == 0
 		d := newBoard(newBench(t))
 		d.deliver("p1", said(1, 1, 0))
 		stale := said(2, 2, 9)
-		stale.MayBeStale = true
+		stale.MayBeStale = way < 2
 		sent := []func(){func() { d.deliver("p1", stale) }, func() { d.deliver("p2", said(3, 1, 5)) }}
 		if pleaFirst {
 			sent[0], sent[1] = sent[1], sent[0]
@@ -62,7 +63,7 @@ func TestAnOlderAllClearNeverOutlastsAPlea(t *testing.T) {
 		if sent[1](); d.rows()[0].AllClear {
 			t.Error("a cloudlet that lacks a plea has marked its row:", words(d.rows()))
 		}
-		if newest := d.rows()[0].LatestText; newest != onTheRoof {
+		if newest := d.rows()[0].LatestText; stale.MayBeStale && newest != onTheRoof {
 			t.Errorf("the newest word is %q", newest)
 		}
 	}
