@@ -9,6 +9,9 @@ import (
 
 // When an attempt stops waiting for a producer. journal/slowest-rankings.md says what each rule gains.
 
+// More than few cloudlets are late together only for a common cause.
+const few = 3
+
 // laggards returns those of the awaited producers that the step should go on without.
 func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
 	var gone, lagging []*peer
@@ -32,6 +35,8 @@ func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
 	switch {
 	case len(gone) > 0 || len(lagging) < len(waiting) || len(waiting) == 0:
 		return gone
+	case a.sitsOutFades(latest):
+		return nil
 	case a.hurries(lagging, latest), overdue == len(lagging) && !a.bearsWith(lagging):
 		return lagging
 	}
@@ -79,6 +84,17 @@ func (a *attempt) hurries(lagging []*peer, q *question) bool {
 	return c.reached(start.Add(c.settings.End(a.in.Epoch).Sub(start)/3)) && c.reached(a.heard.Add(quiet))
 }
 
+// sitsOutFades reports whether to wait on for the answers to q, for twice the patience. While links fade, asking
+// all again takes as long as the longest fade, and finds other laggards, so going without one starts a chain.
+func (a *attempt) sitsOutFades(q *question) bool {
+	c := a.c
+	if a.job != c.regular || !a.tentative(q) {
+		return false
+	}
+	cameLate := c.where(func(p *peer) bool { return p.lateAt.After(c.cutOf(a.job)) })
+	return len(cameLate) > few && !c.reached(q.deadline.Add(patience))
+}
+
 // tentative reports whether a question follows from what the attempt has learnt from its producers.
 // If one of them left, all would have to be asked again.
 func (a *attempt) tentative(q *question) bool {
@@ -98,7 +114,7 @@ func (a *attempt) bearsWith(overdue []*peer) bool {
 // flowing reports whether much of the fleet is late together and answers still come
 // in, as when the hub's own link or a machine that many share is overloaded.
 func (a *attempt) flowing(overdue []*peer) bool {
-	const few, pause = 3, 700 * time.Millisecond
+	const pause = 700 * time.Millisecond
 	if len(overdue) == len(a.peers) { // none has answered yet
 		return len(overdue) > few && !a.c.reached(a.c.settings.End(a.in.Epoch).Add(publishBy))
 	}

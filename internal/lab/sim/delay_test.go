@@ -199,8 +199,18 @@ func TestANewLeaderRanksOneRoundTripAfterItsElection(t *testing.T) {
 // Each cloudlet that a recount goes without changes the new event, and all are asked again.
 func TestFadesDoNotChainRecounts(t *testing.T) {
 	t.Parallel()
+	rankASurgeThroughFades(t, 0)
+}
+
+// Here every exchange has a fade that outlasts the hub's patience.
+func TestNorDoLongFades(t *testing.T) {
+	t.Parallel()
+	rankASurgeThroughFades(t, 5)
+}
+
+func rankASurgeThroughFades(t *testing.T, seed uint64) {
 	s := generated(t, generate.Surge, 3)
-	s.Burst = 3
+	s.Burst, s.Seed = 3, seed
 	for i := range s.Fleet.Producers {
 		s.Fleet.Producers[i].Kbps, s.Fleet.Producers[i].Loss = 64, 0.1
 	}
