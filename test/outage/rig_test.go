@@ -138,6 +138,10 @@ func start(t *testing.T, p plan) *rig {
 
 func (r *rig) finish() {
 	if !r.Failed() {
+		r.until("there is a ranking to verify", func() bool {
+			status, _ := r.request(http.MethodGet, "/v1/rankings/latest", "")
+			return r.lost || status != http.StatusNotFound
+		})
 		if r.nodes.Stop(); !r.lost {
 			r.crest("verify")
 		}
