@@ -4,11 +4,13 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -17,10 +19,15 @@ import (
 	"crest/internal/step/catalog"
 )
 
-// The scenarios mostly wait on the clock, so they all go side by side.
+// The scenarios mostly wait on the clock, so they go side by side.
 func TestHubs(t *testing.T) {
 	program := buildSettable(t)
-	var scenarios sync.WaitGroup
+	// On a core that serves many clusters, no handshake between hubs ends in time.
+	var scenarios errgroup.Group
+	scenarios.SetLimit(2 * runtime.GOMAXPROCS(0))
+	play := func(name string, scenario func(*testing.T)) {
+		scenarios.Go(func() error { t.Run(name, scenario); return nil })
+	}
 	for _, s := range []struct {
 		name string
 		hubs int
@@ -67,12 +74,10 @@ func TestHubs(t *testing.T) {
 		{"verify reads only the folder that it is given", 1, movedFolder},
 		{"verify skips and names the steps of lost reports", 1, lostReports},
 	} {
-		scenarios.Go(func() { t.Run(s.name, func(t *testing.T) { s.run(start(t, program, s.hubs)) }) })
+		play(s.name, func(t *testing.T) { s.run(start(t, program, s.hubs)) })
 	}
-	scenarios.Go(func() {
-		t.Run("a restore announces nothing as late that was shown", func(t *testing.T) { fadedBeforeRestore(start(t, program, 1, "--window", "8")) })
-	})
-	scenarios.Wait()
+	play("a restore announces nothing as late that was shown", func(t *testing.T) { fadedBeforeRestore(start(t, program, 1, "--window", "8")) })
+	_ = scenarios.Wait() // each reports to its own test
 }
 
 func killedLeader(r *rig) {
