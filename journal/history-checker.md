@@ -156,3 +156,5 @@ cloudlets it did not show. A late epoch is now put off only once, and two more s
   It now goes by the end of polling or by its `published_at`, whichever is later.
 - With 1 s epochs on 600 ms links the short test took 154 s and never caught up. With 20 ms links it
   takes 28 s on 2 cores.
+- It read the calls a fixed time after the load, although a link of 12,000 bytes could still be sending them as fast as its budget allowed. `awaitCallLines` now waits while the line
+  shrinks and each such link carries over a sixteenth of its budget. A lost call or a stall still fails. A model that reviewed this noted that it is looser in one way: the wait has no fixed end.

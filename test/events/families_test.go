@@ -45,7 +45,10 @@ func familiesTell(t *testing.T, places []rules.Place) {
 					s.say(2, "Tree down at Egret School", around(15, at(0, 9000)))
 					s.rank()
 					s.wantMost(c.kind, senders)
-					s.want(s.rank(), "tree", 2)
+					last := s.rank()
+					if s.want(last, "tree", 2); len(last.Events) != 2 {
+						t.Errorf("there is a stray row: %s", brief(last))
+					}
 				})
 			}
 		}
