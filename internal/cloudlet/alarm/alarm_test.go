@@ -182,7 +182,7 @@ func TestOnlyItsSendersWordOnTheSameTroubleFollowsACall(t *testing.T) {
 		got = append(got, fmt.Sprint(c.Seq, " ", c.Says, " ", slices.IndexFunc(first, func(f call.Call) bool { return f.Key == c.Corrects })))
 	}
 	// Corrections pass words that help to find nobody.
-	if want := []string{"7 taken-back 1", "8 corrected 2", "5 follow-up -1", "6 all-clear -1"}; !slices.Equal(got, want) {
+	if want := []string{"7 taken-back 1", "8 follow-up 2", "5 follow-up -1", "6 all-clear -1"}; !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
 	}
 }

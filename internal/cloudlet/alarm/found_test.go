@@ -176,7 +176,10 @@ func TestACallThatIsCorrectedToAMistakeIsMarked(t *testing.T) {
 		"The child was not, we were rescued":                  false,
 		"The car was empty, nobody is trapped?":               false,
 		"The car was towed, nobody is trapped in the trailer": false,
-		"The car is blue":                                     false,
+		"Bring water":         false,
+		"He is gone":          false,
+		"There is a gas leak": false,
+		"The car is blue":     false,
 	} {
 		d := newBoard(newBench(t))
 		d.save(says("a", "Child trapped in a car", ""))

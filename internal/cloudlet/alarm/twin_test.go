@@ -169,8 +169,8 @@ func TestOnlyASendersLastWordOnTheirCallMarksItsRow(t *testing.T) {
 					if round > 0 && (r.Withdraws || dice.IntN(2) == 0) {
 						target := dice.IntN(round)
 						r.CorrectsID, isVersion = fmt.Sprint(target), isVersion || ofCall[phone][target]
-						ofCall[phone][target] = isVersion                             // a later correction of it replaces this one
-						good = (good || r.Text == "There is a gas leak") && isVersion // other trouble in its place ends a call
+						ofCall[phone][target] = isVersion // a later correction of it replaces this one
+						good = good && isVersion
 					}
 					ofCall[phone], mayMark[phone], reports = append(ofCall[phone], isVersion), good, append(reports, r)
 					sent[phone] = append(sent[phone], r.Text+"/"+r.CorrectsID)

@@ -127,8 +127,6 @@ func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *
 		w.says = call.TakenBack
 	case !aboutAnotherReport && known.endedBy(got):
 		w.says = call.AllClear
-	case corrects && got.Stance == feature.Happening && trouble != 0 && trouble&known.kinds == 0:
-		w.says = call.Corrected
 	case !corrects:
 		// "A tree is down at 14 Elm Street" does not say where its sender is trapped.
 		w.aside = trouble&^known.kinds != 0 && len(got.Phrases) > 0
