@@ -206,4 +206,5 @@ func TestChangingItsPhotosOpensNoClosedCall(t *testing.T) {
 	// A cloudlet sends its calls in order, so those versions would have come before this one.
 	r.submit(r.openForm(), "/send", nil, "other", "on", "text", "We are trapped at 12 Elm Street")
 	r.wantCalls(map[string]call.State{"C-p1-1": call.Closed, "C-p1-4": call.Open})
+	r.await("there is a ranking to verify", func(published) bool { return true })
 }
