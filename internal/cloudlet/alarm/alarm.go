@@ -104,8 +104,6 @@ type session struct {
 	stop  context.CancelFunc
 	// found wakes the sender of batches, and again the reader of the log.
 	found, again chan struct{}
-	// ended has the senders whose all-clear has been read again. Only the reader of the log uses it.
-	ended map[uint64]bool
 
 	mu    sync.Mutex
 	queue *queue
@@ -205,7 +203,7 @@ func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor) {
 		}
 	}
 	if reread := cursor.Reread; reread.Seq != 0 && has(reread) && a.held == nil {
-		s.scanned, s.ended = min(s.scanned, a.rereadFrom(reread.Seq)), map[uint64]bool{}
+		s.scanned = min(s.scanned, a.rereadFrom(reread.Seq))
 		s.told = s.scanned
 	} else {
 		cursor.Reread = call.Mark{}

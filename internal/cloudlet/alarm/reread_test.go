@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 // dropped stands for a report that format 4 did not send.
 const dropped = call.FollowUp + 1
 
+// folded stands for a call that it counted with the next.
+const folded = dropped + 1
+
 // readByFormat4 delivers a whole log as that format read each report.
 func (d *board) readByFormat4(read ...call.Word) {
 	batch, r := call.Batch{Through: d.alarm.mark(d.Log.Head())}, d.alarm.reader()
@@ -20,7 +24,10 @@ func (d *board) readByFormat4(read ...call.Word) {
 		if c.Key = format4KeyOf(d.Producer, saved); saved.Report.Corrects != 0 {
 			c.Corrects = format4KeyOf(d.Producer, must(d.Log.Get(saved.Report.Corrects)))
 		}
-		if says != dropped {
+		for j := i - 1; j >= 0 && read[j] == folded; j-- {
+			c.More++
+		}
+		if says < dropped {
 			batch.Calls = append(batch.Calls, c)
 		}
 	}
@@ -39,15 +46,18 @@ func TestAnUpgradeReadsTheLastHoursWordsAgain(t *testing.T) {
 		read read
 		want string
 	}{
-		"a true all-clear":          {reports{help, safe}, read{plea, clear}, "ope|||2 clear"},
-		"a word after it":           {reports{help, safe, says("a", "The boat never came back", "")}, read{plea, clear, dropped}, "ope|||3"},
-		"a plea after it":           {reports{help, safe, says("a", onTheRoof, "")}, read{plea, clear, dropped}, "ope|||3"},
-		"a false one":               {reports{help, says("a", "There is no boat", "")}, read{plea, clear}, "ope|||2"},
-		"and an address":            {reports{help, says("a", "There is no boat", ""), says("a", "18 Cypress Lane", "1")}, read{plea, clear, dropped}, "ope|18 Cypress Lane|1|3"},
-		"a correction that adds":    {reports{help, correcting(1, says("a", "we are upstairs", ""))}, read{plea, call.Corrected}, "ope|||2"},
-		"a withdrawal":              {reports{help, correcting(1, takeBack)}, read{plea, call.TakenBack}, "ope|||2 clear"},
-		"a word after a withdrawal": {reports{help, correcting(1, takeBack), says("a", "wait, come back", "")}, read{plea, call.TakenBack, dropped}, "ope|||3"},
-		"a repeat that was folded":  {reports{help, help}, read{plea, dropped}, "ope|||1"},
+		"a true all-clear":           {reports{help, safe}, read{plea, clear}, "ope|||2 clear"},
+		"a word after it":            {reports{help, safe, says("a", "The boat never came back", "")}, read{plea, clear, dropped}, "ope|||3"},
+		"a plea after it":            {reports{help, safe, says("a", onTheRoof, "")}, read{plea, clear, dropped}, "ope|||2, ope|||1"},
+		"a false one":                {reports{help, says("a", "There is no boat", "")}, read{plea, clear}, "ope|||2"},
+		"and an address":             {reports{help, says("a", "There is no boat", ""), says("a", "18 Cypress Lane", "1")}, read{plea, clear, dropped}, "ope|18 Cypress Lane|1|3"},
+		"a correction that adds":     {reports{help, correcting(1, says("a", "we are upstairs", ""))}, read{plea, call.Corrected}, "ope|||2"},
+		"a withdrawal":               {reports{help, correcting(1, takeBack)}, read{plea, call.TakenBack}, "ope|||2 clear"},
+		"a word after a withdrawal":  {reports{help, correcting(1, takeBack), says("a", "wait, come back", "")}, read{plea, call.TakenBack, dropped}, "ope|||3"},
+		"a repeat that was folded":   {reports{help, help}, read{folded, plea}, "ope|||1"},
+		"a crowd that was folded":    {reports{at("b", trapped, 0), at("c", trapped, 5), at("a", trapped, 9)}, read{folded, folded, plea}, "ope|||1"},
+		"a plea far from that crowd": {reports{at("b", trapped, 5000), at("c", trapped, 5), at("a", trapped, 9)}, read{dropped, folded, plea}, "ope|||1, ope|||1"},
+		"a plea that was missed":     {reports{help, says("a", "18 Cypress Lane", "")}, read{dropped, dropped}, "ope|18 Cypress Lane||2"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -56,7 +66,7 @@ func TestAnUpgradeReadsTheLastHoursWordsAgain(t *testing.T) {
 				d.save(r)
 			}
 			d.readByFormat4(c.read...)
-			if before := d.rows()[0]; before.AllClear && c.read[1] != call.TakenBack {
+			if slices.ContainsFunc(d.rows(), isMarked) && c.read[1] != call.TakenBack {
 				t.Error("it is marked before its cloudlet has been heard")
 			}
 			if got := summary(d.settle()); got != c.want || d.cursor.Reread.Seq != 0 {
@@ -84,5 +94,32 @@ func TestWordsThatAreReadAgainLeaveAClosedRowClosed(t *testing.T) {
 	d.byFormat4(&call.Entry{At: time.Now().Add(time.Hour), Decision: &call.Decision{ID: d.rows()[0].ID, State: call.Closed}})
 	if rows := d.settle(); len(rows) != 1 || rows[0].State != call.Closed {
 		t.Error("the rows are", summary(rows))
+	}
+}
+
+func TestAWordAfterACloseThatIsNowReadAsAPleaOpensItsRowOnce(t *testing.T) {
+	d := newBoard(newBench(t))
+	d.save(ticks("a", trapped, ""))
+	d.readByFormat4(call.Danger)
+	d.byFormat4(&call.Entry{Decision: &call.Decision{ID: d.rows()[0].ID, State: call.Closed}})
+	d.save(says("a", onTheRoof, ""))
+	d.readByFormat4(dropped, call.FollowUp)
+	rows := d.settle()
+	must(0, d.decide(rows[0], call.Closed))
+	r := d.alarm.reader()
+	d.deliver(d.Producer, r.call(r.read(must(d.Log.Get(2))), call.Danger))
+	if summary(rows) != "ope|||2" || summary(d.rows()) != "clo|||2" {
+		t.Errorf("the rows were %s, and are %s", summary(rows), summary(d.rows()))
+	}
+}
+
+func TestAnOldAllClearMarksNothingIfItsSenderHasCalledSince(t *testing.T) {
+	d, safe := newBoard(newBench(t)), from(2, call.AllClear, rescued)
+	d.byFormat4(&call.Entry{Deliveries: []call.Delivery{
+		{Producer: "near", Batch: call.Batch{Calls: []call.Call{from(1, call.Danger, trapped), safe}}},
+		{Producer: "far", Batch: call.Batch{Calls: []call.Call{from(3, call.Danger, onTheRoof)}}},
+	}})
+	if d.deliver("near", safe); slices.ContainsFunc(d.rows(), isMarked) {
+		t.Error("the rows are", words(d.rows()))
 	}
 }

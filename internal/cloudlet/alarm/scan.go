@@ -116,13 +116,13 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	if err != nil && got.Danger {
 		w, err = &word{}, nil // it gets a row of its own, and does not wait for the report that it corrects
 	}
-	if w != nil && saved.Seq <= s.cursor.Reread.Seq {
-		w = s.wordAgain(got, w)
-	}
 	if w == nil {
 		return err
 	}
 	c, notBefore := r.callWith(got, w), 0
+	if saved.Seq <= s.cursor.Reread.Seq { // the hubs have most of those
+		notBefore = chatTurn
+	}
 	if a.dayIsLow() && c.Bytes() > shortCallBytes {
 		notBefore = longRunTurn
 	}

@@ -39,20 +39,6 @@ func (s sorter) decidedSince(sc *scene, c *call.Call) bool {
 	return !helps && c.Received.Before(s.past(sc, sc.OldDecision).Decision.At)
 }
 
-// judgeAgain marks a row, or takes its mark off, by what a later word of format 4 is now read to say.
-func (s sorter) judgeAgain(sc *scene, producer string, c *call.Call) {
-	if c.Says == call.Danger || sc.shared() {
-		return
-	}
-	corrected := s.correctedBy(c)
-	over := c.Says != call.FollowUp && corrected != nil && s.isVersionOfCall(corrected) && sc.Standing == 0
-	if c.Says == call.AllClear && c.Corrects == 0 {
-		h := s.household(sc)
-		over = !judgedInPart(sc, producer, c) && !mayBeAStrangers(h, c) && (!h.differs(c) || hasLeft(h, c))
-	}
-	s.change(sc, func() { s.hear(sc, sc.Sender, c, over) })
-}
-
 // change is sorter.change, and keeps the scene's cell.
 func (s format4) change(sc *scene, do func()) {
 	if sc.findable() {
@@ -67,6 +53,9 @@ func (s format4) change(sc *scene, do func()) {
 func (s format4) takeCall(producer string, c *call.Call) {
 	if s.named(c.Key) != nil {
 		return // sent again
+	}
+	if c.More > 0 {
+		s.noteFold(producer, c)
 	}
 	named := s.find(c.Corrects)
 	corrected := s.newestVersion(named)

@@ -30,6 +30,7 @@ const (
 	callersTable    = 'r' // hash of list, mark: a sender who has called
 	outcomesTable   = 'e' // entry: what its decision did
 	changesTable    = 'u' // entry, scene: the state that its decision replaced
+	foldsTable      = 'k' // hash of producer, seq: a call of format 4 that stood for others
 	spotsTable      = 'p' // map cell: the spots of format 4's scenes that are not closed
 )
 

@@ -75,7 +75,7 @@ func (x index) getJSON(k []byte, value any) bool {
 
 // takeCall files a message in one scene, and opens that.
 func (s sorter) takeCall(producer string, c *call.Call) {
-	if old := s.named(receiptName(producer, c)); old != nil {
+	if old := s.find(receiptName(producer, c)); old != nil {
 		s.judgeAgain(old, producer, c)
 		return
 	}
@@ -89,8 +89,10 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 		s.nameAt(c.Key, first.scene, first.n) // so that a correction at its new cloudlet finds it
 		return
 	}
-	s.sortMessage(producer, c, 0)
-	s.correctTwin(producer, c)
+	if !s.wasFolded(producer, c) {
+		s.sortMessage(producer, c, 0)
+		s.correctTwin(producer, c)
+	}
 }
 
 // sortMessage files a message that is new, or the twin of the one with the key original.

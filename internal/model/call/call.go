@@ -167,7 +167,7 @@ type Cursor struct {
 	// Reports up to OldThrough that came before OldBefore predate calls, and are none.
 	OldThrough uint64    `json:"old_through,omitempty"`
 	OldBefore  time.Time `json:"old_before,omitzero"`
-	// Reread, unless zero, is how far format 4 had read the log. It stays until the later words before it have come again.
+	// Reread, unless zero, is how far format 4 had read the log. It stays until the last calls and words before it have come again.
 	Reread Mark `json:"reread,omitzero"`
 }
 
