@@ -6,4 +6,5 @@
 - **Fix:** News that corrects a report follows that report, and one that names no trouble is narrowed to it (`tally/ballot.go`). If that report has not come, or has left the window, it ends nothing.
   A corrected report still counts as what its sender said last. A correction marks a call only if it leads back to that call.
 - **Tests:** `tally.TestNewsThatCorrectsAReportEndsNoOther`, `alarm.TestGoodNewsThatCorrectsAnotherReportMarksNoCall`, `TestAHeldRetractionOfAnUnknownSeqMarksNoCall`.
+- **It caused** a bug, which the model tester `core10` found: an all-clear that was edited ended nothing, since it corrected no report. It now follows what its first version followed: `TestAnAllClearThatIsEditedStillEndsItsVote`.
 - **Cost:** A caller who edits a later word into "we were rescued" gets no mark. A retraction of a report from before the window is not in `disputed`.

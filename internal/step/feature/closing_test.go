@@ -63,3 +63,13 @@ func TestWordsThatOnlyLookLikeGoodNewsEndNothing(t *testing.T) {
 	checkEnds(t, true, say("We need insulin for my mother"), "we got the insulin")
 	checkEnds(t, true, say("Huele mucho a gas"), "Falsa alarma, era el drenaje")
 }
+
+func TestADenialAtAnotherPlaceEndsNoPeril(t *testing.T) {
+	checkEnds(t, false, say("Ambulance needed at Borquoquo"), "No ambulance needed at Fenguljom")
+	checkEnds(t, false, say("People trapped at Borquoquo"), "Nobody is trapped at Fenguljom")
+	checkEnds(t, true, say("We are trapped at Borquoquo"), "We are safe at Fenguljom")
+}
+
+func TestOnlyAVehicleThatSinksIsACall(t *testing.T) {
+	checkCalls(t, false, "Car prices are sinking", "boat sales are sinking")
+}

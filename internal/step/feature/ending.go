@@ -62,7 +62,8 @@ func (e *Ending) Ends(t Trouble) bool {
 	if e.Place.differs(t.Place) || unheardOf && t.People&^e.People != 0 {
 		over = 0
 	}
-	if theirs := t.People != 0 && t.People&^e.People == 0; theirs {
+	// People who are named may have moved, but "nobody is trapped" is of its own place.
+	if theirs := t.People != 0 && t.People&^e.People == 0; theirs && (e.People != everyone || !e.Place.differs(t.Place)) {
 		if e.Escaped && perils.Has(t.Kind) {
 			return true
 		}

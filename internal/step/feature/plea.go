@@ -73,12 +73,18 @@ func (r *reading) vehicleSinks(inText int) bool {
 			first, last := max(from, i-reach), min(to, i+1+reach)
 			adrift := r.anyWord(i, last, []string{"floating"}) && r.anyWord(i, min(to, last+1), []string{"away"})
 			van := r.tokens[i].own.text == "van" && slices.Contains(determiners, r.before(i).own.text) // else a Spanish verb
-			if (topic == "car" || topic == "boat" || van) && (adrift || r.anyWord(first, last, []string{"sinking", "sinks", "hunde", "hundiendo"})) {
+			if (topic == "car" || topic == "boat" || van) && !r.modifiesNoun(i) && (adrift || r.anyWord(first, last, []string{"sinking", "sinks", "hunde", "hundiendo"})) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// modifiesNoun reports whether the subject of a verb is the word after token i: "car prices are".
+func (r *reading) modifiesNoun(i int) bool {
+	next := r.after(i).own.text
+	return next != "" && cueOf(next) == 0 && r.after(i+1).own.text == "are"
 }
 
 // saysTrapped reports whether a sender states that they are trapped now. No other clause outweighs that.

@@ -143,15 +143,24 @@ func (j *judge) deniesEvent(b *ballot) bool {
 	return over.Has(event.Kind) || slices.ContainsFunc(event.Parts, func(part catalog.ViewEvent) bool { return over.Has(part.Kind) })
 }
 
+// past is what a sender had said before some message.
+type past struct {
+	// said is their last message but for disputes, last their last report of trouble, and standing the last of those that was not corrected.
+	said, last, standing *ballot
+	// isTarget is true if said is the very report that the message corrects.
+	isTarget bool
+}
+
 // follow gives each dispute that names nothing and matches no event, such as "false alarm", the event of its
 // sender's last report of trouble. It narrows a retraction to what its sender said last, and finds the reporter's
-// spent closings. A dispute that corrects a report follows that one, whatever was said since.
+// spent closings. A dispute that corrects a report follows that one, whatever was said since. One that corrects
+// another sort of message follows what that followed.
 func (j *judge) follow(ballots []ballot) {
-	// last is the last report of trouble, and standing the last that was not corrected.
-	var last, standing, said *ballot
-	var versions map[uint64]*ballot
+	var now past
+	// families holds the past of the next correction of each.
+	var families map[uint64]past
 	if slices.ContainsFunc(ballots, func(b ballot) bool { return b.corrects != 0 && b.over != nil }) {
-		versions = map[uint64]*ballot{}
+		families = map[uint64]past{}
 	}
 	j.spent = j.spent[:0]
 	for i := range slices.Backward(ballots) {
@@ -160,41 +169,44 @@ func (j *judge) follow(ballots []ballot) {
 			j.spent = append(j.spent, b.closing)
 		}
 		switch {
-		case b.stance == feature.Aside:
-			said = b
+		case families == nil:
 		case b.stance == feature.Happening:
-			if said, last = b, b; !b.corrected {
-				standing = b
-			}
-			if versions != nil {
-				versions[cmp.Or(b.corrects, b.seq)] = b
+			families[cmp.Or(b.corrects, b.seq)] = past{b, b, b, true}
+		case b.corrects == 0 && b.stance == feature.Aside: // A retraction in its place may be of the remark itself.
+			families[b.seq] = past{b, now.last, now.standing, false}
+		case b.corrects == 0:
+			families[b.seq] = now
+		}
+		switch before, known := families[b.corrects]; {
+		case b.stance == feature.Aside:
+			now.said = b
+		case b.stance == feature.Happening:
+			if now.said, now.last = b, b; !b.corrected {
+				now.standing = b
 			}
 		case b.corrected:
-		case b.corrects != 0:
-			j.followCorrected(b, versions[b.corrects])
-		default:
-			subject := standing
-			if b.over.Sweeps() {
-				subject = last
-			}
-			if said != nil {
-				b.over = b.over.After(said.stance, said.trouble)
-			}
-			j.followReport(b, subject)
+		case b.corrects == 0:
+			j.followPast(b, now)
+		case known:
+			j.followPast(b, before)
+		case b.over.Sweeps():
+			b.over = nil // What it was about has left the window.
 		}
 	}
 }
 
-// followCorrected ties a dispute to the report that it corrects, which is nil if that has left the window.
-func (j *judge) followCorrected(b, target *ballot) {
-	switch {
-	case !b.over.Sweeps():
-	case target == nil:
-		b.over = nil
-	default:
-		b.over = b.over.OnlyOf(target.trouble)
+func (j *judge) followPast(b *ballot, before past) {
+	subject := before.standing
+	if b.over.Sweeps() {
+		subject = before.last
 	}
-	j.followReport(b, target)
+	switch {
+	case before.isTarget && b.over.Sweeps():
+		b.over = b.over.OnlyOf(subject.trouble)
+	case before.said != nil:
+		b.over = b.over.After(before.said.stance, before.said.trouble)
+	}
+	j.followReport(b, subject)
 }
 
 // followReport gives a dispute that names nothing and matches no event the event of a report that it ends.

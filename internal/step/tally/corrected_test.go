@@ -46,3 +46,27 @@ func TestARetractionThatCorrectsAReportDisputesItsEvent(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAnAllClearThatIsEditedStillEndsItsVote(t *testing.T) {
+	scheme := twoEvents(t)
+	for _, first := range []string{"Resolved, thnks", "False alarm", "The fire is out", "Is anyone coming?"} {
+		for _, edited := range []string{"Resolved, thanks", "False alarm, sorry", "The fire is out now"} {
+			for _, pinned := range []bool{false, true} {
+				all := []report.Report{{Text: fire}, {Text: first}, {Text: edited, Corrects: 2}, {Text: edited + "!", Corrects: 3}}
+				w, families := &Window{}, Families{}
+				for i, rep := range all {
+					if rep.Reporter = "a"; pinned || i == 0 {
+						rep.Location = spot(0).Location
+					}
+					vote, _ := reader.Vote("p", nil, uint64(i+1), &rep)
+					families.Join(&vote)
+					w.Votes, w.Cuts.Cut = append(w.Votes, vote), vote.Seq
+					ofRemark := first == "Is anyone coming?" && edited == "False alarm, sorry"
+					if i >= 2 && len(w.Members(scheme)) > 0 != ofRemark {
+						t.Errorf("pinned %t: the vote stands after %q became %q: %t", pinned, first, rep.Text, !ofRemark)
+					}
+				}
+			}
+		}
+	}
+}
