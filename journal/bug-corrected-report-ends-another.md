@@ -7,4 +7,6 @@
   A corrected report still counts as what its sender said last. A correction marks a call only if it leads back to that call.
 - **Tests:** `tally.TestNewsThatCorrectsAReportEndsNoOther`, `alarm.TestGoodNewsThatCorrectsAnotherReportMarksNoCall`, `TestAHeldRetractionOfAnUnknownSeqMarksNoCall`.
 - **It caused** a bug, which the model tester `core10` found: an all-clear that was edited ended nothing, since it corrected no report. It now follows what its first version followed: `TestAnAllClearThatIsEditedStillEndsItsVote`.
-- **Cost:** A caller who edits a later word into "we were rescued" gets no mark. A retraction of a report from before the window is not in `disputed`.
+  And what such a correction ended came back once its target left the window. It now ends nothing newer than its target, unless it names its own trouble and place: `TestAReportLeavingTheWindowChangesNoLaterVote`.
+- **Cost:** A sender who reports one trouble twice, and corrects the first to "false alarm", keeps the second's vote. A caller who edits a later word into "we were rescued" gets no mark. A retraction of a report from before the window is not in `disputed`.
+- **Tried and failed:** Ending that second vote for good. Once the target has left the window, nothing says what it was about, so the correction would fall on any later report, as at first.

@@ -15,6 +15,9 @@ type ballot struct {
 	seq, reporter uint64
 	// corrects is as in Vote.
 	corrects uint64
+	// leans is true of a dispute that takes its meaning from the message that it corrects. It ends nothing that
+	// is newer than that, or it would end it only until that message left the window.
+	leans bool
 	// trouble is what it is about, and over what a dispute says is over.
 	trouble feature.Trouble
 	over    *feature.Ending
@@ -127,7 +130,7 @@ const maxDisputes = 256
 // Only one from before the ruling ends a closed report.
 func (j *judge) ended(b *ballot) (ended bool) {
 	for i := max(len(j.disputes)-maxDisputes, 0); i < len(j.disputes); i++ {
-		if d := &j.disputes[i]; d.event == b.event && (d.closed || !b.closed) && d.over.Ends(b.trouble) {
+		if d := &j.disputes[i]; d.event == b.event && (d.closed || !b.closed) && (!d.leans || b.seq < d.corrects) && d.over.Ends(b.trouble) {
 			d.heard, ended = true, true
 		}
 	}
@@ -188,6 +191,7 @@ func (j *judge) follow(ballots []ballot) {
 		case b.corrects == 0:
 			j.followPast(b, now)
 		case known:
+			b.leans = b.event < 0 || b.over.Sweeps()
 			j.followPast(b, before)
 		case b.over.Sweeps():
 			b.over = nil // What it was about has left the window.

@@ -70,3 +70,27 @@ func TestAnAllClearThatIsEditedStillEndsItsVote(t *testing.T) {
 		}
 	}
 }
+
+func TestAReportLeavingTheWindowChangesNoLaterVote(t *testing.T) {
+	scheme := twoEvents(t)
+	for _, first := range []string{fire, "False alarm", "Is anyone coming?"} {
+		for _, news := range []string{"Resolved, thanks", "False alarm", "The fire is out", fireOut} {
+			for _, pinned := range []bool{false, true} {
+				w := windowOf([]sent{{"a", fire, 0}, {"a", first, 0}, {"a", "big " + fire, 0}})
+				correction := report.Report{Reporter: "a", Text: news, Corrects: 2}
+				if pinned {
+					correction.Location = spot(0).Location
+				}
+				vote, _ := reader.Vote("p", nil, 4, &correction)
+				w.Votes, w.Cuts.Cut = append(w.Votes, vote), 4
+				stands := func() bool { return slices.ContainsFunc(w.Members(scheme), func(m Member) bool { return m.Seq == 3 }) }
+				whole := stands()
+				for len(w.Votes) > 2 {
+					if w.Votes = w.Votes[1:]; stands() != whole {
+						t.Errorf("%q became %q, pinned %t: the later vote stood at first: %t, but not later", first, news, pinned, whole)
+					}
+				}
+			}
+		}
+	}
+}
