@@ -164,13 +164,13 @@ func (s sorter) sortMessage(producer string, c *call.Call, original uint64) {
 
 func originName(c *call.Call) uint64 { return hashOf("origin", fmt.Sprint(c.Origin)) }
 
-// movedFrom returns the message that a relayed one is a copy of, as after an export and an import at another cloudlet, or nil.
+// movedFrom returns the same message from another cloudlet, as after an export and an import, or nil. Either may come first.
 func (x index) movedFrom(c *call.Call) *filed {
-	if !c.Relayed || c.Origin == 0 {
+	if c.Origin == 0 {
 		return nil
 	}
 	first := x.find(originName(c))
-	if first == nil || positioned(c) && (first.PrecisionM == 0 || first.At.Distance(c.At) > samePinM) {
+	if first == nil || !c.Relayed && !first.Relayed || positioned(c) && (first.PrecisionM == 0 || first.At.Distance(c.At) > samePinM) {
 		return nil
 	}
 	return first
@@ -287,6 +287,7 @@ func (s sorter) hear(sc *scene, sender uint64, c *call.Call, over bool) (first b
 	// Two cloudlets' times may not tell which of two words is the later, nor does a held word's arrival. Then the danger stands.
 	switch older := heard && now.before(last.moment); {
 	case last.held != 0 && last.held == c.Key: // it has got its own time
+	case last.held != 0 && s.namesHeld(c, last.held): // so it is the later
 	case last.held != 0 && c.Seq != 0:
 		if over || older && !last.clear {
 			return false
@@ -302,6 +303,11 @@ func (s sorter) hear(sc *scene, sender uint64, c *call.Call, over bool) (first b
 	}
 	s.setVoice(k, now)
 	return !heard
+}
+
+func (x index) namesHeld(c *call.Call, held uint64) bool {
+	corrected := x.correctedBy(c)
+	return corrected != nil && corrected.Key == held
 }
 
 // alarm opens a scene for its newest message. One that was not closed keeps its place in the wait.
