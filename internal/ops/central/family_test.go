@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"crest/internal/base/knownbug"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 )
 
 // version is a report of ana's with some more fields.
@@ -51,4 +53,20 @@ func standsAfterWithdrawal(t *testing.T, order string) error {
 		return fmt.Errorf("%s was taken back: %q", order, got)
 	}
 	return nil
+}
+
+func TestFollowFindsWhatACorrectionNamesByID(t *testing.T) {
+	file := fileOf(line("p1", "a", "ana", "10:00:00", 1), line("p1", "a", "ben", "10:00:01", 2),
+		version("b", "10:01:00", `"seq": 3, "corrects_id": "a"`), version("c", "10:02:00", `"seq": 4, "corrects_id": "b", "withdraws": true`))
+	file.Numbered = true
+	steps := &ranking.Steps{Rules: map[string]*rules.Rules{"v": rulesOf(t, "all")}}
+	for _, cut := range []uint64{3, 4} {
+		steps.Steps = append(steps.Steps, ranking.Step{
+			Epoch: 5997141 + int64(cut), Rules: "v", Producers: []ranking.StepProducer{{ID: "p1", Cuts: ranking.Cuts{Cut: cut}}},
+		})
+	}
+	var got []string
+	if err := Follow(file, steps, summary(&got)); err != nil || !slices.Equal(got, []string{"05: E-1 2/2", "10: E-1 1/1"}) {
+		t.Errorf("got %q, %v", got, err)
+	}
 }

@@ -22,7 +22,7 @@ type fileLog struct {
 	producer string
 	// rows are in the file's order at first, and then by rising seq, without retries.
 	rows []row
-	// corrections holds what each correction names, in a file that is not numbered.
+	// corrections holds what each correction names, unless a numbered file gives that as a seq.
 	corrections map[position]*correction
 	// correctsID holds the id that each correction names, and replaced the rows that came after their corrections.
 	correctsID map[position]uint64
@@ -92,7 +92,8 @@ func (f *File) load() error {
 		content = report.Append[digest](content[:0], &line.Report, nil)
 		at := f.reports.add(content)
 		log.rows = append(log.rows, row{line.Seq, line.Received.UnixMilli(), at, name, id})
-		if !f.Numbered && line.IsCorrection() {
+		// A cloudlet's own export gives the seq that it took an id to mean.
+		if line.IsCorrection() && (!f.Numbered || line.Corrects == 0) {
 			log.corrections[at] = &correction{hashID(line.Reporter, line.CorrectsID), line.Corrects, line.PhotosOnly}
 		}
 		if line.CorrectsID != "" && line.Reporter != "" {
@@ -108,6 +109,7 @@ func (f *File) load() error {
 		if log := all[i]; f.Numbered {
 			slices.SortStableFunc(log.rows, func(a, b row) int { return cmp.Compare(a.seq, b.seq) })
 			log.rows = slices.CompactFunc(log.rows, func(a, b row) bool { return a.seq == b.seq })
+			log.link()
 		} else {
 			log.number()
 		}
@@ -134,6 +136,33 @@ func (l *fileLog) findReplaced() {
 // number drops the retries, and gives the rest their seqs by the time received.
 // A correction follows its original to that one's.
 func (l *fileLog) number() {
+	firsts, originals := l.originals()
+	slices.SortStableFunc(firsts, func(a, b row) int { return cmp.Compare(a.receivedMs, b.receivedMs) })
+	for i := range firsts {
+		firsts[i].seq = uint64(i + 1)
+	}
+	l.rows = firsts
+	l.giveSeqs(originals)
+}
+
+// link finds the originals in a log whose rows have their seqs already.
+func (l *fileLog) link() {
+	if len(l.corrections) > 0 {
+		_, originals := l.originals()
+		l.giveSeqs(originals)
+	}
+}
+
+func (l *fileLog) giveSeqs(originals map[position][]*correction) {
+	for _, r := range l.rows {
+		for _, c := range originals[r.at] {
+			c.seq = r.seq
+		}
+	}
+}
+
+// originals returns the rows that are no retries, and the corrections of each.
+func (l *fileLog) originals() ([]row, map[position][]*correction) {
 	byID, bySeq, originals := make(map[uint64]position, len(l.rows)), map[uint64]position{}, map[position][]*correction{}
 	firsts, roots := make([]row, 0, len(l.rows)), map[position]position{}
 	// early holds, by the id that they correct, the versions that came before that report or after their own correction.
@@ -180,12 +209,5 @@ func (l *fileLog) number() {
 			bySeq[r.seq] = r.at
 		}
 	}
-	slices.SortStableFunc(firsts, func(a, b row) int { return cmp.Compare(a.receivedMs, b.receivedMs) })
-	for i := range firsts {
-		firsts[i].seq = uint64(i + 1)
-		for _, c := range originals[firsts[i].at] {
-			c.seq = firsts[i].seq
-		}
-	}
-	l.rows = firsts
+	return firsts, originals
 }
