@@ -98,3 +98,41 @@ func TestAnEventKeepsAPositionThatNobodyTookBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAWithdrawalLeavesThePositionThatOthersGave(t *testing.T) {
+	for _, witnesses := range []int{2, 5} {
+		for _, late := range []int{1, 3, 8} {
+			t.Run(fmt.Sprint(witnesses, " then one after ", late), func(t *testing.T) {
+				s := newScene(t, 1)
+				for i := range witnesses {
+					s.save("p0", placings["pin"].at("", origin, collapse(fmt.Sprint("witness", i), 0)))
+				}
+				var last receipt
+				for epoch := range 18 {
+					s.save("p0", collapse("unpinned", 0))
+					switch epoch {
+					case late:
+						last = s.save("p0", placings["pin"].at("", origin, collapse("last", 0)))
+					case late + 2:
+						s.again([]receipt{last}, withdraw)
+					}
+					s.wantAt(ofKind(s.rank(), "building")[0], 200, origin)
+				}
+			})
+		}
+	}
+}
+
+func TestAnEventLeavesAPositionThatAllItsGiversTookBack(t *testing.T) {
+	s := newScene(t, 1)
+	var wrong []receipt
+	for _, sender := range []string{"a", "b", "c"} {
+		wrong = append(wrong, s.save("p0", placings["pin"].at("", origin, collapse(sender, 0))))
+	}
+	s.save("p0", collapse("d", 0))
+	s.wantAt(s.want(s.rank(), "building", 4)[0], 200, origin)
+	s.again(wrong, withdraw)
+	if e := s.want(s.rank(), "building", 1)[0]; e.Location != nil {
+		t.Errorf("it is still at %+v", e.Location)
+	}
+}

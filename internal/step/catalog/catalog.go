@@ -85,6 +85,8 @@ type Event struct {
 	Took []Former `json:"took,omitempty"`
 	// Witnesses gives the cloudlets that report it most, each with its estimated score.
 	Witnesses map[string]int64 `json:"witnesses,omitempty"`
+	// Placers is the most senders whose reports a review has seen in its shape, up to a few.
+	Placers int `json:"placers,omitempty"`
 	// Parting is true if the last review saw a part of it stand apart, and left the split to the next.
 	Parting bool `json:"parting,omitempty"`
 

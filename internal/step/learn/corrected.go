@@ -20,13 +20,26 @@ func (e *Evidence) liesIn(shape []catalog.Disc) bool {
 	return e.Source != feature.Nowhere && slices.ContainsFunc(shape, func(d catalog.Disc) bool { return d.Holds(e.Place, 0) })
 }
 
+// notePlacers counts the senders who give e its shape, so that it outlasts their reports unless as many take it back.
+func notePlacers(e *catalog.Event, items []*item) {
+	const enough = 16
+	placers := map[uint64]bool{}
+	for _, it := range items {
+		if max(e.Placers, len(placers)) < enough && it.liesIn(e.Shape) {
+			placers[it.Reporter] = true
+		}
+	}
+	e.Placers = max(e.Placers, len(placers))
+}
+
 // placeTakenBack reports whether e's shape came from reports that their senders have since corrected or withdrawn.
 // If all of g has just corrected reports that have left the window, those are taken to have given it.
 func (s *sample) placeTakenBack(e *catalog.Event, g *group) bool {
+	takers := map[uint64]bool{}
 	for own, versions := range s.replaced {
 		for _, old := range versions {
 			if old.liesIn(e.Shape) && (old.goesBy(e.Names) || slices.ContainsFunc(g.others, func(it *item) bool { return it.family() == own })) {
-				return true
+				takers[own.reporter] = true
 			}
 		}
 	}
@@ -34,7 +47,12 @@ func (s *sample) placeTakenBack(e *catalog.Event, g *group) bool {
 		// One that came after the last learning cut is an epoch old.
 		return it.Corrects != 0 && len(s.replaced[it.family()]) == 0 && it.Value+1 >= uint64(s.rules.Settings.Window)
 	}
-	return count(g.others, correctsUnseen) == g.size()
+	if count(g.others, correctsUnseen) == g.size() {
+		for _, it := range g.others {
+			takers[it.Reporter] = true
+		}
+	}
+	return len(takers) >= max(1, e.Placers)
 }
 
 func (e *Evidence) goesBy(names []catalog.Name) bool {

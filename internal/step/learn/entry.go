@@ -33,7 +33,7 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 	fresh := s.outline(g)
 	s.updateKinds(&e, &fresh, g, may)
 	if may > extend && s.misplaces(&e, &fresh, g) {
-		e.Shape, e.Reach = fresh.Shape, fresh.Reach
+		e.Shape, e.Reach, e.Placers = fresh.Shape, fresh.Reach, 0
 	}
 	e.Shape = s.updateShape(e.Shape, fresh.Shape, g, may)
 	e.Reach = updateReach(&e, g, may)

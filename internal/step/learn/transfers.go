@@ -44,6 +44,7 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 				taken[p] = filter(taken[p], func(it *item) bool { return d.counted[it] == nil || d.Heir(d.counted[it].ID) == p.ID })
 			}
 			e.FadedAt, e.LingersUntil, e.Published, e.Witnesses = 0, 0, p.Published, d.witnesses(p, taken[p])
+			notePlacers(&e, taken[p])
 			if d.mayLose(p) {
 				e.Parting = p.parting && !p.splits
 			}
