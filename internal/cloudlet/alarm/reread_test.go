@@ -1,10 +1,12 @@
 package alarm
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
 )
@@ -122,4 +124,24 @@ func TestAnOldAllClearMarksNothingIfItsSenderHasCalledSince(t *testing.T) {
 	if d.deliver("near", safe); slices.ContainsFunc(d.rows(), isMarked) {
 		t.Error("the rows are", words(d.rows()))
 	}
+}
+
+func TestAClosedCallOfFormat4StaysClosedWhenItIsCarried(t *testing.T) {
+	carried := func(readAgain bool) (wrong error) {
+		d, old := newBoard(newBench(t)), from(1, call.Danger, trapped)
+		d.byFormat4(&call.Entry{Deliveries: []call.Delivery{{Producer: "retired", Batch: call.Batch{Calls: []call.Call{old}}}}})
+		must(0, d.decide(d.rows()[0], call.Closed))
+		if old.Origin = 7; readAgain {
+			d.deliver("retired", old)
+		}
+		old.Key, old.Relayed = 2, true
+		if d.deliver("other", old); summary(d.rows()) != "clo|||1" {
+			return errors.New(summary(d.rows()))
+		}
+		return nil
+	}
+	if err := carried(true); err != nil {
+		t.Error(err)
+	}
+	knownbug.Always(t, "carried-old-call-reopens", carried(false))
 }

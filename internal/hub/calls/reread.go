@@ -14,6 +14,9 @@ import (
 // judgeAgain marks a row, takes its mark off or opens it, by what a message of format 4 is now read to say.
 func (s sorter) judgeAgain(old *filed, producer string, c *call.Call) {
 	sc := old.scene
+	if c.Origin != 0 { // format 4 had none
+		s.nameAt(originName(c), sc, old.n)
+	}
 	if c.Says == call.Danger {
 		if unseenPlea := old.Says != call.Danger && sc.State != call.Open && sc.Decision < old.n; unseenPlea {
 			s.change(sc, func() { s.alarm(sc) })
