@@ -12,4 +12,4 @@
 
 **Cost.** Viewers lose more counts: "Oak Street 3 people hurt" and "two dogs". "Highway 45" still reads as a road, and numbers spelled in other languages pass.
 
-A full stop after a street whose number follows it, as in "Calle Esperanza. 45 atrapados", begins no count either: `redact.TestAViewerReadsNoAddressInAnOddForm`.
+A full stop after a street whose number follows it, as in "Calle Esperanza. 45 atrapados", or after a name, begins no count either: `redact.TestAViewerReadsNoAddressInAnOddForm`.

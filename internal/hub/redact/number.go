@@ -46,7 +46,7 @@ var (
 	// streetAhead matches the last words of a street's name.
 	streetAhead = regexp.MustCompile(`(?i)^ ?(\pL[\pL.'’-]*) (?:(\pL[\pL.'’-]*) )?(?:` + strings.Join(ways, "|") + `)\b`)
 	// streetBehind matches a text that ends within the name of a street whose number follows it.
-	streetBehind = regexp.MustCompile(`(?:^|\PL)(?:calle|c/|avenida|av|avda|paseo|pasaje|callej[oó]n|calzada|camino|carrera|privada|cerrada|andador|jir[oó]n|bulevar|plaza|colonia|col|rue|rua|via)\.? (?:[\pL\pN]+\.? ){0,4}$`)
+	streetBehind = regexp.MustCompile(`(?:^|\PL)(?:c/|(?:calle|cll|blvd|carretera|ctra|avenida|av|avda|paseo|pasaje|callej[oó]n|calzada|camino|carrera|privada|cerrada|andador|jir[oó]n|bulevar|plaza|colonia|col|rue|rua|via)[^\pL\pN])[^\pL\pN]*(?:[\pL\pN]+[^\pL\pN]+){0,5}$`)
 	// joiners stand between a count or a road and a street: "Highway 90 at Oak Street".
 	joiners = strings.Fields(`at on in and near by off to`)
 	// numbered things are not houses: "Route 9 Bridge", "E-142".
@@ -131,7 +131,10 @@ func opens(text string, more []string) bool {
 	case rest == "" && last == "", strings.ContainsAny(gap, "!?¡¿"):
 		return true
 	case strings.HasPrefix(gap, ".") && utf8.RuneCountInString(last) > longestShortForm && !slices.Contains(labels, last):
-		return !streetBehind.MatchString(rest)
+		// A last word with a capital may be any street's name, unless it says that the name is over.
+		_, written, _ := lastWord(text)
+		named := startsWithCapital(written) && strings.ContainsFunc(rest, unicode.IsLetter) && !slices.Contains(ways, last) && !slices.Contains(openers, last)
+		return !named && !streetBehind.MatchString(rest)
 	}
 	return slices.Contains(openers, last) || slices.Contains(more, last)
 }
