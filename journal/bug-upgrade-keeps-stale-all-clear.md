@@ -8,3 +8,4 @@
 - **Cost:** Those messages' bytes, on each new link until the cursor has passed them. An older all-clear, or a crowd's, stays in the history and marks nothing. A word that was dropped more than six hours before stays in the log alone.
 - **Tried:** Leaving the calls out, since the hubs have repeats only as counts. The model tester `operator10` showed that this lost each plea that the old release had not read as one, and marked its row.
   Now the hub passes over only a call that a later one of its sender or scene may have stood for, and opens a row whose word after a close is now a plea. Those two cases have their own tests in `alarm/reread_test.go`.
+  It also showed that with a large ledger nothing was read again, since the index of recent calls gave out the old cursors as they were: `calls.TestACloudletIsAskedToReadAgainWhileTheIndexIsDerived`.

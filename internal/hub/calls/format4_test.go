@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"crest/internal/hub/ledger"
 	"crest/internal/model/call"
@@ -82,5 +83,34 @@ func TestTheRowsAndDecisionsOfFormat4Stand(t *testing.T) {
 	d.deliver(again, word)
 	if rows, row := d.rows(), check(d.Row(closed.ID, 9, 9)); len(rows) != len(was.Rows) || row.State != call.Open || row.Version != 3 {
 		t.Errorf("there are %d rows, and hers is %+v", len(rows), row)
+	}
+}
+
+// slowUpgrade is a journal whose first entry cannot be read until it is let go.
+type slowUpgrade struct {
+	upgraded
+	letGo chan struct{}
+}
+
+func (j slowUpgrade) CallEntry(n uint64) (*call.Entry, error) {
+	if n == 1 {
+		<-j.letGo
+	}
+	return j.upgraded.CallEntry(n)
+}
+
+func TestACloudletIsAskedToReadAgainWhileTheIndexIsDerived(t *testing.T) {
+	book, read := check(ledger.Open(t.TempDir(), rules.Default())), call.Mark{Seq: 5, Hash: 6}
+	cursor := call.Cursor{}
+	cursor.Marks[0] = read
+	withCursors := &call.Entry{Cursors: map[string]call.Cursor{"p1": cursor}}
+	journal := slowUpgrade{upgraded{book, []*call.Entry{{}, {}, withCursors, {}, withCursors}}, make(chan struct{})}
+	r, followed := check(Open(t.TempDir(), journal)), make(chan error)
+	go func() { followed <- r.Follow(t.Context()) }()
+	t.Cleanup(func() { close(journal.letGo); must(<-followed); must(r.Close()); must(book.Close()) })
+	must(r.CatchUp(t.Context(), time.Minute))
+	must(r.view(func(x index) error { cursor = *x.cursor("p1"); return nil }))
+	if counts, _ := r.Counts(); !counts.Partial || cursor.Reread != read {
+		t.Errorf("the counts are %+v, and the cursor %+v", counts, cursor)
 	}
 }

@@ -83,7 +83,7 @@ func (r *Register) deriveBehind(ctx context.Context, first uint64) (err error) {
 	err = update(recent.db, func(x index) {
 		x.putJSON(key(headTable), recent.head)
 		for producer, cursor := range e.Cursors {
-			x.put(cursorKey(producer), cursor.Encode())
+			x.setCursor(producer, &cursor, e)
 		}
 	})
 	if err != nil {

@@ -329,6 +329,14 @@ func (x index) cursor(producer string) *call.Cursor {
 	return cursor
 }
 
+// setCursor saves a cursor as an entry leaves it. What format 4 has read is to be read again.
+func (x index) setCursor(producer string, cursor *call.Cursor, e *call.Entry) {
+	if e.Format == 0 {
+		cursor.Reread = cursor.Marks[0]
+	}
+	x.put(cursorKey(producer), cursor.Encode())
+}
+
 func idName(id string) uint64    { return hashOf("id", id) }
 func eventName(id uint64) uint64 { return hashOf("event", strconv.FormatUint(id, 10)) }
 

@@ -45,10 +45,8 @@ func (s sorter) take(e *call.Entry) {
 			}
 		}
 		cursor := s.cursor(d.Producer)
-		if cursor.Advance(&d.Batch); e.Format == 0 {
-			cursor.Reread = cursor.Marks[0]
-		}
-		s.put(cursorKey(d.Producer), cursor.Encode())
+		cursor.Advance(&d.Batch)
+		s.setCursor(d.Producer, cursor, e)
 	}
 	for producer, n := range e.Waiting {
 		if s.head.Waiting[producer] = n; n == 0 {
