@@ -9,3 +9,4 @@
 - **Tried:** Leaving the calls out, since the hubs have repeats only as counts. The model tester `operator10` showed that this lost each plea that the old release had not read as one, and marked its row.
   Now the hub passes over only a call that a later one of its sender or scene may have stood for, and opens a row whose word after a close is now a plea. Those two cases have their own tests in `alarm/reread_test.go`.
   It also showed that with a large ledger nothing was read again, since the index of recent calls gave out the old cursors as they were: `calls.TestACloudletIsAskedToReadAgainWhileTheIndexIsDerived`.
+  And a word from before a decision left the mark on: `alarm.TestADroppedWordTakesAMarkOffUnderALaterDecision`.

@@ -145,3 +145,14 @@ func TestAClosedCallOfFormat4StaysClosedWhenItIsCarried(t *testing.T) {
 	}
 	knownbug.Always(t, "carried-old-call-reopens", carried(false))
 }
+
+func TestADroppedWordTakesAMarkOffUnderALaterDecision(t *testing.T) {
+	d := newBoard(newBench(t))
+	must(0, d.Log.SetClock(time.Now(), time.Now(), time.Millisecond))
+	d.save(ticks("a", trapped, ""), says("a", "We have been rescued", ""), says("a", "wait, come back", ""))
+	d.readByFormat4(call.Danger, call.AllClear, dropped)
+	d.byFormat4(&call.Entry{At: time.Now().Add(time.Hour), Decision: &call.Decision{ID: d.rows()[0].ID, State: call.Acknowledged}})
+	if got := summary(d.settle()); got != "ack|||3" {
+		t.Error("the rows are", got)
+	}
+}

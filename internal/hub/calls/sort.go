@@ -116,7 +116,11 @@ func (s sorter) sortMessage(producer string, c *call.Call, original uint64) {
 		s.unmark(c, 0)
 		sc, plain = s.found(producer, c), true
 	case s.decidedSince(sc, c):
-		s.change(sc, func() { s.file(sc, producer, c) })
+		s.change(sc, func() {
+			if s.file(sc, producer, c); adds { // the decision stands, but no earlier all-clear does
+				s.hearSenders(sc, c, false)
+			}
+		})
 		return
 	case c.Says == call.AllClear && (!plain || judgedInPart(sc, producer, c)):
 		c, plain = new(*c), false
