@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
@@ -53,4 +54,24 @@ func aliasComesAndGoes(t *testing.T, first, later [2]int, aliased int) {
 			t.Errorf("%s is still at the market", e.ID)
 		}
 	}
+}
+
+func TestAnAliasThatIsDroppedInALullLeavesTheOtherFireItsID(t *testing.T) {
+	s := newScene(t, 2)
+	s.rules().Settings.Window = 4
+	burn := func(epochs, market int) (r *ranking.Ranking) {
+		for range epochs {
+			s.say(market, "Fire at Heron Market", unpinned)
+			s.say(3, "Fire at Pelican Depot", unpinned)
+			r = s.rank()
+		}
+		return r
+	}
+	depot := burn(2, 6).Events[1]
+	s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed("Heron Market", origin, "Pelican Depot")} })
+	burn(2, 6)
+	burn(5, 0)
+	s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed("Heron Market", origin)} })
+	r := burn(3, 0)
+	knownbug.Always(t, "alias-dropped-in-a-lull", wrongIf(r.Events[0].ID != depot.ID || r.Events[0].Location != nil, r))
 }
