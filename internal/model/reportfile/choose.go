@@ -48,6 +48,7 @@ func (m mapping) choose(in table.Row) *choice {
 	c.chooseRemarks(in.Unnamed)
 	c.chooseTags()
 	c.checkDirection()
+	c.checkID()
 	c.choosePlace()
 	c.chooseAddressParts()
 	c.choosePhotos()

@@ -24,7 +24,7 @@ var (
 
 // checkDirection keeps what a hotline wrote to a phone from passing for a citizen's words.
 func (c *choice) checkDirection() {
-	for _, cell := range slices.Concat(c.offered[tagsField].All(), c.spareOf(direction, codedDirection)) {
+	for _, cell := range slices.Concat(c.offered[tagsField].All(), c.offered[receivedField].All(), c.spareOf(direction, codedDirection)) {
 		switch coded := c.incoming != AnyIncoming && c.codesDirection(cell); {
 		case coded && c.incoming == "":
 			c.ambiguous = cmp.Or(c.ambiguous, fmt.Errorf("%.80q is %.40q, which may mark a message from the citizen or one to them: "+
@@ -48,5 +48,6 @@ func (c *choice) codesDirection(cell table.Cell) bool {
 	if cell.Spare() == codedDirection || cell.Spare() == direction && strings.HasSuffix(cell.Words(), "direction") {
 		return hasSender || !placed
 	}
-	return hasSender && !placed && (cell.Spare() == direction || messageType.MatchString(cell.Words()))
+	onlyCode := c.incoming != "" && len(c.spareOf(direction, codedDirection)) == 0 // the user means this column
+	return (onlyCode || hasSender && !placed) && (cell.Spare() == direction || messageType.MatchString(cell.Words()))
 }

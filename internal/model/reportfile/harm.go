@@ -2,9 +2,9 @@ package reportfile
 
 import (
 	"regexp"
-	"strings"
 
 	"crest/internal/base/table"
+	"crest/internal/model/report"
 )
 
 // A form may ask whether people are hurt, or safe, and never use the word danger. Such a column is like any other spare one
@@ -23,20 +23,26 @@ var (
 		`(ambulance|medical (help|attention|care|aid|assistance)) (needed|required|requested)|` +
 		people + ` (\w+ )?(stuck|buried|dying)|(anyone|anybody|someone|somebody) missing)\b`)
 	// notOfPeople matches a name with such a word that asks something else.
-	notOfPeople = regexp.MustCompile(`\b(no|not|non|nobody|without|sin|sans) (one |\w+ly )?(` + harmed + `)\b|\b(animals?|pets?|livestock|wildlife|names?|nombres?|ages?|date|code|id|insurance|claim|previous|prior|past)\b`)
+	notOfPeople = regexp.MustCompile(`\b(no|not|non|nobody|without|free of|sin|sans) (one |\w+ly )?(` + harmed + `)\b|\b(animals?|pets?|livestock|wildlife|vehicles?|cars?|filed|names?|nombres?|ages?|date|code|id|insurance|claim|previous|prior|past)\b`)
 	// urgency matches a question that only a yes answers, and safety one that only a no does.
 	urgency = regexp.MustCompile(`^((is|this|it|an?|es|una|est|ce|c|une) )*(emergency|urgent|emergencia|urgente|urgencia|urgence)$|\b(immediate|urgent|emergency) (help|assistance) (needed|required)$|\bneeds? (immediate|urgent|emergency) (help|assistance)$`)
-	safety  = regexp.MustCompile(`^((is|are|estan?) )?((the|your) )?(` + people + ` )*(safe|unharmed|accounted for|conscious|breathing|a salvo)( now)?$|^((is|are|estan?) )?(` + people + ` )+(ok|okay|alright|bien)$`)
+	safety  = regexp.MustCompile(`^((is|are|estan?) )?((the|your) )?((` + people + `|and|your) )*(safe|unharmed|accounted for|conscious|breathing|a salvo)(( right)? now)?$|^((is|are|estan?) )?(` + people + ` )+(ok|okay|alright|bien)$`)
 	// harmless matches a whole answer that tells of no harm.
-	harmless = regexp.MustCompile(`^(no|none|nobody|not|nil|zero|ninguno|ninguna|nadie|sin|aucun|pas de|unknown|unsure|don t|do not)( (one|se|known?|sure|reported|apparent|applicable|visible|so far|` + harmed + `))*$`)
+	harmless = regexp.MustCompile(`^(no|nope|negative|none|nobody|not|nil|zero|0|ningun[oa]?|nadie|sin|aucun|pas de|unknown|desconocido|unsure|don t|do not|un(injured|hurt|harmed))` +
+		`( (one|is|are|was|were|got|hay|hubo|se|known?|sure|reported|apparent|applicable|visible|so far|problems?|(just |only )?property damage( only)?|` + harmed + `))*$|` +
+		`^(` + people + ` )+((is|are|estan?) )?(fine|ok|okay|safe|well|bien)$`)
+	// unsafe matches an answer that denies a safety.
+	unsafe = regexp.MustCompile(`^(no|not)\b|\b(not (\w+ )?(safe|ok|okay)|unsafe|in danger|en peligro)\b`)
+	// noHarm matches the words that deny a harm within a longer answer, or tell of its end.
+	noHarm = regexp.MustCompile(`\b(no|not|nobody|no one|sin) ((is|was) )?(problems?|` + harmed + `)\b|\brescued\b`)
+	// abbreviatedNumber matches the "No." of "No. injured".
+	abbreviatedNumber = regexp.MustCompile(`(?i)^no\. `)
 )
 
 // ownQuestion returns the words of a column's name without those of its survey group.
 func ownQuestion(column string) string {
-	if parts := surveyGroup.FindStringSubmatch(column); parts != nil {
-		column = column[len(strings.Join(parts[1:], "")):]
-	}
-	return table.NameWords(column)
+	_, question := splitGroup(abbreviatedNumber.ReplaceAllString(column, ""))
+	return table.NameWords(question)
 }
 
 // sortOfHarm returns the sort of a column that asks about harm, or 0.
@@ -75,7 +81,7 @@ func (c *choice) chooseHarms() {
 		case cell.Spare() == asksWellbeing: // whose name would be read as an all-clear
 			c.cells[textField].Text = joinText(c.cells[textField].Text, ". ", cell.Text)
 		default:
-			c.cells[textField].Text = joinText(c.cells[textField].Text, ". ", cell.Column+": "+cell.Text)
+			c.cells[textField].Text = joinText(c.cells[textField].Text, ". ", cell.Column+": "+report.Plain(cell.Text))
 		}
 	}
 }
@@ -86,12 +92,12 @@ func tellsOfHarm(cell table.Cell) bool {
 	case table.Missing(cell.Text):
 		return false
 	case cell.Spare() == asksWellbeing:
-		first, _, _ := strings.Cut(table.Words(cell.Text), " ")
-		return said == no || first == "no" || first == "not"
-	case cell.Spare() == asksUrgency:
+		words := noHarm.ReplaceAllString(table.Words(cell.Text), "")
+		return said == no || unsafe.MatchString(words) || peril.MatchString(words)
+	case cell.Spare() == asksUrgency, said == yes:
 		return said == yes
 	case isCount:
 		return count > 0
 	}
-	return said == yes || said == unclear && !harmless.MatchString(table.Words(cell.Text))
+	return said == unclear && !harmless.MatchString(table.Words(cell.Text))
 }

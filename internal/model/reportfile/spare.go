@@ -56,7 +56,7 @@ var (
 		{town, ofScene(`city|town|village|ciudad|pueblo|localidad|ville`)},
 		{personsName, regexp.MustCompile(`^((first|last|full|family|caller|resident|household|victim|patient|your) (s )?)?name$|^(surname|nombre( completo)?|apellidos?|nom|prenom)$`)},
 		{halfOfDay, regexp.MustCompile(`^(a ?m (or )?p ?m|meridiem|half( of (the )?day)?)$`)},
-		{direction, regexp.MustCompile(`^((message|sms) )?(direction|folder|box|in out)$`)},
+		{direction, regexp.MustCompile(`^((message|msg|sms|text|call) )?(direction|folder|box|in(bound|coming)? (or )?out(bound|going)?|sent (or )?received|received (or )?sent)$`)},
 		{codedDirection, regexp.MustCompile(`^((is )?(from me|out(going|bound)|in(coming|bound))|msg box)$`)},
 		{response, regexp.MustCompile(`\b(status|state|estado|statut|resol\w+|closed?|action|response|assigned|crew|team|priority|updated?|modified|verified|approved|index|row)\b`)},
 	}
@@ -90,12 +90,37 @@ func sortOfSpare(column string, inList bool) int {
 // surveyGroup matches what a survey writes before a question: a path, or ODK's prefix.
 var surveyGroup = regexp.MustCompile(`^([^ (]*[/.])[^ ]+$|^([^ ]*_[^ ]*-|[^ ]*-)[^ -]*_[^ -]*$|^([^(]*/)[^/(]+ [^/]+$`)
 
+var (
+	// answerHint matches the answers that a question offers.
+	answerHint = regexp.MustCompile(`(?i)[ :-]+(yes|y|s[ií]|oui) ?/ ?(no|n|non)\??$`)
+	// oneQuestion matches a question in which a slash means "or".
+	oneQuestion = regexp.MustCompile(`(?i)^¿?(is|are|do|does|has|have|anyone|anybody|someone|hay|alguien) [^?]*\?$`)
+)
+
+// splitGroup parts a column's own question from its survey group.
+func splitGroup(column string) (group, question string) {
+	column = answerHint.ReplaceAllString(column, "")
+	if parts := surveyGroup.FindStringSubmatch(column); parts != nil && !oneQuestion.MatchString(column) {
+		group = strings.Join(parts[1:], "")
+	}
+	return group, column[len(group):]
+}
+
+// notAnID matches a name whose last word is the id's only by chance.
+var notAnID = regexp.MustCompile(`\b((yes|si) no|(tel|telephone|phone|mobile|mob|cell|contact) (no|num|number))$`)
+
+// checkID refuses a column such as "Tel. No" for the id. Earlier releases took it, so no other reading knows their rows.
+func (c *choice) checkID() {
+	id := c.offered[idField]
+	if id.Filled() && !c.decided[idField] && (notAnID.MatchString(id.Words()) || id.Spare() == houseNumber || id.Spare() == flat) {
+		c.ambiguous = cmp.Or(c.ambiguous, fmt.Errorf("%.80[1]q may not be the id: if it is none, add --column id= and, for a phone, --column phone=%.80[1]q; otherwise add --column id=%.80[1]q", id.Column))
+	}
+}
+
 // asksAboutDanger reports whether a column's own question does, and not only its group's name.
 func asksAboutDanger(column string) bool {
-	words, group := table.NameWords(column), ""
-	if parts := surveyGroup.FindStringSubmatch(column); parts != nil {
-		group = table.NameWords(strings.Join(parts[1:], ""))
-	}
+	group, question := splitGroup(column)
+	words, group := table.NameWords(group+question), table.NameWords(group)
 	endsInQuestion := func(match []int) bool { return match[1] > len(group) }
 	return slices.ContainsFunc(dangerWords.FindAllStringIndex(words, -1), endsInQuestion) && !noQuestion.MatchString(words)
 }

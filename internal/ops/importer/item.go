@@ -52,7 +52,7 @@ func (it *item) senderKey() report.Key { return report.SenderKey(it.Reporter, it
 func (it *item) said() moment {
 	at := moment{when: cmp.Or(it.Claimed, it.About, it.exportedAt()), dayOnly: it.DayOnly}
 	if it.halfOpen {
-		return at.day()
+		return at.eitherHalf()
 	}
 	return at
 }

@@ -11,6 +11,8 @@ import (
 type moment struct {
 	when    time.Time
 	dayOnly bool
+	// orAfternoon means that it may also be twelve hours later.
+	orAfternoon bool
 }
 
 // covers reports whether t may be the moment's time.
@@ -24,7 +26,16 @@ func (m moment) day() moment {
 		return m
 	}
 	year, month, day := m.when.Date()
-	return moment{time.Date(year, month, day, 0, 0, 0, 0, m.when.Location()), true}
+	return moment{when: time.Date(year, month, day, 0, 0, 0, 0, m.when.Location()), dayOnly: true}
+}
+
+// eitherHalf is a moment whose clock may be before noon or after.
+func (m moment) eitherHalf() moment { return moment{when: m.inHalf(0), orAfternoon: true} }
+
+// inHalf reads the clock in the half of the day that starts at an hour.
+func (m moment) inHalf(start int) time.Time {
+	year, month, day := m.when.Date()
+	return time.Date(year, month, day, start+m.when.Hour()%12, m.when.Minute(), m.when.Second(), 0, m.when.Location())
 }
 
 // dated is false of no time, and of a bare clock.
@@ -40,6 +51,8 @@ func (m moment) end() time.Time {
 		return endOfTime
 	case m.dayOnly:
 		return m.when.Add(24 * time.Hour)
+	case m.orAfternoon:
+		return m.inHalf(12).Add(time.Second)
 	}
 	return m.when.Add(time.Nanosecond)
 }

@@ -142,7 +142,7 @@ func (s *source) itemOf(row *reportfile.Row) *item {
 func (s *source) leaveHalfOpen(it *item) {
 	if it.halfOpen = it.EitherHalf && !s.TwentyFourHours && !it.Claimed.IsZero(); it.halfOpen && !s.Layout.JSON {
 		it.Time = report.HalfOpenTime(it.Claimed)
-		it.Cautions = append(it.Cautions, "no clock shows a count of 24 hours, as 09:30 and 13:15 do, so the time is saved as AM or PM, and only its day orders it among other files' rows")
+		it.Cautions = append(it.Cautions, "no clock shows a count of 24 hours, as 09:30 and 13:15 do, so the time is saved as AM or PM, and may be either when compared with other files' rows")
 	}
 }
 

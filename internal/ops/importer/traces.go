@@ -93,7 +93,7 @@ func (t *traces) troubleOf(to int, f report.Trace) trouble {
 	when, eitherHalf := t.source.When(f.Time)
 	claimed := moment{when: when}
 	if eitherHalf {
-		claimed = claimed.day()
+		claimed = claimed.eitherHalf()
 	}
 	if !claimed.dated() || t.source.Layout.Own {
 		return trouble{receipt{to, f.Seq}, moment{when: f.Received}, true}

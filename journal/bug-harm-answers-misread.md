@@ -1,0 +1,13 @@
+# Answers about harm were read the wrong way round
+
+**Found by.** The model tester `clients10`. The false calls came from the fix of bug-harm-column-is-no-call.md.
+
+**How it showed.** "No one was hurt" under "Anyone hurt?" made a call. "Trapped on the roof" under "Are you safe?" made none. A count of 2.0 that a spreadsheet saved as 2 doubled its row.
+
+**Cause.** Few wordings counted as harmless, only the first word of an answer about safety was read, and the count joined the text as written.
+
+**Fix.** More whole answers are harmless, and any other still makes a call. An answer about safety is a call if any of it denies that, or tells of a peril. The count is made plain.
+
+**Test.** `importer.TestAnAnswerIsReadAsItsQuestionMeansIt`, `TestACountOfTheInjuredThatASpreadsheetSavedAddsNothing`.
+
+**Cost.** A harmless answer in other words is still a false call.
