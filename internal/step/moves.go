@@ -111,7 +111,7 @@ func (r *run) note(s *tally.Scheme, counts func(*learn.Evidence, catalog.ID) boo
 			age := max(int64(r.Rules.Settings.Window)-int64(item.Value), 0)
 			report := trail.Report{Key: key, Event: s.Events[event].ID, Shown: true, From: r.Epoch - age, Features: &item.Features, Reading: by}
 			if item.Weight <= item.Value {
-				report.Sender = uint32(item.Reporter)
+				report.Sender = item.Device
 			}
 			r.trail = append(r.trail, report)
 		}

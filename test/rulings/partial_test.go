@@ -133,6 +133,28 @@ func TestNorAreTheyNewBeforeTheOutageIsRevised(t *testing.T) {
 	})
 }
 
+func TestNorAreThoseWhoForwardedAMessage(t *testing.T) {
+	var forwarders []crowd
+	for i := range 12 {
+		c := school.named(fmt.Sprint("forwarder", i), 1)
+		c.text = fmt.Sprintf("Fwd: %s, everybody in block %d must leave right now and tell the others", c.text, i)
+		forwarders = append(forwarders, c)
+	}
+	s := newStory(t, 4)
+	s.tell(forwarders...).next().want(rows{"E-1": 12})
+	s.next()
+	s.rule(rules.Resolve, "E-1")
+	s.cut["p0"] = true
+	for range 5 {
+		s.next()
+	}
+	s.cut["p0"] = false
+	s.next().want(rows{})
+	for range 3 {
+		s.tell(forwarders...).next().want(rows{})
+	}
+}
+
 func TestNorAreTheyNewInACrowdThatIsLargerThanTheTrail(t *testing.T) {
 	s, many := newStory(t, 4), school.named("earlier", 3000)
 	s.tell(many).next()

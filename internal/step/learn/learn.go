@@ -37,6 +37,8 @@ type Evidence struct {
 	Producer int
 	// Reporter is distinct for each pair of cloudlet and reporter.
 	Reporter uint64
+	// Device is its sender's, even if it is a forward, whose Reporter is its text's.
+	Device uint32
 	// Seq is its position in its cloudlet's log.
 	Seq uint64
 	// Value is the report's vote, and Weight the score that it stands for. They
