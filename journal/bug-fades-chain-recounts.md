@@ -10,6 +10,6 @@
 
 **Test.** That test, unchanged in seed, load and limits, and `TestNorDoLongFades`, which is the worst seed.
 
-**Cost.** A cloudlet that dies in a recount while links fade holds the ranking up to 2.5 s longer than it would when overdue.
+**Cost.** A cloudlet that dies in a recount while links fade holds the ranking longer. In the simulator, the model tester `checker11` saw 6.65 s in place of 3.96 s when four cloudlets paused and a fifth was cut off in a surge, and up to 8.4 s under fades. That is past the torture's 5 s. The chain was worse, so the fix stays, and this is open as `death-in-a-faded-recount`.
 
 **Tried and failed.** Only not hurrying. That passed the test's seed, but left 7 of the 20 over the limit, since most laggards were dropped as overdue.

@@ -11,3 +11,6 @@
 **Test.** `importer.TestAnAnswerIsReadAsItsQuestionMeansIt`, `TestACountOfTheInjuredThatASpreadsheetSavedAddsNothing`.
 
 **Cost.** A harmless answer in other words is still a false call.
+
+**Tried and failed.** Taking denials of harm out of an answer's words. The model tester `checker11` showed that "No, injured" then lost its no, that "Yes, no help needed" made a call, and that ruling out
+any name with a car in it lost "Is anyone stuck in a car?". A peril after a stop now always counts, and a yes is a call only with a reservation.

@@ -265,3 +265,18 @@ func TestANewLeaderAsksForSamplesWithItsPull(t *testing.T) {
 		t.Errorf("it took %v, lacking %d: %s", delay(first), len(first.Missing), first.Effort.Timeline())
 	}
 }
+
+// Four late answers pass for fades, so the hub waits longer for the cloudlet that is really gone.
+func TestADeathInARecountAfterLateAnswersHoldsNoRankingForFiveSeconds(t *testing.T) {
+	t.Parallel()
+	s, end := generated(t, generate.Surge, 3), 3*epoch.Seconds()
+	for _, p := range s.Fleet.Producers[:4] {
+		s.Faults = append(s.Faults, workload.Fault{AtS: end - 0.05, ForS: 0.8, Producer: p.ID, Fault: workload.Pause})
+	}
+	s.Faults = append(s.Faults, workload.Fault{AtS: end + 0.7, ForS: 30, Producer: s.Fleet.Producers[9].ID, Fault: workload.Cut})
+	var wrong error
+	if first := inEpoch(s, mustRun(t, s), 2)[0]; delay(first) > 5*time.Second {
+		wrong = fmt.Errorf("it took %v: %s", delay(first), first.Effort.Timeline())
+	}
+	knownbug.Always(t, "death-in-a-faded-recount", wrong)
+}

@@ -23,7 +23,7 @@ var (
 		`(ambulance|medical (help|attention|care|aid|assistance)) (needed|required|requested)|` +
 		people + ` (\w+ )?(stuck|buried|dying)|(anyone|anybody|someone|somebody) missing)\b`)
 	// notOfPeople matches a name with such a word that asks something else.
-	notOfPeople = regexp.MustCompile(`\b(no|not|non|nobody|without|free of|sin|sans) (one |\w+ly )?(` + harmed + `)\b|\b(animals?|pets?|livestock|wildlife|vehicles?|cars?|filed|names?|nombres?|ages?|date|code|id|insurance|claim|previous|prior|past)\b`)
+	notOfPeople = regexp.MustCompile(`\b(no|not|non|nobody|without|free of|sin|sans) (one |\w+ly )?(` + harmed + `)\b|\b(animals?|pets?|livestock|wildlife|stranded (vehicles?|cars?)|filed|names?|nombres?|ages?|date|code|id|insurance|claim|previous|prior|past)\b`)
 	// urgency matches a question that only a yes answers, and safety one that only a no does.
 	urgency = regexp.MustCompile(`^((is|this|it|an?|es|una|est|ce|c|une) )*(emergency|urgent|emergencia|urgente|urgencia|urgence)$|\b(immediate|urgent|emergency) (help|assistance) (needed|required)$|\bneeds? (immediate|urgent|emergency) (help|assistance)$`)
 	safety  = regexp.MustCompile(`^((is|are|estan?) )?((the|your) )?((` + people + `|and|your) )*(safe|unharmed|accounted for|conscious|breathing|a salvo)(( right)? now)?$|^((is|are|estan?) )?(` + people + ` )+(ok|okay|alright|bien)$`)
@@ -33,8 +33,10 @@ var (
 		`^(` + people + ` )+((is|are|estan?) )?(fine|ok|okay|safe|well|bien)$`)
 	// unsafe matches an answer that denies a safety.
 	unsafe = regexp.MustCompile(`^(no|not)\b|\b(not (\w+ )?(safe|ok|okay)|unsafe|in danger|en peligro)\b`)
-	// noHarm matches the words that deny a harm within a longer answer, or tell of its end.
-	noHarm = regexp.MustCompile(`\b(no|not|nobody|no one|sin) ((is|was) )?(problems?|` + harmed + `)\b|\brescued\b`)
+	// noHarm matches a whole answer that denies a harm, or tells of its end.
+	noHarm = regexp.MustCompile(`^(no|not|nobody|no one|sin) ((is|was) )?(problems?|` + harmed + `)$|^(\w+ )*(were|was|been|got) rescued$`)
+	// laterClauses matches what follows an answer's first stop, which its first words do not deny.
+	laterClauses = regexp.MustCompile(`([,;:.–—]| -|- ).+`)
 	// abbreviatedNumber matches the "No." of "No. injured".
 	abbreviatedNumber = regexp.MustCompile(`(?i)^no\. `)
 )
@@ -87,17 +89,19 @@ func (c *choice) chooseHarms() {
 }
 
 func tellsOfHarm(cell table.Cell) bool {
-	said, _ := answerToDanger(cell.Text)
+	said, remark := answerToDanger(cell.Text)
+	words, perilFollows := table.Words(cell.Text), peril.MatchString(table.Words(laterClauses.FindString(cell.Text)))
 	switch count, isCount := table.Number(cell.Text); {
 	case table.Missing(cell.Text):
 		return false
+	case cell.Spare() == asksWellbeing && said == yes:
+		return reservation.MatchString(table.Words(remark)) && peril.MatchString(words)
 	case cell.Spare() == asksWellbeing:
-		words := noHarm.ReplaceAllString(table.Words(cell.Text), "")
-		return said == no || unsafe.MatchString(words) || peril.MatchString(words)
+		return said == no || perilFollows || !noHarm.MatchString(words) && (unsafe.MatchString(words) || peril.MatchString(words))
 	case cell.Spare() == asksUrgency, said == yes:
 		return said == yes
 	case isCount:
 		return count > 0
 	}
-	return said == unclear && !harmless.MatchString(table.Words(cell.Text))
+	return said == unclear && (perilFollows || !harmless.MatchString(words))
 }

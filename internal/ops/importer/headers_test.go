@@ -42,14 +42,16 @@ func TestAnAnswerIsReadAsItsQuestionMeansIt(t *testing.T) {
 		"Emergency Y/N":                            {[]string{"Y"}, []string{"N"}},
 		"No. Injured":                              {[]string{"3"}, []string{"0"}},
 		"Stranded vehicles":                        {nil, []string{"3"}},
+		"Is anyone stuck in a car?":                {[]string{"Yes"}, []string{"No"}},
 		"Free of injuries":                         {nil, []string{"Yes"}},
 		"Are you and your family safe right now?":  {[]string{"No"}, []string{"Yes"}},
 		"Are you safe? Y/N": {
-			[]string{"N", "Trapped on the roof", "We are not safe", "Unsafe", "Yes but my mother is trapped upstairs", "Not sure"},
-			[]string{"Y", "Not injured", "No problems", "At the shelter", "Yes, nobody hurt", "Yes, we were rescued"},
+			[]string{"N", "Trapped on the roof", "We are not safe", "Unsafe", "Yes but my mother is trapped upstairs", "Not sure",
+				"No, injured", "No - hurt", "No, bleeding badly", "Not hurt, cannot get out", "Waiting to be rescued"},
+			[]string{"Y", "Not injured", "No problems", "At the shelter", "Yes, nobody hurt", "Yes, we were rescued", "We were rescued", "Yes, no help needed", "Yes, we are all inside"},
 		},
 		"Anyone hurt?": {
-			[]string{"-1", "No pulse", "Not breathing", "No one is moving", "Everyone is hurt", "None, but one is trapped", "Broken leg"},
+			[]string{"-1", "No pulse", "Not breathing", "No one is moving", "Everyone is hurt", "None, but one is trapped", "Broken leg", "Not sure, one is unconscious", "No, one is hurt"},
 			[]string{"No one was hurt", "Nobody is hurt", "No hay heridos", "Ningún herido", "Everyone is fine", "None, just property damage", "0 injured", "Nope", "Uninjured"},
 		},
 	} {
