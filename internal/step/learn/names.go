@@ -84,10 +84,11 @@ func (s *sample) attested(g *group, t *tally) bool {
 	return t.count > 1 && 10*t.count >= g.size()
 }
 
-// ranksAlone reports whether g is a single report that is likely to be ranked.
+// ranksAlone reports whether g is a single report that is likely to be ranked for its pin. Without a pin, the
+// name would make an event of every capitalized phrase.
 func (s *sample) ranksAlone(g *group) bool {
 	k := s.rules.Settings.K
-	return g.size() == 1 && g.certain() && (len(s.groups) <= k || g.score >= s.groups[k-1].score)
+	return g.size() == 1 && len(g.pins) == 1 && g.certain() && (len(s.groups) <= k || g.score >= s.groups[k-1].score)
 }
 
 // usage counts the uses of a name that say where it belongs: its pins, unless g
