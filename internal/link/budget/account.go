@@ -91,14 +91,19 @@ func newAccount(limits Limits, epoch time.Duration, renew func()) *Account {
 
 // lease is how far spending may run ahead of the record on disk. A crash forfeits it.
 // Short epochs get more, to write less often: what they forfeit is soon back.
-// A daily cap gets less, since it stays forfeit for a day.
-func (a *Account) lease() int64 {
+// A daily cap gets less, since it stays forfeit for a day, and so does a standby, which is slow to earn.
+func (a *Account) lease() int64 { return a.leaseOf(a.earning()) }
+
+func (a *Account) leaseOf(onStandby bool) int64 {
 	share := a.epoch.limit / 4
 	if a.epoch.window < 10*time.Second {
 		share = a.epoch.limit / 2
 	}
 	if a.day.limit > 0 {
 		share = min(share, a.day.limit/100)
+	}
+	if onStandby && a.standby > 0 {
+		share = min(share, a.standby*standbyLease.Milliseconds()/a.epoch.window.Milliseconds())
 	}
 	return min(max(share, 3000), 64<<10)
 }

@@ -60,10 +60,11 @@ func Open(path string, epoch time.Duration, limits map[string]Limits, copies ...
 	if err := b.load(); err != nil {
 		b.assumeSpent(Window(epoch), err)
 	}
+	b.followLoss()
 	if err := b.save(true); err != nil {
 		b.assumeSpent(Window(epoch), err)
+		b.followLoss()
 	}
-	b.followLoss()
 	b.start(b.renewInFile, func() error {
 		err := errors.Join(b.save(false), b.file.Close())
 		for _, file := range b.copies {

@@ -105,9 +105,14 @@ func (a *Account) grant(leased int64) {
 // restore charges a fresh account with an entry that is at least elapsed old.
 func (a *Account) restore(e entry, elapsed time.Duration) {
 	a.epoch.restore(e.epoch, elapsed)
-	a.epoch.count(e.lease, 0)
 	if a.day.limit > 0 {
 		a.day.restore(e.day, elapsed)
+	}
+	if e.lease == 0 {
+		return // even an empty charge would put off the end of a loss
+	}
+	a.epoch.count(e.lease, 0)
+	if a.day.limit > 0 {
 		a.day.count(e.lease, 0)
 	}
 }

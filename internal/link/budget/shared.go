@@ -54,7 +54,7 @@ func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits, us
 		spare.keep(b, true)
 		for _, a := range b.accounts {
 			if a.epoch.limit > 0 {
-				a.grant(a.lease())
+				a.grant(b.takeoverLease(a))
 			}
 		}
 	}
@@ -64,6 +64,10 @@ func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits, us
 	b.start(renewer.renew, renewer.handBack)
 	return b, nil
 }
+
+// takeoverLease is what a takeover grants. No record says how much that was, so it goes by whether
+// the log names a loss, on which all later leaders agree, and not by whether that has ended.
+func (b *Book) takeoverLease(a *Account) int64 { return a.leaseOf(b.accounts[lossID] != nil) }
 
 // replay charges each account with its last entry, and with each lease that has ended since.
 func (b *Book) replay(log Log) error {
@@ -93,10 +97,13 @@ func (b *Book) replay(log Log) error {
 	for id, a := range b.accounts {
 		e := entries[id]
 		a.restore(entry{epoch: e.epoch, day: e.day}, e.age)
+		if id == lossID {
+			continue // it has no lease to forfeit
+		}
 		lease := e.lease
 		for _, age := range takeovers[e.takeovers:] {
 			a.forfeit(lease, age)
-			lease = max(e.lease, a.lease())
+			lease = max(e.lease, b.takeoverLease(a))
 		}
 	}
 	return nil

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// hubsLog is a Shared whose writes fail at random, sometimes after they have taken effect.
+// hubsLog is a Shared whose writes fail at random, sometimes after they have taken effect. Without random, none fails.
 type hubsLog struct {
 	random  *rand.Rand
 	records [][]byte
@@ -24,7 +24,10 @@ func (l *hubsLog) LoadBudgets() (log Log, leased bool) {
 }
 
 func (l *hubsLog) SaveBudgets(record []byte, whole bool) error {
-	luck := l.random.IntN(8)
+	luck := 7
+	if l.random != nil {
+		luck = l.random.IntN(8)
+	}
 	if luck > 0 {
 		if whole {
 			l.records, l.savedAt = nil, nil

@@ -12,6 +12,8 @@ const (
 	leastStandby = 8000
 	// standbyStep is how much is earned at once. A trickle would all go on telling the peer that it has come and gone.
 	standbyStep = 1000
+	// standbyLease is how long a lease takes to earn.
+	standbyLease = 4 * time.Second
 	// lossID names the account whose one charge lasts for as long as a lost record may have counted.
 	// It is recorded like any other, and is no cloudlet's ID.
 	lossID = "?"
