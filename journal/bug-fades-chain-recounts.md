@@ -6,10 +6,10 @@
 
 **Cause.** A recount is under a scheme that was learnt from its producers. Going without one that is overdue changes the scheme, so all are asked again, and that exchange meets another long fade.
 
-**Fix.** Once more than three cloudlets have answered late since the cut, such an exchange hurries nobody, and waits a second `patience` (`sitsOutFades`). All 20 seeds then took 2.6 to 5.1 s, with at most one restart.
+**Fix.** Once more than three cloudlets have answered late in it, such an exchange hurries nobody, and waits a second `patience` (`sitsOutFades`). All 20 seeds then took 2.6 to 5.1 s, with at most one restart.
 
 **Test.** That test, unchanged in seed, load and limits, and `TestNorDoLongFades`, which is the worst seed.
 
-**Cost.** A cloudlet that dies in a recount while links fade holds the ranking longer. In the simulator, the model tester `checker11` saw 6.65 s in place of 3.96 s when four cloudlets paused and a fifth was cut off in a surge, and up to 8.4 s under fades. That is past the torture's 5 s. The chain was worse, so the fix stays, and this is open as `death-in-a-faded-recount`.
+**Cost.** A cloudlet that dies in a recount while links fade holds the ranking longer: up to 8.4 s in the simulator, as the model tester `checker11` saw. That is past the torture's 5 s. The hub cannot tell a cut from a fade until the fade ends, and the chain was worse, so this is open as `death-in-a-faded-recount`. At first any late answer since the epoch's end counted, so four brief pauses and one cut took 6.65 s on healthy links (`TestADeathInARecountAfterLateAnswersHoldsNoRankingForFiveSeconds`).
 
-**Tried and failed.** Only not hurrying. That passed the test's seed, but left 7 of the 20 over the limit, since most laggards were dropped as overdue.
+**Tried and failed.** Only not hurrying. That passed the test's seed, but left 7 of the 20 over the limit, since most laggards were dropped as overdue. Ending the wait 3.2 s after the epoch's end spared the death, but put 4 of 12 seeds over the limit again, at up to 12.7 s.

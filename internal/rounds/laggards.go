@@ -91,7 +91,8 @@ func (a *attempt) sitsOutFades(q *question) bool {
 	if a.job != c.regular || !a.tentative(q) {
 		return false
 	}
-	cameLate := c.where(func(p *peer) bool { return p.lateAt.After(c.cutOf(a.job)) })
+	// Only late answers in this exchange show that links are fading now.
+	cameLate := c.where(func(p *peer) bool { return p.lateAt.After(q.sent.Add(lagAfter)) })
 	return len(cameLate) > few && !c.reached(q.deadline.Add(patience))
 }
 

@@ -208,12 +208,17 @@ func TestNorDoLongFades(t *testing.T) {
 	rankASurgeThroughFades(t, 5)
 }
 
-func rankASurgeThroughFades(t *testing.T, seed uint64) {
+func surgeThroughFades(t *testing.T, seed uint64) Scenario {
 	s := generated(t, generate.Surge, 3)
 	s.Burst, s.Seed = 3, seed
 	for i := range s.Fleet.Producers {
 		s.Fleet.Producers[i].Kbps, s.Fleet.Producers[i].Loss = 64, 0.1
 	}
+	return s
+}
+
+func rankASurgeThroughFades(t *testing.T, seed uint64) {
+	s := surgeThroughFades(t, seed)
 	first := inEpoch(s, mustRun(t, s), 2)[0]
 	if first.Effort.Restarts > 3 || delay(first) > 6*time.Second {
 		t.Errorf("the surge was ranked after %v, lacking %d: %s", delay(first), len(first.Missing), first.Effort.Timeline())
@@ -266,7 +271,6 @@ func TestANewLeaderAsksForSamplesWithItsPull(t *testing.T) {
 	}
 }
 
-// Four late answers pass for fades, so the hub waits longer for the cloudlet that is really gone.
 func TestADeathInARecountAfterLateAnswersHoldsNoRankingForFiveSeconds(t *testing.T) {
 	t.Parallel()
 	s, end := generated(t, generate.Surge, 3), 3*epoch.Seconds()
@@ -274,9 +278,19 @@ func TestADeathInARecountAfterLateAnswersHoldsNoRankingForFiveSeconds(t *testing
 		s.Faults = append(s.Faults, workload.Fault{AtS: end - 0.05, ForS: 0.8, Producer: p.ID, Fault: workload.Pause})
 	}
 	s.Faults = append(s.Faults, workload.Fault{AtS: end + 0.7, ForS: 30, Producer: s.Fleet.Producers[9].ID, Fault: workload.Cut})
+	if first := inEpoch(s, mustRun(t, s), 2)[0]; delay(first) > 5*time.Second {
+		t.Errorf("it took %v: %s", delay(first), first.Effort.Timeline())
+	}
+}
+
+// Until a fade would have ended, a cut looks like one.
+func TestADeathInARecountAmongFadesHoldsNoRankingForFiveSeconds(t *testing.T) {
+	t.Parallel()
+	s := surgeThroughFades(t, 0)
+	s.Faults = append(s.Faults, workload.Fault{AtS: 3*epoch.Seconds() + 0.7, ForS: 30, Producer: s.Fleet.Producers[9].ID, Fault: workload.Cut})
 	var wrong error
 	if first := inEpoch(s, mustRun(t, s), 2)[0]; delay(first) > 5*time.Second {
 		wrong = fmt.Errorf("it took %v: %s", delay(first), first.Effort.Timeline())
 	}
-	knownbug.Always(t, "death-in-a-faded-recount", wrong)
+	knownbug.Sometimes(t, "death-in-a-faded-recount", wrong)
 }
