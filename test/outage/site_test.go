@@ -21,9 +21,11 @@ func (r *rig) sayHere(text string, people int) {
 }
 
 // move enrols far at its new site, and leaves it switched off.
-func (r *rig) move() (start func()) {
+func (r *rig) move() (start func()) { return r.moveTo(newLat, -90.6) }
+
+func (r *rig) moveTo(lat, lon float64) (start func()) {
 	start = kill(r, far)
-	r.crest("enrol", r.layout.Cloudlets[far].ID, "--replace", "--lat", fmt.Sprint(newLat), "--lon", "-90.6")
+	r.crest("enrol", r.layout.Cloudlets[far].ID, "--replace", "--lat", fmt.Sprint(lat), "--lon", fmt.Sprint(lon))
 	return start
 }
 
@@ -88,4 +90,19 @@ func TestACallAtAMovedCloudletHasItsSiteBeforeAnyHubIsHeard(t *testing.T) {
 		t.Errorf("it is at %+v", at)
 	}
 	r.settled()
+}
+
+// The rig's closing verify reads the second stay's epochs from a log that stands at the first site again.
+func TestACloudletThatReturnsToASiteLeavesEachReportWhereItWasSaved(t *testing.T) {
+	r := start(t, plan{})
+	r.settled()
+	for i, lat := range []float64{newLat, oldLat, newLat} {
+		r.moveTo(lat, -90.6)()
+		r.awaitReady(r.layout.Cloudlets[far])
+		r.sayHere("No drinking water"+strings.Repeat("!", i), 4)
+		r.settled()
+	}
+	if p := r.settled(); len(p.Events) != 2 || p.Events[0].Reporters != 8 || math.Abs(p.Events[0].Location.Lat-newLat) > 0.001 {
+		t.Errorf("want 8 reporters at one site and 4 at the other: %v", p)
+	}
 }

@@ -202,7 +202,7 @@ func (s *Store) EachHeld(fn func(Saved, []Digest) error) error {
 	})
 	for _, a := range intact {
 		saved := heldAs(a.content)
-		saved.Report.FormerSite = elsewhere(cmp.Or(a.site, now.Sites.at(now.Head)), s.Site())
+		saved.Report.FormerSite = now.Sites.named(cmp.Or(a.site, now.Sites.at(now.Head)), s.Site())
 		if err := fn(saved, record{content: a.content}.photos()); err != nil {
 			return err
 		}
@@ -230,7 +230,7 @@ func (s *Store) ScanHeld(after uint64, fn func(place uint64, saved Saved) error)
 			return err
 		}
 		saved := heldAs(a.content)
-		saved.Report.FormerSite, saved.Waited = elsewhere(a.site, s.Site()), waited
+		saved.Report.FormerSite, saved.Waited = s.current.Load().Sites.named(a.site, s.Site()), waited
 		if err := fn(after, saved); err != nil {
 			return err
 		}

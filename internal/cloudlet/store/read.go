@@ -56,7 +56,7 @@ func (s *Store) Scan(after, through uint64, fn func(Saved) error) error {
 			if err != nil {
 				return corruptReport(after)
 			}
-			content.FormerSite = now.Sites.formerOf(after, site)
+			content.FormerSite = now.Sites.named(now.Sites.at(after), site)
 			saved := Saved{Seq: after, Report: content, Photos: len(photos)}
 			if content.ID == "" {
 				saved.Origin = r.hash

@@ -88,14 +88,10 @@ func (s sites) trimmed(keep uint64) sites {
 	return s
 }
 
-// formerOf returns where a report was saved, or nil if that is the present site.
-func (s sites) formerOf(seq uint64, present *report.Site) *report.Site {
-	return elsewhere(s.at(seq), present)
-}
-
-// elsewhere returns at, unless it is the present site or either is not known.
-func elsewhere(at, present *report.Site) *report.Site {
-	if at == nil || present == nil || *at == *present {
+// named returns at, the site of a report, or nil if the cloudlet has never stood elsewhere. After a move even
+// the present site is named, since the rules that a report is read under may be from a stay at any other.
+func (s sites) named(at, present *report.Site) *report.Site {
+	if at == nil || present == nil || *at == *present && len(s.Former) == 0 {
 		return nil
 	}
 	return new(*at)

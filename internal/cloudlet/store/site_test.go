@@ -12,10 +12,12 @@ import (
 func TestEachReportKeepsTheSiteAtWhichItWasSaved(t *testing.T) {
 	dice, dir := rand.New(rand.NewPCG(1, 1)), t.TempDir()
 	var savedAt []report.Site
+	stoodAt := map[report.Site]bool{}
 	for range 20 {
 		site := report.Site{Lat: 2_900_000 + dice.Int32N(3), Lon: -9_000_000}
 		s, err := Open(dir, WithSite(&site, nil))
 		must(t, err)
+		stoodAt[site] = true
 		for range dice.IntN(3) {
 			savedAt = append(savedAt, site)
 			saveText(t, s, fmt.Sprint(len(savedAt)), uint64(len(savedAt)))
@@ -24,7 +26,7 @@ func TestEachReportKeepsTheSiteAtWhichItWasSaved(t *testing.T) {
 		must(t, err)
 		for i, saved := range all {
 			former := saved.Report.FormerSite
-			if moved := savedAt[i] != site; moved != (former != nil) || moved && *former != savedAt[i] {
+			if moved := len(stoodAt) > 1; moved != (former != nil) || moved && *former != savedAt[i] {
 				t.Fatalf("at %v, report %d from %v has the former site %v", site, saved.Seq, savedAt[i], former)
 			}
 			if _, repeated, err := s.Save(t.Context(), &saved.Report, nil); !repeated || err != nil {

@@ -54,7 +54,7 @@ type Report struct {
 	// PhotosOnly is set by a cloudlet on a form's version that only changes its photos. That is no vote: the report that
 	// it corrects goes on counting, with its own age, and has these photos. Corrects never names such a version.
 	PhotosOnly bool `json:"photos_only,omitempty"`
-	// FormerSite is set by a cloudlet that has been moved since it saved this report.
+	// FormerSite is where this report was saved. Only a cloudlet that has ever been moved sets it.
 	FormerSite *Site `json:"former_site,omitempty"`
 }
 
