@@ -1,15 +1,14 @@
-# A harm before a slash makes no call
+# A harm before a slash made no call
 
 **Found by.** The model tester `clients10`.
 
-**How it showed.** A yes under "Life in danger/needs boat", or a count under "Injuries/Deaths", makes no call. The column is named as ignored.
+**How it showed.** A yes under "Life in danger/needs boat", or a count under "Injuries/Deaths", made no call. The column was named as ignored.
 
-**Cause.** What stands before a slash is taken for a survey's group, as in "injury_report/photo_taken".
+**Cause.** What stood before a slash was taken for a survey's group, as in "injury_report/photo_taken".
 
-**Fix.** Open. It is fixed only where the whole name is one question.
+**Fix.** `reportfile/slash.go` reads such a name with the file's other names. It is a group if it is written as a survey's identifier, names a section, is followed by a whole question, or heads several columns of a survey.
+Alone in a file that is no survey, it is one question, and so is a group with a bare count ("injuries/how_many"). Anything between is refused, if an answer would make a call.
 
-**Test.** `importer.TestAHarmBeforeASlashMakesACall`, marked.
+**Tests.** `importer.TestAHarmBeforeASlashMakesACall`, `TestASurveysGroupThatNamesAHarmNeedsNoFlag`, `TestASlashThatMayEndAGroupOrMeanOrIsRefused`.
 
-**Cost.** None.
-
-**Tried and failed.** Nothing yet. Refusing such a name when its cells are yeses or counts is left to try.
+**Cost.** A survey whose group "Injuries" has one labelled question is refused at its first yes. Without the survey's own columns, that yes makes a call.

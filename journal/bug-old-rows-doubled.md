@@ -1,15 +1,14 @@
-# A changed copy of a row that 62bce8a imported is saved again
+# A changed copy of a row that 62bce8a imported was saved again
 
 **Found by.** The model tester `clients10`.
 
 **How it showed.** A row without an id counted twice, if 62bce8a had imported it and the new import added `--zone`, or a spreadsheet had turned its 0930 into 930.
 
-**Cause.** That release's id is a hash of the time as it read it, and it read 0930 as a year. The search for copies compares times.
+**Cause.** That release's id is a hash of the time as it read it, and it read 0930 as a year. The search for copies had the time in its key.
 
-**Fix.** Open. An unchanged file adds nothing.
+**Fix.** The key leaves the time out, and the import compares it (`importer/copies.go`). The same clock in no zone, or the same number, is the same row.
+A time that differs by a zone's offset, or by day and month, may be a second report, so that row waits for `--twins`.
 
-**Test.** `importer.TestARowWhoseClockAnEarlierReleaseMisreadIsKnownInASpreadsheetsCopy`, marked.
+**Tests.** `importer.TestARowWhoseClockAnEarlierReleaseMisreadIsKnownInASpreadsheetsCopy`, `TestNoChangeOfZoneDoublesAnOldRow`, and the others in `copies_test.go`.
 
-**Cost.** None.
-
-**Tried and failed.** Nothing yet.
+**Cost.** A new row waits for the flag if an earlier release saved the same words, sender and place a whole number of quarter hours away, within 14 hours. Cloudlets list more rows in answer to the search.

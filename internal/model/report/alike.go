@@ -52,8 +52,8 @@ func Gist(text string) string { return Plain(strings.Join(strings.Fields(norm.NF
 
 // SameTime allows for lost seconds, and for one clock read in two zones.
 func SameTime(a, b string) bool {
-	first, firstOK := parseTime(a)
-	second, secondOK := parseTime(b)
+	first, firstOK := ParseTime(a)
+	second, secondOK := ParseTime(b)
 	if !firstOK || !secondOK {
 		return a == b
 	}
@@ -72,7 +72,8 @@ func ParseHalfOpenTime(written string) (time.Time, bool) {
 	return t, marked && err == nil
 }
 
-func parseTime(written string) (time.Time, bool) {
+// ParseTime reads a time as an import writes it.
+func ParseTime(written string) (time.Time, bool) {
 	if t, err := time.Parse(time.RFC3339, written); err == nil {
 		return t, true
 	}

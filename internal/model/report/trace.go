@@ -45,16 +45,13 @@ func SenderKey(reporter, id string) Key {
 	return keyOf("id", idStem.ReplaceAllString(id, "$1$2"))
 }
 
-// CopyKey is the same for a row and for a spreadsheet's copy of it, whatever their ids. SameTime tells their seconds apart.
+// CopyKey is the same for a row and for a spreadsheet's copy of it, whatever their ids and times.
 func (r *Report) CopyKey(photos int) Key {
-	minute, pin := r.Time, ""
-	if t, err := time.Parse(time.RFC3339, r.Time); err == nil {
-		minute = t.UTC().Truncate(time.Minute).Format(time.RFC3339)
-	}
+	pin := ""
 	if r.Location != nil {
 		pin = fmt.Sprintf("%.5f %.5f", r.Location.Lat, r.Location.Lon)
 	}
-	return keyOf("copy", Plain(r.Reporter), minute, pin, Gist(r.Text), Gist(r.Place), Gist(r.Contact), Gist(strings.Join(r.Tags, ", ")),
+	return keyOf("copy", Plain(r.Reporter), pin, Gist(r.Text), Gist(r.Place), Gist(r.Contact), Gist(strings.Join(r.Tags, ", ")),
 		fmt.Sprint(r.Danger, r.Here, r.Withdraws, r.IsCorrection(), photos))
 }
 

@@ -2,6 +2,7 @@ package reportfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -18,6 +19,9 @@ var (
 	// directionCode matches what programs write for a direction. Each gives these its own meanings.
 	directionCode = regexp.MustCompile(`(?i)^(-?\d(\.0)?|true|false|yes|no|[io]|m[ot]|[rt]x)$`)
 	messageType   = regexp.MustCompile(`^((message|msg|sms) )?type$`)
+	// ticksIncoming and ticksOutgoing match the names of columns in which a yes gives the direction.
+	ticksIncoming = regexp.MustCompile(`^(is )?in(coming|bound)$`)
+	ticksOutgoing = regexp.MustCompile(`^(is )?(from me|out(going|bound))$`)
 	// onlyAPhone matches the "address" of a phone's own export.
 	onlyAPhone = regexp.MustCompile(`^\+?[\d ()-]{7,}$`)
 )
@@ -29,16 +33,36 @@ func (c *choice) checkDirection() {
 		case coded && c.incoming == "":
 			c.ambiguous = cmp.Or(c.ambiguous, fmt.Errorf("%.80q is %.40q, which may mark a message from the citizen or one to them: "+
 				"add --incoming with what it is for those from citizens, or --incoming %s if all are", cell.Column, cell.Text, AnyIncoming))
-		case coded && !strings.EqualFold(strings.TrimSuffix(cell.Text, ".0"), c.incoming), outgoing.MatchString(table.Words(cell.Text)):
+		case coded && !c.marksIncoming(cell), outgoing.MatchString(table.Words(cell.Text)):
 			c.bad = cmp.Or(c.bad, fmt.Errorf("%.80q is %.40q, so these may be words to the citizen, and not theirs: delete the row, or else that cell", cell.Column, cell.Text))
 		}
 	}
+	if c.incoming != "" && c.incoming != AnyIncoming && c.onlyTicksIncoming && len(c.spareOf(direction, codedDirection)) == 0 {
+		c.bad = cmp.Or(c.bad, errors.New("the row is not marked as incoming, so these may be words to the citizen, and not theirs: delete the row, or else mark it"))
+	}
+}
+
+// marksIncoming goes by the name of a column such as "Outbound", since a file may have one for each direction, and otherwise by the user's code.
+func (c *choice) marksIncoming(cell table.Cell) bool {
+	words := table.NameWords(cell.Column[strings.LastIndexAny(cell.Column, "/.")+1:])
+	if said, _ := answerOf(cell.Text); said != unclear && (ticksIncoming.MatchString(words) || ticksOutgoing.MatchString(words)) {
+		return (said == yes) == ticksIncoming.MatchString(words)
+	}
+	return strings.EqualFold(strings.TrimSuffix(cell.Text, ".0"), c.incoming)
+}
+
+// onlyTicksIncoming reports whether a file marks its incoming messages, and leaves the others blank.
+func onlyTicksIncoming(names []string) bool {
+	has := func(words *regexp.Regexp) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return words.MatchString(table.NameWords(name)) })
+	}
+	return has(ticksIncoming) && !has(ticksOutgoing)
 }
 
 // codesDirection reports whether a cell may give the direction of a phone's message as a code.
 // A "Type" or a "Box" beside a place is likelier the incident's.
 func (c *choice) codesDirection(cell table.Cell) bool {
-	if !directionCode.MatchString(cell.Text) {
+	if said, remark := answerOf(cell.Text); !directionCode.MatchString(cell.Text) && (cell.Spare() != codedDirection || said == unclear || remark != "") {
 		return false
 	}
 	place := c.offered[placeField]

@@ -67,7 +67,7 @@ func (c *choice) chooseHarms() {
 	if c.decided[dangerField] {
 		return
 	}
-	for _, cell := range answersIn(c.spareOf(asksHarm, asksUrgency, asksWellbeing)) {
+	for _, cell := range append(answersIn(c.spareOf(asksHarm, asksUrgency, asksWellbeing)), c.harmsBeforeASlash()...) {
 		said, remark := answerOf(cell.Text)
 		isPlain := said != unclear && remark == ""
 		if !tellsOfHarm(cell) {

@@ -26,9 +26,13 @@ type mapping struct {
 	// survey is true of the export of a survey app, whose user may be someone who asks the citizens.
 	survey bool
 	// names are those of the file's columns, in order.
-	names         []string
+	names []string
+	// slashes holds readSlash of each of names.
+	slashes       map[string]slashReading
 	withoutPhotos bool
 	incoming      string
+	// onlyTicksIncoming is true if a row without a direction is an outgoing one.
+	onlyTicksIncoming bool
 	// withSecond sets Row.Second and Row.OtherClocks.
 	withSecond bool
 }
@@ -42,6 +46,10 @@ func (o Options) mapping(layout table.Layout) mapping {
 	m.from1904, m.survey = layout.Dates1904, slices.ContainsFunc(layout.Names, surveyName.MatchString)
 	for field := range fields {
 		_, m.decided[field] = o.choice(field)
+	}
+	m.slashes, m.onlyTicksIncoming = map[string]slashReading{}, onlyTicksIncoming(m.names)
+	for _, name := range m.names {
+		m.slashes[name] = m.readSlash(name)
 	}
 	return m
 }

@@ -76,8 +76,7 @@ func (m mapping) setTimes(r *Row, cells []table.Cell) {
 	written := r.Time
 	r.WallClock = written
 	if t, ok := (calendar{order: m.order, from1904: m.from1904}).parse(r.Time); ok {
-		day, month := t.Day(), int(t.Month())
-		r.WallClock = fmt.Sprint(t.Year(), min(day, month), max(day, month), t.Format(" 15:04"))
+		r.WallClock = WallClockOf(t)
 		r.DayOnly = !strings.Contains(r.Time, ":") && t.Format(time.TimeOnly) == "00:00:00"
 	}
 	if r.Claimed, ok = m.parse(r.Time); !ok {
@@ -95,6 +94,12 @@ func (m mapping) setTimes(r *Row, cells []table.Cell) {
 	if !m.verbatim && r.ID != "" {
 		r.OtherTimes = slices.DeleteFunc(m.readings(written), func(other string) bool { return report.SameTime(other, r.Time) })
 	}
+}
+
+// WallClockOf returns the Row.WallClock of a time.
+func WallClockOf(t time.Time) string {
+	day, month := t.Day(), int(t.Month())
+	return fmt.Sprint(t.Year(), min(day, month), max(day, month), t.Format(" 15:04"))
 }
 
 // format keeps the offset of the user's zone, so that the file's own clock is known under another zone too.

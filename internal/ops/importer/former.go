@@ -112,10 +112,12 @@ func covers(saved, row *report.Report) bool {
 	return !slices.ContainsFunc(words(row), isNew) && (saved.Danger || !row.Danger) && (row.Location == nil || row.Location.Matches(saved.Location))
 }
 
-// What the user says of the rows that mayBeTwin.
+// What the user says of the rows that mayBeTwin, or mayBeShifted.
 const (
 	TwinsSaved = "saved"
 	TwinsNew   = "new"
+
+	twinsRemedy = "add --twins " + TwinsSaved + " if it imported these very rows, or else --twins " + TwinsNew
 )
 
 // mayBeTwin reports whether another household's row could have been saved in the same former form: that has no id, sender,

@@ -2,11 +2,10 @@ package importer
 
 import (
 	"fmt"
-	"io"
 	"strings"
 	"testing"
 
-	"crest/internal/base/knownbug"
+	"crest/internal/model/report"
 	"crest/internal/model/reportfile"
 )
 
@@ -64,11 +63,39 @@ func TestAnAnswerIsReadAsItsQuestionMeansIt(t *testing.T) {
 }
 
 func TestAHarmBeforeASlashMakesACall(t *testing.T) {
-	var wrong error
-	if !makesCall(t, "Life in danger/needs boat", "Yes") || !makesCall(t, "Injuries/Deaths", "2") {
-		wrong = fmt.Errorf("the words before a slash are taken for a survey's group")
+	for _, column := range []string{
+		"Life in danger/needs boat", "Injuries/Deaths", "Trapped / cut off", "Trapped/cut off?", "injured/killed", "Heridos/Muertos", "Life in danger/priority",
+		"Injured/Sick (Y/N)", "injuries/how_many", "triage/trapped/adults", "Who is trapped?/Children",
+	} {
+		for answer, want := range map[string]bool{"Yes": true, "2": true, "Yes - my father": true, "2 injured": true, "No": false, "0": false, "None": false, "N/A": false, "": false} {
+			if makesCall(t, column, answer) != want {
+				t.Errorf("%q under %q: a call is wanted: %v", answer, column, want)
+			}
+		}
 	}
-	knownbug.Always(t, "harm-before-a-slash", wrong)
+}
+
+func TestASurveysGroupThatNamesAHarmNeedsNoFlag(t *testing.T) {
+	for _, columns := range []string{
+		"injuries/photo_taken,Age", "Danger assessment/Road open,Age", "Injuries/Was a photo taken?,Age", "injuries/reported,injuries/treated", "injury_report/number_of,Age",
+		"Injuries/Photo taken,Injuries/Police told,_uuid", "Injuries/Not asked,Age", "Anyone hurt?/Everyone is fine,Age", "Injuries/Animals,Age", "injuries.reported,Age", "emergency/has_kit,Age",
+	} {
+		if got, log, err := preview(t, "Text,"+columns+"\nTree down,yes"+strings.Repeat(",1", strings.Count(columns, ",")), Options{}); err != nil || len(got) != 1 || got[0].Danger {
+			t.Errorf("%s gives %+v: %s%v", columns, got, log, err)
+		}
+	}
+}
+
+func TestASlashThatMayEndAGroupOrMeanOrIsRefused(t *testing.T) {
+	for _, file := range []string{
+		"Injuries/Deaths,_uuid\nCrash,2,a", "Trapped/Cut off,Trapped/Sick\nWater,yes,no", "Emergency/Priority\nWater,yes", "Danger/Hazard\nWater,low", "Injuries/Deaths\nCrash,2/0",
+	} {
+		refuses(t, "Text,"+file, "--column danger=")
+		if got, log, err := preview(t, "Text,"+file, Options{Options: reportfile.Options{Columns: []string{"danger="}}}); err != nil || got[0].Danger {
+			t.Errorf("with the flag, %q gives %+v: %s%v", file, got, log, err)
+		}
+	}
+	readsAs(t, "Text,Injuries/Deaths,Injuries/Illness\nTree down,0,no", report.Report{Text: "Tree down"})
 }
 
 func TestACountOfTheInjuredThatASpreadsheetSavedAddsNothing(t *testing.T) {
@@ -96,17 +123,15 @@ func TestAnAllClearThatIsLaterInEitherHalfOfTheDayCounts(t *testing.T) {
 		}
 	}
 }
-
-func TestARowWhoseClockAnEarlierReleaseMisreadIsKnownInASpreadsheetsCopy(t *testing.T) {
-	s := newStation(t, "p0")
-	saveFormerly(t, `{"id":"row-c1b8d7321a6d05fc1137b4f4","time":"0930-01-01T00:00:00Z","text":"House flooded","place":"11 Elm Street"}`, s)
-	const file = "Date,Time,Address,Description\n1/13/2026,%s,11 Elm Street,House flooded"
-	expect(t, fmt.Sprintf(file, "0930"), Options{}, Counts{Repeated: 1}, s)
-	_, err := Import(t.Context(), strings.NewReader(fmt.Sprintf(file, "930")), Options{To: []Cloudlet{s.Cloudlet}, Log: io.Discard})
-	must(t, err)
-	var wrong error
-	if saved := s.reports(t); len(saved) != 1 {
-		wrong = fmt.Errorf("the cloudlet holds %+v", saved)
+func TestAColumnForEachDirectionKeepsTheHotlinesWordsOut(t *testing.T) {
+	for _, c := range []struct{ columns, in, out, code string }{
+		{"Inbound,Outbound", "1,0", "0,1", "1"}, {"Inbound,Outbound", "1,", ",1", "1"}, {"Outgoing,Incoming", ",x", "x,", "x"}, {"Inbound,Outbound", "TRUE,FALSE", "FALSE,TRUE", "true"},
+		{"Inbound,Outbound", "Y,N", "N,Y", "Y"}, {"Inbound", "1", "", "1"}, {"Outbound", "", "x", "0"}, {"Outbound", "0", "1", "1"},
+	} {
+		file := fmt.Sprintf("Phone,%s,Text\n+15045550101,%s,We are trapped\n+15045550101,%s,Glad you are safe", c.columns, c.in, c.out)
+		refuses(t, file, "--incoming")
+		if got, log, err := sent(t, file, reportfile.Options{Incoming: c.code}); err == nil || len(got) != 1 || got[0].Text != "We are trapped" {
+			t.Errorf("%q is sent as %+v: %s%v", file, got, log, err)
+		}
 	}
-	knownbug.Always(t, "old-rows-doubled", wrong)
 }

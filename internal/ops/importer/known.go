@@ -41,6 +41,8 @@ type inquiry struct {
 	put, checked int
 	// apart, unless nil, is the form in which an outdated row is sent.
 	apart *item
+	// mayBeShifted is true if an earlier release may have saved the row with its time read otherwise.
+	mayBeShifted bool
 }
 
 func (in *inquiry) ask(form *item, to int, former bool) *question {
@@ -100,21 +102,6 @@ func (s *sender) inquire(it *item) *inquiry {
 		}
 	}
 	return in
-}
-
-// findCopy adds an answer for a row that an earlier release saved before a spreadsheet changed it, and with it its id.
-func (s *sender) findCopy(in *inquiry) {
-	if slices.ContainsFunc(in.questions, (*question).found) {
-		return
-	}
-	producer, listed := s.router.byID[in.Producer]
-	for _, form := range in.formers {
-		if saved, found := s.traces.takeCopy(form, func(to int) bool { return !listed || to == producer }); found {
-			q := in.ask(form, saved.to, true)
-			q.ID, q.answer.Status, q.answer.Seq = saved.ID, http.StatusOK, saved.Seq
-			return
-		}
-	}
 }
 
 // followSender takes the rows in order. It sends a new one after its sender's last, wherever that is.
@@ -182,7 +169,7 @@ func (s *sender) lookUp(ctx context.Context, items []*item) []*inquiry {
 	for i, it := range items {
 		inquiries[i] = s.inquire(it)
 	}
-	steps := []func(*inquiry){func(*inquiry) {}, (*inquiry).askRenamed, s.findCopy, s.followSender, (*inquiry).askRenamed, s.setApart}
+	steps := []func(*inquiry){func(*inquiry) {}, (*inquiry).askRenamed, s.findCopy, s.findShifted, s.followSender, (*inquiry).askRenamed, s.setApart}
 	for _, add := range steps {
 		var questions []*question
 		for _, in := range inquiries {
@@ -273,8 +260,7 @@ func (s *sender) skips(in *inquiry) bool {
 	}
 	twin := i >= 0 && slices.Contains(in.formers, in.questions[i].form) && s.twins != TwinsSaved && mayBeTwin(in.item, in.questions[i].form)
 	if twin && s.twins != TwinsNew {
-		s.progress.caution(in.At, "an earlier release saved a row with the same day and words, but without its name or address, so that may be another household's: "+
-			"add --twins "+TwinsSaved+" if it imported these very rows, or else --twins "+TwinsNew)
+		s.progress.caution(in.At, "an earlier release saved a row with the same day and words, but without its name or address, so that may be another household's: "+twinsRemedy)
 		s.progress.add(Counts{Unsent: 1})
 		return true
 	}
@@ -283,7 +269,10 @@ func (s *sender) skips(in *inquiry) bool {
 	}
 	if i < 0 {
 		unknown := slices.ContainsFunc(in.questions, func(q *question) bool { return q.answer.Status == 0 })
-		if unknown || s.needsToken(in) || s.heldBack[in.Reporter] {
+		if in.mayBeShifted {
+			s.progress.caution(in.At, "an earlier import saved a row in the same words, whose time may be this one's under another --zone or --dates: "+twinsRemedy)
+		}
+		if unknown || in.mayBeShifted || s.needsToken(in) || s.heldBack[in.Reporter] {
 			s.heldBack[in.Reporter] = in.Reporter != ""
 			s.progress.add(Counts{Unsent: 1})
 			return true

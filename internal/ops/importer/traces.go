@@ -10,7 +10,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -34,7 +33,7 @@ type traces struct {
 	troubles map[report.Key][]trouble
 	passed   map[receipt]bool
 	// copies holds the rows that an earlier release gave an id which no row of the file gets.
-	copies map[report.Key][]trace
+	copies map[report.Key]copies
 }
 
 // receipt is a seq at a cloudlet.
@@ -58,7 +57,7 @@ type trouble struct {
 func newTraces(s *source, cloudlets int) *traces {
 	return &traces{
 		source: s, ends: make([]*report.SearchEnd, cloudlets), homes: map[report.Key][]int{},
-		troubles: map[report.Key][]trouble{}, passed: map[receipt]bool{}, copies: map[report.Key][]trace{},
+		troubles: map[report.Key][]trouble{}, passed: map[receipt]bool{}, copies: map[report.Key]copies{},
 	}
 }
 
@@ -71,7 +70,7 @@ func (t *traces) add(to int, found []report.Trace, end *report.SearchEnd) {
 		if f.ID == "" {
 			t.addHome(f.Key, to)
 		} else if !t.source.derivedIDs[report.SenderKey("", f.ID)] {
-			t.copies[f.Key] = append(t.copies[f.Key], trace{to, f})
+			t.addCopy(trace{to, f})
 		}
 		if f.Trouble {
 			t.troubles[f.Key], troubled[f.Key] = append(t.troubles[f.Key], t.troubleOf(to, f)), true
@@ -117,22 +116,6 @@ func (t *traces) outdated(it *item) bool {
 	newest, says := left[len(left)-1], callReader().Extract(&it.Report, nil)
 	older := !newest.orAnyEarlier && !it.said().mayFollow(newest.made)
 	return says.Stance == feature.Disputing || says.Stance == feature.Aside && older && len(says.Phrases) == 0 && it.Place == ""
-}
-
-// takeCopy returns a saved row of which form is a spreadsheet's copy. Each stands for one row of the file.
-func (t *traces) takeCopy(form *item, at func(to int) bool) (_ trace, found bool) {
-	if len(t.copies) == 0 || !strings.HasPrefix(form.ID, report.RowPrefix) || len(form.NamedPhotos) > 0 && form.Time == "" {
-		return trace{}, false
-	}
-	key := form.CopyKey(len(form.Photos))
-	saved := t.copies[key]
-	i := slices.IndexFunc(saved, func(c trace) bool { return at(c.to) && report.SameTime(form.Time, c.Time) })
-	if i < 0 {
-		return trace{}, false
-	}
-	saved[0], saved[i] = saved[i], saved[0]
-	t.copies[key] = saved[1:]
-	return saved[0], true
 }
 
 // searchAll waits for no cloudlet that fails. One that is needed is asked again.
