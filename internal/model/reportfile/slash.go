@@ -24,7 +24,7 @@ const (
 
 var (
 	// section matches the name of a part of a form.
-	section = regexp.MustCompile(`\b(survey|assessment|report|section|group|grp|form|questions|info|information|check|checklist|evaluacion|encuesta|seccion|grupo|groupe)\b`)
+	section = regexp.MustCompile(`\b(survey|assessment|report|section|group|grp|form|questions|info|information|check|checklist|evaluacion|encuesta|seccion|grupo|groupe)\b`) //nolint:misspell // Spanish
 	// noSubject matches a question that means nothing without its group, as in "injuries/how_many".
 	noSubject = regexp.MustCompile(`^((` + people + `|any|yes|count|total|number|num|of|how|many|adults?|children|elderly|men|women|cuant[oa]s|combien)( |$))+$`)
 	// wholeQuestion matches one that needs no words before it, and choiceOfNone a survey's choice such as "No one".
