@@ -34,7 +34,7 @@ var (
 	// unsafe matches an answer that denies a safety.
 	unsafe = regexp.MustCompile(`^(no|not)\b|\b(not (\w+ )?(safe|ok|okay)|unsafe|in danger|en peligro)\b`)
 	// noHarm matches a whole answer that denies a harm, or tells of its end.
-	noHarm = regexp.MustCompile(`^(no|not|nobody|no one|sin) ((is|was) )?(problems?|` + harmed + `)$|^(\w+ )*(were|was|been|got) rescued$`)
+	noHarm = regexp.MustCompile(`^(no|not|nobody|no one|sin) ((is|was) )?(problems?|` + harmed + `)$|^((` + people + `|i|have|has|ve|just|already) )*(were|was|been|got)( all)? rescued$`)
 	// laterClauses matches what follows an answer's first stop, which its first words do not deny.
 	laterClauses = regexp.MustCompile(`([,;:.–—]| -|- ).+`)
 	// abbreviatedNumber matches the "No." of "No. injured".
@@ -70,7 +70,7 @@ func (c *choice) chooseHarms() {
 	for _, cell := range append(answersIn(c.spareOf(asksHarm, asksUrgency, asksWellbeing)), c.harmsBeforeASlash()...) {
 		said, remark := answerOf(cell.Text)
 		isPlain := said != unclear && remark == ""
-		if !tellsOfHarm(cell) {
+		if !tellsOfHarm(cell) && !c.pleads(cell) {
 			if !isPlain {
 				c.caution("a cell of %.80q is no plain yes or no, so it is left out and makes no call", cell.Column)
 			}
@@ -85,6 +85,18 @@ func (c *choice) chooseHarms() {
 		default:
 			c.cells[textField].Text = joinText(c.cells[textField].Text, ". ", cell.Column+": "+report.Plain(cell.Text))
 		}
+	}
+}
+
+// pleads reports whether an answer's own words are a call, whatever yes or no they begin with.
+func (m mapping) pleads(cell table.Cell) bool {
+	switch said, remark := answerToDanger(cell.Text); {
+	case m.isCall == nil:
+		return false
+	case said == unclear:
+		return !harmless.MatchString(table.Words(cell.Text)) && m.isCall(cell.Text)
+	default: // "We are all inside" is a plea only without the answer that it follows.
+		return remark != "" && m.isCall("Nobody is hurt, "+remark)
 	}
 }
 

@@ -32,6 +32,8 @@ type Options struct {
 	Zone string
 	// Truth reads a workload's "truth", which only scoring code may.
 	Truth bool
+	// IsCall, unless nil, reports whether words would be a call for help as a message. It must be safe for concurrent use.
+	IsCall func(words string) bool
 }
 
 // Row is a report with what its file says beside it.

@@ -31,6 +31,7 @@ type mapping struct {
 	slashes       map[string]slashReading
 	withoutPhotos bool
 	incoming      string
+	isCall        func(string) bool
 	// onlyTicksIncoming is true if a row without a direction is an outgoing one.
 	onlyTicksIncoming bool
 	// withSecond sets Row.Second and Row.OtherClocks.
@@ -41,7 +42,7 @@ type mapping struct {
 var surveyName = regexp.MustCompile(`(?i)^(_uuid|_submission_time|_submitted_by|submissiondate|deviceid)$|instanceid$`)
 
 func (o Options) mapping(layout table.Layout) mapping {
-	m := mapping{own: layout.Own, verbatim: layout.JSON, names: layout.Names, decided: map[int]bool{}, withoutPhotos: o.leavesOutPhotos(), incoming: o.Incoming}
+	m := mapping{own: layout.Own, verbatim: layout.JSON, names: layout.Names, decided: map[int]bool{}, withoutPhotos: o.leavesOutPhotos(), incoming: o.Incoming, isCall: o.IsCall}
 	m.calendar, _ = o.calendar() // open has checked it
 	m.from1904, m.survey = layout.Dates1904, slices.ContainsFunc(layout.Names, surveyName.MatchString)
 	for field := range fields {

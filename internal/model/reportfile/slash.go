@@ -66,12 +66,12 @@ func (c *choice) harmsBeforeASlash() (answers []table.Cell) {
 		if !known {
 			reading = c.readSlash(cell.Column)
 		}
-		if reading == asGroup || !tellsOfHarm(cell) {
+		if reading == asGroup || !tellsOfHarm(cell) && !c.pleads(cell) {
 			continue
 		}
 		said, _ := answerOf(cell.Text)
 		_, isCount := table.Number(cell.Text)
-		switch isClear := said == yes || isCount || peril.MatchString(table.Words(cell.Text)); {
+		switch isClear := said == yes || isCount || peril.MatchString(table.Words(cell.Text)) || c.pleads(cell); {
 		case reading == asQuestion && isClear:
 			answers = append(answers, cell)
 		case reading == asQuestion || isClear:

@@ -135,3 +135,25 @@ func TestAColumnForEachDirectionKeepsTheHotlinesWordsOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerThatWouldBeACallAsAMessageIsOne(t *testing.T) {
+	pleas := []string{"father trapped in the attic", "my son is having a seizure", "she can't breathe", "baby not breathing", "my father is having a heart attack", "we are on the roof and water is rising"}
+	for column, starts := range map[string][]string{"Is everyone safe?": {"", "Yes, ", "Yes but "}, "Anyone hurt?": {"No - ", "No. "}, "Emergency?": {"", "No, "}, "Injuries/Deaths": {"", "No, "}} {
+		for _, start := range starts {
+			for _, plea := range pleas {
+				got, log, err := preview(t, fmt.Sprintf("Text,%s\nTree on house,%q", column, start+plea), Options{})
+				if err != nil || !got[0].Danger || !strings.Contains(got[0].Text, plea) {
+					t.Errorf("%q under %q gives %+v: %s%v", start+plea, column, got, log, err)
+				}
+			}
+		}
+	}
+	for answer, want := range map[string]bool{
+		"We have not been rescued": true, "We haven't been rescued": true, "Nobody was rescued": true, "Only two were rescued": true,
+		"We have all been rescued": false, "Yes, everyone got out": false, "Yes, we are upstairs": false, "Yes, thank you for the help": false, "Yes, nobody is trapped": false,
+	} {
+		if makesCall(t, "Is everyone safe?", answer) != want {
+			t.Errorf("%q: a call is wanted: %v", answer, want)
+		}
+	}
+}

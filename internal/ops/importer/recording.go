@@ -31,7 +31,7 @@ type Recording struct {
 // Record reads a file for ranking. Its rows are spread over o.To, which may be empty.
 func Record(ctx context.Context, file io.ReaderAt, o Options) (*Recording, error) {
 	r := &Recording{folder: o.Folder, log: o.Log}
-	f, err := reportfile.Open(file, o.Options)
+	f, err := o.open(file)
 	switch {
 	case errors.Is(err, table.ErrEmpty): // as is the export of a cloudlet that got nothing
 		r.Lines = func(func(workload.Line) error) error { return nil }

@@ -42,7 +42,7 @@ func start(ctx context.Context, file io.ReaderAt, o Options, searches bool) (*so
 	if o.Twins != "" && o.Twins != TwinsSaved && o.Twins != TwinsNew {
 		return nil, nil, fmt.Errorf("--twins %s: write %s or %s", o.Twins, TwinsSaved, TwinsNew)
 	}
-	f, err := reportfile.Open(file, o.Options)
+	f, err := o.open(file)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -64,6 +64,12 @@ func start(ctx context.Context, file io.ReaderAt, o Options, searches bool) (*so
 	}
 	s.describe(o.Log)
 	return s, newProgress(o.Log, s.Rows), nil
+}
+
+// open has a file's answers read as a cloudlet would read them.
+func (o Options) open(file io.ReaderAt) (*reportfile.File, error) {
+	o.IsCall = func(words string) bool { return callReader().Extract(&report.Report{Text: words}, nil).Danger }
+	return reportfile.Open(file, o.Options)
 }
 
 // errorName matches a name that an API's refusal has beside its "message".
