@@ -1,15 +1,10 @@
-# An alias that is dropped in a lull or a cut swaps an ID
+# An alias that was dropped in a lull or a cut swapped an ID
 
-**Found by.** The model tester `core10`. It is what the fix of bug-dropped-alias-swaps-id.md leaves.
-
-**How it showed.** An alias had joined two fires. It was dropped while one had no reports, or its cloudlet was cut off. The other then kept the joint ID and position.
-
-**Cause.** The IDs are given back only by the first `Learn` under the new words, and that needs reports of both.
-
-**Fix.** Open.
-
-**Test.** `events.TestAnAliasThatIsDroppedInALullLeavesTheOtherFireItsID`, marked.
-
-**Cost.** None.
-
-**Tried and failed.** Nothing yet. Keeping `Stale` until both parts have been seen is left to try.
+- **Found by** the model tester `core10`. It is what the fix of bug-dropped-alias-swaps-id.md left.
+- **It showed** so: An alias had joined two fires. It was dropped while one had no reports, or its cloudlet was cut off. The other then kept the joint ID and position.
+- **Cause:** The IDs were given back only by the first `Learn` under the new words, and that needed reports of both.
+- **Fix:** An event that an alias joins keeps the entries of its parts (`Event.Joined`). Once the rules no longer read their titles as one name, `Learn` puts those entries back and announces the split, whatever reports there are.
+  It waits while the event's cloudlets are missing, or one still reads by the old words, and the event only grows meanwhile. Parts that pins have since shown to be one stay one.
+- **Tried and failed:** Waiting without holding the event. With one cloudlet on the old words, the evidence split it and merged it again under the wrong ID.
+- **Tests:** `events.TestAnAliasThatIsDroppedInALullLeavesEachFireItsID`, `TestADroppedAliasPartsNoFireThatPinsShowToBeOne`.
+- **Cost:** The state holds up to nine more entries for such an event. One that an earlier release joined has none, and parts by its reports as before.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
@@ -27,22 +26,85 @@ func TestAnAliasThatComesAndGoesLeavesEachFireItsID(t *testing.T) {
 func aliasComesAndGoes(t *testing.T, first, later [2]int, aliased int) {
 	s := newScene(t, 2)
 	s.rules().Settings.Window = 4
-	burn := func(epochs int, rate [2]int) (r *ranking.Ranking) {
-		for range epochs {
-			s.say(rate[0], "Fire at Heron Market", unpinned)
-			s.say(rate[1], "Fire at Pelican Depot", unpinned)
-			r = s.rank()
-		}
-		return r
-	}
-	before := burn(2, first)
+	before := s.twoFires(2, first)
 	s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed("Heron Market", origin, "Pelican Depot")} })
-	if r := burn(aliased, later); len(r.Events) != 1 || r.Events[0].ID != before.Events[0].ID {
+	if r := s.twoFires(aliased, later); len(r.Events) != 1 || r.Events[0].ID != before.Events[0].ID {
 		t.Errorf("the heavier was %s, but %s", before.Events[0].ID, brief(r))
 	}
 	s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed("Heron Market", origin)} })
-	r, titles := burn(5, later), map[string]string{}
+	r := s.twoFires(5, later)
 	s.want(r, "fire", uint64(4*max(later[0], later[1])), uint64(4*min(later[0], later[1])))
+	wantFiresAsBefore(t, before, r)
+}
+
+func TestAnAliasThatIsDroppedInALullLeavesEachFireItsID(t *testing.T) {
+	for _, first := range [][2]int{{6, 3}, {3, 6}} {
+		for _, lull := range [][2]int{{0, 3}, {3, 0}, {0, 0}} {
+			for _, quiet := range []int{2, 5, 9} {
+				for _, lag := range []int{0, 2} {
+					t.Run(fmt.Sprint(first, lull, quiet, lag), func(t *testing.T) {
+						t.Parallel()
+						aliasGoesInALull(t, first, lull, quiet, lag)
+					})
+				}
+			}
+		}
+	}
+}
+
+// One cloudlet keeps the alias for lag epochs more.
+func aliasGoesInALull(t *testing.T, first, lull [2]int, quiet, lag int) {
+	s := newScene(t, 2)
+	s.rules().Settings.Window = 4
+	before := s.twoFires(2, first)
+	s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed("Heron Market", origin, "Pelican Depot")} })
+	s.twoFires(2, first)
+	s.twoFires(quiet, lull)
+	s.behind = map[string]string{s.ids[1]: s.version}
+	s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed("Heron Market", origin)} })
+	s.twoFires(lag, lull)
+	s.behind = nil
+	for range 3 {
+		wantFiresAsBefore(t, before, s.twoFires(1, lull))
+	}
+	r := s.twoFires(4, [2]int{5, 4})
+	s.wantAt(s.want(r, "fire", 20, 16)[0], 10, origin)
+	wantFiresAsBefore(t, before, r)
+	if changes := s.reshaped(); len(changes) != 2 || changes[1].Type != ranking.Split {
+		t.Errorf("want a merge and then a split, but got %+v", changes)
+	}
+}
+
+func TestADroppedAliasPartsNoFireThatPinsShowToBeOne(t *testing.T) {
+	s := newScene(t, 2)
+	s.twoFires(2, [2]int{6, 3})
+	s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed("Heron Market", origin, "Pelican Depot")} })
+	for i := range 10 {
+		if i == 7 {
+			s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed("Heron Market", origin)} })
+		}
+		s.say(8, "Fire at Heron Market|Fire at Pelican Depot", within(20, origin))
+		s.rank()
+	}
+	s.want(&s.last.Ranking, "fire", 48)
+	if changes := s.reshaped(); len(changes) != 1 {
+		t.Errorf("want only the merge, but got %+v", changes)
+	}
+}
+
+// twoFires has so many people report the market and the depot, in each of some epochs.
+func (s *scene) twoFires(epochs int, rate [2]int) (r *ranking.Ranking) {
+	for range epochs {
+		s.say(rate[0], "Fire at Heron Market", unpinned)
+		s.say(rate[1], "Fire at Pelican Depot", unpinned)
+		r = s.rank()
+	}
+	return r
+}
+
+func wantFiresAsBefore(t *testing.T, before, r *ranking.Ranking) {
+	t.Helper()
+	titles := map[string]string{}
 	for _, e := range before.Events {
 		titles[e.ID] = e.Title
 	}
@@ -54,24 +116,4 @@ func aliasComesAndGoes(t *testing.T, first, later [2]int, aliased int) {
 			t.Errorf("%s is still at the market", e.ID)
 		}
 	}
-}
-
-func TestAnAliasThatIsDroppedInALullLeavesTheOtherFireItsID(t *testing.T) {
-	s := newScene(t, 2)
-	s.rules().Settings.Window = 4
-	burn := func(epochs, market int) (r *ranking.Ranking) {
-		for range epochs {
-			s.say(market, "Fire at Heron Market", unpinned)
-			s.say(3, "Fire at Pelican Depot", unpinned)
-			r = s.rank()
-		}
-		return r
-	}
-	depot := burn(2, 6).Events[1]
-	s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed("Heron Market", origin, "Pelican Depot")} })
-	burn(2, 6)
-	burn(5, 0)
-	s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed("Heron Market", origin)} })
-	r := burn(3, 0)
-	knownbug.Always(t, "alias-dropped-in-a-lull", wrongIf(r.Events[0].ID != depot.ID || r.Events[0].Location != nil, r))
 }

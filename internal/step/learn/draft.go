@@ -60,12 +60,14 @@ func (d *draft) found(e catalog.Event) catalog.Event {
 	return e
 }
 
+// mostTaken bounds the events that one remembers having taken in.
+const mostTaken = 8
+
 // noteTaken has winner remember a ranked event that it takes in because the rules' words have changed.
-func noteTaken(winner, loser *catalog.Event) {
-	const mostTaken = 8
-	title := slices.IndexFunc(loser.Names, func(n catalog.Name) bool { return n.Text != "" && n.Text == loser.Called })
-	if title >= 0 && loser.Published && (winner.Stale || loser.Stale) {
-		took := slices.Concat(winner.Took, []catalog.Former{{ID: loser.ID, Name: loser.Names[title].Key}})
+func (d *draft) noteTaken(winner, loser *catalog.Event) {
+	d.noteJoined(winner, loser.ID)
+	if title := titleName(loser); title != nil && loser.Published && (winner.Stale || loser.Stale) {
+		took := slices.Concat(winner.Took, []catalog.Former{{ID: loser.ID, Name: title.Key}})
 		winner.Took = took[max(len(took)-mostTaken, 0):]
 	}
 }
@@ -75,7 +77,7 @@ func noteTaken(winner, loser *catalog.Event) {
 func (d *draft) foundAgain(e catalog.Event, transfers []transfer) catalog.Event {
 	for _, t := range transfers {
 		whole := t.from
-		if whole.next == nil || !d.mayLose(whole) || slices.ContainsFunc(slices.Concat(d.Orders, d.Undone), func(o catalog.Order) bool { return o.Action != rules.Rename && d.Binds(o, whole.ID) }) {
+		if whole.next == nil || !d.mayLose(whole) || d.ruledOn(whole.ID) {
 			continue
 		}
 		for _, former := range whole.Took {
@@ -87,6 +89,11 @@ func (d *draft) foundAgain(e catalog.Event, transfers []transfer) catalog.Event 
 		}
 	}
 	return d.found(e)
+}
+
+// ruledOn reports whether a ruling other than rename is or was about id.
+func (d *draft) ruledOn(id catalog.ID) bool {
+	return slices.ContainsFunc(slices.Concat(d.Orders, d.Undone), func(o catalog.Order) bool { return o.Action != rules.Rename && d.Binds(o, id) })
 }
 
 // remove drops the entry of a live or faded event.

@@ -49,7 +49,7 @@ func (d *draft) findPriors(s *sample) []*prior {
 			if e = s.readings.inEveryReading(e); d.in.Reread {
 				d.reread(&e)
 			}
-			priors = append(priors, &prior{Event: e, live: round == 0, unheard: round == 0 && d.unheard(&e)})
+			priors = append(priors, &prior{Event: e, live: round == 0, unheard: round == 0 && (d.unheard(&e) || d.waitsToPart(&e))})
 			entries[i] = d.Aliased(e)
 		}
 		for i, items := range s.match(entries, filter(s.items, func(it *item) bool { return it.was == nil })) {

@@ -15,6 +15,7 @@ const fewestSampled = 4
 func (d *draft) reconcile(s *sample) {
 	d.notePlaceholders(s.placeholders)
 	d.keepRuled()
+	d.partJoined(s)
 	priors := d.findPriors(s)
 	d.partHazards(s, priors)
 	bar := d.newBar(s, priors)
@@ -117,7 +118,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 
 func (d *draft) merge(winner, loser *prior) {
 	d.redirect(loser.ID, winner.ID)
-	noteTaken(&winner.Event, &loser.Event)
+	d.noteTaken(&winner.Event, &loser.Event)
 	loser.merged, winner.grown = true, true
 	winner.adopt(loser.items)
 	winner.share = append(winner.share, loser.share...)

@@ -226,7 +226,7 @@ func (d *draft) announceTransfer(t transfer, kept int) {
 	case from == to:
 	case t.to.live && !t.to.merged && !t.from.merged && 3*kept < len(t.items) && 3*len(t.items) >= 2*len(t.from.counted) && !d.ruledApart(from, to):
 		d.redirect(t.from.ID, t.to.ID)
-		noteTaken(t.to.next, &t.from.Event)
+		d.noteTaken(t.to.next, &t.from.Event)
 		t.from.merged, t.to.Published = true, true
 		d.announceMerge([]catalog.ID{to, from}, t.to.ID)
 	default:
