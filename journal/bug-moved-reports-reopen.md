@@ -8,4 +8,6 @@
 - **Open, for events.** No importer can fix it. A ruling closes each log up to a seq, so whatever is sent later is new. And to leave the reports out is the worse error: after an `undo`, the event would lack them.
   A fix in the count was traced and not built. Each report, vote and packed block would keep the time at which it was first received, every use of `Cuts.Closed` would compare that too, and a ruling would have to close reports after it has left the window.
   The error is on the safe side, and closing again holds.
+- **Tried and failed:** Knowing a closing's people by `reporter` alone, at any cloudlet. It passed the marked test. But 30 other people at a second cloudlet, whose devices had the same names, then could not bring the event back,
+  and nothing listed it. That hides a new need to spare a second `resolve`. It also changes every stored hash, so an upgrade would make all earlier people new.
 - **Tests:** `outage.TestMovingARetiredCloudletsReportsReopensNoCall`; `TestMovingARetiredCloudletsReportsReopensNoEvent`, marked.
