@@ -37,6 +37,7 @@ func (d *draft) findCounted(s *sample, priors []*prior) {
 		return p
 	}
 	d.counted, d.onBoard = make(map[*item]*prior, len(s.items)), make(map[*item]bool, len(s.items))
+	d.trailed = map[*item]*trail.Report{}
 	note := func(it *item, p *prior, onBoard bool) {
 		d.counted[it], d.onBoard[it], p.counted = p, onBoard, append(p.counted, it)
 	}
@@ -45,6 +46,7 @@ func (d *draft) findCounted(s *sample, priors []*prior) {
 		key := it.Key(d.producer(it))
 		if i, known := index[key]; known {
 			p := holder(&reports[i], it)
+			d.trailed[it] = &reports[i]
 			if note(it, p, reports[i].Shown); it.was == nil && !p.merged {
 				p.adopt([]*item{it}) // so that it may grow back over them
 			}
@@ -73,7 +75,15 @@ func (d *draft) findCounted(s *sample, priors []*prior) {
 	}
 	for i, it := range d.recalled {
 		note(it, holder(of[i], it), of[i].Shown)
+		d.trailed[it] = of[i]
 	}
+}
+
+// isTold reports whether an announcement already leads t's reports to where they go, as far as the trail
+// has them. So it is between the parts of a ruled split, until a ranking has counted those reports.
+func (d *draft) isTold(t transfer) bool {
+	known := filter(t.items, func(it *item) bool { return d.trailed[it] != nil })
+	return len(known) > 0 && !slices.ContainsFunc(known, func(it *item) bool { return !d.trailed[it].Reaches(d.shown(t.to.ID)) })
 }
 
 // presumedHolder returns the event that rankings are likely to have counted an item for, or nil.

@@ -8,6 +8,7 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
+	"crest/internal/step/trail"
 )
 
 // Events are remembered in case they return: maxFaded in full, and ranked ones in outline up to maxRemembered.
@@ -28,6 +29,8 @@ type draft struct {
 	misplaced []catalog.ID
 	// counted gives the event that rankings have counted an item for.
 	counted map[*item]*prior
+	// trailed gives the trail's report of each item that has one.
+	trailed map[*item]*trail.Report
 	// onBoard is true of those that the latest ranking counted.
 	onBoard map[*item]bool
 	// recalled stand for the reports of the trail that the sample lacks. They are in no group.

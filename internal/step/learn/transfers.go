@@ -223,7 +223,7 @@ func (d *draft) announceShifts(priors []*prior, taken map[*prior][]*item, transf
 func (d *draft) announceTransfer(t transfer, kept int) {
 	from, to := d.shown(t.from.ID), d.shown(t.to.ID)
 	switch {
-	case from == to:
+	case from == to, d.ruledApart(from, to) && d.isTold(t):
 	case t.to.live && !t.to.merged && !t.from.merged && 3*kept < len(t.items) && 3*len(t.items) >= 2*len(t.from.counted) && !d.ruledApart(from, to):
 		d.redirect(t.from.ID, t.to.ID)
 		d.noteTaken(t.to.next, &t.from.Event)
