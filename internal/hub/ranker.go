@@ -116,24 +116,26 @@ func (r *ranker) runRounds(ctx context.Context, asker *asker) error {
 	asks, stopAsks := asker.open()
 	defer stopAsks()
 	r.followFleet()
-	for {
+	for ctx.Err() == nil {
 		for range len(r.links.events) {
 			r.handle(<-r.links.events)
 		}
 		r.receive()
-		if err := r.advance(); err != nil {
+		behind, err := r.advance()
+		if err != nil {
 			return err
 		}
 		r.send()
 		r.expectPhotos()
 
 		idle := longestSleep
-		if wake := r.coordinator.Wake(); !wake.IsZero() {
+		if behind {
+			idle = 0
+		} else if wake := r.coordinator.Wake(); !wake.IsZero() {
 			idle = min(idle, wake.Sub(r.clock.now()))
 		}
 		select {
 		case <-ctx.Done():
-			return nil
 		case event := <-r.links.events:
 			r.handle(event)
 		case <-time.After(idle):
@@ -146,6 +148,7 @@ func (r *ranker) runRounds(ctx context.Context, asker *asker) error {
 			r.followFleet()
 		}
 	}
+	return nil
 }
 
 func (r *ranker) handle(event linkEvent) {
@@ -199,13 +202,14 @@ func (r *ranker) restartAccepted() {
 	}
 }
 
-// advance publishes every step that has finished. A ledger that cannot be
+// advance publishes the steps that have finished. On a slow disk there is always another, so it
+// breaks off to let the links be heard, and reports that it is behind. A ledger that cannot be
 // written stops the hub, which then starts again from what is on disk.
-func (r *ranker) advance() error {
-	for {
+func (r *ranker) advance() (behind bool, err error) {
+	for began := time.Now(); time.Since(began) < longestSleep; {
 		p, err := r.coordinator.Advance(r.clock.now())
 		if p == nil {
-			return err
+			return false, err
 		}
 		if p.Step.Type == ranking.Rank {
 			p.Ranking.PublishedAt = r.clock.now().UTC()
@@ -219,7 +223,7 @@ func (r *ranker) advance() error {
 			continue
 		}
 		if err != nil {
-			return fmt.Errorf("cannot publish epoch %d: %w", p.Step.Epoch, err)
+			return false, fmt.Errorf("cannot publish epoch %d: %w", p.Step.Epoch, err)
 		}
 		if r.coordinator.Committed(p); p.Step.Type == ranking.Learn {
 			slog.Debug("learnt", "epoch", p.Step.Epoch, "missing", len(p.Step.Missing), "ahead", p.Rules.Settings.End(p.Step.Epoch).Sub(r.clock.now()))
@@ -230,6 +234,7 @@ func (r *ranker) advance() error {
 			"missing", len(p.Ranking.Missing), "delay", p.Ranking.PublishedAt.Sub(p.Ranking.EndsAt).Round(time.Millisecond),
 			"effort", p.Effort)
 	}
+	return true, nil
 }
 
 func (r *ranker) send() {

@@ -172,7 +172,17 @@ func TestARevisionReadByLaterWordsKeepsItsIDs(t *testing.T) {
 	earlyInAnEpoch()
 	r.tell(near, scene{text: "Fire at Big Rusty"}, 40)
 	r.tell(far, depot.north(20_000), 10)
-	fire := r.without(far).Events[0].ID
+	r.without(far)
+	// On a slow machine, the fire may have left the window by now.
+	var fire string
+	for _, p := range r.history(0) {
+		if fire == "" && len(p.Events) > 0 {
+			fire = p.Events[0].ID
+		}
+	}
+	if fire == "" {
+		t.Fatal("the fire was never ranked")
+	}
 	for _, more := range []string{"", "Osprey Library,,29.7,-89.6\n"} {
 		r.crest("rule", "load", "--places", r.write("places.csv", "name,aliases,lat,lon\nPelican Bridge,Big Rusty,29.5,-89.6\n"+more))
 		r.without(far)
