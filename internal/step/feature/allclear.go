@@ -1,6 +1,9 @@
 package feature
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // doubt is how far a statement tells against an all-clear in the same text.
 type doubt uint8
@@ -22,30 +25,55 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	var plain KindSet
 	var stated Ending
 	var terms Terms
+	for i := range all {
+		if s := &all[i]; explainsRetraction(all, i) && !s.has(cueBad|cueNot|cueNone|cueWorse|cueWant|cueStill|cueHeight) {
+			s.explains, s.cues = true, s.cues&^cueHedge|cuePast
+		}
+	}
 	for _, s := range all {
 		whole.about.add(s.about)
 		whole.cues, whole.nouns = whole.cues|s.cues, whole.nouns|s.nouns
 		whole.detailed, whole.strange = whole.detailed || s.detailed, whole.strange || s.strange
 	}
+	var left KindSet
 	for i := range all {
 		s := &all[i]
-		if i > 0 && !s.specific() && s.subject|s.object == 0 && s.has(goodNews) && !s.has(cueAll) {
+		if i > 0 && !s.specific() && s.subject|s.object == 0 && s.has(goodNews) && !s.has(cueAll) && (!s.has(cueBad) || s.about.signs == 0) {
+			s.company = all[i-1].company && !s.has(cueIt)
 			s.about, s.antecedent = all[i-1].about, &all[i-1] // "I crossed the bridge, it is fine"
 			if last := &all[i-1]; s.has(cueSafe|cueSaved|cueOut) && !s.has(cueIt) && (last.partial || last.ofThing || last.people() != 0 && (last.has(goodNews) || last.people()&sender != 0)) {
 				s.subject, s.object, s.scope = last.subject, last.object, last.scope // "he is out and safe"
 			}
 		}
+		if i > 0 && s.subject&somebody != 0 && s.nouns|s.object == 0 && all[i-1].nouns != 0 && all[i-1].object == 0 {
+			s.nouns, s.cues = all[i-1].nouns, s.cues|all[i-1].cues&cueTheirs // "his friend came, he is fine"
+		}
 		ended, doubted := k.endingOf(s, &whole)
+		if s.relapses() {
+			ended, doubted = Ending{}, worrying
+		}
 		if len(all) <= maxStatement && outweighed(all, i) {
 			ended, doubted = Ending{}, unclear
 		}
-		if own := r.termsOfEnding(s, ended, cues); own != 0 {
-			terms = terms.and(own)
+		own := r.termsOfEnding(s, ended, cues)
+		if own != 0 && len(all) > 1 && guess != 0 && ended.Perils == 0 && ended.Kinds&^k.structures == 0 && ended.Kinds&guess == 0 {
+			ended, own = Ending{}, 0 // in "the pharmacy reopened and we got insulin", that only says how
+		}
+		if own != 0 {
+			if terms = terms.and(own); s.supplied {
+				plain |= ended.Kinds
+			}
 		} else {
 			plain |= ended.Kinds | ended.Perils
 		}
 		if (s.has(cueBut) || s.partial || s.perched) && ended == (Ending{}) {
 			doubted = max(doubted, unclear)
+		}
+		if s.limits && ended == (Ending{}) && !s.explains && !explainsRetraction(all, i) { // "no need of food, just the boat"
+			doubted, left = max(doubted, unclear), left|s.kinds()
+		}
+		if ended == (Ending{}) && over != (Ending{}) && s.undoes() {
+			doubted = worrying
 		}
 		if doubted == worrying {
 			goesOn |= k.goingOn(s) | reportedBeside(s, all)
@@ -58,7 +86,7 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	if over.Kinds == k.all && whole.kinds() != 0 { // "false alarm, the boat was not for us"
 		over = stated
 		over.Kinds |= whole.kinds() &^ k.lives
-		if len(all) == 2 && all[0].has(cueOutright|cueRetract) && all[1].explains && !all[1].has(cueBad|cueNot|cueNone|cueWorse) {
+		if slices.ContainsFunc(all[1:], func(s statement) bool { return s.explains && !s.has(cueBad|cueNot|cueNone|cueWorse) }) && whole.has(cueOutright|cueRetract) {
 			over.Kinds |= k.passing &^ k.flood // "false alarm, it was the drain"
 		}
 	}
@@ -80,12 +108,37 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	case worst == unclear:
 		over = Ending{Kinds: over.Kinds}
 	}
+	over.Kinds &^= left
 	over.Implied = k.closure(over.Kinds) &^ over.Kinds
 	over.Kinds |= over.Implied
+	if over.Kinds&^over.Implied&k.road != 0 && over.Kinds&k.fire == 0 {
+		over.Implied |= k.flood &^ over.Kinds // a road that is open is not under water
+	}
+	if over.Escaped && over.Perils&k.rescue != 0 {
+		over.Implied |= k.pinning &^ over.Kinds
+	}
 	if narrow := (over.Kinds | over.Perils) &^ k.closure(plain); narrow != 0 && terms != 0 {
 		over.Narrow, over.Terms = narrow, terms
 	}
 	return over, 0
+}
+
+// relapses is true of the end of "it came back and stopped".
+func (s *statement) relapses() bool {
+	return s.antecedent != nil && s.antecedent.turnedBack && s.antecedent.has(cueBack|cueWorking) && s.has(cueQuelled|cueGone|cueOut) && !s.has(cueIt)
+}
+
+// undoes reports whether a statement that ends nothing may take back the good news before it: "and went off", "they say", "we are upstairs".
+func (s *statement) undoes() bool {
+	vague := !s.strange && s.nouns == 0 && !s.has(cueFine|cueSafe|cueCrew|cueDoer)
+	return s.hearsay && !s.specific() || s.has(cueTrue) || vague && s.has(cueGone) && s.has(cueOut|cueDown) || s.has(cueHeight) && !s.explains && !s.has(cueMended|cueFine|cueSafe)
+}
+
+// explainsRetraction reports whether statement i says what the thing was that an earlier one takes back: "false alarm, just steam".
+func explainsRetraction(all []statement, i int) bool {
+	return (all[i].explains || all[i].limits) && len(all) <= maxStatement && slices.ContainsFunc(all[:i], func(s statement) bool {
+		return s.has(cueOutright) || s.has(cueRetract) && !s.specific() && (all[i].explains || !all[i].placed && all[i].kinds() == 0) || s.has(cueNot|cueNone) && (s.hazards() != 0 || s.wasNot) && !s.has(cueNeed)
+	})
 }
 
 // sweeping reports whether some kinds are those of a statement with no subject: "it is fixed".
@@ -146,7 +199,7 @@ func (k *kindSorts) endingOf(s, whole *statement) (Ending, doubt) {
 	case s.closes:
 		return k.closed(s), noDoubt
 	case s.supplied:
-		return Ending{Kinds: k.needs}, noDoubt
+		return Ending{Kinds: k.needs, Perils: k.medical, People: everyone}, noDoubt
 	case s.has(cueNot | cueNone | cueCannot):
 		return k.denied(s, whole)
 	case s.has(cueWorse):
@@ -159,13 +212,15 @@ func (k *kindSorts) endingOf(s, whole *statement) (Ending, doubt) {
 		return k.retracted(s, whole), noDoubt
 	case s.has(cueWant) && !s.has(cueBack|cueHave|cuePast):
 		return Ending{}, worrying
+	case s.belittles && s.kinds() == 0 && s.people() == 0 && !s.detailed && !s.placed && !s.has(cueHeight|cuePart|cueBad):
+		return Ending{Kinds: k.imagined}, noDoubt
 	}
 	ended := Ending{Kinds: k.mended(s, whole) &^ k.lives}
 	ended.add(k.saved(s, whole))
 	switch troubled := s.has(cueBad) || s.hazards() != 0; {
 	case ended != Ending{} || s.has(cuePast):
 		return ended, noDoubt
-	case troubled && !s.strange && !s.has(cueCrew), s.has(cueHeight) && s.kinds()&k.flood != 0:
+	case troubled && !s.strange && !s.has(cueCrew|cueFound), s.has(cueHeight) && s.kinds()&k.flood != 0:
 		return ended, worrying
 	case troubled && (s.has(cueBack|cueStill) || !s.strange), s.has(cueStill | cueHeight):
 		return ended, unclear
@@ -209,9 +264,9 @@ func (k *kindSorts) denied(s, whole *statement) (Ending, doubt) {
 		return Ending{}, unclear // "they say we need no help"
 	case s.has(cueNeed) && !s.has(cueHave) || s.has(cueWant) && s.has(cueNow) && s.subject != 0:
 		kinds := s.about.supplies | s.about.words
-		if kinds == 0 && !s.strange {
+		if s.kinds() == 0 && !s.strange {
 			ended := k.calledOff(s, k.rescue|k.medical) // "we need no help"
-			ended.Kinds |= k.evacuation | 1
+			ended.Kinds |= k.evacuation | k.needs | k.ofParty(ended.People) | 1
 			return ended, noDoubt
 		}
 		return k.calledOff(s, kinds), noDoubt
@@ -219,7 +274,7 @@ func (k *kindSorts) denied(s, whole *statement) (Ending, doubt) {
 		return k.named(s, whenLost), noDoubt
 	case s.has(cueHarm) && s.nouns|s.subject|s.object == 0 && s.about.words|s.about.supplies == 0:
 		return Ending{Kinds: k.unharmed(s, whole)}, noDoubt
-	case news&^(cueBack|cueFound) != 0, news != 0 && s.hazards() == 0 && !s.has(cueBad):
+	case news&^cueBack != 0 && !(s.has(cueFound) && s.has(cueBad)), news != 0 && !s.has(cueBad):
 		return Ending{}, worrying // "not fixed", "no es mentira"
 	case s.has(cueHedge):
 		return Ending{}, unclear
@@ -227,12 +282,18 @@ func (k *kindSorts) denied(s, whole *statement) (Ending, doubt) {
 		return k.retracted(s, whole), noDoubt
 	case s.has(cueSymptom | cueCrew):
 		return Ending{}, unclear // "he is not bleeding", "no fire crew"
+	case s.wasNot && !s.placed && s.about.things == 0 && s.kinds()&k.leaks != 0:
+		return Ending{Kinds: k.leaks}, noDoubt // "it was not gas"
 	case s.hazards() != 0 && s.about.things == 0:
 		return k.named(s, s.hazards()), noDoubt
 	case s.leak && s.kinds() == 0 && !s.strange && !s.named:
 		return Ending{Kinds: s.about.signs &^ k.lives}, noDoubt // "there is no leak"
+	case s.has(cueBad) && s.has(cueNow) && s.kinds() == 0 && !s.strange && !s.named && s.people() == 0:
+		return Ending{Kinds: s.about.signs & k.leaks}, noDoubt // "it does not smell any more"
 	case s.has(cueBad):
 		return k.named(s, s.kinds()&^s.about.supplies), noDoubt
+	case s.has(cueNow) && s.placed && s.about.supplies != 0 && s.about.hints&k.flood != 0 && s.onRoad:
+		return Ending{Kinds: k.flood}, noDoubt // "no more water on the street"
 	case s.has(cueNot) && !s.specific(), s.has(cueWorse | cueWant):
 		return Ending{}, worrying // "not us"
 	case s.kinds() != 0 || s.has(cueNot|cueNow):
@@ -252,10 +313,14 @@ func (k *kindSorts) unharmed(s, whole *statement) KindSet {
 // retracted reads "false alarm" and "the fire is a rumor".
 func (k *kindSorts) retracted(s, whole *statement) Ending {
 	switch {
+	case (s.mistakes || s.has(cueMistaken) && s.has(cueBack)) && !s.has(cueOutright|cueRetract):
+		return Ending{}
 	case s.kinds() != 0 && (!s.named || s.about.words|s.about.supplies != 0 || !s.has(cueRetract)):
 		return k.calledOff(s, s.kinds())
 	case s.has(cueOutright) && !s.strange:
-	case s.strange || s.nouns != 0 && s.has(cueMistaken):
+	case s.placed && s.has(cueWant): // "all clear on the highway if you need a way in"
+		return Ending{}
+	case s.strange || s.has(cueHeight|cuePart) || s.nouns != 0 && s.has(cueMistaken):
 		return Ending{}
 	case s.has(cueRetract):
 	case s.has(cueMistaken) && whole.detailed:
@@ -275,6 +340,12 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 	if s.has(cueOpen) && !s.named && s.kinds() == things && things&s.about.hints == 0 && things&k.structures != 0 {
 		return 0 // "the shops are open"
 	}
+	if s.has(cueBad) && s.has(cueFound) {
+		return 0 // "we found the shelter closed"
+	}
+	if s.company && s.has(cueBack|cueGone|cueOut) && !s.has(cueDoer) {
+		return 0 // "the gas company came and left"
+	}
 	if (s.nouns != 0 || s.ofAnother) && s.has(cueHave) && !s.has(cueOut|cueMended|cueQuelled) {
 		return 0 // "the neighbours have power"
 	}
@@ -285,8 +356,9 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 		{cueFine | cueSafe, things | supplies&^s.about.hints},
 		{cueMended, s.kinds()},
 		{cueWorking, things | supplies | s.kinds()&k.sewage},
-		{cueQuelled, s.kinds() &^ supplies},
+		{cueQuelled, s.kinds() &^ supplies &^ s.halted},
 		{cueBack | cueHave, supplies &^ k.fire},
+		{cueFound, supplies & k.needs},
 		{cueOut, s.kinds() & k.fire},
 		{cueDown, s.kinds() & k.flood},
 		{cueGone, s.hazards() | s.kinds()&k.passing},
@@ -301,24 +373,33 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 	if s.has(cueMended|cueQuelled|cueGone) && s.kinds() == 0 {
 		kinds |= s.about.signs // "the leak is fixed"
 	}
-	if s.has(cueDown) && (things&k.road != 0 && !s.has(cueBad) || s.has(cueDry) && s.kinds() == 0 && s.people() == 0 && !s.has(cueHeight)) {
+	if s.has(cueDown) && (things&k.road != 0 && !s.has(cueBad) || s.only == k.flood && s.kinds()&^k.road == 0 && (s.people() == 0 || s.has(cueIt)) && !s.has(cueHeight)) {
 		kinds |= k.flood // "the street is dry"
 	}
 	// A statement with no subject, or only a place's name, is of whatever was reported.
 	place := s.named && things&s.about.hints == 0 && things&k.road == 0 && s.about.words|supplies == 0
-	if !s.strange && s.nouns == 0 && !s.has(cueBad) && (place || !s.specific() && whole.kinds() == 0 && whole.nouns == 0) {
+	if !s.strange && s.nouns == 0 && !s.has(cueBad) && (place || !s.specific() && (whole.kinds() == 0 && whole.nouns == 0 || s.only != 0 || s.has(cueOut) && s.has(cueIt))) {
 		ofSender := s.antecedent != nil && s.antecedent.subject&sender != 0 && s.has(cueFine) && !s.has(cueIt) // "we drove off, ok now"
 		personal := ofSender || s.people() != 0 || s.partial || s.has(cueCrew) && (s.has(cueGone) || !s.has(cueHave|cueTaken))
 		switch {
+		case s.only == k.flood:
+		case s.only != 0:
+			kinds |= s.only
+		case s.has(cueGone) && !s.has(cueIt) && s.antecedent != nil && s.antecedent.has(cueBack|cueCrew): // "they came and left"
+		case s.has(cueMended|cueQuelled) && s.object == somebody|several && !s.has(cueFound|cueSaved|cueOut|cueTaken):
+			kinds = k.all &^ 1 &^ k.needs // "we cleared them"
 		case s.has(cueMended|cueWorking) && s.object == 0 && !s.partial && !s.has(cueFound|cueSaved):
 			kinds = k.all &^ 1
-		case s.has(cueQuelled) && s.object == 0, s.has(cueFine|cueSafe|cueGone) && !personal && (place || s.has(cueNow|cueGone)):
+		case s.has(cueQuelled) && s.object == 0 && (!s.has(cueCrew) || s.has(cueDoer|cueIt)), s.has(cueFine|cueSafe|cueGone) && !personal && (place || s.has(cueNow|cueGone)):
 			kinds = k.all &^ 1 &^ k.needs
-		case s.has(cueOut) && s.people() == 0 && !s.partial && (s.has(cueIt) || !s.has(cueHave)):
+		case s.has(cueOut) && (s.people() == 0 || s.allOut) && !s.partial && !s.has(cueTaken|cueSafe) && (s.has(cueIt) || !s.has(cueHave)):
 			kinds |= k.fire
-		case s.has(cueBack) && s.turnedBack && !personal && (!s.placed || s.detailed):
+		case s.has(cueBack) && s.turnedBack && !s.home && !personal && (!s.placed || s.detailed):
 			kinds |= k.services // "it is back"
 		}
+	}
+	if kinds == 0 && s.strange && !s.partial && s.nouns|s.subject|s.object == 0 && s.has(cueMended|cueWorking) && s.has(cueVerb) && !s.has(cueOpen|cueBad) && s.kinds() == 0 {
+		kinds = k.all &^ 1 &^ k.fire &^ k.flood // "the main is repaired", if the report is of a main
 	}
 	if s.ofWeather {
 		kinds &= s.hazards() &^ k.flood // "the storm has passed"
@@ -338,25 +419,33 @@ func (k *kindSorts) saved(s, whole *statement) Ending {
 	otherThing := s.strange || s.kinds()&^k.fled&^s.about.things != 0
 	exposed := s.has(cueHeight) && !s.has(cuePast)
 	switch {
-	case s.about.supplies&k.medical != 0 && (s.has(cueBack|cueTaken) || s.has(cueHave) && !s.has(cueVerb)):
+	case s.about.supplies&k.medical != 0 && (s.has(cueBack|cueTaken) || s.has(cueFound|cueSaved) && s.medicine || s.has(cueHave) && !s.has(cueVerb)):
 		if s.has(cueMistaken) || s.strange || s.turnedBack {
 			return Ending{}
 		}
 		return Ending{Perils: k.medical, People: cmp.Or(s.nouns, everyone)} // "the ambulance came"
-	case s.ofThing, otherThing && !surelyOfPeople, who == 0 && !unsaid:
+	case s.ofThing, otherThing && !surelyOfPeople, who == 0 && !unsaid && !s.has(cueTaken):
 		return Ending{}
-	case who != 0 && (s.has(cueOut) || s.onlyFreed) && !s.has(cueSafe):
+	case s.has(cueOut) && s.has(cueIt) && s.has(cueHave) && !s.has(cueTaken) && s.object == 0 && s.nouns == 0:
+		return Ending{} // "we got it out"
+	case who != 0 && (s.has(cueOut) || s.onlyFreed && !s.medics && s.about.supplies&k.medical == 0) && !s.has(cueSafe):
 		return Ending{Perils: k.fled &^ k.medical, People: who, Escaped: true}
-	case unsaid && s.has(cueOut) && !s.has(cueAll|cuePast) && s.has(cueNow|cueHave|cueTaken) && !exposed: // "got out", "out now"
+	case s.has(cueOut) && s.has(cueTaken) && who == 0 && s.bare && !s.specific() && !exposed, unsaid && s.has(cueOut) && !s.has(cueAll|cuePast) && s.has(cueNow|cueHave|cueTaken) && !exposed: // "got out", "out now"
 		return Ending{Perils: k.fled &^ k.medical, People: sender | party, Escaped: true}
 	case unsaid && s.has(cueSaved|cueSafe) && !exposed:
 		return Ending{Perils: k.fled, People: everyone, Escaped: true}
-	case s.has(cueSaved), s.medics && s.has(cueTaken) && s.object != 0, s.has(cueSafe) && !exposed, who != 0 && s.has(cueFine|cueHaven) && s.has(cueNow|cueTaken) && !exposed:
+	case who == 0 && !unsaid:
+		return Ending{}
+	case s.has(cueSaved), s.medics && s.has(cueTaken|cueHave) && s.object != 0, s.has(cueSafe) && !exposed, who != 0 && s.has(cueFine|cueHaven) && s.has(cueNow|cueTaken) && !exposed:
+		if s.hospital {
+			return Ending{Kinds: k.ofParty(who), Perils: k.fled, People: who, Escaped: true}
+		}
 		return Ending{Perils: k.fled, People: who, Escaped: true}
 	case unsaid:
 		who = others
 	}
 	switch {
+	case s.about.supplies != 0, s.object&sender != 0:
 	case s.has(cueFound), s.has(cueBack) && !unsaid:
 		return Ending{Perils: k.missing, People: who}
 	case s.has(cueTreated), s.has(cueFine) && !unsaid:

@@ -14,18 +14,20 @@ import (
 var (
 	// closings are the set phrases, without their padding.
 	closings = strings.Split("they resolved|they sorted|they handled|they took care of|problem fixed|issue fixed|resolved|solved|sorted|sorted out|handled|taken care of|took care of|dealt with|all set|good now|"+
-		"no longer needed|not needed anymore|no need anymore|no need|no need to come|no longer need|dont need anymore|close report|close request|close ticket|you can close|"+
+		"you can close|u can close|can closed|good to go|dont need it now|no help needed|not problem anymore|no longer problem|no longer issue|not issue anymore|ya no hay problema|no longer need help|no longer need assistance|dont need help anymore|ya no necesitamos ayuda|ya no necesito ayuda|ya no ocupamos ayuda|ya no necesitamos nada|ya no ocupamos nada|got help needed|covered now|no longer needed|not needed anymore|no need anymore|no need|no need to come|no longer need|dont need anymore|close report|close request|close ticket|"+
 		"delete report|remove report|withdraw report|withdraw request|please delete|can delete|emergency over|crisis over|crisis averted|no longer emergency|"+
 		"resuelto|resolvio|resolvimos|solucionado|soluciono|solucionamos|solucionaron|resolvieron|no hace falta|no necesario|ya no vengan|borren", "|")
+	// callingOff are no bad news, but alone may only warn helpers away.
+	callingOff = strings.Split("dont send anyone|dont send anybody|dont send help|do not send anyone|no manden nadie|no manden ayuda|no vengan|no hay peligro|no danger|no emergency|nothing to worry about|no worries|dont worry|no se preocupen", "|")
 	// supplied are the set phrases for a need that was met.
-	supplied = strings.Split("got some|got one|someone brought some|they brought some|they delivered|found some|delivered|have enough|conseguimos|consegui|nos trajeron", "|")
+	supplied = strings.Split("they delivered|delivered|conseguimos|consegui|nos trajeron", "|")
 	// padding are the words that a closing may have anywhere.
 	padding = strings.Fields("it its this that thats one is was has have been got be the my our us we were im i you u r are am all everything everythings now already just " +
 		"ok okay please pls plz thanks thank thx ty tysm so much again update issue problem situation matter case report request ticket a an " +
 		"ya esta es fue quedo se lo todo el la mi gracias muchas por favor problema asunto caso reporte situacion")
 	// gratitude begins thanks, and afterThanks may go on with them or close a span of someTime.
 	gratitude   = strings.Fields("tysm tyvm thanx thnx thks tks phew")
-	afterThanks = strings.Fields("you u so very much god goodness guys yall everyone a dios lot ago")
+	afterThanks = strings.Fields("all you u so very much god goodness guys yall everyone a dios lot ago")
 	someTime    = strings.Fields("a an few about half like")
 	// citing are the words by which a sender passes on what others claim.
 	citing = strings.Fields("call calls marked marks shows showing listed thinks according mensaje aviso segun marcaron marco aparece")
@@ -60,22 +62,38 @@ func (r *reading) hasClosing(inText int) bool {
 // One that is of its sender, as "we are all set" is, ends only their own needs and perils.
 func (k *kindSorts) closed(s *statement) Ending {
 	if s.subject&sender != 0 {
-		return Ending{Kinds: k.needs | k.evacuation, Perils: k.fled, People: s.people(), Escaped: true}
+		return Ending{Kinds: k.needs | k.evacuation | k.ofParty(s.subject) | 1, Perils: k.fled, People: s.people(), Escaped: true}
 	}
 	return Ending{Kinds: k.all, Perils: k.lives | 1, People: everyone, Escaped: true}
 }
 
+// ofParty returns the kinds that "we" can call off for any of the family. One who is ill is with the sender, as one who is trapped may not be.
+func (k *kindSorts) ofParty(who People) KindSet {
+	if who&party != 0 {
+		return k.medical
+	}
+	return 0
+}
+
 // tellsMore reports whether s may be news of trouble, or a detail that replaces a wrong one: "it is the cafeteria".
 func (s *statement) tellsMore() bool {
-	return s.mistakes || (s.specific() || s.detailed || s.placed) && !s.has(goodNews|cuePast|cueNot|cueNone|cueCrew)
+	return s.mistakes || (s.specific() || s.detailed || s.placed) && !s.has(goodNews|cuePast|cueNot|cueNone|cueCrew) && !(s.has(cueHaven) && s.has(cueNow|cueTaken))
 }
 
 // outweighed reports whether the rest of a text leaves statement i unfit to end anything. A closing or "my mistake" may be of
 // whatever else the text tells. And "not true" may be of good news that the text has passed on: "they say it is fixed. Not true".
 func outweighed(all []statement, i int) bool {
 	s := &all[i]
-	if (s.closes || s.has(cueMistaken) && !s.specific()) && slices.ContainsFunc(all, func(other statement) bool { return other.tellsMore() }) {
+	if (s.closes || s.has(cueMistaken|cueRetract) && !s.specific()) && slices.ContainsFunc(all, func(other statement) bool { return other.tellsMore() }) {
 		return true
+	}
+	replaces := func(other statement) bool { return other.explains && other.specific() && !other.belittles }
+	aboutAnother := func(other statement) bool { return other.has(cueRetract) && other.strange }
+	if s.has(cueMistaken) && !s.specific() && !s.has(cueRetract|cueOutright) && (slices.ContainsFunc(all, replaces) || slices.ContainsFunc(all, aboutAnother)) {
+		return true // "my mistake, it was the rectory"
+	}
+	if s.supplied && i > 0 && (all[i-1].has(cueRetract) && all[i-1].specific() || all[i-1].about.supplies != 0) {
+		return true // "never mind the cots, we found some"
 	}
 	untrue := s.has(cueNot|cueNone) && s.has(cueTrue)
 	return (untrue || s.has(cueUntrue|cueMistaken)) && slices.ContainsFunc(all[:i], func(earlier statement) bool {
@@ -90,7 +108,7 @@ func (r *reading) doubtsNews(i, inText int) bool {
 	const news = goodNews &^ (cueHave | cueUntrue | cueMistaken)
 	text, after, to := r.tokens[i].own.text, r.after(i).own.text, r.clauseEnd(i, min(i+runOn, inText))
 	if slices.Contains(citing, text) {
-		return after != "off" && r.anyCue(i, to, goodNews)
+		return after != "off" && r.anyCue(i, to, goodNews) && !r.anyCue(max(i-2, 0), i, cueRetract)
 	}
 	if cueOf(text)&(cueUntrue|cueMistaken) == 0 {
 		return false

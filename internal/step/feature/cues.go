@@ -58,6 +58,8 @@ const (
 	cueAnd        // may start one
 	cuePlace      // "at", before a place that is no subject
 	cueVerb       // "is", which ends such a place
+	cueDoer       // only says who did a deed, or how
+	cueHarmless   // "steam", which a trouble may turn out to be
 	cueIdle       // says nothing of what is over
 
 	goodNews = cueMistaken<<1 - 1
@@ -121,6 +123,22 @@ var (
 		cueIdle: "skip we our you they it of to that up please thanks hello anyone can number",
 	})
 )
+
+// newsWords have a cue only in a text that may be an all-clear.
+//
+//nolint:misspell // Spanish
+var newsWords = byWord(map[cue]string{
+	cueMended:  "replaced unblocked rebuilt",
+	cueQuelled: "smothered",
+	cueBack:    "donated lent loaned handed trajo",
+	cueTreated: "stitched bandaged recovering",
+	cueHarmless: "steam fog dust fireworks firecrackers thunder bbq barbecue grill grilling cooking cookout bonfire campfire backfire skunk " +
+		"vapor neblina niebla polvo cohetes cuetes trueno truenos asado fogata parrillada",
+	cueMended | cueOpen: "opened abierta abiertos abiertas",
+	cueUntrue:           "joke joking kidding",
+	cueFine:             "sana sanos sanas",
+	cueIdle:             "definitely fortunately luckily thankfully officially entirely guys right toda alright wanted let know afortunadamente suerte quedo quedaron pudimos",
+})
 
 // cueOf returns the part that a folded spelling plays, or zero for a word of some other meaning.
 func cueOf(text string) cue {

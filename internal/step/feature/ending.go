@@ -30,7 +30,8 @@ type Ending struct {
 	People        People
 	// Escaped is true if People are out of harm's way, whatever put them in it.
 	Escaped bool
-	// Implied are those of Kinds that only go with another, as a fallen tree does with a blocked road.
+	// Implied are the kinds that only go with another, as a fallen tree does with a blocked road or a trapped man.
+	// Those that are not in Kinds end only in a report that has that other.
 	Implied KindSet
 	// Narrow are the kinds that it ends only for a report that its Terms answer.
 	Narrow KindSet
@@ -59,17 +60,26 @@ func (e *Ending) Ends(t Trouble) bool {
 	}
 	// A life in danger takes word of that very trouble, and of anyone else whom the report spoke of.
 	unheardOf := t.Danger && (e.Implied.Has(t.Kind) || t.People&others&^somebody != 0)
-	if e.Place.differs(t.Place) || unheardOf && t.People&^e.People != 0 {
+	switch {
+	case e.Place.differs(t.Place):
+		over = 0
+	case unheardOf && t.People&^e.People != 0 && e.People&party != 0 && e.Retracted == nil:
+		over &= perils // "we are at the hospital" is word of the patient
+	case unheardOf && t.People&^e.People != 0:
 		over = 0
 	}
 	// People who are named may have moved, but "nobody is trapped" is of its own place.
 	if theirs := t.People != 0 && t.People&^e.People == 0; theirs && (e.People != everyone || !e.Place.differs(t.Place)) {
-		if e.Escaped && perils.Has(t.Kind) {
+		if e.Escaped && (perils.Has(t.Kind) || t.Kinds&perils != 0 && t.Kinds&^(perils|e.Implied) == 0) {
 			return true
 		}
 		if e.Escaped || e.People != everyone || !t.Terms.supplies() || e.Terms.supplies() { // a doctor who came is no medicine
 			over |= perils
 		}
+	}
+	ofRoad := over != 0 && !e.Escaped && t.Terms.has(roadTerm) && !t.Terms.has(houseTerm)
+	if !t.Danger && (t.Kinds&over&^e.Implied != 0 || ofRoad) {
+		over |= e.Implied
 	}
 	return (t.Kinds|1<<t.Kind)&^over == 0
 }
@@ -125,6 +135,10 @@ type kindSorts struct {
 	needs, structures KindSet
 	// solid are of structures that nothing is in.
 	solid KindSet
+	// imagined are those that a harmless smell, noise or smoke is taken for.
+	imagined KindSet
+	// leaks are over when they are shut off, and pinning when those whom they trapped are out.
+	leaks, pinning, crimes KindSet
 	// services are over when they are back.
 	services                                        KindSet
 	fire, flood, road, sewage, collapse, evacuation KindSet
@@ -139,6 +153,8 @@ func newKindSorts(b *bridge) kindSorts {
 	s := kindSorts{
 		all: ^KindSet(0), rescue: of("rescue"), medical: of("medical"), missing: of("missing"),
 		fire: of("fire"), flood: of("flood"), road: of("road"), solid: of("bridge", "levee"), sewage: of("sewage"),
+		leaks: of("gas", "chemical"), crimes: of("security"), pinning: of("tree", "building", "collapse", "debris", "crash"),
+		imagined: of("fire", "gas", "chemical", "explosion", "security"),
 		collapse: of("collapse"), evacuation: of("evacuation"),
 		services: of("power", "communications"), structures: of("bridge", "building", "levee"), needs: of("water", "food", "shelter", "supplies", "fuel"),
 		passing: of("flood", "fire", "gas", "chemical", "security", "tree", "debris", "animal", "tornado", "sewage", "crash", "disease"),
@@ -178,13 +194,33 @@ func (r *reading) plainlyEnds(v *trained.Verdict, inText int) bool {
 	}
 	likely := !v.Trouble && v.Scores[trained.Dispute] > -2*trained.Unit
 	if v.Foreign { // The model lacks some words that the rule has.
-		likely = !slices.ContainsFunc(r.tokens[:inText], func(t token) bool { return cueOf(t.own.text) == 0 }) && r.anyCue(0, inText, cueNow)
+		likely = !slices.Contains(r.cues(inText), 0) && r.anyCue(0, inText, cueNow)
 	}
-	if (inText > short || !likely && !r.tellsOfDeed(inText)) && (v.Danger || !r.hasClosing(inText)) {
+	plain := likely || inText <= short && r.tellsOfDeed(inText) || !v.Danger && r.hasClosing(inText)
+	if !plain && (v.Foreign || !r.onlyGoodNews(v, inText)) {
 		return false
 	}
 	over, _ := r.readEnding(inText, 0, false)
 	return over != Ending{}
+}
+
+// onlyGoodNews reports whether every word of a text is known, and none tells of trouble. Unless the model
+// leans to it, the news must be in a word that has no other sense, as "out", "gone" and "got" have.
+func (r *reading) onlyGoodNews(v *trained.Verdict, inText int) bool {
+	if v.Trouble && v.Scores[trained.Trouble] > ownDoubt+trained.Unit {
+		return false
+	}
+	sure := cueOutright | cueRetract | cueUntrue | cueSaved
+	if v.Scores[trained.Dispute] >= 0 && !v.Danger {
+		sure = goodNews &^ (cueHave | cueOut | cueDown | cueGone)
+	}
+	all := r.statements(r.cues(inText))
+	tells := func(s statement) bool {
+		return s.has(sure) || s.belittles || !v.Trouble && s.subject&sender != 0 && s.has(cueTaken) && s.has(cueHaven)
+	}
+	return slices.ContainsFunc(all, tells) && !slices.ContainsFunc(all, func(s statement) bool {
+		return s.strange && !s.explains || s.has(cueBad|cueHeight|cueStill|cueBut|cueNot|cueNone) || s.specific() && !s.has(goodNews&^cueHave|cuePast)
+	})
 }
 
 // tellsOfDeed reports whether the text is one statement that somebody was saved or supplied, or that a fire is out.

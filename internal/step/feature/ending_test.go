@@ -40,7 +40,7 @@ func endedShares(t *testing.T, path string) (standing, over float64) {
 }
 
 func TestStandingTroublesStandAndAllClearsAreHeard(t *testing.T) {
-	for _, path := range []string{"testdata/conversations.txt", "testdata/parts.txt", "testdata/texting.txt", "testdata/held-out.txt", "testdata/replies.txt"} {
+	for _, path := range []string{"testdata/conversations.txt", "testdata/parts.txt", "testdata/texting.txt", "testdata/held-out.txt", "testdata/replies.txt", "testdata/run-ons.txt"} {
 		if standing, over := endedShares(t, path); standing > 0.02 || over < 0.8 {
 			t.Errorf("%s: %.3f of standing troubles are ended, and %.3f of all-clears are heard; want at most 0.02 and at least 0.8", path, standing, over)
 		}

@@ -91,7 +91,7 @@ func (r *reading) spanishVerb(i int) bool {
 
 // personOf returns whom a noun stands for, or zero if it is no person or a responder.
 func personOf(text string) (who People) {
-	if symbol, topic := trained.Group(text); symbol != "person" || topic == "responder" {
+	if symbol, topic := trained.Group(text); (symbol != "person" || topic == "responder") && text != "tia" {
 		return 0
 	}
 	noun := strings.TrimSuffix(text, "s")

@@ -73,7 +73,8 @@ func (r *reading) readPhrases(rep *report.Report, told, inText int, stance Stanc
 	r.findCandidates()
 	r.dropContact(rep, told, len(phrases) > 0)
 	if stance == Disputing {
-		r.candidates = slices.DeleteFunc(r.candidates, r.onlyNews)
+		cues := r.cues(inText)
+		r.candidates = slices.DeleteFunc(r.candidates, func(c candidate) bool { return r.onlyNews(c) || r.onlyIdiom(c, cues) })
 	}
 	for _, c := range r.candidates {
 		if len(phrases) == MaxPhrases || len(phrases) >= maxWeakPhrases && c.promise < strongPromise {

@@ -65,14 +65,14 @@ func (r *reading) scopeOf(from, to int, cues []cue) (s scope) {
 		t, before := &r.tokens[i], r.before(i).own.text
 		text := t.own.text
 		_, topic := trained.Group(text)
-		if r.isName(i) {
+		if r.isName(i) || cues[i]&cueDoer != 0 {
 			continue
 		}
 		located = cues[i] == cuePlace || located && i != news && cues[i]&(cueVerb|cuePast) == 0
 		switch {
 		case slices.Contains(unasserting, text) && !r.opensSpan(i) && (i < news || text != "after" && newsFrom(i)),
 			slices.Contains(moments, text) && (before == "the" && newsFrom(i) || before == "un"),
-			slices.Contains(spans, text) && (before == "for" || r.before(max(i-1, 0)).own.text == "for"),
+			slices.Contains(spans, text) && (before == "for" || r.before(max(i-1, 0)).own.text == "for") && !r.anyWord(from, news, []string{"been"}),
 			before == "to" && slices.Contains(infinitives, text) && newsFrom(i) && !slices.Contains(achieved, r.before(i-1).own.text):
 			s.unasserted = true
 		case i < news && topic == "weather" && !located:

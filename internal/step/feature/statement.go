@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -21,14 +22,28 @@ type statement struct {
 	turnedBack bool
 	// onlyFreed is true if somebody was pulled out, which treats no injury.
 	onlyFreed bool
-	// leak is true if it speaks of one.
-	leak bool
+	// leak is true if it speaks of one, and allOut of those words alone, which may be of a fire or of people.
+	leak, allOut bool
+	// wasNot is true of "it wasn't gas", unlike "there was no gas".
+	wasNot bool
+	// only are the kinds that its verb can be of, if those are few: what is shut off is a leak.
+	only KindSet
+	// halted are the kinds of which its verb is no good news: a road that is shut.
+	halted KindSet
+	// hospital is true if it speaks of one.
+	hospital bool
+	// implied is whom its verb is of, if it has no subject.
+	implied People
 	// closes is true of a set phrase such as "resolved", and supplied of one such as "got some".
 	closes, supplied bool
 	// medics is true if it speaks of some, and explains if it says what a thing turned out to be: "it was steam".
 	medics, explains bool
+	// limits is true if it opens with "just" or "only", and belittles of "it was only steam".
+	limits, belittles bool
 	// hearsay is true if it passes on what somebody says.
 	hearsay bool
+	// onRoad is true if the place that it gives is a road. The others are true if it speaks of such.
+	onRoad, medicine, company, home bool
 	// placed is true if it says where, and mistakes if it says what was wrong: "wrong street".
 	placed, mistakes bool
 	// detailed is true if it has a name or a number anywhere.
@@ -61,8 +76,14 @@ func (s *statement) people() People {
 		return 0
 	case s.nouns != 0:
 		who = s.nouns
-	case s.has(cueAll) && who == 0 && !s.has(cueIt):
+	case s.implied != 0 && who == 0 && !s.has(cueAll) && !s.specific() && s.has(cueSafe|cueOut|cueHaven|cueBack):
+		who = s.implied
+	case s.has(cueAll) && who == 0 && !s.has(cueIt|cueDown|cueQuelled):
 		who = everyone
+	}
+	if who&party != 0 && s.has(cueAll) && s.has(cueSaved|cueOut) {
+		who |= somebody | several // "all of us" are the people of "three people trapped"
+		return who
 	}
 	if who&somebody != 0 {
 		who |= others &^ several
@@ -76,6 +97,13 @@ func (s *statement) people() People {
 var (
 	objectPronouns = []string{"us", "me", "nos", "him", "her", "them"}
 	havens         = []string{"shelter", "albergue", "refugio", "hospital", "shore"}
+	// ofOthers are Spanish verbs whose subject, if they have none, is a third person.
+	ofOthers = map[string]People{"estan": somebody | several, "salieron": somebody | several, "salio": somebody, "esta": somebody, "regreso": somebody, "llego": somebody}
+	// quenching are the verbs of "put it out" and "made it out".
+	quenching = strings.Fields("put got get has have had stomped beat hosed knocked blew snuffed smothered made pumped drained sorted")
+	// auxiliaries open a question if a pronoun or one of questioned follows.
+	auxiliaries = strings.Fields("is are was has did does can could")
+	questioned  = strings.Fields("it the this that there everything everyone my you u someone anyone")
 	// clitics are pronouns only before a verb.
 	clitics = []string{"lo", "la", "los", "las"}
 )
@@ -86,14 +114,14 @@ const maxStatement = 64
 // statements splits the text at its pauses, at "but", and at an "and" that has a statement on each side.
 func (r *reading) statements(cues []cue) (all []statement) {
 	inText := len(cues)
-	tells := func(c cue) bool { return c&(goodNews|cueBad|cueWant|cueWorse|cueNot|cueNone|cueCannot) != 0 }
 	for from, to := 0, 0; from < inText; from = to {
 		to = r.clauseEnd(from, min(from+maxStatement, inText))
 		for i := from + 1; i < to; i++ {
-			if r.explainsRetraction(i, cues[from:i]) || cues[i] == cueAnd && slices.ContainsFunc(cues[from:i], tells) && slices.ContainsFunc(cues[i:to], tells) {
+			if r.opensAnother(from, i, to, cues) || r.joinsTwo(from, i, to, cues) {
 				to = i
 			}
 		}
+		r.markDoers(from, to, cues)
 		s := r.statement(from, r.tailOf(from, to), cues)
 		if r.anyWord(s.to, to, []string{"ago"}) && r.anyCue(from, to, cuePast) && !s.has(cueSaved|cueFound|cueTreated|cueMended|cueQuelled) {
 			s.cues |= cueHedge // "we were safe an hour ago"
@@ -101,13 +129,6 @@ func (r *reading) statements(cues []cue) (all []statement) {
 		all = append(all, s)
 	}
 	return all
-}
-
-// explainsRetraction is true of the "it was" in "false alarm it was steam".
-func (r *reading) explainsRetraction(i int, earlier []cue) bool {
-	text := r.tokens[i].own.text
-	explains := text == "it" && r.after(i).own.text == "was" || text == "era"
-	return explains && slices.ContainsFunc(earlier, func(c cue) bool { return c&(cueOutright|cueRetract) != 0 })
 }
 
 // isName is true of a word in a name. The lexicon's neutral phrases, such as "power back", are none,
@@ -135,16 +156,22 @@ func (r *reading) cues(inText int) []cue {
 			if cueOf(text)&goodNews != 0 {
 				cues[i] = cueMisleading
 			}
-		case text == "never" && after == "mind", text == "under" && after == "control", text == "bajo" && after == "control", text == "one" && before == "no",
-			text == "bad" && after == "info":
+		case text == "one" && before == "no", text == "bad" && after == "info", slices.Contains(courtesies, text):
 			cues[i] = cueIdle
 		case r.doubtsNews(i, inText), text == "working" && after == "on", text == "much" && before == "so" && after == "for", text == "list",
 			text == "out" && (strings.HasSuffix(before, "ing") && before != "everything" || after == "back" || after == "front"), text == "afuera" && !r.anyWord(0, i, []string{"ya"}),
 			(text == "quiet" || text == "calm") && r.anyPerson(max(i-3, 0), i):
 			cues[i] = cueHedge
+		case text == "out" && before == "it" && !slices.Contains(quenching, r.before(i-1).own.text): // "checked it out"
+			cues[i] = cueIdle
+		case (text == "off" || text == "out" && after == "of") && before == "is" && r.before(i-1).own.text == "water" && after != "" && cueOf(after)&(cueNow|cuePlace) == 0:
+			cues[i] = cueDown // "the water is off the road"
+		case text == "over" && slices.Contains([]string{"by", "near", "there"}, after), text == "back" && slices.Contains([]string{"turn", "turned", "turning"}, before) && after != "on":
+			cues[i] = cueHedge
 		case text == "on" && (after == "" || cueOf(after)&cueNow != 0) && r.onlyPower(i):
 			cues[i] = cueBack
-		case text == "got" && slices.Contains(objectPronouns, after) && r.tailOf(i, r.clauseEnd(i, min(i+runOn, inText))) == i+2 && r.byRescuer(i):
+		case text == "got" && slices.Contains(objectPronouns, after) && r.endsAt(i+2, r.tailOf(i, r.clauseEnd(i, min(i+runOn, inText)))) && r.byRescuer(i),
+			text == "took" && slices.Contains(objectPronouns, after) && r.after(i+1).own.text == "to" && r.byRescuer(i):
 			cues[i] = cueSaved
 		case text == "peligro" && before == "de" && r.before(i-1).own.text == "fuera", text == "land" && before == "dry":
 			cues[i] = cueSafe
@@ -162,14 +189,13 @@ func (r *reading) cues(inText int) []cue {
 			cues[i] = cueSaved
 		case text == "ourselves" || text == "myself" || text == "self":
 			cues[i] = cueIdle
-		case text == "moved" && (before == "been" || after == "it" && r.anyPerson(max(i-1, 0), i)), text == "away" && r.anyWord(max(i-2, 0), i, []string{"took", "taken", "hauled"}), text == "up" && before == "it" && r.before(i-1).own.text == "cut":
+		case text == "moved" && (before == "been" || after == "it" && (r.anyPerson(max(i-1, 0), i) || strings.HasPrefix(before, "some"))), text == "away" && r.anyWord(max(i-2, 0), i, []string{"took", "taken", "hauled"}):
 			cues[i] = cueQuelled
 		case text == "right" && before == "yeah":
 			cues[i] = cueWorse
-		case text == "nothing" && before == "was" && after == "", text == "nada" && (before == "era" || before == "fue") && after == "":
-			cues[i] = cueOutright
-		case text == "no" && (after == "era" || after == "fue") && r.after(i+1).own.text == "nada":
-			cues[i] = cueIdle
+		case (text == "acabo" || text == "paso") && r.anyWord(max(i-2, 0), i, []string{"ya"}) && r.before(i).own.text != "no" && slices.Contains(articles, after) &&
+			(r.after(i+1).as.sense.words&r.sorts.passing != 0 || r.after(i+1).own.text == "peligro"):
+			cues[i] = cueGone // "ya se acabó el incendio"
 		case text == "now" && before == "for", text == "ahora" && before == "por", text == "out" && after == "of" && r.after(i+1).own.text == "control":
 			cues[i] = cueHedge
 		case text == "again" && (before == "out" || before == "off" || before == "down" || before == "gone"):
@@ -189,8 +215,6 @@ func (r *reading) cues(inText int) []cue {
 			cues[i] = cueIdle
 		case text == "went" && before == "and":
 			cues[i] = cueGone
-		case text == "salir" && slices.Contains([]string{"logramos", "lograron", "logro", "pudimos", "pudieron", "pudo"}, before):
-			cues[i] = cueOut
 		case text == "stopped" && strings.HasSuffix(after, "ing") && r.after(i).as.sense.words&r.sorts.passing == 0 && after != "leaking":
 			cues[i] = cueHedge // what stops moving or sparking is still there
 		case text == "passed" && (cueOf(before)&cueIt != 0 || cueOf(r.before(max(i-1, 0)).own.text)&cueIt != 0):
@@ -204,34 +228,47 @@ func (r *reading) cues(inText int) []cue {
 		case text == "no" && r.before(i).own.text != "" && after == "":
 			cues[i] = cueNot // "a nosotros no"
 		default:
-			cues[i] = cueOf(text)
+			cues[i] = cmp.Or(newsWords[t.own.text], cueOf(t.own.text), r.deedOf(i), cueOf(text))
+		}
+	}
+	r.readIdioms(cues)
+	for i, c := range cues {
+		if c&cueHarmless != 0 && !r.turnsOutToBe(i) {
+			cues[i] = cueOf(r.tokens[i].own.text)
 		}
 	}
 	return cues
 }
 
 func (r *reading) statement(from, to int, cues []cue) (s statement) {
+	if r.opensAsQuestion(from, to) {
+		return statement{from: from, to: to, cues: cueHedge | cueFine}
+	}
 	if s.scope = r.scopeOf(from, to, cues); s.unasserted {
 		s.cues = cueHedge
 	}
 	s.from, s.to, s.turnedBack = from, to, r.anyWord(from, to, []string{"back", "regreso", "volvio", "devolvio"})
-	s.onlyFreed = r.anyWord(from, to, []string{"pulled", "saco", "sacamos", "sacaron"})
-	if closes, supplied := r.isOneOf(closings, from, to), r.isOneOf(supplied, from, to); closes || supplied {
+	s.onlyFreed = r.anyWord(from, to, []string{"pulled", "picked", "carried", "dug", "saco", "sacamos", "sacaron"})
+	if closes, supplied := r.isOneOf(closings, from, to), r.isOneOf(supplied, from, to) || r.isSupplied(from, to, cues); closes || supplied {
 		s = statement{from: from, to: to, cues: cueMended, closes: closes, supplied: supplied}
-		for i := from; i < to && !r.anyWord(from+1, to, []string{"it"}); i++ {
+		for i := from; i < to && !r.anyWord(from+1, to, []string{"it", "help", "assistance", "ayuda", "nada", "anything"}); i++ {
 			s.subject |= r.tokens[i].pronoun()
 		}
 		return s
 	}
 	s.medics = r.anyWord(from, to, []string{"medics", "paramedics", "paramedicos", "emts"}) //nolint:misspell // Spanish
-	s.explains = r.anyWord(from, from+1, []string{"era"}) || r.anyWord(from, from+1, []string{"it"}) && r.after(from).own.text == "was"
+	s.explains, s.limits = r.explains(from, to), slices.Contains(limiting, r.tokens[from].own.text)
+	s.belittles = s.explains && r.anyWord(from, min(from+3, to), limiting)
+	s.wasNot = r.anyWord(from, to, []string{"wasnt"}) || r.anyWord(from, to, []string{"no"}) && r.anyWord(from, to, []string{"era"})
+	s.allOut = r.tokens[from].own.text == "all" && r.after(from).own.text == "out"
 	s.leak = r.anyWord(from, to, []string{"leak", "fuga"})
+	s.hospital = r.anyWord(from, to, []string{"hospital", "er"})
 	located := false
 	for i := from; i < to; i++ {
 		t, c := &r.tokens[i], cues[i]
 		text := t.spelling().text
 		_, topic := trained.Group(text)
-		if s.hearsay = s.hearsay || topic == "hearsay"; located && c&cueHedge != 0 && topic != "hearsay" {
+		if s.hearsay = s.hearsay || topic == "hearsay"; located && c&cueHedge != 0 && topic != "hearsay" && s.subject|s.nouns|s.object != 0 {
 			continue // "at the other shelter"
 		}
 		if text == "son" && r.person(i) != 0 {
@@ -242,11 +279,22 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 			s.cues |= cueHaven
 		}
 		s.turnedBack = s.turnedBack || text == "on" && c == cueBack
+		if c&(goodNews&^cueHave) != 0 {
+			s.only |= r.onlyEnds(text, c)
+		}
+		if text == "stopped" || text == "shut" || text == "cerraron" {
+			s.halted = r.sorts.road | r.sorts.structures
+		}
+		s.home = s.home || text == "home"
+		s.company = s.company || text == "company" || text == "co"
+		s.medicine = s.medicine || topic == "medicine" || topic == "life"
+		s.onRoad = s.onRoad || located && topic == "road"
 		s.placed = s.placed || c == cuePlace && i+1 < to
 		s.mistakes = s.mistakes || text == "wrong" && i+1 < to && cues[i+1]&^cueHeight == 0 && r.tokens[i+1].own.text != "about"
-		s.strange = s.strange || text == "to" && cueOf(r.before(i).own.text)&cueNeed != 0 && !r.anyWord(i+1, to, []string{"come", "send", "be", "evacuate"})
+		s.mistakes = s.mistakes || c&cueMistaken != 0 && r.after(i).own.text == "de"
+		s.strange = s.strange || (text == "to" || c == 0 && strings.HasSuffix(text, "ar")) && cueOf(r.before(i).own.text)&cueNeed != 0 && !r.anyWord(i+1, min(i+2, to), []string{"come", "send", "be", "evacuate", "respond", "worry"})
 		s.detailed = s.detailed || r.isName(i) || isDigit(text[0])
-		located = c == cuePlace || located && c&(goodNews|cueVerb|cuePast|cueNot|cueNone) == 0
+		located = c == cuePlace || text == "from" && s.has(cueHave|cueBack) || located && c&(goodNews|cueVerb|cuePast|cueNot|cueNone) == 0
 		switch {
 		case text == "her" && i+1 < to && cues[i+1] == 0:
 			s.cues |= cueTheirs
@@ -259,12 +307,15 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 			}
 		case t.pronoun() != 0:
 			s.subject |= t.pronoun()
-		case located:
+		case c == cueIdle && cueOf(text) != c && r.person(i) == 0: // inside an idiom
+		case ofOthers[text] != 0 && (c != cueBack || r.anyWord(i, to, []string{"casa"})):
+			s.implied = ofOthers[text]
+		case located, c&cueDoer != 0, cueOf(r.after(i).own.text) == cueCrew && i+1 < to: // "the fire crew"
 		case r.isName(i):
 			s.named = true
 		case r.person(i) != 0:
 			s.nouns |= r.person(i)
-		case c&^(cueBad|cueSymptom|cueHarm|cueHeight|cuePart) != 0, c == cueHarm, slices.Contains(havens, text) && s.subject|s.nouns|s.object != 0:
+		case c&^(cueBad|cueSymptom|cueHarm|cueHeight|cuePart) != 0, c == cueHarm, slices.Contains(havens, text) && s.subject|s.nouns|s.object != 0 && !s.has(cueFound):
 		case t.as.sense.kinds()|t.as.sense.subjects != 0:
 			s.about.add(t.as.sense)
 		case c&cueBad != 0:
@@ -276,8 +327,22 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	if r.tokens[to-1].asks && s.has(goodNews&^cueHave) {
 		s.cues |= cueHedge
 	}
-	if r.putsItOut(from, to) {
-		s.subject, s.strange = 0, false
+	end := to
+	for end > from && cues[end-1]&cueDoer != 0 {
+		end--
+	}
+	if r.putsItOut(from, end) {
+		s.subject, s.strange, s.ofWeather, s.nouns, s.about = 0, false, false, 0, sense{}
+	}
+	if s.belittles && !slices.ContainsFunc(cues[min(from+3, to):to], func(c cue) bool { return c&cueHedge != 0 }) {
+		s.cues &^= cueHedge
+	}
+	if s.has(cueHarmless) && s.kinds()&^r.sorts.imagined == 0 && (s.explains || s.limits || r.anyWord(from, to, limiting)) && !s.has(cueNot|cueNone|cueStill|cueWorse|cueHedge|cueWant) &&
+		!r.anyWord(from+1, to, subordinators) {
+		return statement{from: from, to: to, cues: cuePast | s.cues&cueRetract, explains: true, belittles: true} // "it was fireworks"
+	}
+	if r.isThanks(from, to, cues) {
+		return statement{from: from, to: to, cues: cueIdle}
 	}
 	if r.callsNobody(from, to) {
 		s.cues = cueIdle
@@ -286,11 +351,66 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 		s.strange, s.nouns = false, 0 // in "the city fixed it", that is only who did
 	}
 	for i := range r.mentions {
-		if m := &r.mentions[i]; from <= m.from && m.to <= to && m.to-m.from > 1 && !m.located {
+		if m := &r.mentions[i]; from <= m.from && m.to <= to && m.to-m.from > 1 && !m.located && cues[m.from]&cueDoer == 0 {
 			s.about.add(sense{words: m.words, things: m.things, supplies: m.supplies})
 		}
 	}
 	return s
+}
+
+// onlyEnds returns the kinds that a verb of good news ends if it has no subject, or zero if it may end any.
+func (r *reading) onlyEnds(text string, c cue) KindSet {
+	begins := func(stems string) bool {
+		return slices.ContainsFunc(strings.Fields(stems), func(stem string) bool { return strings.HasPrefix(text, stem) })
+	}
+	switch {
+	case c&cueDry != 0, begins("drain reced pumped desagu dren"):
+		return r.sorts.flood
+	case c&cueWorking != 0 && begins("back up"):
+		return r.sorts.services
+	case begins("shut cerr turned capped sealed"):
+		return r.sorts.leaks
+	case begins("apag exting sofoc doused smothered"):
+		return r.sorts.fire
+	case begins("arrest detuv captur caught"):
+		return r.sorts.crimes
+	}
+	return 0
+}
+
+// explains reports whether a statement opens as one that says what a thing turned out to be: "it was", "solo era".
+func (r *reading) explains(from, to int) bool {
+	if r.after(from).own.text == "out" && r.anyWord(from, from+1, []string{"turns", "turned"}) && from+2 < to {
+		from += 2
+	}
+	if text := r.tokens[from].own.text; text == "it" || text == "that" || slices.Contains(limiting, text) {
+		from++
+	}
+	return from+1 < to && slices.Contains([]string{"was", "era", "eran", "fue"}, r.tokens[from].own.text)
+}
+
+// turnsOutToBe reports whether token i closely follows "it was" or "just".
+func (r *reading) turnsOutToBe(i int) bool {
+	const reach = 4
+	from := i
+	for i-from < reach && r.before(from) != nobody {
+		from--
+	}
+	return r.anyWord(from, i, limiting) || r.anyWord(from, i, []string{"was", "era", "eran", "fue"})
+}
+
+// opensAsQuestion is true of "has it been fixed" without its question mark.
+func (r *reading) opensAsQuestion(from, to int) bool {
+	next := r.after(from).own.text
+	inverted := slices.Contains(auxiliaries, r.tokens[from].own.text) && (r.after(from).pronoun() != 0 || slices.Contains(questioned, next))
+	return to-from > 2 && (inverted || slices.Contains([]string{"why", "who", "how", "where"}, r.tokens[from].own.text))
+}
+
+// isThanks is true of "thanks for the help" and "sorry for the trouble", which ask for none and tell of none.
+func (r *reading) isThanks(from, to int, cues []cue) bool {
+	return slices.Contains(courtesies, r.tokens[from].own.text) && !slices.ContainsFunc(cues[from:to], func(c cue) bool {
+		return c&(goodNews|cueNot|cueNone|cueCannot|cueStill|cueNeed|cueWorse|cueBad|cueHeight|cueVerb) != 0
+	})
 }
 
 // onlyPower reports whether the words before token i in its clause are just "the power is" or "it is".
@@ -306,6 +426,11 @@ func (r *reading) onlyPower(i int) bool {
 	return slices.ContainsFunc(r.tokens[from:i], power) && !slices.ContainsFunc(r.tokens[from:i], other)
 }
 
+// endsAt reports whether a clause that ends before to has nothing from token i on but "all".
+func (r *reading) endsAt(i, to int) bool {
+	return i == to || i+1 == to && cueOf(r.tokens[i].own.text) == cueAll
+}
+
 // byRescuer reports whether the subject of the verb at token i is somebody, and no thing: "they got her", but not "the water got us".
 func (r *reading) byRescuer(i int) bool {
 	before := r.before(i)
@@ -318,12 +443,12 @@ func (r *reading) putsItOut(from, to int) bool {
 	if r.anyWord(to-1, to, []string{"ourselves", "myself", "now", "already"}) {
 		to--
 	}
-	return to-from > 2 && r.tokens[to-2].own.text == "it" && r.tokens[to-1].own.text == "out" && r.anyWord(to-3, to-2, []string{"put", "got"})
+	return to-from > 2 && r.tokens[to-2].own.text == "it" && r.tokens[to-1].own.text == "out" && r.anyWord(to-3, to-2, quenching) && !r.anyWord(to-3, to-2, []string{"made", "get", "pumped", "drained", "sorted"})
 }
 
 // callsNobody is true of "don't send anyone", which is no bad news.
 func (r *reading) callsNobody(from, to int) bool {
-	return to-from == 3 && r.tokens[from].own.text == "dont" && r.tokens[from+1].own.text == "send" && r.anyWord(from+2, to, []string{"anyone", "anybody", "help"})
+	return r.isOneOf(callingOff, from, to)
 }
 
 // deniesHarmToAName is true of "Bayou Noir Levee has not broken", where the words of a listed name give no kind.

@@ -29,6 +29,8 @@ const (
 	unmatched termHash = 255
 	// denialOfRuin is in no report either. It marks good news that only says that a thing has not fallen or broken.
 	denialOfRuin termHash = 254
+	// anySupply is in no report, and answers whatever one lacks: "got some".
+	anySupply termHash = lastSupply
 )
 
 func (t termHash) isSupply() bool { return t != 0 && t <= lastSupply }
@@ -88,7 +90,7 @@ func (ts Terms) answer(report Terms) bool {
 		supplies = supplies || t.isSupply()
 	}
 	for t := range report.all() {
-		if supplies && t.isSupply() && !ts.has(t) {
+		if supplies && t.isSupply() && !ts.has(t) && !ts.has(anySupply) {
 			return false
 		}
 		lacks = lacks || t.isSupply()
@@ -100,9 +102,10 @@ func (ts Terms) answer(report Terms) bool {
 var (
 	possessives = strings.Fields("my our mine ours mi mis nuestro nuestra nuestros nuestras")
 	// lesserDamage is that of a thing that still stands, and lesser is its term.
-	lesserDamage = strings.Fields("crack leak lean sag sway buckl bulg seep agrietado agrietada grieta rajado inclinado")
-	lesser       = hashed("cracked", false)
-	roadParts    = strings.Fields("lane carril ramp underpass")
+	lesserDamage        = strings.Fields("crack leak lean sag sway buckl bulg seep agrietado agrietada grieta rajado inclinado")
+	lesser              = hashed("cracked", false)
+	roadTerm, houseTerm = hashed("road", false), hashed("house", false)
+	roadParts           = strings.Fields("lane carril ramp underpass")
 	// sameThing gives the words that one sender uses for one thing. Other words go by their stems.
 	sameThing = byWord(map[string]string{
 		"power":  "power electricity electric electrical elec light pwr juice luz luces electricidad energia corriente blackout outage apagon dark oscuras",
@@ -133,6 +136,8 @@ func (r *reading) termOf(i int, kinds KindSet) termHash {
 		return hashed("my", false)
 	case r.person(i) != 0:
 		return hashed(strconv.Itoa(int(r.person(i)&^several)), false)
+	case (text == "traffic" || text == "trafico") && kinds&r.sorts.services == 0:
+		return 0
 	case topic == "rescuer" || topic == "ambulance" || c&(cueCrew|goodNews) != 0:
 		return 0
 	case kinds&(r.sorts.structures|r.sorts.collapse) != 0 && slices.Contains(lesserDamage, stemOf(text)):
@@ -174,7 +179,7 @@ func (r *reading) suppliesOf(i int) KindSet {
 func hashed(word string, supply bool) termHash {
 	sum := xxhash.Sum64String(word)
 	if supply {
-		return termHash(1 + sum%lastSupply)
+		return min(termHash(1+sum%lastSupply), anySupply-1)
 	}
 	return min(termHash(lastSupply+1+sum%(uint64(unmatched)-lastSupply-1)), denialOfRuin-1)
 }
@@ -239,6 +244,7 @@ func (r *reading) termsOfNews(s *statement, kinds KindSet, cues []cue) (ts Terms
 		known := t.as.sense.things|t.as.sense.supplies != 0 || t.class == facility || t.class == modifier
 		inNoun = slices.Contains(determiners, text) || cues[i]&(cuePlace|cueHave) != 0 || inNoun && t.as.class != stop && cues[i]&goodNews == 0
 		switch {
+		case cues[i] != 0 && cues[i] != cueOf(t.spelling().text): // it has a part of its own in this text
 		case r.partOfName(i), kinds&r.sorts.lives != 0 && (r.person(i) != 0 || slices.Contains(possessives, text)):
 		case slices.Contains(possessives, text) && cueOf(r.after(i).own.text)&cueMistaken != 0:
 		case (text == "service" || text == "servicio") && (s.about.supplies&^t.as.sense.supplies != 0 || cues[news]&cueWorking != 0 && i > news):
@@ -259,7 +265,7 @@ func (r *reading) partOfName(i int) bool {
 }
 
 // circumstances begin the words that say how, when or why something is over.
-var circumstances = strings.Fields("with by after since because thanks thank so con por gracias desde porque")
+var circumstances = strings.Fields("with w from by after since because thanks thank so con por gracias desde porque")
 
 // actsOnObject reports whether the good news at token i is a deed that is done to what follows: "the city fixed the main".
 func (r *reading) actsOnObject(i int, s *statement, cues []cue) bool {
@@ -277,6 +283,8 @@ func (r *reading) termsOfEnding(s *statement, ended Ending, cues []cue) Terms {
 	switch {
 	case ended == Ending{}:
 		return 0
+	case s.supplied:
+		return Terms(anySupply)
 	case ended.Kinds == r.sorts.services && !s.specific() && s.turnedBack:
 		return Terms(hashed("power", true)).with(hashed("signal", true)) // "it is back on" is no good news of a fallen line
 	case ended.Retracts(), ofPeople && !s.has(cueNot|cueNone) && (s.people() != 0 && (ended.Escaped || s.about.supplies&r.sorts.medical == 0) || s.about.supplies == 0):
