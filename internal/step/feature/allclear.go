@@ -274,7 +274,7 @@ func (k *kindSorts) denied(s, whole *statement) (Ending, doubt) {
 		return k.named(s, whenLost), noDoubt
 	case s.has(cueHarm) && s.nouns|s.subject|s.object == 0 && s.about.words|s.about.supplies == 0:
 		return Ending{Kinds: k.unharmed(s, whole)}, noDoubt
-	case news&^cueBack != 0 && !(s.has(cueFound) && s.has(cueBad)), news != 0 && !s.has(cueBad):
+	case news&^cueBack != 0 && (!s.has(cueFound) || !s.has(cueBad)), news != 0 && !s.has(cueBad):
 		return Ending{}, worrying // "not fixed", "no es mentira"
 	case s.has(cueHedge):
 		return Ending{}, unclear

@@ -77,7 +77,7 @@ func (k *kindSorts) ofParty(who People) KindSet {
 
 // tellsMore reports whether s may be news of trouble, or a detail that replaces a wrong one: "it is the cafeteria".
 func (s *statement) tellsMore() bool {
-	return s.mistakes || (s.specific() || s.detailed || s.placed) && !s.has(goodNews|cuePast|cueNot|cueNone|cueCrew) && !(s.has(cueHaven) && s.has(cueNow|cueTaken))
+	return s.mistakes || (s.specific() || s.detailed || s.placed) && !s.has(goodNews|cuePast|cueNot|cueNone|cueCrew) && (!s.has(cueHaven) || !s.has(cueNow|cueTaken))
 }
 
 // outweighed reports whether the rest of a text leaves statement i unfit to end anything. A closing or "my mistake" may be of

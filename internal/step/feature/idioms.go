@@ -58,8 +58,9 @@ var (
 		cueDown:    "desagu dren",
 	})
 	doneEndings = strings.Fields("o io amos imos aron ieron ado ada ados adas ido ida idos idas")
-	// achieving come before an infinitive that was done.
+	// achieving come before an infinitive that was done, and finishing before its "de".
 	achieving         = strings.Fields("pudimos pudieron pude pudo logramos lograron logre logro")
+	finishing         = strings.Fields("acaban terminaron terminamos")
 	infinitiveEndings = strings.Fields("ar er ir arlo arla arlos arlas erlo irlo")
 )
 
@@ -128,7 +129,7 @@ func (r *reading) onlyIdiom(c candidate, cues []cue) bool {
 // deedOf returns the cue of token i as a Spanish verb of good news that has been done.
 func (r *reading) deedOf(i int) cue {
 	endings, before := doneEndings, r.before(i).own.text
-	if slices.Contains(achieving, before) || before == "de" && slices.Contains([]string{"acaban", "terminaron", "terminamos"}, r.before(i-1).own.text) {
+	if slices.Contains(achieving, before) || before == "de" && slices.Contains(finishing, r.before(i-1).own.text) {
 		endings = infinitiveEndings
 	}
 	for _, ending := range endings {

@@ -90,12 +90,11 @@ func (r *reading) modifiesNoun(i int) bool {
 // saysTrapped reports whether a sender states that they are trapped now. No other clause outweighs that.
 func (r *reading) saysTrapped(inText int) bool {
 	for i := range inText {
-		if t := &r.tokens[i]; t.own.text != "trapped" && !strings.HasPrefix(t.own.text, "atrapad") || t.asks {
-			continue
+		if r.opensWithTrapped(i, inText) {
+			return true
 		}
-		if next := r.after(i); i == 0 && (cueOf(next.own.text) == cuePlace || next.own.text == "inside") && !r.anyCue(0, inText, goodNews&^cueHave|cuePast) &&
-			!r.tokens[r.clauseEnd(0, inText)-1].asks && slices.ContainsFunc(r.mentions, func(m mention) bool { return m.words&(r.sorts.flood|r.sorts.fire) != 0 }) {
-			return true // "trapped at work by the flood"
+		if t := &r.tokens[i]; !isTrapped(t) || t.asks {
+			continue
 		}
 		from := i
 		for slices.Contains([]string{"are", "am", "r", "still", "all"}, r.before(from).own.text) {
@@ -113,6 +112,43 @@ func (r *reading) saysTrapped(inText int) bool {
 		}
 	}
 	return false
+}
+
+func isTrapped(t *token) bool {
+	return t.own.text == "trapped" || strings.HasPrefix(t.own.text, "atrapad")
+}
+
+// opensWithTrapped reports whether token i starts a plea that has no subject: "trapped at Walmart". The name of the place must not
+// decide that. One who is only "stuck" there has called if they tell of a flood or a fire too.
+func (r *reading) opensWithTrapped(i, inText int) bool {
+	t, next := &r.tokens[i], r.after(i).own.text
+	if _, topic := trained.Group(t.own.text); topic != "trapped" || cueOf(next) != cuePlace && next != "inside" && next != "under" {
+		return false
+	}
+	to := r.clauseEnd(i, inText)
+	pleads := func(t token) bool {
+		return cueOf(t.own.text)&(cueWant|cueStill) != 0 || slices.Contains([]string{"please", "pls", "sos"}, t.own.text)
+	}
+	if i > 2 || slices.ContainsFunc(r.tokens[:i], func(t token) bool { return !pleads(t) }) || r.tokens[to-1].asks || r.anyWord(i, min(i+4, to), []string{"traffic", "trafico"}) {
+		return false
+	}
+	for at, c := range r.cues(inText) {
+		inPlace := r.inHouse(at) || r.after(at).class == facility
+		if c&(cueFine|cueSafe|cueSaved|cuePast) != 0 && !inPlace || c&cueOut != 0 && cueOf(r.before(at).own.text)&(cueHave|cueVerb|cueTaken) != 0 && !r.anyCue(0, at, cueCannot|cueNot|cueWant) {
+			return false // the model must judge what came of it
+		}
+	}
+	vague := slices.Contains([]string{"a", "an", "un", "una", "this"}, r.after(i+1).own.text) // "trapped in a meeting"
+	return isTrapped(t) && !vague || r.tellsOfFloodOrFire(inText)
+}
+
+func (r *reading) tellsOfFloodOrFire(inText int) bool {
+	for i := range inText {
+		if _, topic := trained.Group(r.tokens[i].own.text); topic == "water" && r.anyCue(i, min(i+4, r.clauseEnd(i, inText)), cueWorse) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.mentions, func(m mention) bool { return m.words&(r.sorts.flood|r.sorts.fire) != 0 })
 }
 
 // placeWords marks the tokens of listed towns, and of the clauses that are only a name.

@@ -43,6 +43,13 @@ func TestWhoSaysThatTheyAreTrappedHasCalled(t *testing.T) {
 	checkCalls(t, false, "What do we do if we are trapped?", "We were trapped but got out", "we are not trapped", "No estamos atrapados", "I'm stuck in traffic")
 }
 
+func TestAPleaWithoutASubjectIsACallAtAnyPlace(t *testing.T) {
+	for _, place := range []string{"412 Government Street", "412 Power Road", "412 clear creek rd", "9 Safe Harbor Drive", "Walmart", "the Dollar General", "last house on Elm Street", "work"} {
+		checkCalls(t, true, "Trapped at "+place, "help trapped in "+place, "Trapped at "+place+", cant get out", "Stuck at "+place+", water rising", "Atrapados en "+place)
+	}
+	checkCalls(t, false, "Stuck at work", "trapped in a conversation with Gary", "stuck in traffic, the road is flooded", "Trapped at home? Call 211", "trapped at work but we got out")
+}
+
 func TestAFullStopAfterAStreetEndsItsSentence(t *testing.T) {
 	checkCalls(t, true, "We are trapped at 12 Elm St. Can you come?", "A family is trapped at 14 Oak Ave. My name is Ann Smith.", "a man is trapped at 16 bay rd. can you come?")
 	checkEnds(t, false, say("Fire at 26 Yew St"), "Fire at 26 Yew St. No injuries")
