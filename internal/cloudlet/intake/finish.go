@@ -28,7 +28,9 @@ func (h *handler) nextTurn(w http.ResponseWriter, r *http.Request) uint32 {
 	query, turn := r.URL.Query(), turnOf(r)
 	for _, name := range query["done"] {
 		if madeUp(name) != "" && name != crowd {
-			h.finished.ContainsOrAdd(name, h.Store.Head())
+			if again, _ := h.finished.ContainsOrAdd(name, h.Store.Head()); !again {
+				h.finishThread(name)
+			}
 		}
 	}
 	ended, err := strconv.ParseUint(query.Get("turn"), 10, 30)
@@ -51,8 +53,8 @@ func (h *handler) isFinished(r *http.Request, f *filled) bool {
 		return true
 	}
 	return slices.ContainsFunc(f.reporters(), func(reporter string) bool {
-		through, finished := h.finished.Get(reporter)
-		if !finished {
+		through := h.finishedThrough(reporter)
+		if through == 0 {
 			return false
 		}
 		first, err := h.Store.Find(reporter, f.ID)

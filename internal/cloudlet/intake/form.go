@@ -30,6 +30,7 @@ func (h *handler) citizenPage(w http.ResponseWriter, r *http.Request, in *body) 
 	case r.Method != http.MethodPost:
 		blank := h.blankForm(w, r)
 		blank.Turn = h.nextTurn(w, r)
+		h.joinThread(w, r, blank.Reporter)
 		form := h.form(blank)
 		form.Seat = h.seatOf(r, blank.Turn)
 		return http.StatusOK, form
@@ -114,6 +115,7 @@ func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, p
 		receipt := h.receipt(r, &f, &past)
 		if asPosted.Reporter != past.newest.Report.Reporter && cookieOf(r) == "" {
 			receipt.OpenedBy = asPosted.Reporter
+			h.shareThread(asPosted.Reporter, past.newest.Report.Reporter)
 		}
 		return savedStatus(result), receipt
 	case errors.Is(result.Err, store.ErrConflict):

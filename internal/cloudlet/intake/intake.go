@@ -52,6 +52,8 @@ type handler struct {
 	finished *lru.Cache[string, uint64]
 	// successors names the present sender at each browser without cookies that has been handed on.
 	successors *lru.Cache[string, string]
+	// threads names the browser of each sender who has come through a gateway without cookies.
+	threads *lru.Cache[string, string]
 	// brokenOff holds the ids of forms that have been saved only from posts that broke off.
 	brokenOff *lru.Cache[string, struct{}]
 	reader    atomic.Pointer[reader]
@@ -63,8 +65,9 @@ func New(o Options) http.Handler {
 	finished, _ := lru.New[string, uint64](finishedForms) // It fails only for a size below 1.
 	brokenOff, _ := lru.New[string, struct{}](finishedForms)
 	successors, _ := lru.New[string, string](finishedForms)
+	threads, _ := lru.New[string, string](finishedForms)
 	return &handler{
-		Options: o, finished: finished, successors: successors, brokenOff: brokenOff, meter: newMeter(o.Metrics),
+		Options: o, finished: finished, successors: successors, threads: threads, brokenOff: brokenOff, meter: newMeter(o.Metrics),
 		arriving: semaphore.NewWeighted(maxArrivingBytes), inspecting: semaphore.NewWeighted(report.MaxPhotoBytes),
 		searching: semaphore.NewWeighted(1),
 	}
