@@ -240,6 +240,13 @@ func (v *visitors) wrote(sender uint64, at time.Time) bool {
 	return known && !at.Before(s.from) && at.Before(s.until)
 }
 
+// calledBefore reports whether a hub has told of a sender's call in an earlier second than that of a time.
+func (v *visitors) calledBefore(sender uint64, at time.Time) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.byKey[sender].from.Before(spanOf(at.Truncate(time.Second)).from)
+}
+
 // add returns the earliest time from which the callers' reports follow their calls.
 func (v *visitors) add(list []call.Caller, now time.Time) (from time.Time) {
 	v.mu.Lock()
@@ -320,6 +327,10 @@ func (a *Alarm) wordsOfVisitors(list []call.Caller) (map[uint64]time.Time, error
 	})
 	for sender, reports := range written {
 		slices.SortFunc(reports, func(a, b message) int { return cmp.Compare(a.seq, b.seq) })
+		// What comes before their first call of all follows none, however close their stamps are.
+		if i := slices.IndexFunc(reports, func(m message) bool { return m.isCall }); i > 0 && !a.visitors.calledBefore(sender, reports[i].at) {
+			reports = reports[i:]
+		}
 		var called time.Time
 		for _, m := range reports {
 			if m.isCall {

@@ -26,12 +26,7 @@ func detailOf(got *reading, house string) string {
 			ofHouse = append(ofHouse, slices.DeleteFunc(wordsOf(strings.ToLower(p.Text)), isNumber)...)
 		}
 	}
-	var detail []string
-	for _, word := range wordsOf(got.Report.Place) {
-		if lower := strings.ToLower(word); len(word) == 1 || !slices.Contains(pointingWords, lower) && !feature.IsStreetSort(lower) {
-			detail = append(detail, lower)
-		}
-	}
+	detail := placeDetail(got)
 	for i, word := range wordsOf(phoneNumber.ReplaceAllString(got.Report.Text, " ")) {
 		lower := strings.ToLower(word)
 		if loneCapital := i > 0 && len(word) == 1 && word != lower && word != "I"; loneCapital || isNumber(word) || slices.Contains(ordinals, lower) {
@@ -41,6 +36,16 @@ func detailOf(got *reading, house string) string {
 	slices.Sort(detail)
 	detail = slices.DeleteFunc(slices.Compact(detail), func(word string) bool { return slices.Contains(ofHouse, word) })
 	return clip(strings.Join(detail, " "), maxContactBytes)
+}
+
+// placeDetail returns the words of the place box that do more than point.
+func placeDetail(got *reading) (detail []string) {
+	for _, word := range wordsOf(got.Report.Place) {
+		if lower := strings.ToLower(word); len(word) == 1 || !slices.Contains(pointingWords, lower) && !feature.IsStreetSort(lower) {
+			detail = append(detail, lower)
+		}
+	}
+	return detail
 }
 
 func isNumber(word string) bool { return strings.ContainsFunc(word, unicode.IsDigit) }

@@ -67,6 +67,9 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 	if site := r.Rules.Site(r.producer); w.visiting && got.Report.Here && site != nil && c.At == *site {
 		c.AtSite = true
 	}
+	if w.visiting && got.Report.Relayed { // it has the time of its import, and may be from before the call
+		c.MayBeStale, c.Aside = true, true
+	}
 	if w.corrects != 0 && w.says == call.Danger && c.Place == "" && !got.Meant { // "the blue house" replaces a wrong address too
 		c.Place = clip(got.Report.Place, maxContactBytes)
 	}
@@ -89,6 +92,8 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 	c.Unit = clip(r.Extractor.UnitOf(content), maxContactBytes)
 	if c.House != "" {
 		c.Detail = detailOf(got, c.House)
+	} else if c.Place == "" && says == call.Danger && !got.Meant {
+		c.Detail = clip(strings.Join(placeDetail(got), " "), maxContactBytes)
 	}
 	if kinds := r.Rules.Lexicon.Kinds; got.Kind > 0 && int(got.Kind) <= len(kinds) && says != call.FollowUp {
 		c.Kind = kinds[got.Kind-1].Name

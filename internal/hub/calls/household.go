@@ -81,11 +81,20 @@ func (h *household) elsewhere(c *call.Call) bool {
 
 // differs reports whether a message gives another place or another contact.
 func (h *household) differs(c *call.Call) bool {
-	otherStreet := c.Says == call.Danger && c.House == "" && bothDiffer(h.Place, c.Place)
+	byAddress := c.House != "" && (h.House != "" || c.Corrects != 0) // elsewhere compares those
+	otherStreet := c.Says == call.Danger && !byAddress && bothDiffer(placeWords(&h.Call), placeWords(c))
 	otherContact := h.Contact != "" && c.Contact != "" && !sameContact(h.Contact, c.Contact)
 	firstFlat := c.Says == call.Danger && c.Corrects == 0 && h.Unit == "" && c.Unit != ""
 	otherDetail := c.Says != call.FollowUp && c.Corrects == 0 && c.House != "" && h.House != "" && c.Detail != h.Detail
 	return h.elsewhere(c) || otherStreet || otherContact || firstFlat || otherDetail
+}
+
+// placeWords is where a call says that it is, even if that is no address or name.
+func placeWords(c *call.Call) string { return cmp.Or(c.Place, c.Detail) }
+
+// placesAnother reports whether a call gives the first place, while it or the household's is about a third person, who may be anywhere.
+func (h *household) placesAnother(c *call.Call) bool {
+	return placeWords(&h.Call) == "" && placeWords(c) != "" && (!h.Bare || !c.Bare)
 }
 
 // matches reports whether a message of the same sender has a sure sign of this household. A pin is none: all who use a shelter's tablet have the same.
@@ -120,16 +129,29 @@ func (s sorter) sceneOf(producer string, c *call.Call, corrected *filed) (sc *sc
 		return cmp.Or(s.named(eventName(c.Event)), s.echoed(c)), true
 	}
 	known := s.households(c)
-	fitting := slices.DeleteFunc(slices.Clone(known), func(h *household) bool { return h.differs(c) })
 	if c.Says == call.Danger {
-		sure := slices.DeleteFunc(fitting, func(h *household) bool {
-			return h.scene.shared() || !h.matches(producer, c) && !h.repeats(producer, c) && !h.pleadsAgain(c)
+		sure := slices.DeleteFunc(known, func(h *household) bool {
+			return h.differs(c) || h.scene.shared() || h.placesAnother(c) || !h.matches(producer, c) && !h.repeats(producer, c) && !h.pleadsAgain(c)
 		})
 		if len(sure) == 1 || len(sure) > 1 && sure[0].repeats(producer, c) {
 			return sure[0].scene, true
 		}
 		return s.echoed(c), false
 	}
+	earlier := slices.DeleteFunc(slices.Clone(known), func(h *household) bool { return s.beganAfter(h.scene, producer, c) })
+	if len(earlier) == 0 {
+		earlier = known
+	}
+	sc, plain = sceneOfWord(earlier, producer, c, corrected)
+	if plain && c.Says == call.AllClear { // a call that overtook it would have taken its mark off
+		plain = !slices.ContainsFunc(known, func(h *household) bool { return !slices.Contains(earlier, h) && !s.household(sc).differs(&h.Call) })
+	}
+	return sc, plain
+}
+
+// sceneOfWord is sceneOf for a later word, whose sender has called about some households.
+func sceneOfWord(known []*household, producer string, c *call.Call, corrected *filed) (sc *scene, plain bool) {
+	fitting := slices.DeleteFunc(slices.Clone(known), func(h *household) bool { return h.differs(c) })
 	sure := slices.DeleteFunc(slices.Clone(fitting), func(h *household) bool { return !h.matches(producer, c) })
 	pinned := slices.DeleteFunc(slices.Clone(fitting), func(h *household) bool { return !h.samePin(c) })
 	switch {
@@ -227,7 +249,7 @@ func (s sorter) forget(sc *scene, n int) {
 
 // amend takes from a scene's nth message what the scene lacks, and what the message corrects.
 func (s sorter) amend(sc *scene, n int, producer string, c *call.Call, corrected *filed) {
-	if c.Says == call.TakenBack && corrected != nil && corrected.Says == call.FollowUp {
+	if c.Says == call.TakenBack && corrected != nil && (corrected.Says == call.FollowUp || corrected.Says == call.Danger && sc.Standing > 0) {
 		s.forget(sc, corrected.n)
 	}
 	if c.Says != call.Danger && c.Says != call.FollowUp {

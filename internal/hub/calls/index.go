@@ -27,6 +27,7 @@ const (
 	sendersTable    = 'd' // sender: their newest scenes
 	followersTable  = 'f' // scene: the newest scenes that follow it
 	parkedTable     = 'w' // sender, n: a later word that has come before any call; sender: how many
+	carriedTable    = 'i' // hash of producer and reporter: the seq there of the imported copy of their first call
 	callersTable    = 'r' // hash of list, mark: a sender who has called
 	outcomesTable   = 'e' // entry: what its decision did
 	changesTable    = 'u' // entry, scene: the state that its decision replaced

@@ -26,13 +26,34 @@ func (x index) noteNewest(sc *scene, n int, c *call.Call) {
 		return
 	}
 	newer, staleNews := !momentOf(c).before(sc.LatestAt), c.MayBeStale && c.Says != call.Danger
-	// No time tells whether such good news came before or after a later word at another cloudlet, which then stands.
-	if staleNews != sc.LatestMayBeStale && min(n, sc.Latest) > 1 && x.producerOf(sc, n) != x.producerOf(sc, sc.Latest) {
-		newer = sc.LatestMayBeStale
+	// No time tells whether such good news came before or after the words at another cloudlet, which then stand.
+	if staleNews {
+		newer = newer && !x.hasWordsFromElsewhere(sc, x.producerOf(sc, n))
+	} else if sc.LatestMayBeStale && sc.Latest != 0 {
+		newer = newer || x.producerOf(sc, n) != x.producerOf(sc, sc.Latest)
 	}
 	if newer {
 		sc.Latest, sc.LatestAt, sc.LatestMayBeStale = n, momentOf(c), staleNews
 	}
+}
+
+// hasWordsFromElsewhere reports whether a scene has standing words from any other cloudlet.
+func (x index) hasWordsFromElsewhere(sc *scene, producer string) bool {
+	for n, c := range x.messagesBack(sc) {
+		if c.Text != "" && x.producerOf(sc, n) != producer && x.stands(c) {
+			return true
+		}
+	}
+	return false
+}
+
+// beganAfter reports whether a scene's first call was made after a word in the same log, and so has overtaken it.
+func (x index) beganAfter(sc *scene, producer string, word *call.Call) bool {
+	if sc.Producer != producer || sc.shared() || word.Seq == 0 {
+		return false
+	}
+	first := x.message(sc, 1)
+	return word.Seq < first.Seq && !first.Received.Before(word.Received)
 }
 
 // overName stands for a message that came while it was held, and said that the danger is over.

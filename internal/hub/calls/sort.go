@@ -84,7 +84,7 @@ func (s sorter) takeCall(producer string, c *call.Call) {
 		return
 	}
 	if first := s.movedFrom(c); first != nil {
-		s.nameAt(c.Key, first.scene, first.n) // so that a correction at its new cloudlet finds it
+		s.takeCopy(first, producer, c)
 		return
 	}
 	if !s.wasFolded(producer, c) {
@@ -115,6 +115,9 @@ func (s sorter) sortMessage(producer string, c *call.Call, original uint64) {
 	case sc == nil:
 		s.unmark(c, 0)
 		sc, plain = s.found(producer, c), true
+	case s.carriedFromBefore(producer, c):
+		s.change(sc, func() { s.noteCall(sc, producer, c); s.name(c.Key, sc) })
+		return
 	case s.decidedSince(sc, c):
 		s.change(sc, func() {
 			if s.file(sc, producer, c); adds { // the decision stands, but no earlier all-clear does
@@ -162,20 +165,6 @@ func (s sorter) sortMessage(producer string, c *call.Call, original uint64) {
 	if plain && !sc.shared() {
 		s.name(c.Key, sc) // its correction belongs with the call, and not with a row that quotes it
 	}
-}
-
-func originName(c *call.Call) uint64 { return hashOf("origin", fmt.Sprint(c.Origin)) }
-
-// movedFrom returns the same message from another cloudlet, as after an export and an import, or nil. Either may come first.
-func (x index) movedFrom(c *call.Call) *filed {
-	if c.Origin == 0 {
-		return nil
-	}
-	first := x.find(originName(c))
-	if first == nil || !c.Relayed && !first.Relayed || positioned(c) && (first.PrecisionM == 0 || first.At.Distance(c.At) > samePinM) {
-		return nil
-	}
-	return first
 }
 
 // judgedInPart reports whether the cloudlet that took a message for an all-clear lacks some of what its device has said at a scene.

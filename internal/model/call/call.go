@@ -62,7 +62,7 @@ type Call struct {
 	Bare    bool `json:"bare,omitempty"`
 	Reports bool `json:"reports,omitempty"`
 
-	// MayBeStale means that a call, or a later word with good news, may be much older than Received.
+	// MayBeStale means that a call, a later word with good news, or an imported one of a caller elsewhere, may be much older than Received.
 	MayBeStale bool `json:"may_be_stale,omitempty"`
 
 	// Event is the one that the report matched, or 0. Crowd means that it tells
@@ -114,7 +114,7 @@ type Where struct {
 	Name  string `json:"name,omitempty"`
 	// Unit is the number of a flat, room or lot.
 	Unit string `json:"unit,omitempty"`
-	// Detail has whatever else may tell two households at one House apart.
+	// Detail has whatever else may tell two households at one House apart. Without a Place, it has the words that a call gave for one.
 	Detail string `json:"detail,omitempty"`
 }
 

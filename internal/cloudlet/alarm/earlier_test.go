@@ -1,0 +1,106 @@
+package alarm
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/hub/calls"
+	"crest/internal/model/call"
+	"crest/internal/model/report"
+)
+
+const neighbours = "My neighbour is trapped on her roof"
+
+func TestAWordThatACallOvertookGoesToTheRowBeforeIt(t *testing.T) {
+	address := from(2, call.FollowUp, "14 Elm Street")
+	address.Place, address.House, address.Bare = address.Text, address.Text, true
+	for _, word := range []call.Call{address, from(2, call.AllClear, rescued), from(2, call.FollowUp, "hurry")} {
+		first, second := from(1, call.Danger, trapped), from(3, call.Danger, neighbours)
+		overtaken, inOrder := newBoard(newBench(t)), newBoard(newBench(t))
+		overtaken.deliver("p1", first, second, word)
+		inOrder.deliver("p1", first, word, second)
+		if got, want := summary(overtaken.rows()), summary(inOrder.rows()); got != want {
+			t.Errorf("with %q the rows are %s, and in order %s", word.Text, got, want)
+		}
+	}
+}
+
+func TestGoodNewsWithoutASureTimeGivesWayToAnotherCloudlet(t *testing.T) {
+	oldPlea, news, later := from(8, call.Danger, trapped), from(9, call.AllClear, rescued), from(5, call.Danger, onTheRoof)
+	oldPlea.MayBeStale, news.MayBeStale, oldPlea.Contact, later.Contact = true, true, "555 0101", "555 0101"
+	for _, fromTheBoot := range [][]call.Call{{oldPlea, news}, {news}} {
+		d := newBoard(newBench(t))
+		d.deliver("p1", later)
+		if d.deliver("p0", fromTheBoot...); d.rows()[0].LatestText == rescued {
+			t.Error("the rows are", words(d.rows()))
+		}
+	}
+	d := newBoard(newBench(t))
+	if d.deliver("p0", oldPlea, news); d.rows()[0].LatestText != rescued {
+		t.Error("at one cloudlet the rows are", words(d.rows()))
+	}
+}
+
+func TestACarriedWithdrawalMarksACallWhoseLastWordWasHeld(t *testing.T) {
+	d, plea, word, takenBack := newBoard(newBench(t)), from(1, call.Danger, trapped), from(2, call.FollowUp, "hurry"), from(9, call.TakenBack, "")
+	plea.Origin, word.Origin, plea.Seq, word.Seq = 7, 8, 0, 0
+	d.deliver("retired", plea, word)
+	plea.Key, plea.Seq, plea.Relayed, word.Key, word.Seq, word.Relayed, takenBack.Corrects = 11, 1, true, 12, 2, true, 11
+	if d.deliver("other", plea, word, takenBack); summary(d.rows()) != "ope|||3 clear" {
+		t.Error("the rows are", summary(d.rows()))
+	}
+}
+
+func (d *board) hearOf(reporter string, called time.Time) {
+	must(d.alarm.Hear((&call.Callers{Through: 1, List: []call.Caller{{Sender: call.SenderKey(reporter), At: called}}}).Encode()))
+}
+
+func TestAWordJustBeforeACloudletsOwnCallDoesNotFollowIt(t *testing.T) {
+	for earlier, want := range map[time.Duration]int{0: 1, time.Minute: 2} { // the second has called elsewhere before
+		d := newBoard(newBench(t))
+		must(0, d.Log.SetClock(time.Now(), time.Now(), time.Millisecond))
+		d.save(says("a", "We are at 12 Oak Street", ""), ticks("a", "We left home and are trapped in our car", ""))
+		d.hearOf("a", d.settle()[0].Received.Add(-earlier))
+		if row := d.settle()[0]; len(row.History) != want {
+			t.Errorf("after a call %v earlier the row is %s", earlier, summary(d.rows()))
+		}
+	}
+}
+
+// A phone writes, and then calls. That is closed, and its cloudlet's export is imported at another.
+func TestCarriedWordsFromBeforeACallChangeNothing(t *testing.T) {
+	carry := func(text string, callComesLate bool) error {
+		retired, d := newBoard(newBench(t)), newBoard(newBench(t))
+		sent := []report.Report{withID("1", "", says("a", text, "555 0101")), withID("2", "", ticks("a", trapped, "555 0101"))}
+		retired.save(sent...)
+		original := retired.drain()[0]
+		original.Key, original.Received = 1, time.Now().Add(-time.Minute)
+		d.deliver("retired", original)
+		must(0, d.decide(d.settle()[0], call.Closed))
+		d.hearOf("a", original.Received)
+		sent[0].Relayed, sent[1].Relayed = true, true
+		if callComesLate {
+			d.saveEach(sent[0])
+		} else {
+			d.relink() // so that both are read before either goes
+		}
+		rows := d.saveEach(sent...)
+		row := rows[slices.IndexFunc(rows, func(row calls.Row) bool { return row.Calls > 0 })]
+		if row.Name != "" || row.LatestText != "" || row.AllClear {
+			t.Errorf("after %q the call's row is %+v", text, row)
+		}
+		if len(rows) != 1 || row.State != call.Closed {
+			return errors.New(summary(rows))
+		}
+		return nil
+	}
+	for _, text := range []string{"We are safe, everyone is fine", "The power is out", "We are at 12 Oak Street"} {
+		if err := carry(text, false); err != nil {
+			t.Errorf("after %q the rows are %v", text, err)
+		}
+		knownbug.Always(t, "carried-words-reopen", carry(text, true))
+	}
+}
