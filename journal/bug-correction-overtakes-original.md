@@ -6,5 +6,5 @@
 - **Fix:** When it saves a correction, the log looks for a version that came out of turn for that id, and has the correction name that (`store/overtaken.go`). `crest rank` does the same. No saved report changes.
 - **Tests:** `store.TestAWithdrawalReachesACorrectionThatCameEarly`, `central.TestAWithdrawalOfAnOriginalEndsACorrectionThatOvertookAnother`.
 - **Cost:** One more look-up for each correction. In an export, `corrects` is then the early version's seq, while `corrects_id` is as sent. Such a withdrawal marks the early version's call, and not the original's.
-- **Still open,** as `overtaking-correction-stays`: the third or a later correction overtakes the one that it names, and the withdrawal names a version before that one's target.
-  The log would have to walk each chain back to its first report at every save, which one sender's long chain makes quadratic.
+
+A later correction that overtakes is [another bug](bug-overtaking-correction-stays.md).

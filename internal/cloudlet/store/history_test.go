@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -110,40 +111,94 @@ func TestAHistoryEndsAlikeThroughHoldsAndMerges(t *testing.T) {
 	}
 }
 
-// Only where a sender corrects one report twice does the order matter: a branch may then fall to a later one.
+// standing returns the text that counts for each family whose last version is no withdrawal. It goes by the seqs, as a ranking does.
+func standing(t *testing.T, reports []report.Report) (texts []string) {
+	s := openStore(t, t.TempDir())
+	defer s.Close()
+	for _, r := range reports {
+		must(t, s.SaveAll(t.Context(), []Submission{{Report: &r}})[0].Err)
+	}
+	all, err := scanAll(s)
+	must(t, err)
+	first, newest := map[uint64]uint64{}, map[uint64]*report.Report{}
+	for _, saved := range all {
+		first[saved.Seq] = cmp.Or(first[saved.Report.Corrects], saved.Seq)
+		newest[first[saved.Seq]] = saved.Report.Standing()
+	}
+	for _, r := range newest {
+		if !r.Withdraws {
+			texts = append(texts, r.Text)
+		}
+	}
+	return slices.Sorted(slices.Values(texts))
+}
+
+// promised is standing by the ids alone. A correction replaces its target whenever it comes, and of two that
+// correct one family the later to arrive stands, or else what has already corrected that one.
+func promised(reports []report.Report) (texts []string) {
+	family, stands := map[string]string{}, map[string]report.Report{}
+	find := func(id string) string {
+		for family[id] != "" {
+			id = family[id]
+		}
+		return id
+	}
+	for _, r := range reports {
+		winner, overtaken := stands[r.ID]
+		if delete(stands, r.ID); !overtaken {
+			winner = r
+		}
+		family[r.ID] = r.CorrectsID
+		stands[find(r.ID)] = winner
+	}
+	for _, r := range stands {
+		if !r.Withdraws {
+			texts = append(texts, r.Text)
+		}
+	}
+	return slices.Sorted(slices.Values(texts))
+}
+
+// Only where a sender corrects one report twice does the order matter.
 func TestTheSameReportsCountInWhateverOrderTheyArrive(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 6))
 		reports := conversation(random, 30)
-		want, targets := straight(t, reports), map[string]string{}
-		for _, r := range reports {
-			targets[r.ID] = r.CorrectsID
-		}
-		lineage := func(id string) (ids []string) {
-			for ; id != ""; id = targets[id] {
-				ids = slices.Insert(ids, 0, id)
+		unrivalled, corrected := slices.Clone(reports), map[string]string{}
+		for i := range unrivalled { // Each corrects the newest version of what it named.
+			r := &unrivalled[i]
+			for corrected[r.CorrectsID] != "" {
+				r.CorrectsID = corrected[r.CorrectsID]
 			}
-			return ids
+			if r.CorrectsID != "" {
+				corrected[r.CorrectsID] = r.ID
+			}
+		}
+		inTurn := standing(t, unrivalled)
+		random.Shuffle(len(reports), func(i, j int) {
+			reports[i], reports[j], unrivalled[i], unrivalled[j] = reports[j], reports[i], unrivalled[j], unrivalled[i]
+		})
+		if got := standing(t, unrivalled); !slices.Equal(got, inTurn) {
+			t.Fatalf("seed %d, without rivals:\n%q\nwant\n%q", seed, got, inTurn)
+		}
+		if got, want := standing(t, reports), promised(reports); !slices.Equal(got, want) {
+			t.Fatalf("seed %d:\n%q\nwant\n%q", seed, got, want)
+		}
+	}
+}
+
+func TestOneVersionOfALargeFamilyCountsInAnyOrder(t *testing.T) {
+	for seed := range uint64(40) {
+		random, reports := rand.New(rand.NewPCG(seed, 8)), make([]report.Report, 24)
+		for i := range reports { // One sender has two families.
+			reports[i] = report.Report{ID: fmt.Sprint("id", i), Reporter: "ana", Text: fmt.Sprint("text ", i)}
+			if i >= 2 {
+				reports[i].CorrectsID = fmt.Sprint("id", i-2-2*random.IntN(min(i/2, 3)))
+			}
 		}
 		random.Shuffle(len(reports), func(i, j int) { reports[i], reports[j] = reports[j], reports[i] })
-		got, fallen, stands := straight(t, reports), map[string]bool{}, map[string]bool{}
-		for i, r := range reports {
-			own, counts := lineage(r.ID), got[i] == r.Text+" counts: true"
-			stands[own[0]] = stands[own[0]] || counts || r.Withdraws
-			if slices.Contains(want, got[i]) {
-				continue
-			}
-			rival := func(later report.Report) bool {
-				return lineage(later.ID)[0] == own[0] && !slices.Contains(own, later.ID)
-			}
-			if fallen[own[0]] = true; counts || !slices.ContainsFunc(reports[i+1:], rival) {
-				t.Fatalf("seed %d: %s in\n%q\nwant\n%q", seed, got[i], got, want)
-			}
-		}
-		for first := range fallen {
-			if !stands[first] {
-				t.Fatalf("seed %d: no version of %s counts, and none was withdrawn", seed, first)
-			}
+		if got, want := standing(t, reports), promised(reports); len(got) != 2 || !slices.Equal(got, want) {
+			t.Fatalf("seed %d: %q count, want %q", seed, got, want)
 		}
 	}
 }

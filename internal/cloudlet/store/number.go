@@ -96,6 +96,9 @@ func (n *numbering) link(r *report.Report) (err error) {
 	if err := n.passToOvertaker(r); err != nil {
 		return err
 	}
+	if err := n.passToStandingPart(r); err != nil {
+		return err
+	}
 	correction, err := n.seqOf(keyOf(awaited, r.Reporter, r.ID))
 	if r.Replaced, r.PhotosOnly = correction != 0, false; err != nil || r.Corrects == 0 {
 		return err

@@ -29,3 +29,70 @@ func (n *numbering) passToOvertaker(r *report.Report) error {
 	}
 	return nil
 }
+
+// familyReach is the most reports that are read to link one correction, since every save waits for that.
+const familyReach = 8192
+
+// passToStandingPart does as passToOvertaker, if it was any other version of the target's family that came after its own correction.
+// The family is then in two parts that no seqs join, and only that correction's part has a version that counts.
+func (n *numbering) passToStandingPart(r *report.Report) error {
+	if r.Corrects == 0 {
+		return nil
+	}
+	latest, err := n.seqOf(keyOf(outrun, r.Reporter, r.Reporter))
+	search := familySearch{numbering: n, reporter: r.Reporter, reads: familyReach}
+	for seen := map[uint64]bool{}; latest != 0 && err == nil && !seen[r.Corrects]; {
+		seen[r.Corrects] = true
+		var correction uint64
+		if correction, err = search.overtakerIn(r.Corrects, latest); correction != 0 {
+			r.Corrects = correction
+		}
+	}
+	return err
+}
+
+// familySearch reads one reporter's versions.
+type familySearch struct {
+	*numbering
+	reporter string
+	reads    int
+}
+
+// overtakerIn returns the correction that came before a version of a report's family, or 0. No such version is after latest.
+func (f *familySearch) overtakerIn(member, latest uint64) (uint64, error) {
+	first, err := f.firstOf(member)
+	for seq := latest; seq >= first && err == nil && f.reads > 0; seq-- {
+		var version report.Report
+		if version, err = f.own(seq); !version.Replaced {
+			continue
+		}
+		var itsFirst uint64
+		if itsFirst, err = f.firstOf(seq); itsFirst == first && err == nil {
+			return f.seqOf(keyOf(awaited, f.reporter, version.ID))
+		}
+	}
+	return 0, err
+}
+
+// firstOf returns the first report that seqs lead to from a version.
+func (f *familySearch) firstOf(seq uint64) (uint64, error) {
+	for {
+		version, err := f.own(seq)
+		if err != nil || version.Corrects == 0 || version.Corrects >= seq {
+			return seq, err
+		}
+		seq = version.Corrects
+	}
+}
+
+// own returns an empty report for one that is another's, lost or out of reach.
+func (f *familySearch) own(seq uint64) (report.Report, error) {
+	if f.reads--; f.reads < 0 {
+		return report.Report{}, nil
+	}
+	version, err := f.reportAt(seq)
+	if errors.Is(err, ErrNotFound) || err == nil && version.Reporter != f.reporter {
+		return report.Report{}, nil
+	}
+	return version, err
+}

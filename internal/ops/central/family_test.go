@@ -2,11 +2,11 @@ package central
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
@@ -27,15 +27,24 @@ func TestAWithdrawalOfAnOriginalEndsItsNewestCorrection(t *testing.T) {
 }
 
 func TestAWithdrawalOfAnOriginalEndsACorrectionThatOvertookAnother(t *testing.T) {
-	for _, order := range []string{"a cb ba", "ba a", "ba", "cb ba a", "cb a ba", "a dc cb ba"} {
+	for _, order := range []string{"a cb ba", "ba a", "ba", "cb ba a", "cb a ba", "a dc cb ba", "a ba ec cb", "a ba fa ec cb", "a ba ec cb ge hg"} {
 		if err := standsAfterWithdrawal(t, order); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
-func TestAWithdrawalOfAnOriginalEndsALateVersionThatOvertookAnother(t *testing.T) {
-	knownbug.Always(t, "overtaking-correction-stays", standsAfterWithdrawal(t, "a ba ec cb"))
+func TestAWithdrawalOfAnOriginalEndsItsVersionsInAnyOrder(t *testing.T) {
+	for seed := range uint64(60) {
+		random, versions := rand.New(rand.NewPCG(seed, 1)), []string{"a"}
+		for i := 1; i < 7; i++ {
+			versions = append(versions, string([]byte{'a' + byte(i), 'a' + byte(max(i-1-random.IntN(3)/2, 0))}))
+		}
+		random.Shuffle(len(versions), func(i, j int) { versions[i], versions[j] = versions[j], versions[i] })
+		if err := standsAfterWithdrawal(t, strings.Join(versions, " ")); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 // standsAfterWithdrawal sends some versions, each as its id and the id that it corrects, and then withdraws a.

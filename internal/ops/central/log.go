@@ -167,6 +167,7 @@ func (l *fileLog) originals() ([]row, map[position][]*correction) {
 	firsts, roots := make([]row, 0, len(l.rows)), map[position]position{}
 	// early holds, by the id that they correct, the versions that came before that report or after their own correction.
 	early, overtaken := map[uint64]row{}, map[position]bool{}
+	parts := familyParts{map[position]position{}, map[position]uint64{}}
 	for _, r := range l.rows {
 		if _, retry := byID[r.id]; retry {
 			continue
@@ -189,6 +190,10 @@ func (l *fileLog) originals() ([]row, map[position][]*correction) {
 					id = version.id
 				}
 			}
+			if found {
+				original = parts.standing(original, early)
+				parts.first[r.at] = parts.firstOf(original)
+			}
 			if _, overtaken[r.at] = early[r.id]; c.id != 0 && (!found || overtaken[r.at]) {
 				early[c.id] = r
 			}
@@ -202,6 +207,9 @@ func (l *fileLog) originals() ([]row, map[position][]*correction) {
 				originals[original] = append(originals[original], c)
 			}
 		}
+		if _, outrun := early[r.id]; outrun && r.id != 0 {
+			parts.outrun[parts.firstOf(r.at)] = r.id
+		}
 		if firsts = append(firsts, r); r.id != 0 {
 			byID[r.id] = r.at
 		}
@@ -210,4 +218,30 @@ func (l *fileLog) originals() ([]row, map[position][]*correction) {
 		}
 	}
 	return firsts, originals
+}
+
+// familyParts are the versions that seqs join. A correction that comes before its target starts a part of its own.
+type familyParts struct {
+	// first gives a correction the first report of its part, and outrun gives that the id of a version that came after its own correction.
+	first  map[position]position
+	outrun map[position]uint64
+}
+
+func (p familyParts) firstOf(version position) position {
+	if first, corrects := p.first[version]; corrects {
+		return first
+	}
+	return version
+}
+
+// standing returns a version of the part that counts for a family, as a cloudlet finds it.
+func (p familyParts) standing(version position, early map[uint64]row) position {
+	for range len(p.outrun) {
+		id, outrun := p.outrun[p.firstOf(version)]
+		if !outrun {
+			break
+		}
+		version = early[id].at
+	}
+	return version
 }
