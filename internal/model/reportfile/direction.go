@@ -15,7 +15,13 @@ import (
 const AnyIncoming = "any"
 
 var (
-	outgoing = regexp.MustCompile(`^((sms|mms|text|message) )?(out(bound|going|box)?|sent|saliente|enviado|envoye)( (sms|mms|text|message|api|reply))?$`)
+	outgoing = regexp.MustCompile(`^((sms|mms|text|message|mensaje|call|llamada) )?(out(bound|going|box)?|sent|saliente|enviad[oa]s?|envoyes?|sortant)` +
+		`( (sms|mms|text|messages?|api|reply|auto|call|items))*$`)
+	// saysOutgoing matches the same among any other words, for a column that holds nothing but the direction.
+	saysOutgoing = regexp.MustCompile(`\b(out(bound|going|box)|sent|saliente|enviad[oa]s?|envoyes?|sortant)\b`)
+	// knownDirection matches what is plainly from the citizen, or a bearing.
+	knownDirection = regexp.MustCompile(`\b(in(bound|coming|box)|received|missed|entrante?|recibid[oa]s?|recus?)\b|^in$|^\d{2,3}\b|` +
+		`^((north|south|east|west|bound|norte|sur|este|oeste) ?)+$|^[nsew]{1,3}b?$`)
 	// directionCode matches what programs write for a direction. Each gives these its own meanings.
 	directionCode = regexp.MustCompile(`(?i)^(-?\d(\.0)?|true|false|yes|no|[io]|m[ot]|[rt]x)$`)
 	messageType   = regexp.MustCompile(`^((message|msg|sms) )?type$`)
@@ -33,13 +39,18 @@ func (c *choice) checkDirection() {
 		case coded && c.incoming == "":
 			c.ambiguous = cmp.Or(c.ambiguous, fmt.Errorf("%.80q is %.40q, which may mark a message from the citizen or one to them: "+
 				"add --incoming with what it is for those from citizens, or --incoming %s if all are", cell.Column, cell.Text, AnyIncoming))
-		case coded && !c.marksIncoming(cell), outgoing.MatchString(table.Words(cell.Text)):
+		case coded && !c.marksIncoming(cell), isOutgoing(cell):
 			c.bad = cmp.Or(c.bad, fmt.Errorf("%.80q is %.40q, so these may be words to the citizen, and not theirs: delete the row, or else that cell", cell.Column, cell.Text))
 		}
 	}
 	if c.incoming != "" && c.incoming != AnyIncoming && c.onlyTicksIncoming && len(c.spareOf(direction, codedDirection)) == 0 {
 		c.bad = cmp.Or(c.bad, errors.New("the row is not marked as incoming, so these may be words to the citizen, and not theirs: delete the row, or else mark it"))
 	}
+}
+
+func isOutgoing(cell table.Cell) bool {
+	words := table.Words(cell.Text)
+	return outgoing.MatchString(words) || cell.Spare() == direction && saysOutgoing.MatchString(words)
 }
 
 // marksIncoming goes by the name of a column such as "Outbound", since a file may have one for each direction, and otherwise by the user's code.
@@ -62,14 +73,21 @@ func onlyTicksIncoming(names []string) bool {
 // codesDirection reports whether a cell may give the direction of a phone's message as a code.
 // A "Type" or a "Box" beside a place is likelier the incident's.
 func (c *choice) codesDirection(cell table.Cell) bool {
-	if said, remark := answerOf(cell.Text); !directionCode.MatchString(cell.Text) && (cell.Spare() != codedDirection || said == unclear || remark != "") {
+	said, remark := answerOf(cell.Text)
+	isCode := directionCode.MatchString(cell.Text) || cell.Spare() == codedDirection && said != unclear && remark == ""
+	namesDirection := cell.Spare() == direction && strings.HasSuffix(cell.Words(), "direction")
+	isUnknownWord := namesDirection && !table.Missing(cell.Text) && !isOutgoing(cell) && !knownDirection.MatchString(table.Words(cell.Text))
+	if !isCode && !isUnknownWord {
 		return false
 	}
 	place := c.offered[placeField]
 	addressIsPhone := onlyAPhone.MatchString(place.Text)
 	hasSender := c.offered[phoneField].Filled() || c.offered[reporterField].Filled() || c.offered[contactField].Filled() || addressIsPhone
 	placed := place.Filled() && !addressIsPhone || c.offered[latField].Filled() || c.offered[positionField].Filled() || len(c.spareOf(street)) > 0
-	if cell.Spare() == codedDirection || cell.Spare() == direction && strings.HasSuffix(cell.Words(), "direction") {
+	if !isCode { // Beside a place, a bare "Direction" is likelier the scene's.
+		return hasSender && (!placed || cell.Words() != "direction")
+	}
+	if cell.Spare() == codedDirection || namesDirection {
 		return hasSender || !placed
 	}
 	onlyCode := c.incoming != "" && len(c.spareOf(direction, codedDirection)) == 0 // the user means this column

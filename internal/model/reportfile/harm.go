@@ -2,6 +2,8 @@ package reportfile
 
 import (
 	"regexp"
+	"slices"
+	"strings"
 
 	"crest/internal/base/table"
 	"crest/internal/model/report"
@@ -50,7 +52,7 @@ func ownQuestion(column string) string {
 // sortOfHarm returns the sort of a column that asks about harm, or 0.
 func sortOfHarm(column string) int {
 	switch words := ownQuestion(column); {
-	case noQuestion.MatchString(words) || notOfPeople.MatchString(words):
+	case isNoQuestion(words) || notOfPeople.MatchString(words):
 		return 0
 	case harmWords.MatchString(words):
 		return asksHarm
@@ -62,16 +64,65 @@ func sortOfHarm(column string) int {
 	return 0
 }
 
+var (
+	// goesOn splits a question from the request that follows it, as in "Are you trapped? If yes, give details".
+	goesOn = regexp.MustCompile(`(?i)^([^?]+?)(?:[?.,;:-]+ +(?:if (?:yes|so|not?)|please|por favor|si (?:es|s[ií]|oui))(?:\PL.*)?|\? +[^/]+|\?)$`)
+	// openQuestion matches one that no yes answers.
+	openQuestion = regexp.MustCompile(`^(what|where|when|which|why|how|que|donde|cuando|cual|como)\b`)
+)
+
+// sortOfOpening returns the sort of the question about harm or danger with which a column's name begins, or 0.
+func sortOfOpening(column string) int {
+	parts := goesOn.FindStringSubmatch(column)
+	if parts == nil || openQuestion.MatchString(ownQuestion(parts[1])) {
+		return 0
+	}
+	switch sort := sortOfName(parts[1]+"?", true); sort {
+	case asksDanger: // whose answers may be the details alone
+		return asksHarm
+	case asksSafety:
+		return 0
+	default:
+		return sort
+	}
+}
+
+// harmAnswer is a cell, and the sort of question that it answers.
+type harmAnswer struct {
+	table.Cell
+	sort int
+}
+
+// harmAnswers includes the text's own cells, since a question that asks for details is taken for the text.
+func (c *choice) harmAnswers() (answers []harmAnswer) {
+	for _, cell := range answersIn(c.spareOf(asksHarm, asksUrgency, asksWellbeing)) {
+		answers = append(answers, harmAnswer{cell, cell.Spare()})
+	}
+	for _, cell := range c.harmsBeforeASlash() {
+		answers = append(answers, harmAnswer{cell, asksHarm})
+	}
+	for _, cell := range answersIn(slices.Concat(c.offered[textField].All(), c.offered[notesField].All())) {
+		if !strings.ContainsAny(cell.Column, "? ") {
+			continue
+		}
+		if sort := sortOfOpening(cell.Column); sort != 0 {
+			answers = append(answers, harmAnswer{cell, sort})
+		}
+	}
+	return answers
+}
+
 // chooseHarms makes a call of a row that tells of harm to people.
 func (c *choice) chooseHarms() {
 	if c.decided[dangerField] {
 		return
 	}
-	for _, cell := range append(answersIn(c.spareOf(asksHarm, asksUrgency, asksWellbeing)), c.harmsBeforeASlash()...) {
+	for _, answer := range c.harmAnswers() {
+		cell, inText := answer.Cell, c.isTaken(answer.Cell) && answer.Spare() == 0
 		said, remark := answerOf(cell.Text)
 		isPlain := said != unclear && remark == ""
-		if !tellsOfHarm(cell) && !c.pleads(cell) {
-			if !isPlain {
+		if !tellsOfHarm(cell, answer.sort) && !c.pleads(cell) {
+			if !isPlain && !inText {
 				c.caution("a cell of %.80q is no plain yes or no, so it is left out and makes no call", cell.Column)
 			}
 			continue
@@ -79,8 +130,8 @@ func (c *choice) chooseHarms() {
 		c.use(dangerField, cell)
 		c.cells[dangerField].Text = "yes"
 		switch {
-		case isPlain:
-		case cell.Spare() == asksWellbeing: // whose name would be read as an all-clear
+		case isPlain, inText:
+		case answer.sort == asksWellbeing: // whose name would be read as an all-clear
 			c.cells[textField].Text = joinText(c.cells[textField].Text, ". ", cell.Text)
 		default:
 			c.cells[textField].Text = joinText(c.cells[textField].Text, ". ", cell.Column+": "+report.Plain(cell.Text))
@@ -100,17 +151,17 @@ func (m mapping) pleads(cell table.Cell) bool {
 	}
 }
 
-func tellsOfHarm(cell table.Cell) bool {
+func tellsOfHarm(cell table.Cell, sort int) bool {
 	said, remark := answerToDanger(cell.Text)
 	words, perilFollows := table.Words(cell.Text), peril.MatchString(table.Words(laterClauses.FindString(cell.Text)))
 	switch count, isCount := table.Number(cell.Text); {
 	case table.Missing(cell.Text):
 		return false
-	case cell.Spare() == asksWellbeing && said == yes:
+	case sort == asksWellbeing && said == yes:
 		return reservation.MatchString(table.Words(remark)) && peril.MatchString(words)
-	case cell.Spare() == asksWellbeing:
+	case sort == asksWellbeing:
 		return said == no || perilFollows || !noHarm.MatchString(words) && (unsafe.MatchString(words) || peril.MatchString(words))
-	case cell.Spare() == asksUrgency, said == yes:
+	case sort == asksUrgency, said == yes:
 		return said == yes
 	case isCount:
 		return count > 0

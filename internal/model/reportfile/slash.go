@@ -66,7 +66,7 @@ func (c *choice) harmsBeforeASlash() (answers []table.Cell) {
 		if !known {
 			reading = c.readSlash(cell.Column)
 		}
-		if reading == asGroup || !tellsOfHarm(cell) && !c.pleads(cell) {
+		if reading == asGroup || !tellsOfHarm(cell, asksHarm) && !c.pleads(cell) {
 			continue
 		}
 		said, _ := answerOf(cell.Text)

@@ -39,7 +39,7 @@ const (
 var (
 	dangerWords = regexp.MustCompile(`\b(danger|endangered|peligro|perigo|danje|peril|life or death|vida o muerte|life (threat\w*|safety)|(life|lives|vidas?|vies?) (\w+ ){0,2}(risk|stake|threatened|riesgo|jeu)|` +
 		`(risk|threat) (to|of) (life|lives|death)|riesgo (de|para la) (vida|muerte)|(riesgo|urgence) vitale?|trapped|atrapad[oa]s?|piegee?s?|sos|` +
-		`(needs?|requires?|necesitan?|requieren?) (\w+ )?(rescue|rescate)|rescue (needed|required|requested))\b`)
+		`(needs?|requires?|awaiting|necesitan?|requieren?) (\w+ |to be )?(rescued?|rescuing|rescate|rescatad[oa]s?)|rescue (needed|required|requested))\b`)
 	// noQuestion matches a name under which a yes cannot stand, and reversed one under which a yes may mean no danger.
 	noQuestion = regexp.MustCompile(`\b(type|kind|level|zone|notes?|comments?|remarks?|description|details|tipo|nivel|zona|niveau)\b`)
 	reversed   = regexp.MustCompile(`\b(out of|no|not|non|never|free|safe|past|fuera de|sin|libre|hors)( \w+)? (danger|peligro|peril|life|trapped|atrapad\w+|risk|riesgo)\b`)
@@ -56,7 +56,8 @@ var (
 		{town, ofScene(`city|town|village|ciudad|pueblo|localidad|ville`)},
 		{personsName, regexp.MustCompile(`^((first|last|full|family|caller|resident|household|victim|patient|your) (s )?)?name$|^(surname|nombre( completo)?|apellidos?|nom|prenom)$`)},
 		{halfOfDay, regexp.MustCompile(`^(a ?m (or )?p ?m|meridiem|half( of (the )?day)?)$`)},
-		{direction, regexp.MustCompile(`^((message|msg|sms|text|call) )?(direction|folder|box|in(bound|coming)? (or )?out(bound|going)?|sent (or )?received|received (or )?sent)$`)},
+		{direction, regexp.MustCompile(`^((message|msg|sms|text|call) )?(direction|folder|box|in(bound|coming)? (or )?out(bound|going)?|sent (or )?received|received (or )?sent)$|` +
+			`^(msg|sms|mms) type$|^((direccion|tipo|sentido|sens|type) (del?|du) (mensaje|message|sms)|sentido|sens)$`)},
 		{codedDirection, regexp.MustCompile(`^((is )?(from me|out(going|bound)|in(coming|bound))|msg box)$`)},
 		{response, regexp.MustCompile(`\b(status|state|estado|statut|resol\w+|closed?|action|response|assigned|crew|team|priority|updated?|modified|verified|approved|index|row)\b`)},
 	}
@@ -68,6 +69,14 @@ func ofScene(words string) *regexp.Regexp {
 
 // sortOfSpare is the table.Schema's Spare.
 func sortOfSpare(column string, inList bool) int {
+	sort := sortOfName(column, inList)
+	if sort == other || sort == response || sort == 0 {
+		return cmp.Or(sortOfOpening(column), sort)
+	}
+	return sort
+}
+
+func sortOfName(column string, inList bool) int {
 	if asksAboutDanger(column) {
 		if reversed.MatchString(table.NameWords(column)) {
 			return asksSafety
@@ -117,12 +126,18 @@ func (c *choice) checkID() {
 	}
 }
 
+var anyKind = regexp.MustCompile(`\b(any|algun|cualquier) (kind|type|tipo)\b`)
+
+func isNoQuestion(words string) bool {
+	return noQuestion.MatchString(anyKind.ReplaceAllString(words, ""))
+}
+
 // asksAboutDanger reports whether a column's own question does, and not only its group's name.
 func asksAboutDanger(column string) bool {
 	group, question := splitGroup(column)
 	words, group := table.NameWords(group+question), table.NameWords(group)
 	endsInQuestion := func(match []int) bool { return match[1] > len(group) }
-	return slices.ContainsFunc(dangerWords.FindAllStringIndex(words, -1), endsInQuestion) && !noQuestion.MatchString(words)
+	return slices.ContainsFunc(dangerWords.FindAllStringIndex(words, -1), endsInQuestion) && !isNoQuestion(words)
 }
 
 // spareOf returns the row's filled cells of some sorts.

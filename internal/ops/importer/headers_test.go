@@ -157,3 +157,42 @@ func TestAnAnswerThatWouldBeACallAsAMessageIsOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuestionOfDangerCountsWhateverFollowsIt(t *testing.T) {
+	for _, question := range []string{"Are you trapped?", "Is anyone in danger of any kind?", "Is anyone injured?", "Do you need to be rescued?", "¿Hay heridos?", "Any type of injuries?"} {
+		for _, rest := range []string{"", " If yes, give details", " Please describe", " If so, give names/ages of each", " Comments", " If yes, what kind?"} {
+			for answer, want := range map[string]bool{"Yes": true, "Yes, my father": true, "No": false, "": false} {
+				if makesCall(t, question+rest, answer) != want {
+					t.Errorf("%q under %q: a call is wanted: %v", answer, question+rest, want)
+				}
+			}
+		}
+	}
+	const safety = "Are you safe? If not, give details"
+	if !makesCall(t, safety, "No") || makesCall(t, safety, "Yes") || !makesCall(t, "Anyone trapped - if yes, give details", "my father") {
+		t.Error("a question with a request for details is misread")
+	}
+	for _, column := range []string{"What is the danger? Please describe", "Describe the danger", "Any damage? Please give details", "Any injured animals? Please describe"} {
+		if makesCall(t, column, "a loose roof tile") {
+			t.Errorf("%q makes a call", column)
+		}
+	}
+}
+
+func TestADirectionInWordsKeepsTheHotlinesMessageOut(t *testing.T) {
+	const file = "Phone,%s,Message\n+15045550101,%s,We are trapped\n+15045550101,%s,Glad you are safe"
+	for _, c := range [][4]string{
+		{"Direction", "Incoming call", "Outgoing call"}, {"Direction", "inbound", "outbound-auto-reply"}, {"SMS Type", "Received", "Sent"}, {"Type", "Incoming call", "Outgoing call"},
+		{"Dirección del mensaje", "Entrante", "Saliente"}, {"Folder", "Inbox", "Sent Items"}, {"Tipo de mensaje", "Recibido", "Enviado"}, {"Direction", "Customer", "Agent", "customer"},
+	} {
+		if got, log, err := sent(t, fmt.Sprintf(file, c[0], c[1], c[2]), reportfile.Options{Incoming: c[3]}); err == nil || len(got) != 1 || got[0].Text != "We are trapped" {
+			t.Errorf("%q is sent as %+v: %s%v", c, got, log, err)
+		}
+	}
+	refuses(t, fmt.Sprintf(file, "Direction", "Inbound", "Reply"), "--incoming")
+	for _, c := range [][3]string{{"Direction", "North", "SW"}, {"Direction", "Northbound", "south east"}, {"Type", "Power out", "Outage"}, {"SMS Type", "Text", "Picture"}, {"Folder", "Storm", "Archive"}} {
+		if got, log, err := preview(t, fmt.Sprintf(file, c[0], c[1], c[2]), Options{}); err != nil || len(got) != 2 {
+			t.Errorf("%q gives %+v: %s%v", c, got, log, err)
+		}
+	}
+}
