@@ -104,3 +104,21 @@ func TestCarriedWordsFromBeforeACallChangeNothing(t *testing.T) {
 		knownbug.Always(t, "carried-words-reopen", carry(text, true))
 	}
 }
+
+// A call is taken back at its own cloudlet, which is cut off, and its sender then writes at another.
+func TestALateWithdrawalMarksNoRowWhoseSenderHasWrittenSince(t *testing.T) {
+	for way := range 8 {
+		d, takenBack, last := newBoard(newBench(t)), from(3, call.TakenBack, ""), from(4, call.FollowUp, "The boat left without us")
+		takenBack.Corrects = 1
+		if rebooted := way&1 != 0; rebooted {
+			takenBack.MayBeStale, takenBack.Received = true, last.Received.Add(time.Minute)
+		}
+		cutOff := []call.Call{from(2, call.FollowUp, "are you coming?"), takenBack}[way>>1&1:]
+		sent := []func(){func() { d.deliver("p1", last) }, func() { d.deliver("p0", cutOff...) }}
+		d.deliver("p0", from(1, call.Danger, trapped))
+		sent[way>>2]()
+		if sent[1-way>>2](); slices.ContainsFunc(d.rows(), isMarked) {
+			t.Errorf("way %03b: the rows are %s", way, words(d.rows()))
+		}
+	}
+}

@@ -283,8 +283,10 @@ func (s sorter) hear(sc *scene, sender uint64, c *call.Call, over bool) (first b
 		if over || older && !last.clear {
 			return false
 		}
-	case older && (over || !sc.Roamed || sc.Standing == 0):
+	case older && (over || !sc.Roamed || sc.Standing == 0), over && c.MayBeStale && sc.Roamed:
 		return false
+	case older, heard && over && c.MayBeStale: // their last word is no older than it was, and not surely any newer
+		now.moment = last.moment
 	}
 	if last.clear {
 		sc.Cleared--
