@@ -103,3 +103,12 @@ func TestHalfAPinIsLeftOutWithAWarning(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAPositionUnderOtherNamesGetsAWarning(t *testing.T) {
+	c := start(t)
+	for location, want := range map[string]int{`{"latitude":29.3,"longitude":-90}`: 1, `{"type":"Point","coordinates":[-90,29.3]}`: 1, `{"lat":null,"lon":null}`: 0} {
+		if got := c.post(t, "application/json", `{"text":"fire","location":`+location+`}`); len(got.Warnings) != want {
+			t.Errorf("%s gets %+v", location, got)
+		}
+	}
+}

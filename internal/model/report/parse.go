@@ -91,15 +91,16 @@ func (f *fields) location(raw json.RawMessage, name string) *Location {
 		return nil
 	}
 	var in struct {
-		Lat, Lon  json.RawMessage
-		AccuracyM json.RawMessage `json:"accuracy_m"`
+		Lat, Lon, Latitude, Longitude, Lng, Coordinates json.RawMessage
+		AccuracyM                                       json.RawMessage `json:"accuracy_m"`
 	}
 	var l Location
 	f.read(raw, &in, name, `an object like {"lat": 29.31, "lon": -89.92}`)
 	f.read(in.Lat, &l.Lat, name+".lat", "a number of degrees")
 	f.read(in.Lon, &l.Lon, name+".lon", "a number of degrees")
 	f.read(in.AccuracyM, &l.AccuracyM, name+".accuracy_m", "a number of metres")
-	if empty(in.Lat) && empty(in.Lon) {
+	otherNames := !empty(in.Latitude) || !empty(in.Longitude) || !empty(in.Lng) || !empty(in.Coordinates)
+	if empty(in.Lat) && empty(in.Lon) && !otherNames {
 		return nil
 	}
 	if empty(in.Lat) || empty(in.Lon) {

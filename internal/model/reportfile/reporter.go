@@ -19,6 +19,8 @@ var (
 		`out of area|walk in|(not|no) \pL+( \pL+)*|\pL+ not found|` +
 		`anonim[oa]|desconocid[oa]|privad[oa]|ocult[oa]|restringid[oa]|sin \pL+|anonyme?|inconnue?|masque|prive|cache|enkoni)` +
 		`( (caller|number|name|id|user|call|phone))*$`)
+	// serviceNumber matches what stands for the phone of every call that an emergency line has passed on.
+	serviceNumber = regexp.MustCompile(`^(e?[2-9][ -]?1[ -]?1|112|999)( \D+)?$`)
 	// noProperty is what survey apps write where a device does not give its id or number.
 	noProperty = regexp.MustCompile(`^\w+ not found$|^no \w+ property`)
 )

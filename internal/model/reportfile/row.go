@@ -90,6 +90,9 @@ func (m mapping) build(r *Row, cells []table.Cell) *Row {
 	}
 	if !m.own && !m.second {
 		r.Reporter = report.Plain(r.Reporter)
+		if cells[phoneField].Filled() && serviceNumber.MatchString(r.Reporter) && r.Reporter != cells[reporterField].Text {
+			r.Reporter = ""
+		}
 	}
 	if !m.verbatim {
 		tidy(cells)
