@@ -18,5 +18,6 @@
 | 10,862 real tweets: calls. Some of the new ones are pleas, and most are not | 238 | 361 |
 | 7,417 of San Diego's everyday reports: calls | 56 | 122 |
 
-- **Still open:** "This is probably my last message" and "goodbye everyone" score as "goodnight everyone" and "I can't find my charger" do.
-  A bar low enough for them makes a call of most small talk, which would bury the true calls. Training on more such messages was not tried.
+- **Second fix, in part:** The largest kind of miss was last words. `feature/lastwords.go` makes a call of one's own expected death, a doubt of surviving, a message that says it is the last, and love that others are to pass on.
+  `TestLastWordsAreACall` shows it. Of 65 hard pleas that it was written from, calls rose from 37 to 48, and of 22 more last words by the same model from 8 to 19. 26 look-alikes gave 3 calls before and after, and 21,071 real messages one more.
+- **Still open:** "Grandpa is very quiet and cold" and "goodbye everyone" score as small talk does. A bar low enough for them makes a call of most of that, which would bury the true calls.

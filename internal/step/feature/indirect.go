@@ -31,6 +31,7 @@ func (r *reading) hearPlea(f *Features, v *trained.Verdict, inText int) {
 			f.Kinds, f.Kind, f.Guessed = hazard, hazard.lowest(), false
 		}
 	case !v.Dispute && r.vehicleSinks(inText):
+	case r.saysLastWords(r.afterGoodNews(v.Dispute, inText), inText):
 	case !v.Dispute && unexplained && inText <= 2*runOn && r.doubtsALife(v, inText):
 	case r.partIsPlea(r.afterGoodNews(v.Dispute, inText), inText, unexplained && !v.Dispute):
 	default:

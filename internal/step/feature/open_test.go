@@ -12,7 +12,7 @@ import (
 
 func TestAPleaWithNoWordOfDangerIsACall(t *testing.T) {
 	var wrong error
-	if f := NewExtractor(rules.Default()).Extract(say("this is probably my last message"), nil); !f.Danger {
+	if f := NewExtractor(rules.Default()).Extract(say("grandpa is very quiet and cold"), nil); !f.Danger {
 		wrong = fmt.Errorf("it is no call, but %v", f.Stance)
 	}
 	knownbug.Always(t, "indirect-plea-is-no-call", wrong)
