@@ -75,6 +75,9 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 		if ended == (Ending{}) && over != (Ending{}) && s.undoes() {
 			doubted = worrying
 		}
+		if s.has(cueNone|cueNot) && ended == (Ending{}) && !s.has(cueNeed|cuePast) && !s.placed { // "got water, no food"
+			left |= s.about.supplies
+		}
 		if doubted == worrying {
 			goesOn |= k.goingOn(s) | reportedBeside(s, all)
 		}
@@ -111,7 +114,7 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	over.Kinds &^= left
 	over.Implied = k.closure(over.Kinds) &^ over.Kinds
 	over.Kinds |= over.Implied
-	if over.Kinds&^over.Implied&k.road != 0 && over.Kinds&k.fire == 0 {
+	if over.Kinds&^over.Implied&(k.road|k.bridge) != 0 && whole.has(cueMended|cueFine) && over.Kinds&k.fire == 0 {
 		over.Implied |= k.flood &^ over.Kinds // a road that is open is not under water
 	}
 	if over.Escaped && over.Perils&k.rescue != 0 {
@@ -131,7 +134,8 @@ func (s *statement) relapses() bool {
 // undoes reports whether a statement that ends nothing may take back the good news before it: "and went off", "they say", "we are upstairs".
 func (s *statement) undoes() bool {
 	vague := !s.strange && s.nouns == 0 && !s.has(cueFine|cueSafe|cueCrew|cueDoer)
-	return s.hearsay && !s.specific() || s.has(cueTrue) || vague && s.has(cueGone) && s.has(cueOut|cueDown) || s.has(cueHeight) && !s.explains && !s.has(cueMended|cueFine|cueSafe)
+	again := s.has(cueIt) && s.turnedBack && s.subject == 0 && !s.has(cueFine|cueNow)
+	return again || s.hearsay && !s.specific() || s.has(cueTrue) || vague && s.has(cueGone) && s.has(cueOut|cueDown) || s.has(cueHeight) && !s.explains && !s.has(cueMended|cueFine|cueSafe)
 }
 
 // explainsRetraction reports whether statement i says what the thing was that an earlier one takes back: "false alarm, just steam".
@@ -162,7 +166,7 @@ func (e *Ending) add(other Ending) {
 // goingOn returns the kinds that a worrying statement reports: "the water has not gone down", "the fire is back".
 func (k *kindSorts) goingOn(s *statement) KindSet {
 	negated := s.has(cueNot | cueNone)
-	switch water := s.about.supplies != 0 && s.about.hints&k.flood != 0; {
+	switch water := s.about.hints&k.flood != 0 && s.hazards()&^k.flood == 0; {
 	case s.has(cuePast) || s.strange:
 		return 0
 	case water && (negated && s.has(cueDown) || !negated && s.has(cueHeight|cueWorse) && !s.has(cueDown|cueGone|cueQuelled)):
@@ -196,6 +200,8 @@ func reportedBeside(s *statement, all []statement) (kinds KindSet) {
 // endingOf returns what one statement of a text ends.
 func (k *kindSorts) endingOf(s, whole *statement) (Ending, doubt) {
 	switch {
+	case s.has(cueStill) && s.has(cueBad|cueOut) && !s.has(cueFine|cueMended|cueWorking), s.has(cueCannot):
+		return Ending{}, worrying
 	case s.closes:
 		return k.closed(s), noDoubt
 	case s.supplied:
@@ -282,6 +288,8 @@ func (k *kindSorts) denied(s, whole *statement) (Ending, doubt) {
 		return k.retracted(s, whole), noDoubt
 	case s.has(cueSymptom | cueCrew):
 		return Ending{}, unclear // "he is not bleeding", "no fire crew"
+	case s.hazards() != 0 && s.negatesVerb:
+		return Ending{}, worrying // "el incendio no para"
 	case s.wasNot && !s.placed && s.about.things == 0 && s.kinds()&k.leaks != 0:
 		return Ending{Kinds: k.leaks}, noDoubt // "it was not gas"
 	case s.hazards() != 0 && s.about.things == 0:
@@ -313,7 +321,7 @@ func (k *kindSorts) unharmed(s, whole *statement) KindSet {
 // retracted reads "false alarm" and "the fire is a rumor".
 func (k *kindSorts) retracted(s, whole *statement) Ending {
 	switch {
-	case (s.mistakes || s.has(cueMistaken) && s.has(cueBack)) && !s.has(cueOutright|cueRetract):
+	case (s.mistakes || s.has(cueMistaken) && (s.has(cueBack) || s.placed && s.kinds() == 0)) && !s.has(cueOutright|cueRetract):
 		return Ending{}
 	case s.kinds() != 0 && (!s.named || s.about.words|s.about.supplies != 0 || !s.has(cueRetract)):
 		return k.calledOff(s, s.kinds())
@@ -382,10 +390,10 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 		ofSender := s.antecedent != nil && s.antecedent.subject&sender != 0 && s.has(cueFine) && !s.has(cueIt) // "we drove off, ok now"
 		personal := ofSender || s.people() != 0 || s.partial || s.has(cueCrew) && (s.has(cueGone) || !s.has(cueHave|cueTaken))
 		switch {
-		case s.only == k.flood:
+		case s.only == k.flood, s.has(cueGone) && personal:
+		case s.has(cueGone) && !s.has(cueIt) && s.antecedent != nil && s.antecedent.has(cueBack|cueCrew): // "they came and left"
 		case s.only != 0:
 			kinds |= s.only
-		case s.has(cueGone) && !s.has(cueIt) && s.antecedent != nil && s.antecedent.has(cueBack|cueCrew): // "they came and left"
 		case s.has(cueMended|cueQuelled) && s.object == somebody|several && !s.has(cueFound|cueSaved|cueOut|cueTaken):
 			kinds = k.all &^ 1 &^ k.needs // "we cleared them"
 		case s.has(cueMended|cueWorking) && s.object == 0 && !s.partial && !s.has(cueFound|cueSaved):

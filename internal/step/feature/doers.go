@@ -15,7 +15,7 @@ var (
 	// giving are the verbs of cueBack that have a giver.
 	giving = strings.Fields("brought delivered gave dropped donated lent loaned handed")
 	// means begin the words that say how or when a deed was done.
-	means = strings.Fields("with w using thru through since after as con gracias thanks desde hace")
+	means = strings.Fields("with w using thru through since after as per con gracias thanks desde hace")
 	// someOf stand for a supply that was asked for: "they brought some".
 	someOf = strings.Fields("some one")
 )
@@ -24,7 +24,8 @@ var (
 func (r *reading) markDoers(from, to int, cues []cue) {
 	const deeds = cueMended | cueQuelled | cueWorking | cueSaved | cueFound | cueTreated | cueTaken | cueOut | cueDown | cueBack | cueHave
 	for at := from; at < to; at++ {
-		if cues[at]&(cueVerb|cuePast|cueNot|cueNone) != 0 || cues[at] == cueHave && at+1 < to && cues[at+1]&goodNews != 0 && r.tokens[at].own.text == "got" {
+		passive := r.tokens[at].own.text == "got" && at+1 < to && cues[at+1]&goodNews != 0
+		if cues[at]&(cueVerb|cuePast|cueNot|cueNone) != 0 || slices.Contains(contractions, r.tokens[at].own.text) || passive {
 			break
 		}
 		if cues[at]&(cueMended|cueQuelled|cueSaved) != 0 && at > from && slices.Contains(clitics, r.before(at).own.text) {
@@ -32,7 +33,9 @@ func (r *reading) markDoers(from, to int, cues []cue) {
 			break
 		}
 		if (cues[at]&deeds != 0 || r.tokens[at].own.text == "put") && r.hasObject(from, at, to, cues) {
-			r.markHarmless(from, at, cues)
+			if !r.markHarmless(from, at, cues) && r.isObject(at+1) && slices.ContainsFunc(r.tokens[from:at], isElement) {
+				cues[at] = cueWorse // "the water pulled us out"
+			}
 			break
 		}
 	}
@@ -73,12 +76,12 @@ func (r *reading) hasObject(from, i, to int, cues []cue) bool {
 }
 
 // markHarmless marks the tokens from..to, unless one may be a trouble: "the wind took him", "with the water rising".
-func (r *reading) markHarmless(from, to int, cues []cue) {
+func (r *reading) markHarmless(from, to int, cues []cue) bool {
 	for i := from; i < to; i++ {
 		_, topic := trained.Group(r.tokens[i].own.text)
-		if cues[i]&(cueBad|cueWorse|cueWant|cueStill|cueNot|cueNone|cueCannot|cueVerb) != 0 && !r.namesFirm(i) ||
-			slices.Contains([]string{"river", "rescuer"}, topic) || topic == "weather" && !r.anyCue(0, i, cueQuelled) || r.tokens[i].as.sense.supplies != 0 && cues[i] != cueCrew && !r.namesFirm(i) {
-			return
+		tells := cues[i]&(cueBad|cueWorse|cueWant|cueStill|cueNot|cueNone|cueCannot|cueVerb) != 0 || r.tokens[i].as.sense.supplies != 0 && cues[i] != cueCrew
+		if tells && !r.namesFirm(i) || topic == "river" || topic == "rescuer" || topic == "weather" && !r.anyCue(0, i, cueQuelled) {
+			return false
 		}
 	}
 	for i := from; i < to; i++ {
@@ -89,6 +92,12 @@ func (r *reading) markHarmless(from, to int, cues []cue) {
 			cues[i] = cues[i]&(cueCrew|cueHedge|cueNow|cueIt|goodNews&^(cueBack|cueHave)) | cueDoer
 		}
 	}
+	return true
+}
+
+func isElement(t token) bool {
+	_, topic := trained.Group(t.own.text)
+	return topic == "water" || topic == "flood" || topic == "river" || topic == "weather"
 }
 
 // namesFirm is true of the "gas" of "gas company".
@@ -127,6 +136,6 @@ func (r *reading) isSupplied(from, to int, cues []cue) bool {
 
 //nolint:misspell // Spanish
 var (
-	obtaining    = strings.Fields("got found received bought have consegui conseguimos recibi recibimos compre compramos trajeron trajo dieron entregaron tenemos")
-	whatWasAsked = strings.Fields("some one them everything enough plenty todo suficiente")
+	obtaining    = strings.Fields("got found received bought borrowed have tengo consegui conseguimos recibi recibimos compre compramos trajeron trajo dieron entregaron tenemos")
+	whatWasAsked = strings.Fields("some one them both everything enough plenty todo suficiente")
 )

@@ -140,8 +140,8 @@ type kindSorts struct {
 	// leaks are over when they are shut off, and pinning when those whom they trapped are out.
 	leaks, pinning, crimes KindSet
 	// services are over when they are back.
-	services                                        KindSet
-	fire, flood, road, sewage, collapse, evacuation KindSet
+	services                                                KindSet
+	fire, flood, road, bridge, sewage, collapse, evacuation KindSet
 	// with pairs some kinds with those that end when they do.
 	with [][2]KindSet
 	// plain gives the kinds whose troubles the words of a topic only name.
@@ -152,7 +152,7 @@ func newKindSorts(b *bridge) kindSorts {
 	of := func(names ...string) KindSet { return b.fromModel(trained.SetOf(names...)) }
 	s := kindSorts{
 		all: ^KindSet(0), rescue: of("rescue"), medical: of("medical"), missing: of("missing"),
-		fire: of("fire"), flood: of("flood"), road: of("road"), solid: of("bridge", "levee"), sewage: of("sewage"),
+		fire: of("fire"), flood: of("flood"), road: of("road"), bridge: of("bridge"), solid: of("bridge", "levee"), sewage: of("sewage"),
 		leaks: of("gas", "chemical"), crimes: of("security"), pinning: of("tree", "building", "collapse", "debris", "crash"),
 		imagined: of("fire", "gas", "chemical", "explosion", "security"),
 		collapse: of("collapse"), evacuation: of("evacuation"),
@@ -192,9 +192,10 @@ func (r *reading) plainlyEnds(v *trained.Verdict, inText int) bool {
 	if inText == 0 || inText > runOn {
 		return false
 	}
-	likely := !v.Trouble && v.Scores[trained.Dispute] > -2*trained.Unit
+	nearly := v.Scores[trained.Trouble] < 2*trained.Unit && v.Scores[trained.Dispute] > 4*trained.Unit && r.hasSureNews(inText)
+	likely := !v.Trouble && v.Scores[trained.Dispute] > -2*trained.Unit || nearly
 	if v.Foreign { // The model lacks some words that the rule has.
-		likely = !slices.Contains(r.cues(inText), 0) && r.anyCue(0, inText, cueNow)
+		likely = !slices.Contains(r.cues(inText), 0) && r.anyCue(0, inText, cueNow) || nearly && v.Scores[trained.Trouble] < -ownDoubt
 	}
 	plain := likely || inText <= short && r.tellsOfDeed(inText) || !v.Danger && r.hasClosing(inText)
 	if !plain && (v.Foreign || !r.onlyGoodNews(v, inText)) {
@@ -204,19 +205,29 @@ func (r *reading) plainlyEnds(v *trained.Verdict, inText int) bool {
 	return over != Ending{}
 }
 
+// sureNews are the words of good news that have no other sense, as "out", "over" and "got" have.
+const sureNews = goodNews&^(cueHave|cueOut|cueDown|cueGone) | cueDry
+
+// hasSureNews reports whether the text has such a word, denies a trouble, or says that some people are out.
+func (r *reading) hasSureNews(inText int) bool {
+	return slices.ContainsFunc(r.statements(r.cues(inText)), func(s statement) bool {
+		return s.has(sureNews) || s.quenched || s.has(cueOut) && s.subject != 0 || s.has(cueNone) && s.has(cueBad) && s.about.supplies == 0
+	})
+}
+
 // onlyGoodNews reports whether every word of a text is known, and none tells of trouble. Unless the model
-// leans to it, the news must be in a word that has no other sense, as "out", "gone" and "got" have.
+// leans to it, only a retraction or a rescue will do.
 func (r *reading) onlyGoodNews(v *trained.Verdict, inText int) bool {
 	if v.Trouble && v.Scores[trained.Trouble] > ownDoubt+trained.Unit {
 		return false
 	}
 	sure := cueOutright | cueRetract | cueUntrue | cueSaved
 	if v.Scores[trained.Dispute] >= 0 && !v.Danger {
-		sure = goodNews &^ (cueHave | cueOut | cueDown | cueGone)
+		sure = sureNews
 	}
 	all := r.statements(r.cues(inText))
 	tells := func(s statement) bool {
-		return s.has(sure) || s.belittles || !v.Trouble && s.subject&sender != 0 && s.has(cueTaken) && s.has(cueHaven)
+		return s.has(sure) || s.quenched || s.belittles || !v.Trouble && s.subject&sender != 0 && s.has(cueTaken) && s.has(cueHaven)
 	}
 	return slices.ContainsFunc(all, tells) && !slices.ContainsFunc(all, func(s statement) bool {
 		return s.strange && !s.explains || s.has(cueBad|cueHeight|cueStill|cueBut|cueNot|cueNone) || s.specific() && !s.has(goodNews&^cueHave|cuePast)

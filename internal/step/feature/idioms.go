@@ -19,18 +19,18 @@ var (
 	idioms = parseIdioms(map[cue]string{
 		cueOut | cueIt: "put out, burned/burnt/burn itself out, hosed it/them down/out, se apago solo/sola, died out/down $",
 		cueOut:         "cleared/crawled/climbed/swam/waded out, pude/pudo/pudimos/pudieron/logre/logro/logramos/lograron salir",
-		cueBack: "regreso/llego/volvio/esta a/en casa $, regreso/llego/volvio/esta a/en la/su casa $, acaba de volver/llegar/regresar, walked in $, walked in the door $, back on $, back on as/since/around, on again $, dropped/dropping off, is/are/r here $, shes/hes/theyre here $, got here, esta/estan aqui $, " +
+		cueBack: "regreso/llego/volvio/esta a/en casa $, regreso/llego/volvio/esta a/en la/su casa $, acaba de volver/llegar/regresar, here with me/us $, been/were/was given, walked in $, walked in the door $, back on $, back on as/since/around, on again $, dropped/dropping off, is/are/r here $, shes/hes/theyre here $, got here, esta/estan aqui $, " +
 			"turned/switched back on, esta/estan con nosotros, esta/estan conmigo",
 		cueDown | cueDry: "pumped/drained/mopped it out/dry/up, pumped/drained it all out, pumped/drained/dried/mopped out/up/off/away/dry, went/gone/its/is back down, " +
 			"back in/within/inside its/the banks, a su nivel/cauce, en su cauce, went/gone down $, ya bajo $",
-		cueGone:            "went/gone/goes away, ran off/away, is/its done $, se termino $",
-		cueWorking:         "lit up again, back up $, up again $, up and running, back online",
-		cueMended | cueNow: "back to normal, a la normalidad, cleaned up, cleared up/away, hauled/towed/dragged it off/away, cut/chopped it up, it cut up",
+		cueGone:            "went/gone/goes away, ran off/away, ya paso $, ya paso todo $, is/its done $, se termino $",
+		cueWorking:         "work now/again, lit up again, back up $, up again $, up and running, back online",
+		cueMended | cueNow: "un blocked, back to normal, a la normalidad, cleaned up, cleared up/away, hauled/towed/dragged it off/away, cut/chopped it up, it cut up",
 		cueMended: "took/taken care of, dealt with, se puede circular/transitar/cruzar $, going/getting thru/through, can pass/cross $, can drive/get thru/through $, " +
 			"are passing $",
 		cueFine:    "en orden, sano/sana/sanos/sanas y, in one piece, all right",
 		cueSafe:    "dry/high/higher ground/land, tierra firme, lugar seguro, out of danger/harms",
-		cueQuelled: "under control, bajo control, shut/turned it off",
+		cueQuelled: "under control, bajo control, 100 contained, 100 percent/pct contained, been turned off, turned/shut off the gas/valve, turned/shut the gas/valve off, is off the road/street/highway, lo/la/los/las apague/movieron, shut/turned it off",
 		cueSaved:   "picked/pulled/dug/lifted/flew/carried/cut/helped us/me/him/her/them up/out, came/come and got, picked up $, fueron/vinieron por el/ella/ellos/nosotros/mi $",
 		cueFound:   "got ahold/hold of, got a hold of, got in touch with, talked/spoke to/with him/her/them, hable/hablamos con el/ella/ellos, se comunico/reporto",
 		cueTreated: "stitched/patched/bandaged up, saw the/a doctor/nurse",
@@ -38,8 +38,9 @@ var (
 		cueRetract: "never mind, forget it/that $, olvidenlo/olvidalo/olvidelo/cancelenlo/ignorenlo/cancelar/cancela/cancele/ignorar/ignora, no hagan caso, take that/it back, " +
 			"didnt mean to send/text/report, accidentally sent/texted/reported, sent/mande/envie por/by/in error/accident/mistake/accidente",
 		cueOutright: "turned out to be nothing $, was nothing $, no era/fue nada $, falsa alerta",
-		cueUntrue:   "by accident/mistake $, por error/accidente $, a joke, a drill $, un simulacro $, was/just/only a test $, era/fue una prueba $",
+		cueUntrue:   "by accident/mistake $, por error/accidente $, a joke, a drill $, a fire drill $, un simulacro $, was/just/only a test $, era/fue una prueba $",
 		cueWorse:    "by/until/til monday/tuesday/wednesday/thursday/friday/saturday/sunday/tomorrow/tonight/noon/morning, se fue otra/de, se volvio/volvieron a",
+		cueCannot:   "no podemos/puedo/pueden/pudimos/pude/pudo/pudieron, no puede salir/respirar/caminar/moverse",
 		cueHedge:    "stay/keep safe, across the, enfrente, next door $",
 		cueHarmless: "controlled/prescribed burn, burning leaves/trash, burnt/burned toast/food/popcorn, carne asada, quemando basura/hojas, smoke/fog machine, pilot light",
 		cueIdle: "at last, por fin, al fin, thank god/goodness, gracias a dios, on its/his/her/their/our/my own, by itself/myself/ourselves, a while ago, for good, for sure, after all, " +
@@ -103,7 +104,7 @@ func (d *idiom) lengthAt(r *reading, i, inText int) int {
 	return len(d.words)
 }
 
-// readIdioms gives the cue of each idiom to its first word, and none to the others but its pronouns.
+// readIdioms gives the cue of each idiom to its first word, and makes the others idle.
 func (r *reading) readIdioms(cues []cue) {
 	for i := 0; i < len(cues); i++ {
 		for _, d := range idioms[r.tokens[i].own.text] {

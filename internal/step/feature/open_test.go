@@ -21,7 +21,7 @@ func TestAPleaWithNoWordOfDangerIsACall(t *testing.T) {
 func TestGoodNewsOfALikeTroubleEndsNothing(t *testing.T) {
 	e := NewExtractor(rules.Default())
 	var errs []error
-	for first, second := range map[string]string{"Power is out on Walnut Street": "my sister's power is back", "Water main burst on Oak": "Our tap water is back"} {
+	for first, second := range map[string]string{"the woods behind walmart are on fire": "walmart is not on fire", "Water main burst on Oak": "Our tap water is back"} {
 		if trouble, later := e.Extract(say(first), nil), e.Extract(say(second), nil); later.Ends(trouble.Trouble()) {
 			errs = append(errs, fmt.Errorf("%q ends %q", second, first))
 		}

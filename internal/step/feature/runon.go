@@ -34,7 +34,7 @@ func (r *reading) opensAnother(from, i, to int, cues []cue) bool {
 	}
 	bound := cues[i-1]&(cueVerb|cuePast|cueAnd|cueNot|cueNone|cueCannot) != 0 && before != "nada" && before != "nothing" || slices.Contains(determiners, before) || slices.Contains(binding, before) ||
 		slices.Contains(prepositions, before) || cues[i-1] == cuePlace && (before != "on" || r.before(i-1).own.text != "back")
-	if !bound && slices.Contains(courtesies, text) && r.onlyCourteous(i, to) {
+	if !bound && slices.Contains(courtesies, text) && (r.onlyCourteous(i, to) || r.after(i).own.text == "ya") {
 		return true
 	}
 	if !bound && slices.Contains(limiting, text) && r.anyCue(from, i, cueNeed) && r.anyCue(from, i, cueNot|cueNone) {
@@ -53,18 +53,22 @@ func (r *reading) opensAnother(from, i, to int, cues []cue) bool {
 		return true
 	case i+1 == to:
 		return c&cueRetract != 0
-	case r.isOneOf(callingOff, i, to):
+	case r.isOneOf(callingOff, i, to), c&cueStill != 0 && !r.anyCue(from, i, cueNot|cueNone) && (restTells || cues[i+1] == 0):
 		return true
 	case r.tokens[i].pronoun() != 0 && !slices.Contains(objectPronouns, text) && text != "nosotros", slices.Contains(contractions, text), slices.Contains(limiting, text):
 		return true
 	case text == "were", text == "era", text == "fue", text == "eran", text == "esta", text == "estan", text == "nos":
 		return restTells || c == cuePast
 	case c&cueNeed != 0:
-		return !r.anyCue(from, i, cueNot|cueNone)
+		return !r.anyCue(from, i, cueNot|cueNone) || r.anyCue(from, i, cueNeed) && text != "needed"
 	case c&(cueNot|cueNone|cueCannot) != 0:
 		return restTells && !takesObject(cues[from:i]) // not "found no help"
 	case text == "ya", c&cueAll != 0 && next&(cueFine|cueSafe|cueRetract) != 0, c&(cueRetract|cueOutright) != 0:
 		return restTells || c&(cueRetract|cueOutright) != 0
+	case c&cueBad != 0 && !r.anyCue(from, i, cueBad|cueNot|cueNone) && (before == "it" || slices.Contains(clitics, r.before(i-1).own.text)):
+		return true
+	case text == "my" && next&cueMistaken != 0:
+		return true
 	case text == "you" || text == "u":
 		return r.after(i).own.text == "can"
 	}
@@ -134,7 +138,8 @@ func (r *reading) isWhole(from, to int, cues []cue) (whole bool) {
 		case c&cueHarmless != 0, open && cues[from]&cueHave != 0 && c == 0 && slices.Contains(articles, r.before(i).own.text):
 			whole = true
 		case c&(cueBad|cueHarm) != 0, text == "peligro", text == "danger", r.tokens[i].as.sense.kinds() != 0, c&cueWant != 0 && (c&cueNeed == 0 || text == "needed"), text == "anymore", r.isObject(i):
-			whole = whole || open
+			whole = whole || open || c&cueBad != 0 && slices.ContainsFunc(cues[from:to], func(c cue) bool { return c&(cueVerb|cueStill) != 0 }) ||
+				cues[from]&cueNeed != 0
 		}
 	}
 	return whole && r.asserts(from, to, cues)
@@ -152,7 +157,7 @@ func (r *reading) isSubjectAt(i, to int, cues []cue) bool {
 		if i++; cues[i-2]&cueRetract != 0 {
 			return false
 		}
-	} else if cues[i-1] == cueMended && takesObject(cues[:i]) || cues[i-1] == 0 && r.tokens[i-1].as.sense.kinds() == 0 || cues[i]&(cueIt|cueAll) == 0 && cues[i-1]&(goodNews|cueNow|cueIt) == 0 {
+	} else if cues[i-1] == cueMended && takesObject(cues[:i]) && !slices.Contains(clitics, r.before(i-1).own.text) || cues[i-1] == 0 && r.tokens[i-1].as.sense.kinds() == 0 || cues[i]&(cueIt|cueAll) == 0 && cues[i-1]&(goodNews|cueNow|cueIt) == 0 {
 		return false // it may be the end of a longer name
 	}
 	if i+1 >= to || cues[i]&^(cueBad|cueIt|cueAll|cueCrew|cueHeight|cuePart) != 0 && r.tokens[i].own.text != "there" {

@@ -26,6 +26,10 @@ type statement struct {
 	leak, allOut bool
 	// wasNot is true of "it wasn't gas", unlike "there was no gas".
 	wasNot bool
+	// backOn is true of those words, which are of no people, and quenched of "put it out".
+	backOn, quenched bool
+	// negatesVerb is true if its negation is of what a trouble does, and not of the trouble.
+	negatesVerb bool
 	// only are the kinds that its verb can be of, if those are few: what is shut off is a leak.
 	only KindSet
 	// halted are the kinds of which its verb is no good news: a road that is shut.
@@ -78,12 +82,11 @@ func (s *statement) people() People {
 		who = s.nouns
 	case s.implied != 0 && who == 0 && !s.has(cueAll) && !s.specific() && s.has(cueSafe|cueOut|cueHaven|cueBack):
 		who = s.implied
-	case s.has(cueAll) && who == 0 && !s.has(cueIt|cueDown|cueQuelled):
+	case s.has(cueAll) && who == 0 && !s.has(cueIt|cueDown|cueQuelled) && !s.backOn:
 		who = everyone
 	}
 	if who&party != 0 && s.has(cueAll) && s.has(cueSaved|cueOut) {
-		who |= somebody | several // "all of us" are the people of "three people trapped"
-		return who
+		return who | somebody | several // "all of us" are the people of "three people trapped"
 	}
 	if who&somebody != 0 {
 		who |= others &^ several
@@ -96,11 +99,12 @@ func (s *statement) people() People {
 
 var (
 	objectPronouns = []string{"us", "me", "nos", "him", "her", "them"}
-	havens         = []string{"shelter", "albergue", "refugio", "hospital", "shore"}
+	havens         = []string{"shelter", "albergue", "refugio", "hospital", "er", "shore"}
 	// ofOthers are Spanish verbs whose subject, if they have none, is a third person.
 	ofOthers = map[string]People{"estan": somebody | several, "salieron": somebody | several, "salio": somebody, "esta": somebody, "regreso": somebody, "llego": somebody}
-	// quenching are the verbs of "put it out" and "made it out".
-	quenching = strings.Fields("put got get has have had stomped beat hosed knocked blew snuffed smothered made pumped drained sorted")
+	// quenching are the verbs of "put it out", and leaving the others after which "it out" is good news.
+	quenching = strings.Fields("put got has have had stomped beat hosed knocked blew snuffed smothered")
+	leaving   = strings.Fields("made get pumped drained sorted")
 	// auxiliaries open a question if a pronoun or one of questioned follows.
 	auxiliaries = strings.Fields("is are was has did does can could")
 	questioned  = strings.Fields("it the this that there everything everyone my you u someone anyone")
@@ -111,7 +115,7 @@ var (
 // maxStatement is the most words of a statement.
 const maxStatement = 64
 
-// statements splits the text at its pauses, at "but", and at an "and" that has a statement on each side.
+// statements splits the text at its pauses, at "but", and wherever another statement starts without one.
 func (r *reading) statements(cues []cue) (all []statement) {
 	inText := len(cues)
 	for from, to := 0, 0; from < inText; from = to {
@@ -162,10 +166,12 @@ func (r *reading) cues(inText int) []cue {
 			text == "out" && (strings.HasSuffix(before, "ing") && before != "everything" || after == "back" || after == "front"), text == "afuera" && !r.anyWord(0, i, []string{"ya"}),
 			(text == "quiet" || text == "calm") && r.anyPerson(max(i-3, 0), i):
 			cues[i] = cueHedge
-		case text == "out" && before == "it" && !slices.Contains(quenching, r.before(i-1).own.text): // "checked it out"
+		case text == "out" && before == "it" && !slices.Contains(quenching, r.before(i-1).own.text) && !slices.Contains(leaving, r.before(i-1).own.text): // "checked it out"
 			cues[i] = cueIdle
 		case (text == "off" || text == "out" && after == "of") && before == "is" && r.before(i-1).own.text == "water" && after != "" && cueOf(after)&(cueNow|cuePlace) == 0:
 			cues[i] = cueDown // "the water is off the road"
+		case text == "over" && (after == "its" || slices.Contains(determiners, after)) && cueOf(before)&(cueVerb|cueIt|cueAll|cueNow) != 0:
+			cues[i] = cueHeight
 		case text == "over" && slices.Contains([]string{"by", "near", "there"}, after), text == "back" && slices.Contains([]string{"turn", "turned", "turning"}, before) && after != "on":
 			cues[i] = cueHedge
 		case text == "on" && (after == "" || cueOf(after)&cueNow != 0) && r.onlyPower(i):
@@ -173,7 +179,7 @@ func (r *reading) cues(inText int) []cue {
 		case text == "got" && slices.Contains(objectPronouns, after) && r.endsAt(i+2, r.tailOf(i, r.clauseEnd(i, min(i+runOn, inText)))) && r.byRescuer(i),
 			text == "took" && slices.Contains(objectPronouns, after) && r.after(i+1).own.text == "to" && r.byRescuer(i):
 			cues[i] = cueSaved
-		case text == "peligro" && before == "de" && r.before(i-1).own.text == "fuera", text == "land" && before == "dry":
+		case text == "peligro" && before == "de" && r.before(i-1).own.text == "fuera":
 			cues[i] = cueSafe
 		case before == "they" && (text == "showed" || (text == "came" || text == "arrived") && after == ""):
 			cues[i] = cueCrew // not who was missing
@@ -185,8 +191,10 @@ func (r *reading) cues(inText int) []cue {
 			cues[i] = cueSaved
 		case text == "gave" && slices.Contains(objectPronouns, after):
 			cues[i] = cueBack
-		case text == "free" && (after == "" || after == "now") && (before == "" || r.before(i).pronoun() != 0 || cueOf(before) == cueVerb && r.before(i-1).pronoun() != 0):
+		case text == "free" && (after == "" || after == "now" || after == "and") && (before == "" || r.before(i).pronoun() != 0 || cueOf(before) == cueVerb && r.before(i-1).pronoun() != 0):
 			cues[i] = cueSaved
+		case text == "fire" && cueOf(after) == cueCrew:
+			cues[i] = cueCrew
 		case text == "ourselves" || text == "myself" || text == "self":
 			cues[i] = cueIdle
 		case text == "moved" && (before == "been" || after == "it" && (r.anyPerson(max(i-1, 0), i) || strings.HasPrefix(before, "some"))), text == "away" && r.anyWord(max(i-2, 0), i, []string{"took", "taken", "hauled"}):
@@ -259,6 +267,8 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	s.medics = r.anyWord(from, to, []string{"medics", "paramedics", "paramedicos", "emts"}) //nolint:misspell // Spanish
 	s.explains, s.limits = r.explains(from, to), slices.Contains(limiting, r.tokens[from].own.text)
 	s.belittles = s.explains && r.anyWord(from, min(from+3, to), limiting)
+	s.negatesVerb = r.negatesVerb(from, to, cues)
+	s.backOn = r.anyWord(from, to, []string{"back"}) && r.anyWord(from, to, []string{"on"})
 	s.wasNot = r.anyWord(from, to, []string{"wasnt"}) || r.anyWord(from, to, []string{"no"}) && r.anyWord(from, to, []string{"era"})
 	s.allOut = r.tokens[from].own.text == "all" && r.after(from).own.text == "out"
 	s.leak = r.anyWord(from, to, []string{"leak", "fuga"})
@@ -327,11 +337,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	if r.tokens[to-1].asks && s.has(goodNews&^cueHave) {
 		s.cues |= cueHedge
 	}
-	end := to
-	for end > from && cues[end-1]&cueDoer != 0 {
-		end--
-	}
-	if r.putsItOut(from, end) {
+	if s.quenched = r.putsItOut(from, to, cues); s.quenched {
 		s.subject, s.strange, s.ofWeather, s.nouns, s.about = 0, false, false, 0, sense{}
 	}
 	if s.belittles && !slices.ContainsFunc(cues[min(from+3, to):to], func(c cue) bool { return c&cueHedge != 0 }) {
@@ -344,11 +350,8 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	if r.isThanks(from, to, cues) {
 		return statement{from: from, to: to, cues: cueIdle}
 	}
-	if r.callsNobody(from, to) {
+	if r.isOneOf(callingOff, from, to) {
 		s.cues = cueIdle
-	}
-	if to-from > 2 && (cues[to-2] == cueMended && r.tokens[to-1].own.text == "it" || cues[to-1] == cueQuelled && r.tokens[to-2].own.text == "it") {
-		s.strange, s.nouns = false, 0 // in "the city fixed it", that is only who did
 	}
 	for i := range r.mentions {
 		if m := &r.mentions[i]; from <= m.from && m.to <= to && m.to-m.from > 1 && !m.located && cues[m.from]&cueDoer == 0 {
@@ -368,10 +371,12 @@ func (r *reading) onlyEnds(text string, c cue) KindSet {
 		return r.sorts.flood
 	case c&cueWorking != 0 && begins("back up"):
 		return r.sorts.services
-	case begins("shut cerr turned capped sealed"):
+	case begins("shut cerr turned capped sealed been"):
 		return r.sorts.leaks
 	case begins("apag exting sofoc doused smothered"):
 		return r.sorts.fire
+	case text == "gone":
+		return r.sorts.passing &^ r.sorts.fire // a house that is gone has burnt down
 	case begins("arrest detuv captur caught"):
 		return r.sorts.crimes
 	}
@@ -387,6 +392,15 @@ func (r *reading) explains(from, to int) bool {
 		from++
 	}
 	return from+1 < to && slices.Contains([]string{"was", "era", "eran", "fue"}, r.tokens[from].own.text)
+}
+
+// negatesVerb reports whether a statement has a negation, and after that no word of trouble but some other.
+func (r *reading) negatesVerb(from, to int, cues []cue) bool {
+	not := from + slices.IndexFunc(cues[from:to], func(c cue) bool { return c&(cueNot|cueNone) != 0 })
+	if not <= from || not+1 == to || slices.ContainsFunc(cues[not:to], func(c cue) bool { return c&(cueBad|cueHave|cuePast|cueHarm|cueVerb) != 0 }) {
+		return false
+	}
+	return !slices.ContainsFunc(r.tokens[not:to], func(t token) bool { return t.as.sense.kinds() != 0 })
 }
 
 // turnsOutToBe reports whether token i closely follows "it was" or "just".
@@ -438,17 +452,16 @@ func (r *reading) byRescuer(i int) bool {
 	return before.own.text == "they" || before.own.text == "and" && r.before(i-1).own.text == "came" || topic == "responder" || topic == "boat" || topic == "rescuer" || topic == "ambulance"
 }
 
-// putsItOut reports whether a statement ends with "it out". Its subject is then only who did that.
-func (r *reading) putsItOut(from, to int) bool {
-	if r.anyWord(to-1, to, []string{"ourselves", "myself", "now", "already"}) {
+// putsItOut reports whether a statement ends with "it out" or "it put out". Its subject is then only who did that.
+func (r *reading) putsItOut(from, to int, cues []cue) bool {
+	for to > from && (cues[to-1]&cueDoer != 0 || r.anyWord(to-1, to, []string{"ourselves", "myself", "now", "already"})) {
 		to--
 	}
-	return to-from > 2 && r.tokens[to-2].own.text == "it" && r.tokens[to-1].own.text == "out" && r.anyWord(to-3, to-2, quenching) && !r.anyWord(to-3, to-2, []string{"made", "get", "pumped", "drained", "sorted"})
-}
-
-// callsNobody is true of "don't send anyone", which is no bad news.
-func (r *reading) callsNobody(from, to int) bool {
-	return r.isOneOf(callingOff, from, to)
+	if to-from < 3 || r.tokens[to-1].own.text != "out" {
+		return false
+	}
+	first, second := r.tokens[to-3].own.text, r.tokens[to-2].own.text
+	return first == "it" && second == "put" || second == "it" && slices.Contains(quenching, first)
 }
 
 // deniesHarmToAName is true of "Bayou Noir Levee has not broken", where the words of a listed name give no kind.

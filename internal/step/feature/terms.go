@@ -136,7 +136,7 @@ func (r *reading) termOf(i int, kinds KindSet) termHash {
 		return hashed("my", false)
 	case r.person(i) != 0:
 		return hashed(strconv.Itoa(int(r.person(i)&^several)), false)
-	case (text == "traffic" || text == "trafico") && kinds&r.sorts.services == 0:
+	case (text == "traffic" || text == "trafico") && kinds&r.sorts.services == 0 && !slices.Contains(articles, r.before(i).own.text):
 		return 0
 	case topic == "rescuer" || topic == "ambulance" || c&(cueCrew|goodNews) != 0:
 		return 0
@@ -245,13 +245,14 @@ func (r *reading) termsOfNews(s *statement, kinds KindSet, cues []cue) (ts Terms
 		inNoun = slices.Contains(determiners, text) || cues[i]&(cuePlace|cueHave) != 0 || inNoun && t.as.class != stop && cues[i]&goodNews == 0
 		switch {
 		case cues[i] != 0 && cues[i] != cueOf(t.spelling().text): // it has a part of its own in this text
+		case r.before(i).own.text == "or" && s.has(cueNot|cueNone): // "no flames or smoke" says more, and not less
 		case r.partOfName(i), kinds&r.sorts.lives != 0 && (r.person(i) != 0 || slices.Contains(possessives, text)):
 		case slices.Contains(possessives, text) && cueOf(r.after(i).own.text)&cueMistaken != 0:
 		case (text == "service" || text == "servicio") && (s.about.supplies&^t.as.sense.supplies != 0 || cues[news]&cueWorking != 0 && i > news):
 		case isDigit(text[0]) && i > news && r.before(i).class != facility:
 		case i > news && slices.Contains(possessives, text) && (i+1 == s.to || r.termOf(i+1, 0) == 0):
 		case slices.Contains(possessives, text) && i+1 < s.to && r.termOf(i+1, kinds).isSupply():
-		case i <= news || inNoun || known || isDigit(text[0]) || s.has(cueNot|cueNone):
+		case i <= news || inNoun || cues[i-1] == cuePlace || known || isDigit(text[0]) || s.has(cueNot|cueNone):
 			ts = ts.with(r.termOf(i, kinds))
 		}
 	}

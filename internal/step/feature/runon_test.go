@@ -1,0 +1,90 @@
+package feature
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"crest/internal/model/rules"
+)
+
+// However two statements are joined, good news takes nothing from a trouble that the other says goes on.
+func TestNoWayOfJoiningLetsGoodNewsEndATroubleThatGoesOn(t *testing.T) {
+	news := []string{"we got food", "the dog is safe", "false alarm about the dog", "the rain stopped", "we dont need blankets", "the neighbors got out", "they fixed the door",
+		"phone is working again", "never mind the address", "thanks for the help", "someone brought us some", "we are ok",
+		"ya llego la comida", "ya no necesitamos cobijas", "ya paro la lluvia", "ya salieron los vecinos", "ya lo arreglaron", "estamos bien"}
+	e := NewExtractor(rules.Default())
+	for first, rests := range map[string][]string{
+		"We need insulin":             {"need insulin", "still no insulin", "just need the insulin", "insulin has not come", "falta la insulina", "no hay insulina"},
+		"We are trapped in the attic": {"we are still stuck", "we cant get out", "need a boat", "nobody came for us", "seguimos atrapados", "no podemos salir", "falta que nos saquen"},
+		"The house is on fire":        {"its still burning", "the fire is spreading", "fire is not out", "there are flames everywhere", "sigue el fuego", "el incendio no para"},
+		"Our street is flooded":       {"water is rising", "its still flooded", "the street is underwater", "water hasnt gone down", "el agua sigue subiendo", "sigue inundado"},
+		"The power is out":            {"still no power", "power is still out", "we have no lights", "no power yet", "seguimos sin luz", "no hay luz"},
+	} {
+		trouble := e.Extract(say(first), nil)
+		for _, good := range news {
+			for _, rest := range rests {
+				for _, join := range []string{" ", ", ", " and ", " but ", " lol ", " thanks "} {
+					for _, text := range []string{good + join + rest, rest + join + good} {
+						if later := e.Extract(say(text), nil); later.Ends(trouble.Trouble()) {
+							t.Errorf("%q ends %q", text, first)
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAnAllClearIsHeardWithOrWithoutItsCommas(t *testing.T) {
+	for first, parts := range map[string][][2]string{
+		"The house is on fire":        {{"false alarm", "just steam"}, {"the fire is out", "we are all ok"}, {"there is no fire", "it was dust"}, {"ya lo apagaron", "ya no hay peligro"}},
+		"We are trapped in the attic": {{"we got out", "no need to come"}, {"ya salimos", "estamos a salvo"}, {"we were rescued", "thanks for the help"}},
+		"We need water":               {{"got water now", "no need to come"}, {"a neighbor gave us some", "thanks"}},
+	} {
+		for _, p := range parts {
+			checkEnds(t, true, say(first), p[0]+" "+p[1], p[0]+", "+p[1], p[0]+". "+p[1]+"!")
+		}
+	}
+}
+
+func TestWhoDidTheDeedDoesNotMatterUnlessItIsTheTrouble(t *testing.T) {
+	for _, who := range []string{"they", "the rangers", "some guys", "my cousin", "the fire dept", "Entergy"} {
+		checkEnds(t, true, say("Brush fire by the camp"), who+" put it out", who+" extinguished it")
+		checkEnds(t, true, say("The power is out"), who+" fixed it")
+	}
+	checkEnds(t, false, say(onTheRoof), "the water pulled us out", "the current carried us out", "the wind took us to the edge", "get us out", "why did you cancel my report")
+}
+
+// Any run of the words that the rule knows is read without a panic, which Extract would hide.
+func TestAnyRunOfTheRulesWordsIsRead(t *testing.T) {
+	words := slices.Concat(slices.Sorted(maps.Keys(cueWords)), slices.Sorted(maps.Keys(newsWords)), courtesies, giving, obtaining, means, quenching, []string{"Elm", "12", "?", ","})
+	for _, first := range slices.Sorted(maps.Keys(idioms)) {
+		for _, d := range idioms[first] {
+			var phrase []string
+			for _, choices := range d.words {
+				phrase = append(phrase, strings.Trim(choices[0], "$"))
+			}
+			words = append(words, strings.Join(phrase, " "))
+		}
+	}
+	common := strings.Fields("it out the we no not is was lo la ya and so us of all got put fire water just need were my trapped at ,")
+	e, random := NewExtractor(rules.Default()), rand.New(rand.NewPCG(1, 2))
+	r := e.newReading()
+	for range 10000 {
+		var text []string
+		for range 1 + random.IntN(7) {
+			from := [][]string{words, common}[random.IntN(2)]
+			text = append(text, from[random.IntN(len(from))])
+		}
+		f := r.read(say(strings.Join(text, " ")), nil)
+		if (f.Stance == Disputing) != (f.Over != nil) {
+			t.Fatalf("%q is %v, and ends %v", text, f.Stance, f.Over)
+		}
+		if len(r.tokens) > 0 {
+			r.readEnding(len(r.tokens), 0, false)
+		}
+	}
+}
