@@ -74,6 +74,7 @@ func (r *reading) readPhrases(rep *report.Report, told, inText int, stance Stanc
 	r.dropContact(rep, told, len(phrases) > 0)
 	if stance == Disputing {
 		cues := r.cues(inText)
+		r.statements(cues) // It marks who did the deed.
 		r.candidates = slices.DeleteFunc(r.candidates, func(c candidate) bool { return r.onlyNews(c) || r.onlyIdiom(c, cues) })
 	}
 	for _, c := range r.candidates {
