@@ -157,4 +157,7 @@ cloudlets it did not show. A late epoch is now put off only once, and two more s
 - With 1 s epochs on 600 ms links the short test took 154 s and never caught up. With 20 ms links it
   takes 28 s on 2 cores.
 - It read the calls a fixed time after the load, although a link of 12,000 bytes could still be sending them as fast as its budget allowed. `awaitCallLines` now waits while the line
-  shrinks and each such link carries over a sixteenth of its budget. A lost call or a stall still fails. A model that reviewed this noted that it is looser in one way: the wait has no fixed end.
+  shrinks and each such link carries over a sixteenth of its budget. A lost call or a stall still fails. A model that reviewed this noted that the wait had no fixed end.
+  It has its 2 minutes again, for the lines and the quiet together. Only a line that needs longer, at 80 bytes a call on a twelfth of its budget, gets that time, fixed beforehand.
+  Counting only the ticked calls as owed was tried first, and was wrong: half of the scenes' texts are pleas, and share their line.
+- It took people for a closed event's earlier reporters up to an epoch after their reports had left the window. It now goes by the cuts, unless a step of the ruling's first epoch lacked a cloudlet, or the log has forked.

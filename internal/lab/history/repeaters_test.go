@@ -28,3 +28,24 @@ func TestOnlyTheSamePeopleExcuseAClosedEventsAbsence(t *testing.T) {
 		}
 	}
 }
+
+// Alpha is resolved in the sixth epoch, whose window begins with the fifth, and is missing from the last ranking.
+func TestPeopleWhoHadJustLeftTheWindowAtARulingAreNew(t *testing.T) {
+	for wroteIn, excused := range map[string]bool{"4-": true, "3-": false} {
+		r := sound()
+		for _, report := range r.Reports {
+			if person, wrote := strings.CutPrefix(report.Reporter, wroteIn); wrote {
+				report.Reporter = "7-" + person
+			}
+		}
+		ruling := Ruling{Seq: 1, At: at(50.1), FromEpoch: firstEpoch + 5, Action: Resolve, Events: []string{"E-1"}}
+		r.Rulings, r.Steps[epochs-1].Value.Rulings = []Ruling{ruling}, []Ruling{ruling}
+		events := ranked(r, epochs-1).Events
+		events[0] = events[1]
+		events[0].Rank, events[1].ID, events[1].Location = 1, "E-3", &r.Scenes[2].Location
+		violations := Judge(r).Violations
+		if hidden := slices.ContainsFunc(violations, func(v Violation) bool { return strings.Contains(v.Detail, "leaves out Alpha") }); hidden == excused {
+			t.Errorf("having written in %q: %v", wroteIn, violations)
+		}
+	}
+}

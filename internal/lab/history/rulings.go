@@ -178,6 +178,29 @@ func (j *judge) mayHaveClosed(ruling closing, r *Report) bool {
 		(j.Settings.Window == 0 || r.Attempts[0].Done.After(ruling.At.Add(-window)) || r.Attempts[0].Open())
 }
 
+// fadedAt returns the last of a cloudlet's reports that had surely left the window at a ruling, or zero.
+func (j *judge) fadedAt(ruling closing, cloudlet string) (seq uint64) {
+	if len(j.logs[cloudlet]) > 1 || !j.everyStepHeardAll(ruling.FromEpoch) {
+		return 0 // The hubs may then go by an earlier ranking.
+	}
+	made := min(ruling.At.UnixMilli()/j.Settings.EpochMs, ruling.FromEpoch)
+	for _, e := range j.ledger {
+		for _, p := range e.step.Producers {
+			if e.Epoch == made && p.ID == cloudlet && len(p.Earlier) > 0 {
+				seq = slices.Min(p.Earlier)
+			}
+		}
+	}
+	return seq
+}
+
+func (j *judge) everyStepHeardAll(epoch int64) bool {
+	i := slices.IndexFunc(j.ledger, func(e entry) bool { return e.Epoch == epoch })
+	return i >= 0 && j.ledger[i].Complete && !slices.ContainsFunc(j.Steps, func(s Reading[Step]) bool {
+		return s.Value.Epoch == epoch && len(s.Value.Producers) < len(j.ledger[i].Producers)
+	})
+}
+
 // backForGood reports whether an earlier step's complete ranking, of e's epoch or one before, has had an event under its closing.
 func (j *judge) backForGood(ruling closing, e entry) bool {
 	return ruling.returned && slices.ContainsFunc(j.ledger, func(other entry) bool {

@@ -52,8 +52,9 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 	}
 	present, earlier := map[int]bool{}, map[voter]bool{}
 	for scene, ruling := range f.closed {
-		for _, s := range l.saved {
-			if s.Reporter != "" && !s.Denies && f.group(f.partOf(s.Report))[0] == scene && j.mayHaveClosed(ruling, s.Report) {
+		faded := j.fadedAt(ruling, p.ID)
+		for seq, s := range l.saved {
+			if seq > faded && s.Reporter != "" && !s.Denies && f.group(f.partOf(s.Report))[0] == scene && j.mayHaveClosed(ruling, s.Report) {
 				earlier[voter{scene: scene, reporter: s.Reporter}] = true
 			}
 		}

@@ -9,10 +9,14 @@ import (
 
 	"crest/internal/base/sleep"
 	"crest/internal/lab/history"
+	"crest/internal/link/budget"
 )
 
 // One report in callEvery ticks that a life is in danger, and gives its id as the contact.
 const callEvery = 47
+
+// A call takes about callBytes of its link, and even a flood is promised one part in callShare of its budget.
+const callBytes, callShare = 80, 12
 
 type callRow struct {
 	ID       string `json:"id"`
@@ -31,6 +35,7 @@ type callRow struct {
 
 type callLine struct {
 	Producer string `json:"producer"`
+	Count    int64  `json:"count"`
 }
 
 type callsPage struct {
@@ -62,7 +67,7 @@ func (r *run) answerCalls(ctx context.Context) {
 	}
 }
 
-// awaitCallLines waits for as long as calls wait for links that are busy, and their lines keep shrinking.
+// awaitCallLines waits until no call waits for its link, their lines stop shrinking, or ctx ends.
 func (r *run) awaitCallLines(ctx context.Context) {
 	stalled := 2*r.epoch() + 10*time.Second
 	for least, shrank := math.MaxInt, time.Now(); least > 0 && time.Since(shrank) < stalled && sleep.For(ctx, sweepEvery/2); {
@@ -73,37 +78,65 @@ func (r *run) awaitCallLines(ctx context.Context) {
 	}
 }
 
-// linksAreBusy reports whether each cloudlet at which calls wait has just sent at least about the share of its budget that a flood gets.
-func (r *run) linksAreBusy(ctx context.Context, page callsPage) bool {
-	busy := map[string]bool{}
+// linkUse is what a link has brought in the last epoch, and may.
+type linkUse struct {
+	Received int64 `json:"received_epoch"`
+	Budget   int64 `json:"budget_bytes"`
+}
+
+// links returns each cloudlet's link, as far as the leader answers.
+func (r *run) links(ctx context.Context) map[string]linkUse {
+	links := map[string]linkUse{}
 	for _, reader := range r.readers {
 		var fleet struct {
 			Cloudlets []struct {
-				ID   string `json:"id"`
-				Link struct {
-					Received int64 `json:"received_epoch"`
-					Budget   int64 `json:"budget_bytes"`
-				} `json:"link"`
+				ID   string  `json:"id"`
+				Link linkUse `json:"link"`
 			} `json:"cloudlets"`
 		}
 		_ = reader.get(ctx, "/v1/status", &fleet) // only the leader knows the links
 		for _, c := range fleet.Cloudlets {
-			busy[c.ID] = busy[c.ID] || 16*c.Link.Received > c.Link.Budget
+			links[c.ID] = linkUse{max(links[c.ID].Received, c.Link.Received), max(links[c.ID].Budget, c.Link.Budget)}
 		}
 	}
-	return !slices.ContainsFunc(page.Waiting, func(line callLine) bool { return !busy[line.Producer] })
+	return links
+}
+
+// linksAreBusy reports whether each cloudlet at which calls wait has just sent at least about the share of its budget that a flood gets.
+func (r *run) linksAreBusy(ctx context.Context, page callsPage) bool {
+	links := r.links(ctx)
+	return !slices.ContainsFunc(page.Waiting, func(line callLine) bool { return 16*links[line.Producer].Received <= links[line.Producer].Budget })
+}
+
+// timeForCalls is how long the last calls may take from now: patience, unless a link's budget cannot carry its line in that.
+// Many reports are calls by their words alone, so the lines are the hub's, though none may exceed its cloudlet's reports.
+func (r *run) timeForCalls(ctx context.Context) time.Duration {
+	var page callsPage
+	_ = r.readers[0].get(ctx, "/v1/calls?limit=1", &page) // without it, no line gets more time
+	sent, links, most := map[string]int64{}, r.links(ctx), patience
+	for _, report := range r.record.Reports {
+		sent[report.Cloudlet]++
+	}
+	for _, line := range page.Waiting {
+		if allowed := links[line.Producer].Budget; allowed > 0 {
+			windows := 1 + min(line.Count, sent[line.Producer])*callBytes*callShare/allowed
+			most = max(most, time.Duration(windows)*budget.Window(r.epoch()))
+		}
+	}
+	r.say.Printf("the calls have %v to come; these wait: %v", most, page.Waiting)
+	return most
 }
 
 // readCalls records each hub's calls, once no more are coming.
 func (r *run) readCalls(ctx context.Context) {
-	r.awaitCallLines(ctx)
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, r.timeForCalls(ctx))
 	defer cancel()
+	r.awaitCallLines(ctx)
 	for _, reader := range r.readers {
 		var fleet struct {
 			Cloudlets []struct{ ID, State string } `json:"cloudlets"`
 		}
-		_ = reader.get(ctx, "/v1/status", &fleet) // without it, every cloudlet owes its calls
+		_ = reader.get(context.WithoutCancel(ctx), "/v1/status", &fleet) // without it, every cloudlet owes its calls
 		for _, c := range fleet.Cloudlets {
 			if (c.State == "retired" || c.State == "revoked") && !slices.Contains(r.record.ShutOut, c.ID) {
 				r.record.ShutOut = append(r.record.ShutOut, c.ID)
