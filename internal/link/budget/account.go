@@ -70,6 +70,8 @@ type Account struct {
 
 	spent  int64 // since the book was opened
 	leased int64 // what spent may reach, by the record on disk
+	// onRecord is the sum of the epoch's charges in that record.
+	onRecord int64
 	// unmetered counts the open sockets whose kernel sends packets of its own.
 	unmetered int
 	// margin is left to those sockets. It does not shrink while one is open, since its kernel may hold half as much.

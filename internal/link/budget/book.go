@@ -190,11 +190,17 @@ const restPerHundred = 2 * time.Millisecond
 
 func (b *Book) run(renew func()) {
 	defer close(b.stopped)
+	looks := time.NewTicker(b.staleGap())
+	defer looks.Stop()
 	for {
 		select {
 		case <-b.stop:
 			return
 		case <-b.renewals:
+		case <-looks.C:
+			if !b.recordIsStale() {
+				continue
+			}
 		}
 		renew()
 		b.mu.Lock()
@@ -259,8 +265,9 @@ func draft(accounts map[string]*Account, withLeases bool) (data []byte, grant fu
 		}
 	}
 	return r.encode(), func() {
-		for a, leased := range grants {
-			a.grant(leased)
+		for id, a := range accounts {
+			a.grant(grants[a])
+			a.noteRecorded(r.entries[id])
 		}
 	}
 }

@@ -109,7 +109,7 @@ func (b *Book) replay(log Log) error {
 	return nil
 }
 
-// sharedRenewer records only the accounts whose leases run low, until the changes are as long as a whole record.
+// sharedRenewer records only the accounts whose leases run low or that are overstated, until the changes are as long as a whole record.
 type sharedRenewer struct {
 	book   *Book
 	shared Shared
@@ -130,8 +130,9 @@ func (s *sharedRenewer) handBack() error {
 
 // renew grants nothing if the record cannot be saved.
 func (s *sharedRenewer) renew() {
-	accounts := s.book.where((*Account).needsLease)
-	whole, spare := len(accounts) >= s.spare, s.spare-len(accounts)
+	accounts := s.book.where(func(a *Account) bool { return a.needsLease() || a.isOverstated() })
+	// No change can take an account out.
+	whole, spare := len(accounts) >= s.spare || len(s.book.where((*Account).hasLapsed)) > 0, s.spare-len(accounts)
 	if whole {
 		accounts = s.book.all()
 		spare = len(accounts)

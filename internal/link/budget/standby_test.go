@@ -113,7 +113,7 @@ func TestNoWindowExceedsTheLimitThroughCrashesOnTheStandby(t *testing.T) {
 	for seed := range uint64(5) {
 		synctest.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 4))
-			log := &hubsLog{random, [][]byte{nil}, []time.Time{time.Now()}}
+			log := &hubsLog{rand.New(rand.NewPCG(seed, 5)), [][]byte{nil}, []time.Time{time.Now()}}
 			var sent []charge
 			for leader := range 40 {
 				if random.IntN(10) == 0 {
@@ -131,7 +131,7 @@ func TestNoWindowExceedsTheLimitThroughCrashesOnTheStandby(t *testing.T) {
 				if inWindow > limit {
 					t.Fatalf("seed %d: %d bytes were sent in one window", seed, inWindow)
 				}
-				crashed := hubsLog{random, slices.Clone(log.records), slices.Clone(log.savedAt)}
+				crashed := hubsLog{log.random, slices.Clone(log.records), slices.Clone(log.savedAt)}
 				book.Close()
 				*log = crashed
 			}
