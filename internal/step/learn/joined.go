@@ -12,16 +12,25 @@ import (
 // noteJoined has winner remember how it and loser were before this review, if an alias is what makes them one.
 func (d *draft) noteJoined(winner *catalog.Event, loser catalog.ID) {
 	own, other := d.Find(winner.ID), d.Find(loser)
-	if own == nil || other == nil || len(winner.Joined) > mostTaken {
+	if own == nil || other == nil {
 		return
 	}
-	joined := winner.Joined
-	if len(joined) == 0 {
-		joined = []catalog.Event{asJoined(*own)}
+	joined := partsOf(winner.Joined, own)
+	for _, part := range partsOf(other.Joined, other) {
+		a, b := titleName(&joined[0]), titleName(&part)
+		if len(joined) <= mostTaken && a != nil && b != nil && a.Key != b.Key && d.readAlike(a.Text, b.Text) {
+			joined = append(slices.Clip(joined), part)
+			winner.Joined = joined
+		}
 	}
-	if a, b := titleName(&joined[0]), titleName(other); a != nil && b != nil && a.Key != b.Key && d.readAlike(a.Text, b.Text) {
-		winner.Joined = append(slices.Clip(joined), asJoined(*other))
+}
+
+// partsOf returns e's joined parts, or else e as its only one.
+func partsOf(joined []catalog.Event, e *catalog.Event) []catalog.Event {
+	if len(joined) > 0 {
+		return joined
 	}
+	return []catalog.Event{asJoined(*e)}
 }
 
 // asJoined returns e without what would be out of date when it parts again.
@@ -64,7 +73,7 @@ func (d *draft) partJoined(s *sample) {
 // waitsToPart reports whether e is joined by an alias that is gone. The evidence is then not to reshape it.
 func (d *draft) waitsToPart(e *catalog.Event) bool {
 	return slices.ContainsFunc(e.Joined, func(part catalog.Event) bool {
-		return d.Merged[part.ID] == e.ID && !d.readAlike(e.Joined[0].Called, part.Called)
+		return part.ID != e.ID && d.Heir(part.ID) == e.ID && !d.readAlike(e.Joined[0].Called, part.Called)
 	})
 }
 
@@ -72,9 +81,9 @@ func (d *draft) waitsToPart(e *catalog.Event) bool {
 // stays one with those that a ruling, or by now the evidence, holds it together with.
 func (d *draft) leaving(s *sample, whole *catalog.Event) (parts []catalog.Event) {
 	own, stay := whole.Joined[0], whole.Joined[:1:1]
-	for _, part := range whole.Joined[1:] {
+	for _, part := range filter(whole.Joined[1:], func(part catalog.Event) bool { return d.Heir(part.ID) == whole.ID && !d.ruledOn(whole.ID) }) {
+		d.redirect(part.ID, whole.ID) // It may have come by way of a part that leaves.
 		switch {
-		case d.Merged[part.ID] != whole.ID || d.ruledOn(whole.ID):
 		case d.readAlike(own.Called, part.Called):
 			stay = append(stay, part)
 		case !s.groupsTogether(*titleName(&own), *titleName(&part)):
