@@ -5,6 +5,9 @@
 - **Cause:** The IDs were given back only by the first `Learn` under the new words, and that needed reports of both.
 - **Fix:** An event that an alias joins keeps the entries of its parts (`Event.Joined`). Once the rules no longer read their titles as one name, `Learn` puts those entries back and announces the split, whatever reports there are.
   It waits while the event's cloudlets are missing, or one still reads by the old words, and the event only grows meanwhile. Parts that pins have since shown to be one stay one.
+- **The second fix.** A seeded search with three fires and four changes of the aliases failed 54 of 120 stories before the first fix, and 17 after it.
+  Merges in turn lost the earlier parts, and an alias that came while one event had no reports merged nothing, so nothing was kept. Both are now noted, and 1 story in 1,000 fails.
+- **Still open**, as `alias-replaced-after-a-lull`: in that story an event's only reports are of the place that it was an alias of, when another alias replaces its own. It is merged, announced, and its own fire returns under a new ID.
 - **Tried and failed:** Waiting without holding the event. With one cloudlet on the old words, the evidence split it and merged it again under the wrong ID.
-- **Tests:** `events.TestAnAliasThatIsDroppedInALullLeavesEachFireItsID`, `TestADroppedAliasPartsNoFireThatPinsShowToBeOne`.
+- **Tests:** `events.TestAnAliasThatIsDroppedInALullLeavesEachFireItsID`, `TestAliasesThatComeAndGoInAnyOrderLeaveEachFireItsID`, `TestADroppedAliasPartsNoFireThatPinsShowToBeOne`. `TestNorDoesOneAliasThatReplacesAnotherAfterALull` is marked.
 - **Cost:** The state holds up to nine more entries for such an event. One that an earlier release joined has none, and parts by its reports as before.

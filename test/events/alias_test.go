@@ -2,8 +2,11 @@ package events
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
@@ -90,6 +93,59 @@ func TestADroppedAliasPartsNoFireThatPinsShowToBeOne(t *testing.T) {
 	if changes := s.reshaped(); len(changes) != 1 {
 		t.Errorf("want only the merge, but got %+v", changes)
 	}
+}
+
+func TestAliasesThatComeAndGoInAnyOrderLeaveEachFireItsID(t *testing.T) {
+	for seed := range uint64(110) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if err := shuffleAliases(t, seed); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestNorDoesOneAliasThatReplacesAnotherAfterALull(t *testing.T) {
+	knownbug.Always(t, "alias-replaced-after-a-lull", shuffleAliases(t, 630))
+}
+
+// shuffleAliases changes a place's aliases three times, among three fires that each have lulls, and then drops them.
+func shuffleAliases(t *testing.T, seed uint64) error {
+	names, dice := []string{"Heron Market", "Pelican Depot", "Alder Hotel"}, rand.New(rand.NewPCG(seed, 3))
+	s, where := newScene(t, 2), []pins{unpinned, unpinned, unpinned}
+	if s.rules().Settings.Window = 4; seed%2 == 1 {
+		where[0] = within(20, origin)
+	}
+	burn := func(epochs int, rates ...int) (r *ranking.Ranking) {
+		for range epochs {
+			for i, name := range names {
+				s.say(rates[i], "Fire at "+name, where[i])
+			}
+			r = s.rank()
+		}
+		return r
+	}
+	list := func(aliases ...string) {
+		s.load(func(r *rules.Rules) { r.Places = []rules.Place{listed(names[0], origin, aliases...)} })
+	}
+	before, ids := burn(2, 3+dice.IntN(5), 3+dice.IntN(5), 3+dice.IntN(5)), map[string]string{}
+	for _, e := range before.Events {
+		ids[e.Title] = e.ID
+	}
+	for range 3 {
+		list(slices.DeleteFunc(slices.Clone(names[1:]), func(string) bool { return dice.IntN(3) == 0 })...)
+		burn(1+dice.IntN(4), 3*dice.IntN(3), 3*dice.IntN(3), 3*dice.IntN(3))
+	}
+	list()
+	burn(2, 3*dice.IntN(3), 3*dice.IntN(3), 3*dice.IntN(3))
+	r := burn(4, 5, 4, 3)
+	for i, e := range s.want(r, "fire", 20, 16, 12) {
+		if ids[e.Title] != e.ID || (e.Location != nil) != (i == 0) {
+			return fmt.Errorf("%s is at %v: %s, but %s", e.ID, e.Location, brief(before), brief(r))
+		}
+	}
+	return nil
 }
 
 // twoFires has so many people report the market and the depot, in each of some epochs.

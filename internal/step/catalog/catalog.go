@@ -83,7 +83,7 @@ type Event struct {
 	Dropped []Name `json:"dropped,omitempty"`
 	// Took holds the latest ranked events that new words merged into it. Each gets its ID back if it parts again.
 	Took []Former `json:"took,omitempty"`
-	// Joined holds, as they were before, itself and then the events that an alias merged into it.
+	// Joined holds, as they were before, itself and then the events that an alias makes one with it.
 	Joined []Event `json:"joined,omitempty"`
 	// Witnesses gives the cloudlets that report it most, each with its estimated score.
 	Witnesses map[string]int64 `json:"witnesses,omitempty"`

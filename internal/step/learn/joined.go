@@ -11,16 +11,43 @@ import (
 
 // noteJoined has winner remember how it and loser were before this review, if an alias is what makes them one.
 func (d *draft) noteJoined(winner *catalog.Event, loser catalog.ID) {
-	own, other := d.Find(winner.ID), d.Find(loser)
-	if own == nil || other == nil {
-		return
+	if own, other := d.Find(winner.ID), d.Find(loser); own != nil && other != nil {
+		winner.Joined = d.joinedWith(winner.Joined, own, other)
 	}
-	joined := partsOf(winner.Joined, own)
+}
+
+// joinedWith adds to the joined parts of own those of other that an alias makes one with it.
+func (d *draft) joinedWith(joined []catalog.Event, own, other *catalog.Event) []catalog.Event {
 	for _, part := range partsOf(other.Joined, other) {
-		a, b := titleName(&joined[0]), titleName(&part)
-		if len(joined) <= mostTaken && a != nil && b != nil && a.Key != b.Key && d.readAlike(a.Text, b.Text) {
-			joined = append(slices.Clip(joined), part)
-			winner.Joined = joined
+		parts := partsOf(joined, own)
+		a, b := titleName(&parts[0]), titleName(&part)
+		known := slices.ContainsFunc(parts, func(e catalog.Event) bool { return e.ID == part.ID })
+		if !known && len(parts) <= mostTaken && a != nil && b != nil && a.Key != b.Key && d.readAlike(a.Text, b.Text) {
+			joined = append(slices.Clip(parts), part)
+		}
+	}
+	return joined
+}
+
+// noteAliased joins each event whose title has become an alias to the ranked ones of its kind that go by that place's
+// name. If those have no reports, nothing is merged, but it takes their name and their next reports all the same.
+func (d *draft) noteAliased() {
+	byTitle := map[string][]*catalog.Event{}
+	var titled []*catalog.Event
+	for _, events := range [][]catalog.Event{d.Events, d.Faded} {
+		for i := range events {
+			if e := &events[i]; e.Published && titleName(e) != nil {
+				titled, byTitle[titleName(e).Key] = append(titled, e), append(byTitle[titleName(e).Key], e)
+			}
+		}
+	}
+	for _, e := range titled {
+		for _, reading := range d.namesIn(e.Called) {
+			for _, other := range byTitle[reading.Key] {
+				if other.Kind == e.Kind && reading.Key != titleName(e).Key {
+					e.Joined, other.Joined = d.joinedWith(e.Joined, e, other), d.joinedWith(other.Joined, other, e)
+				}
+			}
 		}
 	}
 }
@@ -73,27 +100,36 @@ func (d *draft) partJoined(s *sample) {
 // waitsToPart reports whether e is joined by an alias that is gone. The evidence is then not to reshape it.
 func (d *draft) waitsToPart(e *catalog.Event) bool {
 	return slices.ContainsFunc(e.Joined, func(part catalog.Event) bool {
-		return part.ID != e.ID && d.Heir(part.ID) == e.ID && !d.readAlike(e.Joined[0].Called, part.Called)
+		return part.ID != e.ID && !d.readAlike(e.Joined[0].Called, part.Called)
 	})
 }
 
 // leaving returns the events that part from whole, which is then as it was before them. It
 // stays one with those that a ruling, or by now the evidence, holds it together with.
 func (d *draft) leaving(s *sample, whole *catalog.Event) (parts []catalog.Event) {
-	own, stay := whole.Joined[0], whole.Joined[:1:1]
-	for _, part := range filter(whole.Joined[1:], func(part catalog.Event) bool { return d.Heir(part.ID) == whole.ID && !d.ruledOn(whole.ID) }) {
-		d.redirect(part.ID, whole.ID) // It may have come by way of a part that leaves.
+	own, stay, parted := whole.Joined[0], whole.Joined[:1:1], false
+	for _, part := range whole.Joined[1:] {
+		if d.Heir(part.ID) == whole.ID {
+			d.redirect(part.ID, whole.ID) // It may have come by way of a part that leaves.
+		}
+	}
+	for _, part := range whole.Joined[1:] {
 		switch {
+		case d.ruledOn(whole.ID):
 		case d.readAlike(own.Called, part.Called):
 			stay = append(stay, part)
-		case !s.groupsTogether(*titleName(&own), *titleName(&part)):
+		case s.groupsTogether(*titleName(&own), *titleName(&part)):
+		case d.Merged[part.ID] == whole.ID:
 			delete(d.Merged, part.ID)
 			part.FadedAt, part.LingersUntil = whole.FadedAt, whole.LingersUntil
 			parts = append(parts, part)
 			d.announceSplit(whole.ID, part.ID)
+			fallthrough
+		default:
+			parted = true
 		}
 	}
-	if len(parts) > 0 {
+	if parted {
 		own.FadedAt, own.LingersUntil, own.Published, own.Took = whole.FadedAt, whole.LingersUntil, whole.Published, whole.Took
 		if d.coversGround(whole) {
 			own.Shape, own.Reach = whole.Shape, whole.Reach // No listed name gave it that.

@@ -16,6 +16,9 @@ func (d *draft) reconcile(s *sample) {
 	d.notePlaceholders(s.placeholders)
 	d.keepRuled()
 	d.partJoined(s)
+	if d.in.Reread && !d.growOnly {
+		d.noteAliased()
+	}
 	priors := d.findPriors(s)
 	d.partHazards(s, priors)
 	bar := d.newBar(s, priors)
