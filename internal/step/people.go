@@ -98,8 +98,9 @@ func scaled(sum uint64, last uint32) uint64 {
 // closedVote is a person's word on a closed event, from before or after its closing.
 type closedVote struct {
 	tally.Drawn
-	event  int
-	closed bool
+	producer, event int
+	// stands is false if its sender has corrected, withdrawn or ended it.
+	closed, stands bool
 }
 
 // closedVotes samples the people who report the scheme's closed events. It has all whose device is at most last.
@@ -111,9 +112,11 @@ func (r *run) closedVotes(at tally.Moment) (votes []closedVote, last uint32, _ e
 	last = math.MaxUint32
 	for i, sample := range samples {
 		site := r.Rules.Site(r.Producers[i].ID)
+		corrected, ended := tally.Corrected(sample), r.scheme.Ended(sample, site)
 		for _, d := range sample {
-			if placed := r.scheme.Place(&d.Features, site, d.Before); placed.Event >= 0 {
-				votes, last = append(votes, closedVote{d, placed.Event, placed.Closed}), min(last, tally.LastDevice(d.Weight))
+			if placed := r.scheme.Place(&d.Features, site, d.Before); placed.Event >= 0 && d.Weight > 0 {
+				votes = append(votes, closedVote{d, i, placed.Event, placed.Closed, !corrected[d.Seq] && !ended[d.Seq]})
+				last = min(last, tally.LastDevice(d.Weight))
 			}
 		}
 	}
@@ -226,13 +229,22 @@ func (r *run) turnoutOf(e Scored) (turnout, error) {
 	}
 	votes, last, err := r.closedVotes(tally.Final)
 	last = min(last, known.last())
-	for _, v := range votes {
+	// As in a score, a sender counts once, and so do the forwards of one text at a cloudlet.
+	type voice struct {
+		producer int
+		hash     uint32
+	}
+	counted := map[voice]bool{}
+	for _, v := range slices.Backward(votes) {
+		sender, text := voice{v.producer, v.Device()}, voice{v.producer, v.Voice()}
 		_, repeats := slices.BinarySearch(earlier, v.Device())
 		switch {
-		case v.event != e.Index || v.closed || v.Device() > last:
+		case v.event != e.Index || v.closed || v.Device() > last || counted[sender]:
 		case repeats:
+			counted[sender] = true
 			repeaters++
-		default:
+		case v.stands && !counted[text]:
+			counted[sender], counted[text] = true, true
 			fresh.Add(tally.Sum{Score: v.Value * r.scheme.Events[e.Index].Weight, Reporters: 1})
 		}
 	}

@@ -90,7 +90,7 @@ func (w *Window) SampleFrom(q Query, floor uint64) []Drawn {
 
 // withLaterWords completes what draw has yielded, and puts it in order of rising Seq.
 func (w *Window) withLaterWords(q Query, drawn []Drawn) []Drawn {
-	if !q.alone && !q.Closed {
+	if !q.alone {
 		drawn = append(drawn, w.laterWords(q.At, drawn)...)
 	}
 	slices.SortFunc(drawn, bySeq)
