@@ -21,3 +21,4 @@
 - **Second fix, in part:** The largest kind of miss was last words. `feature/lastwords.go` makes a call of one's own expected death, a doubt of surviving, a message that says it is the last, and love that others are to pass on.
   `TestLastWordsAreACall` shows it. Of 65 hard pleas that it was written from, calls rose from 37 to 48, and of 22 more last words by the same model from 8 to 19. 26 look-alikes gave 3 calls before and after, and 21,071 real messages one more.
 - **Still open:** "Grandpa is very quiet and cold" and "goodbye everyone" score as small talk does. A bar low enough for them makes a call of most of that, which would bury the true calls.
+- **Tried and failed:** Training again with 28 last words and 8 farewells, in place of that rule. It made calls of 51 of the 65 and 14 of the 22, but let chatter hide a plea, and made calls of three harmless texts of the tests.

@@ -57,7 +57,7 @@ func TestWhatFindsACallerIsOnARow(t *testing.T) {
 
 		"a withdrawal comes first": {reports{withID("2", "1", report.Report{Reporter: "a", Withdraws: true}), withID("1", "", ticks("a", elm, ""))}, "12 Elm Street|0| clear"},
 		"a correction comes first": {
-			reports{withID("2", "1", ticks("a", "We are trapped at 21 Elm Street", "")), withID("1", "", ticks("a", elm, ""))}, "21 Elm Street|0|, 12 Elm Street|0| clear"},
+			reports{withID("2", "1", ticks("a", "We are trapped at 21 Elm Street", "")), withID("1", "", ticks("a", elm, ""))}, "21 Elm Street|0|, 21 Elm Street|0|"},
 		"an addition comes first": {reports{withID("2", "1", says("a", "18 Cypress Lane", "1")), withID("1", "", ticks("a", trapped, ""))}, "18 Cypress Lane|0|1"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -34,17 +34,15 @@ func (a *Alarm) lateCorrection(r reader, it *item, overtaken *call.Call) (call.C
 		return call.Call{}, err
 	}
 	got, w := r.read(saved), &word{says: call.FollowUp, corrects: overtaken.Key}
-	if got.Danger {
-		w.says = call.Corrected // it has a row of its own
-	} else {
+	if !got.Danger { // a plea has a row of its own already, and only adds to this one
 		r.wordOnCorrected(w, got, r.read(plea))
 	}
 	c := r.callWith(got, w)
-	if got.Danger {
-		c.Contact, c.Where = "", call.Where{}
-	}
 	// The hubs may have it already, as a word on nothing. Here it is its sender's last.
-	c.Key, c.Origin, c.Flood = max(c.Key^overtaken.Key, 1), max(c.Origin^overtaken.Origin, 1), overtaken.Flood
+	c.Key, c.Flood = max(c.Key^overtaken.Key, 1), overtaken.Flood
+	if c.Origin ^= overtaken.Origin; c.Origin == overtaken.Origin || overtaken.Origin == 0 { // one of the two has none
+		c.Origin = 0
+	}
 	c.Received = time.UnixMilli(max(overtaken.Received.UnixMilli(), 0) + 1).UTC()
 	return c, nil
 }

@@ -206,14 +206,27 @@ func keyOf(producer string, saved store.Saved) uint64 {
 // addedSite ends the place of a report whose "here" an export has spelt out.
 var addedSite = regexp.MustCompile(`(^|, )-?\d+\.\d{5}, -?\d+\.\d{5}$`)
 
-// originOf is keyOf without what an export and an import at another cloudlet change, in 49 bits.
+// originOf is keyOf without what an export and an import at another cloudlet change, in 49 bits. It is 0 if another report may have the same.
 func originOf(saved store.Saved) uint64 {
 	content := saved.Report
+	if !isDistinct(saved) {
+		return 0
+	}
 	content.Place = addedSite.ReplaceAllString(content.Place, "")
 	w := keyFields("", saved.Identity(), &content)
 	w.Text(content.Contact)
 	w.Bool(content.Danger)
+	w.Text(content.Time)
 	return max(digest(w)>>15, 1)
+}
+
+// isDistinct reports whether a report has more than its words and a line's number, which two shelters' logs may share.
+func isDistinct(saved store.Saved) bool {
+	const longestNumber = 11
+	r := &saved.Report
+	ownID := r.ID == "" || len(r.ID) > longestNumber && !strings.HasPrefix(r.ID, report.RowPrefix)
+	hasClock := strings.Contains(r.Time, ":") && !strings.Contains(r.Time, "T00:00:00")
+	return ownID || hasClock || call.SenderKey(r.Reporter) != 0 || r.Contact != "" || r.Location != nil
 }
 
 // format4KeyOf is the key by which the hubs know a call that was sent in that format. It differs only for a report without an ID.

@@ -67,6 +67,11 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	if err != nil || !called {
 		return nil, err
 	}
+	if got.Report.Replaced { // by their first call, which it was written before
+		if overtaker, err := a.overtakerOf(got); err != nil || overtaker != 0 && overtaker == known.first {
+			return nil, err
+		}
+	}
 	takesBackOther := got.Report.Withdraws && replaced.last != nil && replaced.last.Seq < known.first
 	if takesBackOther {
 		return nil, nil
