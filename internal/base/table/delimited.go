@@ -67,6 +67,9 @@ func newDelimited(in *lines, m *matcher, layout *Layout) (*delimited, error) {
 	if layout.Titles, err = m.titles(d.heading, rows[:line]); err != nil {
 		return nil, err
 	}
+	if err := m.checkGroups(rows, line); err != nil {
+		return nil, err
+	}
 	if layout.Format = "CSV"; line > 0 {
 		layout.Format = fmt.Sprintf("CSV, below the header on line %d", line+1)
 	}

@@ -17,6 +17,8 @@ type Schema struct {
 	// Spare, unless nil, gives a sort other than 0 to the name of a column that the caller wants to see if it stands for no field.
 	// inList is true for a member of a JSON list of objects.
 	Spare func(name string, inList bool) int
+	// CheckGroups, unless nil, sees the columns under a header of two rows, and may refuse the file.
+	CheckGroups func([]Grouped) error
 	// Part, unless empty, is the only sheet or JSON list to read.
 	Part string
 	// Needs lists groups of fields. The file must have one field of each group.

@@ -74,7 +74,7 @@ func newWorkbook(in io.Reader, m *matcher, layout *Layout) (w *workbook, err err
 		switch visible := slices.Contains(wanted, s); {
 		case visible && (slices.Equal(s.names, best.names) || m.alike(s.fields, best.fields)):
 			titles, err := m.titles(s.heading, s.first[:s.line-1])
-			if err != nil {
+			if err = cmp.Or(err, m.checkGroups(s.first, s.line-1)); err != nil {
 				return nil, fmt.Errorf("sheet %q: %w", s.name, err)
 			}
 			attached, err := w.attached(s.name)
@@ -86,6 +86,8 @@ func newWorkbook(in io.Reader, m *matcher, layout *Layout) (w *workbook, err err
 			read, layout.Titles = append(read, fmt.Sprintf("%q below row %d", s.name, s.line)), append(layout.Titles, titles...)
 		case visible && s.mayHoldRows(best) && m.rivals(s.fields, best.fields):
 			return nil, m.rivalParts("sheet", best.name, s.name)
+		case visible && s.continues(best):
+			return nil, fmt.Errorf("sheet %.80q may go on with the rows of sheet %.80q, and has no header: give it one, or %s", s.name, best.name, m.schema.ChoosePart)
 		default:
 			layout.IgnoredParts = append(layout.IgnoredParts, s.name)
 		}

@@ -226,7 +226,7 @@ func (o Options) schema() (table.Schema, error) {
 		Fields: fields,
 		Qualifiers: []string{"incident", "report", "case", "service", "request", "sr", "ticket", "call", "complaint",
 			"issue", "problem", "message", "tweet", "public", "gps", "geo", "your"},
-		Chosen: chosen, Part: o.Sheet, CallerUses: true, Spare: sortOfSpare,
+		Chosen: chosen, Part: o.Sheet, CallerUses: true, Spare: sortOfSpare, CheckGroups: o.checkGroups,
 		ChoosePart: "name one with --sheet NAME, and import each that holds reports in turn",
 		Needs:      [][]string{{"text", "title", "notes", "tags", "photos"}},
 		Remedy:     "add a header line, or name the column with --column text=NAME",

@@ -34,12 +34,13 @@ const apartM = 250
 // choosePlace fills the place, the position and its accuracy.
 func (c *choice) choosePlace() {
 	scene := map[int][]table.Cell{}
-	hasScene := false
+	hasStreet := !c.decided[placeField] && len(c.partsOfScene(street)) > 0
+	hasScene := hasStreet
 	for field := placeField; field <= accuracyField; field++ {
 		scene[field] = slices.DeleteFunc(c.offered[field].All(), func(cell table.Cell) bool { return c.named(field, cell, formsOwnFix) })
 		if field == placeField {
 			scene[field] = sceneFirst(scene[field])
-		} else if len(scene[placeField]) > 0 && isScene(scene[placeField][0]) {
+		} else if hasStreet || len(scene[placeField]) > 0 && isScene(scene[placeField][0]) {
 			scene[field] = slices.DeleteFunc(scene[field], func(cell table.Cell) bool { return c.named(field, cell, callersOwn) })
 		}
 		hasScene = hasScene || len(scene[field]) > 0

@@ -1,0 +1,13 @@
+# A sheet that went on without a header was left out
+
+**Found by.** The model tester `blind12`.
+
+**How it showed.** Twenty calls in a second sheet were only named as an ignored sheet, with exit status 0.
+
+**Cause.** Its first row was taken for a header that names no field.
+
+**Fix.** The workbook is refused if a sheet begins with a row that is shaped like those of the sheet that is read.
+
+**Test.** `importer.TestASheetThatGoesOnWithoutAHeaderIsRefused`.
+
+**Cost.** A sheet of notes with that shape needs `--sheet`.

@@ -1,0 +1,14 @@
+# A header of two rows lost its groups' meaning
+
+**Found by.** The model tester `blind12`.
+
+**How it showed.** "Call taker" above "Phone" made all callers one reporter, so one cleared the call of another. An x under "Life in danger?" and "Yes" made no call.
+
+**Cause.** Each name came from one row.
+
+**Fix.** Such a file is refused, with the name to write, if a group asks about danger, or makes a phone or one of several places somebody else's. Other groups are passed over as before.
+The names are not joined, since the rows that an earlier release imported are known by how it read them.
+
+**Test.** `importer.TestAGroupThatChangesWhatANameMeansIsRefused`, `TestOtherRowsAroundAHeaderNeedNoFlag`.
+
+**Cost.** The user must edit the header, or settle that field with `--column`.
