@@ -9,3 +9,5 @@
 - **Cost:** Reports of one victim that have no pin and no other name are no longer one event. They are still calls.
 - **Still open:** A missing person's name is kept on purpose. Such reports have nothing else in common, so without it they would form no event.
   "Maria Lopez needs water" has the grammar of "Cedar Heights needs water", and only a list of the world's names could tell them apart.
+- **Tried and failed:** Taking the subject of "is missing" for a person, as that of "is trapped" is. The marked test then passes, but twelve people who each write
+  "Maria Lopez is missing" without a pin are in no row, where they were one of twelve. A missed event is worse than a title that says "at Maria Lopez".

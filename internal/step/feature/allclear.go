@@ -89,7 +89,7 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	if over.Kinds == k.all && whole.kinds() != 0 { // "false alarm, the boat was not for us"
 		over = stated
 		over.Kinds |= whole.kinds() &^ k.lives
-		if slices.ContainsFunc(all[1:], func(s statement) bool { return s.explains && !s.has(cueBad|cueNot|cueNone|cueWorse) }) && whole.has(cueOutright|cueRetract) {
+		if slices.ContainsFunc(all, func(s statement) bool { return s.explains && !s.has(cueBad|cueNot|cueNone|cueWorse) }) && whole.has(cueOutright|cueRetract) {
 			over.Kinds |= k.passing &^ k.flood // "false alarm, it was the drain"
 		}
 	}
@@ -138,9 +138,12 @@ func (s *statement) undoes() bool {
 	return again || s.hearsay && !s.specific() || s.has(cueTrue) || vague && s.has(cueGone) && s.has(cueOut|cueDown) || s.has(cueHeight) && !s.explains && !s.has(cueMended|cueFine|cueSafe)
 }
 
-// explainsRetraction reports whether statement i says what the thing was that an earlier one takes back: "false alarm, just steam".
+// explainsRetraction reports whether statement i says what the thing was that another takes back: "false alarm, just steam".
 func explainsRetraction(all []statement, i int) bool {
-	return (all[i].explains || all[i].limits) && len(all) <= maxStatement && slices.ContainsFunc(all[:i], func(s statement) bool {
+	if !all[i].explains && !all[i].limits || len(all) > maxStatement {
+		return false
+	}
+	return i+1 < len(all) && all[i+1].has(cueOutright) || slices.ContainsFunc(all[:i], func(s statement) bool {
 		return s.has(cueOutright) || s.has(cueRetract) && !s.specific() && (all[i].explains || !all[i].placed && all[i].kinds() == 0) || s.has(cueNot|cueNone) && (s.hazards() != 0 || s.wasNot) && !s.has(cueNeed)
 	})
 }
@@ -276,7 +279,7 @@ func (k *kindSorts) denied(s, whole *statement) (Ending, doubt) {
 			return ended, noDoubt
 		}
 		return k.calledOff(s, kinds), noDoubt
-	case news != 0 && news&^(cueOut|cueDown|cueGone) == 0 && s.kinds()&k.passing == 0 && whenLost != 0 && !s.has(cueNow):
+	case news != 0 && news&^(cueOut|cueDown|cueGone) == 0 && s.kinds()&k.passing == 0 && whenLost != 0 && (!s.has(cueNow) || s.about.supplies&k.services != 0):
 		return k.named(s, whenLost), noDoubt
 	case s.has(cueHarm) && s.nouns|s.subject|s.object == 0 && s.about.words|s.about.supplies == 0:
 		return Ending{Kinds: k.unharmed(s, whole)}, noDoubt
@@ -357,6 +360,10 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 	if (s.nouns != 0 || s.ofAnother) && s.has(cueHave) && !s.has(cueOut|cueMended|cueQuelled) {
 		return 0 // "the neighbours have power"
 	}
+	quenchable := s.kinds() & k.fire
+	if s.nouns|s.object != 0 && !s.has(cueVerb) {
+		quenchable = 0 // it is they who are out
+	}
 	for _, news := range [...]struct {
 		cues cue
 		ends KindSet
@@ -367,7 +374,7 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 		{cueQuelled, s.kinds() &^ supplies &^ s.halted},
 		{cueBack | cueHave, supplies &^ k.fire},
 		{cueFound, supplies & k.needs},
-		{cueOut, s.kinds() & k.fire},
+		{cueOut, quenchable},
 		{cueDown, s.kinds() & k.flood},
 		{cueGone, s.hazards() | s.kinds()&k.passing},
 	} {
@@ -402,7 +409,7 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 			kinds = k.all &^ 1 &^ k.needs
 		case s.has(cueOut) && (s.people() == 0 || s.allOut) && !s.partial && !s.has(cueTaken|cueSafe) && (s.has(cueIt) || !s.has(cueHave)):
 			kinds |= k.fire
-		case s.has(cueBack) && s.turnedBack && !s.home && !personal && (!s.placed || s.detailed):
+		case s.has(cueBack) && s.turnedBack && !s.home && (!s.has(cueHave) || s.has(cueIt)) && !personal && (!s.placed || s.detailed):
 			kinds |= k.services // "it is back"
 		}
 	}
@@ -432,6 +439,10 @@ func (k *kindSorts) saved(s, whole *statement) Ending {
 			return Ending{}
 		}
 		return Ending{Perils: k.medical, People: cmp.Or(s.nouns, everyone)} // "the ambulance came"
+	case s.medics && s.has(cueBack) && !s.turnedBack && !s.specific() && !s.placed && !s.has(cueMistaken):
+		return Ending{Perils: k.medical, People: everyone}
+	case s.hospital && who&others != 0 && !s.strange && !s.has(cueNow|cueTaken|cueSaved|cueSafe|cueOut) && s.has(cueVerb|cuePlace) && s.kinds() == 0:
+		return Ending{Perils: k.medical, People: who}
 	case s.ofThing, otherThing && !surelyOfPeople, who == 0 && !unsaid && !s.has(cueTaken):
 		return Ending{}
 	case s.has(cueOut) && s.has(cueIt) && s.has(cueHave) && !s.has(cueTaken) && s.object == 0 && s.nouns == 0:

@@ -39,6 +39,9 @@ func (r *reading) markDoers(from, to int, cues []cue) {
 			break
 		}
 	}
+	if to-from > 3 && cues[from] == 0 && cues[from+1] == cueAnd && r.tokens[from+2].as.sense.supplies != 0 {
+		r.markHarmless(from, from+1, cues) // "heat and lights are back" says no less than "lights are back"
+	}
 	news := slices.IndexFunc(cues[from:to], func(c cue) bool { return c&goodNews&^cueHave != 0 })
 	for at := from + news + 1; news >= 0 && at < to; at++ {
 		text := r.tokens[at].own.text
@@ -124,6 +127,8 @@ func (r *reading) isSupplied(from, to int, cues []cue) bool {
 			what = what || text != "them" || r.tokens[verb].own.text != "found"
 		case i > verb && what && slices.Contains([]string{"from", "at", "we", "i", "en"}, text):
 			return !slices.ContainsFunc(cues[i:to], func(c cue) bool { return c&(cueNot|cueNone|cueCannot|cueStill|cueBad|cueWorse|cueHedge) != 0 })
+		case i > verb && text == "it" && r.anyCue(i, to, cueNow):
+			what = true // "I have it now"
 		case i > verb && (text == "us" || text == "me" || text == "off"):
 		case i < verb && own && t.pronoun()&sender == 0 && c&(cueNow|cueHave) == 0 && text != "just" && text != "finally":
 			return false // "someone got some"

@@ -192,7 +192,7 @@ func (r *reading) plainlyEnds(v *trained.Verdict, inText int) bool {
 	if inText == 0 || inText > runOn {
 		return false
 	}
-	nearly := v.Scores[trained.Trouble] < 2*trained.Unit && v.Scores[trained.Dispute] > 4*trained.Unit && r.hasSureNews(inText)
+	nearly := v.Scores[trained.Trouble] < ownDoubt && v.Scores[trained.Dispute] > 4*trained.Unit && r.hasSureNews(inText)
 	likely := !v.Trouble && v.Scores[trained.Dispute] > -2*trained.Unit || nearly
 	if v.Foreign { // The model lacks some words that the rule has.
 		likely = !slices.Contains(r.cues(inText), 0) && r.anyCue(0, inText, cueNow) || nearly && v.Scores[trained.Trouble] < -ownDoubt
@@ -202,7 +202,7 @@ func (r *reading) plainlyEnds(v *trained.Verdict, inText int) bool {
 		return false
 	}
 	over, _ := r.readEnding(inText, 0, false)
-	return over != Ending{}
+	return over != Ending{} && (!v.Trouble || v.Foreign && !v.Danger && inText <= short/2 || !r.mayTellOfTrouble(inText, v.Danger))
 }
 
 // sureNews are the words of good news that have no other sense, as "out", "over" and "got" have.
@@ -215,23 +215,62 @@ func (r *reading) hasSureNews(inText int) bool {
 	})
 }
 
+// mayTellOfTrouble reports whether some words of a text are not accounted for by its good news. They may be
+// the trouble that the model hears: "nobody is hurt, my son is turning blue".
+func (r *reading) mayTellOfTrouble(inText int, danger bool) bool {
+	cues := r.cues(inText)
+	all := r.statements(cues)
+	for i, c := range cues { // A call yields only if each word plays a part in the news.
+		if danger && (c == 0 && r.person(i) == 0 && r.tokens[i].as.sense.kinds() == 0 || c&cueDoer != 0 && c&cueCrew == 0 || c&cueWant != 0 && i > 0 && !r.anyCue(0, i, cueNot|cueNone)) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(all, func(s statement) bool {
+		if ended, _ := r.sorts.endingOf(&s, &s); ended == (Ending{}) {
+			aside := s.has(cueFine|cueMended|cueBack) && !s.has(cueNot|cueNone)
+			return s.strange || s.has(cueBad|cueCannot) || !aside && (s.specific() || s.placed || s.has(cueWant|cueHeight|cueNot|cueNone))
+		}
+		denied := s.has(cueNot|cueNone) || r.sorts.saysPlainly(&s) || s.about.signs != 0 && s.kinds() == 0
+		mixed := s.has(cueBad) && (!denied && s.kinds()&^r.sorts.closure(s.hazards()) != 0 || danger && !denied)
+		return s.strange || mixed || danger && (s.placed || s.has(cueHeight) && !s.has(cueMended) || s.nouns != 0 && !s.has(cueSaved|cueOut|cueSafe|cueFound))
+	})
+}
+
 // onlyGoodNews reports whether every word of a text is known, and none tells of trouble. Unless the model
 // leans to it, only a retraction or a rescue will do.
 func (r *reading) onlyGoodNews(v *trained.Verdict, inText int) bool {
-	if v.Trouble && v.Scores[trained.Trouble] > ownDoubt+trained.Unit {
+	if v.Trouble && v.Scores[trained.Trouble] > 2*ownDoubt+trained.Unit {
 		return false
 	}
-	sure := cueOutright | cueRetract | cueUntrue | cueSaved
-	if v.Scores[trained.Dispute] >= 0 && !v.Danger {
-		sure = sureNews
-	}
-	all := r.statements(r.cues(inText))
+	leans, all := v.Scores[trained.Dispute] >= 0 && !v.Danger, r.statements(r.cues(inText))
 	tells := func(s statement) bool {
-		return s.has(sure) || s.quenched || s.belittles || !v.Trouble && s.subject&sender != 0 && s.has(cueTaken) && s.has(cueHaven)
+		switch {
+		case v.Trouble && v.Scores[trained.Trouble] > ownDoubt+trained.Unit:
+			return leans && r.sorts.saysPlainly(&s)
+		case s.has(cueOutright | cueRetract | cueUntrue | cueSaved), s.quenched, s.belittles, s.supplied && !v.Danger:
+			return true
+		}
+		ownSafety := s.subject&sender != 0 && (s.has(cueSafe) || s.has(cueTaken) && s.has(cueHaven))
+		return leans && (s.has(sureNews) || r.sorts.saysPlainly(&s) || s.hospital) || !v.Trouble && ownSafety
 	}
 	return slices.ContainsFunc(all, tells) && !slices.ContainsFunc(all, func(s statement) bool {
-		return s.strange && !s.explains || s.has(cueBad|cueHeight|cueStill|cueBut|cueNot|cueNone) || s.specific() && !s.has(goodNews&^cueHave|cuePast)
+		troubled := s.has(cueBad) && !r.sorts.saysPlainly(&s) || s.has(cueHeight|cueStill|cueBut|cueNot|cueNone)
+		return troubled || s.strange && !s.explains || s.specific() && !s.has(goodNews&^cueHave|cuePast) && !s.hospital
 	})
+}
+
+// saysPlainly reports whether a statement's news has one sense with its subject: "the fire is out", unlike "the power is out".
+func (k *kindSorts) saysPlainly(s *statement) bool {
+	switch hazards := s.hazards(); {
+	case s.placed || s.strange:
+		return false
+	case hazards == 0:
+		return s.turnedBack && s.has(cueBack) && s.about.supplies&k.services != 0 || s.has(cueGone) && s.has(cueVerb) && s.about.things&k.passing != 0
+	case hazards == k.fire && s.has(cueOut):
+		return s.has(cueVerb)
+	default:
+		return hazards&^(k.flood|k.imagined) == 0 && s.about.things == 0 && (s.has(cueQuelled) || s.has(cueGone) && s.has(cueVerb))
+	}
 }
 
 // tellsOfDeed reports whether the text is one statement that somebody was saved or supplied, or that a fire is out.

@@ -40,6 +40,9 @@ func (r *reading) opensAnother(from, i, to int, cues []cue) bool {
 	if !bound && slices.Contains(limiting, text) && r.anyCue(from, i, cueNeed) && r.anyCue(from, i, cueNot|cueNone) {
 		return true
 	}
+	if !bound && text == "ya" && i > from+1 && i+1 < to && r.tokens[from].own.text == "ya" && r.asserts(from, i, cues) {
+		return true // "ya lo cortaron ya hay paso"
+	}
 	if bound || !r.isWhole(from, i, cues) {
 		return false
 	}
@@ -67,7 +70,9 @@ func (r *reading) opensAnother(from, i, to int, cues []cue) bool {
 		return restTells || c&(cueRetract|cueOutright) != 0
 	case c&cueBad != 0 && !r.anyCue(from, i, cueBad|cueNot|cueNone) && (before == "it" || slices.Contains(clitics, r.before(i-1).own.text)):
 		return true
-	case text == "my" && next&cueMistaken != 0:
+	case i > from+1 && cues[i-1]&(cueMended|cueQuelled|cueWorking) != 0 && next&(cueMended|cueQuelled|cueWorking|cueGone) != 0 && (c == cueBad || r.tokens[i].as.sense.kinds() != 0):
+		return true // "street reopened leak fixed"
+	case text == "there" && next&(cueVerb|cuePast) != 0, text == "my" && next&cueMistaken != 0:
 		return true
 	case text == "you" || text == "u":
 		return r.after(i).own.text == "can"

@@ -88,3 +88,16 @@ func TestAnyRunOfTheRulesWordsIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestGoodNewsTakesNoCallFromThePleaBesideIt(t *testing.T) {
+	e := NewExtractor(rules.Default())
+	for _, news := range []string{"Nobody is hurt", "no fire", "the power is back", "they fixed the road", "we got food", "ya hay luz"} {
+		for _, plea := range []string{"my son is having a seizure", "baby is not breathing", "we are trapped", "my dad is unconscious", "mi hijo no respira"} {
+			for _, text := range []string{news + ", " + plea, plea + ", " + news} {
+				if f := e.Extract(say(text), nil); !f.Danger {
+					t.Errorf("%q is no call, but %v", text, f.Stance)
+				}
+			}
+		}
+	}
+}

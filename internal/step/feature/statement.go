@@ -72,7 +72,7 @@ func (s *statement) specific() bool { return s.kinds() != 0 || s.named || s.stra
 func (s *statement) people() People {
 	who := s.subject
 	switch {
-	case s.partial || s.ofThing:
+	case s.partial || s.ofThing || s.backOn && !s.placed:
 		return 0
 	case s.object != 0:
 		who = s.object
@@ -82,7 +82,7 @@ func (s *statement) people() People {
 		who = s.nouns
 	case s.implied != 0 && who == 0 && !s.has(cueAll) && !s.specific() && s.has(cueSafe|cueOut|cueHaven|cueBack):
 		who = s.implied
-	case s.has(cueAll) && who == 0 && !s.has(cueIt|cueDown|cueQuelled) && !s.backOn:
+	case s.has(cueAll) && who == 0 && !s.has(cueIt|cueDown|cueQuelled):
 		who = everyone
 	}
 	if who&party != 0 && s.has(cueAll) && s.has(cueSaved|cueOut) {
@@ -163,7 +163,7 @@ func (r *reading) cues(inText int) []cue {
 		case text == "one" && before == "no", text == "bad" && after == "info", slices.Contains(courtesies, text):
 			cues[i] = cueIdle
 		case r.doubtsNews(i, inText), text == "working" && after == "on", text == "much" && before == "so" && after == "for", text == "list",
-			text == "out" && (strings.HasSuffix(before, "ing") && before != "everything" || after == "back" || after == "front"), text == "afuera" && !r.anyWord(0, i, []string{"ya"}),
+			text == "out" && (strings.HasSuffix(before, "ing") && before != "everything" || after == "back" || after == "front"), (text == "afuera" || text == "fuera" && after != "de") && !r.anyWord(0, i, []string{"ya"}),
 			(text == "quiet" || text == "calm") && r.anyPerson(max(i-3, 0), i):
 			cues[i] = cueHedge
 		case text == "out" && before == "it" && !slices.Contains(quenching, r.before(i-1).own.text) && !slices.Contains(leaving, r.before(i-1).own.text): // "checked it out"
@@ -185,7 +185,7 @@ func (r *reading) cues(inText int) []cue {
 			cues[i] = cueCrew // not who was missing
 		case text == "up" && before == "showed" && r.before(i-1).own.text != "they":
 			cues[i] = cueFound
-		case text == "casa" && before == "en" && r.anyWord(max(i-2, 0), i, []string{"esta", "estan"}), text == "with" && r.after(i).pronoun()&sender != 0 && cueOf(r.after(i+1).own.text) == cueNow:
+		case text == "casa" && before == "en" && r.anyWord(max(i-2, 0), i, []string{"esta", "estan"}), text == "with" && r.after(i).pronoun()&sender != 0 && (cueOf(r.after(i+1).own.text) == cueNow || r.after(i+1) == nobody && r.before(i).pronoun()&somebody != 0):
 			cues[i] = cueBack
 		case text == "vinieron" && after == "por" && r.after(i+1).pronoun() != 0:
 			cues[i] = cueSaved
@@ -193,6 +193,10 @@ func (r *reading) cues(inText int) []cue {
 			cues[i] = cueBack
 		case text == "free" && (after == "" || after == "now" || after == "and") && (before == "" || r.before(i).pronoun() != 0 || cueOf(before) == cueVerb && r.before(i-1).pronoun() != 0):
 			cues[i] = cueSaved
+		case text == "fuera" && after == "de" && r.after(i+1).own.text != "peligro": // "fuera de control"
+			cues[i] = cueHedge
+		case text == "down" && r.isObject(max(i-1, 0)) && r.before(i-1).own.text == "got", text == "outside" && before == "it" && r.before(i-1).own.text == "made":
+			cues[i] = cueOut
 		case text == "fire" && cueOf(after) == cueCrew:
 			cues[i] = cueCrew
 		case text == "ourselves" || text == "myself" || text == "self":
@@ -256,6 +260,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 		s.cues = cueHedge
 	}
 	s.from, s.to, s.turnedBack = from, to, r.anyWord(from, to, []string{"back", "regreso", "volvio", "devolvio"})
+	s.turnedBack = s.turnedBack || to-from == 2 && r.tokens[from].own.text == "ya" && r.anyWord(from, to, []string{"llego", "vino"})
 	s.onlyFreed = r.anyWord(from, to, []string{"pulled", "picked", "carried", "dug", "saco", "sacamos", "sacaron"})
 	if closes, supplied := r.isOneOf(closings, from, to), r.isOneOf(supplied, from, to) || r.isSupplied(from, to, cues); closes || supplied {
 		s = statement{from: from, to: to, cues: cueMended, closes: closes, supplied: supplied}
@@ -367,11 +372,11 @@ func (r *reading) onlyEnds(text string, c cue) KindSet {
 		return slices.ContainsFunc(strings.Fields(stems), func(stem string) bool { return strings.HasPrefix(text, stem) })
 	}
 	switch {
-	case c&cueDry != 0, begins("drain reced pumped desagu dren"):
+	case c&cueDry != 0, begins("drain reced pumped desagu dren escurr"):
 		return r.sorts.flood
 	case c&cueWorking != 0 && begins("back up"):
 		return r.sorts.services
-	case begins("shut cerr turned capped sealed been"):
+	case c&cueQuelled != 0 && begins("shut cerr turned tap") || begins("capped sealed"):
 		return r.sorts.leaks
 	case begins("apag exting sofoc doused smothered"):
 		return r.sorts.fire

@@ -299,7 +299,7 @@ func (r *reading) termsOfEnding(s *statement, ended Ending, cues []cue) Terms {
 	if s.has(cueNot|cueNone) && !terms.has(lesser) && slices.ContainsFunc(r.tokens[s.from:s.to], isRuin) {
 		terms = terms.with(denialOfRuin)
 	}
-	if s.antecedent != nil && !s.antecedent.has(goodNews&^cueHave|cueCrew) {
+	if s.antecedent != nil && !s.antecedent.has(goodNews&^(cueHave|cueDown)|cueCrew) {
 		terms = terms.and(r.termsOfNews(s.antecedent, kinds, cues))
 	}
 	return terms
