@@ -3,6 +3,8 @@ package feature
 import (
 	"cmp"
 	"slices"
+
+	trained "crest/internal/step/sense"
 )
 
 // doubt is how far a statement tells against an all-clear in the same text.
@@ -78,6 +80,11 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 		if s.has(cueNone|cueNot) && ended == (Ending{}) && !s.has(cueNeed|cuePast) && !s.placed { // "got water, no food"
 			left |= s.about.supplies
 		}
+		if ended == (Ending{}) && doubted != worrying && len(all) > 1 && len(all) <= runOn {
+			if heard, sure := r.troubleIn(s); sure {
+				doubted, left = unclear, left|heard
+			}
+		}
 		if doubted == worrying {
 			goesOn |= k.goingOn(s) | reportedBeside(s, all)
 		}
@@ -124,6 +131,15 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 		over.Narrow, over.Terms = narrow, terms
 	}
 	return over, 0
+}
+
+// troubleIn returns the kinds of a statement that the model surely takes for a trouble when it reads it alone, in words that the rule may lack.
+func (r *reading) troubleIn(s *statement) (kinds KindSet, sure bool) {
+	if s.explains || s.has(cuePast|cueFine|cueCrew|cueDoer) || !s.specific() && !s.placed || s.to > len(r.text.Tokens) {
+		return 0, false
+	}
+	v := r.readPart(s.from, s.to)
+	return r.bridge.fromModel(v.Kinds), v.Trouble && !v.Foreign && v.Scores[trained.Trouble] > ownDoubt+trained.Unit
 }
 
 // relapses is true of the end of "it came back and stopped".

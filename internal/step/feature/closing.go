@@ -36,7 +36,16 @@ var (
 
 // isOneOf reports whether the tokens from..to are one of some set phrases, and no question.
 func (r *reading) isOneOf(phrases []string, from, to int) bool {
+	needed := ""
+	for i := from; i < min(to, from+runOn) && needed == ""; i++ {
+		if text := r.tokens[i].own.text; !slices.Contains(padding, text) {
+			needed = text
+		}
+	}
 	return to-from <= runOn && !r.tokens[to-1].asks && slices.ContainsFunc(phrases, func(rest string) bool {
+		if !strings.Contains(rest, needed) {
+			return false
+		}
 		for i := from; i < to; i++ {
 			text := r.tokens[i].own.text
 			if next, after, _ := strings.Cut(rest, " "); text == next {

@@ -192,36 +192,38 @@ func (r *reading) plainlyEnds(v *trained.Verdict, inText int) bool {
 	if inText == 0 || inText > runOn {
 		return false
 	}
-	nearly := v.Scores[trained.Trouble] < ownDoubt && v.Scores[trained.Dispute] > 4*trained.Unit && r.hasSureNews(inText)
+	cues := r.cues(inText)
+	all := r.statements(cues)
+	nearly := v.Scores[trained.Trouble] < ownDoubt && v.Scores[trained.Dispute] > 4*trained.Unit && hasSureNews(all)
 	likely := !v.Trouble && v.Scores[trained.Dispute] > -2*trained.Unit || nearly
 	if v.Foreign { // The model lacks some words that the rule has.
-		likely = !slices.Contains(r.cues(inText), 0) && r.anyCue(0, inText, cueNow) || nearly && v.Scores[trained.Trouble] < -ownDoubt
+		likely = !slices.Contains(cues, 0) && r.anyCue(0, inText, cueNow) || nearly && v.Scores[trained.Trouble] < -ownDoubt
 	}
-	plain := likely || inText <= short && r.tellsOfDeed(inText) || !v.Danger && r.hasClosing(inText)
-	if !plain && (v.Foreign || !r.onlyGoodNews(v, inText)) {
+	plain := likely || inText <= short && r.tellsOfDeed(all) || !v.Danger && r.hasClosing(inText)
+	if !plain && (v.Foreign || !r.onlyGoodNews(v, all)) {
 		return false
 	}
 	over, _ := r.readEnding(inText, 0, false)
-	return over != Ending{} && (!v.Trouble || v.Foreign && !v.Danger && inText <= short/2 || !r.mayTellOfTrouble(inText, v.Danger))
+	return over != Ending{} && (!v.Trouble || v.Foreign && !v.Danger && inText <= short/2 || !r.mayTellOfTrouble(all, cues, v.Danger))
 }
 
 // sureNews are the words of good news that have no other sense, as "out", "over" and "got" have.
 const sureNews = goodNews&^(cueHave|cueOut|cueDown|cueGone) | cueDry
 
 // hasSureNews reports whether the text has such a word, denies a trouble, or says that some people are out.
-func (r *reading) hasSureNews(inText int) bool {
-	return slices.ContainsFunc(r.statements(r.cues(inText)), func(s statement) bool {
+func hasSureNews(all []statement) bool {
+	return slices.ContainsFunc(all, func(s statement) bool {
 		return s.has(sureNews) || s.quenched || s.has(cueOut) && s.subject != 0 || s.has(cueNone) && s.has(cueBad) && s.about.supplies == 0
 	})
 }
 
 // mayTellOfTrouble reports whether some words of a text are not accounted for by its good news. They may be
 // the trouble that the model hears: "nobody is hurt, my son is turning blue".
-func (r *reading) mayTellOfTrouble(inText int, danger bool) bool {
-	cues := r.cues(inText)
-	all := r.statements(cues)
+func (r *reading) mayTellOfTrouble(all []statement, cues []cue, danger bool) bool {
 	for i, c := range cues { // A call yields only if each word plays a part in the news.
-		if danger && (c == 0 && r.person(i) == 0 && r.tokens[i].as.sense.kinds() == 0 || c&cueDoer != 0 && c&cueCrew == 0 || c&cueWant != 0 && i > 0 && !r.anyCue(0, i, cueNot|cueNone)) {
+		known := c != 0 || r.person(i) != 0 || r.tokens[i].as.sense.supplies != 0
+		rescuer := c&cueCrew != 0 || i+1 < len(cues) && cues[i+1]&cueSaved != 0
+		if danger && (!known || c&cueDoer != 0 && !rescuer || c&cueWant != 0 && i > 0 && !r.anyCue(0, i, cueNot|cueNone)) {
 			return true
 		}
 	}
@@ -238,11 +240,11 @@ func (r *reading) mayTellOfTrouble(inText int, danger bool) bool {
 
 // onlyGoodNews reports whether every word of a text is known, and none tells of trouble. Unless the model
 // leans to it, only a retraction or a rescue will do.
-func (r *reading) onlyGoodNews(v *trained.Verdict, inText int) bool {
+func (r *reading) onlyGoodNews(v *trained.Verdict, all []statement) bool {
 	if v.Trouble && v.Scores[trained.Trouble] > 2*ownDoubt+trained.Unit {
 		return false
 	}
-	leans, all := v.Scores[trained.Dispute] >= 0 && !v.Danger, r.statements(r.cues(inText))
+	leans := v.Scores[trained.Dispute] >= 0 && !v.Danger
 	tells := func(s statement) bool {
 		switch {
 		case v.Trouble && v.Scores[trained.Trouble] > ownDoubt+trained.Unit:
@@ -274,9 +276,8 @@ func (k *kindSorts) saysPlainly(s *statement) bool {
 }
 
 // tellsOfDeed reports whether the text is one statement that somebody was saved or supplied, or that a fire is out.
-func (r *reading) tellsOfDeed(inText int) bool {
-	all := r.statements(r.cues(inText))
-	all = slices.DeleteFunc(all, func(s statement) bool { return !s.specific() && s.cues&^cueIdle == 0 })
+func (r *reading) tellsOfDeed(all []statement) bool {
+	all = slices.DeleteFunc(slices.Clone(all), func(s statement) bool { return !s.specific() && s.cues&^cueIdle == 0 })
 	if len(all) != 1 || all[0].has(cueNot|cueNone|cueWant|cueHeight|cueAnd|cueBut|cueStill|cuePast) {
 		return false
 	}

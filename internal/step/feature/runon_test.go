@@ -73,6 +73,7 @@ func TestAnyRunOfTheRulesWordsIsRead(t *testing.T) {
 	common := strings.Fields("it out the we no not is was lo la ya and so us of all got put fire water just need were my trapped at ,")
 	e, random := NewExtractor(rules.Default()), rand.New(rand.NewPCG(1, 2))
 	r := e.newReading()
+	r.read(say("good morning dozens ill after the donated chicken"), nil)
 	for range 10000 {
 		var text []string
 		for range 1 + random.IntN(7) {
@@ -92,7 +93,7 @@ func TestAnyRunOfTheRulesWordsIsRead(t *testing.T) {
 func TestGoodNewsTakesNoCallFromThePleaBesideIt(t *testing.T) {
 	e := NewExtractor(rules.Default())
 	for _, news := range []string{"Nobody is hurt", "no fire", "the power is back", "they fixed the road", "we got food", "ya hay luz"} {
-		for _, plea := range []string{"my son is having a seizure", "baby is not breathing", "we are trapped", "my dad is unconscious", "mi hijo no respira"} {
+		for _, plea := range []string{"my son is having a seizure", "baby is not breathing", "we are trapped", "my dad is unconscious", "mi hijo no respira", "come get us"} {
 			for _, text := range []string{news + ", " + plea, plea + ", " + news} {
 				if f := e.Extract(say(text), nil); !f.Danger {
 					t.Errorf("%q is no call, but %v", text, f.Stance)

@@ -262,7 +262,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	s.from, s.to, s.turnedBack = from, to, r.anyWord(from, to, []string{"back", "regreso", "volvio", "devolvio"})
 	s.turnedBack = s.turnedBack || to-from == 2 && r.tokens[from].own.text == "ya" && r.anyWord(from, to, []string{"llego", "vino"})
 	s.onlyFreed = r.anyWord(from, to, []string{"pulled", "picked", "carried", "dug", "saco", "sacamos", "sacaron"})
-	if closes, supplied := r.isOneOf(closings, from, to), r.isOneOf(supplied, from, to) || r.isSupplied(from, to, cues); closes || supplied {
+	if closes, supplied := r.isOneOf(closings, from, to), r.isOneOf(supplied, from, to) || r.isSupplied(from, to, cues); (closes || supplied) && !slices.Contains(cues[from:to], cueWorse) {
 		s = statement{from: from, to: to, cues: cueMended, closes: closes, supplied: supplied}
 		for i := from; i < to && !r.anyWord(from+1, to, []string{"it", "help", "assistance", "ayuda", "nada", "anything"}); i++ {
 			s.subject |= r.tokens[i].pronoun()
