@@ -182,5 +182,7 @@ Once each, side by side, at a load average of 60 to 300, so the delays are rough
 |---|---|---|---|---|---|---|
 | 3babf29 | 10,383, 8,834 | 46,628 | 21% | 1.4 s, 2.1 s | 2.9 s, 6.6 s | 4.5 s |
 | 60f6fa8 | 12,801, 6,163 | 64,783 | 23% | 1.3 s, 2.6 s | 3.0 s, 7.4 s | 5.2 s |
+| d538bd5, on 20 minutes, at a load average of 45 | 14,714, 7,628 | 71,508 | 25% | 0.5 s, 0.6 s | 2.1 s, 4.6 s | 5.2 s |
+| The same, two epochs of `--epoch 5m` | 17,995, 7,807 | 70,100 | 5% | 0.5 s, 0.8 s | 0.9 s, 3.2 s | |
 
 Cloudlets now name their writers, and are told of fewer callers. The later commit also reads more reports as calls. The run is too short for a writer's last look, after 11 minutes.

@@ -58,6 +58,8 @@ type caller struct {
 	// first is the seq of its first call and firstAt its time, and last is the time of its last.
 	first         uint64
 	firstAt, last time.Time
+	// claimed is the earliest time that any of its calls gives, or else has.
+	claimed time.Time
 	// wroteSince is true if its last message is no call, or may be none. It is known only where a retraction needs it.
 	wroteSince bool
 }
@@ -84,6 +86,9 @@ func (c *callers) note(got *reading) {
 	}
 	if got.Received.After(known.last) {
 		known.last = got.Received
+	}
+	if claimed := got.claimed(); known.claimed.IsZero() || claimed.Before(known.claimed) {
+		known.claimed = claimed
 	}
 	same := func(p plea) bool { return p.trouble == got.Trouble() && slices.Equal(p.places, got.Phrases) }
 	if len(known.pleas) <= mostPleas && !slices.ContainsFunc(known.pleas, same) {

@@ -122,3 +122,24 @@ func TestALateWithdrawalMarksNoRowWhoseSenderHasWrittenSince(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOlderFileThatIsImportedLaterFillsNoRow(t *testing.T) {
+	imported := func(at string, r report.Report) report.Report { r.Time, r.Relayed = at, true; return r }
+	for at, want := range map[string]string{"2027-01-05T09:00:00Z": "|", "2027-01-06T15:20:00Z": "12 Oak Street|12 Oak Street", "": "12 Oak Street|12 Oak Street"} {
+		d := newBoard(newBench(t))
+		d.saveEach(imported("2027-01-06T15:10:00Z", ticks("a", trapped, "555 0101")))
+		rows := d.saveEach(imported(at, says("a", "12 Oak Street", "555 0101")))
+		if got := rows[0].Name + "|" + rows[0].LatestText; got != want || rows[len(rows)-1].Name != "12 Oak Street" {
+			t.Errorf("after a row of %q the rows are %s", at, summary(rows))
+		}
+	}
+}
+
+func TestAnOldAllClearThatBroughtAContactMarksNothing(t *testing.T) {
+	d := newBoard(newBench(t))
+	d.save(ticks("a", trapped, ""), says("a", "We have been rescued", "555 0102"))
+	d.readByFormat4(call.Danger, call.AllClear)
+	if rows := d.settle(); slices.ContainsFunc(rows, isMarked) {
+		t.Error("the rows are", summary(rows))
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"crest/internal/base/contain"
 	"crest/internal/base/wire"
@@ -35,6 +36,14 @@ type reading struct {
 	store.Saved
 	feature.Features
 	muted bool
+}
+
+// claimed is the time that a report gives, or else that of its arrival.
+func (got *reading) claimed() time.Time {
+	if at, ok := report.ParseTime(got.Report.Time); ok {
+		return at
+	}
+	return got.Received
 }
 
 // reader reads one cloudlet's reports by the rules and the catalog of one moment.
@@ -67,7 +76,7 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 	if site := r.Rules.Site(r.producer); w.visiting && got.Report.Here && site != nil && c.At == *site {
 		c.AtSite = true
 	}
-	if w.visiting && got.Report.Relayed { // it has the time of its import, and may be from before the call
+	if w.predates || w.visiting && got.Report.Relayed { // it has the time of its import, and may be from before the call
 		c.MayBeStale, c.Aside = true, true
 	}
 	if w.corrects != 0 && w.says == call.Danger && c.Place == "" && !got.Meant { // "the blue house" replaces a wrong address too

@@ -23,6 +23,8 @@ type word struct {
 	aside, bare, reports bool
 	// visiting means that its sender called at another cloudlet, so "here" is only where they are now.
 	visiting bool
+	// predates means that it was imported, with an earlier time than its sender's calls.
+	predates bool
 	// positionOnly means that it repeats the words of that message, and adds a photo's position.
 	positionOnly bool
 }
@@ -127,10 +129,11 @@ func (r reader) concludesOver(got, plea *reading) bool {
 func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *word {
 	trouble := r.trouble(got)
 	aboutAnotherReport := got.Report.IsCorrection() && !corrects
+	w.predates = got.Report.Relayed && got.claimed().Before(known.claimed)
 	switch {
 	case got.Report.Withdraws:
 		w.says = call.TakenBack
-	case !aboutAnotherReport && known.endedBy(got):
+	case !aboutAnotherReport && known.endedBy(got) && !w.predates:
 		w.says = call.AllClear
 	case !corrects:
 		// "A tree is down at 14 Elm Street" does not say where its sender is trapped.

@@ -27,7 +27,9 @@ func (x index) noteNewest(sc *scene, n int, c *call.Call) {
 	}
 	newer, staleNews := !momentOf(c).before(sc.LatestAt), c.MayBeStale && c.Says != call.Danger
 	// No time tells whether such good news came before or after the words at another cloudlet, which then stand.
-	if staleNews {
+	if imported := c.Relayed && c.Aside; staleNews && imported {
+		newer = sc.Latest == 0
+	} else if staleNews {
 		newer = newer && !x.hasWordsFromElsewhere(sc, x.producerOf(sc, n))
 	} else if sc.LatestMayBeStale && sc.Latest != 0 {
 		newer = newer || x.producerOf(sc, n) != x.producerOf(sc, sc.Latest)

@@ -26,17 +26,21 @@ func (s sorter) judgeAgain(old *filed, producer string, c *call.Call) {
 		}
 	}
 	if !sc.shared() {
-		s.change(sc, func() { s.hear(sc, sc.Sender, c, s.endsOldRow(sc, producer, c)) })
+		s.change(sc, func() { s.hear(sc, sc.Sender, c, s.endsOldRow(old, producer, c)) })
 	}
 }
 
-func (x index) endsOldRow(sc *scene, producer string, c *call.Call) bool {
+func (x index) endsOldRow(old *filed, producer string, c *call.Call) bool {
+	sc := old.scene
 	calledSince := func(h *household) bool { return h.scene.number != sc.number && h.Received.After(c.Received) }
 	if c.Says == call.Danger || c.Says == call.FollowUp {
 		return false
 	}
 	if corrected := x.correctedBy(c); c.Corrects != 0 || c.Says != call.AllClear {
 		return corrected != nil && x.isVersionOfCall(corrected) && sc.Standing == 0
+	}
+	if sc.Contact == old.n || sc.Named == old.n { // format 4 gave the row what it brought, so it may be a stranger's
+		return false
 	}
 	h := x.household(sc)
 	return !judgedInPart(sc, producer, c) && !mayBeAStrangers(h, c) && (!h.differs(c) || hasLeft(h, c)) && !slices.ContainsFunc(x.households(c), calledSince)

@@ -62,7 +62,7 @@ type Call struct {
 	Bare    bool `json:"bare,omitempty"`
 	Reports bool `json:"reports,omitempty"`
 
-	// MayBeStale means that a call, a later word with good news, or an imported one of a caller elsewhere, may be much older than Received.
+	// MayBeStale means that a call, a later word with good news, or an imported one that may be from before its call, may be much older than Received.
 	MayBeStale bool `json:"may_be_stale,omitempty"`
 
 	// Event is the one that the report matched, or 0. Crowd means that it tells
