@@ -5,6 +5,8 @@
 - **Cause:** The hub knows a carried call by its origin, which that release did not send.
 - **Fix, in part:** A call that [is read again](bug-upgrade-keeps-stale-all-clear.md) gets its origin. That covers a cloudlet's last six hours before the upgrade.
 - **Still open** for older calls, and a cloudlet that has not linked since.
-- **Rejected:** Matching by reporter, words and place. The hub has no report's ID, so a real second plea in the same words would be dropped. Reading the whole log again would end it, for a week's calls on each link.
+- **Tried and failed:** Having each old call take one imported copy with its reporter, words and contact. The marked test passed, but a real second plea in the same words, imported later, left the row closed and showed nowhere.
+  The hub has no old report's ID, so it cannot tell the two apart, and a lost call is worse than a reopened one.
+- **Not tried:** Saving an export's producer, seq and time with each imported report, from which its cloudlet could work out the old key. That changes the log's format and the API. It would also end [the reopening by earlier words](bug-carried-words-reopen.md).
 - **Tests:** `alarm.TestAClosedCallOfFormat4StaysClosedWhenItIsCarried`, whose second case is marked as expected to fail.
 - **Cost:** One entry in the index for each such message.
