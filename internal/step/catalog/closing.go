@@ -152,6 +152,9 @@ func (m *Matcher) Place(f *feature.Features, site *geo.Point, before uint64) Pla
 		if p := m.placing(entry, before, among); p.Closed {
 			return p
 		}
+		if p, closed := m.closedThen(entry, f, site, before); closed {
+			return p
+		}
 		// Only a closing from before this entry's founding can have seen another match.
 		earlier := slices.IndexFunc(m.newestFirst, func(c Closing) bool {
 			return entry >= 0 && c.Ruling >= before && c.Among < m.events[entry].ID

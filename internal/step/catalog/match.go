@@ -41,6 +41,9 @@ type Matcher struct {
 	closings    map[int32][]Closing
 	newestFirst []Closing
 	only        []feature.KindSet
+	// thens lists, by the ID of an entry, the closings that it was around. entries finds one by its ID.
+	thens   map[ID][]thenMatcher
+	entries map[ID]int32
 	// asOf holds, for each Among, a matcher without only that passes over the entries after among.
 	asOf  map[ID]*Matcher
 	among ID
@@ -113,6 +116,7 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 		index[m.events[i].ID] = int32(i)
 	}
 	m.indexBorders(v.Borders, index)
+	m.indexThens(v, r, index)
 	m.indexClosings(v.Closings, index)
 	return m
 }

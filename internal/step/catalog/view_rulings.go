@@ -12,6 +12,7 @@ import (
 const (
 	closingEntry = 1 // the fields of a Closing
 	borderEntry  = 2 // its position among the borders, its cause, and each side's event, place and names
+	thenEntry    = 3 // a Then's ruling, and either its IDs or one of its changes
 )
 
 // Lay gives a view the closings and borders of its entries.
@@ -27,6 +28,7 @@ func (v Overlay) Lay(view *View, kinds *Kinds) {
 		}
 	}
 	view.Closings = v.viewClosings(kinds, func(id ID) bool { return has[id] })
+	view.Thens = v.viewThens(view, kinds)
 	view.Borders = slices.DeleteFunc(v.Borders(), func(b Border) bool { return !has[b.Sides[0].Event] || !has[b.Sides[1].Event] })
 }
 

@@ -102,6 +102,7 @@ func Review(prev *catalog.Catalog, in Input) (*catalog.Catalog, []ranking.Change
 	d.Returned = in.Returned
 	d.noteAbsent()
 	d.hearRulings()
+	d.forgetSurroundings()
 	d.reconcile(findGroups(in, fitMixture))
 	return d.finish(), d.changes
 }

@@ -27,6 +27,7 @@ func (d *draft) completed(o catalog.Order, r rules.Ruling) catalog.Order {
 		for _, e := range entries {
 			o.Kinds = append(append(o.Kinds, e.Kind), e.Main...)
 		}
+		o.Around = d.SurroundingsOf(o.Events, catalog.NewKinds(d.in.Rules))
 		o.Kinds = slices.Compact(slices.Sorted(slices.Values(o.Kinds)))
 	case (o.Action == rules.Split || o.Action == rules.KeepApart) && len(entries) == 2:
 		if o.Border = d.borderOf(r, &entries[0], &entries[1]); o.Action == rules.Split {
@@ -142,6 +143,23 @@ func (d *draft) holdsClosed(id catalog.ID) bool {
 	return slices.ContainsFunc(slices.Concat(overlay.Closings(id), undone), func(o catalog.Order) bool {
 		return window == rules.WindowAll || d.in.Epoch < o.Epoch+window
 	})
+}
+
+// forgetSurroundings drops those of the closings whose reports have left the window, and of all but the newest: every step carries them.
+func (d *draft) forgetSurroundings() {
+	const mostSurrounded = 64
+	window := int64(d.in.Rules.Settings.Window)
+	for _, orders := range [][]catalog.Order{d.Orders, d.Undone} {
+		kept := 0
+		for i, o := range slices.Backward(orders) {
+			if o.Around == nil {
+				continue
+			}
+			if kept++; kept > mostSurrounded || window != rules.WindowAll && d.in.Epoch >= o.Epoch+window {
+				orders[i].Around = nil
+			}
+		}
+	}
 }
 
 // pinned reports whether a ruling needs id to stay live. Once it faded, another
