@@ -1,29 +1,35 @@
 package rulings
 
 import (
+	"fmt"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 )
 
+var (
+	downBridge = crowd{name: "bridge", people: 30, text: "The bridge has collapsed", spreadM: 20}
+	gasLeak    = crowd{name: "leak", people: 30, text: "Gas leak at Solmamer Warehouse", spreadM: 20}
+)
+
+// withNeighbour begins a story with an event of 30 pinned and 15 unpinned reports, and another of 3 to the east.
+func withNeighbour(t *testing.T, first crowd, eastM int64, text string) (s *story, other crowd) {
+	s, unpinned, other := newStory(t, 12), first.named("unpinned", 15), first.named("other", 3)
+	s.rules.Sites = map[string]geo.Point{"p0": origin.Move(2000, 2000)}
+	unpinned.spreadM, other.eastM, other.text = 0, eastM, text
+	s.tell(first, unpinned, other).next()
+	s.next().want(rows{"E-1": 45, "E-2": 3})
+	other.text = first.text
+	return s, other
+}
+
 func TestClosedReportsCountForNoNeighbourThatGrows(t *testing.T) {
-	bridge := crowd{name: "bridge", people: 30, text: "The bridge has collapsed", spreadM: 20}
-	leak := crowd{name: "leak", people: 30, text: "Gas leak at Solmamer Warehouse", spreadM: 20}
 	eachClosing(t, func(t *testing.T, action rules.Action) {
-		for _, c := range []struct {
-			closed crowd
-			eastM  int64
-			text   string
-		}{{bridge, 5000, bridge.text}, {leak, 400, "Strong smell of gas here"}} {
-			s, unpinned, other := newStory(t, 12), c.closed.named("unpinned", 15), c.closed.named("other", 3)
-			s.rules.Sites = map[string]geo.Point{"p0": origin.Move(2000, 2000)}
-			unpinned.spreadM, other.eastM, other.text = 0, c.eastM, c.text
-			s.tell(c.closed, unpinned, other).next()
-			s.next().want(rows{"E-1": 45, "E-2": 3})
+		check := func(s *story, other crowd) {
 			closing := s.rule(action, "E-1")
 			s.next().want(rows{"E-2": 3})
-			other.text = c.closed.text
 			s.tell(other.named("more", 100))
 			for range 3 {
 				s.next().want(rows{"E-2": 103})
@@ -33,5 +39,23 @@ func TestClosedReportsCountForNoNeighbourThatGrows(t *testing.T) {
 				t.Errorf("after the undo it ranks %v", got)
 			}
 		}
+		check(withNeighbour(t, downBridge, 5000, downBridge.text))
+		check(withNeighbour(t, gasLeak, 400, "Strong smell of gas here"))
 	})
+}
+
+func TestClosedReportsCountForNoEventBeyondTheNearest(t *testing.T) {
+	s, other := withNeighbour(t, downBridge, 5000, downBridge.text)
+	for i := range 20 {
+		s.tell(crowd{name: fmt.Sprint("near", i), people: 1, text: "The road is closed", northM: int64(-800 - i/5*800), eastM: int64(i%5*800 - 1600), spreadM: 5})
+	}
+	s.next()
+	s.rule(rules.Resolve, "E-1")
+	s.next()
+	s.tell(other.named("more", 100)).next()
+	var wrong error
+	if b := s.next(); b.rows()["E-2"] != 103 {
+		wrong = fmt.Errorf("103 reports of E-2 are open: %v", b)
+	}
+	knownbug.Always(t, "closed-reports-drift", wrong)
 }

@@ -146,10 +146,28 @@ func TestViewSurvivesItsEntries(t *testing.T) {
 	}
 }
 
+// closedAmongOthers has a closed fire, whose neighbours have since grown, faded and returned.
+func closedAmongOthers() *Catalog {
+	c := example()
+	c.Faded = []Event{{ID: 9, Kind: "fire", Shape: disc(2600)}}
+	c.Orders = []Order{{Seq: 3, Action: rules.Resolve, Events: []ID{4}, LastID: 9, Around: c.SurroundingsOf([]ID{4}, NewKinds(rules.Default()))}}
+	c.Events[4].LogScore, c.Events[4].Shape = 9, disc(2100)
+	c.Events, c.Faded = append(c.Events[1:], c.Faded...), nil
+	return c
+}
+
+func TestAClosingsSurroundingsSurviveTheirEntries(t *testing.T) {
+	view := closedAmongOthers().View(rules.Default())
+	if parsed, err := ParseView(view.Entries()); err != nil || len(view.Thens) != 1 || !reflect.DeepEqual(parsed, view) {
+		t.Fatalf("got %+v, %v\nwant %+v", parsed, err, view)
+	}
+}
+
 func FuzzParseView(f *testing.F) {
 	const separator = "\xff\xfe"
 	r := rules.Default()
 	f.Add(strings.Join(example().View(r).Entries(), separator))
+	f.Add(strings.Join(closedAmongOthers().View(r).Entries(), separator))
 	features := feature.NewExtractor(r).Extract(&report.Report{Text: "Pelican Bridge is down", Location: &report.Location{Lat: 29.3123, Lon: -89.9234}}, nil)
 	f.Fuzz(func(t *testing.T, text string) {
 		view, err := ParseView(strings.Split(text, separator))
@@ -161,6 +179,9 @@ func FuzzParseView(f *testing.F) {
 		}
 		if i := NewMatcher(view, r).Match(&features, &origin); i >= len(view.Events) {
 			t.Fatalf("matched event %d of %d", i, len(view.Events))
+		}
+		if i := NewMatcher(view, r).Place(&features, &origin, 1).Event; i >= len(view.Events) {
+			t.Fatalf("placed at event %d of %d", i, len(view.Events))
 		}
 	})
 }

@@ -147,20 +147,34 @@ func (m *Matcher) Place(f *feature.Features, site *geo.Point, before uint64) Pla
 	if before == 0 || m.closings == nil {
 		return m.placing(m.entry(f, site), 0, everyID)
 	}
+	if entry := m.closedEntry(f, site, before); entry >= 0 {
+		if then := m.neighbourThen(entry, f, site, before); then >= 0 {
+			entry = then
+		}
+		return m.placing(entry, before, everyID)
+	}
+	entry := m.entry(f, site)
+	if entry >= 0 {
+		if then := m.closedThen(entry, f, site, before); then >= 0 {
+			entry = then
+		}
+	}
+	return m.placing(entry, before, everyID)
+}
+
+// closedEntry returns the closed entry that a report matches among the events of its closing's time, or -1.
+func (m *Matcher) closedEntry(f *feature.Features, site *geo.Point, before uint64) int {
 	for among := everyID; ; {
 		entry := m.asOf[among].entry(f, site)
-		if p := m.placing(entry, before, among); p.Closed {
-			return p
-		}
-		if p, closed := m.closedThen(entry, f, site, before); closed {
-			return p
+		if m.placing(entry, before, among).Closed {
+			return entry
 		}
 		// Only a closing from before this entry's founding can have seen another match.
 		earlier := slices.IndexFunc(m.newestFirst, func(c Closing) bool {
 			return entry >= 0 && c.Ruling >= before && c.Among < m.events[entry].ID
 		})
 		if earlier < 0 {
-			return m.placing(m.entry(f, site), before, everyID)
+			return -1
 		}
 		among = m.newestFirst[earlier].Among
 	}

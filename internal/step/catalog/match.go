@@ -41,8 +41,9 @@ type Matcher struct {
 	closings    map[int32][]Closing
 	newestFirst []Closing
 	only        []feature.KindSet
-	// thens lists, by the ID of an entry, the closings that it was around. entries finds one by its ID.
-	thens   map[ID][]thenMatcher
+	// thens holds the matcher of each ruling's Then, and around the rulings in whose Then an ID is. entries finds one by its ID.
+	thens   map[uint64]func() *Matcher
+	around  map[ID][]uint64
 	entries map[ID]int32
 	// asOf holds, for each Among, a matcher without only that passes over the entries after among.
 	asOf  map[ID]*Matcher

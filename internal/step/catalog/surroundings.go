@@ -186,41 +186,59 @@ func (p *parsedThens) into(v *View) error {
 	return nil
 }
 
-// thenMatcher matches among a closing's surroundings.
-type thenMatcher struct {
-	ruling  uint64
-	matcher func() *Matcher
-}
-
 func (m *Matcher) indexThens(v *View, r *rules.Rules, index map[ID]int32) {
-	m.entries, m.thens = index, map[ID][]thenMatcher{}
+	m.entries, m.thens, m.around = index, map[uint64]func() *Matcher{}, map[ID][]uint64{}
 	for _, then := range v.Thens {
-		matcher := sync.OnceValue(func() *Matcher {
+		m.thens[then.Ruling] = sync.OnceValue(func() *Matcher {
 			return NewMatcher(&View{Events: then.Events, Placeholders: v.Placeholders, Borders: v.Borders}, r)
 		})
 		for _, id := range then.IDs {
-			m.thens[id] = append(m.thens[id], thenMatcher{then.Ruling, matcher})
+			m.around[id] = append(m.around[id], then.Ruling)
 		}
 	}
 }
 
-// closedThen returns the placing of a report that an entry has won only since a ruling closed it.
-func (m *Matcher) closedThen(entry int, f *feature.Features, site *geo.Point, before uint64) (Placing, bool) {
-	if entry < 0 {
-		return Placing{}, false
+// entryThen returns the live entry that a report matched among a ruling's surroundings, or -1, and whether the ruling closed that.
+func (m *Matcher) entryThen(ruling uint64, f *feature.Features, site *geo.Point) (entry int, closed bool) {
+	if m.thens[ruling] == nil {
+		return -1, false
 	}
-	for _, then := range m.thens[m.events[entry].ID] {
-		if then.ruling < before {
+	was, _ := m.thens[ruling]().Part(f, site)
+	if was == nil {
+		return -1, false
+	}
+	now, live := m.entries[was.ID]
+	if !live {
+		return -1, false
+	}
+	return int(now), slices.ContainsFunc(m.closings[now], func(c Closing) bool { return c.Ruling == ruling })
+}
+
+// closedThen returns the closed entry that had a report when a ruling closed it, if a neighbour or a later event has won it since, or else -1.
+func (m *Matcher) closedThen(winner int, f *feature.Features, site *geo.Point, before uint64) int {
+	id := m.events[winner].ID
+	for _, c := range m.newestFirst {
+		if c.Ruling >= before && (c.Among < id || slices.Contains(m.around[id], c.Ruling)) {
+			if entry, closed := m.entryThen(c.Ruling, f, site); closed {
+				return entry
+			}
+		}
+	}
+	return -1
+}
+
+// neighbourThen returns the neighbour that had a report at every ruling that closed an entry which has won it since, or else -1.
+func (m *Matcher) neighbourThen(winner int, f *feature.Features, site *geo.Point, before uint64) int {
+	neighbour := -1
+	for _, c := range m.closings[int32(winner)] {
+		if c.Ruling < before {
 			continue
 		}
-		was, _ := then.matcher().Part(f, site)
-		if was == nil {
-			continue
+		entry, closed := m.entryThen(c.Ruling, f, site)
+		if closed || entry < 0 || m.passesOver(int32(entry), f) {
+			return -1
 		}
-		now, live := m.entries[was.ID]
-		if live && slices.ContainsFunc(m.closings[now], func(c Closing) bool { return c.Ruling == then.ruling }) {
-			return m.placing(int(now), before, everyID), true
-		}
+		neighbour = entry
 	}
-	return Placing{}, false
+	return neighbour
 }

@@ -1,0 +1,11 @@
+# Closed reports counted again for a neighbour that grew
+
+- **Found by** the model tester `core12`. 62bce8a has it too.
+- **It showed** so: A bridge with 15 unpinned reports was resolved. Another, 5 km off, then grew from 3 reporters to 103, and was shown with 118.
+- **Cause:** Each count matched a report among the events of the ruling's time, but by their entries of today. An older event that had gained weight, ground or a name won it. A closed event that grew closed its neighbour's reports likewise.
+- **Fix:** A closing keeps the entries of its event and of the 16 nearest live ones, and the IDs of 16 faded ones (`catalog.Surroundings`). A report from before it is matched among those too. Only what has changed since goes down the links.
+- **Tests:** `rulings.TestClosedReportsCountForNoNeighbourThatGrows`, `catalog.TestAClosingGoesByItsSurroundingsAsTheyWere`.
+- **Measured** on three generated storms of 4,000 reports, with a closing in each of 32 epochs and a window of 8. Of about 3,000 closed reports, 53 counted again before and 29 do now. Of other events' reports, 101 were closed before and 53 are now.
+- **Cost:** In those runs the state grew by about 40 KB, and the catalog's new entries by 1.2 KB an epoch, before compression. Without a closing in the window there is none.
+- **Still open:** A farther event can still take closed reports, or lose its own, as can any under a closing of an earlier release or one that 64 newer ones follow. `TestClosedReportsCountForNoEventBeyondTheNearest` is marked as a known bug.
+- **Tried and failed:** Keeping every entry. It left 11 and 44, since later rulings and reports that match nothing shift some too, and took up to 8 KB more in each epoch, on links whose budget may be 12,000 bytes.
