@@ -52,11 +52,11 @@ type atomEntry struct {
 	} `xml:"link"`
 }
 
-// getAlerts lists the latest CAP message, which replaces all earlier ones. Its link carries a feed's own token, and no other.
+// getAlerts lists the latest CAP message, which replaces all earlier ones, or none if a restore has lost that. Its link carries a feed's own token, and no other.
 func (s *server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 	sender := "crest-" + s.identity().ID
 	feed := atomFeed{ID: "urn:crest:" + sender, Title: "crest: the top events", Updated: s.Now().UTC().Format(time.RFC3339), Author: sender}
-	if latest := s.Ledger.Latest(); latest != nil {
+	if latest := s.Ledger.Latest(); latest != nil && !s.Ledger.LatestIsReplaced() {
 		feed.Updated = latest.PublishedAt.UTC().Format(time.RFC3339)
 		entry := atomEntry{
 			ID: "urn:crest:" + identifier(sender, latest), Updated: feed.Updated,

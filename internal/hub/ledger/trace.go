@@ -17,7 +17,7 @@ type Trace struct {
 	Epoch int64           `json:"epoch"`
 	Marks map[string]Mark `json:"marks"`
 	step.Remembered
-	// Latest are the last rankings that were the latest, in order.
+	// Latest are the last rankings that were the latest, in order, and then those that earlier restores lost.
 	Latest []Published `json:"latest,omitempty"`
 }
 
@@ -39,6 +39,11 @@ func (l *Ledger) Trace() *Trace {
 			if m.wasLatest(index) {
 				t.Latest = append(t.Latest, m.published[index-1].Published)
 			}
+		}
+	}
+	for _, lost := range m.lostLatest {
+		if lost.Epoch > t.Epoch-tracedEpochs {
+			t.Latest = append(t.Latest, lost.Published)
 		}
 	}
 	t.Events, t.RankedUntil = step.Ranked(m.state).Events, map[catalog.ID]int64{}
@@ -63,10 +68,19 @@ type lostRanking struct {
 	after uint64
 }
 
-// lostRankings returns those of a trace that the ledger lacks.
+// LatestIsReplaced reports whether a ranking that a restore has lost came after the Latest.
+func (l *Ledger) LatestIsReplaced() bool {
+	m := l.view()
+	return m.latest != nil && slices.ContainsFunc(m.lostLatest, func(lost lostRanking) bool {
+		return lost.after >= m.latestStep && lost.Epoch >= m.latest.Epoch
+	})
+}
+
+// lostRankings returns those of a trace that the ledger does not know of.
 func (m *memory) lostRankings(t *Trace) []Published {
 	return slices.DeleteFunc(slices.Clone(t.Latest), func(p Published) bool {
-		return slices.ContainsFunc(m.revisions[p.Epoch], func(index uint64) bool { return m.published[index-1].Revision == p.Revision })
+		return slices.ContainsFunc(m.revisions[p.Epoch], func(index uint64) bool { return m.published[index-1].Revision == p.Revision }) ||
+			slices.ContainsFunc(m.lostLatest, func(known lostRanking) bool { return known.Epoch == p.Epoch && known.Revision == p.Revision })
 	})
 }
 

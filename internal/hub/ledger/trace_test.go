@@ -1,0 +1,34 @@
+package ledger_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	lt "crest/internal/hub/ledger/ledgertest"
+)
+
+func TestTheLostRankingsOutlastRestoresWithNoRankingBetween(t *testing.T) {
+	l := lt.Open(t, t.TempDir())
+	lt.Commit(t, l, lt.Next(l, 10, "a"))
+	backup := copyOf(t, l)
+	lt.Commit(t, l, lt.Next(l, 11, "a"))
+	if l.LatestIsReplaced() {
+		t.Error("the latest ranking is replaced without a restore")
+	}
+	for i := range 3 {
+		restored := lt.Open(t, t.TempDir())
+		must(0, restored.Load(bytes.NewReader(backup)))
+		must(0, restored.Resume(l.Reach(), l.Trace(), lt.During(12)))
+		if l = restored; !l.LatestIsReplaced() {
+			t.Errorf("after restore %d, epoch 10 passes for the latest", i)
+		}
+		if i == 1 {
+			backup = copyOf(t, l) // This one knows of the lost ranking already.
+		}
+	}
+	lt.Commit(t, l, lt.Next(l, 12, "a"))
+	if got := l.Superseded(l.Latest(), time.Time{}); len(got) != 2 || got[1].Epoch != 11 || l.LatestIsReplaced() {
+		t.Errorf("epoch 12 supersedes %v, and is replaced: %v", got, l.LatestIsReplaced())
+	}
+}
