@@ -74,6 +74,11 @@ Restored hubs may publish a lost epoch before their first live one. The judge to
 
 On seed 77501 the judge missed 314 calls that were still in line: nearly every report of that load is a call or follows one, which is more than its links carry. The promise lets a call wait
 for a full link, so the test was wrong. It now waits first for as long as those links are busy and their lines shrink, and then as before. A model that did not write it asked for both conditions.
+That wait had no fixed end, and [now has one](history-checker.md).
+
+## Rollbacks
+
+The torture deletes a cloudlet's witness when it rolls its folder back, so that only the hubs can notice, as before there were witnesses. No torture has a rollback that the witness catches; the tests of `test` and `cloudlet/store` do.
 
 ## A denial in a merged event
 

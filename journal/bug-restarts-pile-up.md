@@ -3,6 +3,7 @@
 **Found by.** The model tester `operator`.
 
 **How it showed.** Three hubs were stopped and started five times, epochs apart. From the fourth start on they answered no cloudlet for a window, and a call waited as long. 62bce8a did the same.
+A restart of all hubs also brought back the standby of a loss that was long over.
 
 **Cause.** Each start records the lease that it forfeits. A quiet link never needed a new lease, so that record stood, and after a restart of all hubs its age is unknown. So the old forfeits counted again beside the new one.
 A rebooted cloudlet or lone hub did the same, and so did the record of [a loss](bug-lost-witness-silences-links.md).

@@ -1,6 +1,9 @@
 package history
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // bringBackBeta has the partial epoch's revision bring Beta in, after a restore that took back a ranking with it.
 func bringBackBeta(r *Record, announced ...Change) (lost *Reading[Ranking]) {
@@ -108,5 +111,18 @@ func TestNearlyRightIsWrong(t *testing.T) {
 			c.doctor(r, a)
 			wantViolation(t, r, c.breaks, c.words)
 		})
+	}
+}
+
+// b is retired before the fifth epoch ends, and a revision of that epoch counts it.
+func TestOnlyACloudletThatIsBackMayCountInAPastEpoch(t *testing.T) {
+	for backAt, excused := range map[float64]bool{55: true, 200: false} {
+		r := sound()
+		ban(r, Retired, "b", 45, backAt)
+		revise(r)
+		j := rebuild(r)
+		if named := slices.Contains(j.fleetOf(j.ledger[len(j.ledger)-1]), "b"); named != excused {
+			t.Errorf("enrolled again at second %v, b is of the revision's fleet: %v", backAt, named)
+		}
 	}
 }
