@@ -11,4 +11,6 @@ The names are not joined, since the rows that an earlier release imported are kn
 
 **Test.** `importer.TestAGroupThatChangesWhatANameMeansIsRefused`, `TestOtherRowsAroundAHeaderNeedNoFlag`.
 
+**Tried and failed.** At first any row above the header but a lone cell in the first column was one of groups, and the model tester `breaker13` had files refused for a title such as "Shelter 4 call log". A row with a date, a page or a label is now a title, and so is a cell above both the event and its sender (`TestATitleInAnyCellsIsNoGroup`).
+
 **Cost.** The user must edit the header, or settle that field with `--column`.

@@ -2,6 +2,7 @@ package table
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -13,6 +14,9 @@ type Grouped struct{ Group, Name, Field string }
 
 // OneRow is the remedy for a header of two rows that cannot be read.
 const OneRow = "write each column's whole name in one row"
+
+// ofATitle matches what no group is named: a date, a page's number, a label with its value, or the log's own name.
+var ofATitle = regexp.MustCompile(`(?i)\b(19|20)\d\d\b|\d[/-]\d+[/-]\d|^[345]\d{4}$|^(page|p[aá]gina) \d|^[\pL ]+: +[^?]+$|\b(log|logbook|register|registro|bit[aá]cora)\b`)
 
 // grouped pairs each lower name with the upper cell that spans it and a neighbour. spans counts the names that have one.
 func (m *matcher) grouped(upper, lower []string) (columns []Grouped, spans int) {
@@ -49,7 +53,8 @@ func (m *matcher) checkGroups(rows [][]string, header int) error {
 	}
 	if header > 0 {
 		columns, spans := m.grouped(rows[header-1], rows[header])
-		if isTitle := countFilled(rows[header-1]) == 1 && spans == len(columns); spans > 0 && !isTitle {
+		isTitle := countFilled(rows[header-1]) == 1 && spans == len(columns) || slices.ContainsFunc(rows[header-1], ofATitle.MatchString)
+		if spans > 0 && !isTitle {
 			return m.schema.CheckGroups(columns)
 		}
 	}

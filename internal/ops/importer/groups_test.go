@@ -81,3 +81,17 @@ func TestACallersPinYieldsToTheScenesStreet(t *testing.T) {
 		t.Errorf("the scene's own pin gives %+v: %s%v", got, log, err)
 	}
 }
+
+func TestATitleInAnyCellsIsNoGroup(t *testing.T) {
+	for _, title := range []string{
+		"Shelter 4 call log,,,Jan 7 2027", "Sheriff's Office,,,1/7/27", "Marisol Emergency Management Agency,,,Page 1", "Operator: Jo,,Shift: night", ",Sheriff's Office", ",SOS hotline", "Shelter North,,,,Night shift",
+	} {
+		file := title + "\nTime,Phone,Message,Address,Name\n,5045550101,Tree down,2 Oak St,Ana"
+		for _, form := range []string{file, workbook(nil, sheetOf("Log", file))} {
+			if got, log, err := preview(t, form, Options{}); err != nil || len(got) != 1 || got[0].Reporter != "5045550101" {
+				t.Errorf("below %q, it gives %+v: %s%v", title, got, log, err)
+			}
+		}
+	}
+	refuses(t, ",Call taker,,,\nTime,Name,Phone,Message,Address\n,Jo,5045550281,Tree down,2 Oak St", "two rows")
+}
