@@ -12,6 +12,7 @@ func TestOnlyWhatTellsOneReportFromAnotherMakesACallACopy(t *testing.T) {
 	row := func(id, reporter, at string) report.Report {
 		return report.Report{ID: id, Reporter: reporter, Time: at, Text: "Chest pain, needs ambulance", Danger: true, Relayed: true}
 	}
+	at := func(place string) report.Report { r := row("1", "", ""); r.Place = place; return r }
 	derived, random := report.RowPrefix+"a1e1e82d3f7df36e07511026", "5f0c2a9e-77b1-4c0e"
 	for name, c := range map[string]struct {
 		first, second report.Report
@@ -21,6 +22,8 @@ func TestOnlyWhatTellsOneReportFromAnotherMakesACallACopy(t *testing.T) {
 		"no time":         {row("1", "", ""), row("1", "", ""), 2},
 		"only a day":      {row("1", "", day), row("1", "", day), 2},
 		"no id":           {row(derived, "", ""), row(derived, "", ""), 2},
+		"a room":          {at("Gym 2"), at("Gym 2"), 2},
+		"an address":      {at("14 Elm St"), at("14 Elm St"), 1},
 		"the same minute": {row("1", "", morning), row("1", "", morning), 1},
 		"the same sender": {row("1", "ana", ""), row("1", "ana", ""), 1},
 		"a long id":       {row(random, "", ""), row(random, "", ""), 1},

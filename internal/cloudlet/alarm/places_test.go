@@ -49,3 +49,16 @@ func TestOnlyItsSendersOwnSecondCallGivesARowItsPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestARowKeepsWhatAStandingMessageStillGives(t *testing.T) {
+	call, word := pinned(ticks("a", trapped, "1"), 0, 10), pinned(says("a", "call us", "1"), 0, 10)
+	for name, twice := range map[string][2]report.Report{"two calls": {call, call}, "two words": {word, word}, "a call and a word": {call, word}} {
+		d := newBoard(newBench(t))
+		d.saveEach(ticks("a", trapped, ""))
+		d.saveEach(withID("b", "", twice[0]))
+		before := whereabouts(d.saveEach(twice[1]))
+		if after := whereabouts(d.saveEach(withID("w", "b", report.Report{Reporter: "a", Withdraws: true}))); before != "|10|1" || after != before {
+			t.Errorf("%s: the rows were %s, and are %s", name, before, after)
+		}
+	}
+}

@@ -96,7 +96,9 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 		Text: clip(cmp.Or(content.Typed(), strings.Join(content.Tags, ", ")), maxTextBytes), Contact: clip(content.Contact, maxContactBytes),
 		Where: r.whereOf(&got.Features), Indirect: got.Source == feature.Gazetteer || got.Meant,
 	}
-	c.Origin, c.Relayed = originOf(got.Saved), content.Relayed
+	if c.Relayed = content.Relayed; c.House != "" || isDistinct(got.Saved) {
+		c.Origin = originOf(got.Saved)
+	}
 	c.MayBeStale = !got.SavedBy.IsZero() && (says != call.FollowUp || got.Stance == feature.Disputing)
 	c.Unit = clip(r.Extractor.UnitOf(content), maxContactBytes)
 	if c.House != "" {
@@ -215,12 +217,9 @@ func keyOf(producer string, saved store.Saved) uint64 {
 // addedSite ends the place of a report whose "here" an export has spelt out.
 var addedSite = regexp.MustCompile(`(^|, )-?\d+\.\d{5}, -?\d+\.\d{5}$`)
 
-// originOf is keyOf without what an export and an import at another cloudlet change, in 49 bits. It is 0 if another report may have the same.
+// originOf is keyOf without what an export and an import at another cloudlet change, in 49 bits.
 func originOf(saved store.Saved) uint64 {
 	content := saved.Report
-	if !isDistinct(saved) {
-		return 0
-	}
 	content.Place = addedSite.ReplaceAllString(content.Place, "")
 	w := keyFields("", saved.Identity(), &content)
 	w.Text(content.Contact)
@@ -229,7 +228,7 @@ func originOf(saved store.Saved) uint64 {
 	return max(digest(w)>>15, 1)
 }
 
-// isDistinct reports whether a report has more than its words and a line's number, which two shelters' logs may share.
+// isDistinct reports whether a report without an address has more than its words and a line's number, which two shelters' logs may share.
 func isDistinct(saved store.Saved) bool {
 	const longestNumber = 11
 	r := &saved.Report

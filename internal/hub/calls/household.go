@@ -230,8 +230,27 @@ func (s sorter) follows(c *call.Call, corrected *filed) bool {
 	return sc.Standing == 0 || shapesScene && !s.household(sc).differs(c)
 }
 
-// forget gives a scene its call's place and contact back, where it shows those of a later word.
+// forget takes a message's place and contact off a scene. That then has its other calls', and what other words had given again.
 func (s sorter) forget(sc *scene, n int) {
+	if sc.Placed != n && sc.Named != n && sc.Contact != n {
+		return
+	}
+	var standing []int
+	shown := s.household(sc)
+	for other, c := range s.messagesBack(sc) {
+		restates := c.Says == call.FollowUp && !c.Aside && !shown.lacks(c) && !shown.differs(c) && (c.Place == "" || c.Place == shown.Place)
+		if (c.Says == call.Danger || restates) && s.stands(c) {
+			standing = append(standing, other)
+		}
+	}
+	s.fallBack(sc, n)
+	for _, other := range slices.Backward(standing) {
+		s.amend(sc, other, s.producerOf(sc, other), new(s.message(sc, other)), nil)
+	}
+}
+
+// fallBack gives a scene its first call's place and contact, where it shows those of its nth message.
+func (s sorter) fallBack(sc *scene, n int) {
 	first := s.message(sc, sc.First)
 	if sc.Placed == n {
 		sc.Placed, sc.Shown, sc.Unplaced, sc.Listed = sc.First, first.At, first.PrecisionM == 0, first.Listed
