@@ -70,7 +70,11 @@ groups:
         annotations:
           summary: "{{ $labels.cloudlet }} has lost saved reports. Restore its disk, or run `crest accept-loss`."
       - alert: CrestLinkBudgetSpent
-        expr: max by (cloudlet) (crest_hub_link_epoch_bytes) / max by (cloudlet) (crest_hub_link_budget_bytes) > 0.95 and on (cloudlet) crest_hub_cloudlet_backlog_epochs
+        # A hub keeps an eighth of a large budget unused, so it is at its limit sooner.
+        expr: >-
+          (max by (cloudlet) (crest_hub_link_epoch_bytes) / max by (cloudlet) (crest_hub_link_budget_bytes) > 0.95
+          or max by (cloudlet) (crest_hub_link_epoch_bytes{direction="sent"}) / max by (cloudlet) (crest_hub_link_budget_bytes) > 0.8)
+          and on (cloudlet) crest_hub_cloudlet_backlog_epochs
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.cloudlet }} is missing, and its link's budget is spent. Give it a larger one."

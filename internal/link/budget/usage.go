@@ -17,6 +17,12 @@ type Usage struct {
 	Queued int64 `json:"queued,omitempty"`
 }
 
+// WithoutStandby returns a hub's usage with only the budget that it may spend.
+func (u Usage) WithoutStandby() Usage {
+	u.BudgetBytes -= Limits{Epoch: u.BudgetBytes}.WithStandby().standby
+	return u
+}
+
 // Received counts a packet from the other end.
 func (a *Account) Received(size int) {
 	a.mu.Lock()

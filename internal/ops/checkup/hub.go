@@ -77,7 +77,7 @@ func (h hub) lines() []status.Line {
 		if c.Link != nil && !c.Link.Up && c.State != "retired" {
 			down = append(down, c.ID)
 		}
-		if c.Link != nil && status.NearlySpent(c.Link.Usage) {
+		if c.Link != nil && status.NearlySpent(c.Link.WithoutStandby()) {
 			spent = append(spent, c.ID)
 		}
 		if c.Link != nil && c.Link.Limited > 0 {

@@ -22,3 +22,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, cloudlet: p1, reason: late}
             exp_annotations: {summary: "p1 has missed 3 rankings (late). Check its power, link and budget."}
+  # A hub sends at most seven eighths of a large budget.
+  - interval: 1m
+    input_series:
+      - {series: 'crest_hub_link_epoch_bytes{cloudlet="p1",direction="sent"}', values: 20000 54000 20000}
+      - {series: 'crest_hub_link_epoch_bytes{cloudlet="p1",direction="received"}', values: 54000 2000 62000}
+      - {series: 'crest_hub_link_budget_bytes{cloudlet="p1"}', values: 64000x2}
+      - {series: 'crest_hub_cloudlet_backlog_epochs{cloudlet="p1",reason="budget"}', values: 1x2}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: CrestLinkBudgetSpent, exp_alerts: []}
+      - eval_time: 1m
+        alertname: CrestLinkBudgetSpent
+        exp_alerts: &spent
+          - exp_labels: {severity: warning, cloudlet: p1}
+            exp_annotations: {summary: "p1 is missing, and its link's budget is spent. Give it a larger one."}
+      - {eval_time: 2m, alertname: CrestLinkBudgetSpent, exp_alerts: *spent}
