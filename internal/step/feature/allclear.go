@@ -285,8 +285,8 @@ func (k *kindSorts) denied(s, whole *statement) (Ending, doubt) {
 	switch {
 	case s.has(cueCannot | cueStill):
 		return Ending{}, worrying
-	case s.hearsay && s.has(cueNeed):
-		return Ending{}, unclear // "they say we need no help"
+	case s.has(cueNeed) && (s.hearsay || s.has(cueHedge) && s.kinds() == 0):
+		return Ending{}, unclear // "they say we need no help", "we need nothing else"
 	case s.has(cueNeed) && !s.has(cueHave) || s.has(cueWant) && s.has(cueNow) && s.subject != 0:
 		kinds := s.about.supplies | s.about.words
 		if s.kinds() == 0 && !s.strange {
@@ -418,7 +418,7 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 		case s.only != 0:
 			kinds |= s.only
 		case s.has(cueMended|cueQuelled) && s.object == somebody|several && !s.has(cueFound|cueSaved|cueOut|cueTaken):
-			kinds = k.all &^ 1 &^ k.needs // "we cleared them"
+			kinds = k.closure(k.road) | k.services // "we cleared them"
 		case s.has(cueMended|cueWorking) && s.object == 0 && !s.partial && !s.has(cueFound|cueSaved):
 			kinds = k.all &^ 1
 		case s.has(cueQuelled) && s.object == 0 && (!s.has(cueCrew) || s.has(cueDoer|cueIt)), s.has(cueFine|cueSafe|cueGone) && !personal && (place || s.has(cueNow|cueGone)):
@@ -463,7 +463,7 @@ func (k *kindSorts) saved(s, whole *statement) Ending {
 		return Ending{}
 	case s.has(cueOut) && s.has(cueIt) && s.has(cueHave) && !s.has(cueTaken) && s.object == 0 && s.nouns == 0:
 		return Ending{} // "we got it out"
-	case who != 0 && (s.has(cueOut) || s.onlyFreed && !s.medics && s.about.supplies&k.medical == 0) && !s.has(cueSafe):
+	case who != 0 && (s.has(cueOut) || s.onlyFreed && s.has(cueSaved) && !s.medics && s.about.supplies&k.medical == 0) && !s.has(cueSafe):
 		return Ending{Perils: k.fled &^ k.medical, People: who, Escaped: true}
 	case s.has(cueOut) && s.has(cueTaken) && who == 0 && s.bare && !s.specific() && !exposed, unsaid && s.has(cueOut) && !s.has(cueAll|cuePast) && s.has(cueNow|cueHave|cueTaken) && !exposed: // "got out", "out now"
 		return Ending{Perils: k.fled &^ k.medical, People: sender | party, Escaped: true}

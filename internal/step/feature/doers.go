@@ -45,7 +45,8 @@ func (r *reading) markDoers(from, to int, cues []cue) {
 	news := slices.IndexFunc(cues[from:to], func(c cue) bool { return c&goodNews&^cueHave != 0 })
 	for at := from + news + 1; news >= 0 && at < to; at++ {
 		text := r.tokens[at].own.text
-		follows := at == from+news+1 && slices.Contains(clitics, r.before(at-1).own.text) && slices.Contains(determiners, text) // "lo quitó la ciudad"
+		object := r.before(from + news).own.text
+		follows := at == from+news+1 && (slices.Contains(clitics, object) || object == "nos" && strings.HasPrefix(r.tokens[at-1].own.text, "rescat") && text != "al") && slices.Contains(determiners, text) // "lo quitó la ciudad"
 		agent := text == "by" && cues[from+news]&(cueSaved|cueFound|cueTreated|cueOut) != 0
 		if follows || agent || slices.Contains(means, text) && !r.anyOwn(at, to) {
 			r.markHarmless(at, to, cues)

@@ -31,8 +31,8 @@ var (
 		cueFine:    "en orden, sano/sana/sanos/sanas y, in one piece, all right",
 		cueSafe:    "dry/high/higher ground/land, tierra firme, lugar seguro, out of danger/harms",
 		cueQuelled: "under control, bajo control, 100 contained, 100 percent/pct contained, turned off $, turned/shut off the gas/valve, turned/shut the gas/valve off, is off the road/street/highway, out of the way/road $, moved the tree/pole/rocks/debris, been cut up, lo/la/los/las apague/movieron, shut/turned it off",
-		cueSaved:   "picked/pulled/dug/lifted/flew/carried/cut/helped us/me/him/her/them up/out, came/come and got, picked up $, fueron/vinieron por el/ella/ellos/nosotros/mi $",
-		cueFound:   "reached him/her/them, got ahold/hold of, got a hold of, got in touch with, talked/spoke to/with him/her/them, hable/hablamos con el/ella/ellos, se comunico/reporto",
+		cueSaved:   "picked us/me/him/her/them up, pulled/dug/lifted/flew/carried/cut/helped us/me/him/her/them out, came/come and got, picked up $, fueron/vinieron por el/ella/ellos/nosotros/mi $",
+		cueFound:   "reached him/her $, got ahold/hold of, got a hold of, got in touch with, talked/spoke to/with him/her $, hable/hablamos con el/ella $",
 		cueTreated: "stitched/patched/bandaged up, saw the/a doctor/nurse",
 		cueAll:     "los/las dos/tres/cuatro/cinco, ambos/ambas",
 		cueRetract: "never mind, forget it/that $, olvidenlo/olvidalo/olvidelo/cancelenlo/ignorenlo/cancelar/cancela/cancele/ignorar/ignora, no hagan caso, take that/it back, " +
@@ -41,7 +41,7 @@ var (
 		cueUntrue:   "by accident/mistake $, por error/accidente $, a joke, a drill $, a fire drill $, un simulacro $, was/just/only a test $, era/fue una prueba $",
 		cueWorse:    "by/until/til monday/tuesday/wednesday/thursday/friday/saturday/sunday/tomorrow/tonight/noon/morning, help/save us/me, come get us/me, se fue otra/de, se volvio/volvieron a",
 		cueCannot:   "no podemos/puedo/pueden/pudimos/pude/pudo/pudieron, no puede salir/respirar/caminar/moverse",
-		cueHedge:    "stay/keep safe, across the, enfrente, next door $",
+		cueHedge:    "anything/nothing more, nada mas, stay/keep safe, across the, enfrente, next door $",
 		cueHarmless: "controlled/prescribed burn, burning leaves/trash, burnt/burned toast/food/popcorn, carne asada, quemando basura/hojas, smoke/fog machine, pilot light",
 		cueIdle: "at last, por fin, al fin, thank god/goodness, gracias a dios, on its/his/her/their/our/my own, by itself/myself/ourselves, a while ago, for good, for sure, after all, " +
 			"esta manana, pretty/so quick/fast $, quick/fast response, looks like, case/cases/pallet/pallets/box/boxes/load of",

@@ -32,7 +32,12 @@ var lastWords = regexp.MustCompile(strings.Join([]string{
 	`\bno (creo que |se si )?(voy a |vamos a )?(sobreviv(ir|o|imos|amos)|(sal(ir|go|imos|gamos)|pas[ae]mos) de esta( noche\b|$))`,
 	// A message that says it is the last, and not only for today.
 	`\b(is|are|be) (\w+ )?(my|our) (last|final) (words|message|text|goodbye)$`, `\b(es|son|ser|sea|sean) (mis?|nuestr[oa]s?) ultim(o|as) (palabras|mensaje|adios)$`,
-	// Love or a farewell that others are to pass on.
+}, "|"))
+
+// farewell is love or a goodbye that others are to pass on. One who is safe sends those too.
+//
+//nolint:misspell // Spanish
+var farewell = regexp.MustCompile(strings.Join([]string{
 	`\b(tell|let) ` + loved + `( know)?( that)? (i|we) (\w+ )?loved? (her|him|them)\b`, `\bsay goodbye to ` + loved + ` for (me|us)\b`,
 	`\b(diga|digan|digale|diganles?|diles?) a (mis?|nuestr[oa]s?) \w+ que l[oa]s? (amo|amamos|quiero|queremos)\b`,
 }, "|"))
@@ -52,9 +57,29 @@ func (r *reading) saysLastWords(first, inText int) bool {
 				words = append(words, t.own.text)
 			}
 		}
-		if !r.anyWord(from, to, []string{"thought", "didnt", "pense", "pensamos", "crei"}) && lastWords.MatchString(strings.Join(words, " ")) {
+		clause, retold := strings.Join(words, " "), r.anyWord(from, to, []string{"thought", "didnt", "pense", "pensamos", "crei"})
+		if !retold && !r.onlyDelayed(from, to) && (lastWords.MatchString(clause) || farewell.MatchString(clause) && !r.saysSenderIsSafe(inText)) {
 			return true
 		}
 	}
 	return false
+}
+
+// onlyDelayed is true of "the road is closed so I won't make it", in a text that tells of no other trouble.
+func (r *reading) onlyDelayed(from, to int) bool {
+	var kinds KindSet
+	for i := range r.mentions {
+		kinds |= r.mentions[i].words | r.mentions[i].things | r.mentions[i].supplies
+	}
+	return kinds == r.sorts.road && r.anyWord(from, to, []string{"so"}) && r.tokens[to-1].own.text == "it"
+}
+
+// saysSenderIsSafe reports whether a statement says so outright, and none puts it in doubt.
+func (r *reading) saysSenderIsSafe(inText int) bool {
+	all := r.statements(r.cues(inText))
+	safe := func(s statement) bool { return s.has(cueFine|cueSafe|cueSaved) && s.people()&sender != 0 }
+	doubts := func(s statement) bool {
+		return s.has(cueNot|cueNone|cueCannot|cueBut|cueBad|cueWorse|cueHeight) || s.has(cueHedge) && s.has(goodNews)
+	}
+	return slices.ContainsFunc(all, safe) && !slices.ContainsFunc(all, doubts)
 }

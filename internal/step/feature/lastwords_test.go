@@ -10,3 +10,8 @@ func TestLastWordsAreACall(t *testing.T) {
 		"if I don't make it by five start without me", "I'm going to die of boredom", "the ice won't last the night", "me voy a morir de aburrimiento",
 		"I didn't think we were going to make it but we are safe now", "We thought we were going to die. We have been rescued")
 }
+
+func TestLoveFromSomebodyWhoIsSafeIsNoCall(t *testing.T) {
+	checkCalls(t, false, "We have been rescued. Tell my mom I love her", "I'm fine, let my wife know I love her", "Estamos bien. Diganle a mi mama que la quiero", "Road is closed so I won't make it")
+	checkCalls(t, true, "We have not been rescued. Tell my mom I love her", "I'm ok for now, let my wife know I love her", "Road is closed and the fire is here so we won't make it", "The kids are safe. Tell my wife I love her")
+}

@@ -119,7 +119,7 @@ func isTrapped(t *token) bool {
 }
 
 // opensWithTrapped reports whether token i starts a plea that has no subject: "trapped at Walmart". The name of the place must not
-// decide that. One who is only "stuck" there has called if they tell of a flood or a fire too.
+// decide that. One who is only "stuck" there has called if the water is rising.
 func (r *reading) opensWithTrapped(i, inText int) bool {
 	t, next := &r.tokens[i], r.after(i).own.text
 	if _, topic := trained.Group(t.own.text); topic != "trapped" || cueOf(next) != cuePlace && next != "inside" && next != "under" {
@@ -129,7 +129,7 @@ func (r *reading) opensWithTrapped(i, inText int) bool {
 	pleads := func(t token) bool {
 		return cueOf(t.own.text)&(cueWant|cueStill) != 0 || slices.Contains([]string{"please", "pls", "sos"}, t.own.text)
 	}
-	if i > 2 || slices.ContainsFunc(r.tokens[:i], func(t token) bool { return !pleads(t) }) || r.tokens[to-1].asks || r.anyWord(i, min(i+4, to), []string{"traffic", "trafico"}) {
+	if i > 2 || slices.ContainsFunc(r.tokens[:i], func(t token) bool { return !pleads(t) }) || r.tokens[to-1].asks {
 		return false
 	}
 	for at, c := range r.cues(inText) {
@@ -138,17 +138,18 @@ func (r *reading) opensWithTrapped(i, inText int) bool {
 			return false // the model must judge what came of it
 		}
 	}
-	vague := slices.Contains([]string{"a", "an", "un", "una", "this"}, r.after(i+1).own.text) // "trapped in a meeting"
-	return isTrapped(t) && !vague || r.tellsOfFloodOrFire(inText)
+	vague := slices.Contains([]string{"a", "an", "un", "una", "this"}, r.after(i+1).own.text) || r.anyWord(i, min(i+4, to), []string{"traffic", "trafico"})
+	byHazard := slices.ContainsFunc(r.mentions, func(m mention) bool { return m.words&(r.sorts.flood|r.sorts.fire) != 0 })
+	return isTrapped(t) && (!vague || byHazard) || r.waterRises(inText) // not "trapped in a meeting"
 }
 
-func (r *reading) tellsOfFloodOrFire(inText int) bool {
+func (r *reading) waterRises(inText int) bool {
 	for i := range inText {
 		if _, topic := trained.Group(r.tokens[i].own.text); topic == "water" && r.anyCue(i, min(i+4, r.clauseEnd(i, inText)), cueWorse) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(r.mentions, func(m mention) bool { return m.words&(r.sorts.flood|r.sorts.fire) != 0 })
+	return false
 }
 
 // placeWords marks the tokens of listed towns, and of the clauses that are only a name.

@@ -102,3 +102,22 @@ func TestGoodNewsTakesNoCallFromThePleaBesideIt(t *testing.T) {
 		}
 	}
 }
+
+func TestADemandToBeGotOutEndsNothing(t *testing.T) {
+	for _, verb := range strings.Fields("get let dig pull lift take carry fly cut help bring drag winch") {
+		for _, lead := range []string{"", "please ", "someone ", "come ", "can you ", "you have to "} {
+			checkEnds(t, false, say("We are trapped in the car"), lead+verb+" us out", lead+verb+" us out now!", lead+verb+" us all out", lead+verb+" everyone out")
+			checkEnds(t, false, say("My dad is trapped in the car"), lead+verb+" him out", lead+verb+" my dad out now")
+		}
+	}
+	checkEnds(t, true, say("We are trapped in the car"), "they cut us out", "they let us out", "they dug us out", "they managed to get us out", "firefighters cut us out")
+}
+
+func TestMovingAPatientOrTalkingOfSomebodyEndsNoCall(t *testing.T) {
+	for _, verb := range strings.Fields("lifted helped picked pulled carried") {
+		checkEnds(t, false, say("My father is unconscious and barely breathing"), "We "+verb+" him up", "We "+verb+" him out of the chair", "the neighbors "+verb+" him up onto the bed")
+	}
+	checkEnds(t, false, say("My father is having a heart attack, we need an ambulance"), "we dont need anything else", "we dont need anything more", "no necesitamos nada mas")
+	checkEnds(t, false, say("My son is missing, he was swept away"), "ya hablamos con el vecino", "ya se reporto", "I talked to them", "spoke to her teacher")
+	checkEnds(t, false, say(onTheRoof), "we are good to go", "coast guard flew past us", "I cut my leg, we are ok", "we picked a spot")
+}

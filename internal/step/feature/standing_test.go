@@ -47,6 +47,8 @@ func TestAPleaWithoutASubjectIsACallAtAnyPlace(t *testing.T) {
 	for _, place := range []string{"412 Government Street", "412 Power Road", "412 clear creek rd", "9 Safe Harbor Drive", "Walmart", "the Dollar General", "last house on Elm Street", "work"} {
 		checkCalls(t, true, "Trapped at "+place, "help trapped in "+place, "Trapped at "+place+", cant get out", "Stuck at "+place+", water rising", "Atrapados en "+place)
 	}
+	checkCalls(t, true, "Trapped in traffic fire is all around", "Trapped in highway traffic, wildfire is close")
+	checkCalls(t, false, "Stuck at work because Main Street is flooded", "Stuck on I-10 due to flooding, expect delays", "Stuck at the shelter until the flood goes down")
 	checkCalls(t, false, "Stuck at work", "trapped in a conversation with Gary", "stuck in traffic, the road is flooded", "Trapped at home? Call 211", "trapped at work but we got out")
 }
 

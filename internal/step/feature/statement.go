@@ -245,6 +245,9 @@ func (r *reading) cues(inText int) []cue {
 	}
 	r.readIdioms(cues)
 	for i, c := range cues {
+		if r.demandsEscape(i, inText) {
+			cues[i] = cueWorse
+		}
 		if c&cueHarmless != 0 && !r.turnsOutToBe(i) {
 			cues[i] = cueOf(r.tokens[i].own.text)
 		}
@@ -261,7 +264,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	}
 	s.from, s.to, s.turnedBack = from, to, r.anyWord(from, to, []string{"back", "regreso", "volvio", "devolvio"})
 	s.turnedBack = s.turnedBack || to-from == 2 && r.tokens[from].own.text == "ya" && r.anyWord(from, to, []string{"llego", "vino"})
-	s.onlyFreed = r.anyWord(from, to, []string{"pulled", "picked", "carried", "dug", "saco", "sacamos", "sacaron"})
+	s.onlyFreed = r.anyWord(from, to, []string{"pulled", "picked", "carried", "dug", "lifted", "helped", "cut", "flew", "saco", "sacamos", "sacaron"})
 	if closes, supplied := r.isOneOf(closings, from, to), r.isOneOf(supplied, from, to) || r.isSupplied(from, to, cues); (closes || supplied) && !slices.Contains(cues[from:to], cueWorse) {
 		s = statement{from: from, to: to, cues: cueMended, closes: closes, supplied: supplied}
 		for i := from; i < to && !r.anyWord(from+1, to, []string{"it", "help", "assistance", "ayuda", "nada", "anything"}); i++ {
@@ -397,6 +400,31 @@ func (r *reading) explains(from, to int) bool {
 		from++
 	}
 	return from+1 < to && slices.Contains([]string{"was", "era", "eran", "fue"}, r.tokens[from].own.text)
+}
+
+// demandsEscape reports whether token i is the verb of "pull us out" or "get my dad out", and is not surely in the past.
+func (r *reading) demandsEscape(i, inText int) bool {
+	verb, out := r.tokens[i].own.text, i+2
+	if next := r.after(i); slices.Contains(determiners, next.own.text) && next != nobody && r.after(i+1) != nobody && r.person(i+2) != 0 {
+		out++
+	} else if !slices.Contains(objectPronouns, next.own.text) && next.own.text != "everyone" && next.own.text != "everybody" {
+		return false
+	}
+	if out < inText && r.tokens[out].own.text == "all" {
+		out++
+	}
+	if out >= inText || cueOf(r.tokens[out].own.text)&(cueOut|cueDown) == 0 || cueOf(verb)&^(cueHave|cueTaken|cueWant|cueIdle|cueBack) != 0 || r.tokens[i].pronoun()|r.person(i) != 0 {
+		return false
+	}
+	before := r.before(i).own.text
+	_, topic := trained.Group(before)
+	switch {
+	case looksPast(r.tokens[i]), slices.Contains([]string{"got", "dug", "took", "flew", "brought", "led", "drove", "of"}, verb):
+		return false
+	case verb == "cut" || verb == "let":
+		return before != "they" && before != "we" && topic != "responder" || r.anyWord(0, inText, []string{"please", "pls", "plz"})
+	}
+	return before != "to" || !slices.Contains(achieved, r.before(i-1).own.text)
 }
 
 // negatesVerb reports whether a statement has a negation, and after that no word of trouble but some other.
