@@ -6,8 +6,10 @@
 
 **Cause.** Its first row was taken for a header that names no field.
 
-**Fix.** The workbook is refused if a sheet begins with a row that is shaped like those of the sheet that is read.
+**Fix.** The workbook is refused if a sheet begins with a row, and has mostly rows, that are shaped like those of the sheet that is read.
 
 **Test.** `importer.TestASheetThatGoesOnWithoutAHeaderIsRefused`.
+
+**Tried and failed.** Going by the first row alone refused a workbook for its pivot table, as the model tester `breaker13` showed (`TestASheetWithAHeaderOfItsOwnIsOnlyNamed`).
 
 **Cost.** A sheet of notes with that shape needs `--sheet`.

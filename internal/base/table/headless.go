@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// continues reports whether a sheet has no header, and begins with a row like those of another: that row has
+// continues reports whether a sheet has no header, and rows like those of another: its first row, and most, have
 // words where the other's rows have the most, and numbers just where they have.
 func (s *sheet) continues(best *sheet) bool {
 	top := slices.IndexFunc(s.first, func(cells []string) bool { return countFilled(cells) >= min(2, len(best.names)) })
@@ -24,13 +24,29 @@ func (s *sheet) continues(best *sheet) bool {
 			}
 		}
 	}
-	row, hasNumber := withoutTail(s.first[top]), false
-	for i, cell := range row {
-		if cell != "" && lead[i] != 0 && isValue(cell) != (lead[i] > 0) {
-			return false
-		}
-		hasNumber = hasNumber || isValue(cell)
-	}
 	text := slices.Index(words, slices.Max(words))
-	return text < len(row) && row[text] != "" && (hasNumber || len(best.names) > 1 && len(strings.Fields(row[text])) > 1 && 2*countFilled(row) > len(best.names))
+	fits := func(cells []string) bool {
+		for i, cell := range cells {
+			if cell != "" && (i >= len(lead) || lead[i] != 0 && isValue(cell) != (lead[i] > 0)) {
+				return false
+			}
+		}
+		return text < len(cells) && cells[text] != ""
+	}
+	rows, fitting, textWords := 0, 0, 0
+	for _, cells := range s.first[top:] {
+		if countFilled(cells) > 0 {
+			rows++
+		}
+		if fits(cells) {
+			fitting, textWords = fitting+1, textWords+len(strings.Fields(cells[text]))
+		}
+	}
+	first := s.first[top]
+	if !fits(first) || 2*fitting <= rows {
+		return false
+	}
+	// Words alone fit many a sheet, so they must be sentences, in a row that is as full as the other's first.
+	isFull := len(best.first) > best.line && countFilled(first) >= max(2, countFilled(best.first[best.line]))
+	return slices.ContainsFunc(first, isValue) || isFull && len(strings.Fields(first[text])) > 1 && textWords >= 2*fitting
 }

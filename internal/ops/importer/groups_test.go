@@ -95,3 +95,15 @@ func TestATitleInAnyCellsIsNoGroup(t *testing.T) {
 	}
 	refuses(t, ",Call taker,,,\nTime,Name,Phone,Message,Address\n,Jo,5045550281,Tree down,2 Oak St", "two rows")
 }
+
+func TestASheetWithAHeaderOfItsOwnIsOnlyNamed(t *testing.T) {
+	for _, other := range []string{
+		"Row Labels,Count of Message\nFlood,3", "Item,Quantity on hand\nWater,40", "Volunteer,Shift start,Shift end\nJo,09:00,17:00", "Status values,Priority values\nOpen,High", "Prepared by,Tidewater Relief",
+		"Shelter,Main contact,Town\nNorth,Jo,Houma\nSouth,Al,Dulac",
+	} {
+		file := workbook(nil, sheetOf("Log", "Name,Message,Address\nAna,we are trapped in the attic,2 Oak St"), sheetOf("Other", other))
+		if got, log, err := preview(t, file, Options{}); err != nil || len(got) != 1 {
+			t.Errorf("beside %q, it gives %+v: %s%v", other, got, log, err)
+		}
+	}
+}
