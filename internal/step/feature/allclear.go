@@ -35,6 +35,7 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	for _, s := range all {
 		whole.about.add(s.about)
 		whole.cues, whole.nouns = whole.cues|s.cues, whole.nouns|s.nouns
+		whole.subject, whole.object = whole.subject|s.subject, whole.object|s.object
 		whole.detailed, whole.strange = whole.detailed || s.detailed, whole.strange || s.strange
 	}
 	var left KindSet
@@ -68,7 +69,7 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 		} else {
 			plain |= ended.Kinds | ended.Perils
 		}
-		if (s.has(cueBut) || s.partial || s.perched) && ended == (Ending{}) {
+		if (s.has(cueBut) || s.partial || s.perched || s.mayBeLeftBehind(&whole)) && ended == (Ending{}) {
 			doubted = max(doubted, unclear)
 		}
 		if s.limits && ended == (Ending{}) && !s.explains && !explainsRetraction(all, i) { // "no need of food, just the boat"
@@ -140,6 +141,12 @@ func (r *reading) troubleIn(s *statement) (kinds KindSet, sure bool) {
 	}
 	v := r.readPart(s.from, s.to)
 	return r.bridge.fromModel(v.Kinds), v.Trouble && !v.Foreign && v.Scores[trained.Trouble] > ownDoubt+trained.Unit
+}
+
+// mayBeLeftBehind reports whether a statement tells of somebody else, and nothing good: "dad stayed".
+func (s *statement) mayBeLeftBehind(whole *statement) bool {
+	another := s.nouns != 0 || s.subject == somebody && (whole.subject|whole.object)&sender != 0
+	return another && s.subject&sender == 0 && s.object == 0 && !s.explains && !s.has(cueFine|cueSafe|cueHaven|cueBack|cueTaken)
 }
 
 // relapses is true of the end of "it came back and stopped".
@@ -440,7 +447,7 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 
 // saved returns the perils that a statement says are over for some people.
 func (k *kindSorts) saved(s, whole *statement) Ending {
-	if s.partial || s.perched {
+	if s.partial || s.perched || s.object&sender != 0 && s.nouns != 0 && !s.has(cueAnd) { // "they rescued us dad stayed"
 		return Ending{}
 	}
 	who := s.people()

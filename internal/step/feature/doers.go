@@ -61,8 +61,8 @@ func (r *reading) hasObject(from, i, to int, cues []cue) bool {
 		return false
 	}
 	verb, next := r.tokens[i].own.text, &r.tokens[i+1]
-	if next.own.text == "care" && i+3 < to {
-		next = &r.tokens[i+3] // "took care of it"
+	if i+3 < to && (next.own.text == "care" || next.own.text == "and" && r.tokens[i+2].own.text == "got") {
+		next = &r.tokens[i+3] // "took care of it", "came and got us"
 	}
 	person, it := slices.Contains(objectPronouns, next.own.text), next.own.text == "it"
 	switch c := cues[i]; {

@@ -39,7 +39,7 @@ var (
 			"didnt mean to send/text/report, accidentally sent/texted/reported, sent/mande/envie por/by/in error/accident/mistake/accidente",
 		cueOutright: "turned out to be nothing $, was nothing $, no era/fue nada $, falsa alerta",
 		cueUntrue:   "by accident/mistake $, por error/accidente $, a joke, a drill $, a fire drill $, un simulacro $, was/just/only a test $, era/fue una prueba $",
-		cueWorse:    "by/until/til monday/tuesday/wednesday/thursday/friday/saturday/sunday/tomorrow/tonight/noon/morning, help/save us/me, come get us/me, se fue otra/de, se volvio/volvieron a",
+		cueWorse:    "by/until/til monday/tuesday/wednesday/thursday/friday/saturday/sunday/tomorrow/tonight/noon/morning, went/ran/gone/swam back in/inside/for, stayed behind, se quedo/quedaron adentro/atras/dentro, help/save us/me, come get us/me, se fue otra/de, se volvio/volvieron a",
 		cueCannot:   "no podemos/puedo/pueden/pudimos/pude/pudo/pudieron, no puede salir/respirar/caminar/moverse",
 		cueHedge:    "anything/nothing more, nada mas, stay/keep safe, across the, enfrente, next door $",
 		cueHarmless: "controlled/prescribed burn, burning leaves/trash, burnt/burned toast/food/popcorn, carne asada, quemando basura/hojas, smoke/fog machine, pilot light",

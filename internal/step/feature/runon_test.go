@@ -121,3 +121,12 @@ func TestMovingAPatientOrTalkingOfSomebodyEndsNoCall(t *testing.T) {
 	checkEnds(t, false, say("My son is missing, he was swept away"), "ya hablamos con el vecino", "ya se reporto", "I talked to them", "spoke to her teacher")
 	checkEnds(t, false, say(onTheRoof), "we are good to go", "coast guard flew past us", "I cut my leg, we are ok", "we picked a spot")
 }
+
+func TestARescueThatLeftSomebodyBehindEndsNothing(t *testing.T) {
+	for _, news := range []string{"They rescued us", "We got out", "We are safe", "Ya nos rescataron"} {
+		for _, rest := range []string{"dad stayed behind", "Grandpa stayed", "my brother went back in", "without my dad", "mi mama se quedo", "he stayed", "my wife refused"} {
+			checkEnds(t, false, say("We are trapped in the attic, water is rising"), news+", "+rest, news+" "+rest, news+" and "+rest, rest+". "+news)
+		}
+	}
+	checkEnds(t, true, say("We are trapped in the attic, water is rising"), "They rescued us, dad is fine", "They rescued us and the kids", "my brother got us out")
+}

@@ -65,6 +65,9 @@ func (r *reading) scopeOf(from, to int, cues []cue) (s scope) {
 		t, before := &r.tokens[i], r.before(i).own.text
 		text := t.own.text
 		_, topic := trained.Group(text)
+		if i > news && cues[news]&(cueSaved|cueSafe|cueOut) != 0 && r.person(i) != 0 && i+1 < to && (looksPast(r.tokens[i+1]) && cues[i+1]&goodNews == 0 || r.after(i).own.text == "se") {
+			s.partial = true // "we are safe and dad stayed"
+		}
 		if r.isName(i) || cues[i]&cueDoer != 0 {
 			continue
 		}
