@@ -23,6 +23,8 @@ Each set below was written by the model that mended the rule, as pairs that diff
 | 142 | 2 of 71, at first sight | 53 of 71 |
 | 100, very colloquial | 0 of 50 | 31 of 50 |
 
+Another model then wrote 296 blind. The rule ended 0 of 176 and heard 87 of 119; before this work, 0 and 67.
+
 - **Tried and failed:** Letting sure good news overrule the model, whatever else was said, lost one call in a hundred of those joined texts. Letting any word of rescue do so made all-clears of "get us out" and "haven't heard from her". Taking "X has power again" for the sender's own
   ended a street's outage with the hospital's.
 - **Still open:** Good news of a thing that the report names only as a landmark or a part ends it: "walmart is not on fire", after "the woods behind walmart are on fire".
