@@ -51,6 +51,9 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 		if i > 0 && s.subject&somebody != 0 && s.nouns|s.object == 0 && all[i-1].nouns != 0 && all[i-1].object == 0 {
 			s.nouns, s.cues = all[i-1].nouns, s.cues|all[i-1].cues&cueTheirs // "his friend came, he is fine"
 		}
+		if i > 0 && r.isContent(s, &all[i-1]) {
+			*s = statement{from: s.from, to: s.to, cues: cueMended, supplied: true}
+		}
 		ended, doubted := k.endingOf(s, &whole)
 		if s.relapses() {
 			ended, doubted = Ending{}, worrying
@@ -123,7 +126,7 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 	over.Implied = k.closure(over.Kinds) &^ over.Kinds
 	over.Kinds |= over.Implied
 	if over.Kinds&^over.Implied&(k.road|k.bridge) != 0 && whole.has(cueMended|cueFine) && over.Kinds&k.fire == 0 {
-		over.Implied |= k.flood &^ over.Kinds // a road that is open is not under water
+		over.Implied |= (k.flood | k.collapse) &^ over.Kinds // a road that is open is not under water or rocks
 	}
 	if over.Escaped && over.Perils&k.rescue != 0 {
 		over.Implied |= k.pinning &^ over.Kinds
@@ -149,9 +152,15 @@ func (s *statement) mayBeLeftBehind(whole *statement) bool {
 	return another && s.subject&sender == 0 && s.object == 0 && !s.explains && !s.has(cueFine|cueSafe|cueHaven|cueBack|cueTaken)
 }
 
-// relapses is true of the end of "it came back and stopped".
+// relapses is true of the ends of "it came back and stopped" and "it went away and came back".
 func (s *statement) relapses() bool {
-	return s.antecedent != nil && s.antecedent.turnedBack && s.antecedent.has(cueBack|cueWorking) && s.has(cueQuelled|cueGone|cueOut) && !s.has(cueIt)
+	last := s.antecedent
+	if last == nil {
+		return false
+	}
+	stopped := last.turnedBack && last.has(cueBack|cueWorking) && s.has(cueQuelled|cueGone|cueOut) && !s.has(cueIt)
+	returned := last.has(cueQuelled|cueGone|cueOut|cueDown) && last.people() == 0 && last.about.supplies == 0 && s.turnedBack && s.has(cueBack)
+	return stopped || returned
 }
 
 // undoes reports whether a statement that ends nothing may take back the good news before it: "and went off", "they say", "we are upstairs".

@@ -14,13 +14,13 @@ import (
 var (
 	// closings are the set phrases, without their padding.
 	closings = strings.Split("they resolved|they sorted|they handled|they took care of|problem fixed|issue fixed|resolved|solved|sorted|sorted out|handled|taken care of|took care of|dealt with|all set|good now|"+
-		"mark as resolved|delete this|ya no hay emergencia|pueden cerrar|you can close|u can close|can closed|dont need it now|no help needed|not problem anymore|no longer problem|no longer issue|not issue anymore|ya no hay problema|no longer need help|no longer need assistance|dont need help anymore|ya no necesitamos ayuda|ya no necesito ayuda|ya no ocupamos ayuda|ya no necesitamos nada|ya no ocupamos nada|got help needed|covered now|no longer needed|not needed anymore|no need anymore|no need|no need to come|no longer need|dont need anymore|close report|close request|close ticket|"+
+		"mark as resolved|delete this|ya no hay emergencia|pueden cerrar|you can close|u can close|can closed|dont need it now|no help needed|not problem anymore|no longer problem|no longer issue|not issue anymore|ya no hay problema|no longer need help|no longer need assistance|dont need help anymore|ya no necesitamos ayuda|ya no necesito ayuda|ya no ocupamos ayuda|ya no necesitamos nada|ya no ocupamos nada|got help needed|covered now|no longer needed|not needed anymore|no need anymore|no need|no need to come|no need to send anyone|no need to send help|no hace falta que vengan|no necesario que vengan|no longer need|dont need anymore|close report|close request|close ticket|"+
 		"delete report|remove report|withdraw report|withdraw request|please delete|can delete|emergency over|crisis over|crisis averted|no longer emergency|"+
 		"resuelto|resolvio|resolvimos|solucionado|soluciono|solucionamos|solucionaron|resolvieron|no hace falta|no necesario|ya no vengan|borren", "|")
 	// callingOff are no bad news, but alone may only warn helpers away.
 	callingOff = strings.Split("dont send anyone|dont send anybody|dont send help|do not send anyone|no manden nadie|no manden ayuda|no vengan|no hay peligro|no danger|no emergency|nothing to worry about|no worries|dont worry|no se preocupen", "|")
 	// supplied are the set phrases for a need that was met.
-	supplied = strings.Split("they delivered|delivered|it arrived|received|got it all|have what we need|got what we need|got help|help arrived|help came|were helped|someone helped|"+
+	supplied = strings.Split("plenty now|they delivered|delivered|it arrived|received|got it all|have what we need|got what we need|got help|help arrived|help came|were helped|someone helped|"+
 		"conseguimos|consegui|nos trajeron|nos dieron|ya tenemos|tenemos necesario|llego ayuda|recibimos ayuda|nos ayudaron|nos apoyaron", "|")
 	// padding are the words that a closing may have anywhere.
 	padding = strings.Fields("it its this that thats one is was has have been got be the my our us we were im i you u r are am all everything everythings now already just " +

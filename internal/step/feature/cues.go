@@ -132,14 +132,14 @@ var newsWords = byWord(map[cue]string{
 	cueQuelled:  "smothered taparon",
 	cueOut:      "escaped fuera",
 	cueMistaken: "misunderstood confundi",
-	cueBack:     "donated lent loaned handed trajo mandaron pusieron prendieron",
-	cueTreated:  "stitched bandaged recovering",
+	cueBack:     "bak donated lent loaned handed trajo mandaron pusieron prendieron",
+	cueTreated:  "stitched bandaged recovering curaron",
 	cueHarmless: "steam fog dust fireworks firecrackers thunder bbq barbecue grill grilling cooking cookout bonfire campfire backfire skunk " +
 		"vapor neblina niebla polvo cohetes cuetes trueno truenos asado fogata parrillada",
 	cueMended | cueOpen: "opened abierta abiertos abiertas",
 	cueUntrue:           "joke joking kidding",
-	cueFine:             "sana sanos sanas",
-	cueIdle:             "puro pura overnight actual managed level nivel definitely fortunately luckily thankfully officially entirely guys right toda alright wanted let know afortunadamente suerte quedo quedaron pudimos",
+	cueFine:             "sana sanos sanas healthy",
+	cueIdle:             "finaly puro pura overnight actual managed level nivel definitely fortunately luckily thankfully officially entirely guys right toda alright wanted let know afortunadamente suerte quedo quedaron pudimos",
 })
 
 // cueOf returns the part that a folded spelling plays, or zero for a word of some other meaning.

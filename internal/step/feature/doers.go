@@ -76,7 +76,7 @@ func (r *reading) hasObject(from, i, to int, cues []cue) bool {
 	case c&(cueBack|cueOpen) != 0 && verb != "opened", c&(cueOut|cueDown) != 0 && c&(cueIt|cueDry) == 0:
 		return false
 	}
-	return it || person || slices.Contains([]string{"the", "our", "my"}, next.own.text)
+	return it || person || slices.Contains([]string{"the", "our", "my", "both", "all"}, next.own.text)
 }
 
 // markHarmless marks the tokens from..to, unless one may be a trouble: "the wind took him", "with the water rising".
@@ -108,6 +108,12 @@ func isElement(t token) bool {
 func (r *reading) namesFirm(i int) bool {
 	next := r.after(i).own.text
 	return next == "company" || next == "co" || cueOf(next) == cueCrew
+}
+
+// isContent is true of "we're good" after a delivery that does not say what it was of.
+func (r *reading) isContent(s, delivery *statement) bool {
+	gave := r.anyWord(delivery.from, delivery.to, giving) && delivery.has(cueDoer) && delivery.kinds() == 0 && !delivery.has(cueNot|cueNone|cueHedge|cueBad)
+	return gave && s.subject&sender != 0 && s.cues&^(cueIdle|cueVerb|cueNow|cueAll) == cueFine && !s.specific() && r.anyWord(s.from, s.to, []string{"good"})
 }
 
 // isSupplied reports whether a statement says that what was asked for came, without naming it: "a neighbour gave us some", "ya lo conseguimos".

@@ -25,7 +25,7 @@ var (
 			"back in/within/inside its/the banks, a su nivel/cauce, en su cauce, went/gone down $, ya bajo $, ya bajo todo $",
 		cueGone:            "went/gone/goes away, ran off/away, ya paso $, ya paso todo $, is/its done $, se termino $, ya acabo $",
 		cueWorking:         "work now/again, lit up again, back up $, up again $, up and running, back online",
-		cueMended | cueNow: "un blocked, back to normal, a la normalidad, cleaned up, cleared up/away, hauled/towed/dragged it off/away, cut/chopped it up, it cut up",
+		cueMended | cueNow: "put it/them back up, repairs done/finished/complete/completed, un blocked, back to normal, a la normalidad, cleaned up, cleared up/away, hauled/towed/dragged it off/away, cut/chopped it up, it cut up",
 		cueMended: "took/taken care of, dealt with, se puede circular/transitar/cruzar $, going/getting thru/through, can pass/cross $, podemos pasar/cruzar $, can drive/get thru/through $, " +
 			"are passing $",
 		cueFine:    "en orden, sano/sana/sanos/sanas y, in one piece, all right",
@@ -40,6 +40,7 @@ var (
 		cueOutright: "turned out to be nothing $, was nothing $, no era/fue nada $, falsa alerta",
 		cueUntrue:   "by accident/mistake $, por error/accidente $, a joke, a drill $, a fire drill $, un simulacro $, was/just/only a test $, era/fue una prueba $",
 		cueWorse:    "by/until/til monday/tuesday/wednesday/thursday/friday/saturday/sunday/tomorrow/tonight/noon/morning, went/ran/gone/swam back in/inside/for, stayed behind, se quedo/quedaron adentro/atras/dentro, help/save us/me, come get us/me, se fue otra/de, se volvio/volvieron a",
+		cueNow:      "de nuevo",
 		cueCannot:   "no podemos/puedo/pueden/pudimos/pude/pudo/pudieron, no puede salir/respirar/caminar/moverse",
 		cueHedge:    "anything/nothing more, nada mas, stay/keep safe, across the, enfrente, next door $",
 		cueHarmless: "controlled/prescribed burn, burning leaves/trash, burnt/burned toast/food/popcorn, carne asada, quemando basura/hojas, smoke/fog machine, pilot light",

@@ -56,7 +56,7 @@ func (r *reading) opensAnother(from, i, to int, cues []cue) bool {
 		return true
 	case i+1 == to:
 		return c&cueRetract != 0
-	case r.isOneOf(callingOff, i, to), c&cueStill != 0 && !r.anyCue(from, i, cueNot|cueNone) && (restTells || cues[i+1] == 0):
+	case r.isOneOf(callingOff, i, to), c == cueNone && r.isOneOf(closings, i, to), c&cueStill != 0 && !r.anyCue(from, i, cueNot|cueNone) && (restTells || cues[i+1] == 0):
 		return true
 	case r.tokens[i].pronoun() != 0 && !slices.Contains(objectPronouns, text) && text != "nosotros", slices.Contains(contractions, text), slices.Contains(limiting, text):
 		return true

@@ -130,3 +130,8 @@ func TestARescueThatLeftSomebodyBehindEndsNothing(t *testing.T) {
 	}
 	checkEnds(t, true, say("We are trapped in the attic, water is rising"), "They rescued us, dad is fine", "They rescued us and the kids", "my brother got us out")
 }
+
+func TestATroubleThatComesBackStands(t *testing.T) {
+	checkEnds(t, false, say("I smell gas"), "it went away and came back", "it stopped and it came back")
+	checkEnds(t, false, say("Fire at the mill"), "we put it out and it came back", "it went out and came back")
+}

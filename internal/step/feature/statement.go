@@ -262,7 +262,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	if s.scope = r.scopeOf(from, to, cues); s.unasserted {
 		s.cues = cueHedge
 	}
-	s.from, s.to, s.turnedBack = from, to, r.anyWord(from, to, []string{"back", "regreso", "volvio", "devolvio"})
+	s.from, s.to, s.turnedBack = from, to, r.anyWord(from, to, []string{"back", "bak", "regreso", "volvio", "devolvio"})
 	s.turnedBack = s.turnedBack || to-from == 2 && r.tokens[from].own.text == "ya" && r.anyWord(from, to, []string{"llego", "vino"})
 	s.onlyFreed = r.anyWord(from, to, []string{"pulled", "picked", "carried", "dug", "lifted", "helped", "cut", "flew", "saco", "sacamos", "sacaron"})
 	if closes, supplied := r.isOneOf(closings, from, to), r.isOneOf(supplied, from, to) || r.isSupplied(from, to, cues); (closes || supplied) && !slices.Contains(cues[from:to], cueWorse) {
@@ -273,7 +273,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 		return s
 	}
 	s.medics = r.anyWord(from, to, []string{"medics", "paramedics", "paramedicos", "emts"}) //nolint:misspell // Spanish
-	s.explains, s.limits = r.explains(from, to), slices.Contains(limiting, r.tokens[from].own.text)
+	s.explains, s.limits = r.explains(from, to), slices.Contains(limiting, r.tokens[from].own.text) && !r.justDid(from)
 	s.belittles = s.explains && r.anyWord(from, min(from+3, to), limiting)
 	s.negatesVerb = r.negatesVerb(from, to, cues)
 	s.backOn = r.anyWord(from, to, []string{"back"}) && r.anyWord(from, to, []string{"on"})
@@ -325,6 +325,8 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 			}
 		case t.pronoun() != 0:
 			s.subject |= t.pronoun()
+		case text == "pude" || text == "logre":
+			s.subject |= sender
 		case c == cueIdle && cueOf(text) != c && r.person(i) == 0: // inside an idiom
 		case ofOthers[text] != 0 && (c != cueBack || r.anyWord(i, to, []string{"casa"})):
 			s.implied = ofOthers[text]
@@ -383,12 +385,17 @@ func (r *reading) onlyEnds(text string, c cue) KindSet {
 		return r.sorts.leaks
 	case begins("apag exting sofoc doused smothered"):
 		return r.sorts.fire
-	case text == "gone":
+	case text == "gone", text == "went" && c == cueGone:
 		return r.sorts.passing &^ r.sorts.fire // a house that is gone has burnt down
 	case begins("arrest detuv captur caught"):
 		return r.sorts.crimes
 	}
 	return 0
+}
+
+// justDid is true of the "just" of "just drove it", which says when.
+func (r *reading) justDid(i int) bool {
+	return r.tokens[i].own.text == "just" && slices.Contains([]string{"drove", "crossed", "checked", "looked", "walked"}, r.after(i).own.text)
 }
 
 // explains reports whether a statement opens as one that says what a thing turned out to be: "it was", "solo era".

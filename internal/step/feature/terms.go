@@ -144,6 +144,8 @@ func (r *reading) termOf(i int, kinds KindSet) termHash {
 		return lesser
 	case topic == "hurt":
 		same = topic
+	case text == "lanes" && cueOf(r.before(i).own.text) == cueAll && kinds&r.sorts.road != 0:
+		return 0
 	case slices.Contains(roadParts, text):
 	case topic == "road", t.class == facility && IsStreetSort(t.keyWord().key):
 		if same = "road"; kinds&r.sorts.road != 0 && kinds&r.sorts.flood == 0 {
