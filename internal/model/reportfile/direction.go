@@ -19,6 +19,8 @@ var (
 		`( (sms|mms|text|messages?|api|reply|auto|call|items))*$`)
 	// saysOutgoing matches the same among any other words, for a column that holds nothing but the direction.
 	saysOutgoing = regexp.MustCompile(`\b(out(bound|going|box)|sent|saliente|enviad[oa]s?|envoyes?|sortant)\b`)
+	// startsIncoming matches a direction whose later words say what became of the message, as in "Inbound - sent to voicemail".
+	startsIncoming = regexp.MustCompile(`^((sms|mms|text|message|mensaje|call|llamada) )?(in(bound|coming|box)|received|entrante?|recibid[oa])\b`)
 	// knownDirection matches what is plainly from the citizen, or a bearing.
 	knownDirection = regexp.MustCompile(`\b(in(bound|coming|box)|received|missed|entrante?|recibid[oa]s?|recus?)\b|^in$|^\d{2,3}\b|` +
 		`^((north|south|east|west|bound|norte|sur|este|oeste) ?)+$|^[nsew]{1,3}b?$`)
@@ -50,7 +52,7 @@ func (c *choice) checkDirection() {
 
 func isOutgoing(cell table.Cell) bool {
 	words := table.Words(cell.Text)
-	return outgoing.MatchString(words) || cell.Spare() == direction && saysOutgoing.MatchString(words)
+	return outgoing.MatchString(words) || cell.Spare() == direction && saysOutgoing.MatchString(words) && !startsIncoming.MatchString(words)
 }
 
 // marksIncoming goes by the name of a column such as "Outbound", since a file may have one for each direction, and otherwise by the user's code.

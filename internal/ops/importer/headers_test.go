@@ -182,7 +182,8 @@ func TestAQuestionOfDangerCountsWhateverFollowsIt(t *testing.T) {
 func TestADirectionInWordsKeepsTheHotlinesMessageOut(t *testing.T) {
 	const file = "Phone,%s,Message\n+15045550101,%s,We are trapped\n+15045550101,%s,Glad you are safe"
 	for _, c := range [][4]string{
-		{"Direction", "Incoming call", "Outgoing call"}, {"Direction", "inbound", "outbound-auto-reply"}, {"SMS Type", "Received", "Sent"}, {"Type", "Incoming call", "Outgoing call"},
+		{"Direction", "Incoming call", "Outgoing call"}, {"Direction", "inbound", "outbound-auto-reply"},
+		{"Direction", "Inbound - sent to voicemail", "Outbound - reply to inbound"}, {"SMS Type", "Received", "Sent"}, {"Type", "Incoming call", "Outgoing call"},
 		{"Dirección del mensaje", "Entrante", "Saliente"}, {"Folder", "Inbox", "Sent Items"}, {"Tipo de mensaje", "Recibido", "Enviado"}, {"Direction", "Customer", "Agent", "customer"},
 	} {
 		if got, log, err := sent(t, fmt.Sprintf(file, c[0], c[1], c[2]), reportfile.Options{Incoming: c[3]}); err == nil || len(got) != 1 || got[0].Text != "We are trapped" {
