@@ -143,3 +143,19 @@ func TestAnOldAllClearThatBroughtAContactMarksNothing(t *testing.T) {
 		t.Error("the rows are", summary(rows))
 	}
 }
+
+// The remark was written before the plea, in a boot that heard no hub, and so is stamped after it.
+func TestARemarkOfAnUnheardBootIsNotTheNewestWord(t *testing.T) {
+	d, first, plea := newBoard(newBench(t)), from(1, call.Danger, trapped), from(5, call.Danger, onTheRoof)
+	first.Contact, plea.Contact = "555 0101", "555 0101"
+	d.deliver("p0", first)
+	d.deliver("p1", plea)
+	d.deliver("p0", from(9, call.FollowUp, "there are four of us"))
+	var wrong error
+	if rows := d.rows(); len(rows) != 1 || rows[0].State != call.Open || rows[0].AllClear {
+		t.Error("the rows are", summary(rows))
+	} else if rows[0].LatestText != onTheRoof {
+		wrong = errors.New(words(rows))
+	}
+	knownbug.Always(t, "rebooted-word-passes-for-newest", wrong)
+}
