@@ -135,3 +135,25 @@ func TestATroubleThatComesBackStands(t *testing.T) {
 	checkEnds(t, false, say("I smell gas"), "it went away and came back", "it stopped and it came back")
 	checkEnds(t, false, say("Fire at the mill"), "we put it out and it came back", "it went out and came back")
 }
+
+func TestARequestForADeedEndsNothing(t *testing.T) {
+	for first, deeds := range map[string][]string{
+		"We are trapped by the flood": {"take us to high ground", "get us to dry land", "bring us to safety", "get us somewhere safe"},
+		"A tree is blocking the road": {"cut it up", "get this taken care of", "get it cleared", "get the road open"},
+		"House on fire":               {"put it out", "get it under control", "put the fire out", "get it extinguished"},
+		"Power is out on our block":   {"get it back on", "turn it back on", "get the power restored", "fix it"},
+	} {
+		for _, deed := range deeds {
+			checkEnds(t, false, say(first), deed, "please "+deed, deed+" please", "somebody "+deed, "come "+deed+" now", "please come and "+deed, "can you "+deed)
+		}
+	}
+	checkEnds(t, true, say("House on fire"), "they came and put it out", "put it out ourselves", "please cancel", "the fire is out please cancel")
+}
+
+func TestAnIdiomInItsOtherSenseEndsNothing(t *testing.T) {
+	checkEnds(t, false, say("House on fire"), "I am at work now", "it lit up again", "its going through the roof", "the fire escaped", "this is a joke", "are you kidding me", "its done", "we hosed it down")
+	checkEnds(t, false, say("Our street is flooded"), "water is getting through", "water is up again", "it is back up")
+	checkEnds(t, false, say("Sewage in the street"), "the sewer is back up")
+	checkEnds(t, false, say("The road is cracked"), "it opened", "taparon la calle")
+	checkEnds(t, false, say(onTheRoof), "we are looking for higher ground", "buscamos lugar seguro", "forget it", "the wind picked up")
+}

@@ -197,6 +197,12 @@ func (r *reading) cues(inText int) []cue {
 			cues[i] = cueHedge
 		case text == "down" && r.isObject(max(i-1, 0)) && r.before(i-1).own.text == "got", text == "outside" && before == "it" && r.before(i-1).own.text == "made":
 			cues[i] = cueOut
+		case text == "escaped" && r.anyPerson(max(i-1, 0), i):
+			cues[i] = cueOut
+		case text == "opened" && slices.Contains([]string{"they", "door", "doors", "road", "street"}, before):
+			cues[i] = cueMended | cueOpen
+		case text == "up" && (before == "back" || after == "again") && r.isService(i):
+			cues[i] = cueBack
 		case text == "fire" && cueOf(after) == cueCrew:
 			cues[i] = cueCrew
 		case text == "ourselves" || text == "myself" || text == "self":
@@ -259,6 +265,9 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	if r.opensAsQuestion(from, to) {
 		return statement{from: from, to: to, cues: cueHedge | cueFine}
 	}
+	if r.asksForDeed(from, to, cues) {
+		return statement{from: from, to: to, cues: cueWorse}
+	}
 	if s.scope = r.scopeOf(from, to, cues); s.unasserted {
 		s.cues = cueHedge
 	}
@@ -300,7 +309,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 		if c&(goodNews&^cueHave) != 0 {
 			s.only |= r.onlyEnds(text, c)
 		}
-		if text == "stopped" || text == "shut" || text == "cerraron" {
+		if text == "stopped" || text == "shut" || text == "cerraron" || text == "taparon" {
 			s.halted = r.sorts.road | r.sorts.structures
 		}
 		s.home = s.home || text == "home"
@@ -379,8 +388,6 @@ func (r *reading) onlyEnds(text string, c cue) KindSet {
 	switch {
 	case c&cueDry != 0, begins("drain reced pumped desagu dren escurr"):
 		return r.sorts.flood
-	case c&cueWorking != 0 && begins("back up"):
-		return r.sorts.services
 	case c&cueQuelled != 0 && begins("shut cerr turned tap") || begins("capped sealed"):
 		return r.sorts.leaks
 	case begins("apag exting sofoc doused smothered"):
@@ -391,6 +398,11 @@ func (r *reading) onlyEnds(text string, c cue) KindSet {
 		return r.sorts.crimes
 	}
 	return 0
+}
+
+// isService reports whether one of the few words before token i is power or a signal, of which "up" is good news.
+func (r *reading) isService(i int) bool {
+	return slices.ContainsFunc(r.tokens[max(i-3, 0):i], func(t token) bool { return t.as.sense.supplies&r.sorts.services != 0 })
 }
 
 // justDid is true of the "just" of "just drove it", which says when.
