@@ -7,5 +7,6 @@
   target's family, and names the version that overtook that (`store/overtaken.go`). `crest rank` does the same. No saved report or format changes.
 - **Tests:** `store.TestOneVersionOfALargeFamilyCountsInAnyOrder`, `central.TestAWithdrawalOfAnOriginalEndsItsVersionsInAnyOrder`.
   `store.TestTheSameReportsCountInWhateverOrderTheyArrive` let any rival correction win. It now wants the very versions that a model by ids alone gives, and the same in every order where there are no rivals.
-- **Cost:** One more look-up for each correction, and up to 8,192 reads for a reporter whose versions came out of turn. Past that, and for versions that an earlier release saved, only the id that is named is looked up.
+- **Cost:** One more key and look-up for each correction, and up to 8,192 reads in a commit, if a reporter whose versions came out of turn corrects a report that has several. Past that, and for versions that an earlier release saved, only the id that is named is looked up.
+- **The first fix** read that many for every correction of such a reporter. The model tester `breaker14` held a cloudlet for 16 s with one batch of 500: `store.TestOneCommitReadsLittleToLinkItsCorrections`.
 - **Not chosen:** Saving the late version as a correction of its family's first report would need no search, but its true target's call would not be marked as corrected.

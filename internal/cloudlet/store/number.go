@@ -13,6 +13,8 @@ type numbering struct {
 	fresh []pending
 	// byKey finds the fresh ones, which the index does not have yet.
 	byKey map[retryKey]pending
+	// familyReads counts the reports that were read to link corrections.
+	familyReads int
 }
 
 // number gives every report its result, as if the commit will succeed. It

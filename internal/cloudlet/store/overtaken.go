@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"strconv"
 
 	"crest/internal/model/report"
 )
@@ -30,8 +31,12 @@ func (n *numbering) passToOvertaker(r *report.Report) error {
 	return nil
 }
 
-// familyReach is the most reports that are read to link one correction, since every save waits for that.
+// familyReach is the most reports that one commit reads to link its corrections, since every save waits for that.
 const familyReach = 8192
+
+func followerKey(reporter string, seq uint64) retryKey {
+	return keyOf(followed, reporter, strconv.FormatUint(seq, 10))
+}
 
 // passToStandingPart does as passToOvertaker, if it was any other version of the target's family that came after its own correction.
 // The family is then in two parts that no seqs join, and only that correction's part has a version that counts.
@@ -40,7 +45,7 @@ func (n *numbering) passToStandingPart(r *report.Report) error {
 		return nil
 	}
 	latest, err := n.seqOf(keyOf(outrun, r.Reporter, r.Reporter))
-	search := familySearch{numbering: n, reporter: r.Reporter, reads: familyReach}
+	search := familySearch{numbering: n, reporter: r.Reporter}
 	for seen := map[uint64]bool{}; latest != 0 && err == nil && !seen[r.Corrects]; {
 		seen[r.Corrects] = true
 		var correction uint64
@@ -55,13 +60,15 @@ func (n *numbering) passToStandingPart(r *report.Report) error {
 type familySearch struct {
 	*numbering
 	reporter string
-	reads    int
 }
 
 // overtakerIn returns the correction that came before a version of a report's family, or 0. No such version is after latest.
 func (f *familySearch) overtakerIn(member, latest uint64) (uint64, error) {
+	if alone, err := f.isAlone(member); alone || err != nil {
+		return 0, err
+	}
 	first, err := f.firstOf(member)
-	for seq := latest; seq >= first && err == nil && f.reads > 0; seq-- {
+	for seq := latest; seq >= first && err == nil && f.familyReads < familyReach; seq-- {
 		var version report.Report
 		if version, err = f.own(seq); !version.Replaced {
 			continue
@@ -72,6 +79,19 @@ func (f *familySearch) overtakerIn(member, latest uint64) (uint64, error) {
 		}
 	}
 	return 0, err
+}
+
+// isAlone reports whether a report is its family's only version, as most are. There is then nothing to search for.
+func (f *familySearch) isAlone(seq uint64) (bool, error) {
+	follower, err := f.seqOf(followerKey(f.reporter, seq))
+	if follower != 0 || err != nil {
+		return false, err
+	}
+	version, err := f.reportAt(seq)
+	if errors.Is(err, ErrNotFound) {
+		return true, nil
+	}
+	return version.Corrects == 0 && !version.Replaced, err
 }
 
 // firstOf returns the first report that seqs lead to from a version.
@@ -87,7 +107,7 @@ func (f *familySearch) firstOf(seq uint64) (uint64, error) {
 
 // own returns an empty report for one that is another's, lost or out of reach.
 func (f *familySearch) own(seq uint64) (report.Report, error) {
-	if f.reads--; f.reads < 0 {
+	if f.familyReads++; f.familyReads > familyReach {
 		return report.Report{}, nil
 	}
 	version, err := f.reportAt(seq)

@@ -27,10 +27,11 @@ type retryKey [16]byte
 type relation byte
 
 const (
-	own     relation = iota
-	awaited          // that of the report which it corrects, if that was not in the log, or its own correction already was
-	aliased          // the one that it was acknowledged with, and that belongs to another
-	outrun           // its reporter's again, if its own correction was in the log before it
+	own      relation = iota
+	awaited           // that of the report which it corrects, if that was not in the log, or its own correction already was
+	aliased           // the one that it was acknowledged with, and that belongs to another
+	outrun            // its reporter's again, if its own correction was in the log before it
+	followed          // the seq of the report which it corrects
 )
 
 func keyOf(is relation, reporter, id string) retryKey {
@@ -53,6 +54,9 @@ func keysOf(r *report.Report) []retryKey {
 	keys := []retryKey{retryKeyOf(r), keyOf(aliased, r.Reporter, unsuffixed(r.ID))}
 	if (r.Corrects == 0 || r.Replaced) && r.Reporter != "" { // A report without a reporter can replace no other.
 		keys = append(keys, keyOf(awaited, r.Reporter, r.CorrectsID))
+	}
+	if r.Corrects != 0 {
+		keys = append(keys, followerKey(r.Reporter, r.Corrects))
 	}
 	if r.Replaced {
 		keys = append(keys, keyOf(outrun, r.Reporter, r.Reporter))
