@@ -6,6 +6,6 @@
   "Please put it out", "take us to high ground" and "I am at work now" ended a fire or a flood.
 - **Causes:** A request has the words of its deed, and any verb before "us out" made an escape. Some new idioms had a second sense, and lifting somebody counted as treating them.
 - **Fix:** An escape needs a verb that is surely past; any other is a demand, and ends nothing. Nor does a statement that opens with such a verb (`feature/request.go`).
-  Each idiom was read again for a second sense, and a dozen are gone or narrower.
+  A state of an earlier time ends nothing ("he was fine this morning"), nor does a cause ("it was the grill"). Each idiom was read again for a second sense, and a dozen are gone or narrower.
 - **Tests:** `feature.TestADemandToBeGotOutEndsNothing`, `TestARequestForADeedEndsNothing`, `TestAnIdiomInItsOtherSenseEndsNothing`, `TestMovingAPatientOrTalkingOfSomebodyEndsNoCall`.
 - **Cost:** "My brother cut us out", "someone put it out" and "good to go" end nothing.

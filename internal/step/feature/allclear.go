@@ -152,7 +152,7 @@ func (s *statement) mayBeLeftBehind(whole *statement) bool {
 	return another && s.subject&sender == 0 && s.object == 0 && !s.explains && !s.has(cueFine|cueSafe|cueHaven|cueBack|cueTaken)
 }
 
-// relapses is true of the ends of "it came back and stopped" and "it went away and came back".
+// relapses is true of the ends of "it came back and stopped", "it went away and came back" and "the medics came and left".
 func (s *statement) relapses() bool {
 	last := s.antecedent
 	if last == nil {
@@ -160,7 +160,8 @@ func (s *statement) relapses() bool {
 	}
 	stopped := last.turnedBack && last.has(cueBack|cueWorking) && s.has(cueQuelled|cueGone|cueOut) && !s.has(cueIt)
 	returned := last.has(cueQuelled|cueGone|cueOut|cueDown) && last.people() == 0 && last.about.supplies == 0 && s.turnedBack && s.has(cueBack)
-	return stopped || returned
+	left := (last.medics || last.about.supplies != 0) && last.has(cueBack) && s.has(cueGone) && !s.has(cueIt)
+	return stopped || returned || left
 }
 
 // undoes reports whether a statement that ends nothing may take back the good news before it: "and went off", "they say", "we are upstairs".

@@ -97,7 +97,9 @@ func outweighed(all []statement, i int) bool {
 	if (s.closes || s.has(cueMistaken|cueRetract) && !s.specific()) && slices.ContainsFunc(all, func(other statement) bool { return other.tellsMore() }) {
 		return true
 	}
-	replaces := func(other statement) bool { return other.explains && other.specific() && !other.belittles }
+	replaces := func(other statement) bool {
+		return other.explains && other.specific() && !other.belittles && !other.has(cueHarmless)
+	}
 	aboutAnother := func(other statement) bool { return other.has(cueRetract) && other.strange }
 	if s.has(cueMistaken) && !s.specific() && !s.has(cueRetract|cueOutright) && (slices.ContainsFunc(all, replaces) || slices.ContainsFunc(all, aboutAnother)) {
 		return true // "my mistake, it was the rectory"

@@ -30,7 +30,7 @@ var (
 			"cars are passing $",
 		cueFine:    "en orden, sano/sana/sanos/sanas y, in one piece, all right",
 		cueSafe:    "on dry/high/higher ground/land, made it to dry/high/higher ground/land, en tierra firme, en lugar seguro, en un lugar seguro, out of danger/harms",
-		cueQuelled: "under control, bajo control, 100 contained, 100 percent/pct contained, turned off $, turned/shut off the gas/valve, turned/shut the gas/valve off, is off the road/street/highway, out of the way/road $, moved the tree/pole/rocks/debris, been cut up, lo/la/los/las apague/movieron, shut/turned it off",
+		cueQuelled: "under control, bajo control, 100 contained, 100 percent/pct contained, turned off $, turned/shut off the gas/valve, turned/shut the gas/valve off, is off the road/street/highway, moved the tree/pole/rocks/debris, been cut up, lo/la/los/las apague/movieron, shut/turned it off",
 		cueSaved:   "picked us/me/him/her/them up, pulled/dug/lifted/flew/carried/cut/helped us/me/him/her/them out, came/come and got, got/been/were picked up, fueron/vinieron por el/ella/ellos/nosotros/mi $",
 		cueFound:   "reached him/her $, got ahold/hold of, got a hold of, got in touch with, talked/spoke to/with him/her $, hable/hablamos con el/ella $",
 		cueTreated: "stitched/patched/bandaged up, saw the/a doctor/nurse",

@@ -157,3 +157,14 @@ func TestAnIdiomInItsOtherSenseEndsNothing(t *testing.T) {
 	checkEnds(t, false, say("The road is cracked"), "it opened", "taparon la calle")
 	checkEnds(t, false, say(onTheRoof), "we are looking for higher ground", "buscamos lugar seguro", "forget it", "the wind picked up")
 }
+
+func TestHowThingsWereOrMayBeEndsNothing(t *testing.T) {
+	checkEnds(t, false, say("My son is missing"), "he was fine this morning", "he was safe yesterday", "he was home this morning", "he was fine")
+	checkEnds(t, false, say("My dad collapsed"), "he was at the hospital last week", "paramedics came and left")
+	checkEnds(t, false, say("The bridge collapsed"), "the bridge was fine yesterday", "the bridge was open this morning")
+	checkEnds(t, false, say("The street is flooded"), "the street was dry this morning")
+	checkEnds(t, false, say("House on fire"), "we are out of the way", "it was the grill", "it was fireworks", "it was a cooking fire", "it was just the grill that started it")
+	checkEnds(t, false, say("We are trapped by the flood"), "we can see dry land", "we can see safety")
+	checkEnds(t, true, say("The power is out"), "power was restored this morning")
+	checkEnds(t, true, say("My son is missing"), "he was found this morning")
+}

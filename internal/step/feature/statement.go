@@ -127,12 +127,35 @@ func (r *reading) statements(cues []cue) (all []statement) {
 		}
 		r.markDoers(from, to, cues)
 		s := r.statement(from, r.tailOf(from, to), cues)
-		if r.anyWord(s.to, to, []string{"ago"}) && r.anyCue(from, to, cuePast) && !s.has(cueSaved|cueFound|cueTreated|cueMended|cueQuelled) {
-			s.cues |= cueHedge // "we were safe an hour ago"
+		if r.tellsHowItWas(&s, to) || r.onlySees(&s) {
+			s.cues |= cueHedge
 		}
 		all = append(all, s)
 	}
 	return all
+}
+
+// tellsHowItWas reports whether a statement, in a clause that ends before to, gives a state of an earlier time: "he was fine this morning".
+// A deed is in the past too, but lasts.
+func (r *reading) tellsHowItWas(s *statement, to int) bool {
+	state := s.has(cueFine|cueSafe|cueOpen|cueWorking|cueDry|cueOut|cueHaven) || s.home
+	deed := s.has(cueSaved|cueFound|cueTreated|cueQuelled|cueTaken|cueHave|cueRetract|cueOutright|cueUntrue|cueMistaken) || s.has(cueMended) && !s.has(cueOpen) ||
+		slices.ContainsFunc(r.tokens[s.from:s.to], looksPast)
+	if !r.anyCue(s.from, to, cuePast) || s.has(cueNot|cueNone) {
+		return false
+	}
+	if r.anyWord(s.to, to, []string{"ago"}) && !s.has(cueSaved|cueFound|cueTreated|cueMended|cueQuelled) {
+		return true
+	}
+	return state && !deed && !s.has(cueNow) && (r.anyWord(s.from, to, earlier) || r.anyWord(s.from, s.to, []string{"was", "estaba", "estaban"}) && s.subject|s.nouns != 0)
+}
+
+// earlier are the words of a time that has passed.
+var earlier = strings.Fields("yesterday earlier morning last before ayer antes anoche")
+
+// onlySees is true of "we can see dry land".
+func (r *reading) onlySees(s *statement) bool {
+	return s.has(cueSafe) && r.anyWord(s.from, s.to, []string{"see", "vemos", "veo", "near", "toward", "towards"})
 }
 
 // isName is true of a word in a name. The lexicon's neutral phrases, such as "power back", are none,
@@ -283,7 +306,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	}
 	s.medics = r.anyWord(from, to, []string{"medics", "paramedics", "paramedicos", "emts"}) //nolint:misspell // Spanish
 	s.explains, s.limits = r.explains(from, to), slices.Contains(limiting, r.tokens[from].own.text) && !r.justDid(from)
-	s.belittles = s.explains && r.anyWord(from, min(from+3, to), limiting)
+	s.belittles = s.explains && r.anyWord(from, min(from+3, to), limiting) && !r.anyWord(from+1, to, subordinators)
 	s.negatesVerb = r.negatesVerb(from, to, cues)
 	s.backOn = r.anyWord(from, to, []string{"back"}) && r.anyWord(from, to, []string{"on"})
 	s.wasNot = r.anyWord(from, to, []string{"wasnt"}) || r.anyWord(from, to, []string{"no"}) && r.anyWord(from, to, []string{"era"})
@@ -362,9 +385,9 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	if s.belittles && !slices.ContainsFunc(cues[min(from+3, to):to], func(c cue) bool { return c&cueHedge != 0 }) {
 		s.cues &^= cueHedge
 	}
-	if s.has(cueHarmless) && s.kinds()&^r.sorts.imagined == 0 && (s.explains || s.limits || r.anyWord(from, to, limiting)) && !s.has(cueNot|cueNone|cueStill|cueWorse|cueHedge|cueWant) &&
+	if s.has(cueHarmless) && s.kinds()&^r.sorts.imagined == 0 && r.anyWord(from, to, limiting) && cues[to-1]&(cueHarmless|cueIdle) != 0 && !s.has(cueNot|cueNone|cueStill|cueWorse|cueHedge|cueWant) &&
 		!r.anyWord(from+1, to, subordinators) {
-		return statement{from: from, to: to, cues: cuePast | s.cues&cueRetract, explains: true, belittles: true} // "it was fireworks"
+		return statement{from: from, to: to, cues: cuePast | s.cues&cueRetract, explains: true, belittles: true} // "it was just fireworks". Without the "just", those may be the cause.
 	}
 	if r.isThanks(from, to, cues) {
 		return statement{from: from, to: to, cues: cueIdle}
