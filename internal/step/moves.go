@@ -136,14 +136,7 @@ func (r *run) announceMoves(told []ranking.Change, began *catalog.Catalog) (owed
 	r.trail = r.trail.Told(told)
 	r.note(r.scheme, func(_ *learn.Evidence, id catalog.ID) bool { return ranked[id] })
 	r.thinTrail()
-	now := parallel.Map(r.trail, func(report trail.Report) catalog.ID {
-		if report.Features != nil {
-			if event := r.scheme.Match(report.Features, report.Site); event >= 0 {
-				return r.scheme.Events[event].ID
-			}
-		}
-		return 0
-	})
+	now := r.trailNow()
 	for _, move := range r.trail.Moves(now, r.top.All.Reports <= smallLoad) {
 		if ranked[move.To] {
 			owed = append(owed, r.announceMove(move)...)
@@ -160,6 +153,31 @@ func (r *run) announceMoves(told []ranking.Change, began *catalog.Catalog) (owed
 	}
 	r.unnoted = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(r.unnoted), maps.Keys(ranked)))))
 	return owed
+}
+
+// trailNow returns the event that each report of the trail belongs to, or zero. The trail does not say which
+// were saved before a closing, so one that would then be with the event that it was counted for has not moved.
+func (r *run) trailNow() []catalog.ID {
+	var firstClosing uint64
+	if closings := r.Rules.ClosedAt(r.Epoch); len(closings) > 0 {
+		firstClosing = slices.Min(slices.Collect(maps.Keys(closings)))
+	}
+	return parallel.Map(r.trail, func(report trail.Report) catalog.ID {
+		if report.Features == nil {
+			return 0
+		}
+		eventOf := func(before uint64) catalog.ID {
+			if event := r.scheme.Place(report.Features, report.Site, before).Event; event >= 0 {
+				return r.scheme.Events[event].ID
+			}
+			return 0
+		}
+		now := eventOf(0)
+		if now != report.Event && firstClosing != 0 && eventOf(firstClosing) == report.Event {
+			return report.Event
+		}
+		return now
+	})
 }
 
 // announceMove tells of a move as a split, or as a merge if it leaves nothing of a faded event.

@@ -6,6 +6,7 @@ import (
 
 	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
 
@@ -34,6 +35,7 @@ func TestClosedReportsCountForNoNeighbourThatGrows(t *testing.T) {
 			for range 3 {
 				s.next().want(rows{"E-2": 103})
 			}
+			s.wantNoSplit()
 			s.undo(closing)
 			if got := s.next().rows(); got["E-1"]+got["E-2"] != 148 {
 				t.Errorf("after the undo it ranks %v", got)
@@ -42,6 +44,69 @@ func TestClosedReportsCountForNoNeighbourThatGrows(t *testing.T) {
 		check(withNeighbour(t, downBridge, 5000, downBridge.text))
 		check(withNeighbour(t, gasLeak, 400, "Strong smell of gas here"))
 	})
+}
+
+func (s *story) wantNoSplit() {
+	s.t.Helper()
+	for _, c := range s.said {
+		if c.Type == ranking.Split {
+			s.t.Fatalf("no report has moved, but it announced %+v", c)
+		}
+	}
+}
+
+func TestClosedReportsThatANeighbourWouldTakeAreNotAnnouncedAsMoved(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		s, other := withNeighbour(t, gasLeak, 400, "Strong smell of gas here")
+		named := gasLeak.named("named", 60)
+		named.spreadM, named.at = 0, 1
+		s.rules.Sites = map[string]geo.Point{"p0": s.rules.Sites["p0"], "p1": s.rules.Sites["p0"]}
+		s.tell(named).next().want(rows{"E-1": 105, "E-2": 3})
+		s.rule(rules.Resolve, "E-1")
+		s.next()
+		s.tell(other.named("more", 400))
+		for epoch := range 5 {
+			s.cut["p1"] = cut && epoch < 3
+			s.next().want(rows{"E-2": 403})
+		}
+		s.wantNoSplit()
+	}
+}
+
+// Eight people name one leak, and are pinned at the other.
+func TestANewNameMovesNoReportAcrossAClosing(t *testing.T) {
+	warehouse, nameless := gasLeak.named("warehouse", 70), gasLeak.named("nameless", 70)
+	academy := crowd{name: "school", people: 60, text: "Gas leak at Kivora School", eastM: 200, spreadM: 20}
+	nameless.text = "Strong smell of gas here"
+	astray := func(c crowd, eastM int64) crowd {
+		c.name, c.people, c.eastM = "astray", 8, eastM
+		return c
+	}
+	alias := func(s *story, eastM int64, name string) {
+		lat, lon := origin.Move(eastM, 0).Degrees()
+		s.make(rules.Ruling{Action: rules.AddPlace, Name: "Port Depot", Lat: &lat, Lon: &lon, Aliases: []string{name}})
+	}
+	for _, c := range []struct {
+		name          string
+		first, second []crowd
+		after         func(*story)
+	}{
+		{"the closed one's alias", []crowd{warehouse, academy, astray(warehouse, 200)}, nil, func(s *story) { alias(s, 0, "Solmamer Warehouse") }},
+		{"the neighbour's alias", []crowd{warehouse, academy, astray(academy, 0)}, nil, func(s *story) { alias(s, 200, "Kivora School") }},
+		{"first named in the ruling's epoch", []crowd{nameless, academy}, []crowd{warehouse, astray(warehouse, 200)}, func(*story) {}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newStory(t, 12)
+			s.tell(c.first...).next()
+			before := rows{"E-2": s.next().rows()["E-2"]}
+			s.tell(c.second...).rule(rules.Resolve, "E-1")
+			s.next().want(before)
+			c.after(s)
+			for range 3 {
+				s.next().want(before)
+			}
+		})
+	}
 }
 
 func TestClosedReportsCountForNoEventBeyondTheNearest(t *testing.T) {

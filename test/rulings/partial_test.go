@@ -116,6 +116,7 @@ func TestPeopleWhoseReportsAgeOutDuringAnOutageAreNotNew(t *testing.T) {
 			for range 6 {
 				s.tell(school).next().want(rows{})
 			}
+			s.wantNoNote()
 			s.tell(school.named("new", 40)).next().want(rows{"E-1": 70})
 		}
 	})
@@ -128,6 +129,7 @@ func TestNorAreTheyNewBeforeTheOutageIsRevised(t *testing.T) {
 			for range 6 {
 				s.tell(school).next().want(rows{})
 			}
+			s.wantNoNote()
 			s.tell(school.named("new", 40)).next().want(rows{"E-1": 70})
 		}
 	})

@@ -199,19 +199,26 @@ func (m *Matcher) indexThens(v *View, r *rules.Rules, index map[ID]int32) {
 }
 
 // entryThen returns the live entry that a report matched among a ruling's surroundings, or -1, and whether the ruling closed that.
-func (m *Matcher) entryThen(ruling uint64, f *feature.Features, site *geo.Point) (entry int, closed bool) {
+// A pin there does not overrule the name by which an entry wins it now: that may have been learnt from this very report.
+func (m *Matcher) entryThen(ruling uint64, winner int, f *feature.Features, site *geo.Point) (entry int, closed bool) {
 	if m.thens[ruling] == nil {
 		return -1, false
 	}
-	was, _ := m.thens[ruling]().Part(f, site)
-	if was == nil {
+	then := m.thens[ruling]()
+	was := then.entry(f, site)
+	if was < 0 || m.names(f, winner) && !then.names(f, was) {
 		return -1, false
 	}
-	now, live := m.entries[was.ID]
+	now, live := m.entries[then.events[was].ID]
 	if !live {
 		return -1, false
 	}
 	return int(now), slices.ContainsFunc(m.closings[now], func(c Closing) bool { return c.Ruling == ruling })
+}
+
+// names reports whether f uses one of an entry's names.
+func (m *Matcher) names(f *feature.Features, entry int) bool {
+	return slices.ContainsFunc(m.nameHits(nil, f), func(h hit) bool { return int(h.event) == entry })
 }
 
 // closedThen returns the closed entry that had a report when a ruling closed it, if a neighbour or a later event has won it since, or else -1.
@@ -219,7 +226,7 @@ func (m *Matcher) closedThen(winner int, f *feature.Features, site *geo.Point, b
 	id := m.events[winner].ID
 	for _, c := range m.newestFirst {
 		if c.Ruling >= before && (c.Among < id || slices.Contains(m.around[id], c.Ruling)) {
-			if entry, closed := m.entryThen(c.Ruling, f, site); closed {
+			if entry, closed := m.entryThen(c.Ruling, winner, f, site); closed {
 				return entry
 			}
 		}
@@ -234,7 +241,7 @@ func (m *Matcher) neighbourThen(winner int, f *feature.Features, site *geo.Point
 		if c.Ruling < before {
 			continue
 		}
-		entry, closed := m.entryThen(c.Ruling, f, site)
+		entry, closed := m.entryThen(c.Ruling, winner, f, site)
 		if closed || entry < 0 || m.passesOver(int32(entry), f) {
 			return -1
 		}

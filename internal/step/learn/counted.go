@@ -2,6 +2,7 @@ package learn
 
 import (
 	"slices"
+	"time"
 
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
@@ -57,10 +58,12 @@ func (d *draft) findCounted(s *sample, priors []*prior) {
 	}
 
 	var of []*trail.Report
+	closings := d.in.Rules.ClosedAt(d.in.Epoch)
 	for i := range reports {
 		r := &reports[i]
 		if _, unsampled := index[r.Key]; unsampled && r.Features != nil && r.From <= d.in.Epoch {
-			d.recalled, of = append(d.recalled, &item{Evidence: &Evidence{Features: *r.Features, Site: r.Site}}), append(of, r)
+			recalled := &Evidence{Features: *r.Features, Site: r.Site, Before: firstSince(closings, d.in.Rules.Settings.End(r.From))}
+			d.recalled, of = append(d.recalled, &item{Evidence: recalled}), append(of, r)
 		}
 	}
 	live := filter(priors, func(p *prior) bool { return p.live })
@@ -77,6 +80,16 @@ func (d *draft) findCounted(s *sample, priors []*prior) {
 		note(it, holder(of[i], it), of[i].Shown)
 		d.trailed[it] = of[i]
 	}
+}
+
+// firstSince returns the Seq of the first of some closings that was not made before a time, or zero.
+func firstSince(closings map[uint64]time.Time, since time.Time) (first uint64) {
+	for seq, made := range closings {
+		if !made.Before(since) && (first == 0 || seq < first) {
+			first = seq
+		}
+	}
+	return first
 }
 
 // isTold reports whether an announcement already leads t's reports to where they go, as far as the trail

@@ -146,6 +146,7 @@ func (d *draft) holdsClosed(id catalog.ID) bool {
 }
 
 // forgetSurroundings drops those of the closings whose reports have left the window, and of all but the newest: every step carries them.
+// New words drop them all, since their names are as the old words read them.
 func (d *draft) forgetSurroundings() {
 	const mostSurrounded = 64
 	window := int64(d.in.Rules.Settings.Window)
@@ -155,7 +156,7 @@ func (d *draft) forgetSurroundings() {
 			if o.Around == nil {
 				continue
 			}
-			if kept++; kept > mostSurrounded || window != rules.WindowAll && d.in.Epoch >= o.Epoch+window {
+			if kept++; d.in.Reread || kept > mostSurrounded || window != rules.WindowAll && d.in.Epoch >= o.Epoch+window {
 				orders[i].Around = nil
 			}
 		}
