@@ -461,7 +461,7 @@ func (k *kindSorts) saved(s, whole *statement) Ending {
 		return Ending{}
 	}
 	who := s.people()
-	unsaid := who == 0 && s.bare && !s.specific() && whole.nouns == 0 && !s.has(cueCrew|cueIt)
+	unsaid := who == 0 && s.bare && !s.specific() && whole.nouns == 0 && !s.has(cueCrew|cueIt|cueBad) && (!s.home || !s.has(cueVerb))
 	// Beside "we" or "they", an unknown word may be what was saved: "we found his bike".
 	surelyOfPeople := s.object != 0 || s.has(cueSafe) && s.nouns|s.subject != 0 || s.nouns != 0 && s.has(cueSaved|cueFound|cueTreated)
 	otherThing := s.strange || s.kinds()&^k.fled&^s.about.things != 0
@@ -478,8 +478,8 @@ func (k *kindSorts) saved(s, whole *statement) Ending {
 		return Ending{Perils: k.medical, People: who}
 	case s.ofThing, otherThing && !surelyOfPeople, who == 0 && !unsaid && !s.has(cueTaken):
 		return Ending{}
-	case s.has(cueOut) && s.has(cueIt) && s.has(cueHave) && !s.has(cueTaken) && s.object == 0 && s.nouns == 0:
-		return Ending{} // "we got it out"
+	case s.has(cueOut) && s.object == 0 && (s.has(cueQuelled) || s.has(cueIt) && s.has(cueHave) && !s.has(cueTaken) && s.nouns == 0):
+		return Ending{} // "we shut the power off", "we got it out"
 	case who != 0 && (s.has(cueOut) || s.onlyFreed && s.has(cueSaved) && !s.medics && s.about.supplies&k.medical == 0) && !s.has(cueSafe):
 		return Ending{Perils: k.fled &^ k.medical, People: who, Escaped: true}
 	case s.has(cueOut) && s.has(cueTaken) && who == 0 && s.bare && !s.specific() && !exposed, unsaid && s.has(cueOut) && !s.has(cueAll|cuePast) && s.has(cueNow|cueHave|cueTaken) && !exposed: // "got out", "out now"

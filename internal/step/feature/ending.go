@@ -249,10 +249,10 @@ func (r *reading) onlyGoodNews(v *trained.Verdict, all []statement) bool {
 		switch {
 		case v.Trouble && v.Scores[trained.Trouble] > ownDoubt+trained.Unit:
 			return leans && r.sorts.saysPlainly(&s)
-		case s.has(cueOutright | cueRetract | cueUntrue | cueSaved), s.quenched, s.belittles, s.supplied && !v.Danger:
+		case s.has(cueOutright | cueRetract | cueUntrue), s.has(cueSaved) && (s.object != 0 || v.Scores[trained.Dispute] > -ownDoubt), s.quenched, s.belittles, s.supplied && !v.Danger:
 			return true
 		}
-		ownSafety := s.subject&sender != 0 && (s.has(cueSafe) || s.has(cueTaken) && s.has(cueHaven))
+		ownSafety := s.subject&sender != 0 && (s.has(cueSafe) && !s.placed || s.has(cueTaken) && s.has(cueHaven))
 		return leans && (s.has(sureNews) || r.sorts.saysPlainly(&s) || s.hospital) || !v.Trouble && ownSafety
 	}
 	return slices.ContainsFunc(all, tells) && !slices.ContainsFunc(all, func(s statement) bool {

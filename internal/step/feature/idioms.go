@@ -42,7 +42,7 @@ var (
 		cueWorse:    "by/until/til monday/tuesday/wednesday/thursday/friday/saturday/sunday/tomorrow/tonight/noon/morning, went/ran/gone/swam back in/inside/for, stayed behind, se quedo/quedaron adentro/atras/dentro, help/save us/me, come get us/me, se fue otra/de, se volvio/volvieron a",
 		cueNow:      "de nuevo",
 		cueCannot:   "no podemos/puedo/pueden/pudimos/pude/pudo/pudieron, no puede salir/respirar/caminar/moverse",
-		cueHedge:    "anything/nothing more, nada mas, stay/keep safe, across the, enfrente, next door $",
+		cueHedge:    "passed by/us, anything/nothing more, nada mas, stay/keep safe, across the, enfrente, next door $",
 		cueHarmless: "controlled/prescribed burn, burning leaves/trash, burnt/burned toast/food/popcorn, carne asada, quemando basura/hojas, smoke/fog machine, pilot light",
 		cueIdle: "at last, por fin, al fin, thank god/goodness, gracias a dios, on its/his/her/their/our/my own, by itself/myself/ourselves, a while ago, for good, for sure, after all, " +
 			"esta manana, pretty/so quick/fast $, quick/fast response, looks like, case/cases/pallet/pallets/box/boxes/load of",

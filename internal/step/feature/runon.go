@@ -159,7 +159,7 @@ func takesObject(cues []cue) bool {
 // isSubjectAt reports whether the words from token i are a subject and its verb: "the cars are", "everybody is", "traffic moving".
 func (r *reading) isSubjectAt(i, to int, cues []cue) bool {
 	if slices.Contains(determiners, r.tokens[i].own.text) {
-		if i++; cues[i-2]&cueRetract != 0 {
+		if i++; cues[i-2]&cueRetract != 0 || takesObject(cues[:i-1]) && (r.before(i-2).own.text == "ya" || r.before(i-2) == nobody) { // "ya apareció el perro"
 			return false
 		}
 	} else if cues[i-1] == cueMended && takesObject(cues[:i]) && !slices.Contains(clitics, r.before(i-1).own.text) || cues[i-1] == 0 && r.tokens[i-1].as.sense.kinds() == 0 || cues[i]&(cueIt|cueAll) == 0 && cues[i-1]&(goodNews|cueNow|cueIt) == 0 {

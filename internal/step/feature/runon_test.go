@@ -153,6 +153,8 @@ func TestARequestForADeedEndsNothing(t *testing.T) {
 func TestAnIdiomInItsOtherSenseEndsNothing(t *testing.T) {
 	checkEnds(t, false, say("House on fire"), "I am at work now", "it lit up again", "its going through the roof", "the fire escaped", "this is a joke", "are you kidding me", "its done", "we hosed it down")
 	checkEnds(t, false, say("Our street is flooded"), "water is getting through", "water is up again", "it is back up")
+	checkEnds(t, false, say(onTheRoof), "we shut the power off", "de esta salimos juntos", "we are safe in the stockroom")
+	checkEnds(t, false, say("My son is missing"), "ya aparecio el perrito esta bien", "ya encontraron la fuga", "our home is safe")
 	checkEnds(t, false, say("Sewage in the street"), "the sewer is back up")
 	checkEnds(t, false, say("The road is cracked"), "it opened", "taparon la calle")
 	checkEnds(t, false, say(onTheRoof), "we are looking for higher ground", "buscamos lugar seguro", "forget it", "the wind picked up")
