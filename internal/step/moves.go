@@ -3,6 +3,7 @@ package step
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -136,7 +137,7 @@ func (r *run) announceMoves(told []ranking.Change, began *catalog.Catalog) (owed
 	r.trail = r.trail.Told(told)
 	r.note(r.scheme, func(_ *learn.Evidence, id catalog.ID) bool { return ranked[id] })
 	r.thinTrail()
-	now := r.trailNow()
+	now, doubted := r.trailNow()
 	for _, move := range r.trail.Moves(now, r.top.All.Reports <= smallLoad) {
 		if ranked[move.To] {
 			owed = append(owed, r.announceMove(move)...)
@@ -145,7 +146,8 @@ func (r *run) announceMoves(told []ranking.Change, began *catalog.Catalog) (owed
 	r.trail = r.trail.Told(owed)
 	for i, id := range now {
 		report := &r.trail[i]
-		if report.Shown = ranked[id] || report.Features == nil && report.Shown; ranked[id] {
+		// A doubted report keeps every event that it was announced for, or Learn might find it to have moved back.
+		if report.Shown = ranked[id] || report.Features == nil && report.Shown; ranked[id] && !doubted[i] {
 			if report.Event, report.Led = id, nil; r.Rules.Settings.Window == rules.WindowAll {
 				report.From = r.Epoch
 			}
@@ -155,29 +157,26 @@ func (r *run) announceMoves(told []ranking.Change, began *catalog.Catalog) (owed
 	return owed
 }
 
-// trailNow returns the event that each report of the trail belongs to, or zero. The trail does not say which
-// were saved before a closing, so one that would then be with the event that it was counted for has not moved.
-func (r *run) trailNow() []catalog.ID {
-	var firstClosing uint64
-	if closings := r.Rules.ClosedAt(r.Epoch); len(closings) > 0 {
-		firstClosing = slices.Min(slices.Collect(maps.Keys(closings)))
-	}
-	return parallel.Map(r.trail, func(report trail.Report) catalog.ID {
+// trailNow returns the event that each report of the trail belongs to, or zero. The trail knows only the epoch of each, so one is
+// taken to be later than a closing unless it is surely earlier. It is doubted if it may be earlier, and would then belong elsewhere.
+func (r *run) trailNow() (now []catalog.ID, doubted []bool) {
+	closings, settings := r.Rules.ClosedAt(r.Epoch), r.Rules.Settings
+	now, doubted = make([]catalog.ID, len(r.trail)), make([]bool, len(r.trail))
+	parallel.Each(len(r.trail), func(i int) {
+		report := &r.trail[i]
 		if report.Features == nil {
-			return 0
+			return
 		}
-		eventOf := func(before uint64) catalog.ID {
-			if event := r.scheme.Place(report.Features, report.Site, before).Event; event >= 0 {
-				return r.scheme.Events[event].ID
-			}
-			return 0
+		var savedSince time.Time
+		if settings.Window != rules.WindowAll {
+			savedSince = settings.End(report.From - 1)
 		}
-		now := eventOf(0)
-		if now != report.Event && firstClosing != 0 && eventOf(firstClosing) == report.Event {
-			return report.Event
+		surely, maybe := learn.FirstSince(closings, settings.End(report.From)), learn.FirstSince(closings, savedSince)
+		if event := r.scheme.Place(report.Features, report.Site, surely).Event; event >= 0 {
+			now[i], doubted[i] = r.scheme.Events[event].ID, maybe != surely && r.scheme.Place(report.Features, report.Site, maybe).Event != event
 		}
-		return now
 	})
+	return now, doubted
 }
 
 // announceMove tells of a move as a split, or as a merge if it leaves nothing of a faded event.

@@ -2,6 +2,7 @@ package rulings
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"crest/internal/base/knownbug"
@@ -17,7 +18,11 @@ var (
 
 // withNeighbour begins a story with an event of 30 pinned and 15 unpinned reports, and another of 3 to the east.
 func withNeighbour(t *testing.T, first crowd, eastM int64, text string) (s *story, other crowd) {
-	s, unpinned, other := newStory(t, 12), first.named("unpinned", 15), first.named("other", 3)
+	return withNeighbourIn(t, 12, first, eastM, text)
+}
+
+func withNeighbourIn(t *testing.T, window int, first crowd, eastM int64, text string) (s *story, other crowd) {
+	s, unpinned, other := newStory(t, window), first.named("unpinned", 15), first.named("other", 3)
 	s.rules.Sites = map[string]geo.Point{"p0": origin.Move(2000, 2000)}
 	unpinned.spreadM, other.eastM, other.text = 0, eastM, text
 	s.tell(first, unpinned, other).next()
@@ -70,6 +75,36 @@ func TestClosedReportsThatANeighbourWouldTakeAreNotAnnouncedAsMoved(t *testing.T
 			s.next().want(rows{"E-2": 403})
 		}
 		s.wantNoSplit()
+	}
+}
+
+func TestASplitOfAnEventThatHasReturnedIsAnnouncedOnce(t *testing.T) {
+	for _, window := range []int{12, rules.WindowAll} {
+		for wait := range 2 {
+			for _, c := range []struct {
+				first crowd
+				eastM int64
+				text  string
+			}{{downBridge, 5000, downBridge.text}, {gasLeak, 400, "Strong smell of gas here"}} {
+				s, other := withNeighbourIn(t, window, c.first, c.eastM, c.text)
+				s.rule(rules.Resolve, "E-1")
+				for range wait {
+					s.next()
+				}
+				unpinned := c.first.named("new unpinned", 20)
+				unpinned.spreadM = 0
+				s.tell(c.first.named("new", 30), unpinned).next().want(rows{"E-1": 50, "E-2": 3})
+				s.tell(other.named("more", 300)).next()
+				s.next()
+				said := len(s.said)
+				for range 4 {
+					s.next()
+				}
+				if splits := slices.DeleteFunc(slices.Clone(s.said), func(c ranking.Change) bool { return c.Type != ranking.Split }); len(splits) != 1 || len(s.said) > said {
+					t.Errorf("window %d, wait %d, %s: it announced %+v", window, wait, c.first.name, splits)
+				}
+			}
+		}
 	}
 }
 

@@ -62,7 +62,7 @@ func (d *draft) findCounted(s *sample, priors []*prior) {
 	for i := range reports {
 		r := &reports[i]
 		if _, unsampled := index[r.Key]; unsampled && r.Features != nil && r.From <= d.in.Epoch {
-			recalled := &Evidence{Features: *r.Features, Site: r.Site, Before: firstSince(closings, d.in.Rules.Settings.End(r.From))}
+			recalled := &Evidence{Features: *r.Features, Site: r.Site, Before: FirstSince(closings, d.in.Rules.Settings.End(r.From))}
 			d.recalled, of = append(d.recalled, &item{Evidence: recalled}), append(of, r)
 		}
 	}
@@ -82,8 +82,8 @@ func (d *draft) findCounted(s *sample, priors []*prior) {
 	}
 }
 
-// firstSince returns the Seq of the first of some closings that was not made before a time, or zero.
-func firstSince(closings map[uint64]time.Time, since time.Time) (first uint64) {
+// FirstSince returns the Seq of the first of some closings that was not made before a time, or zero.
+func FirstSince(closings map[uint64]time.Time, since time.Time) (first uint64) {
 	for seq, made := range closings {
 		if !made.Before(since) && (first == 0 || seq < first) {
 			first = seq
