@@ -13,8 +13,9 @@ type numbering struct {
 	fresh []pending
 	// byKey finds the fresh ones, which the index does not have yet.
 	byKey map[retryKey]pending
-	// familyReads counts the reports that were read to link corrections.
+	// familyReads counts the reports that were read to link corrections, less their own shares. searched has what that found, by reporter.
 	familyReads int
+	searched    map[string]*outrunVersions
 }
 
 // number gives every report its result, as if the commit will succeed. It

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"strconv"
 
@@ -31,8 +32,15 @@ func (n *numbering) passToOvertaker(r *report.Report) error {
 	return nil
 }
 
-// familyReach is the most reports that one commit reads to link its corrections, since every save waits for that.
-const familyReach = 8192
+// familyReach is the most reports that one commit reads to link its corrections, beside a share for each, since every save waits for that.
+const familyReach, familyShare = 8192, 16
+
+// outrunVersions are a reporter's versions that came after their own corrections, among the seqs from..through.
+type outrunVersions struct {
+	from, through uint64
+	// ids gives the newest such version of each family, by its first report.
+	ids map[uint64]string
+}
 
 func followerKey(reporter string, seq uint64) retryKey {
 	return keyOf(followed, reporter, strconv.FormatUint(seq, 10))
@@ -46,6 +54,7 @@ func (n *numbering) passToStandingPart(r *report.Report) error {
 	}
 	latest, err := n.seqOf(keyOf(outrun, r.Reporter, r.Reporter))
 	search := familySearch{numbering: n, reporter: r.Reporter}
+	n.familyReads = max(min(n.familyReads, familyReach)-familyShare, 0)
 	for seen := map[uint64]bool{}; latest != 0 && err == nil && !seen[r.Corrects]; {
 		seen[r.Corrects] = true
 		var correction uint64
@@ -68,17 +77,43 @@ func (f *familySearch) overtakerIn(member, latest uint64) (uint64, error) {
 		return 0, err
 	}
 	first, err := f.firstOf(member)
-	for seq := latest; seq >= first && err == nil && f.familyReads < familyReach; seq-- {
-		var version report.Report
-		if version, err = f.own(seq); !version.Replaced {
-			continue
-		}
-		var itsFirst uint64
-		if itsFirst, err = f.firstOf(seq); itsFirst == first && err == nil {
-			return f.seqOf(keyOf(awaited, f.reporter, version.ID))
-		}
+	if err != nil {
+		return 0, err
 	}
-	return 0, err
+	if f.searched == nil {
+		f.searched = map[string]*outrunVersions{}
+	}
+	known := f.searched[f.reporter]
+	if known == nil {
+		known = &outrunVersions{from: latest + 1, through: latest, ids: map[uint64]string{}}
+		f.searched[f.reporter] = known
+	}
+	for known.through < latest && f.note(known, known.through+1, true, &err) {
+		known.through++
+	}
+	for known.ids[first] == "" && known.from > first && f.note(known, known.from-1, false, &err) {
+		known.from--
+	}
+	if err != nil {
+		return 0, err
+	}
+	return f.seqOf(keyOf(awaited, f.reporter, known.ids[first]))
+}
+
+// note adds the report at seq to known, if it is such a version. It reports whether it could tell.
+func (f *familySearch) note(known *outrunVersions, seq uint64, newest bool, failure *error) bool {
+	version, err := f.own(seq)
+	first := seq
+	if version.Replaced && err == nil {
+		first, err = f.firstOf(seq)
+	}
+	if *failure = cmp.Or(*failure, err); *failure != nil || f.familyReads > familyReach {
+		return false
+	}
+	if version.Replaced && (newest || known.ids[first] == "") {
+		known.ids[first] = version.ID
+	}
+	return true
 }
 
 // isAlone reports whether a report is its family's only version, as most are. There is then nothing to search for.
