@@ -8,7 +8,7 @@
 - **Fix, in part:** `feature/runon.go` finds where a comma would stand, `doers.go` sets the doer aside, and `idioms.go` has the idioms and verb endings.
   What is still lacked or follows "just" is taken out of what a text ends. A later statement can take the news back, and the model reads the rest of the text alone. The words overrule a model that is nearly of their mind.
 - **Tests:** `feature/runon_test.go`, `testdata/run-ons.txt`, and `central.TestStandingTroublesStayRankedAndAllClearsAreHeard`, which scores any file through a whole ranking.
-- **Cost:** Of the training messages' denials and all-clears, about 55 no longer dispute and 160 now do. None of their troubles, nor of 6,000 short real messages, lost its vote.
+- **Cost:** Of the training messages' denials and all-clears, about 75 no longer dispute and 140 now do. None of their troubles, nor of 6,000 short real messages, lost its vote.
   Of 12,000 texts that join an all-clear to an unrelated trouble, often with no comma, about 30 lose a vote or a call that they had, and 80 gain one.
 
 Each set below was written by the model that mended the rule, as pairs that differ by a word or two, and scored once before the rule was mended after it.

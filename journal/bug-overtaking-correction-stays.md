@@ -11,5 +11,5 @@
 - **The first fix** read that many for every correction of such a reporter. The model tester `breaker14` held a cloudlet for 16 s with one batch of 500: `store.TestOneCommitReadsLittleToLinkItsCorrections`.
 - **The second** shared those reads among a commit's corrections, so one late in a batch missed. A commit now searches once for each reporter: `store.TestACorrectionLateInABatchReachesItsFamily`.
 - **Still open:** The search stops after those reads, so it misses a family whose sender had another version out of turn over 8,000 reports later. It knows nothing of versions that an earlier release saved.
-  A search without a bound is what held the cloudlet. `store.TestACorrectionReachesAFamilyFromLongAgo` is marked.
+  Reading more is what held the cloudlet. `store.TestACorrectionReachesAFamilyFromLongAgo` is marked.
 - **Not chosen:** Saving the late version as a correction of its family's first report would need no search, but its true target's call would not be marked as corrected.

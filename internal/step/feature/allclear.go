@@ -66,9 +66,7 @@ func (r *reading) readEnding(inText int, guess KindSet, sure bool) (over Ending,
 			ended, own = Ending{}, 0 // in "the pharmacy reopened and we got insulin", that only says how
 		}
 		if own != 0 {
-			if terms = terms.and(own); s.supplied {
-				plain |= ended.Kinds
-			}
+			terms = terms.and(own)
 		} else {
 			plain |= ended.Kinds | ended.Perils
 		}
@@ -241,7 +239,7 @@ func (k *kindSorts) endingOf(s, whole *statement) (Ending, doubt) {
 	case s.closes:
 		return k.closed(s), noDoubt
 	case s.supplied:
-		return Ending{Kinds: k.needs, Perils: k.medical, People: everyone}, noDoubt
+		return Ending{Kinds: k.needs}, noDoubt
 	case s.has(cueNot | cueNone | cueCannot):
 		return k.denied(s, whole)
 	case s.has(cueWorse):
@@ -306,9 +304,11 @@ func (k *kindSorts) denied(s, whole *statement) (Ending, doubt) {
 		return Ending{}, unclear // "they say we need no help", "we need nothing else"
 	case s.has(cueNeed) && !s.has(cueHave) || s.has(cueWant) && s.has(cueNow) && s.subject != 0:
 		kinds := s.about.supplies | s.about.words
-		if s.kinds() == 0 && !s.strange {
+		if s.kinds() == 0 && !s.strange && !s.has(cueCrew) {
 			ended := k.calledOff(s, k.rescue|k.medical) // "we need no help"
-			ended.Kinds |= k.evacuation | k.needs | k.ofParty(ended.People) | 1
+			if ended.Kinds |= k.evacuation | 1; s.has(cueNow) {
+				ended.Kinds |= k.needs
+			}
 			return ended, noDoubt
 		}
 		return k.calledOff(s, kinds), noDoubt
@@ -430,7 +430,7 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 		ofSender := s.antecedent != nil && s.antecedent.subject&sender != 0 && s.has(cueFine) && !s.has(cueIt) // "we drove off, ok now"
 		personal := ofSender || s.people() != 0 || s.partial || s.has(cueCrew) && (s.has(cueGone) || !s.has(cueHave|cueTaken))
 		switch {
-		case s.only == k.flood, s.has(cueGone) && personal:
+		case s.only == k.flood, s.has(cueGone) && personal, s.only != 0 && s.subject&sender != 0 && !s.has(cueIt):
 		case s.has(cueGone) && !s.has(cueIt) && s.antecedent != nil && s.antecedent.has(cueBack|cueCrew): // "they came and left"
 		case s.only != 0:
 			kinds |= s.only
@@ -440,7 +440,7 @@ func (k *kindSorts) mended(s, whole *statement) (kinds KindSet) {
 			kinds = k.all &^ 1
 		case s.has(cueQuelled) && s.object == 0 && (!s.has(cueCrew) || s.has(cueDoer|cueIt)), s.has(cueFine|cueSafe|cueGone) && !personal && (place || s.has(cueNow|cueGone)):
 			kinds = k.all &^ 1 &^ k.needs
-		case s.has(cueOut) && (s.people() == 0 || s.allOut) && !s.partial && !s.has(cueTaken|cueSafe) && (s.has(cueIt) || !s.has(cueHave)):
+		case s.has(cueOut) && s.people() == 0 && !s.partial && !s.has(cueTaken|cueSafe) && (s.has(cueIt) || !s.has(cueHave)):
 			kinds |= k.fire
 		case s.has(cueBack) && s.turnedBack && !s.home && (!s.has(cueHave) || s.has(cueIt)) && !personal && (!s.placed || s.detailed):
 			kinds |= k.services // "it is back"
@@ -467,7 +467,7 @@ func (k *kindSorts) saved(s, whole *statement) Ending {
 	otherThing := s.strange || s.kinds()&^k.fled&^s.about.things != 0
 	exposed := s.has(cueHeight) && !s.has(cuePast)
 	switch {
-	case s.about.supplies&k.medical != 0 && (s.has(cueBack|cueTaken) || s.has(cueFound|cueSaved) && s.medicine || s.has(cueHave) && !s.has(cueVerb)):
+	case s.about.supplies&k.medical != 0 && (s.has(cueBack|cueTaken) || s.has(cueHave) && !s.has(cueVerb)):
 		if s.has(cueMistaken) || s.strange || s.turnedBack {
 			return Ending{}
 		}

@@ -20,7 +20,7 @@ var (
 	// callingOff are no bad news, but alone may only warn helpers away.
 	callingOff = strings.Split("dont send anyone|dont send anybody|dont send help|do not send anyone|no manden nadie|no manden ayuda|no vengan|no hay peligro|no danger|no emergency|nothing to worry about|no worries|dont worry|no se preocupen", "|")
 	// supplied are the set phrases for a need that was met.
-	supplied = strings.Split("plenty now|they delivered|delivered|it arrived|received|got it all|have what we need|got what we need|got help|help arrived|help came|were helped|someone helped|"+
+	supplied = strings.Split("plenty now|they delivered|delivered|it arrived|got it all|have what we need|got what we need|got help|help arrived|help came|were helped|someone helped|"+
 		"conseguimos|consegui|nos trajeron|nos dieron|ya tenemos|tenemos necesario|llego ayuda|recibimos ayuda|nos ayudaron|nos apoyaron", "|")
 	// padding are the words that a closing may have anywhere.
 	padding = strings.Fields("it its this that thats one is was has have been got be the my our us we were im i you u r are am all everything everythings now already just " +
@@ -94,7 +94,7 @@ func (s *statement) tellsMore() bool {
 // whatever else the text tells. And "not true" may be of good news that the text has passed on: "they say it is fixed. Not true".
 func outweighed(all []statement, i int) bool {
 	s := &all[i]
-	if (s.closes || s.has(cueMistaken|cueRetract) && !s.specific()) && slices.ContainsFunc(all, func(other statement) bool { return other.tellsMore() }) {
+	if (s.closes || s.supplied || s.has(cueMistaken|cueRetract) && !s.specific()) && slices.ContainsFunc(all, func(other statement) bool { return other.tellsMore() }) {
 		return true
 	}
 	replaces := func(other statement) bool {

@@ -130,14 +130,13 @@ var (
 var newsWords = byWord(map[cue]string{
 	cueMended:   "replaced unblocked rebuilt",
 	cueQuelled:  "smothered taparon",
-	cueOut:      "fuera",
 	cueMistaken: "misunderstood confundi",
 	cueBack:     "bak donated lent loaned handed trajo mandaron pusieron prendieron",
-	cueTreated:  "stitched bandaged recovering curaron",
+	cueTreated:  "stitched curaron",
 	cueHarmless: "steam fog dust fireworks firecrackers thunder bbq barbecue grill grilling cooking cookout bonfire campfire backfire skunk " +
 		"vapor neblina niebla polvo cohetes cuetes trueno truenos asado fogata parrillada",
 	cueMended | cueOpen: "abierta abiertos abiertas",
-	cueFine:             "sana sanos sanas healthy",
+	cueFine:             "sana sanos sanas",
 	cueIdle:             "finaly puro pura overnight actual managed level nivel definitely fortunately luckily thankfully officially entirely guys right toda alright wanted let know afortunadamente suerte quedo quedaron pudimos",
 })
 

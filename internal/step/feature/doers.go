@@ -125,6 +125,9 @@ func (r *reading) isSupplied(from, to int, cues []cue) bool {
 		return false
 	}
 	own := !slices.Contains(giving, r.tokens[verb].own.text)
+	if !own && (r.anyOwn(from, verb) || r.after(verb).own.text == "them" && verb+2 < to) || r.anyWord(from, to, []string{"too"}) {
+		return false // "we gave them everything"
+	}
 	what := false
 	for i := from; i < to; i++ {
 		t, c := &r.tokens[i], cues[i]

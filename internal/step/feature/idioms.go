@@ -18,8 +18,8 @@ var (
 	// idioms has them by their first word. "$" is the end of a clause, or a word such as "now" that could be.
 	idioms = parseIdioms(map[cue]string{
 		cueOut | cueIt: "put out, burned/burnt/burn itself out, se apago solo/sola, died out $",
-		cueOut:         "got/are down now, got us/me/him/her/them down, made it outside, found a way out, ya bajamos $, ayudaron a salir, ya estamos/estoy fuera $, pudimos bajar $, logramos escapar, cleared/crawled/climbed/swam/waded out, pude/pudo/pudimos/pudieron/logre/logro/logramos/lograron salir",
-		cueBack: "regreso/llego/volvio/esta a/en casa $, regreso/llego/volvio/esta a/en la/su casa $, acaba de volver/llegar/regresar, here with me/us $, been/were/was given, walked in $, walked in the door $, back on $, back on as/since/around, on again $, dropped/dropping off, is/are/r here $, shes/hes/theyre here $, got here, esta/estan aqui $, " +
+		cueOut:         "got us/me/him/her/them down, made it outside, found a way out, ya bajamos $, ayudaron a salir, pudimos bajar $, logramos escapar, cleared out, crawled out $, pude/pudo/pudimos/pudieron/logre/logro/logramos/lograron salir",
+		cueBack: "regreso/llego/volvio/esta a/en casa $, regreso/llego/volvio/esta a/en la/su casa $, acaba de volver/llegar/regresar, is/hes/shes here with me/us $, been/were/was given, walked in $, walked in the door $, back on $, back on as/since/around, on again $, dropped/dropping off, is/are/r here $, shes/hes/theyre here $, got here, esta/estan aqui $, " +
 			"turned/switched back on, esta/estan con nosotros, esta/estan conmigo",
 		cueDown | cueDry: "pumped/drained/mopped it out/dry/up, pumped/drained it all out, pumped/drained/dried/mopped out/up/off/away/dry, went/gone/its/is back down, " +
 			"back in/within/inside its/the banks, a su nivel/cauce, en su cauce, went/gone down $, ya bajo $, ya bajo todo $",
@@ -32,13 +32,13 @@ var (
 		cueSafe:    "on dry/high/higher ground/land, made it to dry/high/higher ground/land, en tierra firme, en lugar seguro, en un lugar seguro, out of danger/harms",
 		cueQuelled: "under control, bajo control, 100 contained, 100 percent/pct contained, turned off $, turned/shut off the gas/valve, turned/shut the gas/valve off, is off the road/street/highway, moved the tree/pole/rocks/debris, been cut up, lo/la/los/las apague/movieron, shut/turned it off",
 		cueSaved:   "picked us/me/him/her/them up, pulled/dug/lifted/flew/carried/cut/helped us/me/him/her/them out, came/come and got, got/been/were picked up, fueron/vinieron por el/ella/ellos/nosotros/mi $",
-		cueFound:   "reached him/her $, got ahold/hold of, got a hold of, got in touch with, talked/spoke to/with him/her $, hable/hablamos con el/ella $",
-		cueTreated: "stitched/patched/bandaged up, saw the/a doctor/nurse",
+		cueFound:   "reached him/her $, got ahold/hold of him/her $, got a hold of him/her $, got in touch with him/her $, talked/spoke to/with him/her $, hable/hablamos con el/ella $",
+		cueTreated: "stitched up",
 		cueAll:     "los/las dos/tres/cuatro/cinco, ambos/ambas",
-		cueRetract: "never mind, olvidenlo/olvidalo/olvidelo/cancelenlo/ignorenlo/cancelar/cancela/cancele/ignorar/ignora, no hagan caso, take that/it back, " +
-			"didnt mean to send/text/report, accidentally sent/texted/reported, sent/mande/envie por/by/in error/accident/mistake/accidente",
+		cueRetract: "never mind, olvidenlo/olvidalo/olvidelo/cancelenlo/ignorenlo, cancelar/ignorar reporte/mensaje, no hagan caso $, take that/it back, " +
+			"didnt mean to send/text/report, accidentally sent/texted/reported, sent it/that/this by mistake/accident, sent/mande/envie por/by/in error/accident/mistake/accidente",
 		cueOutright: "turned out to be nothing $, was nothing $, no era/fue nada $, falsa alerta",
-		cueUntrue:   "by accident/mistake $, por error/accidente $, was/as a joke, was/just kidding/joking, a drill $, a fire drill $, un simulacro $, was/just/only a test $, era/fue una prueba $",
+		cueUntrue:   "was/as a joke, was/just kidding/joking, a drill $, a fire drill $, un simulacro $, was/just/only a test $, era/fue una prueba $",
 		cueWorse:    "by/until/til monday/tuesday/wednesday/thursday/friday/saturday/sunday/tomorrow/tonight/noon/morning, went/ran/gone/swam back in/inside/for, stayed behind, se quedo/quedaron adentro/atras/dentro, help/save us/me, come get us/me, se fue otra/de, se volvio/volvieron a",
 		cueNow:      "de nuevo",
 		cueCannot:   "no podemos/puedo/pueden/pudimos/pude/pudo/pudieron, no puede salir/respirar/caminar/moverse",
@@ -51,7 +51,7 @@ var (
 	// deedStems are those of Spanish verbs of good news, and doneEndings the forms in which one is done.
 	deedStems = byWord(map[cue]string{
 		cueMended:  "arregl repar despej limpi destap desbloque solucion resolv reabr habilit compus",
-		cueQuelled: "apag extingu sofoc control retir quit remov remolc sell detuv captur",
+		cueQuelled: "apag extingu control retir quit remov remolc sell detuv captur",
 		cueWorking: "restablec reconect",
 		cueSaved:   "rescat evacu auxili",
 		cueFound:   "encontr localiz aparec",

@@ -170,3 +170,9 @@ func TestHowThingsWereOrMayBeEndsNothing(t *testing.T) {
 	checkEnds(t, true, say("The power is out"), "power was restored this morning")
 	checkEnds(t, true, say("My son is missing"), "he was found this morning")
 }
+
+func TestGoodNewsInAnotherSenseEndsNothing(t *testing.T) {
+	if standing, _ := endedShares(t, "testdata/other-senses.txt"); standing > 0 {
+		t.Errorf("%.3f of standing troubles are ended; want none", standing)
+	}
+}

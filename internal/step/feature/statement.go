@@ -22,8 +22,8 @@ type statement struct {
 	turnedBack bool
 	// onlyFreed is true if somebody was pulled out, which treats no injury.
 	onlyFreed bool
-	// leak is true if it speaks of one, and allOut of those words alone, which may be of a fire or of people.
-	leak, allOut bool
+	// leak is true if it speaks of one.
+	leak bool
 	// wasNot is true of "it wasn't gas", unlike "there was no gas".
 	wasNot bool
 	// backOn is true of those words, which are of no people, and quenched of "put it out".
@@ -47,7 +47,7 @@ type statement struct {
 	// hearsay is true if it passes on what somebody says.
 	hearsay bool
 	// onRoad is true if the place that it gives is a road. The others are true if it speaks of such.
-	onRoad, medicine, company, home bool
+	onRoad, company, home bool
 	// placed is true if it says where, and mistakes if it says what was wrong: "wrong street".
 	placed, mistakes bool
 	// detailed is true if it has a name or a number anywhere.
@@ -80,7 +80,7 @@ func (s *statement) people() People {
 		return 0
 	case s.nouns != 0:
 		who = s.nouns
-	case s.implied != 0 && who == 0 && !s.has(cueAll) && !s.specific() && s.has(cueSafe|cueOut|cueHaven|cueBack):
+	case s.implied != 0 && who == 0 && (!s.placed || s.has(cueHaven)) && !s.has(cueAll) && !s.specific() && s.has(cueSafe|cueOut|cueHaven|cueBack):
 		who = s.implied
 	case s.has(cueAll) && who == 0 && !s.has(cueIt|cueDown|cueQuelled):
 		who = everyone
@@ -127,7 +127,7 @@ func (r *reading) statements(cues []cue) (all []statement) {
 		}
 		r.markDoers(from, to, cues)
 		s := r.statement(from, r.tailOf(from, to), cues)
-		if r.tellsHowItWas(&s, to) || r.onlySees(&s) {
+		if r.tellsHowItWas(&s, to) || s.medics && r.anyWord(from, to, earlier) || r.onlySees(&s) {
 			s.cues |= cueHedge
 		}
 		all = append(all, s)
@@ -186,7 +186,7 @@ func (r *reading) cues(inText int) []cue {
 		case text == "one" && before == "no", text == "bad" && after == "info", slices.Contains(courtesies, text):
 			cues[i] = cueIdle
 		case r.doubtsNews(i, inText), text == "working" && after == "on", text == "much" && before == "so" && after == "for", text == "list",
-			text == "out" && (strings.HasSuffix(before, "ing") && before != "everything" || after == "back" || after == "front"), (text == "afuera" || text == "fuera" && after != "de") && !r.anyWord(0, i, []string{"ya"}),
+			text == "out" && (strings.HasSuffix(before, "ing") && before != "everything" || after == "back" || after == "front"), text == "afuera" && !r.anyWord(0, i, []string{"ya"}),
 			(text == "quiet" || text == "calm") && r.anyPerson(max(i-3, 0), i):
 			cues[i] = cueHedge
 		case text == "out" && before == "it" && !slices.Contains(quenching, r.before(i-1).own.text) && !slices.Contains(leaving, r.before(i-1).own.text): // "checked it out"
@@ -306,11 +306,10 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	}
 	s.medics = r.anyWord(from, to, []string{"medics", "paramedics", "paramedicos", "emts"}) //nolint:misspell // Spanish
 	s.explains, s.limits = r.explains(from, to), slices.Contains(limiting, r.tokens[from].own.text) && !r.justDid(from)
-	s.belittles = s.explains && r.anyWord(from, min(from+3, to), limiting) && !r.anyWord(from+1, to, subordinators)
+	s.belittles = s.explains && r.anyWord(from, min(from+3, to), limiting) && !r.anyWord(from+1, to, subordinators) && !r.anyWord(from, to, earlier)
 	s.negatesVerb = r.negatesVerb(from, to, cues)
 	s.backOn = r.anyWord(from, to, []string{"back"}) && r.anyWord(from, to, []string{"on"})
 	s.wasNot = r.anyWord(from, to, []string{"wasnt"}) || r.anyWord(from, to, []string{"no"}) && r.anyWord(from, to, []string{"era"})
-	s.allOut = r.tokens[from].own.text == "all" && r.after(from).own.text == "out"
 	s.leak = r.anyWord(from, to, []string{"leak", "fuga"})
 	s.hospital = r.anyWord(from, to, []string{"hospital", "er"})
 	located := false
@@ -337,7 +336,6 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 		}
 		s.home = s.home || text == "home"
 		s.company = s.company || text == "company" || text == "co"
-		s.medicine = s.medicine || topic == "medicine" || topic == "life"
 		s.onRoad = s.onRoad || located && topic == "road"
 		s.placed = s.placed || c == cuePlace && i+1 < to
 		s.mistakes = s.mistakes || text == "wrong" && i+1 < to && cues[i+1]&^cueHeight == 0 && r.tokens[i+1].own.text != "about"
@@ -385,7 +383,8 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 	if s.belittles && !slices.ContainsFunc(cues[min(from+3, to):to], func(c cue) bool { return c&cueHedge != 0 }) {
 		s.cues &^= cueHedge
 	}
-	if s.has(cueHarmless) && s.kinds()&^r.sorts.imagined == 0 && r.anyWord(from, to, limiting) && cues[to-1]&(cueHarmless|cueIdle) != 0 && !s.has(cueNot|cueNone|cueStill|cueWorse|cueHedge|cueWant) &&
+	if s.has(cueHarmless) && s.kinds()&^r.sorts.imagined == 0 && r.anyWord(from, min(from+3, to), limiting) && !r.anyWord(from, to, earlier) &&
+		cues[to-1]&(cueHarmless|cueIdle) != 0 && !s.has(cueNot|cueNone|cueStill|cueWorse|cueHedge|cueWant) &&
 		!r.anyWord(from+1, to, subordinators) {
 		return statement{from: from, to: to, cues: cuePast | s.cues&cueRetract, explains: true, belittles: true} // "it was just fireworks". Without the "just", those may be the cause.
 	}

@@ -29,8 +29,6 @@ const (
 	unmatched termHash = 255
 	// denialOfRuin is in no report either. It marks good news that only says that a thing has not fallen or broken.
 	denialOfRuin termHash = 254
-	// anySupply is in no report, and answers whatever one lacks: "got some".
-	anySupply termHash = lastSupply
 )
 
 func (t termHash) isSupply() bool { return t != 0 && t <= lastSupply }
@@ -90,7 +88,7 @@ func (ts Terms) answer(report Terms) bool {
 		supplies = supplies || t.isSupply()
 	}
 	for t := range report.all() {
-		if supplies && t.isSupply() && !ts.has(t) && !ts.has(anySupply) {
+		if supplies && t.isSupply() && !ts.has(t) {
 			return false
 		}
 		lacks = lacks || t.isSupply()
@@ -181,7 +179,7 @@ func (r *reading) suppliesOf(i int) KindSet {
 func hashed(word string, supply bool) termHash {
 	sum := xxhash.Sum64String(word)
 	if supply {
-		return min(termHash(1+sum%lastSupply), anySupply-1)
+		return termHash(1 + sum%lastSupply)
 	}
 	return min(termHash(lastSupply+1+sum%(uint64(unmatched)-lastSupply-1)), denialOfRuin-1)
 }
@@ -284,10 +282,8 @@ func (r *reading) actsOnObject(i int, s *statement, cues []cue) bool {
 func (r *reading) termsOfEnding(s *statement, ended Ending, cues []cue) Terms {
 	ofPeople := ended.Perils != 0 && (ended.Kinds == 0 || ended.Escaped && s.people() != 0)
 	switch {
-	case ended == Ending{}:
+	case ended == Ending{}, s.supplied:
 		return 0
-	case s.supplied:
-		return Terms(anySupply)
 	case ended.Kinds == r.sorts.services && !s.specific() && s.turnedBack:
 		return Terms(hashed("power", true)).with(hashed("signal", true)) // "it is back on" is no good news of a fallen line
 	case ended.Retracts(), ofPeople && !s.has(cueNot|cueNone) && (s.people() != 0 && (ended.Escaped || s.about.supplies&r.sorts.medical == 0) || s.about.supplies == 0):
