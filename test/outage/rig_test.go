@@ -97,12 +97,15 @@ type rig struct {
 	lost bool
 }
 
-// start runs the test in parallel, and ends it with `crest verify`.
+// start runs the test in parallel if there are cores for that, and ends it with `crest verify`.
 func start(t *testing.T, p plan) *rig {
 	if testing.Short() {
 		t.Skip("it runs a cluster of real processes")
 	}
-	t.Parallel()
+	// A busy cluster needs more than a core to keep up with its short epochs.
+	if runtime.GOMAXPROCS(0) > 2 {
+		t.Parallel()
+	}
 	r := &rig{T: t, clock: wallclock.Clock(filepath.Join(t.TempDir(), "clock"))}
 	r.layout = &cluster.Cluster{Dir: t.TempDir()}
 	fleet := r.write("fleet.json", fmt.Sprintf(`{"producers": [
