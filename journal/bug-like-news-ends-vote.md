@@ -29,3 +29,5 @@ Another model then wrote 296 blind. The rule ended 0 of 176 and heard 87 of 119;
   ended a street's outage with the hospital's.
 - **Still open:** Good news of a thing that the report names only as a landmark or a part ends it: "walmart is not on fire", after "the woods behind walmart are on fire".
   A vote keeps seven bytes for what its report speaks of, and not what each word was in its sentence. `feature.TestGoodNewsOfALikeTroubleEndsNothing` is marked.
+
+**The last measure.** Another model wrote 302 conversations without having seen crest, and scored them once at 5bd275c: none of 182 standing troubles was ended, and 85 of 120 all-clears were heard. docs/reading.md gives these. "He was picked up by a stranger" still ends the report of a missing child.

@@ -23,5 +23,5 @@ func TestADeathInARecountAfterABlackoutHoldsNoRankingForFiveSeconds(t *testing.T
 	if first := inEpoch(s, mustRun(t, s), 2)[0]; delay(first) > 5*time.Second {
 		wrong = fmt.Errorf("it took %v: %s", delay(first), first.Effort.Timeline())
 	}
-	knownbug.Sometimes(t, "death-in-a-faded-recount", wrong)
+	knownbug.Always(t, "death-in-a-faded-recount", wrong)
 }
