@@ -18,6 +18,17 @@ func TestAPleaWithNoWordOfDangerIsACall(t *testing.T) {
 	knownbug.Always(t, "indirect-plea-is-no-call", wrong)
 }
 
+func TestAHarmlessRemarkIsNoCall(t *testing.T) {
+	e := NewExtractor(rules.Default())
+	var errs []error
+	for _, text := range []string{"a trickle came out, brown", "people are driving over it anyway", "across the street has lights again but not us"} {
+		if e.Extract(say(text), nil).Danger {
+			errs = append(errs, fmt.Errorf("%q is a call", text))
+		}
+	}
+	knownbug.Always(t, "harmless-remark-is-a-call", errors.Join(errs...))
+}
+
 func TestGoodNewsOfALikeTroubleEndsNothing(t *testing.T) {
 	e := NewExtractor(rules.Default())
 	var errs []error
