@@ -336,8 +336,8 @@ func TestAPhoneKeepsPinsInViewAndItsPlaceInTheList(t *testing.T) {
 			document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2) === mark;
 	}).length === 26`)
 	b.screenshot("pins.png")
-	b.until("scrollTo(0, 1500), scrollY === 1500")
-	b.click(".event:nth-child(12) a", "")
+	// These are one step, since the browser moves scrollY if anything above the list is drawn in between.
+	b.until("scrollTo(0, 1500), scrollY === 1500 && ((a) => a.checkVisibility() && (a.click(), true))($('.event:nth-child(12) a'))")
 	b.sees("#view", "Why it is number 12")
 	b.click(".gallery .photo", "")
 	b.until("((d) => d.open && d.scrollWidth <= d.clientWidth && d.scrollHeight <= d.clientHeight)($('#viewer'))")
