@@ -21,7 +21,7 @@ import (
 // a copy, so the cloudlet is believed only from its first sealed packet. journal/link-handshake.md has the reasons.
 
 // version covers everything that travels on a link, the rounds' messages included.
-const version = 4
+const version = 5
 
 const otherVersion = "the other end of the link speaks another version of its protocol; run the same release of crest on both"
 

@@ -43,7 +43,7 @@ import (
 const (
 	fileName = "ledger.db"
 	// Each format adds facts and fields to the one before, so the earlier ones are read as they are.
-	format = "4"
+	format = "5"
 
 	metaBucket     = "meta"
 	factsBucket    = "facts"
@@ -69,7 +69,7 @@ var (
 	decompressor, _ = zstd.NewReader(nil)
 )
 
-func readable(stored string) bool { return slices.Contains([]string{"1", "2", "3", format}, stored) }
+func readable(stored string) bool { return slices.Contains([]string{"1", "2", "3", "4", format}, stored) }
 
 // trimEvery bounds how much of the file a backup or a snapshot leaves mapped into memory.
 const trimEvery = 8 << 20
