@@ -47,6 +47,8 @@ type Report struct {
 	// CorrectsID is that report's ID. It holds in any log, so a cloudlet sets
 	// Corrects by it.
 	CorrectsID string `json:"corrects_id,omitempty"`
+	// CorrectsOrigin is that report's origin, which holds in any log too, and also for a report without an ID.
+	CorrectsOrigin OriginID `json:"corrects_origin,omitzero"`
 	// Withdraws means that this correction takes that report back, and says nothing itself.
 	Withdraws bool `json:"withdraws,omitempty"`
 	// Replaced is set by a cloudlet that saved this report's correction before it.
@@ -56,6 +58,14 @@ type Report struct {
 	PhotosOnly bool `json:"photos_only,omitempty"`
 	// FormerSite is where this report was saved. Only a cloudlet that has ever been moved sets it.
 	FormerSite *Site `json:"former_site,omitempty"`
+
+	// Origin is given by the cloudlet that saves the report first. Parse never takes it from a sender.
+	Origin Origin `json:"crest_origin,omitzero"`
+}
+
+// CarriedTo reports whether r, in the log of a producer, is a copy of a report that another saved first.
+func (r *Report) CarriedTo(producer string) bool {
+	return r.Origin.ID.Producer != "" && r.Origin.ID.Producer != producer
 }
 
 // PhotosOf returns the seq of the report that r only gives other photos, or zero.
@@ -70,6 +80,7 @@ func (r *Report) PhotosOf() uint64 {
 func (r *Report) Restates(earlier *Report) bool {
 	said := func(r Report) Report {
 		r.ID, r.Corrects, r.CorrectsID, r.PhotosOnly, r.FormerSite = "", 0, "", false, nil
+		r.Origin, r.CorrectsOrigin = Origin{}, OriginID{}
 		return r
 	}
 	return strings.HasPrefix(r.ID, FormPrefix) && !r.Withdraws && !r.Replaced && reflect.DeepEqual(said(*r), said(*earlier))
@@ -81,7 +92,7 @@ func (r *Report) Standing() *Report {
 	if !r.Replaced {
 		return r
 	}
-	return &Report{ID: r.ID, Reporter: r.Reporter, Corrects: r.Corrects, CorrectsID: r.CorrectsID, Withdraws: true}
+	return &Report{ID: r.ID, Reporter: r.Reporter, Corrects: r.Corrects, CorrectsID: r.CorrectsID, CorrectsOrigin: r.CorrectsOrigin, Withdraws: true, Origin: r.Origin}
 }
 
 // Typed returns what the sender wrote of the event: the text, and then the place.
@@ -93,7 +104,9 @@ func (r *Report) Typed() string {
 }
 
 // IsCorrection reports whether r names an earlier report.
-func (r *Report) IsCorrection() bool { return r.Corrects != 0 || r.CorrectsID != "" }
+func (r *Report) IsCorrection() bool {
+	return r.Corrects != 0 || r.CorrectsID != "" || !r.CorrectsOrigin.IsZero()
+}
 
 // Landmark is a known place, in degrees.
 type Landmark struct {
