@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
@@ -48,26 +47,15 @@ type handler struct {
 	meter     meter
 	landmarks page.Landmarks
 	turns     turns
-	// finished holds the names of forms, and of their senders, who have handed the browser on, with the log's last seq at that time.
-	finished *lru.Cache[string, uint64]
-	// successors names the present sender at each browser without cookies that has been handed on.
-	successors *lru.Cache[string, string]
-	// threads names the browser of each sender who has come through a gateway without cookies.
-	threads *lru.Cache[string, string]
-	// brokenOff holds the ids of forms that have been saved only from posts that broke off.
-	brokenOff *lru.Cache[string, struct{}]
-	reader    atomic.Pointer[reader]
+	*desk
+	reader atomic.Pointer[reader]
 }
 
 // New serves POST /v1/reports with its batch, saved and traces, and the form's pages at
 // every address outside /v1.
 func New(o Options) http.Handler {
-	finished, _ := lru.New[string, uint64](finishedForms) // It fails only for a size below 1.
-	brokenOff, _ := lru.New[string, struct{}](finishedForms)
-	successors, _ := lru.New[string, string](finishedForms)
-	threads, _ := lru.New[string, string](finishedForms)
 	return &handler{
-		Options: o, finished: finished, successors: successors, threads: threads, brokenOff: brokenOff, meter: newMeter(o.Metrics),
+		Options: o, desk: newDesk(o.Store.Dir()), meter: newMeter(o.Metrics),
 		arriving: semaphore.NewWeighted(maxArrivingBytes), inspecting: semaphore.NewWeighted(report.MaxPhotoBytes),
 		searching: semaphore.NewWeighted(1),
 	}
