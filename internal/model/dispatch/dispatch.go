@@ -26,6 +26,8 @@ const (
 	Callers
 	// Retired tells a cloudlet, as a varint, the first epoch in which its reports do not count.
 	Retired
+	// Holdings asks which carried reports a cloudlet holds. See package holding.
+	Holdings
 )
 
 // urgent is false for calls, which never stop coming: a resend for the odd lost packet costs far less than spares for all.

@@ -24,6 +24,13 @@ type OriginID struct {
 // IsZero reports whether id names no report.
 func (id OriginID) IsZero() bool { return id.Counter == 0 }
 
+// UpgradedBoot is set in the Boot of a report that was saved before there were origins, and in no other.
+const UpgradedBoot = 1 << 63
+
+// Upgraded reports whether the report got its origin in an upgrade. Its Counter is then the
+// seq that it had, and its Boot the identity of its log with UpgradedBoot set.
+func (id OriginID) Upgraded() bool { return id.Boot&UpgradedBoot != 0 }
+
 // Compare orders identities. It is the order of saving among the reports of one cloudlet whose log never forked.
 func (id OriginID) Compare(other OriginID) int {
 	return cmp.Or(cmp.Compare(id.Producer, other.Producer), cmp.Compare(id.Counter, other.Counter), cmp.Compare(id.Boot, other.Boot))

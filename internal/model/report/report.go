@@ -61,6 +61,11 @@ type Report struct {
 
 	// Origin is given by the cloudlet that saves the report first. Parse never takes it from a sender.
 	Origin Origin `json:"crest_origin,omitzero"`
+	// Precedes is set by a cloudlet on a report that entered its log late, by a merge or a transfer. By its
+	// origin's time it belongs before the report with this seq. That is its own, if no newer one was there.
+	Precedes uint64 `json:"precedes,omitempty"`
+	// CountedElsewhere marks a copy that never counts in this log. It still replaces the report that it corrects.
+	CountedElsewhere bool `json:"counted_elsewhere,omitempty"`
 }
 
 // CarriedTo reports whether r, in the log of a producer, is a copy of a report that another saved first.
@@ -80,7 +85,7 @@ func (r *Report) PhotosOf() uint64 {
 func (r *Report) Restates(earlier *Report) bool {
 	said := func(r Report) Report {
 		r.ID, r.Corrects, r.CorrectsID, r.PhotosOnly, r.FormerSite = "", 0, "", false, nil
-		r.Origin, r.CorrectsOrigin = Origin{}, OriginID{}
+		r.Origin, r.CorrectsOrigin, r.Precedes = Origin{}, OriginID{}, 0
 		return r
 	}
 	return strings.HasPrefix(r.ID, FormPrefix) && !r.Withdraws && !r.Replaced && reflect.DeepEqual(said(*r), said(*earlier))
@@ -92,7 +97,15 @@ func (r *Report) Standing() *Report {
 	if !r.Replaced {
 		return r
 	}
-	return &Report{ID: r.ID, Reporter: r.Reporter, Corrects: r.Corrects, CorrectsID: r.CorrectsID, CorrectsOrigin: r.CorrectsOrigin, Withdraws: true, Origin: r.Origin}
+	return r.AsWithdrawal()
+}
+
+// AsWithdrawal returns a report that replaces what r replaces, and says nothing itself.
+func (r *Report) AsWithdrawal() *Report {
+	return &Report{
+		ID: r.ID, Reporter: r.Reporter, Origin: r.Origin, Precedes: r.Precedes,
+		Corrects: r.Corrects, CorrectsID: r.CorrectsID, CorrectsOrigin: r.CorrectsOrigin, Withdraws: true,
+	}
 }
 
 // Typed returns what the sender wrote of the event: the text, and then the place.

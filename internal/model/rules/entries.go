@@ -25,6 +25,7 @@ const (
 	entryClosing           // the ruling's seq, and its time in Unix milliseconds
 	entryPlace             // as placeList has it
 	entryRuledPlace        // the same, with only the aliases that rulings give
+	entryCarried           // a run of origins, and the cloudlet that counts it
 )
 
 // Entries returns what a cloudlet needs of r, as a sorted set of small byte
@@ -39,7 +40,7 @@ func (r *Rules) Entries() []string {
 }
 
 func (r *Rules) placelessEntries() []string {
-	var entries []string
+	entries := r.CarriedEntries()
 	add := func(head wire.Writer, words ...string) {
 		for _, word := range words {
 			entries = append(entries, string(named(head, word)))
@@ -157,6 +158,8 @@ func (r *Rules) addEntry(in *wire.Reader) {
 	case entrySite:
 		site := readPoint(in)
 		r.Sites[in.Text()] = site
+	case entryCarried:
+		r.addCarried(in)
 	case entryMute:
 		r.Rulings = append(r.Rulings, Ruling{Seq: uint64(len(r.Rulings) + 1), By: "hub", Action: Mute, Reporter: in.Text()})
 	case entryClosing:

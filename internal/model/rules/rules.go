@@ -23,6 +23,8 @@ type Rules struct {
 	Sites map[string]geo.Point `json:"sites,omitempty"`
 	// Rulings holds every ruling that has taken effect, in order, undos included.
 	Rulings []Ruling `json:"rulings,omitempty"`
+	// Carried is in the order of report.CompareByBoot. Any other report counts at the cloudlet that saved it first.
+	Carried []Carried `json:"carried,omitempty"`
 }
 
 // Load reads rules in their JSON form. It refuses a key that it does not know,
@@ -47,7 +49,7 @@ func Load(path string) (*Rules, error) {
 func decode(from io.Reader) (*Rules, error) {
 	r, in := new(Rules), json.NewDecoder(from)
 	in.DisallowUnknownFields()
-	fields := map[json.Token]any{"settings": &r.Settings, "lexicon": &r.Lexicon, "sites": &r.Sites, "rulings": &r.Rulings}
+	fields := map[json.Token]any{"settings": &r.Settings, "lexicon": &r.Lexicon, "sites": &r.Sites, "rulings": &r.Rulings, "carried": &r.Carried}
 	err := within(in, '{', func() error {
 		key, err := in.Token()
 		switch {
@@ -107,7 +109,7 @@ func (r *Rules) Validate() error {
 			return fmt.Errorf("ruling %d: %w", ruling.Seq, err)
 		}
 	}
-	return nil
+	return validateCarried(r.Carried)
 }
 
 // Site returns where a cloudlet stands, or nil if that is unknown.

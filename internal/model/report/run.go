@@ -1,0 +1,73 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+
+	"crest/internal/base/wire"
+)
+
+// Run is Count reports that one cloudlet saved in a row, in one boot.
+type Run struct {
+	First OriginID `json:"first"`
+	Count uint64   `json:"count"`
+}
+
+// End returns the identity after the run's last.
+func (r Run) End() OriginID {
+	r.First.Counter += r.Count
+	return r.First
+}
+
+// Locate returns 0 if the run has id, -1 if the run sorts before id, and else 1. It suits a binary search.
+func (r Run) Locate(id OriginID) int {
+	if CompareByBoot(r.End(), id) <= 0 {
+		return -1
+	}
+	return max(CompareByBoot(r.First, id), 0)
+}
+
+// CompareByBoot sorts identities so that those of a Run are together. It says nothing of time.
+func CompareByBoot(a, b OriginID) int {
+	return cmp.Or(cmp.Compare(a.Producer, b.Producer), cmp.Compare(a.Boot, b.Boot), cmp.Compare(a.Counter, b.Counter))
+}
+
+// Write writes the first identity and the count.
+func (r Run) Write(w *wire.Writer) {
+	r.First.Write(w)
+	w.Uint(r.Count)
+}
+
+// ReadRun reads what Run.Write wrote, and fails on a run that is empty or has no end.
+func ReadRun(in *wire.Reader) Run {
+	r := Run{ReadOriginID(in), in.Uint()}
+	if r.First.IsZero() || r.End().Counter <= r.First.Counter {
+		in.Fail()
+	}
+	return r
+}
+
+// Runs is a set of identities, as the fewest runs, in the order of CompareByBoot.
+type Runs []Run
+
+// Has reports whether id is in the set.
+func (runs Runs) Has(id OriginID) bool {
+	_, found := slices.BinarySearchFunc(runs, id, Run.Locate)
+	return found
+}
+
+// Add puts an identity in the set.
+func (runs *Runs) Add(id OriginID) {
+	at, found := slices.BinarySearchFunc(*runs, id, Run.Locate)
+	if found {
+		return
+	}
+	all := slices.Insert(*runs, at, Run{id, 1})
+	for _, i := range []int{at, at - 1} {
+		if i >= 0 && i+1 < len(all) && all[i].End() == all[i+1].First {
+			all[i].Count += all[i+1].Count
+			all = slices.Delete(all, i+1, i+2)
+		}
+	}
+	*runs = all
+}

@@ -1,0 +1,65 @@
+package rules
+
+import (
+	"errors"
+	"slices"
+
+	"crest/internal/base/wire"
+	"crest/internal/model/report"
+)
+
+// Carried gives the counting of a run of reports to a cloudlet that holds copies of them.
+// The cloudlet that saved them first leaves them out meanwhile.
+type Carried struct {
+	report.Run
+	CountedBy string `json:"counted_by"`
+}
+
+// Counts reports whether producer is the one cloudlet that counts a report of its log.
+func (r *Rules) Counts(producer string, saved *report.Report) bool {
+	if saved.CountedElsewhere {
+		return false
+	}
+	if i, carried := slices.BinarySearchFunc(r.Carried, saved.Origin.ID, Carried.Locate); carried {
+		return r.Carried[i].CountedBy == producer
+	}
+	return !saved.CarriedTo(producer)
+}
+
+// Standing returns what counts of a report in a producer's log. If another cloudlet
+// counts it, that is only its replacing of an earlier version here, or else nil.
+func (r *Rules) Standing(producer string, saved *report.Report) *report.Report {
+	switch {
+	case r.Counts(producer, saved):
+		return saved.Standing()
+	case saved.Corrects == 0 || saved.PhotosOnly:
+		return nil
+	}
+	return saved.AsWithdrawal()
+}
+
+// CarriedEntries returns Carried as a sorted set of byte strings. Votes must be read again when it changes.
+func (r *Rules) CarriedEntries() []string {
+	var entries []string
+	for _, c := range r.Carried {
+		w := wire.Writer{entryCarried}
+		c.Write(&w)
+		entries = append(entries, string(named(w, c.CountedBy)))
+	}
+	return set(entries)
+}
+
+func (r *Rules) addCarried(in *wire.Reader) {
+	c := Carried{report.ReadRun(in), in.Text()}
+	at, _ := slices.BinarySearchFunc(r.Carried, c.First, Carried.Locate)
+	r.Carried = slices.Insert(r.Carried, at, c)
+}
+
+func validateCarried(all []Carried) error {
+	for i := 1; i < len(all); i++ {
+		if report.CompareByBoot(all[i-1].End(), all[i].First) > 0 {
+			return errors.New(`the runs in "carried" overlap or are out of order; take the rules from /v1/steps as they are`)
+		}
+	}
+	return nil
+}
