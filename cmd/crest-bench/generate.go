@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"crest/internal/workload/generate"
 	"crest/internal/workload/hostile"
@@ -17,15 +19,20 @@ import (
 func init() {
 	o := generate.Daily()
 	var with map[string]int
+	var named string
 	cmd := &cobra.Command{
 		Use:   "generate DIR",
 		Short: "Write a seeded workload folder with ground truth",
 		Example: `  crest-bench generate daily
+  crest-bench generate peak --case state
   crest-bench generate small --cloudlets 5 --reports-per-hour 2000 --world highlands --shape split
   crest-bench generate city --world hostile --shape city
   crest-bench generate mixed --shape surge --reports-per-hour 1400000 --with city=400000,wide=200000`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := startFrom(named, &o, cmd.Flags()); err != nil {
+				return err
+			}
 			if err := writeWorkload(args[0], o); err != nil {
 				return err
 			}
@@ -33,6 +40,7 @@ func init() {
 		},
 	}
 	flags := cmd.Flags()
+	flags.StringVar(&named, "case", "daily", "what the other flags start from: daily, state, or the state's night")
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "the same seed and flags give the same files")
 	flags.StringVar(&o.World, "world", o.World, "words, geography and noise: gulf, highlands, hostile, or a stranger's: "+strings.Join(stranger.Styles(), ", "))
 	flags.StringVar(&o.Shape, "shape", o.Shape, "the events' scores: ordinary, flat, split or surge; in the hostile world: "+strings.Join(hostile.Shapes(), ", "))
@@ -44,12 +52,43 @@ func init() {
 	flags.DurationVar(&o.RoundTrip, "rtt", o.RoundTrip, "round trip of every link")
 	flags.Float64Var(&o.Loss, "loss", o.Loss, "fraction of packets lost, each way")
 	flags.Float64Var(&o.Faulty, "faulty", o.Faulty, "fraction of cloudlets that are cut, slowed, killed or paused")
+	flags.IntVar(&o.Districts, "districts", 0, "number of districts, whose loads differ a hundredfold")
+	flags.Float64Var(&o.Meshed, "meshed", 0, "fraction of cloudlets in meshes of up to 20 behind one terminal")
+	flags.Float64Var(&o.Slow, "slow", 0, "fraction of cloudlets on links of 22 kbps that stall")
+	flags.Float64Var(&o.Fitful, "fitful", 0, "fraction of cloudlets whose link is up for 30 s in ten minutes")
+	flags.Float64Var(&o.HubLine.InKbps, "hub-in-kbps", 0, "rate of each hub's line, inward")
+	flags.Float64Var(&o.HubLine.OutKbps, "hub-out-kbps", 0, "rate of each hub's line, outward")
+	flags.Float64Var(&o.Relatives, "relatives", 0, "fraction of an event's reporters whose pin is 15 to 150 km away")
+	flags.Float64Var(&o.WildFixes, "wild-fixes", 0, "fraction of pins with an accuracy of 20 to 120 km")
+	flags.Float64Var(&o.Chatter, "chatter", 0, "fraction of reports that are chatter, beside the usual share of the rest")
 	flags.StringToIntVar(&with, "with", nil, "hostile shapes to mix in, each with its reports an hour")
 	root.AddCommand(cmd)
 }
 
+// startFrom makes o the named case, but for the flags that were given.
+func startFrom(name string, o *generate.Options, flags *pflag.FlagSet) (err error) {
+	named, ok := map[string]generate.Options{"daily": generate.Daily(), "state": generate.State(), "night": generate.Night()}[name]
+	if !ok {
+		return fmt.Errorf("unknown case %q: use daily, state or night", name)
+	}
+	given := map[pflag.Value]string{}
+	flags.Visit(func(f *pflag.Flag) {
+		if f.Name != "with" { // which is no part of o
+			given[f.Value] = f.Value.String()
+		}
+	})
+	*o = named
+	for value, text := range given {
+		err = errors.Join(err, value.Set(text))
+	}
+	return err
+}
+
 // writeWorkload calls the generator that has the world o names.
 func writeWorkload(dir string, o generate.Options) error {
+	if o.World != generate.Gulf && o.World != generate.Highlands && o.Hardships != (generate.Hardships{}) {
+		return fmt.Errorf("the world %s has no districts, shared lines, relatives or added chatter: use gulf or highlands", o.World)
+	}
 	if o.World == "hostile" {
 		world, err := hostileWorld(o)
 		if err != nil {

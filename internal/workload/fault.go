@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"crest/internal/base/jsonfile"
@@ -16,6 +17,7 @@ const (
 	Slow  = "slow20kbps" // the link carries 20 kbps
 	Kill  = "kill"       // the process dies, and is restarted afterwards
 	Pause = "pause"      // the process is frozen
+	Stall = "stall"      // the link holds what its queue takes, and delivers it afterwards
 )
 
 // maxFaultS keeps the end of a fault within a time.Duration.
@@ -63,8 +65,8 @@ func parseFaults(path string, data []byte) ([]Fault, error) {
 
 func (f Fault) check() error {
 	switch {
-	case f.Fault != Cut && f.Fault != Slow && f.Fault != Kill && f.Fault != Pause:
-		return fmt.Errorf("unknown fault %q: use %s, %s, %s or %s", f.Fault, Cut, Slow, Kill, Pause)
+	case !slices.Contains([]string{Cut, Slow, Stall, Kill, Pause}, f.Fault):
+		return fmt.Errorf("unknown fault %q: use %s, %s, %s, %s or %s", f.Fault, Cut, Slow, Stall, Kill, Pause)
 	case f.Producer == "":
 		return errors.New(`no "producer": give the id of a cloudlet`)
 	case min(f.AtS, f.ForS) < 0 || max(f.AtS, f.ForS) > maxFaultS:

@@ -8,12 +8,13 @@ import (
 	"crest/internal/model/report"
 )
 
-// The files of a workload folder. The last two are optional.
+// The files of a workload folder. The last three are optional.
 const (
-	ReportsFile = "reports.jsonl"
-	FleetFile   = "fleet.json"
-	PlacesFile  = "places.csv"
-	FaultsFile  = "faults.json"
+	ReportsFile   = "reports.jsonl"
+	FleetFile     = "fleet.json"
+	PlacesFile    = "places.csv"
+	FaultsFile    = "faults.json"
+	DistrictsFile = "districts.geojson"
 )
 
 // Line is a report as a cloudlet received it. It leaves out the file's "truth",

@@ -18,6 +18,9 @@ import (
 // Fleet is the content of fleet.json.
 type Fleet struct {
 	Producers []Producer `json:"producers"`
+	// Only the link emulator reads Uplinks and HubLine.
+	Uplinks []Terminal `json:"uplinks,omitempty"`
+	HubLine *HubLine   `json:"hub_line,omitempty"`
 	// Ignored names the producers' fields that mean nothing to crest, and may be mistyped.
 	Ignored []string `json:"-"`
 }
@@ -39,11 +42,20 @@ func parse(path string, data []byte) (*Fleet, error) {
 			BudgetBytes float64 `json:"budget_bytes"`
 			DailyBytes  float64 `json:"daily_bytes"`
 		} `json:"producers"`
+		Uplinks []struct {
+			Terminal
+			BudgetBytes float64 `json:"budget_bytes"`
+		} `json:"uplinks"`
+		HubLine *HubLine `json:"hub_line"`
 	}
 	if err := jsonfile.Decode(path, data, &written); err != nil {
 		return nil, fmt.Errorf(`%w; a fleet looks like {"producers": [{"id": "p1", "lat": 29.3, "lon": -89.9, "kbps": 128}]}`, err)
 	}
-	f := &Fleet{Ignored: ignoredFields(data)}
+	f := &Fleet{HubLine: written.HubLine, Ignored: ignoredFields(data)}
+	for _, w := range written.Uplinks {
+		w.Terminal.BudgetBytes = wholeBytes(w.BudgetBytes)
+		f.Uplinks = append(f.Uplinks, w.Terminal)
+	}
 	for _, w := range written.Producers {
 		w.Producer.BudgetBytes, w.Producer.DailyBytes = wholeBytes(w.BudgetBytes), wholeBytes(w.DailyBytes)
 		f.Producers = append(f.Producers, w.Producer)
@@ -93,5 +105,5 @@ func (f *Fleet) validate() error {
 		}
 		first[id] = i
 	}
-	return nil
+	return f.validateLines()
 }

@@ -32,7 +32,9 @@ type Producer struct {
 	// DailyBytes limits those of any 24 hours, each way. Zero means no limit.
 	DailyBytes int64 `json:"daily_bytes,omitempty"`
 
-	// Only the link emulator reads these.
+	// Only the link emulator reads these. UplinkID names a Terminal, to whose round trip and loss these are added.
+	UplinkID   string  `json:"uplink,omitempty"`
+	QueueBytes int     `json:"queue_bytes,omitempty"`
 	RTTMs      float64 `json:"rtt_ms,omitempty"`
 	Loss       float64 `json:"loss,omitempty"`
 	ClockSkewS float64 `json:"clock_skew_s,omitempty"`
@@ -65,6 +67,8 @@ func (p Producer) Validate() error {
 		return fmt.Errorf(`"daily_bytes" is %d; give at least %d, or leave it out for no daily cap`, p.DailyBytes, config.MinDailyBytes)
 	case p.RTTMs < 0:
 		return fmt.Errorf(`"rtt_ms" is %g; it cannot be negative`, p.RTTMs)
+	case p.QueueBytes < 0:
+		return fmt.Errorf(`"queue_bytes" is %d; it cannot be negative`, p.QueueBytes)
 	case p.Loss < 0 || p.Loss > 1:
 		return fmt.Errorf(`"loss" is %g; give a fraction from 0 to 1, such as 0.02 for 2%%`, p.Loss)
 	}

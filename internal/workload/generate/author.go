@@ -37,15 +37,23 @@ func (a *author) witnessOf(e *event) person {
 	if repeats && a.chance(0.2) {
 		key = mix(keyRegular, a.Seed, e.index, a.Uint64N(uint64(e.regulars)))
 	}
-	audience := &e.audience
-	if a.own.restart(key).chance(e.farShare) {
-		audience = &a.cloudlets
-	}
-	c := audience.draw(a.own)
+	c := a.cloudletOf(a.own.restart(key), e)
 	if repeats && a.chance(0.02) {
 		key = mix(keyVolunteer, a.Seed, c.index)
 	}
 	return a.person(key, c)
+}
+
+// cloudletOf returns where a witness of e writes. With districts, one from afar is always in another.
+func (a *author) cloudletOf(d dice, e *event) *cloudlet {
+	if !d.chance(e.farShare) {
+		return e.audience.draw(d)
+	}
+	for {
+		if c := a.cloudlets.draw(d); a.Districts == 0 || c.town != e.town {
+			return c
+		}
+	}
 }
 
 func (a *author) eventReport(e *event) Report {
@@ -53,6 +61,10 @@ func (a *author) eventReport(e *event) Report {
 	p.clockError += e.clockError
 	where := e.witness(a.dice, a.epochs(a.at))
 	pin, atScene := a.pin(&p, where)
+	if d := a.own.restart(keyRelative, p.key); d.chance(a.Relatives) {
+		p.relative = true
+		pin, atScene = a.fix(e.at.plus(d.heading(d.between(15_000, 150_000)))), false
+	}
 	text, tags := a.describe(e, &p, where, atScene)
 	return a.send(&p, e.truth, text, tags, pin)
 }

@@ -36,6 +36,9 @@ func (b *builder) addEvents(count int) {
 		if b.Shape == Split && i < decks*deckSize {
 			e.life = constant
 		}
+		if b.Districts > 0 {
+			e.farShare = b.outsideShare()
+		}
 		e.regulars = 1 + int(b.reportsIn(b.Epoch)*e.weight/30)
 	}
 	b.events = append(b.events, ranked...)

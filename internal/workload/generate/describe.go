@@ -24,7 +24,7 @@ func (a *author) describe(e *event, p *person, where xy, atScene bool) (text str
 		}
 	}
 	text = s.say(a.dice, pattern, &v)
-	if away := p.cloudlet.town != e.town; a.chance(0.06) || away && (e.sharesName || a.chance(0.4)) {
+	if a.namesTown(e, p) {
 		text += " " + s.say(a.dice, "intown", &v)
 	}
 	if hashtag {
@@ -35,6 +35,19 @@ func (a *author) describe(e *event, p *person, where xy, atScene bool) (text str
 		}
 	}
 	return text, tags
+}
+
+// namesTown reports whether p says in which town e is, which those who are elsewhere often do.
+func (a *author) namesTown(e *event, p *person) bool {
+	switch {
+	case a.chance(0.06):
+		return true
+	case p.relative:
+		return e.sharesName || a.chance(0.8)
+	case p.cloudlet.town != e.town:
+		return e.sharesName || a.chance(0.4)
+	}
+	return false
 }
 
 // mention returns what a person calls a place. Only someone whose pin is there

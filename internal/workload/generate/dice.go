@@ -25,6 +25,8 @@ const (
 	keyHousehold
 	keySpammer
 	keyPerson
+	keyLines
+	keyRelative
 )
 
 func newDice(keys ...uint64) dice {
@@ -50,6 +52,9 @@ func mix(keys ...uint64) (h uint64) {
 }
 
 func (d dice) chance(p float64) bool { return d.Float64() < p }
+
+// optional is chance for a feature that may be off, and then leaves the stream as it is.
+func (d dice) optional(p float64) bool { return p > 0 && d.chance(p) }
 
 func (d dice) between(low, high float64) float64 { return low + (high-low)*d.Float64() }
 
@@ -101,6 +106,11 @@ func polar(length, angle float64) xy { return xy{length * math.Cos(angle), lengt
 func (p xy) plus(q xy) xy { return xy{p.x + q.x, p.y + q.y} }
 
 func (p xy) times(f float64) xy { return xy{p.x * f, p.y * f} }
+
+// snapped returns the nearest point of a square grid.
+func (p xy) snapped(gap float64) xy {
+	return xy{math.Round(p.x / gap), math.Round(p.y / gap)}.times(gap)
+}
 
 func (p xy) distance(q xy) float64 {
 	x, y := p.x-q.x, p.y-q.y

@@ -1,9 +1,7 @@
 package generate
 
 import (
-	"cmp"
 	"math"
-	"slices"
 
 	"crest/internal/model/fleet"
 	"crest/internal/workload"
@@ -17,7 +15,7 @@ func (r *region) fleet(d dice) *fleet.Fleet {
 		p := fleet.Producer{
 			ID:         c.id,
 			Kbps:       pick(d, []float64{64, 64, 96, 128, 128, 256, 384, 512}),
-			RTTMs:      float64(r.RoundTrip.Microseconds()) / 1000,
+			RTTMs:      r.roundTripMs(),
 			Loss:       r.Loss,
 			ClockSkewS: math.Round(20*d.NormFloat64()) / 10,
 		}
@@ -53,6 +51,5 @@ func (r *region) faults(d dice) []workload.Fault {
 			})
 		}
 	}
-	slices.SortStableFunc(faults, func(a, b workload.Fault) int { return cmp.Compare(a.AtS, b.AtS) })
 	return faults
 }

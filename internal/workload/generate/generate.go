@@ -5,8 +5,11 @@
 package generate
 
 import (
+	"cmp"
+	"fmt"
 	"iter"
 	"runtime"
+	"slices"
 
 	"crest/internal/model/fleet"
 	"crest/internal/workload"
@@ -36,8 +39,14 @@ func New(o Options) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
+	if most := len(world.townNames()); o.Districts > most {
+		return nil, fmt.Errorf("%d districts: the world %s has names for %d", o.Districts, o.World, most)
+	}
 	r, d := buildRegion(o, world), newDice(keyFleet, o.Seed)
-	return &Workload{Fleet: r.fleet(d), Faults: r.faults(d), region: r}, nil
+	w := &Workload{Fleet: r.fleet(d), Faults: r.faults(d), region: r}
+	w.Faults = append(w.Faults, r.lines(w.Fleet)...)
+	slices.SortStableFunc(w.Faults, func(a, b workload.Fault) int { return cmp.Compare(a.AtS, b.AtS) })
+	return w, nil
 }
 
 // Reports returns the reports in order of arrival, the same ones each time.

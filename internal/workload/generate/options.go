@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"crest/internal/model/fleet"
 )
 
 // The worlds. They share no names, sentence patterns or geography.
@@ -28,7 +30,7 @@ const (
 )
 
 // Options choose a workload. A zero field takes its value from Daily, except
-// that Seed, RoundTrip, Loss and Faulty mean what they say.
+// that Seed, and those from RoundTrip on, mean what they say.
 type Options struct {
 	Seed           uint64
 	World          string
@@ -45,6 +47,24 @@ type Options struct {
 	Loss      float64
 	// Faulty is the share of the cloudlets that suffer faults.
 	Faulty float64
+	Hardships
+}
+
+// Hardships are what the daily case lacks.
+type Hardships struct {
+	// Districts is how many the land is parted into, with loads that differ a hundredfold.
+	Districts int
+	// Meshed, Slow and Fitful are the shares of the cloudlets that are behind shared terminals,
+	// on links of 22 kbps that stall, and on links that are up for 30 s in ten minutes.
+	Meshed, Slow, Fitful float64
+	HubLine              fleet.HubLine
+
+	// Relatives is the share of an event's reporters who write from far away, with their own pin.
+	Relatives float64
+	// WildFixes is the share of the reports whose pin is a network's guess, tens of kilometres off.
+	WildFixes float64
+	// Chatter is the share of the reports that are chatter, beside the usual eighth of the rest.
+	Chatter float64
 }
 
 // Daily returns the options for an hour of the case that crest is built for.
@@ -61,6 +81,22 @@ func Daily() Options {
 		RoundTrip:      600 * time.Millisecond,
 		Loss:           0.02,
 	}
+}
+
+// State returns the options for an hour of a whole state, at its peak.
+func State() Options {
+	o := Daily()
+	o.Cloudlets, o.ReportsPerHour, o.Districts = 1000, 5_000_000, 64
+	o.Meshed, o.Slow = 0.5, 0.05
+	o.HubLine = fleet.HubLine{InKbps: 10_000, OutKbps: 2000, QueueBytes: 256 << 10}
+	return o
+}
+
+// Night returns the options for a quiet hour of that state.
+func Night() Options {
+	o := State()
+	o.ReportsPerHour, o.Chatter = 4000, 0.6
+	return o
 }
 
 func (o Options) withDefaults() Options {
@@ -98,11 +134,27 @@ func (o Options) check() error {
 		return errors.New("a negative round trip: use 0 or more")
 	case !(o.Loss >= 0 && o.Loss < 1):
 		return fmt.Errorf("a loss of %v: give a fraction, such as 0.02", o.Loss)
-	case !(o.Faulty >= 0 && o.Faulty <= 1):
-		return fmt.Errorf("a faulty share of %v: give a fraction, such as 0.1", o.Faulty)
+	case o.Districts < 0 || o.Districts == 1 || o.Districts > o.Cloudlets:
+		return fmt.Errorf("%d districts: use none, or from 2 to the number of cloudlets", o.Districts)
+	case o.HubLine != fleet.HubLine{} && !(min(o.HubLine.InKbps, o.HubLine.OutKbps) > 0):
+		return errors.New("the hubs' line lacks a rate: give one each way, or neither")
+	}
+	for _, share := range []struct {
+		name  string
+		value float64
+	}{
+		{"faulty", o.Faulty}, {"meshed", o.Meshed}, {"slow", o.Slow}, {"fitful", o.Fitful},
+		{"meshed, slow and fitful", o.Meshed + o.Slow + o.Fitful},
+		{"relatives'", o.Relatives}, {"wild fixes'", o.WildFixes}, {"chatter", o.Chatter},
+	} {
+		if !(share.value >= 0 && share.value <= 1) {
+			return fmt.Errorf("a %s share of %v: give a fraction, such as 0.1", share.name, share.value)
+		}
 	}
 	return nil
 }
+
+func (o Options) roundTripMs() float64 { return float64(o.RoundTrip.Microseconds()) / 1000 }
 
 // reportsIn returns how many reports arrive in d, surges aside.
 func (o Options) reportsIn(d time.Duration) float64 {

@@ -16,6 +16,8 @@ type person struct {
 	// anonymous phones send no reporter, and timeless ones no time.
 	anonymous, timeless bool
 	clockError          time.Duration
+	// A relative writes from far away, of what the family has told.
+	relative bool
 	habits
 }
 
@@ -58,6 +60,9 @@ func (p *person) claimedTime(d dice, received time.Time) string {
 // pin returns the location sent by someone who saw something at where, and
 // whether it is close enough to show the scene.
 func (a *author) pin(p *person, where xy) (pin *report.Location, atScene bool) {
+	if a.optional(a.WildFixes) {
+		return a.wildFix(where), false
+	}
 	n, u := &a.Noise, a.Float64()
 	falls := func(share float64) bool {
 		u -= share
@@ -98,10 +103,16 @@ func (a *author) fix(p xy) *report.Location {
 func (a *author) coarseFix(p xy) *report.Location {
 	gap := a.Noise.TowerGapM
 	if a.chance(0.5) {
-		return a.location(xy{math.Round(p.x / gap), math.Round(p.y / gap)}.times(gap), gap)
+		return a.location(p.snapped(gap), gap)
 	}
 	accuracy := math.Round(a.between(0.2, 1.2)*gap/100) * 100
 	return a.location(p.plus(a.scatter(accuracy/1.5)), accuracy)
+}
+
+// wildFix is a guess from a network address: the nearest of a few exchanges, with an honest accuracy.
+func (a *author) wildFix(p xy) *report.Location {
+	gap := pick(a.dice, []float64{20_000, 50_000, 120_000})
+	return a.location(p.snapped(gap), gap)
 }
 
 // placeholder is what an app sends when it knows nothing: zeros, the middle of

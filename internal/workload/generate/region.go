@@ -57,7 +57,11 @@ func buildRegion(o Options, w *world) *region {
 		taken:  map[string]bool{},
 	}
 	events := min(max(o.ReportsPerHour/250, 2*deckSize), 8000)
-	b.addTowns(min(max(o.Cloudlets/25, events/500, 2), len(w.Towns)))
+	if o.Districts > 0 {
+		b.addDistrictTowns()
+	} else {
+		b.addTowns(min(max(o.Cloudlets/25, events/500, 2), len(w.Towns)))
+	}
 	b.addCloudlets()
 	b.addEvents(events)
 	b.addQuietLandmarks(events / 20)
@@ -66,17 +70,21 @@ func buildRegion(o Options, w *world) *region {
 }
 
 func (b *builder) addTowns(count int) {
-	g := b.Geography
 	shuffle(b.dice, b.Towns)
-	for i, name := range b.Towns[:count] {
-		size := math.Pow(float64(1+b.IntN(count)), -0.6)
-		cell := xy{float64(i / g.Rows), float64(i % g.Rows)}.plus(b.inDisc(0.15))
-		b.towns.add(&town{
-			name:   name,
-			centre: g.turn(cell.times(g.TownGapM)),
-			radius: g.TownRadiusM * (0.5 + 0.5*size),
-		}, size)
+	for _, name := range b.Towns[:count] {
+		b.addTown(name, math.Pow(float64(1+b.IntN(count)), -0.6))
 	}
+}
+
+// addTown puts a town in the next cell of the grid. The largest size is 1.
+func (b *builder) addTown(name string, size float64) {
+	g, i := b.Geography, len(b.towns.items)
+	cell := xy{float64(i / g.Rows), float64(i % g.Rows)}.plus(b.inDisc(0.15))
+	b.towns.add(&town{
+		name:   name,
+		centre: g.turn(cell.times(g.TownGapM)),
+		radius: g.TownRadiusM * (0.5 + 0.5*size),
+	}, size)
 }
 
 // turn maps an offset along and across the bearing to east and north.

@@ -55,6 +55,8 @@ func (r *region) slice(i int) []Report {
 		switch u := a.Float64(); {
 		case next.event != nil:
 			reports[n] = a.eventReport(next.event)
+		case a.optional(r.Chatter):
+			reports[n] = a.chatterReport()
 		case u < eventShare && active.total() > 0:
 			reports[n] = a.eventReport(active.draw(a.dice))
 		case u < eventShare+householdShare:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"embed"
 	"fmt"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -17,6 +18,8 @@ type world struct {
 	Geography geography
 	Noise     noise
 	Towns     choices
+	// MoreTowns are named only where the land has districts.
+	MoreTowns choices `yaml:"more_towns"`
 	// Words make the names of landmarks and streets. "Pelican/Pelícano" is a pair.
 	Words choices
 	// Sites gives each sort of landmark its naming patterns: pairs, with * for a word.
@@ -122,6 +125,8 @@ func loadWorld(name string) (*world, error) {
 	}
 	return w, nil
 }
+
+func (w *world) townNames() choices { return slices.Concat(w.Towns, w.MoreTowns) }
 
 func (w *world) kindsWhere(keep func(*kind) bool) (kinds []*kind) {
 	for _, k := range w.Kinds {

@@ -36,7 +36,15 @@ func (w *Workload) WriteSetting(dir string) error {
 		writeFile(filepath.Join(dir, workload.FleetFile), indented(w.Fleet)),
 		writeFile(filepath.Join(dir, workload.FaultsFile), indented(w.Faults)),
 		writeFile(filepath.Join(dir, workload.PlacesFile), w.writePlaces),
+		w.writeDistricts(filepath.Join(dir, workload.DistrictsFile)),
 	)
+}
+
+func (w *Workload) writeDistricts(path string) error {
+	if w.region.Districts == 0 {
+		return os.RemoveAll(path)
+	}
+	return writeFile(path, func(out io.Writer) error { return json.NewEncoder(out).Encode(w.region.districts()) })
 }
 
 func writeFile(path string, write func(io.Writer) error) error {

@@ -24,6 +24,12 @@ towns: >-
   Port Sabel | Bellamar | Dulac Point | San Telmo | Vermont Shoals | Isla Corva | Merriweather | Punta Serena |
   Lafond | Calloway | Santa Brisa | Tarrow | New Cadiz | Grand Chenal | Ostrica | Puerto Almar
 
+more_towns: >-
+  Abbevale | Bayou Teal | Belcourt | Brisol | Cameaux | Carenco | Chauvane | Cocodrey | Corvallo | Delcambo | Donvale | Erath Landing |
+  Estelline | Farrowdale | Galliane | Gramercourt | Hackmore | Iberton | Jeanerre | Kaplane | Labadie | Larosa | Leeward | Lutchford |
+  Mandevale | Marrone | Mermenton | Montegale | Napolet | Norcourt | Opaline | Pierrepart | Plaquette | Pontcharo | Racelle | Rayneville |
+  Reservo | Sorrenta | Sulphure | Tangipa | Theriault | Vacheray | Venisse | Villa Platte | Vintonne | Westwago | Yscloska | Zacharie
+
 words: >-
   Pelican/Pelícano | Heron/Garza | Cypress/Ciprés | Oak/Roble | Palm/Palma | Dolphin/Delfín | Turtle/Tortuga |
   Coral | Anchor/Ancla | Sunrise/Amanecer | Sunset/Ocaso | Willow/Sauce | Magnolia | Pine/Pino | Cedar/Cedro |
