@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -84,11 +85,14 @@ func open(path string, readOnly bool) (db DB, err error) {
 		// After a panic bbolt keeps its lock, and closing does not free it while the file is mapped.
 		_ = unix.Flock(int(file.Fd()), unix.LOCK_UN)
 		_ = file.Close()
-	case errors.Is(err, bolterrors.ErrInvalid), errors.Is(err, bolterrors.ErrChecksum):
+	case errors.Is(err, bolterrors.ErrInvalid), errors.Is(err, bolterrors.ErrChecksum), lacksItsRoots(err):
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return db, err
 }
+
+// lacksItsRoots recognises bbolt's error for a file that ends within its first two pages, which has no type.
+func lacksItsRoots(err error) bool { return strings.HasPrefix(err.Error(), "file size too small") }
 
 // View runs a transaction that reads.
 func (db DB) View(fn func(*bolt.Tx) error) error {

@@ -36,3 +36,23 @@ func TestADamagedWitnessIsNotBelieved(t *testing.T) {
 		w.Close()
 	}
 }
+
+func TestAWitnessThatIsCutShortAnywhereCountsAsLost(t *testing.T) {
+	for size := int64(0); size < 5*4096; size += 750 {
+		dir := t.TempDir()
+		w, err := Open(dir)
+		if err == nil {
+			err = errors.Join(w.Seed(Record{Term: 6}), w.Close(), os.Truncate(filepath.Join(dir, fileName), size))
+		}
+		if err == nil {
+			w, err = Open(dir)
+		}
+		if err != nil {
+			t.Fatalf("cut to %d bytes: %v", size, err)
+		}
+		if got := w.Record(); got.Seeded {
+			t.Errorf("cut to %d bytes, it holds %+v", size, got)
+		}
+		w.Close()
+	}
+}
