@@ -2,12 +2,15 @@ package store
 
 import (
 	"crypto/rand"
+	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 
 	"crest/internal/base/durable"
+	"crest/internal/model/report"
 )
 
 // ballastBytes is room for the few pages that a cut writes.
@@ -20,7 +23,7 @@ const (
 	roomy    fullness = iota
 	low               // everything is still saved, with a warning
 	textOnly          // photos are refused
-	cutsOnly          // reports are refused, and what is left is kept for cuts
+	cutsOnly          // reports are refused, and what is left is kept for cuts and pleas
 )
 
 // fullnessOf grades free space. Each limit is a number of bytes, or on a small
@@ -42,7 +45,9 @@ type space struct {
 	dir     string
 	measure func() (free, total int64)
 	logged  atomic.Int32
-	// unladen means that the ballast is missing.
+	// isPlea is that of WithPleas, or nil.
+	isPlea func(*report.Report) bool
+	// unladen means that the ballast, or part of the reserve, is missing.
 	unladen atomic.Bool
 }
 
@@ -73,20 +78,31 @@ func (s *space) log(now fullness, free int64) {
 	case textOnly:
 		log.Warn("the disk is nearly full, so photos are refused; free space")
 	case cutsOnly:
-		log.Error("the disk is full, so reports are refused; free space")
+		log.Error("the disk is full, so all but pleas for help are refused; free space")
 	}
 }
 
-// layBallast takes some space now, so that cuts can have it when another program
+// layBallast takes some space now, so that cuts and pleas can have it when another program
 // has filled the disk.
 func (s *space) layBallast() {
-	path := filepath.Join(s.dir, ballastFile)
-	if info, err := os.Stat(path); err == nil && info.Size() == ballastBytes {
-		return
+	err := s.occupy(ballastFile, ballastBytes)
+	if err == nil && s.isPlea != nil {
+		err = s.occupy(reserveFile, reserveBytes)
 	}
-	filling := make([]byte, ballastBytes)
-	rand.Read(filling) // A file system may store zeros in no space.
-	s.unladen.Store(os.WriteFile(path, filling, 0o600) != nil)
+	s.unladen.Store(err != nil)
+}
+
+// occupy makes a file up to a size, and gives up none of the space that it has.
+func (s *space) occupy(name string, size int64) error {
+	file, err := os.OpenFile(filepath.Join(s.dir, name), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	end, err := file.Seek(0, io.SeekEnd)
+	if err == nil && end < size {
+		_, err = io.CopyN(file, rand.Reader, size-end) // A file system may store zeros in no space.
+	}
+	return errors.Join(err, file.Close())
 }
 
 func (s *space) dropBallast() {
