@@ -17,3 +17,13 @@ func Birth(path string) string {
 	}
 	return fmt.Sprint("inode ", stat.Ino)
 }
+
+// subvolume tells a btrfs snapshot, whose files keep their births, from its original.
+// On other file systems that ID may follow the device's number, and change at a boot.
+func subvolume(path string) string {
+	var fs unix.Statfs_t
+	if unix.Statfs(path, &fs) != nil || uint32(fs.Type) != unix.BTRFS_SUPER_MAGIC {
+		return ""
+	}
+	return fmt.Sprint(" in ", fs.Fsid.Val)
+}

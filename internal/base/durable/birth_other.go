@@ -4,3 +4,5 @@ package durable
 
 // Birth returns "", since here nothing tells a file from a copy of it.
 func Birth(string) string { return "" }
+
+func subvolume(string) string { return "" }

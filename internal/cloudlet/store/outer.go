@@ -38,14 +38,16 @@ type progress struct {
 	taken, unheld uint64
 }
 
-// outerWitness holds its owner, its own birth, a progress for each log with the newest last, and a
-// CRC-32C, all within one sector. A nil one knows nothing.
+// outerWitness holds its owner, its seal, a progress for each log with the newest last, the number of
+// the last start, and a CRC-32C, all within one sector. A nil one knows nothing.
 type outerWitness struct {
 	*note
 	owner uint64
 	roll  roll
-	// birth is the file's own, and vouched the one that it holds, which is 0 in a new file.
-	birth, vouched uint64
+	// seal stays as the file held it, for as long as the odometer does not vouch for it.
+	seal durable.Seal
+	// odometer counts the reports that were taken.
+	odometer *durable.Odometer
 	// mirrored means that receipts come only after a wait for the twin. A report that is lost
 	// in that wait was promised to nobody, so the witness goes no further than acknowledged.
 	mirrored bool
@@ -59,6 +61,8 @@ type outerWitness struct {
 	offered uint64
 	// taken is the roll's last place, and arriving counts the reports of the commit in progress.
 	taken, arriving uint64
+	// started is the number of the last start, on whatever folder.
+	started uint64
 	// readOnly means that the file may have fallen behind in an earlier run too.
 	readOnly bool
 }
@@ -77,12 +81,14 @@ func openOuterWitness(path string, owner uint64, mirrored bool, open func(string
 		}
 	}
 	w := &outerWitness{note: n, owner: owner, mirrored: mirrored, readOnly: readOnly, roll: rollOf(path)}
-	w.birth = birthOf(path)
+	if w.odometer, err = durable.OpenOdometer(path); err != nil && !readOnly {
+		slog.Warn("cannot write beside the witness, so files that are copied back over it may go unnoticed", "error", err)
+	}
 	if saved, ok := decodeOuterWitness(content); ok && saved.owner == owner {
-		w.vouched, w.logs, w.taken = saved.vouched, saved.logs, saved.logs[keptLogs-1].taken
+		w.seal, w.logs, w.taken, w.started = saved.seal, saved.logs, saved.logs[keptLogs-1].taken, saved.started
 	}
 	if readOnly { // Nothing could end the doubt.
-		w.vouched = w.birth
+		w.seal = w.odometer.Next(w.seal, 0)
 	}
 	return w
 }
@@ -90,9 +96,12 @@ func openOuterWitness(path string, owner uint64, mirrored bool, open func(string
 func decodeOuterWitness(content []byte) (*outerWitness, bool) {
 	payload, _ := verify(nil, content)
 	in := wire.NewReader(payload)
-	w := &outerWitness{owner: in.Fixed64(), vouched: in.Fixed64()}
+	w := &outerWitness{owner: in.Fixed64(), seal: durable.Seal{File: in.Fixed64()}}
 	for i := range w.logs {
 		w.logs[i] = progress{in.Fixed64(), in.Fixed64(), span{in.Fixed64(), in.Fixed64()}, in.Fixed64(), in.Fixed64(), in.Fixed64()}
+	}
+	if in.More() { // Up to format 4 of the store, it ended here.
+		w.seal.Odometer, w.seal.Count, w.started = in.Fixed64(), in.Fixed64(), in.Fixed64()
 	}
 	return w, in.End() == nil
 }
@@ -106,7 +115,7 @@ func AdoptWitness(path, original string) error {
 	}
 	defer n.file.Close()
 	w, ok := decodeOuterWitness(content)
-	if !ok || w.vouched == 0 { // It knows nothing, or was not yet trusted.
+	if !ok || w.isNew() { // It knows nothing, or was not yet trusted.
 		return nil
 	}
 	content, err = os.ReadFile(original)
@@ -114,26 +123,47 @@ func AdoptWitness(path, original string) error {
 	if level := readable && was.logs[keptLogs-1].sameReports(w.logs[keptLogs-1]); !level && !errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	w.note, w.vouched = n, birthOf(path)
-	return w.save()
+	if w.odometer, err = durable.OpenOdometer(path); err != nil {
+		return err
+	}
+	w.note = n
+	return w.adopt()
 }
 
 func (p progress) sameReports(q progress) bool {
 	return p.logID == q.logID && p.offered == q.offered && p.taken == q.taken
 }
 
-func birthOf(path string) uint64 { return xxhash.Sum64String(durable.Birth(path)) }
+// adopt takes the file for the original, and every earlier content of it for a copy.
+func (w *outerWitness) adopt() error {
+	w.seal = w.odometer.Next(w.seal, 1)
+	return w.save()
+}
+
+// count moves a sound seal on by some reports.
+func (w *outerWitness) count(reports uint64) {
+	if w.vouched() {
+		w.seal = w.odometer.Next(w.seal, reports)
+	}
+}
 
 func (w *outerWitness) save() error {
 	var out wire.Writer
 	out.Fixed64(w.owner)
-	out.Fixed64(w.vouched)
+	out.Fixed64(w.seal.File)
 	for _, p := range w.logs {
 		for _, n := range []uint64{p.logID, p.reach, p.held.After, p.held.Through, p.offered, p.taken, p.unheld} {
 			out.Fixed64(n)
 		}
 	}
-	return w.write(newEntry("", nil, out).value)
+	out.Fixed64(w.seal.Odometer)
+	out.Fixed64(w.seal.Count)
+	out.Fixed64(w.started)
+	err := w.write(newEntry("", nil, out).value)
+	if err == nil && w.vouched() {
+		w.odometer.Show(w.seal)
+	}
+	return err
 }
 
 func (w *outerWitness) find(logID uint64) int {
@@ -141,7 +171,32 @@ func (w *outerWitness) find(logID uint64) int {
 }
 
 // copied reports whether the file is a copy, which may know less than its original.
-func (w *outerWitness) copied() bool { return w.vouched != 0 && w.vouched != w.birth }
+func (w *outerWitness) copied() bool { return !w.isNew() && !w.vouched() }
+
+func (w *outerWitness) isNew() bool { return w.seal == durable.Seal{} }
+
+func (w *outerWitness) vouched() bool { return w.odometer.Vouches(w.seal) }
+
+// catchUpWith trusts a witness that was copied back alone, if the log has every report that was taken since.
+func (w *outerWitness) catchUpWith(saved *state) {
+	known := w.logs[keptLogs-1]
+	missed, sameFiles := w.odometer.Behind(w.seal)
+	if hasThemAll := saved.LogID == known.logID && saved.Head >= known.offered+missed; sameFiles && hasThemAll {
+		w.seal = w.odometer.Next(w.seal, 0)
+	}
+}
+
+// nextStart returns the number for a start that follows the log's last one.
+func (w *outerWitness) nextStart(last uint64) uint64 {
+	if w == nil {
+		return last + 1
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.started = max(w.started, last) + 1
+	_ = w.save() // One that cannot be written only falls behind.
+	return w.started
+}
 
 func (w *outerWitness) unvouched() bool {
 	if w == nil {
@@ -149,7 +204,7 @@ func (w *outerWitness) unvouched() bool {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.vouched != w.birth
+	return !w.vouched()
 }
 
 // Unwitnessed reports whether the witness cannot be written, so that a loss may go unnoticed.
@@ -165,8 +220,7 @@ func (w *outerWitness) vouch() {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.vouched = w.birth
-	_ = w.save() // The next start doubts it again.
+	_ = w.adopt() // The next start doubts it again.
 }
 
 // correct compares a state from the disk with how far its log had come, or for an empty
@@ -179,11 +233,14 @@ func (w *outerWitness) correct(saved *state) (missing bool) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.vouched != w.birth && !w.mirrored && saved.Version == formatVersion { // No earlier format had a witness.
+	if !w.mirrored {
+		w.catchUpWith(saved)
+	}
+	if !w.vouched() && !w.mirrored && saved.Version == formatVersion { // No earlier format had a witness.
 		saved.Inherited = saved.Head
 	}
 	if w.copied() && !w.mirrored {
-		slog.Error("the witness is a copy, so its original may have confirmed more; stop this cloudlet if it is a clone, or else run `crest accept-loss`")
+		slog.Error("the witness is a copy, or was copied back, so its original may have confirmed more; stop this cloudlet if it is a clone, or else run `crest accept-loss`")
 		saved.Astray.mask(saved.Head)
 		saved.Astray.Unknown = true
 		missing = true
@@ -282,6 +339,7 @@ func (w *outerWitness) record(now state) {
 	if i := w.find(now.LogID); i >= 0 && w.logs[i].held.count() > 0 {
 		w.durable.unheld = w.logs[i].unheld
 	}
+	w.count(w.arriving)
 	w.taken, w.arriving = w.taken+w.arriving, 0
 	w.durable.taken = w.taken
 	if !w.mirrored || admittedHeld {

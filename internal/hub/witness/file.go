@@ -11,6 +11,7 @@ import (
 	bolt "go.etcd.io/bbolt"
 
 	"crest/internal/base/boltfile"
+	"crest/internal/base/durable"
 	"crest/internal/hub/ledger"
 )
 
@@ -34,9 +35,10 @@ var (
 // head is a Record without its members.
 type head struct {
 	Record
-	Members int `json:"members"`
-	// Birth told the file from a copy of it when it was last known to be the original.
-	Birth string `json:"birth"`
+	Members int          `json:"members"`
+	Seal    durable.Seal `json:"seal"`
+	// Birth is what earlier releases had for a seal.
+	Birth string `json:"birth,omitempty"`
 }
 
 func (w *Witness) read(tx *bolt.Tx) error {
@@ -56,7 +58,9 @@ func (w *Witness) read(tx *bolt.Tx) error {
 	if err == nil && h.Members > 0 {
 		err = get(tx, membersKey, &h.Reach.Members)
 	}
-	w.record, w.vouched = h.Record, h.Birth
+	if w.record, w.seal = h.Record, h.Seal; h.Birth != "" {
+		w.seal = durable.SealOfBirth(h.Birth)
+	}
 	return asDamage(err)
 }
 
@@ -75,7 +79,7 @@ func (w *Witness) write(tx *bolt.Tx, r Record) error {
 		}
 	}
 	r.Reach.Members = nil
-	if err := put(tx, key, head{r, len(members), w.vouched}); err != nil {
+	if err := put(tx, key, head{Record: r, Members: len(members), Seal: w.seal}); err != nil {
 		return err
 	}
 	return tx.Bucket(key).Put(formatKey, []byte(format))

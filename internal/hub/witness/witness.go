@@ -65,8 +65,9 @@ type Witness struct {
 
 	mu     sync.Mutex
 	record Record
-	// birth is the file's own, and vouched the one that it holds.
-	birth, vouched string
+	// seal stays as the file held it, for as long as the file is taken for a copy.
+	seal     durable.Seal
+	odometer *durable.Odometer
 }
 
 const fileName = "witness.db"
@@ -98,8 +99,9 @@ func open(path string) (*Witness, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Witness{db: db, birth: durable.Birth(path)}
-	if err := db.View(w.read); err != nil {
+	odometer, err := durable.OpenOdometer(path)
+	w := &Witness{db: db, odometer: odometer}
+	if err := errors.Join(err, db.View(w.read)); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return w, nil
@@ -123,17 +125,19 @@ func (w *Witness) Raise(r Record) error {
 // NoteReach is Raise for a ledger.
 func (w *Witness) NoteReach(r ledger.Reach) error { return w.Raise(Record{Reach: r}) }
 
-// Copied reports whether the file is a copy, as from an image of the machine. It may then lack promises.
+// Copied reports whether the file is a copy, or has had one written over it. It may then lack promises.
 func (w *Witness) Copied() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.vouched != "" && w.birth != "" && w.vouched != w.birth
+	return w.copied()
 }
+
+func (w *Witness) copied() bool { return w.seal != durable.Seal{} && !w.odometer.Vouches(w.seal) }
 
 // Adopt raises the witness by r, and takes the file for the original from then on.
 func (w *Witness) Adopt(r Record) error {
 	return w.change(func(was Record) Record {
-		w.vouched = w.birth
+		w.seal = w.odometer.Next(w.seal, 0)
 		return was.Join(r)
 	})
 }
@@ -177,10 +181,15 @@ func (w *Witness) change(to func(Record) Record) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	next := to(w.record)
-	w.vouched = cmp.Or(w.vouched, w.birth)
+	original := !w.copied()
+	if original {
+		w.seal = w.odometer.Next(w.seal, 1)
+	}
 	if err := w.db.Update(func(tx *bolt.Tx) error { return w.write(tx, next) }); err != nil {
 		return fmt.Errorf("writing the witness %s: %w; check that disk and its free space", w.db.Path(), err)
 	}
-	w.record = next
+	if w.record = next; original {
+		w.odometer.Show(w.seal)
+	}
 	return nil
 }
