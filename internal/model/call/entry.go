@@ -46,26 +46,12 @@ type Entry struct {
 	// Waiting gives, where that has changed, how many calls wait at a cloudlet for its link.
 	Waiting  map[string]int `json:"waiting,omitempty"`
 	Decision *Decision      `json:"decision,omitempty"`
+	// Again means that the Decision was made in another history, so the versions that it names are not checked.
+	Again bool `json:"again,omitempty"`
 }
 
 // Delivery is a cloudlet's batch.
 type Delivery struct {
 	Producer string `json:"producer"`
 	Batch
-}
-
-// Decision is a commander's word on a scene.
-type Decision struct {
-	ID    string `json:"id"`
-	State State  `json:"state,omitempty"`
-	By    string `json:"by"`
-	Note  string `json:"note,omitempty"`
-	// Seen, unless 0, is the version that the commander saw. A decision that would pass over a later message or decision does nothing.
-	Seen int `json:"seen,omitempty"`
-	// Sender extends it to every scene that only the same device has called about.
-	Sender bool `json:"sender,omitempty"`
-	// SeenAll, unless 0, is the version of all the calls that the commander saw. Sender leaves out the scenes with later news.
-	SeenAll uint64 `json:"seen_all,omitempty"`
-	// Undo, in place of a State, names the entry of an earlier decision on ID. Each scene that it changed gets its state back.
-	Undo uint64 `json:"undo,omitempty"`
 }

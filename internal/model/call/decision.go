@@ -1,0 +1,90 @@
+package call
+
+import (
+	"encoding/base64"
+	"time"
+
+	"crest/internal/base/wire"
+)
+
+// Decision is a commander's word on some messages.
+type Decision struct {
+	// ID is the row that it was made on.
+	ID    string `json:"id"`
+	State State  `json:"state,omitempty"`
+	By    string `json:"by"`
+	Note  string `json:"note,omitempty"`
+	// Seen, unless 0, is the version that the commander saw. A decision that would pass over a later message or decision is refused.
+	Seen int `json:"seen,omitempty"`
+	// Sender extends it to every row that only the same device has called about.
+	Sender bool `json:"sender,omitempty"`
+	// SeenAll, unless 0, is the version of all the calls that the commander saw. Sender leaves out the rows with later news.
+	SeenAll uint64 `json:"seen_all,omitempty"`
+	// Undo, in place of a State, names the entry of an earlier decision on ID. Each row that it changed gets its state back.
+	Undo uint64 `json:"undo,omitempty"`
+
+	Effect
+}
+
+// Effect is what a decision does. The node that takes the decision works it out. It names no row, version or entry,
+// so it means the same in any history, and two sets of decisions merge by their union.
+type Effect struct {
+	// Key is the decision's own ID, drawn at random. It is 0 in the entries of formats 4 and 5, which have no Effect.
+	Key uint64    `json:"key,omitempty"`
+	At  time.Time `json:"at,omitzero"`
+	// Order is the Unix millisecond of At, raised past every message and decision that its maker saw.
+	Order uint64 `json:"order,omitempty"`
+	// After is the Order up to which its maker saw the decisions on those messages.
+	After  uint64  `json:"after,omitempty"`
+	Covers []Cover `json:"covers,omitempty"`
+}
+
+// Cover gives some messages a state.
+type Cover struct {
+	State State `json:"state"`
+	Seen  Refs  `json:"seen"`
+}
+
+// Role tells apart the rows that show one message, since each is closed by itself.
+type Role byte
+
+const (
+	// Filed is the row of the call that a message belongs to.
+	Filed Role = iota
+	// Apart is a row without a call, which shows a word that no call's row can take.
+	Apart
+	// Mentioned, and each higher Role, is a row that shows a correction because it has the word that was corrected.
+	Mentioned
+)
+
+// Ref names a message in one row.
+type Ref struct {
+	Key uint64
+	As  Role
+}
+
+// Refs are stored as base64, with 9 bytes for each.
+type Refs []Ref
+
+// MarshalText implements encoding.TextMarshaler.
+func (refs Refs) MarshalText() ([]byte, error) {
+	var w wire.Writer
+	for _, ref := range refs {
+		w.Fixed64(ref.Key)
+		w.Byte(byte(ref.As))
+	}
+	return base64.StdEncoding.AppendEncode(nil, w), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (refs *Refs) UnmarshalText(text []byte) error {
+	data, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	r := wire.NewReader(data)
+	for *refs = nil; r.More(); {
+		*refs = append(*refs, Ref{r.Fixed64(), Role(r.Byte())})
+	}
+	return r.End()
+}
