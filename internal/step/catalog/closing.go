@@ -141,9 +141,17 @@ type Placing struct {
 	Closed bool
 }
 
+// Held says which entry had a report when a resolve or mark-false was carried out.
+type Held struct {
+	Ruling uint64
+	Entry  ID
+	// Closed is true if the ruling closed that entry.
+	Closed bool
+}
+
 // Place is Match for a saved report. before is the Seq of the first resolve or mark-false that was
 // made after it was saved, or zero.
-func (m *Matcher) Place(f *feature.Features, site *geo.Point, before uint64) Placing {
+func (m *Matcher) Place(f *feature.Features, site *geo.Point, before uint64, _ ...Held) Placing {
 	if before == 0 || m.closings == nil {
 		return m.placing(m.entry(f, site), 0, everyID)
 	}
