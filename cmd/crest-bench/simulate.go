@@ -135,7 +135,18 @@ func printAnswers(out io.Writer, answers []sim.Answer) {
 func printDelays(out io.Writer, result *sim.Result, s *sim.Scenario) {
 	delays, leftOut := result.Delays(s)
 	fmt.Fprintf(out, "epochs_covered=%d\nepochs_with_healthy_left_out=%d\n", len(delays), leftOut)
+	printSpread(out, "delay", delays)
+	if slices.ContainsFunc(s.Fleet.Producers, workload.HasSlowLink) {
+		delays, _ = result.DelaysWithout(s, workload.HasSlowLink)
+		printSpread(out, "brisk_delay", delays)
+	}
+	if s.Fleet.SharesLines() {
+		fmt.Fprintf(out, "overflow_bytes=%d\n", result.Overflowed)
+	}
+}
+
+func printSpread(out io.Writer, name string, delays []time.Duration) {
 	if n := len(delays); n > 0 {
-		fmt.Fprintf(out, "delay_median_s=%.2f\ndelay_p99_s=%.2f\ndelay_worst_s=%.2f\n", delays[n/2].Seconds(), delays[n*99/100].Seconds(), delays[n-1].Seconds())
+		fmt.Fprintf(out, "%[1]s_median_s=%.2[2]f\n%[1]s_p99_s=%.2[3]f\n%[1]s_worst_s=%.2[4]f\n", name, delays[n/2].Seconds(), delays[n*99/100].Seconds(), delays[n-1].Seconds())
 	}
 }

@@ -51,6 +51,7 @@ Whoever injects its faults must stop within --for.`,
 	f.Float64Var(&t.load.Rate, "rate", 200, "reports a second")
 	f.BoolVar(&t.load.Splits, "splits", true, "add an event that a commander splits and joins by turns")
 	f.BoolVar(&t.cluster.Once, "once", false, "inflict each kind of fault once, however long that takes")
+	f.BoolVar(&t.cluster.Shared, "shared", false, "put half the cloudlets behind one terminal and the hubs behind thin lines, with stalls and rain")
 	f.Float64Var(&t.load.Denials, "denials", 0.04, "the share of reports that deny their event")
 	f.DurationVar(&t.load.Slack, "slack", 0, "added to every deadline, for an overloaded machine or very short epochs")
 	f.DurationVar(&t.load.Skew, "skew", 0, "how far this machine's clock may be from the hubs'")
@@ -64,7 +65,7 @@ Whoever injects its faults must stop within --for.`,
 	f.IntVar(&t.cluster.K, "k", 15, "length of a ranking")
 	f.StringSliceVar(&t.cluster.Faults, "faults", torture.FaultKinds(), "the faults to draw from")
 	cmd.MarkFlagsOneRequired("crest", "attach")
-	for _, name := range []string{"crest", "dir", "hubs", "cloudlets", "mirrors", "epoch", "round-trip", "window", "k", "faults"} {
+	for _, name := range []string{"crest", "dir", "hubs", "cloudlets", "mirrors", "epoch", "round-trip", "window", "k", "faults", "shared"} {
 		cmd.MarkFlagsMutuallyExclusive("attach", name)
 	}
 	root.AddCommand(cmd)

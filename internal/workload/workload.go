@@ -5,6 +5,7 @@ package workload
 import (
 	"time"
 
+	"crest/internal/model/fleet"
 	"crest/internal/model/report"
 )
 
@@ -16,6 +17,10 @@ const (
 	FaultsFile    = "faults.json"
 	DistrictsFile = "districts.geojson"
 )
+
+// HasSlowLink reports whether a cloudlet's link is far below the 64 kbps that crest is built for.
+// Delays are measured with and without those.
+func HasSlowLink(p fleet.Producer) bool { return p.Kbps <= 32 }
 
 // Line is a report as a cloudlet received it. It leaves out the file's "truth",
 // which only scoring code may read.

@@ -211,13 +211,7 @@ func (e *epochRecord) checkCutsStand() (found []string) {
 
 func (r *record) checkBudgets() (found []string) {
 	for _, p := range r.fleet.Producers {
-		budget := p.Budget(r.epoch)
-		for _, t := range r.traffic[p.ID] {
-			if max(t.up, t.down) > budget {
-				found = append(found, fmt.Sprintf("epoch %d: the link of %s was offered %d bytes up and %d down, over its budget of %d each way",
-					t.epoch, p.ID, t.up, t.down, budget))
-			}
-		}
+		found = append(found, overspent("the link of "+p.ID, p.Budget(r.epoch), r.traffic[p.ID])...)
 	}
-	return found
+	return append(found, r.checkTerminalBudgets()...)
 }

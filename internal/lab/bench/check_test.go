@@ -142,6 +142,11 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 
 		"epoch 101: the link of b was offered 12001 bytes up": func(r *record) { r.traffic["b"][0].up = 12_001 },
 		"64001 down, over its budget of 64000":                func(r *record) { r.traffic["a"][2].down = 64_001 },
+		"epoch 101: the uplink t was offered 20001 bytes up": func(r *record) {
+			r.fleet.Uplinks = []fleet.Terminal{{ID: "t", Kbps: 64, BudgetBytes: 20_000}}
+			r.fleet.Producers[0].UplinkID, r.fleet.Producers[1].UplinkID = "t", "t"
+			r.traffic["a"][0].up, r.traffic["b"][0].up = 10_000, 10_001
+		},
 
 		"epoch 102: no ranking was published":                  func(r *record) { r.epochs[1].Revisions = nil },
 		"epoch 103: no ranking covered every healthy cloudlet": func(r *record) { r.epochs[2].Revisions = r.epochs[2].Revisions[:1] },

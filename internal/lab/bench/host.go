@@ -81,6 +81,9 @@ func RunHost(ctx context.Context, o Host, progress io.Writer) (err error) {
 	if h.input, err = readSetting(o.Options); err != nil {
 		return err
 	}
+	if h.needsEmulator() {
+		return errors.New("separate machines cannot share a line or stall one; give a workload without uplinks, a hub_line and stalls")
+	}
 	h.timeline.Start, h.timeline.Epochs = o.Start, o.Warmup+o.Epochs
 	h.plan = newRecord(o.Options, h.input)
 	h.record = hostRecord{Node: o.Node.ID, Plan: o.Plan, Sent: map[netip.Addr]map[int64]int64{}}

@@ -56,6 +56,8 @@ func (r *record) metrics(violations int) metrics {
 	r.addBytes(&m)
 	r.addPhotos(&m)
 	m.spread("ranking_delay", r.rankingDelays(), time.Second, "s")
+	r.addBriskDelay(&m)
+	r.addSharedLines(&m)
 	r.addFailovers(&m)
 	r.addCalls(&m)
 	r.addAsked(&m)

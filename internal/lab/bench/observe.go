@@ -69,6 +69,7 @@ func (r *run) observe(ctx context.Context) (*record, error) {
 	}
 	rec.hubs = stopSampling()
 	rig.Stop()
+	rec.overflow = overflowOf(rig.Lines)
 	rec.readMeters(func(id string, d netem.Direction, from, to time.Time) int64 {
 		return rig.Stations[id].Offered(d, from, to)
 	}, began, time.Now())

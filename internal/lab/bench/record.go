@@ -26,6 +26,7 @@ type record struct {
 	traffic map[string][]epochTraffic
 	// peakUp and peakDown are the most bytes of any timed second, over all links.
 	peakUp, peakDown int64
+	overflow         overflow
 	hubs             []hubUsage
 	// skewed is the number of cloudlets whose wall clock was wrong.
 	skewed int

@@ -156,7 +156,7 @@ func (l *link) emit(from *end) {
 
 // shape returns each direction of the cloudlet's link.
 func (l *log) shape() netem.Shape {
-	return netem.Shape{Kbps: l.Kbps, Delay: time.Duration(l.RTTMs / 2 * float64(time.Millisecond)), Loss: l.Loss}
+	return netem.OwnShape(l.Producer)
 }
 
 func airtime(shape netem.Shape, bytes int) time.Duration {

@@ -102,6 +102,8 @@ func (t *trial) checkOptions() error {
 		return errors.New("the workload has no reports")
 	case !slices.IsSortedFunc(t.Reports, func(a, b workload.Line) int { return a.Received.Compare(b.Received) }):
 		return errors.New("the reports are not in order of arrival: sort them by `received`")
+	case t.Fleet.SharesLines():
+		return errors.New("the rivals are replayed on a link for each cloudlet: give a fleet without uplinks and a hub_line")
 	case t.settings.Window == rules.WindowAll:
 		return errors.New("the rivals need votes that fade: give --window a number of epochs")
 	case slices.ContainsFunc(t.Conditions, func(c Condition) bool { return c.Loss != nil && !(*c.Loss >= 0 && *c.Loss < 1) }):

@@ -27,8 +27,11 @@ type cloudlet struct {
 
 	link     *link
 	up, down meter
-	// Until these times it exchanges no packets, or only at 20 kbps.
-	silentUntil, slowUntil time.Time
+	// shared are the lines beyond its own link, which add sharedDelay each way.
+	shared      []sharedLine
+	sharedDelay time.Duration
+	// Until these times it exchanges no packets, or only at 20 kbps, or its link holds them.
+	silentUntil, slowUntil, heldUntil time.Time
 }
 
 func (w *world) addCloudlets() error {
@@ -61,17 +64,22 @@ func (c *cloudlet) plan(fault workload.Fault) {
 	end := w.now.Add(fault.At() + fault.For())
 	w.calmFrom = later(w.calmFrom, end)
 	w.after(fault.At(), func() {
-		if fault.Fault == workload.Slow {
+		switch fault.Fault {
+		case workload.Slow:
 			c.slowUntil = later(c.slowUntil, end)
-			return
-		}
-		if c.silentUntil = later(c.silentUntil, end); fault.Fault == workload.Kill {
-			c.crash(false)
+		case workload.Stall:
+			c.heldUntil = later(c.heldUntil, end)
+		default:
+			if c.silentUntil = later(c.silentUntil, end); fault.Fault == workload.Kill {
+				c.crash(false)
+			}
 		}
 	})
 }
 
-func (c *cloudlet) roundTrip() time.Duration {
+func (c *cloudlet) roundTrip() time.Duration { return c.ownRoundTrip() + 2*c.sharedDelay }
+
+func (c *cloudlet) ownRoundTrip() time.Duration {
 	return time.Duration(c.RTTMs * float64(time.Millisecond))
 }
 

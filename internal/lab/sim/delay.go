@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/model/fleet"
 	"crest/internal/model/ranking"
 	"crest/internal/workload"
 )
@@ -48,12 +49,21 @@ func (s *Scenario) FailOverAtCuts(after time.Duration) {
 // epochs had a ranking with every healthy cloudlet. leftOut counts the epochs
 // whose first ranking lacked one.
 func (r *Result) Delays(s *Scenario) (delays []time.Duration, leftOut int) {
+	return r.DelaysWithout(s, func(fleet.Producer) bool { return false })
+}
+
+// DelaysWithout is Delays for the fleet without some of its cloudlets.
+func (r *Result) DelaysWithout(s *Scenario, excuse func(fleet.Producer) bool) (delays []time.Duration, leftOut int) {
+	excused := map[string]bool{}
+	for _, p := range s.Fleet.Producers {
+		excused[p.ID] = excuse(p)
+	}
 	first, last := s.span()
 	start, covered := s.Rules.Settings.End(first-1), map[int64]bool{}
 	for _, p := range r.Published {
 		end := p.EndsAt.Sub(start)
 		healthy := func(m ranking.Missing) bool {
-			return !slices.ContainsFunc(s.Faults, func(f workload.Fault) bool {
+			return !excused[m.ID] && !slices.ContainsFunc(s.Faults, func(f workload.Fault) bool {
 				return f.Producer == m.ID && f.At() < end+grace && f.At()+f.For() > end-recovery
 			})
 		}

@@ -98,18 +98,29 @@ func (e *end) transmit(number uint64, data []byte) {
 	c, w := e.link.cloudlet, e.link.cloudlet.world
 	e.meter.spend(w, len(data)+packetOverhead)
 	w.traffic(w.settings.EpochOf(w.now.Add(-w.settings.Epoch() / 2))).Packets += len(data) + packetOverhead
+	size, arrive := len(data)+packetOverhead, func() { e.peer.absorb(number, data) }
+	if e == e.link.atHub {
+		w.cross(c.shared, netem.Down, size, func() { e.crossOwn(size, arrive) })
+	} else {
+		e.crossOwn(size, func() { w.cross(c.shared, netem.Up, size, arrive) })
+	}
+}
+
+// crossOwn takes a packet over the cloudlet's own link, and calls arrive for each copy that is not lost.
+func (e *end) crossOwn(ipBytes int, arrive func()) {
+	c, w := e.link.cloudlet, e.link.cloudlet.world
 	kbps := c.Kbps
 	if w.now.Before(c.slowUntil) {
 		kbps = 20
 	}
-	e.busyUntil = later(e.busyUntil, w.now).Add(time.Duration(float64(len(data)+packetOverhead) * 8 / kbps * float64(time.Millisecond)))
+	e.busyUntil = later(e.busyUntil, later(w.now, c.heldUntil)).Add(time.Duration(float64(ipBytes) * 8 / kbps * float64(time.Millisecond)))
 	for copies := 1; copies > 0; copies-- {
-		arrival := e.busyUntil.Add(c.roundTrip() / 2)
+		arrival := e.busyUntil.Add(c.ownRoundTrip() / 2)
 		if w.random.Float64() < w.Mishap {
 			arrival, copies = arrival.Add(w.upTo(time.Second)), copies+1 // overtaken by its own copy
 		}
 		if !e.loses() {
-			w.at(arrival, func() { e.peer.absorb(number, data) })
+			w.at(arrival, arrive)
 		}
 	}
 }

@@ -78,6 +78,8 @@ type Result struct {
 	Computing []Computing
 	// Traffic is by the epoch that messages were about.
 	Traffic map[int64]*Traffic
+	// Overflowed counts the IP bytes that found a shared line's queue full.
+	Overflowed int64
 	// Last is the centralized computation of the last ranking.
 	Last *central.Outcome
 
@@ -132,6 +134,7 @@ type world struct {
 	calmFrom  time.Time
 	hub       *hub
 	cloudlets map[string]*cloudlet
+	lines     []sharedLine
 }
 
 // Run plays a scenario. It fails if a ranking is wrong, if an epoch is never
@@ -150,6 +153,7 @@ func Run(s Scenario) (*Result, error) {
 	if err := w.addCloudlets(); err != nil {
 		return nil, err
 	}
+	w.addSharedLines()
 	w.hub = newHub(w)
 	defer w.hub.stop()
 	for _, p := range s.Fleet.Producers {
@@ -174,6 +178,7 @@ func Run(s Scenario) (*Result, error) {
 	if w.err != nil {
 		return nil, fmt.Errorf("seed %d: %w", s.Seed, w.err)
 	}
+	w.result.Overflowed = w.overflowed()
 	return &w.result, nil
 }
 

@@ -34,6 +34,8 @@ const (
 	// These strike one cloudlet that has a mirror, or one that has none.
 	mirrored
 	unmirrored
+	// meshed strikes all cloudlets behind the shared terminal.
+	meshed
 	// leaderAtCut strikes the leading hub just before an epoch ends.
 	leaderAtCut
 )
@@ -77,6 +79,9 @@ func (c Cluster) kinds() (chosen []kind, err error) {
 		if k := kinds[i]; (!k.replicated || c.Hubs > 1) && (k.aim != mirrored || c.Mirrors > 0) && (!k.clock || wallclock.Settable(c.Crest)) {
 			chosen = append(chosen, k)
 		}
+	}
+	if c.Shared {
+		chosen = append(chosen, sharedKinds...)
 	}
 	return chosen, nil
 }
@@ -174,6 +179,8 @@ func (g *rig) victims(k kind, dice *rand.Rand) []int {
 	switch k.aim {
 	case everyOne:
 		return nodes
+	case meshed:
+		return []int{0} // whose lane stands for the terminal
 	case mirrored, unmirrored:
 		nodes = slices.DeleteFunc(nodes, func(i int) bool { return (g.stations[i].mirror != nil) != (k.aim == mirrored) })
 	}
@@ -210,6 +217,8 @@ func (g *rig) strike(ctx context.Context, k kind, b blow, lanes []lane, start ti
 	fault := history.Fault{Kind: k.name, Nodes: []string{id}, From: time.Now()}
 	if k.alone {
 		fault.Nodes = g.record.Hubs
+	} else if k.aim == meshed {
+		fault.Nodes = g.mesh()
 	}
 	if err := k.inflict(g, ctx, b); err != nil {
 		g.say.Printf("%s at %s could not be carried out: %v", k.name, id, err)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"crest/internal/lab/history"
+	"crest/internal/model/fleet"
 	"crest/internal/ops/cluster"
 	"crest/internal/ops/netem"
 	"crest/internal/ops/rehearsal"
@@ -34,6 +35,8 @@ type Cluster struct {
 	Faults []string
 	// Once brings each of them up exactly once, however long that takes.
 	Once bool
+	// Shared puts half the cloudlets behind one terminal and the hubs behind thin lines, and adds the faults of those.
+	Shared bool
 }
 
 // rig is a running cluster whose cloudlets reach the hubs through emulated links.
@@ -44,6 +47,8 @@ type rig struct {
 	stations   []*station
 	newcomer   newcomer
 	backbone   backbone
+	lines      *rehearsal.SharedLines
+	terminal   fleet.Terminal
 	// crashes is guarded by crashMu, since a node may crash before the run exists.
 	crashMu sync.Mutex
 	crashes []string
@@ -54,6 +59,8 @@ type station struct {
 	producer
 	shape netem.Shape
 	links rehearsal.Links
+	// terminal is empty unless it is in the mesh.
+	terminal string
 	// mirror is nil for a cloudlet that has none.
 	process, mirror *cluster.Process
 	desk            *desk
@@ -130,9 +137,10 @@ func (g *rig) start(ctx context.Context, spec Cluster, seed uint64) (*cluster.Cl
 	for i, hub := range c.Hubs {
 		c.Hubs[i].Command = g.clockOf(hub.ID).Wrap(hub.Command)
 	}
+	g.shareLines(spec, seed)
 	for i, s := range g.stations {
 		s.direct = g.clockOf(s.ID).Wrap(c.Cloudlets[i].Command)
-		if c.Cloudlets[i].Command, s.links, err = rehearsal.Interpose(s.direct, s.shape, seed<<32+uint64(i)<<8); err != nil {
+		if c.Cloudlets[i].Command, s.links, err = g.lines.Interpose(s.direct, s.terminal, s.shape, seed<<32+uint64(i)<<8); err != nil {
 			return nil, err
 		}
 	}
@@ -162,11 +170,11 @@ func (g *rig) initialize(ctx context.Context, spec Cluster) (*cluster.Cluster, e
 	for _, s := range g.stations {
 		producers = append(producers, s.producer)
 	}
-	fleet := filepath.Join(spec.Dir, "fleet.json")
-	if err := errors.Join(os.MkdirAll(spec.Dir, 0o700), writeJSON(fleet, map[string]any{"producers": producers})); err != nil {
+	fleetFile := filepath.Join(spec.Dir, "fleet.json")
+	if err := errors.Join(os.MkdirAll(spec.Dir, 0o700), writeJSON(fleetFile, map[string]any{"producers": producers})); err != nil {
 		return nil, err
 	}
-	commands := [][]string{{"init", "--dir", spec.Dir, "--fleet", fleet, "--hubs", fmt.Sprint(spec.Hubs),
+	commands := [][]string{{"init", "--dir", spec.Dir, "--fleet", fleetFile, "--hubs", fmt.Sprint(spec.Hubs),
 		"--epoch", spec.Epoch.String(), "--window", spec.Window, "--k", fmt.Sprint(spec.K)}}
 	for _, p := range producers[:min(max(spec.Mirrors, 0), len(producers))] {
 		commands = append(commands, []string{"mirror", "add", p.ID, "--dir", spec.Dir})

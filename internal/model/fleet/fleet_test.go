@@ -57,6 +57,11 @@ func TestBadFleetsAreExplained(t *testing.T) {
 		`{"id": "a", "kbps": 64, "daily_bytes": 99999}`:    "at least 100000",
 		`{"id": "a", "kbps": 64, "loss": 2}`:               "a fraction",
 		`{"id": "a", "kbps": 64, "rtt_ms": -1}`:            "negative",
+
+		`{"id": "a", "kbps": 64, "uplink": "t"}`:                                               `there is no uplink "t"`,
+		`{"id": "a", "kbps": 64}], "uplinks": [{"id": "t"}`:                                    `uplink 1 ("t"): "kbps" is 0`,
+		`{"id": "a", "kbps": 64}], "uplinks": [{"id": "t", "kbps": 1}, {"id": "t", "kbps": 1}`: "another uplink has that id",
+		`{"id": "a", "kbps": 64}], "hub_line": {"in_kbps": 9}, "uplinks": [`:                   `"hub_line" needs`,
 	} {
 		if _, err := read(t, `{"producers": [`+producers+`]}`); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", producers, err, want)

@@ -19,14 +19,16 @@ type entry struct {
 	bytes    int64
 }
 
-func (m *meter) add(at time.Time, bytes int) {
+// pass counts a packet and hands it on, in one step.
+func (m *meter) pass(data []byte, at time.Time, next hop) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	e := entry{at.UnixNano(), int64(bytes)}
+	e := entry{at.UnixNano(), int64(len(data) + HeaderBytes)}
 	if n := len(m.entries); n > 0 {
 		e.unixNano = max(e.unixNano, m.entries[n-1].unixNano)
 	}
 	m.entries = append(m.entries, e)
+	next(data, at)
 }
 
 func (m *meter) between(from, to time.Time) (bytes int64) {

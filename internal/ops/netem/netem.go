@@ -4,10 +4,12 @@
 // A Link is a relay with one socket. What arrives from the hub's address goes
 // down to the cloudlet, and anything else is the cloudlet's and goes up. Each
 // direction is a bounded queue, then a wire of fixed rate, then a fixed delay,
-// at whose end a packet may be lost. Packets are never reordered.
+// at whose end a packet may be lost. Packets are never reordered. Beyond its own
+// Line, a link may cross others that it shares.
 package netem
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -55,6 +57,15 @@ type Shape struct {
 	QueueBytes int
 	// Cut loses every packet, those on their way included.
 	Cut bool
+	// Until HeldUntil the link stalls: no packet leaves its queue.
+	HeldUntil time.Time
+}
+
+func (s Shape) firstFree(now time.Time) time.Time {
+	if now.Before(s.HeldUntil) {
+		return s.HeldUntil
+	}
+	return now
 }
 
 func (s Shape) fade() time.Duration {
@@ -67,17 +78,21 @@ func (s Shape) fade() time.Duration {
 // Link is an emulated link between one cloudlet and one hub. It is safe for
 // concurrent use.
 type Link struct {
+	// Line is the cloudlet's own stretch.
+	*Line
 	socket   *net.UDPConn
 	tcp      *os.File
 	hub      netip.AddrPort
 	cloudlet atomic.Pointer[netip.AddrPort] // where it last sent from
-	pipes    [2]*pipe
+	ways     [2]hop
+	meters   [2]meter
 	stopped  chan struct{}
 }
 
 // New starts a link to the hub at an IPv4 loopback address, with the same
-// shape each way. The seed decides which packets are lost.
-func New(hub string, shape Shape, seed uint64) (*Link, error) {
+// shape each way. The seed decides which packets are lost. The shared lines are
+// in the order in which the cloudlet's packets cross them.
+func New(hub string, shape Shape, seed uint64, shared ...*Line) (*Link, error) {
 	address, err := netip.ParseAddrPort(hub)
 	if err != nil || !address.Addr().Is4() || !address.Addr().IsLoopback() {
 		return nil, fmt.Errorf("emulate a link: %q is not an address like 127.0.0.1:7100", hub)
@@ -89,9 +104,13 @@ func New(hub string, shape Shape, seed uint64) (*Link, error) {
 	if err := requestStamps(socket); err != nil {
 		return nil, errors.Join(fmt.Errorf("emulate a link: %w", err), socket.Close(), tcp.Close())
 	}
-	l := &Link{socket: socket, tcp: tcp, hub: address, stopped: make(chan struct{})}
-	l.pipes[Up] = newPipe(shape, seed, Up, l.deliverUp)
-	l.pipes[Down] = newPipe(shape, seed, Down, l.deliverDown)
+	l := &Link{Line: NewLine(shape, shape, seed), socket: socket, tcp: tcp, hub: address, stopped: make(chan struct{})}
+	l.ways = [2]hop{Up: l.deliverUp, Down: l.deliverDown}
+	lines := append([]*Line{l.Line}, shared...)
+	for i := range lines {
+		l.ways[Up] = lines[len(lines)-1-i].before(Up, l.ways[Up])
+		l.ways[Down] = lines[i].before(Down, l.ways[Down])
+	}
 	go l.relay()
 	return l, nil
 }
@@ -121,29 +140,16 @@ func (l *Link) Addr() string {
 	return l.socket.LocalAddr().String()
 }
 
-// Set changes the shape of both directions.
-func (l *Link) Set(shape Shape) {
-	l.SetDirection(Up, shape)
-	l.SetDirection(Down, shape)
-}
-
-// SetDirection changes the shape of one direction. Packets that are still
-// queued leave at the new rate.
-func (l *Link) SetDirection(d Direction, shape Shape) {
-	l.pipes[d].reshape(shape, time.Now())
-}
-
 // Offered returns the IP bytes that were sent into one direction from the
 // instant from up to, but not at, to, whether or not they arrived.
 func (l *Link) Offered(d Direction, from, to time.Time) int64 {
-	return l.pipes[d].meter.between(from, to)
+	return l.meters[d].between(from, to)
 }
 
 // Forget frees the record of what was offered before t, which takes 16 bytes a packet.
 func (l *Link) Forget(t time.Time) {
-	for _, p := range l.pipes {
-		p.meter.forget(t)
-	}
+	l.meters[Up].forget(t)
+	l.meters[Down].forget(t)
 }
 
 // Close stops the link and loses what is on its way. Offered still answers.
@@ -170,16 +176,17 @@ func (l *Link) relay() {
 			direction = Up
 			l.cloudlet.Store(&from)
 		}
-		l.pipes[direction].offer(buffer[:n], arrival(control[:controlBytes], time.Now()))
+		at := arrival(control[:controlBytes], time.Now())
+		l.meters[direction].pass(bytes.Clone(buffer[:n]), at, l.ways[direction])
 	}
 }
 
 // A failed write is one more lost packet, as on a real link.
-func (l *Link) deliverUp(data []byte) {
+func (l *Link) deliverUp(data []byte, _ time.Time) {
 	_, _ = l.socket.WriteToUDPAddrPort(data, l.hub)
 }
 
-func (l *Link) deliverDown(data []byte) {
+func (l *Link) deliverDown(data []byte, _ time.Time) {
 	if to := l.cloudlet.Load(); to != nil {
 		_, _ = l.socket.WriteToUDPAddrPort(data, *to)
 	}

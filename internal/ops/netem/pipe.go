@@ -5,25 +5,20 @@ import (
 	"time"
 )
 
+// hop takes a packet that has come so far at the given time.
+type hop func(data []byte, at time.Time)
+
 // pipe runs a wire in real time. It costs one timer, and nothing while idle.
 type pipe struct {
-	meter   meter
-	deliver func([]byte)
-
 	mu    sync.Mutex
 	wire  *Wire
 	timer *time.Timer
 }
 
-func newPipe(shape Shape, seed uint64, d Direction, deliver func([]byte)) *pipe {
-	return &pipe{deliver: deliver, wire: NewWire(shape, seed, d)}
-}
-
-func (p *pipe) offer(data []byte, at time.Time) {
+func (p *pipe) offer(data []byte, at time.Time, next hop) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.meter.add(at, len(data)+HeaderBytes)
-	p.wire.Offer(data, at)
+	p.wire.queue(packet{data: data, ipBytes: len(data) + HeaderBytes, next: next}, at)
 	p.advance()
 }
 
@@ -42,7 +37,7 @@ func (p *pipe) wake() {
 
 // advance delivers what is due and sets the timer for the rest.
 func (p *pipe) advance() {
-	p.wire.Drain(time.Now(), p.deliver)
+	p.wire.drain(time.Now(), func(arrived packet, at time.Time) { arrived.next(arrived.data, at) })
 	due, ok := p.wire.Next()
 	switch {
 	case !ok:

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"math/rand/v2"
+	"sort"
 	"time"
 )
 
@@ -14,6 +15,8 @@ type Wire struct {
 	shape   Shape
 	random  *rand.Rand
 	packets []packet // in order of arrival
+	// These count IP bytes.
+	taken, overflowed int64
 	// fading is the state of the link at drawnAt, when the last packet left.
 	fading  bool
 	drawnAt time.Time
@@ -25,49 +28,61 @@ func NewWire(shape Shape, seed uint64, d Direction) *Wire {
 }
 
 type packet struct {
-	data []byte
-	lost bool      // it still takes its turn on the wire
-	sent time.Time // when its last bit leaves the queue
+	data    []byte
+	ipBytes int
+	next    hop
+	ahead   int64     // the IP bytes of all packets that were queued before it
+	lost    bool      // it still takes its turn on the wire
+	sent    time.Time // when its last bit leaves the queue
 }
-
-func (p packet) ipBytes() int { return len(p.data) + HeaderBytes }
 
 // Offer queues a copy of data, unless the link is cut or the queue is full.
 func (w *Wire) Offer(data []byte, now time.Time) {
+	w.queue(packet{data: bytes.Clone(data), ipBytes: len(data) + HeaderBytes}, now)
+}
+
+// Carry says when a packet that is offered now reaches the far end, if it does.
+// It stands for Offer and Drain on a wire that is never reshaped.
+func (w *Wire) Carry(ipBytes int, now time.Time) (at time.Time, arrives bool) {
+	w.drain(now, func(packet, time.Time) {})
+	if !w.queue(packet{ipBytes: ipBytes}, now) {
+		return time.Time{}, false
+	}
+	p := w.packets[len(w.packets)-1]
+	return p.sent.Add(w.shape.Delay), !p.lost
+}
+
+// Overflowed returns the IP bytes that have found the queue full.
+func (w *Wire) Overflowed() int64 { return w.overflowed }
+
+func (w *Wire) queue(p packet, now time.Time) (taken bool) {
 	if w.shape.Cut {
-		return
+		return false
 	}
-	p := packet{data: data, sent: now}
-	waiting := p.ipBytes()
-	queue := w.queued(now)
-	for _, q := range queue {
-		waiting += q.ipBytes()
-	}
-	if len(queue) > 0 {
-		if waiting > cmp.Or(w.shape.QueueBytes, DefaultQueueBytes) {
-			return
+	start := w.shape.firstFree(now)
+	if queue := w.queued(now); len(queue) > 0 {
+		if waiting := int(w.taken - queue[0].ahead); waiting+p.ipBytes > cmp.Or(w.shape.QueueBytes, DefaultQueueBytes) {
+			w.overflowed += int64(p.ipBytes)
+			return false
 		}
-		p.sent = queue[len(queue)-1].sent
+		start = queue[len(queue)-1].sent
 	}
-	p.sent = p.sent.Add(w.timeToSend(p))
-	p.data, p.lost = bytes.Clone(data), w.DrawLoss(p.sent)
-	w.packets = append(w.packets, p)
+	p.sent = start.Add(w.timeToSend(p))
+	p.ahead, p.lost = w.taken, w.DrawLoss(p.sent)
+	w.packets, w.taken = append(w.packets, p), w.taken+int64(p.ipBytes)
+	return true
 }
 
 // queued returns the packets that have not wholly left by now.
 func (w *Wire) queued(now time.Time) []packet {
-	first := len(w.packets)
-	for first > 0 && w.packets[first-1].sent.After(now) {
-		first--
-	}
-	return w.packets[first:]
+	return w.packets[sort.Search(len(w.packets), func(i int) bool { return w.packets[i].sent.After(now) }):]
 }
 
 func (w *Wire) timeToSend(p packet) time.Duration {
 	if w.shape.Kbps <= 0 {
 		return 0
 	}
-	return time.Duration(math.Ceil(float64(p.ipBytes()*8) * float64(time.Millisecond) / w.shape.Kbps))
+	return time.Duration(math.Ceil(float64(p.ipBytes*8) * float64(time.Millisecond) / w.shape.Kbps))
 }
 
 // DrawLoss decides the fate of a packet that leaves at the given time. With
@@ -87,15 +102,16 @@ func (w *Wire) DrawLoss(at time.Time) bool {
 
 // Reshape changes the shape. Packets that are still queued leave at the new rate.
 func (w *Wire) Reshape(shape Shape, now time.Time) {
-	rateChanged := shape.Kbps != w.shape.Kbps
+	paceChanged := shape.Kbps != w.shape.Kbps || !shape.HeldUntil.Equal(w.shape.HeldUntil)
 	w.shape = shape
 	if shape.Cut {
 		w.packets = nil
 	}
-	if !rateChanged {
+	if !paceChanged {
 		return
 	}
 	queue := w.queued(now)
+	now = shape.firstFree(now)
 	for i := range queue {
 		now = now.Add(w.timeToSend(queue[i]))
 		queue[i].sent = now
@@ -112,9 +128,13 @@ func (w *Wire) Next() (time.Time, bool) {
 
 // Drain delivers the packets that have reached the far end by now.
 func (w *Wire) Drain(now time.Time, deliver func([]byte)) {
+	w.drain(now, func(p packet, _ time.Time) { deliver(p.data) })
+}
+
+func (w *Wire) drain(now time.Time, deliver func(packet, time.Time)) {
 	for due, ok := w.Next(); ok && !due.After(now); due, ok = w.Next() {
 		if p := w.packets[0]; !p.lost {
-			deliver(p.data)
+			deliver(p, due)
 		}
 		w.packets[0] = packet{}
 		w.packets = w.packets[1:]

@@ -14,14 +14,19 @@ type Links []*netem.Link
 
 // Interpose starts a link to each hub that a cloudlet's command dials, and returns a
 // command that dials the links instead. Close the links even after an error.
-func Interpose(command []string, shape netem.Shape, seed uint64) (_ []string, links Links, _ error) {
+func Interpose(command []string, shape netem.Shape, seed uint64) ([]string, Links, error) {
+	return new(SharedLines).Interpose(command, "", shape, seed)
+}
+
+// Interpose is the function of that name, for a cloudlet behind the given terminal, or "" for none.
+func (s *SharedLines) Interpose(command []string, terminal string, shape netem.Shape, seed uint64) (_ []string, links Links, _ error) {
 	value := slices.Index(command, cluster.HubsFlag) + 1
 	if value == 0 || value == len(command) {
 		return nil, nil, fmt.Errorf("the command %q has no %s ADDRESSES", command, cluster.HubsFlag)
 	}
 	addresses := strings.Split(command[value], ",")
 	for i, hub := range addresses {
-		link, err := netem.New(hub, shape, seed+uint64(i))
+		link, err := netem.New(hub, shape, seed+uint64(i), s.way(terminal, i)...)
 		if err != nil {
 			return nil, links, err
 		}

@@ -13,7 +13,7 @@ const slowKbps = 20
 // Outage is a fault at one cloudlet, by the wall clock.
 type Outage struct {
 	Producer string
-	// Fault is one of workload's Cut, Slow, Kill and Pause.
+	// Fault is one of workload's Cut, Slow, Stall, Kill and Pause.
 	Fault    string
 	From, To time.Time
 }
@@ -41,6 +41,9 @@ func (s *Station) count(fault string, change int) {
 	shape.Cut = s.faults[workload.Cut] > 0
 	if s.faults[workload.Slow] > 0 {
 		shape.Kbps = min(shape.Kbps, slowKbps)
+	}
+	if s.faults[workload.Stall] > 0 {
+		shape.HeldUntil = time.Now().AddDate(1, 0, 0) // or until the last stall ends
 	}
 	s.links.Set(shape)
 

@@ -28,10 +28,11 @@ type Conditions struct {
 }
 
 // Rig is a running cluster whose cloudlets each reach each hub through a link
-// of their own.
+// of their own, and then through any lines that they share.
 type Rig struct {
 	// Stations are the cloudlets, by ID.
 	Stations map[string]*Station
+	Lines    *SharedLines
 
 	supervisor *cluster.Supervisor
 }
@@ -51,7 +52,7 @@ type Station struct {
 // Start starts the cluster that was made from f, and waits until every node is
 // ready. No node should end unasked, so onCrash is expected to end ctx.
 func Start(ctx context.Context, c *cluster.Cluster, f *fleet.Fleet, conditions Conditions, onCrash func(error)) (*Rig, error) {
-	r := &Rig{Stations: make(map[string]*Station, len(f.Producers))}
+	r := &Rig{Stations: make(map[string]*Station, len(f.Producers)), Lines: NewSharedLines(f, len(c.Hubs), conditions)}
 	if err := r.start(ctx, *c, f, conditions, onCrash); err != nil {
 		r.Stop()
 		return nil, err
@@ -61,12 +62,9 @@ func Start(ctx context.Context, c *cluster.Cluster, f *fleet.Fleet, conditions C
 
 func (r *Rig) start(ctx context.Context, c cluster.Cluster, f *fleet.Fleet, conditions Conditions, onCrash func(error)) (err error) {
 	for _, p := range f.Producers {
-		oneWay := time.Duration(p.RTTMs / 2 * float64(time.Millisecond))
-		r.Stations[p.ID] = &Station{
-			Producer: p,
-			shape:    netem.Shape{Kbps: p.Kbps, Delay: oneWay, Loss: p.Loss, Burst: conditions.Burst},
-			faults:   map[string]int{},
-		}
+		shape := netem.OwnShape(p)
+		shape.Burst = conditions.Burst
+		r.Stations[p.ID] = &Station{Producer: p, shape: shape, faults: map[string]int{}}
 	}
 	if len(c.Cloudlets) != len(f.Producers) {
 		return fmt.Errorf("%s lists %d cloudlets, and the fleet has %d", cluster.File, len(c.Cloudlets), len(f.Producers))
@@ -77,7 +75,7 @@ func (r *Rig) start(ctx context.Context, c cluster.Cluster, f *fleet.Fleet, cond
 		if !ok {
 			return fmt.Errorf("%s lists the cloudlet %q, which is not in the fleet", cluster.File, node.ID)
 		}
-		if c.Cloudlets[i].Command, station.links, err = Interpose(node.Command, station.shape, conditions.Seed<<32+uint64(i)<<8); err != nil {
+		if c.Cloudlets[i].Command, station.links, err = r.Lines.Interpose(node.Command, station.UplinkID, station.shape, conditions.Seed<<32+uint64(i)<<8); err != nil {
 			return err
 		}
 	}
