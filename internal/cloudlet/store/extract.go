@@ -150,6 +150,7 @@ func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 			if own.Astray.open() {
 				next.Astray = own.Astray
 			}
+			next.Starts = next.Starts.Joining(own.Starts, e.source.Head)
 			next.Inherited = max(next.Inherited, own.Inherited)
 			// The cuts that this machine has given stay final.
 			next.Commit = max(next.Commit, own.Commit)

@@ -13,6 +13,7 @@ import (
 
 	"crest/internal/base/wire"
 	"crest/internal/cloudlet/clock"
+	"crest/internal/model/fork"
 )
 
 // formatVersion covers the tables below and the folder's layout. In format 2 no content
@@ -82,6 +83,8 @@ type state struct {
 	Parked *parked `json:"parked,omitempty"`
 	// Inherited is as Store.Inherited returns it.
 	Inherited uint64 `json:"inherited,omitempty"`
+	// Starts name the log's last branches, and go with it to its twin and back.
+	Starts fork.Chain `json:"starts,omitempty"`
 	// Sites go with the log, to its twin and back.
 	Sites sites `json:"sites,omitzero"`
 	// Astray is about reports that were confirmed on another folder.

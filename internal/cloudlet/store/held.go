@@ -133,7 +133,7 @@ func (s *Store) hold(reports []pending) {
 	if len(fresh) == 0 {
 		return
 	}
-	if s.space.after(sizeOf(reports)) == cutsOnly {
+	if !s.space.admits(reports) {
 		fail(reports, ErrDiskFull)
 		return
 	}

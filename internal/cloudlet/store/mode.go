@@ -71,6 +71,7 @@ func (s *Store) resume() error {
 			return err
 		}
 		s.disk.witness.outer.vouch()
+		s.noteStart()
 		defer s.beginTerm(Numbering)
 	}
 	if err := s.admitHeld(); err != nil {

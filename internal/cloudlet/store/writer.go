@@ -134,7 +134,7 @@ func (s *Store) saveGroup(first *request) {
 		return
 	}
 	err := ErrDiskFull
-	if s.space.after(sizeOf(fresh)) < cutsOnly {
+	if s.space.admits(fresh) {
 		err = s.append(s.current.Load().state, fresh)
 	}
 	if err != nil {
