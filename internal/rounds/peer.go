@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"crest/internal/base/entries"
+	"crest/internal/model/fork"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/rounds/bounds"
@@ -45,8 +46,9 @@ type peer struct {
 
 // session mirrors the state that a cloudlet's Responder keeps for one link.
 type session struct {
-	// inherited is as in the Hello.
+	// inherited and starts are as in the Hello.
 	inherited uint64
+	starts    fork.Chain
 	// answered is true once an answer has been no refusal.
 	answered bool
 	// forgot means that the cloudlet has come with only its first vocabulary, and once had a later one.
@@ -130,21 +132,10 @@ func (p *peer) refusal(epoch int64) ranking.Reason {
 // greet starts a session. The cloudlet may have come back with another disk, so
 // nothing that it said before is kept but the mark.
 func (p *peer) greet(hello message.Hello, known *vocabularies) {
-	if p.mark == nil {
-		p.mark = &ranking.Mark{Log: hello.Log, Forfeit: hello.Damaged && p.accepted == nil}
-		if p.accepted != nil {
-			p.mark.Taught, p.mark.Former = p.accepted.Taught, slices.Concat(p.accepted.Former, p.accepted.Gaps)
-		}
-	}
-	const keptInstances = 8
-	if i := slices.Index(p.instances, hello.Instance); i < 0 {
-		p.instances = append(p.instances[max(len(p.instances)-keptInstances+1, 0):], hello.Instance)
-	} else if i < len(p.instances)-1 && !p.mark.Forfeit {
-		p.mark.Forfeit, p.markSaved = true, false
-	}
-	p.lost = p.mark.Forfeit || hello.Log != p.mark.Log
+	p.recognise(hello)
 	p.link = &session{
-		inherited: hello.Inherited, frames: shelf{digests: hello.Frames}, schemes: shelf{digests: hello.Schemes}, partial: hello.Partial, unruled: hello.Unruled,
+		inherited: hello.Inherited, starts: hello.Starts,
+		frames: shelf{digests: hello.Frames}, schemes: shelf{digests: hello.Schemes}, partial: hello.Partial, unruled: hello.Unruled,
 	}
 	p.mark.Mirrored, p.link.forgot = hello.Mirrored, p.mark.Taught && hello.Vocabularies[1] == ""
 	for i, version := range hello.Vocabularies {
@@ -194,7 +185,7 @@ func (p *peer) absorb(q *question, data []byte) error {
 		return err
 	}
 	k := q.into
-	if answer.Refusal != "" {
+	if p.followBranch(answer.Refusal); answer.Refusal != "" {
 		// A log that has passed the link's check lacks nothing, but one read of it may fail.
 		k.refusal, p.lost = answer.Refusal, p.lost || answer.Refusal == ranking.DataLost && !p.link.answered
 		return nil

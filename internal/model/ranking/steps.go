@@ -3,6 +3,7 @@ package ranking
 import (
 	"encoding/json"
 
+	"crest/internal/model/fork"
 	"crest/internal/model/rules"
 )
 
@@ -117,6 +118,11 @@ type Mark struct {
 	Log  uint64 `json:"log"`
 	Cut  uint64 `json:"cut"`
 	Hash uint64 `json:"hash"`
+	// Heard is the last start of the log that called, and Starts are those of the log that last answered.
+	Heard  fork.Start `json:"heard,omitzero"`
+	Starts fork.Chain `json:"starts,omitempty"`
+	// Shared is the seq up to which this log is the one whose loss was accepted.
+	Shared uint64 `json:"shared,omitempty"`
 	// Forfeit means that reports are gone whatever log the cloudlet now shows:
 	// it gave some up before it had a mark, or a clone of it took some.
 	Forfeit bool `json:"forfeit,omitempty"`

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"crest/internal/base/entries"
+	"crest/internal/model/fork"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/bounds"
@@ -29,6 +30,8 @@ type Hello struct {
 	Damaged bool
 	// Inherited is the seq up to which the log is what is left of an earlier one, after a loss or as a copy.
 	Inherited uint64
+	// Starts tell the log from its copies.
+	Starts fork.Chain
 	// Mirrored means that the cloudlet has a mirror.
 	Mirrored bool
 	// Instance is drawn anew by each process, so that two with one key show.

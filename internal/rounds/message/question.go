@@ -8,6 +8,7 @@ import (
 
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
+	"crest/internal/model/fork"
 	"crest/internal/rounds/bounds"
 	"crest/internal/step/guard"
 	"crest/internal/step/tally"
@@ -39,6 +40,9 @@ func (h Hello) Encode() []byte {
 	} else {
 		w.Bytes(h.Resumed.Encode())
 	}
+	if len(h.Starts) > 0 {
+		h.Starts.Encode(&w)
+	}
 	return w
 }
 
@@ -65,6 +69,9 @@ func DecodeHello(data []byte) (h Hello, err error) {
 	h.Partial = decodeParcel(r)
 	if resumed := r.Bytes(); len(resumed) > 0 {
 		h.Resumed, err = DecodeQuestion(resumed)
+	}
+	if r.More() {
+		h.Starts = fork.Decode(r)
 	}
 	return h, cmp.Or(r.End(), err)
 }

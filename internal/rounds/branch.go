@@ -1,0 +1,51 @@
+package rounds
+
+import (
+	"slices"
+
+	"crest/internal/model/ranking"
+	"crest/internal/rounds/message"
+)
+
+// keptInstances is how many of a cloudlet's processes the hub remembers.
+const keptInstances = 8
+
+// recognise decides from a Hello whether the log is one that may lack confirmed reports.
+// If it is not, the link's first question still checks it against the mark's hash.
+func (p *peer) recognise(hello message.Hello) {
+	if p.mark == nil {
+		p.mark = &ranking.Mark{Log: hello.Log, Forfeit: hello.Damaged && p.accepted == nil}
+		if was := p.accepted; was != nil {
+			p.mark.Taught, p.mark.Former = was.Taught, slices.Concat(was.Former, was.Gaps)
+			p.mark.Shared = hello.Starts.Shared(was.Starts)
+		}
+	}
+	if p.returnsAfterAnother(hello.Instance) && !p.mark.Forfeit {
+		p.mark.Forfeit, p.markSaved = true, false
+	}
+	otherBranch := hello.Log != p.mark.Log || hello.Starts.Forgot(p.mark.Heard)
+	if p.lost = p.mark.Forfeit || otherBranch; !p.lost {
+		p.mark.Heard = hello.Starts.Last()
+	}
+}
+
+// returnsAfterAnother notes a process that calls, and reports whether it shows a clone.
+func (p *peer) returnsAfterAnother(instance uint64) bool {
+	i := slices.Index(p.instances, instance)
+	if i < 0 {
+		p.instances = append(p.instances[max(len(p.instances)-keptInstances+1, 0):], instance)
+		return false
+	}
+	return i < len(p.instances)-1
+}
+
+// followBranch keeps in the mark the starts of the log whose answers count.
+func (p *peer) followBranch(refusal ranking.Reason) {
+	failedCheck := refusal == ranking.DataLost && !p.link.answered
+	switch {
+	case refusal == "":
+		p.mark.Starts = p.link.starts
+	case failedCheck && p.link.starts.Last() == p.mark.Starts.Last():
+		p.mark.Starts = nil // The log has forked without a start, so they do not tell where.
+	}
+}
