@@ -35,7 +35,7 @@ func narrowed(prev *catalog.Catalog, in Input) (evidence []Evidence, news map[*E
 	}
 	found := parallel.Map(all, func(e *Evidence) finding {
 		var room [64]guard.Key
-		return finding{matcher.Place(&e.Features, e.Site, e.Before).Event, slices.ContainsFunc(guard.All(room[:0], &e.Features), func(key guard.Key) bool { return heavy[key] })}
+		return finding{matcher.Place(&e.Features, e.Site, e.Before, e.Held...).Event, slices.ContainsFunc(guard.All(room[:0], &e.Features), func(key guard.Key) bool { return heavy[key] })}
 	})
 	touched := make([]bool, len(view.Events))
 	for _, f := range found {

@@ -217,7 +217,7 @@ func (s *sample) match(events []catalog.Event, items []*item) [][]*item {
 	m := catalog.NewMatcher(view, s.rules)
 	matches := parallel.Map(items, func(it *item) int {
 		if !it.pinned || it.Before != 0 || slices.ContainsFunc(it.uses, func(u use) bool { return known[u.name.index] }) {
-			return m.Place(&it.Features, it.Site, it.Before).Event
+			return m.Place(&it.Features, it.Site, it.Before, it.Held...).Event
 		}
 		return m.MatchByPlace(&it.Features)
 	})

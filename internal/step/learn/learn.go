@@ -51,6 +51,8 @@ type Evidence struct {
 	Corrected, Ended bool
 	// Before is the Seq of the first resolve or mark-false that was made after it was saved, or zero.
 	Before uint64
+	// Held says which entry had it at each of the closings since it was saved, oldest first.
+	Held []catalog.Held
 }
 
 // Input is what a catalog is learnt from.
@@ -73,6 +75,10 @@ type Input struct {
 	Counted map[catalog.ID]uint64
 	// Returned holds the Seq of each closing whose event has been ranked again, rising. Only Review reads it.
 	Returned []uint64
+	// Seal, unless nil, is told of each closing that comes into force, with the catalog as it is then. It adds to the Held of the evidence.
+	Seal func(catalog.Order, *catalog.Catalog)
+	// Held, unless nil, returns that of a report that is not among the evidence.
+	Held func(*Evidence) []catalog.Held
 	// Trail holds reports that rankings have counted, and Told the announcements that it has yet to hear.
 	Trail trail.Trail
 	Told  []ranking.Change
@@ -99,10 +105,8 @@ type Input struct {
 // change any event. The caller fills in each Change's Seq and Epoch.
 func Review(prev *catalog.Catalog, in Input) (*catalog.Catalog, []ranking.Change) {
 	d := newDraft(prev, in)
-	d.Returned = in.Returned
 	d.noteAbsent()
 	d.hearRulings()
-	d.forgetSurroundings()
 	d.reconcile(findGroups(in, fitMixture))
 	return d.finish(), d.changes
 }

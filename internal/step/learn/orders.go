@@ -52,6 +52,8 @@ func (d *draft) withRejoinedParts(ids []catalog.ID) (all []catalog.ID) {
 
 // completeOrders brings the orders of an earlier release up to date.
 func (d *draft) completeOrders() {
+	d.Returned = d.in.Returned
+	d.forgetSurroundings()
 	slices.SortStableFunc(d.Orders, catalog.BySeq)
 	for i, o := range d.Orders {
 		if at := slices.IndexFunc(d.in.Rules.Rulings, func(r rules.Ruling) bool { return r.Seq == o.Seq }); o.LastID == 0 && at >= 0 {
