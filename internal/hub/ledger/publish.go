@@ -10,6 +10,7 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step"
+	"crest/internal/step/catalog"
 )
 
 // checkpointEvery keeps the state after every so many steps, an hour's worth by default.
@@ -56,6 +57,9 @@ type publishedFact struct {
 	Vocabularies map[string]int   `json:"vocabularies,omitempty"`
 	Events       []string         `json:"events,omitempty"`
 	Changes      []ranking.Change `json:"changes,omitempty"`
+	// Retired is what a Learn has added to the register of IDs, and register is the whole of that after the step.
+	Retired  []catalog.Record `json:"retired,omitempty"`
+	register *catalog.Register
 }
 
 // Commit makes a step durable, and then visible. It returns ErrStale unless the
@@ -113,7 +117,11 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 			return effect{}, err
 		}
 	}
-	e := effect{fact: fact{Published: f}, step: &s, state: c.State, marks: m.marksWith(c.Marks), snapshot: c.Snapshot}
+	if s.Type == ranking.Learn && c.State.Catalog != nil {
+		f.Retired = c.State.Catalog.Retired
+	}
+	f.register = m.registerAfter(len(m.published)).With(f.Retired)
+	e := effect{fact: fact{Published: f}, step: &s, state: withRegister(c.State, f.register), marks: m.marksWith(c.Marks), snapshot: c.Snapshot}
 	if s.Type != ranking.Learn {
 		e.ranking = &r
 	}
@@ -192,7 +200,10 @@ func (m *memory) checkPromises(c *publishCommand) error {
 }
 
 func (m *memory) absorbPublished(f *publishedFact) {
-	m.published = append(m.published, f)
+	if f.register == nil { // it was read from the disk
+		f.register = m.registerAfter(len(m.published)).With(f.Retired)
+	}
+	m.published, f.Retired = append(m.published, f), nil
 	index := uint64(len(m.published))
 	if m.headEdition = max(m.headEdition, f.Edition); f.Revision == 0 {
 		return

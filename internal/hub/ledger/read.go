@@ -172,7 +172,12 @@ func (l *Ledger) Changes(after uint64) []ranking.Change {
 // Checkpoint returns the state after a step, or nil if that one was not kept.
 // One is kept every 24 steps, at each accepted loss, and after an upgrade.
 func (l *Ledger) Checkpoint(index uint64) (*step.State, error) {
-	return fetchIfKept[step.State](l.disk, checkpointsBucket, index)
+	m := l.view()
+	if index > uint64(len(m.published)) {
+		return nil, nil
+	}
+	state, err := fetchIfKept[step.State](l.disk, checkpointsBucket, index)
+	return withRegister(state, m.registerAfter(int(index))), err
 }
 
 // StepsHeader returns how many steps there are, and all of Steps but the steps.

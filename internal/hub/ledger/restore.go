@@ -46,6 +46,7 @@ func (d *disk) restore(m *memory) error {
 		if m.state, err = fetch[step.State](d, stateBucket, nowKey); err != nil {
 			return err
 		}
+		m.state = withRegister(m.state, m.registerAfter(len(m.published)))
 	}
 	// Before any step, there are marks only if a restore has brought them back.
 	if packed, err := d.get(marksBucket, nowKey); packed == nil && len(m.published) == 0 {

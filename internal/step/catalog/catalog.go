@@ -38,8 +38,11 @@ type Catalog struct {
 	Placeholders []geo.Point `json:"placeholders,omitempty"`
 	// LastID is the highest ID ever given.
 	LastID ID `json:"last_id"`
-	// Merged gives, for each event that was merged away, the one that took it in.
+	// Merged gives, for each event that was lately merged away, the one that took it in.
 	Merged map[ID]ID `json:"merged,omitempty"`
+	// Register holds the earlier faded and merged events, and Retired what the step has just added to it.
+	Register *Register `json:"-"`
+	Retired  []Record  `json:"retired,omitempty"`
 	// Heard holds the Seq of every ruling that has been announced, rising.
 	Heard []uint64 `json:"heard,omitempty"`
 	// Waiting holds the Seq of each split that waits for a missing cloudlet's reports.

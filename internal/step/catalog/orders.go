@@ -119,7 +119,7 @@ func (v Overlay) Parts(id ID) []ID {
 func (v Overlay) ruled(id ID) (e Event, title string) {
 	e = Event{ID: id, Kind: Other}
 	for _, part := range v.Parts(id) {
-		if found := v.catalog.Find(part); part == id && found != nil {
+		if found := v.catalog.Lookup(part); part == id && found != nil {
 			e = *found
 		} else if found != nil {
 			e.Absorb(found)
@@ -183,14 +183,6 @@ func (c *Catalog) Fruitless(r rules.Ruling) bool {
 		holdsApart := o.Action == rules.Split || o.Action == rules.KeepApart
 		return o.Seq == r.Seq && (!holdsApart || v.Shown(o.Events[0]) != v.Shown(o.Events[1]))
 	})
-}
-
-// Heir is like Resolve, but leaves out merges that a ruling in force holds together.
-func (c *Catalog) Heir(id ID) ID {
-	for c.Merged[id] != 0 {
-		id = c.Merged[id]
-	}
-	return id
 }
 
 // Binds reports whether o rules on id, or on an event that id took in.
