@@ -27,6 +27,8 @@ var (
 	quietLeak = scene{"Gas leak at Plover Garage", 30.04, -89.60}
 )
 
+const regionalReporters = 18
+
 func regionalFire(i int) scene {
 	return scene{fmt.Sprintf("Fire at %cal%can School", 'B'+i%13, 'm'+i/13), 28.5 + float64(i/10)/20, -90.5 + float64(i%10)/20}
 }
@@ -35,7 +37,7 @@ func regionalFire(i int) scene {
 func (r *rig) busyRegion() {
 	const events = 130
 	for i := range events {
-		r.tellAtOnce(i%2*third, regionalFire(i), 18)
+		r.tellAtOnce(i%2*third, regionalFire(i), regionalReporters)
 	}
 	r.tell(near, quietFire, 2)
 	r.tell(far, quietFire, 2)
@@ -93,7 +95,7 @@ func TestAnyHubRanksAQuietDistrictAndNoIDIsSpent(t *testing.T) {
 	}
 	r.wantCentral(longer, "--top", "200")
 	r.settled()
-	r.unchangedSince(before) // and crest verify, which knows of no query, finds every ID
+	r.unchangedAmong(before, regionalReporters) // and crest verify, which knows of no query, finds every ID
 }
 
 func TestARankingOnDemandNamesACloudletThatHasJustGone(t *testing.T) {

@@ -123,9 +123,19 @@ func (r *rig) rule(args ...string) (seq string) {
 // events, that no partial one has others, and that no ruling has lapsed.
 func (r *rig) unchangedSince(before published) {
 	r.Helper()
+	r.unchangedAmong(before, 0)
+}
+
+// unchangedAmong is unchangedSince where events of up to so many reporters found no room in that
+// ranking. Those move up in one that lacks a cloudlet.
+func (r *rig) unchangedAmong(before published, unranked uint64) {
+	r.Helper()
 	want := before.reporters()
 	for _, p := range r.history(before.Epoch) {
-		stranger := slices.ContainsFunc(p.Events, func(e ranking.Event) bool { return e.Reporters > want[e.ID] })
+		stranger := slices.ContainsFunc(p.Events, func(e ranking.Event) bool {
+			most, ranked := want[e.ID]
+			return e.Reporters > most && (ranked || e.Reporters > unranked)
+		})
 		if stranger || p.Complete && !maps.Equal(p.reporters(), want) {
 			r.Fatalf("with no new report, %v became %v", before, p)
 		}
