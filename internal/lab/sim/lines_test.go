@@ -19,13 +19,13 @@ func TestRankingsAreRightAndLaterOnSharedLines(t *testing.T) {
 	}
 	apart := worst(func(*fleet.Fleet) {})
 	meshed := worst(func(f *fleet.Fleet) {
-		f.Uplinks = []fleet.Terminal{{ID: "t", Kbps: 128, RTTMs: 600, Loss: 0.02}}
+		f.Uplinks = []fleet.Terminal{{ID: "t", Kbps: 512, RTTMs: 600, Loss: 0.02}}
 		for i := range f.Producers {
 			p := &f.Producers[i]
 			p.UplinkID, p.RTTMs, p.Loss = "t", 0, 0
 		}
 	})
-	thin := worst(func(f *fleet.Fleet) { f.HubLine = &fleet.HubLine{InKbps: 64, OutKbps: 64} })
+	thin := worst(func(f *fleet.Fleet) { f.HubLine = &fleet.HubLine{InKbps: 512, OutKbps: 512} })
 	if t.Log(apart, meshed, thin); meshed <= apart || thin <= apart {
 		t.Errorf("the slowest ranking took %v on links of their own, %v behind one terminal and %v behind a thin line", apart, meshed, thin)
 	}
