@@ -33,11 +33,7 @@ func (r *rig) upgradeWithCalls(name string, fromBackup bool) {
 	old.checkTokens()
 	r.checkUpgraded(c, old.hub, !fromBackup)
 	for _, want := range was.Calls {
-		r.eventually("the call "+want.ID+" as it was", func() bool {
-			var got callRow
-			data, err := old.hub.Get(r.Context(), "/v1/calls/"+want.ID)
-			return err == nil && json.Unmarshal(data, &got) == nil && got == want
-		})
+		awaitCall(old, want.ID, want)
 	}
 	r.report(c.Cloudlets[0].URL, "x")
 	if top := r.await(old.hub, "[p0 p1] [p2] 17").Events[0]; top.ID != "E-1" || top.Title != "Old Bridge" {
