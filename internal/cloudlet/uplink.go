@@ -114,7 +114,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 	defer conn.Close()
 
 	identity, lacking := u.log.Identity()
-	hello := message.Hello{Log: identity, Damaged: lacking, Inherited: u.log.Inherited(), Mirrored: u.log.Mirrored(), Instance: instance, Resumed: u.resumable()}
+	hello := message.Hello{Log: identity, Damaged: lacking, Inherited: u.log.Inherited(), Starts: u.log.Starts(), Mirrored: u.log.Mirrored(), Instance: instance, Resumed: u.resumable()}
 	if err := conn.SendUrgent(u.responder.Hello(hello)); err != nil {
 		return err
 	}

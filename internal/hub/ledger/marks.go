@@ -73,7 +73,7 @@ func (m *memory) decideLoss(loss Loss) (effect, error) {
 	}
 	loss.Cut, loss.Step, loss.At = mark.Cut, uint64(len(m.published)), loss.At.UTC()
 	marks := maps.Clone(m.marks)
-	marks[loss.Cloudlet] = Mark{Log: mark.Log, Gaps: mark.Gaps, Former: mark.Former, Accepted: true, Mirrored: mark.Mirrored, Taught: mark.Taught}
+	marks[loss.Cloudlet] = Mark{Log: mark.Log, Starts: mark.Starts, Gaps: mark.Gaps, Former: mark.Former, Accepted: true, Mirrored: mark.Mirrored, Taught: mark.Taught}
 	e := effect{fact: fact{Loss: &loss}, marks: marks}
 	if !m.reborn { // the state is still the last step's own
 		e.state, e.checkpoint = m.state, loss.Step
