@@ -108,7 +108,7 @@ func (c *Coordinator) settleCounted(j *job, p *peer, gap ranking.Gap) error {
 	if !counted {
 		return nil
 	}
-	if gap.Through <= min(cut, p.link.inherited) { // it is what is left of the log that was counted
+	if gap.Through <= min(cut, max(p.link.inherited, p.mark.Shared)) { // it is what is left of the log that was counted
 		p.strikeOff(gap.Epoch)
 		return nil
 	}

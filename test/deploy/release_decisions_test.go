@@ -40,6 +40,7 @@ func (r *rig) upgradeWithDecisions(name string, fromBackup bool) {
 	}
 	must(0, json.Unmarshal(facts, old))
 	must(0, json.Unmarshal(facts, &was))
+	r.crest("upgrade", "--dir", name) // It takes the unpacked witnesses for their originals, as `crest up` does.
 	r.prepare(name, fromBackup)
 	c := must(cluster.Load(r.path(name)))
 	stop := r.start(c)
