@@ -893,6 +893,10 @@ components:
           description: The rulings on events that the latest ranking does not follow yet.
           items: {type: object, required: [seq, action, by, events, from_epoch], properties: {seq: *integer, action: *string, by: *string, events: *strings, undoes: *integer, from_epoch: *integer}}
         calls: *callCounts
+        troubles:
+          type: array
+          description: What is wrong with any hub or cloudlet, as far as this hub hears of it. Grave ones come first. More kinds may be added.
+          items: {type: object, required: [node, kind, grave, text], properties: {node: *string, kind: {type: string, example: disk-full}, grave: {type: boolean, description: "Whether pleas for help may be refused, or calls stuck."}, text: {type: string, description: The effect and the remedy.}}}
         cluster: {type: string, description: The cluster's ID.}
         drill: {type: boolean, description: Whether the cluster's events are an exercise.}
         hub: *string
