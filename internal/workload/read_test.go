@@ -94,7 +94,8 @@ func TestRoundTrip(t *testing.T) {
 		l := bare
 		l.Report = rapid.Make[report.Report]().Draw(t, "report") // with any field that reports gain
 		l.Normalize()
-		l.Replaced = false                     // which a log works out, and no file holds
+		l.Replaced, l.Again, l.CountedElsewhere, l.Precedes, l.Row = false, false, false, 0, 0 // which only an export holds
+		l.Origin, l.CorrectsOrigin, l.ReplacedBy = report.Origin{}, report.OriginID{}, report.OriginID{}
 		if site := l.FormerSite; site != nil { // which is on earth
 			site.Lat, site.Lon = site.Lat%9_000_000, site.Lon%18_000_000
 		}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"crest/internal/cloudlet/page"
+	"crest/internal/cloudlet/store"
 	"crest/internal/photo/phototest"
 )
 
@@ -67,12 +68,18 @@ func (oneConn) Close() error   { return nil }
 func (oneConn) Addr() net.Addr { return &net.TCPAddr{} }
 
 func TestAStalledClientIsToldAndDropped(t *testing.T) {
+	log, err := store.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	handler := newHandler(log)
 	synctest.Test(t, func(t *testing.T) {
 		client, server := net.Pipe()
 		listener := make(oneConn, 1)
 		listener <- server
 		close(listener)
-		_ = http.Serve(listener, newHandler(nil))
+		_ = http.Serve(listener, handler)
 		began := time.Now()
 		if status := sendThenRead(t, client, "Content-Length: 100\r\n\r\n{"); status != 408 || time.Since(began) != stallTimeout {
 			t.Errorf("got %d after %v", status, time.Since(began))

@@ -41,18 +41,22 @@ type Report struct {
 	// Contact is how responders can reach the sender. It must never reach a viewer.
 	Contact string `json:"contact,omitempty"`
 
-	// Corrects, unless zero, is the seq that this cloudlet gave an earlier report of
-	// the same reporter. This report replaces it.
+	// Row sums up the cells of the file's row that an import made this report of, however they were read.
+	Row Key `json:"import_row,omitempty,string"`
+
+	// Corrects, unless zero, is the seq that this cloudlet gave an earlier report of the same reporter,
+	// which this one replaces. In a saved report it may be another version than the sender named: see family.Log.
 	Corrects uint64 `json:"corrects,omitempty"`
-	// CorrectsID is that report's ID. It holds in any log, so a cloudlet sets
-	// Corrects by it.
+	// CorrectsID is that report's ID. It holds in any log.
 	CorrectsID string `json:"corrects_id,omitempty"`
 	// CorrectsOrigin is that report's origin, which holds in any log too, and also for a report without an ID.
 	CorrectsOrigin OriginID `json:"corrects_origin,omitzero"`
 	// Withdraws means that this correction takes that report back, and says nothing itself.
 	Withdraws bool `json:"withdraws,omitempty"`
-	// Replaced is set by a cloudlet that saved this report's correction before it.
-	Replaced bool `json:"-"`
+	// Replaced is set by a cloudlet on a version that did not stand when it was saved.
+	Replaced bool `json:"replaced,omitempty"`
+	// ReplacedBy is set on a withdrawal that a cloudlet wrote itself. It names the version, at another cloudlet, that stands instead.
+	ReplacedBy OriginID `json:"replaced_by,omitzero"`
 	// PhotosOnly is set by a cloudlet on a form's version that only changes its photos. That is no vote: the report that
 	// it corrects goes on counting, with its own age, and has these photos. Corrects never names such a version.
 	PhotosOnly bool `json:"photos_only,omitempty"`
@@ -66,6 +70,8 @@ type Report struct {
 	Precedes uint64 `json:"precedes,omitempty"`
 	// CountedElsewhere marks a copy that never counts in this log. It still replaces the report that it corrects.
 	CountedElsewhere bool `json:"counted_elsewhere,omitempty"`
+	// Again is set by a cloudlet on a report that its log has at an earlier seq too, where it has stopped counting.
+	Again bool `json:"again,omitempty"`
 }
 
 // CarriedTo reports whether r, in the log of a producer, is a copy of a report that another saved first.
@@ -83,12 +89,16 @@ func (r *Report) PhotosOf() uint64 {
 
 // Restates reports whether r is a form's version that says just what an earlier one does. A program's correction always counts anew.
 func (r *Report) Restates(earlier *Report) bool {
-	said := func(r Report) Report {
-		r.ID, r.Corrects, r.CorrectsID, r.PhotosOnly, r.FormerSite = "", 0, "", false, nil
-		r.Origin, r.CorrectsOrigin, r.Precedes = Origin{}, OriginID{}, 0
-		return r
+	sameWords := reflect.DeepEqual(r.Words(), earlier.Words())
+	return strings.HasPrefix(r.ID, FormPrefix) && !r.Standing().Withdraws && sameWords
+}
+
+// Words returns what r says and who says it: all but its ID, its target, and what a cloudlet or an import adds.
+func (r *Report) Words() Report {
+	return Report{
+		Reporter: r.Reporter, Time: r.Time, Text: r.Text, Tags: r.Tags, Danger: r.Danger, Contact: r.Contact, Withdraws: r.Withdraws,
+		Location: r.Location, Place: r.Place, Landmark: r.Landmark, Here: r.Here, Relayed: r.Relayed, PhotoLocation: r.PhotoLocation,
 	}
-	return strings.HasPrefix(r.ID, FormPrefix) && !r.Withdraws && !r.Replaced && reflect.DeepEqual(said(*r), said(*earlier))
 }
 
 // Standing returns what counts of a saved report. Of one that was replaced before it
@@ -145,10 +155,11 @@ type Receipt struct {
 // Outcome is a cloudlet's answer for one line of a batch: the HTTP status that
 // the report alone would have got, and its receipt or error.
 type Outcome struct {
-	Status   int    `json:"status"`
-	Producer string `json:"producer,omitempty"`
-	Seq      uint64 `json:"seq,omitempty"`
-	Error    string `json:"error,omitempty"`
+	Status   int      `json:"status"`
+	Producer string   `json:"producer,omitempty"`
+	Seq      uint64   `json:"seq,omitempty"`
+	Origin   OriginID `json:"origin,omitzero"`
+	Error    string   `json:"error,omitempty"`
 	// Copy is set beside a 409 from /v1/reports/saved if the report is a copy of the saved one. See IsCopyOf.
 	Copy bool `json:"copy,omitempty"`
 	// Site is where the cloudlet stands, beside a 404 from /v1/reports/saved.
