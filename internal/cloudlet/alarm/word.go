@@ -220,7 +220,8 @@ func onlyPhotosDiffer(newer, older *store.Saved) bool {
 
 func saySame(a, b report.Report) bool {
 	said := func(r report.Report) report.Report {
-		r.ID, r.Time, r.Corrects, r.CorrectsID, r.PhotoLocation, r.Replaced, r.FormerSite = "", "", 0, "", nil, false, nil
+		r = r.Words()
+		r.Time, r.PhotoLocation = "", nil
 		return r
 	}
 	return reflect.DeepEqual(said(a), said(b))
