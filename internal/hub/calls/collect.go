@@ -83,6 +83,8 @@ func (c *Collector) Run(ctx context.Context) error {
 	}
 	_, waiting := c.register.Counts()
 	maps.Copy(c.told, waiting)
+	c.register.leader.Store(c)
+	defer c.register.leader.CompareAndSwap(c, nil)
 	c.awaitRanking(ctx) // a new leader's first comes before the whole fleet's cursors and backlogs
 	close(c.ready)
 	for sinceCursors := 0; ; {
@@ -164,6 +166,16 @@ func (c *Collector) note(news func()) {
 // Waiting notes how many calls a cloudlet says are waiting for its link.
 func (c *Collector) Waiting(cloudlet string, calls int) {
 	c.note(func() { c.waiting[cloudlet] = calls })
+}
+
+// lines returns how many calls wait at each cloudlet that has any, even if the journal cannot be written.
+func (c *Collector) lines() map[string]int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	lines := maps.Clone(c.told)
+	maps.Copy(lines, c.waiting)
+	maps.DeleteFunc(lines, func(_ string, calls int) bool { return calls == 0 })
+	return lines
 }
 
 // Meet takes the calls of a cloudlet's new link, until that or ctx ends. It never blocks.

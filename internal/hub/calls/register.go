@@ -84,6 +84,11 @@ type Register struct {
 	damage chan error
 	blank  atomic.Bool
 
+	// takingSince is when it began the entry that it is taking in, or nil.
+	takingSince atomic.Pointer[time.Time]
+	// leader is set while this hub collects the calls.
+	leader atomic.Pointer[Collector]
+
 	// cautioned has each stale view that has been refused once.
 	cautioned sync.Map
 
@@ -223,6 +228,8 @@ func (r *Register) derive(ctx context.Context) (err error) {
 }
 
 func (r *Register) takeIn(at head) error {
+	r.takingSince.Store(new(time.Now()))
+	defer r.takingSince.Store(nil)
 	e, err := r.journal.CallEntry(at.Entries + 1)
 	if err != nil {
 		return err
@@ -298,5 +305,17 @@ func (r *Register) catchUpTo(ctx context.Context, goal uint64, patience time.Dur
 func (r *Register) Counts() (Counts, map[string]int) {
 	at, _ := r.shown().position()
 	at.Counts.Partial = at.Counts.Partial || r.blank.Load()
+	if c := r.leader.Load(); c != nil {
+		return at.Counts, c.lines()
+	}
 	return at.Counts, at.Waiting
+}
+
+// Stuck returns an error while calls that are committed do not become rows.
+func (r *Register) Stuck() error {
+	const longestEntry = 10 * time.Second
+	if since := r.shown().takingSince.Load(); since != nil && time.Since(*since) > longestEntry {
+		return fmt.Errorf("new calls have not reached the index %s for %v; check its disk", r.path, time.Since(*since).Round(time.Second))
+	}
+	return nil
 }
