@@ -3,13 +3,12 @@ package generate
 import (
 	"bytes"
 	"encoding/csv"
+	"encoding/json"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"strconv"
-
-	"github.com/segmentio/encoding/json"
 
 	"crest/internal/workload"
 )
