@@ -28,10 +28,13 @@ const (
 	Retired
 	// Holdings asks which carried reports a cloudlet holds. See package holding.
 	Holdings
+	// Claims and Verdicts follow a correction to another cloudlet. See package roaming.
+	Claims
+	Verdicts
 )
 
-// urgent is false for calls, which never stop coming: a resend for the odd lost packet costs far less than spares for all.
-func (t Topic) urgent() bool { return t != Calls && t != Callers }
+// urgent is false for calls and corrections, which never stop coming: a resend for the odd lost packet costs far less than spares for all.
+func (t Topic) urgent() bool { return !slices.Contains([]Topic{Calls, Callers, Claims, Verdicts}, t) }
 
 // Lane is the part of a link.Conn that carries dispatches.
 type Lane interface {
