@@ -3,10 +3,13 @@ package board_test
 import (
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
+	"crest/internal/hub/api"
 	"crest/internal/hub/api/apitest"
 	"crest/internal/model/call"
 	"crest/internal/model/rules"
@@ -129,4 +132,67 @@ func TestAPointerThatRestsDoesNotStopTheList(t *testing.T) {
 	b.pointAt(buttonOf(".call", "C-p0-1"))
 	h.Call("p0", apitest.Attic(3))
 	b.sees(".call", "C-p0-3")
+}
+
+// A press may last a fifth of a second, and a busy board draws several times in a second.
+func TestAPressOutlastsADrawing(t *testing.T) {
+	for name, control := range map[string]struct{ element, leadsTo string }{
+		"a row's button": {buttonOf(".call", "C-p0-1"), "1 acknowledged"},
+		"a link":         {"document.querySelector('.call .facts a')", "Messages and decisions"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, b := openCalls(t, 1)
+			x, y := b.pointAt(control.element)
+			b.do(chromedp.MouseEvent("mousePressed", x, y, chromedp.ButtonLeft, chromedp.ClickCount(1)))
+			b.until("$('#renew').click(), true")
+			h.Call("p0", apitest.Attic(2))
+			b.until("$('#held').checkVisibility() || $('#view').innerText.includes('C-p0-2')")
+			b.do(chromedp.MouseEvent("mouseReleased", x, y, chromedp.ButtonLeft, chromedp.ClickCount(1)))
+			b.sees("#view", control.leadsTo)
+		})
+	}
+}
+
+// A browser says that a dialog has closed only with its next frame, and by then another question may be open.
+func TestAQuestionIsNotEndedByTheOneBefore(t *testing.T) {
+	h, b := openCalls(t, 1)
+	b.click(".call button", "Close")
+	b.until(`((buttons) => (buttons('#question', 'Cancel').click(), buttons('.call', 'Close').click(),
+		requestAnimationFrame(() => requestAnimationFrame(() => (window.framed = true)))))(
+		(within, label) => [...$(within).querySelectorAll('button')].find((n) => n.innerText === label))`)
+	b.until("window.framed")
+	b.click("#question button", "Close")
+	b.until("!$('#question').open")
+	wantStates(t, h, call.Closed)
+}
+
+func TestAnAlarmMovesNoRowFromUnderThePointer(t *testing.T) {
+	t.Parallel()
+	h := storm(t, 1)
+	h.Call("p0", apitest.Attic(1))
+	var cutOff atomic.Bool
+	h.HubState = func() api.HubState {
+		if cutOff.Load() {
+			return api.HubState{}
+		}
+		return api.HubState{Leader: h.Hub, FreshAt: time.Now()}
+	}
+	b := open(t, h, apitest.CommanderToken)
+	b.click("nav a", "Calls")
+	x, y := b.pointAt(buttonOf(".call", "C-p0-1"))
+	cutOff.Store(true)
+	b.sees("#alarm", "STALE")
+	b.do(chromedp.MouseClickXY(x, y))
+	b.sees("#view", "1 acknowledged")
+}
+
+func TestADoubleClickIsOneClick(t *testing.T) {
+	h, b := openCalls(t, 2)
+	x, y := b.pointAt(buttonOf(".call", "C-p0-2"))
+	b.do(chromedp.MouseClickXY(x, y))
+	b.sees("#toast", "C-p0-2 is acknowledged")
+	b.sees("#view", "1 acknowledged")
+	b.do(chromedp.MouseClickXY(x, y, chromedp.ClickCount(2)))
+	b.until("/is acknowledged/.test($('#toast').innerText) && !/Nothing/.test($('#toast').innerText) && !$('#question').open")
+	wantStates(t, h, call.Open, call.Acknowledged)
 }

@@ -207,15 +207,22 @@ export class Board {
     // The address changes before its event comes, and must not be put back meanwhile.
     if (turn < this.#drawn || address !== location.hash) return;
     [this.#drawn, this.#dueSince] = [turn, turn === this.#showing ? undefined : Date.now()];
-    const asked = turn >= this.#askedFrom;
-    if (asked) this.#askedFrom = Infinity;
-    const inUse = isOnShow() && !asked && this.#steadiness.holds(!!this.#shown.long);
+    const inUse = isOnShow() && this.#mustWait(turn);
     this.#held = inUse;
     byId("held").hidden = !inUse || wordsOf(shown) === wordsOf(this.#shown);
     if (inUse) return this.#showBeside();
-    if (isOnShow()) this.#steadiness.note();
-    else this.#steadiness.forget();
-    this.#draw(name, wanted, shown);
+    if (turn >= this.#askedFrom) this.#askedFrom = Infinity;
+    const isNewPage = !isOnShow();
+    this.#steadiness.through(() => this.#draw(name, wanted, shown));
+    if (isNewPage) this.#steadiness.forget();
+  }
+
+  /**
+   * Says whether the view on show must stay. What its reader asked for waits only for the end of a click.
+   * @param {number} turn
+   */
+  #mustWait(turn) {
+    return this.#steadiness.pressed || (turn < this.#askedFrom && this.#steadiness.holds(!!this.#shown.long));
   }
 
   /**
@@ -240,9 +247,8 @@ export class Board {
   }
 
   #tick() {
-    showHeader(this, this.#shown.ranking);
-    this.#steadiness.note();
-    if (!this.#held || this.#steadiness.holds(!!this.#shown.long)) return;
+    this.#steadiness.through(() => showHeader(this, this.#shown.ranking));
+    if (!this.#held || this.#mustWait(this.#showing + 1)) return;
     this.#held = false;
     this.#renew();
   }
@@ -321,15 +327,20 @@ export class Board {
     const before = summary();
     const reply = await this.hub.get("/v1/silences", { hub: this.leader, deadlineMs: againMs }).catch(() => ({}));
     Object.assign(this, { unlinked: undefined }, reply);
+    const showsDurations = this.silences.length > 0 || this.latest?.complete === false;
     if (summary() !== before && document.body.dataset.view === "calls") this.#renew();
     else if (summary() !== before) this.#showBeside();
-    else if (this.silences.length > 0 || this.latest?.complete === false) {
+    else if (showsDurations && !this.#steadiness.pressed) {
       showPanels(this, this.#shown);
       this.map.drawBackdrop();
     }
   }
 
   #showBeside() {
+    if (this.#steadiness.pressed) {
+      this.#held = true;
+      return;
+    }
     showPanels(this, this.#shown);
     this.map.show(this, this.#shown.ranking ?? this.latest, this.#shown.focus, this.#shown.calls);
   }

@@ -146,13 +146,17 @@ export function refill(parent, nodes) {
 }
 
 /**
- * Opens one of the page's dialogs with new content.
+ * Opens one of the page's dialogs with new content. It is a new element, so that neither the late
+ * answer to the last one nor its "close" event, which waits for a frame, can reach it.
  * @param {string} id
  * @param {...Child} children
  */
 export function openDialog(id, ...children) {
-  const dialog = /** @type {HTMLDialogElement} */ (byId(id));
-  dialog.replaceChildren(...present(children));
+  const last = /** @type {HTMLDialogElement} */ (byId(id));
+  last.close();
+  const dialog = /** @type {HTMLDialogElement} */ (last.cloneNode());
+  dialog.append(...present(children));
+  last.replaceWith(dialog);
   dialog.showModal();
   return dialog;
 }
@@ -163,6 +167,15 @@ export function openDialog(id, ...children) {
  */
 export function toast(...children) {
   const node = byId("toast");
-  node.replaceChildren(make("p", "", ...children), button("Dismiss", () => (node.hidden = true)));
+  node.replaceChildren(make("div", "", make("p", "", ...children), make("p", "")), button("Dismiss", () => (node.hidden = true)));
   node.hidden = false;
+}
+
+/**
+ * Shows a message beneath the one on show, which stays true.
+ * @param {string} text
+ */
+export function addToToast(text) {
+  if (byId("toast").hidden) toast();
+  byId("toast").querySelector("p + p")?.replaceChildren(text);
 }

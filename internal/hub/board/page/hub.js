@@ -2,7 +2,7 @@
 
 import { messageOf } from "./words.js";
 
-/** @typedef {{method?: string, body?: string, headers?: Record<string, string>, signal?: AbortSignal, hub?: string, deadlineMs?: number}} Asking hub is another hub to ask */
+/** @typedef {{method?: string, body?: string, headers?: Record<string, string>, signal?: AbortSignal, priority?: RequestPriority, hub?: string, deadlineMs?: number}} Asking hub is another hub to ask */
 /** @typedef {{status(s: Pulse): void, ranking(r: Ranking): void, lost(): void, refused(): void}} Listener */
 
 // The hub sends its status every second, so this much silence means a cut link.
@@ -77,7 +77,10 @@ export class Hub {
       throw error instanceof TypeError ? new Error("The hub cannot be reached.") : error;
     });
     if (response.ok) return response;
-    const reply = await response.json().catch(() => ({}));
+    const reply = await response.json().catch((error) => {
+      if (error instanceof SyntaxError) return {};
+      throw error; // Half a refusal is no answer.
+    });
     throw new Refusal(response.status, reply.error ?? `the hub answered ${response.status}`);
   }
 

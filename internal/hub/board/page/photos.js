@@ -57,7 +57,7 @@ export class Photos {
     image.onload = () => (tile.hidden = false);
     const wanted = () => this.#tiles.get(key)?.tile === tile;
     const fetchPhoto = () => this.#board.hub
-      .fetch(url)
+      .fetch(url, { priority: "low", deadlineMs: longDeadlineMs }) // Dozens wait for a few connections, and a page must not wait behind them.
       .then((response) => response.blob())
       .then((blob) => wanted() && (image.src = URL.createObjectURL(blob)))
       .catch((error) => {
@@ -92,14 +92,14 @@ export class Photos {
       make("div", "actions", button("Close", () => dialog.close()), board.mayRule && request, board.mayRule && hide));
     // The photo may be hidden, or its sender muted, whatever page lies behind it.
     const watch = setInterval(() => board.hub.fetch(url, { method: "HEAD" }).catch((error) => {
-      if (!(error instanceof Refusal && error.status === 404 && image.isConnected && dialog.open)) return;
+      if (!(error instanceof Refusal && error.status === 404 && dialog.open)) return;
       dialog.close();
       toast("This photo is off the board: it was hidden, or its report no longer counts.");
     }), pollMs);
     dialog.onclose = () => {
       clearInterval(watch);
       if (image.src !== src) URL.revokeObjectURL(image.src);
-      if (!dialog.open) dialog.replaceChildren();
+      dialog.replaceChildren();
     };
   }
 
@@ -113,7 +113,7 @@ export class Photos {
   async #fetchFull(url, image, progress, dialog) {
     const { hub } = this.#board;
     await hub.post(url + "/full", {});
-    while (dialog.open && image.isConnected) {
+    while (dialog.open) {
       const response = await hub.fetch(url + "/full", { deadlineMs: longDeadlineMs });
       if (response.status === 200) {
         const photo = await response.blob();

@@ -1,12 +1,12 @@
 // Keeps a click on the row that it was aimed at, although rows come, go and move.
 
-import { byId, toast } from "./dom.js";
+import { addToToast, byId } from "./dom.js";
 
 // How long a hand takes to notice that a row has moved.
 const reactionMs = 1000;
 // How long rows hold still after a click that was refused, so that the next can succeed.
 const secondTryMs = 5000;
-// How long a selection or a long list holds still after somebody has used the page.
+// How long a press, a selection or a long list holds still after somebody has used the page.
 const readingMs = 30_000;
 // How long rows hold still under a pointer that has stopped on a button.
 const pointingMs = 10_000;
@@ -16,14 +16,23 @@ export class Steadiness {
   #layouts = [];
   #usedAt = -Infinity;
   #refusedAt = -Infinity;
-  /** A finger leaves :hover behind where it last touched. */
-  #touched = false;
+  /** @type {PointerEvent | undefined} where the mouse is. :hover would not do: it misses a new row until the next frame, and stays behind a finger */
+  #mouse;
+  #pressed = false;
 
   constructor() {
-    for (const use of ["pointermove", "wheel", "touchmove", "keydown"]) addEventListener(use, () => (this.#usedAt = performance.now()), { passive: true });
+    for (const use of ["pointermove", "pointerdown", "wheel", "touchmove", "keydown"]) addEventListener(use, () => (this.#usedAt = performance.now()), { capture: true, passive: true });
     for (const scroll of ["wheel", "touchmove"]) addEventListener(scroll, () => this.forget(), { passive: true });
-    addEventListener("pointerover", (event) => (this.#touched = event.pointerType === "touch"));
+    addEventListener("pointermove", (event) => this.#aim(event));
+    document.documentElement.addEventListener("pointerleave", () => (this.#mouse = undefined));
+    addEventListener("pointerdown", (event) => (this.#pressed = event.button === 0), { capture: true });
+    for (const release of ["pointerup", "pointercancel"]) addEventListener(release, () => (this.#pressed = false), { capture: true });
     addEventListener("click", (event) => this.#check(event), { capture: true });
+  }
+
+  /** Whether a click has begun. A browser drops it if what was pressed is drawn anew before the release. */
+  get pressed() {
+    return this.#pressed && this.#usedWithin(readingMs);
   }
 
   /**
@@ -33,18 +42,23 @@ export class Steadiness {
   holds(long) {
     const selection = getSelection();
     const selected = selection?.type === "Range" && byId("view").contains(selection.anchorNode);
-    const pointing = !this.#touched && !!document.querySelector("[data-key] button:not(.photo):hover") && performance.now() - this.#usedAt < pointingMs;
-    const reading = (selected || long) && performance.now() - this.#usedAt < readingMs;
-    return pointing || reading || performance.now() - this.#refusedAt < secondTryMs;
+    const reading = (selected || long) && this.#usedWithin(readingMs);
+    const tryingAgain = performance.now() - this.#refusedAt < secondTryMs;
+    return this.#pointing || reading || tryingAgain;
   }
 
-  /** Notes where the rows are. Call it often, and before they are drawn anew. */
-  note() {
-    const at = performance.now();
+  /**
+   * Lets the page change, and remembers where the rows were until then.
+   * @param {() => void} change
+   */
+  through(change) {
     const rows = [...document.querySelectorAll("[data-key]")].map((row) => {
       const { x, y, width, height } = row.getBoundingClientRect();
       return { key: row.getAttribute("data-key") ?? "", box: new DOMRect(x + scrollX, y + scrollY, width, height) };
     });
+    this.#holdHeader();
+    change();
+    const at = performance.now();
     this.#layouts = [...this.#layouts.filter((l) => at - l.at < reactionMs), { at, rows }];
   }
 
@@ -53,18 +67,41 @@ export class Steadiness {
     this.#layouts = [];
   }
 
+  /** @param {number} ms */
+  #usedWithin(ms) {
+    return performance.now() - this.#usedAt < ms;
+  }
+
+  get #pointing() {
+    const under = this.#mouse && document.elementFromPoint(this.#mouse.x, this.#mouse.y);
+    return !!under?.closest("[data-key] button:not(.photo)") && this.#usedWithin(pointingMs);
+  }
+
+  /** @param {PointerEvent} event */
+  #aim(event) {
+    if (event.pointerType) this.#mouse = event.pointerType === "touch" ? undefined : event;
+    if (event.buttons === 0) this.#pressed = false; // A menu or a list of options keeps the release for itself.
+  }
+
+  /** An alarm cannot wait. While somebody aims at a button, it lies over the page instead of pushing that down. */
+  #holdHeader() {
+    const header = byId("header");
+    header.style.height = this.#pointing || this.pressed ? `${header.getBoundingClientRect().height}px` : "";
+  }
+
   /**
-   * Refuses a click on a row's button if another row was there a moment ago.
+   * Refuses a click on a row's button if another row was there a moment ago. A double click is one click.
    * @param {MouseEvent} event
    */
   #check(event) {
     const { target, pageX: x, pageY: y, detail: clicks, timeStamp } = event;
     const key = target instanceof Element && target.closest("button")?.closest("[data-key]")?.getAttribute("data-key");
     if (!key || clicks === 0) return;
+    if (clicks > 1) return event.stopPropagation();
     const lately = this.#layouts.filter((l) => timeStamp - l.at < reactionMs).flatMap((l) => l.rows);
     if (!lately.some(({ key: other, box }) => other !== key && box.left <= x && x <= box.right && box.top <= y && y <= box.bottom)) return;
     event.stopPropagation();
     this.#refusedAt = performance.now();
-    toast("The rows have just moved. Nothing was done: look again, and click once more.");
+    addToToast("Nothing was done by your last click, because the rows had just moved. Look again before you repeat it.");
   }
 }
