@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -46,7 +47,16 @@ func trustSigner() chromedp.ExecAllocatorOption {
 	return chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(key[:]))
 }
 
+// mostAtOnce is how many tests share the browser at a time. One thread of it serves all its
+// tabs, however many cores there are, so more would only use up each other's patience.
+const mostAtOnce = 8
+
 func TestMain(m *testing.M) {
+	flag.Parse()
+	parallel := flag.Lookup("test.parallel").Value
+	if err := parallel.Set(strconv.Itoa(min(must(strconv.Atoi(parallel.String())), mostAtOnce))); err != nil {
+		panic(err)
+	}
 	if path, err := exec.LookPath("chromium"); err == nil {
 		options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.NoSandbox, trustSigner(), chromedp.Env("TZ=UTC", "LANG=en_US.UTF-8"))
 		allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)

@@ -20,13 +20,20 @@ func buttonOf(rows, says string) string {
 	return fmt.Sprintf("[...document.querySelectorAll(%q)].find((n) => n.innerText.includes(%q))?.querySelector('button')", rows, says)
 }
 
-// pointAt moves the real pointer onto an element, and returns where it is.
+// pointAt moves the real pointer onto an element, and returns where it is. Like a hand, it follows an element that moves meanwhile.
 func (b *tab) pointAt(element string) (x, y float64) {
 	b.t.Helper()
 	b.until("%s", element)
-	box := run(b, chromedp.Evaluate[struct{ X, Y float64 }](element+".getBoundingClientRect().toJSON()"))
-	b.do(chromedp.MouseEvent("mouseMoved", box.X+9, box.Y+9))
-	return box.X + 9, box.Y + 9
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+		box := run(b, chromedp.Evaluate[struct{ X, Y float64 }](element+".getBoundingClientRect().toJSON()"))
+		x, y = box.X+9, box.Y+9
+		b.do(chromedp.MouseEvent("mouseMoved", x, y))
+		if run(b, chromedp.Evaluate[bool](fmt.Sprintf("%s.contains(document.elementFromPoint(%g, %g))", element, x, y))) {
+			return x, y
+		}
+	}
+	b.t.Fatalf("the pointer never came onto %s", element)
+	return 0, 0
 }
 
 func wantStates(t *testing.T, h *apitest.Hub, want ...call.State) {
@@ -97,12 +104,12 @@ func TestRowsStayUnderThePointerAndTheBoardSaysSo(t *testing.T) {
 // A finger gives no warning. The tap is made in the page, so that it comes at once however loaded the machine is.
 func TestATapOnARowThatHasJustMovedDoesNothing(t *testing.T) {
 	h, b := openCalls(t, 1)
-	b.until(`((box) => (new MutationObserver((_, watch) => {
+	b.until(`new MutationObserver((_, watch) => {
 		if (!$('#view').innerText.includes('C-p0-2')) return;
-		const at = {clientX: box.x + 9, clientY: box.y + 9};
+		const box = $('.call button').getBoundingClientRect(), at = {clientX: box.x + 9, clientY: box.y + 9};
 		document.elementFromPoint(at.clientX, at.clientY).dispatchEvent(new MouseEvent('click', {...at, detail: 1, bubbles: true}));
 		watch.disconnect();
-	}).observe($('#view'), {childList: true}), true))($('.call button').getBoundingClientRect())`)
+	}).observe($('#view'), {childList: true}), true`)
 	h.Call("p0", apitest.Attic(2))
 	b.until("/Nothing was done|is acknowledged/.test($('#toast').innerText)")
 	wantStates(t, h, call.Open, call.Open)
