@@ -24,6 +24,8 @@ import (
 const (
 	maxFound       = 50
 	maxSearchBytes = 200
+	// maxSearched is how many retired events a search goes through, the latest first.
+	maxSearched = 4096
 	// searchReachM is how far from a place that is searched for an event's edge may be.
 	searchReachM = 2000
 )
@@ -51,7 +53,7 @@ func (s *server) getSearch(r *http.Request) (any, error) {
 	known, rules := s.Ledger.Catalog()
 	wanted, describer, overlay, latest := newSought(text, known, rules, redacted(r)), known.Describer(rules), known.Overlay(), s.Ledger.Latest()
 	events := []found{}
-	for i, e := range slices.Concat(known.Events, known.Faded) {
+	for i, e := range known.Known(maxSearched) {
 		if overlay.Shown(e.ID) != e.ID {
 			continue
 		}
