@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -28,7 +29,12 @@ func TestAnEarlierVersionsFolderOpensWhole(t *testing.T) {
 	photos := filepath.Join(t.TempDir(), "photos")
 	exported, err := r.crest("export", "--dir", r.Dir, "p0", "--photos", photos)
 	r.must(err)
-	// The one report without an id gains a field.
+	// Each report gains its origin, and the one without an id another field.
+	origin := regexp.MustCompile(`,"crest_origin":\{"id":"p0:[^}]*\}`)
+	if got := len(origin.FindAllString(exported, -1)); got != strings.Count(exported, "\n") {
+		t.Errorf("only %d lines have an origin", got)
+	}
+	exported = origin.ReplaceAllString(exported, "")
 	exported = strings.Replace(exported, `,"record_hash":"e85718c4e853e38f"`, "", 1)
 	if want, _ := fs.ReadFile(archive, "export.jsonl"); exported != string(want) {
 		t.Errorf("the export has changed:\n%s", exported)

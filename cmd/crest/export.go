@@ -54,7 +54,7 @@ func (f *exportFlags) run(cmd *cobra.Command, args []string) error {
 			return err
 		}
 	}
-	log, err := store.OpenReadOnly(dir)
+	log, err := store.OpenReadOnly(dir, store.WithProducer(id))
 	if err != nil {
 		return fmt.Errorf("cloudlet %s: %w", id, err)
 	}

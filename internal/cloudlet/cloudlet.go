@@ -49,7 +49,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	if cfg.Mirror != nil {
 		open = store.OpenMirrored
 	}
-	log, err := open(cfg.Dir, store.WithWitness(cfg.Witness, config.ClusterID(cfg.Cluster, cfg.HubKeys)+"/"+cfg.ID), store.WithSite(cfg.Site, cfg.MovedFrom))
+	log, err := open(cfg.Dir, store.WithProducer(cfg.ID), store.WithWitness(cfg.Witness, config.ClusterID(cfg.Cluster, cfg.HubKeys)+"/"+cfg.ID), store.WithSite(cfg.Site, cfg.MovedFrom))
 	if err != nil {
 		return err
 	}

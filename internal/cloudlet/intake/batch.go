@@ -48,7 +48,7 @@ func (h *handler) saveBatch(w http.ResponseWriter, r *http.Request, in *body) er
 	}
 	for i, result := range h.Store.SaveAll(r.Context(), submissions) {
 		if outcomes[places[i]] = h.outcome(result); result.Err == nil {
-			outcomes[places[i]].Warnings = h.pinWarnings(submissions[i].Report, noFix[places[i]])
+			outcomes[places[i]].Warnings = h.warningsOf(submissions[i].Report, noFix[places[i]], result)
 		}
 	}
 	writeOutcomes(w, in, outcomes)
@@ -98,5 +98,5 @@ func (h *handler) outcome(result store.Result) outcome {
 	if result.Err != nil {
 		return outcome{Outcome: report.Outcome{Status: statusOf(result.Err), Error: result.Err.Error()}}
 	}
-	return outcome{Outcome: report.Outcome{Status: savedStatus(result), Producer: h.Producer, Seq: result.Seq}, safety: h.safetyOf(result)}
+	return outcome{Outcome: report.Outcome{Status: savedStatus(result), Producer: h.Producer, Seq: result.Seq, Origin: result.Origin}, safety: h.safetyOf(result)}
 }

@@ -52,8 +52,8 @@ func (h *handler) historyOf(reporter, form string) (past history, err error) {
 
 // wordsOf returns what a saved report says, as filled.words gives it.
 func wordsOf(r report.Report) report.Report {
-	r.ID, r.Reporter, r.PhotoLocation, r.Corrects, r.CorrectsID, r.Replaced, r.PhotosOnly = "", "", nil, 0, "", false, false
-	r.FormerSite = nil
+	r = r.Words()
+	r.Reporter, r.PhotoLocation = "", nil
 	return r
 }
 

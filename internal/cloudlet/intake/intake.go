@@ -122,11 +122,12 @@ func (h *handler) saveOne(w http.ResponseWriter, r *http.Request, in *body) erro
 		return result.Err
 	}
 	serve.JSON(w, savedStatus(result), struct {
-		Producer string `json:"producer"`
-		Seq      uint64 `json:"seq,omitempty"`
+		Producer string          `json:"producer"`
+		Seq      uint64          `json:"seq,omitempty"`
+		Origin   report.OriginID `json:"origin"`
 		safety
 		Warnings []string `json:"warnings,omitempty"`
-	}{h.Producer, result.Seq, h.safetyOf(result), append(warnings, h.pinWarnings(&p.report, p.noFix)...)})
+	}{h.Producer, result.Seq, result.Origin, h.safetyOf(result), append(warnings, h.warningsOf(&p.report, p.noFix, result)...)})
 	return nil
 }
 
@@ -159,11 +160,11 @@ func (h *handler) accept(from newcomer.Sender, r *report.Report) error {
 	return h.admit(from, r)
 }
 
-// checkCorrection refuses one that names another sender's report by its seq. An id
+// checkCorrection refuses one that names another sender's report by its seq. An id or an origin
 // can name only the sender's own, and the store looks it up. So it does with a seq
 // that it cannot confirm while it holds reports.
 func (h *handler) checkCorrection(r *report.Report) error {
-	if r.Corrects == 0 || r.CorrectsID != "" {
+	if r.Corrects == 0 || r.CorrectsID != "" || !r.CorrectsOrigin.IsZero() {
 		return nil
 	}
 	mode, ended := h.Store.Mode()
@@ -174,7 +175,7 @@ func (h *handler) checkCorrection(r *report.Report) error {
 	case mode == store.Paused || closed(ended):
 		return store.ErrPaused
 	case own:
-		r.CorrectsID = earlier.Report.ID
+		r.CorrectsID, r.CorrectsOrigin = earlier.Report.ID, earlier.Report.Origin.ID
 		return nil
 	case mode == store.Holding:
 		return nil

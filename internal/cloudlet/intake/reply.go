@@ -53,17 +53,34 @@ func statusOf(err error) int {
 	return http.StatusInternalServerError
 }
 
-// safety is what a mirror, or the holding of a report, adds to a receipt.
+// safety is what a mirror, the holding of a report or a missing target adds to a receipt.
 type safety struct {
 	Mirrored *bool `json:"mirrored,omitempty"`
 	Held     bool  `json:"held,omitempty"`
+	// Target is "elsewhere" for a correction that has replaced nothing here.
+	Target string `json:"target,omitempty"`
 }
 
-func (h *handler) safetyOf(result store.Result) safety {
-	if !h.Store.Mirrored() && !result.Held || result.Err != nil {
-		return safety{}
+const strayWarning = "this cloudlet does not have the report that this corrects, so it has replaced nothing yet; " +
+	"it will once that report arrives, or the hubs find it at another cloudlet"
+
+// warningsOf returns what the sender of a saved report should know.
+func (h *handler) warningsOf(r *report.Report, noFix bool, result store.Result) []string {
+	warnings := h.pinWarnings(r, noFix)
+	if result.Stray {
+		warnings = append(warnings, strayWarning)
 	}
-	return safety{&result.Mirrored, result.Held}
+	return warnings
+}
+
+func (h *handler) safetyOf(result store.Result) (s safety) {
+	if result.Err == nil && (h.Store.Mirrored() || result.Held) {
+		s.Mirrored, s.Held = &result.Mirrored, result.Held
+	}
+	if result.Stray {
+		s.Target = "elsewhere"
+	}
+	return s
 }
 
 func savedStatus(result store.Result) int {

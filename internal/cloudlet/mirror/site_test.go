@@ -105,7 +105,8 @@ func (n *node) save(name string) store.Result {
 
 func (n *node) want(name string, want store.Result) {
 	n.t.Helper()
-	if got := n.save(name); got != want {
+	got := n.save(name)
+	if want.Origin = got.Origin; got != want || got.Origin.IsZero() != (got.Err != nil) {
 		n.t.Fatalf("saving %s gave %+v, want %+v", name, got, want)
 	}
 }

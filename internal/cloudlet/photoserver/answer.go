@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/report"
 	"crest/internal/photo"
 	"crest/internal/step/feature"
 )
@@ -79,7 +80,7 @@ func (a *Server) texts(q photo.Question, members []uint64) ([]photo.Report, erro
 
 // forHub keeps of the contact only the words that the report repeats, which the hub takes out of what a viewer reads.
 func forHub(saved store.Saved) photo.Report {
-	saved.Report.ID, saved.Report.CorrectsID = "", "" // they serve only the sender's retries
+	saved.Report.ID, saved.Report.CorrectsID, saved.Report.CorrectsOrigin = "", "", report.OriginID{} // they serve only the sender's retries
 	saved.Report.Contact = strings.Join(feature.RepeatedContact(&saved.Report), " ")
 	return photo.Report{Seq: saved.Seq, Received: saved.Received, Content: saved.Report}
 }

@@ -17,7 +17,7 @@ type arrival struct {
 	// at is when it came, as state.lived counts, unless it is not timed.
 	at    time.Duration
 	timed bool
-	// site is where the cloudlet stood, or nil if that is not known.
+	// site is where the cloudlet stood, if format 4 noted that. Now the origin has it.
 	site *report.Site
 }
 
@@ -62,10 +62,19 @@ func (s *state) uptimeAt(a arrival, now time.Duration) time.Duration {
 	return min(a.at-s.EarlierUptime, now)
 }
 
-// arriving returns content as it comes now.
-func (s *Store) arriving(next *state, content []byte) arrival {
-	return arrival{content, next.lived(s.machine.Uptime()), true, s.Site()}
+// arriving returns content as it comes now, with its new origin.
+func (s *Store) arriving(next *state, content []byte) (arrival, report.OriginID) {
+	r, photos, _ := decodeContent(content) // It was encoded here.
+	uptime := s.machine.Uptime()
+	r.Origin = s.newOrigin()
+	r.Origin.Earliest = next.Timeline.Passed().Time()
+	if now, known := next.Timeline.Now(uptime); known {
+		r.Origin.Earliest, r.Origin.Latest = now.Time(), max(now, next.Timeline.Floor).Time()
+	}
+	return arrival{content: encodeContent(&r, photos), at: next.lived(uptime), timed: true}, r.Origin.ID
 }
+
+func (a arrival) damaged() bool { return a.content == nil }
 
 // awaitsStamps reports whether the next boot would need to know how long this one lasted.
 func (s *Store) awaitsStamps() bool {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"log/slog"
 
 	"crest/internal/model/report"
@@ -90,13 +91,13 @@ func (s *Store) hasAsItWas(wanted token) bool {
 	return err == nil && tokenOf(saved) == wanted
 }
 
-// renamed holds the tokens that the reports up to a seq had before an import added its hash to their ids.
+// renamed holds the tokens that the reports up to a seq may have had in the other folder.
 type renamed struct {
 	through uint64
 	tokens  map[token]bool
 }
 
-// hasRenamed looks for a report whose id was taken, or that was outdated, when it was imported.
+// hasRenamed looks for a report that has no id, or whose id was taken, or that was outdated, when it came here.
 func (s *Store) hasRenamed(wanted token) bool {
 	now, known := s.current.Load(), &s.renamed
 	if known.tokens == nil {
@@ -105,14 +106,13 @@ func (s *Store) hasRenamed(wanted token) bool {
 	// What cannot be read stays owed, and is tried again.
 	_ = s.Scan(min(max(known.through, now.Astray.Since), now.Head), now.Head, func(saved Saved) error {
 		r := &saved.Report
-		if id := report.BeforeImport(r.ID); id != r.ID && id != "" {
-			r.ID = id
-			known.tokens[tokenOf(saved)] = true
-			r.Reporter = report.BeforeImport(r.Reporter)
-			known.tokens[tokenOf(saved)] = true
+		r.ID, r.Reporter = report.BeforeImport(cmp.Or(unsuffixed(r.ID), r.ID)), report.BeforeImport(r.Reporter)
+		its := tokenOf(saved)
+		if r.ID == "" && r.Origin.ID.Upgraded() { // Its key was a hash of its record in that folder.
+			its = its.withoutKey()
 		}
-		known.through = saved.Seq
+		known.through, known.tokens[its] = saved.Seq, true
 		return nil
 	})
-	return known.tokens[wanted]
+	return known.tokens[wanted] || known.tokens[wanted.withoutKey()]
 }

@@ -61,7 +61,6 @@ func TestALogIsLackingUntilTheReportsOfItsStandInAreImported(t *testing.T) {
 				s.Counted(10)
 			}
 			saved := all[len(all)-3+i]
-			saved.Report.ID = saved.Identity()
 			if hash := "~" + strings.Repeat("0a", 12); name == "renamed" && i > 0 {
 				if saved.Report.ID += hash; saved.Report.Reporter != "" {
 					saved.Report.Reporter += hash

@@ -13,21 +13,26 @@ type Digest [sha256.Size]byte
 
 func encodeContent(r *report.Report, photos []Digest) []byte {
 	kept := *r
-	kept.FormerSite = nil // The log's state has it.
-	return report.Append(make([]byte, 0, len(r.Text)+128), &kept, photos)
+	kept.FormerSite = nil // The origin has it.
+	return report.AppendSaved(make([]byte, 0, len(r.Text)+160), &kept, photos)
 }
 
 func decodeContent(content []byte) (report.Report, []Digest, error) {
 	return report.Decode[Digest](content)
 }
 
-// asSent returns a report without what the cloudlet works out from its log.
-func asSent(r report.Report) *report.Report {
-	r.Replaced, r.PhotosOnly = false, false
-	if r.CorrectsID != "" {
-		r.Corrects = 0
+// sameTarget reports whether a report corrects what a saved one does. That may have more names for it than were sent.
+func sameTarget(sent, saved *report.Report) bool {
+	switch a, b := sent.CorrectsID, saved.CorrectsID; {
+	case a != "" && b != "":
+		return a == b || a == unsuffixed(b) || b == unsuffixed(a)
+	case !sent.CorrectsOrigin.IsZero() && !saved.CorrectsOrigin.IsZero():
+		return sent.CorrectsOrigin == saved.CorrectsOrigin
+	case sent.IsCorrection():
+		return sent.Corrects != 0 && sent.Corrects == saved.Corrects
 	}
-	return &r
+	// An original that comes after two corrections of itself replaces one of them.
+	return saved.CorrectsID == "" && saved.CorrectsOrigin.IsZero() && (saved.Corrects == 0 || saved.Replaced)
 }
 
 // inFormat2 returns the fields that format 2 kept of a report.

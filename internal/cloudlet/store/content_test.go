@@ -3,15 +3,24 @@ package store
 import (
 	"reflect"
 	"testing"
+	"time"
 
 	"crest/internal/model/report"
 )
 
-// everything has every field set.
+// everything has every field of format 4 set.
 var everything = report.Report{
 	ID: "b", Reporter: "ana", Time: "t", Text: "fire", Tags: []string{"x"}, Location: &report.Location{Lat: 1, Lon: 2, AccuracyM: 4},
 	Place: "Elm", Landmark: &report.Landmark{Name: "Mill", Lat: 1, Lon: 2}, Here: true, PhotoLocation: &report.Location{Lat: 2, Lon: 1},
 	Danger: true, Contact: "555", Corrects: 1, CorrectsID: "a", Withdraws: true, Replaced: true, Relayed: true, PhotosOnly: true,
+}
+
+// withOrigins returns a report with the fields of format 5 too.
+func withOrigins(r report.Report) report.Report {
+	id := func(counter uint64) report.OriginID { return report.OriginID{Producer: "p", Boot: 9, Counter: counter} }
+	r.Origin = report.Origin{ID: id(2), Site: &report.Site{Lat: 1, Lon: 2}, Earliest: time.Unix(0, 3).UTC(), Latest: time.Unix(0, 4).UTC()}
+	r.CorrectsOrigin, r.ReplacedBy, r.Precedes, r.CountedElsewhere, r.Again, r.Row = id(1), id(3), 1, true, true, 6
+	return r
 }
 
 // These bytes are on cloudlets' disks, and never change.
@@ -20,12 +29,15 @@ const (
 
 	firstPart  = "\x01b\x03ana\x01t\x04fire\x01\x01x\x01" + one + two + four + "\x00"
 	secondPart = "\x03Elm\x01\x04Mill" + one + two + "\x01\x01" + two + one + "\x00\x00\x00\x00\x00\x00\x00\x00\x01\x03555\x01\x01a\x01"
+
+	boot       = "\x01p\x00\x00\x00\x00\x00\x00\x00\x09"
+	originPart = "\xff\xff\x7e\x02" + boot + "\x01\x02\x04\x01\x06\x01\x08\x01\x01\x01\x06\x03" + boot
 )
 
 func TestContentKeepsItsBytes(t *testing.T) {
 	e := everything
-	for field, value := range reflect.ValueOf(e).Fields() {
-		if kept := field.Name != "FormerSite"; kept && value.IsZero() { // The log's state has that.
+	for field, value := range reflect.ValueOf(withOrigins(e)).Fields() {
+		if kept := field.Name != "FormerSite"; kept && value.IsZero() { // The origin has that.
 			t.Fatalf("%s is not tested, and may not be saved", field.Name)
 		}
 	}
@@ -39,7 +51,8 @@ func TestContentKeepsItsBytes(t *testing.T) {
 		firstPart + secondPart:                  standing,
 		firstPart + secondPart + "\x01":         replaced,
 		firstPart + secondPart + "\x00\x01":     relayed,
-		firstPart + secondPart + "\x01\x01":     e,
+		originPart + firstPart + secondPart + "\x01\x01\x00\x00\x01\x01" + boot: withOrigins(e),
+		firstPart + secondPart + "\x01\x01":                                     e,
 	} {
 		if got, _, err := decodeContent([]byte(content)); err != nil || !reflect.DeepEqual(got, want) || string(encodeContent(&want, nil)) != content {
 			t.Errorf("%q is read as %+v, %v, and written as %q", content, got, err, encodeContent(&want, nil))
@@ -50,15 +63,15 @@ func TestContentKeepsItsBytes(t *testing.T) {
 func TestAMirrorHoldsEveryField(t *testing.T) {
 	s := openStore(t, t.TempDir())
 	s.SaveAll(t.Context(), []Submission{
-		{Report: &report.Report{ID: "a", Reporter: "ana", Text: "flood", CorrectsID: everything.ID}}, {Report: new(everything)},
+		{Report: &report.Report{ID: "c", Reporter: "ana", Text: "flood", CorrectsID: everything.ID}}, {Report: new(withOrigins(everything))},
 		{Report: &report.Report{ID: "form-a", Reporter: "ana", Text: "fire"}}, {Report: &report.Report{ID: "form-a.2", Reporter: "ana", Text: "fire", CorrectsID: "form-a"}},
 	})
 	mirror, err := OpenCopy(t.TempDir())
 	must(t, err)
 	defer mirror.Close()
 	must(t, mirror.Adopt(t.Context(), exportAll(t, s, 0)))
-	want := everything
-	want.PhotosOnly = false // The log decides that, and never of a withdrawal.
+	want := withOrigins(everything)
+	want.PhotosOnly, want.Again, want.Corrects, want.FormerSite = false, false, 0, want.Origin.Site // The log decides those.
 	if got, err := mirror.Get(2); err != nil || !reflect.DeepEqual(got.Report, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}

@@ -48,7 +48,6 @@ func (c *copier) run(ctx context.Context, keep uint64, holdRest bool) error {
 	if c.leavesGaps && keep == c.old.Head && c.old.Hash != 0 {
 		c.next.Hash = c.old.Hash
 	}
-	ids := moved{}
 	if holdRest {
 		err := c.each(ctx, keep, c.old.Head, func(seq uint64, r *record) error {
 			if r == nil {
@@ -57,13 +56,13 @@ func (c *copier) run(ctx context.Context, keep uint64, holdRest bool) error {
 			if r == nil || r.void() {
 				return nil
 			}
-			return c.add(c.next.Held.add(arrival{content: ids.unnumber(seq, *r), site: c.old.Sites.at(seq)}))
+			return c.add(c.next.Held.add(view{state: &c.old}.unnumber(seq, *r, 0)))
 		})
 		if err != nil {
 			return err
 		}
 	}
-	if err := c.copyHeld(ids); err != nil {
+	if err := c.copyHeld(); err != nil {
 		return err
 	}
 	if keep < c.old.Head || c.lost > 0 { // Format 2's reports may not be the first that are held.
@@ -133,7 +132,7 @@ func (c *copier) copyRecord(seq uint64, r *record) (err error) {
 	} else if c.last, err = c.replacement(seq - 1); err != nil {
 		return err
 	}
-	c.keys = append(c.keys, c.last.keys())
+	c.keys = append(c.keys, c.last.keys(seq))
 	return c.add(c.next.grow([]record{c.last}))
 }
 
@@ -155,12 +154,17 @@ func (c *copier) replacement(after uint64) (r record, err error) {
 	return c.last.voidAfter(after), nil
 }
 
-func (c *copier) copyHeld(ids moved) error {
+func (c *copier) copyHeld() error {
+	var before uint64
+	hold := func(a arrival) error {
+		before++
+		return c.add(c.next.Held.add(c.old.withOrigin(a, before)))
+	}
 	keep := func(fragments []fragment) error {
 		for _, f := range fragments {
 			payload, err := c.wreck.read(f)
 			if err == nil {
-				err = c.add(c.next.Held.add(ids.followHeld(decodeArrival(payload))))
+				err = hold(decodeArrival(payload))
 			}
 			if err != nil {
 				return err
@@ -174,7 +178,7 @@ func (c *copier) copyHeld(ids moved) error {
 			held, err = file.held(place)
 		}
 		if err == nil {
-			err = c.add(c.next.Held.add(ids.followHeld(held)))
+			err = hold(held)
 		} else if errors.Is(err, ErrCorrupt) {
 			err = c.carveHeld(place, keep)
 		}
@@ -182,7 +186,7 @@ func (c *copier) copyHeld(ids moved) error {
 			return err
 		}
 	}
-	if c.from == nil && c.old.Version < formatVersion {
+	if c.from == nil && c.old.Version < placesSince {
 		return keep(c.wreck.hashed)
 	}
 	return nil

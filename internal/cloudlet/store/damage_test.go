@@ -83,12 +83,12 @@ func (f folder) lostBy(t *testing.T, damage func(image []byte)) int {
 	retry := func(all []Saved) error {
 		var retries []Submission
 		for _, saved := range all {
-			retries = append(retries, Submission{Report: &saved.Report})
+			retries = append(retries, retryOf(saved))
 		}
 		for i, got := range s.SaveAll(t.Context(), retries) {
 			if got.Err != nil {
 				return got.Err
-			} else if got != (Result{Seq: all[i].Seq, Repeated: true}) {
+			} else if got != (Result{Seq: all[i].Seq, Origin: all[i].Report.Origin.ID, Repeated: true}) {
 				t.Fatalf("a retry of report %d gets %+v", all[i].Seq, got)
 			}
 		}
@@ -184,7 +184,7 @@ func TestAnIndexThatHidesKeysCannotSaveAReportTwice(t *testing.T) {
 	must(t, err)
 	var retries []Submission
 	for _, saved := range all {
-		retries = append(retries, Submission{Report: &saved.Report})
+		retries = append(retries, retryOf(saved))
 	}
 	for _, page := range []func(*testing.T, []byte, table) []byte{lastLeafOf, topOf} {
 		overwrite(t, s, func(image []byte) { binary.NativeEndian.PutUint16(page(t, image, retryTable)[10:], 1) })

@@ -49,7 +49,7 @@ func createDisk(dir string, first entry) error {
 		return err
 	}
 	err = db.Update(func(tx *bolt.Tx) error {
-		for _, t := range []table{stateTable, logTable, retryTable, waitingTable} {
+		for _, t := range []table{stateTable, logTable, retryTable, waitingTable, correctionTable} {
 			if _, err := tx.CreateBucket([]byte(t)); err != nil {
 				return err
 			}
@@ -153,6 +153,9 @@ func (d *disk) write(entries []entry) error {
 func put(tx *bolt.Tx, entries []entry) error {
 	for _, e := range entries {
 		b, err := bucket(tx, e.table)
+		if errors.Is(err, errUnlisted) {
+			continue
+		}
 		if err != nil {
 			return err
 		}
@@ -172,7 +175,9 @@ func put(tx *bolt.Tx, entries []entry) error {
 }
 
 func bucket(tx *bolt.Tx, t table) (b *bolt.Bucket, err error) {
-	if b = tx.Bucket([]byte(t)); b == nil {
+	if b = tx.Bucket([]byte(t)); b == nil && t == correctionTable {
+		return nil, errUnlisted
+	} else if b == nil {
 		return nil, fmt.Errorf("no %s table: %w", t, ErrCorrupt)
 	}
 	if t == logTable {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -167,6 +168,7 @@ func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 				t.Opened = min(t.Opened, own.Timeline.Opened) // No report is stamped before that, and the held ones came since.
 			}
 		}
+		s.families.Purge()
 		return s.extend(next, e.records)
 	})
 }
@@ -190,7 +192,7 @@ func (s *Store) Expect(ctx context.Context, head, reach uint64) error {
 // Shelter returns what holds the reports of a log that has parted from this one, given
 // its extracts in order. They get new seqs at Resume, or before the next report or cut.
 func (s *Store) Shelter(ctx context.Context) func(*Extract) error {
-	ids := moved{}
+	var parting uint64
 	return func(e *Extract) error {
 		var strange []arrival
 		for i, r := range e.records {
@@ -201,7 +203,8 @@ func (s *Store) Shelter(ctx context.Context) func(*Extract) error {
 				return err
 			}
 			if own != r.hash && !r.void() {
-				strange = append(strange, arrival{content: ids.unnumber(seq, r), site: e.source.Sites.at(seq)})
+				parting = cmp.Or(parting, seq)
+				strange = append(strange, view{state: &e.source}.unnumber(seq, r, s.placeOfUnstamped(e, parting)))
 			}
 		}
 		return s.change(ctx, func(next state) error {
@@ -209,4 +212,13 @@ func (s *Store) Shelter(ctx context.Context) func(*Extract) error {
 			return s.commit(next, entries...)
 		})
 	}
+}
+
+// placeOfUnstamped returns the seq before which a parted log's reports belong if no clock tells. That log was left
+// behind when this one went on, so they come first, unless it stood in for this one and gave up its reports.
+func (s *Store) placeOfUnstamped(e *Extract, parting uint64) uint64 {
+	if stoodIn := e.source.Voids > s.current.Load().Voids; stoodIn {
+		return 0
+	}
+	return parting
 }

@@ -18,7 +18,8 @@ import (
 
 // formatVersion covers the tables below and the folder's layout. In format 2 no content
 // has a second part. Before format 4 the retry keys have no links, and held reports no places.
-const formatVersion, oldestFormat = 4, 2
+// Before format 5 no content has an origin, and there is no correctionTable. upgrade.go deals with those.
+const formatVersion, oldestFormat = 5, 2
 
 // A table's every value ends in the CRC-32C of its key and the rest of the value.
 type table string
@@ -32,6 +33,8 @@ const (
 	retryTable table = "retry"
 	// waitingTable maps a heldKey to the arrival of a report that has no seq yet.
 	waitingTable table = "waiting"
+	// correctionTable has a correctionKey for each report that names or replaces another, and no values.
+	correctionTable table = "corrections"
 )
 
 var (
@@ -70,6 +73,11 @@ type state struct {
 	Hash     uint64         `json:"hash"`
 	Timeline clock.Timeline `json:"timeline"`
 	Extent
+	// Producer is the cloudlet's ID, and Counter the highest that it has put in an origin.
+	Producer string `json:"producer,omitempty"`
+	Counter  uint64 `json:"counter,omitempty"`
+	// UpgradedBoot is the boot in the origins of the records that were saved without one.
+	UpgradedBoot uint64 `json:"upgraded_boot,omitempty"`
 	// Held is this disk's own, and is not taken from a twin.
 	Held span `json:"held,omitzero"`
 	// EarlierUptime is this disk's own too: see lived.
@@ -143,15 +151,7 @@ func decodeState(payload []byte) (state, error) {
 		return state{}, fmt.Errorf("its state is unreadable: %w", ErrCorrupt)
 	}
 	s.Reach = max(s.Reach, s.Head)
-	if s.Version < formatVersion && s.Voids > 0 {
-		s.Inherited = s.Head
-	}
-	switch s.Version {
-	case 2:
-		s.Format2, s.Format3 = s.Head, s.Head
-	case 3:
-		s.Format3 = s.Head
-	}
+	s.noteFormat()
 	return s, nil
 }
 
@@ -176,9 +176,9 @@ func chain(prev uint64, reading clock.Reading, content []byte) record {
 func (r record) void() bool { return len(r.content) == 0 }
 
 // keys returns those under which the index has a record that has passed its checksum.
-func (r record) keys() []retryKey {
+func (r record) keys(seq uint64) []retryKey {
 	content, _, _ := decodeContent(r.content) // A void has none.
-	return keysOf(&content)
+	return keysOf(seq, &content)
 }
 
 func (r record) encode() []byte {

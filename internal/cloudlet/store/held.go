@@ -1,13 +1,11 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -42,38 +40,6 @@ func (d *disk) held(place uint64) (arrival, error) {
 		err = fmt.Errorf("a held report is missing: %w", ErrCorrupt)
 	}
 	return decodeArrival(payload), err
-}
-
-// moved holds, by their old seqs, the reports that gave up those seqs, each with any id that it got then.
-type moved map[uint64]string
-
-// unnumber returns the content of a record that must give up its seq. One without an
-// id gets its Identity, so that it enters the log once even if a merge is repeated.
-func (m moved) unnumber(seq uint64, r record) []byte {
-	content := r.content
-	m[seq] = ""
-	if rep, _, _ := decodeContent(content); rep.ID == "" {
-		content, m[seq] = withIDSuffix(content, r.hash), suffixed("", r.hash)
-	}
-	return m.follow(content)
-}
-
-// follow makes a correction name by id the report that it named by an old seq.
-func (m moved) follow(content []byte) []byte {
-	r, photos, _ := decodeContent(content) // It has passed its checksum.
-	if r.CorrectsID == "" {
-		r.CorrectsID = m[r.Corrects]
-	}
-	return encodeContent(asSent(r), photos)
-}
-
-// followHeld is follow for a held report, which keeps a seq that is still its target's.
-func (m moved) followHeld(a arrival) arrival {
-	r, _, _ := decodeContent(a.content) // It has passed its checksum.
-	if _, gaveUp := m[r.Corrects]; gaveUp {
-		a.content = m.follow(a.content)
-	}
-	return a
 }
 
 // heldIndex finds held reports by their retry keys. It belongs to the writer.
@@ -120,15 +86,16 @@ func (s *Store) hold(reports []pending) {
 	next, arrived := s.current.Load().state, map[retryKey][]byte{}
 	var fresh []arrival
 	for _, p := range reports {
-		known := s.judgeHeld(p, arrived[p.key])
-		*p.result = Result{Held: known.Err == nil, Err: known.Err}
-		switch {
-		case known != (Result{}):
-		case p.key == (retryKey{}):
-			fresh = append(fresh, s.arriving(&next, withIDSuffix(p.content, rand.Uint64())))
-		default:
-			fresh, arrived[p.key] = append(fresh, s.arriving(&next, p.content)), p.content
+		known := Result{Err: ErrPaused} // Only a whole log can tell whether it has an origin.
+		if p.origin.IsZero() {
+			known = s.judgeHeld(p, arrived[p.key])
 		}
+		if known == (Result{}) {
+			var a arrival
+			a, known.Origin = s.arriving(&next, p.content)
+			fresh, arrived[p.key] = append(fresh, a), a.content
+		}
+		*p.result = Result{Origin: known.Origin, Held: known.Err == nil, Err: known.Err}
 	}
 	if len(fresh) == 0 {
 		return
@@ -188,27 +155,24 @@ func (s *Store) heldByFormat2(key retryKey) bool {
 // Held returns how many reports wait outside the log, where Scan does not see them.
 func (s *Store) Held() uint64 { return s.current.Load().Held.count() }
 
-// EachHeld is ScanHeld for a stopped cloudlet's folder of any format, and gives the photos too.
+// EachHeld is ScanHeld for a folder of any format, also a stopped cloudlet's, and gives the photos too.
 func (s *Store) EachHeld(fn func(Saved, []Digest) error) error {
-	var intact []arrival
-	now, damaged := s.current.Load(), false
-	err := s.disk.walk(waitingTable, nil, func(key, value []byte) bool {
-		if payload, whole := verify(key, value); whole {
-			intact = append(intact, decodeArrival(bytes.Clone(payload)))
-		} else {
-			damaged = true
+	var all []arrival
+	read := func(now state) (err error) {
+		all, _, err = s.allHeld(&now)
+		if err == nil && (uint64(len(all)) < now.Held.count() || slices.ContainsFunc(all, arrival.damaged)) {
+			err = fmt.Errorf("a held report is missing or fails its checksum: %w", ErrCorrupt)
 		}
-		return true
-	})
-	for _, a := range intact {
-		saved := heldAs(a.content)
-		saved.Report.FormerSite = now.Sites.named(cmp.Or(a.site, now.Sites.at(now.Head)), s.Site())
-		if err := fn(saved, record{content: a.content}.photos()); err != nil {
+		return err
+	}
+	err := s.change(context.Background(), read)
+	if errors.Is(err, ErrReadOnly) {
+		err = read(s.current.Load().state)
+	}
+	for _, a := range slices.DeleteFunc(all, arrival.damaged) {
+		if err := fn(s.view().held(a.content), record{content: a.content}.photos()); err != nil {
 			return err
 		}
-	}
-	if err == nil && (damaged || uint64(len(intact)) < s.Held()) {
-		err = fmt.Errorf("a held report is missing or fails its checksum: %w", ErrCorrupt)
 	}
 	return err
 }
@@ -229,14 +193,21 @@ func (s *Store) ScanHeld(after uint64, fn func(place uint64, saved Saved) error)
 		if a.content == nil {
 			return err
 		}
-		saved := heldAs(a.content)
-		saved.Report.FormerSite, saved.Waited = s.current.Load().Sites.named(a.site, s.Site()), waited
+		saved := s.view().held(a.content)
+		saved.Waited = waited
 		if err := fn(after, saved); err != nil {
 			return err
 		}
 	}
 }
 
+func (v view) held(content []byte) Saved {
+	saved := heldAs(content)
+	v.complete(&saved.Report)
+	return saved
+}
+
+// heldAs returns content just as it is stored.
 func heldAs(content []byte) Saved {
 	r, photos, _ := decodeContent(content) // It has passed its checksum.
 	return Saved{Report: r, Photos: len(photos)}
@@ -261,7 +232,8 @@ func (s *Store) admitHeld() error {
 			reports, size = append(reports, p), size+len(a.content)
 			deletions = append(deletions, entry{waitingTable, heldKey(next.Held.After), nil})
 		}
-		fresh, _ := s.number(reports)
+		n := s.number(reports)
+		fresh := n.fresh
 		for _, p := range reports {
 			if p.result.Err != nil {
 				return p.result.Err
@@ -271,32 +243,10 @@ func (s *Store) admitHeld() error {
 			next.HeldFormat2 -= uint64(len(reports))
 			next.Format2 = next.Head + uint64(len(fresh))
 		}
-		if err := s.append(next, fresh, deletions...); err != nil {
+		if err := n.commit(next, deletions...); err != nil {
 			return err
 		}
 		slog.Info("held reports are in the log now", "reports", len(fresh), "saved", s.Head())
 	}
 	return nil
-}
-
-// placeHashed gives places to the reports that an earlier format held under their hashes.
-// A damaged one gets a place that stays empty, which the repair counts as a loss.
-func (s *Store) placeHashed(next *state) (entries []entry, err error) {
-	if next.Version == formatVersion {
-		return nil, nil
-	}
-	var deletions []entry
-	err = s.disk.walk(waitingTable, nil, func(key, value []byte) bool {
-		deletions = append(deletions, entry{waitingTable, bytes.Clone(key), nil})
-		if content, whole := verify(key, value); whole {
-			entries = append(entries, next.Held.add(arrival{content: content})...)
-		} else {
-			next.Held.Through++
-		}
-		return true
-	})
-	if next.Version == 2 {
-		next.HeldFormat2 = next.Held.count()
-	}
-	return append(deletions, entries...), err
 }

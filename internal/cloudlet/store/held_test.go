@@ -14,7 +14,7 @@ func holdAll(t testing.TB, s *Store, reports ...*report.Report) {
 	t.Helper()
 	must(t, s.Suspend(t.Context(), Holding))
 	for _, r := range reports {
-		if got := s.SaveAll(t.Context(), []Submission{{Report: r}})[0]; got != (Result{Held: true}) {
+		if got := s.SaveAll(t.Context(), []Submission{{Report: r}})[0]; got.Origin.IsZero() || got != (Result{Origin: got.Origin, Held: true}) {
 			t.Fatalf("holding %v gave %+v", r, got)
 		}
 	}

@@ -43,3 +43,9 @@ func scanAll(s *Store) (all []Saved, err error) {
 	})
 	return all, err
 }
+
+// retryOf returns a saved report as its phone sends it again.
+func retryOf(saved Saved) Submission {
+	saved.Report.Origin = report.Origin{}
+	return Submission{Report: &saved.Report}
+}

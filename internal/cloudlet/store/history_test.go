@@ -133,23 +133,20 @@ func standing(t *testing.T, reports []report.Report) (texts []string) {
 	return slices.Sorted(slices.Values(texts))
 }
 
-// promised is standing by the ids alone. A correction replaces its target whenever it comes, and of two that
-// correct one family the later to arrive stands, or else what has already corrected that one.
+// promised is standing by the ids alone. Of the versions of a family that no other corrects, the last to arrive stands.
 func promised(reports []report.Report) (texts []string) {
-	family, stands := map[string]string{}, map[string]report.Report{}
-	find := func(id string) string {
-		for family[id] != "" {
-			id = family[id]
-		}
-		return id
+	target, corrected, stands := map[string]string{}, map[string]bool{}, map[string]report.Report{}
+	for _, r := range reports {
+		target[r.ID], corrected[r.CorrectsID] = r.CorrectsID, true
 	}
 	for _, r := range reports {
-		winner, overtaken := stands[r.ID]
-		if delete(stands, r.ID); !overtaken {
-			winner = r
+		first := r.ID
+		for target[first] != "" {
+			first = target[first]
 		}
-		family[r.ID] = r.CorrectsID
-		stands[find(r.ID)] = winner
+		if !corrected[r.ID] {
+			stands[first] = r
+		}
 	}
 	for _, r := range stands {
 		if !r.Withdraws {

@@ -2,151 +2,251 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 
+	"crest/internal/model/family"
 	"crest/internal/model/report"
 )
 
-// numbering gives seqs to the reports of one commit.
+// numbering gives seqs to the reports of one commit. Its lookups see those too, and give a zero Saved for a report that is not there.
 type numbering struct {
 	*Store
-	fresh []pending
-	// byKey finds the fresh ones, which the index does not have yet.
-	byKey map[retryKey]pending
-	// familyReads counts the reports that were read to link corrections, less their own shares. searched has what that found, by reporter.
-	familyReads int
-	searched    map[string]*outrunVersions
+	// fresh are the new records, and dependent the reports whose results rest on one of those.
+	fresh, dependent []pending
+	// freshKeys has the seqs of the fresh ones, which the index lacks yet.
+	freshKeys map[retryKey]uint64
+	logs      map[string]*family.Log
+	// failure means that a family is only half linked, so nothing may be committed.
+	failure error
 }
 
-// number gives every report its result, as if the commit will succeed. It
-// returns the new ones, and those whose result rests on a new one.
-func (s *Store) number(reports []pending) (fresh, dependent []pending) {
-	n := numbering{Store: s, byKey: map[retryKey]pending{}}
+// number gives every report its result, as if the commit will succeed.
+func (s *Store) number(reports []pending) *numbering {
+	n := &numbering{Store: s, freshKeys: map[retryKey]uint64{}, logs: map[string]*family.Log{}}
 	for _, p := range reports {
-		if _, ok := n.byKey[p.key]; ok {
-			dependent = append(dependent, p)
+		result, err := n.take(p)
+		if err != nil {
+			result = Result{Err: s.notice(err)}
 		}
-		if err := n.nameTarget(&p); err != nil {
-			*p.result = Result{Err: err}
-			continue
+		if *p.result = result; n.freshKeys[p.key] != 0 || result.Seq > s.Head() {
+			n.dependent = append(n.dependent, p)
 		}
-		known := n.judge(p)
-		if p.held != nil && errors.Is(known.Err, ErrConflict) {
-			p = p.alias()
-			known = n.judge(p)
-		}
-		if known == (Result{}) {
-			known = n.add(p)
-		}
-		*p.result = known
 	}
-	return n.fresh, dependent
+	return n
 }
 
-// nameTarget gives a correction by seq the id of that report, which could not be looked up
-// if the correction was held. If that is not its sender's, it gets an id that names nothing.
-func (n *numbering) nameTarget(p *pending) error {
-	r, photos, _ := decodeContent(p.content) // It was encoded here, or has passed its checksum.
-	if r.Corrects == 0 || r.CorrectsID != "" {
-		return nil
+// commit appends the fresh reports to next, along with any other entries.
+func (n *numbering) commit(next state, others ...entry) error {
+	err := n.failure
+	if err == nil {
+		err = n.Store.append(next, n.fresh, others...)
 	}
-	target, err := n.Get(r.Corrects)
-	switch {
-	case err == nil && target.Report.Reporter == r.Reporter:
-		r.CorrectsID = target.Report.ID
-	case err == nil || errors.Is(err, ErrNotFound):
-		r.CorrectsID = suffixed("unknown", r.Corrects)
-	default:
-		return err
-	}
-	p.content = encodeContent(&r, photos)
-	return nil
-}
-
-func (n *numbering) judge(p pending) Result {
-	if original, ok := n.byKey[p.key]; ok {
-		return n.repeatOf(p, original.result.Seq, original.content)
-	}
-	return n.findOriginal(p)
-}
-
-func (n *numbering) add(p pending) Result {
-	r, photos, _ := decodeContent(p.content) // It was encoded here, or has passed its checksum.
-	if err := n.link(&r); err != nil {
-		return Result{Err: n.notice(err)}
-	}
-	p.content = encodeContent(&r, photos)
-	n.fresh = append(n.fresh, p)
-	for _, key := range keysOf(&r) {
-		n.byKey[key] = p
-	}
-	return Result{Seq: n.Head() + uint64(len(n.fresh))}
-}
-
-// link joins a report to the one that it corrects by id, and to a correction of
-// itself that came first. If two reports were acknowledged with that id, it takes the
-// one whose seq it has, or else the later.
-func (n *numbering) link(r *report.Report) (err error) {
-	confirmed, err := n.seqNamesTarget(r)
-	if err != nil {
-		return err
-	}
-	if r.CorrectsID != "" && !confirmed {
-		if r.Corrects, err = n.seqOf(keyOf(aliased, r.Reporter, r.CorrectsID), keyOf(own, r.Reporter, r.CorrectsID)); err != nil {
-			return err
-		}
-	}
-	if err := n.passToOvertaker(r); err != nil {
-		return err
-	}
-	if err := n.passToStandingPart(r); err != nil {
-		return err
-	}
-	correction, err := n.seqOf(keyOf(awaited, r.Reporter, r.ID))
-	if r.Replaced, r.PhotosOnly = correction != 0, false; err != nil || r.Corrects == 0 {
-		return err
-	}
-	target, err := n.reportAt(r.Corrects)
-	if errors.Is(err, ErrNotFound) {
-		return nil
-	}
-	if target.Reporter == r.Reporter {
-		r.Corrects, r.PhotosOnly = cmp.Or(target.PhotosOf(), r.Corrects), r.Restates(&target)
+	if err == nil {
+		n.keepFamilies()
 	}
 	return err
 }
 
-// reportAt is Get, for the reports of this commit too.
-func (n *numbering) reportAt(seq uint64) (report.Report, error) {
-	if head := n.Head(); seq > head && seq-head <= uint64(len(n.fresh)) {
-		r, _, err := decodeContent(n.fresh[seq-head-1].content)
-		return r, err
+func (n *numbering) keepFamilies() {
+	for reporter, log := range n.logs {
+		n.families.Add(reporter, log)
 	}
-	saved, err := n.Get(seq)
-	return saved.Report, err
 }
 
-// seqNamesTarget reports whether a correction's seq and id are those of one report of its sender's.
-func (n *numbering) seqNamesTarget(r *report.Report) (bool, error) {
-	if r.Corrects == 0 || r.CorrectsID == "" {
-		return false, nil
+func (n *numbering) take(p pending) (Result, error) {
+	r, photos, _ := decodeContent(p.content) // It was encoded here, or has passed its checksum.
+	first, err := n.sameOrigin(&r)
+	if first.Seq != 0 || err != nil {
+		return Result{Seq: first.Seq, Origin: first.Report.Origin.ID, Repeated: true}, err
 	}
-	target, err := n.Get(r.Corrects)
-	if errors.Is(err, ErrNotFound) {
-		return false, nil
+	stray := false
+	if r.IsCorrection() {
+		if stray, err = n.nameTarget(&r); err != nil {
+			return Result{}, err
+		}
+		p.content = encodeContent(&r, photos)
 	}
-	return target.Report.Reporter == r.Reporter && target.Report.ID == r.CorrectsID, err
+	known := n.judge(p)
+	if acknowledged := !p.origin.IsZero(); acknowledged && errors.Is(known.Err, ErrConflict) {
+		p = p.alias()
+		r.ID, known = heldAs(p.content).Report.ID, n.judge(p)
+	}
+	if err = known.Err; known == (Result{}) {
+		known, err = n.add(p, &r, photos)
+	}
+	known.Stray = stray
+	return known, err
 }
 
-// seqOf returns the seq under the first key that has one, or 0.
-func (n *numbering) seqOf(keys ...retryKey) (uint64, error) {
-	for _, key := range keys {
-		if p, ok := n.byKey[key]; ok {
-			return p.result.Seq, nil
-		}
-		if seq, err := n.retries.find(n.disk, key); seq != 0 || err != nil {
-			return seq, err
+// sameOrigin returns the log's own copy of a report. If another report has its origin, it gets the next boot that is free.
+func (n *numbering) sameOrigin(r *report.Report) (Saved, error) {
+	for r.Origin.ID = n.view().identify(r.Origin.ID, 0); ; r.Origin.ID.Boot++ {
+		if saved, err := n.byOrigin(r.Origin.ID); saved.Seq == 0 || !sharesOriginOnly(r, &saved.Report) {
+			return saved, err
 		}
 	}
-	return 0, nil
+}
+
+// nameTarget gives a correction the id and the origin of its target, if the log has that. A seq that is not its
+// sender's, which could not be refused if the correction was held, becomes an id that names nothing.
+func (n *numbering) nameTarget(r *report.Report) (stray bool, err error) {
+	r.CorrectsOrigin = n.view().identify(r.CorrectsOrigin, 0)
+	target, err := n.findTarget(r)
+	if target.isOf(r.Reporter) {
+		r.CorrectsID, r.CorrectsOrigin = target.Report.ID, target.Report.Origin.ID
+	} else if r.CorrectsID == "" && r.CorrectsOrigin.IsZero() {
+		r.CorrectsID = suffixed("unknown", r.Corrects)
+	}
+	return !target.isOf(r.Reporter), err
+}
+
+// findTarget goes by the origin if that is given. Of two reports that were acknowledged with
+// one id, it takes the one whose seq is given, or else the later.
+func (n *numbering) findTarget(r *report.Report) (Saved, error) {
+	if !r.CorrectsOrigin.IsZero() {
+		return n.byOrigin(r.CorrectsOrigin)
+	}
+	target, err := n.get(r.Corrects)
+	if err != nil || r.CorrectsID == "" || target.isOf(r.Reporter) && target.Report.ID == r.CorrectsID {
+		return target, err
+	}
+	if target, err = n.byKey(keyOf(aliased, r.Reporter, r.CorrectsID)); target.Seq != 0 || err != nil {
+		return target, err
+	}
+	return n.byKey(keyOf(own, r.Reporter, r.CorrectsID))
+}
+
+func (n *numbering) judge(p pending) Result {
+	if seq := n.freshKeys[p.key]; seq != 0 {
+		return n.repeatOf(p, seq, n.fresh[seq-n.Head()-1].content)
+	}
+	return n.findOriginal(p)
+}
+
+// add appends a report that is new to the log.
+func (n *numbering) add(p pending, r *report.Report, photos []Digest) (_ Result, err error) {
+	if !r.Origin.Latest.IsZero() {
+		if r.Precedes, err = n.placeOf(r.Origin.Latest); err != nil {
+			return Result{}, err
+		}
+	}
+	log, err := n.familiesFor(r)
+	if err != nil {
+		return Result{}, err
+	}
+	if r.Origin.IsZero() {
+		r.Origin = n.newOrigin()
+	}
+	var link family.Link
+	var repeats []family.Repeat
+	if log != nil {
+		link, repeats = log.Add(family.VersionOf(r), family.Place{Seq: n.nextSeq(), Precedes: r.Precedes}, func(seq uint64) bool {
+			target, err := n.get(seq)
+			return err == nil && r.Restates(&target.Report)
+		})
+	}
+	link.Set(r)
+	result := Result{Seq: n.nextSeq(), Origin: r.Origin.ID}
+	n.append(p, r, photos)
+	for _, repeat := range repeats {
+		n.failure = cmp.Or(n.failure, n.repeat(repeat))
+	}
+	return result, nil
+}
+
+// familiesFor returns the Log that a new report belongs in, with its target, or nil if it neither corrects nor is corrected.
+func (n *numbering) familiesFor(r *report.Report) (*family.Log, error) {
+	log, err := n.familiesOf(r.Reporter)
+	switch {
+	case err != nil || r.Reporter == "":
+		return nil, err
+	case r.IsCorrection():
+		n.logs[r.Reporter] = cmp.Or(log, family.NewLog())
+		return n.logs[r.Reporter], n.noteTargets(n.logs[r.Reporter], r)
+	case log != nil && log.Names(family.VersionOf(r)):
+		return log, nil
+	}
+	return nil, nil
+}
+
+// repeat appends a report that the log has, in its old place by order.
+func (n *numbering) repeat(again family.Repeat) error {
+	record, err := n.record(again.Of)
+	if err != nil {
+		return err
+	}
+	saved, err := n.view().saved(again.Of, record)
+	r := unnumbered(saved.Report)
+	again.Set(r)
+	r.Again, r.Precedes = true, cmp.Or(saved.Report.Precedes, again.Of)
+	n.append(pending{result: new(Result)}, r, record.photos())
+	return err
+}
+
+func (n *numbering) nextSeq() uint64 { return n.Head() + uint64(len(n.fresh)) + 1 }
+
+func (n *numbering) append(p pending, r *report.Report, photos []Digest) {
+	for _, key := range keysOf(n.nextSeq(), r) {
+		n.freshKeys[key] = n.nextSeq()
+	}
+	p.content = encodeContent(r, photos)
+	n.fresh = append(n.fresh, p)
+}
+
+func (n *numbering) record(seq uint64) (record, error) {
+	if head := n.Head(); seq > head && seq < n.nextSeq() {
+		return record{content: n.fresh[seq-head-1].content}, nil
+	}
+	return n.Store.record(seq)
+}
+
+func (n *numbering) get(seq uint64) (Saved, error) {
+	if seq == 0 || seq >= n.nextSeq() {
+		return Saved{}, nil
+	}
+	record, err := n.record(seq)
+	if err != nil || record.void() {
+		return Saved{}, err
+	}
+	return n.view().saved(seq, record)
+}
+
+func (n *numbering) byKey(key retryKey) (_ Saved, err error) {
+	seq := n.freshKeys[key]
+	if seq == 0 {
+		if seq, err = n.retries.find(n.disk, key); err != nil {
+			return Saved{}, err
+		}
+	}
+	return n.get(seq)
+}
+
+func (n *numbering) byOrigin(id report.OriginID) (Saved, error) {
+	if id.IsZero() {
+		return Saved{}, nil
+	}
+	saved, err := n.get(id.Counter)
+	if err == nil && saved.Report.Origin.ID != id {
+		saved, err = n.byKey(originKey(id))
+	}
+	if saved.Report.Origin.ID != id {
+		return Saved{}, err
+	}
+	return saved, err
+}
+
+// amend commits the records that write adds of the cloudlet's own accord.
+func (s *Store) amend(ctx context.Context, write func(*numbering) error) error {
+	defer s.awaitTwin()
+	return s.changeTime(ctx, func(state) error {
+		if err := s.admitHeld(); err != nil {
+			return err
+		}
+		n := s.number(nil)
+		if err := write(n); err != nil || len(n.fresh) == 0 {
+			return s.notice(err)
+		}
+		return n.commit(s.current.Load().state)
+	})
 }

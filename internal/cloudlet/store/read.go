@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -24,17 +26,17 @@ type Saved struct {
 	SavedBy time.Time
 	// Waited is how long a report from ScanHeld has been held, at least.
 	Waited time.Duration
-	// Origin is the hash of its record, if it has no id.
-	Origin uint64
+	// Hash is that of its record, if that was saved without an origin.
+	Hash uint64
 }
 
-// Identity names the report among its reporter's for good, whatever becomes of its seq.
-// A report without an id gets this one if a merge moves it.
+// Identity names the report among its reporter's: by its id, or else by a hash of its origin.
 func (s Saved) Identity() string {
 	if s.Report.ID != "" {
 		return s.Report.ID
 	}
-	return suffixed("", s.Origin)
+	key := originKey(s.Report.Origin.ID)
+	return suffixed("", cmp.Or(s.Hash, binary.BigEndian.Uint64(key[:])))
 }
 
 // Scan calls fn for the reports with after < seq <= through, in order, and stops
@@ -44,28 +46,16 @@ func (s *Store) Scan(after, through uint64, fn func(Saved) error) error {
 	if err := s.checkHeld(through); err != nil {
 		return err
 	}
-	now, site := s.current.Load(), s.Site()
-	timeline := &now.Timeline
+	now := s.view()
 	for after < through {
 		records, readErr := s.disk.records(after, through, scanChunk)
 		for _, r := range records {
 			if after++; r.void() {
 				continue
 			}
-			content, photos, err := decodeContent(r.content)
+			saved, err := now.saved(after, r)
 			if err != nil {
-				return corruptReport(after)
-			}
-			content.FormerSite = now.Sites.named(now.Sites.at(after), site)
-			saved := Saved{Seq: after, Report: content, Photos: len(photos)}
-			if content.ID == "" {
-				saved.Origin = r.hash
-			}
-			if after <= timeline.Stamped {
-				saved.Received = timeline.StampOf(after, r.reading).Time()
-			}
-			if after <= timeline.Stamped && timeline.OnlyBounds(after) {
-				saved.SavedBy = timeline.SavedBy(after, r.reading).Time()
+				return err
 			}
 			if err := fn(saved); err != nil {
 				return err
@@ -106,8 +96,24 @@ func (s *Store) Find(reporter, id string) (Saved, error) {
 }
 
 // FindWithPhotos is Find, and lists the report's photos too.
-func (s *Store) FindWithPhotos(reporter, id string) (saved Saved, photos []Digest, err error) {
-	key, began := keyOf(own, reporter, id), s.term.Load()
+func (s *Store) FindWithPhotos(reporter, id string) (Saved, []Digest, error) {
+	return s.find(keyOf(own, reporter, id))
+}
+
+// Name stands for a reporter and an id, and does not show them.
+type Name retryKey
+
+// NameOf returns the zero Name for an empty id.
+func NameOf(reporter, id string) Name { return Name(keyOf(own, reporter, id)) }
+
+// FindName is Find for a Name.
+func (s *Store) FindName(name Name) (Saved, error) {
+	saved, _, err := s.find(retryKey(name))
+	return saved, err
+}
+
+func (s *Store) find(key retryKey) (saved Saved, photos []Digest, err error) {
+	began := s.term.Load()
 	if s.role != reader && (began.mode == Paused || !s.retries.knows(s.Head())) {
 		return Saved{}, nil, ErrPaused
 	}
@@ -118,7 +124,7 @@ func (s *Store) FindWithPhotos(reporter, id string) (saved Saved, photos []Diges
 			return Saved{}, nil, err
 		}
 		if len(held) > 0 {
-			return heldAs(held[len(held)-1]), record{content: held[len(held)-1]}.photos(), nil
+			return s.view().held(held[len(held)-1]), record{content: held[len(held)-1]}.photos(), nil
 		}
 	}
 	seq, err := s.retries.find(s.disk, key)

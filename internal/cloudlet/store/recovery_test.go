@@ -16,10 +16,10 @@ import (
 func TestACorrectionBySeqKeepsItsTargetWhenAnIDIsUsedTwice(t *testing.T) {
 	for _, held := range []bool{false, true} {
 		s, elsewhere := openStore(t, t.TempDir()), openStore(t, t.TempDir())
-		saveText(t, s, "1", 1)
-		_, _, err := elsewhere.Save(t.Context(), &report.Report{ID: "1", Text: "gas"}, nil)
+		must(t, s.SaveAll(t.Context(), []Submission{{Report: &report.Report{ID: "1", Reporter: "ana", Text: "fire"}}})[0].Err)
+		_, _, err := elsewhere.Save(t.Context(), &report.Report{ID: "1", Reporter: "ana", Text: "gas"}, nil)
 		must(t, errors.Join(err, s.Shelter(t.Context())(exportAll(t, elsewhere, 0))))
-		withdrawal := &report.Report{ID: "w", Corrects: 1, CorrectsID: "1", Withdraws: true}
+		withdrawal := &report.Report{ID: "w", Reporter: "ana", Corrects: 1, CorrectsID: "1", Withdraws: true}
 		if held {
 			holdAll(t, s, withdrawal)
 			must(t, errors.Join(s.Repair(t.Context(), nil), s.Resume(t.Context())))

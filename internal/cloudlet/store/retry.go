@@ -27,11 +27,11 @@ type retryKey [16]byte
 type relation byte
 
 const (
-	own      relation = iota
-	awaited           // that of the report which it corrects, if that was not in the log, or its own correction already was
-	aliased           // the one that it was acknowledged with, and that belongs to another
-	outrun            // its reporter's again, if its own correction was in the log before it
-	followed          // the seq of the report which it corrects
+	own relation = 0
+	// aliased is the id that a report was acknowledged with, and that belongs to another.
+	aliased relation = 2
+	// originating is no id, but the boot and the counter of its origin.
+	originating relation = 5
 )
 
 func keyOf(is relation, reporter, id string) retryKey {
@@ -50,24 +50,26 @@ func keyOf(is relation, reporter, id string) retryKey {
 
 func retryKeyOf(r *report.Report) retryKey { return keyOf(own, r.Reporter, r.ID) }
 
-func keysOf(r *report.Report) []retryKey {
+func originKey(id report.OriginID) retryKey {
+	return keyOf(originating, string(seqKey(id.Boot)), string(seqKey(id.Counter)))
+}
+
+func keysOf(seq uint64, r *report.Report) []retryKey {
+	if r.Again { // A retry still gets its first receipt.
+		return nil
+	}
 	keys := []retryKey{retryKeyOf(r), keyOf(aliased, r.Reporter, unsuffixed(r.ID))}
-	if (r.Corrects == 0 || r.Replaced) && r.Reporter != "" { // A report without a reporter can replace no other.
-		keys = append(keys, keyOf(awaited, r.Reporter, r.CorrectsID))
-	}
-	if r.Corrects != 0 {
-		keys = append(keys, followerKey(r.Reporter, r.Corrects))
-	}
-	if r.Replaced {
-		keys = append(keys, keyOf(outrun, r.Reporter, r.Reporter))
+	// Most reports have their counter as their seq, and are found by that.
+	if !r.Origin.IsZero() && r.Origin.ID.Counter != seq {
+		keys = append(keys, originKey(r.Origin.ID))
 	}
 	return slices.DeleteFunc(keys, func(key retryKey) bool { return key == retryKey{} })
 }
 
-func keysOfAll(records []record) [][]retryKey {
+func keysOfAll(after uint64, records []record) [][]retryKey {
 	keys := make([][]retryKey, len(records))
 	for i, r := range records {
-		keys[i] = r.keys()
+		keys[i] = r.keys(after + uint64(i) + 1)
 	}
 	return keys
 }
@@ -174,7 +176,7 @@ func (x *retryIndex) recover(d *disk, head uint64) (damage error) {
 	}
 	for after := max(x.through, head-min(head, unindexedTail)); after < head; {
 		records, err := d.records(after, head, scanChunk)
-		keys := keysOfAll(records)
+		keys := keysOfAll(after, records)
 		if errors.Is(err, ErrCorrupt) {
 			damage, keys = err, append(keys, nil)
 		} else if err != nil {

@@ -12,13 +12,17 @@ import (
 // token stands for one confirmed report: its retry key, and a hash of its text. No report's is zero.
 type token [len(retryKey{}) + 8]byte
 
-// tokenOf uses the id under which a report is imported from an export.
 func tokenOf(saved Saved) token {
 	key := keyOf(own, saved.Report.Reporter, saved.Identity())
 	return token(binary.BigEndian.AppendUint64(key[:], xxhash.Sum64String(saved.Report.Text)))
 }
 
 func (t token) key() retryKey { return retryKey(t[:]) }
+
+func (t token) withoutKey() token {
+	clear(t[:len(retryKey{})])
+	return t
+}
 
 // roll is a file beside the outer witness. Each report that the cloudlet takes, on whatever folder, has
 // the next place in it. A place that could not be written or read matches no report, so it stays owed.

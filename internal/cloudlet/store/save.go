@@ -13,6 +13,8 @@ import (
 
 // Submission is a report to save, with its photos.
 type Submission struct {
+	// A Report that has an Origin keeps it. It is a repeat if the log has that origin, and
+	// is never a conflict. It gets ErrPaused unless it can have a seq at once.
 	Report *report.Report
 	Photos []*Upload
 	// Kept are photos of a saved report, which come first in this one.
@@ -29,11 +31,14 @@ func (sub Submission) digests() []Digest {
 
 // Result is what became of a Submission.
 type Result struct {
-	Seq uint64
+	Seq    uint64
+	Origin report.OriginID
 	// Repeated means that the same report had been saved before, as Seq.
 	Repeated bool
 	// Held means that the report is durable but has no seq, as the log is Holding or cannot number those before it.
 	Held bool
+	// Stray means that it is a correction, and that the log lacks the report which it names.
+	Stray bool
 	// Mirrored means that the log's copy has the report too.
 	Mirrored bool
 	Err      error
@@ -78,11 +83,15 @@ func (s *Store) saveHere(ctx context.Context, submissions []Submission) []Result
 	req := &request{done: make(chan struct{})}
 	results := make([]Result, len(submissions))
 	for i, sub := range submissions {
-		p := pending{key: retryKeyOf(sub.Report), content: encodeContent(sub.Report, sub.digests()), result: &results[i]}
+		p := pending{key: retryKeyOf(sub.Report), origin: sub.Report.Origin.ID, result: &results[i]}
+		if !p.origin.IsZero() {
+			sub.Report = unnumbered(*sub.Report)
+		}
+		p.content = encodeContent(sub.Report, sub.digests())
 		p.unlocated = sub.Report.PhotoLocation == nil && slices.ContainsFunc(sub.Photos, func(u *Upload) bool { return !u.Spooled() })
 		if len(sub.Photos) > 0 {
 			// Looking first keeps a retry or a conflict from writing photos.
-			if s.term.Load().mode == Numbering {
+			if s.term.Load().mode == Numbering && p.origin.IsZero() {
 				results[i] = s.findOriginal(p)
 				if results[i].Repeated {
 					s.replaceLost(sub.Photos)
@@ -115,20 +124,25 @@ type pending struct {
 	result  *Result
 	// unlocated means that its photos could not be read, and might have given it a position.
 	unlocated bool
-	// held is set if it was acknowledged without a seq, and so cannot be refused.
+	// origin is set if it has been acknowledged before, here or elsewhere, and so cannot be refused.
+	origin report.OriginID
+	// held is set if it has waited outside the log.
 	held *arrival
 }
 
 // pendingOf takes content that has passed its checksum.
 func pendingOf(content []byte) pending {
 	r, _, _ := decodeContent(content)
-	return pending{key: retryKeyOf(&r), content: content, result: new(Result)}
+	return pending{key: retryKeyOf(&r), origin: r.Origin.ID, content: content, result: new(Result)}
 }
 
 // alias returns p as it is saved if it was acknowledged before its id was found
 // to belong to another report.
 func (p pending) alias() pending {
-	renamed := pendingOf(withIDSuffix(p.content, xxhash.Sum64(p.content)))
+	r, photos, _ := decodeContent(p.content) // It was encoded here, or has passed its checksum.
+	said := new(r.Words())
+	said.CorrectsID = r.CorrectsID
+	renamed := pendingOf(withIDSuffix(p.content, xxhash.Sum64(encodeContent(said, photos))))
 	p.key, p.content = renamed.key, renamed.content
 	return p
 }
@@ -182,10 +196,10 @@ func (s *Store) repeatOf(p pending, seq uint64, content []byte) Result {
 	if p.unlocated || savedBy(now.Format3) && len(photos) > 0 && saved.PhotoLocation == nil {
 		sent.PhotoLocation = saved.PhotoLocation
 	}
-	if !bytes.Equal(encodeContent(asSent(sent), photos), encodeContent(asSent(saved), savedPhotos)) {
+	if !sameTarget(&sent, &saved) || !bytes.Equal(encodeContent(new(sent.Words()), photos), encodeContent(new(saved.Words()), savedPhotos)) {
 		return Result{Err: ErrConflict}
 	}
-	return Result{Seq: seq, Repeated: true}
+	return Result{Seq: seq, Origin: s.view().identify(saved.Origin.ID, seq), Repeated: true}
 }
 
 // Compare returns the seq of r if it is in the log with whatever photos, or ErrNotFound or ErrConflict.

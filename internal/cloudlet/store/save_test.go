@@ -22,7 +22,7 @@ func TestReportsAndPhotosSurviveARestart(t *testing.T) {
 	_, _, err := s.Save(t.Context(), full, photos)
 	must(t, err)
 	saveText(t, s, "Inundación en Peñón", 2)
-	id := s.LogID()
+	id, boot := s.LogID(), s.boot
 	must(t, s.Close())
 
 	s, err = OpenReadOnly(dir)
@@ -31,6 +31,9 @@ func TestReportsAndPhotosSurviveARestart(t *testing.T) {
 	got, err := scanAll(s)
 	must(t, err)
 	want := []Saved{{Seq: 1, Report: *full, Photos: 3}, {Seq: 2, Report: report.Report{ID: "Inundación en Peñón", Text: "Inundación en Peñón"}}}
+	for i := range want {
+		want[i].Report.Origin.ID = report.OriginID{Boot: boot, Counter: want[i].Seq}
+	}
 	if diff := cmp.Diff(want, got); diff != "" || s.LogID() != id {
 		t.Errorf("log %d became %d: %s", id, s.LogID(), diff)
 	}
@@ -96,7 +99,13 @@ func TestWhatCountsAsARetry(t *testing.T) {
 	}
 	together, apart := openStore(t, t.TempDir()).SaveAll(t.Context(), batch), openStore(t, t.TempDir())
 	for i, c := range cases {
-		if alone := apart.SaveAll(t.Context(), batch[i:i+1])[0]; alone != c.want || together[i] != c.want {
+		alone := apart.SaveAll(t.Context(), batch[i:i+1])[0]
+		for _, got := range []*Result{&alone, &together[i]} {
+			if got.Origin.Boot = 0; got.Origin.Counter != got.Seq {
+				t.Errorf("report %d got %v", i, *got)
+			}
+		}
+		if c.want.Origin.Counter = c.want.Seq; alone != c.want || together[i] != c.want {
 			t.Errorf("report %d got %v alone and %v in a batch; want %v", i, alone, together[i], c.want)
 		}
 	}

@@ -64,21 +64,6 @@ func (s sites) at(seq uint64) *report.Site {
 	return s.Now
 }
 
-// with notes that the newest report was held at a site, or if that is nil, where the one before it was saved.
-func (s sites) with(seq uint64, site *report.Site) sites {
-	before := s.at(seq - 1)
-	if site = cmp.Or(site, before); site == nil || s.Now == nil || *site == *s.Now {
-		return s
-	}
-	// The ranges are closed up to the report before, so that this one's covers no other.
-	s.Former = slices.DeleteFunc(slices.Clone(s.Former), func(f formerSite) bool { return f.Through >= seq-1 })
-	if *before != *site {
-		s.Former = append(s.Former, formerSite{seq - 1, *before})
-	}
-	s.Former = append(s.Former, formerSite{seq, *site})
-	return s
-}
-
 // trimmed leaves the seqs after keep to the present site.
 func (s sites) trimmed(keep uint64) sites {
 	s.Former = slices.Clone(s.Former)

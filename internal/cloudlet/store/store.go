@@ -6,12 +6,15 @@
 // and the log's state together, and only afterwards moves Head and
 // answers. Cuts and clock samples take their turn on the same writer.
 //
+// Each report gets its origin when it is first saved, held or not. One that comes with an
+// origin, from a merge or from another cloudlet, keeps it and enters the log once.
+//
 // A mirrored log has a twin on another machine: a store opened as a copy, which
 // adopts what this one exports. Package mirror carries it there.
 //
 // A store's folder holds:
 //
-//	reports.db           the log, the index of retry keys and the state
+//	reports.db           the log, its indexes and the state
 //	reports.witness      the newest root and state, in case reports.db loses them
 //	reports.db.damaged   the log as it was before its last repair
 //	reports.db.parked    a damaged log that waits for room for its repair
@@ -25,15 +28,19 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"crest/internal/base/boltfile"
 	"crest/internal/base/durable"
 	"crest/internal/cloudlet/clock"
+	"crest/internal/model/family"
 	"crest/internal/model/report"
 )
 
@@ -82,6 +89,9 @@ type Store struct {
 	// rewinds counts the times that saved reports have had to give up their seqs.
 	rewinds atomic.Uint64
 	damage  damage
+	// producer is that of WithProducer, and boot is in every origin that this store gives.
+	producer string
+	boot     uint64
 	// site and siteBefore are those of WithSite.
 	site, siteBefore *report.Site
 	// outerPath and owner are those of WithWitness.
@@ -97,6 +107,8 @@ type Store struct {
 	// These belong to the writer.
 	persist      func([]entry) error // disk.write, unless a test makes it fail
 	savedAnchor  *clock.Anchor
+	counter      uint64 // that of the last origin given
+	families     *simplelru.LRU[string, *family.Log]
 	heldIndex    heldIndex
 	renamed      renamed
 	arrived      span // the places in the roll whose reports were found in this file
@@ -119,7 +131,9 @@ func Open(dir string, options ...Option) (*Store, error) {
 }
 
 // OpenReadOnly opens the log of a stopped cloudlet, and changes nothing in dir.
-func OpenReadOnly(dir string) (*Store, error) { return open(dir, reader, clock.Local()) }
+func OpenReadOnly(dir string, options ...Option) (*Store, error) {
+	return open(dir, reader, clock.Local(), options...)
+}
 
 // OpenMirrored is Open for a log that has a copy. It starts Paused.
 func OpenMirrored(dir string, options ...Option) (*Store, error) {
@@ -134,6 +148,7 @@ func open(dir string, role role, machine clock.Machine, options ...Option) (*Sto
 		dir: dir, role: role, machine: machine, space: newSpace(dir), damage: newDamage(),
 		saves: make(chan *request), tasks: make(chan func()),
 		closing: make(chan struct{}), stopped: make(chan struct{}),
+		boot: rand.Uint64N(report.UpgradedBoot), families: newFamilies(),
 		twin: twin{photoAsks: make(chan PhotoAsk)},
 	}
 	for _, option := range options {
@@ -251,7 +266,7 @@ func (s *Store) bringUpToDate(saved *state) error {
 	if err := s.notice(s.retries.recover(s.disk, saved.Head)); err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	entries, err := s.placeHashed(saved)
+	entries, err := s.upgradeHeld(saved)
 	if err != nil {
 		return err
 	}
@@ -262,6 +277,7 @@ func (s *Store) bringUpToDate(saved *state) error {
 		}
 	}
 	s.heldIndex, s.arrived, s.renamed = heldIndex{}, span{}, renamed{}
+	s.families.Purge()
 	s.disk.witness.record(*saved)
 	return nil
 }

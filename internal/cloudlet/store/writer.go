@@ -129,16 +129,17 @@ func (s *Store) saveGroup(first *request) {
 		s.hold(reports)
 		return
 	}
-	fresh, dependent := s.number(reports)
+	n := s.number(reports)
+	fresh := n.fresh
 	if len(fresh) == 0 {
 		return
 	}
 	err := ErrDiskFull
 	if s.space.admits(fresh) {
-		err = s.append(s.current.Load().state, fresh)
+		err = n.commit(s.current.Load().state)
 	}
 	if err != nil {
-		fail(slices.Concat(fresh, dependent), err)
+		fail(slices.Concat(fresh, n.dependent), err)
 	}
 	s.welcomeAstray()
 }
@@ -151,23 +152,20 @@ func (s *Store) append(next state, fresh []pending, others ...entry) error {
 	for i, p := range fresh {
 		if seq := next.Head + uint64(i+1); p.held != nil {
 			records[i] = chain(hash, next.Timeline.AppendHeld(next.uptimeAt(*p.held, uptime), uptime, seq), p.content)
-			next.Sites = next.Sites.with(seq, p.held.site)
 		} else {
 			records[i] = chain(hash, next.Timeline.Append(uptime, seq), p.content)
 		}
 		hash = records[i].hash
 	}
 	s.disk.witness.outer.expect(len(records), s.Held() > 0, func(i int) token {
-		saved := heldAs(records[i].content)
-		saved.Origin = records[i].hash
-		return tokenOf(saved)
+		return tokenOf(heldAs(records[i].content))
 	})
 	return s.extend(next, records, others...)
 }
 
 // extend commits next, with records after its head.
 func (s *Store) extend(next state, records []record, others ...entry) error {
-	after, keys := next.Head, keysOfAll(records)
+	after, keys := next.Head, keysOfAll(next.Head, records)
 	entries := slices.Concat(next.grow(records), s.retries.entries(after, keys), others)
 	if err := s.makeDurable(&next, entries); err != nil {
 		return err
@@ -183,6 +181,7 @@ func (s *state) grow(records []record) []entry {
 	for i, r := range records {
 		s.Head, s.Hash = s.Head+1, r.hash
 		entries[i] = newEntry(logTable, seqKey(s.Head), r.encode())
+		entries = append(entries, r.listing(s.Head)...)
 	}
 	s.Reach = max(s.Reach, s.Head)
 	return entries
@@ -201,6 +200,7 @@ func (s *Store) makeDurable(next *state, entries []entry) error {
 	if s.role != copied {
 		next.Version = formatVersion
 		next.Commit++
+		next.Producer, next.Counter = s.Producer(), max(next.Counter, s.counter)
 		if s.term.Load().mode == Numbering {
 			next.NewVoids = 0
 		}

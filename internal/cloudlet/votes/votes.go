@@ -112,7 +112,9 @@ func (c *Cache) readThrough(stop uint64) error {
 		}
 		votes := make([]tally.Vote, len(reports))
 		parallel.Each(len(reports), func(i int) {
-			votes[i], _ = c.reader.Vote(c.producer, site, reports[i].Seq, reports[i].Report.Standing())
+			if standing := c.reader.Rules.Standing(c.producer, &reports[i].Report); standing != nil {
+				votes[i], _ = c.reader.Vote(c.producer, site, reports[i].Seq, standing)
+			}
 		})
 		for i := range reports {
 			if of := reports[i].Report.PhotosOf(); of != 0 {

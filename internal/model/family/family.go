@@ -7,14 +7,19 @@
 // The answer depends only on the set of versions, so any order of arrival gives the same one.
 package family
 
-import "crest/internal/model/report"
+import (
+	"cmp"
+	"slices"
+
+	"crest/internal/model/report"
+)
 
 // Version is what matters here of one report. All versions in a call are one reporter's, and have different origins.
 type Version struct {
 	Origin report.Origin
-	// ID is the sender's name for it, or empty.
+	// ID is the sender's name for it, or empty. Two versions with one ID are of one family.
 	ID string
-	// A correction names its target by origin, by ID or by both. The origin decides if that version is at hand.
+	// A correction names its target by origin, by ID or by both.
 	CorrectsOrigin report.OriginID
 	CorrectsID     string
 }
@@ -27,23 +32,14 @@ func VersionOf(r *report.Report) Version {
 // Standing returns, for each version, the index of the one that stands for its family.
 // So version i stands if the result has i at i, and two versions with equal results are of one family.
 func Standing(versions []Version) []int {
-	families, corrected := join(versions)
-	// Only versions that correct each other in a ring are all corrected. The newest of those stands.
-	prevails := func(a, b int) bool {
-		if corrected[a] != corrected[b] {
-			return corrected[b]
-		}
-		return versions[a].Origin.Compare(versions[b].Origin) > 0
-	}
-	best := map[int]int{}
-	for i := range versions {
-		if rival, found := best[families.find(i)]; !found || prevails(i, rival) {
-			best[families.find(i)] = i
-		}
+	all, members, index := set{}, make([]*member, len(versions)), map[*member]int{}
+	for i, v := range versions {
+		members[i] = all.add(v, 0)
+		index[members[i]] = i
 	}
 	standing := make([]int, len(versions))
-	for i := range standing {
-		standing[i] = best[families.find(i)]
+	for i, m := range members {
+		standing[i] = index[m.family().standing()]
 	}
 	return standing
 }
@@ -54,50 +50,116 @@ type name struct {
 	id     string
 }
 
-// join sorts versions into families, and marks those that another corrects.
-func join(versions []Version) (families sets, corrected []bool) {
-	families, corrected = make(sets, len(versions)), make([]bool, len(versions))
-	// Two forks of a log can each have accepted an ID. It then means the newer report.
-	bearer := map[name]int{}
-	for i, v := range versions {
-		families[i], bearer[name{origin: v.Origin.ID}] = i, i
-		if rival, taken := bearer[name{id: v.ID}]; !taken || v.Origin.Compare(versions[rival].Origin) > 0 {
-			bearer[name{id: v.ID}] = i
-		}
-	}
-	delete(bearer, name{})
-	// awaiting has a version that corrects each missing one.
-	awaiting := map[name]int{}
-	for i, v := range versions {
-		byOrigin, byID := name{origin: v.CorrectsOrigin}, name{id: v.CorrectsID}
-		target, found := bearer[byOrigin]
-		if !found {
-			target, found = bearer[byID]
-		}
-		if found {
-			families.unite(i, target)
-			corrected[target] = corrected[target] || target != i
-			continue
-		}
-		for _, missing := range []name{byOrigin, byID} {
-			if sibling, found := awaiting[missing]; found && missing != (name{}) {
-				families.unite(i, sibling)
-			}
-			awaiting[missing] = i
-		}
-	}
-	return families, corrected
+func namesOf(origin report.OriginID, id string) []name {
+	return slices.DeleteFunc([]name{{origin: origin}, {id: id}}, func(n name) bool { return n == name{} })
 }
 
-// sets is a partition of indexes. Each leads, through others, to the one that represents its set.
-type sets []int
+// set holds every name that a version bears or corrects.
+type set map[name]*node
 
-func (s sets) find(i int) int {
-	for s[i] != i {
-		s[i] = s[s[i]]
-		i = s[i]
-	}
-	return i
+type node struct {
+	group *group
+	// bearer is nil while that version is missing.
+	bearer    *member
+	corrected bool
 }
 
-func (s sets) unite(a, b int) { s[s.find(a)] = s.find(b) }
+// member is a version in a set.
+type member struct {
+	origin report.Origin
+	// place orders versions before their origins do.
+	place uint64
+	names []*node
+	group *group
+	inLog
+}
+
+func (m *member) compare(other *member) int {
+	return cmp.Or(cmp.Compare(m.place, other.place), m.origin.Compare(other.origin))
+}
+
+func (m *member) corrected() bool {
+	return slices.ContainsFunc(m.names, func(n *node) bool { return n.corrected })
+}
+
+func (m *member) family() *group { return m.group.root() }
+
+func (s set) add(v Version, place uint64) *member {
+	m := &member{origin: v.Origin, place: place}
+	m.group = &group{members: []*member{m}, candidates: []*member{m}, newest: m}
+	join := func(n name) *node {
+		if s[n] == nil {
+			s[n] = &node{group: m.group}
+		}
+		s[n].group.root().unite(m.family())
+		return s[n]
+	}
+	own := namesOf(v.Origin.ID, v.ID)
+	for _, n := range own {
+		m.names = append(m.names, join(n))
+		s[n].bearer = m
+	}
+	for _, n := range namesOf(v.CorrectsOrigin, v.CorrectsID) {
+		if !slices.Contains(own, n) {
+			join(n).corrected = true
+		}
+	}
+	return m
+}
+
+// bearer returns the version with an origin, or else the one with an ID, or nil.
+func (s set) bearer(origin report.OriginID, id string) *member {
+	for _, n := range namesOf(origin, id) {
+		if s[n] != nil && s[n].bearer != nil {
+			return s[n].bearer
+		}
+	}
+	return nil
+}
+
+// group is a family, unless it has become part of another.
+type group struct {
+	partOf  *group
+	members []*member
+	newest  *member
+	// candidates, the oldest first, include every member that no other corrects.
+	candidates []*member
+	// chains include every chain of a Log in which a member counts.
+	chains []*chain
+}
+
+func (g *group) root() *group {
+	for g.partOf != nil {
+		g = g.partOf
+	}
+	return g
+}
+
+// unite moves the smaller family into the larger, so that no member moves often.
+func (g *group) unite(other *group) {
+	if g == other {
+		return
+	}
+	if len(g.members) < len(other.members) {
+		g, other = other, g
+	}
+	for _, m := range other.candidates {
+		at, _ := slices.BinarySearchFunc(g.candidates, m, (*member).compare)
+		g.candidates = slices.Insert(g.candidates, at, m)
+	}
+	if other.newest.compare(g.newest) > 0 {
+		g.newest = other.newest
+	}
+	g.members, g.chains = append(g.members, other.members...), append(g.chains, other.chains...)
+	*other = group{partOf: g}
+}
+
+func (g *group) standing() *member {
+	for n := len(g.candidates); n > 0; n-- {
+		if m := g.candidates[n-1]; !m.corrected() {
+			return m
+		}
+		g.candidates = g.candidates[:n-1]
+	}
+	return g.newest // They correct each other in a ring.
+}

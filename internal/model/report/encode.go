@@ -1,6 +1,7 @@
 package report
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"math"
 	"slices"
@@ -8,7 +9,7 @@ import (
 	"crest/internal/base/wire"
 )
 
-// Append appends a report and the digests of its photos, as cloudlets store them. It gives
+// Append appends a report and the digests of its photos, without its origin. It gives
 // equal bytes exactly for equal reports with equal photos. The fields after the photos are a
 // second part, which is left out if all are empty. Those from Replaced on are written only as far as they are set.
 func Append[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []byte {
@@ -40,12 +41,15 @@ func Append[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []
 	w.Uint(r.Corrects)
 	w.Text(r.CorrectsID)
 	w.Bool(r.Withdraws)
-	for flags := []bool{r.Replaced, r.Relayed, r.PhotosOnly, r.FormerSite != nil}; slices.Contains(flags, true); flags = flags[1:] {
+	for flags := []bool{r.Replaced, r.Relayed, r.PhotosOnly, r.FormerSite != nil, !r.CorrectsOrigin.IsZero()}; slices.Contains(flags, true); flags = flags[1:] {
 		w.Bool(flags[0])
 	}
 	if site := r.FormerSite; site != nil {
 		w.Int(int64(site.Lat))
 		w.Int(int64(site.Lon))
+	}
+	if !r.CorrectsOrigin.IsZero() {
+		r.CorrectsOrigin.Write(&w)
 	}
 	for _, b := range w[first:] {
 		if b != 0 {
@@ -55,10 +59,33 @@ func Append[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []
 	return w[:first]
 }
 
-// Decode reads what Append wrote.
+// savedMark begins what AppendSaved writes. No id is so long that Append could begin with it.
+var savedMark = []byte{0xff, 0xff, 0x7e}
+
+// AppendSaved is Append with the report's origin, and the rest of what only a log keeps.
+func AppendSaved[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []byte {
+	w := wire.Writer(to)
+	if !r.Origin.IsZero() || r.Row != 0 || !r.ReplacedBy.IsZero() {
+		w = append(w, savedMark...)
+		r.Origin.Write(&w)
+		w.Uint(r.Precedes)
+		w.Bool(r.CountedElsewhere)
+		w.Bool(r.Again)
+		w.Uint(uint64(r.Row))
+		r.ReplacedBy.Write(&w)
+	}
+	return Append(w, r, photos)
+}
+
+// Decode reads what Append or AppendSaved wrote.
 func Decode[Digest ~[sha256.Size]byte](content []byte) (r Report, photos []Digest, err error) {
+	content, saved := bytes.CutPrefix(content, savedMark)
 	in := wire.NewReader(content)
-	r = Report{ID: in.Text(), Reporter: in.Text(), Time: in.Text(), Text: in.Text()}
+	if saved {
+		r.Origin, r.Precedes, r.CountedElsewhere, r.Again, r.Row = ReadOrigin(in), in.Uint(), in.Bool(), in.Bool(), Key(in.Uint())
+		r.ReplacedBy = ReadOriginID(in)
+	}
+	r.ID, r.Reporter, r.Time, r.Text = in.Text(), in.Text(), in.Text(), in.Text()
 	if n := in.Len(); n > 0 {
 		r.Tags = make([]string, n)
 		for i := range r.Tags {
@@ -82,6 +109,9 @@ func Decode[Digest ~[sha256.Size]byte](content []byte) (r Report, photos []Diges
 		r.PhotosOnly = in.More() && in.Bool()
 		if in.More() && in.Bool() {
 			r.FormerSite = &Site{Lat: int32(in.Int()), Lon: int32(in.Int())}
+		}
+		if in.More() && in.Bool() {
+			r.CorrectsOrigin = ReadOriginID(in)
 		}
 	}
 	return r, photos, in.End()

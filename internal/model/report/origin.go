@@ -113,16 +113,10 @@ func (o Origin) Compare(other Origin) int {
 
 // SurelyBefore reports whether o is known to have come before other. Of two reports, neither may be.
 func (o Origin) SurelyBefore(other Origin) bool {
-	sameProducer, countedFirst := o.ID.Producer == other.ID.Producer, o.ID.Counter < other.ID.Counter
-	switch {
-	case sameProducer && o.ID.Boot == other.ID.Boot:
-		return countedFirst
-	case o.CameBefore(other.Earliest):
-		return true
-	case other.CameBefore(o.Earliest):
-		return false
+	if o.ID.Producer == other.ID.Producer && o.ID.Boot == other.ID.Boot {
+		return o.ID.Counter < other.ID.Counter
 	}
-	return sameProducer && countedFirst
+	return o.CameBefore(other.Earliest)
 }
 
 // CameBefore reports whether the report is known to have come before a moment.

@@ -44,8 +44,10 @@ func decode(data []byte) (Report, error) {
 		ID, Reporter, Time, Text, Tags, Location, Place, Landmark, Here json.RawMessage
 		Danger, Contact, Corrects, Withdraws, Relayed                   json.RawMessage
 
-		PhotoLocation json.RawMessage `json:"photo_location"`
-		CorrectsID    json.RawMessage `json:"corrects_id"`
+		PhotoLocation  json.RawMessage `json:"photo_location"`
+		CorrectsID     json.RawMessage `json:"corrects_id"`
+		CorrectsOrigin json.RawMessage `json:"corrects_origin"`
+		Row            json.RawMessage `json:"import_row"`
 	}
 	if err := json.Unmarshal(data, &in); err != nil {
 		cause := "it is not an object"
@@ -70,6 +72,8 @@ func decode(data []byte) (Report, error) {
 	f.read(in.Contact, &r.Contact, "contact", "a string")
 	f.read(in.Corrects, &r.Corrects, "corrects", "the seq of a receipt")
 	f.read(in.CorrectsID, &r.CorrectsID, "corrects_id", "a string")
+	f.read(in.CorrectsOrigin, &r.CorrectsOrigin, "corrects_origin", "the origin of a receipt")
+	f.read(bytes.Trim(in.Row, `"`), &r.Row, "import_row", "a number in a string")
 	f.read(in.Withdraws, &r.Withdraws, "withdraws", "true")
 	if !empty(in.Time) && json.Unmarshal(in.Time, &r.Time) != nil {
 		r.Time = string(bytes.ToValidUTF8(in.Time, nil))

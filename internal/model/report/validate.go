@@ -73,6 +73,8 @@ func (r *Report) Validate(photos int) error {
 		{"id", "bytes", len(r.ID), MaxIDBytes},
 		{"reporter", "bytes", len(r.Reporter), MaxIDBytes},
 		{"corrects_id", "bytes", len(r.CorrectsID), MaxIDBytes},
+		{"corrects_origin", "bytes", len(r.CorrectsOrigin.Producer), MaxIDBytes},
+		{"the origin", "bytes", len(r.Origin.ID.Producer), MaxIDBytes},
 		{"place", "bytes", len(r.Place), MaxLineBytes},
 		{"contact", "bytes", len(r.Contact), MaxLineBytes},
 		{"the landmark's name", "bytes", len(landmark), MaxLineBytes},

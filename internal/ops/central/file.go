@@ -3,6 +3,7 @@ package central
 import (
 	"cmp"
 	"fmt"
+	"hash/maphash"
 	"runtime"
 	"slices"
 	"sync"
@@ -29,7 +30,9 @@ type File struct {
 	// Lacking counts, by producer, the reports up to its cuts that the file lacks.
 	Lacking map[string]uint64
 
-	logs map[string]*fileLog
+	logs   map[string]*fileLog
+	seed   maphash.Seed
+	copies copies
 	// reports holds the rows' reports, and ids their IDs if those are kept.
 	reports, ids pages
 	// onward means that the rules stay, and no step will go back to a vote that has faded.
@@ -98,7 +101,7 @@ func (f *File) readingBy(reader *tally.Reader) *reading {
 		return f.readings[n-1]
 	}
 	rules := reader.Rules
-	r := &reading{fmt.Sprintf("%s %d %q %v", reader.Vocabulary, len(rules.Lexicon.Kinds), rules.Muted(), rules.Sites), reader, map[*fileLog]*readLog{}}
+	r := &reading{fmt.Sprintf("%s %d %q %v %v", reader.Vocabulary, len(rules.Lexicon.Kinds), rules.Muted(), rules.Sites, rules.Carried), reader, map[*fileLog]*readLog{}}
 	if i := slices.IndexFunc(f.readings, func(old *reading) bool { return old.key == r.key }); i >= 0 {
 		r.logs = f.readings[i].logs
 		f.readings = slices.Delete(f.readings, i, i+1)
@@ -128,12 +131,11 @@ func (f *File) readTo(r *reading, rows map[*fileLog]int, cores int) {
 				var rep report.Report
 				f.warm(batch)
 				for i, row := range batch {
-					rep, _, _ = report.Decode[digest](f.reports.at(row.at)) // load wrote it
-					if log.corrections[row.at] != nil {
-						rep.Corrects = log.corrections[row.at].seq
+					rep = f.saved(log, row)
+					votes[i] = tally.Vote{}
+					if standing := r.reader.Rules.Standing(log.producer, &rep); standing != nil {
+						votes[i], _ = r.reader.Vote(log.producer, site, row.seq, standing)
 					}
-					rep.Replaced = log.replaced[row.at]
-					votes[i], _ = r.reader.Vote(log.producer, site, row.seq, rep.Standing())
 				}
 				return nil
 			})

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"crest/internal/model/family"
 	"crest/internal/model/report"
 	"crest/internal/step/parallel"
 	"crest/internal/workload"
@@ -22,11 +23,12 @@ type fileLog struct {
 	producer string
 	// rows are in the file's order at first, and then by rising seq, without retries.
 	rows []row
-	// corrections holds what each correction names, unless a numbered file gives that as a seq.
-	corrections map[position]*correction
-	// correctsID holds the id that each correction names, and replaced the rows that came after their corrections.
-	correctsID map[position]uint64
-	replaced   map[position]bool
+	// corrections are the rows that name another, unless their cloudlet has linked them. byOrigin means that some name an origin.
+	corrections map[position]bool
+	byOrigin    bool
+	// links has what those come to, and precedes the places of late rows, if the rows got new seqs.
+	links    map[position]family.Link
+	precedes map[position]uint64
 }
 
 type row struct {
@@ -40,14 +42,6 @@ type row struct {
 
 // digest is that of a photo, which a file's reports never have.
 type digest [sha256.Size]byte
-
-type correction struct {
-	// id is that of the original's row, or else seq is the one that the file gives it.
-	// Once the rows are numbered, seq is the original's own, or zero.
-	id, seq uint64
-	// photosOnly means that a correction of it is one of its original.
-	photosOnly bool
-}
 
 // cutAt returns the last seq received before t.
 func (l *fileLog) cutAt(t time.Time) uint64 {
@@ -64,13 +58,8 @@ func (f *File) load() error {
 	if f.logs != nil {
 		return nil
 	}
-	logs, seed := map[string]*fileLog{}, maphash.MakeSeed()
-	hashID := func(reporter, id string) uint64 {
-		if id == "" {
-			return 0
-		}
-		return maphash.Comparable(seed, [2]string{reporter, id})
-	}
+	logs := map[string]*fileLog{}
+	f.seed, f.copies = maphash.MakeSeed(), copies{first: map[report.OriginID]position{}}
 	var content []byte
 	err := f.Read(func(line workload.Line) error {
 		switch {
@@ -79,9 +68,12 @@ func (f *File) load() error {
 		case !f.Numbered && line.Received.IsZero():
 			return errors.New(`no "received": add the time at which the cloudlet got it, or use --steps`)
 		}
-		log, id := logs[line.Producer], hashID(line.Reporter, line.ID)
+		if line.Again && !f.Numbered {
+			return nil
+		}
+		log, id := logs[line.Producer], f.hashID(line.Reporter, line.ID)
 		if log == nil {
-			log = &fileLog{producer: strings.Clone(line.Producer), corrections: map[position]*correction{}, correctsID: map[position]uint64{}}
+			log = &fileLog{producer: strings.Clone(line.Producer), corrections: map[position]bool{}, precedes: map[position]uint64{}}
 			logs[log.producer] = log
 		}
 		var name position
@@ -89,16 +81,16 @@ func (f *File) load() error {
 			name = f.ids.add([]byte(line.ID))
 		}
 		line.ID, line.Time = "", ""
-		content = report.Append[digest](content[:0], &line.Report, nil)
+		content = report.AppendSaved[digest](content[:0], &line.Report, nil)
 		at := f.reports.add(content)
 		log.rows = append(log.rows, row{line.Seq, line.Received.UnixMilli(), at, name, id})
-		// A cloudlet's own export gives the seq that it took an id to mean.
-		if line.IsCorrection() && (!f.Numbered || line.Corrects == 0) {
-			log.corrections[at] = &correction{hashID(line.Reporter, line.CorrectsID), line.Corrects, line.PhotosOnly}
+		if exported := f.Numbered && !line.Origin.IsZero(); line.IsCorrection() && !exported {
+			log.corrections[at], log.byOrigin = true, log.byOrigin || !line.CorrectsOrigin.IsZero()
 		}
-		if line.CorrectsID != "" && line.Reporter != "" {
-			log.correctsID[at] = hashID(line.Reporter, line.CorrectsID)
+		if line.Precedes != 0 {
+			log.precedes[at] = line.Precedes
 		}
+		f.copies.note(log.producer, &line.Report, at)
 		return nil
 	})
 	if err != nil {
@@ -109,139 +101,69 @@ func (f *File) load() error {
 		if log := all[i]; f.Numbered {
 			slices.SortStableFunc(log.rows, func(a, b row) int { return cmp.Compare(a.seq, b.seq) })
 			log.rows = slices.CompactFunc(log.rows, func(a, b row) bool { return a.seq == b.seq })
-			log.link()
 		} else {
 			log.number()
 		}
-		all[i].findReplaced()
 	})
+	for _, log := range all {
+		f.link(log)
+	}
 	f.logs, f.Lacking = logs, map[string]uint64{}
 	return nil
 }
 
-// findReplaced does as a cloudlet does for a correction that overtakes its report.
-func (l *fileLog) findReplaced() {
-	l.replaced = map[position]bool{}
-	corrected := map[uint64]bool{}
-	for _, r := range l.rows {
-		if corrected[r.id] {
-			l.replaced[r.at] = true
-		}
-		if id := l.correctsID[r.at]; id != 0 {
-			corrected[id] = true
-		}
+func (f *File) hashID(reporter, id string) uint64 {
+	if id == "" {
+		return 0
 	}
+	return maphash.Comparable(f.seed, [2]string{reporter, id})
 }
 
-// number drops the retries, and gives the rest their seqs by the time received.
-// A correction follows its original to that one's.
+// number drops the retries, and sorts the rest by the time received. Those without a seq get their number in the file.
 func (l *fileLog) number() {
-	firsts, originals := l.originals()
-	slices.SortStableFunc(firsts, func(a, b row) int { return cmp.Compare(a.receivedMs, b.receivedMs) })
-	for i := range firsts {
-		firsts[i].seq = uint64(i + 1)
+	seen := make(map[uint64]bool, len(l.rows))
+	l.rows = slices.DeleteFunc(l.rows, func(r row) bool {
+		retry := seen[r.id]
+		seen[r.id] = r.id != 0
+		return retry
+	})
+	for i := range l.rows {
+		l.rows[i].seq = cmp.Or(l.rows[i].seq, uint64(i+1))
 	}
-	l.rows = firsts
-	l.giveSeqs(originals)
+	slices.SortStableFunc(l.rows, func(a, b row) int { return cmp.Compare(a.receivedMs, b.receivedMs) })
 }
 
-// link finds the originals in a log whose rows have their seqs already.
-func (l *fileLog) link() {
-	if len(l.corrections) > 0 {
-		_, originals := l.originals()
-		l.giveSeqs(originals)
+// copies chooses the row that counts for each origin, where no cluster's rules do.
+type copies struct {
+	atHome report.Runs
+	first  map[report.OriginID]position
+}
+
+func (c *copies) note(producer string, r *report.Report, at position) {
+	_, seen := c.first[r.Origin.ID]
+	switch {
+	case r.Origin.IsZero() || r.CountedElsewhere:
+	case !r.CarriedTo(producer):
+		c.atHome.Add(r.Origin.ID)
+	case !seen:
+		c.first[r.Origin.ID] = at
 	}
 }
 
-func (l *fileLog) giveSeqs(originals map[position][]*correction) {
-	for _, r := range l.rows {
-		for _, c := range originals[r.at] {
-			c.seq = r.seq
-		}
-	}
+// standsIn reports whether a row is the first copy of a report that the file lacks at its own cloudlet.
+func (c *copies) standsIn(origin report.OriginID, at position) bool {
+	first, carried := c.first[origin]
+	return carried && first == at && !c.atHome.Has(origin)
 }
 
-// originals returns the rows that are no retries, and the corrections of each.
-func (l *fileLog) originals() ([]row, map[position][]*correction) {
-	byID, bySeq, originals := make(map[uint64]position, len(l.rows)), map[uint64]position{}, map[position][]*correction{}
-	firsts, roots := make([]row, 0, len(l.rows)), map[position]position{}
-	// early holds, by the id that they correct, the versions that came before that report or after their own correction.
-	early, overtaken := map[uint64]row{}, map[position]bool{}
-	parts := familyParts{map[position]position{}, map[position]uint64{}}
-	for _, r := range l.rows {
-		if _, retry := byID[r.id]; retry {
-			continue
-		}
-		if c := l.corrections[r.at]; c != nil {
-			original, found := byID[c.id]
-			switch {
-			case c.id != 0:
-			case r.seq != 0:
-				original, found = bySeq[c.seq]
-			case c.seq <= uint64(len(firsts)):
-				original, found = firsts[c.seq-1].at, true
-			}
-			for id, hops := c.id, 0; id != 0 && hops <= len(early); hops++ { // as a cloudlet does
-				version, ok := early[id]
-				if id = 0; ok {
-					original, found = version.at, true
-				}
-				if ok && overtaken[version.at] {
-					id = version.id
-				}
-			}
-			if found {
-				original = parts.standing(original, early)
-				parts.first[r.at] = parts.firstOf(original)
-			}
-			if _, overtaken[r.at] = early[r.id]; c.id != 0 && (!found || overtaken[r.at]) {
-				early[c.id] = r
-			}
-			if c.seq = 0; found {
-				if root, restates := roots[original]; restates {
-					original = root
-				}
-				if c.photosOnly {
-					roots[r.at] = original
-				}
-				originals[original] = append(originals[original], c)
-			}
-		}
-		if _, outrun := early[r.id]; outrun && r.id != 0 {
-			parts.outrun[parts.firstOf(r.at)] = r.id
-		}
-		if firsts = append(firsts, r); r.id != 0 {
-			byID[r.id] = r.at
-		}
-		if r.seq != 0 {
-			bySeq[r.seq] = r.at
-		}
+// saved returns a row's report as its cloudlet would have saved it.
+func (f *File) saved(log *fileLog, r row) report.Report {
+	saved, _, _ := report.Decode[digest](f.reports.at(r.at)) // load wrote it
+	if link, linked := log.links[r.at]; linked {
+		link.Set(&saved)
 	}
-	return firsts, originals
-}
-
-// familyParts are the versions that seqs join. A correction that comes before its target starts a part of its own.
-type familyParts struct {
-	// first gives a correction the first report of its part, and outrun gives that the id of a version that came after its own correction.
-	first  map[position]position
-	outrun map[position]uint64
-}
-
-func (p familyParts) firstOf(version position) position {
-	if first, corrects := p.first[version]; corrects {
-		return first
+	if saved.Precedes = log.precedes[r.at]; !f.Numbered && f.copies.standsIn(saved.Origin.ID, r.at) {
+		saved.Origin.ID.Producer = log.producer
 	}
-	return version
-}
-
-// standing returns a version of the part that counts for a family, as a cloudlet finds it.
-func (p familyParts) standing(version position, early map[uint64]row) position {
-	for range len(p.outrun) {
-		id, outrun := p.outrun[p.firstOf(version)]
-		if !outrun {
-			break
-		}
-		version = early[id].at
-	}
-	return version
+	return saved
 }

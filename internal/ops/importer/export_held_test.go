@@ -38,7 +38,7 @@ func TestAnExportHasTheHeldReportsAndTheirPhotos(t *testing.T) {
 	lines := json.NewDecoder(&written)
 	for _, text := range texts {
 		var line exported
-		if err := lines.Decode(&line); err != nil || line.Text != text || line.ID == "" || len(line.Photos) != 1 {
+		if err := lines.Decode(&line); err != nil || line.Text != text || line.Origin.IsZero() || len(line.Photos) != 1 {
 			t.Fatalf("the line for %s is %+v, %v", text, line, err)
 		}
 		if photo, err := os.ReadFile(filepath.Join(out, line.Photos[0])); string(photo) != text {

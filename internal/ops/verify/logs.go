@@ -81,7 +81,7 @@ func (l *log) open(id string) (err error) {
 	if l.store != nil {
 		return nil
 	}
-	l.store, err = store.OpenReadOnly(l.dir)
+	l.store, err = store.OpenReadOnly(l.dir, store.WithProducer(id))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", errGone, err)
 	}

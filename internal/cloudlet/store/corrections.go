@@ -1,0 +1,178 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	bolt "go.etcd.io/bbolt"
+
+	"crest/internal/model/family"
+	"crest/internal/model/report"
+)
+
+// keptFamilies is how many reporters' corrections stay in memory, so that a long family is not read for each new version.
+const keptFamilies = 1024
+
+func newFamilies() *simplelru.LRU[string, *family.Log] {
+	kept, _ := simplelru.NewLRU[string, *family.Log](keptFamilies, nil) // It fails only for a size below 1.
+	return kept
+}
+
+// correctionKey is a hash of the reporter, and the seq.
+func correctionKey(reporter string, seq uint64) []byte {
+	hash := keyOf(own, "", reporter)
+	return append(hash[:], seqKey(seq)...)
+}
+
+// listing returns a record's entry in correctionTable, if it has one. A report without a reporter can replace no other.
+func (r record) listing(seq uint64) []entry {
+	if content, _, _ := decodeContent(r.content); content.IsCorrection() && content.Reporter != "" {
+		return []entry{newEntry(correctionTable, correctionKey(content.Reporter, seq), nil)}
+	}
+	return nil
+}
+
+// corrections returns the seqs that correctionTable has for a reporter. The entries on each side must be whole too.
+func (d *disk) corrections(reporter string) (seqs []uint64, err error) {
+	first := correctionKey(reporter, 0)
+	err = d.view(correctionTable, func(b *bolt.Bucket) error {
+		if _, _, _, err := locate(b, correctionTable, first); err != nil {
+			return err
+		}
+		c := b.Cursor()
+		for key, value := c.Seek(first); key != nil; key, value = c.Next() {
+			if _, whole := verify(key, value); !whole {
+				return fmt.Errorf("an entry of the %s table fails its checksum: %w", correctionTable, ErrCorrupt)
+			}
+			seq, theirs := bytes.CutPrefix(key, first[:len(first)-seqSize])
+			if !theirs {
+				break
+			}
+			seqs = append(seqs, binary.BigEndian.Uint64(seq))
+		}
+		return nil
+	})
+	return seqs, err
+}
+
+// familiesOf returns a reporter's corrections, those of this commit too, or nil if there are none.
+// They leave the store's memory until the commit has succeeded.
+func (n *numbering) familiesOf(reporter string) (*family.Log, error) {
+	if log := n.logs[reporter]; log != nil || reporter == "" {
+		return log, nil
+	}
+	log, kept := n.families.Peek(reporter)
+	if !kept {
+		var err error
+		if log, err = n.readFamilies(reporter); log == nil {
+			return nil, err
+		}
+	}
+	n.families.Remove(reporter)
+	n.logs[reporter] = log
+	return log, nil
+}
+
+func (n *numbering) readFamilies(reporter string) (*family.Log, error) {
+	seqs, err := n.disk.corrections(reporter)
+	if errors.Is(err, errUnlisted) {
+		if n.failure == nil {
+			n.failure = n.listCorrections()
+		}
+		if err = n.failure; err == nil {
+			seqs, err = n.disk.corrections(reporter)
+		}
+	}
+	if len(seqs) == 0 || err != nil {
+		return nil, err
+	}
+	log := family.NewLog()
+	for _, seq := range seqs {
+		saved, err := n.Get(seq)
+		if err == nil {
+			err = n.noteTargets(log, &saved.Report)
+		}
+		if err != nil {
+			return nil, err
+		}
+		noteVersion(log, saved)
+	}
+	return log, nil
+}
+
+// noteTargets tells log of the originals that a report names or replaces. Corrections it gets from their table.
+func (n *numbering) noteTargets(log *family.Log, r *report.Report) error {
+	bySeq, seqErr := n.get(r.Corrects)
+	byOrigin, originErr := n.byOrigin(r.CorrectsOrigin)
+	byID, idErr := n.byKey(keyOf(own, r.Reporter, r.CorrectsID))
+	for _, target := range []Saved{bySeq, byOrigin, byID} {
+		if target.isOf(r.Reporter) && !target.Report.IsCorrection() && !log.Has(target.Seq) {
+			noteVersion(log, target)
+		}
+	}
+	return errors.Join(seqErr, originErr, idErr)
+}
+
+func noteVersion(log *family.Log, saved Saved) {
+	r := &saved.Report
+	log.Note(family.VersionOf(r), family.Place{Seq: saved.Seq, Precedes: r.Precedes}, family.LinkOf(r))
+}
+
+// isOf reports whether s is a report, and a reporter's own.
+func (s Saved) isOf(reporter string) bool { return s.Seq != 0 && s.Report.Reporter == reporter }
+
+// Versions returns, by seq, every version that the log has of a saved report's family.
+func (s *Store) Versions(of Saved) ([]Saved, error) {
+	var seqs []uint64
+	err := s.change(context.Background(), func(state) error {
+		n := s.number(nil)
+		defer n.keepFamilies()
+		log, err := n.familiesOf(of.Report.Reporter)
+		if log != nil {
+			seqs = log.Family(of.Report.Origin.ID)
+		}
+		return s.notice(err)
+	})
+	if len(seqs) == 0 || err != nil {
+		return []Saved{of}, err
+	}
+	versions := make([]Saved, len(seqs))
+	for i, seq := range seqs {
+		if versions[i], err = s.Get(seq); err != nil {
+			return nil, err
+		}
+	}
+	return versions, nil
+}
+
+// Supersede withdraws a report, if it still stands in this log, because a version at another cloudlet stands instead.
+// It returns the version that stands here afterwards, which is that withdrawal if it saved one, or ErrNotFound.
+func (s *Store) Supersede(ctx context.Context, target, by report.OriginID) (stands report.OriginID, err error) {
+	err = s.amend(ctx, func(n *numbering) error {
+		lost, err := s.FindOrigin(target)
+		if err != nil {
+			return err
+		}
+		if stands, err = n.standingFor(&lost.Report); stands != target || err != nil {
+			return err
+		}
+		withdrawal := &report.Report{Reporter: lost.Report.Reporter, CorrectsOrigin: target, Withdraws: true, ReplacedBy: by}
+		result, err := n.take(pendingOf(encodeContent(withdrawal, nil)))
+		stands = result.Origin
+		return err
+	})
+	return stands, err
+}
+
+// standingFor returns the version that stands for a saved report's family.
+func (n *numbering) standingFor(r *report.Report) (report.OriginID, error) {
+	log, err := n.familiesOf(r.Reporter)
+	if log == nil {
+		return r.Origin.ID, err
+	}
+	return log.StandingFor(r.Origin.ID), nil
+}
