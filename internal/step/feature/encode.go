@@ -16,8 +16,9 @@ import (
 //	a byte: Source in bits 0-1, Tagged in bit 2, whether Kinds holds more than
 //	    Kind in bit 3, the number of phrases in bits 4-6, and in bit 7 Guessed if
 //	    there is a Kind, or else PhotoOnly
-//	if that number is 7, a byte: the true one in bits 0-2, Relayed in bit 3, InTown in bit 4 and in bit 5 whether there is a FormerSite
-//	if there is, two zigzag varints: it less the site, whose place it takes below
+//	if that number is 7, a byte: the true one in bits 0-2, Relayed in bit 3, InTown in bit 4, and in bits 5 and 6 whether there is a FormerSite and a Distant
+//	for a Distant, the index of its precision and two zigzag varints
+//	for a FormerSite, two zigzag varints: it less the site, whose place it takes below
 //	a byte: Kind in bits 0-5, and in bits 6-7 Stance, or 3 for Danger
 //	if there are more kinds, their number and a byte for each
 //	if lives are at stake, a varint: People
@@ -37,6 +38,7 @@ const (
 	relayedBit    = 1 << 3
 	inTownBit     = 1 << 4
 	movedBit      = 1 << 5
+	distantBit    = 1 << 6
 	photoOnlyBit  = 1 << 7
 	meantBit      = 1 << 7
 	kindMask      = 1<<stanceShift - 1
@@ -62,6 +64,9 @@ func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
 		w.Byte(rare | byte(len(f.Phrases)))
 	} else {
 		w.Byte(head)
+	}
+	if f.Distant != nil {
+		f.Distant.encode(w)
 	}
 	if f.FormerSite != nil {
 		encodePoint(w, *f.FormerSite, site)
@@ -123,6 +128,9 @@ func (f *Features) rareBits() (rare byte) {
 	if f.FormerSite != nil {
 		rare |= movedBit
 	}
+	if f.Distant != nil {
+		rare |= distantBit
+	}
 	return rare
 }
 
@@ -130,6 +138,9 @@ func (f *Features) rareBits() (rare byte) {
 func decodeRareBits(r *wire.Reader, f *Features, site *geo.Point) byte {
 	rare := r.Byte()
 	f.Relayed, f.InTown = rare&relayedBit != 0, rare&inTownBit != 0
+	if rare&distantBit != 0 && f.Source == Nowhere {
+		f.Distant = decodeDistantPin(r)
+	}
 	if rare&movedBit != 0 {
 		f.FormerSite = new(decodePoint(r, site))
 	}

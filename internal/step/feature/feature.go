@@ -83,6 +83,8 @@ type Features struct {
 	InTown bool
 	// FormerSite, unless nil, is where its cloudlet stood when it saved it, and no longer does.
 	FormerSite *geo.Point
+	// Distant, unless nil, is the unused pin of a report that is Nowhere.
+	Distant *DistantPin
 
 	Phrases []*Phrase
 }

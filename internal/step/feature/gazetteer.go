@@ -158,9 +158,11 @@ func (g *gazetteer) nearest(names []listedName, written []token, from *geo.Point
 func (r *reading) findPlaces(pin spot, site *geo.Point) {
 	r.hits, r.foreign = r.hits[:0], isForeign(r.tokens[:r.inBox])
 	from, pinned := site, pin.usable() && !r.atSite(pin, site)
-	if pinned {
+	if pinned && (site == nil || pin.precisionM <= townM) {
 		from = &pin.at
 	}
+	var room [MaxPhrases]listing
+	found := room[:0]
 	for i := 0; i < len(r.tokens); i++ {
 		h, names, misspelt := r.longestName(i)
 		if h.words == 0 {
@@ -171,6 +173,9 @@ func (r *reading) findPlaces(pin spot, site *geo.Point) {
 		if misspelt && pinned && pin.at.Distance(r.gazetteer.At(h.place)) > reach {
 			continue
 		}
+		found, i = append(found, listing{h, names}), h.to-1
+	}
+	for _, h := range r.keepToTown(found, Where{site, r.fleet}) {
 		for k := h.from; k < h.to; k++ {
 			t := &r.tokens[k]
 			if t.listed = true; t.class != facility {
@@ -180,7 +185,7 @@ func (r *reading) findPlaces(pin spot, site *geo.Point) {
 				t.class = plain
 			}
 		}
-		r.hits, i = append(r.hits, h), h.to-1
+		r.hits = append(r.hits, h.hit)
 	}
 	// The place box says where. The text may also say where the sender is, or has been.
 	if i := slices.IndexFunc(r.hits, func(h hit) bool { return h.from >= r.inBox && !h.ambiguous }); i >= 0 {

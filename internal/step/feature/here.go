@@ -46,7 +46,7 @@ var (
 	myWords   = strings.Fields("my mi mis our nuestro nuestra nuestros")
 	relatives = strings.Fields("parents mother father mom mum dad sister brother son daughter aunt uncle cousin grandmother grandfather grandma grandpa " +
 		"grandparents nephew niece friend friends folks relatives padres papas madre padre mama papa hermana hermano hijo hija tia tio tios prima primo " +
-		"abuela abuelo abuelos abuelita sobrino sobrina amiga amigo suegra suegro")
+		"abuela abuelo abuelos abuelita sobrino sobrina amiga amigo suegra suegro wife husband family esposa esposo familia")
 )
 
 // tellsOfRelative reports whether the sender writes for somebody else: "my parents", "mi anciana tía".

@@ -31,9 +31,6 @@ type Where struct {
 	Fleet map[string]geo.Point
 }
 
-// townM is how far from every cloudlet a pin must be to yield to a listed place.
-const townM = 20_000
-
 // covers reports whether some cloudlet stands within so many metres of p.
 func (w Where) covers(p geo.Point, metres int64) bool {
 	if w.Site != nil && w.Site.Distance(p) <= metres {
@@ -120,8 +117,11 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 		sendersSite = nil
 	}
 	good := pin.usable() && pin.doubt == position.None && !r.atSite(pin, sendersSite)
-	if good && !rep.Relayed && r.outside(f, pin, named, where) {
-		good, pin.doubt, r.doubt = false, position.Far, position.Far
+	if good && r.writesFromAfar(f, rep, pin, where) {
+		good, pin, r.doubt = false, spot{}, position.Far
+	}
+	if good && r.mayWriteFromAfar(f) {
+		pin.precisionM = max(pin.precisionM, townM)
 	}
 	if good {
 		// A coarse pin still rules out a place of that name that is far from it.
@@ -153,6 +153,7 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 	case sendersSite != nil:
 		r.placeAtSite(f, *sendersSite, pin)
 	}
+	r.keepDistantPin(f, pin)
 }
 
 // placeAtSite places a report that has only the sender's own whereabouts. A phone may reach
@@ -160,7 +161,7 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 func (r *reading) placeAtSite(f *Features, site geo.Point, pin spot) {
 	pinned := pin.usable() && r.atSite(pin, &site)
 	switch here := r.saysHere(f); {
-	case here == surely, here == perhaps && pinned:
+	case here == surely, here == perhaps && pinned && pin.precisionM <= unknownExtentM:
 		f.mean(spot{at: site, precisionM: defaultAccuracyM})
 	case pinned:
 		f.place(Site, spot{at: site, precisionM: pin.precisionM})
@@ -202,27 +203,16 @@ func typedSpot(fix position.Fix, where Where, named, pin spot) spot {
 func (r *reading) namedSpot(pin *spot, where Where) spot {
 	for _, h := range r.hits {
 		s := spot{at: r.gazetteer.At(h.place), precisionM: r.gazetteer.extent(h.place)}
-		if !h.ambiguous && (where.Site == nil || where.covers(s.at, position.ReachM)) && (pin == nil || pin.yieldsTo(s)) {
+		if r.isInReach(h, where) && (pin == nil || pin.yieldsTo(s)) {
 			return s
 		}
 	}
 	return spot{}
 }
 
-// outside reports whether a pin is only where the sender is, out of the fleet's towns. The
-// report then names a landmark much nearer to the cloudlet, or tells where a relative is.
-func (r *reading) outside(f *Features, pin, named spot, where Where) bool {
-	site := where.Site
-	if site == nil || site.Distance(pin.at) <= townM || !r.namesPlace(f) {
-		return false
-	}
-	for _, h := range r.hits {
-		if pin.at.Distance(r.gazetteer.At(h.place)) <= int64(typoReachM+r.gazetteer.extent(h.place)+pin.precisionM) {
-			return false
-		}
-	}
-	nearer := named.usable() && named.precisionM <= unknownExtentM && 2*site.Distance(named.at) < site.Distance(pin.at)
-	return (nearer || r.tellsOfRelative()) && !where.covers(pin.at, townM)
+// isInReach reports whether a hit is one certain place, within reach of a cloudlet.
+func (r *reading) isInReach(h hit, where Where) bool {
+	return !h.ambiguous && (where.Site == nil || where.covers(r.gazetteer.At(h.place), position.ReachM))
 }
 
 // atSite reports whether a pin is only the sender's own, at the cloudlet. A coarse fix earns only

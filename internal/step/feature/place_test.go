@@ -46,7 +46,7 @@ func TestPlace(t *testing.T) {
 		"a pin":                       {pinned(say("fire"), away, 28), place{Pin, away, 30}},
 		"no accuracy":                 {pinned(say("fire"), away, 0), place{Pin, away, 50}},
 		"nonsense accuracy":           {pinned(say("fire"), away, math.NaN()), place{Pin, away, 50}},
-		"endless accuracy":            {pinned(say("fire"), away, math.Inf(1)), place{Pin, away, 100_000}},
+		"endless accuracy":            {pinned(say("fire"), away, math.Inf(1)), place{Pin, away, 20_000_000}},
 		"two decimals":                {raw(29.31, -89.92, 0), place{Pin, geo.FromDegrees(29.31, -89.92), 500}},
 		"two decimals, said to be ok": {raw(29.31, -89.92, 30), place{Pin, geo.FromDegrees(29.31, -89.92), 30}},
 		"at the shelter":              {pinned(say("fire"), shelter.Move(60, 60), 10), place{Site, shelter, 10}},
