@@ -45,7 +45,7 @@ func TestTheWordsOrAFarPin(t *testing.T) {
 		{rep{Text: "Hay gente atrapada en Garza"}, garza, garza},
 		{rep{Text: "My parents are trapped at Heron Market"}, garzaMarket, garzaMarket},
 		{rep{Text: "My wife is trapped at Heron Market"}, garzaMarket, garzaMarket},
-		{rep{Text: "My nan is trapped at Heron Market, I can't reach her"}, garzaMarket, garzaMarket},
+		{rep{Text: "My aunt is trapped at Heron Market, I can't reach her"}, garzaMarket, garzaMarket},
 		{rep{Text: "I am in Belmar. My parents are trapped in Garza"}, garza, garza},
 		{rep{Text: "Fire at Zion Church in Garza"}, garzaChurch, garzaChurch},
 		{rep{Text: "We are trapped upstairs", Place: "Garza"}, pin, garza},
