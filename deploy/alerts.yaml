@@ -20,6 +20,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} life-safety calls wait at {{ $labels.cloudlet }}. Raise its budget, or mute a device that floods."
+      - alert: CrestPleasOrCallsAtRisk
+        expr: max by (node, kind) (crest_hub_troubles{grave="true"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} may refuse pleas or hold up calls ({{ $labels.kind }}). `crest status` names the remedy."
       - alert: CrestNoLeader
         expr: max(crest_hub_leader) == 0
         for: 1m

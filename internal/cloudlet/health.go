@@ -40,8 +40,9 @@ type health struct {
 }
 
 func (h *health) ready() error {
-	if h.log.Stalled() {
-		return errors.New("the cloudlet's disk does not answer; check it")
+	disk := status.Of(h.log).Disk
+	if trouble, _ := disk.Trouble(); trouble.Grave() {
+		return errors.New("the cloudlet's disk: " + disk.Line().Text)
 	}
 	switch mode, _ := h.log.Mode(); mode {
 	case store.Paused:
@@ -58,7 +59,7 @@ func (h *health) describe() status.Node {
 	s := status.Cloudlet{
 		ID: h.id, Reports: fates[mode], Held: h.log.Held(), Log: status.Of(h.log),
 		Link: status.LinkOf(h.dialer.State()), Backlog: h.backlog(), Budget: h.dialer.Usage(), Limited: h.limiter.Limited(),
-		Refused: h.local.Refused(),
+		Refused: h.local.Refused(), WaitingCalls: h.waitingCalls(),
 	}
 	if now, ok := h.log.Now(); ok {
 		s.Clock = status.Clock{HubTime: new(now.UTC()), SkewS: status.Seconds(time.Since(now))}

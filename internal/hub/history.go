@@ -4,16 +4,15 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"crest/internal/base/wire"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
 	"crest/internal/model/config"
+	"crest/internal/model/health"
 )
 
 const (
@@ -41,8 +40,8 @@ type history struct {
 	recalled chan ledger.Reach
 	// heard holds, by ID, the last exchange of each cloudlet that remembers nothing beyond it.
 	heard sync.Map
-	// limited holds each cloudlet's last link.MemoLimited, which shares the exchange.
-	limited sync.Map
+	// told holds the health.Report of each cloudlet that has sent one on its last link.
+	told sync.Map
 	// waiting is told the number of waiting calls that comes with it.
 	waiting func(cloudlet string, calls int)
 }
@@ -107,9 +106,24 @@ func (h *history) unheard() (silent, all int) {
 
 // limitedAt returns how many reports have lately met a cloudlet's limit on new reporters.
 func (h *history) limitedAt(cloudlet string) int64 {
-	told, _ := h.limited.Load(cloudlet)
-	reports, _ := told.(int64)
-	return reports
+	told, _ := h.told.Load(cloudlet)
+	report, _ := told.(health.Report)
+	return int64(report.Limited)
+}
+
+// troubles lists what the cloudlets in service last said was wrong with them.
+func (h *history) troubles() (all []health.Trouble) {
+	running := h.ledger.FirstRules().Settings.EpochOf(h.now())
+	for id, told := range h.told.Range {
+		report := told.(health.Report)
+		if len(report.Kinds) == 0 {
+			continue
+		}
+		if m, ok := h.ledger.Member(id.(string)); ok && !m.Revoked && !m.RetiredBy(running) {
+			all = append(all, report.Troubles(m.ID)...)
+		}
+	}
+	return all
 }
 
 // exchange is the hub's side of the exchange on one link.
@@ -133,7 +147,7 @@ type exchange struct {
 }
 
 func (h *history) meet(conn *link.Conn, pass func([]byte, error)) *exchange {
-	h.limited.Delete(conn.Peer())
+	h.told.Delete(conn.Peer())
 	h.waiting(conn.Peer(), 0)
 	return &exchange{history: h, conn: conn, pass: pass, expected: link.MemoHead}
 }
@@ -159,10 +173,12 @@ func (e *exchange) take(msg []byte, err error) {
 func (e *exchange) sort(msg []byte) error {
 	switch kind, content := link.ParseMemo(msg); {
 	case kind == link.MemoLimited:
-		counts := wire.NewReader(content)
-		reports, calls := counts.Int(), counts.Int()
-		e.waiting(e.conn.Peer(), int(min(max(calls, 0), math.MaxInt32)))
-		e.limited.Store(e.conn.Peer(), max(reports, 0))
+		report, err := health.Decode(content)
+		if err != nil {
+			return errors.Join(err, e.conn.Close())
+		}
+		e.told.Store(e.conn.Peer(), report)
+		e.waiting(e.conn.Peer(), report.WaitingCalls)
 	case kind == 0 && len(e.held) < maxHeld:
 		e.held = append(e.held, msg)
 	case kind == 0 || kind != e.expected:

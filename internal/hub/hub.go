@@ -48,6 +48,7 @@ type hub struct {
 	asker    *asker
 	votes    *voteStore
 	failures failures
+	lookout  lookout
 	// cluster is the cluster's ID, and hubKeys are every hub's public key.
 	cluster string
 	hubKeys []string
@@ -229,7 +230,7 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 		Now: h.clock.now, Withheld: h.withheld, Unready: h.unready(time.Now()), HubState: hubState, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
 		Cluster: func() api.Identity { return api.Identity{ID: h.cluster, Drill: h.cfg.Drill} }, Clock: h.watch.state, AcceptClock: h.watch.acceptAndSpread,
 		Hub: h.cfg.ID, HubURLs: map[string]string{}, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ask: h.asker.ask,
-		Calls: h.calls, Inquire: newInquirer(h).page, Failure: h.failures.shown, TellRetired: h.retirementTeller(),
+		Calls: h.calls, Inquire: newInquirer(h).page, Failure: h.failures.shown, Troubles: h.troubles, TellRetired: h.retirementTeller(),
 	}
 	for _, a := range h.cfg.Addresses {
 		options.HubURLs[a.ID] = a.URL
@@ -247,6 +248,7 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 	}
 	h.votes = newVoteStore(h.cfg.Dir, h.network)
 	group, ctx := errgroup.WithContext(ctx)
+	h.lookOut(ctx)
 	group.Go(func() error { return h.votes.run(ctx) })
 	group.Go(func() error { return work(ctx) })
 	group.Go(func() error { return h.watch.run(ctx) })

@@ -25,7 +25,7 @@ var (
 // withheld returns why the hub must serve nothing, or nil.
 func (h *hub) withheld() error {
 	// Several hubs hold a restored backup for a moment before their leader can add what it lacks.
-	if owed := h.owed.Load(); owed > 0 && h.ledger.Reach().Facts < owed {
+	if owed := h.owed.Load(); owed > 0 && h.ledger.Facts() < owed {
 		return errBehind
 	}
 	h.owed.Store(0)
@@ -35,6 +35,9 @@ func (h *hub) withheld() error {
 // unready returns a function that says why a hub which started then cannot do its job, or nil.
 func (h *hub) unready(started time.Time) func() error {
 	return func() error {
+		if own := h.ownTroubles(); len(own) > 0 {
+			return errors.New(own[0].Text)
+		}
 		if err := h.clock.unset(); err != nil {
 			return err
 		}

@@ -46,6 +46,9 @@ func (m Mirror) Title() string { return "mirror of " + m.Of }
 // Lines describes the cloudlet.
 func (c Cloudlet) Lines() []Line {
 	lines := []Line{c.reportsLine(), c.linkLine(), c.Clock.Line(), c.Disk.Line(), c.Backlog.line(), c.budgetLine(), c.Mirror.line()}
+	if c.WaitingCalls > 0 {
+		lines = append(lines, NewLine("calls", Warning, "%d life-safety calls wait for the link", c.WaitingCalls))
+	}
 	if c.Unwitnessed {
 		lines = append(lines, NewLine("witness", Fault, `it cannot be written, so a lost or rolled-back folder may go unnoticed; set "witness" to a file that can be`))
 	}
@@ -133,7 +136,9 @@ func (d Disk) Line() Line {
 	case "hung":
 		return NewLine("disk", Fault, "it does not answer, so reports are refused; check it")
 	case "full":
-		return NewLine("disk", Fault, "%s, so reports are refused; free space", free)
+		return NewLine("disk", Fault, "%s, so reports are refused, but for pleas for help while a reserve lasts; free space", free)
+	case "failing":
+		return NewLine("disk", Fault, "%s, but it fails writes, so reports are refused; check it", free)
 	}
 	return Line{"disk", OK, free}
 }

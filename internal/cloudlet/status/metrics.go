@@ -28,8 +28,10 @@ func (l Log) gauges(node string) []gauge {
 }
 
 func (c Cloudlet) gauges() []gauge {
+	trouble, _ := c.Disk.Trouble()
 	gauges := append(c.Log.gauges("cloudlet_"), []gauge{
-		{"cloudlet_ready", "1 if new reports are saved and ranked.", flag(c.Reports == "saved")},
+		{"cloudlet_ready", "1 if new reports are saved and ranked.", flag(c.Reports == "saved" && !trouble.Grave())},
+		{"cloudlet_waiting_calls", "Life-safety calls that wait for the link.", number(int64(c.WaitingCalls))},
 		{"cloudlet_link_up", "1 if a hub is connected.", flag(c.Link.Up)},
 		{"cloudlet_link_silent_seconds", "Time since a hub was heard.", c.Link.SilentS},
 		{"cloudlet_clock_skew_seconds", "How far the machine's clock is ahead of the hub's.", c.Clock.SkewS},

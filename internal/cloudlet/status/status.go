@@ -10,6 +10,7 @@ import (
 	"crest/internal/cloudlet/newcomer"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
+	"crest/internal/model/health"
 )
 
 // Node is a Cloudlet or a Mirror.
@@ -26,6 +27,8 @@ type Cloudlet struct {
 	Reports string `json:"reports"`
 	// Held is how many reports wait for a seq.
 	Held uint64 `json:"held"`
+	// WaitingCalls is how many life-safety calls wait for the link.
+	WaitingCalls int `json:"waiting_calls"`
 	Log
 	Backlog Backlog          `json:"backlog"`
 	Link    Link             `json:"link"`
@@ -59,6 +62,14 @@ type Log struct {
 type Disk struct {
 	State     string `json:"state"`
 	FreeBytes int64  `json:"free_bytes"`
+}
+
+// Trouble returns what is wrong with the disk, if anything is.
+func (d Disk) Trouble() (kind health.Kind, ok bool) {
+	kind, ok = map[string]health.Kind{
+		"low": health.DiskLow, "text-only": health.PhotosRefused, "full": health.DiskFull, "failing": health.DiskFailing, "hung": health.DiskHung,
+	}[d.State]
+	return kind, ok
 }
 
 // Backlog is the reports after the last cut that a hub was given.
@@ -116,6 +127,8 @@ func Of(s *store.Store) Log {
 	free, state := s.Space()
 	if s.Stalled() {
 		state = "hung"
+	} else if s.Failing() {
+		state = "failing"
 	}
 	return Log{fmt.Sprintf("%016x", position.LogID), position.Head, position.Voids, Disk{state, free}, s.Unwitnessed()}
 }

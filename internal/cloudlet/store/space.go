@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"crest/internal/base/durable"
 	"crest/internal/model/report"
@@ -45,6 +46,9 @@ type space struct {
 	dir     string
 	measure func() (free, total int64)
 	logged  atomic.Int32
+	// lastFailed means that the last commit failed, and failedAt is when one last did.
+	lastFailed atomic.Bool
+	failedAt   atomic.Pointer[time.Time]
 	// isPlea is that of WithPleas, or nil.
 	isPlea func(*report.Report) bool
 	// unladen means that the ballast, or part of the reserve, is missing.

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"crest/internal/model/health"
 )
 
 // stallLimit is how long a commit may take before the disk counts as hung.
-const stallLimit = 10 * time.Second
+const stallLimit = health.DiskPatience
 
 // ErrStalled means that the disk has stopped answering. A report may yet be saved when it wakes.
 var ErrStalled = errors.New("the cloudlet's disk does not answer; send the report again with the same id, and tell its operator")
@@ -16,6 +18,23 @@ var ErrStalled = errors.New("the cloudlet's disk does not answer; send the repor
 func (s *Store) Stalled() bool {
 	since := s.committing.Load()
 	return since != nil && time.Since(*since) >= stallLimit
+}
+
+// failingFor keeps a cut that needs no new space from hiding at once that a report was refused.
+const failingFor = 3 * time.Second
+
+// Failing reports whether the last commit failed, or one a moment ago.
+func (s *Store) Failing() bool {
+	at := s.space.failedAt.Load()
+	return s.space.lastFailed.Load() || at != nil && time.Since(*at) < failingFor
+}
+
+// wrote notes the outcome of a commit, and returns it.
+func (s *space) wrote(err error) error {
+	if s.lastFailed.Store(err != nil); err != nil {
+		s.failedAt.Store(new(time.Now()))
+	}
+	return err
 }
 
 // submit has the writer answer a request. After ErrStalled the writer may still set its results.

@@ -16,6 +16,7 @@ import (
 	"crest/internal/hub/inquiry"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
+	"crest/internal/model/health"
 	"crest/internal/model/ranking"
 )
 
@@ -86,6 +87,8 @@ type Options struct {
 	Links func() map[string]LinkState
 	// Failure, if set, gives the step that has failed of late, or nil.
 	Failure func(now time.Time) *ranking.Failure
+	// Troubles, if set, lists what is wrong with the hubs and cloudlets, the gravest first.
+	Troubles func() []health.Trouble
 	// Cluster, if set, gives the cluster's identity.
 	Cluster func() Identity
 	// Clock, if set, says whether the machine's wall clock has jumped, and

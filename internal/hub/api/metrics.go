@@ -3,11 +3,14 @@ package api
 import (
 	"context"
 	"net/http"
+	"slices"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"crest/internal/model/health"
 	"crest/internal/model/ranking"
 )
 
@@ -35,7 +38,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	g, hubState, latest := gauges(out), c.hubState(), c.Ledger.Latest()
 	g.set("fresh", "1 if the hub held everything committed in the last 3 s.", oneIf(hubState.fresh()))
 	g.set("leader", "1 if the hub leads, or is alone.", oneIf(hubState.Leader == c.Hub))
-	g.set("ledger_writable", "0 if the last write to the ledger failed.", oneIf(c.Ledger.Err() == nil))
+	troubles := c.troubles()
+	hangs := slices.ContainsFunc(troubles, func(t health.Trouble) bool { return t.Node == c.Hub && t.Kind == health.DiskHung })
+	g.set("ledger_writable", "0 if the last write to the ledger failed, or the hub's disk hangs.", oneIf(c.Ledger.Err() == nil && !hangs))
 	g.set("ledger_damaged", "1 while the ledger has damage that no other hub has mended.", oneIf(c.Ledger.Damage() != nil))
 	g.set("clock_skew_seconds", "How far the machine's clock is ahead of the fleet's.", c.clockSkew().Seconds())
 	g.set("clock_jumps", "The jumps of the machine's wall clock since the hub started.", float64(c.clockState().Jumps))
@@ -51,6 +56,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	g.setCloudlets(c.cloudlets(latest))
 	c.collectCalls(g)
+	g.setTroubles(troubles)
 	backlog := c.backlog()
 	g.set("backlog_epochs", "The past epochs that wait for a first ranking, or for a revision that counts reports which no ranking has.", float64(backlog.Epochs))
 	uncounted := g.family("cloudlet_uncounted_reports", "The saved reports that no ranking has counted, as far as the hubs know.", "cloudlet")
@@ -124,6 +130,18 @@ func (g gauges) setCloudlets(cloudlets []cloudletStatus) {
 			limited(float64(l.Limited), c.ID)
 			budget(float64(c.BudgetBytes), c.ID)
 		}
+	}
+}
+
+func (g gauges) setTroubles(troubles []health.Trouble) {
+	counts := map[health.Trouble]float64{}
+	for _, t := range troubles {
+		t.Text = ""
+		counts[t]++
+	}
+	set := g.family("troubles", "What is wrong with a hub or cloudlet. With a grave one, pleas may be refused or calls stuck.", "node", "kind", "grave")
+	for t, count := range counts {
+		set(count, t.Node, string(t.Kind), strconv.FormatBool(t.Grave))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"crest/internal/hub/access"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
+	"crest/internal/model/health"
 	"crest/internal/model/ranking"
 )
 
@@ -23,10 +24,11 @@ type summary struct {
 	// Changes is the seq of the newest announcement.
 	Changes uint64 `json:"changes"`
 	// Rulings and Hidings count those decisions, so that a board sees another's at once.
-	Rulings int             `json:"rulings"`
-	Hidings int             `json:"hidings"`
-	Waiting []waitingRuling `json:"waiting"`
-	Calls   callCounts      `json:"calls"`
+	Rulings  int              `json:"rulings"`
+	Hidings  int              `json:"hidings"`
+	Waiting  []waitingRuling  `json:"waiting"`
+	Calls    callCounts       `json:"calls"`
+	Troubles []health.Trouble `json:"troubles"`
 	// Cluster is the cluster's ID, and Drill means that its events are an exercise.
 	Cluster string `json:"cluster"`
 	Drill   bool   `json:"drill"`
@@ -46,7 +48,7 @@ func (s *server) summary(r *http.Request, latest *ranking.Ranking) summary {
 	settings := s.Ledger.FirstRules().Settings
 	now := summary{
 		Now: s.Now().UTC(), EpochMs: settings.EpochMs, Window: settings.Window,
-		Freshness: s.freshness(s.hubState()), Hubs: map[string]string{}, Holder: holderOf(r),
+		Freshness: s.freshness(s.hubState()), Hubs: map[string]string{}, Holder: holderOf(r), Troubles: s.troubles(),
 	}
 	newest, _ := s.Ledger.NewestRules()
 	now.Rulings, now.Hidings, now.Waiting = len(newest.Rulings), len(s.Ledger.Hidings()), waitingRulings(newest, latest, redacted(r))
@@ -83,6 +85,13 @@ type status struct {
 func (s *server) getStatus(r *http.Request) (any, error) {
 	latest := s.Ledger.Latest()
 	return status{s.summary(r, latest), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.Ledger.Facts(), s.damage(), s.failure(), s.backlog(), len(s.Ledger.OpenLate()), s.cloudlets(latest)}, nil
+}
+
+func (s *server) troubles() []health.Trouble {
+	if s.Troubles == nil {
+		return []health.Trouble{}
+	}
+	return append([]health.Trouble{}, s.Troubles()...)
 }
 
 func (s *server) damage() string {

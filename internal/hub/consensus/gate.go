@@ -77,7 +77,9 @@ func (g *gate) mayVote() bool {
 }
 
 // stalled reports whether the hub's disk hangs. It then neither leads nor stands.
-func (g *gate) stalled() bool { return g.store.writing.stalled() || g.node.machine.applying.stalled() }
+func (g *gate) stalled() bool {
+	return g.store.writing.Exceeds(stallTimeout) || g.node.machine.applying.Exceeds(stallTimeout)
+}
 
 // refuses also turns down any term that began before the hub started, since an
 // older disk may lack a vote that was given in it. Raft itself keeps a follower

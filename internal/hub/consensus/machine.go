@@ -11,6 +11,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"crest/internal/base/stopwatch"
 	"crest/internal/hub/ledger"
 )
 
@@ -50,7 +51,7 @@ type machine struct {
 	restored func() error
 	// copied is told the size of each snapshot that is taken.
 	copied   func(bytes int64) error
-	applying stopwatch
+	applying stopwatch.Watch
 
 	mu sync.Mutex
 	progress
@@ -86,8 +87,8 @@ func (m *machine) Apply(entry *raft.Log) any {
 	if m.broken.Err() != nil {
 		return nil
 	}
-	m.applying.start()
-	defer m.applying.stop()
+	m.applying.Start()
+	defer m.applying.Stop()
 	next, _ := m.now()
 	next.Applied = entry.Index
 	known := 1 + len(next.BudgetChanges)

@@ -19,6 +19,7 @@ import (
 
 	"crest/internal/base/boltfile"
 	"crest/internal/base/durable"
+	"crest/internal/base/stopwatch"
 	"crest/internal/hub/witness"
 )
 
@@ -44,7 +45,7 @@ type store struct {
 	snapshots snapshotFiles
 	witness   *witness.Witness
 	fail      func(error) error
-	writing   stopwatch
+	writing   stopwatch.Watch
 	// base is the end of the last snapshot that was loaded, which the log may lack.
 	base atomic.Pointer[witness.Position]
 }
@@ -120,8 +121,8 @@ func (s *store) GetLog(index uint64, entry *raft.Log) error {
 func (s *store) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
 
 func (s *store) StoreLogs(entries []*raft.Log) error {
-	s.writing.start()
-	defer s.writing.stop()
+	s.writing.Start()
+	defer s.writing.Stop()
 	summed := make([]*raft.Log, len(entries))
 	for i, entry := range entries {
 		summed[i] = new(*entry)

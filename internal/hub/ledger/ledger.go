@@ -22,8 +22,10 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"crest/internal/base/boltfile"
+	"crest/internal/base/stopwatch"
 	"crest/internal/model/rules"
 )
 
@@ -62,6 +64,7 @@ type Ledger struct {
 	// applying admits one command at a time. Its holder may read mem without
 	// mu, so readers do not wait for the disk.
 	applying sync.Mutex
+	writing  stopwatch.Watch
 
 	mu       sync.RWMutex
 	mem      memory
@@ -127,3 +130,6 @@ func (l *Ledger) Err() error {
 	defer l.mu.RUnlock()
 	return l.writeErr
 }
+
+// WriteExceeds reports whether a change has been waiting for the disk, or the witness's, for longer than limit.
+func (l *Ledger) WriteExceeds(limit time.Duration) bool { return l.writing.Exceeds(limit) }

@@ -144,9 +144,11 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 		return e, err
 	}
 	e.fact.Nonce = c.Nonce
+	l.writing.Start()
 	if err = l.disk.write(l.mem.facts+1, index, e); err == nil {
 		err = l.witness(l.mem.reachAfter(e))
 	}
+	l.writing.Stop()
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

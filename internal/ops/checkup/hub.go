@@ -2,6 +2,7 @@ package checkup
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"crest/internal/cloudlet/store"
 	hubnode "crest/internal/hub"
 	"crest/internal/link"
+	"crest/internal/model/health"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
@@ -37,6 +39,7 @@ type hub struct {
 		Total int64 `json:"total_bytes"`
 	}
 	Backlog   ranking.Backlog
+	Troubles  []health.Trouble
 	Cloudlets []hubCloudlet
 }
 
@@ -52,14 +55,14 @@ type hubCloudlet struct {
 }
 
 func (h hub) lines() []status.Line {
-	lines := []status.Line{h.roleLine(), h.rankingLine(), h.clockLine()}
+	lines := append(h.troubleLines(), h.roleLine(), h.rankingLine(), h.clockLine())
 	if h.Damage != "" {
 		lines = append(lines, status.NewLine("ledger", status.Fault, "%s", h.Damage))
 	}
 	if f := h.Failure; f != nil {
 		lines = append(lines, status.NewLine("step", status.Fault, "epoch %d: %s; undo any new ruling or rules, and report the error in this hub's log", f.Epoch, f.Effect))
 	}
-	if d := h.Disk; d != nil {
+	if d := h.Disk; d != nil && !h.hasDiskTrouble() {
 		disk := status.NewLine("disk", status.OK, "%s free", status.Bytes(d.Free))
 		if store.SpaceState(d.Free, d.Total) != "ok" {
 			disk = status.NewLine("disk", status.Warning, "%s; free space before rankings cannot be saved", disk.Text)
@@ -95,6 +98,29 @@ func (h hub) lines() []status.Line {
 			listLine("senders", "no limit bites", "at the limit on new reporters", limited))
 	}
 	return lines
+}
+
+// troubleLines has a line for each text, with the nodes of which it is said.
+func (h hub) troubleLines() (lines []status.Line) {
+	for rest := h.Troubles; len(rest) > 0; {
+		first := rest[0]
+		var nodes []string
+		for ; len(rest) > 0 && rest[0].Text == first.Text; rest = rest[1:] {
+			nodes = append(nodes, rest[0].Node)
+		}
+		line := status.NewLine("trouble", status.Warning, "%s: %s", listOf(nodes), first.Text)
+		if first.Grave {
+			line.Level = status.Fault
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+func (h hub) hasDiskTrouble() bool {
+	return slices.ContainsFunc(h.Troubles, func(t health.Trouble) bool {
+		return t.Node == h.Hub && (t.Kind == health.DiskHung || t.Kind == health.DiskFailing)
+	})
 }
 
 func (h hub) retired() (ids []string) {
@@ -182,11 +208,15 @@ func listLine(name, fine, trouble string, cloudlets []string) status.Line {
 	if len(cloudlets) == 0 {
 		return status.NewLine(name, status.OK, "%s", fine)
 	}
-	list := strings.Join(cloudlets[:min(len(cloudlets), namedCloudlets)], ", ")
-	if more := len(cloudlets) - namedCloudlets; more > 0 {
+	return status.NewLine(name, status.Warning, "%s: %s", trouble, listOf(cloudlets))
+}
+
+func listOf(nodes []string) string {
+	list := strings.Join(nodes[:min(len(nodes), namedCloudlets)], ", ")
+	if more := len(nodes) - namedCloudlets; more > 0 {
 		list += fmt.Sprintf(" and %d more", more)
 	}
-	return status.NewLine(name, status.Warning, "%s: %s", trouble, list)
+	return list
 }
 
 func epochs(n int64) string {

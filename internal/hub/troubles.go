@@ -1,0 +1,116 @@
+package hub
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/base/stopwatch"
+	"crest/internal/hub/peers"
+	"crest/internal/model/health"
+)
+
+const (
+	// probeGap is the time between trial writes to each of the hub's disks.
+	probeGap = 5 * time.Second
+	// troublesGap is how often a hub asks each other hub for its troubles.
+	troublesGap = 2 * time.Second
+)
+
+// troublesOf gives a hub's own troubles and, if it leads, those of the cloudlets.
+const troublesOf peers.Method[struct{}, []health.Trouble] = "/troubles"
+
+// lookout is what a hub keeps to know what is wrong. Reading it waits for no disk and no peer.
+type lookout struct {
+	stateDisk, witnessDisk stopwatch.Watch
+	// heard has the last troubles of each other hub that answers.
+	heard sync.Map
+}
+
+// lookOut tries the disks and asks the other hubs, until ctx ends. Nothing waits for it, since a disk may hang.
+func (h *hub) lookOut(ctx context.Context) {
+	go probe(ctx, h.cfg.Dir, &h.lookout.stateDisk)
+	go probe(ctx, h.cfg.Witness, &h.lookout.witnessDisk)
+	if h.network == nil {
+		return
+	}
+	troublesOf.Serve(h.network, func(struct{}) ([]health.Trouble, error) { return h.firstHandTroubles(), nil })
+	for _, other := range h.network.Others {
+		go func() {
+			for sleep.For(ctx, troublesGap) {
+				theirs, _ := troublesOf.Call(ctx, h.network, other, struct{}{}) // A silent leader is a fault by itself.
+				h.lookout.heard.Store(other, theirs)
+			}
+		}()
+	}
+}
+
+// probe keeps timing a small write, so that a hung disk shows before a call has had to wait for it.
+func probe(ctx context.Context, dir string, timer *stopwatch.Watch) {
+	var file *os.File
+	defer func() { _ = file.Close() }()
+	for sleep.For(ctx, probeGap) {
+		timer.Start()
+		if file == nil {
+			file = namelessFile(dir)
+		}
+		// Only the time counts. A failure shows in the writes that matter.
+		_, _ = file.WriteAt([]byte{0}, 0)
+		_ = file.Sync()
+		timer.Stop()
+	}
+}
+
+// namelessFile returns nil if it cannot make one.
+func namelessFile(dir string) *os.File {
+	file, err := os.CreateTemp(dir, ".crest-")
+	if err == nil {
+		_ = os.Remove(file.Name()) // An empty file does no harm.
+	}
+	return file
+}
+
+// ownTroubles lists what keeps this hub from showing new calls.
+func (h *hub) ownTroubles() (troubles []health.Trouble) {
+	note := func(kind health.Kind, format string, args ...any) {
+		troubles = append(troubles, kind.At(h.cfg.ID, fmt.Sprintf(format, args...)))
+	}
+	const effect = "so this hub shows no new call or ranking, and saves no decision"
+	switch {
+	case h.diskHangs():
+		note(health.DiskHung, "A disk does not answer, %s. Check the disks of its folder and its witness.", effect)
+	case h.ledger.Err() != nil:
+		note(health.DiskFailing, "The ledger cannot be written, %s. Check its disks and their free space.", effect)
+	}
+	return troubles
+}
+
+func (h *hub) diskHangs() bool {
+	const limit = health.DiskPatience
+	return h.ledger.WriteExceeds(limit) || h.lookout.stateDisk.Exceeds(limit) || h.lookout.witnessDisk.Exceeds(limit)
+}
+
+func (h *hub) firstHandTroubles() []health.Trouble {
+	troubles := h.ownTroubles()
+	if links := h.links.Load(); links != nil {
+		troubles = append(troubles, links.history.troubles()...)
+	}
+	return troubles
+}
+
+// troubles lists what is wrong anywhere in the cluster, as far as this hub hears of it.
+func (h *hub) troubles() []health.Trouble {
+	all := h.firstHandTroubles()
+	for other, theirs := range h.lookout.heard.Range {
+		leads := other == h.node.Status().Leader
+		for _, t := range theirs.([]health.Trouble) {
+			t.Grave = t.Grave && leads // A follower keeps no call from this hub's readers.
+			all = append(all, t)
+		}
+	}
+	health.Sort(all)
+	return all
+}
