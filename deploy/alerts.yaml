@@ -21,7 +21,7 @@ groups:
         annotations:
           summary: "{{ $value }} life-safety calls wait at {{ $labels.cloudlet }}. Raise its budget, or mute a device that floods."
       - alert: CrestPleasOrCallsAtRisk
-        expr: max by (node, kind) (crest_hub_troubles{grave="true"})
+        expr: max by (node, kind) (crest_hub_troubles{grave="true"}) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} may refuse pleas or hold up calls ({{ $labels.kind }}). `crest status` names the remedy."

@@ -39,7 +39,7 @@ func (h *health) tellLimited(ctx context.Context) {
 		turnedGrave := now.Grave() && !told.Grave()
 		if drained || turnedGrave || !time.Now().Before(quietUntil) {
 			// A send fails only if the link has ended, and the next is told afresh.
-			_ = over.SendMemo(link.MemoLimited, now.Encode())
+			_ = over.SendMemo(link.MemoHealth, now.Encode())
 			told, quietUntil = now, time.Now().Add(min(tellEvery, h.rules.Load().Settings.Epoch()))
 		}
 	}

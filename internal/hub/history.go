@@ -19,7 +19,7 @@ const (
 	// A memo takes at most one part in memoShare of a link's budget over time, and one in memoBurst of an epoch's.
 	memoShare = 20
 	memoBurst = 4
-	// progressKeepers is about how many cloudlets are told of each new ID and announcement. One
+	// progressKeepers is about how many cloudlets are told of each new ID, announcement, decision and epoch. One
 	// is enough to reveal a hub that was put back, witness and all, from an image.
 	progressKeepers = 6
 	// maxHeld is well above the one message that a cloudlet sends unasked.
@@ -81,7 +81,7 @@ func (h *history) run(ctx context.Context) error {
 
 func (h *history) update() {
 	reach, was := h.ledger.Reach(), h.current.Load()
-	if text := encodeMemo(reach); reach.Born != 0 && headOf(text) != was.head {
+	if text := encodeMemo(reach, h.ledger.Tip()); reach.Born != 0 && headOf(text) != was.head {
 		h.current.Store(&memo{headOf(text), h.sign(text)})
 		for _, e := range h.heard.Range {
 			e.(*exchange).supply()
@@ -172,7 +172,7 @@ func (e *exchange) take(msg []byte, err error) {
 
 func (e *exchange) sort(msg []byte) error {
 	switch kind, content := link.ParseMemo(msg); {
-	case kind == link.MemoLimited:
+	case kind == link.MemoHealth:
 		report, err := health.Decode(content)
 		if err != nil {
 			return errors.Join(err, e.conn.Close())
@@ -193,7 +193,7 @@ func (e *exchange) sort(msg []byte) error {
 
 func (e *exchange) takeHead(theirs head) {
 	ours := e.current.Load().head
-	ahead := theirs.born != ours.born || theirs.progress > ours.progress
+	ahead := theirs.born != ours.born || theirs.progress > ours.progress || !e.ledger.AccountsFor(theirs.tip)
 	if theirs.born == 0 || theirs.saysAs(ours) && !ahead {
 		e.agree(theirs)
 		return
@@ -206,7 +206,7 @@ func (e *exchange) takeHead(theirs head) {
 func (e *exchange) takeMemo(signed []byte) {
 	text, genuine := link.OpenMemo(signed, e.hubKeys)
 	reach, err := decodeMemo(text, e.now().UTC())
-	if own := e.ledger.Reach(); !genuine || err != nil || own.Covers(reach) && headOf(text).progress <= progress(own) {
+	if !genuine || err != nil || !e.lacks(reach, headOf(text)) {
 		e.agree(head{})
 		return
 	}
@@ -216,6 +216,14 @@ func (e *exchange) takeMemo(signed []byte) {
 	case e.recalled <- reach:
 	default: // It is asked again on its next link.
 	}
+}
+
+// lacks reports whether a memo shows that the ledger has lost something.
+func (h *history) lacks(remembered ledger.Reach, at head) bool {
+	own, running := h.ledger.Reach(), h.ledger.FirstRules().Settings.EpochOf(h.now())
+	// No new incarnation could pass over an epoch that has yet to end, so that tip is just replaced.
+	lostARanking := at.tip.Epoch < running && !h.ledger.AccountsFor(at.tip)
+	return lostARanking || !own.Covers(remembered) || at.progress > progress(own)
 }
 
 // agree lets the rounds go ahead with a cloudlet that keeps the memo with this head.
@@ -237,7 +245,7 @@ func (e *exchange) supply() {
 	}
 	if len(e.unsent) == 0 {
 		m := e.current.Load()
-		due := !m.saysAs(e.kept) || m.progress > e.kept.progress && rand.IntN(max(len(e.ledger.Fleet()), 1)) < progressKeepers
+		due := !m.saysAs(e.kept) || m.head != e.kept && rand.IntN(max(len(e.ledger.Fleet()), 1)) < progressKeepers
 		if !due || m.born == 0 {
 			return
 		}

@@ -82,11 +82,11 @@ func restarting(dir string, run func() error) error {
 	for {
 		switch err := run(); {
 		case errors.Is(err, consensus.ErrParted):
-			aside, failure := replaceContents(dir, time.Now())
+			aside, failure := giveWay(dir, time.Now())
 			if failure != nil {
 				return errors.Join(err, failure)
 			}
-			slog.Error("this hub's folder is set aside, and it catches up; make any lost rulings, rules and tokens again", "why", err, "to", aside)
+			slog.Error("this hub's folder is set aside; it catches up, and then brings back the decisions that the others lack", "why", err, "to", aside)
 		case errors.Is(err, consensus.ErrContradicted):
 			slog.Warn("this hub has dropped a log that the leader's snapshot contradicts, and starts again")
 		default:
@@ -252,6 +252,7 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 	group.Go(func() error { return h.votes.run(ctx) })
 	group.Go(func() error { return work(ctx) })
 	group.Go(func() error { return h.watch.run(ctx) })
+	group.Go(func() error { return h.regain(ctx) })
 	group.Go(func() error { return h.keepTrace(ctx) })
 	group.Go(func() error { return h.stopAfterFailedWrite(ctx) })
 	group.Go(func() error { return h.calls.Follow(ctx) })

@@ -10,7 +10,6 @@ import (
 	"crest/internal/base/wire"
 	"crest/internal/hub/access"
 	"crest/internal/hub/ledger"
-	"crest/internal/link"
 	"crest/internal/model/geo"
 	"crest/internal/photo"
 )
@@ -18,14 +17,15 @@ import (
 // A memo is the part of a ledger's Reach that cloudlets keep. It holds nobody's name.
 //
 //	8 bytes  Born
-//	8 bytes  the start of the SHA-256 of the format and the lists
+//	8 bytes  the start of the SHA-256 of the lists
 //	8 bytes  progress
 //	1 byte   memoFormat
+//	12 bytes the ledger's Tip
 //	lists    revoked keys, the hashes of revoked tokens, cloudlets known by ID alone,
 //	         enrolled cloudlets with their sites and terms, and the latest hidden photos
 //
-// Format 1 lacks the last two lists.
-const memoFormat = 2
+// Format 2 lacks the tip, and format 1 the last two lists too.
+const memoFormat = 3
 
 // memoHidings bounds the hidden photos in a memo, so that its revocations cross the smallest budget soon.
 const memoHidings = 24
@@ -33,8 +33,8 @@ const memoHidings = 24
 // recalledBy stands for the author of a revocation that only the cloudlets remembered.
 const recalledBy = "the cloudlets' memory"
 
-func encodeMemo(r ledger.Reach) []byte {
-	w := wire.Writer{memoFormat}
+func encodeMemo(r ledger.Reach, tip ledger.Tip) []byte {
+	var w wire.Writer
 	w.Len(len(r.Revocations))
 	for _, revoked := range r.Revocations {
 		w.Text(revoked.Cloudlet)
@@ -58,34 +58,48 @@ func encodeMemo(r ledger.Reach) []byte {
 	writeMembers(&w, enrolled)
 	writeHidings(&w, r)
 	sum := sha256.Sum256(w)
-	return slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(r.Born)), sum[:8], binary.BigEndian.AppendUint64(nil, progress(r)), w)
+	var start wire.Writer
+	start.Fixed64(uint64(r.Born))
+	start.Fixed64(binary.BigEndian.Uint64(sum[:]))
+	start.Fixed64(progress(r))
+	start.Byte(memoFormat)
+	start.Fixed64(uint64(tip.Epoch))
+	start.Fixed32(tip.Stamp)
+	return append(start, w...)
 }
 
-// progress rises with each event ID and announcement.
-func progress(r ledger.Reach) uint64 { return r.LastID + r.LastChange }
+// progress rises with each event ID, announcement and decision.
+func progress(r ledger.Reach) uint64 { return r.LastID + r.LastChange + r.Decisions }
 
-// head is the start of a memo. It is zero for none.
+// head is the first link.MemoHeadSize bytes of a memo. It is zero for none.
 type head struct {
 	born             int64
 	digest, progress uint64
+	format           byte
+	tip              ledger.Tip
 }
 
-func headOf(memo []byte) head {
-	if len(memo) < link.MemoHeadSize {
+func headOf(memo []byte) head { return readHead(wire.NewReader(memo)) }
+
+func readHead(r *wire.Reader) head {
+	h := head{born: int64(r.Fixed64()), digest: r.Fixed64(), progress: r.Fixed64(), format: r.Byte()}
+	if h.format > 2 {
+		h.tip = ledger.Tip{Epoch: int64(r.Fixed64()), Stamp: r.Fixed32()}
+	}
+	if r.Err() != nil {
 		return head{}
 	}
-	r := wire.NewReader(memo)
-	return head{int64(r.Fixed64()), r.Fixed64(), r.Fixed64()}
+	return h
 }
 
-// saysAs reports whether two memos differ in progress at most.
+// saysAs reports whether two memos differ only in how far the ledger had come.
 func (h head) saysAs(other head) bool { return h.born == other.born && h.digest == other.digest }
 
 // decodeMemo dates the revocations now, since their own times are lost.
 func decodeMemo(memo []byte, now time.Time) (ledger.Reach, error) {
-	reach := ledger.Reach{Born: headOf(memo).born}
-	r := wire.NewReader(memo[min(len(memo), link.MemoHeadSize):])
-	format := r.Byte()
+	r := wire.NewReader(memo)
+	start := readHead(r)
+	reach, format := ledger.Reach{Born: start.born}, start.format
 	if format < 1 || format > memoFormat {
 		return reach, wire.ErrMalformed
 	}

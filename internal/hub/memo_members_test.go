@@ -9,7 +9,6 @@ import (
 	"crest/internal/hub/access"
 	"crest/internal/hub/ledger"
 	lt "crest/internal/hub/ledger/ledgertest"
-	"crest/internal/link"
 	"crest/internal/model/config"
 	"crest/internal/model/geo"
 	"crest/internal/photo"
@@ -28,7 +27,7 @@ func TestAMemoAloneKeepsAReplacedKeyShutAndAPhotoHidden(t *testing.T) {
 	must(0, lost.AddItems([]*ledger.Item{{Cloudlet: "p9", Photo: &photo.Offer{Shot: shot}}}))
 	must(0, lost.HidePhoto(shot.ID.String(), "ops", true, lt.During(11)))
 
-	recalled := must(decodeMemo(encodeMemo(lost.Reach()), today))
+	recalled := must(decodeMemo(encodeMemo(lost.Reach(), lost.Tip()), today))
 	if !lost.Reach().Covers(recalled) {
 		t.Errorf("a ledger does not cover its own memo, %+v", recalled)
 	}
@@ -43,7 +42,7 @@ func TestAMemoAloneKeepsAReplacedKeyShutAndAPhotoHidden(t *testing.T) {
 }
 
 func TestAMemoOfTheFirstFormatIsRead(t *testing.T) {
-	w := wire.Writer(append(make([]byte, link.MemoHeadSize), 1, 0, 0, 1))
+	w := wire.Writer(append(make([]byte, 24), 1, 0, 0, 1))
 	w.Text("p401")
 	if got := must(decodeMemo(w, today)); !slices.Equal(got.Enrolled, []string{"p401"}) {
 		t.Errorf("it reads as %+v", got)
@@ -53,7 +52,7 @@ func TestAMemoOfTheFirstFormatIsRead(t *testing.T) {
 func TestAMemoAloneKeepsACloudletsSite(t *testing.T) {
 	lost, restored, site := lt.Open(t, t.TempDir()), lt.Open(t, t.TempDir()), geo.FromDegrees(29.31, -89.92)
 	must(lost.Enrol(ledger.Enrolment{Enrolled: config.Enrolled{ID: "p9", PublicKey: "first key"}, Site: &site, Act: access.Act{By: "ops", At: lt.During(10)}}))
-	must(0, restored.Reincarnate(must(decodeMemo(encodeMemo(lost.Reach()), today)), lt.During(20)))
+	must(0, restored.Reincarnate(must(decodeMemo(encodeMemo(lost.Reach(), lost.Tip()), today)), lt.During(20)))
 	if m, _ := restored.Member("p9"); m.Site == nil || *m.Site != site {
 		t.Errorf("its site is %v", m.Site)
 	}

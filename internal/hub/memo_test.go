@@ -15,17 +15,17 @@ var remembered = ledger.Reach{
 }
 
 func TestAMemoHoldsWhatWasRevokedAndNobodysName(t *testing.T) {
-	memo := encodeMemo(remembered)
+	memo := encodeMemo(remembered, ledger.Tip{})
 	if got := must(decodeMemo(memo, today)); !got.Covers(remembered) || !remembered.Covers(got) || bytes.Contains(memo, []byte("Ana")) {
 		t.Errorf("%q reads as %+v", memo, got)
 	}
 }
 
 func FuzzMemo(f *testing.F) {
-	f.Add(encodeMemo(remembered))
+	f.Add(encodeMemo(remembered, ledger.Tip{}))
 	f.Add([]byte("short"))
 	f.Fuzz(func(t *testing.T, memo []byte) {
-		if got, err := decodeMemo(memo, today); err == nil && !must(decodeMemo(encodeMemo(got), today)).Covers(got) {
+		if got, err := decodeMemo(memo, today); err == nil && !must(decodeMemo(encodeMemo(got, ledger.Tip{}), today)).Covers(got) {
 			t.Errorf("%+v does not survive", got)
 		}
 	})

@@ -172,26 +172,27 @@ func (h *hub) loadBackup() error {
 	return os.Remove(path)
 }
 
-// replaceContents moves what dir holds aside, and returns where, or "" if it held nothing. A staged backup
+// replaceContents moves what dir holds aside, but for the names to keep,
+// and returns where, or "" if it held nothing. A staged backup
 // takes its place. dir itself stays, since it may be a mount point. Raft's folder goes last: if this
 // is cut short, that still shows the rest to be from before the restore.
-func replaceContents(dir string, now time.Time) (aside string, _ error) {
+func replaceContents(dir string, now time.Time, keep ...string) (aside string, _ error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return "", err
 	}
 	var names []string
 	for _, entry := range entries {
-		switch name := entry.Name(); name {
-		case stagingDir, "lost+found":
-		case consensus.RaftDir:
+		switch name := entry.Name(); {
+		case name == stagingDir, name == "lost+found", slices.Contains(keep, name):
+		case name == consensus.RaftDir:
 			names = append(names, name)
 		default:
 			names = slices.Insert(names, 0, name)
 		}
 	}
 	if len(names) > 0 {
-		aside = filepath.Join(dir, "replaced-"+now.UTC().Format("20060102T150405.000"))
+		aside = filepath.Join(dir, asideName(now))
 		if err := os.Mkdir(aside, 0o700); err != nil {
 			return "", err
 		}
@@ -207,6 +208,8 @@ func replaceContents(dir string, now time.Time) (aside string, _ error) {
 	}
 	return aside, durable.Sync(dir)
 }
+
+func asideName(now time.Time) string { return "replaced-" + now.UTC().Format("20060102T150405.000") }
 
 func copyFile(from *os.File, to string) error {
 	return durable.Replace(to, func(w io.Writer) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -28,6 +29,8 @@ type lookout struct {
 	stateDisk, witnessDisk stopwatch.Watch
 	// heard has the last troubles of each other hub that answers.
 	heard sync.Map
+	// unregained means that a ledger in partedDir could not be read.
+	unregained atomic.Bool
 }
 
 // lookOut tries the disks and asks the other hubs, until ctx ends. Nothing waits for it, since a disk may hang.
@@ -84,6 +87,8 @@ func (h *hub) ownTroubles() (troubles []health.Trouble) {
 		note(health.DiskHung, "A disk does not answer, %s. Check the disks of its folder and its witness.", effect)
 	case h.ledger.Err() != nil:
 		note(health.DiskFailing, "The ledger cannot be written, %s. Check its disks and their free space.", effect)
+	case h.calls != nil && h.calls.Stuck() != nil:
+		note(health.CallsStuck, "This hub cannot sort the calls that it has saved, so it shows no new one. Read its log, and check its disk.")
 	}
 	return troubles
 }
@@ -95,6 +100,9 @@ func (h *hub) diskHangs() bool {
 
 func (h *hub) firstHandTroubles() []health.Trouble {
 	troubles := h.ownTroubles()
+	if h.lookout.unregained.Load() {
+		troubles = append(troubles, health.DecisionLost.At(h.cfg.ID, "It cannot bring back the decisions that the other hubs went on without. Read its log."))
+	}
 	if links := h.links.Load(); links != nil {
 		troubles = append(troubles, links.history.troubles()...)
 	}
@@ -103,7 +111,7 @@ func (h *hub) firstHandTroubles() []health.Trouble {
 
 // troubles lists what is wrong anywhere in the cluster, as far as this hub hears of it.
 func (h *hub) troubles() []health.Trouble {
-	all := h.firstHandTroubles()
+	all := append(h.firstHandTroubles(), h.lostDecisions()...)
 	for other, theirs := range h.lookout.heard.Range {
 		leads := other == h.node.Status().Leader
 		for _, t := range theirs.([]health.Trouble) {

@@ -20,9 +20,7 @@ import (
 //	hub:      MemoBody  a new memo to keep, at any time, or the end of one
 //	hub:      MemoPiece the start of a new memo, or its next part
 //
-// MemoLimited shares the prefix. A cloudlet sends it at any time, with a varint: how
-// many reports have lately met its limit on new reporters. A second says how many
-// life-safety calls wait for the link.
+// MemoHealth shares the prefix. A cloudlet sends it at any time, with a health.Report.
 const (
 	MemoHead = 'h'
 	MemoAsk  = 'a'
@@ -30,9 +28,9 @@ const (
 	// MemoPiece lets a long memo cross a small budget over several epochs.
 	MemoPiece = 'p'
 
-	MemoLimited = 'l'
+	MemoHealth = 'l'
 
-	MemoHeadSize = 24
+	MemoHeadSize = 37
 	memoPrefix   = "\xff\xffCH"
 	memoContext  = "crest memo"
 )

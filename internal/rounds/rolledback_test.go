@@ -1,16 +1,18 @@
 package rounds
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
+	"crest/internal/model/fork"
 	"crest/internal/model/ranking"
 	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
 )
+
+// firstBranch has the starts of the log that the hub counts first.
+var firstBranch = fork.Chain{{Number: 1, Nonce: 11}}
 
 // revisedAfter accepts the loss of the last of three reports, and returns the epochs that are revised.
 func revisedAfter(t *testing.T, hello message.Hello) []int64 {
@@ -19,6 +21,8 @@ func revisedAfter(t *testing.T, hello message.Hello) []int64 {
 	f.reply = func(id string, t *Task, window *tally.Window) []byte {
 		return f.responders[id].Answer(t, window, window.Cuts.Cut)
 	}
+	f.hangUp("p0")
+	f.must(f.Receive("p0", f.responders["p0"].Hello(message.Hello{Log: 1, Starts: firstBranch}), f.clock))
 	f.reportAt("p0", early, late, late)
 	f.runUntil(201 * time.Second)
 	f.hangUp("p0")
@@ -30,14 +34,46 @@ func revisedAfter(t *testing.T, hello message.Hello) []int64 {
 	return f.revised()
 }
 
-// The log that is kept is the start of the one that was counted, so a revision has nothing to add.
-// It came back with an image of its disk's blocks, and does not know that.
+// The log that is kept came back with an image of its disk's blocks, and does not know that. If it is
+// the start of the one that was counted, a revision has nothing to add.
 func TestARolledBackLogBringsNoRevision(t *testing.T) {
-	var wrong error
-	if revised := revisedAfter(t, message.Hello{Log: 1}); len(revised) > 0 {
-		wrong = fmt.Errorf("epochs %v are revised, without a report that they had counted", revised)
+	for name, c := range map[string]struct {
+		starts fork.Chain
+		want   []int64
+	}{
+		"rolled back": {firstBranch.Then(fork.Start{Number: 2, Nonce: 22, After: 2}), nil},
+		"a clone that saved a report in the epoch": {firstBranch.Then(fork.Start{Number: 2, Nonce: 22, After: 1}), []int64{5}},
+		"a copy of its memory":                     {firstBranch, []int64{5}},
+	} {
+		if got := revisedAfter(t, message.Hello{Log: 1, Starts: c.starts}); !slices.Equal(got, c.want) {
+			t.Errorf("%s: epochs %v are revised", name, got)
+		}
 	}
-	knownbug.Always(t, "rollback-revises-downwards", wrong)
+}
+
+// No ranking has counted a report of the second start, so the log's hash shows nothing.
+func TestALogFromBeforeAStartThatAHubHeardIsLost(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		f := newIdleFleet(t, 1)
+		greet := func(nonce uint32) {
+			f.hangUp("p0")
+			f.responders["p0"].ForgetLog()
+			hello := message.Hello{Log: 1, Starts: firstBranch.Then(fork.Start{Number: 2, Nonce: nonce})}
+			f.must(f.Receive("p0", f.responders["p0"].Hello(hello), f.clock))
+		}
+		greet(22)
+		if f.runUntil(21 * time.Second); newLeader {
+			f.succeed(22 * time.Second)
+		}
+		greet(33)
+		if f.runUntil(41 * time.Second); len(f.newest(3).Missing) != 1 || f.newest(3).Missing[0].Reason != ranking.DataLost {
+			t.Errorf("new leader %t: the ranking lacks %v", newLeader, f.newest(3).Missing)
+		}
+		greet(22)
+		if f.runUntil(61 * time.Second); !f.newest(5).Complete {
+			t.Errorf("new leader %t: the original does not count again", newLeader)
+		}
+	}
 }
 
 func TestACopyIsBelievedOnlyForWhatItInherited(t *testing.T) {

@@ -2,11 +2,10 @@ package hubs
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
+	"crest/internal/model/health"
 	"crest/internal/model/ranking"
 )
 
@@ -23,21 +22,17 @@ func TestWhatAHubFromAnImageForgotIsAnnouncedWhenItsLeaderReturns(t *testing.T) 
 	leader, followers := r.roles()
 	imaged, behind := followers[0], followers[1]
 	r.kill(behind, imaged)
-	witness := filepath.Join(witnessOf(r.layout.Hubs[imaged]), "witness.db")
-	witnessed, err := os.ReadFile(witness)
-	r.must(err)
-	disk := r.copyDisk(imaged)
+	putBack := r.image(imaged)
 	r.revive(imaged)
 	r.rename(leader, event, "Forgotten title")
 	r.kill(leader, imaged)
-	r.replaceDisk(imaged, disk)
-	r.must(os.WriteFile(witness, witnessed, 0o600))
-	r.forgetRevisions()
+	putBack()
 	r.revive(imaged, behind)
 	r.rename(imaged, event, "Later title")
 	r.forgetRevisions()
 	r.revive(leader)
 	for _, hub := range r.all() {
+		r.awaitTrouble(hub, health.DecisionLost, true)
 		r.awaitTitle(hub, "Later title")
 	}
 	r.until("the loss is announced", func(context.Context) bool {

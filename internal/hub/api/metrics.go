@@ -56,7 +56,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	g.setCloudlets(c.cloudlets(latest))
 	c.collectCalls(g)
-	g.setTroubles(troubles)
+	g.setTroubles(c.Hub, troubles)
 	backlog := c.backlog()
 	g.set("backlog_epochs", "The past epochs that wait for a first ranking, or for a revision that counts reports which no ranking has.", float64(backlog.Epochs))
 	uncounted := g.family("cloudlet_uncounted_reports", "The saved reports that no ranking has counted, as far as the hubs know.", "cloudlet")
@@ -133,8 +133,8 @@ func (g gauges) setCloudlets(cloudlets []cloudletStatus) {
 	}
 }
 
-func (g gauges) setTroubles(troubles []health.Trouble) {
-	counts := map[health.Trouble]float64{}
+func (g gauges) setTroubles(hub string, troubles []health.Trouble) {
+	counts := map[health.Trouble]float64{health.DiskHung.At(hub, ""): 0, health.CallsStuck.At(hub, ""): 0}
 	for _, t := range troubles {
 		t.Text = ""
 		counts[t]++

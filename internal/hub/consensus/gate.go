@@ -91,7 +91,7 @@ func (g *gate) refuses(rpc raft.RPC) bool {
 	case *raft.RequestPreVoteRequest:
 		return !g.mayVote() || time.Now().Before(g.mutedTo) || g.node.defers(endOfLog(request))
 	case *raft.TimeoutNowRequest: // it makes a candidate without a pre-vote
-		return !g.mayVote() || g.stalled()
+		return !g.mayVote() || g.stalled() || !g.node.invited()
 	}
 	return false
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"crest/internal/base/sleep"
+	"crest/internal/hub/peers"
 )
 
 // abstainFor is how long a hub that has given up the lead leaves elections to the others.
@@ -37,6 +38,36 @@ func (n *Node) resign(ctx context.Context, r *raft.Raft, term uint64, h *Handove
 	g.resignedIn.Store(term)
 	for r.State() == raft.Leader && r.CurrentTerm() == term && sleep.For(ctx, leaderTimeout/10) {
 	}
+}
+
+// invitation tells a hub that the leader of a term has stopped speaking, and will ask it to stand.
+// Raft's own request names no term, so one that was held up could otherwise end a later leader's lease.
+const invitation peers.Method[uint64, struct{}] = "/invite"
+
+// TimeoutNow sends an invitation first.
+func (g *gate) TimeoutNow(id raft.ServerID, to raft.ServerAddress, request *raft.TimeoutNowRequest, reply *raft.TimeoutNowResponse) error {
+	r := g.node.raft.Load()
+	term := r.CurrentTerm()
+	if r.State() != raft.Leader {
+		return errNoLeader
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), leaderTimeout)
+	defer cancel()
+	if _, err := invitation.Call(ctx, g.node.Network, string(id), term); err != nil {
+		return err
+	}
+	return g.NetworkTransport.TimeoutNow(id, to, request, reply)
+}
+
+func (n *Node) takeInvitation(term uint64) (struct{}, error) {
+	n.invitedIn.Store(term)
+	return struct{}{}, nil
+}
+
+// invited reports whether the leader of the present term has made way for this hub.
+func (n *Node) invited() bool {
+	r := n.raft.Load()
+	return r != nil && r.CurrentTerm() == n.invitedIn.Load()
 }
 
 func (g *gate) abstains() bool {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/hashicorp/raft"
+
 	"crest/internal/base/durable"
 	lt "crest/internal/hub/ledger/ledgertest"
 )
@@ -68,4 +70,22 @@ func TestABackupIsLoadedWhicheverHubIsElected(t *testing.T) {
 			n.stop()
 		}
 	}
+}
+
+func TestARequestToStandIsRefusedUnlessThePresentLeaderHasMadeWay(t *testing.T) {
+	t.Parallel()
+	nodes := startAll(t, settings(t))
+	leader := publish(t, nodes, 10)
+	from, to := nodes[leader], nodes[(leader+1)%3]
+	until(t, "the follower is level", func() bool { return !to.Status().FreshAt.IsZero() })
+	ask := func(termsAgo uint64) error {
+		id := to.Network.Self
+		must(invitation.Call(t.Context(), from.Network, id, to.raft.Load().CurrentTerm()-termsAgo))
+		request := &raft.TimeoutNowRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}}
+		return from.gate.Load().NetworkTransport.TimeoutNow(raft.ServerID(id), raft.ServerAddress(id), request, new(raft.TimeoutNowResponse))
+	}
+	if ask(1) == nil {
+		t.Error("a request from an earlier term makes a candidate")
+	}
+	until(t, "one of this term is taken", func() bool { return ask(0) == nil })
 }

@@ -77,6 +77,10 @@ type Node struct {
 	freshAt atomic.Pointer[time.Time]
 	// ledTerm is the last term in which this hub took over.
 	ledTerm atomic.Uint64
+	// invitedIn is the last term whose leader has made way for this hub.
+	invitedIn atomic.Uint64
+	// wasCopied means that the hub started with a copy of its witness.
+	wasCopied bool
 
 	// recalls counts the times that the witness was raised by a ledger that had parted.
 	recalls atomic.Uint64
@@ -91,7 +95,9 @@ type Node struct {
 // New prepares a Node, and makes it the ledger's log. Run starts it.
 func New(o Options) *Node {
 	n := &Node{Options: o, machine: newMachine(o.Ledger), heard: map[string]peerState{}, answers: map[string]peerState{}}
+	n.wasCopied = o.Witness.Copied()
 	o.Ledger.Replicate(n)
+	invitation.Serve(o.Network, n.takeInvitation)
 	peerStateOf.Serve(o.Network, n.peerState)
 	wholeWitness.Serve(o.Network, func(struct{}) (witness.Record, error) { return o.Witness.Record(), nil })
 	recallReach.Serve(o.Network, n.recall)

@@ -32,6 +32,9 @@ func (n *Node) seedWitness(ctx context.Context) error {
 				all, silent = n.withLists(ctx, all)
 			}
 			if awaited = silent; len(silent) == 0 {
+				if n.allAreCopies() {
+					all.Last = mine.Last
+				}
 				if err := n.Witness.Seed(all); err != nil {
 					return err
 				}
@@ -45,6 +48,14 @@ func (n *Node) seedWitness(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// allAreCopies reports whether every hub was put back from copies of its files. None then knows who
+// acknowledged what, and if each owed the longest log, no majority might be fit to vote. That log still wins: see defers.
+func (n *Node) allAreCopies() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.wasCopied && !slices.ContainsFunc(n.Network.Others, func(id string) bool { return !n.heard[id].Copied })
 }
 
 // withLists adds the lists of every other hub's reach, but for those that do not answer.

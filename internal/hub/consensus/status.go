@@ -32,6 +32,8 @@ type peerState struct {
 	Committed uint64 `json:"committed"`
 	// Backup means that a restore has left the hub a backup.
 	Backup bool `json:"backup,omitempty"`
+	// Copied means that the hub started with a copy of its witness, and has yet to be level with a leader.
+	Copied bool `json:"copied,omitempty"`
 	// Offer is the end of the log with which it would stand.
 	Offer witness.Position `json:"offer"`
 	// Lineage is that of as many facts as the asker has, or of all its own if those are fewer.
@@ -42,6 +44,7 @@ const peerStateOf peers.Method[uint64, peerState] = "/standing"
 
 func (n *Node) peerState(facts uint64) (peerState, error) {
 	s := peerState{Clocks: n.Clocks(), Witness: n.Witness.Record(), Backup: n.hasBackup(), Offer: n.offer(), Lineage: n.Ledger.Lineage(facts)}
+	s.Copied = n.wasCopied && n.freshAt.Load() == nil
 	s.Witness.Reach = ledger.Reach{Facts: s.Witness.Reach.Facts} // the rest would fill a slow link
 	if p, _ := n.machine.now(); n.leading.Load() && n.Leads() {
 		s.Committed = p.Applied

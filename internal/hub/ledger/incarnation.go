@@ -86,6 +86,7 @@ func (m *memory) withKept(past ranking.Incarnation) ranking.Incarnation {
 func (m *memory) absorbReincarnation(f *reincarnation) {
 	m.past, m.lostFacts, m.revocations, m.reborn = m.withKept(f.Incarnation), f.Facts-m.facts, f.Revocations, true
 	m.rebornAt, m.remembered = f.At, m.remembered.Join(f.Events)
+	m.decisions.count = f.Decisions
 	m.hiddenShots = union(m.hiddenShots, f.HiddenShots, shotKey)
 	m.cluster.born, m.cluster.guessed, m.cluster.lost = f.Born, f.Guessed, m.cluster.lost || f.Lost
 	for _, p := range f.Rankings {
@@ -98,7 +99,10 @@ func (m *memory) absorbReincarnation(f *reincarnation) {
 		m.absorbToken(t)
 	}
 	for _, lost := range union(m.hidings, f.Hidings, Hiding.key)[len(m.hidings):] {
-		m.absorbHiding(lost)
+		stands, overridden := m.hidden[lost.Photo], m.hiddenOrShownAfter(lost)
+		if m.absorbHiding(lost); overridden {
+			m.hidden[lost.Photo] = stands
+		}
 	}
 	for _, known := range f.Members {
 		m.regain(known, f)

@@ -33,3 +33,34 @@ func (l Lineage) followedBy(nonce uint64) uint64 {
 	}
 	return xxhash.Sum64(binary.BigEndian.AppendUint64(nil, l.Digest^nonce))
 }
+
+// Tip names the first ranking of an epoch. Two ledgers that have both ranked it differ in the stamp if they had parted.
+type Tip struct {
+	Epoch int64
+	Stamp uint32
+}
+
+// Tip returns that of the highest epoch, or zero.
+func (l *Ledger) Tip() Tip {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if l.mem.latest == nil {
+		return Tip{}
+	}
+	return l.mem.tipOf(l.mem.latest.Epoch)
+}
+
+func (m *memory) tipOf(epoch int64) Tip {
+	steps := m.revisions[epoch]
+	if len(steps) == 0 {
+		return Tip{}
+	}
+	return Tip{epoch, uint32(m.published[steps[0]-1].At.UnixNano())}
+}
+
+// AccountsFor reports whether the ledger has that ranking, or knows that it may have lost those of its epoch.
+func (l *Ledger) AccountsFor(t Tip) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.mem.tipOf(t.Epoch) == t || l.mem.leastRevision(t.Epoch) > 1
+}

@@ -15,13 +15,16 @@ import (
 
 var errUnknownCommand = errors.New("the ledger was given a command that this crest does not know; run the same version at every hub")
 
-// command is one change to the ledger. Beside the ticket and the nonce, exactly one field is set.
+// command is one change to the ledger. Beside the first three, exactly one field is set.
 type command struct {
 	// Ticket lets the hub that proposed a replicated command find its outcome.
 	Ticket string `json:"ticket,omitempty"`
 	// Nonce tells a replicated command from every other, and goes into the Lineage. Earlier releases gave none.
 	Nonce uint64 `json:"nonce,omitempty"`
+	// Decided means that it counts among the Reach's decisions. Earlier releases counted none.
+	Decided bool `json:"decided,omitempty"`
 
+	Regain      *lostDecision   `json:"regain,omitempty"`
 	Publish     *publishCommand `json:"publish,omitempty"`
 	Rule        *ruleCommand    `json:"rule,omitempty"`
 	SetRules    *RulesChange    `json:"set_rules,omitempty"`
@@ -39,11 +42,15 @@ type command struct {
 	Calls   *call.Entry        `json:"calls,omitempty"`
 }
 
-// fact is the small, permanent trace of an accepted command. Beside the command's nonce,
-// exactly one field is set.
+// fact is the small, permanent trace of an accepted command. Beside the first three,
+// at most one field is set.
 type fact struct {
-	Nonce uint64 `json:"nonce,omitempty"`
+	Nonce   uint64 `json:"nonce,omitempty"`
+	Decided bool   `json:"decided,omitempty"`
+	// Regained is the ID of a parted ledger's decision, which this fact settles.
+	Regained uint64 `json:"regained,omitempty"`
 
+	Dropped   *Dropped       `json:"dropped,omitempty"`
 	Published *publishedFact `json:"published,omitempty"`
 	Ruled     *ruleCommand   `json:"ruled,omitempty"`
 	RulesSet  *rulesFact     `json:"rules_set,omitempty"`
@@ -114,6 +121,7 @@ type memory struct {
 	photos      photoMemory
 	cluster     clusterMemory
 	callEntries uint64
+	decisions   decisionMemory
 
 	// fleet is the founders, with each of members in turn on top, worked out
 	// when it is first needed.
@@ -143,7 +151,7 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 	if err != nil || e.repeated {
 		return e, err
 	}
-	e.fact.Nonce = c.Nonce
+	e.fact.Nonce, e.fact.Decided = c.Nonce, c.Decided
 	l.writing.Start()
 	if err = l.disk.write(l.mem.facts+1, index, e); err == nil {
 		err = l.witness(l.mem.reachAfter(e))
@@ -176,6 +184,8 @@ func (m *memory) decide(c command) (effect, error) {
 	switch {
 	case c.Publish != nil:
 		return m.decidePublish(c.Publish)
+	case c.Regain != nil:
+		return m.decideRegained(*c.Regain), nil
 	case c.Rule != nil:
 		return m.decideRuling(*c.Rule)
 	case c.SetRules != nil:
@@ -209,6 +219,7 @@ func (m *memory) decide(c command) (effect, error) {
 func (m *memory) absorb(e effect) {
 	m.digests = append(m.digests, m.lineage(m.facts).followedBy(e.fact.Nonce))
 	m.facts++
+	m.decisions.absorb(e.fact)
 	switch f := e.fact; {
 	case f.Published != nil:
 		m.absorbPublished(f.Published)

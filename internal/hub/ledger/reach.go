@@ -16,6 +16,8 @@ import (
 type Reach struct {
 	// Facts counts the changes ever made, lost ones included.
 	Facts uint64 `json:"facts"`
+	// Decisions counts those of them that people made.
+	Decisions uint64 `json:"decisions,omitempty"`
 	ranking.Incarnation
 	// Born is when the cluster's history began, in Unix milliseconds, or 0. Here an earlier one reaches further.
 	Born int64 `json:"born,omitempty"`
@@ -57,6 +59,7 @@ func knownAs(m Member) KnownMember {
 // Join returns the least Reach that covers both.
 func (r Reach) Join(other Reach) Reach {
 	r.Facts, r.Epoch = max(r.Facts, other.Facts), max(r.Epoch, other.Epoch)
+	r.Decisions = max(r.Decisions, other.Decisions)
 	r.LastID, r.LastChange = max(r.LastID, other.LastID), max(r.LastChange, other.LastChange)
 	r.Born, r.Guessed = min(cmp.Or(r.Born, other.Born), cmp.Or(other.Born, r.Born)), max(r.Guessed, other.Guessed)
 	r.Revocations = union(r.Revocations, other.Revocations, func(r Revocation) string { return r.Cloudlet + " " + r.PublicKey })
@@ -104,8 +107,9 @@ func SameMembers(a, b []KnownMember) bool {
 // Covers reports whether r has come at least as far as other, in every respect.
 func (r Reach) Covers(other Reach) bool {
 	both := r.Join(other)
-	sameCounters := both.Facts == r.Facts && both.Incarnation == r.Incarnation && both.Born == r.Born && both.Guessed == r.Guessed
-	return sameCounters && both.listed() == r.listed() && SameMembers(both.Members, r.Members)
+	sameCounters := both.Facts == r.Facts && both.Decisions == r.Decisions && both.Incarnation == r.Incarnation
+	sameTimes := both.Born == r.Born && both.Guessed == r.Guessed
+	return sameCounters && sameTimes && both.listed() == r.listed() && SameMembers(both.Members, r.Members)
 }
 
 // listed counts the entries of the lists that only grow.
@@ -136,7 +140,7 @@ func (l *Ledger) Witness(note func(Reach) error) error {
 
 func (m *memory) reach() Reach {
 	r := Reach{Facts: m.facts + m.lostFacts, Incarnation: countersOf(m.state), Revocations: m.revocations, HiddenShots: m.hiddenShots}
-	r.Born, r.Guessed = m.cluster.born, m.cluster.guessed
+	r.Born, r.Guessed, r.Decisions = m.cluster.born, m.cluster.guessed, m.decisions.count
 	for _, t := range m.tokens {
 		if t.Revoked != nil {
 			r.RevokedTokens = append(r.RevokedTokens, t)
@@ -167,6 +171,9 @@ func countersOf(state *step.State) ranking.Incarnation {
 
 func (m *memory) reachAfter(e effect) Reach {
 	next := Reach{Facts: m.facts + m.lostFacts + 1, Incarnation: countersOf(e.state)}
+	if e.fact.Decided {
+		next.Decisions = m.decisions.count + 1
+	}
 	switch f := e.fact; {
 	case f.Revoked != nil:
 		next.Revocations = []Revocation{*f.Revoked}

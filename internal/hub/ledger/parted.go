@@ -1,0 +1,234 @@
+package ledger
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"crest/internal/base/durable"
+	"crest/internal/model/geo"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+)
+
+// Move takes a closed ledger out of its folder, durably. It does nothing if there is none.
+func Move(from, to string) error {
+	if err := durable.MakeDir(to); err != nil {
+		return err
+	}
+	if err := os.Rename(filepath.Join(from, fileName), filepath.Join(to, fileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(durable.Sync(to), durable.Sync(from))
+}
+
+// Regain submits again each decision that a ledger recorded after it parted from this one, and returns how many there are.
+// It can be repeated, at any hub, since none is taken twice. Revocations, enrolments and retirements come back with the Reach.
+func (l *Ledger) Regain(parted *Ledger) (decisions int, _ error) {
+	p := &parting{lost: parted, kept: l, twins: map[string]string{}, rulingIDs: map[uint64]uint64{}}
+	shared, err := p.findFork()
+	if err != nil {
+		return 0, err
+	}
+	err = parted.eachFact(shared, parted.view().facts, func(_ uint64, f fact) error {
+		d, err := p.decisionOf(f)
+		if err == nil && d != nil {
+			decisions++
+			_, err = l.submit(command{Regain: d})
+		}
+		return err
+	})
+	return decisions, err
+}
+
+// parting puts the decisions of a lost ledger into the terms of the one that was kept. After the
+// fork, each has given out the same numbers for rulings, announcements and events.
+type parting struct {
+	lost, kept *Ledger
+	// sharedSteps and lastChange are how far both had come at the fork. No event that was ranked by then is above lastEvent.
+	sharedSteps int
+	lastChange  uint64
+	lastEvent   catalog.ID
+
+	// keptSteps and lostSteps follow the fork. The lost ones end before the fact in hand.
+	keptSteps, lostSteps []*publishedFact
+	// twins has the kept ledger's ID for each of the lost one's later events, or "" if it has none.
+	twins map[string]string
+	// rulingIDs has the ID of each lost ruling, by its Seq.
+	rulingIDs map[uint64]uint64
+}
+
+// findFork returns how many facts the ledgers share.
+func (p *parting) findFork() (shared uint64, _ error) {
+	keptFacts := p.kept.view().facts
+	for most := min(p.lost.view().facts, keptFacts); shared < most && p.lost.Lineage(shared+1) == p.kept.Lineage(shared+1); {
+		shared++
+	}
+	return shared, p.kept.eachFact(0, keptFacts, func(n uint64, f fact) error {
+		switch {
+		case f.Published == nil:
+		case n > shared:
+			p.keptSteps = append(p.keptSteps, f.Published)
+		default:
+			p.share(f.Published)
+		}
+		return nil
+	})
+}
+
+func (p *parting) share(step *publishedFact) {
+	p.sharedSteps++
+	for _, change := range step.Changes {
+		p.lastChange = max(p.lastChange, change.Seq)
+	}
+	for _, event := range step.Events {
+		p.lastEvent = max(p.lastEvent, numberOf(event))
+	}
+}
+
+// eachFact reads from the disk, since memory drops a step's events and changes.
+func (l *Ledger) eachFact(after, through uint64, visit func(n uint64, f fact) error) error {
+	for n := after + 1; n <= through; n++ {
+		f, err := fetch[fact](l.disk, factsBucket, number(n))
+		if err == nil {
+			err = visit(n, *f)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func numberOf(event string) catalog.ID {
+	id, _ := catalog.ParseID(event) // the ledger records only what parses
+	return id
+}
+
+// decisionOf returns nil for a fact that is no decision to bring back. It must see the facts in order.
+func (p *parting) decisionOf(f fact) (*lostDecision, error) {
+	d := &lostDecision{ID: f.decisionID()}
+	switch {
+	case f.Published != nil:
+		p.lostSteps = append(p.lostSteps, f.Published)
+		return nil, nil
+	case f.Ruled != nil:
+		return d, p.translate(*f.Ruled, d)
+	case f.RulesSet != nil:
+		d.SetRules = &f.RulesSet.RulesChange
+	case f.Loss != nil:
+		d.AcceptLoss = f.Loss
+	case f.Hiding != nil:
+		d.Hide = f.Hiding
+	case f.Token != nil:
+		if last, _ := p.lost.Token(f.Token.Hash); last.Revoked != nil {
+			return nil, nil
+		}
+		d.Token = &tokenCommand{Token: *f.Token}
+	case f.Calls != 0:
+		entry, err := p.lost.CallEntry(f.Calls)
+		if err != nil || entry.Decision == nil { // The cloudlets send their messages again.
+			return nil, err
+		}
+		d.Calls = p.kept.callDecisionAgain(entry)
+	default:
+		return nil, nil
+	}
+	return d, nil
+}
+
+func (p *parting) translate(c ruleCommand, d *lostDecision) error {
+	r := c.Ruling
+	p.rulingIDs[r.Seq], d.Undoes = d.ID, p.rulingIDs[r.Undoes]
+	r.LastChange, r.Events = min(r.LastChange, p.lastChange), slices.Clone(r.Events)
+	for i, event := range r.Events {
+		twin, err := p.twin(event)
+		if err != nil {
+			return err
+		}
+		r.Events[i] = twin
+		d.Unmatched = d.Unmatched || twin == "" || p.closesMore(r.Action, event, twin)
+	}
+	if d.Unmatched {
+		r.Events = c.Ruling.Events
+	}
+	d.Rule = &ruleCommand{Ruling: r, Key: c.Key, If: &Conditions{}, ClosesAnew: r.Action.Closes()}
+	return nil
+}
+
+// closesMore reports whether a ruling would close reports that its author did not see in the event:
+// since the fork, the lost ledger has split some off, or the kept one has merged some in.
+func (p *parting) closesMore(action rules.Action, event, twin string) bool {
+	if !action.Closes() {
+		return false
+	}
+	return announces(p.lostSteps, ranking.Split, event) || announces(p.keptSteps, ranking.Merge, twin)
+}
+
+func announces(steps []*publishedFact, kind ranking.ChangeType, event string) bool {
+	return slices.ContainsFunc(steps, func(step *publishedFact) bool {
+		return slices.ContainsFunc(step.Changes, func(c ranking.Change) bool { return c.Type == kind && slices.Contains(c.From, event) })
+	})
+}
+
+// twin returns the kept ledger's ID for an event of the lost one, or "" unless just one event looks the same.
+func (p *parting) twin(event string) (string, error) {
+	if numberOf(event) <= p.lastEvent {
+		return event, nil
+	}
+	if twin, known := p.twins[event]; known {
+		return twin, nil
+	}
+	seen, err := p.lost.rankedAs(p.sharedSteps, p.lostSteps, func(id string) bool { return id == event })
+	if err != nil {
+		return "", err
+	}
+	later, err := p.kept.rankedAs(p.sharedSteps, p.keptSteps, func(id string) bool { return numberOf(id) > p.lastEvent })
+	if err != nil {
+		return "", err
+	}
+	alike := map[string]bool{}
+	for _, e := range later {
+		if slices.ContainsFunc(seen, func(was ranking.Event) bool { return looksTheSame(was.Description, e.Description) }) {
+			alike[e.ID], p.twins[event] = true, e.ID
+		}
+	}
+	if len(alike) != 1 {
+		p.twins[event] = ""
+	}
+	return p.twins[event], nil
+}
+
+// rankedAs returns the wanted events as each ranking showed them, in the steps that follow an index.
+func (l *Ledger) rankedAs(after int, steps []*publishedFact, wanted func(id string) bool) (events []ranking.Event, _ error) {
+	for i, step := range steps {
+		if !slices.ContainsFunc(step.Events, wanted) {
+			continue
+		}
+		r, err := l.rankingOf(uint64(after + i + 1))
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range r.Events {
+			if wanted(e.ID) {
+				events = append(events, e)
+			}
+		}
+	}
+	return events, nil
+}
+
+// looksTheSame asks for one kind and title, and for each event's centre to lie within the other.
+func looksTheSame(a, b ranking.Description) bool {
+	if a.Kind != b.Kind || a.Title != b.Title {
+		return false
+	}
+	if a.Location == nil || b.Location == nil {
+		return a.Location == b.Location
+	}
+	apart := geo.FromDegrees(a.Location.Lat, a.Location.Lon).Distance(geo.FromDegrees(b.Location.Lat, b.Location.Lon))
+	return apart <= min(a.ExtentM, b.ExtentM)
+}
