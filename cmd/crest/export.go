@@ -7,16 +7,13 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"crest/internal/cloudlet/ranked"
-	"crest/internal/cloudlet/store"
 	"crest/internal/model/config"
 	"crest/internal/model/rules"
 	"crest/internal/ops/cluster"
-	"crest/internal/ops/importer"
+	"crest/internal/ops/transfer"
 )
 
 type exportFlags struct{ dir, config, photos string }
@@ -25,9 +22,9 @@ func init() {
 	var flags exportFlags
 	cmd := &cobra.Command{
 		Use:   "export (--dir D ID | --config FILE)",
-		Short: "Print a stopped cloudlet's raw reports as JSON Lines",
-		Long: `Print a stopped cloudlet's raw reports as JSON Lines, with producer and seq, for
-crest import and crest rank --steps. The cloudlet's folder is not changed.`,
+		Short: "Print a cloudlet's raw reports as JSON Lines",
+		Long: `Print a cloudlet's raw reports as JSON Lines, each with its origin, for
+crest import and crest rank --steps. The cloudlet may be running or stopped.`,
 		Example: `  crest export --dir marisol p017 > p017.jsonl
   crest export --config p017.json --photos usb/photos > usb/p017.jsonl`,
 		Args: cobra.MaximumNArgs(1),
@@ -41,55 +38,53 @@ crest import and crest rank --steps. The cloudlet's folder is not changed.`,
 }
 
 func (f *exportFlags) run(cmd *cobra.Command, args []string) error {
-	id, dir, rulesFile, err := f.cloudlet(args)
+	settings, err := f.cloudlet(args)
 	if err != nil {
 		return err
 	}
-	export := importer.Export{Producer: id, Received: time.Now().UTC().Truncate(time.Millisecond)}
-	if export.Rules, err = rules.Load(rulesFile); err != nil {
-		cmd.PrintErrf("note: %v; the lines will not say where \"here\" is, or which have left the window\n", err)
+	export := transfer.Export{Producer: settings.ID, Dir: settings.Dir, URL: "http://" + settings.HTTP, Token: settings.Token}
+	if export.Rules, err = rules.Load(settings.Rules); err != nil {
+		cmd.PrintErrf("note: %v; the lines may not say which reports have left the window\n", err)
 	}
 	if f.photos != "" {
 		if export.PhotoDir, err = filepath.Abs(f.photos); err != nil {
 			return err
 		}
 	}
-	log, err := store.OpenReadOnly(dir, store.WithProducer(id))
-	if err != nil {
-		return fmt.Errorf("cloudlet %s: %w", id, err)
-	}
-	defer log.Close()
-	export.Ranked = ranked.Load(dir, log)
 	out := bufio.NewWriter(cmd.OutOrStdout())
-	photosLeft, err := export.Write(cmd.Context(), log, out)
+	photosLeft, err := export.Write(cmd.Context(), out)
 	if photosLeft > 0 {
 		cmd.PrintErrf("note: %d photos are left out; --photos DIR copies them\n", photosLeft)
 	}
-	return cmp.Or(err, out.Flush())
+	if err = cmp.Or(err, out.Flush()); err != nil {
+		return fmt.Errorf("cloudlet %s: %w", settings.ID, err)
+	}
+	return nil
 }
 
-// cloudlet returns the ID, the folder and the first rules of the cloudlet that the user named.
-func (f *exportFlags) cloudlet(args []string) (id, dir, rulesFile string, err error) {
+// cloudlet returns the settings of the cloudlet that the user named.
+func (f *exportFlags) cloudlet(args []string) (*config.Cloudlet, error) {
 	if f.config != "" && f.dir == "" && len(args) == 0 {
-		c, err := config.LoadCloudlet(f.config)
-		if err != nil {
-			return "", "", "", err
-		}
-		return c.ID, c.Dir, c.Rules, nil
+		return config.LoadCloudlet(f.config)
 	}
 	if f.config != "" || f.dir == "" || len(args) == 0 {
-		return "", "", "", errors.New("name one cloudlet, with either --dir D ID or --config FILE")
+		return nil, errors.New("name one cloudlet, with either --dir D ID or --config FILE")
 	}
 	c, err := cluster.Load(f.dir)
 	if err == nil {
 		err = c.RequireLocal()
 	}
 	if err != nil {
-		return "", "", "", err
+		return nil, err
 	}
 	i := slices.IndexFunc(c.Cloudlets, func(n cluster.Node) bool { return n.ID == args[0] })
 	if i < 0 {
-		return "", "", "", fmt.Errorf("there is no cloudlet %q: take an id from %s", args[0], filepath.Join(f.dir, cluster.File))
+		return nil, fmt.Errorf("there is no cloudlet %q: take an id from %s", args[0], filepath.Join(f.dir, cluster.File))
 	}
-	return args[0], c.Cloudlets[i].Dir, c.FirstRules(), nil
+	node := c.Cloudlets[i]
+	// A stopped cloudlet's reports can be rescued even if its settings are lost.
+	settings, _ := config.LoadCloudlet(node.Config)
+	settings = cmp.Or(settings, new(config.Cloudlet))
+	settings.ID, settings.Dir, settings.Rules = node.ID, node.Dir, c.FirstRules()
+	return settings, nil
 }

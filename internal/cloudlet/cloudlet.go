@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"crest/internal/cloudlet/carrier"
 	"crest/internal/cloudlet/intake"
 	"crest/internal/cloudlet/lan"
 	"crest/internal/cloudlet/mirror"
@@ -92,6 +93,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	mux := http.NewServeMux()
 	metrics := status.Routes(mux, token, health.ready, health.describe)
 	reports := intake.New(intake.Options{Producer: cfg.ID, Store: log, Limiter: health.limiter, Rules: health.rules.Load, Metrics: metrics, Linked: health.serves})
+	carrier.Routes(mux, carrier.Options{Log: log, Rules: health.rules.Load, HasToken: token.Opens, Linked: health.serves})
 	mux.Handle("/", health.local.Only(reports, token.Opens))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return listen(ctx, cfg, mux) })

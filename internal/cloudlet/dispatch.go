@@ -3,6 +3,7 @@ package cloudlet
 import (
 	"context"
 
+	"crest/internal/cloudlet/carrier"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/dispatch"
 	"crest/internal/step/tally"
@@ -12,7 +13,7 @@ import (
 func (u *uplink) handlers() map[dispatch.Topic]dispatch.Handler {
 	return map[dispatch.Topic]dispatch.Handler{
 		dispatch.Calls: u.sendCalls, dispatch.Callers: u.hearCallers, dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick,
-		dispatch.Retired: u.health.hearRetired,
+		dispatch.Retired: u.health.hearRetired, dispatch.Holdings: carrier.NewHoldings(u.log, u.health.rules.Load).Answer,
 	}
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"regexp"
 
@@ -10,6 +11,19 @@ import (
 
 // Digest is a photo's SHA-256.
 type Digest [sha256.Size]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Digest) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, d[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Digest) UnmarshalText(text []byte) error {
+	sum, err := hex.AppendDecode(nil, text)
+	if err != nil || len(sum) != len(d) {
+		return fmt.Errorf("%.70q is no SHA-256", text)
+	}
+	*d = Digest(sum)
+	return nil
+}
 
 func encodeContent(r *report.Report, photos []Digest) []byte {
 	kept := *r

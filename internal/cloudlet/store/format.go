@@ -76,6 +76,8 @@ type state struct {
 	// Producer is the cloudlet's ID, and Counter the highest that it has put in an origin.
 	Producer string `json:"producer,omitempty"`
 	Counter  uint64 `json:"counter,omitempty"`
+	// Carries means that the log has taken reports that another cloudlet saved first.
+	Carries bool `json:"carries,omitempty"`
 	// UpgradedBoot is the boot in the origins of the records that were saved without one.
 	UpgradedBoot uint64 `json:"upgraded_boot,omitempty"`
 	// Held is this disk's own, and is not taken from a twin.

@@ -17,6 +17,7 @@ type numbering struct {
 	// freshKeys has the seqs of the fresh ones, which the index lacks yet.
 	freshKeys map[retryKey]uint64
 	logs      map[string]*family.Log
+	carries   bool
 	// failure means that a family is only half linked, so nothing may be committed.
 	failure error
 }
@@ -38,6 +39,7 @@ func (s *Store) number(reports []pending) *numbering {
 
 // commit appends the fresh reports to next, along with any other entries.
 func (n *numbering) commit(next state, others ...entry) error {
+	next.Carries = next.Carries || n.carries
 	err := n.failure
 	if err == nil {
 		err = n.Store.append(next, n.fresh, others...)
@@ -191,7 +193,7 @@ func (n *numbering) append(p pending, r *report.Report, photos []Digest) {
 		n.freshKeys[key] = n.nextSeq()
 	}
 	p.content = encodeContent(r, photos)
-	n.fresh = append(n.fresh, p)
+	n.fresh, n.carries = append(n.fresh, p), n.carries || r.CarriedTo(n.Producer())
 }
 
 func (n *numbering) record(seq uint64) (record, error) {

@@ -149,8 +149,10 @@ func isFull(err error) bool {
 	return err != nil && (strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error()))
 }
 
-func (s *Store) photoPath(d Digest) string {
-	return filepath.Join(s.dir, photoDir, hex.EncodeToString(d[:]))
+func (s *Store) photoPath(d Digest) string { return d.pathIn(s.dir) }
+
+func (d Digest) pathIn(dir string) string {
+	return filepath.Join(dir, photoDir, hex.EncodeToString(d[:]))
 }
 
 // Photo returns the original bytes of a report's nth photo, counting from 0.
@@ -183,8 +185,11 @@ func (r record) photos() []Digest {
 }
 
 // PhotoFile returns the photo with a digest, if the store has it whole.
-func (s *Store) PhotoFile(d Digest) ([]byte, error) {
-	data, err := os.ReadFile(s.photoPath(d))
+func (s *Store) PhotoFile(d Digest) ([]byte, error) { return PhotoIn(s.dir, d) }
+
+// PhotoIn is PhotoFile for a store's folder, which another process may have open.
+func PhotoIn(dir string, d Digest) ([]byte, error) {
+	data, err := os.ReadFile(d.pathIn(dir))
 	if err == nil && sha256.Sum256(data) != d {
 		return nil, fmt.Errorf("it fails its checksum: %w", ErrCorrupt)
 	}

@@ -58,11 +58,15 @@ func (runs Runs) Has(id OriginID) bool {
 
 // Add puts an identity in the set.
 func (runs *Runs) Add(id OriginID) {
-	at, found := slices.BinarySearchFunc(*runs, id, Run.Locate)
-	if found {
-		return
+	if !runs.Has(id) {
+		runs.AddRun(Run{id, 1})
 	}
-	all := slices.Insert(*runs, at, Run{id, 1})
+}
+
+// AddRun puts in the set a run of which it has nothing yet.
+func (runs *Runs) AddRun(run Run) {
+	at, _ := slices.BinarySearchFunc(*runs, run.First, Run.Locate)
+	all := slices.Insert(*runs, at, run)
 	for _, i := range []int{at, at - 1} {
 		if i >= 0 && i+1 < len(all) && all[i].End() == all[i+1].First {
 			all[i].Count += all[i+1].Count
@@ -70,4 +74,18 @@ func (runs *Runs) Add(id OriginID) {
 		}
 	}
 	*runs = all
+}
+
+// Within returns the part of the set that is in a run.
+func (runs Runs) Within(bounds Run) (part Runs) {
+	at, _ := slices.BinarySearchFunc(runs, bounds.First, Run.Locate)
+	for _, run := range runs[at:] {
+		if CompareByBoot(run.First, bounds.End()) >= 0 {
+			break
+		}
+		end := min(run.End().Counter, bounds.End().Counter)
+		run.First.Counter = max(run.First.Counter, bounds.First.Counter)
+		part = append(part, Run{run.First, end - run.First.Counter})
+	}
+	return part
 }

@@ -1,0 +1,115 @@
+// Package carrier is a cloudlet's part in carrying reports by hand. It writes the log out as lines, takes such
+// lines in with their origins, and tells the hub which copies it holds. Package custody says how those count.
+package carrier
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"time"
+
+	"crest/internal/cloudlet/ranked"
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/geo"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+	"crest/internal/step/feature"
+	"crest/internal/workload"
+)
+
+// Line is a report in an export. It is a line of a workload too.
+type Line struct {
+	workload.Line
+	// Photos name the copies of its photos, if those were made, and Digests the photos themselves.
+	Photos  []string       `json:"photos,omitempty"`
+	Digests []store.Digest `json:"photo_sha256,omitempty"`
+	// RecordHash names a report that has no id, and was saved before there were origins.
+	RecordHash string `json:"record_hash,omitempty"`
+	// HereAt is the cloudlet's site, if the report puts its event there.
+	HereAt *report.Site `json:"here_at,omitempty"`
+	// Lapsed means that a ranking has counted it, and that it has left the window.
+	Lapsed bool `json:"lapsed,omitempty"`
+}
+
+// Export calls each with the log's reports, and then the held ones. The rules, unless nil, give the window,
+// and the cloudlet's site if its log lacks that. It fails if the log is rewritten meanwhile.
+func Export(ctx context.Context, log *store.Store, r *rules.Rules, each func(*Line) error) error {
+	_, rewritten := log.Mode()
+	e := newExporter(log, r)
+	// The held reports are read first, so that one which enters the log meanwhile is written twice rather than never.
+	var held []*Line
+	heldErr := log.EachHeld(func(saved store.Saved, photos []store.Digest) error {
+		held = append(held, e.line(saved, photos))
+		return nil
+	})
+	err := log.Scan(0, log.Head(), func(saved store.Saved) (err error) {
+		var photos []store.Digest
+		if saved.Photos > 0 {
+			photos, err = log.Digests(saved.Seq)
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		return each(e.line(saved, photos))
+	})
+	for i := 0; err == nil && i < len(held); i++ {
+		err = each(held[i])
+	}
+	select {
+	case <-rewritten:
+		return errRewritten
+	default:
+		return cmp.Or(err, heldErr)
+	}
+}
+
+type exporter struct {
+	producer string
+	// began stands in for the stamps that a cloudlet lacks until it has heard a hub.
+	began  time.Time
+	site   *report.Site
+	reader *feature.Extractor
+	// ranked holds the reports that are known to have counted. Those from before windowStart have surely left the window.
+	ranked      ranked.Runs
+	windowStart time.Time
+}
+
+func newExporter(log *store.Store, r *rules.Rules) *exporter {
+	e := &exporter{producer: log.Producer(), began: time.Now().UTC().Truncate(time.Millisecond), ranked: ranked.Load(log.Dir(), log)}
+	if r == nil {
+		return e
+	}
+	e.site, e.reader = (*report.Site)(r.Site(e.producer)), feature.NewExtractor(r)
+	now, known := log.Now()
+	if !known {
+		newest, _ := log.Get(log.Head()) // Without a stamp, nothing has lapsed.
+		now = newest.Received
+	}
+	if s := r.Settings; s.Window != rules.WindowAll {
+		e.windowStart = now.Add(-time.Duration(s.Window+1) * s.Epoch())
+	}
+	return e
+}
+
+func (e *exporter) line(saved store.Saved, photos []store.Digest) *Line {
+	line := &Line{Digests: photos, Line: workload.Line{
+		Report: saved.Report, Producer: e.producer, Received: saved.Received.UTC(), PhotoCount: saved.Photos, Seq: saved.Seq,
+	}}
+	if saved.Received.IsZero() {
+		line.Received = e.began
+	}
+	// That a cut has passed over a copy does not show that it has counted.
+	if !line.CarriedTo(e.producer) {
+		line.Origin.Site = cmp.Or(line.Origin.Site, e.site)
+		line.Lapsed = e.ranked.Has(saved.Seq) && !saved.Received.IsZero() && saved.Received.Before(e.windowStart)
+	}
+	if site := (*geo.Point)(line.Origin.Site); site != nil && e.reader != nil {
+		if f := e.reader.Extract(&line.Report, site); f.Meant && f.Place == *site {
+			line.HereAt = line.Origin.Site
+		}
+	}
+	if line.ID == "" && saved.Hash != 0 {
+		line.RecordHash = strings.TrimPrefix(saved.Identity(), "~")
+	}
+	return line
+}

@@ -1,0 +1,130 @@
+package carrier
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/holding"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+)
+
+// lookPause is the least time between two looks at the log for one question, so that a long transfer is told in few answers.
+const lookPause = 500 * time.Millisecond
+
+// Holdings answers the hub's questions about carried reports, for as long as the log is not rewritten.
+type Holdings struct {
+	log   *store.Store
+	rules func() *rules.Rules
+
+	mu sync.Mutex
+	// copies and own are the origins in the log up to through. It is read only once there is a reason.
+	copies, own report.Runs
+	through     uint64
+}
+
+// NewHoldings takes the window and the epoch from the rules.
+func NewHoldings(log *store.Store, r func() *rules.Rules) *Holdings {
+	return &Holdings{log: log, rules: r}
+}
+
+// Answer is a dispatch.Handler.
+func (h *Holdings) Answer(ctx context.Context, question []byte) ([]byte, error) {
+	q, err := holding.DecodeQuestion(question)
+	if err != nil {
+		return nil, err
+	}
+	var answer holding.Answer
+	if len(q.Ready) > 0 {
+		answer.Until, err = h.makeReady(ctx, q.Ready, q.Epoch)
+	} else {
+		answer.Held, err = h.await(ctx, q)
+	}
+	return answer.Encode(), err
+}
+
+// await returns what the log holds, once that is news to the hub.
+func (h *Holdings) await(ctx context.Context, q holding.Question) (report.Runs, error) {
+	for {
+		_, moved := h.log.Position()
+		if held, err := h.held(q.Own); err != nil || holding.Digest(held) != q.Known {
+			return held, err
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+		}
+		if !sleep.For(ctx, lookPause) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// held returns all the copies that could count here, and those of the log's own reports that were asked for.
+func (h *Holdings) held(asked report.Runs) (report.Runs, error) {
+	if len(asked) == 0 && !h.log.Carries() {
+		return nil, nil
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	err := h.log.Scan(h.through, h.log.Head(), func(saved store.Saved) error {
+		if r := &saved.Report; !r.CarriedTo(h.log.Producer()) {
+			h.own.Add(r.Origin.ID)
+		} else if !r.CountedElsewhere {
+			h.copies.Add(r.Origin.ID)
+		}
+		h.through = saved.Seq
+		return nil
+	})
+	held := slices.Clone(h.copies)
+	for _, bounds := range asked {
+		for _, run := range h.own.Within(bounds) {
+			held.AddRun(run)
+		}
+	}
+	return held, err
+}
+
+// makeReady saves again the copies that have left an epoch's window without counting. It returns the last epoch whose window has them all.
+func (h *Holdings) makeReady(ctx context.Context, copies report.Runs, epoch int64) (until int64, err error) {
+	settings, until := h.rules().Settings, int64(math.MaxInt64/2)
+	now, known := h.log.Now()
+	if settings.Window == rules.WindowAll {
+		return until, nil
+	} else if !known {
+		return 0, store.ErrNoClock
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	type entry struct {
+		seq  uint64
+		last int64
+	}
+	lastEpochOf := func(received time.Time) int64 { return settings.EpochOf(received) + int64(settings.Window) - 1 }
+	newest := map[report.OriginID]entry{}
+	err = h.log.Scan(0, h.log.Head(), func(saved store.Saved) error {
+		if id := saved.Report.Origin.ID; copies.Has(id) && !saved.Report.Replaced {
+			newest[id] = entry{saved.Seq, lastEpochOf(cmp.Or(saved.Received, now))}
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return 0, err
+	}
+	var faded []uint64
+	for e := range maps.Values(newest) {
+		if e.last < min(epoch, lastEpochOf(now)) {
+			faded, e.last = append(faded, e.seq), lastEpochOf(now)
+		}
+		until = min(until, e.last)
+	}
+	slices.Sort(faded)
+	return until, h.log.Renew(ctx, faded)
+}

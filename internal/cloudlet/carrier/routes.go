@@ -1,0 +1,140 @@
+package carrier
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"slices"
+
+	"crest/internal/base/serve"
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+)
+
+// The addresses that Routes adds.
+const (
+	ExportPath   = "/v1/export"
+	TransferPath = "/v1/transfer"
+	PhotoPath    = TransferPath + "/photo"
+)
+
+// ErrorTrailer follows an export that is not whole, and says why.
+const ErrorTrailer = "Crest-Error"
+
+// Limits on one request to TransferPath.
+const (
+	MaxTransferBytes = 4 << 20
+	MaxTransferLines = 1000
+)
+
+var errRewritten = errors.New("the log was checked against its mirror, or repaired, while it was read; export it again")
+
+// Options are the parts of a cloudlet that the routes work with.
+type Options struct {
+	Log   *store.Store
+	Rules func() *rules.Rules
+	// HasToken reports whether a request has the cloudlet's token, and Linked whether a hub answers the cloudlet.
+	HasToken func(*http.Request) bool
+	Linked   func() bool
+}
+
+// Receipts answer a transfer, with an outcome for each line.
+type Receipts struct {
+	Outcomes []report.Outcome `json:"outcomes"`
+	// Linked means that a hub answers the cloudlet, and has not retired it.
+	Linked bool `json:"linked"`
+}
+
+// Routes adds the operator's addresses for an export and for a transfer.
+func Routes(mux *http.ServeMux, o Options) {
+	// An export shows what people wrote, so it needs the token even on the cloudlet's own machine.
+	mux.Handle("GET "+ExportPath, only(o.HasToken, o.export))
+	isOperator := func(r *http.Request) bool { return o.HasToken(r) || fromLocalProgram(r) }
+	mux.Handle("PUT "+TransferPath, only(isOperator, withBody(MaxTransferBytes, o.transfer)))
+	mux.Handle("PUT "+PhotoPath, only(isOperator, withBody(report.MaxPhotoBytes, o.keepPhoto)))
+}
+
+// fromLocalProgram is true of a request from this machine that shows no sign of a proxy or of a web page.
+func fromLocalProgram(r *http.Request) bool {
+	signs := []string{"X-Forwarded-For", "X-Real-Ip", "Forwarded", "Via", "Origin"}
+	remote, _ := netip.ParseAddrPort(r.RemoteAddr) // No address is no loopback.
+	relayed := slices.ContainsFunc(signs, func(name string) bool { return r.Header[name] != nil }) || !r.ProtoAtLeast(1, 1)
+	return remote.Addr().Unmap().IsLoopback() && !relayed
+}
+
+func only(allowed func(*http.Request) bool, next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Cache-Control", "no-store"); !allowed(r) {
+			refuse(w, http.StatusUnauthorized, errors.New(`only the cloudlet's operator may do this; give --token the "token" in its settings file`))
+			return
+		}
+		next(w, r)
+	}
+}
+
+func withBody(limit int64, next func(http.ResponseWriter, *http.Request, []byte)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+		if err != nil {
+			refuse(w, http.StatusBadRequest, fmt.Errorf("nothing was saved: %w; send at most %d bytes", err, limit))
+			return
+		}
+		next(w, r, body)
+	}
+}
+
+func refuse(w http.ResponseWriter, status int, err error) {
+	serve.JSON(w, status, map[string]string{"error": err.Error()})
+}
+
+func (o Options) export(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	w.Header().Set("Trailer", ErrorTrailer)
+	lines := json.NewEncoder(w)
+	if err := Export(r.Context(), o.Log, o.Rules(), func(line *Line) error { return lines.Encode(line) }); err != nil {
+		w.Header().Set(ErrorTrailer, err.Error())
+	}
+}
+
+func (o Options) keepPhoto(w http.ResponseWriter, _ *http.Request, photo []byte) {
+	if err := o.Log.KeepPhoto(photo); err != nil {
+		refuse(w, http.StatusInsufficientStorage, err)
+		return
+	}
+	serve.JSON(w, http.StatusOK, struct{}{})
+}
+
+func (o Options) transfer(w http.ResponseWriter, r *http.Request, body []byte) {
+	if bytes.Count(body, []byte("\n")) > MaxTransferLines {
+		refuse(w, http.StatusRequestEntityTooLarge, fmt.Errorf("nothing was saved; send at most %d lines at a time", MaxTransferLines))
+		return
+	}
+	outcomes := []report.Outcome{}
+	var copies []store.Submission
+	var places []int
+	for text := range bytes.Lines(body) {
+		line, err := ParseLine(text)
+		if err != nil {
+			outcomes = append(outcomes, report.Outcome{Status: http.StatusBadRequest, Error: err.Error()})
+			continue
+		}
+		copies, places = append(copies, line.submissionTo(o.Log)), append(places, len(outcomes))
+		outcomes = append(outcomes, report.Outcome{Status: http.StatusCreated, Producer: o.Log.Producer()})
+	}
+	for i, result := range o.Log.SaveAll(r.Context(), copies) {
+		if result.Err != nil { // No copy is refused for what it says.
+			refuse(w, http.StatusServiceUnavailable, result.Err)
+			return
+		}
+		outcome := &outcomes[places[i]]
+		if outcome.Seq, outcome.Origin = result.Seq, result.Origin; result.Repeated {
+			outcome.Status = http.StatusOK
+		}
+	}
+	serve.JSON(w, http.StatusOK, Receipts{outcomes, o.Linked()})
+}

@@ -1,0 +1,82 @@
+// Package holding defines the dispatch by which a hub learns which carried reports a cloudlet holds.
+package holding
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"crest/internal/base/wire"
+	"crest/internal/model/report"
+)
+
+// Question asks for all the copies that a cloudlet could count, and for some of its own reports.
+type Question struct {
+	// Own are those of its own reports that the hub asks about.
+	Own report.Runs
+	// Known, unless it is zero, has the cloudlet wait until its answer has another Digest.
+	Known uint64
+	// Ready, unless it is empty, are copies that must be in the window of Epoch when it answers.
+	Ready report.Runs
+	Epoch int64
+}
+
+// Answer is what a cloudlet holds.
+type Answer struct {
+	Held report.Runs
+	// Until is the last epoch whose window has all of the question's Ready.
+	Until int64
+}
+
+// Digest names some holdings, and is never zero.
+func Digest(held report.Runs) uint64 {
+	if len(held) == 0 {
+		return 1 // Most cloudlets never hold a copy, and this takes one byte.
+	}
+	return max(xxhash.Sum64(Answer{Held: held}.Encode()), 2)
+}
+
+// Encode takes 4 bytes for the question that every new link gets.
+func (q Question) Encode() []byte {
+	var w wire.Writer
+	writeRuns(&w, q.Own)
+	w.Uint(q.Known)
+	writeRuns(&w, q.Ready)
+	w.Int(q.Epoch)
+	return w
+}
+
+// DecodeQuestion is the reverse of Encode.
+func DecodeQuestion(data []byte) (Question, error) {
+	in := wire.NewReader(data)
+	return Question{readRuns(in), in.Uint(), readRuns(in), in.Int()}, in.End()
+}
+
+// Encode takes about 17 bytes a run.
+func (a Answer) Encode() []byte {
+	var w wire.Writer
+	writeRuns(&w, a.Held)
+	w.Int(a.Until)
+	return w
+}
+
+// DecodeAnswer is the reverse of Encode.
+func DecodeAnswer(data []byte) (Answer, error) {
+	in := wire.NewReader(data)
+	return Answer{readRuns(in), in.Int()}, in.End()
+}
+
+func writeRuns(w *wire.Writer, runs report.Runs) {
+	w.Len(len(runs))
+	for _, run := range runs {
+		run.Write(w)
+	}
+}
+
+func readRuns(in *wire.Reader) (runs report.Runs) {
+	for i := range in.Len() {
+		if runs = append(runs, report.ReadRun(in)); i > 0 && report.CompareByBoot(runs[i-1].End(), runs[i].First) >= 0 {
+			in.Fail()
+			break
+		}
+	}
+	return runs
+}

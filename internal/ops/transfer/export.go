@@ -1,0 +1,112 @@
+// Package transfer carries a cloudlet's reports to another by way of a file, and loses nothing of them.
+//
+// Each line has its report's origin, so a cloudlet saves it once however often it comes, and the hubs count it
+// at one cloudlet only. Nothing is guessed here: package importer reads the files that other programs wrote.
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"crest/internal/cloudlet/carrier"
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/rules"
+)
+
+// Export says which cloudlet's log is written out, and how.
+type Export struct {
+	Producer, Dir string
+	// URL and Token reach the cloudlet if it is running.
+	URL, Token string
+	// Rules, unless nil, serve for a stopped cloudlet as in carrier.Export.
+	Rules *rules.Rules
+	// PhotoDir, unless it is empty, gets the photos as they were sent.
+	PhotoDir string
+}
+
+// Write writes the reports as JSON Lines, and returns how many photos it left out.
+func (e Export) Write(ctx context.Context, out io.Writer) (photosLeft int, err error) {
+	if e.PhotoDir != "" {
+		if err := os.MkdirAll(e.PhotoDir, 0o700); err != nil {
+			return 0, err
+		}
+	}
+	lines := json.NewEncoder(out)
+	lines.SetEscapeHTML(false)
+	write := func(line *carrier.Line) error {
+		if e.PhotoDir == "" {
+			photosLeft += len(line.Digests)
+		} else if err := e.copyPhotos(line); err != nil {
+			return err
+		}
+		return lines.Encode(line)
+	}
+	log, err := store.OpenReadOnly(e.Dir, store.WithProducer(e.Producer))
+	switch {
+	case err == nil:
+		defer log.Close()
+		err = carrier.Export(ctx, log, e.Rules, write)
+	case errors.Is(err, store.ErrInUse):
+		if err = e.ask(ctx, write); err != nil {
+			err = fmt.Errorf("it is running, and did not give all its reports: %w; try again, or stop it first", err)
+		}
+	}
+	return photosLeft, err
+}
+
+// ask takes the lines from the running cloudlet.
+func (e Export) ask(ctx context.Context, each func(*carrier.Line) error) error {
+	response, err := call(ctx, http.MethodGet, e.URL+carrier.ExportPath, e.Token, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	for lines := json.NewDecoder(response.Body); err == nil; {
+		line := new(carrier.Line)
+		if err = lines.Decode(line); err == nil {
+			err = each(line)
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return err
+	}
+	if failure := response.Trailer.Get(carrier.ErrorTrailer); failure != "" {
+		return errors.New(failure)
+	}
+	return nil
+}
+
+// copyPhotos gives a line the copies' names, as seen from a file beside PhotoDir.
+func (e Export) copyPhotos(line *carrier.Line) error {
+	for n, digest := range line.Digests {
+		data, err := store.PhotoIn(e.Dir, digest)
+		if err != nil {
+			slog.Warn("a photo is left out", "report", line.Origin.ID, "error", err) // The other reports may need rescuing from this disk.
+			continue
+		}
+		format, isImage := strings.CutPrefix(http.DetectContentType(data), "image/")
+		if !isImage {
+			format = ""
+		}
+		name := fmt.Sprintf("%d-%d", line.Seq, n+1)
+		if line.Seq == 0 {
+			name = fmt.Sprintf("held-%x", digest[:])
+		}
+		name = url.PathEscape(e.Producer) + "-" + name + "." + cmp.Or(format, "bin")
+		if err := os.WriteFile(filepath.Join(e.PhotoDir, name), data, 0o600); err != nil {
+			return err
+		}
+		line.Photos = append(line.Photos, filepath.Base(e.PhotoDir)+"/"+name)
+	}
+	return nil
+}
