@@ -218,7 +218,7 @@ func (s *Store) save(next *state, entries []entry) error {
 	if s.role != copied {
 		next.Timeline.Seen = s.machine.Uptime()
 	}
-	if err := s.persist(append(entries, next.entry())); err != nil {
+	if err := s.space.wrote(s.persist(append(entries, next.entry()))); err != nil {
 		s.unsettled = true
 		return s.writeFailure(s.notice(err))
 	}
