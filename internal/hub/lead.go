@@ -11,6 +11,7 @@ import (
 
 	"crest/internal/base/sleep"
 	"crest/internal/hub/calls"
+	"crest/internal/hub/custody"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
 	"crest/internal/model/dispatch"
@@ -109,6 +110,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	collector := calls.NewCollector(h.calls, h.clock.now, func() bool { return h.rankingDue(began) })
 	collector.Fleet = h.fleetForCalls
 	remembered := newHistory(h.ledger, slices.Concat(h.hubKeys, h.cfg.FormerKeys), listener.SignMemo, h.clock.now, collector.Waiting)
+	carried := custody.New(h.ledger, h.clock.now)
 	links := newLinks(listener, remembered)
 	h.links.Store(links)
 	defer h.links.Store(nil)
@@ -116,6 +118,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	group.Go(func() error {
 		return links.accept(ctx, func(conn *link.Conn, asker *dispatch.Asker) {
 			h.gallery.Connected(conn)
+			carried.Meet(conn.Peer(), asker)
 			collector.Meet(ctx, conn.Peer(), asker)
 		})
 	})
@@ -132,6 +135,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 			return err
 		}
 		group.Go(func() error { return collector.Run(ctx) })
+		group.Go(func() error { return carried.Run(ctx) })
 		group.Go(func() error { return h.gallery.Lead(ctx) })
 		return newRanker(h.ledger, h.votes, h.gallery, links, h.clock, &h.failures).run(ctx, h.asker)
 	})

@@ -11,8 +11,8 @@ import (
 	"crest/internal/model/rules"
 )
 
-// edition is one version of the rules. Each ruling, new rules file, gazetteer
-// or site makes one. Their first epochs never decrease.
+// edition is one version of the rules. Each ruling, new rules file, gazetteer,
+// site or change of custody makes one. Their first epochs never decrease.
 type edition struct {
 	rules *rules.Rules
 	from  int64
@@ -86,7 +86,11 @@ func (m *memory) firstOpenEpoch() (epoch int64) {
 // unchanged, and the one that Head gives after a step that followed them.
 func (l *Ledger) RulesFor(epoch int64) *rules.Rules {
 	m := l.view()
-	return m.editions[m.editionFor(epoch)].rules
+	i := m.editionFor(epoch)
+	if m.latest != nil && epoch <= m.latest.Epoch {
+		i = m.revisedEdition(i)
+	}
+	return m.editions[i].rules
 }
 
 // FixedSites returns a function that gives a cloudlet's site, or nil if it has none or has been moved.

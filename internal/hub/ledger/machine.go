@@ -39,6 +39,7 @@ type command struct {
 	Retire  *Retirement        `json:"retire,omitempty"`
 	Photos  *photoCommand      `json:"photos,omitempty"`
 	Cluster *clusterCommand    `json:"cluster,omitempty"`
+	Custody *custodyFact       `json:"custody,omitempty"`
 	Calls   *call.Entry        `json:"calls,omitempty"`
 }
 
@@ -64,6 +65,7 @@ type fact struct {
 	Member  *memberFact        `json:"member,omitempty"`
 	Photos  *photoCommand      `json:"photos,omitempty"`
 	Cluster *clusterCommand    `json:"cluster,omitempty"`
+	Custody *custodyFact       `json:"custody,omitempty"`
 	// Expired is the idempotency key of a ruling that came too late, and is refused for good.
 	Expired string `json:"expired,omitempty"`
 	// Calls is the number of an entry in the journal of calls.
@@ -121,6 +123,7 @@ type memory struct {
 	photos      photoMemory
 	cluster     clusterMemory
 	callEntries uint64
+	custody     custodyMemory
 	decisions   decisionMemory
 
 	// fleet is the founders, with each of members in turn on top, worked out
@@ -210,6 +213,8 @@ func (m *memory) decide(c command) (effect, error) {
 		return m.decidePhotos(c.Photos)
 	case c.Cluster != nil:
 		return m.decideCluster(c.Cluster)
+	case c.Custody != nil:
+		return m.decideCustody(*c.Custody)
 	case c.Calls != nil:
 		return m.decideCalls(c.Calls)
 	}
@@ -254,6 +259,8 @@ func (m *memory) absorb(e effect) {
 		m.photos.absorb(f.Photos)
 	case f.Cluster != nil:
 		m.cluster.absorb(f.Cluster)
+	case f.Custody != nil:
+		m.absorbCustody(f.Custody)
 	case f.Calls != 0:
 		m.callEntries = f.Calls
 	}

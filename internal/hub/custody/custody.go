@@ -1,0 +1,219 @@
+// Package custody lets the leading hub choose which cloudlet counts reports that were carried by hand.
+//
+// A copy counts only while the rules give its run to its carrier, and the first cloudlet then leaves the run
+// out. So no choice made here can count a report twice. The choices only see to it that each counts at all:
+//
+//  1. Every link gets one question, which its cloudlet answers when it holds copies.
+//  2. The first cloudlet is asked whether it has those reports. It counts them if it has, and is in the rankings.
+//  3. Otherwise a carrier is told to have them in its window, and the ledger gives them to it.
+//  4. They go back as soon as the first cloudlet shows that it has them.
+//
+// decide.go makes the choices, and does no I/O.
+package custody
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/model/dispatch"
+	"crest/internal/model/holding"
+	"crest/internal/model/ranking"
+	"crest/internal/model/report"
+)
+
+// readyPatience bounds the wait for a carrier to make copies ready.
+const readyPatience = 30 * time.Second
+
+// Desk serves one term of a leader.
+type Desk struct {
+	ledger *ledger.Ledger
+	now    func() time.Time
+	wake   chan struct{}
+
+	mu    sync.Mutex
+	links map[string]*line
+}
+
+// line is a cloudlet's newest link.
+type line struct {
+	asker *dispatch.Asker
+	// open is the question that awaits its answer, or nil.
+	open     *holding.Question
+	withdraw func(error)
+	// held is the last answer, to a question about asked. answered is when it came, or zero.
+	held, asked report.Runs
+	answered    time.Time
+}
+
+// New returns a Desk that reads the hubs' clock with now.
+func New(l *ledger.Ledger, now func() time.Time) *Desk {
+	return &Desk{ledger: l, now: now, wake: make(chan struct{}, 1), links: map[string]*line{}}
+}
+
+// Meet takes a cloudlet's new link.
+func (d *Desk) Meet(id string, asker *dispatch.Asker) {
+	settled, _ := d.ledger.Custody(d.now())
+	q := holding.Question{Known: holding.Digest(nil)}
+	for _, c := range settled {
+		if c.First.Producer == id {
+			q.Own.AddRun(c.Run)
+		}
+		if c.First.Producer == id || c.Carrier == id {
+			q.Known = 0
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.links[id] = &line{asker: asker}
+	d.pose(d.links[id], q)
+}
+
+// pose replaces a line's question. The caller holds d.mu.
+func (d *Desk) pose(l *line, q holding.Question) {
+	if l.open != nil {
+		l.withdraw(context.Canceled)
+	}
+	l.open = &q
+	l.withdraw = l.asker.Pose(dispatch.Holdings, q.Encode(), func(data []byte, err error) {
+		answer, malformed := holding.DecodeAnswer(data)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if l.open != &q {
+			return
+		}
+		// After a failure it is asked again with the next ranking.
+		if l.open, l.answered = nil, (time.Time{}); err == nil && malformed == nil {
+			l.held, l.asked, l.answered = answer.Held, q.Own, d.now()
+			select {
+			case d.wake <- struct{}{}:
+			default:
+			}
+		}
+	})
+}
+
+// Run decides after each answer and each ranking, until ctx ends or the ledger fails.
+func (d *Desk) Run(ctx context.Context) error {
+	var seen *ranking.Ranking
+	for {
+		changed := d.ledger.Changed()
+		if latest := d.ledger.Latest(); latest != seen {
+			if err := d.settle(ctx, latest); err != nil {
+				return err
+			}
+			seen = latest
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-d.wake:
+			seen = nil
+		case <-changed:
+		}
+	}
+}
+
+func (d *Desk) settle(ctx context.Context, latest *ranking.Ranking) error {
+	settled, open := d.ledger.Custody(d.now())
+	s := situation{d.survey(latest), latest.Epoch, open, d.ledger.FirstRules().Settings.Window}
+	next := s.decide(settled)
+	d.inquire(next, latest)
+	if !d.makeReady(ctx, next, open) {
+		return nil
+	}
+	if next = joined(next); slices.Equal(next, joined(settled)) {
+		return nil
+	}
+	for _, c := range next {
+		if c.From == 0 {
+			slog.Info("carried reports are settled", "first", c.First, "reports", c.Count, "first_cloudlet", c.Home, "counted_by_carrier", c.Carrier)
+		}
+	}
+	return d.ledger.SetCustody(next, d.now())
+}
+
+func missingIn(latest *ranking.Ranking) map[string]ranking.Reason {
+	reasons := map[string]ranking.Reason{}
+	for _, missing := range latest.Missing {
+		reasons[missing.ID] = missing.Reason
+	}
+	return reasons
+}
+
+// survey describes the cloudlets that the next ranking must name.
+func (d *Desk) survey(latest *ranking.Ranking) map[string]cloudlet {
+	fleet, reasons, marks := map[string]cloudlet{}, missingIn(latest), d.ledger.Marks()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, member := range d.ledger.Fleet() {
+		if !member.Serves(latest.Epoch + 1) {
+			continue
+		}
+		reason, missing := reasons[member.ID]
+		c := cloudlet{listed: member.Serves(latest.Epoch) && !missing}
+		c.caughtUp = c.listed && len(marks[member.ID].Gaps) == 0
+		if l := d.links[member.ID]; l != nil && !l.answered.IsZero() {
+			cameBack := reason == ranking.Unreachable && l.answered.After(latest.PublishedAt)
+			c.present, c.held, c.asked = !missing || cameBack, l.held, l.asked
+		}
+		fleet[member.ID] = c
+	}
+	return fleet
+}
+
+// inquire sees to it that every line has the right question open. A cloudlet that is
+// out of reach is asked for an answer at once, which then tells that it is back.
+func (d *Desk) inquire(all []ledger.Custody, latest *ranking.Ranking) {
+	own, reasons := runsBy(all, func(c ledger.Custody) string { return c.First.Producer }), missingIn(latest)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for id, l := range d.links {
+		q := holding.Question{Own: own[id], Known: holding.Digest(l.held)}
+		outdated := l.answered.IsZero() || reasons[id] == ranking.Unreachable && l.answered.Before(latest.PublishedAt)
+		if matters := len(q.Own)+len(l.held) > 0; matters && outdated || !slices.Equal(q.Own, l.asked) {
+			q.Known = 0
+		}
+		if l.open == nil || l.open.Known != q.Known || !slices.Equal(l.open.Own, q.Own) {
+			d.pose(l, q)
+		}
+	}
+}
+
+// makeReady gives each Until that is zero, and reports whether all the carriers have answered.
+func (d *Desk) makeReady(ctx context.Context, all []ledger.Custody, open int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, readyPatience)
+	defer cancel()
+	d.mu.Lock()
+	links := maps.Clone(d.links)
+	d.mu.Unlock()
+	unready := slices.DeleteFunc(slices.Clone(all), func(c ledger.Custody) bool { return c.Until != 0 })
+	for carrier, runs := range runsBy(unready, func(c ledger.Custody) string { return c.Carrier }) {
+		data, err := links[carrier].asker.Ask(ctx, dispatch.Holdings, holding.Question{Ready: runs, Epoch: open}.Encode())
+		answer, malformed := holding.DecodeAnswer(data)
+		if err != nil || malformed != nil {
+			slog.Warn("a cloudlet cannot count its carried reports yet", "cloudlet", carrier, "error", err)
+			return false
+		}
+		for i, c := range all {
+			if c.Until == 0 && c.Carrier == carrier {
+				all[i].Until = answer.Until
+			}
+		}
+	}
+	return true
+}
+
+func runsBy(all []ledger.Custody, cloudletOf func(ledger.Custody) string) map[string]report.Runs {
+	byCloudlet := map[string]report.Runs{}
+	for _, c := range all {
+		runs := byCloudlet[cloudletOf(c)]
+		runs.AddRun(c.Run)
+		byCloudlet[cloudletOf(c)] = runs
+	}
+	return byCloudlet
+}

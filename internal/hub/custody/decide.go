@@ -1,0 +1,137 @@
+package custody
+
+import (
+	"maps"
+	"slices"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+)
+
+// cloudlet is what the leader knows of one. The zero value is a cloudlet that is away, retired or of another cluster.
+type cloudlet struct {
+	// listed means that the latest ranking counts it, and caughtUp that rankings have counted all its log too.
+	listed, caughtUp bool
+	// present means that it has said what it holds, and is expected in the next ranking.
+	present bool
+	// held is its answer, and asked those of its own reports that the answer is about.
+	held, asked report.Runs
+}
+
+// situation is all that a decision rests on.
+type situation struct {
+	fleet map[string]cloudlet
+	// latest is the epoch of the latest ranking, and open the first that a decision can affect.
+	latest, open int64
+	window       int
+}
+
+// decide returns what should be settled now. A run that goes to a carrier with an Until
+// of zero must first be made ready there, which gives its Until.
+func (s situation) decide(settled []ledger.Custody) (next []ledger.Custody) {
+	carriers := slices.DeleteFunc(slices.Sorted(maps.Keys(s.fleet)), func(id string) bool { return len(s.fleet[id].held) == 0 })
+	for _, run := range s.pieces(settled) {
+		c := ledger.Custody{Home: ledger.HomeAway}
+		i, known := slices.BinarySearchFunc(settled, run.First, ledger.Custody.Locate)
+		if known {
+			c = settled[i]
+		}
+		holders := slices.DeleteFunc(slices.Clone(carriers), func(id string) bool { return id == run.First.Producer || !s.holds(id, run) })
+		if c.Run = run; known || len(holders) > 0 {
+			c.Counted = c.Counted || s.counted(c)
+			next = append(next, s.assign(c, holders))
+		}
+	}
+	return next
+}
+
+// pieces cuts at both ends of every run, so that each cloudlet holds a piece whole or not at all.
+func (s situation) pieces(settled []ledger.Custody) (pieces []report.Run) {
+	var ends []report.OriginID
+	for _, c := range settled {
+		ends = append(ends, c.First, c.End())
+	}
+	for _, c := range s.fleet {
+		for _, run := range slices.Concat(c.held, c.asked) {
+			ends = append(ends, run.First, run.End())
+		}
+	}
+	slices.SortFunc(ends, report.CompareByBoot)
+	ends = slices.Compact(ends)
+	for i := 1; i < len(ends); i++ {
+		if piece := (report.Run{First: ends[i-1], Count: ends[i].Counter - ends[i-1].Counter}); piece.End() == ends[i] {
+			pieces = append(pieces, piece)
+		}
+	}
+	return pieces
+}
+
+func (s situation) holds(id string, piece report.Run) bool {
+	return s.fleet[id].present && s.fleet[id].held.Has(piece.First)
+}
+
+// counted reports whether the latest ranking shows that a run has counted.
+func (s situation) counted(c ledger.Custody) bool {
+	if c.From == 0 || s.latest < c.From {
+		return false
+	}
+	if home := c.First.Producer; c.Home == ledger.HomeHasThem {
+		return s.fleet[home].caughtUp && s.holds(home, c.Run)
+	}
+	return s.latest <= c.Until && s.fleet[c.Carrier].listed && s.holds(c.Carrier, c.Run)
+}
+
+// assign chooses who counts a run: its first cloudlet if that can, and else one of the holders of copies.
+func (s situation) assign(c ledger.Custody, holders []string) ledger.Custody {
+	was, home := c, s.fleet[c.First.Producer]
+	if c.Until == 0 {
+		c.Until = s.open
+	}
+	switch answered := home.present && home.asked.Has(c.First); {
+	case s.holds(c.First.Producer, c.Run):
+		c.Home = ledger.HomeHasThem
+	case answered:
+		c.Home = ledger.HomeLacksThem
+	case home.listed:
+		return c // It is about to answer, or the next ranking will miss it.
+	default:
+		c.Home = ledger.HomeAway
+	}
+	c.Carrier = s.carrierOf(c, holders)
+	if c.Carrier != was.Carrier || c.Home != was.Home && c.Carrier == "" {
+		c.From = 0
+	}
+	if unready := c.From == 0 || s.open > c.Until; unready && !c.Counted && s.holds(c.Carrier, c.Run) {
+		c.From, c.Until = 0, 0
+	}
+	return c
+}
+
+func (s situation) carrierOf(c ledger.Custody, holders []string) string {
+	faded := s.window != rules.WindowAll && s.open > c.Until+int64(s.window)
+	switch now := s.fleet[c.Carrier]; {
+	case c.Home == ledger.HomeHasThem || c.Counted && faded:
+		return ""
+	case s.holds(c.Carrier, c.Run), now.listed && !now.present:
+		return c.Carrier
+	case len(holders) > 0:
+		return holders[0]
+	}
+	return c.Carrier // If it comes back, the epochs that it has missed are revised with them.
+}
+
+// joined returns the same with the fewest runs.
+func joined(all []ledger.Custody) (fewest []ledger.Custody) {
+	for _, c := range all {
+		if n := len(fewest); n > 0 {
+			sequel := fewest[n-1]
+			if sequel.Run = (report.Run{First: sequel.End(), Count: c.Count}); sequel == c {
+				fewest[n-1].Count += c.Count
+				continue
+			}
+		}
+		fewest = append(fewest, c)
+	}
+	return fewest
+}

@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+)
+
+// Custody is what the hubs have settled about a run of reports that was carried to another cloudlet.
+type Custody struct {
+	report.Run
+	// Carrier is the cloudlet that counts copies of them, or empty if none does.
+	Carrier string `json:"carrier,omitempty"`
+	// Home is what is known of the cloudlet that saved them first.
+	Home Home `json:"home"`
+	// A ranking of the epochs From to Until counts them all, if it lists their cloudlet. The ledger gives a From that is zero.
+	From  int64 `json:"from_epoch"`
+	Until int64 `json:"until_epoch"`
+	// Counted means that some ranking has counted them.
+	Counted bool `json:"counted,omitempty"`
+}
+
+// Home is the state of a run's first cloudlet.
+type Home string
+
+// The states.
+const (
+	HomeHasThem   Home = "has them"
+	HomeLacksThem Home = "lacks them"
+	HomeAway      Home = "away"
+)
+
+// custodyFact replaces all that was settled before.
+type custodyFact struct {
+	// All is in the order of report.CompareByBoot.
+	All       []Custody `json:"all"`
+	At        time.Time `json:"at"`
+	FromEpoch int64     `json:"from_epoch"`
+}
+
+type custodyMemory struct {
+	all []Custody
+	// revised maps an edition to the one that revisions of its epochs follow instead.
+	revised map[int]int
+}
+
+// Custody returns what is settled, and the first epoch that a change at the given time would affect.
+func (l *Ledger) Custody(at time.Time) (all []Custody, open int64) {
+	m := l.view()
+	return m.custody.all, m.openEpoch(at)
+}
+
+// SetCustody replaces what is settled, from the running epoch on. Reports that have gone back
+// to their first cloudlet count there in every later revision too, as if they had never been carried.
+func (l *Ledger) SetCustody(all []Custody, at time.Time) error {
+	_, err := l.submit(command{Custody: &custodyFact{All: all, At: at}})
+	return err
+}
+
+func (m *memory) decideCustody(f custodyFact) (effect, error) {
+	f.All, f.FromEpoch = slices.Clone(f.All), m.openEpoch(f.At)
+	for i, c := range f.All {
+		if i > 0 && report.CompareByBoot(f.All[i-1].End(), c.First) > 0 {
+			return effect{}, refuse("the carried runs overlap at %s", c.First)
+		}
+		if c.From == 0 {
+			f.All[i].From = f.FromEpoch
+		}
+	}
+	return effect{fact: fact{Custody: &f}}, nil
+}
+
+func (m *memory) absorbCustody(f *custodyFact) {
+	var home report.Runs
+	for _, c := range f.All {
+		if c.Home == HomeHasThem {
+			home.AddRun(c.Run)
+		}
+	}
+	before, newest, revised := len(m.editions), m.newest(), map[int]int{}
+	maps.Copy(revised, m.custody.revised)
+	for i, e := range m.editions {
+		// An edition that is in force in no epoch is either such a revised one, or was replaced at once.
+		if m.editionFor(e.from) != i {
+			continue
+		}
+		was := m.editions[m.revisedEdition(i)]
+		if left := notAtHome(was.rules.Carried, home); !slices.Equal(left, was.rules.Carried) {
+			revised[i] = len(m.editions)
+			m.editions = append(m.editions, was.withCarried(left, f.FromEpoch))
+		}
+	}
+	if carried := carriedBy(f.All); len(m.editions) > before || !slices.Equal(carried, newest.rules.Carried) {
+		m.editions = append(m.editions, newest.withCarried(carried, f.FromEpoch))
+	}
+	m.custody = custodyMemory{f.All, revised}
+}
+
+func (m *memory) revisedEdition(i int) int { return max(i, m.custody.revised[i]) }
+
+func (e *edition) withCarried(carried []rules.Carried, from int64) *edition {
+	r := *e.rules
+	r.Carried = carried
+	return newEdition(&r, from, e.file)
+}
+
+// carriedBy returns what the rules must say. Every cloudlet gets that, so while the first cloudlet
+// is away and counts nothing, one entry spans the reports between two runs too.
+func carriedBy(all []Custody) (carried []rules.Carried) {
+	for i, c := range all {
+		switch {
+		case c.Carrier == "":
+		case i > 0 && all[i-1].leadsTo(c):
+			last := &carried[len(carried)-1]
+			last.Count = c.End().Counter - last.First.Counter
+		default:
+			carried = append(carried, rules.Carried{Run: c.Run, CountedBy: c.Carrier})
+		}
+	}
+	return carried
+}
+
+func (c Custody) leadsTo(next Custody) bool {
+	sameBoot := c.First.Producer == next.First.Producer && c.First.Boot == next.First.Boot
+	nothingBetween := c.End() == next.First || c.Home == HomeAway
+	return sameBoot && nothingBetween && c.Carrier == next.Carrier
+}
+
+// notAtHome returns the entries that have none of those reports.
+func notAtHome(carried []rules.Carried, home report.Runs) (left []rules.Carried) {
+	for _, c := range carried {
+		if len(home.Within(c.Run)) == 0 {
+			left = append(left, c)
+		}
+	}
+	return left
+}
