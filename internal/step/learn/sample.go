@@ -147,6 +147,7 @@ func newSample(in Input) *sample {
 	s.noiseM, s.ruled = s.sceneM/2, new(catalog.Catalog).Overlay()
 	s.facilities = catalog.NewFacilities(in.Rules)
 	s.addItems(in.Evidence)
+	s.trustDistantPins()
 	s.doubtShelterPins()
 	s.trustPiles()
 	atDesks := s.dropPlaceholders()
