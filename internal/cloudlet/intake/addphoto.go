@@ -41,7 +41,7 @@ func (h *handler) savedAt(path string) (ask page.AddPhoto, form, reporter string
 
 // photoPage asks for more photos of a saved report, or adds them to its newest
 // version. It gives away neither the report's words nor its sender.
-func (h *handler) photoPage(ctx context.Context, r *http.Request, in *body) (int, page.Page) {
+func (h *handler) photoPage(ctx context.Context, w http.ResponseWriter, r *http.Request, in *body) (int, page.Page) {
 	ask, form, reporter, err := h.savedAt(r.URL.Path)
 	if errors.Is(err, store.ErrNotFound) {
 		return http.StatusNotFound, page.Missing{}
@@ -60,6 +60,10 @@ func (h *handler) photoPage(ctx context.Context, r *http.Request, in *body) (int
 			return refuse(statusOf(err), problemOf(err))
 		}
 	}
+	if !h.takesPhotos(r, form, reporter) {
+		return http.StatusGone, page.Closed{}
+	}
+	h.renewCookie(w, r)
 	f.Fields = page.Fields{ID: form}
 
 	turn := h.turns.of(form)

@@ -1,23 +1,108 @@
 package intake
 
-import lru "github.com/hashicorp/golang-lru/v2"
+import (
+	"path/filepath"
+	"slices"
 
-// desk is what the form remembers of its visitors.
+	lru "github.com/hashicorp/golang-lru/v2"
+)
+
+// desk knows which saved forms are still open to their senders. A form opens as it is first
+// saved, and closes when someone finishes at a browser that it may have come from.
 type desk struct {
-	// finished holds the names of forms, and of their senders, who have handed the browser on, with the log's last seq at that time.
-	finished *lru.Cache[string, uint64]
-	// successors names the present sender at each browser without cookies that has been handed on.
-	successors *lru.Cache[string, string]
-	// threads names the browser of each sender who has come through a gateway without cookies.
-	threads *lru.Cache[string, string]
+	book *notebook
 	// brokenOff holds the ids of forms that have been saved only from posts that broke off.
 	brokenOff *lru.Cache[string, struct{}]
 }
 
-func newDesk(string) *desk {
-	finished, _ := lru.New[string, uint64](finishedForms) // It fails only for a size below 1.
-	brokenOff, _ := lru.New[string, struct{}](finishedForms)
-	successors, _ := lru.New[string, string](finishedForms)
-	threads, _ := lru.New[string, string](finishedForms)
-	return &desk{finished, successors, threads, brokenOff}
+// note is what the desk knows of a name: a form's, a sender's, a device's or a tag's.
+type note struct {
+	// Open is where a form came from, until it is closed.
+	Open *visitor `json:"open,omitempty"`
+	// Closed means that nobody can act as this form or this sender again.
+	Closed bool `json:"closed,omitempty"`
+	// Left means that someone has finished on this form's page. Back and Forward may load that link again.
+	Left bool `json:"left,omitempty"`
+	// Successor is the present sender at a device that has been handed on.
+	Successor string `json:"successor,omitempty"`
+	// Returned means that this tag's browser has been seen to keep it.
+	Returned bool `json:"returned,omitempty"`
+}
+
+// visitor is all that tells one browser from another.
+type visitor struct {
+	// Senders are the names that it has gone by: in its cookie, on its form and in the log.
+	Senders []string `json:"senders"`
+	// Device and Tag are set only if it keeps no cookies. Many browsers may look like one device.
+	Device string `json:"device,omitempty"`
+	Tag    string `json:"tag,omitempty"`
+}
+
+func newDesk(dir string) *desk {
+	brokenOff, _ := lru.New[string, struct{}](maxNotes) // It fails only for a size below 1.
+	return &desk{openNotebook(filepath.Join(dir, notebookFile)), brokenOff}
+}
+
+func (d *desk) isClosed(name string) bool { return d.book.read(name).Closed }
+
+// openForm notes where a form came from, and returns false if the form is closed.
+func (d *desk) openForm(id string, from visitor) (open bool) {
+	d.book.change(func() map[string]note {
+		known := d.book.peek(id)
+		if open = !known.Closed; !open || known.Open != nil {
+			return nil
+		}
+		return map[string]note{id: {Open: &from}}
+	})
+	return open
+}
+
+func (d *desk) noteReturned(tag string) {
+	d.book.change(func() map[string]note {
+		if d.book.peek(tag) != (note{}) {
+			return nil
+		}
+		return map[string]note{tag: {Returned: true}}
+	})
+}
+
+// finish closes the form on whose page a visitor has finished, every other that
+// may be the same browser's, and their senders. It does so once for each page.
+func (d *desk) finish(id string, leaver visitor) {
+	d.book.change(func() map[string]note {
+		page := d.book.peek(id)
+		if page.Left {
+			return nil
+		}
+		changed := map[string]note{}
+		if page.Open != nil {
+			leaver.Senders = slices.Concat(leaver.Senders, page.Open.Senders)
+			if leaver.Tag == "" && leaver.Device == page.Open.Device { // The receipt for a photo carries no tag.
+				leaver.Tag = page.Open.Tag
+			}
+		}
+		senders := slices.Clone(leaver.Senders)
+		for _, name := range d.book.notes.Keys() {
+			if from := d.book.peek(name).Open; from != nil && d.mayBeOneBrowser(&leaver, from) {
+				changed[name], senders = note{Closed: true}, append(senders, from.Senders...)
+			}
+		}
+		for _, name := range senders {
+			changed[name] = note{Closed: true}
+		}
+		if leaver.Device != "" {
+			changed[leaver.Device] = note{Closed: true, Successor: newName()}
+		}
+		changed[id] = note{Closed: true, Left: true}
+		return changed
+	})
+}
+
+func (d *desk) mayBeOneBrowser(leaver, other *visitor) bool {
+	sameSender := slices.ContainsFunc(other.Senders, func(name string) bool { return slices.Contains(leaver.Senders, name) })
+	sameTag := leaver.Tag != "" && leaver.Tag == other.Tag
+	lookAlike := leaver.Device != "" && leaver.Device == other.Device
+	// A browser that keeps its tag would have returned it, and not been given another at that address.
+	toldApart := d.book.peek(leaver.Tag).Returned && addressOfTag(leaver.Tag) == addressOfTag(other.Tag)
+	return sameSender || sameTag || lookAlike && !toldApart
 }

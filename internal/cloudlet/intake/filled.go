@@ -128,6 +128,8 @@ func (f *filled) set(name, value string) {
 		f.Reporter = value
 	case "cookieless":
 		f.Cookieless = madeUp(value)
+	case "tag":
+		f.Tag = madeUp(value)
 	case "version":
 		f.Version = int(count)
 	case "photos":

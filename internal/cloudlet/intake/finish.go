@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"slices"
@@ -10,10 +11,8 @@ import (
 	"crest/internal/cloudlet/store"
 )
 
-// People who share a browser take turns, which a cookie counts. Each page carries the turn that it
-// was written in. A browser without cookies names the form, and the sender, that it has finished with.
-const finishedForms = 1 << 14
-
+// turnOf says how many people have finished with a browser that keeps cookies. Each page carries
+// the turn that it was written in, so such a browser hides a finished page without the cloudlet.
 func turnOf(r *http.Request) uint32 {
 	cookie, err := r.Cookie(page.TurnCookie)
 	if err != nil {
@@ -24,16 +23,9 @@ func turnOf(r *http.Request) uint32 {
 }
 
 // nextTurn ends the turn that a link names, and returns the one that is on. Following the link again ends no other.
-func (h *handler) nextTurn(w http.ResponseWriter, r *http.Request) uint32 {
-	query, turn := r.URL.Query(), turnOf(r)
-	for _, name := range query["done"] {
-		if madeUp(name) != "" && name != crowd {
-			if again, _ := h.finished.ContainsOrAdd(name, h.Store.Head()); !again {
-				h.finishThread(name)
-			}
-		}
-	}
-	ended, err := strconv.ParseUint(query.Get("turn"), 10, 30)
+func nextTurn(w http.ResponseWriter, r *http.Request) uint32 {
+	turn := turnOf(r)
+	ended, err := strconv.ParseUint(r.URL.Query().Get("turn"), 10, 30)
 	if err != nil || uint32(ended) < turn {
 		return turn
 	}
@@ -42,24 +34,64 @@ func (h *handler) nextTurn(w http.ResponseWriter, r *http.Request) uint32 {
 	return turn
 }
 
-// seatOf gives a blank form its page.Form.Seat. Without cookies, only a device's successor shows that it was handed on.
-func (h *handler) seatOf(r *http.Request, turn uint32) string {
-	successor, _ := h.successors.Get(h.deviceOf(r))
-	return nameFrom("seat", strconv.Itoa(int(turn)), successor)
+// visitorOf describes the browser of a request, which has also gone by the given names.
+func (h *handler) visitorOf(r *http.Request, tag string, names ...string) visitor {
+	senders := slices.DeleteFunc(append(names, cookieOf(r)), func(name string) bool { return madeUp(name) == "" || name == crowd })
+	v := visitor{Senders: slices.Compact(senders)}
+	if cookieOf(r) == "" {
+		v.Device, v.Tag = h.deviceOf(r), tag
+	}
+	return v
 }
 
-func (h *handler) isFinished(r *http.Request, f *filled) bool {
-	if f.Turn < turnOf(r) || h.finished.Contains(f.ID) {
-		return true
+// handOn carries out a link that finishes. Its "done" names the page that it was on, and "by" that page's sender.
+func (h *handler) handOn(r *http.Request) {
+	query := r.URL.Query()
+	leaver := h.visitorOf(r, madeUp(query.Get("tag")), query.Get("by"))
+	if leaver.Device != "" {
+		leaver.Senders = append(leaver.Senders, h.senderAtDevice(r))
 	}
-	return slices.ContainsFunc(f.reporters(), func(reporter string) bool {
-		through := h.finishedThrough(reporter)
-		if through == 0 {
-			return false
-		}
-		first, err := h.Store.Find(reporter, f.ID)
-		return err == nil && first.Seq != 0 && first.Seq <= through
-	})
+	h.finish(cmp.Or(h.formNamed(query.Get("done")), newName()), leaver)
+}
+
+// formNamed returns the id of the form that a page names by that id or by its photoPath, or else "".
+func (h *handler) formNamed(name string) string {
+	if _, id, _, err := h.savedAt(name); err == nil {
+		return id
+	}
+	return madeUp(name)
+}
+
+// isFinished reports whether the sender of a form has handed the browser on.
+func (h *handler) isFinished(r *http.Request, f *filled) bool {
+	known := h.book.read(f.ID)
+	switch {
+	case known.Closed || f.Turn < turnOf(r):
+		return true
+	case known.Open != nil:
+		return false
+	case h.isClosed(f.Reporter):
+		return true
+	case cookieOf(r) != "":
+		return false
+	}
+	return h.isClosed(f.Cookieless) || h.isForgotten(f)
+}
+
+// isForgotten reports whether a form that the desk does not know was saved from a page, where its sender may have finished.
+// A form without a tag comes from a program.
+func (h *handler) isForgotten(f *filled) bool {
+	if f.Tag == "" {
+		return false
+	}
+	_, past, _ := h.savedBy(f) // A log that cannot be read takes no correction either.
+	return past.versions > 0
+}
+
+// takesPhotos is isFinished's opposite for a photoPath, which any browser may open.
+func (h *handler) takesPhotos(r *http.Request, id, reporter string) bool {
+	known := h.book.read(id)
+	return known.Open != nil || !known.Closed && cookieOf(r) == reporter
 }
 
 // cover tells a page that a browser has kept whether its sender has finished.
@@ -68,6 +100,7 @@ func (h *handler) cover(w http.ResponseWriter, r *http.Request) {
 	for name, values := range r.URL.Query() {
 		f.set(name, values[0])
 	}
+	f.ID = h.formNamed(f.ID)
 	page.WriteCover(w, h.isFinished(r, &f))
 }
 

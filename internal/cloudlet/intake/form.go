@@ -26,14 +26,12 @@ func (h *handler) citizenPage(w http.ResponseWriter, r *http.Request, in *body) 
 	ctx := context.WithoutCancel(r.Context())
 	switch sends := r.URL.Path == sendPath || strings.HasPrefix(r.URL.Path, sendPath+"/"); {
 	case r.URL.Path != "/" && !sends && r.URL.Path != editPath:
-		return h.photoPage(ctx, r, in)
+		return h.photoPage(ctx, w, r, in)
+	case r.Method != http.MethodPost && isProbe(r):
+		h.returnedTag(r)
+		return http.StatusNotModified, page.Missing{} // The form stays in the browser's cache, with its id.
 	case r.Method != http.MethodPost:
-		blank := h.blankForm(w, r)
-		blank.Turn = h.nextTurn(w, r)
-		h.joinThread(w, r, blank.Reporter)
-		form := h.form(blank)
-		form.Seat = h.seatOf(r, blank.Turn)
-		return http.StatusOK, form
+		return http.StatusOK, h.blankForm(w, r)
 	}
 	var f filled
 	defer f.photos.discard()
@@ -42,8 +40,11 @@ func (h *handler) citizenPage(w http.ResponseWriter, r *http.Request, in *body) 
 		if h.reachesBack(r, &f) {
 			return http.StatusGone, page.Closed{}
 		}
-		f.Turn = turnOf(r)
-		f.branchForOther()
+		f.branch()
+		f.Reporter, f.Cookieless, f.Turn = nameFrom("next", f.ID), "", turnOf(r)
+	}
+	if cookieOf(r) != "" {
+		f.Tag = ""
 	}
 	switch {
 	case err != nil:
@@ -112,12 +113,9 @@ func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, p
 	}
 	switch {
 	case result.Err == nil:
-		receipt := h.receipt(r, &f, &past)
-		if asPosted.Reporter != past.newest.Report.Reporter && cookieOf(r) == "" {
-			receipt.OpenedBy = asPosted.Reporter
-			h.shareThread(asPosted.Reporter, past.newest.Report.Reporter)
-		}
-		return savedStatus(result), receipt
+		return savedStatus(result), h.receipt(r, &f, &past)
+	case errors.Is(result.Err, errFinished):
+		return http.StatusGone, page.Closed{}
 	case errors.Is(result.Err, store.ErrConflict):
 		return h.askIfCorrection(&f, &past)
 	}
@@ -131,6 +129,9 @@ func (h *handler) saveForm(ctx context.Context, r *http.Request, words report.Re
 	turn.Lock()
 	defer turn.Unlock()
 	reporter, past, err := h.reporterOf(r, f)
+	if err == nil && !h.openForm(f.ID, h.visitorOf(r, f.Tag, reporter, f.Reporter)) {
+		err = errFinished
+	}
 	saved := wordsOf(past.newest.Report)
 	if f.interrupted && past.versions > 0 && f.Version == 0 && isPartOf(words, saved) {
 		words = saved
@@ -170,7 +171,10 @@ func (h *handler) askIfCorrection(f *filled, past *history) (int, page.Page) {
 	return status, form
 }
 
-var errEmpty = refusal{http.StatusBadRequest, "the form is empty"}
+var (
+	errEmpty    = refusal{http.StatusBadRequest, "the form is empty"}
+	errFinished = refusal{http.StatusGone, "the form's sender has finished"}
+)
 
 func problemOf(err error) page.Message {
 	switch {

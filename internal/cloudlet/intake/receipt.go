@@ -66,8 +66,9 @@ func (h *handler) receipt(r *http.Request, f *filled, past *history) page.Receip
 	if saved.Reporter != cookieOf(r) && saved.Reporter != crowd {
 		receipt.As = saved.Reporter
 	}
+	receipt.ForOther, receipt.Probe = f.Other || saved.Reporter == f.otherReporter(), h.probeFor(r, f.Tag)
 	if saved.Withdraws {
-		receipt.ID, receipt.Turn = f.ID, f.Turn
+		receipt.Fields = page.Fields{ID: f.ID, Reporter: saved.Reporter, Tag: f.Tag, Turn: f.Turn}
 		return receipt
 	}
 	receipt.Fields, receipt.Choices = f.Fields, h.choices(f.Landmark)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -48,41 +49,42 @@ func (h *handler) deviceOf(r *http.Request) string {
 	return nameFrom(h.Store.LogID(), h.Limiter.Sender(r).Address, r.UserAgent())
 }
 
+// senderAtDevice is the name for a sender without cookies, which changes when the device is handed on.
+func (h *handler) senderAtDevice(r *http.Request) string {
+	device := h.deviceOf(r)
+	return cmp.Or(h.book.read(device).Successor, device)
+}
+
+// renewCookie returns the sender that the browser's cookie names from now on.
+func (h *handler) renewCookie(w http.ResponseWriter, r *http.Request) string {
+	name := cookieOf(r)
+	if name == "" || h.isClosed(name) {
+		name = newName()
+	}
+	http.SetCookie(w, &http.Cookie{Name: cookieName, Value: name, Path: "/", MaxAge: cookieSeconds, HttpOnly: true, SameSite: http.SameSiteLaxMode})
+	return name
+}
+
 // blankForm names its sender by the link that they followed, or else by a
 // cookie, or else by their address and browser. A gateway's address says nothing
 // of who is behind it.
-func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Fields {
-	query, from := r.URL.Query(), h.Limiter.Sender(r)
-	as, handedOn := query.Get("as"), query.Has("done")
-	if as != "" && !handedOn {
-		if h.finished.Contains(as) {
-			as = "new"
-		}
-		return page.Fields{ID: newName(), Reporter: cmp.Or(madeUp(as), newName()), Other: madeUp(as) == ""}
+func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Form {
+	query := r.URL.Query()
+	if query.Has("done") {
+		h.handOn(r)
 	}
-	f := page.Fields{ID: newName(), Reporter: cmp.Or(cookieOf(r), newName()), Other: as != ""}
-	device := h.deviceOf(r)
-	if handedOn {
-		f.Reporter = newName()
+	f := page.Fields{ID: newName(), Reporter: h.renewCookie(w, r), Tag: h.tagFor(w, r), Turn: nextTurn(w, r)}
+	switch as := query.Get("as"); {
+	case madeUp(as) != "" && !h.isClosed(as):
+		f.Reporter, f.Other = as, query.Has("other")
+	case as != "":
+		f.Reporter, f.Other = newName(), true
+	case !h.Limiter.Sender(r).Exempt:
+		f.Cookieless = h.senderAtDevice(r)
 	}
-	http.SetCookie(w, &http.Cookie{
-		Name: cookieName, Value: f.Reporter, Path: "/", MaxAge: cookieSeconds, HttpOnly: true, SameSite: http.SameSiteLaxMode,
-	})
-	switch {
-	case from.Exempt:
-		if handedOn && cookieOf(r) == "" {
-			h.successors.Add(device, f.Reporter) // which names no sender here, and only changes the seat
-		}
-	case !handedOn:
-		successor, _ := h.successors.Get(device)
-		f.Cookieless = cmp.Or(successor, device)
-	case cookieOf(r) == "":
-		// The link may name only someone whom the device's own sender reported for.
-		was, _ := h.successors.Get(device)
-		h.finished.ContainsOrAdd(cmp.Or(was, device), h.Store.Head())
-		h.successors.Add(device, f.Reporter)
-	}
-	return f
+	form := h.form(f)
+	form.Seat = nameFrom("seat", strconv.Itoa(int(f.Turn)), h.book.read(h.deviceOf(r)).Successor)
+	return form
 }
 
 // reporterOf returns the name to save a form under, and the versions that it has

@@ -5,6 +5,7 @@ package page
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	_ "embed"
 	"encoding/base64"
@@ -31,6 +32,8 @@ type Fields struct {
 	// ID makes a resend a retry. Reporter names the sender, unless Cookieless is
 	// set and the browser returns no cookie.
 	ID, Reporter, Cookieless string
+	// Tag stands for a browser that may keep no cookies.
+	Tag string
 	// Version, unless zero, is which version of the saved report this corrects,
 	// and Photos how many that has. Drop removes them.
 	Version, Photos int
@@ -88,8 +91,30 @@ type Receipt struct {
 	PhotoPath string
 	// As is the reporter for a further report, if the cookie would name another.
 	As string
-	// OpenedBy is the sender who opened the form, if it was saved under another. Finishing closes their reports too.
-	OpenedBy string
+	// ForOther means that the report was for someone else, as the next will be unless its sender says otherwise.
+	ForOther bool
+	// Probe is an address that the browser is to ask for again, if any.
+	Probe string
+}
+
+// named returns the receipt's fields. One for a stranger's eyes names its report by PhotoPath.
+func (r Receipt) named() Fields {
+	r.ID = cmp.Or(r.ID, r.PhotoPath)
+	return r.Fields
+}
+
+// Cover is as for Fields.
+func (r Receipt) Cover() string { return r.named().Cover() }
+
+// Finish is as for Fields.
+func (r Receipt) Finish(l Language) string { return r.named().Finish(l) }
+
+// Another is the address of a blank form for whoever sent this one.
+func (r Receipt) Another(l Language) string {
+	if r.ForOther {
+		return addressWith("/", "lang", string(l), "as", cmp.Or(r.As, "new"), "other", "on", "tag", r.Tag)
+	}
+	return addressWith("/", "lang", string(l), "as", r.As, "tag", r.Tag)
 }
 
 // Doubtful reports whether the sender should read on.
@@ -139,11 +164,36 @@ const leaveIfFinished = `if(+(/` + TurnCookie + `=(\d+)/.exec(document.cookie)||
 	`else if(event.persisted||performance.navigation.type==2){var l=document.createElement('link');l.rel='stylesheet';` +
 	`l.href=document.body.dataset.cover+'&at='+Date.now();document.head.appendChild(l)}`
 
+// keepDraft lets a form outlast a reload, with its id, so that it is still one report. The draft lies in the window's
+// name, which needs no cookie. It goes back only into the same person's form, and the next page overwrites it.
+const keepDraft = `var f=document.forms[0],kept=window.name;window.name='';if(f){` +
+	`var seat=f.getAttribute('name')||f.elements.id.value,all=[].filter.call(f.elements,function(e){return e.name&&e.type!='file'}),` +
+	`of=function(e){return e.type=='checkbox'?'checked':'value'};` +
+	`if(performance.navigation.type==1&&kept.indexOf(seat)==0){var d=JSON.parse(kept.slice(seat.length));` +
+	`all.forEach(function(e){if(e.name in d)e[of(e)]=d[e.name]})}` +
+	`setTimeout(f.oninput=f.onchange=function(){var d={};all.forEach(function(e){d[e.name]=e[of(e)]});window.name=seat+JSON.stringify(d)})}`
+
+const onShow = leaveIfFinished + keepDraft
+
 // Cover is the address of the style sheet for the page of these fields.
 func (f Fields) Cover() string {
-	return CoverPath + "?" + url.Values{
-		"id": {f.ID}, "reporter": {f.Reporter}, "cookieless": {f.Cookieless}, "turn": {strconv.Itoa(int(f.Turn))},
-	}.Encode()
+	return addressWith(CoverPath, "id", f.ID, "reporter", f.Reporter, "cookieless", f.Cookieless, "tag", f.Tag, "turn", strconv.Itoa(int(f.Turn)))
+}
+
+// Finish is the address that closes what this browser has sent, and gives the next person a blank form.
+func (f Fields) Finish(l Language) string {
+	return addressWith("/", "lang", string(l), "done", f.ID, "by", f.Reporter, "tag", f.Tag, "turn", strconv.Itoa(int(f.Turn)))
+}
+
+// addressWith takes names and values by turns, and leaves out the empty ones.
+func addressWith(path string, pairs ...string) string {
+	query := url.Values{}
+	for pair := range slices.Chunk(pairs, 2) {
+		if pair[1] != "" {
+			query.Set(pair[0], pair[1])
+		}
+	}
+	return path + "?" + query.Encode()
 }
 
 // WriteCover answers a request for CoverPath.
@@ -156,12 +206,12 @@ func WriteCover(w http.ResponseWriter, finished bool) {
 }
 
 var policy = func() string {
-	sum := sha256.Sum256([]byte(leaveIfFinished))
-	return "default-src 'none'; style-src 'self' 'unsafe-inline'; img-src data:; object-src 'self'; form-action 'self'; frame-ancestors 'none'; " +
+	sum := sha256.Sum256([]byte(onShow))
+	return "default-src 'none'; style-src 'self' 'unsafe-inline'; img-src 'self' data:; object-src 'self'; form-action 'self'; frame-ancestors 'none'; " +
 		"script-src 'unsafe-hashes' 'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
 }()
 
-func (view) LeaveIfFinished() template.JS { return leaveIfFinished }
+func (view) OnShow() template.JS { return onShow }
 
 type view struct {
 	Language

@@ -104,8 +104,8 @@ var (
 		"Your earlier report is not at this station, and may still count. To correct it or take it back, join the Wi-Fi where you sent it.",
 		"Su reporte anterior no está en esta estación, y quizá siga contando. Para corregirlo o retirarlo, conéctese a la red Wi-Fi donde lo envió."}
 	MayGoUnseen = Message{
-		"The report may be in no event, so responders may never see it or its photos. Its first receipt says why, and lets you correct it.",
-		"Quizá el reporte no esté en ningún suceso, y nadie lo vea, ni sus fotos. Su primer recibo dice por qué, y permite corregirlo."}
+		"The report may be in no event, so responders may never see its photos. Its first receipt says why, and lets you correct it.",
+		"Quizá el reporte no esté en ningún suceso, y nadie vea sus fotos. Su primer recibo dice por qué, y permite corregirlo."}
 )
 
 // How a saved report was read.

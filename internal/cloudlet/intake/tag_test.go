@@ -1,15 +1,12 @@
 package intake
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
-
-	"crest/internal/base/knownbug"
 )
 
 // behindGateway returns a browser without cookies. One with a cache returns the ETag that it has for an address.
@@ -54,11 +51,7 @@ func TestBehindAGatewayFinishClosesAllThatABrowserWithoutACacheSent(t *testing.T
 	p := start(t).behindGateway(false)
 	first := p.send(p.open("/"), "text", "We are trapped on the roof")
 	p.open(p.send(p.open("/"), "text", "No water").link("Finish, and hide"))
-	var wrong error
-	if p.press(sendPath+"?do=withdraw", first).Code != http.StatusGone {
-		wrong = errors.New("the next person has taken the first report back")
-	}
-	knownbug.Always(t, "finish-misses-an-untied-form", wrong)
+	expectPage(t, p.press(sendPath+"?do=withdraw", first), 410)
 }
 
 func TestInABrowserWithoutCookiesFinishCoversAReportFromBeforeTheFormWasOpenedAgain(t *testing.T) {
