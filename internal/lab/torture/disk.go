@@ -83,13 +83,18 @@ func (s *station) newBackup(dir string, shared uint64) backup {
 	return backup{dir, history.Fork{Cloudlet: s.ID, Log: s.logs, Parent: s.desk.log, Shared: shared}}
 }
 
-func (s *station) takeBackup(ctx context.Context) (i backup, err error) {
+func (s *station) takeBackup(ctx context.Context) (backup, error) {
+	return s.takeBackupWith(ctx, func() error { return nil })
+}
+
+// takeBackupWith calls more while the cloudlet is down.
+func (s *station) takeBackupWith(ctx context.Context, more func() error) (i backup, err error) {
 	s.desk.gate.Lock()
 	defer s.desk.gate.Unlock()
 	err = whileDown(ctx, s.process, func() error {
 		dir, err := copyFolder(s.process.Dir)
 		i = s.newBackup(dir, s.desk.head)
-		return err
+		return errors.Join(err, more())
 	})
 	return i, err
 }
@@ -111,27 +116,35 @@ func (g *rig) rollBack(ctx context.Context, b blow) error {
 
 // restore starts a cloudlet from a backup, and sees it back into the rankings.
 func (g *rig) restore(ctx context.Context, s *station, i backup) error {
-	s.desk.gate.Lock()
-	err := whileDown(ctx, s.process, func() error {
-		i.At = time.Now()
-		note(g.run, &g.record.Forks, i.Fork)
-		s.desk.log, s.desk.head = i.Log, i.Shared
-		if i.dir != "" { // A copy is of the whole machine, so only the hubs can notice.
-			settings, err := config.LoadCloudlet(s.process.Config)
-			if err != nil {
-				return err
-			}
-			if err := os.RemoveAll(settings.Witness); err != nil {
-				return err
-			}
+	err := g.putBack(ctx, s, i, func() error {
+		if i.dir == "" {
+			return nil
 		}
-		return replaceFolder(s.process.Dir, i.dir)
+		settings, err := config.LoadCloudlet(s.process.Config)
+		if err != nil {
+			return err
+		}
+		return os.RemoveAll(settings.Witness) // A copy is of the whole machine, so only the hubs can notice.
 	})
-	s.desk.gate.Unlock()
 	if err != nil {
 		return err
 	}
 	return g.readmit(ctx, s.ID, time.Now().Add(g.epoch()))
+}
+
+// putBack starts a cloudlet from a backup. While it is down, first deals with its witness.
+func (g *rig) putBack(ctx context.Context, s *station, i backup, first func() error) error {
+	s.desk.gate.Lock()
+	defer s.desk.gate.Unlock()
+	return whileDown(ctx, s.process, func() error {
+		if err := first(); err != nil {
+			return err
+		}
+		i.At = time.Now()
+		note(g.run, &g.record.Forks, i.Fork)
+		s.desk.log, s.desk.head = i.Log, i.Shared
+		return replaceFolder(s.process.Dir, i.dir)
+	})
 }
 
 // readmit plays an operator. It returns once a cloudlet is counted again, or

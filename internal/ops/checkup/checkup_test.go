@@ -27,6 +27,8 @@ func TestWhatEachAnswerMeans(t *testing.T) {
 		{config.HubKind, 200, leader + `"cloudlets": [` + strings.Repeat(`{"id": "p", "link": {}},`, 20) + `{}]}`, status.Warning, "p, p and 12 more"},
 		{config.HubKind, 200, leader + `"disk": {"free_bytes": 1000000, "total_bytes": 9000000000}}`, status.Warning, "1.0 MB free; free space"},
 		{config.HubKind, 200, leader + `"cloudlets": [{"id": "p1", "state": "data-lost"}]}`, status.Fault, "accept-loss`: p1"},
+		{config.HubKind, 200, leader + `"troubles": [{"node": "p1", "grave": true, "text": "Full."}, {"node": "p2", "grave": true, "text": "Full."}]}`, status.Fault, "p1, p2: Full."},
+		{config.HubKind, 200, leader + `"latest": {"epoch": 12, "complete": true}, "troubles": [{"node": "p1", "text": "Low."}]}`, status.Warning, "p1: Low."},
 		{config.HubKind, 200, `{"hub": "n"}`, status.Fault, "no leader"},
 		{config.HubKind, 503, `{"error": "catching up"}`, status.Fault, "catching up"},
 		{config.MirrorKind, 200, `{"mirror_of": "n", "linked": true}`, status.OK, "is connected"},
