@@ -50,15 +50,18 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	if cfg.Mirror != nil {
 		open = store.OpenMirrored
 	}
-	log, err := open(cfg.Dir, store.WithProducer(cfg.ID), store.WithWitness(cfg.Witness, config.ClusterID(cfg.Cluster, cfg.HubKeys)+"/"+cfg.ID), store.WithSite(cfg.Site, cfg.MovedFrom))
+	token := status.Token(cfg.Token)
+	health := &health{id: cfg.ID, limiter: newcomer.New(cfg.Gateways, token.Opens)}
+	pleas := &pleaSorter{rules: health.rules.Load}
+	log, err := open(cfg.Dir, store.WithProducer(cfg.ID), store.WithPleas(pleas.isPlea),
+		store.WithWitness(cfg.Witness, config.ClusterID(cfg.Cluster, cfg.HubKeys)+"/"+cfg.ID), store.WithSite(cfg.Site, cfg.MovedFrom))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
 
-	token := status.Token(cfg.Token)
-	health, maintain := &health{id: cfg.ID, log: log, limiter: newcomer.New(cfg.Gateways, token.Opens)}, log.Mend
-	health.local = lan.New(cfg.Local, cfg.Gateways, cfg.Dir)
+	maintain := log.Mend
+	health.log, health.local = log, lan.New(cfg.Local, cfg.Gateways, cfg.Dir)
 	held := heldFiles{cfg.Dir}
 	health.inherited.Store(held.inherited(first))
 	newResponder := func() *rounds.Responder {
@@ -99,7 +102,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	group.Go(func() error { return listen(ctx, cfg, mux) })
 	group.Go(func() error { health.local.FindHubs(ctx, hubs); return nil })
 	group.Go(func() error { log.Scrub(ctx); return nil })
-	group.Go(func() error { health.tellLimited(ctx); return nil })
+	group.Go(func() error { health.tellHub(ctx); return nil })
 	group.Go(func() error {
 		whileHolding := func(ctx context.Context) error { return health.sendHeldCalls(ctx, cfg) }
 		return whileNumbering(ctx, log, whileHolding, func(ctx context.Context, outdated <-chan struct{}) error {

@@ -18,9 +18,9 @@ const (
 	stuckAfter = 2 * time.Minute
 )
 
-// tellLimited keeps the hub told of the cloudlet's health. While all is well, it sends nothing. It uses
+// tellHub keeps the hub told of the cloudlet's health. While all is well, it sends nothing. It uses
 // the ranking's lane, which still has room when the calls have spent their part of the budget.
-func (h *health) tellLimited(ctx context.Context) {
+func (h *health) tellHub(ctx context.Context) {
 	var over *link.Conn
 	var told vitals.Report
 	var quietUntil time.Time
