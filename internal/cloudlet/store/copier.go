@@ -56,7 +56,7 @@ func (c *copier) run(ctx context.Context, keep uint64, holdRest bool) error {
 			if r == nil || r.void() {
 				return nil
 			}
-			return c.add(c.next.Held.add(view{state: &c.old}.unnumber(seq, *r, 0)))
+			return c.add(c.next.Held.add(view{state: &c.old}.unnumber(seq, *r, keep+1, false)))
 		})
 		if err != nil {
 			return err

@@ -194,6 +194,8 @@ func (s *Store) Expect(ctx context.Context, head, reach uint64) error {
 func (s *Store) Shelter(ctx context.Context) func(*Extract) error {
 	var parting uint64
 	return func(e *Extract) error {
+		// That log was left behind when this one went on, unless it stood in for this one and gave up its reports.
+		stoodIn := e.source.Voids > s.current.Load().Voids
 		var strange []arrival
 		for i, r := range e.records {
 			seq := e.after + uint64(i) + 1
@@ -204,7 +206,7 @@ func (s *Store) Shelter(ctx context.Context) func(*Extract) error {
 			}
 			if own != r.hash && !r.void() {
 				parting = cmp.Or(parting, seq)
-				strange = append(strange, view{state: &e.source}.unnumber(seq, r, s.placeOfUnstamped(e, parting)))
+				strange = append(strange, view{state: &e.source}.unnumber(seq, r, parting, !stoodIn))
 			}
 		}
 		return s.change(ctx, func(next state) error {
@@ -212,13 +214,4 @@ func (s *Store) Shelter(ctx context.Context) func(*Extract) error {
 			return s.commit(next, entries...)
 		})
 	}
-}
-
-// placeOfUnstamped returns the seq before which a parted log's reports belong if no clock tells. That log was left
-// behind when this one went on, so they come first, unless it stood in for this one and gave up its reports.
-func (s *Store) placeOfUnstamped(e *Extract, parting uint64) uint64 {
-	if stoodIn := e.source.Voids > s.current.Load().Voids; stoodIn {
-		return 0
-	}
-	return parting
 }

@@ -129,10 +129,11 @@ func (n *numbering) judge(p pending) Result {
 // add appends a report that is new to the log.
 func (n *numbering) add(p pending, r *report.Report, photos []Digest) (_ Result, err error) {
 	if !r.Origin.Latest.IsZero() {
-		if r.Precedes, err = n.placeOf(r.Origin.Latest); err != nil {
+		if r.Precedes, err = n.placeOf(r); err != nil {
 			return Result{}, err
 		}
 	}
+	r.Precedes = min(r.Precedes, n.nextSeq())
 	log, err := n.familiesFor(r)
 	if err != nil {
 		return Result{}, err

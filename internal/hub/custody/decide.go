@@ -117,6 +117,8 @@ func (s situation) carrierOf(c ledger.Custody, holders []string) string {
 		return c.Carrier
 	case len(holders) > 0:
 		return holders[0]
+	case now.present:
+		return "" // It has lost them.
 	}
 	return c.Carrier // If it comes back, the epochs that it has missed are revised with them.
 }
