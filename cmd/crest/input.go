@@ -16,6 +16,13 @@ import (
 // addFileFlags adds the flags of every command that reads a file of reports.
 func addFileFlags(cmd *cobra.Command, o *reportfile.Options) {
 	f := cmd.Flags()
+	f.Func("mapping", "read the file as this `YAML` says, and guess nothing; crest import --print-mapping makes one", func(path string) error {
+		data, err := os.ReadFile(path)
+		if err == nil {
+			o.Mapping, err = reportfile.ParseMapping(data)
+		}
+		return err
+	})
 	f.StringArrayVar(&o.Columns, "column", nil, "take column NAME for a field, or none if it is empty, as `FIELD=NAME`; fields: "+
 		strings.Join(reportfile.FieldNames(), ", "))
 	f.StringVar(&o.Sheet, "sheet", "", "read only this sheet of a workbook, or this list of a JSON file")

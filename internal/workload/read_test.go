@@ -94,8 +94,16 @@ func TestRoundTrip(t *testing.T) {
 		l := bare
 		l.Report = rapid.Make[report.Report]().Draw(t, "report") // with any field that reports gain
 		l.Normalize()
-		l.Replaced, l.Again, l.CountedElsewhere, l.Precedes, l.Row = false, false, false, 0, 0 // which only an export holds
-		l.Origin, l.CorrectsOrigin, l.ReplacedBy = report.Origin{}, report.OriginID{}, report.OriginID{}
+		origin := func(label string) report.OriginID {
+			if !rapid.Bool().Draw(t, label) {
+				return report.OriginID{}
+			}
+			return report.OriginID{Producer: "p1", Boot: rapid.Uint64().Draw(t, "boot"), Counter: rapid.Uint64Range(1, 1<<62).Draw(t, "counter")}
+		}
+		l.Origin, l.CorrectsOrigin, l.ReplacedBy = report.Origin{ID: origin("origin")}, origin("corrects"), origin("replaced")
+		if !l.Origin.IsZero() {
+			l.Origin.Latest = l.Received
+		}
 		if site := l.FormerSite; site != nil { // which is on earth
 			site.Lat, site.Lon = site.Lat%9_000_000, site.Lon%18_000_000
 		}

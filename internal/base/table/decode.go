@@ -8,12 +8,9 @@ import (
 // decoder turns records into rows. It reuses its memory, so each goroutine needs its own.
 type decoder struct {
 	matcher *matcher
-	// all keeps the values of columns that stand for no field, too.
-	all bool
-
-	found  []Cell
-	cells  []Cell
-	object flattener
+	found   []Cell
+	cells   []Cell
+	object  flattener
 }
 
 func newDecoder(m *matcher) *decoder {
@@ -31,13 +28,18 @@ func (d *decoder) members(rec record) ([]Cell, error) {
 	case slices.ContainsFunc(rec.values, func(value string) bool { return !isText(value) }):
 		return nil, errNotText
 	}
-	for i, c := range rec.header {
-		if !d.all && len(c.meanings) == 0 && c.spare == 0 {
+	for i := range max(len(rec.header), len(rec.values)) {
+		cell := Cell{Text: cellAt(rec.values, i), Err: rec.unknown[i]}
+		switch {
+		case i < len(rec.header):
+			cell.column = rec.header[i]
+		case cell.Text == "":
 			continue
+		default:
+			cell.column = d.matcher.labelled(unnamed(i), "", "", false)
 		}
-		cell := Cell{column: c}
-		if i < len(rec.values) {
-			cell.Text = rec.values[i]
+		if cell.Err != nil && !d.matcher.schema.Whole {
+			return nil, cell.Err
 		}
 		d.found = append(d.found, cell)
 	}
@@ -50,12 +52,14 @@ func (d *decoder) row(rec record) Row {
 	if err != nil {
 		return Row{At: rec.at, Err: err}
 	}
+	for i := range members {
+		members[i].Column = members[i].column.label
+	}
+	if d.matcher.schema.Whole && !d.matcher.own {
+		return Row{At: rec.at, All: members, Object: rec.object}
+	}
 	clear(d.cells)
-	var spare []Cell
 	for _, cell := range members {
-		if cell.Column = cell.column.name; len(cell.column.meanings) == 0 && cell.column.spare != 0 && cell.Filled() {
-			spare = append(spare, cell)
-		}
 		for _, is := range cell.column.meanings {
 			cell.way, cell.rank = is.way, is.rank
 			d.cells[is.field].offer(cell, d.matcher.schema.Fields[is.field].Spread)
@@ -63,11 +67,9 @@ func (d *decoder) row(rec record) Row {
 	}
 	for field := range d.cells {
 		slices.SortStableFunc(d.cells[field].Rivals, byFit)
-		if !d.matcher.schema.CallerUses {
-			d.cells[field].Use(field)
-		}
+		d.cells[field].use(field)
 	}
-	return Row{At: rec.at, Cells: d.cells, Spare: spare, Unnamed: rec.unnamed()}
+	return Row{At: rec.at, Cells: d.cells, All: members, Object: rec.object}
 }
 
 // offer keeps the better of two cells, and the other among its rivals.
@@ -87,13 +89,3 @@ func (c *Cell) offer(other Cell, spread bool) {
 }
 
 func byFit(a, b Cell) int { return cmp.Or(a.way-b.way, a.rank-b.rank) }
-
-func (rec record) unnamed() (values []string) {
-	for i, value := range rec.values {
-		nameless := i >= len(rec.header) || rec.header[i].name == "" && len(rec.header[i].meanings) == 0
-		if nameless && !Missing(value) {
-			values = append(values, value)
-		}
-	}
-	return values
-}

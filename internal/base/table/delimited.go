@@ -1,10 +1,12 @@
 package table
 
 import (
+	"bufio"
 	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // noSeparator, which no line holds, leaves the commas in a file of one column.
@@ -67,15 +69,13 @@ func newDelimited(in *lines, m *matcher, layout *Layout) (*delimited, error) {
 	if layout.Titles, err = m.titles(d.heading, rows[:line]); err != nil {
 		return nil, err
 	}
-	if err := m.checkGroups(rows, line); err != nil {
-		return nil, err
-	}
 	if layout.Format = "CSV"; line > 0 {
 		layout.Format = fmt.Sprintf("CSV, below the header on line %d", line+1)
 	}
+	d.heading, line = m.withGroups(d.heading, rows, line)
 	cells, span, _ := split(in, line, d.separator)
 	in.drop(line + span)
-	if d.width = len(cells); d.width == 1 {
+	if d.width = max(len(cells), len(d.names)); d.width == 1 {
 		d.separator = noSeparator
 	}
 	d.under, d.width = m.under(d.heading, line+span+1), max(d.width, d.usualWidth())
@@ -143,6 +143,9 @@ func (d *delimited) peek(offset int) (rec record, span int, holdsData bool) {
 		return rec, 1, true
 	}
 	rec.values, span, rec.err = split(d.in, offset, d.separator)
+	if cells := d.withDittos(offset); cells != nil && (len(rec.values) != len(cells) || span > 1 && d.withDittos(offset+span-1) != nil) {
+		rec.values, span, rec.err = cells, 1, nil
+	}
 	holdsData = rec.err != nil || d.take(d.matcher, rec.values, rec.at.N, span)
 	if renamed := d.next == rec.at.N+span; renamed {
 		d.width = len(rec.values)
@@ -153,4 +156,26 @@ func (d *delimited) peek(offset int) (rec record, span int, holdsData bool) {
 			n, len(d.names), d.separator)
 	}
 	return rec, span, holdsData
+}
+
+// withDittos returns the cells of a line that is a whole row if its lone quotes are taken for ditto marks, as a person types them.
+func (d *delimited) withDittos(offset int) []string {
+	line, _ := d.in.peek(offset)
+	if !strings.Contains(line, `"`) || !strings.ContainsFunc(line, unicode.IsDigit) && !strings.Contains(strings.TrimSpace(line), " ") {
+		return nil
+	}
+	parts := strings.Split(line, d.separator)
+	if !slices.Contains(parts, `"`) {
+		return nil
+	}
+	for i, part := range parts {
+		if part == `"` {
+			parts[i] = `""""`
+		}
+	}
+	alone := &lines{scanner: bufio.NewScanner(strings.NewReader("")), ahead: []string{strings.Join(parts, d.separator)}}
+	if cells, _, _ := split(alone, 0, d.separator); len(cells) == len(d.names) && len(cells) > 1 {
+		return cells
+	}
+	return nil
 }

@@ -1,83 +1,83 @@
 package table
 
 import (
-	"fmt"
-	"regexp"
+	"cmp"
 	"slices"
 	"strings"
 )
 
-// A header of two rows has names in one, and in the other the groups that span them. Only one row is read.
+// A header of two rows has names in one, and in the other the groups that span them. A title above a header
+// looks the same, so a column is named by one row alone, and the caller judges what its group may mean.
 
-// Grouped is a column's name with the group above it, which may be empty, and the field that the name stands for, if any.
-type Grouped struct{ Group, Name, Field string }
-
-// OneRow is the remedy for a header of two rows that cannot be read.
-const OneRow = "write each column's whole name in one row"
-
-// ofATitle matches what no group is named: a date, a page's number, a label with its value, or the log's own name.
-var ofATitle = regexp.MustCompile(`(?i)\b(19|20)\d\d\b|\d[/-]\d+[/-]\d|^[345]\d{4}$|^(page|p[aá]gina) \d|^[\pL ]+: +[^?]+$|\b(log|logbook|register|registro|bit[aá]cora)\b`)
-
-// grouped pairs each lower name with the upper cell that spans it and a neighbour. spans counts the names that have one.
-func (m *matcher) grouped(upper, lower []string) (columns []Grouped, spans int) {
-	upper, lower = withoutTail(upper), withoutTail(lower)
-	above := func(i int) string { return append(upper[min(i, len(upper)):len(upper):len(upper)], "")[0] }
-	for start, end := 0, 0; start < len(lower); start = end {
-		group := above(start)
-		for end = start + 1; end < len(lower) && (above(end) == "" || above(end) == group); {
-			end++
-		}
-		if isCaption := start > 0 && isLabel(above(start-1)); isCaption || countFilled(lower[start:end]) < 2 {
-			group = ""
-		}
-		for _, name := range lower[start:end] {
-			if name == "" {
-				continue
-			}
-			column := Grouped{Group: group, Name: name}
-			if is := m.meanings(name, false, byWords); len(is) > 0 {
-				column.Field = m.schema.Fields[is[0].field].Name
-			}
-			if columns = append(columns, column); group != "" {
-				spans++
-			}
-		}
+func cellAt(cells []string, i int) string {
+	if i < 0 || i >= len(cells) {
+		return ""
 	}
-	return columns, spans
+	return cells[i]
 }
 
-// checkGroups refuses a file in which the row above or below the header, at that index, changes what its names mean.
-func (m *matcher) checkGroups(rows [][]string, header int) error {
-	if m.schema.CheckGroups == nil || header >= len(rows) {
-		return nil
-	}
-	if header > 0 {
-		columns, spans := m.grouped(rows[header-1], rows[header])
-		isTitle := countFilled(rows[header-1]) == 1 && spans == len(columns) || slices.ContainsFunc(rows[header-1], ofATitle.MatchString)
-		if spans > 0 && !isTitle {
-			return m.schema.CheckGroups(columns)
+// spread gives each of a number of columns the upper cell that spans it. The value of a label, as in "Operator:,Jo", spans none.
+func spread(upper []string, width int) []string {
+	groups := make([]string, width)
+	for i := range groups {
+		if groups[i] = cmp.Or(cellAt(upper, i), cellAt(groups, i-1)); cellAt(upper, i) != "" && isLabel(cellAt(upper, i-1)) {
+			groups[i] = ""
 		}
 	}
-	if header+1 == len(rows) {
-		return nil
+	return groups
+}
+
+// withGroups completes the heading at an index of a file's first rows by the row above or below it. It returns the index of the header's last row.
+func (m *matcher) withGroups(h heading, rows [][]string, at int) (_ heading, last int) {
+	var upper, lower []string
+	switch last = at; {
+	case at+1 < len(rows) && m.isLowerRow(h.names, withoutTail(rows[at+1])):
+		upper, lower, last = h.names, withoutTail(rows[at+1]), at+1
+	case at > 0 && at <= len(rows):
+		upper, lower = withoutTail(rows[at-1]), h.names
 	}
-	// A name below a header stands under a group, or else is the header's own, merged over both rows.
-	const longestName = 3
-	columns, spans := m.grouped(rows[header], rows[header+1])
-	isData := func(c Grouped) bool {
-		if c.Group == "" {
-			return !slices.Contains(rows[header], c.Name)
+	if len(upper) == 0 {
+		return h, last
+	}
+	width := len(lower)
+	if last > at || slices.Contains(upper, "") && !slices.ContainsFunc(upper[min(width, len(upper)):], isValue) && len(rowAt(rows, at+1)) >= len(upper) {
+		width = max(width, len(upper))
+	}
+	h.names, h.groups = make([]string, width), spread(upper, width)
+	for i := range h.names {
+		if h.names[i] = cellAt(lower, i); h.names[i] == "" && countFilled(upper) > 1 {
+			h.names[i] = cellAt(upper, i)
 		}
-		return isValue(c.Name) || len(strings.Fields(c.Name)) > longestName
+		if h.names[i] == h.groups[i] {
+			h.groups[i] = ""
+		}
 	}
-	if spans == 0 || slices.ContainsFunc(columns, isData) {
+	return h, last
+}
+
+func rowAt(rows [][]string, i int) []string {
+	if i >= len(rows) {
 		return nil
 	}
-	if err := m.schema.CheckGroups(columns); err != nil {
-		return err
+	return rows[i]
+}
+
+// isLowerRow reports whether the row below a header names the columns under its groups, and holds no data.
+func (m *matcher) isLowerRow(header, row []string) bool {
+	const longestName = 4
+	groups := spread(header, len(row))
+	var spanning []string
+	for i, name := range row {
+		shared := cellAt(groups, i-1) == groups[i] && cellAt(row, i-1) != "" || cellAt(groups, i+1) == groups[i] && cellAt(row, i+1) != ""
+		switch {
+		case name == "" || name == cellAt(header, i): // merged over both rows
+		case !shared || groups[i] == "" || isValue(name) || len(strings.Fields(name)) > longestName:
+			return false
+		default:
+			spanning = append(spanning, groups[i])
+		}
 	}
-	if passesForData := spans == len(columns); passesForData && countFilled(rows[header]) > 1 && m.fieldsIn(rows[header+1], byName).count() > 1 {
-		return fmt.Errorf("the header has two rows, such as %.80q above %.80q: %s", columns[0].Group, columns[0].Name, OneRow)
-	}
-	return nil
+	mayBeData := m.lacking(m.fieldsIn(spanning, byWords)) == nil
+	namesFields := countFilled(header) > 1 && m.fieldsIn(row, byName).count() > 1
+	return len(spanning) > 0 && (!mayBeData || namesFields)
 }

@@ -15,7 +15,11 @@ var errNoHeader = errors.New("the first rows hold data, and no header stands abo
 // heading is a row that may be the header.
 type heading struct {
 	// names ends at the last name.
-	names  []string
+	names []string
+	// groups holds the cell that spans each name from above, if any does.
+	groups []string
+	// known counts the names that are in Schema.Known.
+	known  int
 	fields fieldSet
 	score  int
 }
@@ -35,6 +39,12 @@ func (m *matcher) newHeading(cells []string, full bool) heading {
 	if h.score > 1 && m.lacking(h.fields) != nil && countNumbers(h.names) > 0 {
 		h.score = 1
 	}
+	for _, name := range h.names {
+		if _, known := m.schema.Known[name]; known {
+			h.known++
+		}
+	}
+	h.score += h.known * 2 * (len(m.schema.Fields) + 1)
 	return h
 }
 
@@ -49,6 +59,9 @@ func countNumbers(cells []string) (n int) {
 
 // headerAt returns which of a file's first rows is the header, given the one that names the most fields.
 func (m *matcher) headerAt(rows [][]string, line int, best heading) int {
+	if best.known > 0 {
+		return line
+	}
 	if first := m.firstHeader(rows[:line], best); first >= 0 {
 		line = first
 	}
@@ -141,7 +154,7 @@ func (m *matcher) titles(h heading, above [][]string) (titles []string, err erro
 			titles = append(titles, strings.Join(cells, " "))
 		}
 	}
-	if touches && !m.isSurelyHeader(h.names) || rowlike > maxRowlike || len(titles) > maxTitles {
+	if touches && h.known < 2 && !m.isSurelyHeader(h.names) || rowlike > maxRowlike || len(titles) > maxTitles {
 		return nil, errNoHeader
 	}
 	return titles, nil
@@ -188,7 +201,7 @@ type under struct {
 	next int
 }
 
-func (m *matcher) under(h heading, next int) under { return under{h, m.header(h.names), next} }
+func (m *matcher) under(h heading, next int) under { return under{h, m.header(h), next} }
 
 // take reports whether a row holds data. A row that is a header replaces u.
 func (u *under) take(m *matcher, cells []string, line, span int) bool {

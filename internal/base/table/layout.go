@@ -9,14 +9,12 @@ import (
 // Layout says how a file is read.
 type Layout struct {
 	// Format is its name in words, with where the rows are.
-	Format string
-	JSON   bool
+	Format         string
+	JSON, Workbook bool
 	// Own is true if only Schema.Own's names are read.
 	Own bool
 	// Dates1904 is true for a workbook that counts its days from 1904.
 	Dates1904 bool
-	// Names are those of the columns in the first rows.
-	Names []string
 	// Titles are the lines above the header, which are not read.
 	Titles []string
 	// Used lists the columns of each field that has some.
@@ -38,20 +36,16 @@ func (r *Reader) Layout() Layout {
 	l, m := r.layout, r.matcher
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	columns := slices.Clone(m.columns)
-	if l.JSON { // whose names are met in no set order
-		slices.SortFunc(columns, func(a, b *column) int { return strings.Compare(a.name, b.name) })
-	}
 	byField := make([][]string, len(m.schema.Fields))
-	for _, c := range columns {
+	for _, c := range r.ordered() {
 		usedAs := c.usedAs.Load()
 		for field := range byField {
 			if usedAs&(1<<field) != 0 {
-				byField[field] = append(byField[field], c.name)
+				byField[field] = append(byField[field], c.label)
 			}
 		}
 		if usedAs == 0 && !c.replaced.Load() && c.name != "" {
-			l.Ignored = append(l.Ignored, c.name)
+			l.Ignored = append(l.Ignored, c.label)
 		}
 	}
 	for field, names := range byField {
@@ -67,9 +61,42 @@ func (l Layout) Has(field string) bool {
 	return slices.ContainsFunc(l.Used, func(u Use) bool { return u.Field == field })
 }
 
-// Uses reports whether a column was used for some field.
-func (l Layout) Uses(column string) bool {
-	return slices.ContainsFunc(l.Used, func(u Use) bool { return slices.Contains(u.Columns, column) })
+// Heading is a column's name, with the fields that it suggests.
+type Heading struct {
+	// Label is the Cell.Column of its cells, and Name is as written.
+	Label, Name string
+	// Group is the cell that spans it in the row above the header. That may be a title.
+	Group string
+	// InList is true for a member of a JSON list of objects.
+	InList bool
+	// Fields are positions in Schema.Fields. Of two columns for a field, the one with the lower Fit has the better name.
+	Fields []int
+	Fit    int
+	// Respelt is true if only Schema.Respell's spelling suggests them.
+	Respelt bool
+}
+
+// Headings returns those of the rows read so far.
+func (r *Reader) Headings() (all []Heading) {
+	const ranks = 1 << 10
+	r.matcher.mu.Lock()
+	defer r.matcher.mu.Unlock()
+	for _, c := range r.ordered() {
+		h := Heading{Label: c.label, Name: c.name, Group: c.group, InList: c.inList}
+		for _, is := range c.meanings {
+			h.Fields, h.Fit, h.Respelt = append(h.Fields, is.field), is.way*ranks+is.rank, is.way == byRespelling
+		}
+		all = append(all, h)
+	}
+	return all
+}
+
+func (r *Reader) ordered() []*column {
+	columns := slices.Clone(r.matcher.columns)
+	if r.layout.JSON { // whose names are met in no set order
+		slices.SortFunc(columns, func(a, b *column) int { return strings.Compare(a.name, b.name) })
+	}
+	return columns
 }
 
 // Columns lists what was used and what was ignored, a line each.

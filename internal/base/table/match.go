@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"regexp"
@@ -18,7 +19,7 @@ const (
 	byName = iota
 	byLastStep
 	byWords
-	byValues
+	byRespelling
 )
 
 // These bound the time and memory that a file of ever new names takes. A workbook has at most maxColumns.
@@ -31,10 +32,10 @@ var errTooManyNames = fmt.Errorf("the file has more than %d different column nam
 
 // column is a name in a file, with the fields that it stands for.
 type column struct {
-	name, words string
-	meanings    []*meaning
-	// spare is its sort, by Schema.Spare.
-	spare int
+	// label is the name, made to differ from all others. group is the cell above it.
+	label, name, group, words string
+	meanings                  []*meaning
+	inList                    bool
 	// replaced is true of a geometry's coordinates, which are read under other names.
 	replaced atomic.Bool
 	// usedAs is the fieldSet that it has given values to.
@@ -53,8 +54,6 @@ type matcher struct {
 	schema   Schema
 	synonyms map[string][]synonym
 	own      bool
-	// unsure is why the values do not settle a column.
-	unsure error
 
 	mu      sync.Mutex
 	columns []*column
@@ -82,24 +81,30 @@ func (m *matcher) open(field int) bool {
 }
 
 // column notes that the file has a name. inList is true for a member of a JSON list of objects.
-func (m *matcher) column(name string, inList bool) *column {
+func (m *matcher) column(name string, inList bool) *column { return m.labelled(name, name, "", inList) }
+
+func (m *matcher) labelled(label, name, group string, inList bool) *column {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	c := m.named[name]
+	c := m.named[label]
 	if c == nil && len(m.columns) == maxColumns {
 		m.overflowed.Store(true)
 		return &column{}
 	}
 	if c == nil {
-		if c = (&column{name: name, words: words(name[:min(len(name), maxNameBytes)]), meanings: m.meanings(name, inList, byWords)}); len(name) <= maxNameBytes {
-			m.named[name], m.columns = c, append(m.columns, c)
-			if m.schema.Spare != nil {
-				c.spare = m.schema.Spare(name, inList)
-			}
+		c = &column{label: label, name: name, words: AllWords(name), meanings: m.given(label), inList: inList}
+		if c.meanings == nil && (label == name || m.given(name) == nil) {
+			c.meanings = m.meanings(name, inList, byWords)
 		}
+		m.named[label], m.columns = c, append(m.columns, c)
+	}
+	if c.group == "" && group != "" {
+		c.group = group
 	}
 	return c
 }
+
+func unnamed(position int) string { return fmt.Sprint("#", position+1) }
 
 // overflow returns an error once the file has shown too many names.
 func (m *matcher) overflow() error {
@@ -109,10 +114,16 @@ func (m *matcher) overflow() error {
 	return nil
 }
 
-func (m *matcher) header(names []string) []*column {
-	columns := make([]*column, len(names))
-	for i, name := range names {
-		columns[i] = m.column(name, false)
+func (m *matcher) header(h heading) []*column {
+	columns, taken, seen := make([]*column, len(h.names)), map[string]bool{}, map[string]int{}
+	for i, name := range h.names {
+		name = strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], "")
+		label := cmp.Or(name, unnamed(i))
+		for stem := label; taken[label]; {
+			seen[stem]++
+			label = fmt.Sprint(stem, " #", seen[stem]+1)
+		}
+		columns[i], taken[label] = m.labelled(label, name, cellAt(h.groups, i), false), true
 	}
 	return columns
 }
@@ -132,18 +143,37 @@ func (m *matcher) useOwnNames() {
 	}
 }
 
-// meanings looks for a name in the ways up to the worst one.
-func (m *matcher) meanings(name string, inList bool, worst int) (all []*meaning) {
+// given returns the fields that the caller has given a name to.
+func (m *matcher) given(name string) (all []*meaning) {
 	for i, field := range m.schema.Fields {
 		chosen := m.schema.Chosen[field.Name]
-		if chosen != "" && strings.EqualFold(chosen, name) || m.own && m.open(i) && m.schema.Own[strings.ToLower(name)] == field.Name {
+		isOwn := m.own && m.open(i) && m.schema.Own[strings.ToLower(name)] == field.Name
+		if chosen != "" && strings.EqualFold(chosen, name) || isOwn || m.schema.Known[name] == field.Name {
 			all = append(all, &meaning{field: i})
 		}
 	}
-	if all != nil || m.own || len(name) > maxNameBytes {
+	return all
+}
+
+// meanings looks for a name in the ways up to the worst one.
+func (m *matcher) meanings(name string, inList bool, worst int) []*meaning {
+	all := m.given(name)
+	if _, known := m.schema.Known[name]; all != nil || known || m.own || len(name) > maxNameBytes {
 		return all
 	}
-	if all = m.lookUp(name, byName); all != nil || m.schema.WholeNames {
+	if all = m.likely(name, inList, worst); all == nil && m.schema.Respell != nil {
+		if other := m.schema.Respell(name); other != name {
+			all = m.likely(other, inList, worst)
+		}
+		for _, is := range all {
+			is.way = byRespelling
+		}
+	}
+	return all
+}
+
+func (m *matcher) likely(name string, inList bool, worst int) (all []*meaning) {
+	if all = m.lookUp(name, byName); all != nil {
 		return all
 	}
 	name = withoutRemark(name)
@@ -153,7 +183,7 @@ func (m *matcher) meanings(name string, inList bool, worst int) (all []*meaning)
 	if all == nil && worst < byWords {
 		return nil
 	}
-	spelt := words(name)
+	spelt := AllWords(name)
 	if all == nil {
 		for i, field := range m.schema.Fields {
 			if m.open(i) && field.Like != nil && field.Like.MatchString(spelt) {
@@ -245,28 +275,6 @@ func (m *matcher) rivalParts(kind, best, other string) error {
 	return fmt.Errorf("both %[1]s %.80[2]q and %[1]s %.80[3]q may hold rows, and their columns differ: %[4]s", kind, best, other, m.schema.ChoosePart)
 }
 
-// guess gives a field that no name stands for the one spare column that holds
-// such values. Some name must be known and none be a number, or the header may be a row of data.
-func (m *matcher) guess(values map[*column][]string) {
-	found := m.found()
-	if found == 0 || countNumbers(m.names()) > 0 {
-		return
-	}
-	for i, field := range m.schema.Fields {
-		if field.Holds == nil || !m.open(i) || m.has(found, field.Name) || m.has(found, field.Unless) {
-			continue
-		}
-		likely := slices.DeleteFunc(slices.Clone(m.columns), func(c *column) bool {
-			return len(c.meanings) > 0 || len(values[c]) == 0 || field.Unlike != nil && field.Unlike.MatchString(words(c.name)) || !field.Holds(values[c])
-		})
-		if len(likely) == 1 {
-			likely[0].meanings, found = []*meaning{{field: i, way: byValues}}, found|1<<i
-		} else if len(likely) > 1 && m.unsure == nil {
-			m.unsure = fmt.Errorf("both %.80q and %.80q may hold the %s: %s", likely[0].name, likely[1].name, field.Name, fmt.Sprintf(m.schema.Choose, field.Name))
-		}
-	}
-}
-
 // check refuses a file that lacks a chosen or needed column.
 func (m *matcher) check() error {
 	found, names := m.found(), strings.Join(m.names(), ", ")
@@ -275,10 +283,10 @@ func (m *matcher) check() error {
 			return fmt.Errorf("there is no column %q to take for %s: choose one of %.600q", chosen, field.Name, names)
 		}
 	}
-	if group := m.lacking(found); group != nil && !m.own && m.unsure == nil {
+	if group := m.lacking(found); group != nil && !m.schema.Whole {
 		return fmt.Errorf("there is no column for %s among %.600q: %s", strings.Join(group, " or "), names, m.schema.Remedy)
 	}
-	return m.unsure
+	return nil
 }
 
 var (
@@ -298,10 +306,11 @@ func withoutRemark(name string) string {
 	return remark.ReplaceAllString(name, "")
 }
 
-func words(name string) string { return Words(camelHump.ReplaceAllString(name, "$1 $2")) }
+// AllWords is NameWords with those of any remark.
+func AllWords(name string) string { return Words(camelHump.ReplaceAllString(name, "$1 $2")) }
 
 // NameWords returns the words of a column's name, as a Field's Like sees them.
-func NameWords(name string) string { return words(withoutRemark(name)) }
+func NameWords(name string) string { return AllWords(withoutRemark(name)) }
 
 // Words returns a text's words in lower case, without accents, with a space between them.
 func Words(text string) string {

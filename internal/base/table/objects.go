@@ -111,8 +111,7 @@ func (d *decoder) value(t *json.Tokenizer, in *level) {
 		return
 	}
 	c := d.column(name, in.inList)
-	wanted := len(c.meanings) > 0 || coordinate || !in.list && (c.spare != 0 || d.all && !in.inList)
-	if !wanted {
+	if len(c.meanings) == 0 && !coordinate && !d.matcher.schema.Whole {
 		return
 	}
 	var text string

@@ -10,23 +10,18 @@ type Schema struct {
 	// Chosen gives the column for a field, by their names, in place of its
 	// synonyms. An empty name means no column.
 	Chosen map[string]string
-	// WholeNames keeps a field from being found by the last step of a path.
-	WholeNames bool
-	// CallerUses leaves it to the caller to say, with Cell.Use, which columns the Layout lists as used.
-	CallerUses bool
-	// Spare, unless nil, gives a sort other than 0 to the name of a column that the caller wants to see if it stands for no field.
-	// inList is true for a member of a JSON list of objects.
-	Spare func(name string, inList bool) int
-	// CheckGroups, unless nil, sees the columns under a header of two rows, and may refuse the file.
-	CheckGroups func([]Grouped) error
+	// Known holds names that the header is known to have, each with the name of its field or none. The row with the most of them is the header.
+	Known map[string]string
+	// Respell, unless nil, gives another spelling to try of a name that stands for no field.
+	Respell func(name string) string
+	// Whole leaves it to the caller to choose among a row's cells, and to refuse a file that lacks a field. See Row.All.
+	Whole bool
 	// Part, unless empty, is the only sheet or JSON list to read.
 	Part string
 	// Needs lists groups of fields. The file must have one field of each group.
 	Needs [][]string
 	// Remedy tells the user what to do about a missing column.
 	Remedy string
-	// Choose tells the user how to choose a column for the field %[1]s.
-	Choose string
 	// ChoosePart tells the user how to choose a sheet or list.
 	ChoosePart string
 	// IsOwn, unless nil, tells by its first names whether JSON is in the caller's own
@@ -36,7 +31,7 @@ type Schema struct {
 }
 
 // Field is a wanted column. It is looked for by its whole name, then by the last
-// step of a path such as "group/name", then by Like, and last by Holds.
+// step of a path such as "group/name", and then by Like.
 type Field struct {
 	Name string
 	// Synonyms are its other names, best first and separated by spaces. They
@@ -45,10 +40,6 @@ type Field struct {
 	// Like, unless nil, matches further names that Unlike does not. Both see a
 	// name's words in lower case, without accents, with a space between them.
 	Like, Unlike *regexp.Regexp
-	// Holds, unless nil, knows the column by its first values. It is not asked
-	// if the file has a column for the field named in Unless.
-	Holds  func(values []string) bool
-	Unless string
 	// Spread means that a row takes the best column that it has a value in, since
 	// an export of several forms has a column for each.
 	Spread bool

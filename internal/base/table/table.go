@@ -44,10 +44,14 @@ type Cell struct {
 	Text string
 	// List holds the items of a JSON array, in place of Text.
 	List []string
-	// Column is the name that the value stood under.
+	// Column is the name that the value stood under. The second of one name ends in " #2", and the third column is "#3" if it has none.
 	Column string
 	// OfShape means that the value was worked out from a GeoJSON geometry.
 	OfShape bool
+	// Mark is for a caller that replaces Text, to keep what the file has.
+	Mark string
+	// Err says why the cell's value is not known, as that of a formula may not be.
+	Err error
 	// Rivals are the row's other filled cells that could stand for the field, best first.
 	Rivals []Cell
 
@@ -59,15 +63,6 @@ type Cell struct {
 // Filled reports whether the cell holds a value.
 func (c Cell) Filled() bool { return len(c.List) > 0 || !Missing(c.Text) }
 
-// All returns the filled ones among the cell and its rivals, best first.
-func (c Cell) All() []Cell {
-	rivals := c.Rivals
-	if c.Rivals = nil; !c.Filled() {
-		return rivals
-	}
-	return append([]Cell{c}, rivals...)
-}
-
 // Words returns those of the column's name, as a Field's Like sees them, with any remark.
 func (c Cell) Words() string {
 	if c.column == nil {
@@ -76,19 +71,11 @@ func (c Cell) Words() string {
 	return c.column.words
 }
 
-// Spare returns the sort that Schema.Spare gives the cell's column.
-func (c Cell) Spare() int {
-	if c.column == nil {
-		return 0
-	}
-	return c.column.spare
-}
-
 // Ties reports whether two cells' names fit their field equally well.
 func (c Cell) Ties(other Cell) bool { return c.way == other.way && c.rank == other.rank }
 
-// Use has the Layout list the cell's column under a field. See Schema.CallerUses.
-func (c Cell) Use(field int) {
+// use has the Layout list the cell's column under a field.
+func (c Cell) use(field int) {
 	if c.column != nil && c.column.usedAs.Load()&(1<<field) == 0 {
 		c.column.usedAs.Or(1 << field)
 	}
@@ -106,12 +93,12 @@ func (a At) String() string { return fmt.Sprint(a.Unit, " ", a.N) }
 // Row is one record of a file.
 type Row struct {
 	At At
-	// Cells has one cell for each field of the Schema, in order.
+	// Cells has one cell for each field of the Schema, in order. Under Schema.Whole, only a file in the caller's own format has them.
 	Cells []Cell
-	// Spare holds the filled cells that stand for no field, and that Schema.Spare gives a sort.
-	Spare []Cell
-	// Unnamed holds the values that stand under no name, and are not in Cells.
-	Unnamed []string
+	// All holds the cells of every column, under Schema.Whole.
+	All []Cell
+	// Object is the row as it is written, if it is JSON.
+	Object string
 	// Err says why the row cannot be read. Cells is then nil.
 	Err error
 }
@@ -122,7 +109,9 @@ type record struct {
 	object string
 	header []*column
 	values []string
-	err    error
+	// unknown says, by position, why some values could not be worked out.
+	unknown map[int]error
+	err     error
 }
 
 // source is a file in one format.
@@ -184,20 +173,13 @@ func NewReader(file io.Reader, schema Schema) (*Reader, error) {
 	return r, nil
 }
 
-// settle decides by the first rows what the names alone leave open.
+// settle learns the names in the first rows, and refuses a file that lacks one.
 func (r *Reader) settle() error {
-	m, values := r.matcher, map[*column][]string{}
+	m := r.matcher
 	d, bad := newDecoder(m), error(nil)
-	d.all = true
 	for _, rec := range r.source.sample() {
-		members, err := d.members(rec)
-		if bad == nil && err != nil {
+		if _, err := d.members(rec); bad == nil && err != nil {
 			bad = fmt.Errorf("%v: %w", rec.at, err)
-		}
-		for _, member := range members {
-			if !Missing(member.Text) {
-				values[member.column] = append(values[member.column], member.Text)
-			}
 		}
 	}
 	if err := m.overflow(); err != nil {
@@ -208,10 +190,7 @@ func (r *Reader) settle() error {
 	}
 	if r.layout.Own = r.layout.JSON && m.schema.IsOwn != nil && m.schema.IsOwn(m.names()); r.layout.Own {
 		m.useOwnNames()
-	} else {
-		m.guess(values)
 	}
-	r.layout.Names = m.names()
 	return m.check()
 }
 

@@ -21,8 +21,10 @@ type workbook struct {
 	file    *excelize.File
 	matcher *matcher
 	sheets  []*sheet
-	// merges, formulas and links say whether some sheet has merged cells, a formula without a value, or a hyperlink.
+	// merges, formulas and links say whether some sheet has merged cells, a formula to work out, or a hyperlink.
 	merges, formulas, links bool
+	// stale is true if the values that are stored with its formulas cannot be trusted.
+	stale bool
 	// linkFormulas is true if a formula makes a hyperlink.
 	linkFormulas bool
 	// records replaces file once that has been read, since unpacking it is slow.
@@ -32,9 +34,9 @@ type workbook struct {
 type sheet struct {
 	under
 	name string
-	// first holds its first rows, and line says which of them is the header.
-	first [][]string
-	line  int
+	// first holds its first rows, and line says on which of them the header ends. above counts those before its start.
+	first       [][]string
+	line, above int
 }
 
 func newWorkbook(in io.Reader, m *matcher, layout *Layout) (w *workbook, err error) {
@@ -73,8 +75,8 @@ func newWorkbook(in io.Reader, m *matcher, layout *Layout) (w *workbook, err err
 	for _, s := range all {
 		switch visible := slices.Contains(wanted, s); {
 		case visible && (slices.Equal(s.names, best.names) || m.alike(s.fields, best.fields)):
-			titles, err := m.titles(s.heading, s.first[:s.line-1])
-			if err = cmp.Or(err, m.checkGroups(s.first, s.line-1)); err != nil {
+			titles, err := m.titles(s.heading, s.first[:s.above])
+			if err != nil {
 				return nil, fmt.Errorf("sheet %q: %w", s.name, err)
 			}
 			attached, err := w.attached(s.name)
@@ -94,6 +96,7 @@ func newWorkbook(in io.Reader, m *matcher, layout *Layout) (w *workbook, err err
 	}
 	properties, err := file.GetWorkbookProps()
 	layout.Format, layout.Dates1904 = "xlsx, in sheet "+strings.Join(read, " and "), properties.Date1904 != nil && *properties.Date1904
+	layout.Workbook = true
 	return w, err
 }
 
@@ -115,7 +118,7 @@ func recoverDamage(err *error) {
 
 func (w *workbook) findHeader(name string, m *matcher) (*sheet, error) {
 	s := &sheet{name: name}
-	err := w.rows(name, func(_ int, cells []string, _ error) bool {
+	err := w.rows(name, func(_ int, cells []string, _ map[int]error) bool {
 		s.first = append(s.first, cells)
 		return len(s.first) < sampleRows
 	})
@@ -128,6 +131,11 @@ func (w *workbook) findHeader(name string, m *matcher) (*sheet, error) {
 	if at := m.headerAt(s.first, best, s.heading); at != best {
 		s.heading, s.line = m.newHeading(s.first[at], true), at+1
 	}
+	if s.line > 0 {
+		s.above = s.line - 1
+		s.heading, s.line = m.withGroups(s.heading, s.first, s.above)
+		s.line++
+	}
 	s.fields = m.fieldsIn(s.names, byWords)
 	return s, err
 }
@@ -136,7 +144,7 @@ func (w *workbook) findHeader(name string, m *matcher) (*sheet, error) {
 var exponent = regexp.MustCompile(`^\d\.\d+E\d\d?$`)
 
 // rows yields a sheet's values as they are stored, since their display may round them.
-func (w *workbook) rows(name string, yield func(line int, cells []string, bad error) bool) error {
+func (w *workbook) rows(name string, yield func(line int, cells []string, unknown map[int]error) bool) error {
 	merged, err := w.mergedCells(name)
 	if err != nil {
 		return fmt.Errorf("sheet %q: %w", name, err)
@@ -151,14 +159,14 @@ func (w *workbook) rows(name string, yield func(line int, cells []string, bad er
 		if err != nil {
 			return fmt.Errorf("sheet %q, row %d: %w", name, line, err)
 		}
-		bad := w.calculate(name, line, cells)
+		unknown := w.calculate(name, line, cells)
 		for i, cell := range cells {
 			if cells[i] = strings.TrimFunc(strings.ReplaceAll(cell, "\r\n", "\n"), isPadding); exponent.MatchString(cell) {
 				n, _ := Number(cell)
 				cells[i] = strconv.FormatFloat(n, 'f', -1, 64)
 			}
 		}
-		if !more || !yield(line, merged.fill(line, cells), bad) {
+		if !more || !yield(line, merged.fill(line, cells), unknown) {
 			return nil
 		}
 	}
@@ -188,9 +196,9 @@ func (w *workbook) each(yield func(record) bool) error {
 	for ; len(w.sheets) > 0; w.sheets = w.sheets[1:] {
 		s := w.sheets[0]
 		unit := fmt.Sprintf("sheet %q, row", s.name)
-		err := w.rows(s.name, func(line int, cells []string, bad error) bool {
-			if line > s.line && (bad != nil || s.take(w.matcher, cells, line, 1)) {
-				w.records = append(w.records, record{at: At{unit, line}, header: s.header, values: cells, err: bad})
+		err := w.rows(s.name, func(line int, cells []string, unknown map[int]error) bool {
+			if line > s.line && (unknown != nil || s.take(w.matcher, cells, line, 1)) {
+				w.records = append(w.records, record{at: At{unit, line}, header: s.header, values: cells, unknown: unknown})
 			}
 			return true
 		})

@@ -37,7 +37,7 @@ func (h *handler) traces(w http.ResponseWriter, r *http.Request, in *body) error
 	}
 	end := report.SearchEnd{Senders: h.Limiter.Sender(r).Exempt}
 	if len(keys) > 0 {
-		err = h.search(keys, end.Senders, write)
+		err = h.search(keys, &end, write)
 	}
 	// The client asks again for an answer without its end.
 	if end.Link = h.link(); err == nil && !closed(ended) && write(report.Trace{End: &end}) == nil {
@@ -63,19 +63,19 @@ func readKeys(in *body) (map[report.Key]bool, error) {
 	return keys, nil
 }
 
-func (h *handler) search(keys map[report.Key]bool, withSenders bool, write func(report.Trace) error) error {
+func (h *handler) search(keys map[report.Key]bool, end *report.SearchEnd, write func(report.Trace) error) error {
 	reader := h.currentReader()
 	return h.Store.Scan(0, h.Store.Head(), func(saved store.Saved) error {
 		r := &saved.Report
-		// Earlier releases marked no row as relayed.
-		if !r.Relayed && strings.HasPrefix(r.ID, report.RowPrefix) {
-			if key := r.CopyKey(saved.Photos); keys[key] {
-				if err := write(report.Trace{Key: key, Seq: saved.Seq, ID: r.ID, Time: r.Time}); err != nil {
-					return err
-				}
+		switch other := mayBeReadOtherwise(r, keys); {
+		case other && (r.Row != 0 || end.Senders): // Whoever has the row knows what it says.
+			if err := write(report.Trace{Seq: saved.Seq, Report: r}); err != nil {
+				return err
 			}
+		case other && (r.Relayed || strings.HasPrefix(r.ID, report.RowPrefix)):
+			end.Withheld = true
 		}
-		if !withSenders || r.Reporter == "" && !r.Relayed {
+		if !end.Senders || r.Reporter == "" && r.ID == "" {
 			return nil
 		}
 		key := report.SenderKey(r.Reporter, r.ID)
@@ -85,6 +85,15 @@ func (h *handler) search(keys map[report.Key]bool, withSenders bool, write func(
 		trouble := r.Reporter != "" && !r.Withdraws && !r.Replaced && reader.Extract(r, reader.where.Site).Stance == feature.Happening
 		return write(report.Trace{Key: key, Seq: saved.Seq, Time: r.Time, Received: saved.Received, Trouble: trouble})
 	})
+}
+
+// mayBeReadOtherwise is the test for report.Trace's Report.
+func mayBeReadOtherwise(r *report.Report, keys map[report.Key]bool) bool {
+	mayBeARow := keys[r.Row]
+	if r.Row == 0 {
+		mayBeARow = strings.HasPrefix(r.ID, report.RowPrefix) || r.ID != "" && keys[report.IDKey(r.ID)]
+	}
+	return mayBeARow && !keys[r.ReadingKey()]
 }
 
 func (h *handler) link() string {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -17,7 +18,7 @@ type Search struct {
 	Keys []Key `json:"keys"`
 }
 
-// Key stands for a sender, or for what a row says.
+// Key stands for a sender, an id, a row or its reading.
 type Key uint64
 
 func keyOf(parts ...string) Key {
@@ -45,22 +46,33 @@ func SenderKey(reporter, id string) Key {
 	return keyOf("id", idStem.ReplaceAllString(id, "$1$2"))
 }
 
-// CopyKey is the same for a row and for a spreadsheet's copy of it, whatever their ids and times.
-func (r *Report) CopyKey(photos int) Key {
+// IDKey is the key of an id that a row gave, whatever a spreadsheet or an import has made of it.
+func IDKey(id string) Key { return keyOf("own id", Plain(BeforeImport(id))) }
+
+// RowKey is the Report.Row of a file's row. It takes each filled cell with its column's name, in any order.
+func RowKey(cells []string) Key { return keyOf(slices.Sorted(slices.Values(cells))...) | 1 }
+
+// ReadingKey is the same for two reports that imports made of a row in one way.
+func (r *Report) ReadingKey() Key {
+	id := r.ID
+	if strings.HasPrefix(id, RowPrefix) {
+		id = idStem.ReplaceAllString(id, "$1$2")
+	}
 	pin := ""
 	if r.Location != nil {
 		pin = fmt.Sprintf("%.5f %.5f", r.Location.Lat, r.Location.Lon)
 	}
-	return keyOf("copy", Plain(r.Reporter), pin, Gist(r.Text), Gist(r.Place), Gist(r.Contact), Gist(strings.Join(r.Tags, ", ")),
-		fmt.Sprint(r.Danger, r.Here, r.Withdraws, r.IsCorrection(), photos))
+	return keyOf("reading", id, r.Reporter, r.Time, pin, Gist(r.Text), Gist(r.Place), Gist(r.Contact), Gist(strings.Join(r.Tags, ", ")),
+		fmt.Sprint(r.Danger, r.Here, r.Withdraws, r.IsCorrection()))
 }
 
 // Trace is a line of the answer to a Search: a saved report that has one of the keys, or the answer's end.
 type Trace struct {
 	Key Key    `json:"key,omitempty"`
 	Seq uint64 `json:"seq,omitempty"`
-	// ID is set if Key is the report's CopyKey.
-	ID       string    `json:"id,omitempty"`
+	// Report is set in place of Key for a report that may be a row of the file under another reading: its ReadingKey is not
+	// among the keys, and its Row is. One that lacks a Row is shown to an operator if an import gave it its id, or its IDKey is asked for.
+	Report   *Report   `json:"report,omitempty"`
 	Time     string    `json:"time,omitempty"`
 	Received time.Time `json:"received,omitzero"`
 	// Trouble marks a report that an all-clear of its sender's could end.
@@ -73,6 +85,8 @@ type Trace struct {
 type SearchEnd struct {
 	// Senders is false if senders were left out, since the client is no operator.
 	Senders bool `json:"senders"`
+	// Withheld is true if an imported report was left out for the same reason.
+	Withheld bool `json:"withheld,omitempty"`
 	// Link is Linked, CutOff or NeverLinked.
 	Link string `json:"link"`
 }

@@ -1,8 +1,6 @@
 package reportfile
 
 import (
-	"cmp"
-	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,8 +18,8 @@ const (
 )
 
 var (
-	yeses = strings.Fields("true yes y t 1 -1 x on checked si oui wi verdadero vrai ✓ ✔ ☑ ✅")
-	noes  = strings.Fields("false no n f 0 off unchecked non falso faux ☐")
+	yesSigns = strings.Fields("1 -1 ✓ ✔ ☑ ✅ ☒ √")
+	noSigns  = strings.Fields("0 ☐")
 )
 
 // answerOf also returns what follows a yes, as in "Yes - 2 people". A no with a remark is unclear.
@@ -34,27 +32,22 @@ func answerOf(cell string) (said answer, remark string) {
 		first, remark = first[:end], strings.Trim(first[end:], " ,;:-–—()")
 	}
 	first = strings.TrimSuffix(strings.TrimRight(first, ".!\uFE0F"), ".0")
-	is := func(word string) bool { return word == first || word == table.Words(first) }
 	switch {
-	case slices.ContainsFunc(yeses, is):
+	case slices.Contains(yesSigns, first), ofCell().Yes.in(first):
 		return yes, remark
-	case slices.ContainsFunc(noes, is) && remark == "":
+	case isNo(first) && remark == "":
 		return no, ""
 	}
 	return unclear, ""
 }
 
+func isNo(word string) bool { return slices.Contains(noSigns, word) || ofCell().No.in(word) }
+
 var (
-	// denial matches the words of a whole answer that denies a danger. "No idea" and "No way out" are none.
-	denial = regexp.MustCompile(`^(no|not|none|nobody|no one|noone|sin|nadie|ninguno|aucun|pas de|personne)` +
-		`( (is|are|in|at|en|a|any|immediate|current|currently|life|lives|to|danger|risk|threat|threatening|peligro|riesgo|now|right|present|this|the|time|moment))*$`)
 	// noThenRemark splits a no from what follows it after a stop.
 	noThenRemark = regexp.MustCompile(`^(\pL+) *(?:[,;:.(/|–—]| -|- )(.*)$`)
-	// reservation matches a remark that takes back some of a no.
-	reservation = regexp.MustCompile(`\b(but|except|unless|though|although|however|yet|yes|si|oui|maybe|may|might|could|possibly|probably|think|hope|sure|unsure|know|unknown|unclear|unconfirmed|pero|mais|quizas?|se)\b`)
-	// peril matches a remark that speaks of harm to people, and negated one that begins by denying it.
-	peril   = regexp.MustCompile(`\b(trap|stuck|strand|injur|hurt|bleed|missing|unconscious|drown|rescue|help|inside|atrapad|herid|ayuda|piege|blesse)`)
-	negated = regexp.MustCompile(`^(no|not|none|nobody|nadie|sin|aucun|pas)( \w+){1,3}$`)
+	// laterClauses matches what follows an answer's first stop, which its first words do not deny.
+	laterClauses = regexp.MustCompile(`([,;:.–—]| -|- ).+`)
 )
 
 // answerToDanger is answerOf for a question that people answer in their own words.
@@ -65,54 +58,56 @@ func answerToDanger(cell string) (said answer, remark string) {
 	if strings.Contains(cell, "?") {
 		return unclear, ""
 	}
-	if denial.MatchString(table.Words(cell)) {
+	if ofCell().Denial.in(cell) {
 		return no, ""
 	}
 	parts := noThenRemark.FindStringSubmatch(strings.TrimSpace(cell))
-	if parts == nil || !slices.Contains(noes, table.Words(parts[1])) {
+	if parts == nil || !isNo(parts[1]) {
 		return unclear, ""
 	}
 	remark = strings.Trim(parts[2], " ()")
-	switch words := table.Words(remark); {
-	case slices.Contains(noes, words), denial.MatchString(words):
+	switch says := ofCell(); {
+	case isNo(remark), says.Denial.in(remark):
 		return no, ""
-	case reservation.MatchString(words), peril.MatchString(words) && !negated.MatchString(words):
+	case says.Reservation.in(remark), says.Peril.in(remark) && !says.Negated.in(remark):
 		return unclear, ""
 	}
 	return no, remark
 }
 
-// chooseAnswers leaves "yes" or nothing in the cells that answer a question.
-func (c *choice) chooseAnswers() {
-	danger := c.offered[dangerField]
-	c.cells[dangerField] = table.Cell{}
-	danger.Use(dangerField)
-	for _, cell := range slices.Concat(danger.All(), c.otherDangers()) {
-		c.use(dangerField, cell)
-		said, remark := answerToDanger(written(cell))
-		if said != no {
-			c.cells[dangerField].Text = "yes"
-		}
-		hasWords := remark != "" || said == unclear && strings.Contains(table.Words(written(cell)), " ")
-		if said == unclear {
-			c.unclearDanger = cell.Column
-			c.caution("%.80q says neither yes nor no, so the row counts as a life in danger; a cell of one word is left out", cell.Column)
-		}
-		// After a no, the column's name would be read as a call.
-		if said != no && hasWords {
-			remark = cell.Column + ": " + written(cell)
-		}
-		c.cells[textField].Text = joinText(c.cells[textField].Text, ". ", remark)
+// tellsOfHarm reads the answer to a question whose role is asHarm, asUrgent or asSafe.
+func tellsOfHarm(answer string, question Role) bool {
+	said, remark := answerToDanger(answer)
+	says := ofCell()
+	perilFollows := says.Peril.in(laterClauses.FindString(answer))
+	switch count, isCount := table.Number(answer); {
+	case table.Missing(answer):
+		return false
+	case question == asSafe && said == yes:
+		return says.Reservation.in(remark) && says.Peril.in(answer)
+	case question == asSafe:
+		deniesSafety := says.Unsafe.in(answer) || says.Peril.in(answer)
+		return said == no || perilFollows || deniesSafety && !says.NoHarm.in(answer)
+	case question == asUrgent, said == yes:
+		return said == yes
+	case isCount:
+		return count > 0
 	}
-	c.chooseHarms()
-	for _, field := range []int{hereField, withdrawsField} {
-		cell := c.cells[field]
-		c.cells[field] = table.Cell{}
-		switch said, remark := answerOf(written(cell)); {
-		case said == unclear || remark != "":
-			c.bad = cmp.Or(c.bad, fmt.Errorf("%.80q is %.40q: write yes or no, or leave the column out with --column %s=", cell.Column, written(cell), fields[field].Name))
-		case said == yes:
-			c.cells[field].Text = "yes"
-		}
+	return said == unclear && (perilFollows || !says.Harmless.in(answer))
+}
+
+// pleads reports whether an answer's own words are a call, whatever yes or no they begin with.
+func (b builder) pleads(answer string) bool {
+	said, remark := answerToDanger(answer)
+	if said == unclear {
+		return !ofCell().Harmless.in(answer) && b.isCall(answer)
 	}
+	// "We are all inside" is a plea only without the answer that it follows.
+	return remark != "" && b.isCall("Nobody is hurt, "+remark)
+}
+
+// isStrayCall reports whether a cell that may be about anything is a call for help. A few words, such as "In House", must name the peril.
+func (b builder) isStrayCall(cell string) bool {
+	namesPeril := func() bool { return ofCell().Peril.in(cell) || ofName().Danger.in(cell) || ofName().Harm.in(cell) }
+	return hasLetters(cell) && (!isShort(cell) || namesPeril()) && b.isCall(cell)
 }

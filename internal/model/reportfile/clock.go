@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -34,42 +33,59 @@ var (
 	isoDate    = regexp.MustCompile(`^\d{4}-\d\d-\d\d`)
 )
 
-// chooseTime takes the date's column too, unless the time has a date of its own. It writes the clock as h:mm.
-func (c *choice) chooseTime() {
-	c.take(timeField, c.offered[timeField])
-	clock, date := &c.cells[timeField], c.offered[dateField]
-	if date.Filled() || !c.verbatim && isPartOfDay(clock.Text) {
+// readTime fills the times, with the clock given in place of the row's own unless that is empty. It returns the row's own.
+func (d *draft) readTime(otherClock string) (own string) {
+	zone := &d.cells[zoneField].Text
+	if received := d.of(as(receivedField)); len(received) > 0 {
+		d.take(receivedField, received[0])
+		d.cells[receivedField].Text = d.inZone(received[0].Text, cmp.Or(*zone, received[0].rule.Zone))
+	}
+	if clocks := d.of(as(timeField)); len(clocks) > 0 {
+		d.take(timeField, clocks[0])
+		own, *zone = clocks[0].Text, cmp.Or(*zone, clocks[0].rule.Zone)
+		d.cells[timeField].Text = cmp.Or(otherClock, own)
+	}
+	date := append(d.of(as(dateField)), &entry{rule: &Column{}})[0]
+	*zone = cmp.Or(*zone, date.rule.Zone)
+	d.joinDate(date)
+	return own
+}
+
+// joinDate takes the date too, unless the time has a date of its own. It writes the clock as h:mm.
+func (d *draft) joinDate(date *entry) {
+	clock := &d.cells[timeField]
+	if date.Filled() || !d.verbatim && isPartOfDay(clock.Text) {
 		clock.Text = spellClock(noDay.ReplaceAllString(clock.Text, ""))
 	}
-	switch _, dated := c.parse(clock.Text); {
+	switch _, dated := d.parse(clock.Text); {
 	case !clock.Filled():
-		c.take(dateField, date)
-		clock = &c.cells[dateField]
+		d.take(dateField, date)
+		clock = &d.cells[dateField]
 	case clockOnly.MatchString(clock.Text) && !mayBeSpan(clock.Text) || serialClock.MatchString(clock.Text):
-		c.take(dateField, date)
-		c.cells[dateField].Text = midnight.ReplaceAllString(date.Text, "")
+		d.take(dateField, date)
+		d.cells[dateField].Text = midnight.ReplaceAllString(date.Text, "")
 	case date.Filled() && !dated && !hasDate.MatchString(clock.Text):
-		c.caution("the clock in %.80q cannot be read, so it is left out and the row has only its day; write it as 09:30", clock.Column)
-		c.apart, c.unreadClock, clock.Text = append(c.apart, clock.Text), true, ""
-		c.take(dateField, date)
-		clock = &c.cells[dateField]
+		d.caution("the clock in %.80q cannot be read, so it is left out and the row has only its day; write it as 09:30", clock.Column)
+		d.Apart, d.UnreadClock, clock.Text = append(d.Apart, clock.Text), true, ""
+		d.take(dateField, date)
+		clock = &d.cells[dateField]
 	}
-	if parts := dateAndClock.FindStringSubmatch(clock.Text); parts != nil && !c.verbatim {
+	if parts := dateAndClock.FindStringSubmatch(clock.Text); parts != nil && !d.verbatim {
 		clock.Text = parts[1] + spellClock(parts[2])
 	}
 	parts := plainClock.FindStringSubmatch(clock.Text)
 	if parts == nil {
 		return
 	}
-	for _, cell := range c.spareOf(halfOfDay) {
+	for _, cell := range d.of(asHalfOfDay) {
 		if half.MatchString(table.Words(cell.Text)) {
 			clock.Text += " " + strings.ToUpper(table.Words(cell.Text)[:1]) + "M"
-			c.use(timeField, cell)
+			cell.taken = true
 			return
 		}
 	}
-	c.twentyFourHours = countsTwentyFour(clock.Text, parts[1])
-	c.eitherHalf = !c.twentyFourHours
+	d.TwentyFourHours = countsTwentyFour(clock.Text, parts[1])
+	d.EitherHalf = !d.TwentyFourHours
 }
 
 // countsTwentyFour reports whether a time that ends in a plain clock with that hour shows a count of 24 hours.
@@ -124,22 +140,15 @@ func spellClock(written string) string {
 // cutClock matches a clock that a spreadsheet saves as a number under 25, and that number.
 var cutClock = regexp.MustCompile(`^(?:00([01]\d|2[0-4])|(\d\d?)[.,]00|([1-9]|1\d|2[0-4]))$`)
 
-// withOtherClocks reads a row with each clock that a spreadsheet makes the same number of as of its own.
-func (m mapping) withOtherClocks(in table.Row) (rows []*Row) {
-	parts := cutClock.FindStringSubmatch(in.Cells[timeField].Text)
-	if parts == nil || m.verbatim {
+// otherClocks returns the clocks that a spreadsheet makes the same number of as of this one.
+func otherClocks(clock string) []string {
+	parts := cutClock.FindStringSubmatch(clock)
+	if parts == nil {
 		return nil
 	}
 	n, _ := strconv.Atoi(parts[1] + parts[2] + parts[3])
-	clocks := []string{strconv.Itoa(n)}
 	if parts[3] != "" {
-		clocks = []string{fmt.Sprintf("%04d", n), fmt.Sprintf("%d.00", n)}
+		return []string{fmt.Sprintf("%04d", n), fmt.Sprintf("%d.00", n)}
 	}
-	m.withSecond = false
-	for _, clock := range clocks {
-		in.Cells = slices.Clone(in.Cells)
-		in.Cells[timeField].Text = clock
-		rows = append(rows, m.row(in))
-	}
-	return rows
+	return []string{strconv.Itoa(n)}
 }

@@ -32,6 +32,9 @@ type dateSurvey struct {
 }
 
 func (s *dateSurvey) see(written string, at table.At) {
+	if len(written) < len("1/1/27") || !strings.ContainsAny(written[1:3], "/.-") {
+		return
+	}
 	parts := numericDate.FindStringSubmatch(written)
 	if parts == nil {
 		return
@@ -46,6 +49,12 @@ func (s *dateSurvey) see(written string, at table.At) {
 		s.monthFirst = true
 	case first != second && s.unclear == "":
 		s.unclear, s.unclearAt = strings.Clone(written), at
+	}
+}
+
+func (s *dateSurvey) add(other dateSurvey) {
+	if s.dayFirst, s.monthFirst = s.dayFirst || other.dayFirst, s.monthFirst || other.monthFirst; s.unclear == "" {
+		s.unclear, s.unclearAt = other.unclear, other.unclearAt
 	}
 }
 

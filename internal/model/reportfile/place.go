@@ -2,12 +2,15 @@ package reportfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"crest/internal/base/table"
+	"crest/internal/model/geo"
 	"crest/internal/model/position"
 	"crest/internal/model/report"
 )
@@ -21,53 +24,49 @@ const widestShapeM = 2000
 
 // setPlace takes the pin from two columns, or else from one that holds a position.
 // What it cannot read goes in the place, where a cloudlet or a responder may make sense of it.
-func (m mapping) setPlace(r *Row, cells []table.Cell) {
+func (b builder) setPlace(r *Row, cells []table.Cell) {
 	r.Place = cells[placeField].Text
 	r.Location = pin(cells[latField], cells[lonField])
 	lat, lon := first(cells[latField]), first(cells[lonField])
 	written := cmp.Or(cells[positionField].Text, pair(cells[positionField].List), pair(cells[placeField].List))
-	if written != "" {
-		written = latFirst(written, cells[positionField].Column)
-	}
-	if !m.own && r.Place != "" {
+	if !b.own && r.Place != "" {
 		// Open data portals put the position below the address.
-		if fix, ok := position.Parse(r.Place, nil); ok && (m.second || isFine(fix, r.Place)) {
-			if written = cmp.Or(written, r.Place[fix.From:fix.To]); isPosition(r.Place) {
-				r.Place = ""
-			}
+		if fix, ok := position.Parse(r.Place, nil); ok && isFine(fix, r.Place) {
+			written = cmp.Or(written, r.Place[fix.From:fix.To])
 		}
 	}
 	if r.Location == nil || *r.Location == (report.Location{}) {
-		m.setWrittenPin(r, lat, lon, written)
+		b.setWrittenPin(r, lat, lon, written)
 	}
 	if l := r.Location; l != nil {
 		if _, doubt := position.Mend(l.Lat, l.Lon, nil); doubt == position.OffEarth {
 			r.caution(UnreadPosition)
 		}
-		l.AccuracyM = cmp.Or(r.accuracy(cells[accuracyField].Text, strings.Contains(lat+lon, ",")), l.AccuracyM)
-		if !m.verbatim {
+		if l.AccuracyM = cmp.Or(r.accuracy(cells[accuracyField]), b.statedAccuracy(written, l), l.AccuracyM); l.AccuracyM == 0 {
+			l.AccuracyM = b.statedAccuracy(r.Place, l)
+		}
+		if !b.verbatim {
 			// Spreadsheets drop the last digits, which must not make a row a new report.
 			const perDegree = 1e6
 			l.Lat, l.Lon = math.Round(l.Lat*perDegree)/perDegree, math.Round(l.Lon*perDegree)/perDegree
 		}
 	}
 	if r.PhotoLocation = pin(cells[photoLatField], cells[photoLonField]); r.PhotoLocation != nil {
-		r.PhotoLocation.AccuracyM = r.accuracy(cells[photoAccuracyField].Text, false)
+		r.PhotoLocation.AccuracyM = r.accuracy(cells[photoAccuracyField])
 	}
 	if name, at := cells[landmarkField].Text, pin(cells[landmarkLatField], cells[landmarkLonField]); at != nil {
 		r.Landmark = &report.Landmark{Name: name, Lat: at.Lat, Lon: at.Lon}
-	} else if !m.own {
+	} else if !b.own {
 		r.Place = cmp.Or(r.Place, name)
 	}
-	if !m.own && len(r.Place) > report.MaxLineBytes {
+	if !b.own && len(r.Place) > report.MaxLineBytes {
 		r.Place = strings.ToValidUTF8(r.Place[:report.MaxLineBytes], "")
 	}
 }
 
-func (m mapping) setWrittenPin(r *Row, lat, lon, written string) {
-	const geopointNumbers = 4
+func (b builder) setWrittenPin(r *Row, lat, lon, written string) {
 	noFix := r.Location != nil
-	if !noFix && written == "" && !m.own {
+	if !noFix && written == "" && !b.own {
 		written = strings.TrimSpace(lat + " " + lon) // One of the two may hold both.
 	}
 	switch fix, ok := position.Parse(written, nil); {
@@ -92,21 +91,66 @@ func (m mapping) setWrittenPin(r *Row, lat, lon, written string) {
 
 var (
 	// shape matches a line or an area in WKT.
-	shape        = regexp.MustCompile(`(?i)multipoint|linestring|polygon`)
-	lonFirstName = regexp.MustCompile(`(?i)(lon|lng)[a-z]*[\W_]*lat`)
+	shape = regexp.MustCompile(`(?i)multipoint|linestring|polygon`)
 	// lonFirstPair matches two numbers, alone or as a GeoJSON point.
 	lonFirstPair = regexp.MustCompile(`^(?:\{.*coordinates["']: *)?[(\[]? *(-?\d+\.\d+)[,; ]+(-?\d+\.\d+)`)
 )
 
-// latFirst turns a position round if its column's name or its notation puts the longitude first.
-func latFirst(written, column string) string {
-	if strings.HasPrefix(written, "{") || lonFirstName.MatchString(column) {
-		if parts := lonFirstPair.FindStringSubmatch(written); parts != nil {
-			return parts[2] + ", " + parts[1]
-		}
+// geopointNumbers is how many a survey's position has: latitude, longitude, altitude and accuracy.
+const geopointNumbers = 4
+
+// apartM is how far two of a row's positions must be to be different scenes.
+const apartM = 250
+
+// plusMinus finds an accuracy that is written after a position.
+var plusMinus = regexp.MustCompile(`(?i)(?:±|\+/?-|\bacc(?:uracy)?\b|\bprecision\b|;u=)[:= ]*(\d[\d.,]* ?\pL*)`)
+
+// statedAccuracy returns the accuracy that a written position gives a pin. That of a geopoint beside the pin counts only if it is coarse.
+func (b builder) statedAccuracy(written string, pin *report.Location) float64 {
+	if b.own || written == "" {
+		return 0
 	}
-	return written
+	fix, ok := position.Parse(written, nil)
+	if !ok || !geo.OnEarth(pin.Lat, pin.Lon) || fix.At.Distance(geo.FromDegrees(pin.Lat, pin.Lon)) > apartM {
+		return 0
+	}
+	if parts := plusMinus.FindStringSubmatch(written); parts != nil {
+		length, _ := metres(parts[1], "", false)
+		return length
+	}
+	if len(strings.Fields(written)) == geopointNumbers && fix.PrecisionM > apartM {
+		return float64(fix.PrecisionM)
+	}
+	return 0
 }
+
+// pointIn reads a cell that may have a position, for comparing that with another.
+func pointIn(cell table.Cell) (geo.Point, bool) {
+	text := cell.Text + pair(cell.List)
+	fix, ok := position.Parse(text, nil)
+	return fix.At, ok && isFine(fix, text)
+}
+
+// Signed returns a coordinate's text, with the minus that a column such as "Longitude (W)" stands for.
+func Signed(cell table.Cell) string {
+	if lacksMinus(cell.Words()) {
+		return negative(cell.Text)
+	}
+	return cell.Text
+}
+
+func lacksMinus(words string) bool {
+	return ofName().WestOrSouth.MatchString(words) && !ofName().EitherSide.MatchString(words)
+}
+
+func negative(coordinate string) string {
+	if n, ok := table.Number(coordinate); ok && n > 0 {
+		return "-" + strings.TrimLeft(coordinate, "'+")
+	}
+	return coordinate
+}
+
+func numberCell(n float64) table.Cell { return table.Cell{Text: strconv.FormatFloat(n, 'f', -1, 64)} }
 
 // pair writes out a JSON list of a latitude and a longitude.
 func pair(list []string) string {
@@ -167,23 +211,47 @@ func Degrees(cell string) (float64, bool) {
 var (
 	groupedByCommas = regexp.MustCompile(`^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$`)
 	groupedByPoints = regexp.MustCompile(`^[1-9]\d{0,2}(\.\d{3})+(,\d+)?$`)
+	// length splits a cell such as "about 1 500 m" into its number and its unit. Of a range, it takes the upper end.
+	length = regexp.MustCompile(`^(?:[\pL ±~≈<>≤≥=(:]|\pL\.|\+/?-)*(?:[\d.,]+ ?[-–] ?)??(-?[.,]?\d[\d.,'\p{Zs}]*(?:[eE][-+]?\d+)?)(\pL*)[.) ]*$`)
 )
 
-// accuracy lets the row's position settle whether 1,500 has decimals or thousands.
-func (r *Row) accuracy(cell string, decimalComma bool) float64 {
-	if cell == "" {
-		return 0
+// metres reads a length whose unit, unless it names one, is the given one or else the metre. The row's position settles whether 1,500 has decimals or thousands.
+func metres(cell, unit string, decimalComma bool) (_ float64, ok bool) {
+	parts := length.FindStringSubmatch(cell)
+	if parts == nil {
+		return 0, table.Missing(cell) || ofCell().Nobody.in(cell) && !ofCell().Inexact.in(cell)
 	}
-	cell = strings.Join(strings.Fields(strings.Trim(cell, "±m")), "")
-	if decimalComma && groupedByPoints.MatchString(cell) {
-		cell = strings.ReplaceAll(cell, ".", "")
-	} else if !decimalComma && strings.Contains(cell, ",") && groupedByCommas.MatchString(cell) {
-		cell = strings.ReplaceAll(cell, ",", "")
+	number := strings.ReplaceAll(strings.Join(strings.Fields(parts[1]), ""), "'", "")
+	if decimalComma && groupedByPoints.MatchString(number) {
+		number = strings.ReplaceAll(number, ".", "")
+	} else if !decimalComma && groupedByCommas.MatchString(number) {
+		number = strings.ReplaceAll(number, ",", "")
 	}
-	metres, ok := table.Number(cell)
+	n, ok := table.Number(number)
+	each := terms().metres[cmp.Or(table.Words(parts[2]), unit, "m")]
+	if each != 1 {
+		n = math.Ceil(n * each)
+	}
+	return n, ok && each != 0 && !math.IsInf(n, 0)
+}
+
+// accuracy reads a cell of metres.
+func (r *Row) accuracy(cell table.Cell) float64 {
+	if n, err := strconv.ParseFloat(cmp.Or(cell.Text, "0"), 64); err == nil {
+		return n
+	}
+	return r.length(cell, "", false)
+}
+
+// length makes the row a bad one if a cell is no length, since a coarse fix would then pass for an exact one.
+func (r *Row) length(cell table.Cell, unit string, decimalComma bool) float64 {
+	n, ok := metres(first(cell), unit, decimalComma)
 	if !ok {
-		r.caution("the accuracy is not a number of metres, and is left out")
-		return 0
+		r.fail(errors.New(noLength(cell.Column, written(cell))))
 	}
-	return metres
+	return n
+}
+
+func noLength(column, cell string) string {
+	return fmt.Sprintf("%.80q is %.40q, which is no length: write one such as 30 m, or leave the column out with --column accuracy=", column, cell)
 }

@@ -1,9 +1,11 @@
 package reportfile
 
 import (
+	"cmp"
 	"net/netip"
 	"regexp"
 	"strings"
+	"unicode"
 
 	"github.com/nyaruka/phonenumbers"
 
@@ -13,49 +15,44 @@ import (
 var (
 	// phoneNumber matches a cell that is a number, with any scheme, label or extension.
 	phoneNumber = regexp.MustCompile(`^(?i)(?:[a-z]+: ?|'|=")?(\(?\+?[\d\p{Zs}\p{Pd}()./]{7,}?)(?:\.0)?"?(?:[ ,]*(?:x|ext\.?|#) ?\d+| ?\([\pL ]+\))?$`)
-	// nobody matches the words of a cell that stands in for a caller who is not known.
-	nobody = regexp.MustCompile(`^(the )?((caller|number|name|id|user|call|phone|numero|appel|llamada) )*` +
-		`(withheld|private|blocked|restricted|unknown|unk|anon|anonymous( ?user)?|unavailable|hidden|redacted|suppressed|refused|declined|guest|none|nil|n a|tbd|` +
-		`out of area|walk in|(not|no) \pL+( \pL+)*|\pL+ not found|` +
-		`anonim[oa]|desconocid[oa]|privad[oa]|ocult[oa]|restringid[oa]|sin \pL+|anonyme?|inconnue?|masque|prive|cache|enkoni)` +
-		`( (caller|number|name|id|user|call|phone))*$`)
+	// anyNumber finds a phone number among other words.
+	anyNumber = regexp.MustCompile(`\(?\+?\d[\d\p{Zs}\p{Pd}().]{5,}\d`)
 	// serviceNumber matches what stands for the phone of every call that an emergency line has passed on.
 	serviceNumber = regexp.MustCompile(`^(e?[2-9][ -]?1[ -]?1|112|999)( \D+)?$`)
 	// noProperty is what survey apps write where a device does not give its id or number.
 	noProperty = regexp.MustCompile(`^\w+ not found$|^no \w+ property`)
 )
 
-// setReporter gives all rows of one sender the same reporter, and none to a row whose
+// reporterOfCells gives all rows of one sender the same reporter, and none to a row whose
 // sender is not known: taken for one reporter, all of those would share one vote.
-func (r *Row) setReporter(cells []table.Cell) {
-	phone, named := strings.TrimSpace(cells[phoneField].Text), strings.TrimSpace(cells[reporterField].Text)
-	if noProperty.MatchString(phone) {
-		phone = ""
-	}
-	if table.Missing(r.Contact) {
-		r.Contact = ""
-	}
-	fromPhone := phoneKey(phone)
-	if fromPhone != "" {
-		r.Contact = joinText(phone, ", ", r.Contact)
-	}
-	switch key := phoneKey(named); {
-	case rounded.MatchString(phone), phone == "" && rounded.MatchString(named):
-		r.Reporter = ""
-		r.caution("a spreadsheet has rounded the sender's number, so the row is its own reporter")
-	case phone != "" && (named == "" || !strings.EqualFold(cells[reporterField].Column, "reporter")):
-		// A phone tells callers apart better than a name, or the device that took the call.
-		r.Reporter = fromPhone
-		if fromPhone == "" && isHandle(phone) {
-			r.Reporter = strings.ToLower(phone)
-		}
-	case named == "":
-		r.Reporter = phoneKey(r.Contact)
+func reporterOfCells(named, phone, contact string) string {
+	trimmed := strings.TrimSpace(cmp.Or(named, phone, contact))
+	switch key := phoneKey(trimmed); {
 	case key != "":
-		r.Reporter = key
-	case isNobody(named):
-		r.Reporter = ""
+		return key
+	case named != "" && !isNobody(trimmed):
+		return named
+	case named == "" && isHandle(phone) && !serviceNumber.MatchString(strings.ToLower(phone)):
+		return strings.ToLower(phone)
 	}
+	return ""
+}
+
+// firstNumber returns the first phone number in a cell that has more, or else the cell.
+func firstNumber(cell string) string {
+	if cell == "" || phoneKey(cell) != "" || isNobody(cell) || rounded.MatchString(cell) || strings.Contains(cell, "@") {
+		return cell
+	}
+	visible := strings.Map(func(r rune) rune {
+		if unicode.Is(unicode.Cf, r) {
+			return -1
+		}
+		return r
+	}, cell)
+	if number := anyNumber.FindString(visible); phoneKey(number) != "" {
+		return number
+	}
+	return cell
 }
 
 // isHandle knows what, though no phone number, tells a caller apart: an extension, an address or a code.
@@ -68,7 +65,7 @@ var masked = regexp.MustCompile(`(?i)[x*#•]{3}`)
 func isNobody(cell string) bool {
 	words := table.Words(cell)
 	digits := strings.TrimPrefix(strings.ReplaceAll(words, " ", ""), "1")
-	return table.Missing(cell) || strings.Trim(words, "0 ") == "" || nobody.MatchString(words) || isFiller(digits) ||
+	return table.Missing(cell) || strings.Trim(words, "0 ") == "" || ofCell().Nobody.MatchString(words) || isFiller(digits) ||
 		masked.MatchString(cell) && strings.Trim(words, "x0123456789 ") == ""
 }
 

@@ -1,14 +1,22 @@
 // Package reportfile reads a file of reports in any form that package table
 // takes: a spreadsheet, the export of a survey or 311 system, a workload, or
 // crest's own export. Every command that takes such a file reads it here.
+//
+// Reading has two steps. File.Guess looks at the names and at all cells, and proposes a Mapping,
+// in which whatever it cannot tell is Undecided. A follower then reads each row as the Mapping
+// says, and guesses nothing. A Mapping that the user gives takes the place of the guess. The
+// files guess*.go hold the first step, follow*.go the second, and words/ what names and cells mean.
 package reportfile
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +26,8 @@ import (
 
 // Options holds what the user says about a file. The zero value suits most.
 type Options struct {
+	// Mapping, unless nil, is followed in place of a guess. The other options guide the guess, or override its settings.
+	Mapping *Mapping
 	// Columns holds the user's choices, each written FIELD=COLUMN.
 	Columns []string
 	// Sheet, unless empty, is the only sheet or JSON list to read.
@@ -44,8 +54,10 @@ type Row struct {
 	Err error
 	// Cautions say what was left out of a row that is good all the same.
 	Cautions []string
-	// LeftOut names the columns whose cells in this row could have stood for a field, and are not in the report.
-	LeftOut []string
+	// Cells are the row's filled cells, whether or not they are read. Crest's own format has none.
+	Cells []Written
+	// Rounded, unless empty, says where a spreadsheet has cut the id or the sender's number short.
+	Rounded string
 
 	Producer string
 	// Received and Claimed are zero if they are absent or cannot be read. Claimed is Time
@@ -57,8 +69,8 @@ type Row struct {
 	DayOnly bool
 	// UnreadClock means that the row has a clock, and at most its day is known.
 	UnreadClock bool
-	// EitherHalf means that its clock may be before noon or after, unless the Survey finds TwentyFourHours.
-	EitherHalf bool
+	// EitherHalf means that its clock may be before noon or after, unless another row's shows a count of TwentyFourHours.
+	EitherHalf, TwentyFourHours bool
 	// BadReceived holds a received time that cannot be read.
 	BadReceived string
 	Seq         uint64
@@ -66,13 +78,9 @@ type Row struct {
 	// Photos are files in the folder of this one.
 	Photos []string
 	Truth  string
-	// RecordHash is what an export names a report without an id by.
-	RecordHash string
-	// HereAt is the position of its cloudlet, if an exported report says that the event is there.
-	HereAt string
-	// Lapsed means that an exported report has been counted, and has left the window.
-	Lapsed bool
 
+	// WrittenTime is the claimed time before it was read.
+	WrittenTime string
 	// WallClock is the claimed time as the file shows it, whatever the options and however a spreadsheet saves it.
 	WallClock string
 	// NamedPhotos are the row's photos, even if the options leave them out.
@@ -81,22 +89,64 @@ type Row struct {
 	Apart []string
 	// OtherTimes is Time as it is read without Options.Zone, or with the other order of dates.
 	OtherTimes []string
-	// Second is the row as the second release read it. Only File.EachWithSecond sets it, and only if that row was good.
-	Second *Row
-	// OtherClocks is the row as it is read before or after a spreadsheet cuts its clock to an hour, as 0010 to 10. Only File.EachWithSecond sets it.
+	// OtherClocks is the row as it is read before or after a spreadsheet cuts its clock to an hour, as 0010 to 10.
 	OtherClocks []*Row
 }
 
-func (r *Row) caution(text string) { r.Cautions = append(r.Cautions, text) }
+// Written is a cell as its file has it. A ditto is in Mark, and written out in Text.
+type Written struct{ Column, Text, Mark string }
 
-// Stream reads a file once, on all cores, and calls each with its rows in order until that fails.
-// It does not learn the order of dates.
+func (r *Row) caution(format string, args ...any) {
+	if text := fmt.Sprintf(format, args...); !slices.Contains(r.Cautions, text) {
+		r.Cautions = append(r.Cautions, text)
+	}
+}
+
+// with takes from a mapping the settings that the options leave open.
+func (o Options) with(m *Mapping) Options {
+	if m == nil {
+		return o
+	}
+	o.Sheet, o.Zone, o.Order = cmp.Or(o.Sheet, m.Sheet), cmp.Or(o.Zone, m.Zone), cmp.Or(o.Order, m.Order)
+	if m.Dates != Undecided {
+		o.Dates = cmp.Or(o.Dates, m.Dates)
+	}
+	return o
+}
+
+// Stream calls each with a file's rows in order, until that fails. It reads crest's own format once, on all cores, and holds any other in memory.
 func Stream(file io.Reader, o Options, each func(*Row) error) error {
-	reader, err := o.open(file)
+	start := &recorder{in: file, kept: &bytes.Buffer{}}
+	reader, err := o.with(o.Mapping).open(start)
 	if err != nil {
 		return err
 	}
-	return o.mapping(reader.Layout()).read(reader, each)
+	if layout := reader.Layout(); layout.Own {
+		start.kept = nil
+		return eachRow(reader, table.Convert(reader, o.builder(layout).ownRow), each)
+	}
+	if _, err := io.Copy(io.Discard, start); err != nil {
+		return err
+	}
+	f, err := Open(bytes.NewReader(start.kept.Bytes()), o)
+	if err != nil {
+		return err
+	}
+	return f.Each(context.Background(), each)
+}
+
+// recorder keeps what is read, while kept is not nil.
+type recorder struct {
+	in   io.Reader
+	kept *bytes.Buffer
+}
+
+func (r *recorder) Read(p []byte) (int, error) {
+	n, err := r.in.Read(p)
+	if r.kept != nil {
+		r.kept.Write(p[:n])
+	}
+	return n, err
 }
 
 func (o Options) open(file io.Reader) (*table.Reader, error) {
@@ -108,8 +158,12 @@ func (o Options) open(file io.Reader) (*table.Reader, error) {
 	return table.NewReader(file, schema)
 }
 
-func (m mapping) read(reader *table.Reader, each func(*Row) error) error {
-	for row := range table.Convert(reader, m.row) {
+// eachRow passes over the results that are nil.
+func eachRow[T any](reader *table.Reader, rows iter.Seq[*T], each func(*T) error) error {
+	for row := range rows {
+		if row == nil {
+			continue
+		}
 		if err := each(row); err != nil {
 			return err
 		}
@@ -121,16 +175,19 @@ func (m mapping) read(reader *table.Reader, each func(*Row) error) error {
 type File struct {
 	// Layout is as of the latest reading.
 	Layout table.Layout
+	// Mapping is the one that is followed, once there has been a Survey. Crest's own format has none.
+	Mapping *Mapping
 
 	file    io.ReaderAt
 	options Options
+	mayBeID []string
 	// reader is the latest one.
 	reader *table.Reader
 }
 
-// Open reads the start of a file, and refuses one that it does not understand.
+// Open reads the start of a file, and refuses one that is no table.
 func Open(file io.ReaderAt, o Options) (*File, error) {
-	f := &File{file: file, options: o}
+	f := &File{file: file, options: o.with(o.Mapping)}
 	_, err := f.start()
 	return f, err
 }
@@ -145,110 +202,123 @@ func (f *File) start() (_ *table.Reader, err error) {
 	return f.reader, nil
 }
 
-// Each calls each with the rows in order, bad ones included, until that fails.
-func (f *File) Each(ctx context.Context, each func(*Row) error) error {
-	return f.each(ctx, false, each)
-}
-
-// EachWithSecond is Each, and sets Row.Second.
-func (f *File) EachWithSecond(ctx context.Context, each func(*Row) error) error {
-	return f.each(ctx, true, each)
-}
-
-func (f *File) each(ctx context.Context, withSecond bool, each func(*Row) error) error {
+// scan puts each row through convert, with the mapping's dittos written out. It uses all cores if there are none.
+func scan[T any](ctx context.Context, f *File, m *Mapping, convert func(table.Row) *T, each func(*T) error) error {
 	reader, err := f.start()
 	if err != nil {
 		return err
 	}
-	m := f.options.mapping(f.Layout)
-	m.withSecond = withSecond
-	err = m.read(reader, func(row *Row) error { return cmp.Or(ctx.Err(), each(row)) })
+	rows := table.Convert(reader, convert)
+	if dittos := newDittos(m); dittos != nil {
+		rows = func(yield func(*T) bool) {
+			for row := range reader.Rows() {
+				if !m.skips(row.All) {
+					dittos.writeOut(row)
+				}
+				if !yield(convert(row)) {
+					return
+				}
+			}
+		}
+	}
+	err = eachRow(reader, rows, func(row *T) error { return cmp.Or(ctx.Err(), each(row)) })
 	f.Layout = reader.Layout()
 	return err
 }
 
-// manyRows is how many rows show what a column is for.
-const manyRows = 10
+// Each calls each with the rows in order, bad ones included, until that fails. It makes a Survey first, if there has been none.
+func (f *File) Each(ctx context.Context, each func(*Row) error) error {
+	if f.Layout.Own {
+		return scan(ctx, f, &Mapping{}, f.options.builder(f.Layout).ownRow, each)
+	}
+	if f.Mapping == nil {
+		if _, err := f.Survey(ctx); err != nil {
+			return err
+		}
+	}
+	return scan(ctx, f, f.Mapping, newFollower(f.options.builder(f.Layout), f.Mapping).row, each)
+}
 
 // Survey is what a whole file shows.
 type Survey struct {
-	// Rows counts good and bad rows.
+	// Rows counts good and bad rows, but none that the mapping skips.
 	Rows int
-	// Dates is the order of days and months, if any date depends on it.
-	Dates string
-	// TwentyFourHours is true if a clock shows that the file counts them.
-	TwentyFourHours bool
-	// Unsettled, unless nil, says which date could be read both ways.
+	// Unsettled, unless nil, is the Refusal for a date that could be read both ways. The caller decides whether that matters.
 	Unsettled error
-	// Rounded, unless nil, says where a spreadsheet has cut an id or a phone number short.
-	Rounded error
-	// Corrected holds the ids and the seqs that corrections name.
-	Corrected map[string]bool
 }
 
-// Survey reads the whole file, and refuses one that can be read in two ways. Later readings take dates in the order that it finds.
-func (f *File) Survey(ctx context.Context) (Survey, error) {
-	reader, err := f.start()
-	if err != nil {
-		return Survey{}, err
-	}
-	m := f.options.mapping(f.Layout)
-	s := Survey{Corrected: map[string]bool{}}
-	var dates dateSurvey
-	unclear := 0
-	for row := range table.Convert(reader, m.glance) {
-		if err := cmp.Or(ctx.Err(), row.ambiguous); err != nil {
+// Survey settles the mapping, or returns a *Refusal.
+func (f *File) Survey(ctx context.Context) (s Survey, err error) {
+	m, rows := &Mapping{}, 0
+	if !f.Layout.Own {
+		g, err := f.guess(ctx)
+		if err != nil {
 			return s, err
 		}
-		s.Rows, s.Rounded = s.Rows+1, cmp.Or(s.Rounded, row.rounded)
-		if row.unclearDanger != "" {
-			unclear++
+		if m, rows = g.mapping, g.profile.rows+g.profile.badRows; len(g.doubts()) > 0 {
+			return s, &Refusal{g.doubts(), m}
 		}
-		// A column of grades, such as low and high, would make a call of every row.
-		if unclear >= manyRows && 2*unclear > s.Rows {
-			return s, fmt.Errorf("%v: most cells of %.80q say neither yes nor no: write those, or leave the column out with --column danger=", row.at, row.unclearDanger)
+		if g.unsettled != nil {
+			s.Unsettled = &Refusal{[]string{g.unsettled.Error()}, m}
 		}
-		if row.corrects != "" {
-			s.Corrected[strings.Clone(row.corrects)] = true
-		}
-		s.TwentyFourHours = s.TwentyFourHours || row.twentyFourHours
-		dates.see(row.time, row.at)
-		dates.see(row.received, row.at)
+		f.Mapping, f.options, f.mayBeID = m, f.options.with(m), m.namedLikeIDs()
 	}
-	if f.Layout = reader.Layout(); f.options.Dates == "" {
-		f.options.Dates, s.Unsettled = dates.order()
+	if s.Rows = rows; f.Layout.Own || len(m.Rows) > 0 {
+		s.Rows = 0
+		err = scan(ctx, f, m, func(row table.Row) *bool { return new(row.Err != nil || !m.skips(row.All)) }, func(counts *bool) error {
+			if *counts {
+				s.Rows++
+			}
+			return nil
+		})
 	}
-	s.Dates = f.options.Dates
-	return s, cmp.Or(reader.Err(), ctx.Err())
+	return s, err
 }
 
-// glimpse is what a Survey takes from a row.
-type glimpse struct {
-	at                       table.At
-	time, received, corrects string
-	unclearDanger            string
-	ambiguous, rounded       error
-	twentyFourHours          bool
-}
-
-func (m mapping) glance(in table.Row) glimpse {
-	if in.Err != nil {
-		return glimpse{}
+// Columns lists what is read and what is ignored, a line each.
+func (f *File) Columns() string {
+	l := f.Layout
+	if f.Mapping == nil {
+		return l.Columns()
 	}
-	c := m.choose(in)
-	cells := c.cells
-	g := glimpse{
-		at: in.At, time: calendar{}.written(cells), received: cells[receivedField].Text, corrects: cmp.Or(cells[correctsIDField].Text, cells[correctsField].Text),
-	}
-	g.unclearDanger, g.twentyFourHours = c.unclearDanger, c.twentyFourHours
-	if c.ambiguous != nil {
-		g.ambiguous = fmt.Errorf("%v: %w", in.At, c.ambiguous)
-	}
-	for _, field := range []int{idField, reporterField, phoneField} {
-		if cell := cells[field]; !m.own && rounded.MatchString(cell.Text) {
-			g.rounded = fmt.Errorf("%v: a spreadsheet has rounded %.80q to %s, so rows cannot be told from those imported before: "+
-				"import the file as it was before that, or leave the column out with --column %s=", in.At, cell.Column, cell.Text, fields[field].Name)
+	l.Used, l.Ignored = nil, nil
+	var more strings.Builder
+	for _, c := range f.Mapping.Columns {
+		role := string(c.As)
+		if c.Fallback {
+			role = "else " + role
+		}
+		switch i := slices.IndexFunc(l.Used, func(u table.Use) bool { return u.Field == role }); {
+		case c.As == asRemark:
+			fmt.Fprintf(&more, "Ignored columns, unless a cell is a call for help: %.200q\n", c.Name)
+		case c.As == as(departmentField):
+			fmt.Fprintf(&more, "Ignored columns, unless a row says nothing else: %.200q\n", c.Name)
+		case !c.As.isSaved(), c.As == as(photosField) && f.options.leavesOutPhotos():
+			l.Ignored = append(l.Ignored, c.Name)
+		case i < 0:
+			l.Used = append(l.Used, table.Use{Field: role, Columns: []string{c.Name}})
+		default:
+			l.Used[i].Columns = append(l.Used[i].Columns, c.Name)
 		}
 	}
-	return g
+	for _, v := range slices.Concat(f.Mapping.Marks, f.Mapping.Rows) {
+		switch v.Is {
+		case Ditto:
+			fmt.Fprintf(&more, "Read as a ditto of the cell above: %.200q\n", v.Text)
+		case Skip:
+			fmt.Fprintf(&more, "Ignored as a total or a footer: the row %.200q\n", v.Text)
+		}
+	}
+	return l.Columns() + more.String()
 }
+
+// Has reports whether some column is read as a field.
+func (f *File) Has(field string) bool {
+	if f.Mapping == nil {
+		return f.Layout.Has(field)
+	}
+	return slices.ContainsFunc(f.Mapping.Columns, func(c Column) bool { return string(c.As) == field })
+}
+
+// Order is the direction in which the user says that the file runs, or empty.
+func (f *File) Order() string { return f.options.Order }

@@ -8,6 +8,8 @@ import (
 	"crest/internal/model/report"
 )
 
+const maxTags = report.MaxTags
+
 // numbering matches the "2." or "4e)" before an item of a list of categories.
 var numbering = regexp.MustCompile(`^\d{1,3}[a-zA-Z]?[.)]\s+`)
 
@@ -21,7 +23,7 @@ func splitTags(cell string) []string {
 	var tags []string
 	for _, tag := range splitList(strings.ReplaceAll(cell, " #", ",#")) {
 		// One tag past the limit is enough to have the row refused.
-		if tag = numbering.ReplaceAllString(tag, ""); len(tags) <= report.MaxTags && !slices.Contains(tags, tag) {
+		if tag = numbering.ReplaceAllString(tag, ""); len(tags) <= maxTags && !slices.Contains(tags, tag) {
 			tags = append(tags, tag)
 		}
 	}

@@ -44,8 +44,6 @@ type calendar struct {
 	// zone is nil if the user gave none.
 	zone     *time.Location
 	from1904 bool
-	// second is true while a row is read as the second release did.
-	second bool
 }
 
 func (o Options) calendar() (c calendar, err error) {
@@ -63,36 +61,35 @@ func (o Options) calendar() (c calendar, err error) {
 	return c, nil
 }
 
-func (m mapping) setTimes(r *Row, cells []table.Cell) {
-	received, ok := m.inZone(cells[receivedField].Text, cells[receivedField].Column, cells), false
-	if r.Received, ok = m.parse(received); !ok {
+func (b builder) setTimes(r *Row, cells []table.Cell) {
+	received, ok := cells[receivedField].Text, false
+	if r.Received, ok = b.parse(received); !ok {
 		r.BadReceived = received
 	}
-	if m.own {
+	if b.own {
 		r.Time = cells[timeField].Text
 		return
 	}
-	r.Time = m.written(cells)
+	r.Time = b.written(cells)
 	written := r.Time
-	r.WallClock = written
-	if t, ok := (calendar{order: m.order, from1904: m.from1904}).parse(r.Time); ok {
+	r.WrittenTime, r.WallClock = written, written
+	if t, ok := (calendar{order: b.order, from1904: b.from1904}).parse(r.Time); ok {
 		r.WallClock = WallClockOf(t)
 		r.DayOnly = !strings.Contains(r.Time, ":") && t.Format(time.TimeOnly) == "00:00:00"
 	}
-	if r.Claimed, ok = m.parse(r.Time); !ok {
-		r.About = m.about(r.Time)
+	if r.Claimed, ok = b.parse(r.Time); !ok {
+		r.About = b.about(r.Time)
+		r.UnreadClock = r.UnreadClock || r.Time != "" && r.About.IsZero()
 	}
 	switch {
-	case m.verbatim:
-	case ok && m.second:
-		r.Time = r.Claimed.UTC().Format(time.RFC3339Nano)
+	case b.verbatim:
 	case ok:
-		r.Time = m.format(r.Claimed)
+		r.Time = b.format(r.Claimed)
 	case r.Time != "":
 		r.caution("the time or its zone cannot be read for certain, so it is kept as written; --zone settles a name such as CST")
 	}
-	if !m.verbatim && r.ID != "" {
-		r.OtherTimes = slices.DeleteFunc(m.readings(written), func(other string) bool { return report.SameTime(other, r.Time) })
+	if !b.verbatim && r.ID != "" {
+		r.OtherTimes = slices.DeleteFunc(b.readings(written), func(other string) bool { return report.SameTime(other, r.Time) })
 	}
 }
 
@@ -175,17 +172,11 @@ func (c calendar) written(cells []table.Cell) string {
 	if clock.Text == "" {
 		clock = date
 	}
-	return c.inZone(clock.Text, clock.Column, cells)
+	return c.inZone(clock.Text, cells[zoneField].Text)
 }
 
-// inZone adds the zone that the row or the column's name gives to a time that has none.
-func (c calendar) inZone(written, column string, cells []table.Cell) string {
-	zone := cells[zoneField].Text
-	if zone == "" && strings.ContainsAny(column, "([") {
-		if parts := zoneInName.FindStringSubmatch(column); parts != nil {
-			zone = parts[1]
-		}
-	}
+// inZone adds a zone to a time that has none.
+func (c calendar) inZone(written, zone string) string {
 	if zone != "" {
 		if parts := zoned.FindStringSubmatch(c.spelt(written)); parts != nil && parts[2] == "" {
 			return parts[0] + " " + zone
@@ -216,14 +207,11 @@ func (c calendar) parse(written string) (time.Time, bool) {
 	if t, err := time.Parse(time.RFC3339, written); err == nil {
 		return t, true
 	}
-	written, name := c.spelt(meridiem.Replace(written)), ""
-	if !c.second {
-		written = in24Hours(written)
-	}
+	written, name := in24Hours(c.spelt(meridiem.Replace(written))), ""
 	if parts := zoned.FindStringSubmatch(written); parts != nil {
 		written, name = strings.TrimSpace(parts[1]+" "+strings.TrimSpace(parts[3])), parts[2]
 	}
-	if bareClock.MatchString(written) && !c.second {
+	if bareClock.MatchString(written) {
 		return time.Time{}, false
 	}
 	if parts := numericDate.FindStringSubmatch(written); parts != nil {

@@ -1,169 +1,288 @@
 package importer
 
 import (
+	"fmt"
+	"maps"
+	"math"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"crest/internal/base/table"
 	"crest/internal/model/report"
 	"crest/internal/model/reportfile"
 )
 
-// An earlier release made a row's id of its cells as it read them, so a spreadsheet or another --zone changes that id.
-// Such a row is found by what it says, and then by its time.
+// A row's id, reporter and cloudlet follow from how it is read, and that changes with the mapping and with the release.
+// So the cloudlets also show the reports that may be the file's rows under another reading. One that has a Report.Row is
+// the row with those cells. One without is a row's if all that it says comes from that row. Each stands for one row only.
 
-// copies holds the saved rows that say one thing, by their stampOf.
-type copies map[string][]trace
-
-const (
-	// zoneStep divides every zone's offset, and widestZones is the most by which a mistaken zone is taken to move a time.
-	zoneStep, widestZones = 15 * time.Minute, 14 * time.Hour
-	// A year outside these was a clock without a colon. Spreadsheets write the first before a bare clock.
-	firstYear, lastYear = 1899, 2099
-)
-
-// stampOf is the minute of a time. A clock without a colon, which earlier releases kept as written or took for a year, is its number.
-func stampOf(written string) string {
-	if number, isNumber := table.Number(written); isNumber {
-		return strconv.FormatFloat(number, 'f', -1, 64)
-	}
-	t, err := time.Parse(time.RFC3339, written)
-	if err != nil {
-		return written
-	}
-	if year := t.Add(widestZones + time.Hour).Year(); year < firstYear || year > lastYear {
-		return strconv.Itoa(year)
-	}
-	return t.UTC().Truncate(time.Minute).Format(time.RFC3339)
+// copies holds those reports.
+type copies struct {
+	byRow map[report.Key][]trace
+	// alike has the others by what they say, and byToken lists each of its values under the rarest of its tokens.
+	alike   map[string]*alike
+	byToken map[string][]*alike
+	// replaced holds those that a later reading has corrected.
+	replaced map[claim]bool
 }
 
-// take removes and returns a row with the stamp.
-func (c copies) take(stamp string, fits func(trace) bool) (_ trace, found bool) {
-	saved := c[stamp]
-	i := slices.IndexFunc(saved, fits)
-	if i < 0 {
-		return trace{}, false
-	}
-	saved[0], saved[i] = saved[i], saved[0]
-	c[stamp] = saved[1:]
-	return saved[0], true
+// alike holds the saved reports that differ only in their times.
+type alike struct {
+	tokens []string
+	saved  stamped
 }
 
-// takeAt takes a row that was saved with this time, or with its clock in no zone.
-func (c copies) takeAt(written string, at func(to int) bool) (_ trace, found bool) {
-	stamps := []string{stampOf(written)}
-	_, isClock := table.Number(stamps[0])
-	if t, isTime := report.ParseTime(written); isTime && !isClock {
-		stamps = []string{stampOf(t.Format(time.RFC3339)), stampOf(t.Format("2006-01-02T15:04:05Z"))}
+// add passes over a report that some row is, as it is read now.
+func (c *copies) add(saved trace, isARow bool) {
+	if c.byRow == nil {
+		c.byRow, c.alike, c.replaced = map[report.Key][]trace{}, map[string]*alike{}, map[claim]bool{}
 	}
-	for _, stamp := range stamps {
-		if saved, found := c.take(stamp, func(c trace) bool { return at(c.to) && (isClock || report.SameTime(written, c.Time)) }); found {
-			return saved, true
+	if c.replaced[claim{saved.to, saved.Report.Reporter, saved.Report.CorrectsID}] = true; isARow {
+		return
+	}
+	if row := saved.Report.Row; row != 0 {
+		c.byRow[row] = append(c.byRow[row], saved)
+		return
+	}
+	tokens := tokensOf(saved.Report)
+	key, stamp := strings.Join(tokens, " "), stampOf(saved.Report.Time)
+	if c.alike[key] == nil {
+		c.alike[key], c.byToken = &alike{tokens, stamped{}}, nil
+	}
+	c.alike[key].saved[stamp] = append(c.alike[key].saved[stamp], saved)
+}
+
+func (c *copies) isReplaced(saved trace) bool {
+	return c.replaced[claim{saved.to, saved.Report.Reporter, saved.Report.ID}]
+}
+
+// wordsOf returns a text's words as a spreadsheet leaves them. Signs alone are one word.
+func wordsOf(text string) []string {
+	words := strings.Fields(table.Words(report.Plain(text)))
+	if len(words) == 0 {
+		return strings.Fields(text)
+	}
+	for i, word := range words {
+		words[i] = strings.TrimLeft(word[:len(word)-1], "0") + word[len(word)-1:]
+	}
+	return words
+}
+
+func idToken(id string) string { return fmt.Sprint("id:", report.IDKey(id)) }
+
+func degreesToken(n float64) string { return fmt.Sprintf("%.4f°", math.Round(math.Abs(n)*1e6)/1e6) }
+
+// tokensOf returns, in order, all that a report says beside a time that can be read.
+func tokensOf(r *report.Report) (tokens []string) {
+	for _, text := range append([]string{r.Text, r.Place, r.Contact, r.Reporter}, r.Tags...) {
+		tokens = append(tokens, wordsOf(text)...)
+	}
+	if stampOf(r.Time) == "" {
+		tokens = append(tokens, wordsOf(r.Time)...)
+	}
+	if !isDerived(r.ID) {
+		tokens = append(tokens, idToken(r.ID))
+	}
+	if r.Location != nil {
+		tokens = append(tokens, degreesToken(r.Location.Lat), degreesToken(r.Location.Lon))
+	}
+	slices.Sort(tokens)
+	return slices.Compact(tokens)
+}
+
+func isDerived(id string) bool { return strings.HasPrefix(id, report.RowPrefix) }
+
+func (c *copies) index() {
+	if c.byToken != nil {
+		return
+	}
+	counts := map[string]int{}
+	for _, a := range c.alike {
+		for _, token := range a.tokens {
+			counts[token]++
 		}
 	}
-	return trace{}, false
+	c.byToken = map[string][]*alike{}
+	for _, key := range slices.Sorted(maps.Keys(c.alike)) {
+		if a := c.alike[key]; len(a.tokens) > 0 {
+			rarest := slices.MinFunc(a.tokens, func(a, b string) int { return counts[a] - counts[b] })
+			c.byToken[rarest] = append(c.byToken[rarest], a)
+		}
+	}
 }
 
-// shifted returns the stamps of the rows whose time may be this one under another --zone or --dates, the nearest first.
-func (c copies) shifted(written string, fits func(trace) bool) (stamps []string) {
-	t, isTime := report.ParseTime(written)
-	if !isTime {
-		return nil
+// madeOf returns the reports that whole pieces of a row make up, those that say most first.
+func (c *copies) madeOf(ids []string, m reportfile.Makings) (found []*alike) {
+	c.index()
+	var pieces [][]string
+	for _, id := range ids {
+		pieces = append(pieces, []string{idToken(id)})
 	}
-	readings := []time.Time{t}
-	if t.Day() <= int(time.December) {
-		readings = append(readings, time.Date(t.Year(), time.Month(t.Day()), int(t.Month()), t.Hour(), t.Minute(), t.Second(), 0, t.Location()))
+	for _, text := range m.Pieces {
+		pieces = append(pieces, wordsOf(text))
 	}
-	for shift := time.Duration(0); shift <= widestZones; shift += zoneStep {
-		for _, reading := range readings {
-			for _, moved := range []time.Time{reading.Add(shift), reading.Add(-shift)} {
-				stamp, other := stampOf(moved.Format(time.RFC3339)), moved.Format(time.RFC3339Nano)
-				if slices.ContainsFunc(c[stamp], func(c trace) bool { return report.SameTime(other, c.Time) && fits(c) }) {
-					stamps = append(stamps, stamp)
-				}
+	for _, n := range m.Degrees {
+		pieces = append(pieces, []string{degreesToken(n)})
+	}
+	for _, token := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(pieces...)))) {
+		for _, a := range c.byToken[token] {
+			if a.consistsOf(pieces) {
+				found = append(found, a)
 			}
 		}
 	}
-	return stamps
+	slices.SortStableFunc(found, func(a, b *alike) int { return len(b.tokens) - len(a.tokens) })
+	return found
 }
 
-func (t *traces) addCopy(saved trace) {
-	if t.copies[saved.Key] == nil {
-		t.copies[saved.Key] = copies{}
+func (a *alike) consistsOf(pieces [][]string) bool {
+	covered := map[string]bool{}
+	for _, piece := range pieces {
+		if !slices.ContainsFunc(piece, lacking(a.tokens)) {
+			for _, token := range piece {
+				covered[token] = true
+			}
+		}
 	}
-	alike, stamp := t.copies[saved.Key], stampOf(saved.Time)
-	alike[stamp] = append(alike[stamp], saved)
+	return len(covered) == len(a.tokens)
 }
 
-// copiesOf returns the saved rows that say what form does, whatever their times.
-func (t *traces) copiesOf(form *item) copies {
-	if len(t.copies) == 0 || !strings.HasPrefix(form.ID, report.RowPrefix) || len(form.NamedPhotos) > 0 && form.Time == "" {
-		return nil
+// lacking returns a test of whether a sorted list lacks a token.
+func lacking(tokens []string) func(string) bool {
+	return func(token string) bool {
+		_, found := slices.BinarySearch(tokens, token)
+		return !found
 	}
-	return t.copies[form.CopyKey(len(form.Photos))]
 }
 
-// findCopy adds an answer for a row that an earlier release saved under another id. Each saved row stands for one row of the file.
+// findCopy takes a report that is the row under another reading.
 func (s *sender) findCopy(in *inquiry) {
+	c := &s.traces.copies
 	if slices.ContainsFunc(in.questions, (*question).found) {
 		return
 	}
-	for _, form := range in.formers {
-		alike := s.traces.copiesOf(form)
-		if alike == nil {
-			continue
+	for same := c.byRow[in.Report.Row]; len(same) > 0; same = same[1:] {
+		if c.byRow[in.Report.Row] = same[1:]; !c.isReplaced(same[0]) {
+			in.foundAs(same[0])
+			return
 		}
-		for _, written := range []string{form.Time, in.Time} {
-			if saved, found := alike.takeAt(written, s.mayHold(in)); found {
-				in.foundAs(form, saved)
+	}
+	if len(c.alike) == 0 {
+		return
+	}
+	file := s.traces.source.File
+	if in.alike = c.madeOf(append(file.IDs(in.Row), in.ID), file.Makings(in.Row)); len(in.alike) == 0 {
+		return
+	}
+	for _, written := range append(slices.DeleteFunc(file.Times(in.Row), func(t string) bool { return stampOf(t) == "" }), "") {
+		for _, a := range in.alike {
+			if saved, found := a.saved.takeAt(written, s.mayBe(in)); found {
+				in.foundAs(saved)
 				return
 			}
 		}
 	}
 }
 
-// findShifted looks among the copies that findCopy has left for one that may be the row, or another report in the same words.
+// findShifted looks among the reports that findCopy has left for one that may be the row in another zone, or another report in the same words.
+// One that is marked as relayed has its clock as its file had.
 func (s *sender) findShifted(in *inquiry) {
 	if s.twins == TwinsNew || slices.ContainsFunc(in.questions, (*question).found) {
 		return
 	}
-	at := s.mayHold(in)
-	fits := func(saved trace) bool { return at(saved.to) && !in.atOtherTimeIs(saved) }
-	for _, form := range in.formers {
-		alike := s.traces.copiesOf(form)
-		if alike == nil || raisesCall(in.item, form) {
-			continue
-		}
-		stamps := alike.shifted(form.Time, fits)
+	fits := func(saved trace) bool {
+		return !saved.Report.Relayed && s.mayBe(in)(saved) && !raisesCall(&in.Report, saved.Report)
+	}
+	for _, a := range in.alike {
+		stamps := a.saved.shifted(in.Time, fits)
 		if len(stamps) == 0 {
 			continue
 		}
 		if in.mayBeShifted = s.twins != TwinsSaved; !in.mayBeShifted {
-			saved, _ := alike.take(stamps[0], fits)
-			in.foundAs(form, saved)
+			saved, _ := a.saved.take(stamps[0], fits)
+			in.foundAs(saved)
 		}
 		return
 	}
 }
 
-// atOtherTimeIs reports whether this release saved a copy, from a row with another clock. No option changes the ids that it gives.
-func (it *item) atOtherTimeIs(saved trace) bool {
-	t, _ := report.ParseTime(saved.Time)
-	other := it.clone()
-	other.WallClock = reportfile.WallClockOf(t)
-	return strings.HasPrefix(saved.ID, other.gist().id())
-}
-
-// mayHold returns a test of whether a cloudlet can have been sent the row.
-func (s *sender) mayHold(in *inquiry) func(to int) bool {
+// mayBe returns a test of what tokens do not show.
+func (s *sender) mayBe(in *inquiry) func(trace) bool {
 	producer, listed := s.router.byID[in.Producer]
-	return func(to int) bool { return !listed || to == producer }
+	return func(saved trace) bool {
+		onlyPhotosDiffer := len(in.NamedPhotos) > 0 && saved.Report.Time == "" && isDerived(saved.Report.ID)
+		sameKind := saved.Report.Withdraws == in.Withdraws && saved.Report.IsCorrection() == in.IsCorrection()
+		return (!listed || saved.to == producer) && sameKind && !onlyPhotosDiffer && !s.traces.copies.isReplaced(saved)
+	}
 }
 
-func (in *inquiry) foundAs(form *item, saved trace) {
-	q := in.ask(form, saved.to, true)
-	q.ID, q.answer.Status, q.answer.Seq = saved.ID, http.StatusOK, saved.Seq
+func (in *inquiry) foundAs(saved trace) {
+	q := in.ask(&item{Row: &reportfile.Row{Report: *saved.Report}}, saved.to, true)
+	in.copy, q.answer.Status, q.answer.Seq = q, http.StatusOK, saved.Seq
+}
+
+// What the user says of the rows that mayBeTwin, or mayBeShifted.
+const (
+	TwinsSaved = "saved"
+	TwinsNew   = "new"
+
+	twinsRemedy = "add --twins " + TwinsSaved + " if it imported these very rows, or else --twins " + TwinsNew
+)
+
+// verdict is what becomes of a row that has a copy.
+type verdict int
+
+const (
+	keepCopy verdict = iota
+	sendBeside
+	correctCopy
+	askUser
+)
+
+// judgeCopy never has a row count twice, and never holds back what a call for help has gained.
+func (s *sender) judgeCopy(in *inquiry) verdict {
+	row, saved := &in.Report, &in.copy.form.Report
+	isSure := saved.Row != 0 || s.twins == TwinsSaved
+	canCorrect := row.Reporter != "" && row.Reporter == saved.Reporter && !row.IsCorrection()
+	callGains := isCall(row) && !covers(saved, &report.Report{Text: row.Text, Place: row.Place, Contact: row.Contact})
+	remapped := saved.Row != 0 && (!covers(saved, row) || !covers(row, saved))
+	switch raises := raisesCall(row, saved); {
+	case canCorrect && (remapped || raises || callGains):
+		return correctCopy
+	case raises:
+		return sendBeside
+	case isSure, !mayBeTwin(in.item, saved) && !callGains:
+		return keepCopy
+	case s.twins == TwinsNew:
+		return sendBeside
+	}
+	return askUser
+}
+
+// covers reports whether a report that was saved says all that a row does.
+func covers(saved, row *report.Report) bool {
+	said := &report.Report{ID: report.RowPrefix, Text: row.Text, Place: row.Place, Contact: row.Contact, Tags: row.Tags}
+	samePin := row.Location == nil || row.Location.Matches(saved.Location) && row.Location.AccuracyM <= saved.Location.AccuracyM
+	return !slices.ContainsFunc(tokensOf(said), lacking(tokensOf(saved))) && (saved.Danger || !row.Danger) && samePin
+}
+
+// mayBeTwin reports whether another household's row, or a later one, could have been saved in the same way: the
+// report has no id or clock, and lacks this row's clock, or has no sender or pin and lacks what tells its household.
+func mayBeTwin(it *item, saved *report.Report) bool {
+	savedClock := saved.Time != "" && !strings.Contains(saved.Time, "T00:00:00") || saved.Time == it.Time && it.WallClock != "" && !it.DayOnly
+	switch {
+	case !isDerived(saved.ID), savedClock:
+		return false
+	case saved.Time == "" && it.Time != "", stampOf(saved.Time) == stampOf(it.day().when.Format("2006-01-02T15:04:05Z")) && !it.DayOnly:
+		return true
+	case it.WallClock != "" && !it.DayOnly, saved.Reporter != "", saved.Contact != "", saved.Location != nil:
+		return false
+	}
+	return !covers(saved, &report.Report{Place: it.Place, Contact: it.Contact, Location: it.Location}) || it.Place == "" && len(it.Apart) > 0
+}
+
+// raisesCall reports whether a row is a call for help, and what was saved of it is none.
+func raisesCall(row, saved *report.Report) bool {
+	return !covers(saved, row) && isCall(row) && !isCall(saved)
 }

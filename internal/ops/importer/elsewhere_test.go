@@ -10,10 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/cloudlet/ranked"
 	"crest/internal/model/geo"
-	"crest/internal/model/report"
-	"crest/internal/model/reportfile"
 	"crest/internal/model/rules"
 	"crest/internal/ops/cluster"
 	"crest/internal/step/feature"
@@ -39,33 +36,6 @@ func TestAnImportedHereIsNotTheCloudletThatTakesIt(t *testing.T) {
 			t.Errorf("row %d is placed as %+v", i+1, f)
 		}
 	}
-}
-
-func TestMovedReportsKeepTheirPlaceAndOldOnesAreNoNews(t *testing.T) {
-	from, to, site := newStation(t, "p1"), newStation(t, "p0"), geo.FromDegrees(29.45, -89.95)
-	r := rules.Default()
-	r.Sites = map[string]geo.Point{"p1": site}
-	must(t, from.log.SetClock(time.Now().Add(-24*time.Hour), time.Now(), 0))
-	from.save(t, nil, report.Report{Text: "counted"}, report.Report{Text: "never counted"})
-	folder := t.TempDir()
-	must(t, ranked.Note(folder, from.log, r.Settings, 1))
-	must(t, from.log.SetClock(time.Now(), time.Now(), 0))
-	from.save(t, nil, report.Report{ID: "a", Text: "Fire", Here: true})
-	// The hub's mark passes over the second report, which is owed to a revision.
-	from.log.Counted(3)
-	must(t, ranked.Note(folder, from.log, r.Settings, 3))
-	var file strings.Builder
-	_, err := Export{Producer: "p1", Rules: r, Ranked: ranked.Load(folder, from.log)}.Write(t.Context(), from.log, &file)
-	must(t, err)
-
-	expect(t, file.String(), Options{}, Counts{Saved: 2, Repeated: 1}, to)
-	expect(t, file.String(), Options{}, Counts{Repeated: 3}, to)
-	expect(t, file.String(), Options{}, Counts{Saved: 2, Repeated: 1}, newStation(t, "p1")) // its own, on a new disk
-	moved := to.reports(t)
-	if f := feature.NewExtractor(r).Extract(&moved[1], new(geo.FromDegrees(29.35, -89.95))); moved[0].Text != "never counted" || f.Place != site {
-		t.Errorf("%+v were moved, and the fire is at %v", moved, f.Place)
-	}
-	expect(t, file.String(), withFlags(reportfile.Options{Columns: []string{"lapsed="}}), Counts{Saved: 1, Repeated: 2}, to)
 }
 
 func TestAHeldReportIsSaved(t *testing.T) {
@@ -97,7 +67,7 @@ func TestALongFileIsSortedOnDiskAndLosesNothing(t *testing.T) {
 	for i, r := range saved {
 		want := saved[rows-1] // which never left memory
 		want.ID, want.Time = fmt.Sprint(i+1), time.Unix(1_800_000_001+int64(i), 0).UTC().Format(time.RFC3339)
-		if want.Origin = r.Origin; !reflect.DeepEqual(r, want) {
+		if want.Row = r.Row; r.Row == 0 || !reflect.DeepEqual(r, want) {
 			t.Fatalf("report %d is %+v", i+1, r)
 		}
 	}

@@ -43,7 +43,7 @@ func saveFormerly(t *testing.T, lines string, to ...*station) (saved int) {
 		it := &item{Row: &reportfile.Row{Report: r}}
 		i := newRouter(cloudlets).formerRoutes(it)[0]
 		if _, _, err = to[i].log.Save(t.Context(), &it.Report, nil); err != nil {
-			it.ID = it.formerlyRenamed()
+			it.ID = withSuffix(it.ID, digestOf(append(it.json(), '\n')))
 			_, _, err = to[i].log.Save(t.Context(), &it.Report, nil)
 		}
 		must(t, err)

@@ -27,6 +27,7 @@ func digestOf(data []byte) digest {
 // gist sums up a row in a way that neither a spreadsheet nor an option changes. It leaves out the id.
 func (it *item) gist() digest {
 	r := it.Report
+	r.Row = 0
 	r.ID, r.Relayed, r.Corrects, r.PhotoLocation, r.FormerSite = "", false, 0, nil, nil
 	r.Time, r.Text, r.Place, r.Contact = cmp.Or(it.WallClock, r.Time), report.Gist(r.Text), report.Gist(r.Place), report.Gist(r.Contact)
 	r.Tags = []string{report.Gist(strings.Join(r.Tags, ", "))}
@@ -44,12 +45,16 @@ func (it *item) gist() digest {
 	return digestOf(append(encode(&r), "gist\n"+it.Producer+"\n"+apart...))
 }
 
-// recordID names an exported report without an id as its own cloudlet does, and returns derived for any other row.
-func (it *item) recordID(derived string) string {
-	if it.RecordHash == "" {
-		return derived
+// rowKey sums up the row's cells, however they are read. It is zero for crest's own format.
+func (it *item) rowKey() report.Key {
+	if len(it.Cells) == 0 {
+		return 0
 	}
-	return "~" + it.RecordHash
+	cells := make([]string, len(it.Cells))
+	for i, cell := range it.Cells {
+		cells[i] = cell.Column + "\n" + report.Gist(cell.Text)
+	}
+	return report.RowKey(cells)
 }
 
 // withOtherClocks returns the row as it is sent from a copy of its file in which a spreadsheet has cut its clock short, or has not.

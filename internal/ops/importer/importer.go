@@ -1,9 +1,8 @@
-// Package importer moves reports between files and cloudlets.
+// Package importer sends the reports in other programs' files to cloudlets. Package transfer carries crest's own exports.
 //
 // Import sends a file's rows to running cloudlets, oldest first. Every report gets an id and
 // a cloudlet that depend only on what its row says, and the cloudlets are asked for
-// it before it is sent, so a second run adds nothing. Export writes a stopped cloudlet's
-// log in a form that Import reads back unchanged.
+// it before it is sent, so a second run adds nothing.
 package importer
 
 import (
@@ -48,9 +47,6 @@ func Import(ctx context.Context, file io.ReaderAt, o Options) (Counts, error) {
 	if err != nil {
 		return Counts{}, err
 	}
-	if err := s.surveyFirst(ctx); err != nil {
-		return Counts{}, err
-	}
 	to, err := newSender(o, p, s)
 	if err != nil {
 		return Counts{}, err
@@ -69,11 +65,10 @@ func Import(ctx context.Context, file io.ReaderAt, o Options) (Counts, error) {
 
 func sendAll(ctx context.Context, s *source, to *sender, over time.Duration) error {
 	read := func(each func(*item) error) error {
-		each, stop := s.withFirst(ctx, each)
-		defer stop()
 		return s.items(ctx, to.progress, func(it *item) error {
 			if !s.Layout.Own {
 				it.makePlain()
+				it.Report.Row = it.rowKey()
 			}
 			return each(it)
 		})
@@ -82,6 +77,15 @@ func sendAll(ctx context.Context, s *source, to *sender, over time.Duration) err
 		return s.trend.inOrder(read, func(it *item) error { to.add(ctx, it); return ctx.Err() })
 	}
 	return s.trend.sorted(read, replay(ctx, s.Rows, over, to))
+}
+
+// Guess returns the mapping by which Import would read a file.
+func Guess(ctx context.Context, file io.ReaderAt, o Options) (*reportfile.Mapping, error) {
+	f, err := o.open(file)
+	if err != nil {
+		return nil, err
+	}
+	return f.Guess(ctx)
 }
 
 // Preview writes the reports that Import would send, as JSON Lines in the file's order.

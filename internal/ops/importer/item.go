@@ -1,19 +1,22 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
+	"sync"
 	"time"
-
-	"github.com/segmentio/encoding/json"
 
 	"crest/internal/model/report"
 	"crest/internal/model/reportfile"
+	"crest/internal/model/rules"
+	"crest/internal/step/feature"
 )
 
 // item is a row as a report to send.
 type item struct {
 	*reportfile.Row
-	// moment, sender and exported order the rows, even while Row is nil. An exported row's sender is its cloudlet.
+	// moment, sender and exported order the rows, even while Row is nil. The sender of a replayed export's row is its cloudlet.
 	moment
 	sender   string
 	exported bool
@@ -23,8 +26,6 @@ type item struct {
 	halfOpen bool
 	// original, unless nil, is the earlier row that this one corrects.
 	original *item
-	// formers are the row as earlier releases sent it.
-	formers []*item
 	// fate is shared with the row's corrections. Only the sender uses it.
 	fate *fate
 	// spilt is set while Row is nil.
@@ -57,7 +58,7 @@ func (it *item) said() moment {
 	return at
 }
 
-// exportedAt is when its own cloudlet received an exported report.
+// exportedAt is when its own cloudlet received a report of an export that is replayed.
 func (it *item) exportedAt() time.Time {
 	if !it.exported {
 		return time.Time{}
@@ -65,14 +66,26 @@ func (it *item) exportedAt() time.Time {
 	return it.Received
 }
 
+var callReader = sync.OnceValue(func() *feature.Extractor { return feature.NewExtractor(rules.Default()) })
+
+func (it *item) stance() feature.Stance { return callReader().Extract(&it.Report, nil).Stance }
+
+func isCall(r *report.Report) bool { return callReader().Extract(r, nil).Danger }
+
 func (it *item) json() []byte { return encode(&it.Report) }
 
 // preview is json with the producer that the row names.
 func (it *item) preview() []byte {
-	return encode(&report.Question{Report: it.Report, Source: report.Source{Producer: it.Producer}})
+	return encode(struct {
+		*report.Report
+		Producer string `json:"producer,omitempty"`
+	}{&it.Report, it.Producer})
 }
 
 func encode(v any) []byte {
-	data, _ := json.Append(nil, v, 0) // Strings and finite numbers always encode.
-	return data
+	var line bytes.Buffer
+	encoder := json.NewEncoder(&line)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(v) // Strings and finite numbers always encode.
+	return bytes.TrimSuffix(line.Bytes(), []byte("\n"))
 }

@@ -15,8 +15,8 @@ import (
 // question asks one cloudlet for a row in one form.
 type question struct {
 	to int
-	report.Question
-	// form is the item that the question was made from, and former is true if an earlier release sent that.
+	report.Report
+	// form is the item that the question was made from, and former is true if that is not the row as it is sent now.
 	form   *item
 	former bool
 	// byID is true if the id is made of the row's content, so that any report with it is the row.
@@ -43,10 +43,13 @@ type inquiry struct {
 	apart *item
 	// mayBeShifted is true if an earlier release may have saved the row with its time read otherwise.
 	mayBeShifted bool
+	// alike holds the reports that may be made of the row's cells, and copy, unless nil, is the question that stands for the one that is.
+	alike []*alike
+	copy  *question
 }
 
 func (in *inquiry) ask(form *item, to int, former bool) *question {
-	q := &question{to: to, Question: report.Question{Report: form.Report}, form: form, former: former, byID: form.derived && !former}
+	q := &question{to: to, Report: form.Report, form: form, former: former, byID: form.derived && !former}
 	q.Relayed = q.Relayed || !former // which finds it however it was saved
 	in.questions = append(in.questions, q)
 	return q
@@ -59,15 +62,8 @@ func (in *inquiry) askAt(to int) {
 	}
 	it := in.item
 	in.ask(it, to, false)
-	if it.derived && it.Seq != 0 {
-		q := in.ask(it, to, false)
-		q.ID, q.Source = "", report.Source{Producer: it.Producer, Seq: it.Seq, RecordHash: it.RecordHash}
-	}
 	for _, other := range it.OtherTimes {
 		in.ask(it, to, false).Time = other
-	}
-	if it.HereAt != "" {
-		in.ask(it, to, false).Place = it.placeElsewhere()
 	}
 }
 
@@ -93,13 +89,8 @@ func (s *sender) inquire(it *item) *inquiry {
 			q.Relayed, q.byID = true, form.derived
 		}
 	}
-	for _, form := range it.formers {
-		for _, to := range s.router.formerRoutes(form) {
-			in.ask(form, to, true)
-			if s.router.goesByReporter(it) {
-				in.askAt(to) // The row may have followed its sender there.
-			}
-		}
+	for _, to := range s.router.formerRoutes(it) {
+		in.askAt(to)
 	}
 	return in
 }
@@ -151,14 +142,10 @@ func (it *item) hasOrder() bool {
 // askRenamed adds the questions for a row whose id is taken.
 func (in *inquiry) askRenamed() {
 	for _, q := range in.questions[in.checked:] {
-		if !q.taken() {
-			continue
+		if q.taken() {
+			renamed := &question{to: q.to, Report: q.Report, form: q.form, former: q.former, byID: true}
+			renamed.ID, in.questions = q.form.renamed(), append(in.questions, renamed)
 		}
-		renamed := &question{to: q.to, Question: q.Question, form: q.form, former: q.former, byID: !q.former}
-		if renamed.ID = q.form.renamed(); q.former {
-			renamed.ID = q.form.formerlyRenamed()
-		}
-		in.questions = append(in.questions, renamed)
 	}
 	in.checked = len(in.questions)
 }
@@ -198,7 +185,7 @@ func (s *sender) askAll(ctx context.Context, questions []*question) {
 		for len(questions) > 0 && !s.lost[to] {
 			r := newBatch(cloudlet, savedPath)
 			for i := 0; i < len(questions) && !r.full(); i++ {
-				r.add(encode(&questions[i].Question))
+				r.add(encode(&questions[i].Report))
 			}
 			answers, err := s.post(ctx, cloudlet, r)
 			if err != nil {
@@ -223,7 +210,7 @@ func (s *sender) plan(inquiries []*inquiry) (fresh [][]*item, strays map[stray]b
 	fresh, strays = make([][]*item, len(s.router.cloudlets)), map[stray]bool{}
 	claimed := map[claim]*item{}
 	for _, in := range inquiries {
-		if s.skips(in) || s.skipsLapsed(in) {
+		if s.skips(in) {
 			continue
 		}
 		now := in.asked(in.to)
@@ -246,7 +233,7 @@ func (s *sender) plan(inquiries []*inquiry) (fresh [][]*item, strays map[stray]b
 		if s.used[in.to] = true; in.to != s.router.own(in.item) && in.apart == nil {
 			strays[stray{in.senderKey(), s.router.cloudlets[in.to].ID}] = true
 		}
-		s.router.addressAt(in.item, now.answer.Producer, now.answer.Site)
+		s.router.address(in.item, now.answer.Producer)
 		fresh[in.to] = append(fresh[in.to], in.item)
 	}
 	return fresh, strays
@@ -254,18 +241,21 @@ func (s *sender) plan(inquiries []*inquiry) (fresh [][]*item, strays map[stray]b
 
 // skips counts a row that is saved already, or may be, or must wait for an earlier row of its sender's.
 func (s *sender) skips(in *inquiry) bool {
-	i := slices.IndexFunc(in.questions, func(q *question) bool { return q.found() && !q.former })
-	if i < 0 {
-		i = slices.IndexFunc(in.questions, func(q *question) bool { return q.found() && !raisesCall(in.item, q.form) })
-	}
-	twin := i >= 0 && slices.Contains(in.formers, in.questions[i].form) && s.twins != TwinsSaved && mayBeTwin(in.item, in.questions[i].form)
-	if twin && s.twins != TwinsNew {
-		s.progress.caution(in.At, "an earlier release saved a row with the same day and words, but without its name or address, so that may be another household's: "+twinsRemedy)
-		s.progress.add(Counts{Unsent: 1})
-		return true
-	}
-	if twin {
-		i = -1
+	i := slices.IndexFunc(in.questions, func(q *question) bool { return q.found() && q != in.copy })
+	if in.copy != nil {
+		switch s.judgeCopy(in) {
+		case keepCopy:
+			i = slices.Index(in.questions, in.copy)
+		case correctCopy:
+			in.CorrectsID = in.copy.ID
+			s.progress.caution(in.At, "an earlier import read the row otherwise, so it is saved as a correction of that report")
+		case sendBeside:
+			s.progress.caution(in.At, "an earlier import saved a row like this one, which lacks its call for help or is another's, so it is saved beside that")
+		case askUser:
+			s.progress.caution(in.At, "an earlier release saved a report that has only some of this row's cells, so that may be another household's: "+twinsRemedy)
+			s.progress.add(Counts{Unsent: 1})
+			return true
+		}
 	}
 	if i < 0 {
 		unknown := slices.ContainsFunc(in.questions, func(q *question) bool { return q.answer.Status == 0 })
@@ -277,9 +267,6 @@ func (s *sender) skips(in *inquiry) bool {
 			s.progress.add(Counts{Unsent: 1})
 			return true
 		}
-		if !twin && slices.ContainsFunc(in.questions, (*question).found) {
-			s.progress.caution(in.At, "an earlier release saved the row without its call for help, so it is saved again")
-		}
 		return false
 	}
 	q := in.questions[i]
@@ -290,29 +277,24 @@ func (s *sender) skips(in *inquiry) bool {
 		in.to = q.to
 		return false
 	}
-	if q.former && !covers(&q.form.Report, &in.Report) {
-		s.progress.caution(in.At, "an earlier release saved the row without some of its cells, which stay left out; a change to its text saves it again")
+	if q == in.copy && !covers(&q.form.Report, &in.Report) {
+		s.progress.caution(in.At, "an earlier import saved the row without some of its cells, which stay left out; a change to its text saves it again")
 	}
 	s.progress.add(Counts{Repeated: 1})
 	return true
 }
 
-// needsToken reports whether a row is an all-clear whose cloudlet has not said what else its sender has sent.
+// needsToken reports whether a row is an all-clear whose cloudlet has not said what else its sender has sent, or
+// may be among reports that the cloudlet has withheld.
 func (s *sender) needsToken(in *inquiry) bool {
+	if s.traces.ends[in.to].Withheld {
+		s.progress.caution(in.At, `the cloudlet has rows that an earlier release imported, and only --token lets the import see whether this is one; give the "token" in its settings file`)
+		return true
+	}
 	if s.traces.ends[in.to].Senders || !in.hasOrder() || in.stance() != feature.Disputing {
 		return false
 	}
 	s.progress.caution(in.At, `an all-clear is sent only with --token, which lets the import see whether its sender has called since; give the "token" in the cloudlet's settings file`)
-	return true
-}
-
-// skipsLapsed counts an exported report that would be news a second time.
-func (s *sender) skipsLapsed(in *inquiry) bool {
-	if !in.Lapsed {
-		return false
-	}
-	s.progress.caution(in.At, "the report was counted at its own cloudlet and has left the window, so it is not sent; --column lapsed= has it count again, and `crest accept-loss` ends a data-lost that waits only for such reports")
-	s.progress.add(Counts{Repeated: 1})
 	return true
 }
 

@@ -40,17 +40,17 @@ func Record(ctx context.Context, file io.ReaderAt, o Options) (*Recording, error
 	case f.Layout.Own:
 		r.Lines = func(each func(workload.Line) error) error { return r.recorded(ctx, f, each) }
 	default:
-		s, err := survey(ctx, f, o, false)
+		s, err := survey(ctx, f, false)
 		if err != nil {
 			return nil, err
 		}
-		if s.Unsettled != nil && s.Layout.Has("received") {
+		if s.Unsettled != nil && s.Has("received") {
 			return nil, s.Unsettled
 		}
 		if s.directionMatters, err = s.checkDirection(ctx); err != nil {
 			return nil, err
 		}
-		if s.describe(o.Log); !s.Layout.Has("received") {
+		if s.describe(o.Log); !s.Has("received") {
 			fmt.Fprintln(o.Log, "All rows count in one epoch; --column received=NAME ranks them over time.")
 		}
 		if len(o.To) == 0 {
@@ -93,7 +93,7 @@ func (r *Recording) recorded(ctx context.Context, f *reportfile.File, each func(
 
 func (r *Recording) imported(ctx context.Context, s *source, to router, each func(workload.Line) error) error {
 	defer r.quieten()
-	p, timed := newProgress(r.log, s.Rows), s.Layout.Has("received")
+	p, timed := newProgress(r.log, s.Rows), s.Has("received")
 	seed, saved := maphash.MakeSeed(), map[uint64]digest{}
 	// Without received times, all arrive in the hour that the first row claims, or at the start of 2000.
 	const earliest = 946_684_800

@@ -211,16 +211,8 @@ func (r router) goesByReporter(it *item) bool {
 func (r router) address(it *item, cloudlet string) {
 	saysHere := it.Here && it.Producer == "" && len(r.cloudlets) == 1
 	if it.Producer != cloudlet && !saysHere {
-		it.Relayed, it.Place = true, it.placeElsewhere()
+		it.Relayed = true
 	}
-}
-
-// placeElsewhere is the place that keeps an exported "here" where it was.
-func (it *item) placeElsewhere() string {
-	if it.HereAt == "" || it.Place == "" {
-		return it.HereAt + it.Place
-	}
-	return it.Place + ", " + it.HereAt
 }
 
 func (r router) nearest(it *item, among []int) int {

@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/google/go-cmp/cmp"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"crest/internal/cloudlet/intake"
@@ -25,7 +24,6 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
-	"crest/internal/workload"
 )
 
 const token = "secret"
@@ -191,36 +189,6 @@ func TestPhotosComeOnlyFromTheFilesFolder(t *testing.T) {
 	if got, err := s.log.Photo(1, 0); err != nil || !bytes.Equal(got, smallPhoto(t)) {
 		t.Errorf("the photo came back as %d bytes, %v", len(got), err)
 	}
-}
-
-func TestAnExportIsAWorkloadAndImportsUnchanged(t *testing.T) {
-	from, to, folder := newStation(t, "p0"), newStation(t, "p1"), t.TempDir()
-	sent := []report.Report{
-		{ID: "a", Reporter: "n/a", Time: "05/07/2010", Text: " <b>&amp;\r\nPeñón ", Tags: []string{"1. A, b"}, Location: &report.Location{Lat: 1e-7, Lon: -89.5, AccuracyM: 1.234}},
-		{ID: "b"},
-	}
-	for i := range sent {
-		_, _, err := from.log.Save(t.Context(), &sent[i], [][]byte{smallPhoto(t)}[:i])
-		must(t, err)
-	}
-	hubTime := time.Date(2001, 2, 3, 4, 5, 6, 0, time.UTC)
-	must(t, from.log.SetClock(hubTime, time.Now(), 0))
-	var file strings.Builder
-	_, err := Export{Producer: "p0", Received: time.Now(), PhotoDir: filepath.Join(folder, "photos")}.Write(t.Context(), from.log, &file)
-	must(t, err)
-
-	var read []report.Report
-	must(t, workload.ReadLines(strings.NewReader(file.String()), func(line workload.Line) error {
-		if read = append(read, line.Report); line.Producer != "p0" || line.Seq != uint64(len(read)) || hubTime.Sub(line.Received).Abs() > time.Hour {
-			t.Errorf("line %d is %+v", len(read), line)
-		}
-		return nil
-	}))
-	if diff := cmp.Diff(sent, read); diff != "" {
-		t.Errorf("(-sent +read):\n%s", diff)
-	}
-	expect(t, file.String(), Options{Folder: folder}, Counts{Repeated: 2}, from)
-	expect(t, file.String(), Options{Folder: folder}, Counts{Saved: 2}, to)
 }
 
 func TestACorrectionFollowsItsOriginal(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"crest/internal/model/report"
@@ -19,13 +20,18 @@ import (
 type source struct {
 	*reportfile.File
 	reportfile.Survey
-	// names gives ids, and the others those that the earlier releases gave.
-	names, firstNames, secondNames *namer
-	trend                          trend
+	names *namer
+	trend trend
+	// corrected holds the ids and the seqs that corrections name.
+	corrected map[string]bool
+	// twentyFourHours is true if a clock shows that the file counts them.
+	twentyFourHours bool
+	// rounded, unless nil, says where a spreadsheet has cut an id or a phone number short.
+	rounded error
 	// rowsOf counts each reporter's rows, and sendersRepeat is true if any has several.
 	rowsOf        map[string]int
 	sendersRepeat bool
-	// searches has the survey gather the keys to ask the cloudlets for, and the keys of the ids that rows are or were given.
+	// searches has the survey gather the keys to ask the cloudlets for, and the keys of the ids that rows are given.
 	searches         bool
 	keys, derivedIDs map[report.Key]bool
 	// directionMatters is true if the other direction would end a trouble.
@@ -46,7 +52,7 @@ func start(ctx context.Context, file io.ReaderAt, o Options, searches bool) (*so
 	if err != nil {
 		return nil, nil, err
 	}
-	s, err := survey(ctx, f, o, searches)
+	s, err := survey(ctx, f, searches)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -54,8 +60,8 @@ func start(ctx context.Context, file io.ReaderAt, o Options, searches bool) (*so
 	if s.Unsettled != nil && (!s.Layout.JSON || o.Over > 0) {
 		return nil, nil, s.Unsettled
 	}
-	if s.Rounded != nil && !o.OnlyReads {
-		return nil, nil, s.Rounded
+	if s.rounded != nil && !o.OnlyReads {
+		return nil, nil, s.rounded
 	}
 	if !o.OnlyReads {
 		if s.directionMatters, err = s.checkDirection(ctx); err != nil {
@@ -68,7 +74,10 @@ func start(ctx context.Context, file io.ReaderAt, o Options, searches bool) (*so
 
 // open has a file's answers read as a cloudlet would read them.
 func (o Options) open(file io.ReaderAt) (*reportfile.File, error) {
-	o.IsCall = func(words string) bool { return callReader().Extract(&report.Report{Text: words}, nil).Danger }
+	o.IsCall = func(words string) bool {
+		mayBeTag := len(words) <= report.MaxTagBytes && strings.Count(words, " ") < 3
+		return isCall(&report.Report{Text: words}) || mayBeTag && isCall(&report.Report{Tags: []string{words}})
+	}
 	return reportfile.Open(file, o.Options)
 }
 
@@ -81,13 +90,13 @@ func (s *source) isServersError() bool {
 }
 
 func (s *source) placed() bool {
-	return s.Layout.Has("lat") || s.Layout.Has("position") || s.Layout.Has("place")
+	return s.Has("lat") || s.Has("position") || s.Has("place")
 }
 
 // survey reads what must be known before the first report is sent.
-func survey(ctx context.Context, f *reportfile.File, o Options, searches bool) (s *source, err error) {
+func survey(ctx context.Context, f *reportfile.File, searches bool) (s *source, err error) {
 	s = &source{
-		File: f, names: newNamer(), secondNames: newNamer(), trend: trend{told: o.Order}, rowsOf: map[string]int{},
+		File: f, names: newNamer(), corrected: map[string]bool{}, trend: trend{told: f.Order()}, rowsOf: map[string]int{},
 		searches: searches, keys: map[report.Key]bool{}, derivedIDs: map[report.Key]bool{},
 	}
 	switch s.Survey, err = f.Survey(ctx); {
@@ -98,17 +107,21 @@ func survey(ctx context.Context, f *reportfile.File, o Options, searches bool) (
 	case s.Rows == 0:
 		return nil, errors.New("there are no rows below the header")
 	}
-	err = s.EachWithSecond(ctx, func(row *reportfile.Row) error {
+	err = s.Each(ctx, func(row *reportfile.Row) error {
 		if row.Err == nil {
 			s.expect(s.itemOf(row))
 		}
-		if second, d := s.second(row); second != nil && second.ID == "" {
-			s.expectFormer(s.secondNames, second, d)
+		if row.Rounded != "" && s.rounded == nil {
+			s.rounded = fmt.Errorf("%v: %s", row.At, row.Rounded)
 		}
+		if row.IsCorrection() {
+			s.corrected[strings.Clone(cmp.Or(row.CorrectsID, strconv.FormatUint(row.Corrects, 10)))] = true
+		}
+		s.twentyFourHours = s.twentyFourHours || row.TwentyFourHours
 		s.trend.see(s.itemOf(row))
 		return nil
 	})
-	s.trend.eitherHalf = s.trend.eitherHalf && !s.TwentyFourHours
+	s.trend.eitherHalf = s.trend.eitherHalf && !s.twentyFourHours
 	s.daysOnly = s.trend.doubtsClocks()
 	return s, err
 }
@@ -122,7 +135,7 @@ func (s *source) expect(it *item) {
 	if it.derived {
 		d := it.gist()
 		s.names.expect(d)
-		id = it.recordID(d.id())
+		id = d.id()
 	}
 	if it.Reporter != "" && !s.Layout.Own {
 		s.rowsOf[it.Reporter]++
@@ -133,7 +146,15 @@ func (s *source) expect(it *item) {
 	}
 	if s.keys[report.SenderKey(it.Reporter, id)] = true; it.derived {
 		s.derivedIDs[report.SenderKey("", id)] = true
+	} else {
+		s.keys[report.IDKey(id)] = true
 	}
+	for _, other := range s.IDs(it.Row) {
+		s.keys[report.IDKey(other)] = true
+	}
+	sent := it.Report
+	sent.ID = id
+	s.keys[sent.ReadingKey()], s.keys[it.rowKey()] = true, true
 }
 
 func (s *source) itemOf(row *reportfile.Row) *item {
@@ -146,16 +167,16 @@ func (s *source) itemOf(row *reportfile.Row) *item {
 
 // leaveHalfOpen keeps a clock such as 1:15 from being saved as the morning's, unless its file counts 24 hours. JSON's times are saved as written.
 func (s *source) leaveHalfOpen(it *item) {
-	if it.halfOpen = it.EitherHalf && !s.TwentyFourHours && !it.Claimed.IsZero(); it.halfOpen && !s.Layout.JSON {
+	if it.halfOpen = it.EitherHalf && !s.twentyFourHours && !it.Claimed.IsZero(); it.halfOpen && !s.Layout.JSON {
 		it.Time = report.HalfOpenTime(it.Claimed)
 		it.Cautions = append(it.Cautions, "no clock shows a count of 24 hours, as 09:30 and 13:15 do, so the time is saved as AM or PM, and may be either when compared with other files' rows")
 	}
 }
 
 func (s *source) describe(log io.Writer) {
-	fmt.Fprintf(log, "Reading %d rows of %s, from these columns (--column FIELD=NAME takes another):\n%s", s.Rows, s.Layout.Format, s.Layout.Columns())
-	if s.Dates != "" {
-		fmt.Fprintf(log, "Dates are %s.\n", s.Dates)
+	fmt.Fprintf(log, "Reading %d rows of %s, from these columns (--column FIELD=NAME or --mapping takes others):\n%s", s.Rows, s.Layout.Format, s.Columns())
+	if s.Mapping != nil && s.Mapping.Dates != "" && s.Unsettled == nil {
+		fmt.Fprintf(log, "Dates are %s.\n", s.Mapping.Dates)
 	}
 	if s.daysOnly {
 		fmt.Fprintf(log, "The clocks may count only to twelve, so each day's rows keep the file's order, taken as %v.\n", s.trend)
@@ -171,39 +192,23 @@ func (s *source) describe(log io.Writer) {
 // items calls send, in the file's order, for each row that a cloudlet would take, and tells p about the others.
 func (s *source) items(ctx context.Context, p *progress, send func(*item) error) error {
 	s.names.restart()
-	s.secondNames.restart()
-	originals := originals{s.Corrected, map[originalKey]*item{}}
-	used := s.Layout
-	return s.EachWithSecond(ctx, func(row *reportfile.Row) error {
+	originals := originals{s.corrected, map[originalKey]*item{}}
+	return s.Each(ctx, func(row *reportfile.Row) error {
 		it := s.itemOf(row)
-		if second, d := s.second(row); second != nil {
-			if second.ID == "" {
-				second.ID = s.secondNames.name(d)
-			}
-			it.formers, row.Second = []*item{second}, nil
-		}
 		if err := cmp.Or(row.Err, row.Validate(len(row.Photos))); err != nil {
 			p.bad(row.At, err)
 			return nil
 		}
 		s.leaveHalfOpen(it)
 		if it.derived {
-			it.ID = it.recordID(s.names.name(it.gist()))
+			it.ID = s.names.name(it.gist())
 		}
 		originals.link(it)
-		for _, former := range it.formers {
-			former.original = it.original
-		}
 		if it.Location != nil && !slices.Contains(it.Cautions, reportfile.UnreadPosition) {
 			p.pinned++
 		}
 		for _, text := range it.Cautions {
 			p.caution(row.At, text)
-		}
-		for _, column := range it.LeftOut {
-			if used.Uses(column) { // or else it is listed as ignored
-				p.caution(row.At, fmt.Sprintf("a cell of %.80q is left out, since another stands for the same thing, or it says nothing of the event", column))
-			}
 		}
 		return send(it)
 	})

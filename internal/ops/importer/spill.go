@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-
-	"crest/internal/model/reportfile"
 )
 
 // heldRows is how many rows wait in memory to be sorted. The others wait in a temporary file.
@@ -18,13 +16,11 @@ type spill struct {
 	size int64
 }
 
-// span is where a spill has an item's rows. It is zero for one that has them itself.
+// span is where a spill has an item's row. It is zero for one that has it itself.
 type span struct {
 	offset int64
 	length int
 }
-
-func (it *item) forms() []*item { return append([]*item{it}, it.formers...) }
 
 func (s *spill) put(it *item) (err error) {
 	if s.file == nil {
@@ -32,11 +28,7 @@ func (s *spill) put(it *item) (err error) {
 			err = os.Remove(s.file.Name())
 		}
 	}
-	var rows []*reportfile.Row
-	for _, form := range it.forms() {
-		rows = append(rows, form.Row)
-	}
-	data, errTime := json.Marshal(rows)
+	data, errTime := json.Marshal(it.Row)
 	if errTime != nil {
 		return err // A row with a year of five digits stays in memory.
 	}
@@ -47,9 +39,7 @@ func (s *spill) put(it *item) (err error) {
 		return fmt.Errorf("sort the rows in a temporary file: %w", err)
 	}
 	it.spilt, s.size = span{s.size, len(data)}, s.size+int64(len(data))
-	for _, form := range it.forms() {
-		form.Row = nil
-	}
+	it.Row = nil
 	return nil
 }
 
@@ -57,14 +47,10 @@ func (s *spill) get(it *item) error {
 	if it.spilt.length == 0 {
 		return nil
 	}
-	var rows []*reportfile.Row
 	data := make([]byte, it.spilt.length)
 	_, err := s.file.ReadAt(data, it.spilt.offset)
-	if err = cmp.Or(err, json.Unmarshal(data, &rows)); err != nil {
+	if err = cmp.Or(err, json.Unmarshal(data, &it.Row)); err != nil {
 		return fmt.Errorf("read the sorted rows from a temporary file: %w", err)
-	}
-	for i, form := range it.forms() {
-		form.Row = rows[i]
 	}
 	return nil
 }

@@ -32,8 +32,7 @@ type traces struct {
 	// troubles holds each sender's reports of trouble, the newest last, and passed those that earlier rows of the file are.
 	troubles map[report.Key][]trouble
 	passed   map[receipt]bool
-	// copies holds the rows that an earlier release gave an id which no row of the file gets.
-	copies map[report.Key]copies
+	copies   copies
 }
 
 // receipt is a seq at a cloudlet.
@@ -57,7 +56,7 @@ type trouble struct {
 func newTraces(s *source, cloudlets int) *traces {
 	return &traces{
 		source: s, ends: make([]*report.SearchEnd, cloudlets), homes: map[report.Key][]int{},
-		troubles: map[report.Key][]trouble{}, passed: map[receipt]bool{}, copies: map[report.Key]copies{},
+		troubles: map[report.Key][]trouble{}, passed: map[receipt]bool{},
 	}
 }
 
@@ -67,10 +66,10 @@ func (t *traces) add(to int, found []report.Trace, end *report.SearchEnd) {
 	t.ends[to] = end
 	troubled := map[report.Key]bool{}
 	for _, f := range found {
-		if f.ID == "" {
+		if f.Report == nil {
 			t.addHome(f.Key, to)
-		} else if !t.source.derivedIDs[report.SenderKey("", f.ID)] {
-			t.addCopy(trace{to, f})
+		} else {
+			t.copies.add(trace{to, f}, t.source.derivedIDs[report.SenderKey("", f.Report.ID)])
 		}
 		if f.Trouble {
 			t.troubles[f.Key], troubled[f.Key] = append(t.troubles[f.Key], t.troubleOf(to, f)), true

@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +14,7 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
 	"crest/internal/model/reportfile"
+	"crest/internal/workload"
 )
 
 // secondFile is a file, and secondSent what `crest import --dry-run` printed for it in the second release.
@@ -39,6 +42,7 @@ func northAndSouth(t *testing.T) []*station {
 
 func (s *station) reports(t *testing.T) (all []report.Report) {
 	must(t, s.log.Scan(0, s.log.Head(), func(saved store.Saved) error {
+		saved.Report.Origin, saved.Report.CorrectsOrigin = report.Origin{}, report.OriginID{}
 		all = append(all, saved.Report)
 		return nil
 	}))
@@ -98,10 +102,12 @@ func TestFollowingTheAdviceSavesNoRowTwice(t *testing.T) {
 	}
 }
 
+// exportOf returns a cloudlet's reports as the lines that a replay takes.
 func exportOf(t *testing.T, s *station) string {
 	var file strings.Builder
-	_, err := Export{Producer: s.ID, Received: time.Now()}.Write(t.Context(), s.log, &file)
-	must(t, err)
+	must(t, s.log.Scan(0, s.log.Head(), func(saved store.Saved) error {
+		return json.NewEncoder(&file).Encode(workload.Line{Report: saved.Report, Producer: s.ID, Received: cmp.Or(saved.Received, time.Now()), Seq: saved.Seq})
+	}))
 	return file.String()
 }
 
@@ -110,27 +116,6 @@ func (s *station) save(t *testing.T, photos [][]byte, reports ...report.Report) 
 		_, _, err := s.log.Save(t.Context(), &r, photos)
 		must(t, err)
 	}
-}
-
-func TestACloudletsOwnExportAddsOnlyWhatItLacks(t *testing.T) {
-	s, twin := newStation(t, "p0"), newStation(t, "p0")
-	fire := report.Report{Text: "Fire"}
-	s.save(t, [][]byte{smallPhoto(t)}, report.Report{ID: "a", Reporter: "ann", Text: "Gas"})
-	s.save(t, nil, fire, fire, report.Report{ID: "b", Reporter: "ann", CorrectsID: "a", Withdraws: true}, report.Report{Reporter: "bo", Text: "Tree"})
-	own := exportOf(t, s)
-	expect(t, own, Options{}, Counts{Repeated: 5}, s)
-
-	correction := `{"producer": "p0", "seq": 6, "reporter": "bo", "corrects": 5, "text": "Pole"}`
-	expect(t, own+correction, Options{}, Counts{Repeated: 5, Saved: 1}, s)
-	expect(t, own+correction, Options{}, Counts{Repeated: 6}, s)
-	if got := s.reports(t)[5]; got.Corrects != 5 {
-		t.Errorf("the correction is saved as %+v", got)
-	}
-
-	// A copy of the folder gave seq 2 to another person's report with the same words.
-	twin.save(t, nil, report.Report{Text: "Flood"}, fire)
-	expect(t, exportOf(t, twin), Options{}, Counts{Saved: 2}, s)
-	expect(t, exportOf(t, twin), Options{}, Counts{Repeated: 2}, s)
 }
 
 func TestASendersRowsReachOneCloudletOldestFirst(t *testing.T) {
@@ -179,7 +164,7 @@ func TestACloudletsWarningsAreShown(t *testing.T) {
 	}
 }
 
-// Cloudlets hold these ids. A change to one needs a further form in former.go.
+// Cloudlets hold these ids. A row whose id changes is found only by the search in copies.go.
 func TestDerivedIDsStayAsTheyAre(t *testing.T) {
 	reports, _, err := preview(t, secondFile, Options{})
 	must(t, err)

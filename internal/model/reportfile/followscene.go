@@ -1,0 +1,139 @@
+package reportfile
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"crest/internal/base/table"
+	"crest/internal/model/report"
+)
+
+// readScene fills the place, the position and its accuracy.
+func (d *draft) readScene() {
+	places, otherPlaces := byRank(d.of(as(placeField)))
+	pins, otherPins := byRank(d.of(as(positionField), as(latField), as(lonField), as(accuracyField)))
+	addressed := len(places) > 0 || len(d.partsOf(asStreet)) > 0
+	pinned := slices.ContainsFunc(pins, func(e *entry) bool { return e.rule.As != as(accuracyField) })
+	switch {
+	case addressed && d.isForOthers():
+		pins = nil // The sender's pin is not where the others are.
+	case !addressed && !pinned && len(otherPins) > 0:
+		pins = otherPins
+		d.caution("the row gives no place of the scene, so it is placed by %.80q", pins[0].Column)
+	}
+	if !addressed {
+		places = otherPlaces[:min(1, len(otherPlaces))]
+	}
+	for _, e := range slices.Concat(pins, places) {
+		field := e.rule.As.field()
+		e.Cell = e.rule.upright(e.Cell)
+		isPosition := field == placeField && holdsPosition(e.Cell)
+		switch {
+		case isPosition && !d.cells[positionField].Filled():
+			d.take(positionField, e)
+		case isPosition:
+		case !d.cells[field].Filled():
+			d.take(field, e)
+		case field == placeField && !strings.ContainsAny(e.Text, "{["): // A program's record is no more of an address.
+			d.cells[field] = table.Cell{Text: written(d.cells[field])}
+			d.join(field, ", ", e)
+		}
+		if field == accuracyField && e.taken {
+			d.readAccuracy(e)
+		}
+	}
+	d.readAddressParts()
+}
+
+// holdsPosition reports whether a place's cell is a position and nothing more.
+func holdsPosition(cell table.Cell) bool {
+	_, placed := pointIn(cell)
+	return placed && isPosition(cell.Text+pair(cell.List))
+}
+
+// upright gives a coordinate its sign, and has a position start with its latitude.
+func (c *Column) upright(cell table.Cell) table.Cell {
+	switch {
+	case c.Negative:
+		cell.Text = negative(cell.Text)
+	case c.LonFirst && len(cell.List) > 1:
+		cell.List = []string{cell.List[1], cell.List[0]}
+	case c.LonFirst, strings.HasPrefix(cell.Text, "{"): // as GeoJSON does
+		if parts := lonFirstPair.FindStringSubmatch(cell.Text); parts != nil {
+			cell.Text = parts[2] + ", " + parts[1]
+		}
+	}
+	return cell
+}
+
+// readAccuracy turns an accuracy into metres.
+func (d *draft) readAccuracy(e *entry) {
+	decimalComma := slices.ContainsFunc(d.of(as(latField), as(lonField)), func(e *entry) bool { return strings.Contains(e.Text, ",") })
+	length := d.length(e.Cell, e.rule.Unit, decimalComma)
+	if e.OfShape {
+		length = min(length, widestShapeM)
+	}
+	d.cells[accuracyField] = numberCell(length)
+}
+
+// partsOf leaves out a yes or a no, as under "Road".
+func (d *draft) partsOf(role Role) []*entry {
+	return slices.DeleteFunc(d.of(role), func(e *entry) bool {
+		said, _ := answerOf(e.Text)
+		return said != unclear && (role == asStreet || role == asStreetType || role == asTown)
+	})
+}
+
+var (
+	houseAddress = regexp.MustCompile(`^\d+[A-Za-z]?,? +\d*\pL{2}`)
+	flatNumber   = regexp.MustCompile(`^#?\d{1,4}(-?\pL|-\d{1,3})?$`)
+	flatLetter   = regexp.MustCompile(`^#?\pL(-?\d{1,4})?$`)
+)
+
+// readAddressParts makes an address of a street and its number, and adds the flat and, without a position, the town to any.
+func (d *draft) readAddressParts() {
+	place := &d.cells[placeField]
+	if place.List != nil {
+		return
+	}
+	if streets := d.partsOf(asStreet); len(streets) > 0 && !houseAddress.MatchString(place.Text) && !hasWords(place.Text, streets[0].Text) {
+		place.Text, streets[0].taken = joinText(d.addressOn(streets[0].Text), ", ", place.Text), true
+	} else if place.Text != "" && len(streets) == 0 && !houseAddress.MatchString(place.Text) {
+		place.Text = d.addressOn(place.Text)
+	}
+	for _, e := range d.of(asFlat, asUnit) {
+		said, _ := answerOf(e.Text)
+		switch mayBeCrew := e.rule.As == asUnit; {
+		case place.Text == "":
+		case flatNumber.MatchString(e.Text) || !mayBeCrew && flatLetter.MatchString(e.Text):
+			place.Text, e.taken = place.Text+", apt "+report.Plain(strings.TrimPrefix(e.Text, "#")), true
+		case !mayBeCrew && said == unclear:
+			d.join(placeField, ", ", e)
+		}
+	}
+	if towns := d.partsOf(asTown); len(towns) > 0 && !d.isFinelyPinned() {
+		d.join(placeField, ", ", towns[0])
+	}
+	for _, e := range d.of(addressParts...) {
+		e.taken = e.taken || hasWords(place.Text, e.Text)
+	}
+}
+
+func (d *draft) isFinelyPinned() bool {
+	accuracy, _ := table.Number(d.cells[accuracyField].Text)
+	return (d.cells[latField].Filled() || d.cells[positionField].Filled()) && accuracy <= widestShapeM
+}
+
+func (d *draft) addressOn(street string) string {
+	for _, role := range []Role{asStreetType, asStreetSide, asHouseNumber} {
+		switch parts := d.partsOf(role); {
+		case len(parts) == 0 || hasWords(street, parts[0].Text):
+		case role == asStreetType:
+			street += " " + parts[0].Text
+		default:
+			street = parts[0].Text + " " + street
+		}
+	}
+	return street
+}
