@@ -186,6 +186,15 @@ func (w *outerWitness) catchUpWith(saved *state) {
 	}
 }
 
+func (w *outerWitness) lastStart() uint64 {
+	if w == nil {
+		return 0
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.started
+}
+
 // nextStart returns the number for a start that follows the log's last one.
 func (w *outerWitness) nextStart(last uint64) uint64 {
 	if w == nil {
