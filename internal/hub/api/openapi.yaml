@@ -530,7 +530,12 @@ components:
           description: >-
             By kind, the reports of trouble in the window, and how many of them ranked events count. Every ranking that this release
             publishes has it, but for one that `k` alone cuts short.
-          additionalProperties: {type: object, required: [reports, ranked], properties: {reports: *integer, ranked: *integer}}
+          additionalProperties: {type: object, required: [reports, ranked], properties: {reports: *integer, ranked: *integer, closed: {type: integer, description: "Those that a resolve or mark-false closed, or that add nothing because their senders' own are closed."}}}
+        moved:
+          type: array
+          description: How many reports this ranking counts for another event than the last ranking that counted them did.
+          items: {type: object, required: [from, to, reports], properties: {from: *string, to: *string, reports: *integer}}
+        moved_without: {type: array, description: "Counted cloudlets that were away, and could not say which of their reports moved.", items: *string}
         unresolved:
           type: array
           description: Groups of reports as heavy as a ranked event that could not be told apart.
@@ -687,6 +692,13 @@ components:
                     learn_cut: *integer
                     earlier_cuts: *integers
                     older_epoch: *integer
+                    censuses:
+                      type: array
+                      description: Which reports it judged under each resolve or mark-false, and how it read them, unless an earlier step has said.
+                      items: {type: object, required: [ruling], properties: {ruling: *integer, after: *integer, through: *integer, frame: *string, vocabulary: *string, seen_by: *string}}
+                    last_step: {type: integer, description: The last rank step that counted it.}
+                    remembers_from: {type: integer, description: "The first step whose labels it still knows, if it has forgotten earlier ones."}
+                    moves_unknown: {type: boolean, description: True if it could not say which reports moved.}
                     hash: {type: string, description: That of the cloudlet's log at the cut.}
                     doubts:
                       type: object
