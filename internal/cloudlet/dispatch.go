@@ -13,6 +13,7 @@ import (
 func (u *uplink) handlers() map[dispatch.Topic]dispatch.Handler {
 	return map[dispatch.Topic]dispatch.Handler{
 		dispatch.Calls: u.sendCalls, dispatch.Callers: u.hearCallers, dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick,
+		dispatch.Claims: u.strays.Claims, dispatch.Verdicts: u.strays.Hear,
 		dispatch.Retired: u.health.hearRetired, dispatch.Holdings: carrier.NewHoldings(u.log, u.health.rules.Load).Answer,
 	}
 }

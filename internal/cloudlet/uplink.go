@@ -15,6 +15,7 @@ import (
 	"crest/internal/cloudlet/alarm"
 	"crest/internal/cloudlet/photoserver"
 	"crest/internal/cloudlet/store"
+	"crest/internal/cloudlet/strays"
 	"crest/internal/cloudlet/votes"
 	"crest/internal/link"
 	"crest/internal/model/config"
@@ -42,6 +43,7 @@ type uplink struct {
 	saving sync.Mutex
 	recent recentCounts
 	photos *photoserver.Server
+	strays *strays.Desk
 	// outdated is closed before the log stops being the one that the hub was told of.
 	outdated <-chan struct{}
 	// abandoned means that a cache has lost votes, so that nothing counted since can be trusted.
@@ -70,6 +72,7 @@ func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder
 	u.link = rounds.Member{Kbps: cfg.Kbps, Budget: cfg.BudgetBytes}
 	u.recent = recentCounts{log: log, producer: cfg.ID, rules: health.rules.Load, onLoss: u.abandon}
 	u.photos = photoserver.New(log, &u.recent)
+	u.strays = strays.New(log)
 	calls := alarm.New(alarm.Options{Producer: cfg.ID, Log: log, Uplink: cfg.Uplink, Rules: health.rules.Load, Scheme: u.recent.newestScheme})
 	calls.DayLow = health.dialer.DayLow
 	health.alarm.Store(calls)

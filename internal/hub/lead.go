@@ -109,6 +109,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	began := time.Now()
 	collector := calls.NewCollector(h.calls, h.clock.now, func() bool { return h.rankingDue(began) })
 	collector.Fleet = h.fleetForCalls
+	corrections := h.newMatchmaker()
 	remembered := newHistory(h.ledger, slices.Concat(h.hubKeys, h.cfg.FormerKeys), listener.SignMemo, h.clock.now, collector.Waiting)
 	carried := custody.New(h.ledger, h.clock.now)
 	links := newLinks(listener, remembered)
@@ -120,6 +121,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 			h.gallery.Connected(conn)
 			carried.Meet(conn.Peer(), asker)
 			collector.Meet(ctx, conn.Peer(), asker)
+			corrections.Meet(conn.Peer(), asker)
 		})
 	})
 	group.Go(func() error { return remembered.run(ctx) })
@@ -136,6 +138,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		}
 		group.Go(func() error { return collector.Run(ctx) })
 		group.Go(func() error { return carried.Run(ctx) })
+		group.Go(func() error { corrections.Run(ctx); return nil })
 		group.Go(func() error { return h.gallery.Lead(ctx) })
 		return newRanker(h.ledger, h.votes, h.gallery, links, h.clock, &h.failures).run(ctx, h.asker)
 	})

@@ -1,0 +1,55 @@
+package strays
+
+import (
+	"encoding/json"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"crest/internal/base/durable"
+	"crest/internal/model/report"
+)
+
+const keepEvery = 10 * time.Minute
+
+// bookmark only saves work. Without one that fits the log, the whole log is read, and settled claims are posted once more.
+type bookmark struct {
+	Scanned uint64            `json:"scanned"`
+	Hash    uint64            `json:"hash"`
+	Open    []report.OriginID `json:"open"`
+}
+
+func (d *Desk) bookmarkFile() string { return filepath.Join(d.log.Dir(), "corrections.json") }
+
+func (d *Desk) resume() {
+	var b bookmark
+	if data, err := os.ReadFile(d.bookmarkFile()); err != nil || json.Unmarshal(data, &b) != nil {
+		return
+	}
+	if hash, err := d.log.Hash(b.Scanned); err != nil || hash != b.Hash {
+		return
+	}
+	d.scanned = b.Scanned
+	for _, id := range b.Open {
+		d.claim(id)
+	}
+}
+
+// keep writes the bookmark, if that is due. No version may be noted as changed.
+func (d *Desk) keep() {
+	if time.Since(d.keptAt) < keepEvery {
+		return
+	}
+	d.keptAt = time.Now()
+	hash, err := d.log.Hash(d.scanned)
+	if err == nil {
+		data, _ := json.Marshal(bookmark{d.scanned, hash, slices.Collect(maps.Keys(d.open))}) // Its fields all have a text form.
+		err = durable.WriteFile(d.bookmarkFile(), data)
+	}
+	if err != nil {
+		slog.Warn("cannot note how far corrections have been followed, so the next start reads more of the log", "error", err)
+	}
+}

@@ -1,0 +1,67 @@
+package strays
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/family"
+	"crest/internal/model/report"
+	"crest/internal/model/roaming"
+)
+
+// localFamily is what this log has of a report and its corrections.
+type localFamily struct {
+	versions []*report.Report
+	standing *report.Report
+	names    map[roaming.Name]*report.Report
+}
+
+func (d *Desk) familyOf(id report.OriginID) (f localFamily, _ error) {
+	saved, err := d.log.FindOrigin(id)
+	if err != nil {
+		return f, err
+	}
+	all, err := d.log.Versions(saved)
+	if err != nil {
+		return f, err
+	}
+	f.names = map[roaming.Name]*report.Report{}
+	var versions []family.Version
+	for i := range all {
+		r := &all[i].Report
+		f.versions, versions = append(f.versions, r), append(versions, family.VersionOf(r))
+		for _, name := range refOf(r).Names() {
+			f.names[name] = r
+		}
+	}
+	f.standing = f.versions[family.Standing(versions)[0]]
+	return f, nil
+}
+
+func refOf(r *report.Report) roaming.Ref {
+	return roaming.Ref{Origin: r.Origin.ID, Key: roaming.Key(store.NameOf(r.Reporter, r.ID))}
+}
+
+// missingTarget returns the report that a version corrects, unless the log has it.
+func (f localFamily) missingTarget(v *report.Report) roaming.Ref {
+	target := roaming.Ref{Origin: v.CorrectsOrigin, Key: roaming.Key(store.NameOf(v.Reporter, v.CorrectsID))}
+	if slices.ContainsFunc(target.Names(), func(name roaming.Name) bool { return f.names[name] != nil }) {
+		return roaming.Ref{}
+	}
+	return target
+}
+
+// leadsAway reports whether a version names one that may be at another cloudlet.
+func (f localFamily) leadsAway(v *report.Report) bool {
+	return f.missingTarget(v) != roaming.Ref{} || !v.ReplacedBy.IsZero()
+}
+
+func (f localFamily) claim(v *report.Report) roaming.Claim {
+	sender := store.NameOf("", v.Reporter)
+	return roaming.Claim{
+		Sender: binary.BigEndian.Uint64(sender[:]), Version: refOf(v), Corrects: f.missingTarget(v), ReplacedBy: v.ReplacedBy,
+		Standing:    report.Origin{ID: f.standing.Origin.ID, Latest: f.standing.Origin.Latest},
+		StandingKey: refOf(f.standing).Key, Yielded: !f.standing.ReplacedBy.IsZero(),
+	}
+}

@@ -1,0 +1,221 @@
+// Package strays is a cloudlet's side of package roaming. It tells the hubs of corrections
+// whose reports it lacks, and withdraws reports that were corrected at another cloudlet.
+package strays
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/report"
+	"crest/internal/model/roaming"
+)
+
+const (
+	// claimsAtOnce keeps an answer within one packet.
+	claimsAtOnce = 5
+	// maxAwaited is how many sought names are kept, in case their reports are still on the way.
+	maxAwaited = 1 << 14
+
+	scanChunk = 1024
+	scanGap   = 250 * time.Millisecond
+)
+
+// Desk answers the hubs for one log, until that is rewritten. It is safe for concurrent use.
+type Desk struct {
+	log *store.Store
+	// due is signalled when changed may have grown.
+	due chan struct{}
+
+	mu sync.Mutex
+	// scanned is how far the log has been read.
+	scanned uint64
+	// open has each claim that is not settled, by its version, as this link last carried it.
+	open map[report.OriginID]roaming.Claim
+	// changed has versions whose families may need claims, and queue the claims that wait for the link.
+	changed map[report.OriginID]bool
+	queue   []roaming.Claim
+	told    roaming.Cursor
+	awaited *simplelru.LRU[roaming.Name, struct{}]
+	keptAt  time.Time
+}
+
+// New returns a Desk that goes on from the last one's bookmark.
+func New(log *store.Store) *Desk {
+	d := &Desk{log: log, due: make(chan struct{}, 1), open: map[report.OriginID]roaming.Claim{}, changed: map[report.OriginID]bool{}, keptAt: time.Now()}
+	d.awaited, _ = simplelru.NewLRU[roaming.Name, struct{}](maxAwaited, nil) // It fails only for a size below 1.
+	d.resume()
+	return d
+}
+
+// Claims is the handler of dispatch.Claims. It waits until there is a claim to post.
+func (d *Desk) Claims(ctx context.Context, question []byte) ([]byte, error) {
+	for again := string(question) == roaming.FromTheStart; ctx.Err() == nil; again = false {
+		_, moved := d.log.Position()
+		claims, more, err := d.next(again)
+		if len(claims) > 0 || err != nil {
+			return roaming.EncodeClaims(claims), err
+		}
+		if !more {
+			select {
+			case <-moved:
+				sleep.For(ctx, scanGap)
+			case <-d.due:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// next reads on in the log, and takes some unposted claims. more means that there is more to read.
+func (d *Desk) next(fromTheStart bool) (claims []roaming.Claim, more bool, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if fromTheStart {
+		d.queue = nil
+		for id := range d.open {
+			d.open[id], d.changed[id] = roaming.Claim{}, true
+		}
+	}
+	if more, err = d.scan(); err != nil {
+		return nil, false, err
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(d.changed), report.OriginID.Compare) {
+		if len(d.queue) >= claimsAtOnce {
+			break
+		}
+		if err := d.enqueue(id); err != nil {
+			return nil, false, err
+		}
+	}
+	taken := min(len(d.queue), claimsAtOnce)
+	claims, d.queue = d.queue[:taken:taken], d.queue[taken:]
+	return claims, more, nil
+}
+
+// enqueue adds the claims of a changed version's family, unless this link has carried each as it is now.
+// They go all together, since the hubs may just have settled the earlier ones.
+func (d *Desk) enqueue(changed report.OriginID) error {
+	if !d.changed[changed] {
+		return nil // It went with a relative.
+	}
+	f, err := d.familyOf(changed)
+	if errors.Is(err, store.ErrNotFound) { // It was in a log that has been rewritten.
+		delete(d.open, changed)
+		delete(d.changed, changed)
+		return nil
+	}
+	var claims []roaming.Claim
+	isNews := false
+	for _, v := range f.versions {
+		id := v.Origin.ID
+		delete(d.changed, id)
+		if last, open := d.open[id]; open || f.leadsAway(v) {
+			d.open[id] = f.claim(v)
+			claims, isNews = append(claims, d.open[id]), isNews || d.open[id] != last
+		}
+	}
+	for i := 0; isNews && i < len(claims); i++ {
+		claims[i].More = i < len(claims)-1
+		d.queue = append(d.queue, claims[i])
+	}
+	return err
+}
+
+// scan notes each new correction, and each new report that is awaited.
+func (d *Desk) scan() (more bool, err error) {
+	through := min(d.log.Head(), d.scanned+scanChunk)
+	if through <= d.scanned || len(d.changed) > 0 {
+		return through > d.scanned, nil
+	}
+	d.keep()
+	err = d.log.Scan(d.scanned, through, func(saved store.Saved) error {
+		r := &saved.Report
+		if d.awaited.Len() > 0 && slices.ContainsFunc(refOf(r).Names(), d.awaited.Contains) {
+			d.claim(r.Origin.ID)
+		} else if r.IsCorrection() {
+			d.changed[r.Origin.ID] = true
+		}
+		return nil
+	})
+	if err == nil {
+		d.scanned = through
+	}
+	return true, err
+}
+
+// claim opens a claim for a version, if it has none.
+func (d *Desk) claim(id report.OriginID) {
+	if _, open := d.open[id]; !open {
+		d.open[id] = roaming.Claim{}
+	}
+	d.changed[id] = true
+}
+
+// Hear is the handler of dispatch.Verdicts.
+func (d *Desk) Hear(ctx context.Context, question []byte) ([]byte, error) {
+	news, err := roaming.DecodeNews(question)
+	if err != nil {
+		return nil, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	select {
+	case d.due <- struct{}{}:
+	default:
+	}
+	for _, verdict := range news.Verdicts {
+		err = errors.Join(err, d.obey(ctx, verdict))
+	}
+	if news.After == d.told {
+		for _, name := range news.Sought {
+			err = errors.Join(err, d.seek(name))
+		}
+		if err == nil {
+			d.told = news.Through
+		}
+	}
+	return d.told.Encode(), err
+}
+
+func (d *Desk) seek(name roaming.Name) error {
+	saved, err := d.find(name)
+	if errors.Is(err, store.ErrNotFound) {
+		d.awaited.Add(name, struct{}{})
+		return nil
+	}
+	if err == nil {
+		d.claim(saved.Report.Origin.ID)
+	}
+	return err
+}
+
+func (d *Desk) find(name roaming.Name) (store.Saved, error) {
+	if name.Origin.IsZero() {
+		return d.log.FindName(store.Name(name.Key))
+	}
+	return d.log.FindOrigin(name.Origin)
+}
+
+// obey carries a verdict out. One on a claim that has since been posted anew settles nothing.
+func (d *Desk) obey(ctx context.Context, v roaming.Verdict) error {
+	if v.LosesTo.IsZero() {
+		if d.open[v.Version].Standing.ID == v.Standing && !d.changed[v.Version] {
+			delete(d.open, v.Version)
+		}
+		return nil
+	}
+	d.claim(v.Version)
+	if _, err := d.log.Supersede(ctx, v.Standing, v.LosesTo); !errors.Is(err, store.ErrNotFound) {
+		return err
+	}
+	return nil
+}

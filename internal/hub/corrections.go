@@ -1,0 +1,13 @@
+package hub
+
+import (
+	"crest/internal/hub/matchmaker"
+	"crest/internal/model/config"
+)
+
+func (h *hub) newMatchmaker() *matchmaker.Matchmaker {
+	return matchmaker.New(h.ledger.FirstRules().Settings.Epoch(), h.clock.now, func(cloudlet string) config.Uplink {
+		member, _ := h.ledger.Member(cloudlet) // Only a member has a link.
+		return member.Uplink
+	})
+}

@@ -1,0 +1,170 @@
+// Package matchmaker is the leading hub's side of package roaming. It brings a
+// correction together with a report that was sent to another cloudlet.
+package matchmaker
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/model/config"
+	"crest/internal/model/dispatch"
+	"crest/internal/model/roaming"
+)
+
+const (
+	// budgetParts makes its share of each link's budget, and of a daily cap, a sixteenth.
+	budgetParts = 16
+	// packetBytes is about what a message's packet and acknowledgement add.
+	packetBytes = 150
+	// gatherFor lets names that are sought at about one time share a packet.
+	gatherFor = 250 * time.Millisecond
+	// retryAfter is the pause after a cloudlet has refused, as when its disk fails.
+	retryAfter = 2 * time.Second
+)
+
+// Matchmaker serves one term of a leader. An idle link costs it no goroutine.
+type Matchmaker struct {
+	epoch   time.Duration
+	now     func() time.Time
+	uplinks func(cloudlet string) config.Uplink
+	changed chan struct{}
+
+	mu    sync.Mutex
+	board *roaming.Board
+	links map[string]*link
+}
+
+type link struct {
+	cloudlet string
+	asker    *dispatch.Asker
+	uplink   func() config.Uplink
+	// These are guarded by the Matchmaker's mutex.
+	cursor  roaming.Cursor
+	telling bool
+}
+
+// New returns a Matchmaker that tells nothing until it runs.
+func New(epoch time.Duration, now func() time.Time, uplinks func(cloudlet string) config.Uplink) *Matchmaker {
+	return &Matchmaker{
+		epoch: epoch, now: now, uplinks: uplinks, changed: make(chan struct{}, 1),
+		board: roaming.NewBoard(1 + rand.Uint64N(1<<41)), links: map[string]*link{},
+	}
+}
+
+// Meet takes a cloudlet's new link.
+func (m *Matchmaker) Meet(cloudlet string, asker *dispatch.Asker) {
+	l := &link{cloudlet: cloudlet, asker: asker, uplink: sync.OnceValue(func() config.Uplink { return m.uplinks(cloudlet) })}
+	m.change(func() {
+		m.links[cloudlet] = l
+		m.board.Reconnect(cloudlet)
+	})
+	m.collect(l, []byte(roaming.FromTheStart))
+}
+
+func (m *Matchmaker) change(fn func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	fn()
+	select {
+	case m.changed <- struct{}{}:
+	default:
+	}
+}
+
+// collect keeps one question for claims open on a link.
+func (m *Matchmaker) collect(l *link, question []byte) {
+	l.asker.Pose(dispatch.Claims, question, func(answer []byte, err error) {
+		var claims []roaming.Claim
+		if err == nil {
+			claims, err = roaming.DecodeClaims(answer)
+		}
+		if err == nil {
+			m.change(func() {
+				if m.links[l.cloudlet] == l {
+					m.board.Post(l.cloudlet, claims, m.now())
+				}
+			})
+			time.AfterFunc(m.pause(l, len(answer)), func() { m.collect(l, nil) })
+		} else if l.refused(err) {
+			time.AfterFunc(max(retryAfter, m.pause(l, 0)), func() { m.collect(l, []byte(roaming.FromTheStart)) })
+		}
+	})
+}
+
+func (l *link) refused(err error) bool {
+	refusal, ok := errors.AsType[dispatch.Refusal](err)
+	if ok {
+		slog.Debug("a cloudlet cannot follow corrections for now", "cloudlet", l.cloudlet, "error", refusal)
+	}
+	return ok
+}
+
+// pause returns how long a link's share of its budget takes to pay for a message.
+func (m *Matchmaker) pause(l *link, bytes int) (longest time.Duration) {
+	pay := func(budget int64, period time.Duration) {
+		if budget > 0 {
+			longest = max(longest, time.Duration(float64(period)*float64(budgetParts*(bytes+packetBytes))/float64(budget)))
+		}
+	}
+	pay(l.uplink().BudgetBytes, m.epoch)
+	pay(l.uplink().DailyBytes, 24*time.Hour)
+	return longest
+}
+
+// Run tells the cloudlets the board's news until ctx ends.
+func (m *Matchmaker) Run(ctx context.Context) {
+	expiry := time.NewTicker(time.Minute)
+	defer expiry.Stop()
+	for {
+		select {
+		case <-expiry.C:
+			m.change(func() { m.board.Expire(m.now()) })
+		case <-m.changed:
+			m.tellAll(ctx)
+			sleep.For(ctx, gatherFor)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *Matchmaker) tellAll(ctx context.Context) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, l := range m.links {
+		if !l.telling {
+			m.tellNext(ctx, l)
+		}
+	}
+}
+
+// tellNext needs the mutex. A link that has ended stays marked as telling.
+func (m *Matchmaker) tellNext(ctx context.Context, l *link) {
+	if m.links[l.cloudlet] != l {
+		return
+	}
+	var news roaming.News
+	if news, l.telling = m.board.Next(l.cloudlet, l.cursor); l.telling {
+		go m.tell(ctx, l, news.Encode())
+	}
+}
+
+func (m *Matchmaker) tell(ctx context.Context, l *link, news []byte) {
+	answer, err := l.asker.Ask(ctx, dispatch.Verdicts, news)
+	for l.refused(err) && sleep.For(ctx, max(retryAfter, m.pause(l, len(news)))) {
+		answer, err = l.asker.Ask(ctx, dispatch.Verdicts, news)
+	}
+	cursor, malformed := roaming.DecodeCursor(answer)
+	if err != nil || malformed != nil || !sleep.For(ctx, m.pause(l, len(news))) {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l.cursor = cursor
+	m.tellNext(ctx, l)
+}

@@ -1,0 +1,179 @@
+package roaming
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"crest/internal/model/report"
+)
+
+const (
+	// MaxClaims is how many of a cloudlet's claims a Board holds. Beyond that, it gives up the oldest.
+	MaxClaims = 1024
+	// A Board gives up a claim that it has held for leastSearch, once its version is longestSearch old.
+	leastSearch, longestSearch = time.Hour, 7 * 24 * time.Hour
+
+	// These keep News within one packet.
+	namesAtOnce, verdictsAtOnce = 24, 8
+)
+
+// Board joins the claims of a fleet. It does no I/O, and is not safe for concurrent use.
+type Board struct {
+	last      Cursor
+	senders   map[uint64]*sender
+	cloudlets map[string]*cloudlet
+	// searches are by rising number. Those that have ended are dropped by Expire.
+	searches []*search
+}
+
+type sender struct {
+	claims   []*posted
+	searches map[Name]*search
+	losers   losers
+}
+
+type cloudlet struct {
+	// claims are the oldest first.
+	claims   []*posted
+	verdicts []Verdict
+	// partial are the first claims of a family.
+	partial []Claim
+}
+
+type posted struct {
+	Claim
+	at    *cloudlet
+	since time.Time
+	// told is what it was last told that it loses to.
+	told    report.OriginID
+	dropped bool
+}
+
+func (p *posted) tell(losesTo report.OriginID) {
+	p.told, p.at.verdicts = losesTo, append(p.at.verdicts, Verdict{p.Version.Origin, p.Standing.ID, losesTo})
+}
+
+type search struct {
+	number uint64
+	name   Name
+	ended  bool
+}
+
+// NewBoard returns an empty Board. Its id must be above 0, and differ from that of each earlier one.
+func NewBoard(id uint64) *Board {
+	return &Board{last: Cursor{Board: id}, senders: map[uint64]*sender{}, cloudlets: map[string]*cloudlet{}}
+}
+
+// Reconnect begins a cloudlet's new link. Verdicts may have been lost with the last one.
+func (b *Board) Reconnect(id string) {
+	at := b.cloudlets[id]
+	if at == nil {
+		return
+	}
+	at.partial, at.verdicts = nil, nil
+	for _, p := range at.claims {
+		if !p.dropped && !p.told.IsZero() {
+			p.tell(p.told)
+		}
+	}
+}
+
+// Post takes a cloudlet's claims. Each replaces any earlier one for its version.
+func (b *Board) Post(from string, claims []Claim, now time.Time) {
+	at, touched := cmp.Or(b.cloudlets[from], new(cloudlet)), map[uint64]bool{}
+	b.cloudlets[from] = at
+	claims = append(at.partial, claims...)
+	whole := len(claims)
+	for whole > 0 && claims[whole-1].More {
+		whole--
+	}
+	claims, at.partial = claims[:whole], claims[whole:]
+	for _, claim := range claims {
+		s := cmp.Or(b.senders[claim.Sender], &sender{losers: losers{}})
+		for _, earlier := range s.claims {
+			earlier.dropped = earlier.dropped || earlier.at == at && earlier.Version == claim.Version
+		}
+		p := &posted{Claim: claim, at: at, since: now}
+		s.claims, at.claims = append(s.claims, p), append(at.claims, p)
+		b.senders[claim.Sender], touched[claim.Sender] = s, true
+	}
+	for _, id := range slices.Sorted(maps.Keys(touched)) {
+		b.judge(id)
+	}
+	for at.claims = held(at.claims); len(at.claims) > MaxClaims; at.claims = held(at.claims) {
+		b.giveUp(at.claims[0])
+	}
+}
+
+func held(claims []*posted) []*posted {
+	return slices.DeleteFunc(claims, func(p *posted) bool { return p.dropped })
+}
+
+// Expire gives up the claims whose target has not been found in time.
+func (b *Board) Expire(now time.Time) {
+	for _, at := range b.cloudlets {
+		for _, p := range at.claims {
+			if !p.dropped && now.Sub(p.since) > leastSearch && now.Sub(p.Standing.Latest) > longestSearch {
+				b.giveUp(p)
+			}
+		}
+		at.claims = held(at.claims)
+	}
+	b.searches = slices.DeleteFunc(b.searches, func(s *search) bool { return s.ended })
+}
+
+// giveUp settles a claim's whole family, whose other claims would only seek it again.
+func (b *Board) giveUp(p *posted) {
+	for _, f := range familiesOf(b.senders[p.Sender].claims) {
+		if slices.Contains(f, p) {
+			f.settle()
+		}
+	}
+	b.judge(p.Sender)
+}
+
+// judge pronounces on each of a sender's families, and seeks what they lack.
+func (b *Board) judge(id uint64) {
+	s, searches := b.senders[id], map[Name]*search{}
+	s.claims = held(s.claims)
+	for _, f := range familiesOf(s.claims) {
+		for _, name := range f.judge(s.losers) {
+			if searches[name] = cmp.Or(searches[name], s.searches[name]); searches[name] == nil {
+				b.last.Through++
+				searches[name] = &search{number: b.last.Through, name: name}
+				b.searches = append(b.searches, searches[name])
+			}
+		}
+	}
+	for name, search := range s.searches {
+		search.ended = searches[name] == nil
+	}
+	if s.claims, s.searches = held(s.claims), searches; len(s.claims) == 0 {
+		delete(b.senders, id)
+	}
+}
+
+// Next takes the next News for a cloudlet whose last answer on this link was at.
+func (b *Board) Next(to string, at Cursor) (_ News, ok bool) {
+	n := News{After: at}
+	if at.Board != b.last.Board {
+		at = Cursor{Board: b.last.Board}
+	}
+	n.Through = at
+	for _, s := range b.searches[sort.Search(len(b.searches), func(i int) bool { return b.searches[i].number > at.Through }):] {
+		if len(n.Sought) == namesAtOnce {
+			break
+		}
+		if n.Through.Through = s.number; !s.ended {
+			n.Sought = append(n.Sought, s.name)
+		}
+	}
+	if c := b.cloudlets[to]; c != nil {
+		taken := min(len(c.verdicts), verdictsAtOnce)
+		n.Verdicts, c.verdicts = c.verdicts[:taken:taken], c.verdicts[taken:]
+	}
+	return n, len(n.Sought)+len(n.Verdicts) > 0
+}

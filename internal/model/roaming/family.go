@@ -1,0 +1,131 @@
+package roaming
+
+import "crest/internal/model/report"
+
+// fleetFamily is the claims that names join.
+type fleetFamily []*posted
+
+// losers gives what each version was told to yield to. It cannot win after that, although its claim
+// still shows it standing. Two versions could otherwise yield to each other.
+type losers map[report.OriginID]report.OriginID
+
+// judge tells each version but the winner to yield, and returns the names to seek. It settles the family once
+// all those have yielded, and no report that the winner may replace is missing.
+func (f fleetFamily) judge(lost losers) (sought []Name) {
+	winner, allYielded := f.winner(lost), true
+	for _, p := range f {
+		if p.Yielded || p.Standing.ID == winner {
+			continue
+		}
+		allYielded = false
+		if lost[p.Standing.ID].IsZero() {
+			lost[p.Standing.ID] = winner
+		}
+		if p.told.IsZero() {
+			p.tell(lost[p.Standing.ID])
+		}
+	}
+	if !winner.IsZero() {
+		sought = f.lacking()
+	}
+	if allYielded && len(sought) == 0 {
+		f.settle()
+	}
+	return sought
+}
+
+func (f fleetFamily) settle() {
+	for _, p := range f {
+		p.dropped = true
+		p.tell(report.OriginID{})
+	}
+}
+
+// bears returns the names of reports that the claim's cloudlet has.
+func (c *Claim) bears() []Name { return append(c.Version.Names(), c.standing().Names()...) }
+
+// needs returns the reports at other cloudlets that the claim names.
+func (c *Claim) needs() []Ref { return []Ref{c.Corrects, {Origin: c.ReplacedBy}} }
+
+func (c *Claim) mentions() []Name {
+	names := c.bears()
+	for _, ref := range c.needs() {
+		names = append(names, ref.Names()...)
+	}
+	return names
+}
+
+func familiesOf(claims []*posted) (families []fleetFamily) {
+	mentioning, placed := map[Name][]*posted{}, map[*posted]bool{}
+	for _, p := range claims {
+		for _, name := range p.mentions() {
+			mentioning[name] = append(mentioning[name], p)
+		}
+	}
+	for _, first := range claims {
+		var f fleetFamily
+		for next := []*posted{first}; len(next) > 0; next = next[1:] {
+			if p := next[0]; !placed[p] {
+				placed[p], f = true, append(f, p)
+				for _, name := range p.mentions() {
+					next = append(next, mentioning[name]...)
+					delete(mentioning, name)
+				}
+			}
+		}
+		if len(f) > 0 {
+			families = append(families, f)
+		}
+	}
+	return families
+}
+
+// nameSet holds names.
+type nameSet map[Name]bool
+
+func (f fleetFamily) collect(names func(*Claim) []Name) nameSet {
+	set := nameSet{}
+	for _, p := range f {
+		for _, name := range names(&p.Claim) {
+			set[name] = true
+		}
+	}
+	return set
+}
+
+func (s nameSet) has(r Ref) bool { return s[Name{Origin: r.Origin}] || s[Name{Key: r.Key}] }
+
+// lacking returns the names of the reports that a claim needs and none bears.
+func (f fleetFamily) lacking() (names []Name) {
+	borne := f.collect((*Claim).bears)
+	for _, p := range f {
+		for _, ref := range p.needs() {
+			if !borne.has(ref) {
+				names = append(names, ref.Names()...)
+			}
+		}
+	}
+	return names
+}
+
+// winner returns the newest standing version that no other corrects, or else the newest, among those that
+// have not yielded. It is zero if all have.
+func (f fleetFamily) winner(lost losers) report.OriginID {
+	corrected := f.collect(func(c *Claim) []Name { return c.Corrects.Names() })
+	prevails := func(a, b *posted) bool {
+		if aIs, bIs := corrected.has(a.standing()), corrected.has(b.standing()); aIs != bIs {
+			return bIs
+		}
+		return a.Standing.Compare(b.Standing) > 0
+	}
+	var best *posted
+	for _, p := range f {
+		if eligible := !p.Yielded && lost[p.Standing.ID].IsZero(); eligible && (best == nil || prevails(p, best)) {
+			best = p
+		}
+	}
+	if best == nil {
+		return report.OriginID{}
+	}
+	return best.Standing.ID
+}
