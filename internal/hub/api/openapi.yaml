@@ -625,6 +625,7 @@ components:
         id: *string
         rank: {type: integer, description: In the latest ranking. Left out if that does not list it.}
         live: {type: boolean, description: False once it has faded from the catalog.}
+        closed: {type: string, enum: [resolve, mark-false], description: The action of the ruling that keeps it out of the ranking. Left out if there is none.}
         by: {type: string, enum: [name, place]}
     WhyNot:
       type: object
@@ -845,6 +846,7 @@ components:
         latest_text: {type: string, description: "The newest that anyone has said, or empty if that is `text` or a withdrawal."}
         same_sender: {type: array, items: *string, description: The other scenes that the same device has last called about. Never for a viewer.}
         follows: {type: string, description: "In a row that began without a call, the row of the call that the same device had made."}
+        moved: {type: integer, description: "How many of the `version` messages and decisions have since gone to another row, because a message came late. The history has the rest."}
         sender_calls:
           type: object
           description: In a scene by itself, what a decision with `sender` would cover. Never for a viewer.
