@@ -208,10 +208,11 @@ func (d *Desk) find(name roaming.Name) (store.Saved, error) {
 // obey carries a verdict out. One on a claim that has since been posted anew settles nothing.
 func (d *Desk) obey(ctx context.Context, v roaming.Verdict) error {
 	if v.LosesTo.IsZero() {
-		if d.open[v.Version].Standing.ID == v.Standing && !d.changed[v.Version] {
+		err := d.enqueue(v.Version)
+		if err == nil && d.open[v.Version].Standing.ID == v.Standing {
 			delete(d.open, v.Version)
 		}
-		return nil
+		return err
 	}
 	d.claim(v.Version)
 	if _, err := d.log.Supersede(ctx, v.Standing, v.LosesTo); !errors.Is(err, store.ErrNotFound) {
