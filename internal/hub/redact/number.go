@@ -96,10 +96,11 @@ func startsWithCapital(text string) bool {
 // isHarmless asks both sides of a number, since a house's may come before its street or after it.
 func isHarmless(before, n, after string) bool {
 	const longestCount = 5
-	if plainNumber.MatchString(n) {
+	if plainNumber.MatchString(n) || isDistance(n, after) {
 		return true
 	}
-	isCount := (len(n) <= longestCount || spelled.MatchString(n)) && opens(before, nil) && startsWithCounted(after)
+	isShort := len(n) <= longestCount || spelled.MatchString(n)
+	isCount := isShort && (opens(before, nil) && startsWithCounted(after) || isHeadCount(before, after))
 	return (isCount || isNumbered(before, n)) && !startsWithStreet(after)
 }
 
