@@ -58,7 +58,8 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	if path, err := exec.LookPath("chromium"); err == nil {
-		options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.NoSandbox, trustSigner(), chromedp.Env("TZ=UTC", "LANG=en_US.UTF-8"))
+		options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.NoSandbox, trustSigner(), chromedp.Env("TZ=UTC", "LANG=en_US.UTF-8"),
+			chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP hub.test 127.0.0.1"))
 		allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
 		defer stop()
 		browser, stop = chromedp.NewContext(allocator)
@@ -108,7 +109,16 @@ func openAt(t *testing.T, url, token string) *tab {
 	if err := startBrowser(); err != nil {
 		t.Fatal(err)
 	}
-	ctx, closeTab := chromedp.NewContext(browser, chromedp.WithNewBrowserContext())
+	return newTab(t, url, token, chromedp.WithNewBrowserContext())
+}
+
+// beside opens another tab that shares this one's connections and workers.
+func (b *tab) beside(url, token string) *tab {
+	return newTab(b.t, url, token, chromedp.WithExistingBrowserContext(chromedp.FromContext(b.ctx).BrowserContextID))
+}
+
+func newTab(t *testing.T, url, token string, profile chromedp.ContextOption) *tab {
+	ctx, closeTab := chromedp.NewContext(browser, profile)
 	b := &tab{t, ctx}
 	if err := chromedp.Do(ctx); err != nil {
 		t.Fatal(err)

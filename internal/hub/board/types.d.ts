@@ -32,11 +32,13 @@ interface Ranking {
   events: RankedEvent[];
   unresolved?: Unresolved[];
   totals?: Record<string, Total>;
+  moved?: { from: string; to: string; reports: number }[] | null;
   query?: { kind?: string; bbox?: number[]; k: number };
 }
 
-interface Found extends Description { id: string; rank?: number; live: boolean; by: string }
-interface Total { reports: number; ranked: number }
+interface Found extends Description { id: string; rank?: number; live: boolean; closed?: string; by: string }
+interface Total { reports: number; ranked: number; closed?: number }
+interface Trouble { node: string; grave: boolean; text: string }
 interface Backlog { epochs: number; cloudlets: { id: string; reports: number; missing: boolean }[] }
 interface Limited { id: string; reports: number }
 interface Lateness { epoch: number; ends_at: string; change: number; announced_at: string; shown_live: boolean }
@@ -80,6 +82,7 @@ interface Call extends CallMessage {
   flood: boolean;
   decision?: CallDecision;
   version: number;
+  moved?: number;
   history: CallPast[];
   same_sender?: string[];
   follows?: string;
@@ -111,6 +114,7 @@ interface Pulse {
   hidings: number;
   waiting: { seq: number; action: string; by: string; events: string[]; undoes?: number; from_epoch: number }[];
   calls: CallCounts;
+  troubles: Trouble[];
   drill: boolean;
   hub: string;
   role: string;
@@ -175,5 +179,5 @@ interface PMTiles {
 }
 
 interface Window {
-  trustedTypes?: { createPolicy(name: string, rules: { createHTML(text: string): string | null }): unknown };
+  trustedTypes?: { createPolicy(name: string, rules: { createHTML(text: string): string | null; createScriptURL(url: string): string | null }): unknown };
 }

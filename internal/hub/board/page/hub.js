@@ -1,12 +1,11 @@
 // The board's connection to the hubs. It follows one, and moves on to the next when that one fails.
 
+import { openStream, silenceMs } from "./stream.js";
 import { messageOf } from "./words.js";
 
 /** @typedef {{method?: string, body?: string, headers?: Record<string, string>, signal?: AbortSignal, priority?: RequestPriority, hub?: string, deadlineMs?: number}} Asking hub is another hub to ask */
 /** @typedef {{status(s: Pulse): void, ranking(r: Ranking): void, lost(): void, refused(): void}} Listener */
 
-// The hub sends its status every second, so this much silence means a cut link.
-const silenceMs = 4000;
 const retryMs = 1000;
 // A hub that is out of touch with the others gets this long before the next is tried.
 const unfreshMs = 2000;
@@ -116,9 +115,9 @@ export class Hub {
   async follow(listener) {
     for (let failures = 0, refused = false; ; ) {
       const before = this.heardAt;
-      const error = await this.#listen(listener).catch((error) => error);
+      const refusal = await this.#listen(listener);
       if (this.heardAt !== before) [failures, refused] = [0, false];
-      refused ||= error instanceof Refusal && [401, 403].includes(error.status);
+      refused ||= refusal === 401 || refusal === 403;
       const triedAll = ++failures % this.#addresses.length === 0;
       if (refused && triedAll) return listener.refused();
       listener.lost();
@@ -129,47 +128,44 @@ export class Hub {
   }
 
   /**
-   * Reads server-sent events by hand, because EventSource cannot send a token.
+   * Passes on what the hub in use says, for as long as it is worth listening to.
    * @param {Listener} listener
+   * @returns {Promise<number | undefined>} the status of its refusal, if any
    */
-  async #listen(listener) {
-    const connection = new AbortController();
-    const hangUp = () => connection.abort();
-    let watchdog = setTimeout(hangUp, 2 * silenceMs); // connecting takes a few round trips
-    try {
-      const response = await this.#send("/v1/rankings/stream", { signal: connection.signal });
-      const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-      for (let rest = "", freshAt = Date.now(); reader; ) {
-        const { value, done } = await reader.read();
-        if (done) return;
+  #listen(listener) {
+    const port = openStream({ url: new URL(this.#addresses[0] + "/v1/rankings/stream", location.href).href, token: this.#token });
+    return new Promise((resolve) => {
+      /** @param {number} [refusal] */
+      const leave = (refusal) => {
         clearTimeout(watchdog);
-        watchdog = setTimeout(hangUp, silenceMs);
-        this.heardAt = Date.now();
-        const messages = (rest + value).split("\n\n");
-        rest = messages.pop() ?? "";
-        for (const message of messages) {
-          const status = this.#deliver(message, listener);
-          if (status?.fresh) freshAt = this.heardAt;
-          else if (status && this.#addresses.length > 1 && this.heardAt - freshAt > unfreshMs) return;
-        }
-      }
-    } finally {
-      clearTimeout(watchdog);
-      hangUp();
-    }
+        port.postMessage(false);
+        port.onmessage = null;
+        port.close();
+        resolve(refusal);
+      };
+      // The stream says when the hub is silent, unless its worker has died.
+      const watch = () => setTimeout(leave, 3 * silenceMs);
+      let [watchdog, freshAt] = [watch(), NaN];
+      onpagehide = () => leave();
+      port.onmessage = (/** @type {MessageEvent<import("./stream.js").News>} */ { data: news }) => {
+        if (news.name === "end") return leave(news.status);
+        port.postMessage(true);
+        clearTimeout(watchdog);
+        [watchdog, this.heardAt] = [watch(), Date.now()];
+        if (news.name === "ranking") listener.ranking(JSON.parse(news.data));
+        if (news.name !== "status") return;
+        const { fresh } = this.#deliver(JSON.parse(news.data), listener);
+        if (fresh || !freshAt) freshAt = this.heardAt;
+        if (this.#addresses.length > 1 && this.heardAt - freshAt > unfreshMs) leave();
+      };
+    });
   }
 
   /**
-   * @param {string} message
+   * @param {Pulse} status
    * @param {Listener} listener
-   * @returns {Pulse | undefined} the status, if the message is one
    */
-  #deliver(message, listener) {
-    const [, name, data = ""] = /^event: (\w+)\ndata: (.*)$/s.exec(message) ?? [];
-    if (name === "ranking") listener.ranking(JSON.parse(data));
-    if (name !== "status") return;
-    /** @type {Pulse} */
-    const status = JSON.parse(data);
+  #deliver(status, listener) {
     if (this.#addresses.length === 1) {
       this.#addresses.push(...Object.entries(status.hubs).flatMap(([id, url]) => (id === status.hub ? [] : [url])));
     }
